@@ -108,15 +108,21 @@ A review with other seeds found three faults, and each has a test that fails wit
 Of 114,000 stories of up to six honest steps that commit in their order, with retries and marks that are sent again, none is untold. Twenty are listed once more than before, each with six steps and an old mark.
 One difference is left in 2 of 100,000 wide stories. A camp that has forgotten who holds an archived slot lists the change as a voter does, but without `by`.
 
+### Counters without a session
+
+That review also found that one `CLIENT` didn't help a program that sends no session token, since an edit that came out as it was shown was not held against counters. Two writes were enough, and 405 of 60,000 orders were untold.
+Now an edit or a `seen` that commits after a word with a higher counter ends no change, even if no fence says so, and a book that commits late no longer makes the notice forget that word.
+None of 300,000 such orders is untold, nor of 80,000 wide ones. `TestAnAmendWithoutASessionHidesNoLaterOneOfItsClient` and `TestRandomStories` fail without it.
+Two wider forms were not kept, since they also overruled a fence, and listed what `TestASupersededAmendIsToldThoughAnEarlierSeenCommitsLate` holds to be known.
+It costs 4 % more needless listings in those stories. After a thief's high counter, the crew's own edits of that booking are listed until it draws a new `CLIENT`.
+
 ## What is left
 
 A crew amends on one device and is answered `booked`, but that amend is rejected at commit. An amend from its other device commits next as it was shown, and ends the change.
 That is right if the second was made later, and hides the loss if it was made earlier. The two share no session and no `CLIENT`, and neither replica had the other's write.
 So both histories give the log the same bytes, and no rule or protocol can answer them differently. Only the replicas' clocks differ, and those may be wrong. `TestAnAmendOnAnotherDeviceHidesNoLaterOne` is expected to fail.
 
-One `CLIENT` doesn't help a program that sends no session token, since an edit that comes out as it was shown is not held against counters. Of 60,000 such orders 405 are untold, and 419 were before.
-The log could tell those apart, but we have not tried that. `TestAnAmendWithoutASessionHidesNoLaterOneOfItsClient` is expected to fail too.
-And without a session the mend is not a gain in every story: of 4,000, it tells 131 in all the orders tried that had an untold one, and leaves an order untold in 17 that had none.
+Without a session or counters the mend is not a gain in every story: of 4,000, it tells 131 in all the orders tried that had an untold one, and leaves an order untold in 17 that had none.
 
 The rules could list both histories. We built that in two ways, and measured 50,000 orders without a session, of which 1,193 were untold:
 

@@ -452,10 +452,10 @@ func TestAnAmendOnAnotherDeviceHidesNoLaterOne(t *testing.T) {
 	knownbug.Stands(t, "xreach-8", v.untoldAfter(g.say(amendAnswered("X", "X")), 1, 0))
 }
 
-// Ana's program sends no session token, so no fence stands. The counters of its one CLIENT don't make up for that.
+// Ana's program sends no session token, so no fence stands. The counters of its one CLIENT make up for that.
 func TestAnAmendWithoutASessionHidesNoLaterOneOfItsClient(t *testing.T) {
 	v, g := onAnasBooking(t)
 	g = g.say(amendAnswered("C", "C"))
 	g.session = nil
-	knownbug.Stands(t, "xreach-8", v.untoldAfter(g.say(amendAnswered("X", "X")), 1, 0))
+	v.check(g.say(amendAnswered("X", "X")))
 }

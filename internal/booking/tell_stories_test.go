@@ -25,7 +25,7 @@ const turnedAwayClient = "p.q:"
 // robbedClient is one under which a thief writes too, with high counters. The stolen token is revoked, and ana has used it herself.
 const robbedClient = "s:"
 
-// sessionless begins the ids of a crew that has neither counters nor a session, so that nothing orders its words.
+// sessionless begins the ids of a crew that has neither counters nor a session, so that nothing orders its words. With a colon they have counters.
 const sessionless = "n"
 
 var stolenToken = state.Credential{ID: state.KeyID{7}}
@@ -71,7 +71,7 @@ func (v *sagaView) randomStory(seed uint64, g saga, clients []string, wide bool)
 		rng := rand.New(rand.NewPCG(seed, uint64(step))) // so a change to the rules leaves the other steps as they were
 		say := func(w word) {
 			from, client := len(g.writes), clients[rng.IntN(len(clients))]
-			if client == sessionless {
+			if strings.HasPrefix(client, sessionless) {
 				g.session = nil
 			}
 			g = g.say(w)
@@ -128,13 +128,13 @@ func (v *sagaView) randomStory(seed uint64, g saga, clients []string, wide bool)
 	return g
 }
 
-// Every change is told, and can be acknowledged. Only without a session are some orders untold; see xreach-8.
+// Every change is told, and can be acknowledged. Only with neither a session nor counters are some orders untold; see xreach-8.
 func TestRandomStories(t *testing.T) {
 	const orders = 20
 	count := cmp.Or(*stories, 100)
 	for name, clients := range map[string][]string{
 		"one client": {"a:"}, "two clients": {"a:", "b:"}, "no counters": {"u"}, "turned away": {"a:", turnedAwayClient},
-		"robbed": {robbedClient}, "robbed, two clients": {robbedClient, "b:"}, "no session": {sessionless},
+		"robbed": {robbedClient}, "robbed, two clients": {robbedClient, "b:"}, "no session": {sessionless}, "no session, one client": {sessionless + ":"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -169,8 +169,8 @@ func TestRandomStories(t *testing.T) {
 							needless++
 						}
 						last := g.say(seenOf(changes[0].Mark)).writes[len(g.writes)]
-						if clients[0] == robbedClient {
-							last.ID = robbedClient + last.ID[2:]
+						if clients[0] == robbedClient || clients[0] == sessionless+":" {
+							last.ID = clients[0] + last.ID[2:]
 						}
 						v.push(last)
 						if len(anasChanges(v.view)) > 0 {
