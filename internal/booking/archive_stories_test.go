@@ -89,7 +89,10 @@ func archivedStory(t *testing.T, rng *rand.Rand, writes []sagaWrite) (fault []st
 }
 
 func TestACampListsAsAVoterOrSaysArchivedInRandomStories(t *testing.T) {
-	for name, clients := range map[string][]string{"one client": {"a:"}, "two clients": {"a:", "b:"}, "no counters": {"u"}, "turned away": {"a:", turnedAwayClient}, "robbed": {robbedClient}} {
+	for name, clients := range map[string][]string{
+		"one client": {"a:"}, "two clients": {"a:", "b:"}, "no counters": {"u"}, "turned away": {"a:", turnedAwayClient},
+		"robbed": {robbedClient}, "no session, one client": {sessionless + ":"},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			v, start := onAnasBooking(t)
