@@ -192,6 +192,29 @@ A copy of the judge without that exception could judge 53, all sent with `stale=
 So `crew-33:303` of 998101 was `pending` at a voter, was answered T-4 from 12:00 at a cut-off camp, and committed with T-4 from 11:00. The first copy decides the id, and it records no answer.
 Two of the four were listed as changes, and the other two were cancelled by their crews. Two cut-off camps show it with one write and its retry. At that commit the known issues did not name it, and [the API](../docs/api.md#keep) said that such retries are `pending`.
 
+## After the last fixes, at afa039e9
+
+Somebody who had written no fix ran the saved judge on four new seeds, all on that commit, at a load of about 20 to 65. Nothing was run twice, and no run failed.
+
+| seed | flags | voters | commits | faults | violations |
+|-|-|-|-|-|-|
+| 999101 | | 3 | 70,480 | 78 | none |
+| 999102 | | 5 | 70,599 | 84 | none |
+| 999103 | `--link thin --flood 20000 --gap 1500ms` | 3 | 143,137 | 90 | none |
+| 999104 | `--archives 3` | 5 | 72,724 | 85 | none |
+
+All settled within 8 s. None reached "17 ... the answer to a retry after pending".
+The stricter judge in `check` found nothing more in these records. It judged 2,345 retries that had the token of a `pending` answer, and none was given a tentative result.
+Neither judge checks that `keep` holds for a retry at another replica without that token, which is the open part of [check-6](bug-keep-did-not-hold-a-retry-elsewhere.md).
+
+The judge allowed 137 writes that were lost with their only disk. It allowed 239 covers that broke as `archived`, 27 as `edited`, 12 as `released`, 4 as `diverted` and 2 as `same_site`.
+One more broke to another copy that had no token, which is the open part of rules-8.
+
+The self-test made a wide record with seed 778341, which passed, and caught all 90 lies in it. That was the only run with two devices or streams of changes.
+The 13 cases all passed. Of the 110 reproductions, 106 passed, and commit-3, upgrade-7, rules-7 and reads-11 stand as before.
+
+These runs have no thieves, revocations, restores of all voters or replicas of 0.1.0, so they don't test the mends of xthief-5, disk-22 and xvoters-8.
+
 ## The simulation's checks of holds
 
 Three of them raised false alarms with `--holds --thief`, which no test combined. `TestSeedsWithOptionsCombined` now does.
