@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"emberline/internal/bayou"
 	"emberline/internal/release"
 	"emberline/internal/state"
 )
@@ -738,4 +739,31 @@ func TestTheCauseOfAChangeDoesNotTurnOnAForgottenSlot(t *testing.T) {
 		s.tentatively(view, "a:3", during(nextWeek, asking("a:1", "C", "rejected")))
 	}
 	equal(t, "changes", changesFrom(camp, nextWeek.Start), changesFrom(voter, nextWeek.Start))
+}
+
+// The retry of a put commits first, with a fence that names the first copy and the move after it. An archive follows.
+func TestTheFirstCopyOfAForgottenWriteLiftsItsRetrysFence(t *testing.T) {
+	for _, c := range []struct {
+		name   string
+		copyIn bayou.Stream
+		want   state.Cause
+	}{{"the first copy", 2, state.CauseNone}, {"a copy that is not behind the fence", 3, state.CauseSuperseded}} {
+		s := newTelling(t)
+		put, retry := putAt("A", 45, -121), putAt("A", 45, -121)
+		retry.After = []bayou.Name{{Stream: 2, Seq: 2}}
+		s.write(s, "put:1", retry)
+		camp, voter := s.forgetful(10).Overlay(), s.Overlay()
+		again := &bayou.Write{Name: bayou.Name{Stream: c.copyIn, Seq: 1}, ID: "put:1", Body: put.Encode()}
+		result, _ := s.rules.Decide(camp, again)
+		camp.Apply(uint64(again.Stream), again.Seq, again.ID, result)
+		voter.Apply(uint64(again.Stream), again.Seq, again.ID, s.rules.Repeat(voter, again, true, nil))
+
+		move := Request{Op: Move, By: put.By, Resource: state.Resource{ID: "A", At: putAt("A", 46, -121).Resource.At}}
+		for where, view := range map[string]*state.Overlay{"camp": camp, "voter": voter} {
+			var res state.Result
+			result, _ := s.rules.Decide(view, &bayou.Write{Name: retry.After[0], ID: "move:1", Body: move.Encode()})
+			must(t, res.Decode(result))
+			equal(t, "the move at the "+where+" after "+c.name, res.Cause, c.want)
+		}
+	}
 }
