@@ -35,6 +35,8 @@ type knowledge struct {
 	spokenSince bool
 	// givenUp is set if the owner's cancel of a cancelled booking was rejected. Another that loses its id adds no doubt.
 	givenUp bool
+	// amendedTo is what the owner knew when a cancel failed that its session had followed with an amend. It may go by that still.
+	amendedTo []slot
 }
 
 // A mark is what the owner was given with one. It is fresh if it was read after all that the owner
@@ -111,7 +113,13 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 		if answer == client.Applied && outcome == client.Rejected && b.cancelled { // a rejection doesn't say that it is gone
 			known.givenUp = true
 		} else if answer == client.Applied {
-			*known = knowledge{doubtful: known.doubtful, spokenSince: known.spokenSince, pending: len(b.slots) > 0, awaited: w.ID}
+			before := known.slots
+			if !m.followed(subject{booking: id}, e, by) {
+				before = nil
+			} else if before == nil {
+				before = known.amendedTo
+			}
+			*known = knowledge{doubtful: known.doubtful, spokenSince: known.spokenSince, pending: len(b.slots) > 0, awaited: w.ID, amendedTo: before}
 		}
 	case outcome == client.Rejected && m.underWay(e.After) && answer != client.Rejected:
 		known.doubtful = true // an earlier amend may follow
@@ -123,7 +131,7 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 		known.foreseen = (!known.pending || known.foreseen) && countedBefore(w.ID, known.seen)
 		known.pending, known.awaited = true, w.ID
 	case answer == client.Booked:
-		known.slots, known.pending, known.passed = shown, false, false
+		known.slots, known.amendedTo, known.pending, known.passed = shown, nil, false, false
 	}
 	if b.author == by.Name {
 		known.surprised = known.surprised || !same(known.slots, b.slots)
@@ -210,7 +218,7 @@ func (m *Model) checkChange(c client.Change, b *record) error {
 		return fmt.Errorf("it was made as %+v", b.write.Book)
 	case known.doubtful, known.spokenSince:
 		return nil
-	case !same(was, known.slots):
+	case !same(was, known.slots) && (known.amendedTo == nil || !same(was, known.amendedTo)):
 		return fmt.Errorf("its owner knows %v", known.slots)
 	case same(was, b.slots) && !known.pending && !(known.surprised && (c.Cause == "edited" || m.cancelledUnawares(b))) && !(known.passed && len(b.slots) == 0):
 		if kinds = nil; known.passed {

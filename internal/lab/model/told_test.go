@@ -51,3 +51,30 @@ func TestACancelThatLosesItsIDAfterARejectedOneExcusesNoSilence(t *testing.T) {
 		}
 	}
 }
+
+// The session has made the amend after the cancel, so the owner may go by the amend's answer. It must be told in any case.
+func TestARejectedCancelThatAnAmendHasFollowedExcusesNoSilence(t *testing.T) {
+	crew, held, moved := &client.Author{Name: "ana", Rights: "crew"}, booked(slot("T-2", 1, 2, 0)), booked(slot("T-3", 1, 2, 0))
+	at := client.Position{Stream: "camp", Seq: 1}
+	for _, after := range [][]client.Position{{at}, nil} {
+		m := taken()
+		for _, e := range []client.Entry{
+			{By: crew, Write: book("b", need("T-2", 1, 2)), Shown: &client.Shown{Outcome: client.Booked, Slots: held.Slots}, Result: held},
+			{By: crew, Write: amend("a", "b", need("T-3", 1, 2)), After: after, Result: moved},
+			{By: crew, Position: at, Write: &client.Write{ID: "c", Cancel: &client.Cancel{Booking: "b", IfVersion: "b"}}, Result: client.Result{Outcome: client.Rejected}},
+		} {
+			if err := m.Commit(e); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if booking, _ := m.CheckChanges(nil); booking != "b" {
+			t.Errorf("with the amend after %v, the model accepts a list without the booking", after)
+		}
+		for _, was := range [][]client.Slot{held.Slots, moved.Slots} {
+			booking, _ := m.CheckChanges([]client.Change{{Booking: "b", Owner: "ana", Kind: client.ChangeMoved, Was: was, Now: moved.Slots}})
+			if accepted := booking != "b"; accepted != (after != nil && was[0] == held.Slots[0]) {
+				t.Errorf("with the amend after %v, it is %t that the model accepts %v as what the owner knew", after, accepted, was)
+			}
+		}
+	}
+}
