@@ -206,9 +206,16 @@ func (m *Model) put(e *client.Entry, by *client.Author) {
 
 // followed reports whether an entry's session has since changed a subject, with a write that committed first.
 func (m *Model) followed(s subject, e *client.Entry, by *client.Author) bool {
-	return slices.ContainsFunc(m.lastWords[s], func(l lastWord) bool {
-		return l.author == by.Name && (m.covers(l, e) && !countedBefore(l.id, e.Write.ID) || m.underWay(l.after) && countedBefore(e.Write.ID, l.id))
-	})
+	return slices.ContainsFunc(m.lastWords[s], func(l lastWord) bool { return m.follows(l, e, by) })
+}
+
+// followedBy is like followed, for the write with one id.
+func (m *Model) followedBy(id string, s subject, e *client.Entry, by *client.Author) bool {
+	return slices.ContainsFunc(m.lastWords[s], func(l lastWord) bool { return l.id == id && m.follows(l, e, by) })
+}
+
+func (m *Model) follows(l lastWord, e *client.Entry, by *client.Author) bool {
+	return l.author == by.Name && (m.covers(l, e) && !countedBefore(l.id, e.Write.ID) || m.underWay(l.after) && countedBefore(e.Write.ID, l.id))
 }
 
 // sessionSeq is where the positions in a numbered session begin.

@@ -35,8 +35,20 @@ type knowledge struct {
 	spokenSince bool
 	// givenUp is set if the owner's cancel of a cancelled booking was rejected. Another that loses its id adds no doubt.
 	givenUp bool
-	// amendedTo is what the owner knew when a cancel failed that its session had followed with an amend. It may go by that still.
+	// amend is the owner's last word, if that is an amend that was answered booked or pending.
+	amend string
+	// amendedTo is what the owner knew when a cancel failed that its session had followed with an amend. It goes by that still.
 	amendedTo []slot
+	// orGone is set if that came from a seen, which may have been made before the cancel or after it.
+	orGone bool
+}
+
+// was returns the slots that a change must give as those that the owner knew.
+func (k knowledge) was() []slot {
+	if k.amendedTo != nil {
+		return k.amendedTo
+	}
+	return k.slots
 }
 
 // A mark is what the owner was given with one. It is fresh if it was read after all that the owner
@@ -113,13 +125,11 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 		if answer == client.Applied && outcome == client.Rejected && b.cancelled { // a rejection doesn't say that it is gone
 			known.givenUp = true
 		} else if answer == client.Applied {
-			before := known.slots
-			if !m.followed(subject{booking: id}, e, by) {
-				before = nil
-			} else if before == nil {
-				before = known.amendedTo
+			before := *known
+			*known = knowledge{doubtful: known.doubtful, spokenSince: known.spokenSince, pending: len(b.slots) > 0, awaited: w.ID}
+			if s := (subject{booking: id}); m.followedBy(before.amend, s, e, by) || before.amend == "" && (before.acknowledged || before.orGone) && m.followed(s, e, by) {
+				known.amend, known.amendedTo, known.orGone = before.amend, before.was(), before.amend == "" || before.orGone
 			}
-			*known = knowledge{doubtful: known.doubtful, spokenSince: known.spokenSince, pending: len(b.slots) > 0, awaited: w.ID, amendedTo: before}
 		}
 	case outcome == client.Rejected && m.underWay(e.After) && answer != client.Rejected:
 		known.doubtful = true // an earlier amend may follow
@@ -132,6 +142,9 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 		known.pending, known.awaited = true, w.ID
 	case answer == client.Booked:
 		known.slots, known.amendedTo, known.pending, known.passed = shown, nil, false, false
+	}
+	if b.author == by.Name && w.Amend != nil && !repeated && answer != client.Rejected {
+		known.amend = w.ID
 	}
 	if b.author == by.Name {
 		known.surprised = known.surprised || !same(known.slots, b.slots)
@@ -218,8 +231,8 @@ func (m *Model) checkChange(c client.Change, b *record) error {
 		return fmt.Errorf("it was made as %+v", b.write.Book)
 	case known.doubtful, known.spokenSince:
 		return nil
-	case !same(was, known.slots) && (known.amendedTo == nil || !same(was, known.amendedTo)):
-		return fmt.Errorf("its owner knows %v", known.slots)
+	case !same(was, known.was()) && !(known.orGone && same(was, known.slots)):
+		return fmt.Errorf("its owner knows %v", known.was())
 	case same(was, b.slots) && !known.pending && !(known.surprised && (c.Cause == "edited" || m.cancelledUnawares(b))) && !(known.passed && len(b.slots) == 0):
 		if kinds = nil; known.passed {
 			kinds = append(kinds, client.ChangeAmended)

@@ -52,15 +52,25 @@ func TestACancelThatLosesItsIDAfterARejectedOneExcusesNoSilence(t *testing.T) {
 	}
 }
 
-// The session has made the amend after the cancel, so the owner may go by the amend's answer. It must be told in any case.
+// If the session has made the amend after the cancel, the owner goes by the amend's answer. It must be told in any case.
 func TestARejectedCancelThatAnAmendHasFollowedExcusesNoSilence(t *testing.T) {
 	crew, held, moved := &client.Author{Name: "ana", Rights: "crew"}, booked(slot("T-2", 1, 2, 0)), booked(slot("T-3", 1, 2, 0))
-	at := client.Position{Stream: "camp", Seq: 1}
-	for _, after := range [][]client.Position{{at}, nil} {
+	at, asBooked := client.Position{Stream: "camp", Seq: 1}, &client.Shown{Outcome: client.Booked, Slots: moved.Slots}
+	changes := []client.Change{{Kind: client.ChangeGained}, {Kind: client.ChangeMoved, Was: held.Slots}, {Kind: client.ChangeAmended, Was: moved.Slots}}
+	for name, story := range map[string]struct {
+		after []client.Position
+		shown *client.Shown
+		want  client.ChangeKind
+	}{
+		"pending":           {[]client.Position{at}, nil, client.ChangeMoved},
+		"booked":            {[]client.Position{at}, asBooked, client.ChangeAmended},
+		"rejected":          {[]client.Position{at}, &client.Shown{Outcome: client.Rejected}, client.ChangeGained},
+		"without a session": {nil, asBooked, client.ChangeGained},
+	} {
 		m := taken()
 		for _, e := range []client.Entry{
 			{By: crew, Write: book("b", need("T-2", 1, 2)), Shown: &client.Shown{Outcome: client.Booked, Slots: held.Slots}, Result: held},
-			{By: crew, Write: amend("a", "b", need("T-3", 1, 2)), After: after, Result: moved},
+			{By: crew, Write: amend("a", "b", need("T-3", 1, 2)), After: story.after, Shown: story.shown, Result: moved},
 			{By: crew, Position: at, Write: &client.Write{ID: "c", Cancel: &client.Cancel{Booking: "b", IfVersion: "b"}}, Result: client.Result{Outcome: client.Rejected}},
 		} {
 			if err := m.Commit(e); err != nil {
@@ -68,12 +78,13 @@ func TestARejectedCancelThatAnAmendHasFollowedExcusesNoSilence(t *testing.T) {
 			}
 		}
 		if booking, _ := m.CheckChanges(nil); booking != "b" {
-			t.Errorf("with the amend after %v, the model accepts a list without the booking", after)
+			t.Errorf("%s: the model accepts a list without the booking", name)
 		}
-		for _, was := range [][]client.Slot{held.Slots, moved.Slots} {
-			booking, _ := m.CheckChanges([]client.Change{{Booking: "b", Owner: "ana", Kind: client.ChangeMoved, Was: was, Now: moved.Slots}})
-			if accepted := booking != "b"; accepted != (after != nil && was[0] == held.Slots[0]) {
-				t.Errorf("with the amend after %v, it is %t that the model accepts %v as what the owner knew", after, accepted, was)
+		for _, c := range changes {
+			c.Booking, c.Owner, c.Now = "b", "ana", moved.Slots
+			booking, _ := m.CheckChanges([]client.Change{c})
+			if accepted := booking != "b"; accepted != (c.Kind == story.want) {
+				t.Errorf("%s: it is %t that the model accepts %v as what the owner knew", name, accepted, c.Was)
 			}
 		}
 	}
