@@ -14,6 +14,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 |-|-|
 | xvoters-8 | [A primary of release 0.1.0 lets a snapshot in that a restore has passed over](bug-a-primary-of-a-release-lets-a-passed-over-snapshot-in.md) |
 | replay-1 | [The retry of an earlier amend made a later one from another device fail](bug-a-retry-fenced-another-device.md) |
+| replay-2 | [At rules level 1, a retry makes its own session's later amend fail](bug-a-retry-fences-its-own-session-at-level-one.md) |
 | reads-11 | [Events told of an early result 18 s after a waiting client had it](bug-events-told-of-early-results-late.md) |
 | rules-7 | [An archive took a covered booking from a dark camp](bug-archive-took-a-covered-booking.md) |
 | rules-8, history-2 | [A covered booking was lost to its own retry](bug-cover-lost-to-its-own-retry.md) |
@@ -28,6 +29,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
 | xclients-7 | [`export` and `list` can miss a booking that moves twice while they run](bug-export-misses-a-booking-that-moves-twice.md) |
 | xreach-8 | [A change can go untold where a crew's writes share no session](bug-a-mark-is-ignored-where-views-disagree.md) |
+| sweep-3 | [A voter hangs up on commits that it has asked for](bug-a-voter-hangs-up-on-commits-that-it-asked-for.md) |
 | stall-2 | [Two restored voters wait for a commit that the third holds as a proposal](bug-two-restored-voters-wait-for-a-proposal.md) |
 | xvoters-10 | [A sound voter of release 0.1.0 was taken for one that a restore had passed over](bug-a-sound-voter-of-a-release-was-taken-for-passed-over.md) |
 | xvoters-1 | [A wiped voter holds two of release 0.1.0 back from the commit that it waits for](bug-a-wiped-voter-holds-those-of-a-release-back.md) |

@@ -156,3 +156,23 @@ func TestAnEarlierPutDoesNotMakeNewsOfAnAcknowledgedOutage(t *testing.T) {
 	s.expectResource(brokenAt("A", 44, "foam"))
 	s.expect("")
 }
+
+// A session amends twice, and then sends the first again at the office, with its token as it is by then.
+func TestARetryDoesNotFenceItsSessionsLaterAmendAtEitherLevel(t *testing.T) {
+	later := func(rules Rules) *state.Result {
+		s := telling{t, newPrimary()}
+		s.rules = rules
+		for _, id := range []string{"A", "B", "C"} {
+			s.write(t, "put:"+id, putAt(id, 44, -121))
+		}
+		s.write(s, "a:1", asking("", "A", "pending"))
+		s.at(office, "a:2", asking("a:1", "B", "pending"), upTo(laptop, 1), upTo(neighbour, 1))
+		return s.at(neighbour, "a:3", asking("a:1", "C", "pending"), upTo(laptop, 1))
+	}
+	equal(t, "at level 2", later(Rules{FirstLevel: 2}).Outcome, state.Booked)
+	var symptom error
+	if res := later(Rules{FirstLevel: 1}); res.Cause == state.CauseSuperseded {
+		symptom = fmt.Errorf("at level 1 the later amend is %s as %s", res.Outcome, res.Cause)
+	}
+	knownbug.Stands(t, "replay-2", symptom)
+}

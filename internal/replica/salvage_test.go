@@ -8,6 +8,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/commit"
+	"emberline/internal/knownbug"
 	"emberline/internal/state"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
@@ -121,4 +122,26 @@ func TestABaseThatARevokedVoterHasSignedIsNoProof(t *testing.T) {
 			t.Errorf("with the signer revoked (%t), the proof is %+v, and the link is closed: %t", revoked, l.proof, l.closed)
 		}
 	}
+}
+
+// The voter has asked the camp for its commits. It needs no more once it has the first, but the second is on its way.
+func TestAVoterKeepsItsLinkToACampWhoseCommitsItNoLongerNeeds(t *testing.T) {
+	g, log := install(t, office, office.Name), newTestPrimary()
+	g.cfg.Roster = commit.Roster{Epoch: 5, Voters: []commit.Voter{{Name: office.Name, Key: keyOf(office.Name)}}, Removed: []trust.KeyID{somePrimaryKey}}
+	g.cfg.Mark.Commit = 1
+	for g.switchOn(); !g.voter.salvaging() && g.now < time.Minute; {
+		g.pass(time.Second, nil)
+	}
+	next := func(id string) wire.Commits {
+		log.Accept(id, cancelBody, time.Unix(1e9, 0))
+		return wire.Commits{Block: log.commitAll()[0]}
+	}
+	l := g.say(g.hear(server, wire.Status{Commit: 1, Hops: 2}), next("ada:1"))
+	for g.voter.salvaging() && g.now < 2*time.Minute {
+		g.pass(100*time.Millisecond, nil)
+	}
+	if g.voter.salvaging() || l.closed {
+		t.Fatalf("setup: it is %t that the voter still fetches, and %t that the link is closed", g.voter.salvaging(), l.closed)
+	}
+	knownbug.Stands(t, "sweep-3", g.deliver(l, next("ada:2")))
 }
