@@ -215,6 +215,10 @@ The 13 cases all passed. Of the 110 reproductions, 106 passed, and commit-3, upg
 
 These runs have no thieves, revocations, restores of all voters or replicas of 0.1.0, so they don't test the mends of xthief-5, disk-22 and xvoters-8.
 
+Two small changes to the rules followed: the mend of [sweep-2](bug-a-camp-kept-the-fence-of-a-forgotten-retry.md), and one condition for an amend with a lower counter than its pending book.
+At d9ead2dd, which has both, somebody who had written no fix ran the saved judge once on each of 999201, 999202 (five voters), 999203 (`--archives 3`) and 999204 (both), and it found no violation in 286,810 commits and 320 faults.
+That reader could not break the first change, but the second can hide a change that afa039e9 listed, if [counters don't rise](../docs/changes.md): the book `a:9` is `pending`, its mark is read, the amend `a:2` is answered `booked` but rejected at commit, and a `seen` of that mark then ends the change.
+
 ## The simulation's checks of holds
 
 Three of them raised false alarms with `--holds --thief`, which no test combined. `TestSeedsWithOptionsCombined` now does.
