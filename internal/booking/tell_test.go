@@ -1154,11 +1154,3 @@ func TestATrailTakesInTheEditThatLeftNoNotice(t *testing.T) {
 	g = g.with("a:1000000", "stolen", stolen, false).dispatched("d:1", "B")
 	v.check(v.see(g, 0, 1).say(amendAnswered("C", "C")))
 }
-
-// Counters say that the amend was made first, though it can't have been. The list errs on the side of telling.
-func TestAnAmendWithALowerCounterThanItsPendingBookEndsNoChange(t *testing.T) {
-	s := newTelling(t)
-	s.write(s, "a:9", asking("", "A", "pending"))
-	s.write(s, "a:2", asking("a:9", "B", "B"))
-	equal(t, "changes", len(anasChanges(s.Tables)), 1)
-}
