@@ -1154,3 +1154,14 @@ func TestATrailTakesInTheEditThatLeftNoNotice(t *testing.T) {
 	g = g.with("a:1000000", "stolen", stolen, false).dispatched("d:1", "B")
 	v.check(v.see(g, 0, 1).say(amendAnswered("C", "C")))
 }
+
+// The book is the owner's first word, whatever the counters say.
+func TestAnAmendWithALowerCounterThanItsPendingBookOutdatesAMark(t *testing.T) {
+	s := newTelling(t)
+	s.dispatch("d:1", "", "B")
+	s.write(s, "a:9", asking("", "A", "pending"))
+	seen := seenOf(anasChanges(s.Tables)[0].Mark).copies[0]
+	s.write(s, "a:2", asking("a:9", "B", "B"))
+	s.write(s, "a:11", seen)
+	equal(t, "changes", len(anasChanges(s.Tables)), 1)
+}

@@ -133,7 +133,7 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 		}
 	case outcome == client.Rejected && m.underWay(e.After) && answer != client.Rejected:
 		known.doubtful = true // an earlier amend may follow
-	case known.pending && countedBefore(w.ID, known.awaited): // an earlier word, which ends no wait
+	case known.pending && known.awaited != id && countedBefore(w.ID, known.awaited): // an earlier word, which ends no wait. None is before the book
 	case known.pending && len(known.slots) == 0 && known.awaited != id && !countedBefore(known.awaited, w.ID): // it may be one
 	case known.surprised && slices.ContainsFunc(b.edits, func(id string) bool { return countedBefore(w.ID, id) }):
 		known.doubtful = true // an earlier word too, which may or may not end the surprise
