@@ -397,3 +397,8 @@ It too failed only P7, with 114.6 s where the links needed 63.8, and 27 and 28 M
 - **An urgent write walks all of its replica's waiting writes,** at least twice. That took up to 0.5 s, and is the only such step at a running laptop that grew with the backlog.
 
 So three or four such steps in a row on a starved machine would explain that pause. We can't show that they did, since that run's stacks were not taken. Every request at a replica waits for them alike, and none waits for its session.
+
+## Two short runs after the last fixes
+
+Both ran once at afa039e9, on a busy machine. `torture --fenced --duration 3m --seed 1403` had 114 faults and no violation, and excused only 721 of 316,051 acknowledged writes, so it does speak for P1.
+`torture --from` 0.1.0 with `--duration 3m --rate 200 --backlog 4000 --seed 7` had 169 faults and **one violation**, at rules level 1, which is [replay-2](bug-a-retry-fences-its-own-session-at-level-one.md).

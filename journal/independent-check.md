@@ -217,7 +217,7 @@ These runs have no thieves, revocations, restores of all voters or replicas of 0
 
 Two small changes to the rules followed: the mend of [sweep-2](bug-a-camp-kept-the-fence-of-a-forgotten-retry.md), and one condition for an amend with a lower counter than its pending book.
 At d9ead2dd, which has both, somebody who had written no fix ran the saved judge once on each of 999201, 999202 (five voters), 999203 (`--archives 3`) and 999204 (both), and it found no violation in 286,810 commits and 320 faults.
-That reader could not break the first change, but the second can hide a change that afa039e9 listed, if [counters don't rise](../docs/changes.md): the book `a:9` is `pending`, its mark is read, the amend `a:2` is answered `booked` but rejected at commit, and a `seen` of that mark then ends the change.
+That reader could not break the first change, but the second can hide a change that afa039e9 listed, if [counters don't rise](../docs/changes.md): the book `a:9` is `pending`, its mark is read, the amend `a:2` is answered `booked` but rejected at commit, and a `seen` of that mark then ends the change. So we undid it. It had made no difference where counters rise, as they do in this check.
 
 ## The simulation's checks of holds
 

@@ -89,6 +89,19 @@ At ae0db0e, 25,000 new seeds from 25,000,001 all passed, and the slowest settled
 
 ### The last sweep
 
+At afa039e9, 10,080 new seeds ran, 90 for each of the 112 combinations of the flags. **Three failed,** and all three pass now.
+
+- `--from 52023069 --owners --thief --holds --seasons` showed [sweep-2](bug-a-camp-kept-the-fence-of-a-forgotten-retry.md), whose mend is the only change to the product since.
+- In `--from 52007022 --thief --holds --seasons` a rejected cancel committed after an amend that its session had made later. The model took the cancel for the last word, and so wanted another `was`.
+  It now goes by the amend. A second reader found our first form of that too loose, and made it demand one `was`, unless a `seen` came between. It demands a listing in the same of 34,077 enumerated stories as before.
+  In 1,733 of those it still objects to the product, as it always did. Where we read them, it passes over an amend that commits after such a cancel, so a rare seed could raise a false alarm.
+- In `--from 52062086 --owners --squatters --movers --thief --holds` an amend had a lower counter than its own pending book, and the model took it for the earlier word. We first had the product list it too.
+  That could hide a change, as `booking.TestAnAmendWithALowerCounterThanItsPendingBookOutdatesAMark` shows, so we undid it, and the model now knows that the book is the first word.
+
+Smaller sweeps beside that one showed [xorder-6](bug-an-urgent-write-waits-for-a-camp-that-is-gone.md) again, [sweep-3](bug-a-voter-hangs-up-on-commits-that-it-asked-for.md) and [sweep-4](bug-an-acknowledged-cancel-is-listed-once-more.md), which are open.
+
+### Earlier sweeps
+
 At 7c9662d, 5,040 new seeds ran over the 112 combinations of the flags, and three failed. They showed [wave-5](bug-a-pending-retry-of-a-cancel-was-not-recorded.md) and [wave-6](bug-a-camp-gave-a-change-another-cause.md), which are mended, and [xorder-6](bug-an-urgent-write-waits-for-a-camp-that-is-gone.md), which is open.
 
 Then 10,080 more ran, 90 for each combination: 4,860 at f8d013d, and 5,220 at 8bd5fff, which undid one condition. **Two failed.** The mend of disk-22 has changed the runs of both, so use ebdf4a1f to see them.

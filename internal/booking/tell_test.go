@@ -1165,3 +1165,22 @@ func TestAnAmendWithALowerCounterThanItsPendingBookOutdatesAMark(t *testing.T) {
 	s.write(s, "a:11", seen)
 	equal(t, "changes", len(anasChanges(s.Tables)), 1)
 }
+
+// Every answer that ana has had says that the booking is gone, and so does the mark that she sends.
+func TestAnAcknowledgedCancelIsNotListedAgainAfterTheOwnersRetriedOne(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "A", "pending"))
+	s.write(s, "d:1", Request{Op: Cancel, By: dispatcher, Booking: "a:1"})
+	seen := func() Request { return seenOf(anasChanges(s.Tables)[0].Mark).copies[0] }
+	first := seen()
+	s.write(s, "a:2", cancelling(state.Rejected))
+	s.retry("a:2", cancelling(state.Applied))
+	s.write(s, "a:3", first)
+	var symptom error
+	if changes := anasChanges(s.Tables); len(changes) > 0 {
+		symptom = fmt.Errorf("the booking is listed once more, as %s", changes[0].Kind)
+		s.write(s, "a:4", seen())
+		s.expect("")
+	}
+	knownbug.Stands(t, "sweep-4", symptom)
+}
