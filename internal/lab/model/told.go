@@ -37,6 +37,8 @@ type knowledge struct {
 	givenUp bool
 	// amend is the owner's last word, if that is an amend that was answered booked or pending.
 	amend string
+	// granted is the owner's latest amend that was booked, whatever it was answered.
+	granted string
 	// amendedTo is what the owner knew when a cancel failed that its session had followed with an amend. It goes by that still.
 	amendedTo []slot
 	// orGone is set if that came from a seen, which may have been made before the cancel or after it.
@@ -133,7 +135,8 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 		}
 	case outcome == client.Rejected && m.underWay(e.After) && answer != client.Rejected:
 		known.doubtful = true // an earlier amend may follow
-	case known.pending && known.awaited != id && countedBefore(w.ID, known.awaited): // an earlier word, which ends no wait. None is before the book
+	case known.pending && countedBefore(w.ID, known.awaited) && (known.awaited != id || countedBefore(w.ID, known.granted)):
+		// An earlier word ends no wait. None is before the book, but it may be before an amend that has left the owner waiting.
 	case known.pending && len(known.slots) == 0 && known.awaited != id && !countedBefore(known.awaited, w.ID): // it may be one
 	case known.surprised && slices.ContainsFunc(b.edits, func(id string) bool { return countedBefore(w.ID, id) }):
 		known.doubtful = true // an earlier word too, which may or may not end the surprise
@@ -145,6 +148,9 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 	}
 	if b.author == by.Name && w.Amend != nil && !repeated && answer != client.Rejected {
 		known.amend = w.ID
+	}
+	if b.author == by.Name && w.Amend != nil && outcome == client.Booked && !countedBefore(w.ID, known.granted) {
+		known.granted = w.ID
 	}
 	if b.author == by.Name {
 		known.surprised = known.surprised || !same(known.slots, b.slots)

@@ -89,3 +89,49 @@ func TestARejectedCancelThatAnAmendHasFollowedExcusesNoSilence(t *testing.T) {
 		}
 	}
 }
+
+// The book is the owner's first word, whatever its counter. Counters still order the amends among themselves.
+func TestAnAmendIsALaterWordThanItsPendingBook(t *testing.T) {
+	crew, held, moved := &client.Author{Name: "ana", Rights: "crew"}, booked(slot("T-2", 1, 2, 0)), booked(slot("T-3", 1, 2, 0))
+	pending, asBooked := &client.Shown{Outcome: client.Pending}, &client.Shown{Outcome: client.Booked, Slots: moved.Slots}
+	other := &client.Shown{Outcome: client.Booked, Slots: []client.Slot{slot("T-4", 1, 2, 1)}}
+	move := func(id string, shown *client.Shown) client.Entry {
+		return client.Entry{By: crew, Write: amend(id, "a:25", need("T-3", 1, 2, client.Fallback{Resource: "T-4"})), Shown: shown, Result: moved}
+	}
+	lists := map[string][]client.Change{
+		"nothing": nil,
+		"gained":  {{Kind: client.ChangeGained}},
+		"moved":   {{Kind: client.ChangeMoved, Was: other.Slots}},
+		"amended": {{Kind: client.ChangeAmended, Was: moved.Slots}},
+	}
+	for name, story := range map[string]struct {
+		amends []client.Entry
+		want   string
+	}{
+		"as shown":                     {[]client.Entry{move("a:10", asBooked)}, "nothing"},
+		"otherwise than shown":         {[]client.Entry{move("a:10", other)}, "moved"},
+		"pending":                      {[]client.Entry{move("a:10", pending)}, "gained"},
+		"answered rejected":            {[]client.Entry{move("a:10", &client.Shown{Outcome: client.Rejected})}, "gained"},
+		"before a pending amend":       {[]client.Entry{move("a:30", pending), move("a:10", asBooked)}, "gained"},
+		"before a lower pending one":   {[]client.Entry{move("a:15", pending), move("a:10", asBooked)}, "gained"},
+		"before one answered rejected": {[]client.Entry{move("a:30", &client.Shown{Outcome: client.Rejected}), move("a:10", asBooked)}, "gained"},
+		"and then a pending one":       {[]client.Entry{move("a:10", asBooked), move("a:15", pending)}, "amended"},
+	} {
+		m := taken()
+		first := client.Entry{By: crew, Write: book("a:25", need("T-2", 1, 2)), Shown: pending, Result: held}
+		for _, e := range append([]client.Entry{first}, story.amends...) {
+			if err := m.Commit(e); err != nil {
+				t.Fatalf("%s: %v", name, err)
+			}
+		}
+		for listed, changes := range lists {
+			for i := range changes {
+				changes[i].Booking, changes[i].Owner, changes[i].Now = "a:25", "ana", moved.Slots
+			}
+			booking, _ := m.CheckChanges(changes)
+			if accepted := booking != "a:25"; accepted != (listed == story.want) {
+				t.Errorf("%s: it is %t that the model accepts a list with %s", name, accepted, listed)
+			}
+		}
+	}
+}
