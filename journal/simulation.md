@@ -97,6 +97,7 @@ At afa039e9, 10,080 new seeds ran, 90 for each of the 112 combinations of the fl
   In 1,733 of those it still objects to the product, as it always did. Where we read them, it passes over an amend that commits after such a cancel, so a rare seed could raise a false alarm.
 - In `--from 52062086 --owners --squatters --movers --thief --holds` an amend had a lower counter than its own pending book, and the model took it for the earlier word. We first had the product list it too.
   That could hide a change, as `booking.TestAnAmendWithALowerCounterThanItsPendingBookOutdatesAMark` shows, so we undid it, and the model now knows that the book is the first word.
+  A second reader tightened a neighbouring case. If an edit with a higher counter that changed nothing comes between, the model now demands nothing, as it already did after a book with a low counter.
 
 Smaller sweeps beside that one showed [xorder-6](bug-an-urgent-write-waits-for-a-camp-that-is-gone.md) again, [sweep-3](bug-a-voter-hangs-up-on-commits-that-it-asked-for.md) and [sweep-4](bug-an-acknowledged-cancel-is-listed-once-more.md), which are open.
 
