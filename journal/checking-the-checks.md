@@ -350,3 +350,9 @@ Two things lie outside the model. A roster counts once it is committed, applied 
 
 We looked for a wait that never ends. Groups of one, three and five, idle or busy, with learners, changes of voters, and restarts or cuts between the two entries, all went on in 450 runs.
 `TestIdleGroupGoesOnAfterFaultsBetweenTheFirstEntriesOfARestore` keeps some of them. Beside 0.1.0 we found [a fork](bug-a-voter-of-a-release-vouched-for-no-leap.md) and [a stall](bug-a-sound-voter-of-a-release-was-taken-for-passed-over.md).
+
+## The cost of a new link
+
+`sim.TestIdleLinkIsQuietAfterTenThousandRestarts` allowed a camp server's restart 10,000 bytes, to show that a link doesn't name dead streams. It began to fail at afa039e9, which changed only the booking rules, with 13,034.
+In that run the server linked to two voters, where it had cost 6,816 bytes before. Three more restarts at that commit took 5,461 to 7,751. So the test was measuring how many voters a server happens to dial.
+It now allows at most two links, and 7,500 bytes for each. That is less than before for each link, but more for a restart that makes two. Its seed and its load are as they were.

@@ -242,13 +242,22 @@ func TestIdleLinkIsQuietAfterTenThousandRestarts(t *testing.T) {
 	f.run(10 * time.Second)
 	f.expectIdle()
 
-	// Nor does a new link have to name them.
+	// Nor does a new link have to name them. A server that starts may link to more than one voter before it settles on one.
 	camp.up.carried, camp.down.carried = 0, 0
 	camp.server.crash()
 	camp.server.start()
-	f.run(10 * time.Second)
-	if spent := camp.up.carried + camp.down.carried; spent > starts {
-		t.Errorf("a restart costs %d bytes, more than one for each dead stream", spent)
+	linked := map[string]bool{}
+	for range 200 {
+		f.run(50 * time.Millisecond)
+		for _, l := range camp.server.process.reporter().Status().Links {
+			if l.Site != camp.name {
+				linked[l.Peer] = true
+			}
+		}
+	}
+	const linkBytesMax = starts * 3 / 4
+	if spent := camp.up.carried + camp.down.carried; len(linked) == 0 || len(linked) > 2 || spent > len(linked)*linkBytesMax {
+		t.Errorf("a restart costs %d bytes on %d links, and each may take %d", spent, len(linked), linkBytesMax)
 	}
 }
 
