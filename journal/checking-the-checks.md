@@ -354,5 +354,6 @@ We looked for a wait that never ends. Groups of one, three and five, idle or bus
 ## The cost of a new link
 
 `sim.TestIdleLinkIsQuietAfterTenThousandRestarts` allowed a camp server's restart 10,000 bytes, to show that a link doesn't name dead streams. It began to fail at afa039e9, which changed only the booking rules, with 13,034.
-In that run the server linked to two voters, where it had cost 6,816 bytes before. Three more restarts at that commit took 5,461 to 7,751. So the test was measuring how many voters a server happens to dial.
-It now allows at most two links, and 7,500 bytes for each. That is less than before for each link, but more for a restart that makes two. Its seed and its load are as they were.
+We first blamed a second link, and set a limit for each. A second reader showed that there are always two, so that this had only raised the limit, and we undid it.
+What varies is how many of the server's overlapping dials connect. Before and after that commit, a restart costs about 2,200 bytes and 1,090 for each connection, and the failing run made ten. The commit before it broke the old limit too, in 4 of 36 restarts with six seeds.
+The test now has that reader's limit, of 3,000 bytes and 1,200 for each connection. That is tighter up to five connections, and leaves at most 2,000 bytes for the dead streams in the runs that we counted. Its seed and its load are as they were.

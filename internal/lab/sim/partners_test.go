@@ -242,22 +242,20 @@ func TestIdleLinkIsQuietAfterTenThousandRestarts(t *testing.T) {
 	f.run(10 * time.Second)
 	f.expectIdle()
 
-	// Nor does a new link have to name them. A server that starts may link to more than one voter before it settles on one.
+	// Nor does a new link have to name them. A server's dials overlap, so chance decides how many connections it makes.
+	hellos, before := 0, f.overhear
+	f.overhear = func(from, to *machine, m wire.Message) {
+		if _, ok := m.(wire.Hello); ok && (from.site == camp) != (to.site == camp) {
+			hellos++
+		}
+		before(from, to, m)
+	}
 	camp.up.carried, camp.down.carried = 0, 0
 	camp.server.crash()
 	camp.server.start()
-	linked := map[string]bool{}
-	for range 200 {
-		f.run(50 * time.Millisecond)
-		for _, l := range camp.server.process.reporter().Status().Links {
-			if l.Site != camp.name {
-				linked[l.Peer] = true
-			}
-		}
-	}
-	const linkBytesMax = starts * 3 / 4
-	if spent := camp.up.carried + camp.down.carried; len(linked) == 0 || len(linked) > 2 || spent > len(linked)*linkBytesMax {
-		t.Errorf("a restart costs %d bytes on %d links, and each may take %d", spent, len(linked), linkBytesMax)
+	f.run(10 * time.Second)
+	if spent, connections := camp.up.carried+camp.down.carried, hellos/2; connections == 0 || spent > 3000+1200*connections {
+		t.Errorf("a restart costs %d bytes, more than its %d connections explain", spent, connections)
 	}
 }
 
