@@ -219,6 +219,30 @@ Two small changes to the rules followed: the mend of [sweep-2](bug-a-camp-kept-t
 At d9ead2dd, which has both, somebody who had written no fix ran the saved judge once on each of 999201, 999202 (five voters), 999203 (`--archives 3`) and 999204 (both), and it found no violation in 286,810 commits and 320 faults.
 That reader could not break the first change, but the second can hide a change that afa039e9 listed, if [counters don't rise](../docs/changes.md): the book `a:9` is `pending`, its mark is read, the amend `a:2` is answered `booked` but rejected at commit, and a `seen` of that mark then ends the change. So we undid it. It had made no difference where counters rise, as they do in this check.
 
+## At 500f73c4
+
+Somebody who had written no fix ran the saved judge on four new seeds, all on that commit, at a load of about 5 to 40. Nothing was run twice, and no run failed.
+
+| seed | flags | voters | commits | faults | violations |
+|-|-|-|-|-|-|
+| 1000101 | | 3 | 68,285 | 85 | none |
+| 1000102 | | 5 | 69,954 | 75 | none |
+| 1000103 | `--link thin --flood 20000 --gap 1500ms` | 3 | 97,794 | 100 | none |
+| 1000104 | `--archives 3` | 3 | 72,942 | 78 | none |
+
+All settled within 7 s. None reached "17 ... the answer to a retry after pending". The stricter judge in `check` found nothing more in these records.
+The judge allowed 202 writes that were lost with their only disk. It allowed 225 covers that broke as `archived`, 39 as `edited`, 9 as `released`, 7 as `diverted` and 2 as `same_site`, and 3 that broke to another copy.
+
+A copy of the judge then looked at cases that it leaves out, and showed no new bug.
+
+- With those 3, 30 covers broke to another write under the same id. All were those of rivals, who share ids and send no token. That is the open part of rules-8, or an id that doesn't say whose it is.
+- Of 915 writes with `keep` that were sent again and whose first slots were still free, 3 got other slots. Each went to a second replica without a token, and got what it was answered there. That is the open part of check-6.
+- Every booking that was missing from its owner's last list stood as that owner had been shown it at some time, also where a disk or an answer had been lost. No amend took effect after a later one of its author.
+- Without `stale=ok`, 30 retries of a write that the session had seen committed were answered `pending`, which the API allows. No such read went back.
+- 14 reads got 503, "the replica has stopped", from a camp's replica that was starting over from the base of an archive. A read may be refused, but those words and the error in its log make it seem worse than it is.
+
+These runs have no thieves, upgrades, changes of voters, second devices or streams of changes.
+
 ## The simulation's checks of holds
 
 Three of them raised false alarms with `--holds --thief`, which no test combined. `TestSeedsWithOptionsCombined` now does.
