@@ -41,14 +41,13 @@ func (l *Log) Unanswered() int {
 	return l.tail.runs(l.Final).writes()
 }
 
-// UnansweredWrites yields those writes, in no order.
-func (l *Log) UnansweredWrites() iter.Seq[*Write] {
-	return func(yield func(*Write) bool) {
+// UnansweredRuns yields the first of those writes in each stream, and the Seq of the last. The tail has all between
+// them, since its only holes are where commits have overtaken it.
+func (l *Log) UnansweredRuns() iter.Seq2[Name, uint64] {
+	return func(yield func(Name, uint64) bool) {
 		for _, run := range l.tail.runs(l.Final) {
-			for _, h := range run {
-				if !yield(h.Write) {
-					return
-				}
+			if !yield(run[0].Name, run[len(run)-1].Seq) {
+				return
 			}
 		}
 	}

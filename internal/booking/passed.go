@@ -2,7 +2,6 @@ package booking
 
 import (
 	"encoding/binary"
-	"hash/crc32"
 	"maps"
 	"slices"
 	"strings"
@@ -20,19 +19,26 @@ import (
 const marksMax = 128
 
 // A mark stands for a name or an id. Two may have the same one, which only makes a write wait for nothing.
-func markOf(s string) uint16 { return uint16(crc32.ChecksumIEEE([]byte(s))) }
+func markOf(s string) uint16 { return uint16(sumOf(s)) }
 
 // passedHint returns the hint for an urgent write with some id, or nothing if its backlog can free no slot.
 func (b *Backlog) passedHint(id string) string {
-	last, marks := bayou.Vector{}, map[uint16]bool{}
-	var req Request
-	for w := range b.Writes {
-		if w.ID == id || !mayFree(w.Body) || req.Decode(w.Body) != nil {
-			continue
-		}
-		last[w.Stream] = max(last[w.Stream], w.Seq)
-		for _, name := range req.actsOn() {
-			marks[markOf(name)] = true
+	var marks []uint16
+	var marked [1 << 16]bool
+	last := bayou.Vector{}
+	for stream, keys := range b.keys(markKeys) {
+		found := false
+		for _, k := range slices.Backward(keys) {
+			if found && len(marks) > marksMax {
+				break
+			}
+			if found && marked[k.sum] || b.Writes.Find(bayou.Name{Stream: stream, Seq: k.seq}).ID == id {
+				continue
+			}
+			found, last[stream] = true, max(last[stream], k.seq)
+			if !marked[k.sum] {
+				marked[k.sum], marks = true, append(marks, uint16(k.sum))
+			}
 		}
 	}
 	if len(last) == 0 {
@@ -43,7 +49,8 @@ func (b *Backlog) passedHint(id string) string {
 		hint = binary.AppendUvarint(binary.AppendUvarint(hint, uint64(s)), last[s])
 	}
 	if len(marks) <= marksMax {
-		for _, m := range slices.Sorted(maps.Keys(marks)) {
+		slices.Sort(marks)
+		for _, m := range marks {
 			hint = binary.BigEndian.AppendUint16(hint, m)
 		}
 	}
@@ -70,16 +77,24 @@ func (r *Request) actsOn() []string {
 // isFull reports whether the primary may have as many of a replica's writes waiting as it allows. None waits before one with the hint.
 func (b *Backlog) isFull(origin state.Credential, level release.Level) bool {
 	var req Request
-	n, hinted := 0, map[bayou.Stream]bool{}
-	for w := range b.Writes {
-		if !IsUrgent(w) || req.Decode(w.Body) != nil || req.By.Via != origin {
-			continue
-		}
-		if hint, _ := req.Field(tagPassed, level); hint != "" || hinted[w.Stream] {
-			n, hinted[w.Stream] = n+1, true
+	n, sum := 0, sumOf(string(origin.ID[:]))
+	for stream, keys := range b.keys(originKeys) {
+		hinted := false
+		for _, k := range keys {
+			if k.sum != sum || !k.hinted && !hinted {
+				continue
+			}
+			if w := b.Writes.Find(bayou.Name{Stream: stream, Seq: k.seq}); req.Decode(w.Body) != nil || req.By.Via != origin {
+				continue
+			}
+			if hint, _ := req.Field(tagPassed, level); hint != "" || hinted {
+				if n, hinted = n+1, true; n >= bayou.WaitingMax {
+					return true
+				}
+			}
 		}
 	}
-	return n >= bayou.WaitingMax
+	return false
 }
 
 // Awaits implements bayou.Rules.

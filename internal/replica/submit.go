@@ -161,7 +161,7 @@ func (sv *Service) goesAhead(ticket *Ticket, o *offers, prior *priorCopy, s *Ses
 		return false
 	}
 	backlog := booking.Backlog{
-		Committed: sv.db.log.Tables(), Behind: !o.open || sub.StaleOK && !sv.canOffer(s, false), Writes: sv.db.log.UnansweredWrites(),
+		Committed: sv.db.log.Tables(), Behind: !o.open || sub.StaleOK && !sv.canOffer(s, false), Writes: sv.db.log, Index: &sv.db.waiting,
 		InSession: func(n bayou.Name) bool {
 			return slices.ContainsFunc(s.Writes, func(last bayou.Name) bool { return last.Stream == n.Stream && last.Seq >= n.Seq })
 		},

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -407,6 +408,28 @@ func TestAWaitingChangeCanBeSentAgainAsUrgent(t *testing.T) {
 			if why := g.submit(new(Session), urgently("new", r)).Queued(); (why == "") != alone {
 				t.Errorf("for a %s that is its booking's only change (%t), the reason to queue is %q", r.Op, alone, why)
 			}
+		}
+	}
+}
+
+// Every other request waits while an urgent write is judged. To decode a dispatcher's cancel and
+// name its booking allocates, so allocations count the waiting writes that a step reads.
+func TestAnUrgentWriteDoesNotReadALongBacklogUnderTheLock(t *testing.T) {
+	const waiting = 40_000
+	g, divert := newReturning(t, sending("old", bookingT14)), bookingT14
+	divert.Divert = []string{"old"}
+	for i := range waiting {
+		g.db.log.Accept(fmt.Sprint("own:", i), byAdmin(booking.Request{Op: booking.Cancel, Booking: fmt.Sprint("gone:", i)}), g.Wall())
+	}
+	g.pass(time.Second, func() { _ = g.read(Session{}, Tentative) })
+	g.submit(new(Session), sending("divert", divert))
+	for _, sub := range []Submission{urgently("first", bookingAt(600)), urgently("second", bookingAt(900)), urgently("divert", divert)} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		why := g.submit(new(Session), sub).Queued()
+		runtime.ReadMemStats(&after)
+		if n := after.Mallocs - before.Mallocs; why != "" || n > waiting/10 {
+			t.Errorf("%q has made %d allocations, and its reason to queue is %q", sub.ID, n, why)
 		}
 	}
 }

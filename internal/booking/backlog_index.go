@@ -1,0 +1,120 @@
+package booking
+
+import (
+	"cmp"
+	"hash/crc32"
+	"iter"
+	"slices"
+
+	"emberline/internal/bayou"
+)
+
+// Unanswered is the part of a bayou.Log that has the writes without a final result.
+type Unanswered interface {
+	UnansweredRuns() iter.Seq2[bayou.Name, uint64]
+	Find(bayou.Name) *bayou.Write
+}
+
+// A BacklogIndex has a few keys for each waiting write of one log. An urgent write is judged under the replica's
+// lock, where to read a long backlog would hold up every other request. So it reads only the writes whose keys fit.
+// The zero value is empty, and no decision depends on how much it has.
+type BacklogIndex struct {
+	streams map[bayou.Stream]*streamIndex
+}
+
+type streamIndex struct {
+	first, next uint64 // it covers the writes from one Seq up to the other
+	keys        [keyKinds][]writeKey
+}
+
+type keyKind int
+
+const (
+	originKeys keyKind = iota // the replica of an urgent write
+	markKeys                  // each mark of a write that may free a slot
+	authorKeys                // the author of such a write
+	nameKeys                  // the id of any write, and all that it names
+	keyKinds
+)
+
+type writeKey struct {
+	seq    uint64
+	sum    uint32
+	hinted bool // for originKeys: the write has a tagPassed
+}
+
+func sumOf(s string) uint32 { return crc32.ChecksumIEEE([]byte(s)) }
+
+// Update forgets the writes that wait no longer, and reads up to limit of those that it lacks.
+func (x *BacklogIndex) Update(log Unanswered, limit int) {
+	var req Request
+	streams := make(map[bayou.Stream]*streamIndex, len(x.streams))
+	for first, last := range log.UnansweredRuns() {
+		s := x.streams[first.Stream]
+		if s == nil || first.Seq < s.first || first.Seq >= s.next { // writes wait again if their receipts prove false
+			s = &streamIndex{next: first.Seq}
+		}
+		s.forgetBefore(first.Seq)
+		for ; s.next <= last && limit > 0; s.next, limit = s.next+1, limit-1 {
+			s.add(log.Find(bayou.Name{Stream: first.Stream, Seq: s.next}), &req)
+		}
+		streams[first.Stream] = s
+	}
+	x.streams = streams
+}
+
+func (s *streamIndex) forgetBefore(seq uint64) {
+	s.first = seq
+	for kind, keys := range s.keys {
+		i, _ := slices.BinarySearchFunc(keys, seq, func(k writeKey, seq uint64) int { return cmp.Compare(k.seq, seq) })
+		s.keys[kind] = keys[i:]
+	}
+}
+
+func (s *streamIndex) add(w *bayou.Write, req *Request) {
+	put := func(kind keyKind, sum uint32) { s.keys[kind] = append(s.keys[kind], writeKey{seq: w.Seq, sum: sum}) }
+	put(nameKeys, sumOf(w.ID))
+	frees := mayFree(w.Body)
+	if frees {
+		put(authorKeys, sumOf(split(w.Body).name))
+	}
+	if req.Decode(w.Body) != nil {
+		return
+	}
+	for _, name := range req.named() {
+		put(nameKeys, sumOf(name))
+	}
+	if frees {
+		for _, name := range req.actsOn() {
+			put(markKeys, uint32(markOf(name)))
+		}
+	}
+	if IsUrgent(w) {
+		s.keys[originKeys] = append(s.keys[originKeys], writeKey{w.Seq, sumOf(string(req.By.Via.ID[:])), attributeOf(w.Body, tagPassed) != ""})
+	}
+}
+
+// keys yields the keys of one kind for the whole backlog. Each stream's are in order.
+func (b *Backlog) keys(kind keyKind) iter.Seq2[bayou.Stream, []writeKey] {
+	return func(yield func(bayou.Stream, []writeKey) bool) {
+		for stream, s := range b.Index.streams {
+			if !yield(stream, s.keys[kind]) {
+				return
+			}
+		}
+	}
+}
+
+// withKey yields the names of the waiting writes that have some key, and of a few that only share its sum.
+func (b *Backlog) withKey(kind keyKind, key string) iter.Seq[bayou.Name] {
+	return func(yield func(bayou.Name) bool) {
+		sum := sumOf(key)
+		for stream, keys := range b.keys(kind) {
+			for _, k := range keys {
+				if k.sum == sum && !yield(bayou.Name{Stream: stream, Seq: k.seq}) {
+					return
+				}
+			}
+		}
+	}
+}

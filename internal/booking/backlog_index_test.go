@@ -1,0 +1,203 @@
+package booking
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"emberline/internal/bayou"
+	"emberline/internal/release"
+	"emberline/internal/state"
+)
+
+// A plainBacklog answers each question by reading all its waiting writes.
+type plainBacklog struct {
+	streams map[bayou.Stream][]*bayou.Write
+	final   bayou.Vector
+	reads   int // by Find
+}
+
+func newPlainBacklog() *plainBacklog {
+	return &plainBacklog{streams: map[bayou.Stream][]*bayou.Write{}, final: bayou.Vector{}}
+}
+
+func (p *plainBacklog) add(s bayou.Stream, id, body string) {
+	p.streams[s] = append(p.streams[s], &bayou.Write{Name: bayou.Name{Stream: s, Seq: uint64(len(p.streams[s]) + 1)}, ID: id, Body: body})
+}
+
+func (p *plainBacklog) UnansweredRuns() iter.Seq2[bayou.Name, uint64] {
+	return func(yield func(bayou.Name, uint64) bool) {
+		for _, s := range slices.Sorted(maps.Keys(p.streams)) {
+			if last := uint64(len(p.streams[s])); p.final[s] < last && !yield(bayou.Name{Stream: s, Seq: p.final[s] + 1}, last) {
+				return
+			}
+		}
+	}
+}
+
+func (p *plainBacklog) Find(n bayou.Name) *bayou.Write {
+	p.reads++
+	return p.streams[n.Stream][p.final[n.Stream]:][n.Seq-p.final[n.Stream]-1]
+}
+
+func (p *plainBacklog) waiting() (writes []*bayou.Write) {
+	for s, run := range p.streams {
+		writes = append(writes, run[p.final[s]:]...)
+	}
+	return writes
+}
+
+func (p *plainBacklog) passedHint(id string) string {
+	last, marks := bayou.Vector{}, map[uint16]bool{}
+	var req Request
+	for _, w := range p.waiting() {
+		if w.ID == id || !mayFree(w.Body) || req.Decode(w.Body) != nil {
+			continue
+		}
+		last[w.Stream] = max(last[w.Stream], w.Seq)
+		for _, name := range req.actsOn() {
+			marks[markOf(name)] = true
+		}
+	}
+	if len(last) == 0 {
+		return ""
+	}
+	hint := binary.AppendUvarint(nil, uint64(len(last)))
+	for _, s := range slices.Sorted(maps.Keys(last)) {
+		hint = binary.AppendUvarint(binary.AppendUvarint(hint, uint64(s)), last[s])
+	}
+	if len(marks) <= marksMax {
+		for _, m := range slices.Sorted(maps.Keys(marks)) {
+			hint = binary.BigEndian.AppendUint16(hint, m)
+		}
+	}
+	return string(hint)
+}
+
+func (p *plainBacklog) isFull(origin state.Credential, level release.Level) bool {
+	var req Request
+	n, hinted := 0, map[bayou.Stream]bool{}
+	for _, w := range p.waiting() {
+		if !IsUrgent(w) || req.Decode(w.Body) != nil || req.By.Via != origin {
+			continue
+		}
+		if hint, _ := req.Field(tagPassed, level); hint != "" || hinted[w.Stream] {
+			n, hinted[w.Stream] = n+1, true
+		}
+	}
+	return n >= bayou.WaitingMax
+}
+
+func (p *plainBacklog) sessionMayFree(author, id string, inSession func(bayou.Name) bool) bool {
+	return slices.ContainsFunc(p.waiting(), func(w *bayou.Write) bool {
+		return split(w.Body).name == author && w.ID != id && inSession(w.Name) && mayFree(w.Body)
+	})
+}
+
+func (p *plainBacklog) othersName(booking, id string) bool {
+	var req Request
+	return slices.ContainsFunc(p.waiting(), func(w *bayou.Write) bool {
+		return w.ID == booking || w.ID != id && strings.Contains(w.Body, booking) && req.Decode(w.Body) == nil && slices.Contains(req.named(), booking)
+	})
+}
+
+// Two of these share a key, as do the first two names.
+var (
+	backlogOrigins = []state.Credential{{ID: state.KeyID{1}}, {ID: state.KeyID{1}, Issuer: state.KeyID{9}}, {ID: state.KeyID{2}}}
+	backlogNames   = []string{"plumless", "buckeroo"}
+)
+
+func backlogName(rng *rand.Rand, among int) string {
+	if i := rng.IntN(among); i >= len(backlogNames) {
+		return fmt.Sprint("n", i)
+	} else {
+		return backlogNames[i]
+	}
+}
+
+func randomWaitingBody(rng *rand.Rand, names, urgentIn8 int) string {
+	name, needs := func() string { return backlogName(rng, names) }, []Need{{Resource: "T-14", Window: state.Window{End: 60}}}
+	r := []Request{
+		{Op: Book, Needs: needs}, {Op: Book, Needs: needs}, {Op: Book, Needs: needs, Divert: []string{name(), name()}},
+		{Op: Amend, Booking: name(), Needs: needs}, {Op: Cancel, Booking: name()}, {Op: Cancel, Booking: name()},
+		{Op: Put, Resource: state.Resource{ID: name(), Kind: "tender"}}, {Op: PutHold, Hold: &state.HoldTerms{ID: name()}}, {Op: Seen},
+	}[rng.IntN(9)]
+	r.By = state.Author{Name: name(), Rights: []state.Rights{state.Crew, state.Dispatcher}[rng.IntN(2)], Via: backlogOrigins[max(0, rng.IntN(12)-9)]}
+	if r.Urgent = rng.IntN(8) < urgentIn8; r.Urgent && rng.IntN(20) == 0 {
+		r.Attributes = string(state.AppendAttribute(nil, tagPassed, "hint"[:rng.IntN(5)]))
+	}
+	body := r.Encode()
+	if rng.IntN(20) == 0 {
+		return body[:rng.IntN(len(body))]
+	}
+	return body
+}
+
+func TestTheIndexOfABacklogChangesNoDecisionAboutAnUrgentWrite(t *testing.T) {
+	met := map[string]int{}
+	for seed := range uint64(150) {
+		rng, p := rand.New(rand.NewPCG(seed, 0)), newPlainBacklog()
+		b, names, most, urgentIn8 := Backlog{Writes: p, Index: new(BacklogIndex)}, 2+rng.IntN(1<<rng.IntN(11)), 2<<rng.IntN(8), rng.IntN(9)
+		for step := range 40 {
+			s := bayou.Stream(1 + rng.IntN(4))
+			for range rng.IntN(most) {
+				p.add(s, backlogName(rng, names), randomWaitingBody(rng, names, urgentIn8))
+			}
+			if s = bayou.Stream(1 + rng.IntN(4)); rng.IntN(3) == 0 { // this may also go back
+				p.final[s] = uint64(rng.IntN(len(p.streams[s]) + 1))
+			}
+			if b.Index.Update(p, rng.IntN(most)); rng.IntN(2) == 0 {
+				continue
+			}
+			b.Index.Update(p, math.MaxInt)
+			upTo := uint64(rng.IntN(len(p.streams[s]) + 1))
+			b.InSession = func(n bayou.Name) bool { return n.Stream == s && n.Seq <= upTo }
+			id, name, origin := backlogName(rng, names), backlogName(rng, names), backlogOrigins[max(0, rng.IntN(6)-3)]
+			if got, want := b.passedHint(id), p.passedHint(id); got != want {
+				t.Fatalf("seed %d, step %d: the hint is %x, not %x", seed, step, got, want)
+			}
+			for what, is := range map[string][2]bool{
+				"isFull":         {b.isFull(origin, release.LevelMax), p.isFull(origin, release.LevelMax)},
+				"sessionMayFree": {b.sessionMayFree(name, id), p.sessionMayFree(name, id, b.InSession)},
+				"othersName":     {b.othersName(name, id), p.othersName(name, id)},
+			} {
+				if met[fmt.Sprint(what, is[1])]++; is[0] != is[1] {
+					t.Fatalf("seed %d, step %d: %s is %t", seed, step, what, is[0])
+				}
+			}
+		}
+	}
+	if len(met) != 6 {
+		t.Errorf("some answer was never given: %v", met)
+	}
+}
+
+func TestAnUrgentWriteReadsFewOfTheWaitingWrites(t *testing.T) {
+	for _, crews := range []int{40, 5000} {
+		p, origin := newPlainBacklog(), backlogOrigins[0]
+		for i := range 30_000 {
+			r := Request{Op: Cancel, Booking: fmt.Sprint("old:", i), Urgent: i%2 == 0}
+			r.By = state.Author{Name: fmt.Sprint("crew", i%crews), Rights: state.Crew, Via: origin}
+			p.add(bayou.Stream(1+i%3), fmt.Sprint("w:", i), r.Encode())
+		}
+		b := Backlog{Writes: p, Index: new(BacklogIndex), InSession: func(bayou.Name) bool { return false }}
+		if b.Index.Update(p, 1000); p.reads != 1000 {
+			t.Errorf("a step of 1,000 has read %d", p.reads)
+		}
+		b.Index.Update(p, math.MaxInt)
+		b.Index.Update(p, math.MaxInt)
+		b.isFull(origin, release.LevelMax)
+		b.passedHint("new")
+		b.sessionMayFree("crew1", "new")
+		b.othersName("old:7", "w:7")
+		if again := p.reads - 30_000; again > 2*marksMax {
+			t.Errorf("with %d crews, %d writes were read again", crews, again)
+		}
+	}
+}
