@@ -162,6 +162,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | last-1 | [An urgent book passed a cancel whose slot its camp didn't know](bug-urgent-book-passes-a-cancel-that-its-camp-cannot-place.md) |
 | xorder-5 | [Others could end the wait of an urgent write, which then passed its cancel after all](bug-others-can-end-an-urgent-writes-wait.md) |
 | marks-1, marks-2, marks-3, marks-4 | [An owner's earlier words, committing late, hid the change of its last one](bug-late-words-of-an-owner-hid-its-last.md) |
+| pause-1 | [An urgent write held every other request up](bug-an-urgent-write-held-every-request-up.md) |
 | late-1 | [A stream that resumed far back told of a result 13 s late](bug-a-stream-that-resumes-far-back-is-late.md) |
 | order-1 | [One site's costly writes held up sites that only shared an author's name](bug-a-shared-name-made-other-sites-wait.md) |
 | page-1 | [*Acknowledge all* took changes that had never been shown](bug-acknowledge-all-took-changes-that-were-never-shown.md) |
@@ -429,7 +430,7 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 
 The open bugs are [above](#open-in-whole-or-in-part). The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or only at a price that they state. These are left besides.
 
-- **Two runs are still not clean, or not repeated.** [Twenty camps](separate-machines.md#600-replicas-with-the-second-core) among 600 replicas took 88 s to settle before the fixes. No 30-minute run of `torture` has been clean. In [the last](fault-runs.md#the-fourth-run-of-30-minutes) a laptop paused for 1.5 s, which is not diagnosed.
+- **Two runs are still not clean, or not repeated.** [Twenty camps](separate-machines.md#600-replicas-with-the-second-core) among 600 replicas took 88 s to settle before the fixes. No 30-minute run of `torture` has been clean. In [the last](fault-runs.md#the-fourth-run-of-30-minutes) a laptop paused for 1.5 s. We infer that pause-1 caused that, but can't show it.
 - A stolen hub or server that has hoarded beacons can keep laptops that have no write waiting on old results for up to 3 hours. A beacon has the primary's time, but a laptop's own clock is too unreliable to judge it by.
 - A thief can name any site in his writes, and so use up another site's turn at the primary, and book inside its hold. A check against his certificate would not do: a laptop's has no site, because an honest laptop
   that is moved to another camp uses that camp's hold. A camp server's has one, but a stolen server can enrol a laptop. A visitor would need a pass from the camp's server, which may be dead when it arrives.

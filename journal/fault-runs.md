@@ -397,6 +397,7 @@ It too failed only P7, with 114.6 s where the links needed 63.8, and 27 and 28 M
 - **An urgent write walks all of its replica's waiting writes,** at least twice. That took up to 0.5 s, and is the only such step at a running laptop that grew with the backlog.
 
 So three or four such steps in a row on a starved machine would explain that pause. We can't show that they did, since that run's stacks were not taken. Every request at a replica waits for them alike, and none waits for its session.
+The urgent write's walks have since been mended ([pause-1](bug-an-urgent-write-held-every-request-up.md)).
 
 ## Two short runs after the last fixes
 
