@@ -177,6 +177,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | settle-9 | [The time that a laptop spent on a thief's commits was added to his own](bug-applying-a-thiefs-commits-bought-him-time.md) |
 | settle-10 | [A thief's plea kept a laptop from a neighbour that had a way](bug-a-plea-kept-a-laptop-from-a-neighbour-with-a-way.md) |
 | settle-12 | [A spell that brought no beacon used up an honest hub's time](bug-a-spell-without-a-beacon-used-up-a-hubs-time.md) |
+| dial-1 | [A server's restart sent every laptop to the voters](bug-a-servers-restart-sent-every-laptop-to-the-voters.md) |
 | settle-13 | [Each laptop sent a returning server the whole backlog](bug-each-laptop-sent-a-returning-server-the-backlog.md) |
 | thief-1 | [A voter that was cut off passed on what a revoked voter's key had signed](bug-cut-off-voter-passed-on-a-stolen-voters-writes.md) |
 | thief-2 | [A stolen camp server could pose as another camp's, and keep its holds from coming into force](bug-server-posed-as-another-camps.md) |

@@ -355,5 +355,5 @@ We looked for a wait that never ends. Groups of one, three and five, idle or bus
 
 `sim.TestIdleLinkIsQuietAfterTenThousandRestarts` allowed a camp server's restart 10,000 bytes, to show that a link doesn't name dead streams. It began to fail at afa039e9, which changed only the booking rules, with 13,034.
 We first blamed a second link, and set a limit for each. A second reader showed that there are always two, so that this had only raised the limit, and we undid it.
-What varies is how many of the server's overlapping dials connect. Before and after that commit, a restart costs about 2,200 bytes and 1,090 for each connection, and the failing run made ten. The commit before it broke the old limit too, in 4 of 36 restarts with six seeds.
-The test now has that reader's limit, of 3,000 bytes and 1,200 for each connection. That is tighter up to five connections, and leaves at most 2,000 bytes for the dead streams in the runs that we counted. Its seed and its load are as they were.
+Then we blamed the server's overlapping dials, and allowed 3,000 bytes and 1,200 for each connection. That was looser too, beyond five connections, and the failing run made ten. The commit before it had broken the old limit in 4 of 36 restarts.
+The test had been right. Eight of the ten connections were the laptops', and six of those came of [a bug](bug-a-servers-restart-sent-every-laptop-to-the-voters.md), which is mended. The test has its limit of 10,000 bytes again, and the limit for each connection beside it. Its seed and its load are as they were.

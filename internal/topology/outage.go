@@ -73,6 +73,8 @@ func (r *Router) hearPleas(now time.Duration) {
 			lasting = lasting || p.heardAt-p.Opened >= holdDown // such a link is of use, however lossy
 		}
 	}
+	// A hub that was away for only a moment, as in a restart, has no newer beacon to bring until the primary signs one.
+	newerBeacon := now-r.beaconAt >= BeaconEvery+beaconAtOnce
 	for _, a := range r.accounts {
 		if !a.pleads && !a.voter {
 			a.heardSince = 0
@@ -93,7 +95,7 @@ func (r *Router) hearPleas(now time.Duration) {
 		// A way that returns brings a beacon at once, so one that is merely due needs no plea.
 		case r.lost && (a.asParent.stalled >= pleadAfter || d.stalled >= 2*BeaconEvery):
 			a.pleads = true
-		case d.lostAfter > 0 && d.stalled >= max(d.lostAfter+beaconAtOnce, pleadAfter): // unless it is gone again
+		case d.lostAfter > 0 && d.stalled >= max(d.lostAfter+beaconAtOnce, pleadAfter) && newerBeacon: // unless it is gone again
 			a.pleads = true
 		case max(a.asParent.owing, a.beaconless.stalled) < time.Second:
 			a.pleads = false

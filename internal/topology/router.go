@@ -32,7 +32,8 @@ type Router struct {
 	lost           bool // the primary is out of reach
 	lostAt         time.Duration
 
-	beacon       *wire.Beacon // the newest
+	beacon       *wire.Beacon  // the newest
+	beaconAt     time.Duration // when it came
 	accounts     map[trust.KeyID]*account
 	voterHeardAt time.Duration // by this replica itself
 

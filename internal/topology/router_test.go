@@ -67,7 +67,7 @@ func (d *desk) pass(long time.Duration, each func()) {
 }
 
 func (d *desk) beaconAt(commit bayou.CSN) func() {
-	return func() { d.SetBeacon(&wire.Beacon{Count: uint64(d.now), Commit: commit}) }
+	return func() { d.SetBeacon(&wire.Beacon{Count: uint64(d.now), Commit: commit}, d.now) }
 }
 
 func (d *desk) expect(when, parent, source string) {

@@ -9,6 +9,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/origin"
 	"emberline/internal/store"
+	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
@@ -242,8 +243,35 @@ func TestIdleLinkIsQuietAfterTenThousandRestarts(t *testing.T) {
 	f.run(10 * time.Second)
 	f.expectIdle()
 
-	// Nor does a new link have to name them. A server's dials overlap, so chance decides how many connections it makes.
+	// Nor does a new link have to name them.
+	spent, connections := f.restartServer(camp)
+	if spent > starts {
+		t.Errorf("a restart costs %d bytes, more than one for each dead stream", spent)
+	}
+	if connections == 0 || spent > 3000+1200*connections {
+		t.Errorf("a restart costs %d bytes, more than its %d connections explain", spent, connections)
+	}
+}
+
+// The server needs two connections, and the first laptop may begin two to stand in for it. The other
+// laptops need none, however long it is until the next beacon.
+func TestAServersRestartDoesNotSendEveryLaptopToTheVoters(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, 5, func(t *testing.T, seed uint64) {
+		f := newField(t, seed, 1, 3).begin()
+		for i := range 16 {
+			if _, connections := f.restartServer(f.camps()[0]); connections < 2 || connections > 4 {
+				t.Errorf("restart %d makes %d connections out of the camp", i, connections)
+			}
+			f.run(topology.BeaconEvery*3 - 10*time.Second + topology.BeaconEvery/16) // so the next is later between two beacons
+		}
+	})
+}
+
+// restartServer returns the bytes and the new connections on a camp's link in the next ten seconds.
+func (f *field) restartServer(camp *site) (spent, connections int) {
 	hellos, before := 0, f.overhear
+	defer func() { f.overhear = before }()
 	f.overhear = func(from, to *machine, m wire.Message) {
 		if _, ok := m.(wire.Hello); ok && (from.site == camp) != (to.site == camp) {
 			hellos++
@@ -254,9 +282,7 @@ func TestIdleLinkIsQuietAfterTenThousandRestarts(t *testing.T) {
 	camp.server.crash()
 	camp.server.start()
 	f.run(10 * time.Second)
-	if spent, connections := camp.up.carried+camp.down.carried, hellos/2; connections == 0 || spent > 3000+1200*connections {
-		t.Errorf("a restart costs %d bytes, more than its %d connections explain", spent, connections)
-	}
+	return camp.up.carried + camp.down.carried, hellos / 2
 }
 
 // leaveDeadStreams has m deliver writes that were each accepted in a start of their own.
