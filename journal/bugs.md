@@ -30,7 +30,6 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | sweep-4 | [An acknowledged cancel is listed once more after its owner's own retried one](bug-an-acknowledged-cancel-is-listed-once-more.md) |
 | xclients-7 | [`export` and `list` can miss a booking that moves twice while they run](bug-export-misses-a-booking-that-moves-twice.md) |
 | xreach-8 | [A change can go untold where a crew's writes share no session](bug-a-mark-is-ignored-where-views-disagree.md) |
-| sweep-3 | [A voter hangs up on commits that it has asked for](bug-a-voter-hangs-up-on-commits-that-it-asked-for.md) |
 | stall-2 | [Two restored voters wait for a commit that the third holds as a proposal](bug-two-restored-voters-wait-for-a-proposal.md) |
 | xvoters-10 | [A sound voter of release 0.1.0 was taken for one that a restore had passed over](bug-a-sound-voter-of-a-release-was-taken-for-passed-over.md) |
 | xvoters-1 | [A wiped voter holds two of release 0.1.0 back from the commit that it waits for](bug-a-wiped-voter-holds-those-of-a-release-back.md) |
@@ -177,6 +176,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | settle-9 | [The time that a laptop spent on a thief's commits was added to his own](bug-applying-a-thiefs-commits-bought-him-time.md) |
 | settle-10 | [A thief's plea kept a laptop from a neighbour that had a way](bug-a-plea-kept-a-laptop-from-a-neighbour-with-a-way.md) |
 | settle-12 | [A spell that brought no beacon used up an honest hub's time](bug-a-spell-without-a-beacon-used-up-a-hubs-time.md) |
+| sweep-3 | [A voter hung up on commits that it had asked for](bug-a-voter-hangs-up-on-commits-that-it-asked-for.md) |
 | dial-1 | [A server's restart sent every laptop to the voters](bug-a-servers-restart-sent-every-laptop-to-the-voters.md) |
 | settle-13 | [Each laptop sent a returning server the whole backlog](bug-each-laptop-sent-a-returning-server-the-backlog.md) |
 | thief-1 | [A voter that was cut off passed on what a revoked voter's key had signed](bug-cut-off-voter-passed-on-a-stolen-voters-writes.md) |

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/wire"
@@ -65,4 +67,44 @@ func (v *voter) proposalsTo(end bayou.Point) (blocks []bayou.Block) {
 		return nil
 	}
 	return blocks
+}
+
+// lateBlocksMax bounds what a voter puts aside for one link. A further block ends the link.
+const lateBlocksMax = 64
+
+// putsAside keeps a block that a voter had asked a camp for, and that comes after it has stopped fetching.
+// The camp won't send it again on this link, and the voter may have to fetch again before the others bring it.
+func (r *Replica) putsAside(from *Link, b bayou.Block) bool {
+	if !r.isVoter() || from.toVoter() || !from.peer.Used() || r.voter.salvaging() || len(from.late) >= lateBlocksMax {
+		return false
+	}
+	b.Requests = nil // only a voter's are believed
+	from.late = append(from.late, b)
+	return true
+}
+
+// takeLate takes the blocks that were put aside as if they had come only now, if the voter is fetching again.
+func (r *Replica) takeLate(from *Link) error {
+	for len(from.late) > 0 && r.voter.salvaging() {
+		b := from.late[0]
+		from.late = slices.Delete(from.late, 0, 1)
+		if err := r.receiveCommits(from.key.Role, b); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// resumeSalvage takes the late blocks that are needed after all, and lets go of those that the voters have brought.
+func (r *Replica) resumeSalvage() {
+	if !r.voter.voting() {
+		return
+	}
+	for _, l := range slices.Clone(r.links.open) {
+		l.late = slices.DeleteFunc(l.late, func(b bayou.Block) bool { return b.Last() <= r.db.head() })
+		if err := r.blame(l, r.takeLate(l)); err != nil {
+			r.Log.Warn("dropping a link whose commits can't be taken", "peer", l.key.Name, "error", err)
+			r.hangUp(l)
+		}
+	}
 }

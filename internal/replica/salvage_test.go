@@ -8,8 +8,8 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/commit"
-	"emberline/internal/knownbug"
 	"emberline/internal/state"
+	"emberline/internal/topology"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -143,5 +143,61 @@ func TestAVoterKeepsItsLinkToACampWhoseCommitsItNoLongerNeeds(t *testing.T) {
 	if g.voter.salvaging() || l.closed {
 		t.Fatalf("setup: it is %t that the voter still fetches, and %t that the link is closed", g.voter.salvaging(), l.closed)
 	}
-	knownbug.Stands(t, "sweep-3", g.deliver(l, next("ada:2")))
+	head, late := g.db.log.Head(), next("ada:2")
+	if g.say(l, late); l.closed || g.db.log.Head() != head {
+		t.Fatalf("the voter has gone from %+v to %+v, and it is %t that the link is closed", head, g.db.log.Head(), l.closed)
+	}
+	if g.deliver(g.greeted(thief), late) == nil {
+		t.Error("it takes a block from a peer that it has not asked")
+	}
+	for sent := 1; g.deliver(l, late) == nil; sent++ {
+		if sent >= lateBlocksMax {
+			t.Fatal("it puts aside any number of blocks")
+		}
+	}
+}
+
+// The two remaining voters lose each other for a moment, and one stops fetching just as the camp's first block arrives.
+// The camp won't send that again.
+func TestAVoterThatFetchesAgainTakesTheCommitsThatCameLate(t *testing.T) {
+	for _, then := range []string{"nothing", "the next block", "a forged seal"} {
+		n := founded(t, threeVoters)
+		lost, follower, third := n.roles()
+		followersBackup, thirdsBackup := follower.historyDisk.Clone(), third.historyDisk.Clone()
+		first := lost.db.head() + 1
+		n.mustCommit(lost, "hq:1")
+		n.mustCommit(lost, "hq:2")
+		blocks := []bayou.Block{must(lost.History.Read(first)), must(lost.History.Read(first + 1))}
+		for _, m := range []*machine{lost, follower, third} {
+			n.crash(m)
+		}
+		follower.historyDisk, third.historyDisk = *followersBackup.Clone(), *thirdsBackup.Clone()
+		n.start(follower)
+		n.start(third)
+		n.run(3 * time.Second)
+		l := follower.hear(server, wire.Status{Commit: first + 1, Hops: topology.NoRoute})
+		third.call(func() { must(third.voter.group.Begin(commit.RemoveLost, lost.name)) })
+		n.run(2 * time.Second)
+		n.cuts[sitesOf(follower.name, third.name)] = true
+		if n.run(2 * time.Second); !l.peer.Used() || follower.voter.salvaging() || follower.db.head() != first-1 {
+			t.Fatalf("setup: at commit %d, the camp has been asked (%t), and still is (%t)", follower.db.head(), l.peer.Used(), follower.voter.salvaging())
+		}
+		want, forged := first, then == "a forged seal"
+		if forged {
+			blocks[0].Seal.Signature[0]++
+			want--
+		}
+		follower.say(l, wire.Commits{Block: blocks[0]})
+		clear(n.cuts)
+		for end := n.now + time.Minute; !follower.voter.salvaging() && n.now < end; {
+			n.run(beat)
+		}
+		if then == "the next block" {
+			follower.say(l, wire.Commits{Block: blocks[1]})
+			want++
+		}
+		if n.run(time.Second); follower.db.head() != want || l.closed != forged {
+			t.Errorf("with %s: the voter is at commit %d and not %d, and it is %t that the link is closed", then, follower.db.head(), want, l.closed)
+		}
+	}
 }
