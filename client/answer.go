@@ -17,7 +17,7 @@ const (
 	Booked    Outcome = "booked"    // a book or an amend got its slots
 	Applied   Outcome = "applied"   // any other operation that was carried out
 	Rejected  Outcome = "rejected"  // recorded, with no effect
-	Pending   Outcome = "pending"   // stored by a replica that is too far behind to say
+	Pending   Outcome = "pending"   // stored by a replica that can't say yet what it gets
 	Duplicate Outcome = "duplicate" // in the log: a later copy of a request
 	Conflict  Outcome = "conflict"  // a different write came first under its id
 )

@@ -71,6 +71,33 @@ func TestRetriesKeepTheIDAndMoveOn(t *testing.T) {
 	}
 }
 
+func TestARetrySaysSoIfAnotherReplicaMayHaveTheWrite(t *testing.T) {
+	var calls atomic.Int32
+	echo := func(w http.ResponseWriter, r *http.Request) {
+		if calls.Add(1) == 1 {
+			panic(http.ErrAbortHandler)
+		}
+		fmt.Fprintf(w, `{"reason": %q}`, r.URL.Query().Get("retry"))
+	}
+	a, b := replica(t, echo), replica(t, echo)
+	for _, tc := range []struct {
+		urls  []string
+		calls int32
+		opts  []client.Option
+		want  string
+	}{
+		{[]string{a, b}, 0, nil, "true"},
+		{[]string{a}, 1, []client.Option{client.SentBefore()}, "true"},
+		{[]string{a}, 0, nil, ""},
+		{[]string{"http://127.0.0.1:1", b}, 1, nil, ""},
+	} {
+		calls.Store(tc.calls)
+		if r, err := client.New(client.Config{URLs: tc.urls}).Submit(t.Context(), cancel, tc.opts...); err != nil || r.Reason != tc.want {
+			t.Errorf("%+v: retry is %q, and the error %v", tc, r.Reason, err)
+		}
+	}
+}
+
 func TestProblems(t *testing.T) {
 	for _, tc := range []struct {
 		status, attempts int

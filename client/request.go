@@ -60,6 +60,12 @@ func FirstSentWith(session string) Option {
 	return func(r *request) { r.firstSession = cmp.Or(session, "0") }
 }
 
+// SentBefore is for writes that are sent again in a later call, and that another replica may have stored without answering.
+// They then get no cover, and are Pending where that copy could undo Keep. Within one call the client sees to this itself.
+func SentBefore() Option {
+	return func(r *request) { r.query.Set("retry", "true") }
+}
+
 // PageSize is how many items of a list are fetched at a time.
 func PageSize(n int) Option {
 	return func(r *request) { r.query.Set("limit", strconv.Itoa(n)) }
@@ -113,13 +119,20 @@ func call[T any](ctx context.Context, c *Client, r *request) (T, error) {
 		r.placed, r.tokens = true, c.session.current()
 	}
 	var earlier error
+	var silent []string // the replicas that may have stored the write
 	attempt := func() (answer T, err error) {
 		err = c.atReplica(func(url string) error {
+			if slices.ContainsFunc(silent, func(other string) bool { return other != url }) {
+				SentBefore()(r)
+			}
 			r.guard = guardFor(r.body, r.tokens)
 			err := c.exchange(ctx, url, r, &answer)
 			if err == errGuarded {
 				earlier, r.guard = err, ""
 				err = c.exchange(ctx, url, r, &answer)
+			}
+			if r.body != nil && (earlier == errGuarded || MayBeStored(err) && !unreached(err)) {
+				silent = append(silent, url)
 			}
 			return err
 		})

@@ -51,6 +51,7 @@ var (
 	staleParam = param{name: "stale", doc: "give ok to be answered by a replica that is behind the session, or leave it out",
 		schema: huma.Schema{Type: huma.TypeString, Enum: []any{"ok"}}}
 	firstSessionParam = param{name: client.FirstSessionHeader, in: "header", schema: text, doc: "for a write that is sent again: the session token that it first had, or 0 for none"}
+	retryParam        = param{name: "retry", schema: huma.Schema{Type: huma.TypeBoolean}, doc: "give true if another replica may have stored the request without answering, or leave it out"}
 	urgentParam       = param{name: "urgent", schema: huma.Schema{Type: huma.TypeBoolean}, doc: "give true to let the write pass its site's backlog, or leave it out"}
 	timeoutParam      = param{name: "timeout", schema: duration, doc: "give the longest wait with its unit, as in 500ms or 30s; the default is 2s"}
 

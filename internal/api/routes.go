@@ -33,11 +33,11 @@ func (s *Server) routes() []route {
 	return []route{{
 		method: http.MethodPost, path: "/v1/writes", rights: trust.Crew, writes: true, serve: s.writes.postWrite,
 		name: "submit", summary: "Accept one write, and answer once it is on disk",
-		params: append(slices.Clip(waiting), urgentParam, firstSessionParam), body: client.Write{}, answer: client.Result{}, problems: refusals,
+		params: append(slices.Clip(waiting), urgentParam, retryParam, firstSessionParam), body: client.Write{}, answer: client.Result{}, problems: refusals,
 	}, {
 		method: http.MethodPost, path: "/v1/writes/batch", rights: trust.Crew, writes: true, serve: s.writes.postBatch,
 		name: "submit-batch", summary: "Accept up to 10,000 writes in order, all or none",
-		params: waiting, body: client.Batch{}, answer: client.Results{}, problems: refusals,
+		params: append(slices.Clip(waiting), retryParam), body: client.Batch{}, answer: client.Results{}, problems: refusals,
 	}, {
 		method: http.MethodGet, path: "/v1/writes/{id}", rights: trust.Crew, serve: s.reads.getWrite,
 		name: "get-result", summary: "A write's result now",

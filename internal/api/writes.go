@@ -101,6 +101,10 @@ func (wr *writer) take(c *call, in *intake, w *client.Write) *client.Problem {
 }
 
 func (wr *writer) submit(c *call, in *intake) ([]client.Result, error) {
+	retry := c.query.flag(retryParam) || c.r.Header.Get(client.FirstSessionHeader) != ""
+	if c.query.err != nil {
+		return nil, c.query.err
+	}
 	if err := wr.checkOwners(c, in); err != nil {
 		return nil, err
 	}
@@ -112,7 +116,7 @@ func (wr *writer) submit(c *call, in *intake) ([]client.Result, error) {
 	// A write may be answered from a view that catches up with the session only afterwards.
 	c.stale = c.query.staleOK && wr.node.Reach().Ready && !serves(wr.node, sent, replica.Tentative)
 	for i := range in.subs {
-		in.subs[i].MayRepeat = c.stale || c.garbled || c.r.Header.Get(client.FirstSessionHeader) != ""
+		in.subs[i].Retry, in.subs[i].MayRepeat = retry, retry || c.stale || c.garbled
 	}
 	accepted, err := wr.submitNamed(c, in, patience)
 	if conflict, ok := errors.AsType[*replica.ConflictError](err); ok && conflict.Foreign {

@@ -239,3 +239,14 @@ func WantsShown(body string, inForce release.Level) bool { return Shows(inForce)
 
 // Keeps reports whether a body asks to keep what it is shown.
 func Keeps(body string) bool { return wishesOf(body)&wishKeep != 0 }
+
+// RestsOnKeep reports whether a body asks to keep slots that another copy might pass over though they are free, and needs its
+// record of them for nothing else. A need without fallbacks has one slot in any copy, and only a record opens the site's hold.
+func RestsOnKeep(r state.Reader, body string) bool {
+	var req Request
+	if !Keeps(body) || req.Decode(body) != nil || len(req.Shown.Slots) == 0 {
+		return false
+	}
+	m := merge{reader: r, req: &req}
+	return slices.ContainsFunc(req.Needs, func(n Need) bool { return len(n.Else) > 0 }) && !slices.ContainsFunc(req.Shown.Slots, m.meetsOwnHold)
+}

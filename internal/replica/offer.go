@@ -28,6 +28,7 @@ type offers struct {
 	reach booking.Reach
 
 	mayCover bool // nothing suggests an earlier copy that the view lacks
+	unheard  bool // the request is a retry, and no answer to a copy elsewhere can have arrived
 	vouchers []booking.Voucher
 	unshown  []uint32 // as in the session
 }
@@ -36,6 +37,7 @@ func (sv *Service) offersFor(s *Session, subs []Submission) offers {
 	return offers{
 		sv: sv, open: sv.canOffer(s, subs[0].StaleOK), spare: offerWorkBase + offerWorkEach*len(subs),
 		reach: sv.steward.reach(), mayCover: sv.mayCover(s, subs[0]), vouchers: s.Vouchers, unshown: s.Unshown,
+		unheard: subs[0].Retry && !slices.ContainsFunc(s.Writes, sv.lacks) && !slices.ContainsFunc(s.GivenUp, sv.lacks),
 	}
 }
 
@@ -79,6 +81,12 @@ func (o *offers) withholds(id, body string) bool {
 	db := o.sv.db
 	return booking.Shows(db.level()) && booking.Keeps(body) && slices.Contains(o.unshown, checksumOf(id)) &&
 		booking.AsCovered(db.log.Tables(), o.vouchers, id, body) == ""
+}
+
+// takesBack reports whether a retry had better be pending than have the answer that its body now records. Its first copy
+// may record another. But if the crew has heard that one, a pending copy is less likely to keep it than one that is answered.
+func (o *offers) takesBack(view state.Reader, offered string) bool {
+	return o.unheard && booking.RestsOnKeep(view, offered)
 }
 
 // hasAnswered reports whether the view's first copy of a write records an answer.
@@ -159,10 +167,14 @@ func (o *offers) accept(name bayou.Name, id, body string, accept func(body strin
 	if o.mayCover {
 		offer = db.rules.Offer
 	}
-	body, result, work := offer(view, &bayou.Write{Name: name, ID: id, Body: body}, o.reach)
+	offered, result, work := offer(view, &bayou.Write{Name: name, ID: id, Body: body}, o.reach)
 	took := o.sv.Now() - began
-	w := accept(body)
-	if o.spare -= work; result == "" {
+	if o.spare -= work; o.takesBack(view, offered) {
+		defer db.view.Look()
+		return accept(booking.AsPending(body, db.level())), Result{Unshown: true}
+	}
+	w := accept(offered)
+	if result == "" {
 		return w, Result{}
 	}
 	o.spare -= db.view.Extend(w, result, work, took)
@@ -176,7 +188,9 @@ func (o *offers) preview(sub Submission) (result string) {
 	if first, taken := db.view.Tentative().Lookup(sub.ID); !taken {
 		w := &bayou.Write{ID: sub.ID, Body: booking.Accepted(booking.WithHints(sub.Body, db.level()), o.sv.Self.Site, nil)}
 		if o.open && !o.withholds(w.ID, w.Body) {
-			_, result, _ = db.rules.Offer(db.view.Tentative(), w, o.reach)
+			if offered, answer, _ := db.rules.Offer(db.view.Tentative(), w, o.reach); !o.takesBack(db.view.Tentative(), offered) {
+				result = answer
+			}
 		}
 		if result == "" { // it will be shown nothing
 			result, _ = db.rules.Decide(db.view.Tentative(), w)

@@ -3,6 +3,7 @@ package replica
 import (
 	"testing"
 
+	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/state"
 )
@@ -71,5 +72,40 @@ func TestAnUrgentRetryThatIsPendingIsJudgedByWhatItWillGet(t *testing.T) {
 	ticket := g.submit(pendingElsewhere(), sub)
 	if result := must(g.service.record(g.db.view.Tentative(), "new")); ticket.Queued() == "" {
 		t.Errorf("it passes the cancel, and gets %+v", result.Result)
+	}
+}
+
+func TestADeclaredRetryIsPendingOnlyWhereThatProtectsKeep(t *testing.T) {
+	putOfT15, flexible := putOfT14, bookingT14
+	putOfT15.Resource.ID = "T-15"
+	flexible.Needs = []booking.Need{{Resource: "T-14", Window: state.Window{Start: 60, End: 120}, Else: []booking.Fallback{{Resource: "T-15"}}}}
+	elsewhere := []bayou.Name{{Stream: 999, Seq: 1}}
+	for _, c := range []struct {
+		how       string
+		committed []booking.Request
+		session   Session
+		sub       Submission
+		pending   bool
+	}{
+		{how: "with a fallback", sub: keeping(1, flexible), pending: true},
+		{how: "without keep", sub: through(1, flexible)},
+		{how: "without a fallback", sub: keeping(1, bookingT14)},
+		{how: "in the site's hold", committed: []booking.Request{holdOfT14}, sub: keeping(1, flexible)},
+		{how: "if the crew may have had the first answer", session: Session{Writes: elsewhere}, sub: keeping(1, flexible)},
+		{how: "if it has given up on that", session: Session{GivenUp: elsewhere}, sub: keeping(1, flexible)},
+	} {
+		for _, urgent := range []bool{false, true} {
+			g, s := laptopAfter(t, append([]booking.Request{putOfT15}, c.committed...)...), c.session.Clone()
+			c.sub.Retry, c.sub.MayRepeat, c.sub.StaleOK, c.sub.Urgent = true, true, true, urgent
+			for range 2 {
+				answer, shown := g.acknowledged(g.submit(&s, c.sub))
+				if answer.Pending != c.pending || shown.Pending != c.pending || !c.pending && answer.Outcome != state.Booked {
+					t.Errorf("%s, the answer is %+v, and the record %+v", c.how, answer, shown)
+				}
+			}
+			if n := g.db.log.Uncommitted(); n != 1 || (len(s.Unshown) > 0) != c.pending {
+				t.Errorf("%s, there are %d copies, and the session is %+v", c.how, n, s)
+			}
+		}
 	}
 }

@@ -42,6 +42,19 @@ class ClientTest(unittest.TestCase):
         self.assertNotEqual(client.submit(CANCEL)["id"], id)
         self.assertNotEqual(scripted(None)[0].id_prefix, client.id_prefix)
 
+    def test_a_retry_says_so_if_another_replica_may_have_the_write(self):
+        for error, want in (httpx.ReadTimeout, "true"), (httpx.ConnectError, None):
+
+            def answer(_, n, error=error):
+                if n == 1:
+                    raise error("no answer")
+                return httpx.Response(200, json={})
+
+            client, seen = scripted(answer)
+            client.submit(CANCEL)
+            client.submit(CANCEL)
+            self.assertEqual([r.url.params.get("retry") for r in seen], [None, want, None])
+
     def test_ids_end_with_the_tokens_name_if_there_is_room(self):
         token = "e30.eyJzdWIiOiJlNDFAcmlkZ2UifQ.x~y"
         self.assertRegex(Client(["http://a"], token).new_id(), r"^client\.\w{14}\.by=e41@ridge:1$")

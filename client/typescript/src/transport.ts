@@ -102,13 +102,17 @@ export class Transport {
 
   async #repeat<T>(request: Request, inTurn: <U>(attempt: () => Promise<U>) => Promise<U>, earlier?: Failure): Promise<T> {
     const attempts = this.#config.attempts ?? ATTEMPTS_PER_REPLICA * this.#config.urls.length;
+    const silent: number[] = []; // the replicas that may have stored the write
     for (let attempt = 1; ; attempt++) {
       const outcome = await inTurn(async () => {
         const replica = this.#failed;
+        const at = replica % this.#config.urls.length;
+        if (silent.some((other) => other !== at)) request.query = { ...request.query, retry: true };
         const connection = this.#connect(request);
         try {
           const again = () => {
             earlier = new Failure(); // the write is stored, whatever comes of the retry
+            silent.push(at);
             connection.allow(request.timeoutMs ?? 0);
           };
           const response = await this.#send(replica, request, connection.signal, guardFor(request.body, request.tokens), again);
@@ -118,7 +122,9 @@ export class Transport {
           }
           return { answer: answer as T };
         } catch (error) {
-          return this.#blame(replica, request, error);
+          const failure = this.#blame(replica, request, error);
+          if (request.body && failure.mayBeStored && !isUnreached(error)) silent.push(at);
+          return failure;
         } finally {
           connection.close();
         }
@@ -236,6 +242,9 @@ export class Transport {
     return response;
   }
 }
+
+/** Whether an attempt failed before it had a connection. Node says so, but a browser doesn't. */
+const isUnreached = (error: unknown) => (error as { cause?: { syscall?: string } } | undefined)?.cause?.syscall === "connect";
 
 const isPending = (response: Response) => response.clone().json().then((result) => result?.outcome === "pending", () => false);
 

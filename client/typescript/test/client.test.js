@@ -28,6 +28,15 @@ test("a retry keeps its id and moves on, past a silent replica and an answer tha
   assert.notEqual(scripted().client.idPrefix, client.idPrefix);
 });
 
+test("a retry says so if another replica may have the write", async () => {
+  for (const [syscall, want] of [["read", "true"], ["connect", null]]) {
+    const { client, seen } = scripted((_, n) => (n === 1 ? Promise.reject(new TypeError("fetch failed", { cause: { syscall } })) : json({})));
+    await client.submit(cancel);
+    await client.submit(cancel);
+    assert.deepEqual(seen.map((r) => r.url.searchParams.get("retry")), [null, want, null]);
+  }
+});
+
 test("ids end with the token's name if there is room", () => {
   const token = "e30.eyJzdWIiOiJlNDFAcmlkZ2UifQ.x~y";
   assert.match(scripted(null, { token }).client.newId(), /^client\.\w{10}\.by=e41@ridge:1$/);

@@ -2,6 +2,10 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -88,7 +92,48 @@ func TestARetryThatAsksToKeepIsPendingAtAReplicaThatLacksItsFirstCopy(t *testing
 	expect("to a retry once it is final", crew.At(l.replica("voter-1").URL).AllowStale(func() {}), hour(3), client.Booked)
 }
 
-// Without the token of the first answer, nothing shows the second camp that there is an earlier copy.
+// deaf returns a URL at which a replica stores writes, but their answers are lost.
+func (l *lab) deaf(replica string) string {
+	target, err := url.Parse(l.replica(replica).URL)
+	l.must(err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			proxy.ServeHTTP(httptest.NewRecorder(), r)
+			panic(http.ErrAbortHandler)
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	l.t.Cleanup(server.Close)
+	return server.URL
+}
+
+// The first camp answers T-22 and the second would answer T-14, which stays free.
+func TestARetryAfterALostAnswerIsNotShownWhatTheFirstCopyWouldPassOver(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 2})
+	l.settle()
+	l.must(l.Cut("camp-1"))
+	l.must(l.Cut("camp-2"))
+	l.user(campServer).expect("move T-14 44.4,-121.3", 0)
+	crew, first := l.user("camp-2-server"), " --url "+l.deaf(campServer)
+	book := func(n int) string {
+		return fmt.Sprintf("book T-15 2040-08-0%dT14:00-18:00 --else tender:50km --id e41:%[1]d", n)
+	}
+	crew.expect(book(1)+first+","+l.replica("camp-2-server").URL, 0, "TENTATIVE  pending", "another copy of the write may decide")
+	crew.expect(book(2)+first, 7, "repeat the command with --id e41:2")
+	crew.expect(book(2), 0, "TENTATIVE  pending")
+	crew.expect(book(2), 0, "TENTATIVE  pending")
+	crew.expect(book(3)+" --url http://127.0.0.1:1,"+l.replica("camp-2-server").URL, 0, "TENTATIVE  booked T-14")
+
+	l.must(l.Heal("camp-1"))
+	l.final(l.at("voter-1"), "e41:2")
+	l.must(l.Heal("camp-2"))
+	l.settle()
+	crew.expect("changes", 0, "e41:1 .*T-22", "e41:2 .*T-22")
+	l.user("voter-1").expect("audit", 0)
+}
+
+// The second home knows nothing of the first, so nothing shows the second camp that there is an earlier copy.
 func TestKeepHoldsTheAnswerToARetryWhoseFirstAnswerWasLost(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 2})
 	const book = "book T-15 2040-08-03T14:00-18:00 --else tender:50km --id e41:1"

@@ -85,16 +85,23 @@ class Transport:
         """Sends a request until a replica answers or refuses it. That is safe, because every write has an id."""
         # With the session as it is by then, a retry would supersede changes that were made after its first copy.
         tokens = list(self._session.tokens) if body else None
+        silent: set[int] = set()  # the replicas that may have stored the write
         for attempt in itertools.count(1):
+            replica = self._failed
+            at = replica % len(self._urls)
+            if silent - {at}:
+                options = {**options, "retry": True}
             try:
-                replica = self._failed
                 try:
                     return self._exchange(replica, path, options, body, tokens, guard_for(body, tokens or ()))
                 except Guarded:
+                    silent.add(at)
                     earlier = Failure("the write is stored, but has yet to be answered")
                     return self._exchange(replica, path, options, body, tokens, "")
             except Failure as failure:
                 if body:
+                    if failure.may_be_stored and not isinstance(failure.__cause__, (httpx.ConnectError, httpx.ConnectTimeout)):
+                        silent.add(at)
                     failure.follow(earlier)
                     earlier = failure
                 if failure.refused or attempt >= self._attempts:
