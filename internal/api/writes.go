@@ -101,7 +101,7 @@ func (wr *writer) take(c *call, in *intake, w *client.Write) *client.Problem {
 }
 
 func (wr *writer) submit(c *call, in *intake) ([]client.Result, error) {
-	retry := c.query.flag(retryParam) || c.r.Header.Get(client.FirstSessionHeader) != ""
+	retry := c.query.flag(retryParam)
 	if c.query.err != nil {
 		return nil, c.query.err
 	}
@@ -116,7 +116,8 @@ func (wr *writer) submit(c *call, in *intake) ([]client.Result, error) {
 	// A write may be answered from a view that catches up with the session only afterwards.
 	c.stale = c.query.staleOK && wr.node.Reach().Ready && !serves(wr.node, sent, replica.Tentative)
 	for i := range in.subs {
-		in.subs[i].Retry, in.subs[i].MayRepeat = retry, retry || c.stale || c.garbled
+		in.subs[i].Unanswered = retry
+		in.subs[i].MayRepeat = retry || c.stale || c.garbled || c.r.Header.Get(client.FirstSessionHeader) != ""
 	}
 	accepted, err := wr.submitNamed(c, in, patience)
 	if conflict, ok := errors.AsType[*replica.ConflictError](err); ok && conflict.Foreign {

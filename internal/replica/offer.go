@@ -28,7 +28,7 @@ type offers struct {
 	reach booking.Reach
 
 	mayCover bool // nothing suggests an earlier copy that the view lacks
-	unheard  bool // the request is a retry, and no answer to a copy elsewhere can have arrived
+	unheard  bool // the request is a retry, and no answer to a copy elsewhere has arrived
 	vouchers []booking.Voucher
 	unshown  []uint32 // as in the session
 }
@@ -37,7 +37,7 @@ func (sv *Service) offersFor(s *Session, subs []Submission) offers {
 	return offers{
 		sv: sv, open: sv.canOffer(s, subs[0].StaleOK), spare: offerWorkBase + offerWorkEach*len(subs),
 		reach: sv.steward.reach(), mayCover: sv.mayCover(s, subs[0]), vouchers: s.Vouchers, unshown: s.Unshown,
-		unheard: subs[0].Retry && !slices.ContainsFunc(s.Writes, sv.lacks) && !slices.ContainsFunc(s.GivenUp, sv.lacks),
+		unheard: subs[0].Unanswered || subs[0].First != nil && !slices.ContainsFunc(s.Guarded(), sv.lacks),
 	}
 }
 

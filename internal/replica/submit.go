@@ -21,8 +21,8 @@ type Submission struct {
 	// MayRepeat denies a write a new cover, since the request shows that it may have a copy elsewhere. It is the same throughout a batch.
 	MayRepeat bool
 
-	// Retry is set if the client says that it has sent the write before. It is the same throughout a batch.
-	Retry bool
+	// Unanswered is set if the client says that another replica may have stored the write without answering. It is the same throughout a batch.
+	Unanswered bool
 
 	// First is the session with which a retry was first sent, if the client says. Not in a batch.
 	First *Session

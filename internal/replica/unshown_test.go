@@ -79,6 +79,9 @@ func TestADeclaredRetryIsPendingOnlyWhereThatProtectsKeep(t *testing.T) {
 	putOfT15, flexible := putOfT14, bookingT14
 	putOfT15.Resource.ID = "T-15"
 	flexible.Needs = []booking.Need{{Resource: "T-14", Window: state.Window{Start: 60, End: 120}, Else: []booking.Fallback{{Resource: "T-15"}}}}
+	lost := func(sub Submission) Submission { sub.Unanswered = true; return sub }
+	again := keeping(1, flexible)
+	again.First = new(Session)
 	elsewhere := []bayou.Name{{Stream: 999, Seq: 1}}
 	for _, c := range []struct {
 		how       string
@@ -87,16 +90,18 @@ func TestADeclaredRetryIsPendingOnlyWhereThatProtectsKeep(t *testing.T) {
 		sub       Submission
 		pending   bool
 	}{
-		{how: "with a fallback", sub: keeping(1, flexible), pending: true},
-		{how: "without keep", sub: through(1, flexible)},
-		{how: "without a fallback", sub: keeping(1, bookingT14)},
-		{how: "in the site's hold", committed: []booking.Request{holdOfT14}, sub: keeping(1, flexible)},
-		{how: "if the crew may have had the first answer", session: Session{Writes: elsewhere}, sub: keeping(1, flexible)},
-		{how: "if it has given up on that", session: Session{GivenUp: elsewhere}, sub: keeping(1, flexible)},
+		{how: "with a fallback", sub: lost(keeping(1, flexible)), pending: true},
+		{how: "behind the session", session: Session{Writes: elsewhere}, sub: lost(keeping(1, flexible)), pending: true},
+		{how: "without keep", sub: lost(through(1, flexible))},
+		{how: "without a fallback", sub: lost(keeping(1, bookingT14))},
+		{how: "in the site's hold", committed: []booking.Request{holdOfT14}, sub: lost(keeping(1, flexible))},
+		{how: "with its first token", sub: again, pending: true},
+		{how: "if the crew may have had the first answer", session: Session{Writes: elsewhere}, sub: again},
+		{how: "if it has given up on that", session: Session{GivenUp: elsewhere}, sub: again},
 	} {
 		for _, urgent := range []bool{false, true} {
 			g, s := laptopAfter(t, append([]booking.Request{putOfT15}, c.committed...)...), c.session.Clone()
-			c.sub.Retry, c.sub.MayRepeat, c.sub.StaleOK, c.sub.Urgent = true, true, true, urgent
+			c.sub.MayRepeat, c.sub.StaleOK, c.sub.Urgent = true, true, urgent
 			for range 2 {
 				answer, shown := g.acknowledged(g.submit(&s, c.sub))
 				if answer.Pending != c.pending || shown.Pending != c.pending || !c.pending && answer.Outcome != state.Booked {
