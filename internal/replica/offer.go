@@ -28,7 +28,8 @@ type offers struct {
 	reach booking.Reach
 
 	mayCover bool // nothing suggests an earlier copy that the view lacks
-	unheard  bool // the request is a retry, and no answer to a copy elsewhere has arrived
+	lost     bool // the client says that it has had no answer to an earlier copy
+	unheard  bool // the request is a retry, and no answer has arrived for any copy that the replica lacks
 	vouchers []booking.Voucher
 	unshown  []uint32 // as in the session
 }
@@ -37,7 +38,7 @@ func (sv *Service) offersFor(s *Session, subs []Submission) offers {
 	return offers{
 		sv: sv, open: sv.canOffer(s, subs[0].StaleOK), spare: offerWorkBase + offerWorkEach*len(subs),
 		reach: sv.steward.reach(), mayCover: sv.mayCover(s, subs[0]), vouchers: s.Vouchers, unshown: s.Unshown,
-		unheard: subs[0].Unanswered || subs[0].First != nil && !slices.ContainsFunc(s.Guarded(), sv.lacks),
+		lost: subs[0].Unanswered, unheard: subs[0].Unanswered || subs[0].First != nil && !slices.ContainsFunc(s.Guarded(), sv.lacks),
 	}
 }
 
@@ -89,6 +90,13 @@ func (o *offers) takesBack(view state.Reader, offered string) bool {
 	return o.unheard && booking.RestsOnKeep(view, offered)
 }
 
+// outgrew reports whether a first copy now has slots that it doesn't record, and so wouldn't keep for this retry.
+func (o *offers) outgrew(first *Record, retry string) bool {
+	now, _ := booking.AsAnswered(first.kept.Body, first.result)
+	offered, _ := booking.AsAnswered(retry, first.result)
+	return now != first.kept.Body && o.takesBack(o.sv.db.view.Tentative(), offered)
+}
+
 // hasAnswered reports whether the view's first copy of a write records an answer.
 func (o *offers) hasAnswered(id string) bool {
 	if !o.open {
@@ -117,6 +125,7 @@ func (o *offers) repeat(id, body string) (recorded string, answer Result) {
 		case first.Commit != 0:
 			return body, first.Result
 		case o.withholds(id, body), booking.Keeps(body) && booking.AsPending(first.kept.Body, db.level()) == first.kept.Body:
+		case o.lost && o.outgrew(&first, body):
 		default:
 			if recorded, first.CoveredBy = booking.AsAnswered(body, first.result); recorded != "" {
 				return recorded, first.Result

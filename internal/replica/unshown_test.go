@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
@@ -110,6 +111,28 @@ func TestADeclaredRetryIsPendingOnlyWhereThatProtectsKeep(t *testing.T) {
 			}
 			if n := g.db.log.Uncommitted(); n != 1 || (len(s.Unshown) > 0) != c.pending {
 				t.Errorf("%s, there are %d copies, and the session is %+v", c.how, n, s)
+			}
+		}
+	}
+}
+
+// The first copy records T-14. If that comes free again it gets that, although T-15 is free too.
+func TestARetryAfterALostAnswerIsNotShownSlotsThatItsFirstCopyDoesNotRecord(t *testing.T) {
+	putOfT15, flexible := putOfT14, bookingT14
+	putOfT15.Resource.ID = "T-15"
+	flexible.Needs = []booking.Need{{Resource: "T-14", Window: bookingT14.Needs[0].Window, Else: []booking.Fallback{{Resource: "T-15"}}}}
+	for _, overtaken := range []bool{false, true} {
+		for _, via := range []byte{1, 2} {
+			g, sub := laptopAfter(t, putOfT15), keeping(via, flexible)
+			g.submit(new(Session), keeping(1, flexible))
+			if overtaken {
+				rival := &bayou.Write{Name: bayou.Name{Stream: 99, Seq: 1}, Stamp: 1, ID: "rival", Body: byAdmin(bookingT14)}
+				g.call(func() { must(g.db.log.Receive(bayou.NewPeer(), []*bayou.Write{rival})) })
+				g.pass(time.Minute, nil)
+			}
+			sub.Unanswered = true
+			if answer, shown := g.acknowledged(g.submit(new(Session), sub)); answer.Pending != overtaken || shown.Pending != overtaken {
+				t.Errorf("by way of replica %d, if it is %t that T-14 has gone, the answer is %+v, and the record %+v", via, overtaken, answer, shown)
 			}
 		}
 	}
