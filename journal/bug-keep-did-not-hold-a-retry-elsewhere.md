@@ -1,6 +1,6 @@
 # `keep` didn't hold the answer to a retry at another replica
 
-check-6. **Open** where the retry shows no sign of its first copy. A write with `keep` was answered `pending`. Its retry with `stale=ok`, at a camp that lacked it, was answered with a tender, and it committed with another, although that one was free.
+check-6. **Open** where the retry shows no sign of its first copy, or draws on a hold. A write with `keep` was answered `pending`. Its retry with `stale=ok`, at a camp that lacked it, was answered with a tender, and it committed with another, although that one was free.
 The first copy decides the id, and had recorded no answer. The judge of [the independent check](independent-check.md#at-70d766d6) leaves out writes that went to several replicas, but its records had four such cases.
 
 [The mend of history-3](bug-answer-after-pending-was-not-kept.md) needed the first copy to be at hand. Now the session token has a checksum of the id of each such write, and any replica answers its retry `pending` until it has the final result.
@@ -19,6 +19,32 @@ The judge in `check/` now holds every retry with the token to this. Two records 
 
 It costs a new part of the token, with four bytes for each of the latest 32 such writes. They stay, since a token doesn't say which of its writes have committed. If the first copy has been lost with its laptop, the retry is still `pending`, and so can't enter a hold. A new id gets an answer.
 
-What is left is a retry without that token, as when the first answer was lost, or after 32 more such writes. Release 0.1.0 adds nothing to the list, and a reset there drops it. The first copy to commit decides, and the crew is told of any difference. `e2e.TestKeepHoldsTheAnswerToARetryWhoseFirstAnswerWasLost` is expected to fail.
-No mend can be whole. The second replica gets the same request and token whether or not the first arrived, and must answer a new write. The primary may decide the first copy before the second is even sent, and a final result never changes.
-A replica could answer `pending` to every request that is declared to be a retry. But most of those follow a laptop that was out of reach and has no copy. They would all be shown nothing, and lose their way into their camp's hold, which is worse than a change that is told.
+## When the first answer was lost
+
+Then the token says nothing, so the request must. The three clients add `retry=true` when they move on from a replica that may have stored the write, and so does the command line for `--id` at another replica. A connection that was never made doesn't count.
+It is a parameter since release 0.1.0 would refuse a new header from a browser. Such a retry is `pending` if it has `keep` and a fallback, and would be shown slots that no copy at hand records. `Emberline-First-Session` counts too, unless the replica has a copy, or the first answer may have arrived.
+A rejection and a write without fallbacks are still answered, since `keep` can't fail them. So is an answer in the site's hold, which a copy that is shown nothing can't enter.
+`e2e.TestARetryAfterALostAnswerIsNotShownWhatTheFirstCopyWouldPassOver` and the last two tests in `internal/replica/unshown_test.go` fail without that.
+
+The driver in `check/` declares only late retries of amends, so we measured with a copy that threw answers away and declared every retry. Each row is one run of 150 s, and counts the retries with `keep` that had no final result at once.
+
+| form | answers lost | retries | `pending` | commit as booked | not kept, though free |
+|-|-|-|-|-|-|
+| none | 8% | 543 | 21% | 79% | 1 |
+| every declared retry that has no copy at hand | 8% | 568 | 40% | 79% | 0 |
+| the narrow form, but not if the replica lacks a write of the session | 8% | 522 | 31% | 80% | 3, all with `stale=ok` |
+| none | 40% | 1,512 | 18% | 82% | 4 |
+| the narrow form, but only without a copy at hand | 40% | 1,624 | 25% | 82% | 1, with a copy at hand |
+| as it is now | 40% | 1,456 | 27% | 83% | 0 |
+
+The counts of wrong answers are too small to prove much. The broad form showed no loss of bookings there, but it withholds more, and would shut a retry out of a hold in force.
+The cost is that such a retry stays `pending` until it commits, also if no first copy was stored. No declared retry gets a new cover.
+
+## What is left
+
+- A retry that is not declared and has no such token: from another home or program, in a library's later call without Go's `SentBefore`, or at release 0.1.0, which also adds nothing to the token's list and drops it at a reset. `e2e.TestKeepHoldsTheAnswerToARetryWhoseFirstAnswerWasLost` is expected to fail.
+- A retry that is answered inside its site's hold, or from a copy at hand while a third is elsewhere.
+- A write that was answered, whose retry elsewhere is `pending` and commits first.
+
+The first copy to commit decides, and the crew is told of any difference.
+No mend can be whole. The second replica gets the same undeclared request and token whether or not the first arrived, and must answer a new write. The primary may decide the first copy before the second is even sent, and a final result never changes.
