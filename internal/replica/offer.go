@@ -28,6 +28,8 @@ type offers struct {
 	reach booking.Reach
 
 	mayCover bool // nothing suggests an earlier copy that the view lacks
+	lost     bool // the client says that it has had no answer to an earlier copy
+	unheard  bool // the request is a retry, and no answer has arrived for any copy that the replica lacks
 	vouchers []booking.Voucher
 	unshown  []uint32 // as in the session
 }
@@ -36,6 +38,7 @@ func (sv *Service) offersFor(s *Session, subs []Submission) offers {
 	return offers{
 		sv: sv, open: sv.canOffer(s, subs[0].StaleOK), spare: offerWorkBase + offerWorkEach*len(subs),
 		reach: sv.steward.reach(), mayCover: sv.mayCover(s, subs[0]), vouchers: s.Vouchers, unshown: s.Unshown,
+		lost: subs[0].Unanswered, unheard: subs[0].Unanswered || subs[0].First != nil && !slices.ContainsFunc(s.Guarded(), sv.lacks),
 	}
 }
 
@@ -81,6 +84,19 @@ func (o *offers) withholds(id, body string) bool {
 		booking.AsCovered(db.log.Tables(), o.vouchers, id, body) == ""
 }
 
+// takesBack reports whether a retry had better be pending than have the answer that its body now records. Its first copy
+// may record another. But if the crew has heard that one, a pending copy is less likely to keep it than one that is answered.
+func (o *offers) takesBack(view state.Reader, offered string) bool {
+	return o.unheard && booking.RestsOnKeep(view, offered)
+}
+
+// outgrew reports whether a first copy now has slots that it doesn't record, and so wouldn't keep for this retry.
+func (o *offers) outgrew(first *Record, retry string) bool {
+	now, _ := booking.AsAnswered(first.kept.Body, first.result)
+	offered, _ := booking.AsAnswered(retry, first.result)
+	return now != first.kept.Body && o.takesBack(o.sv.db.view.Tentative(), offered)
+}
+
 // hasAnswered reports whether the view's first copy of a write records an answer.
 func (o *offers) hasAnswered(id string) bool {
 	if !o.open {
@@ -109,6 +125,7 @@ func (o *offers) repeat(id, body string) (recorded string, answer Result) {
 		case first.Commit != 0:
 			return body, first.Result
 		case o.withholds(id, body), booking.Keeps(body) && booking.AsPending(first.kept.Body, db.level()) == first.kept.Body:
+		case o.lost && o.outgrew(&first, body):
 		default:
 			if recorded, first.CoveredBy = booking.AsAnswered(body, first.result); recorded != "" {
 				return recorded, first.Result
@@ -159,10 +176,14 @@ func (o *offers) accept(name bayou.Name, id, body string, accept func(body strin
 	if o.mayCover {
 		offer = db.rules.Offer
 	}
-	body, result, work := offer(view, &bayou.Write{Name: name, ID: id, Body: body}, o.reach)
+	offered, result, work := offer(view, &bayou.Write{Name: name, ID: id, Body: body}, o.reach)
 	took := o.sv.Now() - began
-	w := accept(body)
-	if o.spare -= work; result == "" {
+	if o.spare -= work; o.takesBack(view, offered) {
+		defer db.view.Look()
+		return accept(booking.AsPending(body, db.level())), Result{Unshown: true}
+	}
+	w := accept(offered)
+	if result == "" {
 		return w, Result{}
 	}
 	o.spare -= db.view.Extend(w, result, work, took)
@@ -176,7 +197,9 @@ func (o *offers) preview(sub Submission) (result string) {
 	if first, taken := db.view.Tentative().Lookup(sub.ID); !taken {
 		w := &bayou.Write{ID: sub.ID, Body: booking.Accepted(booking.WithHints(sub.Body, db.level()), o.sv.Self.Site, nil)}
 		if o.open && !o.withholds(w.ID, w.Body) {
-			_, result, _ = db.rules.Offer(db.view.Tentative(), w, o.reach)
+			if offered, answer, _ := db.rules.Offer(db.view.Tentative(), w, o.reach); !o.takesBack(db.view.Tentative(), offered) {
+				result = answer
+			}
 		}
 		if result == "" { // it will be shown nothing
 			result, _ = db.rules.Decide(db.view.Tentative(), w)

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"testing"
+	"time"
 
+	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/state"
 )
@@ -71,5 +73,67 @@ func TestAnUrgentRetryThatIsPendingIsJudgedByWhatItWillGet(t *testing.T) {
 	ticket := g.submit(pendingElsewhere(), sub)
 	if result := must(g.service.record(g.db.view.Tentative(), "new")); ticket.Queued() == "" {
 		t.Errorf("it passes the cancel, and gets %+v", result.Result)
+	}
+}
+
+func TestADeclaredRetryIsPendingOnlyWhereThatProtectsKeep(t *testing.T) {
+	putOfT15, flexible := putOfT14, bookingT14
+	putOfT15.Resource.ID = "T-15"
+	flexible.Needs = []booking.Need{{Resource: "T-14", Window: state.Window{Start: 60, End: 120}, Else: []booking.Fallback{{Resource: "T-15"}}}}
+	lost := func(sub Submission) Submission { sub.Unanswered = true; return sub }
+	again := keeping(1, flexible)
+	again.First = new(Session)
+	elsewhere := []bayou.Name{{Stream: 999, Seq: 1}}
+	for _, c := range []struct {
+		how       string
+		committed []booking.Request
+		session   Session
+		sub       Submission
+		pending   bool
+	}{
+		{how: "with a fallback", sub: lost(keeping(1, flexible)), pending: true},
+		{how: "behind the session", session: Session{Writes: elsewhere}, sub: lost(keeping(1, flexible)), pending: true},
+		{how: "without keep", sub: lost(through(1, flexible))},
+		{how: "without a fallback", sub: lost(keeping(1, bookingT14))},
+		{how: "in the site's hold", committed: []booking.Request{holdOfT14}, sub: lost(keeping(1, flexible))},
+		{how: "with its first token", sub: again, pending: true},
+		{how: "if the crew may have had the first answer", session: Session{Writes: elsewhere}, sub: again},
+		{how: "if it has given up on that", session: Session{GivenUp: elsewhere}, sub: again},
+	} {
+		for _, urgent := range []bool{false, true} {
+			g, s := laptopAfter(t, append([]booking.Request{putOfT15}, c.committed...)...), c.session.Clone()
+			c.sub.MayRepeat, c.sub.StaleOK, c.sub.Urgent = true, true, urgent
+			for range 2 {
+				answer, shown := g.acknowledged(g.submit(&s, c.sub))
+				if answer.Pending != c.pending || shown.Pending != c.pending || !c.pending && answer.Outcome != state.Booked {
+					t.Errorf("%s, the answer is %+v, and the record %+v", c.how, answer, shown)
+				}
+			}
+			if n := g.db.log.Uncommitted(); n != 1 || (len(s.Unshown) > 0) != c.pending {
+				t.Errorf("%s, there are %d copies, and the session is %+v", c.how, n, s)
+			}
+		}
+	}
+}
+
+// The first copy records T-14. If that comes free again it gets that, although T-15 is free too.
+func TestARetryAfterALostAnswerIsNotShownSlotsThatItsFirstCopyDoesNotRecord(t *testing.T) {
+	putOfT15, flexible := putOfT14, bookingT14
+	putOfT15.Resource.ID = "T-15"
+	flexible.Needs = []booking.Need{{Resource: "T-14", Window: bookingT14.Needs[0].Window, Else: []booking.Fallback{{Resource: "T-15"}}}}
+	for _, overtaken := range []bool{false, true} {
+		for _, via := range []byte{1, 2} {
+			g, sub := laptopAfter(t, putOfT15), keeping(via, flexible)
+			g.submit(new(Session), keeping(1, flexible))
+			if overtaken {
+				rival := &bayou.Write{Name: bayou.Name{Stream: 99, Seq: 1}, Stamp: 1, ID: "rival", Body: byAdmin(bookingT14)}
+				g.call(func() { must(g.db.log.Receive(bayou.NewPeer(), []*bayou.Write{rival})) })
+				g.pass(time.Minute, nil)
+			}
+			sub.Unanswered = true
+			if answer, shown := g.acknowledged(g.submit(new(Session), sub)); answer.Pending != overtaken || shown.Pending != overtaken {
+				t.Errorf("by way of replica %d, if it is %t that T-14 has gone, the answer is %+v, and the record %+v", via, overtaken, answer, shown)
+			}
+		}
 	}
 }
