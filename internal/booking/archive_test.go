@@ -703,6 +703,25 @@ func TestAnArchivedChangeIsInTheListOfTheCrewThatAVoterGivesIt(t *testing.T) {
 	}
 }
 
+// The retry of a cancel has brought the forgotten book back. A voter gives the change the crew of the waiting book,
+// where the camp finds nothing to tell, and only keeps the booking in doubt.
+func TestAChangeThatACampOnlyKeepsInDoubtIsInTheListOfTheCrewThatAVoterGivesIt(t *testing.T) {
+	s, cancel := newTelling(t), Request{Op: Cancel, By: ana, Booking: "a:1"}
+	s.write(s, "a:2", cancel)
+	s.write(s, "a:1", ofEngine41(asking("", "A", "A")))
+	laptop := s.forgetful(1000)
+	s.follow(laptop, "a:2", cancel)
+	s.follow(laptop, "a:1", ofEngine41(asking("", "A", "A")))
+	second := during(nextWeek, asking("", "B", "B"))
+	second.Crew = "H7"
+	w := s.accept("a:1", second)
+	for name, view := range map[string]*state.Overlay{"a voter": s.Overlay(), "the camp": laptop.Overlay()} {
+		view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, true, nil))
+		list := view.Changes(state.Filter{Labels: state.Labels{Crew: second.Crew}, Window: nextWeek}, 0, state.Cursor{}, 10)
+		equal(t, "that crew's changes at "+name, len(list.Changes), 1)
+	}
+}
+
 // Ana's cancel came ahead of her book. A voter knows by its counter that the waiting amend is no later word.
 func TestAWaitingAmendEndsNoDoubtAboutAForgottenBooking(t *testing.T) {
 	s := newTelling(t)

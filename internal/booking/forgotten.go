@@ -34,7 +34,7 @@ func doubtForgotten(r state.Reader, w *bayou.Write, req *Request, res *state.Res
 			continue
 		}
 		if retried && r.Forgot(w.ID) != state.No {
-			keepInDoubt(r, w, res, m.Booking, state.MinuteMax)
+			keepInDoubt(r, w, res, m.Booking, state.MinuteMax, m.Crew, m.Incident)
 			continue
 		}
 		b, _ := owned(r, m.Booking, res.By)
@@ -42,7 +42,7 @@ func doubtForgotten(r state.Reader, w *bayou.Write, req *Request, res *state.Res
 		// A voter too ends a change by the very mark that it lists.
 		asListed := n.Kind.IsChange() && !n.Forgotten && m.Learnt == n.Learnt && m.Version == cmp.Or(b.Version, m.Booking) && readAfterAllSaid(m, &n)
 		if !asListed && (restsOnForgotten(r, w, res, m.Booking) || ordersForgotten(r, m, &n) || r.Forgot(m.Version) == state.Likely) {
-			keepInDoubt(r, w, res, m.Booking, state.EndOf(m.Slots))
+			keepInDoubt(r, w, res, m.Booking, state.EndOf(m.Slots), m.Crew, m.Incident)
 		}
 	}
 }
@@ -67,13 +67,17 @@ func (e *edit) keepInDoubt() {
 	hint, _ := e.req.Field(tagWhose, tellLevel)
 	unowned := (s.Owner == "" || onlyRepeated(e.r, e.id)) && hint != whoseAnother
 	if !e.isOfAnother(s) || unowned && countsOnForgotten(e.r, e.id, until) {
-		keepInDoubt(e.r, e.w, e.res, e.id, until)
+		crew, incident := e.req.hintedLabels()
+		if e.req.Op == Book {
+			crew, incident = e.req.Crew, e.req.Incident
+		}
+		keepInDoubt(e.r, e.w, e.res, e.id, until, crew, incident)
 	}
 }
 
 // keepInDoubt has a result leave an unsure and flagged notice of a booking, if its author may count on open time there.
-// The write speaks of slots that end by until.
-func keepInDoubt(r state.Reader, w *bayou.Write, res *state.Result, id string, until state.Minute) {
+// The write speaks of slots that end by until, and may name a crew and an incident, for which a voter may list the change.
+func keepInDoubt(r state.Reader, w *bayou.Write, res *state.Result, id string, until state.Minute, crew, incident string) {
 	b, _ := owned(r, id, res.By)
 	old, now := knowledge(r, &b, id, res.By), b.Slots
 	if tookEffect(res) {
@@ -99,6 +103,9 @@ func keepInDoubt(r state.Reader, w *bayou.Write, res *state.Result, id string, u
 		n = noticeIn(res, w, id)
 	}
 	n.Unsure, n.Forgotten, n.Until = true, true, until
+	if !n.Labelled() {
+		n.Crew, n.Incident = crew, incident
+	}
 	if n.Kind == state.Unchanged {
 		n.Was = append(n.Was[:0], now...)
 	}
