@@ -22,3 +22,6 @@ It costs a new part of the token, with four bytes for each of the latest 32 such
 What is left is a retry without that token, as when the first answer was lost, or after 32 more such writes. Release 0.1.0 adds nothing to the list, and a reset there drops it. The first copy to commit decides, and the crew is told of any difference. `e2e.TestKeepHoldsTheAnswerToARetryWhoseFirstAnswerWasLost` is expected to fail.
 No mend can be whole. The second replica gets the same request and token whether or not the first arrived, and must answer a new write. The primary may decide the first copy before the second is even sent, and a final result never changes.
 A replica could answer `pending` to every request that is declared to be a retry. But most of those follow a laptop that was out of reach and has no copy. They would all be shown nothing, and lose their way into their camp's hold, which is worse than a change that is told.
+
+The list can also be lost early. If 32 such writes replace it while another write of the session is under way, that write's token can bring the old list back in their place.
+Two lists with nothing in common don't say which is the newer. A count in the token might, but we have not tried that. `replica.TestAnOverlappingWriteLeavesAFullBatchOfPendingWritesInTheToken` is expected to fail.

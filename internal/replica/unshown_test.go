@@ -1,9 +1,13 @@
 package replica
 
 import (
+	"errors"
+	"fmt"
+	"slices"
 	"testing"
 
 	"emberline/internal/booking"
+	"emberline/internal/knownbug"
 	"emberline/internal/state"
 )
 
@@ -72,4 +76,31 @@ func TestAnUrgentRetryThatIsPendingIsJudgedByWhatItWillGet(t *testing.T) {
 	if result := must(g.service.record(g.db.view.Tentative(), "new")); ticket.Queued() == "" {
 		t.Errorf("it passes the cancel, and gets %+v", result.Result)
 	}
+}
+
+// A batch replaces the whole list, while a request that overlaps it makes a later write and hands the old list back.
+func TestAnOverlappingWriteLeavesAFullBatchOfPendingWritesInTheToken(t *testing.T) {
+	g := laptopAfter(t)
+	batch := func(s *Session, client string) {
+		subs := make([]Submission, UnshownMax)
+		for i := range subs {
+			subs[i] = keeping(1, bookingT14)
+			subs[i].ID = fmt.Sprint(client, ":", i+1)
+		}
+		g.submit(s, subs...)
+	}
+	first := &Session{Commit: 900}
+	batch(first, "old")
+	second, joined := first.Clone(), Session{}
+	batch(first, "new")
+	g.submit(&second, through(1, bookingT14))
+	latest := checksumOf(fmt.Sprint("new:", UnshownMax))
+	if !slices.Contains(first.Unshown, latest) {
+		t.Fatal("setup: the batch was not answered as pending")
+	}
+	var symptom error
+	if joined.Join(*first, second); !slices.Contains(joined.Unshown, latest) {
+		symptom = errors.New("the token no longer names the latest write with keep that was pending")
+	}
+	knownbug.Stands(t, "check-6", symptom)
 }
