@@ -49,5 +49,4 @@ The cost is that such a retry stays `pending` until it commits, also if no first
 The first copy to commit decides, and the crew is told of any difference.
 No mend can be whole. The second replica gets the same undeclared request and token whether or not the first arrived, and must answer a new write. The primary may decide the first copy before the second is even sent, and a final result never changes.
 
-The list can also be lost early. If 32 such writes replace it while another write of the session is under way, that write's token can bring the old list back in their place.
-Two lists with nothing in common don't say which is the newer. A count in the token might, but we have not tried that. `replica.TestAnOverlappingWriteLeavesAFullBatchOfPendingWritesInTheToken` is expected to fail.
+The token's list could also [be lost to an overlapping request](bug-an-old-token-pushed-a-new-list-out.md), which is mended.

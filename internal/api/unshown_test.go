@@ -61,3 +61,14 @@ func TestATokenNamesAWriteThatIsPendingBecauseItsReplicaStops(t *testing.T) {
 	same(t, (<-answer).Outcome, client.Pending)
 	same(t, len(must(laptop.server.tokens.decode(laptop.Session())).Unshown), 1)
 }
+
+// The overlapping request made a later write, but hands back lists that the session has since replaced.
+func TestTokensSayWhichOfTwoListsIsTheLater(t *testing.T) {
+	old, later := vouched(100), vouched(200)
+	old.Unshown, old.Forgotten, old.Writes[0].Seq = unshown(100).Unshown, replica.Forgotten{Vouchers: 60, Unshown: 68}, 201
+	later.Unshown, later.Forgotten = unshown(200).Unshown, replica.Forgotten{Vouchers: 160, Unshown: 168}
+	got := must(codec.decode(codec.encode(later) + "," + codec.encode(old)))
+	same(t, got.Vouchers, later.Vouchers)
+	same(t, got.Unshown, later.Unshown)
+	same(t, got.Forgotten, later.Forgotten)
+}

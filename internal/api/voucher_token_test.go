@@ -54,6 +54,7 @@ func TestATokenWithMoreVouchersThanAnyReplicaGivesIsGarbled(t *testing.T) {
 func TestAHeaderHasRoomForTheVouchersOfAllOpenRequests(t *testing.T) {
 	s, session := newVoter(t), vouched(100)
 	session.Commit, session.Unshown = 0, make([]uint32, replica.UnshownMax)
+	session.Forgotten = replica.Forgotten{Vouchers: 1 << 30, Unshown: 1 << 30}
 	for i := range 64 {
 		session.Writes = append(session.Writes, bayou.Name{Stream: bayou.Stream(i + 2), Seq: 1000})
 	}

@@ -24,7 +24,13 @@ type Session struct {
 	// Unshown has a checksum of the id of each of its latest writes that asked to keep an answer and got none.
 	// A replica that lacks such a write must give its retry none either, since the first copy may decide the id.
 	Unshown []uint32
+
+	Forgotten Forgotten
 }
+
+// Forgotten counts what a session has dropped from its Vouchers and its Unshown. Of two lists that have nothing
+// in common, that tells which is the later.
+type Forgotten struct{ Vouchers, Unshown uint64 }
 
 // Early is the results that a client has been given from receipts, ahead of the log. A replica can
 // honour that if it has the log up to Commit, or else the same results. The zero value is none.
@@ -42,7 +48,7 @@ const givenUpMax = 4096
 
 // Clone returns a session that shares no memory with s.
 func (s Session) Clone() Session {
-	return Session{s.Commit, slices.Clone(s.Writes), Early{s.Early.Commit, slices.Clone(s.Early.Writes)}, slices.Clone(s.GivenUp), s.Numbering, slices.Clone(s.Vouchers), slices.Clone(s.Unshown)}
+	return Session{s.Commit, slices.Clone(s.Writes), Early{s.Early.Commit, slices.Clone(s.Early.Writes)}, slices.Clone(s.GivenUp), s.Numbering, slices.Clone(s.Vouchers), slices.Clone(s.Unshown), s.Forgotten}
 }
 
 // Seen returns what the session has seen, without what it has written.
@@ -63,8 +69,8 @@ func (s *Session) Join(others ...Session) {
 		s.saw(o.Commit)
 		s.sawEarly(o.Early)
 	}
-	s.Vouchers = joinLatest(*s, others, func(o Session) []booking.Voucher { return o.Vouchers }, latestVouchers)
-	s.Unshown = joinLatest(*s, others, func(o Session) []uint32 { return o.Unshown }, latestUnshown)
+	s.Vouchers, s.Forgotten.Vouchers = joinLatest(*s, others, func(o Session) ([]booking.Voucher, uint64) { return o.Vouchers, o.Forgotten.Vouchers }, latestVouchers)
+	s.Unshown, s.Forgotten.Unshown = joinLatest(*s, others, func(o Session) ([]uint32, uint64) { return o.Unshown, o.Forgotten.Unshown }, latestUnshown)
 	s.Writes = joinNames(s.Writes, writes)
 	s.giveUp(givenUp)
 }
@@ -77,7 +83,9 @@ func checksumOf(id string) uint32 { return crc32.ChecksumIEEE([]byte(id)) }
 // addUnshown notes that a write is answered as pending. It does so at any level, since a replica that is behind may not know the cluster's.
 func (s *Session) addUnshown(sub Submission) {
 	if sum := checksumOf(sub.ID); booking.Keeps(sub.Body) && !slices.Contains(s.Unshown, sum) {
-		s.Unshown = latestUnshown(append(slices.Clip(s.Unshown), sum))
+		all := append(slices.Clip(s.Unshown), sum)
+		s.Unshown = latestUnshown(all)
+		s.Forgotten.Unshown += uint64(len(all) - len(s.Unshown))
 	}
 }
 
@@ -91,14 +99,16 @@ func (s *Session) keep(v booking.Voucher) {
 	if v != "" && len(v) <= VoucherBytesMax {
 		others := slices.DeleteFunc(slices.Clone(s.Vouchers), func(o booking.Voucher) bool { return o == v })
 		s.Vouchers = latestVouchers(append(others, v))
+		s.Forgotten.Vouchers += uint64(len(others) + 1 - len(s.Vouchers))
 	}
 }
 
 // joinLatest joins a bounded list of each session in the order of the answers, so that an old token doesn't push the items of a new one out.
-func joinLatest[T comparable](s Session, others []Session, of func(Session) []T, latest func([]T) []T) []T {
-	kept := of(s)
-	if !slices.ContainsFunc(others, func(o Session) bool { return len(of(o)) > 0 }) {
-		return kept
+// It also returns the most that any of them has forgotten.
+func joinLatest[T comparable](s Session, others []Session, of func(Session) ([]T, uint64), latest func([]T) []T) ([]T, uint64) {
+	kept, forgotten := of(s)
+	if !slices.ContainsFunc(others, func(o Session) bool { list, n := of(o); return len(list) > 0 || n > forgotten }) {
+		return kept, forgotten
 	}
 	reached := bayou.Vector{}
 	goesFurther := func(o Session) (further bool) {
@@ -111,10 +121,12 @@ func joinLatest[T comparable](s Session, others []Session, of func(Session) []T,
 	dropped := map[T]bool{} // another token that has one of these doesn't make it new again
 	for _, o := range others {
 		all, at := slices.Clone(kept), 0
-		if goesFurther(o) || slices.ContainsFunc(of(o), func(v T) bool { return slices.Contains(all, v) }) {
+		list, n := of(o)
+		if goesFurther(o) && n == forgotten || n > forgotten || slices.ContainsFunc(list, func(v T) bool { return slices.Contains(all, v) }) {
 			at = len(all)
 		}
-		for _, v := range slices.Backward(of(o)) { // each goes before the one that follows it
+		forgotten = max(forgotten, n)
+		for _, v := range slices.Backward(list) { // each goes before the one that follows it
 			if known := slices.Index(all, v); known >= 0 {
 				at = known
 			} else if dropped[v] {
@@ -128,7 +140,7 @@ func joinLatest[T comparable](s Session, others []Session, of func(Session) []T,
 			dropped[v] = true
 		}
 	}
-	return kept
+	return kept, forgotten
 }
 
 func latestVouchers(all []booking.Voucher) []booking.Voucher {

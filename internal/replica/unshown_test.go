@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/knownbug"
 	"emberline/internal/state"
 )
 
@@ -155,16 +153,42 @@ func TestAnOverlappingWriteLeavesAFullBatchOfPendingWritesInTheToken(t *testing.
 	}
 	first := &Session{Commit: 900}
 	batch(first, "old")
-	second, joined := first.Clone(), Session{}
+	second := first.Clone()
 	batch(first, "new")
 	g.submit(&second, through(1, bookingT14))
 	latest := checksumOf(fmt.Sprint("new:", UnshownMax))
 	if !slices.Contains(first.Unshown, latest) {
 		t.Fatal("setup: the batch was not answered as pending")
 	}
-	var symptom error
-	if joined.Join(*first, second); !slices.Contains(joined.Unshown, latest) {
-		symptom = errors.New("the token no longer names the latest write with keep that was pending")
+	for _, tokens := range [][]Session{{*first, second}, {second, *first}} {
+		var joined Session
+		if joined.Join(tokens...); !slices.Equal(joined.Unshown, first.Unshown) {
+			t.Errorf("the token names %v, and the batch was %v", joined.Unshown, first.Unshown)
+		}
 	}
-	knownbug.Stands(t, "check-6", symptom)
+}
+
+func TestAnOverlappingWriteLeavesAFullBatchOfVouchersInTheToken(t *testing.T) {
+	batch := func(s *Session, client string) {
+		for i := range VoucherBytesMax / 14 {
+			s.keep(booking.Voucher(fmt.Sprintf("%4s%10d", client, i)))
+		}
+		s.Writes = []bayou.Name{{Stream: 1, Seq: 1}}
+	}
+	for _, committed := range []bool{false, true} {
+		var first Session
+		batch(&first, "old")
+		second := first.Clone()
+		if second.Writes[0].Stream = 2; committed {
+			first.Writes = nil
+			laptopAfter(t).service.shorten(&first)
+		}
+		batch(&first, "new")
+		for _, tokens := range [][]Session{{first, second}, {second, first}} {
+			var joined Session
+			if joined.Join(tokens...); !slices.Equal(joined.Vouchers, first.Vouchers) {
+				t.Errorf("if it is %t that the old batch has committed, the token has %q", committed, joined.Vouchers)
+			}
+		}
+	}
 }
