@@ -94,12 +94,32 @@ At afa039e9, 10,080 new seeds ran, 90 for each of the 112 combinations of the fl
 - `--from 52023069 --owners --thief --holds --seasons` showed [sweep-2](bug-a-camp-kept-the-fence-of-a-forgotten-retry.md), whose mend is the only change to the product since.
 - In `--from 52007022 --thief --holds --seasons` a rejected cancel committed after an amend that its session had made later. The model took the cancel for the last word, and so wanted another `was`.
   It now goes by the amend. A second reader found our first form of that too loose, and made it demand one `was`, unless a `seen` came between. It demands a listing in the same of 34,077 enumerated stories as before.
-  In 1,733 of those it still objects to the product, as it always did. Where we read them, it passes over an amend that commits after such a cancel, so a rare seed could raise a false alarm.
+  In 1,733 of those it objected to the product, as it always had. Where we read them, it passed over an amend that commits after such a cancel. It now takes that amend for the last word. We did not count those stories again.
 - In `--from 52062086 --owners --squatters --movers --thief --holds` an amend had a lower counter than its own pending book, and the model took it for the earlier word. We first had the product list it too.
   That could hide a change, as `booking.TestAnAmendWithALowerCounterThanItsPendingBookOutdatesAMark` shows, so we undid it, and the model now knows that the book is the first word.
-  A second reader tightened a neighbouring case. If an edit with a higher counter that changed nothing comes between, the model now demands nothing, as it already did after a book with a low counter.
+  A second reader tightened a neighbouring case. That still left the model looser than before, which is mended [below](#the-model-against-its-older-self).
 
 Smaller sweeps beside that one showed [xorder-6](bug-an-urgent-write-waits-for-a-camp-that-is-gone.md) again, [sweep-3](bug-a-voter-hangs-up-on-commits-that-it-asked-for.md) and [sweep-4](bug-an-acknowledged-cancel-is-listed-once-more.md), which are open.
+
+### The model against its older self
+
+Stories about one booking were played through the product, the model of afa039e9 and the present one. A verdict is definite if it says that the booking must be listed, or must not be.
+The first row has every story of a book and up to three more writes, from 18 sorts, with every order of counters, with a session and without. The others are drawn at random, and have four to six.
+
+| stories | how many | definite at afa039e9, but not at ce64e25e | but not now | the model objects to the product: at afa039e9, at ce64e25e, now |
+|-|-|-|-|-|
+| one `CLIENT` | 761,112 | 19,181 | 0 | 26,357, 2,650, 75 |
+| one `CLIENT`, with retries | 431,240 | 7,349 | 0 | 7,361, 467, 128 |
+| two, with retries | 431,485 | 4,953 | 4 | 6,173, 733, 549 |
+
+The model no longer gives up on an amend that commits after an edit with a higher counter. It demands that such an amend end no change, unless that edit was rejected as it was answered, and so told the owner nothing.
+It also demands that another's edit be listed after a result that the owner may have waited for, and that no such edit be listed otherwise if it restores the slots. Before, it took either. That showed [model-1](bug-an-edit-hides-a-result-that-was-waited-for.md).
+
+In the first row 4,630 verdicts are reversed, and the old model objected to the product in each. In 3,564 it wanted a listing, though the owner had last been answered with what the booking holds.
+In 1,066 it wanted silence after amends that commit against their counters. In 914 of those the owner believes something else than the booking holds. The other 152 have a `seen`, which we did not judge so, or are listed only because the order is in doubt.
+
+The four that are left have edits under two `CLIENT`s that also commit against their counters. Of the 75 objections, 15 are model-1. The other 60 are old false alarms, in which a rejected cancel commits after later edits and the owner is not misled.
+Some objections in the longer stories are new, where the model used to demand nothing: 15 in the second row and 222 in the third, beside those like model-1. Those that we read are false alarms. The simulation's owners have one `CLIENT` each, so a rare seed could raise one of the first sort.
 
 ### Earlier sweeps
 

@@ -116,6 +116,7 @@ func (m *Model) displace(id string, aside map[string][]slot, granted []slot) {
 	for _, other := range slices.Sorted(maps.Keys(aside)) {
 		if booking := m.records[other]; slices.ContainsFunc(aside[other], func(s slot) bool { return slices.ContainsFunc(granted, s.clashes) }) {
 			booking.cancelled, booking.version = true, id
+			booking.known.meddle()
 		} else {
 			m.claim(booking, aside[other])
 		}

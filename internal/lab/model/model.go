@@ -49,7 +49,6 @@ type record struct {
 	cancelled   bool           // also of a booking that is yet to commit
 	cancelledBy []string       // crews that cancelled it before it committed
 	edits       []string       // the ids of its amends and cancels, whatever came of them
-	meddled     bool           // an amend by another than its owner has taken effect
 	answer      client.Outcome // what that write was answered, if it is a book, an amend or a cancel
 	known       knowledge
 }

@@ -15,11 +15,11 @@ import (
 
 type knowledge struct {
 	slots   []slot
-	pending bool   // the owner was answered with that, or its cancel has failed, and it has acknowledged nothing since
-	awaited string // the write that was so answered
+	pending bool   // the booking must be listed whatever it holds, as after that answer or a failed cancel
+	awaited string // the write whose answer the owner goes by
 	outage  bool   // the owner may have acknowledged that the booking is out of service
-	// surprised is set if one of the owner's writes came out otherwise than it was shown. An owner that
-	// waited for the commit knows that result, so another's edit may be a change even if it restores slots.
+	// surprised is set if the booking differed from what the owner knew after its own last write. An owner that
+	// waited for the commit knows that result, so another's edit is then a change even if it restores slots.
 	surprised    bool
 	acknowledged bool // the owner has sent a mark of the booking
 	// passed is set if a seen changed what the owner had acknowledged, after a later seen of its session had committed.
@@ -37,8 +37,8 @@ type knowledge struct {
 	givenUp bool
 	// amend is the owner's last word, if that is an amend that was answered booked or pending.
 	amend string
-	// granted is the owner's latest amend that was booked, whatever it was answered.
-	granted string
+	// latest is the owner's latest edit, by counters if they can say. One that was rejected as it was answered doesn't count.
+	latest string
 	// amendedTo is what the owner knew when a cancel failed that its session had followed with an amend. It goes by that still.
 	amendedTo []slot
 	// orGone is set if that came from a seen, which may have been made before the cancel or after it.
@@ -51,6 +51,22 @@ func (k knowledge) was() []slot {
 		return k.amendedTo
 	}
 	return k.slots
+}
+
+// unsettle has the booking listed even if it holds the slots that the owner knows.
+func (k *knowledge) unsettle() { k.pending, k.foreseen = true, false }
+
+// meddle takes another's amend, cancel or divert that has had its effect.
+func (k *knowledge) meddle() {
+	if k.surprised {
+		k.unsettle()
+	}
+}
+
+// waitsBeyond reports whether the owner's wait outlasts a write about a booking, since that is an earlier word. None is before the book.
+// An owner that knows of no slots may be waiting after a cancel, so only counters then show that a write is the later word.
+func (k knowledge) waitsBeyond(write, booking string) bool {
+	return k.pending && k.awaited != booking && (countedBefore(write, k.awaited) || len(k.was()) == 0 && !countedBefore(k.awaited, write))
 }
 
 // A mark is what the owner was given with one. It is fresh if it was read after all that the owner
@@ -103,6 +119,7 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 	if !repeated {
 		m.record(w.ID).answer = answer
 	}
+	idle := answer == client.Rejected && outcome == client.Rejected // it has taught the owner nothing, and changed nothing
 	// A seen that has lost its id lets an earlier amend be listed, but excuses no silence.
 	known.spokenSince = known.spokenSince || w.Amend != nil && b.author == by.Name && m.overtaken(e, by.Name)
 	switch {
@@ -110,50 +127,61 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 	case repeated && w.Cancel != nil:
 		known.doubtful = known.doubtful || b.write == nil || b.author == by.Name && (answer == client.Rejected || len(b.slots) > 0 || len(known.slots) > 0 && !known.givenUp)
 		known.spokenSince = known.spokenSince || known.givenUp && b.author == by.Name // it must be listed still, but was may be empty
+	case outcome == client.Duplicate && answer == client.Booked && answer == m.record(w.ID).answer && known.pending && known.latest != "" &&
+		(w.ID == id || countedBefore(w.ID, known.latest) || known.waitsBeyond(w.ID, id)):
+		// The retry of an earlier word ends no wait either.
 	case repeated:
 		known.doubtful = known.doubtful || b.author != by.Name || answer != client.Booked || !same(shown, known.slots)
 		known.spokenSince = known.spokenSince || outcome == client.Conflict && w.Amend != nil // it is listed whatever it was answered
 	case b.write == nil || b.write.Book == nil:
 		known.doubtful = true
 	case b.author != by.Name:
-		b.meddled = b.meddled || outcome == client.Booked
+		if b.version == w.ID {
+			known.meddle()
+		}
 	case m.isRevoked(*by), slices.Contains(causes, client.Superseded), w.Amend != nil && b.cancelled:
 		known.doubtful = true
 	case w.Amend != nil && slices.ContainsFunc(m.seens, func(l lastWord) bool { return !l.lost && m.overtakes(l, e, by.Name) }):
 		known.doubtful = true
 	case w.Cancel != nil && outcome == client.Applied && m.followed(subject{booking: id}, e, by): // its session's later amend is the last word
+	case w.Cancel != nil && idle:
+	case w.Cancel != nil && outcome == client.Rejected && len(b.slots) > 0 && countedBefore(w.ID, known.amend) && !m.overtaken(e, by.Name):
+		known.unsettle() // the owner goes by its later amend, and is told that the cancel has failed
 	case w.Cancel != nil:
 		known.spokenSince = known.spokenSince || slices.ContainsFunc(b.edits, func(id string) bool { return countedBefore(w.ID, id) }) || known.acknowledged && m.overtaken(e, by.Name)
 		if answer == client.Applied && outcome == client.Rejected && b.cancelled { // a rejection doesn't say that it is gone
 			known.givenUp = true
 		} else if answer == client.Applied {
 			before := *known
-			*known = knowledge{doubtful: known.doubtful, spokenSince: known.spokenSince, pending: len(b.slots) > 0, awaited: w.ID}
+			*known = knowledge{doubtful: known.doubtful, spokenSince: known.spokenSince, pending: len(b.slots) > 0, awaited: w.ID, latest: known.latest}
 			if s := (subject{booking: id}); m.followedBy(before.amend, s, e, by) || before.amend == "" && (before.acknowledged || before.orGone) && m.followed(s, e, by) {
 				known.amend, known.amendedTo, known.orGone = before.amend, before.was(), before.amend == "" || before.orGone
+				known.awaited = cmp.Or(before.awaited, w.ID)
 			}
 		}
 	case outcome == client.Rejected && m.underWay(e.After) && answer != client.Rejected:
 		known.doubtful = true // an earlier amend may follow
-	case known.pending && countedBefore(w.ID, known.awaited) && (known.awaited != id || countedBefore(w.ID, known.granted)):
-		// An earlier word ends no wait. None is before the book, but it may be before an amend that has left the owner waiting.
-	case known.pending && len(known.slots) == 0 && known.awaited != id && !countedBefore(known.awaited, w.ID): // it may be one
-	case known.surprised && slices.ContainsFunc(b.edits, func(id string) bool { return countedBefore(w.ID, id) }):
-		known.doubtful = true // an earlier word too, which may or may not end the surprise
+	case known.waitsBeyond(w.ID, id):
+	case w.Amend != nil && countedBefore(w.ID, known.latest): // an earlier word, which ends no change
+		if answer == client.Pending || answer == client.Booked && !same(shown, known.slots) {
+			known.unsettle()
+		}
 	case answer == client.Pending:
 		known.foreseen = (!known.pending || known.foreseen) && countedBefore(w.ID, known.seen)
 		known.pending, known.awaited = true, w.ID
 	case answer == client.Booked:
-		known.slots, known.amendedTo, known.pending, known.passed = shown, nil, false, false
+		known.slots, known.amendedTo, known.pending, known.passed, known.awaited = shown, nil, false, false, w.ID
+	case w.Book != nil:
+		known.awaited = id
 	}
-	if b.author == by.Name && w.Amend != nil && !repeated && answer != client.Rejected {
+	if b.author == by.Name && w.Amend != nil && !repeated && answer != client.Rejected && !countedBefore(w.ID, known.amend) {
 		known.amend = w.ID
 	}
-	if b.author == by.Name && w.Amend != nil && outcome == client.Booked && !countedBefore(w.ID, known.granted) {
-		known.granted = w.ID
-	}
-	if b.author == by.Name {
-		known.surprised = known.surprised || !same(known.slots, b.slots)
+	if b.author == by.Name && !repeated && !idle {
+		if w.Book == nil && !countedBefore(w.ID, known.latest) {
+			known.latest = w.ID
+		}
+		known.surprised = !same(known.slots, b.slots)
 	}
 }
 
@@ -239,7 +267,7 @@ func (m *Model) checkChange(c client.Change, b *record) error {
 		return nil
 	case !same(was, known.was()) && !(known.orGone && same(was, known.slots)):
 		return fmt.Errorf("its owner knows %v", known.was())
-	case same(was, b.slots) && !known.pending && !(known.surprised && (c.Cause == "edited" || m.cancelledUnawares(b))) && !(known.passed && len(b.slots) == 0):
+	case same(was, b.slots) && !known.pending && !(known.passed && len(b.slots) == 0):
 		if kinds = nil; known.passed {
 			kinds = append(kinds, client.ChangeAmended)
 		}
@@ -260,13 +288,6 @@ func (m *Model) checkChange(c client.Change, b *record) error {
 		return fmt.Errorf("it was last changed by %s", last)
 	}
 	return nil
-}
-
-// cancelledUnawares reports whether another has amended a booking, and its owner has then ended it with a cancel
-// that was answered rejected. That cancel taught the owner nothing, so the other's edit is still a change.
-func (m *Model) cancelledUnawares(b *record) bool {
-	last := m.record(b.version)
-	return b.meddled && b.cancelled && last.author == b.author && last.answer == client.Rejected
 }
 
 // stranded reports whether a booking holds a resource that is out of service.

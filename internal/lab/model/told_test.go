@@ -98,11 +98,21 @@ func TestAnAmendIsALaterWordThanItsPendingBook(t *testing.T) {
 	move := func(id string, shown *client.Shown) client.Entry {
 		return client.Entry{By: crew, Write: amend(id, "a:25", need("T-3", 1, 2, client.Fallback{Resource: "T-4"})), Shown: shown, Result: moved}
 	}
+	refused, rejected := &client.Shown{Outcome: client.Rejected}, client.Result{Outcome: client.Rejected}
+	idle := client.Entry{By: crew, Write: amend("a:30", "a:25", need("T-9", 1, 2)), Shown: refused, Result: rejected}
+	failed := func(id string, shown *client.Shown) client.Entry {
+		return client.Entry{By: crew, Write: &client.Write{ID: id, Cancel: &client.Cancel{Booking: "a:25", IfVersion: "none"}}, Shown: shown, Result: rejected}
+	}
+	dispatch := func(id, tender string) client.Entry {
+		return client.Entry{Write: amend(id, "a:25", need(tender, 1, 2)), Result: booked(slot(tender, 1, 2, 0))}
+	}
+	astray := client.Entry{By: crew, Write: amend("a:10", "a:25", need("T-9", 1, 2, client.Fallback{Resource: "T-2"}, client.Fallback{Resource: "T-3"})),
+		Shown: &client.Shown{Outcome: client.Booked, Slots: []client.Slot{slot("T-3", 1, 2, 2)}}, Result: booked(slot("T-2", 1, 2, 1))}
 	lists := map[string][]client.Change{
 		"nothing": nil,
 		"gained":  {{Kind: client.ChangeGained}},
 		"moved":   {{Kind: client.ChangeMoved, Was: other.Slots}},
-		"amended": {{Kind: client.ChangeAmended, Was: moved.Slots}},
+		"amended": {{Kind: client.ChangeAmended, Was: moved.Slots, Cause: "edited"}},
 	}
 	for name, story := range map[string]struct {
 		amends []client.Entry
@@ -116,6 +126,18 @@ func TestAnAmendIsALaterWordThanItsPendingBook(t *testing.T) {
 		"before a lower pending one":   {[]client.Entry{move("a:15", pending), move("a:10", asBooked)}, "gained"},
 		"before one answered rejected": {[]client.Entry{move("a:30", &client.Shown{Outcome: client.Rejected}), move("a:10", asBooked)}, "gained"},
 		"and then a pending one":       {[]client.Entry{move("a:10", asBooked), move("a:15", pending)}, "amended"},
+
+		"before an idle amend":           {[]client.Entry{idle, move("a:10", asBooked)}, "nothing"},
+		"before an idle cancel":          {[]client.Entry{failed("a:30", refused), move("a:10", asBooked)}, "nothing"},
+		"otherwise, before an idle one":  {[]client.Entry{idle, move("a:10", other)}, "moved"},
+		"pending, before an idle one":    {[]client.Entry{idle, move("a:10", pending)}, "gained"},
+		"before one with the same slots": {[]client.Entry{move("a:15", asBooked), move("a:10", asBooked)}, "nothing"},
+		"before one with other slots":    {[]client.Entry{move("a:15", other), move("a:10", asBooked)}, "moved"},
+		"pending, before a booked one":   {[]client.Entry{move("a:15", asBooked), move("a:10", pending)}, "amended"},
+		"after a late idle cancel":       {[]client.Entry{move("a:15", asBooked), failed("a:10", refused)}, "nothing"},
+		"after a late failed cancel":     {[]client.Entry{move("a:15", asBooked), failed("a:10", nil)}, "amended"},
+		"moved away and back":            {[]client.Entry{move("a:10", asBooked), dispatch("d:1", "T-4"), dispatch("d:2", "T-3")}, "nothing"},
+		"moved to what it was shown":     {[]client.Entry{astray, dispatch("d:1", "T-3")}, "amended"},
 	} {
 		m := taken()
 		first := client.Entry{By: crew, Write: book("a:25", need("T-2", 1, 2)), Shown: pending, Result: held}
@@ -133,5 +155,32 @@ func TestAnAmendIsALaterWordThanItsPendingBook(t *testing.T) {
 				t.Errorf("%s: it is %t that the model accepts a list with %s", name, accepted, listed)
 			}
 		}
+	}
+}
+
+// The owner goes by the amend that followed its failed cancel, so it knows of slots, and its next amend is no earlier word.
+func TestAnAmendEndsTheChangeOfARejectedCancelThatAnotherHasFollowed(t *testing.T) {
+	crew, at, m := &client.Author{Name: "ana", Rights: "crew"}, client.Position{Stream: "camp", Seq: 1}, taken()
+	asShown := func(w *client.Write, tender string, after ...client.Position) client.Entry {
+		result := booked(slot(tender, 1, 2, 0))
+		return client.Entry{By: crew, Write: w, After: after, Shown: &client.Shown{Outcome: client.Booked, Slots: result.Slots}, Result: result}
+	}
+	last := asShown(amend("next", "b", need("T-4", 1, 2)), "T-4")
+	for _, e := range []client.Entry{
+		asShown(book("b", need("T-2", 1, 2)), "T-2"),
+		asShown(amend("a", "b", need("T-3", 1, 2)), "T-3", at),
+		{By: crew, Position: at, Write: &client.Write{ID: "c", Cancel: &client.Cancel{Booking: "b", IfVersion: "b"}}, Result: client.Result{Outcome: client.Rejected}},
+		last,
+	} {
+		if err := m.Commit(e); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if booking, err := m.CheckChanges(nil); booking == "b" {
+		t.Error(err)
+	}
+	stale := client.Change{Booking: "b", Owner: "ana", Kind: client.ChangeMoved, Was: []client.Slot{slot("T-3", 1, 2, 0)}, Now: last.Result.Slots}
+	if booking, _ := m.CheckChanges([]client.Change{stale}); booking != "b" {
+		t.Error("the model accepts a change that the last amend has ended")
 	}
 }
