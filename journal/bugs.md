@@ -30,6 +30,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | sweep-4 | [An acknowledged cancel is listed once more after its owner's own retried one](bug-an-acknowledged-cancel-is-listed-once-more.md) |
 | xclients-7 | [`export` and `list` can miss a booking that moves twice while they run](bug-export-misses-a-booking-that-moves-twice.md) |
 | xreach-8 | [A change can go untold where a crew's writes share no session](bug-a-mark-is-ignored-where-views-disagree.md) |
+| model-1 | [Another's edit hides a result that the owner has waited for](bug-an-edit-hides-a-result-that-was-waited-for.md) |
 | sweep-3 | [A voter hangs up on commits that it has asked for](bug-a-voter-hangs-up-on-commits-that-it-asked-for.md) |
 | stall-2 | [Two restored voters wait for a commit that the third holds as a proposal](bug-two-restored-voters-wait-for-a-proposal.md) |
 | xvoters-10 | [A sound voter of release 0.1.0 was taken for one that a restore had passed over](bug-a-sound-voter-of-a-release-was-taken-for-passed-over.md) |
