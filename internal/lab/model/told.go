@@ -120,6 +120,7 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 		m.record(w.ID).answer = answer
 	}
 	idle := answer == client.Rejected && outcome == client.Rejected // it has taught the owner nothing, and changed nothing
+	retried := known.pending && outcome == client.Duplicate && answer == client.Booked && answer == m.record(w.ID).answer
 	// A seen that has lost its id lets an earlier amend be listed, but excuses no silence.
 	known.spokenSince = known.spokenSince || w.Amend != nil && b.author == by.Name && m.overtaken(e, by.Name)
 	switch {
@@ -127,9 +128,11 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 	case repeated && w.Cancel != nil:
 		known.doubtful = known.doubtful || b.write == nil || b.author == by.Name && (answer == client.Rejected || len(b.slots) > 0 || len(known.slots) > 0 && !known.givenUp)
 		known.spokenSince = known.spokenSince || known.givenUp && b.author == by.Name // it must be listed still, but was may be empty
-	case outcome == client.Duplicate && answer == client.Booked && answer == m.record(w.ID).answer && known.pending && known.latest != "" &&
-		(w.ID == id || countedBefore(w.ID, known.latest) || known.waitsBeyond(w.ID, id)):
-		// The retry of an earlier word ends no wait either.
+	case retried && (w.ID == id && known.latest != "" || countedBefore(w.ID, known.latest)): // the retry of an earlier word ends no wait
+	case retried && w.ID == known.latest && known.waitsBeyond(w.ID, id): // nor does that of one which may be, but counters now go by it
+		if !countedBefore(w.ID, known.awaited) {
+			known.awaited = w.ID
+		}
 	case repeated:
 		known.doubtful = known.doubtful || b.author != by.Name || answer != client.Booked || !same(shown, known.slots)
 		known.spokenSince = known.spokenSince || outcome == client.Conflict && w.Amend != nil // it is listed whatever it was answered
