@@ -110,7 +110,7 @@ The first row has every story of a book and up to three more writes, from 18 sor
 |-|-|-|-|-|
 | one `CLIENT` | 761,112 | 19,181 | 0 | 26,357, 2,650, 75 |
 | one `CLIENT`, with retries | 431,240 | 7,349 | 0 | 7,361, 467, 128 |
-| two, with retries | 431,485 | 4,953 | 4 | 6,173, 733, 549 |
+| two, with retries | 431,485 | 4,953 | 8 | 6,173, 733, 485 |
 
 The model no longer gives up on an amend that commits after an edit with a higher counter. It demands that such an amend end no change, unless that edit was rejected as it was answered, and so told the owner nothing.
 It also demands that another's edit be listed after a result that the owner may have waited for, and that no such edit be listed otherwise if it restores the slots. Before, it took either. That showed [model-1](bug-an-edit-hides-a-result-that-was-waited-for.md).
@@ -118,8 +118,8 @@ It also demands that another's edit be listed after a result that the owner may 
 In the first row 4,630 verdicts are reversed, and the old model objected to the product in each. In 3,564 it wanted a listing, though the owner had last been answered with what the booking holds.
 In 1,066 it wanted silence after amends that commit against their counters. In 914 of those the owner believes something else than the booking holds. The other 152 have a `seen`, which we did not judge so, or are listed only because the order is in doubt.
 
-The four that are left have edits under two `CLIENT`s that also commit against their counters. Of the 75 objections, 15 are model-1. The other 60 are old false alarms, in which a rejected cancel commits after later edits and the owner is not misled.
-Some objections in the longer stories are new, where the model used to demand nothing: 15 in the second row and 222 in the third, beside those like model-1. Those that we read are false alarms. The simulation's owners have one `CLIENT` each, so a rare seed could raise one of the first sort.
+The eight that are left mix two `CLIENT`s with a retry or a late cancel. Of the 75 objections, 15 are model-1. The other 60 are old false alarms, in which a rejected cancel commits after later edits and the owner is not misled.
+Some objections in the longer stories are new, where the model used to demand nothing: 15 in the second row and 162 in the third, beside those like model-1. Those that we read are false alarms. A rare seed could raise one. Seed 5 with `--owners` did so for our first form of this, where a retry under a second `CLIENT` was followed by an amend. The model now demands that amend's slots as `was`, and 590 new seeds with `--owners` passed.
 
 ### Earlier sweeps
 
