@@ -16,5 +16,12 @@ A replica now reads each write of a long backlog once, 8,192 in a tick, and keep
 
 It costs a laptop or a camp server with over 8,192 waiting writes 16 bytes a key. A plain book has one key, and a cancel four or five. The longest tick took 13 ms. No format changes.
 
-An urgent write still scans the keys, so its time still grows with the backlog, as the table shows. And the index takes at least 12 s to catch up with a million writes that come at once, as at a start.
-The first urgent write in that time reads the rest in one step, and the next ones don't.
+An urgent write still scans the keys, so its time still grows with the backlog, as the table shows.
+
+An attack on the fix found no changed decision, also on a real log with holes, parked writes and false receipts. It found three new costs, which are mended:
+
+- Ticks took 12 s to index a million writes that came at once, as at a start, and the first urgent write read the rest in one step. That took 0.7 s, where the old walks took 0.1 s without a view and 0.35 s with one.
+  Now each slice of a replay indexes too, and an urgent write that has no view to be judged on queues without reading anything. It takes 60 ms without a view, and 13 ms with one (`replica.TestTheFirstUrgentWriteAfterAStartDoesNotReadTheBacklog`).
+  In one timing, the replay of a million writes took 7.0 s instead of 5.6 s. And a write that queues both for want of a view and because too many urgent ones wait is now told the first reason, not the second.
+- Every tick walked all streams, of which a thief can start any number. With 100,000, an idle tick took 105 ms instead of 1 µs. Now only a tick after a change to the log walks them, and still takes that long (`replica.TestTheIndexOfABacklogCostsAnIdleTickNothing`).
+- A thief's divert whose names all had the sum of the name sought was decoded 17 times. Now it is decoded once (`booking.TestAWriteWithManyKeysThatFitIsReadOnce`).

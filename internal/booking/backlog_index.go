@@ -45,9 +45,10 @@ type writeKey struct {
 
 func sumOf(s string) uint32 { return crc32.ChecksumIEEE([]byte(s)) }
 
-// Update forgets the writes that wait no longer, and reads up to limit of those that it lacks.
-func (x *BacklogIndex) Update(log Unanswered, limit int) {
+// Update forgets the writes that wait no longer, and reads up to limit of those that it lacks. It reports whether it then has all.
+func (x *BacklogIndex) Update(log Unanswered, limit int) (whole bool) {
 	var req Request
+	whole = true
 	streams := make(map[bayou.Stream]*streamIndex, len(x.streams))
 	for first, last := range log.UnansweredRuns() {
 		s := x.streams[first.Stream]
@@ -58,9 +59,10 @@ func (x *BacklogIndex) Update(log Unanswered, limit int) {
 		for ; s.next <= last && limit > 0; s.next, limit = s.next+1, limit-1 {
 			s.add(log.Find(bayou.Name{Stream: first.Stream, Seq: s.next}), &req)
 		}
-		streams[first.Stream] = s
+		streams[first.Stream], whole = s, whole && s.next > last
 	}
 	x.streams = streams
+	return whole
 }
 
 func (s *streamIndex) forgetBefore(seq uint64) {
@@ -110,8 +112,12 @@ func (b *Backlog) withKey(kind keyKind, key string) iter.Seq[bayou.Name] {
 	return func(yield func(bayou.Name) bool) {
 		sum := sumOf(key)
 		for stream, keys := range b.keys(kind) {
+			var last uint64 // a thief can give one write many keys that fit
 			for _, k := range keys {
-				if k.sum == sum && !yield(bayou.Name{Stream: stream, Seq: k.seq}) {
+				if k.sum != sum || k.seq == last {
+					continue
+				}
+				if last = k.seq; !yield(bayou.Name{Stream: stream, Seq: k.seq}) {
 					return
 				}
 			}

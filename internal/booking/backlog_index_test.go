@@ -201,3 +201,17 @@ func TestAnUrgentWriteReadsFewOfTheWaitingWrites(t *testing.T) {
 		}
 	}
 }
+
+// A thief can give all that its write names the same sum.
+func TestAWriteWithManyKeysThatFitIsReadOnce(t *testing.T) {
+	p := newPlainBacklog()
+	r := Request{Op: Book, Needs: []Need{{Resource: "T-14", Window: state.Window{End: 60}}}, Note: backlogNames[0]}
+	r.Divert = slices.Repeat(backlogNames[1:], DivertMax)
+	p.add(1, backlogNames[1], r.Encode())
+	p.add(2, backlogNames[1], r.Encode())
+	b := Backlog{Writes: p, Index: new(BacklogIndex)}
+	b.Index.Update(p, math.MaxInt)
+	if p.reads = 0; b.othersName(backlogNames[0], "new") || p.reads != 2 {
+		t.Errorf("two writes that don't name the booking were read %d times", p.reads)
+	}
+}

@@ -160,6 +160,7 @@ func (p *rebaser) replay(heartbeats bool) {
 		return
 	}
 	p.out.Moved = view.Work() || p.out.Moved
+	p.db.indexWaiting() // so that it is ready no later than the view
 	if rebasing && !view.Rebasing() {
 		p.endedAt = p.Now()
 		p.took = min(p.Now()-p.began, p.awake-p.beganAwake+planGapMax) // a pause is no work to rest from

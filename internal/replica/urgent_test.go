@@ -433,3 +433,47 @@ func TestAnUrgentWriteDoesNotReadALongBacklogUnderTheLock(t *testing.T) {
 		}
 	}
 }
+
+// After a start the whole backlog is there at once, and ticks alone would take long to index it.
+func TestTheFirstUrgentWriteAfterAStartDoesNotReadTheBacklog(t *testing.T) {
+	const waiting = 60_000
+	for _, replayed := range []bool{false, true} {
+		g := newReturning(t)
+		for i := range waiting {
+			g.db.log.Accept(fmt.Sprint("own:", i), byAdmin(booking.Request{Op: booking.Cancel, Booking: fmt.Sprint("gone:", i)}), g.Wall())
+		}
+		g.held[Replaying] = !replayed
+		_ = g.read(Session{}, Tentative)
+		g.work()
+		if g.db.view.Complete() != replayed {
+			t.Fatalf("replayed is %t, and the view is not so", replayed)
+		}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		why := g.submit(new(Session), urgently("first", bookingAt(600))).Queued()
+		runtime.ReadMemStats(&after)
+		if n := after.Mallocs - before.Mallocs; (why == "") != replayed || n > waiting/2 {
+			t.Errorf("replayed is %t: it has made %d allocations, and its reason to queue is %q", replayed, n, why)
+		}
+	}
+}
+
+// A thief can start any number of streams, and to bring the index up to date walks them all.
+func TestTheIndexOfABacklogCostsAnIdleTickNothing(t *testing.T) {
+	const streams = 2 * indexedPerTick
+	g := newReturning(t)
+	g.held[Replaying] = true
+	for seq := range uint64(2) {
+		for s := range bayou.Stream(streams) {
+			w := &bayou.Write{Name: bayou.Name{Stream: 1000 + s, Seq: seq + 1}, ID: fmt.Sprint(s, ":", seq), Body: cancelBody}
+			must(g.db.log.Receive(bayou.NewPeer(), []*bayou.Write{w}))
+		}
+		g.pass(time.Second, nil)
+		if !g.db.waiting.Update(g.db.log, 0) {
+			t.Errorf("the ticks have not indexed write %d of each stream", seq+1)
+		}
+		if n := testing.AllocsPerRun(20, g.db.indexWaiting); n > 10 {
+			t.Errorf("with nothing new, it makes %v allocations", n)
+		}
+	}
+}
