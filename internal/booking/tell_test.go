@@ -1184,3 +1184,28 @@ func TestAnAcknowledgedCancelIsNotListedAgainAfterTheOwnersRetriedOne(t *testing
 	}
 	knownbug.Stands(t, "sweep-4", symptom)
 }
+
+// A thief cancels with ana's token, and she then amends in a dark camp. Had she made the amend first, and the cancel
+// herself, the log would have the same bytes, and the list would rightly be empty. He can claim any session too.
+func TestAThiefsCancelHidesNoLaterAmend(t *testing.T) {
+	cancel := Request{Op: Cancel, By: ana, Booking: "a:1"}
+	for name, claimsSession := range map[string]bool{"by its counter": false, "and by its session": true} {
+		t.Run(name, func(t *testing.T) {
+			v, g := onAnasBooking(t)
+			g = g.say(amendAnswered("B", "B"))
+			honest, stolen := g, cancel
+			if honest.words = 998; claimsSession {
+				stolen.After = g.session
+			} else {
+				honest.session = nil
+			}
+			honest, robbed := honest.say(word{"cancel", []Request{cancel}}), g.with("a:1000", "stolen cancel", stolen, false)
+			equal(t, "the thief's write", *robbed.writes[1].Write, *honest.writes[1].Write)
+
+			must(t, v.untoldAfter(honest, 1, 0))
+			equal(t, "changes after her own cancel", len(anasChanges(v.view)), 0)
+			v.clear()
+			knownbug.Stands(t, "xthief-6", v.untoldAfter(robbed, 1, 0))
+		})
+	}
+}
