@@ -106,7 +106,7 @@ A review with other seeds found three faults, and each has a test that fails wit
   The tests are `TestACampListsARetryThoughOnlyAVoterHasTheFenceBeforeIt` and, for a revoked amend that a forgotten mark has named, `TestACampListsAPendingAmendThatAMarkHasNamed`.
 
 Of 114,000 stories of up to six honest steps that commit in their order, with retries and marks that are sent again, none is untold. Twenty are listed once more than before, each with six steps and an old mark.
-One difference is left in 2 of 100,000 wide stories. A camp that has forgotten who holds an archived slot lists the change as a voter does, but without `by`.
+In 2 of 100,000 wide stories a camp left `by` out of a change, which is [now mended](bug-a-camp-and-a-voter-named-other-holders.md).
 
 ### Counters without a session
 

@@ -18,7 +18,7 @@ A review found three more faults. The thief's counter stayed in an acknowledged 
 A thief whose token was still good could leave a fence that never passes, which stopped every mark. Now that begins a trail too, and a mark with the same trail passes fences. So a trail also tells two copies of one write apart.
 And a revoked cancel of a booking that held nothing was listed by voters, but not by a camp that had forgotten the booking. Now neither lists it.
 The tests are `TestAnAcknowledgedTheftHidesNoLaterAmend`, `TestAThiefsFenceKeepsNoChangeListedAndHidesNone`, `TestATrailTellsTheCopiesOfAWriteApart` and the robbed stories of `TestACampListsAsAVoterOrSaysArchivedInRandomStories`.
-Nothing tells a cancel with a good token from the crew's own later one, so with a high counter it still hides that an amend has failed. That thief could acknowledge the change as well.
+Nothing tells a cancel with a good token from the crew's own later one, so with a high counter it [still hides](bug-a-thiefs-cancel-hides-a-later-amend.md) that an amend has failed. That thief could acknowledge the change as well.
 
 A second review found that a trail which began without a notice took in nothing of the crew's. So a mark from before an amend that had left no notice still had the log's trail, and could hide that amend's change.
 That was one order in 160,000. The trail now begins with the edit that made the booking's version, as `TestATrailTakesInTheEditThatLeftNoNotice` shows.

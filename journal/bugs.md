@@ -27,9 +27,9 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | settle-11 | [Very short spells of uplink don't find a thief out](bug-short-spells-do-not-find-a-thief-out.md) |
 | weak-2 | [A write under another name's id takes effect twice if a primary of 0.1.0 decides its retry](bug-a-write-under-anothers-name-takes-effect-twice-after-a-rollback.md) |
 | xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
-| sweep-4 | [An acknowledged cancel is listed once more after its owner's own retried one](bug-an-acknowledged-cancel-is-listed-once-more.md) |
 | xclients-7 | [`export` and `list` can miss a booking that moves twice while they run](bug-export-misses-a-booking-that-moves-twice.md) |
 | xreach-8 | [A change can go untold where a crew's writes share no session](bug-a-mark-is-ignored-where-views-disagree.md) |
+| xthief-6 | [A thief's cancel hides a later amend of the crew's](bug-a-thiefs-cancel-hides-a-later-amend.md) |
 | sweep-3 | [A voter hangs up on commits that it has asked for](bug-a-voter-hangs-up-on-commits-that-it-asked-for.md) |
 | stall-2 | [Two restored voters wait for a commit that the third holds as a proposal](bug-two-restored-voters-wait-for-a-proposal.md) |
 | xvoters-10 | [A sound voter of release 0.1.0 was taken for one that a restore had passed over](bug-a-sound-voter-of-a-release-was-taken-for-passed-over.md) |
@@ -200,6 +200,8 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xarchive-21 | [A camp left out the change of a retry that followed the retry of a forgotten amend](bug-a-camp-left-out-a-retry-behind-a-forgotten-one.md) |
 | xarchive-22, xarchive-23 | [A camp's waiting change differed from a voter's in its mark, or in its state](bug-a-camps-waiting-change-differed-from-a-voters.md) |
 | xarchive-24 | [A book that had lost its id was shown as a final booking](bug-a-rivals-book-was-shown-as-final.md) |
+| xarchive-25 | [A camp and a voter named other holders of an archived slot](bug-a-camp-and-a-voter-named-other-holders.md) |
+| xarchive-26 | [A camp left out the change of a retried `seen` behind a cancel](bug-a-camp-left-out-the-retry-of-a-seen.md) |
 | xclients-1 | [The page's ledger let go of a tentative booking when the level was raised](bug-ledger-let-go-of-a-tentative-booking.md) |
 | xclients-2 | [Beside an old replica's token, the clients kept the wrong one of their own](bug-the-wrong-token-was-kept-beside-an-old-one.md) |
 | xclients-3 | [Behind a proxy, `watch` blamed the replica's release every two seconds](bug-watch-blamed-the-release-behind-a-proxy.md) |
@@ -229,6 +231,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | wave-6 | [A camp gave a change another cause than a voter](bug-a-camp-gave-a-change-another-cause.md) |
 | sweep-1 | [A camp listed an `archived` change for another crew than a voter](bug-a-camp-listed-a-change-for-another-crew.md) |
 | sweep-2 | [A camp kept the fence of a forgotten retry, and superseded a later write](bug-a-camp-kept-the-fence-of-a-forgotten-retry.md) |
+| sweep-4 | [An acknowledged cancel was listed once more after its owner's own retried one](bug-an-acknowledged-cancel-is-listed-once-more.md) |
 | xwave-1, xwave-2 | [A write that was turned away stayed its crew's last word for ever](bug-a-turned-away-write-stayed-the-last-word.md) |
 | xwave-3 | [An amend that was turned away had no place among its crew's words](bug-a-turned-away-amend-has-no-place.md) |
 | wave-4 | [A view did not know that a waiting write was turned away](bug-a-view-forgot-a-waiting-write-that-was-turned-away.md) |
@@ -243,6 +246,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xreach-1, xreach-2, xreach-3 | [An early edit made a loser's book final, or left its booking tentative](bug-an-early-edit-made-a-losers-book-final.md) |
 | xreach-4, xreach-5, xreach-6, xreach-7 | [A second seen was taken for an old one, and a change went untold](bug-a-second-seen-was-taken-for-an-old-one.md) |
 | xreach-9, wave-1 | [A seen that lost its id left its crew counting on a slot](bug-a-seen-that-lost-its-id-told-nothing.md) |
+| xreach-10 | [An amend that a counter had set aside left no fence, and its loss went untold](bug-an-amend-that-was-set-aside-left-no-fence.md) |
 | xrules-1 | [A write under another name's CLIENT vanished](bug-a-turned-away-write-vanished.md) |
 | xrules-2 | [What a condition cost depended on earlier writes](bug-a-conditions-cost-depended-on-earlier-writes.md) |
 | xrules-3 | [An earlier put made news of an outage that had been acknowledged](bug-an-earlier-put-made-news-of-an-outage.md) |

@@ -162,3 +162,36 @@ func TestACampListsAPendingAmendThatAMarkHasNamed(t *testing.T) {
 		equal(t, "the changes at "+name, len(anasChanges(view)), 1)
 	}
 }
+
+// Ana was shown A and has B. The booking that took A ends before the archive's line, so a camp forgets it.
+func TestACampAndAVoterNameTheSameHolderOfAnArchivedSlot(t *testing.T) {
+	s, rival := newTelling(t), during(closedHour, asking("", "A", "A"))
+	rival.By = dispatcher
+	s.write(t, "d:1", rival)
+	s.write(t, "a:1", during(state.Window{Start: closedHour.Start, End: theHour.End}, asking("", "AB", "A")))
+	equal(t, "who has A before the archive", anasChanges(s.Tables)[0].By, dispatcher.Name)
+	laptop := s.forgetful(10)
+	equal(t, "the camp's changes", anasChanges(laptop), anasChanges(s.Tables))
+
+	rival = asking("", "A", "A")
+	rival.By = dispatcher
+	for name, view := range map[string]*state.Overlay{"the camp": laptop.Overlay(), "a voter": s.Overlay()} {
+		s.tentatively(view, "d:2", rival)
+		equal(t, "who has A in open time at "+name, anasChanges(view)[0].By, dispatcher.Name)
+	}
+}
+
+// A voter rejects the cancel, whose fence then shows that the lost copy of the seen may have passed it. The camp applies that cancel.
+func TestACampListsARetriedSeenThoughOnlyAVoterHasTheFenceBeforeIt(t *testing.T) {
+	s := newTelling(t)
+	s.write(t, "a:1", during(closedHour, asking("", "A", "A")))
+	seen := seenOf(state.Mark{Booking: "a:1", Owner: state.NameHash(ana.Name), Version: "d:1", Learnt: "a:1"}).copies[0]
+	g := saga{client: "uncounted-"}.say(word{"seen", []Request{seen, seen}}).say(word{"cancel-if", []Request{cancelling(state.Applied)}})
+	for name, view := range map[string]*state.Overlay{"the camp": s.forgetful(10).Overlay(), "a voter": s.Overlay()} {
+		v := &sagaView{telling: s, view: view}
+		for _, i := range []int{2, 1, 0} {
+			v.push(g.writes[i])
+		}
+		equal(t, "the changes at "+name, len(anasChanges(view)), 1)
+	}
+}

@@ -29,15 +29,17 @@ func doubtForgotten(r state.Reader, w *bayou.Write, req *Request, res *state.Res
 	}
 	for i := range req.Marks {
 		m := &req.Marks[i]
-		// At a voter a retry counts only where its first copy may have wiped out a later word.
-		if m.Owner != state.NameHash(res.By) || retried && len(slippedPast(r, w, req, m.Booking)) == 0 {
+		b, _ := owned(r, m.Booking, res.By)
+		// At a voter a retry counts only where its first copy may have wiped out a later word. Only a voter has all
+		// the fences that show this for a forgotten booking.
+		forgotten := r.Forgot(m.Booking) == state.Likely || b.ID == "" && r.Forgot(m.Booking) != state.No
+		if m.Owner != state.NameHash(res.By) || retried && !forgotten && len(slippedPast(r, w, req, m.Booking)) == 0 {
 			continue
 		}
-		if retried && r.Forgot(w.ID) != state.No {
+		if retried && (forgotten || r.Forgot(w.ID) != state.No) {
 			keepInDoubt(r, w, res, m.Booking, state.MinuteMax)
 			continue
 		}
-		b, _ := owned(r, m.Booking, res.By)
 		n := knowledge(r, &b, m.Booking, res.By)
 		// A voter too ends a change by the very mark that it lists.
 		asListed := n.Kind.IsChange() && !n.Forgotten && m.Learnt == n.Learnt && m.Version == cmp.Or(b.Version, m.Booking) && readAfterAllSaid(m, &n)

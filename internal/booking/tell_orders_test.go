@@ -459,3 +459,11 @@ func TestAnAmendWithoutASessionHidesNoLaterOneOfItsClient(t *testing.T) {
 	g.session = nil
 	v.check(g.say(amendAnswered("X", "X")))
 }
+
+// Ana's last cancel was answered rejected, so she goes by her amend. Its counter sets that amend aside, whose fence must still stop her first cancel.
+func TestAnEarlierCancelUnderAnotherClientHidesNoAmendThatWasSetAside(t *testing.T) {
+	v, g := onAnasBooking(t)
+	g = g.say(word{"cancel", []Request{{Op: Cancel, By: ana, Booking: "a:1"}}})
+	g.client = "b:"
+	v.check(g.say(amendAnswered("A", "A")).say(word{"cancel-if", []Request{cancelling(state.Rejected)}}))
+}

@@ -1171,41 +1171,30 @@ func TestAnAcknowledgedCancelIsNotListedAgainAfterTheOwnersRetriedOne(t *testing
 	s := newTelling(t)
 	s.write(s, "a:1", asking("", "A", "pending"))
 	s.write(s, "d:1", Request{Op: Cancel, By: dispatcher, Booking: "a:1"})
-	seen := func() Request { return seenOf(anasChanges(s.Tables)[0].Mark).copies[0] }
-	first := seen()
+	seen := seenOf(anasChanges(s.Tables)[0].Mark).copies[0]
 	s.write(s, "a:2", cancelling(state.Rejected))
 	s.retry("a:2", cancelling(state.Applied))
-	s.write(s, "a:3", first)
-	var symptom error
-	if changes := anasChanges(s.Tables); len(changes) > 0 {
-		symptom = fmt.Errorf("the booking is listed once more, as %s", changes[0].Kind)
-		s.write(s, "a:4", seen())
-		s.expect("")
-	}
-	knownbug.Stands(t, "sweep-4", symptom)
+	s.write(s, "a:3", seen)
+	s.expect("")
 }
 
 // A thief cancels with ana's token, and she then amends in a dark camp. Had she made the amend first, and the cancel
-// herself, the log would have the same bytes, and the list would rightly be empty. He can claim any session too.
+// herself, the log would have the same bytes in either order, and the list would rightly be empty. He can claim her session too.
 func TestAThiefsCancelHidesNoLaterAmend(t *testing.T) {
-	cancel := Request{Op: Cancel, By: ana, Booking: "a:1"}
-	for name, claimsSession := range map[string]bool{"by its counter": false, "and by its session": true} {
+	for name, order := range map[string][]int{"the cancel commits first": {1, 0}, "the amend commits first": {0, 1}} {
 		t.Run(name, func(t *testing.T) {
 			v, g := onAnasBooking(t)
 			g = g.say(amendAnswered("B", "B"))
-			honest, stolen := g, cancel
-			if honest.words = 998; claimsSession {
-				stolen.After = g.session
-			} else {
-				honest.session = nil
-			}
-			honest, robbed := honest.say(word{"cancel", []Request{cancel}}), g.with("a:1000", "stolen cancel", stolen, false)
+			cancel := Request{Op: Cancel, By: ana, Booking: "a:1", After: g.session}
+			robbed := g.with("a:1000", "stolen cancel", cancel, false)
+			g.words = 998
+			honest := g.say(word{"cancel", []Request{cancel}})
 			equal(t, "the thief's write", *robbed.writes[1].Write, *honest.writes[1].Write)
 
-			must(t, v.untoldAfter(honest, 1, 0))
+			must(t, v.untoldAfter(honest, order...))
 			equal(t, "changes after her own cancel", len(anasChanges(v.view)), 0)
 			v.clear()
-			knownbug.Stands(t, "xthief-6", v.untoldAfter(robbed, 1, 0))
+			knownbug.Stands(t, "xthief-6", v.untoldAfter(robbed, order...))
 		})
 	}
 }

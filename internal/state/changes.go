@@ -189,12 +189,16 @@ func (v *view) spell(found finding) Change {
 }
 
 // blame names whoever is now in the way of the slots that were shown. A result doesn't record that.
+// Only open time counts, since a replica with a base can't say who has the rest, and all must list the same.
 func (v *view) blame(k key, c *Change) string {
 	for _, s := range c.Was {
 		n, ok := v.fleet.numbers[s.Resource]
 		switch {
 		case !ok:
 		case c.Cause == CauseHeld, CauseDiverted <= c.Cause && c.Cause <= CauseUnfounded:
+			if s.Start = max(s.Start, v.Season().Before); s.Start >= s.End {
+				continue
+			}
 			for _, other := range v.rows.appendClaims(nil, n, s.Window, SlotsMax+1) {
 				if other.booking != k {
 					return v.names.owners.name(v.rows.record(other.booking).owner)

@@ -101,13 +101,10 @@ func sameBookings(got, whole state.Reader, before state.Minute) error {
 	return nil
 }
 
-// changesOf returns changes by booking and owner. It leaves out who has a slot now, if that may be a matter of closed time.
+// changesOf returns changes by booking and owner.
 func changesOf(r state.Reader, f state.Filter, before state.Minute) map[string]state.Change {
 	changes := map[string]state.Change{}
 	for _, c := range r.Changes(f, before, state.Cursor{}, 1<<20).Changes {
-		if c.Cause != state.CauseOutOfService && slices.ContainsFunc(c.Was, func(s state.Slot) bool { return s.Start < before }) {
-			c.By = ""
-		}
 		changes[c.Mark.Booking+" "+c.Owner] = c
 	}
 	return changes
