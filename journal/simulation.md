@@ -99,7 +99,7 @@ At afa039e9, 10,080 new seeds ran, 90 for each of the 112 combinations of the fl
   That could hide a change, as `booking.TestAnAmendWithALowerCounterThanItsPendingBookOutdatesAMark` shows, so we undid it, and the model now knows that the book is the first word.
   A second reader tightened a neighbouring case. If an edit with a higher counter that changed nothing comes between, the model now demands nothing, as it already did after a book with a low counter.
 
-Smaller sweeps beside that one showed [xorder-6](bug-an-urgent-write-waits-for-a-camp-that-is-gone.md) again, [sweep-3](bug-a-voter-hangs-up-on-commits-that-it-asked-for.md) and [sweep-4](bug-an-acknowledged-cancel-is-listed-once-more.md), which are open.
+Smaller sweeps beside that one showed [xorder-6](bug-an-urgent-write-waits-for-a-camp-that-is-gone.md) again, [sweep-3](bug-a-voter-hangs-up-on-commits-that-it-asked-for.md) and [sweep-4](bug-an-acknowledged-cancel-is-listed-once-more.md). The journal says [which are still open](bugs.md#open-in-whole-or-in-part).
 
 ### Earlier sweeps
 

@@ -467,3 +467,13 @@ func TestAnEarlierCancelUnderAnotherClientHidesNoAmendThatWasSetAside(t *testing
 	g.client = "b:"
 	v.check(g.say(amendAnswered("A", "A")).say(word{"cancel-if", []Request{cancelling(state.Rejected)}}))
 }
+
+// Ana's program sends no session token. Her second amend was answered rejected, so it taught her nothing, and her mark that names the first is not old.
+func TestAMarkCountsThoughACounterHasSetItsAmendAside(t *testing.T) {
+	v, g := onAnasBooking(t)
+	g = g.say(amendAnswered("A", "A"))
+	g.session = nil
+	g = g.say(amendAnswered("C", "rejected")).dispatched("d:1", "B")
+	g.session = nil
+	v.check(v.see(g, 0, 2))
+}
