@@ -248,6 +248,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xreach-9, wave-1 | [A seen that lost its id left its crew counting on a slot](bug-a-seen-that-lost-its-id-told-nothing.md) |
 | xreach-10 | [An amend that a counter had set aside left no fence, and its loss went untold](bug-an-amend-that-was-set-aside-left-no-fence.md) |
 | xreach-11 | [A mark was ignored after its amend had been set aside, and a change went untold](bug-a-mark-was-ignored-after-its-amend-was-set-aside.md) |
+| xreach-12 | [An old mark replaced a later one that agreed with an amend, and a change went untold](bug-an-old-mark-replaced-one-that-agreed-with-an-amend.md) |
 | xrules-1 | [A write under another name's CLIENT vanished](bug-a-turned-away-write-vanished.md) |
 | xrules-2 | [What a condition cost depended on earlier writes](bug-a-conditions-cost-depended-on-earlier-writes.md) |
 | xrules-3 | [An earlier put made news of an outage that had been acknowledged](bug-an-earlier-put-made-news-of-an-outage.md) |

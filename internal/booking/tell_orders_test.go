@@ -477,3 +477,15 @@ func TestAMarkCountsThoughACounterHasSetItsAmendAside(t *testing.T) {
 	g.session = nil
 	v.check(v.see(g, 0, 2))
 }
+
+// The log takes ana's second mark for older than her amend, and so her amend for her last word. Her first mark is sent again after that.
+func TestAMarkThatIsSentAgainHidesNoLaterOneThatAgreedWithAnAmend(t *testing.T) {
+	v, g := onAnasBooking(t)
+	g = g.dispatched("d:1", "B").say(amendAnswered("C", "C")).dispatched("d:2", "C")
+	first := v.readAfter(g, 1, 0)
+	g = g.say(first)
+	g.stale = false
+	g = g.say(seenOf(state.Mark{Booking: "a:1", Owner: state.NameHash(ana.Name), Version: "d:2", Learnt: "a:1", Said: "a:3", Acknowledged: true, Slots: asking("", "C", "C").Shown.Slots}))
+	g.stale = true
+	must(t, v.untoldAfter(g.say(first), 2, 1, 4, 5, 0, 3))
+}
