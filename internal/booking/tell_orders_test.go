@@ -459,3 +459,33 @@ func TestAnAmendWithoutASessionHidesNoLaterOneOfItsClient(t *testing.T) {
 	g.session = nil
 	v.check(g.say(amendAnswered("X", "X")))
 }
+
+// Ana's last cancel was answered rejected, so she goes by her amend. Its counter sets that amend aside, whose fence must still stop her first cancel.
+func TestAnEarlierCancelUnderAnotherClientHidesNoAmendThatWasSetAside(t *testing.T) {
+	v, g := onAnasBooking(t)
+	g = g.say(word{"cancel", []Request{{Op: Cancel, By: ana, Booking: "a:1"}}})
+	g.client = "b:"
+	v.check(g.say(amendAnswered("A", "A")).say(word{"cancel-if", []Request{cancelling(state.Rejected)}}))
+}
+
+// Ana's program sends no session token. Her second amend was answered rejected, so it taught her nothing, and her mark that names the first is not old.
+func TestAMarkCountsThoughACounterHasSetItsAmendAside(t *testing.T) {
+	v, g := onAnasBooking(t)
+	g = g.say(amendAnswered("A", "A"))
+	g.session = nil
+	g = g.say(amendAnswered("C", "rejected")).dispatched("d:1", "B")
+	g.session = nil
+	v.check(v.see(g, 0, 2))
+}
+
+// The log takes ana's second mark for older than her amend, and so her amend for her last word. Her first mark is sent again after that.
+func TestAMarkThatIsSentAgainHidesNoLaterOneThatAgreedWithAnAmend(t *testing.T) {
+	v, g := onAnasBooking(t)
+	g = g.dispatched("d:1", "B").say(amendAnswered("C", "C")).dispatched("d:2", "C")
+	first := v.readAfter(g, 1, 0)
+	g = g.say(first)
+	g.stale = false
+	g = g.say(seenOf(state.Mark{Booking: "a:1", Owner: state.NameHash(ana.Name), Version: "d:2", Learnt: "a:1", Said: "a:3", Acknowledged: true, Slots: asking("", "C", "C").Shown.Slots}))
+	g.stale = true
+	must(t, v.untoldAfter(g.say(first), 2, 1, 4, 5, 0, 3))
+}
