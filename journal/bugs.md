@@ -232,6 +232,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | sweep-1 | [A camp listed an `archived` change for another crew than a voter](bug-a-camp-listed-a-change-for-another-crew.md) |
 | sweep-2 | [A camp kept the fence of a forgotten retry, and superseded a later write](bug-a-camp-kept-the-fence-of-a-forgotten-retry.md) |
 | xwave-1, xwave-2 | [A write that was turned away stayed its crew's last word for ever](bug-a-turned-away-write-stayed-the-last-word.md) |
+| sweep-5 | [The model let a cancel end a doubt that has a trail](bug-the-model-missed-the-trail-of-a-revoked-cancel.md) |
 | xwave-3 | [An amend that was turned away had no place among its crew's words](bug-a-turned-away-amend-has-no-place.md) |
 | wave-4 | [A view did not know that a waiting write was turned away](bug-a-view-forgot-a-waiting-write-that-was-turned-away.md) |
 | weak-1 | [Receipts of two histories crashed a replica at every start](bug-receipts-of-two-histories-crashed-a-replica.md) |

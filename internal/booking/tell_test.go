@@ -1030,6 +1030,27 @@ func TestARevokedWriteThatLosesItsIDLeavesNoFence(t *testing.T) {
 	})
 }
 
+// A revoked cancel may be a thief's even if it loses its id, so it starts a trail where an honest one doesn't.
+func TestOnlyASeenEndsADoubtAfterARevokedCancelThatLostItsID(t *testing.T) {
+	stolen := state.Credential{ID: state.KeyID{7}}
+	for token, want := range map[state.Credential]string{ana.Token: "", stolen: "lost > held"} {
+		s, cancel := newTelling(t), Request{Op: Cancel, By: ana, Booking: "a:1"}
+		s.dispatch("d:1", "", "A")
+		s.write(s, "a:1", asking("", "A", "pending"))
+		s.write(s, "r:1", Request{Op: Revoke, By: state.Author{Name: "root", Rights: state.Admin}, Revocation: state.Revocation{Token: stolen.ID}})
+		lost := cancel
+		lost.By.Token = token
+		w := s.accept("d:1", lost)
+		s.commits++
+		entry{w, s.rules.Repeat(s.Tables, w, false, nil)}.applyTo(s, s.Tables, s.commits)
+		s.write(s, "b:1", cancel)
+		if s.expect(want); want != "" {
+			s.see(anasChanges(s.Tables)[0].Mark)
+			s.expect("")
+		}
+	}
+}
+
 // The camp lists a booking whose slot an early result has taken. Its owner has said nothing since her amend.
 func TestAMarkOfASlotThatAnEarlyResultTookNamesTheOwnersLastWrite(t *testing.T) {
 	s, camp := newTelling(t), newTelling(t)

@@ -43,6 +43,7 @@ type record struct {
 	author      string         // of that write, and so the owner of what it booked
 	commit      uint64         // of that write
 	site        string         // likewise
+	trailed     bool           // a revoked write has left a trail, so that only a seen ends a doubt
 	down        string         // the resource, while that write is a service window
 	version     string         // of a booking; empty if the write made none
 	slots       []slot         // of an active booking

@@ -96,6 +96,8 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 	}
 	b := m.record(id)
 	known, shown := &b.known, shownTo(e)
+	inDoubt := known.pending && !known.foreseen
+	b.trailed = b.trailed || inDoubt && outcome == client.Conflict && m.mayBeThiefsLastWord(e, b)
 	if w.Book == nil {
 		b.edits = append(b.edits, w.ID)
 	}
@@ -155,6 +157,16 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 	if b.author == by.Name {
 		known.surprised = known.surprised || !same(known.slots, b.slots)
 	}
+	known.pending = known.pending || inDoubt && b.trailed
+}
+
+// mayBeThiefsLastWord reports whether a write is a revoked cancel in the owner's name that is not known to be an earlier word.
+func (m *Model) mayBeThiefsLastWord(e *client.Entry, b *record) bool {
+	cancel, awaited := e.Write.Cancel, b.known.awaited
+	if cancel == nil || e.By == nil || e.By.Name != b.author || !m.isRevoked(*e.By) {
+		return false
+	}
+	return awaited == cancel.Booking || !countedBefore(e.Write.ID, awaited) && !m.followedBy(awaited, subject{booking: cancel.Booking}, e, e.By)
 }
 
 // answerTo returns the outcome that a book, an amend or a cancel is taken to have been answered with.

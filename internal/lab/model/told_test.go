@@ -52,6 +52,35 @@ func TestACancelThatLosesItsIDAfterARejectedOneExcusesNoSilence(t *testing.T) {
 	}
 }
 
+// A cancel that loses its id leaves the doubt to a later one, unless it is revoked: then only a seen ends it.
+func TestOnlyASeenEndsADoubtAfterARevokedCancelThatLostItsID(t *testing.T) {
+	crew, applied := &client.Author{Name: "ana", Rights: "crew"}, client.Result{Outcome: client.Applied}
+	lost := client.Change{Booking: "b", Owner: "ana", Kind: client.ChangeLost, Mark: "m"}
+	for token, listed := range map[string]bool{"good": false, "stolen": true} {
+		m := taken()
+		m.NoteChange(lost, true)
+		demands := func(listed bool, story ...client.Entry) {
+			t.Helper()
+			for _, e := range story {
+				if err := m.Commit(e); err != nil {
+					t.Fatal(err)
+				}
+			}
+			without, _ := m.CheckChanges(nil)
+			with, _ := m.CheckChanges([]client.Change{lost})
+			if (without == "b") != listed || (with == "b") == listed {
+				t.Errorf("with a %s token, the model objects to silence: %t, and to the change: %t", token, without == "b", with == "b")
+			}
+		}
+		demands(listed,
+			client.Entry{By: crew, Write: book("b", need("T-9", 1, 2)), Result: client.Result{Outcome: client.Rejected}},
+			client.Entry{Write: &client.Write{ID: "r", Revoke: &client.Revoke{Token: "stolen"}}, Result: applied},
+			client.Entry{By: &client.Author{Name: "ana", Rights: "crew", Token: token}, Write: cancel("first", "b"), Result: client.Result{Outcome: client.Conflict}},
+			client.Entry{By: crew, Write: cancel("c", "b"), Result: applied})
+		demands(false, client.Entry{By: crew, Write: &client.Write{ID: "s", Seen: &client.Seen{Marks: []string{"m"}}}, Result: applied})
+	}
+}
+
 // If the session has made the amend after the cancel, the owner goes by the amend's answer. It must be told in any case.
 func TestARejectedCancelThatAnAmendHasFollowedExcusesNoSilence(t *testing.T) {
 	crew, held, moved := &client.Author{Name: "ana", Rights: "crew"}, booked(slot("T-2", 1, 2, 0)), booked(slot("T-3", 1, 2, 0))
