@@ -47,10 +47,10 @@ type Link struct {
 	receiptsFrom uint64    // the number of the first filed receipts that have not been passed on
 	horizon      bayou.CSN // the commits that a replica which has just started waits for; see startup
 
-	disownedBase   wire.BaseID   // the peer's, if a revoked voter has signed it
-	proof          proof         // at a voter
-	late           []bayou.Block // at a voter; see putsAside
-	askedForHashes string        // the name of the primary under which the peer was last asked
+	disownedBase   wire.BaseID // the peer's, if a revoked voter has signed it
+	proof          proof       // at a voter
+	late           []lateBlock // at a voter; see putsAside
+	askedForHashes string      // the name of the primary under which the peer was last asked
 }
 
 // NewLink returns the link for a connection whose peer has proved its key. The target is the one

@@ -72,21 +72,29 @@ func (v *voter) proposalsTo(end bayou.Point) (blocks []bayou.Block) {
 // lateBlocksMax bounds what a voter puts aside for one link. A further block ends the link.
 const lateBlocksMax = 64
 
+// A lateBlock is packed afresh, to 205 KiB at most. As it was decoded, it may point into a frame of 48 MiB.
+type lateBlock struct {
+	last   bayou.CSN
+	packed []byte
+}
+
 // putsAside keeps a block that a voter had asked a camp for, and that comes after it has stopped fetching.
 // The camp won't send it again on this link, and the voter may have to fetch again before the others bring it.
 func (r *Replica) putsAside(from *Link, b bayou.Block) bool {
 	if !r.isVoter() || from.toVoter() || !from.peer.Used() || r.voter.salvaging() || len(from.late) >= lateBlocksMax {
 		return false
 	}
-	b.Requests = nil // only a voter's are believed
-	from.late = append(from.late, b)
+	from.late = append(from.late, lateBlock{b.Last(), wire.PackBlock(b)})
 	return true
 }
 
 // takeLate takes the blocks that were put aside as if they had come only now, if the voter is fetching again.
 func (r *Replica) takeLate(from *Link) error {
 	for len(from.late) > 0 && r.voter.salvaging() {
-		b := from.late[0]
+		b, err := wire.UnpackBlock(from.late[0].packed)
+		if err != nil {
+			return err
+		}
 		from.late = slices.Delete(from.late, 0, 1)
 		if err := r.receiveCommits(from.key.Role, b); err != nil {
 			return err
@@ -101,7 +109,7 @@ func (r *Replica) resumeSalvage() {
 		return
 	}
 	for _, l := range slices.Clone(r.links.open) {
-		l.late = slices.DeleteFunc(l.late, func(b bayou.Block) bool { return b.Last() <= r.db.head() })
+		l.late = slices.DeleteFunc(l.late, func(b lateBlock) bool { return b.last <= r.db.head() })
 		if err := r.blame(l, r.takeLate(l)); err != nil {
 			r.Log.Warn("dropping a link whose commits can't be taken", "peer", l.key.Name, "error", err)
 			r.hangUp(l)

@@ -2,8 +2,11 @@ package replica
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"runtime"
 	"testing"
 	"time"
+	"weak"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
@@ -124,8 +127,8 @@ func TestABaseThatARevokedVoterHasSignedIsNoProof(t *testing.T) {
 	}
 }
 
-// The voter has asked the camp for its commits. It needs no more once it has the first, but the second is on its way.
-func TestAVoterKeepsItsLinkToACampWhoseCommitsItNoLongerNeeds(t *testing.T) {
+// doneFetching returns a voter that has fetched the one commit that it lacked from a peer, and makes further blocks.
+func doneFetching(t *testing.T, from wire.Member) (*rig, *Link, func(id string) wire.Commits) {
 	g, log := install(t, office, office.Name), newTestPrimary()
 	g.cfg.Roster = commit.Roster{Epoch: 5, Voters: []commit.Voter{{Name: office.Name, Key: keyOf(office.Name)}}, Removed: []trust.KeyID{somePrimaryKey}}
 	g.cfg.Mark.Commit = 1
@@ -136,13 +139,19 @@ func TestAVoterKeepsItsLinkToACampWhoseCommitsItNoLongerNeeds(t *testing.T) {
 		log.Accept(id, cancelBody, time.Unix(1e9, 0))
 		return wire.Commits{Block: log.commitAll()[0]}
 	}
-	l := g.say(g.hear(server, wire.Status{Commit: 1, Hops: 2}), next("ada:1"))
+	l := g.say(g.hear(from, wire.Status{Commit: 1, Hops: 2}), next("ada:1"))
 	for g.voter.salvaging() && g.now < 2*time.Minute {
 		g.pass(100*time.Millisecond, nil)
 	}
 	if g.voter.salvaging() || l.closed {
 		t.Fatalf("setup: it is %t that the voter still fetches, and %t that the link is closed", g.voter.salvaging(), l.closed)
 	}
+	return g, l, next
+}
+
+// The voter has asked the camp for its commits. It needs no more once it has the first, but the second is on its way.
+func TestAVoterKeepsItsLinkToACampWhoseCommitsItNoLongerNeeds(t *testing.T) {
+	g, l, next := doneFetching(t, server)
 	head, late := g.db.log.Head(), next("ada:2")
 	if g.say(l, late); l.closed || g.db.log.Head() != head {
 		t.Fatalf("the voter has gone from %+v to %+v, and it is %t that the link is closed", head, g.db.log.Head(), l.closed)
@@ -154,6 +163,31 @@ func TestAVoterKeepsItsLinkToACampWhoseCommitsItNoLongerNeeds(t *testing.T) {
 		if sent >= lateBlocksMax {
 			t.Fatal("it puts aside any number of blocks")
 		}
+	}
+}
+
+// A thief sends his late blocks as a voter would, with requests. Such a frame may have 48 MiB, and a decoded block points into it.
+func TestALateBlockDoesNotKeepItsFrameInMemory(t *testing.T) {
+	g, l, next := doneFetching(t, thief)
+	late, kept := next("ada:2"), 0
+	noise := make([]byte, 1<<20)
+	must(rand.NewChaCha8([32]byte{}).Read(noise))
+	late.Requests = []bayou.Request{{Body: string(noise)}}
+	var frames []weak.Pointer[byte]
+	for range lateBlocksMax {
+		frame := wire.NewEncoder().Encode(late)
+		frames = append(frames, weak.Make(&frame[0]))
+		g.say(l, must(wire.NewDecoder().Decode(frame)))
+	}
+	g.pass(time.Second, nil)
+	runtime.GC()
+	for _, frame := range frames {
+		if frame.Value() != nil {
+			kept++
+		}
+	}
+	if kept > 0 || len(l.late) != lateBlocksMax {
+		t.Errorf("the voter holds %d frames for %d blocks", kept, len(l.late))
 	}
 }
 
