@@ -9,4 +9,8 @@ A block from a peer that it has never asked still ends the link.
 To drop the block would leave the camp believing that it had been delivered, and a voter that needed it later would wait for it. To renew the link at that point would be unsafe, since the voters wait for a camp's commits only while they have a link to it.
 
 `replica.TestAVoterKeepsItsLinkToACampWhoseCommitsItNoLongerNeeds` shows it, and `replica.TestAVoterThatFetchesAgainTakesTheCommitsThatCameLate` holds the voter to the block.
-The cost is the memory of up to 64 blocks for each link on which a voter has asked. With more than that on their way, the link ends as before, and the camp dials again.
+
+At first it kept each block as it was decoded, which points into its frame. A frame with requests may have 48 MiB, so a stolen laptop that had been asked could have tied up 3 GiB at a voter.
+That was never released. Now the block is packed afresh, and `replica.TestALateBlockDoesNotKeepItsFrameInMemory` shows it.
+
+The cost is the memory of up to 64 packed blocks, or 13 MiB, for each link on which a voter has asked. With more than that on their way, the link ends as before, and the camp dials again.

@@ -518,6 +518,27 @@ func TestABeaconThatALaptopFetchesOnAPleaIsNoCreditToItsHub(t *testing.T) {
 	}
 }
 
+// A thief's short outages add up, so the laptop fetches a beacon by itself. That comes before a newer one is overdue.
+func TestABeaconThatALaptopFetchesJustBeforeAPleaIsNoCreditToItsHub(t *testing.T) {
+	const s = time.Second
+	for _, honest := range []bool{false, true} {
+		g, hub := under(t, firstThief, allIsWell)
+		claim := allIsWell
+		says := func(d time.Duration, status wire.Status) { g.pass(d, func() { g.say(hub, status) }) }
+		g.passWithBeacons(s, hub, 0)
+		says(s/2, wire.Status{Hops: topology.NoRoute})
+		says(6*s, claim)
+		way := wire.Status{Hops: 1, Primary: office.Name, Beacon: g.beacon(0)}
+		voter := g.reach(office, way)
+		if honest {
+			claim.Beacon = way.Beacon
+		}
+		if g.pass(falseRouteLasts-6*s, func() { g.say(hub, claim); g.say(voter, way) }); hub.peer.BackedOff() == honest {
+			t.Errorf("honest is %v, and backed off is %v", honest, hub.peer.BackedOff())
+		}
+	}
+}
+
 // The only voter's beacons pass a backlog that the server is slow to apply.
 func TestALaptopKeepsASlowServerThatHasOnlyOneVoter(t *testing.T) {
 	hub := install(t, server).switchOn()

@@ -95,7 +95,7 @@ func (r *Router) hearPleas(now time.Duration) {
 		// A way that returns brings a beacon at once, so one that is merely due needs no plea.
 		case r.lost && (a.asParent.stalled >= pleadAfter || d.stalled >= 2*BeaconEvery):
 			a.pleads = true
-		case d.lostAfter > 0 && d.stalled >= max(d.lostAfter+beaconAtOnce, pleadAfter) && newerBeacon: // unless it is gone again
+		case d.outlastsOutage() && (newerBeacon || a.owesBeacon): // unless it is gone again
 			a.pleads = true
 		case max(a.asParent.owing, a.beaconless.stalled) < time.Second:
 			a.pleads = false
@@ -126,6 +126,11 @@ func (r *Router) Excuse() {
 		}
 		a.unproven, a.heardSince, a.appealUntil = 0, 0, 0
 	}
+}
+
+// outlastsOutage reports whether a way has returned, and the beacon that it should bring has not.
+func (d *debt) outlastsOutage() bool {
+	return d.lostAfter > 0 && d.stalled >= max(d.lostAfter+beaconAtOnce, pleadAfter)
 }
 
 func (d *debt) refund(charged time.Duration) {
