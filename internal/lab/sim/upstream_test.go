@@ -45,6 +45,12 @@ func (f *field) bookLongNotes(m *machine, name string, count int) {
 // settleByOneHub fails unless all that run settle within P7's minute, while each camp uses its link once.
 func (f *field) settleByOneHub() {
 	f.t.Helper()
+	if err := f.trySettlingByOneHub(); err != nil {
+		f.t.Error(err)
+	}
+}
+
+func (f *field) trySettlingByOneHub() error {
 	unsettled := func(m *machine) bool {
 		return running(m) && (m.process.shown < f.ledger.head() || m.process.log().Uncommitted() > 0)
 	}
@@ -56,8 +62,9 @@ func (f *field) settleByOneHub() {
 		}
 	}
 	if took > settleMax || hubs > 1 {
-		f.t.Errorf("after %v, settled is %v, and %d replicas of one camp have used its link at once", took, took <= settleMax, hubs)
+		return fmt.Errorf("after %v, settled is %v, and %d replicas of one camp have used its link at once", took, took <= settleMax, hubs)
 	}
+	return nil
 }
 
 // thinCampIsCutOff returns a field whose one camp is so.
@@ -95,6 +102,21 @@ func TestACampKeepsItsHubThroughALinkThatFlaps(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The hub reports no outage, and brings a little less than a laptop must.
+func TestACampKeepsItsHubThroughCutsThatAreTooShortToNotice(t *testing.T) {
+	t.Parallel()
+	f, camp := thinCampIsCutOff(t, 1, false)
+	f.bookLongNotes(f.voters()[0], "office", 2400)
+	for range 10 {
+		camp.cut(0)
+		f.run(2500 * ms)
+		camp.cut(forever)
+		f.run(7000 * ms)
+	}
+	camp.cut(0)
+	knownbug.Stands(t, "settle-14", f.trySettlingByOneHub())
 }
 
 // The link carries these cancels in 46 s. Their results are short, so few bytes come down meanwhile.
