@@ -59,6 +59,7 @@ type caller struct {
 	idPrefix string
 	counter  atomic.Uint64
 	session  session
+	booked   bookedIDs
 	inFlight chan struct{}
 }
 

@@ -2,8 +2,10 @@ package client_test
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -95,6 +97,23 @@ func TestARetrySaysSoIfAnotherReplicaMayHaveTheWrite(t *testing.T) {
 		if r, err := client.New(client.Config{URLs: tc.urls}).Submit(t.Context(), cancel, tc.opts...); err != nil || r.Reason != tc.want {
 			t.Errorf("%+v: retry is %q, and the error %v", tc, r.Reason, err)
 		}
+	}
+}
+
+func TestAConnectionThatTimesOutMakesNoRetry(t *testing.T) {
+	near := replica(t, func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprintf(w, `{"reason": %q}`, r.URL.Query().Get("retry"))
+	})
+	transport := &http.Transport{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == "far:80" {
+			<-t.Context().Done()
+			return nil, t.Context().Err()
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}}
+	c := client.New(client.Config{URLs: []string{"http://far", near}, Patience: time.Second, HTTP: &http.Client{Transport: transport}})
+	if r, err := c.Submit(t.Context(), cancel); err != nil || r.Reason != "" {
+		t.Errorf("retry is %q, and the error %v", r.Reason, err)
 	}
 }
 

@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 )
 
@@ -85,12 +84,6 @@ func following(earlier, err error) error {
 		p.afterSilence = true
 	}
 	return err
-}
-
-// unreached reports whether an attempt failed before it had a connection.
-func unreached(err error) bool {
-	op, ok := errors.AsType[*net.OpError](err)
-	return ok && op.Op == "dial"
 }
 
 // refused reports whether err faults the request itself, so that no replica would

@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -66,6 +68,12 @@ func SentBefore() Option {
 	return func(r *request) { r.query.Set("retry", "true") }
 }
 
+// BookedBefore is for a write that is sent again after a tentative answer of Booked. The client then doesn't declare a retry,
+// since a copy that is Pending would not keep those slots. It knows this itself of the answers that it has lately had.
+func BookedBefore() Option {
+	return func(r *request) { r.booked = true }
+}
+
 // PageSize is how many items of a list are fetched at a time.
 func PageSize(n int) Option {
 	return func(r *request) { r.query.Set("limit", strconv.Itoa(n)) }
@@ -79,8 +87,10 @@ type request struct {
 	wait         time.Duration // how long the replica was asked to hold its answer
 	lastEvent    string
 	firstSession string
-	stale        bool // the latest answer was
-	old          bool // the latest answer came from release 0.1.0
+	booked       bool         // one of its writes has been answered so
+	unconnected  *atomic.Bool // the latest attempt asked for a connection and got none, so it sent nothing
+	stale        bool         // the latest answer was
+	old          bool         // the latest answer came from release 0.1.0
 
 	// A write keeps its place in flight and its tokens from one attempt to the next. With the session as it is
 	// by then, it would supersede changes that were made after its first copy.
@@ -122,7 +132,7 @@ func call[T any](ctx context.Context, c *Client, r *request) (T, error) {
 	var silent []string // the replicas that may have stored the write
 	attempt := func() (answer T, err error) {
 		err = c.atReplica(func(url string) error {
-			if slices.ContainsFunc(silent, func(other string) bool { return other != url }) {
+			if !r.booked && slices.ContainsFunc(silent, func(other string) bool { return other != url }) {
 				SentBefore()(r)
 			}
 			r.guard = guardFor(r.body, r.tokens)
@@ -131,7 +141,7 @@ func call[T any](ctx context.Context, c *Client, r *request) (T, error) {
 				earlier, r.guard = err, ""
 				err = c.exchange(ctx, url, r, &answer)
 			}
-			if r.body != nil && (earlier == errGuarded || MayBeStored(err) && !unreached(err)) {
+			if r.body != nil && (earlier == errGuarded || MayBeStored(err) && !r.unconnected.Load()) {
 				silent = append(silent, url)
 			}
 			return err
@@ -204,6 +214,9 @@ func (c *Client) exchange(ctx context.Context, url string, r *request, answer an
 
 // send makes one request within the session, and returns the body of a good answer.
 func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadCloser, error) {
+	if r.body != nil {
+		ctx = r.tracing(ctx)
+	}
 	req, err := http.NewRequestWithContext(ctx, r.method, url+r.path, cmp.Or[io.Reader](r.file, bytes.NewReader(r.body)))
 	if err != nil {
 		return nil, err
@@ -276,6 +289,16 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 		r.tokens = append(uncovered, token)
 	}
 	return nil, problem
+}
+
+// tracing sets unconnected. An error can't tell that, since a dial that outlasts the patience fails just as a silent replica does.
+func (r *request) tracing(ctx context.Context) context.Context {
+	var connected, unconnected atomic.Bool // the transport may try again by itself
+	r.unconnected = &unconnected
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GetConn: func(string) { unconnected.Store(!connected.Load()) },
+		GotConn: func(httptrace.GotConnInfo) { connected.Store(true); unconnected.Store(false) },
+	})
 }
 
 // isPending looks at the answer to one write, and leaves it to be read.

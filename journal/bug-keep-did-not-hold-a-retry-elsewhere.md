@@ -40,11 +40,20 @@ The driver in `check/` declares only late retries of amends, so we measured with
 The counts of wrong answers are too small to prove much. The broad form showed no loss of bookings there, but it withholds more, and would shut a retry out of a hold in force.
 The cost is that such a retry stays `pending` until it commits, also if no first copy was stored. No declared retry gets a new cover.
 
+A second reader found two faults in that.
+
+- A write that had been answered `booked` was declared too, if it was sent again and failed over, as with `--wait --stale`. That copy was `pending`, committed first, and lost slots that were kept before the mend.
+  Now a client remembers its latest 10,000 or more tentative bookings and declares no request that has one, and the command line goes by its home. `e2e.TestAWriteThatWasAnsweredBookedIsNotDeclaredWhenItIsSentAgain` fails without that, as does a test of each other client.
+- In Go and Node a connection that timed out counted as made. So a crew whose first URL lay beyond a dead link got `pending` and no cover. `client.TestAConnectionThatTimesOutMakesNoRetry` shows it. A browser still can't tell, and nor can Node if `patienceMs` ends first.
+
+Release 0.1.0 ignores the parameter, as `e2e.TestADeclaredRetryIsAcceptedAtReleaseOne` shows.
+
 ## What is left
 
 - A retry that is not declared and has no such token: from another home or program, in a library's later call without Go's `SentBefore`, or at release 0.1.0, which also adds nothing to the token's list and drops it at a reset. `e2e.TestKeepHoldsTheAnswerToARetryWhoseFirstAnswerWasLost` is expected to fail.
 - A retry that is answered inside its site's hold, or from a copy at hand while a third is elsewhere.
-- A write that was answered, whose retry elsewhere is `pending` and commits first.
+- A write that was answered, whose retry elsewhere is `pending` and commits first. The mend adds one way to this: a client that didn't have the answer sends the write again, isn't told of that answer, fails over, and would have been answered, as with `stale=ok`.
+  A replica can't tell that from a lost answer, and to answer both is the third row of the table. We kept the mend, since the case that it ends needs only a lost answer. `e2e.TestKeepHoldsAnAnswerThatAnEarlierClientHad` is expected to fail.
 
 The first copy to commit decides, and the crew is told of any difference.
 No mend can be whole. The second replica gets the same undeclared request and token whether or not the first arrived, and must answer a new write. The primary may decide the first copy before the second is even sent, and a final result never changes.

@@ -55,6 +55,20 @@ class ClientTest(unittest.TestCase):
             client.submit(CANCEL)
             self.assertEqual([r.url.params.get("retry") for r in seen], [None, want, None])
 
+    def test_a_write_that_was_answered_booked_is_not_declared_when_it_is_sent_again(self):
+        for outcome, want in ("booked", None), ("pending", "true"):
+
+            def answer(_, n, outcome=outcome):
+                if n == 2:
+                    raise httpx.ReadTimeout("no answer")
+                result = {"id": "a:2", "state": "tentative", "outcome": outcome}
+                return httpx.Response(200, json={"results": [result]} if n == 1 else result)
+
+            client, seen = scripted(answer)
+            client.submit_batch([{**CANCEL, "id": "a:2"}])
+            client.submit({**CANCEL, "id": "a:2"})
+            self.assertEqual(seen[2].url.params.get("retry"), want)
+
     def test_ids_end_with_the_tokens_name_if_there_is_room(self):
         token = "e30.eyJzdWIiOiJlNDFAcmlkZ2UifQ.x~y"
         self.assertRegex(Client(["http://a"], token).new_id(), r"^client\.\w{14}\.by=e41@ridge:1$")

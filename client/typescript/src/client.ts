@@ -9,6 +9,7 @@ type Query<Path extends keyof paths, Method extends "get" | "post" = "get"> = Op
 
 /** How much of marks always fits in one write. */
 const SEEN_BYTES_MAX = 8000;
+const BOOKED_MAX = 10_000;
 
 /** Leaves an id room for a colon and any counter. */
 const ID_CLIENT_MAX = 116;
@@ -64,6 +65,7 @@ export class Client {
   #transport: Transport;
   #keep: boolean;
   #counter = 0;
+  #booked = [new Set<string>(), new Set<string>()]; // the ids of the latest tentative bookings, the newer ones first
 
   constructor(config: Config) {
     this.#transport = new Transport(config);
@@ -207,7 +209,18 @@ export class Client {
   /** Sends writes with ids, and with `keep`. The caller's objects stay as they are, so they can serve as templates. */
   async #write<T>(path: string, given: Write[], body: (writes: Write[]) => object, options: Options): Promise<T> {
     const writes = given.map((write) => ({ ...write, id: write.id || this.newId() }));
-    const post = (writes: Write[], earlier?: Failure) => this.#transport.call<T>({ ...request(path, options), body: JSON.stringify(body(writes)) }, earlier);
+    // A declared retry may be pending, and that copy would not keep the slots that the crew has been answered.
+    const booked = writes.some(({ id }) => this.#booked.some((ids) => ids.has(id)));
+    const settings = booked ? { retry: false, ...options } : options;
+    const post = async (writes: Write[], earlier?: Failure) => {
+      const answer = await this.#transport.call<T>({ ...request(path, settings), body: JSON.stringify(body(writes)) }, earlier);
+      for (const { id, state, outcome } of (answer as Results).results ?? [answer as Result]) {
+        if (state !== "tentative" || outcome !== "booked") continue;
+        if (this.#booked[0].size >= BOOKED_MAX) this.#booked = [new Set(), this.#booked[0]];
+        this.#booked[0].add(id);
+      }
+      return answer;
+    };
     try {
       if (!this.#keep) return await post(writes);
       return await post(writes.map(keeping)).catch((error) => {

@@ -107,7 +107,7 @@ export class Transport {
       const outcome = await inTurn(async () => {
         const replica = this.#failed;
         const at = replica % this.#config.urls.length;
-        if (silent.some((other) => other !== at)) request.query = { ...request.query, retry: true };
+        if (request.query.retry !== false && silent.some((other) => other !== at)) request.query = { ...request.query, retry: true };
         const connection = this.#connect(request);
         try {
           const again = () => {
@@ -244,7 +244,11 @@ export class Transport {
 }
 
 /** Whether an attempt failed before it had a connection. Node says so, but a browser doesn't. */
-const isUnreached = (error: unknown) => (error as { cause?: { syscall?: string } } | undefined)?.cause?.syscall === "connect";
+function isUnreached(error: unknown): boolean {
+  type Cause = { syscall?: string; code?: string; errors?: Cause[] }; // a name with several addresses gives an error for each
+  const cause = (error as { cause?: Cause } | undefined)?.cause ?? {};
+  return (cause.errors ?? [cause]).every(({ syscall, code }) => syscall === "connect" || syscall === "getaddrinfo" || code === "UND_ERR_CONNECT_TIMEOUT");
+}
 
 const isPending = (response: Response) => response.clone().json().then((result) => result?.outcome === "pending", () => false);
 

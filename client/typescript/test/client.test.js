@@ -37,6 +37,24 @@ test("a retry says so if another replica may have the write", async () => {
   }
 });
 
+test("a connection that was never made is no reason to declare a retry", async () => {
+  for (const cause of [{ code: "UND_ERR_CONNECT_TIMEOUT" }, { syscall: "getaddrinfo" }, { errors: [{ syscall: "connect" }] }]) {
+    const { client, seen } = scripted((_, n) => (n === 1 ? Promise.reject(new TypeError("fetch failed", { cause })) : json({})));
+    await client.submit(cancel);
+    assert.equal(seen[1].url.searchParams.get("retry"), null);
+  }
+});
+
+test("a write that was answered booked is not declared when it is sent again", async () => {
+  for (const [outcome, want] of [["booked", null], ["pending", "true"]]) {
+    const result = { id: "a:2", state: "tentative", outcome };
+    const { client, seen } = scripted((_, n) => (n === 2 ? Promise.reject(new TypeError("fetch failed")) : json(n === 1 ? { results: [result] } : result)));
+    await client.submitBatch([{ ...cancel, id: "a:2" }]);
+    await client.submit({ ...cancel, id: "a:2" });
+    assert.equal(seen[2].url.searchParams.get("retry"), want);
+  }
+});
+
 test("ids end with the token's name if there is room", () => {
   const token = "e30.eyJzdWIiOiJlNDFAcmlkZ2UifQ.x~y";
   assert.match(scripted(null, { token }).client.newId(), /^client\.\w{10}\.by=e41@ridge:1$/);

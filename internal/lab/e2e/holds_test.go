@@ -133,6 +133,43 @@ func TestARetryAfterALostAnswerIsNotShownWhatTheFirstCopyWouldPassOver(t *testin
 	l.user("voter-1").expect("audit", 0)
 }
 
+// Both camps would answer T-14. A copy that is pending would get T-22 once T-14 has moved away.
+func TestAWriteThatWasAnsweredBookedIsNotDeclaredWhenItIsSentAgain(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 2})
+	l.settle()
+	l.must(l.Cut("camp-1"))
+	l.must(l.Cut("camp-2"))
+	deaf, second := l.deaf(campServer), l.replica("camp-2-server").URL
+	book := func(n int) string {
+		return fmt.Sprintf("book T-15 2040-08-0%dT14:00-18:00 --else tender:50km --id e41:%[1]d", n)
+	}
+	crew := l.user(campServer)
+	crew.expect(book(1), 0, "TENTATIVE  booked T-14")
+	crew.expect(book(1)+" --stale --url "+deaf+","+second, 0)
+	waiting := l.through(campServer, func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
+		if r.Method == http.MethodPost && r.URL.Query().Has("wait") {
+			panic(http.ErrAbortHandler)
+		}
+		replica.ServeHTTP(w, r)
+	})
+	crew.expect(book(2)+" --stale --wait --timeout 2s"+waiting+","+second, 4, "TENTATIVE  booked T-14")
+
+	program := client.New(client.Config{URLs: []string{l.replica(campServer).URL}, Token: l.Token})
+	start := time.Date(2040, 8, 3, 14, 0, 0, 0, time.UTC)
+	w := client.Write{ID: "e41:3", Book: &client.Book{Needs: []client.Need{
+		{Resource: "T-15", Start: start, End: start.Add(time.Hour), Else: []client.Fallback{{Kind: "tender", WithinKM: 50}}}}}}
+	l.submit(program, w)
+	l.submit(program.At(deaf, second).AllowStale(func() {}), w)
+
+	l.user("voter-1").expect("move T-14 44.4,-121.3 --wait", 0)
+	l.must(l.Heal("camp-2"))
+	for _, id := range []string{"e41:1", "e41:2", "e41:3"} {
+		if r := l.final(l.at("voter-1"), id); r.Slots[0].Resource != "T-14" {
+			t.Errorf("%s was answered T-14, which is free, and has %s", id, r.Slots[0].Resource)
+		}
+	}
+}
+
 // The second home knows nothing of the first, so nothing shows the second camp that there is an earlier copy.
 func TestKeepHoldsTheAnswerToARetryWhoseFirstAnswerWasLost(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 2})
@@ -152,6 +189,27 @@ func TestKeepHoldsTheAnswerToARetryWhoseFirstAnswerWasLost(t *testing.T) {
 	l.settle()
 	if changes, err := client.Collect(l.at("voter-1").Changes(t.Context(), client.Filter{})); err != nil || symptom != nil && len(changes) != 1 {
 		t.Errorf("the crew is told of %+v, with the error %v", changes, err)
+	}
+	knownbug.Stands(t, "check-6", symptom)
+}
+
+// A token doesn't say which ids were answered, so the later client declares a retry unless it is given BookedBefore.
+func TestKeepHoldsAnAnswerThatAnEarlierClientHad(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 2})
+	l.settle()
+	l.must(l.Cut("camp-1"))
+	l.must(l.Cut("camp-2"))
+	earlier, start := l.at(campServer), time.Date(2040, 8, 3, 14, 0, 0, 0, time.UTC)
+	w := client.Write{ID: "e41:1", Book: &client.Book{Needs: []client.Need{
+		{Resource: "T-15", Start: start, End: start.Add(time.Hour), Else: []client.Fallback{{Kind: "tender", WithinKM: 50}}}}}}
+	shown := l.submit(earlier, w).Slots[0].Resource
+	later := client.New(client.Config{URLs: []string{l.deaf(campServer), l.replica("camp-2-server").URL}, Token: l.Token, Session: earlier.Session()})
+	l.submit(later.AllowStale(func() {}), w)
+	l.user("voter-1").expect("move T-14 44.4,-121.3 --wait", 0)
+	l.must(l.Heal("camp-2"))
+	var symptom error
+	if got := l.final(l.at("voter-1"), w.ID).Slots[0].Resource; got != shown {
+		symptom = fmt.Errorf("the crew was answered %s, which is free, and has %s", shown, got)
 	}
 	knownbug.Stands(t, "check-6", symptom)
 }

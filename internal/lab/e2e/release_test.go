@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"emberline/client"
+	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/cluster/clustertest"
 )
 
@@ -354,4 +355,23 @@ func turnUpAfterALaterAmend(t *testing.T, commit string, resetThere, amendThere 
 	office.final(crew, "later")
 	laptop.switchOn()
 	return office.final(crew, "earlier")
+}
+
+func TestADeclaredRetryIsAcceptedAtReleaseOne(t *testing.T) {
+	t.Parallel()
+	spec, err := cluster.Spec{Voters: 1}.From(t.Context(), buildCommit(t, "dd8a116"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := startLab(t, spec)
+	failingOver := func() *client.Client {
+		return client.New(client.Config{URLs: []string{l.deaf("voter-1"), l.replica("voter-1").URL}, Token: l.Token})
+	}
+	one, err := failingOver().Submit(t.Context(), client.Write{Book: &client.Book{Needs: onDay("T-14", 0)}}, client.SentBefore())
+	l.must(err)
+	batch, err := failingOver().SubmitBatch(t.Context(), []client.Write{{Book: &client.Book{Needs: onDay("T-14", 1)}}}, client.SentBefore())
+	l.must(err)
+	if one.Outcome != client.Booked || batch[0].Outcome != client.Booked {
+		t.Errorf("the answers are %+v and %+v", one, batch)
+	}
 }

@@ -13,6 +13,7 @@ from ._transport import Failure, Session, Transport
 from .models import Booking, Change, Claim, Entry, Hold, Listing, Nearby, Result, SeenWrite, ServiceWindow, Status, Write
 
 ATTEMPTS_PER_REPLICA = 3
+BOOKED_MAX = 10_000
 SEEN_BYTES_MAX = 8000  # how much of marks always fits in one write
 ID_CLIENT_MAX = 116  # leaves an id room for a colon and any counter
 
@@ -26,6 +27,10 @@ class Options(TypedDict, total=False):
 
 class Waiting(Options, total=False):
     wait: Literal["committed"]
+
+
+class Writing(Waiting, total=False):
+    retry: bool  # True declares a retry, and False keeps the client from declaring one
 
 
 class Reading(Options, total=False):
@@ -131,6 +136,7 @@ class Client:
         self.id_prefix = _owned_by(f"{name}.{secrets.token_hex(7)}", token) + ":"
         self._counter = itertools.count(1)
         self._keep = keep
+        self._booked: tuple[set[str], set[str]] = set(), set()  # the ids of the latest tentative bookings, the newer ones first
         self._session = Session(session)
         self._http = http or httpx.Client(limits=httpx.Limits(max_connections=None, max_keepalive_connections=256))
         self._transport = Transport(self._http, urls, token, self._session, attempts or ATTEMPTS_PER_REPLICA * len(urls), patience)
@@ -154,11 +160,11 @@ class Client:
         """Returns an id of the form CLIENT:COUNTER that no other client will use."""
         return f"{self.id_prefix}{next(self._counter)}"
 
-    def submit(self, write: Write, *, urgent: bool = False, **options: Unpack[Waiting]) -> Result:
+    def submit(self, write: Write, *, urgent: bool = False, **options: Unpack[Writing]) -> Result:
         """Sends one write, and returns its result once a replica has it on disk. An urgent one may pass its site's backlog."""
         return cast(Result, self._write("/v1/writes", [write], lambda writes: writes[0], {"urgent": urgent, **options}))
 
-    def submit_batch(self, writes: Iterable[Write], **options: Unpack[Waiting]) -> list[Result]:
+    def submit_batch(self, writes: Iterable[Write], **options: Unpack[Writing]) -> list[Result]:
         """Sends up to 10,000 writes, which are accepted in order, all or none."""
         return cast(list[Result], self._write("/v1/writes/batch", writes, lambda writes: {"writes": writes}, options)["results"])
 
@@ -279,19 +285,30 @@ class Client:
     def _write(self, path: str, given: Iterable[Write], body: Callable[[list[Write]], object], options: Mapping[str, Any]) -> Any:
         """Sends writes with ids, and with keep. The caller's dicts stay as they are, so they can serve as templates."""
         writes = [cast(Write, {**write, "id": write.get("id") or self.new_id()}) for write in given]
+        if any(write["id"] in ids for write in writes for ids in self._booked):
+            # A declared retry may be pending, and that copy would not keep the slots that the crew has been answered.
+            options = {"retry": False, **options}
         earlier = None
         try:
             if self._keep:
                 try:
-                    return self._transport.call(path, options, body([keeping(write) for write in writes]))
+                    return self._noting(self._transport.call(path, options, body([keeping(write) for write in writes])))
                 except Failure as failure:
                     if not (failure.problem and failure.problem.get("field", "").endswith(".keep")):  # release 0.1.0 refuses the field
                         raise
                     earlier = failure
-            return self._transport.call(path, options, body(writes), earlier)
+            return self._noting(self._transport.call(path, options, body(writes), earlier))
         except Failure as failure:
             failure.writes = writes
             raise
+
+    def _noting(self, answer: Any) -> Any:
+        for result in answer.get("results", [answer]):
+            if result.get("state") == "tentative" and result.get("outcome") == "booked":
+                if len(self._booked[0]) >= BOOKED_MAX:
+                    self._booked = set(), self._booked[0]
+                self._booked[0].add(result["id"])
+        return answer
 
     def _pages(self, path: str, field: str, options: Mapping[str, Any]) -> Iterator[Any]:
         """Yields the items of a list, and fetches each page when it is reached."""

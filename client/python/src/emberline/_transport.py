@@ -89,7 +89,7 @@ class Transport:
         for attempt in itertools.count(1):
             replica = self._failed
             at = replica % len(self._urls)
-            if silent - {at}:
+            if silent - {at} and options.get("retry") is not False:
                 options = {**options, "retry": True}
             try:
                 try:
