@@ -6,5 +6,6 @@ An owner's waiting book for one crew had the id of a forgotten book for another.
 **Cause.** That mend compares the crew in a write's notice with the one before. Where the camp's rules found nothing to tell, `keepInDoubt` made the notice, and gave it no crew.
 
 **Fix.** That notice now has the crew and incident that the write names. `booking.TestAChangeThatACampOnlyKeepsInDoubtIsInTheListOfTheCrewThatAVoterGivesIt` fails without that, and the same stories pass with it. We have not kept them.
+At first it got them even where the camp has the booking, whose own then count. That could make a seen of some 450 marks `too_large` at the camp (`booking.TestTheLabelsOfBookingsThatACampHasDoNotMakeASeenTooLarge`).
 
 **Cost.** If they differ from those before, the change is in the list of every crew and incident until the write commits. A voter never takes that path, so no committed result or format has changed.

@@ -5,6 +5,11 @@ That write's token brought the old list back, and the join dropped the new one. 
 
 **Cause.** Of two lists with nothing in common, the join took the one whose token had a later write for the newer.
 
-**Fix.** A token counts what it has dropped from each list, and the list with the higher count is the newer. The two tests `TestAnOverlappingWriteLeavesAFullBatchOf…` in `internal/replica` fail without that, as does `api.TestTokensSayWhichOfTwoListsIsTheLater`.
+**Fix.** A token has a logical clock, and each item a stamp from it. What a request adds is stamped later than all that it was sent with, and the join keeps the latest stamps. So an item gives way only to those that came after it or overlapped it.
+The two tests `TestAnOverlappingWriteLeavesAFullBatchOf…` in `internal/replica` fail without that, as do `replica.TestOverlappingRequestsNeverPushAnItemOutForAnEarlierOne` and `api.TestTokensSayWhichOfTwoListsIsTheLater`.
 
-**Cost.** A new part of the token, of about three bytes, once a session has dropped something. Counts order only the tokens of one session. If those of two unrelated sessions are joined and a list overflows, the one that has dropped less loses its items first.
+**Failed attempts.** We first only counted what each list had dropped. In 8,000 random histories, that lost a checksum which had to stay in 9, and a voucher in 51. The old join did so in 2,595 and 2,019, but not in 13 of those 60.
+Ordering each item by that count and its place in the list still lost a voucher in 3.
+
+**Cost.** A new part of the token, of about a byte for each item. Its clock stays once a session has had one. A request's headers may be 2,032 KB rather than 1,984.
+Stamps order only the tokens of one session. If those of two unrelated sessions are joined and a list overflows, the one with the lower clock loses its items first. A reset at release 0.1.0 drops the clock with the lists, and so begins such another session.

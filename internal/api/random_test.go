@@ -126,6 +126,8 @@ func (v *vandal) token() string {
 		s.Writes, s.Numbering = append(s.Writes, name), replica.Numbering{ID: bayou.Stream(v.number()), Count: v.number(), Streams: map[bayou.Stream]bool{name.Stream: true}}
 	case 5:
 		s.Vouchers = append(s.Vouchers, booking.Voucher(strings.Repeat(string(rune(v.IntN(128))), booking.VoucherBytesMin+v.IntN(40))))
+		s.Stamps.Clock += uint64(1 + v.IntN(300))
+		s.Stamps.Vouchers = append(s.Stamps.Vouchers, s.Stamps.Clock)
 	case 6:
 		for range 2000 {
 			s.Writes = append(s.Writes, bayou.Name{Stream: bayou.Stream(v.Uint64()), Seq: v.number() | 1})

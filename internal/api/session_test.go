@@ -69,7 +69,7 @@ func TestResetKeepsWhatTheReplicaHolds(t *testing.T) {
 	after := must(kept.server.tokens.decode(r.Header.Get(client.SessionHeader)))
 	same(t, len(after.GivenUp), 1)
 	same(t, len(after.Unshown), 1)
-	after.GivenUp, after.Unshown = nil, nil
+	after.GivenUp, after.Unshown, after.Stamps = nil, nil, replica.Stamps{}
 	same(t, kept.server.tokens.encode(after), before)
 }
 

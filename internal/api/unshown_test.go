@@ -17,6 +17,7 @@ func unshown(n int) replica.Session {
 	s := replica.Session{Commit: 7, Writes: []bayou.Name{{Stream: 1, Seq: uint64(n)}}}
 	for i := max(n-replica.UnshownMax, 0); i < n; i++ {
 		s.Unshown = append(s.Unshown, uint32(i+1))
+		s.Stamps.Clock, s.Stamps.Unshown = uint64(i+1), append(s.Stamps.Unshown, uint64(i+1))
 	}
 	return s
 }
@@ -37,6 +38,7 @@ func TestMergedTokensKeepTheLatestPendingWrites(t *testing.T) {
 	for n := 101; n <= 105; n++ {
 		s := unshown(100)
 		s.Writes[0].Seq, s.Unshown = uint64(n), append(s.Unshown[1:], uint32(n))
+		s.Stamps = unshown(101).Stamps
 		overlapping = append(overlapping, codec.encode(s))
 	}
 	same(t, must(codec.decode(strings.Join(overlapping, ","))).Unshown, unshown(105).Unshown)
@@ -65,10 +67,10 @@ func TestATokenNamesAWriteThatIsPendingBecauseItsReplicaStops(t *testing.T) {
 // The overlapping request made a later write, but hands back lists that the session has since replaced.
 func TestTokensSayWhichOfTwoListsIsTheLater(t *testing.T) {
 	old, later := vouched(100), vouched(200)
-	old.Unshown, old.Forgotten, old.Writes[0].Seq = unshown(100).Unshown, replica.Forgotten{Vouchers: 60, Unshown: 68}, 201
-	later.Unshown, later.Forgotten = unshown(200).Unshown, replica.Forgotten{Vouchers: 160, Unshown: 168}
+	old.Unshown, old.Stamps.Unshown, old.Writes[0].Seq = unshown(100).Unshown, unshown(100).Stamps.Unshown, 201
+	later.Unshown, later.Stamps.Unshown = unshown(200).Unshown, unshown(200).Stamps.Unshown
 	got := must(codec.decode(codec.encode(later) + "," + codec.encode(old)))
 	same(t, got.Vouchers, later.Vouchers)
 	same(t, got.Unshown, later.Unshown)
-	same(t, got.Forgotten, later.Forgotten)
+	same(t, got.Stamps, later.Stamps)
 }

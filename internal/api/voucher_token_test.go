@@ -18,6 +18,7 @@ func vouched(n int) replica.Session {
 	s := replica.Session{Commit: 7, Writes: []bayou.Name{{Stream: 1, Seq: uint64(n)}}}
 	for i := max(n-replica.VoucherBytesMax/14, 0); i < n; i++ {
 		s.Vouchers = append(s.Vouchers, booking.Voucher(fmt.Sprintf("%14d", i+1)))
+		s.Stamps.Clock, s.Stamps.Vouchers = uint64(i+1), append(s.Stamps.Vouchers, uint64(i+1))
 	}
 	return s
 }
@@ -54,7 +55,7 @@ func TestATokenWithMoreVouchersThanAnyReplicaGivesIsGarbled(t *testing.T) {
 func TestAHeaderHasRoomForTheVouchersOfAllOpenRequests(t *testing.T) {
 	s, session := newVoter(t), vouched(100)
 	session.Commit, session.Unshown = 0, make([]uint32, replica.UnshownMax)
-	session.Forgotten = replica.Forgotten{Vouchers: 1 << 30, Unshown: 1 << 30}
+	session.Stamps.Clock, session.Stamps.Unshown = 1<<30, make([]uint64, replica.UnshownMax)
 	for i := range 64 {
 		session.Writes = append(session.Writes, bayou.Name{Stream: bayou.Stream(i + 2), Seq: 1000})
 	}
@@ -74,6 +75,7 @@ func TestABurstOfCoveredAnswersKeepsItsLatestVouchers(t *testing.T) {
 		for n := before + 1; n <= before+burst; n++ {
 			s := vouched(n)
 			copy(s.Vouchers, vouched(before).Vouchers[1:])
+			s.Stamps = vouched(before + 1).Stamps
 			tokens = append(tokens, c.encode(s))
 		}
 		got, err := c.decode(strings.Join(tokens, ","))

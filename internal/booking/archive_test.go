@@ -722,6 +722,26 @@ func TestAChangeThatACampOnlyKeepsInDoubtIsInTheListOfTheCrewThatAVoterGivesIt(t
 	}
 }
 
+func TestTheLabelsOfBookingsThatACampHasDoNotMakeASeenTooLarge(t *testing.T) {
+	s, seen := newTelling(t), Request{Op: Seen, By: ana}
+	minute := func(m int) state.Window { return state.Window{Start: state.Minute(m), End: state.Minute(m + 1)} }
+	for i := 0; len(seen.Marks) == 0 || seen.Validate() == nil; i++ {
+		id, book := fmt.Sprint("a:", i), during(minute(100_000+i), asking("", "A", "pending"))
+		book.Crew, book.Incident = "c", "i"
+		s.write(s, id, book)
+		seen.Marks = append(seen.Marks, state.Mark{Booking: id, Owner: state.NameHash(ana.Name), Version: id, Learnt: id, Crew: "c", Incident: "i"})
+	}
+	seen.Marks = seen.Marks[:len(seen.Marks)-1]
+	laptop := s.forgetful(800_000)
+	for i, m := range seen.Marks {
+		s.follow(laptop, fmt.Sprint("b:", i), during(minute(900_000+i), asking(m.Booking, "B", "B")))
+	}
+	var res state.Result
+	result, _ := s.rules.Decide(laptop.Overlay(), s.accept("seen", seen))
+	equal(t, "error", res.Decode(result), nil)
+	equal(t, "outcome", res.Outcome, state.Applied)
+}
+
 // Ana's cancel came ahead of her book. A voter knows by its counter that the waiting amend is no later word.
 func TestAWaitingAmendEndsNoDoubtAboutAForgottenBooking(t *testing.T) {
 	s := newTelling(t)

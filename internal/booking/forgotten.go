@@ -103,7 +103,7 @@ func keepInDoubt(r state.Reader, w *bayou.Write, res *state.Result, id string, u
 		n = noticeIn(res, w, id)
 	}
 	n.Unsure, n.Forgotten, n.Until = true, true, until
-	if !n.Labelled() {
+	if !n.Labelled() && b.ID == "" { // a booking has its own, and a seen of many has no room to spare
 		n.Crew, n.Incident = crew, incident
 	}
 	if n.Kind == state.Unchanged {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"hash/crc32"
 	"slices"
 
@@ -25,12 +26,15 @@ type Session struct {
 	// A replica that lacks such a write must give its retry none either, since the first copy may decide the id.
 	Unshown []uint32
 
-	Forgotten Forgotten
+	Stamps Stamps
 }
 
-// Forgotten counts what a session has dropped from its Vouchers and its Unshown. Of two lists that have nothing
-// in common, that tells which is the later.
-type Forgotten struct{ Vouchers, Unshown uint64 }
+// Stamps orders a session's Vouchers and Unshown, item for item, by a logical clock. What a request adds has a higher stamp than
+// all that its token had, so a join never drops an item for an earlier one. Tokens that have nothing in common show that in no other way.
+type Stamps struct {
+	Clock             uint64 // the latest that was given
+	Vouchers, Unshown []uint64
+}
 
 // Early is the results that a client has been given from receipts, ahead of the log. A replica can
 // honour that if it has the log up to Commit, or else the same results. The zero value is none.
@@ -48,7 +52,8 @@ const givenUpMax = 4096
 
 // Clone returns a session that shares no memory with s.
 func (s Session) Clone() Session {
-	return Session{s.Commit, slices.Clone(s.Writes), Early{s.Early.Commit, slices.Clone(s.Early.Writes)}, slices.Clone(s.GivenUp), s.Numbering, slices.Clone(s.Vouchers), slices.Clone(s.Unshown), s.Forgotten}
+	stamps := Stamps{s.Stamps.Clock, slices.Clone(s.Stamps.Vouchers), slices.Clone(s.Stamps.Unshown)}
+	return Session{s.Commit, slices.Clone(s.Writes), Early{s.Early.Commit, slices.Clone(s.Early.Writes)}, slices.Clone(s.GivenUp), s.Numbering, slices.Clone(s.Vouchers), slices.Clone(s.Unshown), stamps}
 }
 
 // Seen returns what the session has seen, without what it has written.
@@ -62,15 +67,17 @@ func (s *Session) Covers(r *Result) bool {
 
 // Join adds all of some other sessions.
 func (s *Session) Join(others ...Session) {
-	s.Numbering = joinNumberings(append([]Session{*s}, others...))
+	all := append([]Session{*s}, others...)
+	s.Numbering = joinNumberings(all)
 	var writes, givenUp []bayou.Name
 	for _, o := range others {
 		writes, givenUp = append(writes, o.Writes...), append(givenUp, o.GivenUp...)
 		s.saw(o.Commit)
 		s.sawEarly(o.Early)
+		s.Stamps.Clock = max(s.Stamps.Clock, o.Stamps.Clock)
 	}
-	s.Vouchers, s.Forgotten.Vouchers = joinLatest(*s, others, func(o Session) ([]booking.Voucher, uint64) { return o.Vouchers, o.Forgotten.Vouchers }, latestVouchers)
-	s.Unshown, s.Forgotten.Unshown = joinLatest(*s, others, func(o Session) ([]uint32, uint64) { return o.Unshown, o.Forgotten.Unshown }, latestUnshown)
+	s.Vouchers, s.Stamps.Vouchers = joinLatest(all, func(o Session) ([]booking.Voucher, []uint64) { return o.Vouchers, o.Stamps.Vouchers }, latestVouchers)
+	s.Unshown, s.Stamps.Unshown = joinLatest(all, func(o Session) ([]uint32, []uint64) { return o.Unshown, o.Stamps.Unshown }, latestUnshown)
 	s.Writes = joinNames(s.Writes, writes)
 	s.giveUp(givenUp)
 }
@@ -83,9 +90,8 @@ func checksumOf(id string) uint32 { return crc32.ChecksumIEEE([]byte(id)) }
 // addUnshown notes that a write is answered as pending. It does so at any level, since a replica that is behind may not know the cluster's.
 func (s *Session) addUnshown(sub Submission) {
 	if sum := checksumOf(sub.ID); booking.Keeps(sub.Body) && !slices.Contains(s.Unshown, sum) {
-		all := append(slices.Clip(s.Unshown), sum)
-		s.Unshown = latestUnshown(all)
-		s.Forgotten.Unshown += uint64(len(all) - len(s.Unshown))
+		s.Stamps.Clock++
+		s.Unshown, s.Stamps.Unshown = addLatest(s.Unshown, s.Stamps.Unshown, sum, s.Stamps.Clock, latestUnshown)
 	}
 }
 
@@ -97,50 +103,39 @@ const VoucherBytesMax = 560
 // keep makes a voucher the latest.
 func (s *Session) keep(v booking.Voucher) {
 	if v != "" && len(v) <= VoucherBytesMax {
-		others := slices.DeleteFunc(slices.Clone(s.Vouchers), func(o booking.Voucher) bool { return o == v })
-		s.Vouchers = latestVouchers(append(others, v))
-		s.Forgotten.Vouchers += uint64(len(others) + 1 - len(s.Vouchers))
+		s.Stamps.Clock++
+		s.Vouchers, s.Stamps.Vouchers = addLatest(s.Vouchers, s.Stamps.Vouchers, v, s.Stamps.Clock, latestVouchers)
 	}
 }
 
-// joinLatest joins a bounded list of each session in the order of the answers, so that an old token doesn't push the items of a new one out.
-// It also returns the most that any of them has forgotten.
-func joinLatest[T comparable](s Session, others []Session, of func(Session) ([]T, uint64), latest func([]T) []T) ([]T, uint64) {
-	kept, forgotten := of(s)
-	if !slices.ContainsFunc(others, func(o Session) bool { list, n := of(o); return len(list) > 0 || n > forgotten }) {
-		return kept, forgotten
+// addLatest returns a bounded list and its stamps, with v at the end.
+func addLatest[T comparable](list []T, stamps []uint64, v T, stamp uint64, latest func([]T) []T) ([]T, []uint64) {
+	list, stamps = append(slices.Clip(list), v), append(slices.Clip(stamps), stamp)
+	if at := slices.Index(list, v); at < len(list)-1 {
+		list, stamps = slices.Delete(list, at, at+1), slices.Delete(stamps, at, at+1)
 	}
-	reached := bayou.Vector{}
-	goesFurther := func(o Session) (further bool) {
-		for _, n := range o.Writes {
-			further, reached[n.Stream] = further || n.Seq > reached[n.Stream], max(n.Seq, reached[n.Stream])
-		}
-		return further
-	}
-	goesFurther(s)
-	dropped := map[T]bool{} // another token that has one of these doesn't make it new again
-	for _, o := range others {
-		all, at := slices.Clone(kept), 0
-		list, n := of(o)
-		if goesFurther(o) && n == forgotten || n > forgotten || slices.ContainsFunc(list, func(v T) bool { return slices.Contains(all, v) }) {
-			at = len(all)
-		}
-		forgotten = max(forgotten, n)
-		for _, v := range slices.Backward(list) { // each goes before the one that follows it
-			if known := slices.Index(all, v); known >= 0 {
-				at = known
-			} else if dropped[v] {
-				break // and those before it are older still
-			} else {
-				all = slices.Insert(all, at, v)
+	list = latest(list)
+	return list, stamps[len(stamps)-len(list):]
+}
+
+// joinLatest joins a bounded list of each session in the order of the stamps. Of equal ones, that of a later session counts as the later.
+func joinLatest[T comparable](all []Session, of func(Session) ([]T, []uint64), latest func([]T) []T) (kept []T, stamps []uint64) {
+	stampOf := map[T]uint64{}
+	for _, o := range all {
+		list, its := of(o)
+		for i, v := range list {
+			stamp, known := stampOf[v]
+			if stampOf[v] = max(stamp, its[i]); !known {
+				kept = append(kept, v)
 			}
 		}
-		kept = latest(all)
-		for _, v := range all[:len(all)-len(kept)] {
-			dropped[v] = true
-		}
 	}
-	return kept, forgotten
+	slices.SortStableFunc(kept, func(a, b T) int { return cmp.Compare(stampOf[a], stampOf[b]) })
+	kept = latest(kept)
+	for _, v := range kept {
+		stamps = append(stamps, stampOf[v])
+	}
+	return kept, stamps
 }
 
 func latestVouchers(all []booking.Voucher) []booking.Voucher {

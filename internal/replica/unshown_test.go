@@ -17,7 +17,9 @@ func keeping(via byte, r booking.Request) Submission {
 }
 
 // pendingElsewhere returns a session whose write was answered as pending at another replica.
-func pendingElsewhere() *Session { return &Session{Unshown: []uint32{checksumOf("new")}} }
+func pendingElsewhere() *Session {
+	return &Session{Unshown: []uint32{checksumOf("new")}, Stamps: Stamps{Clock: 1, Unshown: []uint64{1}}}
+}
 
 // The answer to this replica's copy was lost, and the copy that was pending may yet commit first.
 func TestARetryAfterPendingIsPendingWhereAnotherCopyWasAnswered(t *testing.T) {
