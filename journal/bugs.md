@@ -30,7 +30,6 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | sweep-4 | [An acknowledged cancel is listed once more after its owner's own retried one](bug-an-acknowledged-cancel-is-listed-once-more.md) |
 | xclients-7 | [`export` and `list` can miss a booking that moves twice while they run](bug-export-misses-a-booking-that-moves-twice.md) |
 | xreach-8 | [A change can go untold where a crew's writes share no session](bug-a-mark-is-ignored-where-views-disagree.md) |
-| model-1 | [Another's edit hides a result that the owner has waited for](bug-an-edit-hides-a-result-that-was-waited-for.md) |
 | stall-2 | [Two restored voters wait for a commit that the third holds as a proposal](bug-two-restored-voters-wait-for-a-proposal.md) |
 | xvoters-10 | [A sound voter of release 0.1.0 was taken for one that a restore had passed over](bug-a-sound-voter-of-a-release-was-taken-for-passed-over.md) |
 | xvoters-1 | [A wiped voter holds two of release 0.1.0 back from the commit that it waits for](bug-a-wiped-voter-holds-those-of-a-release-back.md) |
@@ -143,6 +142,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | check-2 | [A crew counted on a superseded amend, and its change didn't say so](bug-a-superseded-amend-is-not-told-behind-a-rejected-one.md) |
 | check-3 | [A backup failed when its replica took up a base](bug-a-backup-failed-as-its-replica-took-a-base.md) |
 | check-5 | [A crew's rejected cancel took a dispatcher's cancel off its list](bug-a-rejected-cancel-ended-a-change.md) |
+| model-1 | [Another's edit hid a result that the owner had waited for](bug-an-edit-hides-a-result-that-was-waited-for.md) |
 | check-4 | [A camp that was behind a session covered a request which an office already had](bug-a-stale-answer-was-called-covered.md) |
 | cli-3, cli-4, cli-5 | [The silence of `watch` and of an acknowledgement passed for good news](bug-silence-passed-for-good-news.md) |
 | cli-6, cli-7 | [A session was forgotten, in part or whole](bug-a-session-was-forgotten-in-part.md) |

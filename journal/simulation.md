@@ -118,7 +118,7 @@ It also demands that another's edit be listed after a result that the owner may 
 In the first row 4,630 verdicts are reversed, and the old model objected to the product in each. In 3,564 it wanted a listing, though the owner had last been answered with what the booking holds.
 In 1,066 it wanted silence after amends that commit against their counters. In 914 of those the owner believes something else than the booking holds. The other 152 have a `seen`, which we did not judge so, or are listed only because the order is in doubt.
 
-The eight that are left mix two `CLIENT`s with a retry or a late cancel. Of the 75 objections, 15 are model-1. The other 60 are old false alarms, in which a rejected cancel commits after later edits and the owner is not misled.
+The eight that are left mix two `CLIENT`s with a retry or a late cancel. Of the 75 objections, 15 were model-1, which is mended. The other 60 are old false alarms, in which a rejected cancel commits after later edits and the owner is not misled.
 Some objections in the longer stories are new, where the model used to demand nothing: 15 in the second row and 162 in the third, beside those like model-1. Those that we read are false alarms. A rare seed could raise one. Seed 5 with `--owners` did so for our first form of this, where a retry under a second `CLIENT` was followed by an amend. The model now demands that amend's slots as `was`, and 590 new seeds with `--owners` passed.
 
 ### Earlier sweeps

@@ -1,11 +1,6 @@
 package booking
 
-import (
-	"errors"
-	"testing"
-
-	"emberline/internal/knownbug"
-)
+import "testing"
 
 // Ana waits for the commit of her amend, and so goes by its result. A dispatcher then moves the booking to the slots that the log takes her to know.
 func TestAnothersEditIsListedAfterAResultThatTheOwnerMayHaveWaitedFor(t *testing.T) {
@@ -21,17 +16,23 @@ func TestAnothersEditIsListedAfterAResultThatTheOwnerMayHaveWaitedFor(t *testing
 			s.write(s, "a:2", amend)
 			s.dispatch("d:2", "a:1", "C")
 		},
+		"it is rejected, and commits after a later amend": func(s telling) {
+			s.write(s, "a:3", asking("a:1", "A", "A"))
+			s.dispatch("d:2", "a:1", "B")
+			amend := asking("a:1", "A", "A")
+			amend.IfVersion = "a:1"
+			s.write(s, "a:2", amend)
+			s.dispatch("d:3", "a:1", "A")
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newTelling(t)
 			s.write(s, "a:1", asking("", "A", "A"))
 			s.dispatch("d:1", "a:1", "B")
 			story(s)
-			var symptom error
 			if len(anasChanges(s.Tables)) == 0 {
-				symptom = errors.New("the dispatcher's move is not listed")
+				t.Error("the dispatcher's move is not listed")
 			}
-			knownbug.Stands(t, "model-1", symptom)
 		})
 	}
 }
