@@ -11,5 +11,5 @@ The two tests `TestAnOverlappingWriteLeavesAFullBatchOf…` in `internal/replica
 **Failed attempts.** We first only counted what each list had dropped. In 8,000 random histories, that lost a checksum which had to stay in 9, and a voucher in 51. The old join did so in 2,595 and 2,019, but not in 13 of those 60.
 Ordering each item by that count and its place in the list still lost a voucher in 3.
 
-**Cost.** A new part of the token, of about a byte for each item. Its clock stays once a session has had one. A request's headers may be 2,032 KB rather than 1,984.
+**Cost.** A new part of the token, of about a byte for each item. Its clock stays once a session has had one. A request's headers may be 2,176 KB rather than 1,984. We first allowed 2,032, which left no room for stamps that lie far apart (`api.TestAHeaderHasRoomForTheVouchersOfAllOpenRequests`).
 Stamps order only the tokens of one session. If those of two unrelated sessions are joined and a list overflows, the one with the lower clock loses its items first. A reset at release 0.1.0 drops the clock with the lists, and so begins such another session.

@@ -7,3 +7,6 @@ The model asked whether a cancel had lost its id before it asked whether it was 
 It doesn't follow all that a trail does: it would object if a thief's high counter had a later edit listed after that `seen`. No seed has shown that.
 
 `TestOnlyASeenEndsADoubtAfterARevokedCancelThatLostItsID` in `model` fails without the mend. The test of that name in `booking` holds the rules to the same two stories.
+
+A second reader agrees that the old verdict was wrong: the document already said that a revoked write starts a trail and that a cancel then ends no doubt, and it excepts none that loses its id.
+The new one is as strict, since it demands the change where the old one forbade it, and makes no booking doubtful.

@@ -56,9 +56,13 @@ func TestAHeaderHasRoomForTheVouchersOfAllOpenRequests(t *testing.T) {
 	s, session := newVoter(t), vouched(100)
 	session.Commit, session.Unshown = 0, make([]uint32, replica.UnshownMax)
 	session.Stamps.Clock, session.Stamps.Unshown = 1<<30, make([]uint64, replica.UnshownMax)
+	for i := range session.Stamps.Vouchers {
+		session.Stamps.Vouchers[i] <<= 14 // as with many pending writes between the covered ones
+	}
 	for i := range 64 {
 		session.Writes = append(session.Writes, bayou.Name{Stream: bayou.Stream(i + 2), Seq: 1000})
 	}
+	session.Numbering = replica.Numbering{ID: 1, Count: 1000, Streams: map[bayou.Stream]bool{65: true}}
 	header := strings.Repeat(s.server.tokens.encode(session)+",", client.InFlightMax)
 	if r := s.raw("GET /v1/resources?stale=ok", "", client.SessionHeader, header); r.StatusCode != http.StatusOK {
 		t.Errorf("a header of %d bytes got %s", len(header), r.Status)
