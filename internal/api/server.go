@@ -36,7 +36,7 @@ import (
 // What a slow or hostile client may cost.
 const (
 	connectionsMax = 16_384                    // more wait in the listen queue
-	headerBytesMax = client.InFlightMax * 2176 // room for the tokens of all a session's open requests, with their vouchers
+	headerBytesMax = client.InFlightMax * 2040 // room for the tokens of all a session's open requests, with their vouchers
 	headerTimeout  = 10 * time.Second
 	requestTimeout = time.Minute // enough for a full batch over a slow link
 	answerTimeout  = time.Minute // from when the answer is ready

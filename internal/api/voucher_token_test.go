@@ -55,9 +55,12 @@ func TestATokenWithMoreVouchersThanAnyReplicaGivesIsGarbled(t *testing.T) {
 func TestAHeaderHasRoomForTheVouchersOfAllOpenRequests(t *testing.T) {
 	s, session := newVoter(t), vouched(100)
 	session.Commit, session.Unshown = 0, make([]uint32, replica.UnshownMax)
-	session.Stamps.Clock, session.Stamps.Unshown = 1<<30, make([]uint64, replica.UnshownMax)
+	session.Stamps.Clock, session.Stamps.Unshown = 1<<20+100, make([]uint64, replica.UnshownMax)
 	for i := range session.Stamps.Vouchers {
-		session.Stamps.Vouchers[i] <<= 14 // as with many pending writes between the covered ones
+		session.Stamps.Vouchers[i] += 1 << 20
+	}
+	for i := range session.Stamps.Unshown {
+		session.Stamps.Unshown[i] = 1<<20 + uint64(i)
 	}
 	for i := range 64 {
 		session.Writes = append(session.Writes, bayou.Name{Stream: bayou.Stream(i + 2), Seq: 1000})

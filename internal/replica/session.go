@@ -29,10 +29,10 @@ type Session struct {
 	Stamps Stamps
 }
 
-// Stamps orders a session's Vouchers and Unshown, item for item, by a logical clock. What a request adds has a higher stamp than
+// Stamps orders a session's Vouchers and Unshown, item for item, each by a logical clock. What a request adds has a higher stamp than
 // all that its token had, so a join never drops an item for an earlier one. Tokens that have nothing in common show that in no other way.
 type Stamps struct {
-	Clock             uint64 // the latest that was given
+	Clock             uint64 // the latest that a voucher was given. Unshown is never emptied, so its last stamp is its own clock
 	Vouchers, Unshown []uint64
 }
 
@@ -90,8 +90,11 @@ func checksumOf(id string) uint32 { return crc32.ChecksumIEEE([]byte(id)) }
 // addUnshown notes that a write is answered as pending. It does so at any level, since a replica that is behind may not know the cluster's.
 func (s *Session) addUnshown(sub Submission) {
 	if sum := checksumOf(sub.ID); booking.Keeps(sub.Body) && !slices.Contains(s.Unshown, sum) {
-		s.Stamps.Clock++
-		s.Unshown, s.Stamps.Unshown = addLatest(s.Unshown, s.Stamps.Unshown, sum, s.Stamps.Clock, latestUnshown)
+		stamp := uint64(1)
+		if n := len(s.Stamps.Unshown); n > 0 {
+			stamp += s.Stamps.Unshown[n-1]
+		}
+		s.Unshown, s.Stamps.Unshown = addLatest(s.Unshown, s.Stamps.Unshown, sum, stamp, latestUnshown)
 	}
 }
 

@@ -63,3 +63,17 @@ func TestOverlappingRequestsNeverPushAnItemOutForAnEarlierOne(t *testing.T) {
 		}
 	}
 }
+
+// A header has room for the tokens of all open requests only if each stamp is a small step from the one before.
+func TestWhatOneListGainsLeavesNoGapInTheStampsOfTheOther(t *testing.T) {
+	var s Session
+	for i := range 3 {
+		s.keep(booking.Voucher(fmt.Sprintf("%14d", i)))
+		sub := keeping(1, bookingT14)
+		sub.ID = fmt.Sprint("c:", i)
+		s.addUnshown(sub)
+	}
+	if want := []uint64{1, 2, 3}; !slices.Equal(s.Stamps.Vouchers, want) || !slices.Equal(s.Stamps.Unshown, want) {
+		t.Errorf("the stamps are %+v", s.Stamps)
+	}
+}
