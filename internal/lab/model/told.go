@@ -21,6 +21,7 @@ type knowledge struct {
 	// surprised is set if the booking differed from what the owner knew after its own last write. An owner that
 	// waited for the commit knows that result, so another's edit is then a change even if it restores slots.
 	surprised    bool
+	meddled      bool // nothing but such an edit has made it pending
 	acknowledged bool // the owner has sent a mark of the booking
 	// passed is set if a seen changed what the owner had acknowledged, after a later seen of its session had committed.
 	// The rules don't record which bookings that one was about, so they may list the booking once more.
@@ -41,7 +42,7 @@ type knowledge struct {
 	latest string
 	// amendedTo is what the owner knew when a cancel failed that its session had followed with an amend. It goes by that still.
 	amendedTo []slot
-	// orGone is set if that came from a seen, which may have been made before the cancel or after it.
+	// orGone is set if that came from a seen that committed after the amend, which may have been made before the cancel or after it.
 	orGone bool
 }
 
@@ -54,12 +55,12 @@ func (k knowledge) was() []slot {
 }
 
 // unsettle has the booking listed even if it holds the slots that the owner knows.
-func (k *knowledge) unsettle() { k.pending, k.foreseen = true, false }
+func (k *knowledge) unsettle() { k.pending, k.foreseen, k.meddled = true, false, false }
 
 // meddle takes another's amend, cancel or divert that has had its effect.
 func (k *knowledge) meddle() {
 	if k.surprised {
-		k.unsettle()
+		k.pending, k.foreseen, k.meddled = true, false, k.meddled || !k.pending
 	}
 }
 
@@ -133,6 +134,8 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 		if !countedBefore(w.ID, known.awaited) {
 			known.awaited = w.ID
 		}
+	case retried && b.author == by.Name && w.Amend != nil && !same(shown, known.slots):
+		known.spokenSince = true // the owner may go by this answer, but it ends no wait
 	case repeated:
 		known.doubtful = known.doubtful || b.author != by.Name || answer != client.Booked || !same(shown, known.slots)
 		known.spokenSince = known.spokenSince || outcome == client.Conflict && w.Amend != nil // it is listed whatever it was answered
@@ -157,7 +160,7 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 		} else if answer == client.Applied {
 			before := *known
 			*known = knowledge{doubtful: known.doubtful, spokenSince: known.spokenSince, pending: len(b.slots) > 0, awaited: w.ID, latest: known.latest}
-			if s := (subject{booking: id}); m.followedBy(before.amend, s, e, by) || before.amend == "" && (before.acknowledged || before.orGone) && m.followed(s, e, by) {
+			if s := (subject{booking: id}); m.followedBy(before.amend, s, e, by) || before.amend == "" && (before.acknowledged && before.latest == "" || before.orGone) && m.followed(s, e, by) {
 				known.amend, known.amendedTo, known.orGone = before.amend, before.was(), before.amend == "" || before.orGone
 				known.awaited = cmp.Or(before.awaited, w.ID)
 			}
@@ -171,7 +174,7 @@ func (m *Model) learn(e *client.Entry, outcome client.Outcome, causes []client.C
 		}
 	case answer == client.Pending:
 		known.foreseen = (!known.pending || known.foreseen) && countedBefore(w.ID, known.seen)
-		known.pending, known.awaited = true, w.ID
+		known.pending, known.meddled, known.awaited = true, false, w.ID
 	case answer == client.Booked:
 		known.slots, known.amendedTo, known.pending, known.passed, known.awaited = shown, nil, false, false, w.ID
 	case w.Book != nil:
@@ -261,6 +264,7 @@ var errTwice = errors.New("the booking is in the list twice")
 
 func (m *Model) checkChange(c client.Change, b *record) error {
 	known, kinds := b.known, []client.ChangeKind{client.ChangeMoved, client.ChangeAmended}
+	onlyEdited := known.meddled && m.record(b.version).author != b.author // no other cause can then list the slots that the owner knows
 	switch was := slotsOf(c.Was); {
 	case c.Owner != b.author || !same(slotsOf(c.Now), b.slots) || c.OutOfService != m.stranded(b):
 		return fmt.Errorf("it is a booking of %s and holds %v", b.author, b.slots)
@@ -270,7 +274,7 @@ func (m *Model) checkChange(c client.Change, b *record) error {
 		return nil
 	case !same(was, known.was()) && !(known.orGone && same(was, known.slots)):
 		return fmt.Errorf("its owner knows %v", known.was())
-	case same(was, b.slots) && !known.pending && !(known.passed && len(b.slots) == 0):
+	case same(was, b.slots) && (!known.pending || onlyEdited && c.Cause != "edited") && !(known.passed && len(b.slots) == 0):
 		if kinds = nil; known.passed {
 			kinds = append(kinds, client.ChangeAmended)
 		}

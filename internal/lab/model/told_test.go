@@ -184,3 +184,56 @@ func TestAnAmendEndsTheChangeOfARejectedCancelThatAnotherHasFollowed(t *testing.
 		t.Error("the model accepts a change that the last amend has ended")
 	}
 }
+
+// In each story the booking must be listed, and one listing that looks like the right one must not pass.
+func TestWhatMustBeListedIsHeldToItsCauseAndItsWas(t *testing.T) {
+	crew, at := &client.Author{Name: "ana", Rights: "crew"}, client.Position{Stream: "camp", Seq: 1}
+	first, second := booked(slot("T-2", 1, 2, 0)), booked(slot("T-3", 1, 2, 0))
+	shown := func(r client.Result) *client.Shown { return &client.Shown{Outcome: r.Outcome, Slots: r.Slots} }
+	made := client.Entry{By: crew, Write: book("b", need("T-2", 1, 2)), Shown: shown(first), Result: first}
+	move := func(id string, shown *client.Shown, result client.Result, after ...client.Position) client.Entry {
+		return client.Entry{By: crew, Write: amend(id, "b", need("T-3", 1, 2)), After: after, Shown: shown, Result: result}
+	}
+	rejected := client.Result{Outcome: client.Rejected}
+	for name, story := range map[string]struct {
+		entries      []client.Entry
+		right, wrong client.Change
+	}{
+		"another's edit restores the slots": {
+			[]client.Entry{made, move("a", shown(rejected), second), {Write: amend("d", "b", need("T-2", 1, 2)), Result: first}},
+			client.Change{Kind: client.ChangeAmended, Cause: "edited", Was: first.Slots, Now: first.Slots},
+			client.Change{Kind: client.ChangeAmended, Cause: "undone", Was: first.Slots, Now: first.Slots},
+		},
+		"a seen comes before the amend that follows a failed cancel": {
+			[]client.Entry{made,
+				{By: crew, Write: &client.Write{ID: "s", Seen: &client.Seen{Marks: []string{"m"}}}, Result: client.Result{Outcome: client.Applied}},
+				move("a", shown(rejected), second, at),
+				{By: crew, Position: at, Write: &client.Write{ID: "c", Cancel: &client.Cancel{Booking: "b", IfVersion: "b"}}, Result: rejected}},
+			client.Change{Kind: client.ChangeGained, Now: second.Slots},
+			client.Change{Kind: client.ChangeMoved, Was: first.Slots, Now: second.Slots},
+		},
+		"an amend that was set aside is retried": {
+			[]client.Entry{made, move("a:2", nil, second), move("a:1", shown(second), second), move("b:1", nil, second), move("a:1", shown(second), client.Result{Outcome: client.Duplicate})},
+			client.Change{Kind: client.ChangeMoved, Was: first.Slots, Now: second.Slots},
+			client.Change{Kind: client.ChangeMoved, Was: first.Slots, Now: first.Slots},
+		},
+	} {
+		m := taken()
+		m.NoteChange(client.Change{Booking: "b", Owner: "ana", Mark: "m", Now: first.Slots}, true)
+		for _, e := range story.entries {
+			if err := m.Commit(e); err != nil {
+				t.Fatal(name, err)
+			}
+		}
+		accepts := func(list ...client.Change) bool {
+			for i := range list {
+				list[i].Booking, list[i].Owner = "b", "ana"
+			}
+			booking, _ := m.CheckChanges(list)
+			return booking != "b"
+		}
+		if silence, right, wrong := accepts(), accepts(story.right), accepts(story.wrong); silence || !right || wrong {
+			t.Errorf("%s: the model accepts silence: %t, the right change: %t, the wrong one: %t", name, silence, right, wrong)
+		}
+	}
+}
