@@ -357,3 +357,17 @@ We looked for a wait that never ends. Groups of one, three and five, idle or bus
 We first blamed a second link, and set a limit for each. A second reader showed that there are always two, so that this had only raised the limit, and we undid it.
 Then we blamed the server's overlapping dials, and allowed 3,000 bytes and 1,200 for each connection. That was looser too, beyond five connections, and the failing run made ten. The commit before it had broken the old limit in 4 of 36 restarts.
 The test had been right. Eight of the ten connections were the laptops', and six of those came of [a bug](bug-a-servers-restart-sent-every-laptop-to-the-voters.md), which is mended. The test has its limit of 10,000 bytes again, and the limit for each connection beside it. Its seed and its load are as they were.
+
+## The model of what an owner knows
+
+A second reader compared the model with that of afa039e9, in [the same stories](simulation.md#the-model-against-its-older-self) and in some without counters, by every listing that each accepts. It was looser in three ways, and `model.TestWhatMustBeListedIsHeldToItsCauseAndItsWas` has a story of each.
+It took any cause for another's edit that restores the slots, and now demands `edited` again. It took two values of `was` though the `seen` came before the amend, and now takes one. And it gave up after some retries, where it now demands a listing.
+
+In the 761,112 short stories it now accepts no listing and no silence that the old model refused, wherever that agreed with the product. The 152 reversed verdicts stand. In 72 the owner believes other slots, and in 72 the guide demands that an amend with a lower counter end no change. In 8 the listing is right for an owner that has waited for a commit.
+
+**It is still not as strict in every case.** Of the 431,485 stories with two `CLIENT`s, five demand a listing but take any `was`. In three it demands nothing, where the old model wanted a listing that the guide doesn't. In one it wants silence after a retried cancel, where the old model and the product list, and the guide allows either.
+Without counters, two stories with a retried cancel want another `was` than both of those give. If a `seen` from another device commits between an amend and a late rejected cancel, two values of `was` pass. Nothing orders that `seen` and the cancel, and each value alone raised false alarms. None of this excuses silence about a booking that the old model rightly wanted listed. The new false alarms remain, and a rare seed could raise one.
+
+We planted nine bugs in `tell.go`, and had both models judge the same 40 seeds with `--owners --restless`. Five were caught, and the new model objected to every booking that the old one did, and to two more. Neither caught the other four in those seeds. In 60,000 drawn stories each of the four added more objections of the new model than of the old.
+
+The guide's new sentence, that an edit which is rejected as it was answered doesn't count, weakens no promise. Such an edit changes nothing and teaches nothing, and the rules passed over it at afa039e9 too. In no story whose order we could tell was an owner left with a wrong belief and no listing.
