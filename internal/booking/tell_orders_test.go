@@ -489,3 +489,12 @@ func TestAMarkThatIsSentAgainHidesNoLaterOneThatAgreedWithAnAmend(t *testing.T) 
 	g.stale = true
 	must(t, v.untoldAfter(g.say(first), 2, 1, 4, 5, 0, 3))
 }
+
+// Ana's second cancel was answered rejected, and sets aside her amend, which gave the slots that she knew. Her mark from before that amend is sent again.
+func TestAnOldMarkHidesNoAmendThatWasSetAside(t *testing.T) {
+	v, g := onAnasBooking(t)
+	refused := word{"cancel-if", []Request{cancelling(state.Rejected)}}
+	g = g.say(refused)
+	old := v.readAfter(g, 0)
+	v.check(g.say(old).say(amendAnswered("A", "A")).say(refused).say(old))
+}
