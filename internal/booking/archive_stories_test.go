@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"emberline/internal/knownbug"
 	"emberline/internal/state"
 )
 
@@ -194,4 +195,23 @@ func TestACampListsARetriedSeenThoughOnlyAVoterHasTheFenceBeforeIt(t *testing.T)
 		}
 		equal(t, "the changes at "+name, len(anasChanges(view)), 1)
 	}
+}
+
+// Ana's cancel came before her book, and the camp has forgotten both. Her earlier amend in archived time waits, and then the book's retry.
+func TestACampListsTheRetryOfABookThatWasCancelledAhead(t *testing.T) {
+	s := newTelling(t)
+	s.write(t, "n:3", Request{Op: Cancel, By: ana, Booking: "a:1"})
+	s.write(t, "a:1", asking("", "X", "pending"))
+	g := saga{}.with("n:2", "amend", during(closedHour, asking("a:1", "X", "X")), true).with("a:1", "retry", asking("", "X", "rejected"), true)
+	listed := func(view *state.Overlay) int {
+		v := &sagaView{telling: s, view: view}
+		v.push(g.writes[0])
+		v.push(g.writes[1])
+		return len(anasChanges(view))
+	}
+	var symptom error
+	if camp, voter := listed(s.forgetful(10).Overlay()), listed(s.Overlay()); camp < voter {
+		symptom = fmt.Errorf("the camp lists %d changes, and a voter %d", camp, voter)
+	}
+	knownbug.Stands(t, "xarchive-27", symptom)
 }
