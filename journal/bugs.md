@@ -28,6 +28,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | settle-14 | [Cuts that are too short to be noticed make a hub seem slow](bug-short-cuts-make-a-hub-seem-slow.md) |
 | weak-2 | [A write under another name's id takes effect twice if a primary of 0.1.0 decides its retry](bug-a-write-under-anothers-name-takes-effect-twice-after-a-rollback.md) |
 | xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
+| xarchive-27 | [A camp omits a lost book that was cancelled ahead](bug-a-camp-omits-a-lost-book-that-was-cancelled-ahead.md) |
 | xclients-7 | [`export` and `list` can miss a booking that moves twice while they run](bug-export-misses-a-booking-that-moves-twice.md) |
 | xreach-8 | [A change can go untold where a crew's writes share no session](bug-a-mark-is-ignored-where-views-disagree.md) |
 | xthief-6 | [A thief's cancel hides a later amend of the crew's](bug-a-thiefs-cancel-hides-a-later-amend.md) |
@@ -256,6 +257,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xreach-10 | [An amend that a counter had set aside left no fence, and its loss went untold](bug-an-amend-that-was-set-aside-left-no-fence.md) |
 | xreach-11 | [A mark was ignored after its amend had been set aside, and a change went untold](bug-a-mark-was-ignored-after-its-amend-was-set-aside.md) |
 | xreach-12 | [An old mark replaced a later one that agreed with an amend, and a change went untold](bug-an-old-mark-replaced-one-that-agreed-with-an-amend.md) |
+| xreach-13 | [An old mark hid an amend that had been set aside, and a change went untold](bug-an-old-mark-hid-an-amend-that-was-set-aside.md) |
 | xrules-1 | [A write under another name's CLIENT vanished](bug-a-turned-away-write-vanished.md) |
 | xrules-2 | [What a condition cost depended on earlier writes](bug-a-conditions-cost-depended-on-earlier-writes.md) |
 | xrules-3 | [An earlier put made news of an outage that had been acknowledged](bug-an-earlier-put-made-news-of-an-outage.md) |
