@@ -28,7 +28,6 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | settle-14 | [Cuts that are too short to be noticed make a hub seem slow](bug-short-cuts-make-a-hub-seem-slow.md) |
 | weak-2 | [A write under another name's id takes effect twice if a primary of 0.1.0 decides its retry](bug-a-write-under-anothers-name-takes-effect-twice-after-a-rollback.md) |
 | xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
-| xarchive-27 | [A camp omits a lost book that was cancelled ahead](bug-a-camp-omits-a-lost-book-that-was-cancelled-ahead.md) |
 | xclients-7 | [`export` and `list` can miss a booking that moves twice while they run](bug-export-misses-a-booking-that-moves-twice.md) |
 | xreach-8 | [A change can go untold where a crew's writes share no session](bug-a-mark-is-ignored-where-views-disagree.md) |
 | xthief-6 | [A thief's cancel hides a later amend of the crew's](bug-a-thiefs-cancel-hides-a-later-amend.md) |
@@ -236,6 +235,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | wave-6 | [A camp gave a change another cause than a voter](bug-a-camp-gave-a-change-another-cause.md) |
 | sweep-1 | [A camp listed an `archived` change for another crew than a voter](bug-a-camp-listed-a-change-for-another-crew.md) |
 | token-1 | [An old token pushed a session's latest pending writes and vouchers out](bug-an-old-token-pushed-a-new-list-out.md) |
+| xarchive-27 | [A camp omitted a lost book that was cancelled ahead](bug-a-camp-omits-a-lost-book-that-was-cancelled-ahead.md) |
 | xsweep-1 | [A change that a camp only kept in doubt stayed in another crew's list](bug-a-change-kept-in-doubt-kept-its-crew.md) |
 | sweep-2 | [A camp kept the fence of a forgotten retry, and superseded a later write](bug-a-camp-kept-the-fence-of-a-forgotten-retry.md) |
 | sweep-4 | [An acknowledged cancel was listed once more after its owner's own retried one](bug-an-acknowledged-cancel-is-listed-once-more.md) |

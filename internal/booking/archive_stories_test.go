@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"emberline/internal/knownbug"
 	"emberline/internal/state"
 )
 
@@ -209,9 +208,6 @@ func TestACampListsTheRetryOfABookThatWasCancelledAhead(t *testing.T) {
 		v.push(g.writes[1])
 		return len(anasChanges(view))
 	}
-	var symptom error
-	if camp, voter := listed(s.forgetful(10).Overlay()), listed(s.Overlay()); camp < voter {
-		symptom = fmt.Errorf("the camp lists %d changes, and a voter %d", camp, voter)
-	}
-	knownbug.Stands(t, "xarchive-27", symptom)
+	equal(t, "the changes at a voter", listed(s.Overlay()), 1)
+	equal(t, "the changes at the camp", listed(s.forgetful(10).Overlay()), 1)
 }

@@ -66,6 +66,10 @@ func (e *edit) keepInDoubt() {
 	if e.req.Op != Book && (repeats || e.revoked() && e.pending()) {
 		until = state.MinuteMax
 	}
+	// A retry of the book that was answered rejected names no time, and its owner goes by a word that may be forgotten.
+	if _, noticed := e.r.Notice(e.id, e.req.By.Name); noticed && repeats && until == 0 {
+		until = state.MinuteMax
+	}
 	hint, _ := e.req.Field(tagWhose, tellLevel)
 	unowned := (s.Owner == "" || onlyRepeated(e.r, e.id)) && hint != whoseAnother
 	if !e.isOfAnother(s) || unowned && countsOnForgotten(e.r, e.id, until) {
