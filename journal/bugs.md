@@ -254,6 +254,8 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xreach-10 | [An amend that a counter had set aside left no fence, and its loss went untold](bug-an-amend-that-was-set-aside-left-no-fence.md) |
 | xreach-11 | [A mark was ignored after its amend had been set aside, and a change went untold](bug-a-mark-was-ignored-after-its-amend-was-set-aside.md) |
 | xreach-12 | [An old mark replaced a later one that agreed with an amend, and a change went untold](bug-an-old-mark-replaced-one-that-agreed-with-an-amend.md) |
+| xtell-1 | [An old mark hid the loss of an amend that had been set aside](bug-an-old-mark-hid-an-amend-that-was-set-aside.md) |
+| xtell-2 | [A mark that was read between two rejected edits was ignored](bug-a-mark-was-ignored-between-two-rejected-edits.md) |
 | xrules-1 | [A write under another name's CLIENT vanished](bug-a-turned-away-write-vanished.md) |
 | xrules-2 | [What a condition cost depended on earlier writes](bug-a-conditions-cost-depended-on-earlier-writes.md) |
 | xrules-3 | [An earlier put made news of an outage that had been acknowledged](bug-an-earlier-put-made-news-of-an-outage.md) |

@@ -489,3 +489,50 @@ func TestAMarkThatIsSentAgainHidesNoLaterOneThatAgreedWithAnAmend(t *testing.T) 
 	g.stale = true
 	must(t, v.untoldAfter(g.say(first), 2, 1, 4, 5, 0, 3))
 }
+
+// Ana heard only the rejection of her second amend, and her mark is old, so she goes by her first. The lost copy of
+// the second agrees with that mark, and must leave no fence that silences the first.
+func TestALostCopyThatAgreesWithAnOldMarkHidesNoEarlierAmend(t *testing.T) {
+	v, g := onAnasBooking(t)
+	g = g.dispatched("d:1", "B")
+	old := v.readAfter(g, 0)
+	g = g.say(amendAnswered("X", "X")).say(amendAnswered("B", "rejected", "B")).say(old).dispatched("d:2", "C")
+	rival := asking("", "B", "B")
+	rival.By = dispatcher
+	g = g.with("d:3", "booked-B", rival, false).with("d:4", "freed-B", Request{Op: Cancel, By: dispatcher, Booking: "d:3"}, false)
+	must(t, v.untoldAfter(g.dispatched("d:5", "B"), 0, 4, 5, 6, 3, 1, 2, 7, 8))
+}
+
+// Ana kept a mark of a cancellation that did not stand, and was then answered booked. Her cancel's counter sets that amend aside.
+func TestAnOldMarkHidesNoAmendThatWasSetAside(t *testing.T) {
+	v, g := onAnasBooking(t)
+	g = g.with("d:1", "cancelled", Request{Op: Cancel, By: dispatcher, Booking: "a:1"}, false)
+	old := v.readAfter(g, 0)
+	g = g.say(amendAnswered("A", "A")).say(word{"cancel-if", []Request{cancelling(state.Rejected)}})
+	v.check(g.say(old))
+}
+
+// The same for a booking that is live when the amend commits. Without a session, nothing supersedes that amend.
+func TestAnOldMarkHidesNoAmendThatWasSetAsideAndTookEffect(t *testing.T) {
+	v, g := onAnasBooking(t)
+	g = g.with("d:1", "cancelled", Request{Op: Cancel, By: dispatcher, Booking: "a:1"}, false)
+	old := v.readAfter(g, 0)
+	for _, w := range []word{amendAnswered("A", "A"), amendAnswered("B", "rejected"), old} {
+		g.session = nil
+		g = g.say(w)
+	}
+	v.check(g)
+}
+
+// Ana's program sends no session token, so it reads a mark where her first amend is missing. That mark names a later write than that amend.
+func TestAMarkCountsThatWasReadAfterALaterWriteThanTheLastAnswer(t *testing.T) {
+	v, g := onAnasBooking(t)
+	g = g.say(amendAnswered("A", "A"))
+	g.session = nil
+	g = g.say(word{"cancel-if", []Request{cancelling(state.Rejected)}})
+	mark := v.readAfter(g, 1)
+	g.session = nil
+	g = g.dispatched("d:1", "B").say(amendAnswered("A", "rejected"))
+	g.session, g.stale = nil, false
+	v.check(g.say(mark))
+}
