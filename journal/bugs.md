@@ -256,6 +256,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xreach-12 | [An old mark replaced a later one that agreed with an amend, and a change went untold](bug-an-old-mark-replaced-one-that-agreed-with-an-amend.md) |
 | xtell-1 | [An old mark hid the loss of an amend that had been set aside](bug-an-old-mark-hid-an-amend-that-was-set-aside.md) |
 | xtell-2 | [A mark that was read between two rejected edits was ignored](bug-a-mark-was-ignored-between-two-rejected-edits.md) |
+| xtell-3 | [A late copy hid that an amend's retry was answered `rejected`](bug-a-late-copy-hid-a-rejected-retry.md) |
 | xrules-1 | [A write under another name's CLIENT vanished](bug-a-turned-away-write-vanished.md) |
 | xrules-2 | [What a condition cost depended on earlier writes](bug-a-conditions-cost-depended-on-earlier-writes.md) |
 | xrules-3 | [An earlier put made news of an outage that had been acknowledged](bug-an-earlier-put-made-news-of-an-outage.md) |

@@ -536,3 +536,16 @@ func TestAMarkCountsThatWasReadAfterALaterWriteThanTheLastAnswer(t *testing.T) {
 	g.session, g.stale = nil, false
 	v.check(g.say(mark))
 }
+
+// Ana heard only rejections of her amends, and goes by her mark. That is ignored for a lost copy of the second, and begins
+// a trail. A copy of the first then takes the place of the last thing learnt, before the second's rejection comes.
+func TestARejectedRetryCountsThoughAnEarlierCopyHasTakenItsPlace(t *testing.T) {
+	v, g := onAnasBooking(t)
+	g = g.dispatched("d:1", "B")
+	mark := v.readAfter(g, 0)
+	for _, w := range []word{amendAnswered("A", "rejected", "A"), amendAnswered("A", "rejected", "A"), mark} {
+		g.session, g.stale = nil, false
+		g = g.say(w)
+	}
+	must(t, v.untoldAfter(g.dispatched("d:2", "A"), 1, 4, 0, 5, 2, 3, 6))
+}
