@@ -1,8 +1,7 @@
-# An old mark hid an amend that had been set aside, and a change went untold
+# An old mark hid the loss of an amend that had been set aside
 
-xreach-13. `TestRandomStories` showed it at the seed 9003727, with one `CLIENT` and a session. A crew acknowledges that its booking is gone, and is then answered `booked` for an amend to the slots that it first had.
-Its next cancel is answered `rejected`, but commits first and is applied. That sets the amend aside. Since the amend's slots were those of the notice, it raised no doubt and left no trace.
-The old mark, sent again, then ended the change, though the crew counted on the slots.
+xtell-1, xreach-13. Random stories with more cancels, kept marks and lost copies showed it, and so did `TestRandomStories` at the seed 9003727. A crew reads a cancellation and keeps the mark. It amends elsewhere and is answered with the slots that it had. Its next edit is answered `rejected`, and it then sends the old mark.
+That edit commits first and takes effect, so its counter sets the amend aside. The amend agreed with the notice and left no trace, and the old mark then ended the change. The crew counted on a cancelled booking.
 
-Now such an amend becomes the notice's `Learnt`, if that was the book or has a lower counter, so it outdates earlier marks. `booking.TestAnOldMarkHidesNoAmendThatWasSetAside` fails without it.
-Some results of level 2 differ, though no format does. The random stories list no more bookings needlessly.
+Now such an amend puts a booking that is gone [in doubt](bug-an-amend-that-was-set-aside-left-no-fence.md), and gives a live one a trail. Either way the old mark lists the booking.
+`booking.TestAnOldMarkHidesNoAmendThatWasSetAside`, `TestAMarkThatIsSentAgainHidesNoAmendThatWasSetAside` and `TestAnOldMarkHidesNoAmendThatWasSetAsideAndTookEffect` fail without it. It costs a few more needless listings where a crew's edits commit out of order.
