@@ -234,6 +234,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | wave-5 | [The retry of a rejected cancel was answered `pending`, and nothing recorded that](bug-a-pending-retry-of-a-cancel-was-not-recorded.md) |
 | wave-6 | [A camp gave a change another cause than a voter](bug-a-camp-gave-a-change-another-cause.md) |
 | sweep-1 | [A camp listed an `archived` change for another crew than a voter](bug-a-camp-listed-a-change-for-another-crew.md) |
+| sweep-6 | [A retry was answered `covered`, though its replica knew that it would be turned away](bug-a-retry-under-a-taken-client-was-covered.md) |
 | token-1 | [An old token pushed a session's latest pending writes and vouchers out](bug-an-old-token-pushed-a-new-list-out.md) |
 | xarchive-27 | [A camp omitted a lost book that was cancelled ahead](bug-a-camp-omits-a-lost-book-that-was-cancelled-ahead.md) |
 | xsweep-1 | [A change that a camp only kept in doubt stayed in another crew's list](bug-a-change-kept-in-doubt-kept-its-crew.md) |

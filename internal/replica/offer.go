@@ -168,7 +168,8 @@ func (o *offers) accept(name bayou.Name, id, body string, accept func(body strin
 		defer db.view.Look()
 		return accept(body), answer
 	}
-	if o.withholds(id, body) {
+	// A retry is stored even if its CLIENT has since become another's. The view doesn't know that it will be turned away.
+	if o.withholds(id, body) || o.sv.isForeign(Submission{ID: id, Body: body}) {
 		defer db.view.Look()
 		return accept(booking.AsPending(body, db.level())), Result{Unshown: true}
 	}

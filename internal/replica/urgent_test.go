@@ -477,3 +477,20 @@ func TestTheIndexOfABacklogCostsAnIdleTickNothing(t *testing.T) {
 		}
 	}
 }
+
+// A receipt has turned the first copy away, so the view finds its id free again.
+func TestARetryUnderAClientThatAnotherHasTakenIsNotAnsweredCovered(t *testing.T) {
+	hold, squat := holdOfT14, bookingAt(2000)
+	hold.Secret, squat.By = "sixteen bytes...", state.Author{Name: "mallory", Rights: state.Crew}
+	for _, urgent := range []bool{false, true} {
+		g, sub := newReturning(t, sending("hold", hold)), sending("ada.x:2", bookingT14)
+		first := g.submit(&Session{Commit: 900}, sub).copies[0]
+		g.primary.Accept("ada.x:1", squat.Encode(), time.Unix(1e9, 0))
+		g.catchUp()
+		g.commitAhead(first)
+		sub.Urgent = urgent
+		if answer, _ := g.acknowledged(g.submit(new(Session), sub)); !answer.Pending || answer.CoveredBy != "" {
+			t.Errorf("if it is %t that the retry is urgent, the answer is %+v", urgent, answer)
+		}
+	}
+}

@@ -1,0 +1,8 @@
+# A retry was answered `covered`, though its replica knew that it would be turned away
+
+sweep-6. `emberlab sim --from 61059027 --seeds 1 --owners --squatters --movers --holds --seasons` showed it. A squatter took an owner's `CLIENT`, which named nobody, while the owner's book waited. A receipt then turned that book away.
+The owner sent it again as urgent, and was answered `covered`. That copy was turned away too. The crew was told, but should never have had that answer.
+
+**Cause.** A new write under another name's `CLIENT` is refused, but a retry is not, since its first copy is stored. The view found the id free again, and a view doesn't know whose a `CLIENT` is.
+
+**Fix.** Such a copy is now `pending`. `replica.TestARetryUnderAClientThatAnotherHasTakenIsNotAnsweredCovered` fails without that, and the seed passes. It costs one lookup for each write.
