@@ -16,3 +16,5 @@ The cost is that an administrator must wait for the camp, or end the hold. The r
 
 We then tried it anyway. With `spare_holds` always set, the independent check failed on seed 998301: both of its archives were rejected as `on_hold`, and it reached none of its lines about archived time. We undid that.
 To change the default is therefore a choice between two promises, and needs a new list of them and a check whose archives avoid holds.
+
+**We have decided to keep the promise, and so the default.** The test of this bug and that check send the same request beside the same kind of hold, and want opposite results. An archive is an administrator's own act, the command line spares holds, and the crew is told of the loss.
