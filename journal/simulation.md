@@ -89,9 +89,19 @@ At ae0db0e, 25,000 new seeds from 25,000,001 all passed, and the slowest settled
 
 ### The last sweep
 
+At 889713a3, 5,040 new seeds ran, 45 for each of the 112 combinations of the flags. **Two failed,** as they do at 500f73c4.
+
+- `--from 61059027 --owners --squatters --movers --holds --seasons` showed [sweep-6](bug-a-retry-under-a-taken-client-was-covered.md), whose mend is the only change to the product since.
+- `--from 61106027 --owners --restless --squatters --named --movers --holds` still fails, and the model is wrong there. An administrator cancels a pending book. The owner's last cancel commits next, and is rejected, and then its session's earlier one is applied.
+  The product keeps the booking listed as `cancelled`, which is true, and the last word ended no change. The model takes the earlier cancel for the last word. We tried to teach it the order, but the log doesn't show a cancel's session. So we left it, and did not loosen it.
+
+SWEEP2
+
+### The sweep at afa039e9
+
 At afa039e9, 10,080 new seeds ran, 90 for each of the 112 combinations of the flags. **Three failed,** and all three pass now.
 
-- `--from 52023069 --owners --thief --holds --seasons` showed [sweep-2](bug-a-camp-kept-the-fence-of-a-forgotten-retry.md), whose mend is the only change to the product since.
+- `--from 52023069 --owners --thief --holds --seasons` showed [sweep-2](bug-a-camp-kept-the-fence-of-a-forgotten-retry.md), which is mended.
 - In `--from 52007022 --thief --holds --seasons` a rejected cancel committed after an amend that its session had made later. The model took the cancel for the last word, and so wanted another `was`.
   It now goes by the amend. A second reader found our first form of that too loose, and made it demand one `was`, unless a `seen` came between. It demands a listing in the same of 34,077 enumerated stories as before.
   In 1,733 of those it objected to the product, as it always had. Where we read them, it passed over an amend that commits after such a cancel. It now takes that amend for the last word. We did not count those stories again.
