@@ -5,4 +5,4 @@ The move commits first, then the second amend, which takes effect, and then the 
 The mark was ignored, since its amend had come and was not the last word. So the crew counted on the slot that it had acknowledged, and nothing was listed.
 
 Now a mark is not taken for old if it names a later word than the notice's last one, by counters or because that is the book. It ends no change then, but lists the booking if its slots differ.
-`booking.TestAMarkCountsThoughACounterHasSetItsAmendAside` fails without it. The random stories have no more needless listings than before.
+`booking.TestAMarkCountsThoughACounterHasSetItsAmendAside` fails without it. Some results of level 2 differ, but it costs no more needless listings in the random stories.

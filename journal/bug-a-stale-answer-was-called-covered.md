@@ -11,4 +11,4 @@ The write records no cover, so no later execution or read calls it covered. A st
 It costs covers. A crew that has only read at an office gets none in its cut-off camp, and a session that has given up on a lost write gets none again; a new session does. Such writes get the same slots as before, and the hold still keeps other sites out. But they have no voucher, and make no view presume a hold.
 We wanted to keep the covers of a crew that has only read. But a token drops a write's name once that has committed, so it is the same for that crew as for one whose copy is final at the office. Telling them apart needs a new field in every token.
 
-A copy whose answer was lost leaves no sign in the token. That remains part of [rules-8](bug-cover-lost-to-its-own-retry.md).
+A copy whose answer was lost leaves no sign in the token. Unless its retry has `retry=true`, that remains part of [rules-8](bug-cover-lost-to-its-own-retry.md).

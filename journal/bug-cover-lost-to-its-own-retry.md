@@ -1,6 +1,6 @@
 # A covered booking was lost to its own retry
 
-rules-8, history-2. **Open** only for a retry that comes without its voucher, as after about 40 later covered answers, or at a replica of 0.1.0, which drops it, and for an earlier copy of which the covered request shows no sign, as when its answer was lost. A crew was answered `covered`, and sent the same request to an office, or to a laptop of its camp that lacked it. That copy committed first, and the camp's own hold refused it.
+rules-8, history-2. **Open** only for a retry that comes without its voucher, as after about 40 later covered answers, or at a replica of 0.1.0, which drops it, and for an earlier copy of which the covered request shows no sign, as when its answer was lost and the retry is not [declared](bug-keep-did-not-hold-a-retry-elsewhere.md#when-the-first-answer-was-lost). A crew was answered `covered`, and sent the same request to an office, or to a laptop of its camp that lacked it. That copy committed first, and the camp's own hold refused it.
 
 Only a write that records its site and the slot as shown may enter a hold, and the second replica knew neither. Now the session token carries a voucher of about 14 bytes for each covered answer, and a replica copies what it says into a retry.
 A voucher has a code that is made with a secret of the hold, so a crew can't make one up. The copy may pass its camp's backlog safely, because [a cover rests on no waiting write](bug-cover-rested-on-another-cover.md).
@@ -10,7 +10,7 @@ We weighed holding the copy back until the covered one comes. That needs a secon
 Either way the token must name each covered write, and a token has a bounded size.
 
 `e2e.TestACoveredBookingOutlivesItsRetryAtAnotherSite` and `booking.TestAVoucherLetsOnlyItsOwnWriteIntoTheHold` show the fix, and `e2e.TestAnOldCoveredBookingOutlivesItsRetryAtAnotherSite` what is left.
-The cost is up to 850 bytes in a token while its writes wait. At level 2, `put_hold`, its effect and the checkpoint have gained the secret. A replica of release 0.1.0 drops the vouchers from a token.
+The cost is up to about 910 bytes in a token while its writes wait, with [their stamps](bug-an-old-token-pushed-a-new-list-out.md). At level 2, `put_hold`, its effect and the checkpoint have gained the secret. A replica of release 0.1.0 drops the vouchers from a token.
 
 A replica that had yet to hear of the hold could not check a voucher, and dropped it. Now it answers `pending`, and passes the voucher on in a hint. The primary checks it, and logs the write with the site and the `shown` of the covered copy.
 Until then the write has the site that accepted it, so a false voucher gets round no turns. `audit` needs no secret, since the entry looks like that of any other voucher.

@@ -8,5 +8,5 @@ Each voucher of the older token counted as new and pushed out the next, until th
 That mend still failed when more than 40 covered writes overlapped (review-1). Each answer has the same old vouchers and one new one. Once the merge had dropped the old ones, the next token brought them back as new,
 so of 41 such answers only the last kept its voucher. A merge now remembers what it has dropped. `api.TestABurstOfCoveredAnswersKeepsItsLatestVouchers` shows it.
 
-Vouchers also left little room in the 1 MB of a request's headers. A session with 1,024 open requests and about ten streams would have been refused for good, so headers may now have 1.75 MiB, which a stranger can make a replica hold too. The first choice was 2 MiB, which is more than the tokens need and failed `TestOversizedRequestsAndBombsStoreNothing`.
+Vouchers also left little room in the 1 MB of a request's headers. A session with 1,024 open requests and about ten streams would have been refused for good, so this fix let headers have 1.75 MiB, which a stranger can make a replica hold too. Today they may have [2,040 KiB](bug-an-old-token-pushed-a-new-list-out.md). The first choice was 2 MiB, which is more than the tokens need and failed `TestOversizedRequestsAndBombsStoreNothing`.
 `api.TestAHeaderHasRoomForTheVouchersOfAllOpenRequests` shows that.

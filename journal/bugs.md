@@ -4,7 +4,7 @@ P1 to P9 are [the promises](../docs/promises.md#the-promises). Bugs that we put 
 
 ## Since 74392d7
 
-Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with its cause, its fix, its test and what the fix cost. An id names the area or the review that found it.
+Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with its cause, its fix, its test and any cost that we know of. Most fixes were not timed singly, but [all of them were together](../docs/performance.md#what-the-fixes-cost). An id names the area or the review that found it.
 
 ### Open, in whole or in part
 
@@ -447,11 +447,14 @@ A test is named as it was when the bug was fixed. Some went with [the first core
 
 The open bugs are [above](#open-in-whole-or-in-part). The [limits of the promises](../docs/guarantees.md#limits) can't be avoided, or only at a price that they state. These are left besides.
 
-- **Two runs are still not clean, or not repeated.** [Twenty camps](separate-machines.md#600-replicas-with-the-second-core) among 600 replicas took 88 s to settle before the fixes. No 30-minute run of `torture` has been clean. In [the last](fault-runs.md#the-fourth-run-of-30-minutes) a laptop paused for 1.5 s. We infer that pause-1 caused that, but can't show it.
+- **Two runs are still not clean, or not repeated.** [Twenty camps](separate-machines.md#600-replicas-with-the-second-core) among 600 replicas took 88 s to settle before the fixes. No 30-minute run of `torture` has been clean. [The fifth](fault-runs.md#the-fifth-run-of-30-minutes) missed P7, and in [the fourth](fault-runs.md#the-fourth-run-of-30-minutes) a laptop paused for 1.5 s. We infer that pause-1 caused that, but can't show it.
 - A stolen hub or server that has hoarded beacons can keep laptops that have no write waiting on old results for up to 3 hours. A beacon has the primary's time, but a laptop's own clock is too unreliable to judge it by.
 - A thief can name any site in his writes, and so use up another site's turn at the primary, and book inside its hold. A check against his certificate would not do: a laptop's has no site, because an honest laptop
   that is moved to another camp uses that camp's hold. A camp server's has one, but a stolen server can enrol a laptop. A visitor would need a pass from the camp's server, which may be dead when it arrives.
 - A fence against writes that never come, as after a lost laptop, stays in every replica's memory, and so does that of a [numbered session](numbered-sessions.md). Each row's fences have a ceiling.
 - A voter replays its own clients' tentative writes under its lock, and one write can't be interrupted. The costliest takes 0.15 s, so a primary that gets a fifth of a core or less can lose the lead to it.
+- Other [long steps](fault-runs.md#the-fifth-run-of-30-minutes) hold every request at a replica up. With a very large backlog on a starved machine, a start took 1.3 s, and a replay 0.55 s at a laptop and once 1.7 s at a voter.
+- A camp's replica that is starting over from the base of an archive may refuse a read with "the replica has stopped", which sounds worse than it is.
+- The simulation's model of what an owner knows has [known false alarms](simulation.md#the-model-against-its-older-self), so a rare seed can fail though the product is right.
 - Compiling a condition is charged as 5 ms, and has been seen to take 18 ms on a busy machine.
 - `emberlab bench --binary` can't run the `baseline` build, whose voters need a flag, folders and tokens that the harness no longer gives. Its own `emberlab` can.
