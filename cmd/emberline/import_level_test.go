@@ -7,15 +7,19 @@ import (
 	"emberline/internal/exchange"
 )
 
-func TestAtLevelOneOnlyThePrimaryFillsAFilesGaps(t *testing.T) {
+// A whole put would replace a change that commits after the reading, at the primary too.
+func TestAtLevelOneNoReplicaFillsAFilesGaps(t *testing.T) {
 	known := map[string]client.Resource{"T-1": {ID: "T-1", Kind: "tender"}}
-	rows := []exchange.Row{{Resource: client.Resource{ID: "T-1", Kind: "tender", Lat: 45, InService: true}}}
-	status := client.Status{Replica: "camp", Primary: "voter", Level: 1}
-	if writes, err := writesOver(known, status, rows); err == nil {
-		t.Errorf("a camp sends %+v", writes)
-	}
-	status.Replica = "voter"
-	if writes, err := writesOver(known, status, rows); err != nil || writes[0].PutResource.InService || writes[0].Leave != nil {
-		t.Errorf("the primary sends %+v, %v", writes, err)
+	row := exchange.Row{Resource: client.Resource{ID: "T-1", Kind: "tender", Lat: 45, InService: true}}
+	whole := row
+	whole.HasTags, whole.HasService = true, true
+	for _, replica := range []string{"camp", "voter"} {
+		status := client.Status{Replica: replica, Primary: "voter", Level: 1}
+		if writes, err := writesOver(known, status, []exchange.Row{row}); err == nil {
+			t.Errorf("the %s sends %+v", replica, writes)
+		}
+		if writes, err := writesOver(known, status, []exchange.Row{whole}); err != nil || len(writes) != 1 || writes[0].Leave != nil {
+			t.Errorf("for a whole row the %s sends %+v, %v", replica, writes, err)
+		}
 	}
 }
