@@ -243,6 +243,24 @@ A copy of the judge then looked at cases that it leaves out, and showed no new b
 
 These runs have no thieves, upgrades, changes of voters, second devices or streams of changes.
 
+## After the last fixes, at 251f05bb
+
+Somebody who had written no fix ran the saved judge on four new seeds, all on that commit, at a load of about 5 to 90. Nothing was run twice, and no run failed.
+
+| seed | flags | voters | commits | faults | violations |
+|-|-|-|-|-|-|
+| 1000201 | | 3 | 69,300 | 81 | none |
+| 1000202 | | 5 | 65,765 | 89 | none |
+| 1000203 | `--link thin --flood 20000 --gap 1500ms` | 3 | 117,528 | 100 | none |
+| 1000204 | `--archives 3` | 5 | 66,597 | 85 | none |
+
+All settled within 7 s. None reached "17 ... the answer to a retry after pending". The stricter judge in `check` was not run on these records.
+The judge allowed 418 writes that were lost with their only disk. It allowed 197 covers that broke as `archived`, 51 as `edited`, 5 as `diverted`, 3 as `released` and 3 as `same_site`.
+
+The 13 cases all passed. Of the 110 reproductions, 106 passed, and commit-3, upgrade-7, rules-7 and reads-11 stand as before.
+
+The four runs have no thieves, upgrades, replicas of 0.1.0, changes of voters, second devices or streams of changes, so they don't test the mends that need those.
+
 ## The simulation's checks of holds
 
 Three of them raised false alarms with `--holds --thief`, which no test combined. `TestSeedsWithOptionsCombined` now does.
