@@ -1,6 +1,6 @@
 # An urgent write held every other request up
 
-pause-1. In [the fourth run of 30 minutes](fault-runs.md#the-fourth-run-of-30-minutes) a laptop answered nothing for 1.5 s, which broke "no needless wait". **That this bug caused that pause is inferred:** the run's stacks were not taken, and it has not been repeated since the fix.
+pause-1. In [the fourth run of 30 minutes](fault-runs.md#the-fourth-run-of-30-minutes) a laptop answered nothing for 1.5 s, which broke "no needless wait". **That this bug caused that pause is inferred:** the run's stacks were not taken, and the fifth run had no pause either. Nor had the sixth, which came after the fix.
 
 An urgent book read all of its replica's waiting writes twice, under the replica's lock. A waiting divert that was sent again as urgent read them once more for each booking that it named. A batch can't be urgent.
 We timed single steps at one laptop, on a busy machine. A third of its waiting writes were cancels.

@@ -399,7 +399,23 @@ It too failed only P7, with 114.6 s where the links needed 63.8, and 27 and 28 M
 So three or four such steps in a row on a starved machine would explain that pause. We can't show that they did, since that run's stacks were not taken. Every request at a replica waits for them alike, and none waits for its session.
 The urgent write's walks have since been mended ([pause-1](bug-an-urgent-write-held-every-request-up.md)).
 
-## Two short runs after the last fixes
+## Two short runs at afa039e9
 
 Both ran once at afa039e9, on a busy machine. `torture --fenced --duration 3m --seed 1403` had 114 faults and no violation, and excused only 721 of 316,051 acknowledged writes, so it does speak for P1.
 `torture --from` 0.1.0 with `--duration 3m --rate 200 --backlog 4000 --seed 7` had 169 faults and **one violation**, at rules level 1, which is [replay-2](bug-a-retry-fences-its-own-session-at-level-one.md).
+
+## The sixth run of 30 minutes
+
+The same command ran at 08e60215, which lacks only a change to `import` and one more condition for sweep-6. The machine was quiet, but for light work on one or two cores at the lowest priority, and for other runs during the last drill. **It failed P7, and the order between writes 11 times.**
+
+| operations | faults | commits | acknowledged | excused | settled in | the links needed |
+|-|-|-|-|-|-|-|
+| 8,884,361 | 1,051 | 4,448,342 | 6,426,270 | 2,851,405 | 210.5 s | 68.1 s |
+
+It excused 44% of the acknowledged writes, so it proves nothing about P1. The voters lacked 1,255,649 writes, and the camps sent 51.6 and 51.3 MB, which is 206 s on `geo`, and four times the promised size.
+That is 41 bytes from each camp for every write, so we again infer [backlog-3](bug-camps-with-one-backlog-each-send-all-of-it.md). The objections to the order are [moved-1](bug-a-moved-laptop-passes-its-own-writes.md), which is new. No laptop paused.
+
+## Two short runs at 251f05bb
+
+Both ran once, on a busy machine, and **neither had a violation.** `torture --fenced --duration 3m --seed 1404` had 104 faults, and excused only 290 of 396,873 acknowledged writes, so it does speak for P1.
+`torture --from` 0.1.0 with `--duration 3m --rate 200 --backlog 4000 --seed 7` had 178 faults. That is no mend of replay-2, which turns on timing and can still fail such a run.

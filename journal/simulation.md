@@ -91,11 +91,15 @@ At ae0db0e, 25,000 new seeds from 25,000,001 all passed, and the slowest settled
 
 At 889713a3, 5,040 new seeds ran, 45 for each of the 112 combinations of the flags. **Two failed,** as they do at 500f73c4.
 
-- `--from 61059027 --owners --squatters --movers --holds --seasons` showed [sweep-6](bug-a-retry-under-a-taken-client-was-covered.md), whose mend is the only change to the product since.
+- `--from 61059027 --owners --squatters --movers --holds --seasons` showed [sweep-6](bug-a-retry-under-a-taken-client-was-covered.md), which is mended.
 - `--from 61106027 --owners --restless --squatters --named --movers --holds` still fails, and the model is wrong there. An administrator cancels a pending book. The owner's last cancel commits next, and is rejected, and then its session's earlier one is applied.
   The product keeps the booking listed as `cancelled`, which is true, and the last word ended no change. The model takes the earlier cancel for the last word. We tried to teach it the order, but the log doesn't show a cancel's session. So we left it, and did not loosen it.
 
-SWEEP2
+At 251f05bb, 9,900 more ran, 90 for each of 110 combinations. We stopped the other two combinations before their end. **Two failed,** as they do at 500f73c4, and both still do. The product has since gained one condition, for sweep-6.
+
+- `--from 62061086 --owners --squatters --movers --thief --seasons` shows [sweep-7](bug-a-second-copy-that-will-be-turned-away-looks-booked.md), which is open.
+- In `--from 62087082 --owners --squatters --named --thief --holds --seasons` an owner's first write gets 409, which the check takes for a refusal. But a different write in that owner's own name had committed under the id, so 409 is right.
+  It has no record of an answer, so we infer that the thief made it with the owner's token. We have not changed the check.
 
 ### The sweep at afa039e9
 

@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/knownbug"
 	"emberline/internal/state"
 )
 
@@ -129,6 +130,30 @@ func TestOtherSitesPassACostlyBatchAndItsOwnSiteDoesNot(t *testing.T) {
 	if p.expectInOrder(camp); p.place(early) > 21 || p.place(late) != before || before > 30 {
 		t.Errorf("the office's writes have places %d and %d; the second came after %d commits", p.place(early), p.place(late), before)
 	}
+}
+
+// byLaptop are priced rules under which a body that ends with "laptop" has one origin, whatever its site.
+type byLaptop struct{ priced }
+
+func (byLaptop) Origin(body string) (origin state.Credential) {
+	if strings.HasSuffix(body, "laptop") {
+		origin.ID[0] = 1
+	}
+	return origin
+}
+
+// A laptop that starts again in another camp has a new stream, which takes that camp's turns.
+func TestALaptopThatHasMovedKeepsItsOwnOrder(t *testing.T) {
+	p := newPricedPrimary(t)
+	p.draft = bayou.NewDraft(p.Log, byLaptop{}, nil)
+	p.arrive(2, 100, "camp-1 10ms")
+	before, after := p.arrive(3, 1, "camp-1 1us laptop")[0], p.arrive(4, 1, "camp-2 1us laptop")[0]
+	p.commitAll()
+	var symptom error
+	if p.place(after) < p.place(before) {
+		symptom = fmt.Errorf("its later write has the place %d, and its earlier one %d", p.place(after), p.place(before))
+	}
+	knownbug.Stands(t, "moved-1", symptom)
 }
 
 func TestCostlySitesGetEqualTime(t *testing.T) {

@@ -84,6 +84,16 @@ func (o *offers) withholds(id, body string) bool {
 		booking.AsCovered(db.log.Tables(), o.vouchers, id, body) == ""
 }
 
+// turnedAway reports whether a write whose id is free in the view will lose it all the same. The log may say that its
+// CLIENT is another's. Or a receipt has said so of the author's earlier copy, which is why that has left the id free.
+func (o *offers) turnedAway(id, body string) bool {
+	first := o.sv.db.log.FindTentative(id)
+	if receipt, _ := o.sv.db.log.ReceiptOf(id); receipt != nil && first != nil && booking.AuthorOf(first.Body).Name == booking.AuthorOf(body).Name {
+		return true
+	}
+	return o.sv.isForeign(Submission{ID: id, Body: body})
+}
+
 // takesBack reports whether a retry had better be pending than have the answer that its body now records. Its first copy
 // may record another. But if the crew has heard that one, a pending copy is less likely to keep it than one that is answered.
 func (o *offers) takesBack(view state.Reader, offered string) bool {
@@ -168,8 +178,7 @@ func (o *offers) accept(name bayou.Name, id, body string, accept func(body strin
 		defer db.view.Look()
 		return accept(body), answer
 	}
-	// A retry is stored even if its CLIENT has since become another's. The view doesn't know that it will be turned away.
-	if o.withholds(id, body) || o.sv.isForeign(Submission{ID: id, Body: body}) {
+	if o.withholds(id, body) || o.turnedAway(id, body) {
 		defer db.view.Look()
 		return accept(booking.AsPending(body, db.level())), Result{Unshown: true}
 	}

@@ -482,15 +482,19 @@ func TestTheIndexOfABacklogCostsAnIdleTickNothing(t *testing.T) {
 func TestARetryUnderAClientThatAnotherHasTakenIsNotAnsweredCovered(t *testing.T) {
 	hold, squat := holdOfT14, bookingAt(2000)
 	hold.Secret, squat.By = "sixteen bytes...", state.Author{Name: "mallory", Rights: state.Crew}
-	for _, urgent := range []bool{false, true} {
+	for _, c := range []struct{ urgent, behind bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
 		g, sub := newReturning(t, sending("hold", hold)), sending("ada.x:2", bookingT14)
 		first := g.submit(&Session{Commit: 900}, sub).copies[0]
 		g.primary.Accept("ada.x:1", squat.Encode(), time.Unix(1e9, 0))
-		g.catchUp()
+		if c.behind { // so that only the receipt tells
+			g.missed = g.primary.commitAll()
+		} else {
+			g.catchUp()
+		}
 		g.commitAhead(first)
-		sub.Urgent = urgent
+		sub.Urgent = c.urgent
 		if answer, _ := g.acknowledged(g.submit(new(Session), sub)); !answer.Pending || answer.CoveredBy != "" {
-			t.Errorf("if it is %t that the retry is urgent, the answer is %+v", urgent, answer)
+			t.Errorf("%+v: the answer is %+v", c, answer)
 		}
 	}
 }

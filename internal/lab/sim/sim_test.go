@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"emberline/internal/knownbug"
 	"emberline/internal/state"
 )
 
@@ -235,6 +236,16 @@ func TestSeedsWithSquattersAndAllOtherOptions(t *testing.T) {
 			t.Errorf("%s\nfor a trace: emberlab sim --holds --thief --owners --seasons --squatters --named=%t --from %d --seeds 1", r.Violation, named, r.Seed)
 		}
 	}
+}
+
+// The first copy of an owner's book is turned away, and its second, whose answer the owner ignores, then looks booked.
+func TestASecondCopyOfABookThatWasTurnedAwayIsListedWhileItWaits(t *testing.T) {
+	t.Parallel()
+	symptom := Run(62061086, Options{Owners: true, Squatters: true, Movers: true, Thief: true, Seasons: true}).Err
+	if symptom != nil && !strings.Contains(symptom.Error(), "lists no change of owner-2.x:6") {
+		t.Fatal(symptom)
+	}
+	knownbug.Stands(t, "sweep-7", symptom)
 }
 
 // With the tests above, these are all the ways to combine the four options, but for seasons alone.
