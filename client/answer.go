@@ -54,6 +54,8 @@ type Result struct {
 	Commit    uint64   `json:"commit,omitzero" doc:"Its place in the final order; absent while tentative."`
 	Outcome   Outcome  `json:"outcome" enum:"booked,applied,rejected,pending,duplicate,conflict"`
 	Slots     []Slot   `json:"slots"`
+	Booking   string   `json:"booking,omitzero" doc:"The booking that an amend, a cancel or a release is about."`
+	Ticket    string   `json:"ticket,omitzero" doc:"In the tentative answer to a write. Store it with the write, and send it with any retry."`
 	Cause     Cause    `json:"cause,omitzero" doc:"Why it did not get its first choice, for programs. A later release may add values."`
 	CoveredBy string   `json:"covered_by,omitzero" doc:"The hold that protects a tentative result, which will then commit as it is shown."`
 	Breach    Cause    `json:"breach,omitzero" doc:"Why a result that was covered has not committed as it was shown."`
@@ -98,6 +100,7 @@ type Booking struct {
 	Crew             string        `json:"crew,omitzero"`
 	Incident         string        `json:"incident,omitzero"`
 	Note             string        `json:"note,omitzero"`
+	Owner            string        `json:"owner,omitzero" doc:"Who may edit it and is told of its changes. The same as by, unless a dispatcher has named another."`
 	By               string        `json:"by,omitzero" doc:"The holder of the token that it was made with."`
 }
 
@@ -118,6 +121,7 @@ type Claim struct {
 	Covered  bool   `json:"covered,omitzero" doc:"As in the booking. This and the rest are only in a timeline."`
 	Crew     string `json:"crew,omitzero"`
 	Incident string `json:"incident,omitzero"`
+	Owner    string `json:"owner,omitzero"`
 	By       string `json:"by,omitzero"`
 }
 
@@ -137,13 +141,15 @@ type Position struct {
 type Entry struct {
 	Commit uint64 `json:"commit"`
 	Position
-	Site     string      `json:"site,omitzero" doc:"Where the write was accepted. Absent from /v1/results."`
-	After    []Position  `json:"after,omitempty" doc:"The session's earlier writes that the accepting replica did not know to be committed. In /v1/results only if the write took effect."`
-	Write    *Write      `json:"write,omitzero" doc:"Absent from /v1/results."`
-	By       *Author     `json:"by,omitzero" doc:"Absent from /v1/results."`
-	Switched *SwitchHold `json:"switched,omitzero" doc:"In /v1/results: the hold that this write has put in force or stood down."`
-	Shown    *Shown      `json:"shown,omitzero" doc:"What a book or an amend was first answered with, or a cancel if that was a rejection. Absent if it was accepted at level 1 or under a known id, and from /v1/results."`
-	Result   Result      `json:"result"`
+	Site        string      `json:"site,omitzero" doc:"Where the write was accepted. Absent from /v1/results."`
+	AcceptedAt  time.Time   `json:"accepted_at,omitzero" doc:"When the write was accepted, by that replica's clock. Absent from /v1/results."`
+	CommittedAt time.Time   `json:"committed_at,omitzero" doc:"When it was committed. Absent from commits that an earlier release made."`
+	After       []Position  `json:"after,omitempty" doc:"The session's earlier writes that the accepting replica did not know to be committed. In /v1/results only if the write took effect."`
+	Write       *Write      `json:"write,omitzero" doc:"Absent from /v1/results."`
+	By          *Author     `json:"by,omitzero" doc:"Absent from /v1/results."`
+	Switched    *SwitchHold `json:"switched,omitzero" doc:"In /v1/results: the hold that this write has put in force or stood down."`
+	Shown       *Shown      `json:"shown,omitzero" doc:"What a book or an amend was first answered with, or a cancel if that was a rejection. Absent if it was accepted at level 1 or under a known id, and from /v1/results."`
+	Result      Result      `json:"result"`
 }
 
 // Shown is what the accepting replica answered a book or an amend with.

@@ -15,12 +15,14 @@ const BatchMax = 10_000
 type Write struct {
 	ID           string      `json:"id,omitzero" doc:"Up to 128 URL-safe characters, usually CLIENT:COUNTER. Assigned if absent."`
 	Note         string      `json:"note,omitzero" doc:"Why the write was made, in up to 4,000 bytes. It is kept in the log."`
+	Ticket       string      `json:"ticket,omitzero" doc:"With a retry: the ticket of the write's first result, so that this copy is decided as that one is. It is no part of the request."`
 	Book         *Book       `json:"book,omitzero"`
 	Amend        *Amend      `json:"amend,omitzero"`
 	Cancel       *Cancel     `json:"cancel,omitzero"`
+	Release      *Release    `json:"release,omitzero"`
 	Seen         *Seen       `json:"seen,omitzero"`
 	PutResource  *Resource   `json:"put_resource,omitzero"`
-	Leave        []string    `json:"leave,omitempty" enum:"tags,in_service" doc:"With put_resource: the fields that stay as they are if the resource is known. From rules level 2 on."`
+	Leave        []string    `json:"leave,omitempty" enum:"tags,in_service" doc:"With put_resource: the fields that stay as they are if the resource is known."`
 	Move         *Move       `json:"move,omitzero"`
 	OutOfService *Downtime   `json:"out_of_service,omitzero"`
 	PutHold      *PutHold    `json:"put_hold,omitzero"`
@@ -34,6 +36,7 @@ type Write struct {
 // order, all or none.
 type Book struct {
 	Needs     []Need   `json:"needs"`
+	For       string   `json:"for,omitzero" doc:"For dispatchers: the name that is to own the booking. The caller if absent."`
 	Crew      string   `json:"crew,omitzero"`
 	Incident  string   `json:"incident,omitzero"`
 	Note      string   `json:"note,omitzero"`
@@ -42,13 +45,18 @@ type Book struct {
 	Divert    []string `json:"divert,omitempty" doc:"For dispatchers: the bookings and holds that it may displace."`
 }
 
-// Amend replaces a booking's needs, or is rejected and changes nothing.
+// Amend replaces those of a booking's needs, owner and labels that it gives, or is rejected and changes nothing.
+// A label that is nil stays as it is, and one that is empty is erased.
 type Amend struct {
-	Booking   string `json:"booking"`
-	Needs     []Need `json:"needs"`
-	Keep      *bool  `json:"keep,omitzero" doc:"As in a book."`
-	HoldFirst *bool  `json:"hold_first,omitzero" doc:"As in a book."`
-	IfVersion string `json:"if_version,omitzero" doc:"The booking's version as the caller saw it. If it has another, the write is rejected."`
+	Booking   string  `json:"booking"`
+	Needs     []Need  `json:"needs,omitzero" doc:"May be absent if for, crew, incident or note is given. The slots then stay as they are."`
+	For       string  `json:"for,omitzero" doc:"For dispatchers: the name that is to own the booking from now on."`
+	Crew      *string `json:"crew,omitzero" doc:"Stays as it is if absent, and is erased if empty."`
+	Incident  *string `json:"incident,omitzero" doc:"As crew."`
+	Note      *string `json:"note,omitzero" doc:"As crew."`
+	Keep      *bool   `json:"keep,omitzero" doc:"As in a book."`
+	HoldFirst *bool   `json:"hold_first,omitzero" doc:"As in a book."`
+	IfVersion string  `json:"if_version,omitzero" doc:"The booking's version as the caller saw it. If it has another, the write is rejected."`
 }
 
 // Cancel frees a booking's slots. It is applied, unless its author may not make it or the
@@ -56,6 +64,13 @@ type Amend struct {
 type Cancel struct {
 	Booking   string `json:"booking"`
 	IfVersion string `json:"if_version,omitzero" doc:"The booking's version as the caller saw it. If it has another, the write is rejected."`
+}
+
+// Release gives back all of a booking's time from At on, and keeps what lies before.
+type Release struct {
+	Booking   string    `json:"booking"`
+	At        time.Time `json:"at,omitzero" doc:"A whole minute. If absent, the time at which the write is accepted."`
+	IfVersion string    `json:"if_version,omitzero" doc:"As in a cancel."`
 }
 
 // A Need asks for one resource over a half-open window of whole minutes.
@@ -117,7 +132,7 @@ type Move struct {
 // Archive closes a season, for good. Bookings that ended by then stay only at the voters.
 type Archive struct {
 	Before     time.Time `json:"before" doc:"No slot that starts earlier is granted any more."`
-	SpareHolds bool      `json:"spare_holds,omitzero" doc:"Be rejected if a hold in force reaches into the time to be closed, where a camp may have covered bookings."`
+	SpareHolds bool      `json:"spare_holds,omitzero" doc:"Ignored. An archive is always rejected while a hold in force reaches into the time to be closed."`
 }
 
 // A Batch is the body of POST /v1/writes/batch.
