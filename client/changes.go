@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"strings"
 	"time"
 )
 
@@ -109,7 +108,7 @@ func (c *Client) SteadyBookings(ctx context.Context, f Filter, resources []strin
 	r := get("/v1/bookings", opts).setFilter(f)
 	r.query.Set("steady", "true")
 	if len(resources) > 0 {
-		r.query.Set("resources", strings.Join(resources, ","))
+		r.query.Set("resources", JoinList(resources))
 	}
 	return pages(ctx, c, r, func(p BookingsPage) ([]Booking, string) { return p.Bookings, p.Next })
 }

@@ -1,15 +1,12 @@
 package client_test
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -154,7 +151,6 @@ func TestOverlappingWritesAllStayInTheSession(t *testing.T) {
 		ids := strings.FieldsFunc(r.Header.Get(client.SessionHeader), func(r rune) bool { return r == ',' || r == '+' })
 		ids = append(ids, idOf(t, r))
 		slices.Sort(ids)
-		w.Header().Set(client.ReleaseHeader, "today")
 		w.Header().Set(client.SessionHeader, strings.Join(slices.Compact(ids), "+"))
 		fmt.Fprint(w, "{}")
 	})
@@ -209,7 +205,6 @@ func TestAnAnswerThatShowsNothingLeavesTheSession(t *testing.T) {
 		field, after string
 	}{{503, "", "ours"}, {400, "tags", "ours"}, {404, "path", "ours"}, {404, "id", "theirs"}, {200, "", "theirs"}} {
 		url := replica(t, func(w http.ResponseWriter, _ *http.Request) {
-			w.Header().Set(client.ReleaseHeader, "today")
 			w.Header().Set(client.SessionHeader, "theirs")
 			w.WriteHeader(c.status)
 			fmt.Fprintf(w, `{"field": %q}`, c.field)
@@ -225,21 +220,19 @@ func TestAnAnswerThatShowsNothingLeavesTheSession(t *testing.T) {
 }
 
 func TestARefusalDoesNotSpeakForAnAttemptThatWentUnanswered(t *testing.T) {
-	const silence, noKeep = 0, 1
+	const silence = 0
 	for _, c := range []struct {
 		answers []int // the last is repeated
 		stored  bool
 	}{
-		{[]int{507}, false}, {[]int{429, 400}, false}, {[]int{noKeep, 507}, false}, {[]int{504}, true},
-		{[]int{silence, 507}, true}, {[]int{503, 507, 401}, true}, {[]int{silence, noKeep, 507}, true},
+		{[]int{507}, false}, {[]int{429, 400}, false}, {[]int{504}, true},
+		{[]int{silence, 507}, true}, {[]int{503, 507, 401}, true},
 	} {
 		var attempts atomic.Int32
 		url := replica(t, func(w http.ResponseWriter, _ *http.Request) {
 			switch status := c.answers[min(int(attempts.Add(1)), len(c.answers))-1]; status {
 			case silence:
 				panic(http.ErrAbortHandler)
-			case noKeep:
-				http.Error(w, `{"field": "book.keep"}`, http.StatusBadRequest)
 			case http.StatusInsufficientStorage:
 				http.Error(w, `{"detail": "nothing was stored"}`, status)
 			default:
@@ -253,48 +246,10 @@ func TestARefusalDoesNotSpeakForAnAttemptThatWentUnanswered(t *testing.T) {
 	}
 }
 
-func TestWhatAnOldReplicaIgnoresDoesNotPassForDone(t *testing.T) {
-	crew := client.New(client.Config{URLs: []string{replica(t, func(w http.ResponseWriter, r *http.Request) {
-		fmt.Fprint(w, map[string]string{
-			"/v1/availability": `{"resources": [{"id": "T-14", "tags": ["4x4"]}, {"id": "T-22", "tags": ["4x4", "foam"]}]}`,
-			"/v1/writes":       `{"state": "tentative"}`,
-			"/v1/events":       "id: 1\nevent: committed\ndata: {}\n\n",
-		}[r.URL.Path])
-	})}})
-	if free, err := client.Collect(crew.Available(t.Context(), client.Search{Tags: []string{"foam", "4x4"}})); len(free) != 1 || free[0].ID != "T-22" {
-		t.Errorf("with foam: %+v, %v", free, err)
-	}
-	if r, err := crew.Submit(t.Context(), cancel, client.Urgent()); r.Queued == "" {
-		t.Errorf("it passes for urgent: %+v, %v", r, err)
-	}
-	for event, err := range crew.Events(t.Context(), client.Follow{Changes: new(client.Filter)}) {
-		if !errors.Is(err, client.ErrNotFound) {
-			t.Errorf("a stream of changes gives %+v, %v", event, err)
-		}
-		break
-	}
-}
-
 func TestARejectedAcknowledgementIsAnError(t *testing.T) {
 	url := replica(t, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"results": [{"outcome": "rejected"}]}`) })
 	if client.New(client.Config{URLs: []string{url}}).Acknowledge(t.Context(), []client.Change{{Mark: "m"}}) == nil {
 		t.Error("it passes for acknowledged")
-	}
-}
-
-func TestAnOldReplicasTokenStandsBesideOurs(t *testing.T) {
-	var n atomic.Int32
-	url := replica(t, func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set(client.SessionHeader, fmt.Sprint("s", n.Add(1)))
-		fmt.Fprint(w, "{}")
-	})
-	crew := client.New(client.Config{URLs: []string{url}, Session: "57,gOurs,gOther"}) // an event came first
-	_, _ = crew.Booking(t.Context(), "a:1")
-	if _, _ = crew.Booking(t.Context(), "a:1"); crew.Session() != "gOurs,gOther,s2" {
-		t.Errorf("the session is %q", crew.Session())
-	}
-	if _ = crew.ResetSession(t.Context()); crew.Session() != "s3" {
-		t.Errorf("a reset leaves %q", crew.Session())
 	}
 }
 
@@ -310,7 +265,6 @@ func TestARetryGoesWithTheSessionThatItsWriteFirstHad(t *testing.T) {
 		n := len(sent)
 		mu.Unlock()
 		w.Header().Set(client.SessionHeader, fmt.Sprint("s", n))
-		w.Header().Set(client.ReleaseHeader, "any")
 		switch n {
 		case 1:
 			if _, err := crew.Submit(t.Context(), client.Write{ID: "later", Cancel: cancel.Cancel}); err != nil {
@@ -326,62 +280,5 @@ func TestARetryGoesWithTheSessionThatItsWriteFirstHad(t *testing.T) {
 	_, err := crew.Submit(t.Context(), client.Write{ID: "first", Cancel: cancel.Cancel})
 	if want := []string{"first s0", "later s0", "first s0", "first s3"}; err != nil || !slices.Equal(sent, want) || crew.Session() != "s2,s4" {
 		t.Errorf("it sent %q, and ends with the session %q, %v", sent, crew.Session(), err)
-	}
-}
-
-func TestTokensDoNotPileUpBehindAProxyThatDropsTheRelease(t *testing.T) {
-	url := replica(t, func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set(client.SessionHeader, "gNew")
-		fmt.Fprint(w, "{}")
-	})
-	crew := client.New(client.Config{URLs: []string{url}, Session: "gOurs"})
-	if _, _ = crew.Booking(t.Context(), "a:1"); crew.Session() != "gNew" {
-		t.Errorf("the session is %q", crew.Session())
-	}
-}
-
-// The libraries in other languages have the same cases.
-func TestWhatAnOldReplicaMakesOfATokenIsMadeUpFor(t *testing.T) {
-	var script struct {
-		Tokens map[string]string
-		Cases  []struct {
-			Name, Session, Call, Ends string
-			Stored                    bool
-			Exchanges                 []struct {
-				Sent, Token, Outcome, Release string
-				Status                        int
-			}
-		}
-	}
-	text, err := os.ReadFile("testdata/old_replica.json")
-	if err = cmp.Or(err, json.Unmarshal(text, &script, json.MatchCaseInsensitiveNames(true))); err != nil {
-		t.Fatal(err)
-	}
-	spelled := func(names string) string {
-		return regexp.MustCompile(`[a-zA-Z]+`).ReplaceAllStringFunc(names, func(name string) string { return script.Tokens[name] })
-	}
-	for _, c := range script.Cases {
-		var n atomic.Int32
-		crew := client.New(client.Config{Session: spelled(c.Session), NoKeep: true, Attempts: 1, URLs: []string{replica(t, func(w http.ResponseWriter, r *http.Request) {
-			x := c.Exchanges[min(int(n.Add(1)), len(c.Exchanges))-1]
-			if sent := r.Header.Get(client.SessionHeader); sent != spelled(x.Sent) {
-				t.Errorf("%s: sent %s for %s", c.Name, sent, x.Sent)
-			}
-			if w.Header().Set(client.SessionHeader, spelled(x.Token)); x.Release != "" {
-				w.Header().Set(client.ReleaseHeader, x.Release)
-			}
-			w.WriteHeader(x.Status)
-			fmt.Fprintf(w, `{"outcome": %q}`, x.Outcome)
-		})}})
-		var r client.Result
-		if c.Call == "reset" {
-			err = crew.ResetSession(t.Context())
-		} else {
-			r, err = crew.Submit(t.Context(), map[string]client.Write{"cancel": cancel, "amend": {Amend: new(client.Amend)}}[c.Call])
-		}
-		garbled := err == nil && c.Call != "reset" && string(r.Outcome) != c.Exchanges[len(c.Exchanges)-1].Outcome
-		if garbled || client.MayBeStored(err) != c.Stored || int(n.Load()) != len(c.Exchanges) || crew.Session() != spelled(c.Ends) {
-			t.Errorf("%s: %+v, %v after %d requests, with the session %s", c.Name, r, err, n.Load(), crew.Session())
-		}
 	}
 }

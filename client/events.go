@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"net/http"
-	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -60,7 +58,7 @@ type Follow struct {
 	// how each one stands, and again whenever that changes, whoever has changed it.
 	Writes, Bookings []string
 	// Changes, if set, also takes the place of the log. The stream has an EventChanges at its start,
-	// and whenever Client.Changes would yield something else for this filter. Release 0.1.0 gives ErrNotFound.
+	// and whenever Client.Changes would yield something else for this filter.
 	Changes *Filter
 
 	// Interrupted, if set, is told why each time that the stream breaks or can't be opened.
@@ -75,7 +73,7 @@ func (c *Client) Events(ctx context.Context, follow Follow, opts ...Option) iter
 		r.lastEvent = follow.After
 		r.query.Set("ahead", "true")
 		for name, value := range map[string]string{
-			"client": follow.Prefix, "writes": strings.Join(follow.Writes, ","), "bookings": strings.Join(follow.Bookings, ","),
+			"client": follow.Prefix, "writes": JoinList(follow.Writes), "bookings": JoinList(follow.Bookings),
 		} {
 			if value != "" {
 				r.query.Set(name, value)
@@ -118,10 +116,6 @@ func (c *Client) listen(ctx context.Context, url string, r *request, yield func(
 		return err
 	}
 	defer body.Close()
-	if r.old && r.query.Has("changes") { // its silence would pass for no changes
-		return &Problem{Title: http.StatusText(http.StatusNotFound), Status: http.StatusNotFound, Field: "changes",
-			Detail: "this replica's release keeps no changes, or a proxy drops the header " + ReleaseHeader, Remedy: "upgrade it, or ask another"}
-	}
 
 	lines := bufio.NewScanner(body)
 	lines.Buffer(nil, eventBytesMax)

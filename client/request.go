@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -90,13 +89,11 @@ type request struct {
 	booked       bool         // one of its writes has been answered so
 	unconnected  *atomic.Bool // the latest attempt asked for a connection and got none, so it sent nothing
 	stale        bool         // the latest answer was
-	old          bool         // the latest answer came from release 0.1.0
 
 	// A write keeps its place in flight and its tokens from one attempt to the next. With the session as it is
 	// by then, it would supersede changes that were made after its first copy.
 	placed bool
 	tokens []string
-	guard  string // sent beside them; see guardFor
 }
 
 func newRequest(method, path string, opts []Option) *request {
@@ -112,10 +109,6 @@ func newBackOff() *backoff.ExponentialBackOff {
 	b.InitialInterval, b.MaxInterval = retryFirst, retryMax
 	return b
 }
-
-// errGuarded says that release 0.1.0 has stored a write with its guard. The answer is of no use, since its token
-// would have reads wait for the lost writes again. A retry without the guard stores nothing more, and gets a good one.
-var errGuarded = errors.New("the write is stored, but has yet to be answered")
 
 // call sends r until a replica answers or refuses it. It is safe to repeat, because every
 // write in it has an id.
@@ -135,13 +128,8 @@ func call[T any](ctx context.Context, c *Client, r *request) (T, error) {
 			if !r.booked && slices.ContainsFunc(silent, func(other string) bool { return other != url }) {
 				SentBefore()(r)
 			}
-			r.guard = guardFor(r.body, r.tokens)
 			err := c.exchange(ctx, url, r, &answer)
-			if err == errGuarded {
-				earlier, r.guard = err, ""
-				err = c.exchange(ctx, url, r, &answer)
-			}
-			if r.body != nil && (earlier == errGuarded || MayBeStored(err) && !r.unconnected.Load()) {
+			if r.body != nil && MayBeStored(err) && !r.unconnected.Load() {
 				silent = append(silent, url)
 			}
 			return err
@@ -206,9 +194,6 @@ func (c *Client) exchange(ctx context.Context, url string, r *request, answer an
 	if err := json.UnmarshalRead(io.LimitReader(body, answerBytesMax), answer); err != nil {
 		return fmt.Errorf("answer from %s%s: %w", url, r.path, err)
 	}
-	if result, ok := answer.(*Result); ok && r.old && r.query.Has("urgent") && result.State == Tentative {
-		result.Queued = "this replica's release knows no urgent writes"
-	}
 	return nil
 }
 
@@ -245,34 +230,14 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 		defer leave()
 		sent = c.session.current()
 	}
-	if r.guard != "" {
-		req.Header.Set(SessionHeader, joinTokens(sent)+","+r.guard)
-	} else if len(sent) > 0 {
+	if len(sent) > 0 {
 		req.Header.Set(SessionHeader, joinTokens(sent))
 	}
 	resp, err := c.http.Do(req)
 	if err != nil {
 		return nil, err
 	}
-	r.old = resp.Header.Get(ReleaseHeader) == ""
 	token := resp.Header.Get(SessionHeader)
-	var uncovered []string
-	switch {
-	case !r.old || extended(token):
-	case r.guard != "" && resp.StatusCode == http.StatusOK:
-		resp.Body.Close()
-		return nil, errGuarded
-	case r.guard != "":
-		token = ""
-	case r.path == resetPath:
-		token = afterOldReset(sent, token)
-	case slices.ContainsFunc(sent, extended):
-		if r.path == writePath && resp.StatusCode == http.StatusOK && isPending(resp) {
-			token = afterOldPending(sent, token)
-		}
-		uncovered = slices.DeleteFunc(slices.Clone(sent), func(token string) bool { return !extended(token) })
-		sent = slices.DeleteFunc(slices.Clone(sent), extended)
-	}
 	if r.stale = resp.Header.Get(StaleHeader) == "true"; r.stale && c.onStale != nil {
 		c.onStale()
 	}
@@ -286,7 +251,7 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 	problem := readProblem(resp)
 	if token != "" && !showsNothing(r.method, problem) {
 		c.session.advance(sent, token)
-		r.tokens = append(uncovered, token)
+		r.tokens = []string{token}
 	}
 	return nil, problem
 }
@@ -299,18 +264,6 @@ func (r *request) tracing(ctx context.Context) context.Context {
 		GetConn: func(string) { unconnected.Store(!connected.Load()) },
 		GotConn: func(httptrace.GotConnInfo) { connected.Store(true); unconnected.Store(false) },
 	})
-}
-
-// isPending looks at the answer to one write, and leaves it to be read.
-func isPending(resp *http.Response) bool {
-	var read bytes.Buffer
-	var result Result
-	err := json.UnmarshalRead(io.TeeReader(io.LimitReader(resp.Body, answerBytesMax), &read), &result)
-	resp.Body = struct {
-		io.Reader
-		io.Closer
-	}{io.MultiReader(&read, resp.Body), resp.Body}
-	return err == nil && result.Outcome == Pending
 }
 
 // enter waits for a place among the requests in flight.

@@ -20,8 +20,7 @@ const StaleHeader = "Emberline-Stale"
 // the time before which the list is incomplete.
 const ForgottenHeader = "Emberline-Forgotten-Before"
 
-// ReleaseHeader names the replica's release. An answer without it is from release 0.1.0, which ignores
-// the query parameters that it doesn't know.
+// ReleaseHeader names the replica's release.
 const ReleaseHeader = "Emberline-Release"
 
 // InFlightMax is the most requests that one session has open; more wait their turn.
@@ -59,14 +58,10 @@ func (s *session) advance(sent []string, answer string) {
 	s.tokens = append(kept, answer)
 }
 
-// extended reports whether a token records what release 0.1.0 drops, such as the writes that were given up on.
-// So no token of that release replaces it.
-func extended(token string) bool { return strings.HasPrefix(token, "g") }
-
 func joinTokens(tokens []string) string { return strings.Join(tokens, ",") }
 
 // An answer that shows nothing of a view and stores nothing doesn't replace the tokens. A replica of another cluster
-// can't read them. Release 0.1.0 hands back a token that asks for the log where ours needs only results ahead of it.
+// can't read them.
 
 // sessionless are the routes whose reads show no view.
 var sessionless = []string{"/v1/status", "/v1/replicas", "/v1/keys", "/v1/voters", "/v1/upgrade", "/v1/carry", "/v1/backup"}

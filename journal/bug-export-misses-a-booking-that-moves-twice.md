@@ -1,6 +1,6 @@
 # `export` and `list` can miss a booking that moves twice while they run
 
-xclients-7. **Open.** It is mended except at a replica of 0.1.0. It was what was left of [clients-16](bug-export-dropped-a-booking-that-moved.md). They read their lists twice, and a booking that was amended during each pass, into a part which had been read, was in neither.
+xclients-7. **Gone.** It was mended except at a replica of 0.1.0, and 0.3.0 does not run beside that release. It was what was left of [clients-16](bug-export-dropped-a-booking-that-moved.md). They read their lists twice, and a booking that was amended during each pass, into a part which had been read, was in neither.
 
 More passes only make that rarer. One of the two is now in an order that no amend changes: `/v1/bookings?steady=true` goes by the commit that made each booking. Those that have none yet come first, so one that commits meanwhile moves ahead of the reader, and never behind.
 An order by id would have had to read ids from the disk for every page. `TestExportHasABookingThatMovesAgainAndAgain`, `TestASteadyListGoesOnAtAnotherReplicaAndAfterAnArchive` and `TestASteadyListHasTheBookingsThatCommitWhileItIsRead` show it.

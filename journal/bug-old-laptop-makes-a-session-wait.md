@@ -1,6 +1,6 @@
 # A write at a laptop of 0.1.0 makes a session wait for the log
 
-reads-13. **Open.** It is mended for a single new write. A session that has been given a result ahead of the log makes a write at a laptop of release 0.1.0. That release drops the token's extension, and hands back the early commit as one that was seen in the log.
+reads-13. **Gone,** since 0.3.0 does not run beside 0.1.0. Until then it was mended only for a single new write. A session that has been given a result ahead of the log makes a write at a laptop of release 0.1.0. That release drops the token's extension, and hands back the early commit as one that was seen in the log.
 The camp's other replicas then refuse the session's reads until the log has come, unless they have `stale=ok`. No answer is wrong, and since there are no early results below rules level 2, it takes a laptop that was left behind by an upgrade.
 
 No replica can mend this, since the token is the very one that a read at that commit would have given. Only the client knows that it was shown nothing. So if one write is answered `pending`, and the token names a write that the session lacked,

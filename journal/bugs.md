@@ -19,7 +19,6 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | rules-7 | [An archive took a covered booking from a dark camp](bug-archive-took-a-covered-booking.md) |
 | rules-8, history-2 | [A covered booking was lost to its own retry](bug-cover-lost-to-its-own-retry.md) |
 | check-6 | [`keep` didn't hold the answer to a retry at another replica](bug-keep-did-not-hold-a-retry-elsewhere.md) |
-| reads-13 | [A write at a laptop of 0.1.0 makes a session wait for the log](bug-old-laptop-makes-a-session-wait.md) |
 | commit-3 | [While one voter is down, a restart of another stops commits](bug-a-restart-beside-a-dead-voter-stops-commits.md) |
 | upgrade-7 | [Beside a voter of release 0.1.0 that is too old, a restart of another stops commits](bug-an-outgrown-voter-answers-no-poll.md) |
 | backlog-3 | [Camps with one backlog each send all of it](bug-camps-with-one-backlog-each-send-all-of-it.md) |
@@ -30,7 +29,6 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | weak-2 | [A write under another name's id takes effect twice if a primary of 0.1.0 decides its retry](bug-a-write-under-anothers-name-takes-effect-twice-after-a-rollback.md) |
 | xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
 | sweep-7 | [A second copy that will be turned away looks booked, and is not listed](bug-a-second-copy-that-will-be-turned-away-looks-booked.md) |
-| xclients-7 | [`export` and `list` can miss a booking that moves twice while they run](bug-export-misses-a-booking-that-moves-twice.md) |
 | xreach-8 | [A change can go untold where a crew's writes share no session](bug-a-mark-is-ignored-where-views-disagree.md) |
 | xthief-6 | [A thief's cancel hides a later amend of the crew's](bug-a-thiefs-cancel-hides-a-later-amend.md) |
 | stall-2 | [Two restored voters wait for a commit that the third holds as a proposal](bug-two-restored-voters-wait-for-a-proposal.md) |

@@ -35,9 +35,6 @@ func (c *listCmd) Run(ctx context.Context, h home) error {
 			bookings, err = c.bookingsOf(ctx, d, c.Resources)
 		case c.All || labelled:
 			bookings, err = c.selected(ctx, d, filter)
-			if noRoute(err) && !labelled { // release 0.1.0 has only the calendars
-				bookings, err = c.bookingsOf(ctx, d, nil)
-			}
 		default:
 			bookings, err = c.ownBookings(ctx, d)
 		}

@@ -3,10 +3,8 @@ package main
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"math"
-	"os"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -47,29 +45,22 @@ func (f selectionFlags) bookingsOf(ctx context.Context, d *desk, resources []str
 			return nil, err
 		}
 	}
-	readCalendars := func() ([]client.Claim, error) {
-		claims, err := readEach(ctx, "Reading calendars", calendars, func(ctx context.Context, id string) ([]client.Claim, error) {
-			return client.Collect(d.Claims(ctx, id, window.Start, window.End, f.view()))
-		})
-		return slices.Concat(claims...), err
-	}
-	claims, err := readCalendars()
+	each, err := readEach(ctx, "Reading calendars", calendars, func(ctx context.Context, id string) ([]client.Claim, error) {
+		return client.Collect(d.Claims(ctx, id, window.Start, window.End, f.view()))
+	})
 	if err != nil {
 		return nil, err
 	}
 	// A booking that was amended meanwhile may have moved into a calendar that had been read.
 	ids, err := f.steadyIDs(ctx, d, client.Filter{From: window.Start, To: window.End}, resources)
-	var again []client.Claim
-	if noRoute(err) {
-		again, err = rereadAtOld(ctx, d, readCalendars)
-	}
 	if err != nil {
 		return nil, err
 	}
+	claims := slices.Concat(each...)
 	for _, id := range ids {
-		again = append(again, client.Claim{ID: id})
+		claims = append(claims, client.Claim{ID: id})
 	}
-	return f.bookingsBehind(ctx, d, append(claims, again...))
+	return f.bookingsBehind(ctx, d, claims)
 }
 
 // steadyIDs returns the ids of all the bookings that are selected throughout, however often they are amended meanwhile.
@@ -89,24 +80,6 @@ func (f selectionFlags) steadyIDs(ctx context.Context, d *desk, filter client.Fi
 		}
 	}
 	return ids, nil
-}
-
-// rereadAtOld reads the calendars again at release 0.1.0, which has no steady list. One amend can hide a booking
-// from only one reading, but two can hide it from both, so it says if the replica did not stand still.
-func rereadAtOld(ctx context.Context, d *desk, read func() ([]client.Claim, error)) ([]client.Claim, error) {
-	before, err := d.Status(ctx)
-	if err != nil {
-		return nil, err
-	}
-	claims, err := read()
-	if err != nil {
-		return nil, err
-	}
-	after, err := d.Status(ctx)
-	if err == nil && (after.Replica != before.Replica || after.Commit != before.Commit || after.Tentative != before.Tentative) {
-		fmt.Fprintln(os.Stderr, "emberline: warning: this replica took writes while it was read, and at its release a booking that was amended twice meanwhile may be missing. Ask an upgraded one to be sure.")
-	}
-	return claims, err
 }
 
 func fleetIDs(ctx context.Context, d *desk, opts ...client.Option) (ids []string, err error) {
@@ -152,9 +125,7 @@ func (f selectionFlags) mine(ctx context.Context, d *desk) ([]client.Booking, er
 		return nil, err
 	}
 	active, err := f.selected(ctx, d, filter)
-	if noRoute(err) {
-		fmt.Fprintln(os.Stderr, "emberline: warning: this replica's release can't list your bookings, so only those among this home's latest writes are included.")
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	ids := bookingIDs(d)

@@ -69,7 +69,7 @@ func (c *showCmd) showResource(ctx context.Context, d *desk, view client.Option,
 		return err
 	}
 	windows, err := d.ServiceWindows(ctx, c.ID, time.Time{}, time.Time{}, c.view())
-	if err != nil && !absent(err) { // a replica of release 0.1.0 has no such route
+	if err != nil && !absent(err) { // with --final, the resource may be only tentative
 		return err
 	}
 	rows := [][]string{fleetHeader(), fleetRow(r)}

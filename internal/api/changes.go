@@ -22,7 +22,7 @@ var (
 	mineParam     = param{name: "mine", schema: yes, doc: "give true for the owner to be the caller, or leave it out"}
 	crewParam     = param{name: "crew", schema: text, doc: "give a crew, exactly as the bookings have it"}
 	incidentParam = param{name: "incident", schema: text, doc: "give an incident, exactly as the bookings have it"}
-	onParam       = param{name: "resources", schema: text, doc: "give the ids of up to 1000 resources, separated by commas, or leave it out for all"}
+	onParam       = param{name: "resources", schema: text, doc: "leave it out for all, or give the ids of up to 1000 resources" + listRemedy}
 	steadyParam   = param{name: "steady", schema: yes, doc: "give true for an order that no amend changes, or leave it out for the order by start"}
 	cursorParam   = param{name: "after", schema: huma.Schema{Type: huma.TypeString, Pattern: `^([0-9]{1,18}\..*)?$`}, doc: afterParam.doc}
 )

@@ -2,7 +2,6 @@ package api
 
 import (
 	"net/http"
-	"strings"
 
 	"emberline/client"
 	"emberline/internal/state"
@@ -24,10 +23,10 @@ const (
 	timelineClaimsMax = 200 // in a row
 )
 
-var resourcesParam = param{name: "resources", required: true, schema: filled, doc: "give up to 50 ids, separated by commas"}
+var resourcesParam = param{name: "resources", required: true, schema: filled, doc: "give up to 50 ids" + listRemedy}
 
 func (rd *reader) getTimeline(c *call) (any, error) {
-	ids := strings.SplitN(c.query.text(resourcesParam), ",", timelineRowsMax+1)
+	ids := client.SplitList(c.query.text(resourcesParam))
 	if len(ids) > timelineRowsMax {
 		c.query.refuse(resourcesParam)
 	}

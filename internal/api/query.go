@@ -6,7 +6,6 @@ import (
 	"math"
 	"net/url"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -23,6 +22,9 @@ const (
 	limitDefault   = 1000
 	limitMax       = 10_000
 )
+
+// listRemedy ends the doc of a list whose items may have commas.
+const listRemedy = ", separated by commas; put a backslash before a comma or a backslash in a name"
 
 // A param is a parameter of a route. Its doc is also the remedy when it is wrong.
 type param struct {
@@ -65,7 +67,7 @@ var (
 	bookingsParam    = param{name: "bookings", schema: text, doc: "give the ids of up to 1000 bookings to follow, separated by commas"}
 
 	kindParam   = param{name: "kind", required: true, schema: filled, doc: "give a kind of resource, such as tender"}
-	tagsParam   = param{name: "tags", schema: text, doc: "give tags that must all be present, separated by commas"}
+	tagsParam   = param{name: "tags", schema: text, doc: "give tags that must all be present" + listRemedy}
 	latParam    = param{name: "lat", required: true, schema: latitude, doc: "give degrees north"}
 	lonParam    = param{name: "lon", required: true, schema: longitude, doc: "give degrees east"}
 	withinParam = param{name: "within_km", required: true, schema: radius, doc: "give a radius in kilometres"}
@@ -180,7 +182,10 @@ func (q *query) limit() int {
 
 // ids reads a list that is separated by commas, or given as several parameters.
 func (q *query) ids(p param) []string {
-	ids := strings.FieldsFunc(strings.Join(q.values[p.name], ","), func(c rune) bool { return c == ',' })
+	var ids []string
+	for _, list := range q.values[p.name] {
+		ids = append(ids, client.SplitList(list)...)
+	}
 	if len(ids) > client.FollowMax {
 		q.refuse(p)
 	}

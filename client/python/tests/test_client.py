@@ -2,8 +2,6 @@
 
 import contextlib
 import json
-import pathlib
-import re
 import socketserver
 import threading
 import unittest
@@ -15,8 +13,6 @@ from emberline import Client, Failure, ResultEvent
 
 CANCEL = {"cancel": {"booking": "a:1"}}
 SESSION = "Emberline-Session"
-OLD_REPLICA = [pathlib.Path(__file__).parent / folder / "old_replica.json" for folder in (".", "../../testdata")]  # beside a copy of this file, or in place
-TODAY = {"Emberline-Release": "today"}
 
 
 def scripted(answer, **config):
@@ -77,7 +73,7 @@ class ClientTest(unittest.TestCase):
     def test_a_retry_goes_with_the_session_that_its_write_first_had(self):
         def answer(_, n):
             if n > 1:
-                return httpx.Response(503 if n == 3 else 200, json={}, headers={SESSION: f"s{n}", **TODAY})
+                return httpx.Response(503 if n == 3 else 200, json={}, headers={SESSION: f"s{n}"})
             client.submit(CANCEL)
             raise httpx.ReadTimeout("the answer is lost")
 
@@ -99,7 +95,7 @@ class ClientTest(unittest.TestCase):
         def answer(_, n):
             if n <= 2:
                 both.wait()
-            return httpx.Response(200, json={}, headers={SESSION: f"s{n}", **TODAY})
+            return httpx.Response(200, json={}, headers={SESSION: f"s{n}"})
 
         client, seen = scripted(answer, session="s0")
         with ThreadPoolExecutor(2) as pool:
@@ -115,7 +111,7 @@ class ClientTest(unittest.TestCase):
     def test_an_answer_that_shows_nothing_leaves_the_session(self):
         for status, field, after in (503, "", "ours"), (400, "tags", "ours"), (404, "path", "ours"), (404, "id", "theirs"), (200, "", "theirs"):
             body = {"field": field, "detail": "no"}
-            client, _ = scripted(lambda *_: httpx.Response(status, json=body, headers={SESSION: "theirs", **TODAY}), session="ours", attempts=1)
+            client, _ = scripted(lambda *_: httpx.Response(status, json=body, headers={SESSION: "theirs"}), session="ours", attempts=1)
             with contextlib.suppress(Failure):
                 client.status()
             self.assertEqual(client.session, "ours")
@@ -135,16 +131,15 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(next(client.events()), ResultEvent("committed", "8", {"id": "a\u2028b"}))
         self.assertEqual((seen[1].url.host, seen[1].headers["Last-Event-ID"], client.session), ("b", "7", "8"))
 
-    def test_keep_is_set_unless_the_write_or_the_client_says_otherwise_or_the_replica_is_too_old(self):
+    def test_keep_is_set_unless_the_write_or_the_client_says_otherwise(self):
         writes = [{"book": {"needs": []}}, {"amend": {"needs": []}}, {"book": {"keep": False}}]
 
         def kept(requests):
             return [[(w.get("book") or w["amend"]).get("keep") for w in json.loads(r.content)["writes"]] for r in requests]
 
-        client, seen = scripted(lambda _, n: httpx.Response(400 if n == 1 else 200, json={"field": "writes[0].book.keep", "results": []}))
+        client, seen = scripted(lambda *_: httpx.Response(200, json={"results": []}))
         client.submit_batch(writes)
-        self.assertEqual(kept(seen), [[True, True, False], [None, None, False]])
-        self.assertEqual(len({json.loads(r.content)["writes"][0]["id"] for r in seen}), 1)
+        self.assertEqual(kept(seen), [[True, True, False]])
         client, seen = scripted(lambda *_: httpx.Response(200, json={"results": []}), keep=False)
         client.submit_batch(writes)
         self.assertEqual(kept(seen), [[None, None, False]])
@@ -162,75 +157,32 @@ class ClientTest(unittest.TestCase):
         self.assertEqual([r.url.query for r in seen], [b"urgent=true", b""])
 
     def test_a_refusal_does_not_speak_for_an_attempt_that_went_unanswered(self):
-        for answers, stored in ([507], False), (["keep", 507], False), ([504], True), (["silence", 507], True), (["silence", "keep", 507], True):
+        for answers, stored in ([507], False), ([504], True), (["silence", 507], True):
 
             def answer(_, n):
                 status = answers[min(n, len(answers)) - 1]
                 if status == "silence":
                     raise httpx.ReadTimeout("silent")
-                if status == "keep":
-                    return httpx.Response(400, json={"field": "book.keep"})
                 return httpx.Response(status, json={"detail": "nothing was stored"} if status == 507 else {})
 
             with self.assertRaises(Failure) as caught:
                 scripted(answer, attempts=2)[0].submit({"book": {"needs": []}})
             self.assertEqual(("nothing was stored" not in str(caught.exception), caught.exception.may_be_stored), (stored, stored))
 
-    def test_what_an_old_replica_ignores_does_not_pass_for_done(self):
-        body = {"state": "tentative", "resources": [{"id": "T-14", "tags": ["4x4"]}, {"id": "T-22", "tags": ["4x4", "foam"]}]}
-        client, _ = scripted(lambda *_: httpx.Response(200, json=body))
-        free = client.available("tender", lat=0, lon=0, within_km=1, start="", end="", tags=["foam", "4x4"])
-        self.assertEqual([each["id"] for each in free], ["T-22"])
-        self.assertIn("queued", client.submit(CANCEL, urgent=True))
-        client, _ = scripted(lambda *_: httpx.Response(200, text="id: 1\nevent: committed\ndata: {}\n\n", headers={"Content-Type": "text/event-stream"}))
-        self.assertRaises(Failure, next, client.events(changes={}))
+    def test_a_list_keeps_the_commas_and_backslashes_in_its_items(self):
+        client, seen = scripted(lambda *_: httpx.Response(200, json={"resources": []}))
+        list(client.available("tender", lat=0, lon=0, within_km=1, start="", end="", tags=["1,000 gal", "a\\"]))
+        self.assertEqual(seen[0].url.params["tags"], "1\\,000 gal,a\\\\")
 
     def test_a_rejected_acknowledgement_is_a_failure(self):
         client, _ = scripted(lambda *_: httpx.Response(200, json={"results": [{"outcome": "rejected"}]}))
         self.assertRaises(Failure, client.acknowledge, [{"mark": "m"}])
-
-    def test_an_old_replicas_token_stands_beside_ours(self):
-        client, _ = scripted(lambda _, n: httpx.Response(200, json={}, headers={SESSION: f"s{n}"}), session="57,gOurs,gOther")
-        client.booking("a:1")
-        client.booking("a:1")
-        self.assertEqual(client.session, "gOurs,gOther,s2")
-        client.reset_session()
-        self.assertEqual(client.session, "s3")
 
     def test_a_stream_can_name_as_many_of_our_ids_as_the_api_allows(self):
         client, seen = scripted(lambda *_: httpx.Response(200, text="id: 1\nevent: committed\ndata: {}\n\n", headers={"Content-Type": "text/event-stream"}), name="engine-41")
         ids = [client.new_id() for _ in range(1000)]
         next(client.events(writes=ids, bookings=ids))
         self.assertEqual((seen[0].url.params["writes"].split(","), seen[0].url.params["ahead"]), (ids, "true"))
-
-    def test_tokens_do_not_pile_up_behind_a_proxy_that_drops_the_release(self):
-        client, _ = scripted(lambda *_: httpx.Response(200, json={}, headers={SESSION: "gNew"}), session="gOurs")
-        client.booking("a:1")
-        self.assertEqual(client.session, "gNew")
-
-    def test_what_an_old_replica_makes_of_a_token_is_made_up_for(self):
-        script = json.loads(next(path for path in OLD_REPLICA if path.exists()).read_text())
-
-        def spelled(names):
-            return re.sub("[a-zA-Z]+", lambda name: script["tokens"][name[0]], names)
-
-        for case in script["cases"]:
-
-            def answer(_, n):
-                x = case["exchanges"][n - 1]
-                return httpx.Response(x["status"], json={"outcome": x["outcome"]}, headers={SESSION: spelled(x["token"]), **(TODAY if "release" in x else {})})
-
-            client, seen = scripted(answer, session=spelled(case["session"]), attempts=1)
-            stored = False
-            try:
-                if case["call"] == "reset":
-                    client.reset_session()
-                else:
-                    self.assertEqual(client.submit({case["call"]: {"booking": "a:1"}})["outcome"], case["exchanges"][-1]["outcome"])
-            except Failure as failure:
-                stored = failure.may_be_stored
-            want = [spelled(x["sent"]) for x in case["exchanges"]], spelled(case["ends"]), "stored" in case
-            self.assertEqual(([r.headers[SESSION] for r in seen], client.session, stored), want, case["name"])
 
     def test_a_stream_can_name_the_longest_ids(self):
         ids, lines = [f"a:{i:0126}" for i in range(1000)], []

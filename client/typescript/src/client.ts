@@ -7,6 +7,9 @@ export type { Config, Options };
 type Query<Path extends keyof paths, Method extends "get" | "post" = "get"> = Options &
   Omit<NonNullable<NonNullable<paths[Path][Method]>["parameters"]["query"]>, "timeout" | "stale">;
 
+/** Lets a parameter that is a list be given as an array too, whose items may then have commas. */
+type Listed<Q, Name extends keyof Q> = Omit<Q, Name> & { [N in Name]?: string | string[] };
+
 /** How much of marks always fits in one write. */
 const SEEN_BYTES_MAX = 8000;
 const BOOKED_MAX = 10_000;
@@ -138,7 +141,7 @@ export class Client {
   }
 
   /** Yields active bookings by start, without their notes. */
-  bookings(filter: Query<"/v1/bookings"> = {}): AsyncGenerator<Booking, void> {
+  bookings(filter: Listed<Query<"/v1/bookings">, "resources"> = {}): AsyncGenerator<Booking, void> {
     return this.#pages("/v1/bookings", "bookings", filter);
   }
 
@@ -164,11 +167,8 @@ export class Client {
   }
 
   /** Yields free resources, nearest first. */
-  async *available(search: Query<"/v1/availability">): AsyncGenerator<Nearby, void> {
-    const tags = String(search.tags ?? "").split(",").filter(Boolean);
-    for await (const free of this.#pages<Nearby>("/v1/availability", "resources", search)) {
-      if (tags.every((tag) => free.tags?.includes(tag))) yield free; // release 0.1.0 ignores the tags
-    }
+  available(search: Listed<Query<"/v1/availability">, "tags">): AsyncGenerator<Nearby, void> {
+    return this.#pages("/v1/availability", "resources", search);
   }
 
   /** Yields the committed log up to its present end. Only voters serve it. */
@@ -212,21 +212,14 @@ export class Client {
     // A declared retry may be pending, and that copy would not keep the slots that the crew has been answered.
     const booked = writes.some(({ id }) => this.#booked.some((ids) => ids.has(id)));
     const settings = booked ? { retry: false, ...options } : options;
-    const post = async (writes: Write[], earlier?: Failure) => {
-      const answer = await this.#transport.call<T>({ ...request(path, settings), body: JSON.stringify(body(writes)) }, earlier);
+    try {
+      const answer = await this.#transport.call<T>({ ...request(path, settings), body: JSON.stringify(body(this.#keep ? writes.map(keeping) : writes)) });
       for (const { id, state, outcome } of (answer as Results).results ?? [answer as Result]) {
         if (state !== "tentative" || outcome !== "booked") continue;
         if (this.#booked[0].size >= BOOKED_MAX) this.#booked = [new Set(), this.#booked[0]];
         this.#booked[0].add(id);
       }
       return answer;
-    };
-    try {
-      if (!this.#keep) return await post(writes);
-      return await post(writes.map(keeping)).catch((error) => {
-        if (error instanceof Failure && error.problem?.field?.endsWith(".keep")) return post(writes, error); // release 0.1.0 refuses the field
-        throw error;
-      });
     } catch (error) {
       if (error instanceof Failure) error.writes = writes;
       throw error;

@@ -1,9 +1,7 @@
 import type { Problem, Write } from "./schema.js";
 import { Session } from "./session.js";
-import { afterOldPending, afterOldReset, guardFor, isExtended } from "./token.js";
 
 const SESSION_HEADER = "Emberline-Session";
-const RELEASE_HEADER = "Emberline-Release"; // release 0.1.0 lacks it, and ignores the query parameters that it doesn't know
 const ATTEMPTS_PER_REPLICA = 3;
 const PATIENCE_MS = 15_000;
 const KEEP_ALIVE_MS = 10_000; // the longest that a healthy event stream stays silent
@@ -94,15 +92,16 @@ export class Transport {
   }
 
   /** Sends a request until a replica answers or refuses it. That is safe, because every write has an id. */
-  call<T>(request: Request, earlier?: Failure): Promise<T> {
-    if (!request.body) return this.#repeat(request, (attempt) => this.session.inTurn(attempt), earlier);
+  call<T>(request: Request): Promise<T> {
+    if (!request.body) return this.#repeat(request, (attempt) => this.session.inTurn(attempt));
     // A write keeps its turn between attempts, since each may add a token.
-    return this.session.inTurn(() => this.#repeat({ ...request, tokens: this.session.current() }, (attempt) => attempt(), earlier));
+    return this.session.inTurn(() => this.#repeat({ ...request, tokens: this.session.current() }, (attempt) => attempt()));
   }
 
-  async #repeat<T>(request: Request, inTurn: <U>(attempt: () => Promise<U>) => Promise<U>, earlier?: Failure): Promise<T> {
+  async #repeat<T>(request: Request, inTurn: <U>(attempt: () => Promise<U>) => Promise<U>): Promise<T> {
     const attempts = this.#config.attempts ?? ATTEMPTS_PER_REPLICA * this.#config.urls.length;
     const silent: number[] = []; // the replicas that may have stored the write
+    let earlier: Failure | undefined;
     for (let attempt = 1; ; attempt++) {
       const outcome = await inTurn(async () => {
         const replica = this.#failed;
@@ -110,17 +109,8 @@ export class Transport {
         if (request.query.retry !== false && silent.some((other) => other !== at)) request.query = { ...request.query, retry: true };
         const connection = this.#connect(request);
         try {
-          const again = () => {
-            earlier = new Failure(); // the write is stored, whatever comes of the retry
-            silent.push(at);
-            connection.allow(request.timeoutMs ?? 0);
-          };
-          const response = await this.#send(replica, request, connection.signal, guardFor(request.body, request.tokens), again);
-          const answer = await response.json();
-          if (request.query.urgent && !response.headers.has(RELEASE_HEADER) && answer.state === "tentative") {
-            answer.queued = "this replica's release knows no urgent writes";
-          }
-          return { answer: answer as T };
+          const response = await this.#send(replica, request, connection.signal);
+          return { answer: (await response.json()) as T };
         } catch (error) {
           const failure = this.#blame(replica, request, error);
           if (request.body && failure.mayBeStored && !isUnreached(error)) silent.push(at);
@@ -143,11 +133,6 @@ export class Transport {
       const connection = this.#connect(request);
       try {
         const response = await this.#send(replica, request, connection.signal);
-        if (request.query.changes && !response.headers.has(RELEASE_HEADER)) {
-          // Its silence would pass for no changes.
-          const detail = `this replica's release keeps no changes, or a proxy drops the header ${RELEASE_HEADER}`;
-          throw new Failure({ status: 404, title: "Not Found", field: "changes", detail });
-        }
         const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
         for (let rest = ""; ; ) {
           connection.allow(KEEP_ALIVE_MS);
@@ -202,8 +187,8 @@ export class Transport {
     return failure;
   }
 
-  /** Makes one request within the session, and returns a good answer. If a guard makes it take two, `again` is called between them. */
-  async #send(replica: number, request: Request, signal: AbortSignal, guard?: string, again?: () => void): Promise<Response> {
+  /** Makes one request within the session, and returns a good answer. */
+  async #send(replica: number, request: Request, signal: AbortSignal): Promise<Response> {
     request.signal?.throwIfAborted();
     const { urls, token, fetch = globalThis.fetch } = this.#config;
     const { body, lastEvent, timeoutMs, onStale } = request;
@@ -213,30 +198,17 @@ export class Transport {
       Authorization: `Bearer ${token}`,
       "Content-Type": body && "application/json",
       "Last-Event-ID": lastEvent,
-      [SESSION_HEADER]: (guard ? [...sent, guard] : sent).join(","),
+      [SESSION_HEADER]: sent.join(","),
     });
     const url = `${urls[replica % urls.length].replace(/\/+$/, "")}${request.path}?${new URLSearchParams(query)}`;
     const response = await fetch(url, { method: body === undefined ? "GET" : "POST", headers, body, signal });
 
     const problem = response.status === 200 ? undefined : await readProblem(response);
-    // An answer that shows nothing and stores nothing doesn't replace the tokens. A replica of another cluster
-    // can't read them, and release 0.1.0 hands back one that asks for the log where ours needs only results ahead of it.
+    // An answer that shows nothing and stores nothing doesn't replace the tokens. A replica of another cluster can't read them.
     const refused = [400, 401].includes(response.status) || problem?.field === "path" || (response.status === 503 && body === undefined);
-    let answer = refused || request.path === "/v1/status" ? null : response.headers.get(SESSION_HEADER);
-    const old = !response.headers.has(RELEASE_HEADER) && !isExtended(answer ?? "");
-    const reset = request.path === "/v1/session/reset";
-    if (old && guard) {
-      // This token would have reads wait for the lost writes again. A retry without the guard stores nothing more, and gets a good one.
-      if (problem) throw new Failure(problem);
-      again?.();
-      await response.body?.cancel();
-      return this.#send(replica, request, signal);
-    }
-    if (old && answer && reset) answer = afterOldReset(sent, answer);
-    else if (old && answer && request.path === "/v1/writes" && !problem && sent.some(isExtended) && await isPending(response)) answer = afterOldPending(sent, answer);
-    const covered = !old || reset ? sent : sent.filter((token) => !isExtended(token));
-    this.session.advance(covered, answer);
-    if (answer && request.tokens) request.tokens = [...sent.filter((token) => !covered.includes(token)), answer];
+    const answer = refused || request.path === "/v1/status" ? null : response.headers.get(SESSION_HEADER);
+    this.session.advance(sent, answer);
+    if (answer && request.tokens) request.tokens = [answer];
     if (response.headers.get("Emberline-Stale") === "true") onStale?.();
     if (problem) throw new Failure(problem);
     return response;
@@ -250,12 +222,13 @@ function isUnreached(error: unknown): boolean {
   return (cause.errors ?? [cause]).every(({ syscall, code }) => syscall === "connect" || syscall === "getaddrinfo" || code === "UND_ERR_CONNECT_TIMEOUT");
 }
 
-const isPending = (response: Response) => response.clone().json().then((result) => result?.outcome === "pending", () => false);
+/** Spells a list as a query parameter. A comma or a backslash inside an item gets a backslash in front. */
+const joinList = (items: string[]): string => items.map((item) => item.replace(/[\\,]/g, "\\$&")).join(",");
 
-/** Lists the fields that have a value other than false. A list becomes its items with commas between them. */
+/** Lists the fields that have a value other than false. */
 function present(fields: Record<string, unknown>): [string, string][] {
   return Object.entries(fields)
-    .map(([name, value]): [string, string] => [name, value === false ? "" : String(value ?? "")])
+    .map(([name, value]): [string, string] => [name, value === false ? "" : Array.isArray(value) ? joinList(value) : String(value ?? "")])
     .filter(([, value]) => value);
 }
 

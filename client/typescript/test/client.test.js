@@ -1,6 +1,5 @@
 // These script the answers that a real cluster seldom gives. internal/lab/clients runs the client against one.
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
 import test from "node:test";
 import { Client, Failure } from "../dist/index.js";
 
@@ -15,7 +14,7 @@ function scripted(answer, config) {
   return { seen, client: new Client({ urls: ["http://a", "http://b/"], token: "t", fetch, ...config }) };
 }
 
-const json = (body, session, status = 200) => Response.json(body, { status, headers: session && { "Emberline-Session": session, "Emberline-Release": "today" } });
+const json = (body, session, status = 200) => Response.json(body, { status, headers: session && { "Emberline-Session": session } });
 
 test("a retry keeps its id and moves on, past a silent replica and an answer that is cut short", async () => {
   const { client, seen } = scripted(({ signal, body }, n) => {
@@ -132,48 +131,31 @@ test("an abort ends a call and a stream", async () => {
   assert.deepEqual([(await client.events({ signal }).next()).done, seen.length], [true, 0]);
 });
 
-test("keep is set unless the write or the client says otherwise, or the replica is too old for it", async () => {
+test("keep is set unless the write or the client says otherwise", async () => {
   const writes = [{ book: {} }, { amend: {} }, { book: { keep: false } }];
   const kept = (request) => request.body.writes.map((write) => (write.book ?? write.amend).keep);
-  const old = scripted((_, n) => (n === 1 ? json({ field: "writes[0].book.keep" }, "s", 400) : json({})));
-  await old.client.submitBatch(writes);
-  assert.deepEqual(old.seen.map(kept), [[true, true, false], [undefined, undefined, false]]);
-  assert.equal(old.seen[0].body.writes[0].id, old.seen[1].body.writes[0].id);
+  const { client, seen } = scripted(() => json({}));
+  await client.submitBatch(writes);
+  assert.deepEqual(seen.map(kept), [[true, true, false]]);
   const told = scripted(() => json({}), { keep: false });
   await told.client.submitBatch(writes);
   assert.deepEqual(told.seen.map(kept), [[undefined, undefined, false]]);
 });
 
 test("a refusal does not speak for an attempt that went unanswered", async () => {
-  for (const [answers, stored] of [[[507], false], [["keep", 507], false], [[504], true], [["silence", 507], true], [["silence", "keep", 507], true]]) {
+  for (const [answers, stored] of [[[507], false], [[504], true], [["silence", 507], true]]) {
     const { client } = scripted((_, n) => {
       const status = answers[Math.min(n, answers.length) - 1];
       if (status === "silence") throw new Error("silent");
-      return status === "keep" ? json({ field: "book.keep" }, "s", 400) : json(status === 507 ? { detail: "nothing was stored" } : {}, "s", status);
+      return json(status === 507 ? { detail: "nothing was stored" } : {}, "s", status);
     }, { attempts: 2 });
     const failure = await client.submit({ book: {} }).catch((error) => error);
     assert.deepEqual([!failure.message.includes("nothing was stored"), failure.mayBeStored], [stored, stored]);
   }
 });
 
-test("what an old replica ignores does not pass for done", async () => {
-  const { client } = scripted(() => json({ state: "tentative", resources: [{ id: "T-14", tags: ["4x4"] }, { id: "T-22", tags: ["4x4", "foam"] }] }));
-  assert.equal((await client.available({ tags: "foam,4x4" }).next()).value.id, "T-22");
-  assert.ok((await client.submit(cancel, { urgent: true })).queued);
-  await assert.rejects(scripted(() => new Response("id: 1\nevent: committed\ndata: {}\n\n")).client.events({ changes: {} }).next(), Failure);
-});
-
 test("a rejected acknowledgement is a failure", async () => {
   await assert.rejects(scripted(() => json({ results: [{ outcome: "rejected" }] })).client.acknowledge([{ mark: "m" }]), Failure);
-});
-
-test("an old replica's token stands beside ours", async () => {
-  const { client } = scripted((_, n) => Response.json({}, { headers: { "Emberline-Session": `s${n}` } }), { session: "57,gOurs,gOther" });
-  await client.booking("a:1");
-  await client.booking("a:1");
-  assert.equal(client.session, "gOurs,gOther,s2");
-  await client.resetSession();
-  assert.equal(client.session, "s3");
 });
 
 test("a retry goes with the session that its write first had", async () => {
@@ -186,23 +168,8 @@ test("a retry goes with the session that its write first had", async () => {
   assert.deepEqual([seen.map((r) => r.headers["Emberline-Session"]), client.session], [["s0", "s0", "s0", "s3"], "s2,s4"]);
 });
 
-test("tokens don't pile up behind a proxy that drops the release", async () => {
-  const { client } = scripted(() => Response.json({}, { headers: { "Emberline-Session": "gNew" } }), { session: "gOurs" });
-  await client.booking("a:1");
-  assert.equal(client.session, "gNew");
-});
-
-test("what an old replica makes of a token is made up for", async () => {
-  const { tokens, cases } = JSON.parse(readFileSync(new URL("../../testdata/old_replica.json", import.meta.url)));
-  const spelled = (names) => names.replace(/[a-z]+/gi, (name) => tokens[name]);
-  for (const { name, session, call, exchanges, ends, stored = false } of cases) {
-    const { client, seen } = scripted((_, n) => {
-      const { status, token, outcome, release } = exchanges[n - 1];
-      return Response.json({ outcome }, { status, headers: { "Emberline-Session": spelled(token), ...(release && { "Emberline-Release": release }) } });
-    }, { session: spelled(session), attempts: 1 });
-    const answer = await (call === "reset" ? client.resetSession() : client.submit({ [call]: {} })).catch((error) => error);
-    if (answer && !(answer instanceof Failure)) assert.equal(answer.outcome, exchanges.at(-1).outcome, name);
-    assert.deepEqual([seen.map((r) => r.headers["Emberline-Session"]), client.session, answer?.mayBeStored ?? false],
-      [exchanges.map(({ sent }) => spelled(sent)), spelled(ends), stored], name);
-  }
+test("a list keeps the commas and backslashes in its items", async () => {
+  const { client, seen } = scripted(() => json({ resources: [] }));
+  await client.available({ tags: ["1,000 gal", "a\\"] }).next();
+  assert.equal(seen[0].url.searchParams.get("tags"), "1\\,000 gal,a\\\\");
 });

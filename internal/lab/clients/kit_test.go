@@ -60,7 +60,7 @@ func pythonKit(t *testing.T) kit {
 
 	python("build", "--no-isolation", "--outdir", k.dir, source) // the wheel is built from the source distribution
 	python("pip", "install", "--no-index", "--no-deps", "--target", k.dir, k.only("*.whl"))
-	k.copy(source, "tests/test_client.py", "../testdata/old_replica.json")
+	k.copy(source, "tests/test_client.py")
 	python("unittest", "test_client")
 
 	python("openapi_python_client", "generate", "--path", "openapi.json", "--meta", "none", "--output-path", "stock_client", "--fail-on-warning")

@@ -23,7 +23,6 @@ import (
 	"github.com/gofrs/flock"
 
 	"emberline/client"
-	"emberline/internal/knownbug"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/trust"
 )
@@ -390,36 +389,6 @@ func TestWatchSaysThatItIsOutOfTouch(t *testing.T) {
 	await("Watching again")
 }
 
-func TestWatchFollowsChangesOnceTheLevelIsRaised(t *testing.T) {
-	l := up(t, cluster.Spec{Voters: 1})
-	crew := " --token " + l.issue("e41", trust.Crew).token
-	l.user("voter-1").expect("book T-14"+thatDay+"--id e41:1"+crew, 0)
-	l.user("voter-1").expect("cancel e41:1 --wait", 0)
-	var requests atomic.Int32
-	next, _ := l.user("voter-1").watch(crew + l.through("voter-1", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
-		if requests.Add(1) == 1 {
-			fmt.Fprint(w, `{"level": 1, "level_max": 2}`)
-		} else {
-			replica.ServeHTTP(w, r)
-		}
-	}))
-	next("^CHANGED  e41:1  final  cancelled")
-}
-
-func TestListOfAllWorksAtAReplicaWithoutThatRoute(t *testing.T) {
-	l := up(t, cluster.Spec{Voters: 1})
-	u := l.user("voter-1")
-	u.expect("book T-14"+thatDay+"--id e41:1", 0)
-	old := l.through("voter-1", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
-		if r.URL.Path == "/v1/bookings" {
-			r.URL.Path = "/v1/unknown"
-		}
-		replica.ServeHTTP(w, r)
-	})
-	u.expect("list --all"+old, 0, "e41:1")
-	u.expect("export --mine"+old, 0, "warning", "e41:1")
-}
-
 func TestAWaitThatSpansAResetDoesNotUndoIt(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	u := l.user("voter-1")
@@ -465,7 +434,7 @@ func TestTheRemedyForASquattedClientReachesTheUser(t *testing.T) {
 	u.expect(amend, 0)
 }
 
-func TestBehindAProxyThatDropsTheReleaseWatchSaysSoAndGoesOn(t *testing.T) {
+func TestWatchWorksBehindAProxyThatDropsTheRelease(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1})
 	u := l.user("voter-1")
 	proxy := l.through("voter-1", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
@@ -473,7 +442,7 @@ func TestBehindAProxyThatDropsTheReleaseWatchSaysSoAndGoesOn(t *testing.T) {
 	})
 	u.expect("book T-14"+thatDay+"--id e41:1 --wait"+proxy, 0)
 	await := u.screen("watch" + proxy)
-	await("proxy drops the header " + client.ReleaseHeader)
+	await("Watching")
 	l.user("voter-1").expect("amend e41:1 T-22"+thatDay+"--wait", 0)
 	await("CHANGED  e41:1 .*T-22")
 	u.expect("changes"+proxy, 0)
@@ -494,43 +463,6 @@ func TestExportHasABookingThatMovesAgainAndAgain(t *testing.T) {
 	if output, err := u.command("list T-31" + proxy).Output(); err != nil || strings.Contains(string(output), "e41:") {
 		t.Errorf("another resource has %s, %v", output, err)
 	}
-}
-
-func TestExportAtAnOldReplicaSaysWhenItMayHaveMissedABooking(t *testing.T) {
-	l := up(t, cluster.Spec{Voters: 1})
-	u, office := l.user("voter-1"), l.at("voter-1")
-	l.final(office, l.submit(office, client.Write{ID: "e41:1", Book: &client.Book{Needs: onDay("T-14", 0)}}).ID)
-	old := func(next func(http.ResponseWriter, *http.Request, http.Handler)) string {
-		return l.through("voter-1", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
-			if r.URL.Path == "/v1/bookings" {
-				r.URL.Path = "/v1/no-such-route"
-			}
-			next(w, r, replica)
-		})
-	}
-	u.expect("export"+old(dodging(t, office, "e41:1")), 0, "may be missing")
-	still := old(func(w http.ResponseWriter, r *http.Request, replica http.Handler) { replica.ServeHTTP(w, r) })
-	if output, err := u.command("export" + still).CombinedOutput(); err != nil || strings.Contains(string(output), "missing") {
-		t.Errorf("at a replica that stands still: %s, %v", output, err)
-	}
-}
-
-func TestExportAtReleaseOneHasABookingThatMovesAgainAndAgain(t *testing.T) {
-	t.Parallel()
-	spec, err := cluster.Spec{Voters: 1}.From(t.Context(), buildCommit(t, "dd8a116"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	l := startLab(t, spec)
-	office := l.at("voter-1")
-	l.final(office, l.submit(office, client.Write{ID: "e41:1", Book: &client.Book{Needs: onDay("T-14", 0)}}).ID)
-	output, err := l.user("voter-1").command("export" + l.through("voter-1", dodging(t, office, "e41:1"))).Output()
-	l.must(err)
-	var symptom error
-	if !strings.Contains(string(output), "e41:1,") {
-		symptom = errors.New("a booking that was active throughout is missing")
-	}
-	knownbug.Stands(t, "xclients-7", symptom)
 }
 
 func TestASteadyListHasTheBookingsThatCommitWhileItIsRead(t *testing.T) {

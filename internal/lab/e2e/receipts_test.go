@@ -13,7 +13,6 @@ import (
 
 	"emberline/client"
 	"emberline/internal/antientropy"
-	"emberline/internal/knownbug"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/cluster/clustertest"
 	"emberline/internal/lab/link"
@@ -326,41 +325,4 @@ func TestARevocationThatIsFinalAheadOfTheLogIsListedSo(t *testing.T) {
 		t.Errorf("after %s, the list is %+v", describe(revoked), list)
 	}
 	l.expectAhead(campServer, revoked)
-}
-
-// Release 0.1.0 hands back the commit of a receipt as one that was seen in the log, although its answer has shown nothing.
-func TestAWriteAtAnOldLaptopDoesNotMakeItsSessionWaitForTheLog(t *testing.T) {
-	l, crew, first := aheadBesideAnOldLaptop(t)
-	l.expect(l.submit(crew.At(l.replica(campLaptop).URL), cancelOf("e41:2", "nothing")), "tentative pending")
-	l.expectFinalBooking(crew, first)
-	_, err := crew.Result(t.Context(), "e41:2", client.Timeout(patience))
-	l.must(err)
-	l.expectAhead(campServer, first)
-	l.expectBehind(crew.At(l.replica(campLaptop).URL), "e41:1")
-}
-
-func TestABatchAtAnOldLaptopDoesNotMakeItsSessionWaitForTheLog(t *testing.T) {
-	l, crew, first := aheadBesideAnOldLaptop(t)
-	_, err := crew.At(l.replica(campLaptop).URL).SubmitBatch(t.Context(), []client.Write{cancelOf("e41:2", "nothing"), cancelOf("e41:3", "nothing")})
-	l.must(err)
-	_, err = crew.Result(t.Context(), "e41:1", client.Timeout(3*time.Second))
-	if l.expectAhead(campServer, first); !errors.Is(err, client.ErrBehind) {
-		l.must(err)
-	}
-	knownbug.Stands(t, "reads-13", err)
-}
-
-// aheadBesideAnOldLaptop returns a session that has been given a result ahead of the log, in a camp whose laptop runs 0.1.0.
-func aheadBesideAnOldLaptop(t *testing.T) (l *lab, crew *client.Client, first client.Result) {
-	old := buildCommit(t, "dd8a116")
-	l = up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
-	l.restartAs(old, campLaptop)
-	l.must(l.Cut("camp-1"))
-	crew = l.at(campServer)
-	l.submit(crew, bookTender("e41:1"))
-	l.commitMuch()
-	l.returnOnAThinLink()
-	first = l.final(crew, "e41:1")
-	l.expectFinalBooking(crew, first)
-	return l, crew, first
 }

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"emberline/client"
-	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/cluster/clustertest"
 )
 
@@ -294,84 +293,4 @@ func TestKeptHomesOfReleasesOpen(t *testing.T) {
 		office.run("audit", "--url", "http://"+office.api)
 		office.run("restore", filepath.Join(office.home, "backup"), "--data", t.TempDir())
 	})
-}
-
-func TestAReadAtAReleasedReplicaForgetsNoWriteThatWasGivenUp(t *testing.T) {
-	forEachRelease(t, func(t *testing.T, _, commit string) {
-		if r := turnUpAfterALaterAmend(t, commit, false, false); r.Cause != client.Superseded {
-			t.Errorf("the earlier amend is %+v", r)
-		}
-	})
-}
-
-func TestAnAmendAtReleaseOneGuardsAgainstAWriteThatWasGivenUp(t *testing.T) {
-	forEachRelease(t, func(t *testing.T, _, commit string) {
-		if r := turnUpAfterALaterAmend(t, commit, false, true); r.Cause != client.Superseded {
-			t.Errorf("the earlier amend is %+v", r)
-		}
-	})
-}
-
-func TestAResetAtAReleasedReplicaForgetsNoWrite(t *testing.T) {
-	forEachRelease(t, func(t *testing.T, _, commit string) {
-		for _, there := range []bool{false, true} {
-			if r := turnUpAfterALaterAmend(t, commit, true, there); r.Cause != client.Superseded {
-				t.Errorf("the earlier amend is %+v", r)
-			}
-		}
-	})
-}
-
-// turnUpAfterALaterAmend returns the result of an amend whose laptop was given up for lost. Before that turns up, the
-// session is reset, reads at a replica of a release, and amends the booking again. The reset and the amend are there, or at one of today.
-func turnUpAfterALaterAmend(t *testing.T, commit string, resetThere, amendThere bool) client.Result {
-	office, server, laptop := foundWith(t, buildCommit(t, commit))
-	booking := client.Write{ID: "booking", Book: &client.Book{Needs: onDay("T-14", 0)}}
-	amend := func(crew *client.Client, id string, day int) {
-		_, err := crew.Submit(t.Context(), client.Write{ID: id, Amend: &client.Amend{Booking: booking.ID, Needs: onDay("T-14", day)}})
-		office.must(err)
-	}
-	office.commits(booking)
-	expectAgreement([]*computer{office, server, laptop}, []client.Write{booking})
-	office.switchOff()
-	server.switchOff()
-	crew := laptop.as(office.token())
-	amend(crew, "earlier", 1)
-	laptop.switchOff()
-	office.binary = emberline
-	office.switchOn()
-	server.switchOn()
-
-	crew = crew.At("http://" + office.api)
-	old := crew.At("http://" + server.api)
-	at := map[bool]*client.Client{false: crew, true: old}
-	read := func(c *client.Client) {
-		eventually(t, func() error { _, err := c.Booking(t.Context(), booking.ID); return err })
-	}
-	eventually(t, func() error { return at[resetThere].ResetSession(t.Context()) })
-	read(old)
-	amend(at[amendThere], "later", 2)
-	read(old) // no read waits for the lost write again
-	office.final(crew, "later")
-	laptop.switchOn()
-	return office.final(crew, "earlier")
-}
-
-func TestADeclaredRetryIsAcceptedAtReleaseOne(t *testing.T) {
-	t.Parallel()
-	spec, err := cluster.Spec{Voters: 1}.From(t.Context(), buildCommit(t, "dd8a116"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	l := startLab(t, spec)
-	failingOver := func() *client.Client {
-		return client.New(client.Config{URLs: []string{l.deaf("voter-1"), l.replica("voter-1").URL}, Token: l.Token})
-	}
-	one, err := failingOver().Submit(t.Context(), client.Write{Book: &client.Book{Needs: onDay("T-14", 0)}}, client.SentBefore())
-	l.must(err)
-	batch, err := failingOver().SubmitBatch(t.Context(), []client.Write{{Book: &client.Book{Needs: onDay("T-14", 1)}}}, client.SentBefore())
-	l.must(err)
-	if one.Outcome != client.Booked || batch[0].Outcome != client.Booked {
-		t.Errorf("the answers are %+v and %+v", one, batch)
-	}
 }

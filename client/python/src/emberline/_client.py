@@ -9,7 +9,7 @@ from urllib.parse import quote
 
 import httpx
 
-from ._transport import Failure, Session, Transport
+from ._transport import Failure, Session, Transport, join_list
 from .models import Booking, Change, Claim, Entry, Hold, Listing, Nearby, Result, SeenWrite, ServiceWindow, Status, Write
 
 ATTEMPTS_PER_REPLICA = 3
@@ -227,9 +227,8 @@ class Client:
         self, kind: str, *, lat: float, lon: float, within_km: float, start: str, end: str, tags: Sequence[str] = (), **options: Unpack[Paging]
     ) -> Iterator[Nearby]:
         """Yields free resources, nearest first."""
-        search = {"kind": kind, "lat": lat, "lon": lon, "within_km": within_km, "start": start, "end": end, "tags": ",".join(tags)}
-        free = self._pages("/v1/availability", "resources", {**search, **options})
-        return (each for each in free if all(tag in each.get("tags", ()) for tag in tags if tag))  # release 0.1.0 ignores the tags
+        search = {"kind": kind, "lat": lat, "lon": lon, "within_km": within_km, "start": start, "end": end, "tags": join_list(tags)}
+        return self._pages("/v1/availability", "resources", {**search, **options})
 
     def log(self, after: int = 0, **options: Unpack[Paging]) -> Iterator[Entry]:
         """Yields the committed log up to its present end. Only voters serve it."""
@@ -265,7 +264,7 @@ class Client:
         place of the log. `changes` asks for an event at the start, and whenever the method of that name
         would yield something else for this filter. `on_interrupted` is told why, each time that the stream breaks.
         """
-        query = {"client": prefix, "writes": ",".join(writes), "bookings": ",".join(bookings), "ahead": "true", **options}
+        query = {"client": prefix, "writes": join_list(writes), "bookings": join_list(bookings), "ahead": "true", **options}
         if changes is not None:
             query |= selecting(changes) | {"changes": "true"}
         shown = ""
@@ -288,16 +287,8 @@ class Client:
         if any(write["id"] in ids for write in writes for ids in self._booked):
             # A declared retry may be pending, and that copy would not keep the slots that the crew has been answered.
             options = {"retry": False, **options}
-        earlier = None
         try:
-            if self._keep:
-                try:
-                    return self._noting(self._transport.call(path, options, body([keeping(write) for write in writes])))
-                except Failure as failure:
-                    if not (failure.problem and failure.problem.get("field", "").endswith(".keep")):  # release 0.1.0 refuses the field
-                        raise
-                    earlier = failure
-            return self._noting(self._transport.call(path, options, body(writes), earlier))
+            return self._noting(self._transport.call(path, options, body([keeping(write) if self._keep else write for write in writes])))
         except Failure as failure:
             failure.writes = writes
             raise

@@ -1,20 +1,17 @@
 import itertools
-import json
 import random
 import threading
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any
 
 import httpx
 from httpx_sse import EventSource, ServerSentEvent
 
-from ._token import after_old_pending, after_old_reset, extended, guard_for
 from .models import Problem, Write
 
 SESSION_HEADER = "Emberline-Session"
-RELEASE_HEADER = "Emberline-Release"  # release 0.1.0 lacks it, and ignores the query parameters that it doesn't know
 KEEP_ALIVE_S = 10  # the longest that a healthy event stream stays silent
 URL_MAX = 65536  # of httpx
 RETRY_FIRST_S = 0.05
@@ -46,13 +43,6 @@ class Failure(Exception):
         return self.problem is not None and self.problem["status"] < 500 and self.problem["status"] not in (408, 429)
 
 
-class Guarded(Exception):
-    """Says that release 0.1.0 has stored a write with its guard.
-
-    The answer's token would have reads wait for the lost writes again. A retry without the guard stores nothing more, and gets a good one.
-    """
-
-
 class Session:
     """Holds the tokens that no later answer has superseded.
 
@@ -81,10 +71,11 @@ class Transport:
         self._lock = threading.Lock()
         self._failed = 0  # counts moves to the next replica
 
-    def call(self, path: str, options: Mapping[str, Any], body: object = None, earlier: Failure | None = None) -> Any:
+    def call(self, path: str, options: Mapping[str, Any], body: object = None) -> Any:
         """Sends a request until a replica answers or refuses it. That is safe, because every write has an id."""
         # With the session as it is by then, a retry would supersede changes that were made after its first copy.
         tokens = list(self._session.tokens) if body else None
+        earlier: Failure | None = None
         silent: set[int] = set()  # the replicas that may have stored the write
         for attempt in itertools.count(1):
             replica = self._failed
@@ -92,12 +83,7 @@ class Transport:
             if silent - {at} and options.get("retry") is not False:
                 options = {**options, "retry": True}
             try:
-                try:
-                    return self._exchange(replica, path, options, body, tokens, guard_for(body, tokens or ()))
-                except Guarded:
-                    silent.add(at)
-                    earlier = Failure("the write is stored, but has yet to be answered")
-                    return self._exchange(replica, path, options, body, tokens, "")
+                return self._exchange(replica, path, options, body, tokens)
             except Failure as failure:
                 if body:
                     if failure.may_be_stored and not isinstance(failure.__cause__, (httpx.ConnectError, httpx.ConnectTimeout)):
@@ -108,16 +94,13 @@ class Transport:
                     raise
             back_off(attempt)
 
-    def _exchange(self, replica: int, path: str, options: Mapping[str, Any], body: object, tokens: list[str] | None, guard: str) -> Any:
-        with self._send(replica, path, options, body=body, tokens=tokens, guard=guard) as response:
+    def _exchange(self, replica: int, path: str, options: Mapping[str, Any], body: object, tokens: list[str] | None) -> Any:
+        with self._send(replica, path, options, body=body, tokens=tokens) as response:
             response.read()
             try:
-                answer = response.json()
+                return response.json()
             except ValueError as error:
                 raise Failure(f"the answer is not JSON: {error}") from error
-            if options.get("urgent") and RELEASE_HEADER not in response.headers and answer.get("state") == "tentative":
-                answer["queued"] = "this replica's release knows no urgent writes"
-            return answer
 
     def stream(
         self, path: str, options: Mapping[str, Any], after: str, on_interrupted: Callable[[Failure], object] | None
@@ -127,9 +110,6 @@ class Transport:
         while True:
             try:
                 with self._send(self._failed, path, options, last_event=after, silence=KEEP_ALIVE_S) as response:
-                    if options.get("changes") and RELEASE_HEADER not in response.headers:  # its silence would pass for no changes
-                        detail = f"this replica's release keeps no changes, or a proxy drops the header {RELEASE_HEADER}"
-                        raise Failure(f"404 {detail}", {"status": 404, "title": "Not Found", "field": "changes", "detail": detail})
                     for message in EventSource(response).iter_sse():
                         after, attempt = message.id or after, 0
                         yield message
@@ -152,7 +132,6 @@ class Transport:
         last_event: str = "",
         silence: float = 0,
         tokens: list[str] | None = None,
-        guard: str = "",
     ) -> Iterator[httpx.Response]:
         """Makes one request within the session. Whatever fails, here or in reading the answer, is a Failure.
 
@@ -162,7 +141,7 @@ class Transport:
         timeout, on_stale = query.pop("timeout", None), query.pop("on_stale", None)
         query |= {"timeout": None if timeout is None else f"{timeout:.3f}s", "stale": on_stale and "ok"}
         sent = self._session.tokens if tokens is None else tuple(tokens)
-        headers = {"Authorization": f"Bearer {self._token}", SESSION_HEADER: ",".join((*sent, guard) if guard else sent), "Last-Event-ID": last_event}
+        headers = {"Authorization": f"Bearer {self._token}", SESSION_HEADER: ",".join(sent), "Last-Event-ID": last_event}
         url, extensions = target_of(self._urls[replica % len(self._urls)] + path, present(query))
         try:
             with self._http.stream(
@@ -174,25 +153,13 @@ class Transport:
                 timeout=self._patience + max(timeout or 0, silence),
             ) as response:
                 problem = None if response.status_code == 200 else read_problem(response)
-                # An answer that shows nothing and stores nothing doesn't replace the tokens. A replica of another cluster can't
-                # read them, and release 0.1.0 hands back one that asks for the log where ours needs only results ahead of it.
+                # An answer that shows nothing and stores nothing doesn't replace the tokens. A replica of another cluster can't read them.
                 refusals = (400, 401, 503) if body is None else (400, 401)
                 if response.status_code not in refusals and path != "/v1/status" and not (problem and problem.get("field") == "path"):
                     answer = response.headers.get(SESSION_HEADER, "")
-                    old = RELEASE_HEADER not in response.headers and not extended(answer)
-                    if old and guard:
-                        if not problem:
-                            raise Guarded
-                        answer = ""
-                    elif old and path == "/v1/session/reset":
-                        answer = after_old_reset(sent, answer)
-                    elif old and any(map(extended, sent)):
-                        if path == "/v1/writes" and not problem and is_pending(response):
-                            answer = after_old_pending(sent, answer)
-                        sent = tuple(token for token in sent if not extended(token))
                     self._session.advance(sent, answer)
                     if answer and tokens is not None:
-                        tokens[:] = [*(token for token in tokens if token not in sent), answer]
+                        tokens[:] = [answer]
                 if on_stale and response.headers.get("Emberline-Stale") == "true":
                     on_stale()
                 if problem:
@@ -212,11 +179,9 @@ class Transport:
             self._failed = max(self._failed, replica + 1)  # concurrent failures move on only once
 
 
-def is_pending(response: httpx.Response) -> bool:
-    try:
-        return bool(json.loads(response.read()).get("outcome") == "pending")
-    except ValueError:
-        return False
+def join_list(items: Iterable[str]) -> str:
+    """Spells a list as a query parameter. A comma or a backslash inside an item gets a backslash in front."""
+    return ",".join(item.replace("\\", "\\\\").replace(",", "\\,") for item in items)
 
 
 def present(fields: Mapping[str, Any]) -> dict[str, Any]:
