@@ -1,6 +1,6 @@
 # A primary of release 0.1.0 lets a snapshot in that a restore has passed over
 
-xvoters-8. **Open in part.** It is what remains of [xvoters-2](bug-a-passed-over-snapshot-won-an-election.md): a machine that runs 0.1.0 is put back to a snapshot that a restore has passed over.
+xvoters-8. **Ended** with the code that let voters run beside release 0.1.0, and its tests; both are at 172bb3d7. It is what remains of [xvoters-2](bug-a-passed-over-snapshot-won-an-election.md): a machine that runs 0.1.0 is put back to a snapshot that a restore has passed over.
 Today's voters no longer answered its poll. But a primary of 0.1.0 gave it a marker, which is all that it needs. After two restores and a wrong clock it was then elected for its later terms, and gave commit numbers out again.
 After one restore it could acknowledge places that it had committed in its own past.
 

@@ -1,6 +1,6 @@
 # A sound voter of release 0.1.0 was taken for one that a restore had passed over
 
-xvoters-10. **Open.** It is the cost of the mends of [xvoters-2](bug-a-passed-over-snapshot-won-an-election.md) and [xvoters-9](bug-a-voter-of-a-release-vouched-for-no-leap.md), which we keep, since a fork is worse.
+xvoters-10. **Ended** with the code that let voters run beside release 0.1.0, and its tests; both are at 172bb3d7. It is the cost of the mends of [xvoters-2](bug-a-passed-over-snapshot-won-an-election.md) and [xvoters-9](bug-a-voter-of-a-release-vouched-for-no-leap.md), which we keep, since a fork is worse.
 Voters are restored for a second time, one of 0.1.0 gets the first entry with the new leap, and they restart before a voter of today has committed that.
 That voter knows only the first leap, and sees a log with a later one, just as it would at a snapshot. It doesn't answer, and if the other is needed, nobody is elected.
 

@@ -12,7 +12,6 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 
 | id | what went wrong |
 |-|-|
-| xvoters-8 | [A primary of release 0.1.0 lets a snapshot in that a restore has passed over](bug-a-primary-of-a-release-lets-a-passed-over-snapshot-in.md) |
 | replay-1 | [The retry of an earlier amend made a later one from another device fail](bug-a-retry-fenced-another-device.md) |
 | replay-2 | [At rules level 1, a retry makes its own session's later amend fail](bug-a-retry-fences-its-own-session-at-level-one.md) |
 | reads-11 | [Events told of an early result 18 s after a waiting client had it](bug-events-told-of-early-results-late.md) |
@@ -21,7 +20,6 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | check-6 | [`keep` didn't hold the answer to a retry at another replica](bug-keep-did-not-hold-a-retry-elsewhere.md) |
 | reads-13 | [A write at a laptop of 0.1.0 makes a session wait for the log](bug-old-laptop-makes-a-session-wait.md) |
 | commit-3 | [While one voter is down, a restart of another stops commits](bug-a-restart-beside-a-dead-voter-stops-commits.md) |
-| upgrade-7 | [Beside a voter of release 0.1.0 that is too old, a restart of another stops commits](bug-an-outgrown-voter-answers-no-poll.md) |
 | backlog-3 | [Camps with one backlog each send all of it](bug-camps-with-one-backlog-each-send-all-of-it.md) |
 | xorder-6 | [An urgent write waits two days for a camp that is gone](bug-an-urgent-write-waits-for-a-camp-that-is-gone.md) |
 | moved-1 | [A laptop that has moved to another camp passes its own earlier writes](bug-a-moved-laptop-passes-its-own-writes.md) |
@@ -34,6 +32,13 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | xreach-8 | [A change can go untold where a crew's writes share no session](bug-a-mark-is-ignored-where-views-disagree.md) |
 | xthief-6 | [A thief's cancel hides a later amend of the crew's](bug-a-thiefs-cancel-hides-a-later-amend.md) |
 | stall-2 | [Two restored voters wait for a commit that the third holds as a proposal](bug-two-restored-voters-wait-for-a-proposal.md) |
+
+### Ended when voters no longer had to run beside release 0.1.0
+
+| id | what went wrong |
+|-|-|
+| xvoters-8 | [A primary of release 0.1.0 lets a snapshot in that a restore has passed over](bug-a-primary-of-a-release-lets-a-passed-over-snapshot-in.md) |
+| upgrade-7 | [Beside a voter of release 0.1.0 that is too old, a restart of another stops commits](bug-an-outgrown-voter-answers-no-poll.md) |
 | xvoters-10 | [A sound voter of release 0.1.0 was taken for one that a restore had passed over](bug-a-sound-voter-of-a-release-was-taken-for-passed-over.md) |
 | xvoters-1 | [A wiped voter holds two of release 0.1.0 back from the commit that it waits for](bug-a-wiped-voter-holds-those-of-a-release-back.md) |
 

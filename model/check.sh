@@ -42,9 +42,6 @@ cases() {
 		fork     LATER_TERM     3      5     -       -        -DRESTORED
 		fork     CATCHING_UP    3      5     -       -        -DRESTORED
 		fork     WITHHOLDING    3      5     -       -        -DRESTORED
-		safe     NOTHING        3      4     -       -        -DRESTORED -DMIXED=1
-		fork     HOLDING_BACK   3      4     -       -        -DRESTORED -DMIXED=1
-		fork     EVERY_VOTER    3      4     -       -        -DRESTORED -DMIXED=1
 		safe     NOTHING        3      2     2       2        -DPASSED_OVER
 		fork     LINEAGE        3      2     2       1        -DPASSED_OVER
 		fork     ASTRAY         3      2     2       1        -DPASSED_OVER

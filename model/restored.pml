@@ -7,7 +7,6 @@
  *
  * Bounds:  VOTERS, TERMS
  *          MARKED (1: no camp is in reach, and only voter 0's mark tells of the commit)
- *          MIXED (1: any voter but 0 may run release 0.1.0, which has none of these rules)
  * Rule:    WITHOUT names the part to leave out.
  */
 
@@ -18,12 +17,7 @@
 #define LATER_TERM     4 /* it starts a new term, unless a leader has confirmed a marker */
 #define CATCHING_UP    5 /* it counts as restored until it has applied an entry of a primary */
 #define WITHHOLDING    6 /* a primary gives entries only to those that have the commit */
-#define HOLDING_BACK   7 /* a voter that abstains answers no poll of release 0.1.0 */
-#define EVERY_VOTER    8 /* beside that release it votes only once every voter has the commit */
 
-#ifndef MIXED
-#define MIXED 0
-#endif
 #ifndef MARKED
 #define MARKED 0
 #endif
@@ -49,19 +43,14 @@ typedef Voter {
 }
 
 Voter voter[VOTERS];
-byte released; /* the voters that run 0.1.0 */
-hidden byte i, top, held;
+hidden byte i, top;
 
 #define me   voter[self]
 #define peer voter[other]
 
 #define COMMITTED(l) (l.role == LEADER && SIZE(l.heard) >= MAJORITY)
 #define WAITS        (me.restored && WITHOUT != ABSTAINING && (!MARKED || self == 0 || WITHOUT != SHARED_MARK))
-#define HAS(v)       voter[(v) % VOTERS].history
-#define ALL_HAVE     (HAS(0) && HAS(1) && HAS(2) && HAS(3) && HAS(4))
-#define MAY_ELECT(c) (!WAITS || me.history && (c.history || WITHOUT == CANDIDATE_TOO) && (!released || ALL_HAVE || WITHOUT == EVERY_VOTER))
-#define LEADS(v, m)  (voter[(v) % VOTERS].role == LEADER && voter[(v) % VOTERS].term == m.term)
-#define LED(m)       (m.role != RECOVERING && (LEADS(0, m) || LEADS(1, m) || LEADS(2, m) || LEADS(3, m) || LEADS(4, m)))
+#define MAY_ELECT(c) (!WAITS || me.history && (c.history || WITHOUT == CANDIDATE_TOO))
 
 inline become(newRole, newTerm) {
 	me.voted = me.voted && me.term == newTerm;
@@ -77,13 +66,9 @@ end:
 	:: d_step { me.role != RECOVERING -> become(RECOVERING, me.term) }
 	:: d_step { me.role == RECOVERING ->
 		top = 0;
-		held = false;
-		for (i : 0 .. VOTERS - 1) {
-			top = (voter[i].term > top -> voter[i].term : top);
-			held = held || IN(released, self) && voter[i].restored && !LED(voter[i]) && !ALL_HAVE && WITHOUT != HOLDING_BACK
-		}
+		for (i : 0 .. VOTERS - 1) { top = (voter[i].term > top -> voter[i].term : top) }
 		if
-		:: !held && (!me.restored || WITHOUT == LATER_TERM) -> become(FOLLOWER, top); me.voted = true
+		:: !me.restored || WITHOUT == LATER_TERM -> become(FOLLOWER, top); me.voted = true
 		:: me.restored && WITHOUT != LATER_TERM && top < TERMS -> become(FOLLOWER, top + 1)
 		:: else
 		fi
@@ -123,7 +108,7 @@ end:
 		me.restored = me.restored && WITHOUT != CATCHING_UP && !(me.last == peer.term && COMMITTED(peer))
 	}
 	:: d_step { peer.role == LEADER && me.role == FOLLOWER && me.term == peer.term &&
-		(me.history || !peer.history || IN(released, other) || WITHOUT == WITHHOLDING) ->
+		(me.history || !peer.history || WITHOUT == WITHHOLDING) ->
 		me.last = peer.term;
 		peer.heard = peer.heard | BIT(self)
 	}
@@ -135,18 +120,12 @@ init {
 	byte a, b, restored;
 	atomic {
 		select (restored : MAJORITY .. VOTERS);
-		for (a : 1 .. VOTERS - 1) {
-			if
-			:: MIXED -> released = released | BIT(a)
-			:: true
-			fi
-		}
 		voter[VOTERS - 1].role = LEADER;
 		voter[VOTERS - 1].heard = BIT(VOTERS - 1);
 		for (a : 0 .. restored - 1) {
 			voter[a].role = RECOVERING;
 			voter[a].heard = 0;
-			voter[a].restored = !IN(released, a)
+			voter[a].restored = true
 		}
 		for (a : 0 .. VOTERS - 1) {
 			run alone(a);

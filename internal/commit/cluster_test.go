@@ -10,8 +10,6 @@ import (
 	"testing"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"emberline/internal/bayou"
 	"emberline/internal/store"
 	"emberline/internal/trust"
@@ -111,8 +109,6 @@ type voter struct {
 
 	epoch              uint64 // of the last roster checked
 	leadTerm, proposed uint64 // the last CSN that it has proposed in that term
-
-	firstRelease bool // like 0.1.0, it never counts as restored or leaps, its reports lack Led, and it knows of no lineage
 
 	marked   bayou.CSN // what its host knows it to have had
 	restored bool      // its host knows that its disk is from a backup
@@ -282,15 +278,6 @@ func (v *voter) cut(lost bool, others ...*voter) {
 }
 
 func (v *voter) Send(to Voter, msg []byte) {
-	if v.firstRelease && msg[0] == kindReport {
-		var r report
-		must(decodeCBOR(msg[1:], &r))
-		r.Led = false
-		msg = append([]byte{kindReport}, encodeCBOR(r)...)
-	}
-	if v.firstRelease && msg[0] == kindAnswer {
-		msg = msg[:1+binary.Size(answer{})]
-	}
 	fmt.Fprint(v.trace, v.now, v.name, to.Name)
 	v.trace.Write(msg)
 	peer := v.voters[slices.IndexFunc(v.voters, func(o *voter) bool { return o.Voter == to })]
@@ -324,43 +311,12 @@ func (v *voter) Offered() (bayou.CSN, string) {
 }
 
 func (v *voter) CommitAt(of Voter) bayou.CSN {
-	if v.firstRelease {
-		return counterMax // it withholds no entries
-	}
 	for _, peer := range v.voters {
 		if peer.Voter == of && v.links[peer.index].live != 0 {
 			return peer.Commit()
 		}
 	}
 	return 0
-}
-
-func (v *voter) RunsFirstRelease(of Voter) bool {
-	return !v.firstRelease && slices.ContainsFunc(v.voters, func(peer *voter) bool { return peer.Voter == of && peer.firstRelease })
-}
-
-// tookAsFirstRelease takes a marker or a snapshot as release 0.1.0 does, without asking whether a restore has passed over either log.
-func (v *voter) tookAsFirstRelease(from *voter, msg []byte) bool {
-	g := v.group
-	switch {
-	case !v.firstRelease:
-	case msg[0] == kindAnswer && g.recovering():
-		a, err := decodeTestimony(msg[1:])
-		if must(err); a.Confirmed && a.Poll.Incarnation == g.recovery.incarnation {
-			g.join(map[uint64]testimony{from.id(): a})
-			return true
-		}
-	case msg[0] == kindRaft && !g.recovering():
-		m := new(pb.Message)
-		_, n := binary.Uvarint(msg[1:])
-		if must(unmarshal(msg[1+n:], m)); m.GetType() == pb.MsgSnap {
-			m.GetSnapshot().ProtoReflect().SetUnknown(nil)
-			must(g.stepFromLeader(m))
-			g.drain()
-			return true
-		}
-	}
-	return false
 }
 
 func (v *voter) Overtaken(bayou.CSN, []byte) {}
@@ -406,9 +362,6 @@ func (v *voter) propose(count uint64) {
 }
 
 func (v *voter) step() {
-	if v.firstRelease {
-		v.group.restoration.pending, v.group.restoration.leaptTo = false, v.group.term
-	}
 	if v.now%simTick == 0 && !v.witnessing {
 		v.group.Tick(v.now)
 	}
@@ -439,7 +392,6 @@ func (v *voter) receive(peer *voter) {
 		switch {
 		case e.msg != nil && v.witnessing:
 			must(v.group.Witness(peer.Voter, e.msg))
-		case e.msg != nil && v.tookAsFirstRelease(peer, e.msg):
 		case e.msg != nil:
 			if err := v.group.Step(peer.Voter, e.msg, v.now); err != nil {
 				v.t.Fatalf("%s at %v: %v", v.name, v.now, err)

@@ -36,7 +36,7 @@ type report struct {
 	Voters      []Voter // of the roster that it has kept; none while that is not durable
 	Empty, Old  bool    // its data folder
 	Settled     bool    // it has been running for reconnectTime, and Commit is durable
-	Led         bool    // it has a primary, or may soon; release 0.1.0 doesn't say
+	Led         bool    // it has a primary, or may soon
 	Commit      bayou.CSN
 	Offered     bayou.CSN // the highest commit of any replica that it has a link to
 	OfferedBy   string

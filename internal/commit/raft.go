@@ -96,12 +96,6 @@ func (g *Group) stepFromLeader(m *pb.Message) error {
 		g.learn(snapshotRoster(snapshot))
 		snapshot.Metadata.ConfState = g.log.confState() // only configure changes that
 	}
-	if g.isFromBlindPrimary(m) {
-		g.ousting.keepTail(m)
-		if i := openMarkerIn(m); i >= 0 {
-			return g.refuseMarker(m, i)
-		}
-	}
 	return g.raft.Step(m)
 }
 
@@ -146,7 +140,7 @@ func (g *Group) route(m *pb.Message) {
 	case g.self.id():
 		must(g.raft.Step(m))
 	default:
-		if g.hideCommit(m); !g.withholds(m) && !g.spares(m) && !g.ousting.mutes(m) && !g.defers(m) {
+		if g.hideCommit(m); !g.withholds(m) {
 			g.send(m.GetTo(), encodeRaft(m, g.roster.Epoch))
 		}
 		if m.GetType() == pb.MsgSnap {
@@ -206,7 +200,7 @@ func (g *Group) diskStalled() bool {
 
 // apply hands committed proposals to the host, up to the first that doesn't fit yet.
 func (g *Group) apply() {
-	for g.applied.Index < g.appliable && !g.awaitsSecondEntry() {
+	for g.applied.Index < g.appliable && !g.log.leapIsNews(g.log.hard.GetCommit()) {
 		e := g.log.entry(g.applied.Index + 1)
 		first, last, proposal := proposalIn(e)
 		if first > g.host.Commit()+1 {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -48,8 +47,6 @@ type restoration struct {
 	leaptTo   uint64     // the term of its last leap, if it has made one since it started or started over
 	leapSaved store.Mark // once this is durable, the disk has that term, and later says that the log's last leap is committed
 
-	besideFirstRelease bool // a voter of that release has been heard since this start
-
 	doubted, doubtedTerm uint64 // the last leader whose log contradicted this one
 
 	ledAt  time.Duration // when it last had a primary, or was still recovering, or was whole
@@ -75,28 +72,7 @@ func (g *Group) mayElect(candidate uint64) bool {
 // gathered reports whether the voters in reach have fetched all that there is to fetch.
 func (g *Group) gathered() bool {
 	allHeard := g.clock.now-g.restoration.ledAt >= gatherAfter+declarationLasts // that are in reach
-	return allHeard && g.gatheringDelay() == "" && len(g.awaited()) == 0
-}
-
-// awaited lists the voters that must take part although they are out of reach. A primary of release 0.1.0 would
-// give its entries to one that lacks the camps' commits, so beside that release all must have them.
-func (g *Group) awaited() []Voter {
-	if !g.restoration.besideFirstRelease {
-		return nil
-	}
-	return slices.DeleteFunc(g.roster.votersBut(g.loss.lost), func(v Voter) bool {
-		_, heard := g.loss.reportOf(v, g.clock.now)
-		return heard
-	})
-}
-
-// holdsBack reports whether a poll from release 0.1.0 must go unanswered for now. That release doesn't abstain when it is
-// restored. But it can't recover without this voter's answer, and meanwhile it fetches like the others.
-// What it reported before its last start doesn't count, since it may have been put back meanwhile.
-func (g *Group) holdsBack(v Voter, p poll) bool {
-	abstains := g.leader == raft.None && g.roster.Votes(g.self) && (g.restoration.pending || g.shortOfMark())
-	r, _ := g.loss.reportOf(v, g.clock.now)
-	return abstains && (!g.mayElect(g.self.id()) || r.Incarnation != p.Incarnation || g.durable < g.restoration.leapSaved)
+	return allHeard && g.gatheringDelay() == ""
 }
 
 const (
@@ -265,8 +241,6 @@ func (g *Group) explainAbstention() string {
 	delay := cmp.Or(g.gatheringDelay(), "they are about to ask")
 	if !g.majorityLacksPrimary() {
 		delay = "they ask once a majority of them is in reach and has no primary"
-	} else if awaited := g.awaited(); len(awaited) > 0 {
-		delay = "beside release 0.1.0 they also wait for " + strings.Join(names(awaited), " and ")
 	}
 	return fmt.Sprintf("This voter was restored or started empty, so it elects no primary until the voters have every commit that a replica in reach has: %s.", delay)
 }

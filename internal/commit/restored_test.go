@@ -2,7 +2,6 @@ package commit
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"emberline/internal/bayou"
-	"emberline/internal/knownbug"
 )
 
 // restoredCluster puts every voter back to a backup of its own age. The marks, if any, lag a little.
@@ -172,83 +170,6 @@ func TestOneVotersMarkHoldsAllTheRestoredOnesBack(t *testing.T) {
 	}
 	c.voters[1].camp = slices.Clone(c.commits)
 	c.settle()
-}
-
-// Release 0.1.0 takes no notice of a restore, but it does fetch the camps' commits when another voter asks.
-func TestOneRestoredVoterHoldsThoseOfTheFirstReleaseBack(t *testing.T) {
-	manyRuns(t)
-	for seed := range uint64(8) {
-		c := restoredCluster(t, 3+2*int(seed%2), seed, false)
-		for _, v := range c.voters[1:] {
-			v.firstRelease = true
-		}
-		late := c.voters[1]
-		late.noFetching = true
-		c.voters[0].camp = slices.Clone(c.commits)
-		c.mustNotCommit()
-		if why := c.voters[0].group.Explain(); !strings.Contains(why, late.Name+" has the commits up to") {
-			t.Errorf("voter-1 says %q", why)
-		}
-		late.noFetching = false
-		c.settle()
-	}
-}
-
-// A primary of release 0.1.0 gives its first entry to a voter that lacks the camp's commits, which could be elected next.
-func TestBesideTheFirstReleaseEveryVoterFetchesTheCampsCommits(t *testing.T) {
-	c, survivor, others := lostMajority(t)
-	survivor.firstRelease, c.proposing = true, false
-	c.await("the floors", func() bool { return !others[0].group.recovering() && !others[1].group.recovering() })
-	restored, late := others[0], others[1]
-	late.cut(true, c.voters...)
-	late.noFetching, survivor.camp = true, slices.Clone(c.commits)
-	c.run(4 * reconnectTime)
-	why := restored.group.Explain()
-	late.cut(false, c.voters...)
-	c.run(time.Second)
-	if _, err := survivor.group.Begin(HandOver, late.Name); err != nil {
-		t.Fatal(err)
-	}
-	c.run(time.Second)
-	c.mustNotCommit()
-	if !strings.Contains(why, late.Name) {
-		t.Errorf("the restored voter says %q", why)
-	}
-	late.noFetching = false
-	c.heal()
-	c.settle()
-}
-
-// The primary dies for good before it has refilled a voter, which then waits for it until it is declared lost.
-func TestBesideTheFirstReleaseARefilledVoterWaitsForNoLostOne(t *testing.T) {
-	manyRuns(t)
-	for seed := range uint64(8) {
-		c := newCluster(t, 3, seed)
-		lost, followers := c.settle()
-		survivor, wiped := followers[0], followers[1]
-		survivor.firstRelease = true
-		wiped.restore(disk{})
-		c.await("its floor", func() bool { return !wiped.group.recovering() })
-		lost.crash()
-		c.run(4 * reconnectTime)
-		wiped.mustAsk(RemoveLost, lost.Name)
-		c.settle()
-	}
-}
-
-// To hold them back must cost no progress while only a minority has forgotten anything.
-func TestRandomFaultsBesideTheFirstRelease(t *testing.T) {
-	manyRuns(t)
-	for seed := range *seeds / 3 {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			runFaults(t, 3+2*int(seed%2), seed, func(suffered *voter) {
-				for _, v := range suffered.voters {
-					v.firstRelease = v.index > int(seed%3)
-				}
-			})
-		})
-	}
 }
 
 // A primary's first entry names no commit, so a log that has it may still lack those from the camp.
@@ -710,24 +631,4 @@ func (c *cluster) commitOneMore() (primary *voter, others []*voter) {
 		v.crash()
 	}
 	return primary, others
-}
-
-// Only one voter has lost its folder, but it can't tell that from a restore of all three, and holds the others back.
-func TestWipedVoterLetsThoseOfTheFirstReleaseCommitWhatItsMarkNames(t *testing.T) {
-	c := newCluster(t, 3, 1)
-	wiped, others := c.commitOneMore()
-	wiped.marked, wiped.disk, wiped.forgetful = bayou.CSN(len(c.commits)), disk{}, true
-	for _, v := range others {
-		v.firstRelease = true
-	}
-	c.heal()
-	var symptom error
-	if c.run(time.Minute); c.primary() == nil {
-		symptom = errors.New(wiped.group.Explain())
-	}
-	knownbug.Stands(t, "xvoters-1", symptom)
-
-	wiped.marked = 0 // which is the remedy that it names
-	wiped.restart()
-	c.settle()
 }

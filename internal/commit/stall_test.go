@@ -49,23 +49,18 @@ func TestRestoredVoterSaysSoUntilTheLogIsOnItsDisk(t *testing.T) {
 
 // No proposal comes to help it along.
 func TestRestoredMemberOfAnIdleGroupStopsNamingAStall(t *testing.T) {
-	for _, firstRelease := range []bool{false, true} {
-		c := newCluster(t, 3, 1)
-		c.enrol("learner").start()
-		c.await("its admission", func() bool { return len(c.roster.Learners) == 1 })
-		c.settle()
-		c.proposing = false
-		for _, v := range c.voters {
-			for _, d := range []disk{v.disk, {}} {
-				for _, o := range c.voters {
-					o.firstRelease = firstRelease && o != v
-				}
-				v.restored = true
-				v.restore(d)
-				c.await("all to name no stall", func() bool {
-					return !slices.ContainsFunc(c.voters, func(o *voter) bool { return o.group.Explain() != "" })
-				})
-			}
+	c := newCluster(t, 3, 1)
+	c.enrol("learner").start()
+	c.await("its admission", func() bool { return len(c.roster.Learners) == 1 })
+	c.settle()
+	c.proposing = false
+	for _, v := range c.voters {
+		for _, d := range []disk{v.disk, {}} {
+			v.restored = true
+			v.restore(d)
+			c.await("all to name no stall", func() bool {
+				return !slices.ContainsFunc(c.voters, func(o *voter) bool { return o.group.Explain() != "" })
+			})
 		}
 	}
 }

@@ -88,8 +88,7 @@ func TestNoFlippedBitChangesTheRoster(t *testing.T) {
 			t.Fatalf("the roster %+v is read as %+v: %v", want, got, err)
 		}
 	}
-	mustDo(t, saveRoster(cfg.KeyDir, cfg.Identity, roster))
-	for _, name := range []string{rosterFile, checkedRosterFile} {
+	flipEachBit := func(name string) {
 		path := filepath.Join(cfg.KeyDir, name)
 		sound, err := os.ReadFile(path)
 		mustDo(t, err)
@@ -106,14 +105,23 @@ func TestNoFlippedBitChangesTheRoster(t *testing.T) {
 		_, err = file.WriteAt(sound, 0)
 		mustDo(t, errors.Join(err, file.Close()))
 	}
+	mustDo(t, saveRoster(cfg.KeyDir, cfg.Identity, roster))
+	flipEachBit(rosterFile)
 
-	// Release 0.1.0 writes only the plain file.
+	// An old home has two files, and the plain one may be the later.
+	bare := func(r commit.Roster) []byte { return append([]byte(cfg.Identity.Cluster), r.Encode()...) }
+	mustDo(t, os.WriteFile(filepath.Join(cfg.KeyDir, rosterFile), bare(roster), 0o600))
+	mustDo(t, os.WriteFile(filepath.Join(cfg.KeyDir, formerRosterFile), withChecksum(bare(roster)), 0o600))
+	flipEachBit(rosterFile)
+	flipEachBit(formerRosterFile)
 	later := commit.Roster{Epoch: 3, Voters: roster.Voters[:1], Removed: []trust.KeyID{roster.Voters[1].Key}}
-	mustDo(t, os.WriteFile(filepath.Join(cfg.KeyDir, rosterFile), append([]byte(cfg.Identity.Cluster), later.Encode()...), 0o600))
+	mustDo(t, os.WriteFile(filepath.Join(cfg.KeyDir, rosterFile), bare(later), 0o600))
 	got, err := cfg.keptRoster()
 	mustDo(t, err)
 	expect(later, got, nil)
-	expect(later, checkedRoster(cfg.KeyDir, cfg.Identity), nil)
+	if file, _ := os.ReadFile(filepath.Join(cfg.KeyDir, rosterFile)); !bytes.Equal(file, withChecksum(bare(later))) {
+		t.Errorf("after a start the file has %x", file)
+	}
 }
 
 // Its mark says nothing here, so the voter knows only from the history itself to ask the camps first.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -19,82 +20,78 @@ import (
 	"emberline/internal/trust"
 )
 
-// rosterFile lies beside a voter's key, and holds the cluster's name and the last roster.
+// rosterFile lies beside a voter's key, and holds the cluster's name, the last roster and a checksum.
 // A data folder may be wiped or come from a backup. This tells the voter whom to ask then.
 const rosterFile = "roster"
 
-// checkedRosterFile holds the same, and then a checksum, for which release 0.1.0 leaves no room in rosterFile.
-const checkedRosterFile = "roster.checked"
+// formerRosterFile had the checksum in homes from before folder format 7, whose rosterFile has none.
+const formerRosterFile = "roster.checked"
 
 func saveRoster(keyDir string, id *trust.Identity, r commit.Roster) error {
-	data := append([]byte(id.Cluster), r.Encode()...)
-	if err := trust.WriteSecret(filepath.Join(keyDir, checkedRosterFile), withChecksum(data)); err != nil {
-		return err
+	err := trust.WriteSecret(filepath.Join(keyDir, rosterFile), withChecksum(append([]byte(id.Cluster), r.Encode()...)))
+	if err == nil {
+		_ = os.Remove(filepath.Join(keyDir, formerRosterFile)) // if it stays, it is not read again
 	}
-	return trust.WriteSecret(filepath.Join(keyDir, rosterFile), data)
+	return err
 }
 
 func withChecksum(data []byte) []byte {
 	return binary.BigEndian.AppendUint32(slices.Clip(data), crc32.ChecksumIEEE(data))
 }
 
-// checkedRoster returns a zero roster if that copy is missing or damaged.
-func checkedRoster(keyDir string, id *trust.Identity) (r commit.Roster) {
-	file, _ := disk.ReadFile(filepath.Join(keyDir, checkedRosterFile))
-	data := file[:max(0, len(file)-crc32.Size)]
-	if encoded, ours := bytes.CutPrefix(data, []byte(id.Cluster)); ours && bytes.Equal(file, withChecksum(data)) {
-		r, _ = commit.DecodeRoster(encoded)
+// withoutChecksum returns nil if the file's checksum is missing or wrong.
+func withoutChecksum(file []byte) []byte {
+	if data := file[:max(0, len(file)-crc32.Size)]; bytes.Equal(file, withChecksum(data)) {
+		return data
 	}
-	return r
+	return nil
 }
 
 // KeptRoster returns the last roster that a voter has saved beside its key, if any.
 func KeptRoster(keyDir string, id *trust.Identity) (commit.Roster, error) {
-	plain, err := plainRoster(keyDir, id)
-	// The plain file is the later one only if release 0.1.0 or an operator has written it. It then
-	// differs in both its epoch and its members, which one flipped bit can't bring about.
-	if checked := checkedRoster(keyDir, id); err == nil && checked.Epoch != 0 && !plain.Follows(checked) {
-		return checked, nil
-	}
-	return plain, err
-}
-
-func plainRoster(keyDir string, id *trust.Identity) (commit.Roster, error) {
 	path := filepath.Join(keyDir, rosterFile)
-	data, err := disk.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return commit.Roster{}, nil
-	} else if err != nil {
+	file, err := disk.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return commit.Roster{}, err
 	}
-	data, ours := bytes.CutPrefix(data, []byte(id.Cluster))
-	if !ours {
-		return commit.Roster{}, fmt.Errorf("%s is damaged or another cluster's; replace it with another voter's", path)
+	decode := func(data []byte) (commit.Roster, error) {
+		encoded, ours := bytes.CutPrefix(data, []byte(id.Cluster))
+		r, err := commit.DecodeRoster(encoded)
+		if !ours || err != nil {
+			return commit.Roster{}, fmt.Errorf("%s is damaged or another cluster's; replace it with another voter's", path)
+		}
+		return r, nil
 	}
-	r, err := commit.DecodeRoster(data)
-	if err != nil {
-		return r, fmt.Errorf("%s is damaged; replace it with another voter's: %w", path, err)
+	if data := withoutChecksum(file); data != nil {
+		return decode(data)
 	}
-	return r, nil
+	var plain commit.Roster
+	if err == nil {
+		if plain, err = decode(file); err != nil {
+			return plain, err
+		}
+	}
+	// Of an old home's two files, the plain one is the later only if it differs in both its epoch
+	// and its members, which one flipped bit can't bring about.
+	former, _ := disk.ReadFile(filepath.Join(keyDir, formerRosterFile))
+	if checked, err := decode(withoutChecksum(former)); err == nil && !plain.Follows(checked) {
+		return checked, nil
+	}
+	return plain, nil
 }
 
-// keptRoster also mends whichever of the two files is behind or damaged.
+// keptRoster also gives the file of an old home its checksum.
 func (c *Config) keptRoster() (commit.Roster, error) {
 	if !c.isVoter() {
 		return commit.Roster{}, nil
 	}
 	r, err := KeptRoster(c.KeyDir, c.Identity)
-	if err != nil {
-		return r, err
-	}
-	plain, _ := plainRoster(c.KeyDir, c.Identity)
-	if !bytes.Equal(plain.Encode(), checkedRoster(c.KeyDir, c.Identity).Encode()) {
-		c.Log.Warn("the two files of the roster differ, so both are written again", "epoch", r.Epoch)
+	if file, _ := disk.ReadFile(filepath.Join(c.KeyDir, rosterFile)); r.Epoch != 0 && withoutChecksum(file) == nil {
 		if err := saveRoster(c.KeyDir, c.Identity, r); err != nil {
 			c.Log.Warn("can't write the roster", "err", err) // the next start will choose as this one has
 		}
 	}
-	return r, nil
+	return r, err
 }
 
 // VoterOf names the holder of an identity as a roster does.

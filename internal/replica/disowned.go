@@ -19,15 +19,11 @@ import (
 //
 // Voters keep no signatures, so they note on whose word they have a write, and pass that on with it.
 
-// hearsayLevel is the rules level from which every voter can check one signature for a run of such writes.
-const hearsayLevel = 2
-
 // A hearing is how some writes have come to a voter: under another's papers, or else on its bare word.
 type hearing struct {
 	stream bayou.Stream
 	under  *bayou.Papers
 	from   state.KeyID
-	lone   bool
 }
 
 // hearingsMax bounds the notes that are at hand. The same ones are made again.
@@ -35,7 +31,6 @@ const hearingsMax = 4096
 
 // noteHearsay gives the writes that have reached a voter the proofs with which it is to keep them.
 func (r *Replica) noteHearsay(from auth.Key, writes []*bayou.Write) {
-	lone := r.db.level() < hearsayLevel
 	// A revoked voter that still has its seat would otherwise cause one start after another, here or at itself.
 	barred := r.db.revocations.Barred()
 	exempt := barred.Signatures(r.Credential.ID) || from.Role == wire.Voter && barred.Signatures(from.ID)
@@ -46,9 +41,9 @@ func (r *Replica) noteHearsay(from auth.Key, writes []*bayou.Write) {
 		case exempt, w.Proof == origin.Proven:
 			w.Proof = nil
 		case w.Proof != nil:
-			w.Proof = r.db.hearsay(hearing{stream: w.Stream, under: w.Proof.Papers, lone: lone})
+			w.Proof = r.db.hearsay(hearing{stream: w.Stream, under: w.Proof.Papers})
 		case from.Role == wire.Voter && !routine:
-			w.Proof = r.db.hearsay(hearing{stream: w.Stream, from: from.ID, lone: lone})
+			w.Proof = r.db.hearsay(hearing{stream: w.Stream, from: from.ID})
 		}
 	}
 }
@@ -62,10 +57,7 @@ func (db *database) hearsay(h hearing) *bayou.Proof {
 		if h.under != nil {
 			sources = db.Proofs.Vouchers(h.under)
 		}
-		papers := db.Proofs.Vouch(h.stream, sources[:min(len(sources), origin.SourcesMax)]...)
-		if db.hearings[h] = bayou.Hearsay(papers); h.lone {
-			db.hearings[h] = bayou.LoneHearsay(papers)
-		}
+		db.hearings[h] = bayou.Hearsay(db.Proofs.Vouch(h.stream, sources[:min(len(sources), origin.SourcesMax)]...))
 	}
 	return db.hearings[h]
 }

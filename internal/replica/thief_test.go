@@ -194,14 +194,12 @@ func TestNewPrimaryDraftsNothingThatARevokedVoterHasGivenIt(t *testing.T) {
 	}
 }
 
-// It will pass the write on under a signature that release 0.1.0 can check.
-func TestAtLevelOneAVoterKeepsOnWhoseWordItHasAWrite(t *testing.T) {
+func TestAVoterKeepsOnWhoseWordItHasAWrite(t *testing.T) {
 	g := install(t, wire.Member{Name: self.Name, Site: self.Site, Role: wire.Voter}, self.Name, "b", "c")
-	g.cfg.FirstLevel = 1
 	g.switchOn()
 	forged := bayou.Name{Stream: 7, Seq: 1}
 	g.say(g.hear(stolenVoter, wire.Status{Hops: topology.NoRoute}), wire.Writes{{Name: forged, ID: "forged:1", Body: cancelBody}})
-	if w := g.db.log.Find(forged); !w.IsLoneHearsay() || !slices.Contains(g.Proofs.Vouchers(w.Proof.Papers), keyOf(stolenVoter.Name)) {
+	if w := g.db.log.Find(forged); !w.IsHearsay() || !slices.Contains(g.Proofs.Vouchers(w.Proof.Papers), keyOf(stolenVoter.Name)) {
 		t.Errorf("a voter that is cut off has a stolen voter's write under %+v", w.Proof)
 	}
 }

@@ -213,9 +213,9 @@ func TestStalledVoterNamesThoseThatTakeNoPart(t *testing.T) {
 	low.step(Low)
 	old.step(Low) // which is all that the others see of a release that has been outgrown
 	n.run(3 * time.Second)
-	primary.links.toVoter(old.members.asVoter()).build = release.Build{Name: "0.1.0", Level: 1}
+	primary.links.toVoter(old.members.asVoter()).build = release.Build{Name: "0.0.7", Level: 1}
 	why := primary.report().Status().Stalled
-	if !strings.Contains(why, low.name+" is low on disk") || !strings.Contains(why, old.name+" runs release 0.1.0, which is too old") {
+	if !strings.Contains(why, low.name+" is low on disk") || !strings.Contains(why, old.name+" runs release 0.0.7, which is too old") {
 		t.Errorf("the status says %q", why)
 	}
 }
@@ -323,23 +323,6 @@ func TestVoterRestartsWhileAnotherIsDown(t *testing.T) {
 	knownbug.Stands(t, "commit-3", symptom)
 	n.start(dead)
 	n.mustCommit(primary, "e41:3")
-}
-
-// Release 0.1.0 keeps its links once it is outgrown, but drops all the group's messages, polls too.
-func TestVoterRestartsBesideAnOutgrownOneOfTheFirstRelease(t *testing.T) {
-	n := founded(t, threeVoters)
-	restarted, old, other := n.roles()
-	old.step(Low)
-	old.withheld = []string{"group"}
-	n.crash(restarted)
-	n.start(restarted)
-	var symptom error
-	if !n.commits(other, "e41:1", time.Minute) {
-		symptom = errors.New("two of three voters run today's release, and nothing commits for a minute")
-	}
-	knownbug.Stands(t, "upgrade-7", symptom)
-	old.withheld = nil // as a later release does
-	n.mustCommit(other, "e41:2")
 }
 
 // withACommitThatOnlyACampKnowsOf has the primary die between committing a write and telling its follower so. It returns the write's hash.
