@@ -33,8 +33,10 @@ func BenchmarkDecodeBatch(b *testing.B) {
 	wr := writer{identity: must(newCluster(b).authority.Enrol("laptop", trust.Laptop))}
 	c := &call{caller: trust.Caller{Name: "tester", Rights: trust.Crew}}
 	for b.Loop() {
-		var in intake
-		err := newBody(strings.NewReader(text)).batch(func(w *client.Write) *client.Problem { return wr.take(c, &in, w) })
+		err := newBody(strings.NewReader(text)).batch(func(w *client.Write) *client.Problem {
+			_, p := wr.convert(c, w)
+			return p
+		})
 		if err != nil {
 			b.Fatal(err)
 		}

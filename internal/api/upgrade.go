@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -88,8 +87,8 @@ func (o *operator) upgrade(c *call) (any, error) {
 	if c.query.err != nil {
 		return nil, c.query.err
 	}
-	id := cmp.Or(c.query.text(upgradeIDParam), newIDSeries(c.caller.Name).next())
-	if p := fieldProblem(booking.ValidateID(id)); p != nil {
+	id := c.query.text(upgradeIDParam)
+	if p := fieldProblem(booking.ValidateID(id)); id != "" && p != nil {
 		return nil, p
 	}
 	plan, err := o.planUpgrade(c)
@@ -105,13 +104,14 @@ func (o *operator) upgrade(c *call) (any, error) {
 	}
 	o.log.Info("a higher rules level was asked for", "by", c.caller.Name, "level", plan.To)
 	request := booking.Request{Op: booking.Upgrade, Level: release.Level(plan.To), By: o.identity.Author(c.caller)}
-	sub := replica.Submission{ID: id, Body: request.Encode(), Token: c.bearer}
-	results, err := o.node.Submit(c.r.Context(), new(replica.Session), []replica.Submission{sub}, c.query.timeout)
+	results, err := o.node.Submit(c.r.Context(), &replica.WriteCall{
+		Writes: []replica.Write{{ID: id, Request: &request}}, Token: c.bearer, Session: new(replica.Session), Wait: c.query.timeout,
+	})
 	switch {
 	case err != nil:
 		return nil, err
 	case results[0].Commit == 0:
-		return nil, problem(http.StatusServiceUnavailable, "", "the upgrade is write "+sub.ID+", which will take effect once there is a primary to commit it",
+		return nil, problem(http.StatusServiceUnavailable, "", "the upgrade is write "+results[0].ID+", which will take effect once there is a primary to commit it",
 			"roll no voter back, and watch the level in /v1/status")
 	case results[0].Outcome != state.Applied:
 		return nil, problem(http.StatusConflict, "", "the primary rejected the upgrade: "+results[0].Reason, "nothing has changed")

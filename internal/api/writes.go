@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"strings"
-	"time"
 
 	"emberline/client"
 	"emberline/internal/booking"
@@ -14,49 +13,26 @@ import (
 	"emberline/internal/trust"
 )
 
-// A writer serves the routes that accept a client's writes.
+// A writer serves the routes that accept a client's writes. It only converts: replica.Service.Advance decides the answer.
 type writer struct {
 	node     *node.Node
 	identity *trust.Identity
 	tokens   tokenCodec
-	ids      seriesByName
-}
-
-// An intake is the writes of one request, on their way to the node.
-type intake struct {
-	batch   bool
-	subs    []replica.Submission
-	changes []change // only a crew's
-	unnamed []int    // the writes that came without an id
-}
-
-// blame says which write a problem is about.
-func (in *intake) blame(index int, p *client.Problem) *client.Problem {
-	if in.batch {
-		return within(element("writes", index), p)
-	}
-	return p
 }
 
 func (wr *writer) postWrite(c *call) (any, error) {
-	var w client.Write
-	if err := newBody(c.r.Body).only(&w); err != nil {
+	var sent client.Write
+	if err := newBody(c.r.Body).only(&sent); err != nil {
 		return nil, err
 	}
-	var in intake
-	if p := wr.take(c, &in, &w); p != nil {
+	w, p := wr.convert(c, &sent)
+	if p != nil {
 		p.Field = cmp.Or(p.Field, "body")
 		return nil, p
 	}
-	if in.subs[0].Urgent = c.query.flag(urgentParam); c.query.err != nil {
-		return nil, c.query.err
-	}
-	if token := strings.Join(c.r.Header.Values(client.FirstSessionHeader), ","); token != "" {
-		if first, err := wr.tokens.decode(token); err == nil { // no token stops a booking
-			in.subs[0].First = &first
-		}
-	}
-	results, err := wr.submit(c, &in)
+	call := wr.callOf(c, []replica.Write{w})
+	call.Urgent = c.query.flag(urgentParam)
+	results, err := wr.submit(c, call, func(_ int, p *client.Problem) *client.Problem { return p })
 	if err != nil {
 		return nil, err
 	}
@@ -64,80 +40,80 @@ func (wr *writer) postWrite(c *call) (any, error) {
 }
 
 func (wr *writer) postBatch(c *call) (any, error) {
-	in := intake{batch: true}
-	err := newBody(c.r.Body).batch(func(w *client.Write) *client.Problem { return wr.take(c, &in, w) })
-	if err != nil || len(in.subs) == 0 {
+	var writes []replica.Write
+	err := newBody(c.r.Body).batch(func(sent *client.Write) *client.Problem {
+		w, p := wr.convert(c, sent)
+		writes = append(writes, w)
+		return p
+	})
+	if err != nil || len(writes) == 0 {
 		return &client.Results{}, err
 	}
-	results, err := wr.submit(c, &in)
+	results, err := wr.submit(c, wr.callOf(c, writes), func(i int, p *client.Problem) *client.Problem { return within(element("writes", i), p) })
 	return &client.Results{Results: results}, err
 }
 
-// take checks a write's form and the caller's rights, and adds it to the intake.
-func (wr *writer) take(c *call, in *intake, w *client.Write) *client.Problem {
-	if w.ID == "" {
-		in.unnamed = append(in.unnamed, len(in.subs))
-	} else if p := fieldProblem(booking.ValidateID(w.ID)); p != nil {
-		return p
+// convert checks a write's form and the caller's rights.
+func (wr *writer) convert(c *call, sent *client.Write) (w replica.Write, p *client.Problem) {
+	if w.ID, w.Ticket = sent.ID, sent.Ticket; w.ID != "" {
+		if p := fieldProblem(booking.ValidateID(w.ID)); p != nil {
+			return w, p
+		}
 	}
-	request, p := requestOf(w, wr.identity.Author(c.caller))
-	if p != nil {
-		return p
+	if w.Request, p = requestOf(sent, wr.identity.Author(c.caller)); p != nil {
+		return w, p
 	}
-	if request.Op == booking.Upgrade {
-		return invalid("upgrade", "can't be sent as a write", "POST /v1/upgrade at a voter, which first checks the other voters")
+	switch needed, field := w.Request.LeastRights(); {
+	case w.Request.Op == booking.Upgrade:
+		return w, invalid("upgrade", "can't be sent as a write", "POST /v1/upgrade at a voter, which first checks the other voters")
+	case w.Request.Op == booking.SwitchHold:
+		return w, invalid("switch_hold", "is for the primary alone", "send put_hold, with the when that you want")
+	case c.caller.Rights < needed:
+		return w, forbidden(field, needed)
 	}
-	if request.Op == booking.SwitchHold {
-		return invalid("switch_hold", "is for the primary alone", "send put_hold, with the when that you want")
-	}
-	if needed, field := request.LeastRights(); c.caller.Rights < needed {
-		return forbidden(field, needed)
-	}
-	if request.Booking != "" && c.caller.Rights < trust.Dispatcher {
-		in.changes = append(in.changes, change{index: len(in.subs), op: request.Op, booking: request.Booking})
-	}
-	in.subs = append(in.subs, replica.Submission{ID: w.ID, Body: request.Encode(), Token: c.bearer, StaleOK: c.query.staleOK})
-	return nil
+	return w, nil
 }
 
-func (wr *writer) submit(c *call, in *intake) ([]client.Result, error) {
-	retry := c.query.flag(retryParam)
+// callOf reads what the request says about all its writes.
+func (wr *writer) callOf(c *call, writes []replica.Write) *replica.WriteCall {
+	call := &replica.WriteCall{
+		Writes: writes, Token: c.bearer, Session: &c.session, Garbled: c.garbled,
+		Retry: c.query.flag(retryParam), StaleOK: c.query.staleOK,
+	}
+	if c.query.wait {
+		call.Wait = c.query.timeout
+	}
+	if token := strings.Join(c.r.Header.Values(client.FirstSessionHeader), ","); token != "" {
+		if first, err := wr.tokens.decode(token); err == nil {
+			call.First = &first
+		} else { // no token stops a booking
+			call.Garbled = true
+		}
+	}
+	return call
+}
+
+// submit words a refusal through blame, which says which write it is about.
+func (wr *writer) submit(c *call, call *replica.WriteCall, blame func(int, *client.Problem) *client.Problem) ([]client.Result, error) {
 	if c.query.err != nil {
 		return nil, c.query.err
 	}
-	if err := wr.checkOwners(c, in); err != nil {
-		return nil, err
-	}
-	var patience time.Duration
-	if c.query.wait {
-		patience = c.query.timeout
-	}
-	sent := c.session.Clone()
-	// A write may be answered from a view that catches up with the session only afterwards.
-	c.stale = c.query.staleOK && wr.node.Reach().Ready && !serves(wr.node, sent, replica.Tentative)
-	for i := range in.subs {
-		in.subs[i].Unanswered = retry
-		in.subs[i].MayRepeat = retry || c.stale || c.garbled || c.r.Header.Get(client.FirstSessionHeader) != ""
-	}
-	accepted, err := wr.submitNamed(c, in, patience)
+	answers, err := wr.node.Submit(c.r.Context(), call)
+	c.stale = call.Stale()
 	if conflict, ok := errors.AsType[*replica.ConflictError](err); ok && conflict.Foreign {
-		return nil, in.blame(conflict.Index, problem(http.StatusConflict, "id", "the CLIENT of "+quote(conflict.ID)+" is another name's",
+		return nil, blame(conflict.Index, problem(http.StatusConflict, "id", "the CLIENT of "+quote(conflict.ID)+" is another name's",
 			"give each name a CLIENT of its own; for the command line, run reset-session"))
 	} else if ok {
-		return nil, in.blame(conflict.Index, problem(http.StatusConflict, "id", "a different write has the id "+quote(conflict.ID),
+		return nil, blame(conflict.Index, problem(http.StatusConflict, "id", "a different write has the id "+quote(conflict.ID),
 			"give this write a new id; to change a booking, amend it"))
 	}
-	if err != nil {
-		return nil, err
+	if foreign, ok := errors.AsType[*replica.NotOwnerError](err); ok {
+		return nil, blame(foreign.Index, problem(http.StatusForbidden, call.Writes[foreign.Index].Request.Op.String()+".booking",
+			quote(foreign.Booking)+" does not belong to "+c.caller.Name, "ask its owner, or a dispatcher"))
 	}
-	if c.query.staleOK {
-		wr.predict(c, sent, in.subs, accepted)
+	results := make([]client.Result, len(answers))
+	for i := range answers {
+		results[i] = resultOf(&answers[i])
 	}
-	results := make([]client.Result, len(accepted))
-	for i := range accepted {
-		if results[i] = resultOf(&accepted[i]); c.stale {
-			results[i].CoveredBy = "" // an earlier copy may have a cover here, but the session may have another copy elsewhere
-		}
-	}
-	return results, nil
+	return results, err
 }

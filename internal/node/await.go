@@ -2,54 +2,10 @@ package node
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"time"
 
 	"emberline/internal/replica"
 )
-
-// awaitFinal makes results final as their writes commit, and fails if not all have by the deadline.
-func (sh *shell) awaitFinal(ctx context.Context, deadline time.Time, s *replica.Session, ticket *replica.Ticket, results []replica.Result) error {
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	for first := 0; first < len(results); first += recordsPerCall {
-		// New writes commit in the order of the batch, so one wait usually does for all.
-		for last := min(first+recordsPerCall, len(results)) - 1; last >= first; last-- {
-			if results[last].Settled() {
-				continue
-			}
-			if err := sh.awaitCommit(ctx, results[last].ID, ticket.Lost(last)); err != nil {
-				return err
-			}
-			if err := sh.whenCaughtUp(ctx, func(sv *replica.Service) error { return lookUpFinal(sv, s, ticket, results[:last+1], first) }); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// errNotFinal stands for a write whose ID has committed for a different one.
-var errNotFinal = &replica.BehindError{Missing: "this write's commit"}
-
-// lookUpFinal replaces those of results[first:] that have become final, and fails unless the last has.
-func lookUpFinal(sv *replica.Service, s *replica.Session, ticket *replica.Ticket, results []replica.Result, first int) error {
-	for i := first; i < len(results); i++ {
-		if results[i].Settled() {
-			continue
-		}
-		if result, err := sv.FinalResult(s, ticket, i); err == nil {
-			results[i] = result
-		} else if !errors.Is(err, replica.ErrUnknown) {
-			return err
-		}
-	}
-	if !results[len(results)-1].Settled() {
-		return errNotFinal
-	}
-	return nil
-}
 
 // AwaitCommit waits until a write with this ID is served as committed to a name; see ResultFor.
 func (n *Node) AwaitCommit(ctx context.Context, id, by string) error {

@@ -556,13 +556,13 @@ func (r *powerRig) submit(home string, requests ...booking.Request) {
 	mustDo(r.t, err)
 	bearer, err := id.Verify(string(token))
 	mustDo(r.t, err)
-	subs := make([]replica.Submission, len(requests))
+	subs := make([]replica.Write, len(requests))
 	for i, request := range requests {
 		request.By = id.Author(bearer)
-		subs[i] = replica.Submission{ID: fmt.Sprintf("w-%x-%d", time.Now().UnixNano(), i), Body: request.Encode(), Token: string(token)}
+		subs[i] = replica.Write{ID: fmt.Sprintf("w-%x-%d", time.Now().UnixNano(), i), Request: &request}
 	}
 	r.await("room on the disk", func() bool {
-		_, err := r.nodes[home].Submit(r.ctx, new(replica.Session), subs, 0)
+		_, err := r.nodes[home].Submit(r.ctx, &replica.WriteCall{Writes: subs, Token: string(token), Session: new(replica.Session)})
 		if !errors.Is(err, replica.ErrDiskFull) {
 			mustDo(r.t, err)
 		}

@@ -15,11 +15,11 @@ import (
 func TestRetriesOfOldWritesHoldNobodyUp(t *testing.T) {
 	n, _, history := startLoneVoter(t)
 	cancel := booking.Request{Op: booking.Cancel, Booking: "e40:1"}
-	old := make([]replica.Submission, 4*bayou.BlockEntriesMax)
+	old := make([]replica.Write, 4*bayou.BlockEntriesMax)
 	for i := range old {
-		old[i] = replica.Submission{ID: fmt.Sprint("e42:", i), Body: cancel.Encode()}
+		old[i] = replica.Write{ID: fmt.Sprint("e42:", i), Request: &cancel}
 	}
-	first, err := n.Submit(t.Context(), new(replica.Session), old, time.Hour)
+	first, err := n.Submit(t.Context(), &replica.WriteCall{Writes: old, Session: new(replica.Session), Wait: time.Hour})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -29,7 +29,7 @@ func TestRetriesOfOldWritesHoldNobodyUp(t *testing.T) {
 	}
 
 	picks := rand.New(rand.NewPCG(1, 1)).Perm(len(old))[:1000]
-	var again []replica.Submission
+	var again []replica.Write
 	for _, i := range picks {
 		again = append(again, old[i])
 	}
@@ -45,7 +45,7 @@ func TestRetriesOfOldWritesHoldNobodyUp(t *testing.T) {
 			history.onRead.Store(nil)
 		}
 	}))
-	results, err := n.Submit(t.Context(), new(replica.Session), again, 0)
+	results, err := n.Submit(t.Context(), &replica.WriteCall{Writes: again, Session: new(replica.Session)})
 	if history.onRead.Store(nil); err != nil || reads == 0 || reads > len(again)/10 {
 		t.Fatalf("%d retries took %d reads, and gave %v", len(again), reads, err)
 	}

@@ -27,7 +27,7 @@ func startOverDuringAWait(t *testing.T, authority *trust.Authority, n *Node, r b
 	answered := make(chan error, 1)
 	go func() {
 		var err error
-		results, err = n.Submit(t.Context(), new(replica.Session), []replica.Submission{{ID: "a:1", Body: r.Encode(), Token: token}}, 5*time.Second)
+		results, err = n.Submit(t.Context(), &replica.WriteCall{Writes: []replica.Write{{ID: "a:1", Request: &r}}, Token: token, Session: new(replica.Session), Wait: 5 * time.Second})
 		answered <- err
 	}()
 	sh := n.shell.Load()
@@ -85,7 +85,7 @@ func laptopWithAHeldSync(ctx context.Context, t *testing.T, s *replica.Session) 
 	token := must(authority.Token("e41", trust.Crew, time.Now().Add(time.Hour)))
 	cancel := booking.Request{Op: booking.Cancel, Booking: "e40:1", By: cfg.Identity.Author(must(cfg.Identity.Verify(token)))}
 	go func() {
-		_, err := n.Submit(ctx, s, []replica.Submission{{ID: "a:1", Body: cancel.Encode(), Token: token}}, 0)
+		_, err := n.Submit(ctx, &replica.WriteCall{Writes: []replica.Write{{ID: "a:1", Request: &cancel}}, Token: token, Session: s})
 		answered <- err
 	}()
 	for n.Status().Tentative == 0 {

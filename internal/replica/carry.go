@@ -195,16 +195,15 @@ func (c Courier) lacking(upTo bayou.CSN) error {
 	return fmt.Errorf("%s; read the earlier file first, or have one written with --after %d", missing, c.db.head())
 }
 
-// EndDelivery returns a ticket for all that the file brought. It is an error if the file
+// EndDelivery returns the point at which the disk has all that the file brought. It is an error if the file
 // stated commits that it did not bring.
-func (c Courier) EndDelivery(d *Delivery) (*Ticket, error) {
+func (c Courier) EndDelivery(d *Delivery) (SyncPoint, error) {
 	if c.db.head() < d.Stated {
-		return nil, fmt.Errorf("%w: %w", ErrCarry, c.lacking(d.Stated))
+		return SyncPoint{}, fmt.Errorf("%w: %w", ErrCarry, c.lacking(d.Stated))
 	}
-	ticket := &Ticket{tail: c.Tail.Mark(), history: c.History.Mark()}
-	c.db.flush.tail.want(ticket.tail)
-	c.db.flush.history.want(ticket.history)
-	return ticket, nil
+	point := SyncPoint{tail: c.Tail.Mark(), history: c.History.Mark()}
+	c.db.flush.want(point)
+	return point, nil
 }
 
 // Awaiting counts the file's writes that are not yet committed here, and reports whether

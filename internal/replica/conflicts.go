@@ -41,9 +41,9 @@ func (f *conflictFeed) find(n bayou.Name) bayou.CSN {
 	return 0
 }
 
-// Lost returns a function that reports whether the ticket's ith write has committed as a conflict. It
+// lost returns a function that reports whether the ticket's ith write has committed as a conflict. It
 // may be called at every commit, so it looks at no block twice.
-func (t *Ticket) Lost(i int) func() bool {
+func (t *acceptance) lost(i int) func() bool {
 	f := t.conflicts
 	return func() bool {
 		for ; f.commits[t.copies[i]] == 0; f = f.next {

@@ -48,7 +48,7 @@ func TestWriteUnderAMuchContestedIDGetsItsOwnFinalResult(t *testing.T) {
 		must(log.Receive(bayou.NewPeer(), []*bayou.Write{g.db.log.FindTentative(id)}))
 		commitAll()
 		g.run()
-		if got := must(g.service.FinalResult(new(Session), ticket, 0)); got.Pending || got.Outcome != c.outcome || got.Commit != c.commit {
+		if got := must(g.service.finalResult(new(Session), ticket, 0)); got.Pending || got.Outcome != c.outcome || got.Commit != c.commit {
 			t.Errorf("%s: got %+v, want %v at %d", name, got, c.outcome, c.commit)
 		}
 	}

@@ -72,3 +72,16 @@ func (f *flusher) pace(now, committedAt time.Duration, tail *store.Tail, history
 		f.tail.want(tail.Mark())
 	}
 }
+
+// A SyncPoint is a place in each of the two stores. The zero value is their beginning.
+type SyncPoint struct{ tail, history store.Mark }
+
+func (f *flusher) want(p SyncPoint) {
+	f.tail.want(p.tail)
+	f.history.want(p.history)
+}
+
+// Durable reports whether all up to a point would survive a crash.
+func (sv *Service) Durable(p SyncPoint) bool {
+	return sv.db.flush.tail.saved >= p.tail && sv.db.flush.history.saved >= p.history
+}

@@ -34,7 +34,7 @@ type offers struct {
 	unshown  []uint32 // as in the session
 }
 
-func (sv *Service) offersFor(s *Session, subs []Submission) offers {
+func (sv *Service) offersFor(s *Session, subs []submission) offers {
 	return offers{
 		sv: sv, open: sv.canOffer(s, subs[0].StaleOK), spare: offerWorkBase + offerWorkEach*len(subs),
 		reach: sv.steward.reach(), mayCover: sv.mayCover(s, subs[0]), vouchers: s.Vouchers, unshown: s.Unshown,
@@ -44,7 +44,7 @@ func (sv *Service) offersFor(s *Session, subs []Submission) offers {
 
 // mayCover reports whether the view has all that the client is known to have sent. A token doesn't say which ids those
 // writes had. Nor does it name them once they have committed, so any commit that it has seen may be an earlier copy.
-func (sv *Service) mayCover(s *Session, sub Submission) bool {
+func (sv *Service) mayCover(s *Session, sub submission) bool {
 	unseen := func(n bayou.Name) bool { return !sv.db.view.Has(n) }
 	return !sub.MayRepeat && (!sub.StaleOK || sv.canOffer(s, false)) && !slices.ContainsFunc(s.GivenUp, unseen)
 }
@@ -62,7 +62,7 @@ func (sv *Service) canOffer(s *Session, staleOK bool) bool {
 
 // Replaying reports whether a write had better wait a moment: it would be answered as pending
 // now, and a replay will soon mend that.
-func (sv *Service) Replaying(s *Session) bool {
+func (sv *Service) replaying(s *Session) bool {
 	if !sv.holds(s) || sv.canOffer(s, false) {
 		return false
 	}
@@ -72,9 +72,6 @@ func (sv *Service) Replaying(s *Session) bool {
 	}
 	return sv.soon(s) && sv.db.view.Busy()
 }
-
-// Lacks reports whether a write would be answered as pending because the replica is behind its session.
-func (sv *Service) Lacks(s *Session) bool { return !sv.holds(s) }
 
 // withholds reports whether a write asks to keep its answer, and the session knows of a copy that may record none.
 // A copy that was sent with a voucher records the covered answer.
@@ -91,7 +88,7 @@ func (o *offers) turnedAway(id, body string) bool {
 	if receipt, _ := o.sv.db.log.ReceiptOf(id); receipt != nil && first != nil && booking.AuthorOf(first.Body).Name == booking.AuthorOf(body).Name {
 		return true
 	}
-	return o.sv.isForeign(Submission{ID: id, Body: body})
+	return o.sv.isForeign(submission{ID: id, Body: body})
 }
 
 // takesBack reports whether a retry had better be pending than have the answer that its body now records. Its first copy
@@ -202,7 +199,7 @@ func (o *offers) accept(name bayou.Name, id, body string, accept func(body strin
 }
 
 // preview returns the tentative result that a write has or would get, if any.
-func (o *offers) preview(sub Submission) (result string) {
+func (o *offers) preview(sub submission) (result string) {
 	db := o.sv.db
 	if first, taken := db.view.Tentative().Lookup(sub.ID); !taken {
 		w := &bayou.Write{ID: sub.ID, Body: booking.Accepted(booking.WithHints(sub.Body, db.level()), o.sv.Self.Site, nil)}
@@ -224,4 +221,4 @@ func (o *offers) preview(sub Submission) (result string) {
 func (r *Result) NeedsRecord() bool { return r.Commit == 0 && !r.Pending && r.Outcome != state.Applied }
 
 // Answered reports whether the ith write was answered as it was accepted.
-func (t *Ticket) Answered(i int) bool { return t.answers[i].ID != "" }
+func (t *acceptance) Answered(i int) bool { return t.answers[i].ID != "" }

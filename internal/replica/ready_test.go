@@ -170,7 +170,7 @@ func TestAcknowledgementAwaitsTheFirstReplayOfAShortBacklogOnly(t *testing.T) {
 	for writes, want := range map[int]bool{firstReplayAwaitedMax - 1: true, firstReplayAwaitedMax: false} {
 		g := startedWithBacklog(t, writes)
 		var s Session
-		results, soon, err := g.service.Results(&s, g.submit(&s, Submission{ID: "fresh", Body: cancelBody}))
+		results, soon, err := g.service.results(&s, g.submit(&s, Submission{ID: "fresh", Body: cancelBody}))
 		if g.must(err); !results[0].Pending || soon != want {
 			t.Errorf("behind %d writes: the result is %+v, and soon is %v", writes, results[0], soon)
 		}

@@ -150,7 +150,7 @@ func TestAWriteThatLosesItsIDToAnotherNameIsNotLeftPending(t *testing.T) {
 	ticket := g.submit(new(Session), Submission{ID: first.ID, Body: body})
 	g.say(g.greeted(server), wire.Commits{Block: someLog.span(0, 0)})
 	g.run()
-	if got := must(g.service.FinalResult(new(Session), ticket, 0)); got.Outcome != state.Conflict {
+	if got := must(g.service.finalResult(new(Session), ticket, 0)); got.Outcome != state.Conflict {
 		t.Errorf("it is answered %+v", got)
 	}
 }
@@ -207,7 +207,7 @@ func TestTheSessionHasARetrysFinalAnswer(t *testing.T) {
 	g.catchUp()
 	g.work()
 	var results []Result
-	if g.call(func() { results, _, _ = g.service.Results(s, ticket) }); results[0].Commit == 0 || s.Commit < results[0].Commit {
+	if g.call(func() { results, _, _ = g.service.results(s, ticket) }); results[0].Commit == 0 || s.Commit < results[0].Commit {
 		t.Errorf("the answer is %+v, and the session %+v", results[0], s)
 	}
 }

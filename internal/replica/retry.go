@@ -31,7 +31,7 @@ type priorCopy struct {
 }
 
 // priorCopies looks up the IDs of a batch, which may also repeat one of its own.
-func (sv *Service) priorCopies(subs []Submission) ([]priorCopy, error) {
+func (sv *Service) priorCopies(subs []submission) ([]priorCopy, error) {
 	known := make([]priorCopy, len(subs))
 	inBatch := make(map[string]int, len(subs))
 	for i, sub := range subs {
@@ -56,11 +56,11 @@ func (sv *Service) priorCopies(subs []Submission) ([]priorCopy, error) {
 }
 
 // isForeign reports whether the CLIENT of a submission is another name's. One that says so itself needs no level.
-func (sv *Service) isForeign(sub Submission) bool {
+func (sv *Service) isForeign(sub submission) bool {
 	return sv.db.rules.Squats(&bayou.Write{ID: sub.ID, Body: sub.Body}) || sv.db.rules.IsForeign(sv.db.log.Tables(), sub.ID, sub.Body)
 }
 
-func (sv *Service) priorCopy(sub Submission) (prior priorCopy, err error) {
+func (sv *Service) priorCopy(sub submission) (prior priorCopy, err error) {
 	if k, ok := sv.db.log.Tables().Lookup(sub.ID); ok {
 		prior.commit = bayou.CSN(k.Commit)
 		e, kept, err := sv.firstCopy(prior.commit, sub.ID)
@@ -119,7 +119,7 @@ func (p past) Result(c bayou.CSN) (string, error) {
 
 // resultOf returns the result of a ticket's ith write. That is its ID's, unless a different
 // write, which this replica had not seen or couldn't tell from it, has come first under that ID.
-func (sv *Service) resultOf(reader state.Reader, ticket *Ticket, i int) (Result, error) {
+func (sv *Service) resultOf(reader state.Reader, ticket *acceptance, i int) (Result, error) {
 	sub, own := ticket.subs[i], ticket.copies[i]
 	rec, err := sv.record(reader, sub.ID)
 	if rec.NeedsRecord() && ticket.answers[i].Unshown {

@@ -18,11 +18,11 @@ func through(via byte, r booking.Request) Submission {
 }
 
 // acknowledged returns the answer to a ticket's write, and what its copy says that it was shown.
-func (g *rig) acknowledged(ticket *Ticket) (Result, booking.Shown) {
+func (g *rig) acknowledged(ticket *acceptance) (Result, booking.Shown) {
 	var results []Result
 	var copy booking.Request
 	var err error
-	g.call(func() { results, _, err = g.service.Results(new(Session), ticket) })
+	g.call(func() { results, _, err = g.service.results(new(Session), ticket) })
 	g.must(errors.Join(err, copy.Decode(g.db.log.Find(ticket.copies[0]).Body)))
 	return results[0], copy.Shown
 }
@@ -69,7 +69,7 @@ func TestAWaitThatRunsOutGivesNoAnswerThatIsNotRecorded(t *testing.T) {
 		g := laptopAfter(t, bookingT14)
 		ticket := g.submit(&Session{Commit: 900}, through(1, r))
 		ticket.needs = Session{} // as if the replica caught up during the wait
-		g.service.LookAgain(ticket)
+		g.service.lookAgain(ticket)
 		if answer, shown := g.acknowledged(ticket); !answer.Pending || shown.Known {
 			t.Errorf("the answer to a %s is %+v, and the record %+v", r.Op, answer, shown)
 		}
@@ -158,7 +158,7 @@ func TestAnAnswerThatWasOvertakenIsFollowedByTheChangeAgain(t *testing.T) {
 			g.pass(time.Minute, nil)
 		}
 		commit("put", putOfT14)
-		var ticket *Ticket
+		var ticket *acceptance
 		for _, via := range vias {
 			ticket = g.submit(new(Session), through(via, bookingT14))
 		}

@@ -211,11 +211,13 @@ func (g *rig) dialed() (addrs []string) {
 
 // These make a client's calls.
 
+type Submission = submission
+
 // call steps f, which may also reach into the replica's parts.
 func (g *rig) call(f func()) { g.step(Call(func(*Service) error { f(); return nil })) }
 
-func (g *rig) submit(s *Session, subs ...Submission) (ticket *Ticket) {
-	g.call(func() { ticket = must(g.service.Submit(s, subs)) })
+func (g *rig) submit(s *Session, subs ...Submission) (ticket *acceptance) {
+	g.call(func() { ticket = must(g.service.submit(s, subs)) })
 	return ticket
 }
 
@@ -231,7 +233,7 @@ func (g *rig) write(id string) {
 	var s Session
 	ticket := g.submit(&s, Submission{ID: id, Body: cancelBody})
 	g.run()
-	if _, _, err := g.service.Results(&s, ticket); err != nil || !g.service.Durable(ticket) || g.service.lacks(ticket.needs.Writes[0]) {
+	if _, _, err := g.service.results(&s, ticket); err != nil || !g.service.Durable(ticket.SyncPoint) || g.service.lacks(ticket.needs.Writes[0]) {
 		g.t.Fatalf("%s is not safely here: %v", id, err)
 	}
 }

@@ -88,7 +88,7 @@ const UnshownMax = 32
 func checksumOf(id string) uint32 { return crc32.ChecksumIEEE([]byte(id)) }
 
 // addUnshown notes that a write is answered as pending. It does so at any level, since a replica that is behind may not know the cluster's.
-func (s *Session) addUnshown(sub Submission) {
+func (s *Session) addUnshown(sub submission) {
 	if sum := checksumOf(sub.ID); booking.Keeps(sub.Body) && !slices.Contains(s.Unshown, sum) {
 		stamp := uint64(1)
 		if n := len(s.Stamps.Unshown); n > 0 {

@@ -160,13 +160,15 @@ func (r Reporter) TurnedAway(id, by string) bool { return r.service.turnedAway(i
 // CommitOf returns the CSN at which readers see an ID committed, or zero.
 func (r Reporter) CommitOf(id string) bayou.CSN { return r.service.finalOf(id) }
 
-// Durable reports whether a ticket's writes would survive a crash.
-func (r Reporter) Durable(ticket *Ticket) bool { return r.service.Durable(ticket) }
+// AwaitsDisk reports whether a call's writes have been accepted, and would not yet survive a crash.
+func (r Reporter) AwaitsDisk(c *WriteCall) bool {
+	return c.accepted != nil && !r.service.Durable(c.accepted.SyncPoint)
+}
 
 // Retried returns the commits that submitting these writes will need from the history.
-func (r Reporter) Retried(subs []Submission) (commits []bayou.CSN) {
-	for _, sub := range subs {
-		if k, ok := r.db.log.Tables().Lookup(sub.ID); ok {
+func (r Reporter) Retried(writes []Write) (commits []bayou.CSN) {
+	for _, w := range writes {
+		if k, ok := r.db.log.Tables().Lookup(w.ID); ok {
 			commits = append(commits, bayou.CSN(k.Commit))
 		}
 	}

@@ -8,11 +8,10 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/release"
 	"emberline/internal/state"
-	"emberline/internal/store"
 )
 
-// A Submission is a valid request, encoded.
-type Submission struct {
+// A submission is a valid request, encoded.
+type submission struct {
 	ID, Body string
 	Token    string // of the body's author
 	StaleOK  bool   // a replica that is behind the session may answer; the same throughout a batch
@@ -31,9 +30,9 @@ type Submission struct {
 // ErrDiskFull is the only refusal that a valid new write can meet.
 var ErrDiskFull = errors.New("the disk is full")
 
-// A Ticket stands for accepted writes that are not yet acknowledged.
-type Ticket struct {
-	subs       []Submission
+// A acceptance stands for accepted writes that are not yet acknowledged.
+type acceptance struct {
+	subs       []submission
 	copies     []bayou.Name // the write that stands for each, unless it was known to be committed
 	answers    []Result     // of each, if it was answered as it was accepted
 	queued     string       // why an urgent write was accepted as an ordinary one
@@ -43,12 +42,11 @@ type Ticket struct {
 	blind      bool          // the replica lacked something that the client had seen or done
 	resumed    bool          // it was made before the replica last started, so conflicts may lack some
 	conflicts  *conflictFeed // from the last block on
-	tail       store.Mark
-	history    store.Mark
+	SyncPoint
 }
 
 // Pending returns a result for each of the ticket's writes, with no outcome yet.
-func (r *Ticket) Pending() []Result {
+func (r *acceptance) pending() []Result {
 	results := make([]Result, len(r.subs))
 	for i, sub := range r.subs {
 		results[i] = Result{ID: sub.ID, Pending: true, Unshown: r.answers[i].Unshown}
@@ -56,19 +54,10 @@ func (r *Ticket) Pending() []Result {
 	return results
 }
 
-// Told adds to a session the writes that are answered as pending in the end. A replica that stops answers so even if their copies record an answer.
-func (r *Ticket) Told(s *Session, results []Result) {
-	for i := range results {
-		if results[i].Pending {
-			s.addUnshown(r.subs[i])
-		}
-	}
-}
-
 // Submit accepts writes in order, all or none, and adds them to the session. A retry of a write
 // that is committed, or was accepted here, adds nothing to the log unless it has a new answer to record.
 // The shell waits until the ticket is Durable, and then answers with its Results.
-func (sv *Service) Submit(s *Session, subs []Submission) (*Ticket, error) {
+func (sv *Service) submit(s *Session, subs []submission) (*acceptance, error) {
 	if sv.db.space == Full {
 		return nil, ErrDiskFull
 	}
@@ -76,7 +65,7 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Ticket, error) {
 	if err != nil {
 		return nil, err
 	}
-	ticket := &Ticket{subs: subs, answers: make([]Result, len(subs)), blind: !sv.holds(s), conflicts: sv.db.conflicts, level: sv.db.level()}
+	ticket := &acceptance{subs: subs, answers: make([]Result, len(subs)), blind: !sv.holds(s), conflicts: sv.db.conflicts, level: sv.db.level()}
 	s.numberIfLong(subs[0].ID, ticket.level)
 	for _, prior := range known {
 		if prior.commit != 0 {
@@ -124,8 +113,8 @@ func (sv *Service) Submit(s *Session, subs []Submission) (*Ticket, error) {
 }
 
 // copyInto gives each of a ticket's writes its copy. Those that have none yet are accepted, after the named write.
-func (sv *Service) copyInto(ticket *Ticket, known []priorCopy, last bayou.Name, offers *offers, s *Session) error {
-	fresh := make([]Submission, 0, len(known))
+func (sv *Service) copyInto(ticket *acceptance, known []priorCopy, last bayou.Name, offers *offers, s *Session) error {
+	fresh := make([]submission, 0, len(known))
 	for i, sub := range ticket.subs {
 		if !known[i].same {
 			fresh = append(fresh, sub)
@@ -157,7 +146,7 @@ func (sv *Service) copyInto(ticket *Ticket, known []priorCopy, last bayou.Name, 
 
 // goesAhead decides whether a ticket's one write is accepted as urgent, and if so marks its body. To
 // send a waiting write again as urgent makes a second copy, and the first will commit as its duplicate.
-func (sv *Service) goesAhead(ticket *Ticket, o *offers, prior *priorCopy, s *Session) bool {
+func (sv *Service) goesAhead(ticket *acceptance, o *offers, prior *priorCopy, s *Session) bool {
 	sub := ticket.subs[0]
 	ahead := prior.tentative != nil && booking.IsUrgent(prior.tentative)
 	if !sub.Urgent || len(ticket.subs) > 1 || sv.isVoter() || ahead || sv.finalOf(sub.ID) != 0 || prior.commit != 0 {
@@ -186,23 +175,20 @@ func (sv *Service) goesAhead(ticket *Ticket, o *offers, prior *priorCopy, s *Ses
 	if sub.Body, ticket.queued = sv.db.rules.AsUrgent(&backlog, sv.Self.Site, sub.ID, sub.Body, result); ticket.queued != "" {
 		return false
 	}
-	ticket.subs, *prior = []Submission{sub}, priorCopy{}
+	ticket.subs, *prior = []submission{sub}, priorCopy{}
 	return true
 }
 
 // restsOnItsWord reports whether a voter's one write can have no warrant. That goes into its second stream,
 // since it is dropped if the voter is revoked, and no client's write must then be left behind the gap.
-func (sv *Service) restsOnItsWord(subs []Submission) bool {
+func (sv *Service) restsOnItsWord(subs []submission) bool {
 	op := booking.OpOf(subs[0].Body)
 	return sv.isVoter() && len(subs) == 1 && (op == booking.SwitchHold || op == booking.Upgrade)
 }
 
-// Queued says why a write that was to be urgent waits its turn, if it does.
-func (t *Ticket) Queued() string { return t.queued }
-
 // accept adds new writes to the log after the named one, all or none, in signed runs. It returns their answers.
 // Each carries the session's writes elsewhere that have yet to commit, so that those can't undo it.
-func (sv *Service) accept(last bayou.Name, subs []Submission, offers *offers, s *Session) (answers []Result, err error) {
+func (sv *Service) accept(last bayou.Name, subs []submission, offers *offers, s *Session) (answers []Result, err error) {
 	log, level, signer, begin := sv.db.log, sv.db.level(), sv.signer, sv.db.log.Accept
 	if last == log.Urgent() {
 		signer, begin = sv.urgent, log.AcceptUrgent
@@ -235,14 +221,13 @@ func (sv *Service) accept(last bayou.Name, subs []Submission, offers *offers, s 
 }
 
 // flushFor says what must be on disk before the ticket is answered, and asks for that.
-func (sv *Service) flushFor(ticket *Ticket) {
+func (sv *Service) flushFor(ticket *acceptance) {
 	// Even a retry waits for the disk: the copy that it found may not be there yet.
 	ticket.tail = sv.Tail.Mark()
 	if !sv.isVoter() && !sv.db.flush.flowing(sv.Now(), sv.db.committedAt, flushLullWriting) && sv.showsUnsaved() {
 		ticket.history = sv.History.Mark() // so that a restart with no link gives the same results
 	}
-	sv.db.flush.tail.want(ticket.tail)
-	sv.db.flush.history.want(ticket.history)
+	sv.db.flush.want(ticket.SyncPoint)
 }
 
 // showsUnsaved reports whether results depend on commits that a crash would lose.
@@ -256,14 +241,9 @@ func (sv *Service) holds(s *Session) bool {
 	return sv.start.hasState() && sv.db.head() >= s.Commit && !slices.ContainsFunc(s.Writes, sv.lacks) && !slices.ContainsFunc(s.Early.Writes, unanswered)
 }
 
-// Durable reports whether the ticket's writes would survive a crash.
-func (sv *Service) Durable(ticket *Ticket) bool {
-	return sv.db.flush.tail.saved >= ticket.tail && sv.db.flush.history.saved >= ticket.history
-}
-
 // Resume takes over a ticket from before the replica started again, so that its writes are not stored twice.
 // Unless they were known to be saved, it reports false if any is missing, and they must be submitted again.
-func (sv *Service) Resume(ticket *Ticket, saved bool) bool {
+func (sv *Service) resume(ticket *acceptance, saved bool) bool {
 	if !saved && slices.ContainsFunc(ticket.copies, func(n bayou.Name) bool { return !sv.db.log.Keeps(n) }) {
 		return false
 	}
@@ -276,12 +256,12 @@ func (sv *Service) Resume(ticket *Ticket, saved bool) bool {
 }
 
 // LookAgain lets Results give outcomes if the replica has caught up with the client since.
-func (sv *Service) LookAgain(ticket *Ticket) {
+func (sv *Service) lookAgain(ticket *acceptance) {
 	ticket.blind = ticket.blind && !sv.holds(&ticket.needs)
 }
 
 // OweResults leaves it to the event streams to give the results of writes that are answered as pending.
-func (sv *Service) OweResults(ticket *Ticket) {
+func (sv *Service) oweResults(ticket *acceptance) {
 	for _, name := range ticket.copies {
 		sv.db.view.Owe(name)
 	}
@@ -295,8 +275,8 @@ const firstReplayAwaitedMax = 32_768
 // Results returns the results of a ticket's writes. A write has the answer that it was accepted
 // with, unless it has committed since. One that had none is pending if the replica is behind the client;
 // then soon is set if a replay in progress will mend that.
-func (sv *Service) Results(s *Session, ticket *Ticket) (results []Result, soon bool, err error) {
-	results = ticket.Pending()
+func (sv *Service) results(s *Session, ticket *acceptance) (results []Result, soon bool, err error) {
+	results = ticket.pending()
 	var view state.Reader // opened when it is first needed
 	behind := ticket.blind
 	for i, sub := range ticket.subs {
@@ -360,7 +340,7 @@ func (sv *Service) awaitsReceipts(s *Session) bool {
 
 // FinalResult returns the final result of a ticket's ith write. That is ErrUnknown, or a result
 // with no Commit, until the write itself has committed.
-func (sv *Service) FinalResult(s *Session, ticket *Ticket, i int) (Result, error) {
+func (sv *Service) finalResult(s *Session, ticket *acceptance, i int) (Result, error) {
 	// No final result can go back on another, so the session's receipts and writes don't matter.
 	view, seen, id := Committed, Session{Commit: s.Commit}, ticket.subs[i].ID
 	if rec, ok := sv.receipted(id); ok && rec.Name == ticket.copies[i] {

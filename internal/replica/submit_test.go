@@ -14,8 +14,8 @@ func TestBlindWriteHasAnOutcomeAfterAWaitInWhichTheReplicaCaughtUp(t *testing.T)
 	s := Session{Commit: block.Last()}
 	ticket := g.submit(&s, Submission{ID: "e41:2", Body: cancelBody})
 	pending := func() bool {
-		g.service.LookAgain(ticket)
-		results, _, err := g.service.Results(&s, ticket)
+		g.service.lookAgain(ticket)
+		results, _, err := g.service.results(&s, ticket)
 		g.must(err)
 		return results[0].Pending
 	}
@@ -33,7 +33,7 @@ func TestWriteUnderAnIDWithoutItsBodyIsNotGivenThatIDsResult(t *testing.T) {
 
 	i := slices.IndexFunc(b.Entries, func(e bayou.Entry) bool { return state.OutcomeOf(e.Result) == state.Rejected })
 	var s Session
-	results, _, err := g.service.Results(&s, g.submit(&s, Submission{ID: b.Entries[i].ID, Body: someLog.bodies[i]}))
+	results, _, err := g.service.results(&s, g.submit(&s, Submission{ID: b.Entries[i].ID, Body: someLog.bodies[i]}))
 	if err != nil || !results[0].Pending {
 		t.Errorf("got %+v and %v, where only the primary can tell", results, err)
 	}

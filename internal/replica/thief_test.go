@@ -214,7 +214,7 @@ func TestAnIDThatNamesItsOwnerIsNobodyElsesAtAnyLevel(t *testing.T) {
 		g.commit(primary.commitAll()[0])
 		own := Submission{ID: "tablet.by=ada:1", Body: byAdmin(putOfT14)}
 		g.call(func() {
-			if _, err := g.service.Submit(new(Session), []Submission{{ID: own.ID, Body: cancelBody}}); err == nil {
+			if _, err := g.service.submit(new(Session), []Submission{{ID: own.ID, Body: cancelBody}}); err == nil {
 				t.Errorf("level %d: another name's write is accepted", level)
 			}
 		})
@@ -287,7 +287,7 @@ func TestNoClientsWriteWaitsBehindARevokedVotersSwitchOrRaise(t *testing.T) {
 		var session Session
 		voter.submit(new(Session), Submission{ID: "own", Body: byAdmin(unwarranted)})
 		ticket := voter.submit(&session, Submission{ID: "e41:1", Body: cancelVia("stolen"), Token: "e41's"})
-		if voter.work(); !voter.service.Durable(ticket) {
+		if voter.work(); !voter.service.Durable(ticket.SyncPoint) {
 			t.Fatal("the write is not acknowledged")
 		}
 

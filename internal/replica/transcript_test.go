@@ -129,8 +129,8 @@ func (n *network) submit(m *machine, lines string) {
 	s := new(Session)
 	ticket, acknowledged, final := m.submit(s, subs...), false, 0
 	m.clients = append(m.clients, func() bool {
-		if !acknowledged && m.service.Durable(ticket) {
-			results, _, err := m.service.Results(s, ticket)
+		if !acknowledged && m.service.Durable(ticket.SyncPoint) {
+			results, _, err := m.service.results(s, ticket)
 			m.must(err)
 			for _, r := range results {
 				n.print("results", m, "acknowledges %s", describeResult(r))
@@ -138,7 +138,7 @@ func (n *network) submit(m *machine, lines string) {
 			acknowledged = true
 		}
 		for ; acknowledged && final < len(subs); final++ {
-			r, err := m.service.FinalResult(s, ticket, final)
+			r, err := m.service.finalResult(s, ticket, final)
 			if err != nil || r.Commit == 0 {
 				break
 			}

@@ -59,7 +59,7 @@ func TestAnUrgentRetryThatIsPendingDoesNotPassACopyThatWasAnswered(t *testing.T)
 		}
 		g.submit(first, sub)
 		sub.Urgent = true
-		if why := g.submit(pendingElsewhere(), sub).Queued(); (why != "") != answered {
+		if why := g.submit(pendingElsewhere(), sub).queued; (why != "") != answered {
 			t.Errorf("if it is %t that the first copy was answered, the reason to queue is %q", answered, why)
 		}
 	}
@@ -75,7 +75,7 @@ func TestAnUrgentRetryThatIsPendingIsJudgedByWhatItWillGet(t *testing.T) {
 	g.submit(new(Session), sending("cancel", cancelOfOld))
 	sub.Urgent = true
 	ticket := g.submit(pendingElsewhere(), sub)
-	if result := must(g.service.record(g.db.view.Tentative(), "new")); ticket.Queued() == "" {
+	if result := must(g.service.record(g.db.view.Tentative(), "new")); ticket.queued == "" {
 		t.Errorf("it passes the cancel, and gets %+v", result.Result)
 	}
 }

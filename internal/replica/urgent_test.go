@@ -62,8 +62,8 @@ func TestAnUrgentWriteQueuesForTheWriteThatFreedItsSlot(t *testing.T) {
 			g.submit(new(Session), Submission{ID: id, Body: byAdmin(r)})
 		}
 		ticket := g.submit(new(Session), Submission{ID: "new", Body: byAdmin(bookingT14), Urgent: true})
-		if answer := ticket.answers[0]; answer.Outcome != state.Booked || strings.Contains(ticket.Queued(), "T-14") != c.queues {
-			t.Errorf("%s: the answer is %+v, and the reason to queue %q", name, answer, ticket.Queued())
+		if answer := ticket.answers[0]; answer.Outcome != state.Booked || strings.Contains(ticket.queued, "T-14") != c.queues {
+			t.Errorf("%s: the answer is %+v, and the reason to queue %q", name, answer, ticket.queued)
 		}
 	}
 }
@@ -109,8 +109,8 @@ func TestAnUrgentWriteQueuesIfItWouldFareWorseAhead(t *testing.T) {
 			g.submit(new(Session), Submission{ID: id, Body: byAdmin(r)})
 		}
 		ticket := g.submit(new(Session), Submission{ID: "new", Body: byAdmin(c.urgent), Urgent: true})
-		if answer := ticket.answers[0]; answer.Outcome != state.Booked || (ticket.Queued() != "") != c.queues {
-			t.Errorf("%s: the answer is %+v, and the reason to queue %q", name, answer, ticket.Queued())
+		if answer := ticket.answers[0]; answer.Outcome != state.Booked || (ticket.queued != "") != c.queues {
+			t.Errorf("%s: the answer is %+v, and the reason to queue %q", name, answer, ticket.queued)
 		}
 	}
 }
@@ -123,11 +123,11 @@ func TestACoveredWriteGetsNoUrgentCopyWithoutAnAnswer(t *testing.T) {
 	}
 	sub.Urgent = true
 	for range 2 { // the first of these is recorded as pending, and the second meets that record
-		if g.submit(&Session{Commit: 900}, sub).Queued() == "" || g.db.log.Urgent().Seq != 0 {
+		if g.submit(&Session{Commit: 900}, sub).queued == "" || g.db.log.Urgent().Seq != 0 {
 			t.Fatal("a replica that is behind the session sent a copy ahead")
 		}
 	}
-	if why := g.submit(new(Session), sub).Queued(); why != "" || g.db.log.Urgent().Seq != 1 {
+	if why := g.submit(new(Session), sub).queued; why != "" || g.db.log.Urgent().Seq != 1 {
 		t.Errorf("a replica that could answer sent no copy: %s", why)
 	}
 }
@@ -207,7 +207,7 @@ func TestAnUrgentBookThatIsPendingPassesNoWriteThatFreesItsSlot(t *testing.T) {
 			s.saw(900)
 			sub := urgently("new", bookingT14)
 			sub.StaleOK = staleOK
-			if why := g.submit(s, sub).Queued(); (why != "") != c.queues || (g.db.log.Urgent().Seq == 0) != c.queues {
+			if why := g.submit(s, sub).queued; (why != "") != c.queues || (g.db.log.Urgent().Seq == 0) != c.queues {
 				t.Errorf("behind %s, with stale=ok %t, the reason to queue is %q", name, staleOK, why)
 			}
 		}
@@ -287,8 +287,8 @@ func TestAnUrgentBookPassesNoCancelOfABookingThatItsCampHasElsewhere(t *testing.
 				s = new(Session)
 			}
 			ticket := g.submit(s, urgently("new", c.urgent))
-			if ticket.Queued() != "" {
-				t.Fatalf("setup: it queues, since %s", ticket.Queued())
+			if ticket.queued != "" {
+				t.Fatalf("setup: it queues, since %s", ticket.queued)
 			}
 			if got, early := g.deliver(ticket.copies[0])["new"]; early != c.clashes {
 				t.Fatalf("whether it has passed the waiting write is %t, with the result %+v", early, got)
@@ -358,7 +358,7 @@ func TestAStrangerCannotEndTheWaitOfAnUrgentBook(t *testing.T) {
 func TestAReplicaSendsNoMoreWritesAheadThanMayWait(t *testing.T) {
 	g := newReturning(t)
 	g.atOffice("old", bookingT14)
-	bookUrgently := func(i int) *Ticket {
+	bookUrgently := func(i int) *acceptance {
 		return g.submit(new(Session), urgently(fmt.Sprint("other:", i), bookingAt(state.Minute(600+60*i))))
 	}
 	var ahead []bayou.Name
@@ -368,7 +368,7 @@ func TestAReplicaSendsNoMoreWritesAheadThanMayWait(t *testing.T) {
 	waiting := g.submit(new(Session), sending("cancel", cancelOfOld)).copies[0]
 	ahead = append(ahead, g.submit(new(Session), urgently("new", bookingT14)).copies[0])
 	for i := range 2 * bayou.WaitingMax {
-		if ticket := bookUrgently(i); ticket.Queued() == "" {
+		if ticket := bookUrgently(i); ticket.queued == "" {
 			ahead = append(ahead, ticket.copies[0])
 		}
 	}
@@ -389,7 +389,7 @@ func TestAnUrgentWriteDoesNotQueueForAWriteThatIsFinal(t *testing.T) {
 	for _, c := range [][2]booking.Request{{cancelOfOld, bookingT14}, {putOfT15, bookingT15}} {
 		g := newReturning(t, sending("old", bookingT14))
 		g.commitAhead(g.submit(new(Session), sending("first", c[0])).copies[0])
-		if why := g.submit(new(Session), urgently("new", c[1])).Queued(); why != "" {
+		if why := g.submit(new(Session), urgently("new", c[1])).queued; why != "" {
 			t.Errorf("after the receipt of a %s, the reason to queue is %q", c[0].Op, why)
 		}
 	}
@@ -405,7 +405,7 @@ func TestAWaitingChangeCanBeSentAgainAsUrgent(t *testing.T) {
 				g.submit(new(Session), sending("earlier", amend))
 			}
 			g.submit(new(Session), sending("new", r))
-			if why := g.submit(new(Session), urgently("new", r)).Queued(); (why == "") != alone {
+			if why := g.submit(new(Session), urgently("new", r)).queued; (why == "") != alone {
 				t.Errorf("for a %s that is its booking's only change (%t), the reason to queue is %q", r.Op, alone, why)
 			}
 		}
@@ -426,7 +426,7 @@ func TestAnUrgentWriteDoesNotReadALongBacklogUnderTheLock(t *testing.T) {
 	for _, sub := range []Submission{urgently("first", bookingAt(600)), urgently("second", bookingAt(900)), urgently("divert", divert)} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		why := g.submit(new(Session), sub).Queued()
+		why := g.submit(new(Session), sub).queued
 		runtime.ReadMemStats(&after)
 		if n := after.Mallocs - before.Mallocs; why != "" || n > waiting/10 {
 			t.Errorf("%q has made %d allocations, and its reason to queue is %q", sub.ID, n, why)
@@ -450,7 +450,7 @@ func TestTheFirstUrgentWriteAfterAStartDoesNotReadTheBacklog(t *testing.T) {
 		}
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		why := g.submit(new(Session), urgently("first", bookingAt(600))).Queued()
+		why := g.submit(new(Session), urgently("first", bookingAt(600))).queued
 		runtime.ReadMemStats(&after)
 		if n := after.Mallocs - before.Mallocs; (why == "") != replayed || n > waiting/2 {
 			t.Errorf("replayed is %t: it has made %d allocations, and its reason to queue is %q", replayed, n, why)

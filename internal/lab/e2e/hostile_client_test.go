@@ -85,8 +85,9 @@ func TestChangedProgramHasOnlyItsTokensRights(t *testing.T) {
 		{booking.Request{Op: booking.Revoke, Revocation: state.Revocation{Replica: voter}}, client.DeniedRights},
 	} {
 		c.request.By = id.Author(caller)
-		sub := replica.Submission{ID: fmt.Sprint("thief:", i), Body: c.request.Encode(), Token: token}
-		_, err := stolen.Submit(t.Context(), new(replica.Session), []replica.Submission{sub}, 0)
+		sub := replica.Write{ID: fmt.Sprint("thief:", i), Request: &c.request}
+		// A retry is not refused for its owner.
+		_, err := stolen.Submit(t.Context(), &replica.WriteCall{Writes: []replica.Write{sub}, Token: token, Session: new(replica.Session), Retry: true})
 		l.must(err)
 		l.expectDenied(l.final(office, sub.ID), c.want)
 	}

@@ -84,7 +84,7 @@ func TestAnswerAtALaptopWithALongTailDoesNotWaitForAnOfficeWrite(t *testing.T) {
 
 	call := func(m *machine, session *replica.Session) (took time.Duration) {
 		answered, w := false, device.Next()
-		must(w, m.process.submit(*session, []replica.Submission{f.requests.submission(&w)}, wishes{}, func(s replica.Session, _ []replica.Result) {
+		must(w, m.process.submit(*session, []sent{f.requests.submission(&w)}, wishes{}, func(s replica.Session, _ []replica.Result) {
 			*session, answered = s, true
 		}))
 		return f.until("an answer", time.Minute, func() bool { return answered })

@@ -7,7 +7,6 @@ import (
 
 	"emberline/client"
 	"emberline/internal/bayou"
-	"emberline/internal/replica"
 )
 
 // A batch is the writes that a replica accepted in one call.
@@ -64,7 +63,7 @@ func (w *world) startCostlyBatch() {
 const costlyWrites, costlyPrefix = 12, "plan:"
 
 // costly returns a request whose conditions are long and new, and so have to be compiled.
-func (r *requests) costly(id string) replica.Submission {
+func (r *requests) costly(id string) sent {
 	need := r.needs(hoursContested)[0]
 	need.Resource, need.Else = "", nil
 	for range 12 {

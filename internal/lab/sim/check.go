@@ -46,7 +46,7 @@ func (p *process) checkStep() {
 	if m := p.machine; m.forgetful && p.group() != nil && p.group().Current() {
 		m.forgetful = false
 	}
-	unsaved := func(s *submission) bool { return !p.reporter().Durable(s.ticket) }
+	unsaved := func(s *submission) bool { return p.reporter().AwaitsDisk(s.call) }
 	if !p.lanes[replica.SavingTail].busy && !p.lanes[replica.SavingHistory].busy && slices.ContainsFunc(p.waiting, unsaved) {
 		p.violate("P6", "keeps a client waiting for a flush that it has not asked for")
 	}
@@ -256,7 +256,7 @@ func (p *process) checkResult(r replica.Result) {
 
 // checkAnswer holds a result to the write that it answers, which may have lost its ID.
 // The replica holds that write as own.
-func (p *process) checkAnswer(sub replica.Submission, own bayou.Name, r replica.Result) {
+func (p *process) checkAnswer(sub sent, own bayou.Name, r replica.Result) {
 	w, lost := p.world, r.Outcome == state.Conflict
 	switch {
 	case !lost:
@@ -273,7 +273,7 @@ func (p *process) checkAnswer(sub replica.Submission, own bayou.Name, r replica.
 	}
 }
 
-func (p *process) checkTentativeConflict(sub replica.Submission, own bayou.Name) {
+func (p *process) checkTentativeConflict(sub sent, own bayou.Name) {
 	l := p.world.ledger
 	if first := l.first[sub.ID]; first != 0 && first <= p.shown && p.world.requests.repeats(sub, l.at(first).Write) {
 		p.violate("P4", "calls %s a conflict at commit %d, though it won its ID at %d", sub.ID, p.shown, first)

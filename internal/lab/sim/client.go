@@ -30,8 +30,8 @@ type crew struct {
 
 	session  replica.Session
 	counter  int
-	unsure   []replica.Submission // sent without an answer, and so to be sent again
-	turn     int                  // tells the current call from those that it gave up on
+	unsure   []sent // sent without an answer, and so to be sent again
+	turn     int    // tells the current call from those that it gave up on
 	refusals int
 	resets   int      // how often it has given up on its writes
 	last     authored // its last request that can be changed
@@ -41,8 +41,8 @@ type crew struct {
 	own   []string
 	early []bayou.CSN // the latest results that it has been given ahead of the log
 
-	hurriable []replica.Submission // its last write, which it may send again as urgent
-	gaveUp    bool                 // on its writes, since that one
+	hurriable []sent // its last write, which it may send again as urgent
+	gaveUp    bool   // on its writes, since that one
 }
 
 func (w *world) startClients() {
@@ -107,7 +107,7 @@ func (c *crew) act() {
 	}
 }
 
-func (c *crew) compose() (subs []replica.Submission) {
+func (c *crew) compose() (subs []sent) {
 	if c.owner != nil {
 		return c.owner.compose()
 	}
@@ -117,13 +117,13 @@ func (c *crew) compose() (subs []replica.Submission) {
 		size, hours = min(c.bulk, 1+w.IntN(bulkBatchMax)), hoursOfBulk
 		c.bulk -= size
 	} else if w.squatted != nil && w.oneIn(4) {
-		return []replica.Submission{w.squat()}
+		return []sent{w.squat()}
 	} else if w.oneIn(25) {
 		subs = append(subs, w.requests.clash())
 	} else if w.oneIn(40) {
-		return []replica.Submission{w.requests.inAnotherName()}
+		return []sent{w.requests.inAnotherName()}
 	} else if w.oneIn(12) {
-		return []replica.Submission{w.requests.earlier()}
+		return []sent{w.requests.earlier()}
 	}
 	for range size {
 		subs = append(subs, c.draw(hours))
@@ -132,7 +132,7 @@ func (c *crew) compose() (subs []replica.Submission) {
 }
 
 // draw returns a new request. Now and then the crew changes its mind about the last one.
-func (c *crew) draw(hours int) (sub replica.Submission) {
+func (c *crew) draw(hours int) (sub sent) {
 	r := c.world.requests
 	c.counter++
 	if id := fmt.Sprintf("%s:%d", c.name, c.counter); hours == hoursContested && c.last.Write != nil && r.oneIn(4) {
@@ -168,16 +168,10 @@ func (c *crew) write(p *process) {
 			c.checkHas(p, c.unsure[0].ID)
 		}
 	}
-	err := p.submit(c.session, w.via(p.machine, c.unsure), wishes, func(session replica.Session, results []replica.Result) {
+	wishes.refused = func(err error) {
 		if c.turn != turn {
 			return
 		}
-		if !w.oneIn(15) { // or else the answer is lost
-			c.answered(p, session, results, offered, final)
-		}
-		c.next(c.pace())
-	})
-	if err != nil {
 		if !errors.Is(err, replica.ErrDiskFull) {
 			if c.owner != nil && w.squatted != nil {
 				c.owner.refused[c.unsure[0].ID] = true
@@ -186,14 +180,24 @@ func (c *crew) write(p *process) {
 			c.resets++ // an earlier copy may be under way, of which its session will never know
 		}
 		c.next(w.Think)
-	} else if offered { // by now the replica has planned any replay that the rest of the batch needs
+	}
+	wishes.accepted = func() { // by now the replica has planned any replay that the rest of the batch needs
 		_ = p.call(func(*replica.Service) error {
-			if p.log().View().Look() {
+			if offered && p.log().View().Look() {
 				p.checkTentative()
 			}
 			return nil
 		})
 	}
+	_ = p.submit(c.session, w.via(p.machine, c.unsure), wishes, func(session replica.Session, results []replica.Result) {
+		if c.turn != turn {
+			return
+		}
+		if !w.oneIn(15) { // or else the answer is lost
+			c.answered(p, session, results, offered, final)
+		}
+		c.next(c.pace())
+	})
 }
 
 // checkHas runs when a write's answer is taken from the tentative view. For a new write that is as

@@ -119,7 +119,7 @@ func (f *field) drain() time.Duration {
 func running(m *machine) bool { return m.process != nil && !m.process.paused }
 
 func (f *field) submit(m *machine, writes ...client.Write) {
-	var subs []replica.Submission
+	var subs []sent
 	for i := range writes {
 		subs = append(subs, f.requests.submission(&writes[i]))
 		f.open = append(f.open, booked{writes[i].ID, m, f.now})

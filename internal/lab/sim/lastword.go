@@ -5,7 +5,6 @@ import (
 
 	"emberline/client"
 	"emberline/internal/booking"
-	"emberline/internal/replica"
 	"emberline/internal/state"
 )
 
@@ -90,7 +89,7 @@ func (lw lastWords) takePlacing(id string, r *booking.Request, res *state.Result
 }
 
 // changeAgain returns a new request that overwrites what an earlier one did, in the same name.
-func (r *requests) changeAgain(id string, earlier authored) replica.Submission {
+func (r *requests) changeAgain(id string, earlier authored) sent {
 	if resource := earlier.resource(); resource != "" {
 		to := r.place(resource, !r.oneIn(4))
 		if r.movers && r.oneIn(2) {

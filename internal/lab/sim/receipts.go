@@ -43,12 +43,12 @@ func (w *world) handSlotTo(camp *site) {
 	}
 	c, name, r := pick(w.chance, held...), fmt.Sprint("relief-", len(w.clients)), w.requests
 	slot := []client.Need{{Resource: c.resource, Start: c.Start.Time(), End: c.End.Time()}}
-	w.addClient(name+"-desk", pick(w.chance, w.voters()...), 1000).unsure = []replica.Submission{
+	w.addClient(name+"-desk", pick(w.chance, w.voters()...), 1000).unsure = []sent{
 		r.submission(&client.Write{ID: name + ":free", Cancel: &client.Cancel{Booking: c.booking}}),
 		r.submission(&client.Write{ID: name + ":make", Book: &client.Book{Needs: r.needs(hoursOfBulk)}}),
 	}
 	w.afterFault(w.Think+500*ms, func() {
-		w.addClient(name, pick(w.chance, w.membersOf(camp)...), 1000).unsure = []replica.Submission{
+		w.addClient(name, pick(w.chance, w.membersOf(camp)...), 1000).unsure = []sent{
 			r.submission(&client.Write{ID: name + ":take", Book: &client.Book{Needs: slot}}),
 			r.submission(&client.Write{ID: name + ":amend", Amend: &client.Amend{Booking: name + ":make", Needs: r.needs(hoursOfBulk)}}),
 		}
@@ -318,20 +318,6 @@ func (c *crew) readEarliest(p *process, sv *replica.Service, id string) bool {
 		c.given(p, rec.Result)
 	}
 	return err == nil
-}
-
-// answerFinal acknowledges a write that waits, if it has its final result.
-func (p *process) answerFinal(sv *replica.Service, s *submission) bool {
-	if p.reporter().CommitOf(s.subs[0].ID) == 0 {
-		return false
-	}
-	r, err := sv.FinalResult(&s.session, s.ticket, 0)
-	if err != nil || r.Commit == 0 {
-		return false
-	}
-	s.answeredFinal()
-	p.acknowledge(s, []replica.Result{r})
-	return true
 }
 
 // genuineReceipts are what any voter would sign for the thief: those of some streams, from any point on.

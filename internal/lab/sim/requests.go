@@ -10,7 +10,6 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/lab/model"
-	"emberline/internal/replica"
 )
 
 const (
@@ -21,12 +20,15 @@ const (
 	recentIDsMax   = 32
 )
 
+// sent is a request under its id. It is encoded, so that it can be compared.
+type sent struct{ ID, Body string }
+
 // requests invents writes, and remembers each as the model wants it.
 type requests struct {
 	chance
-	writes map[replica.Submission]authored
+	writes map[sent]authored
 	reused map[string]bool // IDs that more than one request was made under
-	made   []replica.Submission
+	made   []sent
 	recent []string
 
 	sites     []string // that have holds, if any do
@@ -41,7 +43,7 @@ type authored struct {
 }
 
 func newRequests(c chance) *requests {
-	return &requests{chance: c, writes: map[replica.Submission]authored{}, reused: map[string]bool{}, lastWords: newLastWords()}
+	return &requests{chance: c, writes: map[sent]authored{}, reused: map[string]bool{}, lastWords: newLastWords()}
 }
 
 func resourceID(n int) string { return fmt.Sprintf("T-%d", n+1) }
@@ -56,7 +58,7 @@ func (r *requests) recentID() string {
 }
 
 // draw returns a new request, whose windows lie within so many hours.
-func (r *requests) draw(id string, hours int) replica.Submission {
+func (r *requests) draw(id string, hours int) sent {
 	w, hours := &client.Write{ID: id}, max(hours, r.hours)
 	switch n := r.IntN(20); {
 	case n == 0:
@@ -88,14 +90,14 @@ func (r *requests) remember(id string) {
 }
 
 // earlier returns any request made so far, which a replica may know only by its result.
-func (r *requests) earlier() replica.Submission {
+func (r *requests) earlier() sent {
 	sub := pick(r.chance, r.made...)
 	delete(r.lastWords.made, sub.ID) // its id is no longer one session's
 	return sub
 }
 
 // clash returns a new request under an ID that is in use.
-func (r *requests) clash() replica.Submission {
+func (r *requests) clash() sent {
 	id := pick(r.chance, r.recentID(), r.earlier().ID)
 	r.reused[id] = true
 	delete(r.lastWords.made, id)
@@ -103,24 +105,24 @@ func (r *requests) clash() replica.Submission {
 }
 
 // inAnotherName returns an earlier request, with its ID, from another author. That is no retry.
-func (r *requests) inAnotherName() replica.Submission {
+func (r *requests) inAnotherName() sent {
 	first := r.writes[r.earlier()]
 	r.reused[first.ID] = true
 	return r.submissionBy(authorOf("rival of "+first.ID), first.Write)
 }
 
 // repeats reports whether sub asks just what w does, in the same name. That makes it a retry.
-func (r *requests) repeats(sub replica.Submission, w *bayou.Write) bool {
+func (r *requests) repeats(sub sent, w *bayou.Write) bool {
 	again, first := r.writes[sub], r.writes[submissionOf(w)]
 	return again.by.Name == first.by.Name && reflect.DeepEqual(model.Asked(again.Write), model.Asked(first.Write))
 }
 
 // submissionOf returns a write without what the accepting replica added to it.
-func submissionOf(w *bayou.Write) replica.Submission {
+func submissionOf(w *bayou.Write) sent {
 	request := requestOf(w)
 	request.Site, request.After, request.Shown, request.Urgent, request.Secret = "", nil, booking.Shown{}, false, ""
 	request.Attributes = "" // the simulation's clients send none, so these are a replica's hints
-	return replica.Submission{ID: w.ID, Body: request.Encode()}
+	return sent{ID: w.ID, Body: request.Encode()}
 }
 
 func requestOf(w *bayou.Write) *booking.Request {
@@ -128,7 +130,7 @@ func requestOf(w *bayou.Write) *booking.Request {
 	return must(request, request.Decode(w.Body))
 }
 
-func (r *requests) fleet() (subs []replica.Submission) {
+func (r *requests) fleet() (subs []sent) {
 	for n := range fleetSize {
 		id := fmt.Sprintf("fleet:%d", n+1)
 		subs = append(subs, r.submission(&client.Write{ID: id, PutResource: r.place(resourceID(n), true)}))
@@ -168,22 +170,22 @@ func (r *requests) fallback() client.Fallback {
 	}
 }
 
-func (r *requests) submission(w *client.Write) replica.Submission {
+func (r *requests) submission(w *client.Write) sent {
 	return r.submissionBy(administrator, w)
 }
 
 // submissionBy takes a write that is known to be valid. Like a changed program, it leaves
 // the author's rights to the rules.
-func (r *requests) submissionBy(by client.Author, w *client.Write) replica.Submission {
+func (r *requests) submissionBy(by client.Author, w *client.Write) sent {
 	sub := r.private(by, w)
 	r.made = append(r.made, sub)
 	return sub
 }
 
 // private is submissionBy for a request that no other crew will send again.
-func (r *requests) private(by client.Author, w *client.Write) replica.Submission {
+func (r *requests) private(by client.Author, w *client.Write) sent {
 	req := must(api.RequestOf(client.Entry{Write: w, By: &by}))
-	sub := replica.Submission{ID: w.ID, Body: req.Encode()}
+	sub := sent{ID: w.ID, Body: req.Encode()}
 	r.writes[sub] = authored{w, by}
 	return sub
 }

@@ -214,19 +214,13 @@ func TestAnUrgentWriteIsQuickAfterTheHubHasChangedVoters(t *testing.T) {
 	f.until("the hub to change voters", 5*time.Second, func() bool { return f.parentVoterOf(camp) != first })
 	f.run(5 * time.Second)
 
-	// A node lets an urgent write wait this long for a replay, and that counts toward its time.
-	waited := f.until("the replay", 1500*time.Millisecond, func() (done bool) {
-		_ = hub.process.call(func(sv *replica.Service) error { done = !sv.Replaying(new(replica.Session)); return nil })
-		return done
-	})
 	w := f.traffic.NewClient(0).Next()
-	if err := hub.process.submit(replica.Session{}, []replica.Submission{f.requests.submission(&w)}, wishes{urgent: true}, func(replica.Session, []replica.Result) {}); err != nil {
+	if err := hub.process.submit(replica.Session{}, []sent{f.requests.submission(&w)}, wishes{urgent: true}, func(replica.Session, []replica.Result) {}); err != nil {
 		t.Fatal(err)
 	}
 	log := hub.process.log()
-	if log.Urgent().Seq != 1 {
-		t.Fatal("the write was queued, so nothing is tested")
-	}
+	// An urgent write may wait this long for a replay, and that counts toward its time.
+	waited := f.until("the write to be accepted as urgent", 1500*time.Millisecond, func() bool { return log.Urgent().Seq == 1 })
 	took := waited + f.until("the urgent write to be final", time.Minute, func() bool { return log.Final(log.Urgent().Stream) == 1 })
 	if t.Log(took); took > 4*time.Second {
 		t.Errorf("the urgent write took %v", took)

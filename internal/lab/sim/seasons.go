@@ -37,7 +37,7 @@ func (w *world) startSeasons(restless bool) {
 		before := epoch.Add(time.Duration(1+w.IntN(hours)) * time.Hour)
 		w.afterFault(w.between(2*time.Second, w.Stormy), func() {
 			archive := &client.Write{ID: fmt.Sprint("archive:", i+1), Archive: &client.Archive{Before: before}}
-			w.addClient(fmt.Sprint("archivist-", i+1), pick(w.chance, w.honest()...), 2).unsure = []replica.Submission{w.requests.submission(archive)}
+			w.addClient(fmt.Sprint("archivist-", i+1), pick(w.chance, w.honest()...), 2).unsure = []sent{w.requests.submission(archive)}
 		})
 	}
 	if w.thief != nil {

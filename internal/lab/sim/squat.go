@@ -35,7 +35,7 @@ func (w *world) startSquatters(named bool) {
 }
 
 // squat returns a request under an id that an owner has just used, or is about to.
-func (w *world) squat() replica.Submission {
+func (w *world) squat() sent {
 	o := pick(w.chance, w.squatted...)
 	id := o.idOf(o.counter + w.IntN(4))
 	w.requests.reused[id] = state.NamedOwner(id) == "" // which would excuse its owner's 409 or conflict
@@ -43,12 +43,12 @@ func (w *world) squat() replica.Submission {
 }
 
 // isForeign reports whether the log has given the CLIENT of a request to another name.
-func (l *ledger) isForeign(sub replica.Submission) bool {
+func (l *ledger) isForeign(sub sent) bool {
 	return l.rules.IsForeign(l.tables, sub.ID, sub.Body)
 }
 
 // squats reports whether a request's id says that it is another name's.
-func squats(sub replica.Submission) bool {
+func squats(sub sent) bool {
 	return state.NamesAnother(sub.ID, booking.AuthorOf(sub.Body).Name)
 }
 

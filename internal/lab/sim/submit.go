@@ -6,54 +6,104 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/replica"
 	"emberline/internal/state"
 	"emberline/internal/wire"
 )
 
-// resultPatience follows package node.
-const resultPatience = 500 * time.Millisecond
-
 // A submission is a client's call that a replica has taken and not yet answered.
 type submission struct {
-	session  replica.Session
-	subs     []replica.Submission
-	ticket   *replica.Ticket
-	copies   []bayou.Name // of each request: the write that the replica will vouch for
-	shown    bayou.CSN    // by the replica, when it took them
-	deadline time.Duration
+	call   *replica.WriteCall
+	subs   []sent
+	came   time.Duration
+	copies []bayou.Name // of each request: the write that the replica will vouch for
+	shown  bayou.CSN    // by the replica, when it took them
 	wishes
 	reply func(replica.Session, []replica.Result)
 }
 
-// submit hands writes to the replica. If it takes them, reply comes later, unless it crashes.
-func (p *process) submit(session replica.Session, subs []replica.Submission, wishes wishes, reply func(replica.Session, []replica.Result)) (err error) {
-	s := &submission{session: session.Clone(), subs: subs, wishes: wishes, reply: reply}
-	held := append(p.log().Tips(), namesIn(p.saved)...)
-	p.forgetTurnedAway(subs)
-	err = p.call(func(sv *replica.Service) (err error) {
-		if s.ticket, err = sv.Submit(&s.session, wishes.put(subs)); err == nil {
-			s.copies, s.shown = p.recordAccepted(subs, held, session.Writes, wishes.stray), p.shown
-			p.checkUrgent(s)
-			if p.waiting = append(p.waiting, s); s.ticket.Answered(0) && s.offered != nil {
+// submit hands writes to the replica, as package node does. Unless the replica crashes, either reply or wishes.refused
+// is called in the end. A refusal that comes at once is also returned.
+func (p *process) submit(session replica.Session, subs []sent, wishes wishes, reply func(replica.Session, []replica.Result)) error {
+	call := &replica.WriteCall{
+		Token: "any", Session: new(session.Clone()), First: wishes.first, // with any token a voter warrants a write too
+		Retry: wishes.retry, StaleOK: wishes.staleOK, Urgent: wishes.urgent,
+	}
+	for _, sub := range subs {
+		request := requestOf(&bayou.Write{Body: sub.Body})
+		call.Writes = append(call.Writes, replica.Write{ID: sub.ID, Request: request, Ticket: wishes.tickets[sub.ID]})
+	}
+	if wishes.waits {
+		call.Wait = finalPatience
+	}
+	s := &submission{call: call, subs: subs, came: p.world.now, wishes: wishes, reply: reply}
+	p.waiting = append(p.waiting, s)
+	return p.advance(s)
+}
+
+// advance takes one step of a call. Every call is advanced whenever anything has been saved or has moved, which covers all that it may wait for.
+func (p *process) advance(s *submission) error {
+	var wait replica.Wait
+	var held []bayou.Name
+	fresh, before := s.call.Copies() == nil, slices.Clone(s.call.Session.Writes)
+	if fresh {
+		held = append(p.log().Tips(), namesIn(p.saved)...)
+		p.forgetTurnedAway(s.subs)
+	}
+	err := p.call(func(sv *replica.Service) (err error) {
+		wait, err = sv.Advance(s.call, p.world.now-s.came)
+		if edit, ok := errors.AsType[*replica.NotOwnerError](err); ok && p.mayNotEdit(s.call.Writes[edit.Index].Request) {
+			s.call.Retry = true // like a changed program, the client insists, and leaves it to the rules
+			wait, err = sv.Advance(s.call, p.world.now-s.came)
+		}
+		if fresh = fresh && s.call.Copies() != nil; fresh {
+			s.copies, s.shown = p.recordAccepted(s.subs, held, before, s.stray), p.shown
+			if p.checkUrgent(s); s.call.Offered(0) && s.offered != nil {
 				s.offered()
 			}
 		}
+		if err == nil && wait.For == replica.Answered {
+			p.acknowledge(s)
+		}
 		return err
 	})
-	p.wakeWaiting()
+	switch {
+	case err != nil:
+		p.refuse(s, err)
+	case wait.For == replica.Turn:
+		p.wakeWaiting()
+	case wait.Until != 0:
+		p.answer.soon(s.came + wait.Until - p.world.now)
+	}
+	if fresh && s.accepted != nil {
+		s.accepted()
+	}
+	return err
+}
 
+func (p *process) refuse(s *submission, err error) {
+	p.waiting = slices.DeleteFunc(p.waiting, func(o *submission) bool { return o == s })
 	conflict, conflicting := errors.AsType[*replica.ConflictError](err)
 	switch {
-	case err == nil:
+	case s.copies != nil:
+		p.violate("P6", "has no results for writes that it saved: %v", err)
 	case errors.Is(err, replica.ErrDiskFull) && p.space == replica.Full:
 	case conflicting && !conflict.Foreign && p.world.requests.reused[conflict.ID]:
-	case conflicting && squats(subs[conflict.Index]):
-	case conflicting && conflict.Foreign && p.world.ledger.isForeign(subs[conflict.Index]):
+	case conflicting && squats(s.subs[conflict.Index]):
+	case conflicting && conflict.Foreign && p.world.ledger.isForeign(s.subs[conflict.Index]):
 	default:
 		p.violate("P6", "refuses valid writes: %v", err)
 	}
-	return err
+	if s.refused != nil {
+		s.refused(err)
+	}
+}
+
+// mayNotEdit reports whether a request is a crew's edit of what the view shows as another's.
+func (p *process) mayNotEdit(r *booking.Request) bool {
+	standing := p.log().View().Tentative().Standing(r.Booking)
+	return r.By.Rights < state.Dispatcher && standing.Taken && standing.Owner != r.By.Name
 }
 
 // acceptedAfter returns the writes in the tail that go beyond these places in a replica's own two streams.
@@ -63,9 +113,9 @@ func acceptedAfter(log *bayou.Log, own, urgent uint64) []*bayou.Write {
 
 // recordAccepted enters a replica's new writes in the ledger, and finds its copy of each
 // request, new or not.
-func (p *process) recordAccepted(subs []replica.Submission, held, session []bayou.Name, stray bool) (copies []bayou.Name) {
+func (p *process) recordAccepted(subs []sent, held, session []bayou.Name, stray bool) (copies []bayou.Name) {
 	l, log := p.world.ledger, p.log()
-	fresh := map[replica.Submission]bayou.Name{}
+	fresh := map[sent]bayou.Name{}
 	writes := acceptedAfter(log, p.ownSeq, p.urgentSeq)
 	p.ownSeq, p.urgentSeq = log.Own().Seq, log.Urgent().Seq
 	p.noteBatch(writes)
@@ -100,44 +150,16 @@ func (p *process) wakeWaiting() {
 
 func (p *process) answerWaiting() {
 	for _, s := range slices.Clone(p.waiting) {
-		_ = p.call(func(sv *replica.Service) error {
-			if sv.Durable(s.ticket) {
-				p.answerSaved(sv, s)
-			}
-			return nil
-		})
+		_ = p.advance(s) // the client is told of a refusal
 	}
 }
 
-func (p *process) answerSaved(sv *replica.Service, s *submission) {
-	now := p.world.now
-	if s.deadline == 0 {
-		if s.deadline = now + resultPatience; s.waits {
-			s.deadline = now + finalPatience
-		}
-	}
-	if s.waits && p.answerFinal(sv, s) {
-		return
-	}
-	if s.waits && now < s.deadline {
-		p.answer.soon(s.deadline - now)
-		return
-	}
-	switch results, soon, err := sv.Results(&s.session, s.ticket); {
-	case err != nil:
-		p.violate("P6", "has no results for writes that it saved: %v", err)
-	case soon && now < s.deadline:
-		p.answer.soon(s.deadline - now)
-	default:
-		if slices.ContainsFunc(results, func(r replica.Result) bool { return r.Pending }) {
-			sv.OweResults(s.ticket) // as a node does
-		}
-		p.acknowledge(s, results)
-	}
-}
-
-func (p *process) acknowledge(s *submission, results []replica.Result) {
+func (p *process) acknowledge(s *submission) {
 	p.waiting = slices.DeleteFunc(p.waiting, func(o *submission) bool { return o == s })
+	results := must(s.call.End(nil))
+	if s.waits && p.world.now-s.came < s.call.Wait && s.answeredFinal != nil {
+		s.answeredFinal()
+	}
 	promised := p.machine.disk.promised
 	for _, name := range s.copies {
 		if l := p.world.ledger; l.stolen[name.Stream] && l.committed[name.Stream] < name.Seq {
@@ -147,14 +169,14 @@ func (p *process) acknowledge(s *submission, results []replica.Result) {
 	}
 	p.world.tally["writes acknowledged"] += len(results)
 	for i, r := range results {
-		if s.ticket.Answered(i) && p.mayStand(s, i, r) {
+		if s.call.Offered(i) && p.mayStand(s, i, r) {
 			p.noteTold(r)
 			p.checkRecorded(s.copies[i], r)
-		} else if p.checkAnswer(s.subs[i], s.copies[i], r); s.ticket.Answered(i) {
+		} else if p.checkAnswer(s.subs[i], s.copies[i], r); s.call.Offered(i) {
 			p.checkShown(s.copies[i], r)
 		}
 	}
-	s.reply(s.session, results)
+	s.reply(*s.call.Session, results)
 }
 
 // mayStand reports whether an answer may be tentative although its id has committed. That commit

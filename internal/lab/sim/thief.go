@@ -8,7 +8,6 @@ import (
 
 	"emberline/client"
 	"emberline/internal/bayou"
-	"emberline/internal/replica"
 	"emberline/internal/store"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
@@ -154,7 +153,7 @@ func (t *thief) hear(m wire.Message) {
 }
 
 // swallow passes a client's writes on in a stream where a twin may displace them.
-func (t *thief) swallow(subs []replica.Submission) {
+func (t *thief) swallow(subs []sent) {
 	if ends := t.process.ends; len(ends) > 0 && len(subs) < bulkBatchMax/10 {
 		if e := pick(t.world.chance, ends...); e.said != nil {
 			e.send([]wire.Message{t.write(e, subs)})
@@ -167,16 +166,16 @@ func (t *thief) beRevoked() {
 	w := t.world
 	sub := w.requests.submission(&client.Write{ID: "revoke:thief", Revoke: &client.Revoke{Replica: t.key.String()}})
 	w.note(t.label, "revoked")
-	w.addClient("administrator", pick(w.chance, w.honest()...), 2).unsure = []replica.Submission{sub}
+	w.addClient("administrator", pick(w.chance, w.honest()...), 2).unsure = []sent{sub}
 }
 
 // via names the accepting replica in each author, as the API does. Without a thief nothing
 // rests on that.
-func (w *world) via(m *machine, subs []replica.Submission) []replica.Submission {
+func (w *world) via(m *machine, subs []sent) []sent {
 	if w.thief == nil {
 		return subs
 	}
-	named := make([]replica.Submission, len(subs))
+	named := make([]sent, len(subs))
 	for i, sub := range subs {
 		sent := w.requests.writes[sub]
 		sent.by.Replica = m.key.String()

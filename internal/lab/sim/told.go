@@ -33,7 +33,7 @@ func (p *process) noteTold(r replica.Result) {
 
 // forgetTurnedAway is for ids that are about to be used again. If every write under one has been turned away,
 // the log has had the last word on those, and the first on the next write is its acknowledgement.
-func (p *process) forgetTurnedAway(subs []replica.Submission) {
+func (p *process) forgetTurnedAway(subs []sent) {
 	for _, sub := range subs {
 		if p.leftFree(sub.ID) && p.log().FindTentative(sub.ID) == nil {
 			delete(p.listener.told, sub.ID)

@@ -9,7 +9,6 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/origin"
-	"emberline/internal/replica"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -204,7 +203,7 @@ func (t *thief) invent(e *end) wire.Message {
 	if w.quiet {
 		return nil
 	}
-	subs := make([]replica.Submission, 1+w.IntN(4))
+	subs := make([]sent, 1+w.IntN(4))
 	for i := range subs {
 		if t.ids++; w.oneIn(4) {
 			subs[i] = w.requests.clash()
@@ -217,11 +216,11 @@ func (t *thief) invent(e *end) wire.Message {
 
 // write signs requests into one of his streams, about where this peer's copy of it ends.
 // So peers get twins, gaps and falling stamps.
-func (t *thief) write(e *end, subs []replica.Submission) wire.Message {
+func (t *thief) write(e *end, subs []sent) wire.Message {
 	return t.writeAs(e, subs, false)
 }
 
-func (t *thief) writeAs(e *end, subs []replica.Submission, urgent bool) wire.Message {
+func (t *thief) writeAs(e *end, subs []sent, urgent bool) wire.Message {
 	w := t.world
 	if len(t.nonces) == 0 || w.oneIn(10) {
 		t.nonces = append(t.nonces, w.Uint64())

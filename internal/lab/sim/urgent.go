@@ -18,6 +18,14 @@ type wishes struct {
 	waits  bool // for its final result
 	stray  bool // it was made in a session that its crew has given up
 
+	retry   bool              // it is declared as one
+	staleOK bool              // a replica that is behind the session may answer
+	first   *replica.Session  // with which it was first sent
+	tickets map[string]string // of earlier answers, by id
+
+	refused  func(error) // if it is set, it is called in place of the reply
+	accepted func()      // likewise, after the step that has accepted the writes
+
 	// For the checks: each is called, if it is set, while the replica is still as it was when it answered.
 	offered       func() // as the first write was accepted
 	answeredFinal func()
@@ -26,15 +34,6 @@ type wishes struct {
 func (c *crew) wish() wishes {
 	single := len(c.unsure) == 1
 	return wishes{urgent: single && c.world.oneIn(5), waits: single && c.world.oneIn(8)}
-}
-
-func (w wishes) put(subs []replica.Submission) []replica.Submission {
-	subs = slices.Clone(subs)
-	subs[0].Urgent = w.urgent
-	for i := range subs {
-		subs[i].Token = "any" // with which a voter warrants a write too
-	}
-	return subs
 }
 
 // hurry sends the crew's last write again, as urgent. It has had its answer, and takes only the session from this one.
@@ -55,7 +54,7 @@ func (c *crew) hurry(p *process) {
 // checkUrgent runs when a call has been taken. A write is urgent if its client asked for that and was
 // not told otherwise, and only then.
 func (p *process) checkUrgent(s *submission) {
-	w, queued := p.world, s.ticket.Queued() != ""
+	w, queued := p.world, s.call.Queued() != ""
 	write := w.ledger.writes[s.copies[0]]
 	if queued {
 		w.tally["urgent writes that queued"]++
@@ -123,7 +122,7 @@ func (t *thief) flood(e *end) wire.Message {
 	if w.quiet {
 		return nil
 	}
-	subs := make([]replica.Submission, pick(w.chance, 1, 4, 4, 4, 40))
+	subs := make([]sent, pick(w.chance, 1, 4, 4, 4, 40))
 	for i := range subs {
 		t.ids++
 		subs[i] = w.requests.submission(&client.Write{ID: fmt.Sprint("thief:", t.ids), Book: &client.Book{Needs: w.requests.needs(hoursOfBulk)}})

@@ -1,0 +1,284 @@
+package replica
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+)
+
+// This file has the way of a write, from its arrival to its answer. A shell passes a WriteCall to Service.Advance,
+// waits for what that names, and repeats this until the call is answered. The shell decides nothing.
+//
+//  1. The call may wait a moment for a replay, so that it need not be answered as pending.
+//  2. Its writes are accepted, all or none (accept.go). Each copy records the answer that it is to be given (offer.go).
+//  3. It waits for the disk.
+//  4. If the client has asked for that, it waits for the final results.
+//  5. Each write gets its final result, or else the answer that it records (answer.go).
+
+// A Write is one write as a client has sent it.
+type Write struct {
+	ID      string           // the replica assigns one if it is empty
+	Request *booking.Request // valid, and with its author; the replica doesn't change it
+	Ticket  string           // from an earlier answer to this write, if the client has kept one
+}
+
+// A WriteCall is a client's request to accept one or more writes by one author.
+type WriteCall struct {
+	Writes []Write
+	Token  string // the author's
+
+	Session *Session // the call brings it up to date
+	First   *Session // with which a retry was first sent, if the client says
+	Garbled bool     // a part of the session could not be read
+
+	Retry   bool          // another replica may have stored the writes without answering
+	StaleOK bool          // a replica that is behind the session may answer
+	Urgent  bool          // the one write is to pass the site's backlog
+	Wait    time.Duration // for final results
+
+	stale    bool
+	before   []bayou.Name  // the session's writes when the call came
+	accepted *acceptance   // nil until then
+	run      bayou.Stream  // names the start of the replica that the acceptance is good for
+	patience time.Duration // what is left for a replay once the writes are saved
+	results  []Result      // nil until the writes are saved
+	settled  int           // how many of the first results are final
+	answerBy time.Duration // zero until the wait for final results is over
+}
+
+// A Wait says when a call is to be advanced again.
+type Wait struct {
+	For   Event
+	Until time.Duration // or at this age of the call, unless that is zero
+
+	// These are for Commit.
+	ID   string
+	Lost func() bool // reports whether the write has lost its ID, which may then stay free. It must not run during a step
+}
+
+// An Event is something that a call can wait for.
+type Event uint8
+
+const (
+	Answered Event = iota // the call is over
+	Turn                  // other inputs have had their turn
+	Saved                 // an Output says so
+	Moved                 // likewise
+	Commit                // Reporter.CommitOf has the ID, or the write has lost that
+)
+
+const (
+	// replayPatience is how long a write waits for a replay to end, before it is answered as pending.
+	// That is for its two waits together, before it is accepted and after it is saved.
+	replayPatience = 500 * time.Millisecond
+	// urgentPatience is how much longer an urgent write waits for a replay. Without the view an amend or
+	// a cancel must queue behind the whole backlog. A client that awaits the commit gives a quarter of its own patience.
+	urgentPatience = time.Second
+	// finalsPerStep keeps a large batch from holding up other inputs.
+	finalsPerStep = 1024
+)
+
+// Advance takes a call as far as it can go now. The age is the time since the call came. A call outlives the
+// replica: if that starts again, the next one goes on with it, and stores no write twice.
+func (sv *Service) Advance(c *WriteCall, age time.Duration) (Wait, error) {
+	if c.accepted != nil && c.run != sv.run() {
+		if c.run = sv.run(); !sv.resume(c.accepted, c.results != nil) {
+			c.disown()
+		}
+	}
+	if c.accepted == nil {
+		if until := sv.admitAt(c); age < until {
+			return Wait{For: Moved, Until: until}, nil
+		}
+		if err := sv.admit(c); err != nil {
+			return Wait{}, err
+		}
+		c.patience = max(replayPatience-age, 0)
+	}
+	if c.results == nil {
+		if !sv.Durable(c.accepted.SyncPoint) {
+			return Wait{For: Saved}, nil
+		}
+		c.results = c.accepted.pending()
+	}
+	if c.answerBy == 0 {
+		if age < c.Wait {
+			return sv.collectFinal(c)
+		} else if c.Wait > 0 {
+			sv.lookAgain(c.accepted)
+		}
+		c.answerBy = age + c.patience
+	}
+	if soon, err := sv.collect(c); err != nil || soon && age < c.answerBy {
+		return Wait{For: Moved, Until: c.answerBy}, err
+	}
+	if slices.ContainsFunc(c.results, func(r Result) bool { return r.Pending }) {
+		sv.oweResults(c.accepted)
+	}
+	return Wait{For: Answered}, nil
+}
+
+// Hurry is for a call whose client can't wait any longer. It finds the best answer that there is now, and accepts nothing.
+func (sv *Service) Hurry(c *WriteCall) (err error) {
+	if c.results != nil {
+		c.patience = 0
+		_, err = sv.Advance(c, math.MaxInt64)
+	}
+	return err
+}
+
+// End returns the answer to a call, which ends with this error if any. Once the writes are on disk the client is told
+// so, whatever has gone wrong since.
+func (c *WriteCall) End(err error) ([]Result, error) {
+	if c.results == nil {
+		c.disown()
+		return nil, err
+	}
+	c.results[0].Queued = c.accepted.queued
+	for i := range c.results {
+		if c.results[i].Pending {
+			c.Session.addUnshown(c.accepted.subs[i])
+		}
+		if c.stale {
+			c.results[i].CoveredBy = "" // an earlier copy may have a cover here, but the session may have another copy elsewhere
+		}
+	}
+	return c.results, nil
+}
+
+// Stale reports whether the call is answered by a replica that is behind its session, as StaleOK allows.
+func (c *WriteCall) Stale() bool { return c.stale }
+
+// Copies returns the write that stands for each of the call's, or nothing if they have yet to be accepted.
+// A write that was known to be committed has none.
+func (c *WriteCall) Copies() []bayou.Name {
+	if c.accepted == nil {
+		return nil
+	}
+	return c.accepted.copies
+}
+
+// Offered reports whether the ith write got its answer as it was accepted.
+func (c *WriteCall) Offered(i int) bool { return c.accepted.Answered(i) }
+
+// Queued says why a write that was to be urgent waits its turn, if it does.
+func (c *WriteCall) Queued() string { return c.accepted.queued }
+
+// disown gives up on writes that may be on no disk, since a read that waited for them might do so for ever.
+func (c *WriteCall) disown() {
+	if c.accepted != nil {
+		c.Session.Doubt(c.before)
+		c.accepted = nil
+	}
+}
+
+func (sv *Service) run() bayou.Stream { return sv.db.log.Own().Stream }
+
+// admitAt returns the age up to which a call had better wait, as things stand. A write that is accepted as pending becomes
+// a change that its crew must acknowledge. So a client that waits for commits anyway also waits for what its session lacks.
+func (sv *Service) admitAt(c *WriteCall) time.Duration {
+	limit, longer, owed := replayPatience, urgentPatience, c.Session
+	if c.Wait > 0 {
+		limit, longer = min(limit, c.Wait/4), c.Wait/4
+	}
+	if c.StaleOK {
+		owed = new(Session)
+	}
+	switch replaying := sv.replaying(owed); {
+	case replaying && c.Urgent:
+		return limit + longer
+	case replaying, c.Wait > 0 && !sv.holds(c.Session):
+		return limit
+	}
+	return 0
+}
+
+// admit accepts a call's writes, or refuses them all.
+func (sv *Service) admit(c *WriteCall) (err error) {
+	if err := sv.checkOwners(c); err != nil {
+		return err
+	}
+	if c.stale = false; c.StaleOK && sv.start.ready {
+		_, behind := sv.open(new(c.Session.Clone()), Tentative)
+		c.stale = behind != nil
+	}
+	c.before, c.run = slices.Clone(c.Session.Writes), sv.run()
+	subs := make([]submission, len(c.Writes))
+	for i, w := range c.Writes {
+		subs[i] = submission{
+			ID: w.ID, Body: w.Request.Encode(), Token: c.Token, StaleOK: c.StaleOK, Urgent: c.Urgent,
+			Unanswered: c.Retry, MayRepeat: c.Retry || c.stale || c.Garbled || c.First != nil,
+		}
+	}
+	if len(subs) == 1 {
+		subs[0].First = c.First
+	}
+	// A thief who has seen one id of a series can take the next for a while. The writes then start a new series, which nobody has seen.
+	for author := c.Writes[0].Request.By.Name; ; sv.ids.drop(author) {
+		assigned := map[string]bool{}
+		for i, w := range c.Writes {
+			if w.ID == "" {
+				subs[i].ID = sv.ids.next(author, sv.Rand)
+				assigned[subs[i].ID] = true
+			}
+		}
+		c.accepted, err = sv.submit(c.Session, subs)
+		if conflict, ok := errors.AsType[*ConflictError](err); !ok || !assigned[conflict.ID] {
+			break
+		}
+	}
+	if err == nil && c.stale {
+		c.accepted.needs, c.accepted.blind = sv.WithinReach(c.accepted.needs), false
+	}
+	return err
+}
+
+// collectFinal makes results final as their writes commit.
+func (sv *Service) collectFinal(c *WriteCall) (Wait, error) {
+	// New writes commit in the order of the batch, so one wait usually does for a whole part of it.
+	end := min(c.settled+finalsPerStep, len(c.results))
+	for last := end - 1; last >= c.settled; last-- {
+		if c.results[last].Settled() {
+			continue
+		}
+		id, lost := c.results[last].ID, c.accepted.lost(last)
+		if sv.finalOf(id) == 0 && !lost() {
+			return Wait{For: Commit, Until: c.Wait, ID: id, Lost: lost}, nil
+		}
+		for i := c.settled; i <= last; i++ {
+			if c.results[i].Settled() {
+				continue
+			}
+			result, err := sv.finalResult(c.Session, c.accepted, i)
+			if _, behind := errors.AsType[*BehindError](err); behind {
+				break
+			} else if err == nil && result.Settled() {
+				c.results[i] = result
+			} else if err != nil && err != ErrUnknown {
+				return Wait{}, err
+			}
+		}
+		if !c.results[last].Settled() { // its ID may have committed for a different write
+			return Wait{For: Moved, Until: c.Wait}, nil
+		}
+	}
+	if c.settled = end; end < len(c.results) {
+		return Wait{For: Turn}, nil
+	}
+	return Wait{For: Answered}, nil
+}
+
+// collect gives each write the best answer that there is now, and reports whether a replay will soon give a better one.
+func (sv *Service) collect(c *WriteCall) (soon bool, err error) {
+	latest, soon, err := sv.results(c.Session, c.accepted)
+	for i := range latest {
+		if !c.results[i].Settled() && (!latest[i].Pending || latest[i].Archived) {
+			c.results[i] = latest[i]
+		}
+	}
+	return soon, err
+}
