@@ -17,6 +17,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/trust"
 )
 
 // A keptBrowser is a browser's storage without its token, and the bookings and edits that its cluster had committed.
@@ -36,7 +37,7 @@ func keptHour(h int) time.Time { return time.Date(2099, 8, 3, h, 0, 0, 0, time.U
 // openKept commits a recording's log, and opens the page on its storage. It checks that the page goes on with the session.
 func openKept(t *testing.T, name, user string) (rig, tab) {
 	r := newRig(t, cluster.Spec{Voters: 1})
-	r.tokens["admin"] = r.lab.Token
+	r.tokens["admin"] = r.newToken("admin", trust.Admin)
 	var kept keptBrowser
 	r.ok(json.Unmarshal(must(os.ReadFile("testdata/"+name+".json")), &kept))
 	for _, w := range kept.Log {

@@ -1,9 +1,7 @@
 package demo
 
 import (
-	"path/filepath"
 	"testing"
-	"time"
 
 	"emberline/client"
 	"emberline/internal/trust"
@@ -26,7 +24,7 @@ func TestRevocationInBrowser(t *testing.T) {
 	r.ok(r.lab.Heal(cutCamp))
 	crew.sees("#refused", "Your token was refused")
 
-	crew.enter("[name=secret]", must(must(trust.LoadAuthority(filepath.Join(r.dir, "authority"))).Token(engine, trust.Crew, time.Time{})))
+	crew.enter("[name=secret]", r.newToken(engine, trust.Crew))
 	crew.press("Sign in")
 	const why = "The token that it was made with has been revoked"
 	crew.sees("#answers", "That did not work: cancelling T-14. "+why)

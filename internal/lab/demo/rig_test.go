@@ -15,6 +15,7 @@ import (
 	"emberline/client"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/cluster/clustertest"
+	"emberline/internal/trust"
 )
 
 // binary is today's program, and released that of release 0.1.0.
@@ -85,6 +86,10 @@ func (r rig) ok(err error) {
 	if err != nil {
 		r.t.Fatal(err)
 	}
+}
+
+func (r rig) newToken(name string, rights trust.Rights) string {
+	return must(must(trust.LoadAuthority(filepath.Join(r.dir, "authority"))).Token(name, rights, time.Time{}))
 }
 
 func (r rig) url(replica string) string { return must(r.lab.Replica(replica)).URL }
