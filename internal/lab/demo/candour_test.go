@@ -464,31 +464,6 @@ func TestARestoredBrowserGivesNoIDAgain(t *testing.T) {
 	}
 }
 
-func TestAnOldReplicasTokenStandsBesideThePages(t *testing.T) {
-	r := newRig(t, oneCamp)
-	r.ok(r.lab.Cut(cutCamp))
-	lost := r.client(engine, engineLaptop)
-	must(lost.Submit(t.Context(), booking("Engine 41", "", "T-14", hour(14), hour(18))))
-	r.ok(lost.At(r.url(office)).ResetSession(t.Context()))
-	f := r.newFront(engine, office)
-	f.meddle(meddling{"/v1/status": broken, "/v1/events": broken, "/v1/changes": broken, "/v1/resources": broken,
-		"/v1/bookings": func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
-			w.Header().Set(client.SessionHeader, "1")
-			io.WriteString(w, `{"bookings": []}`)
-		}})
-	crew := openTab(t, r.browser, f.link)
-	crew.sees("#mine-note", "You have no bookings ahead")
-	session := crew.page.MustEval(`async (token) => {
-		const [{ settings }, { get }] = [await import('/page/user.js'), await import('/page/api.js')];
-		settings.set('session', [token]);
-		await get('/v1/bookings');
-		return settings.get('session').join();
-	}`, lost.Session()).Str()
-	if session != lost.Session()+",1" {
-		t.Errorf("the page has forgotten the write that was given up on: its session is %q", session)
-	}
-}
-
 // The tablet has one address, which leads to each camp in turn and then to the office.
 func TestMakingAnAmendUrgentDoesNotSupersedeAnotherDevicesLaterOne(t *testing.T) {
 	const otherCamp = "camp-2"

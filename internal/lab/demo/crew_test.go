@@ -3,20 +3,13 @@ package demo
 import (
 	"crypto/rand"
 	"fmt"
-	"io"
-	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"strconv"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/go-rod/rod"
 
 	"emberline/client"
-	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/link"
 )
 
@@ -248,28 +241,6 @@ func TestPhoneSignsInWithoutALinkAndReloadsWithoutAReplica(t *testing.T) {
 	if got := r.bookingsOf(engine); len(got) != 2 {
 		t.Errorf("want two bookings: %v", got)
 	}
-}
-
-func TestKeptPageGivesWayAfterARollback(t *testing.T) {
-	r := newRig(t, cluster.Spec{Voters: 1})
-	var rolledBack atomic.Bool
-	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(r.url(office))))
-	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		switch {
-		case !rolledBack.Load():
-			proxy.ServeHTTP(w, request)
-		case request.URL.Path == "/":
-			io.WriteString(w, "<h1>The older page</h1>")
-		default:
-			http.NotFound(w, request)
-		}
-	}))
-	t.Cleanup(front.Close)
-	phone := openTab(t, r.browser, front.URL)
-	phone.patient().MustWait(`() => Boolean(navigator.serviceWorker?.controller)`)
-	rolledBack.Store(true)
-	phone.page.MustEval(`() => location.reload()`)
-	phone.sees("h1", "The older page")
 }
 
 // A browser makes at most six connections to one replica.

@@ -4,7 +4,6 @@ import (
 	"io"
 	"net/url"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -18,19 +17,12 @@ import (
 	"emberline/internal/trust"
 )
 
-// binary is today's program, and released that of release 0.1.0.
-var binary, released func() string
+var binary func() string
 
 func TestMain(m *testing.M) {
 	dir := must(os.MkdirTemp("", "emberline-page-"))
 	defer os.RemoveAll(dir)
 	binary = sync.OnceValue(func() string { return must(clustertest.Build(dir)) })
-	released = sync.OnceValue(func() string {
-		source := must(os.MkdirTemp(dir, ""))
-		check(exec.Command("git", "-C", "../../..", "archive", "-o", filepath.Join(source, "source.tar"), releaseOne).Run())
-		check(exec.Command("tar", "-xf", filepath.Join(source, "source.tar"), "-C", source).Run())
-		return must(clustertest.BuildFrom(source, must(os.MkdirTemp(dir, ""))))
-	})
 	m.Run()
 }
 

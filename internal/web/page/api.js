@@ -1,5 +1,5 @@
 // The replica's HTTP API, with the bearer token and the session kept in the browser.
-import { commonShelf, knownLevel, settings, token } from './user.js';
+import { settings, token } from './user.js';
 
 const ANSWER_MS = 10_000;
 const EVENTS_SILENCE_MS = 30_000;
@@ -19,23 +19,10 @@ export class Problem extends Error {
   }
 }
 
-// The page of release 0.1.0 keeps its session apart, and until level 2 a rollback may bring that page back.
-export const tokens = () => [...new Set([...settings.get('session', []), ...commonShelf.get('session', [])])].filter((each) => each !== OURS);
-
-// This token asks for nothing. That page replaces it at its first answer, which shows that it has been in use.
-const OURS = '00';
-export const olderPageHasRun = () => !commonShelf.get('session', [OURS]).includes(OURS);
-
-// Such a token records what release 0.1.0 drops, such as the writes that were given up on. So no token of that release replaces it.
-const isExtended = (sessionToken) => sessionToken.startsWith('g');
+export const tokens = () => settings.get('session', []);
 
 // advance replaces some of the session's tokens with one that covers them.
-function advance(covered, latest) {
-  const session = [...new Set([...tokens().filter((t) => !covered.includes(t)), latest])];
-  settings.set('session', session);
-  if (knownLevel() < 2) commonShelf.set('session', [...session, OURS]);
-  else commonShelf.remove('session');
-}
+const advance = (covered, latest) => settings.set('session', [...new Set([...tokens().filter((t) => !covered.includes(t)), latest])]);
 
 // While the replica lacks what this browser has seen or written, it either refuses reads, and
 // then `missing` says what it lacks, or gives `stale` answers because the user has allowed them.
@@ -59,14 +46,10 @@ async function send(path, params, options) {
     throw new Problem(0);
   });
   // The answer's token covers those that were sent, but not those of overlapping requests.
-  // One that shows nothing is not taken: release 0.1.0 hands back a token that asks for more than ours does.
   const session = response.headers.get('Emberline-Session');
   const problem = !response.ok && new Problem(response.status, await response.json().catch(() => ({})));
-  const showsNothing = !options?.method && (SESSIONLESS.includes(path) || response.status === 503 || problem.field === 'path');
-  if (session && !showsNothing) {
-    const whole = response.headers.has('Emberline-Release') || path === '/v1/session/reset' || isExtended(session);
-    advance(whole ? sent : sent.filter((each) => !isExtended(each)), session);
-  }
+  const showsNothing = !options?.method && (SESSIONLESS.includes(path) || response.status === 503);
+  if (session && !showsNothing) advance(sent, session);
   // Only a read of the tentative view needs the whole session, and so shows whether the replica has it.
   const telling = !options?.method && path.startsWith('/v1/') && !SESSIONLESS.includes(path) && params.view !== 'committed';
   if (telling && (response.ok || response.status === 404 || problem.missing)) {
@@ -87,17 +70,6 @@ async function request(path, params, options) {
 
 export const get = (path, params = {}) => request(path, params);
 export const post = (path, body, params = {}, headers = {}) => request(path, params, { method: 'POST', body: JSON.stringify(body), headers });
-
-// Release 0.1.0 refuses the field keep. With or without it, a write is the same write.
-export function withoutKeep(write) {
-  const operation = write.book ? 'book' : write.amend && 'amend';
-  return operation ? { ...write, [operation]: { ...write[operation], keep: undefined } } : write;
-}
-
-export const postWrite = (write, params, headers) => post('/v1/writes', write, params, headers).catch((error) => {
-  if (!error.field?.endsWith('.keep')) throw error;
-  return post('/v1/writes', withoutKeep(write), params, headers);
-});
 
 // getAll reads a list to its end.
 export async function getAll(path, field, params) {

@@ -1,6 +1,5 @@
 // The banner: the state of the link, in no stronger words than the status supports.
 import { $, say } from './dom.js';
-import { knownLevel, settings } from './user.js';
 import { count, duration, list, moment } from './words.js';
 
 // A live link is always a little behind. Catching up begins with this much left, or with the end
@@ -42,7 +41,6 @@ function track({ progress, out_of_touch_s: away }) {
 }
 
 function describe() {
-  if (status.older) return { state: 'This machine has gone back to an older release.', detail: 'You can still book. That release’s page will open when nothing here is left to send or to read.' };
   if (status.upgrade_needed) return { state: 'Upgrade needed.', detail: 'This machine’s Emberline is too old for the cluster, so what you see may be old and may not become final here. You can still book, and your bookings are passed on.' };
   if (status.mismatches && status.stalled) return { state: 'Upgrade needed.', detail: `There is ${status.mismatches[0]}. ${waiting(status)}` };
   if (status.alarm) return { state: 'This machine needs an operator.', detail: `${status.alarm}. ${waiting(status)}` };
@@ -56,12 +54,9 @@ function describe() {
   return { state: 'Connected.', calm: true, detail: writes ? `${count(writes, 'write')} not final yet.` : 'Nothing is waiting to be sent.' };
 }
 
-// Release 0.1.0 gives no progress. Whatever the cluster's level, it lists no changes.
-const completed = (answer) => (answer.progress ? answer : { ...answer, older: true, level: 1, progress: { to_send: answer.tentative, to_fetch: 0 } });
-
 // drawBanner takes null if the replica did not answer.
 export function drawBanner(answer) {
-  if (answer) track(status = completed(answer));
+  if (answer) track(status = answer);
   const { state, detail, calm, progress } = answer ? describe() : {
     state: 'Emberline is not answering.',
     detail: 'What you see may be old. What you book is kept in this browser, and you can’t count on it until it has been answered. This page keeps trying.',
@@ -71,5 +66,4 @@ export function drawBanner(answer) {
   $('#banner').classList.toggle('warning', !calm);
   Object.assign($('#banner progress'), { hidden: progress === undefined, value: progress ?? 0 });
   $('#faults').hidden = !answer; // the banner speaks for them all
-  if (answer && status.level !== knownLevel()) settings.set('level', status.level);
 }

@@ -2,10 +2,7 @@
 import { allowStale, behind, post } from './api.js';
 import { ask } from './dialog.js';
 import { $, busy, button, fill, h, say } from './dom.js';
-import { acknowledge, hasChanged, ledger } from './ledger.js';
-import { abandon, dismiss, entries, sendHeld, submit } from './outbox.js';
-import { ledgerNews } from './story.js';
-import { bookingOf } from './stranded.js';
+import { abandon, dismiss, entries, submit } from './outbox.js';
 import { settings } from './user.js';
 
 // perform submits a write, and says in passing if it was done. Any other answer stays until it is dismissed.
@@ -25,24 +22,14 @@ export const clearDone = () => say($('#done'), '');
 
 const notice = (text, ...buttons) => h('div', { class: 'card alarm' }, h('p', {}, text), h('div', { class: 'row' }, buttons));
 
-let changedBefore = 0;
-
 export function drawAnswers() {
   const untold = entries().filter((entry) => entry.news);
-  const covered = new Set(untold.map(({ write }) => bookingOf(write)));
-  const changed = ledger().filter((entry) => hasChanged(entry) && !covered.has(entry.id));
-  if (changed.length > changedBefore) clearDone(); // it may no longer be true
-  changedBefore = changed.length;
-  const cards = [
-    ...untold.map((entry) => [entry.write.id, entry.news, () => dismiss(entry), entry.held && (() => sendHeld(entry))]),
-    ...changed.map((entry) => [entry.id, ledgerNews(entry), () => acknowledge(entry)]),
-  ];
-  const ok = (done) => () => {
-    done();
+  const ok = (entry) => () => {
+    dismiss(entry);
     $('[data-view]:not([hidden]) .title').focus();
   };
-  fill($('#answers'), JSON.stringify(cards), cards.map(([key, text, done, send]) => notice(text,
-    send && button('Send it now', ok(send), { 'data-key': `${key} send` }), button(send ? 'Don’t send it' : 'OK', ok(done), { 'data-key': key }))));
+  fill($('#answers'), JSON.stringify(untold.map(({ write, news }) => [write.id, news])),
+    untold.map((entry) => notice(entry.news, button('OK', ok(entry), { 'data-key': entry.write.id }))));
 }
 
 async function giveUp() {

@@ -1,6 +1,6 @@
 // Changes and answers, as sentences.
 import { compared } from './capable.js';
-import { HOUR_MS, list, slotWords, span, unitsOf } from './words.js';
+import { HOUR_MS, list, span, unitsOf } from './words.js';
 
 const SOON_HOURS = 12;
 
@@ -133,23 +133,3 @@ export function newsOf({ write, about }, result) {
 export const wanted = (need) => need.resource || `any ${need.else[0].kind}`;
 
 export const needWords = (needs) => `${list(needs.map(wanted))} for ${span(needs[0])}`;
-
-// aboutWrite puts a write of release 0.1.0 into words. needs are those of its booking.
-export function aboutWrite({ book, amend }, needs) {
-  if (amend) return `changing a booking to ${needWords(amend.needs)}`;
-  return `${book ? 'booking' : 'cancelling'} ${needWords(needs)}`;
-}
-
-const STANDINGS = {
-  cancelled: 'The booking has been cancelled.',
-  rejected: 'It has not gone through, and you have nothing in its place.',
-  pending: 'It is saved, but this machine can’t tell yet what you will get.',
-  unknown: 'This machine no longer knows of the booking. Ask the office before you count on it.',
-};
-
-// ledgerNews tells how a booking differs from what the user last saw of it.
-export const ledgerNews = ({ needs, seen, now }) => told(
-  seen?.slots.length ? `You had ${list(seen.slots.map(slotWords))}.` : `You asked for ${needWords(needs)}.`,
-  seen?.status === 'cancelled' && now.status === 'active' && 'Your cancellation has not taken effect.',
-  STANDINGS[now.status] ?? (now.slots.length ? `You now have ${list(now.slots.map(slotWords))}.` : 'You no longer have it.'),
-  !now.final && 'That is not final yet.');
