@@ -43,6 +43,7 @@ type Link struct {
 
 	build  release.Build // as its Hello said
 	census censusLink
+	clock  clockLink
 
 	receiptsFrom uint64    // the number of the first filed receipts that have not been passed on
 	horizon      bayou.CSN // the commits that a replica which has just started waits for; see startup

@@ -146,6 +146,18 @@ func decodeHashes(body []byte) (m Hashes, err error) {
 	return m, nil
 }
 
+func decodeClocks(body []byte) (clocks Clocks, err error) {
+	if err := decodeControl(body, &clocks); err != nil {
+		return nil, err
+	}
+	for _, c := range clocks {
+		if err := checkText(c.Name); err != nil {
+			return nil, err
+		}
+	}
+	return clocks, nil
+}
+
 func decodeCensus(body []byte) (Census, error) {
 	var census Census
 	if err := decodeControl(body, &census); err != nil {

@@ -59,7 +59,7 @@ func (e *Encoder) Encode(m Message) []byte {
 	switch m := m.(type) {
 	case Hello:
 		return appendControl(head, helloBody{m, pairsOf(m.Tips)})
-	case Status, Config, Sites, Census, Hashes:
+	case Status, Config, Sites, Census, Clocks, Hashes:
 		return appendControl(head, m)
 	case Have:
 		return appendControl(head, pairsOf(m.Names))
@@ -126,6 +126,8 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 		return decodeConfig(body)
 	case kindSites:
 		return decodeSites(body)
+	case kindClocks:
+		return decodeClocks(body)
 	case kindCensus:
 		return decodeCensus(body)
 	case kindHashes:

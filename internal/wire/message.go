@@ -153,6 +153,16 @@ type Site struct {
 	Behind bool `cbor:"6,keyasint,omitempty"` // that server's Absence was not Present
 }
 
+// Clocks tells a voter the time by the sender's wall clock. A voter adds those of the camp servers that it is linked to.
+type Clocks []Clock
+
+// A Clock is what one wall clock says.
+type Clock struct {
+	_     struct{} `cbor:",toarray"`
+	Name  string   // of its replica; empty for the sender
+	Milli int64    // since 1970
+}
+
 // Census tells a voter of replicas that it may have no link to.
 type Census []Report
 
@@ -218,6 +228,7 @@ const (
 	kindColumnReceipts
 	kindColumnCommitsLess // without the entries that have gone as receipts
 	kindPart
+	kindClocks
 
 	// These kinds are ignored by a release that doesn't know them, so they need
 	// no new link version. They must not use the column coder, whose two ends would fall out of
@@ -233,6 +244,7 @@ func (Have) kind() kind     { return kindHave }
 func (Config) kind() kind   { return kindConfig }
 func (Sites) kind() kind    { return kindSites }
 func (Hashes) kind() kind   { return kindHashes }
+func (Clocks) kind() kind   { return kindClocks }
 func (Census) kind() kind   { return kindCensus }
 func (Ask) kind() kind      { return kindAsk }
 func (Receipts) kind() kind { return kindReceipts }
