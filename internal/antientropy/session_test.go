@@ -54,7 +54,7 @@ func (s *side) accept(n int) (writes wire.Writes) {
 // commit accepts and commits n writes.
 func (s *side) commit(n int) {
 	s.accept(n)
-	for b, err := range bayou.NewDraft(s.log, new(booking.Rules), nil).Take().Execute() {
+	for b, err := range bayou.NewDraft(s.log, new(booking.Rules), nil).Take(time.Unix(2e9, 0)).Execute() {
 		s.must(err)
 		b, err = s.log.Commit(b)
 		s.must(err)

@@ -11,30 +11,30 @@
 // Batch.Execute may run alongside other calls.
 package bayou
 
-import "emberline/internal/state"
+import (
+	"time"
+
+	"emberline/internal/state"
+)
 
 // Rules turn writes into results. One value serves one goroutine.
 type Rules interface {
+	// Tick gives the commit time of the writes that are decided next. Only a draft calls it.
+	Tick(now time.Time)
+
 	// Decide runs the dependency check and the merge procedure of a write whose id is new to r.
-	// The result depends on r and the write alone. Work is in units of about 100 ns.
+	// The result depends only on r, the write and the last Tick. Work is in units of about 100 ns.
 	Decide(r state.Reader, w *Write) (result string, work int)
 
 	// Repeat returns the result of a write whose id is taken, by the same request or by another.
 	// First fetches the result of the write that took the id. It is nil for a tentative result.
 	Repeat(r state.Reader, w *Write, same bool, first func() string) string
 
-	// Redeem returns a write as Decide takes it on r, and as the log is to keep it. That is w, unless
-	// it passes on a proof which its replica could not check. The id and the hash stay the same.
-	Redeem(r state.Reader, w *Write) *Write
-
 	// Presumes returns a dormant hold that a tentative write needs to be in force, if it is to be decided next on r.
 	Presumes(r state.Reader, w *Write) *state.Hold
 
 	// Squats reports whether a write's id says that it is another name's. Such a write never gets it.
 	Squats(w *Write) bool
-
-	// IDFor returns the id under which a write is to commit. That is its own, unless it squats and can't be logged so.
-	IDFor(r state.Reader, w *Write) string
 
 	// Hash covers the author's name and all that the client sent, and nothing that a replica added.
 	Hash(body string) BodyHash

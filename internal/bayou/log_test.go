@@ -67,7 +67,7 @@ func (s *site) Result(c bayou.CSN) (string, error) {
 // execute returns the blocks of a draft's next batch.
 func execute(t testing.TB, d *bayou.Draft) (blocks []bayou.Block) {
 	t.Helper()
-	for b, err := range d.Take().Execute() {
+	for b, err := range d.Take(noon).Execute() {
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -342,7 +342,7 @@ func TestOnlyTheNextWriteOfAStreamJoinsTheTail(t *testing.T) {
 		t.Errorf("with one of its own stream, it took %d writes with error %v", len(fresh), err)
 	}
 	s.receive(t, bayou.NewPeer(), []*bayou.Write{write(2, 3, 9)})
-	if s.view.Look(); s.Held(2) != 1 || s.view.Len() != 1 || s.newDraft().Take().Len() != 1 {
+	if s.view.Look(); s.Held(2) != 1 || s.view.Len() != 1 || s.newDraft().Take(noon).Len() != 1 {
 		t.Errorf("after a gap the stream stands at %d, and the view has %d writes", s.Held(2), s.view.Len())
 	}
 }

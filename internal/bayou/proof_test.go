@@ -130,7 +130,7 @@ func TestFallingStampsLeaveNothingParkedAtAVoter(t *testing.T) {
 	}
 	s := newSite(1, 1, saved...)
 	s.Unpark()
-	if taken := s.newDraft().Take().Len(); taken != len(saved) {
+	if taken := s.newDraft().Take(noon).Len(); taken != len(saved) {
 		t.Errorf("the primary takes %d of %d writes", taken, len(saved))
 	}
 }

@@ -59,7 +59,7 @@ func (s *season) crews(camp, clients int) func(*bayou.Log, time.Duration) *bayou
 
 func commitAll(primary *bayou.Log, draft *bayou.Draft) (blocks []bayou.Block) {
 	for primary.Uncommitted() > 0 {
-		for b, err := range draft.Take().Execute() {
+		for b, err := range draft.Take(noon).Execute() {
 			if err != nil {
 				panic(err)
 			}

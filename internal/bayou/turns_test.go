@@ -32,11 +32,10 @@ func (priced) Site(body string) string                                       { r
 func (priced) Awaits(state.Reader, *bayou.Write) ([]bayou.Name, []bayou.Row, int) { return nil, nil, 0 }
 func (priced) BuildsOn(state.Reader, *bayou.Write) (rows, named []bayou.Row)      { return nil, nil }
 
-func (priced) Origin(string) state.Credential                     { return state.Credential{} }
-func (priced) Presumes(state.Reader, *bayou.Write) *state.Hold    { return nil }
-func (priced) Redeem(_ state.Reader, w *bayou.Write) *bayou.Write { return w }
-func (priced) Squats(*bayou.Write) bool                           { return false }
-func (priced) IDFor(_ state.Reader, w *bayou.Write) string        { return w.ID }
+func (priced) Origin(string) state.Credential                  { return state.Credential{} }
+func (priced) Presumes(state.Reader, *bayou.Write) *state.Hold { return nil }
+func (priced) Squats(*bayou.Write) bool                        { return false }
+func (priced) Tick(time.Time)                                  {}
 
 func (priced) Alters(state.Reader, *bayou.Write, bool) []bayou.Row { return nil }
 func (priced) DependsOn(state.Reader, *bayou.Write) []bayou.Row    { return nil }

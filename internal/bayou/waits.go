@@ -98,7 +98,7 @@ func (d *Draft) wouldAlter(t *wait, rows []Row, w *Write) bool {
 	if _, taken := d.tables.Lookup(t.writes[0].ID); taken {
 		return false
 	}
-	result, work := d.rules.Decide(d.tables, d.rules.Redeem(d.tables, t.writes[0]))
+	result, work := d.rules.Decide(d.tables, t.writes[0])
 	d.turns.charge(d.turns.siteOf(w, d.rules), work)
 	return state.OutcomeOf(result) != state.Rejected || work > trialWorkMax
 }

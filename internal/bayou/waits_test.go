@@ -73,7 +73,7 @@ func (p *pricedPrimary) backlog(n int, body string) []string {
 }
 
 func (p *pricedPrimary) pass(d time.Duration, inTouch bool) {
-	batch := p.draft.Take()
+	batch := p.draft.Take(noon)
 	batch.After(d, map[string]bool{"camp": inTouch})
 	for b, err := range batch.Execute() {
 		if err != nil {

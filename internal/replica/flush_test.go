@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
@@ -48,7 +49,7 @@ func TestLoneBlockIsSyncedAtOnce(t *testing.T) {
 
 // nextBlock returns what a new primary with this log would propose first.
 func nextBlock(l *bayou.Log) bayou.Block {
-	for b, err := range bayou.NewDraft(l, new(booking.Rules), nil).Take().Execute() {
+	for b, err := range bayou.NewDraft(l, new(booking.Rules), nil).Take(time.Unix(2e9, 0)).Execute() {
 		return must(b, err)
 	}
 	panic("nothing to propose")

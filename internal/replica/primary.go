@@ -76,7 +76,7 @@ func (p *primary) conclude(census *census) {
 	}
 	for p.batchDue() {
 		p.takenAt, p.ownTaken = p.Now(), p.db.log.Own()
-		batch := p.draft.Take()
+		batch := p.draft.Take(p.Wall())
 		if p.watchDue() { // a pause of this process counts for little, since it heard nothing meanwhile
 			batch.After(min(p.Now()-p.watchedAt, 2*watchEvery), census.sitesInTouch())
 			p.watchedAt = p.Now()

@@ -218,7 +218,7 @@ func TestAnUrgentBookThatIsPendingPassesNoWriteThatFreesItsSlot(t *testing.T) {
 func (g *returning) deliver(name bayou.Name) map[string]state.Result {
 	must(g.primary.Receive(bayou.NewPeer(), []*bayou.Write{g.db.log.Find(name)}))
 	results := map[string]state.Result{}
-	for b, err := range g.primary.draft.Take().Execute() {
+	for b, err := range g.primary.draft.Take(time.Unix(2e9, 0)).Execute() {
 		for _, e := range must(g.primary.Commit(must(b, err))).Entries {
 			var r state.Result
 			g.must(r.Decode(e.Result))

@@ -55,7 +55,7 @@ func (f *forger) forge(s loot, w *bayou.Write) (forged bayou.Block) {
 	}
 	_, err := log.Receive(bayou.NewPeer(), []*bayou.Write{w})
 	f.must(err)
-	for forged, err = range bayou.NewDraft(log, new(booking.Rules), nil).Take().Execute() {
+	for forged, err = range bayou.NewDraft(log, new(booking.Rules), nil).Take(time.Unix(2e9, 0)).Execute() {
 		f.must(err)
 	}
 	forged.Requests, forged.Seal.Sealer = nil, s.last().Seal.Sealer

@@ -296,7 +296,7 @@ func (t *thief) commit(*end) wire.Message {
 		return nil
 	}
 	draft, last := bayou.NewDraft(p.log(), new(booking.Rules), noPast{}), must(p.history.Read(p.head)).Seal
-	for b := range draft.Take().Execute() {
+	for b := range draft.Take(time.Unix(2e9, 0)).Execute() {
 		b.Seal.Sealer, b.Requests = pick(t.world.chance, last.Sealer, t.key), nil
 		b.Seal.Signature = newNotary(t.machine).Sign(b.Statement())
 		return wire.Commits{Block: b}
