@@ -8,18 +8,23 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// A Change is the difference between what an owner knows of a booking and how it stands.
+// A Change is the difference between what an owner may know of a booking and how it stands.
 type Change struct {
+	Booking string
 	Labels
 	Kind         ChangeKind
-	Was          []Slot
+	Was, Now     []Slot
 	Asked        []Slot // as in a Notice
 	Cause        Cause
 	By           string // who caused it, if that is known
 	OutOfService bool   // a resource that the booking holds is, whatever the Kind
 	Tentative    bool
 	Past         bool // all its slots have ended: the new, the old, and any others that its owner may count on
-	Mark         Mark // has the booking's id, and the slots that it holds
+
+	// These are for its mark.
+	Answers []Answer
+	Head    uint64   // of the view's tables
+	Outages []uint32 // those that are yet to be acknowledged come first
 }
 
 // A ChangeList is one page of changes, with figures for the whole list.
@@ -68,21 +73,21 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 		for h := range heads(p.notices) {
 			if h.kind.IsChange() && h.span.Overlaps(f.Window) && (owners.has(h.owner) || v.mayMatch(f.Labels, p.key, h)) {
 				touched := p.touched != 0 && p.touched&ownerBit(v.names.owners.name(h.owner)) != 0
-				c := finding{key: p.key, owner: h.owner, tentative: p.tentative || touched}
+				c := finding{key: p.key, owner: h.owner, tentative: touched}
 				note(c, xxhash.Sum64String(p.notices))
-				add(c, v.fitting(c, h.listedAs()), h.span)
+				add(c, v.fitting(c, h.kind), h.span)
 			}
 		}
 	}
 	v.eachStranded(owners, f.Window, func(k key, r record, span Window, slots []grant) {
-		var p posted
-		if v.rows.notices(k) != "" {
-			p, _ = v.findNotice(k, v.names.owners.name(r.owner))
+		name, changed := v.names.owners.name(r.owner), false
+		for h := range heads(v.rows.notices(k)) {
+			changed = changed || h.kind.IsChange() && v.names.owners.name(h.owner) == name
 		}
-		if p.Kind.IsChange() || p.Outages == "" || !v.namesAll(p.Outages, slots) {
+		if changed || v.rows.extra(acknowledged, k) == "" || v.hasNewOutage(k, name, slots) {
 			out := v.outageOf(slots)
 			c := finding{key: k, owner: r.owner, tentative: out.tentative || v.outageIsMixed(k, out)}
-			if note(c, uint64(out.hash)<<32|uint64(r.version)<<1); !p.Kind.IsChange() {
+			if note(c, uint64(out.hash)<<32|uint64(r.version)<<1); !changed {
 				add(c, OutOfService, span)
 			}
 		}
@@ -98,26 +103,42 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 	return list
 }
 
-// fitting returns the kind to list for a notice's. A result that is ahead of the log may be about slots which only
-// the missing commits have, or may free a booking whose notice they change. To leave the change out could hide a loss.
+func (v *view) hasNewOutage(k key, name string, slots []grant) bool {
+	news, _ := v.outagesOf(k, name, slots)
+	return len(news) > 0
+}
+
+// fitting returns the kind to list for a notice's. A notice that has come ahead of the log without its row may be about
+// slots which only the missing commits have. To leave the change out could hide a loss.
 func (v *view) fitting(c finding, kind ChangeKind) ChangeKind {
-	if !c.tentative || kind == Archived || kind.holdsNothing() {
+	if v.lacksRow(c.key) {
+		return Archived
+	} else if !c.tentative || kind.holdsNothing() {
 		return kind
-	}
-	if r := v.rows.record(c.key); !r.isBooking() || r.owner != c.owner || len(v.slotsOf(c.key, r)) == 0 {
+	} else if _, now := v.standingFor(c.key, v.names.owners.name(c.owner)); len(now) == 0 {
 		return Lost
 	}
 	return kind
 }
 
+// lacksRow reports whether the replica may have forgotten a booking.
+func (v *view) lacksRow(k key) bool {
+	if v.Base() == 0 {
+		return false
+	}
+	r := v.rows.record(k)
+	standsIn := !r.is(known) || r.is(tentative) || uint64(r.order) == v.Base()
+	return (!r.hasRow() && standsIn) && v.Forgot(v.names.ids.id(k)) != No
+}
+
 // mayMatch reports whether a change may be of the wanted crew and incident, which have been forgotten with its booking.
 // To list it for all of them, as one that this replica can't describe, is better than to list it for none.
 func (v *view) mayMatch(want Labels, k key, h noticeHead) bool {
-	if h.listedAs() != Archived {
+	if v.Base() == 0 {
 		return false
 	}
-	l, r := v.names.owners.labels(h.owner), v.rows.record(k)
-	return l.Crew == "" && l.Incident == "" && (want.Owner == "" || want.Owner == l.Owner) && !(r.isBooking() && r.owner == h.owner)
+	l := v.names.owners.labels(h.owner)
+	return (want.Owner == "" || want.Owner == l.Owner) && l.Crew == "" && l.Incident == "" && v.lacksRow(k)
 }
 
 // eachStranded calls f once for each booking of these owners that holds a resource which is out of
@@ -155,36 +176,31 @@ func (v *view) eachStranded(owners ownerSet, within Window, f func(k key, r reco
 
 func (v *view) spell(found finding) Change {
 	k, labels := found.key, v.names.owners.labels(found.owner)
-	id := v.names.ids.id(k)
-	p, noticed := v.findNotice(k, labels.Owner)
+	n := v.notice(k, labels.Owner)
 	c := Change{
-		Labels: labels, Kind: p.Kind, Was: p.Was, Asked: p.Asked, Cause: p.Cause, By: v.names.owners.name(p.by),
-		Tentative: found.tentative, Past: found.past, Mark: Mark{Booking: id, Owner: NameHash(labels.Owner), Version: id},
+		Booking: v.names.ids.id(k), Labels: labels, Kind: n.Kind, Cause: n.Cause, By: n.By,
+		Tentative: found.tentative, Past: found.past, Answers: n.Answers, Head: v.head,
 	}
 	var out outage
-	if r := v.rows.record(k); r.isBooking() && r.owner == found.owner {
-		b := v.booking(id, k, r)
-		out = v.outageOf(v.slotsOf(k, r))
-		c.Mark.Version, c.Mark.Slots, c.Mark.Outages = b.Version, b.Slots, v.outagesOf(v.slotsOf(k, r))
-		if len(b.Slots) > 0 {
-			c.Mark.Crew, c.Mark.Incident = b.Crew, b.Incident
-		}
-		c.OutOfService, c.Tentative = out.hash != 0, c.Tentative || b.Tentative || out.tentative || out.hash != 0 && v.outageIsMixed(k, out)
+	if status, now := v.standingFor(k, labels.Owner); status != 0 {
+		r := v.rows.record(k)
+		slots := v.slotsOf(k, r)
+		news, seen := v.outagesOf(k, labels.Owner, slots)
+		out, c.Now, c.Outages = v.outageOf(slots), now, append(news, seen...)
+		c.OutOfService, c.Tentative = out.hash != 0, c.Tentative || r.is(touched) || out.tentative || out.hash != 0 && v.outageIsMixed(k, out)
 	}
-	if c.Mark.Learnt = c.Mark.Version; noticed {
-		c.Mark.Learnt, c.Mark.Acknowledged, c.Mark.Trail = v.names.ids.id(p.learnt), p.Acknowledged, p.Trail
-		if p.said != p.learnt {
-			c.Mark.Said = v.names.ids.id(p.said)
-		}
+	if c.Was = n.Was(c.Now); len(c.Was)+len(c.Now) == 0 {
+		c.Asked = n.Asked
 	}
-	if !c.Kind.IsChange() {
-		c.Kind, c.Was, c.Cause, c.By = OutOfService, slices.Clone(c.Mark.Slots), CauseOutOfService, v.names.owners.name(out.by)
-	} else if kind := v.fitting(found, c.Kind); kind != c.Kind || found.tentative && c.Cause == CauseNone {
+	switch kind := v.fitting(found, c.Kind); {
+	case !c.Kind.IsChange():
+		c.Kind, c.Was, c.Cause, c.By = OutOfService, slices.Clone(c.Now), CauseOutOfService, v.names.owners.name(out.by)
+	case kind == Archived:
+		c.Kind, c.Cause, c.By = kind, CauseArchived, ""
+	case kind != c.Kind:
 		c.Kind, c.Cause, c.By = kind, CauseCatchingUp, ""
 	}
-	if c.By = cmp.Or(c.By, v.blame(k, &c)); p.Forgotten && p.Kind.IsChange() {
-		c.Kind, c.Cause, c.By = Archived, CauseArchived, ""
-	}
+	c.By = cmp.Or(c.By, v.blame(k, &c))
 	return c
 }
 

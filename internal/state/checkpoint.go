@@ -3,7 +3,6 @@ package state
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -14,7 +13,7 @@ import (
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
-const checkpointVersion = 88
+const checkpointVersion = 89
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 
@@ -98,16 +97,14 @@ func (t *tape) state(s *Tables) {
 	t.owners(s.names.owners)
 	t.revocations(&s.revoked)
 	t.passed(s.passed)
-	t.fences(s)
+	t.long(&s.head)
+	t.sources(s.names.sources)
 	t.byHash(s.clients)
 	t.byHash(s.turnedAway)
-	list(t, &s.board, func(p *boardPage) {
-		t.long(&p.keys)
-		t.long(&p.owners)
-		t.text(&p.rows)
-		list(t, &p.large, t.text)
-	})
-
+	t.board(&s.board)
+	for kind := range s.extras {
+		t.board(&s.extras[kind])
+	}
 	resources := uint32(len(s.fleet.members))
 	word(t, &resources)
 	for n := 0; n < int(min(resources, FleetMax)) && !t.failed; n++ {
@@ -172,6 +169,9 @@ func (t *tape) chunk(c *chunk) {
 		word(t, &r.start)
 		word(t, &r.bits)
 		word(t, &r.owner)
+		word(t, &r.status)
+		word(t, &r.source)
+		word(t, &r.seq)
 	})
 	if t.loading && len(records) == chunkSize {
 		c.plain = (*[chunkSize]record)(records)
@@ -239,42 +239,6 @@ func (t *tape) passed(passed map[uint64]uint64) {
 			passed[*stream] = seq
 		}
 	})
-}
-
-// fences needs the passed positions to have been loaded.
-func (t *tape) fences(s *Tables) {
-	fs := s.fences
-	type rowFencer struct {
-		row authoredRow
-		fencer
-	}
-	var all []rowFencer
-	for _, row := range slices.SortedFunc(maps.Keys(fs.fencers), compareRows) {
-		for _, f := range fs.fencers[row] {
-			all = append(all, rowFencer{row, *f})
-		}
-	}
-	list(t, &all, func(f *rowFencer) {
-		t.authoredRow(&f.row)
-		t.text(&f.id)
-		if list(t, &f.upTo, func(p *Position) { t.long(&p.Stream); t.long(&p.Seq) }); len(f.upTo) == 0 {
-			t.fail()
-		} else if old := fs.fencers[f.row]; t.loading && len(old) <= FencersMax {
-			fs.setFencers(f.row, append(slices.Clip(old), new(f.fencer)))
-		} else if t.loading { // an earlier release may have saved any number
-			addFencer(fs, f.row, new(f.fencer), s.Passed)
-		}
-	})
-}
-
-func compareRows(a, b authoredRow) int {
-	return cmp.Or(cmp.Compare(a.by, b.by), cmp.Compare(a.target.Table, b.target.Table), cmp.Compare(a.target.ID, b.target.ID))
-}
-
-func (t *tape) authoredRow(r *authoredRow) {
-	t.text(&r.by)
-	word(t, &r.target.Table)
-	t.text(&r.target.ID)
 }
 
 func (t *tape) resource(s *Tables, n int) {

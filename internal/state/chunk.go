@@ -15,12 +15,16 @@ const (
 	recordStart
 	recordBits
 	recordOwner
+	recordStatus
+	recordSource
+	recordSeq
 	recordColumns
 )
 
 func (r record) values() [recordColumns]uint32 {
 	return [...]uint32{
 		recordOrder: r.order, recordVersion: r.version, recordStart: uint32(r.start), recordBits: r.bits, recordOwner: uint32(r.owner),
+		recordStatus: uint32(r.status), recordSource: uint32(r.source), recordSeq: r.seq,
 	}
 }
 
@@ -86,6 +90,9 @@ func (c *chunk) read(row []byte) record {
 		start:   Minute(c.columns[recordStart].get(row)),
 		bits:    c.columns[recordBits].get(row),
 		owner:   owner(c.columns[recordOwner].get(row)),
+		status:  Status(c.columns[recordStatus].get(row)),
+		source:  sourceNumber(c.columns[recordSource].get(row)),
+		seq:     c.columns[recordSeq].get(row),
 	}
 }
 

@@ -12,5 +12,7 @@
 // What is left of writes that hold nothing goes out of memory; see shelf.go.
 // A season ends in archive.go, and base.go has what is left of it.
 //
-// board.go keeps notices of what owners know, from which changes.go lists what they don't.
+// booking.go has the rows that results state, and order.go the order of one author's edits.
+// board.go keeps notices of what owners have been answered, from which changes.go lists what they may not know.
+// upgrade.go reads the results of earlier releases.
 package state

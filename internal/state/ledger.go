@@ -13,6 +13,11 @@ type record struct {
 	start   Minute // of an active booking's first slot, whose end is in the calendar
 	bits    uint32 // that slot's resource and choice, then the flags
 	owner   owner
+	status  Status
+
+	// These name the owner's one open answer, which says what the booking holds. They count only if the owner has no notice.
+	source sourceNumber
+	seq    uint32
 }
 
 // Flags of a record.
@@ -31,13 +36,13 @@ const (
 
 func (r record) is(flags uint32) bool { return r.bits&flags == flags }
 
-// isBooking reports whether the write made a booking, which may have been cancelled since. A stand-in
-// is not known, and once it has ended only its version tells it from a cancel that came first.
-func (r record) isBooking() bool {
-	return r.is(active) || r.is(cancelled) && (r.is(known) || r.version != 0)
-}
+// hasRow reports whether the id is a booking's, or that of a book which was rejected.
+func (r record) hasRow() bool { return r.status != 0 && r.status != statusUnfilled }
 
-// isDead reports whether the write holds nothing, and never will again.
+// isBooking reports whether the id is a booking's, which may have ended.
+func (r record) isBooking() bool { return r.status != 0 && r.status <= StatusDiverted }
+
+// isDead reports whether the write holds nothing. Only the amend of a lost book changes that.
 func (r record) isDead() bool { return r.bits&(known|active) == known }
 
 func (r *record) setVersion(k key) { r.version = uint32(k) + 1 }
@@ -93,6 +98,27 @@ func (l *ledger) get(k key) record {
 		return findShelved(l.Shelf, c.lastBatch, i)
 	}
 	return c.get(i)
+}
+
+// all yields the records that are not zero, the shelved ones too, in no order.
+func (l *ledger) all() iter.Seq2[key, record] {
+	return func(yield func(key, record) bool) {
+		for n := range l.chunks {
+			c := &l.chunks[n]
+			records, left := c.all(), c.shelved
+			for at := range shelvedIn(l.Shelf, c.lastBatch) {
+				if left.has(at.index) {
+					records[at.index] = at.record
+					left.remove(at.index)
+				}
+			}
+			for i, r := range &records {
+				if r != (record{}) && !yield(key(n*chunkSize+i), r) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (l *ledger) set(k key, r record) {

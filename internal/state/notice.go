@@ -6,45 +6,78 @@ import (
 	"slices"
 )
 
-// A Notice records what an owner knows of a booking. Most bookings have none: the owner then knows
-// just how the booking stands. The rules keep notices true; see package booking's tell.go.
+// A Notice has the open answers that one name has been given about one booking, and says whether they make a
+// change. Package changes has the rule. Most bookings need none: their owner has one answer, which came out as it
+// was shown, and the booking's record names that.
 type Notice struct {
 	Booking string
-	Kind    ChangeKind
-	Cause   Cause  // why the booking is not as the owner knows it
-	Was     []Slot // what the owner takes it to hold; left out while the Kind is Unchanged
-	// Learnt is the latest write of whose outcome the owner has learnt. In an effect, it and
-	// Booking are empty for the write's own id.
-	Learnt string
-	// Said is the owner's latest write about the booking, by counters or the session if they can say, even if it taught the owner nothing
-	// or was ignored. A notice that no such write has put has Learnt here. In an effect it is empty for the write's own id.
-	Said string
-	// Trail is zero until a write comes whose order nothing can be trusted to give, since it may be a lost copy, or it or another a thief's.
-	// From then on each edit changes it, so a mark that repeats it was read after all of them.
-	Trail        uint64
-	Unsure       bool    // nobody can say what the owner knows, so even no difference is a change
-	Acknowledged bool    // the owner's last word was a seen, and not an edit
-	Reread       bool    // and its mark was read after another seen, so it is newer than one that was not
-	Outages      Outages // those that the owner has acknowledged
-	// Until is only for a notice that is Unsure. The owner may count on other slots than Was, which end by then,
-	// so the change is not past or archived before. The state never lowers it while the notice stays unsure.
-	Until Minute
+	Labels  // the crew and the incident count only if the booking is not that owner's
+	Answers []Answer
+	// Awaited names answers that have yet to come, and are not to be recorded when they do.
+	Awaited []Position
 
-	// Forgotten is set if a replica with a base may lack what the notice rests on, and no Recall brings that back.
-	// Such a replica lists the change as Archived. One with the whole log ignores the flag.
-	Forgotten bool
-
-	// These are only for a book that was rejected, since no booking has them.
-	Crew, Incident string
-	// Asked is only for a change that has no slots, old or new. It has the first choice of each need of the
+	// The rest only describes a change.
+	Kind  ChangeKind
+	Cause Cause
+	By    string
+	// Asked is for a change that has no slots, old or new. It has the first choice of each need of the
 	// owner's request. Where that is a search, the Choice is 1 and the Resource is the kind.
 	Asked []Slot
 }
 
-// UnsureOnceEdited returns what Unsure becomes when somebody else edits the booking. An owner that waited
-// for its write's commit knows that result, and not the one that the write was shown.
-func (n *Notice) UnsureOnceEdited() bool {
-	return n.Unsure || n.Kind.IsChange() && n.Cause != CauseEdited && !n.Acknowledged
+// An Answer is what one copy of a write told a name about a booking, or what a mark that it acknowledged had shown.
+type Answer struct {
+	Position        // of that copy, which names the answer
+	Commit   uint64 // at which it was recorded, or zero while that is tentative
+	Request  uint32 // for an edit, the NameHash of its id
+	Says     Saying
+	Slots    []Slot
+	// Until is set if the name may count on other slots than these, which end by then.
+	Until Minute
+	// Doubtful is set if the name may go by something else, even if the booking has these slots.
+	Doubtful bool
+	OfBook   bool
+	// To is to whom it was given, if it has replaced any answer.
+	To Credentials
+
+	// These two spare bytes in an effect. A Reader gives neither.
+	Own    bool // the position is the write's, and To is the result's Given
+	Stands bool // the slots are those that the booking has
+}
+
+// A Saying is what sort of thing an answer says. The numbers are stored.
+type Saying uint8
+
+const (
+	SaysSlots    Saying = iota // the booking has these slots, or none
+	SaysNoEffect               // the edit was rejected
+	SaysUnknown                // any slots are only the best guess of what the name goes by
+)
+
+// Limits on a notice.
+const (
+	AnswersMax = 8
+	AwaitedMax = 16
+)
+
+// Was returns the slots that a change shows as the old ones: those of the latest answer that has others than now.
+func (n *Notice) Was(now []Slot) (was []Slot) {
+	for i := len(n.Answers) - 1; i >= 0; i-- {
+		if a := &n.Answers[i]; a.Says == SaysSlots || len(a.Slots) > 0 {
+			if was = a.Slots; !SameSlots(was, now) {
+				break
+			}
+		}
+	}
+	return was
+}
+
+// lasts returns the end of all the slots that the owner may count on.
+func (n *Notice) lasts() (end Minute) {
+	for _, a := range n.Answers {
+		end = max(end, a.Until, EndOf(a.Slots))
+	}
+	return end
 }
 
 // A ChangeKind says how a booking differs from what its owner knows. The numbers are stored.
@@ -60,14 +93,30 @@ const (
 	Cancelled
 	Diverted
 	OutOfService // never in a notice: outages are found when somebody asks
-	Archived     // never in a notice: it stands for any kind, where the notice is Forgotten
-
-	ChangeKinds = iota
+	Archived     // never in a notice: it stands for any kind, where the replica has forgotten the booking
+	ChangeKinds  = iota
 )
 
 var changeNames = [ChangeKinds]string{"", "", "moved", "lost", "gained", "amended", "cancelled", "diverted", "out_of_service", "archived"}
 
-// holdsNothing reports whether the kind is one of a booking without slots.
+// KindOf returns the kind of a change. The status is zero if the booking is not that owner's.
+func KindOf(status Status, was, now []Slot, byOther bool) ChangeKind {
+	switch {
+	case status == StatusDiverted:
+		return Diverted
+	case status == StatusCancelled:
+		return Cancelled
+	case len(now) == 0:
+		return Lost
+	case len(was) == 0:
+		return Gained
+	case byOther || SameSlots(was, now):
+		return Amended
+	}
+	return Moved
+}
+
+// holdsNothing reports whether the kind is one of a booking without open slots.
 func (k ChangeKind) holdsNothing() bool { return k == Lost || k == Cancelled || k == Diverted }
 
 // String returns the kind's name in the HTTP API.
@@ -81,237 +130,107 @@ func (k ChangeKind) String() string {
 // IsChange reports whether there is anything to tell.
 func (k ChangeKind) IsChange() bool { return k > Early }
 
-// The effects on notices. They always fit the state, and even a write whose id was taken may have them.
-const (
-	// PutNotices replaces the author's notices of some bookings. It uses Notices. One that is a
-	// change but has no cause keeps the cause that was there, and labels are never lost.
-	PutNotices EffectKind = 16 + iota
-	// DropNotice removes the author's notice of a booking. It uses Booking.
-	DropNotice
-	// TellOwner says that another effect of the same write changes a booking that is not the author's.
-	// Its owner goes on knowing what it knew before. It uses Booking and Change.
-	TellOwner
-)
-
-// OnNotices reports whether an effect of this kind changes nothing but notices, or what they rest on.
-func (k EffectKind) OnNotices() bool { return PutNotices <= k && k <= TellOwner || k == Recall }
-
-// NoticesMax is the most notices in one effect.
-const NoticesMax = 500
-
 // The causes that only changes have.
 const (
 	CauseEdited       Cause = 255 - iota // somebody else amended, cancelled or diverted the booking
 	CauseBetterChoice                    // what was shown is still free, but the write's own rule found something that it prefers
 	CauseUndone                          // what the owner acknowledged was tentative, and has not stood
 	CauseWasPending                      // this is the first real result
-	CauseRetried                         // the owner was given two answers, which differ
-	CauseCatchingUp                      // never in a notice: a view has the change ahead of the commits that explain it
+	CauseRetried                         // the request was answered more than once
+	CauseCatchingUp                      // a view has the change ahead of the commits that explain it
+	CauseAssigned                        // a dispatcher has made the booking this owner's
+	CauseReassigned                      // or another's
+	CauseConcurrent                      // the owner has edited it at two replicas that had not met
+	CauseRevived                         // its book was rejected, and an amend has made it all the same
 )
 
-// CauseGone is only in an effect, on a notice that is Unchanged. It says that the booking holds nothing,
-// which a view that has the result ahead of the log could not know otherwise.
-const CauseGone = CauseCancelled
+// PutNotice replaces one name's notice of a booking, and acknowledges some outages for that name. It always fits
+// the state, and even a write whose id was taken may have it. It uses Notice and Outages. In the notice an empty
+// Booking stands for the write's id, and an empty Owner for its author.
+const PutNotice EffectKind = 23
 
-func (n *Notice) saysGone() bool { return n.Kind == Unchanged && n.Cause == CauseGone }
+const (
+	answerDoubtful = 1 << (2 + iota) // what it says is below these
+	answerOfBook
+	answerOwn
+	answerStands
+	answerRequest
+	answerUntil
+)
 
-// AddNotice appends an empty notice and returns it. Like Result.Add, it reuses memory.
-func (e *Effect) AddNotice() *Notice {
-	e.Notices = slices.Grow(e.Notices, 1)[:len(e.Notices)+1]
-	n := &e.Notices[len(e.Notices)-1]
-	*n = Notice{Was: n.Was[:0], Asked: n.Asked[:0]}
-	return n
+func (a *Answer) flags() byte {
+	return byte(a.Says) | flagIf(a.Doubtful, answerDoubtful) | flagIf(a.OfBook, answerOfBook) | flagIf(a.Own, answerOwn) |
+		flagIf(a.Stands, answerStands) | flagIf(a.Request != 0, answerRequest) | flagIf(a.Until != 0, answerUntil)
 }
 
-const (
-	noticeUnsure = 1 << iota
-	noticeAcknowledged
-	noticeLabelled // in an effect, the crew and the incident follow
-	noticeOutages
-	noticeOfBook // Learnt is Booking, and is left out; so a notice is hardly longer than its mark
-	noticeUntil
-	noticeAsked
-	noticeForgotten
-)
-
-// These are set beside a notice's kind, for want of more flags.
-const (
-	kindSaid   = 1 << 7 // Said is not Learnt, and so follows it
-	kindTrail  = 1 << 6
-	kindReread = 1 << 5
-)
-
-func (n *Notice) flags() (flags byte) {
-	for i, set := range [...]bool{n.Unsure, n.Acknowledged, n.Labelled(), n.Outages != "", n.Learnt == n.Booking, n.Until != 0, len(n.Asked) > 0, n.Forgotten} {
-		if set {
-			flags |= 1 << i
+// appendBody appends all of a notice but its booking, its labels and its kind. With a table of sources,
+// the row is shorter and means something only beside that table.
+func (n *Notice) appendBody(b []byte, sources *sourceTable) []byte {
+	b = appendSlots(AppendText(append(b, byte(n.Cause)), n.By), n.Asked)
+	b = binary.AppendUvarint(AppendPositions(b, n.Awaited), uint64(len(n.Answers)))
+	for i := range n.Answers {
+		a := &n.Answers[i]
+		if b = append(b, a.flags()); !a.Own {
+			if sources != nil {
+				b = binary.AppendUvarint(b, uint64(sources.intern(source{a.Stream, a.To})))
+			} else {
+				b = appendCredentials(binary.AppendUvarint(b, a.Stream), a.To)
+			}
+			b = binary.AppendUvarint(binary.AppendUvarint(b, a.Seq), a.Commit)
+		}
+		if a.Request != 0 {
+			b = binary.LittleEndian.AppendUint32(b, a.Request)
+		}
+		if a.Until != 0 {
+			b = binary.AppendUvarint(b, uint64(a.Until))
+		}
+		if !a.Stands {
+			b = appendSlots(b, a.Slots)
 		}
 	}
-	return flags
-}
-
-// setFlags sets the fields that are no more than a flag.
-func (n *Notice) setFlags(flags byte) {
-	n.Unsure, n.Acknowledged, n.Forgotten = flags&noticeUnsure != 0, flags&noticeAcknowledged != 0, flags&noticeForgotten != 0
-}
-
-// Labelled reports whether n has a crew or an incident.
-func (n *Notice) Labelled() bool { return n.Crew != "" || n.Incident != "" }
-
-func (n *Notice) append(b []byte) []byte {
-	kind := byte(n.Kind)
-	if n.Said != n.Learnt {
-		kind |= kindSaid
-	}
-	if n.Trail != 0 {
-		kind |= kindTrail
-	}
-	if n.Reread {
-		kind |= kindReread
-	}
-	b = append(AppendText(b, n.Booking), kind, byte(n.Cause), n.flags())
-	if b = appendSlots(b, n.Was); n.Learnt != n.Booking {
-		b = AppendText(b, n.Learnt)
-	}
-	if n.Said != n.Learnt {
-		b = AppendText(b, n.Said)
-	}
-	if n.Trail != 0 {
-		b = binary.AppendUvarint(b, n.Trail)
-	}
-	if n.Outages != "" {
-		b = AppendText(b, string(n.Outages))
-	}
-	if n.Until != 0 {
-		b = binary.AppendUvarint(b, uint64(n.Until))
-	}
-	if n.Labelled() {
-		b = AppendText(AppendText(b, n.Crew), n.Incident)
-	}
-	if len(n.Asked) > 0 {
-		b = appendSlots(b, n.Asked)
-	}
 	return b
+}
+
+func (in *RowReader) noticeBody(n *Notice, sources *sourceTable) {
+	n.Cause, n.By, n.Asked, n.Awaited = Cause(in.Byte()), in.Text(), in.anySlots(n.Asked), in.Positions(n.Awaited, AwaitedMax)
+	n.Answers = resize(n.Answers, in.Count(AnswersMax))
+	for i := range n.Answers {
+		a, flags := &n.Answers[i], in.Byte()
+		*a = Answer{
+			Says: Saying(flags % answerDoubtful), Slots: a.Slots[:0],
+			Doubtful: flags&answerDoubtful != 0, OfBook: flags&answerOfBook != 0, Own: flags&answerOwn != 0, Stands: flags&answerStands != 0,
+		}
+		if !a.Own {
+			if sources != nil {
+				s := sources.list[in.Count(len(sources.list)-1)]
+				a.Stream, a.To = s.stream, s.Credentials
+			} else {
+				a.Stream, a.To = in.Uint64(), in.credentials()
+			}
+			a.Seq, a.Commit = in.Uint64(), in.Uint64()
+		}
+		if flags&answerRequest != 0 {
+			a.Request = in.word()
+		}
+		if flags&answerUntil != 0 {
+			a.Until = Minute(in.Uint32())
+		}
+		if !a.Stands {
+			a.Slots = in.anySlots(a.Slots)
+		}
+		in.Require(flags == a.flags() && a.Says <= SaysUnknown && a.Until <= MinuteMax)
+	}
+}
+
+// Append appends the row of n, which means the same at every replica.
+func (n *Notice) Append(b []byte) []byte {
+	b = AppendText(AppendText(AppendText(AppendText(b, n.Booking), n.Owner), n.Crew), n.Incident)
+	return n.appendBody(append(b, byte(n.Kind)), nil)
 }
 
 func (in *RowReader) notice(n *Notice) {
-	n.Booking = in.Text()
-	kind, cause, flags := in.Byte(), in.Byte(), in.Byte()
-	n.Kind, n.Cause, n.Reread = ChangeKind(kind&^(kindSaid|kindTrail|kindReread)), Cause(cause), kind&kindReread != 0
-	in.Require(n.Kind <= Diverted)
-	n.setFlags(flags)
-	if n.Was, n.Learnt = in.anySlots(n.Was), n.Booking; flags&noticeOfBook == 0 {
-		n.Learnt = in.Text()
-	}
-	if n.Said = n.Learnt; kind&kindSaid != 0 {
-		n.Said = in.Text()
-		in.Require(n.Said != n.Learnt)
-	}
-	if n.Trail = 0; kind&kindTrail != 0 {
-		n.Trail = in.Uint64()
-		in.Require(n.Trail != 0)
-	}
-	if flags&noticeOutages != 0 {
-		n.Outages = in.outages()
-	}
-	if flags&noticeUntil != 0 {
-		n.Until = Minute(in.Uint32())
-		in.Require(n.Until <= MinuteMax)
-	}
-	if flags&noticeLabelled != 0 {
-		n.Crew, n.Incident = in.Text(), in.Text()
-	}
-	if flags&noticeAsked != 0 {
-		n.Asked = in.slots(n.Asked)
-	}
-	in.Require(flags == n.flags())
-}
-
-func (in *RowReader) changeKind() ChangeKind { return ChangeKind(in.Count(int(Diverted))) }
-
-// A Mark names one state of one booking. It spells the state out, so that the rules know what the
-// owner has seen even if that was tentative and never commits.
-type Mark struct {
-	Booking string
-	Owner   uint32 // NameHash of its name
-	Version string // of the booking, or the id of a book that was rejected
-	Learnt  string // as in the notice, when the mark was read
-	Said    string // the same, but empty if it is Learnt
-	Trail   uint64 // as in the notice
-	Outages Outages
-	Slots   []Slot
-	// Crew and Incident go with the slots. If the book is rejected after all, the state has them from nowhere else.
-	Crew, Incident string
-	// Acknowledged is as in the notice too. Without it, Learnt is an edit of the owner's own.
-	Acknowledged bool
-}
-
-// Append appends the row of m to b.
-func (m *Mark) Append(b []byte) []byte {
-	b = binary.AppendUvarint(AppendText(b, m.Booking), uint64(m.Owner))
-	for _, id := range [...]string{m.Version, m.Learnt} {
-		if id == m.Booking {
-			id = ""
-		}
-		b = AppendText(b, id)
-	}
-	if b = appendSlots(append(b, m.flags()), m.Slots); m.Outages != "" {
-		b = AppendText(b, string(m.Outages))
-	}
-	if m.flags()&noticeLabelled != 0 {
-		b = AppendText(AppendText(b, m.Crew), m.Incident)
-	}
-	if m.Said != "" {
-		b = AppendText(b, m.Said)
-	}
-	if m.Trail != 0 {
-		b = binary.AppendUvarint(b, m.Trail)
-	}
-	return b
-}
-
-// These are flags of a notice for which a mark has no other use.
-const (
-	markSaid  = noticeUnsure
-	markTrail = noticeUntil
-)
-
-func (m *Mark) flags() byte {
-	n := Notice{Booking: m.Booking, Acknowledged: m.Acknowledged, Outages: m.Outages, Crew: m.Crew, Incident: m.Incident}
-	flags := n.flags() &^ noticeOfBook
-	if m.Said != "" {
-		flags |= markSaid
-	}
-	if m.Trail != 0 {
-		flags |= markTrail
-	}
-	return flags
-}
-
-// Mark reads what Mark.Append wrote, and reuses m.Slots.
-func (in *RowReader) Mark(m *Mark) {
-	m.Booking, m.Owner = in.Text(), in.Uint32()
-	for _, id := range [...]*string{&m.Version, &m.Learnt} {
-		*id = in.Text()
-		if in.Require(*id != m.Booking); *id == "" {
-			*id = m.Booking
-		}
-	}
-	flags := in.Byte()
-	m.Acknowledged, m.Slots, m.Outages, m.Crew, m.Incident = flags&noticeAcknowledged != 0, in.anySlots(m.Slots), "", "", ""
-	if flags&noticeOutages != 0 {
-		m.Outages = in.outages()
-	}
-	if flags&noticeLabelled != 0 {
-		m.Crew, m.Incident = in.Text(), in.Text()
-	}
-	if m.Said = ""; flags&markSaid != 0 {
-		m.Said = in.Text()
-	}
-	if m.Trail = 0; flags&markTrail != 0 {
-		m.Trail = in.Uint64()
-	}
-	in.Require(flags == m.flags())
+	n.Booking, n.Labels, n.Kind = in.Text(), Labels{in.Text(), in.Text(), in.Text()}, ChangeKind(in.Count(int(Diverted)))
+	in.noticeBody(n, nil)
 }
 
 // EndOf returns when the last of some slots ends, or zero if there are none.

@@ -3,9 +3,7 @@ package state
 import (
 	"encoding/binary"
 	"iter"
-	"math"
 	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -49,146 +47,74 @@ func (v *view) eachOutage(slots []grant, f func(outage, *ServiceWindow)) {
 	}
 }
 
-// Outages names the writes that have put a booking's slots out of service, by the hashes of their ids in rising order.
-//
-// If there are many, it starts with a zero, a hash of the slots and a commit. Those stand for all the
-// service windows up to that commit, since a window never opens again. If the rest are still too many, one sum
-// stands for them, so that the end of any is news.
-type Outages string
+// outagesMax is the most outages in a list. No write has room for more.
+const outagesMax = 2048
 
-// OutagesMax is the most words in an Outages.
-const OutagesMax = 64
-
-const outageBytes = 4
-
-func packOutages(words ...uint32) Outages {
-	var b []byte
-	for _, w := range words {
-		b = binary.BigEndian.AppendUint32(b, w)
-	}
-	return Outages(b)
-}
-
-func sumOutages(hashes []uint32) Outages {
-	var sum uint32
+// AppendOutages appends a count and the hashes of that many outages.
+func AppendOutages(b []byte, hashes []uint32) []byte {
+	b = binary.AppendUvarint(b, uint64(len(hashes)))
 	for _, h := range hashes {
-		sum += h
+		b = binary.LittleEndian.AppendUint32(b, h)
 	}
-	return packOutages(sum)
+	return b
 }
 
-// manyOutages returns how an Outages of these slots starts if it has a commit.
-func (v *view) manyOutages(slots []grant) Outages {
-	return packOutages(0, uint32(v.fleet.hashSlots(0, slots)))
+// Outages reads what AppendOutages wrote.
+func (in *RowReader) Outages() (hashes []uint32) {
+	for range in.Count(min(outagesMax, len(in.rest))) {
+		hashes = append(hashes, in.word())
+	}
+	return hashes
 }
 
-func (v *view) outagesOf(slots []grant) Outages {
-	all := v.outagesAfter(0, slots)
-	if len(all) <= OutagesMax/2 { // which leaves room for With
-		return packOutages(all...)
+// acknowledgedOf returns the outages of a booking that have been acknowledged, in order. Each is mixed with the name that did so.
+func (v *view) acknowledgedOf(k key) (all []uint32) {
+	for in := ReadRow(v.rows.extra(acknowledged, k)); in.Rest() != ""; {
+		all = append(all, in.word())
 	}
-	through := v.showsWindowsThrough(slots)
-	head, rest := v.manyOutages(slots)+packOutages(through), v.outagesAfter(through, slots)
-	switch {
-	case len(head)/outageBytes+len(rest) <= OutagesMax:
-		return head + packOutages(rest...)
-	case len(all) <= OutagesMax:
-		return packOutages(all...)
-	}
-	return head + sumOutages(rest)
+	return all
 }
 
-// namesAll reports whether o names all the outages of some slots.
-func (v *view) namesAll(o Outages, slots []grant) bool {
-	after, many := strings.CutPrefix(string(o), string(v.manyOutages(slots)))
-	if !many || after == "" {
-		return o.include(packOutages(v.outagesAfter(0, slots)...))
+// acknowledge adds to those. None is ever taken back, so marks need no order.
+func (v *view) acknowledge(k key, name string, outages []uint32) {
+	if len(outages) == 0 {
+		return
 	}
-	named, rest := Outages(after[outageBytes:]), v.outagesAfter(binary.BigEndian.Uint32([]byte(after[:outageBytes])), slots)
-	return named.include(packOutages(rest...)) || named.include(sumOutages(rest))
-}
-
-// outagesAfter returns the hashes of some slots' outages in order, less those of the service windows up to a commit.
-func (v *view) outagesAfter(commit uint32, slots []grant) (hashes []uint32) {
-	v.eachOutage(slots, func(o outage, w *ServiceWindow) {
-		if commit == 0 || w == nil || v.commitOf(w) > commit {
-			hashes = append(hashes, o.hash)
-		}
-	})
-	slices.Sort(hashes)
-	return slices.Compact(hashes)
-}
-
-// commitOf returns the commit of a service window. A tentative one is after all others.
-func (v *view) commitOf(w *ServiceWindow) uint32 {
-	if _, r := v.find(w.ID); r.is(known) && !r.is(tentative) {
-		return r.order
-	}
-	return math.MaxUint32
-}
-
-// showsWindowsThrough returns a commit up to which this view has every service window of some slots that may be open.
-// It goes by the log alone, since a result that has come ahead of the log says nothing of the commits before it.
-func (v *view) showsWindowsThrough(slots []grant) uint32 {
-	log, last, limit := v, uint32(0), uint32(math.MaxUint32)
-	if o, overlaid := v.rows.(*Overlay); overlaid {
-		log = &o.base.view
-	}
-	for _, g := range slots {
-		for _, w := range log.ServiceWindows(v.fleet.members[g.resource].ID) {
-			if !w.Overlaps(g.Window) {
-				continue
-			}
-			if last = max(last, log.commitOf(w)); v.windows.get(w.ID) == nil { // its end may be undone
-				limit = min(limit, log.commitOf(w)-1)
-			}
-		}
-	}
-	return min(last, limit)
-}
-
-// include reports whether o has all of some others.
-func (o Outages) include(others Outages) bool {
-	for ; o != "" && others != ""; o = o[outageBytes:] {
-		if o[:outageBytes] == others[:outageBytes] {
-			others = others[outageBytes:]
-		}
-	}
-	return others == ""
-}
-
-// cut sets apart the three words that stand for many service windows, if o has them.
-func (o Outages) cut() (head, rest Outages) {
-	if len(o) < 3*outageBytes || o[:outageBytes] != packOutages(0) {
-		return "", o
-	}
-	return o[:3*outageBytes], o[3*outageBytes:]
-}
-
-// With adds other outages of the same slots to o, as far as there is room. Of two commits it keeps the later.
-func (o Outages) With(others Outages) Outages {
-	head, o := o.cut()
-	later, others := others.cut()
-	if later > head {
-		head, o, others = later, others, o
-	}
-	var all []string
-	for rest := string(o + others); rest != "" && len(head)/outageBytes+len(all) < OutagesMax; rest = rest[outageBytes:] {
-		if !slices.Contains(all, rest[:outageBytes]) {
-			all = append(all, rest[:outageBytes])
-		}
+	all := v.acknowledgedOf(k)
+	for _, h := range outages {
+		all = append(all, h^NameHash(name))
 	}
 	slices.Sort(all)
-	return head + Outages(strings.Join(all, ""))
+	v.row = v.row[:0]
+	for _, h := range slices.Compact(all) {
+		v.row = binary.LittleEndian.AppendUint32(v.row, h)
+	}
+	v.rows.setExtra(acknowledged, k, v.row)
 }
 
-func (in *RowReader) outages() Outages {
-	o := in.Text()
-	sound := o != "" && len(o)%outageBytes == 0 && len(o) <= OutagesMax*outageBytes
-	if in.Require(sound); !sound {
-		return ""
+// outagesOf returns the outages of a booking's slots that its owner has yet to acknowledge, and the others.
+func (v *view) outagesOf(k key, name string, slots []grant) (news, seen []uint32) {
+	all, mix := v.acknowledgedOf(k), NameHash(name)
+	v.eachOutage(slots, func(o outage, _ *ServiceWindow) {
+		if _, ok := slices.BinarySearch(all, o.hash^mix); ok {
+			seen = append(seen, o.hash)
+		} else {
+			news = append(news, o.hash)
+		}
+	})
+	slices.Sort(news)
+	slices.Sort(seen)
+	return slices.Compact(news), slices.Compact(seen)
+}
+
+// outageIsMixed reports whether an overlay has changed a booking, its notice or its outages. No commit need have had all three as they are.
+func (v *view) outageIsMixed(k key, out outage) bool {
+	o, overlaid := v.rows.(*Overlay)
+	if !overlaid {
+		return false
 	}
-	return Outages(o)
+	_, noticed := o.board[k]
+	return noticed || o.version(k) != nil || o.base.outageOf(o.base.slotsOf(k, o.base.record(k))).hash != out.hash
 }
 
 // downtimes yields the times at which resources are out of service.

@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// An owner stands for the name that made a booking, together with the crew and the incident that
+// An owner stands for the name that owns a booking, together with the crew and the incident that
 // it was made for: few of their combinations occur, so one number is cheaper than three. For an id
 // that no write has yet, it stands for the crews that have cancelled it ahead. Like keys, owners
 // differ from replica to replica, and only their names may affect a result.
@@ -16,14 +16,24 @@ type owner uint32
 // Labels are what bookings are listed by.
 type Labels struct{ Owner, Crew, Incident string }
 
+// A labelRow is all that an owner stands for. The last two are empty if they are as usual; see Effect.SetRow.
+type labelRow struct {
+	Labels
+	maker, noted string
+}
+
 // anybody includes every name. It is whose booking a dispatcher cancels ahead.
 const anybody owner = 0
 
 // nameSeparator joins the names of one owner. No name has a control character.
 const nameSeparator = "\n"
 
-// labelSeparator follows a name if a crew, as a text, and an incident follow it.
-const labelSeparator = 0
+const (
+	// labelSeparator follows a name if a crew, as a text, and an incident follow it.
+	labelSeparator = 0
+	// rareSeparator stands in its place if the rest of a labelRow comes first, as two texts.
+	rareSeparator = 1
+)
 
 // An ownerTable gives numbers to names, for good. A write adds at most two. It has an index of its
 // own in the place of a map, so that prefetch.go can wait for the memory of many lookups at once.
@@ -42,17 +52,19 @@ func (t *ownerTable) clone() *ownerTable {
 	return &ownerTable{names: slices.Clone(t.names), index: slices.Clone(t.index), seed: t.seed}
 }
 
-func (t *ownerTable) intern(name string) owner { return t.label(Labels{Owner: name}) }
+func (t *ownerTable) intern(name string) owner { return t.label(labelRow{Labels: Labels{Owner: name}}) }
 
 // home leaves the row of some labels in t.row, and returns where in the index to start looking for it.
-func (t *ownerTable) home(l Labels) int {
-	if t.row = append(t.row[:0], l.Owner...); l.Crew != "" || l.Incident != "" {
+func (t *ownerTable) home(l labelRow) int {
+	if t.row = append(t.row[:0], l.Owner...); l.maker != "" || l.noted != "" {
+		t.row = append(AppendText(AppendText(AppendText(append(t.row, rareSeparator), l.maker), l.noted), l.Crew), l.Incident...)
+	} else if l.Crew != "" || l.Incident != "" {
 		t.row = append(AppendText(append(t.row, labelSeparator), l.Crew), l.Incident...)
 	}
 	return int(maphash.Bytes(t.seed, t.row) & uint64(len(t.index)-1))
 }
 
-func (t *ownerTable) label(l Labels) owner {
+func (t *ownerTable) label(l labelRow) owner {
 	i := t.home(l)
 	for ; t.index[i] != anybody; i = (i + 1) % len(t.index) {
 		if o := t.index[i]; t.names[o-1] == string(t.row) {
@@ -80,17 +92,23 @@ func (t *ownerTable) reindex() {
 // name returns the names that o stands for. It is empty for anybody.
 func (t *ownerTable) name(o owner) string { return t.labels(o).Owner }
 
-func (t *ownerTable) labels(o owner) Labels {
+func (t *ownerTable) labels(o owner) Labels { return t.unpack(o).Labels }
+
+func (t *ownerTable) unpack(o owner) (l labelRow) {
 	if o == anybody {
-		return Labels{}
+		return l
 	}
-	row := t.names[o-1]
-	end := strings.IndexByte(row, labelSeparator)
-	if end < 0 {
-		return Labels{Owner: row}
+	row, end := t.names[o-1], 0
+	for end < len(row) && row[end] > rareSeparator {
+		end++
 	}
-	in := ReadRow(row[end+1:])
-	return Labels{row[:end], in.Text(), in.Rest()}
+	l.Owner = row[:end]
+	in := ReadRow(row[end:])
+	if in.Byte() == rareSeparator {
+		l.maker, l.noted = in.Text(), in.Text()
+	}
+	l.Crew, l.Incident = in.Text(), in.Rest()
+	return l
 }
 
 // An ownerSet says of each owner whether it is wanted. If it is nil, all are.

@@ -84,8 +84,8 @@ func (p *prefetch) addClient(t *idTable, id string) {
 func (p *prefetch) touchOwners(t *ownerTable) {
 	p.homes = p.homes[:0]
 	for i := range p.changes {
-		if c := &p.changes[i]; len(c.Effects) > 0 && c.Effects[0].Kind == MakeBooking {
-			p.homes = append(p.homes, t.home(Labels{c.By, c.Effects[0].Crew, c.Effects[0].Incident}))
+		if c := &p.changes[i]; len(c.Effects) > 0 && c.Effects[0].Kind == PutBooking {
+			p.homes = append(p.homes, t.home(labelRow{Labels: Labels{c.By, c.Effects[0].Crew, c.Effects[0].Incident}}))
 		}
 	}
 	for _, i := range p.homes {

@@ -10,9 +10,12 @@ func WithoutEffects(result string) string {
 	if Cause(in.Byte()) == CauseForeignID { // without which it would not fit a free id
 		r.Cause = CauseForeignID
 	}
-	in.Byte()
+	timed := in.Byte()&resultTimed != 0
 	if r.By = in.Text(); len(r.By) > ResultMax/2 {
 		r.By = ""
+	}
+	if timed {
+		r.At = in.Uint32()
 	}
 	if !r.Outcome.Repeats() {
 		r.Outcome, r.Cause = Rejected, CauseFaulty

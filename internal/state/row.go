@@ -195,3 +195,35 @@ func (in *RowReader) Attributes() string {
 
 // resize keeps the elements that s had, so that their own slices are reused too.
 func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
+
+// word reads four bytes, the lowest first.
+func (in *RowReader) word() (w uint32) {
+	for shift := 0; shift < 32; shift += 8 {
+		w |= uint32(in.Byte()) << shift
+	}
+	return w
+}
+
+// AppendPositions appends a count and that many positions.
+func AppendPositions(b []byte, positions []Position) []byte {
+	b = binary.AppendUvarint(b, uint64(len(positions)))
+	for _, p := range positions {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, p.Stream), p.Seq)
+	}
+	return b
+}
+
+// Positions reads what AppendPositions wrote, into the memory of positions.
+func (in *RowReader) Positions(positions []Position, limit int) []Position {
+	positions = resize(positions, in.Count(limit))
+	for i := range positions {
+		positions[i] = Position{in.Uint64(), in.Uint64()}
+	}
+	return positions
+}
+
+// AppendSlots appends a count and that many slots.
+func AppendSlots(b []byte, slots []Slot) []byte { return appendSlots(b, slots) }
+
+// Slots reads what AppendSlots wrote, into the memory of slots.
+func (in *RowReader) Slots(slots []Slot) []Slot { return in.anySlots(slots) }

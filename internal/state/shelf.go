@@ -2,6 +2,7 @@ package state
 
 import (
 	"encoding/binary"
+	"iter"
 	"sync"
 )
 
@@ -75,7 +76,36 @@ func (s shelved) appendAfter(b []byte, before shelved) []byte {
 	b = binary.AppendVarint(b, int64(int32(s.order-before.order)))
 	b = binary.AppendUvarint(b, uint64(s.bits))
 	b = binary.AppendUvarint(b, uint64(s.owner))
-	return binary.AppendUvarint(b, uint64(s.version))
+	if b = append(binary.AppendUvarint(b, uint64(s.version)), byte(s.status)); s.hasRow() {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.source)), uint64(s.seq))
+	}
+	return b
+}
+
+// readAfter is the inverse of appendAfter. It takes the place of the record before.
+func (s *shelved) readAfter(in *RowReader) {
+	s.index += key(in.Uint32())
+	s.order += uint32(in.Int32())
+	s.bits, s.owner, s.version, s.status = in.Uint32(), owner(in.Uint32()), in.Uint32(), Status(in.Byte())
+	if s.source, s.seq = 0, 0; s.hasRow() {
+		s.source, s.seq = sourceNumber(in.Uint32()), in.Uint32()
+	}
+}
+
+// shelvedIn yields all that a chunk has ever shelved, the latest batch first.
+func shelvedIn(s Shelf, lastBatch uint64) iter.Seq[shelved] {
+	return func(yield func(shelved) bool) {
+		for place := lastBatch; place != 0; {
+			var records string
+			place, records = getBatch(s, place)
+			var at shelved
+			for in := ReadRow(records); in.Rest() != ""; {
+				if at.readAfter(&in); !yield(at) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // findShelved returns the record that was last shelved at an index of a chunk.
@@ -85,10 +115,7 @@ func findShelved(s Shelf, lastBatch uint64, index key) record {
 		place, records = getBatch(s, place)
 		var at shelved
 		for in := ReadRow(records); in.Rest() != "" && at.index <= index; {
-			at.index += key(in.Uint32())
-			at.order += uint32(in.Int32())
-			at.bits, at.owner, at.version = in.Uint32(), owner(in.Uint32()), in.Uint32()
-			if at.index == index {
+			if at.readAfter(&in); at.index == index {
 				return at.record
 			}
 		}

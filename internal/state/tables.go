@@ -15,7 +15,7 @@ type Tables struct {
 	view
 	ledger    ledger
 	calendars []calendar // by resource
-	fences    fences
+	extras    [extraKinds]board
 	clients   clientOwners
 	board     board
 	passed    map[uint64]uint64 // the highest Seq of each stream
@@ -30,8 +30,8 @@ type Tables struct {
 
 // New returns the state before the first write.
 func New() *Tables {
-	t := &Tables{fences: newFences(), clients: clientOwners{}, turnedAway: turnedAway{}, passed: map[uint64]uint64{}}
-	t.view = view{rows: t, names: &names{newIDTable(nil), newOwnerTable(), newTagListTable()}, fleet: newFleet()}
+	t := &Tables{clients: clientOwners{}, turnedAway: turnedAway{}, passed: map[uint64]uint64{}}
+	t.view = view{rows: t, names: &names{newIDTable(nil), newOwnerTable(), newTagListTable(), newSourceTable()}, fleet: newFleet()}
 	t.SetShelving(Shelving{})
 	return t
 }
@@ -52,8 +52,11 @@ func (t *Tables) Fork() *Tables {
 	for i := range t.calendars {
 		t.calendars[i].owned = false
 	}
-	fork := &Tables{ledger: t.ledger.fork(), calendars: slices.Clone(t.calendars), fences: t.fences.clone(), board: slices.Clone(t.board), passed: maps.Clone(t.passed), level: t.level}
-	fork.view = view{rows: fork, names: t.names, fleet: t.fleet.fork(), revoked: t.revoked.Fork(), holds: t.holds.clone(), windows: t.windows.clone(), sum: t.sum}
+	fork := &Tables{ledger: t.ledger.fork(), calendars: slices.Clone(t.calendars), board: slices.Clone(t.board), passed: maps.Clone(t.passed), level: t.level}
+	fork.view = view{rows: fork, names: t.names, fleet: t.fleet.fork(), revoked: t.revoked.Fork(), holds: t.holds.clone(), windows: t.windows.clone(), head: t.head, sum: t.sum}
+	for kind, b := range t.extras {
+		fork.extras[kind] = slices.Clone(b)
+	}
 	fork.clients, fork.turnedAway = maps.Clone(t.clients), maps.Clone(t.turnedAway)
 	fork.season, fork.forgotten, fork.former = t.season, t.forgotten, slices.Clip(t.former)
 	return fork
@@ -63,7 +66,7 @@ func (t *Tables) Fork() *Tables {
 // neither side ever writes to what they still share.
 func (t *Tables) Detach() *Tables {
 	fork := t.Fork()
-	fork.names = &names{t.names.ids.clone(), t.names.owners.clone(), t.names.tagLists.clone()}
+	fork.names = &names{t.names.ids.clone(), t.names.owners.clone(), t.names.tagLists.clone(), t.names.sources.clone()}
 	return fork
 }
 
@@ -75,7 +78,7 @@ func (t *Tables) Apply(commit, stream, seq uint64, id, result string) error {
 	if err != nil {
 		return err
 	}
-	if c.laterMayFail() {
+	if c.Position, c.commit = (Position{stream, seq}), commit; c.laterMayFail() {
 		// Whether a later effect fits depends on the earlier ones, and tables can't undo.
 		if t.trial == nil {
 			t.trial = t.Overlay()
@@ -90,7 +93,7 @@ func (t *Tables) Apply(commit, stream, seq uint64, id, result string) error {
 	if err := t.apply(c, record{order: uint32(commit), bits: known}); err != nil {
 		return err
 	}
-	if !c.Outcome.Repeats() {
+	if c.Outcome < Duplicate {
 		t.clients.note(id, &c.Result)
 	} else if c.isForeign() {
 		t.turnedAway.note(id, c.By, commit)
@@ -98,14 +101,15 @@ func (t *Tables) Apply(commit, stream, seq uint64, id, result string) error {
 		t.ledger.addConflict(c.key, commit)
 	}
 	t.ledger.shelveDue(t.names.ids)
-	t.passed[stream] = seq
-	t.fences.pass(Position{stream, seq}, t.Passed)
+	t.passed[stream], t.head = seq, commit
 	return nil
 }
 
 func (c *change) laterMayFail() bool {
 	for i := 1; i < len(c.Effects); i++ {
-		if kind := c.Effects[i].Kind; kind != AddFence && kind != NarrowFence && !kind.OnNotices() {
+		switch e := &c.Effects[i]; e.Kind {
+		case PutNotice, Order, AddFence, putOldNotices, dropOldNotice, tellOwner, narrowFence, recall:
+		default:
 			return true
 		}
 	}
@@ -138,8 +142,6 @@ func (t *Tables) appendClaims(claims []claim, n resourceNumber, w Window, limit 
 	return t.calendars[n].appendDuring(claims, w, limit)
 }
 
-func (t *Tables) fencersOf(r authoredRow) []*fencer { return t.fences.fencers[r] }
-
 func (t *Tables) setRecord(k key, r record) { t.ledger.set(k, r) }
 
 func (t *Tables) setBooking(k key, r record, released, granted []grant) {
@@ -160,9 +162,10 @@ func (t *Tables) putMember(m *member) {
 
 func (t *Tables) onUndo(func()) {}
 
-func (t *Tables) addRevocation(r Revoked) { t.revoked.Add(r) }
-
-func (t *Tables) setFencers(r authoredRow, fs []*fencer) { t.fences.setFencers(r, fs) }
+func (t *Tables) addRevocation(r Revoked) {
+	t.revoked.Add(r)
+	t.doubtRevoked(&r.Revocation)
+}
 
 // Level implements Reader.
 func (t *Tables) Level() release.Level { return t.level }

@@ -1,0 +1,166 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// A Status says whether a booking stands, and if not why. The numbers are stored.
+type Status uint8
+
+const (
+	StatusActive    Status = 1 + iota
+	StatusCancelled        // it holds no slot
+	StatusDiverted         // it holds only the time that had passed by then
+	StatusLost             // its book was answered booked and lost a clash, so an amend may yet make it
+	StatusRefused          // its book was rejected for good
+
+	// statusUnfilled is for the record of an amend that found no slots. It belongs to no row.
+	statusUnfilled
+)
+
+// A Row is all that the state knows of a booking, or of a book that was rejected. A result about a
+// booking states its row whole. So it can be applied to any state: one that has every earlier commit,
+// one that has yet to get some, and one that has forgotten the booking.
+type Row struct {
+	ID string
+	Labels
+	By      string // the name that made it
+	Noted   string // the id of the write whose result has its note
+	Status  Status
+	Version string // the id of the last write that changed it, which at first is ID
+	Slots   []Slot
+}
+
+// PutBooking states a row. It uses Booking, Owner, Crew, Incident, Maker, Noted, Status, Version and Slots,
+// which SetRow fills in, and also Changed, Known and Note.
+const PutBooking EffectKind = 22
+
+// SetRow makes e state a row in the result of a write. What is as usual is left empty.
+func (e *Effect) SetRow(row *Row, id, author string) {
+	unless := func(usual, s string) string {
+		if s == usual {
+			return ""
+		}
+		return s
+	}
+	e.Booking, e.Version, e.Noted = unless(id, row.ID), unless(id, row.Version), unless(row.ID, row.Noted)
+	e.Owner, e.Maker = unless(author, row.Owner), unless(row.Owner, row.By)
+	e.Crew, e.Incident, e.Status, e.Slots = row.Crew, row.Incident, row.Status, append(e.Slots[:0], row.Slots...)
+}
+
+// Row is the inverse of SetRow. The slots are not a copy.
+func (e *Effect) Row(id, author string) Row {
+	booking, owner := cmp.Or(e.Booking, id), cmp.Or(e.Owner, author)
+	return Row{booking, Labels{owner, e.Crew, e.Incident}, cmp.Or(e.Maker, owner), cmp.Or(e.Noted, booking), e.Status, cmp.Or(e.Version, id), e.Slots}
+}
+
+const (
+	rowChanged = 1 << (3 + iota) // the status is below these
+	rowKnown
+	rowRare // the texts that are mostly empty follow
+)
+
+func (e *Effect) rowFlags() byte {
+	return byte(e.Status) | flagIf(e.Changed, rowChanged) | flagIf(e.Known, rowKnown) |
+		flagIf(e.Owner != "" || e.Maker != "" || e.Noted != "" || e.Version != "", rowRare)
+}
+
+func flagIf(set bool, flag byte) byte {
+	if set {
+		return flag
+	}
+	return 0
+}
+
+func (e *Effect) appendRow(b []byte) []byte {
+	b = appendSlots(AppendText(append(b, e.rowFlags()), e.Booking), e.Slots)
+	if b = AppendText(AppendText(AppendText(b, e.Crew), e.Incident), e.Note); e.rowFlags()&rowRare != 0 {
+		b = AppendText(AppendText(AppendText(AppendText(b, e.Owner), e.Maker), e.Noted), e.Version)
+	}
+	return b
+}
+
+func (in *RowReader) row(e *Effect) {
+	flags := in.Byte()
+	e.Status, e.Changed, e.Known = Status(flags%rowChanged), flags&rowChanged != 0, flags&rowKnown != 0
+	e.Booking, e.Slots, e.Crew, e.Incident, e.Note = in.Text(), in.anySlots(e.Slots), in.Text(), in.Text(), in.Text()
+	if flags&rowRare != 0 {
+		e.Owner, e.Maker, e.Noted, e.Version = in.Text(), in.Text(), in.Text(), in.Text()
+	}
+	in.Require(flags == e.rowFlags() && StatusActive <= e.Status && e.Status <= StatusRefused && (e.Changed || !e.Known))
+	in.Require(e.Status == StatusDiverted || (e.Status == StatusActive) == (len(e.Slots) > 0))
+}
+
+// checkRow returns an error if a changed row can't be true of this state.
+func (v *view) checkRow(c *change, e *Effect) error {
+	if c.booking != c.key && !v.rows.record(c.booking).hasRow() && v.Forgot(e.Booking) == No {
+		return fmt.Errorf("state: there is no booking %q", e.Booking)
+	}
+	return v.checkFree(c, e)
+}
+
+func (v *view) checkFree(c *change, e *Effect) error {
+	for i, g := range c.grants {
+		clashes := func(o grant) bool { return o.resource == g.resource && o.Overlaps(g.Window) }
+		if v.rows.claimant(g.resource, g.Window, c.booking) != noKey || slices.ContainsFunc(c.grants[:i], clashes) {
+			return fmt.Errorf("state: resource %q is already held within minutes %d to %d", e.Slots[i].Resource, g.Start, g.End)
+		}
+	}
+	return nil
+}
+
+// putBooking carries out a PutBooking. A row that has not changed matters only to a replica that has
+// forgotten it, and only if a notice rests on it.
+func (v *view) putBooking(c *change, e *Effect) {
+	r := v.rows.record(c.booking)
+	if !r.hasRow() && !r.is(known) {
+		r.order, r.bits = uint32(v.Base()), known // the log has another id at that commit
+	}
+	if e.Changed {
+		v.setRow(c, e, r)
+	} else if !r.hasRow() && v.Base() != 0 && len(c.Effects) > 1 && v.checkFree(c, e) == nil {
+		sum := v.sum // it has always counted the slots
+		v.setRow(c, e, r)
+		v.sum = sum
+	}
+}
+
+// setRow gives a record the row of an effect.
+func (v *view) setRow(c *change, e *Effect, r record) {
+	owner := cmp.Or(e.Owner, c.By)
+	r.owner, r.status = v.names.owners.label(labelRow{Labels{owner, e.Crew, e.Incident}, e.Maker, e.Noted}), e.Status
+	if r.bits &^= cancelled; e.Status == StatusCancelled || e.Status == StatusDiverted {
+		r.bits |= cancelled
+		v.dropOrder(c.booking)
+	}
+	if version := v.keyIn(c, e.Version); version == c.booking {
+		r.version = 0
+	} else {
+		r.setVersion(version)
+	}
+	if r.source, r.seq = 0, 0; e.Known {
+		r.source, r.seq = v.names.sources.intern(source{c.Stream, c.Given}), uint32(c.Seq)
+		v.dropNotice(c.booking, owner)
+	}
+	v.rebook(c, cmp.Or(e.Booking, c.id), r)
+}
+
+// Row implements Reader.
+func (v *view) Row(id string) (Row, bool) {
+	k, r := v.find(id)
+	if !r.hasRow() {
+		return Row{}, false
+	}
+	return v.rowOf(id, k, r), true
+}
+
+func (v *view) rowOf(id string, k key, r record) Row {
+	l := v.names.owners.unpack(r.owner)
+	row := Row{id, l.Labels, cmp.Or(l.maker, l.Owner), cmp.Or(l.noted, id), r.status, id, v.export(v.slotsOf(k, r))}
+	if r.version != 0 {
+		row.Version = v.names.ids.id(key(r.version - 1))
+	}
+	return row
+}

@@ -1,0 +1,195 @@
+package state
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// One author's edits of a row can commit in another order than they were made in. So each row remembers
+// the latest that have taken effect, and the rules reject what one of those follows.
+//
+// Of two edits with one CLIENT, the one with the lower counter precedes the other. With different CLIENTs
+// an edit precedes another if they share a line, and it has the lower epoch there. Both belong to the request
+// and not to a copy of it, so a retry can't change the order.
+
+// A Line is a session's place in a run of edits that may still be waiting. The epoch rises whenever the CLIENT changes.
+type Line struct{ ID, Epoch uint64 }
+
+// LinesMax is the most lines of one edit. It has several only after sessions were joined.
+const LinesMax = 64
+
+// AppendLines appends a count and that many lines.
+func AppendLines(b []byte, lines []Line) []byte {
+	b = binary.AppendUvarint(b, uint64(len(lines)))
+	for _, l := range lines {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, l.ID), l.Epoch)
+	}
+	return b
+}
+
+// Lines reads what AppendLines wrote, into the memory of lines.
+func (in *RowReader) Lines(lines []Line) []Line {
+	lines = resize(lines, in.Count(LinesMax))
+	for i := range lines {
+		lines[i] = Line{in.Uint64(), in.Uint64()}
+	}
+	return lines
+}
+
+// ClientOf returns the CLIENT of an id. One without a counter is its own.
+func ClientOf(id string) string {
+	if client, _, ok := splitID(id); ok {
+		return client
+	}
+	return id
+}
+
+// IsCounted reports whether an id is a CLIENT:COUNTER.
+func IsCounted(id string) bool {
+	_, _, ok := splitID(id)
+	return ok
+}
+
+// CountedBefore reports whether two ids are of one client, and the first has the lower counter.
+func CountedBefore(first, second string) bool {
+	client, counter, ok := splitID(first)
+	otherClient, otherCounter, otherOK := splitID(second)
+	return ok && otherOK && client == otherClient && counter < otherCounter
+}
+
+// Parts is a set of the parts of a row, which are superseded one by one. Only the rules know what they stand for.
+type Parts uint8
+
+// A Target names a row: a booking, a resource or a hold.
+type Target struct {
+	Table Table
+	ID    string
+}
+
+// A Table is a kind of row that can be edited. The numbers are stored.
+type Table uint8
+
+const (
+	BookingTable Table = iota
+	ResourceTable
+	HoldTable
+)
+
+// spelling returns the id under which a row's order is kept. No write can have that of a resource or a hold.
+func (t Target) spelling() string {
+	return [...]string{BookingTable: "", ResourceTable: "resource/", HoldTable: "hold/"}[t.Table] + t.ID
+}
+
+// Order records that the write has set some parts of the row of its first effect. It uses Parts and Lines.
+const Order EffectKind = 24
+
+// orderTarget returns the row that an Order in c is about.
+func (c *change) orderTarget() (Target, bool) {
+	switch e := &c.Effects[0]; e.Kind {
+	case PutBooking:
+		return Target{BookingTable, e.Booking}, e.Booking != ""
+	case PutResource:
+		return Target{ResourceTable, e.Resource.ID}, true
+	case PutHold:
+		return Target{HoldTable, e.Hold.ID}, true
+	}
+	return Target{}, false
+}
+
+// A latest has the highest numbers of one author's edits of some parts of a row, for one CLIENT and one line.
+// Those are hashed with the author's name, and are zero for an id without a counter and for no line.
+type latest struct {
+	parts          Parts
+	client, line   uint32
+	counter, epoch uint64
+}
+
+func (l *latest) append(b []byte) []byte {
+	b = binary.AppendUvarint(binary.LittleEndian.AppendUint32(append(b, byte(l.parts)), l.client), l.counter)
+	if b = binary.AppendUvarint(b, l.epoch); l.epoch != 0 {
+		b = binary.LittleEndian.AppendUint32(b, l.line)
+	}
+	return b
+}
+
+func (in *RowReader) latest() latest {
+	l := latest{parts: Parts(in.Byte()), client: in.word(), counter: in.Uint64(), epoch: in.Uint64()}
+	if l.epoch != 0 {
+		l.line = in.word()
+	}
+	return l
+}
+
+func hashClient(by, id string) (client uint32, counter uint64) {
+	name, counter, counted := splitID(id)
+	if !counted {
+		return 0, 0
+	}
+	return max(uint32(xxhash.Sum64(append(AppendText(make([]byte, 0, 128), by), name...))), 1), counter
+}
+
+func hashLine(by string, line uint64) uint32 {
+	return uint32(xxhash.Sum64(binary.LittleEndian.AppendUint64(AppendText(make([]byte, 0, 128), by), line)))
+}
+
+// recordOrder notes an edit that has taken effect. Nothing precedes the first epoch of a line, so that needs no note.
+func (v *view) recordOrder(t Target, by, id string, parts Parts, lines []Line) {
+	k, edit := v.names.ids.intern(t.spelling()), latest{parts: parts}
+	edit.client, edit.counter = hashClient(by, id)
+	for _, l := range lines {
+		if l.Epoch > 0 {
+			edit.line, edit.epoch = hashLine(by, l.ID), l.Epoch
+			v.raise(k, edit)
+		}
+	}
+	if edit.epoch == 0 && edit.client != 0 {
+		v.raise(k, edit)
+	}
+}
+
+func (v *view) raise(k key, edit latest) {
+	row := v.rows.extra(orders, k)
+	from, to := len(row), len(row)
+	for in := ReadRow(row); in.Rest() != ""; {
+		at := len(row) - len(in.Rest())
+		if l := in.latest(); l.parts == edit.parts && l.client == edit.client && l.line == edit.line {
+			edit.counter, edit.epoch, from, to = max(edit.counter, l.counter), max(edit.epoch, l.epoch), at, len(row)-len(in.Rest())
+			break
+		}
+	}
+	v.row = append(edit.append(append(v.row[:0], row[:from]...)), row[to:]...)
+	v.rows.setExtra(orders, k, v.row)
+}
+
+// dropOrder is for a booking that takes no more edits.
+func (v *view) dropOrder(k key) {
+	if v.rows.extra(orders, k) != "" {
+		v.rows.setExtra(orders, k, nil)
+	}
+}
+
+// Superseded implements Reader.
+func (v *view) Superseded(t Target, by, id string, lines []Line) (parts Parts, looked int) {
+	row := v.rows.extra(orders, v.keyOf(t.spelling()))
+	if row == "" {
+		return 0, 0
+	}
+	client, counter := hashClient(by, id)
+	own := make([]latest, 0, 4)
+	for _, l := range lines {
+		own = append(own, latest{line: hashLine(by, l.ID), epoch: l.Epoch})
+	}
+	for in := ReadRow(row); in.Rest() != ""; looked += 1 + len(own)/8 {
+		l := in.latest()
+		follows := l.counter > counter
+		if l.client != client || client == 0 {
+			follows = slices.ContainsFunc(own, func(o latest) bool { return o.line == l.line && o.epoch < l.epoch })
+		}
+		if follows {
+			parts |= l.parts
+		}
+	}
+	return parts, looked
+}

@@ -1,0 +1,85 @@
+package state
+
+// A base of rules level 2 is signed too, and a replica keeps it until the next archive. This file reads its rows.
+
+// The kinds of those rows.
+const (
+	oldRowHead   = 0
+	oldRowRecord = 1
+)
+
+// oldFences reads the fences in the head of a base. It needs the passed positions to have been loaded.
+func (t *tape) oldFences(s *Tables) {
+	for range t.count(0, 4) {
+		var f Fence
+		var by, id string
+		t.text(&by)
+		word(t, &f.Target.Table)
+		t.text(&f.Target.ID)
+		t.text(&id)
+		if list(t, &f.UpTo, func(p *Position) { t.long(&p.Stream); t.long(&p.Seq) }); !t.failed {
+			s.upgradeFence(&f, by, id)
+		}
+	}
+}
+
+// An oldRecord is a row that has been read. Some of it can be understood only beside the other rows.
+type oldRecord struct {
+	spelledRecord
+	outages map[string]string // by owner
+}
+
+func (v *view) readOldRecord(in RowReader) (s oldRecord, ok bool) {
+	if !v.readIdentity(&in, &s.spelledRecord) {
+		return s, false
+	}
+	if len(s.slots) > 0 {
+		s.status = StatusActive
+	} else if s.is(known | cancelled) {
+		s.status = StatusCancelled
+	}
+	for in.Rest() != "" {
+		old := in.oldNotice()
+		n, a := old.Notice, old.answer()
+		n.Labels, n.By = v.names.owners.labels(v.names.owners.spelled(in.Text())), v.names.owners.name(v.names.owners.spelled(in.Text()))
+		_, end := in.Uint32(), min(Minute(in.Uint32()), MinuteMax)
+		if a.Commit = max(uint64(s.order), 1); old.unsure {
+			a.Until = max(a.Until, end)
+		}
+		n.Answers = []Answer{a}
+		if s.notices = append(s.notices, n); old.outages != "" {
+			if s.outages == nil {
+				s.outages = map[string]string{}
+			}
+			s.outages[n.Owner] = old.outages
+		}
+	}
+	return s, in.Done()
+}
+
+// finishOldRecord is for when the other rows are in. Only the book that is its version shows that a booking was diverted.
+func (v *view) finishOldRecord(s *oldRecord) {
+	if r := v.rows.record(s.key); r.status == StatusCancelled && r.version != 0 && v.rows.record(key(r.version-1)).isBooking() {
+		r.status = StatusDiverted
+		v.rows.setRecord(s.key, r)
+	}
+	for _, n := range s.notices {
+		v.acknowledge(s.key, n.Owner, v.oldOutages(s.key, s.outages[n.Owner]))
+	}
+}
+
+// recall restores the forgotten bookings that an old result makes changes of. It has their rows as a base does.
+func (v *view) recall(rows string) {
+	var restored []oldRecord
+	for in := ReadRow(rows); in.Rest() != "" && v.Base() != 0; {
+		s, ok := v.readOldRecord(ReadRow(in.Text()))
+		had := v.rows.record(s.key)
+		forgotten := uint64(s.order) <= v.Base() && v.Forgot(v.names.ids.id(s.key)) != No && !had.hasRow() && !had.is(tentative)
+		if ok && (!s.is(known) || forgotten) && v.restore(&s.spelledRecord) {
+			restored = append(restored, s)
+		}
+	}
+	for i := range restored {
+		v.finishOldRecord(&restored[i])
+	}
+}
