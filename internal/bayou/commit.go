@@ -44,7 +44,19 @@ func (l *Log) Commit(b Block) (fresh Block, err error) {
 		l.stopped = l.applied.apply(b, moved)
 		l.view.follow()
 	}
+	if l.view.shown.base != l.applied {
+		l.noteCommits(b)
+	}
 	return b, nil
+}
+
+// noteCommits tells the tail's writes of their commits, which the view may need in place of receipts.
+func (l *Log) noteCommits(b Block) {
+	for i := range b.Entries {
+		if h := l.tail.find(b.Entries[i].Name); h != nil {
+			h.commit, h.entry = b.First+CSN(i), &b.Entries[i]
+		}
+	}
 }
 
 // advance moves the head, given where that leaves the streams which it moves.

@@ -42,25 +42,18 @@ type Rules interface {
 	// Site returns the site at which a write was accepted.
 	Site(body string) string
 
-	// IsUrgent reports whether a write may pass those that its origin had seen.
+	// IsUrgent reports whether a write is an express copy, which may pass those that its origin had seen.
 	IsUrgent(w *Write) bool
 
-	// Origin returns the replica that accepted a write. Unlike the site, a thief can't choose it.
-	Origin(body string) state.Credential
-
-	// Awaits names the writes that an urgent one has passed, each with all before it in its stream, if it may fare worse
-	// on r without them. To help it they must change one of the rows, or anything at all if there are none.
-	Awaits(r state.Reader, w *Write) (passed []Name, inWay []Row, work int)
+	// Declines is asked about an express copy and the result that Decide has just given it. If its ordinary
+	// copy may fare better, it returns a result with the outcome state.Declined. Otherwise it returns "".
+	Declines(r state.Reader, w *Write, result string) string
 
 	// Alters returns the rows that a write may change. If its session's later writes are not to pass it, some stand for that session.
 	Alters(r state.Reader, w *Write, holdsSession bool) []Row
 
 	// DependsOn returns the rows whose earlier changes a write must not pass.
 	DependsOn(r state.Reader, w *Write) []Row
-
-	// BuildsOn is DependsOn, less what a write names but can do nothing to. Named are those of the rows that stand for
-	// what it names. The others matter to it only if an earlier write does change them.
-	BuildsOn(r state.Reader, w *Write) (rows, named []Row)
 }
 
 // A Row names something that one write can change and another can depend on. Only the rules know its kinds.

@@ -18,7 +18,7 @@ type Point struct {
 type Log struct {
 	clock  clock
 	own    Name // the last write accepted here
-	urgent Name // the same for its second stream, which has the urgent writes, or a voter's that have no warrant
+	urgent Name // the same for its second stream, which has the express copies, or a voter's that have no warrant
 	// withheld is the Seq from which the writes accepted here must not leave yet, or zero.
 	withheld uint64
 
@@ -47,7 +47,7 @@ func NewLog(rules Rules, own Stream, saved []*Write, now func() time.Duration) *
 		own:       Name{Stream: own},
 		committed: Vector{},
 		applied:   &Checkpoint{Vector: Vector{}, Tables: state.New()},
-		tail:      newTail(func(w *Write) bool { return rules.Squats(w) }),
+		tail:      newTail(rules),
 		parked:    newParking(),
 	}
 	l.view = newView(l, rules, now)
@@ -102,12 +102,18 @@ func (l *Log) Keeps(n Name) bool {
 // Find returns the named write, which must be in the tail.
 func (l *Log) Find(n Name) *Write { return l.tail.find(n).Write }
 
-// FindTentative returns a tentative write with this ID, or nil. It prefers one of its own stream.
+// FindTentative returns a tentative write with this ID, or nil. It prefers one of its own stream, and an ordinary copy to an express one.
 func (l *Log) FindTentative(id string) *Write {
 	if h := l.tail.byID[id]; h != nil {
 		return h.Write
 	}
 	return nil
+}
+
+// SentAhead reports whether the write that FindTentative finds is an express copy, or has had one here.
+func (l *Log) SentAhead(id string) bool {
+	h := l.tail.byID[id]
+	return h != nil && (h.sentAhead || l.IsUrgent(h.Write))
 }
 
 // Accept makes a new tentative write, ordered after all that this replica has seen.
@@ -139,7 +145,9 @@ func (l *Log) accept(last *Name, id, body string, stamp Stamp) *Write {
 	last.Seq++
 	w := &Write{Name: *last, Stamp: stamp, ID: id, Body: body}
 	l.tail.add(w)
-	l.tail.byID[id] = l.tail.last(w.Stream)
+	if h := l.tail.last(w.Stream); !h.express {
+		l.tail.byID[id] = h
+	}
 	return w
 }
 

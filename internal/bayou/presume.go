@@ -30,9 +30,9 @@ func (r *replay) presume(rules Rules, h *held) bool {
 		return false
 	}
 	r.presumed = append(r.presumed, presumption{hold, h.Write, maps.Clone(r.have)})
-	// Readers wait, since the view is about to lack what it has shown. Haste would keep the result that is in the way.
-	r.filled, r.hasty = false, false
-	r.rollBack(len(r.receipts))
+	// Readers wait, since the view is about to lack what it has shown.
+	r.filled = false
+	r.rollBack(r.stepOf(0))
 	return true
 }
 

@@ -15,10 +15,15 @@ type held struct {
 	told    string // its result, as readers could last see it
 	toldAt  uint64 // the number in the changeLog at which it got that result
 	receipt *Receipt
-	owed    bool // some reader lacks that result, so its next execution is news in any case
+	// These are set if the write has committed beyond the state that readers are shown.
+	commit CSN
+	entry  *Entry
+	owed   bool // some reader lacks that result, so its next execution is news in any case
 	// displaced is set if it was answered as the last write, and then executed in an earlier place.
 	displaced bool
 	squats    bool // its ID is another name's, so it is no copy of that request
+	express   bool // it is an express copy, and another copy stands for it in byID
+	sentAhead bool // it is that other copy
 }
 
 // tail holds the tentative writes.
@@ -28,28 +33,40 @@ type held struct {
 type tail struct {
 	streams map[Stream][]*held // by Seq, and so by Stamp; never empty
 	byID    map[string]*held   // the copy of each request that was accepted here, or else came first
-	squats  func(*Write) bool
+	rules   Rules
 	widest  int // the most streams that the map has had
 	len     int
 	weight  int    // of all its writes
 	added   uint64 // writes ever added, which tells a view whether it has seen them all
 }
 
-func newTail(squats func(*Write) bool) tail {
-	return tail{squats: squats, streams: map[Stream][]*held{}, byID: map[string]*held{}}
+func newTail(rules Rules) tail {
+	return tail{rules: rules, streams: map[Stream][]*held{}, byID: map[string]*held{}}
 }
 
 func (t *tail) add(w *Write) {
 	if last := t.last(w.Stream); last != nil && (w.Seq <= last.Seq || w.Stamp < last.Stamp) {
 		panic(fmt.Sprintf("bayou: write %v with stamp %d follows %v with stamp %d", w.Name, w.Stamp, last.Name, last.Stamp))
 	}
-	h := &held{Write: w, squats: t.squats(w)}
+	h := &held{Write: w, squats: t.rules.Squats(w)}
 	t.streams[w.Stream] = append(t.streams[w.Stream], h)
-	if _, ok := t.byID[w.ID]; !ok && !h.squats {
-		t.byID[w.ID] = h
+	if !h.squats {
+		t.index(h)
 	}
 	t.len, t.weight = t.len+1, t.weight+w.Weight()
 	t.added++
+}
+
+// index adds a write to byID. An express copy gives way to an ordinary one, which outlasts it if it is declined.
+func (t *tail) index(h *held) {
+	switch first := t.byID[h.ID]; {
+	case first == nil:
+		t.byID[h.ID] = h
+	case t.rules.IsUrgent(h.Write):
+		h.express, first.sentAhead = true, true
+	case t.rules.IsUrgent(first.Write):
+		first.express, h.sentAhead, t.byID[h.ID] = true, true, h
+	}
 }
 
 // last returns a stream's newest write, or nil.
@@ -112,7 +129,7 @@ func (t *tail) forget(gone runs) {
 	} else {
 		for _, run := range gone {
 			for _, h := range run {
-				if !h.squats {
+				if !h.squats && !h.express {
 					delete(t.byID, h.ID)
 				}
 			}

@@ -9,7 +9,6 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/knownbug"
 	"emberline/internal/state"
 )
 
@@ -29,10 +28,8 @@ func (priced) Repeat(state.Reader, *bayou.Write, bool, func() string) string { r
 func (priced) Hash(string) bayou.BodyHash                                    { return bayou.BodyHash{1} }
 func (priced) Site(body string) string                                       { return strings.Fields(body)[0] }
 
-func (priced) Awaits(state.Reader, *bayou.Write) ([]bayou.Name, []bayou.Row, int) { return nil, nil, 0 }
-func (priced) BuildsOn(state.Reader, *bayou.Write) (rows, named []bayou.Row)      { return nil, nil }
+func (priced) Declines(state.Reader, *bayou.Write, string) string { return "" }
 
-func (priced) Origin(string) state.Credential                  { return state.Credential{} }
 func (priced) Presumes(state.Reader, *bayou.Write) *state.Hold { return nil }
 func (priced) Squats(*bayou.Write) bool                        { return false }
 func (priced) Tick(time.Time)                                  {}
@@ -131,28 +128,19 @@ func TestOtherSitesPassACostlyBatchAndItsOwnSiteDoesNot(t *testing.T) {
 	}
 }
 
-// byLaptop are priced rules under which a body that ends with "laptop" has one origin, whatever its site.
-type byLaptop struct{ priced }
-
-func (byLaptop) Origin(body string) (origin state.Credential) {
-	if strings.HasSuffix(body, "laptop") {
-		origin.ID[0] = 1
-	}
-	return origin
-}
-
 // A laptop that starts again in another camp has a new stream, which takes that camp's turns.
 func TestALaptopThatHasMovedKeepsItsOwnOrder(t *testing.T) {
-	p := newPricedPrimary(t)
-	p.draft = bayou.NewDraft(p.Log, byLaptop{}, nil)
-	p.arrive(2, 100, "camp-1 10ms")
-	before, after := p.arrive(3, 1, "camp-1 1us laptop")[0], p.arrive(4, 1, "camp-2 1us laptop")[0]
-	p.commitAll()
-	var symptom error
-	if p.place(after) < p.place(before) {
-		symptom = fmt.Errorf("its later write has the place %d, and its earlier one %d", p.place(after), p.place(before))
+	p := newBusyPrimary(t)
+	by := func(name string, key byte) booking.Request {
+		author := state.Author{Name: name, Rights: state.Crew, Via: state.Credential{ID: state.KeyID{key}}}
+		return booking.Request{Op: booking.Cancel, By: author, Booking: name + ":1"}
 	}
-	knownbug.Stands(t, "moved-1", symptom)
+	p.send(3, "camp", "before", by("e41", 1))
+	p.send(4, "ridge", "after", by("h7", 1))
+	p.send(5, "ridge", "neighbour", by("e12", 2))
+	p.send(6, "office", "bystander", by("desk", 3))
+	p.commitAll()
+	p.expectInOrder([]string{"bystander", "plan:59", "before", "after", "neighbour"})
 }
 
 func TestCostlySitesGetEqualTime(t *testing.T) {

@@ -132,7 +132,7 @@ func (v *View) Excludes(n Name) bool {
 	}
 }
 
-// Len returns the number of tentative writes in that state.
+// Len returns the number of steps in that state: one for each tentative write and each receipt.
 func (v *View) Len() int { return len(v.shown.done) }
 
 // Execution returns the nth of them, from 0, and its result.
@@ -167,7 +167,9 @@ func (v *View) lacking(r *replay) runs {
 	return rs.upTo(r.undone).with(v.log.tail.streams[own], r.cursor(own)).with(v.log.tail.streams[second], r.cursor(second))
 }
 
-func (v *View) complete(r *replay) bool { return r.filled && r.seen == v.log.tail.added }
+func (v *View) complete(r *replay) bool {
+	return r.filled && r.seen == v.log.tail.added && len(r.due) == 0
+}
 
 // advance fits into r the writes that it lacks, until the budget is spent, and reports whether
 // it got to the end. Wherever it stops, r is a valid view of fewer writes.
@@ -176,19 +178,18 @@ func (v *View) advance(r *replay, budget int) bool {
 		return true
 	}
 	defer func(began time.Duration) { v.counters.ReplayTime += v.now() - began }(v.now())
-	budget += r.work() // what is rolled back is redone on top of the budget
-	for len(r.done) < len(r.receipts) {
-		if r.work() > budget {
-			return false
-		}
-		v.applyReceipt(r)
-	}
-	return v.executeLacking(r, budget)
+	return v.executeLacking(r, budget+r.work()) // what is rolled back is redone on top of the budget
 }
 
 // executeLacking goes on until all the work of r exceeds the limit, and reports whether it got to the end.
 func (v *View) executeLacking(r *replay, limit int) bool {
-	for h := range v.makeRoom(r).inOrder() {
+	if !v.applyDue(r, limit) {
+		return false
+	}
+	if v.makeRoom(r); !v.applyDue(r, limit) {
+		return false
+	}
+	for h := range v.following(r).inOrder() {
 		if r.work() > limit {
 			return false
 		}
@@ -214,9 +215,8 @@ func (v *View) executed(r *replay, h *held, result string, work int) {
 	}
 }
 
-// makeRoom rolls r back to the first place where it lacks a write, unless that is too far. It
-// returns the writes that can follow.
-func (v *View) makeRoom(r *replay) runs {
+// makeRoom rolls r back to the first place where it lacks a write, unless that is too far.
+func (v *View) makeRoom(r *replay) {
 	keep := len(r.done)
 	for _, run := range v.lacking(r) {
 		if i := r.place(run[0]); i < keep && !r.tooFarBack(i) {
@@ -227,8 +227,12 @@ func (v *View) makeRoom(r *replay) runs {
 		v.counters.Rollbacks++
 		r.rollBack(keep)
 	}
+}
+
+// following returns the writes that r lacks, and that belong after all that it has.
+func (v *View) following(r *replay) runs {
 	return slices.DeleteFunc(v.lacking(r), func(run []*held) bool {
-		late := r.place(run[0]) < keep
+		late := r.place(run[0]) < len(r.done)
 		r.skipped = r.skipped || late
 		return late
 	})
@@ -289,18 +293,14 @@ func (v *View) Long() bool { return v.cost() > lookWorkMax }
 
 // Stale reports whether the view must be built anew to show all that the log holds.
 func (v *View) Stale() bool {
-	return v.shown.filled && v.next == nil && (v.shown.skipped || v.shown.hasty || v.shown.base != v.log.applied || v.LacksReceipts() || v.couldReveal())
+	return v.shown.filled && v.next == nil && (v.shown.skipped || v.Mixed() || v.shown.base != v.log.applied || v.LacksReceipts() || v.couldReveal())
 }
 
 // Rebase has the whole tail of a Stale view replayed on the head, whatever that costs. If the
 // tail is Long, Work builds the new view while the old one is shown.
-//
-// Crews are waiting for receipts, so to show those a long tail is replayed in haste, without the
-// rules where it can be. The view then stays Stale, until a later Rebase finds no new receipts.
 func (v *View) Rebase() {
 	if v.Long() {
 		v.next = v.log.newReplay()
-		v.next.hasty = v.LacksReceipts()
 		v.next.reserve(v.log.Uncommitted() * 17 / 16) // more writes come while it is built
 	} else {
 		v.showHead()
@@ -313,7 +313,7 @@ func (v *View) Rebasing() bool { return v.next != nil }
 // Busy reports whether Work has something to do. A long tail is replayed before anybody looks,
 // and so are receipts, since a client may be waiting for one.
 func (v *View) Busy() bool {
-	ahead := v.shown.base != v.log.applied || v.Long() && !v.ownOnly || len(v.shown.receipts) > 0
+	ahead := v.shown.base != v.log.applied || v.Long() && !v.ownOnly || len(v.shown.queued) > 0
 	return v.next != nil || v.awaited || ahead && !v.complete(v.shown)
 }
 
@@ -332,7 +332,9 @@ func (v *View) Work() (moved bool) {
 	v.shown, v.next = v.next, nil
 	v.dropCommitted()
 	for _, s := range v.shown.done {
-		v.changes.tell(s.held, s.result)
+		if s.receipt != nil || !v.IsFinal(s.Name) {
+			v.changes.tell(s.held, s.result)
+		}
 	}
 	return true
 }

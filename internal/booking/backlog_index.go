@@ -30,17 +30,15 @@ type streamIndex struct {
 type keyKind int
 
 const (
-	originKeys keyKind = iota // the replica of an urgent write
-	markKeys                  // each mark of a write that may free a slot
+	markKeys   keyKind = iota // each mark of a write that may free a slot
 	authorKeys                // the author of such a write
 	nameKeys                  // the id of any write, and all that it names
 	keyKinds
 )
 
 type writeKey struct {
-	seq    uint64
-	sum    uint32
-	hinted bool // for originKeys: the write has a tagPassed
+	seq uint64
+	sum uint32
 }
 
 func sumOf(s string) uint32 { return crc32.ChecksumIEEE([]byte(s)) }
@@ -90,9 +88,6 @@ func (s *streamIndex) add(w *bayou.Write, req *Request) {
 		for _, name := range req.actsOn() {
 			put(markKeys, uint32(markOf(name)))
 		}
-	}
-	if IsUrgent(w) {
-		s.keys[originKeys] = append(s.keys[originKeys], writeKey{w.Seq, sumOf(string(req.By.Via.ID[:])), attributeOf(w.Body, tagPassed) != ""})
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
-	"emberline/internal/release"
 	"emberline/internal/state"
 )
 
@@ -80,20 +79,6 @@ func (p *plainBacklog) passedHint(id string) string {
 	return string(hint)
 }
 
-func (p *plainBacklog) isFull(origin state.Credential, level release.Level) bool {
-	var req Request
-	n, hinted := 0, map[bayou.Stream]bool{}
-	for _, w := range p.waiting() {
-		if !IsUrgent(w) || req.Decode(w.Body) != nil || req.By.Via != origin {
-			continue
-		}
-		if hint, _ := req.Field(tagPassed, level); hint != "" || hinted[w.Stream] {
-			n, hinted[w.Stream] = n+1, true
-		}
-	}
-	return n >= bayou.WaitingMax
-}
-
 func (p *plainBacklog) sessionMayFree(author, id string, inSession func(bayou.Name) bool) bool {
 	return slices.ContainsFunc(p.waiting(), func(w *bayou.Write) bool {
 		return split(w.Body).name == author && w.ID != id && inSession(w.Name) && mayFree(w.Body)
@@ -107,11 +92,8 @@ func (p *plainBacklog) othersName(booking, id string) bool {
 	})
 }
 
-// Two of these share a key, as do the first two names.
-var (
-	backlogOrigins = []state.Credential{{ID: state.KeyID{1}}, {ID: state.KeyID{1}, Issuer: state.KeyID{9}}, {ID: state.KeyID{2}}}
-	backlogNames   = []string{"plumless", "buckeroo"}
-)
+// These two share a key.
+var backlogNames = []string{"plumless", "buckeroo"}
 
 func backlogName(rng *rand.Rand, among int) string {
 	if i := rng.IntN(among); i >= len(backlogNames) {
@@ -121,17 +103,14 @@ func backlogName(rng *rand.Rand, among int) string {
 	}
 }
 
-func randomWaitingBody(rng *rand.Rand, names, urgentIn8 int) string {
+func randomWaitingBody(rng *rand.Rand, names int) string {
 	name, needs := func() string { return backlogName(rng, names) }, []Need{{Resource: "T-14", Window: state.Window{End: 60}}}
 	r := []Request{
 		{Op: Book, Needs: needs}, {Op: Book, Needs: needs}, {Op: Book, Needs: needs, Divert: []string{name(), name()}},
 		{Op: Amend, Booking: name(), Needs: needs}, {Op: Cancel, Booking: name()}, {Op: Cancel, Booking: name()},
 		{Op: Put, Resource: state.Resource{ID: name(), Kind: "tender"}}, {Op: PutHold, Hold: &state.HoldTerms{ID: name()}}, {Op: Seen},
 	}[rng.IntN(9)]
-	r.By = state.Author{Name: name(), Rights: []state.Rights{state.Crew, state.Dispatcher}[rng.IntN(2)], Via: backlogOrigins[max(0, rng.IntN(12)-9)]}
-	if r.Urgent = rng.IntN(8) < urgentIn8; r.Urgent && rng.IntN(20) == 0 {
-		r.Attributes = string(state.AppendAttribute(nil, tagPassed, "hint"[:rng.IntN(5)]))
-	}
+	r.By = state.Author{Name: name(), Rights: []state.Rights{state.Crew, state.Dispatcher}[rng.IntN(2)]}
 	body := r.Encode()
 	if rng.IntN(20) == 0 {
 		return body[:rng.IntN(len(body))]
@@ -143,11 +122,11 @@ func TestTheIndexOfABacklogChangesNoDecisionAboutAnUrgentWrite(t *testing.T) {
 	met := map[string]int{}
 	for seed := range uint64(150) {
 		rng, p := rand.New(rand.NewPCG(seed, 0)), newPlainBacklog()
-		b, names, most, urgentIn8 := Backlog{Writes: p, Index: new(BacklogIndex)}, 2+rng.IntN(1<<rng.IntN(11)), 2<<rng.IntN(8), rng.IntN(9)
+		b, names, most := Backlog{Writes: p, Index: new(BacklogIndex)}, 2+rng.IntN(1<<rng.IntN(11)), 2<<rng.IntN(8)
 		for step := range 40 {
 			s := bayou.Stream(1 + rng.IntN(4))
 			for range rng.IntN(most) {
-				p.add(s, backlogName(rng, names), randomWaitingBody(rng, names, urgentIn8))
+				p.add(s, backlogName(rng, names), randomWaitingBody(rng, names))
 			}
 			if s = bayou.Stream(1 + rng.IntN(4)); rng.IntN(3) == 0 { // this may also go back
 				p.final[s] = uint64(rng.IntN(len(p.streams[s]) + 1))
@@ -158,12 +137,11 @@ func TestTheIndexOfABacklogChangesNoDecisionAboutAnUrgentWrite(t *testing.T) {
 			b.Index.Update(p, math.MaxInt)
 			upTo := uint64(rng.IntN(len(p.streams[s]) + 1))
 			b.InSession = func(n bayou.Name) bool { return n.Stream == s && n.Seq <= upTo }
-			id, name, origin := backlogName(rng, names), backlogName(rng, names), backlogOrigins[max(0, rng.IntN(6)-3)]
+			id, name := backlogName(rng, names), backlogName(rng, names)
 			if got, want := b.passedHint(id), p.passedHint(id); got != want {
 				t.Fatalf("seed %d, step %d: the hint is %x, not %x", seed, step, got, want)
 			}
 			for what, is := range map[string][2]bool{
-				"isFull":         {b.isFull(origin, release.LevelMax), p.isFull(origin, release.LevelMax)},
 				"sessionMayFree": {b.sessionMayFree(name, id), p.sessionMayFree(name, id, b.InSession)},
 				"othersName":     {b.othersName(name, id), p.othersName(name, id)},
 			} {
@@ -173,17 +151,17 @@ func TestTheIndexOfABacklogChangesNoDecisionAboutAnUrgentWrite(t *testing.T) {
 			}
 		}
 	}
-	if len(met) != 6 {
+	if len(met) != 4 {
 		t.Errorf("some answer was never given: %v", met)
 	}
 }
 
 func TestAnUrgentWriteReadsFewOfTheWaitingWrites(t *testing.T) {
 	for _, crews := range []int{40, 5000} {
-		p, origin := newPlainBacklog(), backlogOrigins[0]
+		p := newPlainBacklog()
 		for i := range 30_000 {
-			r := Request{Op: Cancel, Booking: fmt.Sprint("old:", i), Urgent: i%2 == 0}
-			r.By = state.Author{Name: fmt.Sprint("crew", i%crews), Rights: state.Crew, Via: origin}
+			r := Request{Op: Cancel, Booking: fmt.Sprint("old:", i)}
+			r.By = state.Author{Name: fmt.Sprint("crew", i%crews), Rights: state.Crew}
 			p.add(bayou.Stream(1+i%3), fmt.Sprint("w:", i), r.Encode())
 		}
 		b := Backlog{Writes: p, Index: new(BacklogIndex), InSession: func(bayou.Name) bool { return false }}
@@ -192,7 +170,6 @@ func TestAnUrgentWriteReadsFewOfTheWaitingWrites(t *testing.T) {
 		}
 		b.Index.Update(p, math.MaxInt)
 		b.Index.Update(p, math.MaxInt)
-		b.isFull(origin, release.LevelMax)
 		b.passedHint("new")
 		b.sessionMayFree("crew1", "new")
 		b.othersName("old:7", "w:7")

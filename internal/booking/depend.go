@@ -22,6 +22,7 @@ const (
 	placeRow           // where it is
 	authorRow          // an author's writes, and those in one stream
 	streamRow
+	originRow // the writes of one replica's key, at whichever site it has stood
 )
 
 type rowList []bayou.Row
@@ -52,6 +53,13 @@ func (l *rowList) addNamed(r state.Reader, req *Request) {
 	}
 }
 
+// addOrigin adds the replica that accepted a write. Unlike the site, a thief can't choose that.
+func (l *rowList) addOrigin(w *bayou.Write) {
+	if via := AuthorOf(w.Body).Via; via != (state.Credential{}) {
+		l.add(originRow, string(via.Issuer[:])+string(via.ID[:]))
+	}
+}
+
 // loadIfAllowed returns a write's request, or nil if it will be rejected whatever comes before it.
 func (rs *Rules) loadIfAllowed(r state.Reader, w *bayou.Write) *Request {
 	req := &rs.request.Request
@@ -71,6 +79,7 @@ func (rs *Rules) Alters(r state.Reader, w *bayou.Write, holdsSession bool) []bay
 		rows.add(authorRow, nameOf(w.Body))
 		rows.add(streamRow, streamMark(w.Stream)+nameOf(w.Body))
 	}
+	rows.addOrigin(w)
 	req := rs.loadIfAllowed(r, w)
 	if req == nil || r.Standing(w.ID).Taken {
 		return rows
@@ -110,6 +119,9 @@ func (rs *Rules) DependsOn(r state.Reader, w *bayou.Write) []bayou.Row {
 	if op := OpOf(w.Body); op == SwitchHold || op == Revoke {
 		return nil
 	}
+	if !IsUrgent(w) {
+		rows.addOrigin(w)
+	}
 	req := rs.loadIfAllowed(r, w)
 	if req == nil {
 		rows.add(authorRow, nameOf(w.Body))
@@ -136,21 +148,6 @@ func (rs *Rules) DependsOn(r state.Reader, w *bayou.Write) []bayou.Row {
 		}
 	}
 	return rows
-}
-
-// BuildsOn implements bayou.Rules. A crew's edit can do nothing to a booking unless that is, or becomes, its own.
-func (rs *Rules) BuildsOn(r state.Reader, w *bayou.Write) (rows, named []bayou.Row) {
-	req := rs.loadIfAllowed(r, w)
-	if req == nil || r.Bars(&req.By) != state.CauseNone {
-		return nil, nil
-	}
-	var names rowList
-	if (req.Op == Amend || req.Op == Cancel) && req.By.Rights < state.Dispatcher && r.Standing(req.Booking).Owner != req.By.Name {
-		names.add(ownedRow, ownedBy(req.Booking, req.By.Name))
-		return names, names
-	}
-	names.addNamed(r, req)
-	return rs.DependsOn(r, w), names
 }
 
 // sessionStreamsMax bounds the hint of WithSession. A session with more is taken to have all its author's writes.

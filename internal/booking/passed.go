@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"emberline/internal/bayou"
-	"emberline/internal/release"
 	"emberline/internal/state"
 )
 
@@ -74,56 +73,8 @@ func (r *Request) actsOn() []string {
 	return append(r.named(), r.Resource.ID)
 }
 
-// isFull reports whether the primary may have as many of a replica's writes waiting as it allows. None waits before one with the hint.
-func (b *Backlog) isFull(origin state.Credential, level release.Level) bool {
-	var req Request
-	n, sum := 0, sumOf(string(origin.ID[:]))
-	for stream, keys := range b.keys(originKeys) {
-		hinted := false
-		for _, k := range keys {
-			if k.sum != sum || !k.hinted && !hinted {
-				continue
-			}
-			if w := b.Writes.Find(bayou.Name{Stream: stream, Seq: k.seq}); req.Decode(w.Body) != nil || req.By.Via != origin {
-				continue
-			}
-			if hint, _ := req.Field(tagPassed, level); hint != "" || hinted {
-				if n, hinted = n+1, true; n >= bayou.WaitingMax {
-					return true
-				}
-			}
-		}
-	}
-	return false
-}
-
-// Awaits implements bayou.Rules.
-func (rs *Rules) Awaits(r state.Reader, w *bayou.Write) (passed []bayou.Name, inWay []bayou.Row, work int) {
-	if !IsUrgent(w) || r.Standing(w.ID).Taken {
-		return nil, nil, 0
-	}
-	req := rs.loadIfAllowed(r, w)
-	if req == nil || !req.Op.books() {
-		return nil, nil, 0
-	}
-	hint, _ := req.Field(tagPassed, rs.Level(r))
-	passed, marks := readPassed(r, hint)
-	if len(passed) == 0 {
-		return nil, nil, 0
-	}
-	result, work := rs.Decide(r, w)
-	var res state.Result
-	if req = rs.loadIfAllowed(r, w); res.Decode(result) != nil || !needCauses[res.Cause] {
-		return nil, nil, work // it has its first choice, or fails for something else than a slot
-	}
-	if res.Outcome == state.Booked && state.SameSlots(req.Shown.Slots, res.Slots()) {
-		return nil, nil, work
-	}
-	if inWay = inWayOf(r, req, &res); len(inWay) > 0 && !marksFit(marks, inWay) {
-		return nil, nil, work
-	}
-	return passed, inWay, work
-}
+// Declines implements bayou.Rules. It declines nothing until a write can have two copies with one answer.
+func (rs *Rules) Declines(state.Reader, *bayou.Write, string) string { return "" }
 
 // readPassed returns the writes of the hint that have yet to commit, and the marks.
 func readPassed(r state.Reader, hint string) (passed []bayou.Name, marks string) {

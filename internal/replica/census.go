@@ -172,17 +172,6 @@ func (c *census) hear(from *Link, reports wire.Census) {
 	}
 }
 
-// sitesInTouch returns the sites of which some voter has lately heard a replica.
-func (c *census) sitesInTouch() map[string]bool {
-	sites := map[string]bool{c.Self.Site: true}
-	for _, e := range c.entries {
-		if c.Wall().Sub(e.Heard) < 2*censusEveryNear {
-			sites[e.Site] = true
-		}
-	}
-	return sites
-}
-
 // censusSlack keeps a report that has gone round the voters from passing for a later one.
 const censusSlack = time.Second
 

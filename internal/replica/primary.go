@@ -31,8 +31,6 @@ type primary struct {
 	waiting  []*proposal // for room in the commit group
 	inFlight []*proposal
 
-	watchedAt time.Duration // when the draft was last told of the time, or had no need of that
-
 	beacons  uint64
 	beaconAt time.Duration
 }
@@ -55,8 +53,6 @@ const (
 	proposeOwnMax = 64
 	// draftedMax bounds the writes that have their place and are not yet committed.
 	draftedMax = 8192
-	// watchEvery is how often the draft is told of the time, while urgent writes wait in it.
-	watchEvery = time.Second
 )
 
 func newPrimary(e *env, db *database, group *commit.Group, sealer trust.KeyID) *primary {
@@ -65,10 +61,7 @@ func newPrimary(e *env, db *database, group *commit.Group, sealer trust.KeyID) *
 }
 
 // conclude proposes the blocks that are ready, and gives the draft more writes if they are due.
-func (p *primary) conclude(census *census) {
-	if !p.draft.Waiting() {
-		p.watchedAt = p.Now()
-	}
+func (p *primary) conclude() {
 	for len(p.waiting) > 0 && p.group.CanPropose() {
 		next := p.waiting[0]
 		p.waiting, p.inFlight = slices.Delete(p.waiting, 0, 1), append(p.inFlight, next)
@@ -77,10 +70,6 @@ func (p *primary) conclude(census *census) {
 	for p.batchDue() {
 		p.takenAt, p.ownTaken = p.Now(), p.db.log.Own()
 		batch := p.draft.Take(p.Wall())
-		if p.watchDue() { // a pause of this process counts for little, since it heard nothing meanwhile
-			batch.After(min(p.Now()-p.watchedAt, 2*watchEvery), census.sitesInTouch())
-			p.watchedAt = p.Now()
-		}
 		p.out.start(Job{Lane: Drafting, Run: func(emit func(Input) bool) error { return p.execute(batch, emit) }})
 		if batch.Len() == 0 {
 			return
@@ -96,10 +85,8 @@ func (p *primary) batchDue() bool {
 	if p.db.log.Own().Seq > p.ownTaken.Seq && n <= proposeOwnMax {
 		gap = proposeGapOwn
 	}
-	return n >= proposeBacklog || n > 0 && p.Now()-p.takenAt >= gap || p.draft.TurnWanted() || p.watchDue()
+	return n >= proposeBacklog || n > 0 && p.Now()-p.takenAt >= gap || p.draft.TurnWanted()
 }
-
-func (p *primary) watchDue() bool { return p.Now()-p.watchedAt >= watchEvery }
 
 // execute runs alongside Step.
 func (p *primary) execute(batch *bayou.Batch, emit func(Input) bool) error {

@@ -149,7 +149,7 @@ func (p *process) checkTentative() {
 		return
 	}
 	w.tally["views replayed"]++
-	if view.Hasty() {
+	if view.Mixed() {
 		w.tally["hasty views"]++
 	}
 	if lagging {
@@ -173,7 +173,7 @@ func (p *process) checkTentative() {
 		if _, taken := plain.Lookup(got.ID); !taken {
 			want, _ = l.rules.Decide(plain.Reader, got)
 		}
-		if want = withoutRecall(want); view.Hasty() && !overrules(want, result) {
+		if want = withoutRecall(want); view.Mixed() && !overrules(want, result) {
 			want = result // which must still fit
 		}
 		p.checkCoverIsShown(plain.Reader, got, want)
@@ -197,7 +197,7 @@ func (p *process) checkTentative() {
 		p.checkClaims(view.Tentative())
 		p.checkFinalRows(view)
 	}
-	if p.floor() != 0 && early == 0 && !view.Hasty() {
+	if p.floor() != 0 && early == 0 && !view.Mixed() {
 		p.checkAgainstWholeLog()
 	}
 	if p.checkChanges(view.Tentative(), plain); view.Tentative().Sum() != plain.Sum() {

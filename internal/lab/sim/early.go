@@ -27,7 +27,7 @@ func (p *process) checkFinalRows(view *bayou.View) {
 	var named []string // the bookings of the receipts; any other is as the log has it, or tentative
 	ahead := map[bayou.CSN]bool{}
 	for i := range view.Receipts() {
-		w, _ := view.Execution(i)
+		w, _ := view.Execution(view.ReceiptStep(i))
 		e := l.at(l.writes[w.Name].commit)
 		ahead[e.commit] = true
 		var result state.Result

@@ -145,7 +145,7 @@ func (p *process) replayReceipts() (plainState, bayou.Vector) {
 	o, model, last := p.reference.Overlay(), calendarsOf(p.reference), p.viewed
 	plain := plainState{o, func(_ bayou.CSN, w *bayou.Write, result string) { o.Apply(uint64(w.Stream), w.Seq, w.ID, result) }, o.Presume}
 	for i := range view.Receipts() {
-		w, result := view.Execution(i)
+		w, result := view.Execution(view.ReceiptStep(i))
 		c := l.writes[w.Name].commit
 		before := l.writes[bayou.Name{Stream: w.Stream, Seq: w.Seq - 1}]
 		if c <= last || w.Seq > 1 && have[w.Stream] != w.Seq-1 && before.commit > p.viewed {
@@ -275,7 +275,7 @@ func (c *crew) sawEarly(commit bayou.CSN) {
 // sawReceipts runs when the crew has read the tentative state, which may show it any of them.
 func (c *crew) sawReceipts(p *process) {
 	if view := p.log().View(); view.Receipts() > 0 {
-		w, _ := view.Execution(c.world.IntN(view.Receipts()))
+		w, _ := view.Execution(view.ReceiptStep(c.world.IntN(view.Receipts())))
 		c.sawEarly(c.world.ledger.writes[w.Name].commit)
 	}
 }
