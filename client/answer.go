@@ -19,6 +19,7 @@ const (
 	Rejected  Outcome = "rejected"  // recorded, with no effect
 	Pending   Outcome = "pending"   // stored by a replica that can't say yet what it gets
 	Duplicate Outcome = "duplicate" // in the log: a later copy of a request
+	Declined  Outcome = "declined"  // in the log: an urgent write's express copy that has left it to the ordinary one
 	Conflict  Outcome = "conflict"  // a different write came first under its id
 )
 
@@ -32,6 +33,15 @@ const (
 	Superseded Cause = "superseded"  // a later write of the same session was committed first
 	Archived   Cause = "archived"    // the write is for a time that has been archived
 	NotArrived Cause = "not_arrived" // an amend was committed before its booking
+)
+
+// Past is the cause for a need whose fallbacks were only for time that was over.
+const Past Cause = "past"
+
+// The causes of a change that a dispatcher has made with For.
+const (
+	Assigned   Cause = "assigned"   // the booking has been given to this owner
+	Reassigned Cause = "reassigned" // it has been taken from this owner
 )
 
 // ForeignID is the cause of a conflict whose id has a CLIENT that is another name's. The id stays free.
@@ -52,7 +62,7 @@ type Result struct {
 	ID        string   `json:"id"`
 	State     State    `json:"state" enum:"tentative,committed"`
 	Commit    uint64   `json:"commit,omitzero" doc:"Its place in the final order; absent while tentative."`
-	Outcome   Outcome  `json:"outcome" enum:"booked,applied,rejected,pending,duplicate,conflict"`
+	Outcome   Outcome  `json:"outcome" enum:"booked,applied,rejected,pending,duplicate,conflict,declined"`
 	Slots     []Slot   `json:"slots"`
 	Booking   string   `json:"booking,omitzero" doc:"The booking that an amend, a cancel or a release is about."`
 	Ticket    string   `json:"ticket,omitzero" doc:"In the tentative answer to a write. Store it with the write, and send it with any retry."`
@@ -144,21 +154,32 @@ type Entry struct {
 	Site        string      `json:"site,omitzero" doc:"Where the write was accepted. Absent from /v1/results."`
 	AcceptedAt  time.Time   `json:"accepted_at,omitzero" doc:"When the write was accepted, by that replica's clock. Absent from /v1/results."`
 	CommittedAt time.Time   `json:"committed_at,omitzero" doc:"When it was committed. Absent from commits that an earlier release made."`
-	After       []Position  `json:"after,omitempty" doc:"The session's earlier writes that the accepting replica did not know to be committed. In /v1/results only if the write took effect."`
+	After       []Position  `json:"after,omitempty" doc:"Only in a write that an earlier release accepted: the session's writes that were on their way."`
+	Lines       []Line      `json:"lines,omitempty" doc:"An edit's place among those of its session. In /v1/results only if the write took effect."`
+	AnswerOf    *Position   `json:"answer_of,omitzero" doc:"The copy whose answer this one shares. Absent from /v1/results."`
 	Write       *Write      `json:"write,omitzero" doc:"Absent from /v1/results."`
 	By          *Author     `json:"by,omitzero" doc:"Absent from /v1/results."`
 	Switched    *SwitchHold `json:"switched,omitzero" doc:"In /v1/results: the hold that this write has put in force or stood down."`
-	Shown       *Shown      `json:"shown,omitzero" doc:"What a book or an amend was first answered with, or a cancel if that was a rejection. Absent if it was accepted at level 1 or under a known id, and from /v1/results."`
+	Shown       *Shown      `json:"shown,omitzero" doc:"The answer that the write is decided by: this copy's own, or the first copy's if it came with a ticket. Absent from /v1/results."`
+	Answered    *Shown      `json:"answered,omitzero" doc:"This copy's own answer, if that differs from shown."`
 	Result      Result      `json:"result"`
 }
 
-// Shown is what the accepting replica answered a book or an amend with.
+// A Line orders the edits of one session. Of two with different CLIENTs, that with the lower epoch on a common line is the earlier.
+type Line struct {
+	Line  string `json:"line" doc:"16 hexadecimal digits."`
+	Epoch uint64 `json:"epoch"`
+}
+
+// Shown is what the accepting replica answered a write with.
 type Shown struct {
-	Outcome    Outcome `json:"outcome" enum:"booked,rejected,pending"`
-	Slots      []Slot  `json:"slots"`
-	Cause      Cause   `json:"cause,omitzero" doc:"Why those slots were not the first choice."`
-	CoveredBy  string  `json:"covered_by,omitzero" doc:"The hold that the answer named."`
-	HoldOpened uint64  `json:"hold_opened,omitzero" doc:"That hold's opened, as the replica knew it."`
+	Outcome    Outcome   `json:"outcome" enum:"booked,applied,rejected,pending"`
+	Slots      []Slot    `json:"slots"`
+	Cause      Cause     `json:"cause,omitzero" doc:"Why those slots were not the first choice, or why a refusal stands."`
+	At         time.Time `json:"at,omitzero" doc:"The moment of the answer, if its slots depend on that."`
+	Stands     bool      `json:"stands,omitzero" doc:"The answer was a refusal, and the write commits as that."`
+	CoveredBy  string    `json:"covered_by,omitzero" doc:"The hold that the answer named."`
+	HoldOpened uint64    `json:"hold_opened,omitzero" doc:"That hold's opened, as the replica knew it."`
 }
 
 // FleetPage is one page of the fleet, by id.
