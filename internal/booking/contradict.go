@@ -1,6 +1,7 @@
 package booking
 
 import (
+	"cmp"
 	"slices"
 
 	"emberline/internal/state"
@@ -22,8 +23,14 @@ func Contradicts(body, result string) bool {
 		return false
 	case req.Op.books() != (res.Outcome == state.Booked):
 		return true
-	case len(res.Effects) == 0 || res.Effects[0].Kind.OnNotices() || res.Effects[0].Kind == state.AddFence:
-		return req.Op != Cancel && req.Op != Upgrade && req.Op != Seen && req.Op != Archive
+	case !slices.ContainsFunc(res.Effects, isMain):
+		edit := req.Op == Cancel || req.Op == Release
+		return edit && cmp.Or(res.Booking(), req.Booking) != req.Booking || !edit && req.Op != Upgrade && req.Op != Seen && req.Op != Archive
 	}
 	return !slices.ContainsFunc(res.Effects, func(e state.Effect) bool { return operations[req.Op].couldGive(&req, &e) })
+}
+
+// isMain reports whether an effect is what its write was for. A write that finds nothing to do has none.
+func isMain(e state.Effect) bool {
+	return !e.Kind.OnNotices() && (e.Kind != state.PutBooking || e.Changed && e.Version == "")
 }

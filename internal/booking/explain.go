@@ -17,6 +17,8 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 	switch res.Outcome {
 	case state.Duplicate:
 		return "an earlier copy of this request is in the log"
+	case state.Declined:
+		return "this express copy has left its request to the ordinary one"
 	case state.Conflict:
 		if res.Cause == state.CauseForeignID {
 			return "the CLIENT of this id is another name's; make it anew under a CLIENT of your own"
@@ -48,7 +50,7 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 		}
 		return ""
 	case state.CauseUnknownBooking:
-		return "the write to amend was rejected, or is not a booking"
+		return "the write to edit was rejected, or is not a booking"
 	case state.CauseCancelled:
 		if req == nil {
 			return "the booking had already been cancelled"
@@ -59,10 +61,9 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 	case state.CauseNotArrived:
 		return "the booking to amend is unknown, or had not arrived yet; if it has by now, amend it again"
 	case state.CauseSuperseded:
-		return "you changed the same thing later at another replica, and that change stands"
+		return "you changed the same thing later, and that change stands"
 	case state.CauseTooMany:
-		return fmt.Sprintf("there can be only %d holds, %d service windows of one resource, and %d streams that your changes of one thing guard against; "+
-			"end some, or start a new session", HoldsMax, ServiceWindowsMax, state.FencedStreamsMax)
+		return fmt.Sprintf("there can be only %d holds, and %d service windows of one resource; end some", HoldsMax, ServiceWindowsMax)
 	case state.CauseChanged:
 		if req != nil && req.Op == SwitchHold {
 			return "the hold had changed since the primary looked at it"
@@ -83,7 +84,7 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 	case state.CauseNoRights:
 		return "its token lacks the rights for " + asked(req)
 	case state.CauseNotOwner:
-		return "the booking is somebody else's; ask whoever made it, or a dispatcher"
+		return "the booking is somebody else's; ask its owner, or a dispatcher"
 	case state.CauseIfOwn:
 		return "the booking had not arrived, so this holds only if it was made under the same name"
 	case state.CauseCancelsAhead:
@@ -157,6 +158,8 @@ func explainNeed(r state.Reader, id string, req *Request, res *state.Result) str
 		}
 	case state.CauseOwnHold:
 		reason = "this site is cut off, so a choice inside its hold came before " + wanted
+	case state.CausePast:
+		return "the wanted resource could not be had, and no other can be booked for time that is over"
 	case state.CauseTooCostly:
 		reason = "a search ran out of work before it had tried every resource (use a smaller radius or a simpler condition)"
 	default:

@@ -2,32 +2,47 @@ package booking
 
 import (
 	"encoding/binary"
+	"slices"
 
+	"emberline/internal/changes"
 	"emberline/internal/release"
 	"emberline/internal/state"
 )
 
-// The fields of level 2 are attributes at the end of a request's row; see level.go. These are their tags.
+// The fields that were added after an operation's release are attributes at the end of a request's row; see level.go. These are their tags.
 const (
 	tagNote   = 1 // the text
 	tagUntil  = 2 // for each fallback that has it: its need's index, its own index, and the minutes
 	tagDivert = 3 // the names, each as a text
 	tagLeave  = 4 // one byte of Parts; it stays among the Attributes, so the columns need not know it
+	tagFor    = 5 // the name
+	tagLabels = 6 // one byte of Parts, and a text for each
 
-	tagWishes = ReplicaTagsFrom // one byte of flags
-	tagShown  = tagWishes + 1   // see appendShown
-	tagSecret = tagWishes + 2   // the bytes
-
-	tagAfter    = 248 // see WithSession. It stays among the Attributes
-	tagVouchers = 249 // see WithVouchers. It stays among the Attributes
-	tagSession  = 250 // see WithSession. It stays among the Attributes
-	tagPassed   = 251 // see passed.go. It stays among the Attributes
-	tagWhose    = 252 // see WithOwnership. It stays among the Attributes
+	tagWishes   = ReplicaTagsFrom // one byte of flags
+	tagShown    = 129             // see appendShown
+	tagSecret   = 130             // the bytes
+	tagAccepted = 131             // the number
+	tagRest     = 132             // see appendRest
+	tagRefusal  = 133             // a byte each for the cause and the need of a refusal that stands
+	tagCode     = 134             // the bytes
+	tagAgain    = 135             // see appendAgain
+	tagLines    = 136
+	tagReplaces = 137
+	tagAnswerOf = 138
+	tagView     = 139 // one byte of flags
+	tagOutdated = 140 // the indexes, in rising order
+	tagStreams  = 141 // see Follows
 	tagPending  = 253 // the byte 1
+
+	// These stay among the Attributes.
+	tagVouchers = 249 // only in an old write; see redeem
+	tagPassed   = 251 // see passed.go
+	tagWhose    = 252 // only in an old write: whoseAnother stands for OfAnother
 )
 
-// A client's wishes are hints, although it sent them. Clients ask for keep unless told not to, and
-// their writes must still be good in a cluster that is at level 1.
+const whoseAnother = "\xff"
+
+// A client's wishes are hints, although it sent them.
 const (
 	wishKeep = 1 << iota
 	wishSkipHold
@@ -35,7 +50,17 @@ const (
 	wishAll    = 1<<iota - 1
 )
 
-var addedTags = [...]uint8{tagNote, tagUntil, tagDivert, tagWishes, tagShown, tagSecret, tagPending}
+// The flags of tagView.
+const (
+	viewOfAnother = 1 << iota
+	viewRevives
+	viewAll = 1<<iota - 1
+)
+
+var addedTags = [...]uint8{
+	tagNote, tagUntil, tagDivert, tagFor, tagLabels, tagWishes, tagShown, tagSecret, tagAccepted, tagRest, tagRefusal,
+	tagCode, tagAgain, tagLines, tagReplaces, tagAnswerOf, tagView, tagOutdated, tagStreams, tagPending,
+}
 
 // appendAttributes appends the added fields of r among its other attributes, in the order of their tags.
 func (r *Request) appendAttributes(b []byte) []byte {
@@ -44,12 +69,18 @@ func (r *Request) appendAttributes(b []byte) []byte {
 		for others.Rest() != "" && others.Rest()[0] < tag {
 			b = state.AppendAttribute(b, others.Byte(), others.Text())
 		}
-		row, start := state.BeginText(append(b, tag))
-		if row = r.appendField(row, tag); len(row) > start || tag == tagShown && r.Shown.Known {
-			b = state.EndText(row, start)
-		}
+		b = r.appendAttribute(b, tag)
 	}
 	return append(b, others.Rest()...)
+}
+
+// appendAttribute appends one of those, if r has it.
+func (r *Request) appendAttribute(b []byte, tag uint8) []byte {
+	row, start := state.BeginText(append(b, tag))
+	if row = r.appendField(row, tag); len(row) > start || tag == tagShown && r.Shown.Known {
+		return state.EndText(row, start)
+	}
+	return row[:len(b)]
 }
 
 func (r *Request) appendField(b []byte, tag uint8) []byte {
@@ -68,20 +99,68 @@ func (r *Request) appendField(b []byte, tag uint8) []byte {
 		for _, name := range r.Divert {
 			b = state.AppendText(b, name)
 		}
+	case tagFor:
+		return append(b, r.For...)
+	case tagLabels:
+		b = appendUnlessZero(b, byte(r.Sets))
+		for i, label := range r.labels() {
+			if r.Sets&(CrewPart<<i) != 0 {
+				b = state.AppendText(b, *label)
+			}
+		}
 	case tagWishes:
-		if wishes := flagIf(r.Keep, wishKeep) | flagIf(r.SkipHold, wishSkipHold) | flagIf(r.Urgent, wishUrgent); wishes != 0 {
-			return append(b, wishes)
-		}
-	case tagShown:
-		return r.appendShown(b)
-	case tagSecret:
-		return append(b, r.Secret...)
-	case tagPending:
-		if r.Shown.Pending {
-			return append(b, 1)
-		}
+		return appendUnlessZero(b, flagIf(r.Keep, wishKeep)|flagIf(r.SkipHold, wishSkipHold)|flagIf(r.Urgent, wishUrgent))
+	default:
+		return r.appendHint(b, tag)
 	}
 	return b
+}
+
+// appendHint is appendField for what the accepting replica adds.
+func (r *Request) appendHint(b []byte, tag uint8) []byte {
+	switch {
+	case tag == tagShown:
+		return r.appendShown(b)
+	case tag == tagSecret:
+		return append(b, r.Secret...)
+	case tag == tagAccepted && r.Accepted != 0:
+		return binary.AppendUvarint(b, uint64(r.Accepted))
+	case tag == tagRest:
+		return r.appendRest(b)
+	case tag == tagRefusal && r.Shown.Stands:
+		return append(b, byte(r.Shown.Cause), r.Shown.Need)
+	case tag == tagCode:
+		return append(b, r.Shown.Code...)
+	case tag == tagAgain && r.Ticketed:
+		return r.appendAgain(b)
+	case tag == tagLines && len(r.Lines) > 0:
+		return state.AppendLines(b, r.Lines)
+	case tag == tagReplaces && !r.Replaces.IsZero():
+		return r.Replaces.Append(b)
+	case tag == tagAnswerOf && r.AnswerOf.Seq != 0:
+		return binary.AppendUvarint(binary.AppendUvarint(b, r.AnswerOf.Stream), r.AnswerOf.Seq)
+	case tag == tagView:
+		return appendUnlessZero(b, flagIf(r.OfAnother, viewOfAnother)|flagIf(r.Revives, viewRevives))
+	case tag == tagOutdated:
+		for _, i := range r.Outdated {
+			b = binary.AppendUvarint(b, uint64(i))
+		}
+	case tag == tagStreams:
+		return append(b, r.Streams...)
+	case tag == tagPending:
+		return appendUnlessZero(b, flagIf(r.Shown.Pending, 1))
+	}
+	return b
+}
+
+// labels returns the crew, the incident and the note, in the order of their parts.
+func (r *Request) labels() [3]*string { return [...]*string{&r.Crew, &r.Incident, &r.Note} }
+
+func appendUnlessZero(b []byte, flags byte) []byte {
+	if flags == 0 {
+		return b
+	}
+	return append(b, flags)
 }
 
 func flagIf(set bool, flag byte) byte {
@@ -97,57 +176,114 @@ func (r *Request) readAttributes(level release.Level) error {
 	var others []byte
 	for in := state.ReadRow(r.Attributes); in.Rest() != ""; {
 		tag, value := in.Byte(), in.Text()
-		switch known, sound := r.readField(tag, value, level); {
-		case known && !sound && tag < ReplicaTagsFrom:
+		known := fieldLevels[tag] <= level && slices.Contains(addedTags[:], tag)
+		if known && r.readField(tag, value) {
+			continue
+		} else if known && tag < ReplicaTagsFrom {
 			return errBody
-		case !sound:
-			others = state.AppendAttribute(others, tag, value)
 		}
+		others = state.AppendAttribute(others, tag, value)
 	}
 	r.Attributes = string(others)
 	return nil
 }
 
 // readField accepts only what appendField makes.
-func (r *Request) readField(tag uint8, value string, level release.Level) (known, sound bool) {
-	if fieldLevels[tag] > level {
-		return false, false
-	}
+func (r *Request) readField(tag uint8, value string) (sound bool) {
 	in := state.ReadRow(value)
 	switch tag {
 	case tagNote:
 		r.WriteNote = value
-		return true, value != ""
 	case tagUntil:
 		for last := -1; in.Rest() != ""; {
 			i, j, until := int(in.Byte()), int(in.Byte()), in.Int32()
 			if until == 0 || i<<8|j <= last || i >= len(r.Needs) || j >= len(r.Needs[i].Else) {
-				return true, false
+				return false
 			}
 			r.Needs[i].Else[j].Until, last = until, i<<8|j
 		}
-		return true, value != "" && in.Done()
+		return value != "" && in.Done()
 	case tagDivert:
 		for in.Rest() != "" && len(r.Divert) < DivertMax {
 			r.Divert = append(r.Divert, in.Text())
 		}
-		return true, value != "" && in.Done() && r.Op == Book
+		return value != "" && in.Done() && r.Op == Book
+	case tagFor:
+		r.For = value
+		return value != "" && r.Op.books()
+	case tagLabels:
+		r.Sets = Parts(in.Byte())
+		for i, label := range r.labels() {
+			if r.Sets&(CrewPart<<i) != 0 {
+				*label = in.Text()
+			}
+		}
+		return in.Done() && r.Op == Amend && r.Sets != 0 && r.Sets&^labelParts == 0
 	case tagWishes:
 		wishes := in.Count(wishAll)
 		if sound = wishes != 0 && in.Done() && (r.Op.books() || wishes == wishUrgent && r.Op.mayBeUrgent()); sound {
 			r.Keep, r.SkipHold, r.Urgent = wishes&wishKeep != 0, wishes&wishSkipHold != 0, wishes&wishUrgent != 0
 		}
-		return true, sound
-	case tagSecret:
-		if sound = r.Op == PutHold && len(value) == holdSecretBytes; sound {
-			r.Secret = value
-		}
-		return true, sound
-	case tagPending:
-		r.Shown.Pending = value == "\x01" && r.Op.books() && !r.Shown.Known
-		return true, r.Shown.Pending
-	case tagShown:
-		return true, r.Op.shows() && r.readShown(&in)
+		return sound
+	default:
+		return (value != "" || tag == tagShown) && r.readHint(tag, value)
 	}
-	return false, false
+	return value != ""
+}
+
+// readHint is readField for what the accepting replica adds. It changes nothing unless the value is sound.
+func (r *Request) readHint(tag uint8, value string) bool {
+	in := state.ReadRow(value)
+	switch tag {
+	case tagShown:
+		return r.Op.shows() && r.readShown(&in)
+	case tagRest:
+		return r.readRest(&in)
+	case tagAgain:
+		return r.readAgain(&in)
+	case tagSecret:
+		return setIf(&r.Secret, value, r.Op == PutHold && len(value) == holdSecretBytes)
+	case tagAccepted:
+		at := in.Uint32()
+		return setIf(&r.Accepted, at, in.Done() && at != 0)
+	case tagRefusal:
+		s := Shown{Known: true, Slots: r.Shown.Slots, Stands: true, Cause: state.Cause(in.Byte()), Need: in.Byte()}
+		refused := r.Op.books() && r.Shown.Known && len(s.Slots) == 0
+		return setIf(&r.Shown, s, in.Done() && refused && mayStand(s.Cause) && int(s.Need) < max(len(r.Needs), 1))
+	case tagCode:
+		return setIf(&r.Shown.Code, value, len(value) == codeBytes && len(r.Needs) > 0 && len(r.Shown.Slots) > 0)
+	case tagLines:
+		lines := in.Lines(r.Lines)
+		return setIf(&r.Lines, lines, in.Done() && len(lines) > 0 && r.Op.IsEdit())
+	case tagReplaces:
+		scope := changes.ReadScope(&in)
+		return setIf(&r.Replaces, scope, in.Done() && !scope.IsZero() && r.Op.shows())
+	case tagAnswerOf:
+		name := state.Position{Stream: in.Uint64(), Seq: in.Uint64()}
+		return setIf(&r.AnswerOf, name, in.Done() && name.Seq != 0 && r.Op.shows())
+	case tagView:
+		flags := in.Count(viewAll)
+		sound := in.Done() && flags != 0 && r.Op.shows()
+		return setIf(&r.OfAnother, flags&viewOfAnother != 0, sound) && setIf(&r.Revives, flags&viewRevives != 0, sound)
+	case tagOutdated:
+		var marks []int
+		for in.Rest() != "" {
+			i := in.Count(MarksMax)
+			in.Require(i < len(r.Marks) && (len(marks) == 0 || marks[len(marks)-1] < i))
+			marks = append(marks, i)
+		}
+		return setIf(&r.Outdated, marks, in.Done())
+	case tagStreams:
+		return setIf(&r.Streams, value, len(value) <= 2*sessionStreamsMax)
+	case tagPending:
+		return setIf(&r.Shown.Pending, true, value == "\x01" && r.Op.shows() && !r.Shown.Known)
+	}
+	return false
+}
+
+func setIf[T any](field *T, value T, sound bool) bool {
+	if sound {
+		*field = value
+	}
+	return sound
 }

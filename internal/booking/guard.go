@@ -14,7 +14,6 @@ import (
 // Decide returns the encoded result of a write whose id is new to r. It also returns the work
 // that it really did, in units of about 100 ns, which is counted and never timed.
 func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int) {
-	w = rs.Redeem(r, w)
 	if rs.IsForeign(r, w.ID, w.Body) {
 		return rs.withoutID(r, w, state.Result{Outcome: state.Conflict, Cause: state.CauseForeignID, By: nameOf(w.Body)}, nil), workPerWrite
 	}
@@ -27,7 +26,7 @@ func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int
 	}
 	// An ordinary rejection tells the owner, who may have been shown something else.
 	if rs.guard(&result, func() { result, _ = rs.judge(r, w, fault) }) != state.CauseNone {
-		rs.result = state.Result{Outcome: state.Rejected, Cause: fault, By: nameOf(w.Body)}
+		rs.result = state.Result{Outcome: state.Rejected, Cause: fault, By: nameOf(w.Body), At: rs.now}
 		result = rs.result.Encode()
 	}
 	return result, work
@@ -40,7 +39,7 @@ func (rs *Rules) Repeat(r state.Reader, w *bayou.Write, same bool, first func() 
 
 // withoutID returns the result of a write that doesn't get its id, given the bare one.
 func (rs *Rules) withoutID(r state.Reader, w *bayou.Write, bare state.Result, first func() string) (result string) {
-	if rs.guard(&result, func() { result = rs.repeat(r, w, bare, first) }) != state.CauseNone {
+	if bare.At = rs.now; rs.guard(&result, func() { result = rs.repeat(r, w, bare, first) }) != state.CauseNone {
 		return bare.Encode()
 	}
 	return result

@@ -43,7 +43,7 @@ func (putHoldOp) target(r *Request) state.Target {
 
 func (putHoldOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
 	h, old := req.Hold, r.Hold(req.Hold.ID)
-	if superseded(r, w, req) {
+	if superseded(r, w, req) != 0 {
 		res.Cause = state.CauseSuperseded
 	} else if old == nil && len(h.Resources) > 0 && r.HoldCount() >= HoldsMax {
 		res.Cause = state.CauseTooMany
@@ -54,6 +54,7 @@ func (putHoldOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, 
 			e.InForce, e.Secret = e.InForce || old.InForce, cmp.Or(old.Secret, e.Secret)
 		}
 		res.Outcome = state.Applied
+		addOrder(w, req, res, wholeHold)
 	}
 	return 4 * workPerCheck * len(h.Resources)
 }

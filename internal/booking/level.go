@@ -18,10 +18,13 @@ import (
 //     Either the client or the accepting replica may be the one who gives it.
 //
 // The rows of an operation that has been released never change, not even by a flag in a fallback.
-// Added fields are attributes, since that is all that the columns of link version 1 carry.
 
 // fieldLevels gives the level of each field by its tag. Zero means that this release doesn't know it.
-var fieldLevels = [256]release.Level{tagNote: 2, tagUntil: 2, tagDivert: 2, tagLeave: 2, tagWishes: 2, tagShown: 2, tagSecret: 2, tagAfter: tellLevel, tagVouchers: 2, tagSession: 2, tagPassed: 2, tagWhose: tellLevel, tagPending: tellLevel}
+var fieldLevels = [256]release.Level{
+	tagNote: 2, tagUntil: 2, tagDivert: 2, tagLeave: 2, tagWishes: 2, tagShown: 2, tagSecret: 2, tagPassed: 2, tagPending: 2,
+	tagFor: 3, tagLabels: 3, tagAccepted: 3, tagRest: 3, tagRefusal: 3, tagCode: 3, tagAgain: 3, tagLines: 3,
+	tagReplaces: 3, tagAnswerOf: 3, tagView: 3, tagOutdated: 3, tagStreams: 3,
+}
 
 // levelUnknown is above every level that can be in force.
 const levelUnknown release.Level = math.MaxUint8
@@ -42,7 +45,7 @@ func levelOf(op Op, attributes string) release.Level {
 
 // Level returns the level in force in a state. Tentative writes don't count.
 func (rs *Rules) Level(r state.Reader) release.Level {
-	return max(cmp.Or(rs.FirstLevel, release.LevelMax), r.Level())
+	return max(cmp.Or(rs.FirstLevel, release.LevelMax), release.LevelMin, r.Level())
 }
 
 // Field returns an added field, if the request has it and its level is in force. The value may
@@ -54,32 +57,4 @@ func (r *Request) Field(tag uint8, inForce release.Level) (value string, ok bool
 		}
 	}
 	return "", false
-}
-
-// WithHints returns a request as the accepting replica stores it: with the hints that it adds, and
-// without those whose level is not in force. Level 1 has none. Rules.Offer adds what was shown.
-func WithHints(body string, inForce release.Level) string {
-	if release.Next && OpOf(body) == Book {
-		body = withHint(body, fieldProbed, "hint")
-	}
-	attributes := split(body).attributes()
-	if attributes == "" {
-		return body
-	}
-	kept := []byte(body[:len(body)-len(attributes)])
-	for in := state.ReadRow(attributes); in.Rest() != ""; {
-		if tag, value := in.Byte(), in.Text(); tag < ReplicaTagsFrom || fieldLevels[tag] <= inForce {
-			kept = state.AppendAttribute(kept, tag, value)
-		}
-	}
-	return string(kept)
-}
-
-// withHint returns a body with a hint added, unless it would then be too large for earlier
-// releases to pass on. Add hints in the order of their tags.
-func withHint(body string, tag uint8, value string) string {
-	if longer := string(state.AppendAttribute([]byte(body), tag, value)); Check(longer) == nil {
-		return longer
-	}
-	return body
 }

@@ -54,3 +54,10 @@ func decideNext(req *Request, res *state.Result, level release.Level) {
 		res.Attributes = string(state.AppendAttribute(nil, fieldProbed, value))
 	}
 }
+
+// addNextHint adds the hint of the next release to a request that is being accepted, if its level is in force.
+func (r *Request) addNextHint(inForce release.Level) {
+	if release.Next && r.Op == Book && r.Attributes == "" && inForce >= fieldLevels[fieldProbed] {
+		r.Attributes = string(state.AppendAttribute([]byte(r.Attributes), fieldProbed, "hint"))
+	}
+}

@@ -23,6 +23,7 @@ const (
 	PutHold
 	SwitchHold
 	Archive
+	Release
 
 	Seen Op = 16
 )
@@ -46,7 +47,8 @@ var operations = [256]struct {
 	PutHold:      {"put_hold", 2, state.Dispatcher, putHoldOp{}},
 	SwitchHold:   {"switch_hold", 2, state.Admin, switchHoldOp{}},
 	Archive:      {"archive", 2, state.Admin, archiveOp{}},
-	Seen:         {"seen", tellLevel, state.Crew, seenOp{}},
+	Release:      {"release", 3, state.Crew, releaseOp{}},
+	Seen:         {"seen", 2, state.Crew, seenOp{}},
 }
 
 // An operation is all that this package knows of one Op.
@@ -84,9 +86,10 @@ func (o Op) Needs() state.Rights { return max(operations[o].rights, state.Crew) 
 func (o Op) books() bool { return o == Book || o == Amend }
 
 // shows reports whether the operation records what it was answered; see Shown.
-func (o Op) shows() bool { return o.books() || o == Cancel }
+func (o Op) shows() bool { return o.books() || o == Cancel || o == Release }
 
-func (o Op) overwrites() bool {
+// IsEdit reports whether the operation can be superseded, and so has lines. A cancel never is.
+func (o Op) IsEdit() bool {
 	_, ok := operations[o].operation.(overwriter)
 	return ok
 }

@@ -2,6 +2,7 @@ package booking
 
 import (
 	"emberline/internal/bayou"
+	"emberline/internal/changes"
 	"emberline/internal/release"
 	"emberline/internal/state"
 )
@@ -43,10 +44,14 @@ type Need struct {
 // A Request is the body of a write. Fields that its Op doesn't use are not encoded.
 type Request struct {
 	Op                   Op
-	Booking              string           // Amend, Cancel: the target
-	IfVersion            string           // Amend, Cancel, SwitchHold: if set, the version that the target must have
+	Booking              string           // Amend, Cancel, Release: the target
+	IfVersion            string           // Amend, Cancel, Release, SwitchHold: if set, the version that the target must have
 	Needs                []Need           // Book, Amend
-	Crew, Incident, Note string           // Book; the note is also for Revoke
+	For                  string           // Book, Amend: the owner, if it is not the author or is to change
+	Crew, Incident, Note string           // Book, and Amend as far as Sets goes; the note is also for Revoke
+	Sets                 Parts            // Amend: those of the three that it gives
+	At                   state.Minute     // Release: zero for when it is accepted
+	Divert               []string         // Book: the bookings and holds that it may displace
 	Resource             state.Resource   // Put; Move uses ID and At, and OutOfService only ID
 	Window               state.Window     // OutOfService
 	Hold                 *state.HoldTerms // PutHold; SwitchHold uses only ID
@@ -55,29 +60,55 @@ type Request struct {
 	Level                release.Level    // Upgrade
 	Before               state.Minute     // Archive
 	SpareHolds           bool             // Archive
-	Marks                []state.Mark     // Seen
+	Marks                []changes.Mark   // Seen
+	WriteNote            string           // any operation: about the write itself
 	By                   state.Author
 
-	// These are of level 2, like Fallback.Until; see fields.go.
-	WriteNote string   // any operation: about the write itself
-	Divert    []string // Book: the bookings and holds that it may displace
-	Keep      bool     // Book, Amend: try Shown first
-	SkipHold  bool     // Book, Amend: a site that is cut off is not to try its hold first
-	Urgent    bool     // Book, Amend, Cancel: see AsUrgent
-	Shown     Shown    // Book, Amend: the accepting replica adds it; see Rules.Offer
-	Secret    string   // PutHold: the accepting replica adds it; see Voucher
+	// Two copies of a request may differ in the client's wishes.
+	Keep     bool // Book, Amend: try Shown first
+	SkipHold bool // Book, Amend: a site that is cut off is not to try its hold first
+	Urgent   bool // Book, Amend, Cancel, Release: this is an express copy
 
-	// The accepting replica also adds these two; see Accepted. After lists the session's latest
-	// write in each other stream, unless the replica knows that it has committed. A position in the
-	// session itself may come last, in place of many; see state.SessionSeq.
-	Site  string
-	After []bayou.Name // only if the Op overwrites; Rules.Decide reads a cancel's from its hint
+	Copy
 
 	// Attributes are the fields of later releases, as state.AppendAttribute wrote them; see level.go.
 	Attributes string
 
 	// Rules.Decide sets these.
-	level     release.Level  // in force
-	inSession state.Position // the write's own, from After
-	fenceSize int            // of the rows that it has looked at
+	moment state.Minute // before which time is over
+	looked int          // earlier edits of its row
+}
+
+// A Copy is what the accepting replica adds to a request.
+type Copy struct {
+	Site     string
+	Accepted uint32       // in seconds since 1970 by that replica's clock
+	Lines    []state.Line // only if the Op is an edit
+	Streams  string       // see Follows
+	Secret   string       // PutHold: see Ticket
+
+	// Rules.Offer sets the rest.
+	Shown    Shown // the request's first answer, which the rules go by
+	Ticketed bool  // that was another copy's
+	Again    Shown // and this one's is here
+	Replaces changes.Scope
+	// AnswerOf names the copy whose answer this one shares, if any.
+	AnswerOf  state.Position
+	OfAnother bool  // the view had the booking as somebody else's
+	Revives   bool  // it had the book as lost
+	Outdated  []int // Seen: the marks that record no answer
+
+	// After is only in an old write, where it lists the session's latest write in each other stream.
+	After []bayou.Name
+}
+
+// IsOld reports whether the request was accepted at rules level 1 or 2.
+func (r *Request) IsOld() bool { return r.Accepted == 0 }
+
+// Answer returns what this copy was answered.
+func (r *Request) Answer() *Shown {
+	if r.Ticketed {
+		return &r.Again
+	}
+	return &r.Shown
 }

@@ -68,7 +68,7 @@ func (r *Request) Append(b []byte) []byte {
 
 func appendAccepted(b []byte, op Op, site string, after []bayou.Name) []byte {
 	b, start := state.BeginText(state.AppendText(b, site))
-	if op.overwrites() {
+	if op.IsEdit() {
 		b = appendNames(b, after)
 	}
 	return state.EndText(b, start)
@@ -88,16 +88,6 @@ func (r *Request) readAfter(row string) bool {
 		r.After = append(r.After, bayou.Name{Stream: bayou.Stream(in.Uint64()), Seq: in.Uint64()})
 	}
 	return in.Done()
-}
-
-// Accepted returns an encoded request with what the accepting replica adds to it: its site and,
-// if the operation can overwrite another write, the last AfterMax names of after. There are
-// more only if the session has met replicas that could not number its writes.
-func Accepted(body, site string, after []bayou.Name) string {
-	p := split(body)
-	b := append(make([]byte, 0, 512), p.author...)
-	b = appendAccepted(b, OpOf(body), site, after[max(len(after)-AfterMax, 0):])
-	return string(append(b, p.operation...))
 }
 
 func appendNeeds(b []byte, needs []Need) []byte {
@@ -158,25 +148,23 @@ func (r *Request) DecodeAt(body string, level release.Level) error {
 
 // decode reads no attribute. It takes the points of fallbacks from spare while they last.
 func (r *Request) decode(body string, spare []state.Point) error {
-	needs, names, tags, shown := r.Needs[:0], r.After[:0], r.Resource.Tags[:0], r.Shown.Slots[:0]
+	needs, lines, tags, shown := r.Needs[:0], r.Lines[:0], r.Resource.Tags[:0], r.Shown.Slots[:0]
 	*r = Request{}
-	r.Needs, r.After, r.Resource.Tags, r.Shown.Slots = needs, names, tags, shown
+	r.Needs, r.Lines, r.Resource.Tags, r.Shown.Slots = needs, lines, tags, shown
 	row := state.ReadRow(body)
 	row.Author(&r.By)
-	size := len(body) - len(row.Rest())
 	r.Site = row.Text()
 	after := row.Text()
-	size += len(row.Rest()) + 2 // as if Site and After were empty
 	r.Op = Op(row.Byte())
 	in := reader{state.ReadRow(row.Text()), spare}
 	r.Attributes = row.Attributes()
-	if !r.readAfter(after) || !row.Done() || size > BodyMax || len(r.Site) > NameMax {
+	if !r.readAfter(after) || !row.Done() || len(body) > BodyMax && (len(body) > AcceptedBodyMax || sentBytes(body) > BodyMax) || len(r.Site) > NameMax {
 		return errEnvelope
 	}
 	if operations[r.Op].operation == nil {
 		return ErrUnknownOp
 	}
-	if !operations[r.Op].read(in, r) || len(r.After) > 0 && !r.Op.overwrites() {
+	if !operations[r.Op].read(in, r) || len(r.After) > 0 && !r.Op.IsEdit() {
 		return errBody
 	}
 	return nil
@@ -224,6 +212,12 @@ func (p parts) sent() string {
 		in.Byte()
 	}
 	return p.operation[:len(p.operation)-len(in.Rest())]
+}
+
+// sentBytes returns the size of a body without all that its replica has added.
+func sentBytes(body string) int {
+	p := split(body)
+	return len(p.author) + 2 + len(p.sent())
 }
 
 // OpOf returns the Op of a body, if it decodes, without reading on.

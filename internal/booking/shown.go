@@ -5,30 +5,44 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"emberline/internal/bayou"
-	"emberline/internal/release"
 	"emberline/internal/state"
 )
 
-// Shown is what the accepting replica answered a book, an amend or a cancel with. It is part of the signed
-// write, so every replica knows what the crew was told. A cancel records only a rejection: after any other
-// answer its crew takes the booking to be gone.
+// Shown is what a replica answered a book or an edit of a booking with. It is part of the signed write, so every
+// replica knows what the crew was told. A cancel that was applied records nothing, and nor does a release that left nothing.
 type Shown struct {
 	// Pending is set if the replica had no answer to give. Its first real result is then a change.
 	Pending bool
-	Known   bool         // otherwise the answer was pending, or came from a replica at level 1
-	Slots   []state.Slot // one for each need; none if the answer was a rejection
+	Known   bool         // it was a rejection, or had slots
+	Slots   []state.Slot // one for each need, and then any that the booking keeps
 	Cause   state.Cause  // why they were not the first choice
 	Cover   Cover
+	At      state.Minute // from which some were cut short, or a release gives time back
+	Code    string       // see Ticket
+
+	// Stands is set if it was a rejection that the crew has taken for final. It then has a Cause, which is about this need.
+	Stands bool
+	Need   uint8
 }
 
-// show records a result as the request's answer.
-func (r *Request) show(res *state.Result) {
-	if r.Shown = (Shown{Slots: r.Shown.Slots[:0]}); r.Op.books() {
-		r.Shown.Known, r.Shown.Slots, r.Shown.Cause = true, append(r.Shown.Slots, res.Slots()...), res.Cause
-	} else {
-		r.Shown.Known = r.Op == Cancel && res.Outcome == state.Rejected
-	}
+// granted reports whether the answer was that the write had taken effect.
+func (s *Shown) granted(op Op) bool { return len(s.Slots) > 0 || !op.books() && !s.Known && !s.Pending }
+
+// shownOf returns the outcome and the slots of a result as an answer.
+func shownOf(op Op, res *state.Result) Shown {
+	slots := slices.Clone(res.Slots())
+	return Shown{Known: op.books() || res.Outcome != state.Applied || len(slots) > 0, Slots: slots}
+}
+
+// is reports whether the answer has the outcome and the slots of a result.
+func (s *Shown) is(op Op, res *state.Result) bool {
+	other := shownOf(op, res)
+	return !s.Pending && s.Known == other.Known && state.SameSlots(s.Slots, other.Slots)
+}
+
+// mayStand reports whether a refusal with this cause can stand. One for time that is over may have had a wrong clock.
+func mayStand(c state.Cause) bool {
+	return state.CauseNone < c && c <= state.CauseAmbiguous && c != state.CausePast && c != state.CauseForeignID && c != state.CauseAboveLevel
 }
 
 // A Cover names the hold that an answer said it was covered by, if any.
@@ -70,7 +84,7 @@ func (n *Need) Slot(p Pick) (slot state.Slot, ok bool) {
 	return slot, ok && slot.Resource != "" && len(slot.Resource) <= NameMax
 }
 
-// Pick is the inverse of Slot.
+// Pick is the inverse of Slot. The slot may have been cut short at its start.
 func (n *Need) Pick(slot state.Slot) (p Pick, ok bool) {
 	if p.Choice = slot.Choice; p.Choice < 0 || p.Choice > len(n.Else) {
 		return p, false
@@ -80,17 +94,22 @@ func (n *Need) Pick(slot state.Slot) (p Pick, ok bool) {
 		p.Resource = slot.Resource
 	}
 	if f.Shift != 0 {
-		p.Step = int((int64(slot.Start)-int64(n.Start))/int64(f.Shift)) - 1
+		p.Step = int((int64(slot.End)-int64(n.End))/int64(f.Shift)) - 1
 	}
 	again, ok := n.Slot(p)
+	again, _ = from(again, slot.Start)
 	return p, ok && again == slot
 }
 
-// CouldFill reports whether the request's needs could get these slots in some state.
+// CouldFill reports whether the request's needs could get these slots in some state. An amend may keep more.
 func (r *Request) CouldFill(slots []state.Slot) bool {
+	cut := r.cutOf(slots)
+	if len(slots) > len(r.Needs) && r.Op == Amend && (cut != 0 || len(r.Needs) == 0) {
+		slots = slots[:len(r.Needs)]
+	}
 	return slices.EqualFunc(r.Needs, slots, func(n Need, slot state.Slot) bool {
 		_, ok := n.Pick(slot)
-		return ok
+		return ok && (slot.End-slot.Start == n.End-n.Start || slot.Start == cut)
 	})
 }
 
@@ -98,17 +117,25 @@ func (r *Request) CouldFill(slots []state.Slot) bool {
 var needCauses = [256]bool{
 	state.CauseHeld: true, state.CauseOutOfService: true, state.CauseUnknownResource: true, state.CauseOwnNeed: true,
 	state.CauseNoneNearby: true, state.CauseTooCostly: true, state.CauseOnHold: true, state.CauseOwnHold: true,
+	state.CausePast: true, state.CauseAmbiguous: true,
 }
 
-// appendShown appends the cause, the pick of each need, and the cover if there is one. That is two
-// bytes for most writes. A rejection has none.
+// appendShown appends the picks, and the cover if there is one. That is two bytes for most writes. A rejection has none.
 func (r *Request) appendShown(b []byte) []byte {
-	if len(r.Shown.Slots) == 0 {
+	if b = r.appendPicks(b); r.Shown.Cover.Hold != "" {
+		b = binary.AppendUvarint(state.AppendText(b, r.Shown.Cover.Hold), r.Shown.Cover.Opened)
+	}
+	return b
+}
+
+// appendPicks appends the cause, and the pick of each need.
+func (r *Request) appendPicks(b []byte) []byte {
+	if len(r.Shown.Slots) == 0 || len(r.Needs) == 0 {
 		return b
 	}
 	b = append(b, byte(r.Shown.Cause))
-	for i, slot := range r.Shown.Slots {
-		p, _ := r.Needs[i].Pick(slot)
+	for i := range r.Needs {
+		p, _ := r.Needs[i].Pick(r.Shown.Slots[i])
 		f := r.Needs[i].Fallback(p.Choice)
 		if b = append(b, byte(p.Choice)); f.Until != 0 {
 			b = binary.AppendUvarint(b, uint64(p.Step))
@@ -117,10 +144,76 @@ func (r *Request) appendShown(b []byte) []byte {
 			b = state.AppendText(b, p.Resource)
 		}
 	}
-	if c := r.Shown.Cover; c.Hold != "" {
-		b = binary.AppendUvarint(state.AppendText(b, c.Hold), c.Opened)
+	return b
+}
+
+// appendRest appends what the picks leave out, if anything: At, a bit for each need that was cut short, and the further slots.
+func (r *Request) appendRest(b []byte) []byte {
+	s, cut := &r.Shown, uint64(0)
+	further := s.Slots[min(len(r.Needs), len(s.Slots)):]
+	if s.At == 0 && len(further) == 0 {
+		return b
+	}
+	for i, slot := range s.Slots[:len(s.Slots)-len(further)] {
+		if n := &r.Needs[i]; slot.End-slot.Start < n.End-n.Start {
+			cut |= 1 << i
+		}
+	}
+	return state.AppendSlots(binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.At)), cut), further)
+}
+
+func (r *Request) readRest(in *state.RowReader) bool {
+	at, cut, further := state.Minute(in.Uint32()), in.Uint64(), in.Slots(nil)
+	slots := slices.Clone(r.Shown.Slots)
+	in.Require(r.Op.shows() && r.Op != Cancel && cut>>len(slots) == 0 && (at != 0 || len(further) > 0) && (at != 0) == (cut != 0 || r.Op == Release && at != 0))
+	for i := range slots {
+		if cut>>i&1 != 0 {
+			in.Require(slots[i].Start < at && at < slots[i].End)
+			slots[i].Start = at
+		}
+	}
+	slots = append(slots, further...)
+	in.Require(len(further) == 0 || r.Shown.Known && len(slots) <= state.SlotsMax && (r.Op == Release || r.CouldFill(slots) && len(r.Shown.Slots) == len(r.Needs)))
+	in.Require(!slices.ContainsFunc(further, func(s state.Slot) bool { return checkName("", s.Resource, NameMax) != nil }))
+	if in.Done() {
+		r.Shown.At, r.Shown.Slots = at, slots
+	}
+	return in.Done()
+}
+
+// appendAgain appends the answer of a copy that came with a ticket: a byte for its sort, and its slots unless they are as shown.
+func (r *Request) appendAgain(b []byte) []byte {
+	a := &r.Again
+	if b = append(b, flagIf(a.Pending, 1)|flagIf(a.Known, 2)|flagIf(r.againAsShown(), 4)); a.Known && !r.againAsShown() {
+		b = state.AppendSlots(b, a.Slots)
 	}
 	return b
+}
+
+func (r *Request) againAsShown() bool {
+	return len(r.Again.Slots) > 0 && slices.Equal(r.Again.Slots, r.Shown.Slots)
+}
+
+func (r *Request) readAgain(in *state.RowReader) bool {
+	var a Shown
+	switch in.Byte() {
+	case 0:
+	case 1:
+		a.Pending = true
+	case 2:
+		a.Known, a.Slots = true, in.Slots(nil)
+		in.Require(len(a.Slots) == 0 || r.Op != Cancel && !slices.Equal(a.Slots, r.Shown.Slots))
+		in.Require(!slices.ContainsFunc(a.Slots, func(s state.Slot) bool { return checkName("", s.Resource, NameMax) != nil }))
+	case 2 | 4:
+		a.Known, a.Slots = true, r.Shown.Slots
+		in.Require(len(a.Slots) > 0)
+	default:
+		return false
+	}
+	if in.Require(r.Op.shows()); in.Done() {
+		r.Ticketed, r.Again = true, a
+	}
+	return in.Done()
 }
 
 func (r *Request) readShown(in *state.RowReader) bool {
@@ -152,101 +245,4 @@ func (r *Request) readShown(in *state.RowReader) bool {
 		r.Shown = shown
 	}
 	return in.Done()
-}
-
-// Offer decides a write that is about to be accepted, on a state that has all the writes before it.
-// It returns the write's body with what it is to be shown, and the result that Decide gives for that
-// body. If the write must be answered as pending, as when its body has no room, the result is empty.
-func (rs *Rules) Offer(r state.Reader, w *bayou.Write, reach Reach) (body, result string, work int) {
-	return rs.answer(r, w, reach, true)
-}
-
-// OfferUncovered chooses the same slots as Offer, but claims no cover. It is for a write that may
-// have an earlier copy elsewhere, which would decide its id.
-func (rs *Rules) OfferUncovered(r state.Reader, w *bayou.Write, reach Reach) (body, result string, work int) {
-	return rs.answer(r, w, reach, false)
-}
-
-func (rs *Rules) answer(r state.Reader, w *bayou.Write, reach Reach, mayCover bool) (body, result string, work int) {
-	setting := offer{choosing: true, reach: reach}
-	rs.merge.offer = setting
-	result, work = rs.Decide(r, w)
-	rs.merge.offer = offer{}
-	req, res := &rs.request.Request, &rs.result
-	if MayRepeatArchived(r, w.ID, res.Cause) {
-		return AsPending(w.Body, rs.Level(r)), "", work
-	}
-	if !req.Shown.Known { // Decide has put the answer there, if it is to be recorded
-		return w.Body, result, work
-	}
-	holds := req.Op.books() && r.HoldCount() > 0
-	if holds && mayCover {
-		req.Shown.Cover = setting.coverFor(r, req, req.Shown.Slots)
-	}
-	rs.row = req.Append(rs.row[:0])
-	if body = string(rs.row); len(body) > BodyMax && Check(body) != nil {
-		return AsPending(w.Body, rs.Level(r)), "", work
-	}
-	if !holds && (!req.Keep || res.Outcome != state.Booked) {
-		return body, result, work
-	}
-	result, again := rs.Decide(r, &bayou.Write{Name: w.Name, ID: w.ID, Body: body})
-	if !state.SameSlots(req.Shown.Slots, res.Slots()) { // a slot in the hold had left a later need without one
-		return AsPending(w.Body, rs.Level(r)), "", work + again
-	}
-	return body, result, work + again
-}
-
-// AsPending returns a body that records that it was accepted without an answer, if the level calls for that.
-func AsPending(body string, inForce release.Level) string {
-	var req Request
-	if !WantsShown(body, inForce) || req.Decode(body) != nil {
-		return body
-	}
-	req.Shown = Shown{Pending: req.Op.books()}
-	if longer := req.Encode(); len(longer) <= BodyMax || Check(longer) == nil {
-		return longer
-	}
-	return body
-}
-
-// AsAnswered returns a retry's body that records the tentative result of its first copy, or nothing if it
-// can't. It also returns the hold that the answer may claim. A body keeps a cover that still stands, but gets
-// no new one: either copy may commit first, and this one was never judged against the hold.
-func AsAnswered(body, result string) (recorded, coveredBy string) {
-	var req Request
-	var res state.Result
-	if req.Decode(body) != nil || res.Decode(result) != nil || len(res.Slots()) > 0 && !req.CouldFill(res.Slots()) {
-		return "", ""
-	}
-	old := req.Shown
-	req.Shown = Shown{}
-	req.show(&res)
-	if old.Known == req.Shown.Known && slices.Equal(old.Slots, res.Slots()) && (old.Cover.Hold == "" || old.Cover.Hold == res.CoveredBy()) {
-		return body, old.Cover.Hold
-	}
-	if recorded = req.Encode(); len(recorded) > BodyMax && Check(recorded) != nil {
-		return "", ""
-	}
-	return recorded, ""
-}
-
-// Shows reports whether books, amends and cancels record their answers at this level.
-func Shows(inForce release.Level) bool { return inForce >= fieldLevels[tagShown] }
-
-// WantsShown reports whether a body is one of those, at this level.
-func WantsShown(body string, inForce release.Level) bool { return Shows(inForce) && OpOf(body).shows() }
-
-// Keeps reports whether a body asks to keep what it is shown.
-func Keeps(body string) bool { return wishesOf(body)&wishKeep != 0 }
-
-// RestsOnKeep reports whether a body asks to keep slots that another copy might pass over though they are free, and needs its
-// record of them for nothing else. A need without fallbacks has one slot in any copy, and only a record opens the site's hold.
-func RestsOnKeep(r state.Reader, body string) bool {
-	var req Request
-	if !Keeps(body) || req.Decode(body) != nil || len(req.Shown.Slots) == 0 {
-		return false
-	}
-	m := merge{reader: r, req: &req}
-	return slices.ContainsFunc(req.Needs, func(n Need) bool { return len(n.Else) > 0 }) && !slices.ContainsFunc(req.Shown.Slots, m.meetsOwnHold)
 }

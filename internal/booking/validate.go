@@ -1,7 +1,6 @@
 package booking
 
 import (
-	"encoding/binary"
 	"fmt"
 	"strings"
 	"sync"
@@ -13,7 +12,7 @@ import (
 
 // Limits on a request. Those on text count bytes.
 const (
-	BodyMax      = 8 << 10 // the row as the client made it, without Site and After
+	BodyMax      = 8 << 10 // the row as the client made it, without what a Copy has
 	AfterMax     = 64
 	IDMax        = 128
 	NameMax      = 128  // a resource's id, a kind, a caller's name
@@ -31,8 +30,8 @@ const (
 	ShiftMax     = 366 * 24 * 60 // minutes, either way
 )
 
-// AcceptedBodyMax is the most bytes in the body of a write, once Accepted has added to it.
-const AcceptedBodyMax = BodyMax + 2 + NameMax + AfterMax*2*binary.MaxVarintLen64
+// AcceptedBodyMax is the most bytes in the body of a write. The largest Copy fits beside the largest request.
+const AcceptedBodyMax = BodyMax + 12<<10
 
 // A FieldError says what is wrong with a request and how to put it right.
 type FieldError struct {
@@ -60,8 +59,7 @@ func (r *Request) Validate() error {
 	if e := r.checkForm(); e != nil {
 		return e
 	}
-	size := 2 - len(appendAccepted(make([]byte, 0, 64), r.Op, r.Site, r.After)) // as if Site and After were empty
-	if r.withRow(func(row []byte) { size += len(row) }); size > BodyMax {
+	if size := sentBytes(r.Encode()); size > BodyMax {
 		e := &FieldError{r.Op.String(), fmt.Sprintf("takes %d bytes when encoded, and the limit is %d", size, BodyMax),
 			"use fewer needs, fallbacks or resources, or shorter conditions and notes"}
 		if r.Op == Seen {
@@ -88,9 +86,8 @@ var checkScratch = sync.Pool{New: func() any { return new(scratchRequest) }}
 // Check is Validate for a body from a peer, except that it compiles no condition: one
 // that doesn't compile just fails every candidate.
 //
-// A body that fails ends the link, so all releases must agree on which do. Otherwise a thief could
-// have an honest relay of one release cut off by the voters of another. So Check looks only at
-// what release 0.1.0 can read. Of a write of a higher level it checks only the envelope.
+// A body that fails ends the link, so all releases must agree on which do, and those that earlier ones have
+// stored must pass. So of a write above rules level 1 it checks only the envelope, and the rules judge the rest.
 func Check(body string) error {
 	r := checkScratch.Get().(*scratchRequest)
 	defer checkScratch.Put(r)

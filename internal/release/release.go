@@ -31,7 +31,9 @@ const (
 	FolderMin = 6
 
 	// LevelMax is the highest rules level that this build knows. A new cluster starts at it.
-	LevelMax Level = 2 + nextStep
+	LevelMax Level = 3 + nextStep
+	// LevelMin is the lowest at which this build decides writes. A cluster that was at a lower one is at this from its first start.
+	LevelMin Level = 3
 )
 
 // Next is set in the build with the tag "nextrelease", which only tests use. That build stands in

@@ -22,7 +22,7 @@ type Hold struct {
 	InForce   bool
 	Version   string // the id of the write that last put or switched it
 	By, Note  string // of the last put
-	Secret    string // known to replicas alone; see booking.Voucher
+	Secret    string // known to replicas alone; see booking.Ticket
 	Tentative bool   // that version is
 	Early     bool   // that version is known from a receipt, so what was booked before it may not be
 	Presumed  bool   // it is dormant, but a tentative view takes it to be in force; see Presume

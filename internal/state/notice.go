@@ -245,3 +245,8 @@ func EndOf(slots []Slot) (end Minute) {
 func SameSlots(a, b []Slot) bool {
 	return slices.EqualFunc(a, b, func(a, b Slot) bool { return a.Resource == b.Resource && a.Window == b.Window })
 }
+
+// OnNotices reports whether an effect of this kind changes only what is known of owners and of the order of their edits.
+func (k EffectKind) OnNotices() bool {
+	return k == PutNotice || k == Order || k == AddFence || putOldNotices <= k && k <= recall
+}

@@ -107,9 +107,7 @@ func (t *Tables) Apply(commit, stream, seq uint64, id, result string) error {
 
 func (c *change) laterMayFail() bool {
 	for i := 1; i < len(c.Effects); i++ {
-		switch e := &c.Effects[i]; e.Kind {
-		case PutNotice, Order, AddFence, putOldNotices, dropOldNotice, tellOwner, narrowFence, recall:
-		default:
+		if !c.Effects[i].Kind.OnNotices() {
 			return true
 		}
 	}

@@ -1,0 +1,175 @@
+package booking
+
+import (
+	"cmp"
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/changes"
+	"emberline/internal/state"
+)
+
+// The answer that a write is given is the one that its copy records. This file is what the accepting replica does for that.
+
+// A Setting is what an answer depends on besides the view.
+type Setting struct {
+	Reach    Reach
+	MayCover bool // nothing suggests an earlier copy that the view lacks
+	Waits    bool // the client waits for the final result, so a refusal is not its last word
+
+	// These are set if the view has the id: its result there, and the copy that has got it if that is at hand.
+	First     string
+	FirstCopy *bayou.Write
+}
+
+// Offer answers a request that is about to be accepted under a name, on a view that has all the writes before it.
+// It fills in what the copy records, and returns the result that Decide gives for that copy. If the view has the id,
+// the answer is s.First instead. If the write must be answered as pending, the result is empty.
+func (rs *Rules) Offer(view state.Reader, name bayou.Name, id string, req *Request, s Setting) (result string, work int) {
+	req.situate(view, uint64(name.Stream))
+	req.addNextHint(rs.Level(view))
+	if req.Ticketed && req.Shown.Pending && req.Keep { // the first copy may decide the id, and would keep no answer
+		req.Pend(view)
+		return "", 0
+	}
+	if _, taken := view.Lookup(id); taken {
+		return req.offerAgain(view, name, id, s), 0
+	}
+	w := &bayou.Write{Name: name, ID: id, Body: req.Encode()}
+	if !req.Op.shows() {
+		return rs.Decide(view, w)
+	}
+
+	setting := offer{choosing: !req.Ticketed, reach: s.Reach}
+	if rs.merge.offer = setting; req.Ticketed {
+		rs.merge.offer = offer{}
+	}
+	result, work = rs.Decide(view, w)
+	var res state.Result
+	rs.merge.offer = offer{}
+	if res.Decode(result) != nil || res.Outcome.Repeats() || res.Cause == state.CauseAboveLevel ||
+		MayRepeatArchived(view, id, res.Cause) || !req.record(view, name, &res, s) {
+		req.Pend(view)
+		return "", work
+	}
+	holds := len(req.Needs) > 0 && view.HoldCount() > 0
+	if holds && s.MayCover && !req.Ticketed {
+		req.Shown.Cover = setting.coverFor(view, req, req.Shown.Slots)
+	}
+
+	// The rules fill the needs otherwise only if they now go by what was shown. If not, that work is done.
+	rs.merge.repeats = req.Ticketed || !holds && (!req.Keep || res.Outcome != state.Booked)
+	w.Body = req.Encode()
+	result, again := rs.Decide(view, w)
+	if rs.merge.repeats = false; res.Decode(result) != nil || !req.Answer().is(req.Op, &res) {
+		req.Pend(view) // as when a slot in the hold has left a later need without one
+		return "", work + again
+	}
+	return result, work + again
+}
+
+// offerAgain answers a copy whose id the view has.
+func (r *Request) offerAgain(view state.Reader, name bayou.Name, id string, s Setting) (result string) {
+	var first state.Result
+	if !r.Op.shows() {
+		return s.First
+	} else if first.Decode(s.First) != nil || !r.record(view, name, &first, s) {
+		r.Pend(view)
+		return ""
+	}
+	if earlier, ok := r.sameAnswer(view, id, &first, s.FirstCopy); ok {
+		r.AnswerOf, r.Replaces = earlier, changes.Scope{}
+	}
+	return s.First
+}
+
+// HasAnswered reports whether to answer a retry with the result that its id has in the view would only repeat an open answer.
+func HasAnswered(view state.Reader, id string, req *Request, s Setting) bool {
+	var first state.Result
+	if first.Decode(s.First) != nil {
+		return false
+	}
+	_, ok := req.sameAnswer(view, id, &first, s.FirstCopy)
+	return ok || !req.Op.shows()
+}
+
+// sameAnswer returns the name of an open answer to the request that says what a result does.
+func (r *Request) sameAnswer(view state.Reader, id string, res *state.Result, firstCopy *bayou.Write) (name state.Position, ok bool) {
+	answer := shownOf(r.Op, res)
+	says, slots := r.says(&answer)
+	n := view.Notice(cmp.Or(r.Booking, id), r.By.Name)
+	for _, a := range n.Answers {
+		if (r.Op == Book && a.OfBook || r.Op != Book && a.Request == state.NameHash(id)) && a.Says == says && state.SameSlots(a.Slots, slots) && a.Seq != 0 {
+			return a.Position, true
+		}
+	}
+
+	// No notice has the answer of a write that changed nothing, or that was about somebody else's booking.
+	var copied Request
+	owner := view.Standing(n.Booking).Owner
+	unrecorded := says == state.SaysNoEffect || owner != "" && owner != r.By.Name
+	if unrecorded && firstCopy != nil && copied.Decode(firstCopy.Body) == nil && copied.Answer().is(r.Op, res) {
+		return cmp.Or(copied.AnswerOf, positionOf(firstCopy.Name)), true
+	}
+	return name, false
+}
+
+// situate notes what a view says of the bookings that a request names.
+func (r *Request) situate(view state.Reader, stream uint64) {
+	if r.Op.shows() && r.Op != Book {
+		row, _ := view.Row(r.Booking)
+		r.OfAnother, r.Revives = row.Owner != "" && row.Owner != r.By.Name, row.Status == state.StatusLost && r.Op == Amend
+	}
+	r.Outdated = nil
+	for i := range r.Marks {
+		if m := &r.Marks[i]; stream != 0 && m.IsOutdated(stream, view.Notice(m.Booking, r.By.Name).Answers) {
+			r.Outdated = append(r.Outdated, i)
+		}
+	}
+}
+
+// record makes a result this copy's answer, if the request could have got it.
+func (r *Request) record(view state.Reader, name bayou.Name, res *state.Result, s Setting) bool {
+	answer := shownOf(r.Op, res)
+	if len(r.Needs) > 0 && len(answer.Slots) > 0 {
+		if !r.CouldFill(answer.Slots) {
+			return false
+		}
+		answer.Cause, answer.At = res.Cause, r.cutOf(answer.Slots)
+	}
+	if r.Op.books() && res.Outcome == state.Rejected && r.Keep && !s.Waits && mayStand(res.Cause) {
+		answer.Stands, answer.Cause, answer.Need = true, res.Cause, res.Need
+	}
+	r.setAnswer(answer)
+	if r.Replaces = (changes.Scope{}); r.Op != Book && answer.granted(r.Op) {
+		// The head is higher than need be, but is the same for a whole backlog and so costs the link nothing.
+		if r.Replaces = changes.ScopeOf(view.Notice(r.Booking, r.By.Name).Answers, view.Head(), uint64(name.Stream)); r.Replaces.Through != 0 {
+			r.Replaces.Through = view.Head()
+		}
+	}
+	return true
+}
+
+// Pend records that the request is answered as pending. It may follow an Offer that is taken back.
+func (r *Request) Pend(committed state.Reader) {
+	if r.situate(committed, 0); r.Op.shows() {
+		r.setAnswer(Shown{Pending: true})
+	}
+	r.Replaces, r.AnswerOf, r.Revives = changes.Scope{}, state.Position{}, false
+}
+
+func (r *Request) setAnswer(answer Shown) {
+	if r.Ticketed {
+		r.Again = Shown{Pending: answer.Pending, Known: answer.Known, Slots: answer.Slots}
+	} else {
+		r.Shown = answer
+	}
+}
+
+// RestsOnKeep reports whether a request asks to keep slots that another copy might pass over though they are free, and needs its
+// record of them for nothing else. A need without fallbacks has one slot in any copy, and only a record opens the site's hold.
+func (r *Request) RestsOnKeep(view state.Reader) bool {
+	m := merge{reader: view, req: r}
+	return r.Keep && !r.Ticketed && len(r.Shown.Slots) > 0 &&
+		slices.ContainsFunc(r.Needs, func(n Need) bool { return len(n.Else) > 0 }) && !slices.ContainsFunc(r.Shown.Slots, m.meetsOwnHold)
+}

@@ -1,0 +1,85 @@
+package booking
+
+import (
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+// An edit is superseded, part by part, exactly when one that it precedes has taken effect. state/order.go says
+// which edits precede which. This file applies that to requests.
+
+// Parts is a set of the parts of a row. The numbers are stored.
+type Parts = state.Parts
+
+// The parts of a booking. Releases may come in any order among themselves, so they have a part of their own.
+const (
+	slotsPart Parts = 1 << iota
+	releasedPart
+	ownerPart
+	CrewPart
+	IncidentPart
+	NotePart
+
+	labelParts = CrewPart | IncidentPart | NotePart
+)
+
+// wholeHold is the one part of a hold.
+const wholeHold Parts = 1
+
+// LinesMax is the most lines of one request.
+const LinesMax = state.LinesMax
+
+// latestPerWork is for the earlier edits of a row that a write looks through, and that its own is then added to.
+const latestPerWork = 4
+
+// superseded returns the parts of its row that later edits of the write's author have set.
+func superseded(r state.Reader, w *bayou.Write, req *Request) Parts {
+	lines := req.Lines
+	if req.IsOld() {
+		lines = req.oldPlaces(w)
+	}
+	parts, looked := r.Superseded(req.target(), req.By.Name, w.ID, lines)
+	req.looked += looked
+	return parts
+}
+
+// addOrder lets a write that has set some parts of its row supersede the edits that precede it.
+func addOrder(w *bayou.Write, req *Request, res *state.Result, parts Parts) {
+	lines := req.Lines
+	if req.IsOld() {
+		lines = req.oldLines()
+	}
+	follows := func(l state.Line) bool { return l.Epoch > 0 }
+	if !state.IsCounted(w.ID) && !slices.ContainsFunc(lines, follows) {
+		return
+	}
+	e := res.Add(state.Order)
+	e.Parts = parts
+	for _, l := range lines {
+		if follows(l) {
+			e.Lines = append(e.Lines, l)
+		}
+	}
+}
+
+// oldSessionSeq marks a position in After as one in a session, which a session with too many streams counted from here.
+const oldSessionSeq = 1 << 52
+
+// oldPlaces returns the lines in which an old write can be superseded. Its stream and number act as a line and an epoch.
+func (r *Request) oldPlaces(w *bayou.Write) []state.Line {
+	places := []state.Line{{ID: uint64(w.Stream), Epoch: w.Seq}}
+	if n := len(r.After); n > 0 && r.After[n-1].Seq >= oldSessionSeq {
+		places = append(places, r.oldLines()[n-1])
+	}
+	return places
+}
+
+// oldLines returns those in which it supersedes the writes that it came after.
+func (r *Request) oldLines() (lines []state.Line) {
+	for _, n := range r.After {
+		lines = append(lines, state.Line{ID: uint64(n.Stream), Epoch: n.Seq + 1})
+	}
+	return lines
+}

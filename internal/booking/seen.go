@@ -1,0 +1,141 @@
+package booking
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/changes"
+	"emberline/internal/state"
+)
+
+// MarksMax is the most marks in one seen. BodyMax usually allows about a third as many.
+const MarksMax = 500
+
+// workPerMark is the cost of looking at a booking and its notice.
+const workPerMark = 20
+
+// A seenOp acknowledges what its marks showed.
+type seenOp struct{}
+
+func (seenOp) append(b []byte, r *Request) []byte {
+	b = binary.AppendUvarint(b, uint64(len(r.Marks)))
+	for i := range r.Marks {
+		b = r.Marks[i].Append(b)
+	}
+	return b
+}
+
+func (seenOp) read(in reader, r *Request) bool {
+	r.Marks = make([]changes.Mark, in.Count(MarksMax))
+	for i := range r.Marks {
+		r.Marks[i].Read(&in.RowReader)
+	}
+	return in.Done()
+}
+
+func (seenOp) check(r *Request) *FieldError {
+	if len(r.Marks) == 0 {
+		return &FieldError{"marks", "is empty", "give at least one mark from /v1/changes"}
+	}
+	if len(r.Marks) > MarksMax {
+		return tooMany("marks", len(r.Marks), MarksMax)
+	}
+	for i := range r.Marks {
+		e := checkID("", r.Marks[i].Booking)
+		for _, slot := range r.Marks[i].Slots {
+			e = first(e, checkName("", slot.Resource, NameMax))
+		}
+		if e != nil {
+			return NotAMark(i)
+		}
+	}
+	return nil
+}
+
+// NotAMark is the error for the ith of a seen's marks.
+func NotAMark(i int) *FieldError {
+	return (&FieldError{"", "is not a mark", "send it exactly as /v1/changes gave it"}).under("marks[%d]", i)
+}
+
+func (seenOp) couldGive(*Request, *state.Effect) bool {
+	return false // all its effects are incidental
+}
+
+func (seenOp) decide(_ *Rules, _ state.Reader, _ *bayou.Write, req *Request, res *state.Result) (work int) {
+	res.Outcome = state.Applied
+	return workPerMark * len(req.Marks)
+}
+
+// acknowledge records the answers of a seen. One that has lost its id or is revoked ends no change, but its
+// owner may go by its marks all the same.
+func acknowledge(r state.Reader, w *bayou.Write, req *Request, res *state.Result) {
+	barred := r.Bars(&req.By) != state.CauseNone
+	if req.Op != Seen || res.Outcome == state.Duplicate || res.Outcome == state.Rejected && !barred {
+		return
+	}
+	counts := res.Outcome == state.Applied
+	if counts {
+		res.Given = req.By.Credentials()
+	}
+	notices := state.Result{By: res.By}
+	var rows []state.Row
+	var ended []bool
+	for i, m := range req.Marks {
+		again := func(o changes.Mark) bool { return o.Booking == m.Booking && o.Owner == m.Owner }
+		if m.Owner != state.NameHash(res.By) || slices.ContainsFunc(req.Marks[i+1:], again) { // the last mark of a booking counts
+			continue
+		}
+		row, _ := r.Row(m.Booking)
+		n := r.Notice(m.Booking, res.By)
+		early := (len(n.Answers) == 0 || n.Kind == state.Early) && isYetToCome(r, m.Booking, res.By)
+		if m.Forgotten && len(m.Slots) == 0 && row.Owner == res.By && r.Season().Archives(row.Slots) {
+			m.Slots = row.Slots
+		}
+		if !slices.Contains(req.Outdated, i) {
+			word := changes.Word{Answer: state.Answer{Position: positionOf(w.Name), Slots: m.Slots}}
+			if counts {
+				word.Replaces, word.ReplacesBook = m.Replaces, m.IsOld()
+			}
+			changes.Record(&n, word, word.Position, r)
+		}
+		if !n.Kind.IsChange() {
+			n.Cause, n.By = state.CauseUndone, ""
+		}
+		givenUp := counts && row.Status == state.StatusLost && row.Owner == res.By && len(m.Slots) == 0
+		if givenUp {
+			row.Status = state.StatusRefused
+		}
+		if e := addNotice(&notices, w, n, &row, early); counts {
+			e.Outages = m.Outages
+		}
+		rows, ended = append(rows, row), append(ended, givenUp)
+	}
+
+	// A row lets a replica show the notice ahead of the log, or after an archive. Those go that there is no room for.
+	room := state.ResultMax - len(notices.Encode()) - resultSlack
+	for i := range rows {
+		if ended[i] {
+			room -= rowBytes(&rows[i], w, res)
+		}
+	}
+	for i := range rows {
+		if size := rowBytes(&rows[i], w, res); ended[i] || rows[i].ID != "" && size <= room {
+			e := res.Add(state.PutBooking)
+			if e.SetRow(&rows[i], w.ID, res.By); !ended[i] {
+				room -= size
+			}
+			e.Changed = ended[i]
+		}
+		*res.Add(state.PutNotice) = notices.Effects[i]
+	}
+}
+
+// resultSlack is more than a result has besides its author's name and its effects.
+const resultSlack = 128
+
+func rowBytes(row *state.Row, w *bayou.Write, res *state.Result) int {
+	var alone state.Result
+	alone.Add(state.PutBooking).SetRow(row, w.ID, res.By)
+	return len(alone.Encode())
+}

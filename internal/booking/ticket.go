@@ -1,0 +1,208 @@
+package booking
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+// A Ticket has what one copy of a request was decided by: what it was shown, and its lines. A client sends
+// it with a retry, so that the copies are decided alike, whichever commits first.
+//
+// A crew could make one up, and gains nothing by that outside a hold. So the ticket of an answer inside its site's
+// hold has a code, made with the hold's secret, which every replica has and no crew does. Only the rules check it.
+type Ticket string
+
+// A ticket starts with one of these. A check of its request follows, then its lines, and then what was shown as attributes.
+const (
+	ticketVoucher = iota // an earlier release's proof of a cover follows instead
+	ticketPlain
+	ticketCovered
+)
+
+const (
+	ticketCheckBytes = 6
+	codeBytes        = 6
+	holdSecretBytes  = 16
+)
+
+// shownTags are the attributes that make up what was shown, in order.
+var shownTags = [...]uint8{tagShown, tagRest, tagRefusal, tagCode, tagPending}
+
+// Covered reports whether the ticket is that of a covered answer.
+func (t Ticket) Covered() bool { return t != "" && t[0] != ticketPlain }
+
+// Ticket returns the ticket of a request that has been answered, or nothing if its operation has none.
+func (r *Request) Ticket(t state.Reader, id string) Ticket {
+	if !r.Op.shows() && !r.Op.IsEdit() {
+		return ""
+	}
+	first, hash := *r, r.Hash()
+	if r.Op == Release && r.At == 0 {
+		first.Shown.At = r.releasesAt()
+	}
+	if h := r.holdOfShown(t); h != nil && r.Shown.Code == "" {
+		first.Shown.Code = codeOf(h.Secret, id, hash, first.terms())
+	}
+	b := append(make([]byte, 0, 64), ticketPlain+flagIf(r.Shown.Cover.Hold != "", 1))
+	b = state.AppendLines(append(b, ticketCheck(id, hash)...), r.Lines)
+	for _, tag := range shownTags {
+		b = first.appendAttribute(b, tag)
+	}
+	return Ticket(b)
+}
+
+// holdOfShown returns a hold of the request's site that has some of the slots which it was shown.
+func (r *Request) holdOfShown(t state.Reader) *state.Hold {
+	if t.HoldCount() == 0 || r.Ticketed || len(r.Needs) == 0 {
+		return nil
+	}
+	for _, s := range r.Shown.Slots {
+		for _, h := range t.HoldsOn(s.Resource, s.Window) {
+			if cover := r.Shown.Cover.Hold; h.Site == r.Site && h.Secret != "" && !h.Tentative && (cover == "" || cover == h.ID) {
+				return h
+			}
+		}
+	}
+	return nil
+}
+
+// UseTicket has a request decided as the ticket's copy is. It reports false, and changes nothing, if that is of another request.
+func (r *Request) UseTicket(t state.Reader, id string, ticket Ticket) bool {
+	if ticket == "" || !r.Op.shows() && !r.Op.IsEdit() {
+		return false
+	}
+	retry := *r
+	retry.Shown = Shown{}
+	if ticket[0] == ticketVoucher {
+		if !retry.useVoucher(t, id, r.Hash(), string(ticket[1:])) {
+			return false
+		}
+	} else if !retry.readTicket(id, ticket) {
+		return false
+	}
+	r.Shown, r.Lines, r.Ticketed = retry.Shown, retry.Lines, r.Op.shows()
+	return true
+}
+
+func (r *Request) readTicket(id string, ticket Ticket) bool {
+	if len(ticket) <= 1+ticketCheckBytes || ticket[0] > ticketCovered || string(ticket[1:1+ticketCheckBytes]) != ticketCheck(id, r.Hash()) {
+		return false
+	}
+	in := state.ReadRow(string(ticket[1+ticketCheckBytes:]))
+	r.Lines = in.Lines(nil)
+	attributes := in.Attributes()
+	in.Require(r.Op.IsEdit() || len(r.Lines) == 0)
+	for fields := state.ReadRow(attributes); in.Done() && fields.Rest() != ""; {
+		tag, value := fields.Byte(), fields.Text()
+		in.Require(slices.Contains(shownTags[:], tag) && r.readField(tag, value))
+	}
+	return in.Done()
+}
+
+func ticketCheck(id string, request bayou.BodyHash) string {
+	sum := sha256.Sum256(append(request[:], id...))
+	return string(sum[:ticketCheckBytes])
+}
+
+// terms returns what a code vouches for.
+func (r *Request) terms() string {
+	return string(r.appendRest(r.appendPicks(binary.AppendUvarint(nil, r.Shown.Cover.Opened))))
+}
+
+func codeOf(secret, id string, request bayou.BodyHash, terms string) string {
+	mac := hmac.New(sha256.New, []byte(secret))
+	mac.Write(state.AppendText(state.AppendText(request[:], id), terms))
+	return string(mac.Sum(nil)[:codeBytes])
+}
+
+// vouchingHold returns the hold whose secret has made the request's code. It may have changed or ended unknown to its camp.
+func (r *Request) vouchingHold(t state.Reader, id string, hash bayou.BodyHash) (state.FormerHold, bool) {
+	var holds []state.FormerHold
+	for _, s := range r.Shown.Slots {
+		for _, h := range t.HoldsOn(s.Resource, s.Window) {
+			holds = append(holds, formerOf(h))
+		}
+	}
+	former := t.FormerHolds()
+	if i := slices.IndexFunc(former, func(h state.FormerHold) bool { return h.Opened == r.Shown.Cover.Opened }); i >= 0 {
+		holds = append(holds, former[i])
+	}
+	terms := r.terms()
+	for _, h := range slices.Compact(holds) {
+		if h.Secret != "" && hmac.Equal([]byte(r.Shown.Code), []byte(codeOf(h.Secret, id, hash, terms))) {
+			return h, true
+		}
+	}
+	return state.FormerHold{}, false
+}
+
+// redeem makes a loaded request one of the site that its code vouches for, if any. It reports whether that is another.
+func (r *Request) redeem(t state.Reader, w *bayou.Write) bool {
+	if r.IsOld() && r.Op.books() {
+		for in, left := state.ReadRow(attributeOf(w.Body, tagVouchers)), vouchersMax; in.Rest() != "" && left > 0; left-- {
+			r.useVoucher(t, w.ID, hashOf(w.Body), in.Text())
+		}
+	}
+	if r.Shown.Code == "" {
+		return false
+	}
+	h, ok := r.vouchingHold(t, w.ID, hashOf(w.Body))
+	if ok = ok && h.Site != r.Site; ok {
+		r.Site = h.Site
+	}
+	return ok
+}
+
+// vouchersMax is the most that an old write passes on.
+const vouchersMax = 4
+
+// TicketOfVoucher returns the ticket for a voucher in the session token of an earlier release.
+func TicketOfVoucher(voucher string) Ticket { return Ticket(rune(ticketVoucher)) + Ticket(voucher) }
+
+// useVoucher takes what was shown from a voucher, which is two bytes of its id's hash, a code and the terms.
+// Only the code shows whose it is, so a replica that has yet to hear of the hold can't use it.
+func (r *Request) useVoucher(t state.Reader, id string, hash bayou.BodyHash, voucher string) bool {
+	const tagBytes = 2
+	if sum := sha256.Sum256([]byte(id)); len(voucher) < tagBytes+codeBytes || voucher[:tagBytes] != string(sum[:tagBytes]) {
+		return false
+	}
+	retry, in := *r, state.ReadRow(voucher[tagBytes+codeBytes:])
+	opened := in.Uint64()
+	if retry.Shown = (Shown{}); !retry.readShown(&in) || len(retry.Shown.Slots) == 0 {
+		return false
+	}
+	retry.Shown.Code, retry.Shown.Cover.Opened = voucher[tagBytes:tagBytes+codeBytes], opened
+	h, ok := retry.vouchingHold(t, id, hash)
+	if retry.Shown.Cover.Hold = h.ID; ok {
+		r.Shown = retry.Shown
+	}
+	return ok
+}
+
+// DrawSecret gives a put_hold its secret. A hold that is put again gets the one that it had, so that a replica
+// which knows it only as it was can check its codes.
+func (r *Request) DrawSecret(t *state.Tables, random *rand.Rand) {
+	if r.Op != PutHold || len(r.Hold.Resources) == 0 {
+		return
+	}
+	r.Secret = string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, random.Uint64()), random.Uint64()))
+	known := slices.Clip(t.FormerHolds())
+	if h := t.Hold(r.Hold.ID); h != nil { // whose end may be waiting
+		known = append(known, formerOf(h))
+	}
+	for _, h := range known {
+		if h.ID == r.Hold.ID && h.Site == r.Hold.Site && h.Secret != "" {
+			r.Secret = h.Secret
+		}
+	}
+}
+
+func formerOf(h *state.Hold) state.FormerHold {
+	return state.FormerHold{ID: h.ID, Site: h.Site, Secret: h.Secret, Opened: h.Opened}
+}

@@ -1,0 +1,68 @@
+package booking
+
+import (
+	"cmp"
+	"slices"
+
+	"emberline/internal/state"
+)
+
+// Time that is over was worked by the unit that was there. So a fallback to another unit is only for time that
+// is still to come, and what a booking held before stays with it. This file has the arithmetic on slots for that.
+
+// from returns what is left of a slot from a minute on, which may be nothing.
+func from(s state.Slot, m state.Minute) (rest state.Slot, ok bool) {
+	s.Start = max(s.Start, m)
+	return s, s.Start < s.End
+}
+
+// before returns the parts of some slots that lie before a minute.
+func before(slots []state.Slot, m state.Minute) (parts []state.Slot) {
+	for _, s := range slots {
+		if s.End = min(s.End, m); s.Start < s.End {
+			parts = append(parts, s)
+		}
+	}
+	return parts
+}
+
+// without returns the parts of some slots that no other has.
+func without(slots, others []state.Slot) []state.Slot {
+	for _, o := range others {
+		var parts []state.Slot
+		for _, s := range slots {
+			if s.Resource != o.Resource || !s.Overlaps(o.Window) {
+				parts = append(parts, s)
+				continue
+			}
+			if parts = append(parts, before([]state.Slot{s}, o.Start)...); o.End < s.End {
+				s.Start = o.End
+				parts = append(parts, s)
+			}
+		}
+		slots = parts
+	}
+	return slots
+}
+
+// liesWithin reports whether some slots have all of one.
+func liesWithin(s state.Slot, held []state.Slot) bool {
+	return slices.ContainsFunc(held, func(h state.Slot) bool { return h.Resource == s.Resource && h.Overlaps(s.Window) }) &&
+		len(without([]state.Slot{s}, held)) == 0
+}
+
+// cutOf returns the minute from which some of the slots of the request's needs were cut short, or zero.
+func (r *Request) cutOf(slots []state.Slot) state.Minute {
+	for i := range min(len(r.Needs), len(slots)) {
+		if n, s := &r.Needs[i], slots[i]; s.End-s.Start < n.End-n.Start {
+			return s.Start
+		}
+	}
+	return 0
+}
+
+// acceptedMinute is the moment for a tentative result.
+func (r *Request) acceptedMinute() state.Minute { return state.Minute(r.Accepted / 60) }
+
+// releasesAt returns the minute from which a release gives time back. All copies that share a ticket agree on it.
+func (r *Request) releasesAt() state.Minute { return cmp.Or(r.At, r.Shown.At, r.acceptedMinute()) }

@@ -1,0 +1,142 @@
+// Package changes decides what a crew must be told. It compares a set of answers with what stands.
+//
+// Each copy of a crew's book or edit records the answer that it was given, and so does each mark that the crew
+// acknowledges. An answer is named by its copy. A successful edit and a mark replace the answers that were open in
+// the view which gave them. An answer is open until another replaces it, and a booking is listed while an open one
+//
+//  1. says "unknown", or other slots than the booking has;
+//  2. differs from its request's result, which the crew may have waited for;
+//  3. belongs to an edit that has more than one answer; or
+//  4. has replaced others, and was given to a token or a replica that has since been revoked.
+//
+// Nothing goes untold. Take the last answer that the crew heard. If it is open, 1 and 2 apply. Otherwise its
+// replacements lead to an open answer that was given later, and so was never heard. That request was heard
+// through another copy, so 3 applies. The order in which the copies commit plays no part.
+//
+// The last three conditions are known when a write commits, and set Answer.Doubtful for good.
+package changes
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"emberline/internal/state"
+)
+
+// A Scope names the answers about one booking that some view had.
+type Scope struct {
+	Through uint64           // all that were recorded up to this commit
+	Named   []state.Position // and these
+}
+
+// ScopeOf returns the scope of some open answers, in a view whose log ends at head. It leaves out those of one stream.
+// Its Through is the lowest that will do, so that it stays the same while the answers do.
+func ScopeOf(open []state.Answer, head, exceptStream uint64) (s Scope) {
+	for i := range open {
+		switch a := &open[i]; {
+		case a.Stream == exceptStream && exceptStream != 0:
+		case a.Commit != 0 && a.Commit <= head:
+			s.Through = max(s.Through, a.Commit)
+		default:
+			s.Named = append(s.Named, a.Position)
+		}
+	}
+	return s
+}
+
+// Has reports whether an answer is in the scope.
+func (s *Scope) Has(a *state.Answer) bool {
+	return a.Commit != 0 && a.Commit <= s.Through || slices.Contains(s.Named, a.Position)
+}
+
+// IsZero reports whether the scope names nothing.
+func (s *Scope) IsZero() bool { return s.Through == 0 && len(s.Named) == 0 }
+
+// Append appends the row of s.
+func (s *Scope) Append(b []byte) []byte {
+	return state.AppendPositions(binary.AppendUvarint(b, s.Through), s.Named)
+}
+
+// ReadScope reads what Scope.Append wrote.
+func ReadScope(in *state.RowReader) Scope {
+	return Scope{in.Uint64(), in.Positions(nil, state.AnswersMax)}
+}
+
+// A Word is an answer as a write brings it.
+type Word struct {
+	state.Answer
+	Replaces Scope
+	// ReplacesEarlier adds the answers that came before it in its stream. An edit's view has all of those, so they need no names.
+	ReplacesEarlier bool
+	// ReplacesBook adds those to the book. It is for a write of an earlier release, which names none.
+	ReplacesBook bool
+	// Repeats is set if the write is a later copy of an edit.
+	Repeats bool
+}
+
+func (w *Word) replaces(a *state.Answer) bool {
+	return w.Replaces.Has(a) || w.ReplacesEarlier && a.Stream == w.Stream && a.Seq < w.Seq || w.ReplacesBook && a.OfBook
+}
+
+// A Log says how far each stream has come before the write at hand.
+type Log interface{ Passed(stream uint64) uint64 }
+
+// Record adds a word to a notice, for the write at some position. That is the word's own, unless the write shares another copy's answer.
+func Record(n *state.Notice, w Word, at state.Position, log Log) {
+	toCome := func(p state.Position) bool { return p.Seq > log.Passed(p.Stream) }
+	n.Answers = slices.DeleteFunc(n.Answers, func(a state.Answer) bool { return a.Position != w.Position && w.replaces(&a) })
+	if w.Repeats {
+		w.Doubtful, w.Until = true, state.MinuteMax // the crew may go by an answer that this one has replaced
+		for i := range n.Answers {
+			if a := &n.Answers[i]; a.Request == w.Request && a.Position != w.Position {
+				a.Doubtful, a.Until = true, state.MinuteMax
+			}
+		}
+	}
+
+	// Answers that replace each other can only be a thief's guess, and must not leave none open.
+	if !slices.Contains(n.Awaited, w.Position) || len(n.Answers) == 0 {
+		w.Own = w.Position == at
+		n.Answers = append(n.Answers, w.Answer)
+	}
+	n.Awaited = slices.DeleteFunc(n.Awaited, func(p state.Position) bool { return p == at || !toCome(p) })
+	for _, p := range append(slices.Clip(w.Replaces.Named), w.Position) {
+		if p != at && toCome(p) && !slices.Contains(n.Awaited, p) {
+			n.Awaited = append(n.Awaited, p)
+		}
+	}
+	n.Awaited = n.Awaited[max(len(n.Awaited)-state.AwaitedMax, 0):] // to forget one can only list more
+	condense(n)
+}
+
+// noticeBytesMax leaves a result room for a row and the notices of two names.
+const noticeBytesMax = 4 << 10
+
+// condense makes one answer of too many, which says "unknown". Its name stands for all of theirs, so only a view
+// that had the same ones can replace it before it has committed.
+func condense(n *state.Notice) {
+	if len(n.Answers) <= 1 || len(n.Answers) <= state.AnswersMax && len(n.Append(make([]byte, 0, 256))) <= noticeBytesMax {
+		return
+	}
+	var names []state.Position
+	all := state.Answer{Says: state.SaysUnknown, Slots: n.Was(nil)}
+	for _, a := range n.Answers {
+		names, all.Until = append(names, a.Position), max(all.Until, a.Until, state.EndOf(a.Slots))
+	}
+	all.Stream = xxhash.Sum64(state.AppendPositions(nil, names))
+	n.Answers = append(n.Answers[:0], all)
+}
+
+// Differs reports whether an answer makes a change of a booking that has a status and these slots.
+// A diverted booking holds only time that is over, so a crew that takes it to be gone is right.
+func Differs(a *state.Answer, status state.Status, now []state.Slot) bool {
+	agrees := state.SameSlots(a.Slots, now) || len(a.Slots) == 0 && status == state.StatusDiverted
+	return a.Doubtful || a.Says == state.SaysUnknown || a.Says == state.SaysSlots && !agrees
+}
+
+// Listed reports whether a notice makes one.
+func Listed(n *state.Notice, status state.Status, now []state.Slot) bool {
+	return slices.ContainsFunc(n.Answers, func(a state.Answer) bool { return Differs(&a, status, now) })
+}

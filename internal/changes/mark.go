@@ -1,0 +1,101 @@
+package changes
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"emberline/internal/state"
+)
+
+// A Mark is what a listed change showed. It spells that out, so that the rules know what the owner
+// has seen even if it was tentative and never commits.
+type Mark struct {
+	Booking  string
+	Owner    uint32 // NameHash of its name
+	Slots    []state.Slot
+	Replaces Scope
+	Outages  []uint32
+	// ReadAt is the stream of the replica that gave it, if its view had all of that stream.
+	ReadAt uint64
+	// Forgotten is set if that replica lacked the booking, and so could not show slots in archived time.
+	Forgotten bool
+
+	old string // the row, if an earlier release gave it
+}
+
+// markBytesMax leaves room in a write for its author.
+const markBytesMax = 7800
+
+// MarkOf returns the mark of a change. It names as many of the outages as one write can take.
+func MarkOf(c *state.Change, readAt uint64) Mark {
+	m := Mark{
+		Booking: c.Booking, Owner: state.NameHash(c.Owner), Slots: c.Now, Replaces: ScopeOf(c.Answers, c.Head, 0),
+		ReadAt: readAt, Forgotten: c.Kind == state.Archived,
+	}
+	m.Outages = c.Outages[:min(len(c.Outages), (markBytesMax-len(m.Append(nil)))/4)]
+	return m
+}
+
+// IsOld reports whether an earlier release gave the mark. It then names no answers.
+func (m *Mark) IsOld() bool { return m.old != "" }
+
+// IsOutdated reports whether the replica that gave the mark, whose stream this is, has since answered an edit of the
+// booking successfully. The crew then goes by that answer, although it acknowledges the mark afterwards.
+func (m *Mark) IsOutdated(stream uint64, open []state.Answer) bool {
+	return m.ReadAt == stream && slices.ContainsFunc(open, func(a state.Answer) bool {
+		return a.Stream == stream && a.Request != 0 && a.Says == state.SaysSlots && !m.Replaces.Has(&a)
+	})
+}
+
+// Append appends the row of m. It starts with a zero, where that of an earlier release has the length of an id.
+func (m *Mark) Append(b []byte) []byte {
+	if m.IsOld() {
+		return append(b, m.old...)
+	}
+	forgotten := byte(0)
+	if m.Forgotten {
+		forgotten = 1
+	}
+	b = binary.AppendUvarint(state.AppendText(append(b, 0, forgotten), m.Booking), uint64(m.Owner))
+	b = m.Replaces.Append(state.AppendSlots(b, m.Slots))
+	return state.AppendOutages(binary.AppendUvarint(b, m.ReadAt), m.Outages)
+}
+
+// Read reads what Append wrote.
+func (m *Mark) Read(in *state.RowReader) {
+	if row := in.Rest(); row != "" && row[0] != 0 {
+		m.readOld(in)
+		m.old = row[:len(row)-len(in.Rest())]
+		return
+	}
+	in.Byte()
+	*m = Mark{Forgotten: in.Count(1) == 1, Booking: in.Text(), Owner: in.Uint32(), Slots: in.Slots(nil)}
+	m.Replaces, m.ReadAt, m.Outages = ReadScope(in), in.Uint64(), in.Outages()
+}
+
+// ReadMark is Read for a row that has nothing else.
+func ReadMark(row string) (m Mark, ok bool) {
+	in := state.ReadRow(row)
+	m.Read(&in)
+	return m, in.Done()
+}
+
+// readOld reads a mark of rules level 2, as waiting writes and saved lists have them.
+func (m *Mark) readOld(in *state.RowReader) {
+	const said, acknowledged, labelled, outages, trail = 1, 2, 4, 8, 32
+	*m = Mark{Booking: in.Text(), Owner: in.Uint32()}
+	_, _, flags := in.Text(), in.Text(), in.Byte()
+	in.Require(flags&^(said|acknowledged|labelled|outages|trail) == 0)
+	if m.Slots = in.Slots(nil); flags&outages != 0 {
+		m.Outages = state.OldOutages(in.Text())
+	}
+	if flags&labelled != 0 {
+		_, _ = in.Text(), in.Text()
+	}
+	if flags&said != 0 {
+		in.Text()
+	}
+	if flags&trail != 0 {
+		in.Uint64()
+	}
+}
