@@ -35,6 +35,9 @@ func newComputer(t *testing.T) *computer {
 		*addr, err = ports.Take()
 		c.must(err)
 	}
+	if *keepCommit != "" { // kept homes go on dialling their old addresses, where no other test may listen
+		c.peer = strings.Replace(c.peer, "127.0.0.1", "127.0.77.1", 1)
+	}
 	t.Cleanup(c.switchOff)
 	return c
 }

@@ -1,16 +1,11 @@
 package e2e
 
 import (
-	"bytes"
-	"encoding/pem"
-	"flag"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"testing"
 	"time"
 
@@ -22,10 +17,7 @@ import (
 // These tests hold today's build to every release that CHANGELOG.md names. Only the release's own
 // program sets a cluster up, so nothing of today's gets into its certificates or folders.
 
-var (
-	keepRelease    = flag.String("keep", "", "make the kept homes of this release, such as 0.1.0")
-	releaseHeading = regexp.MustCompile(`(?m)^## (\S+) \((\w+)\)`)
-)
+var releaseHeading = regexp.MustCompile(`(?m)^## (\S+) \((\w+)\)`)
 
 func forEachRelease(t *testing.T, test func(t *testing.T, name, commit string)) {
 	t.Parallel()
@@ -34,9 +26,6 @@ func forEachRelease(t *testing.T, test func(t *testing.T, name, commit string)) 
 		t.Fatal(err)
 	}
 	headings := releaseHeading.FindAllStringSubmatch(string(changes), -1)
-	if *keepRelease != "" && !slices.ContainsFunc(headings, func(h []string) bool { return h[1] == *keepRelease }) {
-		t.Fatalf("CHANGELOG.md has no heading `## %s (COMMIT)`", *keepRelease)
-	}
 	if len(headings) == 0 {
 		t.Skip("CHANGELOG.md names no release yet")
 	}
@@ -198,101 +187,6 @@ func TestOneVoterOfTodayHoldsRestoredOnesOfAReleaseBack(t *testing.T) {
 		}
 		laptop.commits(bookTender("later:1"))
 		expectAgreement(all, writes)
-	})
-}
-
-// A release's kept homes are those of a voter, a camp's server, and a laptop that was killed with
-// unsent writes. Beside them lie a backup of the voter and a carried file from the server.
-//
-// They must be the very bytes that the release wrote, so they are kept as one text file of PEM
-// blocks. Their certificates and tokens never expire, and their keys guard nothing.
-func keptPath(release string) string { return filepath.Join("testdata", "release-"+release+".pem") }
-
-func keptTitle(commit string) string {
-	return "Made by the program of commit " + commit + "; see release_test.go.\n"
-}
-
-// The writes in the kept homes.
-func keptWrites() (committed, carried, unsent []client.Write) {
-	return everyOperation("early"), everyOperation("carried"), everyOperation("unsent")
-}
-
-func keepHomes(t *testing.T, name, commit string) {
-	office, server, laptop := foundWith(t, buildCommit(t, commit))
-	committed, carried, unsent := keptWrites()
-	laptop.commits(committed...)
-	expectAgreement([]*computer{office, server, laptop}, committed)
-	office.run("backup", filepath.Join(office.home, "backup"))
-	office.shutDown()
-	_, err := server.user().SubmitBatch(t.Context(), carried)
-	server.must(err)
-	server.run("carry", "write", filepath.Join(server.home, "carried"), "--token", office.token())
-	laptop.await("holding its server's writes", func(s client.Status) bool { return s.Tentative == len(carried) })
-	server.shutDown()
-	_, err = laptop.user().SubmitBatch(t.Context(), unsent)
-	laptop.must(err)
-	laptop.switchOff()
-
-	text := bytes.NewBufferString(keptTitle(commit))
-	for i, c := range []*computer{office, server, laptop} {
-		home := os.DirFS(c.home)
-		c.must(fs.WalkDir(home, ".", func(path string, entry fs.DirEntry, err error) error {
-			if err != nil || entry.IsDir() {
-				return err
-			}
-			data, err := fs.ReadFile(home, path)
-			c.must(err)
-			return pem.Encode(text, &pem.Block{Type: "FILE", Headers: map[string]string{"Home": keptHomes[i], "Path": path}, Bytes: data})
-		}))
-	}
-	office.must(os.MkdirAll("testdata", 0o755))
-	office.must(os.WriteFile(keptPath(name), text.Bytes(), 0o644))
-}
-
-var keptHomes = []string{"voter", "server", "laptop"}
-
-func unpackHomes(t *testing.T, name, commit string) (office, server, laptop *computer) {
-	text, err := os.ReadFile(keptPath(name))
-	if err != nil || !bytes.HasPrefix(text, []byte(keptTitle(commit))) {
-		t.Fatalf("%s is missing, or not of commit %s; make it with `go test ./internal/lab/e2e -run KeptHomes -keep %s`", keptPath(name), commit, name)
-	}
-	computers := []*computer{newComputer(t), newComputer(t), newComputer(t)}
-	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
-		c := computers[slices.Index(keptHomes, block.Headers["Home"])]
-		path := filepath.Join(c.home, block.Headers["Path"])
-		c.must(os.MkdirAll(filepath.Dir(path), 0o700))
-		c.must(os.WriteFile(path, block.Bytes, 0o600))
-	}
-	return computers[0], computers[1], computers[2]
-}
-
-func TestKeptHomesOfReleasesOpen(t *testing.T) {
-	forEachRelease(t, func(t *testing.T, name, commit string) {
-		if *keepRelease == name {
-			keepHomes(t, name, commit)
-		}
-		office, server, laptop := unpackHomes(t, name, commit)
-		committed, carried, unsent := keptWrites()
-		start := func(c, peer *computer) { c.switchOn("--api", c.api, "--listen", c.peer, "--join", peer.peer) } // the ports have changed
-
-		start(laptop, server)
-		laptop.expect(laptop.result(laptop.user(), "early:31"), "committed booked T-14/0")
-		laptop.expect(laptop.result(laptop.user(), "unsent:32"), "tentative rejected")
-		laptop.expect(laptop.result(laptop.user(), "unsent:33"), "tentative applied")
-		laptop.switchOff()
-
-		start(office, office)
-		file, err := os.ReadFile(filepath.Join(server.home, "carried"))
-		office.must(err)
-		eventually(t, func() error { _, err := office.user().ReadCarried(t.Context(), bytes.NewReader(file)); return err })
-		office.expect(office.final(office.user(), "carried:31"), "committed booked T-22/2")
-
-		start(server, office)
-		start(laptop, server)
-		laptop.commits(committed[0], bookTender("today:1")) // the first is a retry
-		expectAgreement([]*computer{office, server, laptop}, slices.Concat(committed, carried, unsent))
-		office.run("audit", "--url", "http://"+office.api)
-		office.run("restore", filepath.Join(office.home, "backup"), "--data", t.TempDir())
 	})
 }
 
