@@ -92,6 +92,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [stolen-laptop](stolen-laptop.md): what a thief could still do once everything was signed.
 - [resuming](resuming.md): what a drop, a crash or a failover costs, and who keeps the uplink.
 - [restart-during-a-return](restart-during-a-return.md): why a camp server that crashed mid-return refuses reads, and why it must.
+- [one-break-with-old-releases](one-break-with-old-releases.md): 0.3.0 opens old data by changing one label, and recorded clusters prove it.
 - [upgrades](upgrades.md): three numbers in place of one, and what release 0.1.0 tolerates of the next.
 - [carry](carry.md): a link that is a USB stick.
 

@@ -1,6 +1,6 @@
 # A write under another name's id takes effect twice if a primary of 0.1.0 decides its retry
 
-weak-2. **Open.** This is the other order of [xids-2](bug-a-write-under-anothers-name-took-effect-twice.md). At level 1 a replica of release 0.1.0 accepts a write whose id ends its `CLIENT` with `.by=` and another name, and today's primary logs it under an id that begins with `foreign.`.
+weak-2. **Gone,** since 0.3.0 does not run beside 0.1.0. This is the other order of [xids-2](bug-a-write-under-anothers-name-took-effect-twice.md). At level 1 a replica of release 0.1.0 accepts a write whose id ends its `CLIENT` with `.by=` and another name, and today's primary logs it under an id that begins with `foreign.`.
 Its client is answered `pending`, and then 404, so it may well send it again. If a voter of 0.1.0 is the primary by then, that finds the id free, and the request takes effect again.
 `e2e.TestAWriteUnderAnothersNameTakesEffectOnceAcrossARollback` shows it beside the real 0.1.0.
 

@@ -24,7 +24,6 @@ type tortureCmd struct {
 	KeepLog int    `default:"2000" help:"Committed writes that a replica keeps; few, so that returning replicas catch up from trimmed history."`
 	Dir     string `type:"path" placeholder:"DIR" help:"Keep the record, data and logs here. Default: a temporary folder, kept only on failure."`
 	Next    string `type:"existingfile" placeholder:"PROGRAM" help:"Add upgrades to this later emberline, and rollbacks from it, to the faults. Make one with: go build -tags nextrelease -o bin/next ./cmd/emberline"`
-	From    string `type:"existingfile" placeholder:"PROGRAM" help:"Begin with this earlier emberline, at its highest rules level. Give today's as --next."`
 	Cluster string `type:"existingfile" placeholder:"FILE" help:"Inject no faults, and use the running, empty cluster that this file lists as lab.json does."`
 }
 
@@ -44,11 +43,6 @@ func (c *tortureCmd) Run(ctx context.Context) error {
 
 func (c *tortureCmd) runIn(ctx context.Context, dir string) (err error) {
 	cfg := torture.Config{Lab: c.spec(dir, c.KeepLog), Duration: c.Duration, Rate: int(c.Rate), Seed: c.Seed, Drills: c.Drills, Backlog: int(c.Backlog), Fenced: c.Fenced, Next: c.Next, Log: slog.Default()}
-	if c.From != "" {
-		if cfg.Lab, err = cfg.Lab.From(ctx, c.From); err != nil {
-			return err
-		}
-	}
 	var report *torture.Report
 	if c.Cluster != "" {
 		report, err = torture.Attend(ctx, cfg, c.Cluster)

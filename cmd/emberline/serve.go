@@ -29,9 +29,6 @@ type replicaFlags struct {
 	Congestion string   `default:"auto" placeholder:"NAME" help:"TCP congestion control between peers, if Linux offers it to this user. The default, auto, is bbr without its pauses in live traffic; system leaves it alone."`
 	KeepLog    uint32   `placeholder:"N" help:"Keep about this many committed writes in full. Results are always kept."`
 	Reserve    uint64   `placeholder:"BYTES" help:"Free disk space that is kept for this replica's own writes."`
-
-	// The rates are now learnt. These are still taken, so that a service set up for release 0.1.0 starts.
-	UplinkKbit, DownlinkKbit uint32 `hidden:""`
 }
 
 func (c *replicaFlags) config(log *slog.Logger) (node.Config, error) {

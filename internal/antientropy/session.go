@@ -40,12 +40,6 @@ func NewSession(log *bayou.Log, history *store.History) *Session {
 	return &Session{log: log, history: history, peer: bayou.NewPeer(), receipting: receipting{asked: map[bayou.Stream]bool{}, wanted: bayou.Vector{}}}
 }
 
-// On sets the version of the link, if that is not the latest, and returns s.
-func (s *Session) On(link uint16) *Session {
-	s.peer.Papers.Link = link
-	return s
-}
-
 // Tips names the newest write of as many streams as a message can hold, since a thief can start
 // any number. Of the rest a peer may be sent writes that it has, which does no harm.
 func Tips(log *bayou.Log) []bayou.Name {

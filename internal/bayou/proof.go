@@ -20,26 +20,21 @@ type Proof struct {
 // It has no chain and no signature, and the papers name those voters.
 func Hearsay(p *Papers) *Proof { return &Proof{Papers: p, Signature: hearsay} }
 
-// LoneHearsay is Hearsay for a write that is to be signed alone, in the way that release 0.1.0 can check.
-func LoneHearsay(p *Papers) *Proof { return &Proof{Papers: p, Signature: loneHearsay} }
-
 // Warranted stands for a proof at a voter whose own client has made the write. The papers are those of an origin.
 func Warranted(p *Papers) *Proof { return &Proof{Papers: p, Signature: warranted} }
 
-var hearsay, loneHearsay, warranted = Signature{0: 'h'}, Signature{0: 'l'}, Signature{0: 'w'} // which no key has made
+// No key has made these. A folder of format 6 may have oldHearsay in the place of hearsay.
+var hearsay, oldHearsay, warranted = Signature{0: 'h'}, Signature{0: 'l'}, Signature{0: 'w'}
 
 // HasOnlyPapers reports whether a voter has yet to sign the write under the papers of its proof.
 func (w *Write) HasOnlyPapers() bool {
 	return w.IsHearsay() || w.Proof != nil && w.Proof.Signature == warranted
 }
 
-// IsHearsay reports whether the write has a proof from Hearsay or LoneHearsay.
+// IsHearsay reports whether the write has a proof from Hearsay.
 func (w *Write) IsHearsay() bool {
-	return w.Proof != nil && w.Proof.Signature == hearsay || w.IsLoneHearsay()
+	return w.Proof != nil && (w.Proof.Signature == hearsay || w.Proof.Signature == oldHearsay)
 }
-
-// IsLoneHearsay reports whether it has one from LoneHearsay.
-func (w *Write) IsLoneHearsay() bool { return w.Proof != nil && w.Proof.Signature == loneHearsay }
 
 // A Signature is one of Ed25519.
 type Signature [64]byte
@@ -64,18 +59,12 @@ func NewPapers(s Stream, text string) *Papers {
 
 // Shown is the papers that the other end of a link remembers. Its zero value has none.
 type Shown struct {
-	Link uint16 // the version of the link, or zero for the latest
-
 	ids   map[PapersID]bool
 	bytes int
 }
 
-const (
-	// ShownBytesMax bounds what both ends remember, by Size. It is some 35,000 sets of papers.
-	ShownBytesMax = 32 << 20
-	// shownFirstMax is how many sets link version 1 remembers.
-	shownFirstMax = 4096
-)
+// ShownBytesMax bounds what both ends remember, by Size. It is some 35,000 sets of papers.
+const ShownBytesMax = 32 << 20
 
 // Size is about the memory that papers take.
 func (p *Papers) Size() int { return max(len(p.Text), 512) }
@@ -94,7 +83,7 @@ func (s *Shown) Show(p *Papers) bool {
 
 // Afresh comes before each message. It forgets all if there are too many, and reports that.
 func (s *Shown) Afresh() bool {
-	full := s.bytes >= ShownBytesMax || s.Link == 1 && len(s.ids) >= shownFirstMax
+	full := s.bytes >= ShownBytesMax
 	if full {
 		s.ids, s.bytes = nil, 0
 	}

@@ -23,6 +23,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/commit"
+	"emberline/internal/release"
 	"emberline/internal/replica"
 	"emberline/internal/state"
 	"emberline/internal/store"
@@ -50,6 +51,14 @@ var voterAndLaptop = []string{"voter-a", "laptop"}
 
 // noFreeBlocks makes the first answer in each thread say that no block is free.
 var noFreeBlocks = "inject=statfs:when=1:poke_exit=@arg2=" + strings.Repeat("00", 40)
+
+var presentFormat = fmt.Appendf(nil, `"format":%d`, release.Folder)
+
+func (r *powerRig) label(home string) (text []byte, ofPresentFormat bool) {
+	text, err := os.ReadFile(r.path(home + "/data/emberline.json"))
+	mustDo(r.t, err)
+	return text, bytes.Contains(text, presentFormat)
+}
 
 var stories = []story{{
 	name: "a first start", homes: voterAndLaptop,
@@ -135,6 +144,29 @@ var stories = []story{{
 	after: func(r *powerRig) {
 		if tables, _ := filepath.Glob(r.path("laptop/data/history.damaged/*.sst")); tables == nil {
 			r.t.Error("the damaged history is not kept")
+		}
+	},
+}, {
+	name: "folders of an earlier format", homes: voterAndLaptop,
+	prepare: func(r *powerRig) {
+		r.useAll()
+		r.start("laptop")
+		r.book("laptop", 2)
+		r.stop("laptop")
+		for _, home := range voterAndLaptop {
+			label, _ := r.label(home)
+			mustDo(r.t, os.WriteFile(r.path(home+"/data/emberline.json"), bytes.Replace(label, presentFormat, []byte(`"format":6`), 1), 0o600))
+		}
+	},
+	act: func(r *powerRig) {
+		r.start("laptop")
+		r.say("opened", "laptop", "", 0)
+		r.stop("laptop")
+		r.goOn()
+	},
+	resume: func(r *powerRig) {
+		if label, present := r.label("laptop"); r.told.has("opened") && !present {
+			r.t.Errorf("an earlier release would open a folder that this one has used: %s", label)
 		}
 	},
 }, {

@@ -3,5 +3,5 @@ package origin
 // Extend lets a test forge what a thief could.
 var Extend = extend
 
-// LoneStart lets him begin one as a voter does at level 1.
+// LoneStart lets him begin one as a voter did at level 1.
 var LoneStart = loneStart

@@ -67,8 +67,8 @@ func withSources(chain bayou.Digest, p *bayou.Papers) bayou.Digest {
 	return sha256.Sum256(slices.Concat([]byte("sources"), chain[:], []byte(p.Text)))
 }
 
-// Release 0.1.0 checks a signature only against the chain. So while the cluster may have such a voter, the sources go
-// into the start of the chain. Each such write has a chain of its own, or a relay could leave that start out.
+// Voters at rules level 1 put the sources into the start of a chain, and gave each such write a chain of its own.
+// None is made any more, but relays and carried files may still hold writes that were signed so.
 const loneMark = "sources:"
 
 // loneStart returns the start of such a chain.

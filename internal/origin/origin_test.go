@@ -265,25 +265,22 @@ func TestLinkOutlastsAnyNumberOfStreamsThatFail(t *testing.T) {
 }
 
 func TestLinkOutlastsMorePapersThanItRemembers(t *testing.T) {
-	// Release 0.1.0 ends a link that would have it remember more than 8,192.
-	for version, remembers := range map[uint16]int{1: 8192, 2: 70_000} {
-		from, held := standIn("laptop", wire.Laptop), 0
-		l := connect(from, standIn("voter", wire.Voter))
-		l.On(version)
-		for message := range remembers / 1000 {
-			var ws []*bayou.Write
-			for i := range 2000 {
-				ws = append(ws, from.submitAs(fmt.Sprint(i, "-", i%9*message), 1, 1)...)
-			}
-			m := l.Prove(wire.Writes(ws)).(wire.Signed)
-			if m.Afresh {
-				held = 0
-			}
-			if held += len(m.Papers); held > remembers {
-				t.Fatalf("link version %d must remember %d papers", version, held)
-			}
-			expect(t, fmt.Sprint("message ", message), l.deliver(m), ws)
+	const remembers = 70_000
+	from, held := standIn("laptop", wire.Laptop), 0
+	l := connect(from, standIn("voter", wire.Voter))
+	for message := range remembers / 1000 {
+		var ws []*bayou.Write
+		for i := range 2000 {
+			ws = append(ws, from.submitAs(fmt.Sprint(i, "-", i%9*message), 1, 1)...)
 		}
+		m := l.Prove(wire.Writes(ws)).(wire.Signed)
+		if m.Afresh {
+			held = 0
+		}
+		if held += len(m.Papers); held > remembers {
+			t.Fatalf("the link must remember %d papers", held)
+		}
+		expect(t, fmt.Sprint("message ", message), l.deliver(m), ws)
 	}
 }
 

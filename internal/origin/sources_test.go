@@ -13,16 +13,11 @@ import (
 
 // A voter has the middle of a run only on a stolen voter's word.
 func TestNoRelayCanHideOnWhoseWordAVoterHasAWrite(t *testing.T) {
-	t.Run("in a run", func(t *testing.T) { noRelayCanHideSources(t, bayou.Hearsay) })
-	t.Run("alone", func(t *testing.T) { noRelayCanHideSources(t, bayou.LoneHearsay) })
-}
-
-func noRelayCanHideSources(t *testing.T, hearsay func(*bayou.Papers) *bayou.Proof) {
 	voter, stolen, relay := enrol("v", wire.Voter), enrol("stolen", wire.Voter), enrol("relay", wire.Laptop)
 	held := voter.submit(token("e41", trust.Crew), 3, 1)
 	plain := voter.keys.Vouch(held[0].Stream)
 	held[0].Proof, held[2].Proof = nil, nil
-	held[1].Proof = hearsay(voter.keys.Vouch(held[0].Stream, stolen.id.KeyID()))
+	held[1].Proof = bayou.Hearsay(voter.keys.Vouch(held[0].Stream, stolen.id.KeyID()))
 	trusting, wary := enrol("trusting", wire.Voter), enrol("wary", wire.Voter)
 	wary.keys = origin.Distrusting(wary.keys, func(key state.KeyID) bool { return key == stolen.id.KeyID() })
 
@@ -45,11 +40,13 @@ func noRelayCanHideSources(t *testing.T, hearsay func(*bayou.Papers) *bayou.Proo
 func TestNoRelayCanHideTheSourcesOfALoneWriteBehindAnother(t *testing.T) {
 	voter, relay, other := enrol("v", wire.Voter), enrol("relay", wire.Laptop), enrol("other", wire.Voter)
 	held := voter.submit(token("e41", trust.Crew), 3, 1)
-	proof := bayou.LoneHearsay(voter.keys.Vouch(held[0].Stream, state.KeyID{1}))
+	papers := voter.keys.Vouch(held[0].Stream, state.KeyID{1})
+	var relayed []*bayou.Write
 	for _, w := range held {
-		w.Proof = proof
+		lone, start := *w, origin.LoneStart(papers)
+		lone.Proof = &bayou.Proof{Before: start, Signature: voter.keys.Sign(origin.Extend(start, w)), Papers: papers}
+		relayed = append(relayed, &lone)
 	}
-	relayed := connect(voter, relay).send(held)
 	expect(t, "as they are", connect(relay, other).send(relayed), held)
 	for _, w := range relayed {
 		w.Proof.Papers = voter.keys.Vouch(w.Stream)
@@ -82,7 +79,7 @@ func TestAVoterWithANewKeyPassesOnWhatItKeptUnderItsOldOne(t *testing.T) {
 	old, renewed, other, relay := enrol("v", wire.Voter), enrol("v", wire.Voter), enrol("other", wire.Voter), enrol("relay", wire.Laptop)
 	held, source := old.submit(token("e41", trust.Crew), 5, 1), state.KeyID{1}
 	heard := old.keys.Vouch(held[0].Stream, source)
-	held[2].Proof, held[3].Proof = bayou.Hearsay(heard), bayou.LoneHearsay(heard)
+	held[2].Proof, held[3].Proof = bayou.Hearsay(heard), &bayou.Proof{Papers: heard, Signature: bayou.Signature{0: 'l'}} // as in a folder of format 6
 
 	expect(t, "through a relay", connect(relay, other).send(connect(renewed, relay).send(held)), held)
 	got := connect(renewed, other).send(held)

@@ -28,12 +28,12 @@ const (
 )
 
 const (
-	// version is the format of the envelope, and of a carried file's frames. Release 0.1.0 writes 2.
+	// version is the format of the envelope, and of a carried file's frames. Earlier releases wrote versionMin.
 	// A backup's first frame also gives the format of its folder.
-	version        = 2
-	titleFormat    = "emberline %s %d\n"
-	frameMax       = 64 << 20 // above wire.FrameMax
-	certificateMax = 4 << 10
+	version, versionMin = 3, 2
+	titleFormat         = "emberline %s %d\n"
+	frameMax            = 64 << 20 // above wire.FrameMax
+	certificateMax      = 4 << 10
 )
 
 // ErrRefused marks a file that is damaged, foreign or of another version.
@@ -159,10 +159,10 @@ func checkTitle(title string, want Kind) error {
 	switch _, err := fmt.Sscanf(title, titleFormat, &kind, &v); {
 	case err != nil || kind != want:
 		return refusef("it is not an Emberline %s file", want)
-	case v < version:
+	case v < versionMin:
 		return refusef("it has format version %d, from before release 0.1.0, which no release reads", v)
 	case v > version:
-		return refusef("it has format version %d, but release %s reads only %d; upgrade this replica", v, release.Name, version)
+		return refusef("it has format version %d, but release %s reads up to %d; upgrade this replica", v, release.Name, version)
 	}
 	return nil
 }

@@ -59,8 +59,8 @@ func TestRefusals(t *testing.T) {
 	}
 	expect(parcelOf(t, Carry, enrol()), "another cluster")
 	expect(parcelOf(t, Backup, id), "not an Emberline carry file")
-	expect(bytes.Replace(good, []byte("carry 2"), []byte("carry 1"), 1), "format version 1, from before release 0.1.0")
-	expect(bytes.Replace(good, []byte("carry 2"), []byte("carry 9"), 1), "format version 9, but")
+	expect(bytes.Replace(good, []byte("carry 3"), []byte("carry 1"), 1), "format version 1, from before release 0.1.0")
+	expect(bytes.Replace(good, []byte("carry 3"), []byte("carry 9"), 1), "format version 9, but")
 	expect(append(slices.Clone(good), 0), "damaged")
 	for i := range good {
 		flipped := slices.Clone(good)

@@ -16,11 +16,10 @@ import (
 	"emberline/internal/wire"
 )
 
-// A link from a site to a voter runs on an uplink.Stream if both ends know how. They agree on that in the
-// handshake, by a suffix to the link version's name. Release 0.1.0 passes over such names, and gets plain TLS.
+// A link from a site to a voter runs on an uplink.Stream. The ends agree on that in the
+// handshake, by a suffix to the link version's name.
 const (
 	pacedSuffix = "+paced"
-	pacedSince  = 2
 	// joinProtocol marks a further connection of a stream. Its first bytes are the stream's key and its own number.
 	joinProtocol = "emberline-join"
 	// connsWanted leaves four for chunks. CUBIC takes a satellite's random loss for congestion, and
@@ -35,10 +34,7 @@ var ErrJoined = errors.New("it has joined another connection")
 // pacedProtocols is release.Protocols, with each paced form ahead of its plain one.
 func pacedProtocols() (names []string) {
 	for _, name := range release.Protocols() {
-		if release.LinkOf(name) >= pacedSince {
-			names = append(names, name+pacedSuffix)
-		}
-		names = append(names, name)
+		names = append(names, name+pacedSuffix, name)
 	}
 	return names
 }

@@ -35,8 +35,6 @@ func answering(t *testing.T, transport *Transport) (addr string, conns chan *Con
 func TestOnlyASitesWayToAVoterIsPaced(t *testing.T) {
 	authority := must(trust.NewAuthority())
 	transport := func(role string) *Transport { return NewTransport(must(authority.Enrol(role, role)), Options{}) }
-	oldCamp, oldVoter := transport(trust.Camp), transport(trust.Voter)
-	oldCamp.outward.NextProtos, oldVoter.server.NextProtos = []string{"emberline/1"}, []string{"emberline/1"}
 	for name, c := range map[string]struct {
 		from, to     *Transport
 		local, paced bool
@@ -45,8 +43,6 @@ func TestOnlyASitesWayToAVoterIsPaced(t *testing.T) {
 		"a laptop in the office": {transport(trust.Laptop), transport(trust.Voter), true, false},
 		"a laptop to its server": {transport(trust.Laptop), transport(trust.Camp), false, false},
 		"two voters":             {transport(trust.Voter), transport(trust.Voter), false, false},
-		"from release 0.1.0":     {oldCamp, transport(trust.Voter), false, false},
-		"to release 0.1.0":       {transport(trust.Camp), oldVoter, false, false},
 	} {
 		addr, conns, errs := answering(t, c.to)
 		dialed, answered := must(c.from.Dial(t.Context(), addr, c.local)), <-conns

@@ -20,13 +20,13 @@ type Level uint8
 
 const (
 	// Name is the release that this source is, or will become.
-	Name = "0.2.0" + nextSuffix
+	Name = "0.3.0" + nextSuffix
 
 	// LinkMin and LinkMax are the range of link versions.
-	LinkMin, LinkMax = 1, 2 + nextStep
+	LinkMin, LinkMax = 3, 3 + nextStep
 
 	// Folder is the format of a data folder that this build makes, and of its backups.
-	Folder = 6
+	Folder = 7
 	// FolderMin is that of release 0.1.0, and never rises. Lower numbers were never released.
 	FolderMin = 6
 

@@ -144,7 +144,7 @@ func (a *archivist) offerTo(l *Link, t *antientropy.Terms, source *topology.Peer
 	bases := a.History.Bases()
 	base := bases.Floor()
 	if l.toVoter() { // it takes no base, but may need one as a proof; see salvage.go
-		if !a.isVoter() && l.peer.Greeted() && l.Version >= wire.BasesSince && l.session.Commit() < base.Commit {
+		if !a.isVoter() && l.peer.Greeted() && l.session.Commit() < base.Commit {
 			t.Base, t.Parts = base, base.Parts
 		}
 		return
@@ -167,7 +167,7 @@ func (a *archivist) offerTo(l *Link, t *antientropy.Terms, source *topology.Peer
 // takes reports whether the peer can start from a base. A release that doesn't know the base's level
 // can't, since it must stop at the first effect that it doesn't know, and never skip one.
 func (l *Link) takes(base wire.Base) bool {
-	return l.Version >= wire.BasesSince && l.build.Level >= base.Level
+	return l.build.Level >= base.Level
 }
 
 // leavesBehind reports whether a peer is too old for the base here, and lacks commits that are gone.

@@ -96,14 +96,14 @@ func TestAServerPassesABaseOnWhileItFetchesThat(t *testing.T) {
 
 // After a start it would refuse reads until it had them. So it should, if it is empty or can get them from a voter.
 func TestAPeerThatIsTooOldForTheBaseIsPromisedNoCommits(t *testing.T) {
-	const old = wire.BasesSince - 1
+	const old = release.LevelMax - 1
 	for _, c := range []struct {
-		version   uint16
+		level     release.Level
 		inTouch   bool
 		has, want bayou.CSN
 	}{
 		{old, false, 3, 3}, {old, false, 0, someBase.Commit}, {old, true, 3, 2 * someBase.Commit},
-		{wire.BasesSince, false, 3, someBase.Commit}, {wire.BasesSince, true, 3, 2 * someBase.Commit},
+		{release.LevelMax, false, 3, someBase.Commit}, {release.LevelMax, true, 3, 2 * someBase.Commit},
 	} {
 		g := install(t, server).switchOn()
 		primary := newTestPrimary()
@@ -117,9 +117,10 @@ func TestAPeerThatIsTooOldForTheBaseIsPromisedNoCommits(t *testing.T) {
 			g.reach(office, wire.Status{Commit: 2 * someBase.Commit, Hops: 1, Primary: office.Name})
 		}
 		l := NewLink(certified(neighbour), nil)
-		l.Version = c.version
+		build := release.This()
+		build.Level = c.level
 		g.must(g.step(Opened{l}).Err)
-		g.say(l, wire.Hello{Self: neighbour, Commit: c.has, Build: release.This()}, wire.Status{Commit: c.has, Follow: true, Hops: topology.NoRoute})
+		g.say(l, wire.Hello{Self: neighbour, Commit: c.has, Build: build}, wire.Status{Commit: c.has, Follow: true, Hops: topology.NoRoute})
 		if s := only[wire.Status](g.sent(l))[0]; max(s.Commit, s.Horizon) != c.want {
 			t.Errorf("%+v is told %+v", c, s)
 		}

@@ -22,7 +22,7 @@ func (r *Replica) open(l *Link) error {
 		return ErrUnwanted
 	}
 	l.peer = topology.NewPeer(wire.Member{Name: l.key.Name, Role: l.key.Role}, l.key.ID, l.dialed, r.Now())
-	l.session, l.kind = antientropy.NewSession(r.db.log, r.History).On(l.Version), antientropy.Far
+	l.session, l.kind = antientropy.NewSession(r.db.log, r.History), antientropy.Far
 	// Of overlapping attempts the dialer picks one, and the answerer counts only a
 	// connection that it hears a Hello on. So both ends agree on which is the link.
 	switch {

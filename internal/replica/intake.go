@@ -25,13 +25,11 @@ const (
 	// wastedMax such turns end the waiting. One may be a thief's. But if this replica can't take some
 	// write that all its neighbours hold, each of them would sit out a whole turn over it.
 	wastedMax = 2
-	// intakeSince is the first link version that can be asked to wait.
-	intakeSince = 2
 )
 
 // admit puts a neighbour that has just said Hello in line, if it has a backlog.
 func (in *intake) admit(l *Link, now time.Duration) {
-	if l.kind != antientropy.Near || l.Version < intakeSince || !l.session.Brings(antientropy.BacklogMin) {
+	if l.kind != antientropy.Near || !l.session.Brings(antientropy.BacklogMin) {
 		return
 	}
 	if in.line = append(in.line, l); len(in.line) == 1 {

@@ -84,7 +84,7 @@ func (rf *receiptFile) prune() {
 // passOn sends a neighbour the receipts that it can use. They go up to the hub as well as down from it,
 // since they may have come while another was the hub, or with a laptop from another site.
 func (rf *receiptFile) passOn(l *Link) {
-	if len(rf.filed) == 0 || l.receiptsFrom == rf.next || l.kind != antientropy.Near || l.toVoter() || !l.peer.Greeted() || l.peer.Status().Full || l.Version < wire.ReceiptsSince {
+	if len(rf.filed) == 0 || l.receiptsFrom == rf.next || l.kind != antientropy.Near || l.toVoter() || !l.peer.Greeted() || l.peer.Status().Full {
 		return
 	}
 	for _, f := range rf.filed {
@@ -129,7 +129,7 @@ const receiptsLevel release.Level = 2
 // behind. A new link may show that it is, and to wait for the answer would cost the crews a round trip.
 func (r *Replica) receiptTerms(l *Link, t *antientropy.Terms) {
 	source := r.router.Source()
-	if source == nil || !source.Far() || !l.peer.Far() || !l.toVoter() || l.Version < wire.ReceiptsSince || r.db.level() < receiptsLevel {
+	if source == nil || !source.Far() || !l.peer.Far() || !l.toVoter() || r.db.level() < receiptsLevel {
 		return
 	}
 	t.Standby = l.peer != source && l.session.Answered()

@@ -106,7 +106,7 @@ func Restore(dir, cluster, replica string, next func() ([]byte, error), vetter V
 	if err != nil {
 		return err
 	}
-	if err := want.check(first); err != nil {
+	if _, err := want.check(first); err != nil {
 		return fmt.Errorf("the folder in the backup %w", err)
 	}
 	if err := checkRestorable(dir); err != nil {

@@ -260,7 +260,13 @@ func TestTheRemedyForADamagedLabelKeepsEverything(t *testing.T) {
 		damaged := []byte(sound)
 		damaged[i] ^= 1
 		writeFile(dir, store.LabelName, string(damaged))
-		_, err := open(dir)
+		f, err := open(dir)
+		if err == nil && strings.Contains(string(damaged), `"format":6`) { // it passes for an earlier release's, and is replaced
+			if check(f.Close()); string(must(os.ReadFile(filepath.Join(dir, store.LabelName)))) != sound {
+				t.Fatalf("%s was not replaced", damaged)
+			}
+			continue
+		}
 		_, line, found := strings.Cut(fmt.Sprint(err), "with the line ")
 		if !found || line != strings.TrimSpace(sound) {
 			t.Fatalf("%s is answered with %v", damaged, err)

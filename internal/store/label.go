@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,7 +20,7 @@ const folderFormat = release.Folder
 
 const labelBytesMax = 4 << 10
 
-// A label says whose data a folder holds. It never changes.
+// A label says whose data a folder holds. Only its format ever changes.
 type label struct {
 	Format  int    `json:"format"`
 	Cluster string `json:"cluster"`
@@ -33,31 +32,34 @@ func (l label) write(w io.Writer) error { return json.NewEncoder(w).Encode(l) }
 // harmless are the names that an otherwise empty folder may hold.
 var harmless = []string{lockName, "lost+found", ".DS_Store", "desktop.ini"}
 
-// checkLabel reports whether dir has the wanted label. If it has none, it must be
-// missing, empty or left unfinished by beginFolder.
-func checkLabel(dir string, want label) (labelled bool, err error) {
+// checkLabel returns the format of dir if it has the wanted replica's label. If it has none, it must be
+// missing, empty or left unfinished by beginFolder, and the format is zero.
+func checkLabel(dir string, want label) (format int, err error) {
 	path := filepath.Join(dir, labelName)
 	info, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = checkUnused(dir); err != nil && exists(writesStore.in(dir)) {
 			err = want.withRemedy(err)
 		}
-		return false, err
+		return 0, err
 	}
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	if info.Size() > labelBytesMax {
-		return false, want.withRemedy(fmt.Errorf("its %s is damaged: it has %d bytes", labelName, info.Size()))
+		return 0, want.withRemedy(fmt.Errorf("its %s is damaged: it has %d bytes", labelName, info.Size()))
 	}
 	data, err := os.ReadFile(path)
 	if err != nil && !isCorruption(err) {
-		return false, err
+		return 0, err
 	}
-	if err = cmp.Or(err, want.check(data)); err != nil {
-		return false, want.withRemedy(err)
+	if err == nil {
+		format, err = want.check(data)
 	}
-	return true, nil
+	if err != nil {
+		return 0, want.withRemedy(err)
+	}
+	return format, nil
 }
 
 // withRemedy is for any refusal of a label. It has no checksum, so a damaged one may look like another's.
@@ -67,7 +69,8 @@ func (want label) withRemedy(refusal error) error {
 		"keep the folder, and replace that file by one with the line %s", refusal, labelName, text)
 }
 
-func (want label) check(data []byte) error {
+// check returns the format of a label that this release may open.
+func (want label) check(data []byte) (int, error) {
 	// A later release's label may differ in anything but this.
 	var format struct {
 		Format int `json:"format"`
@@ -75,24 +78,24 @@ func (want label) check(data []byte) error {
 	switch err := json.Unmarshal(data, &format); {
 	case err != nil: // it is reported below
 	case format.Format < release.FolderMin:
-		return fmt.Errorf("has format %d, from before release 0.1.0, which no release reads; it is left untouched. "+
+		return 0, fmt.Errorf("has format %d, from before release 0.1.0, which no release reads; it is left untouched. "+
 			"Let the build that wrote it hand over its writes, or start on an empty folder", format.Format)
 	case format.Format > want.Format:
-		return fmt.Errorf("has format %d, from a later release than %s, which reads up to %d; it is left untouched. "+
+		return 0, fmt.Errorf("has format %d, from a later release than %s, which reads up to %d; it is left untouched. "+
 			"Run the release that wrote it, or a later one", format.Format, release.Name, want.Format)
 	}
 	var got label
 	switch err := json.Unmarshal(data, &got); {
 	case err != nil:
-		return fmt.Errorf("its %s is damaged: %w", labelName, err)
+		return 0, fmt.Errorf("its %s is damaged: %w", labelName, err)
 	case got.Cluster != want.Cluster:
-		return fmt.Errorf("belongs to another cluster (%q, not %q); choose another folder",
+		return 0, fmt.Errorf("belongs to another cluster (%q, not %q); choose another folder",
 			got.Cluster, want.Cluster)
 	case got.Replica != want.Replica:
-		return fmt.Errorf("belongs to another replica (%q, not %q); use its identity, or choose another folder",
+		return 0, fmt.Errorf("belongs to another replica (%q, not %q); use its identity, or choose another folder",
 			got.Replica, want.Replica)
 	}
-	return nil
+	return got.Format, nil
 }
 
 func checkUnused(dir string) error {

@@ -10,9 +10,6 @@ import (
 	"emberline/internal/release"
 )
 
-// BasesSince is the first link version that has Parts.
-const BasesSince = 2
-
 // A BaseID names a base, which stands in for the log up to an archive. Voters that make the same
 // bytes give it the same name, so its parts may come from different peers. Zero names none.
 type BaseID struct {

@@ -69,7 +69,7 @@ type Hello struct {
 	// Sealers is the XOR of the keys whose certificates the sender has. If the receiver's
 	// differs, it sends all of its own.
 	Sealers uint64 `cbor:"5,keyasint,omitempty"`
-	// Key 6 is taken: release 0.1.0 may send the rate of its downlink.
+
 	Build release.Build `cbor:"7,keyasint"`
 }
 
@@ -148,7 +148,7 @@ type Site struct {
 	Commit  bayou.CSN     `cbor:"2,keyasint,omitempty"`
 	Waiting uint32        `cbor:"3,keyasint,omitempty"`
 	Ago     time.Duration `cbor:"4,keyasint,omitempty"`
-	// These are sent only while there are holds, and so never to a voter of release 0.1.0.
+	// These are sent only while there are holds.
 	Server bool `cbor:"5,keyasint,omitempty"` // it is news of the site's server alone, without Commit and Waiting
 	Behind bool `cbor:"6,keyasint,omitempty"` // that server's Absence was not Present
 }

@@ -9,9 +9,6 @@ import (
 	"emberline/internal/bayou"
 )
 
-// ReceiptsSince is the first link version that has Ask and Receipts.
-const ReceiptsSince = 2
-
 // Ask asks a voter for the receipts of some streams, for as long as the sender is far behind.
 // Each name is the last write whose result the sender has. Its Seq may be zero.
 type Ask struct{ Names []bayou.Name }

@@ -27,7 +27,7 @@ func someCommits(first, last bayou.CSN) Commits {
 	return Commits{bayou.Block{First: first, Digest: someLog.Digest, Seal: someSeal, Entries: someLog.Entries[first-1 : last]}}
 }
 
-func farEncoder() *Encoder { return &Encoder{Far: true, Link: ReceiptsSince} }
+func farEncoder() *Encoder { return &Encoder{Far: true} }
 
 func TestReceiptsAndBlocksArriveUnchangedInAnyOrder(t *testing.T) {
 	for seed := range uint64(200) {

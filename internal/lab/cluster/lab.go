@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -17,7 +16,6 @@ import (
 
 	"emberline/internal/lab/link"
 	"emberline/internal/peer"
-	"emberline/internal/release"
 	"emberline/internal/trust"
 )
 
@@ -63,7 +61,7 @@ func startLab(ctx context.Context, spec Spec) (*lab, error) {
 	if err != nil {
 		return nil, err
 	}
-	authority, err := trust.NewAuthorityAt(cmp.Or(spec.FirstLevel, release.LevelMax))
+	authority, err := trust.NewAuthority()
 	if err != nil {
 		return nil, err
 	}

@@ -2,17 +2,13 @@ package cluster
 
 import (
 	"cmp"
-	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 
-	"emberline/client"
 	"emberline/internal/lab/link"
-	"emberline/internal/release"
 )
 
 const (
@@ -31,27 +27,11 @@ type Spec struct {
 	KeepLog int      // 0: the replicas' default
 	Flags   []string // added to every replica's serve command
 
-	// FirstLevel is the rules level at which the cluster begins, if Binary is of an earlier release. Zero is the highest.
-	FirstLevel release.Level
 	// Packets gives each site a network namespace in place of a proxy; see link.Network.AddHost.
 	Packets bool
 	// CampCongestion then makes the camps send as another system would: with this congestion
 	// control, and none of the socket options that only Linux has.
 	CampCongestion string
-}
-
-// From returns the spec of a lab that begins with the given program, at the highest level that it knows.
-func (s Spec) From(ctx context.Context, binary string) (Spec, error) {
-	var build client.Build
-	output, err := exec.CommandContext(ctx, binary, "version", "--json").Output()
-	if err == nil {
-		err = json.Unmarshal(output, &build)
-	}
-	if err != nil {
-		return s, fmt.Errorf("ask %s for its version: %w", binary, err)
-	}
-	s.Binary, s.FirstLevel = binary, release.Level(build.LevelMax)
-	return s, nil
 }
 
 // resolve checks the spec, fills in its defaults and makes its paths absolute.

@@ -247,31 +247,6 @@ func TestLaptopThatSleptThroughArchivesLosesNoWrite(t *testing.T) {
 	}
 }
 
-func TestReleasesStopAtAnArchiveAndPassItOn(t *testing.T) {
-	forEachRelease(t, func(t *testing.T, name, commit string) {
-		if name != "0.1.0" {
-			t.Skip("it knows archives")
-		}
-		office, server, laptop := foundWith(t, buildCommit(t, commit))
-		upgrade := func(c *computer) { c.switchOff(); c.binary = emberline; c.switchOn() }
-		upgrade(office)
-		upgrade(laptop)
-		eventually(t, func() error { _, err := office.try("", "upgrade", "--yes"); return err })
-		office.commits(bookFlights("e41", 100)...)
-		office.run("archive", "--yes", "--before", afternoon.Add(50*time.Hour).Format(time.RFC3339))
-		server.await("stopped", func(s client.Status) bool { return s.UpgradeNeeded })
-
-		// The old server has no base to give, so the laptop behind it follows the log.
-		after := flightAt("h7:1", seasonEnd)
-		laptop.commits(after)
-		upgrade(server)
-		for _, c := range []*computer{server, laptop} {
-			c.await("in the new season", func(s client.Status) bool { return s.Floor != 0 })
-		}
-		expectAgreement([]*computer{office, server, laptop}, []client.Write{after})
-	})
-}
-
 func TestBaseResumesAfterACrash(t *testing.T) {
 	const live, noteBytes = 15_000, 400
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})

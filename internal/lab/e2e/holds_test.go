@@ -626,20 +626,3 @@ func TestAnAmendIsCoveredUnlessItMayHaveACopyElsewhere(t *testing.T) {
 	l.must(os.Remove(filepath.Join(crew.home, "session")))
 	crew.expect("book T-22 2040-08-05T06:00-08:00", 0, "covered by ridge")
 }
-
-// The first camp has yet to hear that the level was raised, and so drops the wish.
-func TestARetryThatAsksToKeepIsPendingAfterAFirstCopyAtLevelOne(t *testing.T) {
-	l := up(t, cluster.Spec{Voters: 1, Camps: 2, FirstLevel: 1})
-	l.settle()
-	l.must(l.Cut("camp-1"))
-	l.raiseLevel()
-	l.settle("voter-1", "camp-2-server")
-	l.must(l.Cut("camp-2"))
-	crew := l.user("camp-2-server")
-	crew.expect("book T-22 2040-08-01T06:00-08:00", 0, "booked T-22")
-	const book = "book T-22 2040-08-02T06:00-08:00 --id e41:1"
-	crew.replica = campServer
-	crew.expect(book, 0, "pending")
-	crew.replica = "camp-2-server"
-	crew.expect(book+" --stale", 0, "pending")
-}

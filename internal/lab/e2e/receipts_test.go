@@ -1,11 +1,7 @@
 package e2e
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -14,7 +10,6 @@ import (
 	"emberline/client"
 	"emberline/internal/antientropy"
 	"emberline/internal/lab/cluster"
-	"emberline/internal/lab/cluster/clustertest"
 	"emberline/internal/lab/link"
 	"emberline/internal/trust"
 )
@@ -264,52 +259,6 @@ func passTheBacklog(t *testing.T, voters int) {
 
 	l.setLink("leo")
 	l.expectCommittedOnce(append(backlog, hurried, bookTender("e41:2"), bookTender("e41:3"), bookTender("e41:4"), bookTender("e41:5"))...)
-}
-
-// buildLinkOne builds today's program, but to speak only the link version of release 0.1.0.
-func buildLinkOne(t *testing.T) string {
-	dir := t.TempDir()
-	path, _ := filepath.Abs("../../release/release.go")
-	source, err := os.ReadFile(path)
-	changed := bytes.Replace(source, []byte("LinkMin, LinkMax = 1, "), []byte("LinkMin, LinkMax = 1, 1 // "), 1)
-	if err != nil || bytes.Equal(source, changed) {
-		t.Fatalf("can't set the link version in %s: %v", path, err)
-	}
-	copied, overlay := filepath.Join(dir, "release.go"), filepath.Join(dir, "overlay.json")
-	if err := errors.Join(os.WriteFile(copied, changed, 0o600), os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, path, copied), 0o600)); err != nil {
-		t.Fatal(err)
-	}
-	binary, err := clustertest.BuildFrom(".", dir, "-overlay", overlay)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return binary
-}
-
-func TestALaptopThatKnowsNoReceiptsWaitsForTheLog(t *testing.T) {
-	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 2})
-	l.restartAs(buildLinkOne(t), otherLaptop)
-	l.settle()
-	l.must(l.Cut("camp-1"))
-	l.submit(l.at(otherLaptop), bookTender("e41:1"))
-	l.awaitTentative(campLaptop, 1)
-	l.commitMuch()
-	l.returnOnAThinLink()
-
-	crew := l.at(campLaptop)
-	first := l.final(crew, "e41:1")
-	l.expectFinalBooking(crew, first)
-	atOld := crew.At(l.replica(otherLaptop).URL)
-	l.expectBehind(atOld, "e41:1")
-	l.expect(l.result(l.at(otherLaptop), "e41:1"), "tentative booked T-14/0")
-	l.expectAhead(otherLaptop, first)
-
-	l.setLink("leo")
-	l.expectCommittedOnce(bookTender("e41:1"))
-	l.expectFinalBooking(atOld, first)
-	if log := l.logOf(otherLaptop); strings.Contains(log, "bad frame") {
-		t.Errorf("it was sent what it can't read:\n%s", log)
-	}
 }
 
 func TestARevocationThatIsFinalAheadOfTheLogIsListedSo(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -128,51 +127,6 @@ func TestStolenVotersKeyVouchesForNothingThroughACutOffVoter(t *testing.T) {
 		l.expectNoWrite(name, "forged:1", "a stolen voter's signature")
 		l.expectNoWrite(name, "forged:2", "a stolen voter's bare word")
 	}
-}
-
-// A voter that has missed a commit is given writes while it is alone. If that commit has revoked their giver, they
-// must go. Otherwise they must commit, even though the other voters are still of the release.
-func TestAtLevelOneACutOffVoterPassesOnOnlyWhatNoRevokedVoterHasGivenIt(t *testing.T) {
-	forEachRelease(t, func(t *testing.T, _, commit string) {
-		a := newComputer(t)
-		a.binary = buildCommit(t, commit)
-		a.run("init", "--name", "a", "--api", a.api, "--listen", a.peer)
-		a.switchOn()
-		b, c := a.enrolsVoter("b"), a.enrolsVoter("c")
-		a.awaitGroup("a b c")
-		authority, err := trust.LoadAuthority(filepath.Join(a.home, "identity"))
-		a.must(err)
-		key, err := authority.Enrol("former", trust.Voter)
-		a.must(err)
-
-		giveWhileAlone := func(missed client.Write, stream bayou.Stream, othersThen string) (last string) {
-			c.shutDown()
-			a.commits(missed)
-			a.shutDown()
-			b.shutDown()
-			c.binary = emberline
-			c.switchOn()
-			var writes wire.Writes
-			for seq := range uint64(3) {
-				last = fmt.Sprintf("given-%d:%d", stream, seq+1)
-				body := cancelBy(state.Author{Name: "ada", Rights: state.Admin}, "nothing:1")
-				writes = append(writes, &bayou.Write{Name: bayou.Name{Stream: stream, Seq: seq + 1}, Stamp: 1, ID: last, Body: body})
-			}
-			formerVoter{a.lab, key}.tell(c.peer, writes)
-			c.await("holding the writes", func(s client.Status) bool { return s.Tentative == len(writes) })
-			a.binary, b.binary = othersThen, othersThen
-			a.switchOn()
-			b.switchOn()
-			expectAgreement([]*computer{a, b, c}, []client.Write{missed})
-			return last
-		}
-		honest := giveWhileAlone(cancelOf("admin:1", "nothing:1"), 1, a.binary)
-		a.final(a.user(), honest)
-		forged := giveWhileAlone(client.Write{ID: "admin:2", Revoke: &client.Revoke{Replica: key.KeyID().String(), Issued: true}}, 2, emberline)
-		if r, err := a.user().Result(t.Context(), forged); !errors.Is(err, client.ErrNotFound) {
-			t.Errorf("the forged write is %+v, %v", r, err)
-		}
-	})
 }
 
 // The server tells the write's origin that it has it, and the voter refuses that copy.

@@ -65,7 +65,7 @@ func (c *crew) turn(ctx context.Context) {
 		c.rove(ctx)
 		return
 	}
-	if c.home != nil && !c.plain && c.chance(50) {
+	if c.home != nil && c.chance(50) {
 		c.reside(ctx)
 		return
 	}

@@ -44,7 +44,6 @@ type load struct {
 	resources []string
 	held      []string // the residents' fleet
 	holds     []*client.PutHold
-	plain     bool // the cluster begins at level 1, so the crews write only what release 0.1.0 knows
 	days      int
 	rate      int
 	began     time.Time
@@ -63,7 +62,7 @@ func crewsFor(rate int) int { return max(32, rate/2) }
 
 func newLoad(cfg Config, replicas []cluster.Replica, l *line, authority *trust.Authority) *load {
 	const camps = 2
-	ld := &load{line: l, authority: authority, replicas: replicas, plain: cfg.Lab.FirstLevel == 1, rate: cfg.Rate, began: time.Now()}
+	ld := &load{line: l, authority: authority, replicas: replicas, rate: cfg.Rate, began: time.Now()}
 	ld.days = 2 + int(cfg.Duration.Seconds())*cfg.Rate/writesPerDay
 	world := traffic.NewWorld(traffic.Config{Seed: cfg.Seed, Camps: camps, Aircraft: aircraft, Tenders: tenders, Days: ld.days})
 	ld.fleet = world.Fleet()

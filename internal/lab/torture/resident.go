@@ -53,9 +53,8 @@ func (l *load) holdFleet() (writes []client.Write) {
 		for _, when := range []client.When{client.Always, client.CutOff} {
 			id := fmt.Sprintf("%s-%s", r.Site, when)
 			hold := &client.PutHold{ID: id, Site: r.Site, Resources: enlist(id), Start: heldSeason, End: traffic.SeasonStart.AddDate(9, 0, 0), When: when}
-			if l.holds = append(l.holds, hold); !l.plain {
-				writes = append(writes, client.Write{ID: "put-" + id, PutHold: hold})
-			}
+			l.holds = append(l.holds, hold)
+			writes = append(writes, client.Write{ID: "put-" + id, PutHold: hold})
 		}
 	}
 	return writes
@@ -155,7 +154,6 @@ func (c *crew) meddle(w, other *client.Write) {
 // wish sets keep on some books and amends.
 func (c *crew) wish(w *client.Write) {
 	switch {
-	case c.plain:
 	case w.Book != nil && c.chance(40):
 		w.Book.Keep = new(true)
 	case w.Amend != nil && c.chance(40):

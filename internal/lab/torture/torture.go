@@ -142,15 +142,13 @@ func (t *trial) play(ctx context.Context) (err error) {
 	}
 	t.Log.Info("faults and writes are over; waiting for the replicas to settle")
 	last := line.settleBacklog(ctx, t.replicas, t.meterLinks(lookout))
-	if history.Agree(last) && !load.plain {
+	if history.Agree(last) {
 		load.endHolds(ctx)
 		last = line.settle(ctx, t.replicas)
 	}
 	if history.Agree(last) && last[0].Commit > 0 {
 		load.lastLook(ctx, last[0].Commit)
-		if !load.plain { // at level 1 no changes are kept
-			load.lastChanges(ctx, last[0].Commit)
-		}
+		load.lastChanges(ctx, last[0].Commit)
 	}
 	if t.Drills && vandal != nil {
 		last, err = t.drill(ctx, vandal, last)

@@ -43,17 +43,17 @@ func BenchmarkShown(b *testing.B) {
 		return bytes / float64(len(ws))
 	}
 	shown := w.offered(plain)
-	b.ReportMetric(size(2, plain), "B/plain")
-	b.ReportMetric(size(2, shown), "B/shown")
+	b.ReportMetric(size(0, plain), "B/plain")
+	b.ReportMetric(size(0, shown), "B/shown")
 	b.ReportMetric(size(1, shown), "B/shown-at-link-1")
 }
 
-func TestWhatWasShownIsCheapAtLinkTwo(t *testing.T) {
+func TestWhatWasShownIsCheap(t *testing.T) {
 	w := season(20_000)
 	plain := w.writes(w.away, 20_000, 1)
 	shown := asWrites(w.offered(plain), 2048)
 	linkAt(1).carry(t, shown...)
-	if more := linkAt(2).carry(t, shown...) - linkAt(2).carry(t, asWrites(plain, 2048)...); more > len(plain) {
+	if more := linkAt(0).carry(t, shown...) - linkAt(0).carry(t, asWrites(plain, 2048)...); more > len(plain) {
 		t.Errorf("it took %d more bytes for %d writes", more, len(plain))
 	}
 }
@@ -80,13 +80,13 @@ func addedWrites() (ws []*bayou.Write) {
 }
 
 func TestAddedFieldsArriveUnchangedAtEitherLink(t *testing.T) {
-	for version := range uint16(2) {
-		linkAt(version+1).carry(t, wire.Writes(addedWrites()), wire.Writes(slices.Repeat(addedWrites(), 20)))
+	for _, version := range []uint16{0, 1} {
+		linkAt(version).carry(t, wire.Writes(addedWrites()), wire.Writes(slices.Repeat(addedWrites(), 20)))
 	}
 }
 
 func TestDamagedAddedFieldsDoNotPanic(t *testing.T) {
-	frame, rng := (&wire.Encoder{Far: true, Link: 2}).Encode(wire.Writes(addedWrites())), rand.New(rand.NewPCG(1, 1))
+	frame, rng := (&wire.Encoder{Far: true}).Encode(wire.Writes(addedWrites())), rand.New(rand.NewPCG(1, 1))
 	for range 20_000 {
 		damaged := slices.Clone(frame)
 		for range 1 + rng.IntN(3) {

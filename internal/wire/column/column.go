@@ -45,6 +45,8 @@ const (
 	// learnedBytesMax bounds the dictionaries of one model. When they are full they take
 	// nothing more, and the next message starts afresh.
 	learnedBytesMax = 16 << 20
+	// oldFileLink is the link version of the files that releases before 0.3.0 carry.
+	oldFileLink = 1
 )
 
 // An Encoder encodes the messages of one direction of one connection. Its zero value is
@@ -142,7 +144,7 @@ func (d *Decoder) read(message []byte, code func(m *model, count int)) error {
 		return errors.New("columns: bad count")
 	}
 	if header&1 != 0 {
-		if n == len(message) || message[n] == 0 || message[n] > release.LinkMax {
+		if n == len(message) || message[n] != oldFileLink && (message[n] < release.LinkMin || message[n] > release.LinkMax) {
 			return errors.New("columns: not of a link version that this release reads")
 		}
 		d.model, n = newModel(uint16(message[n])), n+1

@@ -385,6 +385,6 @@ func FuzzRoundTrip(f *testing.F) {
 		}
 		messages := slices.Concat(asWrites(ws, 32), asCommits(entries, 64))
 		linkAt(1).carry(t, slices.Repeat(messages, 2)...)
-		linkAt(2).carry(t, slices.Repeat(messages, 2)...)
+		linkAt(0).carry(t, slices.Repeat(messages, 2)...)
 	})
 }

@@ -80,7 +80,7 @@ func TestNoFieldOfAResultIsDropped(t *testing.T) {
 }
 
 // farLinks has one link of each version, since a new one is costly to make.
-var farLinks = [...]*link{linkAt(1), linkAt(2)}
+var farLinks = [...]*link{linkAt(1), linkAt(0)}
 
 func expectCarried(t *testing.T, path string, m wire.Message) {
 	defer func() {

@@ -2,14 +2,11 @@ package column
 
 import "emberline/internal/bayou"
 
-// This file codes papers, from link version 2 on. Each pair of a stream and a token has its own, but only a
+// This file codes papers. Each pair of a stream and a token has its own, but only a
 // signature in them is new. What comes before it is the stream's, and what follows is the token's.
 
-// AppendPapers appends the encoding of papers to b. It reports false at link version 1.
+// AppendPapers appends the encoding of papers to b.
 func (e *Encoder) AppendPapers(b []byte, papers []*bayou.Papers) ([]byte, bool) {
-	if e.Link == 1 {
-		return nil, false
-	}
 	return e.append(b, len(papers), func(m *model) {
 		for i := 0; i < len(papers) && m.err == nil; i++ {
 			m.papers(papers[i].ID.Stream, papers[i].Text)

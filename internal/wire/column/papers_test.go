@@ -9,7 +9,6 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/wire"
-	"emberline/internal/wire/column"
 )
 
 func oddPapers() (papers []*bayou.Papers) {
@@ -25,22 +24,13 @@ func oddPapers() (papers []*bayou.Papers) {
 
 func TestPapersOfAnyShapeArriveUnchanged(t *testing.T) {
 	longest := oddPapers()[len(oddPapers())-1:]
-	for version := range uint16(2) {
-		e, d := wire.Encoder{Far: true, Link: version + 1}, wire.NewDecoder()
-		// The third message is too large for columns.
-		for _, papers := range [][]*bayou.Papers{oddPapers(), slices.Repeat(oddPapers(), 5), slices.Repeat(longest, 2000), oddPapers()} {
-			got, err := d.Decode(e.Encode(wire.Signed{Papers: papers, Writes: addedWrites()}))
-			if m, _ := got.(wire.Signed); err != nil || !reflect.DeepEqual(m.Papers, papers) || !reflect.DeepEqual(m.Writes, addedWrites()) {
-				t.Fatalf("%d sets at link version %d did not arrive as they were sent: %v", len(papers), version+1, err)
-			}
+	e, d := wire.Encoder{Far: true}, wire.NewDecoder()
+	// The third message is too large for columns.
+	for _, papers := range [][]*bayou.Papers{oddPapers(), slices.Repeat(oddPapers(), 5), slices.Repeat(longest, 2000), oddPapers()} {
+		got, err := d.Decode(e.Encode(wire.Signed{Papers: papers, Writes: addedWrites()}))
+		if m, _ := got.(wire.Signed); err != nil || !reflect.DeepEqual(m.Papers, papers) || !reflect.DeepEqual(m.Writes, addedWrites()) {
+			t.Fatalf("%d sets did not arrive as they were sent: %v", len(papers), err)
 		}
-	}
-}
-
-// Release 0.1.0 can't read them so.
-func TestPapersHaveNoColumnsAtLinkOne(t *testing.T) {
-	if _, ok := (&column.Encoder{Link: 1}).AppendPapers(nil, oddPapers()); ok {
-		t.Error("they went as columns")
 	}
 }
 
