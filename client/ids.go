@@ -16,7 +16,7 @@ const (
 //
 // A counter that restarts would reuse ids. A random part needs neither a disk nor a true clock to prevent that.
 func DrawClient(start, token string) string {
-	return OwnedBy(start+"."+strings.ToLower(rand.Text()[:idRandomLength]), nameIn(token))
+	return OwnedBy(start+"."+strings.ToLower(rand.Text()[:idRandomLength]), NameIn(token))
 }
 
 // OwnedBy ends a CLIENT with a token's name, so that no other name can write under it.
@@ -28,8 +28,8 @@ func OwnedBy(client, name string) string {
 	return client
 }
 
-// nameIn returns the name in a token, which begins with a JSON Web Token. A replica will refuse one that has none.
-func nameIn(token string) string {
+// NameIn returns the name in a token, which begins with a JSON Web Token. A replica will refuse one that has none.
+func NameIn(token string) string {
 	_, rest, _ := strings.Cut(token, ".")
 	payload, _, _ := strings.Cut(rest, ".")
 	text, err := base64.RawURLEncoding.DecodeString(payload)

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"emberline/client"
+	"emberline/internal/phrase"
 )
 
 // versionFlag is shared by the commands that change a booking.
@@ -20,7 +21,7 @@ type amendCmd struct {
 
 func (c *amendCmd) Run(ctx context.Context, h home) error {
 	return c.at(h, func(d *desk) error {
-		needs, err := c.needs(ctx, d)
+		needs, err := c.needs(ctx, d, func(text string) (phrase.Window, error) { return d.windowFor(ctx, c.Booking, text) })
 		if err != nil {
 			return err
 		}

@@ -19,7 +19,9 @@ type archiveCmd struct {
 
 func (c *archiveCmd) Run(ctx context.Context, h home) error {
 	before, err := time.ParseInLocation(time.DateOnly, c.Before, time.Local)
-	if err != nil {
+	if err == nil && zoneFault != nil {
+		return zoneFault
+	} else if err != nil {
 		before, err = time.Parse(time.RFC3339, c.Before)
 	}
 	if err != nil {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"time"
+	"strings"
 
 	"emberline/client"
 	"emberline/internal/booking"
@@ -31,7 +31,7 @@ func (*bookCmd) Help() string {
 
 func (c *bookCmd) Run(ctx context.Context, h home) error {
 	return c.at(h, func(d *desk) error {
-		needs, err := c.needs(ctx, d)
+		needs, err := c.needs(ctx, d, d.window)
 		if err != nil {
 			return err
 		}
@@ -51,8 +51,7 @@ func warnOfUnknown(ctx context.Context, d *desk, diverted []string) {
 		if _, err := d.Booking(ctx, id, client.Timeout(0)); !absent(err) {
 			continue
 		}
-		holds, err := client.Collect(d.Holds(ctx, "", client.Timeout(0)))
-		if (err == nil || absent(err)) && !slices.ContainsFunc(holds, func(h client.Hold) bool { return h.ID == id }) {
+		if known, err := d.knowsHold(ctx, id); err == nil && !known {
 			fmt.Fprintf(os.Stderr, "emberline: warning: --divert: this replica knows no booking or hold %q\n", id)
 		}
 	}
@@ -80,7 +79,7 @@ func (a *needArgs) wishes() (keep, holdFirst *bool) {
 	return keep, holdFirst
 }
 
-func (a *needArgs) needs(ctx context.Context, d *desk) ([]client.Need, error) {
+func (a *needArgs) needs(ctx context.Context, d *desk, windowOf func(string) (phrase.Window, error)) ([]client.Need, error) {
 	last := len(a.Words) - 1
 	if last < 1 {
 		return nil, exitError{exitInvalid, errors.New("give a resource and then a window, as in T-14 14:00-18:00")}
@@ -88,7 +87,7 @@ func (a *needArgs) needs(ctx context.Context, d *desk) ([]client.Need, error) {
 	if a.Count < 1 || a.Count > booking.NeedsMax {
 		return nil, exitError{exitInvalid, fmt.Errorf("--count: give a number from 1 to %d", booking.NeedsMax)}
 	}
-	window, err := d.window(a.Words[last])
+	window, err := windowOf(a.Words[last])
 	if err != nil {
 		return nil, err
 	}
@@ -102,22 +101,17 @@ func (a *needArgs) needs(ctx context.Context, d *desk) ([]client.Need, error) {
 	if err != nil {
 		return nil, exitError{exitInvalid, err}
 	}
+	for _, f := range needs[0].Else {
+		if strings.Contains(f.Resource, ",") && !d.knowsResource(ctx, f.Resource) {
+			return nil, exitError{exitInvalid, fmt.Errorf("--else: this replica knows no resource %q; repeat the flag for each choice", f.Resource)}
+		}
+	}
 	return needs, nil
 }
 
-// window reads the window of a write.
-func (d *desk) window(text string) (phrase.Window, error) {
-	return windowAt(text, d.reading.Now.Local())
-}
-
-func parseWindow(text string) (phrase.Window, error) { return windowAt(text, time.Now()) }
-
-func windowAt(text string, now time.Time) (phrase.Window, error) {
-	window, err := phrase.ParseWindow(text, now)
-	if err != nil {
-		return window, exitError{exitInvalid, err}
-	}
-	return window, nil
+func (d *desk) knowsResource(ctx context.Context, id string) bool {
+	_, err := d.AllowStale(func() {}).Resource(ctx, id, client.Timeout(0))
+	return !absent(err)
 }
 
 // locate reads a place: coordinates, or a resource for where that is now.

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	"emberline/client"
@@ -20,10 +19,9 @@ type freeCmd struct {
 }
 
 func (c *freeCmd) Run(ctx context.Context, h home) error {
-	words := strings.Split(c.Search, ",")
-	kind, withinKM, ok := phrase.ParseSearch(words[0])
-	if !ok {
-		return exitError{exitInvalid, fmt.Errorf("%q: give a kind and a radius, such as tender:20km", c.Search)}
+	wanted, err := phrase.ParseFallback(c.Search)
+	if err != nil || wanted.Kind == "" || wanted.ShiftMinutes != 0 || wanted.Where != "" {
+		return exitError{exitInvalid, fmt.Errorf("%q: give a kind and a radius, and any tags, as in tender:20km,4x4", c.Search)}
 	}
 	window, err := parseWindow(c.Window)
 	if err != nil {
@@ -34,7 +32,7 @@ func (c *freeCmd) Run(ctx context.Context, h home) error {
 		if err != nil {
 			return err
 		}
-		search := client.Search{Kind: kind, Near: *near, WithinKM: withinKM, Start: window.Start, End: window.End, Tags: words[1:]}
+		search := client.Search{Kind: wanted.Kind, Near: *near, WithinKM: wanted.WithinKM, Start: window.Start, End: window.End, Tags: wanted.Tags}
 		free, err := client.Collect(d.Available(ctx, search, c.view()))
 		if err != nil {
 			return err

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"emberline/client"
 	"emberline/internal/demand"
@@ -27,7 +29,7 @@ type holdCmd struct {
 func (*holdCmd) Help() string {
 	return `Examples:
   emberline hold put ridge-tenders camp-1 now+72h T-14 T-22 --wait
-  emberline hold put ridge camp-1 now+72h $(emberline hold suggest camp-1 --quiet)
+  emberline hold suggest camp-1 --quiet | emberline hold put ridge camp-1 now+72h -
   emberline hold end ridge-tenders`
 }
 
@@ -65,12 +67,21 @@ type holdPutCmd struct {
 	Hold      string   `arg:"" help:"A name for the hold."`
 	Site      string   `arg:"" help:"The site that it is for, as 'status' at a voter lists it."`
 	Window    string   `arg:"" help:"The times of the slots that it covers, in local time."`
-	Resources []string `arg:"" predictor:"resource" help:"What to hold."`
+	Resources []string `arg:"" predictor:"resource" help:"What to hold. - reads them from standard input, one on each line."`
 	Always    bool     `env:"-" help:"Keep other sites out even while this one is connected."`
 	notedFlags
 }
 
 func (c *holdPutCmd) Run(ctx context.Context, h home) error {
+	if slices.Equal(c.Resources, []string{"-"}) {
+		text, err := io.ReadAll(os.Stdin)
+		if err != nil {
+			return err
+		}
+		if c.Resources = strings.FieldsFunc(string(text), unicode.IsControl); len(c.Resources) == 0 { // which would end the hold
+			return exitError{exitInvalid, errors.New("standard input names no resources")}
+		}
+	}
 	return c.at(h, func(d *desk) error {
 		window, err := d.window(c.Window)
 		if err != nil {
@@ -108,8 +119,8 @@ func (c *holdEndCmd) Run(ctx context.Context, h home) error {
 	return c.at(h, func(d *desk) error {
 		// It is always applied, so a mistyped name would pass for success. A replica that can't say must still take the write.
 		if !c.Force && d.profile.Find(c.ID) == nil {
-			holds, err := client.Collect(d.Holds(ctx, "", client.Timeout(0)))
-			if warnIfBehind(err, c.Hold); err == nil && !slices.ContainsFunc(holds, func(h client.Hold) bool { return h.ID == c.Hold }) {
+			known, err := d.knowsHold(ctx, c.Hold)
+			if warnIfBehind(err, c.Hold); err == nil && !known {
 				return exitError{exitNotFound, fmt.Errorf("this replica knows no hold %q; `emberline hold` lists them, and --force ends it unseen", c.Hold)}
 			}
 		}
@@ -117,11 +128,16 @@ func (c *holdEndCmd) Run(ctx context.Context, h home) error {
 	})
 }
 
+func (d *desk) knowsHold(ctx context.Context, id string) (bool, error) {
+	holds, err := client.Collect(d.Holds(ctx, "", client.Timeout(0)))
+	return slices.ContainsFunc(holds, func(h client.Hold) bool { return h.ID == id }), err
+}
+
 type holdSuggestCmd struct {
 	Site   string `arg:"" help:"The site to hold resources for."`
 	Most   int    `env:"-" help:"Suggest at most this many. Default: a sixth of the fleet."`
 	Recent uint64 `env:"-" default:"100000" help:"Look at this many of the latest commits. Default: ${default}."`
-	Quiet  bool   `env:"-" help:"Print only the resources, for 'hold put'."`
+	Quiet  bool   `env:"-" help:"Print only the resources, one on each line, for 'hold put'."`
 	jsonFlag
 	clientFlags
 }
@@ -133,7 +149,7 @@ func (c *holdSuggestCmd) Run(ctx context.Context, h home) error {
 			return err
 		}
 		if c.Quiet {
-			return c.print(d, demand.Resources(uses), []string{strings.Join(demand.Resources(uses), " ")})
+			return c.print(d, demand.Resources(uses), slices.Collect(slices.Chunk(demand.Resources(uses), 1))...)
 		}
 		rows := [][]string{{"RESOURCE", "WANTED BY " + c.Site, "BY OTHERS"}}
 		for _, u := range uses {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 
 	"emberline/client"
 	"emberline/internal/phrase"
@@ -73,5 +72,5 @@ func fleetRow(r client.Listing) []string {
 	if !r.InService {
 		service = "OUT"
 	}
-	return []string{r.ID, r.Kind, fmt.Sprintf("%.4f,%.4f", r.Lat, r.Lon), service, phrase.State(r.State), strings.Join(r.Tags, ",")}
+	return []string{r.ID, r.Kind, fmt.Sprintf("%.4f,%.4f", r.Lat, r.Lon), service, phrase.State(r.State), client.JoinList(r.Tags)}
 }

@@ -67,6 +67,7 @@ type cli struct {
 }
 
 func main() {
+	adoptZone()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second interrupt ends the process at once
 

@@ -2,14 +2,12 @@ package exchange
 
 import (
 	"encoding/csv"
-	"fmt"
 	"io"
 	"strconv"
 	"strings"
 	"time"
-	"unicode"
 
-	ics "github.com/arran4/golang-ical"
+	"golang.org/x/text/unicode/norm"
 
 	"emberline/client"
 )
@@ -29,61 +27,10 @@ func WriteCSV(w io.Writer, bookings []client.Booking) error {
 	return csv.NewWriter(w).WriteAll(rows)
 }
 
-// inert keeps a spreadsheet from running a user's text as a formula.
+// inert keeps a spreadsheet from running a user's text as a formula. Some trim a cell first, and some take full-width signs.
 func inert(cell string) string {
-	if strings.IndexAny(cell, "=+-@\t\r") == 0 {
+	if strings.IndexAny(cell, "\t\r\n") == 0 || strings.IndexAny(strings.TrimSpace(norm.NFKC.String(cell)), "=+-@") == 0 {
 		return "'" + cell
 	}
 	return cell
-}
-
-// WriteCalendar writes an iCalendar event for each slot of the bookings. Events keep their
-// UIDs from one export to the next, so importing again moves them and adds no copies.
-func WriteCalendar(w io.Writer, bookings []client.Booking, now time.Time) error {
-	calendar := ics.NewCalendarFor("Emberline")
-	for _, b := range bookings {
-		for i, s := range b.Slots {
-			event := calendar.AddEvent(fmt.Sprintf("%s/%d@emberline", b.ID, i))
-			event.SetDtStampTime(now)
-			event.SetStartAt(s.Start)
-			event.SetEndAt(s.End)
-			event.SetSummary(summary(b, s))
-			event.SetDescription(joinText("\n", "Booking "+b.ID, b.Incident, b.Note))
-			if b.State == client.Tentative {
-				event.SetStatus(ics.ObjectStatusTentative)
-			} else {
-				event.SetStatus(ics.ObjectStatusConfirmed)
-			}
-		}
-	}
-	return calendar.SerializeTo(w, ics.WithNewLineWindows)
-}
-
-// summary repeats the status in words, because many calendars don't show it.
-func summary(b client.Booking, s client.Slot) string {
-	text := joinText(" for ", s.Resource, b.Crew)
-	if b.OutOfService {
-		text += " (a resource is out of service)"
-	}
-	if b.State == client.Tentative {
-		return "TENTATIVE: " + text
-	}
-	return text
-}
-
-// joinText joins the parts that aren't empty. iCalendar has no escape for control characters
-// other than the newline.
-func joinText(separator string, parts ...string) string {
-	var kept []string
-	for _, part := range parts {
-		if part != "" {
-			kept = append(kept, part)
-		}
-	}
-	return strings.Map(func(c rune) rune {
-		if c != '\n' && unicode.IsControl(c) {
-			return ' '
-		}
-		return c
-	}, strings.Join(kept, separator))
 }

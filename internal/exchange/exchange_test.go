@@ -28,7 +28,7 @@ func TestReadFleet(t *testing.T) {
 	for _, file := range []string{goodCSV, goodGeoJSON} {
 		rows, err := ReadFleet(strings.NewReader(file))
 		var got []client.Resource
-		for _, row := range rows {
+		for _, row := range rows.Rows {
 			got = append(got, row.Resource)
 		}
 		if diff := cmp.Diff(want, got); err != nil || diff != "" {
@@ -57,7 +57,7 @@ func TestRowKeepsWhatTheFileLeavesOut(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if diff := cmp.Diff(want, rows[0].Over(broken)); diff != "" {
+		if diff := cmp.Diff(want, rows.Rows[0].Over(broken)); diff != "" {
 			t.Errorf("%s\n%s", file, diff)
 		}
 	}
@@ -76,7 +76,7 @@ func TestBadRowsGetTheirLines(t *testing.T) {
 	} {
 		got, err := ReadFleet(strings.NewReader(file))
 		for _, fault := range faults {
-			if got != nil || err == nil || !strings.Contains(err.Error(), fault) {
+			if got.Rows != nil || err == nil || !strings.Contains(err.Error(), fault) {
 				t.Errorf("got %v and %v, want %s", got, err, fault)
 			}
 		}
@@ -87,7 +87,7 @@ func FuzzReadFleet(f *testing.F) {
 	f.Add(goodCSV)
 	f.Add(goodGeoJSON)
 	f.Fuzz(func(t *testing.T, file string) {
-		if got, err := ReadFleet(strings.NewReader(file)); (err == nil) == (got == nil) {
+		if got, err := ReadFleet(strings.NewReader(file)); (err == nil) == (got.Rows == nil) {
 			t.Errorf("got %v and %v", got, err)
 		}
 	})
@@ -103,7 +103,8 @@ func TestExportsDisarmText(t *testing.T) {
 	if err := WriteCSV(&sheet, bookings); err != nil || !strings.Contains(sheet.String(), ",'=1+1,") {
 		t.Errorf("%v\n%s", err, &sheet)
 	}
-	if err := WriteCalendar(&calendar, bookings, start); err != nil {
+	events, _ := Calendar{}.Revise(bookings, nil, start)
+	if err := events.Write(&calendar); err != nil {
 		t.Fatal(err)
 	}
 	parsed, err := ics.ParseCalendar(strings.NewReader(calendar.String()))

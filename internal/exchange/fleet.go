@@ -9,6 +9,10 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"emberline/client"
 	"emberline/internal/booking"
@@ -44,51 +48,75 @@ func Same(a, b client.Resource) bool {
 		state.PointAt(a.Lat, a.Lon) == state.PointAt(b.Lat, b.Lon)
 }
 
-// ReadFleet reads a whole fleet, as GeoJSON if it starts with a brace and otherwise as CSV.
-// If any row is bad it returns no resources, and an error with a line for each such row.
-func ReadFleet(r io.Reader) ([]Row, error) {
-	data, err := io.ReadAll(io.LimitReader(r, fileBytesMax+1))
+// A Fleet is what a file says.
+type Fleet struct {
+	Rows    []Row
+	Ignored []string // the columns, properties and titles that were passed over, in words
+}
+
+var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+
+// ReadFleet reads a whole fleet from GeoJSON or CSV. If any row is bad it returns no rows,
+// and an error with a line for each such row.
+func ReadFleet(r io.Reader) (Fleet, error) {
+	data, err := io.ReadAll(io.LimitReader(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), fileBytesMax+1))
 	if err != nil {
-		return nil, err
+		return Fleet{}, err
 	}
 	if len(data) > fileBytesMax {
-		return nil, fmt.Errorf("the file is over %d MiB", fileBytesMax>>20)
+		return Fleet{}, fmt.Errorf("the file is over %d MiB", fileBytesMax>>20)
 	}
-	data = bytes.TrimPrefix(data, []byte("\uFEFF")) // spreadsheets begin with this mark
+	data = []byte(lineEnds.Replace(string(data)))
 
-	f := &fleet{lines: map[string]int{}}
-	if bytes.HasPrefix(bytes.TrimSpace(data), []byte("{")) {
+	f := &reading{lines: map[string]int{}, ignored: map[string]bool{}}
+	if bytes.HasPrefix(bytes.TrimSpace(data), []byte("{")) || bytes.Contains(data, []byte(`"FeatureCollection"`)) {
 		f.readGeoJSON(data)
 	} else {
 		f.readCSV(data)
 	}
 	switch {
 	case f.faultCount > faultsMax:
-		return nil, fmt.Errorf("%w\nand %d more", errors.Join(f.faults...), f.faultCount-faultsMax)
+		err = fmt.Errorf("%w\nand %d more", errors.Join(f.faults...), f.faultCount-faultsMax)
 	case f.faultCount > 0:
-		return nil, errors.Join(f.faults...)
-	case len(f.resources) == 0:
-		return nil, errors.New("the file holds no resources")
+		err = errors.Join(f.faults...)
+	case len(f.Rows) == 0:
+		err = errors.New("the file holds no resources")
 	}
-	return f.resources, nil
+	if err != nil {
+		f.Rows = nil
+	}
+	return f.Fleet, err
 }
 
-// A fleet gathers the rows of a file and what is wrong with them.
-type fleet struct {
-	resources  []Row
+// A reading gathers the rows of a file and what is wrong with them.
+type reading struct {
+	Fleet
 	lines      map[string]int // where each id was first seen
+	ignored    map[string]bool
 	faults     []error
 	faultCount int
 }
 
-func (f *fleet) refuse(line int, err error) {
+func (f *reading) ignore(what string) {
+	if !f.ignored[what] {
+		f.ignored[what], f.Ignored = true, append(f.Ignored, what)
+	}
+}
+
+func (f *reading) refuse(line int, err error) {
 	if f.faultCount++; f.faultCount <= faultsMax {
 		f.faults = append(f.faults, fmt.Errorf("line %d: %w", line, err))
 	}
 }
 
 // add holds a row to the rules that a replica will, so that none is refused part-way.
-func (f *fleet) add(line int, r Row) {
+func (f *reading) add(line int, r Row) {
+	for _, text := range append([]string{r.ID, r.Kind}, r.Tags...) {
+		if !utf8.ValidString(text) {
+			f.refuse(line, fmt.Errorf("%q is in another encoding than UTF-8; save the file as CSV in UTF-8", text))
+			return
+		}
+	}
 	request := booking.Request{Op: booking.Put, Resource: state.Resource{
 		ID: r.ID, Kind: r.Kind, At: state.PointAt(r.Lat, r.Lon), Tags: r.Tags,
 	}}
@@ -102,16 +130,5 @@ func (f *fleet) add(line int, r Row) {
 		return
 	}
 	f.lines[r.ID] = line
-	f.resources = append(f.resources, r)
-}
-
-// splitTags reads a list as it is typed into one cell.
-func splitTags(cell string) []string {
-	var tags []string
-	for tag := range strings.FieldsFuncSeq(cell, func(c rune) bool { return c == ';' || c == ',' }) {
-		if tag = strings.TrimSpace(tag); tag != "" {
-			tags = append(tags, tag)
-		}
-	}
-	return tags
+	f.Rows = append(f.Rows, r)
 }

@@ -7,99 +7,146 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
+	"iter"
+	"slices"
 	"strings"
+)
 
-	"emberline/client"
+const (
+	separators  = ",;\t|"
+	preambleMax = 50 // rows above the header, such as a title
 )
 
 var (
-	requiredColumns = []string{"id", "kind", "lat", "lon"}
-	columnAliases   = map[string]string{"latitude": "lat", "longitude": "lon", "lng": "lon", "in service": "in_service"}
+	requiredColumns = []field{fieldID, fieldKind, fieldLat, fieldLon}
+	allColumns      = append(slices.Clip(requiredColumns), fieldTags, fieldService)
 )
 
-// columns gives the position of each column by its name.
-type columns map[string]int
+// A record is a row of a table that isn't blank.
+type record struct {
+	line  int
+	cells []string
+	err   error
+}
 
-func (f *fleet) readCSV(data []byte) {
-	rows := csv.NewReader(bytes.NewReader(data))
-	rows.TrimLeadingSpace = true
-	var header columns
-	for {
-		row, err := rows.Read()
-		if err == io.EOF {
-			return
-		}
-		if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
-			f.refuse(malformed.StartLine, malformed.Err)
-			if header == nil {
+func blank(cells []string) bool {
+	return !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" })
+}
+
+func records(data []byte, separator rune) iter.Seq[record] {
+	return func(yield func(record) bool) {
+		rows := csv.NewReader(bytes.NewReader(data))
+		rows.Comma, rows.FieldsPerRecord = separator, -1
+		rows.TrimLeadingSpace = separator != '\t' // or it would take an empty cell for space
+		for {
+			var r record
+			if r.cells, r.err = rows.Read(); r.err == io.EOF {
 				return
 			}
-			continue
-		}
-		line, _ := rows.FieldPos(0)
-		if header == nil {
-			if header, err = columnsOf(row); err != nil {
-				f.refuse(line, err)
+			if malformed, ok := errors.AsType[*csv.ParseError](r.err); ok {
+				r = record{line: malformed.StartLine, err: fmt.Errorf(`%w; put the cell in quotes, and write "" for a quote inside it`, malformed.Err)}
+			} else if blank(r.cells) {
+				continue
+			} else {
+				r.line, _ = rows.FieldPos(0)
+			}
+			if !yield(r) {
 				return
 			}
-		} else if r, err := header.resource(row); err != nil {
-			f.refuse(line, err)
-		} else {
-			f.add(line, r)
 		}
 	}
 }
 
-func columnsOf(row []string) (columns, error) {
-	header := columns{}
-	for i, name := range row {
-		name = strings.ToLower(strings.TrimSpace(name))
-		name = cmp.Or(columnAliases[name], name)
-		if _, repeated := header[name]; repeated && name != "" {
-			return nil, fmt.Errorf("two columns are named %q", name)
-		}
-		header[name] = i
-	}
-	for _, name := range requiredColumns {
-		if _, ok := header[name]; !ok {
-			return nil, fmt.Errorf("no column is named %s; begin the file with id,kind,lat,lon,tags,in_service", name)
-		}
-	}
-	return header, nil
+// A header is the row that names a table's columns.
+type header struct {
+	layout
+	line      int
+	separator rune
+	err       error
 }
 
-func (c columns) cell(row []string, name string) string {
-	if i, ok := c[name]; ok {
-		return strings.TrimSpace(row[i])
+// findHeader returns the early row that names the most fields, under any separator.
+func findHeader(data []byte) (best header) {
+	for _, separator := range separators {
+		seen := 0
+		for r := range records(data, separator) {
+			if l, err := layoutOf(r.cells, allColumns...); len(l.at) > len(best.at) || best.line == 0 {
+				best = header{l, r.line, separator, cmp.Or(r.err, err)}
+			}
+			if seen++; seen > preambleMax {
+				break
+			}
+		}
 	}
-	return ""
+	for _, f := range requiredColumns {
+		if _, ok := best.at[f]; !ok && best.err == nil {
+			best.err = fmt.Errorf("no column is named %s among %.40q; the header needs id, kind, lat and lon, separated by commas, semicolons or tabs", f, best.headings[:min(len(best.headings), faultsMax)])
+		}
+	}
+	return best
 }
 
-func (c columns) degrees(row []string, name string) (float64, error) {
-	x, err := strconv.ParseFloat(c.cell(row, name), 64)
+func (f *reading) readCSV(data []byte) {
+	h := findHeader(data)
+	switch {
+	case h.line == 0:
+		return
+	case h.err != nil && bytes.IndexByte(data, 0) >= 0:
+		f.refuse(1, errors.New("this is a workbook, or text in an unknown encoding; save it as CSV in UTF-8"))
+		return
+	case h.err != nil:
+		f.refuse(h.line, h.err)
+		return
+	}
+	for i, heading := range h.headings {
+		if heading = strings.TrimSpace(heading); heading != "" && h.ignores(i) {
+			f.ignore(fmt.Sprintf("the column %q", heading))
+		}
+	}
+	for r := range records(data, h.separator) {
+		switch {
+		case r.line < h.line:
+			if _, _, err := h.position(r.cells); err == nil { // as after sorting a sheet with its header
+				f.refuse(r.line, fmt.Errorf("a resource stands above the header, which is on line %d", h.line))
+			}
+			f.ignore(fmt.Sprintf("line %d, above the header", r.line))
+		case r.err != nil:
+			f.refuse(r.line, r.err)
+		case !slices.Equal(r.cells, h.headings):
+			f.readRecord(h, r)
+		}
+	}
+}
+
+func (f *reading) readRecord(h header, r record) {
+	// A cell too many or too few may have moved the others, unless it is an empty one at the end.
+	if n := min(len(r.cells), len(h.headings)); !blank(r.cells[n:]) || !blank(h.headings[n:]) {
+		f.refuse(r.line, fmt.Errorf("wrong number of cells: %d in the row that begins %.40q, and %d in the header; a cell with %q in it needs quotes",
+			len(r.cells), r.cells[0], len(h.headings), string(h.separator)))
+		return
+	}
+	for i := range min(len(r.cells), len(h.headings)) {
+		if blank(h.headings[i:i+1]) && !blank(r.cells[i:i+1]) {
+			f.ignore(fmt.Sprintf("column %d, which has no heading", i+1))
+		}
+	}
+	row, err := h.row(r.cells)
+	if err == nil && (row.ID == "" || row.Kind == "") {
+		err = fmt.Errorf("%s: is missing in the row %.80q; delete the row if it is no resource, as a total or a note is not",
+			map[bool]field{true: fieldID, false: fieldKind}[row.ID == ""], strings.Join(r.cells, string(h.separator)))
+	}
+	if err == nil {
+		row.Lat, row.Lon, err = h.position(r.cells)
+	}
 	if err != nil {
-		return 0, fmt.Errorf("%s: %q is not a number; give decimal degrees", name, c.cell(row, name))
+		f.refuse(r.line, err)
+		return
 	}
-	return x, nil
+	f.add(r.line, row)
 }
 
-func (c columns) resource(row []string) (r Row, err error) {
-	_, r.HasTags = c["tags"]
-	r.HasService = c.cell(row, "in_service") != ""
-	r.Resource = client.Resource{ID: c.cell(row, "id"), Kind: c.cell(row, "kind"), Tags: splitTags(c.cell(row, "tags"))}
-	if r.Lat, err = c.degrees(row, "lat"); err != nil {
-		return r, err
-	}
-	if r.Lon, err = c.degrees(row, "lon"); err != nil {
-		return r, err
-	}
-	switch given := c.cell(row, "in_service"); strings.ToLower(given) {
-	case "", "yes", "true", "1":
-		r.InService = true
-	case "no", "false", "0":
-	default:
-		return r, fmt.Errorf("in_service: %q is neither yes nor no", given)
-	}
-	return r, nil
+func (h header) position(cells []string) (lat, lon float64, err error) {
+	lat, latErr := h.degrees(cells, fieldLat)
+	lon, lonErr := h.degrees(cells, fieldLon)
+	return lat, lon, cmp.Or(latErr, lonErr)
 }

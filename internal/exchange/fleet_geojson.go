@@ -5,53 +5,36 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
-
-	"emberline/client"
 )
 
 // A feature is the part of an RFC 7946 Feature that describes a resource.
 type feature struct {
-	ID       label `json:"id"`
+	ID       jsontext.Value `json:"id"`
 	Geometry struct {
 		Type        string         `json:"type"`
 		Coordinates jsontext.Value `json:"coordinates"`
 	} `json:"geometry"`
-	Properties struct {
-		ID        label    `json:"id"`
-		Kind      string   `json:"kind"`
-		Tags      *tagList `json:"tags"`
-		InService *bool    `json:"in_service"`
-	} `json:"properties"`
+	Properties map[string]jsontext.Value `json:"properties"`
 }
 
-// A label is a string or a number.
-type label string
+var (
+	// inDegrees matches the reference systems that GIS programs name for longitudes and latitudes: WGS 84, NAD83, ETRS89 and GDA.
+	inDegrees = regexp.MustCompile(`(CRS:?8[34]|\b(4326|4979|4269|4617|6318|4258|4283|7844))$`)
 
-func (l *label) UnmarshalJSON(value []byte) error {
-	if jsontext.Value(value).Kind() == '0' {
-		*l = label(value)
-		return nil
-	}
-	return json.Unmarshal(value, (*string)(l))
-}
-
-// A tagList is a list, or one string as GIS programs write it.
-type tagList []string
-
-func (t *tagList) UnmarshalJSON(value []byte) error {
-	var cell string
-	if json.Unmarshal(value, &cell) == nil {
-		*t = splitTags(cell)
-		return nil
-	}
-	return json.Unmarshal(value, (*[]string)(t))
-}
+	// A GIS numbers its features, and keeps the name that people know in a property.
+	rowNumber = regexp.MustCompile(`^(\w+\.)?\d+$`)
+	naming    = regexp.MustCompile(`(id|name|unit|resource|asset|callsign|label|title|number|designator)$`)
+)
 
 // readGeoJSON takes each feature as the decoder reaches it, which is what gives it a line.
-func (f *fleet) readGeoJSON(data []byte) {
+func (f *reading) readGeoJSON(data []byte) {
 	line, counted := 1, int64(0)
 	lineAt := func(offset int64) int {
 		offset = min(max(offset, counted), int64(len(data)))
@@ -65,7 +48,7 @@ func (f *fleet) readGeoJSON(data []byte) {
 			return err
 		}
 		line := lineAt(d.InputOffset() - int64(len(value)))
-		if r, err := resourceOf(value); err != nil {
+		if r, err := f.resourceOf(value); err != nil {
 			f.refuse(line, fmt.Errorf("%s: %w", d.StackPointer(), err))
 		} else {
 			f.add(line, r)
@@ -75,32 +58,94 @@ func (f *fleet) readGeoJSON(data []byte) {
 	var collection struct {
 		Type     string    `json:"type"`
 		Features []feature `json:"features"`
+		CRS      struct {
+			Properties struct {
+				Name string `json:"name"`
+			} `json:"properties"`
+		} `json:"crs"`
 	}
 	err := json.Unmarshal(data, &collection, json.WithUnmarshalers(each))
 	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 		f.refuse(lineAt(syntax.ByteOffset), fmt.Errorf("malformed JSON: %w", syntax.Err))
-	} else if err != nil || collection.Type != "FeatureCollection" {
+	} else if crs := collection.CRS.Properties.Name; crs != "" && !inDegrees.MatchString(crs) {
+		*f = reading{} // what is wrong with each position follows from this
+		f.refuse(1, fmt.Errorf("crs: the coordinates are in %s; export them as longitude and latitude, in WGS 84", crs))
+	} else if err != nil || keyOf(collection.Type) != "featurecollection" {
+		*f = reading{}
 		f.refuse(1, errors.New("not a GeoJSON FeatureCollection"))
 	}
 }
 
-func resourceOf(value jsontext.Value) (Row, error) {
+func (f *reading) resourceOf(value jsontext.Value) (Row, error) {
 	var given feature
 	if wrong, ok := errors.AsType[*json.SemanticError](json.Unmarshal(value, &given)); ok {
 		return Row{}, fmt.Errorf("%s has the wrong type", cmp.Or(wrong.JSONPointer.LastToken(), "the feature"))
 	}
-	var position []*float64 // so that null doesn't pass for zero
-	err := json.Unmarshal(given.Geometry.Coordinates, &position)
-	if err != nil || given.Geometry.Type != "Point" || len(position) < 2 || position[0] == nil || position[1] == nil {
-		return Row{}, errors.New("the geometry is not a Point at [lon, lat]")
+	names := slices.Sorted(maps.Keys(given.Properties))
+	l, err := layoutOf(names, fieldID, fieldKind, fieldTags, fieldService)
+	if err != nil {
+		return Row{}, err
 	}
-	p := given.Properties
-	r := Row{HasTags: p.Tags != nil, HasService: p.InService != nil, Resource: client.Resource{
-		ID: string(cmp.Or(p.ID, given.ID)), Kind: p.Kind, Lat: *position[1], Lon: *position[0],
-		InService: p.InService == nil || *p.InService,
-	}}
-	if r.HasTags {
-		r.Tags = *p.Tags
+	cells := make([]string, len(names))
+	for i, name := range names {
+		if cells[i] = textOf(given.Properties[name]); l.ignores(i) {
+			f.ignore(fmt.Sprintf("the property %q", name))
+		}
 	}
-	return r, nil
+	for _, field := range []field{fieldID, fieldKind, fieldTags} {
+		i, found := l.at[field]
+		if !found {
+			continue
+		}
+		switch kind := given.Properties[names[i]].Kind(); {
+		case kind == 'n' && field == fieldTags:
+			delete(l.at, field)
+		case kind != 'n' && kind != '"' && kind != '0' && (kind != '[' || field != fieldTags):
+			return Row{}, fmt.Errorf("%s has the wrong type", names[i])
+		}
+	}
+	r, err := l.row(cells)
+	if err == nil && r.ID == "" {
+		r.ID, err = given.ownID(l)
+	}
+	if err == nil {
+		r.Lat, r.Lon, err = given.position()
+	}
+	return r, err
+}
+
+// textOf returns a value as it would stand in a cell.
+func textOf(value jsontext.Value) (text string) {
+	if len(value) > 0 && json.Unmarshal(value, &text) != nil {
+		return string(value)
+	}
+	return text
+}
+
+// ownID returns the feature's id, for a resource that has none among its properties.
+func (ft feature) ownID(l layout) (string, error) {
+	if kind := ft.ID.Kind(); len(ft.ID) > 0 && kind != 'n' && kind != '"' && kind != '0' {
+		return "", errors.New("id has the wrong type")
+	}
+	id := strings.TrimSpace(textOf(ft.ID))
+	if rowNumber.MatchString(id) && slices.ContainsFunc(l.keys, naming.MatchString) {
+		return "", fmt.Errorf("id: the feature's own, %s, seems to be a row number; put the resource's name in a property called id", id)
+	}
+	return id, nil
+}
+
+func (ft feature) position() (lat, lon float64, err error) {
+	points := make([][]*float64, 1) // so that null doesn't pass for zero
+	switch keyOf(ft.Geometry.Type) {
+	case "point":
+		err = json.Unmarshal(ft.Geometry.Coordinates, &points[0])
+	case "multipoint": // which a GIS makes of a whole layer
+		err = json.Unmarshal(ft.Geometry.Coordinates, &points)
+	default:
+		return 0, 0, fmt.Errorf("the geometry is %s, and not a Point", cmp.Or(ft.Geometry.Type, "missing"))
+	}
+	if err != nil || len(points) != 1 || len(points[0]) < 2 || slices.Contains(points[0][:2], nil) {
+		return 0, 0, fmt.Errorf("the geometry has the coordinates %.60s, and not two numbers as in [lon, lat]", strings.Join(strings.Fields(string(ft.Geometry.Coordinates)), ""))
+	}
+	return *points[0][1], *points[0][0], nil
 }

@@ -38,31 +38,35 @@ func ParsePoint(text string) (client.Point, bool) {
 
 // ParseFallback reads a resource, a search or a shift, and then after commas a search's
 // tags, a shift, and last a search's condition: tender:20km,4x4,+1h,where=lat > 44.
+// A resource or a kind may have commas of its own. One in a tag needs a backslash in front.
 func ParseFallback(text string) (client.Fallback, error) {
 	var f client.Fallback
 	rest, where, _ := strings.Cut(text, ",where=")
 	f.Where = where
-	for i, part := range strings.Split(rest, ",") {
-		kind, withinKM, searches := ParseSearch(part)
-		switch {
-		case strings.HasPrefix(part, "+"), strings.HasPrefix(part, "-"):
-			if err := parseShift(part, &f); err != nil {
-				return f, fmt.Errorf("%q: %w", text, err)
-			}
-		case i == 0 && searches:
-			f.Kind, f.WithinKM = kind, withinKM
-		case i == 0 && unitless.MatchString(part):
-			return f, fmt.Errorf("%q: a radius needs its unit, as in %skm", text, part)
-		case i == 0 && part != "":
-			f.Resource = part
-		case f.Kind != "" && part != "":
-			f.Tags = append(f.Tags, part)
-		default:
-			return f, fmt.Errorf("%q: write one choice, such as T-15, tender:20km, tender:20km,4x4 or +1h", text)
+	var words []string
+	for i, part := range client.SplitList(rest) {
+		if !shift.MatchString(part) && (i > 0 || strings.IndexAny(part, "+-") != 0) {
+			words = append(words, part)
+		} else if err := parseShift(strings.TrimSpace(part), &f); err != nil {
+			return f, fmt.Errorf("%q: %w", text, err)
 		}
+	}
+	for i := range words {
+		if kind, withinKM, searches := ParseSearch(strings.Join(words[:i+1], ",")); searches {
+			f.Kind, f.WithinKM, f.Tags = kind, withinKM, append(f.Tags, words[i+1:]...)
+			return f, nil
+		}
+	}
+	switch f.Resource = strings.Join(words, ","); {
+	case len(words) > 0 && unitless.MatchString(words[0]):
+		return f, fmt.Errorf("%q: a radius needs its unit, as in %skm", text, words[0])
+	case strings.Trim(rest, ",") == "":
+		return f, fmt.Errorf("%q: write one choice, such as T-15, tender:20km, tender:20km,4x4 or +1h", text)
 	}
 	return f, nil
 }
+
+var shift = regexp.MustCompile(`^ *[+-][\d.]`)
 
 // parseShift reads +1h, or steps up to a limit in the same direction: +30m..4h.
 func parseShift(text string, f *client.Fallback) error {

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-	_ "time/tzdata"
 
 	"github.com/google/go-cmp/cmp"
 
@@ -25,7 +24,7 @@ func TestParseWindow(t *testing.T) {
 		"tomorrow 18:00-24:00":            "Wed 2027-08-04 18:00 to Thu 2027-08-05 00:00 PDT",
 		"now+90m":                         "Tue 2027-08-03 15:10-16:40 PDT",
 		"now-18:00":                       "Tue 2027-08-03 15:10-18:00 PDT",
-		"2027-11-07T00:00+4h":             "Sun 2027-11-07 00:00-03:00 PST",
+		"2027-11-07T00:00+4h":             "Sun 2027-11-07 00:00 PDT to 03:00 PST",
 		"2027-08-05T14:00:00Z/20:00":      "Thu 2027-08-05 07:00-20:00 PDT",
 		"2027-03-14T02:30-04:00":          "",
 		"2027-02-30T14:00-18:00":          "",
@@ -34,7 +33,7 @@ func TestParseWindow(t *testing.T) {
 		"now+30s":                         "",
 		"25:00-26:00":                     "",
 	} {
-		w, err := ParseWindow(text, now)
+		w, err := next(text, now)
 		if (err != nil) != (want == "") || err == nil && w.In(zone) != want {
 			t.Errorf("%s: got %s, %v; want %q", text, w.In(zone), err, want)
 		}
@@ -43,10 +42,12 @@ func TestParseWindow(t *testing.T) {
 
 func TestParseFallback(t *testing.T) {
 	for text, want := range map[string]client.Fallback{
-		"T-15":        {Resource: "T-15"},
-		"T-15,-30m":   {Resource: "T-15", ShiftMinutes: -30},
-		"+1h":         {ShiftMinutes: 60},
-		"tender:10mi": {Kind: "tender", WithinKM: 16.09344},
+		"T-15":                         {Resource: "T-15"},
+		"T-15,-30m":                    {Resource: "T-15", ShiftMinutes: -30},
+		"Tender 3, reserve,+1h":        {Resource: "Tender 3, reserve", ShiftMinutes: 60},
+		`tender, heavy:5km,1\,000 gal`: {Kind: "tender, heavy", WithinKM: 5, Tags: []string{"1,000 gal"}},
+		"+1h":                          {ShiftMinutes: 60},
+		"tender:10mi":                  {Kind: "tender", WithinKM: 16.09344},
 		"tender:2.5km,4x4,+1h,where=id in ['a','b']": {
 			Kind: "tender", WithinKM: 2.5, Tags: []string{"4x4"}, ShiftMinutes: 60, Where: "id in ['a','b']",
 		},
@@ -56,7 +57,7 @@ func TestParseFallback(t *testing.T) {
 			t.Errorf("%s: %v\n%s", text, err, diff)
 		}
 	}
-	for _, text := range []string{"", "tender:20", "T-15,T-16", "+soon"} {
+	for _, text := range []string{"", "tender:20", "tender:20,4x4", "+soon"} {
 		if got, err := ParseFallback(text); err == nil {
 			t.Errorf("%q passed as %+v", text, got)
 		}

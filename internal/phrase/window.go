@@ -3,38 +3,55 @@
 package phrase
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
-	"strconv"
 	"strings"
 	"time"
+
+	"emberline/client"
 )
 
 const windowForms = `write 14:00-18:00, "tomorrow 06:00-18:00", 2027-08-03T14:00+4h, now+90m or START/END`
 
+// longestDay is that on which the clocks go back.
+const longestDay = 25 * time.Hour
+
 // A Window is a half-open stretch of whole minutes.
 type Window struct{ Start, End time.Time }
 
-// ParseWindow reads a window in now's time zone. One without a day is the next that isn't
-// over yet, and an end that is only a time of day is the first such time after the start.
-func ParseWindow(text string, now time.Time) (Window, error) {
-	w, err := windowOn(text, now, now)
-	if err == nil && !w.End.After(now) {
-		w, err = windowOn(text, now, now.AddDate(0, 0, 1))
-	}
-	if err == nil && !w.End.After(w.Start) {
-		err = errors.New("it doesn't end after it starts")
-	}
-	if err != nil {
-		return Window{}, fmt.Errorf("window %q: %w; %s", text, err, windowForms)
-	}
-	return w, nil
+// Overlap is the time that two windows share.
+func (w Window) Overlap(other Window) time.Duration {
+	return max(0, min(w.End.Sub(w.Start), w.End.Sub(other.Start), other.End.Sub(w.Start), other.End.Sub(other.Start)))
 }
 
-// windowOn reads a window whose start, if it names no day, is on the given one.
-func windowOn(text string, now, day time.Time) (w Window, err error) {
-	separator := "-"
+// In words the window in a time zone. It names the day of its end only if that is another, and likewise the zone of its start.
+func (w Window) In(zone *time.Location) string {
+	const dayAndTime = "Mon 2006-01-02 15:04"
+	start, end := w.Start.In(zone), w.End.In(zone)
+	from, to := dayAndTime, " to "+dayAndTime+" MST"
+	sameDay := start.Format(time.DateOnly) == end.Format(time.DateOnly)
+	if sameDay {
+		to = "-15:04 MST"
+	}
+	if start.Format("-0700") != end.Format("-0700") {
+		if from += " MST"; sameDay {
+			to = " to 15:04 MST"
+		}
+	}
+	return start.Format(from) + end.Format(to)
+}
+
+// A Typed is a window as it was typed, which may leave its day open.
+type Typed struct {
+	text       string
+	start, end moment
+	length     time.Duration // in place of end
+}
+
+// ParseWindow reads a start, and an end or a length.
+func ParseWindow(text string) (Typed, error) {
+	t, separator := Typed{text: text}, "-"
 	if strings.Contains(text, "/") {
 		separator = "/"
 	} else if strings.Contains(text, "+") {
@@ -42,55 +59,82 @@ func windowOn(text string, now, day time.Time) (w Window, err error) {
 	}
 	i := strings.LastIndex(text, separator)
 	if i < 0 {
-		return w, errors.New("it has no end")
+		return t, t.fault(errors.New("it has no end"))
 	}
-	start, end := text[:i], text[i+1:]
-	if w.Start, err = parseTime(start, now, day); err != nil {
-		return w, err
+	var startErr, endErr error
+	if t.start, startErr = parseMoment(text[:i]); separator == "+" {
+		t.length, endErr = parseMinutes(text[i+1:])
+	} else {
+		t.end, endErr = parseMoment(text[i+1:])
 	}
-	if separator == "+" {
-		length, err := parseMinutes(end)
-		return Window{w.Start, w.Start.Add(length)}, err
-	}
-	if w.End, err = parseTime(end, now, w.Start); err == nil && !w.End.After(w.Start) {
-		w.End, err = parseTime(end, now, w.Start.AddDate(0, 0, 1))
-	}
-	return w, err
+	return t, t.fault(cmp.Or(startErr, endErr))
 }
 
-var localTime = regexp.MustCompile(`^(?:(today|tomorrow|\d{4}-\d\d-\d\d)[T ])?([01]?\d|2[0-4]):([0-5]\d)$`)
+func (t Typed) fault(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("window %q: %w; %s", t.text, err, windowForms)
+}
 
-func parseTime(text string, now, day time.Time) (time.Time, error) {
-	if text == "now" {
-		return now.Truncate(time.Minute), nil
+// Local reports whether the window's meaning depends on the time zone.
+func (t Typed) Local() bool { return t.start.local || t.end.local }
+
+// Dayless reports whether the window's start is only a time of day.
+func (t Typed) Dayless() bool { return t.start.dayless() }
+
+// Next returns the window in now's time zone. One without a day is the next that isn't over. That may be
+// yesterday's, as with a night shift after midnight, if it began nearer to now than today's will.
+func (t Typed) Next(now time.Time) (Window, error) {
+	today := dayOf(now)
+	w, err := t.on(today, now)
+	if last, lastErr := t.on(today.plus(-1), now); last.End.After(now) && now.Sub(last.Start) < w.Start.Sub(now) {
+		w, err = last, lastErr
+	} else if !w.End.After(now) {
+		w, err = t.on(today.plus(1), now)
 	}
-	if t, err := time.Parse(time.RFC3339, text); err == nil {
-		return t, nil
+	return w, t.fault(err)
+}
+
+// Replacing returns the window that is to take the place of one that is held. Without a day it is on the day when that starts,
+// or on the next or the last if it there mostly coincides with it. It moves to no other time that is over.
+func (t Typed) Replacing(held Window, now time.Time) (Window, error) {
+	if !t.Dayless() {
+		return t.Next(now)
 	}
-	parts := localTime.FindStringSubmatch(text)
-	if parts == nil {
-		return time.Time{}, fmt.Errorf("%q is not a time", text)
+	if held.End.Sub(held.Start) > longestDay {
+		return Window{}, fmt.Errorf("window %q: the booking spans several days, %s; name the day, as in %sT%[1]s",
+			t.text, held.In(now.Location()), held.Start.In(now.Location()).Format(time.DateOnly))
 	}
-	switch parts[1] {
-	case "":
-		day = day.In(now.Location())
-	case "today":
-		day = now
-	case "tomorrow":
-		day = now.AddDate(0, 0, 1)
-	default:
-		var err error
-		if day, err = time.Parse(time.DateOnly, parts[1]); err != nil {
-			return time.Time{}, fmt.Errorf("%s is not a day", parts[1])
+	first := dayOf(held.Start.In(now.Location()))
+	w, err := t.on(first, now)
+	for _, day := range []day{first.plus(1), first.plus(-1)} {
+		other, otherErr := t.on(day, now)
+		if shared := other.Overlap(held); shared > w.Overlap(held) && 2*shared >= min(other.End.Sub(other.Start), held.End.Sub(held.Start)) {
+			w, err = other, otherErr
 		}
 	}
-	hour, _ := strconv.Atoi(parts[2]) // both are digits, by the pattern
-	minute, _ := strconv.Atoi(parts[3])
-	t := time.Date(day.Year(), day.Month(), day.Day(), hour, minute, 0, 0, now.Location())
-	if t.Hour() != hour%24 {
-		return time.Time{}, fmt.Errorf("the clocks skip %s that night", text)
+	if w.Overlap(held) == 0 && !w.End.After(now) {
+		return t.Next(now)
 	}
-	return t, nil
+	return w, t.fault(err)
+}
+
+// on returns the window whose start, if it names no day, is on the given one. An end that is only a time of day is the first
+// such time after the start. Beside an error it returns a window that is near enough to choose among days.
+func (t Typed) on(first day, now time.Time) (w Window, err error) {
+	var endErr error
+	w.Start, err = t.start.on(first, now)
+	if w.End = w.Start.Add(t.length); t.end != (moment{}) {
+		first = dayOf(w.Start.In(now.Location()))
+		if w.End, endErr = t.end.on(first, now); !w.End.After(w.Start) {
+			w.End, endErr = t.end.on(first.plus(1), now)
+		}
+	}
+	if err = cmp.Or(err, endErr); err == nil && !w.End.After(w.Start) {
+		err = errors.New("it doesn't end after it starts")
+	}
+	return w, err
 }
 
 func parseMinutes(text string) (time.Duration, error) {
@@ -101,12 +145,15 @@ func parseMinutes(text string) (time.Duration, error) {
 	return d, nil
 }
 
-// In words the window in a time zone, naming the day of its end only if that is another.
-func (w Window) In(zone *time.Location) string {
-	const dayAndTime = "Mon 2006-01-02 15:04"
-	start, end := w.Start.In(zone), w.End.In(zone)
-	if start.Format(time.DateOnly) == end.Format(time.DateOnly) {
-		return start.Format(dayAndTime) + end.Format("-15:04 MST")
+// Span returns the least window that contains some slots.
+func Span(slots []client.Slot) (w Window) {
+	for i, s := range slots {
+		if i == 0 || s.Start.Before(w.Start) {
+			w.Start = s.Start
+		}
+		if s.End.After(w.End) {
+			w.End = s.End
+		}
 	}
-	return start.Format(dayAndTime) + " to " + end.Format(dayAndTime+" MST")
+	return w
 }

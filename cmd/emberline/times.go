@@ -1,0 +1,104 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/phrase"
+)
+
+// zoneFault says why TZ can't be used. A local time is then refused, and times are shown in UTC.
+var zoneFault error
+
+// adoptZone must run before anything reads the local time.
+func adoptZone() {
+	if tz, set := os.LookupEnv("TZ"); set {
+		zone, err := phrase.Zone(tz)
+		if zoneFault = invalidIf(err); err != nil {
+			zone = time.UTC
+		}
+		time.Local = zone
+	}
+}
+
+var warnOfZone = sync.OnceFunc(func() {
+	if zoneFault != nil {
+		fmt.Fprintf(os.Stderr, "emberline: warning: %v. Times are shown in UTC.\n", zoneFault)
+	}
+})
+
+func invalidIf(err error) error {
+	if err != nil {
+		return exitError{exitInvalid, err}
+	}
+	return nil
+}
+
+func typedWindow(text string) (phrase.Typed, error) {
+	typed, err := phrase.ParseWindow(text)
+	if err == nil && typed.Local() {
+		return typed, zoneFault
+	}
+	return typed, invalidIf(err)
+}
+
+// window reads the window of a write.
+func (d *desk) window(text string) (phrase.Window, error) {
+	return windowAt(text, d.reading.Now.Local())
+}
+
+func parseWindow(text string) (phrase.Window, error) { return windowAt(text, time.Now()) }
+
+func windowAt(text string, now time.Time) (phrase.Window, error) {
+	typed, err := typedWindow(text)
+	if err != nil {
+		return phrase.Window{}, err
+	}
+	window, err := typed.Next(now)
+	if err == nil && typed.Dayless() && window.Start.Before(now) && window.Start.Day() != now.Day() {
+		fmt.Fprintf(os.Stderr, "%s is taken to have begun yesterday. For the next one, write \"today %[1]s\".\n", text)
+	}
+	return window, invalidIf(err)
+}
+
+// windowFor reads the window of an amend, whose day is that of its booking unless it names one.
+func (d *desk) windowFor(ctx context.Context, booking, text string) (phrase.Window, error) {
+	typed, err := typedWindow(text)
+	if err != nil {
+		return phrase.Window{}, err
+	}
+	if typed.Dayless() && d.reading.HeldFrom.IsZero() {
+		slots, err := d.lastSlots(ctx, booking)
+		if err != nil {
+			return phrase.Window{}, fmt.Errorf("window %q: the day of %s is not known here, so name it, as in \"today %[1]s\": %[3]w", text, booking, err)
+		}
+		held := phrase.Span(slots)
+		d.reading.HeldFrom, d.reading.HeldUntil = held.Start, held.End
+	}
+	window, err := typed.Replacing(phrase.Window{Start: d.reading.HeldFrom, End: d.reading.HeldUntil}, d.reading.Now.Local())
+	return window, invalidIf(err)
+}
+
+// lastSlots returns what a booking holds. If it has been lost, or the replica is behind, it returns what the user was last told that it holds.
+func (d *desk) lastSlots(ctx context.Context, id string) ([]client.Slot, error) {
+	b, err := d.Booking(ctx, id, client.Timeout(0))
+	if own := d.profile.Find(id); len(b.Slots) == 0 && own != nil {
+		if b.Slots = own.Told.Slots; own.Holds != nil {
+			b.Slots = own.Holds.Slots
+		}
+	}
+	if len(b.Slots) == 0 && errors.Is(err, client.ErrBehind) {
+		b, err = d.AllowStale(func() {}).Booking(ctx, id, client.Timeout(0))
+	}
+	if len(b.Slots) > 0 {
+		return b.Slots, nil
+	} else if err == nil {
+		err = invalidIf(errors.New("it holds nothing"))
+	}
+	return nil, err
+}

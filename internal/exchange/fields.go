@@ -1,0 +1,189 @@
+package exchange
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/go-json-experiment/json"
+	"golang.org/x/text/unicode/norm"
+)
+
+// A field is something that a file says of each resource, under the heading that the manual gives it.
+type field string
+
+const (
+	fieldID      field = "id"
+	fieldKind    field = "kind"
+	fieldLat     field = "lat"
+	fieldLon     field = "lon"
+	fieldTags    field = "tags"
+	fieldService field = "in_service"
+)
+
+// synonyms are the other headings of each field, as keys. One counts only if the file lacks the field's own.
+var synonyms = map[field][]string{
+	fieldID:      {"unitid", "resourceid"},
+	fieldLat:     {"latitude"},
+	fieldLon:     {"longitude", "lng", "long"},
+	fieldTags:    {"tag"},
+	fieldService: {"status", "unitstatus", "servicestatus", "isinservice", "outofservice", "oos"},
+}
+
+var remark = regexp.MustCompile(`\(.*\)|\[.*\]`)
+
+// keyOf reduces a heading or a keyword to its letters and digits, so that "In-Service (Y/N)" is IN_SERVICE.
+func keyOf(text string) string {
+	return strings.Map(func(c rune) rune {
+		if unicode.IsLetter(c) || unicode.IsDigit(c) {
+			return unicode.ToLower(c)
+		}
+		return -1
+	}, remark.ReplaceAllString(norm.NFKC.String(text), ""))
+}
+
+// A layout says what the headings of a table, or the properties of a feature, stand for.
+type layout struct {
+	headings, keys []string
+	at             map[field]int
+}
+
+// layoutOf finds some fields among headings. If it can't tell which of two is meant, it takes the first and gives an error too.
+func layoutOf(headings []string, fields ...field) (l layout, err error) {
+	l = layout{headings: headings, at: map[field]int{}}
+	for _, heading := range headings {
+		l.keys = append(l.keys, keyOf(heading))
+	}
+	for _, f := range fields {
+		own := strings.ReplaceAll(string(f), "_", "")
+		names := func(i int) bool { return strings.EqualFold(strings.TrimSpace(headings[i]), string(f)) }
+		if len(where(headings, names)) == 0 {
+			names = func(i int) bool {
+				return l.keys[i] == own || !slices.Contains(l.keys, own) && slices.Contains(synonyms[f], l.keys[i])
+			}
+		}
+		for _, i := range where(headings, names) {
+			if first, found := l.at[f]; found {
+				err = fmt.Errorf("both %q and %q stand for %s; rename one", headings[first], headings[i], f)
+			} else {
+				l.at[f] = i
+			}
+		}
+	}
+	return l, err
+}
+
+// where returns the columns that pass a test.
+func where(headings []string, passes func(column int) bool) (columns []int) {
+	for i := range headings {
+		if passes(i) {
+			columns = append(columns, i)
+		}
+	}
+	return columns
+}
+
+// ignores reports whether no field is read from a column.
+func (l layout) ignores(column int) bool {
+	for _, i := range l.at {
+		if i == column {
+			return false
+		}
+	}
+	return true
+}
+
+// cell returns a field's text, which is empty if the layout lacks the field.
+func (l layout) cell(cells []string, f field) string {
+	if i, ok := l.at[f]; ok && i < len(cells) {
+		return strings.TrimSpace(cells[i])
+	}
+	return ""
+}
+
+// The words for service, as keys. Yes and no answer the heading, and the others speak for themselves.
+var (
+	yesWords = []string{"yes", "y", "true", "t", "1"}
+	noWords  = []string{"no", "n", "false", "f", "0"}
+	inWords  = []string{"inservice", "in", "available", "active", "operational", "ready", "ok"}
+	outWords = []string{"outofservice", "notinservice", "oos", "out", "unavailable", "notavailable", "inactive", "broken", "down"}
+
+	aboutService = regexp.MustCompile(`^inse|servic|svc|status|avail|activ|operat`)
+)
+
+// serviceWord reads what a cell under a heading, given as its key, says of service.
+func serviceWord(key, cell string) (inService, understood bool) {
+	word, negated := keyOf(cell), key == "outofservice" || key == "oos"
+	switch {
+	case strings.ContainsAny(cell, "?([") && !slices.Contains(outWords, word): // as in "ready (from Monday)"
+		return false, false
+	case slices.Contains(yesWords, word):
+		return !negated, true
+	case slices.Contains(noWords, word):
+		return negated, true
+	}
+	inService = slices.Contains(inWords, word)
+	return inService, inService || slices.Contains(outWords, word)
+}
+
+// service reads whether a resource is in service, and whether the file says so at all. Where it doesn't,
+// an ignored column that seems to call the resource broken is an error, since the default would send a crew to it.
+func (l layout) service(cells []string) (inService, given bool, err error) {
+	if cell := l.cell(cells, fieldService); cell != "" {
+		i := l.at[fieldService]
+		if inService, given = serviceWord(l.keys[i], cell); !given {
+			err = fmt.Errorf("%s: %q does not say whether it is in service; write yes or no", l.headings[i], cell)
+		}
+		return inService, given, err
+	}
+	for i, cell := range cells[:min(len(cells), len(l.keys))] {
+		if !l.ignores(i) {
+			continue
+		}
+		if in, understood := serviceWord(l.keys[i], cell); understood && !in && (aboutService.MatchString(l.keys[i]) || keyOf(cell) == outWords[0]) {
+			return false, false, fmt.Errorf("%q is ignored, but its %q may mean out of service; say yes or no under in_service", l.headings[i], cell)
+		}
+	}
+	return true, false, nil
+}
+
+// No position has thousands, so a comma can only be the decimal one.
+var typedNumber = strings.NewReplacer(",", ".", "−", "-", "°", "")
+
+func (l layout) degrees(cells []string, f field) (float64, error) {
+	cell := l.cell(cells, f)
+	x, err := strconv.ParseFloat(typedNumber.Replace(norm.NFKC.String(cell)), 64)
+	if err != nil {
+		return 0, fmt.Errorf("%s: %q is not a number; give decimal degrees, with a minus sign in front for south and west", f, cell)
+	}
+	return x, nil
+}
+
+// tags reads a list as it is typed into one cell, or as JSON.
+func (l layout) tags(cells []string) (tags []string, err error) {
+	cell := l.cell(cells, fieldTags)
+	typed := strings.FieldsFunc(cell, func(c rune) bool { return c == ';' || c == ',' || c == '\n' })
+	if strings.HasPrefix(cell, "[") && json.Unmarshal([]byte(cell), &typed) != nil {
+		return nil, fmt.Errorf("tags: %s is not a list of texts; write them as in type1;4x4", cell)
+	}
+	for _, tag := range typed {
+		if tag = strings.TrimSpace(tag); tag != "" {
+			tags = append(tags, tag)
+		}
+	}
+	return tags, nil
+}
+
+// row reads all of a resource but its position.
+func (l layout) row(cells []string) (r Row, err error) {
+	r.ID, r.Kind = l.cell(cells, fieldID), l.cell(cells, fieldKind)
+	if r.InService, r.HasService, err = l.service(cells); err != nil {
+		return r, err
+	}
+	_, r.HasTags = l.at[fieldTags]
+	r.Tags, err = l.tags(cells)
+	return r, err
+}

@@ -1,0 +1,95 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"emberline/internal/lab/cluster"
+)
+
+// These tests hold the command line to what its user meant by a file, a time or a name.
+
+func (u user) save(name, content string) {
+	u.t.Helper()
+	u.must(os.WriteFile(filepath.Join(u.home, name), []byte(content), 0o600))
+}
+
+func TestImportReadsASpreadsheetAndNamesWhatItIgnores(t *testing.T) {
+	u := up(t, cluster.Spec{Voters: 1}).user("voter-1")
+	u.save("fleet.csv", "Unit ID;Kind;Lat;Lon;Owner;Status\r\nD-1;dozer;44,5;-121;county;Out of service\r\n;;;;;\r\n")
+	u.expect("import fleet.csv --wait", 0, `ignored in .*fleet.csv: the column "Owner"\n`)
+	u.expect("show D-1", 0, `44.5000,-121.0000 +OUT`)
+	u.save("fleet.csv", "id,kind,lat,lon,Status\nD-2,dozer,44,-121,ready\nD-3,dozer,44,-121,in the shop\n")
+	u.expect("import fleet.csv", 2, `line 3: Status: "in the shop"`)
+	u.expect("show D-2", 5)
+}
+
+func TestCommandsCanNameWhatHasAComma(t *testing.T) {
+	u := up(t, cluster.Spec{Voters: 1}).user("voter-1")
+	u.save("fleet.csv", "id,kind,lat,lon\n\"D-3,reserve\",dozer,44,-121\nDozer 4,dozer,44,-121\n")
+	u.expect("import fleet.csv --wait", 0)
+	u.expect("book T-14"+thatDay, 0)
+	u.expect("book T-14"+thatDay+"--else T-22,T-31", 2, "repeat the flag")
+	u.expect("book T-14"+thatDay+"--else D-3,reserve --id e41:1 --wait", 0, "booked D-3,reserve ")
+	u.expect("list D-3,reserve", 0, "e41:1")
+	u.expect("export --resource D-3,reserve", 0, `e41:1,committed,active,"D-3,reserve"`)
+	u.expect("export --resource T-22,T-14", 0, `,T-14,`)
+
+	put := u.command("hold put ridge camp-1" + thatDay + "- --wait")
+	put.Stdin = strings.NewReader("Dozer 4\r\nD-3,reserve\r\n")
+	u.must(put.Run())
+	u.expect("hold --json", 0, `"D-3,reserve"`, `"Dozer 4"`)
+}
+
+func TestAZoneThatCannotBeReadBooksNoLocalTime(t *testing.T) {
+	u := up(t, cluster.Spec{Voters: 1}).user("voter-1")
+	for _, c := range []struct {
+		tz, line, want string
+		code           int
+	}{
+		{"America/Los Angeles", "book T-14" + thatDay, "names no time zone", 2},
+		{"America/Los Angeles", "archive --before 2020-01-01", "names no time zone", 2},
+		{"America/Los Angeles", "book T-22 2040-08-03T14:00:00Z+1h", "Times are shown in UTC", 0},
+		{"America/Los_Angeles", "book T-14" + thatDay + "--json", `"start":"2040-08-03T21:00:00Z"`, 0},
+	} {
+		cmd := u.command(c.line)
+		cmd.Env = append(cmd.Env, "TZ="+c.tz)
+		if output, _ := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() != c.code || !strings.Contains(string(output), c.want) {
+			t.Errorf("%+v: %v\n%s", c, cmd.ProcessState, output)
+		}
+	}
+}
+
+func TestAnAmendWithoutADayStaysOnItsBookingsDay(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	u, other := l.user("voter-1"), l.user("voter-1")
+	u.expect("book T-14 2040-08-03T22:00-06:00 --id e41:1 --wait", 0)
+	other.expect("amend e41:1 T-14 23:00-08:00 --id e41:2 --wait", 0, "2040-08-03 23:00 to Sat 2040-08-04 08:00")
+	u.expect("amend e41:1 T-14 2040-09-01T22:00-06:00 --wait", 0)
+	other.expect("amend e41:1 T-14 23:00-08:00 --id e41:2", 0, "2040-08-03 23:00") // the same write
+	u.expect("amend e14:1 T-14 23:00-08:00", 5, "the day of e14:1 is not known")
+
+	start := time.Now().UTC().Add(-4 * time.Hour)
+	u.expect("book T-22 "+start.Format("2006-01-02T15:04")+"+8h --id e41:3", 0)
+	u.expect("amend e41:3 T-22 "+start.Format("15:04")+"+3h", 0, "T-22 "+start.Format("Mon 2006-01-02 15:04"))
+}
+
+func TestACalendarExportCancelsWhatHasGone(t *testing.T) {
+	u := up(t, cluster.Spec{Voters: 1}).user("voter-1")
+	u.expect("book T-14"+thatDay+"--id e41:1 --wait", 0)
+	u.expect("book T-22 T-31"+thatDay+"--id e41:2 --wait", 0)
+	const onT22, thatWeek = "export --format ics --resource T-22", "export --format ics --during 2040-08-01T00:00+168h"
+	u.expect(thatWeek, 0, "SUMMARY:T-14", "SUMMARY:T-22", "SUMMARY:T-31")
+	u.expect(onT22, 0, "SUMMARY:T-22")
+
+	u.expect("cancel e41:1 --wait", 0)
+	u.expect("amend e41:2 T-31 2040-09-01T14:00-18:00 --wait", 0)
+	event := func(uid, start, status string) string {
+		return "UID:" + uid + "@emberline\r\n(?:[DLS].*\n)*DTSTART:" + start + ".*\n(?:[DLS].*\n)*STATUS:" + status
+	}
+	u.expect(thatWeek, 0, event("e41:1/0", "20400803", "CANCELLED"), event("e41:2/0", "20400901", "CONFIRMED"), event("e41:2/1", "20400803", "CANCELLED"))
+	u.expect(onT22, 0, event("e41:2/0", "20400803", "CANCELLED"))
+}
