@@ -59,6 +59,7 @@ type caller struct {
 	idPrefix string
 	counter  atomic.Uint64
 	session  session
+	joiner   joiner
 	booked   bookedIDs
 	inFlight chan struct{}
 }
@@ -80,6 +81,7 @@ func New(cfg Config) *Client {
 		attempts: cfg.Attempts,
 		patience: cmp.Or(cfg.Patience, patienceDefault),
 		idPrefix: DrawClient(cmp.Or(cfg.Name, "client"), cfg.Token) + ":",
+		joiner:   joiner{turn: make(chan struct{}, 1)},
 		inFlight: make(chan struct{}, InFlightMax),
 	}
 	if cfg.Session != "" {

@@ -148,10 +148,15 @@ func TestRunsNeverShareIDs(t *testing.T) {
 // The scripted token is the set of the session's ids, joined by plus signs.
 func TestOverlappingWritesAllStayInTheSession(t *testing.T) {
 	url := replica(t, func(w http.ResponseWriter, r *http.Request) {
-		ids := strings.FieldsFunc(r.Header.Get(client.SessionHeader), func(r rune) bool { return r == ',' || r == '+' })
-		ids = append(ids, idOf(t, r))
-		slices.Sort(ids)
-		w.Header().Set(client.SessionHeader, strings.Join(slices.Compact(ids), "+"))
+		union := func(tokens string) string {
+			ids := strings.FieldsFunc(tokens, func(r rune) bool { return r == ',' || r == '+' })
+			return strings.Join(slices.Compact(slices.Sorted(slices.Values(ids))), "+")
+		}
+		if r.URL.Path == "/v1/session" {
+			fmt.Fprintf(w, `{"session": %q}`, union(r.FormValue("tokens")))
+			return
+		}
+		w.Header().Set(client.SessionHeader, union(r.Header.Get(client.SessionHeader)+","+idOf(t, r)))
 		fmt.Fprint(w, "{}")
 	})
 	c := client.New(client.Config{URLs: []string{url}})

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -119,7 +120,12 @@ func call[T any](ctx context.Context, c *Client, r *request) (T, error) {
 			return *new(T), err
 		}
 		defer leave()
-		r.placed, r.tokens = true, c.session.current()
+		if r.firstSession, err = c.join(ctx, r.firstSession); err == nil {
+			r.tokens, err = c.shortSession(ctx)
+		}
+		if r.placed = true; err != nil {
+			return *new(T), err
+		}
 	}
 	var earlier error
 	var silent []string // the replicas that may have stored the write
@@ -202,14 +208,13 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 	if r.body != nil {
 		ctx = r.tracing(ctx)
 	}
-	req, err := http.NewRequestWithContext(ctx, r.method, url+r.path, cmp.Or[io.Reader](r.file, bytes.NewReader(r.body)))
+	if c.onStale != nil && r.path != joinPath {
+		r.query.Set("stale", "ok")
+	}
+	req, err := r.to(ctx, url)
 	if err != nil {
 		return nil, err
 	}
-	if c.onStale != nil {
-		r.query.Set("stale", "ok")
-	}
-	req.URL.RawQuery = r.query.Encode()
 	req.Header.Set("Authorization", c.bearer)
 	if r.body != nil {
 		req.Header.Set("Content-Type", "application/json")
@@ -228,7 +233,9 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 			return nil, err
 		}
 		defer leave()
-		sent = c.session.current()
+		if sent, err = c.shortSession(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if len(sent) > 0 {
 		req.Header.Set(SessionHeader, joinTokens(sent))
@@ -254,6 +261,20 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 		r.tokens = []string{token}
 	}
 	return nil, problem
+}
+
+// to makes the request for one replica. A query that is too long for a URL goes as the body.
+func (r *request) to(ctx context.Context, url string) (*http.Request, error) {
+	query := r.query.Encode()
+	if r.method != http.MethodGet || len(query) <= lineBytesMax {
+		return http.NewRequestWithContext(ctx, r.method, strings.TrimSuffix(url+r.path+"?"+query, "?"), cmp.Or[io.Reader](r.file, bytes.NewReader(r.body)))
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url+r.path, strings.NewReader(query))
+	if err == nil {
+		req.Header.Set(MethodOverrideHeader, http.MethodGet)
+		req.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	}
+	return req, err
 }
 
 // tracing sets unconnected. An error can't tell that, since a dial that outlasts the patience fails just as a silent replica does.

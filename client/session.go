@@ -24,7 +24,7 @@ const ForgottenHeader = "Emberline-Forgotten-Before"
 const ReleaseHeader = "Emberline-Release"
 
 // InFlightMax is the most requests that one session has open; more wait their turn.
-// It is thereby also the most tokens in a header.
+// It thereby also bounds the tokens that a session holds.
 const InFlightMax = 1024
 
 // A session holds the tokens that no later answer has superseded. Tokens are opaque, and
@@ -64,7 +64,7 @@ func joinTokens(tokens []string) string { return strings.Join(tokens, ",") }
 // can't read them.
 
 // sessionless are the routes whose reads show no view.
-var sessionless = []string{"/v1/status", "/v1/replicas", "/v1/keys", "/v1/voters", "/v1/upgrade", "/v1/carry", "/v1/backup"}
+var sessionless = []string{joinPath, "/v1/status", "/v1/replicas", "/v1/keys", "/v1/voters", "/v1/upgrade", "/v1/carry", "/v1/backup"}
 
 func showsNothing(method string, p *Problem) bool {
 	return p.Status == http.StatusBadRequest || p.Status == http.StatusUnauthorized || p.Field == "path" ||

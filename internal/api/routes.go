@@ -80,6 +80,10 @@ func (s *Server) routes() []route {
 		name: "follow-events", summary: "Server-sent events, each holding a result, a booking or the counts of changes",
 		params: reading(clientParam, writesParam, bookingsParam, changesParam, ownerParam, mineParam, crewParam, incidentParam, fromParam, toParam, aheadParam, lastEventParam), media: eventStream, problems: []int{http.StatusGone},
 	}, {
+		method: http.MethodGet, path: "/v1/session", rights: trust.Crew, sessionless: true, serve: s.joinSession,
+		name: "join-session", summary: "Make one session token of many",
+		params: []param{tokensParam}, answer: client.Joined{},
+	}, {
 		method: http.MethodPost, path: "/v1/session/reset", rights: trust.Crew, serve: s.reads.resetSession,
 		name: "reset-session", summary: "Give up on the session's writes that this replica lacks",
 		params: []param{timeoutParam}, answer: resetAnswer{},

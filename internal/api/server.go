@@ -105,7 +105,7 @@ func (s *Server) mount(routes []route) {
 // ServeHTTP routes a request. The router's own refusals would be plain text without a
 // session, so requests that match nothing get a route of their own.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if !s.routed(r) {
+	if r = overridden(r); !s.routed(r) {
 		s.handler(route{sessionless: true, serve: s.noRoute}).ServeHTTP(w, r)
 		return
 	}
@@ -229,7 +229,11 @@ func (s *Server) admit(c *call, rt route) error {
 		return invalid(client.SessionHeader, garbled.Error(), "send the header back exactly as it came, or leave it out to start a new session")
 	}
 	c.garbled = garbled != nil
-	return c.query.parse(c.r.URL.RawQuery)
+	query, err := c.rawQuery()
+	if err != nil {
+		return err
+	}
+	return c.query.parse(query)
 }
 
 // Problems quote the client, whose bytes need not be UTF-8.

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import socketserver
 import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -178,21 +177,16 @@ class ClientTest(unittest.TestCase):
         client, _ = scripted(lambda *_: httpx.Response(200, json={"results": [{"outcome": "rejected"}]}))
         self.assertRaises(Failure, client.acknowledge, [{"mark": "m"}])
 
-    def test_a_stream_can_name_as_many_of_our_ids_as_the_api_allows(self):
-        client, seen = scripted(lambda *_: httpx.Response(200, text="id: 1\nevent: committed\ndata: {}\n\n", headers={"Content-Type": "text/event-stream"}), name="engine-41")
-        ids = [client.new_id() for _ in range(1000)]
+    def test_a_long_query_goes_as_the_body(self):
+        client, seen = scripted(lambda *_: httpx.Response(200, text="id: 1\nevent: committed\ndata: {}\n\n", headers={"Content-Type": "text/event-stream"}))
+        ids = [f"a:{i:0126}" for i in range(1000)]
         next(client.events(writes=ids, bookings=ids))
-        self.assertEqual((seen[0].url.params["writes"].split(","), seen[0].url.params["ahead"]), (ids, "true"))
+        self.assertEqual((seen[0].method, seen[0].headers["X-HTTP-Method-Override"], str(seen[0].url)), ("POST", "GET", "http://a/v1/events"))
+        self.assertEqual(seen[0].content.decode(), f"writes={','.join(ids)}&bookings={','.join(ids)}&ahead=true")
 
-    def test_a_stream_can_name_the_longest_ids(self):
-        ids, lines = [f"a:{i:0126}" for i in range(1000)], []
-
-        class Replica(socketserver.StreamRequestHandler):
-            def handle(self):
-                lines.extend(iter(self.rfile.readline, b"\r\n"))
-                self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n\r\nid: 1\nevent: committed\ndata: {}\n\n")
-
-        with socketserver.TCPServer(("127.0.0.1", 0), Replica) as server, httpx.Client(trust_env=False) as http:
-            threading.Thread(target=server.handle_request, daemon=True).start()
-            next(Client([f"http://127.0.0.1:{server.server_address[1]}/behind"], "t", http=http).events(writes=ids, bookings=ids))
-        self.assertTrue(lines[0].startswith(f"GET /behind/v1/events?writes={','.join(ids)}&bookings={','.join(ids)}&".encode()))
+    def test_tokens_that_would_not_fit_a_header_are_joined_first(self):
+        tokens = ",".join(letter * 3000 for letter in "abc")
+        client, seen = scripted(lambda _, n: httpx.Response(200, json={"session": "joined"}, headers={SESSION: f"s{n}"}), session=tokens)
+        client.submit(CANCEL)
+        self.assertEqual((seen[0].url.path, seen[0].content.decode()), ("/v1/session", "tokens=" + tokens))
+        self.assertEqual(([r.headers.get(SESSION) for r in seen], client.session), ([None, "joined"], "s2"))

@@ -1,4 +1,4 @@
-/** The most requests that a session has open, and thereby the most tokens in a header. */
+/** The most requests that a session has open, and thereby the most tokens that it holds. */
 const IN_FLIGHT_MAX = 256;
 
 /**

@@ -1,7 +1,9 @@
-import type { Problem, Write } from "./schema.js";
+import type { Joined, Problem, Write } from "./schema.js";
 import { Session } from "./session.js";
 
 const SESSION_HEADER = "Emberline-Session";
+const JOIN_PATH = "/v1/session";
+const LINE_BYTES_MAX = 6000; // the longest query or header that is sent as one, since proxies commonly allow 8 KiB
 const ATTEMPTS_PER_REPLICA = 3;
 const PATIENCE_MS = 15_000;
 const KEEP_ALIVE_MS = 10_000; // the longest that a healthy event stream stays silent
@@ -84,6 +86,8 @@ export class Transport {
   readonly session: Session;
   #config: Config;
   #failed = 0; // counts moves to the next replica
+  #lastJoin: Promise<unknown> = Promise.resolve();
+  #nextJoin?: Promise<string[]>; // it has yet to begin, and so will cover all that the session has by now
 
   constructor(config: Config) {
     if (config.urls.length === 0) throw new TypeError("give at least one replica's URL");
@@ -95,7 +99,23 @@ export class Transport {
   call<T>(request: Request): Promise<T> {
     if (!request.body) return this.#repeat(request, (attempt) => this.session.inTurn(attempt));
     // A write keeps its turn between attempts, since each may add a token.
-    return this.session.inTurn(() => this.#repeat({ ...request, tokens: this.session.current() }, (attempt) => attempt()));
+    return this.session.inTurn(async () => this.#repeat({ ...request, tokens: await this.#shortSession() }, (attempt) => attempt()));
+  }
+
+  /** Returns tokens that fit a header, and cover the session as it is now. Calls that find too many at one time share one join. */
+  #shortSession(): string[] | Promise<string[]> {
+    const now = this.session.current();
+    if (now.length < 2 || now.join(",").length <= LINE_BYTES_MAX) return now;
+    const join = async (): Promise<string[]> => {
+      this.#nextJoin = undefined;
+      const all = this.session.current();
+      // It takes no turn, since all who have one may be waiting for it.
+      const { session } = await this.#repeat<Joined>({ path: JOIN_PATH, query: { tokens: all.join(",") }, tokens: [] }, (attempt) => attempt());
+      if (!session) throw new Failure(undefined, "the answer to a join has no session");
+      this.session.advance(all, session);
+      return [session];
+    };
+    return (this.#lastJoin = this.#nextJoin ??= this.#lastJoin.then(join, join));
   }
 
   async #repeat<T>(request: Request, inTurn: <U>(attempt: () => Promise<U>) => Promise<U>): Promise<T> {
@@ -192,21 +212,24 @@ export class Transport {
     request.signal?.throwIfAborted();
     const { urls, token, fetch = globalThis.fetch } = this.#config;
     const { body, lastEvent, timeoutMs, onStale } = request;
-    const sent = request.tokens ?? this.session.current();
-    const query = present({ ...request.query, timeout: timeoutMs === undefined ? undefined : `${timeoutMs}ms`, stale: onStale && "ok" });
+    const sent = request.tokens ?? (await this.#shortSession());
+    const fields = present({ ...request.query, timeout: timeoutMs === undefined ? undefined : `${timeoutMs}ms`, stale: onStale && "ok" });
+    const query = String(new URLSearchParams(fields));
+    const long = body === undefined && query.length > LINE_BYTES_MAX;
     const headers = present({
       Authorization: `Bearer ${token}`,
-      "Content-Type": body && "application/json",
+      "Content-Type": long ? "application/x-www-form-urlencoded" : body && "application/json",
+      "X-HTTP-Method-Override": long && "GET",
       "Last-Event-ID": lastEvent,
       [SESSION_HEADER]: sent.join(","),
     });
-    const url = `${urls[replica % urls.length].replace(/\/+$/, "")}${request.path}?${new URLSearchParams(query)}`;
-    const response = await fetch(url, { method: body === undefined ? "GET" : "POST", headers, body, signal });
+    const url = `${urls[replica % urls.length].replace(/\/+$/, "")}${request.path}?${long ? "" : query}`;
+    const response = await fetch(url, { method: body === undefined && !long ? "GET" : "POST", headers, body: long ? query : body, signal });
 
     const problem = response.status === 200 ? undefined : await readProblem(response);
     // An answer that shows nothing and stores nothing doesn't replace the tokens. A replica of another cluster can't read them.
     const refused = [400, 401].includes(response.status) || problem?.field === "path" || (response.status === 503 && body === undefined);
-    const answer = refused || request.path === "/v1/status" ? null : response.headers.get(SESSION_HEADER);
+    const answer = refused || ["/v1/status", JOIN_PATH].includes(request.path) ? null : response.headers.get(SESSION_HEADER);
     this.session.advance(sent, answer);
     if (answer && request.tokens) request.tokens = [answer];
     if (response.headers.get("Emberline-Stale") === "true") onStale?.();

@@ -8,7 +8,7 @@ const cancel = { cancel: { booking: "a:1" } };
 function scripted(answer, config) {
   const seen = [];
   const fetch = async (url, { headers, body, signal }) => {
-    seen.push({ url: new URL(url), headers: Object.fromEntries(headers), body: body && JSON.parse(body), signal });
+    seen.push({ url: new URL(url), headers: Object.fromEntries(headers), body: body?.startsWith("{") ? JSON.parse(body) : body, signal });
     return answer(seen.at(-1), seen.length);
   };
   return { seen, client: new Client({ urls: ["http://a", "http://b/"], token: "t", fetch, ...config }) };
@@ -172,4 +172,19 @@ test("a list keeps the commas and backslashes in its items", async () => {
   const { client, seen } = scripted(() => json({ resources: [] }));
   await client.available({ tags: ["1,000 gal", "a\\"] }).next();
   assert.equal(seen[0].url.searchParams.get("tags"), "1\\,000 gal,a\\\\");
+});
+
+test("a long query goes as the body", async () => {
+  const { client, seen } = scripted(() => new Response("id: 1\nevent: committed\ndata: {}\n\n"));
+  const writes = Array.from({ length: 1000 }, (_, i) => `engine-41:${i}`);
+  for await (const _ of client.events({ writes })) break;
+  assert.deepEqual([seen[0].url.search, seen[0].headers["X-HTTP-Method-Override"], new URLSearchParams(seen[0].body).get("writes")], ["", "GET", writes.join(",")]);
+});
+
+test("tokens that would not fit a header are joined first, once for all who wait", async () => {
+  const session = ["a", "b", "c"].map((letter) => letter.repeat(3000)).join(",");
+  const { client, seen } = scripted((_, n) => json({ session: "joined" }, `s${n}`), { session });
+  await Promise.all([client.submit(cancel), client.booking("a:1")]);
+  assert.deepEqual([seen[0].url.pathname, new URLSearchParams(seen[0].body).get("tokens")], ["/v1/session", session]);
+  assert.deepEqual([seen.map((r) => r.headers["Emberline-Session"]), client.session], [[undefined, "joined", "joined"], "s2,s3"]);
 });

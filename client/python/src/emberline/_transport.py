@@ -13,7 +13,8 @@ from .models import Problem, Write
 
 SESSION_HEADER = "Emberline-Session"
 KEEP_ALIVE_S = 10  # the longest that a healthy event stream stays silent
-URL_MAX = 65536  # of httpx
+JOIN_PATH = "/v1/session"
+LINE_BYTES_MAX = 6000  # the longest query or header that is sent as one, since proxies commonly allow 8 KiB
 RETRY_FIRST_S = 0.05
 RETRY_MAX_S = 1.0
 
@@ -70,11 +71,34 @@ class Transport:
         self._session, self._attempts, self._patience = session, attempts, patience
         self._lock = threading.Lock()
         self._failed = 0  # counts moves to the next replica
+        self._joining = threading.Lock()
+        self._joins = 0  # counts those that have begun
+        self._joined: tuple[int, str | Failure] = 0, ""  # the number of the last that has ended, and its outcome
+
+    def _short_session(self) -> tuple[str, ...]:
+        """Returns tokens that fit a header, and cover the session as it is now. Threads that find too many at one time share one join."""
+        tokens, before = self._session.tokens, self._joins
+        if len(tokens) < 2 or len(",".join(tokens)) <= LINE_BYTES_MAX:
+            return tokens
+        with self._joining:
+            if self._joined[0] <= before:  # otherwise one began after this call, and has all that this must cover
+                self._joins += 1
+                tokens = self._session.tokens
+                try:
+                    joined = self.call(JOIN_PATH, {"tokens": ",".join(tokens)})["session"]
+                    self._session.advance(tokens, joined)
+                except Failure as failure:
+                    joined = failure
+                self._joined = self._joins, joined
+            outcome = self._joined[1]
+        if isinstance(outcome, Failure):
+            raise Failure(str(outcome), outcome.problem) from outcome
+        return (outcome,)
 
     def call(self, path: str, options: Mapping[str, Any], body: object = None) -> Any:
         """Sends a request until a replica answers or refuses it. That is safe, because every write has an id."""
         # With the session as it is by then, a retry would supersede changes that were made after its first copy.
-        tokens = list(self._session.tokens) if body else None
+        tokens = list(self._short_session()) if body else [] if path == JOIN_PATH else None
         earlier: Failure | None = None
         silent: set[int] = set()  # the replicas that may have stored the write
         for attempt in itertools.count(1):
@@ -140,22 +164,25 @@ class Transport:
         query = dict(options)
         timeout, on_stale = query.pop("timeout", None), query.pop("on_stale", None)
         query |= {"timeout": None if timeout is None else f"{timeout:.3f}s", "stale": on_stale and "ok"}
-        sent = self._session.tokens if tokens is None else tuple(tokens)
+        sent = self._short_session() if tokens is None else tuple(tokens)
         headers = {"Authorization": f"Bearer {self._token}", SESSION_HEADER: ",".join(sent), "Last-Event-ID": last_event}
-        url, extensions = target_of(self._urls[replica % len(self._urls)] + path, present(query))
+        form = str(httpx.QueryParams(present(query))).replace("%3A", ":").replace("%2C", ",")
+        long = body is None and len(form) > LINE_BYTES_MAX
+        if long:
+            headers |= {"X-HTTP-Method-Override": "GET", "Content-Type": "application/x-www-form-urlencoded"}
         try:
             with self._http.stream(
-                "GET" if body is None else "POST",
-                url,
-                extensions=extensions,
+                "GET" if body is None and not long else "POST",
+                self._urls[replica % len(self._urls)] + path + ("?" + form if form and not long else ""),
                 headers=present(headers),
+                content=form if long else None,
                 json=body,
                 timeout=self._patience + max(timeout or 0, silence),
             ) as response:
                 problem = None if response.status_code == 200 else read_problem(response)
                 # An answer that shows nothing and stores nothing doesn't replace the tokens. A replica of another cluster can't read them.
                 refusals = (400, 401, 503) if body is None else (400, 401)
-                if response.status_code not in refusals and path != "/v1/status" and not (problem and problem.get("field") == "path"):
+                if response.status_code not in refusals and path not in ("/v1/status", JOIN_PATH) and not (problem and problem.get("field") == "path"):
                     answer = response.headers.get(SESSION_HEADER, "")
                     self._session.advance(sent, answer)
                     if answer and tokens is not None:
@@ -186,14 +213,6 @@ def join_list(items: Iterable[str]) -> str:
 
 def present(fields: Mapping[str, Any]) -> dict[str, Any]:
     return {name: value for name, value in fields.items() if value not in (None, "") and value is not False}
-
-
-def target_of(url: str, fields: Mapping[str, Any]) -> tuple[str, dict[str, Any]]:
-    """Returns a request's URL and its extensions. A list of ids can be longer than httpx allows a URL to be, and then goes beside it."""
-    query = str(httpx.QueryParams(fields)).replace("%3A", ":").replace("%2C", ",")
-    if len(url) + len(query) < URL_MAX:
-        return url + (query and "?" + query), {}
-    return url, {"target": httpx.URL(url).raw_path + b"?" + query.encode()}
 
 
 def read_problem(response: httpx.Response) -> Problem:
