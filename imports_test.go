@@ -24,7 +24,7 @@ var layers = [][]string{
 	{"internal/booking"},
 	{"internal/bayou"},
 	{"internal/state", "internal/disk", "client"},
-	{"internal/release", "internal/knownbug"},
+	{"internal/release", "internal/fold", "internal/knownbug"},
 }
 
 var effects = []string{"os", "net", "net/http", "crypto/rand", "math/rand"}
