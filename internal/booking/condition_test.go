@@ -102,6 +102,28 @@ func TestListsAreChargedByTheItem(t *testing.T) {
 	}
 }
 
+// If this fails after an upgrade of CEL, results would change. Mend the costs, not the figures.
+func TestTheCostsOfConditionsNeverChange(t *testing.T) {
+	long := strings.Repeat("ab", NameMax/2)
+	c := candidate{Resource: &state.Resource{ID: long, Kind: "tender", Tags: slices.Repeat([]string{long}, TagsMax), InService: true}}
+	for source, want := range map[string]int{
+		`in_service && lat < 44.5 || kind == "dozer"`:                       3,
+		`"foam" in tags || id in ["T-15", "T-16"]`:                          34,
+		`id.contains(id + "x") || id.startsWith(kind) || id.endsWith(kind)`: 187,
+		`id.matches("^(ab|c)+$") && id < kind`:                              182,
+		`tags.all(a, tags.exists(b, a != b) || size(a) > 3)`:                19714,
+		`tags.exists_one(t, (t + t).contains(id))`:                          11491,
+		`size(tags.filter(t, bytes(t) == bytes(id)) + tags) > 0`:            2326,
+		`(lat > 0 ? [id] : tags)[0] == string(int(distance_km))`:            7,
+	} {
+		cond := conditionFor(source)
+		must(t, cond.err)
+		if _, got := cond.admits(&c); got != want {
+			t.Errorf("%s costs %d, not %d", source, got, want)
+		}
+	}
+}
+
 func FuzzCondition(f *testing.F) {
 	f.Add(`tags.exists(t, t.matches("^ty")) && distance_km < 5`)
 	f.Add(`tags[int(lat)] == string(bytes(id))`)
