@@ -115,7 +115,7 @@ type Claim struct {
 	State State     `json:"state" enum:"tentative,committed"`
 	Made  uint64    `json:"made,omitzero" doc:"The commit that made the booking; absent while that write is tentative."`
 
-	Covered  bool   `json:"covered,omitzero" doc:"As in the booking. This and the rest are only in a timeline."`
+	Covered  bool   `json:"covered,omitzero" doc:"As in the booking. This and the rest are only in a timeline and an outage."`
 	Crew     string `json:"crew,omitzero"`
 	Incident string `json:"incident,omitzero"`
 	By       string `json:"by,omitzero"`

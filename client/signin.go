@@ -9,7 +9,7 @@ import (
 type SignInCode struct {
 	Code     string   `json:"code" doc:"Eight letters and digits, with a dash in the middle."`
 	ExpiresS float64  `json:"expires_s" doc:"How long it lasts."`
-	Link     string   `json:"link" doc:"Opens the page and signs in. It has the address at which the code was asked for."`
+	Link     string   `json:"link" doc:"Opens the page and signs in. It has the address given as page, or else the one at which the replica was asked."`
 	QR       []string `json:"qr" doc:"The link as a QR code without its margin: a string for each row, with 1 for a dark square."`
 }
 
@@ -26,5 +26,9 @@ type SignedIn struct {
 // NewSignInCode returns a code by which another device gets this client's own token. It withdraws
 // that token's earlier code.
 func (c *Client) NewSignInCode(ctx context.Context) (SignInCode, error) {
-	return call[SignInCode](ctx, c, newRequest(http.MethodPost, "/v1/sign-in-codes", nil))
+	r := newRequest(http.MethodPost, "/v1/sign-in-codes", nil)
+	if len(c.urls) == 1 {
+		r.query.Set("page", c.urls[0]) // which a replica behind a proxy doesn't know
+	}
+	return call[SignInCode](ctx, c, r)
 }

@@ -33,8 +33,11 @@ func (o Origins) Validate() error {
 
 // fromOtherSite reports whether a browser has sent the request for a page that is neither the replica's own
 // nor of an allowed origin. CORS keeps such a page from reading the answer, but not from asking.
+//
+// On plain HTTP a browser names only the origin, which can't be compared with a Host that a proxy has replaced.
+// The replica's own page therefore sends a header that no other site's can send without being allowed to.
 func (c *call) fromOtherSite() bool {
-	return new(http.CrossOriginProtection).Check(c.r) != nil && c.w.Header().Get("Access-Control-Allow-Origin") == ""
+	return c.r.Header.Get("Emberline-Page") == "" && new(http.CrossOriginProtection).Check(c.r) != nil && c.w.Header().Get("Access-Control-Allow-Origin") == ""
 }
 
 // allow adds the CORS headers. It never allows credentials: the API has no cookies, and a page

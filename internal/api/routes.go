@@ -63,6 +63,10 @@ func (s *Server) routes() []route {
 		name: "get-timeline", summary: "The calendars of up to 50 resources, at one moment",
 		params: reading(resourcesParam, fromParam, toParam), answer: client.Timeline{},
 	}, {
+		method: http.MethodGet, path: "/v1/outages", rights: trust.Crew, serve: s.reads.listOutages,
+		name: "list-outages", summary: "The booked slots whose resource is out of service within a window, acknowledged or not",
+		params: reading(fromParam, toParam, afterParam, limitParam), answer: client.OutagesPage{},
+	}, {
 		method: http.MethodGet, path: "/v1/availability", rights: trust.Crew, serve: s.reads.listFree,
 		name: "list-available", summary: "Free resources of a kind, nearest first",
 		params: reading(kindParam, latParam, lonParam, withinParam, startParam, endParam, tagsParam, afterRankParam, limitParam),

@@ -8,11 +8,13 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/boombuler/barcode/qr"
+	"github.com/danielgtaylor/huma/v2"
 
 	"emberline/client"
 	"emberline/internal/trust"
@@ -41,7 +43,7 @@ func (si *signIns) routes() []route {
 	return []route{{
 		method: http.MethodPost, path: "/v1/sign-in-codes", rights: trust.Crew, sessionless: true, serve: si.makeCode,
 		name: "make-sign-in-code", summary: "A short code by which another device gets the caller's own token, once",
-		answer: client.SignInCode{}, problems: []int{http.StatusTooManyRequests},
+		params: []param{pageParam}, answer: client.SignInCode{}, problems: []int{http.StatusTooManyRequests},
 	}, {
 		method: http.MethodPost, path: "/v1/sign-in", sessionless: true, serve: si.signIn,
 		name: "sign-in", summary: "Use up a code of this replica's, and get its token",
@@ -50,17 +52,36 @@ func (si *signIns) routes() []route {
 	}}
 }
 
+var pageParam = param{name: "page", schema: huma.Schema{Type: huma.TypeString, Pattern: `^(https?://[!"$->@-~]{1,500})?$`},
+	doc: "behind a proxy, give the address of the page, as in https://example.org/fleet/"}
+
+var pageForm = regexp.MustCompile(pageParam.schema.Pattern)
+
+// pageAddress has no final slash. Only the caller knows it behind a proxy, which may change the scheme, the host and the path.
+func (c *call) pageAddress() (string, error) {
+	page := c.query.text(pageParam)
+	switch {
+	case !pageForm.MatchString(page):
+		return "", invalid(pageParam.name, quote(page)+" is not the address of a page", pageParam.doc)
+	case page != "":
+		return strings.TrimSuffix(page, "/"), nil
+	case c.r.TLS != nil:
+		return "https://" + c.r.Host, nil
+	}
+	return "http://" + c.r.Host, nil
+}
+
 func (si *signIns) makeCode(c *call) (any, error) {
+	page, err := c.pageAddress()
+	if err != nil {
+		return nil, err
+	}
 	code, err := si.codes.issue(c.bearer, time.Now())
 	if err != nil {
 		return nil, err
 	}
-	scheme := "http"
-	if c.r.TLS != nil {
-		scheme = "https"
-	}
 	// A browser sends the fragment to no server, so the code appears in no log.
-	answer := &client.SignInCode{Code: code, ExpiresS: codeLife.Seconds(), Link: scheme + "://" + c.r.Host + "/#code=" + code}
+	answer := &client.SignInCode{Code: code, ExpiresS: codeLife.Seconds(), Link: page + "/#code=" + code}
 	if answer.QR, err = squaresOf(answer.Link); err != nil {
 		return nil, invalid("Host", "is too long for a QR code", "use the replica's own address")
 	}

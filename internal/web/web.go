@@ -38,23 +38,23 @@ func Serve(w http.ResponseWriter, r *http.Request) {
 		header.Set("Content-Type", "text/javascript; charset=utf-8") // Windows' registry may say otherwise
 	}
 	if name == workerFile {
-		header.Set("Service-Worker-Allowed", "/")
+		header.Set("Service-Worker-Allowed", "../")
 		io.WriteString(w, worker())
 		return
 	}
 	http.ServeFileFS(w, r, files, name)
 }
 
-// worker is the service worker, headed by the files that it is to keep and their hash. A browser
-// replaces a worker whose text has changed, and so it fetches the page of a new release.
+// worker is the service worker, headed by the files that it is to keep, relative to itself, and their hash.
+// A browser replaces a worker whose text has changed, and so it fetches the page of a new release.
 var worker = sync.OnceValue(func() string {
-	paths, hash := []string{`"/"`}, sha256.New()
+	paths, hash := []string{`"../"`}, sha256.New()
 	entries, _ := files.ReadDir("page") // embedded files can't fail to be read
 	for _, entry := range entries {
 		content, _ := files.ReadFile("page/" + entry.Name())
 		hash.Write(content)
 		if name := "/page/" + entry.Name(); name != "/page/index.html" && name != workerFile {
-			paths = append(paths, strconv.Quote(name))
+			paths = append(paths, strconv.Quote(entry.Name()))
 		}
 	}
 	script, _ := files.ReadFile(workerFile[1:])

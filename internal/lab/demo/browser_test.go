@@ -23,6 +23,9 @@ var (
 
 const axeFile = "../../../run/page-tools/node_modules/axe-core/axe.min.js" // .ci/client-tools installs it
 
+// campHost leads to loopback, but the browser treats it as it does a camp's address on plain HTTP.
+const campHost = "camp.test"
+
 type screen struct {
 	name          string
 	width, height int
@@ -41,7 +44,8 @@ func startBrowser(t *testing.T) *rod.Browser {
 		t.Skip("the page is tested in Chromium, and there is none on PATH")
 	}
 	l := launcher.New().Bin(binary).Leakless(false).NoSandbox(os.Geteuid() == 0).Env(append(os.Environ(), "TZ=UTC")...).
-		Set("disable-gpu").Set("disable-quic").Set("disable-component-update").Set("hide-scrollbars").Set("lang", "en-US")
+		Set("disable-gpu").Set("disable-quic").Set("disable-component-update").Set("hide-scrollbars").Set("lang", "en-US").
+		Set("no-proxy-server").Set("host-resolver-rules", "MAP "+campHost+" 127.0.0.1")
 	browser := rod.New().ControlURL(must(l.Launch())).NoDefaultDevice().MustConnect()
 	t.Cleanup(func() {
 		if browser.Close() != nil {
@@ -170,6 +174,13 @@ func (b tab) pickWindow(within string, start, end time.Time) {
 	const layout = "2006-01-02T15:04"
 	b.pick(within+" [name=start]", start.Format(layout))
 	b.pick(within+" [name=end]", end.Format(layout))
+}
+
+func (b tab) expectValue(selector, want string) {
+	b.t.Helper()
+	if got := b.sees(selector, "").MustProperty("value").Str(); got != want {
+		b.t.Errorf("%s has %q, want %q", selector, got, want)
+	}
 }
 
 func (b tab) tick(selector string) {

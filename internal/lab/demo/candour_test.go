@@ -307,6 +307,8 @@ func TestDispatcherIsToldOfWhatWentThroughAfterAll(t *testing.T) {
 		dispatch.enter("dialog [name="+name+"]", text)
 	}
 	dispatch.press("Set the hold")
+	dispatch.sees("dialog .problem", "The hold “pole” for camp-2 has H-1")
+	dispatch.press("Go back")
 	dispatch.sees("#answers", "That did not work: holding")
 	dispatch.press("OK")
 

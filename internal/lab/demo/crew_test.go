@@ -111,7 +111,7 @@ func TestSubstituteIsAtLeastAsCapable(t *testing.T) {
 	crew.sees(".tags label:has(:checked)", "^type2 or better$")
 	crew.inspect("form")
 	crew.send()
-	crew.sees("#answers", `You asked for H-20\. It was booked first by another crew\. You got H-10 \(11 km from H-20\)\.`)
+	crew.sees("#answers", `You asked for H-20\. It was already booked\. You got H-10 \(11 km from H-20\)\.`)
 	crew.inspect("fallback")
 	crew.press("OK")
 

@@ -92,9 +92,7 @@ func TestKeptBrowserOpensWhole(t *testing.T) {
 	r, b := openKept(t, "browser-172bb3d7", dispatcher)
 	b.sees("#answers", "That did not work: booking AT-101")
 	b.press("OK")
-	if got := b.sees("#board-form [name=incident]", "").MustProperty("value").Str(); got != "Cedar Ridge" {
-		t.Errorf("the board's incident is %q", got)
-	}
+	b.expectValue("#board-form [name=incident]", "Cedar Ridge")
 	b.awaitEmptyOutbox() // it had an amend, a cancel and a book to send, and a tentative book to follow
 	r.expectUnits(dispatcher, "T-22", "T-31", "T-41")
 

@@ -98,7 +98,8 @@ func TestClashInBrowser(t *testing.T) {
 
 	// Nothing is left within 20 km of T-14, and a crew's name is not markup.
 	rivals.book("T-14", "<img src=x>")
-	rivals.sees("#answers", "That did not work: booking T-14.*booked first by another crew")
+	rivals.press("Book another as well")
+	rivals.sees("#answers", "That did not work: booking T-14.*already booked")
 	rivals.press("OK")
 	rivals.enter("#needs [name=resource]", "T-32")
 	rivals.send()

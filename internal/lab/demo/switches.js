@@ -1,6 +1,6 @@
 // The demo's switches. Only `emberline demo` serves this file.
-import { get, post } from '/page/api.js';
-import { $, button, every, fill, h, report } from '/page/dom.js';
+import { get, post } from '../page/api.js';
+import { $, button, every, fill, h, report } from '../page/dom.js';
 
 const REFRESH_MS = 2000;
 

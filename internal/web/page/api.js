@@ -1,9 +1,10 @@
 // The replica's HTTP API, with the bearer token and the session kept in the browser.
-import { settings, token } from './user.js';
+import { HOME, settings, token } from './user.js';
 
 const ANSWER_MS = 10_000;
 const EVENTS_SILENCE_MS = 30_000;
 const PAGE_MAX = 10_000;
+const LIST_BYTES_MAX = 6000; // nginx takes no longer line than 8 KiB
 const SESSIONLESS = ['/v1/status', '/v1/replicas'];
 
 // A Problem is a refusal by the replica. Its status is 0 if there was no answer.
@@ -38,16 +39,18 @@ function noteBehind(missing, stale) {
   dispatchEvent(new Event('behind'));
 }
 
+const proxyProblem = ({ status }) => (status < 500 ? { detail: `A proxy before Emberline has answered ${status}` } : {});
+
 async function send(path, params, options) {
   const query = new URLSearchParams(Object.entries({ ...params, stale: settings.get('staleOK') && 'ok' }).filter(([, value]) => value || value === 0));
   const sent = tokens();
   const headers = { Authorization: `Bearer ${token}`, 'Emberline-Session': sent.join(','), ...options?.headers };
-  const response = await fetch(`${path}?${query}`, { signal: AbortSignal.timeout(ANSWER_MS), ...options, headers }).catch(() => {
+  const response = await fetch(`${HOME}${path.slice(1)}?${query}`, { signal: AbortSignal.timeout(ANSWER_MS), ...options, headers }).catch(() => {
     throw new Problem(0);
   });
   // The answer's token covers those that were sent, but not those of overlapping requests.
   const session = response.headers.get('Emberline-Session');
-  const problem = !response.ok && new Problem(response.status, await response.json().catch(() => ({})));
+  const problem = !response.ok && new Problem(response.status, await response.json().catch(() => proxyProblem(response)));
   const showsNothing = !options?.method && (SESSIONLESS.includes(path) || response.status === 503);
   if (session && !showsNothing) advance(sent, session);
   // Only a read of the tentative view needs the whole session, and so shows whether the replica has it.
@@ -70,6 +73,29 @@ async function request(path, params, options) {
 
 export const get = (path, params = {}) => request(path, params);
 export const post = (path, body, params = {}, headers = {}) => request(path, params, { method: 'POST', body: JSON.stringify(body), headers });
+
+// listsOf spells items as the lists of as many requests as they take. An item may have a comma.
+export function listsOf(items) {
+  const lists = [];
+  let room = 0;
+  for (const item of items.map((each) => each.replace(/[\\,]/g, '\\$&'))) {
+    const size = new URLSearchParams({ '': `${item},` }).toString().length;
+    if ((room -= size) < 0) {
+      lists.push({ text: item, count: 1 });
+      room = LIST_BYTES_MAX - size;
+    } else {
+      lists.at(-1).text += `,${item}`;
+      lists.at(-1).count++;
+    }
+  }
+  return lists;
+}
+
+// timeline returns the rows of up to 50 units.
+export async function timeline(ids, params) {
+  const parts = await Promise.all(listsOf(ids).map(({ text }) => get('/v1/timeline', { ...params, resources: text })));
+  return parts.flatMap((part) => part.rows);
+}
 
 // getAll reads a list to its end.
 export async function getAll(path, field, params) {

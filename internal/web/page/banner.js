@@ -1,6 +1,8 @@
 // The banner: the state of the link, in no stronger words than the status supports.
 import { $, say } from './dom.js';
-import { count, duration, list, moment } from './words.js';
+import { cutOffSince, darkSites } from './reach.js';
+import { user } from './user.js';
+import { count, duration, list } from './words.js';
 
 // A live link is always a little behind. Catching up begins with this much left, or with the end
 // of an outage, and ends with little left.
@@ -12,7 +14,9 @@ export let status = null;
 
 let wasCutOff = false;
 let mostLeft = 0; // since catching up began; 0 if it has ended
+let answering = true;
 
+export const isAnswering = () => answering;
 export const isCatchingUp = () => mostLeft > 0;
 
 function waiting({ progress: { to_send: writes }, uncopied }) {
@@ -23,7 +27,7 @@ function waiting({ progress: { to_send: writes }, uncopied }) {
 }
 
 const cutOff = () => ({
-  state: `Cut off since ${moment(Date.now() - status.out_of_touch_s * 1000)}.`,
+  state: `Cut off since ${cutOffSince(status)}.`,
   detail: `${waiting(status)} You can still book; it stays tentative until the link is back.`,
 });
 
@@ -51,11 +55,14 @@ function describe() {
   if (status.out_of_touch_s) return cutOff();
   if (status.stalled) return { state: 'Nothing is becoming final.', detail: `The reason: ${status.stalled}. ${waiting(status)}` };
   const writes = status.progress.to_send;
-  return { state: 'Connected.', calm: true, detail: writes ? `${count(writes, 'write')} not final yet.` : 'Nothing is waiting to be sent.' };
+  const dark = user.dispatches && darkSites(status);
+  const detail = writes ? `${count(writes, 'write')} not final yet.` : 'Nothing is waiting to be sent.';
+  return { state: 'Connected.', calm: !dark, detail: dark ? `${detail} ${dark}.` : detail };
 }
 
 // drawBanner takes null if the replica did not answer.
 export function drawBanner(answer) {
+  answering = Boolean(answer);
   if (answer) track(status = answer);
   const { state, detail, calm, progress } = answer ? describe() : {
     state: 'Emberline is not answering.',

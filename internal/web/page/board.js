@@ -1,19 +1,20 @@
 // The board: units against time. Only the rows on show are ever fetched.
-import { get, getAll } from './api.js';
+import { getAll, timeline } from './api.js';
 import { LOOKS, lookOf } from './badge.js';
 import { $, busy, button, excuse, fill, h, latest, say } from './dom.js';
 import { fleet, matching, offset, placeNamed } from './fleet.js';
-import { editHold } from './holds.js';
-import { meet, spelt } from './names.js';
+import { editHold, standingOf } from './holds.js';
+import { meet, namesLike } from './names.js';
 import { showBooking, showServiceWindow, showUnit } from './unit.js';
 import { settings } from './user.js';
-import { HOUR_MS, clock, crewOf, day, distance, dotted, nextShift, span, toInput } from './words.js';
+import { HOUR_MS, atHour, clock, crewOf, day, daysLater, distance, dotted, fold, nextShift, overlap, span, toInput } from './words.js';
 
 const ROWS = 25;
 const TICKS_IN_A_DAY = 8;
 const DAWN_HOUR = 6;
 const TYPING_MS = 200;
 const REMEMBERED = ['incident', 'crew', 'kind', 'place', 'km', 'days'];
+const DAY_KEY = `${settings.prefix}day`;
 
 const form = $('#board-form');
 const fields = form.elements;
@@ -27,9 +28,10 @@ async function chosen(window) {
     units = units.map((unit) => ({ ...unit, km: offset(centre, unit).km }))
       .filter((unit) => unit.km <= (fields.km.value || Infinity)).sort((a, b) => a.km - b.km);
   }
-  const labels = { incident: spelt('incident', fields.incident.value), crew: spelt('crew', fields.crew.value) };
-  if (!labels.incident && !labels.crew) return { units, labels };
-  const bookings = await getAll('/v1/bookings', 'bookings', { ...labels, ...window });
+  const labels = { incident: await namesLike('incident', fields.incident.value, window), crew: await namesLike('crew', fields.crew.value, window) };
+  if (!labels.incident[0] && !labels.crew[0]) return { units, labels };
+  const lists = labels.incident.flatMap((incident) => labels.crew.map((crew) => getAll('/v1/bookings', 'bookings', { incident, crew, ...window })));
+  const bookings = (await Promise.all(lists)).flat();
   const booked = new Set(bookings.flatMap((booking) => booking.slots.map((slot) => slot.resource)));
   return { units: units.filter((unit) => booked.has(unit.id)), labels };
 }
@@ -39,14 +41,13 @@ async function load() {
   if (!fleet.size) throw new Error('This page has no list of units yet.');
   const days = Number(fields.days.value);
   const from = new Date(`${fields.day.value}T00:00`);
-  const to = new Date(from);
-  to.setDate(from.getDate() + days);
+  const to = new Date(atHour(from, 24 * days));
   const window = { from: from.toISOString(), to: to.toISOString(), view: fields.view.value };
   const { units, labels } = await chosen(window);
   if (first >= units.length) first = 0;
   const some = units.slice(first, first + ROWS);
-  if (!some.length) throw new Error('No unit matches. An incident or a crew must be spelt as in its bookings.');
-  const { rows } = await get('/v1/timeline', { resources: some.map((unit) => unit.id).join(), ...window });
+  if (!some.length) throw new Error('No unit matches.');
+  const rows = await timeline(some.map((unit) => unit.id), window);
   const holds = rows.some((row) => row.holds) ? await getAll('/v1/holds', 'holds', { view: window.view }) : [];
   const km = Object.fromEntries(some.map((unit) => [unit.id, unit.km]));
   return { rows, holds, km, labels, view: window.view, from: Number(from), to: Number(to), days, first, total: units.length };
@@ -55,7 +56,7 @@ async function load() {
 // A shift on the board's day, for the forms that it opens.
 function shiftOn(from) {
   const { start, end } = nextShift();
-  const later = start < from ? new Date(from).setHours(8) - start : 0;
+  const later = start < from ? atHour(from, 8) - start : 0;
   return { start: start + later, end: end + later };
 }
 
@@ -63,43 +64,41 @@ let scrolledFor = null;
 
 // A phone shows a few hours at a time. It starts at the present, or else at dawn.
 function scrollToDaytime(from, to) {
-  const time = from < Date.now() && Date.now() < to ? Date.now() - HOUR_MS : from + DAWN_HOUR * HOUR_MS;
+  const time = from < Date.now() && Date.now() < to ? Date.now() - HOUR_MS : atHour(from, DAWN_HOUR);
   $('#rows').scrollLeft = $('#rows .track').offsetWidth * (time - from) / (to - from);
 }
 
 function draw(answer) {
   const { rows, holds, km, labels, view, from, to, days, total } = answer;
-  const ticks = days === 1 ? TICKS_IN_A_DAY : days;
+  const ticks = days === 1 ? Array.from({ length: TICKS_IN_A_DAY }, (_, i) => atHour(from, i * 24 / TICKS_IN_A_DAY)) : Array.from({ length: days }, (_, i) => daysLater(from, i));
   const percent = (time) => 100 * (Math.min(Math.max(time, from), to) - from) / (to - from);
   const placed = ({ start, end }) => ({ left: `${percent(Date.parse(start))}%`, width: `${percent(Date.parse(end)) - percent(Date.parse(start))}%` });
-  const lane = (name, ...marks) => h('div', { class: 'lane' }, name, h('div', { class: 'track', style: { '--ticks': ticks } }, marks));
-  const tick = (_, i) => {
-    const time = from + i * (to - from) / ticks;
-    const midday = time + (to - from) / ticks / 2; // safe from a change of the clocks
-    return h('span', { style: { left: `${percent(time)}%` } }, days === 1 ? clock(time) : day(midday));
-  };
-  const bar = (unit, claim) => {
+  const lane = (name, ...marks) => h('div', { class: 'lane' }, name, h('div', { class: 'track' }, marks));
+  const tick = (time) => h('span', { style: { left: `${percent(time)}%` } }, days === 1 ? clock(time) : day(time));
+  const hours = (claim) => (day(claim.start) === day(Date.parse(claim.end) - 1) ? `${clock(claim.start)}–${clock(claim.end)}` : span(claim));
+  const bar = (unit, claim, broken) => {
     const look = lookOf(claim);
-    const other = Object.entries(labels).some(([field, name]) => name && claim[field] !== name);
-    const words = `${crewOf(claim)}, ${dotted(claim.incident, unit.id)}, ${look}, ${span(claim)}`;
-    return button([h('b', {}, `${LOOKS[look].sign} ${crewOf(claim)}`), h('span', {}, dotted(`${clock(claim.start)}–${clock(claim.end)}`, claim.incident))],
+    const other = Object.entries(labels).some(([field, names]) => names[0] && !names.map(fold).includes(fold(claim[field])));
+    const words = `${crewOf(claim)}, ${dotted(claim.incident, unit.id)}, ${look}, ${span(claim)}${broken ? ', out of service' : ''}`;
+    return button([h('b', {}, `${broken ? '!' : LOOKS[look].sign} ${crewOf(claim)}`), h('span', {}, dotted(broken && 'Out of service', hours(claim), claim.incident))],
       busy(() => showBooking(unit, claim, view)),
-      { class: `bar ${look} ${other ? 'other' : ''}`, style: placed(claim), title: words, 'data-key': `${unit.id} ${claim.start}` });
+      { class: `bar ${broken ? 'broken' : look} ${other ? 'other' : ''}`, style: placed(claim), title: words, 'data-key': `${unit.id} ${claim.start}` });
   };
   const outage = (unit, window) => button(`Out of service${window.note ? `: ${window.note}` : ''}`, () => showServiceWindow(unit, window),
     { class: 'strip outage', style: placed(window), 'data-key': `${unit.id} ${window.id}` });
-  const held = (hold) => h('span', { class: 'strip hold', style: placed(hold) }, `Hold for ${hold.site}${hold.in_force ? '' : ', dormant'}`);
+  const held = (hold) => h('span', { class: 'strip hold', style: placed(hold) }, `Hold for ${hold.site}${standingOf(hold) === 'In force' ? '' : `, ${standingOf(hold).toLowerCase()}`}`);
   const unitLane = ({ resource: unit, bookings, service_windows: outages = [], holds: ids = [], more }) => [
     lane(button([h('b', {}, unit.id), h('span', {}, dotted(km[unit.id] !== undefined && distance(km[unit.id]), unit.kind))],
       () => showUnit(unit, shiftOn(from)), { 'data-key': unit.id }),
     !unit.in_service && h('span', { class: 'problem' }, 'Out of service'),
-    bookings.map((claim) => bar(unit, claim)),
+    bookings.map((claim) => bar(unit, claim, !unit.in_service || outages.some((window) => overlap(window, claim)))),
     more && h('span', { class: 'cut-short' }, 'More: show fewer days')),
     [outages.map((window) => outage(unit, window)), holds.filter((hold) => ids.includes(hold.id)).map(held)]
       .filter((strips) => strips.length).map((strips) => h('div', { class: 'under' }, lane(h('span', {}), strips))),
   ];
   meet(rows.flatMap((row) => row.bookings));
-  fill($('#rows'), JSON.stringify(answer), lane(h('span', {}, day(from)), Array.from({ length: ticks }, tick)), rows.map(unitLane));
+  fill($('#rows'), JSON.stringify(answer), lane(h('span', {}, day(from)), ticks.map(tick)), rows.map(unitLane));
+  $('#rows').style.setProperty('--grid', ticks.map((time) => `linear-gradient(var(--grid-line) 0 0) ${percent(time)}% 0 / 1px no-repeat`).join());
   if (scrolledFor !== from) scrollToDaytime(scrolledFor = from, to);
   say($('#row-count'), `${answer.first + 1}–${answer.first + rows.length} of ${total.toLocaleString()}`);
   $('#paging').hidden = false;
@@ -120,7 +119,8 @@ function turnTo(row) {
 
 let typing;
 
-fields.day.value = toInput(nextShift().start).slice(0, 10);
+// The day outlasts a reload, but not the tab, or tomorrow's board would open on yesterday.
+fields.day.value = sessionStorage.getItem(DAY_KEY) ?? toInput(nextShift().start).slice(0, 10);
 for (const [name, value] of Object.entries(settings.get('board', {}))) {
   if (name === 'kind' && value) fields.kind.append(h('option', { value }, value)); // until the fleet's kinds are known
   fields[name].value = value;
@@ -128,6 +128,7 @@ for (const [name, value] of Object.entries(settings.get('board', {}))) {
 $('#board-filters').open = matchMedia('(min-width: 50rem)').matches;
 form.oninput = ({ target }) => {
   settings.set('board', Object.fromEntries(REMEMBERED.map((name) => [name, fields[name].value])));
+  if (target === fields.day && target.value) sessionStorage.setItem(DAY_KEY, target.value);
   clearTimeout(typing);
   typing = setTimeout(() => turnTo(0), target.type === 'select-one' ? 0 : TYPING_MS);
 };

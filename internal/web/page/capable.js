@@ -1,30 +1,48 @@
 // What makes one unit at least as capable as another: it has all the other's tags, but for its
 // type. As in the Incident Command System, type1 is the most capable, and may stand in for type2.
+import { get, listsOf } from './api.js';
 import { fleet, offset } from './fleet.js';
-import { distance, list } from './words.js';
+import { distance, fold, list } from './words.js';
 
-const typeOf = (tag) => Number(tag.match(/^type([1-9])$/)?.[1]);
+const CANDIDATES = 500; // in one request
 
-// asGoodAs lists the tags that satisfy a wish for this one.
-const asGoodAs = (tag) => (typeOf(tag) ? Array.from({ length: typeOf(tag) }, (_, i) => `type${i + 1}`) : [tag]);
+const typeOf = (tag) => Number(fold(tag).match(/^type([1-9])$/)?.[1]);
+
+const satisfies = (tag, wish) => fold(tag) === fold(wish) || typeOf(tag) <= typeOf(wish);
 
 export const tagWords = (tag) => (typeOf(tag) > 1 ? `${tag} or better` : tag);
 
-export const lacks = (unit, wanted) => wanted.filter((tag) => !asGoodAs(tag).some((good) => unit.tags?.includes(good)));
+export const lacks = (unit, wanted) => wanted.filter((wish) => !unit.tags?.some((tag) => satisfies(tag, wish)));
+
+export const knownTags = () => [...new Set([...fleet.values()].flatMap((unit) => unit.tags ?? []))];
 
 // demanding returns the fields with which a search finds only units that lack nothing.
+// A condition sees tags as they are spelt, so it names each spelling.
 export function demanding(wanted) {
-  const anyOf = (tag) => `(${asGoodAs(tag).map((good) => `"${good}" in tags`).join(' || ')})`;
+  const spellings = (wish) => new Set([...Array.from({ length: typeOf(wish) }, (_, i) => `type${i + 1}`), ...knownTags().filter((tag) => satisfies(tag, wish))]);
+  const anyOf = (wish) => `(${[...spellings(wish)].map((good) => `${JSON.stringify(good)} in tags`).join(' || ')})`;
   return {
     tags: wanted.filter((tag) => !(typeOf(tag) > 1)),
     where: wanted.filter((tag) => typeOf(tag) > 1).map(anyOf).join(' && ') || undefined,
   };
 }
 
+// freeUnits returns up to so many of the nearest free units that lack nothing. A query can't leave out lesser types.
+export async function freeUnits(params, wanted, most) {
+  const [free, tags] = [[], listsOf(demanding(wanted).tags)[0]?.text];
+  let after;
+  do {
+    const page = await get('/v1/availability', { ...params, tags, after, limit: after ? CANDIDATES : Math.max(most, 20) });
+    free.push(...page.resources.filter((unit) => !lacks(unit, wanted).length));
+    after = page.next;
+  } while (after && free.length < most);
+  return free.slice(0, most);
+}
+
 // compared says how far a substitute is from the unit that it replaces, and what it lacks.
 export function compared(id, toID) {
   const [unit, to] = [fleet.get(id), fleet.get(toID)];
   if (!unit || !to || unit === to) return id;
-  const missing = unit.kind === to.kind ? lacks(unit, to.tags ?? []) : [to.kind];
+  const missing = fold(unit.kind) === fold(to.kind) ? lacks(unit, to.tags ?? []) : [to.kind];
   return `${id} (${distance(offset(to, unit).km)} from ${toID}${missing.length ? `, but NOT ${list(missing)}` : ''})`;
 }

@@ -1,16 +1,16 @@
 // Diverting: who would lose what, shown before anything is done.
-import { find, get, getAll } from './api.js';
+import { find, get, getAll, timeline } from './api.js';
 import { badge } from './badge.js';
 import { status } from './banner.js';
 import { ask } from './dialog.js';
 import { h } from './dom.js';
+import { unreached } from './reach.js';
 import { crewOf, dotted, list, overlap, slotWords } from './words.js';
 
 const LOSERS_MAX = 16;
 
 async function bookingsInTheWay(needs) {
-  const timelines = await Promise.all(needs.map(({ resource, start, end }) => get('/v1/timeline', { resources: resource, from: start, to: end })));
-  const rows = timelines.flatMap((timeline) => timeline.rows);
+  const rows = (await Promise.all(needs.map(({ resource, start, end }) => timeline([resource], { from: start, to: end })))).flat();
   const broken = rows.find((row) => !row.resource.in_service || row.service_windows);
   if (broken) throw new Error(`${broken.resource.id} is out of service then, and diverting does not change that.`);
   return [...new Set(rows.flatMap((row) => row.bookings.map((claim) => claim.id)))];
@@ -40,7 +40,9 @@ export async function agreeOnLosers(needs) {
   const bookings = (await Promise.all(ids.map((id) => find('bookings', id)))).filter((booking) => booking?.status === 'active');
   const losers = [...bookings, ...holds].map((loser) => loser.id);
   if (!losers.length) return [];
+  const apart = unreached(await get('/v1/status'));
   const content = [h('ul', { class: 'cards' }, bookings.map(bookingLoser), holds.map(holdLoser)),
+    apart && h('p', { class: 'problem' }, `${apart}. A crew that is cut off will not hear of this, so tell it by radio.`),
     bookings.length > 0 && h('p', {}, 'Each crew is listed under “Not seen” until it has acknowledged this.')];
   return await ask('Who loses by this', content, 'Divert') ? losers : null;
 }

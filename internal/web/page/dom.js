@@ -41,7 +41,11 @@ export function go(view) {
   scrollTo(0, 0);
 }
 
-const drawn = new WeakMap();
+let drawn = new WeakMap();
+
+export function forgetDrawn() {
+  drawn = new WeakMap();
+}
 
 // fill replaces an element's children unless it already shows this version, so that
 // polling disturbs neither a click nor a screen reader. Focus stays with its data-key.

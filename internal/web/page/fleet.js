@@ -2,14 +2,18 @@
 import { getAll } from './api.js';
 import { $, fill, h } from './dom.js';
 import { cache } from './user.js';
+import { fold } from './words.js';
 
 const SUGGESTIONS_MAX = 20;
+const NAME_WORDS_MAX = 16;
 const KM_PER_DEGREE = 6371 * Math.PI / 180;
 
 export let fleet = new Map();
+let folded = new Map(); // each unit's name and kind
 
 function take(resources) {
   fleet = new Map(resources.map((r) => [r.id, r]));
+  folded = new Map(resources.map((r) => [r, { id: fold(r.id), kind: fold(r.kind) }]));
   offerKinds(document);
   dispatchEvent(new Event('fleet'));
 }
@@ -26,18 +30,18 @@ export async function loadFleet() {
 // offerKinds fills the selects that list kinds. Their data-kinds labels the empty choice.
 export function offerKinds(within) {
   const sizes = new Map();
-  for (const { kind } of fleet.values()) sizes.set(kind, (sizes.get(kind) ?? 0) + 1);
-  const kinds = [...sizes.keys()].sort((a, b) => sizes.get(b) - sizes.get(a));
+  for (const [unit, { kind }] of folded) sizes.set(kind, { spelt: sizes.get(kind)?.spelt ?? unit.kind, n: (sizes.get(kind)?.n ?? 0) + 1 });
+  const kinds = [...sizes.values()].sort((a, b) => b.n - a.n).map(({ spelt }) => spelt);
   for (const select of within.querySelectorAll('[data-kinds]')) {
     const { value, dataset } = select;
     fill(select, kinds.join(), dataset.kinds && h('option', { value: '' }, dataset.kinds),
-      kinds.map((kind) => h('option', { value: kind, selected: kind === value }, dataset.prefix, kind)));
+      kinds.map((kind) => h('option', { value: kind, selected: fold(kind) === fold(value) }, dataset.prefix, kind)));
   }
 }
 
 export function matching(text, kind) {
-  const part = text.trim().toLowerCase();
-  return [...fleet.values()].filter((r) => (!kind || r.kind === kind) && r.id.toLowerCase().includes(part));
+  const [part, sought] = [fold(text), fold(kind)];
+  return [...folded].filter(([, r]) => (!sought || r.kind === sought) && r.id.includes(part)).map(([unit]) => unit);
 }
 
 // suggest offers a few names for what is being typed: a list of thousands would be slow.
@@ -47,7 +51,27 @@ export function suggest({ target }) {
   fill($('#units'), some.map((r) => r.id).join(), some.map((r) => h('option', { value: r.id }, r.kind)));
 }
 
-export const lookUp = (text) => fleet.get(text.trim()) ?? matching(text).find((r) => r.id.length === text.trim().length);
+// lookUp takes another spelling only if it fits one unit alone.
+export function lookUp(text) {
+  const alike = matching(text).filter((r) => folded.get(r).id === fold(text));
+  return fleet.get(text) ?? fleet.get(text.trim()) ?? (alike.length === 1 ? alike[0] : undefined);
+}
+
+// namesIn splits a list that was typed with lines, commas or spaces between its names. A known name may have those too.
+export function namesIn(text, known) {
+  const whole = new Set(known.map(fold));
+  return text.split('\n').flatMap((line) => {
+    const [words, names] = [[...line.matchAll(/[^\s,]+/g)], []];
+    if (whole.has(fold(line))) return [line.trim()];
+    while (words.length) {
+      const upTo = (last) => line.slice(words[0].index, last.index + last[0].length);
+      const end = Math.max(0, words.slice(0, NAME_WORDS_MAX).findLastIndex((last) => whole.has(fold(upTo(last)))));
+      names.push(upTo(words[end]));
+      words.splice(0, end + 1);
+    }
+    return names;
+  });
+}
 
 // unitNamed forgives the case, but not a name that nobody has.
 export function unitNamed(text) {

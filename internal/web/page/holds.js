@@ -3,48 +3,59 @@ import { getAll } from './api.js';
 import { status } from './banner.js';
 import { ask, showForm } from './dialog.js';
 import { $, busy, button, excuse, field, fill, h, latest } from './dom.js';
-import { unitNamed } from './fleet.js';
-import { perform } from './notices.js';
+import { fleet, namesIn, unitNamed } from './fleet.js';
+import { attempt, perform } from './notices.js';
 import { meant, readWindow, windowFields } from './window.js';
-import { DAY_MS, count, dotted, nextShift, span } from './words.js';
+import { count, daysLater, dotted, isOver, list, overlap, span, thisMinute } from './words.js';
 
-const USUAL_LENGTH_MS = 3 * DAY_MS;
+const USUAL_DAYS = 3;
 const NAMED_MAX = 30;
 
 const knownSites = () => [...new Set([status?.site, ...(status?.sites ?? []).map((s) => s.site), ...(status?.links ?? []).map((l) => l.site)])].filter(Boolean);
 
+export const standingOf = (hold) => (isOver(hold) ? 'Over' : hold.in_force ? 'In force' : 'Dormant');
+
 // doubts lists what is easy to get wrong in a hold, and costly.
-async function doubts(hold) {
-  const replaced = (await getAll('/v1/holds', 'holds')).find((other) => other.id === hold.id);
+function doubts(hold, replaced) {
   const silent = status?.sites?.find((s) => s.site === hold.site)?.silent_s > 10;
   return [
     !knownSites().includes(hold.site) && `This machine has not heard of “${hold.site}”. A site that does not exist is always cut off, so these units would be lost to everybody.`,
-    replaced && `This replaces the hold “${hold.id}”. If ${replaced.site} is cut off, what it has booked inside the old one may no longer stand.`,
+    ...replaced.map(({ id, site }) => `This replaces the hold “${id}”. If ${site} is cut off, what it has booked inside the old one may no longer stand.`),
     silent && `${hold.site} is out of touch, so it can’t hear of this hold or rely on it until it is back.`,
   ].filter(Boolean);
 }
 
-async function put(fields) {
-  const resources = [...new Set(fields.resources.value.split(/[\s,]+/).filter(Boolean).map((name) => unitNamed(name).id))];
+const clashes = (hold, others) => others.filter((other) => other.id !== hold.id && other.site !== hold.site && overlap(other, hold))
+  .map((other) => ({ ...other, units: hold.resources.filter((unit) => other.resources.includes(unit)) })).filter(({ units }) => units.length)
+  .map((other) => `The hold “${other.id}” for ${other.site} has ${list(other.units)} for ${span(other)}.`);
+
+// put is given the name that the hold had, if it is not new. Under another name, the old one is ended once the new one stands.
+async function put(fields, formerID) {
+  const resources = [...new Set(namesIn(fields.resources.value, [...fleet.keys()]).map((name) => unitNamed(name).id))];
   if (!resources.length) throw new Error('Name at least one unit.');
   const hold = { id: fields.hold.value.trim(), site: fields.site.value.trim(), resources, ...readWindow(fields), when: fields.when.value };
+  const holds = await getAll('/v1/holds', 'holds');
   if (!await meant([hold])) return false;
-  const warnings = await doubts(hold);
+  const warnings = doubts(hold, holds.filter(({ id }) => id === hold.id || id === formerID));
   if (warnings.length && !await ask('Before you go on', warnings.map((text) => h('p', {}, text)), 'Set it all the same')) return false;
-  return perform({ put_hold: hold }, { about: `holding ${count(resources.length, 'unit')} for ${hold.site}` });
+  const result = await attempt({ put_hold: hold }, { about: `holding ${count(resources.length, 'unit')} for ${hold.site}` });
+  if (result?.outcome === 'rejected') throw new Error(clashes(hold, holds).join(' ') || `That did not work: ${result.reason}.`);
+  if (!formerID || formerID === hold.id) return true;
+  if (result?.outcome !== 'applied') throw new Error(`The new hold has no answer yet, so “${formerID}” has not been ended. End it once “${hold.id}” is listed.`);
+  return perform({ put_hold: { id: formerID, resources: [] } }, { about: `renaming the hold “${formerID}” to “${hold.id}”` });
 }
 
-export function editHold({ id, site, resources = [], when, start = nextShift().start, end = start + USUAL_LENGTH_MS }) {
+export function editHold({ id, site, resources = [], when, start = thisMinute(), end = daysLater(start, USUAL_DAYS) }) {
   showForm('Hold units for a camp', [
     h('div', { class: 'row' },
       field('Name of the hold', { name: 'hold', value: id, required: true, pattern: '[A-Za-z0-9._\\-]+', title: 'Letters, digits, dots and dashes' }),
       field('For the site', { name: 'site', value: site, required: true, list: 'sites', autocomplete: 'off' })),
     h('datalist', { id: 'sites' }, knownSites().map((value) => h('option', { value }))),
-    h('label', {}, 'Units', h('textarea', { name: 'resources', required: true, rows: 2 }, resources.join(' '))),
+    h('label', {}, 'Units', h('textarea', { name: 'resources', required: true, rows: 3 }, resources.join('\n'))),
     windowFields({ start, end }),
     h('label', {}, 'Other sites are kept out', h('select', { name: 'when' },
       h('option', { value: 'cut_off' }, 'only while that site is cut off'), h('option', { value: 'always', selected: when === 'always' }, 'all the time'))),
-  ], 'Set the hold', put);
+  ], 'Set the hold', (fields) => put(fields, id));
 }
 
 async function end({ id, site }) {
@@ -54,19 +65,19 @@ async function end({ id, site }) {
 }
 
 function card(hold) {
-  const { id, site, resources, in_force: inForce } = hold;
+  const { id, site, resources } = hold;
   const others = resources.length - NAMED_MAX;
   return h('li', { class: `card ${hold.state === 'committed' ? '' : 'tentative'}` },
     h('p', { class: 'row' }, h('strong', { class: 'unit' }, `${id}, for ${site}`),
-      h('span', { class: `badge ${inForce ? 'held' : ''}` }, inForce ? 'In force' : 'Dormant'),
+      h('span', { class: `badge ${standingOf(hold) === 'In force' ? 'held' : ''}` }, standingOf(hold)),
       hold.state !== 'committed' && h('span', { class: 'badge tentative' }, '? Not final: the site can’t rely on it yet')),
-    h('p', {}, resources.slice(0, NAMED_MAX).join(', '), others > 0 && ` and ${others} more`),
+    h('p', {}, resources.slice(0, NAMED_MAX).join(resources.some((name) => name.includes(',')) ? '; ' : ', '), others > 0 && ` and ${others} more`),
     h('p', { class: 'quiet' }, dotted(span(hold), hold.when === 'always' ? 'all the time' : 'while the site is cut off', `set by ${hold.by}`, hold.note)),
     h('div', { class: 'row' }, button('Change the hold', () => editHold(hold), { 'data-key': `${id} edit` }),
       button('End the hold', busy(() => end(hold)), { 'data-key': `${id} end` })));
 }
 
-const draw = (holds) => fill($('#hold-list'), JSON.stringify(holds),
+const draw = (holds) => fill($('#hold-list'), JSON.stringify([holds, holds.map(standingOf)]),
   holds.length ? h('ul', { class: 'cards' }, holds.map(card)) : h('p', { class: 'quiet' }, 'There are no holds.'));
 
 export const refreshHolds = latest(() => getAll('/v1/holds', 'holds'), draw, excuse($('#hold-list')));

@@ -1,10 +1,11 @@
 // What is free nearby, drawn by distance and bearing from a place. It needs no tiles.
-import { get } from './api.js';
+import { freeUnits, knownTags } from './capable.js';
 import { $, button, fill, h, latest, svg } from './dom.js';
-import { matching, offset, placeNamed } from './fleet.js';
+import { matching, namesIn, offset, placeNamed } from './fleet.js';
 import { book } from './form.js';
 import { settings } from './user.js';
-import { distance, fromInput, nextShift, toInput } from './words.js';
+import { isUntouched, readWindow, setWindow } from './window.js';
+import { distance, nextShift } from './words.js';
 
 const DOTS_MAX = 200;
 const LISTED_MAX = 15;
@@ -20,13 +21,11 @@ async function load() {
   if (!form.checkValidity()) throw new Error('Fill in the fields above.');
   const centre = placeNamed(fields.place.value);
   settings.set('place', fields.place.value);
-  const window = { start: fromInput(fields.start.value), end: fromInput(fields.end.value) };
+  const window = readWindow(fields);
   const km = Number(fields.km.value);
-  const page = await get('/v1/availability', {
-    kind: fields.kind.value, ...centre, within_km: km, ...window, limit: DOTS_MAX,
-    tags: fields.tags.value.split(/[\s,]+/).filter(Boolean).join(), view: fields.view.value,
-  });
-  return { centre, km, window, free: page.resources, more: Boolean(page.next) };
+  const search = { kind: fields.kind.value, ...centre, within_km: km, ...window, view: fields.view.value };
+  const free = await freeUnits(search, namesIn(fields.tags.value, knownTags()), DOTS_MAX + 1);
+  return { centre, km, window, free: free.slice(0, DOTS_MAX), more: free.length > DOTS_MAX };
 }
 
 // marks places the units, nearest first. Those on one spot share a name, and a name
@@ -85,7 +84,7 @@ function fail({ message }) {
 
 export const refreshMap = latest(load, draw, fail);
 
-fields.start.value = toInput(nextShift().start);
-fields.end.value = toInput(nextShift().end);
+setWindow(fields, nextShift());
+addEventListener('hashchange', () => isUntouched(fields) && setWindow(fields, nextShift()));
 form.oninput = refreshMap;
 form.onsubmit = (event) => event.preventDefault();

@@ -3,10 +3,11 @@
 // that may be unsent, and with what the crew last saw of the booking. No replica knows either.
 /** @import { Booking, Need, Slot } from 'api' */
 import { behind, find, tokens } from './api.js';
+import { without } from './difference.js';
 import { enter } from './outbox.js';
 import { needWords } from './story.js';
 import { outboxShelf, settings, shelf, user } from './user.js';
-import { list, slotWords } from './words.js';
+import { slotsWords } from './words.js';
 
 /** @typedef {{ id: string, book?: object, amend?: { needs: Need[] } }} Write */
 
@@ -61,9 +62,6 @@ export function importLedger() {
   }
 }
 
-/** @type {(slots: Slot[]) => string} */
-const slotsWords = (slots) => list(slots.map(slotWords));
-
 // tellOfLedger compares each remaining entry with its booking, once. The list of changes has all that happens later.
 export async function tellOfLedger() {
   for (const [key, { id, needs, seen }] of ownLedger()) {
@@ -72,7 +70,7 @@ export async function tellOfLedger() {
     if (behind.stale) return;
     const [had, has] = [seen?.slots ?? [], booking?.status === 'active' ? booking.slots : []];
     const over = [...needs, ...had, ...has].every(({ end }) => Date.parse(end) < Date.now());
-    if (!over && (!seen || slotsWords(had) !== slotsWords(has))) {
+    if (!over && (!seen || without(had, has).length || without(has, had).length)) {
       const before = had.length ? `You had ${slotsWords(had)}.` : `You asked for ${needWords(needs)}.`;
       const now = has.length ? `You now have ${slotsWords(has)}.` : booking ? `The booking has been ${booking.status}.` : 'You have nothing in its place.';
       enter({ id: `ledger.${id}` }, { refused: true, news: `${before} ${now}` });

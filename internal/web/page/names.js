@@ -1,31 +1,38 @@
-// The crews and incidents that the page has met, as suggestions: a filter must match a name exactly.
+// The crews and incidents that the page has met, as suggestions and for a search by part of a name.
 import { get } from './api.js';
 import { $, fill, h } from './dom.js';
-import { thisMinute } from './words.js';
+import { fold, thisMinute } from './words.js';
 
 const SAMPLE = 1000;
 const NAMES_MAX = 500;
+const ALIKE_MAX = 10;
 
-const met = { crew: new Set(), incident: new Set() };
+const met = { crew: new Map(), incident: new Map() }; // by the folded name
 
 export function meet(things) {
   for (const [field, names] of Object.entries(met)) {
-    for (const thing of things) if (thing[field] && names.size < NAMES_MAX) names.add(thing[field]);
-    fill($(`#${field}s`), names.size, [...names].sort().map((name) => h('option', { value: name })));
+    for (const { [field]: name } of things) if (name && names.size < NAMES_MAX && !names.has(fold(name))) names.set(fold(name), name);
+    fill($(`#${field}s`), names.size, [...names.values()].sort().map((name) => h('option', { value: name })));
   }
 }
 
-// spelt forgives the case of a name that the page has met.
-export function spelt(field, text) {
-  const name = text.trim();
-  return met[field].has(name) ? name : [...met[field]].find((known) => known.toLowerCase() === name.toLowerCase()) ?? name;
+let sampled = {};
+
+// The bookings of some time name most of what is going on then, so they are read when a name is first wanted.
+function sample(window = {}) {
+  if (!sampled.done || sampled.from !== window.from) {
+    const done = get('/v1/bookings', { from: thisMinute(), ...window, limit: SAMPLE }).then(({ bookings }) => meet(bookings), () => { sampled = {}; });
+    sampled = { from: window.from, done };
+  }
+  return sampled.done;
 }
 
-let sampled = false;
+// namesLike returns the name that was typed. Unless that is a whole name, it adds those that contain it.
+export async function namesLike(field, text, window) {
+  const [names, part] = [met[field], fold(text)];
+  if (part && !names.has(part)) await sample(window);
+  if (!part || names.has(part)) return [names.get(part) ?? ''];
+  return [text.trim(), ...[...names].filter(([folded]) => folded.includes(part)).map(([, name]) => name).slice(0, ALIKE_MAX)];
+}
 
-// The next bookings name most of what is going on, so they are read when a name is first wanted.
-addEventListener('focusin', ({ target }) => {
-  if (sampled || !['crews', 'incidents'].includes(target.list?.id)) return;
-  sampled = true;
-  get('/v1/bookings', { from: thisMinute(), limit: SAMPLE }).then(({ bookings }) => meet(bookings), () => { sampled = false; });
-});
+addEventListener('focusin', ({ target }) => ['crews', 'incidents'].includes(target.list?.id) && !sampled.done && sample());

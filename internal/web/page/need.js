@@ -4,6 +4,7 @@ import { $, button, fill, h } from './dom.js';
 import { lookUp, matching, offerKinds, placeNamed, unitNamed } from './fleet.js';
 import { settings } from './user.js';
 import { readWindow, windowFields } from './window.js';
+import { fold } from './words.js';
 
 const NEARBY_KM = 20;
 const TAGS_OFFERED_MAX = 12;
@@ -25,7 +26,7 @@ const FALLBACKS = {
   },
 };
 
-function fallbackRow(form) {
+function fallbackRow(form, value = FALLBACKS[form].field.value) {
   const { label, unit, field } = FALLBACKS[form];
   const change = ({ target }) => {
     const next = fallbackRow(target.value);
@@ -43,7 +44,7 @@ function fallbackRow(form) {
   const row = h('div', { class: 'row' }, 'else',
     h('select', { 'aria-label': 'Else', onchange: change },
       Object.entries(FALLBACKS).map(([name, f]) => h('option', { value: name, selected: name === form }, f.label))),
-    h('span', { class: 'row' }, h('input', { ...field, required: true, 'aria-label': `${label} ${unit}` }), unit,
+    h('span', { class: 'row' }, h('input', { ...field, value, required: true, 'aria-label': `${label} ${unit}` }), unit,
       button('✕', remove, { 'aria-label': 'Remove this fallback' })));
   return row;
 }
@@ -57,7 +58,7 @@ function commonTags(kind) {
 // offerTags ticks all that the unit has, so that a substitute is as capable unless the crew says otherwise.
 function offerTags(fieldset, kind, unit) {
   const own = unit?.tags ?? [];
-  const tags = kind ? [...new Set([...own, ...commonTags(kind)])] : [];
+  const tags = (kind ? [...own, ...commonTags(kind)] : []).filter((tag, i, all) => all.findIndex((other) => fold(other) === fold(tag)) === i);
   const group = $('.tags', fieldset);
   const searches = !unit || [...fieldset.querySelectorAll('.fallbacks select')].some((select) => select.value === 'nearby');
   group.hidden = !tags.length || !searches;
@@ -76,15 +77,20 @@ export function showFields(fieldset) {
   offerTags(fieldset, sought, unit);
 }
 
-// needFields starts with a fallback unless the slot is to be had exactly.
-export function needFields(slot, exactly) {
+function rowFor({ resource, kind, within_km: km, shift_minutes: minutes }) {
+  if (minutes) return fallbackRow('later', minutes / 60);
+  return kind ? fallbackRow('nearby', km) : fallbackRow('unit', resource);
+}
+
+// needFields starts with the given fallbacks, or else with the usual one.
+export function needFields(slot, fallbacks) {
   const fieldset = document.importNode($('#need').content.firstElementChild, true);
   const fields = fieldset.elements;
   offerKinds(fieldset);
   fields.resource.value = slot.resource ?? '';
   fields.place.value = settings.get('place', '');
   $('.window', fieldset).append(windowFields(slot));
-  if (!exactly) $('.fallbacks', fieldset).append(fallbackRow('nearby'));
+  $('.fallbacks', fieldset).append(...fallbacks?.map(rowFor) ?? [fallbackRow('nearby')]);
 
   fields.add.onclick = () => {
     $('select', $('.fallbacks', fieldset).appendChild(fallbackRow('nearby'))).focus();

@@ -4,6 +4,9 @@ import { ask } from './dialog.js';
 import { $, busy, button, fill, h, say } from './dom.js';
 import { abandon, dismiss, entries, submit } from './outbox.js';
 import { settings } from './user.js';
+import { count } from './words.js';
+
+const ANSWERS_SHOWN = 2;
 
 // perform submits a write, and says in passing if it was done. Any other answer stays until it is dismissed.
 export async function perform(write, details) {
@@ -18,17 +21,38 @@ export async function perform(write, details) {
   return result;
 }
 
+let failed = null;
+
+// attempt is for a form, which stays open if its write fails. The user has seen that failure, so the next try clears it.
+export async function attempt(write, details) {
+  if (failed) dismiss(failed);
+  const result = await perform(write, details);
+  failed = result?.outcome === 'rejected' && entries().find((entry) => entry.write.id === result.id);
+  return result;
+}
+
 export const clearDone = () => say($('#done'), '');
 
 const notice = (text, ...buttons) => h('div', { class: 'card alarm' }, h('p', {}, text), h('div', { class: 'row' }, buttons));
 
+let unfolded = false;
+
+// drawAnswers shows the latest few, so that they don't push the changes out of sight.
 export function drawAnswers() {
-  const untold = entries().filter((entry) => entry.news);
+  const all = entries().filter((entry) => entry.news);
+  unfolded &&= all.length > ANSWERS_SHOWN;
+  const untold = unfolded ? all : all.slice(-ANSWERS_SHOWN);
+  const unfold = () => {
+    unfolded = true;
+    drawAnswers();
+    $('#answers button').focus();
+  };
   const ok = (entry) => () => {
     dismiss(entry);
     $('[data-view]:not([hidden]) .title').focus();
   };
-  fill($('#answers'), JSON.stringify(untold.map(({ write, news }) => [write.id, news])),
+  fill($('#answers'), JSON.stringify([all.length, untold.map(({ write, news }) => [write.id, news])]),
+    all.length > untold.length && h('p', {}, button(`Show ${count(all.length - untold.length, 'earlier notice')}`, unfold)),
     untold.map((entry) => notice(entry.news, button('OK', ok(entry), { 'data-key': entry.write.id }))));
 }
 

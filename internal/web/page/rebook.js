@@ -1,13 +1,13 @@
 // Making good a booking that was lost, or whose unit is out of service, in one step.
-import { find, get } from './api.js';
-import { demanding, lacks } from './capable.js';
+import { find } from './api.js';
+import { demanding, freeUnits } from './capable.js';
 import { fleet } from './fleet.js';
 import { perform } from './notices.js';
 import { replacedMarks } from './outbox.js';
-import { span, thisMinute, unitsOf } from './words.js';
+import { needWords } from './story.js';
+import { thisMinute } from './words.js';
 
 export const REBOOK_KM = 100;
-const CANDIDATES = 100; // some may be of a lesser type, which a query can't leave out
 
 // slotsToReplace returns what is left of the slots that the crew counted on. A booking of several
 // units that still stands keeps its times, since most of them stay.
@@ -26,16 +26,15 @@ function searchLike(id) {
 
 // offerFor returns the nearest free unit that is at least as capable as a slot's, or null.
 export async function offerFor({ resource, start, end }) {
-  const { kind, near, tags } = searchLike(resource);
-  const { resources } = await get('/v1/availability', { kind, ...near, within_km: REBOOK_KM, start, end, tags: tags.join(), limit: CANDIDATES });
-  return resources.find((unit) => !lacks(unit, fleet.get(resource).tags ?? []).length) ?? null;
+  const { kind, lat, lon, tags = [] } = fleet.get(resource);
+  return (await freeUnits({ kind, lat, lon, within_km: REBOOK_KM, start, end }, tags, 1))[0] ?? null;
 }
 
 // rebook asks for the offer, or else for each slot's own unit. Either falls back on the nearest
 // that is as capable. A booking that still stands is amended, so that it never holds both.
 export async function rebook(change, offer) {
   const needs = slotsToReplace(change).map((slot) => ({ ...slot, resource: offer?.id ?? slot.resource, else: [searchLike(slot.resource)] }));
-  const details = { about: `booking ${unitsOf(needs)} for ${span(needs[0])}`, replaces: change.mark };
+  const details = { about: `booking ${needWords(needs)}`, replaces: change.mark };
   const booking = change.kind === 'lost' || (change.kind === 'archived' && !change.now.length) ? null : await find('bookings', change.booking);
   if (replacedMarks().has(change.mark)) return null; // by another press meanwhile
   if (!change.now.length) return perform({ book: { needs, keep: true, crew: change.crew, incident: change.incident, note: booking?.note } }, details);

@@ -3,15 +3,17 @@ import { post } from './api.js';
 import { ask } from './dialog.js';
 import { $, busy, fill, h, say, svg } from './dom.js';
 import { entries, isUnsent } from './outbox.js';
-import { setToken, token, user } from './user.js';
+import { HOME, claimsOf, setToken, token, user } from './user.js';
 import { clock, count } from './words.js';
 
-const CODE_LENGTH_MAX = 20; // anything longer is taken for a token
+const CODE_LENGTH_MAX = 20;
 const QR_MARGIN = 4;
 
 async function signIn(text) {
+  const secret = text.replace(/\s/g, ''); // a mail program may have broken its lines
   try {
-    setToken(text.length > CODE_LENGTH_MAX ? text : (await post('/v1/sign-in', { code: text })).token);
+    if (secret.length > CODE_LENGTH_MAX && !claimsOf(secret)) throw new Error('That is neither a code nor a whole token');
+    setToken(claimsOf(secret) ? secret : (await post('/v1/sign-in', { code: secret }, {}, { 'Emberline-Page': 'true' })).token);
   } catch (error) {
     showSignIn(error.status === 404 ? 'That code is wrong, used or too old. Get a new one from this same machine.' : `${error.message}.`);
   }
@@ -55,10 +57,10 @@ function qrCode(rows) {
 let lapse;
 
 async function showCode() {
-  const { code, expires_s: seconds, qr } = await post('/v1/sign-in-codes');
+  const { code, expires_s: seconds, qr } = await post('/v1/sign-in-codes', undefined, { page: HOME });
   const local = /^(localhost|127\..*|\[::1\])$/.test(location.hostname);
   fill($('#code'), code, qrCode(qr),
-    h('p', {}, `Scan that, or open ${location.origin} and type:`), h('p', { class: 'code' }, code),
+    h('p', {}, `Scan that, or open ${HOME} and type:`), h('p', { class: 'code' }, code),
     h('p', {}, `It works once, until ${clock(Date.now() + seconds * 1000)}.`),
     local && h('p', { class: 'problem' }, 'Only this machine can open that address. For a phone, open this page at the machine’s address on the camp’s network.'));
   clearTimeout(lapse);

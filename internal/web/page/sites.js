@@ -1,17 +1,17 @@
 // At an office: every site, and every machine. Elsewhere, the machines that this one can reach.
 import { get } from './api.js';
 import { $, excuse, fill, h, latest, row, table } from './dom.js';
+import { isDark } from './reach.js';
 import { count, duration } from './words.js';
 
-// A heartbeat and two rounds of the voters' reports fit in this.
-const QUIET_S = 10;
 // Word of a running machine may be 20 s old.
 const SILENT_S = 45;
 const WAITED_S = 60;
 
-function siteRow({ site, heard, silent_s: silent, lag, backlog }) {
+function siteRow(report) {
+  const { site, heard, silent_s: silent, lag, backlog } = report;
   if (!heard) return row(true, site, '! None since this server started', 'unknown', 'unknown');
-  if (silent > QUIET_S) return row(true, site, `! ${duration(silent)} ago`, `up to ${count(lag, 'commit')}`, `unknown; was ${backlog}`);
+  if (isDark(report)) return row(true, site, `! ${duration(silent)} ago`, `up to ${count(lag, 'commit')}`, `unknown; was ${backlog}`);
   return row(false, site, 'In touch', count(lag, 'commit'), count(backlog, 'write'));
 }
 

@@ -1,12 +1,15 @@
 // Changes and answers, as sentences.
 import { compared } from './capable.js';
-import { HOUR_MS, list, span, unitsOf } from './words.js';
+import { atOneTime, concerned, sameTime, without } from './difference.js';
+import { user } from './user.js';
+import { HOUR_MS, count, isOver, list, overlap, slotsWords, span, unitsOf } from './words.js';
 
 const SOON_HOURS = 12;
+const NAMED_MAX = 4;
 
 // What a cause means to a crew. by is who caused it, if that is known.
 const CAUSES = {
-  held: (by) => `it was booked first by ${by || 'another crew'}`,
+  held: (by) => (by === user.name ? 'another booking of your own already had it' : by ? `it was booked first by ${by}` : 'it was already booked'),
   out_of_service: () => 'it is out of service',
   unknown_resource: () => 'it is not in the fleet',
   none_nearby: () => 'nothing suitable is free nearby',
@@ -38,12 +41,21 @@ const sentence = (text) => text && `${text[0].toUpperCase()}${text.slice(1)}.`;
 const why = ({ cause, by, reason }) => sentence(CAUSES[cause]?.(by) ?? reason ?? (cause && `the cause is “${cause.replaceAll('_', ' ')}”`));
 const told = (...sentences) => sentences.filter(Boolean).join(' ');
 
-const sameTime = (a, b) => Date.parse(a.start) === Date.parse(b.start) && Date.parse(a.end) === Date.parse(b.end);
-const same = (a, b) => b && a.resource === b.resource && sameTime(a, b);
+// replacements names the slots that have come, each beside the one that it replaces. It leaves out a time that goes without saying.
+function replacements(slots, before) {
+  const [come, gone] = [without(slots, before), without(before, slots)];
+  if (come.length > NAMED_MAX) return slotsWords(come);
+  return list(come.map((slot, i) => {
+    const former = come.length === gone.length ? gone[i] : gone.find((other) => overlap(slot, other));
+    return compared(slot.resource, former?.resource) + (former && sameTime(slot, former) && atOneTime(before) ? '' : ` for ${span(slot)}`);
+  }));
+}
 
-// replacements names the slots that differ from those before, with their times if those do.
-const replacements = (slots, before) => list(slots.flatMap((slot, i) => (same(slot, before[i]) ? []
-  : [compared(slot.resource, before[i]?.resource) + (before[i] && sameTime(slot, before[i]) ? '' : ` for ${span(slot)}`)])));
+// named gives the times of some of a booking's slots, unless the whole booking is for one time.
+const named = (some, all) => (atOneTime(all) ? unitsOf(some) : slotsWords(some));
+
+// shiftsOf counts the different times that a change concerns.
+export const shiftsOf = (change) => new Set(concerned(change).map(span)).size;
 
 // The sorts of change, most pressing first. After the first three, a crew has nothing that it can use.
 export const SORTS = ['lost', 'out of service', 'cancelled', 'in doubt', 'moved', 'gained'];
@@ -59,22 +71,31 @@ export function sortOf({ kind, now, was, out_of_service: broken }) {
 export const isDire = (change) => !change.past && (!change.now.length || SORTS.indexOf(sortOf(change)) < 3);
 
 // A change that moves a booking to another time concerns both.
-export const startOf = ({ was, now, asked = [] }) => Math.min(...[...was, ...now, ...asked].map((slot) => Date.parse(slot.start)));
+export function startOf(change) {
+  const come = without(change.now, change.was).filter((slot) => !isOver(slot));
+  return Math.min(...[...concerned(change), ...come, ...change.asked ?? []].map((slot) => Date.parse(slot.start)));
+}
 
 export const isSoon = (change) => !change.past && startOf(change) < Date.now() + SOON_HOURS * HOUR_MS;
 
-// inOrder puts first what has left a crew with nothing, and last what is over. It keeps soonest first within those.
+// inOrder puts first what has left a crew with nothing, and last what is over. Within those, the soonest comes first.
 export function inOrder(changes) {
   const rank = (change) => (change.past ? 2 : isDire(change) ? 0 : 1);
-  return changes.toSorted((a, b) => rank(a) - rank(b));
+  return changes.map((change) => ({ change, rank: rank(change), start: startOf(change) }))
+    .sort((a, b) => a.rank - b.rank || a.start - b.start).map(({ change }) => change);
 }
 
 // summary gives "3 lost, 41 moved, 5 start within 12 hours".
 export function summary(changes) {
   const live = changes.filter((change) => !change.past);
   const soon = live.filter(isSoon).length;
+  const tally = (sort) => {
+    const some = live.filter((change) => sortOf(change) === sort);
+    const shifts = some.reduce((sum, change) => sum + Math.max(1, shiftsOf(change)), 0);
+    return [some.length, shifts > some.length ? `${sort} (${count(shifts, 'shift')})` : sort];
+  };
   return [
-    ...SORTS.map((sort) => [live.filter((change) => sortOf(change) === sort).length, sort]),
+    ...SORTS.map(tally),
     [soon, `${soon === 1 ? 'starts' : 'start'} within ${SOON_HOURS} hours`],
     [changes.length - live.length, 'already over'],
   ].filter(([n]) => n).map(([n, what]) => `${n.toLocaleString()} ${what}`).join(', ');
@@ -86,35 +107,39 @@ const FORGOTTEN = 'Part of its history has been archived, so this machine can’
 const askedWords = (asked) => list(asked.map((need) => `${need.resource || `any ${need.kind}`} for ${span(need)}`));
 
 export function storyOf(change) {
-  const { kind, was, now, by, asked } = change;
-  const gone = was.filter((slot, i) => !same(slot, now[i]));
+  const { kind, was, now, by, asked, broken = [] } = change;
+  const gone = without(was, now);
   const gained = replacements(now, was);
   const doer = by || 'a dispatcher';
   const causes = { cancelled: `It was cancelled by ${doer}.`, diverted: `It was diverted by ${doer}.`, out_of_service: '', archived: FORGOTTEN };
   return told(
     asked && `You asked for ${askedWords(asked)}.`,
-    gone.length && `You had ${unitsOf(gone)}.`,
+    gone.length && `You had ${named(gone, was)}.`,
     causes[kind] ?? why(change),
     gained && `You now have ${gained}.`,
-    !gained && now.length && !change.out_of_service && `You still have ${unitsOf(now)}.`,
+    !gained && now.length && !change.out_of_service && `You still have ${named(now, was)}.`,
+    gained && gone.length < was.length && 'The rest stays as it was.',
     !now.length && (kind === 'archived' ? 'It holds nothing since the archived time.' : 'You have nothing in its place.'),
-    change.out_of_service && `${now.length > 1 ? `One of ${unitsOf(now)}` : unitsOf(now)} is out of service.`,
+    change.out_of_service && `${broken.length ? named(broken, now) : 'A unit of this booking'} ${broken.length > 1 ? 'are' : 'is'} out of service.`,
     kind === 'archived' && 'Once acknowledged, this stays listed until the office has heard of that.');
 }
 
 // inBrief tells a dispatcher of another's change.
-export function inBrief({ was, now, asked, kind, out_of_service: broken }) {
+export function inBrief({ was, now, asked, kind, out_of_service: isBroken, broken = [] }) {
   const slots = (some) => list(some.map((slot) => `${slot.resource} (${span(slot)})`));
   const what = slots(was) || (asked ? `a request for ${askedWords(asked)}` : 'a request that had no answer');
   if (!now.length) return kind === 'archived' ? `not held: ${what}; the booking is archived, so ask the office whose it is and what it had` : `${kind}: ${what}`;
-  const broke = broken ? ', out of service' : '';
+  const broke = !isBroken ? '' : now.length > 1 && broken.length ? `; ${slots(broken)}, out of service` : ', out of service';
   if (kind === 'archived') return `${slots(now)}${broke}; part of its history is archived, so ask the office what has changed`;
   if (!was.length) return `gained ${slots(now)}${broke}`;
-  return kind === 'out_of_service' ? `${slots(now)}${broke}` : `${slots(was)} is now ${replacements(now, was) || 'the same'}${broke}`;
+  const [gone, come] = [without(was, now), replacements(now, was)];
+  if (gone.length) return `${slots(gone)} is now ${come || 'gone'}${broke}`;
+  if (come) return `gained ${come}${broke}`;
+  return isBroken ? `${slots(broken.length ? broken : now)}, out of service` : `${slots(was)} is now the same`;
 }
 
 // A need without a resource starts with its first fallback.
-const isFirstChoice = (slot, need) => slot.choice === (need.resource ? 0 : 1);
+const isFirstChoice = (slot, need) => (need.resource ? slot.choice === 0 && slot.resource === need.resource : slot.choice === 1);
 
 // newsOf returns what the user must be told of a result, or '' if it is what they asked for.
 export function newsOf({ write, about }, result) {
@@ -126,10 +151,15 @@ export function newsOf({ write, about }, result) {
       needs?.length > 1 && 'It was all or none.',
       perhaps && 'If it goes through after all, you will be told.');
   }
-  if (result.outcome !== 'booked' || result.slots.every((slot, i) => isFirstChoice(slot, needs[i]))) return told(queued);
-  return told(`You asked for ${list(needs.map(wanted))}.`, why(result), `You got ${replacements(result.slots, needs)}.`, queued);
+  if (result.outcome !== 'booked' || !needs) return told(queued);
+  const got = result.slots.filter((slot) => !needs.some((need) => sameTime(slot, need) && isFirstChoice(slot, need)));
+  const missed = needs.filter((need) => !result.slots.some((slot) => sameTime(slot, need) && isFirstChoice(slot, need)));
+  if (!missed.length) return told(queued);
+  const instead = replacements([...without(result.slots, got), ...got], [...without(result.slots, got), ...missed]) || slotsWords(got);
+  return told(`You asked for ${named(missed.map(asSlot), needs)}.`, why(result), `You got ${instead}.`, queued);
 }
 
-export const wanted = (need) => need.resource || `any ${need.else[0].kind}`;
+const asSlot = (need) => ({ ...need, resource: need.resource || `any ${need.else[0].kind}` });
 
-export const needWords = (needs) => `${list(needs.map(wanted))} for ${span(needs[0])}`;
+export const needWords = (needs) =>
+  (atOneTime(needs) ? `${list(needs.map((need) => asSlot(need).resource))} for ${span(needs[0])}` : slotsWords(needs.map(asSlot)));

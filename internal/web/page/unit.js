@@ -42,10 +42,17 @@ const takeOut = (unit, shift) => showForm(`Take ${unit.id} out of service`,
       { about: `taking ${unit.id} out of service for ${span(window)}` });
   });
 
+async function putBack({ id }) {
+  const { kind, lat, lon } = await find('resources', id); // the write replaces these, so they must be the latest
+  await perform({ put_resource: { id, kind, lat, lon, in_service: true }, leave: ['tags'] }, { about: `putting ${id} back in service` });
+  loadFleet().catch(console.warn);
+}
+
 export const showUnit = (unit, shift) => choose(unit.id,
   h('p', {}, dotted(unit.kind, unit.tags?.join(', '), `at ${unit.lat}, ${unit.lon}`, !unit.in_service && 'out of service')),
   ['Book it', () => book([{ resource: unit.id, ...shift }])],
   user.dispatches && ['Move', () => move(unit)],
+  user.dispatches && !unit.in_service && ['Put it back in service', () => putBack(unit)],
   user.dispatches && ['Take out of service', () => takeOut(unit, shift)],
   user.dispatches && ['Hold for a camp', () => editHold({ resources: [unit.id] })],
   user.dispatches && ['Divert it', () => divert({ resource: unit.id, ...shift })]);
@@ -56,7 +63,8 @@ export async function showBooking(unit, claim, view) {
   const may = user.dispatches || booking.by === user.name;
   choose(crewOf(booking),
     [h('p', { class: 'row' }, badge(booking), dotted(booking.incident, booking.note, `booked by ${booking.by}`)),
-      booking.slots.map((slot) => h('p', {}, slotWords(slot)))],
+      booking.slots.map((slot) => h('p', {}, slotWords(slot))),
+      booking.out_of_service && h('p', { class: 'problem' }, 'A unit in this booking is out of service.')],
     may && ['Change', () => amend(booking)],
     may && ['Cancel booking', () => cancel(booking, booking.version)],
     user.dispatches && [`Divert ${unit.id}`, () => divert({ resource: unit.id, start: claim.start, end: claim.end })]);

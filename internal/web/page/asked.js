@@ -1,0 +1,83 @@
+// @ts-check
+// What this browser last asked for, booking by booking. A replica keeps only the slots that a booking got, and not its
+// fallbacks, and it knows nothing of a write that has yet to be sent.
+/** @import { Booking, Claim, Need } from 'api' */
+import { timeline } from './api.js';
+import { isAnswering } from './banner.js';
+import { entries, isUnsent } from './outbox.js';
+import { cache, user } from './user.js';
+import { fold, overlap } from './words.js';
+
+const KEPT_MAX = 200;
+
+/** @typedef {{ resource: string, start: string, end: string }} Slot */
+/** @typedef {{ id: string, book?: { needs: Need[], crew?: string }, amend?: { booking: string, needs?: Need[] }, cancel?: { booking: string } }} Write */
+
+/** @type {(write: Write) => string | undefined} */
+export const bookingOf = (write) => (write.book ? write.id : (write.amend ?? write.cancel)?.booking);
+
+/** @returns {[string, Need[]][]} */
+const kept = () => cache.get('needs', []);
+
+/** @param {Write} write */
+export function noteNeeds(write) {
+  const [booking, needs] = [bookingOf(write), (write.book ?? write.amend)?.needs];
+  if (needs) cache.set('needs', [...kept().filter(([id]) => id !== booking), [booking, needs]].slice(-KEPT_MAX));
+}
+
+/** @returns {Write[]} */
+const unsent = () => entries().filter(isUnsent).map((entry) => entry.write);
+
+/**
+ * unsentNeeds returns what the last unsent book or amend of a booking asks for.
+ * @type {(booking: string) => Need[] | undefined}
+ */
+export const unsentNeeds = (booking) => unsent().filter((write) => bookingOf(write) === booking).map((write) => (write.book ?? write.amend)?.needs).findLast(Boolean);
+
+/**
+ * versionAfterOwn follows this browser's edits on from a version that was read. An edit that names the result is
+ * rejected if somebody else's has come between, and not if one of these has failed for want of a unit.
+ * @type {(booking: string, version: string) => string}
+ */
+export const versionAfterOwn = (booking, version) => entries()
+  .filter(({ write, refused, result }) => write.amend?.booking === booking && !refused && result?.outcome !== 'rejected')
+  .reduce((last, { write }) => (write.amend.if_version === last ? write.id : last), version);
+
+/**
+ * fallbacksOf returns each slot's fallbacks, or undefined if this browser doesn't know them.
+ * @type {(booking: string, slots: Slot[]) => Need['else'][] | undefined}
+ */
+export function fallbacksOf(booking, slots) {
+  const needs = unsentNeeds(booking) ?? kept().find(([id]) => id === booking)?.[1];
+  return needs && slots.map((slot, i) => (needs.length === slots.length ? needs[i] : needs.find((need) => overlap(need, slot)))?.else ?? []);
+}
+
+/**
+ * held returns the slots that are booked on some needs' units, by the replica or else by what it last said.
+ * @type {(needs: Slot[]) => Promise<(Slot & Partial<Claim>)[]>}
+ */
+async function held(needs) {
+  /** @type {Booking[]} */
+  const lastRead = cache.get('bookings', { bookings: [] }).bookings;
+  const fromCache = () => lastRead.flatMap(({ id, crew, by, slots }) => slots.map((slot) => ({ ...slot, id, crew, by })));
+  if (!isAnswering()) return fromCache();
+  const read = needs.map(async ({ resource, start, end }) =>
+    (await timeline([resource], { from: start, to: end, timeout: '1ms' })).flatMap((row) => row.bookings.map((/** @type {Claim} */ claim) => ({ ...claim, resource }))));
+  return Promise.all(read).then((lists) => lists.flat(), fromCache);
+}
+
+/**
+ * ownClashes returns what a crew already has, or has asked for, on the units and at the times of a new booking.
+ * A dispatcher books for many crews, so there only the crew's name counts.
+ * @type {(needs: Need[], crew: string) => Promise<Slot[]>}
+ */
+export async function ownClashes(needs, crew) {
+  const named = /** @type {Slot[]} */ (needs.filter((need) => need.resource));
+  const writes = unsent();
+  const edited = new Set(writes.map(bookingOf));
+  const asked = [...edited].filter((id) => !writes.some((write) => write.cancel?.booking === id)).flatMap((id) =>
+    (unsentNeeds(id ?? '') ?? []).map((need) => ({ ...need, by: user.name, crew: writes.find((write) => write.id === id)?.book?.crew ?? crew })));
+  const others = [...(await held(named)).filter(({ id }) => !edited.has(id)), ...asked];
+  const own = others.filter((other) => (fold(crew) && fold(other.crew) === fold(crew)) || (!user.dispatches && other.by === user.name));
+  return /** @type {Slot[]} */ (own.filter((other) => named.some((need) => need.resource === other.resource && overlap(need, other))));
+}

@@ -1,0 +1,48 @@
+// @ts-check
+// Which slots of a booking a change concerns. A booking may have a slot for each of many shifts, and most of them stay.
+/** @import { Outage } from 'api' */
+import { getAll } from './api.js';
+import { isOver, overlap, thisMinute } from './words.js';
+
+/** @typedef {{ resource: string, start: string, end: string }} Slot */
+/** @typedef {{ booking: string, was: Slot[], now: Slot[], out_of_service?: boolean, broken?: Slot[] }} Change */
+
+/** @type {(a: Slot, b: Slot) => boolean} */
+export const sameTime = (a, b) => Date.parse(a.start) === Date.parse(b.start) && Date.parse(a.end) === Date.parse(b.end);
+
+/** @type {(a: Slot, b: Slot) => boolean} */
+export const same = (a, b) => a.resource === b.resource && sameTime(a, b);
+
+/** @type {(slots: Slot[], others: Slot[]) => Slot[]} */
+export const without = (slots, others) => slots.filter((slot) => !others.some((other) => same(slot, other)));
+
+/** @type {(slots: Slot[]) => boolean} */
+export const atOneTime = (slots) => slots.every((slot) => sameTime(slot, slots[0]));
+
+/**
+ * concerned returns the slots that have gone or broken down, or else those that have come, soonest first.
+ * It leaves out what is over, unless that is all.
+ * @param {Change} change
+ */
+export function concerned({ was, now, broken = [] }) {
+  const choices = [[...without(was, now), ...broken], without(now, was), now];
+  const slots = [...choices.slice(0, 2).map((some) => some.filter((slot) => !isOver(slot))), ...choices].find((some) => some.length) ?? [];
+  return slots.toSorted((a, b) => Date.parse(a.start) - Date.parse(b.start));
+}
+
+/** @type {(window?: { from: string, to?: string }) => Promise<Outage[]>} */
+export const readOutages = (window = { from: thisMinute() }) => getAll('/v1/outages', 'outages', window);
+
+/** @type {(outages: Outage[], booking: string, slot: Slot) => boolean} */
+export const isHit = (outages, booking, slot) => outages.some((each) => each.id === booking && each.resource === slot.resource && overlap(each, slot));
+
+/**
+ * withBroken adds to each change the slots that are out of service. It asks only about a booking of several.
+ * @param {Change[]} changes
+ * @returns {Promise<Change[]>}
+ */
+export async function withBroken(changes) {
+  const outages = changes.some((change) => change.out_of_service && change.now.length > 1) ? await readOutages() : [];
+  const broken = (/** @type {Change} */ { booking, now }) => (now.length > 1 ? now.filter((slot) => isHit(outages, booking, slot)) : now);
+  return changes.map((change) => (change.out_of_service ? { ...change, broken: broken(change) } : change));
+}

@@ -1,0 +1,33 @@
+// @ts-check
+// Whose bookings this machine may not know of, and who may not hear of what is done here.
+/** @import { Site, Status } from 'api' */
+import { duration, list, moment } from './words.js';
+
+// A heartbeat and two rounds of the voters' reports fit in this.
+const QUIET_S = 10;
+
+/** @type {(site: Site) => boolean} */
+export const isDark = ({ heard, silent_s: silent }) => !heard || silent > QUIET_S;
+
+/** @type {(status: Status) => string} */
+export const cutOffSince = (status) => moment(Date.now() - status.out_of_touch_s * 1000);
+
+/**
+ * darkSites names the sites that are out of touch, or returns ''. Only an office server knows of any.
+ * @param {Status} status
+ */
+export function darkSites({ sites }) {
+  const dark = (sites ?? []).filter(isDark);
+  const words = dark.map(({ site, heard, silent_s: silent }) => `${site} ${heard ? `for ${duration(silent)}` : 'yet'}`);
+  return dark.length ? `There has been no word from ${list(words)}` : '';
+}
+
+/**
+ * unreached says which sites are not known to be in touch with this machine, or returns '' if all are.
+ * A booking doesn't say where its crew is, so any of them may be that crew's.
+ * @param {Status} status
+ */
+export function unreached(status) {
+  if (status.out_of_touch_s > 0) return 'Every other site is out of this machine’s reach';
+  return status.role === 'voter' ? darkSites(status) : 'Other camps may be out of touch, which only an office server can tell';
+}
