@@ -1,51 +1,17 @@
 package e2e
 
 import (
-	"bytes"
-	"encoding/pem"
-	"flag"
 	"fmt"
-	"io/fs"
-	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"emberline/client"
 	"emberline/internal/lab/cluster/clustertest"
 )
-
-// These tests hold today's build to every release that CHANGELOG.md names. Only the release's own
-// program sets a cluster up, so nothing of today's gets into its certificates or folders.
-
-var (
-	keepRelease    = flag.String("keep", "", "make the kept homes of this release, such as 0.1.0")
-	releaseHeading = regexp.MustCompile(`(?m)^## (\S+) \((\w+)\)`)
-)
-
-func forEachRelease(t *testing.T, test func(t *testing.T, name, commit string)) {
-	t.Parallel()
-	changes, err := os.ReadFile("../../../CHANGELOG.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	headings := releaseHeading.FindAllStringSubmatch(string(changes), -1)
-	if *keepRelease != "" && !slices.ContainsFunc(headings, func(h []string) bool { return h[1] == *keepRelease }) {
-		t.Fatalf("CHANGELOG.md has no heading `## %s (COMMIT)`", *keepRelease)
-	}
-	if len(headings) == 0 {
-		t.Skip("CHANGELOG.md names no release yet")
-	}
-	for _, h := range headings {
-		t.Run(h[1], func(t *testing.T) {
-			t.Parallel()
-			test(t, h[1], h[2])
-		})
-	}
-}
 
 // buildCommit returns the program of a commit in this repository. It skips the test in a shallow clone or
 // an unpacked archive, where the kept homes are all that is left of a release.
@@ -119,178 +85,34 @@ func expectAgreement(computers []*computer, writes []client.Write) {
 	}
 }
 
-func TestReleasesWorkBesideToday(t *testing.T) {
-	forEachRelease(t, func(t *testing.T, _, commit string) {
-		released := buildCommit(t, commit)
-		a, server, laptop := foundWith(t, released)
-		b, c := a.enrolsVoter("b"), a.enrolsVoter("c")
-		a.awaitGroup("a b c")
-		all := []*computer{a, b, c, server, laptop}
-
-		// Each machine that changes its program has just taken writes, and so has every other.
-		var writes []client.Write
-		write := func() {
-			for _, at := range all {
-				batch := everyOperation(fmt.Sprint("crew", len(writes)))
-				_, err := at.user().SubmitBatch(t.Context(), batch)
-				at.must(err)
-				writes = append(writes, batch...)
-			}
+// An earlier release gets no link from this one, so its machine is as if cut off until it is upgraded.
+func TestAnEarlierReleaseTakesBookingsAndAsksForTheUpgrade(t *testing.T) {
+	t.Parallel()
+	earlier := buildCommit(t, "172bb3d7")
+	office, server, laptop := foundWith(t, earlier)
+	all := []*computer{office, server, laptop}
+	expectAgreement(all, nil)
+	upgrade := func(c *computer) { c.switchOff(); c.binary = emberline; c.switchOn() }
+	advises := func(advice string) func(client.Status) bool {
+		return func(s client.Status) bool {
+			return slices.ContainsFunc(s.Mismatches, func(m string) bool { return strings.HasSuffix(m, advice) })
 		}
-		change := func(binary string, computers ...*computer) {
-			for _, each := range computers {
-				write()
-				each.switchOff()
-				each.binary = binary
-				each.switchOn()
-				expectAgreement(all, writes)
-			}
-		}
-		change(emberline, b)
-		a.makesPrimary("b")
-		change(emberline, laptop, server)
-		change(released, laptop, b, server) // a rollback
-		change(emberline, a, b, c)
+	}
+	upgrade(office)
+	office.commits(bookTender("desk:1"))
+	server.await("asking for the upgrade", advises("upgrade this replica"))
+	office.await("naming the old server", advises("upgrade server"))
+	writes := everyOperation("e41")
+	laptop.submitAll(laptop.user(), writes)
+	laptop.expect(laptop.result(laptop.user(), "e41:31"), "tentative booked T-14/0")
 
-		// Crews that use nothing new go on writing at the old machines, and get their results at the voters.
-		eventually(t, func() error { _, err := a.try("", "upgrade", "--yes"); return err })
-		write()
-		a.final(a.user(), writes[len(writes)-1].ID)
-		laptop.switchOff()
-		laptop.binary = emberline
-		laptop.switchOn()
-		write()
-		expectAgreement([]*computer{a, b, c, laptop}, writes[len(writes)-1:])
-		change(emberline, server)
-		a.run("audit")
-	})
-}
+	upgrade(server)
+	laptop.await("asking for the upgrade", advises("upgrade this replica"))
+	upgrade(laptop)
+	expectAgreement(all, writes)
+	laptop.expect(laptop.result(laptop.user(), "e41:31"), "committed booked T-22/2")
 
-// Voters of release 0.1.0 would elect at once, and give the camp's commit numbers out again.
-func TestOneVoterOfTodayHoldsRestoredOnesOfAReleaseBack(t *testing.T) {
-	forEachRelease(t, func(t *testing.T, _, commit string) {
-		a, server, laptop := foundWith(t, buildCommit(t, commit))
-		voters := []*computer{a, a.enrolsVoter("b"), a.enrolsVoter("c")}
-		a.awaitGroup("a b c")
-		all := append([]*computer{server, laptop}, voters...)
-		expectAgreement(all, nil)
-		for _, v := range voters {
-			v.run("backup", filepath.Join(v.home, "backup"), "--token", a.token())
-		}
-		writes := everyOperation("before")
-		laptop.commits(writes...)
-		expectAgreement(all, writes)
-
-		voters[2].shutDown() // which saves its mark, so that it waits for the camp however slow that is
-		voters[2].binary = emberline
-		for _, v := range voters {
-			v.switchOff()
-		}
-		for i, v := range voters {
-			v.must(os.RemoveAll(filepath.Join(v.home, "data")))
-			v.run("restore", filepath.Join(v.home, "backup"))
-			v.switchOn()
-			after := everyOperation(fmt.Sprint("after", i))
-			_, err := v.user().SubmitBatch(t.Context(), after)
-			v.must(err)
-			writes = append(writes, after...)
-		}
-		laptop.commits(bookTender("later:1"))
-		expectAgreement(all, writes)
-	})
-}
-
-// A release's kept homes are those of a voter, a camp's server, and a laptop that was killed with
-// unsent writes. Beside them lie a backup of the voter and a carried file from the server.
-//
-// They must be the very bytes that the release wrote, so they are kept as one text file of PEM
-// blocks. Their certificates and tokens never expire, and their keys guard nothing.
-func keptPath(release string) string { return filepath.Join("testdata", "release-"+release+".pem") }
-
-func keptTitle(commit string) string {
-	return "Made by the program of commit " + commit + "; see release_test.go.\n"
-}
-
-// The writes in the kept homes.
-func keptWrites() (committed, carried, unsent []client.Write) {
-	return everyOperation("early"), everyOperation("carried"), everyOperation("unsent")
-}
-
-func keepHomes(t *testing.T, name, commit string) {
-	office, server, laptop := foundWith(t, buildCommit(t, commit))
-	committed, carried, unsent := keptWrites()
-	laptop.commits(committed...)
-	expectAgreement([]*computer{office, server, laptop}, committed)
-	office.run("backup", filepath.Join(office.home, "backup"))
-	office.shutDown()
-	_, err := server.user().SubmitBatch(t.Context(), carried)
-	server.must(err)
-	server.run("carry", "write", filepath.Join(server.home, "carried"), "--token", office.token())
-	laptop.await("holding its server's writes", func(s client.Status) bool { return s.Tentative == len(carried) })
-	server.shutDown()
-	_, err = laptop.user().SubmitBatch(t.Context(), unsent)
-	laptop.must(err)
 	laptop.switchOff()
-
-	text := bytes.NewBufferString(keptTitle(commit))
-	for i, c := range []*computer{office, server, laptop} {
-		home := os.DirFS(c.home)
-		c.must(fs.WalkDir(home, ".", func(path string, entry fs.DirEntry, err error) error {
-			if err != nil || entry.IsDir() {
-				return err
-			}
-			data, err := fs.ReadFile(home, path)
-			c.must(err)
-			return pem.Encode(text, &pem.Block{Type: "FILE", Headers: map[string]string{"Home": keptHomes[i], "Path": path}, Bytes: data})
-		}))
-	}
-	office.must(os.MkdirAll("testdata", 0o755))
-	office.must(os.WriteFile(keptPath(name), text.Bytes(), 0o644))
-}
-
-var keptHomes = []string{"voter", "server", "laptop"}
-
-func unpackHomes(t *testing.T, name, commit string) (office, server, laptop *computer) {
-	text, err := os.ReadFile(keptPath(name))
-	if err != nil || !bytes.HasPrefix(text, []byte(keptTitle(commit))) {
-		t.Fatalf("%s is missing, or not of commit %s; make it with `go test ./internal/lab/e2e -run KeptHomes -keep %s`", keptPath(name), commit, name)
-	}
-	computers := []*computer{newComputer(t), newComputer(t), newComputer(t)}
-	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
-		c := computers[slices.Index(keptHomes, block.Headers["Home"])]
-		path := filepath.Join(c.home, block.Headers["Path"])
-		c.must(os.MkdirAll(filepath.Dir(path), 0o700))
-		c.must(os.WriteFile(path, block.Bytes, 0o600))
-	}
-	return computers[0], computers[1], computers[2]
-}
-
-func TestKeptHomesOfReleasesOpen(t *testing.T) {
-	forEachRelease(t, func(t *testing.T, name, commit string) {
-		if *keepRelease == name {
-			keepHomes(t, name, commit)
-		}
-		office, server, laptop := unpackHomes(t, name, commit)
-		committed, carried, unsent := keptWrites()
-		start := func(c, peer *computer) { c.switchOn("--api", c.api, "--listen", c.peer, "--join", peer.peer) } // the ports have changed
-
-		start(laptop, server)
-		laptop.expect(laptop.result(laptop.user(), "early:31"), "committed booked T-14/0")
-		laptop.expect(laptop.result(laptop.user(), "unsent:32"), "tentative rejected")
-		laptop.expect(laptop.result(laptop.user(), "unsent:33"), "tentative applied")
-		laptop.switchOff()
-
-		start(office, office)
-		file, err := os.ReadFile(filepath.Join(server.home, "carried"))
-		office.must(err)
-		eventually(t, func() error { _, err := office.user().ReadCarried(t.Context(), bytes.NewReader(file)); return err })
-		office.expect(office.final(office.user(), "carried:31"), "committed booked T-22/2")
-
-		start(server, office)
-		start(laptop, server)
-		laptop.commits(committed[0], bookTender("today:1")) // the first is a retry
-		expectAgreement([]*computer{office, server, laptop}, slices.Concat(committed, carried, unsent))
-		office.run("audit", "--url", "http://"+office.api)
-		office.run("restore", filepath.Join(office.home, "backup"), "--data", t.TempDir())
-	})
+	laptop.binary = earlier
+	laptop.refuses("from a later release", "serve")
 }
