@@ -110,6 +110,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [lists-without-an-index](lists-without-an-index.md): a page among two million bookings, at little cost to a commit.
 - [partial-imports](partial-imports.md): what a fleet's file leaves out stays as it is.
 - [page](page.md): the web page keeps only an outbox, and reads the rest from the replica; signing in by a short code.
+- [what-the-page-may-claim](what-the-page-may-claim.md): the page asks or says so where it can't know; prints, outages, zones and proxies.
 - [enrolment](enrolment.md): enrolling a machine where there is no link.
 - [the-fleet](the-fleet.md): seeing every laptop from an office over an idle link, and whose clock ends a token.
 - [windows](windows.md): what Windows asks of the storage code, and how a release is built.
