@@ -92,6 +92,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [stolen-laptop](stolen-laptop.md): what a thief could still do once everything was signed.
 - [resuming](resuming.md): what a drop, a crash or a failover costs, and who keeps the uplink.
 - [restart-during-a-return](restart-during-a-return.md): why a camp server that crashed mid-return refuses reads, and why it must.
+- [one-break-with-old-releases](one-break-with-old-releases.md): 0.3.0 opens old data by changing one label, and recorded clusters prove it.
 - [upgrades](upgrades.md): three numbers in place of one, and what release 0.1.0 tolerates of the next.
 - [carry](carry.md): a link that is a USB stick.
 
@@ -99,6 +100,9 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 
 - [http-api](http-api.md): who parses, and who merges sessions.
 - [generated-clients](generated-clients.md): which part of the TypeScript and Python clients is generated, and what the generators needed of the document.
+- [reading-what-users-mean](reading-what-users-mean.md): spreadsheets, headings, times of day and names with commas, without a silent default.
+- [calendar-export](calendar-export.md): how an export says what has gone.
+- [long-requests](long-requests.md): keeping many tokens and long lists within a proxy's limits.
 - [stale-answers](stale-answers.md): answering a client that has seen more than the replica, and what else a session must cover.
 - [numbered-sessions](numbered-sessions.md): how a change guards against more streams than it has room to name.
 - [unanswered-copies](unanswered-copies.md): why an amend whose answer was lost no longer undoes a later one.
@@ -107,6 +111,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [lists-without-an-index](lists-without-an-index.md): a page among two million bookings, at little cost to a commit.
 - [partial-imports](partial-imports.md): what a fleet's file leaves out stays as it is.
 - [page](page.md): the web page keeps only an outbox, and reads the rest from the replica; signing in by a short code.
+- [what-the-page-may-claim](what-the-page-may-claim.md): the page asks or says so where it can't know; prints, outages, zones and proxies.
 - [enrolment](enrolment.md): enrolling a machine where there is no link.
 - [the-fleet](the-fleet.md): seeing every laptop from an office over an idle link, and whose clock ends a token.
 - [windows](windows.md): what Windows asks of the storage code, and how a release is built.
