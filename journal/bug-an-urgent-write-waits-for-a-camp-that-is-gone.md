@@ -1,6 +1,8 @@
 # An urgent write waits two days for a camp that is gone
 
-xorder-6. **Open.** At 09adf18, `emberlab sim --from 44069041 --seeds 1 --owners --restless --squatters --thief` fails P7. A camp's server is dead for good, and its only laptop is stolen.
+xorder-6. **Mended in 0.3.0,** where [the primary waits for no absent write](declining-an-express-copy.md). The rest is as it was written for 0.2.0.
+
+At 09adf18, `emberlab sim --from 44069041 --seeds 1 --owners --restless --squatters --thief` fails P7. A camp's server is dead for good, and its only laptop is stolen.
 One of its urgent writes has reached the voters, and is still tentative 130 s after all else was mended. With the longest wait cut from 48 hours to 60 s, the seed passes.
 Seed 45110050 of the last sweep failed in the same way, and passed with that change too. The mend of disk-22 has since changed that seed's run, so that it no longer meets the bug. Seed 44069041 still does.
 At 70d766d6 seed 49000486, with the same flags, is this bug too: the thief's camp loses its server for good, and with the shorter wait the seed settles in 60.5 s.

@@ -1,6 +1,9 @@
 # An archive took a covered booking from a dark camp
 
-rules-7. **Open** only for an `archive` that is sent through the API without `spare_holds`. An administrator closed a season while a camp was cut off, and a covered booking that began before the date was rejected whole.
+rules-7. **Mended in 0.3.0: every archive spares the holds that are in force,** and `spare_holds` is ignored. That reverses the decision at the end of this file. The promise that an archive is always applied served only our own check, and the promise of a cover serves a crew that can't be told otherwise.
+The check now has to end its holds before it archives. The flag stays in the row, so that a retry of an older archive is still the same request. The rest is as it was written for 0.2.0.
+
+An administrator closed a season while a camp was cut off, and a covered booking that began before the date was rejected whole.
 
 The rule for an archive ignored holds. Now an archive with `spare_holds` is rejected while a hold in force reaches into the time that it would close, and `emberline archive` always sends that.
 

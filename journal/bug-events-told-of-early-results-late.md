@@ -1,6 +1,8 @@
 # Events told of an early result 18 s after a waiting client had it
 
-reads-11. **Open.** It is mended only for streams of the log. Events and lists read the view, and a reader who merely looked waited 35 µs for each waiting write before a replay began, in the hope that the log would come first. With 200,000 writes that was 7 s, and then seven times as long as each replay.
+reads-11. **Mended in 0.3.0,** where [a receipt goes on top of the view](receipts-on-top.md). The rest is as it was written for 0.2.0, which mended it only for streams of the log.
+
+Events and lists read the view, and a reader who merely looked waited 35 µs for each waiting write before a replay began, in the hope that the log would come first. With 200,000 writes that was 7 s, and then seven times as long as each replay.
 
 Our first attempt only began the replay at once. On a very busy machine a stream was then still 10 s late, since the replay takes turns with the receipts that keep coming.
 So a stream of the log now has its own cursor into the receipts, and tells of each as it comes, for up to 8,192 that the view lacks. `replica.TestAStreamIsGivenAReceiptBeforeTheViewIsRebuilt` shows it.

@@ -14,14 +14,10 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 |-|-|
 | replay-1 | [The retry of an earlier amend made a later one from another device fail](bug-a-retry-fenced-another-device.md) |
 | replay-2 | [At rules level 1, a retry makes its own session's later amend fail](bug-a-retry-fences-its-own-session-at-level-one.md) |
-| reads-11 | [Events told of an early result 18 s after a waiting client had it](bug-events-told-of-early-results-late.md) |
-| rules-7 | [An archive took a covered booking from a dark camp](bug-archive-took-a-covered-booking.md) |
 | rules-8, history-2 | [A covered booking was lost to its own retry](bug-cover-lost-to-its-own-retry.md) |
 | check-6 | [`keep` didn't hold the answer to a retry at another replica](bug-keep-did-not-hold-a-retry-elsewhere.md) |
 | commit-3 | [While one voter is down, a restart of another stops commits](bug-a-restart-beside-a-dead-voter-stops-commits.md) |
 | backlog-3 | [Camps with one backlog each send all of it](bug-camps-with-one-backlog-each-send-all-of-it.md) |
-| xorder-6 | [An urgent write waits two days for a camp that is gone](bug-an-urgent-write-waits-for-a-camp-that-is-gone.md) |
-| moved-1 | [A laptop that has moved to another camp passes its own earlier writes](bug-a-moved-laptop-passes-its-own-writes.md) |
 | settle-11 | [Very short spells of uplink don't find a thief out](bug-short-spells-do-not-find-a-thief-out.md) |
 | settle-14 | [Cuts that are too short to be noticed make a hub seem slow](bug-short-cuts-make-a-hub-seem-slow.md) |
 | xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
@@ -39,6 +35,15 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | upgrade-7 | [Beside a voter of release 0.1.0 that is too old, a restart of another stops commits](bug-an-outgrown-voter-answers-no-poll.md) |
 | xvoters-10 | [A sound voter of release 0.1.0 was taken for one that a restore had passed over](bug-a-sound-voter-of-a-release-was-taken-for-passed-over.md) |
 | xvoters-1 | [A wiped voter holds two of release 0.1.0 back from the commit that it waits for](bug-a-wiped-voter-holds-those-of-a-release-back.md) |
+
+### Ended by the order of commits and receipts in 0.3.0
+
+| id | what went wrong |
+|-|-|
+| reads-11 | [Events told of an early result 18 s after a waiting client had it](bug-events-told-of-early-results-late.md) |
+| rules-7 | [An archive took a covered booking from a dark camp](bug-archive-took-a-covered-booking.md) |
+| xorder-6 | [An urgent write waits two days for a camp that is gone](bug-an-urgent-write-waits-for-a-camp-that-is-gone.md) |
+| moved-1 | [A laptop that has moved to another camp passes its own earlier writes](bug-a-moved-laptop-passes-its-own-writes.md) |
 
 ### Mended, worst first
 

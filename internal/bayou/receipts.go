@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+
+	"emberline/internal/state"
 )
 
 // A Receipt is an entry of the log that has come ahead of its turn. A site that is far behind gets
@@ -65,7 +67,7 @@ func (l *Log) TakeReceipts(list []Receipt) (fresh Size) {
 		}
 		rs.list, rs.upTo[r.Stream], fresh = append(rs.list, &r), r.Seq, fresh.Plus(r.Entry)
 		if h := l.writeOf(&r); h != nil {
-			h.receipt = &r
+			l.tail.noteReceipt(h, &r)
 		}
 		rs.latest, rs.added = append(rs.latest, &r), rs.added+1
 		l.view.take(&r)
@@ -82,6 +84,14 @@ func (l *Log) writeOf(r *Receipt) *held {
 		return h
 	}
 	return nil
+}
+
+func (t *tail) noteReceipt(h *held, r *Receipt) {
+	if ordinary := t.byID[h.ID]; h.express && ordinary != nil && !state.OutcomeOf(r.Result).Repeats() && t.rules.Hash(h.Body) == t.rules.Hash(ordinary.Body) {
+		ordinary.receipt = r
+	} else if h.receipt == nil {
+		h.receipt = r
+	}
 }
 
 func (l *Log) followOn(list []Receipt) bool {
@@ -109,6 +119,7 @@ func (l *Log) Ahead() int { return len(l.receipts.list) }
 func (l *Log) Receipts() uint64 { return l.receipts.added }
 
 // ReceiptOf returns the receipt of the tentative write that FindTentative finds, or nil, and that write.
+// If its express copy has taken the id, the receipt is that copy's.
 func (l *Log) ReceiptOf(id string) (*Receipt, *Write) {
 	if h := l.tail.byID[id]; h != nil && l.contradicted == nil && l.stopped == nil {
 		return h.receipt, h.Write

@@ -185,7 +185,7 @@ func TestACoverRestsOnNoTimeBeforeItsHold(t *testing.T) {
 	a.blind("shifted", shifted, "booked A")
 	a.blind("moved", amending("old", wanting("B", 300)), "booked B")
 	a.blind("within", wanting("B", 100), "booked B, covered")
-	a.atOffice("archive", Request{Op: Archive, By: state.Author{Rights: state.Admin}, Before: 100, SpareHolds: true}, "applied")
+	a.atOffice("archive", Request{Op: Archive, By: state.Author{Rights: state.Admin}, Before: 100}, "applied")
 	a.returns("rejected", "rejected", "booked B")
 }
 

@@ -12,7 +12,6 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/commit"
-	"emberline/internal/knownbug"
 	"emberline/internal/state"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
@@ -248,7 +247,7 @@ func TestAStreamIsGivenAReceiptBeforeTheViewIsRebuilt(t *testing.T) {
 	}
 }
 
-// Lists, changes and streams of named writes read the view. See journal/bug-events-told-of-early-results-late.md.
+// Lists, changes and streams of named writes read the view.
 func TestAListHasAnEarlyResultAsSoonAsAWaitingClient(t *testing.T) {
 	g, l := pinnedLaptop(t)
 	g.held[Replaying] = true
@@ -257,22 +256,11 @@ func TestAListHasAnEarlyResultAsSoonAsAWaitingClient(t *testing.T) {
 	if _, ok := g.service.receipted(w.ID); !ok {
 		t.Fatal("setup: a waiting client would not have the result")
 	}
-	shown := func() bool {
-		view, err := g.service.open(new(Session), Tentative)
-		g.must(err)
-		known, _ := view.Lookup(w.ID)
-		return known.Commit == 901
+	view, err := g.service.open(new(Session), Tentative)
+	g.must(err)
+	if known, _ := view.Lookup(w.ID); known.Commit != 901 {
+		t.Error("the view calls the write tentative until all waiting writes have been replayed")
 	}
-	var symptom error
-	if !shown() {
-		symptom = errors.New("the view calls the write tentative until all waiting writes have been replayed")
-	}
-	g.held[Replaying] = false
-	g.call(func() {})
-	if g.work(); !shown() {
-		t.Fatal("even the replay doesn't show the result")
-	}
-	knownbug.Stands(t, "reads-11", symptom)
 }
 
 // The voters were restored, and the book has committed again, later than its amend had. Both receipts are genuine.

@@ -537,14 +537,14 @@ func TestAnArchiveByTheAPISparesAHoldThatIsInForce(t *testing.T) {
 	l := cutOffWithAHold(t)
 	w, office := l.bookCovered(l.at(campServer), 0), l.at("voter-1")
 	l.submit(office, client.Write{ID: "admin:1", Archive: &client.Archive{Before: time.Date(2040, 8, 2, 0, 0, 0, 0, time.UTC)}})
-	l.final(office, "admin:1")
+	if r := l.final(office, "admin:1"); r.Outcome != client.Rejected || r.Cause != client.OnHold {
+		t.Errorf("the archive is %+v", r)
+	}
 	l.must(l.Heal("camp-1"))
 	l.settle()
-	var symptom error
-	if r := l.final(office, w.ID); r.Breach == client.Archived {
-		symptom = fmt.Errorf("the archive lacked spare_holds, and the covered booking is %s", r.Outcome)
+	if r := l.final(office, w.ID); r.Outcome != client.Booked || r.Breach != "" {
+		t.Errorf("the covered booking is %+v", r)
 	}
-	knownbug.Stands(t, "rules-7", symptom)
 }
 
 // A revoked voter counts until it is removed, but the rules reject its own writes.

@@ -1,14 +1,11 @@
 package sim
 
 import (
-	"errors"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"emberline/client"
-	"emberline/internal/knownbug"
 	"emberline/internal/lab/link"
 	"emberline/internal/replica"
 	"emberline/internal/state"
@@ -32,48 +29,44 @@ func urgentBookAheadOfItsCancel(t *testing.T, seed uint64) (*field, *client.Book
 	send(camp.server, client.Write{ID: "crew:3", Book: book}, wishes{urgent: true})
 
 	camp.cut(0)
-	f.until("the voters to have it", time.Minute, func() bool {
-		return f.ledger.first["crew:3"] != 0 || slices.ContainsFunc(f.voters(), func(m *machine) bool { return m.process.log().FindTentative("crew:3") != nil })
-	})
+	express := camp.server.process.log().Urgent()
+	f.until("the express copy to commit", time.Minute, func() bool { return f.voters()[0].process.log().IsCommitted(express) })
 	f.run(5 * time.Second)
 	camp.cut(forever)
 	return f, book
 }
 
-// The test below demands this wait, since the voters can't tell a camp that is gone from one that is cut off.
+// The voters can't tell a camp that is gone from one that is cut off, so they must neither wait nor decide the book.
 func TestVotersSettleWithoutTheCampOfAnUrgentBook(t *testing.T) {
 	t.Parallel()
 	f, _ := urgentBookAheadOfItsCancel(t, 1)
-	var symptom error
-	if f.run(settleMax); f.ledger.first["crew:3"] == 0 {
-		symptom = errors.New("a write that the voters hold is still tentative")
+	f.run(settleMax)
+	for _, m := range f.voters() {
+		if n := m.process.log().Uncommitted(); n > 0 {
+			t.Errorf("%d writes are still tentative at %s", n, m.label)
+		}
 	}
-	knownbug.Stands(t, "xorder-6", symptom)
+	if f.ledger.first["crew:3"] != 0 {
+		t.Error("the book has committed without its cancel")
+	}
 }
 
-func TestAnUrgentBookWaitsForItsCancelUnlessThatIsLost(t *testing.T) {
+func TestAnUrgentBookThatWasDeclinedCommitsAfterItsCancel(t *testing.T) {
 	t.Parallel()
-	for fate, want := range map[string]state.Outcome{"late": state.Booked, "late, and a stranger names the book": state.Booked, "lost": state.Rejected} {
+	for _, fate := range []string{"late", "late, and a stranger names the book"} {
 		t.Run(fate, func(t *testing.T) {
 			t.Parallel()
 			eachSeed(t, 3, func(t *testing.T, seed uint64) {
 				f, book := urgentBookAheadOfItsCancel(t, seed)
-				camp := f.camps()[0]
 				if strings.Contains(fate, "stranger") {
 					nameAtOffice(t, f, "crew:3", book.Needs)
 				}
 				if f.run(3 * time.Minute); f.ledger.first["crew:3"] != 0 {
 					t.Fatal("it has committed without the cancel")
 				}
-				limit := 3 * time.Minute
-				if fate == "lost" {
-					if limit = time.Minute; !f.wipe(camp.server) {
-						t.Fatal("setup: the disk was not wiped")
-					}
-				}
-				camp.cut(0)
-				f.until("its commit", limit, func() bool { return f.ledger.first["crew:3"] != 0 })
-				if got := f.ledger.at(f.ledger.first["crew:3"]).outcome; got != want {
+				f.camps()[0].cut(0)
+				f.until("its commit", 3*time.Minute, func() bool { return f.ledger.first["crew:3"] != 0 })
+				if got := f.ledger.at(f.ledger.first["crew:3"]).outcome; got != state.Booked {
 					t.Errorf("it is %v", got)
 				}
 			})
