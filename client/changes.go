@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 )
 
@@ -130,6 +131,9 @@ func (c *Client) CountChanges(ctx context.Context, f Filter, opts ...Option) (Ta
 // seenBytesMax is how much of marks always fits in one write.
 const seenBytesMax = 8000
 
+// seenBatchMax keeps a batch of them within the 1 MiB that proxies commonly allow.
+const seenBatchMax = 100
+
 // SeenWrites returns as many writes as it takes to acknowledge some changes.
 func SeenWrites(changes []Change) (writes []Write) {
 	room := 0
@@ -145,14 +149,16 @@ func SeenWrites(changes []Change) (writes []Write) {
 
 // Acknowledge says that the owner has seen these changes. It works without a link, like any write.
 func (c *Client) Acknowledge(ctx context.Context, changes []Change, opts ...Option) error {
-	if len(changes) == 0 {
-		return nil
-	}
-	results, err := c.SubmitBatch(ctx, SeenWrites(changes), opts...)
-	for _, r := range results {
-		if r.Outcome == Rejected || r.Outcome == Conflict {
-			return fmt.Errorf("%w: %s", ErrNotAcknowledged, cmp.Or(r.Reason, string(r.Outcome)))
+	for batch := range slices.Chunk(SeenWrites(changes), seenBatchMax) {
+		results, err := c.SubmitBatch(ctx, batch, opts...)
+		if err != nil {
+			return err
+		}
+		for _, r := range results {
+			if r.Outcome == Rejected || r.Outcome == Conflict {
+				return fmt.Errorf("%w: %s", ErrNotAcknowledged, cmp.Or(r.Reason, string(r.Outcome)))
+			}
 		}
 	}
-	return err
+	return nil
 }

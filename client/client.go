@@ -59,8 +59,8 @@ type caller struct {
 	idPrefix string
 	counter  atomic.Uint64
 	session  session
+	answers  answers
 	joiner   joiner
-	booked   bookedIDs
 	inFlight chan struct{}
 }
 

@@ -25,3 +25,9 @@ for free in client.available("tender", lat=44, lon=-121, within_km=0, tags=["foa
     print("free", free["id"])
 for listing in client.resources(limit=1, view="committed"):
     print(client.resource(listing["id"])["id"])
+
+client.submit({"id": "d:2", "book": {"for": "e41", "needs": [{"resource": "T-2", "start": start, "end": end}]}})
+client.submit({"amend": {"booking": "d:2", "crew": "Engine 41"}})
+client.submit({"release": {"booking": "d:2", "at": "2028-01-01T09:00:00Z"}})
+booking = client.booking("d:2")
+print(booking["owner"], booking["crew"], booking["slots"][0]["end"])

@@ -1,3 +1,4 @@
+import { Answers } from "./answers.js";
 import type { Booking, Change, ChangesPage, Claim, Entry, Hold, Listing, Nearby, paths, Result, Results, ServiceWindow, Status, Write } from "./schema.js";
 import { type Config, Failure, type Options, type Request, Transport } from "./transport.js";
 
@@ -12,7 +13,8 @@ type Listed<Q, Name extends keyof Q> = Omit<Q, Name> & { [N in Name]?: string | 
 
 /** How much of marks always fits in one write. */
 const SEEN_BYTES_MAX = 8000;
-const BOOKED_MAX = 10_000;
+/** Keeps a batch of them within the 1 MiB that proxies commonly allow. */
+const SEEN_BATCH_MAX = 100;
 
 /** Leaves an id room for a colon and any counter. */
 const ID_CLIENT_MAX = 116;
@@ -68,7 +70,7 @@ export class Client {
   #transport: Transport;
   #keep: boolean;
   #counter = 0;
-  #booked = [new Set<string>(), new Set<string>()]; // the ids of the latest tentative bookings, the newer ones first
+  #answers = new Answers();
 
   constructor(config: Config) {
     this.#transport = new Transport(config);
@@ -109,9 +111,11 @@ export class Client {
       }
       writes.at(-1)!.seen.marks.push(mark);
     }
-    for (const { outcome, reason } of writes.length > 0 ? await this.submitBatch(writes, options) : []) {
-      if (outcome === "rejected" || outcome === "conflict") {
-        throw Object.assign(new Failure(), { message: `the acknowledgement was rejected: ${reason ?? outcome}` });
+    while (writes.length > 0) {
+      for (const { outcome, reason } of await this.submitBatch(writes.splice(0, SEEN_BATCH_MAX), options)) {
+        if (outcome === "rejected" || outcome === "conflict") {
+          throw Object.assign(new Failure(), { message: `the acknowledgement was rejected: ${reason ?? outcome}` });
+        }
       }
     }
   }
@@ -206,19 +210,15 @@ export class Client {
     }
   }
 
-  /** Sends writes with ids, and with `keep`. The caller's objects stay as they are, so they can serve as templates. */
+  /** Sends writes with ids, tickets and `keep`. The caller's objects stay as they are, so they can serve as templates. */
   async #write<T>(path: string, given: Write[], body: (writes: Write[]) => object, options: Options): Promise<T> {
-    const writes = given.map((write) => ({ ...write, id: write.id || this.newId() }));
+    const writes = given.map((write) => this.#answers.ticketed({ ...write, id: write.id || this.newId() }));
     // A declared retry may be pending, and that copy would not keep the slots that the crew has been answered.
-    const booked = writes.some(({ id }) => this.#booked.some((ids) => ids.has(id)));
+    const booked = writes.some(({ id }) => this.#answers.of(id).booked);
     const settings = booked ? { retry: false, ...options } : options;
     try {
       const answer = await this.#transport.call<T>({ ...request(path, settings), body: JSON.stringify(body(this.#keep ? writes.map(keeping) : writes)) });
-      for (const { id, state, outcome } of (answer as Results).results ?? [answer as Result]) {
-        if (state !== "tentative" || outcome !== "booked") continue;
-        if (this.#booked[0].size >= BOOKED_MAX) this.#booked = [new Set(), this.#booked[0]];
-        this.#booked[0].add(id);
-      }
+      this.#answers.note((answer as Results).results ?? [answer as Result]);
       return answer;
     } catch (error) {
       if (error instanceof Failure) error.writes = writes;

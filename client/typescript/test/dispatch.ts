@@ -16,3 +16,9 @@ for await (const hold of client.holds({ site: "camp-1" })) console.log("hold", h
 for await (const window of client.serviceWindows("T-14", { from: day.start })) console.log("out of service", window.id);
 for await (const free of client.available({ kind: "tender", lat: 44, lon: -121, within_km: 0, tags: "foam", ...day })) console.log("free", free.id);
 for await (const { id } of client.resources({ limit: 1, view: "committed" })) console.log((await client.resource(id)).id);
+
+await client.submit({ id: "d:2", book: { for: "e41", needs: [{ resource: "T-2", ...day }] } });
+await client.submit({ amend: { booking: "d:2", crew: "Engine 41" } });
+await client.submit({ release: { booking: "d:2", at: "2028-01-01T09:00:00Z" } });
+const { owner, crew, slots } = await client.booking("d:2");
+console.log(owner, crew, slots[0].end);

@@ -60,8 +60,8 @@ func pythonKit(t *testing.T) kit {
 
 	python("build", "--no-isolation", "--outdir", k.dir, source) // the wheel is built from the source distribution
 	python("pip", "install", "--no-index", "--no-deps", "--target", k.dir, k.only("*.whl"))
-	k.copy(source, "tests/test_client.py")
-	python("unittest", "test_client")
+	k.copy(source, "tests/test_client.py", "tests/test_scenarios.py", "../testdata/scenarios.json")
+	python("unittest", "test_client", "test_scenarios")
 
 	python("openapi_python_client", "generate", "--path", "openapi.json", "--meta", "none", "--output-path", "stock_client", "--fail-on-warning")
 	// The generator's own code reuses variables, which mypy dislikes. Our use of its types is still checked.

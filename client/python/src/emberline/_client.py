@@ -9,12 +9,13 @@ from urllib.parse import quote
 
 import httpx
 
+from ._answers import Answers
 from ._transport import Failure, Session, Transport, join_list
 from .models import Booking, Change, Claim, Entry, Hold, Listing, Nearby, Result, SeenWrite, ServiceWindow, Status, Write
 
 ATTEMPTS_PER_REPLICA = 3
-BOOKED_MAX = 10_000
 SEEN_BYTES_MAX = 8000  # how much of marks always fits in one write
+SEEN_BATCH_MAX = 100  # keeps a batch of them within the 1 MiB that proxies commonly allow
 ID_CLIENT_MAX = 116  # leaves an id room for a colon and any counter
 
 
@@ -136,7 +137,7 @@ class Client:
         self.id_prefix = _owned_by(f"{name}.{secrets.token_hex(7)}", token) + ":"
         self._counter = itertools.count(1)
         self._keep = keep
-        self._booked: tuple[set[str], set[str]] = set(), set()  # the ids of the latest tentative bookings, the newer ones first
+        self._answers = Answers()
         self._session = Session(session)
         self._http = http or httpx.Client(limits=httpx.Limits(max_connections=None, max_keepalive_connections=256))
         self._transport = Transport(self._http, urls, token, self._session, attempts or ATTEMPTS_PER_REPLICA * len(urls), patience)
@@ -178,9 +179,10 @@ class Client:
                 room = SEEN_BYTES_MAX
             writes[-1]["seen"]["marks"].append(mark)
             room -= len(mark)
-        for result in self.submit_batch(writes, **options) if writes else ():
-            if result["outcome"] in ("rejected", "conflict"):
-                raise Failure(f"the acknowledgement was rejected: {result.get('reason', result['outcome'])}")
+        for start in range(0, len(writes), SEEN_BATCH_MAX):
+            for result in self.submit_batch(writes[start : start + SEEN_BATCH_MAX], **options):
+                if result["outcome"] in ("rejected", "conflict"):
+                    raise Failure(f"the acknowledgement was rejected: {result.get('reason', result['outcome'])}")
 
     def result(self, id: str, **options: Unpack[Awaiting]) -> Result:
         """Returns the present result of a write."""
@@ -282,23 +284,17 @@ class Client:
                 yield ResultEvent(cast(Literal["committed", "changed"], message.event), message.id, message.json())
 
     def _write(self, path: str, given: Iterable[Write], body: Callable[[list[Write]], object], options: Mapping[str, Any]) -> Any:
-        """Sends writes with ids, and with keep. The caller's dicts stay as they are, so they can serve as templates."""
-        writes = [cast(Write, {**write, "id": write.get("id") or self.new_id()}) for write in given]
-        if any(write["id"] in ids for write in writes for ids in self._booked):
+        """Sends writes with ids, tickets and keep. The caller's dicts stay as they are, so they can serve as templates."""
+        writes = [self._answers.ticketed(cast(Write, {**write, "id": write.get("id") or self.new_id()})) for write in given]
+        if any(self._answers.of(write["id"] or "").booked for write in writes):
             # A declared retry may be pending, and that copy would not keep the slots that the crew has been answered.
             options = {"retry": False, **options}
         try:
-            return self._noting(self._transport.call(path, options, body([keeping(write) if self._keep else write for write in writes])))
+            answer = self._transport.call(path, options, body([keeping(write) if self._keep else write for write in writes]))
         except Failure as failure:
             failure.writes = writes
             raise
-
-    def _noting(self, answer: Any) -> Any:
-        for result in answer.get("results", [answer]):
-            if result.get("state") == "tentative" and result.get("outcome") == "booked":
-                if len(self._booked[0]) >= BOOKED_MAX:
-                    self._booked = set(), self._booked[0]
-                self._booked[0].add(result["id"])
+        self._answers.note(answer.get("results", [answer]))
         return answer
 
     def _pages(self, path: str, field: str, options: Mapping[str, Any]) -> Iterator[Any]:
