@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 
 	"emberline/client"
 	"emberline/internal/phrase"
@@ -9,24 +10,36 @@ import (
 
 // versionFlag is shared by the commands that change a booking.
 type versionFlag struct {
-	IfVersion string `env:"-" placeholder:"ID" help:"Only if the booking still has this version, as 'show' prints it."`
+	IfVersion string `env:"-" placeholder:"ID" help:"Only if the booking still has this version, as 'show' prints it. The id of your own last change will do, even if that gets no slots."`
 }
 
+// A crew that is set for the whole machine is for booking, and must not relabel anything here.
 type amendCmd struct {
-	Booking string `arg:"" predictor:"booking" help:"The booking's id."`
-	needArgs
+	Booking string   `arg:"" predictor:"booking" help:"The booking's id."`
+	Words   []string `arg:"" optional:"" name:"resource... window" predictor:"resource" help:"What it is to hold, as for book. Without them it keeps what it holds."`
+	needFlags
+	For         string  `env:"-" unshared:"" placeholder:"NAME" help:"For dispatchers: the token's name that is to own it from now on."`
+	Crew        *string `env:"-" unshared:"" help:"Another crew. An empty one erases it."`
+	Incident    *string `env:"-" unshared:"" help:"Another incident."`
+	BookingNote *string `env:"-" placeholder:"NOTE" help:"Another note on the booking."`
 	versionFlag
 	notedFlags
 }
 
 func (c *amendCmd) Run(ctx context.Context, h home) error {
-	return c.at(h, func(d *desk) error {
-		needs, err := c.needs(ctx, d, func(text string) (phrase.Window, error) { return d.windowFor(ctx, c.Booking, text) })
+	return c.at(h, func(d *desk) (err error) {
+		amend := &client.Amend{Booking: c.Booking, For: c.For, Crew: c.Crew, Incident: c.Incident, Note: c.BookingNote, IfVersion: c.IfVersion}
+		switch {
+		case len(c.Words) > 0 || len(c.Else) > 0:
+			amend.Needs, err = c.needs(ctx, d, c.Words, func(text string) (phrase.Window, error) { return d.windowFor(ctx, c.Booking, text) })
+			amend.Keep, amend.HoldFirst = c.wishes()
+		case c.For == "" && c.Crew == nil && c.Incident == nil && c.BookingNote == nil:
+			err = invalidIf(errors.New("give a resource and a window, as in T-14 14:00-18:00, or --for, --crew, --incident or --booking-note"))
+		}
 		if err != nil {
 			return err
 		}
-		amend := &client.Amend{Booking: c.Booking, Needs: needs, IfVersion: c.IfVersion}
-		amend.Keep, amend.HoldFirst = c.wishes()
+		defer warnOfUnknownOwner(ctx, d, c.For)
 		return c.submit(ctx, d, client.Write{Amend: amend})
 	})
 }

@@ -32,7 +32,7 @@ func (c *archiveCmd) Run(ctx context.Context, h home) error {
 		return exitError{exitInvalid, errors.New(when + " is in the future, and an archive can't be undone; nothing has changed, and --yes goes on all the same")}
 	}
 	return c.at(h, func(d *desk) error {
-		wait, w := waitFlags{Wait: true, Timeout: c.Timeout}, client.Write{Archive: &client.Archive{Before: before, SpareHolds: true}}
+		wait, w := waitFlags{Wait: true, Timeout: c.Timeout}, client.Write{Archive: &client.Archive{Before: before}}
 		r, err := d.Submit(ctx, w)
 		if err != nil {
 			return unsure(err)

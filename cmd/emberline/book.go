@@ -14,8 +14,10 @@ import (
 )
 
 type bookCmd struct {
-	needArgs
-	Crew     string   `help:"Who it is for."`
+	Words []string `arg:"" name:"resource... window" predictor:"resource" help:"Resources such as T-14 or searches such as tender:20km, booked all or none, and then the window in local time."`
+	needFlags
+	For      string   `env:"-" unshared:"" placeholder:"NAME" help:"For dispatchers: the token's name that is to own the booking, and be told of it."`
+	Crew     string   `help:"Which crew it is for, as a label."`
 	Incident string   `help:"Which fire it is for."`
 	Note     string   `help:"Anything else."`
 	Divert   []string `env:"-" placeholder:"ID" help:"For dispatchers: a booking or a hold that this one may displace."`
@@ -31,16 +33,17 @@ func (*bookCmd) Help() string {
 
 func (c *bookCmd) Run(ctx context.Context, h home) error {
 	return c.at(h, func(d *desk) error {
-		needs, err := c.needs(ctx, d, d.window)
+		needs, err := c.needs(ctx, d, c.Words, d.window)
 		if err != nil {
 			return err
 		}
-		book := &client.Book{Needs: needs, Crew: c.Crew, Incident: c.Incident, Note: c.Note, Divert: c.Divert}
+		book := &client.Book{Needs: needs, For: c.For, Crew: c.Crew, Incident: c.Incident, Note: c.Note, Divert: c.Divert}
 		book.Keep, book.HoldFirst = c.wishes()
 		if n := len(d.profile.Writes); n > 0 && c.ID == "" && d.profile.Writes[n-1].Books && d.profile.Writes[n-1].Unanswered {
 			fmt.Fprintf(os.Stderr, "emberline: warning: your last booking, %s, has had no answer and may be stored. This one is another.\n", d.profile.Writes[n-1].Told.ID)
 		}
 		defer warnOfUnknown(ctx, d, c.Divert) // afterwards, so that it delays no booking
+		defer warnOfUnknownOwner(ctx, d, c.For)
 		return c.submit(ctx, d, client.Write{Book: book})
 	})
 }
@@ -57,9 +60,21 @@ func warnOfUnknown(ctx context.Context, d *desk, diverted []string) {
 	}
 }
 
-// needArgs say what a booking needs.
-type needArgs struct {
-	Words []string `arg:"" name:"resource... window" predictor:"resource" help:"Resources such as T-14 or searches such as tender:20km, booked all or none, and then the window in local time."`
+// warnOfUnknownOwner catches a mistyped name, under which no crew would be told. No replica has a list of the names that tokens have.
+func warnOfUnknownOwner(ctx context.Context, d *desk, name string) {
+	if name == "" || name == client.NameIn(d.file.Bearer) {
+		return
+	}
+	for b, err := range d.Bookings(ctx, client.Filter{Owner: name}, client.Timeout(0)) {
+		if err != nil || b.By == name {
+			return
+		}
+	}
+	fmt.Fprintf(os.Stderr, "emberline: warning: --for: this replica knows no booking that %q has made. Only a token of exactly that name is told of this one.\n", name)
+}
+
+// needFlags say more of what a booking needs than its words do.
+type needFlags struct {
 	Else  []string `sep:"none" placeholder:"CHOICE" predictor:"resource" help:"A fallback: T-15, tender:20km, tender:20km,4x4, +1h or +30m..4h. Repeat it for more, best first."`
 	Near  string   `placeholder:"PLACE" predictor:"resource" help:"Where searches measure from, as LAT,LON or a resource. Default: the wanted resource."`
 	Count int      `default:"1" help:"Book this many of each."`
@@ -69,7 +84,7 @@ type needArgs struct {
 }
 
 // wishes leaves open what the user has, which the client and the replica then take as a yes.
-func (a *needArgs) wishes() (keep, holdFirst *bool) {
+func (a *needFlags) wishes() (keep, holdFirst *bool) {
 	if a.NoKeep {
 		keep = new(false)
 	}
@@ -79,15 +94,15 @@ func (a *needArgs) wishes() (keep, holdFirst *bool) {
 	return keep, holdFirst
 }
 
-func (a *needArgs) needs(ctx context.Context, d *desk, windowOf func(string) (phrase.Window, error)) ([]client.Need, error) {
-	last := len(a.Words) - 1
+func (a *needFlags) needs(ctx context.Context, d *desk, words []string, windowOf func(string) (phrase.Window, error)) ([]client.Need, error) {
+	last := len(words) - 1
 	if last < 1 {
 		return nil, exitError{exitInvalid, errors.New("give a resource and then a window, as in T-14 14:00-18:00")}
 	}
 	if a.Count < 1 || a.Count > booking.NeedsMax {
 		return nil, exitError{exitInvalid, fmt.Errorf("--count: give a number from 1 to %d", booking.NeedsMax)}
 	}
-	window, err := windowOf(a.Words[last])
+	window, err := windowOf(words[last])
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +112,7 @@ func (a *needArgs) needs(ctx context.Context, d *desk, windowOf func(string) (ph
 			return nil, err
 		}
 	}
-	needs, err := phrase.Needs(slices.Repeat(a.Words[:last], a.Count), a.Else, window, near)
+	needs, err := phrase.Needs(slices.Repeat(words[:last], a.Count), a.Else, window, near)
 	if err != nil {
 		return nil, exitError{exitInvalid, err}
 	}

@@ -14,10 +14,10 @@ import (
 // labelFlags choose bookings by what they were made with. A crew that is set for the whole
 // machine is for booking, and must not hide anything here.
 type labelFlags struct {
-	Owner    string `env:"-" placeholder:"NAME" help:"Only bookings that were made with a token of this name."`
+	Owner    string `env:"-" placeholder:"NAME" help:"Only the bookings that the tokens of this name own."`
 	Crew     string `env:"-" unshared:"" help:"Only this crew's."`
 	Incident string `env:"-" unshared:"" help:"Only those for this incident."`
-	Mine     bool   `env:"-" help:"Only those made under your token's name, on any machine."`
+	Mine     bool   `env:"-" help:"Only those that your token's name owns, wherever they were made."`
 }
 
 func (f labelFlags) filter(selection selectionFlags) (client.Filter, error) {
@@ -75,13 +75,7 @@ func changeRows(changes []client.Change) [][]string {
 
 // acknowledgeOwn says how many of the changes were the user's to acknowledge.
 func acknowledgeOwn(ctx context.Context, d *desk, changes []client.Change) error {
-	name, listed := "", len(changes)
-	for own, err := range d.Changes(ctx, client.Filter{Mine: true}, client.PageSize(1)) {
-		if name = own.Owner; err != nil {
-			return err
-		}
-		break
-	}
+	name, listed := client.NameIn(d.file.Bearer), len(changes)
 	changes = slices.DeleteFunc(changes, func(c client.Change) bool { return c.Owner != name })
 	if err := d.Acknowledge(ctx, changes); err != nil {
 		return err

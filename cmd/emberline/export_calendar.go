@@ -53,7 +53,7 @@ func (c *exportCmd) writeCalendar(ctx context.Context, d *desk, h home, cluster 
 		return !slices.Contains([]client.BookingStatus{client.Active, client.Cancelled, client.Diverted, client.BookingStatus(client.Rejected)}, b.Status)
 	}
 	for i, b := range others {
-		if b.Status == client.Active && (c.Mine && b.By != owner || len(c.Resource) > 0 && !slices.ContainsFunc(b.Slots, onResource)) {
+		if holdsTime(b) && (c.Mine && b.Owner != owner || len(c.Resource) > 0 && !slices.ContainsFunc(b.Slots, onResource)) {
 			others[i].Status = client.Cancelled // as far as this selection goes
 		}
 	}

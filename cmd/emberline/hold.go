@@ -166,21 +166,25 @@ func (c *holdSuggestCmd) suggest(ctx context.Context, d *desk) ([]demand.Use, er
 	} else if status.Role != "voter" {
 		return nil, exitError{exitInvalid, errors.New("only a voter keeps the requests of all sites; give --url of one")}
 	}
+	fleet, err := fleetIDs(ctx, d)
+	if err != nil {
+		return nil, err
+	}
 	var tally demand.Tally
+	tally.Know(fleet)
 	for e, err := range d.Log(ctx, max(status.Truncated, status.Commit-min(status.Commit, c.Recent))) {
 		if err != nil {
 			return nil, err
 		}
 		tally.Add(e)
 	}
-	fleet, err := client.Collect(d.Resources(ctx))
 	if c.Most <= 0 {
 		c.Most = (len(fleet) + 5) / 6
 	}
 	known := map[string]bool{}
-	for _, r := range fleet {
-		known[r.ID] = true
+	for _, id := range fleet {
+		known[id] = true
 	}
 	uses := slices.DeleteFunc(tally.Suggest(c.Site, math.MaxInt), func(u demand.Use) bool { return !known[u.Resource] })
-	return uses[:min(len(uses), c.Most, state.HoldResourcesMax)], err
+	return uses[:min(len(uses), c.Most, state.HoldResourcesMax)], nil
 }

@@ -40,13 +40,13 @@ func (c *listCmd) Run(ctx context.Context, h home) error {
 		if err != nil {
 			return err
 		}
-		rows := [][]string{{"BOOKING", "STATE", "STATUS", "RESOURCE", "WHEN", "CREW"}}
+		rows := [][]string{{"BOOKING", "STATE", "STATUS", "RESOURCE", "WHEN", "CREW", "OWNER"}}
 		for _, b := range bookings {
 			if len(b.Slots) == 0 {
-				rows = append(rows, []string{b.ID, phrase.State(b.State), bookingStatus(b), "-", "-", b.Crew})
+				rows = append(rows, []string{b.ID, phrase.State(b.State), bookingStatus(b), "-", "-", b.Crew, b.Owner})
 			}
 			for _, s := range b.Slots {
-				rows = append(rows, []string{b.ID, phrase.State(b.State), bookingStatus(b), s.Resource, slotWindow(s), b.Crew})
+				rows = append(rows, []string{b.ID, phrase.State(b.State), bookingStatus(b), s.Resource, slotWindow(s), b.Crew, b.Owner})
 			}
 		}
 		return c.print(d, bookings, rows...)

@@ -22,13 +22,14 @@ type cli struct {
 	Home      string           `default:"${home}" type:"path" placeholder:"DIR" help:"This machine's folder: emberline.toml, which may set any flag, and identity, data and token. Default: ${home}."`
 	LogLevel  slog.Level       `default:"info" help:"Log from this level up: debug, info, warn or error."`
 	LogFormat string           `default:"text" enum:"text,json" help:"Log as text or json."`
-	Release   kong.VersionFlag `name:"version" env:"-" help:"Print the name of the release."`
+	Name      kong.VersionFlag `name:"version" env:"-" help:"Print the name of the release."`
 
 	Demo demoCmd `cmd:"" help:"Start a small cluster, show a clash being settled, and leave it running."`
 
 	Book         bookCmd                      `cmd:"" group:"Booking:" help:"Book one or more resources, all or none."`
-	Amend        amendCmd                     `cmd:"" group:"Booking:" help:"Replace what a booking holds, or leave it as it is."`
+	Amend        amendCmd                     `cmd:"" group:"Booking:" help:"Replace what a booking holds, its owner or its labels, or leave it as it is."`
 	Cancel       cancelCmd                    `cmd:"" group:"Booking:" help:"Cancel a booking."`
+	Release      releaseCmd                   `cmd:"" group:"Booking:" help:"Give back the rest of a booking's time, and keep what has been worked."`
 	Show         showCmd                      `cmd:"" group:"Booking:" help:"Show a booking, a write or a resource."`
 	List         listCmd                      `cmd:"" group:"Booking:" help:"List your bookings, others' or the fleet."`
 	Free         freeCmd                      `cmd:"" group:"Booking:" help:"Find what is free nearby."`

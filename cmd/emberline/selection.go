@@ -68,7 +68,7 @@ func (f selectionFlags) steadyIDs(ctx context.Context, d *desk, filter client.Fi
 	all := len(resources) > client.FollowMax // they are too many to name
 	named := resources
 	if all {
-		named = nil
+		named, resources = nil, d.spell(ctx, resources)
 	}
 	chosen := func(s client.Slot) bool { return slices.Contains(resources, s.Resource) }
 	for b, err := range d.SteadyBookings(ctx, filter, named, f.view(), client.PageSize(steadyPage)) {
@@ -80,6 +80,20 @@ func (f selectionFlags) steadyIDs(ctx context.Context, d *desk, filter client.Fi
 		}
 	}
 	return ids, nil
+}
+
+// spell returns the ids of resources as the replica has them, and any that it can't find as they were typed.
+func (d *desk) spell(ctx context.Context, typed []string) []string {
+	ids, _ := readEach(ctx, "Reading resources", typed, func(ctx context.Context, id string) (string, error) {
+		r, _ := d.Resource(ctx, id) // what is read next fails likewise
+		return cmp.Or(r.ID, id), nil
+	})
+	return ids
+}
+
+// holdsTime reports whether a booking is in calendars. One that was diverted keeps the time before that.
+func holdsTime(b client.Booking) bool {
+	return b.Status == client.Active || b.Status == client.Diverted && len(b.Slots) > 0
 }
 
 func fleetIDs(ctx context.Context, d *desk, opts ...client.Option) (ids []string, err error) {
@@ -105,7 +119,7 @@ func (f selectionFlags) selected(ctx context.Context, d *desk, filter client.Fil
 	}
 	found = slices.DeleteFunc(found, func(id string) bool { return latest[id].ID != "" })
 	missed, err := f.readDuring(ctx, d, slices.Compact(slices.Sorted(slices.Values(found))))
-	missed = slices.DeleteFunc(missed, func(b client.Booking) bool { return b.Status != client.Active })
+	missed = slices.DeleteFunc(missed, func(b client.Booking) bool { return !holdsTime(b) })
 	start := func(b client.Booking) (first int64) {
 		first = math.MaxInt64
 		for _, s := range b.Slots {
@@ -118,7 +132,7 @@ func (f selectionFlags) selected(ctx context.Context, d *desk, filter client.Fil
 	return bookings, err
 }
 
-// mine returns ownBookings, and the active bookings of the user's name that the profile has forgotten or never had.
+// mine returns the bookings that the user's name owns: those in the profile, and then the other active ones.
 func (f selectionFlags) mine(ctx context.Context, d *desk) ([]client.Booking, error) {
 	filter, err := labelFlags{Mine: true}.filter(f)
 	if err != nil {
@@ -134,7 +148,9 @@ func (f selectionFlags) mine(ctx context.Context, d *desk) ([]client.Booking, er
 			ids = append(ids, b.ID)
 		}
 	}
-	return f.readDuring(ctx, d, ids)
+	bookings, err := f.readDuring(ctx, d, ids)
+	name := client.NameIn(d.file.Bearer)
+	return slices.DeleteFunc(bookings, func(b client.Booking) bool { return b.Owner != "" && b.Owner != name }), err
 }
 
 // bookingsBehind returns the bookings of some holds, in their order, if they are still active.
@@ -147,12 +163,21 @@ func (f selectionFlags) bookingsBehind(ctx context.Context, d *desk, claims []cl
 	ids := slices.SortedFunc(maps.Keys(first), func(a, b string) int { return cmp.Compare(claims[first[a]].Made, claims[first[b]].Made) })
 	bookings, err := f.readBookings(ctx, d, ids)
 	slices.SortFunc(bookings, func(a, b client.Booking) int { return cmp.Compare(first[a.ID], first[b.ID]) })
-	return slices.DeleteFunc(bookings, func(b client.Booking) bool { return b.Status != client.Active }), err
+	return slices.DeleteFunc(bookings, func(b client.Booking) bool { return !holdsTime(b) }), err
 }
 
-// ownBookings returns those that were made from this home, including any that came to nothing.
+// ownBookings returns those that were made from this home, including any that came to nothing, and then those that others have made for the user.
 func (f selectionFlags) ownBookings(ctx context.Context, d *desk) ([]client.Booking, error) {
-	return f.readDuring(ctx, d, bookingIDs(d))
+	filter, err := labelFlags{Mine: true}.filter(f)
+	if err != nil {
+		return nil, err
+	}
+	made, err := f.readDuring(ctx, d, bookingIDs(d))
+	if err != nil {
+		return nil, err
+	}
+	given, err := f.selected(ctx, d, filter)
+	return append(made, slices.DeleteFunc(given, func(b client.Booking) bool { return b.By == b.Owner || d.profile.Find(b.ID) != nil })...), err
 }
 
 // readDuring is readBookings within the chosen window.

@@ -51,6 +51,9 @@ func (c *showCmd) Run(ctx context.Context, h home) error {
 		} else if !absent(err) {
 			return err
 		}
+		if answer.Booking != nil && result.Outcome == client.Rejected { // an amend has outlived its book
+			result = client.Result{ID: c.ID, State: answer.Booking.State}
+		}
 		return errors.Join(c.print(d, answer, rows...), c.failureOf(result))
 	})
 }
@@ -85,7 +88,7 @@ func bookingDetails(b client.Booking) [][]string {
 	for _, s := range b.Slots {
 		rows = append(rows, []string{"Holds", s.Resource + " " + slotWindow(s)})
 	}
-	for _, row := range [][]string{{"Crew", b.Crew}, {"Incident", b.Incident}, {"Note", b.Note}, {"By", b.By}, {"Version", b.Version}} {
+	for _, row := range [][]string{{"Crew", b.Crew}, {"Incident", b.Incident}, {"Note", b.Note}, {"Owner", b.Owner}, {"By", b.By}, {"Version", b.Version}} {
 		if strings.TrimSpace(row[1]) != "" {
 			rows = append(rows, row)
 		}

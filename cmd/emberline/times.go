@@ -72,16 +72,45 @@ func (d *desk) windowFor(ctx context.Context, booking, text string) (phrase.Wind
 	if err != nil {
 		return phrase.Window{}, err
 	}
-	if typed.Dayless() && d.reading.HeldFrom.IsZero() {
+	var held phrase.Window
+	if typed.Dayless() {
+		if held, err = d.held(ctx, booking, text); err != nil {
+			return held, err
+		}
+	}
+	window, err := typed.Replacing(held, d.reading.Now.Local())
+	return window, invalidIf(err)
+}
+
+// timeIn reads a time, which lies within a booking unless it names its day.
+func (d *desk) timeIn(ctx context.Context, booking, text string) (time.Time, error) {
+	moment, err := phrase.ParseMoment(text)
+	if err != nil {
+		return time.Time{}, invalidIf(err)
+	} else if moment.Local() && zoneFault != nil {
+		return time.Time{}, zoneFault
+	}
+	var held phrase.Window
+	if moment.Dayless() {
+		if held, err = d.held(ctx, booking, text); err != nil {
+			return time.Time{}, err
+		}
+	}
+	t, err := moment.Within(held, d.reading.Now.Local())
+	return t, invalidIf(err)
+}
+
+// held returns the span of a booking, which is to give a day to some text. A repeat of the command gets the same.
+func (d *desk) held(ctx context.Context, booking, text string) (phrase.Window, error) {
+	if d.reading.HeldFrom.IsZero() {
 		slots, err := d.lastSlots(ctx, booking)
 		if err != nil {
-			return phrase.Window{}, fmt.Errorf("window %q: the day of %s is not known here, so name it, as in \"today %[1]s\": %[3]w", text, booking, err)
+			return phrase.Window{}, fmt.Errorf("the day of %s is not known here, so name it, as in \"today %s\": %w", booking, text, err)
 		}
-		held := phrase.Span(slots)
-		d.reading.HeldFrom, d.reading.HeldUntil = held.Start, held.End
+		span := phrase.Span(slots)
+		d.reading.HeldFrom, d.reading.HeldUntil = span.Start, span.End
 	}
-	window, err := typed.Replacing(phrase.Window{Start: d.reading.HeldFrom, End: d.reading.HeldUntil}, d.reading.Now.Local())
-	return window, invalidIf(err)
+	return phrase.Window{Start: d.reading.HeldFrom, End: d.reading.HeldUntil}, nil
 }
 
 // lastSlots returns what a booking holds. If it has been lost, or the replica is behind, it returns what the user was last told that it holds.

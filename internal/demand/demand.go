@@ -8,12 +8,32 @@ import (
 	"slices"
 
 	"emberline/client"
+	"emberline/internal/fold"
 )
 
 // A Tally counts how often each site has wanted each resource. Its zero value is empty.
 type Tally struct {
 	bySite map[string]map[string]int
 	all    map[string]int
+	ids    map[string]string // the fleet's, by themselves and by their keys
+}
+
+// Know has the tally count every spelling of these resources as theirs. Call it before Add.
+func (t *Tally) Know(fleet []string) {
+	t.ids = map[string]string{}
+	for _, id := range fleet {
+		t.ids[fold.Key(id)] = id
+	}
+	for _, id := range fleet {
+		t.ids[id] = id
+	}
+}
+
+func (t *Tally) spell(typed string) string {
+	if id, exact := t.ids[typed]; exact || t.ids == nil {
+		return cmp.Or(id, typed)
+	}
+	return cmp.Or(t.ids[fold.Key(typed)], typed)
 }
 
 // Add counts the needs of an entry of the log. One that names no resource counts for what it got.
@@ -38,8 +58,8 @@ func (t *Tally) Add(e client.Entry) {
 			n.Resource = e.Result.Slots[i].Resource
 		}
 		if n.Resource != "" {
-			t.bySite[site][n.Resource]++
-			t.all[n.Resource]++
+			t.bySite[site][t.spell(n.Resource)]++
+			t.all[t.spell(n.Resource)]++
 		}
 	}
 }

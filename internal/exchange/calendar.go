@@ -57,7 +57,7 @@ func (c Calendar) Unlisted(listed []client.Booking) (ids []string) {
 }
 
 // Revise returns the events to export now, and the calendar to keep for the next time. All of listed is exported, and
-// what has changed of others. A booking that isn't active has gone. Of one that is in neither list nothing is known, or said.
+// what has changed of others. A booking that is neither active nor diverted has gone. Of one that is in neither list nothing is known, or said.
 func (c Calendar) Revise(listed, others []client.Booking, now time.Time) (export, keep Calendar) {
 	earlier, known := map[string]Event{}, map[string]bool{}
 	for _, e := range c {
@@ -78,7 +78,7 @@ func (c Calendar) Revise(listed, others []client.Booking, now time.Time) (export
 		}
 	}
 	for i, b := range slices.Concat(listed, others) {
-		if known[b.ID] = true; b.Status == client.Active {
+		if known[b.ID] = true; b.Status == client.Active || b.Status == client.Diverted { // which keeps the time before that
 			for slot := range b.Slots {
 				add(eventOf(b, slot), i < len(listed))
 			}

@@ -16,6 +16,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/booking"
+	"emberline/internal/fold"
 	"emberline/internal/state"
 )
 
@@ -33,7 +34,7 @@ type Row struct {
 
 // Over returns the resource that the row makes of a known one.
 func (r Row) Over(known client.Resource) client.Resource {
-	if !r.HasTags {
+	if r.ID = known.ID; !r.HasTags {
 		r.Tags = known.Tags
 	}
 	if !r.HasService {
@@ -91,7 +92,7 @@ func ReadFleet(r io.Reader) (Fleet, error) {
 // A reading gathers the rows of a file and what is wrong with them.
 type reading struct {
 	Fleet
-	lines      map[string]int // where each id was first seen
+	lines      map[string]int // where each id was first seen, by its key
 	ignored    map[string]bool
 	faults     []error
 	faultCount int
@@ -125,10 +126,10 @@ func (f *reading) add(line int, r Row) {
 		f.refuse(line, fault)
 		return
 	}
-	if first, seen := f.lines[r.ID]; seen {
-		f.refuse(line, fmt.Errorf("id: %s is already on line %d", r.ID, first))
+	if first, seen := f.lines[fold.Key(r.ID)]; seen {
+		f.refuse(line, fmt.Errorf("id: %s is already on line %d, perhaps in another case or spacing", r.ID, first))
 		return
 	}
-	f.lines[r.ID] = line
+	f.lines[fold.Key(r.ID)] = line
 	f.Rows = append(f.Rows, r)
 }

@@ -60,16 +60,18 @@ func Kind(c client.Change) string {
 }
 
 var causes = map[client.Cause]string{
-	"held":          "taken",
-	"on_hold":       "on hold for another site",
-	"better_choice": "a better choice came free",
-	"undone":        "what you acknowledged was tentative",
-	"was_pending":   "its first result",
-	"catching_up":   "this replica is catching up; look again",
-	"retried":       "it was sent twice, and the answers differed",
-	"foreign_id":    "another name had taken its id",
-	"superseded":    "another change of yours stands in its place",
-	"changed":       "it had been changed meanwhile",
+	"held":            "taken",
+	"on_hold":         "on hold for another site",
+	"better_choice":   "a better choice came free",
+	"undone":          "what you acknowledged was tentative",
+	"was_pending":     "its first result",
+	"catching_up":     "this replica is catching up; look again",
+	"retried":         "it was sent twice, and the answers differed",
+	"foreign_id":      "another name had taken its id",
+	"superseded":      "another change of yours stands in its place",
+	client.Past:       "its time was over",
+	client.Reassigned: "given to another",
+	"changed":         "it had been changed meanwhile",
 }
 
 // Why words who or what caused a change.

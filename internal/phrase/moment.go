@@ -36,8 +36,8 @@ func dayOf(t time.Time) day {
 
 func (d day) plus(days int) day { return day{d.midnight.AddDate(0, 0, days)} }
 
-// A moment is one end of a window, as it was typed.
-type moment struct {
+// A Moment is a time, such as one end of a window, as it was typed.
+type Moment struct {
 	text  string
 	exact time.Time // if it has its own offset
 
@@ -51,23 +51,48 @@ var (
 	localTime    = regexp.MustCompile(`^(?:(yesterday|today|tomorrow|\d{4}-\d\d-\d\d)[T ])?([01]?\d|2[0-4]):([0-5]\d)$`)
 )
 
-func parseMoment(text string) (moment, error) {
+// ParseMoment reads now, a time in RFC 3339, or a local time with or without its day.
+func ParseMoment(text string) (Moment, error) {
 	if exact, err := time.Parse(time.RFC3339, text); err == nil || text == "now" {
-		return moment{text: text, exact: exact}, nil
+		return Moment{text: text, exact: exact}, nil
 	}
 	parts := localTime.FindStringSubmatch(text)
 	if parts == nil {
-		return moment{}, fmt.Errorf("%q is not a time", text)
+		return Moment{}, fmt.Errorf("%q is not a time", text)
 	}
 	hour, _ := strconv.Atoi(parts[2]) // both are digits, by the pattern
 	minute, _ := strconv.Atoi(parts[3])
-	return moment{text: text, local: true, day: parts[1], clock: time.Duration(60*hour+minute) * time.Minute}, nil
+	return Moment{text: text, local: true, day: parts[1], clock: time.Duration(60*hour+minute) * time.Minute}, nil
 }
 
-func (m moment) dayless() bool { return m.local && m.day == "" }
+// Local reports whether the moment's meaning depends on the time zone.
+func (m Moment) Local() bool { return m.local }
+
+// Dayless reports whether the moment is only a time of day.
+func (m Moment) Dayless() bool { return m.local && m.day == "" }
+
+// Within returns the moment in now's zone. One without a day is on the only day that puts it within a window, or at its end.
+func (m Moment) Within(w Window, now time.Time) (t time.Time, err error) {
+	if !m.Dayless() {
+		return m.on(day{}, now)
+	}
+	found := 0
+	for d := dayOf(w.Start.In(now.Location())).plus(-1); found < 2; d = d.plus(1) { // 24:00 is on the day before
+		at, atErr := m.on(d, now)
+		if at.After(w.End) {
+			break
+		} else if !at.Before(w.Start) {
+			t, err, found = at, atErr, found+1
+		}
+	}
+	if found != 1 {
+		return t, fmt.Errorf("%s is %s %s; name the day, as in \"today %[1]s\"", m.text, []string{0: "not within", 2: "more than once within"}[found], w.In(now.Location()))
+	}
+	return t, err
+}
 
 // on returns the moment in now's zone, and on the given day if it names none.
-func (m moment) on(d day, now time.Time) (time.Time, error) {
+func (m Moment) on(d day, now time.Time) (time.Time, error) {
 	days, relative := relativeDays[m.day]
 	switch {
 	case m.text == "now":

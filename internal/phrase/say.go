@@ -38,6 +38,9 @@ func Outcome(r client.Result, zone *time.Location) string {
 func Booking(b client.Booking, zone *time.Location) string {
 	switch {
 	case b.Status == client.Diverted:
+		if len(b.Slots) > 0 {
+			return "DIVERTED by " + b.Version + ", after " + slots(b.Slots, zone)
+		}
 		return "DIVERTED by " + b.Version
 	case b.Status == client.Cancelled:
 		return "cancelled"

@@ -45,7 +45,7 @@ func (w Window) In(zone *time.Location) string {
 // A Typed is a window as it was typed, which may leave its day open.
 type Typed struct {
 	text       string
-	start, end moment
+	start, end Moment
 	length     time.Duration // in place of end
 }
 
@@ -62,10 +62,10 @@ func ParseWindow(text string) (Typed, error) {
 		return t, t.fault(errors.New("it has no end"))
 	}
 	var startErr, endErr error
-	if t.start, startErr = parseMoment(text[:i]); separator == "+" {
+	if t.start, startErr = ParseMoment(text[:i]); separator == "+" {
 		t.length, endErr = parseMinutes(text[i+1:])
 	} else {
-		t.end, endErr = parseMoment(text[i+1:])
+		t.end, endErr = ParseMoment(text[i+1:])
 	}
 	return t, t.fault(cmp.Or(startErr, endErr))
 }
@@ -81,7 +81,7 @@ func (t Typed) fault(err error) error {
 func (t Typed) Local() bool { return t.start.local || t.end.local }
 
 // Dayless reports whether the window's start is only a time of day.
-func (t Typed) Dayless() bool { return t.start.dayless() }
+func (t Typed) Dayless() bool { return t.start.Dayless() }
 
 // Next returns the window in now's time zone. One without a day is the next that isn't over. That may be
 // yesterday's, as with a night shift after midnight, if it began nearer to now than today's will.
@@ -125,7 +125,7 @@ func (t Typed) Replacing(held Window, now time.Time) (Window, error) {
 func (t Typed) on(first day, now time.Time) (w Window, err error) {
 	var endErr error
 	w.Start, err = t.start.on(first, now)
-	if w.End = w.Start.Add(t.length); t.end != (moment{}) {
+	if w.End = w.Start.Add(t.length); t.end != (Moment{}) {
 		first = dayOf(w.Start.In(now.Location()))
 		if w.End, endErr = t.end.on(first, now); !w.End.After(w.Start) {
 			w.End, endErr = t.end.on(first.plus(1), now)

@@ -97,3 +97,22 @@ func TestZone(t *testing.T) {
 		}
 	}
 }
+
+func TestATimeOfDayWithinABooking(t *testing.T) {
+	now := clock(t, "UTC", "2027-08-04 02:47")
+	for _, c := range []struct{ held, text, want string }{
+		{"22:00-06:00", "23:30", "2027-08-03 23:30"},
+		{"22:00-06:00", "24:00", "2027-08-04 00:00"},
+		{"22:00-06:00", "06:00", "2027-08-04 06:00"},
+		{"22:00-06:00", "now", "2027-08-04 02:47"},
+		{"22:00-06:00", "15:30", "not within"},
+		{"22:00+48h", "23:30", "more than once"},
+		{"22:00+48h", "today 23:30", "2027-08-04 23:30"},
+	} {
+		held, _ := next(c.held, now)
+		moment, _ := ParseMoment(c.text)
+		if got, err := moment.Within(held, now); err == nil && got.Format("2006-01-02 15:04") != c.want || err != nil && !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%v: got %v, %v", c, got, err)
+		}
+	}
+}

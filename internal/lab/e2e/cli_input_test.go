@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -92,4 +94,21 @@ func TestACalendarExportCancelsWhatHasGone(t *testing.T) {
 	}
 	u.expect(thatWeek, 0, event("e41:1/0", "20400803", "CANCELLED"), event("e41:2/0", "20400901", "CONFIRMED"), event("e41:2/1", "20400803", "CANCELLED"))
 	u.expect(onT22, 0, event("e41:2/0", "20400803", "CANCELLED"))
+}
+
+func TestImportPassesAProxyThatLimitsBodies(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	u, fleet := l.user("voter-1"), "id,kind,lat,lon\n"
+	for i := range 100 {
+		fleet += fmt.Sprintf("D-%d,dozer,44,-121\n", i)
+	}
+	u.save("fleet.csv", fleet)
+	u.expect("import fleet.csv --wait"+l.through("voter-1", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
+		if r.ContentLength > 4000 {
+			http.Error(w, "<html>", http.StatusRequestEntityTooLarge)
+			return
+		}
+		replica.ServeHTTP(w, r)
+	}), 0, "Imported 100 resources: final")
+	u.expect("list --fleet", 0, `(?m)(^D-.*\n){100}`)
 }

@@ -18,16 +18,16 @@ import (
 // A user types commands on a machine with a home of its own.
 type user struct {
 	*lab
-	home, replica string
+	home, replica, token string
 }
 
-func (l *lab) user(replica string) user { return user{l, l.t.TempDir(), replica} }
+func (l *lab) user(replica string) user { return user{l, l.t.TempDir(), replica, l.Token} }
 
 func (u user) command(line string) *exec.Cmd {
 	cmd := exec.CommandContext(u.t.Context(), emberline, strings.Fields(line)...)
 	cmd.Dir = u.home
 	cmd.Env = append(os.Environ(), "TZ=UTC", "EMBERLINE_HOME="+u.home,
-		"EMBERLINE_URL="+u.lab.replica(u.replica).URL, "EMBERLINE_TOKEN="+u.Token)
+		"EMBERLINE_URL="+u.lab.replica(u.replica).URL, "EMBERLINE_TOKEN="+u.token)
 	return cmd
 }
 

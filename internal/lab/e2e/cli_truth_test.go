@@ -327,7 +327,7 @@ func TestExportOfMineHasWhatTheProfileLacks(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1})
 	l.user("voter-1").expect("book T-14"+thatDay+"--id e41:1 --note foam --wait", 0)
 	l.user("voter-1").expect("book T-22"+thatDay+"--id a:1 --wait --token "+l.issue("h7", trust.Crew).token, 0)
-	l.user("voter-1").expect("export --mine", 0, `by\ne41:1,.*,foam,.*\n$`)
+	l.user("voter-1").expect("export --mine", 0, `owner\ne41:1,.*,foam,.*\n$`)
 }
 
 func TestAListHasABookingThatMovesWhileItIsRead(t *testing.T) {

@@ -80,7 +80,7 @@ func (r runbook) enter(name, line, want string) {
 
 func (r runbook) run(name, line, want string) error {
 	line, fails := strings.CutSuffix(strings.TrimPrefix(line, "emberline "), "# fails")
-	cmd := user{r.lab, r.t.TempDir(), name}.command(line)
+	cmd := r.user(name).command(line)
 	if cmd.Dir = r.folder; r.installed[name] != "" {
 		cmd.Path = r.installed[name]
 	}

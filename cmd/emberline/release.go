@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/phrase"
+)
+
+type releaseCmd struct {
+	Booking string `arg:"" predictor:"booking" help:"The booking's id."`
+	At      string `env:"-" placeholder:"TIME" help:"From when, such as 15:30 or 2027-08-03T15:30. Default: now."`
+	Force   bool   `help:"Release it even if this replica hasn't heard of it yet."`
+	versionFlag
+	notedFlags
+}
+
+func (c *releaseCmd) Run(ctx context.Context, h home) error {
+	return c.at(h, func(d *desk) (err error) {
+		if !c.Force && d.profile.Find(c.ID) == nil {
+			if err := cancellable(ctx, d, c.Booking); err != nil {
+				return exitError{exitNotFound, fmt.Errorf("nothing was released: %w, and --force sends the release all the same", err)}
+			}
+		}
+		release := &client.Release{Booking: c.Booking, IfVersion: c.IfVersion}
+		if c.At != "" {
+			if release.At, err = d.timeIn(ctx, c.Booking, c.At); err != nil {
+				return fmt.Errorf("--at: %w", err)
+			}
+		}
+		return c.submit(ctx, d, client.Write{Release: release})
+	})
+}
+
+// offerRelease reports whether the user takes a release in place of a cancel, which would also erase the time that has been worked.
+// Only a user at a terminal can. A script's cancel is sent as it is.
+func offerRelease(ctx context.Context, d *desk, booking string, ask bool) bool {
+	slots, err := d.lastSlots(ctx, booking)
+	held := phrase.Span(slots)
+	if err != nil || !held.Start.Before(d.reading.Now.Truncate(time.Minute)) {
+		return false
+	}
+	begun := fmt.Sprintf("%s has begun (%s), and a cancel also erases the time that is over.", booking, held.In(time.Local))
+	if ask {
+		return !confirm(begun + " Erase it? Otherwise only the rest is released.")
+	}
+	fmt.Fprintf(os.Stderr, "emberline: warning: %s `emberline release` keeps that, and gives back the rest.\n", begun)
+	return false
+}
