@@ -20,6 +20,7 @@ const (
 	Pending   Outcome = "pending"   // stored by a replica that can't say yet what it gets
 	Duplicate Outcome = "duplicate" // in the log: a later copy of a request
 	Conflict  Outcome = "conflict"  // a different write came first under its id
+	Declined  Outcome = "declined"  // in the log, without an id: the express copy of an urgent write, whose ordinary copy decides
 )
 
 // A Cause tells programs why a write got less than its first choice. docs/api.md lists them
@@ -33,6 +34,9 @@ const (
 	Archived   Cause = "archived"    // the write is for a time that has been archived
 	NotArrived Cause = "not_arrived" // an amend was committed before its booking
 )
+
+// Past is the cause of a need whose fallbacks to other units had no time left.
+const Past Cause = "past"
 
 // ForeignID is the cause of a conflict whose id has a CLIENT that is another name's. The id stays free.
 const ForeignID Cause = "foreign_id"
@@ -52,7 +56,7 @@ type Result struct {
 	ID        string   `json:"id"`
 	State     State    `json:"state" enum:"tentative,committed"`
 	Commit    uint64   `json:"commit,omitzero" doc:"Its place in the final order; absent while tentative."`
-	Outcome   Outcome  `json:"outcome" enum:"booked,applied,rejected,pending,duplicate,conflict"`
+	Outcome   Outcome  `json:"outcome" enum:"booked,applied,rejected,pending,duplicate,conflict,declined"`
 	Slots     []Slot   `json:"slots"`
 	Booking   string   `json:"booking,omitzero" doc:"The booking that an amend, a cancel or a release is about."`
 	Ticket    string   `json:"ticket,omitzero" doc:"In the tentative answer to a write. Store it with the write, and send it with any retry."`
@@ -137,6 +141,12 @@ type Position struct {
 	Seq    uint64 `json:"seq" doc:"Counts the writes of that stream."`
 }
 
+// A Line places an edit in a session. Of two edits with different CLIENTs on one line, that with the lower epoch is the earlier.
+type Line struct {
+	Line  string `json:"line" doc:"16 hexadecimal digits."`
+	Epoch uint64 `json:"epoch"`
+}
+
 // An Entry is a place in the committed log.
 type Entry struct {
 	Commit uint64 `json:"commit"`
@@ -145,20 +155,25 @@ type Entry struct {
 	AcceptedAt  time.Time   `json:"accepted_at,omitzero" doc:"When the write was accepted, by that replica's clock. Absent from /v1/results."`
 	CommittedAt time.Time   `json:"committed_at,omitzero" doc:"When it was committed. Absent from commits that an earlier release made."`
 	After       []Position  `json:"after,omitempty" doc:"The session's earlier writes that the accepting replica did not know to be committed. In /v1/results only if the write took effect."`
+	Lines       []Line      `json:"lines,omitempty" doc:"An edit's place among those of its session. In /v1/results only if it took effect."`
 	Write       *Write      `json:"write,omitzero" doc:"Absent from /v1/results."`
 	By          *Author     `json:"by,omitzero" doc:"Absent from /v1/results."`
 	Switched    *SwitchHold `json:"switched,omitzero" doc:"In /v1/results: the hold that this write has put in force or stood down."`
 	Shown       *Shown      `json:"shown,omitzero" doc:"What a book or an amend was first answered with, or a cancel if that was a rejection. Absent if it was accepted at level 1 or under a known id, and from /v1/results."`
+	Answered    *Shown      `json:"answered,omitzero" doc:"What this copy was answered with, if that differs from shown. Absent from /v1/results."`
+	AnswerOf    *Position   `json:"answer_of,omitzero" doc:"The copy of the same write whose answer this one shares. Absent from /v1/results."`
 	Result      Result      `json:"result"`
 }
 
 // Shown is what the accepting replica answered a book or an amend with.
 type Shown struct {
-	Outcome    Outcome `json:"outcome" enum:"booked,rejected,pending"`
-	Slots      []Slot  `json:"slots"`
-	Cause      Cause   `json:"cause,omitzero" doc:"Why those slots were not the first choice."`
-	CoveredBy  string  `json:"covered_by,omitzero" doc:"The hold that the answer named."`
-	HoldOpened uint64  `json:"hold_opened,omitzero" doc:"That hold's opened, as the replica knew it."`
+	Outcome    Outcome   `json:"outcome" enum:"booked,applied,rejected,pending"`
+	Slots      []Slot    `json:"slots"`
+	Cause      Cause     `json:"cause,omitzero" doc:"Why those slots were not the first choice."`
+	CoveredBy  string    `json:"covered_by,omitzero" doc:"The hold that the answer named."`
+	HoldOpened uint64    `json:"hold_opened,omitzero" doc:"That hold's opened, as the replica knew it."`
+	At         time.Time `json:"at,omitzero" doc:"The minute at which the answer was given, if it depends on that."`
+	Stands     bool      `json:"stands,omitzero" doc:"The answer was a refusal that the write commits with."`
 }
 
 // FleetPage is one page of the fleet, by id.
