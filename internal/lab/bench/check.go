@@ -28,6 +28,7 @@ const (
 type Checked struct {
 	Commits    uint64 `json:"checked_commits"`
 	Duplicates int    `json:"duplicates"` // later copies of a write, in the log
+	Declined   int    `json:"declined"`   // express copies that were left to their ordinary ones
 	Calendars  int    `json:"checked_calendars"`
 	Live       int    `json:"live_bookings"`
 	Changed    int    `json:"changed_results"`
@@ -43,7 +44,6 @@ type audit struct {
 	fates map[string]*fate // by id
 
 	keepShown bool
-	streams   map[string]*replica
 	standing  standingTally
 }
 
@@ -93,7 +93,8 @@ func (h *harness) check(ctx context.Context) (*audit, error) {
 }
 
 func newAudit(l *ledger) *audit {
-	a := &audit{rules: model.New(), fates: make(map[string]*fate, l.len()), keepShown: l.keepShown, streams: map[string]*replica{}}
+	a := &audit{rules: model.New(), fates: make(map[string]*fate, l.len()), keepShown: l.keepShown}
+	a.rules.FromResults = true
 	a.standing.broken = map[string]client.Cause{}
 	for r := range l.all {
 		if r.fate = a.fates[r.id]; r.fate == nil {
@@ -158,9 +159,12 @@ func (a *audit) replay(page logPage) error {
 		}
 		known := page.fates[i]
 		if known == nil {
-			if entry.Write = switchOf(&entry); entry.Write == nil {
+			if entry.Write = switchOf(&entry); entry.Result.Outcome == client.Declined {
+				a.Declined++
+			} else if entry.Write == nil {
 				return fmt.Errorf("commit %d is %s, which nobody sent", entry.Commit, entry.Result.ID)
-			} else if err := a.rules.Commit(entry); err != nil {
+			}
+			if err := a.rules.Commit(entry); err != nil {
 				return err
 			}
 			continue

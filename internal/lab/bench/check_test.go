@@ -34,7 +34,7 @@ func trueStory() *story {
 
 func (s *story) audit() (*audit, error) {
 	var l ledger
-	l.enter(&replica{}, livePhase, time.Second, s.sent, s.told)
+	l.enter(&replica{}, livePhase, time.Second, false, s.sent, s.told)
 	a := newAudit(&l)
 	page := logPage{entries: s.log}
 	for _, entry := range s.log {
@@ -58,6 +58,9 @@ func TestAuditFindsWrongAnswers(t *testing.T) {
 		"a write that took effect twice": func(s *story) {
 			s.log = append(s.log, s.log[last])
 			s.log[last+1].Commit++
+		},
+		"a declined write that never came again": func(s *story) {
+			s.log[last].Write, s.log[last].Result = nil, client.Result{State: client.Committed, Outcome: client.Declined}
 		},
 		"a result against the rules": func(s *story) { s.log[last].Result.Slots[0].Choice, s.told[last].Slots[0].Choice = 1, 1 },
 		"a final slot that changed":  func(s *story) { s.told[last].Slots[0].Resource = "T-99" },

@@ -46,7 +46,7 @@ func (h *harness) loadHistory(ctx context.Context) error {
 
 	loader := &sender{replica: primary, homes: slices.Repeat([]*client.Client{h.newSession(primary.URL)}, homesMax)}
 	fleet := bundle{writes: h.world.Fleet()}
-	if err := h.send(ctx, loader, historyPhase, fleet, func() {}, client.WaitCommitted(time.Minute)); err != nil {
+	if err := h.send(ctx, loader, historyPhase, fleet, func() {}, time.Minute); err != nil {
 		return err
 	}
 	// Waiting for each write's commit would cost the primary more than the writes do.
@@ -58,7 +58,7 @@ func (h *harness) loadHistory(ctx context.Context) error {
 		if err := admit(groupCtx, sent); err != nil {
 			return errors.Join(err, group.Wait())
 		}
-		group.Go(func() error { return h.send(groupCtx, loader, historyPhase, bundle{writes: batch}, func() {}) })
+		group.Go(func() error { return h.send(groupCtx, loader, historyPhase, bundle{writes: batch}, func() {}, 0) })
 		sent += len(batch)
 		progress(len(batch))
 	}
@@ -109,7 +109,7 @@ func (h *harness) feed(ctx context.Context, f feed) error {
 			lanes[s] = lane
 			group.Go(func() error {
 				for o := range lane {
-					if err := h.send(ctx, o.sender, f.phase, o.bundle, func() {}); err != nil {
+					if err := h.send(ctx, o.sender, f.phase, o.bundle, func() {}, 0); err != nil {
 						return err
 					}
 				}

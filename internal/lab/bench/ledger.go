@@ -45,6 +45,7 @@ type receipt struct {
 	phase   phase
 	acked   bool
 	pending bool
+	waits   bool // for its final result
 }
 
 // A gist is the part of a result that is final once committed.
@@ -78,18 +79,18 @@ func slotsSum(r client.Result) (sum uint64) {
 }
 
 // enter records writes with their results, or with nil if the request failed.
-func (l *ledger) enter(r *replica, phase phase, at time.Duration, writes []client.Write, results []client.Result) {
+func (l *ledger) enter(r *replica, phase phase, at time.Duration, waits bool, writes []client.Write, results []client.Result) {
 	receipts := make([]receipt, len(writes))
 	for i := range writes {
 		encoded, err := json.Marshal(&writes[i])
 		if err != nil {
 			panic(err) // it has just been sent as JSON
 		}
-		receipts[i] = receipt{id: writes[i].ID, write: encoded, replica: r, at: at, phase: phase, acked: results != nil}
+		receipts[i] = receipt{id: writes[i].ID, write: encoded, replica: r, at: at, phase: phase, waits: waits, acked: results != nil}
 		if results != nil {
 			receipts[i].told, receipts[i].pending = gistOf(results[i]), results[i].Outcome == client.Pending
-			if receipts[i].slots = slotsSum(results[i]); l.keepShown && results[i].Outcome == client.Booked {
-				receipts[i].shown = &client.Shown{Slots: results[i].Slots, CoveredBy: results[i].CoveredBy}
+			if receipts[i].slots = slotsSum(results[i]); l.keepShown {
+				receipts[i].shown = &client.Shown{Outcome: results[i].Outcome, Slots: results[i].Slots, Cause: results[i].Cause, CoveredBy: results[i].CoveredBy}
 			}
 		}
 	}

@@ -11,6 +11,7 @@ import (
 // Lists is what the last replica's lists hold once a run is over, in which nobody has acknowledged
 // anything. The times are the best of three, for a first page of 1,000 through the API.
 type Lists struct {
+	Listed         int                       `json:"changes_listed"`
 	Changes        map[client.ChangeKind]int `json:"changes"`
 	ChangesPageMS  float64                   `json:"changes_page_ms"`
 	BookingsPageMS float64                   `json:"bookings_page_ms"`
@@ -19,6 +20,9 @@ type Lists struct {
 func (h *harness) timeLists(ctx context.Context) (l Lists, err error) {
 	api := h.replicas[len(h.replicas)-1].api
 	tally, err := api.CountChanges(ctx, client.Filter{})
+	for _, n := range tally.Counts {
+		l.Listed += n
+	}
 	if l.Changes = tally.Counts; err == nil {
 		l.ChangesPageMS, err = firstPageMS(api.Changes(ctx, client.Filter{}))
 	}

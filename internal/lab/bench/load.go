@@ -77,14 +77,14 @@ func (l *load) finish() error {
 func (l *load) write(ctx context.Context, rng *rand.Rand, s *sender, due time.Duration) {
 	p := pack(rng, l.batch, s)
 	t := timing{kind: ack, replica: s.replica, due: due}
-	var opts []client.Option
+	var wait time.Duration
 	// A returning camp's fresh writes queue behind its backlog, so none is awaited.
 	if l.batch > 1 || l.phase != returningPhase && p.writes[0].Book != nil && rng.IntN(100) < awaitedPercent {
-		t.kind, opts = final, []client.Option{client.WaitCommitted(finalPatience)}
+		t.kind, wait = final, finalPatience
 	}
 	l.launch(func() {
 		t.sent = l.h.now()
-		if err := l.h.send(ctx, s, l.phase, p, func() { l.record(t) }, opts...); err != nil {
+		if err := l.h.send(ctx, s, l.phase, p, func() { l.record(t) }, wait); err != nil {
 			l.fail(err)
 		}
 	})

@@ -63,7 +63,7 @@ func (v Variant) linkNamed(name string) (link.Profile, error) {
 // A size is a deployment and an amount of data.
 type size struct {
 	voters, camps, laptops int
-	keepLog                int // 0: the product's default
+	keepLog                int // voters too must truncate past a camp that is away
 	days                   int
 	history                int
 	missed, backlog        int
@@ -77,7 +77,7 @@ type size struct {
 
 func sizeNamed(name string) (size, error) {
 	small := size{
-		voters: 3, camps: 3, laptops: 4,
+		voters: 3, camps: 3, laptops: 4, keepLog: 200_000,
 		days: 150, history: 2_000_000, missed: 1_000_000, backlog: 200_000, rate: 3000,
 		surge: 2 * time.Minute, thrash: 30 * time.Second, step: 5 * time.Second, idle: 20 * time.Second,
 	}

@@ -108,7 +108,7 @@ func (h *harness) timeRestart(ctx context.Context, r *replica) (times Restarted,
 		return times, fmt.Errorf("the first write at %s: %w", r.Name, err)
 	}
 	times.WritesS = round((h.now() - began).Seconds())
-	h.ledger.enter(r, backlogPhase, h.now(), writes, []client.Result{result})
+	h.ledger.enter(r, backlogPhase, h.now(), false, writes, []client.Result{result})
 
 	err = h.await(ctx, "reads", restartPollEvery, func() error {
 		status, err := r.api.Status(ctx)

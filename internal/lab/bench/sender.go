@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"emberline/client"
 	"emberline/internal/lab/traffic"
@@ -124,20 +125,26 @@ func pack(rng *rand.Rand, n int, senders ...*sender) bundle {
 }
 
 // send submits a bundle and enters it in the ledger. It calls answered as soon as
-// the first request is, before any second one.
-func (h *harness) send(ctx context.Context, s *sender, phase phase, p bundle, answered func(), opts ...client.Option) error {
-	h.wish(p.writes)
+// the first request is, before any second one. The first waits so long for its final results.
+func (h *harness) send(ctx context.Context, s *sender, phase phase, p bundle, answered func(), wait time.Duration) error {
+	var opts []client.Option
+	if h.wish(p.writes); wait > 0 {
+		opts = append(opts, client.WaitCommitted(wait))
+	}
 	results, err := s.submit(ctx, 0, p.writes, opts...)
 	at := h.now()
 	if err == nil {
 		answered()
 	}
-	h.ledger.enter(s.replica, phase, at, p.writes, results)
+	h.ledger.enter(s.replica, phase, at, wait > 0, p.writes, results)
 	if err != nil || len(p.again) == 0 {
 		return err
 	}
+	for i := 0; h.ledger.keepShown && i < len(p.again); i++ {
+		p.again[i].Ticket = results[slices.IndexFunc(results, func(r client.Result) bool { return r.ID == p.again[i].ID })].Ticket
+	}
 	results, err = s.submit(ctx, 1, p.again)
-	h.ledger.enter(s.replica, phase, h.now(), p.again, results)
+	h.ledger.enter(s.replica, phase, h.now(), false, p.again, results)
 	return err
 }
 

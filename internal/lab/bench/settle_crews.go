@@ -95,7 +95,7 @@ func (l *listeners) bookUrgently(ctx context.Context, from *sender, w client.Wri
 	s, writes := l.run, []client.Write{w}
 	s.wish(writes)
 	results, err := from.submit(ctx, 0, writes, client.Urgent())
-	if s.ledger.enter(from.replica, returningPhase, s.now(), writes, results); err != nil {
+	if s.ledger.enter(from.replica, returningPhase, s.now(), false, writes, results); err != nil {
 		return err
 	}
 	final, err := from.homes[0].Result(ctx, w.ID, client.WaitCommitted(crewPatience))

@@ -62,7 +62,7 @@ func (s *absenceRun) planHolds(ctx context.Context) error {
 	if s.ledger.keepShown = s.variant.KeepShown || s.variant.Holds; !s.variant.Holds {
 		return nil
 	}
-	return s.send(ctx, s.voters()[0].senders[0], historyPhase, bundle{writes: puts}, func() {}, client.WaitCommitted(time.Minute))
+	return s.send(ctx, s.voters()[0].senders[0], historyPhase, bundle{writes: puts}, func() {}, time.Minute)
 }
 
 // awaitHolds lets the first minute of the cut pass. It stands for 36 hours, of which that is nothing.
@@ -116,24 +116,26 @@ func (h *harness) wish(writes []client.Write) {
 
 // complete adds to an entry of /v1/results what the model needs to know of the write. What it was
 // shown is taken from the client's answer, so the model also checks that the two are the same.
+// A second copy was sent with the first one's ticket, so the first answer decides whichever commits.
 func (a *audit) complete(e *client.Entry, known *fate) {
 	r := known.first
-	if known.again == nil {
-		a.streams[e.Stream] = r.replica
-	} else if at := a.streams[e.Stream]; at != nil && at != r.replica {
-		r = known.again
-		// With a voucher, a retry that was answered pending records the covered answer, and must keep or break that.
-		if first := known.first; r.pending && first.shown != nil && first.shown.CoveredBy != "" && (first.slots == slotsSum(e.Result) || e.Result.Breach != "") {
-			r = first
+	if e.Site = r.replica.Site; e.Write.Book == nil && e.Write.Amend == nil {
+		return
+	}
+	switch result := &e.Result; {
+	case result.Outcome == client.Duplicate:
+		result.Breach = ""
+		return
+	case r.acked && r.told.commit == 0:
+		e.Shown = r.shown
+		e.Shown.Stands = e.Shown.Outcome == client.Rejected
+	default: // the client never saw it
+		e.Shown = &client.Shown{Slots: result.Slots}
+		if result.Breach = ""; result.Outcome == client.Rejected && !r.waits {
+			e.Shown = &client.Shown{Outcome: client.Rejected, Cause: result.Cause, Stands: true}
 		}
 	}
-	e.Site = r.replica.Site
-	if !r.acked || r.told.commit != 0 { // the client never saw it
-		e.Shown = &client.Shown{Slots: e.Result.Slots}
-		e.Result.Breach = ""
-	} else if e.Shown = r.shown; r.shown == nil || e.Result.Outcome == client.Duplicate {
-		e.Shown, e.Result.Breach = nil, ""
-	}
+	e.Shown.Stands = e.Shown.Stands && !r.waits && e.Shown.Cause != client.Past
 }
 
 // switchOf returns the primary's own write that an entry stands for, if it is one.

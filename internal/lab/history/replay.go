@@ -51,9 +51,7 @@ func (c *checker) replayLog() {
 			c.fail(ExactlyOnce, sent, ids(r.id), "commit %d is entry %d for %s, of which only %d copies can have been stored", commit, r.entries, r.id, r.copies())
 		}
 		if r.entries > 1 {
-			if c.replayLater(sent, r, commit, result); result.Outcome == Duplicate && rules != nil && r.winner != nil {
-				rules.NoteFirstCopy(&client.Entry{Position: entry.Position, After: entry.After, Write: r.winner.write})
-			}
+			c.replayLater(sent, r, commit, result)
 			continue
 		}
 		if result.Cause == "" && !result.firstChoice() {

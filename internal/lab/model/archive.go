@@ -19,8 +19,8 @@ func (m *Model) isLate(w *client.Write) bool {
 		return slices.ContainsFunc(w.Book.Needs, startsEarlier)
 	case w.Amend != nil:
 		return slices.ContainsFunc(w.Amend.Needs, startsEarlier) || m.isArchived(m.record(w.Amend.Booking))
-	case w.Cancel != nil:
-		return m.isArchived(m.record(w.Cancel.Booking))
+	case w.Cancel != nil, w.Release != nil:
+		return m.isArchived(m.record(targetOf(w)))
 	case w.OutOfService != nil:
 		return minuteOf(w.OutOfService.End) <= m.open
 	case w.PutHold != nil:
@@ -29,12 +29,11 @@ func (m *Model) isLate(w *client.Write) bool {
 	return false
 }
 
-// closesAHold reports whether an archive would close time that is still open in a hold that is in force.
-func (m *Model) closesAHold(before minute) bool {
-	for _, h := range m.holds {
-		if h.inForce && m.open < before && h.overlaps(window{m.open, before}) {
-			return true
-		}
+// archive closes no time that is still open in a hold that is in force.
+func (m *Model) archive(before minute) verdict {
+	if m.open < before && m.anyHold(func(_ string, h *hold) bool { return h.inForce && h.overlaps(window{m.open, before}) }) {
+		return rejected(client.OnHold)
 	}
-	return false
+	m.open = max(m.open, before)
+	return verdict{outcome: client.Applied}
 }

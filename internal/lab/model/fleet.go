@@ -5,6 +5,10 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"strings"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
 
 	"emberline/client"
 )
@@ -17,9 +21,32 @@ const (
 type fleet struct {
 	resources  []client.Resource
 	bands      map[band][]place
-	byID       map[string]int
+	byID       map[string]int    // folded
+	folded     map[string]string // by name as it was typed
 	conditions conditions
 	scratch    []candidate
+}
+
+func newFleet() fleet {
+	return fleet{byID: map[string]int{}, folded: map[string]string{}, bands: map[band][]place{}, conditions: conditions{}}
+}
+
+// fold returns what all names that people take for the same have in common.
+func (f *fleet) fold(name string) string {
+	folded, known := f.folded[name]
+	if !known {
+		folded = strings.Join(strings.Fields(norm.NFKC.String(cases.Fold().String(norm.NFKC.String(name)))), " ")
+		f.folded[name] = folded
+	}
+	return folded
+}
+
+// spelling returns a resource's id as it is stored, or else the name that was given.
+func (f *fleet) spelling(id string) string {
+	if r, known := f.get(id); known {
+		return r.ID
+	}
+	return id
 }
 
 // A band holds the resources of one kind in a strip of latitude.
@@ -44,22 +71,22 @@ func vectorOf(lat, lon float64) vector {
 }
 
 func (f *fleet) put(r client.Resource) {
-	i, known := f.byID[r.ID]
+	i, known := f.byID[f.fold(r.ID)]
 	if known {
-		old := band{f.resources[i].Kind, stripOf(f.resources[i].Lat)}
+		old := band{f.fold(f.resources[i].Kind), stripOf(f.resources[i].Lat)}
 		f.bands[old] = slices.DeleteFunc(f.bands[old], func(p place) bool { return p.resource == i })
 	} else {
 		i = len(f.resources)
-		f.byID[r.ID] = i
+		f.byID[f.fold(r.ID)] = i
 		f.resources = append(f.resources, r)
 	}
 	f.resources[i] = r
-	b := band{r.Kind, stripOf(r.Lat)}
+	b := band{f.fold(r.Kind), stripOf(r.Lat)}
 	f.bands[b] = append(f.bands[b], place{vectorOf(r.Lat, r.Lon), i})
 }
 
 func (f *fleet) get(id string) (*client.Resource, bool) {
-	i, known := f.byID[id]
+	i, known := f.byID[f.fold(id)]
 	if !known {
 		return nil, false
 	}
@@ -73,7 +100,7 @@ type candidate struct {
 
 // within yields the resources of a kind up to a distance, nearest first and ties by id.
 func (f *fleet) within(kind string, from client.Point, metres float64) iter.Seq[candidate] {
-	centre := vectorOf(from.Lat, from.Lon)
+	centre, kind := vectorOf(from.Lat, from.Lon), f.fold(kind)
 	chordMax := 2 * math.Sin(min(metres/earthRadiusM, math.Pi)/2)
 	near := f.scratch[:0]
 	reach := metres/earthRadiusM*180/math.Pi + bandDegrees/100 // the margin covers rounding
@@ -118,7 +145,7 @@ func nearer(a, b candidate) int {
 // matches says whether r has a search's tags and meets its condition.
 func (f *fleet) matches(r candidate, search client.Fallback) bool {
 	for _, tag := range search.Tags {
-		if !slices.Contains(r.Tags, tag) {
+		if !slices.ContainsFunc(r.Tags, func(own string) bool { return f.fold(own) == f.fold(tag) }) {
 			return false
 		}
 	}

@@ -26,13 +26,6 @@ func (h *hold) contains(s slot) bool {
 	return h.start <= s.start && s.end <= h.end && h.resources[s.resource]
 }
 
-// An asker is what holds need to know of the book or amend at hand.
-type asker struct {
-	site   string
-	shown  []slot
-	divert []string
-}
-
 func (m *Model) anyHold(test func(id string, h *hold) bool) bool {
 	for id, h := range m.holds {
 		if test(id, h) {
@@ -59,16 +52,21 @@ func (m *Model) insideOwnHold(s slot) bool {
 	return m.anyHold(func(_ string, h *hold) bool { return h.site == m.asker.site && h.inForce && h.contains(s) })
 }
 
-func (m *Model) putHold(id string, op *client.PutHold) bool {
-	h := &hold{site: op.Site, resources: map[string]bool{}, window: windowOf(op.Start, op.End), always: op.When == client.Always, version: id, opened: m.commit}
-	for _, r := range op.Resources {
-		taken := m.anyHold(func(other string, o *hold) bool {
-			return other != op.ID && o.site != h.site && o.meets(slot{resource: r, window: h.window})
-		})
-		if _, known := m.fleet.get(r); !known || taken {
-			return false
+func (m *Model) putHold(e *client.Entry) verdict {
+	op := e.Write.PutHold
+	about := subject{authorOf(e).Name, ofHold, op.ID}
+	if m.overtaken(about, e, termsPart) != 0 {
+		return rejected(client.Superseded)
+	}
+	h := &hold{site: op.Site, resources: map[string]bool{}, window: windowOf(op.Start, op.End), always: op.When == client.Always, version: e.Write.ID, opened: m.commit}
+	for _, name := range op.Resources {
+		r, known := m.fleet.get(name)
+		if !known || m.anyHold(func(other string, o *hold) bool {
+			return other != op.ID && o.site != h.site && o.meets(slot{resource: r.ID, window: h.window})
+		}) {
+			return rejected()
 		}
-		h.resources[r] = true
+		h.resources[r.ID] = true
 	}
 	old := m.holds[op.ID]
 	if h.inForce = h.always || old != nil && old.inForce && old.site == h.site; h.inForce {
@@ -78,52 +76,60 @@ func (m *Model) putHold(id string, op *client.PutHold) bool {
 	case len(op.Resources) == 0:
 		delete(m.holds, op.ID)
 	case old == nil && len(m.holds) == holdsMax:
-		return false
+		return rejected()
 	default:
 		m.holds[op.ID] = h
 	}
-	return true
+	m.noteEdit(about, e, termsPart)
+	return verdict{outcome: client.Applied}
 }
 
-// maySwitch doesn't check the version of a write that names none, as in /v1/results.
-func (m *Model) maySwitch(op *client.SwitchHold) bool {
+// switchHold doesn't check the version of a write that names none, as in /v1/results.
+func (m *Model) switchHold(id string, op *client.SwitchHold) verdict {
 	h := m.holds[op.ID]
-	return h != nil && !h.always && h.inForce != op.InForce && (op.IfVersion == "" || op.IfVersion == h.version)
-}
-
-func (m *Model) switchHold(id string, op *client.SwitchHold) {
-	h := m.holds[op.ID]
+	if h == nil || h.always || h.inForce == op.InForce || op.IfVersion != "" && op.IfVersion != h.version {
+		return rejected(client.Changed)
+	}
 	if h.version, h.inForce = id, op.InForce; h.inForce {
 		h.engaged = m.commit
 	} else {
 		h.opened, h.engaged, h.yields = m.commit, 0, nil
 	}
+	return verdict{outcome: client.Applied}
 }
 
 // setAside releases the bookings that a book may divert, and returns what they had.
 func (m *Model) setAside(names []string) map[string][]slot {
 	aside := map[string][]slot{}
 	for _, id := range names {
-		if booking := m.records[id]; booking != nil && booking.slots != nil {
-			aside[id] = m.release(booking)
+		if b := m.records[id]; b != nil && b.slots != nil {
+			aside[id] = m.release(b)
+			m.asker.aside = append(m.asker.aside, aside[id]...)
 		}
 	}
 	return aside
 }
 
-// displace gives those bookings their slots back, unless one of them is in the way.
-func (m *Model) displace(id string, aside map[string][]slot, granted []slot) {
-	for _, other := range slices.Sorted(maps.Keys(aside)) {
-		if booking := m.records[other]; slices.ContainsFunc(aside[other], func(s slot) bool { return slices.ContainsFunc(granted, s.clashes) }) {
-			booking.cancelled, booking.version = true, id
-			booking.known.meddle()
-		} else {
-			m.claim(booking, aside[other])
+// displace gives those bookings their slots back. One that is in the way gets only the time that is over, and that is not granted.
+func (m *Model) displace(e *client.Entry, aside map[string][]slot, granted []slot) {
+	for _, id := range slices.Sorted(maps.Keys(aside)) {
+		b, slots, cut, inTheWay := m.records[id], aside[id], m.asker.moment, false
+		for _, s := range slots {
+			for _, g := range granted {
+				if s.clashes(g) {
+					cut, inTheWay = min(cut, max(s.start, g.start)), true
+				}
+			}
 		}
+		if inTheWay {
+			slots = before(slots, cut)
+			m.touch(b, e.Write.ID, diverted)
+		}
+		m.claim(b, slots)
 	}
 	for _, name := range m.asker.divert {
 		if h := m.holds[name]; h != nil && slices.ContainsFunc(granted, h.meets) {
-			h.yields = append(h.yields, id)
+			h.yields = append(h.yields, e.Write.ID)
 		}
 	}
 }
@@ -137,19 +143,21 @@ func (m *Model) breaches(e *client.Entry) (causes []client.Cause) {
 			causes = append(causes, cause)
 		}
 	}
-	revoked := e.By != nil && slices.ContainsFunc(m.revoked, func(r *client.Revoke) bool { return covers(r, *e.By) })
+	by := authorOf(e)
+	revoked := m.isRevoked(by)
 	add("token_revoked", revoked)
 	add("replica_revoked", revoked)
 
-	add(client.Archived, m.isLate(e.Write) || slices.ContainsFunc(shownTo(e), func(s slot) bool { return s.start < m.open }))
+	add(client.Archived, m.isLate(e.Write) || slices.ContainsFunc(m.shownTo(e), func(s slot) bool { return s.start < m.open }))
 
 	own := m.record(e.Write.ID)
 	booking, ifVersion := own, ""
 	if op := e.Write.Amend; op != nil {
 		booking, ifVersion = m.record(op.Booking), op.IfVersion
 	}
-	edited := booking.cancelled || booking.cancelledBy != nil || ifVersion != "" && ifVersion != booking.version
-	add(client.BreachEdited, edited || e.By != nil && m.superseded(e, e.By))
+	edited := booking.cancelled || booking.cancelledBy != nil || booking.status == cancelled || booking.status == diverted
+	edited = edited || e.Write.Amend != nil && by.Rights == crewRights && booking.owner != by.Name
+	add(client.BreachEdited, edited || m.changed(booking, booking.version, ifVersion, by) || m.overtaken(subject{by.Name, ofBooking, booking.id}, e, slotsPart) != 0)
 	add(client.BreachRetried, own.write != nil || m.isForeign(e))
 
 	h := m.holds[e.Shown.CoveredBy]
@@ -158,7 +166,7 @@ func (m *Model) breaches(e *client.Entry) (causes []client.Cause) {
 	}
 	add(client.BreachReleased, e.Shown.HoldOpened == 0 && !h.inForce)
 	add(client.BreachGap, !h.inForce)
-	for _, s := range shownTo(e) {
+	for _, s := range m.shownTo(e) {
 		for _, id := range m.calendars[s.resource].during(s.window) {
 			if other := m.records[id]; other != booking {
 				last := m.records[other.version]
@@ -169,38 +177,4 @@ func (m *Model) breaches(e *client.Entry) (causes []client.Cause) {
 		}
 	}
 	return causes
-}
-
-// A downtime is a service window.
-type downtime struct {
-	id string
-	window
-}
-
-func (m *Model) inService(r *client.Resource, w window) bool {
-	return r.InService && !slices.ContainsFunc(m.downtimes[r.ID], func(d downtime) bool { return d.overlaps(w) })
-}
-
-func (m *Model) takeOutOfService(own *record, op *client.Downtime) bool {
-	if _, known := m.fleet.get(op.Resource); !known || len(m.downtimes[op.Resource]) == windowsMax {
-		return false
-	}
-	m.downtimes[op.Resource] = append(m.downtimes[op.Resource], downtime{own.write.ID, windowOf(op.Start, op.End)})
-	own.down = op.Resource
-	return true
-}
-
-func (m *Model) putBackInService(own *record) {
-	m.downtimes[own.down] = slices.DeleteFunc(m.downtimes[own.down], func(d downtime) bool { return d.id == own.write.ID })
-	own.down = ""
-}
-
-func (m *Model) move(op *client.Move) bool {
-	r, known := m.fleet.get(op.Resource)
-	if known {
-		moved := *r
-		moved.Lat, moved.Lon = op.Lat, op.Lon
-		m.fleet.put(moved)
-	}
-	return known
 }

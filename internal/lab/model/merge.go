@@ -2,9 +2,7 @@ package model
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
-	"time"
 
 	"emberline/client"
 )
@@ -12,48 +10,112 @@ import (
 // toleranceM is how far off the API allows a distance to be.
 const toleranceM = 2
 
-type slot struct {
-	resource string
-	window
-	choice int
+// An asker is the book or amend at hand.
+type asker struct {
+	site   string
+	shown  []slot
+	divert []string
+	aside  []slot // of the bookings that it may divert
+	moment minute
+
+	// Why its needs may stay unfilled.
+	taken, tooLate bool
 }
 
-func (s slot) String() string {
-	return fmt.Sprintf("{%s %s to %s choice %d}",
-		s.resource, s.start.time().Format(time.RFC3339), s.end.time().Format(time.RFC3339), s.choice)
+func (m *Model) ask(e *client.Entry) {
+	if m.asker = (asker{site: e.Site, shown: m.shownTo(e), moment: minuteOf(e.CommittedAt)}); e.Write.Book != nil {
+		m.asker.divert = e.Write.Book.Divert
+	}
 }
 
-func (s slot) same(o slot) bool { return s.resource == o.resource && s.window == o.window }
-
-func (s slot) clashes(o slot) bool { return s.resource == o.resource && s.overlaps(o.window) }
-
-func shownTo(e *client.Entry) []slot {
+func (m *Model) shownTo(e *client.Entry) []slot {
 	if e.Shown == nil {
 		return nil
 	}
-	return slotsOf(e.Shown.Slots)
+	slots := slotsOf(e.Shown.Slots)
+	for i := range slots {
+		slots[i].resource = m.fleet.spelling(slots[i].resource)
+	}
+	return slots
 }
 
-// canKeep reports whether the write was shown slots, and can have them all.
+func (m *Model) unfilled() verdict {
+	switch {
+	case !m.asker.tooLate:
+		return rejected(slotCauses[:len(slotCauses)-1]...)
+	case !m.asker.taken:
+		return rejected(slotCauses[len(slotCauses)-2:]...)
+	}
+	return rejected(slotCauses...)
+}
+
+// ways lists all that a write may end up with, given what its booking held. A nil in the list allows a rejection.
+func (m *Model) ways(e *client.Entry, needs []client.Need, held []slot) (ways [][]slot) {
+	shown := m.asker.shown[:min(len(needs), len(m.asker.shown))] // any more are past time that was kept
+	if (keeps(e.Write) || slices.ContainsFunc(shown, m.meetsOwnHold)) && len(shown) == len(needs) && (within(shown, held) || m.canKeep(shown)) {
+		if ways = [][]slot{slices.Clone(shown)}; cutShort(shown, needs) {
+			m.asker.moment = minuteOf(e.Shown.At)
+		}
+	} else if wanted := m.wanted(needs); within(wanted, held) {
+		ways = [][]slot{wanted}
+	} else {
+		ways = m.fill(needs, nil)
+	}
+	for i, way := range ways {
+		if cutShort(way, needs) {
+			ways[i] = slices.Concat(way, without(before(held, m.asker.moment), way))
+		}
+	}
+	return ways
+}
+
+func (m *Model) wanted(needs []client.Need) (slots []slot) {
+	for _, n := range needs {
+		slots = append(slots, slot{resource: m.fleet.spelling(n.Resource), window: windowOf(n.Start, n.End)})
+	}
+	return slots
+}
+
+func cutShort(slots []slot, needs []client.Need) bool {
+	for i, s := range slots {
+		if s.end-s.start < minuteOf(needs[i].End)-minuteOf(needs[i].Start) {
+			return true
+		}
+	}
+	return false
+}
+
+// wouldGetItsWay reports whether a plain book or amend would get its first choices as the next commit.
+func (m *Model) wouldGetItsWay(e *client.Entry) bool {
+	m.ask(e)
+	b, needs := m.record(targetOf(e.Write)), []client.Need(nil)
+	switch op := e.Write; {
+	case op.Book != nil:
+		needs = op.Book.Needs
+	case op.Amend != nil && b.status == active && op.Amend.IfVersion == "":
+		needs = op.Amend.Needs
+		defer m.claim(b, m.release(b))
+	}
+	wanted := m.wanted(needs)
+	for i, s := range wanted {
+		if !m.passes(s, wanted[:i]) {
+			return false
+		}
+	}
+	return len(wanted) > 0
+}
+
+// canKeep reports whether the write can have all the slots that it was shown.
 func (m *Model) canKeep(slots []slot) bool {
 	for i, s := range slots {
 		if !m.passes(s, slots[:i]) && !(m.insideOwnHold(s) && m.free(s, slots[:i])) {
 			return false
 		}
 	}
-	return len(slots) > 0
+	return true
 }
 
-func slotsOf(given []client.Slot) []slot {
-	var slots []slot
-	for _, s := range given {
-		slots = append(slots, slot{s.Resource, window{minuteOf(s.Start), minuteOf(s.End)}, s.Choice})
-	}
-	return slots
-}
-
-// fill lists every allowed way to fill needs in order, given the slots that the
-// same write has taken so far. A nil in the list allows a rejection.
+// fill lists every allowed way to fill needs in order, given the slots that the same write has taken so far.
 func (m *Model) fill(needs []client.Need, taken []slot) [][]slot {
 	if len(needs) == 0 {
 		return [][]slot{taken}
@@ -71,23 +133,35 @@ func (m *Model) fill(needs []client.Need, taken []slot) [][]slot {
 
 // options lists the slots that one need may get, and whether it may get none.
 func (m *Model) options(need client.Need, taken []slot) (options []slot, mayFail bool) {
+	wanted, tooLate := m.fleet.spelling(need.Resource), false
 	// The wanted resource is tried like a fallback that changes nothing.
 	for choice, f := range append([]client.Fallback{{}}, need.Else...) {
 		for _, shift := range shifts(f) {
-			s := slot{window: window{minuteOf(need.Start) + shift, minuteOf(need.End) + shift}, choice: choice}
-			if f.Kind == "" {
-				if s.resource = cmp.Or(f.Resource, need.Resource); m.passes(s, taken) {
-					return append(options, s), false
-				}
-				continue
+			s := slot{m.fleet.spelling(cmp.Or(f.Resource, need.Resource)), window{minuteOf(need.Start) + shift, minuteOf(need.End) + shift}, choice}
+			if f.Kind != "" || s.resource != wanted || m.divertsPastTime(s) {
+				s.start = max(s.start, m.asker.moment)
 			}
-			found, certain := m.search(need, f, s, taken)
-			if options = append(options, found...); certain {
-				return options, false
+			switch {
+			case s.start >= s.end:
+				tooLate = true
+			case f.Kind != "":
+				found, certain := m.search(need, f, s, taken)
+				if options = append(options, found...); certain {
+					return options, false
+				}
+			case m.passes(s, taken):
+				return append(options, s), false
 			}
 		}
 	}
+	m.asker.tooLate, m.asker.taken = m.asker.tooLate || tooLate, m.asker.taken || !tooLate
 	return options, true
+}
+
+// divertsPastTime reports whether only bookings that the write may divert have a part of the slot that is over.
+func (m *Model) divertsPastTime(s slot) bool {
+	s.end = min(s.end, m.asker.moment)
+	return s.start < s.end && slices.ContainsFunc(m.asker.aside, s.clashes) && m.calendars[s.resource].free(s.window)
 }
 
 // shifts lists the steps of a fallback.

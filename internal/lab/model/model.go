@@ -1,6 +1,7 @@
 // Package model is a plain second implementation of the booking rules, written
 // from the API's description and sharing no code with the product. Checkers
 // feed it the committed order, and it says whether each result is the right one.
+// A Telling does the same for the list of changes.
 //
 // The API promises distances only to within 2 m, so a write can have more than
 // one right result. The model lists them all, and follows the one recorded.
@@ -17,87 +18,106 @@ import (
 
 // A Model is the state after some prefix of the committed order.
 type Model struct {
-	// FromResults is for entries from /v1/results. One that is superseded doesn't give its place in its session, so that may be any.
+	// FromResults is for entries from /v1/results. One that is superseded doesn't give its lines, so they may be any.
 	FromResults bool
 
 	fleet     fleet
 	calendars map[string]*calendar
 	records   map[string]*record // by id
 	revoked   []*client.Revoke
-	lastWords map[subject][]lastWord
-	seens     []lastWord // those that overtook writes of their sessions
-	marks     map[string]mark
+	edits     map[subject][]edit // that have taken effect
+	marks     map[string]client.Change
+	unread    map[string]bool   // names that have sent marks of which the model has not been told
 	clients   map[string]string // the name that each belongs to
 	holds     map[string]*hold
 	downtimes map[string][]downtime // by resource
+	withdrawn map[string]uint64     // by resource: the commit that last took it out of service altogether
 
 	open minute // the time before has been archived
 
-	commit uint64 // of the write at hand
-	asker  asker
-	passed map[string]uint64 // the last position of each stream
+	// These are of the write at hand.
+	commit  uint64
+	asker   asker
+	touched []touch
 }
 
+// A record is what is known under an id.
 type record struct {
-	write       *client.Write  // the first under its id; nil until that commits
-	author      string         // of that write, and so the owner of what it booked
-	commit      uint64         // of that write
-	site        string         // likewise
-	trailed     bool           // a revoked write has left a trail, so that only a seen ends a doubt
-	down        string         // the resource, while that write is a service window
-	version     string         // of a booking; empty if the write made none
-	slots       []slot         // of an active booking
-	cancelled   bool           // also of a booking that is yet to commit
-	cancelledBy []string       // crews that cancelled it before it committed
-	edits       []string       // the ids of its amends and cancels, whatever came of them
-	answer      client.Outcome // what that write was answered, if it is a book, an amend or a cancel
-	known       knowledge
+	write   *client.Write // the first under the id; nil until that commits
+	author  string        // of that write
+	commit  uint64        // likewise
+	site    string        // likewise
+	down    string        // the resource, while that write is a service window
+	noSlots bool          // that write was rejected for a cause about slots
+
+	cancelled   bool     // by a dispatcher, before that write committed
+	cancelledBy []string // the crews that did so
+	letGoBy     []string // the names that had by then acknowledged that it has no slots
+
+	booking
 }
 
 // New returns the state before the first commit.
 func New() *Model {
 	return &Model{
-		fleet:     fleet{byID: map[string]int{}, bands: map[band][]place{}, conditions: conditions{}},
+		fleet:     newFleet(),
 		calendars: map[string]*calendar{},
 		records:   map[string]*record{},
-		lastWords: map[subject][]lastWord{},
-		marks:     map[string]mark{},
+		edits:     map[subject][]edit{},
+		marks:     map[string]client.Change{},
+		unread:    map[string]bool{},
 		clients:   map[string]string{},
 		holds:     map[string]*hold{},
 		downtimes: map[string][]downtime{},
-		passed:    map[string]uint64{},
+		withdrawn: map[string]uint64{},
 	}
 }
 
+// A verdict is a right result.
+type verdict struct {
+	outcome client.Outcome
+	causes  []client.Cause // of a rejection, any of which may be given; nil allows all
+	slots   []slot
+}
+
+func rejected(causes ...client.Cause) verdict { return verdict{client.Rejected, causes, nil} }
+
 // Commit applies the next entry of the committed order and returns an error if the rules
-// don't allow its recorded result. An entry without an author is an administrator's. After
-// an error the model no longer follows the log. It keeps the write, which must not change.
+// don't allow its recorded result. An entry without an author is an administrator's, and a
+// result without a cause is not judged by it. After an error the model no longer follows the log.
+// It keeps the write, which must not change.
 func (m *Model) Commit(e client.Entry) error {
-	id, recorded, granted := e.Write.ID, e.Result, slotsOf(e.Result.Slots)
+	recorded, granted := e.Result, slotsOf(e.Result.Slots)
+	if recorded.Outcome == client.Declined {
+		return m.decline(&e)
+	}
+	id := e.Write.ID
+	if err := checkShown(&e); err != nil {
+		return fmt.Errorf("%s at commit %d %w", id, recorded.Commit, err)
+	}
 	var breaches []client.Cause
-	broken := e.Shown != nil && e.Shown.CoveredBy != "" && !slices.EqualFunc(shownTo(&e), granted, slot.same)
+	broken := e.Shown != nil && e.Shown.CoveredBy != "" && !same(m.shownTo(&e), granted)
 	if broken {
 		breaches = m.breaches(&e)
 	}
 	var instead [][]slot
-	outcome, causes := m.execute(&e, func(ways [][]slot) []slot {
+	v := m.execute(&e, func(ways [][]slot) []slot {
 		if slices.ContainsFunc(ways, func(way []slot) bool { return slices.Equal(way, granted) }) {
 			return granted
 		}
 		instead = ways
 		return ways[0]
 	})
-	m.passed[e.Stream] = e.Seq
-	m.learn(&e, outcome, causes)
 	switch {
 	case instead != nil:
 		return fmt.Errorf("%s at commit %d is %s (%s) with slots %v, but the rules allow only %v",
 			id, recorded.Commit, recorded.Outcome, recorded.Cause, granted, instead)
-	case outcome != recorded.Outcome:
-		return fmt.Errorf("%s at commit %d is %s, but the rules say %s %v", id, recorded.Commit, recorded.Outcome, outcome, causes)
-	case !explains(causes, recorded.Cause):
-		return fmt.Errorf("%s at commit %d has the cause %s, but the rules allow only %q", id, recorded.Commit, recorded.Cause, causes)
-	case outcome == client.Duplicate && recorded.Breach == "": // the first copy may have got the same slots
+	case v.outcome != recorded.Outcome || !slices.Equal(v.slots, granted):
+		return fmt.Errorf("%s at commit %d is %s (%s) with slots %v, but the rules say %s %v with %v",
+			id, recorded.Commit, recorded.Outcome, recorded.Cause, granted, v.outcome, v.causes, v.slots)
+	case !v.explains(recorded.Cause):
+		return fmt.Errorf("%s at commit %d has the cause %s, but the rules allow only %q", id, recorded.Commit, recorded.Cause, v.causes)
+	case v.outcome == client.Duplicate && recorded.Breach == "": // the first copy may have got the same slots
 	case broken != (recorded.Breach != "") || broken && !slices.Contains(breaches, recorded.Breach):
 		return fmt.Errorf("%s at commit %d was shown %+v and has %v with the breach %q, but the log shows only %q",
 			id, recorded.Commit, e.Shown, granted, recorded.Breach, breaches)
@@ -105,54 +125,77 @@ func (m *Model) Commit(e client.Entry) error {
 	return nil
 }
 
-// Decide applies an administrator's write, as Commit does, and returns a right result for it.
+func (v verdict) explains(cause client.Cause) bool {
+	switch cause {
+	case "":
+		return true
+	case client.Changed, client.Superseded, client.NotArrived, client.Archived:
+		return slices.Contains(v.causes, cause)
+	}
+	return v.causes == nil || slices.Contains(v.causes, cause)
+}
+
+// checkShown judges a write's claim that its refusal stands.
+func checkShown(e *client.Entry) error {
+	if s := e.Shown; s != nil && s.Stands && (!keeps(e.Write) || s.Outcome != client.Rejected || s.Cause == client.Past) {
+		return fmt.Errorf("was shown %+v, which is no refusal that can stand", s)
+	}
+	return nil
+}
+
+// decline takes an express copy that was left to its ordinary one. It must have been about to lose.
+func (m *Model) decline(e *client.Entry) error {
+	m.commit, m.touched = m.commit+1, m.touched[:0]
+	switch {
+	case e.Result.ID != "" || len(e.Result.Slots) > 0:
+		return fmt.Errorf("commit %d is declined, but has the result %+v", e.Commit, e.Result)
+	case e.Write == nil: // as in /v1/results
+	case e.AnswerOf == nil:
+		return fmt.Errorf("%s is declined at commit %d, though it has no ordinary copy", e.Write.ID, e.Commit)
+	case m.wouldGetItsWay(e):
+		return fmt.Errorf("%s is declined at commit %d, though what it wants is free", e.Write.ID, e.Commit)
+	}
+	return nil
+}
+
+// Decide applies an administrator's write, as Commit does, and returns a right result for it. No window has begun.
 func (m *Model) Decide(w *client.Write) client.Result {
-	result := client.Result{ID: w.ID, State: client.Committed}
-	result.Outcome, _ = m.execute(&client.Entry{Write: w}, func(ways [][]slot) []slot {
-		for _, s := range ways[0] {
-			result.Slots = append(result.Slots,
-				client.Slot{Resource: s.resource, Start: s.start.time(), End: s.end.time(), Choice: s.choice})
-		}
-		return ways[0]
-	})
-	return result
+	v := m.execute(&client.Entry{Write: w}, func(ways [][]slot) []slot { return ways[0] })
+	return client.Result{ID: w.ID, State: client.Committed, Outcome: v.outcome, Slots: asSent(v.slots)}
 }
 
 // A chooser picks one of the allowed ways to fill a write's needs.
 type chooser func(ways [][]slot) []slot
 
-// execute also returns the causes for which the write was rejected without being tried.
-func (m *Model) execute(e *client.Entry, choose chooser) (client.Outcome, []client.Cause) {
-	w, by := e.Write, cmp.Or(e.By, &administrator)
+func authorOf(e *client.Entry) client.Author { return *cmp.Or(e.By, &administrator) }
+
+func (m *Model) execute(e *client.Entry, choose chooser) verdict {
+	w, by := e.Write, authorOf(e)
 	own := m.record(w.ID)
-	if m.commit++; own.write != nil {
+	if m.commit, m.touched = m.commit+1, m.touched[:0]; own.write != nil {
 		if own.author == by.Name && (own.write == w || reflect.DeepEqual(Asked(own.write), Asked(w))) {
-			m.NoteFirstCopy(e)
-			return client.Duplicate, nil
+			return verdict{outcome: client.Duplicate}
 		}
-		return client.Conflict, nil
+		return verdict{outcome: client.Conflict}
 	}
 	if m.isForeign(e) {
-		return client.Conflict, nil
+		return verdict{outcome: client.Conflict}
 	} else if e.By != nil && isOwnable(w.ID) {
 		m.clients[clientOf(w.ID)] = by.Name
 	}
-	causes := m.objections(e, by)
+	v := m.try(e, by, own, choose)
 	own.write, own.author, own.commit, own.site = w, by.Name, m.commit, e.Site
-	if causes != nil {
-		return client.Rejected, causes
+	own.noSlots = v.outcome == client.Rejected && len(v.causes) > 0 && slices.Contains(slotCauses, v.causes[0])
+	if w.Book != nil {
+		own.conclude(e, v)
 	}
-	outcome := m.try(e, *by, choose)
-	if outcome != client.Rejected {
-		m.noteLastWord(e, by)
-	}
-	return outcome, nil
+	return v
 }
 
 // Asked returns a write without the wishes that don't tell it from a retry.
 func Asked(w *client.Write) client.Write {
 	bare := *w
-	if w.Book != nil {
+	if bare.Ticket = ""; w.Book != nil {
 		bare.Book = new(*w.Book)
 		bare.Book.Keep, bare.Book.HoldFirst = nil, nil
 	}
@@ -163,96 +206,70 @@ func Asked(w *client.Write) client.Write {
 	return bare
 }
 
-// try takes a write to which there is no objection.
-func (m *Model) try(e *client.Entry, by client.Author, choose chooser) client.Outcome {
+// try takes the first write under an id.
+func (m *Model) try(e *client.Entry, by client.Author, own *record, choose chooser) verdict {
+	w := e.Write
+	switch {
+	case m.isRevoked(by):
+		return rejected("token_revoked", "replica_revoked")
+	case !m.hasRights(by, w):
+		return rejected("no_rights", notOwner)
+	case m.isLate(w):
+		return rejected(client.Archived)
+	case e.Shown != nil && e.Shown.Stands:
+		return rejected(e.Shown.Cause)
+	case (w.Book != nil || w.OutOfService != nil) && (own.cancelled || slices.Contains(own.cancelledBy, ownerNamedIn(e))):
+		return rejected(cancelledCause)
+	}
 	applied := true
-	switch w := e.Write; {
+	switch {
+	case w.Book != nil:
+		return m.book(e, own, choose)
+	case w.Amend != nil:
+		return m.amend(e, by, m.record(w.Amend.Booking), choose)
+	case w.Release != nil:
+		return m.releaseTime(e, by, m.record(w.Release.Booking))
+	case w.Cancel != nil:
+		return m.cancel(e, by, m.record(w.Cancel.Booking))
+	case w.PutResource != nil:
+		return m.put(e)
 	case w.Move != nil:
-		applied = m.move(w.Move)
-	case w.OutOfService != nil:
-		applied = m.takeOutOfService(m.record(w.ID), w.OutOfService)
+		return m.move(e)
 	case w.PutHold != nil:
-		applied = m.putHold(w.ID, w.PutHold)
+		return m.putHold(e)
 	case w.SwitchHold != nil:
-		m.switchHold(w.ID, w.SwitchHold)
-	case w.Cancel != nil && m.record(w.Cancel.Booking).down != "":
-		m.putBackInService(m.record(w.Cancel.Booking))
-	case w.Upgrade != nil, w.Seen != nil:
+		return m.switchHold(w.ID, w.SwitchHold)
 	case w.Archive != nil:
-		m.open = max(m.open, minuteOf(w.Archive.Before))
+		return m.archive(minuteOf(w.Archive.Before))
+	case w.OutOfService != nil:
+		applied = m.takeOutOfService(own, w.OutOfService)
 	case w.Revoke != nil:
 		m.revoked = append(m.revoked, w.Revoke)
+	case w.Seen != nil:
+		m.acknowledge(by.Name, w.Seen.Marks)
 	case w.Upgrade != nil: // it changes no booking
-	case w.PutResource != nil:
-		m.put(e, &by)
-	case w.Cancel != nil:
-		m.cancel(by, w.ID, m.record(w.Cancel.Booking))
-	case w.Amend != nil:
-		return m.book(e, m.record(w.Amend.Booking), w.Amend.Needs, w.Amend.Keep, choose)
-	case w.Book != nil:
-		return m.book(e, m.record(w.ID), w.Book.Needs, w.Book.Keep, choose)
 	default:
 		applied = false
 	}
 	if !applied {
-		return client.Rejected
+		return rejected()
 	}
-	return client.Applied
+	return verdict{outcome: client.Applied}
 }
 
 // record returns what is known under an id, which may be nothing yet.
 func (m *Model) record(id string) *record {
 	r := m.records[id]
 	if r == nil {
-		r = &record{}
+		r = &record{booking: booking{id: id}}
 		m.records[id] = r
 	}
 	return r
 }
 
-// book gives a booking new needs; a first booking is an amend of nothing.
-func (m *Model) book(e *client.Entry, booking *record, needs []client.Need, keep *bool, choose chooser) client.Outcome {
-	if m.asker = (asker{site: e.Site, shown: shownTo(e)}); e.Write.Book != nil {
-		m.asker.divert = e.Write.Book.Divert
-	}
-	old, aside := m.release(booking), m.setAside(m.asker.divert)
-	var granted []slot
-	if shown := m.asker.shown; (keep != nil && *keep || slices.ContainsFunc(shown, m.meetsOwnHold)) && m.canKeep(shown) {
-		granted = choose([][]slot{shown})
-	} else {
-		granted = choose(m.fill(needs, nil))
-	}
-	if m.displace(e.Write.ID, aside, granted); granted == nil {
-		m.claim(booking, old)
-		return client.Rejected
-	}
-	m.claim(booking, granted)
-	booking.version = e.Write.ID
-	return client.Booked
-}
-
-func (m *Model) claim(booking *record, slots []slot) {
-	for _, s := range slots {
-		if m.calendars[s.resource] == nil {
-			m.calendars[s.resource] = &calendar{}
-		}
-		m.calendars[s.resource].add(booking.write.ID, s.window)
-	}
-	booking.slots = slots
-}
-
-func (m *Model) release(booking *record) []slot {
-	slots := booking.slots
-	for _, s := range slots {
-		m.calendars[s.resource].remove(s.window)
-	}
-	booking.slots = nil
-	return slots
-}
-
-// Calendar returns the active bookings of a resource, by start.
+// Calendar returns the slots that bookings have on a resource, by start.
 func (m *Model) Calendar(resource string) []Claim {
-	c := m.calendars[resource]
+	c := m.calendars[m.fleet.spelling(resource)]
 	if c == nil {
 		return nil
 	}

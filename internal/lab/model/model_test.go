@@ -54,7 +54,7 @@ func taken() *model.Model {
 }
 
 func TestRules(t *testing.T) {
-	rejected := client.Result{Outcome: client.Rejected}
+	rejected := rejected("")
 	search := func(km float64, where string, tags ...string) *client.Write {
 		return book("b", need("T-1", 14, 18, client.Fallback{Kind: "tender", WithinKM: km, Where: where, Tags: tags}))
 	}

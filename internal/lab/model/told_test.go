@@ -1,268 +1,272 @@
 package model_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"emberline/client"
+	"emberline/internal/lab/model"
 )
 
-// A write that loses its id may be listed whatever it was answered. That must not excuse silence about a real change.
-func TestAWriteThatLosesItsIDExcusesNoSilence(t *testing.T) {
-	crew := &client.Author{Name: "ana", Rights: "crew"}
-	held, moved, lost := booked(slot("T-2", 1, 2, 0)), booked(slot("T-3", 1, 2, 0)), client.Result{Outcome: client.Conflict}
-	shown := &client.Shown{Outcome: client.Booked, Slots: held.Slots}
-	stay := func(id string) *client.Write { return amend(id, "b", need("T-2", 1, 2)) }
-	for name, story := range map[string][]client.Entry{
-		"an amend": {{By: crew, Write: stay("first"), Shown: shown, Result: lost}},
-		"a seen that overtakes an amend": {
-			{By: crew, Write: &client.Write{ID: "first", Seen: &client.Seen{}}, After: []client.Position{{Stream: "camp", Seq: 1}}, Result: lost},
-			{By: crew, Position: client.Position{Stream: "camp", Seq: 1}, Write: stay("a"), Shown: shown, Result: held},
+// A tale is about ana's booking "b". Each of its writes is in a stream of its own.
+type tale struct {
+	*testing.T
+	*model.Telling
+	commits uint64
+}
+
+func onT(n int) client.Result { return booked(slot(fmt.Sprint("T-", n), 1, 2, 0)) }
+
+func moveTo(id string, n int) *client.Write { return amend(id, "b", need(fmt.Sprint("T-", n), 1, 2)) }
+
+var (
+	duplicate = client.Result{Outcome: client.Duplicate}
+	conflict  = client.Result{Outcome: client.Conflict}
+	pending   = client.Result{Outcome: client.Pending}
+)
+
+func newTale(t *testing.T) *tale {
+	s := &tale{T: t, Telling: model.NewTelling()}
+	for n := range 4 {
+		s.commit(plain(put(fmt.Sprint("T-", n), 0), applied))
+	}
+	return s
+}
+
+func (s *tale) next() client.Position { return client.Position{Stream: fmt.Sprint(s.commits), Seq: 1} }
+
+func (s *tale) commit(e client.Entry) {
+	s.Helper()
+	e.Position, e.Result.ID = s.next(), e.Write.ID
+	s.commits++
+	if e.Commit = s.commits; e.Shown == nil {
+		e.Shown = &client.Shown{Outcome: e.Result.Outcome, Slots: e.Result.Slots}
+	}
+	if err := s.Commit(e); err != nil {
+		s.Fatal(err)
+	}
+}
+
+func (s *tale) own(w *client.Write, answer, result client.Result) {
+	s.Helper()
+	s.commit(by(ana, shown(answer, plain(w, result))))
+}
+
+// blind has the next write answered in a view that lacks the last commits.
+func (s *tale) blind(lacks uint64) { s.NoteSight(s.next(), model.Sight{Commit: s.commits - lacks}) }
+
+func (s *tale) book() { s.own(book("b", need("T-1", 1, 2)), onT(1), onT(1)) }
+
+// change describes the booking rightly.
+func (s *tale) change() client.Change {
+	b, made := s.Booking("b")
+	c := client.Change{Booking: "b", Owner: "ana", Cause: "retried", Crew: b.Crew, Mark: fmt.Sprint("m", s.commits), Kind: client.ChangeGained}
+	switch {
+	case !made || b.Owner != "ana":
+		c.Kind = client.ChangeLost
+	case b.Status == client.Cancelled:
+		c.Kind = client.ChangeCancelled
+	default:
+		c.Now = b.Slots
+	}
+	return c
+}
+
+func (s *tale) acknowledge(id string, c client.Change, readAt uint64, result client.Result) {
+	s.NoteSeen(id, "ana", []client.Change{c}, model.Sight{Commit: readAt})
+	s.commit(by(ana, plain(&client.Write{ID: id, Seen: &client.Seen{Marks: []string{c.Mark}}}, result)))
+}
+
+// demand checks that the judge accepts only the right one of two lists. Other names' changes are not looked at.
+func (s *tale) demand(listed bool, others ...client.Change) {
+	s.Helper()
+	_, silence := s.CheckChanges(others)
+	_, telling := s.CheckChanges(append(slices.Clip(others), s.change()))
+	if (silence != nil) != listed || (telling == nil) != listed {
+		s.Errorf("after commit %d the judge says %v to silence, and %v to the change", s.commits, silence, telling)
+	}
+}
+
+func TestWhatIsListedUntilOneAcknowledgement(t *testing.T) {
+	stolen := &client.Author{Name: "ana", Rights: "crew", Token: "stolen"}
+	revoke := plain(&client.Write{ID: "r", Revoke: &client.Revoke{Token: "stolen"}}, applied)
+	for name, tell := range map[string]func(*tale){
+		"a dispatcher's amend":  func(s *tale) { s.commit(by(desk, plain(moveTo("d", 2), onT(2)))) },
+		"a dispatcher's cancel": func(s *tale) { s.commit(by(desk, plain(cancel("d", "b"), applied))) },
+		"a dispatcher's label":  func(s *tale) { s.commit(by(desk, plain(relabel("d", "b", "H-7"), onT(1)))) },
+		"a pending amend":       func(s *tale) { s.own(moveTo("a", 1), pending, onT(1)) },
+		"a pending cancel":      func(s *tale) { s.own(cancel("c", "b"), pending, applied) },
+		"a refusal that fell":   func(s *tale) { s.own(moveTo("a", 1), rejected("held"), onT(1)) },
+		"an amend that failed":  func(s *tale) { s.own(moveTo("a", 9), onT(1), rejected("unknown_resource")) },
+		"an amend without its id": func(s *tale) {
+			s.own(moveTo("put:T-1", 1), onT(1), conflict)
+		},
+		"two answers to an amend": func(s *tale) {
+			s.own(moveTo("a", 2), onT(2), onT(2))
+			s.own(moveTo("a", 2), onT(2), duplicate)
+		},
+		"two answers to the book": func(s *tale) { s.own(book("b", need("T-1", 1, 2)), rejected("held"), duplicate) },
+		"two devices that had not met": func(s *tale) {
+			s.own(moveTo("phone:1", 2), onT(2), onT(2))
+			s.blind(1)
+			s.own(moveTo("tablet:1", 3), onT(3), onT(3))
+		},
+		"a cancel that had not seen an amend": func(s *tale) {
+			s.own(moveTo("phone:1", 2), onT(2), onT(2))
+			s.blind(1)
+			s.own(cancel("phone:9", "b"), applied, applied)
+		},
+		"a thief's amend, once he is revoked": func(s *tale) {
+			s.commit(by(stolen, plain(moveTo("a", 2), onT(2))))
+			s.demand(false)
+			s.commit(revoke)
+		},
+		"a revoked cancel replaces nothing": func(s *tale) {
+			s.commit(by(desk, plain(cancel("d", "b"), applied)))
+			s.commit(revoke)
+			s.commit(by(stolen, shown(applied, plain(cancel("c", "b"), rejected("token_revoked")))))
+		},
+		"a seen without its id replaces nothing": func(s *tale) {
+			s.commit(by(desk, plain(moveTo("d", 2), onT(2))))
+			s.acknowledge("put:T-1", s.change(), s.commits, conflict)
+		},
+		"an outdated mark": func(s *tale) {
+			s.commit(by(desk, plain(moveTo("d", 2), onT(2))))
+			c, readAt := s.change(), s.commits
+			s.own(moveTo("a", 3), onT(3), onT(3))
+			s.demand(false)
+			s.acknowledge("old", c, readAt, applied)
 		},
 	} {
-		m := taken()
-		story = append([]client.Entry{{By: crew, Write: book("b", need("T-2", 1, 2)), Shown: shown, Result: held}}, story...)
-		for _, e := range append(story, client.Entry{Write: amend("d", "b", need("T-3", 1, 2)), Result: moved}) {
-			if err := m.Commit(e); err != nil {
-				t.Fatalf("%s: %v", name, err)
-			}
-		}
-		if booking, _ := m.CheckChanges(nil); booking != "b" { // it names the first that is untold
-			t.Errorf("after %s, the model accepts a list without the move", name)
-		}
+		t.Run(name, func(t *testing.T) {
+			s := newTale(t)
+			s.book()
+			s.demand(false)
+			tell(s)
+			s.demand(true)
+			s.acknowledge("s", s.change(), s.commits, applied)
+			s.demand(false)
+		})
 	}
 }
 
-func TestACancelThatLosesItsIDAfterARejectedOneExcusesNoSilence(t *testing.T) {
-	crew, held := &client.Author{Name: "ana", Rights: "crew"}, booked(slot("T-2", 1, 2, 0))
-	applied, m := client.Result{Outcome: client.Applied}, taken()
-	m.NoteChange(client.Change{Booking: "b", Owner: "ana", Mark: "m", Now: held.Slots}, true)
-	for i, e := range []client.Entry{
-		{By: crew, Write: book("b", need("T-2", 1, 2)), Shown: &client.Shown{Outcome: client.Booked, Slots: held.Slots}, Result: held},
-		{Write: cancel("d", "b"), Result: applied},
-		{By: crew, Write: &client.Write{ID: "c", Cancel: &client.Cancel{Booking: "b", IfVersion: "b"}}, Result: client.Result{Outcome: client.Rejected}},
-		{By: crew, Write: cancel("first", "b"), Result: client.Result{Outcome: client.Conflict}},
-		{By: crew, Write: &client.Write{ID: "s", Seen: &client.Seen{Marks: []string{"m"}}}, Result: applied},
+func TestWhatIsNotListed(t *testing.T) {
+	for name, tell := range map[string]func(*tale){
+		"an amend as it was shown": func(s *tale) { s.own(moveTo("a", 2), onT(2), onT(2)) },
+		"a cancel as it was shown": func(s *tale) { s.own(cancel("c", "b"), applied, applied) },
+		"the owner's own label":    func(s *tale) { s.own(relabel("a", "b", "H-7"), onT(1), onT(1)) },
+		"a refusal as it was shown": func(s *tale) {
+			s.own(moveTo("a", 9), rejected("unknown_resource"), rejected("unknown_resource"))
+		},
+		"the same answer to the book again": func(s *tale) { s.own(book("b", need("T-1", 1, 2)), onT(1), duplicate) },
+		"moved away and back": func(s *tale) {
+			s.commit(by(desk, plain(moveTo("d:1", 2), onT(2))))
+			s.commit(by(desk, plain(moveTo("d:2", 1), onT(1))))
+		},
+		"an amend that has seen a pending one": func(s *tale) {
+			s.own(moveTo("a:1", 2), pending, onT(2))
+			s.own(moveTo("a:2", 3), onT(3), onT(3))
+		},
+		"the two copies of an urgent amend": func(s *tale) {
+			express := by(ana, plain(moveTo("a", 2), onT(2)))
+			express.AnswerOf = &client.Position{Stream: fmt.Sprint(s.commits + 1), Seq: 1}
+			s.commit(express)
+			s.blind(1)
+			s.own(moveTo("a", 2), onT(2), duplicate)
+		},
 	} {
-		if err := m.Commit(e); err != nil {
-			t.Fatal(err)
-		}
-		if booking, _ := m.CheckChanges(nil); i > 0 && booking != "b" {
-			t.Errorf("after %s, the model accepts a list without the cancel", e.Write.ID)
-		}
+		t.Run(name, func(t *testing.T) {
+			s := newTale(t)
+			s.book()
+			tell(s)
+			s.demand(false)
+		})
 	}
 }
 
-// A cancel that loses its id leaves the doubt to a later one, unless it is revoked: then only a seen ends it.
-func TestOnlyASeenEndsADoubtAfterARevokedCancelThatLostItsID(t *testing.T) {
-	crew, applied := &client.Author{Name: "ana", Rights: "crew"}, client.Result{Outcome: client.Applied}
-	lost := client.Change{Booking: "b", Owner: "ana", Kind: client.ChangeLost, Mark: "m"}
-	for token, listed := range map[string]bool{"good": false, "stolen": true} {
-		m := taken()
-		m.NoteChange(lost, true)
-		demands := func(listed bool, story ...client.Entry) {
-			t.Helper()
-			for _, e := range story {
-				if err := m.Commit(e); err != nil {
-					t.Fatal(err)
-				}
-			}
-			without, _ := m.CheckChanges(nil)
-			with, _ := m.CheckChanges([]client.Change{lost})
-			if (without == "b") != listed || (with == "b") == listed {
-				t.Errorf("with a %s token, the model objects to silence: %t, and to the change: %t", token, without == "b", with == "b")
-			}
-		}
-		demands(listed,
-			client.Entry{By: crew, Write: book("b", need("T-9", 1, 2)), Result: client.Result{Outcome: client.Rejected}},
-			client.Entry{Write: &client.Write{ID: "r", Revoke: &client.Revoke{Token: "stolen"}}, Result: applied},
-			client.Entry{By: &client.Author{Name: "ana", Rights: "crew", Token: token}, Write: cancel("first", "b"), Result: client.Result{Outcome: client.Conflict}},
-			client.Entry{By: crew, Write: cancel("c", "b"), Result: applied})
-		demands(false, client.Entry{By: crew, Write: &client.Write{ID: "s", Seen: &client.Seen{Marks: []string{"m"}}}, Result: applied})
+func TestBothOwnersAreToldOfAHandover(t *testing.T) {
+	s := newTale(t)
+	w := book("b", need("T-1", 1, 2))
+	w.Book.For = "ana"
+	s.commit(by(desk, plain(w, onT(1))))
+	s.demand(true)
+	s.acknowledge("s", s.change(), s.commits, applied)
+	s.demand(false)
+	s.commit(by(desk, plain(&client.Write{ID: "h", Amend: &client.Amend{Booking: "b", For: "bob"}}, onT(1))))
+	s.demand(true, client.Change{Booking: "b", Owner: "bob", Kind: client.ChangeGained, Cause: client.Assigned, Now: onT(1).Slots})
+	if _, err := s.CheckChanges([]client.Change{s.change()}); err == nil {
+		t.Error("the new owner need not be told")
 	}
 }
 
-// If the session has made the amend after the cancel, the owner goes by the amend's answer. It must be told in any case.
-func TestARejectedCancelThatAnAmendHasFollowedExcusesNoSilence(t *testing.T) {
-	crew, held, moved := &client.Author{Name: "ana", Rights: "crew"}, booked(slot("T-2", 1, 2, 0)), booked(slot("T-3", 1, 2, 0))
-	at, asBooked := client.Position{Stream: "camp", Seq: 1}, &client.Shown{Outcome: client.Booked, Slots: moved.Slots}
-	changes := []client.Change{{Kind: client.ChangeGained}, {Kind: client.ChangeMoved, Was: held.Slots}, {Kind: client.ChangeAmended, Was: moved.Slots}}
-	for name, story := range map[string]struct {
-		after []client.Position
-		shown *client.Shown
-		want  client.ChangeKind
+// The rule is content here, since the log has only the answer that was lost. The promise is not.
+func TestWhatACrewHasHeardIsHeldAgainstTheList(t *testing.T) {
+	for name, c := range map[string]struct {
+		belief model.Belief
+		untold bool
 	}{
-		"pending":           {[]client.Position{at}, nil, client.ChangeMoved},
-		"booked":            {[]client.Position{at}, asBooked, client.ChangeAmended},
-		"rejected":          {[]client.Position{at}, &client.Shown{Outcome: client.Rejected}, client.ChangeGained},
-		"without a session": {nil, asBooked, client.ChangeGained},
+		"the same slots":               {model.Belief{Slots: onT(1).Slots}, false},
+		"other slots":                  {model.Belief{Slots: onT(2).Slots}, true},
+		"a refusal":                    {model.Belief{}, true},
+		"pending":                      {model.Belief{Slots: onT(1).Slots, Pending: true}, true},
+		"by a copy that has been lost": {model.Belief{Copies: []client.Position{{Stream: "burnt", Seq: 1}}}, false},
 	} {
-		m := taken()
-		for _, e := range []client.Entry{
-			{By: crew, Write: book("b", need("T-2", 1, 2)), Shown: &client.Shown{Outcome: client.Booked, Slots: held.Slots}, Result: held},
-			{By: crew, Write: amend("a", "b", need("T-3", 1, 2)), After: story.after, Shown: story.shown, Result: moved},
-			{By: crew, Position: at, Write: &client.Write{ID: "c", Cancel: &client.Cancel{Booking: "b", IfVersion: "b"}}, Result: client.Result{Outcome: client.Rejected}},
-		} {
-			if err := m.Commit(e); err != nil {
-				t.Fatal(err)
-			}
-		}
-		if booking, _ := m.CheckChanges(nil); booking != "b" {
-			t.Errorf("%s: the model accepts a list without the booking", name)
-		}
-		for _, c := range changes {
-			c.Booking, c.Owner, c.Now = "b", "ana", moved.Slots
-			booking, _ := m.CheckChanges([]client.Change{c})
-			if accepted := booking != "b"; accepted != (c.Kind == story.want) {
-				t.Errorf("%s: it is %t that the model accepts %v as what the owner knew", name, accepted, c.Was)
-			}
+		s := newTale(t)
+		c.belief.Copies = append(c.belief.Copies, s.next())
+		s.book()
+		s.NoteBelief(model.Party{Booking: "b", Name: "ana"}, c.belief)
+		if _, err := s.CheckChanges(nil); (err != nil) != c.untold {
+			t.Errorf("a crew has heard %s, and the judge says %v to silence", name, err)
 		}
 	}
 }
 
-// The book is the owner's first word, whatever its counter. Counters still order the amends among themselves.
-func TestAnAmendIsALaterWordThanItsPendingBook(t *testing.T) {
-	crew, held, moved := &client.Author{Name: "ana", Rights: "crew"}, booked(slot("T-2", 1, 2, 0)), booked(slot("T-3", 1, 2, 0))
-	pending, asBooked := &client.Shown{Outcome: client.Pending}, &client.Shown{Outcome: client.Booked, Slots: moved.Slots}
-	other := &client.Shown{Outcome: client.Booked, Slots: []client.Slot{slot("T-4", 1, 2, 1)}}
-	move := func(id string, shown *client.Shown) client.Entry {
-		return client.Entry{By: crew, Write: amend(id, "a:25", need("T-3", 1, 2, client.Fallback{Resource: "T-4"})), Shown: shown, Result: moved}
-	}
-	refused, rejected := &client.Shown{Outcome: client.Rejected}, client.Result{Outcome: client.Rejected}
-	idle := client.Entry{By: crew, Write: amend("a:30", "a:25", need("T-9", 1, 2)), Shown: refused, Result: rejected}
-	failed := func(id string, shown *client.Shown) client.Entry {
-		return client.Entry{By: crew, Write: &client.Write{ID: id, Cancel: &client.Cancel{Booking: "a:25", IfVersion: "none"}}, Shown: shown, Result: rejected}
-	}
-	dispatch := func(id, tender string) client.Entry {
-		return client.Entry{Write: amend(id, "a:25", need(tender, 1, 2)), Result: booked(slot(tender, 1, 2, 0))}
-	}
-	astray := client.Entry{By: crew, Write: amend("a:10", "a:25", need("T-9", 1, 2, client.Fallback{Resource: "T-2"}, client.Fallback{Resource: "T-3"})),
-		Shown: &client.Shown{Outcome: client.Booked, Slots: []client.Slot{slot("T-3", 1, 2, 2)}}, Result: booked(slot("T-2", 1, 2, 1))}
-	lists := map[string][]client.Change{
-		"nothing": nil,
-		"gained":  {{Kind: client.ChangeGained}},
-		"moved":   {{Kind: client.ChangeMoved, Was: other.Slots}},
-		"amended": {{Kind: client.ChangeAmended, Was: moved.Slots, Cause: "edited"}},
-	}
-	for name, story := range map[string]struct {
-		amends []client.Entry
-		want   string
-	}{
-		"as shown":                     {[]client.Entry{move("a:10", asBooked)}, "nothing"},
-		"otherwise than shown":         {[]client.Entry{move("a:10", other)}, "moved"},
-		"pending":                      {[]client.Entry{move("a:10", pending)}, "gained"},
-		"answered rejected":            {[]client.Entry{move("a:10", &client.Shown{Outcome: client.Rejected})}, "gained"},
-		"before a pending amend":       {[]client.Entry{move("a:30", pending), move("a:10", asBooked)}, "gained"},
-		"before a lower pending one":   {[]client.Entry{move("a:15", pending), move("a:10", asBooked)}, "gained"},
-		"before one answered rejected": {[]client.Entry{move("a:30", &client.Shown{Outcome: client.Rejected}), move("a:10", asBooked)}, "gained"},
-		"and then a pending one":       {[]client.Entry{move("a:10", asBooked), move("a:15", pending)}, "amended"},
-
-		"before an idle amend":           {[]client.Entry{idle, move("a:10", asBooked)}, "nothing"},
-		"before an idle cancel":          {[]client.Entry{failed("a:30", refused), move("a:10", asBooked)}, "nothing"},
-		"otherwise, before an idle one":  {[]client.Entry{idle, move("a:10", other)}, "moved"},
-		"pending, before an idle one":    {[]client.Entry{idle, move("a:10", pending)}, "gained"},
-		"before one with the same slots": {[]client.Entry{move("a:15", asBooked), move("a:10", asBooked)}, "nothing"},
-		"before one with other slots":    {[]client.Entry{move("a:15", other), move("a:10", asBooked)}, "moved"},
-		"pending, before a booked one":   {[]client.Entry{move("a:15", asBooked), move("a:10", pending)}, "amended"},
-		"after a late idle cancel":       {[]client.Entry{move("a:15", asBooked), failed("a:10", refused)}, "nothing"},
-		"after a late failed cancel":     {[]client.Entry{move("a:15", asBooked), failed("a:10", nil)}, "amended"},
-		"moved away and back":            {[]client.Entry{move("a:10", asBooked), dispatch("d:1", "T-4"), dispatch("d:2", "T-3")}, "nothing"},
-		"moved to what it was shown":     {[]client.Entry{astray, dispatch("d:1", "T-3")}, "amended"},
-	} {
-		m := taken()
-		first := client.Entry{By: crew, Write: book("a:25", need("T-2", 1, 2)), Shown: pending, Result: held}
-		for _, e := range append([]client.Entry{first}, story.amends...) {
-			if err := m.Commit(e); err != nil {
-				t.Fatalf("%s: %v", name, err)
-			}
+func TestAnOutageIsListedUntilAMarkNamesIt(t *testing.T) {
+	s := newTale(t)
+	s.book()
+	for i := range 2 {
+		e := outage("T-1")
+		e.Write.ID += fmt.Sprint(i)
+		s.commit(e)
+		c := s.change()
+		if _, err := s.CheckChanges(nil); err == nil {
+			t.Errorf("outage %d may go untold", i)
+		} else if _, err := s.CheckChanges([]client.Change{c}); err == nil {
+			t.Errorf("outage %d need not be mentioned", i)
 		}
-		for listed, changes := range lists {
-			for i := range changes {
-				changes[i].Booking, changes[i].Owner, changes[i].Now = "a:25", "ana", moved.Slots
-			}
-			booking, _ := m.CheckChanges(changes)
-			if accepted := booking != "a:25"; accepted != (listed == story.want) {
-				t.Errorf("%s: it is %t that the model accepts a list with %s", name, accepted, listed)
-			}
+		c.OutOfService = true
+		s.acknowledge(fmt.Sprint("s", i), c, s.commits, applied)
+		if _, err := s.CheckChanges(nil); err != nil {
+			t.Error(err)
 		}
 	}
 }
 
-// The owner goes by the amend that followed its failed cancel, so it knows of slots, and its next amend is no earlier word.
-func TestAnAmendEndsTheChangeOfARejectedCancelThatAnotherHasFollowed(t *testing.T) {
-	crew, at, m := &client.Author{Name: "ana", Rights: "crew"}, client.Position{Stream: "camp", Seq: 1}, taken()
-	asShown := func(w *client.Write, tender string, after ...client.Position) client.Entry {
-		result := booked(slot(tender, 1, 2, 0))
-		return client.Entry{By: crew, Write: w, After: after, Shown: &client.Shown{Outcome: client.Booked, Slots: result.Slots}, Result: result}
+func TestAChangeIsHeldToWhatItSays(t *testing.T) {
+	s := newTale(t)
+	s.book()
+	s.commit(by(desk, plain(moveTo("d", 2), onT(2))))
+	right := client.Change{Booking: "b", Owner: "ana", Kind: client.ChangeAmended, Cause: "edited", By: "desk", Was: onT(1).Slots, Now: onT(2).Slots}
+	if _, err := s.CheckChanges([]client.Change{right}); err != nil {
+		t.Fatal(err)
+	} else if _, err := s.CheckChanges([]client.Change{right, right}); err == nil {
+		t.Error("it may be listed twice")
 	}
-	last := asShown(amend("next", "b", need("T-4", 1, 2)), "T-4")
-	for _, e := range []client.Entry{
-		asShown(book("b", need("T-2", 1, 2)), "T-2"),
-		asShown(amend("a", "b", need("T-3", 1, 2)), "T-3", at),
-		{By: crew, Position: at, Write: &client.Write{ID: "c", Cancel: &client.Cancel{Booking: "b", IfVersion: "b"}}, Result: client.Result{Outcome: client.Rejected}},
-		last,
+	for lie, spoil := range map[string]func(*client.Change){
+		"now":    func(c *client.Change) { c.Now = onT(3).Slots },
+		"was":    func(c *client.Change) { c.Was = onT(3).Slots },
+		"kind":   func(c *client.Change) { c.Kind = client.ChangeCancelled },
+		"cause":  func(c *client.Change) { c.Cause = "" },
+		"by":     func(c *client.Change) { c.By = "bob" },
+		"owner":  func(c *client.Change) { c.Owner = "desk" },
+		"crew":   func(c *client.Change) { c.Crew = "H-7" },
+		"outage": func(c *client.Change) { c.OutOfService = true },
 	} {
-		if err := m.Commit(e); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if booking, err := m.CheckChanges(nil); booking == "b" {
-		t.Error(err)
-	}
-	stale := client.Change{Booking: "b", Owner: "ana", Kind: client.ChangeMoved, Was: []client.Slot{slot("T-3", 1, 2, 0)}, Now: last.Result.Slots}
-	if booking, _ := m.CheckChanges([]client.Change{stale}); booking != "b" {
-		t.Error("the model accepts a change that the last amend has ended")
-	}
-}
-
-// In each story the booking must be listed, and one listing that looks like the right one must not pass.
-func TestWhatMustBeListedIsHeldToItsCauseAndItsWas(t *testing.T) {
-	crew, at := &client.Author{Name: "ana", Rights: "crew"}, client.Position{Stream: "camp", Seq: 1}
-	first, second := booked(slot("T-2", 1, 2, 0)), booked(slot("T-3", 1, 2, 0))
-	shown := func(r client.Result) *client.Shown { return &client.Shown{Outcome: r.Outcome, Slots: r.Slots} }
-	made := client.Entry{By: crew, Write: book("b", need("T-2", 1, 2)), Shown: shown(first), Result: first}
-	move := func(id string, shown *client.Shown, result client.Result, after ...client.Position) client.Entry {
-		return client.Entry{By: crew, Write: amend(id, "b", need("T-3", 1, 2)), After: after, Shown: shown, Result: result}
-	}
-	rejected := client.Result{Outcome: client.Rejected}
-	for name, story := range map[string]struct {
-		entries      []client.Entry
-		right, wrong client.Change
-	}{
-		"another's edit restores the slots": {
-			[]client.Entry{made, move("a", shown(rejected), second), {Write: amend("d", "b", need("T-2", 1, 2)), Result: first}},
-			client.Change{Kind: client.ChangeAmended, Cause: "edited", Was: first.Slots, Now: first.Slots},
-			client.Change{Kind: client.ChangeAmended, Cause: "undone", Was: first.Slots, Now: first.Slots},
-		},
-		"a seen comes before the amend that follows a failed cancel": {
-			[]client.Entry{made,
-				{By: crew, Write: &client.Write{ID: "s", Seen: &client.Seen{Marks: []string{"m"}}}, Result: client.Result{Outcome: client.Applied}},
-				move("a", shown(rejected), second, at),
-				{By: crew, Position: at, Write: &client.Write{ID: "c", Cancel: &client.Cancel{Booking: "b", IfVersion: "b"}}, Result: rejected}},
-			client.Change{Kind: client.ChangeGained, Now: second.Slots},
-			client.Change{Kind: client.ChangeMoved, Was: first.Slots, Now: second.Slots},
-		},
-		"an amend that was set aside is retried": {
-			[]client.Entry{made, move("a:2", nil, second), move("a:1", shown(second), second), move("b:1", nil, second), move("a:1", shown(second), client.Result{Outcome: client.Duplicate})},
-			client.Change{Kind: client.ChangeMoved, Was: first.Slots, Now: second.Slots},
-			client.Change{Kind: client.ChangeMoved, Was: first.Slots, Now: first.Slots},
-		},
-	} {
-		m := taken()
-		m.NoteChange(client.Change{Booking: "b", Owner: "ana", Mark: "m", Now: first.Slots}, true)
-		for _, e := range story.entries {
-			if err := m.Commit(e); err != nil {
-				t.Fatal(name, err)
-			}
-		}
-		accepts := func(list ...client.Change) bool {
-			for i := range list {
-				list[i].Booking, list[i].Owner = "b", "ana"
-			}
-			booking, _ := m.CheckChanges(list)
-			return booking != "b"
-		}
-		if silence, right, wrong := accepts(), accepts(story.right), accepts(story.wrong); silence || !right || wrong {
-			t.Errorf("%s: the model accepts silence: %t, the right change: %t, the wrong one: %t", name, silence, right, wrong)
+		c := right
+		spoil(&c)
+		if _, err := s.CheckChanges([]client.Change{c}); err == nil {
+			t.Errorf("a false %s goes unnoticed", lie)
 		}
 	}
 }

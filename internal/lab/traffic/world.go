@@ -39,8 +39,8 @@ const (
 	aircraft = "aircraft"
 )
 
-// SeasonStart is the earliest start of any window.
-var SeasonStart = time.Date(2027, time.May, 15, 0, 0, 0, 0, time.UTC)
+// SeasonStart is the earliest start of any window. It lies far ahead, because a need that has begun gets less from its fallbacks.
+var SeasonStart = time.Date(2127, time.May, 15, 0, 0, 0, 0, time.UTC)
 
 // tagsOf lists the tags of each kind. A resource has one of the first two,
 // and any of the others.

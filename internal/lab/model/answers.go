@@ -1,0 +1,229 @@
+package model
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"emberline/client"
+)
+
+// This file has the rule of the list. The log and the sights don't always show what a replica has recorded,
+// so each question is asked in two ways. What is surely so must be listed, and only what is possibly so may be.
+
+type certainty bool
+
+const (
+	surely   certainty = true
+	possibly certainty = false
+)
+
+// openMax is how many open answers are kept apart. More become one that says "unknown".
+const openMax = 8
+
+type saying uint8
+
+const (
+	saysSlots saying = iota
+	saysNoEffect
+	saysUnknown
+)
+
+// An answer is what one copy or mark says of a booking.
+type answer struct {
+	name     client.Position // of the copy that first gave it
+	entry    *client.Entry
+	saying   saying
+	slots    []slot
+	doubtful bool // it may not have been recorded
+	// byResult is set if the answer comes from what its entry did. A view that had the write uncommitted may lack it.
+	byResult bool
+
+	replaces *Sight // the answers in that view
+	outage   bool   // it is a mark that showed the booking as out of service
+}
+
+func (a *answer) String() string {
+	says := [...]any{saysSlots: a.slots, saysNoEffect: "no effect", saysUnknown: "unknown"}[a.saying]
+	return fmt.Sprintf("%s at commit %d (%v)", a.entry.Write.ID, a.entry.Commit, says)
+}
+
+// A file has all that a name has been answered about a booking.
+type file struct {
+	answers []*answer
+	copies  []client.Position
+	booked  bool // the name's book has come, with whatever result
+}
+
+func (f *file) String() string { return fmt.Sprint(f.answers) }
+
+func (f *file) says(slots []slot) bool {
+	return f != nil && slices.ContainsFunc(f.answers, func(a *answer) bool { return same(a.slots, slots) })
+}
+
+func (f *file) vague() bool {
+	return f != nil && slices.ContainsFunc(f.answers, func(a *answer) bool { return a.saying != saysSlots })
+}
+
+func (t *Telling) file(p Party) *file {
+	if t.files[p] == nil {
+		t.files[p] = new(file)
+	}
+	return t.files[p]
+}
+
+func (t *Telling) add(p Party, a *answer) {
+	f := t.file(p)
+	if f.answers = append(f.answers, a); len(f.answers) > openMax && len(t.open(f, possibly)) > openMax {
+		f.answers = append(f.answers, &answer{name: a.name, entry: a.entry, saying: saysUnknown, doubtful: true, byResult: true})
+	}
+}
+
+func (t *Telling) fileAnswers(e *client.Entry) {
+	if id := targetOf(e.Write); id != "" {
+		t.fileCopy(e, t.record(id))
+	} else if e.Write.Seen != nil {
+		t.fileMarks(e)
+	}
+	tell := func(id, name string, doubtful bool) {
+		if name != authorOf(e).Name {
+			t.add(Party{id, name}, &answer{name: e.Position, entry: e, saying: saysUnknown, byResult: true, doubtful: doubtful})
+		}
+	}
+	for _, b := range t.touched {
+		if b.labels != b.before {
+			if tell(b.id, b.owner, false); b.before.owner != b.owner {
+				tell(b.id, b.before.owner, false)
+			}
+		}
+	}
+	if op, outcome := e.Write.Book, e.Result.Outcome; op != nil && op.For != "" {
+		if said := cmp.Or(e.Answered, e.Shown); outcome != client.Rejected || said == nil || said.Outcome != client.Rejected {
+			tell(e.Write.ID, op.For, outcome != client.Booked && !t.record(e.Write.ID).noSlots || outcome == client.Duplicate || outcome == client.Conflict)
+		}
+	}
+}
+
+// fileCopy takes a book, an amend, a cancel or a release.
+func (t *Telling) fileCopy(e *client.Entry, b *record) {
+	by, isEdit, said := authorOf(e), e.Write.Book == nil, cmp.Or(e.Answered, e.Shown)
+	p, a := Party{b.id, by.Name}, &answer{name: *cmp.Or(e.AnswerOf, &e.Position), entry: e}
+	f := t.file(p)
+	f.copies, f.booked = append(f.copies, e.Position, a.name), f.booked || !isEdit
+	// Only the owner is answered. But the view that answered may have had another owner than the log has now.
+	if a.doubtful = said == nil || isEdit && b.owner != by.Name; !isEdit && ownerNamedIn(e) != by.Name {
+		return
+	}
+	switch {
+	case said == nil || said.Outcome == client.Pending:
+		a.saying = saysUnknown
+	case said.Outcome != client.Rejected && said.Outcome != client.Conflict:
+		a.slots = t.shownTo(&client.Entry{Shown: said})
+		if isEdit && !t.isRevoked(by) {
+			sight, noted := t.sights[e.Position]
+			if a.replaces = &sight; !noted {
+				sight.Commit = e.Commit - 1
+			}
+		}
+	case isEdit && e.Result.Outcome == client.Rejected:
+		return
+	case isEdit:
+		a.saying = saysNoEffect
+	}
+	t.add(p, a)
+}
+
+func (t *Telling) fileMarks(e *client.Entry) {
+	by := authorOf(e)
+	seen := t.seens[seenID{e.Write.ID, by.Name}]
+	for _, c := range seen.changes {
+		p := Party{c.Booking, by.Name}
+		f := t.file(p)
+		if f.copies = append(f.copies, e.Position); e.Result.Outcome == client.Duplicate {
+			continue
+		}
+		a := &answer{name: e.Position, entry: e, slots: t.shownTo(&client.Entry{Shown: &client.Shown{Slots: c.Now}}), outage: c.OutOfService}
+		if e.Result.Outcome == client.Applied {
+			a.replaces = &seen.Sight
+		}
+		// A mark is outdated if its replica has answered an edit since it gave the mark.
+		a.doubtful = slices.ContainsFunc(f.answers, func(o *answer) bool {
+			return o.entry.Write.Seen == nil && o.entry.Write.Book == nil && o.saying == saysSlots && o.name.Stream == e.Stream && !seen.had(o.entry)
+		})
+		t.add(p, a)
+	}
+}
+
+func (s Sight) had(e *client.Entry) bool {
+	return e.Commit <= s.Commit || s.Has != nil && s.Has(e.Position)
+}
+
+// replacesAnswer reports whether one answer has replaced another.
+func (a *answer) replacesAnswer(o *answer, c certainty) bool {
+	switch {
+	case a.replaces == nil || a.name == o.name:
+		return false
+	case c == surely && (a.doubtful || a.name != a.entry.Position):
+		return false
+	case c == surely && o.byResult:
+		return o.entry.Commit <= a.replaces.Commit
+	}
+	return a.replaces.had(o.entry) || a.replaces.Has != nil && a.replaces.Has(o.name) || c == possibly && a.entry.Write.Seen == nil && o.name.Stream == a.name.Stream && o.name.Seq < a.name.Seq
+}
+
+// open lists the answers that no other has replaced.
+func (t *Telling) open(f *file, c certainty) (open []*answer) {
+	for _, a := range f.answers {
+		replaced := slices.ContainsFunc(f.answers, func(twin *answer) bool {
+			return (twin == a || twin.name == a.name && !twin.byResult && !a.byResult) && slices.ContainsFunc(f.answers, func(o *answer) bool { return o.replacesAnswer(twin, !c) })
+		})
+		if !replaced && !(c == surely && a.doubtful) {
+			open = append(open, a)
+		}
+	}
+	return open
+}
+
+// reason says why a booking is to be listed, or else is empty.
+func (t *Telling) reason(p Party, c certainty) string {
+	f, now := t.file(p), t.holds(p)
+	for _, a := range t.open(f, c) {
+		w, by := a.entry.Write, authorOf(a.entry)
+		another := func(o *answer) bool {
+			return o.entry.Write.ID == w.ID && o.name != a.name && !o.byResult && !(c == surely && (o.doubtful || o.entry.Result.Outcome == client.Conflict))
+		}
+		switch {
+		case a.saying == saysUnknown:
+			return fmt.Sprintf("%v is open", a)
+		case a.saying == saysSlots && !same(a.slots, now):
+			return fmt.Sprintf("%v is open, and says other slots", a)
+		case w.Seen == nil && t.differsFromResult(a, c):
+			return fmt.Sprintf("%v is open, and differs from its result", a)
+		case w.Seen == nil && w.Book == nil && slices.ContainsFunc(f.answers, another):
+			return fmt.Sprintf("%v is open, and its edit has another answer", a)
+		case t.isRevoked(by) && (c == possibly || slices.ContainsFunc(f.answers, func(o *answer) bool { return !o.doubtful && a.replacesAnswer(o, surely) })):
+			return fmt.Sprintf("%v is open, and was given to an author since revoked", a)
+		}
+	}
+	for _, commit := range t.outages(now) {
+		named := func(a *answer) bool {
+			return a.outage && t.seens[seenID{a.entry.Write.ID, p.Name}].had(t.entries[commit-1])
+		}
+		if c == possibly || !slices.ContainsFunc(f.answers, named) {
+			return fmt.Sprintf("no mark names the outage of commit %d", commit)
+		}
+	}
+	return ""
+}
+
+func (t *Telling) differsFromResult(a *answer, c certainty) bool {
+	e := a.entry
+	result := t.results[e.Write.ID]
+	if e.Result.Outcome == client.Conflict {
+		return c == possibly || e.Write.Book == nil && a.saying == saysSlots
+	}
+	if e.Write.Book == nil && (result.outcome == client.Rejected) != (a.saying == saysNoEffect) {
+		return true
+	}
+	return !same(a.slots, result.slots)
+}

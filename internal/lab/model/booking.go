@@ -1,0 +1,314 @@
+package model
+
+import (
+	"cmp"
+	"slices"
+
+	"emberline/client"
+)
+
+// The causes that package client has no name for.
+const (
+	unknownBooking client.Cause = "unknown_booking"
+	notOwner       client.Cause = "not_owner"
+	cancelledCause client.Cause = "cancelled"
+)
+
+// slotCauses are those of a write whose needs could not be filled. The last says that no time was left.
+var slotCauses = []client.Cause{"held", "out_of_service", "unknown_resource", "own_need", "none_nearby", client.OnHold, "too_costly", client.Past}
+
+type status uint8
+
+const (
+	noBooking status = iota // the id is free, or its write is no book
+	active
+	cancelled
+	diverted
+	refused   // the book was rejected, for good
+	lost      // it was shown slots and then rejected, so an amend may bring it back
+	maybeLost // it was rejected, and the caller doesn't know what it was shown
+)
+
+type labels struct{ owner, crew, incident, note string }
+
+// A booking is what a book and the edits of it have left.
+type booking struct {
+	id string
+	labels
+	status  status
+	version string // empty if the book was rejected
+	slots   []slot
+}
+
+// A touch is a booking that the write at hand has changed, with its labels until then.
+type touch struct {
+	*record
+	before labels
+}
+
+// A Booking is the model's account of one.
+type Booking struct {
+	Status                      client.BookingStatus
+	Owner, Crew, Incident, Note string
+	Version                     string
+	Slots                       []client.Slot
+}
+
+// Booking returns the booking under an id, if there is one.
+func (m *Model) Booking(id string) (Booking, bool) {
+	b := m.records[id]
+	if b == nil || b.version == "" {
+		return Booking{}, false
+	}
+	status := map[status]client.BookingStatus{active: client.Active, cancelled: client.Cancelled, diverted: client.Diverted}[b.status]
+	return Booking{status, b.owner, b.crew, b.incident, b.note, b.version, asSent(b.slots)}, true
+}
+
+func keeps(w *client.Write) bool {
+	return w.Book != nil && w.Book.Keep != nil && *w.Book.Keep || w.Amend != nil && w.Amend.Keep != nil && *w.Amend.Keep
+}
+
+// targetOf returns the booking that a write makes or edits, if any.
+func targetOf(w *client.Write) string {
+	switch {
+	case w.Book != nil:
+		return w.ID
+	case w.Amend != nil:
+		return w.Amend.Booking
+	case w.Cancel != nil:
+		return w.Cancel.Booking
+	case w.Release != nil:
+		return w.Release.Booking
+	}
+	return ""
+}
+
+// ownerNamedIn returns who is to own what a write makes.
+func ownerNamedIn(e *client.Entry) string {
+	if e.Write.Book != nil && e.Write.Book.For != "" {
+		return e.Write.Book.For
+	}
+	return authorOf(e).Name
+}
+
+func (m *Model) book(e *client.Entry, own *record, choose chooser) verdict {
+	m.ask(e)
+	aside := m.setAside(e.Write.Book.Divert)
+	granted := choose(m.ways(e, e.Write.Book.Needs, nil))
+	if m.displace(e, aside, granted); granted == nil {
+		return m.unfilled()
+	}
+	m.claim(own, granted)
+	return verdict{outcome: client.Booked, slots: granted}
+}
+
+// conclude takes the verdict on a record's book.
+func (b *record) conclude(e *client.Entry, v verdict) {
+	op := e.Write.Book
+	b.labels = labels{ownerNamedIn(e), op.Crew, op.Incident, op.Note}
+	switch {
+	case v.outcome == client.Booked:
+		b.status, b.version = active, b.id
+	case !b.noSlots || e.Shown == nil || slices.Contains(b.letGoBy, b.owner):
+		b.status = refused
+	case e.Shown.Outcome == "":
+		b.status = maybeLost
+	case e.Shown.Outcome == client.Booked:
+		b.status = lost
+	default:
+		b.status = refused
+	}
+}
+
+// revives reports whether an amend is tried although its book was rejected.
+func (m *Model) revives(e *client.Entry, by client.Author, b *record) bool {
+	if b.status != lost && b.status != maybeLost || !keeps(e.Write) || e.Write.Amend.Needs == nil || by.Name != b.owner && by.Name != b.author {
+		return false
+	}
+	return b.status == lost && !m.unread[b.owner] || e.Result.Cause != unknownBooking
+}
+
+func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose chooser) verdict {
+	op, about := e.Write.Amend, subject{by.Name, ofBooking, b.id}
+	asked := partsOf(op)
+	sets := asked &^ m.overtaken(about, e, asked)
+	switch {
+	case b.write == nil:
+		return rejected(client.NotArrived)
+	case b.version == "" && !m.revives(e, by, b):
+		return rejected(unknownBooking)
+	case by.Rights == crewRights && b.owner != by.Name:
+		return rejected(notOwner)
+	case b.status == cancelled || b.status == diverted:
+		return rejected(cancelledCause)
+	case sets == 0 || b.version == "" && sets&slotsPart == 0:
+		return rejected(client.Superseded)
+	case m.changed(b, cmp.Or(b.version, b.id), op.IfVersion, by):
+		return rejected(client.Changed)
+	}
+	if sets&slotsPart != 0 {
+		m.ask(e)
+		held := m.release(b)
+		granted := choose(m.ways(e, op.Needs, held))
+		if granted == nil {
+			m.claim(b, held)
+			return m.unfilled()
+		}
+		m.claim(b, granted)
+	}
+	m.touch(b, e.Write.ID, active)
+	if sets&ownerPart != 0 {
+		b.owner = op.For
+	}
+	if sets&crewPart != 0 {
+		b.crew = *op.Crew
+	}
+	if sets&incidentPart != 0 {
+		b.incident = *op.Incident
+	}
+	if sets&notePart != 0 {
+		b.note = *op.Note
+	}
+	m.noteEdit(about, e, sets)
+	return verdict{outcome: client.Booked, slots: b.slots}
+}
+
+func partsOf(op *client.Amend) parts {
+	return slotsPart.when(op.Needs != nil) | ownerPart.when(op.For != "") |
+		crewPart.when(op.Crew != nil) | incidentPart.when(op.Incident != nil) | notePart.when(op.Note != nil)
+}
+
+// touch gives a booking its next version.
+func (m *Model) touch(b *record, version string, s status) {
+	m.touched = append(m.touched, touch{b, b.labels})
+	b.version, b.status = version, s
+}
+
+// changed reports whether a write names another version than a booking has. It may name the author's
+// own edit that got no slots, if nothing has changed the booking since.
+func (m *Model) changed(b *record, version, named string, by client.Author) bool {
+	if named == "" || version == "" || named == version {
+		return false
+	}
+	v := m.record(named)
+	return !v.noSlots || v.author != by.Name || v.write.Amend == nil || v.write.Amend.Booking != b.id || m.record(version).commit > v.commit
+}
+
+func (m *Model) releaseTime(e *client.Entry, by client.Author, b *record) verdict {
+	op, about := e.Write.Release, subject{by.Name, ofBooking, b.id}
+	switch {
+	case b.write == nil:
+		return rejected(client.NotArrived)
+	case b.status == noBooking:
+		return rejected(unknownBooking)
+	case b.status != active:
+		v := m.endAgain(by, b, op.IfVersion)
+		if v.outcome == client.Applied {
+			v.slots = b.slots
+		}
+		return v
+	case by.Rights == crewRights && b.owner != by.Name:
+		return rejected(notOwner)
+	case m.overtaken(about, e, releasedPart) != 0:
+		return rejected(client.Superseded)
+	case m.changed(b, b.version, op.IfVersion, by):
+		return rejected(client.Changed)
+	}
+	at := op.At
+	if at.IsZero() && e.Shown != nil {
+		at = e.Shown.At
+	}
+	if at.IsZero() {
+		at = e.AcceptedAt
+	}
+	m.claim(b, before(m.release(b), max(minuteOf(at), m.open)))
+	if m.touch(b, e.Write.ID, active); b.slots == nil {
+		b.status = cancelled
+	}
+	m.noteEdit(about, e, releasedPart)
+	return verdict{outcome: client.Applied, slots: b.slots}
+}
+
+// cancelsAheadMax is how many crews may cancel one id before its booking comes.
+const cancelsAheadMax = 8
+
+func (m *Model) cancel(e *client.Entry, by client.Author, b *record) verdict {
+	ifVersion, isCrew := e.Write.Cancel.IfVersion, by.Rights == crewRights
+	switch {
+	case b.down != "":
+		m.putBackInService(b)
+	case b.write == nil && !isCrew:
+		b.cancelled = true
+	case b.write == nil && (b.cancelled || slices.Contains(b.cancelledBy, by.Name)):
+	case b.write == nil && len(b.cancelledBy) == cancelsAheadMax:
+		return rejected("cancels_ahead")
+	case b.write == nil:
+		b.cancelledBy = append(b.cancelledBy, by.Name)
+	case b.status != active:
+		return m.endAgain(by, b, ifVersion)
+	case isCrew && b.owner != by.Name:
+		return rejected(notOwner)
+	case m.changed(b, b.version, ifVersion, by):
+		return rejected(client.Changed)
+	default:
+		m.release(b)
+		m.touch(b, e.Write.ID, cancelled)
+	}
+	return verdict{outcome: client.Applied}
+}
+
+// endAgain takes a cancel or a release of what is no active booking.
+func (m *Model) endAgain(by client.Author, b *record, ifVersion string) verdict {
+	if m.changed(b, b.version, ifVersion, by) {
+		return rejected(client.Changed)
+	}
+	if by.Rights != crewRights || by.Name == b.owner {
+		b.giveUp()
+	}
+	return verdict{outcome: client.Applied}
+}
+
+// giveUp sees to it that no amend brings a lost booking back.
+func (b *record) giveUp() {
+	if b.status == lost || b.status == maybeLost {
+		b.status = refused
+	}
+}
+
+// NoteChange tells the model what a mark that is about to be sent stands for, since marks are opaque.
+// After any other mark of an owner's, an amend may or may not bring its lost booking back.
+func (m *Model) NoteChange(c client.Change) { m.marks[c.Mark] = c }
+
+func (m *Model) acknowledge(name string, marks []string) {
+	for _, mark := range marks {
+		c, noted := m.marks[mark]
+		switch b := m.record(c.Booking); {
+		case !noted:
+			m.unread[name] = true
+		case len(c.Now) > 0:
+		case b.write == nil:
+			b.letGoBy = append(b.letGoBy, name)
+		case b.owner == name:
+			b.giveUp()
+		}
+	}
+}
+
+func (m *Model) claim(b *record, slots []slot) {
+	for _, s := range slots {
+		if m.calendars[s.resource] == nil {
+			m.calendars[s.resource] = &calendar{}
+		}
+		m.calendars[s.resource].add(b.id, s.window)
+	}
+	b.slots = slots
+}
+
+func (m *Model) release(b *record) []slot {
+	slots := b.slots
+	for _, s := range slots {
+		m.calendars[s.resource].remove(s.window)
+	}
+	b.slots = nil
+	return slots
+}
