@@ -19,7 +19,9 @@ type archiveCmd struct {
 
 func (c *archiveCmd) Run(ctx context.Context, h home) error {
 	before, err := time.ParseInLocation(time.DateOnly, c.Before, time.Local)
-	if err != nil {
+	if err == nil && zoneFault != nil {
+		return zoneFault
+	} else if err != nil {
 		before, err = time.Parse(time.RFC3339, c.Before)
 	}
 	if err != nil {
@@ -30,7 +32,7 @@ func (c *archiveCmd) Run(ctx context.Context, h home) error {
 		return exitError{exitInvalid, errors.New(when + " is in the future, and an archive can't be undone; nothing has changed, and --yes goes on all the same")}
 	}
 	return c.at(h, func(d *desk) error {
-		wait, w := waitFlags{Wait: true, Timeout: c.Timeout}, client.Write{Archive: &client.Archive{Before: before, SpareHolds: true}}
+		wait, w := waitFlags{Wait: true, Timeout: c.Timeout}, client.Write{Archive: &client.Archive{Before: before}}
 		r, err := d.Submit(ctx, w)
 		if err != nil {
 			return unsure(err)
