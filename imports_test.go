@@ -22,7 +22,7 @@ var layers = [][]string{
 	{"internal/store", "internal/parcel"},
 	{"internal/wire", "internal/trust"},
 	{"internal/booking"},
-	{"internal/bayou"},
+	{"internal/bayou", "internal/changes"},
 	{"internal/state", "internal/disk", "client"},
 	{"internal/release", "internal/fold", "internal/knownbug"},
 }
@@ -35,7 +35,7 @@ var bans = []struct {
 	why               string
 }{
 	{
-		[]string{"internal/state", "internal/bayou", "internal/booking", "internal/topology", "internal/commit", "internal/origin", "internal/auth", "internal/antientropy", "internal/replica"}, effects,
+		[]string{"internal/state", "internal/bayou", "internal/changes", "internal/booking", "internal/topology", "internal/commit", "internal/origin", "internal/auth", "internal/antientropy", "internal/replica"}, effects,
 		"the simulation runs this code, so its I/O and randomness must be passed in",
 	},
 	{
@@ -44,7 +44,7 @@ var bans = []struct {
 	},
 	{
 		[]string{"internal/lab/model", "internal/lab/history"},
-		[]string{"emberline/internal/state", "emberline/internal/booking", "emberline/internal/bayou", "emberline/internal/replica"},
+		[]string{"emberline/internal/state", "emberline/internal/changes", "emberline/internal/booking", "emberline/internal/bayou", "emberline/internal/replica"},
 		"a checker that shares the store's logic shares its bugs",
 	},
 }

@@ -91,7 +91,7 @@ func (rs *Rules) Alters(r state.Reader, w *bayou.Write, holdsSession bool) []bay
 		for _, id := range req.Divert {
 			rows.add(namedRow, id)
 		}
-	case Amend, Cancel:
+	case Amend, Cancel, Release:
 		if req.By.Rights < state.Dispatcher {
 			rows.add(ownedRow, ownedBy(req.Booking, req.By.Name))
 		} else {
@@ -127,14 +127,14 @@ func (rs *Rules) DependsOn(r state.Reader, w *bayou.Write) []bayou.Row {
 		rows.add(authorRow, nameOf(w.Body))
 		return rows
 	}
-	rows.addSession(req, rs.Level(r))
+	rows.addSession(req)
 	switch req.Op {
 	case Book, Amend:
 		rows.addNamed(r, req)
 		for i := range req.Needs {
 			rows.addNeed(r, req, i)
 		}
-	case Cancel:
+	case Cancel, Release:
 		rows.addNamed(r, req)
 	case Put, Move:
 		rows.add(resourceRow, req.Resource.ID)
@@ -150,47 +150,30 @@ func (rs *Rules) DependsOn(r state.Reader, w *bayou.Write) []bayou.Row {
 	return rows
 }
 
-// sessionStreamsMax bounds the hint of WithSession. A session with more is taken to have all its author's writes.
+// sessionStreamsMax bounds the hint of Follows. A session with more is taken to have all its author's writes.
 const sessionStreamsMax = 8
 
 const anyStream = "\xff"
 
 func streamMark(s bayou.Stream) string { return string([]byte{byte(s >> 8), byte(s)}) }
 
-// sessionMarks stands for the streams in which a session has writes that may be waiting.
-func sessionMarks(after []bayou.Name) (marks string) {
-	if len(after) > sessionStreamsMax || placeInSession(after).Seq != 0 {
-		return anyStream
+// Follows records in which other streams the request's session has writes that may be waiting.
+func (r *Request) Follows(waiting []bayou.Name) {
+	if r.Streams = anyStream; len(waiting) <= sessionStreamsMax {
+		r.Streams = ""
+		for _, n := range waiting {
+			r.Streams += streamMark(n.Stream)
+		}
 	}
-	for _, n := range after {
-		marks += streamMark(n.Stream)
-	}
-	return marks
-}
-
-// hintsSession picks the common operations that have no After.
-func (o Op) hintsSession() bool { return o == Book || o == Cancel || o == Seen }
-
-// WithSession returns a body with a hint that says where else its session has such writes, if it has any. An urgent write follows none.
-// A cancel also names them, since its row was released without After.
-func WithSession(body string, after []bayou.Name) string {
-	if len(after) > 0 && OpOf(body) == Cancel {
-		body = withHint(body, tagAfter, string(appendNames(nil, after[max(len(after)-AfterMax, 0):])))
-	}
-	if len(after) == 0 || !OpOf(body).hintsSession() || wishesOf(body)&wishUrgent != 0 {
-		return body
-	}
-	return withHint(body, tagSession, sessionMarks(after))
 }
 
 // addSession adds the earlier writes of a request's session. If it doesn't say which those are, any of its author's may be.
-func (l *rowList) addSession(req *Request, level release.Level) {
-	marks := anyStream
-	fromLevel1 := req.Op == Book && !req.Shown.Known && !req.Shown.Pending
-	if req.Op.overwrites() {
-		marks = sessionMarks(req.After)
-	} else if req.Op.hintsSession() && level >= fieldLevels[tagSession] && !fromLevel1 {
-		marks, _ = req.Field(tagSession, level)
+func (l *rowList) addSession(req *Request) {
+	marks := req.Streams
+	if req.IsOld() {
+		marks = anyStream
+	} else if req.Urgent {
+		return
 	}
 	if len(marks)%2 != 0 || len(marks) > 2*sessionStreamsMax {
 		l.add(authorRow, req.By.Name)

@@ -26,6 +26,8 @@ type Setting struct {
 // It fills in what the copy records, and returns the result that Decide gives for that copy. If the view has the id,
 // the answer is s.First instead. If the write must be answered as pending, the result is empty.
 func (rs *Rules) Offer(view state.Reader, name bayou.Name, id string, req *Request, s Setting) (result string, work int) {
+	req.setAnswer(Shown{})
+	req.Replaces, req.AnswerOf = changes.Scope{}, state.Position{}
 	req.situate(view, uint64(name.Stream))
 	req.addNextHint(rs.Level(view))
 	if req.Ticketed && req.Shown.Pending && req.Keep { // the first copy may decide the id, and would keep no answer
@@ -40,9 +42,9 @@ func (rs *Rules) Offer(view state.Reader, name bayou.Name, id string, req *Reque
 		return rs.Decide(view, w)
 	}
 
-	setting := offer{choosing: !req.Ticketed, reach: s.Reach}
-	if rs.merge.offer = setting; req.Ticketed {
-		rs.merge.offer = offer{}
+	setting := offer{choosing: true, reach: s.Reach}
+	if !req.Ticketed {
+		rs.merge.offer = setting
 	}
 	result, work = rs.Decide(view, w)
 	var res state.Result
@@ -58,7 +60,7 @@ func (rs *Rules) Offer(view state.Reader, name bayou.Name, id string, req *Reque
 	}
 
 	// The rules fill the needs otherwise only if they now go by what was shown. If not, that work is done.
-	rs.merge.repeats = req.Ticketed || !holds && (!req.Keep || res.Outcome != state.Booked)
+	rs.merge.repeats = !holds && (req.Ticketed || !req.Keep || res.Outcome != state.Booked)
 	w.Body = req.Encode()
 	result, again := rs.Decide(view, w)
 	if rs.merge.repeats = false; res.Decode(result) != nil || !req.Answer().is(req.Op, &res) {

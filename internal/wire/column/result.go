@@ -13,7 +13,6 @@ type entryModel struct {
 	*model
 	heads       dictionary[resultHead, struct{}]
 	effectHeads dictionary[effectHead, struct{}] // of all but a result's first effect
-	noticeHeads dictionary[noticeHead, struct{}]
 
 	// The entry at hand.
 	result  state.Result
@@ -35,13 +34,12 @@ type resultHead struct {
 
 // An effectHead is the outline of an effect.
 type effectHead struct {
-	kind    state.EffectKind
-	slots   uint8
-	choice  uint8 // of the first slot
-	target  idForm
-	noted   bool
-	ifOwn   bool
-	notices uint8
+	kind   state.EffectKind
+	slots  uint8
+	choice uint8 // of the first slot
+	target idForm
+	noted  bool
+	ifOwn  bool
 }
 
 func spellResultHead(m *model, h resultHead) resultHead {
@@ -51,16 +49,14 @@ func spellResultHead(m *model, h resultHead) resultHead {
 		outcome:    small(m, h.outcome, state.Conflict),
 		cause:      small(m, h.cause, math.MaxUint8),
 		need:       small(m, h.need, state.SlotsMax),
-		effects:    small(m, h.effects, state.EffectsMax),
+		effects:    small(m, h.effects, 64),
 		attributes: m.flag(colRare, h.attributes),
 		first:      spellEffectHead(m, h.first),
 	}
 }
 
 func spellEffectHead(m *model, h effectHead) effectHead {
-	if h.kind = small(m, h.kind, math.MaxUint8); h.kind.OnNotices() && h.kind != state.Recall && m.level() >= 2 {
-		return effectHead{kind: h.kind, notices: small(m, h.notices, math.MaxUint8)}
-	}
+	h.kind = small(m, h.kind, math.MaxUint8)
 	m.require(h.kind <= state.AddFence, "no such effect")
 	return effectHead{
 		kind:   h.kind,
@@ -82,7 +78,7 @@ type parsedEntry struct {
 func (m *entryModel) parseEntry(e *bayou.Entry, p *parsedEntry) {
 	r, h := &m.result, &p.head
 	p.id = parseID(e.ID)
-	if h.id = p.id.form; len(e.Result) > parsedBytesMax || r.Decode(e.Result) != nil || slices.ContainsFunc(r.Effects, m.hasNoColumns) {
+	if h.id = p.id.form; len(e.Result) > parsedBytesMax || r.Decode(e.Result) != nil || !r.Old || len(r.Effects) > 64 || slices.ContainsFunc(r.Effects, m.hasNoColumns) {
 		h.opaque = true
 		return
 	}
@@ -95,14 +91,11 @@ func (m *entryModel) parseEntry(e *bayou.Entry, p *parsedEntry) {
 
 // hasNoColumns is true of the later kinds of effect. They go as text, which every release can pass on.
 func (m *entryModel) hasNoColumns(e state.Effect) bool {
-	if e.Kind.OnNotices() {
-		return m.level() < 2 || e.Kind == state.Recall || len(e.Notices) > math.MaxUint8
-	}
 	return e.Kind > state.AddFence
 }
 
 func (m *entryModel) parseEffect(e *state.Effect) (h effectHead, target parsedID) {
-	h = effectHead{kind: e.Kind, slots: uint8(len(e.Slots)), noted: e.Note != "", ifOwn: e.IfOwn, notices: uint8(len(e.Notices))}
+	h = effectHead{kind: e.Kind, slots: uint8(len(e.Slots)), noted: e.Note != "", ifOwn: e.IfOwn}
 	if len(e.Slots) > 0 {
 		h.choice = uint8(e.Slots[0].Choice)
 	}
@@ -125,7 +118,7 @@ func (m *entryModel) entry(e bayou.Entry) bayou.Entry {
 		e.Result = m.text(e.Result, rowBytesMax)
 	} else if m.effects(&p, e.ID, from); m.decoding && m.err == nil {
 		r, h := &m.result, &p.head
-		r.Outcome, r.Cause, r.Need, r.By = h.outcome, h.cause, h.need, from.key.author.key.Name
+		r.Old, r.Outcome, r.Cause, r.Need, r.By = true, h.outcome, h.cause, h.need, from.key.author.key.Name
 		m.row = r.Append(m.row[:0])
 		e.Result = m.keepRow()
 	}
@@ -139,7 +132,7 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 	r.Effects = resize(r.Effects, int(p.head.effects))
 	h, target := p.head.first, p.target
 	var changed state.Target // the row of the last effect, which a fence is likely to guard
-	earlier, further := "", colRare
+	further := colRare
 	if m.granted = m.granted[:0]; m.level() >= 2 {
 		further = colEffect
 	}
@@ -169,11 +162,6 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 			e.Revocation, e.Note = m.revocation(e.Revocation), m.note(h.noted, e.Note)
 		case state.AddFence:
 			m.fence(&e.Fence, changed, trailOf(from, p.head.id))
-		case state.PutNotices, state.DropNotice, state.TellOwner:
-			m.onNotices(e, h, id, earlier, from)
-		}
-		if e.Kind == state.SetSlots || e.Kind == state.CancelBooking {
-			earlier = e.Booking
 		}
 	}
 	r.Attributes = m.attributes(p.head.attributes, r.Attributes)
