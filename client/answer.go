@@ -210,6 +210,7 @@ type Status struct {
 	Ready          bool      `json:"ready" doc:"Whether reads are served."`
 	OldFolder      string    `json:"old_folder,omitzero" doc:"What the replica once had and its data folder lacks. No reads are served meanwhile."`
 	Stalled        string    `json:"stalled,omitzero" doc:"Why commits aren't arriving."`
+	Refusing       string    `json:"refusing,omitzero" doc:"Why this replica can't store a write just now, if so."`
 	Revoked        bool      `json:"revoked,omitzero" doc:"This replica has been revoked, or is turned away by a peer that says so."`
 	Alarm          string    `json:"alarm,omitzero" doc:"A fault that needs an operator."`
 	OutOfTouchS    float64   `json:"out_of_touch_s" doc:"Since the primary was last in reach; 0 while it is."`
@@ -244,7 +245,7 @@ type Progress struct {
 // A Site is what the voters last heard from a camp or an office.
 type Site struct {
 	Site    string  `json:"site"`
-	Heard   bool    `json:"heard" doc:"False if there is no word of it since this voter started; the numbers are then 0."`
+	Heard   bool    `json:"heard" doc:"False if this voter has never had word of it; the numbers are then 0."`
 	SilentS float64 `json:"silent_s" doc:"Since the last contact."`
 	Lag     uint64  `json:"lag" doc:"Commits made since the highest that it reported."`
 	Backlog int     `json:"backlog" doc:"Its tentative writes at the last contact."`

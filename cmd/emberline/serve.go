@@ -27,7 +27,7 @@ type replicaFlags struct {
 	Join       []string `placeholder:"HOST:PORT" help:"Peers to start from; it learns the rest."`
 	Proxy      string   `placeholder:"HOST:PORT" help:"A SOCKS5 proxy for peers outside this site."`
 	Congestion string   `default:"auto" placeholder:"NAME" help:"TCP congestion control between peers, if Linux offers it to this user. The default, auto, is bbr without its pauses in live traffic; system leaves it alone."`
-	KeepLog    uint32   `placeholder:"N" help:"Keep about this many committed writes in full. Results are always kept."`
+	KeepLog    uint32   `placeholder:"N" help:"At a voter, keep the author, note and request of only about this many committed writes. Default: of all. Results are always kept."`
 	Reserve    uint64   `placeholder:"BYTES" help:"Free disk space that is kept for this replica's own writes."`
 }
 

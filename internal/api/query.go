@@ -3,9 +3,13 @@ package api
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
+	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -89,7 +93,7 @@ type query struct {
 }
 
 // parse reads the parameters that most routes share.
-func (q *query) parse(raw string) error {
+func (q *query) parse(raw string, rt route) error {
 	q.timeout = timeoutDefault
 	if raw == "" {
 		return nil
@@ -97,6 +101,9 @@ func (q *query) parse(raw string) error {
 	var err error
 	if q.values, err = url.ParseQuery(raw); err != nil {
 		return invalid("query", clip(err.Error()), "percent-encode the parameters")
+	}
+	if rt.name != "" { // links to the page gather parameters on their way
+		q.refuseUnknown(rt)
 	}
 	switch client.State(q.text(viewParam)) {
 	case "", client.Tentative:
@@ -125,6 +132,25 @@ func (q *query) parse(raw string) error {
 	return q.err
 }
 
+// refuseUnknown fails on a parameter that the route would ignore, since the answer would be to another question.
+// Clients add stale and timeout to any request and view to any read, and those mean nothing where they don't apply.
+func (q *query) refuseUnknown(rt route) {
+	var known []string
+	for _, p := range rt.params {
+		if p.in == "" {
+			known = append(known, p.name)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(q.values)) {
+		switch {
+		case slices.Contains(known, name), name == "next" && slices.Contains(known, afterParam.name):
+		case name == staleParam.name, name == timeoutParam.name, name == viewParam.name && rt.method == http.MethodGet:
+		default:
+			q.fail(invalid(cmp.Or(clip(name), "query"), "is not a parameter of this route", "leave it out; the route takes "+cmp.Or(strings.Join(known, ", "), "none")))
+		}
+	}
+}
+
 // patience returns a context for the waiting that the client allows.
 func (c *call) patience() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(c.r.Context(), c.query.timeout)
@@ -142,6 +168,9 @@ func (q *query) refuse(p param) {
 
 func (q *query) text(p param) string {
 	value := q.values.Get(p.name)
+	if given := q.values[p.name]; slices.ContainsFunc(given, func(other string) bool { return other != value }) {
+		q.fail(invalid(p.name, "is given more than once", p.doc))
+	}
 	if p.name == "after" {
 		value = cmp.Or(q.values.Get("next"), value) // a page's next may go back under its own name
 	}

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"emberline/client"
 	"emberline/internal/node"
@@ -17,7 +18,7 @@ func TestRevocationOutlivesALostHistory(t *testing.T) {
 	revoke := client.Revoke{Token: must(voter.server.Identity.Verify(lost)).Token.ID.String(), Note: "lost"}
 	laptop.raw("GET /v1/status", "", "Authorization", "Bearer "+lost).want(t, 200, "")
 	must(laptop.Submit(t.Context(), client.Write{ID: "admin:1", Revoke: &revoke}, final))
-	same(t, must(laptop.Revocations(t.Context(), final)), []client.Revocation{{ID: "admin:1", State: client.Committed, By: "tester", Revoke: revoke}})
+	same(t, must(laptop.Revocations(t.Context(), client.Timeout(20*time.Second))), []client.Revocation{{ID: "admin:1", State: client.Committed, By: "tester", Revoke: revoke}})
 
 	laptop.stop()
 	voter.stop()

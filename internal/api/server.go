@@ -33,7 +33,7 @@ import (
 	"emberline/internal/trust"
 )
 
-// What a slow or hostile client may cost.
+// What a slow or hostile client may cost. strangers.go bounds those without a token further.
 const (
 	connectionsMax = 16_384                    // more wait in the listen queue
 	headerBytesMax = client.InFlightMax * 2040 // room for the tokens of all a session's open requests, with their vouchers
@@ -127,6 +127,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	defer endRequests()
 	server := &http.Server{
 		Handler:           s.Origins.allow(s),
+		TLSConfig:         s.TLS,
 		MaxHeaderBytes:    headerBytesMax,
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       requestTimeout,
@@ -136,11 +137,15 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	}
 	defer server.Close()
 	failed := make(chan error, 1)
-	l = netutil.LimitListener(l, connectionsMax)
-	if s.TLS != nil {
-		l = tls.NewListener(l, s.TLS)
-	}
-	go func() { failed <- server.Serve(l) }()
+	l = newLobby(netutil.LimitListener(l, connectionsMax))
+	attend(server)
+	go func() {
+		if s.TLS == nil {
+			failed <- server.Serve(l)
+		} else {
+			failed <- server.ServeTLS(l, "", "") // which also offers HTTP/2
+		}
+	}()
 	select {
 	case err := <-failed:
 		return err
@@ -215,7 +220,9 @@ func (s *Server) admit(c *call, rt route) error {
 	token := strings.Join(c.r.Header.Values(client.SessionHeader), ",")
 	var refusal, garbled error
 	if rt.rights != anybody {
-		refusal = s.gate.authorize(c, rt.rights)
+		if refusal = s.gate.authorize(c, rt.rights); refusal == nil {
+			admitSender(c.r)
+		}
 	}
 	if stranger := rt.rights == anybody || refusal != nil; stranger && len(token) > strangerHeaderMax {
 		c.unread = token
@@ -229,7 +236,7 @@ func (s *Server) admit(c *call, rt route) error {
 		return invalid(client.SessionHeader, garbled.Error(), "send the header back exactly as it came, or leave it out to start a new session")
 	}
 	c.garbled = garbled != nil
-	return c.query.parse(c.r.URL.RawQuery)
+	return c.query.parse(c.r.URL.RawQuery, rt)
 }
 
 // Problems quote the client, whose bytes need not be UTF-8.

@@ -139,7 +139,7 @@ func TestVoterKnowsARestoredHistoryBesideItsOwnWrites(t *testing.T) {
 	mustDo(t, errors.Join(err, os.RemoveAll(history), os.Rename(filepath.Join(restored, "history"), history)))
 
 	for range 2 {
-		folder, err := openFolder(cfg.Dir, cfg.Identity, DefaultKeepLog)
+		folder, err := openFolder(cfg.Dir, cfg.Identity, keepAll)
 		mustDo(t, err)
 		if string(folder.Tail.Note("restored")) != "true" {
 			t.Error("it is not noted")
@@ -164,7 +164,7 @@ func TestVoterThatIsNeededOutlivesDamageMetForOthers(t *testing.T) {
 			mustDo(t, sh.poll(t.Context(), func(r replica.Reporter) (bool, error) { return r.Status().Unsaved == 0, nil }))
 			disk := history.Clone()
 			mustDo(t, disk.Commit([]store.Edit{{Key: "a", End: "c"}})) // all its blocks
-			damaged, err := store.OpenHistory(disk, DefaultKeepLog)
+			damaged, err := store.OpenHistory(disk, keepAll)
 			mustDo(t, err)
 			if err := meet(sh, damaged); !errors.Is(err, store.ErrDamaged) {
 				t.Fatalf("got %v", err)
@@ -175,5 +175,20 @@ func TestVoterThatIsNeededOutlivesDamageMetForOthers(t *testing.T) {
 			mustDo(t, submit(t.Context(), n, "e41:2"))
 			n.AwaitCommit(t.Context(), "e41:2", "")
 		})
+	}
+}
+
+func TestAVoterKeepsEveryRequestUnlessItIsToldOtherwise(t *testing.T) {
+	authority, err := trust.NewAuthority()
+	if err != nil {
+		t.Fatal(err)
+	}
+	cfg := Config{KeyDir: t.TempDir()}
+	if cfg.Identity, err = authority.Enrol("voter", trust.Voter); err != nil {
+		t.Fatal(err)
+	}
+	const manySeasons = 1 << 30
+	if err := cfg.complete(); err != nil || cfg.KeepLog < manySeasons {
+		t.Errorf("it keeps %d, %v", cfg.KeepLog, err)
 	}
 }

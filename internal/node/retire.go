@@ -102,7 +102,7 @@ func (sh *shell) leaveGroup(ctx context.Context) error {
 // savedNames asks the disk, which has the parked writes too, and none that a peer has just sent.
 // It also returns the last commit there.
 func savedNames(cfg Config) (names []bayou.Name, last bayou.CSN, err error) {
-	folder, err := openFolder(cfg.Dir, cfg.Identity, DefaultKeepLog)
+	folder, err := openFolder(cfg.Dir, cfg.Identity, keepAll)
 	if err != nil {
 		return nil, 0, err
 	}

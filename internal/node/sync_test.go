@@ -47,7 +47,7 @@ func TestAChangeOfTheGroupWaitsForTheDiskToBeRead(t *testing.T) {
 	cfg := n.cfg
 	cfg.open = func(string, *trust.Identity, int) (_ *store.Folder, err error) {
 		folder := *n.shell.Load().folder
-		folder.History, err = store.OpenHistory(history, DefaultKeepLog)
+		folder.History, err = store.OpenHistory(history, keepAll)
 		history.onRead.Store(new(func() { time.Sleep(loadPatience + 100*time.Millisecond) }))
 		return &folder, err
 	}
@@ -121,7 +121,7 @@ func startLoneVoter(t *testing.T) (n *Node, writes, history *slowDisk) {
 	var folder store.Folder
 	folder.Tail, err = store.OpenTail(writes)
 	check(err)
-	folder.History, err = store.OpenHistory(history, DefaultKeepLog)
+	folder.History, err = store.OpenHistory(history, keepAll)
 	check(err)
 	folder.History.SaveGroup(commit.Genesis(commit.FirstRoster(VoterOf(cfg.Identity))))
 	_, _, err = folder.History.Flush()

@@ -81,6 +81,10 @@ func Plain(text string) string {
 // Health says in a sentence whether writes are becoming final at a replica, and if not, why.
 func Health(s client.Status) string {
 	switch {
+	case s.Refusing != "":
+		return "No bookings are taken, because " + s.Refusing + ". Book at another replica."
+	case s.Revoked:
+		return "Don't book here: " + strings.TrimSuffix(s.Stalled, ".") + "."
 	case s.UpgradeNeeded:
 		return "Upgrade needed: this release is too old for the cluster. Bookings are still taken, and passed on."
 	case s.OldFolder != "":
@@ -89,6 +93,8 @@ func Health(s client.Status) string {
 		return "Commits are stalled: " + strings.TrimSuffix(s.Stalled, ".") + ". Bookings are still taken, and stay tentative."
 	case !s.Ready || s.Horizon > s.Commit:
 		return fmt.Sprintf("Catching up: this replica has %d of %d known commits.", s.Commit, max(s.Commit, s.Horizon))
+	case s.Alarm != "":
+		return "Commits are arriving, but this replica needs an operator: see the alarm."
 	default:
 		return "Commits are flowing."
 	}

@@ -44,6 +44,7 @@ func (r *Replica) sayHello(l *Link) {
 	hello := wire.Hello{
 		Self: r.members.dir.Self(), Commit: head.Commit, Digest: head.Digest,
 		Tips: antientropy.Tips(r.db.log), Sealers: r.members.sealers.Sum(), Build: release.This(),
+		Stream: r.service.signer.Stream(), Cloned: l.cloned,
 	}
 	l.session.Send(hello)
 }
@@ -57,6 +58,7 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 	if err := r.db.compare(hello.Commit, hello.Digest); err != nil && l.toVoter() {
 		return err
 	}
+	r.watchForClones(l, hello.Stream, hello.Cloned)
 	r.members.anchor([]wire.Member{hello.Self}, l.toVoter())
 	r.members.learn(hello.Self)
 	local := hello.Self.Site == r.Self.Site

@@ -16,6 +16,7 @@ type contacts struct {
 	reportedAt time.Duration
 	confirmed  uint64             // how many writes the log had seen at the last confirmation
 	sites      map[string]contact // at a voter
+	savedAt    time.Duration
 }
 
 // A contact is the last that any voter heard from a site.
@@ -24,13 +25,51 @@ type contact struct {
 	commit  bayou.CSN
 	waiting uint32
 	// Only a voter's own contacts are passed on. Hearsay would look fresher at each hop.
-	own bool
+	own   bool
+	saved bool
+}
+
+// A savedContact goes by the wall clock, since a restart must not make a dark site look unknown.
+type savedContact struct {
+	At      time.Time
+	Commit  bayou.CSN
+	Waiting uint32
+	Own     bool
 }
 
 const (
 	reportEvery = 2 * time.Second
 	sitesMax    = 1024 // further ones are shown as never heard from
+	// The contacts are saved when a site has been silent for darkAfter, and otherwise every contactsSavedEvery.
+	darkAfter          = 10 * time.Second
+	contactsSavedEvery = time.Minute
 )
+
+func (c *contacts) load(e *env) error {
+	var saved map[string]savedContact
+	err := loadNote(e.Tail, noteSites, &saved)
+	for site, s := range saved {
+		c.note(site, contact{at: e.Now() - max(e.Wall().Sub(s.At), 0), commit: s.Commit, waiting: s.Waiting, own: s.Own, saved: true})
+	}
+	return err
+}
+
+func (c *contacts) saveIfDue(e *env, now time.Duration) {
+	due := len(c.sites) > 0 && (c.savedAt == 0 || now-c.savedAt >= contactsSavedEvery)
+	for _, last := range c.sites {
+		due = due || !last.saved && now-last.at >= darkAfter
+	}
+	if !due {
+		return
+	}
+	saved := map[string]savedContact{}
+	for site, last := range c.sites {
+		saved[site], last.saved = savedContact{e.Wall().Add(last.at - now), last.commit, last.waiting, last.own}, true
+		c.sites[site] = last
+	}
+	c.savedAt = now
+	saveNote(e.Tail, noteSites, saved)
+}
 
 func (c *contacts) report(e *env, db *database, ls *links, router *topology.Router) {
 	now := e.Now()
@@ -38,7 +77,9 @@ func (c *contacts) report(e *env, db *database, ls *links, router *topology.Rout
 		return
 	}
 	if c.reportedAt = now; e.isVoter() {
-		c.share(ls, now)
+		if c.share(ls, now); db.space != Full {
+			c.saveIfDue(e, now)
+		}
 	} else if router.Lost() {
 		c.confirmArrivals(db.log, ls)
 	}
@@ -93,6 +134,7 @@ func (c *contacts) note(site string, latest contact) {
 		c.sites = map[string]contact{}
 	}
 	old, known := c.sites[site]
+	latest.saved = latest.saved || old.saved && latest.at-old.at < time.Second // the same contact, reported again with another delay
 	if known && latest.at > old.at || !known && len(c.sites) < sitesMax {
 		c.sites[site] = latest
 	}

@@ -23,6 +23,7 @@ type flusher struct {
 type syncing struct {
 	saved, wanted store.Mark
 	busy          bool
+	waited        time.Duration // for the sync that is under way, without this replica's own pauses
 }
 
 func (s *syncing) want(m store.Mark) { s.wanted = max(s.wanted, m) }
@@ -40,7 +41,7 @@ func (s *syncing) end(m store.Mark) {
 	if !s.busy || m < s.saved {
 		panic(fmt.Sprintf("replica: a sync ends at mark %d, from %+v", m, *s))
 	}
-	s.saved, s.busy = m, false
+	s.saved, s.busy, s.waited = m, false, 0
 }
 
 const (
@@ -54,6 +55,22 @@ const (
 	// flushBacklog bounds the unsaved commits by number.
 	flushBacklog = 32 << 10
 )
+
+// syncPatience is far longer than a sync takes on a disk that works.
+const syncPatience = 10 * time.Second
+
+// watch lets time pass, and reports whether the disk has just begun to count as hanging.
+func (f *flusher) watch(passed time.Duration) bool {
+	hung := f.hangs()
+	for _, s := range []*syncing{&f.tail, &f.history} {
+		if s.busy {
+			s.waited += passed
+		}
+	}
+	return !hung && f.hangs()
+}
+
+func (f *flusher) hangs() bool { return max(f.tail.waited, f.history.waited) >= syncPatience }
 
 // flowing reports whether commits come too steadily to be synced as they do.
 func (f *flusher) flowing(now, committedAt, lull time.Duration) bool {

@@ -40,6 +40,7 @@ type Link struct {
 	kind    antientropy.Kind
 	awake   bool // the shell will step Writable without another Wake
 	closed  bool
+	cloned  bool // the peer's key is in use on another machine too
 
 	build  release.Build // as its Hello said
 	census censusLink

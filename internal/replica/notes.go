@@ -18,6 +18,7 @@ const (
 	noteCarried  = "carried"   // by site, the commit that the last file from there stated
 	noteTouch    = "touch"     // when the primary was last in reach
 	noteCensus   = "census"    // at a voter
+	noteSites    = "sites"     // at a voter; see contacts
 	noteClock    = "clock"     // see clusterClock
 	noteReceipts = "receipts/" // and a number; see receiptFile
 	noteSealers  = "sealers/"  // and a hash; a voter's certificate, without which saved receipts are no good

@@ -22,7 +22,7 @@ type Overview struct {
 // SiteStatus is the last that any voter heard from a site.
 type SiteStatus struct {
 	Name    string
-	Heard   bool // since this voter started
+	Heard   bool
 	Silent  time.Duration
 	Lag     bayou.CSN
 	Backlog int

@@ -36,6 +36,7 @@ type Status struct {
 	Ready      bool
 	DiskLow    bool
 	Stalled    string // why nothing commits here, if so
+	Refusing   string // why it takes no writes, if so
 	Revoked    bool   // that is the reason
 	OldFolder  string // what the data folder lacks, if it is known to be old; no reads are served then
 	Alarm      string
@@ -86,6 +87,12 @@ func (r Reporter) Status() Status {
 	if err := db.log.Contradicted(); err != nil {
 		s.Alarm = err.Error() + "; clients may have been given a false final result"
 	}
+	if db.space == Full {
+		s.Refusing = diskFull
+	} else if db.flush.hangs() {
+		s.Refusing, s.Alarm = diskHangs, cmp.Or(s.Alarm, diskHangs)
+	}
+	s.Alarm = cmp.Or(s.Alarm, r.clones.alarm(now))
 	s.Primary, s.PrimaryChanges = r.router.Primary()
 	s.Level, s.UpgradeNeeded = db.level(), db.upgradeNeeded() != ""
 	if s.UpgradeNeeded || db.log.Stopped() != nil {
@@ -107,12 +114,21 @@ func (r Reporter) Status() Status {
 	return s
 }
 
+const (
+	diskFull  = "this replica's disk is full"
+	diskHangs = "this replica's disk has stopped answering"
+)
+
 func (r Reporter) stalled() string {
 	switch {
 	case !r.db.loaded:
 		return "this replica is still reading its disk"
 	case r.db.log.Stopped() != nil, r.isVoter() && !r.db.knowsRules():
 		return explainStop(r.db)
+	case r.db.space == Full:
+		return diskFull
+	case r.db.flush.hangs():
+		return diskHangs
 	case r.db.space != Plenty:
 		return "this replica's disk is nearly full, so it stores only its own writes"
 	case r.voter.seated(), r.voter != nil && r.router.Lost():

@@ -23,6 +23,22 @@ func (p patientFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory
 	return p.OpenReadWrite(to, category)
 }
 
+// OpenDir gives a folder that is synced on Windows too, where Pebble's own ignores Sync.
+func (p patientFS) OpenDir(name string) (vfs.File, error) {
+	dir, err := p.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return syncedDir{dir, name}, nil
+}
+
+type syncedDir struct {
+	vfs.File
+	path string
+}
+
+func (d syncedDir) Sync() error { return disk.SyncDir(d.path) }
+
 // guardedFS is the file system as Pebble sees it. A failure to write halts the store and
 // never returns, because some of Pebble's reactions to one cannot be recovered from: when
 // it fails to close a log, it panics with a mutex in a state that aborts the process.

@@ -33,6 +33,12 @@ const (
 	readWrite                 // creates the store if there is none
 )
 
+const (
+	memTableBytes, memTablesMax = 1 << 20, 3
+	// historyCacheBytes is for blocks. Pebble counts the memtables against its cache, and one more that it keeps for reuse.
+	historyCacheBytes = 2 << 20
+)
+
 // pebbleOptions suit a laptop, and a machine that runs hundreds of replicas.
 func pebbleOptions(files vfs.FS, mode openMode, g *guard) *pebble.Options {
 	o := &pebble.Options{
@@ -47,9 +53,9 @@ func pebbleOptions(files vfs.FS, mode openMode, g *guard) *pebble.Options {
 			DataCorruption:  func(pebble.DataCorruptionInfo) {}, // also returned to the reader
 		},
 
-		MemTableSize:                1 << 20,
-		MemTableStopWritesThreshold: 3,
-		CacheSize:                   1 << 20, // what is hot is kept decoded, above the KV
+		MemTableSize:                memTableBytes,
+		MemTableStopWritesThreshold: memTablesMax,
+		CacheSize:                   memTableBytes, // which leaves no room for blocks: the tail is read only at a start
 		MaxOpenFiles:                128,
 		MaxManifestFileSize:         256 << 10,
 		LBaseMaxBytes:               16 << 20,
@@ -69,6 +75,7 @@ func pebbleOptions(files vfs.FS, mode openMode, g *guard) *pebble.Options {
 // into pieces, most overlap nothing and are simply moved down.
 func tuneForHistory(o *pebble.Options) {
 	const stretch = 1 << 16 // commits
+	o.CacheSize = (memTablesMax+1)*memTableBytes + historyCacheBytes
 	o.L0CompactionThreshold, o.LBaseMaxBytes = 1, 1<<30
 	o.Experimental.SpanPolicyFunc = func(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 		switch {

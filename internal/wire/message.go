@@ -71,6 +71,9 @@ type Hello struct {
 	Sealers uint64 `cbor:"5,keyasint,omitempty"`
 
 	Build release.Build `cbor:"7,keyasint"`
+
+	Stream bayou.Stream `cbor:"20,keyasint,omitempty"` // the sender's own, which is new at each start
+	Cloned bool         `cbor:"21,keyasint,omitempty"` // the sender has met the receiver's key on two running machines
 }
 
 // Status tells a peer where the sender stands. It is also the heartbeat, so it is tiny.
