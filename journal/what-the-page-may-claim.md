@@ -39,7 +39,7 @@ We expected two faults behind nginx, the buffered stream and the absolute paths.
 
 - It replaces `Host`, so a QR code led to `127.0.0.1`. The caller now gives the page's address.
 - For the same reason the check of `Origin` against `Host` would refuse every sign-in on plain HTTP, where browsers send no `Sec-Fetch-Site`. To trust `X-Forwarded-Host` needs a setting in the proxy. The page sends a header that another site can't send without a preflight.
-- A stream that named 1,000 writes had a line of some 40 KB, and nginx takes 8. It now names the first 6,000 bytes' worth, and the rest as those become final.
+- A stream that named 1,000 writes had a line of some 40 KB, and nginx takes 8. Commit a79b47cf split lists at 6,000 bytes, and followed the later writes only once the earlier were final. The page now sends a long query as a body, as the libraries do, which is less code and follows them all.
 - Two replicas under two paths shared one token, one outbox and one cache of files, of which each deleted the other's. All are now kept by path.
 
 ## What went wrong

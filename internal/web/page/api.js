@@ -4,7 +4,7 @@ import { HOME, settings, token } from './user.js';
 const ANSWER_MS = 10_000;
 const EVENTS_SILENCE_MS = 30_000;
 const PAGE_MAX = 10_000;
-const LIST_BYTES_MAX = 6000; // nginx takes no longer line than 8 KiB
+const QUERY_BYTES_MAX = 6000; // nginx takes no longer line than 8 KiB
 const SESSIONLESS = ['/v1/status', '/v1/replicas'];
 
 // A Problem is a refusal by the replica. Its status is 0 if there was no answer.
@@ -45,7 +45,9 @@ async function send(path, params, options) {
   const query = new URLSearchParams(Object.entries({ ...params, stale: settings.get('staleOK') && 'ok' }).filter(([, value]) => value || value === 0));
   const sent = tokens();
   const headers = { Authorization: `Bearer ${token}`, 'Emberline-Session': sent.join(','), ...options?.headers };
-  const response = await fetch(`${HOME}${path.slice(1)}?${query}`, { signal: AbortSignal.timeout(ANSWER_MS), ...options, headers }).catch(() => {
+  const asBody = query.toString().length > QUERY_BYTES_MAX && !options?.method && { method: 'POST', body: query, headers: { ...headers, 'X-HTTP-Method-Override': 'GET' } };
+  const url = `${HOME}${path.slice(1)}?${asBody ? '' : query}`;
+  const response = await fetch(url, { signal: AbortSignal.timeout(ANSWER_MS), ...options, headers, ...asBody }).catch(() => {
     throw new Problem(0);
   });
   // The answer's token covers those that were sent, but not those of overlapping requests.
@@ -74,28 +76,10 @@ async function request(path, params, options) {
 export const get = (path, params = {}) => request(path, params);
 export const post = (path, body, params = {}, headers = {}) => request(path, params, { method: 'POST', body: JSON.stringify(body), headers });
 
-// listsOf spells items as the lists of as many requests as they take. An item may have a comma.
-export function listsOf(items) {
-  const lists = [];
-  let room = 0;
-  for (const item of items.map((each) => each.replace(/[\\,]/g, '\\$&'))) {
-    const size = new URLSearchParams({ '': `${item},` }).toString().length;
-    if ((room -= size) < 0) {
-      lists.push({ text: item, count: 1 });
-      room = LIST_BYTES_MAX - size;
-    } else {
-      lists.at(-1).text += `,${item}`;
-      lists.at(-1).count++;
-    }
-  }
-  return lists;
-}
+// listOf spells a list for a query. An item may have a comma.
+export const listOf = (items) => items.map((item) => item.replace(/[\\,]/g, '\\$&')).join();
 
-// timeline returns the rows of up to 50 units.
-export async function timeline(ids, params) {
-  const parts = await Promise.all(listsOf(ids).map(({ text }) => get('/v1/timeline', { ...params, resources: text })));
-  return parts.flatMap((part) => part.rows);
-}
+export const timeline = async (ids, params) => (await get('/v1/timeline', { ...params, resources: listOf(ids) })).rows;
 
 // getAll reads a list to its end.
 export async function getAll(path, field, params) {

@@ -1,6 +1,6 @@
 // What makes one unit at least as capable as another: it has all the other's tags, but for its
 // type. As in the Incident Command System, type1 is the most capable, and may stand in for type2.
-import { get, listsOf } from './api.js';
+import { get, listOf } from './api.js';
 import { fleet, offset } from './fleet.js';
 import { distance, fold, list } from './words.js';
 
@@ -29,7 +29,7 @@ export function demanding(wanted) {
 
 // freeUnits returns up to so many of the nearest free units that lack nothing. A query can't leave out lesser types.
 export async function freeUnits(params, wanted, most) {
-  const [free, tags] = [[], listsOf(demanding(wanted).tags)[0]?.text];
+  const [free, tags] = [[], listOf(demanding(wanted).tags)];
   let after;
   do {
     const page = await get('/v1/availability', { ...params, tags, after, limit: after ? CANDIDATES : Math.max(most, 20) });
