@@ -103,6 +103,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [generated-clients](generated-clients.md): which part of the TypeScript and Python clients is generated, and what the generators needed of the document.
 - [reading-what-users-mean](reading-what-users-mean.md): spreadsheets, headings, times of day and names with commas, without a silent default.
 - [calendar-export](calendar-export.md): how an export says what has gone.
+- [long-requests](long-requests.md): keeping many tokens and long lists within a proxy's limits.
 - [stale-answers](stale-answers.md): answering a client that has seen more than the replica, and what else a session must cover.
 - [numbered-sessions](numbered-sessions.md): how a change guards against more streams than it has room to name.
 - [unanswered-copies](unanswered-copies.md): why an amend whose answer was lost no longer undoes a later one.
@@ -111,6 +112,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [lists-without-an-index](lists-without-an-index.md): a page among two million bookings, at little cost to a commit.
 - [partial-imports](partial-imports.md): what a fleet's file leaves out stays as it is.
 - [page](page.md): the web page keeps only an outbox, and reads the rest from the replica; signing in by a short code.
+- [what-the-page-may-claim](what-the-page-may-claim.md): the page asks or says so where it can't know; prints, outages, zones and proxies.
 - [enrolment](enrolment.md): enrolling a machine where there is no link.
 - [the-fleet](the-fleet.md): seeing every laptop from an office over an idle link, and whose clock ends a token.
 - [windows](windows.md): what Windows asks of the storage code, and how a release is built.

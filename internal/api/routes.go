@@ -63,6 +63,10 @@ func (s *Server) routes() []route {
 		name: "get-timeline", summary: "The calendars of up to 50 resources, at one moment",
 		params: reading(resourcesParam, fromParam, toParam), answer: client.Timeline{},
 	}, {
+		method: http.MethodGet, path: "/v1/outages", rights: trust.Crew, serve: s.reads.listOutages,
+		name: "list-outages", summary: "The booked slots whose resource is out of service within a window, acknowledged or not",
+		params: reading(fromParam, toParam, afterParam, limitParam), answer: client.OutagesPage{},
+	}, {
 		method: http.MethodGet, path: "/v1/availability", rights: trust.Crew, serve: s.reads.listFree,
 		name: "list-available", summary: "Free resources of a kind, nearest first",
 		params: reading(kindParam, latParam, lonParam, withinParam, startParam, endParam, tagsParam, afterRankParam, limitParam),
@@ -79,6 +83,10 @@ func (s *Server) routes() []route {
 		method: http.MethodGet, path: "/v1/events", rights: trust.Crew, serve: s.events.getEvents,
 		name: "follow-events", summary: "Server-sent events, each holding a result, a booking or the counts of changes",
 		params: reading(clientParam, writesParam, bookingsParam, changesParam, ownerParam, mineParam, crewParam, incidentParam, fromParam, toParam, aheadParam, lastEventParam), media: eventStream, problems: []int{http.StatusGone},
+	}, {
+		method: http.MethodGet, path: "/v1/session", rights: trust.Crew, sessionless: true, serve: s.joinSession,
+		name: "join-session", summary: "Make one session token of many",
+		params: []param{tokensParam}, answer: client.Joined{},
 	}, {
 		method: http.MethodPost, path: "/v1/session/reset", rights: trust.Crew, serve: s.reads.resetSession,
 		name: "reset-session", summary: "Give up on the session's writes that this replica lacks",
