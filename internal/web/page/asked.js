@@ -1,7 +1,7 @@
 // @ts-check
 // What this browser last asked for, booking by booking. A replica keeps only the slots that a booking got, and not its
 // fallbacks, and it knows nothing of a write that has yet to be sent.
-/** @import { Booking, Claim, Need } from 'api' */
+/** @import { Booking, Claim, Need, TimelineRow } from 'api' */
 import { timeline } from './api.js';
 import { isAnswering } from './banner.js';
 import { entries, isUnsent } from './outbox.js';
@@ -62,7 +62,7 @@ async function held(needs) {
   const fromCache = () => lastRead.flatMap(({ id, crew, by, slots }) => slots.map((slot) => ({ ...slot, id, crew, by })));
   if (!isAnswering()) return fromCache();
   const read = needs.map(async ({ resource, start, end }) =>
-    (await timeline([resource], { from: start, to: end, timeout: '1ms' })).flatMap((row) => row.bookings.map((/** @type {Claim} */ claim) => ({ ...claim, resource }))));
+    (await timeline([resource], { from: start, to: end, timeout: '1ms' })).flatMap((/** @type {TimelineRow} */ row) => row.bookings.map((claim) => ({ ...claim, resource }))));
   return Promise.all(read).then((lists) => lists.flat(), fromCache);
 }
 

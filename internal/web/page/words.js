@@ -65,7 +65,8 @@ export const crewOf = ({ crew, by, owner }) => crew || owner || by || 'a crew';
 export const dotted = (...parts) => parts.filter(Boolean).join(' · ');
 
 // fold makes equal the names that people take for the same, as the replica does.
-export const fold = (name = '') => name.normalize('NFKC').toUpperCase().toLowerCase().replace(/\p{Default_Ignorable_Code_Point}/gu, '').replace(/\s+/g, ' ').trim();
+export const fold = (name = '') => name.normalize('NFKD').replace(/\p{Default_Ignorable_Code_Point}/gu, '').toUpperCase().toLowerCase()
+  .replace(/[\u2010-\u2015\u2212]/g, '-').replace(/[‘’ʼ]/g, "'").replace(/[“”]/g, '"').replace(/\s+/g, ' ').trim();
 
 export const thisMinute = () => new Date(Math.floor(Date.now() / MINUTE_MS) * MINUTE_MS).toISOString();
 export const isOver = ({ end }) => Date.parse(end) <= Date.now();
