@@ -154,7 +154,7 @@ func TestACampListsAPendingAmendThatAMarkHasNamed(t *testing.T) {
 	revoked.By.Token = stolenToken
 	s.write(t, "a:1", during(closedHour, asking("", "A", "A")))
 	s.write(t, "a:2", cancelling(state.Applied))
-	seen := seenOf(state.Mark{Booking: "a:1", Owner: state.NameHash(ana.Name), Version: "a:2", Learnt: "a:1000"})
+	seen := seenOf(aMark{Booking: "a:1", Owner: state.NameHash(ana.Name)})
 	s.write(t, "a:3", seen.copies[0])
 	laptop := s.forgetful(10)
 	for name, view := range map[string]*state.Overlay{"the camp": laptop.Overlay(), "a voter": s.Overlay()} {
@@ -185,7 +185,7 @@ func TestACampAndAVoterNameTheSameHolderOfAnArchivedSlot(t *testing.T) {
 func TestACampListsARetriedSeenThoughOnlyAVoterHasTheFenceBeforeIt(t *testing.T) {
 	s := newTelling(t)
 	s.write(t, "a:1", during(closedHour, asking("", "A", "A")))
-	seen := seenOf(state.Mark{Booking: "a:1", Owner: state.NameHash(ana.Name), Version: "d:1", Learnt: "a:1"}).copies[0]
+	seen := seenOf(aMark{Booking: "a:1", Owner: state.NameHash(ana.Name)}).copies[0]
 	g := saga{client: "uncounted-"}.say(word{"seen", []Request{seen, seen}}).say(word{"cancel-if", []Request{cancelling(state.Applied)}})
 	for name, view := range map[string]*state.Overlay{"the camp": s.forgetful(10).Overlay(), "a voter": s.Overlay()} {
 		v := &sagaView{telling: s, view: view}

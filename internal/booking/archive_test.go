@@ -7,8 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"emberline/internal/bayou"
-	"emberline/internal/release"
 	"emberline/internal/state"
 )
 
@@ -52,7 +50,7 @@ func TestARetryOfAForgottenWriteIsNotExecuted(t *testing.T) {
 	s.write(s, "put-again", putAt("A", 46, -121))
 	view := s.forgetful(40_000).Overlay()
 	for id, r := range map[string]Request{"gone": open("", "A"), "gone:1": open("", "A"), "earlier": open("live", "B"), "put": putAt("A", 45, -121)} {
-		takesEffect := func(e state.Effect) bool { return e.Kind != state.PutNotices || r.Op == Put }
+		takesEffect := func(e state.Effect) bool { return isMain(e) }
 		var res state.Result
 		result, _ := s.rules.Decide(view, s.accept(id, r))
 		equal(t, id, []any{res.Decode(result), slices.ContainsFunc(res.Effects, takesEffect), MayRepeatArchived(view, id, res.Cause)}, []any{nil, false, true})
@@ -81,7 +79,7 @@ func TestAChangeOfAForgottenBookingHasItsCrewAndItsTime(t *testing.T) {
 		entry{w, result}.applyTo(s, s.Tables, s.commits)
 		entry{w, result}.applyTo(s, laptop, s.commits)
 	}
-	list := laptop.Changes(state.Filter{Window: state.Window{Start: 1000, End: state.MinuteMax}}, 0, state.Cursor{}, 10).Changes
+	list := listOf(laptop, state.Filter{Window: state.Window{Start: 1000, End: state.MinuteMax}}, 0)
 	equal(t, "changes in open time", len(list), 1)
 	equal(t, "crew", list[0].Crew, "E41")
 }
@@ -113,7 +111,7 @@ func TestAnAmendOfAForgottenBookingIsTold(t *testing.T) {
 		result, _ := s.rules.Decide(view, w)
 		view.Apply(uint64(w.Stream), w.Seq, w.ID, result)
 		var kinds []state.ChangeKind
-		for _, c := range view.Changes(state.Filter{Window: late.Needs[0].Window}, 0, state.Cursor{}, 10).Changes {
+		for _, c := range listOf(view, state.Filter{Window: late.Needs[0].Window}, 0) {
 			kinds = append(kinds, c.Kind)
 		}
 		equal(t, booking, kinds, want)
@@ -190,20 +188,20 @@ func TestTheChangeOfAForgottenBookingIsAsAtAVoter(t *testing.T) {
 	shifted := ofEngine41(during(nextWeek, asking("", "A", "A")))
 	shifted.Needs[0].Window, shifted.Needs[0].Else = theHour, []Fallback{{Shift: int32(nextWeek.Start - theHour.Start)}}
 	shifted.Shown.Slots[0].Choice = 1
-	mark := state.Mark{Booking: "a:1", Owner: state.NameHash(ana.Name), Version: "d:9", Learnt: "d:9", Slots: shifted.Shown.Slots}
+	mark := aMark{Booking: "a:1", Owner: state.NameHash(ana.Name), Slots: shifted.Shown.Slots}
 	for name, past := range pasts {
 		for id, late := range map[string]Request{
 			"amend": during(nextWeek, asking("a:1", "C", "C")), "pending": during(nextWeek, asking("a:1", "C", "pending")),
-			"a:1": shifted, "seen": {Op: Seen, By: ana, Marks: []state.Mark{mark}}, "cancel": {Op: Cancel, By: ana, Booking: "a:1"},
+			"a:1": shifted, "seen": {Op: Seen, By: ana, Marks: []aMark{mark}}, "cancel": {Op: Cancel, By: ana, Booking: "a:1"},
 		} {
 			s := newTelling(t)
 			past(s)
 			laptop := s.forgetful(1000)
 			s.follow(laptop, id, late)
 			cedar := state.Filter{Labels: state.Labels{Crew: "E41", Incident: "Cedar"}, Window: state.Window{End: state.MinuteMax}}
-			want := s.Changes(cedar, 0, state.Cursor{}, 10).Changes
+			want := listOf(s, cedar, 0)
 			for _, r := range []state.Reader{laptop, throughCheckpoint(t, laptop)} {
-				got := r.Changes(cedar, 0, state.Cursor{}, 10).Changes
+				got := listOf(r, cedar, 0)
 				if name == "lost" && len(got) == 1 && len(want) == 1 {
 					got[0].By = want[0].By // it is who has a slot in closed time
 				}
@@ -227,17 +225,17 @@ func TestASeenOfManyForgottenBookingsFitsInAResult(t *testing.T) {
 		id, book := fmt.Sprint("a:", i), during(state.Window{Start: i, End: i + 1}, asking("", "A", "A"))
 		book.Crew = strings.Repeat("c", LabelMax)
 		s.write(s, id, book)
-		seen.Marks = append(seen.Marks, state.Mark{Booking: id, Owner: state.NameHash(ana.Name), Version: id, Learnt: id, Slots: []state.Slot{{Resource: "B", Window: nextWeek}}})
+		seen.Marks = append(seen.Marks, aMark{Booking: id, Owner: state.NameHash(ana.Name), Slots: []state.Slot{{Resource: "B", Window: nextWeek}}})
 	}
 	seen.Marks = seen.Marks[:len(seen.Marks)-1]
 	laptop := s.forgetful(1000)
 	s.follow(laptop, "seen", seen)
 	crew := state.Filter{Labels: state.Labels{Crew: strings.Repeat("c", LabelMax)}, Window: nextWeek}
-	got, want := laptop.Changes(crew, 0, state.Cursor{}, MarksMax).Changes, s.Changes(crew, 0, state.Cursor{}, MarksMax).Changes
+	got, want := listOf(laptop, crew, 0), listOf(s, crew, 0)
 	equal(t, "changes", []int{len(got), len(want)}, []int{len(seen.Marks), len(seen.Marks)})
 	unrecalled := 0
 	for _, w := range want {
-		c := got[slices.IndexFunc(got, func(c state.Change) bool { return c.Mark.Booking == w.Mark.Booking })]
+		c := got[slices.IndexFunc(got, func(c listed) bool { return c.Mark.Booking == w.Mark.Booking })]
 		if c.Kind == state.Archived {
 			w, unrecalled = asArchived(w), unrecalled+1
 		}
@@ -248,9 +246,9 @@ func TestASeenOfManyForgottenBookingsFitsInAResult(t *testing.T) {
 }
 
 // asArchived takes from a voter's change all that rests on its booking, which was never amended.
-func asArchived(c state.Change) state.Change {
+func asArchived(c listed) listed {
 	c.Kind, c.Cause, c.By, c.Crew, c.Incident = state.Archived, state.CauseArchived, "", "", ""
-	c.Mark.Slots, c.Mark.Crew, c.Mark.Incident = nil, "", ""
+	c.Now, c.Mark.Slots, c.Mark.Forgotten = nil, nil, true
 	return c
 }
 
@@ -272,7 +270,7 @@ func TestACampTellsOfALostSlotUnderAForgottenID(t *testing.T) {
 		s.tentatively(view, "a:0", cancelling(state.Applied)) // which takes the id for one that is yet to come
 		s.tentatively(view, c.id, c.Request)
 		for _, labels := range []state.Labels{{Owner: ana.Name}, {Crew: "E41"}, {Incident: "Cedar"}} {
-			changes := view.Changes(state.Filter{Labels: labels, Window: nextWeek}, 0, state.Cursor{}, 10).Changes
+			changes := listOf(view, state.Filter{Labels: labels, Window: nextWeek}, 0)
 			if len(changes) != 1 || changes[0].Mark.Booking != c.booking || changes[0].Kind != state.Archived {
 				t.Errorf("after %s, the changes of %+v are %+v", c.id, labels, changes)
 			}
@@ -288,11 +286,10 @@ func TestADispatcherLosesOnlyItsOwnForgottenBooking(t *testing.T) {
 			s.dispatch("d:1", "", "B")
 			amend := during(nextWeek, asking(booking, "C", ""))
 			amend.By = dispatcher
-			must(t, amend.Decode(WithOwnership(s.Tables, amend.Encode(), release.LevelMax)))
 			amend.Shown = during(nextWeek, asking(booking, "C", shown)).Shown
 			view := s.forgetful(1000).Overlay()
 			s.tentatively(view, "d:2", amend)
-			equal(t, "changes of "+booking, len(view.Changes(state.Filter{Window: nextWeek}, 0, state.Cursor{}, 10).Changes), want)
+			equal(t, "changes of "+booking, len(listOf(view, state.Filter{Window: nextWeek}, 0)), want)
 		}
 	}
 }
@@ -308,8 +305,8 @@ func TestTheTentativeChangeOfAForgottenBookingSaysThatItIsArchived(t *testing.T)
 	}
 	for _, w := range []state.Window{nextWeek, {Start: 1000, End: 1001}} {
 		f := state.Filter{Labels: state.Labels{Crew: "E41"}, Window: w}
-		got, want := camp.Changes(f, 0, state.Cursor{}, 10), voter.Changes(f, 0, state.Cursor{}, 10)
-		equal(t, "changes", got.Changes, []state.Change{asArchived(want.Changes[0])})
+		got := camp.Changes(f, 0, state.Cursor{}, 10)
+		equal(t, "changes", listOf(camp, f, 0), []listed{asArchived(listOf(voter, f, 0)[0])})
 		equal(t, "counts", got.Counts, [state.ChangeKinds]int{state.Archived: 1})
 	}
 	s.follow(laptop, "a:2", amend)
@@ -321,7 +318,7 @@ func TestACampListsNoCommittedChangeUnderAnotherCrew(t *testing.T) {
 	s := ownedByAnother(t)
 	s.write(s, "a.x:2", during(nextWeek, asking("", "A", "A")))
 	laptop, crew := s.forgetful(1000), state.Filter{Labels: state.Labels{Crew: "E41"}, Window: nextWeek}
-	equal(t, "changes, and those of the crew", []int{len(changesFrom(laptop, 0)), len(laptop.Changes(crew, 0, state.Cursor{}, 10).Changes)}, []int{1, 0})
+	equal(t, "changes, and those of the crew", []int{len(changesFrom(laptop, 0)), len(listOf(laptop, crew, 0))}, []int{1, 0})
 }
 
 func TestAnothersCopyUnderAForgottenIDHidesNoChange(t *testing.T) {
@@ -339,7 +336,7 @@ func TestARetryIsLaterThanAForgottenWriteThatWasAcknowledged(t *testing.T) {
 	s.write(s, "a:1", asking("", "A", "A"))
 	s.dispatch("d:1", "a:1", "B")
 	mark, laptop := anasChanges(s.Tables)[0].Mark, s.forgetful(1000)
-	s.follow(laptop, "a:2", Request{Op: Seen, By: ana, Marks: []state.Mark{mark}})
+	s.follow(laptop, "a:2", Request{Op: Seen, By: ana, Marks: []aMark{mark}})
 	s.follow(laptop, "a:3", during(nextWeek, asking("a:1", "C", "rejected")))
 	view, w := laptop.Overlay(), s.accept("a:3", during(nextWeek, asking("a:1", "C", "C")))
 	view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, true, nil))
@@ -363,10 +360,9 @@ func TestABaseKeepsThatAWriteWasTurnedAway(t *testing.T) {
 	commit := uint64(s.commits)
 	view := s.forgetful(1000).Overlay()
 	equal(t, "its commit", view.TurnedAway("a.x:2", ana.Name), commit)
-	equal(t, "what is left to recall", view.Recollection("a.x:2", ana.Name), "")
 	s.tentatively(view, "a.y:1", during(nextWeek, asking("a.x:2", "B", "B")))
 	crew := state.Filter{Labels: state.Labels{Crew: "E41"}, Window: nextWeek}
-	equal(t, "the crew's changes after its amend", len(view.Changes(crew, 0, state.Cursor{}, 10).Changes), 1)
+	equal(t, "the crew's changes after its amend", len(listOf(view, crew, 0)), 1)
 }
 
 // Where the filter is crowded, only its closed time shows that a book may have been forgotten.
@@ -404,7 +400,7 @@ func TestAReceiptRecallsNoChangeOntoAnOlderBooking(t *testing.T) {
 	e, _ := s.commit(s, s.accept("a:2", during(open, asking("a:1", "B", "B"))))
 	equal(t, "shown", view.ApplyEarly(uint64(s.commits), uint64(e.Stream), e.Seq, e.ID, e.result), true)
 	theirs := state.Filter{Labels: state.Labels{Owner: dispatcher.Name}, Window: open}
-	equal(t, "changes of the diverting booking", view.Changes(theirs, 0, state.Cursor{}, 10).Changes, []state.Change(nil))
+	equal(t, "changes of the diverting booking", listOf(view, theirs, 0), []listed(nil))
 }
 
 // The first copy took ana's slot of next week, but its answer was lost. The other waits at a camp that has forgotten both.
@@ -420,7 +416,6 @@ func TestACampTellsOfTheRefusedRetryOfAForgottenEdit(t *testing.T) {
 			copies[0].By, copies[1].By = by, by
 			retry, shown := copies[1], copies[1].Shown
 			retry.Shown = Shown{}
-			must(t, retry.Decode(WithOwnership(s.Tables, retry.Encode(), release.LevelMax)))
 			retry.Shown = shown
 			if s.write(s, "e:2", copies[0]); by != ana {
 				s.see(changesFrom(s.Tables, 0)[0].Mark)
@@ -429,7 +424,7 @@ func TestACampTellsOfTheRefusedRetryOfAForgottenEdit(t *testing.T) {
 			voter.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(voter, w, true, nil))
 			s.tentatively(camp, "e:2", retry)
 			count := func(r state.Reader) int {
-				return len(r.Changes(state.Filter{Window: nextWeek}, 0, state.Cursor{}, 10).Changes)
+				return len(listOf(r, state.Filter{Window: nextWeek}, 0))
 			}
 			if want := count(voter); count(camp) != want || (want == 1) != (by == ana) {
 				t.Errorf("after the %s of %s, the camp has %d changes next week, and a voter %d", name, by.Name, count(camp), want)
@@ -471,7 +466,7 @@ func TestAnotherBookUnderAForgottenIDHidesNoChangeFromTheFirstOnesCrew(t *testin
 				s.tentatively(view, "a:1", other)
 			}
 			crew := state.Filter{Labels: state.Labels{Crew: "E41"}, Window: nextWeek}
-			equal(t, fmt.Sprint("changes with the base ", view.Base()), len(view.Changes(crew, 0, state.Cursor{}, 10).Changes), 1)
+			equal(t, fmt.Sprint("changes with the base ", view.Base()), len(listOf(view, crew, 0)), 1)
 		}
 	}
 }
@@ -502,7 +497,6 @@ func TestAnothersCopyUnderAForgottenIDDoesNotDisownAnAmend(t *testing.T) {
 	other.By = dispatcher
 	s.tentatively(view, "a:1", other)
 	amend := during(nextWeek, asking("a:1", "C", ""))
-	must(t, amend.Decode(WithOwnership(view, amend.Encode(), release.LevelMax)))
 	amend.Shown = Shown{Pending: true}
 	s.tentatively(view, "a:2", amend)
 	equal(t, "changes", len(changesFrom(view, nextWeek.Start)), 1)
@@ -559,7 +553,7 @@ func TestACampPutsAForgottenVersionAfterItsBook(t *testing.T) {
 	s := newTelling(t)
 	s.write(s, "a:1", during(nextWeek, asking("", "A", "A")))
 	s.dispatch("d:1", "a:1", "B")
-	seen := Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(s.Tables)[0].Mark}}
+	seen := Request{Op: Seen, By: ana, Marks: []aMark{anasChanges(s.Tables)[0].Mark}}
 	s.write(s, "d:2", Request{Op: Cancel, By: dispatcher, Booking: "a:1"})
 	camp, voter := s.forgetful(1000).Overlay(), s.Overlay()
 	s.tentatively(camp, "a:2", seen)
@@ -575,7 +569,7 @@ func TestAnothersWaitingNoticeLeavesAChangeCommitted(t *testing.T) {
 	s.write(s, "a:2", asking("", "A", "pending"))
 	view := s.Overlay()
 	view.Apply(77, 1, "d:2", (&state.Result{Outcome: state.Rejected, By: dispatcher.Name, Effects: []state.Effect{
-		{Kind: state.PutNotices, Notices: []state.Notice{{Booking: "a:2", Kind: state.Lost, Cause: state.CauseArchived}}}}}).Encode())
+		{Kind: state.PutNotice, Notice: state.Notice{Booking: "a:2", Kind: state.Lost, Cause: state.CauseArchived}}}}).Encode())
 	equal(t, "changes", anasChanges(view), anasChanges(s.Tables))
 }
 
@@ -589,7 +583,7 @@ func TestACampDoesNotGuessThePlaceOfAForgottenVersion(t *testing.T) {
 			s.see(anasChanges(s.Tables)[0].Mark)
 		}
 		s.dispatch("d:1", "a:1", "C")
-		seen := Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(s.Tables)[0].Mark}}
+		seen := Request{Op: Seen, By: ana, Marks: []aMark{anasChanges(s.Tables)[0].Mark}}
 		s.dispatch("d:2", "a:1", "A")
 		laptop := s.forgetful(10)
 		camp, voter := laptop.Overlay(), s.Overlay()
@@ -598,7 +592,7 @@ func TestACampDoesNotGuessThePlaceOfAForgottenVersion(t *testing.T) {
 		if got, want := anasChanges(camp), anasChanges(voter); len(got) != 1 || got[0].Kind != state.Archived {
 			equal(t, "changes", got, want)
 		}
-		again := Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(camp)[0].Mark}}
+		again := Request{Op: Seen, By: ana, Marks: []aMark{anasChanges(camp)[0].Mark}}
 		s.tentatively(camp, "a:4", again)
 		equal(t, "kind while its acknowledgement waits", anasChanges(camp)[0].Kind, state.Archived)
 		s.follow(laptop, "a:3", seen)
@@ -639,10 +633,10 @@ func TestACampDoubtsWhatAVoterDoes(t *testing.T) {
 		laptop := s.forgetful(10)
 		s.follow(laptop, "a:2", asking("a:1", "X", "rejected"))
 		camp, voter, w := laptop.Overlay(), s.Overlay(), s.accept("a:2", asking("a:1", "X", "X"))
-		mark := state.Mark{Booking: "a:1", Owner: state.NameHash(ana.Name), Version: "d:1", Learnt: "a:2"}
+		mark := aMark{Booking: "a:1", Owner: state.NameHash(ana.Name)}
 		for _, view := range []*state.Overlay{camp, voter} {
 			view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, true, nil))
-			s.tentatively(view, "a:3", Request{Op: Seen, By: ana, Marks: []state.Mark{mark}})
+			s.tentatively(view, "a:3", Request{Op: Seen, By: ana, Marks: []aMark{mark}})
 		}
 		compare(t, camp, voter)
 	})
@@ -729,7 +723,7 @@ func TestTheLabelsOfBookingsThatACampHasDoNotMakeASeenTooLarge(t *testing.T) {
 		id, book := fmt.Sprint("a:", i), during(minute(100_000+i), asking("", "A", "pending"))
 		book.Crew, book.Incident = "c", "i"
 		s.write(s, id, book)
-		seen.Marks = append(seen.Marks, state.Mark{Booking: id, Owner: state.NameHash(ana.Name), Version: id, Learnt: id, Crew: "c", Incident: "i"})
+		seen.Marks = append(seen.Marks, aMark{Booking: id, Owner: state.NameHash(ana.Name)})
 	}
 	seen.Marks = seen.Marks[:len(seen.Marks)-1]
 	laptop := s.forgetful(800_000)
@@ -763,7 +757,7 @@ func TestACampEndsACommittedChangeOfAForgottenBookingByItsMark(t *testing.T) {
 	laptop := s.forgetful(1000)
 	s.follow(laptop, "a:2", during(nextWeek, asking("a:1", "B", "B")))
 	view := laptop.Overlay()
-	s.tentatively(view, "a:3", Request{Op: Seen, By: ana, Marks: []state.Mark{changesFrom(view, 0)[0].Mark}})
+	s.tentatively(view, "a:3", Request{Op: Seen, By: ana, Marks: []aMark{changesFrom(view, 0)[0].Mark}})
 	equal(t, "changes", len(changesFrom(view, 0)), 0)
 }
 
@@ -778,31 +772,4 @@ func TestTheCauseOfAChangeDoesNotTurnOnAForgottenSlot(t *testing.T) {
 		s.tentatively(view, "a:3", during(nextWeek, asking("a:1", "C", "rejected")))
 	}
 	equal(t, "changes", changesFrom(camp, nextWeek.Start), changesFrom(voter, nextWeek.Start))
-}
-
-// The retry of a put commits first, with a fence that names the first copy and the move after it. An archive follows.
-func TestTheFirstCopyOfAForgottenWriteLiftsItsRetrysFence(t *testing.T) {
-	for _, c := range []struct {
-		name   string
-		copyIn bayou.Stream
-		want   state.Cause
-	}{{"the first copy", 2, state.CauseNone}, {"a copy that is not behind the fence", 3, state.CauseSuperseded}} {
-		s := newTelling(t)
-		put, retry := putAt("A", 45, -121), putAt("A", 45, -121)
-		retry.After = []bayou.Name{{Stream: 2, Seq: 2}}
-		s.write(s, "put:1", retry)
-		camp, voter := s.forgetful(10).Overlay(), s.Overlay()
-		again := &bayou.Write{Name: bayou.Name{Stream: c.copyIn, Seq: 1}, ID: "put:1", Body: put.Encode()}
-		result, _ := s.rules.Decide(camp, again)
-		camp.Apply(uint64(again.Stream), again.Seq, again.ID, result)
-		voter.Apply(uint64(again.Stream), again.Seq, again.ID, s.rules.Repeat(voter, again, true, nil))
-
-		move := Request{Op: Move, By: put.By, Resource: state.Resource{ID: "A", At: putAt("A", 46, -121).Resource.At}}
-		for where, view := range map[string]*state.Overlay{"camp": camp, "voter": voter} {
-			var res state.Result
-			result, _ := s.rules.Decide(view, &bayou.Write{Name: retry.After[0], ID: "move:1", Body: move.Encode()})
-			must(t, res.Decode(result))
-			equal(t, "the move at the "+where+" after "+c.name, res.Cause, c.want)
-		}
-	}
 }

@@ -15,7 +15,7 @@ import (
 func TestASeenWhoseResultIsTooLargeIsRejected(t *testing.T) {
 	s, unit := newTelling(t), strings.Repeat("T", 40)
 	s.write(s, "put:long", putAt(unit, 44, -121))
-	early, late := Request{Op: Seen, By: ana}, Request{Op: Seen, By: ana, After: []bayou.Name{{Stream: 2, Seq: 1}}}
+	early, late := Request{Op: Seen, By: ana}, Request{Op: Seen, By: ana, Copy: Copy{After: []bayou.Name{{Stream: 2, Seq: 1}}}}
 	for i := range 20 {
 		id, book := fmt.Sprint("old:", i), Request{Op: Book, By: ana}
 		for n := range NeedsMax {
@@ -23,7 +23,7 @@ func TestASeenWhoseResultIsTooLargeIsRejected(t *testing.T) {
 			book.Needs = append(book.Needs, Need{Resource: unit, Window: state.Window{Start: start, End: start + 1}})
 		}
 		s.write(s, id, book)
-		mark := state.Mark{Booking: id, Owner: state.NameHash(ana.Name), Version: id, Learnt: id}
+		mark := aMark{Booking: id, Owner: state.NameHash(ana.Name)}
 		early.Marks = append(early.Marks, mark)
 		mark.Slots = []state.Slot{{Resource: "A", Window: theHour}}
 		late.Marks = append(late.Marks, mark)
@@ -62,7 +62,7 @@ func TestAMarkCostsNoMoreBesideLargeOnes(t *testing.T) {
 	large := slices.Repeat([]state.Slot{{Resource: strings.Repeat("x", NameMax), Window: theHour}}, NeedsMax)
 	for n := range 200 {
 		id := fmt.Sprint("made-up:", n)
-		mark := state.Mark{Booking: id, Owner: state.NameHash(ana.Name), Version: id, Learnt: id}
+		mark := aMark{Booking: id, Owner: state.NameHash(ana.Name)}
 		if n%4 == 0 {
 			small.Marks = append(small.Marks, mark)
 		} else {
@@ -77,6 +77,6 @@ func TestAMarkCostsNoMoreBesideLargeOnes(t *testing.T) {
 	if each := int(after.TotalAlloc-before.TotalAlloc) / len(small.Marks); each > 20<<10 {
 		t.Errorf("each mark took %d KB", each>>10)
 	}
-	n, _ := throughCheckpoint(t, s.Tables).Notice("made-up:1", ana.Name)
-	equal(t, "the slots of a large one", len(n.Was), len(large))
+	n := throughCheckpoint(t, s.Tables).Notice("made-up:1", ana.Name)
+	equal(t, "the slots of a large one", len(n.Was(nil)), len(large))
 }

@@ -22,7 +22,7 @@ func TestNobodyTakesTheNextIDsOfAnothersClient(t *testing.T) {
 		res := s.write(s, c.client+":2", squat)
 		equal(t, c.client+": the other's write is turned down", res.Outcome == state.Conflict && res.Cause == state.CauseForeignID, c.owned)
 		equal(t, c.client+": the owner's is booked", s.write(s, c.client+":2", asking("", "B", "B")).Outcome == state.Booked, c.owned)
-		told := s.Changes(state.Filter{Labels: state.Labels{Owner: dispatcher.Name}, Window: theHour}, 0, state.Cursor{}, 10).Changes
+		told := listOf(s, state.Filter{Labels: state.Labels{Owner: dispatcher.Name}, Window: theHour}, 0)
 		equal(t, c.client+": the other is told", len(told) == 1, c.owned)
 	}
 }

@@ -160,7 +160,7 @@ func TestAnEarlyCancelLeavesAFinalBookingFinal(t *testing.T) {
 					if !ok || b.Tentative || !b.Cancelled || b.Version != ends[len(ends)-1].id || l.fault(view) != "" {
 						t.Errorf("after %s, from the right early %b and waiting %b: %+v", strings.Join(l.names, ", "), has[0], has[1], b)
 					}
-					if n, _ := view.Notice("a:1", named[book].By.Name); book == "a crew's book" && has[0]|has[1] >= last && !n.Kind.IsChange() {
+					if n := view.Notice("a:1", named[book].By.Name); book == "a crew's book" && has[0]|has[1] >= last && !n.Kind.IsChange() {
 						t.Errorf("after %s, the crew is not told that it has no booking", strings.Join(l.names, ", "))
 					}
 				}

@@ -84,9 +84,9 @@ func (a *absence) atOffice(id string, r Request, want string) (result string) {
 // blind has the camp accept a write.
 func (a *absence) blind(id string, r Request, want string) {
 	a.t.Helper()
-	w := &bayou.Write{Name: next(a.view, 7), ID: id, Body: Accepted(r.Encode(), "camp", nil)}
-	body, result, _ := a.rules.Offer(a.view, w, a.reach)
-	w.Body = body
+	r.Site, r.Accepted = "camp", 1
+	result, _ := a.rules.Offer(a.view, next(a.view, 7), id, &r, Setting{Reach: a.reach, MayCover: true})
+	w := &bayou.Write{Name: next(a.view, 7), ID: id, Body: r.Encode()}
 	again, _ := a.rules.Decide(a.view, w)
 	equal(a.t, "the result of "+id+" in a replay", again, result)
 	equal(a.t, "the answer to "+id, brief(decoded(a.t, result)), want)
@@ -196,7 +196,7 @@ func TestACoverAllowsForAWriteWhoseIDLooksTaken(t *testing.T) {
 	a.blind("twice", r, "booked C")
 	a.blind("contested", wanting("C", 300), "booked C")
 	second := func(seq uint64, id string, r Request, same bool) {
-		w := &bayou.Write{Name: bayou.Name{Stream: 8, Seq: seq}, ID: id, Body: Accepted(r.Encode(), "camp", nil)}
+		w := &bayou.Write{Name: bayou.Name{Stream: 8, Seq: seq}, ID: id, Body: oldBody(r.Encode(), "camp", nil)}
 		a.view.Apply(8, seq, id, a.rules.Repeat(a.view, w, same, nil))
 	}
 	r.Shown = Shown{Known: true, Slots: []state.Slot{{Resource: "A", Window: r.Needs[0].Window, Choice: 1}}}

@@ -30,15 +30,3 @@ func TestWhatIsAboveTheLevelIsRejected(t *testing.T) {
 		equal(t, name, []any{result.Cause, result.By}, []any{c.cause, c.request.By.Name})
 	}
 }
-
-func TestHintsAreLeftOutUntilTheirLevelIsInForce(t *testing.T) {
-	const hint = 200
-	fieldLevels[hint] = 9
-	defer func() { fieldLevels[hint] = 0 }()
-	with := func(attributes string) string {
-		return (&Request{Op: Cancel, Booking: "a:1", By: ana, Attributes: attributes}).Encode()
-	}
-	body := with(attribute(99) + attribute(hint))
-	equal(t, "before", WithHints(body, 8), with(attribute(99)))
-	equal(t, "after", WithHints(body, 9), body)
-}

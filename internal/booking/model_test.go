@@ -18,9 +18,10 @@ type model struct {
 	bookings   map[string]state.Booking
 	owners     map[string]string
 	doomed     map[string][]string // who cancelled them before they came; "" is a dispatcher
+	unfilled   map[string]string   // the authors of amends that found no slots
 	putLate    map[string]bool     // resources that a tentative write put
 	revoked    []state.Revocation
-	overwrites []overwrite // the amends and puts that took effect while their sessions had writes under way
+	overwrites []overwrite // the amends and puts that took effect
 	passed     bayou.Vector
 }
 
@@ -32,14 +33,14 @@ type overwrite struct {
 func newModel() *model {
 	return &model{
 		fleet: map[string]state.Resource{}, writes: map[string]state.Known{}, bookings: map[string]state.Booking{},
-		owners: map[string]string{}, doomed: map[string][]string{}, putLate: map[string]bool{}, passed: bayou.Vector{},
+		owners: map[string]string{}, doomed: map[string][]string{}, unfilled: map[string]string{}, putLate: map[string]bool{}, passed: bayou.Vector{},
 	}
 }
 
 func (m *model) clone() *model {
 	return &model{
 		maps.Clone(m.fleet), maps.Clone(m.writes), maps.Clone(m.bookings),
-		maps.Clone(m.owners), maps.Clone(m.doomed), maps.Clone(m.putLate), slices.Clone(m.revoked), slices.Clone(m.overwrites),
+		maps.Clone(m.owners), maps.Clone(m.doomed), maps.Clone(m.unfilled), maps.Clone(m.putLate), slices.Clone(m.revoked), slices.Clone(m.overwrites),
 		maps.Clone(m.passed),
 	}
 }
@@ -82,38 +83,11 @@ func (m *model) superseded(r *Request, id string, name bayou.Name) bool {
 		_, err := fmt.Sscanf(id+" "+later.id, "c%d:%d c%d:%d", &client, &counter, &laterClient, &laterCounter)
 		counted := err == nil && client == laterClient
 		named := slices.ContainsFunc(later.After, func(n bayou.Name) bool { return n.Stream == name.Stream && n.Seq >= name.Seq })
-		if named && !(counted && counter > laterCounter) || counted && counter < laterCounter && m.underWay(later.After) {
+		if counted && counter < laterCounter || !counted && named {
 			return true
 		}
 	}
 	return false
-}
-
-func (m *model) underWay(after []bayou.Name) bool {
-	return slices.ContainsFunc(after, func(n bayou.Name) bool { return n.Seq > m.passed[n.Stream] })
-}
-
-// firstCopy takes a duplicate. If its id's write names it, that was a retry, and this copy says what the write came after.
-func (m *model) firstCopy(r *Request, id string, name bayou.Name) {
-	for i, o := range m.overwrites {
-		if o.id == id && o.overwritesAs(r) && slices.ContainsFunc(o.After, func(n bayou.Name) bool { return n.Stream == name.Stream && n.Seq >= name.Seq }) {
-			m.overwrites[i].After = r.After
-		}
-	}
-}
-
-func (o *overwrite) overwritesAs(r *Request) bool {
-	return o.Op == r.Op && o.By.Name == r.By.Name && o.Booking == r.Booking && o.Resource.ID == r.Resource.ID
-}
-
-// note takes a write that has overwritten something. It replaces its client's earlier ones that name nothing more.
-func (m *model) note(id string, r *Request) {
-	beyond := func(n bayou.Name) bool {
-		return n.Seq > m.passed[n.Stream] && !slices.ContainsFunc(r.After, func(own bayou.Name) bool { return own.Stream == n.Stream && own.Seq >= n.Seq })
-	}
-	m.overwrites = append(slices.DeleteFunc(m.overwrites, func(o overwrite) bool {
-		return o.overwritesAs(r) && state.CountedBefore(o.id, id) && !slices.ContainsFunc(o.After, beyond)
-	}), overwrite{id, *r})
 }
 
 // repeat notes a write whose id is taken.
@@ -131,8 +105,8 @@ func (m *model) repeat(id string, same bool, at state.Known) state.Outcome {
 func (m *model) execute(id string, name bayou.Name, r *Request, at state.Known) (outcome state.Outcome, _ []state.Slot) {
 	version := id
 	defer func() {
-		if outcome != state.Rejected && (r.Op == Amend || r.Op == Put) && m.underWay(r.After) {
-			m.note(version, r)
+		if outcome != state.Rejected && (r.Op == Amend || r.Op == Put) {
+			m.overwrites = append(m.overwrites, overwrite{version, *r})
 		}
 	}()
 	m.writes[id] = at
@@ -144,7 +118,7 @@ func (m *model) execute(id string, name bayou.Name, r *Request, at state.Known) 
 	switch {
 	case m.bars(r.By), r.Op == Put && crew != "", r.Op == Revoke && r.By.Rights != state.Admin,
 		crew != "" && exists && !target.Cancelled && m.owners[r.Booking] != crew,
-		m.superseded(r, id, name), exists && r.IfVersion != "" && r.IfVersion != target.Version:
+		m.superseded(r, id, name), exists && !m.hasVersion(r, target):
 		return state.Rejected, nil
 	case r.Op == Revoke:
 		m.revoked = append(m.revoked, r.Revocation)
@@ -167,10 +141,16 @@ func (m *model) execute(id string, name bayou.Name, r *Request, at state.Known) 
 		m.owners[id] = r.By.Name
 	}
 	var slots []state.Slot
-	for _, n := range r.Needs {
+	if r.Op == Amend {
+		slots = givenBack(r.Needs, target.Slots)
+	}
+	for _, n := range r.Needs[len(slots):] {
 		options := m.options(n)
 		i := slices.IndexFunc(options, func(s state.Slot) bool { return m.passes(s, id, slots) })
 		if i < 0 {
+			if r.Op == Amend {
+				m.unfilled[version] = r.By.Name
+			}
 			return state.Rejected, nil
 		}
 		slots = append(slots, options[i])
@@ -229,7 +209,7 @@ func (m *model) passes(s state.Slot, self string, taken []state.Slot) bool {
 func (m *model) booking(id string) state.Booking {
 	b, ok := m.bookings[id]
 	if ok {
-		b.Made, b.By = m.writes[id], m.owners[id]
+		b.Made, b.By, b.Owner, b.Noted = m.writes[id], m.owners[id], m.owners[id], id
 		b.OutOfService = slices.ContainsFunc(b.Slots, func(s state.Slot) bool { return !m.fleet[s.Resource].InService })
 	}
 	return b
@@ -245,4 +225,23 @@ func (m *model) claims(resource string, w state.Window) (claims []state.Claim) {
 	}
 	slices.SortFunc(claims, func(a, b state.Claim) int { return cmp.Compare(a.Start, b.Start) })
 	return claims
+}
+
+func (m *model) hasVersion(r *Request, b state.Booking) bool {
+	failed := m.unfilled[r.IfVersion] == r.By.Name && m.writes[b.Version].Place() < m.writes[r.IfVersion].Place()
+	return r.IfVersion == "" || r.IfVersion == b.Version || failed
+}
+
+// givenBack returns the wanted slots if a booking holds each of their minutes, and none is wanted twice.
+func givenBack(needs []Need, held []state.Slot) (slots []state.Slot) {
+	for _, n := range needs {
+		for minute := n.Start; minute < n.End; minute++ {
+			has := func(s state.Slot) bool { return s.Resource == n.Resource && s.Start <= minute && minute < s.End }
+			if !slices.ContainsFunc(held, has) || slices.ContainsFunc(slots, has) {
+				return nil
+			}
+		}
+		slots = append(slots, state.Slot{Resource: n.Resource, Window: n.Window})
+	}
+	return slots
 }

@@ -146,7 +146,7 @@ func (c *crowd) accept(r state.Reader, id string, req Request) *bayou.Write {
 			after = append(after, bayou.Name{Stream: s, Seq: r.Passed(uint64(s)) + oneOf[uint64](c.Rand, 0, 1, 3, 30)})
 		}
 	}
-	w.Body = Accepted(req.Encode(), "camp", after)
+	w.Body = oldBody(req.Encode(), "camp", after)
 	return w
 }
 
@@ -204,9 +204,6 @@ func (b *branch) execute(t *testing.T, c *crowd, id string, r Request, at state.
 	var slots []state.Slot
 	if _, taken := m.writes[id]; taken {
 		same := c.IntN(2) == 0
-		if same {
-			m.firstCopy(&accepted, id, e.Name)
-		}
 		outcome, e.result = m.repeat(id, same, at), b.rules.Repeat(b.reader(), e.Write, same, nil)
 	} else {
 		outcome, slots = m.execute(id, e.Name, &accepted, at)

@@ -27,7 +27,7 @@ func TestRowsRoundTrip(t *testing.T) {
 			want.After = after
 		}
 		body := want.Encode()
-		equal(t, "accepted", Accepted(sent, "camp-1", after), body)
+		equal(t, "accepted", oldBody(sent, "camp-1", after), body)
 		equal(t, "site", new(Rules).Site(body), "camp-1")
 		var got Request
 		must(t, got.Decode(body))
@@ -88,7 +88,7 @@ func TestBodiesOfLaterReleases(t *testing.T) {
 	r.Attributes = attribute(99)
 	equal(t, "what only the primary can judge", Check(r.Encode()), nil)
 
-	body := (&Request{Op: 99, By: ana, Site: "hq"}).Encode()
+	body := (&Request{Op: 99, By: ana, Copy: Copy{Site: "hq"}}).Encode()
 	equal(t, "an unknown operation", errors.Is(got.Decode(body), ErrUnknownOp), true)
 	equal(t, "is passed on", Check(body), nil)
 	equal(t, "its author and site", []any{AuthorOf(body), new(Rules).Site(body)}, []any{ana, "hq"})
@@ -104,7 +104,7 @@ func TestWhatAReplicaAddsIsNotCountedAgainstTheClient(t *testing.T) {
 	}
 	must(t, r.Validate())
 	after := slices.Repeat([]bayou.Name{{Stream: 1<<64 - 1, Seq: 1<<64 - 1}}, 2*AfterMax)
-	body := Accepted(r.Encode(), strings.Repeat("s", NameMax), after)
+	body := oldBody(r.Encode(), strings.Repeat("s", NameMax), after)
 	must(t, Check(body))
 	equal(t, "size", len(body), AcceptedBodyMax)
 }

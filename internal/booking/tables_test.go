@@ -2,7 +2,9 @@ package booking
 
 import (
 	"bytes"
+	"cmp"
 	"io"
+	"strings"
 	"testing"
 
 	"emberline/internal/bayou"
@@ -36,7 +38,30 @@ func (p *primary) commit(t testing.TB, w *bayou.Write) (e entry, work int) {
 }
 
 func (p *primary) accept(id string, r Request) *bayou.Write {
-	return &bayou.Write{Name: next(p, 1), ID: id, Body: r.Encode()}
+	return &bayou.Write{Name: next(p, 1), ID: id, Body: asAccepted(r)}
+}
+
+// asAccepted returns the body that a replica makes of a request. Here After stands for the writes of its session, which that replica has.
+func asAccepted(r Request) string {
+	for _, n := range r.After {
+		if r.Op.shows() && r.Op != Book && len(r.Replaces.Named) < state.AnswersMax {
+			r.Replaces.Named = append(r.Replaces.Named, positionOf(n))
+		}
+	}
+	if r.Op.IsEdit() && r.Lines == nil {
+		r.Lines = r.oldLines()
+	}
+	r.Accepted, r.After = cmp.Or(r.Accepted, 1), nil
+	r.OfAnother = r.OfAnother || r.Op.shows() && r.By == dispatcher && strings.HasPrefix(r.Booking, "a:")
+	return r.Encode()
+}
+
+// oldBody returns the body that a replica made of a request at rules level 2.
+func oldBody(sent, site string, after []bayou.Name) string {
+	var r Request
+	_ = r.Decode(sent) // what it leaves out, the caller will miss
+	r.Site, r.After = site, after
+	return r.Encode()
 }
 
 func (p *primary) write(t testing.TB, id string, r Request) *state.Result {
@@ -160,7 +185,7 @@ func FuzzDecide(f *testing.F) {
 		var r Request
 		if r.Decode(body) == nil {
 			equal(t, "row", r.Encode(), body)
-			equal(t, "hash once accepted", p.rules.Hash(Accepted(body, "camp", []bayou.Name{e.Name})), p.rules.Hash(body))
+			equal(t, "hash once accepted", p.rules.Hash(oldBody(body, "camp", []bayou.Name{e.Name})), p.rules.Hash(body))
 		}
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
-	"emberline/internal/knownbug"
 	"emberline/internal/state"
 )
 
@@ -24,7 +23,7 @@ type saga struct {
 	slots     []state.Slot
 	pending   bool // she awaits a first result
 	cancelled bool // so an end is her own doing
-	read      *state.Mark
+	read      *aMark
 	stale     bool // she has learnt more since she read that mark
 }
 
@@ -41,7 +40,15 @@ type word struct {
 }
 
 func (g saga) with(id, story string, r Request, heard bool) saga {
-	w := &bayou.Write{Name: bayou.Name{Stream: bayou.Stream(10 + len(g.writes)), Seq: 1}, ID: id, Body: WithSession(r.Encode(), r.After)}
+	if r.Op.IsEdit() && len(r.After) > 0 {
+		r.Lines = []state.Line{{ID: uint64(r.After[0].Stream), Epoch: uint64(len(r.After))}}
+	} else if r.Op.IsEdit() {
+		r.Lines = []state.Line{{ID: uint64(10 + len(g.writes))}}
+	}
+	if r.Op.shows() && r.Op != Book {
+		r.Replaces.Through = 1 << 20 // every replica has what has committed
+	}
+	w := &bayou.Write{Name: bayou.Name{Stream: bayou.Stream(10 + len(g.writes)), Seq: 1}, ID: id, Body: asAccepted(r)}
 	if g.writes = append(slices.Clip(g.writes), sagaWrite{w, id + " " + story, heard}); heard {
 		g.session = append(slices.Clip(g.session), w.Name)
 	}
@@ -116,7 +123,7 @@ func honoursSession(left []sagaWrite) bool {
 }
 
 // marks returns all that ana could read by now.
-func (v *sagaView) marks(g saga) (marks []state.Mark) {
+func (v *sagaView) marks(g saga) (marks []aMark) {
 	met := map[string]bool{}
 	v.eachOrder(g.writes, func(left []sagaWrite) {
 		if !honoursSession(left) {
@@ -173,8 +180,8 @@ func tendersOf(slots []state.Slot) (tenders string) {
 	return "[" + tenders + "]"
 }
 
-func seenOf(m state.Mark) word {
-	return word{fmt.Sprintf("seen{%s v=%s l=%s s=%s ack=%t}", tendersOf(m.Slots), m.Version, m.Learnt, m.Said, m.Acknowledged), []Request{{Op: Seen, By: ana, Marks: []state.Mark{m}}}}
+func seenOf(m aMark) word {
+	return word{fmt.Sprintf("seen{%s %v}", tendersOf(m.Slots), m.Replaces), []Request{{Op: Seen, By: ana, Marks: []aMark{m}}}}
 }
 
 // edits returns ana's amends and cancels with every answer, and with one copy or two. X is never to be had.
@@ -263,8 +270,8 @@ func TestEveryOrderOfCommitTellsTheOwner(t *testing.T) {
 func TestARetryAndASeenBothOutlastAnAmendThatCommitsLate(t *testing.T) {
 	move := asking("a:1", "B", "B")
 	move.By = dispatcher
-	readAfter := func(learnt string) word {
-		return seenOf(state.Mark{Booking: "a:1", Owner: state.NameHash(ana.Name), Version: "d:1", Learnt: learnt, Slots: move.Shown.Slots})
+	readAfter := func(string) word {
+		return seenOf(aMark{Booking: "a:1", Owner: state.NameHash(ana.Name), Slots: move.Shown.Slots})
 	}
 	s := newTelling(t)
 	s.write(t, "a:1", asking("", "A", "A"))
@@ -428,7 +435,7 @@ func TestASessionOrdersWordsWithoutCounters(t *testing.T) {
 		"a mark shows a cancel that the log rejects, as it was answered": func(_ *sagaView, g saga) saga {
 			g = g.say(amendAnswered("X", "pending")).say(amendAnswered("B", "B")).say(word{"cancel-if", []Request{cancelling(state.Rejected)}})
 			g.stale = false
-			return g.say(seenOf(state.Mark{Booking: "a:1", Owner: state.NameHash(ana.Name), Version: g.writes[2].ID, Learnt: g.writes[0].ID, Said: g.writes[2].ID}))
+			return g.say(seenOf(aMark{Booking: "a:1", Owner: state.NameHash(ana.Name)}))
 		},
 		"two states are read before either is acknowledged": func(v *sagaView, g saga) saga {
 			g = g.dispatched("d:1", "B").dispatched("d:2", "C")
@@ -443,13 +450,12 @@ func TestASessionOrdersWordsWithoutCounters(t *testing.T) {
 	}
 }
 
-// Ana amends on two devices that share neither a session nor a CLIENT, and each replica lacks the other's write. Had she
-// made the amends the other way round, the log would have the same bytes, and the list would rightly be empty.
+// Ana amends on two devices that share neither a session nor a CLIENT, and each replica lacks the other's write.
 func TestAnAmendOnAnotherDeviceHidesNoLaterOne(t *testing.T) {
 	v, g := onAnasBooking(t)
 	g = g.say(amendAnswered("C", "C"))
 	g.client, g.session = "b:", nil
-	knownbug.Stands(t, "xreach-8", v.untoldAfter(g.say(amendAnswered("X", "X")), 1, 0))
+	v.check(g.say(amendAnswered("X", "X")))
 }
 
 // Ana's program sends no session token, so no fence stands. The counters of its one CLIENT make up for that.
@@ -485,7 +491,7 @@ func TestAMarkThatIsSentAgainHidesNoLaterOneThatAgreedWithAnAmend(t *testing.T) 
 	first := v.readAfter(g, 1, 0)
 	g = g.say(first)
 	g.stale = false
-	g = g.say(seenOf(state.Mark{Booking: "a:1", Owner: state.NameHash(ana.Name), Version: "d:2", Learnt: "a:1", Said: "a:3", Acknowledged: true, Slots: asking("", "C", "C").Shown.Slots}))
+	g = g.say(seenOf(aMark{Booking: "a:1", Owner: state.NameHash(ana.Name), Slots: asking("", "C", "C").Shown.Slots}))
 	g.stale = true
 	must(t, v.untoldAfter(g.say(first), 2, 1, 4, 5, 0, 3))
 }

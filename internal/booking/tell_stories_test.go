@@ -128,7 +128,7 @@ func (v *sagaView) randomStory(seed uint64, g saga, clients []string, wide bool)
 	return g
 }
 
-// Every change is told, and can be acknowledged. Only with neither a session nor counters are some orders untold; see xreach-8.
+// Every change is told, and can be acknowledged.
 func TestRandomStories(t *testing.T) {
 	const orders = 20
 	count := cmp.Or(*stories, 100)
@@ -183,7 +183,7 @@ func TestRandomStories(t *testing.T) {
 				}
 			}
 			t.Logf("%s: of %d orders, %d untold, %d listed needlessly, %d listed though acknowledged", name, orders*count, len(untold), needless, len(stuck))
-			if len(untold) > 0 && clients[0] != sessionless {
+			if len(untold) > 0 {
 				t.Error("a change went untold")
 			}
 			if len(stuck) > 0 {

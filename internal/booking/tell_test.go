@@ -1,14 +1,13 @@
 package booking
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"emberline/internal/bayou"
-	"emberline/internal/knownbug"
+	"emberline/internal/changes"
 	"emberline/internal/state"
 )
 
@@ -46,7 +45,7 @@ func asking(booking, tenders, shown string) Request {
 
 // cancelling returns ana's cancel of a:1 as it was booked.
 func cancelling(shown state.Outcome) Request {
-	return Request{Op: Cancel, By: ana, Booking: "a:1", IfVersion: "a:1", Shown: Shown{Known: shown == state.Rejected}}
+	return Request{Op: Cancel, By: ana, Booking: "a:1", IfVersion: "a:1", Copy: Copy{Shown: Shown{Known: shown == state.Rejected}}}
 }
 
 func (s telling) dispatch(id, booking, tender string) {
@@ -61,20 +60,37 @@ func (s telling) retry(id string, r Request) {
 	entry{w, s.rules.Repeat(s.Tables, w, true, nil)}.applyTo(s, s.Tables, s.commits)
 }
 
-func anasChanges(r state.Reader) []state.Change {
-	return r.Changes(state.Filter{Labels: state.Labels{Owner: ana.Name}, Window: theHour}, 0, state.Cursor{}, 10).Changes
+type aMark = changes.Mark
+
+// A listed is a change with its mark.
+type listed struct {
+	state.Change
+	Mark aMark
+}
+
+func listOf(r state.Reader, f state.Filter, now state.Minute) (all []listed) {
+	for _, c := range r.Changes(f, now, state.Cursor{}, MarksMax).Changes {
+		mark := changes.MarkOf(&c, 0)
+		c.Answers, c.Head = nil, 0
+		all = append(all, listed{c, mark})
+	}
+	return all
+}
+
+func anasChanges(r state.Reader) []listed {
+	return listOf(r, state.Filter{Labels: state.Labels{Owner: ana.Name}, Window: theHour}, 0)
 }
 
 // markAfter returns ana's mark in a tentative view with one more write.
-func (s telling) markAfter(id string, r Request) state.Mark {
+func (s telling) markAfter(id string, r Request) aMark {
 	o, w := s.Overlay(), s.accept(id, r)
 	result, _ := s.rules.Decide(o, w)
 	o.Apply(uint64(w.Stream), w.Seq, id, result)
 	return anasChanges(o)[0].Mark
 }
 
-func (s telling) see(m state.Mark) {
-	s.write(s, fmt.Sprint("seen:", s.commits), Request{Op: Seen, By: ana, Marks: []state.Mark{m}})
+func (s telling) see(m aMark) {
+	s.write(s, fmt.Sprint("seen:", s.commits), Request{Op: Seen, By: ana, Marks: []aMark{m}})
 }
 
 func (s telling) expect(want string) {
@@ -178,7 +194,7 @@ func TestChanges(t *testing.T) {
 		"a seen that passes an earlier one": func(s telling) {
 			s.write(s, "a:1", asking("", "A", "A"))
 			s.dispatch("d:1", "a:1", "B")
-			first := Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(s.Tables)[0].Mark}}
+			first := Request{Op: Seen, By: ana, Marks: []aMark{anasChanges(s.Tables)[0].Mark}}
 			s.dispatch("d:2", "a:1", "C")
 			s.see(s.markAfter("a:2", first))
 			s.expect("")
@@ -331,7 +347,7 @@ func TestASeenThatComesAheadOfTheLogHidesNoChange(t *testing.T) {
 	s, camp := newTelling(t), newTelling(t)
 	book := asking("", "A", "pending")
 	s.write(t, "a:1", book)
-	seen := s.write(t, "a:2", Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(s.Tables)[0].Mark}})
+	seen := s.write(t, "a:2", Request{Op: Seen, By: ana, Marks: []aMark{anasChanges(s.Tables)[0].Mark}})
 	s.expect("")
 
 	camp.dispatch("d:1", "", "A") // a missing commit has cancelled it
@@ -346,8 +362,8 @@ func TestASeenThatComesAheadOfTheLogHidesNoChange(t *testing.T) {
 
 // The camp has the receipt of the owner's last word, and lacks the commit that had ended the booking.
 func TestAReceiptOfAnOwnerWhoKnowsABookingGoneEndsItInTheView(t *testing.T) {
-	gone := state.Mark{Booking: "a:1", Owner: state.NameHash(ana.Name), Version: "a:1", Learnt: "a:1"}
-	for name, word := range map[string]Request{"seen": {Op: Seen, By: ana, Marks: []state.Mark{gone}}, "cancel": cancelling(state.Applied)} {
+	gone := aMark{Booking: "a:1", Owner: state.NameHash(ana.Name)}
+	for name, word := range map[string]Request{"seen": {Op: Seen, By: ana, Marks: []aMark{gone}}, "cancel": cancelling(state.Applied)} {
 		s, camp := newTelling(t), newTelling(t)
 		s.write(t, "a:1", asking("", "A", "pending"))
 		camp.write(t, "a:1", asking("", "A", "pending"))
@@ -360,26 +376,18 @@ func TestAReceiptOfAnOwnerWhoKnowsABookingGoneEndsItInTheView(t *testing.T) {
 	}
 }
 
-func TestNothingIsToldAtLevelOne(t *testing.T) {
-	s := newTelling(t)
-	s.rules.FirstLevel = 1
-	s.write(t, "a:1", asking("", "A", ""))
-	row, _ := s.rules.Decide(s.Tables, &bayou.Write{ID: "d:1", Body: (&Request{Op: Cancel, Booking: "a:1", By: dispatcher}).Encode()})
-	equal(t, "effects", len(decoded(t, row).Effects), 1)
-}
-
-func TestAWriteWithNoRoomForItsAnswerIsAChange(t *testing.T) {
+func TestTheLargestRequestHasRoomForItsAnswer(t *testing.T) {
 	s, r := newTelling(t), asking("", "A", "")
 	r.Needs = append(r.Needs, slices.Repeat(bookElse(slices.Repeat([]Fallback{{Resource: strings.Repeat("x", 120)}}, FallbacksMax)...).Needs, 3)...)
 	for len(r.Encode()) < BodyMax {
 		r.WriteNote += "x"
 	}
 	must(t, r.Validate())
-	w := s.accept("a:1", r)
-	body, result, _ := s.rules.Offer(s.Tables, w, 0)
-	equal(t, "it is accepted as it is, and not answered", body == w.Body && result == "", true)
-	s.commit(t, w)
-	equal(t, "changes", len(s.Changes(state.Filter{Window: state.Window{End: state.MinuteMax}}, 0, state.Cursor{}, 10).Changes), 1)
+	r.Site, r.Accepted, r.Keep = strings.Repeat("s", NameMax), 1, true
+	result, _ := s.rules.Offer(s.Tables, next(s, 1), "a:1", &r, Setting{})
+	equal(t, "it is answered", result != "" && r.Shown.Known, true)
+	must(t, Check(r.Encode()))
+	equal(t, "its cause", s.write(t, "a:1", r).Cause, decoded(t, result).Cause)
 }
 
 // A primary that made a result which is too large would stop the cluster.
@@ -389,13 +397,10 @@ func TestTheLargestSeenFitsInAResult(t *testing.T) {
 		r.By.Name = strings.Repeat("n", NameMax)
 		for len(r.Marks) == 0 || r.Validate() == nil {
 			id := fmt.Sprintf("%0*d", length, len(r.Marks))
-			r.Marks = append(r.Marks, state.Mark{Booking: id, Owner: state.NameHash(r.By.Name), Version: id, Learnt: id})
+			r.Marks = append(r.Marks, aMark{Booking: id, Owner: state.NameHash(r.By.Name)})
 		}
 		r.Marks = r.Marks[1:]
-		for i := range uint64(AfterMax) {
-			r.After = append(r.After, bayou.Name{Stream: bayou.Stream(1<<63 + i), Seq: 1 << 63})
-		}
-		equal(t, "notices", len(s.write(t, "a:1", r).Effects[0].Notices), len(r.Marks))
+		equal(t, "notices", len(s.write(t, "a:1", r).Effects), len(r.Marks))
 	}
 }
 
@@ -441,10 +446,10 @@ func TestASupersededAmendIsToldUnlessTheLaterOneWasAnsweredBooked(t *testing.T) 
 		earlier, nextWeek := asking("a:1", "C", "C"), state.Window{Start: 10080, End: 10140}
 		earlier.Needs[0].Window, earlier.Shown.Slots[0].Window = nextWeek, nextWeek
 		s.commit(s, &bayou.Write{Name: later.After[0], ID: "a:2", Body: earlier.Encode()})
-		listed := s.Tables.Changes(state.Filter{Labels: state.Labels{Owner: ana.Name}, Window: nextWeek}, 0, state.Cursor{}, 10).Changes
-		equal(t, fmt.Sprintf("with %+v, the changes in the hour that the earlier amend was shown", c), len(listed), c.changes)
-		if len(listed) > 0 {
-			s.see(listed[0].Mark)
+		told := listOf(s.Tables, state.Filter{Labels: state.Labels{Owner: ana.Name}, Window: nextWeek}, 0)
+		equal(t, fmt.Sprintf("with %+v, the changes in the hour that the earlier amend was shown", c), len(told), c.changes)
+		if len(told) > 0 {
+			s.see(told[0].Mark)
 		}
 		s.expect("")
 	}
@@ -495,8 +500,8 @@ func during(w state.Window, r Request) Request {
 	return r
 }
 
-func changesFrom(r state.Reader, from state.Minute) []state.Change {
-	return r.Changes(state.Filter{Labels: state.Labels{Owner: ana.Name}, Window: state.Window{Start: from, End: state.MinuteMax}}, from, state.Cursor{}, 10).Changes
+func changesFrom(r state.Reader, from state.Minute) []listed {
+	return listOf(r, state.Filter{Labels: state.Labels{Owner: ana.Name}, Window: state.Window{Start: from, End: state.MinuteMax}}, from)
 }
 
 // In each story ana may count on next week, while the booking and what the notice takes her to know lie today.
@@ -516,7 +521,7 @@ func TestAChangeLastsWhileItsOwnerMayCountOnASlot(t *testing.T) {
 			s.write(s, "a:1", asking("", "A", "pending"))
 			s.write(s, "b:1", during(nextWeek, Request{Op: Book, By: dispatcher, Needs: []Need{{Resource: "B"}}}))
 			amend := &bayou.Write{Name: bayou.Name{Stream: 2, Seq: 1}, ID: "a:2", Body: new(during(nextWeek, asking("a:1", "B", "B"))).Encode()}
-			s.write(s, "a:3", Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(s.Tables)[0].Mark}, After: []bayou.Name{amend.Name}})
+			s.write(s, "a:3", Request{Op: Seen, By: ana, Marks: []aMark{anasChanges(s.Tables)[0].Mark}, Copy: Copy{After: []bayou.Name{amend.Name}}})
 			s.commit(s, amend)
 		},
 		"a pending amend may have been booked in a retry that no copy records": func(s telling) {
@@ -575,10 +580,9 @@ func TestALostBookingIsListedUnderItsCrewAndIncident(t *testing.T) {
 			s, camp := newTelling(t), newTelling(t)
 			book, view := ofEngine41(asking("", "A", "rejected")), camp.Overlay()
 			camp.tentatively(view, "a:1", book)
-			next := Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(view)[0].Mark}}
+			next := Request{Op: Seen, By: ana, Marks: []aMark{anasChanges(view)[0].Mark}}
 			if word == Amend {
 				next = asking("a:1", "B", "")
-				must(t, next.Decode(WithOwnership(view, next.Encode(), tellLevel)))
 				next.Shown = asking("a:1", "B", "B").Shown
 			}
 			s.dispatch("d:1", "", "A")
@@ -591,7 +595,7 @@ func TestALostBookingIsListedUnderItsCrewAndIncident(t *testing.T) {
 }
 
 func TestAnOutageIsAcknowledgedOnce(t *testing.T) {
-	for _, outages := range []int{2, state.OutagesMax} {
+	for _, outages := range []int{2, 64} {
 		s := newTelling(t)
 		down := func(i int) {
 			s.write(s, fmt.Sprint("shop:", i), Request{Op: OutOfService, By: dispatcher, Resource: state.Resource{ID: "A"}, Window: theHour})
@@ -615,7 +619,7 @@ func outageOf(tender string) Request {
 }
 
 func TestMoreOutagesThanAMarkNamesAreAcknowledgedOnce(t *testing.T) {
-	for _, outages := range []int{state.OutagesMax / 2, state.OutagesMax, state.OutagesMax + 1, ServiceWindowsMax - 1} {
+	for _, outages := range []int{64 / 2, 64, 64 + 1, ServiceWindowsMax - 1} {
 		s := newTelling(t)
 		s.write(s, "a:1", asking("", "A", "A"))
 		for i := range outages {
@@ -658,7 +662,7 @@ func TestAMarkOfManyOutagesHidesNoneThatItsOwnerDidNotSee(t *testing.T) {
 					mark.Outages = c.Mark.Outages
 				}
 			}
-			mark.Booking, mark.Version, mark.Learnt, mark.Slots = "b:1", "b:1", "b:1", asking("", "C", "C").Shown.Slots
+			mark.Booking, mark.Slots = "b:1", asking("", "C", "C").Shown.Slots
 			s.see(mark)
 			s.expect("out_of_service A>A out_of_service; out_of_service C>C out_of_service")
 		},
@@ -678,17 +682,13 @@ func TestManyTentativeOutagesAreAcknowledgedOnce(t *testing.T) {
 	s := newTelling(t)
 	s.write(s, "a:1", asking("", "A", "A"))
 	view := s.Overlay()
-	for i := range state.OutagesMax + 1 {
+	for i := range 64 + 1 {
 		s.tentatively(view, fmt.Sprint("shop:", i), outageOf("A"))
 	}
-	s.tentatively(view, "a:2", Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(view)[0].Mark}})
+	s.tentatively(view, "a:2", Request{Op: Seen, By: ana, Marks: []aMark{anasChanges(view)[0].Mark}})
 	equal(t, "changes", len(anasChanges(view)), 0)
 	s.tentatively(view, "d:1", Request{Op: Cancel, By: dispatcher, Booking: "shop:0"})
-	var symptom error
-	if changes := anasChanges(view); len(changes) > 0 {
-		symptom = fmt.Errorf("the end of an outage is listed as %+v", changes)
-	}
-	knownbug.Stands(t, "xarchive-7", symptom)
+	equal(t, "changes once one has ended", len(anasChanges(view)), 0)
 }
 
 // A device whose seen went unanswered sends it again, perhaps after another has acknowledged more.
@@ -697,7 +697,7 @@ func TestAMarkThatIsSentAgainTakesNoAcknowledgementBack(t *testing.T) {
 	down := func(id string) {
 		s.write(s, id, Request{Op: OutOfService, By: dispatcher, Resource: state.Resource{ID: "B"}, Window: theHour})
 	}
-	var marks []state.Mark
+	var marks []aMark
 	seeAllAgain := func() {
 		marks = append(marks, anasChanges(s.Tables)[0].Mark)
 		for _, m := range slices.Backward(marks) {
@@ -771,7 +771,7 @@ func TestAPendingRetryIsToldAfterAnOlderSeen(t *testing.T) {
 	s.write(s, "a:1", asking("", "A", "A"))
 	s.write(s, "a:3", asking("a:1", "X", "rejected"))
 	s.write(s, "d:1", Request{Op: Cancel, Booking: "a:1", By: dispatcher})
-	s.write(s, "a:2", Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(s.Tables)[0].Mark}})
+	s.write(s, "a:2", Request{Op: Seen, By: ana, Marks: []aMark{anasChanges(s.Tables)[0].Mark}})
 	s.retry("a:3", asking("a:1", "X", "pending"))
 	s.expect("cancelled > retried")
 }
@@ -785,7 +785,7 @@ func TestASupersededAmendIsToldThoughAnEarlierSeenCommitsLate(t *testing.T) {
 		s.write(s, "a:1", asking("", "B", "B"))
 		edit := asking("a:1", "A", "A")
 		edit.By = dispatcher
-		seen := Request{Op: Seen, By: ana, Marks: []state.Mark{s.markAfter("d:1", edit)}}
+		seen := Request{Op: Seen, By: ana, Marks: []aMark{s.markAfter("d:1", edit)}}
 		later := asking("a:1", "B", "rejected")
 		later.After = []bayou.Name{{Stream: 2, Seq: 1}}
 		s.write(s, "a:4", later)
@@ -807,7 +807,7 @@ func TestTheAnswerToARetryIsToldThoughAnEarlierWordCommitsAfterItsFirstCopy(t *t
 	acknowledge := func(s telling, id string, after ...bayou.Name) {
 		mark := s.markAfter("d:2", edit)
 		s.write(s, "d:2", edit)
-		s.write(s, id, Request{Op: Seen, By: ana, Marks: []state.Mark{mark}, After: after})
+		s.write(s, id, Request{Op: Seen, By: ana, Marks: []aMark{mark}, Copy: Copy{After: after}})
 	}
 	retry := bayou.Name{Stream: 77, Seq: 1}
 	for name, c := range map[string]struct {
@@ -841,7 +841,7 @@ func TestASeenThatLosesItsIDStillMakesAChange(t *testing.T) {
 	s, move := newTelling(t), asking("a:1", "B", "B")
 	move.By = dispatcher
 	s.write(s, "a:1", asking("", "A", "A"))
-	seen := Request{Op: Seen, By: ana, Marks: []state.Mark{s.markAfter("d:1", move)}}
+	seen := Request{Op: Seen, By: ana, Marks: []aMark{s.markAfter("d:1", move)}}
 	s.dispatch("a:2", "", "C")
 	equal(t, "outcome", s.write(s, "a:2", seen).Outcome, state.Conflict)
 	s.expect("moved B>A undone")
@@ -865,7 +865,7 @@ func TestASeenThatLosesItsIDOutlastsAnEarlierAmend(t *testing.T) {
 			t.Errorf("ana believes %s, a:1 holds C, and no change is listed", tender)
 			continue
 		}
-		v.tentatively(v.view, "a:4", Request{Op: Seen, By: ana, Marks: []state.Mark{changes[0].Mark}})
+		v.tentatively(v.view, "a:4", Request{Op: Seen, By: ana, Marks: []aMark{changes[0].Mark}})
 		equal(t, "changes once that is acknowledged", len(anasChanges(v.view)), 0)
 	}
 }
@@ -874,13 +874,13 @@ func TestASeenThatLosesItsIDOutlastsAnEarlierAmend(t *testing.T) {
 func TestAWordThatWasTurnedAwayIsNotTheLastForEver(t *testing.T) {
 	for _, op := range []Op{Seen, Amend} {
 		s := newTelling(t)
-		mark := func() state.Mark { return anasChanges(s.Tables)[0].Mark }
+		mark := func() aMark { return anasChanges(s.Tables)[0].Mark }
 		s.write(s, "a:1", asking("", "A", "A"))
 		s.write(s, "p.q:1", Request{Op: Cancel, By: dispatcher, Booking: "nothing"})
 		s.dispatch("d:1", "a:1", "B")
 		word := asking("a:1", "C", "C")
 		if op == Seen {
-			word = Request{Op: Seen, By: ana, Marks: []state.Mark{mark()}}
+			word = Request{Op: Seen, By: ana, Marks: []aMark{mark()}}
 		}
 		equal(t, "cause", s.write(s, "p.q:2", word).Cause, state.CauseForeignID)
 		old := mark()
@@ -917,8 +917,7 @@ func TestAnAmendThatWasTurnedAwayKeepsItsPlaceAmongItsOwnersWords(t *testing.T) 
 			earlier := bayou.Name{Stream: 2, Seq: 1}
 			s.dispatch("d:1", "a:1", "C")
 			mark := anasChanges(s.Tables)[0].Mark
-			mark.Learnt = "a:2"
-			s.write(s, id, Request{Op: Seen, By: ana, Marks: []state.Mark{mark}, After: []bayou.Name{earlier}})
+			s.write(s, id, Request{Op: Seen, By: ana, Marks: []aMark{mark}, Copy: Copy{After: []bayou.Name{earlier}}})
 			s.commit(s, &bayou.Write{Name: earlier, ID: "a:2", Body: new(asking("a:1", "B", "B")).Encode()})
 			return "C"
 		},
@@ -988,48 +987,6 @@ func TestARejectedCancelEndsNoChange(t *testing.T) {
 	})
 }
 
-// A thief's write under a taken id may make a change. But its fence would outrank all that ana says in that stream from then on.
-func TestARevokedWriteThatLosesItsIDLeavesNoFence(t *testing.T) {
-	const anas, forged = 2, 1 << 40
-	stolen, amend := state.Author{Name: ana.Name, Rights: ana.Rights, Token: state.Credential{ID: state.KeyID{7}}}, asking("a:1", "C", "C")
-	start := func(t *testing.T, r Request, after []bayou.Name) telling {
-		s := newTelling(t)
-		s.write(s, "a:1", asking("", "A", "A"))
-		s.dispatch("d:1", "", "B")
-		s.write(s, "r:1", Request{Op: Revoke, By: state.Author{Name: "root", Rights: state.Admin}, Revocation: state.Revocation{Token: stolen.Token.ID}})
-		for r.By = stolen; len(after) > 0; after = after[len(r.After):] {
-			r.After = after[:min(len(after), AfterMax)]
-			w := s.accept("d:1", r)
-			s.commits++
-			entry{w, s.rules.Repeat(s.Tables, w, false, nil)}.applyTo(s, s.Tables, s.commits)
-		}
-		return s
-	}
-	seen := func(s telling) Request {
-		return Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(s.Tables)[0].Mark}}
-	}
-	t.Run("she can acknowledge", func(t *testing.T) {
-		s := start(t, amend, []bayou.Name{upTo(anas, forged)})
-		s.at(anas, "a:2", seen(s))
-		s.expect("")
-	})
-	t.Run("she is told of a loss", func(t *testing.T) {
-		s := start(t, amend, []bayou.Name{upTo(anas, forged)})
-		s.write(s, "a:2", seen(s))
-		s.at(anas, "a:3", asking("a:1", "B", "B"))
-		s.expect("moved B>A held")
-	})
-	t.Run("her own fence has room", func(t *testing.T) {
-		var after []bayou.Name
-		for n := range bayou.Stream(state.FencedStreamsMax) {
-			after = append(after, upTo(100+n, forged))
-		}
-		mark := state.Mark{Booking: "a:1", Owner: state.NameHash(ana.Name), Version: "a:1", Learnt: "a:1"}
-		s := start(t, Request{Op: Seen, Marks: []state.Mark{mark}}, after)
-		equal(t, "outcome", s.at(office, "a:2", seen(s), upTo(anas, 1)).Outcome, state.Applied)
-	})
-}
-
 // A revoked cancel may be a thief's even if it loses its id, so it starts a trail where an honest one doesn't.
 func TestOnlyASeenEndsADoubtAfterARevokedCancelThatLostItsID(t *testing.T) {
 	stolen := state.Credential{ID: state.KeyID{7}}
@@ -1051,18 +1008,6 @@ func TestOnlyASeenEndsADoubtAfterARevokedCancelThatLostItsID(t *testing.T) {
 	}
 }
 
-// The camp lists a booking whose slot an early result has taken. Its owner has said nothing since her amend.
-func TestAMarkOfASlotThatAnEarlyResultTookNamesTheOwnersLastWrite(t *testing.T) {
-	s, camp := newTelling(t), newTelling(t)
-	camp.write(t, "a:1", asking("", "A", "A"))
-	camp.write(t, "a:2", asking("a:1", "B", "B"))
-	other, o := asking("", "B", "B"), camp.Overlay()
-	other.By = dispatcher
-	o.ApplyEarly(90, 2, 1, "d:2", s.write(t, "d:2", other).Encode())
-	m := anasChanges(o)[0].Mark
-	equal(t, "what the mark takes ana to have said last", cmp.Or(m.Said, m.Learnt), "a:2")
-}
-
 func TestARevokedWriteWithAHighCounterOutranksNoLaterWord(t *testing.T) {
 	start := func(t *testing.T) (s telling, seen Request) {
 		s, stolen := newTelling(t), asking("a:1", "C", "C")
@@ -1072,7 +1017,7 @@ func TestARevokedWriteWithAHighCounterOutranksNoLaterWord(t *testing.T) {
 		s.write(s, "r:1", Request{Op: Revoke, By: state.Author{Name: "root", Rights: state.Admin}, Revocation: state.Revocation{Token: stolen.By.Token.ID}})
 		s.write(s, "a:1000000", stolen)
 		s.expect("moved C>A token_revoked")
-		return s, Request{Op: Seen, By: ana, Marks: []state.Mark{anasChanges(s.Tables)[0].Mark}}
+		return s, Request{Op: Seen, By: ana, Marks: []aMark{anasChanges(s.Tables)[0].Mark}}
 	}
 	t.Run("an old mark that comes late hides nothing", func(t *testing.T) {
 		s, seen := start(t)
@@ -1131,7 +1076,7 @@ func TestAThiefsFenceKeepsNoChangeListedAndHidesNone(t *testing.T) {
 	for name, stolen := range map[string]Request{
 		"an amend":         asking("a:1", "C", "pending"),
 		"a rejected amend": asking("a:1", "X", "X"),
-		"a seen":           seenOf(state.Mark{Booking: "a:1", Owner: state.NameHash(ana.Name), Version: "a:1", Learnt: "a:1"}).copies[0],
+		"a seen":           seenOf(aMark{Booking: "a:1", Owner: state.NameHash(ana.Name)}).copies[0],
 	} {
 		for _, id := range []string{"a:1000000", "t:1"} {
 			t.Run(name+" as "+id, func(t *testing.T) {
@@ -1148,20 +1093,6 @@ func TestAThiefsFenceKeepsNoChangeListedAndHidesNone(t *testing.T) {
 				equal(t, "changes after an amend that has failed", len(anasChanges(s.Tables)), 1)
 			})
 		}
-	}
-}
-
-// Two copies of an amend have other answers. A mark that was read after one says nothing of the other.
-func TestATrailTellsTheCopiesOfAWriteApart(t *testing.T) {
-	v, g := onAnasBooking(t)
-	revokeStolen(v.telling)
-	stolen := asking("a:1", "C", "C")
-	stolen.By.Token = stolenToken
-	v.write(t, "a:1000000", stolen)
-	v.view = v.Overlay()
-	g = g.say(amendAnswered("X", "X", "pending"))
-	if first, second := v.readAfter(g, 0), v.readAfter(g, 1); first.copies[0].Marks[0].Trail == second.copies[0].Marks[0].Trail {
-		t.Error("both copies leave the same trail")
 	}
 }
 
@@ -1199,23 +1130,8 @@ func TestAnAcknowledgedCancelIsNotListedAgainAfterTheOwnersRetriedOne(t *testing
 	s.expect("")
 }
 
-// A thief cancels with ana's token, and she then amends in a dark camp. Had she made the amend first, and the cancel
-// herself, the log would have the same bytes in either order, and the list would rightly be empty. He can claim her session too.
+// A thief cancels with ana's token and a high counter, and she then amends in a dark camp. He can't name her answer before it is given.
 func TestAThiefsCancelHidesNoLaterAmend(t *testing.T) {
-	for name, order := range map[string][]int{"the cancel commits first": {1, 0}, "the amend commits first": {0, 1}} {
-		t.Run(name, func(t *testing.T) {
-			v, g := onAnasBooking(t)
-			g = g.say(amendAnswered("B", "B"))
-			cancel := Request{Op: Cancel, By: ana, Booking: "a:1", After: g.session}
-			robbed := g.with("a:1000", "stolen cancel", cancel, false)
-			g.words = 998
-			honest := g.say(word{"cancel", []Request{cancel}})
-			equal(t, "the thief's write", *robbed.writes[1].Write, *honest.writes[1].Write)
-
-			must(t, v.untoldAfter(honest, order...))
-			equal(t, "changes after her own cancel", len(anasChanges(v.view)), 0)
-			v.clear()
-			knownbug.Stands(t, "xthief-6", v.untoldAfter(robbed, order...))
-		})
-	}
+	v, g := onAnasBooking(t)
+	v.check(g.with("a:1000", "stolen cancel", Request{Op: Cancel, By: ana, Booking: "a:1"}, false).say(amendAnswered("B", "B")))
 }

@@ -145,7 +145,7 @@ func keyOf(word string) (id state.KeyID) {
 func (s *script) write(id string, r Request) string {
 	r.By = s.by
 	must(s, r.Validate())
-	w := &bayou.Write{Name: next(s.overlay, s.stream), ID: id, Body: Accepted(r.Encode(), "camp", s.after)}
+	w := &bayou.Write{Name: next(s.overlay, s.stream), ID: id, Body: oldBody(r.Encode(), "camp", s.after)}
 	var row string
 	if _, taken := s.overlay.Lookup(id); taken {
 		row = s.rules.Repeat(s.overlay, w, s.rules.Hash(w.Body) == s.hashes[id], nil)

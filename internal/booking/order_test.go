@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
-	"emberline/internal/knownbug"
 	"emberline/internal/state"
 )
 
@@ -32,34 +31,6 @@ const (
 )
 
 func upTo(stream bayou.Stream, seq uint64) bayou.Name { return bayou.Name{Stream: stream, Seq: seq} }
-
-func TestAChangeThatWouldFenceTooManyStreamsIsRejected(t *testing.T) {
-	const streamsMax = 256
-	s, amend := newTelling(t), asking("a:1", "B", "B")
-	s.write(s, "a:1", asking("", "A", "A"))
-	for n := range bayou.Stream(streamsMax) {
-		equal(t, "outcome", s.at(office, fmt.Sprint("uuid-", n), amend, upTo(100+n, 1)).Outcome, state.Booked)
-	}
-	equal(t, "one more stream", s.at(office, "more", asking("a:1", "C", "C"), upTo(99, 1)).Cause, state.CauseTooMany)
-	s.expect("moved C>B too_many")
-	equal(t, "a stream that is fenced already", s.at(office, "same", amend, upTo(100, 2)).Outcome, state.Booked)
-	_, work := s.commit(s, s.accept("plain", amend))
-	equal(t, "the fences count as work", work > streamsMax/2, true)
-	equal(t, "the oldest fence", s.at(101, "late", amend).Cause, state.CauseSuperseded)
-	equal(t, "once there is room", s.at(office, "again", amend, upTo(99, 1)).Outcome, state.Booked)
-}
-
-// The tablet's session goes on in the camp after the phone's amend, and then sends its own amend again at the office.
-func TestARetryDoesNotFenceWhatCameAfterItsFirstCopy(t *testing.T) {
-	for _, phoneAt := range []bayou.Stream{laptop, neighbour} {
-		s, earlier := newTelling(t), asking("a:1", "B", "B")
-		s.write(s, "a:1", asking("", "A", "A"))
-		s.at(office, "tablet:2", earlier, upTo(laptop, 1+uint64(2*(neighbour-phoneAt))), upTo(neighbour, 2), upTo(elsewhere, 1))
-		s.at(laptop, "tablet:2", earlier, upTo(elsewhere, 1))
-		equal(t, "the phone's amend", s.at(phoneAt, "phone:1", asking("a:1", "C", "C")).Outcome, state.Booked)
-		equal(t, "what came before the first copy", s.at(elsewhere, "older", earlier).Cause, state.CauseSuperseded)
-	}
-}
 
 func TestALaterCopyWithoutItsSessionLeavesTheFence(t *testing.T) {
 	s, amend := newTelling(t), asking("a:1", "B", "B")
@@ -121,19 +92,6 @@ func TestAPutLeavesWhatItIsToldTo(t *testing.T) {
 	equal(t, "a move that leaves is valid", new(leaving(Tags, moveTo("A", 44))).Validate() == nil, false)
 }
 
-// Until the first copy commits, nothing in the log shows that the change at the office was a retry.
-func TestARetryDoesNotFenceALaterChangeThatCommitsBeforeItsFirstCopy(t *testing.T) {
-	s := newTelling(t)
-	s.write(s, "a:1", asking("", "A", "A"))
-	s.at(office, "tablet:2", asking("a:1", "B", "B"), upTo(laptop, 1), upTo(neighbour, 2))
-	var symptom error
-	if res := s.at(neighbour, "phone:1", asking("a:1", "C", "C")); res.Outcome != state.Booked {
-		symptom = fmt.Errorf("the phone's later amend is %s as %s", res.Outcome, res.Cause)
-		s.expect("moved C>B superseded")
-	}
-	knownbug.Stands(t, "replay-1", symptom)
-}
-
 // A session amends three times, with ids that have no counter, and then sends the first again at the office.
 func TestAnEarlierAmendDoesNotHideALaterOneThatARetrySuperseded(t *testing.T) {
 	s, first := newTelling(t), asking("a:1", "B", "B")
@@ -155,24 +113,4 @@ func TestAnEarlierPutDoesNotMakeNewsOfAnAcknowledgedOutage(t *testing.T) {
 	s.at(laptop, "d:1", putAt("A", 44, -121, "foam"))
 	s.expectResource(brokenAt("A", 44, "foam"))
 	s.expect("")
-}
-
-// A session amends twice, and then sends the first again at the office, with its token as it is by then.
-func TestARetryDoesNotFenceItsSessionsLaterAmendAtEitherLevel(t *testing.T) {
-	later := func(rules Rules) *state.Result {
-		s := telling{t, newPrimary()}
-		s.rules = rules
-		for _, id := range []string{"A", "B", "C"} {
-			s.write(t, "put:"+id, putAt(id, 44, -121))
-		}
-		s.write(s, "a:1", asking("", "A", "pending"))
-		s.at(office, "a:2", asking("a:1", "B", "pending"), upTo(laptop, 1), upTo(neighbour, 1))
-		return s.at(neighbour, "a:3", asking("a:1", "C", "pending"), upTo(laptop, 1))
-	}
-	equal(t, "at level 2", later(Rules{FirstLevel: 2}).Outcome, state.Booked)
-	var symptom error
-	if res := later(Rules{FirstLevel: 1}); res.Cause == state.CauseSuperseded {
-		symptom = fmt.Errorf("at level 1 the later amend is %s as %s", res.Outcome, res.Cause)
-	}
-	knownbug.Stands(t, "replay-2", symptom)
 }
