@@ -18,30 +18,29 @@ import (
 )
 
 // Same reports whether two names have the same Key.
-func Same(a, b string) bool { return a == b || Key(a) == Key(b) }
+func Same(a, b string) bool { return a == b || HasKey(a, Key(b)) }
+
+// HasKey is Same for a name and a Key. It costs a usual name no allocation.
+func HasKey(name, key string) bool {
+	if isTidy(name) {
+		return len(name) == len(key) && strings.EqualFold(name, key)
+	}
+	return Key(name) == key
+}
 
 // Key returns the form in which a name is compared. It is not for showing. A name with no visible
 // character is its own key, so only the empty name has the empty key.
 func Key(name string) string {
-	if isKey(name) {
-		return name
+	if isTidy(name) {
+		return strings.ToLower(name)
 	}
-	var folded string
-	if strings.IndexFunc(name, func(r rune) bool { return r >= utf8.RuneSelf }) < 0 {
-		folded = strings.ToLower(name)
-	} else {
-		folded = foldAssigned(name)
-	}
-	return cmp.Or(strings.Join(strings.FieldsFunc(folded, isSpace), " "), name)
+	return cmp.Or(strings.Join(strings.FieldsFunc(foldAssigned(name), isSpace), " "), name)
 }
 
-// isKey recognizes the usual keys, which then cost no allocation.
-func isKey(name string) bool {
+// isTidy recognizes the usual names: printable ASCII, with only single spaces between words.
+func isTidy(name string) bool {
 	for i := range len(name) {
-		switch c := name[i]; {
-		case c < ' ', c >= utf8.RuneSelf, 'A' <= c && c <= 'Z':
-			return false
-		case c == ' ' && (i == 0 || i == len(name)-1 || name[i-1] == ' '):
+		if c := name[i]; c < ' ' || c >= utf8.RuneSelf || c == ' ' && (i == 0 || i == len(name)-1 || name[i-1] == ' ') {
 			return false
 		}
 	}

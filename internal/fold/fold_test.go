@@ -56,7 +56,7 @@ func TestKeysNeverChange(t *testing.T) {
 }
 
 func TestAUsualKeyCostsNoAllocation(t *testing.T) {
-	if n := testing.AllocsPerRun(10, func() { Key("water tender") }); n != 0 {
+	if n := testing.AllocsPerRun(10, func() { Key("water tender"); HasKey("Pine Gulch", "pine gulch") }); n != 0 {
 		t.Errorf("it costs %v", n)
 	}
 }

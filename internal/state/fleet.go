@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"emberline/internal/fold"
+
 	"github.com/cespare/xxhash/v2"
 )
 
@@ -18,6 +20,7 @@ type resourceNumber uint32
 type member struct {
 	idHash uint64
 	Resource
+	kindKey   string
 	vector    vector
 	tags      tagList
 	tentative bool   // put by a tentative write
@@ -29,15 +32,16 @@ type member struct {
 // A fleet holds the resources. One never leaves it, except by undo.
 type fleet struct {
 	members []*member
-	kinds   map[string]places // of the resources in service
+	kinds   map[string]places // of the resources in service, by the fold.Key of their kind
 
-	numbers map[string]resourceNumber
-	byID    []resourceNumber
-	ownsIDs bool // otherwise another fleet may see numbers and byID
+	numbers   map[string]resourceNumber
+	spellings map[string][]resourceNumber // by the fold.Key of their ids; see spelling.go
+	byID      []resourceNumber
+	ownsIDs   bool // otherwise another fleet may see numbers, spellings and byID
 }
 
 func newFleet() *fleet {
-	return &fleet{numbers: map[string]resourceNumber{}, kinds: map[string]places{}}
+	return &fleet{numbers: map[string]resourceNumber{}, spellings: map[string][]resourceNumber{}, kinds: map[string]places{}}
 }
 
 func (f *fleet) fork() *fleet {
@@ -54,13 +58,13 @@ func (f *fleet) copy(from *fleet) {
 	for kind, p := range from.kinds {
 		kinds[kind] = append(f.kinds[kind][:0], p...)
 	}
-	*f = fleet{members: append(f.members[:0], from.members...), kinds: kinds, numbers: from.numbers, byID: from.byID}
+	*f = fleet{members: append(f.members[:0], from.members...), kinds: kinds, numbers: from.numbers, spellings: from.spellings, byID: from.byID}
 }
 
 // newMember copies r out of the buffer that it was decoded from. It shares what it can
 // with the member that it will replace, since most puts only move a resource.
 func newMember(r *Resource, old *member, lists *tagListTable) *member {
-	m := &member{Resource: old.Resource, vector: r.At.vector(), idHash: xxhash.Sum64String(r.ID), tags: lists.intern(r.Tags), windows: old.windows, holds: old.holds}
+	m := &member{Resource: old.Resource, kindKey: old.kindKey, vector: r.At.vector(), idHash: xxhash.Sum64String(r.ID), tags: lists.intern(r.Tags), windows: old.windows, holds: old.holds}
 	m.At, m.Tags, m.InService = r.At, lists.lists[m.tags], r.InService
 	if !m.InService {
 		m.outage = old.outage
@@ -70,6 +74,7 @@ func newMember(r *Resource, old *member, lists *tagListTable) *member {
 	}
 	if m.Kind != r.Kind {
 		m.Kind = strings.Clone(r.Kind)
+		m.kindKey = fold.Key(m.Kind)
 	}
 	return m
 }
@@ -100,8 +105,8 @@ func (f *fleet) put(m *member) (old *member) {
 		f.add(m)
 		return nil
 	}
-	if old = f.members[n]; old.InService && m.InService && old.Kind == m.Kind {
-		f.kinds[m.Kind].move(old.place(n), m.place(n))
+	if old = f.members[n]; old.InService && m.InService && old.kindKey == m.kindKey {
+		f.kinds[m.kindKey].move(old.place(n), m.place(n))
 		f.members[n] = m
 		return old
 	}
@@ -113,13 +118,14 @@ func (f *fleet) put(m *member) (old *member) {
 
 func (f *fleet) add(m *member) {
 	if !f.ownsIDs {
-		f.numbers, f.byID, f.ownsIDs = maps.Clone(f.numbers), slices.Clone(f.byID), true
+		f.numbers, f.spellings, f.byID, f.ownsIDs = maps.Clone(f.numbers), maps.Clone(f.spellings), slices.Clone(f.byID), true
 	}
 	n := resourceNumber(len(f.members))
 	rank, _ := f.rank(m.ID)
 	f.byID = slices.Insert(f.byID, rank, n)
 	f.members = append(f.members, m)
 	f.numbers[m.ID] = n
+	f.addSpelling(n)
 	f.list(n)
 }
 
@@ -130,12 +136,13 @@ func (f *fleet) removeLast() {
 	rank, _ := f.rank(f.members[n].ID)
 	f.byID = slices.Delete(f.byID, rank, rank+1)
 	delete(f.numbers, f.members[n].ID)
+	f.removeSpelling(n)
 	f.members = f.members[:n]
 }
 
 func (f *fleet) list(n resourceNumber) {
 	if m := f.members[n]; m.InService {
-		f.kinds[m.Kind] = f.kinds[m.Kind].with(m.place(n))
+		f.kinds[m.kindKey] = f.kinds[m.kindKey].with(m.place(n))
 	}
 }
 
@@ -144,10 +151,10 @@ func (f *fleet) unlist(n resourceNumber) {
 	if !m.InService {
 		return
 	}
-	if rest := f.kinds[m.Kind].without(m.place(n)); len(rest) > 0 {
-		f.kinds[m.Kind] = rest
+	if rest := f.kinds[m.kindKey].without(m.place(n)); len(rest) > 0 {
+		f.kinds[m.kindKey] = rest
 	} else {
-		delete(f.kinds, m.Kind)
+		delete(f.kinds, m.kindKey)
 	}
 }
 
@@ -159,13 +166,14 @@ type tagList uint32
 // A tagListTable gives numbers to lists of tags, for good.
 type tagListTable struct {
 	lists   [][]string
+	keys    [][]string         // the fold.Key of each tag
 	numbers map[string]tagList // by row
 }
 
 func newTagListTable() *tagListTable { return &tagListTable{numbers: map[string]tagList{}} }
 
 func (t *tagListTable) clone() *tagListTable {
-	return &tagListTable{slices.Clone(t.lists), maps.Clone(t.numbers)}
+	return &tagListTable{slices.Clone(t.lists), slices.Clone(t.keys), maps.Clone(t.numbers)}
 }
 
 func (t *tagListTable) intern(tags []string) tagList {
@@ -175,6 +183,7 @@ func (t *tagListTable) intern(tags []string) tagList {
 	}
 	in := ReadRow(string(row))
 	t.numbers[in.Rest()] = tagList(len(t.lists))
-	t.lists = append(t.lists, in.Tags(nil))
+	list := in.Tags(nil)
+	t.lists, t.keys = append(t.lists, list), append(t.keys, appendKeys(nil, list))
 	return tagList(len(t.lists) - 1)
 }

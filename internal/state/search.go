@@ -2,12 +2,16 @@ package state
 
 import (
 	"math"
+	"slices"
 	"sort"
+
+	"emberline/internal/fold"
 )
 
 // A Query asks for the resources of a kind that are in service, within reach and free.
 type Query struct {
-	Kind    string
+	Kind    string   // in any spelling, like Tags
+	Tags    []string // only for Search.LacksTag
 	Near    *Point
 	Around  string // if Near is nil, the resource to measure from
 	WithinM uint32
@@ -30,6 +34,7 @@ type Search struct {
 	sweep
 	waiting []neighbour // a heap of those in the band that are yet to be yielded
 	skipped []uint64    // for each tagList, the last search that was told to skip it
+	tags    []string    // the keys of those in the query
 	number  uint64      // of this search
 }
 
@@ -89,7 +94,7 @@ func (v *view) Search(q Query) *Search {
 	} else {
 		return s
 	}
-	s.places, s.reach = v.fleet.kinds[q.Kind], reach(q.WithinM)
+	s.places, s.reach, s.tags = v.fleet.kinds[fold.Key(q.Kind)], reach(q.WithinM), appendKeys(s.tags[:0], q.Tags)
 	s.middle = s.places.rank(place{vector: s.centre})
 	s.south, s.north = s.middle, s.middle
 	if more := len(v.names.tagLists.lists) - len(s.skipped); more > 0 {
@@ -136,6 +141,12 @@ func (s *Search) Next() (Candidate, bool) {
 	}
 	s.reached = s.reach
 	return Candidate{}, false
+}
+
+// LacksTag reports whether the last candidate lacks one of the query's tags.
+func (s *Search) LacksTag() bool {
+	has := s.view.names.tagLists.keys[s.last]
+	return slices.ContainsFunc(s.tags, func(tag string) bool { return !slices.Contains(has, tag) })
 }
 
 // SkipAlike leaves out, from now on, all resources with the same tags as the last candidate.
