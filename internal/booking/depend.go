@@ -1,9 +1,11 @@
 package booking
 
 import (
+	"cmp"
 	"slices"
 
 	"emberline/internal/bayou"
+	"emberline/internal/fold"
 	"emberline/internal/release"
 	"emberline/internal/state"
 )
@@ -28,6 +30,9 @@ const (
 type rowList []bayou.Row
 
 func (l *rowList) add(kind uint8, id string) {
+	if kind == resourceRow || kind == placeRow { // it may not be in the fleet yet, and so have any spelling
+		id = fold.Key(id)
+	}
 	if id != "" {
 		*l = append(*l, bayou.Row{Kind: kind, ID: id})
 	}
@@ -53,6 +58,15 @@ func (l *rowList) addNamed(r state.Reader, req *Request) {
 	}
 }
 
+// givenUp yields the bookings that a seen shows without slots. No amend can revive one of them afterwards.
+func (r *Request) givenUp(yield func(booking string) bool) {
+	for i := range r.Marks {
+		if m := &r.Marks[i]; len(m.Slots) == 0 && !yield(m.Booking) {
+			return
+		}
+	}
+}
+
 // addOrigin adds the replica that accepted a write. Unlike the site, a thief can't choose that.
 func (l *rowList) addOrigin(w *bayou.Write) {
 	if via := AuthorOf(w.Body).Via; via != (state.Credential{}) {
@@ -69,6 +83,7 @@ func (rs *Rules) loadIfAllowed(r state.Reader, w *bayou.Write) *Request {
 	if least, _ := req.LeastRights(); max(req.By.Rights, state.Crew) < least {
 		return nil
 	}
+	req.resolve(r)
 	return req
 }
 
@@ -87,7 +102,7 @@ func (rs *Rules) Alters(r state.Reader, w *bayou.Write, holdsSession bool) []bay
 	switch req.Op {
 	case Book:
 		rows.add(freeRow, w.ID)
-		rows.add(ownedRow, ownedBy(w.ID, req.By.Name))
+		rows.add(ownedRow, ownedBy(w.ID, cmp.Or(req.For, req.By.Name)))
 		for _, id := range req.Divert {
 			rows.add(namedRow, id)
 		}
@@ -96,6 +111,10 @@ func (rs *Rules) Alters(r state.Reader, w *bayou.Write, holdsSession bool) []bay
 			rows.add(ownedRow, ownedBy(req.Booking, req.By.Name))
 		} else {
 			rows.add(namedRow, req.Booking)
+		}
+	case Seen:
+		for id := range req.givenUp {
+			rows.add(ownedRow, ownedBy(id, req.By.Name))
 		}
 	case Put:
 		rows.add(resourceRow, req.Resource.ID)
@@ -136,6 +155,10 @@ func (rs *Rules) DependsOn(r state.Reader, w *bayou.Write) []bayou.Row {
 		}
 	case Cancel, Release:
 		rows.addNamed(r, req)
+	case Seen:
+		for id := range req.givenUp {
+			rows.addBooking(r, id)
+		}
 	case Put, Move:
 		rows.add(resourceRow, req.Resource.ID)
 		rows.add(placeRow, req.Resource.ID)

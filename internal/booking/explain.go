@@ -30,6 +30,9 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 		plain.Attributes = ""
 		return strings.TrimSuffix("it was covered, but "+why+"; "+Explain(r, id, req, &plain), "; ")
 	}
+	if req != nil && res.Cause != state.CauseNone {
+		req = req.spelt(r)
+	}
 	if req != nil && req.Op == Archive && res.Cause == state.CauseOnHold {
 		name := "a hold"
 		if h := holdInTheWay(r, req.Before); h != nil {
@@ -69,6 +72,11 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 			return "the hold had changed since the primary looked at it"
 		}
 		return "the booking has changed since the version that this write names; look at it again"
+	case state.CauseAmbiguous:
+		if req == nil || req.twins == nil {
+			return "several resources have a name like one that it gives; spell it exactly as the fleet does"
+		}
+		return fmt.Sprintf("the fleet has the resources %+q, and it could mean any of them; spell it exactly as the fleet does", req.twins)
 	case state.CauseFleetFull:
 		return fmt.Sprintf("the fleet already has %d resources", state.FleetMax)
 	case state.CauseAboveLevel:

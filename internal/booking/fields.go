@@ -25,13 +25,14 @@ const (
 	tagRest     = 132             // see appendRest
 	tagRefusal  = 133             // a byte each for the cause and the need of a refusal that stands
 	tagCode     = 134             // the bytes
-	tagAgain    = 135             // see appendAgain
-	tagLines    = 136
-	tagReplaces = 137
-	tagAnswerOf = 138
-	tagView     = 139 // one byte of flags
-	tagOutdated = 140 // the indexes, in rising order
-	tagStreams  = 141 // see Follows
+	tagSpelt    = 135             // see appendSpellings
+	tagAgain    = 136             // see appendAgain
+	tagLines    = 137
+	tagReplaces = 138
+	tagAnswerOf = 139
+	tagView     = 140 // one byte of flags
+	tagOutdated = 141 // the indexes, in rising order
+	tagStreams  = 142 // see Follows
 	tagPending  = 253 // the byte 1
 
 	// These stay among the Attributes.
@@ -59,7 +60,7 @@ const (
 
 var addedTags = [...]uint8{
 	tagNote, tagUntil, tagDivert, tagFor, tagLabels, tagWishes, tagShown, tagSecret, tagAccepted, tagRest, tagRefusal,
-	tagCode, tagAgain, tagLines, tagReplaces, tagAnswerOf, tagView, tagOutdated, tagStreams, tagPending,
+	tagCode, tagSpelt, tagAgain, tagLines, tagReplaces, tagAnswerOf, tagView, tagOutdated, tagStreams, tagPending,
 }
 
 // appendAttributes appends the added fields of r among its other attributes, in the order of their tags.
@@ -131,6 +132,8 @@ func (r *Request) appendHint(b []byte, tag uint8) []byte {
 		return append(b, byte(r.Shown.Cause), r.Shown.Need)
 	case tag == tagCode:
 		return append(b, r.Shown.Code...)
+	case tag == tagSpelt:
+		return r.appendSpellings(b)
 	case tag == tagAgain && r.Ticketed:
 		return r.appendAgain(b)
 	case tag == tagLines && len(r.Lines) > 0:
@@ -239,6 +242,8 @@ func (r *Request) readHint(tag uint8, value string) bool {
 		return r.Op.shows() && r.readShown(&in)
 	case tagRest:
 		return r.readRest(&in)
+	case tagSpelt:
+		return r.readSpellings(&in)
 	case tagAgain:
 		return r.readAgain(&in)
 	case tagSecret:

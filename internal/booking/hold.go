@@ -34,7 +34,7 @@ func (putHoldOp) check(r *Request) *FieldError {
 }
 
 func (putHoldOp) couldGive(r *Request, e *state.Effect) bool {
-	return e.Kind == state.PutHold && slices.Equal(state.AppendHoldTerms(nil, e.Hold), state.AppendHoldTerms(nil, r.Hold))
+	return e.Kind == state.PutHold && sameTerms(*e.Hold, *r.Hold)
 }
 
 func (putHoldOp) target(r *Request) state.Target {

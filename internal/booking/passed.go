@@ -7,17 +7,19 @@ import (
 	"strings"
 
 	"emberline/internal/bayou"
+	"emberline/internal/fold"
 	"emberline/internal/state"
 )
 
 // A camp that is behind can't know where a booking is by now, and so which slot a waiting cancel will free. The primary
-// knows, but has yet to get the cancel. So an urgent write has a hint that says what it passes, of all that may free
-// a slot: the last such write in each stream, and marks for what they act on. No result depends on it, only the order.
+// knows, but has yet to get the cancel. So an express copy has a hint that says what it passes, of all that may free
+// a slot: the last such write in each stream, and marks for what they act on. If one of those could help, the primary
+// declines the copy. It can't wait instead, since it can't tell a camp that is cut off from one that is gone.
 
 // marksMax bounds the hint. One without marks stands for writes that may free anything.
 const marksMax = 128
 
-// A mark stands for a name or an id. Two may have the same one, which only makes a write wait for nothing.
+// A mark stands for a name or an id. Two may have the same one, which only has a copy declined for nothing.
 func markOf(s string) uint16 { return uint16(sumOf(s)) }
 
 // passedHint returns the hint for an urgent write with some id, or nothing if its backlog can free no slot.
@@ -70,21 +72,40 @@ func (r *Request) actsOn() []string {
 	case r.Hold != nil:
 		return []string{r.Hold.ID}
 	}
-	return append(r.named(), r.Resource.ID)
+	return append(r.named(), fold.Key(r.Resource.ID))
 }
 
-// Declines implements bayou.Rules. It declines nothing until a write can have two copies with one answer.
-func (rs *Rules) Declines(state.Reader, *bayou.Write, string) string { return "" }
+// Declines implements bayou.Rules. An express copy of an earlier release has no ordinary one, and is never declined.
+func (rs *Rules) Declines(r state.Reader, w *bayou.Write, result string) string {
+	if !IsUrgent(w) {
+		return ""
+	}
+	req := rs.loadIfAllowed(r, w)
+	if req == nil || req.AnswerOf.Seq <= r.Passed(req.AnswerOf.Stream) || req.Shown.Stands {
+		return ""
+	}
+	var res state.Result
+	if res.Decode(result) != nil || !needCauses[res.Cause] || res.Outcome == state.Booked && state.SameSlots(req.Shown.Slots, res.Slots()) {
+		return "" // it has its first choice or what it was shown, or fails for something else than a slot
+	}
+	hint, _ := req.Field(tagPassed, rs.Level(r))
+	waiting, marks := readPassed(r, hint)
+	if !waiting {
+		return ""
+	} else if inWay := inWayOf(r, req, &res); len(inWay) > 0 && !marksFit(marks, inWay) {
+		return ""
+	}
+	return (&state.Result{Outcome: state.Declined, By: res.By, At: res.At}).Encode()
+}
 
-// readPassed returns the writes of the hint that have yet to commit, and the marks.
-func readPassed(r state.Reader, hint string) (passed []bayou.Name, marks string) {
+// readPassed reports whether some write of the hint has yet to commit, and returns the marks.
+func readPassed(r state.Reader, hint string) (waiting bool, marks string) {
 	in := state.ReadRow(hint)
 	for range in.Count(len(hint)) {
-		if n := (bayou.Name{Stream: bayou.Stream(in.Uint64()), Seq: in.Uint64()}); n.Seq > r.Passed(uint64(n.Stream)) {
-			passed = append(passed, n)
-		}
+		stream, seq := in.Uint64(), in.Uint64()
+		waiting = waiting || seq > r.Passed(stream)
 	}
-	return passed, in.Rest()
+	return waiting, in.Rest()
 }
 
 // inWayOf returns what stands between a request and a slot that it names or was shown, or nothing if any slot might have done.

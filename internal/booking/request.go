@@ -76,6 +76,7 @@ type Request struct {
 
 	// Rules.Decide sets these.
 	moment state.Minute // before which time is over
+	twins  []string     // of which it names one ambiguously; see resolve
 	looked int          // earlier edits of its row
 }
 

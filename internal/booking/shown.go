@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"emberline/internal/fold"
 	"emberline/internal/state"
 )
 
@@ -84,7 +85,7 @@ func (n *Need) Slot(p Pick) (slot state.Slot, ok bool) {
 	return slot, ok && slot.Resource != "" && len(slot.Resource) <= NameMax
 }
 
-// Pick is the inverse of Slot. The slot may have been cut short at its start.
+// Pick is the inverse of Slot. The slot may have been cut short at its start, and have another spelling.
 func (n *Need) Pick(slot state.Slot) (p Pick, ok bool) {
 	if p.Choice = slot.Choice; p.Choice < 0 || p.Choice > len(n.Else) {
 		return p, false
@@ -98,7 +99,7 @@ func (n *Need) Pick(slot state.Slot) (p Pick, ok bool) {
 	}
 	again, ok := n.Slot(p)
 	again, _ = from(again, slot.Start)
-	return p, ok && again == slot
+	return p, ok && again.Window == slot.Window && fold.Same(again.Resource, slot.Resource)
 }
 
 // CouldFill reports whether the request's needs could get these slots in some state. An amend may keep more.
@@ -117,7 +118,7 @@ func (r *Request) CouldFill(slots []state.Slot) bool {
 var needCauses = [256]bool{
 	state.CauseHeld: true, state.CauseOutOfService: true, state.CauseUnknownResource: true, state.CauseOwnNeed: true,
 	state.CauseNoneNearby: true, state.CauseTooCostly: true, state.CauseOnHold: true, state.CauseOwnHold: true,
-	state.CausePast: true, state.CauseAmbiguous: true,
+	state.CausePast: true,
 }
 
 // appendShown appends the picks, and the cover if there is one. That is two bytes for most writes. A rejection has none.

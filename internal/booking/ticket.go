@@ -32,7 +32,7 @@ const (
 )
 
 // shownTags are the attributes that make up what was shown, in order.
-var shownTags = [...]uint8{tagShown, tagRest, tagRefusal, tagCode, tagPending}
+var shownTags = [...]uint8{tagShown, tagRest, tagRefusal, tagCode, tagSpelt, tagPending}
 
 // Covered reports whether the ticket is that of a covered answer.
 func (t Ticket) Covered() bool { return t != "" && t[0] != ticketPlain }

@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+
+	"emberline/internal/fold"
 )
 
 // An owner stands for the name that owns a booking, together with the crew and the incident that
@@ -20,6 +22,14 @@ type Labels struct{ Owner, Crew, Incident string }
 type labelRow struct {
 	Labels
 	maker, noted string
+}
+
+// matcher returns a test for the labels that a filter selects. An empty label matches any, and a crew or an incident any spelling.
+func (want Labels) matcher() func(Labels) bool {
+	crew, incident := fold.Key(want.Crew), fold.Key(want.Incident)
+	return func(l Labels) bool {
+		return (want.Owner == "" || want.Owner == l.Owner) && (crew == "" || fold.HasKey(l.Crew, crew)) && (incident == "" || fold.HasKey(l.Incident, incident))
+	}
 }
 
 // anybody includes every name. It is whose booking a dispatcher cancels ahead.
@@ -120,11 +130,10 @@ func (t *ownerTable) matching(want Labels) ownerSet {
 	if want == (Labels{}) {
 		return nil
 	}
-	matches := func(want, is string) bool { return want == "" || want == is }
+	matches := want.matcher()
 	set := make(ownerSet, len(t.names)+1)
 	for o := range set {
-		l := t.labels(owner(o))
-		set[o] = matches(want.Owner, l.Owner) && matches(want.Crew, l.Crew) && matches(want.Incident, l.Incident)
+		set[o] = matches(t.labels(owner(o)))
 	}
 	return set
 }

@@ -11,7 +11,7 @@ import (
 // A Query asks for the resources of a kind that are in service, within reach and free.
 type Query struct {
 	Kind    string   // in any spelling, like Tags
-	Tags    []string // only for Search.LacksTag
+	Tags    []string // for Free and Search.LacksTag
 	Near    *Point
 	Around  string // if Near is nil, the resource to measure from
 	WithinM uint32
