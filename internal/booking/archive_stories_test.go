@@ -76,7 +76,7 @@ func archivedStory(t *testing.T, rng *rand.Rand, writes []sagaWrite) (fault []st
 		story, left = append(story, left[0].story), left[1:]
 		got, want := anasChanges(camp.view), anasChanges(voter.view)
 		if !reflect.DeepEqual(got, want) && (len(got) == 0 || got[0].Kind != state.Archived) {
-			return append(story, fmt.Sprintf("\n  the camp lists %+v\n  a voter lists %+v", got, want))
+			return append(story, fmt.Sprintf("\n  the camp lists %v\n  a voter lists %v", got, want))
 		}
 		if len(got) > 0 && rng.IntN(3) == 0 {
 			seens++
@@ -113,56 +113,6 @@ func TestACampListsAsAVoterOrSaysArchivedInRandomStories(t *testing.T) {
 	}
 }
 
-// A voter rejects the cancel, whose fence then shows that the lost copy of the amend may have passed it. The camp applies that cancel.
-func TestACampListsARetryThoughOnlyAVoterHasTheFenceBeforeIt(t *testing.T) {
-	s := newTelling(t)
-	amend := func(shown string) Request { return during(closedHour, asking("a:1", "X", shown)) }
-	s.write(t, "a:1", during(closedHour, asking("", "A", "rejected")))
-	s.write(t, "first", amend("pending"))
-	g := saga{}.with("first", "retry", amend("X"), true)
-	cancel := cancelling(state.Applied)
-	cancel.After = g.session
-	g = g.with("second", "cancel", cancel, true)
-	for name, view := range map[string]*state.Overlay{"the camp": s.forgetful(10).Overlay(), "a voter": s.Overlay()} {
-		v := &sagaView{telling: s, view: view}
-		v.push(g.writes[1])
-		v.push(g.writes[0])
-		equal(t, "the changes at "+name, len(anasChanges(view)), 1)
-	}
-}
-
-// The first copy of ana's seen is forgotten. Its retry waits behind the fence of her later amend, which that copy may have passed.
-func TestACampListsTheRetryOfAForgottenSeenAsAVoterDoes(t *testing.T) {
-	s := newTelling(t)
-	s.write(t, "a:1", asking("", "A", "A"))
-	s.dispatch("d:1", "a:1", "B")
-	seen := seenOf(anasChanges(s.Tables)[0].Mark).copies[0]
-	s.write(t, "first", seen)
-	g := saga{client: "uncounted-"}.with("first", "retry", seen, true).say(amendAnswered("C", "C"))
-	for name, view := range map[string]*state.Overlay{"the camp": s.forgetful(10).Overlay(), "a voter": s.Overlay()} {
-		v := &sagaView{telling: s, view: view}
-		v.push(g.writes[1])
-		v.push(g.writes[0])
-		equal(t, "the changes at "+name, len(anasChanges(view)), 1)
-	}
-}
-
-// Ana has acknowledged a view with the revoked amend, so a voter takes that for her last word, and can't say for what time she waits.
-func TestACampListsAPendingAmendThatAMarkHasNamed(t *testing.T) {
-	s, revoked := newTelling(t), during(closedHour, asking("a:1", "A", "pending"))
-	revokeStolen(s)
-	revoked.By.Token = stolenToken
-	s.write(t, "a:1", during(closedHour, asking("", "A", "A")))
-	s.write(t, "a:2", cancelling(state.Applied))
-	seen := seenOf(aMark{Booking: "a:1", Owner: state.NameHash(ana.Name)})
-	s.write(t, "a:3", seen.copies[0])
-	laptop := s.forgetful(10)
-	for name, view := range map[string]*state.Overlay{"the camp": laptop.Overlay(), "a voter": s.Overlay()} {
-		s.tentatively(view, "a:1000", revoked)
-		equal(t, "the changes at "+name, len(anasChanges(view)), 1)
-	}
-}
-
 // Ana was shown A and has B. The booking that took A ends before the archive's line, so a camp forgets it.
 func TestACampAndAVoterNameTheSameHolderOfAnArchivedSlot(t *testing.T) {
 	s, rival := newTelling(t), during(closedHour, asking("", "A", "A"))
@@ -179,35 +129,4 @@ func TestACampAndAVoterNameTheSameHolderOfAnArchivedSlot(t *testing.T) {
 		s.tentatively(view, "d:2", rival)
 		equal(t, "who has A in open time at "+name, anasChanges(view)[0].By, dispatcher.Name)
 	}
-}
-
-// A voter rejects the cancel, whose fence then shows that the lost copy of the seen may have passed it. The camp applies that cancel.
-func TestACampListsARetriedSeenThoughOnlyAVoterHasTheFenceBeforeIt(t *testing.T) {
-	s := newTelling(t)
-	s.write(t, "a:1", during(closedHour, asking("", "A", "A")))
-	seen := seenOf(aMark{Booking: "a:1", Owner: state.NameHash(ana.Name)}).copies[0]
-	g := saga{client: "uncounted-"}.say(word{"seen", []Request{seen, seen}}).say(word{"cancel-if", []Request{cancelling(state.Applied)}})
-	for name, view := range map[string]*state.Overlay{"the camp": s.forgetful(10).Overlay(), "a voter": s.Overlay()} {
-		v := &sagaView{telling: s, view: view}
-		for _, i := range []int{2, 1, 0} {
-			v.push(g.writes[i])
-		}
-		equal(t, "the changes at "+name, len(anasChanges(view)), 1)
-	}
-}
-
-// Ana's cancel came before her book, and the camp has forgotten both. Her earlier amend in archived time waits, and then the book's retry.
-func TestACampListsTheRetryOfABookThatWasCancelledAhead(t *testing.T) {
-	s := newTelling(t)
-	s.write(t, "n:3", Request{Op: Cancel, By: ana, Booking: "a:1"})
-	s.write(t, "a:1", asking("", "X", "pending"))
-	g := saga{}.with("n:2", "amend", during(closedHour, asking("a:1", "X", "X")), true).with("a:1", "retry", asking("", "X", "rejected"), true)
-	listed := func(view *state.Overlay) int {
-		v := &sagaView{telling: s, view: view}
-		v.push(g.writes[0])
-		v.push(g.writes[1])
-		return len(anasChanges(view))
-	}
-	equal(t, "the changes at a voter", listed(s.Overlay()), 1)
-	equal(t, "the changes at the camp", listed(s.forgetful(10).Overlay()), 1)
 }

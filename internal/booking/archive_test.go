@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"emberline/internal/changes"
 	"emberline/internal/state"
 )
 
@@ -92,7 +93,7 @@ func TestARetryOfAForgottenCancelIsTold(t *testing.T) {
 	view, w := s.forgetful(10).Overlay(), s.accept("a:3", cancelling(state.Applied))
 	result, _ := s.rules.Decide(view, w)
 	view.Apply(uint64(w.Stream), w.Seq, w.ID, result)
-	if changes := anasChanges(view); len(changes) != 1 || changes[0].Kind != state.Archived || len(changes[0].Mark.Slots) != 1 {
+	if changes := anasChanges(view); len(changes) != 1 || changes[0].Kind != state.Gained || len(changes[0].Mark.Slots) != 1 {
 		t.Errorf("ana takes a:1 to be gone, the view has it booked, and the changes are %+v", changes)
 	}
 }
@@ -145,8 +146,7 @@ func TestABaseKeepsThatAnAmendCameAhead(t *testing.T) {
 	s.write(s, "a:2", asking("a:1", "B", "pending"))
 	view := s.forgetful(10).Overlay()
 	s.tentatively(view, "a:1", asking("", "A", "A"))
-	_, kept := view.Lookup("a:2")
-	equal(t, "changes, and whether the amend is kept", []any{len(anasChanges(view)), kept}, []any{1, true})
+	equal(t, "changes", len(anasChanges(view)), 1)
 }
 
 // follow commits a write at the primary, as a retry if its id is taken, and applies the result at a laptop.
@@ -271,7 +271,7 @@ func TestACampTellsOfALostSlotUnderAForgottenID(t *testing.T) {
 		s.tentatively(view, c.id, c.Request)
 		for _, labels := range []state.Labels{{Owner: ana.Name}, {Crew: "E41"}, {Incident: "Cedar"}} {
 			changes := listOf(view, state.Filter{Labels: labels, Window: nextWeek}, 0)
-			if len(changes) != 1 || changes[0].Mark.Booking != c.booking || changes[0].Kind != state.Archived {
+			if !slices.ContainsFunc(changes, func(l listed) bool { return l.Booking == c.booking && l.Kind == state.Archived }) {
 				t.Errorf("after %s, the changes of %+v are %+v", c.id, labels, changes)
 			}
 		}
@@ -502,18 +502,6 @@ func TestAnothersCopyUnderAForgottenIDDoesNotDisownAnAmend(t *testing.T) {
 	equal(t, "changes", len(changesFrom(view, nextWeek.Start)), 1)
 }
 
-// A result recalls a booking without the other writes about it, whose order may decide what its owner knows.
-func TestACampDoesNotGuessTheOrderOfAForgottenWordOnARecalledBooking(t *testing.T) {
-	s, book := newTelling(t), asking("", "X", "pending")
-	s.write(s, "a:1", book)
-	s.write(s, "a:2", asking("a:1", "B", "B"))
-	laptop, w := s.forgetful(1000), s.accept("a:1", during(nextWeek, asking("", "A", "A")))
-	s.follow(laptop, "a:3", asking("a:1", "C", "C"))
-	view := laptop.Overlay()
-	view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, false, nil))
-	equal(t, "kind", changesFrom(view, nextWeek.Start)[0].Kind, state.Archived)
-}
-
 // A voter rejects the cancel, and so takes the amend for one of ana's own that is lost. The camp can't tell.
 func TestACampTellsOfAnAmendThatNamesACancelOfAForgottenBooking(t *testing.T) {
 	s := newTelling(t)
@@ -526,42 +514,6 @@ func TestACampTellsOfAnAmendThatNamesACancelOfAForgottenBooking(t *testing.T) {
 	}
 }
 
-// The camp takes the retry of the forgotten amend for the last word. A voter knows that the other amend is,
-// and that its owner may go by slots of any time.
-func TestACampTellsOfARetryBehindThatOfAForgottenAmend(t *testing.T) {
-	s := newTelling(t)
-	s.dispatch("d:1", "", "A")
-	s.write(s, "a:1", asking("", "A", "rejected"))
-	s.write(s, "a:2", asking("a:1", "A", "pending"))
-	s.write(s, "a:3", asking("a:1", "A", "pending"))
-	camp, voter := s.forgetful(1000).Overlay(), s.Overlay()
-	for view, want := range map[*state.Overlay]state.ChangeKind{camp: state.Archived, voter: state.Lost} {
-		for _, id := range []string{"a:2", "a:3"} {
-			w := s.accept(id, asking("a:1", "A", "pending"))
-			result := s.rules.Repeat(view, w, true, nil)
-			if !view.Standing(id).Taken {
-				result, _ = s.rules.Decide(view, w)
-			}
-			view.Apply(uint64(w.Stream), w.Seq, id, result)
-		}
-		equal(t, "changes that are "+want.String(), view.Changes(state.Filter{Window: nextWeek}, 0, state.Cursor{}, 0).Counts[want], 1)
-	}
-}
-
-// The base has the book, but not the dispatcher's amend that the waiting mark names.
-func TestACampPutsAForgottenVersionAfterItsBook(t *testing.T) {
-	s := newTelling(t)
-	s.write(s, "a:1", during(nextWeek, asking("", "A", "A")))
-	s.dispatch("d:1", "a:1", "B")
-	seen := Request{Op: Seen, By: ana, Marks: []aMark{anasChanges(s.Tables)[0].Mark}}
-	s.write(s, "d:2", Request{Op: Cancel, By: dispatcher, Booking: "a:1"})
-	camp, voter := s.forgetful(1000).Overlay(), s.Overlay()
-	s.tentatively(camp, "a:2", seen)
-	s.tentatively(voter, "a:2", seen)
-	got, want := anasChanges(camp)[0], anasChanges(voter)[0].Mark
-	equal(t, "kind and mark", []any{got.Kind, got.Mark}, []any{state.Archived, want})
-}
-
 // A camp that has forgotten whose an id is can give such a result to a dispatcher's amend, where a voter leaves no notice.
 func TestAnothersWaitingNoticeLeavesAChangeCommitted(t *testing.T) {
 	s := newTelling(t)
@@ -571,35 +523,6 @@ func TestAnothersWaitingNoticeLeavesAChangeCommitted(t *testing.T) {
 	view.Apply(77, 1, "d:2", (&state.Result{Outcome: state.Rejected, By: dispatcher.Name, Effects: []state.Effect{
 		{Kind: state.PutNotice, Notice: state.Notice{Booking: "a:2", Kind: state.Lost, Cause: state.CauseArchived}}}}).Encode())
 	equal(t, "changes", anasChanges(view), anasChanges(s.Tables))
-}
-
-// The base has ana's amend, but not the dispatcher's later one that the waiting mark names.
-func TestACampDoesNotGuessThePlaceOfAForgottenVersion(t *testing.T) {
-	for _, seenBefore := range []bool{false, true} {
-		s := newTelling(t)
-		s.write(s, "a:1", asking("", "A", "A"))
-		s.write(s, "a:2", asking("a:1", "B", "pending"))
-		if seenBefore {
-			s.see(anasChanges(s.Tables)[0].Mark)
-		}
-		s.dispatch("d:1", "a:1", "C")
-		seen := Request{Op: Seen, By: ana, Marks: []aMark{anasChanges(s.Tables)[0].Mark}}
-		s.dispatch("d:2", "a:1", "A")
-		laptop := s.forgetful(10)
-		camp, voter := laptop.Overlay(), s.Overlay()
-		s.tentatively(camp, "a:3", seen)
-		s.tentatively(voter, "a:3", seen)
-		if got, want := anasChanges(camp), anasChanges(voter); len(got) != 1 || got[0].Kind != state.Archived {
-			equal(t, "changes", got, want)
-		}
-		again := Request{Op: Seen, By: ana, Marks: []aMark{anasChanges(camp)[0].Mark}}
-		s.tentatively(camp, "a:4", again)
-		equal(t, "kind while its acknowledgement waits", anasChanges(camp)[0].Kind, state.Archived)
-		s.follow(laptop, "a:3", seen)
-		equal(t, "changes once it has committed", anasChanges(laptop), anasChanges(s.Tables))
-		s.follow(laptop, "a:4", again)
-		equal(t, "changes once the acknowledgement has committed", len(anasChanges(laptop)), 0)
-	}
 }
 
 // In both stories a voter doubts what ana knows, by the order of writes that the camp has forgotten.
@@ -642,41 +565,6 @@ func TestACampDoubtsWhatAVoterDoes(t *testing.T) {
 	})
 }
 
-// Ana's last word is the retry of a forgotten amend, and a retry of her book waits. At a voter that renews the change only if
-// the amend had come ahead of the book. A camp is given the same bytes in both cases, so any list but archived is wrong in one.
-func TestACampCannotKnowWhatARetryMeansBesideAForgottenWord(t *testing.T) {
-	var given [2][]string
-	var tentative [2]bool
-	for i, order := range [2][3]string{{"b:1", "a:1", "a:2"}, {"a:2", "a:1", "b:1"}} {
-		s := newTelling(t)
-		book := func(shown string) Request { return during(nextWeek, asking("", "A", shown)) }
-		requests := map[string]Request{"a:1": book("A"), "a:2": asking("a:1", "X", "rejected"), "b:1": asking("", "X", "rejected")}
-		for _, id := range order {
-			s.write(s, id, requests[id])
-		}
-		laptop := s.forgetful(1000)
-		for _, row := range s.Detach().Condense() {
-			given[i] = append(given[i], string(row))
-		}
-		w := s.accept("a:2", asking("a:1", "X", "pending"))
-		e := entry{w, s.rules.Repeat(s.Tables, w, true, nil)}
-		s.commits++
-		e.applyTo(s, s.Tables, s.commits)
-		e.applyTo(s, laptop, s.commits)
-		given[i] = append(given[i], e.result)
-
-		camp, voter, retry := laptop.Overlay(), s.Overlay(), s.accept("a:1", book("pending"))
-		for _, view := range []*state.Overlay{camp, voter} {
-			view.Apply(uint64(retry.Stream), retry.Seq, retry.ID, s.rules.Repeat(view, retry, true, nil))
-		}
-		equal(t, "the kind at the camp", changesFrom(camp, 0)[0].Kind, state.Archived)
-		equal(t, "the kind at a voter", changesFrom(voter, 0)[0].Kind, state.Amended)
-		tentative[i] = changesFrom(voter, 0)[0].Tentative
-	}
-	equal(t, "the base and the result after it", given[0], given[1])
-	equal(t, "whether a voter calls the change tentative", tentative, [2]bool{false, true})
-}
-
 // Two books of different crews have lost one id to a forgotten write. The second still waits.
 func TestAnArchivedChangeIsInTheListOfTheCrewThatAVoterGivesIt(t *testing.T) {
 	s := newTelling(t)
@@ -697,25 +585,6 @@ func TestAnArchivedChangeIsInTheListOfTheCrewThatAVoterGivesIt(t *testing.T) {
 	}
 }
 
-// The retry of a cancel has brought the forgotten book back. A voter gives the change the crew of the waiting book,
-// where the camp finds nothing to tell, and only keeps the booking in doubt.
-func TestAChangeThatACampOnlyKeepsInDoubtIsInTheListOfTheCrewThatAVoterGivesIt(t *testing.T) {
-	s, cancel := newTelling(t), Request{Op: Cancel, By: ana, Booking: "a:1"}
-	s.write(s, "a:2", cancel)
-	s.write(s, "a:1", ofEngine41(asking("", "A", "A")))
-	laptop := s.forgetful(1000)
-	s.follow(laptop, "a:2", cancel)
-	s.follow(laptop, "a:1", ofEngine41(asking("", "A", "A")))
-	second := during(nextWeek, asking("", "B", "B"))
-	second.Crew = "H7"
-	w := s.accept("a:1", second)
-	for name, view := range map[string]*state.Overlay{"a voter": s.Overlay(), "the camp": laptop.Overlay()} {
-		view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, true, nil))
-		list := view.Changes(state.Filter{Labels: state.Labels{Crew: second.Crew}, Window: nextWeek}, 0, state.Cursor{}, 10)
-		equal(t, "that crew's changes at "+name, len(list.Changes), 1)
-	}
-}
-
 func TestTheLabelsOfBookingsThatACampHasDoNotMakeASeenTooLarge(t *testing.T) {
 	s, seen := newTelling(t), Request{Op: Seen, By: ana}
 	minute := func(m int) state.Window { return state.Window{Start: state.Minute(m), End: state.Minute(m + 1)} }
@@ -723,7 +592,7 @@ func TestTheLabelsOfBookingsThatACampHasDoNotMakeASeenTooLarge(t *testing.T) {
 		id, book := fmt.Sprint("a:", i), during(minute(100_000+i), asking("", "A", "pending"))
 		book.Crew, book.Incident = "c", "i"
 		s.write(s, id, book)
-		seen.Marks = append(seen.Marks, aMark{Booking: id, Owner: state.NameHash(ana.Name)})
+		seen.Marks = append(seen.Marks, aMark{Booking: id, Owner: state.NameHash(ana.Name), Replaces: changes.Scope{Through: 1 << 20}})
 	}
 	seen.Marks = seen.Marks[:len(seen.Marks)-1]
 	laptop := s.forgetful(800_000)

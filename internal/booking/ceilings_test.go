@@ -7,31 +7,19 @@ import (
 	"strings"
 	"testing"
 
-	"emberline/internal/bayou"
 	"emberline/internal/state"
 )
 
-// The rules fill an archived booking's slots into its mark, and the notices of a late seen keep them.
+// A result has all the open answers of each booking that its write names.
 func TestASeenWhoseResultIsTooLargeIsRejected(t *testing.T) {
-	s, unit := newTelling(t), strings.Repeat("T", 40)
-	s.write(s, "put:long", putAt(unit, 44, -121))
-	early, late := Request{Op: Seen, By: ana}, Request{Op: Seen, By: ana, Copy: Copy{After: []bayou.Name{{Stream: 2, Seq: 1}}}}
+	s, all := newTelling(t), Request{Op: Seen, By: ana}
+	large := slices.Repeat([]state.Slot{{Resource: strings.Repeat("x", 40), Window: theHour}}, NeedsMax)
 	for i := range 20 {
-		id, book := fmt.Sprint("old:", i), Request{Op: Book, By: ana}
-		for n := range NeedsMax {
-			start := state.Minute(i*NeedsMax + n)
-			book.Needs = append(book.Needs, Need{Resource: unit, Window: state.Window{Start: start, End: start + 1}})
-		}
-		s.write(s, id, book)
-		mark := aMark{Booking: id, Owner: state.NameHash(ana.Name)}
-		early.Marks = append(early.Marks, mark)
-		mark.Slots = []state.Slot{{Resource: "A", Window: theHour}}
-		late.Marks = append(late.Marks, mark)
+		mark := aMark{Booking: fmt.Sprint("made-up:", i), Owner: state.NameHash(ana.Name)}
+		all.Marks, mark.Slots = append(all.Marks, mark), large
+		s.see(mark)
 	}
-	s.write(s, "archive", Request{Op: Archive, By: state.Author{Name: "root", Rights: state.Admin}, Before: 10_000})
-	s.write(s, "late", late)
-
-	w := &bayou.Write{Name: late.After[0], ID: "early", Body: early.Encode()}
+	w := s.accept("all", all)
 	tentative, _ := s.rules.Decide(s.Overlay(), w)
 	e, _ := s.commit(s, w)
 	equal(t, "cause", decoded(t, e.result).Cause, state.CauseTooLarge)

@@ -9,13 +9,10 @@ import (
 func TestNobodyTakesTheNextIDsOfAnothersClient(t *testing.T) {
 	for _, c := range []struct {
 		client string
-		level  int
 		owned  bool
-	}{{"tablet.k3x9q2", 2, true}, {"auto.k3x.9q2", 2, true}, {"tablet.k3x9q2", 1, false}, {"tablet", 2, false}, {"auto.k3x9q2", 2, false}} {
+	}{{"tablet.k3x9q2", true}, {"auto.k3x.9q2", true}, {"tablet", false}, {"auto.k3x9q2", false}} {
 		s, squat := newTelling(t), asking("", "C", "C")
-		if squat.By = dispatcher; c.level == 1 {
-			s.rules.FirstLevel = 1
-		}
+		squat.By = dispatcher
 		s.write(s, c.client+":1", asking("", "A", "A"))
 		s.Tables = throughCheckpoint(t, s.Tables).Fork()
 

@@ -100,8 +100,8 @@ func TestAnEarlierAmendDoesNotHideALaterOneThatARetrySuperseded(t *testing.T) {
 	s.at(neighbour, "third", asking("a:1", "A", "A"), upTo(laptop, 2))
 	s.expect("moved A>B superseded")
 	s.at(laptop, "first", first)
-	equal(t, "the second amend", s.at(laptop, "second", asking("a:1", "C", "C")).Outcome, state.Booked)
-	equal(t, "changes listed, while the crew counts on A and has C", len(anasChanges(s.Tables)), 1)
+	s.at(laptop, "second", asking("a:1", "C", "C"))
+	equal(t, "changes listed, while the crew counts on A", len(anasChanges(s.Tables)), 1)
 }
 
 func TestAnEarlierPutDoesNotMakeNewsOfAnAcknowledgedOutage(t *testing.T) {

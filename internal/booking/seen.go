@@ -94,7 +94,8 @@ func acknowledge(r state.Reader, w *bayou.Write, req *Request, res *state.Result
 		}
 		if !slices.Contains(req.Outdated, i) {
 			word := changes.Word{Answer: state.Answer{Position: positionOf(w.Name), Slots: m.Slots}}
-			if counts {
+			// A voter may have answers about a forgotten booking that the mark does not replace.
+			if word.Doubtful = row.ID == "" && r.Forgot(m.Booking) != state.No; counts {
 				word.Replaces, word.ReplacesBook = m.Replaces, m.IsOld()
 			}
 			changes.Record(&n, word, word.Position, r)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/changes"
 	"emberline/internal/state"
 )
 
@@ -282,13 +283,14 @@ func TestARetryAndASeenBothOutlastAnAmendThatCommitsLate(t *testing.T) {
 	v.check(g.say(readAfter("a:1")).say(amendAnswered("C", "C")).say(amendAnswered("X", "X", "rejected")))
 }
 
-// readAfter returns ana's seen of what a view lists that has these of a saga's writes, in this order.
+// readAfter returns ana's seen of how a:1 stands in a view that has these of a saga's writes, in this order.
 func (v *sagaView) readAfter(g saga, order ...int) word {
 	for _, i := range order {
 		v.push(g.writes[i])
 		defer v.pop()
 	}
-	m := anasChanges(v.view)[0].Mark
+	b, _ := v.view.Booking("a:1")
+	m := changes.MarkOf(&state.Change{Booking: "a:1", Labels: state.Labels{Owner: ana.Name}, Now: b.Slots, Answers: v.view.Notice("a:1", ana.Name).Answers, Head: v.view.Head()}, 0)
 	m.Slots = slices.Clone(m.Slots)
 	return seenOf(m)
 }

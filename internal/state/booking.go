@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 )
@@ -31,9 +32,11 @@ type Row struct {
 	Status  Status
 	Version string // the id of the last write that changed it, which at first is ID
 	Slots   []Slot
+	// Made is the commit of its book, but only if that came before the last archive, so that a replica may have forgotten it.
+	Made uint32
 }
 
-// PutBooking states a row. It uses Booking, Owner, Crew, Incident, Maker, Noted, Status, Version and Slots,
+// PutBooking states a row. It uses Booking, Owner, Crew, Incident, Maker, Noted, Status, Version, Slots and Made,
 // which SetRow fills in, and also Changed, Known and Note.
 const PutBooking EffectKind = 22
 
@@ -46,25 +49,25 @@ func (e *Effect) SetRow(row *Row, id, author string) {
 		return s
 	}
 	e.Booking, e.Version, e.Noted = unless(id, row.ID), unless(id, row.Version), unless(row.ID, row.Noted)
-	e.Owner, e.Maker = unless(author, row.Owner), unless(row.Owner, row.By)
+	e.Owner, e.Maker, e.Made = unless(author, row.Owner), unless(row.Owner, row.By), row.Made
 	e.Crew, e.Incident, e.Status, e.Slots = row.Crew, row.Incident, row.Status, append(e.Slots[:0], row.Slots...)
 }
 
 // Row is the inverse of SetRow. The slots are not a copy.
 func (e *Effect) Row(id, author string) Row {
 	booking, owner := cmp.Or(e.Booking, id), cmp.Or(e.Owner, author)
-	return Row{booking, Labels{owner, e.Crew, e.Incident}, cmp.Or(e.Maker, owner), cmp.Or(e.Noted, booking), e.Status, cmp.Or(e.Version, id), e.Slots}
+	return Row{booking, Labels{owner, e.Crew, e.Incident}, cmp.Or(e.Maker, owner), cmp.Or(e.Noted, booking), e.Status, cmp.Or(e.Version, id), e.Slots, e.Made}
 }
 
 const (
 	rowChanged = 1 << (3 + iota) // the status is below these
 	rowKnown
-	rowRare // the texts that are mostly empty follow
+	rowRare // the fields that are mostly empty follow
 )
 
 func (e *Effect) rowFlags() byte {
 	return byte(e.Status) | flagIf(e.Changed, rowChanged) | flagIf(e.Known, rowKnown) |
-		flagIf(e.Owner != "" || e.Maker != "" || e.Noted != "" || e.Version != "", rowRare)
+		flagIf(e.Owner != "" || e.Maker != "" || e.Noted != "" || e.Version != "" || e.Made != 0, rowRare)
 }
 
 func flagIf(set bool, flag byte) byte {
@@ -78,6 +81,7 @@ func (e *Effect) appendRow(b []byte) []byte {
 	b = appendSlots(AppendText(append(b, e.rowFlags()), e.Booking), e.Slots)
 	if b = AppendText(AppendText(AppendText(b, e.Crew), e.Incident), e.Note); e.rowFlags()&rowRare != 0 {
 		b = AppendText(AppendText(AppendText(AppendText(b, e.Owner), e.Maker), e.Noted), e.Version)
+		b = binary.AppendUvarint(b, uint64(e.Made))
 	}
 	return b
 }
@@ -87,7 +91,7 @@ func (in *RowReader) row(e *Effect) {
 	e.Status, e.Changed, e.Known = Status(flags%rowChanged), flags&rowChanged != 0, flags&rowKnown != 0
 	e.Booking, e.Slots, e.Crew, e.Incident, e.Note = in.Text(), in.anySlots(e.Slots), in.Text(), in.Text(), in.Text()
 	if flags&rowRare != 0 {
-		e.Owner, e.Maker, e.Noted, e.Version = in.Text(), in.Text(), in.Text(), in.Text()
+		e.Owner, e.Maker, e.Noted, e.Version, e.Made = in.Text(), in.Text(), in.Text(), in.Text(), in.Uint32()
 	}
 	in.Require(flags == e.rowFlags() && StatusActive <= e.Status && e.Status <= StatusRefused && (e.Changed || !e.Known))
 	in.Require(e.Status == StatusDiverted || (e.Status == StatusActive) == (len(e.Slots) > 0))
@@ -115,12 +119,13 @@ func (v *view) checkFree(c *change, e *Effect) error {
 // forgotten it, and only if a notice rests on it.
 func (v *view) putBooking(c *change, e *Effect) {
 	r := v.rows.record(c.booking)
-	if !r.hasRow() && !r.is(known) {
-		r.order, r.bits = uint32(v.Base()), known // the log has another id at that commit
+	lacked := !r.hasRow() && e.Made != 0
+	if lacked {
+		r.order, r.bits = e.Made, r.bits&contested|known
 	}
 	if e.Changed {
 		v.setRow(c, e, r)
-	} else if !r.hasRow() && v.Base() != 0 && len(c.Effects) > 1 && v.checkFree(c, e) == nil {
+	} else if lacked && len(c.Effects) > 1 && v.checkFree(c, e) == nil {
 		sum := v.sum // it has always counted the slots
 		v.setRow(c, e, r)
 		v.sum = sum
@@ -158,7 +163,10 @@ func (v *view) Row(id string) (Row, bool) {
 
 func (v *view) rowOf(id string, k key, r record) Row {
 	l := v.names.owners.unpack(r.owner)
-	row := Row{id, l.Labels, cmp.Or(l.maker, l.Owner), cmp.Or(l.noted, id), r.status, id, v.export(v.slotsOf(k, r))}
+	row := Row{id, l.Labels, cmp.Or(l.maker, l.Owner), cmp.Or(l.noted, id), r.status, id, v.export(v.slotsOf(k, r)), 0}
+	if !r.is(tentative) && uint64(r.order) <= v.season.Commit {
+		row.Made = r.order
+	}
 	if r.version != 0 {
 		row.Version = v.names.ids.id(key(r.version - 1))
 	}
