@@ -20,7 +20,7 @@ var layers = [][]string{
 	{"internal/auth", "internal/antientropy", "internal/topology"},
 	{"internal/commit", "internal/peer", "internal/origin"},
 	{"internal/store", "internal/parcel"},
-	{"internal/wire", "internal/trust"},
+	{"internal/wire", "internal/trust", "internal/session"},
 	{"internal/booking"},
 	{"internal/bayou"},
 	{"internal/state", "internal/disk", "client"},
@@ -35,7 +35,7 @@ var bans = []struct {
 	why               string
 }{
 	{
-		[]string{"internal/state", "internal/bayou", "internal/booking", "internal/topology", "internal/commit", "internal/origin", "internal/auth", "internal/antientropy", "internal/replica"}, effects,
+		[]string{"internal/state", "internal/bayou", "internal/booking", "internal/topology", "internal/commit", "internal/origin", "internal/auth", "internal/antientropy", "internal/session", "internal/replica"}, effects,
 		"the simulation runs this code, so its I/O and randomness must be passed in",
 	},
 	{

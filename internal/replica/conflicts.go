@@ -6,10 +6,10 @@ import (
 )
 
 // The state lists only the first conflicts of an ID, but any write that loses its ID must
-// be told so. Receipts therefore follow the conflicts as they commit.
+// be told so. Calls therefore follow the conflicts as they commit.
 
 // conflictFeed is one block's conflicts, in a list that runs from older blocks to newer. The
-// replica holds only the newest, so the others last as long as the oldest ticket does.
+// replica holds only the newest, so the others last as long as the oldest call does.
 type conflictFeed struct {
 	commits map[bayou.Name]bayou.CSN
 	next    *conflictFeed
@@ -41,12 +41,12 @@ func (f *conflictFeed) find(n bayou.Name) bayou.CSN {
 	return 0
 }
 
-// lost returns a function that reports whether the ticket's ith write has committed as a conflict. It
+// lost returns a function that reports whether the acceptance's ith write has committed as a conflict. It
 // may be called at every commit, so it looks at no block twice.
-func (t *acceptance) lost(i int) func() bool {
-	f := t.conflicts
+func (a *acceptance) lost(i int) func() bool {
+	f := a.conflicts
 	return func() bool {
-		for ; f.commits[t.copies[i]] == 0; f = f.next {
+		for ; f.commits[a.writes[i].copy] == 0 && f.commits[a.express] == 0; f = f.next {
 			if f.next == nil {
 				return false
 			}

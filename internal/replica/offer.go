@@ -1,17 +1,18 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
+	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/session"
 	"emberline/internal/state"
 )
 
-// The answer that a book, an amend or a cancel is given is the one that its copy records. So a write is answered
-// before it is signed, and the answer is fixed from then on, unless the write commits before it is given.
-// A retry is no different: an earlier copy can stand for it only if that records the very same answer.
+// The tentative answer that a book or an edit of a booking is given is the one that its copy records, since the list of changes
+// compares those with what stands. So a write is answered before it is signed, and the answer is fixed from then on, unless the
+// write commits before it is given. A retry is no different: an earlier copy can stand for it only if that records the same answer.
 
 const (
 	// An offer's work is counted as the rules count it, in units of 100 ns. Ordinary writes take a
@@ -22,36 +23,64 @@ const (
 
 // offers answer the writes of one call, one after another.
 type offers struct {
-	sv    *Service
-	open  bool // the view has all that comes before the next write
-	spare int  // work
-	reach booking.Reach
+	sv   *Service
+	call *WriteCall
+	out  *copier
 
-	mayCover bool // nothing suggests an earlier copy that the view lacks
-	lost     bool // the client says that it has had no answer to an earlier copy
-	unheard  bool // the request is a retry, and no answer has arrived for any copy that the replica lacks
-	vouchers []booking.Voucher
-	unshown  []uint32 // as in the session
+	open    bool // the view has all that comes before the next write
+	spare   int  // work
+	setting booking.Setting
+	unheard bool // the call is a retry, and no answer has arrived for any copy that the replica lacks
+
+	accepted uint32
+	follows  []bayou.Name     // the session's waiting writes in other streams
+	first    *session.Session // the call's, as its edits take it further
+
+	decision decision // of the write at hand
 }
 
-func (sv *Service) offersFor(s *Session, subs []submission) offers {
-	return offers{
-		sv: sv, open: sv.canOffer(s, subs[0].StaleOK), spare: offerWorkBase + offerWorkEach*len(subs),
-		reach: sv.steward.reach(), mayCover: sv.mayCover(s, subs[0]), vouchers: s.Vouchers, unshown: s.Unshown,
-		lost: subs[0].Unanswered, unheard: subs[0].Unanswered || subs[0].First != nil && !slices.ContainsFunc(s.Guarded(), sv.lacks),
+// A decision is what one write is to be answered with, and which copy records that.
+type decision struct {
+	request booking.Request // as that copy has it
+	isNew   bool            // the copy has yet to be added
+	answer  Result          // without an ID if it is "pending"
+	result  string          // the row of the answer
+	first   bool            // the write takes its id in the view, with that result
+
+	work int
+	took time.Duration
+}
+
+func (sv *Service) offersFor(c *WriteCall, out *copier) *offers {
+	s := c.Session
+	o := &offers{
+		sv: sv, call: c, out: out, open: sv.canOffer(s, c.StaleOK), spare: offerWorkBase + offerWorkEach*len(c.Writes),
+		setting:  booking.Setting{Reach: sv.steward.reach(), MayCover: sv.mayCover(c), Waits: c.Wait > 0},
+		accepted: uint32(min(max(sv.Wall().Unix(), 1), math.MaxUint32)),
 	}
+	waiting := slices.Concat(s.GivenUp, s.Writes)
+	o.unheard = c.Retry || c.First != nil && len(c.Writes) == 1 && !slices.ContainsFunc(waiting, sv.lacks)
+	o.follows = slices.DeleteFunc(waiting, func(n bayou.Name) bool { return n.Stream == out.next.Stream || sv.db.log.IsCommitted(n) })
+	if c.First != nil {
+		o.first = new(c.First.Clone())
+	}
+	if o.open {
+		s.Saw(sv.db.view.Point().Commit)
+	}
+	return o
 }
 
-// mayCover reports whether the view has all that the client is known to have sent. A token doesn't say which ids those
+// mayCover reports whether nothing suggests an earlier copy that the view lacks. A token doesn't say which ids the session's
 // writes had. Nor does it name them once they have committed, so any commit that it has seen may be an earlier copy.
-func (sv *Service) mayCover(s *Session, sub submission) bool {
+func (sv *Service) mayCover(c *WriteCall) bool {
 	unseen := func(n bayou.Name) bool { return !sv.db.view.Has(n) }
-	return !sub.MayRepeat && (!sub.StaleOK || sv.canOffer(s, false)) && !slices.ContainsFunc(s.GivenUp, unseen)
+	declared := c.Retry || c.First != nil || c.Garbled || c.stale
+	return !declared && (!c.StaleOK || sv.canOffer(c.Session, false)) && !slices.ContainsFunc(c.Session.GivenUp, unseen)
 }
 
-func (sv *Service) canOffer(s *Session, staleOK bool) bool {
+func (sv *Service) canOffer(s *session.Session, staleOK bool) bool {
 	if staleOK && sv.start.ready {
-		s = new(Session)
+		s = new(session.Session)
 	}
 	if !sv.holds(s) {
 		return false
@@ -60,9 +89,9 @@ func (sv *Service) canOffer(s *Session, staleOK bool) bool {
 	return err == nil && sv.db.view.Admits(sv.Wall())
 }
 
-// Replaying reports whether a write had better wait a moment: it would be answered as pending
+// replaying reports whether a write had better wait a moment: it would be answered as pending
 // now, and a replay will soon mend that.
-func (sv *Service) replaying(s *Session) bool {
+func (sv *Service) replaying(s *session.Session) bool {
 	if !sv.holds(s) || sv.canOffer(s, false) {
 		return false
 	}
@@ -73,152 +102,169 @@ func (sv *Service) replaying(s *Session) bool {
 	return sv.soon(s) && sv.db.view.Busy()
 }
 
-// withholds reports whether a write asks to keep its answer, and the session knows of a copy that may record none.
-// A copy that was sent with a voucher records the covered answer.
-func (o *offers) withholds(id, body string) bool {
-	db := o.sv.db
-	return booking.Shows(db.level()) && booking.Keeps(body) && slices.Contains(o.unshown, checksumOf(id)) &&
-		booking.AsCovered(db.log.Tables(), o.vouchers, id, body) == ""
+// decide finds a write's answer. It changes nothing but the decision, which is good until the next.
+func (o *offers) decide(w *accepted, prior *priorCopy) *decision {
+	d, view := &o.decision, o.sv.db.view
+	*d = decision{request: *w.request, isNew: true}
+	var held booking.Request
+	holdsCopy := prior.waiting != nil && held.Decode(prior.waiting.Body) == nil
+	heard := o.place(&d.request, w, prior, &held, holdsCopy)
+
+	if o.open = o.open && o.spare > 0 && (view.Complete() || view.Look() && view.Complete()); o.open {
+		began, reader := o.sv.Now(), view.Next()
+		if _, taken := reader.Lookup(w.id); taken {
+			o.repeat(reader, w, prior, heard)
+		} else if !o.turnedAway(w, prior) {
+			d.result, d.work = o.sv.db.rules.Offer(reader, o.out.next, w.id, &d.request, o.setting)
+			o.spare, d.took = o.spare-d.work, o.sv.Now()-began
+			// The first copy of a declared retry may record other slots, and would decide the id. If the crew has heard those,
+			// a pending copy is more likely to keep them than one that is answered.
+			if d.first = d.result != "" && !(o.unheard && !heard && d.request.RestsOnKeep(reader)); !d.first {
+				d.result = ""
+			}
+		}
+	}
+	if d.isNew && d.result == "" {
+		d.request.Pend(o.sv.db.log.Tables())
+		d.isNew = !(prior.own && holdsCopy && held.Answer().Pending)
+	}
+	if !recordsAnswer(w.request.Op) && (prior.committed || prior.own) {
+		d.isNew = false
+	}
+	if !d.isNew && prior.own && holdsCopy {
+		d.request = held
+	}
+	return d
+}
+
+// place gives a request what this replica adds to it, and the terms of its first copy if those are known.
+// It reports whether they come from the client, which has then heard that copy's answer.
+func (o *offers) place(r *booking.Request, w *accepted, prior *priorCopy, held *booking.Request, holdsCopy bool) (heard bool) {
+	sv, tables := o.sv, o.sv.db.log.Tables()
+	r.Site, r.Accepted = sv.Self.Site, o.accepted
+	r.Follows(o.follows)
+	r.DrawSecret(tables, sv.Rand)
+	if r.Op.IsEdit() {
+		r.Lines = o.call.Session.Place(w.id, o.first, sv.Rand)
+	}
+	if w.ticket != "" {
+		return r.UseTicket(tables, w.id, w.ticket)
+	}
+	for ticket := range o.call.Session.TicketsFor(w.id) {
+		if r.UseTicket(tables, w.id, ticket) {
+			return true
+		}
+	}
+	if holdsCopy {
+		r.UseTicket(tables, w.id, held.Ticket(tables, w.id))
+	}
+	return false
+}
+
+// repeat answers a write whose id is taken in the view with the result of its first copy.
+func (o *offers) repeat(view state.Reader, w *accepted, prior *priorCopy, heard bool) {
+	d := &o.decision
+	first, err := o.sv.record(view, w.id)
+	switch same, _ := o.sv.matches(w.request, first.kept, first.result); {
+	case err != nil || !same || first.Pending: // its answer will have the error or the conflict
+	case first.Commit != 0: // a final result needs no record
+		d.answer, d.isNew = first.Result, false
+	case o.call.Retry && !heard && outgrew(view, &first):
+	case prior.own && booking.HasAnswered(view, w.id, &d.request, first.result):
+		d.answer, d.result, d.isNew = first.Result, first.result, false
+	default:
+		setting := o.setting
+		setting.First = first.result
+		if d.result, d.work = o.sv.db.rules.Offer(view, o.out.next, w.id, &d.request, setting); d.result != "" {
+			d.answer = first.Result
+		}
+		o.spare -= d.work
+	}
+	if d.request.Shown.Cover.Hold == "" {
+		d.answer.CoveredBy = "" // either copy may commit first, and this one was never judged against the hold
+	}
+}
+
+// outgrew reports whether a first copy now has slots that it doesn't record, and so wouldn't keep for a retry that is answered with them.
+func outgrew(view state.Reader, first *Record) bool {
+	if first.Request == nil || state.SameSlots(first.Request.Shown.Slots, first.Slots) {
+		return false
+	}
+	answered := *first.Request
+	answered.Shown = booking.Shown{Known: true, Slots: first.Slots}
+	return answered.RestsOnKeep(view)
 }
 
 // turnedAway reports whether a write whose id is free in the view will lose it all the same. The log may say that its
 // CLIENT is another's. Or a receipt has said so of the author's earlier copy, which is why that has left the id free.
-func (o *offers) turnedAway(id, body string) bool {
-	first := o.sv.db.log.FindTentative(id)
-	if receipt, _ := o.sv.db.log.ReceiptOf(id); receipt != nil && first != nil && booking.AuthorOf(first.Body).Name == booking.AuthorOf(body).Name {
-		return true
-	}
-	return o.sv.isForeign(submission{ID: id, Body: body})
-}
-
-// takesBack reports whether a retry had better be pending than have the answer that its body now records. Its first copy
-// may record another. But if the crew has heard that one, a pending copy is less likely to keep it than one that is answered.
-func (o *offers) takesBack(view state.Reader, offered string) bool {
-	return o.unheard && booking.RestsOnKeep(view, offered)
-}
-
-// outgrew reports whether a first copy now has slots that it doesn't record, and so wouldn't keep for this retry.
-func (o *offers) outgrew(first *Record, retry string) bool {
-	now, _ := booking.AsAnswered(first.kept.Body, first.result)
-	offered, _ := booking.AsAnswered(retry, first.result)
-	return now != first.kept.Body && o.takesBack(o.sv.db.view.Tentative(), offered)
-}
-
-// hasAnswered reports whether the view's first copy of a write records an answer.
-func (o *offers) hasAnswered(id string) bool {
-	if !o.open {
-		return false
-	}
-	first, err := o.sv.record(o.sv.db.view.Tentative(), id)
-	return err == nil && booking.AsPending(first.kept.Body, o.sv.db.level()) != first.kept.Body
-}
-
-// repeat answers a write whose id is taken with the result of its first copy, and returns the
-// body with that answer in it. A body that records it already comes back as it is. A final result needs no record,
-// and nor does a later one of a book or an amend that was pending, since that is a change in any case: Results looks it up.
-// But the first copy decides the id, so such a result could not be kept. A write that asks for that is pending again.
-func (o *offers) repeat(id, body string) (recorded string, answer Result) {
-	db := o.sv.db
-	pending := booking.AsPending(body, db.level())
-	if !booking.WantsShown(body, db.level()) {
-		return body, Result{}
-	} else if pending == body && booking.OpOf(body) != booking.Cancel {
-		return body, Result{Unshown: booking.Keeps(body)}
-	}
-	if o.open {
-		first, err := o.sv.record(db.view.Tentative(), id)
-		switch same, _ := o.sv.matches(body, first.kept, first.result); {
-		case err != nil || !same || first.Pending: // Results has the error or the conflict
-		case first.Commit != 0:
-			return body, first.Result
-		case o.withholds(id, body), booking.Keeps(body) && booking.AsPending(first.kept.Body, db.level()) == first.kept.Body:
-		case o.lost && o.outgrew(&first, body):
-		default:
-			if recorded, first.CoveredBy = booking.AsAnswered(body, first.result); recorded != "" {
-				return recorded, first.Result
-			}
+func (o *offers) turnedAway(w *accepted, prior *priorCopy) bool {
+	if prior.waiting != nil {
+		if receipt, _ := o.sv.db.log.ReceiptOf(w.id); receipt != nil {
+			return true
 		}
 	}
-	return pending, Result{Unshown: true}
+	return (prior.commit != 0 || prior.own) && o.sv.isForeign(w.id, w.request) // priorCopies has asked that of the others
 }
 
-// accept has a write accepted with what it is shown, and returns its answer. That has no ID if there is none.
-func (o *offers) accept(name bayou.Name, id, body string, accept func(body string) *bayou.Write) (*bayou.Write, Result) {
-	db := o.sv.db
-	if o.open = o.open && o.spare > 0 && (db.view.Complete() || db.view.Look() && db.view.Complete()); o.open {
-		body = booking.WithOwnership(db.view.Tentative(), body, db.level())
-	} else {
-		body = booking.WithOwnership(db.log.Tables(), body, db.level())
+// express returns the copy that is to pass the backlog, or says why the write must wait its turn. It returns neither if there is nothing to gain.
+func (o *offers) express(id string, prior *priorCopy, d *decision) (express *booking.Request, queued string) {
+	sv, s := o.sv, o.call.Session
+	if sv.isVoter() || prior.commit != 0 || sv.finalOf(id) != 0 || sv.db.log.SentAhead(id) {
+		return nil, ""
 	}
-	covered := booking.AsCovered(db.log.Tables(), o.vouchers, id, body)
-	if covered != "" && (db.log.Tables().Standing(id).Taken || o.sv.finalOf(id) != 0) {
-		covered = "" // the cover has been kept or broken by now
+	backlog := booking.Backlog{
+		Committed: sv.db.log.Tables(), Behind: !o.open || o.call.StaleOK && !sv.canOffer(s, false), Writes: sv.db.log, Index: &sv.db.waiting,
+		InSession: func(n bayou.Name) bool {
+			return slices.ContainsFunc(s.Writes, func(last bayou.Name) bool { return last.Stream == n.Stream && last.Seq >= n.Seq })
+		},
+		Waiting: func(id string) bool { return sv.db.log.FindTentative(id) != nil && sv.finalOf(id) == 0 },
 	}
-	if covered == "" && len(o.vouchers) > 0 {
-		if passed := booking.WithVouchers(db.head(), o.vouchers, id, booking.AsPending(body, db.level())); passed != "" {
-			return accept(passed), Result{}
+	// A book that can't be answered is judged on the view that is here. An edit may name what that lacks.
+	result := d.result
+	if view := sv.db.view; o.open || d.request.Op == booking.Book && sv.start.ready && view.Look() && view.Complete() {
+		backlog.Tentative = view.Tentative()
+		if first, taken := backlog.Tentative.Lookup(id); taken && first.Commit == 0 {
+			_, result = view.Execution(first.Depth)
 		}
 	}
-	if !o.open {
-		return accept(cmp.Or(covered, booking.AsPending(body, db.level()))), Result{}
+	request, ordinary := d.request, o.out.next
+	if request.By = o.call.Writes[0].Request.By; !d.isNew {
+		ordinary = prior.waiting.Name
 	}
-	if covered != "" { // its crew has had its answer, and this copy must record that one
-		defer db.view.Look()
-		if recorded, answer := o.repeat(id, covered); recorded == covered {
-			return accept(covered), answer
-		}
-		return accept(covered), Result{}
+	passed, queued := sv.db.rules.AsUrgent(&backlog, id, &request, result)
+	if queued != "" {
+		return nil, queued
 	}
-	began, view := o.sv.Now(), db.view.Next()
-	if _, taken := view.Lookup(id); taken {
-		body, answer := o.repeat(id, body)
-		defer db.view.Look()
-		return accept(body), answer
-	}
-	if o.withholds(id, body) || o.turnedAway(id, body) {
-		defer db.view.Look()
-		return accept(booking.AsPending(body, db.level())), Result{Unshown: true}
-	}
-	offer := db.rules.OfferUncovered
-	if o.mayCover {
-		offer = db.rules.Offer
-	}
-	offered, result, work := offer(view, &bayou.Write{Name: name, ID: id, Body: body}, o.reach)
-	took := o.sv.Now() - began
-	if o.spare -= work; o.takesBack(view, offered) {
-		defer db.view.Look()
-		return accept(booking.AsPending(body, db.level())), Result{Unshown: true}
-	}
-	w := accept(offered)
-	if result == "" {
-		return w, Result{}
-	}
-	o.spare -= db.view.Extend(w, result, work, took)
-	rec, _ := o.sv.describeTentative(view, w, result) // the rules' own result is never damaged
-	return w, rec.Result
+	return request.Express(ordinary, passed), ""
 }
 
-// preview returns the tentative result that a write has or would get, if any.
-func (o *offers) preview(sub submission) (result string) {
-	db := o.sv.db
-	if first, taken := db.view.Tentative().Lookup(sub.ID); !taken {
-		w := &bayou.Write{ID: sub.ID, Body: booking.Accepted(booking.WithHints(sub.Body, db.level()), o.sv.Self.Site, nil)}
-		if o.open && !o.withholds(w.ID, w.Body) {
-			if offered, answer, _ := db.rules.Offer(db.view.Tentative(), w, o.reach); !o.takesBack(db.view.Tentative(), offered) {
-				result = answer
-			}
+// record carries a decision out.
+func (o *offers) record(w *accepted, prior *priorCopy, d *decision) {
+	db, r := o.sv.db, &d.request
+	w.answer, w.ticket = d.answer, ""
+	if d.answer.Commit == 0 {
+		w.ticket = r.Ticket(db.log.Tables(), w.id)
+		if o.call.Session.Edited(w.id, r.Lines); o.first != nil {
+			o.first.Edited(w.id, r.Lines)
 		}
-		if result == "" { // it will be shown nothing
-			result, _ = db.rules.Decide(db.view.Tentative(), w)
-		}
-	} else if first.Commit == 0 {
-		_, result = db.view.Execution(first.Depth)
 	}
-	return result
+	if !d.isNew {
+		if prior.own {
+			w.copy = prior.waiting.Name
+		}
+		return
+	}
+	added := o.out.add(w.id, r)
+	if w.copy = added.Name; d.first {
+		o.spare -= db.view.Extend(added, d.result, d.work, d.took)
+		rec, _ := o.sv.describeTentative(db.view.Tentative(), added, d.result, r) // the rules' own result is never damaged
+		w.answer = rec.Result
+	} else if o.open {
+		db.view.Look()
+	}
 }
 
-// NeedsRecord reports whether a result may be the answer to a book, an amend or a cancel only if its copy records it.
-func (r *Result) NeedsRecord() bool { return r.Commit == 0 && !r.Pending && r.Outcome != state.Applied }
-
-// Answered reports whether the ith write was answered as it was accepted.
-func (t *acceptance) Answered(i int) bool { return t.answers[i].ID != "" }
+// recordsAnswer reports whether the list of changes goes by what such a write is answered.
+func recordsAnswer(op booking.Op) bool {
+	return op == booking.Book || op == booking.Amend || op == booking.Cancel || op == booking.Release
+}

@@ -100,7 +100,7 @@ func (rf *receiptFile) passOn(l *Link) {
 
 // Receipted returns up to limit final results that the view has yet to show, of writes whose ID has the prefix. It adds them to the
 // session, moves the cursor past them, and reports whether it has moved. Changes gives them again once the view has them.
-func (sv *Service) Receipted(s *Session, cursor *uint64, prefix string, limit int) (results []Result, moved bool) {
+func (sv *Service) Receipted(s *session.Session, cursor *uint64, prefix string, limit int) (results []Result, moved bool) {
 	if !sv.start.ready {
 		return nil, false
 	}

@@ -21,78 +21,85 @@ func (e *ConflictError) Error() string {
 	return fmt.Sprintf("a different write already has the id %q", e.ID)
 }
 
-// priorCopy is what a replica knows of an ID. With neither same nor differs set, the
-// write is new, or only the commit group can tell; either way it is accepted.
+// A TicketError means that a write came with a ticket that was not given for it.
+type TicketError struct{ Index int } // in the batch
+
+func (*TicketError) Error() string { return "the ticket is not this write's" }
+
+// priorCopy is what a replica knows of an ID. A write is accepted unless that shows it to differ. Only the commit group may be able to tell.
 type priorCopy struct {
-	commit        bayou.CSN
-	tentative     *bayou.Write
-	same, differs bool
-	first         int // where its ID first comes in the batch
+	commit  bayou.CSN
+	waiting *bayou.Write // a copy of the same request, unless the ID has committed
+
+	// A replica can acknowledge a write on the strength of a commit, or of a copy that it has accepted itself. Another replica's is not
+	// enough: a thief can take his back, by having another write committed under its name.
+	committed, own bool
+
+	first int // where its ID first comes in the batch
 }
 
-// priorCopies looks up the IDs of a batch, which may also repeat one of its own.
-func (sv *Service) priorCopies(subs []submission) ([]priorCopy, error) {
-	known := make([]priorCopy, len(subs))
-	inBatch := make(map[string]int, len(subs))
-	for i, sub := range subs {
-		prior, err := sv.priorCopy(sub)
+// priorCopies looks up the IDs of a batch, which may also repeat one of its own. It finds all that would make the replica refuse it.
+func (sv *Service) priorCopies(writes []accepted) ([]priorCopy, error) {
+	known := make([]priorCopy, len(writes))
+	inBatch := make(map[string]int, len(writes))
+	for i := range writes {
+		w := &writes[i]
+		prior, differs, err := sv.priorCopy(w)
 		if err != nil {
 			return nil, err
 		}
-		first, repeated := inBatch[sub.ID]
+		first, repeated := inBatch[w.id]
 		if !repeated {
-			first, inBatch[sub.ID] = i, i
+			first, inBatch[w.id] = i, i
 		}
-		if prior.differs || repeated && sv.db.rules.Hash(subs[first].Body) != sv.db.rules.Hash(sub.Body) {
-			return nil, &ConflictError{Index: i, ID: sub.ID}
+		switch {
+		case differs || repeated && writes[first].request.Hash() != w.request.Hash():
+			return nil, &ConflictError{Index: i, ID: w.id}
+		case prior.commit == 0 && !prior.own && sv.isForeign(w.id, w.request):
+			return nil, &ConflictError{Index: i, ID: w.id, Foreign: true}
+		case w.ticket != "" && !new(*w.request).UseTicket(sv.db.log.Tables(), w.id, w.ticket):
+			return nil, &TicketError{Index: i}
 		}
-		if prior.commit == 0 && !prior.same && sv.isForeign(sub) {
-			return nil, &ConflictError{Index: i, ID: sub.ID, Foreign: true}
-		}
-		prior.same, prior.first = prior.same || repeated, first
+		prior.first = first
 		known[i] = prior
 	}
 	return known, nil
 }
 
-// isForeign reports whether the CLIENT of a submission is another name's. One that says so itself needs no level.
-func (sv *Service) isForeign(sub submission) bool {
-	return sv.db.rules.Squats(&bayou.Write{ID: sub.ID, Body: sub.Body}) || sv.db.rules.IsForeign(sv.db.log.Tables(), sub.ID, sub.Body)
+// isForeign reports whether the CLIENT of an id is another name's.
+func (sv *Service) isForeign(id string, r *booking.Request) bool {
+	named := state.NamedOwner(id)
+	return named != "" && named != r.By.Name || sv.db.log.Tables().IsForeign(id, r.By.Name)
 }
 
-func (sv *Service) priorCopy(sub submission) (prior priorCopy, err error) {
-	if k, ok := sv.db.log.Tables().Lookup(sub.ID); ok {
+func (sv *Service) priorCopy(w *accepted) (prior priorCopy, differs bool, err error) {
+	if k, ok := sv.db.log.Tables().Lookup(w.id); ok {
 		prior.commit = bayou.CSN(k.Commit)
-		e, kept, err := sv.firstCopy(prior.commit, sub.ID)
-		if err == ErrArchived {
-			return prior, nil
-		} else if err != nil {
-			return prior, err
+		e, kept, err := sv.firstCopy(prior.commit, w.id)
+		if err == nil {
+			prior.committed, differs = sv.matches(w.request, kept, e.Result)
+		} else if err != ErrArchived {
+			return prior, false, err
 		}
-		prior.same, prior.differs = sv.matches(sub.Body, kept, e.Result)
-		return prior, nil
+		return prior, differs, nil
 	}
-	if w := sv.db.log.FindTentative(sub.ID); w != nil {
-		_, prior.differs = sv.matches(sub.Body, bayou.Request{Body: w.Body}, "")
-		// Another replica's copy is not enough to acknowledge: a thief can take his back, by
-		// having another write committed under its name.
-		if !prior.differs && booking.AuthorOf(w.Body).Via == booking.AuthorOf(sub.Body).Via {
-			prior.tentative, prior.same = w, true
-		}
+	if prior.waiting = sv.db.log.FindTentative(w.id); prior.waiting != nil {
+		_, differs = sv.matches(w.request, bayou.Request{Body: prior.waiting.Body}, "")
+		prior.own = booking.AuthorOf(prior.waiting.Body).Via == w.request.By.Via
 	}
-	return prior, nil
+	return prior, differs, nil
 }
 
-// matches compares a body with what is kept of another. With nothing kept, it can tell only
+// matches compares a request with what is kept of another. With nothing kept, it can tell only
 // if the other's result can't be this one's.
-func (sv *Service) matches(body string, kept bayou.Request, result string) (same, differs bool) {
+func (sv *Service) matches(r *booking.Request, kept bayou.Request, result string) (same, differs bool) {
 	if kept == (bayou.Request{}) || kept.Hash == lostHash {
-		return false, booking.Contradicts(body, result)
+		return false, booking.Contradicts(r.Encode(), result)
 	}
 	if kept.Hash == (bayou.BodyHash{}) {
 		kept.Hash = sv.db.rules.Hash(kept.Body)
 	}
-	same = kept.Hash == sv.db.rules.Hash(body)
+	same = kept.Hash == r.Hash()
 	return same, !same
 }
 
@@ -117,39 +124,3 @@ func (p past) Result(c bayou.CSN) (string, error) {
 	return e.Result, err
 }
 
-// resultOf returns the result of a ticket's ith write. That is its ID's, unless a different
-// write, which this replica had not seen or couldn't tell from it, has come first under that ID.
-func (sv *Service) resultOf(reader state.Reader, ticket *acceptance, i int) (Result, error) {
-	sub, own := ticket.subs[i], ticket.copies[i]
-	rec, err := sv.record(reader, sub.ID)
-	if rec.NeedsRecord() && ticket.answers[i].Unshown {
-		rec.Result = Result{ID: sub.ID, Pending: true, Unshown: true}
-	}
-	if first := sv.turnedAway(sub.ID, booking.AuthorOf(sub.Body).Name); first != 0 && sv.db.view.IsCommitted(own) {
-		if rec, err = sv.committedRecord(cmp.Or(ticket.conflicts.find(own), first), sub.ID); err != ErrArchived {
-			return rec.Result, err
-		}
-	} else if err == ErrUnknown && sv.db.log.Final(own.Stream) >= own.Seq { // it is turned away by a receipt
-		return Result{ID: sub.ID, Pending: true}, nil
-	}
-	forgotten := err == ErrArchived
-	if !forgotten && (err != nil || rec.Name == own) {
-		return rec.Result, err
-	}
-	same, differs := sv.matches(sub.Body, rec.kept, rec.result)
-	lost := Result{ID: sub.ID, Outcome: state.Conflict, Reason: booking.Explain(reader, sub.ID, nil, &state.Result{Outcome: state.Conflict})}
-	committed := sv.db.view.IsCommitted(own)
-	if committed {
-		lost.Commit = ticket.conflicts.find(own)
-	}
-	switch {
-	case differs || lost.Commit != 0:
-		return lost, nil
-	case forgotten:
-		return Result{ID: sub.ID, Pending: true, Archived: committed, Reason: "a write with this id has been archived, so this one changes nothing; ask a voter for the result"}, nil
-	case !same && ticket.resumed && len(rec.Conflicts) > 0: // one of those may be this write
-	case same || committed || rec.Name == ticket.answers[i].name: // or the primary has found it so, or the acceptance did
-		return rec.Result, nil
-	}
-	return Result{ID: sub.ID, Pending: true}, nil // only the primary can tell
-}

@@ -23,7 +23,7 @@ import (
 type Write struct {
 	ID      string           // the replica assigns one if it is empty
 	Request *booking.Request // valid, and with its author; the replica doesn't change it
-	Ticket  string           // from an earlier answer to this write, if the client has kept one
+	Ticket  string           // from an earlier answer to this write, if the client has kept one; see Result.Ticket
 }
 
 // A WriteCall is a client's request to accept one or more writes by one author.
@@ -31,8 +31,8 @@ type WriteCall struct {
 	Writes []Write
 	Token  string // the author's
 
-	Session *Session // the call brings it up to date
-	First   *Session // with which a retry was first sent, if the client says
+	Session *session.Session // the call brings it up to date
+	First   *session.Session // with which a retry was first sent, if the client says
 	Garbled bool     // a part of the session could not be read
 
 	Retry   bool          // another replica may have stored the writes without answering
@@ -103,13 +103,13 @@ func (sv *Service) Advance(c *WriteCall, age time.Duration) (Wait, error) {
 		if !sv.Durable(c.accepted.SyncPoint) {
 			return Wait{For: Saved}, nil
 		}
-		c.results = c.accepted.pending()
+		c.results = c.accepted.recorded()
 	}
 	if c.answerBy == 0 {
 		if age < c.Wait {
 			return sv.collectFinal(c)
 		} else if c.Wait > 0 {
-			sv.lookAgain(c.accepted)
+			c.accepted.blind = c.accepted.blind && !sv.holds(&c.accepted.needs) // the replica may have caught up meanwhile
 		}
 		c.answerBy = age + c.patience
 	}
@@ -138,15 +138,21 @@ func (c *WriteCall) End(err error) ([]Result, error) {
 		c.disown()
 		return nil, err
 	}
-	c.results[0].Queued = c.accepted.queued
+	a := c.accepted
+	c.results[0].Queued = a.queued
 	for i := range c.results {
-		if c.results[i].Pending {
-			c.Session.addUnshown(c.accepted.subs[i])
-		}
+		r := &c.results[i]
 		if c.stale {
-			c.results[i].CoveredBy = "" // an earlier copy may have a cover here, but the session may have another copy elsewhere
+			r.CoveredBy = "" // an earlier copy may have a cover here, but the session may have another copy elsewhere
+		}
+		if r.Commit == 0 && !r.Archived && (r.Pending || r.Outcome != state.Conflict) {
+			r.Ticket = string(a.writes[i].ticket)
 		}
 	}
+	if a.express != (bayou.Name{}) && c.results[0].Commit != 0 && c.results[0].Outcome != state.Conflict {
+		c.Session.Writes = c.before // the ordinary copy will change nothing, and a read elsewhere must not wait for it
+	}
+	c.Session.Keep(len(c.results), func(i int) (string, booking.Ticket) { return c.results[i].ID, booking.Ticket(c.results[i].Ticket) })
 	return c.results, nil
 }
 
@@ -155,15 +161,17 @@ func (c *WriteCall) Stale() bool { return c.stale }
 
 // Copies returns the write that stands for each of the call's, or nothing if they have yet to be accepted.
 // A write that was known to be committed has none.
-func (c *WriteCall) Copies() []bayou.Name {
-	if c.accepted == nil {
-		return nil
+func (c *WriteCall) Copies() (names []bayou.Name) {
+	if c.accepted != nil {
+		for i := range c.accepted.writes {
+			names = append(names, c.accepted.writes[i].copy)
+		}
 	}
-	return c.accepted.copies
+	return names
 }
 
 // Offered reports whether the ith write got its answer as it was accepted.
-func (c *WriteCall) Offered(i int) bool { return c.accepted.Answered(i) }
+func (c *WriteCall) Offered(i int) bool { return c.accepted.writes[i].offered() }
 
 // Queued says why a write that was to be urgent waits its turn, if it does.
 func (c *WriteCall) Queued() string { return c.accepted.queued }
@@ -171,7 +179,7 @@ func (c *WriteCall) Queued() string { return c.accepted.queued }
 // disown gives up on writes that may be on no disk, since a read that waited for them might do so for ever.
 func (c *WriteCall) disown() {
 	if c.accepted != nil {
-		c.Session.Doubt(c.before)
+		c.Session.Disown(c.before)
 		c.accepted = nil
 	}
 }
@@ -186,7 +194,7 @@ func (sv *Service) admitAt(c *WriteCall) time.Duration {
 		limit, longer = min(limit, c.Wait/4), c.Wait/4
 	}
 	if c.StaleOK {
-		owed = new(Session)
+		owed = new(session.Session)
 	}
 	switch replaying := sv.replaying(owed); {
 	case replaying && c.Urgent:
@@ -207,26 +215,17 @@ func (sv *Service) admit(c *WriteCall) (err error) {
 		c.stale = behind != nil
 	}
 	c.before, c.run = slices.Clone(c.Session.Writes), sv.run()
-	subs := make([]submission, len(c.Writes))
-	for i, w := range c.Writes {
-		subs[i] = submission{
-			ID: w.ID, Body: w.Request.Encode(), Token: c.Token, StaleOK: c.StaleOK, Urgent: c.Urgent,
-			Unanswered: c.Retry, MayRepeat: c.Retry || c.stale || c.Garbled || c.First != nil,
-		}
-	}
-	if len(subs) == 1 {
-		subs[0].First = c.First
-	}
+	ids := make([]string, len(c.Writes))
 	// A thief who has seen one id of a series can take the next for a while. The writes then start a new series, which nobody has seen.
 	for author := c.Writes[0].Request.By.Name; ; sv.ids.drop(author) {
 		assigned := map[string]bool{}
 		for i, w := range c.Writes {
-			if w.ID == "" {
-				subs[i].ID = sv.ids.next(author, sv.Rand)
-				assigned[subs[i].ID] = true
+			if ids[i] = w.ID; w.ID == "" {
+				ids[i] = sv.ids.next(author, sv.Rand)
+				assigned[ids[i]] = true
 			}
 		}
-		c.accepted, err = sv.submit(c.Session, subs)
+		c.accepted, err = sv.accept(c, ids)
 		if conflict, ok := errors.AsType[*ConflictError](err); !ok || !assigned[conflict.ID] {
 			break
 		}
@@ -243,6 +242,7 @@ func (sv *Service) collectFinal(c *WriteCall) (Wait, error) {
 	end := min(c.settled+finalsPerStep, len(c.results))
 	for last := end - 1; last >= c.settled; last-- {
 		if c.results[last].Settled() {
+			sv.told(c.Session, &c.results[last])
 			continue
 		}
 		id, lost := c.results[last].ID, c.accepted.lost(last)

@@ -1,0 +1,190 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/origin"
+	"emberline/internal/session"
+)
+
+// ErrDiskFull is the only refusal that a valid new write can meet.
+var ErrDiskFull = errors.New("the disk is full")
+
+// An acceptance is the writes of one call, from when they are accepted until they are answered.
+type acceptance struct {
+	writes     []accepted
+	express    bayou.Name // the second copy of an urgent write
+	queued     string     // why an urgent write has none
+	answeredAt bayou.Cursor
+	needs      session.Session // what a view must hold to give their results
+	blind      bool            // the replica lacked something that the client had seen or done
+	resumed    bool            // it was made before the replica last started, so conflicts may lack some
+	conflicts  *conflictFeed   // from the last block on
+	SyncPoint
+}
+
+// An accepted is one of those writes.
+type accepted struct {
+	id      string
+	request *booking.Request // as the client sent it
+	copy    bayou.Name       // the write that stands for it, unless it was known to be committed
+	answer  Result           // which that copy records; it has no ID if that is "pending", or if the operation records none
+	ticket  booking.Ticket // that the client gave, and then that of the answer
+}
+
+func (w *accepted) offered() bool { return w.answer.ID != "" }
+
+// accept adds a call's writes to the log in order, all or none, and to the session. A retry of a write that is
+// committed, or was accepted here, adds nothing to the log unless it has a new answer to record.
+func (sv *Service) accept(c *WriteCall, ids []string) (*acceptance, error) {
+	if sv.db.space == Full {
+		return nil, ErrDiskFull
+	}
+	s := c.Session
+	a := &acceptance{writes: make([]accepted, len(ids)), blind: !sv.holds(s), conflicts: sv.db.conflicts}
+	for i, w := range c.Writes {
+		a.writes[i] = accepted{id: ids[i], request: w.Request, ticket: booking.Ticket(w.Ticket)}
+	}
+	known, err := sv.priorCopies(a.writes)
+	if err != nil {
+		return nil, err
+	}
+	out, err := sv.newCopier(c, sv.restsOnItsWord(c))
+	if err != nil {
+		return nil, err
+	}
+	for _, prior := range known {
+		if prior.commit != 0 {
+			s.Saw(prior.commit)
+			a.history = sv.History.Mark()
+		}
+		if prior.own {
+			s.Wrote(prior.waiting.Name)
+		}
+	}
+	o := sv.offersFor(c, out)
+	var express *booking.Request
+	for i := range a.writes {
+		if w, prior := &a.writes[i], &known[i]; prior.first != i {
+			*w = a.writes[prior.first]
+		} else {
+			d := o.decide(w, prior)
+			if c.Urgent && len(ids) == 1 {
+				express, a.queued = o.express(w.id, prior, d)
+			}
+			o.record(w, prior, d)
+		}
+	}
+	if last, added := out.finish(); added {
+		s.Wrote(last)
+	}
+	if express != nil {
+		a.express = sv.sendAhead(c, ids[0], express)
+	}
+	a.answeredAt, a.needs = sv.db.view.Cursor(), s.Seen()
+	a.needs.Writes, a.needs.Overflowed = slices.Clone(s.Writes), s.Overflowed
+	sv.flushFor(a)
+	return a, nil
+}
+
+// restsOnItsWord reports whether a voter's one write can have no warrant. That goes into its second stream,
+// since it is dropped if the voter is revoked, and no client's write must then be left behind the gap.
+func (sv *Service) restsOnItsWord(c *WriteCall) bool {
+	op := c.Writes[0].Request.Op
+	return sv.isVoter() && len(c.Writes) == 1 && (op == booking.SwitchHold || op == booking.Upgrade)
+}
+
+// sendAhead adds an urgent write's express copy. Failing that, the ordinary one commits in its turn.
+func (sv *Service) sendAhead(c *WriteCall, id string, express *booking.Request) (name bayou.Name) {
+	if out, err := sv.newCopier(c, true); err == nil {
+		out.add(id, express)
+		name, _ = out.finish()
+		sv.db.view.Look()
+	}
+	return name
+}
+
+// A copier adds the new copies of one call to one of the replica's two streams, in signed runs.
+type copier struct {
+	sv     *Service
+	signer *origin.Signer
+	second bool
+	papers map[state.Author]*bayou.Papers
+	next   bayou.Name
+	added  []*bayou.Write
+}
+
+// newCopier does all that can fail, so that a batch is accepted whole.
+func (sv *Service) newCopier(c *WriteCall, second bool) (out *copier, err error) {
+	out = &copier{sv: sv, signer: sv.signer, second: second, papers: map[state.Author]*bayou.Papers{}, next: sv.db.log.Own()}
+	if second {
+		out.signer, out.next = sv.urgent, sv.db.log.Urgent()
+	}
+	out.next.Seq++
+	for i, w := range c.Writes {
+		if by := w.Request.By; i == 0 || by != c.Writes[i-1].Request.By {
+			if out.papers[by], err = out.signer.Papers(w.Request.Encode(), c.Token); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return out, nil
+}
+
+// add encodes a request, which is final from then on.
+func (out *copier) add(id string, r *booking.Request) (w *bayou.Write) {
+	switch log := out.sv.db.log; {
+	case out.signer.InRun():
+		w = log.AcceptAlong(id, r.Encode())
+	case out.second:
+		w = log.AcceptUrgent(id, r.Encode(), out.sv.Wall())
+	default:
+		w = log.Accept(id, r.Encode(), out.sv.Wall())
+	}
+	out.signer.Add(w, out.papers[r.By])
+	out.added = append(out.added, w)
+	out.next.Seq++
+	return w
+}
+
+// finish signs and saves the copies, and returns the last if there is any.
+func (out *copier) finish() (last bayou.Name, added bool) {
+	if len(out.added) == 0 {
+		return last, false
+	}
+	out.signer.EndRun()
+	out.sv.db.keepAccepted(out.added)
+	return out.added[len(out.added)-1].Name, true
+}
+
+// flushFor says what must be on disk before the writes are answered, and asks for that.
+func (sv *Service) flushFor(a *acceptance) {
+	// Even a retry waits for the disk: the copy that it found may not be there yet.
+	a.tail = sv.Tail.Mark()
+	if !sv.isVoter() && !sv.db.flush.flowing(sv.Now(), sv.db.committedAt, flushLullWriting) && sv.showsUnsaved() {
+		a.history = sv.History.Mark() // so that a restart with no link gives the same results
+	}
+	sv.db.flush.want(a.SyncPoint)
+}
+
+// showsUnsaved reports whether results depend on commits that a crash would lose.
+func (sv *Service) showsUnsaved() bool {
+	return sv.db.view.Point().Commit > sv.db.head()-bayou.CSN(sv.History.Backlog())
+}
+
+// resume takes over writes from before the replica started again, so that they are not stored twice.
+// Unless they were known to be saved, it reports false if any is missing, and they must be accepted again.
+func (sv *Service) resume(a *acceptance, saved bool) bool {
+	if !saved && slices.ContainsFunc(a.writes, func(w accepted) bool { return !sv.db.log.Keeps(w.copy) }) {
+		return false
+	}
+	a.resumed, a.conflicts, a.answeredAt = true, sv.db.conflicts, bayou.Cursor{}
+	a.blind = a.blind || !sv.holds(&a.needs)
+	if a.SyncPoint = (SyncPoint{}); !saved {
+		sv.flushFor(a) // a peer may have brought them back
+	}
+	return true
+}

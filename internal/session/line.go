@@ -1,0 +1,87 @@
+package session
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"emberline/internal/booking"
+	"emberline/internal/state"
+)
+
+// A Line orders a session's edits where their ids don't. Counters order the edits of one CLIENT, so the epoch need
+// rise only when the CLIENT changes. A session begins a line with its first edit, and keeps it while it has writes that may
+// be waiting. It has several after a join, and each edit then records them all.
+type Line struct {
+	state.Line        // of its last edit
+	Client     uint32 // the hash of that edit's CLIENT, or zero if it had several last edits
+}
+
+// epochMax leaves room to count on from any epoch that a token gives.
+const epochMax = 1 << 62
+
+func clientHash(id string) uint32 { return max(uint32(xxhash.Sum64String(state.ClientOf(id))), 1) }
+
+// Place returns the lines and epochs that put a new edit after all the session's earlier ones.
+//
+// A client that sends an edit again may say which session it first sent it in. The edit then gets the place that it had
+// there, and comes before all edits on the lines that have been begun since.
+func (s *Session) Place(id string, first *Session, random *rand.Rand) (place []state.Line) {
+	client, from := clientHash(id), s
+	if first != nil {
+		from = first
+	}
+	for _, l := range from.Lines {
+		if l.Client != client {
+			l.Epoch++
+		}
+		place = append(place, l.Line)
+	}
+	if first != nil {
+		for _, l := range s.Lines {
+			if indexOf(first.Lines, l.ID) < 0 && len(place) < booking.LinesMax {
+				place = append(place, state.Line{ID: l.ID})
+			}
+		}
+	}
+	if place == nil {
+		return []state.Line{{ID: random.Uint64(), Epoch: 1}}
+	}
+	return place
+}
+
+// Edited adds an edit that has this place, so that the session's later edits come after it.
+func (s *Session) Edited(id string, place []state.Line) {
+	client := clientHash(id)
+	for _, l := range place {
+		s.joinLine(Line{l, client})
+	}
+	s.boundLines()
+}
+
+func (s *Session) joinLine(l Line) {
+	switch i := indexOf(s.Lines, l.ID); {
+	case l.Epoch >= epochMax:
+	case i < 0:
+		s.Lines = append(s.Lines, l)
+	case l.Epoch > s.Lines[i].Epoch:
+		s.Lines[i] = l
+	case l.Epoch == s.Lines[i].Epoch && l.Client != s.Lines[i].Client:
+		s.Lines[i].Client = 0
+	}
+}
+
+func (s *Session) joinLines(lines []Line) {
+	for _, l := range lines {
+		s.joinLine(l)
+		s.boundLines()
+	}
+}
+
+// boundLines forgets the oldest lines. There are so many only if more first edits than that have overlapped.
+func (s *Session) boundLines() { s.Lines = s.Lines[max(len(s.Lines)-booking.LinesMax, 0):] }
+
+func indexOf(lines []Line, id uint64) int {
+	return slices.IndexFunc(lines, func(l Line) bool { return l.ID == id })
+}

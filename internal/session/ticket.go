@@ -1,0 +1,120 @@
+package session
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"emberline/internal/booking"
+)
+
+// A Ticket is one that the session was given with an answer.
+type Ticket struct {
+	booking.Ticket
+	Tag uint16 // of the write's id, which saves trying every ticket on every write
+
+	// Stamp is higher than all that the request's token had, so a join never drops a ticket for an
+	// earlier one. Tokens that have nothing in common show that in no other way.
+	Stamp uint64
+}
+
+// A token has room for the latest tickets. The covered ones come first, since a retry without one can cost a crew its cover.
+const (
+	coveredBytesMax = 1200
+	// plainBytesMax is what the others may fill the list up to. A busy client's every token has that much.
+	plainBytesMax = 500
+	// ticketOverhead is about what the encoding adds to each.
+	ticketOverhead = 4
+)
+
+func tagOf(id string) uint16 {
+	sum := sha256.Sum256([]byte(id))
+	return binary.BigEndian.Uint16(sum[:])
+}
+
+// TicketsFor yields the tickets that may be for the write with an id, the earliest first.
+func (s *Session) TicketsFor(id string) iter.Seq[booking.Ticket] {
+	return func(yield func(booking.Ticket) bool) {
+		if len(s.Tickets) == 0 {
+			return
+		}
+		tag := tagOf(id)
+		for _, covered := range [...]bool{true, false} {
+			for _, t := range s.Tickets {
+				if t.Tag == tag && t.Covered() == covered && !yield(t.Ticket) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Keep adds the tickets that the writes of one request were answered with, in order. An empty one is none.
+func (s *Session) Keep(n int, ticket func(i int) (id string, t booking.Ticket)) {
+	var kept []Ticket
+	for i, room := n-1, [...]int{plainBytesMax, coveredBytesMax}; i >= 0; i-- { // a large batch has room only for its last
+		id, t := ticket(i)
+		kind := 0
+		if t == "" {
+			continue
+		} else if t.Covered() {
+			kind = 1
+		}
+		if room[kind] > 0 {
+			kept, room[kind] = append(kept, Ticket{Ticket: t, Tag: tagOf(id)}), room[kind]-len(t)
+		}
+	}
+	slices.Reverse(kept)
+	for i := range kept {
+		s.Clock++
+		kept[i].Stamp = s.Clock
+	}
+	s.joinTickets(kept)
+}
+
+// joinTickets keeps the latest that there is room for. Of equal stamps, that of a later session counts as the later.
+func (s *Session) joinTickets(others []Ticket) {
+	if len(others) == 0 {
+		return
+	}
+	type key struct {
+		booking.Ticket
+		tag uint16
+	}
+	all, at := make([]Ticket, 0, len(s.Tickets)+len(others)), make(map[key]int, len(s.Tickets)+len(others))
+	for _, t := range slices.Concat(s.Tickets, others) {
+		if i, known := at[key{t.Ticket, t.Tag}]; known {
+			all[i].Stamp = max(all[i].Stamp, t.Stamp)
+		} else {
+			at[key{t.Ticket, t.Tag}], all = len(all), append(all, t)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b Ticket) int { return cmp.Compare(a.Stamp, b.Stamp) })
+	s.Tickets = latest(all, coveredBytesMax, plainBytesMax)
+}
+
+// latest keeps the latest covered tickets up to one size, and then the latest others until all together have another.
+func latest(all []Ticket, coveredBytes, plainBytes int) []Ticket {
+	used := 0
+	for _, kind := range [...]struct {
+		covered bool
+		room    int
+	}{{true, coveredBytes}, {false, plainBytes}} {
+		full := false
+		for i := len(all) - 1; i >= 0; i-- {
+			if t := &all[i]; t.Ticket != "" && t.Covered() == kind.covered {
+				size := len(t.Ticket) + ticketOverhead
+				if size > kind.room { // one that is too large by itself must not push all the others out
+					t.Ticket = ""
+				} else if full = full || used+size > kind.room; full {
+					t.Ticket = ""
+				} else {
+					used += size
+				}
+			}
+		}
+	}
+	return slices.DeleteFunc(all, func(t Ticket) bool { return t.Ticket == "" })
+}

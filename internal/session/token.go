@@ -1,0 +1,213 @@
+package session
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/state"
+)
+
+// A token is unpadded base64url of
+//
+//	version (1) | cluster tag (4) | a body in CBOR | CRC-32 (4)
+//
+// It is not signed. A client that forges one can only delay its own reads and disorder its own edits, since a
+// ticket has its own proof. The id of an event, which is a commit number in decimal, is a token too. The other
+// form never begins with a digit.
+const (
+	version       = 2
+	tagBytes      = 4
+	checksumBytes = 4
+	streamBytes   = 8
+
+	// TokenMax is the most bytes that a token has. A stock nginx takes 4 KiB for all the headers of an answer.
+	TokenMax = 3200
+	bodyMax  = TokenMax*3/4 - 1 - tagBytes - checksumBytes
+)
+
+// The errors for a token that can't be read.
+var (
+	ErrGarbled = errors.New("the session token is garbled")
+	ErrVersion = errors.New("the session token is of an unknown version")
+	ErrForeign = errors.New("the session token is from another cluster")
+)
+
+var encoding = base64.RawURLEncoding.Strict()
+
+// body is a Session as it is encoded. Unknown keys are skipped, so a later release can add to it.
+type body struct {
+	Commit      bayou.CSN `cbor:"1,keyasint,omitempty"`
+	Writes      []byte    `cbor:"2,keyasint,omitempty"` // see packNames
+	EarlyCommit bayou.CSN `cbor:"3,keyasint,omitempty"`
+	EarlyWrites []byte    `cbor:"4,keyasint,omitempty"`
+	Overflowed  bool      `cbor:"5,keyasint,omitempty"`
+	GivenUp     []byte    `cbor:"6,keyasint,omitempty"`
+	Lines       []line    `cbor:"7,keyasint,omitempty"`
+	Clock       uint64    `cbor:"8,keyasint,omitempty"`
+	Tickets     [][]byte  `cbor:"9,keyasint,omitempty"` // each is a tag (2), how far its stamp is behind the clock (varint), and the ticket
+}
+
+type line struct {
+	_         struct{} `cbor:",toarray"`
+	ID, Epoch uint64
+	Client    uint32
+}
+
+// A Codec reads and writes the tokens of one cluster.
+type Codec struct{ tag []byte }
+
+// NewCodec returns the codec of the cluster with this name.
+func NewCodec(cluster string) Codec {
+	sum := sha256.Sum256([]byte(cluster))
+	return Codec{tag: sum[:tagBytes]}
+}
+
+// Encode returns a session's token. If that would be too long, it stands for a session that asks more of a
+// replica or spares less trouble, but never for one that lets a replica show less.
+func (c Codec) Encode(s Session) string {
+	encoded := s.encode()
+	for len(encoded) > bodyMax {
+		s.shed(len(encoded) - bodyMax)
+		encoded = s.encode()
+	}
+	b := slices.Concat([]byte{version}, c.tag, encoded, make([]byte, checksumBytes))
+	end := len(b) - checksumBytes
+	binary.BigEndian.PutUint32(b[end:], crc32.ChecksumIEEE(b[:end]))
+	return encoding.EncodeToString(b)
+}
+
+// shed takes out what the session can best do without, to save about so many bytes. It changes no slice in place.
+func (s *Session) shed(excess int) {
+	switch plain := func(t Ticket) bool { return !t.Covered() }; {
+	case slices.ContainsFunc(s.Tickets, plain):
+		s.Tickets = slices.DeleteFunc(slices.Clone(s.Tickets), plain)
+	case len(s.Early.Writes) > earlyKept:
+		s.Saw(s.Early.Commit) // so reads wait for the log
+	case len(s.Tickets) > 0:
+		s.Tickets = s.Tickets[1:]
+	case len(s.Early.Writes) > 0:
+		s.Saw(s.Early.Commit)
+	case len(s.Lines) > linesKept:
+		s.Lines = s.Lines[1:]
+	default:
+		s.Writes, s.Overflowed = s.Writes[min(1+excess/(streamBytes+binary.MaxVarintLen64), len(s.Writes)):], true
+	}
+}
+
+// So many streams of early results are worth more than a ticket, and so many lines more than a write.
+const earlyKept, linesKept = 64, 8
+
+func (s *Session) encode() []byte {
+	b := body{
+		Commit: s.Commit, Writes: packNames(s.Writes), EarlyCommit: s.Early.Commit, EarlyWrites: packNames(s.Early.Writes),
+		Overflowed: s.Overflowed, GivenUp: packNames(s.GivenUp), Clock: s.Clock,
+	}
+	for _, l := range s.Lines {
+		b.Lines = append(b.Lines, line{ID: l.ID, Epoch: l.Epoch, Client: l.Client})
+	}
+	for _, t := range s.Tickets {
+		row := binary.BigEndian.AppendUint16(make([]byte, 0, len(t.Ticket)+ticketOverhead), t.Tag)
+		b.Tickets = append(b.Tickets, append(binary.AppendUvarint(row, s.Clock-t.Stamp), t.Ticket...))
+	}
+	encoded, err := cbor.Marshal(&b)
+	if err != nil {
+		panic("session: " + err.Error()) // it has only numbers and bytes
+	}
+	return encoded
+}
+
+// packNames gives a stream (8) and a seq (varint) for each name, which is a quarter less than CBOR would take.
+func packNames(names []bayou.Name) (b []byte) {
+	for _, n := range names {
+		b = binary.AppendUvarint(binary.BigEndian.AppendUint64(b, uint64(n.Stream)), n.Seq)
+	}
+	return b
+}
+
+func unpackNames(b []byte) (names []bayou.Name, err error) {
+	for len(b) > streamBytes {
+		seq, n := binary.Uvarint(b[streamBytes:])
+		if n <= 0 || seq == 0 {
+			break
+		}
+		names, b = append(names, bayou.Name{Stream: bayou.Stream(binary.BigEndian.Uint64(b)), Seq: seq}), b[streamBytes+n:]
+	}
+	if len(b) > 0 {
+		return nil, ErrGarbled
+	}
+	return names, nil
+}
+
+// Decode returns the union of the comma-separated tokens in a header. A client whose requests overlap holds several,
+// and can't join them itself. If one of them can't be read, Decode returns the union of the others beside the error.
+func (c Codec) Decode(header string) (s Session, unread error) {
+	var all []Session
+	for token := range strings.SplitSeq(header, ",") {
+		if token = strings.TrimSpace(token); token == "" {
+			continue
+		}
+		if commit, err := strconv.ParseUint(token, 10, 63); err == nil {
+			s.Saw(bayou.CSN(commit))
+		} else if one, err := c.decodeOne(token); err != nil {
+			unread = err
+		} else {
+			all = append(all, one)
+		}
+	}
+	s.Join(all...)
+	return s, unread
+}
+
+func (c Codec) decodeOne(token string) (Session, error) {
+	b, err := encoding.DecodeString(token)
+	if err != nil || len(b) < 1+tagBytes+checksumBytes {
+		return Session{}, ErrGarbled
+	}
+	b, checksum := b[:len(b)-checksumBytes], b[len(b)-checksumBytes:]
+	rest, ours := bytes.CutPrefix(b[1:], c.tag)
+	switch {
+	case crc32.ChecksumIEEE(b) != binary.BigEndian.Uint32(checksum):
+		return Session{}, ErrGarbled
+	case b[0] != version && b[0]&^firstExtended != firstVersion:
+		return Session{}, ErrVersion
+	case !ours:
+		return Session{}, ErrForeign
+	case b[0] != version:
+		return decodeFirst(rest, b[0]&firstExtended != 0)
+	}
+	return decodeBody(rest)
+}
+
+func decodeBody(encoded []byte) (Session, error) {
+	var b body
+	badBody := cbor.Unmarshal(encoded, &b)
+	writes, badWrites := unpackNames(b.Writes)
+	early, badEarly := unpackNames(b.EarlyWrites)
+	givenUp, badGivenUp := unpackNames(b.GivenUp)
+	if errors.Join(badBody, badWrites, badEarly, badGivenUp) != nil || b.Clock >= epochMax {
+		return Session{}, ErrGarbled
+	}
+	s := Session{Commit: b.Commit, Writes: writes, Early: Early{b.EarlyCommit, early}, Overflowed: b.Overflowed, GivenUp: givenUp, Clock: b.Clock}
+	for _, l := range b.Lines {
+		s.Lines = append(s.Lines, Line{state.Line{ID: l.ID, Epoch: l.Epoch}, l.Client})
+	}
+	for _, row := range b.Tickets {
+		age, n := binary.Uvarint(row[min(2, len(row)):])
+		if n <= 0 || age > b.Clock || len(row) == 2+n {
+			return Session{}, ErrGarbled
+		}
+		s.Tickets = append(s.Tickets, Ticket{booking.Ticket(row[2+n:]), binary.BigEndian.Uint16(row), b.Clock - age})
+	}
+	return s, nil
+}
