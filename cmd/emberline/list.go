@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 
 	"emberline/client"
 	"emberline/internal/phrase"
@@ -41,13 +40,13 @@ func (c *listCmd) Run(ctx context.Context, h home) error {
 		if err != nil {
 			return err
 		}
-		rows := [][]string{{"BOOKING", "STATE", "STATUS", "RESOURCE", "WHEN", "CREW"}}
+		rows := [][]string{{"BOOKING", "STATE", "STATUS", "RESOURCE", "WHEN", "CREW", "OWNER"}}
 		for _, b := range bookings {
 			if len(b.Slots) == 0 {
-				rows = append(rows, []string{b.ID, phrase.State(b.State), bookingStatus(b), "-", "-", b.Crew})
+				rows = append(rows, []string{b.ID, phrase.State(b.State), bookingStatus(b), "-", "-", b.Crew, b.Owner})
 			}
 			for _, s := range b.Slots {
-				rows = append(rows, []string{b.ID, phrase.State(b.State), bookingStatus(b), s.Resource, slotWindow(s), b.Crew})
+				rows = append(rows, []string{b.ID, phrase.State(b.State), bookingStatus(b), s.Resource, slotWindow(s), b.Crew, b.Owner})
 			}
 		}
 		return c.print(d, bookings, rows...)
@@ -73,5 +72,5 @@ func fleetRow(r client.Listing) []string {
 	if !r.InService {
 		service = "OUT"
 	}
-	return []string{r.ID, r.Kind, fmt.Sprintf("%.4f,%.4f", r.Lat, r.Lon), service, phrase.State(r.State), strings.Join(r.Tags, ",")}
+	return []string{r.ID, r.Kind, fmt.Sprintf("%.4f,%.4f", r.Lat, r.Lon), service, phrase.State(r.State), client.JoinList(r.Tags)}
 }

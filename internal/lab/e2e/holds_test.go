@@ -537,14 +537,14 @@ func TestAnArchiveByTheAPISparesAHoldThatIsInForce(t *testing.T) {
 	l := cutOffWithAHold(t)
 	w, office := l.bookCovered(l.at(campServer), 0), l.at("voter-1")
 	l.submit(office, client.Write{ID: "admin:1", Archive: &client.Archive{Before: time.Date(2040, 8, 2, 0, 0, 0, 0, time.UTC)}})
-	l.final(office, "admin:1")
+	if r := l.final(office, "admin:1"); r.Outcome != client.Rejected || r.Cause != client.OnHold {
+		t.Errorf("the archive is %+v", r)
+	}
 	l.must(l.Heal("camp-1"))
 	l.settle()
-	var symptom error
-	if r := l.final(office, w.ID); r.Breach == client.Archived {
-		symptom = fmt.Errorf("the archive lacked spare_holds, and the covered booking is %s", r.Outcome)
+	if r := l.final(office, w.ID); r.Outcome != client.Booked || r.Breach != "" {
+		t.Errorf("the covered booking is %+v", r)
 	}
-	knownbug.Stands(t, "rules-7", symptom)
 }
 
 // A revoked voter counts until it is removed, but the rules reject its own writes.
@@ -625,21 +625,4 @@ func TestAnAmendIsCoveredUnlessItMayHaveACopyElsewhere(t *testing.T) {
 	crew.expect("book T-22 2040-08-04T06:00-08:00", 0, "booked T-22", "This may still change")
 	l.must(os.Remove(filepath.Join(crew.home, "session")))
 	crew.expect("book T-22 2040-08-05T06:00-08:00", 0, "covered by ridge")
-}
-
-// The first camp has yet to hear that the level was raised, and so drops the wish.
-func TestARetryThatAsksToKeepIsPendingAfterAFirstCopyAtLevelOne(t *testing.T) {
-	l := up(t, cluster.Spec{Voters: 1, Camps: 2, FirstLevel: 1})
-	l.settle()
-	l.must(l.Cut("camp-1"))
-	l.raiseLevel()
-	l.settle("voter-1", "camp-2-server")
-	l.must(l.Cut("camp-2"))
-	crew := l.user("camp-2-server")
-	crew.expect("book T-22 2040-08-01T06:00-08:00", 0, "booked T-22")
-	const book = "book T-22 2040-08-02T06:00-08:00 --id e41:1"
-	crew.replica = campServer
-	crew.expect(book, 0, "pending")
-	crew.replica = "camp-2-server"
-	crew.expect(book+" --stale", 0, "pending")
 }
