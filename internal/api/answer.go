@@ -23,7 +23,7 @@ var denials = map[state.Cause]client.Denial{
 
 func resultOf(r *replica.Result) client.Result {
 	if r.Pending {
-		return client.Result{ID: r.ID, State: client.Tentative, Outcome: client.Pending, Reason: r.Reason, Queued: r.Queued}
+		return client.Result{ID: r.ID, State: client.Tentative, Outcome: client.Pending, Booking: r.Booking, Ticket: ticketAsSent(r.Ticket), Reason: r.Reason, Queued: r.Queued}
 	}
 	result := client.Result{
 		ID:        r.ID,
@@ -31,6 +31,8 @@ func resultOf(r *replica.Result) client.Result {
 		Commit:    uint64(r.Commit),
 		Outcome:   client.Outcome(r.Outcome.String()),
 		Slots:     slotsOf(r.Slots),
+		Booking: r.Booking,
+		Ticket: ticketAsSent(r.Ticket),
 		Cause:     client.Cause(r.Cause.String()),
 		CoveredBy: r.CoveredBy,
 		Breach:    client.Cause(r.Breach.String()),
@@ -44,6 +46,8 @@ func resultOf(r *replica.Result) client.Result {
 	return result
 }
 
+func ticketAsSent(ticket string) string { return opaque.EncodeToString([]byte(ticket)) }
+
 func slotsOf(slots []state.Slot) []client.Slot {
 	out := make([]client.Slot, len(slots))
 	for i, s := range slots {
@@ -52,10 +56,16 @@ func slotsOf(slots []state.Slot) []client.Slot {
 	return out
 }
 
-// bookingOf returns how a booking stands, without the words that it was made with.
+// bookingOf returns how a booking stands, without its labels.
 func bookingOf(view state.Reader, id string) (client.Booking, bool) {
 	b, found := view.Booking(id)
 	return standingOf(view, b), found
+}
+
+func labelledOf(view state.Reader, b state.Booking) client.Booking {
+	answer := standingOf(view, b)
+	answer.Crew, answer.Incident, answer.Owner, answer.By = b.Crew, b.Incident, b.Owner, b.By
+	return answer
 }
 
 func standingOf(view state.Reader, b state.Booking) client.Booking {
@@ -107,13 +117,22 @@ func writeOf(id string, r *booking.Request) *client.Write {
 	w := &client.Write{ID: id, Note: r.WriteNote}
 	switch r.Op {
 	case booking.Book:
-		w.Book = &client.Book{Needs: needsAsSent(r.Needs), Crew: r.Crew, Incident: r.Incident, Note: r.Note, Divert: r.Divert}
+		w.Book = &client.Book{Needs: needsAsSent(r.Needs), Crew: r.Crew, Incident: r.Incident, Note: r.Note, Divert: r.Divert, For: r.For}
 		w.Book.Keep, w.Book.HoldFirst = flagIf(r.Keep, true), flagIf(r.SkipHold, false)
 	case booking.Amend:
-		w.Amend = &client.Amend{Booking: r.Booking, Needs: needsAsSent(r.Needs), IfVersion: r.IfVersion}
+		w.Amend = &client.Amend{Booking: r.Booking, Needs: needsAsSent(r.Needs), IfVersion: r.IfVersion, For: r.For}
+		for _, l := range amendedLabels(w.Amend, r) {
+			if r.Sets&l.part != 0 {
+				*l.given = new(*l.value)
+			}
+		}
 		w.Amend.Keep, w.Amend.HoldFirst = flagIf(r.Keep, true), flagIf(r.SkipHold, false)
 	case booking.Cancel:
 		w.Cancel = &client.Cancel{Booking: r.Booking, IfVersion: r.IfVersion}
+	case booking.Release:
+		if w.Release = (&client.Release{Booking: r.Booking, IfVersion: r.IfVersion}); r.At != 0 {
+			w.Release.At = r.At.Time()
+		}
 	case booking.Put:
 		w.PutResource = new(resourceOf(r.Resource))
 		for part, name := range partNames {
@@ -133,7 +152,7 @@ func writeOf(id string, r *booking.Request) *client.Write {
 	case booking.Revoke:
 		w.Revoke = new(revokeOf(r.Revocation, r.Note))
 	case booking.Archive:
-		w.Archive = &client.Archive{Before: r.Before.Time(), SpareHolds: r.SpareHolds}
+		w.Archive = &client.Archive{Before: r.Before.Time()}
 	case booking.Upgrade:
 		w.Upgrade = &client.Upgrade{Level: uint8(r.Level)}
 	case booking.Seen:
@@ -153,6 +172,9 @@ func flagIf(given, value bool) *bool {
 }
 
 func needsAsSent(needs []booking.Need) []client.Need {
+	if len(needs) == 0 {
+		return nil
+	}
 	out := make([]client.Need, len(needs))
 	for i, n := range needs {
 		out[i] = client.Need{Resource: n.Resource, Start: n.Start.Time(), End: n.End.Time(), Else: make([]client.Fallback, len(n.Else))}

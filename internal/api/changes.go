@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	ownerParam    = param{name: "owner", schema: text, doc: "give the name in the token that the bookings were made with"}
+	ownerParam    = param{name: "owner", schema: text, doc: "give the name that owns the bookings"}
 	mineParam     = param{name: "mine", schema: yes, doc: "give true for the owner to be the caller, or leave it out"}
 	crewParam     = param{name: "crew", schema: text, doc: "give a crew, exactly as the bookings have it"}
 	incidentParam = param{name: "incident", schema: text, doc: "give an incident, exactly as the bookings have it"}
@@ -91,8 +91,7 @@ func (rd *reader) listBookings(c *call) (any, error) {
 		bookings, next := view.Bookings(filter, after, limit)
 		page = client.BookingsPage{Bookings: make([]client.Booking, len(bookings)), Next: nextOf(next)}
 		for i, b := range bookings {
-			page.Bookings[i] = standingOf(view, b)
-			page.Bookings[i].Crew, page.Bookings[i].Incident, page.Bookings[i].By = b.Crew, b.Incident, b.By
+			page.Bookings[i] = labelledOf(view, b)
 		}
 	})
 	return &page, err
@@ -106,7 +105,7 @@ func (rd *reader) listChanges(c *call) (any, error) {
 	}
 	page := &client.ChangesPage{Changes: make([]client.Change, len(list.Changes)), Tally: tallyOf(&list), Next: nextOf(list.Next)}
 	for i := range list.Changes {
-		page.Changes[i] = ChangeOf(&list.Changes[i])
+		page.Changes[i] = ChangeOf(&list.Changes[i], c.readAt)
 	}
 	return page, nil
 }
@@ -128,11 +127,11 @@ func tallyOf(list *state.ChangeList) client.Tally {
 	return tally
 }
 
-// ChangeOf spells out a change.
-func ChangeOf(c *state.Change) client.Change {
+// ChangeOf spells out a change, with a mark that names the stream where it was read.
+func ChangeOf(c *state.Change, readAt bayou.Stream) client.Change {
 	return client.Change{
-		Booking: c.Mark.Booking, Kind: client.ChangeKind(c.Kind.String()), Was: slotsOf(c.Was), Now: slotsOf(c.Mark.Slots), Asked: askedOf(c.Asked),
-		State: stateOf(c.Tentative), Cause: client.Cause(c.Cause.String()), By: c.By, Mark: markAsSent(&c.Mark),
+		Booking: c.Booking, Kind: client.ChangeKind(c.Kind.String()), Was: slotsOf(c.Was), Now: slotsOf(c.Now), Asked: askedOf(c.Asked),
+		State: stateOf(c.Tentative), Cause: client.Cause(c.Cause.String()), By: c.By, Mark: markAsSent(new(changes.MarkOf(c, uint64(readAt)))),
 		Owner: c.Owner, Crew: c.Crew, Incident: c.Incident, OutOfService: c.OutOfService, Past: c.Past,
 	}
 }
@@ -148,11 +147,12 @@ func askedOf(slots []state.Slot) (asked []client.Asked) {
 	return asked
 }
 
-var markEncoding = base64.RawURLEncoding.Strict()
+// opaque is the form of marks and tickets.
+var opaque = base64.RawURLEncoding.Strict()
 
-func markAsSent(m *state.Mark) string { return markEncoding.EncodeToString(m.Append(nil)) }
+func markAsSent(m *changes.Mark) string { return opaque.EncodeToString(m.Append(nil)) }
 
-func seenAsSent(marks []state.Mark) *client.Seen {
+func seenAsSent(marks []changes.Mark) *client.Seen {
 	seen := &client.Seen{Marks: make([]string, len(marks))}
 	for i := range marks {
 		seen.Marks[i] = markAsSent(&marks[i])
@@ -160,12 +160,12 @@ func seenAsSent(marks []state.Mark) *client.Seen {
 	return seen
 }
 
-func marksOf(seen *client.Seen) ([]state.Mark, *client.Problem) {
-	marks := make([]state.Mark, len(seen.Marks))
+func marksOf(seen *client.Seen) ([]changes.Mark, *client.Problem) {
+	marks := make([]changes.Mark, len(seen.Marks))
 	for i, given := range seen.Marks {
-		row, err := markEncoding.DecodeString(given)
-		in := state.ReadRow(string(row))
-		if in.Mark(&marks[i]); err != nil || !in.Done() {
+		row, err := opaque.DecodeString(given)
+		var sound bool
+		if marks[i], sound = changes.ReadMark(string(row)); err != nil || !sound {
 			return nil, within("seen", fieldProblem(booking.NotAMark(i)))
 		}
 	}

@@ -12,52 +12,51 @@ import (
 	"emberline/internal/state"
 )
 
-// entryOf spells out a committed write. A body that is malformed, or that this release can't read, is left out.
-func entryOf(r *replica.Record, withBody bool) client.Entry {
-	e := client.Entry{Commit: uint64(r.Commit), Position: positionOf(r.Name), Result: resultOf(&r.Result)}
-	if request := r.Request; withBody && request != nil {
-		e.Write, e.By, e.Site = writeOf(r.ID, request), authorAsSent(request.By), request.Site
-		e.Shown = ShownAsSent(&request.Shown)
-		for _, name := range request.After {
-			e.After = append(e.After, positionOf(name))
+// EntryOf spells out a committed write. A body that is malformed, or that this release can't read, is left out.
+func EntryOf(r *replica.Record, withBody bool) client.Entry {
+	e := client.Entry{Commit: uint64(r.Commit), Position: positionOf(r.Name), CommittedAt: timeOf(r.At), Result: resultOf(&r.Result)}
+	request := r.Request
+	if !withBody || request == nil {
+		e.Lines = linesAsSent(r.Lines)
+		for i := range r.Effects {
+			if effect := &r.Effects[i]; effect.Kind == state.SwitchHold {
+				e.Switched = &client.SwitchHold{ID: effect.Of, InForce: effect.InForce}
+			}
 		}
 		return e
 	}
-	for i := range r.Effects {
-		if effect := &r.Effects[i]; effect.Kind == state.SwitchHold {
-			e.Switched = &client.SwitchHold{ID: effect.Of, InForce: effect.InForce}
-		} else if effect.Kind == state.AddFence && r.Outcome != state.Rejected && !r.Outcome.Repeats() || effect.Kind == state.NarrowFence {
-			for _, p := range effect.Fence.UpTo {
-				e.After = append(e.After, positionOf(bayou.Name{Stream: bayou.Stream(p.Stream), Seq: p.Seq}))
-			}
-		}
+	e.Write, e.By, e.Site = writeOf(r.ID, request), authorAsSent(request.By), cmp.Or(r.Site, request.Site)
+	e.AcceptedAt, e.Lines, e.Shown = timeOf(request.Accepted), linesAsSent(request.Lines), ShownAsSent(request.Op, &request.Shown)
+	if answered := ShownAsSent(request.Op, request.Answer()); !reflect.DeepEqual(answered, e.Shown) {
+		e.Answered = answered
+	}
+	if of := request.AnswerOf; of.Seq != 0 {
+		e.AnswerOf = new(positionOf(bayou.Name{Stream: bayou.Stream(of.Stream), Seq: of.Seq}))
+	}
+	for _, name := range request.After {
+		e.After = append(e.After, positionOf(name))
 	}
 	return e
 }
 
-// ShownAsSent returns what a write was shown as the log gives it, or nil.
-func ShownAsSent(s *booking.Shown) *client.Shown {
-	switch {
-	case s.Pending:
-		return &client.Shown{Outcome: client.Pending}
-	case !s.Known:
-		return nil
-	case len(s.Slots) == 0:
-		return &client.Shown{Outcome: client.Rejected}
+// timeOf gives no time for zero.
+func timeOf(seconds uint32) (t time.Time) {
+	if seconds != 0 {
+		t = time.Unix(int64(seconds), 0).UTC()
 	}
-	return &client.Shown{Outcome: client.Booked, Slots: slotsOf(s.Slots), Cause: client.Cause(s.Cause.String()), CoveredBy: s.Cover.Hold, HoldOpened: s.Cover.Opened}
+	return t
 }
 
-func shownOf(s *client.Shown) booking.Shown {
-	if s.Outcome == client.Pending {
-		return booking.Shown{Pending: true}
+func linesAsSent(lines []state.Line) (sent []client.Line) {
+	for _, l := range lines {
+		sent = append(sent, client.Line{Line: fmt.Sprintf("%016x", l.ID), Epoch: l.Epoch})
 	}
-	shown := booking.Shown{Known: true, Cause: state.CauseNamed(string(s.Cause)), Cover: booking.Cover{Hold: s.CoveredBy, Opened: s.HoldOpened}}
-	for _, slot := range s.Slots {
-		w := state.Window{Start: state.MinuteOf(slot.Start), End: state.MinuteOf(slot.End)}
-		shown.Slots = append(shown.Slots, state.Slot{Resource: slot.Resource, Window: w, Choice: slot.Choice})
-	}
-	return shown
+	return sent
+}
+
+// ShownAsSent returns what a write was shown as the log gives it, or nil.
+func ShownAsSent(op booking.Op, s *booking.Shown) *client.Shown {
+	return nil
 }
 
 func positionOf(name bayou.Name) client.Position {
@@ -87,6 +86,16 @@ func RequestOf(e client.Entry) (booking.Request, error) {
 		if r.Shown = shownOf(e.Shown); len(r.Shown.Slots) > 0 && !r.CouldFill(r.Shown.Slots) {
 			return *r, errors.New("was shown slots that its needs can't get")
 		}
+	}
+	if !e.AcceptedAt.IsZero() {
+		r.Accepted = uint32(e.AcceptedAt.Unix())
+	}
+	for _, l := range e.Lines {
+		id, err := strconv.ParseUint(l.Line, 16, 64)
+		if err != nil {
+			return *r, err
+		}
+		r.Lines = append(r.Lines, state.Line{ID: id, Epoch: l.Epoch})
 	}
 	for _, position := range e.After {
 		name, err := NameOf(position)

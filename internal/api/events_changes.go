@@ -31,7 +31,7 @@ func (st *streamer) watchOf(c *call) *changesWatch {
 	return &changesWatch{reads: st.reads, budget: &st.watches, filter: c.changesFilter()}
 }
 
-func (w *changesWatch) step(ctx context.Context, out *stream, session *replica.Session, view replica.View) error {
+func (w *changesWatch) step(ctx context.Context, out *stream, session *session.Session, view replica.View) error {
 	if err := w.budget.await(ctx); err != nil {
 		return err
 	}

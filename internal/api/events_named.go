@@ -19,7 +19,7 @@ type namedFeed struct {
 	node     *node.Node
 	view     replica.View
 	by       string // the reader's name
-	session  replica.Session
+	session  session.Session
 	writes   []string
 	bookings []string
 	watch    *changesWatch // or nil
@@ -28,7 +28,7 @@ type namedFeed struct {
 	sentBookings map[string]client.Booking
 }
 
-func newNamedFeed(n *node.Node, view replica.View, by string, session replica.Session, writes, bookings []string, watch *changesWatch) *namedFeed {
+func newNamedFeed(n *node.Node, view replica.View, by string, session session.Session, writes, bookings []string, watch *changesWatch) *namedFeed {
 	return &namedFeed{
 		node: n, view: view, by: by, session: session, writes: writes, bookings: bookings, watch: watch,
 		sentResults: map[string]client.Result{}, sentBookings: map[string]client.Booking{},

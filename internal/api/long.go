@@ -45,8 +45,8 @@ func (c *call) rawQuery() (string, error) {
 
 // joinSession answers with tokens that do for any later request what the given ones would. So one that can't be read leaves a trace.
 func (s *Server) joinSession(c *call) (any, error) {
-	union, unread := s.tokens.decode(c.query.text(tokensParam))
-	joined := client.Joined{Session: s.tokens.encode(union)}
+	union, unread := s.tokens.Decode(c.query.text(tokensParam))
+	joined := client.Joined{Session: s.tokens.Encode(union)}
 	if unread != nil {
 		joined.Session += ",garbled"
 	}

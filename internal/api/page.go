@@ -53,7 +53,7 @@ func namedClaimsOf(view state.Reader, claims []state.Claim) []client.Claim {
 	for i := range named {
 		c := &named[i]
 		b, _ := view.Booking(c.ID)
-		c.Covered, c.Crew, c.Incident, c.By = isCovered(view, &b), b.Crew, b.Incident, b.By
+		c.Covered, c.Crew, c.Incident, c.Owner, c.By = isCovered(view, &b), b.Crew, b.Incident, b.Owner, b.By
 	}
 	return named
 }

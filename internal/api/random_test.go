@@ -29,8 +29,8 @@ var randomRequests = flag.Int("random-requests", 1000, "for each replica in Test
 // A vandal makes requests that are mostly well formed, so that they get deep into the routes.
 type vandal struct {
 	*rand.Rand
-	codec   tokenCodec
-	session replica.Session // of the last answer
+	codec   session.Codec
+	session session.Session // of the last answer
 }
 
 func oneOf[T any](v *vandal, choices ...T) T { return choices[v.IntN(len(choices))] }
@@ -121,7 +121,7 @@ func (v *vandal) token() string {
 	case 2:
 		s.GivenUp = append(s.GivenUp, name)
 	case 3:
-		s.Early = replica.Early{Commit: bayou.CSN(v.number()), Writes: []bayou.Name{name}}
+		s.Early = session.Early{Commit: bayou.CSN(v.number()), Writes: []bayou.Name{name}}
 	case 4:
 		s.Writes, s.Numbering = append(s.Writes, name), replica.Numbering{ID: bayou.Stream(v.number()), Count: v.number(), Streams: map[bayou.Stream]bool{name.Stream: true}}
 	case 5:
@@ -135,7 +135,7 @@ func (v *vandal) token() string {
 	case 7:
 		return v.odd()
 	}
-	return v.codec.encode(s)
+	return v.codec.Encode(s)
 }
 
 // A panic in a route stops the node, so no client may be able to cause one.
@@ -176,8 +176,8 @@ func TestNoRequestStopsTheNode(t *testing.T) {
 			if hangUp(); at.server.Node.Panicked() || cause != nil && w.Body.Len() == 0 { // a download may be cut short
 				t.Fatalf("%s %.300s with %.600s: %v, %v", r.Method, r.URL, body, cause, at.server.Node.Close())
 			}
-			if v.session, _ = v.codec.decode(w.Header().Get(client.SessionHeader)); w.Code != 200 || v.IntN(5) == 0 {
-				v.session = replica.Session{}
+			if v.session, _ = v.codec.Decode(w.Header().Get(client.SessionHeader)); w.Code != 200 || v.IntN(5) == 0 {
+				v.session = session.Session{}
 			}
 		}
 		at.stop() // so the camp is cut off

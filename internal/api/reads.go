@@ -30,8 +30,8 @@ func (rd *reader) read(c *call, f func(state.Reader)) error {
 	}
 	ctx, cancel := c.patience()
 	defer cancel()
-	return rd.inSession(ctx, c, func(ctx context.Context, session *replica.Session) error {
-		return rd.node.Read(ctx, session, c.query.view, f)
+	return rd.inSession(ctx, c, func(ctx context.Context, s *session.Session) error {
+		return rd.node.ReadForMarks(ctx, s, c.query.view, func(view state.Reader, own bayou.Stream) { c.readAt = own; f(view) })
 	})
 }
 
@@ -56,7 +56,7 @@ func (rd *reader) readDuring(c *call, w state.Window, f func(state.Reader)) erro
 
 // record reads a write and its result, as read does the state.
 func (rd *reader) record(ctx context.Context, c *call, id string) (record replica.Record, err error) {
-	err = rd.inSession(ctx, c, func(ctx context.Context, session *replica.Session) (err error) {
+	err = rd.inSession(ctx, c, func(ctx context.Context, session *session.Session) (err error) {
 		record, err = rd.node.ResultFor(ctx, session, c.query.view, id, c.caller.Name)
 		return err
 	})
@@ -85,55 +85,48 @@ func (rd *reader) getWrite(c *call) (any, error) {
 func (rd *reader) getBooking(c *call) (any, error) {
 	id := c.r.PathValue("id")
 	var answer client.Booking
-	var found, forgotten, partial bool
-	var edited bayou.CSN // by its version, if the view has that as final
+	var b state.Booking
+	var found, forgotten, ahead bool
 	err := rd.read(c, func(view state.Reader) {
 		forgotten = view.Forgot(id) != state.No
-		if answer, found = bookingOf(view, id); found {
-			// A waiting book may have lost the id, so it can't give its words to a booking that is final.
-			made, taken := view.Lookup(id)
-			partial = !taken || made.Commit == 0 && answer.State == client.Committed
-			last, _ := view.Lookup(answer.Version)
-			edited = bayou.CSN(last.Commit)
+		if b, found = view.Booking(id); found {
+			answer = labelledOf(view, b)
+			// A waiting write may have lost its id, so it can't give its note to a booking that is final.
+			noted, taken := view.Lookup(b.Noted)
+			ahead = !taken && view.Forgot(b.Noted) == state.No || taken && noted.Commit == 0 && !b.Tentative
 		}
 	})
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
-	}
-	if !found && forgotten {
+	case !found && forgotten:
 		return nil, replica.ErrArchived
-	} else if !found {
+	case !found:
 		return nil, notFound("booking", id)
-	}
-
-	ctx, cancel := c.patience()
-	defer cancel()
-	if partial && c.query.staleOK {
+	case ahead && c.query.staleOK:
 		c.stale = true
 		return &answer, nil
-	} else if partial {
-		if edited <= c.session.Commit { // then its version is not what the view has ahead of the log
-			edited = max(c.session.Early.Commit, c.session.Commit+1)
-		}
-		if err := rd.node.Read(ctx, &replica.Session{Commit: edited}, replica.Committed, func(state.Reader) {}); isBehind(err) {
-			return nil, &replica.BehindError{Missing: "the commit that made this booking, and has only a later edit of it"}
+	}
+
+	// The note stays with the result of the write that gave it, since no rule reads it.
+	ctx, cancel := c.patience()
+	defer cancel()
+	if ahead {
+		next := &session.Session{Commit: max(c.session.Early.Commit, c.session.Commit+1)}
+		if err := rd.node.Read(ctx, next, replica.Committed, func(state.Reader) {}); isBehind(err) {
+			return nil, &replica.BehindError{Missing: "the commit that gave this booking its note, and has only a later edit of it"}
 		} else if err != nil {
 			return nil, err
 		}
 		return rd.getBooking(c)
 	}
-
-	// The words stay with the result that made the booking: no rule reads them.
-	made, err := rd.record(ctx, c, id)
+	noted, err := rd.record(ctx, c, b.Noted)
 	if errors.Is(err, replica.ErrUnknown) {
 		return nil, notFound("booking", id)
+	} else if errors.Is(err, replica.ErrArchived) { // the booking itself is in open time
+		return &answer, nil
 	}
-	answer.By = made.By
-	for i := range made.Effects {
-		if e := &made.Effects[i]; e.Kind == state.MakeBooking {
-			answer.Crew, answer.Incident, answer.Note = e.Crew, e.Incident, e.Note
-		}
-	}
+	answer.Note = noted.Note
 	return &answer, err
 }
 
@@ -248,7 +241,7 @@ func (rd *reader) logPage(c *call, bodies bool) (*client.LogPage, error) {
 	ctx, cancel := c.patience()
 	defer cancel()
 	var records []replica.Record
-	err := rd.inSession(ctx, c, func(ctx context.Context, session *replica.Session) (err error) {
+	err := rd.inSession(ctx, c, func(ctx context.Context, session *session.Session) (err error) {
 		records, err = rd.node.Log(ctx, session, after, limit, bodies)
 		return err
 	})
@@ -257,7 +250,7 @@ func (rd *reader) logPage(c *call, bodies bool) (*client.LogPage, error) {
 	}
 	page := &client.LogPage{Entries: make([]client.Entry, len(records))}
 	for i := range records {
-		page.Entries[i] = entryOf(&records[i], bodies)
+		page.Entries[i] = EntryOf(&records[i], bodies)
 	}
 	if last := after + bayou.CSN(len(records)); last < rd.node.Reach().Commit {
 		page.Next = uint64(last)

@@ -31,19 +31,33 @@ func translate(w *client.Write, by state.Author) (*booking.Request, *client.Prob
 	operations := 0
 	if op := w.Book; op != nil {
 		operations++
-		r = booking.Request{Op: booking.Book, Crew: op.Crew, Incident: op.Incident, Note: op.Note, Divert: op.Divert}
+		r = booking.Request{Op: booking.Book, Crew: op.Crew, Incident: op.Incident, Note: op.Note, Divert: op.Divert, For: op.For}
 		r.Keep, r.SkipHold = is(op.Keep, true), is(op.HoldFirst, false)
 		r.Needs, p = needsOf("book.needs", op.Needs)
 	}
 	if op := w.Amend; op != nil {
 		operations++
-		r = booking.Request{Op: booking.Amend, Booking: op.Booking, IfVersion: op.IfVersion}
+		r = booking.Request{Op: booking.Amend, Booking: op.Booking, IfVersion: op.IfVersion, For: op.For}
+		for _, l := range amendedLabels(op, &r) {
+			if *l.given != nil {
+				*l.value, r.Sets = **l.given, r.Sets|l.part
+			}
+		}
 		r.Keep, r.SkipHold = is(op.Keep, true), is(op.HoldFirst, false)
-		r.Needs, p = needsOf("amend.needs", op.Needs)
+		if r.Needs, p = needsOf("amend.needs", op.Needs); op.Needs != nil && len(op.Needs) == 0 {
+			p = invalid("amend.needs", "is empty", "leave it out to keep the slots, or cancel the booking")
+		}
 	}
 	if op := w.Cancel; op != nil {
 		operations++
 		r = booking.Request{Op: booking.Cancel, Booking: op.Booking, IfVersion: op.IfVersion}
+	}
+	if op := w.Release; op != nil {
+		operations++
+		if r = (booking.Request{Op: booking.Release, Booking: op.Booking, IfVersion: op.IfVersion}); !op.At.IsZero() {
+			r.At, p = minuteOf("release.at", op.At)
+			r.At = max(r.At, 1) // zero would mean now
+		}
 	}
 	if op := w.PutResource; op != nil {
 		operations++
@@ -91,7 +105,7 @@ func translate(w *client.Write, by state.Author) (*booking.Request, *client.Prob
 	}
 	if op := w.Archive; op != nil {
 		operations++
-		r = booking.Request{Op: booking.Archive, SpareHolds: op.SpareHolds}
+		r = booking.Request{Op: booking.Archive}
 		r.Before, p = minuteOf("archive.before", op.Before)
 	}
 	if op := w.Upgrade; op != nil {
@@ -99,7 +113,7 @@ func translate(w *client.Write, by state.Author) (*booking.Request, *client.Prob
 		r = booking.Request{Op: booking.Upgrade, Level: release.Level(op.Level)}
 	}
 	if operations != 1 {
-		return &r, invalid("", "a write has exactly one of book, amend, cancel, seen, put_resource, move, out_of_service, put_hold, revoke and archive", "give each operation a write of its own")
+		return &r, invalid("", "a write has exactly one of book, amend, cancel, release, seen, put_resource, move, out_of_service, put_hold, revoke and archive", "give each operation a write of its own")
 	}
 	if p != nil {
 		return &r, p
@@ -117,6 +131,17 @@ func translate(w *client.Write, by state.Author) (*booking.Request, *client.Prob
 		r.AsProbe()
 	}
 	return &r, nil
+}
+
+// An amendedLabel joins a label of an amend, which may be absent, to its place in the request.
+type amendedLabel struct {
+	part  booking.Parts
+	given **string
+	value *string
+}
+
+func amendedLabels(a *client.Amend, r *booking.Request) [3]amendedLabel {
+	return [...]amendedLabel{{booking.CrewPart, &a.Crew, &r.Crew}, {booking.IncidentPart, &a.Incident, &r.Incident}, {booking.NotePart, &a.Note, &r.Note}}
 }
 
 // partNames are those of the fields that a put can leave.

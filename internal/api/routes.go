@@ -37,7 +37,7 @@ func (s *Server) routes() []route {
 	}, {
 		method: http.MethodPost, path: "/v1/writes/batch", rights: trust.Crew, writes: true, serve: s.writes.postBatch,
 		name: "submit-batch", summary: "Accept up to 10,000 writes in order, all or none",
-		params: append(slices.Clip(waiting), retryParam), body: client.Batch{}, answer: client.Results{}, problems: refusals,
+		params: append(slices.Clip(waiting), retryParam, firstSessionParam), body: client.Batch{}, answer: client.Results{}, problems: refusals,
 	}, {
 		method: http.MethodGet, path: "/v1/writes/{id}", rights: trust.Crew, serve: s.reads.getWrite,
 		name: "get-result", summary: "A write's result now",

@@ -37,6 +37,8 @@ import (
 const (
 	connectionsMax = 16_384                    // more wait in the listen queue
 	headerBytesMax = client.InFlightMax * 2040 // room for the tokens of all a session's open requests, with their vouchers
+	// strangerHeaderMax is the most bytes of session tokens that are decoded for a caller who has shown no rights.
+	strangerHeaderMax = 16 << 10
 	headerTimeout  = 10 * time.Second
 	requestTimeout = time.Minute // enough for a full batch over a slow link
 	answerTimeout  = time.Minute // from when the answer is ready
@@ -61,7 +63,7 @@ type Config struct {
 type Server struct {
 	Config
 	mux      *http.ServeMux
-	tokens   tokenCodec
+	tokens   session.Codec
 	gate     gate
 	document func() ([]byte, error) // built on first use: most laptops are never asked for it
 
@@ -74,7 +76,7 @@ type Server struct {
 
 // New returns a server for a running node.
 func New(cfg Config) *Server {
-	s := &Server{Config: cfg, mux: http.NewServeMux(), tokens: newTokenCodec(cfg.Identity.Cluster)}
+	s := &Server{Config: cfg, mux: http.NewServeMux(), tokens: session.NewCodec(cfg.Identity.Cluster)}
 	s.gate = gate{node: cfg.Node, identity: cfg.Identity}
 	s.document = sync.OnceValues(Document)
 	s.reads = reader{node: cfg.Node, lab: cfg.Lab}
@@ -162,7 +164,8 @@ type call struct {
 	query   query
 	bearer  string
 	caller  trust.Caller
-	session replica.Session
+	session session.Session
+	readAt bayou.Stream // for the marks of the view that it has last read
 	stale   bool // the answer does not honour the session
 	// unread is a session token that could not be decoded, at a route that ignores them, or a
 	// stranger's long one. It is handed back as it came.
@@ -219,7 +222,7 @@ func (s *Server) admit(c *call, rt route) error {
 	}
 	if stranger := rt.rights == anybody || refusal != nil; stranger && len(token) > strangerHeaderMax {
 		c.unread = token
-	} else if c.session, garbled = s.tokens.decode(token); garbled != nil && rt.sessionless {
+	} else if c.session, garbled = s.tokens.Decode(token); garbled != nil && rt.sessionless {
 		c.unread, garbled = token, nil
 	}
 	if refusal != nil {
@@ -241,7 +244,7 @@ var encodeOptions = jsontext.AllowInvalidUTF8(true)
 
 func (s *Server) respond(c *call, answer any, err error) {
 	header := c.w.Header()
-	header.Set(client.SessionHeader, cmp.Or(c.unread, s.tokens.encode(c.session)))
+	header.Set(client.SessionHeader, cmp.Or(c.unread, s.tokens.Encode(c.session)))
 	if c.stale {
 		header.Set(client.StaleHeader, "true")
 	}

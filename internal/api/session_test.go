@@ -45,7 +45,7 @@ func TestSessionOutlivesALostLaptop(t *testing.T) {
 		t.Fatal(err)
 	}
 	must(office.Booking(ctx, "a:2"))
-	same(t, must(office.server.tokens.decode(office.Session())).Commit, 5)
+	same(t, must(office.server.tokens.Decode(office.Session())).Commit, 5)
 }
 
 func TestResetKeepsWhatTheReplicaHolds(t *testing.T) {
@@ -66,16 +66,16 @@ func TestResetKeepsWhatTheReplicaHolds(t *testing.T) {
 	lost.raw("POST /v1/session/reset?timeout=0s", "", client.SessionHeader, kept.Session()).want(t, 503, "")
 	r := kept.raw("POST /v1/session/reset", "", client.SessionHeader, kept.Session())
 	same(t, r.text, `{"dropped":1}`)
-	after := must(kept.server.tokens.decode(r.Header.Get(client.SessionHeader)))
+	after := must(kept.server.tokens.Decode(r.Header.Get(client.SessionHeader)))
 	same(t, len(after.GivenUp), 1)
 	same(t, len(after.Unshown), 1)
 	after.GivenUp, after.Unshown, after.Stamps = nil, nil, replica.Stamps{}
-	same(t, kept.server.tokens.encode(after), before)
+	same(t, kept.server.tokens.Encode(after), before)
 }
 
 func TestCommittedStateNeverGoesBack(t *testing.T) {
 	s := newVoter(t)
-	ahead := s.server.tokens.encode(replica.Session{Commit: 99})
+	ahead := s.server.tokens.Encode(session.Session{Commit: 99})
 	for _, path := range []string{"resources?view=committed&", "log?", "results?"} {
 		s.raw("GET /v1/"+path+"timeout=0s", "", client.SessionHeader, ahead).want(t, 503, "")
 	}
@@ -99,7 +99,7 @@ func TestGarbledSession(t *testing.T) {
 
 func TestGarbledTokenSpoilsNoOther(t *testing.T) {
 	s := newVoter(t)
-	ahead := s.server.tokens.encode(replica.Session{Commit: 99})
+	ahead := s.server.tokens.Encode(session.Session{Commit: 99})
 	for _, request := range []string{"GET /v1/resources", "POST /v1/writes"} {
 		kept := s.raw(request, goodWrite, client.SessionHeader, "garbled,"+ahead).Header.Get(client.SessionHeader)
 		s.raw("GET /v1/resources?timeout=0s", "", client.SessionHeader, kept).want(t, 503, "")
@@ -116,7 +116,7 @@ func TestEventIDIsASessionToken(t *testing.T) {
 func TestEveryReadCanBeStale(t *testing.T) {
 	s := newVoter(t)
 	must(s.Submit(t.Context(), book("a:1", "T-1", 1, 2), final))
-	ahead := s.server.tokens.encode(replica.Session{Commit: 99, Writes: []bayou.Name{{Stream: 7, Seq: 1}}})
+	ahead := s.server.tokens.Encode(session.Session{Commit: 99, Writes: []bayou.Name{{Stream: 7, Seq: 1}}})
 	for _, path := range []string{
 		"writes/a:1?wait=committed", "bookings/a:1?", "resources?view=committed", "resources/T-1?", "resources/T-1/bookings?",
 		"timeline?resources=T-1", "log?", "results?", "revocations?",
@@ -133,17 +133,17 @@ func TestEveryReadCanBeStale(t *testing.T) {
 // One read at a returning camp shows early results of all its streams. If the session then asked for
 // the log instead, the crew could read nothing more until the camp had caught up.
 func TestSessionKeepsTheEarlyResultsOfAnOrdinaryCamp(t *testing.T) {
-	seen := replica.Session{Commit: 1000, Early: replica.Early{Commit: 1_000_000}}
+	seen := session.Session{Commit: 1000, Early: session.Early{Commit: 1_000_000}}
 	for i := range 17*3 + 10 { // replicas, their starts, and some urgent streams
 		seen.Early.Writes = append(seen.Early.Writes, bayou.Name{Stream: bayou.Stream(i + 1), Seq: 10_000})
 	}
-	same(t, must(codec.decode(codec.encode(seen))).Commit, seen.Commit)
+	same(t, must(codec.Decode(codec.Encode(seen))).Commit, seen.Commit)
 }
 
 // The write itself is the commit that the replica lacked, so it has caught up by the time of the answer.
 func TestAnswerIsStaleIfTheWriteWasTakenBehindItsSession(t *testing.T) {
 	s := newVoter(t)
-	ahead := s.server.tokens.encode(replica.Session{Commit: bayou.CSN(must(s.Status(t.Context())).Commit + 1)})
+	ahead := s.server.tokens.Encode(session.Session{Commit: bayou.CSN(must(s.Status(t.Context())).Commit + 1)})
 	r := s.raw("POST /v1/writes?stale=ok&wait=committed", string(must(json.Marshal(book("a:1", "T-1", 1, 2)))), client.SessionHeader, ahead)
 	r.want(t, 200, "")
 	same(t, r.Header.Get(client.StaleHeader), "true")
@@ -165,7 +165,7 @@ func TestStaleAnswerIsOneThatTheWriteRecords(t *testing.T) {
 		vain := client.Fallback{Kind: "dozer", WithinKM: 100, Near: &client.Point{Lat: 44, Lon: -121}, Where: fmt.Sprintf("distance_km > %d.0", 200+i)}
 		writes = append(writes, book(fmt.Sprint("a:", i), "retired", i, i+1, vain, client.Fallback{Resource: "T-1"}))
 	}
-	ahead := camp.server.tokens.encode(replica.Session{Commit: 1 << 30})
+	ahead := camp.server.tokens.Encode(session.Session{Commit: 1 << 30})
 	r := camp.raw("POST /v1/writes/batch?stale=ok", string(must(json.Marshal(client.Batch{Writes: writes}))), client.SessionHeader, ahead)
 	r.want(t, 200, "")
 	var answers client.Results
@@ -174,7 +174,7 @@ func TestStaleAnswerIsOneThatTheWriteRecords(t *testing.T) {
 	}
 	same(t, answers.Results[0].Outcome, client.Booked)
 	for _, answer := range answers.Results {
-		record := must(camp.server.Node.Result(ctx, new(replica.Session), replica.Tentative, answer.ID))
+		record := must(camp.server.Node.Result(ctx, new(session.Session), replica.Tentative, answer.ID))
 		same(t, []any{answer.ID, answer.Outcome == client.Pending}, []any{answer.ID, record.Request.Shown.Pending})
 	}
 	same(t, answers.Results[len(writes)-1].Outcome, client.Pending)
@@ -185,18 +185,18 @@ func TestStaleAnswerIsOneThatTheWriteRecords(t *testing.T) {
 func TestSessionTokenStaysUnder1KB(t *testing.T) {
 	const promised = 1000
 	// The most that is ordinary: writes at all 17 replicas of a camp that is cut off, in three of their starts each.
-	worst := replica.Session{Commit: 1 << 32}
+	worst := session.Session{Commit: 1 << 32}
 	for i := range 3 * 17 {
 		worst.Writes = append(worst.Writes, bayou.Name{Stream: ^bayou.Stream(i), Seq: 1_000_000})
 	}
-	if size := len(codec.encode(worst)); size >= promised {
+	if size := len(codec.Encode(worst)); size >= promised {
 		t.Errorf("a token for %d streams has %d bytes", len(worst.Writes), size)
 	}
 
 	c, ctx := newCluster(t), t.Context()
 	office := c.voter(node.Config{})
 	laptop := office.At(c.start("laptop", "laptop", node.Config{Join: []string{office.peer}}).url)
-	streams := func() int { return len(must(office.server.tokens.decode(office.Session())).Writes) }
+	streams := func() int { return len(must(office.server.tokens.Decode(office.Session())).Writes) }
 	for i := range 20 {
 		must(laptop.Submit(ctx, book(fmt.Sprint("a:", i), "T-1", i, i+1)))
 		if streams() > 1 {

@@ -27,7 +27,7 @@ func isBehind(err error) bool {
 // inSession runs a read within the call's session. If the replica is behind and the client allows
 // that, only the client's writes that are here count. Either way the session keeps all it had,
 // and gains what was shown.
-func (rd *reader) inSession(ctx context.Context, c *call, read func(context.Context, *replica.Session) error) error {
+func (rd *reader) inSession(ctx context.Context, c *call, read func(context.Context, *session.Session) error) error {
 	if !c.query.staleOK {
 		return read(ctx, &c.session)
 	}
@@ -46,7 +46,7 @@ func (rd *reader) inSession(ctx context.Context, c *call, read func(context.Cont
 }
 
 // serves reports whether the replica could answer a read in this session right now.
-func serves(n *node.Node, session replica.Session, view replica.View) bool {
+func serves(n *node.Node, session session.Session, view replica.View) bool {
 	session = session.Clone() // the read would change them
 	return n.Read(noWait, &session, view, func(state.Reader) {}) == nil
 }

@@ -13,8 +13,8 @@ import (
 )
 
 // unshown returns a session after its nth pending answer.
-func unshown(n int) replica.Session {
-	s := replica.Session{Commit: 7, Writes: []bayou.Name{{Stream: 1, Seq: uint64(n)}}}
+func unshown(n int) session.Session {
+	s := session.Session{Commit: 7, Writes: []bayou.Name{{Stream: 1, Seq: uint64(n)}}}
 	for i := max(n-replica.UnshownMax, 0); i < n; i++ {
 		s.Unshown = append(s.Unshown, uint32(i+1))
 		s.Stamps.Clock, s.Stamps.Unshown = uint64(i+1), append(s.Stamps.Unshown, uint64(i+1))
@@ -27,9 +27,9 @@ func TestMergedTokensKeepTheLatestPendingWrites(t *testing.T) {
 	for _, answers := range [][]int{{3}, {100}, {2, 3}, {3, 2}, {100, 101}, {101, 100}, {120, 100, 110}, {100, 200}, {200, 100}} {
 		var tokens []string
 		for _, n := range answers {
-			tokens = append(tokens, codec.encode(unshown(n)))
+			tokens = append(tokens, codec.Encode(unshown(n)))
 		}
-		if got := must(codec.decode(strings.Join(tokens, ","))); !slices.Equal(got.Unshown, unshown(slices.Max(answers)).Unshown) {
+		if got := must(codec.Decode(strings.Join(tokens, ","))); !slices.Equal(got.Unshown, unshown(slices.Max(answers)).Unshown) {
 			t.Errorf("the tokens of the answers %v give %v", answers, got.Unshown)
 		}
 	}
@@ -39,9 +39,9 @@ func TestMergedTokensKeepTheLatestPendingWrites(t *testing.T) {
 		s := unshown(100)
 		s.Writes[0].Seq, s.Unshown = uint64(n), append(s.Unshown[1:], uint32(n))
 		s.Stamps = unshown(101).Stamps
-		overlapping = append(overlapping, codec.encode(s))
+		overlapping = append(overlapping, codec.Encode(s))
 	}
-	same(t, must(codec.decode(strings.Join(overlapping, ","))).Unshown, unshown(105).Unshown)
+	same(t, must(codec.Decode(strings.Join(overlapping, ","))).Unshown, unshown(105).Unshown)
 }
 
 // Its copy records an answer, but the client never hears that one.
@@ -61,7 +61,7 @@ func TestATokenNamesAWriteThatIsPendingBecauseItsReplicaStops(t *testing.T) {
 	must(watcher.Submit(ctx, book("b:1", "T-2", 1, 2), client.WaitCommitted(200*time.Millisecond))) // by then the first is saved
 	laptop.server.Node.Close()
 	same(t, (<-answer).Outcome, client.Pending)
-	same(t, len(must(laptop.server.tokens.decode(laptop.Session())).Unshown), 1)
+	same(t, len(must(laptop.server.tokens.Decode(laptop.Session())).Unshown), 1)
 }
 
 // The overlapping request made a later write, but hands back lists that the session has since replaced.
@@ -69,7 +69,7 @@ func TestTokensSayWhichOfTwoListsIsTheLater(t *testing.T) {
 	old, later := vouched(100), vouched(200)
 	old.Unshown, old.Stamps.Unshown, old.Writes[0].Seq = unshown(100).Unshown, unshown(100).Stamps.Unshown, 201
 	later.Unshown, later.Stamps.Unshown = unshown(200).Unshown, unshown(200).Stamps.Unshown
-	got := must(codec.decode(codec.encode(later) + "," + codec.encode(old)))
+	got := must(codec.Decode(codec.Encode(later) + "," + codec.Encode(old)))
 	same(t, got.Vouchers, later.Vouchers)
 	same(t, got.Unshown, later.Unshown)
 	same(t, got.Stamps, later.Stamps)

@@ -105,7 +105,7 @@ func (o *operator) upgrade(c *call) (any, error) {
 	o.log.Info("a higher rules level was asked for", "by", c.caller.Name, "level", plan.To)
 	request := booking.Request{Op: booking.Upgrade, Level: release.Level(plan.To), By: o.identity.Author(c.caller)}
 	results, err := o.node.Submit(c.r.Context(), &replica.WriteCall{
-		Writes: []replica.Write{{ID: id, Request: &request}}, Token: c.bearer, Session: new(replica.Session), Wait: c.query.timeout,
+		Writes: []replica.Write{{ID: id, Request: &request}}, Token: c.bearer, Session: new(session.Session), Wait: c.query.timeout,
 	})
 	switch {
 	case err != nil:

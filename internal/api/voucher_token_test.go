@@ -14,8 +14,8 @@ import (
 )
 
 // vouched returns a session after its nth covered answer, with as many vouchers as a token has room for.
-func vouched(n int) replica.Session {
-	s := replica.Session{Commit: 7, Writes: []bayou.Name{{Stream: 1, Seq: uint64(n)}}}
+func vouched(n int) session.Session {
+	s := session.Session{Commit: 7, Writes: []bayou.Name{{Stream: 1, Seq: uint64(n)}}}
 	for i := max(n-replica.VoucherBytesMax/14, 0); i < n; i++ {
 		s.Vouchers = append(s.Vouchers, booking.Voucher(fmt.Sprintf("%14d", i+1)))
 		s.Stamps.Clock, s.Stamps.Vouchers = uint64(i+1), append(s.Stamps.Vouchers, uint64(i+1))
@@ -25,7 +25,7 @@ func vouched(n int) replica.Session {
 
 // A read that overlaps a write is answered with the older token, and the client then sends both.
 func TestMergedTokensKeepTheLatestVouchers(t *testing.T) {
-	var c tokenCodec
+	var c session.Codec
 	c.tag = []byte("tag!")
 	for _, answers := range [][]int{{3}, {100}, {2, 3}, {3, 2}, {100, 101}, {101, 100}, {120, 100, 110}, {100, 200}, {200, 100}} {
 		var tokens []string
@@ -40,7 +40,7 @@ func TestMergedTokensKeepTheLatestVouchers(t *testing.T) {
 }
 
 func TestATokenWithMoreVouchersThanAnyReplicaGivesIsGarbled(t *testing.T) {
-	var c tokenCodec
+	var c session.Codec
 	c.tag = []byte("tag!")
 	for name, vouchers := range map[string][]booking.Voucher{"too short": {"x"}, "too many": append(vouched(40).Vouchers, vouched(41).Vouchers...)} {
 		s := vouched(1)
@@ -66,7 +66,7 @@ func TestAHeaderHasRoomForTheVouchersOfAllOpenRequests(t *testing.T) {
 		session.Writes = append(session.Writes, bayou.Name{Stream: bayou.Stream(i + 2), Seq: 1000})
 	}
 	session.Numbering = replica.Numbering{ID: 1, Count: 1000, Streams: map[bayou.Stream]bool{65: true}}
-	header := strings.Repeat(s.server.tokens.encode(session)+",", client.InFlightMax)
+	header := strings.Repeat(s.server.tokens.Encode(session)+",", client.InFlightMax)
 	if r := s.raw("GET /v1/resources?stale=ok", "", client.SessionHeader, header); r.StatusCode != http.StatusOK {
 		t.Errorf("a header of %d bytes got %s", len(header), r.Status)
 	}
@@ -74,7 +74,7 @@ func TestAHeaderHasRoomForTheVouchersOfAllOpenRequests(t *testing.T) {
 
 // Overlapping writes all go with one token, so each answer has its old vouchers and one new one.
 func TestABurstOfCoveredAnswersKeepsItsLatestVouchers(t *testing.T) {
-	var c tokenCodec
+	var c session.Codec
 	c.tag = []byte("tag!")
 	const before = 100
 	for _, burst := range []int{2, 40, 41, 64, 200} {

@@ -17,7 +17,7 @@ import (
 type writer struct {
 	node     *node.Node
 	identity *trust.Identity
-	tokens   tokenCodec
+	tokens   session.Codec
 }
 
 func (wr *writer) postWrite(c *call) (any, error) {
@@ -55,10 +55,14 @@ func (wr *writer) postBatch(c *call) (any, error) {
 
 // convert checks a write's form and the caller's rights.
 func (wr *writer) convert(c *call, sent *client.Write) (w replica.Write, p *client.Problem) {
-	if w.ID, w.Ticket = sent.ID, sent.Ticket; w.ID != "" {
+	if w.ID = sent.ID; w.ID != "" {
 		if p := fieldProblem(booking.ValidateID(w.ID)); p != nil {
 			return w, p
 		}
+	}
+	ticket, err := opaque.DecodeString(sent.Ticket)
+	if w.Ticket = string(ticket); err != nil || w.Ticket != "" && w.ID == "" {
+		return w, wrongTicket()
 	}
 	if w.Request, p = requestOf(sent, wr.identity.Author(c.caller)); p != nil {
 		return w, p
@@ -84,7 +88,7 @@ func (wr *writer) callOf(c *call, writes []replica.Write) *replica.WriteCall {
 		call.Wait = c.query.timeout
 	}
 	if token := strings.Join(c.r.Header.Values(client.FirstSessionHeader), ","); token != "" {
-		if first, err := wr.tokens.decode(token); err == nil {
+		if first, err := wr.tokens.Decode(token); err == nil {
 			call.First = &first
 		} else { // no token stops a booking
 			call.Garbled = true
@@ -107,6 +111,9 @@ func (wr *writer) submit(c *call, call *replica.WriteCall, blame func(int, *clie
 		return nil, blame(conflict.Index, problem(http.StatusConflict, "id", "a different write has the id "+quote(conflict.ID),
 			"give this write a new id; to change a booking, amend it"))
 	}
+	if wrong, ok := errors.AsType[*replica.TicketError](err); ok {
+		return nil, blame(wrong.Index, wrongTicket())
+	}
 	if foreign, ok := errors.AsType[*replica.NotOwnerError](err); ok {
 		return nil, blame(foreign.Index, problem(http.StatusForbidden, call.Writes[foreign.Index].Request.Op.String()+".booking",
 			quote(foreign.Booking)+" does not belong to "+c.caller.Name, "ask its owner, or a dispatcher"))
@@ -116,4 +123,8 @@ func (wr *writer) submit(c *call, call *replica.WriteCall, blame func(int, *clie
 		results[i] = resultOf(&answers[i])
 	}
 	return results, err
+}
+
+func wrongTicket() *client.Problem {
+	return invalid("ticket", "was not given for this write", "send it exactly as it came, with the same id and request, or leave it out")
 }

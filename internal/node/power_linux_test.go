@@ -594,7 +594,7 @@ func (r *powerRig) submit(home string, requests ...booking.Request) {
 		subs[i] = replica.Write{ID: fmt.Sprintf("w-%x-%d", time.Now().UnixNano(), i), Request: &request}
 	}
 	r.await("room on the disk", func() bool {
-		_, err := r.nodes[home].Submit(r.ctx, &replica.WriteCall{Writes: subs, Token: string(token), Session: new(replica.Session)})
+		_, err := r.nodes[home].Submit(r.ctx, &replica.WriteCall{Writes: subs, Token: string(token), Session: new(session.Session)})
 		if !errors.Is(err, replica.ErrDiskFull) {
 			mustDo(r.t, err)
 		}

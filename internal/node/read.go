@@ -18,18 +18,23 @@ func (n *Node) whenCaughtUp(ctx context.Context, read replica.Call) error {
 
 // Read calls read with a view that honours the session, waiting for one until ctx ends.
 // It runs under the node's lock, so it must be short and keep nothing of the state.
-func (n *Node) Read(ctx context.Context, s *replica.Session, view replica.View, read func(state.Reader)) error {
+func (n *Node) Read(ctx context.Context, s *session.Session, view replica.View, read func(state.Reader)) error {
+	return n.ReadForMarks(ctx, s, view, func(r state.Reader, _ bayou.Stream) { read(r) })
+}
+
+// ReadForMarks is Read that also gives the stream which a mark must name; see replica.Service.OwnStream.
+func (n *Node) ReadForMarks(ctx context.Context, s *session.Session, view replica.View, read func(state.Reader, bayou.Stream)) error {
 	return n.whenCaughtUp(ctx, func(sv *replica.Service) error {
 		state, err := sv.Read(s, view)
 		if err == nil {
-			read(state)
+			read(state, sv.OwnStream(view))
 		}
 		return err
 	})
 }
 
 // Reset gives up on the session's writes that this replica lacks.
-func (n *Node) Reset(ctx context.Context, s *replica.Session) (dropped int, err error) {
+func (n *Node) Reset(ctx context.Context, s *session.Session) (dropped int, err error) {
 	err = n.whenCaughtUp(ctx, func(sv *replica.Service) (err error) {
 		dropped, err = sv.Reset(s)
 		return err
@@ -38,7 +43,7 @@ func (n *Node) Reset(ctx context.Context, s *replica.Session) (dropped int, err 
 }
 
 // WithinReach returns the part of a session that a read can honour without anything from a peer.
-func (n *Node) WithinReach(s replica.Session) (part replica.Session, err error) {
+func (n *Node) WithinReach(s session.Session) (part session.Session, err error) {
 	err = n.shell.Load().call(func(sv *replica.Service) error {
 		part = sv.WithinReach(s)
 		return nil
@@ -47,12 +52,12 @@ func (n *Node) WithinReach(s replica.Session) (part replica.Session, err error) 
 }
 
 // Result returns a write and its result.
-func (n *Node) Result(ctx context.Context, s *replica.Session, view replica.View, id string) (replica.Record, error) {
+func (n *Node) Result(ctx context.Context, s *session.Session, view replica.View, id string) (replica.Record, error) {
 	return n.ResultFor(ctx, s, view, id, "")
 }
 
 // ResultFor is Result for a name, which is shown its own write if that has lost the ID and left it free.
-func (n *Node) ResultFor(ctx context.Context, s *replica.Session, view replica.View, id, by string) (rec replica.Record, err error) {
+func (n *Node) ResultFor(ctx context.Context, s *session.Session, view replica.View, id, by string) (rec replica.Record, err error) {
 	n.shell.Load().prefetch(func(r replica.Reporter) bayou.CSN { return r.CommitOf(id) })
 	err = n.whenCaughtUp(ctx, func(sv *replica.Service) (err error) {
 		rec, err = sv.RecordFor(s, view, id, by)
@@ -62,7 +67,7 @@ func (n *Node) ResultFor(ctx context.Context, s *replica.Session, view replica.V
 }
 
 // Log returns up to limit committed writes after a CSN. Without bodies it is never truncated.
-func (n *Node) Log(ctx context.Context, s *replica.Session, after bayou.CSN, limit int, bodies bool) ([]replica.Record, error) {
+func (n *Node) Log(ctx context.Context, s *session.Session, after bayou.CSN, limit int, bodies bool) ([]replica.Record, error) {
 	var records []replica.Record
 	for len(records) < limit {
 		from := after + bayou.CSN(len(records))
@@ -123,7 +128,7 @@ func (sh *shell) search(after, end bayou.CSN, prefix string) (found []replica.Lo
 			}
 			upTo = b.First
 		}
-		if e := b.Entries[upTo-b.First]; strings.HasPrefix(e.ID, prefix) {
+		if e := b.Entries[upTo-b.First]; e.ID != "" && strings.HasPrefix(e.ID, prefix) { // a declined copy has none
 			kept, err := sh.folder.History.Request(upTo)
 			if err != nil {
 				return nil, after, err
@@ -152,7 +157,7 @@ func (sh *shell) prefetch(which func(replica.Reporter) bayou.CSN) {
 
 // Changes returns the next results that are news since the cursor and not yet in the log, of writes whose ID has
 // the prefix. It moves the cursor, and reports whether more may follow at once.
-func (n *Node) Changes(s *replica.Session, cursor *bayou.Cursor, prefix string) (changed []replica.Result, more bool, err error) {
+func (n *Node) Changes(s *session.Session, cursor *bayou.Cursor, prefix string) (changed []replica.Result, more bool, err error) {
 	err = n.shell.Load().call(func(sv *replica.Service) (err error) {
 		changed, more, err = sv.Changes(s, cursor, prefix)
 		return err
@@ -161,7 +166,7 @@ func (n *Node) Changes(s *replica.Session, cursor *bayou.Cursor, prefix string) 
 }
 
 // Receipted returns the next final results that have come ahead of the view; see replica.Service.Receipted.
-func (n *Node) Receipted(s *replica.Session, cursor *uint64, prefix string, limit int) (results []replica.Result, more bool, err error) {
+func (n *Node) Receipted(s *session.Session, cursor *uint64, prefix string, limit int) (results []replica.Result, more bool, err error) {
 	err = n.shell.Load().call(func(sv *replica.Service) error {
 		results, more = sv.Receipted(s, cursor, prefix, min(limit, recordsPerCall))
 		return nil

@@ -19,7 +19,7 @@ func TestRetriesOfOldWritesHoldNobodyUp(t *testing.T) {
 	for i := range old {
 		old[i] = replica.Write{ID: fmt.Sprint("e42:", i), Request: &cancel}
 	}
-	first, err := n.Submit(t.Context(), &replica.WriteCall{Writes: old, Session: new(replica.Session), Wait: time.Hour})
+	first, err := n.Submit(t.Context(), &replica.WriteCall{Writes: old, Session: new(session.Session), Wait: time.Hour})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -45,7 +45,7 @@ func TestRetriesOfOldWritesHoldNobodyUp(t *testing.T) {
 			history.onRead.Store(nil)
 		}
 	}))
-	results, err := n.Submit(t.Context(), &replica.WriteCall{Writes: again, Session: new(replica.Session)})
+	results, err := n.Submit(t.Context(), &replica.WriteCall{Writes: again, Session: new(session.Session)})
 	if history.onRead.Store(nil); err != nil || reads == 0 || reads > len(again)/10 {
 		t.Fatalf("%d retries took %d reads, and gave %v", len(again), reads, err)
 	}

@@ -27,7 +27,7 @@ func startOverDuringAWait(t *testing.T, authority *trust.Authority, n *Node, r b
 	answered := make(chan error, 1)
 	go func() {
 		var err error
-		results, err = n.Submit(t.Context(), &replica.WriteCall{Writes: []replica.Write{{ID: "a:1", Request: &r}}, Token: token, Session: new(replica.Session), Wait: 5 * time.Second})
+		results, err = n.Submit(t.Context(), &replica.WriteCall{Writes: []replica.Write{{ID: "a:1", Request: &r}}, Token: token, Session: new(session.Session), Wait: 5 * time.Second})
 		answered <- err
 	}()
 	sh := n.shell.Load()
@@ -59,7 +59,7 @@ func TestAWaitingWriteIsNotStoredAgainAfterStartingOver(t *testing.T) {
 	n := must(Start(cfg))
 	defer n.Close()
 	must(0, submit(t.Context(), voter, "e41:1"))
-	must(0, errors.Join(n.Read(t.Context(), &replica.Session{Commit: 1}, replica.Tentative, func(state.Reader) {}), voter.Close()))
+	must(0, errors.Join(n.Read(t.Context(), &session.Session{Commit: 1}, replica.Tentative, func(state.Reader) {}), voter.Close()))
 
 	book := booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: state.Window{Start: 60, End: 120}}}}
 	began := time.Now()
@@ -70,7 +70,7 @@ func TestAWaitingWriteIsNotStoredAgainAfterStartingOver(t *testing.T) {
 }
 
 // laptopWithAHeldSync has a write under way, which is accepted and can't be saved until the release.
-func laptopWithAHeldSync(ctx context.Context, t *testing.T, s *replica.Session) (n *Node, disk *atomic.Pointer[slowDisk], release func(), answered chan error) {
+func laptopWithAHeldSync(ctx context.Context, t *testing.T, s *session.Session) (n *Node, disk *atomic.Pointer[slowDisk], release func(), answered chan error) {
 	authority, disk, answered := must(trust.NewAuthority()), new(atomic.Pointer[slowDisk]), make(chan error, 1)
 	disk.Store(new(slowDisk))
 	cfg := Config{Dir: t.TempDir(), Site: "camp", Listen: "127.0.0.1:0", Log: slog.New(slog.DiscardHandler), Identity: must(authority.Enrol("laptop", "laptop"))}
@@ -95,7 +95,7 @@ func laptopWithAHeldSync(ctx context.Context, t *testing.T, s *replica.Session) 
 }
 
 func TestASessionDoesNotWaitForAWriteThatWasNeverSaved(t *testing.T) {
-	var s replica.Session
+	var s session.Session
 	ctx, giveUp := context.WithCancel(t.Context())
 	_, _, _, answered := laptopWithAHeldSync(ctx, t, &s)
 	giveUp()
@@ -106,7 +106,7 @@ func TestASessionDoesNotWaitForAWriteThatWasNeverSaved(t *testing.T) {
 
 func TestAWriteThatIsUnsavedAtAStartIsOnDiskOnceBeforeItsAnswer(t *testing.T) {
 	for _, lost := range []bool{false, true} {
-		var s replica.Session
+		var s session.Session
 		n, disk, release, answered := laptopWithAHeldSync(t.Context(), t, &s)
 		if lost {
 			disk.Store(new(slowDisk))

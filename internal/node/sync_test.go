@@ -138,6 +138,6 @@ func startLoneVoter(t *testing.T) (n *Node, writes, history *slowDisk) {
 
 func submit(ctx context.Context, n *Node, id string) error {
 	cancel := booking.Request{Op: booking.Cancel, Booking: "e40:1"}
-	_, err := n.Submit(ctx, &replica.WriteCall{Writes: []replica.Write{{ID: id, Request: &cancel}}, Session: new(replica.Session)})
+	_, err := n.Submit(ctx, &replica.WriteCall{Writes: []replica.Write{{ID: id, Request: &cancel}}, Session: new(session.Session)})
 	return err
 }

@@ -24,6 +24,7 @@ type primary struct {
 	term   uint64
 	sealer trust.KeyID
 	draft  *bayou.Draft
+	median medianClock
 	over   atomic.Bool
 
 	takenAt  time.Duration
@@ -55,9 +56,9 @@ const (
 	draftedMax = 8192
 )
 
-func newPrimary(e *env, db *database, group *commit.Group, sealer trust.KeyID) *primary {
+func newPrimary(e *env, db *database, group *commit.Group, links *links, sealer trust.KeyID) *primary {
 	draft := bayou.NewDraft(db.log, &booking.Rules{FirstLevel: e.FirstLevel}, past{e.History})
-	return &primary{env: e, db: db, group: group, term: group.LeadTerm(), sealer: sealer, draft: draft}
+	return &primary{env: e, db: db, group: group, term: group.LeadTerm(), sealer: sealer, draft: draft, median: medianClock{e, links}}
 }
 
 // conclude proposes the blocks that are ready, and gives the draft more writes if they are due.
@@ -69,7 +70,7 @@ func (p *primary) conclude() {
 	}
 	for p.batchDue() {
 		p.takenAt, p.ownTaken = p.Now(), p.db.log.Own()
-		batch := p.draft.Take(p.Wall())
+		batch := p.draft.Take(p.median.read())
 		p.out.start(Job{Lane: Drafting, Run: func(emit func(Input) bool) error { return p.execute(batch, emit) }})
 		if batch.Len() == 0 {
 			return

@@ -24,7 +24,6 @@ type rebaser struct {
 	beganAwake   time.Duration // by the awake clock, which is too coarse to serve alone
 	at           bayou.CSN     // the head when the last one began
 	wanted       bool          // a reader is waiting for what a rebase would show
-	looked       bool          // somebody has read the tentative view since the last one began
 	endedAt      time.Duration
 	awaited      bool // a client is waiting for some commit, which it may show
 
@@ -57,8 +56,6 @@ type staleness struct {
 
 func (p *rebaser) want() { p.wanted = true }
 
-func (p *rebaser) look() { p.looked = true }
-
 func (p *rebaser) setAwaited(awaited bool) { p.awaited = awaited }
 
 // conclude starts a rebase if one is due, and the next slice of replay if there is any to do.
@@ -76,7 +73,7 @@ func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats 
 		}
 		p.watch(now, s.tentative)
 		if inStep := shown < hubAt && hubAt <= head && p.db.log.Stopped() == nil; inStep || p.due(now, s) {
-			p.began, p.beganAwake, p.at, p.wanted, p.looked = now, p.awake, head, false, false
+			p.began, p.beganAwake, p.at, p.wanted = now, p.awake, head, false
 			view.Rebase()
 			p.out.Moved = p.out.Moved || !view.Rebasing()
 		}
@@ -108,8 +105,7 @@ func (p *rebaser) watch(now time.Duration, tentative int) {
 
 func (p *rebaser) due(now time.Duration, s staleness) bool {
 	rested, guess := now-p.restingSince, rebaseRest*rebaseGuess*time.Duration(s.tentative)
-	// Somebody who merely looks, as an event stream does, must hear of receipts within seconds too.
-	if since := now - p.endedAt; s.receipts && (p.wanted && since >= rebaseRestWanted*p.took || p.looked && since >= rebaseRestAwaited*p.took) {
+	if s.receipts && p.wanted && now-p.endedAt >= rebaseRestWanted*p.took {
 		return true
 	}
 	if p.wanted || !s.ready && !s.catchingUp {

@@ -175,16 +175,3 @@ func TestAStaleReadStillWaitsForTheWritesThatWereMadeHere(t *testing.T) {
 	g.must(g.read(part, Tentative))
 }
 
-// An event stream only looks, and so does a reader of lists.
-func TestSomebodyWhoLooksIsSoonShownReceipts(t *testing.T) {
-	s := staleness{tentative: 200_000, receipts: true, catchingUp: true, ready: true}
-	for _, took := range []time.Duration{0, time.Second} { // the first rebase, and a later one
-		p := rebaser{took: took, restingSince: time.Hour, endedAt: time.Hour}
-		if p.due(time.Hour+3*took, s) {
-			t.Error("it replays for nobody")
-		}
-		if p.look(); !p.due(time.Hour+3*took, s) || took > 0 && p.due(time.Hour+2*took, s) {
-			t.Errorf("after a replay of %v, it doesn't rest for just three times as long", took)
-		}
-	}
-}

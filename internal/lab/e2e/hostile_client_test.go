@@ -87,7 +87,7 @@ func TestChangedProgramHasOnlyItsTokensRights(t *testing.T) {
 		c.request.By = id.Author(caller)
 		sub := replica.Write{ID: fmt.Sprint("thief:", i), Request: &c.request}
 		// A retry is not refused for its owner.
-		_, err := stolen.Submit(t.Context(), &replica.WriteCall{Writes: []replica.Write{sub}, Token: token, Session: new(replica.Session), Retry: true})
+		_, err := stolen.Submit(t.Context(), &replica.WriteCall{Writes: []replica.Write{sub}, Token: token, Session: new(session.Session), Retry: true})
 		l.must(err)
 		l.expectDenied(l.final(office, sub.ID), c.want)
 	}
