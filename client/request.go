@@ -79,6 +79,11 @@ func PageSize(n int) Option {
 	return func(r *request) { r.query.Set("limit", strconv.Itoa(n)) }
 }
 
+// WithRows gives Entry.Row in the entries of Log and Results that have one.
+func WithRows() Option {
+	return func(r *request) { r.query.Set("rows", "true") }
+}
+
 type request struct {
 	method, path string
 	query        url.Values

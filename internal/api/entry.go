@@ -26,9 +26,9 @@ func EntryOf(r *replica.Record, withBody bool) client.Entry {
 		return e
 	}
 	e.Write, e.By, e.Site = writeOf(r.ID, request), authorAsSent(request.By), cmp.Or(r.Site, request.Site)
-	e.AcceptedAt, e.Lines, e.Shown = timeOf(request.Accepted), linesAsSent(request.Lines), ShownAsSent(request.Op, &request.Shown)
-	if answered := ShownAsSent(request.Op, request.Answer()); !reflect.DeepEqual(answered, e.Shown) {
-		e.Answered = answered
+	e.AcceptedAt, e.Lines, e.Shown = timeOf(request.Accepted), linesAsSent(request.Lines), ShownAsSent(request, &request.Shown)
+	if first, own := &request.Shown, request.Answer(); own.Pending != first.Pending || own.Known != first.Known || !state.SameSlots(own.Slots, first.Slots) {
+		e.Answered = ShownAsSent(request, own)
 	}
 	if of := request.AnswerOf; of.Seq != 0 {
 		e.AnswerOf = new(positionOf(bayou.Name{Stream: bayou.Stream(of.Stream), Seq: of.Seq}))
@@ -54,9 +54,41 @@ func linesAsSent(lines []state.Line) (sent []client.Line) {
 	return sent
 }
 
-// ShownAsSent returns what a write was shown as the log gives it, or nil.
-func ShownAsSent(op booking.Op, s *booking.Shown) *client.Shown {
-	return nil
+// ShownAsSent returns one of a request's answers as the log gives it, or nil if it records none.
+func ShownAsSent(r *booking.Request, s *booking.Shown) *client.Shown {
+	shown := &client.Shown{
+		Outcome: client.Applied, Slots: slotsOf(s.Slots), Cause: client.Cause(s.Cause.String()), Stands: s.Stands,
+		CoveredBy: s.Cover.Hold, HoldOpened: s.Cover.Opened,
+	}
+	if s.At != 0 {
+		shown.At = s.At.Time()
+	}
+	switch {
+	case s.Pending:
+		shown.Outcome = client.Pending
+	case s.Known && len(s.Slots) == 0:
+		shown.Outcome = client.Rejected
+	case s.Known && r.Op != booking.Release:
+		shown.Outcome = client.Booked
+	case r.IsOld() || r.Op != booking.Cancel && r.Op != booking.Release:
+		return nil
+	}
+	return shown
+}
+
+func shownOf(s *client.Shown) booking.Shown {
+	shown := booking.Shown{
+		Pending: s.Outcome == client.Pending, Known: s.Outcome == client.Rejected || len(s.Slots) > 0, Stands: s.Stands,
+		Cause: state.CauseNamed(string(s.Cause)), Cover: booking.Cover{Hold: s.CoveredBy, Opened: s.HoldOpened},
+	}
+	if !s.At.IsZero() {
+		shown.At = state.MinuteOf(s.At)
+	}
+	for _, slot := range s.Slots {
+		w := state.Window{Start: state.MinuteOf(slot.Start), End: state.MinuteOf(slot.End)}
+		shown.Slots = append(shown.Slots, state.Slot{Resource: slot.Resource, Window: w, Choice: slot.Choice})
+	}
+	return shown
 }
 
 func positionOf(name bayou.Name) client.Position {
@@ -83,7 +115,7 @@ func RequestOf(e client.Entry) (booking.Request, error) {
 		return *r, p
 	}
 	if r.Site = e.Site; e.Shown != nil {
-		if r.Shown = shownOf(e.Shown); len(r.Shown.Slots) > 0 && !r.CouldFill(r.Shown.Slots) {
+		if r.Shown = shownOf(e.Shown); len(r.Shown.Slots) > 0 && len(r.Needs) > 0 && !r.CouldFill(r.Shown.Slots) {
 			return *r, errors.New("was shown slots that its needs can't get")
 		}
 	}
@@ -105,4 +137,10 @@ func RequestOf(e client.Entry) (booking.Request, error) {
 		r.After = append(r.After, name)
 	}
 	return *r, nil
+}
+
+// RowOf returns the encoded result that an entry has as its Row.
+func RowOf(e client.Entry) (string, error) {
+	row, err := opaque.DecodeString(e.Row)
+	return string(row), err
 }

@@ -230,11 +230,14 @@ func rankOf(q *query) state.Rank {
 	return state.Rank{Distance: state.Distance(distance), ID: string(id)}
 }
 
+var rowsParam = param{name: "rows", schema: yes, doc: "give true for the effects of the commits that earlier releases made, or leave it out"}
+
 func (rd *reader) listLog(c *call) (any, error)     { return rd.logPage(c, true) }
 func (rd *reader) listResults(c *call) (any, error) { return rd.logPage(c, false) }
 
 func (rd *reader) logPage(c *call, bodies bool) (*client.LogPage, error) {
 	after, limit := bayou.CSN(c.query.count(afterCommitParam, 63)), c.query.limit()
+	rows := c.query.flag(rowsParam)
 	if c.query.err != nil {
 		return nil, c.query.err
 	}
@@ -250,7 +253,9 @@ func (rd *reader) logPage(c *call, bodies bool) (*client.LogPage, error) {
 	}
 	page := &client.LogPage{Entries: make([]client.Entry, len(records))}
 	for i := range records {
-		page.Entries[i] = EntryOf(&records[i], bodies)
+		if page.Entries[i] = EntryOf(&records[i], bodies); rows && records[i].At == 0 {
+			page.Entries[i].Row = opaque.EncodeToString([]byte(records[i].PublicRow()))
+		}
 	}
 	if last := after + bayou.CSN(len(records)); last < rd.node.Reach().Commit {
 		page.Next = uint64(last)

@@ -74,11 +74,11 @@ func (s *Server) routes() []route {
 	}, {
 		method: http.MethodGet, path: "/v1/log", rights: trust.Crew, serve: s.reads.listLog,
 		name: "list-log", summary: "Committed writes and their results, in order",
-		params: []param{afterCommitParam, limitParam, staleParam, timeoutParam}, answer: client.LogPage{}, problems: []int{http.StatusGone},
+		params: []param{afterCommitParam, limitParam, rowsParam, staleParam, timeoutParam}, answer: client.LogPage{}, problems: []int{http.StatusGone},
 	}, {
 		method: http.MethodGet, path: "/v1/results", rights: trust.Crew, serve: s.reads.listResults,
 		name: "list-results", summary: "Committed results, in order; only an archive truncates them, and never at a voter",
-		params: []param{afterCommitParam, limitParam, staleParam, timeoutParam}, answer: client.LogPage{}, problems: []int{http.StatusGone},
+		params: []param{afterCommitParam, limitParam, rowsParam, staleParam, timeoutParam}, answer: client.LogPage{}, problems: []int{http.StatusGone},
 	}, {
 		method: http.MethodGet, path: "/v1/events", rights: trust.Crew, serve: s.events.getEvents,
 		name: "follow-events", summary: "Server-sent events, each holding a result, a booking or the counts of changes",

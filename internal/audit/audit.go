@@ -3,6 +3,7 @@
 // Replicas apply the results that the primary recorded and never run the rules on them, so a
 // primary with a fault or other rules would go unnoticed. An audit runs this program's rules
 // over the log from its start and compares, first each result and then the bookings that they leave.
+// The commits of earlier releases are not decided again: the log gives their effects, and those are applied.
 //
 // That takes every write, and only voters keep them. /v1/results doesn't say which resource was put
 // or which booking was amended or cancelled, so no state can be rebuilt across truncated writes.
@@ -22,7 +23,7 @@ import (
 
 const pageSize = 10_000
 
-// A Report says how each commit was checked. The four counts add up to Commits, unless a
+// A Report says how each commit was checked. The five counts add up to Commits, unless a
 // Mismatch ended the audit.
 type Report struct {
 	Commits uint64 `json:"commits"`
@@ -30,6 +31,8 @@ type Report struct {
 	Executed uint64 `json:"executed"`
 	// Unreadable writes changed nothing, which is all that the rules allow such a write.
 	Unreadable uint64 `json:"unreadable"`
+	// Earlier commits were made by the rules of an earlier release. Their effects could be applied, and are taken as they are.
+	Earlier uint64 `json:"earlier"`
 	// Fitted writes have results that they could have had in some state.
 	Fitted uint64 `json:"fitted"`
 	// Truncated writes are gone. Their results are in order, and their ids took effect once.
@@ -38,7 +41,7 @@ type Report struct {
 }
 
 // Complete reports whether every commit that can be was executed again.
-func (r Report) Complete() bool { return r.Executed+r.Unreadable == r.Commits }
+func (r Report) Complete() bool { return r.Executed+r.Unreadable+r.Earlier == r.Commits }
 
 // Run audits a replica's log up to a commit, and calls step after each entry. An error means
 // that the log couldn't be read; what is wrong with it is in the report.
@@ -87,11 +90,11 @@ func entries(ctx context.Context, c *client.Client, upTo uint64) iter.Seq2[clien
 			return fmt.Errorf("the log ends at commit %d, before %d", read, end)
 		}
 		for read < upTo && !stopped {
-			err := pass(c.Log(ctx, read, client.PageSize(pageSize)), upTo)
+			err := pass(c.Log(ctx, read, client.PageSize(pageSize), client.WithRows()), upTo)
 			if errors.Is(err, client.ErrTruncated) {
 				var status client.Status
 				if status, err = c.Status(ctx); err == nil {
-					err = pass(c.Results(ctx, read, client.PageSize(pageSize)), min(status.Truncated, upTo))
+					err = pass(c.Results(ctx, read, client.PageSize(pageSize), client.WithRows()), min(status.Truncated, upTo))
 				}
 			}
 			if err != nil {

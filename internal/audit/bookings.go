@@ -15,9 +15,7 @@ import (
 func (c *checker) compareBookings(ctx context.Context, replica *client.Client) (mismatch string, err error) {
 	committed, listed := client.View(client.Committed), map[string]bool{}
 	for b, err := range replica.Bookings(ctx, client.Filter{}, committed) {
-		if errors.Is(err, client.ErrNotFound) {
-			return "", nil // release 0.1.0 has no such list
-		} else if err != nil {
+		if err != nil {
 			return "", err
 		}
 		if listed[b.ID], mismatch = true, c.compareBooking(b); mismatch != "" {
@@ -54,10 +52,11 @@ func (c *checker) compareBooking(got client.Booking) (mismatch string) {
 	}
 	want, made := c.tables.Booking(got.ID)
 	slots := clientSlots(want.Slots)
-	if made && want.Version == got.Version && want.Cancelled == (got.Status != client.Active) && slices.EqualFunc(slots, got.Slots, sameSlot) {
+	if made && want.Version == got.Version && want.Cancelled == (got.Status != client.Active) && want.Labels == (state.Labels{Owner: got.Owner, Crew: got.Crew, Incident: got.Incident}) && slices.EqualFunc(slots, got.Slots, sameSlot) {
 		return ""
 	}
-	return fmt.Sprintf("the booking %s is %s with %v since %s, but the rules leave it %v since %s", got.ID, got.Status, got.Slots, got.Version, slots, want.Version)
+	return fmt.Sprintf("the booking %s of %s is %s with %v since %s, but the rules leave it to %s with %v since %s",
+		got.ID, got.Owner, got.Status, got.Slots, got.Version, want.Owner, slots, want.Version)
 }
 
 func clientSlots(slots []state.Slot) (converted []client.Slot) {

@@ -36,10 +36,10 @@ func auditOf(t *testing.T, bookings []client.Booking) Report {
 func TestARightAnswerWithAWrongEffectIsFound(t *testing.T) {
 	log := clash()
 	active := func(id, version string, slots []client.Slot) client.Booking {
-		return client.Booking{ID: id, Version: version, Status: client.Active, Slots: slots}
+		return client.Booking{ID: id, Version: version, Owner: "desk", Status: client.Active, Slots: slots}
 	}
 	cancelled := func(id, version string) client.Booking {
-		return client.Booking{ID: id, Version: version, Status: client.Cancelled}
+		return client.Booking{ID: id, Version: version, Owner: "desk", Status: client.Cancelled}
 	}
 	first, second := cancelled("a:1", "a:2"), active("b:1", "b:1", log[3].Result.Slots)
 	for name, c := range map[string]struct {

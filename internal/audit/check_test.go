@@ -16,7 +16,8 @@ func clash() []client.Entry {
 	add := func(w client.Write, outcome client.Outcome, slots ...client.Slot) {
 		commit := uint64(len(log) + 1)
 		log = append(log, client.Entry{
-			Commit: commit, Position: client.Position{Stream: "1", Seq: commit}, Write: &w, By: &client.Author{Name: "desk", Rights: "dispatcher"},
+			Commit: commit, Position: client.Position{Stream: "1", Seq: commit}, AcceptedAt: start, CommittedAt: start,
+			Write: &w, By: &client.Author{Name: "desk", Rights: "dispatcher"},
 			Result: client.Result{ID: w.ID, Commit: commit, Outcome: outcome, Slots: slots},
 		})
 	}

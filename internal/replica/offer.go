@@ -106,9 +106,8 @@ func (sv *Service) replaying(s *session.Session) bool {
 func (o *offers) decide(w *accepted, prior *priorCopy) *decision {
 	d, view := &o.decision, o.sv.db.view
 	*d = decision{request: *w.request, isNew: true}
-	var held booking.Request
-	holdsCopy := prior.waiting != nil && held.Decode(prior.waiting.Body) == nil
-	heard := o.place(&d.request, w, prior, &held, holdsCopy)
+	held := o.termsOf(prior.waiting)
+	heard := o.place(&d.request, w, held)
 
 	if o.open = o.open && o.spare > 0 && (view.Complete() || view.Look() && view.Complete()); o.open {
 		began, reader := o.sv.Now(), view.Next()
@@ -126,20 +125,48 @@ func (o *offers) decide(w *accepted, prior *priorCopy) *decision {
 	}
 	if d.isNew && d.result == "" {
 		d.request.Pend(o.sv.db.log.Tables())
-		d.isNew = !(prior.own && holdsCopy && held.Answer().Pending)
+		d.isNew = !(prior.own && held != nil && held.Answer().Pending && o.isStillPending(w))
 	}
 	if !recordsAnswer(w.request.Op) && (prior.committed || prior.own) {
 		d.isNew = false
 	}
-	if !d.isNew && prior.own && holdsCopy {
-		d.request = held
+	if !d.isNew && prior.own && held != nil {
+		d.request = *held
 	}
 	return d
 }
 
+// termsOf returns the request of a waiting copy, or nil. One that an earlier release accepted is put in this release's terms.
+func (o *offers) termsOf(waiting *bayou.Write) *booking.Request {
+	if waiting == nil {
+		return nil
+	}
+	r := readable(waiting.Body)
+	if r != nil && r.IsOld() {
+		if r.Accepted, r.After = o.accepted, nil; r.Op.IsEdit() {
+			r.Lines = []state.Line{{ID: uint64(waiting.Stream), Epoch: waiting.Seq}}
+		}
+		r.Shown.Pending = r.Shown.Pending || len(r.Needs) > 0 && !r.Shown.Known
+	}
+	return r
+}
+
+// isStillPending reports whether a write's earlier answer "pending" keeps its booking listed, as far as the view can tell.
+// Its owner may have acknowledged that since, and must then be told again.
+func (o *offers) isStillPending(w *accepted) bool {
+	if !o.open {
+		return true
+	}
+	view, name, id := o.sv.db.view.Tentative(), w.request.By.Name, cmp.Or(w.request.Booking, w.id)
+	if row, ok := view.Row(id); !ok || row.Owner != name {
+		return true
+	}
+	return slices.ContainsFunc(view.Notice(id, name).Answers, func(a state.Answer) bool { return a.Says == state.SaysUnknown })
+}
+
 // place gives a request what this replica adds to it, and the terms of its first copy if those are known.
 // It reports whether they come from the client, which has then heard that copy's answer.
-func (o *offers) place(r *booking.Request, w *accepted, prior *priorCopy, held *booking.Request, holdsCopy bool) (heard bool) {
+func (o *offers) place(r *booking.Request, w *accepted, held *booking.Request) (heard bool) {
 	sv, tables := o.sv, o.sv.db.log.Tables()
 	r.Site, r.Accepted = sv.Self.Site, o.accepted
 	r.Follows(o.follows)
@@ -155,7 +182,7 @@ func (o *offers) place(r *booking.Request, w *accepted, prior *priorCopy, held *
 			return true
 		}
 	}
-	if holdsCopy {
+	if held != nil {
 		r.UseTicket(tables, w.id, held.Ticket(tables, w.id))
 	}
 	return false
@@ -165,16 +192,17 @@ func (o *offers) place(r *booking.Request, w *accepted, prior *priorCopy, held *
 func (o *offers) repeat(view state.Reader, w *accepted, prior *priorCopy, heard bool) {
 	d := &o.decision
 	first, err := o.sv.record(view, w.id)
+	setting := o.setting
+	setting.First, setting.FirstCopy = first.result, prior.waiting
 	switch same, _ := o.sv.matches(w.request, first.kept, first.result); {
 	case err != nil || !same || first.Pending: // its answer will have the error or the conflict
 	case first.Commit != 0: // a final result needs no record
 		d.answer, d.isNew = first.Result, false
 	case o.call.Retry && !heard && outgrew(view, &first):
-	case prior.own && booking.HasAnswered(view, w.id, &d.request, first.result):
+	case d.request.Keep && d.request.Shown.Pending: // the first copy may decide the id, and would keep no answer
+	case prior.own && booking.HasAnswered(view, w.id, &d.request, setting):
 		d.answer, d.result, d.isNew = first.Result, first.result, false
 	default:
-		setting := o.setting
-		setting.First = first.result
 		if d.result, d.work = o.sv.db.rules.Offer(view, o.out.next, w.id, &d.request, setting); d.result != "" {
 			d.answer = first.Result
 		}
@@ -191,7 +219,7 @@ func outgrew(view state.Reader, first *Record) bool {
 		return false
 	}
 	answered := *first.Request
-	answered.Shown = booking.Shown{Known: true, Slots: first.Slots}
+	answered.Shown, answered.Ticketed = booking.Shown{Known: true, Slots: first.Slots}, false
 	return answered.RestsOnKeep(view)
 }
 

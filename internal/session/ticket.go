@@ -22,7 +22,7 @@ type Ticket struct {
 
 // A token has room for the latest tickets. The covered ones come first, since a retry without one can cost a crew its cover.
 const (
-	coveredBytesMax = 1200
+	coveredBytesMax = 1400
 	// plainBytesMax is what the others may fill the list up to. A busy client's every token has that much.
 	plainBytesMax = 500
 	// ticketOverhead is about what the encoding adds to each.
