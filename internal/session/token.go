@@ -34,12 +34,17 @@ const (
 	// TokenMax is the most bytes that a token has. A stock nginx takes 4 KiB for all the headers of an answer.
 	TokenMax = 3200
 	bodyMax  = TokenMax*3/4 - 1 - tagBytes - checksumBytes
+	// namesMax is more names than a token has room for.
+	namesMax = bodyMax / (streamBytes + 1)
+	// tokensMax bounds the work that a header can cause. A real client holds one token for each request that it has open.
+	tokensMax = 4096
 )
 
 // The errors for a token that can't be read.
 var (
 	ErrGarbled = errors.New("the session token is garbled")
 	ErrVersion = errors.New("the session token is of an unknown version")
+	ErrTooLong = errors.New("the session has too many tokens")
 	ErrForeign = errors.New("the session token is from another cluster")
 )
 
@@ -90,6 +95,8 @@ func (c Codec) Encode(s Session) string {
 // shed takes out what the session can best do without, to save about so many bytes. It changes no slice in place.
 func (s *Session) shed(excess int) {
 	switch plain := func(t Ticket) bool { return !t.Covered() }; {
+	case len(s.Writes) > namesMax:
+		s.Writes, s.Overflowed = s.Writes[len(s.Writes)-namesMax:], true
 	case slices.ContainsFunc(s.Tickets, plain):
 		s.Tickets = slices.DeleteFunc(slices.Clone(s.Tickets), plain)
 	case len(s.Early.Writes) > earlyKept:
@@ -152,6 +159,9 @@ func unpackNames(b []byte) (names []bayou.Name, err error) {
 // Decode returns the union of the comma-separated tokens in a header. A client whose requests overlap holds several,
 // and can't join them itself. If one of them can't be read, Decode returns the union of the others beside the error.
 func (c Codec) Decode(header string) (s Session, unread error) {
+	if strings.Count(header, ",") >= tokensMax {
+		return s, ErrTooLong
+	}
 	var all []Session
 	for token := range strings.SplitSeq(header, ",") {
 		if token = strings.TrimSpace(token); token == "" {
