@@ -163,7 +163,7 @@ type Entry struct {
 	Shown       *Shown      `json:"shown,omitzero" doc:"The answer that the write is decided by: this copy's own, or the first copy's if it came with a ticket. Absent from /v1/results."`
 	Answered    *Shown      `json:"answered,omitzero" doc:"This copy's own answer, if that differs from shown."`
 	Result      Result      `json:"result"`
-	Row string `json:"row,omitzero" doc:"With rows=true, in a commit that a release before 0.3.0 made: its effects, in a form that only an audit reads."`
+	Row         string      `json:"row,omitzero" doc:"With rows=true, in a commit that a release before 0.3.0 made: its effects, in a form that only an audit reads."`
 }
 
 // A Line orders the edits of one session. Of two with different CLIENTs, that with the lower epoch on a common line is the earlier.

@@ -12,7 +12,9 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"emberline/client"
+	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/changes"
 	"emberline/internal/state"
 	"emberline/internal/trust"
 )

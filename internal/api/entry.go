@@ -1,9 +1,11 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
+	"time"
 
 	"emberline/client"
 	"emberline/internal/bayou"

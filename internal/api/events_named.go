@@ -9,6 +9,7 @@ import (
 	"emberline/client"
 	"emberline/internal/node"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 	"emberline/internal/state"
 )
 

@@ -21,6 +21,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/node"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 	"emberline/internal/trust"
 )
 

@@ -74,7 +74,7 @@ func writeRules() map[string]map[string]rule {
 		"Downtime": {"resource": name, "start": minute, "end": minute},
 		"PutHold":  {"id": target, "site": optionalName, "resources": each(state.HoldResourcesMax, name), "start": minute, "end": minute},
 		"Amend":    {"booking": target, "if_version": optionalID, "needs": needs, "for": optionalName, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax)},
-		"Release": {"booking": target, "if_version": optionalID, "at": minute},
+		"Release":  {"booking": target, "if_version": optionalID, "at": minute},
 		"Cancel":   {"booking": target, "if_version": optionalID},
 		"Archive":  {"before": minute},
 		"Seen":     {"marks": listOf(1, booking.MarksMax)},

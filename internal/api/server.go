@@ -27,9 +27,10 @@ import (
 	"golang.org/x/net/netutil"
 
 	"emberline/client"
+	"emberline/internal/bayou"
 	"emberline/internal/node"
 	"emberline/internal/release"
-	"emberline/internal/replica"
+	"emberline/internal/session"
 	"emberline/internal/trust"
 )
 
@@ -39,11 +40,11 @@ const (
 	headerBytesMax = client.InFlightMax * 2040 // room for the tokens of all a session's open requests, with their vouchers
 	// strangerHeaderMax is the most bytes of session tokens that are decoded for a caller who has shown no rights.
 	strangerHeaderMax = 16 << 10
-	headerTimeout  = 10 * time.Second
-	requestTimeout = time.Minute // enough for a full batch over a slow link
-	answerTimeout  = time.Minute // from when the answer is ready
-	idleTimeout    = 2 * time.Minute
-	shutdownGrace  = 2 * time.Second
+	headerTimeout     = 10 * time.Second
+	requestTimeout    = time.Minute // enough for a full batch over a slow link
+	answerTimeout     = time.Minute // from when the answer is ready
+	idleTimeout       = 2 * time.Minute
+	shutdownGrace     = 2 * time.Second
 )
 
 // Config describes a Server.
@@ -170,8 +171,8 @@ type call struct {
 	bearer  string
 	caller  trust.Caller
 	session session.Session
-	readAt bayou.Stream // for the marks of the view that it has last read
-	stale   bool // the answer does not honour the session
+	readAt  bayou.Stream // for the marks of the view that it has last read
+	stale   bool         // the answer does not honour the session
 	// unread is a session token that could not be decoded, at a route that ignores them, or a
 	// stranger's long one. It is handed back as it came.
 	unread string

@@ -11,6 +11,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/node"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 )
 
 var briefly = client.Timeout(20 * time.Millisecond)

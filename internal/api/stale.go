@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/node"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 	"emberline/internal/state"
 )
 

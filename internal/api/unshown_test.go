@@ -10,6 +10,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/node"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 )
 
 // unshown returns a session after its nth pending answer.

@@ -12,6 +12,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/release"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 	"emberline/internal/state"
 	"emberline/internal/trust"
 )

@@ -11,6 +11,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 )
 
 // vouched returns a session after its nth covered answer, with as many vouchers as a token has room for.

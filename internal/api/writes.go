@@ -10,6 +10,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/node"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 	"emberline/internal/trust"
 )
 

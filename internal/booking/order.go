@@ -39,6 +39,8 @@ func superseded(r state.Reader, w *bayou.Write, req *Request) Parts {
 	lines := req.Lines
 	if req.IsOld() {
 		lines = req.oldPlaces(w)
+	} else if slices.ContainsFunc(lines, IsAfterOld) {
+		lines = slices.DeleteFunc(slices.Clone(lines), IsAfterOld)
 	}
 	parts, looked := r.Superseded(req.target(), req.By.Name, w.ID, lines)
 	req.looked += looked
@@ -59,10 +61,21 @@ func addOrder(w *bayou.Write, req *Request, res *state.Result, parts Parts) {
 	e.Parts = parts
 	for _, l := range lines {
 		if follows(l) {
-			e.Lines = append(e.Lines, l)
+			e.Lines = append(e.Lines, state.Line{ID: l.ID, Epoch: l.Epoch &^ afterOld})
 		}
 	}
 }
+
+const afterOld = 1 << 61
+
+// AfterOld returns the line that puts an edit after the old writes up to a position. Other devices have used that
+// stream too, so the edit has no place of its own there, and nothing supersedes it by that line.
+func AfterOld(n bayou.Name) state.Line {
+	return state.Line{ID: uint64(n.Stream), Epoch: afterOld | (n.Seq+1)%afterOld}
+}
+
+// IsAfterOld reports whether a line is such a one.
+func IsAfterOld(l state.Line) bool { return l.Epoch&afterOld != 0 }
 
 // oldSessionSeq marks a position in After as one in a session, which a session with too many streams counted from here.
 const oldSessionSeq = 1 << 52

@@ -25,6 +25,7 @@ import (
 	"emberline/internal/commit"
 	"emberline/internal/release"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 	"emberline/internal/state"
 	"emberline/internal/store"
 	"emberline/internal/trust"

@@ -8,6 +8,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/release"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 	"emberline/internal/state"
 )
 

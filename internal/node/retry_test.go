@@ -9,6 +9,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 )
 
 // A client that has lost its records sends old writes again, and they lie all over the history.

@@ -14,6 +14,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/commit"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 	"emberline/internal/state"
 	"emberline/internal/store"
 	"emberline/internal/trust"

@@ -12,6 +12,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/commit"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 	"emberline/internal/store"
 	"emberline/internal/store/storetest"
 	"emberline/internal/trust"

@@ -8,6 +8,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/origin"
 	"emberline/internal/session"
+	"emberline/internal/state"
 )
 
 // ErrDiskFull is the only refusal that a valid new write can meet.
@@ -32,7 +33,7 @@ type accepted struct {
 	request *booking.Request // as the client sent it
 	copy    bayou.Name       // the write that stands for it, unless it was known to be committed
 	answer  Result           // which that copy records; it has no ID if that is "pending", or if the operation records none
-	ticket  booking.Ticket // that the client gave, and then that of the answer
+	ticket  booking.Ticket   // that the client gave, and then that of the answer
 }
 
 func (w *accepted) offered() bool { return w.answer.ID != "" }

@@ -23,7 +23,9 @@ func (a *acceptance) recorded() []Result {
 	return results
 }
 
-func (w *accepted) pending() Result { return Result{ID: w.id, Pending: true, Booking: w.request.Booking} }
+func (w *accepted) pending() Result {
+	return Result{ID: w.id, Pending: true, Booking: w.request.Booking}
+}
 
 // results returns the answers to saved writes. A write has the one that it was accepted with, unless it has committed since.
 // One that had none is pending if the replica is behind the client; then soon is set if a replay in progress will mend that.

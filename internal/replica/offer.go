@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 

@@ -174,4 +174,3 @@ func TestAStaleReadStillWaitsForTheWritesThatWereMadeHere(t *testing.T) {
 	g.work()
 	g.must(g.read(part, Tentative))
 }
-

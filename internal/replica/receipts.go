@@ -10,6 +10,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/release"
+	"emberline/internal/session"
 	"emberline/internal/wire"
 )
 

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
 
 	"emberline/internal/bayou"
@@ -123,4 +122,3 @@ func (p past) Result(c bayou.CSN) (string, error) {
 	e, _, err := p.history.Commit(c)
 	return e.Result, err
 }
-

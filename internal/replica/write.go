@@ -8,6 +8,8 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/session"
+	"emberline/internal/state"
 )
 
 // This file has the way of a write, from its arrival to its answer. A shell passes a WriteCall to Service.Advance,
@@ -33,7 +35,7 @@ type WriteCall struct {
 
 	Session *session.Session // the call brings it up to date
 	First   *session.Session // with which a retry was first sent, if the client says
-	Garbled bool     // a part of the session could not be read
+	Garbled bool             // a part of the session could not be read
 
 	Retry   bool          // another replica may have stored the writes without answering
 	StaleOK bool          // a replica that is behind the session may answer

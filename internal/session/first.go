@@ -40,7 +40,9 @@ func decodeFirst(b []byte, extended bool) (s Session, err error) {
 	if sections.Rest() == "o" { // it only repeats writes that another token has given up on
 		return s, nil
 	}
-	has := func(mark byte) bool { return sections.Rest() != "" && sections.Rest()[0] == mark && sections.Byte() == mark }
+	has := func(mark byte) bool {
+		return sections.Rest() != "" && sections.Rest()[0] == mark && sections.Byte() == mark
+	}
 	progress := func(row string) (bayou.CSN, []bayou.Name) {
 		commit, n := binary.Uvarint([]byte(row))
 		names, garbled := unpackNames([]byte(row[max(n, 0):]))
@@ -63,7 +65,7 @@ func decodeFirst(b []byte, extended bool) (s Session, err error) {
 		_, s.GivenUp = progress(sections.Text())
 	}
 	for _, n := range slices.Concat(s.GivenUp, s.Writes) {
-		s.Lines = append(s.Lines, Line{Line: state.Line{ID: uint64(n.Stream), Epoch: n.Seq}})
+		s.Lines = append(s.Lines, Line{Line: booking.AfterOld(n)})
 	}
 	if has('c') {
 		var id uint64
@@ -75,7 +77,7 @@ func decodeFirst(b []byte, extended bool) (s Session, err error) {
 		slices.Reverse(covered)
 		i := -1
 		s.Lines = slices.DeleteFunc(s.Lines, func(Line) bool { i++; return i/8 < len(covered) && covered[i/8]>>(i%8)&1 == 1 })
-		s.Lines = append(s.Lines, Line{Line: state.Line{ID: id, Epoch: firstSessionSeq + count}})
+		s.Lines = append(s.Lines, Line{Line: booking.AfterOld(bayou.Name{Stream: bayou.Stream(id), Seq: firstSessionSeq + count})})
 	}
 	if has('u') {
 		count := int(sections.Byte())

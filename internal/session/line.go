@@ -33,22 +33,22 @@ func (s *Session) Place(id string, first *Session, random *rand.Rand) (place []s
 		from = first
 	}
 	for _, l := range from.Lines {
-		if l.Client != client {
+		if l.Client != client && !booking.IsAfterOld(l.Line) {
 			l.Epoch++
 		}
 		place = append(place, l.Line)
 	}
 	if first != nil {
 		for _, l := range s.Lines {
-			if indexOf(first.Lines, l.ID) < 0 && len(place) < booking.LinesMax {
+			if indexOf(first.Lines, l.ID) < 0 && !booking.IsAfterOld(l.Line) {
 				place = append(place, state.Line{ID: l.ID})
 			}
 		}
 	}
-	if place == nil {
-		return []state.Line{{ID: random.Uint64(), Epoch: 1}}
+	if !slices.ContainsFunc(place, func(l state.Line) bool { return !booking.IsAfterOld(l) }) {
+		place = append(place, state.Line{ID: random.Uint64(), Epoch: 1})
 	}
-	return place
+	return place[max(len(place)-booking.LinesMax, 0):]
 }
 
 // Edited adds an edit that has this place, so that the session's later edits come after it.

@@ -118,3 +118,14 @@ func latest(all []Ticket, coveredBytes, plainBytes int) []Ticket {
 	}
 	return slices.DeleteFunc(all, func(t Ticket) bool { return t.Ticket == "" })
 }
+
+// dropPlain saves so many bytes if it can, by the earliest tickets without a cover. It changes no slice in place.
+func (s *Session) dropPlain(excess int) {
+	s.Tickets = slices.DeleteFunc(slices.Clone(s.Tickets), func(t Ticket) bool {
+		drop := excess > 0 && !t.Covered()
+		if drop {
+			excess -= len(t.Ticket) + ticketOverhead
+		}
+		return drop
+	})
+}

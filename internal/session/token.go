@@ -34,6 +34,8 @@ const (
 	// TokenMax is the most bytes that a token has. A stock nginx takes 4 KiB for all the headers of an answer.
 	TokenMax = 3200
 	bodyMax  = TokenMax*3/4 - 1 - tagBytes - checksumBytes
+	// ordinaryMax is the body of a token of 1 KB, beyond which it keeps no tickets without a cover.
+	ordinaryMax = 730
 	// namesMax is more names than a token has room for.
 	namesMax = bodyMax / (streamBytes + 1)
 	// tokensMax bounds the work that a header can cause. A real client holds one token for each request that it has open.
@@ -82,6 +84,10 @@ func NewCodec(cluster string) Codec {
 // replica or spares less trouble, but never for one that lets a replica show less.
 func (c Codec) Encode(s Session) string {
 	encoded := s.encode()
+	if excess := len(encoded) - ordinaryMax; excess > 0 {
+		s.dropPlain(excess)
+		encoded = s.encode()
+	}
 	for len(encoded) > bodyMax {
 		s.shed(len(encoded) - bodyMax)
 		encoded = s.encode()
@@ -94,11 +100,9 @@ func (c Codec) Encode(s Session) string {
 
 // shed takes out what the session can best do without, to save about so many bytes. It changes no slice in place.
 func (s *Session) shed(excess int) {
-	switch plain := func(t Ticket) bool { return !t.Covered() }; {
+	switch {
 	case len(s.Writes) > namesMax:
 		s.Writes, s.Overflowed = s.Writes[len(s.Writes)-namesMax:], true
-	case slices.ContainsFunc(s.Tickets, plain):
-		s.Tickets = slices.DeleteFunc(slices.Clone(s.Tickets), plain)
 	case len(s.Early.Writes) > earlyKept:
 		s.Saw(s.Early.Commit) // so reads wait for the log
 	case len(s.Tickets) > 0:
