@@ -52,7 +52,8 @@ func (c *checker) compareBooking(got client.Booking) (mismatch string) {
 	}
 	want, made := c.tables.Booking(got.ID)
 	slots := clientSlots(want.Slots)
-	if made && want.Version == got.Version && want.Cancelled == (got.Status != client.Active) && want.Labels == (state.Labels{Owner: got.Owner, Crew: got.Crew, Incident: got.Incident}) && slices.EqualFunc(slots, got.Slots, sameSlot) {
+	if made && want.Version == got.Version && want.Cancelled == (got.Status != client.Active) &&
+		want.Owner == got.Owner && want.Crew == got.Crew && want.Incident == got.Incident && slices.EqualFunc(slots, got.Slots, sameSlot) {
 		return ""
 	}
 	return fmt.Sprintf("the booking %s of %s is %s with %v since %s, but the rules leave it to %s with %v since %s",
