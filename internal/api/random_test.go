@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"math"
@@ -20,8 +21,8 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/node"
-	"emberline/internal/replica"
 	"emberline/internal/session"
+	"emberline/internal/state"
 	"emberline/internal/trust"
 )
 
@@ -98,7 +99,7 @@ func (v *vandal) value(name string, t reflect.Type) any {
 		return v.number()
 	}
 	isWrite := t == reflect.TypeFor[client.Write]()
-	fields, op := map[string]any{}, oneOf(v, "book", "book", "book", "amend", "cancel", "seen", "put_resource", "move", "out_of_service", "put_hold", "archive")
+	fields, op := map[string]any{}, oneOf(v, "book", "book", "book", "amend", "cancel", "release", "seen", "put_resource", "move", "out_of_service", "put_hold", "archive")
 	for f := range t.Fields() {
 		name, options, _ := strings.Cut(f.Tag.Get("json"), ",")
 		if isWrite && (name == op || name == "id") || options == "" || name == "resource" || !isWrite && v.IntN(8) == 0 {
@@ -124,11 +125,12 @@ func (v *vandal) token() string {
 	case 3:
 		s.Early = session.Early{Commit: bayou.CSN(v.number()), Writes: []bayou.Name{name}}
 	case 4:
-		s.Writes, s.Numbering = append(s.Writes, name), replica.Numbering{ID: bayou.Stream(v.number()), Count: v.number(), Streams: map[bayou.Stream]bool{name.Stream: true}}
+		s.Lines = append(s.Lines, session.Line{Line: state.Line{ID: v.number(), Epoch: v.number()}})
 	case 5:
-		s.Vouchers = append(s.Vouchers, booking.Voucher(strings.Repeat(string(rune(v.IntN(128))), booking.VoucherBytesMin+v.IntN(40))))
-		s.Stamps.Clock += uint64(1 + v.IntN(300))
-		s.Stamps.Vouchers = append(s.Stamps.Vouchers, s.Stamps.Clock)
+		if len(s.Tickets) > 0 { // it keeps its check, so the rest is read
+			t := &s.Tickets[v.IntN(len(s.Tickets))]
+			t.Ticket = t.Ticket[:1+v.IntN(len(t.Ticket))] + booking.Ticket(binary.AppendUvarint(nil, v.number()))
+		}
 	case 6:
 		for range 2000 {
 			s.Writes = append(s.Writes, bayou.Name{Stream: bayou.Stream(v.Uint64()), Seq: v.number() | 1})

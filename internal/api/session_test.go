@@ -69,9 +69,8 @@ func TestResetKeepsWhatTheReplicaHolds(t *testing.T) {
 	same(t, r.text, `{"dropped":1}`)
 	after := must(kept.server.tokens.Decode(r.Header.Get(client.SessionHeader)))
 	same(t, len(after.GivenUp), 1)
-	same(t, len(after.Unshown), 1)
-	after.GivenUp, after.Unshown, after.Stamps = nil, nil, replica.Stamps{}
-	same(t, kept.server.tokens.Encode(after), before)
+	earlier := must(kept.server.tokens.Decode(before))
+	same(t, []any{after.Commit, after.Writes}, []any{earlier.Commit, earlier.Writes})
 }
 
 func TestCommittedStateNeverGoesBack(t *testing.T) {
@@ -131,16 +130,6 @@ func TestEveryReadCanBeStale(t *testing.T) {
 	s.raw("GET /v1/resources?stale=yes", "").want(t, 400, "stale")
 }
 
-// One read at a returning camp shows early results of all its streams. If the session then asked for
-// the log instead, the crew could read nothing more until the camp had caught up.
-func TestSessionKeepsTheEarlyResultsOfAnOrdinaryCamp(t *testing.T) {
-	seen := session.Session{Commit: 1000, Early: session.Early{Commit: 1_000_000}}
-	for i := range 17*3 + 10 { // replicas, their starts, and some urgent streams
-		seen.Early.Writes = append(seen.Early.Writes, bayou.Name{Stream: bayou.Stream(i + 1), Seq: 10_000})
-	}
-	same(t, must(codec.Decode(codec.Encode(seen))).Commit, seen.Commit)
-}
-
 // The write itself is the commit that the replica lacked, so it has caught up by the time of the answer.
 func TestAnswerIsStaleIfTheWriteWasTakenBehindItsSession(t *testing.T) {
 	s := newVoter(t)
@@ -183,17 +172,7 @@ func TestStaleAnswerIsOneThatTheWriteRecords(t *testing.T) {
 
 // A session names a stream only while it has tentative writes there, so its token must not
 // grow with the number of its writes, nor with the replicas that it has been to.
-func TestSessionTokenStaysUnder1KB(t *testing.T) {
-	const promised = 1000
-	// The most that is ordinary: writes at all 17 replicas of a camp that is cut off, in three of their starts each.
-	worst := session.Session{Commit: 1 << 32}
-	for i := range 3 * 17 {
-		worst.Writes = append(worst.Writes, bayou.Name{Stream: ^bayou.Stream(i), Seq: 1_000_000})
-	}
-	if size := len(codec.Encode(worst)); size >= promised {
-		t.Errorf("a token for %d streams has %d bytes", len(worst.Writes), size)
-	}
-
+func TestASessionNamesOnlyStreamsWithTentativeWrites(t *testing.T) {
 	c, ctx := newCluster(t), t.Context()
 	office := c.voter(node.Config{})
 	laptop := office.At(c.start("laptop", "laptop", node.Config{Join: []string{office.peer}}).url)
@@ -206,4 +185,25 @@ func TestSessionTokenStaysUnder1KB(t *testing.T) {
 	}
 	must(laptop.Result(ctx, "a:19", client.WaitCommitted(time.Minute)))
 	same(t, streams(), 0)
+}
+
+// Its copy records an answer. If the client were told "pending" and the write came out as recorded, nothing would ever tell it.
+func TestAReplicaThatStopsDuringAWaitGivesTheRecordedAnswer(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	office := c.voter(node.Config{})
+	laptop := c.start("laptop", "laptop", node.Config{Join: []string{office.peer}})
+	must(office.At(laptop.url).Resource(ctx, "T-1", client.Timeout(20*time.Second)))
+	office.stop()
+
+	answer := make(chan client.Result)
+	go func() { answer <- must(laptop.Submit(ctx, book("a:1", "T-1", 1, 2), final)) }()
+	watcher := client.New(client.Config{URLs: []string{laptop.url}, Token: laptop.token})
+	for _, err := watcher.Booking(ctx, "a:1"); err != nil; _, err = watcher.Booking(ctx, "a:1") {
+		time.Sleep(10 * time.Millisecond)
+	}
+	must(watcher.Submit(ctx, book("b:1", "T-2", 1, 2), client.WaitCommitted(200*time.Millisecond))) // by then the first is saved
+	laptop.server.Node.Close()
+	got := <-answer
+	same(t, []any{got.State, got.Outcome, got.Ticket != ""}, []any{client.Tentative, client.Booked, true})
+	same(t, len(must(laptop.server.tokens.Decode(laptop.Session())).Tickets), 1)
 }

@@ -100,7 +100,7 @@ func TestASessionDoesNotWaitForAWriteThatWasNeverSaved(t *testing.T) {
 	ctx, giveUp := context.WithCancel(t.Context())
 	_, _, _, answered := laptopWithAHeldSync(ctx, t, &s)
 	giveUp()
-	if err := <-answered; err == nil || len(s.Writes) != 0 || len(s.Guarded()) != 1 {
+	if err := <-answered; err == nil || len(s.Writes) != 0 || len(s.GivenUp) != 1 {
 		t.Errorf("the answer is %v, with the session %+v", err, s)
 	}
 }

@@ -54,7 +54,7 @@ func TestARetryThatIsAnsweredAsPendingIsRecordedSo(t *testing.T) {
 		t.Fatal("a retry that is told the same result was stored again")
 	}
 	for range 2 {
-		if ticket := g.submit(&Session{Commit: 900}, sub); g.db.log.Uncommitted() != 2 || ticket.Answered(0) {
+		if ticket := g.submit(&Session{Commit: 900}, sub); g.db.log.Uncommitted() != 2 || ticket.writes[0].offered() {
 			t.Fatalf("after a retry that is told nothing, the log has %d waiting writes, not 2", g.db.log.Uncommitted())
 		}
 	}
@@ -76,9 +76,9 @@ func TestAWriteThatBelongsTooFarBackIsNotAnswered(t *testing.T) {
 	for n, want := range map[int]bool{10: true, 50_000: false} {
 		g := laptopBehindStamps(t, n, 1<<63)
 		ticket := g.submit(new(Session), Submission{ID: "a", Body: byAdmin(bookingT14)}, Submission{ID: "b", Body: byAdmin(bookingT14)})
-		for i, name := range ticket.copies {
-			if ticket.Answered(i) != want || g.db.view.Has(name) != want {
-				t.Errorf("before %d others, write %d is answered %+v, and the view has it: %t", n, i, ticket.answers[i], g.db.view.Has(name))
+		for i, w := range ticket.writes {
+			if ticket.writes[i].offered() != want || g.db.view.Has(w.copy) != want {
+				t.Errorf("before %d others, write %d is answered %+v, and the view has it: %t", n, i, ticket.writes[i].answer, g.db.view.Has(w.copy))
 			}
 		}
 	}

@@ -26,7 +26,7 @@ func TestWaitingReaderIsWokenByTheEndOfTheReplay(t *testing.T) {
 	g, _ := pinnedLaptop(t)
 	var session Session
 	for i := range 16 * bayou.BlockEntriesMax {
-		session.wroteNew(g.db.log.Accept(fmt.Sprint("more:", i), cancelBody, g.cfg.Wall()).Name)
+		session.Wrote(g.db.log.Accept(fmt.Sprint("more:", i), cancelBody, g.cfg.Wall()).Name)
 	}
 	if g.read(session, Tentative) == nil || !g.rebaser.replaying {
 		t.Fatal("setup: the first reader need not wait")
@@ -145,7 +145,7 @@ func replayingLaptop(t *testing.T) (g *rig, session Session, lastID string) {
 	g, _ = pinnedLaptop(t)
 	for i := range 32 * bayou.BlockEntriesMax {
 		lastID = fmt.Sprint("more:", i)
-		session.wroteNew(g.db.log.Accept(lastID, cancelBody, g.cfg.Wall()).Name)
+		session.Wrote(g.db.log.Accept(lastID, cancelBody, g.cfg.Wall()).Name)
 	}
 	return g, session, lastID
 }
@@ -166,7 +166,7 @@ func TestAWriteThatIsHereIsNotUnknownDuringAReplay(t *testing.T) {
 func TestAStaleReadStillWaitsForTheWritesThatWereMadeHere(t *testing.T) {
 	g, session, _ := replayingLaptop(t)
 	session.Commit = g.db.head() + 1
-	session.wroteNew(bayou.Name{Stream: 7, Seq: 1})
+	session.Wrote(bayou.Name{Stream: 7, Seq: 1})
 	part := g.service.WithinReach(session)
 	if g.read(part, Tentative) == nil {
 		t.Fatal("it is shown a view without its writes")

@@ -201,7 +201,7 @@ func TestThereAreNoEarlyResultsBelowLevel2(t *testing.T) {
 func TestTheSessionHasARetrysFinalAnswer(t *testing.T) {
 	g, s := newReturning(t), new(Session)
 	g.atOffice("other", cancelOfOld)
-	g.commitAhead(g.submit(new(Session), through(1, bookingT14)).copies[0])
+	g.commitAhead(g.submit(new(Session), through(1, bookingT14)).writes[0].copy)
 	ticket := g.submit(s, through(2, bookingT14))
 	g.catchUp()
 	g.work()

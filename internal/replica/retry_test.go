@@ -17,39 +17,36 @@ func through(via byte, r booking.Request) Submission {
 	return Submission{ID: "new", Body: r.Encode()}
 }
 
-// acknowledged returns the answer to a ticket's write, and what its copy says that it was shown.
+// acknowledged returns the answer to an accepted write, and the answer that its copy records.
 func (g *rig) acknowledged(ticket *acceptance) (Result, booking.Shown) {
 	var results []Result
 	var copy booking.Request
 	var err error
 	g.call(func() { results, _, err = g.service.results(new(Session), ticket) })
-	g.must(errors.Join(err, copy.Decode(g.db.log.Find(ticket.copies[0]).Body)))
-	return results[0], copy.Shown
+	g.must(errors.Join(err, copy.Decode(g.db.log.Find(ticket.writes[0].copy).Body)))
+	return results[0], *copy.Answer()
 }
 
 func TestARetryIsGivenTheAnswerThatItsCopyRecords(t *testing.T) {
-	for name, c := range map[string]struct {
-		via     byte
-		copies  int
-		covered bool
-	}{
-		"at the same replica": {1, 1, true},
-		"at a second replica": {2, 2, false},
-	} {
+	for via := range byte(2) { // at the same replica, and at a second one that has the first copy
 		g := laptopAfter(t, holdOfT14)
-		g.submit(new(Session), through(1, bookingT14))
+		g.submit(new(Session), through(0, bookingT14))
 		for range 2 {
-			ticket := g.submit(new(Session), through(c.via, bookingT14))
+			ticket := g.submit(new(Session), through(via, bookingT14))
 			ticket.needs = Session{Commit: 900} // as if the view fell behind while the copy was being saved
 			answer, shown := g.acknowledged(ticket)
-			if answer.Pending || !shown.Known || !slices.Equal(answer.Slots, shown.Slots) || answer.CoveredBy != shown.Cover.Hold {
-				t.Errorf("%s: the answer is %+v, and the record %+v", name, answer, shown)
+			if answer.Pending || !shown.Known || !slices.Equal(answer.Slots, shown.Slots) || answer.CoveredBy != g.copyOf(ticket).Shown.Cover.Hold {
+				t.Errorf("by way of replica %d, the answer is %+v, and the record %+v", via, answer, shown)
 			}
-			if n := g.db.log.Uncommitted(); n != c.copies || (answer.CoveredBy != "") != c.covered {
-				t.Errorf("%s: there are %d copies, and the cover is %q", name, n, answer.CoveredBy)
+			if n := g.db.log.Uncommitted(); n != 1+int(via) || answer.CoveredBy != "ridge" {
+				t.Errorf("by way of replica %d, there are %d copies, and the cover is %q", via, n, answer.CoveredBy)
 			}
 		}
 	}
+}
+
+func (g *rig) copyOf(a *acceptance) *booking.Request {
+	return readable(g.db.log.Find(a.writes[0].copy).Body)
 }
 
 func TestASecondCopyThatIsRecordedAsPendingStaysSo(t *testing.T) {
@@ -69,14 +66,14 @@ func TestAWaitThatRunsOutGivesNoAnswerThatIsNotRecorded(t *testing.T) {
 		g := laptopAfter(t, bookingT14)
 		ticket := g.submit(&Session{Commit: 900}, through(1, r))
 		ticket.needs = Session{} // as if the replica caught up during the wait
-		g.service.lookAgain(ticket)
+		ticket.blind = false
 		if answer, shown := g.acknowledged(ticket); !answer.Pending || shown.Known {
 			t.Errorf("the answer to a %s is %+v, and the record %+v", r.Op, answer, shown)
 		}
 	}
 }
 
-func TestACancelRecordsOnlyARejection(t *testing.T) {
+func TestACancelRecordsItsAnswer(t *testing.T) {
 	for version, want := range map[string]state.Outcome{"old": state.Applied, "other": state.Rejected} {
 		cancel := cancelOfOld
 		cancel.IfVersion = version
@@ -87,8 +84,7 @@ func TestACancelRecordsOnlyARejection(t *testing.T) {
 			}
 			ticket := g.submit(new(Session), through(1, cancel))
 			answer, shown := g.acknowledged(ticket)
-			plain := g.db.log.Find(ticket.copies[0]).Body == booking.Accepted(through(1, cancel).Body, g.service.Self.Site, nil)
-			if answer.Outcome != want || shown.Known != (want == state.Rejected) || plain == shown.Known {
+			if answer.Outcome != want || answer.Pending || shown.Pending || shown.Known != (want == state.Rejected) {
 				t.Errorf("after %v, the answer is %+v, and the record %+v", before, answer, shown)
 			}
 		}
@@ -188,7 +184,7 @@ func TestTheRetryOfACommittedCancelThatIsAnsweredAsPendingIsRecorded(t *testing.
 			g.pass(time.Minute, nil)
 		}
 		commit()
-		first := g.db.log.Find(g.submit(new(Session), through(1, cancel)).copies[0])
+		first := g.db.log.Find(g.submit(new(Session), through(1, cancel)).writes[0].copy)
 		must(primary.Receive(bayou.NewPeer(), []*bayou.Write{first}))
 		commit()
 		behind := s.Commit != 0

@@ -14,6 +14,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/commit"
 	"emberline/internal/origin/origintest"
+	"emberline/internal/session"
 	"emberline/internal/state"
 	"emberline/internal/store"
 	"emberline/internal/store/storetest"
@@ -211,14 +212,48 @@ func (g *rig) dialed() (addrs []string) {
 
 // These make a client's calls.
 
-type Submission = submission
+type Session = session.Session
+
+// A Submission is a write and how it is sent. It has a body, as those that a test gives to a primary do.
+type Submission struct {
+	ID, Body, Ticket string
+
+	// Those of the first write count for its whole call.
+	Token                  string
+	Urgent, StaleOK, Retry bool
+	First                  *Session
+}
+
+func callOf(s *Session, subs ...Submission) *WriteCall {
+	how := subs[0]
+	c := &WriteCall{Session: s, Token: how.Token, Urgent: how.Urgent, StaleOK: how.StaleOK, Retry: how.Retry, First: how.First}
+	for _, sub := range subs {
+		r := new(booking.Request)
+		c.Writes = append(c.Writes, Write{ID: sub.ID, Request: must(r, r.Decode(sub.Body)), Ticket: sub.Ticket})
+	}
+	return c
+}
 
 // call steps f, which may also reach into the replica's parts.
 func (g *rig) call(f func()) { g.step(Call(func(*Service) error { f(); return nil })) }
 
-func (g *rig) submit(s *Session, subs ...Submission) (ticket *acceptance) {
-	g.call(func() { ticket = must(g.service.submit(s, subs)) })
-	return ticket
+// submit has writes accepted at once, and leaves the rest of their way to the test.
+func (g *rig) submit(s *Session, subs ...Submission) *acceptance {
+	c := callOf(s, subs...)
+	g.call(func() { g.must(g.service.admit(c)) })
+	return c.accepted
+}
+
+// send takes a write all the way to its answer.
+func (g *rig) send(s *Session, sub Submission) Result {
+	c, came := callOf(s, sub), g.now
+	for {
+		var wait Wait
+		if g.call(func() { wait = must(g.service.Advance(c, g.now-came)) }); wait.For == Answered {
+			return must(c.End(nil))[0]
+		}
+		g.pass(planEvery, nil)
+	}
 }
 
 func (g *rig) read(s Session, view View) (err error) {

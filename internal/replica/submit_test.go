@@ -14,7 +14,6 @@ func TestBlindWriteHasAnOutcomeAfterAWaitInWhichTheReplicaCaughtUp(t *testing.T)
 	s := Session{Commit: block.Last()}
 	ticket := g.submit(&s, Submission{ID: "e41:2", Body: cancelBody})
 	pending := func() bool {
-		g.service.lookAgain(ticket)
 		results, _, err := g.service.results(&s, ticket)
 		g.must(err)
 		return results[0].Pending

@@ -214,7 +214,7 @@ func TestAnIDThatNamesItsOwnerIsNobodyElsesAtAnyLevel(t *testing.T) {
 		g.commit(primary.commitAll()[0])
 		own := Submission{ID: "tablet.by=ada:1", Body: byAdmin(putOfT14)}
 		g.call(func() {
-			if _, err := g.service.submit(new(Session), []Submission{{ID: own.ID, Body: cancelBody}}); err == nil {
+			if err := g.service.admit(callOf(new(Session), Submission{ID: own.ID, Body: cancelBody})); err == nil {
 				t.Errorf("level %d: another name's write is accepted", level)
 			}
 		})

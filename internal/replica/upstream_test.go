@@ -9,7 +9,6 @@ import (
 
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
 	"emberline/internal/knownbug"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
@@ -716,7 +715,8 @@ func TestNobodyHereIsBlamedForAnotherSitesUrgentWrite(t *testing.T) {
 	}{{"far", true, false}, {"far", false, true}, {self.Site, true, true}} {
 		r := bookingT14
 		r.Urgent = c.urgent
-		w := &bayou.Write{Name: bayou.Name{Stream: 77, Seq: 1}, Stamp: 1, ID: "e41:1", Body: booking.Accepted(byAdmin(r), c.site, nil)}
+		r.Site = c.site
+		w := &bayou.Write{Name: bayou.Name{Stream: 77, Seq: 1}, Stamp: 1, ID: "e41:1", Body: byAdmin(r)}
 		hold := func(g *rig) { g.call(func() { must(g.db.log.Receive(bayou.NewPeer(), []*bayou.Write{w})) }) }
 
 		laptop := newLaptop(t)

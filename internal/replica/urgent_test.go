@@ -62,7 +62,7 @@ func TestAnUrgentWriteQueuesForTheWriteThatFreedItsSlot(t *testing.T) {
 			g.submit(new(Session), Submission{ID: id, Body: byAdmin(r)})
 		}
 		ticket := g.submit(new(Session), Submission{ID: "new", Body: byAdmin(bookingT14), Urgent: true})
-		if answer := ticket.answers[0]; answer.Outcome != state.Booked || strings.Contains(ticket.queued, "T-14") != c.queues {
+		if answer := ticket.writes[0].answer; answer.Outcome != state.Booked || strings.Contains(ticket.queued, "T-14") != c.queues {
 			t.Errorf("%s: the answer is %+v, and the reason to queue %q", name, answer, ticket.queued)
 		}
 	}
@@ -109,7 +109,7 @@ func TestAnUrgentWriteQueuesIfItWouldFareWorseAhead(t *testing.T) {
 			g.submit(new(Session), Submission{ID: id, Body: byAdmin(r)})
 		}
 		ticket := g.submit(new(Session), Submission{ID: "new", Body: byAdmin(c.urgent), Urgent: true})
-		if answer := ticket.answers[0]; answer.Outcome != state.Booked || (ticket.queued != "") != c.queues {
+		if answer := ticket.writes[0].answer; answer.Outcome != state.Booked || (ticket.queued != "") != c.queues {
 			t.Errorf("%s: the answer is %+v, and the reason to queue %q", name, answer, ticket.queued)
 		}
 	}
@@ -118,7 +118,7 @@ func TestAnUrgentWriteQueuesIfItWouldFareWorseAhead(t *testing.T) {
 // A copy that was shown nothing is an outsider to the hold, and would be rejected ahead of the original.
 func TestACoveredWriteGetsNoUrgentCopyWithoutAnAnswer(t *testing.T) {
 	g, sub := laptopAfter(t, holdOfT14), Submission{ID: "new", Body: byAdmin(bookingT14)}
-	if answer := g.submit(new(Session), sub).answers[0]; answer.CoveredBy == "" {
+	if answer := g.submit(new(Session), sub).writes[0].answer; answer.CoveredBy == "" {
 		t.Fatalf("the answer is %+v", answer)
 	}
 	sub.Urgent = true
@@ -204,7 +204,7 @@ func TestAnUrgentBookThatIsPendingPassesNoWriteThatFreesItsSlot(t *testing.T) {
 			for _, sub := range c.others {
 				g.submit(new(Session), sub)
 			}
-			s.saw(900)
+			s.Saw(900)
 			sub := urgently("new", bookingT14)
 			sub.StaleOK = staleOK
 			if why := g.submit(s, sub).queued; (why != "") != c.queues || (g.db.log.Urgent().Seq == 0) != c.queues {
@@ -282,7 +282,7 @@ func TestAnUrgentBookPassesNoCancelOfABookingThatItsCampHasElsewhere(t *testing.
 				g.primary.Accept(sub.ID, sub.Body, time.Unix(1e9, 0))
 			}
 			g.primary.commitAll()
-			waiting := g.submit(s, c.waiting).copies[0]
+			waiting := g.submit(s, c.waiting).writes[0].copy
 			if !c.own {
 				s = new(Session)
 			}
@@ -290,7 +290,7 @@ func TestAnUrgentBookPassesNoCancelOfABookingThatItsCampHasElsewhere(t *testing.
 			if ticket.queued != "" {
 				t.Fatalf("setup: it queues, since %s", ticket.queued)
 			}
-			if got, early := g.deliver(ticket.copies[0])["new"]; early != c.clashes {
+			if got, early := g.deliver(ticket.writes[0].copy)["new"]; early != c.clashes {
 				t.Fatalf("whether it has passed the waiting write is %t, with the result %+v", early, got)
 			}
 			if got := g.deliver(waiting)["new"]; !c.clashes && (got.Outcome != state.Booked || got.Slots()[0].Resource != "T-14") {
@@ -316,7 +316,7 @@ func TestAnUrgentWriteDoesNotQueueForAWriteThatIsFinal(t *testing.T) {
 	putOfT15.Resource.ID, bookingT15.Needs[0].Resource = "T-15", "T-15"
 	for _, c := range [][2]booking.Request{{cancelOfOld, bookingT14}, {putOfT15, bookingT15}} {
 		g := newReturning(t, sending("old", bookingT14))
-		g.commitAhead(g.submit(new(Session), sending("first", c[0])).copies[0])
+		g.commitAhead(g.submit(new(Session), sending("first", c[0])).writes[0].copy)
 		if why := g.submit(new(Session), urgently("new", c[1])).queued; why != "" {
 			t.Errorf("after the receipt of a %s, the reason to queue is %q", c[0].Op, why)
 		}
@@ -412,7 +412,7 @@ func TestARetryUnderAClientThatAnotherHasTakenIsNotAnsweredCovered(t *testing.T)
 	hold.Secret, squat.By = "sixteen bytes...", state.Author{Name: "mallory", Rights: state.Crew}
 	for _, c := range []struct{ urgent, behind bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
 		g, sub := newReturning(t, sending("hold", hold)), sending("ada.x:2", bookingT14)
-		first := g.submit(&Session{Commit: 900}, sub).copies[0]
+		first := g.submit(&Session{Commit: 900}, sub).writes[0].copy
 		g.primary.Accept("ada.x:1", squat.Encode(), time.Unix(1e9, 0))
 		if c.behind { // so that only the receipt tells
 			g.missed = g.primary.commitAll()

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -16,9 +14,13 @@ func keeping(via byte, r booking.Request) Submission {
 	return through(via, r)
 }
 
-// pendingElsewhere returns a session whose write was answered as pending at another replica.
-func pendingElsewhere() *Session {
-	return &Session{Unshown: []uint32{checksumOf("new")}, Stamps: Stamps{Clock: 1, Unshown: []uint64{1}}}
+// pendingElsewhere returns a session in which another replica has answered a write as pending, and has since been given up on.
+func pendingElsewhere(t *testing.T, sub Submission) *Session {
+	s := &Session{Commit: 900}
+	if answer := laptopAfter(t).send(s, sub); !answer.Pending {
+		t.Fatalf("setup: the answer is %+v", answer)
+	}
+	return &Session{GivenUp: []bayou.Name{{Stream: 999, Seq: 1}}, Tickets: s.Tickets, Clock: s.Clock}
 }
 
 // The answer to this replica's copy was lost, and the copy that was pending may yet commit first.
@@ -27,7 +29,7 @@ func TestARetryAfterPendingIsPendingWhereAnotherCopyWasAnswered(t *testing.T) {
 		g := laptopAfter(t, holdOfT14)
 		g.submit(new(Session), keeping(1, bookingT14))
 		for range 3 {
-			if answer, shown := g.acknowledged(g.submit(pendingElsewhere(), keeping(via, bookingT14))); !answer.Pending || !shown.Pending {
+			if answer, shown := g.acknowledged(g.submit(pendingElsewhere(t, keeping(1, bookingT14)), keeping(via, bookingT14))); !answer.Pending || !shown.Pending {
 				t.Errorf("by way of replica %d, the answer is %+v, and the record %+v", via, answer, shown)
 			}
 		}
@@ -37,13 +39,13 @@ func TestARetryAfterPendingIsPendingWhereAnotherCopyWasAnswered(t *testing.T) {
 	}
 }
 
-// Every copy that was sent with the voucher records the covered answer.
+// Every copy that was sent with the ticket records the covered answer.
 func TestACoveredAnswerIsGivenAgainAfterARetryWasPending(t *testing.T) {
 	hold := holdOfT14
 	hold.Secret = "sixteen bytes..."
 	g, s := laptopAfter(t, hold), new(Session)
-	g.submit(s, keeping(1, bookingT14))
-	s.Join(*pendingElsewhere())
+	g.send(s, keeping(1, bookingT14))
+	s.Join(*pendingElsewhere(t, keeping(1, bookingT14)))
 	for _, via := range []byte{1, 2} {
 		if answer, _ := g.acknowledged(g.submit(s, keeping(via, bookingT14))); answer.CoveredBy != "ridge" {
 			t.Errorf("by way of replica %d, the answer is %+v", via, answer)
@@ -59,7 +61,7 @@ func TestAnUrgentRetryThatIsPendingDoesNotPassACopyThatWasAnswered(t *testing.T)
 		}
 		g.submit(first, sub)
 		sub.Urgent = true
-		if why := g.submit(pendingElsewhere(), sub).queued; (why != "") != answered {
+		if why := g.submit(pendingElsewhere(t, sub), sub).queued; (why != "") != answered {
 			t.Errorf("if it is %t that the first copy was answered, the reason to queue is %q", answered, why)
 		}
 	}
@@ -74,7 +76,7 @@ func TestAnUrgentRetryThatIsPendingIsJudgedByWhatItWillGet(t *testing.T) {
 	g, sub := laptopAfter(t, putOfT15, old, holdOfT14), keeping(1, r)
 	g.submit(new(Session), sending("cancel", cancelOfOld))
 	sub.Urgent = true
-	ticket := g.submit(pendingElsewhere(), sub)
+	ticket := g.submit(pendingElsewhere(t, sub), sub)
 	if result := must(g.service.record(g.db.view.Tentative(), "new")); ticket.queued == "" {
 		t.Errorf("it passes the cancel, and gets %+v", result.Result)
 	}
@@ -84,7 +86,7 @@ func TestADeclaredRetryIsPendingOnlyWhereThatProtectsKeep(t *testing.T) {
 	putOfT15, flexible := putOfT14, bookingT14
 	putOfT15.Resource.ID = "T-15"
 	flexible.Needs = []booking.Need{{Resource: "T-14", Window: state.Window{Start: 60, End: 120}, Else: []booking.Fallback{{Resource: "T-15"}}}}
-	lost := func(sub Submission) Submission { sub.Unanswered = true; return sub }
+	lost := func(sub Submission) Submission { sub.Retry = true; return sub }
 	again := keeping(1, flexible)
 	again.First = new(Session)
 	elsewhere := []bayou.Name{{Stream: 999, Seq: 1}}
@@ -106,14 +108,14 @@ func TestADeclaredRetryIsPendingOnlyWhereThatProtectsKeep(t *testing.T) {
 	} {
 		for _, urgent := range []bool{false, true} {
 			g, s := laptopAfter(t, append([]booking.Request{putOfT15}, c.committed...)...), c.session.Clone()
-			c.sub.MayRepeat, c.sub.StaleOK, c.sub.Urgent = true, true, urgent
+			c.sub.StaleOK, c.sub.Urgent = true, urgent
 			for range 2 {
 				answer, shown := g.acknowledged(g.submit(&s, c.sub))
 				if answer.Pending != c.pending || shown.Pending != c.pending || !c.pending && answer.Outcome != state.Booked {
 					t.Errorf("%s, the answer is %+v, and the record %+v", c.how, answer, shown)
 				}
 			}
-			if n := g.db.log.Uncommitted(); n != 1 || (len(s.Unshown) > 0) != c.pending {
+			if n := g.db.log.Uncommitted(); n != 1+int(g.db.log.Urgent().Seq) {
 				t.Errorf("%s, there are %d copies, and the session is %+v", c.how, n, s)
 			}
 		}
@@ -134,62 +136,9 @@ func TestARetryAfterALostAnswerIsNotShownSlotsThatItsFirstCopyDoesNotRecord(t *t
 				g.call(func() { must(g.db.log.Receive(bayou.NewPeer(), []*bayou.Write{rival})) })
 				g.pass(time.Minute, nil)
 			}
-			sub.Unanswered = true
+			sub.Retry = true
 			if answer, shown := g.acknowledged(g.submit(new(Session), sub)); answer.Pending != overtaken || shown.Pending != overtaken {
 				t.Errorf("by way of replica %d, if it is %t that T-14 has gone, the answer is %+v, and the record %+v", via, overtaken, answer, shown)
-			}
-		}
-	}
-}
-
-// A batch replaces the whole list, while a request that overlaps it makes a later write and hands the old list back.
-func TestAnOverlappingWriteLeavesAFullBatchOfPendingWritesInTheToken(t *testing.T) {
-	g := laptopAfter(t)
-	batch := func(s *Session, client string) {
-		subs := make([]Submission, UnshownMax)
-		for i := range subs {
-			subs[i] = keeping(1, bookingT14)
-			subs[i].ID = fmt.Sprint(client, ":", i+1)
-		}
-		g.submit(s, subs...)
-	}
-	first := &Session{Commit: 900}
-	batch(first, "old")
-	second := first.Clone()
-	batch(first, "new")
-	g.submit(&second, through(1, bookingT14))
-	latest := checksumOf(fmt.Sprint("new:", UnshownMax))
-	if !slices.Contains(first.Unshown, latest) {
-		t.Fatal("setup: the batch was not answered as pending")
-	}
-	for _, tokens := range [][]Session{{*first, second}, {second, *first}} {
-		var joined Session
-		if joined.Join(tokens...); !slices.Equal(joined.Unshown, first.Unshown) {
-			t.Errorf("the token names %v, and the batch was %v", joined.Unshown, first.Unshown)
-		}
-	}
-}
-
-func TestAnOverlappingWriteLeavesAFullBatchOfVouchersInTheToken(t *testing.T) {
-	batch := func(s *Session, client string) {
-		for i := range VoucherBytesMax / 14 {
-			s.keep(booking.Voucher(fmt.Sprintf("%4s%10d", client, i)))
-		}
-		s.Writes = []bayou.Name{{Stream: 1, Seq: 1}}
-	}
-	for _, committed := range []bool{false, true} {
-		var first Session
-		batch(&first, "old")
-		second := first.Clone()
-		if second.Writes[0].Stream = 2; committed {
-			first.Writes = nil
-			laptopAfter(t).service.shorten(&first)
-		}
-		batch(&first, "new")
-		for _, tokens := range [][]Session{{first, second}, {second, first}} {
-			var joined Session
-			if joined.Join(tokens...); !slices.Equal(joined.Vouchers, first.Vouchers) {
-				t.Errorf("if it is %t that the old batch has committed, the token has %q", committed, joined.Vouchers)
 			}
 		}
 	}
