@@ -1,9 +1,11 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
+	"time"
 
 	"emberline/client"
 	"emberline/internal/bayou"
@@ -12,47 +14,78 @@ import (
 	"emberline/internal/state"
 )
 
-// entryOf spells out a committed write. A body that is malformed, or that this release can't read, is left out.
-func entryOf(r *replica.Record, withBody bool) client.Entry {
-	e := client.Entry{Commit: uint64(r.Commit), Position: positionOf(r.Name), Result: resultOf(&r.Result)}
-	if request := r.Request; withBody && request != nil {
-		e.Write, e.By, e.Site = writeOf(r.ID, request), authorAsSent(request.By), request.Site
-		e.Shown = ShownAsSent(&request.Shown)
-		for _, name := range request.After {
-			e.After = append(e.After, positionOf(name))
+// EntryOf spells out a committed write. A body that is malformed, or that this release can't read, is left out.
+func EntryOf(r *replica.Record, withBody bool) client.Entry {
+	e := client.Entry{Commit: uint64(r.Commit), Position: positionOf(r.Name), CommittedAt: timeOf(r.At), Result: resultOf(&r.Result)}
+	request := r.Request
+	if !withBody || request == nil {
+		e.Lines = linesAsSent(r.Lines)
+		for i := range r.Effects {
+			if effect := &r.Effects[i]; effect.Kind == state.SwitchHold {
+				e.Switched = &client.SwitchHold{ID: effect.Of, InForce: effect.InForce}
+			}
 		}
 		return e
 	}
-	for i := range r.Effects {
-		if effect := &r.Effects[i]; effect.Kind == state.SwitchHold {
-			e.Switched = &client.SwitchHold{ID: effect.Of, InForce: effect.InForce}
-		} else if effect.Kind == state.AddFence && r.Outcome != state.Rejected && !r.Outcome.Repeats() || effect.Kind == state.NarrowFence {
-			for _, p := range effect.Fence.UpTo {
-				e.After = append(e.After, positionOf(bayou.Name{Stream: bayou.Stream(p.Stream), Seq: p.Seq}))
-			}
-		}
+	e.Write, e.By, e.Site = writeOf(r.ID, request), authorAsSent(request.By), cmp.Or(r.Site, request.Site)
+	e.AcceptedAt, e.Lines, e.Shown = timeOf(request.Accepted), linesAsSent(request.Lines), ShownAsSent(request, &request.Shown)
+	if first, own := &request.Shown, request.Answer(); own.Pending != first.Pending || own.Known != first.Known || !state.SameSlots(own.Slots, first.Slots) {
+		e.Answered = ShownAsSent(request, own)
+	}
+	if of := request.AnswerOf; of.Seq != 0 {
+		e.AnswerOf = new(positionOf(bayou.Name{Stream: bayou.Stream(of.Stream), Seq: of.Seq}))
+	}
+	for _, name := range request.After {
+		e.After = append(e.After, positionOf(name))
 	}
 	return e
 }
 
-// ShownAsSent returns what a write was shown as the log gives it, or nil.
-func ShownAsSent(s *booking.Shown) *client.Shown {
+// timeOf gives no time for zero.
+func timeOf(seconds uint32) (t time.Time) {
+	if seconds != 0 {
+		t = time.Unix(int64(seconds), 0).UTC()
+	}
+	return t
+}
+
+func linesAsSent(lines []state.Line) (sent []client.Line) {
+	for _, l := range lines {
+		sent = append(sent, client.Line{Line: fmt.Sprintf("%016x", l.ID), Epoch: l.Epoch})
+	}
+	return sent
+}
+
+// ShownAsSent returns one of a request's answers as the log gives it, or nil if it records none.
+func ShownAsSent(r *booking.Request, s *booking.Shown) *client.Shown {
+	shown := &client.Shown{
+		Outcome: client.Applied, Slots: slotsOf(s.Slots), Cause: client.Cause(s.Cause.String()), Stands: s.Stands,
+		CoveredBy: s.Cover.Hold, HoldOpened: s.Cover.Opened,
+	}
+	if s.At != 0 {
+		shown.At = s.At.Time()
+	}
 	switch {
 	case s.Pending:
-		return &client.Shown{Outcome: client.Pending}
-	case !s.Known:
+		shown.Outcome = client.Pending
+	case s.Known && len(s.Slots) == 0:
+		shown.Outcome = client.Rejected
+	case s.Known && r.Op != booking.Release:
+		shown.Outcome = client.Booked
+	case r.IsOld() || r.Op != booking.Cancel && r.Op != booking.Release:
 		return nil
-	case len(s.Slots) == 0:
-		return &client.Shown{Outcome: client.Rejected}
 	}
-	return &client.Shown{Outcome: client.Booked, Slots: slotsOf(s.Slots), Cause: client.Cause(s.Cause.String()), CoveredBy: s.Cover.Hold, HoldOpened: s.Cover.Opened}
+	return shown
 }
 
 func shownOf(s *client.Shown) booking.Shown {
-	if s.Outcome == client.Pending {
-		return booking.Shown{Pending: true}
+	shown := booking.Shown{
+		Pending: s.Outcome == client.Pending, Known: s.Outcome == client.Rejected || len(s.Slots) > 0, Stands: s.Stands,
+		Cause: state.CauseNamed(string(s.Cause)), Cover: booking.Cover{Hold: s.CoveredBy, Opened: s.HoldOpened},
 	}
-	shown := booking.Shown{Known: true, Cause: state.CauseNamed(string(s.Cause)), Cover: booking.Cover{Hold: s.CoveredBy, Opened: s.HoldOpened}}
+	if !s.At.IsZero() {
+		shown.At = state.MinuteOf(s.At)
+	}
 	for _, slot := range s.Slots {
 		w := state.Window{Start: state.MinuteOf(slot.Start), End: state.MinuteOf(slot.End)}
 		shown.Slots = append(shown.Slots, state.Slot{Resource: slot.Resource, Window: w, Choice: slot.Choice})
@@ -84,9 +117,19 @@ func RequestOf(e client.Entry) (booking.Request, error) {
 		return *r, p
 	}
 	if r.Site = e.Site; e.Shown != nil {
-		if r.Shown = shownOf(e.Shown); len(r.Shown.Slots) > 0 && !r.CouldFill(r.Shown.Slots) {
+		if r.Shown = shownOf(e.Shown); len(r.Shown.Slots) > 0 && len(r.Needs) > 0 && !r.CouldFill(r.Shown.Slots) {
 			return *r, errors.New("was shown slots that its needs can't get")
 		}
+	}
+	if !e.AcceptedAt.IsZero() {
+		r.Accepted = uint32(e.AcceptedAt.Unix())
+	}
+	for _, l := range e.Lines {
+		id, err := strconv.ParseUint(l.Line, 16, 64)
+		if err != nil {
+			return *r, err
+		}
+		r.Lines = append(r.Lines, state.Line{ID: id, Epoch: l.Epoch})
 	}
 	for _, position := range e.After {
 		name, err := NameOf(position)
@@ -96,4 +139,10 @@ func RequestOf(e client.Entry) (booking.Request, error) {
 		r.After = append(r.After, name)
 	}
 	return *r, nil
+}
+
+// RowOf returns the encoded result that an entry has as its Row.
+func RowOf(e client.Entry) (string, error) {
+	row, err := opaque.DecodeString(e.Row)
+	return string(row), err
 }

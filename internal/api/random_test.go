@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"math"
@@ -20,7 +21,8 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/node"
-	"emberline/internal/replica"
+	"emberline/internal/session"
+	"emberline/internal/state"
 	"emberline/internal/trust"
 )
 
@@ -29,8 +31,8 @@ var randomRequests = flag.Int("random-requests", 1000, "for each replica in Test
 // A vandal makes requests that are mostly well formed, so that they get deep into the routes.
 type vandal struct {
 	*rand.Rand
-	codec   tokenCodec
-	session replica.Session // of the last answer
+	codec   session.Codec
+	session session.Session // of the last answer
 }
 
 func oneOf[T any](v *vandal, choices ...T) T { return choices[v.IntN(len(choices))] }
@@ -97,7 +99,7 @@ func (v *vandal) value(name string, t reflect.Type) any {
 		return v.number()
 	}
 	isWrite := t == reflect.TypeFor[client.Write]()
-	fields, op := map[string]any{}, oneOf(v, "book", "book", "book", "amend", "cancel", "seen", "put_resource", "move", "out_of_service", "put_hold", "archive")
+	fields, op := map[string]any{}, oneOf(v, "book", "book", "book", "amend", "cancel", "release", "seen", "put_resource", "move", "out_of_service", "put_hold", "archive")
 	for f := range t.Fields() {
 		name, options, _ := strings.Cut(f.Tag.Get("json"), ",")
 		if isWrite && (name == op || name == "id") || options == "" || name == "resource" || !isWrite && v.IntN(8) == 0 {
@@ -121,13 +123,14 @@ func (v *vandal) token() string {
 	case 2:
 		s.GivenUp = append(s.GivenUp, name)
 	case 3:
-		s.Early = replica.Early{Commit: bayou.CSN(v.number()), Writes: []bayou.Name{name}}
+		s.Early = session.Early{Commit: bayou.CSN(v.number()), Writes: []bayou.Name{name}}
 	case 4:
-		s.Writes, s.Numbering = append(s.Writes, name), replica.Numbering{ID: bayou.Stream(v.number()), Count: v.number(), Streams: map[bayou.Stream]bool{name.Stream: true}}
+		s.Lines = append(s.Lines, session.Line{Line: state.Line{ID: v.number(), Epoch: v.number()}})
 	case 5:
-		s.Vouchers = append(s.Vouchers, booking.Voucher(strings.Repeat(string(rune(v.IntN(128))), booking.VoucherBytesMin+v.IntN(40))))
-		s.Stamps.Clock += uint64(1 + v.IntN(300))
-		s.Stamps.Vouchers = append(s.Stamps.Vouchers, s.Stamps.Clock)
+		if len(s.Tickets) > 0 { // it keeps its check, so the rest is read
+			t := &s.Tickets[v.IntN(len(s.Tickets))]
+			t.Ticket = t.Ticket[:1+v.IntN(len(t.Ticket))] + booking.Ticket(binary.AppendUvarint(nil, v.number()))
+		}
 	case 6:
 		for range 2000 {
 			s.Writes = append(s.Writes, bayou.Name{Stream: bayou.Stream(v.Uint64()), Seq: v.number() | 1})
@@ -135,7 +138,7 @@ func (v *vandal) token() string {
 	case 7:
 		return v.odd()
 	}
-	return v.codec.encode(s)
+	return v.codec.Encode(s)
 }
 
 // A panic in a route stops the node, so no client may be able to cause one.
@@ -176,8 +179,8 @@ func TestNoRequestStopsTheNode(t *testing.T) {
 			if hangUp(); at.server.Node.Panicked() || cause != nil && w.Body.Len() == 0 { // a download may be cut short
 				t.Fatalf("%s %.300s with %.600s: %v, %v", r.Method, r.URL, body, cause, at.server.Node.Close())
 			}
-			if v.session, _ = v.codec.decode(w.Header().Get(client.SessionHeader)); w.Code != 200 || v.IntN(5) == 0 {
-				v.session = replica.Session{}
+			if v.session, _ = v.codec.Decode(w.Header().Get(client.SessionHeader)); w.Code != 200 || v.IntN(5) == 0 {
+				v.session = session.Session{}
 			}
 		}
 		at.stop() // so the camp is cut off
