@@ -155,17 +155,17 @@ func (t *Telling) fileMarks(e *client.Entry) {
 }
 
 func (s Sight) had(e *client.Entry) bool {
-	return e.Commit <= s.Commit || s.Has != nil && s.Has(e.Position)
+	return e.Commit <= max(s.Commit, s.Ahead) || s.Has != nil && s.Has(e.Position)
 }
 
 // replacesAnswer reports whether one answer has replaced another.
 func (a *answer) replacesAnswer(o *answer, c certainty) bool {
 	switch {
-	case a.replaces == nil || a.name == o.name:
+	case a.replaces == nil || a.name == o.name || o.entry.Stream == a.entry.Stream && o.entry.Seq > a.entry.Seq:
 		return false
 	case c == surely && (a.doubtful || a.name != a.entry.Position):
 		return false
-	case c == surely && o.byResult:
+	case c == surely && (o.byResult || a.replaces.Ahead != 0):
 		return o.entry.Commit <= a.replaces.Commit
 	}
 	return a.replaces.had(o.entry) || a.replaces.Has != nil && a.replaces.Has(o.name) || c == possibly && a.entry.Write.Seen == nil && o.name.Stream == a.name.Stream && o.name.Seq < a.name.Seq

@@ -31,11 +31,18 @@ func newFleet() fleet {
 	return fleet{byID: map[string]int{}, folded: map[string]string{}, bands: map[band][]place{}, conditions: conditions{}}
 }
 
+// typography has the dashes, the quotes and the commonest of the invisible characters.
+var typography = strings.NewReplacer(
+	"\u2010", "-", "\u2012", "-", "\u2013", "-", "\u2014", "-", "\u2015", "-", "\u2212", "-",
+	"\u2018", "'", "\u2019", "'", "\u02bc", "'", "\u201c", `"`, "\u201d", `"`,
+	"\u00ad", "", "\u200b", "", "\u200c", "", "\u200d", "", "\u200e", "", "\u200f", "", "\ufeff", "",
+)
+
 // fold returns what all names that people take for the same have in common.
 func (f *fleet) fold(name string) string {
 	folded, known := f.folded[name]
 	if !known {
-		folded = strings.Join(strings.Fields(norm.NFKC.String(cases.Fold().String(norm.NFKC.String(name)))), " ")
+		folded = strings.Join(strings.Fields(typography.Replace(norm.NFKD.String(cases.Fold().String(norm.NFKD.String(name))))), " ")
 		f.folded[name] = folded
 	}
 	return folded

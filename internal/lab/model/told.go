@@ -31,6 +31,8 @@ type Party struct{ Booking, Name string }
 type Sight struct {
 	Commit uint64                     // the log up to here
 	Has    func(client.Position) bool // and these writes besides
+	// Ahead is its last receipt, if any. That may have shown it what any commit up to there had left.
+	Ahead uint64
 }
 
 type seenID struct{ id, author string }

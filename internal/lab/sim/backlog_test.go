@@ -82,16 +82,16 @@ func TestAnswerAtALaptopWithALongTailDoesNotWaitForAnOfficeWrite(t *testing.T) {
 	camp.cut(0)
 	f.until("a way to the primary", time.Minute, func() bool { return laptop.process.reporter().Status().Primary != "" })
 
-	call := func(m *machine, session *replica.Session) (took time.Duration) {
+	call := func(m *machine, session *session.Session) (took time.Duration) {
 		answered, w := false, device.Next()
-		must(w, m.process.submit(*session, []sent{f.requests.submission(&w)}, wishes{}, func(s replica.Session, _ []replica.Result) {
+		must(w, m.process.submit(*session, []sent{f.requests.submission(&w)}, wishes{}, func(s session.Session, _ []replica.Result) {
 			*session, answered = s, true
 		}))
 		return f.until("an answer", time.Minute, func() bool { return answered })
 	}
 	hidden := 0
 	for range 5 {
-		var session replica.Session
+		var session session.Session
 		call(office, &session)
 		session.Commit = 0 // or else the laptop would know at once that it is behind
 		made, log := session.Writes[0], laptop.process.log()
@@ -127,7 +127,7 @@ func TestWritesPassACostlySite(t *testing.T) {
 		for i := range 2 * costlyWrites {
 			plan = append(plan, f.requests.costly(fmt.Sprint(costlyPrefix, i)))
 		}
-		must(plan, camp.server.process.submit(replica.Session{}, plan, wishes{}, func(replica.Session, []replica.Result) {}))
+		must(plan, camp.server.process.submit(session.Session{}, plan, wishes{}, func(session.Session, []replica.Result) {}))
 		last := plan[len(plan)-1].ID
 		f.until("the plan to commit", time.Minute, func() bool {
 			f.write(f.parentOf(camp.server))

@@ -69,10 +69,11 @@ func (p *process) checkCommits(head bayou.Point) {
 					p.violate("P2", "%v", err)
 					return
 				}
+				p.checkCommitTime(l.at(c))
 			}
-			if want := l.at(c); *got != (bayou.Entry{Name: want.Name, ID: want.ID, Result: want.result}) {
+			if want := l.at(c); *got != l.receipt(c).Entry {
 				p.violate("P3", "has %s %v with result %q at commit %d, where %s %v with result %q belongs",
-					got.ID, got.Name, got.Result, c, want.ID, want.Name, want.result)
+					got.ID, got.Name, got.Result, c, want.id, want.Name, want.result)
 				return
 			}
 			p.checkRequest(l.at(c), request)
@@ -84,6 +85,14 @@ func (p *process) checkCommits(head bayou.Point) {
 	l.digests[head.Commit] = head.Digest
 	if p.log().Tables().Sum() != l.sumAt(p.head) {
 		p.violate("P3", "has the right log up to commit %d, but another state", p.head)
+	}
+}
+
+// checkCommitTime holds the time of a commit to the true one, unless a clock that counts has been set wrong.
+func (p *process) checkCommitTime(e *entry) {
+	const tolerance = 3 * time.Second
+	if w := p.world; !w.medianInDoubt && (e.at.Before(e.trueTime.Add(-tolerance)) || e.at.After(w.trueTime().Add(tolerance))) {
+		p.violate("time", "says that %s was committed at %v, though it was accepted at %v and it is now %v", e.ID, e.at, e.trueTime, w.trueTime())
 	}
 }
 
@@ -101,7 +110,6 @@ func (p *process) checkRequest(e *entry, got bayou.Request) {
 		p.world.tally["commits that a voter took without their hashes"]++
 	case (voter || got.Hash != bayou.BodyHash{}) && got.Hash != l.rules.Hash(e.Body):
 		p.violate("P2", "can't tell a retry of %s from a different write", e.ID)
-	case !voter && got.Body == l.writes[e.Name].Body: // as it waited here, before any voucher was redeemed
 	case got.Body != "" && got.Body != e.Body && (voter || !l.stolen[e.Stream]):
 		p.violate("P2", "has another body for %s", e.ID)
 	}
@@ -124,105 +132,6 @@ func (p *process) checkPromised() {
 			p.violate("P1", "has lost %s %v, which it acknowledged", p.world.ledger.writes[name].ID, name)
 		}
 	}
-}
-
-// Views with more tentative writes than this are costly to check, and only sampled.
-const replayedAlwaysMax = 500
-
-// checkTentative compares the view that a client has just been shown with a plain replay,
-// in order, of the writes in it.
-func (p *process) checkTentative() {
-	w, l, view := p.world, p.world.ledger, p.log().View()
-	at, due := view.Point().Commit, p.log().Uncommitted()
-	if view.OwnOnly() && p.machine.role == wire.Voter {
-		due = len(slices.DeleteFunc(acceptedAfter(p.log(), 0, 0), func(w *bayou.Write) bool { return p.log().IsCommitted(w.Name) }))
-	}
-	early := view.Receipts()
-	if early > 0 && !view.Stale() {
-		due = p.log().Unanswered() + early
-	}
-	if !view.Stale() && !view.Busy() && (view.Len() < due || view.Len() > max(due, p.log().Uncommitted())) {
-		p.violate("view", "shows %d of its %d tentative writes, and has no replay due", view.Len(), due)
-	}
-	lagging := at < p.log().Head().Commit // commits have gone on beside it
-	if view.Len() > replayedAlwaysMax && !lagging && !w.oneIn(8) {
-		return
-	}
-	w.tally["views replayed"]++
-	if view.Mixed() {
-		w.tally["hasty views"]++
-	}
-	if lagging {
-		w.tally["views replayed behind the head"]++
-	}
-	if p.reference == nil {
-		p.reference = p.firstReference()
-	}
-	for ; p.viewed < at; p.viewed++ {
-		must(p.reference, l.at(p.viewed+1).applyTo(p.reference))
-	}
-	plain, have := p.replayReceipts()
-	p.presumeAsView(plain.presume)
-	p.checkPresumptions()
-
-	isCommitted := func(n bayou.Name) bool { return n.Seq == 0 || l.writes[n].commit != 0 && l.writes[n].commit <= at }
-	var previous *bayou.Write
-	for i := early; i < view.Len(); i++ {
-		got, result := view.Execution(i)
-		want := l.rules.Repeat(plain.Reader, got, true, func() string { return p.firstResult(got.ID) })
-		if _, taken := plain.Lookup(got.ID); !taken {
-			want, _ = l.rules.Decide(plain.Reader, got)
-		}
-		if want = withoutRecall(want); view.Mixed() && !overrules(want, result) {
-			want = result // which must still fit
-		}
-		p.checkCoverIsShown(plain.Reader, got, want)
-		plain.apply(at+bayou.CSN(i)+1, got, want)
-		before := bayou.Name{Stream: got.Stream, Seq: got.Seq - 1}
-		switch {
-		case !l.knows(got):
-			p.violate("P2", "shows %s %v, which nobody accepted like that", got.ID, got.Name)
-		case isCommitted(got.Name):
-			p.violate("P2", "shows %s %v as tentative over commit %d, which includes it", got.ID, got.Name, at)
-		case have[got.Stream] != before.Seq && !isCommitted(before):
-			p.violate("view", "shows %s %v without the write before it", got.ID, got.Name)
-		case previous != nil && previous.Compare(got) >= 0:
-			p.violate("view", "shows %s before %s, against their stamps", previous.ID, got.ID)
-		case result != want && (p.world.requests.sites == nil || !agreeButForCover(result, want)):
-			p.violate("view", "gives %s the result %q, but a plain replay gives %q", got.ID, result, want)
-		}
-		have[got.Stream], previous = got.Seq, got
-	}
-	if early > 0 {
-		p.checkClaims(view.Tentative())
-		p.checkFinalRows(view)
-	}
-	if p.floor() != 0 && early == 0 && !view.Mixed() {
-		p.checkAgainstWholeLog()
-	}
-	if p.checkChanges(view.Tentative(), plain); view.Tentative().Sum() != plain.Sum() {
-		p.violate("view", "shows a state that is not commit %d and its %d tentative writes", at, view.Len())
-	}
-}
-
-// firstResult returns the result of the write that has an id in the tentative view. Plain tables are not tentative, so the rules may ask for it.
-func (p *process) firstResult(id string) string {
-	l, view := p.world.ledger, p.log().View()
-	switch k, taken := view.Tentative().Lookup(id); {
-	case !taken:
-		return ""
-	case k.Commit == 0:
-		_, result := view.Execution(k.Depth)
-		return result
-	}
-	return l.at(l.first[id]).result
-}
-
-// overrules reports whether the rules' result forbids even a hasty view to keep an older one. Haste may cost a
-// better choice, but it must not revive a cancelled booking, or undo a later change of the same session.
-func overrules(ruled, kept string) bool {
-	var r state.Result
-	return r.Decode(ruled) == nil && (r.Cause == state.CauseCancelled || r.Cause == state.CauseSuperseded) && state.OutcomeOf(kept) == state.Booked
 }
 
 const holdsCheckedMax = 500
@@ -285,7 +194,7 @@ func (p *process) checkTentativeConflict(sub sent, own bayou.Name) {
 func (p *process) checkFinal(r replica.Result) {
 	if r.Commit > p.shown && !p.hasReceipt(r.Commit) {
 		p.violate("P5", "gives a result from commit %d while it shows %d", r.Commit, p.shown)
-	} else if e := p.world.ledger.at(r.Commit); r.ID != e.ID || r.Outcome != e.outcome || !slices.Equal(r.Slots, e.slots) {
+	} else if e := p.world.ledger.at(r.Commit); r.ID != e.id || r.Outcome != e.outcome || !slices.Equal(r.Slots, e.slots) {
 		p.violate("P4", "gives %+v, but that commit is %s, %v with %v", r, e.ID, e.outcome, e.slots)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 )
 
 const (
@@ -28,12 +29,13 @@ type crew struct {
 	bulk    int    // writes still to send in large batches
 	owner   *owner // usually nil
 
-	session  replica.Session
+	session  session.Session
+	ids      idStyle
 	counter  int
 	unsure   []sent // sent without an answer, and so to be sent again
 	turn     int    // tells the current call from those that it gave up on
 	refusals int
-	resets   int      // how often it has given up on its writes
+	attempts int      // at those
 	last     authored // its last request that can be changed
 
 	// What the session token should stand for, kept apart from it.
@@ -41,8 +43,9 @@ type crew struct {
 	own   []string
 	early []bayou.CSN // the latest results that it has been given ahead of the log
 
-	hurriable []sent // its last write, which it may send again as urgent
-	gaveUp    bool   // on its writes, since that one
+	recent []answered // the last first
+	stray  bool       // it is sending a request that any client has made
+	again  *answered  // if it is sending one of those again
 }
 
 func (w *world) startClients() {
@@ -68,7 +71,7 @@ func (w *world) startClients() {
 }
 
 func (w *world) addClient(name string, at *machine, roaming int) *crew {
-	c := &crew{world: w, name: name, at: at, roaming: roaming}
+	c := &crew{world: w, name: name, at: at, roaming: roaming, ids: pick(w.chance, counted, counted, restarted, random)}
 	w.clients = append(w.clients, c)
 	c.next(w.Think)
 	return c
@@ -98,8 +101,9 @@ func (c *crew) act() {
 		if !w.quiet && c.bulk == 0 {
 			c.lose()
 		}
-	case !w.quiet && c.unsure == nil && c.hurriable != nil && w.oneIn(20):
-		c.hurry(p)
+	case !w.quiet && c.unsure == nil && c.recent != nil && w.oneIn(15):
+		c.resend()
+		c.write(p)
 	case !w.quiet && (c.unsure != nil || w.oneIn(2)):
 		c.write(p)
 	default:
@@ -123,6 +127,7 @@ func (c *crew) compose() (subs []sent) {
 	} else if w.oneIn(40) {
 		return []sent{w.requests.inAnotherName()}
 	} else if w.oneIn(12) {
+		c.stray = true
 		return []sent{w.requests.earlier()}
 	}
 	for range size {
@@ -134,14 +139,13 @@ func (c *crew) compose() (subs []sent) {
 // draw returns a new request. Now and then the crew changes its mind about the last one.
 func (c *crew) draw(hours int) (sub sent) {
 	r := c.world.requests
-	c.counter++
-	if id := fmt.Sprintf("%s:%d", c.name, c.counter); hours == hoursContested && c.last.Write != nil && r.oneIn(4) {
+	if id := c.nextID(); hours == hoursContested && c.last.Write != nil && r.oneIn(4) {
 		sub = r.changeAgain(id, c.last)
 	} else {
 		sub = r.draw(id, hours)
 	}
-	if w := r.writes[sub]; hours == hoursContested && (w.PutResource != nil || w.Move != nil && r.movers || w.booking() != "") {
-		c.last, r.lastWords.made[sub.ID] = w, madeIn{c, c.resets, c.counter}
+	if w := r.writes[sub]; hours == hoursContested && (w.PutResource != nil || w.Move != nil && r.movers || w.Cancel == nil && targetOf(w.Write) != "") {
+		c.last, r.lastWords.made[sub.ID] = w, &madeBy{crew: c, number: c.counter}
 	}
 	return sub
 }
@@ -161,8 +165,7 @@ func (c *crew) write(p *process) {
 	}
 	w.trace.detailf(c.name, "sends %d writes from %s to %s", len(c.unsure), c.unsure[0].ID, p.machine.label)
 	c.next(clientTimeout)
-	turn, wishes, offered, final := c.turn, c.wish(), false, false
-	wishes.answeredFinal = func() { final = true }
+	turn, wishes, offered := c.turn, c.wish(), false
 	wishes.offered = func() {
 		if offered = true; c.turn == turn {
 			c.checkHas(p, c.unsure[0].ID)
@@ -173,11 +176,9 @@ func (c *crew) write(p *process) {
 			return
 		}
 		if !errors.Is(err, replica.ErrDiskFull) {
-			if c.owner != nil && w.squatted != nil {
-				c.owner.refused[c.unsure[0].ID] = true
+			if c.unsure, c.again, c.stray, c.attempts = nil, nil, false, 0; c.owner != nil {
+				c.owner.giveUp()
 			}
-			c.unsure = nil
-			c.resets++ // an earlier copy may be under way, of which its session will never know
 		}
 		c.next(w.Think)
 	}
@@ -189,12 +190,12 @@ func (c *crew) write(p *process) {
 			return nil
 		})
 	}
-	_ = p.submit(c.session, w.via(p.machine, c.unsure), wishes, func(session replica.Session, results []replica.Result) {
+	_ = p.submit(c.session, w.via(p.machine, c.unsure), wishes, func(s *submission, results []replica.Result) {
 		if c.turn != turn {
 			return
 		}
 		if !w.oneIn(15) { // or else the answer is lost
-			c.answered(p, session, results, offered, final)
+			c.answered(p, s, results, offered)
 		}
 		c.next(c.pace())
 	})
@@ -217,21 +218,21 @@ func (c *crew) pace() time.Duration {
 	return c.world.Think
 }
 
-func (c *crew) answered(p *process, session replica.Session, results []replica.Result, offered, final bool) {
-	c.world.trace.detailf(c.name, "is answered %+v, with session %v", results[0], session)
-	if c.hurriable, c.gaveUp = nil, false; len(results) == 1 {
-		c.hurriable = c.unsure
+func (c *crew) answered(p *process, s *submission, results []replica.Result, offered bool) {
+	c.world.trace.detailf(c.name, "is answered %+v, with session %v", results[0], *s.call.Session)
+	if c.again == nil && !c.stray {
+		c.remember(s, results)
 	}
-	if c.session, c.unsure = session, nil; c.owner != nil {
-		c.owner.learn(p, results[0], offered)
+	if c.session, c.unsure, c.again, c.stray, c.attempts = *s.call.Session, nil, nil, false, 0; c.owner != nil {
+		c.owner.learn(s, results[0])
 	}
 	for _, r := range results {
 		c.own = append(c.own, r.ID)
 	}
 	c.own = c.own[max(0, len(c.own)-ownWritesMax):]
 	switch {
-	case final && results[0].Commit > p.shown: // from a receipt, and so from no view
-	case offered || final:
+	case s.final && results[0].Commit > p.shown: // from a receipt, and so from no view
+	case offered || s.final:
 		c.checkSession(p, replica.Committed)
 	case !results[0].Pending:
 		c.checkHas(p, results[0].ID)
@@ -259,8 +260,8 @@ func (c *crew) read(p *process) {
 
 	if _, behind := errors.AsType[*replica.BehindError](err); behind {
 		if c.refusals++; c.refusals == refusalsMax {
-			c.session.Writes, c.own, c.refusals, c.gaveUp = nil, nil, 0, true
-			c.resets++
+			c.session.GiveUp(c.session.Writes)
+			c.session.Writes, c.own, c.refusals = nil, nil, 0
 		}
 		return
 	}

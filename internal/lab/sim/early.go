@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -30,16 +29,14 @@ func (p *process) checkFinalRows(view *bayou.View) {
 		w, _ := view.Execution(view.ReceiptStep(i))
 		e := l.at(l.writes[w.Name].commit)
 		ahead[e.commit] = true
-		var result state.Result
-		must(e, result.Decode(e.result))
-		for _, effect := range result.Effects {
-			named = append(named, cmp.Or(effect.Booking, e.ID))
+		for _, row := range e.rows() {
+			named = append(named, row.ID)
 		}
 	}
 
-	unmatched := finalRows(shown, shown, named)
+	unmatched := finalRows(shown, named)
 	match := func(whole state.Reader) {
-		for row := range finalRows(whole, shown, slices.Collect(maps.Values(unmatched))) {
+		for row := range finalRows(whole, slices.Collect(maps.Values(unmatched))) {
 			delete(unmatched, row)
 		}
 	}
@@ -59,9 +56,9 @@ func (p *process) checkFinalRows(view *bayou.View) {
 // checkDescribed checks that each change has a cause, and a kind that fits its slots.
 func (p *process) checkDescribed(shown state.Reader) {
 	for _, c := range shown.Changes(state.Filter{Window: allTime}, noTimeHasPassed, state.Cursor{}, 1<<20).Changes {
-		empty := c.Kind == state.Lost || c.Kind == state.Cancelled || c.Kind == state.Diverted
-		if c.Cause == state.CauseNone || c.Kind != state.Archived && empty != (len(c.Mark.Slots) == 0) {
-			p.violate("P9", "lists %+v, which lacks a cause or has a kind that doesn't fit its slots%s%s", c, p.world.ledger.storyOf(c.Mark.Booking), p.tailOf(c.Mark.Booking))
+		empty := c.Kind == state.Lost || c.Kind == state.Cancelled
+		if c.Cause == state.CauseNone || c.Kind != state.Archived && c.Kind != state.Diverted && empty != (len(c.Now) == 0) {
+			p.violate("P9", "lists %+v, which lacks a cause or has a kind that doesn't fit its slots%s%s", c, p.world.ledger.storyOf(c.Booking), p.tailOf(c.Booking))
 		} else if c.Cause == state.CauseCatchingUp {
 			p.world.tally["changes ahead of their causes"]++
 		}
@@ -88,19 +85,12 @@ func (p *process) checkListed(shown state.Reader) {
 }
 
 // finalRows spells out what r has as final: the named bookings, each with its id, and all rows of the other kinds.
-// A booking whose book the shown view has yet to see commit has no crew or incident there, and may have no owner.
-func finalRows(r, shown state.Reader, bookings []string) map[string]string {
+func finalRows(r state.Reader, bookings []string) map[string]string {
 	rows := map[string]string{}
 	add := func(booking string, row ...any) { rows[fmt.Sprintf("%+v", row)] = booking }
 	for _, id := range bookings {
 		if b, ok := r.Booking(id); ok && !b.Tentative {
-			if made, _ := shown.Lookup(id); made.Commit == 0 {
-				here, _ := shown.Booking(id)
-				if b.Crew, b.Incident = "", ""; here.By == "" {
-					b.By = ""
-				}
-			}
-			add(id, "booking", id, b.By, b.Crew, b.Incident, b.Version, b.Cancelled, b.Diverted, b.Slots)
+			add(id, "booking", id, b.Owner, b.By, b.Crew, b.Incident, b.Version, b.Cancelled, b.Diverted, b.Slots)
 		}
 	}
 	for n := range fleetSize {
@@ -125,7 +115,7 @@ func finalRows(r, shown state.Reader, bookings []string) map[string]string {
 	}
 	for _, c := range r.Changes(state.Filter{Window: allTime}, noTimeHasPassed, state.Cursor{}, 1<<20).Changes {
 		if !c.Tentative {
-			add("", "change", c.Mark.Booking, c.Labels, c.Kind, c.Cause, c.Was, c.Mark.Version, c.Mark.Slots)
+			add("", "change", c.Booking, c.Labels, c.Kind, c.Cause, c.Was, c.Now)
 		}
 	}
 	return rows

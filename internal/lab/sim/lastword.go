@@ -2,29 +2,31 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 
 	"emberline/client"
 	"emberline/internal/booking"
 	"emberline/internal/state"
 )
 
-// lastWords checks that no change undoes one that its session made later. It goes by what the
-// clients did, and not by the positions that replicas have put in the writes.
+// lastWords checks that no edit undoes one that its client made later. It goes by what the clients did.
+// Counters order the edits of one CLIENT whatever else happens. Other edits are promised their order only if the
+// earlier one's copy is that whose answer the client has heard, or was sent with its ticket.
 type lastWords struct {
-	made   map[string]madeIn   // by id
-	effect map[change][]string // the ids that have taken effect
-	moves  map[string]bool     // those of them that set only a position
-	placed map[placing]bool    // those that have taken effect, in any session
+	made   map[string]*madeBy     // by id
+	effect map[change][]*accepted // the copies that have taken effect
+	placed map[placing]bool       // those that have taken effect, in any session
 }
 
-// madeIn places a write in a session. A crew starts another when it gives up on its writes.
-type madeIn struct {
-	crew            *crew
-	session, number int
+// madeBy places an edit among those of its client.
+type madeBy struct {
+	crew   *crew
+	number int
+	heard  []state.Line // of the copy that first answered it
 }
 
-// A change is what one author overwrites.
-type change struct{ author, booking, resource, hold string }
+// A change is one part of something that one author overwrites.
+type change struct{ author, subject, part string }
 
 // A placing is one author's puts of a resource, or its moves.
 type placing struct {
@@ -33,48 +35,71 @@ type placing struct {
 }
 
 func newLastWords() lastWords {
-	return lastWords{map[string]madeIn{}, map[change][]string{}, map[string]bool{}, map[placing]bool{}}
+	return lastWords{map[string]*madeBy{}, map[change][]*accepted{}, map[placing]bool{}}
 }
 
-// take is given each write that commits first under its id. A stray copy was sent again after its crew
-// had given up its session, so no replica could know what it was made after.
-// A put undoes a move only if it has displaced its resource.
-func (lw lastWords) take(w authored, outcome state.Outcome, stray, displaced bool) error {
-	of := change{author: w.by.Name}
-	switch {
-	case outcome == state.Rejected:
-		return nil
-	case w.Amend != nil:
-		of.booking = w.Amend.Booking
-	case w.PutResource != nil:
-		of.resource = w.PutResource.ID
-	case w.Move != nil:
-		of.resource, lw.moves[w.ID] = w.Move.Resource, true
-	case w.PutHold != nil:
-		of.hold = w.PutHold.ID
-	default:
-		return nil
-	}
-	if mine, ok := lw.made[w.ID]; ok {
-		for _, id := range lw.effect[of] {
-			if lw.moves[id] && w.Move == nil && !displaced {
-				continue
-			}
-			if other := lw.made[id]; other.crew == mine.crew && other.session == mine.session && other.number > mine.number {
-				return fmt.Errorf("commits %s, which undoes %s, though its session made that later", w.ID, id)
-			}
+// A part is what an edit asks to set. It comes before the same part of a later edit, and the others that are named.
+type part struct {
+	name    string
+	yields  string
+	changed bool // by the edit's commit
+}
+
+// partsOf returns what an edit is about, and its parts.
+func partsOf(w *client.Write, before, after snapshot) (subject string, parts []part) {
+	add := func(asked bool, p part) {
+		if asked {
+			parts = append(parts, p)
 		}
 	}
-	if !stray {
-		lw.effect[of] = append(lw.effect[of], w.ID)
+	was, now := before.booking, after.booking
+	if op := w.Amend; op != nil {
+		add(op.Needs != nil, part{"slots", "released", !state.SameSlots(was.Slots, now.Slots)})
+		add(op.For != "", part{"owner", "", was.Owner != now.Owner})
+		add(op.Crew != nil, part{"crew", "", was.Crew != now.Crew})
+		add(op.Incident != nil, part{"incident", "", was.Incident != now.Incident})
+		add(op.Note != nil, part{"note", "", was.Noted != now.Noted})
+	}
+	add(w.Release != nil && was.ID != "" && !was.Cancelled, part{name: "released", yields: "slots"})
+	add(w.PutResource != nil || w.Move != nil, part{"position", "", before.resource.At != after.resource.At})
+	add(w.PutResource != nil, part{"service", "", before.resource.InService != after.resource.InService})
+	if w.PutHold != nil {
+		return "hold " + w.PutHold.ID, []part{{name: "terms"}}
+	}
+	return targetOf(w) + " " + after.resource.ID, parts
+}
+
+// take is given each write that commits first under its id and is not rejected.
+func (lw lastWords) take(w authored, x *accepted, before, after snapshot) error {
+	subject, parts := partsOf(w.Write, before, after)
+	for _, p := range parts {
+		of := change{w.by.Name, subject, p.name}
+		later := slices.Clone(lw.effect[change{w.by.Name, subject, p.yields}])
+		if p.name != "released" { // releases don't undo each other
+			later = append(later, lw.effect[of]...)
+		}
+		undone := slices.IndexFunc(later, func(y *accepted) bool { return lw.precedes(x, y) })
+		if undone >= 0 && (p.changed || len(parts) == 1) {
+			return fmt.Errorf("commits %s, which undoes the %s of %s, though its client made that later", w.ID, p.name, later[undone].ID)
+		} else if p.changed || len(parts) == 1 {
+			lw.effect[of] = append(lw.effect[of], x)
+		}
 	}
 	return nil
+}
+
+func (lw lastWords) precedes(x, y *accepted) bool {
+	first, second := lw.made[x.ID], lw.made[y.ID]
+	if first == nil || second == nil || first.crew != second.crew || first.number > second.number {
+		return false
+	}
+	return state.ClientOf(x.ID) == state.ClientOf(y.ID) || slices.Equal(requestOf(x.Write).Lines, first.heard) && first.heard != nil && y.inOrder
 }
 
 // takePlacing is given each put or move that commits first under its id, and its resource before and after. A later move
 // costs a put only its position. So nothing but a put supersedes one, and one that is applied sets all that no move has.
 func (lw lastWords) takePlacing(id string, r *booking.Request, res *state.Result, was, now state.Resource) error {
-	has := func(op booking.Op) bool { return lw.placed[placing{r.By.Name, r.Resource.ID, op}] }
+	has := func(op booking.Op) bool { return lw.placed[placing{r.By.Name, now.ID, op}] }
 	sent, put := r.Resource, r.Op == booking.Put
 	switch {
 	case put && res.Cause == state.CauseSuperseded && !has(booking.Put):
@@ -84,20 +109,21 @@ func (lw lastWords) takePlacing(id string, r *booking.Request, res *state.Result
 	case now.At != sent.At && (now.At != was.At || !put || !has(booking.Move)), put && (now.Kind != sent.Kind || now.InService != sent.InService):
 		return fmt.Errorf("applies %s, which is %+v, and leaves %+v", id, sent, now)
 	}
-	lw.placed[placing{r.By.Name, sent.ID, r.Op}] = true
+	lw.placed[placing{r.By.Name, now.ID, r.Op}] = true
 	return nil
 }
 
 // changeAgain returns a new request that overwrites what an earlier one did, in the same name.
 func (r *requests) changeAgain(id string, earlier authored) sent {
-	if resource := earlier.resource(); resource != "" {
-		to := r.place(resource, !r.oneIn(4))
-		if r.movers && r.oneIn(2) {
-			return r.submissionBy(earlier.by, &client.Write{ID: id, Move: &client.Move{Resource: resource, Lat: to.Lat, Lon: to.Lon}})
-		}
-		return r.submissionBy(earlier.by, &client.Write{ID: id, PutResource: to})
+	w := &client.Write{ID: id}
+	if resource := earlier.resource(); resource == "" {
+		r.edit(w, targetOf(earlier.Write), pick(r.chance, "", earlier.ID), hoursContested)
+	} else if to := r.place(resource, !r.oneIn(4)); r.movers && r.oneIn(2) {
+		w.Move = &client.Move{Resource: resource, Lat: to.Lat, Lon: to.Lon}
+	} else {
+		w.PutResource = to
 	}
-	return r.submissionBy(earlier.by, &client.Write{ID: id, Amend: &client.Amend{Booking: earlier.booking(), Needs: r.needs(hoursContested)}})
+	return r.submissionBy(earlier.by, w)
 }
 
 // resource returns the id of the resource that a request puts or moves, if any.
@@ -111,11 +137,15 @@ func (w authored) resource() string {
 	return ""
 }
 
-// booking returns the id of the booking that a request makes or amends, if any.
-func (w authored) booking() string {
+// targetOf returns the id of the booking that a request makes or edits, if any.
+func targetOf(w *client.Write) string {
 	switch {
 	case w.Amend != nil:
 		return w.Amend.Booking
+	case w.Release != nil:
+		return w.Release.Booking
+	case w.Cancel != nil:
+		return w.Cancel.Booking
 	case w.Book != nil:
 		return w.ID
 	}

@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
-	"emberline/client"
-	"emberline/internal/api"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/lab/model"
 	"emberline/internal/state"
+	"emberline/internal/trust"
 )
 
 // The ledger is the truth that replicas are held to: every write that any accepted, and the
@@ -41,40 +41,59 @@ type ledger struct {
 
 	tables *state.Tables
 	rules  booking.Rules
-	model  *model.Model
+	model  *model.Telling
+
+	plainRules, viewRules booking.Rules // for the replays of views, on tables and on overlays
+	clock                 int
+	trueTime              func() time.Time
+	copies                map[string][]bayou.Name // by id and author, in the order of their acceptance
 }
 
 type accepted struct {
 	*bayou.Write
-	after   []bayou.Name // the tentative writes that its origin held
-	session []bayou.Name // and those of its session
-	saw     sight
-	head    bayou.CSN // of the ledger, when it was accepted
-	commit  bayou.CSN
-	passed  bool // a busy primary has put it off
-	urgent  bool // its client asked for that, and was not told that it must queue
-	stray   bool // it is a copy that another session sent; see lastWords.take
-	relayed bool // the thief has passed it on, perhaps without those
-	planted bool // the thief has had it parked, so that to hold it is not to have seen it
+	after    []bayou.Name // the tentative writes that its origin held
+	session  []bayou.Name // and those of its session
+	saw      sight        // when it was answered
+	cover    sight        // when its cover was first given
+	key      trust.KeyID  // of its replica
+	tick     int
+	trueTime time.Time
+	head     bayou.CSN // of the ledger, when it was accepted
+	commit   bayou.CSN
+	passed   bool // a busy primary has put it off
+	urgent   bool // its client asked for that, and was not told that it must queue
+	inOrder  bool // see wishes
+	relayed  bool // the thief has passed it on, perhaps without those
+	planted  bool // the thief has had it parked, so that to hold it is not to have seen it
 }
 
 type entry struct {
 	salvaged bool // a voter without a primary has taken it from a camp
 	*accepted
+	id      string // empty if it was declined
+	at      time.Time
 	result  string
 	outcome state.Outcome
+	cause   state.Cause
 	breach  state.Cause
 	slots   []state.Slot
 	sum     uint64 // of the state after it
 }
 
-func newLedger(r *requests, tally Tally) *ledger {
+func newLedger(r *requests, tally Tally, trueTime func() time.Time) *ledger {
 	return &ledger{
 		requests: r, tally: tally, busySites: map[string]bool{}, needySites: map[string]bool{}, writes: map[bayou.Name]*accepted{}, committed: bayou.Vector{},
 		stolen: map[bayou.Stream]bool{}, twins: map[bayou.Name][]*accepted{},
-		tables: state.New(), model: model.New(), seasons: map[bayou.CSN]season{}, covers: map[coveredRequest]sight{},
+		tables: state.New(), model: model.NewTelling(), seasons: map[bayou.CSN]season{}, covers: map[coveredRequest]sight{},
+		trueTime: trueTime, copies: map[string][]bayou.Name{},
 		first: map[string]bayou.CSN{}, foreign: map[string][]bayou.CSN{}, digests: map[bayou.CSN]bayou.Digest{},
 	}
+}
+
+// tick numbers the moments at which answers and marks are given.
+func (l *ledger) tick() int {
+	l.clock++
+	return l.clock
 }
 
 func (l *ledger) head() bayou.CSN { return bayou.CSN(len(l.entries)) }
@@ -92,7 +111,9 @@ func (l *ledger) accept(w *bayou.Write, after []bayou.Name) error {
 	if _, taken := l.writes[w.Name]; taken {
 		return fmt.Errorf("reuses the name %v for %s", w.Name, w.ID)
 	}
-	l.writes[w.Name] = &accepted{Write: w, after: after, head: l.head()}
+	l.writes[w.Name] = &accepted{Write: w, after: after, head: l.head(), tick: l.tick(), trueTime: l.trueTime()}
+	of := w.ID + " " + booking.AuthorOf(w.Body).Name
+	l.copies[of] = append(l.copies[of], w.Name)
 	l.noteCost(w)
 	return nil
 }
@@ -120,7 +141,7 @@ func (l *ledger) reorderable(earlier bayou.Name, w *accepted) bool {
 
 // mayPass reports whether a busy primary may have put off, for w, a stream's writes up to the named one. A site waits only
 // while there is a backlog, and only if it has sent costly writes or has one that may need another site's. Only another site passes it,
-// and never a write that it builds on. A write's own session passes it only for the first reason.
+// and never a write that it builds on, or one of its own replica. A write's own session passes it only for the first reason.
 func (l *ledger) mayPass(w *accepted, earlier bayou.Name) bool {
 	site, op, passed := l.rules.Site(l.writes[earlier].Body), booking.OpOf(w.Body), l.uncommitted(earlier)
 	if site == l.rules.Site(w.Body) || !l.mayDepend(passed[0]) || !l.busySites[site] && !l.mayNeedOthers(site) {
@@ -129,7 +150,7 @@ func (l *ledger) mayPass(w *accepted, earlier bayou.Name) bool {
 	for _, a := range passed {
 		a.passed = true
 		held := w.follows(a) && op != booking.SwitchHold && op != booking.Revoke
-		if l.buildsOn(w, a) || held && !l.busySites[site] {
+		if l.buildsOn(w, a) || a.key == w.key && !l.stolen[w.Stream] || held && !l.busySites[site] {
 			return false
 		}
 	}
@@ -188,14 +209,9 @@ func (l *ledger) uncommitted(upTo bayou.Name) (writes []*accepted) {
 // buildsOn reports whether an earlier write makes or changes a booking that w names, or that is in a slot which w was shown.
 // One whose id is taken does neither, and nothing matters to or of a write that lacks its rights.
 func (l *ledger) buildsOn(w, earlier *accepted) bool {
-	byName, bySlot := l.howBuildsOn(w, earlier)
-	return byName || bySlot
-}
-
-func (l *ledger) howBuildsOn(w, earlier *accepted) (byName, bySlot bool) {
 	later, r := requestOf(w.Write), requestOf(earlier.Write)
 	if l.first[earlier.ID] != 0 || !hasRights(r) || !hasRights(later) {
-		return false, false
+		return false
 	}
 	changes := func(id string) bool {
 		s := l.tables.Standing(id)
@@ -205,10 +221,10 @@ func (l *ledger) howBuildsOn(w, earlier *accepted) (byName, bySlot bool) {
 	for _, id := range append(slices.Clip(later.Divert), later.Booking) {
 		own := id != "" && r.Booking == id && r.By.Name == later.By.Name && !l.tables.Standing(id).Active
 		if own || changes(id) || r.Op == booking.Book && earlier.ID == id && l.tables.Hold(id) == nil {
-			byName = true
+			return true
 		}
 	}
-	return byName, slices.ContainsFunc(later.Shown.Slots, func(s state.Slot) bool {
+	return slices.ContainsFunc(later.Shown.Slots, func(s state.Slot) bool {
 		return slices.ContainsFunc(l.tables.Claims(s.Resource, s.Window, booking.DivertMax+1), func(c state.Claim) bool { return changes(c.Booking) })
 	})
 }
@@ -257,7 +273,7 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 		return fmt.Errorf("commits %v at %d, when its stream stands at %d", name, c, l.committed[w.Stream])
 	}
 	for _, earlier := range w.after {
-		if l.committed[earlier.Stream] < earlier.Seq && !l.reorderable(earlier, w) && !l.passesAsUrgent(w) && !l.mayPassUrgent(w, earlier) && !l.mayPass(w, earlier) {
+		if l.committed[earlier.Stream] < earlier.Seq && !l.reorderable(earlier, w) && !l.passesAsUrgent(w) && !l.mayPass(w, earlier) {
 			return fmt.Errorf("commits %s %v at %d, before %s %v which its origin held; their stamps are %x and %x",
 				w.ID, name, c, l.writes[earlier].ID, earlier, w.Stamp, l.writes[earlier].Stamp)
 		}
@@ -269,71 +285,86 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 	if isCostly(w.Write) || w.passed {
 		l.busyAt = c
 	}
-	w, err := l.redeemed(w)
-	if err != nil {
+	var logged state.Result
+	if err := logged.Decode(got.Result); err != nil {
 		return err
 	}
-	e := entry{accepted: w}
-	if first := l.first[w.ID]; first == 0 {
-		if e.result, _ = l.rules.Decide(l.tables, w.Write); state.OutcomeOf(e.result) != state.Conflict {
-			l.first[w.ID] = c
-		} else {
-			l.foreign[w.ID] = append(l.foreign[w.ID], c)
-			l.tally["writes under another's CLIENT"]++
-		}
-	} else {
+	return l.enter(l.decide(w, time.Unix(int64(logged.At), 0)))
+}
+
+// decide works out the result of the next commit. Only its time is taken from the primary.
+func (l *ledger) decide(w *accepted, at time.Time) entry {
+	e := entry{accepted: w, id: w.ID, at: at}
+	l.rules.Tick(at)
+	if first := l.first[w.ID]; first != 0 {
 		same := l.requests.repeats(submissionOf(w.Write), l.at(first).Write)
 		e.result = l.rules.Repeat(l.tables, w.Write, same, func() string { return l.at(first).result })
+		return e
 	}
+	e.result, _ = l.rules.Decide(l.tables, w.Write)
+	if declined := l.rules.Declines(l.tables, w.Write, e.result); declined != "" {
+		e.id, e.result = "", declined
+	} else if state.OutcomeOf(e.result) != state.Conflict {
+		l.first[w.ID] = w.commit
+	} else {
+		l.foreign[w.ID] = append(l.foreign[w.ID], w.commit)
+		l.tally["writes under another's CLIENT"]++
+	}
+	return e
+}
+
+// enter applies the next commit, and has it judged.
+func (l *ledger) enter(e entry) error {
 	var result state.Result
-	asked := requestOf(w.Write)
-	resource := func() state.Resource {
-		r, _, _ := l.tables.Resource(asked.Resource.ID)
-		return r
-	}
-	was := resource()
+	sent, asked := l.requests.writes[submissionOf(e.Write)], requestOf(e.Write)
+	before := l.snapshot(sent)
 	if err := errors.Join(result.Decode(e.result), e.applyTo(l.tables)); err != nil {
 		return err
+	} else if result.Cause == state.CauseFaulty {
+		return fmt.Errorf("the rules fail on %s at commit %d", e.ID, e.commit)
 	}
-	if result.Cause == state.CauseFaulty {
-		return fmt.Errorf("the rules fail on %s at commit %d", w.ID, c)
-	}
-	e.outcome, e.breach, e.slots, e.sum = result.Outcome, result.Breach(), result.Slots(), l.tables.Sum()
+	e.outcome, e.cause, e.breach, e.slots, e.sum = result.Outcome, result.Cause, result.Breach(), result.Slots(), l.tables.Sum()
 	l.entries = append(l.entries, e)
-	sent := l.requests.writes[submissionOf(w.Write)]
-	if l.first[w.ID] == c && !l.stolen[w.Stream] {
-		if err := l.requests.lastWords.take(sent, e.outcome, w.stray, resource().At != was.At); err != nil {
-			return err
+	if !l.stolen[e.Stream] {
+		l.model.NoteSight(positionOf(e.Name), e.saw.forModel(l))
+	}
+	if err := l.model.Commit(e.forModel(sent, &result)); err != nil {
+		return fmt.Errorf("%w%s", err, l.storyOf(cmp.Or(targetOf(sent.Write), e.ID)))
+	}
+	l.count(&e, sent, before)
+	errs := []error{l.checkRows(&e, sent), l.checkDeclined(&e), l.checkCover(&e, result.Site()), l.noteSeason()}
+	if after := l.snapshot(sent); l.first[e.ID] == e.commit {
+		if !l.stolen[e.Stream] && e.outcome != state.Rejected {
+			errs = append(errs, l.requests.lastWords.take(sent, e.accepted, before, after))
+		}
+		if asked.Op == booking.Put || asked.Op == booking.Move {
+			errs = append(errs, l.requests.lastWords.takePlacing(e.ID, asked, &result, before.resource, after.resource))
 		}
 	}
-	if l.first[w.ID] == c && (asked.Op == booking.Put || asked.Op == booking.Move) {
-		if err := l.requests.lastWords.takePlacing(w.ID, asked, &result, was, resource()); err != nil {
-			return err
+	return errors.Join(errs...)
+}
+
+// count notes the cases of the rules that a run has come upon.
+func (l *ledger) count(e *entry, w authored, before snapshot) {
+	r, booked := requestOf(e.Write), e.outcome == state.Booked
+	for what, met := range map[string]bool{
+		"changes superseded":               e.cause == state.CauseSuperseded,
+		"refusals that stood":              r.Shown.Stands && e.outcome == state.Rejected,
+		"needs with no time left":          e.cause == state.CausePast,
+		"amends that kept past time":       booked && len(r.Needs) > 0 && len(e.slots) > len(r.Needs),
+		"amends that outlived their books": booked && w.Amend != nil && before.booking.ID == "",
+		"versions of a failed amend":       booked && r.IfVersion != "" && r.IfVersion != cmp.Or(before.booking.Version, r.Booking),
+		"bookings handed over":             booked && w.Amend != nil && r.For != "",
+		"releases that left time":          w.Release != nil && len(e.slots) > 0,
+		"express copies declined":          e.outcome == state.Declined,
+	} {
+		if met {
+			l.tally[what]++
 		}
 	}
-	if result.Cause == state.CauseSuperseded {
-		l.tally["changes superseded"]++
-	}
-	return errors.Join(l.model.Commit(e.forModel(sent)), l.checkCover(&e), l.noteSeason())
+	l.requests.hasFleet = l.requests.hasFleet || len(l.tables.Resources("", fleetSize)) == fleetSize
 }
 
 func (e *entry) applyTo(t *state.Tables) error {
-	return t.Apply(uint64(e.commit), uint64(e.Stream), e.Seq, e.ID, e.result)
-}
-
-func (e *entry) forModel(sent authored) client.Entry {
-	position := func(n bayou.Name) client.Position {
-		return client.Position{Stream: fmt.Sprintf("%016x", n.Stream), Seq: n.Seq}
-	}
-	out := client.Entry{Commit: uint64(e.commit), Position: position(e.Name), Write: sent.Write, By: &sent.by}
-	request := requestOf(e.Write)
-	out.Site, out.Shown = request.Site, api.ShownAsSent(&request.Shown)
-	for _, n := range request.After {
-		out.After = append(out.After, position(n))
-	}
-	out.Result = client.Result{ID: e.ID, Commit: uint64(e.commit), Outcome: client.Outcome(e.outcome.String()), Breach: client.Cause(e.breach.String())}
-	for _, s := range e.slots {
-		out.Result.Slots = append(out.Result.Slots, client.Slot{Resource: s.Resource, Start: s.Start.Time(), End: s.End.Time(), Choice: s.Choice})
-	}
-	return out
+	return t.Apply(uint64(e.commit), uint64(e.Stream), e.Seq, e.id, e.result)
 }

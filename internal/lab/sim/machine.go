@@ -123,12 +123,12 @@ func (m *machine) seeds() (addrs []string) {
 	return append(addrs, pick(w.chance, w.members()...).addr)
 }
 
-// epoch is when every run begins.
+// epoch is when the first window begins.
 var epoch = time.Date(2027, time.August, 1, 0, 0, 0, 0, time.UTC)
 
-func (m *machine) wall() time.Time {
-	return epoch.Add(m.world.now + m.world.skipped).Add(m.wallError)
-}
+func (w *world) trueTime() time.Time { return epoch.Add(w.Begins + w.now + w.skipped) }
+
+func (m *machine) wall() time.Time { return m.world.trueTime().Add(m.wallError) }
 
 func (m *machine) syncTime() time.Duration {
 	w := m.world

@@ -80,7 +80,7 @@ func (p *process) tookReceipts(m wire.Receipts) {
 
 func (l *ledger) receipt(c bayou.CSN) bayou.Receipt {
 	e := l.at(c)
-	return bayou.Receipt{Commit: c, Entry: bayou.Entry{Name: e.Name, ID: e.ID, Result: e.result}}
+	return bayou.Receipt{Commit: c, Entry: bayou.Entry{Name: e.Name, ID: e.id, Result: e.result}}
 }
 
 // hasReceipt reports whether a commit's receipt has come, though the log may since have overtaken it.
@@ -124,52 +124,40 @@ func (p *process) checkReceiptsKept() {
 	}
 }
 
-// A plainState is what a view is compared with: tables, or a new overlay if there are receipts.
-type plainState struct {
-	state.Reader
-	apply   func(place bayou.CSN, w *bayou.Write, result string)
-	presume func(site string)
+// takeReceipt applies a step's result from the ledger.
+func (r *plainReplay) takeReceipt(step int, w *bayou.Write, result string) {
+	p, l := r.p, r.p.world.ledger
+	c, had := l.writes[w.Name].commit, r.have[w.Stream] >= w.Seq
+	before := bayou.Name{Stream: w.Stream, Seq: w.Seq - 1}
+	if c <= p.viewed || r.final[w.Stream] != before.Seq && !r.isCommitted(before) || !p.log().View().Mixed() && (c <= r.lastReceipt || r.previous != nil) {
+		p.violate("view", "shows the receipt of %s %v, commit %d, after commit %d or without the write before it", w.ID, w.Name, c, r.lastReceipt)
+		return
+	}
+	e, overtaken := l.at(c), c < r.lastReceipt
+	if overtaken {
+		r.checkCalendars()
+	}
+	r.lastReceipt, r.final[w.Stream], r.have[w.Stream] = max(r.lastReceipt, c), w.Seq, max(r.have[w.Stream], w.Seq)
+	switch {
+	case r.overlay.ApplyEarly(uint64(c), uint64(w.Stream), w.Seq, e.id, e.result):
+		if r.calendars != nil {
+			r.calendars = p.giveWay(r.calendars, e)
+		}
+	case l.first[e.ID] == c && !overtaken:
+		p.violate("view", "can't show the receipt of %s", e.ID)
+	case !had && new(state.Result).Decode(result) == nil: // it is a later copy, which the view has executed in the place of the first
+		r.calendars = nil
+		r.overlay.Undo(step)
+		r.overlay.Apply(uint64(w.Stream), w.Seq, w.ID, p.decide(r.overlay, w))
+	}
 }
 
-// replayReceipts returns the state that the view's receipts should give, taking their results from the
-// ledger, and the last of them in each stream.
-func (p *process) replayReceipts() (plainState, bayou.Vector) {
-	l, view, have := p.world.ledger, p.log().View(), bayou.Vector{}
-	if view.Receipts() == 0 {
-		t := p.reference.Fork() // and no overlay
-		return plainState{tentatively{t}, func(c bayou.CSN, w *bayou.Write, result string) {
-			must(t, t.Apply(uint64(c), uint64(w.Stream), w.Seq, w.ID, whileTentative(w, result)))
-		}, t.Presume}, have
+// checkCalendars runs once, when the first receipts have been applied in their order.
+func (r *plainReplay) checkCalendars() {
+	if r.calendars != nil && !slices.Equal(r.calendars.sorted(), calendarsOf(r.overlay).sorted()) {
+		r.p.violate("view", "has its receipts give the calendars %v, but the model gives %v", calendarsOf(r.overlay), r.calendars)
 	}
-	p.world.tally["views with receipts"]++
-	o, model, last := p.reference.Overlay(), calendarsOf(p.reference), p.viewed
-	plain := plainState{o, func(_ bayou.CSN, w *bayou.Write, result string) { o.Apply(uint64(w.Stream), w.Seq, w.ID, result) }, o.Presume}
-	for i := range view.Receipts() {
-		w, result := view.Execution(view.ReceiptStep(i))
-		c := l.writes[w.Name].commit
-		before := l.writes[bayou.Name{Stream: w.Stream, Seq: w.Seq - 1}]
-		if c <= last || w.Seq > 1 && have[w.Stream] != w.Seq-1 && before.commit > p.viewed {
-			p.violate("view", "shows the receipt of %s %v, commit %d, after commit %d or without the write before it", w.ID, w.Name, c, last)
-			break
-		}
-		e := l.at(c)
-		last, have[w.Stream] = c, w.Seq
-		if !o.ApplyEarly(uint64(c), uint64(w.Stream), w.Seq, e.ID, e.result) {
-			if l.first[e.ID] == c {
-				p.violate("view", "can't show the receipt of %s", e.ID)
-			}
-			model = nil // it is a later copy, which the view may execute in the place of the first
-			if o.Undo(i); !o.Reapply(uint64(w.Stream), w.Seq, e.ID, result) {
-				o.ApplyEarly(uint64(c), uint64(w.Stream), w.Seq, e.ID, e.result)
-			}
-		} else if model != nil {
-			model = p.giveWay(model, e, o)
-		}
-	}
-	if model != nil && !slices.Equal(model.sorted(), calendarsOf(o).sorted()) {
-		p.violate("view", "has its receipts give the calendars %v, but the model gives %v", calendarsOf(o), model)
-	}
-	return plain, have
+	r.calendars = nil
 }
 
 // calendars are a plain model of who holds what.
@@ -198,43 +186,18 @@ func (cs calendars) sorted() calendars {
 	return cs
 }
 
-// giveWay adds a commit that has come early. Its booking has just what it says, whoever held that before.
-// One that it says is gone has nothing, if the view knows it as the author's.
-func (p *process) giveWay(cs calendars, e *entry, view state.Reader) calendars {
-	var result state.Result
-	must(e, result.Decode(e.result))
-	for _, effect := range result.Effects {
-		for _, n := range effect.Notices {
-			id := cmp.Or(n.Booking, e.ID)
-			gone := n.Kind == state.Unchanged && n.Cause == state.CauseGone || n.Kind == state.Lost || n.Kind == state.Cancelled || n.Kind == state.Diverted
-			if b, _ := view.Booking(id); !gone || b.By != result.By {
-				continue
-			}
-			if b, _ := p.world.ledger.tables.Booking(id); b.By == result.By && len(b.Slots) > 0 {
-				p.violate("P4", "has a receipt of %s which says that %+v is gone", e.ID, b)
-			}
-			cs = slices.DeleteFunc(cs, func(c claim) bool { return c.booking == id })
-		}
-		if effect.Kind == state.Recall { // which brings back only what lies in closed time
-			for _, c := range calendarsOf(view) {
-				if c.End <= view.Season().Before && !slices.Contains(cs, c) {
-					cs = append(cs, c)
-				}
-			}
-		}
-		if effect.Kind > state.CancelBooking {
-			continue
-		}
-		id := cmp.Or(effect.Booking, e.ID)
+// giveWay adds a commit that has come early. Each booking that it states has just what it says, whoever held that before.
+func (p *process) giveWay(cs calendars, e *entry) calendars {
+	for _, row := range e.rows() {
 		cs = slices.DeleteFunc(cs, func(c claim) bool {
-			taken := slices.ContainsFunc(effect.Slots, func(s state.Slot) bool { return s.Resource == c.resource && s.Overlaps(c.Window) })
-			if taken && c.booking != id {
+			taken := slices.ContainsFunc(row.Slots, func(s state.Slot) bool { return s.Resource == c.resource && s.Overlaps(c.Window) })
+			if taken && c.booking != row.ID {
 				p.world.tally["bookings that gave way to a receipt"]++
 			}
-			return taken || c.booking == id
+			return taken || c.booking == row.ID
 		})
-		for _, s := range effect.Slots {
-			cs = append(cs, claim{s.Resource, s.Window, id})
+		for _, s := range row.Slots {
+			cs = append(cs, claim{s.Resource, s.Window, row.ID})
 		}
 	}
 	return cs

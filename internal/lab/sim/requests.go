@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"reflect"
+	"strings"
 	"time"
 
 	"emberline/client"
@@ -34,6 +35,8 @@ type requests struct {
 	sites     []string // that have holds, if any do
 	hours     int      // that those cover
 	movers    bool     // see Options
+	crews     []string // for whom dispatchers book
+	hasFleet  bool     // it has committed, so a resource keeps its id however a put spells it
 	lastWords lastWords
 }
 
@@ -43,7 +46,7 @@ type authored struct {
 }
 
 func newRequests(c chance) *requests {
-	return &requests{chance: c, writes: map[sent]authored{}, reused: map[string]bool{}, lastWords: newLastWords()}
+	return &requests{chance: c, writes: map[sent]authored{}, reused: map[string]bool{}, crews: []string{"e41", "h7"}, lastWords: newLastWords()}
 }
 
 func resourceID(n int) string { return fmt.Sprintf("T-%d", n+1) }
@@ -63,12 +66,20 @@ func (r *requests) draw(id string, hours int) sent {
 	switch n := r.IntN(20); {
 	case n == 0:
 		w.PutResource = r.place(r.resource(), !r.oneIn(4))
+		if r.hasFleet {
+			w.PutResource.ID = r.misspell(w.PutResource.ID)
+		}
 	case n < 5:
 		w.Cancel = &client.Cancel{Booking: r.recentID()}
-	case n < 9:
-		w.Amend = &client.Amend{Booking: r.recentID(), Needs: r.needs(hours)}
+		w.Cancel.IfVersion = pick(r.chance, "", "", w.Cancel.Booking)
+	case n < 10:
+		id := r.recentID()
+		r.edit(w, id, pick(r.chance, "", "", id), hours)
 	default:
-		w.Book = &client.Book{Needs: r.needs(hours), Crew: pick(r.chance, "", "E-41", "H-7")}
+		w.Book = &client.Book{Needs: r.needs(hours), Crew: r.label(), Keep: pick(r.chance, nil, new(true)), Note: pick(r.chance, "", "", "by the ford")}
+		if r.oneIn(6) {
+			w.Book.For = pick(r.chance, r.crews...)
+		}
 	}
 	if r.sites != nil {
 		w = r.dispatch(w)
@@ -78,6 +89,39 @@ func (r *requests) draw(id string, hours int) sent {
 	}
 	r.remember(id)
 	return r.submissionBy(authorOf(id), w)
+}
+
+// edit makes a write an amend or a release.
+func (r *requests) edit(w *client.Write, id, ifVersion string, hours int) {
+	if r.oneIn(8) {
+		w.Release = &client.Release{Booking: id, IfVersion: ifVersion}
+		if !r.oneIn(3) {
+			w.Release.At = r.needs(hours)[0].Start
+		}
+		return
+	}
+	w.Amend = &client.Amend{Booking: id, IfVersion: ifVersion}
+	switch r.IntN(12) {
+	case 0:
+		w.Amend.For = pick(r.chance, r.crews...)
+	case 1:
+		w.Amend.Crew = new(r.label())
+	case 2:
+		w.Amend.Incident, w.Amend.Note = new(r.label()), pick(r.chance, nil, new(""), new("late"))
+	}
+	if op := w.Amend; op.For == "" && op.Crew == nil && op.Incident == nil || r.oneIn(3) {
+		w.Amend.Needs, w.Amend.Keep = r.needs(hours), pick(r.chance, nil, new(true))
+	}
+}
+
+func (r *requests) label() string { return pick(r.chance, "", "E-41", "e-41", "H-7") }
+
+// misspell now and then returns another way to type a name.
+func (r *requests) misspell(name string) string {
+	if !r.oneIn(8) {
+		return name
+	}
+	return pick(r.chance, strings.ToLower(name), strings.ToUpper(name)+" ", strings.ReplaceAll(name, "T", "Ｔ"), strings.ReplaceAll(name, "-", "\u2011"))
 }
 
 // remember lets later requests name an id.
@@ -90,11 +134,7 @@ func (r *requests) remember(id string) {
 }
 
 // earlier returns any request made so far, which a replica may know only by its result.
-func (r *requests) earlier() sent {
-	sub := pick(r.chance, r.made...)
-	delete(r.lastWords.made, sub.ID) // its id is no longer one session's
-	return sub
-}
+func (r *requests) earlier() sent { return pick(r.chance, r.made...) }
 
 // clash returns a new request under an ID that is in use.
 func (r *requests) clash() sent {
@@ -108,6 +148,7 @@ func (r *requests) clash() sent {
 func (r *requests) inAnotherName() sent {
 	first := r.writes[r.earlier()]
 	r.reused[first.ID] = true
+	delete(r.lastWords.made, first.ID)
 	return r.submissionBy(authorOf("rival of "+first.ID), first.Write)
 }
 
@@ -141,7 +182,7 @@ func (r *requests) fleet() (subs []sent) {
 // place uses sixteenths of a degree, which survive any rounding.
 func (r *requests) place(id string, inService bool) *client.Resource {
 	return &client.Resource{
-		ID: id, Kind: "tender", InService: inService,
+		ID: id, Kind: r.misspell("tender"), InService: inService, Tags: pick(r.chance, nil, []string{r.misspell("Type-1")}),
 		Lat: 44 + float64(r.IntN(5))/16, Lon: -121 + float64(r.IntN(5))/16,
 	}
 }
@@ -150,7 +191,7 @@ func (r *requests) needs(hours int) []client.Need {
 	needs := make([]client.Need, pick(r.chance, 1, 1, 1, 2, 3))
 	for i := range needs {
 		start := epoch.Add(time.Duration(r.IntN(2*hours)) * time.Hour / 2)
-		n := client.Need{Resource: r.resource(), Start: start, End: start.Add(time.Duration(1+r.IntN(3)) * time.Hour)}
+		n := client.Need{Resource: r.misspell(r.resource()), Start: start, End: start.Add(time.Duration(1+r.IntN(3)) * time.Hour)}
 		for range r.IntN(3) {
 			n.Else = append(n.Else, r.fallback())
 		}
@@ -162,9 +203,9 @@ func (r *requests) needs(hours int) []client.Need {
 func (r *requests) fallback() client.Fallback {
 	switch r.IntN(3) {
 	case 0:
-		return client.Fallback{Resource: r.resource()}
+		return client.Fallback{Resource: r.misspell(r.resource())}
 	case 1:
-		return client.Fallback{Kind: "tender", WithinKM: pick(r.chance, 10.0, 50.0)}
+		return client.Fallback{Kind: r.misspell("tender"), WithinKM: pick(r.chance, 10.0, 50.0), Tags: pick(r.chance, nil, nil, nil, []string{r.misspell("Type-1")})}
 	default:
 		return client.Fallback{ShiftMinutes: pick[int32](r.chance, -60, 60, 180)}
 	}

@@ -23,6 +23,8 @@ type scenario struct {
 	Lag                    time.Duration // a woken goroutine starts within this
 	SendBuffer             int           // a writer blocks with more bytes than this unsent
 
+	Begins time.Duration // how long after the first window
+
 	Clients int
 	Think   time.Duration // a client's longest wait between calls
 	Bulk    int           // writes that come in large batches, besides
@@ -54,6 +56,8 @@ func drawScenario(c chance, replicas int) scenario {
 		Stormy:     c.between(8*time.Second, 30*time.Second),
 		Isolate:    c.oneIn(4),
 	}
+	// Half of the runs begin in the midst of the windows, and mostly see a minute end.
+	s.Begins = pick(c, -100*time.Hour, time.Duration(c.IntN(32))*time.Hour/2-c.between(0, 40*time.Second))
 	if c.oneIn(40) {
 		s.Bulk = pick(c, 24_000, 28_000, 38_000, 68_000)
 		s.Stormy = 30 * time.Second

@@ -11,7 +11,6 @@ import (
 
 	"emberline/client"
 	"emberline/internal/bayou"
-	"emberline/internal/booking"
 	"emberline/internal/replica"
 	"emberline/internal/state"
 	"emberline/internal/wire"
@@ -76,14 +75,14 @@ func (l *ledger) checkOpenTime(got, whole state.Reader, before state.Minute) err
 	all, wanted := changesOf(got, state.Filter{Window: allTime}, before), changesOf(whole, state.Filter{Window: allTime}, before)
 	for _, key := range slices.Sorted(maps.Keys(all)) {
 		if c := all[key]; !reflect.DeepEqual(c, wanted[key]) {
-			return fmt.Errorf("has the change %+v, but the whole log gives %+v%s", c, wanted[key], l.storyOf(c.Mark.Booking))
+			return fmt.Errorf("has the change %+v, but the whole log gives %+v%s", c, wanted[key], l.storyOf(c.Booking))
 		}
 	}
 	open := changesOf(got, openTime(before), before)
 	wanted = changesOf(whole, openTime(before), before)
 	for _, key := range slices.Sorted(maps.Keys(wanted)) {
 		if _, listed := open[key]; !listed {
-			return fmt.Errorf("lacks the change %+v in open time%s", wanted[key], l.storyOf(wanted[key].Mark.Booking))
+			return fmt.Errorf("lacks the change %+v in open time%s", wanted[key], l.storyOf(wanted[key].Booking))
 		}
 	}
 	return nil
@@ -105,7 +104,7 @@ func sameBookings(got, whole state.Reader, before state.Minute) error {
 func changesOf(r state.Reader, f state.Filter, before state.Minute) map[string]state.Change {
 	changes := map[string]state.Change{}
 	for _, c := range r.Changes(f, before, state.Cursor{}, 1<<20).Changes {
-		changes[c.Mark.Booking+" "+c.Owner] = c
+		changes[c.Booking+" "+c.Owner] = described(c)
 	}
 	return changes
 }
@@ -133,37 +132,19 @@ func (p *process) checkAgainstWholeLog() {
 	}
 
 	lacks := func(id string) bool { return p.mayLack(id) || p.turnedAwayBeforeFloor(id) }
-	voter, forgotten, unknowable, letGo := p.whole.Overlay(), map[string]bool{}, map[string]bool{}, map[string]bool{}
-	cancelsForgotten := map[string]bool{} // only a voter knows whether these are rejected
-	unordered := map[string]bool{}        // and which is the later of a mark and the owner's last word
-	retriedBlind := map[string]bool{}     // and whether a book that is retried had committed before that word
+	voter, forgotten := p.whole.Overlay(), map[string]bool{}
 	p.presumeAsView(voter.Presume)
 	for i := range view.Len() {
 		w, _ := view.Execution(i)
-		result, r := l.rules.Repeat(voter, w, true, nil), requestOf(w)
-		if _, taken := voter.Lookup(w.ID); !taken {
-			result, _ = l.rules.Decide(voter, w)
-		}
-		if id := cmp.Or(r.Booking, w.ID); lacks(id) || lacks(w.ID) {
-			forgotten[id] = true
-		}
-		cancelsForgotten[w.ID] = cancelsForgotten[w.ID] || r.Op == booking.Cancel && lacks(r.Booking)
-		if last, noticed := voter.Notice(w.ID, r.By.Name); noticed && r.Op == booking.Book && p.mayLackOrder(w.ID, r.By.Name, last.Learnt) {
-			retriedBlind[w.ID+" "+r.By.Name] = true
-		}
+		r := requestOf(w)
+		ids := []string{cmp.Or(r.Booking, w.ID)}
 		for _, m := range r.Marks {
-			known, _ := voter.Notice(m.Booking, r.By.Name)
-			forgotten[m.Booking] = forgotten[m.Booking] || lacks(m.Booking) || lacks(w.ID)
-			unordered[m.Booking] = unordered[m.Booking] || lacks(m.Version) || lacks(m.Learnt) || lacks(known.Learnt)
-			letGo[m.Booking+" "+r.By.Name] = true
+			ids = append(ids, m.Booking)
 		}
-		if r.Op == booking.Cancel && !r.Shown.Known {
-			letGo[r.Booking+" "+r.By.Name] = true
+		for _, id := range ids {
+			forgotten[id] = forgotten[id] || lacks(id) || lacks(w.ID) || lacks(r.IfVersion)
 		}
-		if p.mayLack(r.Booking) && voter.Standing(r.Booking).Owner != r.By.Name {
-			unknowable[r.Booking+" "+r.By.Name] = true // its author may have lost the id, and has then said more of it
-		}
-		voter.Apply(uint64(w.Stream), w.Seq, w.ID, result)
+		voter.Apply(uint64(w.Stream), w.Seq, w.ID, p.decide(voter, w))
 	}
 	if err := sameBookings(view.Tentative(), voter, before); err != nil {
 		p.violate("P9", "in its tentative view %v", err)
@@ -175,46 +156,22 @@ func (p *process) checkAgainstWholeLog() {
 		if ok && got.Labels != c.Labels { // then the list of its crew and incident must have it all the same
 			_, ok = changesOf(view.Tentative(), state.Filter{Labels: c.Labels, Window: allTime}, before)[key]
 		}
-		// A voter may go on listing what the owner has since cancelled or acknowledged, with no slot in open time.
-		over := forgotten[c.Mark.Booking] && letGo[key] && max(state.EndOf(c.Was), state.EndOf(c.Mark.Slots)) <= before
-		if !ok && !over && !unknowable[key] {
-			p.violate("P9", "lacks the change %+v in its tentative view, over commit %d and base %d%s%s",
-				c, p.wholeAt, p.floor(), l.storyOf(c.Mark.Booking), p.tailOf(c.Mark.Booking))
+		if !ok {
+			p.violate("P9", "lacks the change %+v in its tentative view%s%s", c, l.storyOf(c.Booking), p.tailOf(c.Booking))
 		}
 	}
-	// A change is just as at the voter, or says that it is not. That takes a waiting write about a forgotten one,
-	// or a retry of a book that waits beside one.
+	// A change is just as at the voter, or says that it is not. That takes a waiting write about a forgotten one.
 	for _, key := range slices.Sorted(maps.Keys(listed)) {
 		c := listed[key]
-		if b, _ := voter.Booking(c.Mark.Booking); c.Kind == state.Archived && (forgotten[c.Mark.Booking] || cancelsForgotten[c.Mark.Booking] || unordered[c.Mark.Booking] || retriedBlind[key]) {
-			if b.By == c.Owner && state.EndOf(b.Slots) > before && !state.SameSlots(b.Slots, c.Mark.Slots) {
+		if b, _ := voter.Booking(c.Booking); c.Kind == state.Archived && forgotten[c.Booking] {
+			if b.Owner == c.Owner && state.EndOf(b.Slots) > before && !state.SameSlots(b.Slots, c.Now) {
 				p.violate("P9", "has the change %+v in its tentative view, but the booking holds %v", c, b.Slots)
 			}
 			p.world.tally["changes that a camp can't describe"]++
 		} else if !reflect.DeepEqual(c, wanted[key]) {
-			p.violate("P9", "has the change %+v in its tentative view, but the whole log gives %+v%s%s",
-				c, wanted[key], l.storyOf(c.Mark.Booking), p.tailOf(c.Mark.Booking))
+			p.violate("P9", "has the change %+v in its tentative view, but the whole log gives %+v%s%s", c, wanted[key], l.storyOf(c.Booking), p.tailOf(c.Booking))
 		}
 	}
-}
-
-// tailOf lists the tentative writes that concern a booking.
-func (p *process) tailOf(id string) (story string) {
-	for view, i := p.log().View(), 0; i < view.Len(); i++ {
-		w, result := view.Execution(i)
-		if r := requestOf(w); w.ID == id || r.Booking == id || slices.ContainsFunc(r.Marks, func(m state.Mark) bool { return m.Booking == id }) {
-			story += fmt.Sprintf("\n  tentative: %s %s by %s for %v, shown %v: %s", r.Op, w.ID, r.By.Name, r.Needs, r.Shown, state.OutcomeOf(result))
-		}
-	}
-	return fmt.Sprintf("%s\n  open time begins at %d", story, p.log().View().Tentative().Season().Before)
-}
-
-// withoutRecall returns a result as a tentative view has it.
-func withoutRecall(result string) string {
-	var r state.Result
-	must(result, r.Decode(result))
-	r.Effects = slices.DeleteFunc(r.Effects, func(e state.Effect) bool { return e.Kind == state.Recall })
-	return r.Encode()
 }
 
 func (p *process) floor() bayou.CSN { return p.history.Bases().Floor().Commit }
@@ -223,16 +180,6 @@ func (p *process) floor() bayou.CSN { return p.history.Bases().Floor().Commit }
 func (p *process) mayLack(id string) bool {
 	l := p.world.ledger
 	return l.first[id] != 0 && l.first[id] <= p.floor() && !l.seasons[p.floor()].live[id]
-}
-
-// mayLackOrder reports whether the replica may not know if a book had committed before its owner's last word.
-// Both must be from before the base, and that must have had no cause to keep the word.
-func (p *process) mayLackOrder(id, owner, word string) bool {
-	l := p.world.ledger
-	whole := l.seasons[p.floor()].whole
-	b, _ := whole.Booking(id)
-	n, _ := whole.Notice(id, owner)
-	return l.first[id] != 0 && l.first[id] <= p.floor() && p.mayLack(word) && word != b.Version && word != n.Learnt
 }
 
 // maySayArchived reports whether the replica may give that answer to a crew that asks for a write. It can't tell
@@ -266,17 +213,6 @@ func (p *process) firstReference() *state.Tables {
 		return state.New()
 	}
 	return p.world.ledger.seasons[p.viewed].base.Fork()
-}
-
-// whileTentative takes its effect from an archive, which closes nothing until it commits.
-func whileTentative(w *bayou.Write, result string) string {
-	if booking.OpOf(w.Body) != booking.Archive {
-		return result
-	}
-	var r state.Result
-	must(w, r.Decode(result))
-	r.Effects = nil
-	return r.Encode()
 }
 
 // startAgain does so by way of a crash, which is the harder case.

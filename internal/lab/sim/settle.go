@@ -184,10 +184,10 @@ func (p *process) checkAgainstModel() {
 	}
 	var reader state.Reader
 	must(p, p.call(func(sv *replica.Service) (err error) {
-		reader, err = sv.Read(&replica.Session{Commit: l.head()}, view)
+		reader, err = sv.Read(&session.Session{Commit: l.head()}, view)
 		return err
 	}))
-	p.checkOwners(reader)
+	listed := p.checkOwners(reader)
 	same := func(got state.Claim, want model.Claim) bool {
 		return got.Booking == want.Booking && !got.Tentative && got.Start.Time().Equal(want.Start) && got.End.Time().Equal(want.End)
 	}
@@ -196,5 +196,8 @@ func (p *process) checkAgainstModel() {
 		if !slices.EqualFunc(reader.Claims(resourceID(n), allTime, len(want)+1), want, same) {
 			p.violate("P8", "ends with a calendar for %s that is not the model's", resourceID(n))
 		}
+	}
+	if p.world.err == nil {
+		p.acknowledgeAll(listed)
 	}
 }

@@ -4,7 +4,8 @@
 //
 // Each seed draws a cluster and a mix of faults (scenario.go, faults.go, roster.go), under
 // which clients write and read (client.go). The promises are checked after every step
-// (ledger.go, check.go, told.go, lastword.go, receipts.go, urgent.go). Then all is mended, and the cluster must settle (settle.go, batches.go).
+// (ledger.go, rows.go, check.go, view.go, told.go, lastword.go, retry.go, receipts.go, urgent.go). Then all is mended, and the
+// cluster must settle (settle.go, batches.go). Last, one acknowledgement must clear everybody's list of changes (beliefs.go).
 // If asked for, one laptop is in a thief's hands throughout (thief.go, tricks.go).
 //
 // process.go and conn.go stand in for packages node and peer, and must follow them.
@@ -83,6 +84,8 @@ type world struct {
 	thief    *thief                                  // usually nil
 	overhear func(from, to *machine, m wire.Message) // if set, is told of every delivery
 
+	medianInDoubt bool // a voter or a camp server has had a wrong clock
+
 	calm     bool // no more faults
 	quiet    bool // no more writes
 	settling bool // the last phase has begun
@@ -97,7 +100,7 @@ func newWorld(seed uint64, opts Options) *world {
 	w.trace = newTrace(opts, &w.now)
 	w.requests = newRequests(w.chance)
 	w.requests.movers = opts.Movers
-	w.ledger = newLedger(w.requests, w.tally)
+	w.ledger = newLedger(w.requests, w.tally, w.trueTime)
 	return w
 }
 

@@ -18,11 +18,9 @@ import (
 // idOf returns the id of an owner's nth write.
 func (o *owner) idOf(n int) string {
 	if o.world.named {
-		return fmt.Sprintf("x.by=%s:%d", o.name, n)
-	} else if o.world.squatted != nil {
-		return fmt.Sprintf("%s.x:%d", o.name, n)
+		return fmt.Sprintf("x%d.by=%s:%d", o.device, o.by.Name, n)
 	}
-	return fmt.Sprintf("%s:%d", o.name, n)
+	return fmt.Sprintf("%s.x:%d", o.name, n)
 }
 
 func (w *world) startSquatters(named bool) {
@@ -56,7 +54,7 @@ func squats(sub sent) bool {
 // replica must have had no commit under that, or it would have refused the write.
 func (l *ledger) mayLoseClient(e *entry) bool {
 	client := e.ID[:strings.LastIndexByte(e.ID, ':')+1]
-	for c := e.saw.floor + 1; c <= e.saw.commit; c++ {
+	for c := e.cover.floor + 1; c <= e.cover.commit; c++ {
 		if id := l.at(c).ID; l.first[id] == c && strings.HasPrefix(id, client) && requestOf(l.at(c).Write).WellFormed() {
 			return false
 		}
@@ -88,7 +86,11 @@ func (p *process) turnedAwayBeforeFloor(id string) bool {
 // readTurnedAway reads an id that a write has lost and left free. Its author must be given that result, and nobody else.
 func (c *crew) readTurnedAway(p *process, sv *replica.Service, view replica.View, id string) error {
 	l := c.world.ledger
-	by := pick(c.world.chance, c.name, requestOf(l.at(pick(c.world.chance, l.foreign[id]...)).Write).By.Name)
+	name := c.name
+	if c.owner != nil {
+		name = c.owner.by.Name
+	}
+	by := pick(c.world.chance, name, requestOf(l.at(pick(c.world.chance, l.foreign[id]...)).Write).By.Name)
 	rec, err := sv.RecordFor(&c.session, view, id, by)
 	switch want := p.turnedAwayAt(id, by); {
 	case want != 0 && want <= p.floor() && err == replica.ErrArchived:
@@ -117,6 +119,6 @@ func (p *process) leftFree(id string) bool {
 
 // mayHaveLost is leftFree for a crew's own write. An owner has one name, so a squatter's loss of its id excuses nothing.
 func (c *crew) mayHaveLost(p *process, id string) bool {
-	own := func(at bayou.CSN) bool { return requestOf(p.world.ledger.at(at).Write).By.Name == c.name }
+	own := func(at bayou.CSN) bool { return requestOf(p.world.ledger.at(at).Write).By.Name == c.owner.by.Name }
 	return p.leftFree(id) && (c.owner == nil || slices.ContainsFunc(p.world.ledger.foreign[id], own))
 }

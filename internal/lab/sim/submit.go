@@ -8,6 +8,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 	"emberline/internal/state"
 	"emberline/internal/wire"
 )
@@ -17,18 +18,20 @@ type submission struct {
 	call   *replica.WriteCall
 	subs   []sent
 	came   time.Duration
+	tick   int          // of the ledger, just before its writes were accepted
+	final  bool         // it was answered with the results that it waited for
 	copies []bayou.Name // of each request: the write that the replica will vouch for
 	shown  bayou.CSN    // by the replica, when it took them
 	wishes
-	reply func(replica.Session, []replica.Result)
+	reply func(*submission, []replica.Result)
 }
 
 // submit hands writes to the replica, as package node does. Unless the replica crashes, either reply or wishes.refused
 // is called in the end. A refusal that comes at once is also returned.
-func (p *process) submit(session replica.Session, subs []sent, wishes wishes, reply func(replica.Session, []replica.Result)) error {
+func (p *process) submit(token session.Session, subs []sent, wishes wishes, reply func(*submission, []replica.Result)) error {
 	call := &replica.WriteCall{
-		Token: "any", Session: new(session.Clone()), First: wishes.first, // with any token a voter warrants a write too
-		Retry: wishes.retry, StaleOK: wishes.staleOK, Urgent: wishes.urgent,
+		Token: "any", Session: new(token.Clone()), First: wishes.first, // with any token a voter warrants a write too
+		Retry: wishes.retry, Urgent: wishes.urgent,
 	}
 	for _, sub := range subs {
 		request := requestOf(&bayou.Write{Body: sub.Body})
@@ -50,6 +53,7 @@ func (p *process) advance(s *submission) error {
 	if fresh {
 		held = append(p.log().Tips(), namesIn(p.saved)...)
 		p.forgetTurnedAway(s.subs)
+		s.tick = p.world.ledger.tick()
 	}
 	err := p.call(func(sv *replica.Service) (err error) {
 		wait, err = sv.Advance(s.call, p.world.now-s.came)
@@ -58,8 +62,8 @@ func (p *process) advance(s *submission) error {
 			wait, err = sv.Advance(s.call, p.world.now-s.came)
 		}
 		if fresh = fresh && s.call.Copies() != nil; fresh {
-			s.copies, s.shown = p.recordAccepted(s.subs, held, before, s.stray), p.shown
-			if p.checkUrgent(s); s.call.Offered(0) && s.offered != nil {
+			s.copies, s.shown = p.recordAccepted(s, held, before), p.shown
+			if s.call.Offered(0) && s.offered != nil {
 				s.offered()
 			}
 		}
@@ -113,21 +117,31 @@ func acceptedAfter(log *bayou.Log, own, urgent uint64) []*bayou.Write {
 
 // recordAccepted enters a replica's new writes in the ledger, and finds its copy of each
 // request, new or not.
-func (p *process) recordAccepted(subs []sent, held, session []bayou.Name, stray bool) (copies []bayou.Name) {
+func (p *process) recordAccepted(s *submission, held, session []bayou.Name) (copies []bayou.Name) {
 	l, log := p.world.ledger, p.log()
 	fresh := map[sent]bayou.Name{}
 	writes := acceptedAfter(log, p.ownSeq, p.urgentSeq)
+	ordinary := int(log.Own().Seq - p.ownSeq)
 	p.ownSeq, p.urgentSeq = log.Own().Seq, log.Urgent().Seq
-	p.noteBatch(writes)
-	saw := p.sight()
-	for _, w := range writes {
+	p.noteBatch(writes[:ordinary])
+	saw := p.sightIn(replica.Tentative)
+	for i, w := range writes {
 		if err := l.accept(w, held); err != nil {
 			p.violate("P2", "%v", err)
 		}
-		fresh[submissionOf(w)], l.writes[w.Name].saw, l.writes[w.Name].stray = w.Name, l.sightBehind(w, saw), stray
-		l.writes[w.Name].session = slices.Clone(session)
+		a := l.writes[w.Name]
+		if a.saw, a.session, a.key, a.inOrder = saw, session, p.machine.key, s.inOrder; i < ordinary {
+			fresh[submissionOf(w)] = w.Name
+		}
+		if err := l.noteCover(a); err != nil {
+			p.violate("holds", "%v", err)
+		}
+		if first := l.writes[s.ticketOf]; first != nil && i < ordinary {
+			p.checkTicket(w, first.Write)
+		}
 	}
-	for _, sub := range subs {
+	p.checkUrgent(s, writes[ordinary:])
+	for _, sub := range s.subs {
 		c, tentative := l.first[sub.ID], log.FindTentative(sub.ID)
 		if name, ok := fresh[sub]; ok {
 			copies = append(copies, name)
@@ -157,9 +171,7 @@ func (p *process) answerWaiting() {
 func (p *process) acknowledge(s *submission) {
 	p.waiting = slices.DeleteFunc(p.waiting, func(o *submission) bool { return o == s })
 	results := must(s.call.End(nil))
-	if s.waits && p.world.now-s.came < s.call.Wait && s.answeredFinal != nil {
-		s.answeredFinal()
-	}
+	s.final = s.waits && p.world.now-s.came < s.call.Wait
 	promised := p.machine.disk.promised
 	for _, name := range s.copies {
 		if l := p.world.ledger; l.stolen[name.Stream] && l.committed[name.Stream] < name.Seq {
@@ -171,12 +183,14 @@ func (p *process) acknowledge(s *submission) {
 	for i, r := range results {
 		if s.call.Offered(i) && p.mayStand(s, i, r) {
 			p.noteTold(r)
-			p.checkRecorded(s.copies[i], r)
-		} else if p.checkAnswer(s.subs[i], s.copies[i], r); s.call.Offered(i) {
-			p.checkShown(s.copies[i], r)
+		} else {
+			p.checkAnswer(s.subs[i], s.copies[i], r)
+		}
+		if r.Outcome != state.Conflict {
+			p.checkRecorded(s, s.copies[i], r)
 		}
 	}
-	s.reply(*s.call.Session, results)
+	s.reply(s, results)
 }
 
 // mayStand reports whether an answer may be tentative although its id has committed. That commit

@@ -50,7 +50,7 @@ func (p *process) checkTold(sv *replica.Service) {
 	}
 	var changed []replica.Result
 	for more := true; more; {
-		page, rest, err := sv.Changes(new(replica.Session), &l.cursor, "")
+		page, rest, err := sv.Changes(new(session.Session), &l.cursor, "")
 		if changed, more = append(changed, page...), rest; err != nil {
 			p.violate("P9", "can't tell what has changed: %v", err)
 		}
@@ -69,7 +69,7 @@ func (p *process) checkTold(sv *replica.Service) {
 		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(l.told)) {
-		switch now, err := sv.Record(new(replica.Session), replica.Tentative, id); {
+		switch now, err := sv.Record(new(session.Session), replica.Tentative, id); {
 		case err != nil:
 		case now.Commit != 0: // the log tells of that
 			delete(l.told, id)

@@ -239,10 +239,9 @@ func (t *thief) writeAs(e *end, subs []sent, urgent bool) wire.Message {
 		}
 		name.Seq++
 		write := &bayou.Write{Name: name, Stamp: stamp, ID: sub.ID, Body: sub.Body}
-		if request := requestOf(write); urgent {
-			request.Urgent = true
-			write.Body = request.Encode()
-		}
+		request := requestOf(write)
+		request.Urgent, request.Accepted = urgent, uint32(max(t.wall().Unix(), 1))
+		write.Body = request.Encode()
 		if signer.Add(write, must(signer.Papers(sub.Body, ""))); w.oneIn(2) {
 			signer.EndRun()
 		}

@@ -1,0 +1,231 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"emberline/client"
+	"emberline/internal/api"
+	"emberline/internal/bayou"
+	"emberline/internal/changes"
+	"emberline/internal/lab/model"
+	"emberline/internal/replica"
+	"emberline/internal/session"
+	"emberline/internal/state"
+)
+
+// A crew remembers what it takes each of its bookings to hold: from the answers that any of its devices has heard, and
+// from the changes that they have acknowledged. P9 says that whenever a view differs from that, the view lists a change.
+// This check knows nothing of how changes are kept.
+
+// A belief is what a crew takes one booking to hold.
+type belief struct {
+	model.Belief
+	given    int           // when that was said; see ledger.tick
+	copies   []bayou.Name  // as in the Belief
+	stranded []client.Slot // those of the changes with an outage that it has sent a mark of
+	own      bool          // it has had an answer to the book
+}
+
+func (h *household) belief(id string) *belief {
+	if h.beliefs[id] == nil {
+		h.beliefs[id] = new(belief)
+	}
+	return h.beliefs[id]
+}
+
+// hear takes what was said at some time, unless the crew knows of something later.
+func (b *belief) hear(given int, said model.Belief) {
+	if given > b.given {
+		b.Belief, b.given = said, given
+	}
+}
+
+// learn takes the answer to the write in flight. A repeated answer dates from when it was first given.
+func (o *owner) learn(s *submission, r replica.Result) {
+	l, w := o.world.ledger, o.flight
+	copies := []bayou.Name{s.copies[0]}
+	if a := l.writes[s.copies[0]]; a.tick < s.tick || requestOf(a.Write).AnswerOf != (state.Position{}) {
+		copies = l.copies[w.ID+" "+o.by.Name]
+	}
+	for _, c := range o.acks {
+		b := o.belief(c.Booking)
+		b.copies = append(b.copies, copies...)
+		b.hear(o.readAt, model.Belief{Slots: c.Now})
+		o.world.tally["changes acknowledged"]++
+	}
+	if o.flight, o.acks = nil, nil; w.Seen != nil {
+		return
+	}
+	b, given := o.belief(targetOf(w)), l.writes[copies[0]].tick
+	switch b.copies, b.own = append(b.copies, copies...), b.own || w.Book != nil; {
+	case r.Pending:
+		b.hear(given, model.Belief{Slots: b.Slots, Pending: true})
+	case w.Book != nil || r.Outcome == state.Booked || r.Outcome == state.Applied:
+		b.hear(given, model.Belief{Slots: slotsAsSent(r.Slots)})
+	}
+}
+
+// giveUp takes a refusal of the write in flight. An earlier copy of it may be under way, whose answer nobody will hear.
+func (o *owner) giveUp() {
+	for _, id := range o.inFlight() {
+		o.belief(id).hear(o.world.ledger.tick(), model.Belief{Void: true})
+	}
+	o.flight, o.acks = nil, nil
+}
+
+// expects returns what a state owes the crew about a booking, and what the crew has of it there.
+func (h *household) expects(reader state.Reader, id string) (b model.Belief, now state.Booking) {
+	known := h.belief(id)
+	b, taken := known.Belief, reader.Standing(id)
+	if now, _ = reader.Booking(id); now.Owner != h.by.Name {
+		now = state.Booking{}
+	}
+	// A result that is to come is owed only to the owner. A former one still counts on the slots that it knew.
+	b.Pending = b.Pending && (taken.Owner == h.by.Name || !taken.Taken)
+	b.Void = b.Void || !taken.Taken && !known.own || slices.ContainsFunc(h.devices, func(o *owner) bool { return slices.Contains(o.inFlight(), id) })
+	b.Outage = slices.ContainsFunc(known.stranded, func(was client.Slot) bool {
+		return slices.ContainsFunc(now.Slots, func(s state.Slot) bool { return s.Resource == was.Resource })
+	})
+	for _, n := range known.copies {
+		b.Copies = append(b.Copies, positionOf(n))
+	}
+	return b, now
+}
+
+var noTimeHasPassed state.Minute
+
+func allChanges(r state.Reader, f state.Filter) []state.Change {
+	return r.Changes(f, noTimeHasPassed, state.Cursor{}, 1<<20).Changes
+}
+
+// asListed is a change with its mark, as a client reads it.
+func (p *process) asListed(c *state.Change, view replica.View) client.Change {
+	var readAt uint64
+	if shown := p.log().View(); view == replica.Tentative && shown.Has(p.log().Own()) {
+		readAt = uint64(p.log().Own().Stream)
+	}
+	return api.ChangeOf(c, changes.MarkOf(c, readAt))
+}
+
+// look reads the crew's changes from a view that honours the device's session.
+func (o *owner) look(p *process, reader state.Reader, view replica.View) {
+	w, name := o.world, o.by.Name
+	filter := state.Filter{Labels: state.Labels{Owner: name}, Window: allTime}
+	listed := allChanges(reader, filter)
+	if o.flight == nil && (view == replica.Tentative || w.oneIn(4)) {
+		o.unseen, o.readIn, o.readAt = nil, p.sightIn(view).forModel(w.ledger), w.ledger.tick()
+		for _, i := range w.Perm(len(listed)) {
+			o.unseen = append(o.unseen, p.asListed(&listed[i], view))
+		}
+	}
+	ids := slices.Collect(maps.Keys(o.beliefs))
+	assigned, _ := reader.Bookings(filter, state.Cursor{}, 1<<20)
+	for _, b := range assigned {
+		ids = append(ids, b.ID)
+	}
+	slices.Sort(ids)
+	lacks := func(n bayou.Name) bool { return reader.Passed(uint64(n.Stream)) < n.Seq }
+	for _, id := range slices.Compact(ids) {
+		b, now := o.expects(reader, id)
+		if b.Void || slices.ContainsFunc(o.beliefs[id].copies, lacks) {
+			continue
+		}
+		open := reader.Season().Before
+		if p.floor() != 0 && state.EndOf(now.Slots) <= open && endOf(b.Slots) <= open && (p.mayLack(id) || p.turnedAwayBeforeFloor(id) || len(now.Slots) > 0) {
+			continue // neither the booking nor the belief is in open time
+		}
+		differs := b.Differs(slotsAsSent(now.Slots), now.OutOfService)
+		switch i := slices.IndexFunc(listed, func(c state.Change) bool { return c.Booking == id }); {
+		case i >= 0 && !state.SameSlots(listed[i].Now, now.Slots):
+			p.violate("P9", "tells %s of %+v, but the booking holds %v", name, listed[i], now.Slots)
+		case i >= 0 && differs && lapsesEarly(reader, filter, id, endOf(b.Slots)):
+			p.violate("P9", "takes %+v for past while %s still counts on %v%s%s", listed[i], name, b.Slots, w.ledger.storyOf(id), p.tailOf(id))
+		case i >= 0 && differs:
+			w.tally["changes told: "+listed[i].Kind.String()]++
+		case i >= 0:
+			w.tally["changes told needlessly"]++
+		case differs:
+			p.violate("P9", "lists no change of %s, which is %+v, while %s believes %+v%s%s", id, now, name, b, w.ledger.storyOf(id), p.tailOf(id))
+		}
+	}
+}
+
+func endOf(slots []client.Slot) (end state.Minute) {
+	for _, s := range slots {
+		end = max(end, state.MinuteOf(s.End))
+	}
+	return end
+}
+
+// lapsesEarly reports whether a change is past before the slots that its owner counts on have ended.
+func lapsesEarly(reader state.Reader, filter state.Filter, id string, end state.Minute) bool {
+	return end > 0 && slices.ContainsFunc(reader.Changes(filter, end-1, state.Cursor{}, 1<<20).Changes, func(c state.Change) bool {
+		return c.Booking == id && c.Past
+	})
+}
+
+// checkOwners runs once all has settled, on the committed state. It returns everybody's changes.
+func (p *process) checkOwners(reader state.Reader) (listed []client.Change) {
+	w := p.world
+	p.checkChanges(reader, w.ledger.tables)
+	for _, c := range allChanges(reader, state.Filter{Window: allTime}) {
+		listed = append(listed, p.asListed(&c, replica.Committed))
+	}
+	for _, c := range w.clients {
+		if o := c.owner; o != nil {
+			o.look(p, reader, replica.Committed)
+			for id := range o.beliefs {
+				b, _ := o.expects(reader, id)
+				w.ledger.model.NoteBelief(model.Party{Booking: id, Name: o.by.Name}, b)
+			}
+		}
+	}
+	w.checkList(listed)
+	return listed
+}
+
+func (w *world) checkList(listed []client.Change) {
+	if id, err := w.ledger.model.CheckChanges(listed); err != nil {
+		w.violate("P9", "%v%s", err, w.ledger.storyOf(id))
+	}
+}
+
+// acknowledgedMax bounds the changes that are acknowledged at the end of a run.
+const acknowledgedMax = 400
+
+// acknowledgeAll has every name acknowledge what a replica has listed once all had settled. That must clear the list.
+func (p *process) acknowledgeAll(listed []client.Change) {
+	w, l := p.world, p.world.ledger
+	byName, read := map[string][]client.Change{}, l.head()
+	for _, c := range listed[:min(len(listed), acknowledgedMax)] {
+		byName[c.Owner] = append(byName[c.Owner], c)
+		l.model.NoteBelief(model.Party{Booking: c.Booking, Name: c.Owner}, model.Belief{Slots: c.Now, Outage: c.OutOfService})
+	}
+	var ids []string
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		unseen, by := byName[name], client.Author{Name: name, Rights: "crew", Issued: epoch.AddDate(1, 0, 0)}
+		for _, write := range client.SeenWrites(unseen) {
+			write.ID = fmt.Sprint("at-last:", len(ids)+1)
+			l.model.NoteSeen(write.ID, name, unseen[:len(write.Seen.Marks)], model.Sight{Commit: uint64(read)})
+			ids, unseen = append(ids, write.ID), unseen[len(write.Seen.Marks):]
+			must(write, p.submit(session.Session{}, w.via(p.machine, []sent{w.requests.private(by, &write)}), wishes{}, func(*submission, []replica.Result) {}))
+		}
+	}
+	w.await("P7", func() error {
+		if i := slices.IndexFunc(ids, func(id string) bool { return l.first[id] == 0 }); i >= 0 {
+			return fmt.Errorf("%s has not committed", ids[i])
+		}
+		return nil
+	})
+	var left []client.Change
+	for _, c := range allChanges(l.tables, state.Filter{Window: allTime}) {
+		again := slices.ContainsFunc(byName[c.Owner], func(seen client.Change) bool { return seen.Booking == c.Booking })
+		if left = append(left, p.asListed(&c, replica.Committed)); again && l.head() == read+bayou.CSN(len(ids)) {
+			w.violate("P9", "%+v is still listed after its acknowledgement%s", c, l.storyOf(c.Booking))
+		}
+	}
+	w.tally["changes listed at the end"] += len(listed)
+	w.checkList(left)
+}

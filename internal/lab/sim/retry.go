@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/replica"
+	"emberline/internal/session"
+	"emberline/internal/state"
+)
+
+// Clients send a write again in two ways: because its answer was lost, and long after they have had one.
+
+// wishes are what a client may ask for along with its writes.
+type wishes struct {
+	urgent bool
+	waits  bool // for its final result
+
+	retry   bool              // it is declared as one
+	first   *session.Session  // with which it was first sent
+	tickets map[string]string // of earlier answers, by id
+
+	// For the checks.
+	inOrder  bool       // the call is where its client's order puts it
+	ticketOf bayou.Name // the copy that gave the ticket, if that is known
+	offered  func()     // is called, if it is set, as the first write is accepted and answered
+
+	refused  func(error) // if it is set, it is called in place of the reply
+	accepted func()      // likewise, after the step that has accepted the writes
+}
+
+// An answered is a single write that a crew may send again.
+type answered struct {
+	sent
+	first  session.Session
+	ticket string
+	copy   bayou.Name // that gave the ticket, if it was a new one
+}
+
+const answeredMax = 4
+
+func (c *crew) wish() wishes {
+	w, single := c.world, len(c.unsure) == 1
+	wishes := wishes{urgent: single && w.oneIn(5), waits: single && w.oneIn(8), inOrder: c.again == nil && !c.stray}
+	if c.attempts++; c.again == nil {
+		if wishes.retry = c.attempts > 1 && !w.oneIn(3); wishes.retry && w.oneIn(2) {
+			wishes.first = new(c.session.Clone())
+		}
+		return wishes
+	}
+	wishes.urgent, wishes.retry = w.oneIn(2), w.oneIn(4)
+	if c.again.ticket != "" && !w.oneIn(3) {
+		wishes.tickets, wishes.ticketOf, wishes.inOrder = map[string]string{c.again.ID: c.again.ticket}, c.again.copy, true
+		w.tally["retries with a ticket"]++
+	} else if w.oneIn(2) {
+		wishes.first = new(c.again.first.Clone())
+	}
+	return wishes
+}
+
+// resend picks a write that has had its answer, mostly the last.
+func (c *crew) resend() {
+	c.again = &c.recent[max(c.world.IntN(2*len(c.recent))-len(c.recent), 0)]
+	if c.unsure = []sent{c.again.sent}; c.owner != nil {
+		c.owner.flight = c.world.requests.writes[c.again.sent].Write
+	}
+}
+
+// remember takes the first answer to a call.
+func (c *crew) remember(s *submission, results []replica.Result) {
+	l := c.world.ledger
+	for i, name := range s.copies {
+		if made := l.requests.lastWords.made[results[i].ID]; made != nil && made.crew == c && l.writes[name].tick > s.tick {
+			made.heard = requestOf(l.writes[name].Write).Lines
+		}
+	}
+	if len(results) > 1 || l.requests.writes[c.unsure[0]].Seen != nil {
+		return
+	}
+	a := answered{sent: c.unsure[0], first: c.session, ticket: results[0].Ticket}
+	if l.writes[s.copies[0]].tick > s.tick {
+		a.copy = s.copies[0]
+	}
+	c.recent = slices.Insert(slices.Clone(c.recent[:min(len(c.recent), answeredMax-1)]), 0, a)
+}
+
+// checkTicket holds a new copy to the one whose ticket it came with.
+func (p *process) checkTicket(again, first *bayou.Write) {
+	if a, b := requestOf(again), requestOf(first); !reflect.DeepEqual(a.Shown, b.Shown) || !slices.Equal(a.Lines, b.Lines) {
+		p.violate("retry", "takes %s as shown %+v with the lines %v, but its ticket is of a copy that has %+v and %v", again.ID, a.Shown, a.Lines, b.Shown, b.Lines)
+	}
+}
+
+// checkRecorded holds a tentative answer to what its copy records.
+func (p *process) checkRecorded(s *submission, own bayou.Name, r replica.Result) {
+	w := p.world.ledger.writes[own]
+	request := requestOf(w.Write)
+	if r.Commit != 0 || r.Pending || w.tick < s.tick || targetOf(p.world.requests.writes[submissionOf(w.Write)].Write) == "" {
+		return
+	}
+	said, cover := answerOf(request.Answer()), request.Shown.Cover.Hold
+	stands := request.Keep && request.Needs != nil && r.Outcome == state.Rejected && r.Cause != state.CausePast && !s.waits
+	switch {
+	case string(said.Outcome) != r.Outcome.String() || !slices.Equal(r.Slots, request.Answer().Slots):
+		p.violate("P9", "answers %+v, but the write records %+v", r, said)
+	case r.CoveredBy != cover && (r.CoveredBy != "" || !request.Ticketed):
+		p.violate("holds", "answers %+v, but the write says that it was shown %+v", r, request.Shown)
+	case !request.Ticketed && request.Needs != nil && request.Shown.Stands != stands:
+		p.violate("keep", "answers %+v, and it is %t that this stands", r, request.Shown.Stands)
+	}
+}
+
+// idStyle says how a client draws its ids.
+type idStyle uint8
+
+const (
+	counted   idStyle = iota
+	restarted         // it takes a new CLIENT every few writes
+	random
+)
+
+func (c *crew) nextID() string {
+	w := c.world
+	switch c.counter++; {
+	case c.owner != nil && w.squatted != nil:
+		return c.owner.idOf(c.counter)
+	case c.ids == random:
+		return fmt.Sprintf("%08x-%04x-4%03x-8%03x-%012x", w.Uint32(), w.IntN(1<<16), w.IntN(1<<12), w.IntN(1<<12), w.Uint64N(1<<48))
+	case c.ids == restarted:
+		return fmt.Sprintf("%s-%d:%d", c.name, c.counter/3, c.counter)
+	}
+	return fmt.Sprintf("%s:%d", c.name, c.counter)
+}

@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/api"
+	"emberline/internal/booking"
+	"emberline/internal/state"
+)
+
+// This file passes commits to the model, and holds the rows that they leave to the model's.
+
+func (e *entry) forModel(sent authored, result *state.Result) client.Entry {
+	request := requestOf(e.Write)
+	out := client.Entry{
+		Commit: uint64(e.commit), Position: positionOf(e.Name), Write: sent.Write, By: &sent.by, Site: request.Site,
+		AcceptedAt: time.Unix(int64(request.Accepted), 0), CommittedAt: time.Unix(int64(result.At), 0),
+		Shown: answerOf(&request.Shown), Answered: answerOf(request.Answer()),
+		Result: client.Result{
+			ID: e.id, Commit: uint64(e.commit), Outcome: client.Outcome(e.outcome.String()), Slots: slotsAsSent(e.slots),
+			Cause: client.Cause(e.cause.String()), Breach: client.Cause(e.breach.String()),
+		},
+	}
+	if result.Site() != "" {
+		out.Site = result.Site()
+	}
+	if of := request.AnswerOf; of != (state.Position{}) {
+		out.AnswerOf = &client.Position{Stream: fmt.Sprintf("%016x", of.Stream), Seq: of.Seq}
+	}
+	for _, l := range request.Lines {
+		out.Lines = append(out.Lines, client.Line{Line: fmt.Sprintf("%016x", l.ID), Epoch: l.Epoch})
+	}
+	return out
+}
+
+func answerOf(s *booking.Shown) *client.Shown { return api.ShownAsSent(s) }
+
+// rows returns the bookings that an entry's result states.
+func (e *entry) rows() (rows []state.Row) {
+	var result state.Result
+	must(e, result.Decode(e.result))
+	for _, effect := range result.Effects {
+		if effect.Kind == state.PutBooking {
+			rows = append(rows, effect.Row(e.id, result.By))
+		}
+	}
+	return rows
+}
+
+// A snapshot has the booking and the resource that a write is about.
+type snapshot struct {
+	booking  state.Booking
+	resource state.Resource
+}
+
+func (l *ledger) snapshot(w authored) (s snapshot) {
+	s.booking, _ = l.tables.Booking(targetOf(w.Write))
+	s.booking.Slots = slices.Clone(s.booking.Slots)
+	if r, known := l.model.Resource(w.resource()); known {
+		s.resource, _, _ = l.tables.Resource(r.ID)
+	}
+	return s
+}
+
+// checkRows runs after each commit.
+func (l *ledger) checkRows(e *entry, w authored) error {
+	ids := []string{targetOf(w.Write)}
+	for _, row := range e.rows() {
+		ids = append(ids, row.ID)
+	}
+	if w.Book != nil {
+		ids = append(ids, w.Book.Divert...)
+	}
+	for _, id := range ids {
+		got, made := l.tables.Booking(id)
+		want, exists := l.model.Booking(id)
+		if made != exists || got.Owner != want.Owner || got.Crew != want.Crew || got.Incident != want.Incident || got.Version != want.Version ||
+			made && (got.Cancelled != (want.Status != client.Active) || got.Diverted != (want.Status == client.Diverted) || l.noteOf(got) != want.Note) ||
+			!slices.Equal(slotsAsSent(got.Slots), want.Slots) {
+			return fmt.Errorf("has %s leave the booking %+v, but the model has %+v%s", w.ID, got, want, l.storyOf(id))
+		}
+	}
+	if want, known := l.model.Resource(w.resource()); known {
+		got, _, _ := l.tables.Resource(want.ID)
+		if got.ID != want.ID || got.Kind != want.Kind || got.InService != want.InService || !slices.Equal(got.Tags, want.Tags) || got.At != state.PointAt(want.Lat, want.Lon) {
+			return fmt.Errorf("has %s leave the resource %+v, but the model has %+v", w.ID, got, want)
+		}
+	}
+	return nil
+}
+
+func (l *ledger) noteOf(b state.Booking) string {
+	var result state.Result
+	if c := l.first[b.Noted]; c != 0 {
+		must(b, result.Decode(l.at(c).result))
+	}
+	return result.Note()
+}

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"fmt"
+	"strconv"
+
+	"emberline/client"
+	"emberline/internal/bayou"
+	"emberline/internal/lab/model"
+	"emberline/internal/replica"
+)
+
+// A sight is what a replica's view had when it accepted a write, or gave a mark.
+type sight struct {
+	floor  bayou.CSN
+	commit bayou.CSN
+	early  bayou.CSN // the last of its receipts
+	tips   bayou.Vector
+	twins  map[bayou.Name]sent // which of the thief's writes it had under each of his names
+}
+
+// has reports whether the view had this very write.
+func (s sight) has(w *bayou.Write) bool {
+	twin, stolen := s.twins[w.Name]
+	return w.Seq <= s.tips[w.Stream] && (!stolen || twin == submissionOf(w))
+}
+
+func (p *process) sightIn(which replica.View) sight {
+	view := p.log().View()
+	s := sight{floor: p.floor(), commit: view.Point().Commit, tips: bayou.Vector{}, twins: map[bayou.Name]sent{}}
+	if which == replica.Committed {
+		return s
+	}
+	for _, tip := range append(p.log().Tips(), view.EarlyWrites()...) {
+		if s.tips[tip.Stream] = view.Tentative().Passed(uint64(tip.Stream)); p.world.ledger.stolen[tip.Stream] {
+			for _, w := range p.log().WritesAfter(bayou.Name{Stream: tip.Stream}) {
+				s.twins[w.Name] = submissionOf(w)
+			}
+		}
+	}
+	for stream := range p.world.ledger.committed { // the log may have gone on beside the view
+		if s.commit < p.log().Head().Commit {
+			s.tips[stream] = view.Tentative().Passed(uint64(stream))
+		}
+	}
+	s.early = view.Early()
+	return s
+}
+
+func positionOf(n bayou.Name) client.Position {
+	return client.Position{Stream: fmt.Sprintf("%016x", n.Stream), Seq: n.Seq}
+}
+
+func (s sight) forModel(l *ledger) model.Sight {
+	return model.Sight{Commit: uint64(s.commit), Ahead: uint64(s.early), Has: func(at client.Position) bool {
+		w := l.writes[bayou.Name{Stream: bayou.Stream(must(strconv.ParseUint(at.Stream, 16, 64))), Seq: at.Seq}]
+		return w != nil && s.has(w.Write)
+	}}
+}

@@ -1,0 +1,220 @@
+package sim
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/state"
+	"emberline/internal/wire"
+)
+
+// Views with more tentative writes than this are costly to check, and only sampled.
+const replayedAlwaysMax = 500
+
+// checkTentative compares the view that a client has just been shown with a plain replay,
+// in order, of the writes in it.
+func (p *process) checkTentative() {
+	w, l, view := p.world, p.world.ledger, p.log().View()
+	at, due := view.Point().Commit, p.log().Uncommitted()
+	if view.OwnOnly() && p.machine.role == wire.Voter {
+		due = len(slices.DeleteFunc(acceptedAfter(p.log(), 0, 0), func(w *bayou.Write) bool { return p.log().IsCommitted(w.Name) }))
+	}
+	early := view.Receipts()
+	if early > 0 && !view.Stale() {
+		due = p.log().Unanswered() + early
+	}
+	if !view.Stale() && !view.Busy() && !view.Mixed() && (view.Len() < due || view.Len() > max(due, p.log().Uncommitted())) {
+		p.violate("view", "shows %d of its %d tentative writes, and has no replay due", view.Len(), due)
+	}
+	lagging := at < p.log().Head().Commit // commits have gone on beside it
+	if view.Len() > replayedAlwaysMax && !lagging && !w.oneIn(8) {
+		return
+	}
+	w.tally["views replayed"]++
+	w.tally["views with receipts"] += count(early > 0)
+	w.tally["views with receipts on top"] += count(view.Mixed())
+	w.tally["views replayed behind the head"] += count(lagging)
+	if p.reference == nil {
+		p.reference = p.firstReference()
+	}
+	for ; p.viewed < at; p.viewed++ {
+		must(p.reference, l.at(p.viewed+1).applyTo(p.reference))
+	}
+	r := p.newPlainReplay()
+	p.checkPresumptions()
+	for i := range view.Len() {
+		if got, result := view.Execution(i); r.receipts[i] {
+			r.takeReceipt(i, got, result)
+		} else {
+			r.execute(i, got, result)
+		}
+	}
+	if r.checkCalendars(); early > 0 {
+		p.checkClaims(view.Tentative())
+		p.checkFinalRows(view)
+	} else if p.floor() != 0 {
+		p.checkAgainstWholeLog()
+	}
+	if p.checkChanges(view.Tentative(), r.Reader); view.Tentative().Sum() != r.Sum() {
+		p.violate("view", "shows a state that is not commit %d and its %d tentative writes", at, view.Len())
+	}
+}
+
+func count(yes bool) int {
+	if yes {
+		return 1
+	}
+	return 0
+}
+
+// A plainReplay follows a view step by step. It uses tables, which share little code with the view's overlay,
+// unless there are receipts.
+type plainReplay struct {
+	state.Reader
+	p        *process
+	tables   *state.Tables
+	overlay  *state.Overlay
+	receipts map[int]bool // by step
+
+	have, final bayou.Vector
+	previous    *bayou.Write // the last step without a receipt
+	lastReceipt bayou.CSN
+	calendars   calendars // as the receipts leave them, for as long as there has been nothing else
+}
+
+func (p *process) newPlainReplay() *plainReplay {
+	view := p.log().View()
+	r := &plainReplay{p: p, receipts: map[int]bool{}, have: bayou.Vector{}, final: bayou.Vector{}, lastReceipt: p.viewed}
+	for i := range view.Receipts() {
+		r.receipts[view.ReceiptStep(i)] = true
+	}
+	if len(r.receipts) == 0 {
+		r.tables = p.reference.Fork()
+		r.Reader = tentatively{r.tables}
+	} else {
+		r.overlay, r.calendars = p.reference.Overlay(), calendarsOf(p.reference)
+		r.Reader = r.overlay
+	}
+	return r
+}
+
+func (r *plainReplay) isCommitted(n bayou.Name) bool {
+	writes := r.p.world.ledger.writes
+	return n.Seq == 0 || writes[n].commit != 0 && writes[n].commit <= r.p.viewed
+}
+
+// decide gives a write the result that it has next in a state. Its moment is that of its acceptance.
+func (p *process) decide(r state.Reader, w *bayou.Write) (result string) {
+	rules := &p.world.ledger.plainRules
+	if rules.Tick(time.Unix(int64(requestOf(w).Accepted), 0)); r.IsTentative() {
+		rules = &p.world.ledger.viewRules
+	}
+	if _, taken := r.Lookup(w.ID); taken {
+		return rules.Repeat(r, w, true, func() string { return p.firstResult(w.ID) })
+	}
+	result, _ = rules.Decide(r, w)
+	return result
+}
+
+func (r *plainReplay) execute(step int, got *bayou.Write, result string) {
+	p := r.p
+	if r.checkCalendars(); r.previous == nil && r.overlay != nil {
+		p.presumeAsView(r.overlay.Presume)
+	} else if r.previous == nil {
+		p.presumeAsView(r.tables.Presume)
+	}
+	want := p.decide(r.Reader, got)
+	if p.checkCoverIsShown(r.Reader, got, want); r.overlay != nil {
+		r.overlay.Apply(uint64(got.Stream), got.Seq, got.ID, want)
+	} else {
+		must(r, r.tables.Apply(uint64(p.viewed)+uint64(step)+1, uint64(got.Stream), got.Seq, got.ID, whileTentative(got, want)))
+	}
+	before := bayou.Name{Stream: got.Stream, Seq: got.Seq - 1}
+	switch {
+	case !p.world.ledger.knows(got):
+		p.violate("P2", "shows %s %v, which nobody accepted like that", got.ID, got.Name)
+	case r.isCommitted(got.Name):
+		p.violate("P2", "shows %s %v as tentative over commit %d, which includes it", got.ID, got.Name, p.viewed)
+	case r.have[got.Stream] != before.Seq && !r.isCommitted(before):
+		p.violate("view", "shows %s %v without the write before it", got.ID, got.Name)
+	case r.previous != nil && r.previous.Compare(got) >= 0:
+		p.violate("view", "shows %s before %s, against their stamps", r.previous.ID, got.ID)
+	case result != want && (r.overlay != nil || visible(result) != visible(want)):
+		p.violate("view", "gives %s the result %s, but a plain replay gives %s\n  %q\n  %q", got.ID, visible(result), visible(want), result, want)
+	}
+	r.have[got.Stream], r.previous = got.Seq, got
+}
+
+// visible spells out all of a result that doesn't depend on whether it is final.
+func visible(result string) string {
+	var r state.Result
+	if r.Decode(result) != nil {
+		return result
+	}
+	return fmt.Sprintf("%s %s (need %d) by %s with %v", r.Outcome, r.Cause, r.Need, r.By, r.Slots())
+}
+
+// firstResult returns the result of the write that has an id in the tentative view. Plain tables are not tentative, so the rules may ask for it.
+func (p *process) firstResult(id string) string {
+	l, view := p.world.ledger, p.log().View()
+	switch k, taken := view.Tentative().Lookup(id); {
+	case !taken:
+		return ""
+	case k.Commit == 0:
+		_, result := view.Execution(k.Depth)
+		return result
+	}
+	return l.at(l.first[id]).result
+}
+
+// whileTentative takes its effect from an archive, which closes nothing until it commits.
+func whileTentative(w *bayou.Write, result string) string {
+	if booking.OpOf(w.Body) != booking.Archive {
+		return result
+	}
+	var r state.Result
+	must(w, r.Decode(result))
+	r.Effects = nil
+	return r.Encode()
+}
+
+// checkChanges holds a view's changes to those of a state that has applied the same writes plainly.
+func (p *process) checkChanges(view, plain state.Reader) {
+	const compared = 50
+	var lists [2]state.ChangeList
+	for i, r := range [...]state.Reader{view, plain} {
+		lists[i] = r.Changes(state.Filter{Window: allTime}, noTimeHasPassed, state.Cursor{}, compared)
+		lists[i].Sum = 0
+		for j := range lists[i].Changes {
+			c := &lists[i].Changes[j]
+			if *c = described(*c); p.world.requests.sites != nil && view.IsTentative() {
+				c.Cause, c.By = 0, "" // only a commit says why a cover has broken
+			}
+		}
+	}
+	if reflect.DeepEqual(lists[0], lists[1]) {
+		return
+	}
+	var at int
+	for at < min(len(lists[0].Changes), len(lists[1].Changes))-1 && reflect.DeepEqual(lists[0].Changes[at], lists[1].Changes[at]) {
+		at++
+	}
+	var story string
+	for i := range lists {
+		lists[i].Changes = lists[i].Changes[min(at, len(lists[i].Changes)):min(at+1, len(lists[i].Changes))]
+		for _, c := range lists[i].Changes {
+			story += p.world.ledger.storyOf(c.Booking) + p.tailOf(c.Booking)
+		}
+	}
+	p.violate("P9", "lists the changes %+v, but a plain replay gives %+v%s", lists[0], lists[1], story)
+}
+
+// described leaves out what is only for a change's mark, and whether it is final.
+func described(c state.Change) state.Change {
+	c.Answers, c.Head, c.Outages, c.Tentative = nil, 0, nil, false
+	return c
+}
