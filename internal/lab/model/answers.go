@@ -195,7 +195,7 @@ func (t *Telling) reason(p Party, c certainty) string {
 		switch {
 		case a.saying == saysUnknown:
 			return fmt.Sprintf("%v is open", a)
-		case a.saying == saysSlots && !same(a.slots, now):
+		case a.saying == saysSlots && misleads(a.slots, now, t.record(p.Booking).status == diverted):
 			return fmt.Sprintf("%v is open, and says other slots", a)
 		case w.Seen == nil && t.differsFromResult(a, c):
 			return fmt.Sprintf("%v is open, and differs from its result", a)

@@ -109,7 +109,7 @@ func (b *record) conclude(e *client.Entry, v verdict) {
 	switch {
 	case v.outcome == client.Booked:
 		b.status, b.version = active, b.id
-	case !b.noSlots || e.Shown == nil || slices.Contains(b.letGoBy, b.owner):
+	case !b.noSlots || e.Shown == nil:
 		b.status = refused
 	case e.Shown.Outcome == "":
 		b.status = maybeLost
@@ -143,7 +143,7 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 		return rejected(cancelledCause)
 	case sets == 0 || b.version == "" && sets&slotsPart == 0:
 		return rejected(client.Superseded)
-	case m.changed(b, cmp.Or(b.version, b.id), op.IfVersion, by):
+	case m.changed(cmp.Or(b.version, b.id), op.IfVersion, by):
 		return rejected(client.Changed)
 	}
 	if sets&slotsPart != 0 {
@@ -185,13 +185,13 @@ func (m *Model) touch(b *record, version string, s status) {
 }
 
 // changed reports whether a write names another version than a booking has. It may name the author's
-// own edit that got no slots, if nothing has changed the booking since.
-func (m *Model) changed(b *record, version, named string, by client.Author) bool {
+// own write that got no slots, if nothing has changed the booking since.
+func (m *Model) changed(version, named string, by client.Author) bool {
 	if named == "" || version == "" || named == version {
 		return false
 	}
 	v := m.record(named)
-	return !v.noSlots || v.author != by.Name || v.write.Amend == nil || v.write.Amend.Booking != b.id || m.record(version).commit > v.commit
+	return !v.noSlots || v.author != by.Name || m.record(version).commit > v.commit
 }
 
 func (m *Model) releaseTime(e *client.Entry, by client.Author, b *record) verdict {
@@ -202,16 +202,12 @@ func (m *Model) releaseTime(e *client.Entry, by client.Author, b *record) verdic
 	case b.status == noBooking:
 		return rejected(unknownBooking)
 	case b.status != active:
-		v := m.endAgain(by, b, op.IfVersion)
-		if v.outcome == client.Applied {
-			v.slots = b.slots
-		}
-		return v
+		return m.endAgain(by, b, op.IfVersion)
 	case by.Rights == crewRights && b.owner != by.Name:
 		return rejected(notOwner)
 	case m.overtaken(about, e, releasedPart) != 0:
 		return rejected(client.Superseded)
-	case m.changed(b, b.version, op.IfVersion, by):
+	case m.changed(b.version, op.IfVersion, by):
 		return rejected(client.Changed)
 	}
 	at := op.At
@@ -248,7 +244,7 @@ func (m *Model) cancel(e *client.Entry, by client.Author, b *record) verdict {
 		return m.endAgain(by, b, ifVersion)
 	case isCrew && b.owner != by.Name:
 		return rejected(notOwner)
-	case m.changed(b, b.version, ifVersion, by):
+	case m.changed(b.version, ifVersion, by):
 		return rejected(client.Changed)
 	default:
 		m.release(b)
@@ -259,7 +255,7 @@ func (m *Model) cancel(e *client.Entry, by client.Author, b *record) verdict {
 
 // endAgain takes a cancel or a release of what is no active booking.
 func (m *Model) endAgain(by client.Author, b *record, ifVersion string) verdict {
-	if m.changed(b, b.version, ifVersion, by) {
+	if m.changed(b.version, ifVersion, by) {
 		return rejected(client.Changed)
 	}
 	if by.Rights != crewRights || by.Name == b.owner {
@@ -286,8 +282,6 @@ func (m *Model) acknowledge(name string, marks []string) {
 		case !noted:
 			m.unread[name] = true
 		case len(c.Now) > 0:
-		case b.write == nil:
-			b.letGoBy = append(b.letGoBy, name)
 		case b.owner == name:
 			b.giveUp()
 		}

@@ -19,8 +19,13 @@ type Belief struct {
 }
 
 // Differs reports whether the crew must be told of a booking that stands so.
-func (b Belief) Differs(now []client.Slot, outOfService bool) bool {
-	return !b.Void && (b.Pending || !same(slotsOf(b.Slots), slotsOf(now)) || outOfService && !b.Outage)
+func (b Belief) Differs(now Booking, outOfService bool) bool {
+	return !b.Void && (b.Pending || misleads(slotsOf(b.Slots), slotsOf(now.Slots), now.Status == client.Diverted) || outOfService && !b.Outage)
+}
+
+// misleads compares what was said of a booking with what it holds. One that is diverted has only time that is over, so it is also true to say that it is gone.
+func misleads(said, now []slot, diverted bool) bool {
+	return !same(said, now) && !(diverted && len(said) == 0)
 }
 
 // NoteBelief says what a crew believes by now.

@@ -157,7 +157,7 @@ func (m *Model) breaches(e *client.Entry) (causes []client.Cause) {
 	}
 	edited := booking.cancelled || booking.cancelledBy != nil || booking.status == cancelled || booking.status == diverted
 	edited = edited || e.Write.Amend != nil && by.Rights == crewRights && booking.owner != by.Name
-	add(client.BreachEdited, edited || m.changed(booking, booking.version, ifVersion, by) || m.overtaken(subject{by.Name, ofBooking, booking.id}, e, slotsPart) != 0)
+	add(client.BreachEdited, edited || m.changed(booking.version, ifVersion, by) || m.overtaken(subject{by.Name, ofBooking, booking.id}, e, slotsPart) != 0)
 	add(client.BreachRetried, own.write != nil || m.isForeign(e))
 
 	h := m.holds[e.Shown.CoveredBy]

@@ -16,6 +16,7 @@ type asker struct {
 	shown  []slot
 	divert []string
 	aside  []slot // of the bookings that it may divert
+	held   []slot // by the booking that it amends
 	moment minute
 
 	// Why its needs may stay unfilled.
@@ -51,6 +52,7 @@ func (m *Model) unfilled() verdict {
 
 // ways lists all that a write may end up with, given what its booking held. A nil in the list allows a rejection.
 func (m *Model) ways(e *client.Entry, needs []client.Need, held []slot) (ways [][]slot) {
+	m.asker.held = held
 	shown := m.asker.shown[:min(len(needs), len(m.asker.shown))] // any more are past time that was kept
 	if (keeps(e.Write) || slices.ContainsFunc(shown, m.meetsOwnHold)) && len(shown) == len(needs) && (within(shown, held) || m.canKeep(shown)) {
 		if ways = [][]slot{slices.Clone(shown)}; cutShort(shown, needs) {
@@ -174,8 +176,11 @@ func shifts(f client.Fallback) []minute {
 	return all
 }
 
-// passes is the dependency check.
+// passes is the dependency check. Time that the booking has had, and that is over, needs none.
 func (m *Model) passes(s slot, taken []slot) bool {
+	if s.end <= m.asker.moment && within([]slot{s}, m.asker.held) && !slices.ContainsFunc(taken, s.clashes) {
+		return true
+	}
 	r, ok := m.fleet.get(s.resource)
 	return ok && m.inService(r, s.window) && m.free(s, taken)
 }

@@ -52,7 +52,6 @@ type record struct {
 
 	cancelled   bool     // by a dispatcher, before that write committed
 	cancelledBy []string // the crews that did so
-	letGoBy     []string // the names that had by then acknowledged that it has no slots
 
 	booking
 }

@@ -102,7 +102,9 @@ func (t *Telling) CheckChanges(changes []client.Change) (booking string, err err
 		if why := t.reason(p, surely); why != "" {
 			return p.Booking, fmt.Errorf("lists no change of %s for %s, who holds %v, though %s", p.Booking, p.Name, now, why)
 		}
-		if b, heard := t.heard[p]; heard && b.Differs(asSent(now), t.outages(now) != nil) && !slices.ContainsFunc(b.Copies, t.lacks(p)) {
+		stands, _ := t.Booking(p.Booking)
+		stands.Slots = asSent(now)
+		if b, heard := t.heard[p]; heard && b.Differs(stands, t.outages(now) != nil) && !slices.ContainsFunc(b.Copies, t.lacks(p)) {
 			return p.Booking, fmt.Errorf("lists no change of %s for %s, who holds %v and has last heard %+v", p.Booking, p.Name, now, b)
 		}
 	}

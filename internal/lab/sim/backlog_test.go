@@ -127,7 +127,7 @@ func TestWritesPassACostlySite(t *testing.T) {
 		for i := range 2 * costlyWrites {
 			plan = append(plan, f.requests.costly(fmt.Sprint(costlyPrefix, i)))
 		}
-		must(plan, camp.server.process.submit(session.Session{}, plan, wishes{}, func(session.Session, []replica.Result) {}))
+		must(plan, camp.server.process.submit(session.Session{}, plan, wishes{}, func(*submission, []replica.Result) {}))
 		last := plan[len(plan)-1].ID
 		f.until("the plan to commit", time.Minute, func() bool {
 			f.write(f.parentOf(camp.server))

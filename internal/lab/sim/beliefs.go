@@ -136,7 +136,11 @@ func (o *owner) look(p *process, reader state.Reader, view replica.View) {
 		if p.floor() != 0 && state.EndOf(now.Slots) <= open && endOf(b.Slots) <= open && (p.mayLack(id) || p.turnedAwayBeforeFloor(id) || len(now.Slots) > 0) {
 			continue // neither the booking nor the belief is in open time
 		}
-		differs := b.Differs(slotsAsSent(now.Slots), now.OutOfService)
+		stands := model.Booking{Slots: slotsAsSent(now.Slots)}
+		if now.Diverted {
+			stands.Status = client.Diverted
+		}
+		differs := b.Differs(stands, now.OutOfService)
 		switch i := slices.IndexFunc(listed, func(c state.Change) bool { return c.Booking == id }); {
 		case i >= 0 && !state.SameSlots(listed[i].Now, now.Slots):
 			p.violate("P9", "tells %s of %+v, but the booking holds %v", name, listed[i], now.Slots)

@@ -124,7 +124,7 @@ func (f *field) submit(m *machine, writes ...client.Write) {
 		subs = append(subs, f.requests.submission(&writes[i]))
 		f.open = append(f.open, booked{writes[i].ID, m, f.now})
 	}
-	if err := m.process.submit(session.Session{}, subs, wishes{}, func(session.Session, []replica.Result) {}); err != nil {
+	if err := m.process.submit(session.Session{}, subs, wishes{}, func(*submission, []replica.Result) {}); err != nil {
 		f.t.Fatal(err)
 	}
 }

@@ -57,7 +57,7 @@ func TestPartsOfACampTakeTheSameCoveredSlot(t *testing.T) {
 func (f *field) answerTo(m *machine, w client.Write) replica.Result {
 	f.t.Helper()
 	var results []replica.Result
-	must(w, m.process.submit(session.Session{}, []sent{f.requests.submission(&w)}, wishes{}, func(_ session.Session, r []replica.Result) { results = r }))
+	must(w, m.process.submit(session.Session{}, []sent{f.requests.submission(&w)}, wishes{}, func(_ *submission, r []replica.Result) { results = r }))
 	f.until("an answer", time.Minute, func() bool { return results != nil })
 	return results[0]
 }

@@ -161,7 +161,7 @@ func (r *requests) repeats(sub sent, w *bayou.Write) bool {
 // submissionOf returns a write without what the accepting replica added to it.
 func submissionOf(w *bayou.Write) sent {
 	request := requestOf(w)
-	request.Site, request.After, request.Shown, request.Urgent, request.Secret = "", nil, booking.Shown{}, false, ""
+	request.Copy, request.Urgent = booking.Copy{}, false
 	request.Attributes = "" // the simulation's clients send none, so these are a replica's hints
 	return sent{ID: w.ID, Body: request.Encode()}
 }

@@ -215,7 +215,7 @@ func TestAnUrgentWriteIsQuickAfterTheHubHasChangedVoters(t *testing.T) {
 	f.run(5 * time.Second)
 
 	w := f.traffic.NewClient(0).Next()
-	if err := hub.process.submit(session.Session{}, []sent{f.requests.submission(&w)}, wishes{urgent: true}, func(session.Session, []replica.Result) {}); err != nil {
+	if err := hub.process.submit(session.Session{}, []sent{f.requests.submission(&w)}, wishes{urgent: true}, func(*submission, []replica.Result) {}); err != nil {
 		t.Fatal(err)
 	}
 	log := hub.process.log()

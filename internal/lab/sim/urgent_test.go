@@ -20,7 +20,7 @@ func urgentBookAheadOfItsCancel(t *testing.T, seed uint64) (*field, *client.Book
 	book := &client.Book{Needs: []client.Need{{Resource: f.traffic.Fleet()[1].PutResource.ID, Start: epoch, End: epoch.Add(time.Hour)}}}
 	send := func(m *machine, w client.Write, wishes wishes) {
 		sub := f.requests.submissionBy(authorOf("crew:1"), &w)
-		must(w, m.process.submit(session.Session{}, []sent{sub}, wishes, func(session.Session, []replica.Result) {}))
+		must(w, m.process.submit(session.Session{}, []sent{sub}, wishes, func(*submission, []replica.Result) {}))
 		f.run(time.Second)
 	}
 	send(f.voters()[0], client.Write{ID: "crew:1", Book: book}, wishes{})
@@ -80,7 +80,7 @@ func nameAtOffice(t *testing.T, f *field, id string, needs []client.Need) {
 	stranger.Name, stranger.Rights = "stranger", "crew"
 	for _, w := range []client.Write{{ID: "stranger:1", Amend: &client.Amend{Booking: id, Needs: needs}}, {ID: "stranger:2", Cancel: &client.Cancel{Booking: id}}} {
 		sub := f.requests.submissionBy(stranger, &w)
-		must(w, f.voters()[0].process.submit(session.Session{}, []sent{sub}, wishes{}, func(session.Session, []replica.Result) {}))
+		must(w, f.voters()[0].process.submit(session.Session{}, []sent{sub}, wishes{}, func(*submission, []replica.Result) {}))
 		if f.run(5 * time.Second); f.ledger.first[w.ID] == 0 {
 			t.Fatalf("%s has not committed", w.ID)
 		}
