@@ -32,12 +32,13 @@ type simCmd struct {
 	Squatters bool   `help:"With --owners: other crews write under their next ids."`
 	Named     bool   `help:"With --squatters: those ids say whose they are."`
 	Movers    bool   `help:"Crews follow a put with a move of its resource."`
+	Mixed     bool   `help:"Let each seed pick among the flags above. Any 112 seeds in a row have every combination."`
 	Trace     bool   `help:"Run only the first seed, and print its every message."`
 	Worker    bool   `hidden:"" help:"Run the seeds in this process, and print their summary as JSON."`
 }
 
 func (c *simCmd) Run(ctx context.Context) error {
-	opts := sim.Options{Replicas: int(c.Replicas), Thief: c.Thief, Holds: c.Holds, Owners: c.Owners, Seasons: c.Seasons, Restless: c.Restless, Squatters: c.Squatters, Named: c.Named, Movers: c.Movers, Trace: os.Stdout, Messages: c.Trace}
+	opts := sim.Options{Replicas: int(c.Replicas), Thief: c.Thief, Holds: c.Holds, Owners: c.Owners, Seasons: c.Seasons, Restless: c.Restless, Squatters: c.Squatters, Named: c.Named, Movers: c.Movers, Mixed: c.Mixed, Trace: os.Stdout, Messages: c.Trace}
 	switch {
 	case c.Trace:
 		return sim.Run(c.From, opts).Err
@@ -95,7 +96,7 @@ func (c *simCmd) runWorker(ctx context.Context, from, seeds uint64) (s sim.Summa
 	worker := exec.CommandContext(ctx, self, "sim", "--worker",
 		fmt.Sprint("--from=", from), fmt.Sprint("--seeds=", seeds), fmt.Sprint("--replicas=", c.Replicas),
 		fmt.Sprint("--thief=", c.Thief), fmt.Sprint("--holds=", c.Holds), fmt.Sprint("--owners=", c.Owners), fmt.Sprint("--seasons=", c.Seasons),
-		fmt.Sprint("--restless=", c.Restless), fmt.Sprint("--squatters=", c.Squatters), fmt.Sprint("--named=", c.Named), fmt.Sprint("--movers=", c.Movers))
+		fmt.Sprint("--restless=", c.Restless), fmt.Sprint("--squatters=", c.Squatters), fmt.Sprint("--named=", c.Named), fmt.Sprint("--movers=", c.Movers), fmt.Sprint("--mixed=", c.Mixed))
 	worker.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400") // a run keeps little and allocates much
 	worker.Stderr = os.Stderr
 	out, err := worker.Output()

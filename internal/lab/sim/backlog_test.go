@@ -11,6 +11,7 @@ import (
 	"emberline/internal/lab/link"
 	"emberline/internal/lab/traffic"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 )
 
 // writeLongNotes makes bookings whose notes hardly compress: 3.3 MB, or 70 s of a thin link.
@@ -84,8 +85,8 @@ func TestAnswerAtALaptopWithALongTailDoesNotWaitForAnOfficeWrite(t *testing.T) {
 
 	call := func(m *machine, session *session.Session) (took time.Duration) {
 		answered, w := false, device.Next()
-		must(w, m.process.submit(*session, []sent{f.requests.submission(&w)}, wishes{}, func(s session.Session, _ []replica.Result) {
-			*session, answered = s, true
+		must(w, m.process.submit(*session, []sent{f.requests.submission(&w)}, wishes{}, func(s *submission, _ []replica.Result) {
+			*session, answered = *s.call.Session, true
 		}))
 		return f.until("an answer", time.Minute, func() bool { return answered })
 	}

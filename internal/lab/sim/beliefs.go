@@ -8,7 +8,6 @@ import (
 	"emberline/client"
 	"emberline/internal/api"
 	"emberline/internal/bayou"
-	"emberline/internal/changes"
 	"emberline/internal/lab/model"
 	"emberline/internal/replica"
 	"emberline/internal/session"
@@ -102,11 +101,11 @@ func allChanges(r state.Reader, f state.Filter) []state.Change {
 
 // asListed is a change with its mark, as a client reads it.
 func (p *process) asListed(c *state.Change, view replica.View) client.Change {
-	var readAt uint64
+	var readAt bayou.Stream
 	if shown := p.log().View(); view == replica.Tentative && shown.Has(p.log().Own()) {
-		readAt = uint64(p.log().Own().Stream)
+		readAt = p.log().Own().Stream
 	}
-	return api.ChangeOf(c, changes.MarkOf(c, readAt))
+	return api.ChangeOf(c, readAt)
 }
 
 // look reads the crew's changes from a view that honours the device's session.

@@ -10,6 +10,7 @@ import (
 	"emberline/internal/lab/link"
 	"emberline/internal/lab/traffic"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 	"emberline/internal/wire"
 )
 

@@ -7,6 +7,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 	"emberline/internal/state"
 )
 

@@ -325,9 +325,7 @@ func (l *ledger) enter(e entry) error {
 	}
 	e.outcome, e.cause, e.breach, e.slots, e.sum = result.Outcome, result.Cause, result.Breach(), result.Slots(), l.tables.Sum()
 	l.entries = append(l.entries, e)
-	if !l.stolen[e.Stream] {
-		l.model.NoteSight(positionOf(e.Name), e.saw.forModel(l))
-	}
+	l.model.NoteSight(positionOf(e.Name), e.saw.forModel(l))
 	if err := l.model.Commit(e.forModel(sent, &result)); err != nil {
 		return fmt.Errorf("%w%s", err, l.storyOf(cmp.Or(targetOf(sent.Write), e.ID)))
 	}

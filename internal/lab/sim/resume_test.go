@@ -9,6 +9,7 @@ import (
 	"emberline/internal/lab/link"
 	"emberline/internal/lab/traffic"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 )
 
 // returning has both sides of a cut write, and then lets the camp's link return. The link is

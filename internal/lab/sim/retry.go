@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 
+	"emberline/internal/api"
 	"emberline/internal/bayou"
 	"emberline/internal/replica"
 	"emberline/internal/session"
@@ -100,10 +101,10 @@ func (p *process) checkRecorded(s *submission, own bayou.Name, r replica.Result)
 	if r.Commit != 0 || r.Pending || w.tick < s.tick || targetOf(p.world.requests.writes[submissionOf(w.Write)].Write) == "" {
 		return
 	}
-	said, cover := answerOf(request.Answer()), request.Shown.Cover.Hold
+	said, cover := api.ShownAsSent(request, request.Answer()), request.Shown.Cover.Hold
 	stands := request.Keep && request.Needs != nil && r.Outcome == state.Rejected && r.Cause != state.CausePast && !s.waits
 	switch {
-	case string(said.Outcome) != r.Outcome.String() || !slices.Equal(r.Slots, request.Answer().Slots):
+	case said == nil || string(said.Outcome) != r.Outcome.String() || !slices.Equal(r.Slots, request.Answer().Slots):
 		p.violate("P9", "answers %+v, but the write records %+v", r, said)
 	case r.CoveredBy != cover && (r.CoveredBy != "" || !request.Ticketed):
 		p.violate("holds", "answers %+v, but the write says that it was shown %+v", r, request.Shown)

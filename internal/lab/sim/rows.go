@@ -7,7 +7,6 @@ import (
 
 	"emberline/client"
 	"emberline/internal/api"
-	"emberline/internal/booking"
 	"emberline/internal/state"
 )
 
@@ -18,7 +17,7 @@ func (e *entry) forModel(sent authored, result *state.Result) client.Entry {
 	out := client.Entry{
 		Commit: uint64(e.commit), Position: positionOf(e.Name), Write: sent.Write, By: &sent.by, Site: request.Site,
 		AcceptedAt: time.Unix(int64(request.Accepted), 0), CommittedAt: time.Unix(int64(result.At), 0),
-		Shown: answerOf(&request.Shown), Answered: answerOf(request.Answer()),
+		Shown: api.ShownAsSent(request, &request.Shown), Answered: api.ShownAsSent(request, request.Answer()),
 		Result: client.Result{
 			ID: e.id, Commit: uint64(e.commit), Outcome: client.Outcome(e.outcome.String()), Slots: slotsAsSent(e.slots),
 			Cause: client.Cause(e.cause.String()), Breach: client.Cause(e.breach.String()),
@@ -35,8 +34,6 @@ func (e *entry) forModel(sent authored, result *state.Result) client.Entry {
 	}
 	return out
 }
-
-func answerOf(s *booking.Shown) *client.Shown { return api.ShownAsSent(s) }
 
 // rows returns the bookings that an entry's result states.
 func (e *entry) rows() (rows []state.Row) {

@@ -9,6 +9,7 @@ import (
 	"emberline/internal/lab/link"
 	"emberline/internal/lab/model"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 	"emberline/internal/state"
 	"emberline/internal/wire"
 )

@@ -43,10 +43,22 @@ type Options struct {
 	Named bool
 	// Movers has crews follow a put with a move of its resource, and a move with either. That makes another run.
 	Movers bool
+	// Mixed has the seed pick all of the above but Replicas.
+	Mixed bool
 	// Trace receives the scenario, the faults and the replicas' logs. It never changes the run.
 	Trace io.Writer
 	// Messages adds every message and every client's call to the Trace.
 	Messages bool
+}
+
+// combinations counts the ways to combine the options: four that are free, and no owners or one of six sorts.
+const combinations = 16 * 7
+
+func (o *Options) pick(seed uint64) {
+	n := seed % combinations
+	o.Thief, o.Holds, o.Seasons, o.Movers = n&1 != 0, n&2 != 0, n&4 != 0, n&8 != 0
+	sort := n / 16
+	o.Owners, o.Restless, o.Squatters, o.Named = sort > 0, sort > 0 && sort%2 == 0, sort > 2, sort > 4
 }
 
 // A Report is what came of one seed.
@@ -106,6 +118,9 @@ func newWorld(seed uint64, opts Options) *world {
 
 // Run simulates one seed.
 func Run(seed uint64, opts Options) (report Report) {
+	if opts.Mixed {
+		opts.pick(seed)
+	}
 	w := newWorld(seed, opts)
 	defer func() {
 		if p := recover(); p != nil {

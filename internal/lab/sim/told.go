@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 	"emberline/internal/state"
 )
 

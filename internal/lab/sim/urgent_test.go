@@ -8,6 +8,7 @@ import (
 	"emberline/client"
 	"emberline/internal/lab/link"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 	"emberline/internal/state"
 )
 
