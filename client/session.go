@@ -13,6 +13,10 @@ const SessionHeader = "Emberline-Session"
 // FirstSessionHeader carries, beside that, the session token with which a write was first sent; see FirstSentWith.
 const FirstSessionHeader = "Emberline-First-Session"
 
+// DisputedHeader is "true" in an answer from a replica that calls nothing final, because it has met
+// two logs or has been replaced. Status.Alarm says which.
+const DisputedHeader = "Emberline-Disputed"
+
 // StaleHeader is "true" in an answer from a replica that was behind the session; see Client.AllowStale.
 const StaleHeader = "Emberline-Stale"
 

@@ -43,3 +43,23 @@ func (c *restoreCmd) Run() error {
 	}
 	return nil
 }
+
+type reclaimCmd struct {
+	Data     string `type:"path" placeholder:"DIR" help:"The voter's data folder. Default: data in the home."`
+	Identity string `type:"path" placeholder:"DIR" help:"Its keys. Default: identity in the home."`
+}
+
+func (c *reclaimCmd) Run() error {
+	identity, err := loadIdentity(c.Identity)
+	if err != nil {
+		return err
+	}
+	if _, err := os.Stat(c.Data); err != nil {
+		return fmt.Errorf("there is no data folder to go on from: %w", err)
+	}
+	if err := node.Reclaim(c.Data, identity); err != nil {
+		return err
+	}
+	fmt.Printf("At its next start this machine counts as a restored %s, and shuts out every other that has that key.\n", identity.Name)
+	return nil
+}

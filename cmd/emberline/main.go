@@ -64,6 +64,7 @@ type cli struct {
 	Carry    carryCmd    `cmd:"" group:"Operations:" help:"Settle a site that has no link, with files on a USB stick."`
 	Backup   backupCmd   `cmd:"" group:"Operations:" help:"Write a backup of a running replica to a file."`
 	Restore  restoreCmd  `cmd:"" group:"Operations:" help:"Make a data folder from a backup."`
+	Reclaim  reclaimCmd  `cmd:"" group:"Operations:" help:"Have a stopped voter take its key back from another machine, with the data folder that it has."`
 }
 
 func main() {

@@ -47,7 +47,7 @@ func (o Origins) allow(h http.Handler) http.Handler {
 		AllowedOrigins:      o,
 		AllowedMethods:      []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodDelete},
 		AllowedHeaders:      []string{"Authorization", "Content-Type", client.SessionHeader, client.FirstSessionHeader, lastEventParam.name},
-		ExposedHeaders:      []string{client.SessionHeader, client.StaleHeader, client.ForgottenHeader, client.ReleaseHeader, "Retry-After"},
+		ExposedHeaders:      []string{client.SessionHeader, client.StaleHeader, client.DisputedHeader, client.ForgottenHeader, client.ReleaseHeader, "Retry-After"},
 		AllowPrivateNetwork: true, // a replica is usually on loopback or in a camp's network
 		MaxAge:              int(preflightAge.Seconds()),
 	}).Handler(h)

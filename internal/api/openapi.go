@@ -60,6 +60,7 @@ func (rt route) operation(schemas huma.Registry) *huma.Operation {
 		if slices.ContainsFunc(rt.params, func(p param) bool { return p.name == staleParam.name }) {
 			headers[client.StaleHeader] = &huma.Param{Description: "true if the replica was behind the session, and answered because of stale=ok", Schema: &text}
 		}
+		headers[client.DisputedHeader] = &huma.Param{Description: "true if the replica calls nothing final, since it has met two logs or has been replaced", Schema: &text}
 		op.Responses[strconv.Itoa(status)] = &huma.Response{Description: http.StatusText(status), Headers: headers, Content: content(media, value)}
 	}
 

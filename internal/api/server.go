@@ -243,6 +243,8 @@ func (s *Server) respond(c *call, answer any, err error) {
 	}
 	header.Set("Cache-Control", "no-store")
 	allowWrite(c.w)
+	options, refusal := s.dispute(c, answer)
+	err = cmp.Or(err, refusal)
 	if own, ok := answer.(rawAnswer); ok && err == nil {
 		own(c.w, c.r)
 		return
@@ -261,7 +263,7 @@ func (s *Server) respond(c *call, answer any, err error) {
 		}
 		c.w.WriteHeader(p.Status)
 	}
-	if err := json.MarshalWrite(c.w, answer, encodeOptions); err != nil {
+	if err := json.MarshalWrite(c.w, answer, options); err != nil {
 		s.Log.Debug("answer not delivered", "path", c.r.URL.Path, "error", err)
 	}
 }

@@ -111,6 +111,9 @@ func (b Block) Continues(before Digest) bool {
 	return b.follows != nil && *b.follows == before || before.chain(b.Entries) == b.Digest
 }
 
+// DigestAt returns the digest at one of the block's commits, or just before them, given that before the block.
+func (b Block) DigestAt(c CSN, before Digest) Digest { return before.chain(b.Entries[:c+1-b.First]) }
+
 // A Seal is the primary's signature on the log up to the end of a block. It says nothing of
 // where the block starts, so a block that is cut or joined keeps the seal of its end.
 type Seal struct {

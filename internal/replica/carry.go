@@ -64,7 +64,7 @@ func (c Courier) Ship(site string, after *bayou.CSN) (*Shipment, error) {
 	}
 	s := &Shipment{
 		hello:   wire.Hello{Self: c.members.dir.Self(), Commit: head.Commit, Digest: head.Digest, Build: release.This()},
-		sealers: wire.Config{Sealers: c.members.sealers.Certificates()},
+		sealers: wire.Config{Sealers: c.members.sealers.Certificates(), Claims: c.succession.claims.All()},
 		commits: antientropy.Commits{History: c.History, After: from, UpTo: head.Commit, Kind: antientropy.Far},
 	}
 	for reader := bayou.NewPeer(); ; {
@@ -81,7 +81,7 @@ func (c Courier) Ship(site string, after *bayou.CSN) (*Shipment, error) {
 // Messages reads the commits from the disk as it goes. An error ends it. It may run alongside Step.
 func (s *Shipment) Messages() iter.Seq2[wire.Message, error] {
 	return func(yield func(wire.Message, error) bool) {
-		if !yield(s.hello, nil) || s.commits.After < s.commits.UpTo && !yield(s.sealers, nil) {
+		if !yield(s.hello, nil) || (s.commits.After < s.commits.UpTo || len(s.sealers.Claims) > 0) && !yield(s.sealers, nil) {
 			return
 		}
 		for due := s.commits; due.After < due.UpTo; {
@@ -126,6 +126,9 @@ func (c Courier) BeginDelivery(signer auth.Key, first wire.Message) (*Delivery, 
 		return nil, err
 	}
 	if err := c.db.compare(hello.Commit, hello.Digest); err != nil {
+		if signer.Role == wire.Voter {
+			c.meetOtherLog(signer.Name, signer.Credential, hello.Commit)
+		}
 		return nil, fmt.Errorf("%w: %w", ErrCarry, err)
 	}
 	// The last file wins, not the highest: a site may have been restored, and an old file
@@ -149,6 +152,9 @@ func (c Courier) Deliver(d *Delivery, m wire.Message) (taken bool, err error) {
 	}
 	head, seen := c.db.head(), c.db.log.Seen()
 	if err := c.deliver(d, m); err != nil {
+		if errors.Is(err, bayou.ErrFork) {
+			c.meetOtherLog(d.signer.Name, d.signer.Credential, head)
+		}
 		return false, fmt.Errorf("%w: %w", ErrCarry, err)
 	}
 	d.NewCommits += int(c.db.head() - head)
@@ -164,7 +170,7 @@ func (c Courier) deliver(d *Delivery, m wire.Message) error {
 	case wire.Optional:
 		return nil
 	case wire.Config:
-		return c.members.learnSealers(m.Sealers, nil)
+		return errors.Join(c.hearClaims(nil, m.Claims), c.members.learnSealers(m.Sealers, nil))
 	case wire.Commits:
 		if c.isVoter() {
 			return nil // only the commit group tells a voter what is committed

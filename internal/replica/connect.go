@@ -23,11 +23,19 @@ func (r *Replica) open(l *Link) error {
 	}
 	l.peer = topology.NewPeer(wire.Member{Name: l.key.Name, Role: l.key.Role}, l.key.ID, l.dialed, r.Now())
 	l.session, l.kind = antientropy.NewSession(r.db.log, r.History), antientropy.Far
+	if l.dialed != nil && !r.isOwnKey(l) {
+		r.succession.forget(l.dialed.Addr)
+	}
 	// Of overlapping attempts the dialer picks one, and the answerer counts only a
 	// connection that it hears a Hello on. So both ends agree on which is the link.
 	switch {
 	case l.dialed == nil:
 		r.hangUp(r.links.expect(l))
+	case r.links.dialedAgain(l):
+		return ErrUnwanted
+	case r.succession.replaced() || r.isOwnKey(l):
+		r.setAside(l)
+		l.session.Send(r.hello())
 	case r.links.twinOf(l, r.members.roster) != nil || r.members.misled(l) || r.router.Surplus(l.peer, r.Now()):
 		return ErrUnwanted
 	default:
@@ -40,12 +48,27 @@ func (r *Replica) open(l *Link) error {
 func (r *Replica) sayHello(l *Link) {
 	r.links.add(l)
 	r.router.Add(l.peer, r.Now())
+	l.comparison.shown = r.db.head()
+	l.session.Send(r.hello())
+}
+
+func (r *Replica) hello() wire.Hello {
 	head := r.db.log.Head()
-	hello := wire.Hello{
+	return wire.Hello{
 		Self: r.members.dir.Self(), Commit: head.Commit, Digest: head.Digest,
 		Tips: antientropy.Tips(r.db.log), Sealers: r.members.sealers.Sum(), Build: release.This(),
+		Claims: r.succession.claims.Sum(), Generation: r.succession.own.Generation,
 	}
-	l.session.Send(hello)
+}
+
+func (r *Replica) kindOf(l *Link, hello wire.Hello) antientropy.Kind {
+	switch {
+	case r.voter != nil && l.toVoter():
+		return antientropy.Group
+	case hello.Self.Site == r.Self.Site:
+		return antientropy.Near
+	}
+	return antientropy.Far
 }
 
 // greet takes the peer's Hello, and tells it what it needs to know before any write or commit.
@@ -53,9 +76,17 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 	if hello.Self.Name != l.key.Name || hello.Self.Role != l.key.Role {
 		return fmt.Errorf("%s %s calls itself %s %s", l.key.Role, l.key.Name, hello.Self.Role, hello.Self.Name)
 	}
-	// Only a voter's bare word shows a fork. Others will hear this replica's, or show a seal.
-	if err := r.db.compare(hello.Commit, hello.Digest); err != nil && l.toVoter() {
-		return err
+	if l.generation = hello.Generation; r.isShutOut(l) {
+		r.greetAside(l, hello)
+		return nil
+	}
+	if r.db.compare(hello.Commit, hello.Digest) != nil {
+		r.greetAside(l, hello)
+		r.answerOtherLog(l, hello.Commit)
+		if l.toVoter() { // any other must show a seal
+			r.meetOtherLog(l.key.Name, l.key.Credential, hello.Commit)
+		}
+		return nil
 	}
 	r.members.anchor([]wire.Member{hello.Self}, l.toVoter())
 	r.members.learn(hello.Self)
@@ -74,13 +105,7 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 		r.hangUp(old)
 		r.sayHello(l)
 	}
-	switch {
-	case r.voter != nil && l.toVoter():
-		l.kind = antientropy.Group
-	case local:
-		l.kind = antientropy.Near
-	}
-	l.build = hello.Build
+	l.kind, l.build = r.kindOf(l, hello), hello.Build
 	l.peer.Greet(hello, l.kind == antientropy.Far, r.Now())
 	if l.posing() {
 		r.Log.Warn("a camp's server counts for no holds until it is enrolled at its site", "peer", l.key.Name, "site", hello.Self.Site, "enrolled_at", l.CertifiedSite)
@@ -106,6 +131,11 @@ func (r *Replica) close(l *Link) {
 		return
 	}
 	l.closed = true
+	r.leave(l)
+}
+
+// leave takes a link away from the parts that use it.
+func (r *Replica) leave(l *Link) {
 	r.links.remove(l)
 	r.router.Remove(l.peer)
 	if l.inGroup() {
@@ -123,7 +153,7 @@ func (r *Replica) hangUp(l *Link) {
 
 // dropBarred ends the links to replicas that have been revoked.
 func (r *Replica) dropBarred() {
-	for _, l := range slices.Concat(r.links.open, r.links.arriving) {
+	for _, l := range slices.Concat(r.links.open, r.links.arriving, r.links.aside) {
 		if r.db.revocations.Barred().Replica(l.key) {
 			r.Log.Warn("dropping a link to a revoked replica", "peer", l.key.Name, "key", l.key.ID)
 			r.hangUp(l)

@@ -41,6 +41,11 @@ type Link struct {
 	awake   bool // the shell will step Writable without another Wake
 	closed  bool
 
+	generation wire.Generation // of a voter's machine, as its Hello said
+	comparison comparison
+	aside      bool // see aside.go
+	asideAt    time.Duration
+
 	build  release.Build // as its Hello said
 	census censusLink
 
@@ -69,7 +74,7 @@ func (l *Link) posing() bool {
 }
 
 // inGroup reports whether the link joins two voters, seated or not.
-func (l *Link) inGroup() bool { return l.kind == antientropy.Group }
+func (l *Link) inGroup() bool { return l.kind == antientropy.Group && !l.aside }
 
 // supersededIn reports whether the peer is a voter whose name is another machine's in the roster.
 func (l *Link) supersededIn(roster commit.Roster) bool {
@@ -82,6 +87,7 @@ type links struct {
 	*env
 	open     []*Link // in the order they opened
 	arriving []*Link // dialed by their peers, which have yet to say Hello
+	aside    []*Link
 	refused  map[trust.KeyID]time.Duration
 }
 
@@ -108,7 +114,7 @@ func (ls *links) add(l *Link) {
 
 func (ls *links) remove(l *Link) {
 	is := func(o *Link) bool { return o == l }
-	ls.open, ls.arriving = slices.DeleteFunc(ls.open, is), slices.DeleteFunc(ls.arriving, is)
+	ls.open, ls.arriving, ls.aside = slices.DeleteFunc(ls.open, is), slices.DeleteFunc(ls.arriving, is), slices.DeleteFunc(ls.aside, is)
 }
 
 func (ls *links) find(match func(*Link) bool) *Link {

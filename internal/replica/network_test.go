@@ -44,6 +44,7 @@ type machine struct {
 	ends     []*end
 	withheld []string  // what a thief keeps it from sending
 	badUpTo  bayou.CSN // it can't read the commits up to here for a peer
+	again    bool      // it has asked to be started again
 	ended    error     // the damage with which it has asked to stop
 	clients  []func() (done bool)
 
@@ -117,6 +118,7 @@ func (n *network) carryOut(m *machine, out Output) {
 			n.close(e)
 		}
 	}
+	m.again = m.again || out.StartAgain
 	if out.NextTick > 0 {
 		m.tickAt = n.now + out.NextTick
 	}

@@ -9,20 +9,23 @@ import (
 // The notes that a replica keeps beside its tentative writes. They outlive a history that is
 // set aside, and reach the disk with the tail's next flush.
 const (
-	noteMembers  = "members"   // the directory
-	noteAnchors  = "anchors"   // and its anchors
-	noteKeys     = "keys"      // those that it has met
-	noteRoster   = "roster"    // except at a voter, which keeps it beside its key
-	noteRelayed  = "relayed"   // the roster by the word of a laptop's server
-	noteInStep   = "in-step"   // see startup.inStepAtZero
-	noteCarried  = "carried"   // by site, the commit that the last file from there stated
-	noteTouch    = "touch"     // when the primary was last in reach
-	noteCensus   = "census"    // at a voter
-	noteClock    = "clock"     // see clusterClock
-	noteReceipts = "receipts/" // and a number; see receiptFile
-	noteSealers  = "sealers/"  // and a hash; a voter's certificate, without which saved receipts are no good
-	noteRestored = "restored"  // at a voter; see commit.Config.Restored
-	noteUnhashed = "unhashed"  // at a voter; see seekHashes
+	noteMembers    = "members"   // the directory
+	noteAnchors    = "anchors"   // and its anchors
+	noteKeys       = "keys"      // those that it has met
+	noteRoster     = "roster"    // except at a voter, which keeps it beside its key
+	noteRelayed    = "relayed"   // the roster by the word of a laptop's server
+	noteInStep     = "in-step"   // see startup.inStepAtZero
+	noteCarried    = "carried"   // by site, the commit that the last file from there stated
+	noteTouch      = "touch"     // when the primary was last in reach
+	noteCensus     = "census"    // at a voter
+	noteClock      = "clock"     // see clusterClock
+	noteReceipts   = "receipts/" // and a number; see receiptFile
+	noteSealers    = "sealers/"  // and a hash; a voter's certificate, without which saved receipts are no good
+	noteRestored   = "restored"  // at a voter; see commit.Config.Restored
+	noteUnhashed   = "unhashed"  // at a voter; see seekHashes
+	noteDispute    = "dispute"   // while it calls nothing final
+	noteSuccession = "succession"
+	noteClaiming   = "claiming" // at a voter; see succession
 	// noteRevoked has the committed revocations. A replica so knows them from the moment that
 	// it starts, and while it fetches a history that it has lost.
 	noteRevoked = "revoked"
@@ -43,4 +46,7 @@ func saveNote(tail *store.Tail, name string, value any) {
 
 // NoteRestored tells the replica that will start on a tail that its history has come from a backup.
 // The mark can't always tell, since it lags, and may be an old copy itself.
-func NoteRestored(tail *store.Tail) { saveNote(tail, noteRestored, true) }
+func NoteRestored(tail *store.Tail) {
+	saveNote(tail, noteRestored, true)
+	saveNote(tail, noteClaiming, true)
+}

@@ -52,7 +52,7 @@ type VoterStatus struct {
 // Overview costs time for each stream and member, so it is kept apart from Status.
 func (r Reporter) Overview() Overview {
 	confirmed := bayou.Vector{}
-	for _, l := range r.links.open {
+	for _, l := range slices.Concat(r.links.open, r.links.aside) {
 		for _, n := range l.session.Confirmed() {
 			confirmed[n.Stream] = max(confirmed[n.Stream], n.Seq)
 		}

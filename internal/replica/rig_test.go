@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"crypto/sha512"
 	"io"
 	"io/fs"
 	"log/slog"
@@ -60,8 +61,8 @@ func certified(m wire.Member) auth.Key {
 func install(t testing.TB, m wire.Member, founders ...string) *rig {
 	g := &rig{t: t}
 	g.cfg = Config{
-		Self: m, Credential: certified(m).Credential, Seals: anyLaptop, Proofs: origintest.Notary{Name: m.Name, Voter: m.Role == wire.Voter},
-		Files: noFiles{}, Rand: rand.New(rand.NewPCG(1, uint64(keyOf(m.Name)[0]))), Log: slog.New(slog.DiscardHandler),
+		Self: m, Credential: certified(m).Credential, Seals: anyLaptop, Claims: named(m.Name), Proofs: origintest.Notary{Name: m.Name, Voter: m.Role == wire.Voter},
+		Files: keyFolder{g: g}, Rand: rand.New(rand.NewPCG(1, uint64(keyOf(m.Name)[0]))), Log: slog.New(slog.DiscardHandler),
 		Now:  func() time.Duration { return g.now },
 		Wall: func() time.Time { return time.Unix(1e9, 0).Add(g.now) },
 	}
@@ -79,11 +80,38 @@ func install(t testing.TB, m wire.Member, founders ...string) *rig {
 	return g
 }
 
+// A named signs claims for the key of that name. Anybody could forge them.
+type named string
+
+func (n named) Certificates() []byte { return []byte(n) }
+
+func (n named) Sign(statement []byte) [trust.SignatureSize]byte {
+	return sha512.Sum512(append([]byte(n), statement...))
+}
+
+func (named) Voter(certificate []byte) (trust.VoterKey, error) {
+	n := named(certificate)
+	return trust.VoterKey{ID: keyOf(string(n)), Signed: func(statement []byte, signature [trust.SignatureSize]byte) bool {
+		return n.Sign(statement) == signature
+	}}, nil
+}
+
 type noFiles struct{}
 
 func (noFiles) SaveRoster(commit.Roster) error                     { return nil }
 func (noFiles) SaveCheckpoint(func(io.Writer) error) error         { return nil }
 func (noFiles) LoadCheckpoint(func(*io.LimitedReader) error) error { return fs.ErrNotExist }
+
+// A keyFolder keeps a voter's Succession for its next start.
+type keyFolder struct {
+	noFiles
+	g *rig
+}
+
+func (f keyFolder) SaveSuccession(s Succession) error {
+	f.g.cfg.Succession = s
+	return nil
+}
 
 // boot starts a new process on what has reached the disk. It has yet to read its history.
 func (g *rig) boot() (err error) {
@@ -269,9 +297,15 @@ func (g *rig) opened(hello wire.Hello, rest ...wire.Message) *Link {
 	return g.say(g.say(g.connect(hello.Self, nil), hello), rest...)
 }
 
+// helloAt is that of a peer with this replica's log.
+func (g *rig) helloAt(m wire.Member, at bayou.CSN) wire.Hello {
+	digest, _ := g.db.digestAt(at)
+	return wire.Hello{Self: m, Commit: at, Digest: digest}
+}
+
 // hear links a peer that has dialed, and says s.
 func (g *rig) hear(m wire.Member, s wire.Status) *Link {
-	return g.opened(wire.Hello{Self: m, Commit: s.Commit}, s, wire.Have{})
+	return g.opened(g.helloAt(m, s.Commit), s, wire.Have{})
 }
 
 // greeted links a peer that asks for commits.
@@ -284,7 +318,7 @@ func (g *rig) dial(m wire.Member) *Link {
 
 // reach links a peer that the replica has dialed, and that says s.
 func (g *rig) reach(m wire.Member, s wire.Status) *Link {
-	return g.say(g.dial(m), wire.Hello{Self: m, Commit: s.Commit}, s, wire.Have{})
+	return g.say(g.dial(m), g.helloAt(m, s.Commit), s, wire.Have{})
 }
 
 // beacon returns a new one, in which the primary is at the given commit.

@@ -126,8 +126,8 @@ func TestForgedCommitsEndTheLinkWithoutAlarm(t *testing.T) {
 		l := g.greeted(thief)
 		g.say(l, wire.Commits{Block: someLog.span(0, 0)})
 		before := g.db.log.Head()
-		if err := g.deliver(l, m); !errors.Is(err, auth.ErrForged) || g.db.alarm != "" || g.db.log.Head() != before {
-			t.Errorf("%s: got %v, with the alarm %q", name, err, g.db.alarm)
+		if err := g.deliver(l, m); !errors.Is(err, auth.ErrForged) || g.report().Status().Alarm != "" || g.db.log.Head() != before {
+			t.Errorf("%s: got %v, with the alarm %q", name, err, g.report().Status().Alarm)
 		}
 		if g.drop(l); g.connect(thief, nil) != nil {
 			t.Errorf("%s: the thief may link again at once", name)
@@ -150,6 +150,11 @@ func TestAForkTakesAVotersWordOrASeal(t *testing.T) {
 	claim := func(from wire.Member) wire.Message {
 		return wire.Hello{Self: from, Commit: other.blocks[0].Last(), Digest: other.blocks[0].Digest}
 	}
+	evidence := func(before bayou.Digest, b bayou.Block) wire.Message {
+		return wire.Evidence{Before: before, Block: wire.PackBlock(b)}
+	}
+	unsealed := other.span(0, 0)
+	unsealed.Seal, unsealed.Packed = someLog.blocks[0].Seal, nil
 	for _, c := range []struct {
 		name     string
 		from     wire.Member
@@ -157,19 +162,25 @@ func TestAForkTakesAVotersWordOrASeal(t *testing.T) {
 		alarm    bool
 	}{
 		{"a bare claim", thief, []wire.Message{claim(thief)}, false},
-		{"a sealed claim", thief, []wire.Message{claim(thief), wire.Commits{Block: other.span(0, 0)}}, true},
+		{"a sealed claim", thief, []wire.Message{claim(thief), evidence(bayou.Digest{}, other.span(0, 0))}, true},
+		{"a sealed block", thief, []wire.Message{wire.Hello{Self: thief}, wire.Commits{Block: other.span(0, 0)}}, true},
+		{"a longer log", thief, []wire.Message{wire.Hello{Self: thief}, evidence(other.blocks[0].Digest, other.span(1, 1))}, true},
+		{"another block's seal", thief, []wire.Message{claim(thief), evidence(bayou.Digest{}, unsealed)}, false},
+		{"a false start of a true block", thief, []wire.Message{claim(thief), evidence(other.blocks[0].Digest, someLog.span(1, 1))}, false},
+		{"evidence of the same log", thief, []wire.Message{claim(thief), evidence(someLog.blocks[0].Digest, someLog.span(1, 1))}, false},
 		{"a voter's claim", office, []wire.Message{claim(office)}, true},
 		{"a voter's block", office, []wire.Message{wire.Hello{Self: office}, wire.Commits{Block: other.span(1, 1)}}, true},
 	} {
 		g := newLaptop(t)
 		g.say(g.greeted(server), wire.Commits{Block: someLog.span(0, 0)})
-		l := g.connect(c.from, nil)
+		head, l := g.db.log.Head(), g.connect(c.from, nil)
 		var err error
 		for _, m := range c.messages {
 			err = g.deliver(l, m)
 		}
-		if (err != nil) != c.alarm || (g.db.alarm != "") != c.alarm {
-			t.Errorf("%s: got %v, with the alarm %q", c.name, err, g.db.alarm)
+		why, inUse := g.report().Disputed(), err == nil && slices.Contains(g.links.open, l)
+		if (why != "") != c.alarm || g.report().Status().Alarm != why || inUse || g.db.log.Head() != head {
+			t.Errorf("%s: got %v, with the alarm %q; the link is in use: %t", c.name, err, why, inUse)
 		}
 	}
 }
@@ -179,7 +190,7 @@ func TestATwinGoesWithTheCommitOfItsName(t *testing.T) {
 	twin := &bayou.Write{Name: b.Entries[0].Name, ID: "twin:1", Body: cancelBody}
 	must(g.db.log.Receive(bayou.NewPeer(), []*bayou.Write{twin}))
 	g.say(g.greeted(office), wire.Commits{Block: b})
-	if g.run(); g.db.log.FindTentative(twin.ID) != nil || must(g.History.Request(1)).Body != "" || g.db.alarm != "" {
-		t.Errorf("the twin outlives the commit of its name, or raises the alarm %q", g.db.alarm)
+	if g.run(); g.db.log.FindTentative(twin.ID) != nil || must(g.History.Request(1)).Body != "" || g.report().Status().Alarm != "" {
+		t.Errorf("the twin outlives the commit of its name, or raises the alarm %q", g.report().Status().Alarm)
 	}
 }

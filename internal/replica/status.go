@@ -86,6 +86,7 @@ func (r Reporter) Status() Status {
 	if err := db.log.Contradicted(); err != nil {
 		s.Alarm = err.Error() + "; clients may have been given a false final result"
 	}
+	s.Alarm = cmp.Or(r.Disputed(), s.Alarm)
 	s.Primary, s.PrimaryChanges = r.router.Primary()
 	s.Level, s.UpgradeNeeded = db.level(), db.upgradeNeeded() != ""
 	if s.UpgradeNeeded || db.log.Stopped() != nil {
@@ -111,6 +112,8 @@ func (r Reporter) stalled() string {
 	switch {
 	case !r.db.loaded:
 		return "this replica is still reading its disk"
+	case r.Disputed() != "" && r.router.Lost():
+		return r.Disputed()
 	case r.db.log.Stopped() != nil, r.isVoter() && !r.db.knowsRules():
 		return explainStop(r.db)
 	case r.db.space != Plenty:
@@ -190,6 +193,9 @@ func (r Reporter) Bogus(n bayou.Name) bool {
 func (r Reporter) Whole() error {
 	if err := r.start.check(); err != nil {
 		return err
+	}
+	if why := r.Disputed(); why != "" {
+		return &BehindError{"a log that is sure to be kept: " + why}
 	}
 	if r.voter != nil && !r.voter.group.Whole() && !r.members.roster.HasRemoved(r.Credential.ID) {
 		return &BehindError{"its part of the commit group's log: it was restored or started empty, and has yet to follow a primary"}

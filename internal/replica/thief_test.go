@@ -76,8 +76,8 @@ func TestLaptopCannotPassOnSealsThatAVoterMadeAfterItsRevocation(t *testing.T) {
 	for _, m := range []wire.Commits{old, revocation, old, otherDigest} {
 		g.say(l, m)
 	}
-	if err := g.deliver(l, sealed("forged:1", cancel)); !errors.Is(err, auth.ErrForged) || g.db.head() != 2 || g.db.alarm != "" {
-		t.Errorf("got %v at commit %d, with the alarm %q", err, g.db.head(), g.db.alarm)
+	if err := g.deliver(l, sealed("forged:1", cancel)); !errors.Is(err, auth.ErrForged) || g.db.head() != 2 || g.report().Status().Alarm != "" {
+		t.Errorf("got %v at commit %d, with the alarm %q", err, g.db.head(), g.report().Status().Alarm)
 	}
 }
 

@@ -137,7 +137,8 @@ func (d *Directory) outranks(m wire.Member) bool {
 // Concerns reports whether the replica to needs to be told of m.
 func Concerns(m, to wire.Member) bool { return m.Role != wire.Laptop || m.Site == to.Site }
 
-func (d *Directory) knowsAddr(addr string) bool {
+// KnowsAddr reports whether an address is this replica's own, or that of one which it might dial.
+func (d *Directory) KnowsAddr(addr string) bool {
 	return addr == d.self.Addr || slices.ContainsFunc(d.members, func(m wire.Member) bool {
 		return m.Addr == addr && Concerns(m, d.self) // camps may use the same private addresses
 	})

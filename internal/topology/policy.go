@@ -216,7 +216,7 @@ func (s *planning) trySeeds(outOfTouch time.Duration) {
 	for i, addr := range s.seeds {
 		turn := s.now-s.started >= time.Duration(i)*seedPatience || s.dir.self.Role == wire.Voter
 		switch {
-		case turn && !s.dir.knowsAddr(addr):
+		case turn && !s.dir.KnowsAddr(addr):
 			s.dialAddr(Target{Addr: addr}, every)
 		case turn && !s.dir.knowsServer(): // the address may be only a thief's claim
 			s.dialAddr(Target{Addr: addr}, redialSeed)
@@ -233,7 +233,7 @@ func (s *planning) doubtRecords(outOfTouch time.Duration) {
 	s.nextSeeds = s.now + redialSeed
 	for _, addr := range s.seeds {
 		linked := slices.ContainsFunc(s.links, func(l Link) bool { return l.Peer.Addr == addr && isVoter(l.Peer) })
-		if s.dir.knowsAddr(addr) && addr != s.dir.self.Addr && !linked {
+		if s.dir.KnowsAddr(addr) && addr != s.dir.self.Addr && !linked {
 			s.dialAddr(Target{Addr: addr}, 0)
 		}
 	}

@@ -120,7 +120,7 @@ func decodeConfig(body []byte) (c Config, err error) {
 	if len(c.Sealers) > SealersMax {
 		return Config{}, fmt.Errorf("%d sealers, of at most %d", len(c.Sealers), SealersMax)
 	}
-	return c, nil
+	return c, checkClaims(c.Claims)
 }
 
 func decodeSites(body []byte) (Sites, error) {

@@ -59,7 +59,7 @@ func (e *Encoder) Encode(m Message) []byte {
 	switch m := m.(type) {
 	case Hello:
 		return appendControl(head, helloBody{m, pairsOf(m.Tips)})
-	case Status, Config, Sites, Census, Hashes:
+	case Status, Config, Sites, Census, Hashes, Evidence:
 		return appendControl(head, m)
 	case Have:
 		return appendControl(head, pairsOf(m.Names))
@@ -130,6 +130,10 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 		return decodeCensus(body)
 	case kindHashes:
 		return decodeHashes(body)
+	case kindEvidence:
+		var m Evidence
+		err := decodeControl(body, &m)
+		return m, err
 	case kindRevoked:
 		if len(body) > 0 {
 			return nil, errors.New("it should be empty")

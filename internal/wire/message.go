@@ -71,6 +71,9 @@ type Hello struct {
 	Sealers uint64 `cbor:"5,keyasint,omitempty"`
 
 	Build release.Build `cbor:"7,keyasint"`
+	// Claims is to a Config's Claims as Sealers is to its Sealers.
+	Claims     uint64     `cbor:"10,keyasint,omitempty"`
+	Generation Generation `cbor:"11,keyasint,omitempty"` // of a voter's machine
 }
 
 // Status tells a peer where the sender stands. It is also the heartbeat, so it is tiny.
@@ -137,6 +140,8 @@ type Config struct {
 	Sealers [][]byte `cbor:"2,keyasint,omitempty"`
 	// Roster says who is in the commit group. Only a voter may send it. Package commit encodes it.
 	Roster []byte `cbor:"3,keyasint,omitempty"`
+	// Claims say which machines hold the voters' keys, of those that have had more than one.
+	Claims []Claim `cbor:"4,keyasint,omitempty"`
 }
 
 // Sites tells a voter which sites another voter has heard from.
@@ -224,7 +229,8 @@ const (
 	// step. Any other unknown kind ends the link, so send it only if the link's version allows.
 	kindOptional, kindOptionalLast kind = 128, 191
 
-	kindHashes = kindOptional + 1
+	kindHashes   = kindOptional + 1
+	kindEvidence = kindOptional + 2
 )
 
 func (Hello) kind() kind    { return kindHello }
@@ -233,6 +239,7 @@ func (Have) kind() kind     { return kindHave }
 func (Config) kind() kind   { return kindConfig }
 func (Sites) kind() kind    { return kindSites }
 func (Hashes) kind() kind   { return kindHashes }
+func (Evidence) kind() kind { return kindEvidence }
 func (Census) kind() kind   { return kindCensus }
 func (Ask) kind() kind      { return kindAsk }
 func (Receipts) kind() kind { return kindReceipts }

@@ -238,7 +238,7 @@ func (a *agency) befall(event string, names []string) {
 	for _, name := range names {
 		if m := a.machine(name); event == "lose" {
 			a.must(os.RemoveAll(filepath.Join(a.dir, name)))
-		} else {
+		} else if event != "blackout" {
 			m.cut = event == "cut"
 			a.startService(m)
 		}

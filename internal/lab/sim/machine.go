@@ -21,8 +21,9 @@ type machine struct {
 	process    *process // nil while down
 
 	disk, backup *disk
-	roster       commit.Roster // a voter keeps it beside its key, so it outlives the disk
-	mark         markFile      // beside the key too
+	roster       commit.Roster      // a voter keeps it beside its key, so it outlives the disk
+	succession   replica.Succession // likewise
+	mark         markFile           // beside the key too
 	slowUntil    time.Duration
 	space        replica.Space
 	wallError    time.Duration

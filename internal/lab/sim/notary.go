@@ -41,3 +41,19 @@ func (notary) Voter(certificate []byte) (trust.VoterKey, error) {
 		return signer.Sign(statement) == signature
 	}}, nil
 }
+
+// A claimant signs a machine's claims to the key that the roster knows it by.
+type claimant trust.KeyID
+
+func (c claimant) Certificates() []byte { return c[:] }
+
+func (c claimant) Sign(statement []byte) [trust.SignatureSize]byte {
+	return notary(c[:]).Sign(statement)
+}
+
+func (claimant) Voter(certificate []byte) (trust.VoterKey, error) {
+	c := claimant(certificate)
+	return trust.VoterKey{ID: trust.KeyID(c), Signed: func(statement []byte, signature [trust.SignatureSize]byte) bool {
+		return c.Sign(statement) == signature
+	}}, nil
+}

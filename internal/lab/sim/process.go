@@ -50,8 +50,8 @@ func startProcess(m *machine) {
 	began := w.now + w.skipped
 	p.replica = must(replica.New(replica.Config{
 		Self:       wire.Member{Name: m.name, Role: m.role, Site: m.site.name, Addr: m.addr},
-		Credential: state.Credential{ID: m.key}, Seeds: m.seeds(), Seals: p.notary, Proofs: m.proofs(),
-		Tail: tail, History: p.history, Files: p, Roster: m.roster, Mark: m.mark.current.FolderMark, CheckpointEvery: 1024, ReceiptLag: w.ReceiptLag,
+		Credential: state.Credential{ID: m.key}, Seeds: m.seeds(), Seals: p.notary, Claims: claimant(m.key), Proofs: m.proofs(),
+		Tail: tail, History: p.history, Files: p, Roster: m.roster, Succession: m.succession, Mark: m.mark.current.FolderMark, CheckpointEvery: 1024, ReceiptLag: w.ReceiptLag,
 		Shelving: state.Shelving{Shelf: &shelf{world: w}, Eager: true},
 		Now:      func() time.Duration { return w.now + w.skipped - began },
 		Wall:     m.wall, Rand: rand.New(rand.NewPCG(w.Uint64(), w.Uint64())), Log: w.trace.logger(m.label),
@@ -67,9 +67,14 @@ func startProcess(m *machine) {
 	p.checkSpace()
 }
 
-// SaveRoster implements replica.Files, as do the next two.
+// SaveRoster implements replica.Files, as do the next three.
 func (p *process) SaveRoster(r commit.Roster) error {
 	p.machine.roster = r
+	return nil
+}
+
+func (p *process) SaveSuccession(s replica.Succession) error {
+	p.machine.succession = s
 	return nil
 }
 

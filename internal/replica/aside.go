@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"emberline/internal/antientropy"
+	"emberline/internal/topology"
+	"emberline/internal/wire"
+)
+
+// A link is set aside if either end is a machine that has been replaced (succession.go), or if the two
+// have different logs (dispute.go). No other part sees it, and it carries no commit, vote or beacon.
+// It lasts so that the peer can be told why, and a replaced machine can hand over its tentative writes.
+
+const (
+	// asideFor is how long such a link lasts, unless writes are handed over on it.
+	asideFor = 10 * time.Second
+	// asideMax bounds such links for one key.
+	asideMax = 4
+)
+
+// isShutOut reports whether either end is a replaced machine. If both have one key, then one of them is.
+func (r *Replica) isShutOut(l *Link) bool {
+	return r.succession.replaced() || r.isOwnKey(l) || r.isReplaced(l)
+}
+
+func (r *Replica) isOwnKey(l *Link) bool { return r.isVoter() && l.key.ID == r.Credential.ID }
+
+func (r *Replica) isReplaced(l *Link) bool {
+	return l.toVoter() && r.succession.outranked(l.key.ID, l.generation)
+}
+
+// handsOver reports whether a link joins two voters of which just one has been replaced.
+func (r *Replica) handsOver(l *Link) bool {
+	return r.isVoter() && l.toVoter() && l.peer.Greeted() && r.succession.replaced() != r.isReplaced(l)
+}
+
+func (r *Replica) setAside(l *Link) {
+	if l.aside {
+		return
+	}
+	r.leave(l)
+	l.aside, l.asideAt = true, r.Now()
+	same := slices.DeleteFunc(slices.Clone(r.links.aside), func(o *Link) bool { return o.key.ID != l.key.ID })
+	if len(same) >= asideMax {
+		r.hangUp(same[0])
+	}
+	r.links.aside = append(r.links.aside, l)
+}
+
+// dialedAgain reports whether a link that has been set aside already leads to the address of a new one.
+func (ls *links) dialedAgain(l *Link) bool {
+	return slices.ContainsFunc(ls.aside, func(o *Link) bool { return o.dialed != nil && o.dialed.Addr == l.dialed.Addr })
+}
+
+// greetAside takes the Hello of a peer that gets no ordinary link.
+func (r *Replica) greetAside(l *Link, hello wire.Hello) {
+	if r.setAside(l); l.dialed == nil {
+		l.session.Send(r.hello())
+	}
+	l.kind = r.kindOf(l, hello)
+	l.peer.Greet(hello, l.kind == antientropy.Far, r.Now())
+	l.session.Send(wire.Config{Sealers: r.members.sealers.Certificates(), Claims: r.succession.claims.All()})
+	if r.succession.replaced() == r.isReplaced(l) && r.isOwnKey(l) && hello.Self.Addr == r.Self.Addr && l.dialed != nil {
+		r.succession.forget(l.dialed.Addr) // it is this machine's own, under another name
+		r.hangUp(l)
+	}
+	if !r.succession.replaced() && r.handsOver(l) {
+		r.Log.Warn("shutting out a machine that has been replaced", "voter", l.key.Name, "addr", hello.Self.Addr)
+		l.session.Send(wire.Config{Members: r.members.dir.All()})
+	}
+	l.session.Greet(hello)
+}
+
+func (r *Replica) dispatchAside(l *Link, m wire.Message) error {
+	switch m := m.(type) {
+	case wire.Status:
+		l.session.HearStatus(m)
+	case wire.Have:
+		return l.session.HearHave(m)
+	case wire.Config:
+		if r.succession.replaced() && r.handsOver(l) {
+			r.members.hearMembers(l.peer.Member, m.Members) // so that it finds the others
+		}
+		return r.members.learnSealers(m.Sealers, l)
+	case wire.Writes:
+		if !r.succession.replaced() && r.handsOver(l) {
+			return r.receiveWrites(l.key, l.session, m, false)
+		}
+	case wire.Evidence:
+		return r.weigh(l, m)
+	}
+	return nil
+}
+
+func (r *Replica) termsAside(l *Link) antientropy.Terms {
+	return antientropy.Terms{
+		Kind: l.kind, ToVoter: l.toVoter(), NoCommits: true, Status: wire.Status{Hops: topology.NoRoute, Full: r.db.space != Plenty},
+		Writes: r.succession.replaced() && r.handsOver(l) && l.session.Answered() && !l.peer.Status().Full,
+	}
+}
+
+func (r *Replica) expireAside(now time.Duration) {
+	for _, l := range slices.Clone(r.links.aside) {
+		if now-l.asideAt >= asideFor && !r.handsOver(l) {
+			r.hangUp(l)
+		}
+	}
+}
+
+// asideForPolicy keeps those peers from being dialed again and again, unless their names are other machines' now.
+func (r *Replica) asideForPolicy() (list []topology.Link) {
+	for _, l := range r.links.aside {
+		if !r.isReplaced(l) {
+			list = append(list, topology.Link{Peer: l.peer.Member, Opened: l.peer.Opened, Known: true, Hops: topology.NoRoute, Full: true})
+		}
+	}
+	return list
+}

@@ -1,0 +1,234 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"emberline/internal/auth"
+	"emberline/internal/topology"
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+// A voter is restored under its old key, so the key may come to be on two machines. The later one
+// signs a claim to the key, with a higher generation, and every replica keeps the latest claim and
+// passes it on. A machine of a lower generation is shut out (aside.go), and stands down once it hears.
+//
+// A voter that has started takes no part until it has heard from a primary or from all the other
+// voters, and those keep a claim before they answer anybody. So one voter that knows of a restore is
+// enough to keep the replaced machines from ever starting again. In case none is left, a machine
+// also keeps dialing those that it has replaced. model/replaced.pml checks the first of these rules.
+
+// A Succession is what a replica keeps of all that. A voter keeps it beside its key as well as in its data folder.
+type Succession struct {
+	Claims []wire.Claim
+
+	// Of a voter's own machine.
+	Generation wire.Generation
+	Addr       string
+	Former     []string // the addresses of the last machines that it has replaced
+}
+
+const (
+	formerMax = 2
+	// redialFormer is well within the time for which voters that have all just started elect nobody.
+	redialFormer = 300 * time.Millisecond
+	// generationSpread keeps apart two machines that claim a key with the same knowledge and a wrong clock.
+	generationSpread = 1 << 20
+)
+
+type succession struct {
+	*env
+	claims *auth.Claims
+	own    Succession // without its Claims
+
+	// claiming is set from a restore until the voter has followed a primary. Meanwhile it outbids any other machine.
+	claiming bool
+
+	changes, saving, saved int // of a voter's file
+	dialedAt               time.Duration
+}
+
+func loadSuccession(e *env) (*succession, error) {
+	s := &succession{env: e, claims: auth.NewClaims(e.Claims)}
+	var noted Succession
+	var members []wire.Member
+	err := errors.Join(loadNote(e.Tail, noteSuccession, &noted), loadNote(e.Tail, noteClaiming, &s.claiming), loadNote(e.Tail, noteMembers, &members))
+	if err != nil {
+		return nil, err
+	}
+	if _, err := s.claims.Learn(slices.Concat(e.Succession.Claims, noted.Claims)); err != nil || !e.isVoter() {
+		return s, err
+	}
+	if s.own = e.Succession; s.own.Addr == "" || s.own.Generation.Before(noted.Generation) {
+		s.own = noted
+	}
+	if i := slices.IndexFunc(members, func(m wire.Member) bool { return m.Name == e.Self.Name }); s.own.Addr == "" && i >= 0 {
+		s.own.Addr = members[i].Addr // the folder is from before folder format 7
+	}
+	if e.Tail.Note(noteSuccession) == nil && e.History.Synced() == 0 {
+		group, err := e.History.LoadGroup()
+		if err != nil {
+			return nil, err
+		}
+		if group.Snapshot == nil {
+			s.setClaiming(true)
+		}
+	}
+	return s, s.takePlace()
+}
+
+// takePlace gives a machine that is new to the key its generation. No peer hears of that before it is saved.
+func (s *succession) takePlace() error {
+	latest, before := s.claims.Of(s.Credential.ID), s.own
+	switch {
+	case s.claiming:
+		s.own.Generation = wire.Generation{Restored: s.beyond(max(latest.Generation.Restored, before.Generation.Restored))}
+		s.succeed(latest.Addr)
+	case s.replaced():
+	case before.Addr != "" && before.Addr != s.Self.Addr:
+		s.own.Generation.Moved = s.beyond(before.Generation.Moved)
+	}
+	s.own.Addr = s.Self.Addr
+	if s.own.Generation != before.Generation {
+		s.succeed(before.Addr)
+		claim := wire.Claim{Certificate: s.Claims.Certificates(), Generation: s.own.Generation, Addr: s.Self.Addr}
+		claim.Signature = s.Claims.Sign(claim.Statement())
+		if _, err := s.claims.Learn([]wire.Claim{claim}); err != nil {
+			return err
+		}
+	}
+	s.note()
+	if kept := s.Succession; kept.Addr != s.own.Addr || kept.Generation != s.own.Generation || len(kept.Claims) != len(s.claims.All()) {
+		s.changes++
+		s.saveFile(Loading)
+	}
+	return nil
+}
+
+// beyond goes by the clock too, so as to pass restores that nobody in reach has heard of.
+func (s *succession) beyond(known uint64) uint64 {
+	return max(known, uint64(max(s.Wall().UnixMicro(), 0))) + 1 + s.Rand.Uint64N(generationSpread)
+}
+
+func (s *succession) succeed(addr string) {
+	if addr != "" && addr != s.Self.Addr && !slices.Contains(s.own.Former, addr) {
+		s.own.Former = append(slices.Clip(s.own.Former[max(len(s.own.Former)+1-formerMax, 0):]), addr)
+	}
+}
+
+// forget is for an address at which another replica answers, or this one.
+func (s *succession) forget(addr string) {
+	s.own.Former = slices.DeleteFunc(slices.Clone(s.own.Former), func(a string) bool { return a == addr })
+}
+
+func (s *succession) setClaiming(claiming bool) {
+	s.claiming = claiming
+	saveNote(s.Tail, noteClaiming, claiming)
+}
+
+func (s *succession) kept() Succession {
+	kept := s.own
+	kept.Claims = s.claims.All()
+	return kept
+}
+
+func (s *succession) note() { saveNote(s.Tail, noteSuccession, s.kept()) }
+
+// saveFile goes on after a failure, since the data folder has a copy.
+func (s *succession) saveFile(lane Lane) {
+	kept, change := s.kept(), s.changes
+	s.saving = change
+	s.out.start(Job{Lane: lane, Run: func(emit func(Input) bool) error {
+		if err := s.Files.SaveSuccession(kept); err != nil {
+			s.Log.Warn("can't write which machines hold the voters' keys, so that would be lost with the data folder", "err", err)
+		}
+		emit(then(func(*Replica) { s.saved, s.out.Moved = change, true }))
+		return nil
+	}})
+}
+
+// unsaved reports whether a voter has heard of a claim that a crash would make it forget.
+func (s *succession) unsaved() bool { return s.saved < s.changes }
+
+// outranked reports whether a later machine is known to hold a voter's key.
+func (s *succession) outranked(key trust.KeyID, g wire.Generation) bool {
+	return g.Before(s.claims.Of(key).Generation)
+}
+
+// replaced reports whether that is so of this replica's own.
+func (s *succession) replaced() bool {
+	return s.isVoter() && s.outranked(s.Credential.ID, s.own.Generation)
+}
+
+// explain is empty unless this machine has been replaced.
+func (s *succession) explain() string {
+	if !s.replaced() {
+		return ""
+	}
+	return fmt.Sprintf("%s has been restored or moved to the machine at %s, so this one takes no part and calls nothing final; "+
+		"it hands its tentative writes to a voter in reach. See \"A replaced machine\" in the operations guide", s.Self.Name, s.claims.Of(s.Credential.ID).Addr)
+}
+
+// hearClaims takes claims from a link, or from a carried file if that is nil.
+func (r *Replica) hearClaims(from *Link, claims []wire.Claim) error {
+	s, wasReplaced := r.succession, r.succession.replaced()
+	news, err := s.claims.Learn(claims)
+	if len(news) == 0 {
+		return err
+	}
+	s.note()
+	r.db.flush.tail.want(r.Tail.Mark())
+	if r.isVoter() {
+		s.changes++
+	}
+	for _, l := range slices.Concat(r.links.open, r.links.aside) {
+		if !l.peer.Greeted() {
+			continue
+		}
+		if l != from {
+			l.session.Send(wire.Config{Claims: news})
+		}
+		if r.isShutOut(l) {
+			r.setAside(l)
+		}
+	}
+	if s.replaced() && !wasReplaced {
+		r.Log.Error("another machine has claimed this voter's key", "addr", s.claims.Of(r.Credential.ID).Addr, "outbidding", s.claiming)
+		r.members.seat()
+	}
+	return err
+}
+
+// concludeSuccession saves a voter's file if that is due, and ends or renews its claiming.
+func (r *Replica) concludeSuccession() {
+	s := r.succession
+	if s.saving == s.saved && s.unsaved() {
+		s.saveFile(SavingTail)
+	}
+	switch {
+	case !s.claiming || r.voter == nil:
+	case s.replaced():
+		r.out.StartAgain = r.out.StartAgain || !s.unsaved() // since it must poll the voters anew
+	case r.voter.voting() && !r.voter.group.Restored():
+		s.setClaiming(false)
+		r.db.flush.tail.want(r.Tail.Mark())
+	}
+}
+
+// dialFormer tries to reach the machines that this one has replaced, which may reach nobody that knows.
+func (r *Replica) dialFormer(now time.Duration) {
+	s := r.succession
+	if s.replaced() || now-s.dialedAt < redialFormer {
+		return
+	}
+	s.dialedAt = now
+	for _, addr := range s.own.Former {
+		linked := slices.ContainsFunc(r.links.aside, func(l *Link) bool { return l.dialed != nil && l.dialed.Addr == addr })
+		if !linked && !r.members.dir.KnowsAddr(addr) {
+			r.out.Dial = append(r.out.Dial, topology.Target{Addr: addr})
+		}
+	}
+}
