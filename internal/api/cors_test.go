@@ -26,7 +26,7 @@ func TestOnlyNamedOriginsAreAllowed(t *testing.T) {
 		same(t, ask(Origins{ours}, method, ours+".evil.example").Get("Access-Control-Allow-Origin"), "")
 	}
 	// This request has no token. A page must be able to read a refusal too.
-	same(t, ask(Origins{ours}, http.MethodGet, ours).Get("Access-Control-Expose-Headers"), "Emberline-Session, Emberline-Stale, Emberline-Forgotten-Before, Emberline-Release, Retry-After")
+	same(t, ask(Origins{ours}, http.MethodGet, ours).Get("Access-Control-Expose-Headers"), "Emberline-Session, Emberline-Stale, Emberline-Disputed, Emberline-Forgotten-Before, Emberline-Release, Retry-After")
 }
 
 // A form's POST needs no preflight, so a browser sends it for any page.

@@ -10,7 +10,7 @@ import (
 )
 
 // A link is set aside if either end is a machine that has been replaced (succession.go), or if the two
-// have different logs (dispute.go). No other part sees it, and it carries no commit, vote or beacon.
+// have different logs (dispute.go). No other part sees it, and no commit, vote or beacon is sent on it.
 // It lasts so that the peer can be told why, and a replaced machine can hand over its tentative writes.
 
 const (
@@ -87,6 +87,10 @@ func (r *Replica) dispatchAside(l *Link, m wire.Message) error {
 	case wire.Writes:
 		if !r.succession.replaced() && r.handsOver(l) {
 			return r.receiveWrites(l.key, l.session, m, false)
+		}
+	case wire.Commits:
+		if !r.isShutOut(l) && !r.isVoter() { // a seal that continues the log is good whatever its bearer has said
+			return r.receiveCommits(l.key.Role, m.Block)
 		}
 	case wire.Evidence:
 		return r.weigh(l, m)
