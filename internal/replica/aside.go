@@ -57,7 +57,7 @@ func (ls *links) dialedAgain(l *Link) bool {
 // greetAside takes the Hello of a peer that gets no ordinary link.
 func (r *Replica) greetAside(l *Link, hello wire.Hello) {
 	if r.setAside(l); l.dialed == nil {
-		l.session.Send(r.hello())
+		l.session.Send(r.hello(l))
 	}
 	l.kind = r.kindOf(l, hello)
 	l.peer.Greet(hello, l.kind == antientropy.Far, r.Now())

@@ -35,7 +35,7 @@ func (r *Replica) open(l *Link) error {
 		return ErrUnwanted
 	case r.succession.replaced() || r.isOwnKey(l):
 		r.setAside(l)
-		l.session.Send(r.hello())
+		l.session.Send(r.hello(l))
 	case r.links.twinOf(l, r.members.roster) != nil || r.members.misled(l) || r.router.Surplus(l.peer, r.Now()):
 		return ErrUnwanted
 	default:
@@ -49,15 +49,16 @@ func (r *Replica) sayHello(l *Link) {
 	r.links.add(l)
 	r.router.Add(l.peer, r.Now())
 	l.comparison.shown = r.db.head()
-	l.session.Send(r.hello())
+	l.session.Send(r.hello(l))
 }
 
-func (r *Replica) hello() wire.Hello {
+func (r *Replica) hello(l *Link) wire.Hello {
 	head := r.db.log.Head()
 	return wire.Hello{
 		Self: r.members.dir.Self(), Commit: head.Commit, Digest: head.Digest,
 		Tips: antientropy.Tips(r.db.log), Sealers: r.members.sealers.Sum(), Build: release.This(),
 		Claims: r.succession.claims.Sum(), Generation: r.succession.own.Generation,
+		Stream: r.service.signer.Stream(), Cloned: l.cloned,
 	}
 }
 
@@ -88,6 +89,7 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 		}
 		return nil
 	}
+	r.watchForClones(l, hello.Stream, hello.Cloned)
 	r.members.anchor([]wire.Member{hello.Self}, l.toVoter())
 	r.members.learn(hello.Self)
 	local := hello.Self.Site == r.Self.Site

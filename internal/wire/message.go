@@ -74,6 +74,9 @@ type Hello struct {
 	// Claims is to a Config's Claims as Sealers is to its Sealers.
 	Claims     uint64     `cbor:"10,keyasint,omitempty"`
 	Generation Generation `cbor:"11,keyasint,omitempty"` // of a voter's machine
+
+	Stream bayou.Stream `cbor:"20,keyasint,omitempty"` // the sender's own, which is new at each start
+	Cloned bool         `cbor:"21,keyasint,omitempty"` // the sender has met the receiver's key on two running machines
 }
 
 // Status tells a peer where the sender stands. It is also the heartbeat, so it is tiny.
