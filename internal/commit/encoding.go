@@ -2,10 +2,13 @@ package commit
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"emberline/internal/bayou"
@@ -17,15 +20,47 @@ func encodeCSN(csn bayou.CSN) []byte { return binary.BigEndian.AppendUint64(nil,
 
 func decodeCSN(data []byte) bayou.CSN { return bayou.CSN(binary.BigEndian.Uint64(data)) }
 
-func encodeSnapshot(csn bayou.CSN, r Roster) []byte { return append(encodeCSN(csn), r.Encode()...) }
-
-func snapshotRoster(s *pb.Snapshot) Roster {
-	r, err := DecodeRoster(s.GetData()[csnSize:])
-	must(err) // it was checked on its way in
-	return r
+// A summary is the Data of a snapshot, and stands for all the entries up to there.
+type summary struct {
+	commit  bayou.CSN // which the host's own history has reached
+	roster  Roster    // no older than that at the snapshot's place
+	lineage lineage
 }
 
-func snapshotCSN(s *pb.Snapshot) bayou.CSN { return decodeCSN(s.GetData()) }
+func (s summary) encode() []byte {
+	return slices.Concat(encodeCSN(s.commit), s.roster.Encode(), encodeCBOR(s.lineage))
+}
+
+// formerLineageField is the unknown protobuf field in which a snapshot from before folder format 7 lists its leaps, if any.
+const formerLineageField protowire.Number = 100
+
+func decodeSummary(snapshot *pb.Snapshot) (s summary, err error) {
+	data := snapshot.GetData()
+	if len(data) < csnSize {
+		return s, errors.New("a snapshot without a commit")
+	}
+	s.commit, s.lineage.Since = decodeCSN(data), snapshotPosition(snapshot).Term
+	var roster cbor.RawMessage
+	rest, err := cbor.UnmarshalFirst(data[csnSize:], &roster)
+	if err == nil {
+		s.roster, err = DecodeRoster(roster)
+	}
+	field := snapshot.ProtoReflect().GetUnknown()
+	if number, _, n := protowire.ConsumeTag(field); number == formerLineageField && len(rest) == 0 {
+		rest, _ = protowire.ConsumeBytes(field[n:])
+	}
+	if err == nil && len(rest) > 0 {
+		err = decodeCBOR(rest, &s.lineage)
+	}
+	return s, err
+}
+
+// summaryOf is for a snapshot that was checked on its way in.
+func summaryOf(snapshot *pb.Snapshot) summary {
+	s, err := decodeSummary(snapshot)
+	must(err)
+	return s
+}
 
 func snapshotPosition(s *pb.Snapshot) position {
 	return position{Term: s.GetMetadata().GetTerm(), Index: s.GetMetadata().GetIndex()}

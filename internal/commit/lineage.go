@@ -1,11 +1,9 @@
 package commit
 
 import (
-	"fmt"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // Raft trusts the later of two logs to have all that the other has committed. But a restore passes over
@@ -88,26 +86,6 @@ func (g *Group) hideCommit(m *pb.Message) {
 	if m.GetCommit() > 0 && !reaches && g.log.leapIsNews(min(g.raft.BasicStatus().GetCommit(), g.log.last().Index)) {
 		m.Commit = nil
 	}
-}
-
-// A snapshot has its lineage in a field that the library passes on.
-const lineageField protowire.Number = 100
-
-func setLineage(s *pb.Snapshot, l lineage) {
-	if len(l.Leaps) > 0 {
-		s.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, lineageField, protowire.BytesType), encodeCBOR(l)))
-	}
-}
-
-func lineageIn(s *pb.Snapshot) (lineage, error) {
-	l, field := lineage{Since: snapshotPosition(s).Term}, s.ProtoReflect().GetUnknown()
-	if number, _, n := protowire.ConsumeTag(field); number == lineageField {
-		data, _ := protowire.ConsumeBytes(field[n:])
-		if err := decodeCBOR(data, &l); err != nil {
-			return l, fmt.Errorf("lineage: %w", err)
-		}
-	}
-	return l, nil
 }
 
 // A past goes with an answer, if the log has leapt.

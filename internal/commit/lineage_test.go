@@ -2,12 +2,14 @@ package commit
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"emberline/internal/store"
 )
@@ -171,12 +173,28 @@ func TestLineageComesWithASnapshot(t *testing.T) {
 	c.settle()
 }
 
-// An old snapshot may list no lineage, which must not look as if its log had lacked those leaps.
-func TestSnapshotWithoutALineageContradictsNoEarlierLeap(t *testing.T) {
-	s := &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Term: new(uint64(3 * leapMin))}}
-	l, err := lineageIn(s)
-	if err != nil || l.lacksAny([]uint64{leapMin, 3 * leapMin}) || !l.lacksAny([]uint64{4 * leapMin}) {
-		t.Errorf("its lineage is %+v: %v", l, err)
+// Such a snapshot has its lineage in an unknown field, or has none, which must not look as if its log had lacked those leaps.
+func TestSnapshotsFromBeforeFolderFormatSevenKeepTheirLineage(t *testing.T) {
+	roster, listed := FirstRoster(bareVoters...), lineage{Since: 1, Leaps: []uint64{2 * leapMin}}
+	field := protowire.AppendBytes(protowire.AppendTag(nil, 100, protowire.BytesType), encodeCBOR(listed))
+	for _, c := range []struct {
+		field []byte
+		want  lineage
+	}{{field, listed}, {nil, lineage{Since: 3 * leapMin}}} {
+		term, index := new(uint64(3*leapMin)), new(uint64(7))
+		old := marshal(&pb.Snapshot{Data: append(encodeCSN(5), roster.Encode()...), Metadata: &pb.SnapshotMetadata{Term: term, Index: index}})
+		l, got, err := loadLog(store.GroupState{Hard: marshal(&pb.HardState{Term: term, Commit: index}), Snapshot: append(old, c.field...)}, bareVoters[0])
+		if err != nil || got.Epoch != roster.Epoch || l.baseCSN != 5 || !reflect.DeepEqual(l.baseLineage, c.want) {
+			t.Fatalf("it opens at commit %d with %+v and %+v: %v", l.baseCSN, got, l.baseLineage, err)
+		}
+		sent, err := l.Snapshot()
+		must(err)
+		if sent.ProtoReflect().SetUnknown(nil); !reflect.DeepEqual(summaryOf(sent).lineage, c.want) {
+			t.Errorf("its data alone has %+v, and not %+v", summaryOf(sent).lineage, c.want)
+		}
+	}
+	if l := (lineage{Since: 3 * leapMin}); l.lacksAny([]uint64{leapMin, 3 * leapMin}) || !l.lacksAny([]uint64{4 * leapMin}) {
+		t.Error("a lineage that lists nothing is held to the wrong leaps")
 	}
 }
 

@@ -41,7 +41,7 @@ func Genesis(r Roster) store.GroupChange {
 	return store.GroupChange{
 		Hard: marshal(&pb.HardState{Term: new(first.Term), Commit: new(first.Index)}),
 		Snapshot: marshal(&pb.Snapshot{
-			Data:     encodeSnapshot(0, r),
+			Data:     summary{roster: r, lineage: lineage{Since: first.Term}}.encode(),
 			Metadata: &pb.SnapshotMetadata{Index: new(first.Index), Term: new(first.Term)},
 		}),
 	}
@@ -54,8 +54,7 @@ type raftLog struct {
 	self       Voter
 	configured Roster // that the library counts by
 
-	// The snapshot stands for all entries up to base. It holds only baseCSN, which the
-	// host's own history has reached, a roster no older than that at base, and the lineage.
+	// The snapshot stands for all entries up to base; see summary.
 	base        position
 	baseCSN     bayou.CSN
 	baseLineage lineage
@@ -71,7 +70,7 @@ func loadLog(saved store.GroupState, self Voter) (*raftLog, Roster, error) {
 	}
 	snapshot, err := l.Snapshot()
 	must(err)
-	roster := snapshotRoster(snapshot)
+	roster := summaryOf(snapshot).roster
 	for r := range l.rosters(l.base.Index, l.hard.GetCommit()) {
 		if r.Epoch > roster.Epoch {
 			roster = r
@@ -92,7 +91,8 @@ func (l *raftLog) load(saved store.GroupState) error {
 		if err := checkSnapshot(snapshot, l.hard.GetTerm()); err != nil {
 			return err
 		}
-		l.restore(snapshot)
+		// One from before folder format 7 is brought into the present form.
+		l.restore(&pb.Snapshot{Metadata: snapshot.Metadata, Data: summaryOf(snapshot).encode()})
 	}
 	entries := make([]*pb.Entry, len(saved.Entries))
 	for i, data := range saved.Entries {
@@ -117,7 +117,7 @@ func (l *raftLog) load(saved store.GroupState) error {
 	return nil
 }
 
-// InitialState names the voters even if the log is empty.
+// InitialState names the voters even if the log is empty. No saved snapshot has a ConfState, since the roster stands for it.
 func (l *raftLog) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	return l.hard, l.confState(), nil
 }
@@ -152,15 +152,6 @@ func (l *raftLog) termAt(index uint64) uint64 {
 	term, err := l.Term(index)
 	must(err)
 	return term
-}
-
-// Snapshot adds the lineage, for which the library's storage has no place.
-func (l *raftLog) Snapshot() (*pb.Snapshot, error) {
-	snapshot, err := l.MemoryStorage.Snapshot()
-	if err == nil {
-		setLineage(snapshot, l.baseLineage)
-	}
-	return snapshot, err
 }
 
 func (l *raftLog) entry(index uint64) *pb.Entry {
@@ -226,11 +217,11 @@ func (l *raftLog) rulesOutSnapshot(s *pb.Snapshot) bool {
 		_, last, _ := proposalIn(l.entry(index))
 		committed = max(committed, last)
 	}
-	theirs, _ := lineageIn(s) // it was checked on its way in
-	if theirs.Since >= l.termAt(l.hard.GetCommit())+leapMin {
-		theirs.Since = 0 // a log that has leapt past this one gets no credit for the leaps that it doesn't know
+	theirs := summaryOf(s)
+	if theirs.lineage.Since >= l.termAt(l.hard.GetCommit())+leapMin {
+		theirs.lineage.Since = 0 // a log that has leapt past this one gets no credit for the leaps that it doesn't know
 	}
-	return l.rulesOut(p) || p.Index >= l.hard.GetCommit() && (snapshotCSN(s) < committed || theirs.lacksAny(l.committedLeaps()))
+	return l.rulesOut(p) || p.Index >= l.hard.GetCommit() && (theirs.commit < committed || theirs.lineage.lacksAny(l.committedLeaps()))
 }
 
 // contradicts reports whether this log rules an entry out, or has another in its place and term.
@@ -245,10 +236,8 @@ func (l *raftLog) contradicts(e *pb.Entry) bool {
 
 func (l *raftLog) restore(snapshot *pb.Snapshot) {
 	must(l.ApplySnapshot(snapshot))
-	l.base = snapshotPosition(snapshot)
-	l.baseCSN = snapshotCSN(snapshot)
-	l.baseLineage, _ = lineageIn(snapshot) // it was checked on its way in
-	l.appliedBytes = 0
+	s := summaryOf(snapshot)
+	l.base, l.baseCSN, l.baseLineage, l.appliedBytes = snapshotPosition(snapshot), s.commit, s.lineage, 0
 }
 
 // raiseTerm is for use before the library runs.
@@ -325,9 +314,8 @@ func (l *raftLog) compact(applied uint64, r Roster) (change store.GroupChange, n
 		l.baseCSN = max(l.baseCSN, last)
 		l.appliedBytes -= len(e.GetData())
 	}
-	snapshot, err := l.CreateSnapshot(l.base.Index, nil, encodeSnapshot(l.baseCSN, r))
+	snapshot, err := l.CreateSnapshot(l.base.Index, nil, summary{l.baseCSN, r, l.baseLineage}.encode())
 	must(err)
-	setLineage(snapshot, l.baseLineage)
 	must(l.Compact(l.base.Index))
 	return store.GroupChange{Hard: marshal(l.hard), Snapshot: marshal(snapshot), DropBefore: l.base.Index + 1}, true
 }

@@ -241,12 +241,9 @@ func checkContent(e *pb.Entry) error {
 }
 
 func checkSnapshot(s *pb.Snapshot, term uint64) error {
-	if !snapshotPosition(s).possible(term) || len(s.GetData()) < csnSize {
+	if !snapshotPosition(s).possible(term) {
 		return errors.New("malformed snapshot")
 	}
-	if _, err := lineageIn(s); err != nil {
-		return err
-	}
-	_, err := DecodeRoster(s.GetData()[csnSize:])
+	_, err := decodeSummary(s)
 	return err
 }

@@ -89,11 +89,12 @@ func (g *Group) stepFromLeader(m *pb.Message) error {
 	}
 	if m.GetType() == pb.MsgSnap {
 		snapshot := m.GetSnapshot()
-		if csn := snapshotCSN(snapshot); csn > g.host.Commit() {
-			g.wanted = csn
+		s := summaryOf(snapshot)
+		if s.commit > g.host.Commit() {
+			g.wanted = s.commit
 			return nil // the leader offers it again after every heartbeat
 		}
-		g.learn(snapshotRoster(snapshot))
+		g.learn(s.roster)
 		snapshot.Metadata.ConfState = g.log.confState() // only configure changes that
 	}
 	return g.raft.Step(m)

@@ -1,0 +1,165 @@
+package commit
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"emberline/internal/store"
+	"emberline/internal/trust"
+)
+
+// The group uses the library in some ways that its documents don't describe. Each test here holds one of
+// those against the library alone, so that an upgrade which changes it fails by name.
+
+// A bareNode is the library with the group's settings and storage, and none of its rules.
+type bareNode struct {
+	*Group
+	sent, toApply []*pb.Message
+}
+
+var bareVoters = []Voter{{Name: "a", Key: trust.KeyIDOf([]byte("a"))}, {Name: "b", Key: trust.KeyIDOf([]byte("b"))}}
+
+func newBareNode(self Voter, r Roster) *bareNode {
+	genesis := Genesis(r)
+	log, _, err := loadLog(store.GroupState{Hard: genesis.Hard, Snapshot: genesis.Snapshot}, self)
+	must(err)
+	n := &bareNode{Group: &Group{self: self, roster: r, log: log, logger: slog.New(slog.DiscardHandler)}}
+	n.raft = n.newRawNode()
+	return n
+}
+
+// bareLeader is the only voter.
+func bareLeader() *bareNode {
+	n := newBareNode(bareVoters[0], FirstRoster(bareVoters[0]))
+	must(n.raft.Campaign())
+	n.work()
+	return n
+}
+
+// work acknowledges committed entries at once, and applies none.
+func (n *bareNode) work() {
+	for n.raft.HasReady() {
+		for _, m := range n.raft.Ready().Messages {
+			switch m.GetTo() {
+			case raft.LocalAppendThread:
+				n.log.write(m)
+			case raft.LocalApplyThread:
+				n.toApply = append(n.toApply, m)
+			default:
+				n.sent = append(n.sent, m)
+			}
+			for _, response := range m.GetResponses() {
+				if response.GetTo() == n.self.id() {
+					must(n.raft.Step(response))
+				} else {
+					n.sent = append(n.sent, response)
+				}
+			}
+		}
+	}
+}
+
+func (n *bareNode) voters() []uint64 { return n.raft.Status().Config.Voters[0].Slice() }
+
+func TestLibraryLogsAnEmptyConfChangeAsItIsAndActsOnNone(t *testing.T) {
+	n := bareLeader()
+	for _, want := range []Roster{n.roster.admitting(bareVoters[1]), n.roster.admitting(bareVoters[1]).promoting(bareVoters[1])} {
+		n.proposeRoster(want)
+		n.work()
+		e := n.log.entry(n.changed)
+		if got, err := rosterIn(e); e.GetType() != pb.EntryConfChange || err != nil || got.Epoch != want.Epoch || n.log.hard.GetCommit() != n.changed {
+			t.Fatalf("roster %d is logged as %v, with the commit index at %d: %v", want.Epoch, e, n.log.hard.GetCommit(), err)
+		}
+		if len(n.raft.Status().Progress) != 1 {
+			t.Fatalf("the library has changed its members to %v by itself", n.raft.Status().Config)
+		}
+	}
+}
+
+func TestLibraryCountsByChangesThatNoEntryHas(t *testing.T) {
+	n, other := bareLeader(), bareVoters[1]
+	commits := func() bool {
+		index := n.appendEntry(nil)
+		n.work()
+		return n.log.hard.GetCommit() == index
+	}
+	admitted := n.roster.admitting(other)
+	if n.configure(admitted); !commits() || !slices.ContainsFunc(n.sent, func(m *pb.Message) bool { return m.GetTo() == other.id() }) {
+		t.Error("a learner counts toward the majority, or is sent nothing")
+	}
+	if n.configure(admitted.promoting(other)); commits() {
+		t.Error("one voter of two commits alone")
+	}
+	if n.configure(admitted.promoting(other).removing(other)); !commits() {
+		t.Error("a voter that was removed still counts")
+	}
+}
+
+func TestLibraryTakesItsMembersFromTheStorageAndNotFromASavedSnapshot(t *testing.T) {
+	n := newBareNode(bareVoters[0], FirstRoster(bareVoters...))
+	snapshot, err := n.log.Snapshot()
+	must(err)
+	if saved := snapshot.GetMetadata().GetConfState().GetVoters(); len(saved) != 0 || len(n.voters()) != 2 {
+		t.Errorf("the snapshot has the voters %v, and the library %v", saved, n.voters())
+	}
+}
+
+func TestLibraryTakesASnapshotWithTheMembersThatItsReceiverPutsIn(t *testing.T) {
+	from, to := bareVoters[0], bareVoters[1]
+	n := newBareNode(to, FirstRoster(from)) // so the receiver is no member, as far as it knows
+	snapshot, err := n.log.Snapshot()
+	must(err)
+	snapshot.Metadata.Index, snapshot.Metadata.ConfState = new(uint64(9)), n.log.confState()
+	must(n.raft.Step(&pb.Message{Type: pb.MsgSnap.Enum(), From: new(from.id()), To: new(to.id()), Term: new(uint64(2)), Snapshot: snapshot}))
+	if n.work(); n.log.base.Index != 9 || !slices.Equal(n.voters(), []uint64{from.id()}) {
+		t.Errorf("the log starts at %d, with the voters %v", n.log.base.Index, n.voters())
+	}
+}
+
+// The group applies entries from the storage, perhaps long after it has acknowledged them.
+func TestLibraryKeepsEntriesThatWereAcknowledgedAndCampaignsBeforeTheyAreApplied(t *testing.T) {
+	n := bareLeader()
+	n.proposeRoster(n.roster.admitting(bareVoters[1]))
+	n.work()
+	last := n.appendEntry(encodeProposal(1, 1, []byte("x")))
+	n.work()
+	next := n.log.base.Index + 1
+	for _, m := range n.toApply {
+		for _, e := range m.GetEntries() {
+			if e.GetIndex() != next {
+				t.Fatalf("entry %d is handed over where %d is due", e.GetIndex(), next)
+			}
+			next++
+		}
+	}
+	if _, _, proposal := proposalIn(n.log.entry(last)); next != last+1 || string(proposal) != "x" {
+		t.Errorf("entries up to %d of %d were handed over, and the last has %q", next-1, last, proposal)
+	}
+	n.enterTerm(9)
+	n.work()
+	must(n.raft.Campaign())
+	if n.work(); n.raft.BasicStatus().Lead != n.self.id() {
+		t.Error("a change that was never applied keeps it from leading")
+	}
+}
+
+func TestLibraryTakesAHigherTermFromAResponseInItsOwnName(t *testing.T) {
+	for _, n := range []*bareNode{bareLeader(), newBareNode(bareVoters[1], FirstRoster(bareVoters...))} {
+		last := n.log.last()
+		for _, term := range []uint64{3 * leapMin, leapMin} {
+			n.enterTerm(term)
+			n.work()
+			status := n.raft.BasicStatus()
+			if status.RaftState != raft.StateFollower || status.Lead != raft.None || n.log.hard.GetTerm() != 3*leapMin || n.log.hard.GetVote() != raft.None {
+				t.Errorf("after term %d it is %v under %x, and has saved %v", term, status.RaftState, status.Lead, n.log.hard)
+			}
+		}
+		if n.log.last() != last || len(n.sent) > 0 {
+			t.Errorf("its log goes from %v to %v, and it sends %v", last, n.log.last(), n.sent)
+		}
+	}
+}
