@@ -51,7 +51,7 @@ func Reclaim(dir string, id *trust.Identity) error {
 	if id.Role != trust.Voter {
 		return fmt.Errorf("%s is a %s, and only a voter's machine can be replaced", id.Name, id.Role)
 	}
-	folder, err := openFolder(dir, id, DefaultKeepLog)
+	folder, err := openFolder(dir, id, keepAll)
 	if err != nil {
 		return err
 	}
