@@ -2,7 +2,9 @@ package client
 
 import (
 	"cmp"
+	"errors"
 	"slices"
+	"strings"
 	"sync"
 )
 
@@ -41,17 +43,33 @@ func (a *answers) note(results ...Result) {
 	}
 }
 
-// recall gives writes their tickets, unless they have their own, and adds BookedBefore if that is true of any.
-func (a *answers) recall(writes []Write, opts []Option) []Option {
+// recall gives writes their tickets, and adds BookedBefore if that is true of any. It returns those that had none of their own.
+func (a *answers) recall(writes []Write, opts []Option) (ticketed []*Write, _ []Option) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	booked := false
 	for i := range writes {
 		known := a.of(writes[i].ID)
-		writes[i].Ticket, booked = cmp.Or(writes[i].Ticket, known.ticket), booked || known.booked
+		if booked = booked || known.booked; known.ticket != "" && writes[i].Ticket == "" {
+			writes[i].Ticket, ticketed = known.ticket, append(ticketed, &writes[i])
+		}
 	}
 	if booked {
-		return append(slices.Clip(opts), BookedBefore())
+		opts = append(slices.Clip(opts), BookedBefore())
 	}
-	return opts
+	return ticketed, opts
+}
+
+// withAnswers sends writes with what is known of their earlier answers. A ticket is refused if its id has been given to another
+// request. The writes then go without, so that the caller hears of that conflict, and not of a field that it never set.
+func withAnswers[T any](a *answers, writes []Write, opts []Option, send func([]Option) (T, error)) (T, error) {
+	ticketed, opts := a.recall(writes, opts)
+	result, err := send(opts)
+	if p, ok := errors.AsType[*Problem](err); !ok || !strings.HasSuffix(p.Field, "ticket") || ticketed == nil {
+		return result, err
+	}
+	for _, w := range ticketed {
+		w.Ticket = ""
+	}
+	return send(opts)
 }

@@ -212,12 +212,18 @@ export class Client {
 
   /** Sends writes with ids, tickets and `keep`. The caller's objects stay as they are, so they can serve as templates. */
   async #write<T>(path: string, given: Write[], body: (writes: Write[]) => object, options: Options): Promise<T> {
-    const writes = given.map((write) => this.#answers.ticketed({ ...write, id: write.id || this.newId() }));
+    const writes = given.map((write) => ({ ...write, id: write.id || this.newId() }));
     // A declared retry may be pending, and that copy would not keep the slots that the crew has been answered.
     const booked = writes.some(({ id }) => this.#answers.of(id).booked);
     const settings = booked ? { retry: false, ...options } : options;
+    const ticketed = writes.map((write) => this.#answers.ticketed(write));
+    const post = (sent: Write[]) => this.#transport.call<T>({ ...request(path, settings), body: JSON.stringify(body(this.#keep ? sent.map(keeping) : sent)) });
     try {
-      const answer = await this.#transport.call<T>({ ...request(path, settings), body: JSON.stringify(body(this.#keep ? writes.map(keeping) : writes)) });
+      const answer = await post(ticketed).catch((error: unknown) => {
+        if (!(error instanceof Failure && error.problem?.field?.endsWith("ticket")) || ticketed.every((write, i) => write === writes[i])) throw error;
+        // The id has been given to another request. The caller should hear of that conflict, and not of a field that it never set.
+        return post(writes);
+      });
       this.#answers.note((answer as Results).results ?? [answer as Result]);
       return answer;
     } catch (error) {

@@ -285,12 +285,20 @@ class Client:
 
     def _write(self, path: str, given: Iterable[Write], body: Callable[[list[Write]], object], options: Mapping[str, Any]) -> Any:
         """Sends writes with ids, tickets and keep. The caller's dicts stay as they are, so they can serve as templates."""
-        writes = [self._answers.ticketed(cast(Write, {**write, "id": write.get("id") or self.new_id()})) for write in given]
+        writes = [cast(Write, {**write, "id": write.get("id") or self.new_id()}) for write in given]
         if any(self._answers.of(write["id"] or "").booked for write in writes):
             # A declared retry may be pending, and that copy would not keep the slots that the crew has been answered.
             options = {"retry": False, **options}
+        plain = [keeping(write) if self._keep else write for write in writes]
+        ticketed = [self._answers.ticketed(write) for write in plain]
         try:
-            answer = self._transport.call(path, options, body([keeping(write) if self._keep else write for write in writes]))
+            try:
+                answer = self._transport.call(path, options, body(ticketed))
+            except Failure as failure:
+                if not (failure.problem and failure.problem.get("field", "").endswith("ticket")) or ticketed == plain:
+                    raise
+                # The id has been given to another request. The caller should hear of that conflict, and not of a field that it never set.
+                answer = self._transport.call(path, options, body(plain))
         except Failure as failure:
             failure.writes = writes
             raise
