@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"emberline/internal/bayou"
 	"emberline/internal/state"
 )
 
@@ -81,7 +82,7 @@ func archivedStory(t *testing.T, rng *rand.Rand, writes []sagaWrite) (fault []st
 		if len(got) > 0 && rng.IntN(3) == 0 {
 			seens++
 			seen := seenOf(got[0].Mark)
-			w := s.accept(fmt.Sprint("a:", 100+seens), seen.copies[0])
+			w := &bayou.Write{Name: bayou.Name{Stream: 1000, Seq: uint64(seens)}, ID: fmt.Sprint("a:", 100+seens), Body: asAccepted(seen.copies[0])}
 			left = slices.Insert(left, 0, sagaWrite{Write: w, story: w.ID + " " + seen.name})
 		}
 	}

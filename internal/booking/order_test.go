@@ -8,11 +8,15 @@ import (
 	"emberline/internal/state"
 )
 
-// at commits the next write of a stream, from a session with these positions. A taken id makes it a duplicate.
+// at commits the next write of a stream, whose replica has the session's writes up to these positions. A taken id makes it a duplicate.
 func (s telling) at(stream bayou.Stream, id string, r Request, after ...bayou.Name) *state.Result {
 	r.After = after
-	w := &bayou.Write{Name: next(s, stream), ID: id, Body: r.Encode()}
-	if _, taken := s.Lookup(id); !taken {
+	return s.pass(&bayou.Write{Name: next(s, stream), ID: id, Body: asAccepted(r)})
+}
+
+// pass commits a write. A taken id makes it a duplicate.
+func (s telling) pass(w *bayou.Write) *state.Result {
+	if _, taken := s.Lookup(w.ID); !taken {
 		e, _ := s.commit(s, w)
 		equal(s.T, "the result contradicts its own body", Contradicts(w.Body, e.result), false)
 		return decoded(s, e.result)
@@ -21,6 +25,12 @@ func (s telling) at(stream bayou.Stream, id string, r Request, after ...bayou.Na
 	s.commits++
 	e.applyTo(s, s.Tables, s.commits)
 	return decoded(s, e.result)
+}
+
+// atOld is at for a write that release 0.2.0 has accepted.
+func (s telling) atOld(stream bayou.Stream, id string, r Request, after ...bayou.Name) *state.Result {
+	r.After = after
+	return s.pass(&bayou.Write{Name: next(s, stream), ID: id, Body: r.Encode()})
 }
 
 const (
@@ -32,12 +42,12 @@ const (
 
 func upTo(stream bayou.Stream, seq uint64) bayou.Name { return bayou.Name{Stream: stream, Seq: seq} }
 
-func TestALaterCopyWithoutItsSessionLeavesTheFence(t *testing.T) {
+func TestALaterCopyWithoutItsSessionLeavesAnOldWriteSuperseded(t *testing.T) {
 	s, amend := newTelling(t), asking("a:1", "B", "B")
 	s.write(s, "a:1", asking("", "A", "A"))
-	s.at(office, "tablet:2", amend, upTo(elsewhere, 1))
-	s.at(laptop, "tablet:2", amend)
-	equal(t, "the earlier amend", s.at(elsewhere, "older", amend).Cause, state.CauseSuperseded)
+	s.atOld(office, "tablet:2", amend, upTo(elsewhere, 1))
+	s.atOld(laptop, "tablet:2", amend)
+	equal(t, "the earlier amend", s.atOld(elsewhere, "older", amend).Cause, state.CauseSuperseded)
 }
 
 func moveTo(id string, lat float64) Request {
@@ -96,11 +106,11 @@ func TestAPutLeavesWhatItIsToldTo(t *testing.T) {
 func TestAnEarlierAmendDoesNotHideALaterOneThatARetrySuperseded(t *testing.T) {
 	s, first := newTelling(t), asking("a:1", "B", "B")
 	s.write(s, "a:1", asking("", "A", "A"))
-	s.at(office, "first", first, upTo(laptop, 2), upTo(neighbour, 1))
-	s.at(neighbour, "third", asking("a:1", "A", "A"), upTo(laptop, 2))
+	s.atOld(office, "first", first, upTo(laptop, 2), upTo(neighbour, 1))
+	s.atOld(neighbour, "third", asking("a:1", "A", "A"), upTo(laptop, 2))
 	s.expect("moved A>B superseded")
-	s.at(laptop, "first", first)
-	s.at(laptop, "second", asking("a:1", "C", "C"))
+	s.atOld(laptop, "first", first)
+	s.atOld(laptop, "second", asking("a:1", "C", "C"))
 	equal(t, "changes listed, while the crew counts on A", len(anasChanges(s.Tables)), 1)
 }
 

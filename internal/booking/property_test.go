@@ -304,6 +304,13 @@ func compareList(t *testing.T, s state.Reader, m *model, f state.Filter) {
 	equal(t, "list of bookings", got, want)
 }
 
+// withoutNotices leaves out what names commits.
+func withoutNotices(t *testing.T, result string) string {
+	res := decoded(t, result)
+	res.Effects = slices.DeleteFunc(res.Effects, func(e state.Effect) bool { return e.Kind == state.PutNotice })
+	return res.Encode()
+}
+
 // replay decides all the committed writes again in one overlay, where ids get other keys.
 func (b *branch) replay(t *testing.T) {
 	t.Helper()
@@ -312,7 +319,7 @@ func (b *branch) replay(t *testing.T) {
 	for _, e := range b.commits {
 		if _, taken := fresh.Lookup(e.ID); !taken {
 			result, _ := rules.Decide(fresh, e.Write)
-			equal(t, "replayed result of "+e.ID, result, e.result)
+			equal(t, "replayed result of "+e.ID, withoutNotices(t, result), withoutNotices(t, e.result))
 		}
 		fresh.Apply(uint64(e.Stream), e.Seq, e.ID, e.result)
 	}

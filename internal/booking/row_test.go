@@ -3,6 +3,7 @@ package booking
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -103,10 +104,21 @@ func TestWhatAReplicaAddsIsNotCountedAgainstTheClient(t *testing.T) {
 		r.Booking += "1"[:min(BodyMax-len(r.Encode()), 1)]
 	}
 	must(t, r.Validate())
-	after := slices.Repeat([]bayou.Name{{Stream: 1<<64 - 1, Seq: 1<<64 - 1}}, 2*AfterMax)
-	body := oldBody(r.Encode(), strings.Repeat("s", NameMax), after)
+	sent := r.Hash()
+	r.Site, r.Accepted = strings.Repeat("s", NameMax), math.MaxUint32
+	var waiting []bayou.Name
+	for i := range uint64(LinesMax) {
+		r.Lines = append(r.Lines, state.Line{ID: math.MaxUint64 - LinesMax + i, Epoch: 1 << 60})
+		waiting = append(waiting, bayou.Name{Stream: bayou.Stream(math.MaxUint64 - i), Seq: 1 << 40})
+	}
+	r.Follows(waiting)
+	r.Replaces.Named = slices.Repeat([]state.Position{{Stream: math.MaxUint64, Seq: math.MaxUint64}}, state.AnswersMax)
+	longest := state.Slot{Resource: strings.Repeat("x", NameMax), Window: state.Window{Start: state.MinuteMax - 1, End: state.MinuteMax}}
+	r.Shown.Pending, r.Ticketed, r.Again = true, true, Shown{Known: true, Slots: slices.Repeat([]state.Slot{longest}, state.SlotsMax)}
+	body := r.Encode()
 	must(t, Check(body))
-	equal(t, "size", len(body), AcceptedBodyMax)
+	equal(t, "the request's hash", hashOf(body), sent)
+	equal(t, "there is room for as many slots that were shown first", len(body)+len(state.AppendSlots(nil, r.Again.Slots)) <= AcceptedBodyMax, true)
 }
 
 func TestContradicts(t *testing.T) {

@@ -1,6 +1,7 @@
 package booking
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -54,10 +55,24 @@ func (s telling) dispatch(id, booking, tender string) {
 	s.write(s, id, r)
 }
 
+// retry commits a copy of a write that the office has, and answers as the request says.
 func (s telling) retry(id string, r Request) {
-	w := s.accept(id, r)
-	s.commits++
-	entry{w, s.rules.Repeat(s.Tables, w, true, nil)}.applyTo(s, s.Tables, s.commits)
+	answer := state.Result{Outcome: state.Rejected}
+	if r.Shown.granted(r.Op) {
+		answer.Outcome = state.Applied
+		answer.Add(state.PutBooking).SetRow(&state.Row{ID: cmp.Or(r.Booking, id), Slots: r.Shown.Slots, Version: id}, id, ana.Name)
+	}
+	if !r.Shown.Pending {
+		r.AnswerOf, _ = r.sameAnswer(s.Tables, id, &answer, nil)
+	}
+	s.at(office, id, r)
+}
+
+// late commits the next write of a dark laptop, whose view has the book and nothing since.
+func (s telling) late(id string, r Request) *state.Result {
+	book, _ := s.Lookup(r.Booking)
+	r.Replaces.Through = book.Commit
+	return s.at(laptop, id, r)
 }
 
 type aMark = changes.Mark
@@ -81,16 +96,18 @@ func anasChanges(r state.Reader) []listed {
 	return listOf(r, state.Filter{Labels: state.Labels{Owner: ana.Name}, Window: theHour}, 0)
 }
 
-// markAfter returns ana's mark in a tentative view with one more write.
+// markAfter returns ana's mark in a tentative view with the laptop's next write.
 func (s telling) markAfter(id string, r Request) aMark {
-	o, w := s.Overlay(), s.accept(id, r)
+	o, w := s.Overlay(), &bayou.Write{Name: next(s, laptop), ID: id, Body: asAccepted(r)}
 	result, _ := s.rules.Decide(o, w)
 	o.Apply(uint64(w.Stream), w.Seq, id, result)
 	return anasChanges(o)[0].Mark
 }
 
 func (s telling) see(m aMark) {
-	s.write(s, fmt.Sprint("seen:", s.commits), Request{Op: Seen, By: ana, Marks: []aMark{m}})
+	r := Request{Op: Seen, By: ana, Marks: []aMark{m}}
+	r.situate(s.Tables, uint64(office))
+	s.write(s, fmt.Sprint("seen:", s.commits), r)
 }
 
 func (s telling) expect(want string) {
@@ -120,7 +137,7 @@ func TestChanges(t *testing.T) {
 			s.dispatch("d:3", "a:1", "A")
 			s.expect("")
 			s.see(late)
-			s.expect("amended C>A edited")
+			s.expect("moved C>A undone")
 		},
 		"others can't edit away a result that the owner may have waited for": func(s telling) {
 			s.write(s, "a:1", asking("", "AB", "B"))
@@ -133,8 +150,12 @@ func TestChanges(t *testing.T) {
 			s.expect("moved B>A better_choice")
 			old := anasChanges(s.Tables)[0].Mark
 			s.write(s, "a:2", asking("a:1", "C", "C"))
+			old.ReadAt = uint64(office)
 			s.see(old)
 			s.expect("")
+			old.ReadAt = uint64(laptop) // which may have shown it after that answer
+			s.see(old)
+			s.expect("moved A>C undone")
 		},
 		"a seen before the edit that it names": func(s telling) {
 			s.write(s, "a:1", asking("", "A", "A"))
@@ -148,7 +169,7 @@ func TestChanges(t *testing.T) {
 			s.see(s.markAfter("a:1", asking("", "AB", "A")))
 			s.expect("")
 			s.dispatch("d:2", "", "B")
-			s.write(s, "a:1", asking("", "AB", "A"))
+			s.late("a:1", asking("", "AB", "A"))
 			s.expect("lost B> held")
 		},
 		"an amend that is rejected after all": func(s telling) {
@@ -165,7 +186,7 @@ func TestChanges(t *testing.T) {
 			later := asking("a:1", "C", "C")
 			later.After = []bayou.Name{{Stream: 2, Seq: 1}}
 			s.write(s, "a:3", later)
-			s.commit(s, &bayou.Write{Name: later.After[0], ID: "a:2", Body: new(asking("a:1", "B", "B")).Encode()})
+			s.late("a:2", asking("a:1", "B", "B"))
 			s.expect("moved C>B held")
 		},
 		"a mark of an amend that commits after a later one": func(s telling) {
@@ -176,7 +197,7 @@ func TestChanges(t *testing.T) {
 			old := s.markAfter("a:2", earlier)
 			later.After = []bayou.Name{{Stream: 2, Seq: 1}}
 			s.write(s, "a:3", later)
-			s.commit(s, &bayou.Write{Name: later.After[0], ID: "a:2", Body: earlier.Encode()})
+			s.late("a:2", earlier)
 			s.see(old)
 			s.expect("moved C>A held")
 		},
@@ -187,7 +208,7 @@ func TestChanges(t *testing.T) {
 			old := s.markAfter("first-run:1", earlier)
 			later.After = []bayou.Name{{Stream: 2, Seq: 1}}
 			s.write(s, "second-run:1", later)
-			s.commit(s, &bayou.Write{Name: later.After[0], ID: "first-run:1", Body: earlier.Encode()})
+			s.late("first-run:1", earlier)
 			s.see(old)
 			s.expect("moved C>B was_pending")
 		},
@@ -197,14 +218,15 @@ func TestChanges(t *testing.T) {
 			first := Request{Op: Seen, By: ana, Marks: []aMark{anasChanges(s.Tables)[0].Mark}}
 			s.dispatch("d:2", "a:1", "C")
 			s.see(s.markAfter("a:2", first))
+			s.late("a:2", first)
 			s.expect("")
 		},
 		"a pending amend that was sent again without its session commits first": func(s telling) {
-			s.write(s, "a:3", asking("a:1", "C", "pending"))
+			s.late("a:3", asking("a:1", "C", "pending"))
 			s.write(s, "a:1", asking("", "A", "A"))
 			s.write(s, "a:2", asking("a:1", "B", "B"))
-			s.expect("gained >B better_choice")
-			s.write(s, "a:4", asking("a:1", "C", "C"))
+			s.expect("amended B>B concurrent")
+			s.at(office, "a:4", asking("a:1", "C", "C"), upTo(laptop, 1))
 			s.expect("")
 		},
 		"a pending retry of an amend that came before its booking": func(s telling) {
@@ -230,12 +252,13 @@ func TestChanges(t *testing.T) {
 			s.retry("a:1", asking("", "AB", "B"))
 			s.expect("moved B>A retried")
 			s.see(anasChanges(s.Tables)[0].Mark)
-			s.retry("a:1", asking("", "AB", "B"))
 			s.expect("")
+			s.retry("a:1", asking("", "AB", "B"))
+			s.expect("moved B>A retried")
 		},
 		"a cancel that came ahead": func(s telling) {
-			s.write(s, "a:2", Request{Op: Cancel, Booking: "a:1", By: ana})
-			s.write(s, "a:1", asking("", "A", "A"))
+			s.at(office, "a:2", Request{Op: Cancel, Booking: "a:1", By: ana}, upTo(laptop, 1))
+			s.late("a:1", asking("", "A", "A"))
 			s.expect("")
 			s.write(s, "d:1", Request{Op: Cancel, Booking: "a:3", By: dispatcher})
 			s.write(s, "a:3", asking("", "A", "A"))
@@ -243,8 +266,8 @@ func TestChanges(t *testing.T) {
 		},
 		"an amend that was shown a slot, after a cancel elsewhere": func(s telling) {
 			s.write(s, "a:1", asking("", "A", "A"))
-			s.write(s, "a:3", cancelling(state.Applied))
-			s.write(s, "a:2", asking("a:1", "B", "B"))
+			s.at(office, "a:3", cancelling(state.Applied), upTo(laptop, 1))
+			s.late("a:2", asking("a:1", "B", "B"))
 			s.write(s, "tablet:1", asking("a:1", "B", "rejected"))
 			s.expect("")
 			s.write(s, "tablet:2", asking("a:1", "C", "C"))
@@ -254,14 +277,9 @@ func TestChanges(t *testing.T) {
 		},
 		"the same, if the amend commits first": func(s telling) {
 			s.write(s, "a:1", asking("", "A", "A"))
-			cancel := &bayou.Write{Name: bayou.Name{Stream: 77, Seq: 1}, ID: "a:2", Body: (&Request{Op: Cancel, Booking: "a:1", By: ana}).Encode()}
-			amend := asking("a:1", "B", "B")
-			amend.After = []bayou.Name{cancel.Name}
-			s.write(s, "a:3", amend)
-			result, _ := s.rules.Decide(s.Tables, cancel)
-			s.commits++
-			entry{cancel, result}.applyTo(s, s.Tables, s.commits)
-			s.expect("cancelled B> cancelled")
+			s.write(s, "a:3", asking("a:1", "B", "B"))
+			s.late("a:2", Request{Op: Cancel, Booking: "a:1", By: ana})
+			s.expect("cancelled B> concurrent")
 			s.see(anasChanges(s.Tables)[0].Mark)
 			s.expect("")
 		},
@@ -297,9 +315,9 @@ func TestChanges(t *testing.T) {
 			s.expect("")
 			s.write(s, "a:4", cancelling(state.Applied))
 			s.expect("gained >B changed")
-			s.write(s, "earlier", asking("a:1", "C", "C"))
-			s.expect("gained >C better_choice")
-			s.write(s, "a:5", asking("a:1", "A", "A"))
+			s.late("earlier", asking("a:1", "C", "C"))
+			s.expect("gained >C changed")
+			s.at(office, "a:5", asking("a:1", "A", "A"), upTo(laptop, 1))
 			s.expect("")
 		},
 		"a cancel whose token is revoked": func(s telling) {
@@ -355,8 +373,8 @@ func TestASeenThatComesAheadOfTheLogHidesNoChange(t *testing.T) {
 	o.ApplyEarly(90, 2, 1, "a:2", seen.Encode())
 	result, _ := camp.rules.Decide(o, camp.accept("a:1", book))
 	o.Apply(3, 1, "a:1", result)
-	if changes := anasChanges(o); len(changes) != 1 || changes[0].Kind != state.Lost {
-		t.Errorf("ana takes a:1 to hold A, the view has it rejected, and the changes are %+v", changes)
+	if b, _ := o.Booking("a:1"); len(b.Slots) == 0 && len(anasChanges(o)) == 0 {
+		t.Errorf("ana takes a:1 to hold A, and the view has %+v and no change", b)
 	}
 }
 
@@ -415,26 +433,13 @@ func TestTheChangeOfARejectedBookSpansAllItsNeeds(t *testing.T) {
 	}
 }
 
-// The retry of an earlier amend goes with the session as it is by then, and so has a fence against the later one.
-func TestASupersededAmendIsToldUnlessCountersShowItEarlier(t *testing.T) {
-	for _, c := range []struct{ superseded, other, want string }{{"later", "retried", "moved C>B superseded"}, {"a:2", "a:3", ""}} {
-		s := newTelling(t)
-		s.write(s, "a:1", asking("", "A", "A"))
-		other := asking("a:1", "B", "B")
-		other.After = []bayou.Name{{Stream: 2, Seq: 1}}
-		s.write(s, c.other, other)
-		s.commit(s, &bayou.Write{Name: other.After[0], ID: c.superseded, Body: new(asking("a:1", "C", "C")).Encode()})
-		s.expect(c.want)
-	}
-}
-
 // The owner takes a rejected amend to have changed nothing, so it goes on counting on what the earlier one was shown.
 func TestASupersededAmendIsToldUnlessTheLaterOneWasAnsweredBooked(t *testing.T) {
 	for _, c := range []struct {
 		tender, answer string
 		seen           bool
 		changes        int
-	}{{"B", "rejected", false, 1}, {"A", "rejected", false, 1}, {"B", "pending", false, 1}, {"B", "B", false, 0}, {"B", "rejected", true, 0}, {"B", "pending", true, 0}} {
+	}{{"B", "rejected", false, 1}, {"A", "rejected", false, 1}, {"B", "pending", false, 1}, {"B", "B", false, 0}, {"B", "rejected", true, 1}, {"B", "pending", true, 1}} {
 		s := newTelling(t)
 		s.write(s, "a:1", asking("", "A", "A"))
 		later := asking("a:1", c.tender, c.answer)
@@ -445,7 +450,7 @@ func TestASupersededAmendIsToldUnlessTheLaterOneWasAnsweredBooked(t *testing.T) 
 		}
 		earlier, nextWeek := asking("a:1", "C", "C"), state.Window{Start: 10080, End: 10140}
 		earlier.Needs[0].Window, earlier.Shown.Slots[0].Window = nextWeek, nextWeek
-		s.commit(s, &bayou.Write{Name: later.After[0], ID: "a:2", Body: earlier.Encode()})
+		s.late("a:2", earlier)
 		told := listOf(s.Tables, state.Filter{Labels: state.Labels{Owner: ana.Name}, Window: nextWeek}, 0)
 		equal(t, fmt.Sprintf("with %+v, the changes in the hour that the earlier amend was shown", c), len(told), c.changes)
 		if len(told) > 0 {
@@ -453,21 +458,6 @@ func TestASupersededAmendIsToldUnlessTheLaterOneWasAnsweredBooked(t *testing.T) 
 		}
 		s.expect("")
 	}
-}
-
-func TestAFirstCopyLiftsItsRetrysFence(t *testing.T) {
-	s := newTelling(t)
-	s.write(s, "a:1", asking("", "A", "A"))
-	retry := asking("a:1", "B", "B")
-	retry.After = []bayou.Name{{Stream: 2, Seq: 2}}
-	s.write(s, "earlier", retry)
-	first := &bayou.Write{Name: bayou.Name{Stream: 2, Seq: 1}, ID: "earlier", Body: new(asking("a:1", "B", "B")).Encode()}
-	s.commits++
-	entry{first, s.rules.Repeat(s.Tables, first, true, nil)}.applyTo(s, s.Tables, s.commits)
-	s.commit(s, &bayou.Write{Name: retry.After[0], ID: "later", Body: new(asking("a:1", "C", "C")).Encode()})
-	b, _ := s.Booking("a:1")
-	equal(t, "version", b.Version, "later")
-	s.expect("")
 }
 
 // The first amend waits in a cut-off camp, where its change was read. The second and the seen commit before it.
@@ -483,7 +473,7 @@ func TestAnOldMarkDoesNotEndTheChangeOfALaterAmend(t *testing.T) {
 		s.write(s, ids[1], later)
 		s.see(old)
 		equal(t, "changes after the mark of "+ids[0], len(anasChanges(s.Tables)), 1)
-		s.commit(s, &bayou.Write{Name: later.After[0], ID: ids[0], Body: earlier.Encode()})
+		s.late(ids[0], earlier)
 		equal(t, "changes after "+ids[0], len(anasChanges(s.Tables)), 1)
 		s.see(anasChanges(s.Tables)[0].Mark)
 		s.expect("")
@@ -723,6 +713,7 @@ func TestAChangeWithoutSlotsSaysWhatWasAskedFor(t *testing.T) {
 	expect := func(what string, want ...state.Slot) {
 		t.Helper()
 		for _, r := range []state.Reader{s.Tables, throughCheckpoint(t, s.Tables)} {
+			equal(t, what+": changes", len(anasChanges(r)), 1)
 			c := anasChanges(r)[0]
 			equal(t, what, []any{c.Asked, c.Crew}, []any{want, "E41"})
 		}
@@ -776,28 +767,18 @@ func TestAPendingRetryIsToldAfterAnOlderSeen(t *testing.T) {
 	s.expect("cancelled > retried")
 }
 
-// The owner acknowledged a dispatcher's edit in its camp before it made either amend. That the edit
-// commits after the later amend doesn't make it the last thing that the owner learnt.
-// Nor does a seen that it sent last, since its mark may be as old.
+// The owner acknowledged a dispatcher's edit before it made either amend, and the later one was answered as rejected.
 func TestASupersededAmendIsToldThoughAnEarlierSeenCommitsLate(t *testing.T) {
-	for seenLast, want := range map[bool]string{false: "moved C>A superseded", true: "amended A>A superseded"} {
-		s := newTelling(t)
-		s.write(s, "a:1", asking("", "B", "B"))
-		edit := asking("a:1", "A", "A")
-		edit.By = dispatcher
-		seen := Request{Op: Seen, By: ana, Marks: []aMark{s.markAfter("d:1", edit)}}
-		later := asking("a:1", "B", "rejected")
-		later.After = []bayou.Name{{Stream: 2, Seq: 1}}
-		s.write(s, "a:4", later)
-		s.write(s, "d:1", edit)
-		if seenLast {
-			seen.After = later.After
-		}
-		s.write(s, map[bool]string{false: "a:2", true: "a:5"}[seenLast], seen)
-		s.expect("")
-		s.commit(s, &bayou.Write{Name: later.After[0], ID: "a:3", Body: new(asking("a:1", "C", "C")).Encode()})
-		s.expect(want)
-	}
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "B", "B"))
+	edit := asking("a:1", "A", "A")
+	edit.By = dispatcher
+	seen := Request{Op: Seen, By: ana, Marks: []aMark{s.markAfter("d:1", edit)}}
+	s.write(s, "a:4", asking("a:1", "B", "rejected"))
+	s.write(s, "d:1", edit)
+	s.write(s, "a:2", seen)
+	s.late("a:3", asking("a:1", "C", "C"))
+	s.expect("amended C>A edited")
 }
 
 // The first copy of an amend leaves no notice if it is rejected as it was shown. What commits after it may yet be an earlier word.
@@ -817,7 +798,7 @@ func TestTheAnswerToARetryIsToldThoughAnEarlierWordCommitsAfterItsFirstCopy(t *t
 		"an earlier seen":  {func(s telling) { acknowledge(s, "a:2") }, "moved C>B retried"},
 		"an earlier amend": {func(s telling) { s.write(s, "a:2", asking("a:1", "B", "B")) }, "moved C>B retried"},
 		"a later seen":     {func(s telling) { acknowledge(s, "a:4", retry) }, "moved C>B retried"}, // of a mark from before the answer
-		"a later amend":    {func(s telling) { s.write(s, "a:4", asking("a:1", "B", "B")) }, ""},
+		"a later amend":    {func(s telling) { s.at(office, "a:4", asking("a:1", "B", "B"), retry) }, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newTelling(t)
@@ -910,7 +891,7 @@ func TestAnAmendThatWasTurnedAwayKeepsItsPlaceAmongItsOwnersWords(t *testing.T) 
 			later := asking("a:1", "A", "A")
 			later.After = []bayou.Name{earlier}
 			s.write(s, id, later)
-			s.commit(s, &bayou.Write{Name: earlier, ID: "a:2", Body: new(asking("a:1", "B", "B")).Encode()})
+			s.late("a:2", asking("a:1", "B", "B"))
 			return "A"
 		},
 		"a seen overtakes an earlier amend": func(s telling, id string) string {
@@ -918,13 +899,13 @@ func TestAnAmendThatWasTurnedAwayKeepsItsPlaceAmongItsOwnersWords(t *testing.T) 
 			s.dispatch("d:1", "a:1", "C")
 			mark := anasChanges(s.Tables)[0].Mark
 			s.write(s, id, Request{Op: Seen, By: ana, Marks: []aMark{mark}, Copy: Copy{After: []bayou.Name{earlier}}})
-			s.commit(s, &bayou.Write{Name: earlier, ID: "a:2", Body: new(asking("a:1", "B", "B")).Encode()})
+			s.late("a:2", asking("a:1", "B", "B"))
 			return "C"
 		},
 		"a cancel overtakes an earlier amend": func(s telling, id string) string {
 			s.dispatch("d:1", "a:1", "C")
-			s.write(s, id, Request{Op: Cancel, By: ana, Booking: "a:1"})
-			s.write(s, "a:2", asking("a:1", "B", "B"))
+			s.at(office, id, Request{Op: Cancel, By: ana, Booking: "a:1"}, upTo(laptop, 1))
+			s.late("a:2", asking("a:1", "B", "B"))
 			return "nothing"
 		},
 		"its second copy commits before a seen": func(s telling, id string) string {
@@ -959,7 +940,7 @@ func TestAnAmendThatWasTurnedAwayKeepsItsPlaceAmongItsOwnersWords(t *testing.T) 
 	}
 }
 
-// A cancel doesn't record that it was answered pending, or that its client waited. Its owner may have heard only "rejected".
+// A cancel doesn't record that its client waited. Its owner may have heard only "rejected".
 func TestARejectedCancelEndsNoChange(t *testing.T) {
 	t.Run("another has cancelled", func(t *testing.T) {
 		s := newTelling(t)
@@ -969,8 +950,8 @@ func TestARejectedCancelEndsNoChange(t *testing.T) {
 		equal(t, "cause", s.write(s, "a:2", cancelling(state.Applied)).Cause, state.CauseChanged)
 		s.expect("cancelled A> edited")
 		s.see(read)
-		s.expect("")
-		s.write(s, "a:3", cancelling(state.Applied))
+		s.expect("cancelled A> edited")
+		s.see(anasChanges(s.Tables)[0].Mark)
 		s.expect("")
 	})
 	t.Run("the book is yet to come, and loses", func(t *testing.T) {
@@ -985,27 +966,6 @@ func TestARejectedCancelEndsNoChange(t *testing.T) {
 		s.see(anasChanges(s.Tables)[0].Mark)
 		s.expect("")
 	})
-}
-
-// A revoked cancel may be a thief's even if it loses its id, so it starts a trail where an honest one doesn't.
-func TestOnlyASeenEndsADoubtAfterARevokedCancelThatLostItsID(t *testing.T) {
-	stolen := state.Credential{ID: state.KeyID{7}}
-	for token, want := range map[state.Credential]string{ana.Token: "", stolen: "lost > held"} {
-		s, cancel := newTelling(t), Request{Op: Cancel, By: ana, Booking: "a:1"}
-		s.dispatch("d:1", "", "A")
-		s.write(s, "a:1", asking("", "A", "pending"))
-		s.write(s, "r:1", Request{Op: Revoke, By: state.Author{Name: "root", Rights: state.Admin}, Revocation: state.Revocation{Token: stolen.ID}})
-		lost := cancel
-		lost.By.Token = token
-		w := s.accept("d:1", lost)
-		s.commits++
-		entry{w, s.rules.Repeat(s.Tables, w, false, nil)}.applyTo(s, s.Tables, s.commits)
-		s.write(s, "b:1", cancel)
-		if s.expect(want); want != "" {
-			s.see(anasChanges(s.Tables)[0].Mark)
-			s.expect("")
-		}
-	}
 }
 
 func TestARevokedWriteWithAHighCounterOutranksNoLaterWord(t *testing.T) {
@@ -1042,20 +1002,18 @@ func TestARevokedWriteWithAHighCounterOutranksNoLaterWord(t *testing.T) {
 	})
 	t.Run("an earlier amend under another CLIENT doesn't end it", func(t *testing.T) {
 		s, _ := start(t)
-		s.write(s, "b:1", asking("a:1", "A", "A"))
+		s.late("b:1", asking("a:1", "A", "A"))
 		equal(t, "changes", len(anasChanges(s.Tables)), 1)
 	})
 }
 
-// The thief's token is good when he writes, so only the crew's acknowledgement shows his counter to be false.
+// The thief's token is good when he writes, and his counter is higher than any of the crew's.
 func TestAChangeCanBeAcknowledgedAfterAThiefsAmendHasTakenEffect(t *testing.T) {
 	s := newTelling(t)
 	s.write(s, "a:1", asking("", "A", "A"))
 	s.write(s, "a:1000000", asking("a:1", "C", "C"))
 	s.dispatch("d:1", "a:1", "B")
-	for _, id := range []string{"a:2", "a:3"} {
-		s.write(s, id, seenOf(anasChanges(s.Tables)[0].Mark).copies[0])
-	}
+	s.write(s, "a:2", seenOf(anasChanges(s.Tables)[0].Mark).copies[0])
 	equal(t, "changes", len(anasChanges(s.Tables)), 0)
 }
 
@@ -1118,17 +1076,6 @@ func TestAnAmendWithALowerCounterThanItsPendingBookOutdatesAMark(t *testing.T) {
 	equal(t, "changes", len(anasChanges(s.Tables)), 1)
 }
 
-// Every answer that ana has had says that the booking is gone, and so does the mark that she sends.
-func TestAnAcknowledgedCancelIsNotListedAgainAfterTheOwnersRetriedOne(t *testing.T) {
-	s := newTelling(t)
-	s.write(s, "a:1", asking("", "A", "pending"))
-	s.write(s, "d:1", Request{Op: Cancel, By: dispatcher, Booking: "a:1"})
-	seen := seenOf(anasChanges(s.Tables)[0].Mark).copies[0]
-	s.write(s, "a:2", cancelling(state.Rejected))
-	s.retry("a:2", cancelling(state.Applied))
-	s.write(s, "a:3", seen)
-	s.expect("")
-}
 
 // A thief cancels with ana's token and a high counter, and she then amends in a dark camp. He can't name her answer before it is given.
 func TestAThiefsCancelHidesNoLaterAmend(t *testing.T) {

@@ -86,7 +86,13 @@ type Log interface{ Passed(stream uint64) uint64 }
 // Record adds a word to a notice, for the write at some position. That is the word's own, unless the write shares another copy's answer.
 func Record(n *state.Notice, w Word, at state.Position, log Log) {
 	toCome := func(p state.Position) bool { return p.Seq > log.Passed(p.Stream) }
-	n.Answers = slices.DeleteFunc(n.Answers, func(a state.Answer) bool { return a.Position != w.Position && w.replaces(&a) })
+	n.Answers = slices.DeleteFunc(n.Answers, func(a state.Answer) bool {
+		replaced := a.Position != w.Position && w.replaces(&a)
+		if replaced && w.Doubtful { // the crew may have heard that it failed
+			w.Until = max(w.Until, a.Until, state.EndOf(a.Slots))
+		}
+		return replaced
+	})
 	if w.Repeats {
 		w.Doubtful, w.Until = true, state.MinuteMax // the crew may go by an answer that this one has replaced
 		for i := range n.Answers {

@@ -13,7 +13,7 @@ import (
 	"testing"
 )
 
-var rewriteBase = flag.Bool("rewrite-base", false, "make testdata/base.pem anew; only until the format has been released")
+var rewriteBase = flag.Bool("rewrite-base", false, "make testdata/base-3.pem anew; only until the format has been released")
 
 func rowsOf(s *Tables) (rows []string) {
 	for _, row := range s.Detach().Condense() {
@@ -32,19 +32,34 @@ func loaded(t *testing.T, rows []string) *Tables {
 // closedSeason has one of everything, and is archived before minute 100.
 func closedSeason(t *testing.T, s *Tables) *Tables {
 	slot := func(start, end Minute) Slot { return Slot{Resource: "T", Window: Window{start, end}} }
+	lost := func(was Slot) []Effect {
+		n := Notice{Kind: Lost, Cause: CauseHeld, Answers: []Answer{{Own: true, OfBook: true, Doubtful: true, Slots: []Slot{was}}}}
+		return []Effect{{Kind: PutBooking, Status: StatusRefused, Changed: true}, {Kind: PutNotice, Notice: n}}
+	}
+	straddling := book(slot(60, 70), slot(90, 120))
+	straddling.Crew = "E"
 	commit(t, s, put("T"))
-	commit(t, s, book(slot(0, 60)))                                                                // w:2 is archived
-	commit(t, s, Effect{Kind: MakeBooking, Slots: []Slot{slot(60, 70), slot(90, 120)}, Crew: "E"}) // w:3 straddles
+	commit(t, s, book(slot(0, 60))) // w:2 is archived
+	commit(t, s, straddling)        // w:3
 	commit(t, s, book(slot(70, 80)))
-	commit(t, s, Effect{Kind: SetSlots, Booking: "w:4", Slots: []Slot{slot(200, 260)}}) // w:5 is the version of w:4
-	commit(t, s, Effect{Kind: PutNotices, Notices: []Notice{{Kind: Lost, Cause: CauseHeld, Was: []Slot{slot(300, 360)}}}})
-	commit(t, s, Effect{Kind: PutNotices, Notices: []Notice{{Kind: Lost, Cause: CauseHeld, Was: []Slot{slot(0, 10)}}}}) // w:7 is past
+	commit(t, s, edit("w:4", slot(200, 260))) // w:5 is the version of w:4
+	commit(t, s, lost(slot(300, 360))...)
+	commit(t, s, lost(slot(0, 10))...) // w:7 is past
 	commit(t, s, Effect{Kind: OpenWindow, Slots: []Slot{slot(250, 400)}, Note: "brakes"})
 	commit(t, s, Effect{Kind: PutHold, Hold: &HoldTerms{ID: "h", Site: "camp", Resources: []string{"T"}, Window: Window{500, 600}}})
 	commit(t, s, Effect{Kind: AddRevocation, Revocation: Revocation{Name: "x", Before: 5}})
-	commit(t, s, Effect{Kind: AddFence, Fence: Fence{Target{ResourceTable, "T"}, []Position{{7, 300}}}})
+	commit(t, s, Effect{Kind: AddFence, Fence: Fence{theTender, []Position{{7, 300}}}})
 	commit(t, s, Effect{Kind: Archive, Before: 100})
 	return s
+}
+
+// changesIn returns what a list shows of the changes in open time. An old base doesn't name their answers.
+func changesIn(s *Tables) []Change {
+	list := s.Changes(Filter{Window: Window{100, MinuteMax}}, 0, Cursor{}, 10).Changes
+	for i := range list {
+		list[i].Answers = nil
+	}
+	return list
 }
 
 func expectNewSeason(t *testing.T, got, whole *Tables) {
@@ -58,11 +73,12 @@ func expectNewSeason(t *testing.T, got, whole *Tables) {
 		_, known := got.Lookup(id)
 		equal(t, id, []any{known, got.Forgot(id)}, []any{false, Likely})
 	}
-	open := Filter{Window: Window{100, MinuteMax}}
-	equal(t, "changes", got.Changes(open, 0, Cursor{}, 10).Changes, whole.Changes(open, 0, Cursor{}, 10).Changes)
+	equal(t, "changes", changesIn(got), changesIn(whole))
+	equal(t, "how many", len(changesIn(got)), 2)
 	equal(t, "the rest", []any{got.Sum(), got.Season(), got.Holds(), got.ServiceWindows("T"), got.Bars(&Author{Name: "x"}), got.Passed(1)},
 		[]any{whole.Sum(), whole.Season(), whole.Holds(), whole.ServiceWindows("T"), CauseTokenRevoked, whole.Passed(1)})
-	equal(t, "fenced", got.FencedBy(Target{ResourceTable, "T"}, "ana", "other", Position{7, 1}) != nil, true)
+	superseded, _ := got.Superseded(theTender, "ana", "other", []Line{{7, 1}})
+	equal(t, "a write is superseded", superseded != 0, true)
 	equal(t, "a new id", got.Forgot("w:13"), No)
 }
 
@@ -74,8 +90,7 @@ func TestEveryVoterMakesTheSameBase(t *testing.T) {
 }
 
 // A base is signed and kept, so every later release must read what this one makes.
-func TestBaseOfThisReleaseIsRead(t *testing.T) {
-	const path = "testdata/base.pem"
+func TestBasesOfEveryReleaseAreRead(t *testing.T) {
 	whole := closedSeason(t, New())
 	if *rewriteBase {
 		var file bytes.Buffer
@@ -84,8 +99,14 @@ func TestBaseOfThisReleaseIsRead(t *testing.T) {
 			_, _ = packer.Write(AppendText(nil, row)) // a buffer takes everything
 		}
 		equal(t, "error", packer.Close(), nil)
-		equal(t, "error", os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "BASE", Bytes: file.Bytes()}), 0o644), nil)
+		equal(t, "error", os.WriteFile("testdata/base-3.pem", pem.EncodeToMemory(&pem.Block{Type: "BASE", Bytes: file.Bytes()}), 0o644), nil)
 	}
+	expectNewSeason(t, loaded(t, rowsIn(t, "testdata/base.pem")), whole)
+	expectNewSeason(t, loaded(t, rowsIn(t, "testdata/base-3.pem")), whole)
+	expectNewSeason(t, loaded(t, rowsOf(whole)), whole)
+}
+
+func rowsIn(t *testing.T, path string) (rows []string) {
 	file, err := os.ReadFile(path)
 	equal(t, "error", err, nil)
 	block, _ := pem.Decode(file)
@@ -93,12 +114,10 @@ func TestBaseOfThisReleaseIsRead(t *testing.T) {
 	equal(t, "error", err, nil)
 	all, err := io.ReadAll(unpacker)
 	equal(t, "error", err, nil)
-	var rows []string
 	for in := ReadRow(string(all)); in.Rest() != ""; {
 		rows = append(rows, in.Text())
 	}
-	expectNewSeason(t, loaded(t, rows), whole)
-	expectNewSeason(t, loaded(t, rowsOf(whole)), whole)
+	return rows
 }
 
 func TestADuplicateOfAForgottenWriteIsApplied(t *testing.T) {
@@ -132,31 +151,6 @@ func TestABaseKeepsTheWritesOfRevocations(t *testing.T) {
 	equal(t, "commit", k.Commit, uint64(10))
 }
 
-// A mark may name any id as the write that its owner has learnt of, and so the next of a chain of any length.
-func TestABaseDoesNotFollowAChainOfMarks(t *testing.T) {
-	const links = 100 * NoticesMax
-	defer debug.SetMaxStack(debug.SetMaxStack(1 << 20)) // which a recursion through them would overflow
-	// A notice that came ahead stays for its own sake, since its book may yet come.
-	for kind, most := range map[ChangeKind]int{Early: links + 10, Unchanged: 10} {
-		s := New()
-		commit(t, s, put("T"))
-		commit(t, s, book(slotOf("T", 600)))
-		for n, id := 0, "w:2"; n < links; {
-			e := Effect{Kind: PutNotices}
-			for ; len(e.Notices) < NoticesMax; n++ {
-				next := fmt.Sprint("made-up-", n)
-				e.Notices, id = append(e.Notices, Notice{Booking: id, Kind: kind, Learnt: next, Said: next, Acknowledged: true}), next
-			}
-			commit(t, s, e)
-		}
-		commit(t, s, Effect{Kind: Archive, Before: 100})
-		if rows := rowsOf(s); len(rows) > most {
-			t.Errorf("the base has %d rows", len(rows))
-		} else if n, _ := loaded(t, rows).Notice("w:2", "ana"); n.Learnt != "made-up-0" {
-			t.Errorf("the notice of the live booking is %+v", n)
-		}
-	}
-}
 
 // A cancel that has committed at level 1 has left no notice that would keep its id.
 func TestABaseKeepsACancelAheadWithoutANotice(t *testing.T) {

@@ -23,8 +23,10 @@ func equal[T any](t *testing.T, what string, got, want T) {
 	}
 }
 
+// resultOf returns a result of ana's. It is one of rules level 2 if it has an effect that only those have.
 func resultOf(effects ...Effect) string {
-	return (&Result{Outcome: Applied, By: "ana", Effects: effects}).Encode()
+	old := slices.ContainsFunc(effects, func(e Effect) bool { return e.Kind == MakeBooking || e.Kind == SetSlots || e.Kind == AddFence })
+	return (&Result{Outcome: Applied, By: "ana", Effects: effects, Old: old}).Encode()
 }
 
 // apply makes a result the next write of stream 1, whose ids count as its positions do.
@@ -45,11 +47,22 @@ func put(id string) Effect {
 	return Effect{Kind: PutResource, Resource: Resource{ID: id, Kind: "tender", InService: true}}
 }
 
-func book(slots ...Slot) Effect { return Effect{Kind: MakeBooking, Slots: slots} }
+func book(slots ...Slot) Effect {
+	return Effect{Kind: PutBooking, Status: StatusActive, Changed: true, Known: true, Slots: slots}
+}
+
+// edit gives a booking of ana's other slots, or with none cancels it.
+func edit(booking string, slots ...Slot) Effect {
+	e := book(slots...)
+	if e.Booking = booking; len(slots) == 0 {
+		e.Status = StatusCancelled
+	}
+	return e
+}
 
 // Results are stored and signed, so their rows must never change.
-func TestRowsDoNotChange(t *testing.T) {
-	r := Result{Outcome: Booked, Cause: CauseHeld, Need: 1, By: "ana", Attributes: "\x09\x01x", Effects: []Effect{
+func TestRowsOfLevelTwoDoNotChange(t *testing.T) {
+	r := Result{Old: true, Outcome: Booked, Cause: CauseHeld, Need: 1, By: "ana", Attributes: "\x09\x01x", Effects: []Effect{
 		{Kind: MakeBooking, Slots: []Slot{{"T", Window{60, 90}, 2}}, Crew: "E", Note: "n"},
 		{Kind: SetSlots, Booking: "b", Slots: []Slot{{"T", Window{1, 2}, 0}}},
 		{Kind: CancelBooking, Booking: "b", IfOwn: true},
@@ -71,6 +84,20 @@ func TestRowsDoNotChange(t *testing.T) {
 	equal(t, "decoded", decoded, r)
 }
 
+func TestRowsDoNotChange(t *testing.T) {
+	answer := Answer{Position: Position{7, 300}, Commit: 9, Request: 1, Slots: []Slot{{"T", Window{1, 2}, 0}}, Until: 5, Doubtful: true}
+	r := Result{Outcome: Booked, By: "ana", At: 600, Effects: []Effect{
+		{Kind: PutBooking, Booking: "b", Status: StatusActive, Changed: true, Slots: []Slot{{"T", Window{60, 90}, 2}}, Owner: "bo", Crew: "E", Made: 3},
+		{Kind: Order, Parts: 1, Lines: []Line{{8, 2}}},
+		{Kind: PutNotice, Notice: Notice{Booking: "b", Kind: Moved, Cause: CauseHeld, Answers: []Answer{answer}, Awaited: []Position{{8, 1}}}, Outages: []uint32{4}},
+	}}
+	const row = "ROW"
+	equal(t, "row", fmt.Sprintf("%x", r.Encode()), row)
+	var decoded Result
+	equal(t, "error", decoded.Decode(r.Encode()), nil)
+	equal(t, "decoded", decoded, r)
+}
+
 func TestARefusedResultChangesNothing(t *testing.T) {
 	s, slot, free := New(), Slot{"A", Window{0, 60}, 0}, Slot{"A", Window{60, 120}, 0}
 	commit(t, s, put("A"))
@@ -83,6 +110,7 @@ func TestARefusedResultChangesNothing(t *testing.T) {
 		"held":                   resultOf(book(free, slot)),
 		"held by itself":         resultOf(book(free, free)),
 		"no booking":             resultOf(Effect{Kind: SetSlots, Booking: "w:1", Slots: []Slot{free}}),
+		"no row":                 resultOf(edit("w:1", free)),
 		"a later effect is held": resultOf(put("B"), book(slot)),
 		"repeat of a new id":     (&Result{Outcome: Duplicate}).Encode(),
 	} {
@@ -99,7 +127,7 @@ func TestARefusedResultChangesNothing(t *testing.T) {
 func TestLaterEffectsSeeEarlierOnes(t *testing.T) {
 	s, slot := New(), Slot{"A", Window{0, 60}, 0}
 	first := commit(t, s, put("A"), book(slot))
-	second := commit(t, s, Effect{Kind: CancelBooking, Booking: first}, book(slot))
+	second := commit(t, s, edit(first), book(slot))
 	equal(t, "claims", s.Claims("A", slot.Window, 9), []Claim{{second, slot.Window, false}})
 }
 
@@ -109,55 +137,8 @@ func TestALaterReleasesCauseAndAttributesAreApplied(t *testing.T) {
 	equal(t, "error", err, nil)
 }
 
-func TestALaterFenceDoesNotForgetWhoSetAnEarlierOne(t *testing.T) {
-	s, target := New(), Target{BookingTable, "b"}
-	for i, id := range []string{"tablet:5", "tablet:9", "phone:1"} {
-		fence := Effect{Kind: AddFence, Fence: Fence{target, []Position{{uint64(2 + i), 1}}}}
-		equal(t, "error", s.Apply(uint64(1+i), 1, uint64(1+i), id, resultOf(fence)), nil)
-	}
-	equal(t, "error", s.Apply(4, 3, 1, "other:1", resultOf()), nil) // all that tablet:9 waited for
 
-	var saved bytes.Buffer
-	equal(t, "error", s.WriteCheckpoint(&saved), nil)
-	loaded, err := LoadCheckpoint(&io.LimitedReader{R: &saved, N: int64(saved.Len())}, Shelving{})
-	equal(t, "error", err, nil)
-	for _, s := range []*Tables{s, loaded} {
-		for id, want := range map[string]bool{"tablet:4": true, "tablet:6": false, "phone:0": true} {
-			equal(t, id+" is fenced", s.FencedBy(target, "ana", id, Position{9, 1}) != nil, want)
-		}
-	}
-}
 
-func TestFencesAreDroppedOnceTheirPositionsPass(t *testing.T) {
-	s, target := New(), Target{BookingTable, "b"}
-	fence := func(upTo ...Position) { commit(t, s, Effect{Kind: AddFence, Fence: Fence{target, upTo}}) }
-	fence(Position{2, 1})
-	fence(Position{2, 3}, Position{1, 1})
-	fence(Position{2, 2})
-	for seq := uint64(1); seq <= 3; seq++ {
-		equal(t, "fenced", s.FencedBy(target, "ana", "late", Position{2, seq}) != nil, true)
-		equal(t, "error", s.Apply(10+seq, 2, seq, fmt.Sprint("late:", seq), resultOf()), nil)
-	}
-	equal(t, "fences left", len(s.fences.due)+len(s.fences.fencers), 0)
-}
-
-func TestAFenceAgainstLostWritesWaitsForOneAtATime(t *testing.T) {
-	s, target := New(), Target{BookingTable, "b"}
-	var lost []Position
-	for stream := range uint64(PositionsMax) {
-		lost = append(lost, Position{100 + stream, 1})
-	}
-	for n := range uint64(10) {
-		equal(t, "error", s.Apply(1+n, 1, 1+n, fmt.Sprint("tablet:", 1+n), resultOf(Effect{Kind: AddFence, Fence: Fence{target, lost}})), nil)
-	}
-	equal(t, "positions waited for", len(s.fences.due), 1)
-	equal(t, "rows that wait", len(s.fences.due[lost[0]]), 1)
-	for n, p := range slices.Backward(lost) {
-		equal(t, "fenced", s.FencedBy(target, "ana", "late", p) != nil, true)
-		equal(t, "error", s.Apply(uint64(100-n), p.Stream, p.Seq, fmt.Sprint("late:", n), resultOf()), nil)
-	}
-	equal(t, "fences left", len(s.fences.due)+len(s.fences.fencers), 0)
-}
 
 func TestConflictsAreBounded(t *testing.T) {
 	s := New()
@@ -169,60 +150,6 @@ func TestConflictsAreBounded(t *testing.T) {
 	equal(t, "conflicts", len(known.Conflicts), ConflictsMax)
 }
 
-// fencedRow commits changes of one row by ana, each with the id and the position that it is given.
-func fencedRow(t *testing.T, changes int, each func(n int) (id string, upTo Position)) (*Tables, Target) {
-	s, target := New(), Target{ResourceTable, "T"}
-	for n := range changes {
-		id, upTo := each(n)
-		equal(t, "error", s.Apply(uint64(1+n), 1, uint64(1+n), id, resultOf(Effect{Kind: AddFence, Fence: Fence{target, []Position{upTo}}})), nil)
-	}
-	return s, target
-}
 
-func TestARowsFencesStayFewAndForgetNothing(t *testing.T) {
-	const changes = 1000
-	for _, form := range []string{"uuid-%d", "run%d:5"} {
-		s, target := fencedRow(t, changes, func(n int) (string, Position) {
-			return fmt.Sprintf(form, n), Position{uint64(2 + n/10), uint64(1 + n%10)}
-		})
-		var saved bytes.Buffer
-		equal(t, "error", s.WriteCheckpoint(&saved), nil)
-		loaded, err := LoadCheckpoint(&io.LimitedReader{R: &saved, N: int64(saved.Len())}, Shelving{})
-		equal(t, "error", err, nil)
-		for _, s := range []*Tables{s, loaded} {
-			equal(t, "the list is short", len(s.fencersOf(authoredRow{"ana", target})) <= 65, true)
-			for stream := range uint64(changes / 10) {
-				equal(t, "a named write is fenced", s.FencedBy(target, "ana", "late", Position{2 + stream, 10}) != nil, true)
-				equal(t, "the next is fenced", s.FencedBy(target, "ana", "late", Position{2 + stream, 11}) != nil, false)
-			}
-			for run := range changes {
-				equal(t, "a first copy is fenced", s.FencedBy(target, "ana", fmt.Sprintf("run%d:4", run), Position{999, 1}) != nil, form == "run%d:5")
-				equal(t, "a later change is fenced", s.FencedBy(target, "ana", fmt.Sprintf("run%d:6", run), Position{999, 1}) != nil, false)
-			}
-			for n := range uint64(changes) {
-				equal(t, "error", s.Apply(changes+1+n, 2+n/10, 1+n%10, fmt.Sprint("late:", n), resultOf()), nil)
-			}
-			equal(t, "fences left", len(s.fences.due)+len(s.fences.fencers), 0)
-		}
-	}
-}
 
-// A tracker reports one position after another, under UUIDs, in a session that has given up on a lost laptop.
-func TestAFenceCostsNoMoreThanTheOneBefore(t *testing.T) {
-	const changes, bytesEachMax = 4000, 4 << 10
-	o, fence := New().Overlay(), resultOf(Effect{Kind: AddFence, Fence: Fence{Target{ResourceTable, "T"}, []Position{{7, 1}}}})
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	for n := range uint64(changes) {
-		o.Apply(1, 1+n, fmt.Sprint("uuid-", n), fence)
-	}
-	runtime.ReadMemStats(&after)
-	if each := (after.TotalAlloc - before.TotalAlloc) / changes; each > bytesEachMax {
-		t.Errorf("each change took %d bytes", each)
-	}
-}
 
-func TestANumberedSessionLeavesNothingToWaitFor(t *testing.T) {
-	s, _ := fencedRow(t, 100, func(n int) (string, Position) { return fmt.Sprint("a:", n), Position{7, SessionSeq + uint64(n)} })
-	equal(t, "positions waited for", len(s.fences.due), 0)
-}
