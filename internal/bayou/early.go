@@ -54,13 +54,16 @@ func (v *View) applyDue(r *replay, limit int) bool {
 		if r.work() > limit {
 			return false
 		}
-		v.applyReceipt(r, r.due[0])
+		if next := r.due[0]; next.Seq == max(r.final[next.Stream], r.base.Vector[next.Stream])+1 { // or else an earlier one was put off
+			v.applyReceipt(r, next)
+		}
 	}
 	r.due = nil
 	return true
 }
 
 // applyReceipt adds a step for a receipt. If that can't be shown, its write is executed instead, so that later receipts build on it.
+// But if tentative writes may be what keeps it from being shown, it is put off until the next rebase, with the rest of its stream.
 func (v *View) applyReceipt(r *replay, next *Receipt) {
 	began, h := v.now(), v.log.writeOf(next)
 	if h == nil {
@@ -69,6 +72,11 @@ func (v *View) applyReceipt(r *replay, next *Receipt) {
 	result, work, had := toldFinal, workPerRepeat, r.cursor(h.Stream)
 	again := had >= h.Seq
 	shown := r.prepare().ApplyEarly(uint64(next.Commit), uint64(next.Stream), next.Seq, next.ID, next.Result)
+	if !shown && len(r.ordered) > 0 && state.OutcomeOf(next.Result) != state.Duplicate {
+		r.overlay.Undo(len(r.done))
+		r.lacking = true
+		return
+	}
 	if shown || again || h.Body == "" {
 		if !shown && !again {
 			r.concealed = append(r.concealed, next)

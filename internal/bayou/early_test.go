@@ -1,0 +1,301 @@
+package bayou_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/changes"
+	"emberline/internal/state"
+)
+
+// A homecoming is a camp of two replicas with a backlog, and a primary that has committed all of it.
+type homecoming struct {
+	*rand.Rand
+	t                     *testing.T
+	primary, camp, laptop *site
+	ids                   []string
+	fleet                 bayou.Block
+	receipts              map[bayou.Stream][]bayou.Receipt // that are still to come
+	given                 []bayou.Receipt
+	rows                  map[string][]committedRow
+}
+
+type committedRow struct {
+	commit bayou.CSN
+	state.Row
+}
+
+const firstHour = 31_000_000
+
+var allTime = state.Filter{Window: state.Window{End: state.MinuteMax}}
+
+func (h *homecoming) tender() string { return fmt.Sprint("T-", h.IntN(4)) }
+
+func (h *homecoming) window() state.Window {
+	start := state.Minute(firstHour + 60*h.IntN(12))
+	return state.Window{Start: start, End: start + state.Minute(60+60*h.IntN(3))}
+}
+
+// request mostly edits what is there, and half of its authors are crews.
+func (h *homecoming) request(view state.Reader) booking.Request {
+	r := booking.Request{Op: booking.Book, By: dispatcher, Needs: []booking.Need{{Resource: h.tender(), Window: h.window()}}, Keep: h.IntN(2) == 0}
+	if h.IntN(2) == 0 {
+		r.Needs[0].Else = []booking.Fallback{{Kind: "tender", WithinM: 100_000}}
+	}
+	if h.IntN(2) == 0 {
+		r.By = state.Author{Name: fmt.Sprint("crew", h.IntN(2)), Rights: state.Crew}
+	}
+	target := h.ids[h.IntN(len(h.ids))]
+	if row, ok := view.Row(target); ok && h.IntN(3) > 0 && row.Owner != dispatcher.Name {
+		r.By = state.Author{Name: row.Owner, Rights: state.Crew}
+	}
+	resource := state.Resource{ID: h.tender(), Kind: "tender", At: state.PointAt(44+h.Float64()/9, -121), InService: h.IntN(6) > 0}
+	switch h.IntN(20) {
+	case 0, 1, 2, 3:
+		r.Op, r.Booking = booking.Amend, target
+	case 4:
+		r = booking.Request{Op: booking.Amend, By: dispatcher, Booking: target, For: "crew0", Sets: booking.CrewPart, Crew: h.tender()}
+	case 5, 6:
+		r = booking.Request{Op: booking.Cancel, By: r.By, Booking: target}
+	case 7:
+		r = booking.Request{Op: booking.Release, By: r.By, Booking: target, At: h.window().Start}
+	case 8:
+		r.By, r.Divert = dispatcher, []string{target}
+	case 9:
+		r = booking.Request{Op: []booking.Op{booking.Put, booking.Move}[h.IntN(2)], By: dispatcher, Resource: resource}
+	case 10:
+		r = booking.Request{Op: booking.OutOfService, By: dispatcher, Resource: resource, Window: h.window()}
+	case 11:
+		terms := state.HoldTerms{ID: "ridge", Site: "camp", Resources: []string{h.tender()}[:h.IntN(2)], Window: h.window(), Always: true}
+		r = booking.Request{Op: booking.PutHold, By: dispatcher, Hold: &terms}
+	case 12:
+		if list := view.Changes(allTime, 0, state.Cursor{}, 1).Changes; len(list) > 0 {
+			r = booking.Request{Op: booking.Seen, By: state.Author{Name: list[0].Owner, Rights: state.Crew}, Marks: []changes.Mark{changes.MarkOf(&list[0], 0)}}
+		}
+	}
+	return r
+}
+
+// answer accepts a random write with its answer, as a replica does.
+func (h *homecoming) answer(s *site, site string) *bayou.Write {
+	for s.view.Look(); s.view.Busy(); {
+		s.view.Work()
+	}
+	r, id, name := h.request(s.view.Tentative()), fmt.Sprint("w", len(h.ids)), s.Own()
+	r.Site, r.Accepted = site, uint32(noon.Unix())
+	name.Seq++
+	new(booking.Rules).Offer(s.view.Next(), name, id, &r, booking.Setting{})
+	h.ids = append(h.ids, id)
+	return s.accept(id, r, noon.Add(time.Duration(len(h.ids))*time.Minute))
+}
+
+func newHomecoming(t *testing.T, seed uint64, factor, officeWrites int) *homecoming {
+	h := &homecoming{
+		Rand: rand.New(rand.NewPCG(seed, 2)), t: t, ids: []string{"nothing"}, primary: newSite(1, 1), camp: newSite(2, factor), laptop: newSite(3, 1),
+		receipts: map[bayou.Stream][]bayou.Receipt{}, rows: map[string][]committedRow{},
+	}
+	for i := range 4 {
+		h.primary.accept(fmt.Sprint("put", i), booking.Request{Op: booking.Put, By: dispatcher, Resource: state.Resource{ID: fmt.Sprint("T-", i), Kind: "tender", At: state.PointAt(44, -121), InService: true}}, noon)
+	}
+	h.fleet = mustPropose(t, h.primary)
+	h.camp.commit(t, h.fleet)
+	h.laptop.commit(t, h.fleet)
+	for range 40 {
+		from, to := h.camp, h.laptop
+		if h.IntN(2) == 0 {
+			from, to = to, from
+		}
+		w := h.answer(from, "camp")
+		to.receive(t, bayou.NewPeer(), []*bayou.Write{w})
+		h.primary.receive(t, bayou.NewPeer(), []*bayou.Write{w})
+		h.receipts[w.Stream] = append(h.receipts[w.Stream], h.commit())
+		if h.IntN(40) < officeWrites {
+			h.answer(h.primary, "office")
+			h.commit()
+		}
+	}
+	h.camp.finishReplay()
+	return h
+}
+
+// commit commits the primary's one waiting write, and notes every row as that leaves it.
+func (h *homecoming) commit() bayou.Receipt {
+	b := mustPropose(h.t, h.primary)
+	for _, id := range h.ids {
+		if row, ok := h.primary.Tables().Row(id); ok {
+			h.rows[id] = append(h.rows[id], committedRow{b.First, row})
+		}
+	}
+	return bayou.Receipt{Commit: b.First, Entry: b.Entries[0]}
+}
+
+// deliver gives the camp the next receipt, by commit or else of either stream. It reports false if none is left.
+func (h *homecoming) deliver(inOrder bool) bool {
+	a, b := h.receipts[2], h.receipts[3]
+	if len(a) == 0 || len(b) > 0 && (inOrder && b[0].Commit < a[0].Commit || !inOrder && h.IntN(2) == 0) {
+		a = b
+	}
+	if len(a) == 0 {
+		return false
+	}
+	h.receipts[a[0].Stream], h.given = a[1:], append(h.given, a[0])
+	if h.camp.TakeReceipts(a[:1]); !h.camp.view.Look() {
+		h.t.Fatal("a receipt has made the view unfit to be shown")
+	}
+	return true
+}
+
+// afresh returns the view of a replica that has got the same receipts before it executed anything.
+func (h *homecoming) afresh() state.Reader {
+	s := newSite(9, 1)
+	s.commit(h.t, h.fleet)
+	for _, stream := range []bayou.Stream{2, 3} {
+		s.receive(h.t, bayou.NewPeer(), h.camp.WritesAfter(bayou.Name{Stream: stream}))
+	}
+	s.TakeReceipts(slices.SortedFunc(slices.Values(h.given), func(a, b bayou.Receipt) int { return int(a.Commit) - int(b.Commit) }))
+	s.finishReplay()
+	return s.view.Tentative()
+}
+
+// portrait is what readers see of a view. Of a change it has only what doesn't name commits.
+func (h *homecoming) portrait(view state.Reader) map[string]any {
+	seen := map[string]any{"sum": view.Sum()}
+	for _, id := range h.ids {
+		known, _ := view.Lookup(id)
+		b, _ := view.Booking(id)
+		b.Made.Depth = 0
+		seen[id] = []any{known.Commit, b, view.ServiceWindow(id)}
+	}
+	for _, r := range view.Resources("", 9) {
+		seen[r.ID] = r
+	}
+	for _, hold := range view.Holds() {
+		seen[hold.ID] = []any{hold.HoldTerms, hold.Version, hold.Tentative}
+	}
+	for _, c := range view.Changes(allTime, 0, state.Cursor{}, 99).Changes {
+		seen[c.Booking+" "+c.Owner] = []any{c.Kind, c.Was, c.Now}
+	}
+	return seen
+}
+
+// Mostly the primary decides as the camp has. A receipt must then undo no later write, and leave nothing tentative that is final.
+func TestReceiptsThatConfirmTheViewShowWhatANewReplayWould(t *testing.T) {
+	for seed := range uint64(150) {
+		h := newHomecoming(t, seed, 1, 0)
+		for executed := h.camp.view.Counters().Executions; h.deliver(true); executed++ {
+			if diff := cmp.Diff(h.portrait(h.afresh()), h.portrait(h.camp.view.Tentative())); diff != "" {
+				t.Fatalf("seed %d, after the receipt of %s: %s", seed, h.given[len(h.given)-1].ID, diff)
+			} else if n := h.camp.view.Counters().Executions - executed; n != 1 {
+				t.Fatalf("seed %d: a receipt has taken %d steps", seed, n)
+			}
+		}
+	}
+}
+
+// checkFinal holds a view to its receipts: each has its commit, and no booking is final as it was before one of them.
+func (h *homecoming) checkFinal() error {
+	view, since := h.camp.view.Tentative(), map[string]bayou.CSN{}
+	for _, r := range h.given {
+		if !h.camp.view.IsFinal(r.Name) {
+			if h.camp.view.LacksReceipts() {
+				continue
+			}
+			return fmt.Errorf("the receipt of %s is not shown, and no rebase is due", r.ID)
+		}
+		if known, _ := view.Lookup(r.ID); known.Commit != uint64(r.Commit) {
+			return fmt.Errorf("%s has the commit %d", r.ID, known.Commit)
+		}
+		var result state.Result
+		_ = result.Decode(r.Result)
+		for _, e := range result.Effects {
+			if row := e.Row(r.ID, result.By); e.Kind == state.PutBooking {
+				since[row.ID] = max(since[row.ID], r.Commit)
+				if now, _ := view.Row(row.ID); now.Status == state.StatusActive && row.Status != state.StatusActive && row.Status != state.StatusLost {
+					return fmt.Errorf("%s is active, though %s has ended it", row.ID, r.ID)
+				}
+			}
+		}
+	}
+	for _, id := range h.ids {
+		row, _ := view.Row(id)
+		left := func(c committedRow) bool { return c.commit >= since[id] && reflect.DeepEqual(c.Row, row) }
+		b, ok := view.Booking(id)
+		if ok && !b.Tentative && !slices.ContainsFunc(h.rows[id], left) {
+			return fmt.Errorf("%+v is final, though no commit from %d on left it so", row, since[id])
+		}
+		for _, s := range b.Slots {
+			if claims := view.Claims(s.Resource, s.Window, 9); len(claims) != 1 || claims[0].Booking != id {
+				return fmt.Errorf("the slot of %s has the claims %+v", id, claims)
+			}
+		}
+	}
+	return nil
+}
+
+// The office has been busy, receipts come out of order, and the camp goes on writing, in part with stamps that roll its view back.
+func TestReceiptsOnTopOfTentativeWritesAreShownTruly(t *testing.T) {
+	putOff := 0
+	for seed := range uint64(400) {
+		h := newHomecoming(t, seed, []int{1, 200, 5000}[seed%3], 20)
+		late := newSite(4, 1)
+		late.commit(t, h.fleet)
+		for h.deliver(false) {
+			switch h.IntN(12) {
+			case 0:
+				h.answer(h.camp, "camp")
+			case 1:
+				w := late.accept(fmt.Sprint("late:", late.Own().Seq), h.request(late.Tables()), noon.Add(time.Duration(late.Own().Seq*15)*time.Minute))
+				h.camp.receive(t, bayou.NewPeer(), []*bayou.Write{w})
+			case 2:
+				if h.camp.view.Stale() {
+					h.camp.view.Rebase()
+				}
+			}
+			for h.camp.view.Work(); !h.camp.view.Look() || h.IntN(2) == 0 && h.camp.view.Busy() || !h.camp.view.Complete() && h.camp.view.Busy(); {
+				h.camp.view.Work()
+			}
+			if err := h.checkFinal(); err != nil {
+				t.Fatalf("seed %d, after the receipt of %s: %v", seed, h.given[len(h.given)-1].ID, err)
+			} else if h.camp.view.LacksReceipts() {
+				putOff++
+			}
+		}
+		if h.camp.finishReplay(); h.camp.view.Mixed() || h.camp.view.LacksReceipts() || h.checkFinal() != nil {
+			t.Fatalf("seed %d: a rebase has not put the view in order: %v", seed, h.checkFinal())
+		}
+	}
+	if putOff > 400*40/10 {
+		t.Errorf("the view lacked receipts %d times", putOff)
+	}
+}
+
+// The view stays on an old commit while the tail is long, so it lacks the commits that a receipt follows.
+func TestAReceiptBringsTheCommitsOfItsStreamThatTheViewLacks(t *testing.T) {
+	primary, camp := newSite(1, 1), newSite(2, 100_000)
+	var writes []*bayou.Write
+	for i := range 4 {
+		writes = append(writes, camp.accept(fmt.Sprint("put:", i), putT14, noon))
+	}
+	camp.finishReplay()
+	primary.receive(t, bayou.NewPeer(), writes[:1])
+	camp.commit(t, mustPropose(t, primary))
+	primary.receive(t, bayou.NewPeer(), writes[1:2])
+	b := mustPropose(t, primary)
+	camp.TakeReceipts([]bayou.Receipt{{Commit: b.First, Entry: b.Entries[0]}})
+	if camp.view.Look(); camp.view.Point().Commit != 0 {
+		t.Fatal("setup: the view has followed the log")
+	}
+	for i, want := range []uint64{1, 2, 0} {
+		if known, _ := camp.view.Tentative().Lookup(writes[i].ID); known.Commit != want || camp.view.IsFinal(writes[i].Name) != (want != 0) {
+			t.Errorf("%s has the commit %d", writes[i].ID, known.Commit)
+		}
+	}
+}
