@@ -87,6 +87,7 @@ func (r Reporter) Status() Status {
 	if err := db.log.Contradicted(); err != nil {
 		s.Alarm = err.Error() + "; clients may have been given a false final result"
 	}
+	s.Alarm = cmp.Or(r.Disputed(), s.Alarm)
 	if db.space == Full {
 		s.Refusing = diskFull
 	} else if db.flush.hangs() {
@@ -123,6 +124,8 @@ func (r Reporter) stalled() string {
 	switch {
 	case !r.db.loaded:
 		return "this replica is still reading its disk"
+	case r.Disputed() != "" && r.router.Lost():
+		return r.Disputed()
 	case r.db.log.Stopped() != nil, r.isVoter() && !r.db.knowsRules():
 		return explainStop(r.db)
 	case r.db.space == Full:
@@ -208,6 +211,9 @@ func (r Reporter) Bogus(n bayou.Name) bool {
 func (r Reporter) Whole() error {
 	if err := r.start.check(); err != nil {
 		return err
+	}
+	if why := r.Disputed(); why != "" {
+		return &BehindError{"a log that is sure to be kept: " + why}
 	}
 	if r.voter != nil && !r.voter.group.Whole() && !r.members.roster.HasRemoved(r.Credential.ID) {
 		return &BehindError{"its part of the commit group's log: it was restored or started empty, and has yet to follow a primary"}

@@ -155,17 +155,17 @@ func (t *Telling) fileMarks(e *client.Entry) {
 }
 
 func (s Sight) had(e *client.Entry) bool {
-	return e.Commit <= s.Commit || s.Has != nil && s.Has(e.Position)
+	return e.Commit <= max(s.Commit, s.Ahead) || s.Has != nil && s.Has(e.Position)
 }
 
 // replacesAnswer reports whether one answer has replaced another.
 func (a *answer) replacesAnswer(o *answer, c certainty) bool {
 	switch {
-	case a.replaces == nil || a.name == o.name:
+	case a.replaces == nil || a.name == o.name || o.entry.Stream == a.entry.Stream && o.entry.Seq > a.entry.Seq:
 		return false
 	case c == surely && (a.doubtful || a.name != a.entry.Position):
 		return false
-	case c == surely && o.byResult:
+	case c == surely && (o.byResult || a.replaces.Ahead != 0):
 		return o.entry.Commit <= a.replaces.Commit
 	}
 	return a.replaces.had(o.entry) || a.replaces.Has != nil && a.replaces.Has(o.name) || c == possibly && a.entry.Write.Seen == nil && o.name.Stream == a.name.Stream && o.name.Seq < a.name.Seq
@@ -195,7 +195,7 @@ func (t *Telling) reason(p Party, c certainty) string {
 		switch {
 		case a.saying == saysUnknown:
 			return fmt.Sprintf("%v is open", a)
-		case a.saying == saysSlots && !same(a.slots, now):
+		case a.saying == saysSlots && misleads(a.slots, now, t.record(p.Booking).status == diverted):
 			return fmt.Sprintf("%v is open, and says other slots", a)
 		case w.Seen == nil && t.differsFromResult(a, c):
 			return fmt.Sprintf("%v is open, and differs from its result", a)

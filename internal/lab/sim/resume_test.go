@@ -9,6 +9,7 @@ import (
 	"emberline/internal/lab/link"
 	"emberline/internal/lab/traffic"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 )
 
 // returning has both sides of a cut write, and then lets the camp's link return. The link is
@@ -215,7 +216,7 @@ func TestAnUrgentWriteIsQuickAfterTheHubHasChangedVoters(t *testing.T) {
 	f.run(5 * time.Second)
 
 	w := f.traffic.NewClient(0).Next()
-	if err := hub.process.submit(replica.Session{}, []sent{f.requests.submission(&w)}, wishes{urgent: true}, func(replica.Session, []replica.Result) {}); err != nil {
+	if err := hub.process.submit(session.Session{}, []sent{f.requests.submission(&w)}, wishes{urgent: true}, func(*submission, []replica.Result) {}); err != nil {
 		t.Fatal(err)
 	}
 	log := hub.process.log()

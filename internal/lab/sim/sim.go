@@ -4,7 +4,8 @@
 //
 // Each seed draws a cluster and a mix of faults (scenario.go, faults.go, roster.go), under
 // which clients write and read (client.go). The promises are checked after every step
-// (ledger.go, check.go, told.go, lastword.go, receipts.go, urgent.go). Then all is mended, and the cluster must settle (settle.go, batches.go).
+// (ledger.go, rows.go, check.go, view.go, told.go, lastword.go, retry.go, receipts.go, urgent.go). Then all is mended, and the
+// cluster must settle (settle.go, batches.go). Last, one acknowledgement must clear everybody's list of changes (beliefs.go).
 // If asked for, one laptop is in a thief's hands throughout (thief.go, tricks.go).
 //
 // process.go and conn.go stand in for packages node and peer, and must follow them.
@@ -42,10 +43,22 @@ type Options struct {
 	Named bool
 	// Movers has crews follow a put with a move of its resource, and a move with either. That makes another run.
 	Movers bool
+	// Mixed has the seed pick all of the above but Replicas.
+	Mixed bool
 	// Trace receives the scenario, the faults and the replicas' logs. It never changes the run.
 	Trace io.Writer
 	// Messages adds every message and every client's call to the Trace.
 	Messages bool
+}
+
+// combinations counts the ways to combine the options: four that are free, and no owners or one of six sorts.
+const combinations = 16 * 7
+
+func (o *Options) pick(seed uint64) {
+	n := seed % combinations
+	o.Thief, o.Holds, o.Seasons, o.Movers = n&1 != 0, n&2 != 0, n&4 != 0, n&8 != 0
+	sort := n / 16
+	o.Owners, o.Restless, o.Squatters, o.Named = sort > 0, sort > 0 && sort%2 == 0, sort > 2, sort > 4
 }
 
 // A Report is what came of one seed.
@@ -83,6 +96,8 @@ type world struct {
 	thief    *thief                                  // usually nil
 	overhear func(from, to *machine, m wire.Message) // if set, is told of every delivery
 
+	medianInDoubt bool // a voter or a camp server has had a wrong clock
+
 	calm     bool // no more faults
 	quiet    bool // no more writes
 	settling bool // the last phase has begun
@@ -97,12 +112,15 @@ func newWorld(seed uint64, opts Options) *world {
 	w.trace = newTrace(opts, &w.now)
 	w.requests = newRequests(w.chance)
 	w.requests.movers = opts.Movers
-	w.ledger = newLedger(w.requests, w.tally)
+	w.ledger = newLedger(w.requests, w.tally, w.trueTime)
 	return w
 }
 
 // Run simulates one seed.
 func Run(seed uint64, opts Options) (report Report) {
+	if opts.Mixed {
+		opts.pick(seed)
+	}
 	w := newWorld(seed, opts)
 	defer func() {
 		if p := recover(); p != nil {
