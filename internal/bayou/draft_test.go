@@ -98,7 +98,7 @@ func TestAResultThatCannotBeAppliedBecomesARejection(t *testing.T) {
 	for i, want := range []state.Cause{state.CauseFaulty, state.CauseFaulty, state.CauseNone} {
 		var final state.Result
 		_, tentative := s.view.Execution(i)
-		if e := blocks[0].Entries[i]; final.Decode(e.Result) != nil || final.Cause != want || tentative != e.Result {
+		if e := blocks[0].Entries[i]; final.Decode(e.Result) != nil || final.Cause != want || tentative != undated(t, e.Result) {
 			t.Errorf("%s commits as %q and is shown as %q, want the cause %q", ids[i], e.Result, tentative, want)
 		}
 	}

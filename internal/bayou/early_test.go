@@ -89,12 +89,9 @@ func (h *homecoming) answer(s *site, site string) *bayou.Write {
 	for s.view.Look(); s.view.Busy(); {
 		s.view.Work()
 	}
-	r, id, name := h.request(s.view.Tentative()), fmt.Sprint("w", len(h.ids)), s.Own()
-	r.Site, r.Accepted = site, uint32(noon.Unix())
-	name.Seq++
-	new(booking.Rules).Offer(s.view.Next(), name, id, &r, booking.Setting{})
-	h.ids = append(h.ids, id)
-	return s.accept(id, r, noon.Add(time.Duration(len(h.ids))*time.Minute))
+	r, id := h.request(s.view.Tentative()), fmt.Sprint("w", len(h.ids))
+	r.Site, r.Accepted, h.ids = site, uint32(noon.Unix()), append(h.ids, id)
+	return s.Accept(id, s.offered(id, r, booking.InTouch), noon.Add(time.Duration(len(h.ids))*time.Minute))
 }
 
 func newHomecoming(t *testing.T, seed uint64, factor, officeWrites int) *homecoming {

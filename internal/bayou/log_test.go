@@ -82,6 +82,14 @@ func (s *site) accept(id string, r booking.Request, wall time.Time) *bayou.Write
 	return w
 }
 
+// offered returns the body of the next write, with the answer that it gets in the view.
+func (s *site) offered(id string, r booking.Request, reach booking.Reach) string {
+	name := s.Own()
+	name.Seq++
+	new(booking.Rules).Offer(s.view.Next(), name, id, &r, booking.Setting{Reach: reach, MayCover: true})
+	return r.Encode()
+}
+
 func (s *site) commit(t *testing.T, b bayou.Block) {
 	t.Helper()
 	fresh, err := s.Commit(b)
@@ -134,10 +142,9 @@ func (s *site) finishReplay() {
 }
 
 // plainly is the plain algorithm: it decides a write on some tables, and applies the result there.
-func plainly(t *testing.T, tables *state.Tables, commit bayou.CSN, w *bayou.Write, same bool) string {
+func plainly(t *testing.T, rules *booking.Rules, tables *state.Tables, commit bayou.CSN, w *bayou.Write, same bool, first func() string) string {
 	t.Helper()
-	var rules booking.Rules
-	result := rules.Repeat(tables, w, same, nil)
+	result := rules.Repeat(tables, w, same, first)
 	if _, taken := tables.Lookup(w.ID); !taken {
 		result, _ = rules.Decide(tables, w)
 	}
@@ -145,6 +152,21 @@ func plainly(t *testing.T, tables *state.Tables, commit bayou.CSN, w *bayou.Writ
 		t.Fatal(err)
 	}
 	return result
+}
+
+// undated returns a result without what only a commit has: its time, and the commits of the answers in it.
+func undated(t *testing.T, result string) string {
+	var r state.Result
+	if err := r.Decode(result); err != nil {
+		t.Fatal(err)
+	}
+	r.At = 0
+	for _, e := range r.Effects {
+		for i := range e.Notice.Answers {
+			e.Notice.Answers[i].Commit = 0
+		}
+	}
+	return r.Encode()
 }
 
 // checkView compares the tentative view with the plain algorithm: from an empty state,
@@ -155,6 +177,8 @@ func (s *site) checkView(t *testing.T, primary *site, wantAll bool) {
 		t.Fatalf("the view is not fit to be shown; busy: %v", s.view.Busy())
 	}
 	plain, at, bodies := state.New(), bayou.CSN(0), map[string]string{}
+	results, committing := map[string]string{}, new(booking.Rules)
+	committing.Tick(noon)
 	for _, b := range s.blocks {
 		for _, e := range b.Entries {
 			if at == s.view.Point().Commit {
@@ -162,8 +186,8 @@ func (s *site) checkView(t *testing.T, primary *site, wantAll bool) {
 			}
 			at++
 			w := primary.writes[e.Name]
-			bodies[w.ID] = cmp.Or(bodies[w.ID], w.Body)
-			if result := plainly(t, plain, at, w, bodies[w.ID] == w.Body); result != e.Result {
+			bodies[w.ID], results[w.ID] = cmp.Or(bodies[w.ID], w.Body), cmp.Or(results[w.ID], e.Result)
+			if result := plainly(t, committing, plain, at, w, bodies[w.ID] == w.Body, func() string { return results[w.ID] }); result != e.Result {
 				t.Fatalf("commit %d of %s is recorded as %q, but a replay gives %q", at, e.ID, e.Result, result)
 			}
 		}
@@ -186,8 +210,8 @@ func (s *site) checkView(t *testing.T, primary *site, wantAll bool) {
 	}
 	for i, want := range tail {
 		at++
-		wantResult := plainly(t, plain, at, want, true)
-		if got, result := s.view.Execution(i); got != want || result != wantResult {
+		wantResult := plainly(t, new(booking.Rules), plain, at, want, true, nil)
+		if got, result := s.view.Execution(i); got != want || undated(t, result) != undated(t, wantResult) {
 			t.Fatalf("tentative write %d is %s with %q, want %s with %q", i, got.ID, result, want.ID, wantResult)
 		}
 	}

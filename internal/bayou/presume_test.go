@@ -37,14 +37,13 @@ func wanting(site, resource string, otherwise ...string) booking.Request {
 	for _, id := range otherwise {
 		need.Else = append(need.Else, booking.Fallback{Resource: id})
 	}
-	return booking.Request{Op: booking.Book, By: dispatcher, Site: site, Needs: []booking.Need{need}, SkipHold: true}
+	return booking.Request{Op: booking.Book, By: dispatcher, Copy: booking.Copy{Site: site, Accepted: uint32(noon.Unix())}, Needs: []booking.Need{need}, SkipHold: true}
 }
 
 // blind has the camp answer a write, an hour after noon.
 func (a absence) blind(id string, r booking.Request) *bayou.Write {
 	a.camp.finishReplay()
-	body, _, _ := new(booking.Rules).Offer(a.camp.view.Next(), &bayou.Write{ID: id, Body: r.Encode()}, booking.CutOff)
-	w := a.camp.Accept(id, body, noon.Add(time.Hour))
+	w := a.camp.Accept(id, a.camp.offered(id, r, booking.CutOff), noon.Add(time.Hour))
 	a.camp.finishReplay()
 	return w
 }
@@ -256,7 +255,7 @@ func TestCampsThatPresumeHoldsAgreeInAnyOrderOfDelivery(t *testing.T) {
 				body = (&booking.Request{Op: booking.Cancel, By: dispatcher, Booking: fmt.Sprint("w", random.IntN(n+1))}).Encode()
 			} else if kind > 1 {
 				s.finishReplay()
-				body, _, _ = new(booking.Rules).Offer(s.view.Next(), &bayou.Write{ID: id, Body: body}, booking.Reach(min(kind-2, 2)))
+				body = s.offered(id, r, booking.Reach(min(kind-2, 2)))
 			}
 			s.Accept(id, body, noon.Add(time.Duration(n+random.IntN(20))*time.Second))
 		}

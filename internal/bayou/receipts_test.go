@@ -9,21 +9,18 @@ import (
 	"emberline/internal/state"
 )
 
-// showReceipt has the primary commit a camp's write, and the camp's long tail show the receipt in haste.
+// showReceipt has the primary commit a camp's write, and the camp's long tail show the receipt without a rebase.
 func showReceipt(t *testing.T, primary, camp *site, w *bayou.Write) {
 	t.Helper()
 	primary.receive(t, bayou.NewPeer(), []*bayou.Write{w})
 	b := mustPropose(t, primary)
 	camp.TakeReceipts([]bayou.Receipt{{Commit: b.Last(), Entry: b.Entries[len(b.Entries)-1]}})
-	if camp.view.Rebase(); !camp.view.Rebasing() {
-		t.Fatal("the tail is short, so nothing is tested")
-	}
-	for camp.view.Rebasing() {
-		camp.view.Work()
+	if !camp.view.Look() || !camp.view.IsFinal(w.Name) || !camp.view.Mixed() {
+		t.Fatal("the receipt has not gone on top of the view")
 	}
 }
 
-func TestHasteRevivesNoCancelledBooking(t *testing.T) {
+func TestAReceiptRevivesNoCancelledBooking(t *testing.T) {
 	const factor = 100_000
 	cancel := booking.Request{Op: booking.Cancel, By: dispatcher, Booking: "a:1"}
 	expectEnded := func(t *testing.T, camp *site) {
@@ -41,6 +38,7 @@ func TestHasteRevivesNoCancelledBooking(t *testing.T) {
 		primary.accept("a:2", cancel, noon)
 		camp.commit(t, mustPropose(t, primary))
 		showReceipt(t, primary, camp, first)
+		camp.finishReplay()
 		expectEnded(t, camp)
 	})
 	t.Run("the cancel had found it rejected", func(t *testing.T) {
@@ -50,6 +48,8 @@ func TestHasteRevivesNoCancelledBooking(t *testing.T) {
 		camp.finishReplay()
 		primary.accept("put", putT14, noon)
 		showReceipt(t, primary, camp, book)
+		expectEnded(t, camp)
+		camp.finishReplay()
 		expectEnded(t, camp)
 	})
 }
@@ -72,19 +72,19 @@ func TestTheReceiptOfASecondCancelEndsTheBooking(t *testing.T) {
 }
 
 func TestAnEarlierAmendDoesNotUndoTheReceiptOfALaterOne(t *testing.T) {
-	amend := func(start state.Minute, after ...bayou.Name) booking.Request {
+	amend := func(start state.Minute, epoch uint64) booking.Request {
 		need := booking.Need{Resource: "T-14", Window: state.Window{Start: start, End: start + 60}}
-		return booking.Request{Op: booking.Amend, By: dispatcher, Booking: "a:1", Needs: []booking.Need{need}, After: after}
+		return booking.Request{Op: booking.Amend, By: dispatcher, Booking: "a:1", Needs: []booking.Need{need}, Copy: booking.Copy{Accepted: 1, Lines: []state.Line{{ID: 7, Epoch: epoch}}}}
 	}
 	primary, camp, laptop := newSite(1, 1), newSite(2, 1), newSite(3, 1)
 	primary.accept("put", putT14, noon)
 	primary.accept("a:1", getT14, noon)
 	camp.commit(t, mustPropose(t, primary))
-	earlier := laptop.accept("earlier", amend(60), noon)
+	earlier := laptop.accept("earlier", amend(60, 0), noon)
 	camp.receive(t, bayou.NewPeer(), []*bayou.Write{earlier})
 	primary.receive(t, bayou.NewPeer(), []*bayou.Write{earlier})
 	mustPropose(t, primary)
-	primary.receive(t, bayou.NewPeer(), []*bayou.Write{camp.accept("later", amend(120, earlier.Name), noon)})
+	primary.receive(t, bayou.NewPeer(), []*bayou.Write{camp.accept("later", amend(120, 1), noon)})
 	b := mustPropose(t, primary)
 	camp.TakeReceipts([]bayou.Receipt{{Commit: b.Last(), Entry: b.Entries[0]}})
 	camp.view.Rebase()
@@ -117,7 +117,7 @@ func TestTheReceiptOfASecondCancelShowsHowTheBookingEnded(t *testing.T) {
 }
 
 // A crew books at the office, and amends that in its cut-off camp, where the booking has not arrived. A dispatcher cancels it meanwhile.
-func TestHasteHidesNoChange(t *testing.T) {
+func TestAReceiptHidesNoChange(t *testing.T) {
 	crew := state.Author{Name: "e41", Rights: state.Crew}
 	primary, camp := newSite(1, 1), newSite(2, 100_000)
 	primary.accept("put", putT14, noon)
@@ -129,10 +129,11 @@ func TestHasteHidesNoChange(t *testing.T) {
 
 	first := camp.accept("first", putT14, noon)
 	later := []booking.Need{{Resource: "T-14", Window: state.Window{Start: 700, End: 760}}}
-	camp.accept("e41:2", booking.Request{Op: booking.Amend, By: crew, Booking: "e41:1", Needs: later, Shown: booking.Shown{Pending: true}}, noon)
+	camp.accept("e41:2", booking.Request{Op: booking.Amend, By: crew, Booking: "e41:1", Needs: later, Copy: booking.Copy{Shown: booking.Shown{Pending: true}}}, noon)
 	camp.finishReplay()
 	camp.commit(t, mustPropose(t, primary))
 	showReceipt(t, primary, camp, first)
+	camp.finishReplay()
 	got := camp.view.Tentative().Changes(state.Filter{Window: state.Window{End: state.MinuteMax}}, 0, state.Cursor{}, 10).Changes
 	if len(got) != 1 || got[0].Kind != state.Cancelled {
 		t.Errorf("the changes are %+v", got)

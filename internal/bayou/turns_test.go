@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/changes"
 	"emberline/internal/state"
 )
 
@@ -214,9 +215,13 @@ func newBusyPrimary(t *testing.T, committed ...booking.Request) *pricedPrimary {
 }
 
 // send adds a write of some site to a stream. Its author is a dispatcher of that site, unless it has one.
+// With the note "old" it is of an earlier release.
 func (p *pricedPrimary) send(s bayou.Stream, site, id string, r booking.Request) {
 	if r.Site = site; r.By.Name == "" || r.By == dispatcher {
 		r.By = state.Author{Name: site + "-desk", Rights: state.Dispatcher}
+	}
+	if r.Note != "old" {
+		r.Accepted = 1
 	}
 	p.stamp++
 	w := &bayou.Write{Name: bayou.Name{Stream: s, Seq: p.Held(s) + 1}, Stamp: p.stamp, ID: id, Body: r.Encode()}
@@ -241,6 +246,12 @@ func TestNoWritePassesOneThatItDependsOn(t *testing.T) {
 		cancel   = request{Op: booking.Cancel, Booking: "book"}
 		stranger = request{Op: booking.Cancel, Booking: "book", By: state.Author{Name: "h7", Rights: state.Crew}}
 		book     = []request{getT14}
+		release  = request{Op: booking.Release, Booking: "book", At: 600}
+		forH7    = request{Op: booking.Amend, Booking: "book", For: "h7"}
+		labels   = request{Op: booking.Amend, Booking: "book", Sets: booking.CrewPart, Crew: "H7"}
+		shown    = request{Op: booking.Book, By: stranger.By, Needs: getT14.Needs, Copy: booking.Copy{Shown: booking.Shown{Known: true, Slots: []state.Slot{{Resource: "T-14", Window: getT14.Needs[0].Window}}}}}
+		revival  = request{Op: booking.Amend, By: stranger.By, Booking: "earlier", Needs: wanting("T-15").Needs, Keep: true}
+		givesUp  = request{Op: booking.Seen, By: stranger.By, Marks: []changes.Mark{{Booking: "earlier", Owner: state.NameHash("h7")}}}
 	)
 	for name, c := range map[string]struct {
 		committed      []request
@@ -256,6 +267,14 @@ func TestNoWritePassesOneThatItDependsOn(t *testing.T) {
 		"a book, the end of an outage":      {[]request{down}, request{Op: booking.Cancel, Booking: "out_of_service"}, getT14, true},
 		"a book, the end of a hold":         {[]request{held}, released, getT14, true},
 		"a move, its resource":              {nil, putT15, request{Op: booking.Move, Resource: t15}, true},
+		"a book, the release that frees it": {book, release, getT14, true},
+		"a release, an amend":               {book, amend, release, true},
+		"a cancel, its new owner's right":   {book, forH7, stranger, true},
+		"a cancel, a book for that crew":    {nil, request{Op: booking.Book, Needs: getT14.Needs, For: "h7"}, request{Op: booking.Cancel, Booking: "earlier", By: stranger.By}, true},
+		"an amend, another of the labels":   {book, labels, amend, true},
+		"a revival, the book that is lost":  {book, shown, revival, true},
+		"a mark, the book that it gives up": {book, shown, givesUp, true},
+		"a book, another spelling of it":    {nil, putT15, wanting("t-15 "), true},
 		"a book, a move":                    {nil, moveT14, getT14, false},
 		"a book, another resource":          {nil, putT15, getT14, false},
 		"an amend, a stranger's cancel":     {book, stranger, amend, false},
@@ -294,7 +313,7 @@ func TestACrewHoldsUpNoSiteThatDoesNotNeedItsWrites(t *testing.T) {
 		"a cancel of an outage":          {[]request{down}, "crews", cancel("out_of_service"), book},
 		"a book under another's next id": {nil, "next", ownBook, request{Op: booking.Cancel, Booking: "next"}},
 		"a cancel of another's next id":  {nil, "crews", cancel("next"), request{Op: booking.Cancel, Booking: "next"}},
-		"a book that was shown no slot":  {[]request{ownBook}, "crews", cancel("book"), request{Op: booking.Book, Needs: getT14.Needs, Shown: booking.Shown{Known: true}}},
+		"a book that was shown no slot":  {[]request{ownBook}, "crews", cancel("book"), request{Op: booking.Book, Needs: getT14.Needs, Copy: booking.Copy{Shown: booking.Shown{Known: true}}}},
 	} {
 		p := newBusyPrimary(t, c.committed...)
 		p.send(2, "camp", c.id, c.crews)
@@ -322,16 +341,14 @@ func TestAWriteWaitsForTheOwnersChangeOfABookingThatWasPutOffToo(t *testing.T) {
 }
 
 // inSession returns a request as a replica accepts it from a session that has these writes elsewhere.
-func inSession(t *testing.T, r booking.Request, after ...bayou.Name) (with booking.Request) {
-	if err := with.Decode(booking.WithSession(r.Encode(), after)); err != nil {
-		t.Fatal(err)
-	}
-	return with
+func inSession(r booking.Request, waiting ...bayou.Name) booking.Request {
+	r.Follows(waiting)
+	return r
 }
 
 func TestAWriteThatWaitsForAnotherSiteKeepsItsOwnOrder(t *testing.T) {
 	p, crew := newBusyPrimary(t), state.Author{Name: "e41", Rights: state.Dispatcher}
-	roamed := inSession(t, booking.Request{Op: booking.Cancel, By: crew, Booking: "another"}, bayou.Name{Stream: 3, Seq: 1})
+	roamed := inSession(booking.Request{Op: booking.Cancel, By: crew, Booking: "another"}, bayou.Name{Stream: 3, Seq: 1})
 	p.send(2, "camp", "book", getT14)
 	p.send(3, "ridge", "amend", booking.Request{Op: booking.Amend, By: crew, Booking: "book", Needs: getT14.Needs})
 	p.send(4, "ridge", "neighbour", booking.Request{Op: booking.Cancel, Booking: "other"})
@@ -349,22 +366,22 @@ func TestAWriteThatWaitsForAnotherSiteKeepsItsOwnOrder(t *testing.T) {
 func TestOnlyAWaitingWritesOwnSessionWaitsWithIt(t *testing.T) {
 	by, waits := state.Author{Name: "ops", Rights: state.Dispatcher}, []bayou.Name{{Stream: 3, Seq: 1}}
 	book := func(after []bayou.Name) booking.Request {
-		return inSession(t, booking.Request{Op: booking.Book, By: by, Needs: getT14.Needs, Shown: booking.Shown{Known: true}}, after...)
+		return inSession(booking.Request{Op: booking.Book, By: by, Needs: getT14.Needs, Copy: booking.Copy{Shown: booking.Shown{Known: true}}}, after...)
 	}
 	cancel := booking.Request{Op: booking.Cancel, By: by, Booking: "other"}
 	for name, c := range map[string]struct {
 		later booking.Request
 		waits bool
 	}{
-		"a book of that session":            {book(waits), true},
-		"a cancel of that session":          {inSession(t, cancel, waits...), true},
-		"an amend of that session":          {booking.Request{Op: booking.Amend, By: by, Booking: "other", Needs: getT14.Needs, After: waits}, true},
-		"an amend of another session":       {booking.Request{Op: booking.Amend, By: by, Booking: "other", Needs: getT14.Needs, Shown: booking.Shown{Known: true}}, false},
-		"a book of a long session":          {book(slices.Repeat([]bayou.Name{{Stream: 77, Seq: 1}}, 9)), true},
-		"a book that was accepted by 0.1.0": {booking.Request{Op: booking.Book, By: by, Needs: getT14.Needs}, true},
-		"a book of another session":         {book(nil), false},
-		"a book of one that has moved too":  {book([]bayou.Name{{Stream: 77, Seq: 1}}), false},
-		"a cancel of another session":       {cancel, false},
+		"a book of that session":           {book(waits), true},
+		"a cancel of that session":         {inSession(cancel, waits...), true},
+		"an amend of that session":         {inSession(booking.Request{Op: booking.Amend, By: by, Booking: "other", Needs: getT14.Needs}, waits...), true},
+		"an amend of another session":      {booking.Request{Op: booking.Amend, By: by, Booking: "other", Needs: getT14.Needs, Copy: booking.Copy{Shown: booking.Shown{Known: true}}}, false},
+		"a book of a long session":         {book(slices.Repeat([]bayou.Name{{Stream: 77, Seq: 1}}, 9)), true},
+		"a book of an earlier release":     {booking.Request{Op: booking.Book, By: by, Needs: getT14.Needs, Note: "old"}, true},
+		"a book of another session":        {book(nil), false},
+		"a book of one that has moved too": {book([]bayou.Name{{Stream: 77, Seq: 1}}), false},
+		"a cancel of another session":      {cancel, false},
 	} {
 		p := newBusyPrimary(t)
 		p.send(2, "camp", "book", getT14)

@@ -24,7 +24,7 @@ type member struct {
 	vector    vector
 	tags      tagList
 	tentative bool   // put by a tentative write
-	putAt     uint64 // the Place of that put, if it is an overlay's
+	putBy     string // the id of that put, if it is an overlay's
 	outage    outage // while it is out of service
 	windows   []*ServiceWindow
 	holds     []holdRef
