@@ -43,12 +43,12 @@ func (w *world) handSlotTo(camp *site) {
 	}
 	c, name, r := pick(w.chance, held...), fmt.Sprint("relief-", len(w.clients)), w.requests
 	slot := []client.Need{{Resource: c.resource, Start: c.Start.Time(), End: c.End.Time()}}
-	w.addClient(name+"-desk", pick(w.chance, w.voters()...), 1000).unsure = []replica.Submission{
+	w.addClient(name+"-desk", pick(w.chance, w.voters()...), 1000).unsure = []sent{
 		r.submission(&client.Write{ID: name + ":free", Cancel: &client.Cancel{Booking: c.booking}}),
 		r.submission(&client.Write{ID: name + ":make", Book: &client.Book{Needs: r.needs(hoursOfBulk)}}),
 	}
 	w.afterFault(w.Think+500*ms, func() {
-		w.addClient(name, pick(w.chance, w.membersOf(camp)...), 1000).unsure = []replica.Submission{
+		w.addClient(name, pick(w.chance, w.membersOf(camp)...), 1000).unsure = []sent{
 			r.submission(&client.Write{ID: name + ":take", Book: &client.Book{Needs: slot}}),
 			r.submission(&client.Write{ID: name + ":amend", Amend: &client.Amend{Booking: name + ":make", Needs: r.needs(hoursOfBulk)}}),
 		}
@@ -145,7 +145,7 @@ func (p *process) replayReceipts() (plainState, bayou.Vector) {
 	o, model, last := p.reference.Overlay(), calendarsOf(p.reference), p.viewed
 	plain := plainState{o, func(_ bayou.CSN, w *bayou.Write, result string) { o.Apply(uint64(w.Stream), w.Seq, w.ID, result) }, o.Presume}
 	for i := range view.Receipts() {
-		w, result := view.Execution(i)
+		w, result := view.Execution(view.ReceiptStep(i))
 		c := l.writes[w.Name].commit
 		before := l.writes[bayou.Name{Stream: w.Stream, Seq: w.Seq - 1}]
 		if c <= last || w.Seq > 1 && have[w.Stream] != w.Seq-1 && before.commit > p.viewed {
@@ -275,7 +275,7 @@ func (c *crew) sawEarly(commit bayou.CSN) {
 // sawReceipts runs when the crew has read the tentative state, which may show it any of them.
 func (c *crew) sawReceipts(p *process) {
 	if view := p.log().View(); view.Receipts() > 0 {
-		w, _ := view.Execution(c.world.IntN(view.Receipts()))
+		w, _ := view.Execution(view.ReceiptStep(c.world.IntN(view.Receipts())))
 		c.sawEarly(c.world.ledger.writes[w.Name].commit)
 	}
 }
@@ -318,20 +318,6 @@ func (c *crew) readEarliest(p *process, sv *replica.Service, id string) bool {
 		c.given(p, rec.Result)
 	}
 	return err == nil
-}
-
-// answerFinal acknowledges a write that waits, if it has its final result.
-func (p *process) answerFinal(sv *replica.Service, s *submission) bool {
-	if p.reporter().CommitOf(s.subs[0].ID) == 0 {
-		return false
-	}
-	r, err := sv.FinalResult(&s.session, s.ticket, 0)
-	if err != nil || r.Commit == 0 {
-		return false
-	}
-	s.answeredFinal()
-	p.acknowledge(s, []replica.Result{r})
-	return true
 }
 
 // genuineReceipts are what any voter would sign for the thief: those of some streams, from any point on.
