@@ -299,7 +299,7 @@ func TestDispatcherIsToldOfWhatWentThroughAfterAll(t *testing.T) {
 	dispatch.press("Change")
 	dispatch.enter("#needs [name=resource]", "T-22")
 	dispatch.press("Save the change")
-	dispatch.sees("#answers", "That did not work: changing.*If it goes through after all, you will be told")
+	dispatch.sees("#answers", `That did not work: changing.*already booked\.\s+OK`) // and that refusal stands
 	dispatch.press("OK")
 	dispatch.press("Holds")
 	dispatch.press("New hold")
@@ -309,12 +309,12 @@ func TestDispatcherIsToldOfWhatWentThroughAfterAll(t *testing.T) {
 	dispatch.press("Set the hold")
 	dispatch.sees("dialog .problem", "The hold “pole” for camp-2 has H-1")
 	dispatch.press("Go back")
-	dispatch.sees("#answers", "That did not work: holding")
+	dispatch.sees("#answers", "That did not work: holding.*If it goes through after all, you will be told")
 	dispatch.press("OK")
 
 	r.ok(r.lab.Heal(cutCamp))
-	dispatch.sees("#answers", "went through after all, as you asked: changing a booking to T-22")
-	dispatch.sees("#answers", "went through after all, as you asked: holding 1 unit")
+	dispatch.sees("#answers .card:only-child", "went through after all, as you asked: holding 1 unit")
+	r.expectUnits(engine, "T-14")
 }
 
 func TestAcknowledgingAllShowsWhatHadNoCard(t *testing.T) {

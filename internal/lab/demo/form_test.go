@@ -1,6 +1,7 @@
 package demo
 
 import (
+	"fmt"
 	"testing"
 
 	"emberline/client"
@@ -137,4 +138,44 @@ func TestOnlyATokenIsKeptAsOne(t *testing.T) {
 	phone.enter("[name=secret]", r.tokens[engine][:70]+" "+r.tokens[engine][70:])
 	phone.press("Sign in")
 	phone.sees("#banner", "Connected")
+}
+
+func TestACutOffCrewGetsItsLastWord(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]struct {
+		final   bool     // the booking is final before the cut
+		windows [][2]int // what is booked, and then each change
+		taken   [2]int
+	}{
+		"the booking is lost":      {false, [][2]int{{8, 12}, {14, 18}}, [2]int{8, 12}},
+		"the first change is lost": {true, [][2]int{{8, 12}, {13, 17}, {18, 22}}, [2]int{13, 17}},
+		"an extension is lost":     {true, [][2]int{{6, 18}, {6, 20}, {6, 12}}, [2]int{19, 23}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, oneCamp)
+			crew := r.open(engine, engineLaptop)
+			crew.fillIn("T-51", "Engine 41")
+			crew.press("✕") // no fallback
+			crew.pickWindow("#needs", hour(story.windows[0][0]), hour(story.windows[0][1]))
+			if story.final {
+				crew.send()
+				crew.sees("#mine .card.final", "T-51")
+			}
+			r.ok(r.lab.Cut(cutCamp))
+			if !story.final {
+				crew.send()
+			}
+			last := story.windows[len(story.windows)-1]
+			for _, window := range story.windows[1:] {
+				crew.changeTo(window[0], window[1])
+				crew.sees("#mine .card.tentative", fmt.Sprintf("%02d:00–%02d:00", window[0], window[1]))
+			}
+			r.write(hotshots, office, booking("Hotshots 7", "", "T-51", hour(story.taken[0]), hour(story.taken[1])))
+			r.ok(r.lab.Heal(cutCamp))
+			crew.sees("#mine .card.final", fmt.Sprintf("%02d:00–%02d:00", last[0], last[1]))
+			crew.awaitEmptyOutbox() // so it has no notice of a failure either
+			r.expectTimes(engine, hour(last[0]), hour(last[1]))
+			crew.seesNo("#change-list li", "LOST|nothing in its place")
+		})
+	}
 }

@@ -11,10 +11,10 @@ import { fold, overlap } from './words.js';
 const KEPT_MAX = 200;
 
 /** @typedef {{ resource: string, start: string, end: string }} Slot */
-/** @typedef {{ id: string, book?: { needs: Need[], crew?: string }, amend?: { booking: string, needs?: Need[] }, cancel?: { booking: string } }} Write */
+/** @typedef {{ id: string, book?: { needs: Need[], crew?: string, for?: string }, amend?: { booking: string, needs?: Need[] }, cancel?: { booking: string }, release?: { booking: string } }} Write */
 
 /** @type {(write: Write) => string | undefined} */
-export const bookingOf = (write) => (write.book ? write.id : (write.amend ?? write.cancel)?.booking);
+export const bookingOf = (write) => (write.book ? write.id : (write.amend ?? write.cancel ?? write.release)?.booking);
 
 /** @returns {[string, Need[]][]} */
 const kept = () => cache.get('needs', []);
@@ -40,8 +40,8 @@ export const unsentNeeds = (booking) => unsent().filter((write) => bookingOf(wri
  * @type {(booking: string, version: string) => string}
  */
 export const versionAfterOwn = (booking, version) => entries()
-  .filter(({ write, refused, result }) => write.amend?.booking === booking && !refused && result?.outcome !== 'rejected')
-  .reduce((last, { write }) => (write.amend.if_version === last ? write.id : last), version);
+  .filter(({ write, refused, result }) => (write.amend ?? write.release)?.booking === booking && !refused && result?.outcome !== 'rejected')
+  .reduce((last, { write }) => (((write.amend ?? write.release).if_version ?? last) === last ? write.id : last), version);
 
 /**
  * fallbacksOf returns each slot's fallbacks, or undefined if this browser doesn't know them.
@@ -59,7 +59,7 @@ export function fallbacksOf(booking, slots) {
 async function held(needs) {
   /** @type {Booking[]} */
   const lastRead = cache.get('bookings', { bookings: [] }).bookings;
-  const fromCache = () => lastRead.flatMap(({ id, crew, by, slots }) => slots.map((slot) => ({ ...slot, id, crew, by })));
+  const fromCache = () => lastRead.flatMap(({ id, crew, owner, slots }) => slots.map((slot) => ({ ...slot, id, crew, owner })));
   if (!isAnswering()) return fromCache();
   const read = needs.map(async ({ resource, start, end }) =>
     (await timeline([resource], { from: start, to: end, timeout: '1ms' })).flatMap((row) => row.bookings.map((/** @type {Claim} */ claim) => ({ ...claim, resource }))));
@@ -68,16 +68,17 @@ async function held(needs) {
 
 /**
  * ownClashes returns what a crew already has, or has asked for, on the units and at the times of a new booking.
- * A dispatcher books for many crews, so there only the crew's name counts.
- * @type {(needs: Need[], crew: string) => Promise<Slot[]>}
+ * A dispatcher books for many crews, so its own name does not count.
+ * @type {(needs: Need[], crew: string, owner?: string) => Promise<Slot[]>}
  */
-export async function ownClashes(needs, crew) {
+export async function ownClashes(needs, crew, owner) {
+  const name = user.dispatches ? owner : user.name;
   const named = /** @type {Slot[]} */ (needs.filter((need) => need.resource));
   const writes = unsent();
-  const edited = new Set(writes.map(bookingOf));
-  const asked = [...edited].filter((id) => !writes.some((write) => write.cancel?.booking === id)).flatMap((id) =>
-    (unsentNeeds(id ?? '') ?? []).map((need) => ({ ...need, by: user.name, crew: writes.find((write) => write.id === id)?.book?.crew ?? crew })));
+  const edited = new Set(writes.filter((write) => !write.amend || write.amend.needs).map(bookingOf));
+  const asked = [...edited].filter((id) => !writes.some((write) => (write.cancel ?? write.release)?.booking === id)).flatMap((id) =>
+    (unsentNeeds(id ?? '') ?? []).map((need) => ({ ...need, owner: user.dispatches ? undefined : user.name, crew: writes.find((write) => write.id === id)?.book?.crew ?? crew })));
   const others = [...(await held(named)).filter(({ id }) => !edited.has(id)), ...asked];
-  const own = others.filter((other) => (fold(crew) && fold(other.crew) === fold(crew)) || (!user.dispatches && other.by === user.name));
+  const own = others.filter((other) => (fold(crew) && fold(other.crew) === fold(crew)) || (name && other.owner === name));
   return /** @type {Slot[]} */ (own.filter((other) => named.some((need) => need.resource === other.resource && overlap(need, other))));
 }

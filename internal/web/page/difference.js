@@ -30,6 +30,20 @@ export function concerned({ was, now, broken = [] }) {
   return slots.toSorted((a, b) => Date.parse(a.start) - Date.parse(b.start));
 }
 
+/**
+ * lostTime returns the time still to come that a crew has lost, if it has got nothing in its place.
+ * @type {(change: Pick<Change, 'was' | 'now'>) => Slot[]}
+ */
+export function lostTime({ was, now }) {
+  const isLeftOf = (/** @type {Slot} */ slot, /** @type {Slot} */ whole) =>
+    slot.resource === whole.resource && slot.start === whole.start && Date.parse(slot.end) <= Date.parse(whole.end);
+  if (now.some((slot) => !isOver(slot) && !was.some((whole) => isLeftOf(slot, whole)))) return [];
+  return without(was, now).map((whole) => {
+    const starts = [thisMinute(), now.find((slot) => isLeftOf(slot, whole))?.end ?? whole.start];
+    return { resource: whole.resource, start: new Date(Math.max(...starts.map(Date.parse))).toISOString(), end: whole.end };
+  }).filter(({ start, end }) => Date.parse(start) < Date.parse(end));
+}
+
 /** @type {(window?: { from: string, to?: string }) => Promise<Outage[]>} */
 export const readOutages = (window = { from: thisMinute() }) => getAll('/v1/outages', 'outages', window);
 

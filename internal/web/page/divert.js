@@ -5,6 +5,7 @@ import { status } from './banner.js';
 import { ask } from './dialog.js';
 import { h } from './dom.js';
 import { unreached } from './reach.js';
+import { user } from './user.js';
 import { crewOf, dotted, list, overlap, slotWords } from './words.js';
 
 const LOSERS_MAX = 16;
@@ -24,7 +25,9 @@ async function holdsInTheWay(needs) {
 
 const bookingLoser = (booking) => h('li', { class: 'card alarm' },
   h('p', { class: 'row' }, h('strong', {}, dotted(crewOf(booking), booking.incident)), badge(booking)),
-  h('p', {}, `Loses ${booking.slots.length > 1 ? 'its whole booking: ' : ''}${list(booking.slots.map(slotWords))}.`),
+  h('p', {}, `Loses ${booking.slots.length > 1 ? 'its whole booking: ' : ''}${list(booking.slots.map(slotWords))}.`,
+    booking.slots.some(({ start }) => Date.parse(start) < Date.now()) && ' The time that has been worked stays.'),
+  h('p', { class: booking.owner === user.name ? 'problem' : 'quiet' }, booking.owner === user.name ? 'It is in your own name, so no crew is told.' : `${booking.owner} is told.`),
   booking.note && h('p', { class: 'quiet' }, booking.note));
 
 const holdLoser = (hold) => h('li', { class: 'card alarm' },

@@ -1,22 +1,25 @@
 // Making good a booking that was lost, or whose unit is out of service, in one step.
 import { find } from './api.js';
 import { demanding, freeUnits } from './capable.js';
+import { lostTime } from './difference.js';
 import { fleet } from './fleet.js';
 import { perform } from './notices.js';
 import { replacedMarks } from './outbox.js';
-import { needWords } from './story.js';
-import { thisMinute } from './words.js';
+import { needWords, sortOf } from './story.js';
+import { overlap, thisMinute } from './words.js';
 
 export const REBOOK_KM = 100;
 
-// slotsToReplace returns what is left of the slots that the crew counted on. A booking of several
-// units that still stands keeps its times, since most of them stay.
-export function slotsToReplace({ was, now }) {
-  if (now.length > 1) return now.map(({ resource, start, end }) => ({ resource, start, end }));
+const bare = ({ resource, start, end }) => ({ resource, start, end });
+
+// A booking that has only a broken unit still stands, and is amended so that it never holds both.
+export const stillStands = (change) => sortOf(change) === 'out of service';
+
+// slotsToReplace returns what is still to come of the slots that the crew has lost, or can't use.
+export function slotsToReplace(change) {
+  if (!stillStands(change)) return lostTime(change);
   const from = thisMinute();
-  return (now.length ? now : was)
-    .filter((slot) => Date.parse(slot.end) > Date.parse(from))
-    .map(({ resource, start, end }) => ({ resource, start: Date.parse(start) < Date.parse(from) ? from : start, end }));
+  return (change.broken ?? []).filter((slot) => Date.parse(slot.end) > Date.parse(from)).map((slot) => ({ ...bare(slot), start: Date.parse(slot.start) < Date.parse(from) ? from : slot.start }));
 }
 
 function searchLike(id) {
@@ -30,15 +33,19 @@ export async function offerFor({ resource, start, end }) {
   return (await freeUnits({ kind, lat, lon, within_km: REBOOK_KM, start, end }, tags, 1))[0] ?? null;
 }
 
-// rebook asks for the offer, or else for each slot's own unit. Either falls back on the nearest
-// that is as capable. A booking that still stands is amended, so that it never holds both.
+// rebook asks for the offer, or else for each lost slot's own unit. Either falls back on the nearest that is as capable.
+// A broken unit is not asked for, since an amend always gets what it holds. The time that it has worked stays.
 export async function rebook(change, offer) {
-  const needs = slotsToReplace(change).map((slot) => ({ ...slot, resource: offer?.id ?? slot.resource, else: [searchLike(slot.resource)] }));
+  const slots = slotsToReplace(change);
+  const needs = slots.map((slot) => ({ ...slot, resource: offer?.id ?? (stillStands(change) ? undefined : slot.resource), else: [searchLike(slot.resource)] }));
   const details = { about: `booking ${needWords(needs)}`, replaces: change.mark };
   const booking = change.kind === 'lost' || (change.kind === 'archived' && !change.now.length) ? null : await find('bookings', change.booking);
   if (replacedMarks().has(change.mark)) return null; // by another press meanwhile
-  if (!change.now.length) return perform({ book: { needs, keep: true, crew: change.crew, incident: change.incident, note: booking?.note } }, details);
-  const essence = (slots) => slots.map(({ resource, start, end }) => [resource, start, end]).join();
+  if (!stillStands(change)) return perform({ book: { needs, keep: true, crew: change.crew, incident: change.incident, note: booking?.note } }, details);
+  const essence = (some) => some.map(({ resource, start, end }) => [resource, start, end]).join();
   if (essence(booking?.slots ?? []) !== essence(change.now)) throw new Error('That booking has just changed again. Look at it once more.');
-  return perform({ amend: { booking: change.booking, if_version: booking.version, needs, keep: true } }, details);
+  const staying = change.now.map((slot) => ({ ...bare(slot), end: slots.find((rest) => rest.resource === slot.resource && overlap(rest, slot))?.start ?? slot.end }))
+    .filter(({ start, end }) => Date.parse(start) < Date.parse(end));
+  const all = [...staying, ...needs].sort((a, b) => Date.parse(a.start) - Date.parse(b.start));
+  return perform({ amend: { booking: change.booking, if_version: booking.version, needs: all, keep: true } }, details);
 }

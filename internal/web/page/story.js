@@ -1,6 +1,6 @@
 // Changes and answers, as sentences.
 import { compared } from './capable.js';
-import { atOneTime, concerned, sameTime, without } from './difference.js';
+import { atOneTime, concerned, lostTime, sameTime, without } from './difference.js';
 import { user } from './user.js';
 import { HOUR_MS, count, isOver, list, overlap, slotsWords, span, unitsOf } from './words.js';
 
@@ -34,6 +34,9 @@ const CAUSES = {
   token_revoked: () => 'the token that it was made with has been revoked',
   replica_revoked: () => 'the machine that it was made on has been revoked',
   archived: () => 'that time has been archived',
+  past: () => 'that time is over, so no other unit can take its place',
+  assigned: (by) => `${by || 'a dispatcher'} has booked it for you`,
+  reassigned: (by) => `${by || 'a dispatcher'} has given it to another crew`,
   above_level: () => 'this cluster must be upgraded first',
 };
 
@@ -58,14 +61,16 @@ const named = (some, all) => (atOneTime(all) ? unitsOf(some) : slotsWords(some))
 export const shiftsOf = (change) => new Set(concerned(change).map(span)).size;
 
 // The sorts of change, most pressing first. After the first three, a crew has nothing that it can use.
-export const SORTS = ['lost', 'out of service', 'cancelled', 'in doubt', 'moved', 'gained'];
+export const SORTS = ['lost', 'out of service', 'cancelled', 'in doubt', 'moved', 'gained', 'to check'];
 
-export function sortOf({ kind, now, was, out_of_service: broken }) {
+export function sortOf(change) {
+  const { kind, now, was, out_of_service: broken } = change;
   if (kind === 'cancelled') return 'cancelled';
   if (kind === 'archived' && !broken) return 'in doubt';
-  if (!now.length) return 'lost';
+  if (!now.length || kind === 'diverted' || lostTime(change).length) return 'lost';
   if (broken) return 'out of service';
-  return was.length ? 'moved' : 'gained';
+  if (!was.length) return kind === 'gained' ? 'gained' : 'to check';
+  return without(was, now).length || without(now, was).length ? 'moved' : 'to check';
 }
 
 export const isDire = (change) => !change.past && (!change.now.length || SORTS.indexOf(sortOf(change)) < 3);
@@ -109,7 +114,7 @@ const askedWords = (asked) => list(asked.map((need) => `${need.resource || `any 
 export function storyOf(change) {
   const { kind, was, now, by, asked, broken = [] } = change;
   const gone = without(was, now);
-  const gained = replacements(now, was);
+  const gained = kind === 'diverted' ? '' : replacements(now, was);
   const doer = by || 'a dispatcher';
   const causes = { cancelled: `It was cancelled by ${doer}.`, diverted: `It was diverted by ${doer}.`, out_of_service: '', archived: FORGOTTEN };
   return told(
@@ -117,7 +122,7 @@ export function storyOf(change) {
     gone.length && `You had ${named(gone, was)}.`,
     causes[kind] ?? why(change),
     gained && `You now have ${gained}.`,
-    !gained && now.length && !change.out_of_service && `You still have ${named(now, was)}.`,
+    !gained && now.length && !change.out_of_service && `You still have ${was.length && !gone.length ? named(now, was) : slotsWords(now)}.`,
     gained && gone.length < was.length && 'The rest stays as it was.',
     !now.length && (kind === 'archived' ? 'It holds nothing since the archived time.' : 'You have nothing in its place.'),
     change.out_of_service && `${broken.length ? named(broken, now) : 'A unit of this booking'} ${broken.length > 1 ? 'are' : 'is'} out of service.`,
@@ -133,6 +138,7 @@ export function inBrief({ was, now, asked, kind, out_of_service: isBroken, broke
   if (kind === 'archived') return `${slots(now)}${broke}; part of its history is archived, so ask the office what has changed`;
   if (!was.length) return `gained ${slots(now)}${broke}`;
   const [gone, come] = [without(was, now), replacements(now, was)];
+  if (kind === 'diverted') return `diverted: ${slots(lostTime({ was, now })) || slots(gone)}`;
   if (gone.length) return `${slots(gone)} is now ${come || 'gone'}${broke}`;
   if (come) return `gained ${come}${broke}`;
   return isBroken ? `${slots(broken.length ? broken : now)}, out of service` : `${slots(was)} is now the same`;
@@ -141,12 +147,15 @@ export function inBrief({ was, now, asked, kind, out_of_service: isBroken, broke
 // A need without a resource starts with its first fallback.
 const isFirstChoice = (slot, need) => (need.resource ? slot.choice === 0 && slot.resource === need.resource : slot.choice === 1);
 
+// A book or an amend that has been refused will not go through later, unless that was for the time.
+export const refusalStands = (write, { cause }) => Boolean((write.book ?? write.amend)?.keep) && cause !== 'past';
+
 // newsOf returns what the user must be told of a result, or '' if it is what they asked for.
 export function newsOf({ write, about }, result) {
   const needs = (write.book ?? write.amend)?.needs;
   const queued = result.queued && `It is saved, but can’t go ahead of the others: ${result.queued}.`;
   if (result.outcome === 'rejected' || result.outcome === 'conflict') {
-    const perhaps = result.state !== 'committed';
+    const perhaps = result.state !== 'committed' && !refusalStands(write, result);
     return told(`That did not work: ${about}.`, why(result),
       needs?.length > 1 && 'It was all or none.',
       perhaps && 'If it goes through after all, you will be told.');

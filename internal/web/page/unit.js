@@ -6,7 +6,7 @@ import { button, field, h, report } from './dom.js';
 import { loadFleet, placeNamed } from './fleet.js';
 import { amend, book, divert } from './form.js';
 import { editHold } from './holds.js';
-import { cancel } from './mine.js';
+import { end, endLabel } from './mine.js';
 import { perform } from './notices.js';
 import { user } from './user.js';
 import { meant, readWindow, windowFields } from './window.js';
@@ -59,15 +59,16 @@ export const showUnit = (unit, shift) => choose(unit.id,
 
 export async function showBooking(unit, claim, view) {
   const booking = await find('bookings', claim.id, { view });
-  if (booking?.status !== 'active') throw new Error('That booking has just gone.');
-  const may = user.dispatches || booking.by === user.name;
+  if (!booking?.slots.length) throw new Error('That booking has just gone.');
+  const active = booking.status === 'active';
+  const may = active && (user.dispatches || booking.owner === user.name);
   choose(crewOf(booking),
-    [h('p', { class: 'row' }, badge(booking), dotted(booking.incident, booking.note, `booked by ${booking.by}`)),
+    [h('p', { class: 'row' }, badge(booking), dotted(booking.incident, booking.note, booking.owner !== booking.by && `for ${booking.owner}`, `booked by ${booking.by}`, !active && 'the rest was diverted')),
       booking.slots.map((slot) => h('p', {}, slotWords(slot))),
       booking.out_of_service && h('p', { class: 'problem' }, 'A unit in this booking is out of service.')],
-    may && ['Change', () => amend(booking)],
-    may && ['Cancel booking', () => cancel(booking, booking.version)],
-    user.dispatches && [`Divert ${unit.id}`, () => divert({ resource: unit.id, start: claim.start, end: claim.end })]);
+    may && ['Change', () => amend({ note: '', ...booking })],
+    may && [endLabel(booking), () => end(booking, booking.version)],
+    active && user.dispatches && [`Divert ${unit.id}`, () => divert({ resource: unit.id, start: claim.start, end: claim.end })]);
 }
 
 export const showServiceWindow = (unit, window) => choose(`${unit.id} is out of service`,
