@@ -42,6 +42,16 @@ We expected two faults behind nginx, the buffered stream and the absolute paths.
 - A stream that named 1,000 writes had a line of some 40 KB, and nginx takes 8. Commit a79b47cf split lists at 6,000 bytes, and followed the later writes only once the earlier were final. The page now sends a long query as a body, as the libraries do, which is less code and follows them all.
 - Two replicas under two paths shared one token, one outbox and one cache of files, of which each deleted the other's. All are now kept by path.
 
+## The last word
+
+The form names the version that it started from, so that it undoes no dispatcher's edit. A second change then failed on the first: without a replica both named the same version, and in a dark camp the second named an edit that was later lost.
+To leave `if_version` out while an edit of one's own waits would give up the guard just when it is needed, in a long outage. To merge the two edits in the outbox is unsafe, since an attempt without an answer may have arrived.
+So each edit names the one before it, and the rules let that pass if it failed only for want of a unit. One merge is safe: the edits behind a book have never been sent, so if the book is refused, the first of them becomes the book.
+
+## Owners
+
+A mistyped `for` makes a booking that nobody hears of. To offer every owner in the list would spread the mistake, so the page offers only names that have booked for themselves. It warns, and does not ask, because many bookings rightly have no crew.
+
 ## What went wrong
 
 - The first warning called a camp "out of touch" in the seconds before an office had first heard of it, while that camp was connected. No assertion saw that; a screenshot did.

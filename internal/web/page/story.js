@@ -37,6 +37,7 @@ const CAUSES = {
   past: () => 'that time is over, so no other unit can take its place',
   assigned: (by) => `${by || 'a dispatcher'} has booked it for you`,
   reassigned: (by) => `${by || 'a dispatcher'} has given it to another crew`,
+  ambiguous: () => 'several units have that name, so it must be spelt exactly',
   above_level: () => 'this cluster must be upgraded first',
 };
 
