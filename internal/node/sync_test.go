@@ -12,6 +12,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/commit"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 	"emberline/internal/store"
 	"emberline/internal/store/storetest"
 	"emberline/internal/trust"
@@ -47,7 +48,7 @@ func TestAChangeOfTheGroupWaitsForTheDiskToBeRead(t *testing.T) {
 	cfg := n.cfg
 	cfg.open = func(string, *trust.Identity, int) (_ *store.Folder, err error) {
 		folder := *n.shell.Load().folder
-		folder.History, err = store.OpenHistory(history, DefaultKeepLog)
+		folder.History, err = store.OpenHistory(history, keepAll)
 		history.onRead.Store(new(func() { time.Sleep(loadPatience + 100*time.Millisecond) }))
 		return &folder, err
 	}
@@ -121,7 +122,7 @@ func startLoneVoter(t *testing.T) (n *Node, writes, history *slowDisk) {
 	var folder store.Folder
 	folder.Tail, err = store.OpenTail(writes)
 	check(err)
-	folder.History, err = store.OpenHistory(history, DefaultKeepLog)
+	folder.History, err = store.OpenHistory(history, keepAll)
 	check(err)
 	folder.History.SaveGroup(commit.Genesis(commit.FirstRoster(VoterOf(cfg.Identity))))
 	_, _, err = folder.History.Flush()
@@ -138,6 +139,6 @@ func startLoneVoter(t *testing.T) (n *Node, writes, history *slowDisk) {
 
 func submit(ctx context.Context, n *Node, id string) error {
 	cancel := booking.Request{Op: booking.Cancel, Booking: "e40:1"}
-	_, err := n.Submit(ctx, &replica.WriteCall{Writes: []replica.Write{{ID: id, Request: &cancel}}, Session: new(replica.Session)})
+	_, err := n.Submit(ctx, &replica.WriteCall{Writes: []replica.Write{{ID: id, Request: &cancel}}, Session: new(session.Session)})
 	return err
 }

@@ -22,7 +22,7 @@ type Overview struct {
 // SiteStatus is the last that any voter heard from a site.
 type SiteStatus struct {
 	Name    string
-	Heard   bool // since this voter started
+	Heard   bool
 	Silent  time.Duration
 	Lag     bayou.CSN
 	Backlog int
@@ -52,7 +52,7 @@ type VoterStatus struct {
 // Overview costs time for each stream and member, so it is kept apart from Status.
 func (r Reporter) Overview() Overview {
 	confirmed := bayou.Vector{}
-	for _, l := range r.links.open {
+	for _, l := range slices.Concat(r.links.open, r.links.aside) {
 		for _, n := range l.session.Confirmed() {
 			confirmed[n.Stream] = max(confirmed[n.Stream], n.Seq)
 		}

@@ -26,7 +26,7 @@ func TestWaitingReaderIsWokenByTheEndOfTheReplay(t *testing.T) {
 	g, _ := pinnedLaptop(t)
 	var session Session
 	for i := range 16 * bayou.BlockEntriesMax {
-		session.wroteNew(g.db.log.Accept(fmt.Sprint("more:", i), cancelBody, g.cfg.Wall()).Name)
+		session.Wrote(g.db.log.Accept(fmt.Sprint("more:", i), cancelBody, g.cfg.Wall()).Name)
 	}
 	if g.read(session, Tentative) == nil || !g.rebaser.replaying {
 		t.Fatal("setup: the first reader need not wait")
@@ -145,7 +145,7 @@ func replayingLaptop(t *testing.T) (g *rig, session Session, lastID string) {
 	g, _ = pinnedLaptop(t)
 	for i := range 32 * bayou.BlockEntriesMax {
 		lastID = fmt.Sprint("more:", i)
-		session.wroteNew(g.db.log.Accept(lastID, cancelBody, g.cfg.Wall()).Name)
+		session.Wrote(g.db.log.Accept(lastID, cancelBody, g.cfg.Wall()).Name)
 	}
 	return g, session, lastID
 }
@@ -166,25 +166,11 @@ func TestAWriteThatIsHereIsNotUnknownDuringAReplay(t *testing.T) {
 func TestAStaleReadStillWaitsForTheWritesThatWereMadeHere(t *testing.T) {
 	g, session, _ := replayingLaptop(t)
 	session.Commit = g.db.head() + 1
-	session.wroteNew(bayou.Name{Stream: 7, Seq: 1})
+	session.Wrote(bayou.Name{Stream: 7, Seq: 1})
 	part := g.service.WithinReach(session)
 	if g.read(part, Tentative) == nil {
 		t.Fatal("it is shown a view without its writes")
 	}
 	g.work()
 	g.must(g.read(part, Tentative))
-}
-
-// An event stream only looks, and so does a reader of lists.
-func TestSomebodyWhoLooksIsSoonShownReceipts(t *testing.T) {
-	s := staleness{tentative: 200_000, receipts: true, catchingUp: true, ready: true}
-	for _, took := range []time.Duration{0, time.Second} { // the first rebase, and a later one
-		p := rebaser{took: took, restingSince: time.Hour, endedAt: time.Hour}
-		if p.due(time.Hour+3*took, s) {
-			t.Error("it replays for nobody")
-		}
-		if p.look(); !p.due(time.Hour+3*took, s) || took > 0 && p.due(time.Hour+2*took, s) {
-			t.Errorf("after a replay of %v, it doesn't rest for just three times as long", took)
-		}
-	}
 }

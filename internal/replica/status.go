@@ -36,6 +36,7 @@ type Status struct {
 	Ready      bool
 	DiskLow    bool
 	Stalled    string // why nothing commits here, if so
+	Refusing   string // why it takes no writes, if so
 	Revoked    bool   // that is the reason
 	OldFolder  string // what the data folder lacks, if it is known to be old; no reads are served then
 	Alarm      string
@@ -86,6 +87,13 @@ func (r Reporter) Status() Status {
 	if err := db.log.Contradicted(); err != nil {
 		s.Alarm = err.Error() + "; clients may have been given a false final result"
 	}
+	s.Alarm = cmp.Or(r.Disputed(), s.Alarm)
+	if db.space == Full {
+		s.Refusing = diskFull
+	} else if db.flush.hangs() {
+		s.Refusing, s.Alarm = diskHangs, cmp.Or(s.Alarm, diskHangs)
+	}
+	s.Alarm = cmp.Or(s.Alarm, r.clones.alarm(now))
 	s.Primary, s.PrimaryChanges = r.router.Primary()
 	s.Level, s.UpgradeNeeded = db.level(), db.upgradeNeeded() != ""
 	if s.UpgradeNeeded || db.log.Stopped() != nil {
@@ -107,12 +115,23 @@ func (r Reporter) Status() Status {
 	return s
 }
 
+const (
+	diskFull  = "this replica's disk is full"
+	diskHangs = "this replica's disk has stopped answering"
+)
+
 func (r Reporter) stalled() string {
 	switch {
 	case !r.db.loaded:
 		return "this replica is still reading its disk"
+	case r.Disputed() != "" && r.router.Lost():
+		return r.Disputed()
 	case r.db.log.Stopped() != nil, r.isVoter() && !r.db.knowsRules():
 		return explainStop(r.db)
+	case r.db.space == Full:
+		return diskFull
+	case r.db.flush.hangs():
+		return diskHangs
 	case r.db.space != Plenty:
 		return "this replica's disk is nearly full, so it stores only its own writes"
 	case r.voter.seated(), r.voter != nil && r.router.Lost():
@@ -192,6 +211,9 @@ func (r Reporter) Bogus(n bayou.Name) bool {
 func (r Reporter) Whole() error {
 	if err := r.start.check(); err != nil {
 		return err
+	}
+	if why := r.Disputed(); why != "" {
+		return &BehindError{"a log that is sure to be kept: " + why}
 	}
 	if r.voter != nil && !r.voter.group.Whole() && !r.members.roster.HasRemoved(r.Credential.ID) {
 		return &BehindError{"its part of the commit group's log: it was restored or started empty, and has yet to follow a primary"}

@@ -1,0 +1,116 @@
+package booking
+
+import (
+	"fmt"
+	"testing"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+// at commits the next write of a stream, from a session with these positions. A taken id makes it a duplicate.
+func (s telling) at(stream bayou.Stream, id string, r Request, after ...bayou.Name) *state.Result {
+	r.After = after
+	w := &bayou.Write{Name: next(s, stream), ID: id, Body: r.Encode()}
+	if _, taken := s.Lookup(id); !taken {
+		e, _ := s.commit(s, w)
+		equal(s.T, "the result contradicts its own body", Contradicts(w.Body, e.result), false)
+		return decoded(s, e.result)
+	}
+	e := entry{w, s.rules.Repeat(s.Tables, w, true, nil)}
+	s.commits++
+	e.applyTo(s, s.Tables, s.commits)
+	return decoded(s, e.result)
+}
+
+const (
+	office bayou.Stream = 1 + iota
+	laptop
+	neighbour
+	elsewhere
+)
+
+func upTo(stream bayou.Stream, seq uint64) bayou.Name { return bayou.Name{Stream: stream, Seq: seq} }
+
+func TestALaterCopyWithoutItsSessionLeavesTheFence(t *testing.T) {
+	s, amend := newTelling(t), asking("a:1", "B", "B")
+	s.write(s, "a:1", asking("", "A", "A"))
+	s.at(office, "tablet:2", amend, upTo(elsewhere, 1))
+	s.at(laptop, "tablet:2", amend)
+	equal(t, "the earlier amend", s.at(elsewhere, "older", amend).Cause, state.CauseSuperseded)
+}
+
+func moveTo(id string, lat float64) Request {
+	return Request{Op: Move, By: dispatcher, Resource: state.Resource{ID: id, At: state.PointAt(lat, -121)}}
+}
+
+func brokenAt(id string, lat float64, tags ...string) Request {
+	r := putAt(id, lat, -121, tags...)
+	r.Resource.InService = false
+	return r
+}
+
+func (s telling) expectResource(want Request) {
+	s.Helper()
+	got, _, _ := s.Resource(want.Resource.ID)
+	equal(s.T, "resource", fmt.Sprint(got), fmt.Sprint(want.Resource))
+}
+
+func TestAMoveSupersedesOnlyThePosition(t *testing.T) {
+	s := newTelling(t)
+	s.at(office, "d:3", moveTo("A", 46), upTo(laptop, 2))
+	equal(t, "the earlier move", s.at(laptop, "d:1", moveTo("A", 43)).Cause, state.CauseSuperseded)
+	equal(t, "the earlier put", s.at(laptop, "d:2", brokenAt("A", 45, "foam")).Outcome, state.Applied)
+	s.expectResource(brokenAt("A", 46, "foam"))
+
+	s.at(office, "d:5", putAt("A", 47, -121), upTo(laptop, 3))
+	equal(t, "a move behind a put", s.at(laptop, "d:4", moveTo("A", 43)).Cause, state.CauseSuperseded)
+}
+
+func leaving(p Parts, r Request) Request {
+	r.Leave(p)
+	return r
+}
+
+func TestAPutLeavesWhatItIsToldTo(t *testing.T) {
+	s := newTelling(t)
+	s.at(office, "d:1", brokenAt("A", 44, "pump"))
+	s.at(laptop, "e:1", leaving(Service, putAt("A", 45, -121, "foam")))
+	s.expectResource(brokenAt("A", 45, "foam"))
+	s.at(laptop, "e:2", leaving(Tags|Service, putAt("A", 46, -121)))
+	s.expectResource(brokenAt("A", 46, "foam"))
+	s.at(laptop, "e:3", leaving(Tags|Service, putAt("new", 46, -121)))
+	s.expectResource(putAt("new", 46, -121))
+
+	// What it leaves, an earlier write of its session still sets.
+	s.at(office, "d:4", leaving(Service, putAt("B", 47, -121, "foam")), upTo(neighbour, 2))
+	equal(t, "a put of the same parts", s.at(neighbour, "d:2", leaving(Service, putAt("B", 43, -121))).Cause, state.CauseSuperseded)
+	s.at(neighbour, "d:3", brokenAt("B", 43, "pump"))
+	s.expectResource(brokenAt("B", 47, "foam"))
+
+	equal(t, "level", LevelOf(new(leaving(Tags, putAt("A", 44, -121))).Encode()), 2)
+	equal(t, "a move that leaves is valid", new(leaving(Tags, moveTo("A", 44))).Validate() == nil, false)
+}
+
+// A session amends three times, with ids that have no counter, and then sends the first again at the office.
+func TestAnEarlierAmendDoesNotHideALaterOneThatARetrySuperseded(t *testing.T) {
+	s, first := newTelling(t), asking("a:1", "B", "B")
+	s.write(s, "a:1", asking("", "A", "A"))
+	s.at(office, "first", first, upTo(laptop, 2), upTo(neighbour, 1))
+	s.at(neighbour, "third", asking("a:1", "A", "A"), upTo(laptop, 2))
+	s.expect("moved A>B superseded")
+	s.at(laptop, "first", first)
+	s.at(laptop, "second", asking("a:1", "C", "C"))
+	equal(t, "changes listed, while the crew counts on A", len(anasChanges(s.Tables)), 1)
+}
+
+func TestAnEarlierPutDoesNotMakeNewsOfAnAcknowledgedOutage(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "A", "A"))
+	s.at(office, "d:2", leaving(Tags, brokenAt("A", 44)), upTo(laptop, 1))
+	s.see(anasChanges(s.Tables)[0].Mark)
+	s.expect("")
+	s.at(laptop, "d:1", putAt("A", 44, -121, "foam"))
+	s.expectResource(brokenAt("A", 44, "foam"))
+	s.expect("")
+}

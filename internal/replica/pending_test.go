@@ -1,0 +1,145 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/state"
+)
+
+func keeping(via byte, r booking.Request) Submission {
+	r.Keep = true
+	return through(via, r)
+}
+
+// pendingElsewhere returns a session in which another replica has answered a write as pending, and has since been given up on.
+func pendingElsewhere(t *testing.T, sub Submission) *Session {
+	s := &Session{Commit: 900}
+	if answer := laptopAfter(t).send(s, sub); !answer.Pending {
+		t.Fatalf("setup: the answer is %+v", answer)
+	}
+	return &Session{GivenUp: []bayou.Name{{Stream: 999, Seq: 1}}, Tickets: s.Tickets, Clock: s.Clock}
+}
+
+// The answer to this replica's copy was lost, and the copy that was pending may yet commit first.
+func TestARetryAfterPendingIsPendingWhereAnotherCopyWasAnswered(t *testing.T) {
+	for _, via := range []byte{1, 2} {
+		g := laptopAfter(t, holdOfT14)
+		g.submit(new(Session), keeping(1, bookingT14))
+		for range 3 {
+			if answer, shown := g.acknowledged(g.submit(pendingElsewhere(t, keeping(1, bookingT14)), keeping(via, bookingT14))); !answer.Pending || !shown.Pending {
+				t.Errorf("by way of replica %d, the answer is %+v, and the record %+v", via, answer, shown)
+			}
+		}
+		if n := g.db.log.Uncommitted(); n != 2 {
+			t.Errorf("by way of replica %d, there are %d copies", via, n)
+		}
+	}
+}
+
+// Every copy that was sent with the ticket records the covered answer.
+func TestACoveredAnswerIsGivenAgainAfterARetryWasPending(t *testing.T) {
+	hold := holdOfT14
+	hold.Secret = "sixteen bytes..."
+	g, s := laptopAfter(t, hold), new(Session)
+	g.send(s, keeping(1, bookingT14))
+	s.Join(*pendingElsewhere(t, keeping(1, bookingT14)))
+	for _, via := range []byte{1, 2} {
+		if answer, _ := g.acknowledged(g.submit(s, keeping(via, bookingT14))); answer.CoveredBy != "ridge" {
+			t.Errorf("by way of replica %d, the answer is %+v", via, answer)
+		}
+	}
+}
+
+func TestAnUrgentRetryThatIsPendingDoesNotPassACopyThatWasAnswered(t *testing.T) {
+	for _, answered := range []bool{true, false} {
+		g, first, sub := laptopAfter(t), &Session{Commit: 900}, keeping(1, bookingT14)
+		if answered {
+			first = new(Session)
+		}
+		g.submit(first, sub)
+		sub.Urgent = true
+		if why := g.submit(pendingElsewhere(t, sub), sub).queued; (why != "") != answered {
+			t.Errorf("if it is %t that the first copy was answered, the reason to queue is %q", answered, why)
+		}
+	}
+}
+
+// A copy that is shown nothing can't enter the hold. It gets its fallback, which a waiting cancel has freed.
+func TestAnUrgentRetryThatIsPendingIsJudgedByWhatItWillGet(t *testing.T) {
+	putOfT15, old, r := putOfT14, bookingT14, bookingT14
+	putOfT15.Resource.ID = "T-15"
+	old.Needs = []booking.Need{{Resource: "T-15", Window: state.Window{Start: 60, End: 120}}}
+	r.Needs = []booking.Need{{Resource: "T-14", Window: state.Window{Start: 60, End: 120}, Else: []booking.Fallback{{Resource: "T-15"}}}}
+	g, sub := laptopAfter(t, putOfT15, old, holdOfT14), keeping(1, r)
+	g.submit(new(Session), sending("cancel", cancelOfOld))
+	sub.Urgent = true
+	ticket := g.submit(pendingElsewhere(t, sub), sub)
+	if result := must(g.service.record(g.db.view.Tentative(), "new")); ticket.queued == "" {
+		t.Errorf("it passes the cancel, and gets %+v", result.Result)
+	}
+}
+
+func TestADeclaredRetryIsPendingOnlyWhereThatProtectsKeep(t *testing.T) {
+	putOfT15, flexible := putOfT14, bookingT14
+	putOfT15.Resource.ID = "T-15"
+	flexible.Needs = []booking.Need{{Resource: "T-14", Window: state.Window{Start: 60, End: 120}, Else: []booking.Fallback{{Resource: "T-15"}}}}
+	lost := func(sub Submission) Submission { sub.Retry = true; return sub }
+	again := keeping(1, flexible)
+	again.First = new(Session)
+	elsewhere := []bayou.Name{{Stream: 999, Seq: 1}}
+	for _, c := range []struct {
+		how       string
+		committed []booking.Request
+		session   Session
+		sub       Submission
+		pending   bool
+	}{
+		{how: "with a fallback", sub: lost(keeping(1, flexible)), pending: true},
+		{how: "behind the session", session: Session{Writes: elsewhere}, sub: lost(keeping(1, flexible)), pending: true},
+		{how: "without keep", sub: lost(through(1, flexible))},
+		{how: "without a fallback", sub: lost(keeping(1, bookingT14))},
+		{how: "in the site's hold", committed: []booking.Request{holdOfT14}, sub: lost(keeping(1, flexible))},
+		{how: "with its first token", sub: again, pending: true},
+		{how: "if the crew may have had the first answer", session: Session{Writes: elsewhere}, sub: again},
+		{how: "if it has given up on that", session: Session{GivenUp: elsewhere}, sub: again},
+	} {
+		for _, urgent := range []bool{false, true} {
+			g, s := laptopAfter(t, append([]booking.Request{putOfT15}, c.committed...)...), c.session.Clone()
+			c.sub.StaleOK, c.sub.Urgent = true, urgent
+			for range 2 {
+				answer, shown := g.acknowledged(g.submit(&s, c.sub))
+				if answer.Pending != c.pending || shown.Pending != c.pending || !c.pending && answer.Outcome != state.Booked {
+					t.Errorf("%s, the answer is %+v, and the record %+v", c.how, answer, shown)
+				}
+			}
+			if n := g.db.log.Uncommitted(); n != 1+int(g.db.log.Urgent().Seq) {
+				t.Errorf("%s, there are %d copies, and the session is %+v", c.how, n, s)
+			}
+		}
+	}
+}
+
+// The first copy records T-14. If that comes free again it gets that, although T-15 is free too.
+func TestARetryAfterALostAnswerIsNotShownSlotsThatItsFirstCopyDoesNotRecord(t *testing.T) {
+	putOfT15, flexible := putOfT14, bookingT14
+	putOfT15.Resource.ID = "T-15"
+	flexible.Needs = []booking.Need{{Resource: "T-14", Window: bookingT14.Needs[0].Window, Else: []booking.Fallback{{Resource: "T-15"}}}}
+	for _, overtaken := range []bool{false, true} {
+		for _, via := range []byte{1, 2} {
+			g, sub := laptopAfter(t, putOfT15), keeping(via, flexible)
+			g.submit(new(Session), keeping(1, flexible))
+			if overtaken {
+				rival := &bayou.Write{Name: bayou.Name{Stream: 99, Seq: 1}, Stamp: 1, ID: "rival", Body: byAdmin(bookingT14)}
+				g.call(func() { must(g.db.log.Receive(bayou.NewPeer(), []*bayou.Write{rival})) })
+				g.pass(time.Minute, nil)
+			}
+			sub.Retry = true
+			if answer, shown := g.acknowledged(g.submit(new(Session), sub)); answer.Pending != overtaken || shown.Pending != overtaken {
+				t.Errorf("by way of replica %d, if it is %t that T-14 has gone, the answer is %+v, and the record %+v", via, overtaken, answer, shown)
+			}
+		}
+	}
+}
