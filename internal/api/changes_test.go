@@ -104,7 +104,11 @@ func TestOnlyTheOwnerEndsAChange(t *testing.T) {
 	must(0, ana.Acknowledge(ctx, changes, final))
 	same(t, brief(ana.changes(client.Filter{})), "a:1 amended [T-1@8] [T-2@8] edited dee")
 	must(0, ana.Acknowledge(ctx, ana.changes(client.Filter{}), final))
+	same(t, brief(ana.changes(client.Filter{})), "")
+	// A device that acknowledges an old mark may go by it.
 	must(0, ana.Acknowledge(ctx, changes, final))
+	same(t, brief(ana.changes(client.Filter{})), "a:1 moved [T-1@8] [T-2@8] undone")
+	must(0, ana.Acknowledge(ctx, ana.changes(client.Filter{}), final))
 	same(t, brief(ana.changes(client.Filter{})), "")
 	for len(next().Tally.Counts) > 0 {
 	}

@@ -39,7 +39,7 @@ func TestLifeOfABooking(t *testing.T) {
 	same(t, must(s.Booking(ctx, w.ID, client.View(client.Committed))), client.Booking{
 		ID: w.ID, Status: client.Active, State: client.Committed, Version: "e41:a", OutOfService: true,
 		Slots: []client.Slot{{Resource: "T-3", Start: hour(9), End: hour(10)}},
-		Crew:  "Engine 41", Incident: "Cedar Ridge", Note: "east flank", By: "tester",
+		Crew:  "Engine 41", Incident: "Cedar Ridge", Note: "east flank", Owner: "tester", By: "tester",
 	})
 
 	same(t, must(s.Submit(ctx, client.Write{Cancel: &client.Cancel{Booking: w.ID}})).Outcome, client.Applied)
@@ -110,9 +110,12 @@ func TestLogHoldsWritesAsSent(t *testing.T) {
 		rich, put("T-4", -0.0000001),
 		{Amend: &client.Amend{Booking: "a:1", Needs: rich.Book.Needs, IfVersion: "a:1", Keep: new(true)}},
 		{Cancel: &client.Cancel{Booking: "a:1", IfVersion: "b:1"}},
+		{Amend: &client.Amend{Booking: "a:1", For: "h7", Crew: new(""), Note: new("west"), Keep: new(true)}},
+		{Release: &client.Release{Booking: "a:1", At: hour(1).Add(30 * time.Minute)}},
 		{Revoke: &client.Revoke{Replica: "00000000000000a1", Issued: true, Note: "stolen"}},
 		{Revoke: &client.Revoke{Name: "e41", IssuedBefore: hour(1).Add(time.Second)}},
 	}
+	began := time.Now().Truncate(time.Second)
 	results := must(s.SubmitBatch(ctx, writes, final))
 	entries := must(client.Collect(s.Log(ctx, 3)))
 	caller, self := must(s.server.Identity.Verify(s.token)), s.server.Identity
@@ -120,10 +123,15 @@ func TestLogHoldsWritesAsSent(t *testing.T) {
 	for i := range writes {
 		position := client.Position{Stream: entries[0].Stream, Seq: uint64(4 + i)}
 		want := client.Entry{Commit: uint64(4 + i), Position: position, Site: "office", Write: &writes[i], By: by, Result: results[i]}
-		if results[i].Outcome == client.Booked {
-			want.Shown = &client.Shown{Outcome: client.Booked, Slots: results[i].Slots}
-		} else if writes[i].Cancel != nil {
-			want.Shown = &client.Shown{Outcome: client.Rejected, Slots: []client.Slot{}}
+		want.AcceptedAt, want.CommittedAt = entries[i].AcceptedAt, entries[i].CommittedAt
+		if want.AcceptedAt.Before(began) || want.CommittedAt.Before(want.AcceptedAt) || want.CommittedAt.After(time.Now()) {
+			t.Errorf("write %d was accepted at %v and committed at %v", i, want.AcceptedAt, want.CommittedAt)
+		}
+		if w := writes[i]; w.Book != nil || results[i].Booking != "" {
+			want.Shown = &client.Shown{Outcome: results[i].Outcome, Slots: results[i].Slots}
+		}
+		if w := writes[i]; w.PutResource != nil || w.Amend != nil || w.Release != nil {
+			want.Lines = []client.Line{{Line: entries[1].Lines[0].Line, Epoch: 1}}
 		}
 		same(t, entries[i], want)
 	}

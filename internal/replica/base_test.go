@@ -183,8 +183,8 @@ func TestADispatchersAmendRecordsWhetherTheBookingIsAnothers(t *testing.T) {
 		g.submit(new(Session), through(1, bookingT14))
 		amend := booking.Request{Op: booking.Amend, By: state.Author{Name: author, Rights: state.Dispatcher}, Booking: "new", Needs: bookingT14.Needs}
 		ticket := g.submit(new(Session), Submission{ID: "amend", Body: amend.Encode()})
-		if g.must(amend.Decode(g.db.log.Find(ticket.writes[0].copy).Body)); (amend.Attributes != "") != want {
-			t.Errorf("the amend of %s has the hints %q", author, amend.Attributes)
+		if g.must(amend.Decode(g.db.log.Find(ticket.writes[0].copy).Body)); amend.OfAnother != want {
+			t.Errorf("the amend of %s records %t", author, amend.OfAnother)
 		}
 	}
 }

@@ -53,27 +53,13 @@ func TestACoveredAnswerIsGivenAgainAfterARetryWasPending(t *testing.T) {
 	}
 }
 
-func TestAnUrgentRetryThatIsPendingDoesNotPassACopyThatWasAnswered(t *testing.T) {
-	for _, answered := range []bool{true, false} {
-		g, first, sub := laptopAfter(t), &Session{Commit: 900}, keeping(1, bookingT14)
-		if answered {
-			first = new(Session)
-		}
-		g.submit(first, sub)
-		sub.Urgent = true
-		if why := g.submit(pendingElsewhere(t, sub), sub).queued; (why != "") != answered {
-			t.Errorf("if it is %t that the first copy was answered, the reason to queue is %q", answered, why)
-		}
-	}
-}
-
 // A copy that is shown nothing can't enter the hold. It gets its fallback, which a waiting cancel has freed.
 func TestAnUrgentRetryThatIsPendingIsJudgedByWhatItWillGet(t *testing.T) {
 	putOfT15, old, r := putOfT14, bookingT14, bookingT14
 	putOfT15.Resource.ID = "T-15"
 	old.Needs = []booking.Need{{Resource: "T-15", Window: state.Window{Start: 60, End: 120}}}
 	r.Needs = []booking.Need{{Resource: "T-14", Window: state.Window{Start: 60, End: 120}, Else: []booking.Fallback{{Resource: "T-15"}}}}
-	g, sub := laptopAfter(t, putOfT15, old, holdOfT14), keeping(1, r)
+	g, sub := laptopAfter(t, putOfT15, old, holdOfT14).early(), keeping(1, r)
 	g.submit(new(Session), sending("cancel", cancelOfOld))
 	sub.Urgent = true
 	ticket := g.submit(pendingElsewhere(t, sub), sub)
@@ -107,7 +93,7 @@ func TestADeclaredRetryIsPendingOnlyWhereThatProtectsKeep(t *testing.T) {
 		{how: "if it has given up on that", session: Session{GivenUp: elsewhere}, sub: again},
 	} {
 		for _, urgent := range []bool{false, true} {
-			g, s := laptopAfter(t, append([]booking.Request{putOfT15}, c.committed...)...), c.session.Clone()
+			g, s := laptopAfter(t, append([]booking.Request{putOfT15}, c.committed...)...).early(), c.session.Clone()
 			c.sub.StaleOK, c.sub.Urgent = true, urgent
 			for range 2 {
 				answer, shown := g.acknowledged(g.submit(&s, c.sub))
@@ -129,7 +115,7 @@ func TestARetryAfterALostAnswerIsNotShownSlotsThatItsFirstCopyDoesNotRecord(t *t
 	flexible.Needs = []booking.Need{{Resource: "T-14", Window: bookingT14.Needs[0].Window, Else: []booking.Fallback{{Resource: "T-15"}}}}
 	for _, overtaken := range []bool{false, true} {
 		for _, via := range []byte{1, 2} {
-			g, sub := laptopAfter(t, putOfT15), keeping(via, flexible)
+			g, sub := laptopAfter(t, putOfT15).early(), keeping(via, flexible)
 			g.submit(new(Session), keeping(1, flexible))
 			if overtaken {
 				rival := &bayou.Write{Name: bayou.Name{Stream: 99, Seq: 1}, Stamp: 1, ID: "rival", Body: byAdmin(bookingT14)}

@@ -9,7 +9,6 @@ import (
 	"emberline/internal/antientropy"
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
-	"emberline/internal/release"
 	"emberline/internal/session"
 	"emberline/internal/wire"
 )
@@ -122,15 +121,11 @@ func (sv *Service) Receipted(s *session.Session, cursor *uint64, prefix string, 
 	return results, moved
 }
 
-// receiptsLevel is the rules level from which results say enough to be shown out of turn. A replica takes
-// none until its own log has come to that level, since only then were all later commits decided at it.
-const receiptsLevel release.Level = 2
-
 // receiptTerms says which receipts a hub wants on a link to a voter. It asks its source while it is far
 // behind. A new link may show that it is, and to wait for the answer would cost the crews a round trip.
 func (r *Replica) receiptTerms(l *Link, t *antientropy.Terms) {
 	source := r.router.Source()
-	if source == nil || !source.Far() || !l.peer.Far() || !l.toVoter() || r.db.level() < receiptsLevel {
+	if source == nil || !source.Far() || !l.peer.Far() || !l.toVoter() {
 		return
 	}
 	t.Standby = l.peer != source && l.session.Answered()
@@ -153,7 +148,7 @@ func (r *Replica) receiveReceipts(l *Link, m wire.Receipts) error {
 	room := r.db.space == Plenty || !l.peer.Far() // a neighbour stops once it hears, and sends nothing twice
 	// As with seals, the site's server may have taken honest ones before it knew of their signer's revocation.
 	disowned := l.key.Role != wire.Camp && auth.Disowned(m.Sealer, r.db.log.Tables(), r.members.roster)
-	if !room || disowned || r.db.level() < receiptsLevel || r.db.log.Contradicted() != nil {
+	if !room || disowned || r.db.log.Contradicted() != nil {
 		return nil
 	}
 	if fresh := r.db.receipts.take(m, l); fresh.Entries > 0 {

@@ -176,27 +176,6 @@ func TestARevokedVotersReceiptsAreBelievedOnlyFromTheServer(t *testing.T) {
 	}
 }
 
-// Below level 2 a cancel that finds its booking ended has no effect, so its receipt would bring the booking back.
-func TestThereAreNoEarlyResultsBelowLevel2(t *testing.T) {
-	g, primary := install(t, self), newTestPrimary()
-	g.cfg.FirstLevel, primary.draft = 1, bayou.NewDraft(primary.Log, &booking.Rules{FirstLevel: 1}, nil)
-	g.switchOn().write("e41:2")
-	primary.Accept("upgrade", byAdmin(booking.Request{Op: booking.Upgrade, Level: 2}), time.Unix(1e9, 0))
-	r := firstReceipt()
-	r.Commit, r.Name = 900, bayou.Name{Stream: 99, Seq: 1}
-	for want := range 2 {
-		l, asks := g.reach(office, wire.Status{Commit: 90_000, Hops: 1, Beacon: g.beacon(90_000)}), 0
-		g.pass(time.Second, func() { asks += len(only[wire.Ask](g.sent(l))) })
-		if g.say(l, signedReceipts(somePrimary, r)); asks != want || g.db.log.Ahead() != want {
-			t.Errorf("at level %d it asks %d times, and takes %d receipts", g.db.level(), asks, g.db.log.Ahead())
-		}
-		g.drop(l)
-		for _, b := range primary.commitAll() {
-			g.commit(b)
-		}
-	}
-}
-
 // A retry is answered from a receipt, and the log passes that commit while the new copy is being saved.
 func TestTheSessionHasARetrysFinalAnswer(t *testing.T) {
 	g, s := newReturning(t), new(Session)

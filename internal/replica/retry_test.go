@@ -135,7 +135,11 @@ func TestARetryThatAsksToKeepIsPendingAgain(t *testing.T) {
 			g, r := laptopAfter(t), bookingT14
 			r.Keep = keep
 			g.submit(&Session{Commit: 900}, through(1, r))
-			if answer, _ := g.acknowledged(g.submit(new(Session), through(via, r))); answer.Pending != keep || g.db.log.Uncommitted() != int(via) {
+			copies := 2 // each records one answer
+			if keep && via == 1 {
+				copies = 1
+			}
+			if answer, _ := g.acknowledged(g.submit(new(Session), through(via, r))); answer.Pending != keep || g.db.log.Uncommitted() != copies {
 				t.Errorf("by way of replica %d, with keep %t, there are %d copies and the answer is %+v", via, keep, g.db.log.Uncommitted(), answer)
 			}
 		}

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/state"
@@ -11,17 +12,25 @@ import (
 
 func TestBlindWriteHasAnOutcomeAfterAWaitInWhichTheReplicaCaughtUp(t *testing.T) {
 	g, block := newLaptop(t), someLog.span(0, 0)
-	s := Session{Commit: block.Last()}
-	ticket := g.submit(&s, Submission{ID: "e41:2", Body: cancelBody})
-	pending := func() bool {
-		results, _, err := g.service.results(&s, ticket)
-		g.must(err)
-		return results[0].Pending
-	}
-	if !pending() {
+	put := sending("e41:2", putOfT14)
+	if !g.send(&Session{Commit: block.Last()}, put).Pending {
 		t.Error("it has an outcome while the replica is behind its client")
 	}
-	if g.say(g.greeted(server), wire.Commits{Block: block}); pending() {
+	put.ID = "e41:3"
+	c := callOf(&Session{Commit: block.Last()}, put)
+	c.Wait = 4 * time.Second
+	advance := func(age time.Duration, want Event) {
+		t.Helper()
+		if g.work(); must(g.service.Advance(c, age)).For != want {
+			t.Fatalf("after %v it doesn't wait for event %d", age, want)
+		}
+		g.call(func() {})
+	}
+	advance(0, Moved) // for what its session lacks
+	advance(time.Second, Saved)
+	advance(time.Second, Commit)
+	g.say(g.greeted(server), wire.Commits{Block: block})
+	if advance(c.Wait, Answered); must(c.End(nil))[0].Pending {
 		t.Error("it is still pending")
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"emberline/internal/commit"
 	"emberline/internal/origin"
 	"emberline/internal/origin/origintest"
-	"emberline/internal/release"
 	"emberline/internal/state"
 	"emberline/internal/topology"
 	"emberline/internal/trust"
@@ -204,45 +203,6 @@ func TestAVoterKeepsOnWhoseWordItHasAWrite(t *testing.T) {
 	}
 }
 
-// A thief's laptop has taken writes under ada's next ids, and its stamps are the earliest.
-func TestAnIDThatNamesItsOwnerIsNobodyElsesAtAnyLevel(t *testing.T) {
-	for _, level := range []release.Level{1, 2} {
-		g, primary := install(t, self), newTestPrimary()
-		g.cfg.FirstLevel, primary.draft = level, bayou.NewDraft(primary.Log, &booking.Rules{FirstLevel: level}, primary)
-		g.switchOn()
-		primary.Accept("first:1", cancelBody, time.Unix(1, 0))
-		g.commit(primary.commitAll()[0])
-		own := Submission{ID: "tablet.by=ada:1", Body: byAdmin(putOfT14)}
-		g.call(func() {
-			if err := g.service.admit(callOf(new(Session), Submission{ID: own.ID, Body: cancelBody})); err == nil {
-				t.Errorf("level %d: another name's write is accepted", level)
-			}
-		})
-		squat := primary.Accept(own.ID, cancelBody, time.Unix(1, 0))
-		g.say(g.greeted(thief), wire.Writes{squat})
-		g.run()
-		expect := func(when string, commit bayou.CSN, want error) {
-			t.Helper()
-			g.pass(time.Minute, nil)
-			rec, err := g.service.Record(new(Session), Tentative, own.ID)
-			if err != want || err == nil && (rec.By != "ada" || rec.Outcome != state.Applied || rec.Commit != commit) {
-				t.Errorf("level %d, %s: the id has %+v, %v", level, when, rec, err)
-			}
-		}
-		expect("at first", 0, ErrUnknown)
-		g.submit(new(Session), own)
-		expect("beside the thief's", 0, nil)
-		g.commit(primary.commitAll()[0])
-		expect("after the thief's commit", 0, nil)
-		must(primary.Receive(bayou.NewPeer(), []*bayou.Write{g.db.log.FindTentative(own.ID)}))
-		g.commit(primary.commitAll()[0])
-		expect("in the end", 3, nil)
-		if level == 1 && state.OutcomeOf(primary.results[1]).Repeats() {
-			t.Error("release 0.1.0 could not apply the thief's result")
-		}
-	}
-}
-
 // The voter had accepted the write before it was revoked, and had passed it to this laptop while it was cut off.
 func TestAWriteThatARevokedVoterHadAcceptedIsKeptToBeRejected(t *testing.T) {
 	voter := install(t, wire.Member{Name: "stolen", Site: "afar", Role: wire.Voter}, "stolen", "b", "c")
@@ -296,4 +256,37 @@ func TestNoClientsWriteWaitsBehindARevokedVotersSwitchOrRaise(t *testing.T) {
 			t.Errorf("the %s should be dropped, and the client's write be ready to go on", unwarranted.Op)
 		}
 	}
+}
+
+// A thief's laptop has taken writes under ada's next ids, and its stamps are the earliest.
+func TestAnIDThatNamesItsOwnerIsNobodyElses(t *testing.T) {
+	g, primary := install(t, self), newTestPrimary()
+	g.switchOn()
+	primary.Accept("first:1", cancelBody, time.Unix(1, 0))
+	g.commit(primary.commitAll()[0])
+	own := Submission{ID: "tablet.by=ada:1", Body: byAdmin(putOfT14)}
+	g.call(func() {
+		if err := g.service.admit(callOf(new(Session), Submission{ID: own.ID, Body: cancelBody})); err == nil {
+			t.Errorf("another name's write is accepted")
+		}
+	})
+	squat := primary.Accept(own.ID, cancelBody, time.Unix(1, 0))
+	g.say(g.greeted(thief), wire.Writes{squat})
+	g.run()
+	expect := func(when string, commit bayou.CSN, want error) {
+		t.Helper()
+		g.pass(time.Minute, nil)
+		rec, err := g.service.Record(new(Session), Tentative, own.ID)
+		if err != want || err == nil && (rec.By != "ada" || rec.Outcome != state.Applied || rec.Commit != commit) {
+			t.Errorf("%s: the id has %+v, %v", when, rec, err)
+		}
+	}
+	expect("at first", 0, ErrUnknown)
+	g.submit(new(Session), own)
+	expect("beside the thief's", 0, nil)
+	g.commit(primary.commitAll()[0])
+	expect("after the thief's commit", 0, nil)
+	must(primary.Receive(bayou.NewPeer(), []*bayou.Write{g.db.log.FindTentative(own.ID)}))
+	g.commit(primary.commitAll()[0])
+	expect("in the end", 3, nil)
 }

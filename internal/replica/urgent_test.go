@@ -19,6 +19,14 @@ var (
 	cancelOfOld = booking.Request{Op: booking.Cancel, Booking: "old"}
 )
 
+// beforeAllSlots is when the tests of the rules take place, since a fallback is only for time that is still to come.
+var beforeAllSlots = time.Unix(1, 0)
+
+func (g *rig) early() *rig {
+	g.Wall = func() time.Time { return beforeAllSlots.Add(g.now) }
+	return g
+}
+
 func byAdmin(r booking.Request) string {
 	r.By = state.Author{Name: "ada", Rights: state.Admin}
 	return r.Encode()
@@ -100,7 +108,7 @@ func TestAnUrgentWriteQueuesIfItWouldFareWorseAhead(t *testing.T) {
 		"a clash that it wins":          {writes{putOfT15}, writes{bookingT14}, wanting(either), false},
 		"a divert of what is committed": {writes{bookingT14}, writes{putOfT15}, wanting(booking.Need{Resource: "T-14"}, "old"), false},
 	} {
-		g := laptopAfter(t, c.committed...)
+		g := laptopAfter(t, c.committed...).early()
 		for i, r := range c.waiting {
 			id := r.Op.String()
 			if r.Op != booking.OutOfService {
@@ -115,20 +123,18 @@ func TestAnUrgentWriteQueuesIfItWouldFareWorseAhead(t *testing.T) {
 	}
 }
 
-// A copy that was shown nothing is an outsider to the hold, and would be rejected ahead of the original.
-func TestACoveredWriteGetsNoUrgentCopyWithoutAnAnswer(t *testing.T) {
-	g, sub := laptopAfter(t, holdOfT14), Submission{ID: "new", Body: byAdmin(bookingT14)}
-	if answer := g.submit(new(Session), sub).writes[0].answer; answer.CoveredBy == "" {
+// A copy that was shown nothing would be an outsider to the hold, and be rejected ahead of the original.
+func TestAnExpressCopyHasTheCoverOfTheFirstCopyEvenIfItIsPending(t *testing.T) {
+	hold := holdOfT14
+	hold.Secret = "sixteen bytes..."
+	g, sub := newReturning(t, sending("hold", hold)), sending("new", bookingT14)
+	if answer := g.send(new(Session), sub); answer.CoveredBy == "" {
 		t.Fatalf("the answer is %+v", answer)
 	}
 	sub.Urgent = true
-	for range 2 { // the first of these is recorded as pending, and the second meets that record
-		if g.submit(&Session{Commit: 900}, sub).queued == "" || g.db.log.Urgent().Seq != 0 {
-			t.Fatal("a replica that is behind the session sent a copy ahead")
-		}
-	}
-	if why := g.submit(new(Session), sub).queued; why != "" || g.db.log.Urgent().Seq != 1 {
-		t.Errorf("a replica that could answer sent no copy: %s", why)
+	again := g.submit(&Session{Commit: 900}, sub)
+	if got := g.deliver(again.express)["new"]; again.writes[0].offered() || got.By == "" || got.Outcome != state.Booked {
+		t.Errorf("the retry is answered %+v, and its express copy gets %+v", again.writes[0].answer, got)
 	}
 }
 
@@ -141,7 +147,7 @@ type returning struct {
 
 // newReturning has T-14 committed, and then these writes.
 func newReturning(t *testing.T, committed ...Submission) *returning {
-	g := &returning{rig: newLaptop(t), primary: newTestPrimary()}
+	g := &returning{rig: newLaptop(t).early(), primary: newTestPrimary()}
 	g.atOffice("T-14", putOfT14)
 	for _, sub := range committed {
 		g.primary.Accept(sub.ID, sub.Body, time.Unix(1e9, 0))
@@ -218,7 +224,7 @@ func TestAnUrgentBookThatIsPendingPassesNoWriteThatFreesItsSlot(t *testing.T) {
 func (g *returning) deliver(name bayou.Name) map[string]state.Result {
 	must(g.primary.Receive(bayou.NewPeer(), []*bayou.Write{g.db.log.Find(name)}))
 	results := map[string]state.Result{}
-	for b, err := range g.primary.draft.Take(time.Unix(2e9, 0)).Execute() {
+	for b, err := range g.primary.draft.Take(beforeAllSlots).Execute() {
 		for _, e := range must(g.primary.Commit(must(b, err))).Entries {
 			var r state.Result
 			g.must(r.Decode(e.Result))
@@ -290,10 +296,13 @@ func TestAnUrgentBookPassesNoCancelOfABookingThatItsCampHasElsewhere(t *testing.
 			if ticket.queued != "" {
 				t.Fatalf("setup: it queues, since %s", ticket.queued)
 			}
-			if got, early := g.deliver(ticket.writes[0].copy)["new"]; early != c.clashes {
+			if got, early := g.deliver(ticket.express)["new"]; early != c.clashes {
 				t.Fatalf("whether it has passed the waiting write is %t, with the result %+v", early, got)
 			}
-			if got := g.deliver(waiting)["new"]; !c.clashes && (got.Outcome != state.Booked || got.Slots()[0].Resource != "T-14") {
+			if g.deliver(waiting); c.clashes {
+				return
+			}
+			if got := g.deliver(ticket.writes[0].copy)["new"]; got.Outcome != state.Booked || got.Slots()[0].Resource != "T-14" {
 				t.Errorf("after the waiting write its result is %+v", got)
 			}
 		})

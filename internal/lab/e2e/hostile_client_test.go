@@ -18,6 +18,7 @@ import (
 	"emberline/internal/lab/cluster"
 	"emberline/internal/node"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 	"emberline/internal/state"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
