@@ -221,6 +221,14 @@ func (h *homecoming) checkFinal() error {
 			}
 		}
 	}
+	for i := range h.camp.view.Len() {
+		var r booking.Request
+		if w, result := h.camp.view.Execution(i); r.Decode(w.Body) == nil && r.Op == booking.Cancel && r.By == dispatcher && !h.camp.view.IsFinal(w.Name) {
+			if state.OutcomeOf(result) == state.Applied && view.Standing(r.Booking).Active {
+				return fmt.Errorf("%s is active, though %s is shown to have cancelled it", r.Booking, w.ID)
+			}
+		}
+	}
 	for _, id := range h.ids {
 		row, _ := view.Row(id)
 		left := func(c committedRow) bool { return c.commit >= since[id] && reflect.DeepEqual(c.Row, row) }
@@ -269,8 +277,8 @@ func TestReceiptsOnTopOfTentativeWritesAreShownTruly(t *testing.T) {
 			t.Fatalf("seed %d: a rebase has not put the view in order: %v", seed, h.checkFinal())
 		}
 	}
-	if putOff > 400*40/10 {
-		t.Errorf("the view lacked receipts %d times", putOff)
+	if putOff == 0 || putOff > 400*40/10 {
+		t.Errorf("after %d receipts the view lacked some", putOff)
 	}
 }
 

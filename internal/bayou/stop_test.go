@@ -15,8 +15,9 @@ func TestALogStopsApplyingAtAResultThatItCannotApply(t *testing.T) {
 	put := func(id string) string {
 		return result(state.Applied, state.Effect{Kind: state.PutResource, Resource: state.Resource{ID: id, Kind: "tender", InService: true}})
 	}
-	booked := result(state.Booked, state.Effect{Kind: state.MakeBooking, Slots: []state.Slot{{Resource: "T-1", Window: state.Window{End: 60}}}})
-	unknown := string(state.AppendText(append(new(state.Result).Append(nil)[:4], 1, 200), "of a later release"))
+	booked := result(state.Booked, state.Effect{Kind: state.PutBooking, Status: state.StatusActive, Changed: true, Slots: []state.Slot{{Resource: "T-1", Window: state.Window{End: 60}}}})
+	empty := new(state.Result).Append(nil)
+	unknown := string(state.AppendText(append(empty[:len(empty)-1], 1, 200), "of a later release"))
 
 	for name, bad := range map[string]string{"an unknown effect": unknown, "a double booking": booked} {
 		l := NewLog(nil, 2, nil, func() time.Duration { return 0 }) // commits need no rules
