@@ -38,6 +38,9 @@ const (
 // Past is the cause for a need whose fallbacks were only for time that was over.
 const Past Cause = "past"
 
+// Ambiguous is the cause for a write that names a resource in a spelling which fits several.
+const Ambiguous Cause = "ambiguous"
+
 // The causes of a change that a dispatcher has made with For.
 const (
 	Assigned   Cause = "assigned"   // the booking has been given to this owner
@@ -250,6 +253,8 @@ type Status struct {
 	FirstLevel    uint8    `json:"first_level" doc:"The rules level at which the cluster began."`
 	UpgradeNeeded bool     `json:"upgrade_needed,omitzero" doc:"This release is too old to show further commits, or to vote. The alarm says which."`
 	Mismatches    []string `json:"mismatches,omitempty" doc:"Explains each peer with which there is no link version in common."`
+
+	Twins [][]string `json:"twins,omitempty" doc:"Groups of resources in service whose ids differ only in spelling, so that one unit may be booked twice. Take all but one of each out of service."`
 
 	Cluster  string  `json:"cluster"`
 	Uncopied int     `json:"uncopied" doc:"Tentative writes that no peer in reach has confirmed receiving."`

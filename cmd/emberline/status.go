@@ -64,6 +64,9 @@ func statusRows(s client.Status) [][]string {
 	for _, why := range s.Mismatches {
 		rows = append(rows, []string{"Mismatch", why})
 	}
+	for _, ids := range s.Twins {
+		rows = append(rows, []string{"Twins", fmt.Sprintf("%+q may be one unit, which can then be booked twice; take all but one out of service", ids)})
+	}
 	if s.Alarm != "" {
 		rows = append(rows, []string{"ALARM", s.Alarm})
 	}

@@ -90,6 +90,9 @@ func (rd *reader) listBookings(c *call) (any, error) {
 	filter.Resources, filter.Steady = c.query.ids(onParam), c.query.flag(steadyParam)
 	var page client.BookingsPage
 	err := rd.readDuring(c, filter.Window, func(view state.Reader) {
+		for i, name := range filter.Resources {
+			filter.Resources[i] = c.query.resource(view, onParam, name)
+		}
 		bookings, next := view.Bookings(filter, after, limit)
 		page = client.BookingsPage{Bookings: make([]client.Booking, len(bookings)), Next: nextOf(next)}
 		for i, b := range bookings {

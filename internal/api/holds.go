@@ -55,6 +55,7 @@ func (rd *reader) listServiceWindows(c *call) (any, error) {
 	var list client.ServiceWindows
 	var found bool
 	err := rd.read(c, func(view state.Reader) {
+		id := c.query.resource(view, idParam, id)
 		_, _, found = view.Resource(id)
 		list.Windows = serviceWindowsOf(view, id, window)
 	})
@@ -121,10 +122,9 @@ func windowOf(start, end time.Time) (w state.Window, p *client.Problem) {
 	return w, cmp.Or(first, second)
 }
 
-// available reports whether a resource that is free has these tags, and is not kept from the site.
-func available(view state.Reader, site string, tags []string, w state.Window) func(*state.Resource) bool {
+// available reports whether a resource that is free is not kept from the site.
+func available(view state.Reader, site string, w state.Window) func(*state.Resource) bool {
 	return func(r *state.Resource) bool {
-		lacks := func(tag string) bool { return !slices.Contains(r.Tags, tag) }
-		return w.Start >= view.Season().Before && !slices.ContainsFunc(tags, lacks) && !booking.KeptFrom(view, site, state.Slot{Resource: r.ID, Window: w})
+		return w.Start >= view.Season().Before && !booking.KeptFrom(view, site, state.Slot{Resource: r.ID, Window: w})
 	}
 }

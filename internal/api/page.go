@@ -34,6 +34,7 @@ func (rd *reader) getTimeline(c *call) (any, error) {
 	var timeline client.Timeline
 	err := rd.readDuring(c, window, func(view state.Reader) {
 		for _, id := range ids {
+			id = c.query.resource(view, resourcesParam, id)
 			if r, _, found := view.Resource(id); found {
 				claims, more := cut(view.Claims(id, window, timelineClaimsMax+1), timelineClaimsMax)
 				row := client.TimelineRow{Resource: listingOf(view, r), Bookings: namedClaimsOf(view, claims), ServiceWindows: serviceWindowsOf(view, id, window), More: more}

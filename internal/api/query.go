@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"math"
 	"net/http"
@@ -219,6 +220,15 @@ func (q *query) ids(p param) []string {
 		q.refuse(p)
 	}
 	return ids
+}
+
+// resource returns the stored id of the resource that a parameter names, in whatever spelling.
+func (q *query) resource(view state.Reader, p param, name string) string {
+	id, twins := view.Spelling(name)
+	if twins != nil {
+		q.fail(invalid(p.name, fmt.Sprintf("%s is ambiguous, since the fleet has %+q", quote(name), twins), "spell it exactly as the fleet does"))
+	}
+	return id
 }
 
 func (q *query) number(p param) float64 {

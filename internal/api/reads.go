@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -31,9 +32,10 @@ func (rd *reader) read(c *call, f func(state.Reader)) error {
 	}
 	ctx, cancel := c.patience()
 	defer cancel()
-	return rd.inSession(ctx, c, func(ctx context.Context, s *session.Session) error {
+	err := rd.inSession(ctx, c, func(ctx context.Context, s *session.Session) error {
 		return rd.node.ReadForMarks(ctx, s, c.query.view, func(view state.Reader, own bayou.Stream) { c.readAt = own; f(view) })
 	})
+	return cmp.Or(err, c.query.err) // the view may show that a name is ambiguous
 }
 
 // readDuring is read for a list of what lies in a window. A replica that has forgotten part of that time says so,
@@ -135,7 +137,7 @@ func (rd *reader) getResource(c *call) (any, error) {
 	id := c.r.PathValue("id")
 	var r state.Resource
 	var tentative, found bool
-	if err := rd.read(c, func(view state.Reader) { r, tentative, found = view.Resource(id) }); err != nil {
+	if err := rd.read(c, func(view state.Reader) { r, tentative, found = view.Resource(c.query.resource(view, idParam, id)) }); err != nil {
 		return nil, err
 	}
 	if !found {
@@ -173,6 +175,7 @@ func (rd *reader) listClaims(c *call) (any, error) {
 	var page client.ClaimsPage
 	var found bool
 	err := rd.readDuring(c, window, func(view state.Reader) {
+		id := c.query.resource(view, idParam, id)
 		if _, _, found = view.Resource(id); !found || window.Start >= window.End {
 			return
 		}
@@ -201,8 +204,8 @@ func (rd *reader) listFree(c *call) (any, error) {
 	site := rd.node.Site()
 	var page client.NearbyPage
 	err := rd.read(c, func(view state.Reader) {
-		search := state.Query{Kind: kind, Near: &at, WithinM: metres, Window: window}
-		free, more := cut(view.Free(search, available(view, site, tags, window), after, limit+1), limit)
+		search := state.Query{Kind: kind, Tags: tags, Near: &at, WithinM: metres, Window: window}
+		free, more := cut(view.Free(search, available(view, site, window), after, limit+1), limit)
 		page.Resources = make([]client.Nearby, len(free))
 		for i, f := range free {
 			page.Resources[i] = client.Nearby{Listing: listingOf(view, f.Resource), DistanceKM: kilometresOf(f.Metres)}

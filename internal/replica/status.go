@@ -40,6 +40,7 @@ type Status struct {
 	Revoked    bool   // that is the reason
 	OldFolder  string // what the data folder lacks, if it is known to be old; no reads are served then
 	Alarm      string
+	Twins      [][]string    // resources in service whose ids people take for the same
 	OutOfTouch time.Duration // how long the primary has been out of reach
 	Links      []LinkStatus
 	Counters
@@ -78,6 +79,7 @@ func (r Reporter) Status() Status {
 		Unsaved:   r.History.Backlog(),
 		Horizon:   r.horizon(),
 		Tentative: db.view.Waiting(),
+		Twins:     db.view.Committed().Twins(),
 		Ready:     r.start.ready, DiskLow: db.space != Plenty, Stalled: r.stalled(), OldFolder: r.start.oldFolder(), Alarm: cmp.Or(db.alarm, r.voter.damageAlarm()),
 		OutOfTouch: max(r.touch.age(r.Wall(), r.router.OutOfTouch(now)), r.router.Unproven(now)),
 		Counters:   Counters{Counters: db.view.Counters(), TentativeSeen: db.log.Seen()},
