@@ -500,3 +500,13 @@ func TestMakingAnAmendUrgentDoesNotSupersedeAnotherDevicesLaterOne(t *testing.T)
 		t.Errorf("the later amend is %s as %s", got.Outcome, got.Cause)
 	}
 }
+
+func TestBannerSaysThatNoBookingIsTaken(t *testing.T) {
+	r := newRig(t, oneOffice)
+	f := r.newFront(engine, office)
+	status := client.Status{Ready: true, OutOfTouchS: 60, Refusing: "the disk is full"}
+	f.meddle(meddling{"/v1/status": answering(http.StatusOK, string(must(json.Marshal(status))))})
+	crew := openTab(t, r.browser, f.link)
+	crew.sees("#banner.warning", "can’t take bookings.*the disk is full")
+	crew.seesNo("#banner", "You can still book")
+}

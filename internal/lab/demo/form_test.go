@@ -175,6 +175,10 @@ func TestACutOffCrewGetsItsLastWord(t *testing.T) {
 			crew.sees("#mine .card.final", fmt.Sprintf("%02d:00–%02d:00", last[0], last[1]))
 			crew.awaitEmptyOutbox() // so it has no notice of a failure either
 			r.expectTimes(engine, hour(last[0]), hour(last[1]))
+			if !story.final {
+				crew.sees("#change-list li", "What you first asked for was lost")
+				crew.inspect("revived")
+			}
 			crew.seesNo("#change-list li", "LOST|nothing in its place")
 		})
 	}

@@ -2,6 +2,7 @@ package demo
 
 import (
 	"io"
+	"regexp"
 	"testing"
 	"time"
 
@@ -80,4 +81,20 @@ func TestDispatchIsWarnedOfADarkCamp(t *testing.T) {
 	dispatch.enter("#words [name=crew]", "Hotshots 7")
 	dispatch.send()
 	dispatch.sees("dialog", "Loses T-14[^]*"+dark+".*by radio")
+}
+
+func TestSitesRemembersADarkCampAcrossARestart(t *testing.T) {
+	r := newRig(t, oneCamp)
+	dispatch := r.open(dispatcher, office)
+	dispatch.press("Sites")
+	dispatch.sees("#site-table tr", `^camp-1\s+In touch`)
+	r.ok(r.lab.Cut(cutCamp))
+	dispatch.sees("#site-table tr", `^camp-1\s+! \d+ seconds ago`)
+	r.ok(r.lab.Kill(office))
+	r.ok(r.lab.Start(t.Context(), office))
+	dispatch.page.MustReload()
+	// The first figure that it shows is at least what it showed before.
+	if got := dispatch.sees("#site-table tr", `^camp-1\s`).MustText(); !regexp.MustCompile(`! (\d{2,} seconds|\d+ minutes) ago`).MatchString(got) {
+		t.Errorf("after the restart the page says %q", got)
+	}
 }

@@ -45,6 +45,7 @@ function track({ progress, out_of_touch_s: away }) {
 }
 
 function describe() {
+  if (status.refusing) return { state: 'This machine can’t take bookings.', detail: `The reason: ${status.refusing}. Book on another machine, and tell an operator. ${waiting(status)}` };
   if (status.upgrade_needed) return { state: 'Upgrade needed.', detail: 'This machine’s Emberline is too old for the cluster, so what you see may be old and may not become final here. You can still book, and your bookings are passed on.' };
   if (status.mismatches && status.stalled) return { state: 'Upgrade needed.', detail: `There is ${status.mismatches[0]}. ${waiting(status)}` };
   if (status.alarm) return { state: 'This machine needs an operator.', detail: `${status.alarm}. ${waiting(status)}` };

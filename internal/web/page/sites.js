@@ -10,7 +10,7 @@ const WAITED_S = 60;
 
 function siteRow(report) {
   const { site, heard, silent_s: silent, lag, backlog } = report;
-  if (!heard) return row(true, site, '! None since this server started', 'unknown', 'unknown');
+  if (!heard) return row(true, site, '! None yet', 'unknown', 'unknown');
   if (isDark(report)) return row(true, site, `! ${duration(silent)} ago`, `up to ${count(lag, 'commit')}`, `unknown; was ${backlog}`);
   return row(false, site, 'In touch', count(lag, 'commit'), count(backlog, 'write'));
 }

@@ -35,8 +35,10 @@ const CAUSES = {
   replica_revoked: () => 'the machine that it was made on has been revoked',
   archived: () => 'that time has been archived',
   past: () => 'that time is over, so no other unit can take its place',
-  assigned: (by) => `${by || 'a dispatcher'} has booked it for you`,
-  reassigned: (by) => `${by || 'a dispatcher'} has given it to another crew`,
+  assigned: (by) => `it was booked for you by ${by || 'a dispatcher'}`,
+  reassigned: (by) => `it was given to another crew by ${by || 'a dispatcher'}`,
+  concurrent: () => 'you have changed it on two machines that could not reach each other',
+  revived: () => 'what you first asked for was lost, but your change of it went through',
   ambiguous: () => 'several units have that name, so it must be spelt exactly',
   above_level: () => 'this cluster must be upgraded first',
 };
@@ -115,7 +117,8 @@ const askedWords = (asked) => list(asked.map((need) => `${need.resource || `any 
 export function storyOf(change) {
   const { kind, was, now, by, asked, broken = [] } = change;
   const gone = without(was, now);
-  const gained = kind === 'diverted' ? '' : replacements(now, was);
+  const onlyWorked = !change.past && now.length > 0 && now.every(isOver);
+  const gained = kind === 'diverted' || onlyWorked ? '' : replacements(now, was);
   const doer = by || 'a dispatcher';
   const causes = { cancelled: `It was cancelled by ${doer}.`, diverted: `It was diverted by ${doer}.`, out_of_service: '', archived: FORGOTTEN };
   return told(
@@ -123,7 +126,8 @@ export function storyOf(change) {
     gone.length && `You had ${named(gone, was)}.`,
     causes[kind] ?? why(change),
     gained && `You now have ${gained}.`,
-    !gained && now.length && !change.out_of_service && `You still have ${was.length && !gone.length ? named(now, was) : slotsWords(now)}.`,
+    onlyWorked && 'You have nothing from now on. The hours that you have worked stay on the record.',
+    !gained && !onlyWorked && now.length && !change.out_of_service && `You still have ${was.length && !gone.length ? named(now, was) : slotsWords(now)}.`,
     gained && gone.length < was.length && 'The rest stays as it was.',
     !now.length && (kind === 'archived' ? 'It holds nothing since the archived time.' : 'You have nothing in its place.'),
     change.out_of_service && `${broken.length ? named(broken, now) : 'A unit of this booking'} ${broken.length > 1 ? 'are' : 'is'} out of service.`,
