@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime/debug"
 	"slices"
 	"testing"
 )
@@ -53,8 +52,8 @@ func closedSeason(t *testing.T, s *Tables) *Tables {
 	return s
 }
 
-// changesIn returns what a list shows of the changes in open time. An old base doesn't name their answers.
-func changesIn(s *Tables) []Change {
+// openChanges returns what a list shows of the changes in open time. An old base doesn't name their answers.
+func openChanges(s *Tables) []Change {
 	list := s.Changes(Filter{Window: Window{100, MinuteMax}}, 0, Cursor{}, 10).Changes
 	for i := range list {
 		list[i].Answers = nil
@@ -73,8 +72,8 @@ func expectNewSeason(t *testing.T, got, whole *Tables) {
 		_, known := got.Lookup(id)
 		equal(t, id, []any{known, got.Forgot(id)}, []any{false, Likely})
 	}
-	equal(t, "changes", changesIn(got), changesIn(whole))
-	equal(t, "how many", len(changesIn(got)), 2)
+	equal(t, "changes", openChanges(got), openChanges(whole))
+	equal(t, "how many", len(openChanges(got)), 2)
 	equal(t, "the rest", []any{got.Sum(), got.Season(), got.Holds(), got.ServiceWindows("T"), got.Bars(&Author{Name: "x"}), got.Passed(1)},
 		[]any{whole.Sum(), whole.Season(), whole.Holds(), whole.ServiceWindows("T"), CauseTokenRevoked, whole.Passed(1)})
 	superseded, _ := got.Superseded(theTender, "ana", "other", []Line{{7, 1}})
@@ -150,7 +149,6 @@ func TestABaseKeepsTheWritesOfRevocations(t *testing.T) {
 	k, _ := loaded(t, rowsOf(closedSeason(t, New()))).Lookup("w:10")
 	equal(t, "commit", k.Commit, uint64(10))
 }
-
 
 // A cancel that has committed at level 1 has left no notice that would keep its id.
 func TestABaseKeepsACancelAheadWithoutANotice(t *testing.T) {

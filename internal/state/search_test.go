@@ -121,6 +121,6 @@ func TestTheIndexIsBounded(t *testing.T) {
 		s.Free(Query{Kind: "tender", Near: new(PointAt(44, -121)), WithinM: 300_000, Window: Window{day * 1440, day*1440 + 60}}, nil, Rank{}, 1)
 	}
 	equal(t, "tiles", len(s.taken.tiles), takenWordsMax/1024)
-	commit(t, s, Effect{Kind: CancelBooking, Booking: "w:2"})
+	commit(t, s, edit("w:2"))
 	equal(t, "free after a cancel", len(s.Free(Query{Kind: "tender", Near: new(PointAt(44, -121)), WithinM: 300_000, Window: Window{1499 * 1440, 1499*1440 + 60}}, nil, Rank{}, 9)), 1)
 }

@@ -71,11 +71,12 @@ func (c *churn) commit(tb testing.TB, id string, r Result) {
 	}
 	c.want[id] = &fate{Known: Known{Commit: c.commits}}
 	for _, e := range r.Effects {
-		switch e.Kind {
-		case MakeBooking:
+		switch {
+		case e.Status == StatusRefused:
+		case e.Booking == "" && e.Kind == PutBooking:
 			c.want[id].by, c.want[id].version, c.want[id].active = r.By, id, true
-		case SetSlots, CancelBooking:
-			c.want[e.Booking].version, c.want[e.Booking].active = id, e.Kind == SetSlots
+		case e.Kind == PutBooking:
+			c.want[e.Booking].version, c.want[e.Booking].active = id, len(e.Slots) > 0
 		}
 	}
 }
@@ -112,14 +113,14 @@ func (c *churn) run(tb testing.TB, writes, live int) {
 		case len(c.live) <= before+i*live/writes:
 			r.Outcome, r.Effects, c.live = Booked, []Effect{book(c.slots()...)}, append(c.live, id)
 		case roll < 25:
-			r.Outcome, r.Cause = Rejected, CauseHeld
+			r.Outcome, r.Cause, r.Effects = Rejected, CauseHeld, []Effect{{Kind: PutBooking, Status: StatusRefused, Changed: true, Known: true}}
 		default:
 			last := len(c.live) - 1
 			n := last - c.IntN(oneOf(c.Rand, len(c.live), min(len(c.live), 1000)))
-			if r.Effects = []Effect{{Kind: CancelBooking, Booking: c.live[n]}}; roll < 55 {
-				r.Effects[0].Kind, r.Effects[0].Slots = SetSlots, c.slots()
+			if r.By = c.tables.Standing(c.live[n]).Owner; roll < 55 {
+				r.Outcome, r.Effects = Booked, []Effect{edit(c.live[n], c.slots()...)}
 			} else {
-				c.live[n], c.live = c.live[last], c.live[:last]
+				r.Effects, c.live[n], c.live = []Effect{edit(c.live[n])}, c.live[last], c.live[:last]
 			}
 		}
 		c.commit(tb, id, r)

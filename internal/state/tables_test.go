@@ -1,13 +1,10 @@
 package state
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"reflect"
-	"runtime"
 	"slices"
 	"testing"
 )
@@ -91,7 +88,9 @@ func TestRowsDoNotChange(t *testing.T) {
 		{Kind: Order, Parts: 1, Lines: []Line{{8, 2}}},
 		{Kind: PutNotice, Notice: Notice{Booking: "b", Kind: Moved, Cause: CauseHeld, Answers: []Answer{answer}, Awaited: []Position{{8, 1}}}, Outages: []uint32{4}},
 	}}
-	const row = "ROW"
+	const row = "00008003616e61d80403" +
+		"16142901620101543c1e020145000002626f00000003" + "180401010802" +
+		"172401620000000201000001080101c4070000ac020901000000050101540101000104000000"
 	equal(t, "row", fmt.Sprintf("%x", r.Encode()), row)
 	var decoded Result
 	equal(t, "error", decoded.Decode(r.Encode()), nil)
@@ -137,9 +136,6 @@ func TestALaterReleasesCauseAndAttributesAreApplied(t *testing.T) {
 	equal(t, "error", err, nil)
 }
 
-
-
-
 func TestConflictsAreBounded(t *testing.T) {
 	s := New()
 	id := commit(t, s)
@@ -149,7 +145,3 @@ func TestConflictsAreBounded(t *testing.T) {
 	known, _ := s.Lookup(id)
 	equal(t, "conflicts", len(known.Conflicts), ConflictsMax)
 }
-
-
-
-
