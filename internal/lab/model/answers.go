@@ -36,6 +36,7 @@ type answer struct {
 	saying   saying
 	slots    []slot
 	doubtful bool // it may not have been recorded
+	idle     bool // it is of an edit that was rejected as it was answered, and is never open
 	// byResult is set if the answer comes from what its entry did. A view that had the write uncommitted may lack it.
 	byResult bool
 
@@ -87,7 +88,8 @@ func (t *Telling) fileAnswers(e *client.Entry) {
 	}
 	tell := func(id, name string, doubtful bool) {
 		if name != authorOf(e).Name {
-			t.add(Party{id, name}, &answer{name: e.Position, entry: e, saying: saysUnknown, byResult: true, doubtful: doubtful})
+			guess := t.shownTo(&client.Entry{Shown: cmp.Or(e.Answered, e.Shown)})
+			t.add(Party{id, name}, &answer{name: e.Position, entry: e, saying: saysUnknown, slots: guess, byResult: true, doubtful: doubtful})
 		}
 	}
 	for _, b := range t.touched {
@@ -97,7 +99,7 @@ func (t *Telling) fileAnswers(e *client.Entry) {
 			}
 		}
 	}
-	if op, outcome := e.Write.Book, e.Result.Outcome; op != nil && op.For != "" {
+	if op, outcome := e.Write.Book, e.Result.Outcome; op != nil && ownerNamedIn(e) == op.For {
 		if said := cmp.Or(e.Answered, e.Shown); outcome != client.Rejected || said == nil || said.Outcome != client.Rejected {
 			tell(e.Write.ID, op.For, outcome != client.Booked && !t.record(e.Write.ID).noSlots || outcome == client.Duplicate || outcome == client.Conflict)
 		}
@@ -111,7 +113,7 @@ func (t *Telling) fileCopy(e *client.Entry, b *record) {
 	f := t.file(p)
 	f.copies, f.booked = append(f.copies, e.Position, a.name), f.booked || !isEdit
 	// Only the owner is answered. But the view that answered may have had another owner than the log has now.
-	if a.doubtful = said == nil || isEdit && b.owner != by.Name; !isEdit && ownerNamedIn(e) != by.Name {
+	if a.doubtful = said == nil || isEdit && b.owner != by.Name || !isEdit && !t.hasRights(by, e.Write); !isEdit && ownerNamedIn(e) != by.Name {
 		return
 	}
 	switch {
@@ -125,10 +127,8 @@ func (t *Telling) fileCopy(e *client.Entry, b *record) {
 				sight.Commit = e.Commit - 1
 			}
 		}
-	case isEdit && e.Result.Outcome == client.Rejected:
-		return
 	case isEdit:
-		a.saying = saysNoEffect
+		a.saying, a.idle = saysNoEffect, e.Result.Outcome == client.Rejected
 	}
 	t.add(p, a)
 }
@@ -177,7 +177,7 @@ func (t *Telling) open(f *file, c certainty) (open []*answer) {
 		replaced := slices.ContainsFunc(f.answers, func(twin *answer) bool {
 			return (twin == a || twin.name == a.name && !twin.byResult && !a.byResult) && slices.ContainsFunc(f.answers, func(o *answer) bool { return o.replacesAnswer(twin, !c) })
 		})
-		if !replaced && !(c == surely && a.doubtful) {
+		if !replaced && !a.idle && !(c == surely && a.doubtful) {
 			open = append(open, a)
 		}
 	}
@@ -190,7 +190,7 @@ func (t *Telling) reason(p Party, c certainty) string {
 	for _, a := range t.open(f, c) {
 		w, by := a.entry.Write, authorOf(a.entry)
 		another := func(o *answer) bool {
-			return o.entry.Write.ID == w.ID && o.name != a.name && !o.byResult && !(c == surely && (o.doubtful || o.entry.Result.Outcome == client.Conflict))
+			return o.entry.Write.ID == w.ID && o.name != a.name && !o.byResult && !(c == surely && (o.doubtful || o.idle || o.entry.Result.Outcome == client.Conflict))
 		}
 		switch {
 		case a.saying == saysUnknown:

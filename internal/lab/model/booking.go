@@ -85,7 +85,7 @@ func targetOf(w *client.Write) string {
 
 // ownerNamedIn returns who is to own what a write makes.
 func ownerNamedIn(e *client.Entry) string {
-	if e.Write.Book != nil && e.Write.Book.For != "" {
+	if e.Write.Book != nil && e.Write.Book.For != "" && authorOf(e).Rights != crewRights {
 		return e.Write.Book.For
 	}
 	return authorOf(e).Name
@@ -133,14 +133,14 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 	asked := partsOf(op)
 	sets := asked &^ m.overtaken(about, e, asked)
 	switch {
-	case b.write == nil:
+	case b.write == nil && b.id != e.Write.ID:
 		return rejected(client.NotArrived)
 	case b.version == "" && !m.revives(e, by, b):
 		return rejected(unknownBooking)
-	case by.Rights == crewRights && b.owner != by.Name:
-		return rejected(notOwner)
 	case b.status == cancelled || b.status == diverted:
 		return rejected(cancelledCause)
+	case by.Rights == crewRights && b.owner != by.Name:
+		return rejected(notOwner)
 	case sets == 0 || b.version == "" && sets&slotsPart == 0:
 		return rejected(client.Superseded)
 	case m.changed(cmp.Or(b.version, b.id), op.IfVersion, by):
@@ -197,7 +197,7 @@ func (m *Model) changed(version, named string, by client.Author) bool {
 func (m *Model) releaseTime(e *client.Entry, by client.Author, b *record) verdict {
 	op, about := e.Write.Release, subject{by.Name, ofBooking, b.id}
 	switch {
-	case b.write == nil:
+	case b.write == nil && b.id != e.Write.ID:
 		return rejected(client.NotArrived)
 	case b.status == noBooking:
 		return rejected(unknownBooking)

@@ -152,7 +152,7 @@ func (t *Telling) kinds(c client.Change, b *record) []client.ChangeKind {
 		return []client.ChangeKind{client.ChangeDiverted}
 	case b.status == diverted:
 		return []client.ChangeKind{client.ChangeDiverted, client.ChangeOutOfService}
-	case len(c.Was) == 0:
+	case len(c.Was) == 0, c.Cause == client.Assigned, c.Cause == "revived":
 		return []client.ChangeKind{client.ChangeGained}
 	case !same(slotsOf(c.Was), b.slots):
 		return []client.ChangeKind{client.ChangeMoved, client.ChangeAmended}

@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/api"
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/replica"
 	"emberline/internal/session"
 	"emberline/internal/state"
@@ -89,7 +90,11 @@ func (c *crew) remember(s *submission, results []replica.Result) {
 
 // checkTicket holds a new copy to the one whose ticket it came with.
 func (p *process) checkTicket(again, first *bayou.Write) {
-	if a, b := requestOf(again), requestOf(first); !reflect.DeepEqual(a.Shown, b.Shown) || !slices.Equal(a.Lines, b.Lines) {
+	a, b := requestOf(again), requestOf(first)
+	if b.Op == booking.Release && b.At == 0 && b.Shown.At == 0 {
+		b.Shown.At = state.Minute(b.Accepted / 60)
+	}
+	if !reflect.DeepEqual(a.Shown, b.Shown) || !slices.Equal(a.Lines, b.Lines) {
 		p.violate("retry", "takes %s as shown %+v with the lines %v, but its ticket is of a copy that has %+v and %v", again.ID, a.Shown, a.Lines, b.Shown, b.Lines)
 	}
 }

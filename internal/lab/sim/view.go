@@ -72,7 +72,7 @@ func count(yes bool) int {
 }
 
 // A plainReplay follows a view step by step. It uses tables, which share little code with the view's overlay,
-// unless there are receipts.
+// wherever those can give the same state.
 type plainReplay struct {
 	state.Reader
 	p        *process
@@ -92,7 +92,14 @@ func (p *process) newPlainReplay() *plainReplay {
 	for i := range view.Receipts() {
 		r.receipts[view.ReceiptStep(i)] = true
 	}
-	if len(r.receipts) == 0 {
+	// Only a commit tells anybody of a revocation, or of a book for another that has lost its id. Tables would do so at once.
+	awaitsCommit := false
+	for i := range view.Len() {
+		if w, result := view.Execution(i); len(r.receipts) == 0 {
+			awaitsCommit = awaitsCommit || booking.OpOf(w.Body) == booking.Revoke || state.OutcomeOf(result).Repeats() && requestOf(w).For != ""
+		}
+	}
+	if len(r.receipts) == 0 && !awaitsCommit {
 		r.tables = p.reference.Fork()
 		r.Reader = tentatively{r.tables}
 	} else {
@@ -113,7 +120,9 @@ func (p *process) decide(r state.Reader, w *bayou.Write) (result string) {
 	if rules.Tick(time.Unix(int64(requestOf(w).Accepted), 0)); r.IsTentative() {
 		rules = &p.world.ledger.viewRules
 	}
-	if _, taken := r.Lookup(w.ID); taken {
+	if _, taken := r.Lookup(w.ID); taken && r.IsTentative() {
+		return rules.Repeat(r, w, true, nil)
+	} else if taken {
 		return rules.Repeat(r, w, true, func() string { return p.firstResult(w.ID) })
 	}
 	result, _ = rules.Decide(r, w)
