@@ -140,7 +140,8 @@ func (m *Model) options(need client.Need, taken []slot) (options []slot, mayFail
 	for choice, f := range append([]client.Fallback{{}}, need.Else...) {
 		for _, shift := range shifts(f) {
 			s := slot{m.fleet.spelling(cmp.Or(f.Resource, need.Resource)), window{minuteOf(need.Start) + shift, minuteOf(need.End) + shift}, choice}
-			if f.Kind != "" || s.resource != wanted || m.divertsPastTime(s) {
+			if other := f.Kind != "" || s.resource != wanted; other || m.divertsPastTime(s) {
+				m.asker.taken = m.asker.taken || !other && !m.passes(s, taken) // a hold or an outage is as good a cause
 				s.start = max(s.start, m.asker.moment)
 			}
 			switch {

@@ -18,11 +18,12 @@ import (
 // from the changes that they have acknowledged. P9 says that whenever a view differs from that, the view lists a change.
 // This check knows nothing of how changes are kept.
 
-// A belief is what a crew takes one booking to hold.
+// A belief is what a crew takes one booking to hold. Whatever was said last counts; see ledger.tick.
 type belief struct {
-	model.Belief
-	given    int           // when that was said; see ledger.tick
-	copies   []bayou.Name  // as in the Belief
+	slots                     []client.Slot
+	given, pendingAt, refused int
+
+	copies   []bayou.Name  // as in a model.Belief
 	stranded []client.Slot // those of the changes with an outage that it has sent a mark of
 	own      bool          // it has had an answer to the book
 }
@@ -35,9 +36,9 @@ func (h *household) belief(id string) *belief {
 }
 
 // hear takes what was said at some time, unless the crew knows of something later.
-func (b *belief) hear(given int, said model.Belief) {
+func (b *belief) hear(given int, slots []client.Slot) {
 	if given > b.given {
-		b.Belief, b.given = said, given
+		b.slots, b.given = slots, given
 	}
 }
 
@@ -46,30 +47,30 @@ func (o *owner) learn(s *submission, r replica.Result) {
 	l, w := o.world.ledger, o.flight
 	copies := []bayou.Name{s.copies[0]}
 	if a := l.writes[s.copies[0]]; a.tick < s.tick || requestOf(a.Write).AnswerOf != (state.Position{}) {
-		copies = l.copies[w.ID+" "+o.by.Name]
+		copies = append(l.honest(l.copies[w.ID+" "+o.by.Name]), s.copies[0])
 	}
 	for _, c := range o.acks {
 		b := o.belief(c.Booking)
 		b.copies = append(b.copies, copies...)
-		b.hear(o.readAt, model.Belief{Slots: c.Now})
+		b.hear(o.readAt, c.Now)
 		o.world.tally["changes acknowledged"]++
 	}
 	if o.flight, o.acks = nil, nil; w.Seen != nil {
 		return
 	}
-	b, given := o.belief(targetOf(w)), l.writes[copies[0]].tick
+	b, given := o.belief(targetOf(w)), min(l.writes[copies[0]].tick, l.writes[s.copies[0]].tick)
 	switch b.copies, b.own = append(b.copies, copies...), b.own || w.Book != nil; {
 	case r.Pending:
-		b.hear(given, model.Belief{Slots: b.Slots, Pending: true})
+		b.pendingAt = max(b.pendingAt, given)
 	case w.Book != nil || r.Outcome == state.Booked || r.Outcome == state.Applied:
-		b.hear(given, model.Belief{Slots: slotsAsSent(r.Slots)})
+		b.hear(given, slotsAsSent(r.Slots))
 	}
 }
 
 // giveUp takes a refusal of the write in flight. An earlier copy of it may be under way, whose answer nobody will hear.
 func (o *owner) giveUp() {
 	for _, id := range o.inFlight() {
-		o.belief(id).hear(o.world.ledger.tick(), model.Belief{Void: true})
+		o.belief(id).refused = o.world.ledger.tick()
 	}
 	o.flight, o.acks = nil, nil
 }
@@ -77,7 +78,7 @@ func (o *owner) giveUp() {
 // expects returns what a state owes the crew about a booking, and what the crew has of it there.
 func (h *household) expects(reader state.Reader, id string) (b model.Belief, now state.Booking) {
 	known := h.belief(id)
-	b, taken := known.Belief, reader.Standing(id)
+	b, taken := model.Belief{Slots: known.slots, Pending: known.pendingAt > known.given, Void: known.refused > max(known.given, known.pendingAt)}, reader.Standing(id)
 	if now, _ = reader.Booking(id); now.Owner != h.by.Name {
 		now = state.Booking{}
 	}
@@ -205,6 +206,9 @@ func (p *process) acknowledgeAll(listed []client.Change) {
 	for _, c := range listed[:min(len(listed), acknowledgedMax)] {
 		byName[c.Owner] = append(byName[c.Owner], c)
 		l.model.NoteBelief(model.Party{Booking: c.Booking, Name: c.Owner}, model.Belief{Slots: c.Now, Outage: c.OutOfService})
+	}
+	for _, c := range w.clients {
+		c.owner = nil // their beliefs are out of date from here on
 	}
 	var ids []string
 	for _, name := range slices.Sorted(maps.Keys(byName)) {

@@ -49,7 +49,8 @@ func (p *process) checkFinalRows(view *bayou.View) {
 		}
 	}
 	if len(unmatched) > 0 {
-		p.violate("P4", "shows as committed what no commit from %d to %d left so: %s", p.viewed, view.Early(), slices.Min(slices.Collect(maps.Keys(unmatched))))
+		row := slices.Min(slices.Collect(maps.Keys(unmatched)))
+		p.violate("P4", "shows as committed what no commit from %d to %d left so: %s%s%s", p.viewed, view.Early(), row, l.storyOf(unmatched[row]), p.tailOf(unmatched[row]))
 	}
 }
 
@@ -115,7 +116,7 @@ func finalRows(r state.Reader, bookings []string) map[string]string {
 	}
 	for _, c := range r.Changes(state.Filter{Window: allTime}, noTimeHasPassed, state.Cursor{}, 1<<20).Changes {
 		if !c.Tentative {
-			add("", "change", c.Booking, c.Labels, c.Kind, c.Cause, c.Was, c.Now)
+			add(c.Booking, "change", c.Booking, c.Labels, c.Kind, c.Cause, c.Was, c.Now)
 		}
 	}
 	return rows

@@ -112,14 +112,19 @@ func (l *ledger) accept(w *bayou.Write, after []bayou.Name) error {
 		return fmt.Errorf("reuses the name %v for %s", w.Name, w.ID)
 	}
 	l.writes[w.Name] = &accepted{Write: w, after: after, head: l.head(), tick: l.tick(), trueTime: l.trueTime()}
-	of := w.ID + " " + booking.AuthorOf(w.Body).Name
-	l.copies[of] = append(l.copies[of], w.Name)
+	l.noteCopy(w)
 	l.noteCost(w)
 	return nil
 }
 
+func (l *ledger) noteCopy(w *bayou.Write) {
+	of := w.ID + " " + booking.AuthorOf(w.Body).Name
+	l.copies[of] = append(l.copies[of], w.Name)
+}
+
 func (l *ledger) acceptStolen(w *bayou.Write) {
-	twin := &accepted{Write: w}
+	twin := &accepted{Write: w, tick: l.tick()}
+	l.noteCopy(w)
 	l.noteCost(w)
 	l.stolen[w.Stream], l.twins[w.Name] = true, append(l.twins[w.Name], twin)
 	l.writes[w.Name] = cmp.Or(l.writes[w.Name], twin)

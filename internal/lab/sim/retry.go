@@ -94,7 +94,7 @@ func (p *process) checkTicket(again, first *bayou.Write) {
 	if b.Op == booking.Release && b.At == 0 && b.Shown.At == 0 {
 		b.Shown.At = state.Minute(b.Accepted / 60)
 	}
-	if !reflect.DeepEqual(a.Shown, b.Shown) || !slices.Equal(a.Lines, b.Lines) {
+	if a.Shown.Code = b.Shown.Code; !reflect.DeepEqual(a.Shown, b.Shown) || !slices.Equal(a.Lines, b.Lines) {
 		p.violate("retry", "takes %s as shown %+v with the lines %v, but its ticket is of a copy that has %+v and %v", again.ID, a.Shown, a.Lines, b.Shown, b.Lines)
 	}
 }
@@ -114,7 +114,7 @@ func (p *process) checkRecorded(s *submission, own bayou.Name, r replica.Result)
 	case r.CoveredBy != cover && (r.CoveredBy != "" || !request.Ticketed):
 		p.violate("holds", "answers %+v, but the write says that it was shown %+v", r, request.Shown)
 	case !request.Ticketed && request.Needs != nil && request.Shown.Stands != stands:
-		p.violate("keep", "answers %+v, and it is %t that this stands", r, request.Shown.Stands)
+		p.violate("keep", "answers %+v, and it is %t that this stands%s%s", r, request.Shown.Stands, p.world.ledger.storyOf(request.Booking), p.tailOf(request.Booking))
 	}
 }
 

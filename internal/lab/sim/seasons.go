@@ -74,7 +74,7 @@ func (l *ledger) checkOpenTime(got, whole state.Reader, before state.Minute) err
 	// It may leave out a change that lies wholly in closed time. What it lists of any time must be true.
 	all, wanted := changesOf(got, state.Filter{Window: allTime}, before), changesOf(whole, state.Filter{Window: allTime}, before)
 	for _, key := range slices.Sorted(maps.Keys(all)) {
-		if c := all[key]; !reflect.DeepEqual(c, wanted[key]) {
+		if c := all[key]; !reflect.DeepEqual(c, wanted[key]) && !isForgottenNothing(c, whole) {
 			return fmt.Errorf("has the change %+v, but the whole log gives %+v%s", c, wanted[key], l.storyOf(c.Booking))
 		}
 	}
@@ -86,6 +86,14 @@ func (l *ledger) checkOpenTime(got, whole state.Reader, before state.Minute) err
 		}
 	}
 	return nil
+}
+
+// isForgottenNothing reports whether a change says "archived" of an id that another sort of write has. A result
+// brings a forgotten booking back, but there is nothing to bring back of that.
+func isForgottenNothing(c state.Change, whole state.Reader) bool {
+	_, isBook := whole.Row(c.Booking)
+	first, taken := whole.Lookup(c.Booking)
+	return c.Kind == state.Archived && len(c.Now) == 0 && !isBook && taken && first.Commit != 0 && first.Commit <= whole.Season().Commit
 }
 
 func openTime(before state.Minute) state.Filter {
@@ -168,7 +176,7 @@ func (p *process) checkAgainstWholeLog() {
 				p.violate("P9", "has the change %+v in its tentative view, but the booking holds %v", c, b.Slots)
 			}
 			p.world.tally["changes that a camp can't describe"]++
-		} else if !reflect.DeepEqual(c, wanted[key]) {
+		} else if !reflect.DeepEqual(c, wanted[key]) && !isForgottenNothing(c, voter) {
 			p.violate("P9", "has the change %+v in its tentative view, but the whole log gives %+v%s%s", c, wanted[key], l.storyOf(c.Booking), p.tailOf(c.Booking))
 		}
 	}

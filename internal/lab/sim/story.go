@@ -35,6 +35,9 @@ func (p *process) tailOf(id string) (story string) {
 // describe is empty unless the write concerns the booking.
 func (l *ledger) describe(w *bayou.Write, id string) string {
 	r := requestOf(w)
+	if id == "" {
+		return ""
+	}
 	i := slices.IndexFunc(r.Marks, func(m changes.Mark) bool { return m.Booking == id })
 	if w.ID != id && r.Booking != id && i < 0 && !slices.Contains(r.Divert, id) {
 		return ""

@@ -8,6 +8,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/changes"
 	"emberline/internal/state"
 	"emberline/internal/wire"
 )
@@ -92,14 +93,11 @@ func (p *process) newPlainReplay() *plainReplay {
 	for i := range view.Receipts() {
 		r.receipts[view.ReceiptStep(i)] = true
 	}
-	// Only a commit tells anybody of a revocation, or of a book for another that has lost its id. Tables would do so at once.
-	awaitsCommit := false
-	for i := range view.Len() {
-		if w, result := view.Execution(i); len(r.receipts) == 0 {
-			awaitsCommit = awaitsCommit || booking.OpOf(w.Body) == booking.Revoke || state.OutcomeOf(result).Repeats() && requestOf(w).For != ""
-		}
+	plain := len(r.receipts) == 0 && p.floor() == 0
+	for i := 0; plain && i < view.Len(); i++ {
+		plain = !p.needsOverlay(view.Execution(i))
 	}
-	if len(r.receipts) == 0 && !awaitsCommit {
+	if plain {
 		r.tables = p.reference.Fork()
 		r.Reader = tentatively{r.tables}
 	} else {
@@ -107,6 +105,15 @@ func (p *process) newPlainReplay() *plainReplay {
 		r.Reader = r.overlay
 	}
 	return r
+}
+
+// needsOverlay reports whether a step would list other changes if it were taken for the next commit. Only a commit tells of
+// a revocation, or of a book for another that has lost its id. And a write may replace the answers of commits that are still to come.
+func (p *process) needsOverlay(w *bayou.Write, result string) bool {
+	r := requestOf(w)
+	ahead := func(s changes.Scope) bool { return s.Through > uint64(p.viewed) }
+	return r.Op == booking.Revoke || r.For != "" && state.OutcomeOf(result).Repeats() ||
+		ahead(r.Replaces) || slices.ContainsFunc(r.Marks, func(m changes.Mark) bool { return ahead(m.Replaces) })
 }
 
 func (r *plainReplay) isCommitted(n bayou.Name) bool {
