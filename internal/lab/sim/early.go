@@ -40,13 +40,17 @@ func (p *process) checkFinalRows(view *bayou.View) {
 			delete(unmatched, row)
 		}
 	}
-	whole := p.reference.Fork()
-	match(whole)
-	p.world.tally["final rows ahead of the log"] += len(unmatched)
-	for c := p.viewed + 1; c <= view.Early() && len(unmatched) > 0; c++ {
-		if must(whole, l.at(c).applyTo(whole)); ahead[c] {
-			match(whole)
+	follow := func(whole *state.Tables, from bayou.CSN) {
+		for c := from + 1; c <= view.Early() && len(unmatched) > 0; c++ {
+			if must(whole, l.at(c).applyTo(whole)); ahead[c] {
+				match(whole)
+			}
 		}
+	}
+	match(p.reference)
+	p.world.tally["final rows ahead of the log"] += len(unmatched)
+	if follow(p.reference.Fork(), p.viewed); len(unmatched) > 0 && p.floor() != 0 { // a receipt may state a booking that is forgotten
+		follow(l.seasons[p.floor()].whole.Fork(), p.floor())
 	}
 	if len(unmatched) > 0 {
 		row := slices.Min(slices.Collect(maps.Keys(unmatched)))
