@@ -104,6 +104,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [reading-what-users-mean](reading-what-users-mean.md): spreadsheets, headings, times of day and names with commas, without a silent default.
 - [calendar-export](calendar-export.md): how an export says what has gone.
 - [long-requests](long-requests.md): keeping many tokens and long lists within a proxy's limits.
+- [clients-under-the-new-rules](clients-under-the-new-rules.md): remembering tickets, saying that one waits, and offering a release.
 - [stale-answers](stale-answers.md): answering a client that has seen more than the replica, and what else a session must cover.
 - [numbered-sessions](numbered-sessions.md): how a change guards against more streams than it has room to name.
 - [unanswered-copies](unanswered-copies.md): why an amend whose answer was lost no longer undoes a later one.
