@@ -46,6 +46,17 @@ type policy struct {
 	choose         func(t *Tally, fleet int) []string
 }
 
+func TestAnySpellingCountsForItsResource(t *testing.T) {
+	var tally Tally
+	tally.Know([]string{"T-14", "H-1", "h-1"})
+	for _, typed := range []string{"t-14", "T-14", "H-1"} {
+		tally.Add(client.Entry{Site: "camp", Write: &client.Write{Book: &client.Book{Needs: []client.Need{{Resource: typed}}}}})
+	}
+	if got := tally.Suggest("camp", 9); !slices.Equal(got, []Use{{"T-14", 2, 0}, {"H-1", 1, 0}}) {
+		t.Errorf("got %v", got)
+	}
+}
+
 func suggested(part int) func(*Tally, int) []string {
 	return func(t *Tally, fleet int) []string {
 		return Resources(t.Suggest(away, min(fleet/part, state.HoldResourcesMax)))
@@ -127,9 +138,10 @@ func (s *store) accept(r state.Reader, e client.Entry, reach booking.Reach, p po
 		request.Keep, request.SkipHold = p.keep, p.skipHold
 	}
 	s.seq++
-	w := &bayou.Write{Name: bayou.Name{Stream: 1, Seq: s.seq}, ID: e.Write.ID, Body: request.Encode()}
-	var row string
-	if w.Body, row, _ = s.rules.Offer(r, w, reach); row == "" {
+	w := &bayou.Write{Name: bayou.Name{Stream: 1, Seq: s.seq}, ID: e.Write.ID}
+	request.Accepted = uint32(day0.Unix())
+	row, _ := s.rules.Offer(r, w.Name, w.ID, &request, booking.Setting{Reach: reach, MayCover: true})
+	if w.Body = request.Encode(); row == "" {
 		row, _ = s.rules.Decide(r, w)
 	}
 	return w, s.apply(r, w, row)
