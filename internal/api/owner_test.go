@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
 	"emberline/client"
 	"emberline/internal/bayou"
 	"emberline/internal/node"
@@ -50,4 +52,32 @@ func TestCrewChangesOnlyItsOwnBookings(t *testing.T) {
 	same(t, must(s.Booking(t.Context(), "e41:1")).Status, client.Active)
 	as("e41", "", cancels("e41:1")).want(t, 200, "")
 	same(t, must(s.Booking(t.Context(), "e41:1")).Status, client.Cancelled)
+}
+
+func TestABookingChangesHands(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	office := c.voter(node.Config{})
+	ana, ben, dee := c.as(office, "ana", trust.Crew), c.as(office, "ben", trust.Crew), c.as(office, "dee", trust.Dispatcher)
+	mine := func(s *site) int { return len(must(client.Collect(s.Bookings(ctx, client.Filter{Mine: true})))) }
+	w := book("hq:1", "T-1", 4, 8)
+	w.Book.For, w.Book.Crew, w.Book.Incident, w.Book.Note = "ana", "E-41", "Cedar Ridge", "east flank"
+	ana.raw("POST /v1/writes", string(must(json.Marshal(w)))).want(t, 403, "book.for")
+	must(dee.Submit(ctx, w, final))
+	same(t, []any{mine(ana), mine(dee), brief(ana.changes(client.Filter{}))}, []any{1, 0, "hq:1 gained [] [T-1@4] assigned dee"})
+
+	release := client.Write{ID: "ana:1", Release: &client.Release{Booking: w.ID, At: hour(6)}}
+	released := must(ana.Submit(ctx, release, final))
+	same(t, []any{released.Outcome, released.Booking, released.Slots}, []any{client.Applied, w.ID, []client.Slot{{Resource: "T-1", Start: hour(4), End: hour(6)}}})
+
+	must(dee.Submit(ctx, client.Write{Amend: &client.Amend{Booking: w.ID, For: "ben", Crew: new(""), Note: new("west flank")}}, final))
+	b := must(ben.Booking(ctx, w.ID))
+	same(t, []any{b.Owner, b.By, b.Crew, b.Incident, b.Note, b.Slots}, []any{"ben", "dee", "", "Cedar Ridge", "west flank", released.Slots})
+	same(t, []any{mine(ana), mine(ben), ana.changes(client.Filter{})[0].Cause}, []any{0, 1, client.Reassigned})
+
+	// The former owner's retry still gets its result, but a new edit is refused.
+	same(t, must(ana.Submit(ctx, release)), released)
+	ana.raw("POST /v1/writes", `{"release": {"booking": "hq:1"}}`).want(t, 403, "release.booking")
+	ben.raw("POST /v1/writes", `{"amend": {"booking": "hq:1"}}`).want(t, 400, "amend.needs")
+	ben.raw("POST /v1/writes", `{"amend": {"booking": "hq:1", "needs": [], "crew": "H-7"}}`).want(t, 400, "amend.needs")
+	ben.raw("POST /v1/writes", `{"release": {"booking": "hq:1", "at": "2027-08-03T05:00:30Z"}}`).want(t, 400, "release.at")
 }

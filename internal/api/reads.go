@@ -124,8 +124,6 @@ func (rd *reader) getBooking(c *call) (any, error) {
 	noted, err := rd.record(ctx, c, b.Noted)
 	if errors.Is(err, replica.ErrUnknown) {
 		return nil, notFound("booking", id)
-	} else if errors.Is(err, replica.ErrArchived) { // the booking itself is in open time
-		return &answer, nil
 	}
 	answer.Note = noted.Note
 	return &answer, err

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -206,4 +207,24 @@ func TestAReplicaThatStopsDuringAWaitGivesTheRecordedAnswer(t *testing.T) {
 	got := <-answer
 	same(t, []any{got.State, got.Outcome, got.Ticket != ""}, []any{client.Tentative, client.Booked, true})
 	same(t, len(must(laptop.server.tokens.Decode(laptop.Session())).Tickets), 1)
+}
+
+// No token can name that many streams, so no view is known to have the session's writes.
+func TestASessionWithTooManyStreamsReadsAgainAfterAReset(t *testing.T) {
+	s := newVoter(t)
+	var tokens []string
+	for i := range 1000 {
+		tokens = append(tokens, s.server.tokens.Encode(session.Session{Writes: []bayou.Name{{Stream: ^bayou.Stream(i), Seq: 1}}}))
+	}
+	accepted := s.raw("POST /v1/writes", goodWrite, client.SessionHeader, strings.Join(tokens, ","))
+	accepted.want(t, 200, "")
+	token := accepted.Header.Get(client.SessionHeader)
+	same(t, []bool{len(token) <= session.TokenMax, must(s.server.tokens.Decode(token)).Overflowed}, []bool{true, true})
+
+	unnamed := s.server.tokens.Encode(session.Session{Overflowed: true})
+	s.raw("GET /v1/resources?timeout=0s", "", client.SessionHeader, unnamed).want(t, 503, "")
+	s.raw("GET /v1/resources?view=committed", "", client.SessionHeader, unnamed).want(t, 200, "")
+	s.raw("GET /v1/resources?stale=ok", "", client.SessionHeader, unnamed).want(t, 200, "")
+	token = s.raw("POST /v1/session/reset", "", client.SessionHeader, token).Header.Get(client.SessionHeader)
+	s.raw("GET /v1/resources", "", client.SessionHeader, token).want(t, 200, "")
 }

@@ -109,7 +109,7 @@ func (o *offers) decide(w *accepted, prior *priorCopy) *decision {
 	d, view := &o.decision, o.sv.db.view
 	*d = decision{request: *w.request, isNew: true}
 	held := o.termsOf(prior.waiting)
-	heard := o.place(&d.request, w, held)
+	heard := o.place(&d.request, w, held, prior.commit != 0 || prior.waiting != nil && o.sv.finalOf(w.id) != 0)
 
 	if o.open = o.open && o.spare > 0 && (view.Complete() || view.Look() && view.Complete()); o.open {
 		began, reader := o.sv.Now(), view.Next()
@@ -168,13 +168,16 @@ func (o *offers) isStillPending(w *accepted) bool {
 
 // place gives a request what this replica adds to it, and the terms of its first copy if those are known.
 // It reports whether they come from the client, which has then heard that copy's answer.
-func (o *offers) place(r *booking.Request, w *accepted, held *booking.Request) (heard bool) {
+func (o *offers) place(r *booking.Request, w *accepted, held *booking.Request, final bool) (heard bool) {
 	sv, tables := o.sv, o.sv.db.log.Tables()
 	r.Site, r.Accepted = sv.Self.Site, o.accepted
 	r.Follows(o.follows)
 	r.DrawSecret(tables, sv.Rand)
 	if r.Op.IsEdit() {
 		r.Lines = o.call.Session.Place(w.id, o.first, sv.Rand)
+	}
+	if final { // so this copy decides nothing, and must not claim a cover that may be broken
+		return false
 	}
 	if w.ticket != "" {
 		return r.UseTicket(tables, w.id, w.ticket)

@@ -161,8 +161,12 @@ func TestExactlyTheChangedBookingsAreListedAfterFaults(t *testing.T) {
 			t.Errorf("%+v: changed is %t, but listed is %t", answer, changed, listed)
 		}
 	}
+	butForMarks := func(a, b client.Change) bool { // which say where they were read
+		a.Mark, b.Mark = "", ""
+		return reflect.DeepEqual(a, b)
+	}
 	for _, name := range l.running() {
-		if there, err := client.Collect(crew.at(name).Changes(t.Context(), client.Filter{})); err != nil || len(there) == 0 || !reflect.DeepEqual(there, changes) {
+		if there, err := client.Collect(crew.at(name).Changes(t.Context(), client.Filter{})); err != nil || len(there) == 0 || !slices.EqualFunc(there, changes, butForMarks) {
 			t.Fatalf("%s lists %d changes that are not the same as the %d of %s: %v", name, len(there), len(changes), campServer, err)
 		}
 	}

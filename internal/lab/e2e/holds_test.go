@@ -9,11 +9,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"emberline/client"
-	"emberline/internal/knownbug"
 	"emberline/internal/lab/cluster"
 )
 
@@ -146,8 +146,9 @@ func TestAWriteThatWasAnsweredBookedIsNotDeclaredWhenItIsSentAgain(t *testing.T)
 	crew := l.user(campServer)
 	crew.expect(book(1), 0, "TENTATIVE  booked T-14")
 	crew.expect(book(1)+" --stale --url "+deaf+","+second, 0)
+	var posts atomic.Int32
 	waiting := l.through(campServer, func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
-		if r.Method == http.MethodPost && r.URL.Query().Has("wait") {
+		if r.Method == http.MethodPost && posts.Add(1) > 1 {
 			panic(http.ErrAbortHandler)
 		}
 		replica.ServeHTTP(w, r)
@@ -171,7 +172,8 @@ func TestAWriteThatWasAnsweredBookedIsNotDeclaredWhenItIsSentAgain(t *testing.T)
 }
 
 // The second home knows nothing of the first, so nothing shows the second camp that there is an earlier copy.
-func TestKeepHoldsTheAnswerToARetryWhoseFirstAnswerWasLost(t *testing.T) {
+// Each camp must answer, and only one booking may exist.
+func TestACrewIsToldIfTwoDarkCampsAnswerOneWriteDifferently(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 2})
 	const book = "book T-15 2040-08-03T14:00-18:00 --else tender:50km --id e41:1"
 	l.settle()
@@ -181,19 +183,15 @@ func TestKeepHoldsTheAnswerToARetryWhoseFirstAnswerWasLost(t *testing.T) {
 	l.user(campServer).expect(book, 0, "TENTATIVE  booked T-22")
 	l.user("camp-2-server").expect(book, 0, "TENTATIVE  booked T-14")
 	l.must(l.Heal("camp-1"))
-	var symptom error
-	if r := l.final(l.at("voter-1"), "e41:1"); r.Slots[0].Resource != "T-14" {
-		symptom = fmt.Errorf("the crew was answered T-14, which is free, and has %s", r.Slots[0].Resource)
-	}
+	l.expect(l.final(l.at("voter-1"), "e41:1"), "committed booked T-22/1")
 	l.must(l.Heal("camp-2"))
 	l.settle()
-	if changes, err := client.Collect(l.at("voter-1").Changes(t.Context(), client.Filter{})); err != nil || symptom != nil && len(changes) != 1 {
-		t.Errorf("the crew is told of %+v, with the error %v", changes, err)
+	for _, name := range l.running() {
+		l.awaitChanges(l.at(name), "e41:1 committed moved T-14>T-22 retried")
 	}
-	knownbug.Stands(t, "check-6", symptom)
 }
 
-// A token doesn't say which ids were answered, so the later client declares a retry unless it is given BookedBefore.
+// The later client has only the session token, and declares a retry.
 func TestKeepHoldsAnAnswerThatAnEarlierClientHad(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 2})
 	l.settle()
@@ -207,11 +205,9 @@ func TestKeepHoldsAnAnswerThatAnEarlierClientHad(t *testing.T) {
 	l.submit(later.AllowStale(func() {}), w)
 	l.user("voter-1").expect("move T-14 44.4,-121.3 --wait", 0)
 	l.must(l.Heal("camp-2"))
-	var symptom error
 	if got := l.final(l.at("voter-1"), w.ID).Slots[0].Resource; got != shown {
-		symptom = fmt.Errorf("the crew was answered %s, which is free, and has %s", shown, got)
+		t.Errorf("the crew was answered %s, which is free, and has %s", shown, got)
 	}
-	knownbug.Stands(t, "check-6", symptom)
 }
 
 func TestDispatchersCommandsInCarriedFiles(t *testing.T) {
@@ -348,20 +344,24 @@ func TestACampGivesNoCoverToWhatItsCrewMayHaveSentElsewhere(t *testing.T) {
 			t.Errorf("%s, the answer is %+v", how, r)
 		}
 	}
+	// With its ticket, a retry would be refused as its first copy was. This session has had too many answers since.
+	ticketless := func(w client.Write) *client.Client {
+		crew := l.at("camp-2-server")
+		l.submit(crew, w)
+		l.submitAll(crew, bookFlights("after-"+w.ID[len("e41:"):], 100))
+		return client.New(withSession(configFor(camp, l.Token), crew.Session()))
+	}
 	for n, c := range []struct {
 		how  string
 		send func(w client.Write) client.Result
 	}{
 		{"after a copy at another camp", func(w client.Write) client.Result {
-			crew := l.at("camp-2-server")
-			l.submit(crew, w)
-			return l.submit(crew.At(camp).AllowStale(func() {}), w)
+			return l.submit(ticketless(w).AllowStale(func() {}), w)
 		}},
 		{"after giving up on such a copy", func(w client.Write) client.Result {
-			crew := l.at("camp-2-server")
-			l.submit(crew, w)
-			l.must(crew.At(camp).ResetSession(t.Context()))
-			return l.submit(crew.At(camp), w)
+			crew := ticketless(w)
+			l.must(crew.ResetSession(t.Context()))
+			return l.submit(crew, w)
 		}},
 		{"with a garbled token", func(w client.Write) client.Result {
 			config := configFor(camp, l.Token)
@@ -372,7 +372,7 @@ func TestACampGivesNoCoverToWhatItsCrewMayHaveSentElsewhere(t *testing.T) {
 			crew := l.at("voter-1")
 			l.submit(crew, w)
 			l.final(crew, w.ID)
-			results, err := crew.At(camp).AllowStale(func() {}).SubmitBatch(t.Context(), []client.Write{w})
+			results, err := client.New(withSession(configFor(camp, l.Token), crew.Session())).AllowStale(func() {}).SubmitBatch(t.Context(), []client.Write{w})
 			l.must(err)
 			return results[0]
 		}},
@@ -387,7 +387,7 @@ func TestACampGivesNoCoverToWhatItsCrewMayHaveSentElsewhere(t *testing.T) {
 		uncovered(c.how+" and then in a new session", l.submit(l.at(campServer), w))
 	}
 
-	// The covered answer is lost, so the copy at the office has no voucher.
+	// The covered answer is lost, so the copy at the office has no ticket.
 	w, crew := l.bookCovered(l.at(campServer), 10), l.at(campServer)
 	l.submit(crew.At(office), w)
 	uncovered("between two copies at the camp", l.submit(crew.AllowStale(func() {}), w))
@@ -396,7 +396,7 @@ func TestACampGivesNoCoverToWhatItsCrewMayHaveSentElsewhere(t *testing.T) {
 }
 
 // Otherwise the retry would claim a cover that its replica knows to be broken.
-func TestAVoucherIsNotUsedOnceItsWriteIsFinal(t *testing.T) {
+func TestATicketIsNotUsedOnceItsWriteIsFinal(t *testing.T) {
 	l := cutOffWithAHold(t)
 	crew, office := l.at(campServer), l.at("voter-1")
 	w := l.bookCovered(crew, 0)
@@ -413,6 +413,7 @@ func TestAVoucherIsNotUsedOnceItsWriteIsFinal(t *testing.T) {
 	}
 }
 
+// Its ticket has left the session's token, but the client has kept that.
 func TestAnOldCoveredBookingOutlivesItsRetryAtAnotherSite(t *testing.T) {
 	l := cutOffWithAHold(t)
 	crew := l.at(campServer)
@@ -420,11 +421,9 @@ func TestAnOldCoveredBookingOutlivesItsRetryAtAnotherSite(t *testing.T) {
 	for n := range 60 {
 		l.bookCovered(crew, n+1)
 	}
-	var symptom error
-	if r := l.retryAtOffice(crew, first); r.Cause == "on_hold" {
-		symptom = fmt.Errorf("its voucher had left the session's token, and it is %s", r.Outcome)
+	if r := l.retryAtOffice(crew, first); r.Outcome != client.Booked || r.Breach != "" {
+		t.Errorf("after its retry the covered booking is %+v", r)
 	}
-	knownbug.Stands(t, "rules-8", symptom)
 }
 
 func TestACoveredBookingOutlivesItsRetryWhereItsHoldIsUnknown(t *testing.T) {
@@ -445,8 +444,8 @@ func TestACoveredBookingOutlivesItsRetryWhereItsHoldIsUnknown(t *testing.T) {
 	l.user("voter-1").expect("audit", 0)
 }
 
-// The voucher waits on a disk, and is redeemed by a primary that was elected later.
-func TestVouchersThatArePassedOnOutlastARestartAndAFailover(t *testing.T) {
+// The ticket's code waits on a disk, and is checked by a primary that was elected later.
+func TestTicketsThatArePassedOnOutlastARestartAndAFailover(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 3, Camps: 2})
 	l.must(l.Cut("camp-2"))
 	l.user("voter-1").expect(putRidge, 0)
@@ -473,7 +472,8 @@ func TestVouchersThatArePassedOnOutlastARestartAndAFailover(t *testing.T) {
 	l.start(deposed)
 	l.must(l.Heal("camp-1"))
 	l.settle()
-	l.awaitChanges(crew, "")
+	// The crew's last word on each was "pending".
+	l.awaitChanges(crew, "e41:1 committed amended T-22>T-22 was_pending; e41:2 committed amended T-22>T-22 was_pending; e41:3 committed amended T-22>T-22 was_pending")
 	l.user(deposed).expect("audit", 0)
 }
 
@@ -618,8 +618,8 @@ func TestAnAmendIsCoveredUnlessItMayHaveACopyElsewhere(t *testing.T) {
 	const amend = "amend e41:3 T-22 2040-08-03T09:00-10:00 --id e41:4"
 	away := crew
 	away.replica = "camp-2-server"
-	away.expect(amend+" --stale", 3, "rejected") // after `pending`, the retry would be pending too
-	crew.expect(amend+" --stale", 0, "booked T-22", "This may still change")
+	away.expect(amend+" --stale", 3, "rejected")
+	crew.expect(amend+" --stale", 3, "rejected") // the copy at the other camp may commit first
 
 	crew.expect("reset-session", 0)
 	crew.expect("book T-22 2040-08-04T06:00-08:00", 0, "booked T-22", "This may still change")

@@ -155,16 +155,13 @@ func TestABookingKnownOnlyFromAReceiptIsNotDenied(t *testing.T) {
 	l.submit(h7, bookTender("h7:1"))
 	l.final(h7, "h7:1")
 	desk := l.at(campServer)
-	l.submit(desk, client.Write{ID: "desk:1", Amend: &client.Amend{Booking: "h7:1", Needs: onDay("T-31", 1)}})
+	l.submit(desk, client.Write{ID: "desk:1", Amend: &client.Amend{Booking: "h7:1", Needs: onDay("T-31", 1), Keep: new(false)}})
 	l.returnOnAThinLink()
 	amended := l.final(desk, "desk:1")
 	l.expect(amended, "committed booked T-31/0")
 
 	b, err := desk.AllowStale(func() {}).Booking(t.Context(), "h7:1", client.Timeout(patience))
-	for deadline := time.Now().Add(patience); errors.Is(err, client.ErrNotFound) && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
-		b, err = desk.AllowStale(func() {}).Booking(t.Context(), "h7:1") // a stale read doesn't wait for the view to have the receipt
-	}
-	if l.must(err); b.By != "" || b.Version != "desk:1" {
+	if l.must(err); b.By != "h7" || b.Owner != "h7" || b.Version != "desk:1" {
 		t.Errorf("the stale answer is %+v", b)
 	}
 	if b, err := desk.Booking(t.Context(), "h7:1", client.Timeout(50*time.Millisecond)); !errors.Is(err, client.ErrBehind) {
@@ -187,7 +184,7 @@ func TestAFinalBookingDoesNotTakeTheWordsOfARivalsBook(t *testing.T) {
 	office, camp := h7.at("voter-1"), h7.at(campServer)
 	l.submit(office, bookTender("h7:1"))
 	l.final(office, "h7:1")
-	l.submit(camp, client.Write{ID: "h7:2", Amend: &client.Amend{Booking: "h7:1", Needs: onDay("T-31", 1)}})
+	l.submit(camp, client.Write{ID: "h7:2", Amend: &client.Amend{Booking: "h7:1", Needs: onDay("T-31", 1), Keep: new(false)}})
 	l.submit(l.issue("e41", trust.Crew).at(campServer), bookTender("h7:1"))
 	l.returnOnAThinLink()
 	amended := l.final(camp, "h7:2")

@@ -77,7 +77,7 @@ func TestCrewThatHasBeenAtTheOfficeChoosesStaleAnswers(t *testing.T) {
 	_, err := client.Collect(willing.Results(t.Context(), 0))
 	l.must(err)
 	expectStale(5)
-	l.awaitTentative(campServer, 2)
+	l.awaitTentative(campServer, 3) // a copy for each answer
 
 	// An answer after pending could not be kept, so a write that asks for that gets none.
 	kept := client.Write{ID: "kept:1", Book: &client.Book{Needs: onDay("T-14", 1)}}
