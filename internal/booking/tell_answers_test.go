@@ -1,0 +1,82 @@
+package booking
+
+import (
+	"fmt"
+	"testing"
+
+	"emberline/internal/state"
+)
+
+func TestWhichAnswersStayOpen(t *testing.T) {
+	fireStories(t, map[string]func(f *fire){
+		"edits at one replica replace each other": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:1", wants("A60-120"), "booked A60-120")
+			camp.send("a:2", wants("B60-120").of("a:1"), "booked B60-120")
+			camp.send("phone:1", cancelOf("a:1"), "applied")
+			camp.returns("booked A60-120", "booked B60-120", "applied")
+			f.tells(ana)
+		},
+		"those of two devices that had not met do not": func(f *fire) {
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			north, south := f.leave("north"), f.leave("south")
+			north.send("tablet:9", wants("B60-120").of("a:1"), "booked B60-120")
+			south.send("phone:1", wants("C60-120").of("a:1"), "booked C60-120")
+			south.returns("booked C60-120")
+			north.returns("booked B60-120")
+			f.tells(ana, "a:1 moved C60-120>B60-120 concurrent")
+		},
+		"a retry where the answer is open adds none": func(f *fire) {
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			camp := f.leave("camp")
+			camp.send("a:2", wants("B60-120").of("a:1"), "booked B60-120")
+			camp.send("a:2", wants("B60-120").of("a:1"), "booked B60-120")
+			camp.returns("booked B60-120", "duplicate")
+			f.tells(ana)
+		},
+		"an edit that was answered twice is listed": func(f *fire) {
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			camp := f.leave("camp")
+			camp.send("a:2", wants("B60-120").of("a:1"), "booked B60-120")
+			f.do("a:2", wants("B60-120").of("a:1"), "booked B60-120")
+			camp.returns("duplicate")
+			f.tells(ana, "a:1 amended B60-120>B60-120 retried")
+		},
+		"too many become one": func(f *fire) {
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			var camps []*desk
+			for i := range 3 * state.AnswersMax {
+				camps = append(camps, f.leave("camp"))
+				camps[i].send(fmt.Sprint("device", i, ":1"), wants("B60-120").of("a:1"), "booked B60-120")
+			}
+			for _, camp := range camps {
+				camp.returns("booked B60-120")
+			}
+			equal(f.T, "they are few", len(f.Notice("a:1", ana.Name).Answers) <= state.AnswersMax, true)
+			f.tells(ana, "a:1 amended B60-120>B60-120 concurrent")
+		},
+	})
+}
+
+func TestARevocationListsAgainWhatAThiefHasHidden(t *testing.T) {
+	thief := ana
+	thief.Token = stolenToken
+	fireStories(t, map[string]func(f *fire){
+		"by his acknowledgement": func(f *fire) {
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			f.do("d:1", wants("B60-120").of("a:1").from(dispatcher), "booked B60-120")
+			f.acknowledges(thief)
+			f.tells(ana)
+			revokeStolen(f.telling)
+			f.tells(ana, "a:1 amended B60-120>B60-120 token_revoked")
+		},
+		"by his cancel": func(f *fire) {
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			f.do("a:2", wants("B60-120"), "booked B60-120")
+			f.do("thief:1", cancelOf("a:1").from(thief), "applied")
+			f.tells(ana)
+			revokeStolen(f.telling)
+			f.tells(ana, "a:1 cancelled > token_revoked")
+		},
+	})
+}
