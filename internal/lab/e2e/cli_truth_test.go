@@ -344,7 +344,7 @@ func TestAListHasABookingThatMovesWhileItIsRead(t *testing.T) {
 				replica.ServeHTTP(w, r)
 				return
 			}
-			r.URL.RawQuery += "&limit=1"
+			pageByOne(r)
 			answer := httptest.NewRecorder()
 			replica.ServeHTTP(answer, r)
 			once.Do(func() {
@@ -530,7 +530,7 @@ func dodging(t *testing.T, office *client.Client, id string) func(http.ResponseW
 		defer inTurn.Unlock()
 		to := away[r.URL.Path]
 		if r.URL.Path == "/v1/bookings" {
-			r.URL.RawQuery = "limit=1&" + r.URL.RawQuery
+			pageByOne(r)
 			if to = onDay("T-22", 0); !r.URL.Query().Has("after") {
 				to = onDay("T-22", 9)
 			}
@@ -542,4 +542,10 @@ func dodging(t *testing.T, office *client.Client, id string) func(http.ResponseW
 		}
 		replica.ServeHTTP(w, r)
 	}
+}
+
+func pageByOne(r *http.Request) {
+	query := r.URL.Query()
+	query.Set("limit", "1")
+	r.URL.RawQuery = query.Encode()
 }
