@@ -11,21 +11,24 @@
 // Batch.Execute may run alongside other calls.
 package bayou
 
-import "emberline/internal/state"
+import (
+	"time"
+
+	"emberline/internal/state"
+)
 
 // Rules turn writes into results. One value serves one goroutine.
 type Rules interface {
+	// Tick gives the commit time of the writes that are decided next. Only a draft calls it.
+	Tick(now time.Time)
+
 	// Decide runs the dependency check and the merge procedure of a write whose id is new to r.
-	// The result depends on r and the write alone. Work is in units of about 100 ns.
+	// The result depends only on r, the write and the last Tick. Work is in units of about 100 ns.
 	Decide(r state.Reader, w *Write) (result string, work int)
 
 	// Repeat returns the result of a write whose id is taken, by the same request or by another.
 	// First fetches the result of the write that took the id. It is nil for a tentative result.
 	Repeat(r state.Reader, w *Write, same bool, first func() string) string
-
-	// Redeem returns a write as Decide takes it on r, and as the log is to keep it. That is w, unless
-	// it passes on a proof which its replica could not check. The id and the hash stay the same.
-	Redeem(r state.Reader, w *Write) *Write
 
 	// Presumes returns a dormant hold that a tentative write needs to be in force, if it is to be decided next on r.
 	Presumes(r state.Reader, w *Write) *state.Hold
@@ -33,34 +36,24 @@ type Rules interface {
 	// Squats reports whether a write's id says that it is another name's. Such a write never gets it.
 	Squats(w *Write) bool
 
-	// IDFor returns the id under which a write is to commit. That is its own, unless it squats and can't be logged so.
-	IDFor(r state.Reader, w *Write) string
-
 	// Hash covers the author's name and all that the client sent, and nothing that a replica added.
 	Hash(body string) BodyHash
 
 	// Site returns the site at which a write was accepted.
 	Site(body string) string
 
-	// IsUrgent reports whether a write may pass those that its origin had seen.
+	// IsUrgent reports whether a write is an express copy, which may pass those that its origin had seen.
 	IsUrgent(w *Write) bool
 
-	// Origin returns the replica that accepted a write. Unlike the site, a thief can't choose it.
-	Origin(body string) state.Credential
-
-	// Awaits names the writes that an urgent one has passed, each with all before it in its stream, if it may fare worse
-	// on r without them. To help it they must change one of the rows, or anything at all if there are none.
-	Awaits(r state.Reader, w *Write) (passed []Name, inWay []Row, work int)
+	// Declines is asked about an express copy and the result that Decide has just given it. If its ordinary
+	// copy may fare better, it returns a result with the outcome state.Declined. Otherwise it returns "".
+	Declines(r state.Reader, w *Write, result string) string
 
 	// Alters returns the rows that a write may change. If its session's later writes are not to pass it, some stand for that session.
 	Alters(r state.Reader, w *Write, holdsSession bool) []Row
 
 	// DependsOn returns the rows whose earlier changes a write must not pass.
 	DependsOn(r state.Reader, w *Write) []Row
-
-	// BuildsOn is DependsOn, less what a write names but can do nothing to. Named are those of the rows that stand for
-	// what it names. The others matter to it only if an earlier write does change them.
-	BuildsOn(r state.Reader, w *Write) (rows, named []Row)
 }
 
 // A Row names something that one write can change and another can depend on. Only the rules know its kinds.

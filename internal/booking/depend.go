@@ -1,9 +1,11 @@
 package booking
 
 import (
+	"cmp"
 	"slices"
 
 	"emberline/internal/bayou"
+	"emberline/internal/fold"
 	"emberline/internal/release"
 	"emberline/internal/state"
 )
@@ -22,11 +24,15 @@ const (
 	placeRow           // where it is
 	authorRow          // an author's writes, and those in one stream
 	streamRow
+	originRow // the writes of one replica's key, at whichever site it has stood
 )
 
 type rowList []bayou.Row
 
 func (l *rowList) add(kind uint8, id string) {
+	if kind == resourceRow || kind == placeRow { // it may not be in the fleet yet, and so have any spelling
+		id = fold.Key(id)
+	}
 	if id != "" {
 		*l = append(*l, bayou.Row{Kind: kind, ID: id})
 	}
@@ -52,6 +58,22 @@ func (l *rowList) addNamed(r state.Reader, req *Request) {
 	}
 }
 
+// givenUp yields the bookings that a seen shows without slots. No amend can revive one of them afterwards.
+func (r *Request) givenUp(yield func(booking string) bool) {
+	for i := range r.Marks {
+		if m := &r.Marks[i]; len(m.Slots) == 0 && !yield(m.Booking) {
+			return
+		}
+	}
+}
+
+// addOrigin adds the replica that accepted a write. Unlike the site, a thief can't choose that.
+func (l *rowList) addOrigin(w *bayou.Write) {
+	if via := AuthorOf(w.Body).Via; via != (state.Credential{}) {
+		l.add(originRow, string(via.Issuer[:])+string(via.ID[:]))
+	}
+}
+
 // loadIfAllowed returns a write's request, or nil if it will be rejected whatever comes before it.
 func (rs *Rules) loadIfAllowed(r state.Reader, w *bayou.Write) *Request {
 	req := &rs.request.Request
@@ -61,6 +83,7 @@ func (rs *Rules) loadIfAllowed(r state.Reader, w *bayou.Write) *Request {
 	if least, _ := req.LeastRights(); max(req.By.Rights, state.Crew) < least {
 		return nil
 	}
+	req.resolve(r)
 	return req
 }
 
@@ -71,6 +94,7 @@ func (rs *Rules) Alters(r state.Reader, w *bayou.Write, holdsSession bool) []bay
 		rows.add(authorRow, nameOf(w.Body))
 		rows.add(streamRow, streamMark(w.Stream)+nameOf(w.Body))
 	}
+	rows.addOrigin(w)
 	req := rs.loadIfAllowed(r, w)
 	if req == nil || r.Standing(w.ID).Taken {
 		return rows
@@ -78,15 +102,19 @@ func (rs *Rules) Alters(r state.Reader, w *bayou.Write, holdsSession bool) []bay
 	switch req.Op {
 	case Book:
 		rows.add(freeRow, w.ID)
-		rows.add(ownedRow, ownedBy(w.ID, req.By.Name))
+		rows.add(ownedRow, ownedBy(w.ID, cmp.Or(req.For, req.By.Name)))
 		for _, id := range req.Divert {
 			rows.add(namedRow, id)
 		}
-	case Amend, Cancel:
+	case Amend, Cancel, Release:
 		if req.By.Rights < state.Dispatcher {
 			rows.add(ownedRow, ownedBy(req.Booking, req.By.Name))
 		} else {
 			rows.add(namedRow, req.Booking)
+		}
+	case Seen:
+		for id := range req.givenUp {
+			rows.add(ownedRow, ownedBy(id, req.By.Name))
 		}
 	case Put:
 		rows.add(resourceRow, req.Resource.ID)
@@ -110,20 +138,27 @@ func (rs *Rules) DependsOn(r state.Reader, w *bayou.Write) []bayou.Row {
 	if op := OpOf(w.Body); op == SwitchHold || op == Revoke {
 		return nil
 	}
+	if !IsUrgent(w) {
+		rows.addOrigin(w)
+	}
 	req := rs.loadIfAllowed(r, w)
 	if req == nil {
 		rows.add(authorRow, nameOf(w.Body))
 		return rows
 	}
-	rows.addSession(req, rs.Level(r))
+	rows.addSession(req)
 	switch req.Op {
 	case Book, Amend:
 		rows.addNamed(r, req)
 		for i := range req.Needs {
 			rows.addNeed(r, req, i)
 		}
-	case Cancel:
+	case Cancel, Release:
 		rows.addNamed(r, req)
+	case Seen:
+		for id := range req.givenUp {
+			rows.addBooking(r, id)
+		}
 	case Put, Move:
 		rows.add(resourceRow, req.Resource.ID)
 		rows.add(placeRow, req.Resource.ID)
@@ -138,62 +173,30 @@ func (rs *Rules) DependsOn(r state.Reader, w *bayou.Write) []bayou.Row {
 	return rows
 }
 
-// BuildsOn implements bayou.Rules. A crew's edit can do nothing to a booking unless that is, or becomes, its own.
-func (rs *Rules) BuildsOn(r state.Reader, w *bayou.Write) (rows, named []bayou.Row) {
-	req := rs.loadIfAllowed(r, w)
-	if req == nil || r.Bars(&req.By) != state.CauseNone {
-		return nil, nil
-	}
-	var names rowList
-	if (req.Op == Amend || req.Op == Cancel) && req.By.Rights < state.Dispatcher && r.Standing(req.Booking).Owner != req.By.Name {
-		names.add(ownedRow, ownedBy(req.Booking, req.By.Name))
-		return names, names
-	}
-	names.addNamed(r, req)
-	return rs.DependsOn(r, w), names
-}
-
-// sessionStreamsMax bounds the hint of WithSession. A session with more is taken to have all its author's writes.
+// sessionStreamsMax bounds the hint of Follows. A session with more is taken to have all its author's writes.
 const sessionStreamsMax = 8
 
 const anyStream = "\xff"
 
 func streamMark(s bayou.Stream) string { return string([]byte{byte(s >> 8), byte(s)}) }
 
-// sessionMarks stands for the streams in which a session has writes that may be waiting.
-func sessionMarks(after []bayou.Name) (marks string) {
-	if len(after) > sessionStreamsMax || placeInSession(after).Seq != 0 {
-		return anyStream
+// Follows records in which other streams the request's session has writes that may be waiting.
+func (r *Request) Follows(waiting []bayou.Name) {
+	if r.Streams = anyStream; len(waiting) <= sessionStreamsMax {
+		r.Streams = ""
+		for _, n := range waiting {
+			r.Streams += streamMark(n.Stream)
+		}
 	}
-	for _, n := range after {
-		marks += streamMark(n.Stream)
-	}
-	return marks
-}
-
-// hintsSession picks the common operations that have no After.
-func (o Op) hintsSession() bool { return o == Book || o == Cancel || o == Seen }
-
-// WithSession returns a body with a hint that says where else its session has such writes, if it has any. An urgent write follows none.
-// A cancel also names them, since its row was released without After.
-func WithSession(body string, after []bayou.Name) string {
-	if len(after) > 0 && OpOf(body) == Cancel {
-		body = withHint(body, tagAfter, string(appendNames(nil, after[max(len(after)-AfterMax, 0):])))
-	}
-	if len(after) == 0 || !OpOf(body).hintsSession() || wishesOf(body)&wishUrgent != 0 {
-		return body
-	}
-	return withHint(body, tagSession, sessionMarks(after))
 }
 
 // addSession adds the earlier writes of a request's session. If it doesn't say which those are, any of its author's may be.
-func (l *rowList) addSession(req *Request, level release.Level) {
-	marks := anyStream
-	fromLevel1 := req.Op == Book && !req.Shown.Known && !req.Shown.Pending
-	if req.Op.overwrites() {
-		marks = sessionMarks(req.After)
-	} else if req.Op.hintsSession() && level >= fieldLevels[tagSession] && !fromLevel1 {
-		marks, _ = req.Field(tagSession, level)
+func (l *rowList) addSession(req *Request) {
+	marks := req.Streams
+	if req.IsOld() {
+		marks = anyStream
+	} else if req.Urgent {
+		return
 	}
 	if len(marks)%2 != 0 || len(marks) > 2*sessionStreamsMax {
 		l.add(authorRow, req.By.Name)

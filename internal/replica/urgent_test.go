@@ -62,8 +62,8 @@ func TestAnUrgentWriteQueuesForTheWriteThatFreedItsSlot(t *testing.T) {
 			g.submit(new(Session), Submission{ID: id, Body: byAdmin(r)})
 		}
 		ticket := g.submit(new(Session), Submission{ID: "new", Body: byAdmin(bookingT14), Urgent: true})
-		if answer := ticket.answers[0]; answer.Outcome != state.Booked || strings.Contains(ticket.Queued(), "T-14") != c.queues {
-			t.Errorf("%s: the answer is %+v, and the reason to queue %q", name, answer, ticket.Queued())
+		if answer := ticket.answers[0]; answer.Outcome != state.Booked || strings.Contains(ticket.queued, "T-14") != c.queues {
+			t.Errorf("%s: the answer is %+v, and the reason to queue %q", name, answer, ticket.queued)
 		}
 	}
 }
@@ -109,8 +109,8 @@ func TestAnUrgentWriteQueuesIfItWouldFareWorseAhead(t *testing.T) {
 			g.submit(new(Session), Submission{ID: id, Body: byAdmin(r)})
 		}
 		ticket := g.submit(new(Session), Submission{ID: "new", Body: byAdmin(c.urgent), Urgent: true})
-		if answer := ticket.answers[0]; answer.Outcome != state.Booked || (ticket.Queued() != "") != c.queues {
-			t.Errorf("%s: the answer is %+v, and the reason to queue %q", name, answer, ticket.Queued())
+		if answer := ticket.answers[0]; answer.Outcome != state.Booked || (ticket.queued != "") != c.queues {
+			t.Errorf("%s: the answer is %+v, and the reason to queue %q", name, answer, ticket.queued)
 		}
 	}
 }
@@ -123,11 +123,11 @@ func TestACoveredWriteGetsNoUrgentCopyWithoutAnAnswer(t *testing.T) {
 	}
 	sub.Urgent = true
 	for range 2 { // the first of these is recorded as pending, and the second meets that record
-		if g.submit(&Session{Commit: 900}, sub).Queued() == "" || g.db.log.Urgent().Seq != 0 {
+		if g.submit(&Session{Commit: 900}, sub).queued == "" || g.db.log.Urgent().Seq != 0 {
 			t.Fatal("a replica that is behind the session sent a copy ahead")
 		}
 	}
-	if why := g.submit(new(Session), sub).Queued(); why != "" || g.db.log.Urgent().Seq != 1 {
+	if why := g.submit(new(Session), sub).queued; why != "" || g.db.log.Urgent().Seq != 1 {
 		t.Errorf("a replica that could answer sent no copy: %s", why)
 	}
 }
@@ -207,7 +207,7 @@ func TestAnUrgentBookThatIsPendingPassesNoWriteThatFreesItsSlot(t *testing.T) {
 			s.saw(900)
 			sub := urgently("new", bookingT14)
 			sub.StaleOK = staleOK
-			if why := g.submit(s, sub).Queued(); (why != "") != c.queues || (g.db.log.Urgent().Seq == 0) != c.queues {
+			if why := g.submit(s, sub).queued; (why != "") != c.queues || (g.db.log.Urgent().Seq == 0) != c.queues {
 				t.Errorf("behind %s, with stale=ok %t, the reason to queue is %q", name, staleOK, why)
 			}
 		}
@@ -218,7 +218,7 @@ func TestAnUrgentBookThatIsPendingPassesNoWriteThatFreesItsSlot(t *testing.T) {
 func (g *returning) deliver(name bayou.Name) map[string]state.Result {
 	must(g.primary.Receive(bayou.NewPeer(), []*bayou.Write{g.db.log.Find(name)}))
 	results := map[string]state.Result{}
-	for b, err := range g.primary.draft.Take().Execute() {
+	for b, err := range g.primary.draft.Take(time.Unix(2e9, 0)).Execute() {
 		for _, e := range must(g.primary.Commit(must(b, err))).Entries {
 			var r state.Result
 			g.must(r.Decode(e.Result))
@@ -287,8 +287,8 @@ func TestAnUrgentBookPassesNoCancelOfABookingThatItsCampHasElsewhere(t *testing.
 				s = new(Session)
 			}
 			ticket := g.submit(s, urgently("new", c.urgent))
-			if ticket.Queued() != "" {
-				t.Fatalf("setup: it queues, since %s", ticket.Queued())
+			if ticket.queued != "" {
+				t.Fatalf("setup: it queues, since %s", ticket.queued)
 			}
 			if got, early := g.deliver(ticket.copies[0])["new"]; early != c.clashes {
 				t.Fatalf("whether it has passed the waiting write is %t, with the result %+v", early, got)
@@ -311,85 +311,13 @@ func amendOf(id string, start state.Minute) booking.Request {
 	return r
 }
 
-// The office's write commits at once in every case. It takes the urgent one along only if it may change that one's booking, or gets its slot so.
-func TestAStrangerCannotEndTheWaitOfAnUrgentBook(t *testing.T) {
-	cancelOf := func(id string) booking.Request { return booking.Request{Op: booking.Cancel, Booking: id} }
-	shifting := amendOf("mine", 60)
-	shifting.Needs[0].Else = []booking.Fallback{{Shift: 120}}
-	for name, c := range map[string]struct {
-		urgent booking.Request
-		office string
-		ends   bool
-	}{
-		"a stranger's cancel":          {bookingT14, by("h7", state.Crew, cancelOf("new")), false},
-		"a stranger's amend":           {bookingT14, by("h7", state.Crew, amendOf("new", 900)), false},
-		"a revoked dispatcher's":       {bookingT14, by("gone", state.Dispatcher, cancelOf("new")), false},
-		"its owner's amend":            {bookingT14, by("e41", state.Crew, amendOf("new", 900)), true},
-		"a dispatcher's cancel":        {bookingT14, by("desk", state.Dispatcher, cancelOf("new")), true},
-		"an amend, and a stranger":     {amendOf("mine", 60), by("h7", state.Crew, cancelOf("mine")), false},
-		"an amend, and its owner":      {amendOf("mine", 60), by("e41", state.Crew, cancelOf("mine")), true},
-		"an amend, and a dispatcher's": {amendOf("mine", 60), by("desk", state.Dispatcher, cancelOf("mine")), true},
-		"a slot that it can't leave":   {amendOf("mine", 60), by("h7", state.Crew, bookingAt(600)), false},
-		"a slot that it would leave":   {shifting, by("h7", state.Crew, bookingAt(600)), true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			g := newReturning(t, Submission{ID: "mine", Body: by("e41", state.Crew, bookingAt(600))})
-			g.atOffice("old", bookingT14)
-			g.atOffice("revoke", booking.Request{Op: booking.Revoke, Revocation: state.Revocation{Name: "gone", Before: 1}})
-			waiting := g.submit(new(Session), sending("cancel", cancelOfOld)).copies[0]
-			urgent := g.submit(new(Session), Submission{ID: "new", Body: by("e41", state.Crew, c.urgent), Urgent: true}).copies[0]
-			if got := g.deliver(urgent); len(got) > 0 {
-				t.Fatalf("setup: it doesn't wait, and has the result %+v", got)
-			}
-			g.primary.Accept("office", c.office, g.Wall().Add(time.Minute))
-			results := g.deliver(urgent) // which it has already
-			_, went := results["office"]
-			if _, ended := results["new"]; !went || ended != c.ends {
-				t.Fatalf("before the cancel has come, the results are %+v", results)
-			}
-			if got := g.deliver(waiting)["new"]; !c.ends && got.Outcome != state.Booked {
-				t.Errorf("it is %v, as its slot is %v", got.Outcome, got.Cause)
-			}
-		})
-	}
-}
-
-// The primary would end the wait of a replica that had more, so a crew could do that to another with urgent writes of its own.
-func TestAReplicaSendsNoMoreWritesAheadThanMayWait(t *testing.T) {
-	g := newReturning(t)
-	g.atOffice("old", bookingT14)
-	bookUrgently := func(i int) *Ticket {
-		return g.submit(new(Session), urgently(fmt.Sprint("other:", i), bookingAt(state.Minute(600+60*i))))
-	}
-	var ahead []bayou.Name
-	for i := range 2 * bayou.WaitingMax { // none of these can wait, so they don't count
-		ahead = append(ahead, bookUrgently(1000 + i).copies[0])
-	}
-	waiting := g.submit(new(Session), sending("cancel", cancelOfOld)).copies[0]
-	ahead = append(ahead, g.submit(new(Session), urgently("new", bookingT14)).copies[0])
-	for i := range 2 * bayou.WaitingMax {
-		if ticket := bookUrgently(i); ticket.Queued() == "" {
-			ahead = append(ahead, ticket.copies[0])
-		}
-	}
-	if len(ahead) != 3*bayou.WaitingMax || g.db.log.Urgent().Seq != 3*bayou.WaitingMax {
-		t.Errorf("%d of %d writes have gone ahead", g.db.log.Urgent().Seq, len(ahead))
-	}
-	for _, name := range ahead {
-		g.deliver(name)
-	}
-	if got := g.deliver(waiting)["new"]; got.Outcome != state.Booked {
-		t.Errorf("after its cancel it has the result %+v", got)
-	}
-}
-
 func TestAnUrgentWriteDoesNotQueueForAWriteThatIsFinal(t *testing.T) {
 	putOfT15, bookingT15 := putOfT14, bookingAt(60)
 	putOfT15.Resource.ID, bookingT15.Needs[0].Resource = "T-15", "T-15"
 	for _, c := range [][2]booking.Request{{cancelOfOld, bookingT14}, {putOfT15, bookingT15}} {
 		g := newReturning(t, sending("old", bookingT14))
 		g.commitAhead(g.submit(new(Session), sending("first", c[0])).copies[0])
-		if why := g.submit(new(Session), urgently("new", c[1])).Queued(); why != "" {
+		if why := g.submit(new(Session), urgently("new", c[1])).queued; why != "" {
 			t.Errorf("after the receipt of a %s, the reason to queue is %q", c[0].Op, why)
 		}
 	}
@@ -405,7 +333,7 @@ func TestAWaitingChangeCanBeSentAgainAsUrgent(t *testing.T) {
 				g.submit(new(Session), sending("earlier", amend))
 			}
 			g.submit(new(Session), sending("new", r))
-			if why := g.submit(new(Session), urgently("new", r)).Queued(); (why == "") != alone {
+			if why := g.submit(new(Session), urgently("new", r)).queued; (why == "") != alone {
 				t.Errorf("for a %s that is its booking's only change (%t), the reason to queue is %q", r.Op, alone, why)
 			}
 		}
@@ -426,7 +354,7 @@ func TestAnUrgentWriteDoesNotReadALongBacklogUnderTheLock(t *testing.T) {
 	for _, sub := range []Submission{urgently("first", bookingAt(600)), urgently("second", bookingAt(900)), urgently("divert", divert)} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		why := g.submit(new(Session), sub).Queued()
+		why := g.submit(new(Session), sub).queued
 		runtime.ReadMemStats(&after)
 		if n := after.Mallocs - before.Mallocs; why != "" || n > waiting/10 {
 			t.Errorf("%q has made %d allocations, and its reason to queue is %q", sub.ID, n, why)
@@ -450,7 +378,7 @@ func TestTheFirstUrgentWriteAfterAStartDoesNotReadTheBacklog(t *testing.T) {
 		}
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		why := g.submit(new(Session), urgently("first", bookingAt(600))).Queued()
+		why := g.submit(new(Session), urgently("first", bookingAt(600))).queued
 		runtime.ReadMemStats(&after)
 		if n := after.Mallocs - before.Mallocs; (why == "") != replayed || n > waiting/2 {
 			t.Errorf("replayed is %t: it has made %d allocations, and its reason to queue is %q", replayed, n, why)
