@@ -24,6 +24,11 @@ const (
 	noteSealers  = "sealers/"  // and a hash; a voter's certificate, without which saved receipts are no good
 	noteRestored = "restored"  // at a voter; see commit.Config.Restored
 	noteUnhashed = "unhashed"  // at a voter; see seekHashes
+
+	noteDispute    = "dispute" // while it calls nothing final
+	noteSuccession = "succession"
+	noteClaiming   = "claiming" // at a voter; see succession
+
 	// noteRevoked has the committed revocations. A replica so knows them from the moment that
 	// it starts, and while it fetches a history that it has lost.
 	noteRevoked = "revoked"
@@ -44,4 +49,7 @@ func saveNote(tail *store.Tail, name string, value any) {
 
 // NoteRestored tells the replica that will start on a tail that its history has come from a backup.
 // The mark can't always tell, since it lags, and may be an old copy itself.
-func NoteRestored(tail *store.Tail) { saveNote(tail, noteRestored, true) }
+func NoteRestored(tail *store.Tail) {
+	saveNote(tail, noteRestored, true)
+	saveNote(tail, noteClaiming, true)
+}
