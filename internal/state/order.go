@@ -193,3 +193,12 @@ func (v *view) Superseded(t Target, by, id string, lines []Line) (parts Parts, l
 	}
 	return parts, looked
 }
+
+// LineBegunBy returns the place of an edit that begins a line. The line is named after that copy,
+// which makes it unique, and costs a far link nothing.
+func LineBegunBy(stream, seq uint64) Line {
+	var name [16]byte
+	binary.LittleEndian.PutUint64(name[:], stream)
+	binary.LittleEndian.PutUint64(name[8:], seq)
+	return Line{xxhash.Sum64(name[:]), 1}
+}

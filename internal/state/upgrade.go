@@ -27,6 +27,9 @@ const (
 	recall        EffectKind = 20
 )
 
+// IsInNote reports whether an effect of this kind is old, and has nothing but Note.
+func (k EffectKind) IsInNote() bool { return putOldNotices <= k && k <= recall }
+
 // A Fence guards a row against one author's writes up to some positions.
 type Fence struct {
 	Target Target

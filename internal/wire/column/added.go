@@ -1,105 +1,104 @@
 package column
 
 import (
+	"math"
+
 	"emberline/internal/booking"
+	"emberline/internal/changes"
 	"emberline/internal/state"
 )
 
-// This file codes the fields that level 2 has added to requests. At link version 1 they stay among
-// the attributes, so a request seems to have none of them.
+// This file codes the fields of requests that level 1 lacked. In an old carried file they are
+// among the attributes, so a request seems to have none of them.
 
 // An addedHead is the outline of those fields.
 type addedHead struct {
-	keep, skipHold, urgent, noted bool
-	diverts                       uint8
-	shown, pending                bool
+	keep, skipHold, urgent, noted, forAnother bool
+	diverts                                   uint8
+	sets                                      state.Parts
+	copy                                      copyHead
 }
 
 func addedHeadOf(r *booking.Request) addedHead {
-	return addedHead{r.Keep, r.SkipHold, r.Urgent, r.WriteNote != "", uint8(len(r.Divert)), r.Shown.Known, r.Shown.Pending}
+	return addedHead{r.Keep, r.SkipHold, r.Urgent, r.WriteNote != "", r.For != "", uint8(len(r.Divert)), r.Sets, copyHeadOf(r)}
 }
 
 func spellAddedHead(m *model, h addedHead) addedHead {
-	if m.level() < 2 {
+	if m.isOldFile() {
 		return addedHead{}
 	}
 	return addedHead{
-		keep: m.flag(colRare, h.keep), skipHold: m.flag(colRare, h.skipHold), urgent: m.flag(colRare, h.urgent),
-		noted: m.flag(colRare, h.noted), diverts: small(m, h.diverts, booking.DivertMax), shown: m.flag(colRare, h.shown), pending: m.flag(colRare, h.pending),
+		keep: m.bit(h.keep), skipHold: m.bit(h.skipHold), urgent: m.bit(h.urgent), noted: m.bit(h.noted), forAnother: m.bit(h.forAnother),
+		diverts: small(m, h.diverts, booking.DivertMax), sets: small(m, h.sets, math.MaxUint8), copy: spellCopyHead(m, h.copy),
 	}
 }
 
-func (m *writeModel) added(h addedHead) {
+// added codes those that a retry has in common with its original.
+func (m *writeModel) added(h addedHead, from *sender) {
 	r := &m.request
-	r.Keep, r.SkipHold, r.Urgent, r.WriteNote = h.keep, h.skipHold, h.urgent, m.note(h.noted, r.WriteNote)
+	r.WriteNote, r.For, r.Sets = m.note(h.noted, r.WriteNote), m.person(h.forAnother, r.For), h.sets
 	r.Divert = resize(r.Divert, int(h.diverts))
 	for i := range r.Divert {
-		r.Divert[i] = m.repeat(m.text(r.Divert[i], parsedBytesMax))
+		r.Divert[i] = m.reference(r.Divert[i], from)
 	}
-	if h.shown && len(r.Needs) > 0 {
-		m.shown(&r.Shown)
-	} else {
-		r.Shown = booking.Shown{Known: h.shown, Slots: r.Shown.Slots[:0]}
+	if h.sets&booking.CrewPart != 0 {
+		r.Crew = m.crew(from, r.Crew)
 	}
-	r.Shown.Pending = h.pending
+	if h.sets&booking.IncidentPart != 0 {
+		r.Incident = m.incident(r.Incident)
+	}
+	if h.sets&booking.NotePart != 0 {
+		r.Note = m.note(m.flag(colRare, r.Note != ""), r.Note)
+	}
 }
 
-// shown codes an answer by the pick of each need. The first need's symbol also says whether the
-// answer was a rejection, and whether a hold covered it.
-func (m *writeModel) shown(s *booking.Shown) {
-	const rejected, plain, covered = 0, 1, 2 + booking.FallbacksMax
-	needs, lead := m.request.Needs, rejected
-	if !m.decoding && len(s.Slots) > 0 {
-		if lead = plain + s.Slots[0].Choice; s.Cover.Hold != "" {
-			lead += covered - plain
+// A markHead is the outline of a mark.
+type markHead struct {
+	own, readHere, readElsewhere, forgotten, outages bool
+	slots                                            uint8
+	replaces                                         scopeHead
+}
+
+func spellMarkHead(m *model, h markHead) markHead {
+	return markHead{
+		own: m.bit(h.own), readHere: m.bit(h.readHere), readElsewhere: m.bit(h.readElsewhere), forgotten: m.bit(h.forgotten), outages: m.bit(h.outages),
+		slots: small(m, h.slots, state.SlotsMax), replaces: spellScopeHead(m, h.replaces),
+	}
+}
+
+func (m *writeModel) marks(from *sender) {
+	r, here := &m.request, uint64(m.lastStream.key)
+	author := state.NameHash(r.By.Name)
+	r.Marks = resize(r.Marks, m.count(colMark, len(r.Marks), booking.MarksMax))
+	for i, given := range r.Marks {
+		h := m.markHeads.code(m.model, colMark, markHead{
+			given.Owner == author, given.ReadAt == here, given.ReadAt != here && given.ReadAt != 0, given.Forgotten, len(given.Outages) > 0,
+			uint8(len(given.Slots)), scopeHeadOf(&given.Replaces),
+		}, nil, spellMarkHead).key
+		mark := changes.Mark{Booking: m.reference(given.Booking, from), Owner: author, Forgotten: h.forgotten}
+		if !h.own {
+			mark.Owner = uint32(m.bits(uint64(given.Owner), 32))
 		}
-	}
-	if lead = int(m.symbol(colPick, byte(lead))); lead == rejected {
-		*s = booking.Shown{Known: true, Slots: s.Slots[:0]}
-		return
-	}
-	s.Known, s.Slots = true, resize(s.Slots, len(needs))
-	for i := range needs {
-		choice := (lead - plain) % (covered - plain)
-		if i > 0 {
-			choice = m.count(colChoice, s.Slots[i].Choice, booking.FallbacksMax)
+		if h.readHere {
+			mark.ReadAt = here
+		} else if h.readElsewhere {
+			mark.ReadAt = m.stream(given.ReadAt)
 		}
-		s.Slots[i] = m.pick(&needs[i], m.wanted[i], choice, s.Slots[i])
-	}
-	likely := state.CauseNone
-	if s.Slots[0].Choice > 0 {
-		likely = state.CauseHeld
-	}
-	if s.Cause = likely ^ state.Cause(m.symbol(colShownCause, byte(likely^s.Cause))); m.err != nil {
-		*s = booking.Shown{}
-	} else if lead >= covered {
-		s.Cover = m.covers.code(m.model, colCover, s.Cover, nil, spellCover).key
-	} else {
-		s.Cover = booking.Cover{}
+		mark.Slots = m.slotsLike(nil, resize(given.Slots, int(h.slots)), mark.Booking, true)
+		mark.Replaces, mark.Outages = m.scope(h.replaces, given.Replaces), m.outages(h.outages, given.Outages)
+		r.Marks[i] = mark
 	}
 }
 
-func (m *writeModel) pick(n *booking.Need, wanted *resource, choice int, slot state.Slot) state.Slot {
-	if m.require(choice <= len(n.Else), "no such fallback"); m.err != nil {
-		return slot
+// outages codes the hashes that name some.
+func (m *model) outages(present bool, hashes []uint32) []uint32 {
+	if !present {
+		return nil
 	}
-	var p booking.Pick
-	if !m.decoding {
-		p, _ = n.Pick(slot)
+	hashes = resize(hashes, m.count(colRare, len(hashes), parsedBytesMax/4))
+	m.expand(4 * len(hashes))
+	for i := range hashes {
+		hashes[i] = uint32(m.bits(uint64(hashes[i]), 32))
 	}
-	p.Choice = choice
-	f := n.Fallback(choice)
-	if f.Until != 0 {
-		p.Step = m.count(colRare, p.Step, booking.StepsMax)
-	}
-	if f.Searches() {
-		p.Resource = m.seated(colShownSeat, wanted, p.Resource).key
-	}
-	slot, ok := n.Slot(p)
-	m.require(ok, "no such slot")
-	return slot
-}
-
-func spellCover(m *model, c booking.Cover) booking.Cover {
-	return booking.Cover{Hold: m.label(c.Hold), Opened: m.number(colRare, c.Opened)}
+	return hashes
 }

@@ -58,6 +58,11 @@ func (c claim) window() state.Window {
 	return state.Window{Start: c.start, End: c.start + c.length.key}
 }
 
+func (m *model) slot(c claim, choice int) state.Slot {
+	m.expand(1)
+	return state.Slot{Resource: m.repeat(c.resource.key), Window: c.window(), Choice: choice}
+}
+
 // claimColumns keeps apart the windows that are predicted in different ways.
 type claimColumns struct{ hour, minute, length column }
 

@@ -21,8 +21,8 @@
 //
 // Any change to a prediction, a column or a limit is a new link version. Make it depend on
 // model.link, as next.go does, and add new columns at the end of the list. The first message of a
-// model names its version, so a decoder needs no telling. Version 1 codes added fields as opaque
-// attributes, and later operations and effects as opaque rows, so any release can fall back to it.
+// model names its version, so a decoder needs no telling. Version 1 is still read, since the
+// carried files of earlier releases have it.
 // journal/bytes-on-the-link.md says what each prediction saves.
 package column
 

@@ -16,7 +16,7 @@ type fallbackShape struct {
 }
 
 func spellFallback(m *model, s fallbackShape) fallbackShape {
-	if m.level() >= 2 {
+	if !m.isOldFile() {
 		s.until = int32(m.signed(colRare, int64(s.until)))
 	}
 	return fallbackShape{

@@ -101,6 +101,15 @@ func (m *model) target(form idForm, id parsedID, from *sender, cancels bool) str
 	return m.uncounted(form, id)
 }
 
+// reference codes any other ID that a row names.
+func (m *model) reference(text string, from *sender) string {
+	var id parsedID
+	if !m.decoding {
+		id = m.parseTarget(text)
+	}
+	return m.repeat(m.target(idForm(m.count(colReference, int(id.form), int(idRecent))), id, from, false))
+}
+
 func (m *model) counted(id parsedID, c *client, counter uint64) string {
 	if !m.decoding {
 		return id.text

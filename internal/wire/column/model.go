@@ -29,6 +29,7 @@ type model struct {
 	labels    names // names, sites, crews, incidents, kinds and tags
 	stems     names // resources' names, less the numbers that end them
 	words     names
+	people    names
 
 	papersParts names
 
@@ -55,7 +56,10 @@ func newModel(link uint16) *model {
 
 // level returns the highest rules level that has columns at this link version. The fields of
 // higher levels go as text.
-func (m *model) level() release.Level { return release.Level(min(m.link, 2)) }
+func (m *model) level() release.Level { return release.Level(min(m.link, 3)) }
+
+// isOldFile reports whether the messages are those of an earlier release's carried file. Those are only ever read.
+func (m *model) isOldFile() bool { return m.link == oldFileLink }
 
 func (m *model) full() bool { return m.learned >= learnedBytesMax }
 
@@ -88,15 +92,31 @@ func (m *model) attributes(present bool, v string) string {
 // repeat counts a text that came from a dictionary, so that a hostile message fails before
 // it has made a huge row.
 func (m *model) repeat(v string) string {
-	m.repeated += len(v)
-	m.require(m.repeated <= parsedBytesMax, "too large a row")
+	m.expand(len(v))
 	return v
 }
 
-// finish codes the name of the write or entry at hand, once its id and row are known.
-func (m *model) finish(name bayou.Name, id, row string) bayou.Name {
+func (m *model) expand(bytes int) {
+	m.repeated += bytes
+	m.require(m.repeated <= parsedBytesMax, "too large a row")
+}
+
+// person codes a name that a row has besides its author's.
+func (m *model) person(present bool, name string) string {
+	if !present {
+		return ""
+	}
+	return m.repeat(m.people.code(m, colPerson, name, nil, (*model).label).key)
+}
+
+// finish ends the write or entry at hand.
+func (m *model) finish(id, row string) {
 	m.carried, m.repeated = m.carried+len(id)+len(row), 0
 	m.require(m.carried <= messageBytesMax && len(row) <= rowBytesMax, "too large")
+}
+
+// name codes its name, once its stream is known. An old carried file has that last.
+func (m *model) name(name bayou.Name) bayou.Name {
 	s := m.lastStream
 	s.memo.seq = m.near(colSeq, s.memo.seq+1, name.Seq)
 	return bayou.Name{Stream: s.key, Seq: s.memo.seq}

@@ -12,7 +12,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// A packed sheet is a mask of the columns in use, each of those, and then the noise.
+// A packed sheet is a mask of the columns in use, each of those, and then the noise. The mask has
+// a bit for each column, seven to a byte, and the top bit of a byte says that another follows.
 // A column is a varint of a size and a method, and what that method makes of it.
 const (
 	methodPlain    = iota // that many symbols
@@ -53,21 +54,30 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+type mask [columnCount/7 + 1]byte
+
+const maskGoesOn = 1 << 7
+
+func (m *mask) has(col column) bool { return m[col/7]&(1<<(col%7)) != 0 }
+
 func (s *sheet) pack(b []byte, kept *tables) []byte {
-	var used uint64
-	total := 0
+	var used mask
+	total, last := 0, column(0)
 	for col := range columnCount {
 		if n := len(s.columns[col].symbols); n > 0 {
-			used, total = used|1<<col, total+n
+			used[col/7], total, last = used[col/7]|1<<(col%7), total+n, col
 		}
+	}
+	for i := range last / 7 {
+		used[i] |= maskGoesOn
 	}
 	if s.require(total <= symbolsMax, "too many symbols"); s.err != nil {
 		return nil
 	}
 	s.bits(0, 7) // pushes out the last byte
-	b = binary.AppendUvarint(slices.Grow(b, total/2+len(s.noise)), used)
+	b = append(slices.Grow(b, total/2+len(s.noise)), used[:last/7+1]...)
 	for col := range columnCount {
-		if used&(1<<col) != 0 {
+		if used.has(col) {
 			b = s.packColumn(b, col, &kept[col])
 		}
 	}
@@ -96,14 +106,15 @@ func (s *sheet) packColumn(b []byte, col column, t *table) []byte {
 }
 
 func (s *sheet) unpack(b []byte, kept *tables) {
-	used, n := binary.Uvarint(b)
-	if s.require(n > 0 && used < 1<<columnCount, "a bad mask"); s.err != nil {
+	var used mask
+	n := 1 + slices.IndexFunc(b, func(c byte) bool { return c < maskGoesOn })
+	if s.require(n > 0 && copy(used[:], b[:n]) == n && used[len(used)-1]>>(columnCount%7) == 0, "a bad mask"); s.err != nil {
 		return
 	}
 	b = b[n:]
 	room := symbolsMax
 	for col := range columnCount {
-		if used&(1<<col) == 0 {
+		if !used.has(col) {
 			continue
 		}
 		c := &s.columns[col]

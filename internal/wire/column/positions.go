@@ -4,13 +4,17 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
+	"emberline/internal/state"
 )
 
-// This file codes the positions that a write came after, and those of its fence, from link version 2 on.
+// This file codes the positions that a write of an earlier release came after, and those of its fence.
 // A session repeats nearly the same ones in each change, at whichever replica, for as long as they wait.
 
-// A trail is the positions that some session had last.
-type trail []bayou.Name
+// A trail is what some session had last.
+type trail struct {
+	positions []bayou.Name
+	lines     []state.Line // the latest first
+}
 
 // trailOf goes by the client, which is mostly one session, or for an id without one by the author.
 func trailOf(from *sender, id idForm) *trail {
@@ -23,7 +27,7 @@ func trailOf(from *sender, id idForm) *trail {
 // positions codes names as runs of a trail, which they then become. The first of a run may have moved on.
 func (m *model) positions(names []bayou.Name, limit int, t *trail) []bayou.Name {
 	const nameBytes = 16
-	last := *t
+	last := t.positions
 	names = resize(names, m.count(colPositions, len(names), limit))
 	for rest := names; len(rest) > 0; rest = rest[1:] {
 		at := 1 + slices.IndexFunc(last, func(n bayou.Name) bool { return n.Stream == rest[0].Stream })
@@ -43,7 +47,7 @@ func (m *model) positions(names []bayou.Name, limit int, t *trail) []bayou.Name 
 	}
 	if !m.full() {
 		m.learned += nameBytes * max(len(names)-len(last), 0)
-		*t = slices.Clone(names)
+		t.positions = slices.Clone(names)
 	}
 	return names
 }

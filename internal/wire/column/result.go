@@ -1,8 +1,8 @@
 package column
 
 import (
+	"cmp"
 	"math"
-	"slices"
 
 	"emberline/internal/bayou"
 	"emberline/internal/state"
@@ -11,13 +11,19 @@ import (
 // An entryModel codes the entries of blocks, and remembers what only they have.
 type entryModel struct {
 	*model
-	heads       dictionary[resultHead, struct{}]
-	effectHeads dictionary[effectHead, struct{}] // of all but a result's first effect
+	heads        dictionary[resultHead, struct{}]
+	effectHeads  dictionary[effectHead, struct{}] // of all but a result's first effect
+	noticeHeads  dictionary[noticeHead, struct{}]
+	answerHeads  dictionary[answerHead, struct{}] // of all but a notice's first answer
+	given        dictionary[state.Credentials, struct{}]
+	lastAt       uint64
+	lastAnswered uint64 // the commit that an answer named
 
-	// The entry at hand.
-	result  state.Result
-	granted []claim // by its effects so far
-	fenced  []bayou.Name
+	// The entry at hand, and the last row in it.
+	result                      state.Result
+	fenced                      []bayou.Name
+	granted                     []claim
+	rowID, rowCrew, rowIncident string
 }
 
 // A resultHead is the outline of an entry, and is coded as one term like a requestHead.
@@ -30,6 +36,7 @@ type resultHead struct {
 	effects    uint8
 	attributes bool
 	first      effectHead
+	old, given bool
 }
 
 // An effectHead is the outline of an effect.
@@ -40,32 +47,61 @@ type effectHead struct {
 	target idForm
 	noted  bool
 	ifOwn  bool
+	row    rowHead
+	parts  state.Parts
+	lines  uint8
+}
+
+// A rowHead is the rest of the outline of a booking's row. It says which texts are not empty.
+type rowHead struct {
+	status                                state.Status
+	changed, known                        bool
+	booking, version, noted, owner, maker bool
 }
 
 func spellResultHead(m *model, h resultHead) resultHead {
 	return resultHead{
 		id:         small(m, h.id, idText),
 		opaque:     m.flag(colRare, h.opaque),
-		outcome:    small(m, h.outcome, state.Conflict),
+		outcome:    small(m, h.outcome, state.Declined),
 		cause:      small(m, h.cause, math.MaxUint8),
 		need:       small(m, h.need, state.SlotsMax),
-		effects:    small(m, h.effects, 64),
+		effects:    small(m, h.effects, math.MaxUint8),
 		attributes: m.flag(colRare, h.attributes),
 		first:      spellEffectHead(m, h.first),
+		old:        m.isOldFile() || m.bit(h.old),
+		given:      !m.isOldFile() && m.bit(h.given),
 	}
 }
 
 func spellEffectHead(m *model, h effectHead) effectHead {
-	h.kind = small(m, h.kind, math.MaxUint8)
-	m.require(h.kind <= state.AddFence, "no such effect")
+	switch h.kind = small(m, h.kind, math.MaxUint8); {
+	case h.kind == state.Order:
+		return effectHead{kind: h.kind, parts: small(m, h.parts, math.MaxUint8), lines: small(m, h.lines, state.LinesMax)}
+	case h.kind == state.PutNotice, h.kind.IsInNote():
+		return effectHead{kind: h.kind}
+	case h.kind == state.PutBooking:
+		r := h.row
+		h.row = rowHead{
+			status: small(m, r.status, state.StatusRefused), changed: m.bit(r.changed), known: m.bit(r.known),
+			booking: m.bit(r.booking), version: m.bit(r.version), noted: m.bit(r.noted), owner: m.bit(r.owner), maker: m.bit(r.maker),
+		}
+	}
+	m.require(kindHasColumns(h.kind), "no such effect")
 	return effectHead{
 		kind:   h.kind,
+		row:    h.row,
 		slots:  small(m, h.slots, state.SlotsMax),
 		choice: small(m, h.choice, state.ChoiceMax),
 		target: small(m, h.target, idRecent),
 		noted:  m.flag(colRare, h.noted),
 		ifOwn:  m.flag(colRare, h.ifOwn),
 	}
+}
+
+// kindHasColumns is false of the rare effects, and of those of later releases. A result with one goes as text.
+func kindHasColumns(k state.EffectKind) bool {
+	return k <= state.AddFence || k == state.PutBooking || k == state.PutNotice || k == state.Order || k.IsInNote()
 }
 
 // A parsedEntry is what an encoder has found out about an entry, besides m.result.
@@ -78,28 +114,29 @@ type parsedEntry struct {
 func (m *entryModel) parseEntry(e *bayou.Entry, p *parsedEntry) {
 	r, h := &m.result, &p.head
 	p.id = parseID(e.ID)
-	if h.id = p.id.form; len(e.Result) > parsedBytesMax || r.Decode(e.Result) != nil || !r.Old || len(r.Effects) > 64 || slices.ContainsFunc(r.Effects, m.hasNoColumns) {
-		h.opaque = true
+	h.id, h.opaque = p.id.form, len(e.Result) > parsedBytesMax || r.Decode(e.Result) != nil || len(r.Effects) > math.MaxUint8
+	for i := range r.Effects {
+		h.opaque = h.opaque || !kindHasColumns(r.Effects[i].Kind)
+	}
+	if h.opaque {
 		return
 	}
 	p.by.Name, p.by.named = r.By, true
 	h.outcome, h.cause, h.need, h.effects, h.attributes = r.Outcome, r.Cause, r.Need, uint8(len(r.Effects)), r.Attributes != ""
-	if len(r.Effects) > 0 {
+	if h.old, h.given = r.Old, r.Given != (state.Credentials{}); len(r.Effects) > 0 {
 		h.first, p.target = m.parseEffect(&r.Effects[0])
 	}
 }
 
-// hasNoColumns is true of the later kinds of effect. They go as text, which every release can pass on.
-func (m *entryModel) hasNoColumns(e state.Effect) bool {
-	return e.Kind > state.AddFence
-}
-
 func (m *entryModel) parseEffect(e *state.Effect) (h effectHead, target parsedID) {
-	h = effectHead{kind: e.Kind, slots: uint8(len(e.Slots)), noted: e.Note != "", ifOwn: e.IfOwn}
+	h = effectHead{kind: e.Kind, slots: uint8(len(e.Slots)), noted: e.Note != "" && !e.Kind.IsInNote(), ifOwn: e.IfOwn, parts: e.Parts, lines: uint8(len(e.Lines))}
 	if len(e.Slots) > 0 {
 		h.choice = uint8(e.Slots[0].Choice)
 	}
-	if e.Kind == state.SetSlots || e.Kind == state.CancelBooking {
+	if e.Kind == state.PutBooking {
+		h.row = rowHead{e.Status, e.Changed, e.Known, e.Booking != "", e.Version != "", e.Noted != "", e.Owner != "", e.Maker != ""}
+	}
+	if e.Kind == state.SetSlots || e.Kind == state.CancelBooking || h.row.booking {
 		target = m.parseTarget(e.Booking)
 		h.target = target.form
 	}
@@ -114,71 +151,126 @@ func (m *entryModel) entry(e bayou.Entry) bayou.Entry {
 	}
 	p.head = m.heads.code(m.model, colHead, p.head, nil, spellResultHead).key
 	from := m.sender(e.Stream, &p.id, &p.by)
+	if !m.isOldFile() {
+		e.Name = m.name(e.Name)
+	}
 	if e.ID = m.id(p.head.id, p.id, from); p.head.opaque {
 		e.Result = m.text(e.Result, rowBytesMax)
-	} else if m.effects(&p, e.ID, from); m.decoding && m.err == nil {
-		r, h := &m.result, &p.head
-		r.Old, r.Outcome, r.Cause, r.Need, r.By = true, h.outcome, h.cause, h.need, from.key.author.key.Name
-		m.row = r.Append(m.row[:0])
+	} else if m.rest(&p, &e, from); m.decoding && m.err == nil {
+		m.row = m.result.Append(m.row[:0])
 		e.Result = m.keepRow()
 	}
-	e.Name = m.finish(e.Name, e.ID, e.Result)
+	if m.finish(e.ID, e.Result); m.isOldFile() {
+		e.Name = m.name(e.Name)
+	}
 	return e
 }
 
-// effects codes what the head leaves out of m.result.
-func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
-	r := &m.result
-	r.Effects = resize(r.Effects, int(p.head.effects))
+// rest codes what the head leaves out of m.result.
+func (m *entryModel) rest(p *parsedEntry, entry *bayou.Entry, from *sender) {
+	r, h := &m.result, &p.head
+	if m.decoding {
+		*r = state.Result{Old: h.old, Outcome: h.outcome, Cause: h.cause, Need: h.need, By: from.key.author.key.Name, Effects: r.Effects[:0]}
+	}
+	if !h.old {
+		m.lastAt = m.near(colCommitted, m.lastAt, uint64(r.At))
+		r.At = uint32(m.lastAt)
+	}
+	if h.given {
+		from.memo.given = m.credentials(r.Given, from.memo.given)
+		r.Given = from.memo.given.key
+	}
+	m.effects(p, entry, from)
+	r.Attributes = m.attributes(h.attributes, r.Attributes)
+}
+
+func (m *entryModel) effects(p *parsedEntry, entry *bayou.Entry, from *sender) {
+	r, id := &m.result, entry.ID
 	h, target := p.head.first, p.target
 	var changed state.Target // the row of the last effect, which a fence is likely to guard
-	further := colRare
-	if m.granted = m.granted[:0]; m.level() >= 2 {
-		further = colEffect
+	further := colEffect
+	if m.isOldFile() {
+		further = colRare
 	}
-	for i := range r.Effects {
-		e := &r.Effects[i]
+	m.granted, m.rowID, m.rowCrew, m.rowIncident = m.granted[:0], "", "", ""
+	for i := range int(p.head.effects) {
 		if i > 0 {
 			if !m.decoding {
-				h, target = m.parseEffect(e)
+				h, target = m.parseEffect(&r.Effects[i])
 			}
 			h = m.effectHeads.code(m.model, further, h, nil, spellEffectHead).key
 		}
-		switch e.Kind = h.kind; h.kind {
-		case state.MakeBooking:
-			m.slots(e, h, id)
-			m.booked(p.head.id, id, from)
-			e.Crew, e.Incident, e.Note = m.crew(from, e.Crew), m.incident(e.Incident), m.note(h.noted, e.Note)
-		case state.SetSlots:
-			e.Booking = m.target(h.target, target, from, false)
-			m.slots(e, h, e.Booking)
-			changed = state.Target{Table: state.BookingTable, ID: e.Booking}
+		if m.decoding {
+			r.Add(h.kind)
+		}
+		switch e := &r.Effects[i]; h.kind {
+		case state.PutBooking:
+			if h.row.booking {
+				e.Booking = m.repeat(m.target(h.target, target, from, h.row.changed && h.row.status == state.StatusCancelled))
+			} else if h.row.status != state.StatusRefused {
+				m.booked(p.head.id, id, from)
+			}
+			m.wholeRow(e, h, id, from)
+		case state.PutNotice:
+			m.notice(e, id, from)
+		case state.Order:
+			e.Parts, e.Lines = h.parts, m.lines(resize(e.Lines, int(h.lines)), entry.Name, trailOf(from, p.head.id))
 		case state.CancelBooking:
-			e.Booking, e.IfOwn = m.target(h.target, target, from, true), h.ifOwn
+			e.Booking, e.IfOwn = m.repeat(m.target(h.target, target, from, true)), h.ifOwn
 		case state.PutResource:
 			m.put(&e.Resource)
 			changed = state.Target{Table: state.ResourceTable, ID: e.Resource.ID}
 		case state.AddRevocation:
 			e.Revocation, e.Note = m.revocation(e.Revocation), m.note(h.noted, e.Note)
+
+		// Only the results of earlier releases have the rest.
+		case state.MakeBooking:
+			m.slots(e, h, id, false)
+			m.booked(p.head.id, id, from)
+			m.description(e, h, from)
+		case state.SetSlots:
+			e.Booking = m.repeat(m.target(h.target, target, from, false))
+			m.slots(e, h, e.Booking, true)
+			changed = state.Target{Table: state.BookingTable, ID: e.Booking}
 		case state.AddFence:
 			m.fence(&e.Fence, changed, trailOf(from, p.head.id))
+		default:
+			e.Note = m.repeat(m.text(e.Note, parsedBytesMax))
 		}
 	}
-	r.Attributes = m.attributes(p.head.attributes, r.Attributes)
 }
 
-func (m *entryModel) slots(e *state.Effect, h effectHead, booking string) {
-	e.Slots = resize(e.Slots, int(h.slots))
-	var first claim
+// wholeRow codes all of a row but its booking.
+func (m *entryModel) wholeRow(e *state.Effect, h effectHead, id string, from *sender) {
+	e.Status, e.Changed, e.Known = h.row.status, h.row.changed, h.row.known
+	m.slots(e, h, cmp.Or(e.Booking, id), h.row.booking)
+	m.description(e, h, from)
+	e.Owner, e.Maker = m.person(h.row.owner, e.Owner), m.person(h.row.maker, e.Maker)
+	if h.row.version && m.flag(colVersion, e.Version == e.Booking) {
+		e.Version = m.repeat(e.Booking)
+	} else if h.row.version {
+		e.Version = m.reference(e.Version, from)
+	}
+	if h.row.noted {
+		e.Noted = m.reference(e.Noted, from)
+	}
+	m.rowID, m.rowCrew, m.rowIncident = e.Booking, e.Crew, e.Incident
+}
+
+// description codes a booking's crew, incident and note.
+func (m *entryModel) description(e *state.Effect, h effectHead, from *sender) {
+	e.Crew, e.Incident, e.Note = m.repeat(m.crew(from, e.Crew)), m.repeat(m.incident(e.Incident)), m.note(h.noted, e.Note)
+}
+
+func (m *entryModel) slots(e *state.Effect, h effectHead, booking string, amends bool) {
+	e.Slots, m.granted = resize(e.Slots, int(h.slots)), m.granted[:0]
 	for i := range e.Slots {
 		if s := &e.Slots[i]; i == 0 {
-			first = m.firstClaim(booking, h.kind == state.SetSlots, s.Resource, s.Window)
-			*s = state.Slot{Resource: first.resource.key, Window: first.window(), Choice: int(h.choice)}
-			m.granted = append(m.granted[:0], first)
+			m.granted = append(m.granted, m.firstClaim(booking, amends, s.Resource, s.Window))
+			*s = m.slot(m.granted[0], int(h.choice))
 		} else {
-			c := m.furtherClaim(first, s.Resource, s.Window)
-			*s = state.Slot{Resource: c.resource.key, Window: c.window(), Choice: m.count(colChoice, s.Choice, state.ChoiceMax)}
-			m.granted = append(m.granted, c)
+			m.granted = append(m.granted, m.furtherClaim(m.granted[0], s.Resource, s.Window))
+			*s = m.slot(m.granted[i], m.count(colChoice, s.Choice, state.ChoiceMax))
 		}
 	}
 }
@@ -193,13 +285,13 @@ func (m *entryModel) fence(f *state.Fence, likely state.Target, t *trail) {
 	for _, p := range f.UpTo {
 		m.fenced = append(m.fenced, bayou.Name{Stream: bayou.Stream(p.Stream), Seq: p.Seq})
 	}
-	if m.level() >= 2 {
-		m.fenced = m.positions(m.fenced, state.PositionsMax, t)
-	} else {
+	if m.isOldFile() {
 		m.fenced = resize(m.fenced, m.count(colRare, len(m.fenced), state.PositionsMax))
 		for i, name := range m.fenced {
 			m.fenced[i] = m.position(name)
 		}
+	} else {
+		m.fenced = m.positions(m.fenced, state.PositionsMax, t)
 	}
 	f.UpTo = f.UpTo[:0]
 	for _, name := range m.fenced {

@@ -8,7 +8,7 @@ import (
 
 // A client that gets no answer sends its write again, often at another replica. The two
 // then lie close together in the tentative order, and differ only in what the replicas
-// added. So the second is coded as a step back within its message.
+// added. So what the client sent is coded as a step back within its message.
 
 // originals finds the writes of a message by a hash of their IDs. It gives only hints,
 // and so is never cleared.
@@ -19,29 +19,31 @@ func (m *writeModel) findOriginal(id, body string) int {
 	slot := &m.originals[xxhash.Sum64String(id)%uint64(len(m.originals))]
 	at := int(*slot)
 	*slot = uint16(len(m.earlier))
-	if at < len(m.earlier) && m.earlier[at].ID == id && m.asRetried(m.earlier[at].Body) == body {
-		return len(m.earlier) - at
+	if at >= len(m.earlier) || m.earlier[at].ID != id {
+		return 0
 	}
-	return 0
+	var o booking.Request
+	r := &m.request
+	if o.DecodeAt(m.earlier[at].Body, m.level()) != nil || o.Hash() != r.Hash() || o.Attributes != r.Attributes {
+		return 0
+	}
+	if o.By, o.Keep, o.SkipHold, o.Urgent, o.Copy = r.By, r.Keep, r.SkipHold, r.Urgent, r.Copy; o.Encode() != body {
+		return 0
+	}
+	return len(m.earlier) - at
 }
 
-// retry codes a write that repeats an earlier one.
-func (m *writeModel) retry(back int) (id, body string) {
+// retry codes a write that repeats an earlier one, and returns its id.
+func (m *writeModel) retry(back int) string {
 	back = m.count(colRetry, back, len(m.earlier))
 	if m.require(back > 0, "no such earlier write"); back == 0 {
-		return "", ""
-	}
-	original := m.earlier[len(m.earlier)-back]
-	return original.ID, m.asRetried(original.Body)
-}
-
-// asRetried returns body with the author, site and positions of the write at hand. It is empty
-// if the body is opaque.
-func (m *writeModel) asRetried(body string) string {
-	var r booking.Request
-	if r.Decode(body) != nil {
 		return ""
 	}
-	r.By, r.Site, r.After = m.request.By, m.request.Site, m.request.After
-	return r.Encode()
+	original := m.earlier[len(m.earlier)-back]
+	if r := &m.request; m.decoding {
+		by, site, after := r.By, r.Site, r.After
+		m.require(r.DecodeAt(original.Body, m.level()) == nil, "the earlier write is opaque")
+		r.By, r.Site, r.After = by, site, after
+	}
+	return original.ID
 }

@@ -1,6 +1,9 @@
 package column
 
-import "emberline/internal/bayou"
+import (
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
 
 type (
 	stream     = term[bayou.Stream, streamMemo]
@@ -10,6 +13,8 @@ type (
 		lastSender *term[senderKey, senderMemo]
 		// A replica stands in one camp, and so hears of few crews and incidents.
 		crews, incidents names
+		behind           int32  // its clock, in seconds after the last stamp
+		through          uint64 // the commit that it named last
 	}
 
 	// A client is the part of an ID before its counter.
@@ -29,13 +34,20 @@ type (
 		author *author
 	}
 	senderMemo struct {
-		crew  *name // the one it books for most, by a running vote
-		votes int
-		after []bayou.Name // of its last write that had any
+		crew    *name // the one it books for most, by a running vote
+		votes   int
+		after   []bayou.Name // of its last write that had any
+		follows *name
+		given   *term[state.Credentials, struct{}]
 	}
 )
 
 func (m *model) spellStream(s bayou.Stream) bayou.Stream { return bayou.Stream(m.bits(uint64(s), 64)) }
+
+// stream codes one that is named in a row.
+func (m *model) stream(s uint64) uint64 {
+	return uint64(m.streams.code(m, colRare, bayou.Stream(s), nil, (*model).spellStream).key)
+}
 
 // sender codes who made the entry at hand, and sets m.lastStream.
 func (m *model) sender(name bayou.Stream, id *parsedID, by *byline) *sender {

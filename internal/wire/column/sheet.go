@@ -63,17 +63,33 @@ const (
 	colRare // whatever is too rare to pay for a column of its own
 	colTextLength
 	colText
-	colPick // this and those after it are used from link version 2 on
+	colPick // old carried files have none from here on
 	colShownSeat
 	colShownCause
-	colCover
+	colRefusal
+	colAccepted
+	colThrough
+	colLine
+	colEpoch
 	colEffect
+	colCommitted
+	colGiven
 	colNotice
-	colWasSame
-	colWasSeat
-	colWasHour
-	colWasMinute
-	colWasLength
+	colLikeness
+	colLikeSeat
+	colReference
+	colVersion
+	colFollows
+	colLikeHour
+	colLikeMinute
+	colLikeLength
+	colAnswerStream
+	colAnswerSeq
+	colAnswered
+	colPerson
+	colMoment
+	colMark
+	colCover
 	colPositions
 	colPositionStep
 	colPositionRun
@@ -248,6 +264,14 @@ func (s *sheet) flag(col column, v bool) bool {
 		return s.symbol(col, 1) != 0
 	}
 	return s.symbol(col, 0) != 0
+}
+
+// bit codes a flag that is too rare for a table to learn.
+func (s *sheet) bit(v bool) bool {
+	if v {
+		return s.bits(1, 1) != 0
+	}
+	return s.bits(0, 1) != 0
 }
 
 // text returns a copy, so that remembering it keeps no larger string alive.

@@ -1,0 +1,175 @@
+package column
+
+import (
+	"cmp"
+	"math"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+// This file codes notices. The usual one follows the row of a book or an amend, and has one answer, the write's own,
+// with the slots that were shown. Those mostly differ from the row's only in a resource of the same circle, or only by a shift.
+
+// A noticeHead is the outline of a notice.
+type noticeHead struct {
+	ofRow, ofOther             bool // its booking is that of the row before it, or is spelled, and else is the write's id
+	owned, labelled, by, acked bool
+	kind                       state.ChangeKind
+	cause                      state.Cause
+	asked, awaited, answers    uint8
+	first                      answerHead
+}
+
+// An answerHead is the outline of an answer.
+type answerHead struct {
+	says                          state.Saying
+	doubtful, ofBook, own, stands bool
+	ofThis, ofAnother             bool // which edit it answers, if any
+	forEver, until, given         bool
+	slots                         uint8
+}
+
+func spellNoticeHead(m *model, h noticeHead) noticeHead {
+	return noticeHead{
+		ofRow: m.bit(h.ofRow), ofOther: m.bit(h.ofOther), owned: m.bit(h.owned), labelled: m.bit(h.labelled), by: m.bit(h.by), acked: m.bit(h.acked),
+		kind: small(m, h.kind, state.Diverted), cause: small(m, h.cause, math.MaxUint8), asked: small(m, h.asked, state.SlotsMax),
+		awaited: small(m, h.awaited, state.AwaitedMax), answers: small(m, h.answers, state.AnswersMax), first: spellAnswerHead(m, h.first),
+	}
+}
+
+func spellAnswerHead(m *model, h answerHead) answerHead {
+	return answerHead{
+		says: small(m, h.says, state.SaysUnknown), doubtful: m.bit(h.doubtful), ofBook: m.bit(h.ofBook), own: m.bit(h.own), stands: m.bit(h.stands),
+		ofThis: m.bit(h.ofThis), ofAnother: m.bit(h.ofAnother), forEver: m.bit(h.forEver), until: m.bit(h.until), given: m.bit(h.given),
+		slots: small(m, h.slots, state.SlotsMax),
+	}
+}
+
+func answerHeadOf(a *state.Answer, id string) answerHead {
+	ofThis := a.Request != 0 && a.Request == state.NameHash(id)
+	return answerHead{
+		says: a.Says, doubtful: a.Doubtful, ofBook: a.OfBook, own: a.Own, stands: a.Stands, ofThis: ofThis, ofAnother: a.Request != 0 && !ofThis,
+		forEver: a.Until == state.MinuteMax, until: a.Until != 0 && a.Until != state.MinuteMax, given: a.To != state.Credentials{}, slots: uint8(len(a.Slots)),
+	}
+}
+
+func (m *entryModel) noticeHeadOf(e *state.Effect, id string) noticeHead {
+	n := &e.Notice
+	h := noticeHead{
+		ofRow: n.Booking != "" && n.Booking == m.rowID, ofOther: n.Booking != "" && n.Booking != m.rowID,
+		owned: n.Owner != "", labelled: n.Crew != "" || n.Incident != "", by: n.By != "", acked: len(e.Outages) > 0,
+		kind: n.Kind, cause: n.Cause, asked: uint8(len(n.Asked)), awaited: uint8(len(n.Awaited)), answers: uint8(len(n.Answers)),
+	}
+	if len(n.Answers) > 0 {
+		h.first = answerHeadOf(&n.Answers[0], id)
+	}
+	return h
+}
+
+func (m *entryModel) notice(e *state.Effect, id string, from *sender) {
+	var h noticeHead
+	if !m.decoding {
+		h = m.noticeHeadOf(e, id)
+	}
+	h = m.noticeHeads.code(m.model, colNotice, h, nil, spellNoticeHead).key
+	n := &e.Notice
+	if n.Kind, n.Cause = h.kind, h.cause; h.ofRow {
+		n.Booking = m.repeat(m.rowID)
+	} else if h.ofOther {
+		n.Booking = m.reference(n.Booking, from)
+	}
+	n.Owner, n.By = m.person(h.owned, n.Owner), m.person(h.by, n.By)
+	if h.labelled && m.flag(colLikeness, n.Crew == m.rowCrew && n.Incident == m.rowIncident) {
+		n.Crew, n.Incident = m.repeat(m.rowCrew), m.repeat(m.rowIncident)
+	} else if h.labelled {
+		n.Crew, n.Incident = m.repeat(m.crew(from, n.Crew)), m.repeat(m.incident(n.Incident))
+	}
+	n.Answers = resize(n.Answers, int(h.answers))
+	for i := range n.Answers {
+		if i > 0 {
+			h.first = m.answerHeads.code(m.model, colNotice, answerHeadOf(&n.Answers[i], id), nil, spellAnswerHead).key
+		}
+		m.answer(&n.Answers[i], h.first, id, n.Booking)
+	}
+	n.Asked = m.slotsLike(m.granted, resize(n.Asked, int(h.asked)), cmp.Or(n.Booking, id), n.Booking != "")
+	n.Awaited, e.Outages = m.answerNames(resize(n.Awaited, int(h.awaited))), m.outages(h.acked, e.Outages)
+}
+
+func (m *entryModel) answer(a *state.Answer, h answerHead, id, booking string) {
+	const answerBytes = 1
+	given := *a
+	*a = state.Answer{Says: h.says, Doubtful: h.doubtful, OfBook: h.ofBook, Own: h.own, Stands: h.stands}
+	m.expand(answerBytes)
+	a.Slots = m.slotsLike(m.granted, resize(given.Slots, int(h.slots)), cmp.Or(booking, id), booking != "")
+	if !h.own {
+		a.Position = m.answerName(given.Position)
+		m.lastAnswered = m.near(colAnswered, m.lastAnswered, given.Commit)
+		a.Commit = m.lastAnswered
+	}
+	if h.given {
+		a.To = m.credentials(given.To, nil).key
+	}
+	if h.ofThis {
+		a.Request = state.NameHash(id)
+	} else if h.ofAnother {
+		a.Request = uint32(m.bits(uint64(given.Request), 32))
+	}
+	if h.forEver {
+		a.Until = state.MinuteMax
+	} else if h.until {
+		likely := state.Minute(m.usualStart)
+		if len(m.granted) > 0 {
+			likely = m.granted[0].window().End
+		}
+		a.Until = state.Minute(m.near(colMoment, uint64(likely), uint64(given.Until)))
+	}
+}
+
+// answerName codes the position of a copy, which is mostly a recent write of a stream that the link has carried.
+func (m *model) answerName(p state.Position) state.Position {
+	s := m.streams.code(m, colAnswerStream, bayou.Stream(p.Stream), m.lastStream, (*model).spellStream)
+	return state.Position{Stream: uint64(s.key), Seq: m.near(colAnswerSeq, s.memo.seq, p.Seq)}
+}
+
+func (m *model) answerNames(names []state.Position) []state.Position {
+	m.expand(2 * len(names))
+	for i := range names {
+		names[i] = m.answerName(names[i])
+	}
+	return names
+}
+
+var likeColumns = claimColumns{colLikeHour, colLikeMinute, colLikeLength}
+
+// slotsLike codes the slots of an answer about a booking, each beside the claim in its place, as far as there are any.
+// Without those it looks for what the booking had last, if the booking may be known.
+func (m *model) slotsLike(like []claim, slots []state.Slot, booking string, known bool) []state.Slot {
+	const sameResource, sameWindow, choiceShift = 1, 2, 2
+	var c claim
+	for i := range slots {
+		s := &slots[i]
+		likeness := byte(s.Choice << choiceShift)
+		if i < len(like) && s.Resource == like[i].resource.key {
+			likeness |= sameResource
+		}
+		if i < len(like) && s.Window == like[i].window() {
+			likeness |= sameWindow
+		}
+		switch likeness = m.symbol(colLikeness, likeness); {
+		case i < len(like):
+			if c = like[i]; likeness&sameResource == 0 {
+				c.resource = m.seated(colLikeSeat, c.resource, s.Resource)
+			}
+			if likeness&sameWindow == 0 {
+				c = m.claim(c.resource, s.Window, c, likeColumns)
+			}
+		case i == 0:
+			c = m.firstClaim(booking, known, s.Resource, s.Window)
+		default:
+			c = m.furtherClaim(c, s.Resource, s.Window)
+		}
+		*s = m.slot(c, int(likeness>>choiceShift))
+	}
+	return slots
+}
