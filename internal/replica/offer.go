@@ -174,7 +174,7 @@ func (o *offers) place(r *booking.Request, w *accepted, held *booking.Request) (
 	r.Follows(o.follows)
 	r.DrawSecret(tables, sv.Rand)
 	if r.Op.IsEdit() {
-		r.Lines = o.call.Session.Place(w.id, o.first, sv.Rand)
+		r.Lines = o.call.Session.Place(w.id, o.first, sv.newLine)
 	}
 	if w.ticket != "" {
 		return r.UseTicket(tables, w.id, w.ticket)
@@ -188,6 +188,12 @@ func (o *offers) place(r *booking.Request, w *accepted, held *booking.Request) (
 		r.UseTicket(tables, w.id, held.Ticket(tables, w.id))
 	}
 	return false
+}
+
+// newLine names a line that no session has had.
+func (sv *Service) newLine() uint64 {
+	sv.linesBegun++
+	return state.LineID(uint64(sv.signer.Stream()), sv.linesBegun)
 }
 
 // repeat answers a write whose id is taken in the view with the result of its first copy.

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"math/rand/v2"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -27,7 +26,7 @@ func clientHash(id string) uint32 { return max(uint32(xxhash.Sum64String(state.C
 //
 // A client that sends an edit again may say which session it first sent it in. The edit then gets the place that it had
 // there, and comes before all edits on the lines that have been begun since.
-func (s *Session) Place(id string, first *Session, random *rand.Rand) (place []state.Line) {
+func (s *Session) Place(id string, first *Session, newLine func() uint64) (place []state.Line) {
 	client, from := clientHash(id), s
 	if first != nil {
 		from = first
@@ -46,7 +45,7 @@ func (s *Session) Place(id string, first *Session, random *rand.Rand) (place []s
 		}
 	}
 	if !slices.ContainsFunc(place, func(l state.Line) bool { return !booking.IsAfterOld(l) }) {
-		place = append(place, state.Line{ID: random.Uint64(), Epoch: 1})
+		place = append(place, state.Line{ID: newLine(), Epoch: 1})
 	}
 	return place[max(len(place)-booking.LinesMax, 0):]
 }

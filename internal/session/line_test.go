@@ -20,7 +20,7 @@ type edit struct {
 }
 
 func (s *Session) edit(id string, first *Session, random *rand.Rand) edit {
-	e := edit{id, s.Place(id, first, random)}
+	e := edit{id, s.Place(id, first, random.Uint64)}
 	s.Edited(id, e.place)
 	return e
 }

@@ -124,7 +124,7 @@ func TestAnOrdinaryTokenStaysUnder1KB(t *testing.T) {
 	// The most that is ordinary: writes at all 17 replicas of a camp that is cut off, in three of their starts each.
 	for _, n := range []int{1, 17, 3 * 17} {
 		s := Session{Commit: 1 << 32, Writes: streams(n)}
-		s.Edited("tablet:1", s.Place("tablet:1", nil, dice()))
+		s.Edited("tablet:1", s.Place("tablet:1", nil, dice().Uint64))
 		give(&s, plain, 1, 1000)
 		if token := codec.Encode(s); len(token) >= 1000 || !slices.Equal(joined(t, s).Writes, s.Writes) {
 			t.Errorf("a token for %d streams has %d bytes", n, len(token))

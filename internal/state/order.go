@@ -2,6 +2,7 @@ package state
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -194,11 +195,9 @@ func (v *view) Superseded(t Target, by, id string, lines []Line) (parts Parts, l
 	return parts, looked
 }
 
-// LineBegunBy returns the place of an edit that begins a line. The line is named after that copy,
-// which makes it unique, and costs a far link nothing.
-func LineBegunBy(stream, seq uint64) Line {
-	var name [16]byte
-	binary.LittleEndian.PutUint64(name[:], stream)
-	binary.LittleEndian.PutUint64(name[8:], seq)
-	return Line{xxhash.Sum64(name[:]), 1}
-}
+// LineID names the nth line that the replica with some stream has begun, counted from 1. A random name would
+// do as well, but this one costs a far link next to nothing. Line 0 is the stream's own, which old writes have.
+func LineID(stream, n uint64) uint64 { return stream ^ bits.Reverse64(n) }
+
+// LineNumber is the inverse of LineID.
+func LineNumber(stream, id uint64) uint64 { return bits.Reverse64(stream ^ id) }

@@ -1,62 +1,18 @@
 package column_test
 
 import (
+	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/changes"
 	"emberline/internal/state"
 	"emberline/internal/wire"
 )
-
-func linkAt(version uint16) *link { return &link{encoder: wire.Encoder{Link: version}} }
-
-// offered returns writes as a camp that is cut off accepts them, with keep.
-func (w *workload) offered(plain []*bayou.Write) (ws []*bayou.Write) {
-	view := w.tables.Overlay()
-	for _, write := range plain {
-		var r booking.Request
-		if err := r.Decode(write.Body); err != nil {
-			panic(err)
-		}
-		r.Keep = len(r.Needs) > 0
-		shown := &bayou.Write{Name: write.Name, Stamp: write.Stamp, ID: write.ID, Body: r.Encode()}
-		var result string
-		shown.Body, result, _ = w.rules.Offer(view, shown, booking.CutOff)
-		view.Apply(uint64(shown.Stream), shown.Seq, shown.ID, result)
-		ws = append(ws, shown)
-	}
-	return ws
-}
-
-// BenchmarkShown reports what keep and shown add to a backlog on the uplink.
-func BenchmarkShown(b *testing.B) {
-	w := season(2_000_000)
-	plain := w.writes(w.away, 200_000, 1)
-	size := func(version uint16, ws []*bayou.Write) (bytes float64) {
-		e := wire.Encoder{Far: true, Link: version}
-		for _, m := range asWrites(ws, 2048) {
-			bytes += float64(len(e.Encode(m)))
-		}
-		return bytes / float64(len(ws))
-	}
-	shown := w.offered(plain)
-	b.ReportMetric(size(0, plain), "B/plain")
-	b.ReportMetric(size(0, shown), "B/shown")
-	b.ReportMetric(size(1, shown), "B/shown-at-link-1")
-}
-
-func TestWhatWasShownIsCheap(t *testing.T) {
-	w := season(20_000)
-	plain := w.writes(w.away, 20_000, 1)
-	shown := asWrites(w.offered(plain), 2048)
-	linkAt(1).carry(t, shown...)
-	if more := linkAt(0).carry(t, shown...) - linkAt(0).carry(t, asWrites(plain, 2048)...); more > len(plain) {
-		t.Errorf("it took %d more bytes for %d writes", more, len(plain))
-	}
-}
 
 func addedWrites() (ws []*bayou.Write) {
 	window := state.Window{Start: 600, End: 660}
@@ -65,24 +21,40 @@ func addedWrites() (ws []*bayou.Write) {
 		{Resource: "T-2", Window: window, Else: []booking.Fallback{{Resource: "T-3"}, {Shift: -1, Until: 7}}},
 	}
 	slots := []state.Slot{{Resource: "T-9", Window: state.Window{Start: 690, End: 750}, Choice: 1}, {Resource: "T-3", Window: window, Choice: 1}}
+	cut := append(slices.Clone(slots), state.Slot{Resource: "T-4", Window: state.Window{Start: 500, End: 700}})
+	cut[0].Start = 700
+	ticketed := booking.Copy{
+		Accepted: math.MaxUint32, Lines: []state.Line{{ID: state.LineID(1, 5), Epoch: 1}, {ID: math.MaxUint64, Epoch: math.MaxUint64}}, Streams: "abcd",
+		Shown: booking.Shown{Known: true, Slots: slots, Cover: booking.Cover{Hold: "ridge"}, Code: "8 bytes."}, Ticketed: true, Again: booking.Shown{Known: true, Slots: slots[1:]},
+		Replaces: changes.Scope{Through: 9, Named: []state.Position{{Stream: 2, Seq: 3}}}, AnswerOf: state.Position{Stream: 2, Seq: 4}, OfAnother: true, Revives: true,
+	}
 	for i, r := range []booking.Request{
 		{Needs: needs, WriteNote: " two  spaces", Note: "another", Divert: []string{"", "a:1"}, Keep: true, SkipHold: true},
-		{Needs: needs, Shown: booking.Shown{Known: true}},
-		{Shown: booking.Shown{Known: true}},
-		{Op: booking.Amend, Needs: needs, Shown: booking.Shown{Known: true, Slots: slots, Cause: state.CauseOwnHold, Cover: booking.Cover{Hold: "ridge", Opened: 1 << 40}}},
+		{Needs: needs, Copy: booking.Copy{Shown: booking.Shown{Known: true}}},
+		{Copy: booking.Copy{Shown: booking.Shown{Known: true}}},
+		{Op: booking.Amend, Needs: needs, Copy: booking.Copy{Shown: booking.Shown{Known: true, Slots: slots, Cause: state.CauseOwnHold, Cover: booking.Cover{Hold: "ridge", Opened: 1 << 40}}}},
 		{Needs: needs, Attributes: string(state.AppendAttribute(nil, booking.ReplicaTagsFrom+1, "nonsense"))},
 		{Op: booking.Cancel, WriteNote: "why"},
+		{Needs: needs, For: "h7", Copy: booking.Copy{Shown: booking.Shown{Known: true, Stands: true, Cause: state.CauseHeld, Need: 1}}},
+		{Op: booking.Amend, Booking: "a:1", For: "h7", Sets: booking.CrewPart | booking.NotePart, Crew: "Hotshots 7", Copy: booking.Copy{Shown: booking.Shown{Known: true, Slots: slots}}},
+		{Op: booking.Amend, Booking: "a:1", Needs: needs, Copy: ticketed},
+		{Op: booking.Amend, Booking: "a:1", Needs: needs, Copy: booking.Copy{Shown: booking.Shown{Known: true, Slots: cut, At: 700}}},
+		{Op: booking.Release, Booking: "a:1", IfVersion: "a:4", At: 700, Copy: booking.Copy{Shown: booking.Shown{Known: true, Slots: slots[1:]}}},
+		{Op: booking.Release, Booking: "a:1", Copy: booking.Copy{Shown: booking.Shown{At: 700}}},
+		{Op: booking.Move, Resource: state.Resource{ID: "T-1", At: state.Point{Lat: 44e7, Lon: -121e7}}, Copy: booking.Copy{Accepted: 1, Lines: ticketed.Lines}},
+		{Op: booking.Seen, Copy: booking.Copy{Outdated: []int{1}}, Marks: []changes.Mark{
+			{Booking: "a:1", Owner: state.NameHash(""), Slots: slots, Replaces: ticketed.Replaces, ReadAt: 1, Outages: []uint32{0, math.MaxUint32}},
+			{Booking: "x1y2", Owner: 7, ReadAt: 2, Forgotten: true},
+		}},
 		{Op: booking.PutHold, Hold: &state.HoldTerms{ID: "ridge", Resources: []string{"T-1"}}},
 	} {
-		ws = append(ws, &bayou.Write{Name: bayou.Name{Stream: 1, Seq: uint64(i + 1)}, ID: "a:" + string(rune('1'+i)), Body: r.Encode()})
+		ws = append(ws, &bayou.Write{Name: bayou.Name{Stream: 1, Seq: uint64(i + 1)}, ID: fmt.Sprint("a:", i+1), Body: r.Encode()})
 	}
 	return ws
 }
 
-func TestAddedFieldsArriveUnchangedAtEitherLink(t *testing.T) {
-	for _, version := range []uint16{0, 1} {
-		linkAt(version).carry(t, wire.Writes(addedWrites()), wire.Writes(slices.Repeat(addedWrites(), 20)))
-	}
+func TestAddedFieldsArriveUnchanged(t *testing.T) {
+	new(link).carry(t, wire.Writes(addedWrites()), wire.Writes(slices.Repeat(addedWrites(), 20)))
 }
 
 func TestDamagedAddedFieldsDoNotPanic(t *testing.T) {

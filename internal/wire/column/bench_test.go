@@ -17,13 +17,15 @@ func BenchmarkReturn(b *testing.B) {
 }
 
 func benchmarkReturn(b *testing.B, w *workload) {
-	backlog := w.writes(w.away, 200_000, 1)
-	missed := w.entries(w.writes(w.others, 1_000_000, w.run))
-	live := w.entries(w.writes(w.others, 100_000, 1))
+	backlog := w.offered(w.writes(w.away, 200_000, 1))
+	missed := w.inTouch(w.writes(w.others, 1_000_000, w.run))
+	returned := w.entries(backlog)
+	live := w.inTouch(w.writes(w.others, 100_000, 1))
 	for _, size := range []int{1, 512, 2048, 4096} {
 		measure(b, fmt.Sprint("backlog/", size), len(backlog), asWrites(backlog, size))
 	}
 	measure(b, "missed", len(missed), asCommits(missed, bayou.BlockEntriesMax))
+	measure(b, "returned", len(returned), asCommits(returned, bayou.BlockEntriesMax))
 	for _, size := range []int{32, 128, 512} {
 		measure(b, fmt.Sprint("live/", size), len(live), asCommits(live, size))
 	}
@@ -74,5 +76,24 @@ func measure(b *testing.B, name string, entries int, messages []wire.Message) {
 			b.ReportMetric(float64(encodeTime)/total, "encode-ns/entry")
 			b.ReportMetric(float64(decodeTime)/total, "decode-ns/entry")
 		})
+	}
+}
+
+// A return takes as long as its bytes. Raise a figure here only for a field that is worth the time.
+func TestBytesOfAReturnDoNotRise(t *testing.T) {
+	for name, c := range map[string]struct {
+		*workload
+		backlog, missed, returned float64
+	}{"season": {season(20_000), 0, 0, 0}, "agency": {agency(t), 0, 0, 0}} {
+		expect := func(what string, most float64, entries int, messages []wire.Message) {
+			if got := float64(new(link).carry(t, messages...)) / float64(entries); got > most {
+				t.Errorf("%s: each of the %s takes %.2f bytes, and took %.2f at most", name, what, got, most)
+			}
+		}
+		backlog := c.offered(c.writes(c.away, 20_000, 1))
+		missed := c.inTouch(c.writes(c.others, 40_000, c.run))
+		expect("waiting writes", c.backlog, len(backlog), asWrites(backlog, 2048))
+		expect("missed commits", c.missed, len(missed), asCommits(missed, bayou.BlockEntriesMax))
+		expect("backlog's commits", c.returned, len(backlog), asCommits(c.entries(backlog), bayou.BlockEntriesMax))
 	}
 }

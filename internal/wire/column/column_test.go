@@ -11,6 +11,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/changes"
 	"emberline/internal/release"
 	"emberline/internal/state"
 	"emberline/internal/wire"
@@ -45,7 +46,7 @@ func (l *link) carry(t *testing.T, messages ...wire.Message) (size int) {
 
 // mixed returns n writes and then their commits, in messages of a given size.
 func (w *workload) mixed(n, size int) []wire.Message {
-	ws := w.writes(w.away, n, 1)
+	ws := w.offered(w.writes(w.away, n, 1))
 	return slices.Concat(asWrites(ws, size), asCommits(w.entries(ws), size))
 }
 
@@ -98,11 +99,11 @@ func oddRequests(id string) []booking.Request {
 			Name: "someone", Rights: state.Admin, Issued: 1 << 31,
 			Token: state.Credential{ID: state.KeyID{7: 1}, Issuer: state.KeyID{2}}, Via: state.Credential{ID: state.KeyID{3}, Issuer: state.KeyID{2}},
 		}},
-		{Op: booking.Amend, Booking: id, IfVersion: id, Site: id, After: []bayou.Name{{Stream: 1, Seq: math.MaxUint64}, {Stream: math.MaxUint64}}},
+		{Op: booking.Amend, Booking: id, IfVersion: id, Copy: booking.Copy{Site: id, After: []bayou.Name{{Stream: 1, Seq: math.MaxUint64}, {Stream: math.MaxUint64}}}},
 		{Op: booking.Cancel, Booking: "a:1", IfVersion: id, Attributes: oddAttributes},
-		{Op: booking.Seen, Marks: []state.Mark{{Booking: id, Version: id, Learnt: "a:1"}}},
-		{Needs: needs, Shown: booking.Shown{Pending: true}},
-		{Op: booking.Put, After: make([]bayou.Name, booking.AfterMax)},
+		{Op: booking.Seen, Marks: []changes.Mark{{Booking: id}}},
+		{Needs: needs, Copy: booking.Copy{Shown: booking.Shown{Pending: true}}},
+		{Op: booking.Put, Copy: booking.Copy{After: make([]bayou.Name, booking.AfterMax)}},
 		{Op: booking.Put, Resource: state.Resource{ID: id}},
 		{Op: booking.Put, Resource: state.Resource{ID: "?", Kind: id, At: far, Tags: []string{id}}},
 	}
@@ -126,26 +127,36 @@ func oddResults(id string) []state.Result {
 		{Kind: state.PutResource, Resource: state.Resource{ID: id, Tags: []string{id}}}, fence(state.ResourceTable, id),
 		{Kind: state.AddRevocation, Revocation: state.Revocation{Token: state.KeyID{4}, Name: id}, Note: id},
 	}
-	notices := []state.Effect{
-		{Kind: state.TellOwner, Booking: id, Change: state.Diverted}, {Kind: state.DropNotice, Booking: "a:10"},
-		{Kind: state.PutNotices, Notices: []state.Notice{
-			{Kind: state.Lost, Cause: 255, Was: slots, Crew: id, Unsure: true},
-			{Booking: id, Learnt: id, Was: slices.Concat(slots[1:], slots), Acknowledged: true, Outages: "\x08\x00\x01\x02\xff\xff\xff\xff", Unsure: true, Until: state.MinuteMax},
-			{Booking: "a:10", Learnt: "a:9", Said: "a:11", Trail: 1<<63 | 5, Reread: true, Asked: slots, Forgotten: true},
+	given := state.Credentials{Token: state.Credential{ID: state.KeyID{7: 1}, Issuer: state.KeyID{2}}, Issued: 1 << 31}
+	rows := []state.Effect{
+		{Kind: state.PutBooking, Status: state.StatusActive, Changed: true, Known: true, Slots: slots, Crew: id, Note: " two  spaces "},
+		{Kind: state.PutNotice, Notice: state.Notice{Kind: state.Lost, Cause: 255, Labels: state.Labels{Crew: id}, Answers: []state.Answer{{Own: true, OfBook: true, Slots: slots}}}},
+		{Kind: state.PutBooking, Status: state.StatusDiverted, Booking: id, Version: "a:9", Noted: id, Owner: id, Maker: "hq", Slots: slots[1:]},
+		{Kind: state.PutNotice, Outages: []uint32{0, math.MaxUint32}, Notice: state.Notice{
+			Booking: id, Labels: state.Labels{Owner: id, Incident: "another"}, By: id, Asked: slots, Awaited: []state.Position{{Stream: math.MaxUint64, Seq: 1}},
+			Answers: []state.Answer{
+				{Position: state.Position{Stream: 1, Seq: math.MaxUint64}, Commit: math.MaxUint64, To: given, Request: 7, Until: 9, Doubtful: true, Slots: slices.Concat(slots[1:], slots)},
+				{Says: state.SaysUnknown, Request: state.NameHash(id), Until: state.MinuteMax, Stands: true},
+			},
 		}},
+		{Kind: state.PutBooking, Status: state.StatusCancelled, Changed: true, Booking: "a:10", Version: "a:10"},
+		{Kind: state.Order, Parts: 255, Lines: []state.Line{{}, {ID: math.MaxUint64, Epoch: math.MaxUint64}, {Epoch: 2}}},
+		{Kind: state.PutNotice, Notice: state.Notice{Booking: "x1y2"}},
 	}
-	all = append(all, notices...)
 	results := []state.Result{
 		{},
-		{Outcome: state.Duplicate, Effects: notices},
-		{Effects: slices.Concat(all[1:2], notices)},
+		{Outcome: state.Duplicate, Effects: rows[1:2]},
+		{Outcome: state.Declined},
 		{Outcome: state.Conflict, By: id},
 		{Outcome: state.Rejected, Cause: 200, Need: state.SlotsMax - 1, Attributes: oddAttributes},
 		{Effects: []state.Effect{{Kind: 99}}},
-		{Effects: []state.Effect{{Kind: state.MakeBooking, Slots: slots, Note: strings.Repeat("long ", 2000)}}},
+		{Old: true, Effects: []state.Effect{{Kind: state.MakeBooking, Slots: slots, Note: strings.Repeat("long ", 2000)}}},
 	}
 	for i := range all {
-		results = append(results, state.Result{By: "someone", Effects: all[i:]})
+		results = append(results, state.Result{By: "someone", Effects: all[i:], Old: true})
+	}
+	for i := range rows {
+		results = append(results, state.Result{By: "someone", At: math.MaxUint32 >> i, Given: given, Effects: rows[i:]})
 	}
 	return results
 }
@@ -170,6 +181,9 @@ func TestOddWritesAndResultsGoAsColumns(t *testing.T) {
 			ws = append(ws, &bayou.Write{Name: name(len(ws)), Stamp: bayou.Stamp(-name(len(ws)).Seq), ID: id, Body: body})
 		}
 		for _, r := range oddResults(id) {
+			if err := new(state.Result).Decode(r.Encode()); err != nil && err != state.ErrUnknownEffect {
+				t.Fatalf("%+v would only go as text: %v", r, err)
+			}
 			entries = append(entries, bayou.Entry{Name: name(len(entries)), ID: id, Result: r.Encode()})
 		}
 		entries = append(entries, bayou.Entry{ID: id, Result: "no result"})
@@ -189,7 +203,13 @@ func TestWhatAReplicaAddsIsCheap(t *testing.T) {
 	size := func(site string, after ...bayou.Name) int {
 		accepted := make(wire.Writes, len(plain))
 		for i, w := range plain {
-			accepted[i] = &bayou.Write{Name: w.Name, Stamp: w.Stamp, ID: w.ID, Body: booking.Accepted(w.Body, site, after)}
+			var r booking.Request
+			if err := r.Decode(w.Body); err != nil {
+				t.Fatal(err)
+			}
+			r.Site = site
+			r.Follows(after)
+			accepted[i] = &bayou.Write{Name: w.Name, Stamp: w.Stamp, ID: w.ID, Body: r.Encode()}
 		}
 		return new(link).carry(t, accepted)
 	}
@@ -198,7 +218,7 @@ func TestWhatAReplicaAddsIsCheap(t *testing.T) {
 		t.Errorf("the site took %d bytes in all", more)
 	}
 	if more := size("", bayou.Name{Stream: math.MaxUint64, Seq: 123_456}) - bare; more > len(plain)/10 {
-		t.Errorf("a position in every amend and put took %d bytes in all", more)
+		t.Errorf("a waiting write elsewhere took %d bytes in all", more)
 	}
 }
 
@@ -308,7 +328,8 @@ func TestHostileMessagesAreRefused(t *testing.T) {
 	for name, message := range map[string][]byte{
 		"no model yet":         {0, 0},
 		"too many entries":     append(binary.AppendUvarint(nil, (bayou.BlockEntriesMax+1)<<1|fresh), link, 0),
-		"unknown column":       binary.AppendUvarint([]byte{fresh, link}, 1<<63),
+		"unknown column":       binary.AppendUvarint([]byte{fresh, link}, 1<<62),
+		"an endless mask":      slices.Concat([]byte{fresh, link}, slices.Repeat([]byte{0x80}, 20), []byte{0}),
 		"unknown term":         {oneEntry | fresh, link, 1, 1 << 3, 9},
 		"spare symbols":        slices.Concat([]byte{fresh, link, 1}, repeated(1)),
 		"unknown method":       {oneEntry | fresh, link, 1, 1<<3 | 7, 0},
@@ -384,7 +405,6 @@ func FuzzRoundTrip(f *testing.F) {
 			entries = append(entries, bayou.Entry{Name: name, ID: id2, Result: result}, bayou.Entry{ID: id1, Result: result})
 		}
 		messages := slices.Concat(asWrites(ws, 32), asCommits(entries, 64))
-		linkAt(1).carry(t, slices.Repeat(messages, 2)...)
-		linkAt(0).carry(t, slices.Repeat(messages, 2)...)
+		new(link).carry(t, slices.Repeat(messages, 2)...)
 	})
 }

@@ -53,7 +53,7 @@ func (m *writeModel) copy(head *requestHead, w *bayou.Write, from *sender) {
 		from.memo.follows = m.streamMarks.code(m.model, colFollows, given.Streams, from.memo.follows, (*model).spell)
 		r.Streams = from.memo.follows.key
 	}
-	r.Lines = m.lines(resize(given.Lines, int(h.lines)), w.Name, trailOf(from, head.id))
+	r.Lines = m.lines(resize(given.Lines, int(h.lines)), trailOf(from, head.id))
 	r.Shown = m.shown(h, given.Shown, w.ID)
 	if h.ticketed {
 		r.Again = m.again(given.Again, w.ID)
@@ -188,7 +188,7 @@ func (m *writeModel) unusualAnswer(given booking.Shown, id string) booking.Shown
 func (m *writeModel) again(given booking.Shown, id string) booking.Shown {
 	s := booking.Shown{Pending: m.bit(given.Pending), Known: m.bit(given.Known), Slots: m.request.Shown.Slots}
 	if !m.bit(slices.Equal(given.Slots, s.Slots)) {
-		s.Slots = m.answerSlots(given.Slots, id)
+		s.Slots = m.answerSlots(slices.Clone(given.Slots), id) // they may share the memory of those
 	}
 	return s
 }

@@ -58,7 +58,7 @@ func TestNoFieldOfARequestIsDropped(t *testing.T) {
 	for op := range booking.Op(kindsTried) {
 		for _, shown := range []booking.Shown{{}, {Known: true, Slots: []state.Slot{{Resource: "T-1", Window: window}}, Cover: booking.Cover{Hold: "ridge"}}} {
 			r := booking.Request{
-				Op: op, Booking: "a:1", Hold: &state.HoldTerms{ID: "ridge"}, Shown: shown,
+				Op: op, Booking: "a:1", Hold: &state.HoldTerms{ID: "ridge"}, Copy: booking.Copy{Shown: shown},
 				Needs: []booking.Need{{Resource: "T-1", Window: window, Else: []booking.Fallback{{Kind: "tender", Shift: 30}}}},
 			}
 			variants(reflect.ValueOf(&r).Elem(), fmt.Sprint("operation ", uint8(op)), func(path string) {
@@ -71,7 +71,10 @@ func TestNoFieldOfARequestIsDropped(t *testing.T) {
 func TestNoFieldOfAResultIsDropped(t *testing.T) {
 	slots := []state.Slot{{Resource: "T-1", Window: state.Window{Start: 600, End: 660}}}
 	for kind := range state.EffectKind(kindsTried) {
-		r := state.Result{Effects: []state.Effect{{Kind: kind, Slots: slots, Hold: &state.HoldTerms{ID: "ridge"}, Notices: []state.Notice{{Was: slots}}}}}
+		r := state.Result{Old: kind == state.MakeBooking || kind == state.SetSlots || kind == state.AddFence || kind.IsInNote(), Effects: []state.Effect{{
+			Kind: kind, Status: state.StatusActive, Changed: true, Slots: slots, Hold: &state.HoldTerms{ID: "ridge"},
+			Notice: state.Notice{Asked: slots, Answers: []state.Answer{{Slots: slots}}},
+		}}}
 		variants(reflect.ValueOf(&r).Elem(), fmt.Sprint("effect ", uint8(kind)), func(path string) {
 			entry := bayou.Entry{Name: bayou.Name{Stream: 1, Seq: 1}, ID: "a:2", Result: r.Encode()}
 			expectCarried(t, path, wire.Commits{Block: bayou.Block{First: 1, Entries: []bayou.Entry{entry}}})
@@ -79,8 +82,8 @@ func TestNoFieldOfAResultIsDropped(t *testing.T) {
 	}
 }
 
-// farLinks has one link of each version, since a new one is costly to make.
-var farLinks = [...]*link{linkAt(1), linkAt(0)}
+// farLink is shared, since a new one is costly to make.
+var farLink link
 
 func expectCarried(t *testing.T, path string, m wire.Message) {
 	defer func() {
@@ -88,7 +91,5 @@ func expectCarried(t *testing.T, path string, m wire.Message) {
 			t.Log("it changed", path)
 		}
 	}()
-	for _, l := range farLinks {
-		l.carry(t, m)
-	}
+	farLink.carry(t, m)
 }

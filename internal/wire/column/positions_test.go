@@ -35,7 +35,7 @@ func changesOfLongSessions(streams int) (writes, commits []wire.Message) {
 			}
 			after[who] = names
 			name, id := bayou.Name{Stream: bayou.Stream(1 + n/5), Seq: uint64(1 + n%5*perMessage + i)}, fmt.Sprintf("crew-%d:%d", who, (n*perMessage+i)/sessions)
-			r, res := booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T-1"}, After: names}, state.Result{Outcome: state.Applied}
+			r, res := booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T-1"}, Copy: booking.Copy{After: names}}, state.Result{Old: true, Outcome: state.Applied}
 			fence := &res.Add(state.AddFence).Fence
 			for _, p := range names {
 				fence.UpTo = append(fence.UpTo, state.Position{Stream: uint64(p.Stream), Seq: p.Seq})
@@ -58,7 +58,6 @@ func TestASessionsPositionsCrossALinkAboutOnce(t *testing.T) {
 	if more := new(link).carry(t, commits...) - new(link).carry(t, bareCommits...); more > changes*bytesMax {
 		t.Errorf("they took %d bytes a commit", more/changes)
 	}
-	linkAt(1).carry(t, slices.Concat(writes[:2], commits[:2])...)
 }
 
 func TestDamagedPositionsDoNotPanic(t *testing.T) {

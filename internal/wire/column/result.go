@@ -156,7 +156,7 @@ func (m *entryModel) entry(e bayou.Entry) bayou.Entry {
 	}
 	if e.ID = m.id(p.head.id, p.id, from); p.head.opaque {
 		e.Result = m.text(e.Result, rowBytesMax)
-	} else if m.rest(&p, &e, from); m.decoding && m.err == nil {
+	} else if m.rest(&p, e.ID, from); m.decoding && m.err == nil {
 		m.row = m.result.Append(m.row[:0])
 		e.Result = m.keepRow()
 	}
@@ -167,7 +167,7 @@ func (m *entryModel) entry(e bayou.Entry) bayou.Entry {
 }
 
 // rest codes what the head leaves out of m.result.
-func (m *entryModel) rest(p *parsedEntry, entry *bayou.Entry, from *sender) {
+func (m *entryModel) rest(p *parsedEntry, id string, from *sender) {
 	r, h := &m.result, &p.head
 	if m.decoding {
 		*r = state.Result{Old: h.old, Outcome: h.outcome, Cause: h.cause, Need: h.need, By: from.key.author.key.Name, Effects: r.Effects[:0]}
@@ -180,12 +180,12 @@ func (m *entryModel) rest(p *parsedEntry, entry *bayou.Entry, from *sender) {
 		from.memo.given = m.credentials(r.Given, from.memo.given)
 		r.Given = from.memo.given.key
 	}
-	m.effects(p, entry, from)
+	m.effects(p, id, from)
 	r.Attributes = m.attributes(h.attributes, r.Attributes)
 }
 
-func (m *entryModel) effects(p *parsedEntry, entry *bayou.Entry, from *sender) {
-	r, id := &m.result, entry.ID
+func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
+	r := &m.result
 	h, target := p.head.first, p.target
 	var changed state.Target // the row of the last effect, which a fence is likely to guard
 	further := colEffect
@@ -214,7 +214,7 @@ func (m *entryModel) effects(p *parsedEntry, entry *bayou.Entry, from *sender) {
 		case state.PutNotice:
 			m.notice(e, id, from)
 		case state.Order:
-			e.Parts, e.Lines = h.parts, m.lines(resize(e.Lines, int(h.lines)), entry.Name, trailOf(from, p.head.id))
+			e.Parts, e.Lines = h.parts, m.lines(resize(e.Lines, int(h.lines)), trailOf(from, p.head.id))
 		case state.CancelBooking:
 			e.Booking, e.IfOwn = m.repeat(m.target(h.target, target, from, true)), h.ifOwn
 		case state.PutResource:

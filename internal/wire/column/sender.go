@@ -14,6 +14,7 @@ type (
 		// A replica stands in one camp, and so hears of few crews and incidents.
 		crews, incidents names
 		behind           int32  // its clock, in seconds after the last stamp
+		line             uint64 // the number of the last that it began
 		through          uint64 // the commit that it named last
 	}
 

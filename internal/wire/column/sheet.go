@@ -70,6 +70,7 @@ const (
 	colAccepted
 	colThrough
 	colLine
+	colLineNumber
 	colEpoch
 	colEffect
 	colCommitted

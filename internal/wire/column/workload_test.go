@@ -32,13 +32,14 @@ type workload struct {
 	tables       *state.Tables
 	away, others []device
 	run          int // requests that one of the others sends at a time
-	seqs         bayou.Vector
+	seqs, lines  bayou.Vector
+	places       map[*device]state.Line
 	commit       uint64
 	rules        booking.Rules
 }
 
 func newWorkload(run int) *workload {
-	return &workload{rng: rand.New(rand.NewPCG(1, 2)), tables: state.New(), run: run, seqs: bayou.Vector{}}
+	return &workload{rng: rand.New(rand.NewPCG(1, 2)), tables: state.New(), run: run, seqs: bayou.Vector{}, lines: bayou.Vector{}, places: map[*device]state.Line{}}
 }
 
 // season is the traffic of emberlab bench at size small.
@@ -155,24 +156,72 @@ func (a *agencyOffice) request(c *agencyCamp, author, crew string) (string, book
 // writes draws n writes in runs from the devices, stamped as if they took 36 hours.
 func (w *workload) writes(devices []device, n, run int) []*bayou.Write {
 	ws := make([]*bayou.Write, n)
-	stamp, gap := bayou.Stamp(19e9)<<bayou.StampCounterBits, float64(36*time.Hour/time.Second)/float64(n)
-	var d device
+	stamp, gap := bayou.Stamp(1.8e9)<<bayou.StampCounterBits, float64(36*time.Hour/time.Second)/float64(n)
+	var d *device
 	for i := range ws {
 		if i%run == 0 {
-			d = devices[w.rng.IntN(len(devices))]
+			d = &devices[w.rng.IntN(len(devices))]
 		}
 		tick := stamp>>bayou.StampCounterBits + bayou.Stamp(w.rng.ExpFloat64()*gap+0.5)
 		stamp = max(stamp+1, tick<<bayou.StampCounterBits)
 		w.seqs[d.stream]++
 		id, r := d.next()
-		r.Site = d.site
+		r.Site, r.Accepted, r.Keep = d.site, uint32(tick), len(r.Needs) > 0
+		if r.Op.IsEdit() {
+			r.Lines = []state.Line{w.place(d, &devices[0] == &w.away[0], id)}
+		}
 		ws[i] = &bayou.Write{Name: bayou.Name{Stream: d.stream, Seq: w.seqs[d.stream]}, Stamp: stamp, ID: id, Body: r.Encode()}
 	}
 	return ws
 }
 
+// place gives an edit its line. A session that is cut off stays on one, and any other begins one with each edit.
+func (w *workload) place(d *device, cutOff bool, id string) state.Line {
+	l, begun := w.places[d]
+	if !begun || !cutOff {
+		w.lines[d.stream]++
+		l = state.Line{ID: state.LineID(uint64(d.stream), w.lines[d.stream]), Epoch: 1}
+	} else if !state.IsCounted(id) {
+		l.Epoch++
+	}
+	w.places[d] = l
+	return l
+}
+
+// offer returns a write with the answer that a view gives it.
+func (w *workload) offer(view state.Reader, write *bayou.Write, reach booking.Reach) (_ *bayou.Write, result string) {
+	var r booking.Request
+	if err := r.Decode(write.Body); err != nil {
+		panic(err)
+	}
+	w.rules.Tick(time.Unix(0, 0))
+	result, _ = w.rules.Offer(view, write.Name, write.ID, &r, booking.Setting{Reach: reach})
+	return &bayou.Write{Name: write.Name, Stamp: write.Stamp, ID: write.ID, Body: r.Encode()}, result
+}
+
+// offered returns writes as a camp that is cut off accepts them.
+func (w *workload) offered(plain []*bayou.Write) (ws []*bayou.Write) {
+	view := w.tables.Overlay()
+	for _, write := range plain {
+		shown, result := w.offer(view, write, booking.CutOff)
+		view.Apply(uint64(shown.Stream), shown.Seq, shown.ID, result)
+		ws = append(ws, shown)
+	}
+	return ws
+}
+
+// inTouch commits writes that were each answered just before.
+func (w *workload) inTouch(plain []*bayou.Write) (entries []bayou.Entry) {
+	for _, write := range plain {
+		shown, _ := w.offer(w.tables, write, 0)
+		entries = append(entries, w.decide(shown))
+	}
+	return entries
+}
+
 // decide commits a write.
 func (w *workload) decide(write *bayou.Write) bayou.Entry {
+	w.rules.Tick(time.Unix(1.8e9+int64(w.commit/3000), 0))
 	result, _ := w.rules.Decide(w.tables, write)
 	w.commit++
 	if err := w.tables.Apply(w.commit, uint64(write.Stream), write.Seq, write.ID, result); err != nil {
