@@ -32,7 +32,7 @@ const (
 	// A backup's first frame also gives the format of its folder.
 	version, versionMin = 3, 2
 	titleFormat         = "emberline %s %d\n"
-	frameMax            = 64 << 20 // above wire.FrameMax
+	frameMax            = 96 << 20 // above wire.FrameMax
 	certificateMax      = 4 << 10
 )
 

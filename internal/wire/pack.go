@@ -8,6 +8,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 )
 
 // A packed form is the Version, a method, and what that method makes of the rows.
@@ -26,7 +27,7 @@ const (
 	// These bound the rows that a decoder will expand, with room for names and lengths.
 	writeRowsMax   = 2 * BatchBytesMax
 	blockRowsMax   = bayou.BlockBytesMax + 32*bayou.BlockEntriesMax
-	requestRowsMax = bayou.BlockEntriesMax * (12 << 10) // the largest bodies
+	requestRowsMax = bayou.BlockEntriesMax * (booking.AcceptedBodyMax + 64) // the largest bodies, with their hashes
 
 	// Fewer rows than this are a write or two, of which zstd saves nothing.
 	compressBytesMin = 256

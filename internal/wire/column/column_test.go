@@ -232,7 +232,7 @@ func TestRetriesAreCheap(t *testing.T) {
 			if err := r.Decode(original.Body); err != nil {
 				t.Fatal(err)
 			}
-			r.By, r.Site = state.Author{Name: "elsewhere"}, "another camp"
+			r.By, r.Site, r.Accepted = state.Author{Name: "elsewhere"}, "another camp", uint32(batch[9].Stamp.Time().Unix())
 			name := bayou.Name{Seq: uint64(len(both) / 11)}
 			both = append(append(both, batch...), &bayou.Write{Name: name, Stamp: batch[9].Stamp, ID: original.ID, Body: r.Encode()})
 		}

@@ -53,7 +53,11 @@ func (m *writeModel) copy(head *requestHead, w *bayou.Write, from *sender) {
 		from.memo.follows = m.streamMarks.code(m.model, colFollows, given.Streams, from.memo.follows, (*model).spell)
 		r.Streams = from.memo.follows.key
 	}
-	r.Lines = m.lines(resize(given.Lines, int(h.lines)), trailOf(from, head.id))
+	t := &m.retried
+	if head.id != idRecent {
+		t = trailOf(from, head.id)
+	}
+	r.Lines = m.lines(resize(given.Lines, int(h.lines)), t)
 	r.Shown = m.shown(h, given.Shown, w.ID)
 	if h.ticketed {
 		r.Again = m.again(given.Again, w.ID)

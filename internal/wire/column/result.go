@@ -52,11 +52,11 @@ type effectHead struct {
 	lines  uint8
 }
 
-// A rowHead is the rest of the outline of a booking's row. It says which texts are not empty.
+// A rowHead is the rest of the outline of a booking's row. It says which fields are not empty.
 type rowHead struct {
-	status                                state.Status
-	changed, known                        bool
-	booking, version, noted, owner, maker bool
+	status                                      state.Status
+	changed, known                              bool
+	booking, version, noted, owner, maker, made bool
 }
 
 func spellResultHead(m *model, h resultHead) resultHead {
@@ -84,7 +84,7 @@ func spellEffectHead(m *model, h effectHead) effectHead {
 		r := h.row
 		h.row = rowHead{
 			status: small(m, r.status, state.StatusRefused), changed: m.bit(r.changed), known: m.bit(r.known),
-			booking: m.bit(r.booking), version: m.bit(r.version), noted: m.bit(r.noted), owner: m.bit(r.owner), maker: m.bit(r.maker),
+			booking: m.bit(r.booking), version: m.bit(r.version), noted: m.bit(r.noted), owner: m.bit(r.owner), maker: m.bit(r.maker), made: m.bit(r.made),
 		}
 	}
 	m.require(kindHasColumns(h.kind), "no such effect")
@@ -134,7 +134,7 @@ func (m *entryModel) parseEffect(e *state.Effect) (h effectHead, target parsedID
 		h.choice = uint8(e.Slots[0].Choice)
 	}
 	if e.Kind == state.PutBooking {
-		h.row = rowHead{e.Status, e.Changed, e.Known, e.Booking != "", e.Version != "", e.Noted != "", e.Owner != "", e.Maker != ""}
+		h.row = rowHead{e.Status, e.Changed, e.Known, e.Booking != "", e.Version != "", e.Noted != "", e.Owner != "", e.Maker != "", e.Made != 0}
 	}
 	if e.Kind == state.SetSlots || e.Kind == state.CancelBooking || h.row.booking {
 		target = m.parseTarget(e.Booking)
@@ -253,6 +253,9 @@ func (m *entryModel) wholeRow(e *state.Effect, h effectHead, id string, from *se
 	}
 	if h.row.noted {
 		e.Noted = m.reference(e.Noted, from)
+	}
+	if h.row.made {
+		e.Made = uint32(m.number(colAnswered, uint64(e.Made)))
 	}
 	m.rowID, m.rowCrew, m.rowIncident = e.Booking, e.Crew, e.Incident
 }

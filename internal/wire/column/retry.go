@@ -1,6 +1,8 @@
 package column
 
 import (
+	"slices"
+
 	"github.com/cespare/xxhash/v2"
 
 	"emberline/internal/booking"
@@ -24,10 +26,14 @@ func (m *writeModel) findOriginal(id, body string) int {
 	}
 	var o booking.Request
 	r := &m.request
-	if o.DecodeAt(m.earlier[at].Body, m.level()) != nil || o.Hash() != r.Hash() || o.Attributes != r.Attributes {
+	if o.DecodeAt(m.earlier[at].Body, m.level()) != nil {
 		return 0
 	}
-	if o.By, o.Keep, o.SkipHold, o.Urgent, o.Copy = r.By, r.Keep, r.SkipHold, r.Urgent, r.Copy; o.Encode() != body {
+	if o.By = r.By; o.Hash() != r.Hash() { // or else the answer might not fit its needs
+		return 0
+	}
+	m.retried.lines = o.Lines
+	if o.Keep, o.SkipHold, o.Urgent, o.Copy = r.Keep, r.SkipHold, r.Urgent, r.Copy; o.Encode() != body {
 		return 0
 	}
 	return len(m.earlier) - at
@@ -43,7 +49,7 @@ func (m *writeModel) retry(back int) string {
 	if r := &m.request; m.decoding {
 		by, site, after := r.By, r.Site, r.After
 		m.require(r.DecodeAt(original.Body, m.level()) == nil, "the earlier write is opaque")
-		r.By, r.Site, r.After = by, site, after
+		r.By, r.Site, r.After, m.retried.lines = by, site, after, slices.Clone(r.Lines)
 	}
 	return original.ID
 }
