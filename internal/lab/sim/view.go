@@ -8,6 +8,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/changes"
 	"emberline/internal/state"
 	"emberline/internal/wire"
 )
@@ -72,7 +73,7 @@ func count(yes bool) int {
 }
 
 // A plainReplay follows a view step by step. It uses tables, which share little code with the view's overlay,
-// unless there are receipts.
+// wherever those can give the same state.
 type plainReplay struct {
 	state.Reader
 	p        *process
@@ -92,7 +93,11 @@ func (p *process) newPlainReplay() *plainReplay {
 	for i := range view.Receipts() {
 		r.receipts[view.ReceiptStep(i)] = true
 	}
-	if len(r.receipts) == 0 {
+	plain := len(r.receipts) == 0 && p.floor() == 0
+	for i := 0; plain && i < view.Len(); i++ {
+		plain = !p.needsOverlay(view.Execution(i))
+	}
+	if plain {
 		r.tables = p.reference.Fork()
 		r.Reader = tentatively{r.tables}
 	} else {
@@ -100,6 +105,15 @@ func (p *process) newPlainReplay() *plainReplay {
 		r.Reader = r.overlay
 	}
 	return r
+}
+
+// needsOverlay reports whether a step would list other changes if it were taken for the next commit. Only a commit tells of
+// a revocation, or of a book for another that has lost its id. And a write may replace the answers of commits that are still to come.
+func (p *process) needsOverlay(w *bayou.Write, result string) bool {
+	r := requestOf(w)
+	ahead := func(s changes.Scope) bool { return s.Through > uint64(p.viewed) }
+	return r.Op == booking.Revoke || r.For != "" && state.OutcomeOf(result).Repeats() ||
+		ahead(r.Replaces) || slices.ContainsFunc(r.Marks, func(m changes.Mark) bool { return ahead(m.Replaces) })
 }
 
 func (r *plainReplay) isCommitted(n bayou.Name) bool {
@@ -113,7 +127,9 @@ func (p *process) decide(r state.Reader, w *bayou.Write) (result string) {
 	if rules.Tick(time.Unix(int64(requestOf(w).Accepted), 0)); r.IsTentative() {
 		rules = &p.world.ledger.viewRules
 	}
-	if _, taken := r.Lookup(w.ID); taken {
+	if _, taken := r.Lookup(w.ID); taken && r.IsTentative() {
+		return rules.Repeat(r, w, true, nil)
+	} else if taken {
 		return rules.Repeat(r, w, true, func() string { return p.firstResult(w.ID) })
 	}
 	result, _ = rules.Decide(r, w)
