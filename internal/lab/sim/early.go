@@ -40,16 +40,21 @@ func (p *process) checkFinalRows(view *bayou.View) {
 			delete(unmatched, row)
 		}
 	}
-	whole := p.reference.Fork()
-	match(whole)
-	p.world.tally["final rows ahead of the log"] += len(unmatched)
-	for c := p.viewed + 1; c <= view.Early() && len(unmatched) > 0; c++ {
-		if must(whole, l.at(c).applyTo(whole)); ahead[c] {
-			match(whole)
+	follow := func(whole *state.Tables, from bayou.CSN) {
+		for c := from + 1; c <= view.Early() && len(unmatched) > 0; c++ {
+			if must(whole, l.at(c).applyTo(whole)); ahead[c] {
+				match(whole)
+			}
 		}
 	}
+	match(p.reference)
+	p.world.tally["final rows ahead of the log"] += len(unmatched)
+	if follow(p.reference.Fork(), p.viewed); len(unmatched) > 0 && p.floor() != 0 { // a receipt may state a booking that is forgotten
+		follow(l.seasons[p.floor()].whole.Fork(), p.floor())
+	}
 	if len(unmatched) > 0 {
-		p.violate("P4", "shows as committed what no commit from %d to %d left so: %s", p.viewed, view.Early(), slices.Min(slices.Collect(maps.Keys(unmatched))))
+		row := slices.Min(slices.Collect(maps.Keys(unmatched)))
+		p.violate("P4", "shows as committed what no commit from %d to %d left so: %s%s%s", p.viewed, view.Early(), row, l.storyOf(unmatched[row]), p.tailOf(unmatched[row]))
 	}
 }
 
@@ -115,7 +120,7 @@ func finalRows(r state.Reader, bookings []string) map[string]string {
 	}
 	for _, c := range r.Changes(state.Filter{Window: allTime}, noTimeHasPassed, state.Cursor{}, 1<<20).Changes {
 		if !c.Tentative {
-			add("", "change", c.Booking, c.Labels, c.Kind, c.Cause, c.Was, c.Now)
+			add(c.Booking, "change", c.Booking, c.Labels, c.Kind, c.Cause, c.Was, c.Now)
 		}
 	}
 	return rows
