@@ -1,6 +1,6 @@
 # A change can go untold where a crew's writes share no session
 
-xreach-8. **Open in part.** [Within one session](#one-order-of-a-sessions-words) it is mended as far as we can find, and [between sessions](#what-is-left) it is not.
+xreach-8. **Ended in 0.3.0,** where [the list compares a set of answers](open-answers.md). Both devices' answers stay open. The rest is as it was written for 0.2.0. [Within one session](#one-order-of-a-sessions-words) it is mended as far as we can find, and [between sessions](#what-is-left) it is not.
 It began as what was left of [xreach-4 to xreach-6](bug-a-second-seen-was-taken-for-an-old-one.md). A notice has one last word, and the rules must guess whether a write that comes later was made before it.
 A crew acknowledges a dispatcher's move, but its view ignores that `seen`, since the lost copy of an amend stands elsewhere there. It then acknowledges what it sees. The log counts the first `seen`, and ignores the second as the older one.
 That case has six writes, and is [mended](#the-mend).

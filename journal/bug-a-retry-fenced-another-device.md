@@ -1,6 +1,6 @@
 # The retry of an earlier amend made a later one from another device fail
 
-replay-1. **Open.** It is mended but for one order of commits. A retry goes with its session as it is by then, so its fence also names what the author's other device has written at the same replicas since.
+replay-1. **Ended in 0.3.0,** where [order belongs to requests](order-belongs-to-requests.md). Two devices share no line. The rest is as it was written for 0.2.0. It is mended but for one order of commits. A retry goes with its session as it is by then, so its fence also names what the author's other device has written at the same replicas since.
 The first copy's `duplicate` lifted that fence only from its own stream, and only for an id without a counter.
 
 Now a duplicate that lies behind the fence of its own id replaces that fence by the one that it would have left itself. That holds for any id, any stream and a numbered session.

@@ -1,6 +1,6 @@
 # At rules level 1, a retry makes its own session's later amend fail
 
-replay-2. **Open.** `torture --from` 0.1.0 showed it once, with seed 7 at afa039e9, before the level was raised. A client amended a booking in one camp, amended it again at a laptop, and then sent the first amend again in another camp, with its token as it was by then.
+replay-2. **Ended in 0.3.0,** where [order belongs to requests](order-belongs-to-requests.md), and level 1 is gone. The rest is as it was written for 0.2.0. `torture --from` 0.1.0 showed it once, with seed 7 at afa039e9, before the level was raised. A client amended a booking in one camp, amended it again at a laptop, and then sent the first amend again in another camp, with its token as it was by then.
 That copy committed first, and its fence named the later amend, which was rejected as `superseded`. Level 1 has no list of changes, so only the amend's result says so. It is the rule of release 0.1.0.
 
 From level 2 on, a write is never superseded by a lower counter of its own `CLIENT`. To apply that at level 1 is one condition, which we tried, and undid. A voter of 0.1.0 that is the primary still decides as before, so it is no whole mend.

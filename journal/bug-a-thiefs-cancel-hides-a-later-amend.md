@@ -1,6 +1,6 @@
 # A thief's cancel hides a later amend of the crew's
 
-xthief-6. **Open.** A thief cancels a booking with its owner's token, while that is good, under the owner's `CLIENT` and with a high counter. The crew then amends it in a cut-off camp, and is answered `booked`.
+xthief-6. **Ended in 0.3.0,** where [the list compares a set of answers](open-answers.md). Counters replace nothing, and the two histories below now differ in what the cancel names. The rest is as it was written for 0.2.0. A thief cancels a booking with its owner's token, while that is good, under the owner's `CLIENT` and with a high counter. The crew then amends it in a cut-off camp, and is answered `booked`.
 The booking ends up cancelled, and nothing is listed, since the cancel passes for the crew's last word.
 
 No rule can tell this from a crew that amends and then cancels, where the list must be empty. Both give the log the same bytes, in either order of commits. The thief can claim the crew's session too, since he need only name a place further on in the camp's stream.

@@ -1,6 +1,6 @@
 # A booking with more than 64 outages is listed again when one ends
 
-xarchive-7. **Open** in part. This is what was left of [rules-14](bug-an-acknowledged-outage-was-listed-again.md). A mark named up to 64 outages one by one, and more by one sum, which the end of any changed.
+xarchive-7. **Ended in 0.3.0,** where [a mark names every outage](open-answers.md). The rest is as it was written for 0.2.0. in part. This is what was left of [rules-14](bug-an-acknowledged-outage-was-listed-again.md). A mark named up to 64 outages one by one, and more by one sum, which the end of any changed.
 The owner was then told once more that the booking is out of service, which is true. No new outage went untold.
 
 A booking can have 32,768 service windows, and a mark that named them all would not fit in a write. But a window never opens again, so one commit number can stand for all that had committed when the change was read.

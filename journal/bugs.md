@@ -12,18 +12,13 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 
 | id | what went wrong |
 |-|-|
-| replay-1 | [The retry of an earlier amend made a later one from another device fail](bug-a-retry-fenced-another-device.md) |
-| replay-2 | [At rules level 1, a retry makes its own session's later amend fail](bug-a-retry-fences-its-own-session-at-level-one.md) |
 | rules-8, history-2 | [A covered booking was lost to its own retry](bug-cover-lost-to-its-own-retry.md) |
 | check-6 | [`keep` didn't hold the answer to a retry at another replica](bug-keep-did-not-hold-a-retry-elsewhere.md) |
 | commit-3 | [While one voter is down, a restart of another stops commits](bug-a-restart-beside-a-dead-voter-stops-commits.md) |
 | backlog-3 | [Camps with one backlog each send all of it](bug-camps-with-one-backlog-each-send-all-of-it.md) |
 | settle-11 | [Very short spells of uplink don't find a thief out](bug-short-spells-do-not-find-a-thief-out.md) |
 | settle-14 | [Cuts that are too short to be noticed make a hub seem slow](bug-short-cuts-make-a-hub-seem-slow.md) |
-| xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
 | sweep-7 | [A second copy that will be turned away looks booked, and is not listed](bug-a-second-copy-that-will-be-turned-away-looks-booked.md) |
-| xreach-8 | [A change can go untold where a crew's writes share no session](bug-a-mark-is-ignored-where-views-disagree.md) |
-| xthief-6 | [A thief's cancel hides a later amend of the crew's](bug-a-thiefs-cancel-hides-a-later-amend.md) |
 | stall-2 | [Two restored voters wait for a commit that the third holds as a proposal](bug-two-restored-voters-wait-for-a-proposal.md) |
 
 ### Ended when voters no longer had to run beside release 0.1.0
@@ -44,6 +39,16 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | rules-7 | [An archive took a covered booking from a dark camp](bug-archive-took-a-covered-booking.md) |
 | xorder-6 | [An urgent write waits two days for a camp that is gone](bug-an-urgent-write-waits-for-a-camp-that-is-gone.md) |
 | moved-1 | [A laptop that has moved to another camp passes its own earlier writes](bug-a-moved-laptop-passes-its-own-writes.md) |
+
+### Ended by answers, lines and tickets in 0.3.0
+
+| id | what went wrong |
+|-|-|
+| replay-1 | [The retry of an earlier amend made a later one from another device fail](bug-a-retry-fenced-another-device.md) |
+| replay-2 | [At rules level 1, a retry makes its own session's later amend fail](bug-a-retry-fences-its-own-session-at-level-one.md) |
+| xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
+| xreach-8 | [A change can go untold where a crew's writes share no session](bug-a-mark-is-ignored-where-views-disagree.md) |
+| xthief-6 | [A thief's cancel hides a later amend of the crew's](bug-a-thiefs-cancel-hides-a-later-amend.md) |
 
 ### Mended, worst first
 
