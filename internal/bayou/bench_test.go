@@ -216,3 +216,45 @@ func BenchmarkCatchUp(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkReceipts gives a camp the results of its long tail, which has met as many writes from elsewhere. They come
+// 1,000 at a time, and "lacking" is the share of those messages after which the view lacks some receipt.
+func BenchmarkReceipts(b *testing.B) {
+	const perMessage, gap = 1000, 25 * time.Millisecond
+	for _, home := range []int{0, 9} {
+		b.Run(fmt.Sprint("camp=", home), func(b *testing.B) {
+			s := theSeason()
+			primary, c, own := s.replica(2, stopped), newCamp(s, 250*time.Millisecond), s.crews(home, 64)
+			elsewhere(s, primary, home)(longTail)
+			for range longTail {
+				own(c.Log, 0)
+			}
+			for c.Look(); c.Busy(); {
+				c.Work()
+			}
+			if _, err := primary.Receive(bayou.NewPeer(), c.AcceptedAfter(0)); err != nil {
+				b.Fatal(err)
+			}
+			var receipts []bayou.Receipt
+			for _, block := range commitAll(primary, bayou.NewDraft(primary, new(booking.Rules), nil)) {
+				for i, e := range block.Entries {
+					receipts = append(receipts, bayou.Receipt{Commit: block.First + bayou.CSN(i), Entry: e})
+				}
+			}
+			c.rebaseGapMin, c.executed = time.Hour, c.Counters().Executions
+			lacking := 0
+			b.ResetTimer()
+			for message := range slices.Chunk(receipts, perMessage) {
+				now := c.now.Truncate(gap) + gap
+				c.call(now, func() { c.TakeReceipts(message) })
+				c.look(now)
+				if c.LacksReceipts() {
+					lacking++
+				}
+			}
+			b.ReportMetric(float64(lacking)*perMessage/longTail, "lacking")
+			b.ReportMetric(float64(c.View.Receipts()), "shown")
+			c.report(b)
+		})
+	}
+}
