@@ -79,7 +79,11 @@ func (v *View) Counters() Counters { return v.counters }
 // Look brings the tentative view as far up to date as a reader can wait for. It returns false
 // if the view is not fit to be shown yet. Work then carries on with it.
 func (v *View) Look() bool {
-	v.awaited = v.awaited || !v.advance(v.shown, lookWorkMax)
+	budget := lookWorkMax
+	if v.shown.filled && len(v.shown.due) > 0 { // receipts come by the thousand, and a reader whose session needs one waits for it
+		budget = sliceWork
+	}
+	v.awaited = v.awaited || !v.advance(v.shown, budget)
 	return v.shown.filled
 }
 
