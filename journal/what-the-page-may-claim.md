@@ -26,7 +26,8 @@ Prints were kept by incident and period, so that moving the period by an hour lo
 ## Outages
 
 The list of changes says that a booking has a broken unit, but not which of its 14 slots, and it forgets that at the acknowledgement. The existing routes could answer only by reading every future booking,
-or with 98 timelines of 50 units for a fleet of 4,900. One route now walks the fleet, and reads the calendars only of units that have an outage. A crew's phone calls it only if it has a broken booking of several slots.
+or with 98 timelines of 50 units for a fleet of 4,900. One route now walks the fleet, and reads the calendars only of units that have an outage. It took 10 to 18 ms with 4,900 units and 2 million reservations, in single runs on a busy machine, and every view still opened within 0.45 s.
+A crew's phone calls it only if it has a broken booking of several slots.
 
 ## Zones
 
@@ -54,5 +55,5 @@ A mistyped `for` makes a booking that nobody hears of. To offer every owner in t
 
 ## What went wrong
 
-- The first warning called a camp "out of touch" in the seconds before an office had first heard of it, while that camp was connected. No assertion saw that; a screenshot did.
+- The first warning called a camp "out of touch" in the seconds before an office had first heard of it, while that camp was connected. No assertion saw that; a screenshot did. Another showed a crew whose running shift had been diverted being told that it "still has" the truck, for the hours that were over.
 - A check of holds before sending refused, in a cut-off camp, a hold whose rival had been ended elsewhere. An older test caught it. The replica decides, and the page only explains the rejection.

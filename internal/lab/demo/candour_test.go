@@ -510,3 +510,16 @@ func TestBannerSaysThatNoBookingIsTaken(t *testing.T) {
 	crew.sees("#banner.warning", "can’t take bookings.*the disk is full")
 	crew.seesNo("#banner", "You can still book")
 }
+
+func TestPageTellsTwinsApart(t *testing.T) {
+	r := newRig(t, oneOffice)
+	f := r.newFront(dispatcher, office)
+	f.meddle(meddling{ // only an earlier release could store these
+		"/v1/status":    answering(http.StatusOK, `{"ready": true, "progress": {"to_send": 0, "to_fetch": 0}, "twins": [["Ab-1", "AB-1"]]}`),
+		"/v1/resources": answering(http.StatusOK, `{"resources": [{"id": "Ab-1", "kind": "tender"}, {"id": "AB-1", "kind": "tender"}]}`),
+	})
+	dispatch := openTab(t, r.browser, f.link)
+	dispatch.sees("#banner.warning", "Ab-1 and AB-1 may be one unit")
+	dispatch.book("ab-1", "Engine 41")
+	dispatch.sees("#booking-problem", "Several units have that name")
+}

@@ -99,6 +99,7 @@ func TestRebookingLeavesWorkedTimeAsItWas(t *testing.T) {
 		crew.pressLike("^Rebook with T-32")
 		crew.sees("#mine .card.final", "T-32")
 		crew.seesNo("#changes", "")
+		crew.seesNo("#mine", "[Oo]ut of service")
 		if s := r.expectWorked(id, "T-31", start).Slots; len(s) != 2 || s[1].Resource != "T-32" || !s[1].Start.Equal(s[0].End) || !s[1].End.Equal(end) {
 			t.Errorf("the booking has %+v", s)
 		}

@@ -56,9 +56,10 @@ function describe() {
   if (status.out_of_touch_s) return cutOff();
   if (status.stalled) return { state: 'Nothing is becoming final.', detail: `The reason: ${status.stalled}. ${waiting(status)}` };
   const writes = status.progress.to_send;
-  const dark = user.dispatches && darkSites(status);
+  const twins = (status.twins ?? []).map((ids) => `${list(ids)} may be one unit, so take all but one out of service`);
+  const warnings = user.dispatches ? [darkSites(status), ...twins].filter(Boolean) : [];
   const detail = writes ? `${count(writes, 'write')} not final yet.` : 'Nothing is waiting to be sent.';
-  return { state: 'Connected.', calm: !dark, detail: dark ? `${detail} ${dark}.` : detail };
+  return { state: 'Connected.', calm: !warnings.length, detail: [detail, ...warnings.map((words) => `${words}.`)].join(' ') };
 }
 
 // drawBanner takes null if the replica did not answer.

@@ -7,7 +7,7 @@ import { editHold, standingOf } from './holds.js';
 import { meet, namesLike } from './names.js';
 import { showBooking, showServiceWindow, showUnit } from './unit.js';
 import { settings } from './user.js';
-import { HOUR_MS, atHour, clock, crewOf, day, daysLater, distance, dotted, fold, nextShift, overlap, span, toInput } from './words.js';
+import { HOUR_MS, atHour, clock, crewOf, day, daysLater, distance, dotted, fold, isOver, nextShift, overlap, span, toInput } from './words.js';
 
 const ROWS = 25;
 const TICKS_IN_A_DAY = 8;
@@ -91,7 +91,7 @@ function draw(answer) {
     lane(button([h('b', {}, unit.id), h('span', {}, dotted(km[unit.id] !== undefined && distance(km[unit.id]), unit.kind))],
       () => showUnit(unit, shiftOn(from)), { 'data-key': unit.id }),
     !unit.in_service && h('span', { class: 'problem' }, 'Out of service'),
-    bookings.map((claim) => bar(unit, claim, !unit.in_service || outages.some((window) => overlap(window, claim)))),
+    bookings.map((claim) => bar(unit, claim, (!unit.in_service && !isOver(claim)) || outages.some((window) => overlap(window, claim)))),
     more && h('span', { class: 'cut-short' }, 'More: show fewer days')),
     [outages.map((window) => outage(unit, window)), holds.filter((hold) => ids.includes(hold.id)).map(held)]
       .filter((strips) => strips.length).map((strips) => h('div', { class: 'under' }, lane(h('span', {}), strips))),

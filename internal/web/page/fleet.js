@@ -51,11 +51,10 @@ export function suggest({ target }) {
   fill($('#units'), some.map((r) => r.id).join(), some.map((r) => h('option', { value: r.id }, r.kind)));
 }
 
+const alike = (text) => matching(text).filter((r) => folded.get(r).id === fold(text));
+
 // lookUp takes another spelling only if it fits one unit alone.
-export function lookUp(text) {
-  const alike = matching(text).filter((r) => folded.get(r).id === fold(text));
-  return fleet.get(text) ?? fleet.get(text.trim()) ?? (alike.length === 1 ? alike[0] : undefined);
-}
+export const lookUp = (text) => fleet.get(text) ?? fleet.get(text.trim()) ?? (alike(text).length === 1 ? alike(text)[0] : undefined);
 
 // namesIn splits a list that was typed with lines, commas or spaces between its names. A known name may have those too.
 export function namesIn(text, known) {
@@ -76,6 +75,7 @@ export function namesIn(text, known) {
 // unitNamed forgives the case, but not a name that nobody has.
 export function unitNamed(text) {
   const unit = lookUp(text);
+  if (!unit && alike(text).length) throw new Error(`Several units have that name: ${alike(text).map(({ id }) => `“${id}”`).join(', ')}. Spell it exactly.`);
   if (!unit) throw new Error(`There is no unit called “${text}”. Pick one from the list.`);
   return unit;
 }
