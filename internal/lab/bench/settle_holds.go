@@ -126,6 +126,8 @@ func (a *audit) complete(e *client.Entry, known *fate) {
 	case result.Outcome == client.Duplicate:
 		result.Breach = ""
 		return
+	case r.phase == historyPhase: // it was sent without keep
+		return
 	case r.acked && r.told.commit == 0:
 		e.Shown = r.shown
 		e.Shown.Stands = e.Shown.Outcome == client.Rejected

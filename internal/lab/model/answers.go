@@ -51,9 +51,10 @@ func (a *answer) String() string {
 
 // A file has all that a name has been answered about a booking.
 type file struct {
-	answers []*answer
-	copies  []client.Position
-	booked  bool // the name's book has come, with whatever result
+	answers    []*answer
+	copies     []client.Position
+	booked     bool // the name's book has come, with whatever result
+	turnedAway bool // a write by or for the name has lost the id
 }
 
 func (f *file) String() string { return fmt.Sprint(f.answers) }
@@ -92,7 +93,14 @@ func (t *Telling) fileAnswers(e *client.Entry) {
 			t.add(Party{id, name}, &answer{name: e.Position, entry: e, saying: saysUnknown, slots: guess, byResult: true, doubtful: doubtful})
 		}
 	}
+	if e.Result.Outcome == client.Conflict {
+		t.file(Party{e.Write.ID, ownerNamedIn(e)}).turnedAway = true
+	}
 	for _, b := range t.touched {
+		// The result of its book says for ever that it was rejected, and its owner may have heard that since the amend was answered.
+		if s, noted := t.sights[e.Position]; b.revived && noted && !s.Lost {
+			t.add(Party{b.id, b.before.owner}, &answer{name: e.Position, entry: e, saying: saysUnknown, byResult: true})
+		}
 		if b.labels != b.before {
 			if tell(b.id, b.owner, false); b.before.owner != b.owner {
 				tell(b.id, b.before.owner, false)
@@ -113,7 +121,9 @@ func (t *Telling) fileCopy(e *client.Entry, b *record) {
 	f := t.file(p)
 	f.copies, f.booked = append(f.copies, e.Position, a.name), f.booked || !isEdit
 	// Only the owner is answered. But the view that answered may have had another owner than the log has now.
-	if a.doubtful = said == nil || isEdit && b.owner != by.Name || !isEdit && !t.hasRights(by, e.Write); !isEdit && ownerNamedIn(e) != by.Name {
+	a.doubtful = said == nil || isEdit && (b.owner != by.Name || b.id == e.Write.ID) || !isEdit && !t.hasRights(by, e.Write)
+	// A later copy need say nothing of a booking that is archived.
+	if a.doubtful = a.doubtful || t.isArchived(b) && t.record(e.Write.ID).commit < e.Commit; !isEdit && ownerNamedIn(e) != by.Name {
 		return
 	}
 	switch {

@@ -43,7 +43,8 @@ type booking struct {
 // A touch is a booking that the write at hand has changed, with its labels until then.
 type touch struct {
 	*record
-	before labels
+	before  labels
+	revived bool
 }
 
 // A Booking is the model's account of one.
@@ -180,7 +181,7 @@ func partsOf(op *client.Amend) parts {
 
 // touch gives a booking its next version.
 func (m *Model) touch(b *record, version string, s status) {
-	m.touched = append(m.touched, touch{b, b.labels})
+	m.touched = append(m.touched, touch{b, b.labels, b.version == ""})
 	b.version, b.status = version, s
 }
 

@@ -31,6 +31,7 @@ type Party struct{ Booking, Name string }
 type Sight struct {
 	Commit uint64                     // the log up to here
 	Has    func(client.Position) bool // and these writes besides
+	Lost   bool                       // it had the book that the write edits as rejected
 	// Ahead is its last receipt, if any. That may have shown it what any commit up to there had left.
 	Ahead uint64
 }
@@ -102,6 +103,9 @@ func (t *Telling) CheckChanges(changes []client.Change) (booking string, err err
 		if why := t.reason(p, surely); why != "" {
 			return p.Booking, fmt.Errorf("lists no change of %s for %s, who holds %v, though %s", p.Booking, p.Name, now, why)
 		}
+		if t.isArchived(t.record(p.Booking)) && !slices.ContainsFunc(slotsOf(t.heard[p].Slots), func(s slot) bool { return s.end > t.open }) {
+			continue // the promise is for live bookings
+		}
 		stands, _ := t.Booking(p.Booking)
 		stands.Slots = asSent(now)
 		if b, heard := t.heard[p]; heard && b.Differs(stands, t.outages(now) != nil) && !slices.ContainsFunc(b.Copies, t.lacks(p)) {
@@ -125,7 +129,7 @@ func (t *Telling) checkChange(c client.Change, p Party) error {
 		return fmt.Errorf("the name holds %v, with the outages of commits %v", now, t.outages(now))
 	case len(now) > 0 && (c.Crew != b.crew || c.Incident != b.incident):
 		return fmt.Errorf("its labels are %+v", b.labels)
-	case !t.concerns(p):
+	case !t.concerns(p) && !t.file(p).turnedAway:
 		return errors.New("no write has that id")
 	case t.reason(p, possibly) == "":
 		return fmt.Errorf("no open answer gives a reason, of %v", t.files[p])

@@ -133,7 +133,7 @@ func (o *owner) look(p *process, reader state.Reader, view replica.View) {
 			continue
 		}
 		open := reader.Season().Before
-		if p.floor() != 0 && state.EndOf(now.Slots) <= open && endOf(b.Slots) <= open && (p.mayLack(id) || p.turnedAwayBeforeFloor(id) || len(now.Slots) > 0) {
+		if state.EndOf(now.Slots) <= open && endOf(b.Slots) <= open && (p.mayLack(id) || p.turnedAwayBeforeFloor(id) || len(now.Slots) > 0) {
 			continue // neither the booking nor the belief is in open time
 		}
 		stands := model.Booking{Slots: slotsAsSent(now.Slots)}

@@ -133,6 +133,10 @@ func (p *process) recordAccepted(s *submission, held, session []bayou.Name) (cop
 		if a.saw, a.session, a.key, a.inOrder = saw, session, p.machine.key, s.inOrder; i < ordinary {
 			fresh[submissionOf(w)] = w.Name
 		}
+		if r := requestOf(w); r.Op == booking.Amend && r.Keep && r.Answer().Known {
+			first := p.firstResult(r.Booking)
+			a.saw.lost = first != "" && state.OutcomeOf(first) == state.Rejected
+		}
 		if err := l.noteCover(a); err != nil {
 			p.violate("holds", "%v", err)
 		}

@@ -200,7 +200,10 @@ func whileTentative(w *bayou.Write, result string) string {
 
 // checkChanges holds a view's changes to those of a state that has applied the same writes plainly.
 func (p *process) checkChanges(view, plain state.Reader) {
-	const compared = 50
+	p.compareChanges(view, plain, 50)
+}
+
+func (p *process) compareChanges(view, plain state.Reader, compared int) {
 	var lists [2]state.ChangeList
 	for i, r := range [...]state.Reader{view, plain} {
 		lists[i] = r.Changes(state.Filter{Window: allTime}, noTimeHasPassed, state.Cursor{}, compared)
@@ -213,6 +216,10 @@ func (p *process) checkChanges(view, plain state.Reader) {
 		}
 	}
 	if reflect.DeepEqual(lists[0], lists[1]) {
+		return
+	}
+	if lists[0].Next != nil && reflect.DeepEqual(lists[0].Changes, lists[1].Changes) { // the report is to show where they differ
+		p.compareChanges(view, plain, 2*compared)
 		return
 	}
 	var at int
