@@ -76,7 +76,7 @@ func (t *Telling) file(p Party) *file {
 
 func (t *Telling) add(p Party, a *answer) {
 	f := t.file(p)
-	if f.answers = append(f.answers, a); len(f.answers) > openMax && len(t.open(f, possibly)) > openMax {
+	if f.answers = append(f.answers, a); len(f.answers) > openMax && len(t.openAnswers(f, possibly)) > openMax {
 		f.answers = append(f.answers, &answer{name: a.name, entry: a.entry, saying: saysUnknown, doubtful: true, byResult: true})
 	}
 }
@@ -181,8 +181,8 @@ func (a *answer) replacesAnswer(o *answer, c certainty) bool {
 	return a.replaces.had(o.entry) || a.replaces.Has != nil && a.replaces.Has(o.name) || c == possibly && a.entry.Write.Seen == nil && o.name.Stream == a.name.Stream && o.name.Seq < a.name.Seq
 }
 
-// open lists the answers that no other has replaced.
-func (t *Telling) open(f *file, c certainty) (open []*answer) {
+// openAnswers lists the answers that no other has replaced.
+func (t *Telling) openAnswers(f *file, c certainty) (open []*answer) {
 	for _, a := range f.answers {
 		replaced := slices.ContainsFunc(f.answers, func(twin *answer) bool {
 			return (twin == a || twin.name == a.name && !twin.byResult && !a.byResult) && slices.ContainsFunc(f.answers, func(o *answer) bool { return o.replacesAnswer(twin, !c) })
@@ -197,7 +197,7 @@ func (t *Telling) open(f *file, c certainty) (open []*answer) {
 // reason says why a booking is to be listed, or else is empty.
 func (t *Telling) reason(p Party, c certainty) string {
 	f, now := t.file(p), t.holds(p)
-	for _, a := range t.open(f, c) {
+	for _, a := range t.openAnswers(f, c) {
 		w, by := a.entry.Write, authorOf(a.entry)
 		another := func(o *answer) bool {
 			return o.entry.Write.ID == w.ID && o.name != a.name && !o.byResult && !(c == surely && (o.doubtful || o.idle || o.entry.Result.Outcome == client.Conflict))
