@@ -52,10 +52,10 @@ func (s *script) reject(id string, cause client.Cause) {
 	s.log[len(s.log)-1].Result.Cause = cause
 }
 
-// supersede commits the write later, and has the log say that it follows the next entry.
+// supersede commits the write later, and has the log give it a line, which an earlier edit may share.
 func (s *script) supersede(later, outcome string, slots ...Slot) {
 	s.commit(later, outcome, slots...)
-	s.log[len(s.log)-1].After = []client.Position{{Seq: uint64(len(s.log) + 1)}}
+	s.log[len(s.log)-1].Lines = []client.Line{{Line: "0000000000000001", Epoch: 2}}
 }
 
 func (s *script) submitAs(author string, by int, at string, w client.Write, r Result) {

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"slices"
 	"time"
 
 	"emberline/client"
@@ -35,7 +36,10 @@ func (ch *changes) follows(later, earlier *body) bool {
 // judgeChange takes the next result of the log, before the timeline does. It checks that no change undoes
 // one that its session made later, and that none is turned down in favour of one that doesn't exist.
 func (c *checker) judgeChange(sent *Event, r *request, b *body, result Result) {
-	c.judgeVersion(sent, r, b.write, result)
+	if r.mayStand(b, result) {
+		return // its cause is that of the view which answered it
+	}
+	c.judgeVersion(sent, r, b, result)
 	of := subject{author: b.author}
 	switch {
 	case b.write.Amend != nil:
@@ -72,7 +76,8 @@ func (c *checker) judgeChange(sent *Event, r *request, b *body, result Result) {
 }
 
 // judgeVersion holds a write that names a version to the active booking that it meets in the log.
-func (c *checker) judgeVersion(sent *Event, r *request, w *client.Write, result Result) {
+func (c *checker) judgeVersion(sent *Event, r *request, b *body, result Result) {
+	w := b.write
 	named := ifVersion(w)
 	if named == "" {
 		return
@@ -82,6 +87,8 @@ func (c *checker) judgeVersion(sent *Event, r *request, w *client.Write, result 
 		return
 	}
 	switch now := versions[len(versions)-1].id; {
+	case now != named && c.foundNoSlots(c.request(named), b.author, versions[len(versions)-1].from, r.commit):
+		c.report.Met["version of an amend that failed"]++
 	case now != named && result.Outcome != Rejected, now == named && result.Cause == client.Changed:
 		c.fail(Rules, sent, ids(r.id, target(w)), "%s names version %s and meets version %s, yet the log has %s", r.id, named, now, show(result))
 	case now != named:
@@ -89,6 +96,16 @@ func (c *checker) judgeVersion(sent *Event, r *request, w *client.Write, result 
 	default:
 		c.report.Met["same version"]++
 	}
+}
+
+// foundNoSlots reports whether r is the author's, and was rejected for want of slots between two commits.
+func (c *checker) foundNoSlots(r *request, author string, after, before uint64) bool {
+	return after < r.commit && r.commit < before && r.winner != nil && r.winner.author == author && c.log[r.commit-1].Result.unfilled()
+}
+
+func (r Result) unfilled() bool {
+	causes := []client.Cause{"held", "out_of_service", "unknown_resource", "own_need", "none_nearby", "too_costly", client.OnHold, client.Past}
+	return r.Outcome == Rejected && slices.Contains(causes, r.Cause)
 }
 
 func ifVersion(w *client.Write) string {

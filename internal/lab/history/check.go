@@ -37,6 +37,8 @@ type checker struct {
 	sites    sites
 	holds    holds
 
+	expressCalls []time.Duration // when the writes were sent that may have an express copy
+
 	sessions map[int]*session
 	aside    session // of the request in hand, if it is outside its client's
 	streams  map[int]*stream

@@ -333,6 +333,7 @@ var allowed = []struct {
 		s.submit(1, "z", cancel("c", "b"), tentative("c", Pending))
 		s.commit("c", Applied)
 		s.commit("b", Rejected)
+		s.log[len(s.log)-1].Result.Cause = "cancelled"
 	}},
 }
 

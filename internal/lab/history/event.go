@@ -156,6 +156,7 @@ const (
 	Pending   = "pending"
 	Duplicate = "duplicate"
 	Conflict  = "conflict"
+	Declined  = "declined"
 
 	Active    = "active"
 	Cancelled = "cancelled"
@@ -217,10 +218,11 @@ type Hold struct {
 type Entry struct {
 	Commit uint64 `json:"commit"`
 	client.Position
-	After    []client.Position  `json:"after,omitempty"`
-	Write    *client.Write      `json:"write,omitempty"`
-	Switched *client.SwitchHold `json:"switched,omitempty"`
-	Result   Result             `json:"result"`
+	CommittedAt time.Time          `json:"committed_at,omitzero"`
+	Lines       []client.Line      `json:"lines,omitempty"`
+	Write       *client.Write      `json:"write,omitempty"`
+	Switched    *client.SwitchHold `json:"switched,omitempty"`
+	Result      Result             `json:"result"`
 }
 
 // A Status is a replica's account of itself.

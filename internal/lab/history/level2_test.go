@@ -111,7 +111,7 @@ func TestPromisesOfLevel2(t *testing.T) {
 		s.commit("a", Booked, slot(1))
 	}
 	// The session has an urgent book in the camp, and then books at the office. A write of some client there commits in between.
-	passesUrgent := func(s *script, by int, between client.Write, late bool) {
+	passesUrgent := func(s *script, by int, between client.Write, late, declined bool) {
 		s.statusOf("camp", "camp", "ridge", 1)
 		s.statusOf("office", "voter", "town", 1)
 		if !late {
@@ -121,7 +121,9 @@ func TestPromisesOfLevel2(t *testing.T) {
 		if late {
 			s.submit(by, "camp", between, tentative("x", Applied))
 		}
-		s.book(1, "office", "b", 3)
+		if s.book(1, "office", "b", 3); declined {
+			s.commit("", Declined)
+		}
 		s.commit("b", Booked, slot(3))
 		s.commit("x", Applied)
 		s.commit("u", Booked, slot(1))
@@ -132,6 +134,12 @@ func TestPromisesOfLevel2(t *testing.T) {
 		w.Book.Keep, w.Book.Needs[0].Else, shifted.Choice = new(true), []client.Fallback{{ShiftMinutes: 120}}, 1
 		s.submit(1, "camp", w, tentative("a", Booked, shifted))
 		s.commit("a", Booked, []Slot{slot(1), shifted}[choice])
+	}
+	refusal := func(s *script, keep bool, outcome string, slots ...Slot) {
+		w := booking("a", 1)
+		w.Book.Keep = &keep
+		s.submit(1, "camp", w, Result{ID: "a", State: Tentative, Outcome: Rejected, Cause: "held"})
+		s.commit("a", outcome, slots...)
 	}
 	for _, c := range []struct {
 		name   string
@@ -158,6 +166,22 @@ func TestPromisesOfLevel2(t *testing.T) {
 			s.commit("u", Booked, slot(3))
 			s.commit("a", Booked, slot(1))
 		}},
+		{"an urgent write has two entries", "", func(s *script) {
+			s.urgent(booking("u", 3), tentative("u", Booked, slot(3)))
+			s.commit("u", Booked, slot(3))
+			s.commit("u", Duplicate)
+		}},
+		{"and not three", ExactlyOnce, func(s *script) {
+			s.urgent(booking("u", 3), tentative("u", Booked, slot(3)))
+			s.commit("u", Booked, slot(3))
+			s.commit("u", Duplicate)
+			s.commit("u", Duplicate)
+		}},
+		{"a copy is declined that nobody hurried", ExactlyOnce, func(s *script) {
+			s.book(1, "camp", "a", 1)
+			s.commit("", Declined)
+			s.commit("a", Booked, slot(1))
+		}},
 		{"a queued one passes", Causality, func(s *script) {
 			s.book(1, "camp", "a", 1)
 			s.urgent(booking("u", 3), Result{ID: "u", State: Tentative, Outcome: Booked, Slots: []Slot{slot(3)}, Queued: "why"})
@@ -170,10 +194,11 @@ func TestPromisesOfLevel2(t *testing.T) {
 			s.commit("u", Rejected)
 			s.commit("a", Booked, slot(1))
 		}},
-		{"a write passes an urgent one that waits", "", func(s *script) { passesUrgent(s, 2, cancel, false) }},
-		{"and its session's cancel with it", Causality, func(s *script) { passesUrgent(s, 1, cancel, false) }},
-		{"it waits for what frees nothing", Causality, func(s *script) { passesUrgent(s, 2, seen, false) }},
-		{"it waits for a later write", Causality, func(s *script) { passesUrgent(s, 2, cancel, true) }},
+		{"a write passes an urgent one that waits", "", func(s *script) { passesUrgent(s, 2, cancel, false, true) }},
+		{"though that was not declined", Causality, func(s *script) { passesUrgent(s, 2, cancel, false, false) }},
+		{"and its session's cancel with it", Causality, func(s *script) { passesUrgent(s, 1, cancel, false, true) }},
+		{"it waits for what frees nothing", Causality, func(s *script) { passesUrgent(s, 2, seen, false, true) }},
+		{"it waits for a later write", Causality, func(s *script) { passesUrgent(s, 2, cancel, true, true) }},
 		{"a write passes another site's backlog", "", func(s *script) { passes(s, 1000, 0, "town") }},
 		{"a write passes a backlog that the primary has not begun", Causality, func(s *script) { passes(s, 0, 1000, "town") }},
 		{"a write passes another site that has none", Causality, func(s *script) { passes(s, 10, 0, "town") }},
@@ -207,6 +232,9 @@ func TestPromisesOfLevel2(t *testing.T) {
 			s.changes(3)
 		}},
 
+		{"a refusal stands", "", func(s *script) { refusal(s, true, Rejected) }},
+		{"a refusal comes back", Rules, func(s *script) { refusal(s, true, Booked, slot(1)) }},
+		{"a refusal stands without keep", Rules, func(s *script) { refusal(s, false, Rejected) }},
 		{"keep is honoured", "", func(s *script) { keep(s, 1) }},
 		{"keep is ignored", Rules, func(s *script) { keep(s, 0) }},
 		{"a covered result is diverted", "", func(s *script) { s.coveredBook(); s.divert("h"); breach(s, client.BreachDiverted) }},

@@ -127,11 +127,11 @@ func (c *checker) judgeSessionOrder(e *Event, r *request, b *body, wrote precede
 	}
 }
 
-// mayWait reports whether the primary may have let an urgent write wait while another write took some commit. A write of
+// mayWait reports whether the primary may have declined an urgent write's express copy before another write took some commit. A write of
 // its site that could free a slot, and was sent before it was answered, must have come in between. A write that names its booking never passes it.
 func (c *checker) mayWait(urgent *request, commit uint64, passing *client.Write) bool {
 	u := urgent.winner
-	if !urgent.wentAhead || u == nil {
+	if !urgent.wentAhead || u == nil || !slices.ContainsFunc(c.log[:commit], func(entry Entry) bool { return entry.Result.Outcome == Declined }) {
 		return false
 	}
 	if booking := cmp.Or(target(u.write), urgent.id); target(passing) == booking || passing.Book != nil && slices.Contains(passing.Book.Divert, booking) {

@@ -229,7 +229,8 @@ func (c *checker) judgeLogPage(e *Event) {
 			c.fail(OneOrder, e, ids(id), "%s has commit %d (%s), but only the first %d of the final log had been sent by then", op.Replica, commit, id, reach)
 		case !sameResult(got.Result, c.log[commit-1].Result):
 			c.fail(OneOrder, e, ids(id, c.log[commit-1].Result.ID), "the log of %s has %s, but the final log has %s", op.Replica, show(got.Result), show(c.log[commit-1].Result))
-		case got.Write != nil && !c.request(id).mayLog(commit, got.Write):
+		case got.Write != nil && got.Write.ID != id && got.Result.Outcome != Declined,
+			got.Write != nil && !c.request(got.Write.ID).mayLog(commit, got.Write):
 			c.fail(ExactlyOnce, e, ids(id), "the log of %s has a write at commit %d that does not belong there: %s", op.Replica, commit, show(got.Write))
 		default:
 			s.see(commit)

@@ -21,20 +21,27 @@ func (c *checker) replayLog() {
 			return
 		}
 		if err := rules.Commit(logged); err != nil {
-			c.fail(Rules, sent, ids(logged.Write.ID, target(logged.Write)), "%v", err)
+			c.fail(Rules, sent, ids(logged.Result.ID, target(cmp.Or(logged.Write, &client.Write{}))), "%v", err)
 			rules = nil // it no longer follows the log
 		}
 	}
 	refused, acceptors := refusals{}, c.acceptors()
 	c.report.Commits = len(c.log)
+	slices.Sort(c.expressCalls)
+	for i, entry := range slices.Backward(c.log) {
+		if entry.Result.Outcome != Declined {
+			c.request(entry.Result.ID).commit = uint64(i + 1)
+		}
+	}
 	for i, entry := range c.log {
 		commit, result := uint64(i+1), entry.Result
-		r := c.request(result.ID)
-		c.report.Outcomes[result.Outcome]++
-		if r.entries++; r.entries == 1 {
-			r.commit = commit
+		if c.report.Outcomes[result.Outcome]++; result.Outcome == Declined {
+			c.replayDeclined(commit)
+			follow(&Event{}, client.Entry{Commit: commit, Result: result.forModel()})
+			continue
 		}
-		if r.byPrimary() && r.entries == 1 {
+		r := c.request(result.ID)
+		if r.entries++; r.byPrimary() && r.entries == 1 {
 			c.timeline.extend(0)
 			r.firstCall = 0
 			follow(&Event{}, c.replaySwitch(entry))
@@ -47,8 +54,8 @@ func (c *checker) replayLog() {
 		}
 		c.timeline.extend(r.firstCall)
 		sent := &Event{At: r.firstCall}
-		if r.entries > r.copies() {
-			c.fail(ExactlyOnce, sent, ids(r.id), "commit %d is entry %d for %s, of which only %d copies can have been stored", commit, r.entries, r.id, r.copies())
+		if r.entries > r.entriesMax() {
+			c.fail(ExactlyOnce, sent, ids(r.id), "commit %d is entry %d for %s, of which only %d copies can have been stored", commit, r.entries, r.id, r.entriesMax())
 		}
 		if r.entries > 1 {
 			c.replayLater(sent, r, commit, result)
@@ -58,7 +65,7 @@ func (c *checker) replayLog() {
 			c.fail(Contract, sent, ids(r.id), "commit %d is not the first choice, and has no cause: %s", commit, show(result))
 		}
 		// A write without an operation tells the model only that its id is taken.
-		logged := client.Entry{Position: entry.Position, After: entry.After, Write: &client.Write{ID: r.id}, Result: client.Result{Outcome: Rejected}}
+		logged := client.Entry{Position: entry.Position, CommittedAt: entry.CommittedAt, Lines: entry.Lines, Write: &client.Write{ID: r.id}, Result: client.Result{Outcome: Rejected}}
 		if b := c.findWinner(sent, r, result, acceptors[entry.Stream]); b != nil {
 			c.judgeChange(sent, r, b, result)
 			c.apply(sent, r, b.write, result)
@@ -69,6 +76,18 @@ func (c *checker) replayLog() {
 		}
 		follow(sent, logged)
 	}
+}
+
+// replayDeclined takes an express copy that was left to its ordinary one. It has no id, so all that can be said
+// is that as many urgent writes had been sent.
+func (c *checker) replayDeclined(commit uint64) {
+	n := c.report.Outcomes[Declined]
+	if n > len(c.expressCalls) {
+		c.timeline.extend(0)
+		c.fail(ExactlyOnce, &Event{}, nil, "commit %d declines an express copy, but only %d were sent", commit, len(c.expressCalls))
+		return
+	}
+	c.timeline.extend(c.expressCalls[n-1])
 }
 
 // refusals holds the needs that the rules have rejected since the state last changed. A search that finds
@@ -98,12 +117,12 @@ func (c *checker) replayLater(sent *Event, r *request, commit uint64, result Res
 	r.later = append(r.later, commit)
 	switch result.Outcome {
 	case Duplicate:
-		if r.winner != nil && r.entries-len(r.conflicts) > r.winner.copies {
+		if r.winner != nil && r.entries-len(r.conflicts) > r.winner.entriesMax() {
 			c.fail(ExactlyOnce, sent, ids(r.id), "commit %d calls a different write under %s a duplicate", commit, r.id)
 		}
 	case Conflict:
 		r.conflicts = append(r.conflicts, commit)
-		if r.winner != nil && len(r.conflicts) > r.copies()-r.winner.copies {
+		if r.winner != nil && len(r.conflicts) > r.entriesMax()-r.winner.entriesMax() {
 			c.fail(ExactlyOnce, sent, ids(r.id), "commit %d calls a retry of %s a conflict", commit, r.id)
 		}
 	default:

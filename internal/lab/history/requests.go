@@ -40,7 +40,9 @@ type body struct {
 	client                int // the first to send it
 	firstCall, lastAnswer time.Duration
 	copies                int // times sent and not refused: each may have been stored
+	express               int // of those, the urgent ones that were not told to queue: each may have been stored twice
 	acks                  int
+	unheard               int      // copies whose refusal would stand, and whose tentative answer is not on the record
 	sites                 []string // where those copies may have been accepted
 }
 
@@ -79,6 +81,16 @@ func (r *request) copies() (n int) {
 	return n
 }
 
+// entriesMax is how many entries of the log the copies can have made.
+func (r *request) entriesMax() (n int) {
+	for _, b := range r.bodies {
+		n += b.entriesMax()
+	}
+	return n
+}
+
+func (b *body) entriesMax() int { return b.copies + b.express }
+
 // target is the booking that an amend or a cancel names.
 func target(w *client.Write) string {
 	switch {
@@ -98,6 +110,13 @@ func (c *checker) learnSubmit(e *Event) {
 		if op.Code/100 != 4 {
 			b.copies++
 			b.sites = c.sites.addTo(b.sites, op)
+			if op.Urgent && (len(op.Results) == 0 || op.Results[0].Queued == "") {
+				b.express++
+				c.expressCalls = append(c.expressCalls, op.Call)
+			}
+			if !op.Waited && (i >= len(op.Results) || op.Results[i].State != Tentative) {
+				b.unheard++
+			}
 		}
 		if op.Code == http.StatusOK {
 			b.acks++

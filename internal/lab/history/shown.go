@@ -79,6 +79,11 @@ func (c *checker) asAccepted(logged *client.Entry, r *request, b *body, result R
 	}
 	if r.copies() != 1 || len(r.acks) != 1 || r.acks[0].shown == nil || len(b.sites) != 1 {
 		logged.Shown = &client.Shown{Outcome: client.Outcome(result.Outcome), Slots: result.forModel().Slots}
+		if r.mayStand(b, result) && !c.triedAgain(r) {
+			logged.Shown.Stands, logged.Shown.Cause = true, result.Cause
+		} else if result.Outcome == Rejected {
+			logged.Shown.Outcome = "" // it may have been shown slots, and so be lost
+		}
 		return
 	}
 	a := r.acks[0]
@@ -86,9 +91,38 @@ func (c *checker) asAccepted(logged *client.Entry, r *request, b *body, result R
 	if logged.Result.Breach = result.Breach; result.Breach == client.BreachReleased {
 		logged.Shown.HoldOpened = c.holds.openedBy(a.shown.CoveredBy, c.logOf(a.replica, a.call, a.answered))
 	}
-	if keeps(b.write) && a.shown.Outcome == Booked {
+	switch {
+	case stands(b.write, a.shown):
+		logged.Shown.Stands, logged.Shown.Cause = true, a.shown.Cause
+		c.report.Met["refusal that stood"]++
+	case keeps(b.write) && a.shown.Outcome == Booked:
 		c.report.Met["keep"]++
 	}
+}
+
+// stands reports whether an answer for which the client did not wait is a refusal that the write must commit as.
+func stands(w *client.Write, answer *Result) bool {
+	return keeps(w) && answer != nil && answer.Outcome == Rejected && answer.Cause != client.Past
+}
+
+// mayStand reports whether a result can be the refusal that some copy of b was answered with.
+func (r *request) mayStand(b *body, result Result) bool {
+	return stands(b.write, &result) && (b.unheard > 0 || slices.ContainsFunc(r.acks, func(a ack) bool {
+		return a.body == b && stands(b.write, a.shown) && a.shown.Cause == result.Cause
+	}))
+}
+
+// triedAgain reports whether the log has looked for slots for an amend of a book that it had rejected.
+// Only a book that was shown slots is followed so.
+func (c *checker) triedAgain(book *request) bool {
+	return slices.ContainsFunc(book.changes, func(amend *request) bool {
+		b := amend.bodies[0]
+		if b.write.Amend == nil || amend.commit == never || amend.commit < book.commit {
+			return false
+		}
+		result := c.log[amend.commit-1].Result
+		return result.Outcome == Booked || result.unfilled() && !amend.mayStand(b, result)
+	})
 }
 
 func keeps(w *client.Write) bool {

@@ -111,7 +111,7 @@ func (c *checker) judgeCommitEvent(e *Event, s *stream, got Result, early bool) 
 // judgeGap checks that the stream has passed over nothing of its own up to the given commit.
 func (c *checker) judgeGap(e *Event, s *stream, upTo uint64) {
 	for _, missed := range c.log[min(max(s.heard, s.start), upTo):upTo] {
-		if strings.HasPrefix(missed.Result.ID, s.prefix) {
+		if missed.Result.Outcome != Declined && strings.HasPrefix(missed.Result.ID, s.prefix) {
 			c.fail(Informed, e, ids(missed.Result.ID), "the stream for %q never told of commit %d (%s)", s.prefix, missed.Commit, missed.Result.ID)
 			return
 		}
