@@ -43,7 +43,8 @@ func (v *view) readOldRecord(in RowReader) (s oldRecord, ok bool) {
 		n, a := old.Notice, old.answer()
 		n.Labels, n.By = v.names.owners.labels(v.names.owners.spelled(in.Text())), v.names.owners.name(v.names.owners.spelled(in.Text()))
 		_, end := in.Uint32(), min(Minute(in.Uint32()), MinuteMax)
-		if a.Commit = max(uint64(s.order), 1); old.unsure {
+		// The row doesn't say when the notice was made. A mark must replace it at a voter too, which knows that.
+		if a.Commit = max(v.Base(), uint64(s.order), 1); old.unsure {
 			a.Until = max(a.Until, end)
 		}
 		n.Answers = []Answer{a}
