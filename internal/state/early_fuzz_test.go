@@ -19,57 +19,58 @@ func (b babbler) slots(least int) (slots []Slot) {
 	return slots
 }
 
-func (b babbler) effect(recallable []string) Effect {
-	e := Effect{Booking: b.id(), Of: b.id(), Slots: b.slots(1), IfOwn: b.IntN(2) == 0, InForce: b.IntN(2) == 0, Change: ChangeKind(b.IntN(int(Diverted) + 1))}
-	if e.Kind = oneOf(b.Rand, MakeBooking, SetSlots, CancelBooking, PutNotices, Recall); b.IntN(2) == 0 {
-		e.Kind = EffectKind(b.IntN(int(Recall) + 1))
+func (b babbler) effect(old bool) Effect {
+	e := Effect{Booking: oneOf(b.Rand, "", b.id()), Of: b.id(), Slots: b.slots(1), IfOwn: b.IntN(2) == 0, InForce: b.IntN(2) == 0}
+	if e.Kind = oneOf(b.Rand, PutBooking, PutBooking, PutNotice, CancelBooking); old {
+		e.Kind = oneOf(b.Rand, MakeBooking, SetSlots, CancelBooking)
+	}
+	if b.IntN(3) == 0 {
+		e.Kind = EffectKind(b.IntN(int(Order) + 1))
+	}
+	if e.Kind == PutBooking {
+		e.Status, e.Changed, e.Version = oneOf(b.Rand, StatusActive, Status(1+b.IntN(int(StatusRefused)))), b.IntN(4) > 0, oneOf(b.Rand, "", b.id())
+		if e.Known, e.Owner = e.Changed && b.IntN(2) == 0, oneOf(b.Rand, "", "", "cy"); e.Status != StatusActive {
+			e.Slots = nil
+		}
 	}
 	e.Resource = Resource{ID: b.resource(), Kind: "tender", InService: b.IntN(3) > 0}
 	e.Hold = &HoldTerms{ID: b.id(), Resources: []string{b.resource(), b.resource()}[:b.IntN(3)], Window: Window{0, 600}}
-	e.Fence = Fence{Target{BookingTable, b.id()}, []Position{{2, uint64(b.IntN(20))}}}
-	e.Notices = []Notice{{Booking: b.id(), Learnt: b.id(), Kind: e.Change, Cause: oneOf(b.Rand, CauseNone, CauseGone, CauseHeld), Was: b.slots(0)}}
-	if e.Kind == Recall {
-		e.Note = oneOf(b.Rand, recallable...)
-	}
+	e.Fence, e.Parts = Fence{Target{BookingTable, b.id()}, []Position{{2, uint64(b.IntN(20))}}}, 1
+	answer := Answer{Own: b.IntN(2) == 0, Request: NameHash(b.id()), Slots: b.slots(0)}
+	e.Notice = Notice{Booking: e.Booking, Kind: ChangeKind(b.IntN(int(Diverted) + 1)), Cause: CauseHeld, Answers: []Answer{answer}}
 	return e
 }
 
-func (b babbler) result(recallable []string) string {
-	r := Result{Outcome: oneOf(b.Rand, Booked, Booked, Applied, Rejected, Duplicate, Conflict), By: oneOf(b.Rand, "ana", "bo")}
-	r.Cause = oneOf(b.Rand, CauseNone, CauseNone, CauseForeignID)
+func (b babbler) result() string {
+	r := Result{Outcome: oneOf(b.Rand, Booked, Booked, Booked, Applied, Applied, Rejected, Duplicate, Conflict, Declined), By: oneOf(b.Rand, "ana", "bo")}
+	r.Cause, r.Old = oneOf(b.Rand, CauseNone, CauseNone, CauseForeignID), b.IntN(8) == 0
 	for range b.IntN(4) {
-		r.Effects = append(r.Effects, b.effect(recallable))
-	}
-	if b.IntN(4) == 0 {
-		r.SetHadEnded(&Booking{Version: b.id()})
+		r.Effects = append(r.Effects, b.effect(r.Old))
 	}
 	return r.Encode()
 }
 
-// tables returns the state after some of its results, half of the time from a base, and the rows that a voter could recall.
-func (b babbler) tables(t *testing.T) (s *Tables, recallable []string) {
-	s, recallable = New(), []string{""}
+// tables returns the state after some of its results, half of the time from a base.
+func (b babbler) tables(t *testing.T) *Tables {
+	s := New()
 	commit(t, s, put("T"))
 	commit(t, s, put("U"))
 	for range b.IntN(6) {
 		next := s.Passed(1) + 1
-		e := oneOf(b.Rand, book(b.slots(1)...), Effect{Kind: CancelBooking, Booking: b.id()}, Effect{Kind: SetSlots, Booking: b.id(), Slots: b.slots(1)})
+		e := oneOf(b.Rand, book(b.slots(1)...), Effect{Kind: CancelBooking, Booking: b.id()}, edit(b.id(), b.slots(0)...))
 		_ = s.Apply(next, 1, next, b.id(), resultOf(e)) // one that doesn't fit changes nothing
 	}
 	if b.IntN(2) == 0 {
-		return s, recallable
+		return s
 	}
 	commit(t, s, Effect{Kind: Archive, Before: 200})
-	for n := range 8 {
-		recallable = append(recallable, s.Recollection(fmt.Sprint("e:", n+1), "ana"))
-	}
 	s, err := LoadBase(func(yield func(string) bool) {
 		for _, row := range s.Condense() {
 			yield(string(row))
 		}
 	}, Shelving{})
 	equal(t, "error", err, nil)
-	return s, recallable
+	return s
 }
 
 // portrait is what readers see. It checks that the calendars have just the slots of the bookings.
@@ -109,18 +110,22 @@ func FuzzEarlyResults(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		b := babbler{rand.New(rand.NewPCG(seed, 0))}
 		for range 10 {
-			s, recallable := b.tables(t)
-			o := s.Overlay()
+			o := b.tables(t).Overlay()
 			var before [][]any
 			for seq := range uint64(12) {
 				before = append(before, portrait(t, o))
-				if id, result := b.id(), b.result(recallable); !o.ApplyEarly(100+seq, 2, seq+1, id, result) {
+				id, commit := b.id(), uint64(100+b.IntN(20))
+				if b.IntN(3) > 0 {
+					if o.ApplyEarly(commit, 2, seq+1, id, b.result()) {
+						continue
+					}
 					equal(t, "after a result that is not shown", portrait(t, o), before[seq])
 					o.Undo(int(seq))
-					// The view then executes the write in the receipt's place.
-					if !o.Reapply(2, seq+1, id, oneOf(b.Rand, resultOf(book(b.slots(1)...)), b.result(recallable))) {
-						o.ApplyEarly(100+seq, 2, seq+1, id, result)
-					}
+				}
+				// A write waits, or is executed in the place of its receipt.
+				if o.try(2, seq+1, id, oneOf(b.Rand, resultOf(book(b.slots(1)...)), b.result())) != nil {
+					o.Undo(int(seq))
+					o.beginStep(2)
 				}
 			}
 			for portrait(t, o); len(before) > 0; before = before[:len(before)-1] {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 )
 
@@ -36,7 +37,7 @@ func TestAnEarlyResultIsFinalAndOlderRowsGiveWay(t *testing.T) {
 	expectBooking(t, o, "w:3", true, slotOf("U", 0))
 	changes := o.Changes(Filter{Window: Window{0, 600}}, 0, Cursor{}, 9).Changes
 	equal(t, "changes", len(changes), 1)
-	equal(t, "the change", []any{changes[0].Mark.Booking, len(changes[0].Was), changes[0].Mark.Slots, changes[0].Tentative}, []any{"w:3", 2, []Slot{slotOf("U", 0)}, true})
+	equal(t, "the change", []any{changes[0].Booking, len(changes[0].Was), changes[0].Now, changes[0].Tentative}, []any{"w:3", 2, []Slot{slotOf("U", 0)}, true})
 
 	o.Undo(0)
 	equal(t, "sum", o.Sum(), before)
@@ -52,16 +53,16 @@ func TestAnEarlyCopyOfAnUnknownWriteSaysNothing(t *testing.T) {
 	}
 }
 
-// A duplicate sets no record of its own, so the booking that it hides is the first row of its step.
-func TestAnEarlyDuplicateHidesABookingAndIsUndone(t *testing.T) {
+// A duplicate sets no record of its own, so the booking whose row it states is the first of its step.
+func TestAnEarlyDuplicateEndsABookingAndIsUndone(t *testing.T) {
 	for _, afterAnAmend := range []bool{true, false} {
 		o, slots := withOneBooking(t), []Slot{slotOf("T", 0), slotOf("U", 0)}
 		if afterAnAmend {
 			slots = []Slot{slotOf("T", 600)}
-			o.ApplyEarly(80, 3, 1, "e:1", resultOf(Effect{Kind: SetSlots, Booking: "w:3", Slots: slots}))
+			o.ApplyEarly(80, 3, 1, "e:1", resultOf(edit("w:3", slots...)))
 		}
 		steps, sum := len(o.steps), o.Sum()
-		told := Result{Outcome: Duplicate, By: "ana", Effects: []Effect{{Kind: PutNotices, Notices: []Notice{{Booking: "w:3", Kind: Cancelled, Was: slots}}}}}
+		told := Result{Outcome: Duplicate, By: "ana", Effects: []Effect{found("", StatusCancelled, "d:1"), noticeOf("", Cancelled)}}
 		equal(t, "applied", o.ApplyEarly(90, 2, 1, "w:3", told.Encode()), true)
 		equal(t, "the claims that are left", len(o.Claims("T", slots[0].Window, 9)), 0)
 		o.Undo(steps)
@@ -70,9 +71,19 @@ func TestAnEarlyDuplicateHidesABookingAndIsUndone(t *testing.T) {
 	}
 }
 
+// found states the row of a booking that a write has left as it was.
+func found(booking string, status Status, version string, slots ...Slot) Effect {
+	return Effect{Kind: PutBooking, Booking: booking, Status: status, Version: version, Slots: slots}
+}
+
+func noticeOf(booking string, kind ChangeKind) Effect {
+	answer := Answer{Own: true, Slots: []Slot{slotOf("T", 300)}}
+	return Effect{Kind: PutNotice, Notice: Notice{Booking: booking, Kind: kind, Cause: CauseHeld, Answers: []Answer{answer}}}
+}
+
 func TestATentativeWriteLeavesAloneWhatAnEarlyAmendMadeOfItsBooking(t *testing.T) {
 	o := withOneBooking(t)
-	o.ApplyEarly(90, 2, 1, "e:2", resultOf(Effect{Kind: SetSlots, Booking: "e:1", Slots: []Slot{slotOf("T", 600)}}))
+	o.ApplyEarly(90, 2, 1, "e:2", resultOf(edit("e:1", slotOf("T", 600))))
 	for range 2 {
 		o.Apply(3, 1, "e:1", resultOf(book(slotOf("U", 300))))
 		expectBooking(t, o, "e:1", false, slotOf("T", 600))
@@ -85,34 +96,56 @@ func TestATentativeWriteLeavesAloneWhatAnEarlyAmendMadeOfItsBooking(t *testing.T
 func TestAnEarlyAmendOutweighsAStrangersCancelAhead(t *testing.T) {
 	o := withOneBooking(t)
 	o.ApplyEarly(80, 2, 1, "e:2", resultOf(Effect{Kind: CancelBooking, Booking: "e:1", IfOwn: true}))
-	o.ApplyEarly(90, 2, 2, "e:3", resultOf(Effect{Kind: SetSlots, Booking: "e:1", Slots: []Slot{slotOf("T", 600)}}))
+	o.ApplyEarly(90, 2, 2, "e:3", resultOf(edit("e:1", slotOf("T", 600))))
 	expectBooking(t, o, "e:1", false, slotOf("T", 600))
 }
 
-func TestReapplyChangesNothingIfTheResultNoLongerFits(t *testing.T) {
-	o := withOneBooking(t)
-	before := o.Sum()
-	equal(t, "fits", o.Reapply(2, 1, "e:1", resultOf(book(slotOf("T", 100)), Effect{Kind: SetSlots, Booking: "nobody"})), false)
-	equal(t, "sum", []uint64{o.Sum(), o.Passed(2)}, []uint64{before, 0})
-	equal(t, "fits", o.Reapply(2, 1, "e:1", resultOf(book(slotOf("T", 100)))), true)
+// The results of urgent writes come first.
+func TestAnEarlyResultUndoesNoneOfALaterCommit(t *testing.T) {
+	o, moved := withOneBooking(t), put("T")
+	moved.Resource.At = PointAt(44, -121)
+	o.ApplyEarly(90, 3, 1, "u:1", resultOf(edit("w:3", slotOf("T", 600))))
+	o.ApplyEarly(91, 3, 2, "u:2", resultOf(moved))
+	for seq, e := range []Effect{edit("w:3", slotOf("T", 300)), put("T"), book(slotOf("T", 630), slotOf("U", 630))} {
+		id := fmt.Sprint("e:", seq)
+		shown := o.ApplyEarly(uint64(80+seq), 2, uint64(seq+1), id, resultOf(e))
+		known, _ := o.Lookup(id)
+		equal(t, id, []any{shown, known.Commit}, []any{true, uint64(80 + seq)})
+	}
+	expectBooking(t, o, "w:3", false, slotOf("T", 600))
+	expectBooking(t, o, "e:2", true, slotOf("U", 630))
+	resource, _, _ := o.Resource("T")
+	equal(t, "the position, and the changes", []any{resource.At, len(changesIn(o))}, []any{moved.Resource.At, 1})
 }
 
-func TestReapplyDoesNotUndoASessionsLaterAmend(t *testing.T) {
+func TestAnEarlyResultTakesASlotFromATentativeBookingAndLeavesItInDoubt(t *testing.T) {
 	o := withOneBooking(t)
-	amend := func(start Minute) Effect {
-		return Effect{Kind: SetSlots, Booking: "w:3", Slots: []Slot{slotOf("T", start)}}
-	}
-	fence := Effect{Kind: AddFence, Fence: Fence{Target: Target{BookingTable, "w:3"}, UpTo: []Position{{Stream: 3, Seq: 1}}}}
-	o.ApplyEarly(90, 2, 1, "later", resultOf(amend(600), fence))
-	equal(t, "fits", o.Reapply(3, 1, "earlier", resultOf(amend(300))), false)
-	expectBooking(t, o, "w:3", false, slotOf("T", 600))
+	o.Apply(3, 1, "waits", resultOf(book(slotOf("T", 600))))
+	o.ApplyEarly(90, 2, 1, "e:1", resultOf(book(slotOf("T", 630))))
+	expectBooking(t, o, "e:1", false, slotOf("T", 630))
+	expectBooking(t, o, "waits", true)
+	equal(t, "the change, and the rest of its slot", []any{changesIn(o)[0].Kind, o.InDoubt(slotOf("T", 570))}, []any{Lost, true})
+	o.Undo(1)
+	expectBooking(t, o, "waits", true, slotOf("T", 600))
+	equal(t, "after an undo", []any{len(changesIn(o)), o.InDoubt(slotOf("T", 570))}, []any{0, false})
+}
 
-	numbered := func(count uint64) Effect {
-		return Effect{Kind: AddFence, Fence: Fence{Target: fence.Fence.Target, UpTo: []Position{{Stream: 77, Seq: SessionSeq + count}}}}
+func TestARejectionIsNotShownBesideTheEffectThatItsWriteHasHadTentatively(t *testing.T) {
+	o := withOneBooking(t)
+	o.Apply(2, 1, "d:1", resultOf(put("V")))
+	equal(t, "shown", o.ApplyEarly(90, 2, 1, "d:1", (&Result{Outcome: Rejected, Cause: CauseTokenRevoked, By: "ana"}).Encode()), false)
+}
+
+func TestASlotIsNotVacatedOnceTheCancelIsFinal(t *testing.T) {
+	o, results := withOneBooking(t), []string{resultOf(book(slotOf("T", 600))), resultOf(edit("e:0"))}
+	for i, result := range results {
+		o.Apply(2, uint64(i+1), fmt.Sprint("e:", i), result)
 	}
-	o.ApplyEarly(91, 2, 2, "fifth", resultOf(amend(700), numbered(4)))
-	equal(t, "fits", o.Reapply(4, 1, "fourth", resultOf(amend(300), numbered(3))), false)
-	equal(t, "fits", o.Reapply(4, 1, "sixth", resultOf(amend(300), numbered(5))), true)
+	for i, result := range results {
+		equal(t, "vacated by a waiting write", o.Vacated(slotOf("T", 600), nil), true)
+		o.ApplyEarly(uint64(90+i), 2, uint64(i+1), fmt.Sprint("e:", i), result)
+	}
+	equal(t, "vacated, after both results", o.Vacated(slotOf("T", 600), nil), false)
 }
 
 func TestAnEarlyHoldMayNameAResourceThatIsNotKnownYet(t *testing.T) {
@@ -134,25 +167,9 @@ func TestAnEarlyResultIsShownWholeOrNotAtAll(t *testing.T) {
 	equal(t, "the state", []any{known, o.Sum(), len(o.steps)}, []any{false, before, 1})
 }
 
-func TestAnEarlyAmendOfAnothersBookingDoesNotMakeItTheAuthors(t *testing.T) {
-	o := withOneBooking(t)
-	amend := Result{Outcome: Booked, By: "desk", Effects: []Effect{
-		{Kind: SetSlots, Booking: "h:1", Slots: []Slot{slotOf("T", 600)}}, {Kind: TellOwner, Booking: "h:1", Change: Amended},
-	}}
-	o.ApplyEarly(90, 2, 1, "d:1", amend.Encode())
-	b, _ := o.Booking("h:1")
-	equal(t, "owner and changes", []any{b.By, len(o.Changes(Filter{Window: Window{0, 900}}, 0, Cursor{}, 9).Changes)}, []any{"", 0})
-
-	made := Result{Outcome: Booked, By: "h7", Effects: []Effect{book(slotOf("U", 300))}}
-	o.Apply(3, 1, "h:1", made.Encode())
-	b, _ = o.Booking("h:1")
-	equal(t, "owner, beside a book that may lose the id", b.By, "")
-}
-
 func TestAWindowThatAnEarlyResultHasClosedIsNotOpenedAgain(t *testing.T) {
 	o := withOneBooking(t)
 	o.ApplyEarly(90, 2, 1, "d:2", resultOf(Effect{Kind: CloseWindow, Of: "d:1"}))
-	equal(t, "fits", o.Reapply(3, 1, "d:1", resultOf(Effect{Kind: OpenWindow, Slots: []Slot{slotOf("T", 600)}})), false)
 	equal(t, "cancelled", o.Standing("d:1").IsCancelledFor("desk"), true)
 }
 
@@ -195,23 +212,22 @@ func TestAnEarlySwitchSaysNothingOfAHoldsTerms(t *testing.T) {
 
 // The missing commits may have changed the booking, its notice or the outage, so a change is final only if one result has all of it.
 func TestAChangeThatMixesAnEarlyResultWithOlderRowsIsTentative(t *testing.T) {
-	notice := func(id string, kind ChangeKind) Effect {
-		return Effect{Kind: PutNotices, Notices: []Notice{{Booking: id, Kind: kind, Cause: CauseHeld, Was: []Slot{slotOf("T", 300)}}}}
-	}
-	amend := Effect{Kind: SetSlots, Booking: "w:3", Slots: []Slot{slotOf("T", 600)}}
+	amend, cancelled := edit("w:3", slotOf("T", 600)), found("w:3", StatusCancelled, "d:1")
+	amend.Known = false
 	for name, c := range map[string]struct {
 		committed, early []Effect
 		tentative        bool
 	}{
-		"a book that came out otherwise":     {nil, []Effect{book(slotOf("T", 600)), notice("", Moved)}, false},
-		"an amend that came out otherwise":   {nil, []Effect{amend, notice("w:3", Moved)}, false},
-		"an amend that found it cancelled":   {nil, []Effect{notice("w:3", Cancelled)}, true},
-		"another's amend":                    {nil, []Effect{amend, {Kind: TellOwner, Booking: "w:3", Change: Amended}}, true},
-		"an amend, and an older notice":      {[]Effect{notice("w:3", Moved)}, []Effect{amend}, true},
+		"a book that came out otherwise":     {nil, []Effect{book(slotOf("T", 600)), noticeOf("", Moved)}, false},
+		"an amend that came out otherwise":   {nil, []Effect{amend, noticeOf("w:3", Moved)}, false},
+		"an amend that found it cancelled":   {nil, []Effect{cancelled, noticeOf("w:3", Cancelled)}, false},
+		"a notice without its row":           {nil, []Effect{noticeOf("w:3", Moved)}, true},
+		"a row without its owner's notice":   {nil, []Effect{cancelled}, true},
+		"an amend, and an older notice":      {[]Effect{noticeOf("w:3", Moved)}, []Effect{amend}, true},
 		"a book, and an older outage":        {[]Effect{{Kind: OpenWindow, Slots: []Slot{slotOf("T", 600)}}}, []Effect{book(slotOf("T", 600))}, true},
 		"an outage, and an older booking":    {nil, []Effect{outageOf("T")}, true},
 		"a breakdown, and an older booking":  {nil, []Effect{{Kind: PutResource, Resource: Resource{ID: "T", Kind: "tender"}}}, true},
-		"a seen, and an older outage":        {[]Effect{outageOf("T"), notice("w:3", Moved)}, []Effect{notice("w:3", Unchanged)}, true},
+		"a seen, and an older outage":        {[]Effect{outageOf("T"), noticeOf("w:3", Moved)}, []Effect{noticeOf("w:3", Unchanged)}, true},
 		"an older outage, and something new": {[]Effect{outageOf("T")}, []Effect{put("V")}, false},
 	} {
 		s := withOneBooking(t).base
@@ -226,40 +242,38 @@ func TestAChangeThatMixesAnEarlyResultWithOlderRowsIsTentative(t *testing.T) {
 	}
 }
 
-// The notices of one id share a flag, and there are several if authors have clashed over it.
+// An id has several notices if authors have clashed over it.
 func TestAnEarlyResultDoesNotMakeAnothersChangeFinal(t *testing.T) {
-	lost := Effect{Kind: PutNotices, Notices: []Notice{{Booking: "e:1", Kind: Lost, Cause: CauseHeld, Was: []Slot{slotOf("T", 300)}}}}
-	for _, e := range []Effect{lost, {Kind: DropNotice, Booking: "e:1"}} {
-		o := withOneBooking(t)
-		o.ApplyEarly(80, 2, 1, "e:2", resultOf(lost))
-		o.ApplyEarly(90, 2, 2, "e:1", (&Result{Outcome: Rejected, By: "bo", Effects: []Effect{e}}).Encode())
-		equal(t, "tentative", changesIn(o)[0].Tentative, true)
-	}
+	o := withOneBooking(t)
+	o.ApplyEarly(80, 2, 1, "e:2", resultOf(noticeOf("e:1", Moved)))
+	o.ApplyEarly(90, 2, 2, "e:1", (&Result{Outcome: Rejected, By: "bo", Effects: []Effect{found("", StatusRefused, ""), noticeOf("", Lost)}}).Encode())
+	changes := changesIn(o)
+	equal(t, "which are tentative", []any{changes[0].Owner, changes[0].Tentative, changes[1].Tentative}, []any{"ana", true, false})
 }
 
 // Another write may have won that id, so its owner need not be the booking's.
 func TestABookingIsNotFinalWithTheOwnerOfATentativeBook(t *testing.T) {
 	o := withOneBooking(t)
-	amend := Result{Outcome: Booked, By: "desk", Effects: []Effect{{Kind: SetSlots, Booking: "new", Slots: []Slot{slotOf("T", 600)}}, {Kind: TellOwner, Booking: "new", Change: Amended}}}
-	amend.SetWhose(&Booking{By: "owner", Crew: "E41", Incident: "Cedar"})
-	o.ApplyEarly(90, 2, 1, "d:1", amend.Encode())
+	amend := edit("new", slotOf("T", 600))
+	amend.Owner, amend.Crew, amend.Incident, amend.Known = "owner", "E41", "Cedar", false
+	o.ApplyEarly(90, 2, 1, "d:1", resultOf(amend))
 	o.Apply(3, 1, "new", (&Result{Outcome: Booked, By: "rival", Effects: []Effect{book(slotOf("T", 900))}}).Encode())
 	b, _ := o.Booking("new")
 	equal(t, "the labels, the slots, and tentative", []any{b.By, b.Crew, b.Incident, b.Slots, b.Tentative}, []any{"owner", "E41", "Cedar", []Slot{slotOf("T", 600)}, false})
+	lost := changesIn(o)[0]
+	equal(t, "what the rival is told", []any{lost.Owner, lost.Kind, lost.Was}, []any{"rival", Lost, []Slot{slotOf("T", 900)}})
 }
 
 func TestTheKindOfAnEarlyChangeFitsWhatItsBookingHolds(t *testing.T) {
-	notice := func(kind ChangeKind) Effect {
-		return Effect{Kind: PutNotices, Notices: []Notice{{Booking: "w:3", Kind: kind, Cause: CauseHeld, Was: []Slot{slotOf("T", 300)}}}}
-	}
 	for name, c := range map[string]struct {
 		committed []Effect
 		early     Effect
 		want      ChangeKind
 	}{
-		"an amend that found it cancelled":          {nil, notice(Cancelled), Cancelled},
-		"one that found it diverted":                {nil, notice(Diverted), Diverted},
-		"a book that has all the slots of a change": {[]Effect{notice(Moved)}, book(slotOf("T", 0), slotOf("U", 0)), Lost},
+		"a write that found it cancelled":            {nil, found("w:3", StatusCancelled, "d:1"), Cancelled},
+		"one that found it diverted":                 {nil, found("w:3", StatusDiverted, "d:1"), Diverted},
+		"a book that has all the slots of a change":  {[]Effect{noticeOf("w:3", Moved)}, book(slotOf("T", 0), slotOf("U", 0)), Lost},
+		"a notice of a booking that has yet to come": {nil, noticeOf("missing", Moved), Lost},
 	} {
 		s := withOneBooking(t).base
 		for _, e := range c.committed {
@@ -267,46 +281,18 @@ func TestTheKindOfAnEarlyChangeFitsWhatItsBookingHolds(t *testing.T) {
 		}
 		o := s.Overlay()
 		o.ApplyEarly(90, 2, 1, "e:1", resultOf(c.early))
-		if changes := changesIn(o); len(changes) != 1 || changes[0].Kind != c.want || len(changes[0].Mark.Slots) > 0 || !changes[0].Tentative {
+		if changes := changesIn(o); len(changes) != 1 || changes[0].Kind != c.want || len(changes[0].Now) > 0 || !changes[0].Tentative {
 			t.Errorf("after %s, the changes are %+v", name, changes)
 		}
 	}
-}
-
-// A result leaves out the cause that its notice has already, and the slots of a booking that it doesn't change.
-func TestAnEarlyNoticeOfABookingThatHasYetToComeIsDescribed(t *testing.T) {
-	was := []Slot{slotOf("T", 300)}
-	for _, c := range []struct {
-		notice Notice
-		kind   ChangeKind
-	}{
-		{Notice{Booking: "missing", Kind: Gained}, Lost},
-		{Notice{Booking: "missing", Kind: Moved, Cause: CauseHeld, Was: was}, Lost},
-		{Notice{Booking: "missing", Kind: Cancelled, Was: was}, Cancelled},
-		{Notice{Booking: "w:3", Kind: Moved, Was: was}, Moved},
-	} {
-		o := withOneBooking(t)
-		o.ApplyEarly(90, 2, 1, "e:1", resultOf(Effect{Kind: PutNotices, Notices: []Notice{c.notice}}))
-		if got := changesIn(o); len(got) != 1 || got[0].Kind != c.kind || got[0].Cause.String() != "catching_up" || !got[0].Tentative {
-			t.Errorf("after %+v, the changes are %+v", c.notice, got)
-		}
-	}
-
-	// A second cancel says nothing of the notice that the first one dropped.
-	s := withOneBooking(t).base
-	commit(t, s, Effect{Kind: PutNotices, Notices: []Notice{{Booking: "w:3", Kind: Gained, Cause: CauseWasPending}}})
-	o := s.Overlay()
-	o.ApplyEarly(90, 2, 1, "e:1", resultOf(Effect{Kind: CancelBooking, Booking: "w:3"}))
-	equal(t, "kind", changesIn(o)[0].Kind, Lost)
 }
 
 // The id is the cancel's in the log. Until that has come, a book that will lose the id has it here.
 func TestARivalForACancelsIDDoesNotTurnItIntoADivert(t *testing.T) {
 	for _, diverted := range []bool{false, true} {
 		o := withOneBooking(t)
-		second := Result{Outcome: Applied, Effects: []Effect{{Kind: CancelBooking, Booking: "w:3"}}}
-		second.SetHadEnded(&Booking{Version: "first", Diverted: diverted})
-		o.ApplyEarly(90, 2, 1, "second", second.Encode())
+		status := map[bool]Status{false: StatusCancelled, true: StatusDiverted}[diverted]
+		o.ApplyEarly(90, 2, 1, "second", resultOf(found("w:3", status, "first")))
 		o.Apply(3, 1, "first", resultOf(book(slotOf("T", 600))))
 		b, _ := o.Booking("w:3")
 		equal(t, "cancelled, diverted and tentative", []bool{b.Cancelled, b.Diverted, b.Tentative}, []bool{true, diverted, false})
@@ -317,38 +303,31 @@ func TestARivalForACancelsIDDoesNotTurnItIntoADivert(t *testing.T) {
 func TestAnEarlyCancelDoesNotMakeARivalsTentativeBookFinal(t *testing.T) {
 	o := withOneBooking(t)
 	o.Apply(3, 1, "new", (&Result{Outcome: Booked, By: "rival", Effects: []Effect{book(slotOf("T", 900))}}).Encode())
-	o.ApplyEarly(90, 2, 1, "d:1", resultOf(Effect{Kind: CancelBooking, Booking: "new"}, Effect{Kind: TellOwner, Booking: "new", Change: Cancelled}))
+	o.ApplyEarly(90, 2, 1, "d:1", resultOf(edit("new")))
 	b, _ := o.Booking("new")
-	equal(t, "the owner, cancelled, and tentative", []any{b.By, b.Cancelled, b.Tentative}, []any{"", true, false})
-
-	o.Apply(3, 2, "own", resultOf(book(slotOf("T", 900))))
-	o.ApplyEarly(91, 2, 2, "d:2", resultOf(Effect{Kind: CancelBooking, Booking: "own"}))
-	b, _ = o.Booking("own")
-	equal(t, "tentative, after its owner's own cancel", b.Tentative, false)
+	equal(t, "the owner, cancelled, and tentative", []any{b.By, b.Cancelled, b.Tentative}, []any{"ana", true, false})
 }
 
-// A duplicate is executed in the place of its early result too, but that result says whose the id is.
-func TestAnEarlyCancelMakesADuplicatesBookingFinal(t *testing.T) {
-	for by, shown := range map[string]string{"owner": "owner", "rival": ""} {
-		o := withOneBooking(t)
-		equal(t, "shown", o.ApplyEarly(89, 3, 1, "new", (&Result{Outcome: Duplicate, By: "owner"}).Encode()), false)
-		o.Undo(0)
-		o.Reset() // as a replay does before its first step
-		o.Apply(3, 1, "new", (&Result{Outcome: Booked, By: by, Effects: []Effect{book(slotOf("T", 900))}}).Encode())
-		o.ApplyEarly(90, 2, 1, "d:1", resultOf(Effect{Kind: CancelBooking, Booking: "new"}, Effect{Kind: TellOwner, Booking: "new", Change: Cancelled}))
-		b, _ := o.Booking("new")
-		equal(t, "the owner, cancelled, and tentative", []any{b.By, b.Cancelled, b.Tentative}, []any{shown, true, false})
-	}
+// A duplicate is executed in the place of its early result too, and then comes before later results, though it is tentative.
+func TestAnEarlyAmendOutweighsADuplicateThatWasExecuted(t *testing.T) {
+	o := withOneBooking(t)
+	equal(t, "shown", o.ApplyEarly(89, 3, 1, "again", (&Result{Outcome: Duplicate, By: "ana"}).Encode()), false)
+	o.Undo(0)
+	o.Reset() // as a replay does before its first step
+	o.Apply(3, 1, "again", resultOf(edit("w:3", slotOf("T", 900))))
+	o.ApplyEarly(90, 2, 1, "d:1", resultOf(edit("w:3", slotOf("T", 600))))
+	expectBooking(t, o, "w:3", false, slotOf("T", 600))
 }
 
-// No one history has these after an amend of e:1. Each would set the stand-in's record, and leave its claim behind.
+// No one history has these after an amend of e:1. Neither may leave the stand-in's claim behind.
 func TestAnEarlyResultOfAnotherHistoryLeavesAStandInWhole(t *testing.T) {
 	for id, e := range map[string]Effect{"e:1": book(slotOf("U", 600)), "e:3": {Kind: CloseWindow, Of: "e:1"}} {
 		o := withOneBooking(t)
 		sum := o.Sum()
-		o.ApplyEarly(80, 2, 1, "e:2", resultOf(Effect{Kind: SetSlots, Booking: "e:1", Slots: []Slot{slotOf("T", 600)}}))
+		o.ApplyEarly(80, 2, 1, "e:2", resultOf(edit("e:1", slotOf("T", 600))))
 		o.ApplyEarly(90, 3, 1, id, resultOf(e))
-		expectBooking(t, o, "e:1", false, slotOf("T", 600))
+		b, _ := o.Booking("e:1")
+		equal(t, "slots and claims", []int{len(b.Slots), len(o.Claims("T", Window{600, 660}, 9)) + len(o.Claims("U", Window{600, 660}, 9))}, []int{1, 1})
 		o.Undo(0)
 		equal(t, "sum", o.Sum(), sum)
 	}
