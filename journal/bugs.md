@@ -28,7 +28,6 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | sweep-7 | [A second copy that will be turned away looks booked, and is not listed](bug-a-second-copy-that-will-be-turned-away-looks-booked.md) |
 | xreach-8 | [A change can go untold where a crew's writes share no session](bug-a-mark-is-ignored-where-views-disagree.md) |
 | xthief-6 | [A thief's cancel hides a later amend of the crew's](bug-a-thiefs-cancel-hides-a-later-amend.md) |
-| stall-2 | [Two restored voters wait for a commit that the third holds as a proposal](bug-two-restored-voters-wait-for-a-proposal.md) |
 
 ### Ended when voters no longer had to run beside release 0.1.0
 
@@ -127,6 +126,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | clients-21, page-3 | [The sheet didn't mark a unit that had left a booking](bug-sheet-hid-a-withdrawn-unit.md) |
 | clients-22 | [*Change* moved a time in the hour that repeats](bug-change-form-moved-the-repeated-hour.md) |
 | clients-23 | [With full storage the page stopped reading its changes, and said "Connected"](bug-full-storage-stopped-the-changes.md) |
+| stall-2 | [Two restored voters wait for a commit that the third holds as a proposal](bug-two-restored-voters-wait-for-a-proposal.md) |
 
 ### Found while those were mended and reviewed, and mended too
 

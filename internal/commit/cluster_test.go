@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"hash"
@@ -110,8 +111,9 @@ type voter struct {
 	epoch              uint64 // of the last roster checked
 	leadTerm, proposed uint64 // the last CSN that it has proposed in that term
 
-	marked   bayou.CSN // what its host knows it to have had
-	restored bool      // its host knows that its disk is from a backup
+	marked       bayou.CSN    // what its host knows it to have had
+	markedDigest bayou.Digest // zero in an old mark
+	restored     bool         // its host knows that its disk is from a backup
 
 	kept     Roster // apart from the disk
 	disk     disk   // durable
@@ -208,7 +210,7 @@ func (c *cluster) settle() (primary *voter, followers []*voter) {
 }
 
 func (v *voter) config() Config {
-	return Config{Self: v.Voter, Roster: v.kept, Mark: v.marked, Restored: v.restored, Started: v.wall(v.now), Rand: rand.New(rand.NewPCG(v.rand.Uint64(), 0))}
+	return Config{Self: v.Voter, Roster: v.kept, Mark: bayou.Point{Commit: v.marked, Digest: v.markedDigest}, Restored: v.restored, Started: v.wall(v.now), Rand: rand.New(rand.NewPCG(v.rand.Uint64(), 0))}
 }
 
 func (v *voter) start() {
@@ -319,6 +321,32 @@ func (v *voter) CommitAt(of Voter) bayou.CSN {
 	return 0
 }
 
+func (v *voter) PrimaryOf(of Voter) string {
+	for _, peer := range v.voters {
+		if l := v.links[peer.index]; peer.Voter == of && l.live != 0 && !l.deaf {
+			return peer.group.Leader()
+		}
+	}
+	return ""
+}
+
+func digestOf(history []uint64) bayou.Digest { return sha256.Sum256(fmt.Append(nil, history)) }
+
+// takeMarked stands in for the host's taking of the proposals that lead to a mark.
+func (v *voter) takeMarked(mark bayou.Point) {
+	history := slices.Clone(v.cache.history)
+	for _, proposal := range v.group.Proposals(v.Commit()+1, mark.Commit) {
+		var p testProposal
+		_, err := binary.Decode(proposal, binary.BigEndian, &p)
+		for must(err); p.First <= uint64(len(history))+1 && uint64(len(history)) < p.Last; {
+			history = append(history, p.Value)
+		}
+	}
+	if digestOf(history) == mark.Digest {
+		v.cache.history = history
+	}
+}
+
 func (v *voter) Overtaken(bayou.CSN, []byte) {}
 
 func (v *voter) Overruled(proposal []byte) bool {
@@ -377,6 +405,11 @@ func (v *voter) step() {
 	}
 	if v.group.Salvaging() && len(v.camp) > len(v.cache.history) && v.now >= v.campDelay {
 		v.cache.history = append(v.cache.history, v.camp[v.Commit():]...)
+	}
+	for _, mark := range v.group.Marks() {
+		if v.group.Salvaging() && mark.Digest != (bayou.Digest{}) {
+			v.takeMarked(mark)
+		}
 	}
 	if v.proposing && v.group.CanPropose() {
 		v.propose(1 + v.rand.Uint64N(3))

@@ -40,6 +40,7 @@ type report struct {
 	Commit      bayou.CSN
 	Offered     bayou.CSN // the highest commit of any replica that it has a link to
 	OfferedBy   string
+	Mark        bayou.Point
 }
 
 type heardReport struct {
@@ -182,6 +183,7 @@ func (g *Group) tickReport() {
 		Settled:     now >= reconnectTime && p.saving && p.commit == commit && g.durable >= p.mark,
 		Led:         g.expectsPrimary(),
 		Commit:      commit,
+		Mark:        g.restoration.mark,
 	}
 	r.Offered, r.OfferedBy = g.offered()
 	if g.rosterKept() {
@@ -230,7 +232,15 @@ func (g *Group) dropOverruled() {
 }
 
 // adviseOnLoss names the command that ends a wait for the given voters, if it could succeed.
+// While another voter follows a primary, it is this one's links that are at fault.
 func (g *Group) adviseOnLoss(absent []Voter) string {
+	for _, v := range g.roster.votersBut(absent) {
+		if primary := g.host.PrimaryOf(v); slices.Contains(names(absent), primary) {
+			return fmt.Sprintf(" But %s follows %s as the primary, so commits go on. Mend the link between this voter and %[2]s.", v.Name, primary)
+		} else if primary != "" {
+			return ""
+		}
+	}
 	if len(absent) == 0 || tooFewRemain(g.roster, absent) != "" {
 		return ""
 	}

@@ -40,8 +40,8 @@ const gatherAfter = 2 * time.Second
 
 // A restoration is what a voter knows of its folder's past.
 type restoration struct {
-	mark    bayou.CSN // it once had the commits up to here
-	pending bool      // it has not caught up with a primary since the folder went back
+	mark    bayou.Point // it once had the commits up to here
+	pending bool        // it has not caught up with a primary since the folder went back
 
 	started   time.Time
 	leaptTo   uint64     // the term of its last leap, if it has made one since it started or started over
@@ -102,7 +102,7 @@ func (g *Group) inheritsLeap() bool {
 	return g.term-g.log.last().Term >= leapMin && g.term != g.restoration.leaptTo
 }
 
-func (g *Group) shortOfMark() bool { return g.host.Commit() < g.restoration.mark }
+func (g *Group) shortOfMark() bool { return g.host.Commit() < g.restoration.mark.Commit }
 
 func (g *Group) tickRestoration() {
 	r, now := &g.restoration, g.clock.now
@@ -144,10 +144,21 @@ func (g *Group) majorityLacksPrimary() bool {
 // offered returns the highest commit that this voter knows to have been made, and who vouches for it.
 func (g *Group) offered() (bayou.CSN, string) {
 	commit, by := g.host.Offered()
-	if g.shortOfMark() && commit < g.restoration.mark {
-		return g.restoration.mark, "the mark of " + g.self.Name
+	if g.shortOfMark() && commit < g.restoration.mark.Commit {
+		return g.restoration.mark.Commit, "the mark of " + g.self.Name
 	}
 	return commit, by
+}
+
+// Marks lists the commits that the reporting voters once had, and that this one lacks. A proposal that leads
+// to the digest of one is that commit, whichever primary made it, and the host may take it for that.
+func (g *Group) Marks() (marks []bayou.Point) {
+	for _, v := range g.roster.Members() {
+		if r, heard := g.loss.reportOf(v, g.clock.now); heard && r.Mark.Commit > g.host.Commit() {
+			marks = append(marks, r.Mark)
+		}
+	}
+	return marks
 }
 
 // withholds reports whether a message would bring entries to a member that lacks commits which no entry has.
@@ -236,7 +247,7 @@ func (g *Group) explainAbstention() string {
 		return fmt.Sprintf("This voter's data folder is old: it once had the commits up to %d, and has those up to %d. "+
 			"It elects no primary until it has fetched the rest, so bring a voter or any other replica that has them in reach. "+
 			"If none has them any more, stop this voter and delete identity/mark: unless a voter still has them as proposals, those commits are then lost, and their numbers are given out again.",
-			g.restoration.mark, g.host.Commit())
+			g.restoration.mark.Commit, g.host.Commit())
 	}
 	delay := cmp.Or(g.gatheringDelay(), "they are about to ask")
 	if !g.majorityLacksPrimary() {

@@ -1,13 +1,12 @@
 package commit
 
 import (
-	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"emberline/internal/bayou"
-	"emberline/internal/knownbug"
 )
 
 // An operator goes on to the next voter's folder once the status of this one names no stall.
@@ -65,29 +64,49 @@ func TestRestoredMemberOfAnIdleGroupStopsNamingAStall(t *testing.T) {
 	}
 }
 
-// The third voter's log has the commit as a proposal. But a mark has only a number, so that might be a deposed primary's.
+// The third voter's log has the commit as a proposal. Only the mark's digest shows that it is not a deposed primary's.
 func TestTwoRestoredVotersLetTheThirdCommitWhatAMarkNames(t *testing.T) {
-	c := newCluster(t, 3, 1)
-	c.settle()
-	var backups []disk
-	for _, v := range c.voters {
-		backups = append(backups, v.disk)
+	for _, digest := range []string{"the commit's", "another's", "none"} {
+		c := newCluster(t, 3, 1)
+		c.settle()
+		backups := c.backups()
+		primary, others := c.commitOneMore()
+		slices.SortFunc(others, func(a, b *voter) int { return len(a.disk.group.Entries) - len(b.disk.group.Entries) })
+		for _, v := range []*voter{primary, others[0]} {
+			v.disk, v.forgetful, v.restored = backups[v.index], true, true
+		}
+		primary.marked = bayou.CSN(len(c.commits))
+		primary.markedDigest = map[string]bayou.Digest{"the commit's": digestOf(c.commits), "another's": {1}}[digest]
+		c.heal()
+		c.run(time.Minute)
+		if elected := c.primary() != nil; elected != (digest == "the commit's") {
+			t.Fatalf("with %s digest there is a primary: %t; %s", digest, elected, primary.group.Explain())
+		} else if !elected {
+			primary.marked = 0 // which is the remedy that it names
+			primary.restart()
+		}
+		c.proposing = true
+		c.settle() // fails if the number goes to another write
 	}
-	primary, others := c.commitOneMore()
-	last := bayou.CSN(len(c.commits))
-	slices.SortFunc(others, func(a, b *voter) int { return len(a.disk.group.Entries) - len(b.disk.group.Entries) })
-	for _, v := range []*voter{primary, others[0]} {
-		v.disk, v.forgetful, v.restored = backups[v.index], true, true
-	}
-	primary.marked = last
-	c.heal()
-	var symptom error
-	if c.run(time.Minute); c.primary() == nil {
-		symptom = errors.New(primary.group.Explain())
-	}
-	knownbug.Stands(t, "stall-2", symptom)
+}
 
-	primary.marked = 0 // which is the remedy that it names
-	primary.restart()
-	c.settle() // fails if the number goes to another write
+func TestVoterThatIsCutFromThePrimaryAloneAdvisesNoRemoval(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		c := newCluster(t, 3, 1)
+		primary, others := c.settle()
+		v := others[0]
+		if restarts {
+			v.restart()
+		}
+		v.disconnect(primary)
+		c.run(5 * time.Second)
+		if why := v.group.Explain(); strings.Contains(why, "--lost") || !strings.Contains(why, "link between this voter and "+primary.Name) {
+			t.Errorf("it says %q", why)
+		}
+		primary.crash()
+		v.restart()
+		if c.run(5 * time.Second); !strings.Contains(v.group.Explain(), "--lost "+primary.Name) {
+			t.Errorf("once the primary is dead it says %q", v.group.Explain())
+		}
+	}
 }

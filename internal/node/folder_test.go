@@ -3,7 +3,9 @@ package node
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io"
 	"log/slog"
 	"os"
@@ -75,6 +77,22 @@ func TestRetireVouchesForNoFolderThatIsShortOfItsMark(t *testing.T) {
 			}
 			cancel()
 		}
+	}
+}
+
+func TestAMarkFromBeforeFolderFormatSevenStillCounts(t *testing.T) {
+	cfg := newHome(t, trust.Voter)
+	want := replica.FolderMark{Commit: 7, Write: bayou.Name{Stream: 1, Seq: 3}}
+	old, _ := binary.Append(nil, binary.BigEndian, [...]uint64{7, 1, 3})
+	old = binary.BigEndian.AppendUint32(old, crc32.ChecksumIEEE(append([]byte(cfg.Identity.Cluster), old...)))
+	mustDo(t, os.WriteFile(filepath.Join(cfg.KeyDir, MarkFile), old, 0o600))
+	f := newMarkFile(cfg)
+	if got := f.load(); got != want {
+		t.Errorf("it is read as %+v", got)
+	}
+	want.Commit, want.Digest = 9, bayou.Digest{1, 2}
+	if f.close(want.Point()); newMarkFile(cfg).load() != want {
+		t.Errorf("the next mark is read as %+v", newMarkFile(cfg).load())
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -48,25 +49,37 @@ func newMarkFile(cfg Config) *markFile {
 	return f
 }
 
-// encode puts the cluster's name under the checksum, so that another cluster's mark doesn't count.
 func (f *markFile) encode(m replica.FolderMark) []byte {
 	record, _ := binary.Append(nil, binary.BigEndian, m) // fixed-size numbers always encode
-	return binary.BigEndian.AppendUint32(record, crc32.ChecksumIEEE(append([]byte(f.cluster), record...)))
+	return f.sealed(record)
+}
+
+// sealed puts the cluster's name under the checksum, so that another cluster's mark doesn't count.
+func (f *markFile) sealed(record []byte) []byte {
+	return binary.BigEndian.AppendUint32(slices.Clip(record), crc32.ChecksumIEEE(append([]byte(f.cluster), record...)))
+}
+
+// decode also takes a mark from before folder format 7, which ends before the digest.
+func (f *markFile) decode(data []byte) (m replica.FolderMark, err error) {
+	record := make([]byte, binary.Size(m))
+	for _, size := range []int{len(record), len(record) - len(m.Digest)} {
+		if len(data) >= size && bytes.HasPrefix(data, f.sealed(data[:size])) {
+			copy(record, data[:size])
+			_, err = binary.Decode(record, binary.BigEndian, &m)
+			return m, err
+		}
+	}
+	return m, errors.New("it is damaged, or another cluster's")
 }
 
 // load returns the mark, or a zero one if there is none to be trusted.
 func (f *markFile) load() (m replica.FolderMark) {
 	data, err := os.ReadFile(f.path)
 	if err == nil {
-		_, err = binary.Decode(data, binary.BigEndian, &m)
+		m, err = f.decode(data)
 	}
-	if err == nil && !bytes.HasPrefix(data, f.encode(m)) {
-		err = errors.New("it is damaged, or another cluster's")
-	}
-	if err != nil {
-		if m = (replica.FolderMark{}); !errors.Is(err, fs.ErrNotExist) {
-			f.log.Warn("ignoring the mark, so an old data folder would go unnoticed at this start", "file", f.path, "err", err)
-		}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		f.log.Warn("ignoring the mark, so an old data folder would go unnoticed at this start", "file", f.path, "err", err)
 	}
 	f.latest.Store(&m)
 	return m
@@ -131,9 +144,11 @@ func (f *markFile) write() {
 
 // close saves the mark for the last time, with the last commit that the folder has synced.
 // keepWritten and keepSynced must have returned.
-func (f *markFile) close(synced bayou.CSN) {
+func (f *markFile) close(synced bayou.Point) {
 	m := *f.latest.Load()
-	m.Commit = max(m.Commit, synced)
+	if synced.Commit > m.Commit {
+		m.Commit, m.Digest = synced.Commit, synced.Digest
+	}
 	f.latest.Store(&m)
 	f.write()
 	if file := f.file.Load(); file != nil {

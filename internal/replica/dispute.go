@@ -161,5 +161,8 @@ func (db *database) digestAt(at bayou.CSN) (digest bayou.Digest, known bool) {
 	}
 	b = b.From(max(b.First, floor.Commit+1))
 	before, known := db.digestAt(b.First - 1)
-	return b.DigestAt(at, before), known
+	if !known {
+		return digest, false
+	}
+	return b.DigestAt(at, before), true
 }

@@ -11,9 +11,13 @@ import (
 // A FolderMark says how far a replica's data folder has come. The shell keeps it outside that
 // folder, so that a folder which was wiped, or replaced by an older copy, falls short of it.
 type FolderMark struct {
-	Commit bayou.CSN  // the last that was synced, and applied
-	Write  bayou.Name // the last tentative write that was synced, of any stream; zero if none
+	Commit bayou.CSN    // the last that was synced, and applied
+	Write  bayou.Name   // the last tentative write that was synced, of any stream; zero if none
+	Digest bayou.Digest // of the log up to Commit; zero if it is not known, as in a mark from before folder format 7
 }
+
+// Point returns the mark's place in the log.
+func (m FolderMark) Point() bayou.Point { return bayou.Point{Commit: m.Commit, Digest: m.Digest} }
 
 // An OldFolderError is the BehindError of a replica whose data folder falls short of its mark.
 type OldFolderError struct{ BehindError }
@@ -30,6 +34,7 @@ type markKeeper struct {
 	lacksCommits, lacksWrite bool
 
 	unsynced []unsyncedWrite // oldest first
+	heads    []bayou.Point   // the ends of the blocks that the mark has yet to pass, oldest first
 }
 
 // An unsyncedWrite is durable once the tail has been flushed up to at.
@@ -42,6 +47,9 @@ type unsyncedWrite struct {
 // marked write may also be among the commits, which seekWrite finds out once they are read.
 func newMarkKeeper(mark FolderMark, last bayou.CSN, saved []*bayou.Write) markKeeper {
 	k := markKeeper{mark: mark, folder: FolderMark{Commit: min(last, mark.Commit)}, lacksCommits: last < mark.Commit, lacksWrite: true}
+	if !k.lacksCommits {
+		k.folder.Digest = mark.Digest
+	}
 	covers := func(w *bayou.Write) bool { return w.Stream == mark.Write.Stream && w.Seq >= mark.Write.Seq }
 	if mark.Write.Seq == 0 || slices.ContainsFunc(saved, covers) {
 		k.lacksWrite, k.folder.Write = false, mark.Write
@@ -52,7 +60,22 @@ func newMarkKeeper(mark FolderMark, last bayou.CSN, saved []*bayou.Write) markKe
 // loaded is told how far the history could be applied. After a rollback that came too late, that
 // is less than the replica has shown before.
 func (k *markKeeper) loaded(applied bayou.CSN) {
-	k.folder.Commit, k.lacksCommits = applied, k.lacksCommits || applied < k.mark.Commit
+	k.moveTo(applied)
+	k.lacksCommits = k.lacksCommits || applied < k.mark.Commit
+}
+
+// committed notes the end of a block.
+func (k *markKeeper) committed(head bayou.Point) { k.heads = append(k.heads, head) }
+
+func (k *markKeeper) moveTo(commit bayou.CSN) {
+	if commit != k.folder.Commit {
+		k.folder.Commit, k.folder.Digest = commit, bayou.Digest{}
+	}
+	for ; len(k.heads) > 0 && k.heads[0].Commit <= commit; k.heads = k.heads[1:] {
+		if k.heads[0].Commit == commit {
+			k.folder.Digest = k.heads[0].Digest
+		}
+	}
 }
 
 // old reports whether the folder lacks something that this replica once had on disk.
@@ -101,7 +124,7 @@ func (k *markKeeper) tailSynced(upTo store.Mark) {
 }
 
 // commitsSynced is told less than the folder holds while its history is still being read.
-func (k *markKeeper) commitsSynced(last bayou.CSN) { k.folder.Commit = max(k.folder.Commit, last) }
+func (k *markKeeper) commitsSynced(last bayou.CSN) { k.moveTo(max(k.folder.Commit, last)) }
 
 // advance returns a new mark for the shell to keep, or nil. The mark stands still while the
 // folder is old, so that a restart doesn't make the replica forget that.

@@ -11,7 +11,7 @@ import (
 // Voters that go on without a primary first fetch the camps' commits. A camp that has started from a base no longer
 // has those up to it, but a voter's log may have them as proposals. Any part of the base proves which they are: a voter
 // has signed its digest after it had committed them. A bare claim would not do, since a thief can work out the digest
-// of a proposal that was overruled.
+// of a proposal that was overruled. A voter's mark is as good a proof as a base.
 
 // A proof is what a peer's base has shown a voter.
 type proof struct {
@@ -35,19 +35,22 @@ func (r *Replica) receiveProof(from *Link, p wire.Part) {
 	}
 }
 
-// takeProvenProposals takes them just as if the peer had sent them as commits.
+// takeProvenProposals takes them just as if a voter had sent them as commits.
 func (r *Replica) takeProvenProposals() {
 	if !r.voter.voting() || !r.voter.salvaging() {
 		return
 	}
+	ends := r.voter.group.Marks()
 	for _, l := range r.links.open {
-		end := l.proof.committed
-		if l.proof.committed = (bayou.Point{}); end.Commit <= r.db.head() {
+		ends, l.proof.committed = append(ends, l.proof.committed), bayou.Point{}
+	}
+	for _, end := range ends {
+		if end.Commit <= r.db.head() {
 			continue
 		}
 		for _, b := range r.voter.proposalsTo(end) {
-			if err := r.receiveCommits(l.key.Role, b); err != nil {
-				r.Log.Warn("can't take a proposal that a base shows to be committed", "commit", b.Last(), "error", err)
+			if err := r.receiveCommits(wire.Voter, b); err != nil {
+				r.Log.Warn("can't take a proposal that is shown to be committed", "commit", b.Last(), "error", err)
 				break
 			}
 		}

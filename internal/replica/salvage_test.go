@@ -12,6 +12,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/commit"
 	"emberline/internal/state"
+	"emberline/internal/store/storetest"
 	"emberline/internal/topology"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
@@ -233,5 +234,32 @@ func TestAVoterThatFetchesAgainTakesTheCommitsThatCameLate(t *testing.T) {
 		if n.run(time.Second); follower.db.head() != want || l.closed != forged {
 			t.Errorf("with %s: the voter is at commit %d and not %d, and it is %t that the link is closed", then, follower.db.head(), want, l.closed)
 		}
+	}
+}
+
+// The primary has made a commit that the third voter holds only as a proposal, and that no camp has.
+func TestAProposalThatLeadsToAMarkCountsAsItsCommit(t *testing.T) {
+	n := founded(t, threeVoters)
+	primary, second, third := n.roles()
+	backups := []*storetest.Memory{primary.historyDisk.Clone(), second.historyDisk.Clone()}
+	n.crash(second)
+	n.submit(primary, "e41:1 book T-14")
+	for primary.report().CommitOf("e41:1") == 0 {
+		n.run(beat)
+	}
+	n.crash(third)
+	n.run(3 * time.Second)
+	want := primary.db.log.Head()
+	if got := primary.db.mark.mark.Point(); got != want || third.db.head() >= want.Commit {
+		t.Fatalf("the mark is at %+v of %+v, and the third voter at %d", got, want, third.db.head())
+	}
+	must(second.Tail.Flush())
+	second.reclaim()
+	n.putBack(primary, backups[0])
+	n.putBack(second, backups[1])
+	n.start(third)
+	n.mustCommit(second, "e41:2")
+	if got, _ := second.db.digestAt(want.Commit); got != want.Digest {
+		t.Errorf("commit %d has gone to another write", want.Commit)
 	}
 }

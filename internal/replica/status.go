@@ -171,7 +171,10 @@ func (r Reporter) Finals() Finals {
 }
 
 // Markable returns the commit for the folder's mark, once the history has been flushed for the last time.
-func (r Reporter) Markable() bayou.CSN { return r.db.markable() }
+func (r Reporter) Markable() bayou.Point {
+	digest, _ := r.db.digestAt(r.db.markable())
+	return bayou.Point{Commit: r.db.markable(), Digest: digest}
+}
 
 // TurnedAway reports whether readers see that a name's write has lost an ID, and left it free.
 func (r Reporter) TurnedAway(id, by string) bool { return r.service.turnedAway(id, by) != 0 }

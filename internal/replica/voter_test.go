@@ -505,3 +505,13 @@ func TestRemovalOfALostVoterBesideACampThatHasArchivedACommit(t *testing.T) {
 		}
 	}
 }
+
+func TestVoterThatIsCutFromThePrimaryAloneBlamesTheLink(t *testing.T) {
+	n := founded(t, threeVoters)
+	primary, cut, other := n.roles()
+	n.cut(true, cut.name, primary.name)
+	n.run(10 * time.Second)
+	if why := cut.report().Status().Stalled; strings.Contains(why, "--lost") || !strings.Contains(why, other.name+" follows "+primary.name) {
+		t.Errorf("the status says %q", why)
+	}
+}
