@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks recovery.pml, restored.pml and passed.pml with Spin: no fork with the whole rule, and a fork without each part
+# Checks recovery.pml, restored.pml, passed.pml and replaced.pml with Spin: no fork with the whole rule, and a fork without each part
 # of it. Exits non-zero on any other outcome. Needs spin and a C compiler.
 #
 #   check.sh          the cases below, about four minutes of CPU time
@@ -49,6 +49,11 @@ cases() {
 		fork     SECOND         3      2     2       1        -DPASSED_OVER
 		fork     OWN_LEAP       3      2     2       2        -DPASSED_OVER
 		fork     LEAPING        3      2     2       0        -DPASSED_OVER -DLEARNER=1
+		safe     NOTHING        3      -     -       2        -DREPLACING
+		fork     REFUSING       3      -     -       0        -DREPLACING
+		fork     SAVED_FIRST    3      -     -       1        -DREPLACING
+		fork     BESIDE_KEY     3      -     -       1        -DREPLACING
+		fork     POLLING_ALL    3      -     -       0        -DREPLACING
 	EOF
 }
 
@@ -69,6 +74,8 @@ check() {
 		file=restored.pml
 	elif [[ " $* " == *' -DPASSED_OVER '* ]]; then
 		file=passed.pml
+	elif [[ " $* " == *' -DREPLACING '* ]]; then
+		file=replaced.pml
 	fi
 	scratch=$(mktemp -d)
 	trap 'rm -rf "$scratch"' EXIT

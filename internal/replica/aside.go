@@ -68,7 +68,9 @@ func (r *Replica) greetAside(l *Link, hello wire.Hello) {
 	}
 	if !r.succession.replaced() && r.handsOver(l) {
 		r.Log.Warn("shutting out a machine that has been replaced", "voter", l.key.Name, "addr", hello.Self.Addr)
-		l.session.Send(wire.Config{Members: r.members.dir.All()})
+	}
+	if r.succession.replaced() && !l.toVoter() || !r.succession.replaced() && r.handsOver(l) {
+		r.members.tell(l, wire.Config{Members: r.members.dir.All()}) // it may know of no other address that still holds
 	}
 	l.session.Greet(hello)
 }
@@ -80,8 +82,8 @@ func (r *Replica) dispatchAside(l *Link, m wire.Message) error {
 	case wire.Have:
 		return l.session.HearHave(m)
 	case wire.Config:
-		if r.succession.replaced() && r.handsOver(l) {
-			r.members.hearMembers(l.peer.Member, m.Members) // so that it finds the others
+		if len(m.Members) > 0 && (r.succession.replaced() && r.handsOver(l) || !r.isVoter() && r.isReplaced(l)) {
+			r.members.hearMembers(l.peer.Member, m.Members)
 		}
 		return r.members.learnSealers(m.Sealers, l)
 	case wire.Writes:

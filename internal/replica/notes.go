@@ -27,7 +27,7 @@ const (
 
 	noteDispute    = "dispute" // while it calls nothing final
 	noteSuccession = "succession"
-	noteClaiming   = "claiming" // at a voter; see succession
+	noteClaiming   = "claiming" // at a voter that is to claim its key at the next start
 
 	// noteRevoked has the committed revocations. A replica so knows them from the moment that
 	// it starts, and while it fetches a history that it has lost.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"emberline/internal/auth"
+	"emberline/internal/store"
 	"emberline/internal/topology"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
@@ -44,8 +45,10 @@ type succession struct {
 	claims *auth.Claims
 	own    Succession // without its Claims
 
-	// claiming is set from a restore until the voter has followed a primary. Meanwhile it outbids any other machine.
+	// A machine that has claimed the key at this start outbids any other until it has followed a primary,
+	// since its clock may be behind. After a restart it no longer does: it may have been replaced meanwhile.
 	claiming bool
+	outbids  store.Mark // of the tail, once that says to claim the key at the next start
 
 	changes, saving, saved int // of a voter's file
 	dialedAt               time.Duration
@@ -73,9 +76,7 @@ func loadSuccession(e *env) (*succession, error) {
 		if err != nil {
 			return nil, err
 		}
-		if group.Snapshot == nil {
-			s.setClaiming(true)
-		}
+		s.claiming = s.claiming || group.Snapshot == nil
 	}
 	return s, s.takePlace()
 }
@@ -87,6 +88,7 @@ func (s *succession) takePlace() error {
 	case s.claiming:
 		s.own.Generation = wire.Generation{Restored: s.beyond(max(latest.Generation.Restored, before.Generation.Restored))}
 		s.succeed(latest.Addr)
+		s.Tail.DropNote(noteClaiming)
 	case s.replaced():
 	case before.Addr != "" && before.Addr != s.Self.Addr:
 		s.own.Generation.Moved = s.beyond(before.Generation.Moved)
@@ -122,11 +124,6 @@ func (s *succession) succeed(addr string) {
 // forget is for an address at which another replica answers, or this one.
 func (s *succession) forget(addr string) {
 	s.own.Former = slices.DeleteFunc(slices.Clone(s.own.Former), func(a string) bool { return a == addr })
-}
-
-func (s *succession) setClaiming(claiming bool) {
-	s.claiming = claiming
-	saveNote(s.Tail, noteClaiming, claiming)
 }
 
 func (s *succession) kept() Succession {
@@ -210,11 +207,14 @@ func (r *Replica) concludeSuccession() {
 	}
 	switch {
 	case !s.claiming || r.voter == nil:
+	case s.replaced() && s.outbids == 0:
+		saveNote(r.Tail, noteClaiming, true)
+		s.outbids = r.Tail.Mark()
+		r.db.flush.tail.want(s.outbids)
 	case s.replaced():
-		r.out.StartAgain = r.out.StartAgain || !s.unsaved() // since it must poll the voters anew
+		r.out.StartAgain = r.out.StartAgain || r.db.flush.tail.saved >= s.outbids // since it must poll the voters anew
 	case r.voter.voting() && !r.voter.group.Restored():
-		s.setClaiming(false)
-		r.db.flush.tail.want(r.Tail.Mark())
+		s.claiming = false
 	}
 }
 

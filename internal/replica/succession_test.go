@@ -304,3 +304,25 @@ func TestALaptopCantClaimAVotersKey(t *testing.T) {
 		t.Error("a true claim counts for nothing if a laptop brings it")
 	}
 }
+
+// It had been restored itself, and had yet to follow a primary when it lost power.
+func TestAMachineThatWasReplacedInMidRestoreStaysShutOut(t *testing.T) {
+	n := founded(t, twoOffices)
+	old := n.machine("n1")
+	backup := old.copied()
+	n.crash(old)
+	n.cut(true, "north", "south", "ridge")
+	old.reclaim()
+	n.start(old)
+	n.run(time.Second)
+	n.crash(old)
+	n.run(2 * time.Second)
+	successor := n.rebuilt(backup, "b", fromBackup)
+	n.cut(false, "north", "south", "ridge")
+	n.start(successor)
+	n.mustCommit(successor, "new:1")
+	n.start(old)
+	n.runRestarting(10 * time.Second)
+	old.mustBeShutOut()
+	successor.mustBeWell()
+}

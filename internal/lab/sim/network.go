@@ -64,8 +64,10 @@ const (
 
 func (p *process) dial(target topology.Target) {
 	w := p.world
-	if i := slices.IndexFunc(w.machines, func(m *machine) bool { return m.addr == target.Addr }); i >= 0 {
-		p.connect(w.machines[i], target, 0)
+	for _, machines := range [...][]*machine{w.machines, w.replaced} {
+		if i := slices.IndexFunc(machines, func(m *machine) bool { return m.addr == target.Addr }); i >= 0 {
+			p.connect(machines[i], target, 0)
+		}
 	}
 }
 

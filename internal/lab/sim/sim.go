@@ -42,6 +42,8 @@ type Options struct {
 	Named bool
 	// Movers has crews follow a put with a move of its resource, and a move with either. That makes another run.
 	Movers bool
+	// Rebuild has voters restored on new machines, after which the old ones return (rebuild.go). That makes another run.
+	Rebuild bool
 	// Trace receives the scenario, the faults and the replicas' logs. It never changes the run.
 	Trace io.Writer
 	// Messages adds every message and every client's call to the Trace.
@@ -72,6 +74,7 @@ type world struct {
 	skipped  time.Duration // time that clocks have seen pass, with nothing simulated in it
 	sites    []*site
 	machines []*machine
+	replaced []*machine                    // which no fault strikes, and no client asks
 	cuts     map[[2]*machine]time.Duration // until when nothing gets from one to the other
 	rosters  []commit.Roster               // by epoch, less one
 	ledger   *ledger
@@ -137,7 +140,9 @@ func Run(seed uint64, opts Options) (report Report) {
 	if opts.Holds {
 		w.startAbsence()
 	}
-
+	if opts.Rebuild {
+		w.startRebuild()
+	}
 	if opts.Seasons {
 		w.startSeasons(opts.Restless)
 	}

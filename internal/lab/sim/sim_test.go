@@ -203,6 +203,17 @@ func TestSeedsWithMovers(t *testing.T) {
 	}
 }
 
+func TestSeedsWithVotersRestoredOnNewMachines(t *testing.T) {
+	t.Parallel()
+	count := seedsWithSeasons
+	if light() {
+		count = 1
+	}
+	for _, r := range Sweep(1, count, runtime.GOMAXPROCS(0), Options{Rebuild: true}).Failures {
+		t.Errorf("%s\nfor a trace: emberlab sim --rebuild --from %d --seeds 1", r.Violation, r.Seed)
+	}
+}
+
 // A write under another name's CLIENT leaves its id free. Its author must still be able to read it, and be told.
 func TestSeedsWithSquatters(t *testing.T) {
 	t.Parallel()

@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"emberline/internal/replica"
+	"emberline/internal/store"
+)
+
+// Once in a run, any of the voters but one lose power, and are restored on new machines under their old keys.
+// The backups are up to date, so no commit may be lost. Once a voter that was left has heard of that, the
+// old machines start, again and again. They are held to the same log as all others, but needn't settle.
+
+func (w *world) startRebuild() {
+	var try func()
+	try = func() {
+		if !w.rebuild() {
+			w.afterFault(time.Second, try)
+		}
+	}
+	w.afterFault(w.between(2*time.Second, w.Stormy/2), try)
+}
+
+func (w *world) rebuild() bool {
+	voters := w.where(func(m *machine) bool { return w.roster().Votes(m.voter()) })
+	if len(voters) == 1 || slices.ContainsFunc(voters, func(m *machine) bool { return m.forgetful }) {
+		return false
+	}
+	w.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+	count := pick(w.chance, len(voters)/2+1, 1+w.IntN(len(voters)-1))
+	if count == len(voters) {
+		count--
+	}
+	lost, left := voters[:count], voters[count]
+	var old []*machine
+	for _, m := range lost {
+		m.crash()
+		former := *m
+		former.label, former.disk, former.doom = m.label+"-old", m.disk.clone(), ""
+		old, m.addr = append(old, &former), m.addr+"-new"
+
+		tail := must(store.OpenTail(m.disk.tail))
+		replica.NoteRestored(tail)
+		must(tail.Flush())
+		m.disk.tail.sync()
+		w.note(m.label, "restored on a new machine")
+		w.after(w.spell()/4, m.start)
+	}
+	w.replaced = old
+	w.returnOnceKnown(left, lost)
+	return true
+}
+
+func (w *world) returnOnceKnown(left *machine, successors []*machine) {
+	for _, m := range successors {
+		known := false
+		for _, c := range left.succession.Claims {
+			known = known || c.Addr == m.addr
+		}
+		if !known {
+			w.after(100*ms, func() { w.returnOnceKnown(left, successors) })
+			return
+		}
+	}
+	for _, m := range w.replaced {
+		var again func()
+		again = func() {
+			w.note(m.label, "a replaced machine starts")
+			m.crash()
+			m.start()
+			w.afterFault(2*w.spell(), again)
+		}
+		w.after(w.spell()/8, again)
+	}
+}
