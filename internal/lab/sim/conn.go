@@ -313,7 +313,8 @@ func (e *end) next() (wire.Message, error) {
 // refuse ends the link, as production does. But only a lie should lead to that.
 func (e *end) refuse(err error) {
 	p := e.process
-	if !e.touchesThief() || p.reporter().Status().Alarm != "" {
+	alarmed := p.reporter().Status().Alarm != "" && !slices.Contains(p.world.replaced, p.machine)
+	if !e.touchesThief() || alarmed {
 		p.violate("protocol", "refuses a message from %s: %v", e.peer.name, err)
 	}
 	p.world.trace.detailf(p.machine.label, "refuses a message from %s: %v", e.peer.name, err)
