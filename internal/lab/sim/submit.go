@@ -140,7 +140,7 @@ func (p *process) recordAccepted(s *submission, held, session []bayou.Name) (cop
 		if err := l.noteCover(a); err != nil {
 			p.violate("holds", "%v", err)
 		}
-		if first := l.writes[s.ticketOf]; first != nil && i < ordinary {
+		if first := l.writes[s.ticketOf]; first != nil && i < ordinary && l.first[w.ID] == 0 && l.foreign[w.ID] == nil { // or else it decides nothing
 			p.checkTicket(w, first.Write)
 		}
 	}
