@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"emberline/internal/knownbug"
 	"emberline/internal/state"
 )
 
@@ -52,7 +51,9 @@ func TestSeeds(t *testing.T) {
 		"old folders noticed", "hashes sent in place of bodies", "views replayed behind the head",
 		"reads of a shelf", "starts with a checkpoint",
 		"results given early", "views with receipts", "bookings that gave way to a receipt", "receipts kept over a restart", "final rows ahead of the log",
-		"urgent writes", "urgent writes that passed", "urgent writes that queued",
+		"urgent writes", "urgent writes that passed", "urgent writes that queued", "express copies declined", "views with receipts on top",
+		"retries with a ticket", "refusals that stood", "needs with no time left", "amends that kept past time", "amends that outlived their books",
+		"versions of a failed amend", "bookings handed over", "releases that left time",
 	}
 	for _, f := range faults {
 		wanted = append(wanted, "fault: "+f.name)
@@ -120,7 +121,7 @@ func TestSeedsWithHolds(t *testing.T) {
 	wanted := []string{ // TestPartsOfACampTakeTheSameCoveredSlot demands same_site, which is too rare here
 		"holds put in force", "holds stood down", "covered results kept", "covered results broken: diverted", "covered results broken: released",
 		"covered results broken: edited", "covered results broken: gap", "covered results broken: token_revoked",
-		"covered results broken: retried",
+		"covered results broken: retried", "retries decided as their first copy's site",
 		"fault: failover as a hold comes into force", "fault: laptop apart from its camp", "fault: moved laptop", "fault: old disk", "fault: flapping",
 	}
 	s.reach(t, Options{Holds: true}, wanted)
@@ -236,16 +237,6 @@ func TestSeedsWithSquattersAndAllOtherOptions(t *testing.T) {
 			t.Errorf("%s\nfor a trace: emberlab sim --holds --thief --owners --seasons --squatters --named=%t --from %d --seeds 1", r.Violation, named, r.Seed)
 		}
 	}
-}
-
-// The first copy of an owner's book is turned away, and its second, whose answer the owner ignores, then looks booked.
-func TestASecondCopyOfABookThatWasTurnedAwayIsListedWhileItWaits(t *testing.T) {
-	t.Parallel()
-	symptom := Run(62061086, Options{Owners: true, Squatters: true, Movers: true, Thief: true, Seasons: true}).Err
-	if symptom != nil && !strings.Contains(symptom.Error(), "lists no change of owner-2.x:6") {
-		t.Fatal(symptom)
-	}
-	knownbug.Stands(t, "sweep-7", symptom)
 }
 
 // With the tests above, these are all the ways to combine the four options, but for seasons alone.

@@ -75,6 +75,25 @@ func TestAnUrgentBookThatWasDeclinedCommitsAfterItsCancel(t *testing.T) {
 	}
 }
 
+// The ordinary copy is lost with its disk, like any write that had yet to leave. The id must be free for the client's retry.
+func TestAnUrgentBookThatWasDeclinedCanBeSentAgainOnceItsCampIsLost(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, 3, func(t *testing.T, seed uint64) {
+		f, book := urgentBookAheadOfItsCancel(t, seed)
+		if !f.wipe(f.camps()[0].server) {
+			t.Fatal("setup: the disk was not wiped")
+		}
+		sub := f.requests.submissionBy(authorOf("crew:1"), &client.Write{ID: "crew:3", Book: book})
+		must(sub, f.voters()[0].process.submit(session.Session{}, []sent{sub}, wishes{retry: true}, func(*submission, []replica.Result) {}))
+		if f.settle(); f.err != nil {
+			t.Fatal(f.err)
+		}
+		if c := f.ledger.first["crew:3"]; c == 0 || f.ledger.at(c).outcome != state.Rejected || f.tally["express copies declined"] != 1 {
+			t.Errorf("without its cancel, the book has come to%s", f.ledger.storyOf("crew:3"))
+		}
+	})
+}
+
 // nameAtOffice has a crew amend and cancel a booking that is not its own. Neither write may be held up.
 func nameAtOffice(t *testing.T, f *field, id string, needs []client.Need) {
 	stranger := authorOf("crew:1")
