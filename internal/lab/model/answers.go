@@ -196,7 +196,7 @@ func (t *Telling) openAnswers(f *file, c certainty) (open []*answer) {
 
 // reason says why a booking is to be listed, or else is empty.
 func (t *Telling) reason(p Party, c certainty) string {
-	f, now := t.file(p), t.holds(p)
+	f, b, now := t.file(p), t.record(p.Booking), t.holds(p)
 	for _, a := range t.openAnswers(f, c) {
 		w, by := a.entry.Write, authorOf(a.entry)
 		another := func(o *answer) bool {
@@ -205,7 +205,7 @@ func (t *Telling) reason(p Party, c certainty) string {
 		switch {
 		case a.saying == saysUnknown:
 			return fmt.Sprintf("%v is open", a)
-		case a.saying == saysSlots && misleads(a.slots, now, t.record(p.Booking).status == diverted):
+		case a.saying == saysSlots && misleads(a.slots, now, b.status == diverted || c == surely && w.Seen != nil && t.isArchived(b)): // a camp shows no archived slots
 			return fmt.Sprintf("%v is open, and says other slots", a)
 		case w.Seen == nil && t.differsFromResult(a, c):
 			return fmt.Sprintf("%v is open, and differs from its result", a)

@@ -68,8 +68,8 @@ func (l *ledger) noteSeason() error {
 
 // checkOpenTime holds a committed state that has forgotten the time before a minute to one that has not.
 func (l *ledger) checkOpenTime(got, whole state.Reader, before state.Minute) error {
-	if err := sameBookings(got, whole, before); err != nil {
-		return err
+	if id, err := otherBooking(got, whole, before); err != nil {
+		return fmt.Errorf("%w%s", err, l.storyOf(id))
 	}
 	// It may leave out a change that lies wholly in closed time. What it lists of any time must be true.
 	all, wanted := changesOf(got, state.Filter{Window: allTime}, before), changesOf(whole, state.Filter{Window: allTime}, before)
@@ -100,12 +100,20 @@ func openTime(before state.Minute) state.Filter {
 	return state.Filter{Window: state.Window{Start: before, End: state.MinuteMax}}
 }
 
-func sameBookings(got, whole state.Reader, before state.Minute) error {
+// otherBooking returns one in open time that two states don't have alike, if there is any.
+func otherBooking(got, whole state.Reader, before state.Minute) (id string, err error) {
 	bookings, _ := got.Bookings(openTime(before), state.Cursor{}, 1<<20)
-	if want, _ := whole.Bookings(openTime(before), state.Cursor{}, 1<<20); !reflect.DeepEqual(bookings, want) {
-		return fmt.Errorf("has the bookings %+v in open time, but the whole log gives %+v", bookings, want)
+	want, _ := whole.Bookings(openTime(before), state.Cursor{}, 1<<20)
+	if reflect.DeepEqual(bookings, want) {
+		return "", nil
 	}
-	return nil
+	for _, b := range slices.Concat(bookings, want) {
+		here, _ := got.Booking(b.ID)
+		if there, _ := whole.Booking(b.ID); !reflect.DeepEqual(here, there) {
+			return b.ID, fmt.Errorf("has the booking %+v in open time, but the whole log gives %+v", here, there)
+		}
+	}
+	return "", fmt.Errorf("lists the bookings %+v in open time, but the whole log gives %+v", bookings, want)
 }
 
 // changesOf returns changes by booking and owner.
@@ -154,8 +162,8 @@ func (p *process) checkAgainstWholeLog() {
 		}
 		voter.Apply(uint64(w.Stream), w.Seq, w.ID, p.decide(voter, w))
 	}
-	if err := sameBookings(view.Tentative(), voter, before); err != nil {
-		p.violate("P9", "in its tentative view %v", err)
+	if id, err := otherBooking(view.Tentative(), voter, before); err != nil {
+		p.violate("P9", "in its tentative view %v%s%s", err, l.storyOf(id), p.tailOf(id))
 	}
 	wanted, listed := changesOf(voter, openTime(before), before), changesOf(view.Tentative(), openTime(before), before)
 	for _, key := range slices.Sorted(maps.Keys(wanted)) {

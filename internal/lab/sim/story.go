@@ -47,6 +47,9 @@ func (l *ledger) describe(w *bayou.Write, id string) string {
 		return fmt.Sprintf("%s, of %+v", told, r.Marks[i])
 	}
 	a := l.writes[w.Name]
+	for _, n := range r.Needs {
+		told += fmt.Sprintf(" %v", n)
+	}
 	return fmt.Sprintf("%s for %q (keep: %t, if: %q, lines: %v), answered %+v as %v at tick %d and commit %d",
 		told, r.For, r.Keep, r.IfVersion, r.Lines, *r.Answer(), r.AnswerOf, a.tick, a.saw.commit)
 }

@@ -207,11 +207,16 @@ func (p *process) compareChanges(view, plain state.Reader, compared int) {
 	var lists [2]state.ChangeList
 	for i, r := range [...]state.Reader{view, plain} {
 		lists[i] = r.Changes(state.Filter{Window: allTime}, noTimeHasPassed, state.Cursor{}, compared)
-		lists[i].Sum = 0
+		if lists[i].Sum = 0; p.world.requests.sites != nil && view.IsTentative() {
+			counts := &lists[i].Counts
+			counts[state.Lost], counts[state.Cancelled] = counts[state.Lost]+counts[state.Cancelled], 0
+		}
 		for j := range lists[i].Changes {
 			c := &lists[i].Changes[j]
 			if *c = described(*c); p.world.requests.sites != nil && view.IsTentative() {
-				c.Cause, c.By = 0, "" // only a commit says why a cover has broken
+				if c.Cause, c.By = 0, ""; c.Kind == state.Cancelled { // only a commit says why a cover has broken
+					c.Kind = state.Lost
+				}
 			}
 		}
 	}
