@@ -151,8 +151,11 @@ func (p *process) checkAgainstWholeLog() {
 	voter, forgotten := p.whole.Overlay(), map[string]bool{}
 	p.presumeAsView(voter.Presume)
 	for i := range view.Len() {
-		w, _ := view.Execution(i)
+		w, result := view.Execution(i)
 		r := requestOf(w)
+		if lacks(r.IfVersion) && strings.HasPrefix(visible(result), "rejected changed") {
+			return // only a voter still knows whether that version is an amend that got no slots
+		}
 		ids := []string{cmp.Or(r.Booking, w.ID)}
 		for _, m := range r.Marks {
 			ids = append(ids, m.Booking)
