@@ -6,10 +6,12 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
 	"emberline/client"
+	"emberline/internal/node"
 	"emberline/internal/trust"
 )
 
@@ -55,6 +57,39 @@ func BenchmarkLog(b *testing.B) {
 				s.server.ServeHTTP(&httptest.ResponseRecorder{}, req)
 			}
 			reportPerWrite(b)
+		})
+	}
+}
+
+// darkLaptop has the fleet and no link, so that its answers are tentative and its sessions keep their tickets.
+func darkLaptop(b *testing.B) *site {
+	c := newCluster(b)
+	office := c.voter(node.Config{})
+	fleet := make([]client.Write, 1000)
+	for i := range fleet {
+		fleet[i] = put(fmt.Sprint("T-", i), 44)
+	}
+	must(office.SubmitBatch(b.Context(), fleet, final))
+	laptop := c.start("laptop", "laptop", node.Config{Join: []string{office.peer}})
+	must(office.At(laptop.url).Resource(b.Context(), "T-1", client.Timeout(20*time.Second)))
+	office.stop()
+	return laptop
+}
+
+// From a client's request to its answer, by the whole way of a write.
+func BenchmarkSubmit(b *testing.B) {
+	for _, size := range []int{1, 1000} {
+		b.Run(fmt.Sprint("batch-of-", size), func(b *testing.B) {
+			laptop, writes, n := darkLaptop(b), make([]client.Write, size), 0
+			for b.Loop() {
+				for i := range writes {
+					n++
+					writes[i] = book(fmt.Sprint("e41:", n), fmt.Sprint("T-", n%1000), n/1000, n/1000+1, client.Fallback{Resource: "T-2"})
+				}
+				must(laptop.SubmitBatch(b.Context(), writes))
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(n), "ns/write")
+			b.ReportMetric(float64(len(laptop.Session())), "token-bytes")
 		})
 	}
 }

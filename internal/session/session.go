@@ -63,11 +63,10 @@ func (s *Session) Covers(commit bayou.CSN, name bayou.Name) bool {
 func (s *Session) Join(others ...Session) {
 	var writes, givenUp []bayou.Name
 	var lines []Line
-	var tickets []Ticket
 	var early Early
 	for _, o := range others {
 		writes, givenUp = append(writes, o.Writes...), append(givenUp, o.GivenUp...)
-		lines, tickets = append(lines, o.Lines...), append(tickets, o.Tickets...)
+		lines = append(lines, o.Lines...)
 		s.Overflowed, s.Clock = s.Overflowed || o.Overflowed, max(s.Clock, o.Clock)
 		s.Saw(o.Commit)
 	}
@@ -80,7 +79,7 @@ func (s *Session) Join(others ...Session) {
 	s.Wrote(writes...)
 	s.GiveUp(givenUp)
 	s.joinLines(lines)
-	s.joinTickets(tickets)
+	s.joinTickets(others)
 }
 
 // Saw adds the log up to a commit.

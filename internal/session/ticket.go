@@ -27,6 +27,8 @@ const (
 	plainBytesMax = 500
 	// ticketOverhead is about what the encoding adds to each.
 	ticketOverhead = 4
+	// ticketBytesMin is about the least that one takes with that.
+	ticketBytesMin = 14
 )
 
 func tagOf(id string) uint16 {
@@ -71,20 +73,33 @@ func (s *Session) Keep(n int, ticket func(i int) (id string, t booking.Ticket)) 
 		s.Clock++
 		kept[i].Stamp = s.Clock
 	}
-	s.joinTickets(kept)
+	if len(kept) > 0 {
+		all := slices.DeleteFunc(slices.Clone(s.Tickets), func(old Ticket) bool {
+			return slices.ContainsFunc(kept, func(t Ticket) bool { return t.Tag == old.Tag && t.Ticket == old.Ticket })
+		})
+		s.Tickets = latest(append(all, kept...))
+	}
 }
 
 // joinTickets keeps the latest that there is room for. Of equal stamps, that of a later session counts as the later.
-func (s *Session) joinTickets(others []Ticket) {
-	if len(others) == 0 {
+func (s *Session) joinTickets(others []Session) {
+	var tickets []Ticket
+	lists := min(len(s.Tickets), 1)
+	for _, o := range others {
+		tickets, lists = append(tickets, o.Tickets...), lists+min(len(o.Tickets), 1)
+	}
+	if len(tickets) == 0 {
+		return
+	} else if lists == 1 { // as for nearly every request
+		s.Tickets = latest(tickets)
 		return
 	}
 	type key struct {
 		booking.Ticket
 		tag uint16
 	}
-	all, at := make([]Ticket, 0, len(s.Tickets)+len(others)), make(map[key]int, len(s.Tickets)+len(others))
-	for _, t := range slices.Concat(s.Tickets, others) {
+	all, at := make([]Ticket, 0, len(s.Tickets)+len(tickets)), make(map[key]int, len(s.Tickets)+len(tickets))
+	for _, t := range slices.Concat(s.Tickets, tickets) {
 		if i, known := at[key{t.Ticket, t.Tag}]; known {
 			all[i].Stamp = max(all[i].Stamp, t.Stamp)
 		} else {
@@ -92,16 +107,16 @@ func (s *Session) joinTickets(others []Ticket) {
 		}
 	}
 	slices.SortStableFunc(all, func(a, b Ticket) int { return cmp.Compare(a.Stamp, b.Stamp) })
-	s.Tickets = latest(all, coveredBytesMax, plainBytesMax)
+	s.Tickets = latest(all)
 }
 
-// latest keeps the latest covered tickets up to one size, and then the latest others until all together have another.
-func latest(all []Ticket, coveredBytes, plainBytes int) []Ticket {
+// latest keeps, in place, the latest covered tickets that there is room for, and then the latest others.
+func latest(all []Ticket) []Ticket {
 	used := 0
 	for _, kind := range [...]struct {
 		covered bool
 		room    int
-	}{{true, coveredBytes}, {false, plainBytes}} {
+	}{{true, coveredBytesMax}, {false, plainBytesMax}} {
 		full := false
 		for i := len(all) - 1; i >= 0; i-- {
 			if t := &all[i]; t.Ticket != "" && t.Covered() == kind.covered {

@@ -62,7 +62,7 @@ type body struct {
 	GivenUp     []byte    `cbor:"6,keyasint,omitempty"`
 	Lines       []line    `cbor:"7,keyasint,omitempty"`
 	Clock       uint64    `cbor:"8,keyasint,omitempty"`
-	Tickets     [][]byte  `cbor:"9,keyasint,omitempty"` // each is a tag (2), how far its stamp is behind the clock (varint), and the ticket
+	Tickets     []byte    `cbor:"9,keyasint,omitempty"` // for each: its tag (2), how far its stamp is behind the clock (varint), its length (varint) and itself
 }
 
 type line struct {
@@ -127,9 +127,11 @@ func (s *Session) encode() []byte {
 	for _, l := range s.Lines {
 		b.Lines = append(b.Lines, line{ID: l.ID, Epoch: l.Epoch, Client: l.Client})
 	}
+	if len(s.Tickets) > 0 {
+		b.Tickets = make([]byte, 0, len(s.Tickets)*(len(s.Tickets[0].Ticket)+ticketOverhead))
+	}
 	for _, t := range s.Tickets {
-		row := binary.BigEndian.AppendUint16(make([]byte, 0, len(t.Ticket)+ticketOverhead), t.Tag)
-		b.Tickets = append(b.Tickets, append(binary.AppendUvarint(row, s.Clock-t.Stamp), t.Ticket...))
+		b.Tickets = state.AppendText(binary.AppendUvarint(binary.BigEndian.AppendUint16(b.Tickets, t.Tag), s.Clock-t.Stamp), string(t.Ticket))
 	}
 	encoded, err := cbor.Marshal(&b)
 	if err != nil {
@@ -216,12 +218,14 @@ func decodeBody(encoded []byte) (Session, error) {
 	for _, l := range b.Lines {
 		s.Lines = append(s.Lines, Line{state.Line{ID: l.ID, Epoch: l.Epoch}, l.Client})
 	}
-	for _, row := range b.Tickets {
-		age, n := binary.Uvarint(row[min(2, len(row)):])
-		if n <= 0 || age > b.Clock || len(row) == 2+n {
-			return Session{}, ErrGarbled
-		}
-		s.Tickets = append(s.Tickets, Ticket{booking.Ticket(row[2+n:]), binary.BigEndian.Uint16(row), b.Clock - age})
+	in := state.ReadRow(string(b.Tickets))
+	for s.Tickets = slices.Grow(s.Tickets, len(b.Tickets)/ticketBytesMin); in.Rest() != ""; {
+		tag, age, ticket := uint16(in.Byte())<<8|uint16(in.Byte()), in.Uint64(), in.Text()
+		in.Require(age <= b.Clock && ticket != "")
+		s.Tickets = append(s.Tickets, Ticket{booking.Ticket(ticket), tag, b.Clock - age})
+	}
+	if !in.Done() {
+		return Session{}, ErrGarbled
 	}
 	return s, nil
 }
