@@ -55,6 +55,8 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [second-design](second-design.md): the rebuilt core, with what it gained and what it cost.
 - [log-of-results](log-of-results.md): a commit is its result; segments, retries and batches.
 - [four-rules](four-rules.md): one overlay, verified progress, sending at once, and gaps; turns at the primary.
+- [one-write-path](one-write-path.md): one function takes a write from its arrival to its answer, for the node and the simulation alike.
+- [time-of-a-commit](time-of-a-commit.md): a median of clocks, for a few bytes in ten minutes.
 - [deterministic-core](deterministic-core.md): one state machine under one lock.
 - [state-in-memory](state-in-memory.md): two million reservations in a laptop's memory.
 - [memory-follows-live-bookings](memory-follows-live-bookings.md): dead writes leave memory for a shelf on disk.
@@ -106,6 +108,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [long-requests](long-requests.md): keeping many tokens and long lists within a proxy's limits.
 - [clients-under-the-new-rules](clients-under-the-new-rules.md): remembering tickets, saying that one waits, and offering a release.
 - [stale-answers](stale-answers.md): answering a client that has seen more than the replica, and what else a session must cover.
+- [session-token](session-token.md): lines and tickets in a token that always passes a proxy.
 - [numbered-sessions](numbered-sessions.md): how a change guards against more streams than it has room to name.
 - [unanswered-copies](unanswered-copies.md): why an amend whose answer was lost no longer undoes a later one.
 - [telling-a-crew](telling-a-crew.md): event streams that miss nothing, and that tell what others do to a booking.

@@ -1,5 +1,7 @@
 # A session with more streams than a write can name
 
+**Gone since 0.3.0,** where every session orders its edits by [lines](session-token.md). Commit 172bb3d7 is the last release that has it.
+
 **Decision.** Once a session has writes waiting in more than 48 streams, it numbers its further writes under a random id, which its token keeps.
 A change then names only the streams that came before the numbering, and one more position: that id and the count so far. Fences treat it as a position in any other stream.
 

@@ -37,7 +37,7 @@ import (
 // What a slow or hostile client may cost. strangers.go bounds those without a token further.
 const (
 	connectionsMax = 16_384                    // more wait in the listen queue
-	headerBytesMax = client.InFlightMax * 2040 // room for the tokens of all a session's open requests, with their vouchers
+	headerBytesMax = client.InFlightMax * 2040 // room for the tokens of all a session's open requests, from clients that don't join them first
 	// strangerHeaderMax is the most bytes of session tokens that are decoded for a caller who has shown no rights.
 	strangerHeaderMax = 16 << 10
 	headerTimeout     = 10 * time.Second

@@ -16,7 +16,7 @@ import (
 	"emberline/internal/wire"
 )
 
-var someBase = wire.Base{BaseID: wire.BaseID{Commit: 9, Sum: 1}, Level: 2, Parts: 1}
+var someBase = wire.Base{BaseID: wire.BaseID{Commit: 9, Sum: 1}, Level: release.LevelMax, Parts: 1}
 
 // Nobody is ahead in a cut-off camp, so there is no source to ask.
 func TestACutOffLaptopAsksOneNeighbourForItsBase(t *testing.T) {

@@ -1,0 +1,24 @@
+# The time of a commit
+
+**Decision.** `committed_at` is the median of the wall clocks of the voters and camp servers in touch. A server tells its voters the time when a link opens, when its clock has been set by 2 s or more, and every ten minutes. A voter carries that forward by its own monotonic clock, and passes it on to the other voters every 2 s.
+
+**Figure.** With the primary's clock a day ahead, a fallback for the next hour is still granted (`TestOneWrongClockChangesNoFinalResult`). An idle uplink carries one message of about a dozen bytes in ten minutes for each voter.
+
+**Undo it if** clusters of two clocks become usual. They have no majority, so a primary then goes by its own.
+
+## The problem
+
+A fallback is only for time that is still to come, so a final result now depends on a clock. One office server with a wrong date would have rejected every fallback as `past`, for good.
+
+## Options
+
+All but the last were only weighed.
+
+| | |
+|-|-|
+| The time in every status message | Statuses are the idle link's main cost, and each would grow. |
+| The stamps of the writes in the block | A returning camp's are hours old, and a stolen laptop chooses its own. |
+| Never earlier than the last commit | One moment with a wrong majority would then hold the log in the future. So the time may go back a little. |
+| **A message of its own, when the clock changes** | A reading that waited behind a backlog is a few seconds early, and results go by whole minutes. |
+
+Laptops have no say, since there are many and any may be stolen. A server speaks only for itself. Of two clocks in the middle the primary takes the nearer to its own, or a single stolen server could overrule a single voter.
