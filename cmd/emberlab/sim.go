@@ -33,7 +33,7 @@ type simCmd struct {
 	Squatters bool   `help:"With --owners: other crews write under their next ids."`
 	Named     bool   `help:"With --squatters: those ids say whose they are."`
 	Movers    bool   `help:"Crews follow a put with a move of its resource."`
-	Mixed     bool   `help:"Let each seed pick among the flags above. Any 112 seeds in a row have every combination."`
+	Mixed     bool   `help:"Let each seed pick among the flags above. Any 224 seeds in a row have every combination."`
 	Trace     bool   `help:"Run only the first seed, and print its every message."`
 	Worker    bool   `hidden:"" help:"Run the seeds in this process, and print their summary as JSON."`
 }

@@ -53,13 +53,13 @@ type Options struct {
 	Messages bool
 }
 
-// combinations counts the ways to combine the options: four that are free, and no owners or one of six sorts.
-const combinations = 16 * 7
+// combinations counts the ways to combine the options: five that are free, and no owners or one of six sorts.
+const combinations = 32 * 7
 
 func (o *Options) pick(seed uint64) {
 	n := seed % combinations
-	o.Thief, o.Holds, o.Seasons, o.Movers = n&1 != 0, n&2 != 0, n&4 != 0, n&8 != 0
-	sort := n / 16
+	o.Thief, o.Holds, o.Seasons, o.Movers, o.Rebuild = n&1 != 0, n&2 != 0, n&4 != 0, n&8 != 0, n&16 != 0
+	sort := n / 32
 	o.Owners, o.Restless, o.Squatters, o.Named = sort > 0, sort > 0 && sort%2 == 0, sort > 2, sort > 4
 }
 
