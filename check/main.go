@@ -37,13 +37,12 @@ func main() {
 	flag.DurationVar(&o.Gap, "gap", 2*time.Second, "the mean time between faults")
 	flag.IntVar(&o.Flood, "flood", 8000, "the backlog on each side of the long outage, and of the last cut")
 	flag.BoolVar(&o.Wide, "wide", false, "add more kinds of request and fault to the usual ones")
-	flag.BoolVar(&o.Provoke, "provoke", false, "as --wide, and also make requests that the known issues warn against")
 	flag.StringVar(&o.Dir, "dir", "", "where to keep the record and the replicas' logs (default: a temporary folder, kept only after a failure)")
 	recorded := flag.String("judge", "", "only judge this record")
 	examples := flag.Int("examples", 2, "counterexamples to print for each promise")
 	selfTest := flag.Bool("self-test", false, "judge the judge instead: plant lies in the record, and see that each is caught")
 	flag.Parse()
-	o.Wide = o.Wide || o.Provoke || *selfTest
+	o.Wide = o.Wide || *selfTest
 
 	examine := func(path string) int { return verdict(path, *examples) }
 	if *selfTest {

@@ -9,7 +9,7 @@ import (
 	"check/record"
 )
 
-var lies = slices.Concat(liesOfTheLog, liesOfResults, liesOfReads, liesOfChanges, liesOfReplicas, liesOfWideRuns)
+var lies = slices.Concat(liesOfTheLog, liesOfResults, liesOfRules, liesOfReads, liesOfChanges, liesOfReplicas, liesOfWideRuns)
 
 var liesOfTheLog = []lie{
 	{"an acknowledged write never commits", exactlyOnce, func(l liar) {
@@ -20,10 +20,12 @@ var liesOfTheLog = []lie{
 		l.rewrite(e, func(e *record.Entry) { e.Result.Outcome = "applied" })
 	}},
 	{"a write that was sent once is in the log twice", fewCopies, func(l liar) {
-		l.forget(middle(l.requests, func(r *request) bool { return len(r.sends) == 2 && len(r.entries) == 2 }).sends[1])
+		l.forget(middle(l.requests, func(r *request) bool { return len(r.sends) == 2 && len(r.entries) == 2 && !r.sends[0].Urgent }).sends[1])
 	}},
 	{"a retry leaves two duplicates", fewCopies, func(l liar) {
-		l.forget(middle(l.requests, func(r *request) bool { return len(r.sends) == 3 && len(r.entries) == 3 }).sends[2])
+		l.forget(middle(l.requests, func(r *request) bool {
+			return len(r.sends) == 3 && len(r.entries) == 3 && !r.sends[0].Urgent && !r.sends[1].Urgent
+		}).sends[2])
 	}},
 	{"one replica has two commits the other way round", oneOrder, func(l liar) {
 		page := l.answer(record.GetResults, func(c *record.Call) bool { return len(c.Entries) > 10 }).Entries
@@ -36,7 +38,7 @@ var liesOfTheLog = []lie{
 	{"two digests at one commit differ", oneOrder, func(l liar) { last(l.polls[l.Replicas[1].Name]).Status.Digest = "0" }},
 	{"a replica has served commits that are gone", oneOrder, func(l liar) { last(l.polls[l.Replicas[1].Name]).Status.Commit = len(l.log) + 1 }},
 	{"the log has another note than was sent", logAsSent, func(l liar) {
-		l.single(isBook).Book.Note = "sent, but not logged"
+		l.single(isBook).sends[0].Writes[0].Book.Note = "sent, but not logged"
 	}},
 	{"a write that was refused commits", logAsSent, func(l liar) { refuse(l.single(isBook).sends[0].Call, 400) }},
 	{"the log misreports what was shown", logAsSent, func(l liar) { l.single(wasBooked).sends[0].result.Slots = unbooked }},
@@ -68,7 +70,7 @@ func isBook(r *request) bool { return r.Book != nil }
 func wasBooked(r *request) bool {
 	return r.Book != nil && r.sends[0].result.Outcome == "booked" && r.first().tookEffect()
 }
-func wasKept(r *request) bool { return wasBooked(r) && r.Book.Keep }
+func wasKept(r *request) bool { return wasBooked(r) && r.Book.Keep && len(r.Needs()) == 1 }
 
 // bookAndAmend gives two calls about one booking to one replica, in quick succession.
 func (l liar) bookAndAmend() (book, amend *record.Call) {
@@ -104,7 +106,7 @@ var liesOfResults = []lie{
 	}},
 	{"the log gives one slot to two bookings", noDouble, func(l liar) {
 		r := l.single(func(r *request) bool {
-			return r.Book != nil && len(r.Book.Needs) == 1 && r.first().Result.Cause == "held" && !r.first().tookEffect() && r.Book.Divert == nil
+			return r.Book != nil && len(r.Book.Needs) == 1 && r.first().Result.Cause == "held" && !r.first().tookEffect() && !r.first().stands() && r.Book.Divert == nil
 		})
 		need := r.Book.Needs[0]
 		l.rewrite(r.first(), func(e *record.Entry) {
@@ -148,13 +150,15 @@ var liesOfResults = []lie{
 		s.result.Outcome, s.result.Slots = "pending", nil
 	}},
 	{"an earlier amend undoes a later one", lastWord, func(l liar) {
-		r := l.single(func(r *request) bool { return r.Amend != nil && r.first().Result.Cause == "superseded" })
+		r := l.single(func(r *request) bool {
+			return r.Amend != nil && r.first().Result.Cause == "superseded" && !r.first().stands() && !slices.ContainsFunc(l.about[r.Booking()], func(o *request) bool { return o.author == r.author && !sameClient(o, r) })
+		})
 		l.rewrite(r.first(), func(e *record.Entry) { e.Result.Outcome, e.Result.Slots, e.Result.Cause = "booked", unbooked, "" })
 	}},
 	{"the latest amend is superseded", lastWord, func(l liar) {
-		r := l.single(func(r *request) bool { // with no other device, whose retry would put the lie under another line
-			others := slices.DeleteFunc(slices.Clone(l.about[r.Booking()]), func(o *request) bool { return o == r || o.Amend == nil })
-			return r.Amend != nil && r.first().tookEffect() && len(others) == 1 && others[0].client() == r.client() && others[0].counter() < r.counter() &&
+		r := l.single(func(r *request) bool { // with no other CLIENT, which would put the lie under another line
+			others := slices.DeleteFunc(slices.Clone(l.about[r.Booking()]), func(o *request) bool { return o == r || o.Amend == nil && o.Release == nil })
+			return r.Amend != nil && r.first().tookEffect() && len(others) == 1 && sameClient(others[0], r) && others[0].counter() < r.counter() &&
 				others[0].first() != nil && others[0].first().tookEffect() && others[0].first().Commit < r.first().Commit
 		})
 		l.rewrite(r.first(), func(e *record.Entry) {
@@ -188,7 +192,7 @@ var liesOfReads = []lie{
 	}},
 	{"a client does not see its own amend", ownWrites, func(l liar) {
 		r := l.single(func(r *request) bool {
-			return r.Amend != nil && r.Amend.Needs[0].Resource == record.OwnUnit(r.author) && r.sends[0].result.Outcome == "booked" && r.first().tookEffect() && !l.everReset(r.author)
+			return r.Amend != nil && r.Needs() != nil && r.Amend.Needs[0].Resource == record.OwnUnit(r.author) && r.sends[0].result.Outcome == "booked" && r.first().tookEffect() && !l.everReset(r.author)
 		})
 		c := l.after(r.sends[0].Call)
 		c.Request = record.Request{Route: record.GetBooking, ID: r.Booking()}
@@ -205,7 +209,9 @@ var liesOfReads = []lie{
 		c.Results[0] = record.Result{ID: c.ID, State: "tentative", Outcome: "pending"}
 	}},
 	{"a booking goes back to its first version", neverBack, func(l liar) {
-		c := l.after(l.answer(record.GetBooking, func(c *record.Call) bool { return c.Bookings[0].State == "committed" && c.Bookings[0].Version != c.ID }))
+		c := l.after(l.answer(record.GetBooking, func(c *record.Call) bool {
+			return c.Bookings[0].State == "committed" && c.Bookings[0].Version != c.ID && l.owners[c.ID].tookEffect()
+		}))
 		c.Final, c.Bookings[0] = false, record.Booking{ID: c.ID, State: "committed", Status: "active", Version: c.ID, Slots: l.owners[c.ID].Result.Slots}
 	}},
 	{"a committed calendar goes back to being empty", neverBack, func(l liar) { l.after(l.calendar(true)).Bookings = nil }},
@@ -272,9 +278,13 @@ func (l liar) event(suits func(*record.Event) bool) *record.Event { return middl
 
 // dropChanges takes all changes of one kind out of the settled lists.
 func (l liar) dropChanges(kind string) {
+	l.dropFromLists(func(change record.Change) bool { return change.Kind == kind })
+}
+
+func (l liar) dropFromLists(drop func(record.Change) bool) {
 	for _, c := range l.Calls {
 		if audited(c) {
-			c.Changes = slices.DeleteFunc(c.Changes, func(change record.Change) bool { return change.Kind == kind })
+			c.Changes = slices.DeleteFunc(c.Changes, drop)
 		}
 	}
 }
@@ -422,7 +432,7 @@ var liesOfWideRuns = []lie{
 			return l.at(lines[0].to).request
 		}
 		book := l.single(func(r *request) bool {
-			return r.Book != nil && len(r.Book.Needs) == 1 && r.first().Result.Cause == "held" && strings.HasPrefix(r.Book.Needs[0].Resource, "H-") &&
+			return r.Book != nil && len(r.Book.Needs) == 1 && r.first().Result.Cause == "held" && !r.first().stands() && strings.HasPrefix(r.Book.Needs[0].Resource, "H-") &&
 				!l.faults.lostDisk(r.sends[0].Replica, during(r.sends[0].Call)) && freedBy(r) != nil && len(freedBy(r).acknowledged()) > 0
 		})
 		cancel := freedBy(book).acknowledged()[0]
@@ -437,10 +447,6 @@ var liesOfWideRuns = []lie{
 		l.rewrite(r.first(), func(e *record.Entry) {
 			e.Result.Outcome, e.Result.Slots, e.Result.Cause = "rejected", nil, "superseded"
 		})
-	}},
-	{"an archive that is to spare the holds does not", followsRules, func(l liar) {
-		e := middle(l.log, func(e *entry) bool { return e.Write != nil && e.Write.Archive != nil && e.Result.Cause == "on_hold" })
-		l.rewrite(e, func(e *record.Entry) { e.Result.Outcome, e.Result.Cause = "applied", "" })
 	}},
 	{"a crew's list lacks its lost bookings", filtered, func(l liar) {
 		for _, c := range l.Calls {

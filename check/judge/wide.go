@@ -9,13 +9,13 @@ import (
 	"check/record"
 )
 
-// These rules hold for any record, but mostly only a wide one has cases of them.
+// These rules hold for any record, but only a wide one has cases of all of them.
 
 // judgeFreedSlots holds an urgent write to the cancels, amends and diverts that its replica had acknowledged, and that free the slot which it wants.
 func (j *judge) judgeFreedSlots() {
 	for _, r := range j.requests {
 		s, e := r.sends[0], r.first()
-		if !s.Urgent || len(r.sends) > 1 || s.result == nil || e == nil || r.Wish() == nil || len(r.Wish().Needs) > 1 {
+		if !s.Urgent || len(r.sends) > 1 || s.result == nil || e == nil || len(r.Needs()) != 1 {
 			continue
 		}
 		wanted := record.Slot{Resource: r.Wish().Needs[0].Resource, Window: r.Wish().Needs[0].Window}
@@ -63,11 +63,15 @@ func (c changes) judgeFilters() {
 		}
 		listed := map[string]string{}
 		for _, change := range call.Changes {
-			listed[change.Booking] = change.String()
+			if change.Owner == call.ID {
+				listed[change.Booking] = change.String()
+			} else {
+				c.expect(filtered, call.Crew != "" && (sameName(change.Crew, call.Crew) || change.Kind == "archived" && change.Crew == ""), "%v, for the crew %q, has %s of %s, whose crew is %q", call, call.Crew, change.Booking, change.Owner, change.Crew)
+			}
 		}
 		for _, change := range whole[key].Changes {
 			book, slots := c.only(change.Booking), slices.Concat(change.Was, change.Now)
-			due := book != nil && book.Book != nil && book.first() != nil && (call.Crew == "" || call.Crew == book.Book.Crew) &&
+			due := book != nil && book.Book != nil && book.first() != nil && (call.Crew == "" || sameName(call.Crew, c.crewOf(book, change))) &&
 				slices.ContainsFunc(slots, func(s record.Slot) bool { return call.During.End == 0 || s.Overlaps(call.During) })
 			if shown, ok := listed[change.Booking]; due || ok {
 				c.expect(filtered, shown == change.String(), "%v, for the crew %q and %v, has %s as %q, but the owner's list has %v", call, call.Crew, call.During, change.Booking, shown, change)
@@ -76,6 +80,18 @@ func (c changes) judgeFilters() {
 		}
 		c.expect(filtered, len(listed) == 0, "%v, for the crew %q and %v, has %v, which the owner's list lacks", call, call.Crew, call.During, listed)
 	}
+}
+
+// crewOf gives the crew under which a settled change is listed. The log does not say which that is for a former owner.
+func (c changes) crewOf(book *request, change record.Change) string {
+	b := c.world.bookings[book.ID]
+	switch {
+	case b == nil:
+		return book.Book.Crew
+	case b.now().owner != change.Owner:
+		return change.Crew
+	}
+	return b.now().crew
 }
 
 // A spell is a row of readings of a list of changes that all gave the same.

@@ -1,0 +1,211 @@
+package judge
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"check/record"
+)
+
+// fill tries what was shown, if that is to be kept, then what the booking holds, and then each need with its fallbacks.
+func (d *ruling) fill() []record.Result {
+	var results []record.Result
+	needs := d.request.Needs()
+	if shown := d.Shown; shown != nil && shown.Outcome == "booked" && d.canKeep(d.forNeeds(shown.Slots)) {
+		slots := d.forNeeds(shown.Slots)
+		if d.request.Keeps() || slices.ContainsFunc(slots, d.meetsOwnHold) {
+			if cutShort(slots, needs) {
+				d.moment = shown.At
+			}
+			return []record.Result{d.booked(slots)}
+		}
+		if shown.CoveredBy != "" { // Its hold has been ended since.
+			results = append(results, d.booked(slots))
+		}
+	}
+	var slots []record.Slot
+	for _, need := range needs {
+		slots = append(slots, record.Slot{Resource: need.Resource, Window: need.Window})
+	}
+	if d.givesBack(slots) {
+		return append(results, d.booked(slots))
+	}
+	slots = nil
+	for _, need := range needs {
+		slot, found := d.choose(need, slots)
+		if !found {
+			return append(results, rejected)
+		}
+		slots = append(slots, slot)
+	}
+	return append(results, d.booked(slots))
+}
+
+func (d *ruling) meetsOwnHold(slot record.Slot) bool {
+	return slices.ContainsFunc(d.holdsOn(slot), func(h *holdState) bool { return h.Site == d.Site })
+}
+
+// forNeeds leaves out the past time that follows the needs' slots.
+func (e *entry) forNeeds(slots []record.Slot) []record.Slot {
+	return slots[:min(len(slots), len(e.request.Needs()))]
+}
+
+// booked gives the result with these slots. If one was cut short, the booking keeps the time that has passed.
+func (d *ruling) booked(slots []record.Slot) record.Result {
+	if d.uses(timeToCome, cutShort(slots, d.request.Needs())) {
+		slots = slices.Concat(slots, without(before(d.held, d.moment), slots))
+	}
+	return record.Result{Outcome: "booked", Slots: slots}
+}
+
+func cutShort(slots []record.Slot, needs []record.Need) bool {
+	for i, slot := range slots {
+		if slot.End-slot.Start < needs[i].End-needs[i].Start {
+			return true
+		}
+	}
+	return false
+}
+
+// before gives the parts of slots that lie before t.
+func before(slots []record.Slot, t record.Minute) (parts []record.Slot) {
+	for _, slot := range slots {
+		if slot.End = min(slot.End, t); slot.Start < slot.End {
+			parts = append(parts, slot)
+		}
+	}
+	return parts
+}
+
+// without gives the parts of slots that none of the others has.
+func without(slots, others []record.Slot) []record.Slot {
+	for _, other := range others {
+		var parts []record.Slot
+		for _, slot := range slots {
+			if !slot.Clashes(other) {
+				parts = append(parts, slot)
+				continue
+			}
+			parts = append(parts, before([]record.Slot{slot}, other.Start)...)
+			if slot.Start = other.End; slot.Start < slot.End {
+				parts = append(parts, slot)
+			}
+		}
+		slots = parts
+	}
+	return slots
+}
+
+// givesBack says whether slots lie apart, and all within what the booking holds.
+func (d *ruling) givesBack(slots []record.Slot) bool {
+	for i, slot := range slots {
+		if slices.ContainsFunc(slots[:i], slot.Clashes) {
+			return false
+		}
+	}
+	return d.uses(givingBack, len(without(slots, d.held)) == 0)
+}
+
+// canKeep says whether the write can be given these slots as the ones that it was shown.
+func (d *ruling) canKeep(slots []record.Slot) bool {
+	if len(slots) != len(d.request.Needs()) {
+		return false
+	}
+	for i, slot := range slots {
+		if !d.passes(slot, slots[:i], true) {
+			return d.givesBack(slots)
+		}
+	}
+	return true
+}
+
+func (d *ruling) passes(slot record.Slot, taken []record.Slot, asShown bool) bool {
+	if d.resources[slot.Resource] == nil || slot.Start < d.archived(forever) || slices.ContainsFunc(taken, slot.Clashes) {
+		return false
+	}
+	if (asShown || slot.Choice == 0) && slot.End <= d.moment && len(without([]record.Slot{slot}, d.held)) == 0 {
+		return true // That time has been worked.
+	}
+	sheltered := false
+	for _, h := range d.holdsOn(slot) {
+		own := h.Site == d.Site && d.Shown != nil && slices.ContainsFunc(d.Shown.Slots, slot.Same)
+		if h.InForce && !own && !slices.Contains(d.passing, h.ID) {
+			return false
+		}
+		sheltered = sheltered || h.InForce && own && asShown && h.Contains(slot.Window)
+	}
+	return (sheltered || !slices.ContainsFunc(d.outagesOf(slot), (*outage).live)) && len(d.blockers(slot)) == 0
+}
+
+func (d *ruling) blockers(slot record.Slot) []*line {
+	return slices.DeleteFunc(d.inTheWay(slot), func(l *line) bool { return slices.Contains(d.passing, l.booking) })
+}
+
+func (d *ruling) choose(need record.Need, taken []record.Slot) (record.Slot, bool) {
+	d.tooLate, d.mayBeTooLate = false, false
+	for choice, f := range append([]record.Fallback{{}}, need.Else...) {
+		for shift := f.Shift; ; shift += f.Shift {
+			slot := record.Slot{Resource: cmp.Or(f.Resource, need.Resource), Choice: choice,
+				Window: record.Window{Start: need.Start + record.Minute(shift), End: need.End + record.Minute(shift)}}
+			another := f.Kind != "" || slot.Resource != need.Resource
+			if d.uses(timeToCome, slot.Start < d.moment && (another || d.divertsPastTime(slot))) {
+				slot.Start = d.moment
+			}
+			if slot.Start >= slot.End {
+				d.tooLate, d.mayBeTooLate = d.tooLate || another, true
+			} else {
+				if f.Kind != "" {
+					slot.Resource = d.search(need, f, slot.Window, taken)
+				}
+				if d.passes(slot, taken, false) {
+					return slot, true
+				}
+			}
+			if f.Until == 0 || shift+f.Shift > f.Until {
+				break
+			}
+		}
+	}
+	return record.Slot{}, false
+}
+
+// divertsPastTime says whether bookings that the write names, and no others, have a part of the slot that is over.
+func (d *ruling) divertsPastTime(slot record.Slot) bool {
+	slot.End = min(slot.End, d.moment)
+	return d.request.Book != nil && len(d.inTheWay(slot)) > 0 && len(d.blockers(slot)) == 0
+}
+
+// search gives the nearest resource that suits a fallback, or "".
+func (d *ruling) search(need record.Need, f record.Fallback, window record.Window, taken []record.Slot) (best string) {
+	const errorKM = 0.004
+	from := f.Near
+	if wanted := last(d.resources[need.Resource]); from == nil && wanted != nil {
+		from = &wanted.Place
+	} else if from == nil {
+		return ""
+	}
+	nearest, second := math.Inf(1), math.Inf(1)
+	for id, states := range d.resources {
+		r := last(states).Resource
+		if !sameName(r.Kind, f.Kind) || slices.ContainsFunc(f.Tags, func(tag string) bool { return !hasName(r.Tags, tag) }) ||
+			f.Where != "" && !record.Conditions[f.Where](r) {
+			continue
+		}
+		km := distance(*from, r.Place)
+		if km > min(f.WithinKM+errorKM, second) || !d.passes(record.Slot{Resource: id, Window: window, Choice: 1}, taken, false) {
+			continue
+		}
+		if second = max(km, nearest); km < nearest {
+			best, nearest = id, km
+		}
+	}
+	d.unsure = d.unsure || best != "" && (second-nearest < errorKM || nearest > f.WithinKM-errorKM)
+	return best
+}
+
+func distance(a, b record.Place) float64 {
+	const radius, radians = 6371, math.Pi / 180
+	north, east := math.Sin((b.Lat-a.Lat)*radians/2), math.Sin((b.Lon-a.Lon)*radians/2)
+	return 2 * radius * math.Asin(math.Sqrt(north*north+math.Cos(a.Lat*radians)*math.Cos(b.Lat*radians)*east*east))
+}

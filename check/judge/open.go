@@ -1,0 +1,96 @@
+package judge
+
+import (
+	"slices"
+
+	"check/record"
+)
+
+// This file has the rule of docs/changes.md. The record doesn't show which answers a replica had, so an answer counts as open
+// only if no edit or mark can have replaced it. All copies of the booking's writes have committed, as far as the list goes.
+
+// judgeOpenAnswers sees that a booking is listed for each open answer that misleads its owner.
+func (c changes) judgeOpenAnswers(book *request, list *record.Call, listed *record.Change) {
+	now := c.holds(book, list)
+	for _, r := range c.history(book.ID, list) {
+		if r.Booking() != book.ID {
+			continue
+		}
+		if r.author != list.ID {
+			if c.informs(r, list.ID) && !c.mayBeReplaced(r, r.sent(), list) && !c.closed(book, list, nil, now) {
+				c.expect(assigned, listed != nil, "%v lacks %s, though its owner has not heard of %v", list, book.ID, r.Write)
+			}
+			continue
+		}
+		if c.handedOver(book, list) {
+			continue // The replica that answered may have taken it for another's booking.
+		}
+		for _, s := range r.acknowledged() {
+			if s.End > list.Begin || !c.misleads(r, *s.result, list, now) || c.mayBeReplaced(r, s.Begin, list) || c.closed(book, list, [][]record.Slot{s.result.Slots}, now) {
+				continue
+			}
+			p := openAnswers
+			if len(r.sends) > 1 && !s.result.Pending() {
+				p = twoAnswers
+			}
+			c.expect(p, listed != nil, "%v lacks %s, which holds %v. Nothing can have replaced the answer %v to %v, which is %v", list, book.ID, now, *s.result, s.Call, r.first().Result)
+		}
+	}
+}
+
+// misleads says whether an answer is a reason to list its booking for as long as it is open.
+func (c changes) misleads(r *request, answer record.Result, list *record.Call, now []record.Slot) bool {
+	switch {
+	case answer.Committed():
+		return false
+	case answer.Pending():
+		return true
+	case r.Book == nil && answer.Outcome == "rejected":
+		return r.first().tookEffect()
+	}
+	return !sameOutcome(answer, r.first().Result) || !c.fits(answer.Slots, r.Booking(), list, now)
+}
+
+// informs says whether another's write gives a name the answer "unknown".
+func (c changes) informs(r *request, name string) bool {
+	e := r.first()
+	if r.Book != nil {
+		return r.Book.For == name && (e.tookEffect() || slices.ContainsFunc(r.acknowledged(), func(s send) bool { return s.result.Outcome == "booked" }))
+	}
+	b := c.world.bookings[r.Booking()]
+	was, now := b.at(e.Commit-1), b.at(e.Commit)
+	return was != nil && was.labels != now.labels && (was.owner == name || now.owner == name)
+}
+
+// mayBeReplaced says whether the list's owner has had an edit answered, or has read a mark, in a view that may have had the answer which r got at t.
+// What a replica had seen commits first, unless the later write is urgent.
+func (c changes) mayBeReplaced(r *request, t record.Time, list *record.Call) bool {
+	replaces := func(edit *request) bool {
+		return edit != r && edit.author == list.ID && edit.Book == nil && edit.Seen == nil && slices.ContainsFunc(edit.sends, func(s send) bool {
+			succeeded := s.result == nil || s.Wait || s.result.Committed() || s.result.Outcome == "booked" || s.result.Outcome == "applied"
+			return succeeded && s.End > t && s.Begin < list.End && (s.Urgent || last(edit.entries).Commit > r.first().Commit)
+		})
+	}
+	return slices.ContainsFunc(c.history(r.Booking(), list), replaces) || slices.ContainsFunc(c.acks[r.Booking()], func(a ack) bool {
+		return a.seen.author == list.ID && a.list.End > t && a.seen.sent() < list.End
+	})
+}
+
+// handedOver says whether anybody has tried to give a booking another owner.
+func (c changes) handedOver(book *request, list *record.Call) bool {
+	return slices.ContainsFunc(c.history(book.ID, list), func(r *request) bool { return r.Amend != nil && r.For() != "" })
+}
+
+// holds gives what the list's owner has of a booking.
+func (c changes) holds(book *request, list *record.Call) []record.Slot {
+	if v := c.world.bookings[book.ID].at(c.bounds[list].from); v != nil && v.owner == list.ID {
+		return v.slots
+	}
+	return nil
+}
+
+// fits says whether a belief is true. A diverted booking has only time that is over, so it is also true that it is gone.
+func (c changes) fits(belief []record.Slot, id string, list *record.Call, now []record.Slot) bool {
+	v := c.world.bookings[id].at(c.bounds[list].from)
+	return record.SameSlots(belief, now) || len(belief) == 0 && v != nil && v.status == "diverted"
+}

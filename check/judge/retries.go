@@ -1,0 +1,124 @@
+package judge
+
+import (
+	"slices"
+
+	"check/record"
+)
+
+// This file holds a write to the first answer that its client really got, and not to what the log says that it was shown.
+
+// firstAnswer gives the tentative answer to a request's first sending, if every other copy must be decided by that.
+func (r *request) firstAnswer() *record.Result {
+	answer := r.sends[0].result
+	if answer == nil || answer.Committed() || answer.Outcome == "conflict" || slices.ContainsFunc(r.sends[1:], func(s send) bool { return !s.ticketed && !s.inToken }) {
+		return nil
+	}
+	return answer
+}
+
+// judgeTickets sees that the copies of a write which was sent again with its ticket are all decided alike.
+func (j *judge) judgeTickets(r *request) {
+	answer := r.firstAnswer()
+	if answer == nil || answer.Ticket == "" || len(r.sends) == 1 || j.only(r.ID) == nil {
+		return
+	}
+	site := j.replicas[r.sends[0].Replica].Site
+	inHold := slices.ContainsFunc(answer.Slots, func(s record.Slot) bool { return j.world.everHeld(s, site) }) // Elsewhere the site decides nothing.
+	for _, e := range r.entries {
+		if e.Write == nil || e != r.first() && r.first().sent < r.sends[len(r.sends)-1].End { // A retry of what has committed decides nothing.
+			continue
+		}
+		shown := r.Booking() == "" || e.Shown != nil && (sameOutcome(*e.Shown, *answer) && e.Shown.CoveredBy == answer.CoveredBy || answer.Pending() && r.sends[0].Wait)
+		j.expect(tickets, shown && (e.Site == site || !inHold) && (r.first().Write == nil || slices.Equal(e.Lines, r.first().Lines)),
+			"%v was answered %v, and every retry had that ticket. Commit %d was shown %v at %s with the lines %v, and the first entry has %v",
+			r.sends[0].Call, *answer, e.Commit, e.Shown, e.Site, e.Lines, r.first().Lines)
+	}
+}
+
+func (s send) refusalStands(r *request) bool {
+	return r.Keeps() && !s.Wait && s.result != nil && s.result.Outcome == "rejected" && s.result.Cause != "past"
+}
+
+// judgeRefusal sees that a refusal stands if the crew was given one, and only if it may have been.
+func (j *judge) judgeRefusal(d *ruling) {
+	r := d.request
+	if answer := r.firstAnswer(); answer != nil && r.sends[0].refusalStands(r) && j.only(r.ID) != nil {
+		j.expect(refusals, d.Result.Outcome == "rejected" && (d.Result.Cause == answer.Cause || d.late()), "%v has keep and was answered %v, but it is %v", r.sends[0].Call, *answer, d.Result)
+	}
+	if d.stands() {
+		given := slices.ContainsFunc(r.sends, func(s send) bool { return s.refusalStands(r) || r.Keeps() && !s.Wait && s.result == nil })
+		j.expect(refusals, given && d.Shown.Cause != "past" && (d.Result.Cause == d.Shown.Cause || d.late()),
+			"%v is %v, by the refusal %v, which no client that went on to something else was given", r.sends[0].Call, d.Result, d.Shown)
+	}
+}
+
+// judgeKeep sees that a write gets the slots of its first real answer, if those are free.
+// Where two replicas have each taken it for new, only one answer can be kept, and judgeOpenAnswers sees that the crew is told.
+func (j *judge) judgeKeep(d *ruling) {
+	r := d.request
+	if !r.Keeps() || r.Needs() == nil || j.unclear[r.ID] || d.barred() || r.Amend != nil && d.sets&slotsPart == 0 {
+		return
+	}
+	answer := r.firstAnswer()
+	if answer == nil || answer.Pending() {
+		answer = j.answerOfOneDisk(r)
+	}
+	if answer == nil || answer.Outcome != "booked" || !d.canKeep(d.forNeeds(answer.Slots)) {
+		return
+	}
+	p := kept
+	if r.sends[0].result.Pending() || d.Shown != nil && d.Shown.Pending() {
+		p = keptRetry
+	}
+	j.expect(p, record.SameSlots(d.forNeeds(answer.Slots), d.forNeeds(d.Result.Slots)),
+		"%v has keep and was answered %v, which was still free, but it is %v", r.sends[0].Call, *answer, d.Result)
+}
+
+// answerOfOneDisk gives the first real answer to a request, if all went to one disk and was answered.
+func (j *judge) answerOfOneDisk(r *request) (answer *record.Result) {
+	for _, s := range r.sends {
+		if s.result == nil || s.Replica != r.sends[0].Replica || j.faults.lostDisk(s.Replica, period{r.sent(), s.End}) {
+			return nil
+		}
+		if answer == nil && !s.result.Pending() && !s.result.Committed() {
+			answer = s.result
+		}
+	}
+	return answer
+}
+
+// ticketsInToken is how many of a session's latest writes must have their tickets in its token.
+const ticketsInToken = 30
+
+// markRetries notes the retries whose session token must have had the ticket of the first answer.
+func (j *judge) markRetries() {
+	sent := map[string]int{} // By client, which makes one call at a time: its writes.
+	before := map[*record.Call]int{}
+	for _, c := range j.Calls {
+		before[c] = sent[c.Client]
+		sent[c.Client] += len(c.Writes)
+	}
+	for _, r := range j.requests {
+		i := slices.IndexFunc(r.sends, func(s send) bool { return s.result != nil })
+		for n := i + 1; i >= 0 && n < len(r.sends); n++ {
+			first, s := r.sends[i], &r.sends[n]
+			s.inToken = s.Client == first.Client && !first.NoSession && !s.NoSession && !s.FirstToken && before[s.Call]+len(s.Writes)-before[first.Call] <= ticketsInToken
+		}
+	}
+}
+
+// judgePendingRetries looks at a write with keep whose first answer was pending. That copy may decide the id,
+// so no replica may give a tentative answer to a retry that comes with the ticket.
+func (j *judge) judgePendingRetries(r *request) {
+	acks := r.acknowledged()
+	if !r.Keeps() || len(acks) == 0 || !acks[0].result.Pending() {
+		return
+	}
+	for _, s := range acks[1:] {
+		if s.ticketed || s.inToken {
+			j.expect(pendingAgain, s.result.Pending() || s.result.Committed() || s.result.Outcome == "conflict",
+				"%v has keep and was answered pending, and its retry at %s was answered %v", acks[0].Call, s.Replica, *s.result)
+		}
+	}
+}
