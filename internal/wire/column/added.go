@@ -42,10 +42,10 @@ func (m *writeModel) added(h addedHead, from *sender) {
 		r.Divert[i] = m.reference(r.Divert[i], from)
 	}
 	if h.sets&booking.CrewPart != 0 {
-		r.Crew = m.crew(from, r.Crew)
+		r.Crew = m.crew(from, r.Crew).key
 	}
 	if h.sets&booking.IncidentPart != 0 {
-		r.Incident = m.incident(r.Incident)
+		r.Incident = m.incident(r.Incident).key
 	}
 	if h.sets&booking.NotePart != 0 {
 		r.Note = m.note(m.flag(colRare, r.Note != ""), r.Note)

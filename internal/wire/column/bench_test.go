@@ -84,7 +84,7 @@ func TestBytesOfAReturnDoNotRise(t *testing.T) {
 	for name, c := range map[string]struct {
 		*workload
 		backlog, missed, returned float64
-	}{"season": {season(20_000), 10.6, 8.0, 8.8}, "agency": {agency(t), 26.8, 31.5, 26.7}} {
+	}{"season": {season(20_000), 10.6, 7.7, 8.6}, "agency": {agency(t), 26.9, 31.2, 26.4}} {
 		expect := func(what string, most float64, entries int, messages []wire.Message) {
 			if got := float64(new(link).carry(t, messages...)) / float64(entries); got > most {
 				t.Errorf("%s: each of the %s takes %.2f bytes, and took %.2f at most", name, what, got, most)

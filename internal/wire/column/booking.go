@@ -24,8 +24,8 @@ func (m *model) booked(form idForm, id string, from *sender) {
 	}
 }
 
-func (m *model) incident(incident string) string {
-	return m.lastStream.memo.incidents.code(m, colIncident, incident, nil, (*model).label).key
+func (m *model) incident(incident string) *name {
+	return m.lastStream.memo.incidents.code(m, colIncident, incident, nil, (*model).label)
 }
 
 // note codes a note word by word.

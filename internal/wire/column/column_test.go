@@ -366,6 +366,10 @@ func FuzzDecode(f *testing.F) {
 		e, messages := wire.Encoder{Far: true}, w.mixed(n, n)
 		f.Add(e.Encode(messages[0]), e.Encode(messages[1]))
 	}
+	for _, r := range oddResults("a:1") {
+		e := wire.Encoder{Far: true}
+		f.Add(e.Encode(wire.Writes(addedWrites())), e.Encode(asCommits([]bayou.Entry{{ID: "a:2", Result: r.Encode()}}, 1)[0]))
+	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		var d wire.Decoder
 		var onward link

@@ -83,7 +83,7 @@ func (m *entryModel) notice(e *state.Effect, id string, from *sender) {
 	if h.labelled && m.flag(colLikeness, n.Crew == m.rowCrew && n.Incident == m.rowIncident) {
 		n.Crew, n.Incident = m.repeat(m.rowCrew), m.repeat(m.rowIncident)
 	} else if h.labelled {
-		n.Crew, n.Incident = m.repeat(m.crew(from, n.Crew)), m.repeat(m.incident(n.Incident))
+		n.Crew, n.Incident = m.repeat(m.crew(from, n.Crew).key), m.repeat(m.incident(n.Incident).key)
 	}
 	n.Answers = resize(n.Answers, int(h.answers))
 	for i := range n.Answers {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/cespare/xxhash/v2"
+
 	"emberline/internal/bayou"
 	"emberline/internal/state"
 )
@@ -16,6 +18,7 @@ type entryModel struct {
 	noticeHeads  dictionary[noticeHead, struct{}]
 	answerHeads  dictionary[answerHead, struct{}] // of all but a notice's first answer
 	given        dictionary[state.Credentials, struct{}]
+	labelled     []labelSlot // by a hash of their booking
 	lastAt       uint64
 	lastAnswered uint64 // the commit that an answer named
 
@@ -227,7 +230,7 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 		case state.MakeBooking:
 			m.slots(e, h, id, false)
 			m.booked(p.head.id, id, from)
-			m.description(e, h, from)
+			e.Crew, e.Incident, e.Note = m.repeat(m.crew(from, e.Crew).key), m.repeat(m.incident(e.Incident).key), m.note(h.noted, e.Note)
 		case state.SetSlots:
 			e.Booking = m.repeat(m.target(h.target, target, from, false))
 			m.slots(e, h, e.Booking, true)
@@ -243,8 +246,10 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 // wholeRow codes all of a row but its booking.
 func (m *entryModel) wholeRow(e *state.Effect, h effectHead, id string, from *sender) {
 	e.Status, e.Changed, e.Known = h.row.status, h.row.changed, h.row.known
-	m.slots(e, h, cmp.Or(e.Booking, id), h.row.booking)
-	m.description(e, h, from)
+	booking := cmp.Or(e.Booking, id)
+	m.slots(e, h, booking, h.row.booking)
+	m.rowLabels(e, booking, from)
+	e.Note = m.note(h.noted, e.Note)
 	e.Owner, e.Maker = m.person(h.row.owner, e.Owner), m.person(h.row.maker, e.Maker)
 	if h.row.version && m.flag(colVersion, e.Version == e.Booking) {
 		e.Version = m.repeat(e.Booking)
@@ -260,9 +265,27 @@ func (m *entryModel) wholeRow(e *state.Effect, h effectHead, id string, from *se
 	m.rowID, m.rowCrew, m.rowIncident = e.Booking, e.Crew, e.Incident
 }
 
-// description codes a booking's crew, incident and note.
-func (m *entryModel) description(e *state.Effect, h effectHead, from *sender) {
-	e.Crew, e.Incident, e.Note = m.repeat(m.crew(from, e.Crew)), m.repeat(m.incident(e.Incident)), m.note(h.noted, e.Note)
+// A labelSlot has the crew and the incident of a recent booking. A collision costs only bytes.
+type labelSlot struct {
+	crew, incident *name
+	check          uint32
+}
+
+// rowLabels codes a row's crew and incident, which the row of an edit mostly repeats.
+func (m *entryModel) rowLabels(e *state.Effect, booking string, from *sender) {
+	if m.labelled == nil {
+		m.labelled = make([]labelSlot, 1)
+	}
+	for len(m.labelled) < len(m.bookings.slots) { // it grows as those do
+		m.labelled = append(m.labelled, m.labelled...)
+	}
+	hash := xxhash.Sum64String(booking)
+	last := &m.labelled[hash&uint64(len(m.labelled)-1)]
+	known := e.Booking != "" && last.crew != nil && last.check == uint32(hash>>32)
+	if !known || !m.flag(colSameLabels, last.crew.key == e.Crew && last.incident.key == e.Incident) {
+		*last = labelSlot{m.crew(from, e.Crew), m.incident(e.Incident), uint32(hash >> 32)}
+	}
+	e.Crew, e.Incident = m.repeat(last.crew.key), m.repeat(last.incident.key)
 }
 
 func (m *entryModel) slots(e *state.Effect, h effectHead, booking string, amends bool) {

@@ -95,7 +95,7 @@ func (m *model) position(name bayou.Name) bayou.Name {
 	return bayou.Name{Stream: s.key, Seq: m.near(colRare, s.memo.seq, name.Seq)}
 }
 
-func (m *model) crew(from *sender, crew string) string {
+func (m *model) crew(from *sender, crew string) *name {
 	const votesMax = 8
 	memo := &from.memo
 	t := m.lastStream.memo.crews.code(m, colCrew, crew, memo.crew, (*model).label)
@@ -107,5 +107,5 @@ func (m *model) crew(from *sender, crew string) string {
 	default:
 		memo.votes--
 	}
-	return t.key
+	return t
 }

@@ -75,6 +75,7 @@ const (
 	colEffect
 	colCommitted
 	colGiven
+	colSameLabels
 	colNotice
 	colLikeness
 	colLikeSeat
