@@ -140,3 +140,16 @@ func TestAThousandChangesAreAcknowledged(t *testing.T) {
 	must(0, ana.Acknowledge(ctx, changes))
 	same(t, len(ana.changes(client.Filter{})), 0)
 }
+
+// The crew goes by the answer to its amend, although it acknowledges the older mark afterwards.
+func TestAMarkThatItsReplicaHasOutdatedListsNothing(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	office := c.voter(node.Config{})
+	ana := c.as(office, "ana", trust.Crew)
+	must(ana.Submit(ctx, book("a:1", "T-1", 4, 5), final))
+	must(office.Submit(ctx, amend("a:1", "T-2", 4, 5), final))
+	changes := ana.changes(client.Filter{})
+	must(ana.Submit(ctx, amend("a:1", "T-3", 4, 5), final))
+	must(0, ana.Acknowledge(ctx, changes, final))
+	same(t, []any{len(changes), brief(ana.changes(client.Filter{}))}, []any{1, ""})
+}

@@ -6,6 +6,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/changes"
 	"emberline/internal/state"
 )
 
@@ -127,5 +128,23 @@ func TestARetryAfterALostAnswerIsNotShownSlotsThatItsFirstCopyDoesNotRecord(t *t
 				t.Errorf("by way of replica %d, if it is %t that T-14 has gone, the answer is %+v, and the record %+v", via, overtaken, answer, shown)
 			}
 		}
+	}
+}
+
+// Once the crew has acknowledged the first "pending", only a new copy can keep the booking listed.
+func TestPendingIsRecordedAgainAfterItWasAcknowledged(t *testing.T) {
+	g, sub := laptopAfter(t), keeping(1, bookingT14)
+	listed := func() []state.Change {
+		g.must(g.read(Session{}, Tentative))
+		return g.db.view.Tentative().Changes(state.Filter{Window: state.Window{End: state.MinuteMax}}, 0, state.Cursor{}, 10).Changes
+	}
+	g.send(&Session{Commit: 900}, sub)
+	seen := through(1, booking.Request{Op: booking.Seen, Marks: []changes.Mark{changes.MarkOf(&listed()[0], 0)}})
+	seen.ID = "seen"
+	if g.send(new(Session), seen); len(listed()) != 0 {
+		t.Fatalf("setup: the list has %+v", listed())
+	}
+	if answer := g.send(new(Session), sub); !answer.Pending || len(listed()) != 1 {
+		t.Errorf("after the answer %+v, the list has %+v", answer, listed())
 	}
 }

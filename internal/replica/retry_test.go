@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -196,5 +197,34 @@ func TestTheRetryOfACommittedCancelThatIsAnsweredAsPendingIsRecorded(t *testing.
 		if copies := g.db.log.Uncommitted(); (copies == 1) != behind {
 			t.Errorf("there are %d new copies, and the replica is behind the session: %t", copies, behind)
 		}
+	}
+}
+
+// Another replica may have its result, and lack the ordinary copy for as long as the backlog takes.
+func TestASessionDoesNotWaitForTheOrdinaryCopyOfAnUrgentWriteThatIsFinal(t *testing.T) {
+	g, s := newReturning(t), new(Session)
+	c := callOf(s, urgently("new", bookingT14))
+	c.Wait = time.Minute
+	advance := func() (wait Wait) {
+		g.work()
+		g.call(func() { wait = must(g.service.Advance(c, 0)) })
+		return wait
+	}
+	if advance(); advance().For != Commit || !slices.Equal(s.Writes, c.Copies()) {
+		t.Fatalf("while it waits, the session is %+v", s)
+	}
+	g.commitAhead(c.accepted.express)
+	if wait, answer := advance(), must(c.End(nil))[0]; wait.For != Answered || answer.Commit == 0 || len(s.Writes) > 0 || !s.Covers(answer.Commit, answer.name) {
+		t.Errorf("the answer is %+v, with the session %+v", answer, s)
+	}
+}
+
+func TestARowForTheAuditHasNoSecret(t *testing.T) {
+	hold := holdOfT14
+	hold.Secret = "sixteen bytes..."
+	g := laptopAfter(t, hold)
+	rec := must(g.service.Record(new(Session), Committed, hold.Op.String()))
+	if row := rec.PublicRow(); !strings.Contains(rec.result, hold.Secret) || strings.Contains(row, hold.Secret) || !strings.Contains(row, "ridge") {
+		t.Errorf("of %q a client gets %q", rec.result, row)
 	}
 }
