@@ -19,7 +19,6 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | settle-11 | [Very short spells of uplink don't find a thief out](bug-short-spells-do-not-find-a-thief-out.md) |
 | settle-14 | [Cuts that are too short to be noticed make a hub seem slow](bug-short-cuts-make-a-hub-seem-slow.md) |
 | sweep-7 | [A second copy that will be turned away looks booked, and is not listed](bug-a-second-copy-that-will-be-turned-away-looks-booked.md) |
-| stall-2 | [Two restored voters wait for a commit that the third holds as a proposal](bug-two-restored-voters-wait-for-a-proposal.md) |
 
 ### Ended when voters no longer had to run beside release 0.1.0
 
@@ -137,6 +136,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | clients-21, page-3 | [The sheet didn't mark a unit that had left a booking](bug-sheet-hid-a-withdrawn-unit.md) |
 | clients-22 | [*Change* moved a time in the hour that repeats](bug-change-form-moved-the-repeated-hour.md) |
 | clients-23 | [With full storage the page stopped reading its changes, and said "Connected"](bug-full-storage-stopped-the-changes.md) |
+| stall-2 | [Two restored voters wait for a commit that the third holds as a proposal](bug-two-restored-voters-wait-for-a-proposal.md) |
 
 ### Found while those were mended and reviewed, and mended too
 
