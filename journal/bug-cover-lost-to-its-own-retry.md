@@ -1,6 +1,6 @@
 # A covered booking was lost to its own retry
 
-rules-8, history-2. **Open** only for a retry that comes without its voucher, as after about 40 later covered answers, or at a replica of 0.1.0, which drops it, and for an earlier copy of which the covered request shows no sign, as when its answer was lost and the retry is not [declared](bug-keep-did-not-hold-a-retry-elsewhere.md#when-the-first-answer-was-lost). A crew was answered `covered`, and sent the same request to an office, or to a laptop of its camp that lacked it. That copy committed first, and the camp's own hold refused it.
+rules-8, history-2. **Mended in 0.3.0** for any retry with [its ticket](session-token.md). Without one no design can help, and the crew is told. The rest is as it was written for 0.2.0, which left it open for a retry that comes without its voucher, as after about 40 later covered answers, or at a replica of 0.1.0, which drops it, and for an earlier copy of which the covered request shows no sign, as when its answer was lost and the retry is not [declared](bug-keep-did-not-hold-a-retry-elsewhere.md#when-the-first-answer-was-lost). A crew was answered `covered`, and sent the same request to an office, or to a laptop of its camp that lacked it. That copy committed first, and the camp's own hold refused it.
 
 Only a write that records its site and the slot as shown may enter a hold, and the second replica knew neither. Now the session token carries a voucher of about 14 bytes for each covered answer, and a replica copies what it says into a retry.
 A voucher has a code that is made with a secret of the hold, so a crew can't make one up. The copy may pass its camp's backlog safely, because [a cover rests on no waiting write](bug-cover-rested-on-another-cover.md).

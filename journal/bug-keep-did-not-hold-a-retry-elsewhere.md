@@ -1,6 +1,6 @@
 # `keep` didn't hold the answer to a retry at another replica
 
-check-6. **Open** where the retry shows no sign of its first copy, or draws on a hold. A write with `keep` was answered `pending`. Its retry with `stale=ok`, at a camp that lacked it, was answered with a tender, and it committed with another, although that one was free.
+check-6. **Mended in 0.3.0** for any retry with [its ticket](session-token.md). Without one no design can help, and the crew is told. The rest is as it was written for 0.2.0, which left it open where the retry shows no sign of its first copy, or draws on a hold. A write with `keep` was answered `pending`. Its retry with `stale=ok`, at a camp that lacked it, was answered with a tender, and it committed with another, although that one was free.
 The first copy decides the id, and had recorded no answer. The judge of [the independent check](independent-check.md#at-70d766d6) leaves out writes that went to several replicas, but its records had four such cases.
 
 [The mend of history-3](bug-answer-after-pending-was-not-kept.md) needed the first copy to be at hand. Now the session token has a checksum of the id of each such write, and any replica answers its retry `pending` until it has the final result.

@@ -16,7 +16,7 @@ All but the last were only weighed.
 
 | | |
 |-|-|
-| The time in every status message | Statuses are the idle link's main cost, and each would grow. |
+| The time in every status message | Every status on an idle link would grow. |
 | The stamps of the writes in the block | A returning camp's are hours old, and a stolen laptop chooses its own. |
 | Never earlier than the last commit | One moment with a wrong majority would then hold the log in the future. So the time may go back a little. |
 | **A message of its own, when the clock changes** | A reading that waited behind a backlog is a few seconds early, and results go by whole minutes. |
