@@ -65,6 +65,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [shown](shown.md): deciding a write before it is signed, so that it carries its own answer.
 - [holds](holds.md): what a camp without a link can be promised, and how a broken promise names its cause.
 - [which-resources-to-hold](which-resources-to-hold.md): what a hold gains and costs, on five kinds of traffic.
+- [names-that-look-alike](names-that-look-alike.md): one key for every spelling of a name, which no library can change.
 - [free-index](free-index.md): searching a fleet that is fully booked.
 - [search-budget](search-budget.md): bounding one write's work, and remembering what conditions have answered.
 - [storage](storage.md): what goes on disk, and how we know that it is still there.
@@ -90,6 +91,8 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [bytes-on-the-link](bytes-on-the-link.md): rows or columns.
 - [catching-up](catching-up.md): ranges of results, or a checkpoint's changed chunks.
 - [receipts](receipts.md): a returning camp's own results ahead of the log, urgent writes, and what they cost.
+- [receipts-on-top](receipts-on-top.md): showing a receipt at once, above 200,000 tentative writes.
+- [declining-an-express-copy](declining-an-express-copy.md): an urgent write is two copies, so the primary waits for nothing.
 - [uneven-traffic](uneven-traffic.md): long notes on thin links, scattered retries, and the shapes that broke nothing.
 - [a-trickle](a-trickle.md): catching up on commits that were made one to a block, and backlogs of long writes.
 - [signed-commits](signed-commits.md): one seal that survives cutting, joining and trimming, and what to do about claims that can't be signed.

@@ -8,6 +8,8 @@ The price is high: with what is shown and the notices, `settle` went from about 
 
 **We would undo** the rebuilding of the view for receipts if it stays this costly, and show them only to those who wait or follow events.
 
+Since 0.3.0 [a receipt goes on top of the view](receipts-on-top.md), and [an urgent write is two copies](declining-an-express-copy.md). The rest is as it was written for 0.2.0.
+
 ## The problem
 
 The primary commits a returning camp's writes within seconds, but they stand behind a million other commits in the log. The camp read the log in order, so it heard last: after 12.5 s on `geo`, and after 182 s on `thin`.
