@@ -38,7 +38,7 @@ One list replaces the vouchers and the checksums. Each ticket keeps a stamp, as 
 
 A join keeps every line. We first thought that an edit which records two lines could end one of them. It can't: if x is on the second, y on both and z on the first, and they commit as z, x, y, then x undoes z.
 
-A line is random. To derive it from the first edit's id would tie a lost first copy to it, which is tempting. But a bare resend would then begin the same line again at epoch 1, and that session's new edits would be superseded by old ones.
+A line is named by the replica that begins it, from its stream and a counter, which costs a far link less than the random number that we began with. To derive it from the first edit's id would tie a lost first copy to it, which is tempting. But a bare resend would then begin the same line again at epoch 1, and that session's new edits would be superseded by old ones.
 So overlapping first edits each begin a line, and a session keeps 64.
 
 With `Emberline-First-Session`, an edit takes the place that it had in that token, and epoch 0 on the lines begun since. Without the second part, a session's first edit would get a new line and undo the later ones (`TestARetryWithItsFirstSessionStaysBeforeLaterEdits`).
