@@ -142,3 +142,22 @@ func submit(ctx context.Context, n *Node, id string) error {
 	_, err := n.Submit(ctx, &replica.WriteCall{Writes: []replica.Write{{ID: id, Request: &cancel}}, Session: new(session.Session)})
 	return err
 }
+
+func TestStatusAnswersAndRaisesAnAlarmWhileASyncHangs(t *testing.T) {
+	n, writes, _ := startLoneVoter(t)
+	release := writes.hold(t)
+	saved := make(chan error)
+	go func() { saved <- submit(t.Context(), n, "e41:2") }()
+	for deadline := time.Now().Add(time.Minute); n.Status().Refusing == ""; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the status is %+v", n.Status())
+		}
+	}
+	if s := n.Status(); s.Alarm != s.Refusing {
+		t.Errorf("the alarm is %q", s.Alarm)
+	}
+	release()
+	if err := <-saved; err != nil || n.Status().Alarm != "" {
+		t.Errorf("once the disk answers, the write gives %v, and the alarm is %q", err, n.Status().Alarm)
+	}
+}
