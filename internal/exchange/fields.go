@@ -109,14 +109,18 @@ var (
 	yesWords = []string{"yes", "y", "true", "t", "1"}
 	noWords  = []string{"no", "n", "false", "f", "0"}
 	inWords  = []string{"inservice", "in", "available", "active", "operational", "ready", "ok"}
-	outWords = []string{"outofservice", "notinservice", "oos", "out", "unavailable", "notavailable", "inactive", "broken", "down"}
+	outWords = append([]string{"out", "unavailable", "notavailable", "inactive", "down"}, brokenWords...)
+	// These say so under any heading.
+	brokenWords = []string{"outofservice", "outofsvc", "notinservice", "oos", "broken", "damaged", "inshop", "inrepair"}
 
-	aboutService = regexp.MustCompile(`^inse|servic|svc|status|avail|activ|operat`)
+	aboutService = regexp.MustCompile(`^inse|servic|svc|status|avail|activ|operat|condition`)
+	// asking matches what makes a question of a heading, as in "Is broken" and "Out of service Y/N".
+	asking = regexp.MustCompile(`^is|(yn|yesno|flag)$`)
 )
 
 // serviceWord reads what a cell under a heading, given as its key, says of service.
 func serviceWord(key, cell string) (inService, understood bool) {
-	word, negated := keyOf(cell), key == "outofservice" || key == "oos"
+	word, negated := keyOf(cell), asksIfOut(key)
 	switch {
 	case strings.ContainsAny(cell, "?([") && !slices.Contains(outWords, word): // as in "ready (from Monday)"
 		return false, false
@@ -127,6 +131,18 @@ func serviceWord(key, cell string) (inService, understood bool) {
 	}
 	inService = slices.Contains(inWords, word)
 	return inService, inService || slices.Contains(outWords, word)
+}
+
+// asksIfOut reports whether a yes under a heading means out of service.
+func asksIfOut(key string) bool { return slices.Contains(outWords, asking.ReplaceAllString(key, "")) }
+
+// seemsBroken reports whether a cell under a heading that is not read may call its resource out of service.
+func seemsBroken(key, cell string) bool {
+	in, understood := serviceWord(key, cell)
+	if asksIfOut(key) {
+		return !in && strings.TrimSpace(cell) != "" // as with a cross, or the date since when
+	}
+	return understood && !in && aboutService.MatchString(key) || slices.Contains(brokenWords, keyOf(cell))
 }
 
 // service reads whether a resource is in service, and whether the file says so at all. Where it doesn't,
@@ -140,10 +156,7 @@ func (l layout) service(cells []string) (inService, given bool, err error) {
 		return inService, given, err
 	}
 	for i, cell := range cells[:min(len(cells), len(l.keys))] {
-		if !l.ignores(i) {
-			continue
-		}
-		if in, understood := serviceWord(l.keys[i], cell); understood && !in && (aboutService.MatchString(l.keys[i]) || keyOf(cell) == outWords[0]) {
+		if l.ignores(i) && seemsBroken(l.keys[i], cell) {
 			return false, false, fmt.Errorf("%q is ignored, but its %q may mean out of service; say yes or no under in_service", l.headings[i], cell)
 		}
 	}
@@ -151,13 +164,18 @@ func (l layout) service(cells []string) (inService, given bool, err error) {
 }
 
 // No position has thousands, so a comma can only be the decimal one.
-var typedNumber = strings.NewReplacer(",", ".", "−", "-", "°", "")
+var typedNumber = strings.NewReplacer(",", ".", "−", "-")
+
+// southOrWest matches a heading such as "Longitude (°W)", under which degrees are often given without their sign.
+var southOrWest = regexp.MustCompile(`(?i)[(\[](deg\w*)?[ °.]*([sw]|south|west)[)\]]`)
 
 func (l layout) degrees(cells []string, f field) (float64, error) {
 	cell := l.cell(cells, f)
-	x, err := strconv.ParseFloat(typedNumber.Replace(norm.NFKC.String(cell)), 64)
+	x, err := strconv.ParseFloat(strings.TrimSuffix(typedNumber.Replace(norm.NFKC.String(cell)), "°"), 64)
 	if err != nil {
 		return 0, fmt.Errorf("%s: %q is not a number; give decimal degrees, with a minus sign in front for south and west", f, cell)
+	} else if heading := l.headings[l.at[f]]; x > 0 && southOrWest.MatchString(heading) {
+		return 0, fmt.Errorf("%s: %q is under %q, but has no minus sign; put one in front for south and west", f, cell, heading)
 	}
 	return x, nil
 }
