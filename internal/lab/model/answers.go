@@ -105,6 +105,8 @@ func (t *Telling) fileAnswers(e *client.Entry) {
 			if tell(b.id, b.owner, false); b.before.owner != b.owner {
 				tell(b.id, b.before.owner, false)
 			}
+		} else if op := e.Write.Amend; op != nil && op.Note != nil { // a note that is written again may count as new
+			tell(b.id, b.owner, true)
 		}
 	}
 	if op, outcome := e.Write.Book, e.Result.Outcome; op != nil && ownerNamedIn(e) == op.For {

@@ -16,7 +16,10 @@ func (p *process) checkUrgent(s *submission, express []*bayou.Write) {
 	w, l, queued := p.world, p.world.ledger, s.call.Queued() != ""
 	w.tally["urgent writes that queued"] += count(queued)
 	id, granted := s.subs[0].ID, s.urgent && !queued && p.machine.role != wire.Voter
-	isExpress := func(n bayou.Name) bool { return l.rules.IsUrgent(l.writes[n].Write) && p.log().Held(n.Stream) >= n.Seq }
+	isExpress := func(n bayou.Name) bool { // the replica may hold any of a thief's twins
+		marked := func(a *accepted) bool { return a.ID == id && l.rules.IsUrgent(a.Write) }
+		return p.log().Held(n.Stream) >= n.Seq && (marked(l.writes[n]) || slices.ContainsFunc(l.twins[n], marked))
+	}
 	copies := l.copies[id+" "+w.requests.writes[s.subs[0]].by.Name]
 	switch {
 	case len(express) > count(granted):

@@ -108,11 +108,13 @@ func (p *process) newPlainReplay() *plainReplay {
 }
 
 // needsOverlay reports whether a step would list other changes if it were taken for the next commit. Only a commit tells of
-// a revocation, or of a book for another that has lost its id. And a write may replace the answers of commits that are still to come.
+// a revocation, of a breach, or of a book for another that has lost its id. And a write may replace the answers of commits that are still to come.
 func (p *process) needsOverlay(w *bayou.Write, result string) bool {
 	r := requestOf(w)
 	ahead := func(s changes.Scope) bool { return s.Through > uint64(p.viewed) }
-	return r.Op == booking.Revoke || r.For != "" && state.OutcomeOf(result).Repeats() ||
+	var res state.Result
+	breached := r.Shown.Cover.Hold != "" && (res.Decode(result) != nil || !state.SameSlots(res.Slots(), r.Shown.Slots))
+	return breached || r.Op == booking.Revoke || r.For != "" && state.OutcomeOf(result).Repeats() ||
 		ahead(r.Replaces) || slices.ContainsFunc(r.Marks, func(m changes.Mark) bool { return ahead(m.Replaces) })
 }
 
@@ -207,17 +209,9 @@ func (p *process) compareChanges(view, plain state.Reader, compared int) {
 	var lists [2]state.ChangeList
 	for i, r := range [...]state.Reader{view, plain} {
 		lists[i] = r.Changes(state.Filter{Window: allTime}, noTimeHasPassed, state.Cursor{}, compared)
-		if lists[i].Sum = 0; p.world.requests.sites != nil && view.IsTentative() {
-			counts := &lists[i].Counts
-			counts[state.Lost], counts[state.Cancelled] = counts[state.Lost]+counts[state.Cancelled], 0
-		}
-		for j := range lists[i].Changes {
-			c := &lists[i].Changes[j]
-			if *c = described(*c); p.world.requests.sites != nil && view.IsTentative() {
-				if c.Cause, c.By = 0, ""; c.Kind == state.Cancelled { // only a commit says why a cover has broken
-					c.Kind = state.Lost
-				}
-			}
+		lists[i].Sum = 0
+		for j, c := range lists[i].Changes {
+			lists[i].Changes[j] = described(c)
 		}
 	}
 	if reflect.DeepEqual(lists[0], lists[1]) {
