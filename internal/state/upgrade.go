@@ -156,7 +156,7 @@ func (v *view) upgradeNotice(c *change, old *oldNotice) {
 	}
 	a := old.answer()
 	if a.Own = true; old.unsure {
-		a.Until = max(a.Until, before.lasts())
+		a.Until = max(a.Until, before.lasts(), v.changeEnds(k, c.By))
 	}
 	n.Answers = []Answer{a}
 	e := c.Add(PutNotice)
@@ -165,9 +165,11 @@ func (v *view) upgradeNotice(c *change, old *oldNotice) {
 
 // upgradeTelling adds the effect for another's edit of a booking. The owner goes on knowing what it knew.
 func (v *view) upgradeTelling(c *change, booking string, kind ChangeKind) {
-	if row, ok := v.Row(booking); ok {
+	if row, _ := v.Row(booking); row.Status == StatusActive { // a cancel that found nothing to end has this effect too
 		n := v.Notice(booking, row.Owner)
-		n.Kind, n.Cause, n.By = kind, CauseEdited, c.By
+		if n.Kind, n.Cause, n.By = kind, CauseEdited, c.By; n.Answers[0].Doubtful || n.Answers[0].Says == SaysUnknown {
+			n.Answers[0].Until = max(n.Answers[0].Until, v.changeEnds(v.keyOf(booking), row.Owner))
+		}
 		c.Add(PutNotice).Notice = n
 	}
 }
@@ -219,4 +221,14 @@ func (v *view) upgradeFence(f *Fence, by, id string) {
 	if len(lines) > 0 {
 		v.recordOrder(target, by, id, parts, lines)
 	}
+}
+
+// changeEnds returns the end of the time that a name's change of k is about. Its owner may have heard of any slot that the booking has had meanwhile.
+func (v *view) changeEnds(k key, name string) Minute {
+	for h := range heads(v.rows.notices(k)) {
+		if v.names.owners.name(h.owner) == name {
+			return h.span.End
+		}
+	}
+	return 0
 }
