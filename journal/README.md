@@ -65,6 +65,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [shown](shown.md): deciding a write before it is signed, so that it carries its own answer.
 - [holds](holds.md): what a camp without a link can be promised, and how a broken promise names its cause.
 - [which-resources-to-hold](which-resources-to-hold.md): what a hold gains and costs, on five kinds of traffic.
+- [names-that-look-alike](names-that-look-alike.md): one key for every spelling of a name, which no library can change.
 - [free-index](free-index.md): searching a fleet that is fully booked.
 - [search-budget](search-budget.md): bounding one write's work, and remembering what conditions have answered.
 - [storage](storage.md): what goes on disk, and how we know that it is still there.
@@ -90,6 +91,8 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [bytes-on-the-link](bytes-on-the-link.md): rows or columns.
 - [catching-up](catching-up.md): ranges of results, or a checkpoint's changed chunks.
 - [receipts](receipts.md): a returning camp's own results ahead of the log, urgent writes, and what they cost.
+- [receipts-on-top](receipts-on-top.md): showing a receipt at once, above 200,000 tentative writes.
+- [declining-an-express-copy](declining-an-express-copy.md): an urgent write is two copies, so the primary waits for nothing.
 - [uneven-traffic](uneven-traffic.md): long notes on thin links, scattered retries, and the shapes that broke nothing.
 - [a-trickle](a-trickle.md): catching up on commits that were made one to a block, and backlogs of long writes.
 - [signed-commits](signed-commits.md): one seal that survives cutting, joining and trimming, and what to do about claims that can't be signed.
@@ -99,6 +102,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [restart-during-a-return](restart-during-a-return.md): why a camp server that crashed mid-return refuses reads, and why it must.
 - [one-break-with-old-releases](one-break-with-old-releases.md): 0.3.0 opens old data by changing one label, and recorded clusters prove it.
 - [strangers-and-status](strangers-and-status.md): one budget for all requests without a token; Pebble's cache; how a hung disk and cloned laptops are noticed.
+- [columns-for-whole-rows](columns-for-whole-rows.md): what the new rules' fields cost on a far link, and why a line has a counter for its name.
 - [upgrades](upgrades.md): three numbers in place of one, and what release 0.1.0 tolerates of the next.
 - [carry](carry.md): a link that is a USB stick.
 
