@@ -115,3 +115,30 @@ func TestMadeUpLinesCostLittle(t *testing.T) {
 	_, looked := f.Superseded(state.Target{ID: "a:1"}, ana.Name, "a:99999", nil)
 	equal(t, fmt.Sprintf("the %d entries are few", looked), looked < 1000, true)
 }
+
+func TestAStrangerCannotAcknowledgeAnOutage(t *testing.T) {
+	f := newFire(t)
+	f.do("a:1", wants("A60-120"), "booked A60-120")
+	f.do("d:1", outageOf("A"), "applied")
+	m := changesOf(f.Tables, ana)[0].Mark // any crew may read this
+	m.Owner, m.Outages = state.NameHash(ben.Name), []uint32{m.Outages[0] ^ state.NameHash(ana.Name) ^ state.NameHash(ben.Name)}
+	f.do("b:1", Request{Op: Seen, By: ben, Marks: []aMark{m}}, "applied")
+	f.tells(ana, "a:1 out_of_service A60-120>A60-120 out_of_service")
+}
+
+func TestADivertMayNameItsLimitOfLargeBookings(t *testing.T) {
+	f := newFire(t)
+	divert := Request{Op: Book, By: dispatcher}
+	for i := range DivertMax {
+		unit, id := fmt.Sprint("OR-DEF Prineville Tender ", i), fmt.Sprint("a:", i+1)
+		f.write(t, fmt.Sprint("fleet:", i+1), putAt(unit, 44, -121))
+		r := Request{Op: Book, By: ana, Crew: "Engine 41", Incident: "Cedar Ridge"}
+		for day := range state.Minute(21) {
+			r.Needs = append(r.Needs, Need{Resource: unit, Window: state.Window{Start: 30e6 + day*1440, End: 30e6 + day*1440 + 720}})
+		}
+		f.write(t, id, r)
+		divert.Needs, divert.Divert = append(divert.Needs, r.Needs[10]), append(divert.Divert, id)
+	}
+	f.now = 30e6 + 10*1440
+	equal(t, "the cause", decoded(t, f.leave("office").answer("d:1", divert)).Cause.String(), "")
+}
