@@ -142,3 +142,10 @@ func TestADivertMayNameItsLimitOfLargeBookings(t *testing.T) {
 	f.now = 30e6 + 10*1440
 	equal(t, "the cause", decoded(t, f.leave("office").answer("d:1", divert)).Cause.String(), "")
 }
+
+func TestAnAmendWithAFallbackLeavesABrokenUnit(t *testing.T) {
+	f := newFire(t)
+	f.do("a:1", wants("A60-120"), "booked A60-120")
+	f.do("d:1", outageOf("A"), "applied")
+	f.do("a:2", wants("AB60-120").of("a:1"), "booked B60-120")
+}
