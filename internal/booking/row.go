@@ -68,7 +68,7 @@ func (r *Request) Append(b []byte) []byte {
 
 func appendAccepted(b []byte, op Op, site string, after []bayou.Name) []byte {
 	b, start := state.BeginText(state.AppendText(b, site))
-	if op.IsEdit() {
+	if op.IsEdit() || op == Seen {
 		b = appendNames(b, after)
 	}
 	return state.EndText(b, start)
@@ -164,7 +164,7 @@ func (r *Request) decode(body string, spare []state.Point) error {
 	if operations[r.Op].operation == nil {
 		return ErrUnknownOp
 	}
-	if !operations[r.Op].read(in, r) || len(r.After) > 0 && !r.Op.IsEdit() {
+	if !operations[r.Op].read(in, r) || len(r.After) > 0 && !r.Op.IsEdit() && r.Op != Seen {
 		return errBody
 	}
 	return nil
