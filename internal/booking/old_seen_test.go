@@ -22,3 +22,18 @@ func TestAnOldSeenMayComeAfterOtherWrites(t *testing.T) {
 	must(t, r.Decode(body))
 	equal(t, "the body", r.Encode(), body)
 }
+
+func TestAnOldWaitingAmendDoesNotReplaceAnOldMark(t *testing.T) {
+	const putOldNotices, acknowledged, ofBook = 16, 2, 16
+	s := newTelling(t)
+	commit := func(id string, outcome state.Outcome, e state.Effect) {
+		s.commits++
+		res := state.Result{Old: true, Outcome: outcome, By: ana.Name, Effects: []state.Effect{e}}
+		must(t, s.Apply(uint64(s.commits), uint64(office), next(s, office).Seq, id, res.Encode()))
+	}
+	commit("a:1", state.Booked, state.Effect{Kind: state.MakeBooking, Slots: []state.Slot{{Resource: "A", Window: theHour}}})
+	notice := append(state.AppendText([]byte{1}, "a:1"), byte(state.Unchanged), 0, acknowledged|ofBook, 0)
+	commit("a:3", state.Applied, state.Effect{Kind: putOldNotices, Note: string(notice)})
+	s.atOld(laptop, "a:2", asking("a:1", "B", "B"))
+	s.expect("moved A>B concurrent")
+}

@@ -131,7 +131,7 @@ func (in *RowReader) oldNotice() (n oldNotice) {
 // answer returns the one open answer that an old notice becomes. If the owner's own write came out otherwise
 // than it was shown, the owner may have waited for that result.
 func (n *oldNotice) answer() Answer {
-	a := Answer{Slots: n.was, Until: n.until, OfBook: n.ofBook, Stands: n.Kind == Unchanged}
+	a := Answer{Slots: n.was, Until: n.until, OfBook: n.ofBook && !n.acknowledged, Stands: n.Kind == Unchanged}
 	if n.unsure && n.Kind != Unchanged {
 		a.Says = SaysUnknown
 	}
