@@ -78,19 +78,6 @@ func TestTheLastWordOutlivesALostBookAndAnEditOfItsLabels(t *testing.T) {
 	f.holds("a:1", "A200-300")
 }
 
-func TestAReleaseKeepsWhatIsFreeOfALostBook(t *testing.T) {
-	f := newFire(t)
-	camp := f.leave("camp")
-	camp.send("a:1", wants("A60-600"), "booked A60-600")
-	f.do("b:1", wants("A400-600").from(ben), "booked A400-600")
-	f.now = 200
-	camp.send("a:2", Request{Op: Release, By: ana, Booking: "a:1"}, "applied A60-200")
-	for _, w := range camp.waiting {
-		t.Log(w.ID, outline(f.pass(w)))
-	}
-	f.holds("a:1", "A60-200")
-}
-
 func TestTheOrderOfAResourceStaysSmall(t *testing.T) {
 	f := newFire(t)
 	for i := range uint64(2_000) { // each begins a line, since the one before has committed

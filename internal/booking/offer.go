@@ -67,6 +67,10 @@ func (rs *Rules) Offer(view state.Reader, name bayou.Name, id string, req *Reque
 		req.Pend(view) // as when a slot in the hold has left a later need without one
 		return "", work + again
 	}
+	if res.Outcome == state.Rejected && !req.Ticketed && !req.Shown.Stands && req.record(view, name, &res, s) && req.Shown.Stands {
+		w.Body = req.Encode() // without its own hold it has failed for another cause, which stands
+		result, _ = rs.Decide(view, w)
+	}
 	return result, work + again
 }
 
@@ -144,8 +148,12 @@ func (r *Request) record(view state.Reader, name bayou.Name, res *state.Result, 
 	}
 	r.setAnswer(answer)
 	if r.Replaces = (changes.Scope{}); r.Op != Book && answer.granted(r.Op) {
+		open := view.Notice(r.Booking, r.By.Name).Answers
+		if len(answer.Slots) > 0 {
+			open = slices.DeleteFunc(open, changes.IsOfLabels)
+		}
 		// The head is higher than need be, but is the same for a whole backlog and so costs the link nothing.
-		if r.Replaces = changes.ScopeOf(view.Notice(r.Booking, r.By.Name).Answers, view.Head(), uint64(name.Stream)); r.Replaces.Through != 0 {
+		if r.Replaces = changes.ScopeOf(open, view.Head(), uint64(name.Stream)); r.Replaces.Through != 0 {
 			r.Replaces.Through = view.Head()
 		}
 	}

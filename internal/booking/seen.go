@@ -80,7 +80,6 @@ func acknowledge(r state.Reader, w *bayou.Write, req *Request, res *state.Result
 	}
 	notices := state.Result{By: res.By}
 	var rows []state.Row
-	var ended []bool
 	for i, m := range req.Marks {
 		again := func(o changes.Mark) bool { return o.Booking == m.Booking && o.Owner == m.Owner }
 		if m.Owner != state.NameHash(res.By) || slices.ContainsFunc(req.Marks[i+1:], again) { // the last mark of a booking counts
@@ -103,30 +102,21 @@ func acknowledge(r state.Reader, w *bayou.Write, req *Request, res *state.Result
 		if !n.Kind.IsChange() {
 			n.Cause, n.By = state.CauseUndone, ""
 		}
-		givenUp := counts && row.Status == state.StatusLost && row.Owner == res.By && len(m.Slots) == 0
-		if givenUp {
-			row.Status = state.StatusRefused
-		}
-		if e := addNotice(&notices, w, n, &row, early); counts {
+		e := addNotice(&notices, w, n, &row, early)
+		if rows = append(rows, row); counts {
 			e.Outages = m.Outages
 		}
-		rows, ended = append(rows, row), append(ended, givenUp)
+		if e.Notice.Kind == state.Unchanged { // the state has them, and a seen has no room
+			e.Notice.Crew, e.Notice.Incident = "", ""
+		}
 	}
 
 	// A row lets a replica show the notice ahead of the log, or after an archive. Those go that there is no room for.
 	room := state.ResultMax - len(notices.Encode()) - resultSlack
 	for i := range rows {
-		if ended[i] {
-			room -= rowBytes(&rows[i], w, res)
-		}
-	}
-	for i := range rows {
-		if size := rowBytes(&rows[i], w, res); ended[i] || rows[i].ID != "" && size <= room {
-			e := res.Add(state.PutBooking)
-			if e.SetRow(&rows[i], w.ID, res.By); !ended[i] {
-				room -= size
-			}
-			e.Changed = ended[i]
+		if size := rowBytes(&rows[i], w, res); rows[i].ID != "" && size <= room {
+			res.Add(state.PutBooking).SetRow(&rows[i], w.ID, res.By)
+			room -= size
 		}
 		*res.Add(state.PutNotice) = notices.Effects[i]
 	}

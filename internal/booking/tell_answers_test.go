@@ -80,3 +80,37 @@ func TestARevocationListsAgainWhatAThiefHasHidden(t *testing.T) {
 		},
 	})
 }
+
+func TestWhatNobodyCanBeWrongAboutIsNotListed(t *testing.T) {
+	fireStories(t, map[string]func(f *fire){
+		"an edit that was rejected twice": func(f *fire) {
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			f.do("b:1", wants("B60-120").from(ben), "booked B60-120")
+			camp := f.leave("camp")
+			camp.send("a:2", wants("B60-120").of("a:1"), "rejected held")
+			f.do("a:2", wants("B60-120").of("a:1"), "rejected held")
+			camp.returns("duplicate")
+			f.tells(ana)
+		},
+		"a pending cancel of a service window": func(f *fire) {
+			f.do("d:1", outageOf("A"), "applied")
+			f.write(f, "d:2", cancelOf("d:1").from(dispatcher).with(func(r *Request) { r.Shown.Pending = true }))
+			f.tells(dispatcher)
+		},
+		"a revoked cancel of a book that has not come": func(f *fire) {
+			f.do("thief:1", cancelOf("a:1").with(func(r *Request) { r.By.Token = stolenToken }), "applied")
+			revokeStolen(f.telling)
+			f.tells(ana)
+		},
+	})
+}
+
+func TestAnOwnersCancelIsNotBlamedOnAnother(t *testing.T) {
+	f := newFire(t)
+	f.do("a:1", wants("A60-120"), "booked A60-120")
+	camp := f.leave("camp")
+	camp.send("a:2", cancelOf("a:1"), "applied")
+	f.do("d:1", noting("a:1", "north gate").from(dispatcher), "booked A60-120")
+	camp.returns("applied")
+	f.tells(ana, "a:1 cancelled > concurrent")
+}

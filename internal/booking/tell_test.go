@@ -1076,7 +1076,6 @@ func TestAnAmendWithALowerCounterThanItsPendingBookOutdatesAMark(t *testing.T) {
 	equal(t, "changes", len(anasChanges(s.Tables)), 1)
 }
 
-
 // A thief cancels with ana's token and a high counter, and she then amends in a dark camp. He can't name her answer before it is given.
 func TestAThiefsCancelHidesNoLaterAmend(t *testing.T) {
 	v, g := onAnasBooking(t)

@@ -72,11 +72,19 @@ type Word struct {
 	ReplacesEarlier bool
 	// ReplacesBook adds those to the book. It is for a write of an earlier release, which names none.
 	ReplacesBook bool
+	// SparesLabels is for an edit that leaves the booking standing. Its answer shows no labels, so the news of those stays open.
+	SparesLabels bool
 	// Repeats is set if the write is a later copy of an edit.
 	Repeats bool
 }
 
+// IsOfLabels reports whether an answer stands for labels that its owner has not been shown.
+func IsOfLabels(a state.Answer) bool { return a.Says == state.SaysRelabelled }
+
 func (w *Word) replaces(a *state.Answer) bool {
+	if w.SparesLabels && IsOfLabels(*a) {
+		return false
+	}
 	return w.Replaces.Has(a) || w.ReplacesEarlier && a.Stream == w.Stream && a.Seq < w.Seq || w.ReplacesBook && a.OfBook
 }
 
@@ -131,6 +139,9 @@ func condense(n *state.Notice) {
 	for _, a := range n.Answers {
 		names, all.Until = append(names, a.Position), max(all.Until, a.Until, state.EndOf(a.Slots))
 	}
+	if slices.ContainsFunc(n.Answers, IsOfLabels) {
+		all.Says = state.SaysRelabelled
+	}
 	all.Stream = xxhash.Sum64(state.AppendPositions(nil, names))
 	n.Answers = append(n.Answers[:0], all)
 }
@@ -139,7 +150,7 @@ func condense(n *state.Notice) {
 // A diverted booking holds only time that is over, so a crew that takes it to be gone is right.
 func Differs(a *state.Answer, status state.Status, now []state.Slot) bool {
 	agrees := state.SameSlots(a.Slots, now) || len(a.Slots) == 0 && status == state.StatusDiverted
-	return a.Doubtful || a.Says == state.SaysUnknown || a.Says == state.SaysSlots && !agrees
+	return a.Doubtful || a.Says >= state.SaysUnknown || a.Says == state.SaysSlots && !agrees
 }
 
 // Listed reports whether a notice makes one.

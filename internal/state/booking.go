@@ -17,7 +17,7 @@ const (
 	StatusLost             // its book was answered booked and lost a clash, so an amend may yet make it
 	StatusRefused          // its book was rejected for good
 
-	// statusUnfilled is for the record of an amend that found no slots. It belongs to no row.
+	// statusUnfilled is for the record of an amend that found no slots, or whose book had found none. It belongs to no row.
 	statusUnfilled
 )
 

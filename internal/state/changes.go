@@ -113,9 +113,13 @@ func (v *view) hasNewOutage(k key, name string, slots []grant) bool {
 func (v *view) fitting(c finding, kind ChangeKind) ChangeKind {
 	if v.lacksRow(c.key) {
 		return Archived
-	} else if !c.tentative || kind.holdsNothing() {
+	} else if !c.tentative {
 		return kind
-	} else if _, now := v.standingFor(c.key, v.names.owners.name(c.owner)); len(now) == 0 {
+	}
+	switch status, now := v.standingFor(c.key, v.names.owners.name(c.owner)); {
+	case kind.holdsNothing() && status == StatusActive && v.Base() != 0: // the row has come since the notice was made
+		return Archived
+	case !kind.holdsNothing() && len(now) == 0:
 		return Lost
 	}
 	return kind

@@ -49,9 +49,10 @@ type Answer struct {
 type Saying uint8
 
 const (
-	SaysSlots    Saying = iota // the booking has these slots, or none
-	SaysNoEffect               // the edit was rejected
-	SaysUnknown                // any slots are only the best guess of what the name goes by
+	SaysSlots      Saying = iota // the booking has these slots, or none
+	SaysNoEffect                 // the edit was rejected
+	SaysUnknown                  // any slots are only the best guess of what the name goes by
+	SaysRelabelled               // as that, for a crew, an incident or a note that somebody else has set
 )
 
 // Limits on a notice.
@@ -218,7 +219,7 @@ func (in *RowReader) noticeBody(n *Notice, sources *sourceTable) {
 		if !a.Stands {
 			a.Slots = in.anySlots(a.Slots)
 		}
-		in.Require(flags == a.flags() && a.Says <= SaysUnknown && a.Until <= MinuteMax)
+		in.Require(flags == a.flags() && a.Says <= SaysRelabelled && a.Until <= MinuteMax)
 	}
 }
 

@@ -135,33 +135,72 @@ func hashLine(by string, line uint64) uint32 {
 	return uint32(xxhash.Sum64(binary.LittleEndian.AppendUint64(AppendText(make([]byte, 0, 128), by), line)))
 }
 
-// recordOrder notes an edit that has taken effect. Nothing precedes the first epoch of a line, so that needs no note.
+// recordOrder notes an edit that has taken effect. Nothing precedes the epoch zero of a line, so that needs no note.
 func (v *view) recordOrder(t Target, by, id string, parts Parts, lines []Line) {
-	k, edit := v.names.ids.intern(t.spelling()), latest{parts: parts}
+	k, edit, all := v.names.ids.intern(t.spelling()), latest{parts: parts}, make([]latest, 0, 8)
+	for in := ReadRow(v.rows.extra(orders, k)); in.Rest() != ""; {
+		all = append(all, in.latest())
+	}
 	edit.client, edit.counter = hashClient(by, id)
 	for _, l := range lines {
 		if l.Epoch > 0 {
 			edit.line, edit.epoch = hashLine(by, l.ID), l.Epoch
-			v.raise(k, edit)
+			all = raise(all, edit)
 		}
 	}
 	if edit.epoch == 0 && edit.client != 0 {
-		v.raise(k, edit)
+		all = raise(all, edit)
 	}
+	v.row = v.row[:0]
+	for _, l := range thin(all, parts) {
+		v.row = l.append(v.row)
+	}
+	v.rows.setExtra(orders, k, v.row)
 }
 
-func (v *view) raise(k key, edit latest) {
-	row := v.rows.extra(orders, k)
-	from, to := len(row), len(row)
-	for in := ReadRow(row); in.Rest() != ""; {
-		at := len(row) - len(in.Rest())
-		if l := in.latest(); l.parts == edit.parts && l.client == edit.client && l.line == edit.line {
-			edit.counter, edit.epoch, from, to = max(edit.counter, l.counter), max(edit.epoch, l.epoch), at, len(row)-len(in.Rest())
-			break
-		}
+// raise adds an edit to a row's entries, which are kept oldest first.
+func raise(all []latest, edit latest) []latest {
+	if i := slices.IndexFunc(all, func(l latest) bool { return l.parts == edit.parts && l.client == edit.client && l.line == edit.line }); i >= 0 {
+		edit.counter, edit.epoch = max(edit.counter, all[i].counter), max(edit.epoch, all[i].epoch)
+		all = slices.Delete(all, i, i+1)
 	}
-	v.row = append(edit.append(append(v.row[:0], row[:from]...)), row[to:]...)
-	v.rows.setExtra(orders, k, v.row)
+	return append(all, edit)
+}
+
+// A tracker begins a line with every move, and each entry costs every later edit of its row. So a row forgets its oldest.
+// Those of other parts don't count, so that moves push out no put.
+const (
+	// firstEditsMax is for the first edits of lines, which matter only to a retry that says it is older than its line.
+	firstEditsMax = 32
+	// LatestMax is for all of the same parts.
+	LatestMax = 256
+)
+
+func thin(all []latest, parts Parts) []latest {
+	if len(all) <= firstEditsMax {
+		return all
+	}
+	var kept []latest
+	firsts, alike := 0, 0
+	for _, l := range slices.Backward(all) {
+		if l.parts == parts {
+			if l.epoch == 1 && firsts >= firstEditsMax {
+				l.line, l.epoch = 0, 0
+				if l.client == 0 || slices.ContainsFunc(kept, func(o latest) bool { return o.parts == parts && o.client == l.client && o.counter >= l.counter }) {
+					continue
+				}
+			} else if l.epoch == 1 {
+				firsts++
+			}
+			if alike++; alike > LatestMax {
+				continue
+			}
+		}
+		kept = append(kept, l)
+	}
+	kept = kept[:min(len(kept), 4*LatestMax)]
+	slices.Reverse(kept)
+	return kept
 }
 
 // dropOrder is for a booking that takes no more edits.

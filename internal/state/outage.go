@@ -67,36 +67,43 @@ func (in *RowReader) Outages() (hashes []uint32) {
 	return hashes
 }
 
-// acknowledgedOf returns the outages of a booking that have been acknowledged, in order. Each is mixed with the name that did so.
-func (v *view) acknowledgedOf(k key) (all []uint32) {
+// acknowledgedOf returns the outages of a booking that have been acknowledged, in order, each after the hash of the name that did so.
+func (v *view) acknowledgedOf(k key) (all []uint64) {
 	for in := ReadRow(v.rows.extra(acknowledged, k)); in.Rest() != ""; {
-		all = append(all, in.word())
+		all = append(all, uint64(in.word())|uint64(in.word())<<32)
 	}
 	return all
 }
 
-// acknowledge adds to those. None is ever taken back, so marks need no order.
+// acknowledgedMax is the most that are kept for one name and booking. Only made-up marks have so many.
+const acknowledgedMax = 4 * outagesMax
+
+// acknowledge adds to those. None is taken back, so marks need no order.
 func (v *view) acknowledge(k key, name string, outages []uint32) {
 	if len(outages) == 0 {
 		return
 	}
-	all := v.acknowledgedOf(k)
+	all, by := v.acknowledgedOf(k), uint64(NameHash(name))<<32
+	from, _ := slices.BinarySearch(all, by)
+	if to, _ := slices.BinarySearch(all, by+1<<32); to-from > acknowledgedMax {
+		all = slices.Delete(all, from, to)
+	}
 	for _, h := range outages {
-		all = append(all, h^NameHash(name))
+		all = append(all, by|uint64(h))
 	}
 	slices.Sort(all)
 	v.row = v.row[:0]
 	for _, h := range slices.Compact(all) {
-		v.row = binary.LittleEndian.AppendUint32(v.row, h)
+		v.row = binary.LittleEndian.AppendUint64(v.row, h)
 	}
 	v.rows.setExtra(acknowledged, k, v.row)
 }
 
 // outagesOf returns the outages of a booking's slots that its owner has yet to acknowledge, and the others.
 func (v *view) outagesOf(k key, name string, slots []grant) (news, seen []uint32) {
-	all, mix := v.acknowledgedOf(k), NameHash(name)
+	all, by := v.acknowledgedOf(k), uint64(NameHash(name))<<32
 	v.eachOutage(slots, func(o outage, _ *ServiceWindow) {
-		if _, ok := slices.BinarySearch(all, o.hash^mix); ok {
+		if _, ok := slices.BinarySearch(all, by|uint64(o.hash)); ok {
 			seen = append(seen, o.hash)
 		} else {
 			news = append(news, o.hash)

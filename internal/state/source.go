@@ -104,7 +104,7 @@ func (t *Tables) doubtRevoked(rev *Revocation) {
 		if why == CauseNone {
 			continue
 		}
-		if !n.Kind.IsChange() {
+		if n.Kind == Unchanged {
 			status, now := t.standingFor(s.key, n.Owner)
 			n.Kind, n.Cause, n.By = KindOf(status, n.Was(now), now, true), why, ""
 		}

@@ -40,7 +40,7 @@ func spellNoticeHead(m *model, h noticeHead) noticeHead {
 
 func spellAnswerHead(m *model, h answerHead) answerHead {
 	return answerHead{
-		says: small(m, h.says, state.SaysUnknown), doubtful: m.bit(h.doubtful), ofBook: m.bit(h.ofBook), own: m.bit(h.own), stands: m.bit(h.stands),
+		says: small(m, h.says, state.SaysRelabelled), doubtful: m.bit(h.doubtful), ofBook: m.bit(h.ofBook), own: m.bit(h.own), stands: m.bit(h.stands),
 		ofThis: m.bit(h.ofThis), ofAnother: m.bit(h.ofAnother), forEver: m.bit(h.forEver), until: m.bit(h.until), given: m.bit(h.given),
 		slots: small(m, h.slots, state.SlotsMax),
 	}
