@@ -134,3 +134,11 @@ func TestImportFindsAResourceUnderAnotherSpelling(t *testing.T) {
 	u.expect("amend e41:1 T-14 2040-09-03T14:00-18:00 --wait", 0)
 	u.expect("export --format ics --resource t-14 --during 2040-08-03T00:00+24h", 0, "DTSTART:20400903", "STATUS:CONFIRMED")
 }
+
+func TestAListFlagsOnlyTheUnitThatIsOutOfService(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	u := l.user("voter-1")
+	u.expect("book T-14 T-22"+thatDay+"--id e41:1 --wait", 0)
+	u.expect("out-of-service T-14"+thatDay+"--wait", 0)
+	u.expect("list", 0, "OUT OF SERVICE +T-14", "active +T-22")
+}
