@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 
 	"emberline/client"
@@ -55,6 +56,10 @@ func positionOf(n bayou.Name) client.Position {
 func (s sight) forModel(l *ledger) model.Sight {
 	return model.Sight{Commit: uint64(s.commit), Ahead: uint64(s.early), Lost: s.lost, Has: func(at client.Position) bool {
 		w := l.writes[bayou.Name{Stream: bayou.Stream(must(strconv.ParseUint(at.Stream, 16, 64))), Seq: at.Seq}]
-		return w != nil && s.has(w.Write)
+		if w == nil {
+			return false
+		}
+		// A waiting copy that shares another's answer shows that.
+		return s.has(w.Write) || slices.ContainsFunc(w.sharers, func(o *accepted) bool { return (o.commit == 0 || o.commit > s.commit) && s.has(o.Write) })
 	}}
 }

@@ -137,6 +137,9 @@ func (p *process) recordAccepted(s *submission, held, session []bayou.Name) (cop
 			first := p.firstResult(r.Booking)
 			a.saw.lost = first != "" && state.OutcomeOf(first) == state.Rejected
 		}
+		if first := l.answererOf(w); first != nil {
+			first.sharers = append(first.sharers, a)
+		}
 		if err := l.noteCover(a); err != nil {
 			p.violate("holds", "%v", err)
 		}

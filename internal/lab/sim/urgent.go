@@ -25,7 +25,7 @@ func (p *process) checkUrgent(s *submission, express []*bayou.Write) {
 	case len(express) > count(granted):
 		p.violate("urgent", "sends %s ahead, which was to wait its turn", id)
 	case len(express) == 1:
-		if l.writes[express[0].Name].urgent = true; !l.rules.IsUrgent(express[0]) || l.ordinaryOf(express[0]) == nil {
+		if l.writes[express[0].Name].urgent = true; !l.rules.IsUrgent(express[0]) || l.answererOf(express[0]) == nil {
 			p.violate("urgent", "has an express copy of %s that is not marked so, or has no ordinary one", id)
 		}
 		w.tally["urgent writes"]++
@@ -34,9 +34,10 @@ func (p *process) checkUrgent(s *submission, express []*bayou.Write) {
 	}
 }
 
-func (l *ledger) ordinaryOf(express *bayou.Write) *accepted {
-	of := requestOf(express).AnswerOf
-	if w := l.writes[bayou.Name{Stream: bayou.Stream(of.Stream), Seq: of.Seq}]; w != nil && w.ID == express.ID {
+// answererOf returns the copy whose answer a write shares, if any. For an express copy that is the ordinary one.
+func (l *ledger) answererOf(later *bayou.Write) *accepted {
+	of := requestOf(later).AnswerOf
+	if w := l.writes[bayou.Name{Stream: bayou.Stream(of.Stream), Seq: of.Seq}]; w != nil && w.ID == later.ID {
 		return w
 	}
 	return nil
@@ -56,7 +57,7 @@ func (l *ledger) checkDeclined(e *entry) error {
 		return slices.ContainsFunc(append([]*accepted{a}, l.twins[a.Name]...), func(t *accepted) bool { return mayFree(requestOf(t.Write)) })
 	}
 	toCome := func(n bayou.Name) bool { return slices.ContainsFunc(l.uncommitted(n), frees) }
-	if e.outcome == state.Declined && (!e.urgent || l.ordinaryOf(e.Write).commit != 0 || !slices.ContainsFunc(e.after, toCome)) {
+	if e.outcome == state.Declined && (!e.urgent || l.answererOf(e.Write).commit != 0 || !slices.ContainsFunc(e.after, toCome)) {
 		return fmt.Errorf("declines %s at commit %d, though nothing that it has passed could help it", e.ID, e.commit)
 	}
 	return nil
