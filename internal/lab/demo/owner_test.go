@@ -117,6 +117,20 @@ func TestRebookingLeavesWorkedTimeAsItWas(t *testing.T) {
 			t.Errorf("the booking has %+v", s)
 		}
 	})
+	t.Run("by the form, from a later time", func(t *testing.T) {
+		r := newRig(t, oneOffice)
+		id, start, end := r.bookUnderWay("T-31")
+		crew, from := r.open(engine, office), end.Add(-2*time.Hour)
+		crew.press("Change")
+		crew.sees("#needs select", "any tender")
+		crew.enter("#needs [name=resource]", "T-41")
+		crew.pickWindow("#needs", from, end)
+		crew.press("Save the change")
+		crew.sees("#mine .card.final", "T-41")
+		if s := r.expectWorked(id, "T-31", start).Slots; len(s) != 2 || !s[1].Start.Equal(from) || !s[1].End.Equal(end) {
+			t.Errorf("the booking has %+v", s)
+		}
+	})
 	t.Run("after a divert", func(t *testing.T) {
 		r := newRig(t, oneOffice)
 		id, start, end := r.bookUnderWay("T-31")
