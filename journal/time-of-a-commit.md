@@ -22,3 +22,12 @@ All but the last were only weighed.
 | **A message of its own, when the clock changes** | A reading that waited behind a backlog is a few seconds early, and results go by whole minutes. |
 
 Laptops have no say, since there are many and any may be stolen. A server speaks only for itself. Of two clocks in the middle the primary takes the nearer to its own, or a single stolen server could overrule a single voter.
+
+## A primary that wakes
+
+The first design took every reading as fresh. In a run of the independent check, a primary was paused for 7 s and stayed primary. The readings that had waited in its connections outvoted its own clock, and 23 commits were dated 6 s before their writes were sent. After minutes, a fallback would have got time that was over.
+
+- **A pause.** A reading can be late, but never early. So for 2 s after a pause, one that is behind by no more than the pause leaves that clock as it was known. Going by the primary's own clock after each pause would have been shorter, but one wrong clock would then decide.
+- **A suspend** stops the monotonic clock, so every reading that is carried forward is behind. The primary can't tell that from its own clock being set ahead, where the others are right. But links don't outlive a suspend. So while it is outvoted after such a leap, it commits nothing until each link has spoken again or is lost. That takes 2 to 8 s.
+
+A suspend that is too short to end the links leaves a server's reading a few seconds early until its next one.

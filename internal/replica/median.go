@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -17,6 +18,11 @@ import (
 type medianClock struct {
 	*env
 	links *links
+
+	lookedAt         time.Duration
+	ownThen          time.Time
+	pausedAt, wokeAt time.Duration // the last pause, in which the monotonic clock ran on
+	leaptAt          time.Duration // when the wall clock last leapt ahead of the monotonic one; zero if it never has
 }
 
 // A clockLink is what a link was last told of the time, and what it has said. A wall clock is kept as the time that it
@@ -32,16 +38,46 @@ const (
 	clockJumpMin = 2 * time.Second
 	// clockToldEveryFar is for a camp's uplink. Voters tell each other every reportEvery.
 	clockToldEveryFar = 10 * time.Minute
+	// drainMax is how long a replica that wakes may take to read what has waited in its connections.
+	drainMax = 2 * time.Second
 )
 
-func (c medianClock) own() time.Time { return c.Wall().Round(0).Add(-c.Now()) }
+func (c *medianClock) own() time.Time { return c.Wall().Round(0).Add(-c.Now()) }
+
+// look notices what has happened to this replica's own clocks. After a pause, a message can come before the first tick does.
+func (c *medianClock) look() {
+	now, own := c.Now(), c.own()
+	if now-c.lookedAt > planGapMax {
+		if c.lookedAt-c.wokeAt >= drainMax {
+			c.pausedAt = c.lookedAt
+		}
+		c.wokeAt = now
+	}
+	if !c.ownThen.IsZero() && own.Sub(c.ownThen) >= clockJumpMin {
+		c.leaptAt = now
+	}
+	c.lookedAt, c.ownThen = now, own
+}
+
+// doubts reports whether the times that a link has told may have been carried through a suspend, in which the monotonic
+// clock stands still. That looks just like a wall clock that was set ahead, except that links don't outlive it.
+func (c *medianClock) doubts(l *Link) bool {
+	return c.leaptAt != 0 && l.clock.heard != nil && l.peer.HeardAt() < c.leaptAt+drainMax
+}
+
+// unsure reports whether commits must wait, until the links that outvote this replica's clock have been heard again or lost.
+func (c *medianClock) unsure() bool {
+	c.look()
+	return slices.ContainsFunc(c.links.open, c.doubts) && c.Wall().Sub(c.read()) >= clockJumpMin
+}
 
 // tick tells the voters in reach the time, if that is due.
-func (c medianClock) tick() {
+func (c *medianClock) tick() {
 	if c.Self.Role == wire.Laptop {
 		return
 	}
-	now, own, every := c.Now(), c.own(), clockToldEveryFar
+	c.look()
+	now, own, every := c.lookedAt, c.ownThen, clockToldEveryFar
 	if c.isVoter() {
 		every = reportEvery
 	}
@@ -52,7 +88,7 @@ func (c medianClock) tick() {
 		l.clock.told, l.clock.toldAt = own, now
 		clocks := wire.Clocks{{Milli: own.Add(now).UnixMilli()}}
 		for _, server := range c.links.open {
-			if zero, heard := server.clock.heard[server.key.Name]; heard && !server.toVoter() {
+			if zero, heard := server.clock.heard[server.key.Name]; heard && !server.toVoter() && !c.doubts(server) {
 				clocks = append(clocks, wire.Clock{Name: server.key.Name, Milli: zero.Add(now).UnixMilli()})
 			}
 		}
@@ -61,22 +97,30 @@ func (c medianClock) tick() {
 }
 
 // hear takes a peer's word for its own clock, and a voter's for those of the servers too.
-func (c medianClock) hear(l *Link, clocks wire.Clocks) {
+func (c *medianClock) hear(l *Link, clocks wire.Clocks) {
 	if !c.isVoter() || l.key.Role == wire.Laptop {
 		return
 	}
+	c.look()
+	now, before := c.lookedAt, l.clock.heard
+	var lateMax time.Duration
+	if now-c.wokeAt < drainMax {
+		lateMax = now - c.pausedAt
+	}
 	l.clock.heard = map[string]time.Time{}
 	for _, clock := range clocks[:min(len(clocks), sitesMax)] {
-		if zero := time.UnixMilli(clock.Milli).Add(-c.Now()); clock.Name == "" {
-			l.clock.heard[l.key.Name] = zero
-		} else if l.toVoter() {
-			l.clock.heard[clock.Name] = zero
+		if clock.Name != "" && !l.toVoter() {
+			continue
 		}
+		name, zero := cmp.Or(clock.Name, l.key.Name), time.UnixMilli(clock.Milli).Add(-now)
+		// As far as a wait in the connection can explain that it is behind, it has not changed.
+		behind := cmp.Or(before[name], c.ownThen).Sub(zero)
+		l.clock.heard[name] = zero.Add(min(max(behind, 0), lateMax))
 	}
 }
 
 // read returns the median. Of two clocks in the middle it takes the nearer to its own, so that a lone server can't overrule a lone voter.
-func (c medianClock) read() time.Time {
+func (c *medianClock) read() time.Time {
 	own := c.own()
 	byName := map[string]time.Time{c.Self.Name: own}
 	for _, l := range c.links.open {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/state"
 	"emberline/internal/wire"
 )
 
@@ -61,6 +62,75 @@ func TestAServerTellsTheTimeOnlyWhenItsClockIsSet(t *testing.T) {
 		})
 		if len(told) != 1 || told[0] != wrongBy {
 			t.Errorf("a clock that is out by %v is told as out by %v", wrongBy, told)
+		}
+	}
+}
+
+// primaryWithTwoServers has heard the right time from both. Its own wall clock is ahead of the monotonic one by *leap.
+func primaryWithTwoServers(t *testing.T) (g *rig, servers []*Link, leap *time.Duration) {
+	g, leap = install(t, wire.Member{Name: self.Name, Site: self.Site, Role: wire.Voter}, self.Name), new(time.Duration)
+	wall := g.cfg.Wall
+	g.cfg.Wall = func() time.Time { return wall().Add(*leap) }
+	g.switchOn().pass(5*time.Second, nil)
+	for _, name := range []string{"ridge", "creek"} {
+		servers = append(servers, g.say(g.greeted(wire.Member{Name: name, Site: name, Role: wire.Camp}), wire.Clocks{{Milli: g.Wall().UnixMilli()}}))
+	}
+	return g, servers, leap
+}
+
+// lastCommitTime returns the time of the latest commit, which must be that of the write with this id.
+func (g *rig) lastCommitTime(id string) time.Time {
+	g.t.Helper()
+	entry, _, err := g.History.Commit(g.db.head())
+	if err != nil || entry.ID != id {
+		g.t.Fatalf("the last commit is %q, not %s: %v", entry.ID, id, err)
+	}
+	var result state.Result
+	g.must(result.Decode(entry.Result))
+	return time.Unix(int64(result.At), 0)
+}
+
+func TestTimesThatWaitedThroughAPauseDoNotDateACommitBack(t *testing.T) {
+	g, servers, _ := primaryWithTwoServers(t)
+	stale := wire.Clocks{{Milli: g.Wall().UnixMilli()}}
+	g.now += 10 * time.Minute
+	for _, l := range servers {
+		g.say(l, stale)
+	}
+	g.submit(new(Session), Submission{ID: "e41:2", Body: cancelBody})
+	g.pass(time.Second, nil)
+	if age := g.Wall().Sub(g.lastCommitTime("e41:2")); age.Abs() > 2*time.Second {
+		t.Errorf("a commit after the pause is dated back by %v", age)
+	}
+
+	g.pass(drainMax, nil)
+	for _, l := range servers {
+		g.say(l, wire.Clocks{{Milli: g.Wall().Add(-time.Minute).UnixMilli()}})
+	}
+	if behind := g.Wall().Sub(g.median.read()); behind != time.Minute {
+		t.Errorf("after two clocks of three were set back by a minute, the time is back by %v", behind)
+	}
+}
+
+// To the primary, both look like a wall clock that leaps ahead.
+func TestASuspendIsToldFromAClockThatWasSetAhead(t *testing.T) {
+	for _, suspended := range []bool{true, false} {
+		g, servers, leap := primaryWithTwoServers(t)
+		*leap = time.Hour
+		g.submit(new(Session), Submission{ID: "e41:2", Body: cancelBody})
+		g.pass(3*time.Second, nil)
+		wantAge := time.Duration(0)
+		for _, l := range servers {
+			if suspended {
+				g.drop(l)
+			} else {
+				g.say(l, *l.peer.Status())
+				wantAge = *leap
+			}
+		}
+		g.pass(time.Second, nil)
+		if age := g.Wall().Sub(g.lastCommitTime("e41:2")); (age - wantAge).Abs() > 2*time.Second {
+			t.Errorf("suspended %t: the commit is %v old by the primary's clock; want %v", suspended, age, wantAge)
 		}
 	}
 }

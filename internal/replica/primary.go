@@ -24,7 +24,7 @@ type primary struct {
 	term   uint64
 	sealer trust.KeyID
 	draft  *bayou.Draft
-	median medianClock
+	median *medianClock
 	over   atomic.Bool
 
 	takenAt  time.Duration
@@ -56,9 +56,9 @@ const (
 	draftedMax = 8192
 )
 
-func newPrimary(e *env, db *database, group *commit.Group, links *links, sealer trust.KeyID) *primary {
+func newPrimary(e *env, db *database, group *commit.Group, median *medianClock, sealer trust.KeyID) *primary {
 	draft := bayou.NewDraft(db.log, &booking.Rules{FirstLevel: e.FirstLevel}, past{e.History})
-	return &primary{env: e, db: db, group: group, term: group.LeadTerm(), sealer: sealer, draft: draft, median: medianClock{e, links}}
+	return &primary{env: e, db: db, group: group, term: group.LeadTerm(), sealer: sealer, draft: draft, median: median}
 }
 
 // conclude proposes the blocks that are ready, and gives the draft more writes if they are due.
@@ -86,7 +86,8 @@ func (p *primary) batchDue() bool {
 	if p.db.log.Own().Seq > p.ownTaken.Seq && n <= proposeOwnMax {
 		gap = proposeGapOwn
 	}
-	return n >= proposeBacklog || n > 0 && p.Now()-p.takenAt >= gap || p.draft.TurnWanted()
+	due := n >= proposeBacklog || n > 0 && p.Now()-p.takenAt >= gap || p.draft.TurnWanted()
+	return due && !p.median.unsure()
 }
 
 // execute runs alongside Step.
