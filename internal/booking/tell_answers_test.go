@@ -114,3 +114,15 @@ func TestAnOwnersCancelIsNotBlamedOnAnother(t *testing.T) {
 	camp.returns("applied")
 	f.tells(ana, "a:1 cancelled > concurrent")
 }
+
+func TestAMarkThatCameAheadIsComparedOnceAnotherHasTakenTheID(t *testing.T) {
+	f := newFire(t)
+	camp := f.leave("camp")
+	camp.send("b:1", wants("A60-120").from(ben), "booked A60-120")
+	camp.send("d:1", forCrew(ana, Request{}.of("b:1")), "booked A60-120")
+	f.do("a:1", Request{Op: Seen, By: ana, Marks: []aMark{changesOf(camp.view, ana)[0].Mark}}, "applied")
+	f.tells(ana)
+	f.do("d:2", wants("A60-120").from(dispatcher), "booked A60-120")
+	camp.returns("rejected held", "rejected unknown_booking")
+	f.tells(ana, "b:1 lost A60-120> undone")
+}

@@ -13,7 +13,7 @@
 // replacements lead to an open answer that was given later, and so was never heard. That request was heard
 // through another copy, so 3 applies. The order in which the copies commit plays no part.
 //
-// The last three conditions are known when a write commits, and set Answer.Doubtful for good.
+// The last three conditions are known when a write commits, and set Answer.Doubtful for good. Answer.Differs is the test.
 package changes
 
 import (
@@ -144,16 +144,4 @@ func condense(n *state.Notice) {
 	}
 	all.Stream = xxhash.Sum64(state.AppendPositions(nil, names))
 	n.Answers = append(n.Answers[:0], all)
-}
-
-// Differs reports whether an answer makes a change of a booking that has a status and these slots.
-// A diverted booking holds only time that is over, so a crew that takes it to be gone is right.
-func Differs(a *state.Answer, status state.Status, now []state.Slot) bool {
-	agrees := state.SameSlots(a.Slots, now) || len(a.Slots) == 0 && status == state.StatusDiverted
-	return a.Doubtful || a.Says >= state.SaysUnknown || a.Says == state.SaysSlots && !agrees
-}
-
-// Listed reports whether a notice makes one.
-func Listed(n *state.Notice, status state.Status, now []state.Slot) bool {
-	return slices.ContainsFunc(n.Answers, func(a state.Answer) bool { return Differs(&a, status, now) })
 }

@@ -84,6 +84,9 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 		for h := range heads(v.rows.notices(k)) {
 			changed = changed || h.kind.IsChange() && v.names.owners.name(h.owner) == name
 		}
+		if !changed && v.Base() != 0 && span.End <= v.Season().Before {
+			return // a result may have brought its row back, but not what its owner has acknowledged
+		}
 		if changed || v.rows.extra(acknowledged, k) == "" || v.hasNewOutage(k, name, slots) {
 			out := v.outageOf(slots)
 			c := finding{key: k, owner: r.owner, tentative: out.tentative || v.outageIsMixed(k, out)}

@@ -251,3 +251,15 @@ func SameSlots(a, b []Slot) bool {
 func (k EffectKind) OnNotices() bool {
 	return k == PutNotice || k == Order || k == AddFence || putOldNotices <= k && k <= recall
 }
+
+// Differs reports whether an answer makes a change of a booking that has a status and these slots.
+// A diverted booking holds only time that is over, so a crew that takes it to be gone is right.
+func (a *Answer) Differs(status Status, now []Slot) bool {
+	agrees := SameSlots(a.Slots, now) || len(a.Slots) == 0 && status == StatusDiverted
+	return a.Doubtful || a.Says >= SaysUnknown || a.Says == SaysSlots && !agrees
+}
+
+// Differs reports whether any of a notice's answers does.
+func (n *Notice) Differs(status Status, now []Slot) bool {
+	return slices.ContainsFunc(n.Answers, func(a Answer) bool { return a.Differs(status, now) })
+}
