@@ -251,6 +251,11 @@ func (o *offers) express(id string, prior *priorCopy, d *decision) (express *boo
 	if sv.isVoter() || prior.commit != 0 || sv.finalOf(id) != 0 || sv.db.log.SentAhead(id) {
 		return nil, ""
 	}
+	if first := sv.db.log.FindTentative(id); first != nil && d.request.Shown.Pending {
+		if held := readable(first.Body); held != nil && held.Shown.Known && (held.Keep || held.Shown.Cover.Hold != "") {
+			return nil, booking.CantTellYet // it would decide the id, and lose the slots or the cover that the first copy records
+		}
+	}
 	backlog := booking.Backlog{
 		Committed: sv.db.log.Tables(), Behind: !o.open || o.call.StaleOK && !sv.canOffer(s, false), Writes: sv.db.log, Index: &sv.db.waiting,
 		InSession: func(n bayou.Name) bool {

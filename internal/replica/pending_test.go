@@ -54,6 +54,21 @@ func TestACoveredAnswerIsGivenAgainAfterARetryWasPending(t *testing.T) {
 	}
 }
 
+func TestAnUrgentRetryThatIsPendingDoesNotPassACopyThatWasAnswered(t *testing.T) {
+	for _, answered := range []bool{true, false} {
+		g, first, sub := laptopAfter(t), &Session{Commit: 900}, keeping(1, bookingT14)
+		if answered {
+			first = new(Session)
+		}
+		g.submit(first, sub)
+		s := pendingElsewhere(t, sub)
+		sub.Urgent = true
+		if why := g.submit(s, sub).queued; (why != "") != answered {
+			t.Errorf("if it is %t that the first copy was answered, the reason to queue is %q", answered, why)
+		}
+	}
+}
+
 // A copy that is shown nothing can't enter the hold. It gets its fallback, which a waiting cancel has freed.
 func TestAnUrgentRetryThatIsPendingIsJudgedByWhatItWillGet(t *testing.T) {
 	putOfT15, old, r := putOfT14, bookingT14, bookingT14
@@ -102,7 +117,7 @@ func TestADeclaredRetryIsPendingOnlyWhereThatProtectsKeep(t *testing.T) {
 					t.Errorf("%s, the answer is %+v, and the record %+v", c.how, answer, shown)
 				}
 			}
-			if n := g.db.log.Uncommitted(); n != 1+int(g.db.log.Urgent().Seq) {
+			if n, express := g.db.log.Uncommitted(), int(g.db.log.Urgent().Seq); n != 1+express || express > 1 || express > 0 && !urgent {
 				t.Errorf("%s, there are %d copies, and the session is %+v", c.how, n, s)
 			}
 		}

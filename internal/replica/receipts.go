@@ -10,6 +10,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/session"
+	"emberline/internal/state"
 	"emberline/internal/wire"
 )
 
@@ -148,7 +149,7 @@ func (r *Replica) receiveReceipts(l *Link, m wire.Receipts) error {
 	room := r.db.space == Plenty || !l.peer.Far() // a neighbour stops once it hears, and sends nothing twice
 	// As with seals, the site's server may have taken honest ones before it knew of their signer's revocation.
 	disowned := l.key.Role != wire.Camp && auth.Disowned(m.Sealer, r.db.log.Tables(), r.members.roster)
-	if !room || disowned || r.db.log.Contradicted() != nil {
+	if !room || disowned || r.mayBeOfLevel1(m.List) || r.db.log.Contradicted() != nil {
 		return nil
 	}
 	if fresh := r.db.receipts.take(m, l); fresh.Entries > 0 {
@@ -158,4 +159,12 @@ func (r *Replica) receiveReceipts(l *Link, m wire.Receipts) error {
 		}
 	}
 	return nil
+}
+
+// mayBeOfLevel1 reports whether some results may say too little to be shown out of turn. At level 1 a cancel that found its
+// booking ended had no effect. An old result doesn't say its level, but none is of level 1 once the log here has passed that.
+func (r *Replica) mayBeOfLevel1(receipts []bayou.Receipt) bool {
+	var result state.Result
+	return max(r.FirstLevel, r.db.log.Tables().Level()) == 1 &&
+		slices.ContainsFunc(receipts, func(receipt bayou.Receipt) bool { return result.Decode(receipt.Result) == nil && result.Old })
 }

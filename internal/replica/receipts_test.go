@@ -12,6 +12,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/commit"
+	"emberline/internal/release"
 	"emberline/internal/state"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
@@ -262,5 +263,24 @@ func TestReceiptsOfTwoHistoriesStopNoReplica(t *testing.T) {
 			t.Fatalf("the view has %d receipts", g.db.view.Receipts())
 		}
 		g.restart()
+	}
+}
+
+// At level 1 a cancel that found its booking ended had no effect, so its receipt would bring the booking back.
+func TestNoResultOfLevel1IsShownAheadOfTheLog(t *testing.T) {
+	for _, c := range []struct {
+		firstLevel release.Level
+		old        bool
+		want       int
+	}{{1, true, 0}, {1, false, 1}, {2, true, 1}} {
+		g := install(t, self)
+		g.cfg.FirstLevel = c.firstLevel
+		g.switchOn()
+		result := state.Result{Outcome: state.Applied, Old: c.old}
+		r := bayou.Receipt{Commit: 900, Entry: bayou.Entry{Name: bayou.Name{Stream: 99, Seq: 1}, ID: "e41:2", Result: result.Encode()}}
+		l := g.reach(office, wire.Status{Commit: 90_000, Hops: 1, Beacon: g.beacon(90_000)})
+		if g.say(l, signedReceipts(somePrimary, r)); g.db.log.Ahead() != c.want {
+			t.Errorf("with %+v it takes %d receipts", c, g.db.log.Ahead())
+		}
 	}
 }

@@ -154,6 +154,9 @@ func TestAWriteThatWasAnsweredBookedIsNotDeclaredWhenItIsSentAgain(t *testing.T)
 		replica.ServeHTTP(w, r)
 	})
 	crew.expect(book(2)+" --stale --wait --timeout 2s"+waiting+","+second, 4, "TENTATIVE  booked T-14")
+	if posts.Load() < 2 {
+		t.Fatal("setup: the write was not sent again while it waited")
+	}
 
 	program := client.New(client.Config{URLs: []string{l.replica(campServer).URL}, Token: l.Token})
 	start := time.Date(2040, 8, 3, 14, 0, 0, 0, time.UTC)
