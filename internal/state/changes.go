@@ -84,6 +84,9 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 		for h := range heads(v.rows.notices(k)) {
 			changed = changed || h.kind.IsChange() && v.names.owners.name(h.owner) == name
 		}
+		if !changed && v.Base() != 0 && span.End <= v.Season().Before {
+			return // a result may have brought its row back, but not what its owner has acknowledged
+		}
 		if changed || v.rows.extra(acknowledged, k) == "" || v.hasNewOutage(k, name, slots) {
 			out := v.outageOf(slots)
 			c := finding{key: k, owner: r.owner, tentative: out.tentative || v.outageIsMixed(k, out)}
@@ -113,9 +116,13 @@ func (v *view) hasNewOutage(k key, name string, slots []grant) bool {
 func (v *view) fitting(c finding, kind ChangeKind) ChangeKind {
 	if v.lacksRow(c.key) {
 		return Archived
-	} else if !c.tentative || kind.holdsNothing() {
+	} else if !c.tentative {
 		return kind
-	} else if _, now := v.standingFor(c.key, v.names.owners.name(c.owner)); len(now) == 0 {
+	}
+	switch status, now := v.standingFor(c.key, v.names.owners.name(c.owner)); {
+	case kind.holdsNothing() && status == StatusActive && v.Base() != 0: // the row has come since the notice was made
+		return Archived
+	case !kind.holdsNothing() && len(now) == 0:
 		return Lost
 	}
 	return kind

@@ -49,9 +49,10 @@ type Answer struct {
 type Saying uint8
 
 const (
-	SaysSlots    Saying = iota // the booking has these slots, or none
-	SaysNoEffect               // the edit was rejected
-	SaysUnknown                // any slots are only the best guess of what the name goes by
+	SaysSlots      Saying = iota // the booking has these slots, or none
+	SaysNoEffect                 // the edit was rejected
+	SaysUnknown                  // any slots are only the best guess of what the name goes by
+	SaysRelabelled               // as that, for a crew, an incident or a note that somebody else has set
 )
 
 // Limits on a notice.
@@ -218,7 +219,7 @@ func (in *RowReader) noticeBody(n *Notice, sources *sourceTable) {
 		if !a.Stands {
 			a.Slots = in.anySlots(a.Slots)
 		}
-		in.Require(flags == a.flags() && a.Says <= SaysUnknown && a.Until <= MinuteMax)
+		in.Require(flags == a.flags() && a.Says <= SaysRelabelled && a.Until <= MinuteMax)
 	}
 }
 
@@ -249,4 +250,16 @@ func SameSlots(a, b []Slot) bool {
 // OnNotices reports whether an effect of this kind changes only what is known of owners and of the order of their edits.
 func (k EffectKind) OnNotices() bool {
 	return k == PutNotice || k == Order || k == AddFence || putOldNotices <= k && k <= recall
+}
+
+// Differs reports whether an answer makes a change of a booking that has a status and these slots.
+// A diverted booking holds only time that is over, so a crew that takes it to be gone is right.
+func (a *Answer) Differs(status Status, now []Slot) bool {
+	agrees := SameSlots(a.Slots, now) || len(a.Slots) == 0 && status == StatusDiverted
+	return a.Doubtful || a.Says >= SaysUnknown || a.Says == SaysSlots && !agrees
+}
+
+// Differs reports whether any of a notice's answers does.
+func (n *Notice) Differs(status Status, now []Slot) bool {
+	return slices.ContainsFunc(n.Answers, func(a Answer) bool { return a.Differs(status, now) })
 }

@@ -1,0 +1,39 @@
+package booking
+
+import (
+	"testing"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+// A seen of rules level 2 lists its session's waiting writes in other streams, as an amend does.
+func TestAnOldSeenMayComeAfterOtherWrites(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "A", "A"))
+	seen := Request{Op: Seen, By: ana, Marks: []aMark{{Booking: "a:1", Owner: state.NameHash(ana.Name)}}}
+	p := split(seen.Encode())
+	body := string(appendAccepted([]byte(p.author), Amend, "camp", []bayou.Name{upTo(neighbour, 1)})) + p.operation
+	res := s.pass(&bayou.Write{Name: next(s, laptop), ID: "a:2", Body: body})
+	equal(t, "the result", outline(res), "applied")
+	equal(t, "the changes, since the mark shows no slots", len(anasChanges(s.Tables)), 1)
+
+	var r Request
+	must(t, r.Decode(body))
+	equal(t, "the body", r.Encode(), body)
+}
+
+func TestAnOldWaitingAmendDoesNotReplaceAnOldMark(t *testing.T) {
+	const putOldNotices, acknowledged, ofBook = 16, 2, 16
+	s := newTelling(t)
+	commit := func(id string, outcome state.Outcome, e state.Effect) {
+		s.commits++
+		res := state.Result{Old: true, Outcome: outcome, By: ana.Name, Effects: []state.Effect{e}}
+		must(t, s.Apply(uint64(s.commits), uint64(office), next(s, office).Seq, id, res.Encode()))
+	}
+	commit("a:1", state.Booked, state.Effect{Kind: state.MakeBooking, Slots: []state.Slot{{Resource: "A", Window: theHour}}})
+	notice := append(state.AppendText([]byte{1}, "a:1"), byte(state.Unchanged), 0, acknowledged|ofBook, 0)
+	commit("a:3", state.Applied, state.Effect{Kind: putOldNotices, Note: string(notice)})
+	s.atOld(laptop, "a:2", asking("a:1", "B", "B"))
+	s.expect("moved A>B concurrent")
+}
