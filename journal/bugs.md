@@ -16,7 +16,6 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | backlog-3 | [Camps with one backlog each send all of it](bug-camps-with-one-backlog-each-send-all-of-it.md) |
 | settle-11 | [Very short spells of uplink don't find a thief out](bug-short-spells-do-not-find-a-thief-out.md) |
 | settle-14 | [Cuts that are too short to be noticed make a hub seem slow](bug-short-cuts-make-a-hub-seem-slow.md) |
-| sweep-7 | [A second copy that will be turned away looks booked, and is not listed](bug-a-second-copy-that-will-be-turned-away-looks-booked.md) |
 
 ### Ended when voters no longer had to run beside release 0.1.0
 
@@ -47,6 +46,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | replay-2 | [At rules level 1, a retry makes its own session's later amend fail](bug-a-retry-fences-its-own-session-at-level-one.md) |
 | xarchive-7 | [A booking with more than 64 outages is listed again when one ends](bug-many-outages-are-listed-again.md) |
 | xreach-8 | [A change can go untold where a crew's writes share no session](bug-a-mark-is-ignored-where-views-disagree.md) |
+| sweep-7 | [A second copy that will be turned away looks booked, and is not listed](bug-a-second-copy-that-will-be-turned-away-looks-booked.md) |
 | xthief-6 | [A thief's cancel hides a later amend of the crew's](bug-a-thiefs-cancel-hides-a-later-amend.md) |
 
 ### Mended, worst first

@@ -371,3 +371,23 @@ Without counters, two stories with a retried cancel want another `was` than both
 We planted nine bugs in `tell.go`, and had both models judge the same 40 seeds with `--owners --restless`. Five were caught, and the new model objected to every booking that the old one did, and to two more. Neither caught the other four in those seeds. In 60,000 drawn stories each of the four added more objections of the new model than of the old.
 
 The guide's new sentence, that an edit which is rejected as it was answered doesn't count, weakens no promise. Such an edit changes nothing and teaches nothing, and the rules passed over it at afa039e9 too. In no story whose order we could tell was an owner left with a wrong belief and no listing.
+
+## The tests that were changed for the rules of 0.3.0
+
+A reader who had written none of them compared the tests of `replica`, `api`, `commit`, `node` and `lab/e2e` with those of 172bb3d7. Most that had gone ran release 0.1.0 beside today's, or tested fences, vouchers and the urgent wait. **Two had gone with a guard that was still needed,** and both failed when they were put back:
+
+- **No result of level 1 may be shown ahead of the log.** The cluster is always at level 3 now, so the test of the level looked dead. But an upgraded camp can still be sent the receipt of an old commit. The guard now goes by the result, so such a camp still gets its new results early.
+- **A pending express copy must not pass a copy that was answered.** A ticket makes copies alike, but the ticket of a `pending` answer from elsewhere outranks the copy at hand.
+
+Two more had become looser. One allowed any number of express copies, and one would have passed if its proxy had never cut a request off. These changes were right:
+
+| Change | Why it holds |
+|-|-|
+| Two tests of receipts send `keep: false` | The camp lacks the booking, and with `keep` its refusal would stand. |
+| The test of no cover sends 100 writes after the first copy | With its ticket the retry is refused as that copy was, which another test now demands. |
+| The thief's program declares a retry | Its own replica would refuse the write, and the test is of the primary. |
+| A damaged label that reads as format 6 opens | It must then be replaced by the sound one, byte for byte. |
+| Two dark camps answer one write | It now demands the very result and change, at every replica. |
+| A fork need not end the link with an error | The link must be out of use and the log unchanged, in five more cases. |
+
+Nothing replaces the test that upgraded from an earlier release under load, since the voters now go together. The upgrade is tested on stopped and killed homes, and with a camp that books meanwhile.
