@@ -37,6 +37,7 @@ type answer struct {
 	slots    []slot
 	doubtful bool // it may not have been recorded
 	idle     bool // it is of an edit that was rejected as it was answered, and is never open
+	ofLabels bool // another has changed only those, which no answer to an edit shows
 	// byResult is set if the answer comes from what its entry did. A view that had the write uncommitted may lack it.
 	byResult bool
 
@@ -87,10 +88,10 @@ func (t *Telling) fileAnswers(e *client.Entry) {
 	} else if e.Write.Seen != nil {
 		t.fileMarks(e)
 	}
-	tell := func(id, name string, doubtful bool) {
+	tell := func(id, name string, doubtful, ofLabels bool) {
 		if name != authorOf(e).Name {
 			guess := t.shownTo(&client.Entry{Shown: cmp.Or(e.Answered, e.Shown)})
-			t.add(Party{id, name}, &answer{name: e.Position, entry: e, saying: saysUnknown, slots: guess, byResult: true, doubtful: doubtful})
+			t.add(Party{id, name}, &answer{name: e.Position, entry: e, saying: saysUnknown, slots: guess, byResult: true, doubtful: doubtful, ofLabels: ofLabels})
 		}
 	}
 	if e.Result.Outcome == client.Conflict {
@@ -102,16 +103,16 @@ func (t *Telling) fileAnswers(e *client.Entry) {
 			t.add(Party{b.id, b.before.owner}, &answer{name: e.Position, entry: e, saying: saysUnknown, byResult: true})
 		}
 		if b.labels != b.before {
-			if tell(b.id, b.owner, false); b.before.owner != b.owner {
-				tell(b.id, b.before.owner, false)
+			if tell(b.id, b.owner, false, b.before.owner == b.owner); b.before.owner != b.owner {
+				tell(b.id, b.before.owner, false, false)
 			}
 		} else if op := e.Write.Amend; op != nil && op.Note != nil { // a note that is written again may count as new
-			tell(b.id, b.owner, true)
+			tell(b.id, b.owner, true, true)
 		}
 	}
 	if op, outcome := e.Write.Book, e.Result.Outcome; op != nil && ownerNamedIn(e) == op.For {
 		if said := cmp.Or(e.Answered, e.Shown); outcome != client.Rejected || said == nil || said.Outcome != client.Rejected {
-			tell(e.Write.ID, op.For, outcome != client.Booked && !t.record(e.Write.ID).noSlots || outcome == client.Duplicate || outcome == client.Conflict)
+			tell(e.Write.ID, op.For, outcome != client.Booked && !t.record(e.Write.ID).noSlots || outcome == client.Duplicate || outcome == client.Conflict, false)
 		}
 	}
 }
@@ -140,7 +141,11 @@ func (t *Telling) fileCopy(e *client.Entry, b *record) {
 			}
 		}
 	case isEdit:
-		a.saying, a.idle = saysNoEffect, e.Result.Outcome == client.Rejected
+		first := t.record(e.Write.ID).commit
+		a.saying, a.idle = saysNoEffect, e.Result.Outcome != client.Conflict && t.results[e.Write.ID].outcome == client.Rejected
+		if a.idle && first <= t.archived && first != e.Commit { // a camp may have forgotten how the first copy came out
+			a.idle, a.doubtful = false, true
+		}
 	}
 	t.add(p, a)
 }
@@ -158,12 +163,26 @@ func (t *Telling) fileMarks(e *client.Entry) {
 		if e.Result.Outcome == client.Applied {
 			a.replaces = &seen.Sight
 		}
-		// A mark is outdated if its replica has answered an edit since it gave the mark.
-		a.doubtful = slices.ContainsFunc(f.answers, func(o *answer) bool {
-			return o.entry.Write.Seen == nil && o.entry.Write.Book == nil && o.saying == saysSlots && o.name.Stream == e.Stream && !seen.had(o.entry)
-		})
+		a.doubtful = slices.Contains(t.outdated, c.Mark)
 		t.add(p, a)
 	}
+}
+
+// outdatedMarks lists those of a seen whose replica may have answered an edit of the booking since it gave the mark.
+func (t *Telling) outdatedMarks(e *client.Entry) (marks []string) {
+	if e.Write.Seen == nil {
+		return nil
+	}
+	seen := t.seens[seenID{e.Write.ID, authorOf(e).Name}]
+	since := func(o *answer) bool {
+		return o.entry.Write.Seen == nil && o.entry.Write.Book == nil && o.saying == saysSlots && o.name.Stream == e.Stream && !seen.had(o.entry)
+	}
+	for _, c := range seen.changes {
+		if slices.ContainsFunc(t.file(Party{c.Booking, authorOf(e).Name}).answers, since) {
+			marks = append(marks, c.Mark)
+		}
+	}
+	return marks
 }
 
 func (s Sight) had(e *client.Entry) bool {
@@ -174,6 +193,8 @@ func (s Sight) had(e *client.Entry) bool {
 func (a *answer) replacesAnswer(o *answer, c certainty) bool {
 	switch {
 	case a.replaces == nil || a.name == o.name || o.entry.Stream == a.entry.Stream && o.entry.Seq > a.entry.Seq:
+		return false
+	case o.ofLabels && a.entry.Write.Seen == nil && len(a.slots) > 0:
 		return false
 	case c == surely && (a.doubtful || a.name != a.entry.Position):
 		return false

@@ -34,6 +34,8 @@ func (m *Model) archive(before minute) verdict {
 	if m.open < before && m.anyHold(func(_ string, h *hold) bool { return h.inForce && h.overlaps(window{m.open, before}) }) {
 		return rejected(client.OnHold)
 	}
-	m.open = max(m.open, before)
+	if m.open < before {
+		m.open, m.archived = before, m.commit
+	}
 	return verdict{outcome: client.Applied}
 }

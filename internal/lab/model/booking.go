@@ -283,7 +283,9 @@ func (m *Model) acknowledge(name string, marks []string) {
 		case !noted:
 			m.unread[name] = true
 		case len(c.Now) > 0:
-		case b.owner == name:
+		case b.owner == name && b.status == lost && slices.Contains(m.outdated, mark):
+			b.status = maybeLost
+		case b.owner == name && !slices.Contains(m.outdated, mark):
 			b.giveUp()
 		}
 	}

@@ -57,6 +57,8 @@ func TestTimeThatIsOver(t *testing.T) {
 		"an amend keeps worked time":     {story{outage("T-1"), at(16, plain(extend(), extended))}, booked(slot("T-2", 16, 20, 1))},
 		"keep keeps the moment too":      {story{outage("T-1"), kept}, booked(slot("T-2", 16, 20, 1), slot("T-1", 14, 17, 0))},
 		"time is given back in any case": {story{outage("T-1"), plain(amend("a", "first", need("T-1", 14, 16)), booked(slot("T-1", 14, 16, 0)))}, rejected("out_of_service")},
+		"the same slots find a fallback": {story{outage("T-1"), plain(amend("a", "first", need("T-1", 14, 18, other)), whole)}, booked(slot("T-1", 14, 18, 0))},
+		"or else stay":                   {story{outage("T-1"), plain(amend("a", "first", need("T-1", 14, 18)), booked(slot("T-1", 14, 18, 0)))}, rejected("out_of_service")},
 		"but none is added":              {story{outage("T-1"), plain(amend("a", "first", need("T-1", 13, 16)), rejected("out_of_service"))}, booked(slot("T-1", 13, 16, 0))},
 		"a divert starts now":            {story{diverted}, booked(slot("T-1", 14, 18, 0))},
 		"a divert of what is over":       {story{at(18, plain(divert(), rejected(client.Past)))}, booked(slot("T-1", 14, 18, 0))},

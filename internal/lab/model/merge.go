@@ -53,18 +53,21 @@ func (m *Model) unfilled() verdict {
 // ways lists all that a write may end up with, given what its booking held. A nil in the list allows a rejection.
 func (m *Model) ways(e *client.Entry, needs []client.Need, held []slot) (ways [][]slot) {
 	m.asker.held = held
+	wanted := m.wanted(needs)
 	shown := m.asker.shown[:min(len(needs), len(m.asker.shown))] // any more are past time that was kept
 	if (keeps(e.Write) || slices.ContainsFunc(shown, m.meetsOwnHold)) && len(shown) == len(needs) && (within(shown, held) || m.canKeep(shown)) {
 		if ways = [][]slot{slices.Clone(shown)}; cutShort(shown, needs) {
 			m.asker.moment = minuteOf(e.Shown.At)
 		}
-	} else if wanted := m.wanted(needs); within(wanted, held) {
+	} else if within(wanted, held) && without(held, wanted) != nil {
 		ways = [][]slot{wanted}
 	} else {
 		ways = m.fill(needs, nil)
 	}
 	for i, way := range ways {
-		if cutShort(way, needs) {
+		if way == nil && within(wanted, held) { // it has asked again for just what it holds, and no fallback is better
+			ways[i] = wanted
+		} else if cutShort(way, needs) {
 			ways[i] = slices.Concat(way, without(before(held, m.asker.moment), way))
 		}
 	}

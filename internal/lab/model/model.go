@@ -33,12 +33,14 @@ type Model struct {
 	downtimes map[string][]downtime // by resource
 	withdrawn map[string]uint64     // by resource: the commit that last took it out of service altogether
 
-	open minute // the time before has been archived
+	open     minute // the time before has been archived
+	archived uint64 // by this commit
 
 	// These are of the write at hand.
-	commit  uint64
-	asker   asker
-	touched []touch
+	commit   uint64
+	asker    asker
+	touched  []touch
+	outdated []string // the marks that may count for nothing
 }
 
 // A record is what is known under an id.
@@ -48,7 +50,7 @@ type record struct {
 	commit  uint64        // likewise
 	site    string        // likewise
 	down    string        // the resource, while that write is a service window
-	noSlots bool          // that write was rejected for a cause about slots
+	noSlots bool          // that write was rejected for a cause about slots, or is an amend of a rejected book
 
 	cancelled   bool     // by a dispatcher, before that write committed
 	cancelledBy []string // the crews that did so
@@ -184,7 +186,7 @@ func (m *Model) execute(e *client.Entry, choose chooser) verdict {
 	}
 	v := m.try(e, by, own, choose)
 	own.write, own.author, own.commit, own.site = w, by.Name, m.commit, e.Site
-	own.noSlots = v.outcome == client.Rejected && len(v.causes) > 0 && slices.Contains(slotCauses, v.causes[0])
+	own.noSlots = v.outcome == client.Rejected && len(v.causes) > 0 && (slices.Contains(slotCauses, v.causes[0]) || w.Amend != nil && v.causes[0] == unknownBooking)
 	if w.Book != nil {
 		own.conclude(e, v)
 	}

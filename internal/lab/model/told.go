@@ -64,7 +64,7 @@ func (t *Telling) NoteSeen(id, author string, changes []client.Change, s Sight) 
 
 // Commit is as in a Model. The entry must be from /v1/log.
 func (t *Telling) Commit(e client.Entry) error {
-	t.entries = append(t.entries, &e)
+	t.entries, t.outdated = append(t.entries, &e), t.outdatedMarks(&e)
 	if err := t.Model.Commit(e); err != nil || e.Result.Outcome == client.Declined {
 		return err
 	}
@@ -124,6 +124,7 @@ func (t *Telling) concerns(p Party) bool {
 
 func (t *Telling) checkChange(c client.Change, p Party) error {
 	b, now, was := t.record(c.Booking), t.holds(p), slotsOf(c.Was)
+	relabelled := func(a *answer) bool { return a.ofLabels && authorOf(a.entry).Name == c.By }
 	switch {
 	case !same(slotsOf(c.Now), now) || c.OutOfService != (t.outages(now) != nil):
 		return fmt.Errorf("the name holds %v, with the outages of commits %v", now, t.outages(now))
@@ -139,7 +140,7 @@ func (t *Telling) checkChange(c client.Change, p Party) error {
 		return errors.New("it has no cause")
 	case !slices.Contains(t.kinds(c, b), c.Kind):
 		return fmt.Errorf("its kind can only be one of %v", t.kinds(c, b))
-	case c.Cause == "edited" && c.By != "" && b.owner == p.Name && b.version != "" && c.By != t.record(b.version).author:
+	case c.Cause == "edited" && c.By != "" && b.owner == p.Name && b.version != "" && c.By != t.record(b.version).author && !slices.ContainsFunc(t.openAnswers(t.files[p], possibly), relabelled):
 		return fmt.Errorf("it was last changed by %s", t.record(b.version).author)
 	}
 	return nil

@@ -95,10 +95,14 @@ func TestWhatIsListedUntilOneAcknowledgement(t *testing.T) {
 		"a dispatcher's amend":  func(s *tale) { s.commit(by(desk, plain(moveTo("d", 2), onT(2)))) },
 		"a dispatcher's cancel": func(s *tale) { s.commit(by(desk, plain(cancel("d", "b"), applied))) },
 		"a dispatcher's label":  func(s *tale) { s.commit(by(desk, plain(relabel("d", "b", "H-7"), onT(1)))) },
-		"a pending amend":       func(s *tale) { s.own(moveTo("a", 1), pending, onT(1)) },
-		"a pending cancel":      func(s *tale) { s.own(cancel("c", "b"), pending, applied) },
-		"a refusal that fell":   func(s *tale) { s.own(moveTo("a", 1), rejected("held"), onT(1)) },
-		"an amend that failed":  func(s *tale) { s.own(moveTo("a", 9), onT(1), rejected("unknown_resource")) },
+		"a label, though the owner has amended since": func(s *tale) {
+			s.commit(by(desk, plain(relabel("d", "b", "H-7"), onT(1))))
+			s.own(moveTo("a", 2), onT(2), onT(2))
+		},
+		"a pending amend":      func(s *tale) { s.own(moveTo("a", 1), pending, onT(1)) },
+		"a pending cancel":     func(s *tale) { s.own(cancel("c", "b"), pending, applied) },
+		"a refusal that fell":  func(s *tale) { s.own(moveTo("a", 1), rejected("held"), onT(1)) },
+		"an amend that failed": func(s *tale) { s.own(moveTo("a", 9), onT(1), rejected("unknown_resource")) },
 		"an amend without its id": func(s *tale) {
 			s.own(moveTo("put:T-1", 1), onT(1), conflict)
 		},
@@ -158,6 +162,10 @@ func TestWhatIsNotListed(t *testing.T) {
 		"the owner's own label":    func(s *tale) { s.own(relabel("a", "b", "H-7"), onT(1), onT(1)) },
 		"a refusal as it was shown": func(s *tale) {
 			s.own(moveTo("a", 9), rejected("unknown_resource"), rejected("unknown_resource"))
+		},
+		"a refusal that was given twice": func(s *tale) {
+			s.own(moveTo("a", 9), rejected("unknown_resource"), rejected("unknown_resource"))
+			s.own(moveTo("a", 9), rejected("unknown_resource"), duplicate)
 		},
 		"the same answer to the book again": func(s *tale) { s.own(book("b", need("T-1", 1, 2)), onT(1), duplicate) },
 		"moved away and back": func(s *tale) {
