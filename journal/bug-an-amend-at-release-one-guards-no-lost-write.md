@@ -7,4 +7,4 @@ That release doesn't read the part of a token that names such writes, and to nam
 If 0.1.0 answers, they drop that answer and send the write again without that token. The retry stores nothing more, and gets the result and the token that the write would have had. After a reset at 0.1.0 they work out from the two tokens what was dropped.
 
 `TestAnAmendAtReleaseOneGuardsAgainstAWriteThatWasGivenUp` and `TestAResetAtAReleasedReplicaForgetsNoWrite` show it with the real release, and all three libraries run the cases in `client/testdata/old_replica.json`.
-It costs a second request for such a write, which can double a wait that times out, and the libraries now read a token's form. A client that is not ours [must do the same, or send `if_version`](../docs/upgrades.md#sessions-at-release-010).
+It costs a second request for such a write, which can double a wait that times out, and the libraries now read a token's form. A client that is not ours must do the same, or send `if_version`.
