@@ -11,7 +11,7 @@ Each entry opens with the decision as it stands, its figure, and what would make
 The core has been rebuilt once, and [second-design](second-design.md) says how. Commit 3a356a2 is the last that has the **first core** whole. An entry about a mechanism that is gone says so at the top.
 Follow a camp's return from 32 s to 10: [baseline](baseline.md), [bytes-on-the-link](bytes-on-the-link.md), [primary](primary.md) and
 [time-to-settle](time-to-settle.md). Then see what real packets make of it, in [separate-machines](separate-machines.md).
-For what a crew is promised without a link, read [shown](shown.md), [holds](holds.md) and [changes](changes.md).
+For what a crew is promised without a link, read [shown](shown.md), [holds](holds.md) and [open-answers](open-answers.md).
 For the hardest part of being correct, read [voter-recovery](voter-recovery.md) and then [changing-voters](changing-voters.md).
 For what is still wrong, read [the known issues](../README.md#known-issues), [bugs](bugs.md) and [laptop-cost](laptop-cost.md).
 
@@ -24,6 +24,9 @@ These rival designs were built and measured, and can be checked out:
 | [Whom to sync with](partners.md) | uniform gossip | 449e54f | a tree |
 | [Replay](replay.md) | everything, always | bcd8347 | what was touched while the tail is short, else everything |
 | | only what was touched, always | e115647 | the same |
+| [What an owner knows](open-answers.md) | one value, with doubt and trails | 172bb3d7 | a set of open answers |
+| [A session's last word](order-belongs-to-requests.md) | fences against streams | 172bb3d7 | counters and lines |
+| [Effects](whole-rows.md) | differences, with recalls | 172bb3d7 | whole rows |
 | [Proposing](primary.md) | one block at a time | 5eb7ea6 | a pipeline |
 | [A backlog on a paced socket](first-round-trips.md#slow-start) | CUBIC until the first loss | 0e9bd8c | BBR |
 
@@ -62,6 +65,8 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [memory-follows-live-bookings](memory-follows-live-bookings.md): dead writes leave memory for a shelf on disk.
 - [seasons](seasons.md): closing a season, and how a laptop forgets it by starting from a signed base.
 - [effects](effects.md): an operation is written once, and tables and the overlay know only its effects.
+- [whole-rows](whole-rows.md): one form of result for the log, a receipt and a forgotten booking; how old results are read.
+- [what-a-crew-meant](what-a-crew-meant.md): refusals that stand, amends that outlive their book, worked time and owners.
 - [shown](shown.md): deciding a write before it is signed, so that it carries its own answer.
 - [holds](holds.md): what a camp without a link can be promised, and how a broken promise names its cause.
 - [which-resources-to-hold](which-resources-to-hold.md): what a hold gains and costs, on five kinds of traffic.
@@ -119,6 +124,8 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [numbered-sessions](numbered-sessions.md): how a change guards against more streams than it has room to name.
 - [unanswered-copies](unanswered-copies.md): why an amend whose answer was lost no longer undoes a later one.
 - [telling-a-crew](telling-a-crew.md): event streams that miss nothing, and that tell what others do to a booking.
+- [order-belongs-to-requests](order-belongs-to-requests.md): counters and lines in place of fences, and why a row must forget.
+- [open-answers](open-answers.md): a list of changes that no order of commits can fool, and how much more it lists.
 - [changes](changes.md): keeping what each owner knows in the replicated state, so that any device can be told.
 - [lists-without-an-index](lists-without-an-index.md): a page among two million bookings, at little cost to a commit.
 - [partial-imports](partial-imports.md): what a fleet's file leaves out stays as it is.

@@ -8,6 +8,8 @@ In the simulation, no crew that went by its answers and the list was left with a
 
 **We would undo it** if unacknowledged notices came to fill a laptop's memory. They would then go to the shelf once their time has passed.
 
+**What is gone.** One value of what an owner knows has become [a set of open answers](open-answers.md). Commit 172bb3d7 is the last release that has the old form.
+
 ## The problem
 
 What had changed was known only to the browser or the home folder that had made the booking. Another device of the same crew knew nothing, and neither did a dispatcher.

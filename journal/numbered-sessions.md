@@ -10,6 +10,8 @@ A session of up to 48 streams pays no byte in its writes or its token. A longer 
 
 **We would undo it** if clients commonly went on from copies of one long token, or if the fences that it leaves came to take noticeable memory.
 
+**What is gone.** Fences and numbering have become [counters and lines](order-belongs-to-requests.md). Commit 172bb3d7 is the last release that has the old form.
+
 ## The problem
 
 A change lists its session's waiting writes, one position for each stream, so that they can't undo it. The list has room for 64, and a token for 4,096.

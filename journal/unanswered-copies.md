@@ -7,6 +7,8 @@ The command line keeps one `CLIENT` for such writes in its profile, and the page
 
 **We would undo it** if clients commonly shared one `CLIENT` among sessions that change the same booking out of counter order, or if tokens came to carry ids.
 
+**What is gone.** Fences have become [counters and lines](order-belongs-to-requests.md). Commit 172bb3d7 is the last release that has the old form.
+
 ## The problem
 
 A crew's amend is stored at one replica, but the answer is lost. The crew sends it again at a second replica, and then makes a later amend at a third. The later amend sets a fence against the session's writes,

@@ -1,0 +1,34 @@
+# Order belongs to requests
+
+**Decision.** Of one author's edits with one `CLIENT`, the lower counter comes first. With different ones, the lower epoch on a shared line does. A row keeps the highest numbers that have taken effect on each set of its parts, and an earlier edit is `superseded` in those parts.
+It replaces fences, [numbered sessions](numbered-sessions.md) and [the narrowing of a retry's fence](bug-a-retry-fenced-another-device.md), whose last form is at 172bb3d7.
+
+**Figure.** `state/order.go` and `booking/order.go` have about 330 lines with the migration. Two devices share no line, so replay-1 can't happen.
+
+**We would undo it** if programs commonly went on from copies of one token, since those count as one session.
+
+## The problem
+
+A fence named positions in streams, and each replica derived it afresh from the session as it was by then. So a retry had a wider fence than its first copy, and other devices shared those streams. Each attempt to narrow it lost somebody's last word.
+
+## Parts
+
+A booking's parts are its slots, its release, its owner and each label, so an amend of the note supersedes no amend of the time. Releases have a part of their own: two of them give the same result in either order, and only a later amend of the slots must stop one.
+
+## A row must forget
+
+The design said that nothing is capped. We built that first (2b51da40), and a second reader broke it in minutes. A session begins a new line whenever it has no write waiting, so every move of a tracker added an entry for good, and each later move read them all.
+20,000 moves of one unit took 17 s. 500 amends with 64 made-up lines each took 27 s, at every replica.
+
+| option | |
+|-|-|
+| Reject an edit at a ceiling, as fences did | A tracker would reach it in two hours, and never move again. |
+| Begin lines at epoch 0, which needs no entry | A retry with its first session could then undo the edit that began the line. |
+| Forget the oldest entry of the row | Moves would push out the put that a dark camp's earlier put must still lose to. |
+| **Forget the oldest of the same parts** | Chosen. A row keeps 256 of each, and 32 first edits of lines. A first edit that goes leaves its `CLIENT`'s counter behind. |
+
+`CLIENT`s and lines are kept as 32-bit hashes with the author's name. Two of one row's entries collide about once in four billion pairs, and the crew is then told of a superseded amend.
+
+## Old fences
+
+An old write's stream and number act as its line and epoch, and an old fence becomes an entry for each stream that it named. We ignore the old effect that narrowed a fence. That errs toward superseding, which is told.

@@ -1,0 +1,27 @@
+# A result states a booking's whole row
+
+**Decision.** An effect on a booking gives its owner, labels, status, version and slots, and one on a notice gives all of that. Results of earlier releases stay in the log as they were signed, and are turned into rows as they are applied.
+It replaces effects that were differences, with the recalls and stand-ins that those needed. Their last form is at 172bb3d7.
+
+**Figure.** A commit takes 8.3 bytes on a far link, where it took 7.55. [A receipt goes straight on top of the view](receipts-on-top.md).
+
+**We would undo it** if the downlink became the limit of a return.
+
+## The problem
+
+A difference is true only of the state that it was computed for. A receipt meets a state that lacks earlier commits, and a replica with a base has forgotten the booking. Each needed its own repairs, and each repair its own doubt in the list of changes.
+
+## What a row needed besides
+
+- **A rejected book has a row,** with the status lost or refused. An amend that outlives its book needs its labels, and so does the list of that crew's changes.
+- **A row names the write that has its note,** and doesn't repeat it. Notes are most of a return's bytes.
+- **A row says when it was made,** but only if that was before the last archive. Without it a camp that got the row back could not place it in a steady list, and took the book's id to be free.
+- **A result that changes nothing still states the row** if it has a notice, since the notice means nothing without it.
+
+## No upgrade commit
+
+The design started the new rules with a committed upgrade. Since 0.3.0 runs beside no earlier release, we made level 3 the lowest instead, and a flag on each result says which form it has. Nothing waits for an administrator, and there is no moment at which a power cut could split the step.
+The cost is that `state/upgrade.go` stays for as long as an old result may be in a log.
+
+A second reader replayed 60,000 commits of the old simulation into the new state, and compared 970,000 listed changes. That found four faults which our recorded clusters had not: an old `seen` that named other streams was malformed, an old amend replaced a mark that it had never seen,
+an unsure change ended too soon, and an old cancel that had found nothing to end was told. All four are mended. One `gained` change of that replay went unlisted, and we have not found why.
