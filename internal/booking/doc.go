@@ -2,7 +2,7 @@
 // that turn a Request into a state.Result. It is the only code that knows what an operation
 // means. It changes nothing itself: a result lists effects, and package state carries them out.
 //
-// A result depends on the state and the write alone, never on a clock, chance, a cache, map
+// A result depends on the state, the write and the time of its commit alone, never on a replica's clock, chance, a cache, map
 // order or the machine's floating point. So every replica that decides the same writes in the
 // same order reaches the same results.
 //
