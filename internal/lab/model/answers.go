@@ -198,7 +198,7 @@ func (a *answer) replacesAnswer(o *answer, c certainty) bool {
 		return false
 	case c == surely && (a.doubtful || a.name != a.entry.Position):
 		return false
-	case c == surely && (o.byResult || a.replaces.Ahead != 0):
+	case c == surely && (o.byResult || o.saying == saysNoEffect || a.replaces.Ahead != 0):
 		return o.entry.Commit <= a.replaces.Commit
 	}
 	return a.replaces.had(o.entry) || a.replaces.Has != nil && a.replaces.Has(o.name) || c == possibly && a.entry.Write.Seen == nil && o.name.Stream == a.name.Stream && o.name.Seq < a.name.Seq
@@ -240,13 +240,25 @@ func (t *Telling) reason(p Party, c certainty) string {
 	}
 	for _, commit := range t.outages(now) {
 		named := func(a *answer) bool {
-			return a.outage && t.seens[seenID{a.entry.Write.ID, p.Name}].had(t.entries[commit-1])
+			return a.outage && slices.ContainsFunc(t.sayingSo(commit), t.seens[seenID{a.entry.Write.ID, p.Name}].had)
 		}
 		if c == possibly || !slices.ContainsFunc(f.answers, named) {
 			return fmt.Sprintf("no mark names the outage of commit %d", commit)
 		}
 	}
 	return ""
+}
+
+// sayingSo lists the entries that tell of the outage which a commit has begun: all copies of that write, and any later put of its resource.
+func (t *Telling) sayingSo(commit uint64) (entries []*client.Entry) {
+	first := t.entries[commit-1].Write
+	for _, e := range t.entries {
+		put := e.Write.PutResource
+		if e.Write.ID == first.ID || e.Commit > commit && put != nil && first.PutResource != nil && t.fleet.fold(put.ID) == t.fleet.fold(first.PutResource.ID) {
+			entries = append(entries, e)
+		}
+	}
+	return entries
 }
 
 func (t *Telling) differsFromResult(a *answer, c certainty) bool {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"emberline/internal/auth"
@@ -313,7 +314,9 @@ func (e *end) next() (wire.Message, error) {
 // refuse ends the link, as production does. But only a lie should lead to that.
 func (e *end) refuse(err error) {
 	p := e.process
-	alarmed := p.reporter().Status().Alarm != "" && !slices.Contains(p.world.replaced, p.machine)
+	alarm := p.reporter().Status().Alarm
+	hung := p.machine.slowUntil > 0 && strings.Contains(alarm, "disk has stopped answering") // which no message can cause
+	alarmed := alarm != "" && !hung && !slices.Contains(p.world.replaced, p.machine)
 	if !e.touchesThief() || alarmed {
 		p.violate("protocol", "refuses a message from %s: %v", e.peer.name, err)
 	}

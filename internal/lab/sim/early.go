@@ -34,9 +34,13 @@ func (p *process) checkFinalRows(view *bayou.View) {
 		}
 	}
 
-	unmatched := finalRows(shown, named)
+	unmatched := finalRows(shown, named, nil)
 	match := func(whole state.Reader) {
-		for row := range finalRows(whole, slices.Collect(maps.Values(unmatched))) {
+		sought := map[string]bool{}
+		for _, id := range unmatched {
+			sought[id] = true
+		}
+		for row := range finalRows(whole, slices.Collect(maps.Keys(sought)), sought) {
 			delete(unmatched, row)
 		}
 	}
@@ -90,7 +94,8 @@ func (p *process) checkListed(shown state.Reader) {
 }
 
 // finalRows spells out what r has as final: the named bookings, each with its id, and all rows of the other kinds.
-func finalRows(r state.Reader, bookings []string) map[string]string {
+// The changes may be narrowed to those of some bookings.
+func finalRows(r state.Reader, bookings []string, changesOf map[string]bool) map[string]string {
 	rows := map[string]string{}
 	add := func(booking string, row ...any) { rows[fmt.Sprintf("%+v", row)] = booking }
 	for _, id := range bookings {
@@ -119,7 +124,7 @@ func finalRows(r state.Reader, bookings []string) map[string]string {
 		}
 	}
 	for _, c := range r.Changes(state.Filter{Window: allTime}, noTimeHasPassed, state.Cursor{}, 1<<20).Changes {
-		if !c.Tentative {
+		if !c.Tentative && (changesOf == nil || changesOf[c.Booking]) {
 			add(c.Booking, "change", c.Booking, c.Labels, c.Kind, c.Cause, c.Was, c.Now)
 		}
 	}
