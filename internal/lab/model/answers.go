@@ -208,7 +208,7 @@ func (a *answer) replacesAnswer(o *answer, c certainty) bool {
 func (t *Telling) openAnswers(f *file, c certainty) (open []*answer) {
 	for _, a := range f.answers {
 		replaced := slices.ContainsFunc(f.answers, func(twin *answer) bool {
-			return (twin == a || twin.name == a.name && !twin.byResult && !a.byResult) && slices.ContainsFunc(f.answers, func(o *answer) bool { return o.replacesAnswer(twin, !c) })
+			return (twin == a || twin.name == a.name && !twin.idle && !twin.byResult && !a.byResult) && slices.ContainsFunc(f.answers, func(o *answer) bool { return o.replacesAnswer(twin, !c) })
 		})
 		if !replaced && !a.idle && !(c == surely && a.doubtful) {
 			open = append(open, a)

@@ -81,7 +81,7 @@ func (l *ledger) checkOpenTime(got, whole state.Reader, before state.Minute) err
 	open := changesOf(got, openTime(before), before)
 	wanted = changesOf(whole, openTime(before), before)
 	for _, key := range slices.Sorted(maps.Keys(wanted)) {
-		if _, listed := open[key]; !listed {
+		if _, listed := open[key]; !listed && !l.isRevokedSince(wanted[key], bayou.CSN(got.Base())) {
 			return fmt.Errorf("lacks the change %+v in open time%s", wanted[key], l.storyOf(wanted[key].Booking))
 		}
 	}
@@ -94,6 +94,19 @@ func isForgottenNothing(c state.Change, whole state.Reader) bool {
 	_, isBook := whole.Row(c.Booking)
 	first, taken := whole.Lookup(c.Booking)
 	return c.Kind == state.Archived && len(c.Now) == 0 && !isBook && taken && first.Commit != 0 && first.Commit <= whole.Season().Commit
+}
+
+// isRevokedSince reports whether a change comes from a revocation after a base that has left its booking out. Only voters list that.
+func (l *ledger) isRevokedSince(c state.Change, base bayou.CSN) bool {
+	if c.Cause != state.CauseTokenRevoked && c.Cause != state.CauseReplicaRevoked || l.first[c.Booking] > base {
+		return false
+	}
+	then := l.seasons[base]
+	if then.whole == nil || then.live[c.Booking] {
+		return false
+	}
+	_, listed := changesOf(then.whole, openTime(then.before), then.before)[c.Booking+" "+c.Owner]
+	return !listed
 }
 
 func openTime(before state.Minute) state.Filter {
@@ -175,7 +188,7 @@ func (p *process) checkAgainstWholeLog() {
 		if ok && got.Labels != c.Labels { // then the list of its crew and incident must have it all the same
 			_, ok = changesOf(view.Tentative(), state.Filter{Labels: c.Labels, Window: allTime}, before)[key]
 		}
-		if !ok {
+		if !ok && !l.isRevokedSince(c, p.floor()) {
 			p.violate("P9", "lacks the change %+v in its tentative view%s%s", c, l.storyOf(c.Booking), p.tailOf(c.Booking))
 		}
 	}
