@@ -45,6 +45,14 @@ type answer struct {
 	outage   bool   // it is a mark that showed the booking as out of service
 }
 
+// leaves returns the slots that the answer leaves to its name, which has none of a booking that it has given away.
+func (a *answer) leaves() []slot {
+	if op := a.entry.Write.Amend; op != nil && op.For != "" && op.For != authorOf(a.entry).Name {
+		return nil
+	}
+	return a.slots
+}
+
 func (a *answer) String() string {
 	says := [...]any{saysSlots: a.slots, saysNoEffect: "no effect", saysUnknown: "unknown"}[a.saying]
 	return fmt.Sprintf("%s at commit %d (%v)", a.entry.Write.ID, a.entry.Commit, says)
@@ -144,7 +152,7 @@ func (t *Telling) fileCopy(e *client.Entry, b *record) {
 		first := t.record(e.Write.ID).commit
 		a.saying, a.idle = saysNoEffect, e.Result.Outcome != client.Conflict && t.results[e.Write.ID].outcome == client.Rejected
 		if a.idle && first <= t.archived && first != e.Commit { // a camp may have forgotten how the first copy came out
-			a.idle, a.doubtful = false, true
+			a.saying, a.idle, a.doubtful = saysUnknown, false, true
 		}
 	}
 	t.add(p, a)
@@ -194,9 +202,9 @@ func (a *answer) replacesAnswer(o *answer, c certainty) bool {
 	switch {
 	case a.replaces == nil || a.name == o.name || o.entry.Stream == a.entry.Stream && o.entry.Seq > a.entry.Seq:
 		return false
-	case o.ofLabels && a.entry.Write.Seen == nil && len(a.slots) > 0:
+	case o.ofLabels && a.entry.Write.Seen == nil && len(a.leaves()) > 0:
 		return false
-	case c == surely && (a.doubtful || a.name != a.entry.Position):
+	case c == surely && (a.doubtful || a.name != a.entry.Position || a.replaces.Forgot):
 		return false
 	case c == surely && (o.byResult || o.saying == saysNoEffect || a.replaces.Ahead != 0):
 		return o.entry.Commit <= a.replaces.Commit
@@ -228,7 +236,7 @@ func (t *Telling) reason(p Party, c certainty) string {
 		switch {
 		case a.saying == saysUnknown:
 			return fmt.Sprintf("%v is open", a)
-		case a.saying == saysSlots && misleads(a.slots, now, b.status == diverted || c == surely && w.Seen != nil && t.isArchived(b)): // a camp shows no archived slots
+		case a.saying == saysSlots && misleads(a.leaves(), now, b.status == diverted || c == surely && w.Seen != nil && t.isArchived(b)): // a camp shows no archived slots
 			return fmt.Sprintf("%v is open, and says other slots", a)
 		case w.Seen == nil && t.differsFromResult(a, c):
 			return fmt.Sprintf("%v is open, and differs from its result", a)

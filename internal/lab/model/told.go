@@ -32,6 +32,7 @@ type Sight struct {
 	Commit uint64                     // the log up to here
 	Has    func(client.Position) bool // and these writes besides
 	Lost   bool                       // it had the book that the write edits as rejected
+	Forgot bool                       // it may have forgotten that booking, and so the answers about it
 	// Ahead is its last receipt, if any. That may have shown it what any commit up to there had left.
 	Ahead uint64
 }

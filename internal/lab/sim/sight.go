@@ -16,6 +16,7 @@ type sight struct {
 	floor  bayou.CSN
 	commit bayou.CSN
 	lost   bool      // it had the book that the write edits as rejected
+	forgot bool      // it may have forgotten that booking
 	early  bayou.CSN // the last of its receipts
 	tips   bayou.Vector
 	twins  map[bayou.Name]sent // which of the thief's writes it had under each of his names
@@ -54,7 +55,7 @@ func positionOf(n bayou.Name) client.Position {
 }
 
 func (s sight) forModel(l *ledger) model.Sight {
-	return model.Sight{Commit: uint64(s.commit), Ahead: uint64(s.early), Lost: s.lost, Has: func(at client.Position) bool {
+	return model.Sight{Commit: uint64(s.commit), Ahead: uint64(s.early), Lost: s.lost, Forgot: s.forgot, Has: func(at client.Position) bool {
 		w := l.writes[bayou.Name{Stream: bayou.Stream(must(strconv.ParseUint(at.Stream, 16, 64))), Seq: at.Seq}]
 		if w == nil {
 			return false

@@ -133,7 +133,8 @@ func (p *process) recordAccepted(s *submission, held, session []bayou.Name) (cop
 		if a.saw, a.session, a.key, a.inOrder = saw, session, p.machine.key, s.inOrder; i < ordinary {
 			fresh[submissionOf(w)] = w.Name
 		}
-		if r := requestOf(w); r.Op == booking.Amend && r.Keep && r.Answer().Known {
+		r := requestOf(w)
+		if a.saw.forgot = p.mayLack(r.Booking); r.Op == booking.Amend && r.Keep && r.Answer().Known {
 			first := p.firstResult(r.Booking)
 			a.saw.lost = first != "" && state.OutcomeOf(first) == state.Rejected
 		}

@@ -108,13 +108,13 @@ func (p *process) newPlainReplay() *plainReplay {
 }
 
 // needsOverlay reports whether a step would list other changes if it were taken for the next commit. Only a commit tells of
-// a revocation, of a breach, or of a book for another that has lost its id. And a write may replace the answers of commits that are still to come.
+// a revocation, of a breach, or of what a later write under an id has lost. And a write may replace the answers of commits that are still to come.
 func (p *process) needsOverlay(w *bayou.Write, result string) bool {
 	r := requestOf(w)
 	ahead := func(s changes.Scope) bool { return s.Through > uint64(p.viewed) }
 	var res state.Result
 	breached := r.Shown.Cover.Hold != "" && (res.Decode(result) != nil || !state.SameSlots(res.Slots(), r.Shown.Slots))
-	return breached || r.Op == booking.Revoke || r.For != "" && state.OutcomeOf(result).Repeats() ||
+	return breached || r.Op == booking.Revoke || (r.For != "" || p.world.requests.reused[w.ID]) && state.OutcomeOf(result).Repeats() ||
 		ahead(r.Replaces) || slices.ContainsFunc(r.Marks, func(m changes.Mark) bool { return ahead(m.Replaces) })
 }
 
