@@ -87,6 +87,7 @@ func acknowledge(r state.Reader, w *bayou.Write, req *Request, res *state.Result
 		}
 		row, _ := r.Row(m.Booking)
 		n := r.Notice(m.Booking, res.By)
+		hadLabels := slices.ContainsFunc(n.Answers, changes.IsOfLabels)
 		early := (len(n.Answers) == 0 || n.Kind == state.Early) && isYetToCome(r, m.Booking, res.By)
 		if m.Forgotten && len(m.Slots) == 0 && row.Owner == res.By && r.Season().Archives(row.Slots) {
 			m.Slots = row.Slots
@@ -101,6 +102,8 @@ func acknowledge(r state.Reader, w *bayou.Write, req *Request, res *state.Result
 		}
 		if !n.Kind.IsChange() {
 			n.Cause, n.By = state.CauseUndone, ""
+		} else if hadLabels && !slices.ContainsFunc(n.Answers, changes.IsOfLabels) && n.Cause == state.CauseEdited {
+			n.Cause, n.By = state.CauseConcurrent, "" // the edit is acknowledged, so something else is left
 		}
 		e := addNotice(&notices, w, n, &row, early)
 		if rows = append(rows, row); counts {

@@ -118,7 +118,7 @@ func (r Reporter) Status() Status {
 }
 
 const (
-	diskFull  = "this replica's disk is full"
+	diskFull  = "this replica's disk is nearly full, and has no room left even for its own writes"
 	diskHangs = "this replica's disk has stopped answering"
 )
 

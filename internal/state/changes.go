@@ -120,8 +120,10 @@ func (v *view) fitting(c finding, kind ChangeKind) ChangeKind {
 		return kind
 	}
 	switch status, now := v.standingFor(c.key, v.names.owners.name(c.owner)); {
-	case kind.holdsNothing() && status == StatusActive && v.Base() != 0: // the row has come since the notice was made
+	case kind.holdsNothing() && status == StatusActive && v.Base() != 0:
 		return Archived
+	case kind.holdsNothing() && status == StatusActive: // the row and the notice are of different steps
+		return Gained
 	case !kind.holdsNothing() && len(now) == 0:
 		return Lost
 	}

@@ -142,3 +142,15 @@ func TestAListFlagsOnlyTheUnitThatIsOutOfService(t *testing.T) {
 	u.expect("out-of-service T-14"+thatDay+"--wait", 0)
 	u.expect("list", 0, "OUT OF SERVICE +T-14", "active +T-22")
 }
+
+// Commands that run side by side take their counters in one order, and may reach the replica in another.
+func TestACommandThatALaterOneOvertakesIsDone(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	dispatch := l.as("hq", trust.Dispatcher, "voter-1")
+	first, err := dispatch.command("move T-14 44.1,-121 --wait").Output()
+	l.must(err)
+	client, _, _ := strings.Cut(string(first), ":")
+	dispatch.expect("move T-14 44.3,-121 --wait --id "+client+":1000", 0)
+	dispatch.expect("move T-14 44.2,-121", 0, "changed the same thing later")
+	dispatch.expect("move T-14 44.2,-121 --id "+client+":999", 3, "changed the same thing later")
+}
