@@ -38,6 +38,7 @@ type booking struct {
 	status  status
 	version string // empty if the book was rejected
 	slots   []slot
+	filled  *record // of the last book or amend that gave it slots
 }
 
 // A touch is a booking that the write at hand has changed, with its labels until then.
@@ -100,6 +101,7 @@ func (m *Model) book(e *client.Entry, own *record, choose chooser) verdict {
 		return m.unfilled()
 	}
 	m.claim(own, granted)
+	own.filled = own
 	return verdict{outcome: client.Booked, slots: granted}
 }
 
@@ -156,6 +158,7 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 			return m.unfilled()
 		}
 		m.claim(b, granted)
+		b.filled = m.record(e.Write.ID)
 	}
 	m.touch(b, e.Write.ID, active)
 	if sets&ownerPart != 0 {

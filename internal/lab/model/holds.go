@@ -169,10 +169,11 @@ func (m *Model) breaches(e *client.Entry) (causes []client.Cause) {
 	for _, s := range m.shownTo(e) {
 		for _, id := range m.calendars[s.resource].during(s.window) {
 			if other := m.records[id]; other != booking {
-				last := m.records[other.version]
 				add(client.BreachDiverted, slices.Contains(h.yields, id))
-				add(client.BreachGap, h.opened < last.commit && last.commit < h.engaged)
-				add(client.BreachSameSite, last.site == e.Site && last.commit > h.opened)
+				for _, last := range []*record{other.filled, m.records[other.version]} {
+					add(client.BreachGap, h.opened < last.commit && last.commit < h.engaged)
+					add(client.BreachSameSite, last.site == e.Site && last.commit > h.opened)
+				}
 			}
 		}
 	}

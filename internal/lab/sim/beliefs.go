@@ -8,6 +8,7 @@ import (
 	"emberline/client"
 	"emberline/internal/api"
 	"emberline/internal/bayou"
+	"emberline/internal/fold"
 	"emberline/internal/lab/model"
 	"emberline/internal/replica"
 	"emberline/internal/session"
@@ -52,7 +53,7 @@ func (o *owner) learn(s *submission, r replica.Result) {
 	for _, c := range o.acks {
 		b := o.belief(c.Booking)
 		b.copies = append(b.copies, copies...)
-		b.hear(o.readAt, c.Now)
+		b.hear(o.readAt, l.spelt(c.Now))
 		o.world.tally["changes acknowledged"]++
 	}
 	if o.flight, o.acks = nil, nil; w.Seen != nil {
@@ -63,8 +64,19 @@ func (o *owner) learn(s *submission, r replica.Result) {
 	case r.Pending:
 		b.pendingAt = max(b.pendingAt, given)
 	case w.Book != nil || r.Outcome == state.Booked || r.Outcome == state.Applied:
-		b.hear(given, slotsAsSent(r.Slots))
+		b.hear(given, l.spelt(slotsAsSent(r.Slots)))
 	}
+}
+
+// spelt gives slots the ids that their resources have in the log. A view that lacks one may know it by another spelling.
+func (l *ledger) spelt(slots []client.Slot) []client.Slot {
+	slots = slices.Clone(slots)
+	for i := range slots {
+		if r, known := l.model.Resource(slots[i].Resource); known {
+			slots[i].Resource = r.ID
+		}
+	}
+	return slots
 }
 
 // giveUp takes a refusal of the write in flight. An earlier copy of it may be under way, whose answer nobody will hear.
@@ -86,7 +98,7 @@ func (h *household) expects(reader state.Reader, id string) (b model.Belief, now
 	b.Pending = b.Pending && (taken.Owner == h.by.Name || !taken.Taken)
 	b.Void = b.Void || !taken.Taken && !known.own || slices.ContainsFunc(h.devices, func(o *owner) bool { return slices.Contains(o.inFlight(), id) })
 	b.Outage = slices.ContainsFunc(known.stranded, func(was client.Slot) bool {
-		return slices.ContainsFunc(now.Slots, func(s state.Slot) bool { return s.Resource == was.Resource })
+		return slices.ContainsFunc(now.Slots, func(s state.Slot) bool { return fold.Same(s.Resource, was.Resource) })
 	})
 	for _, n := range known.copies {
 		b.Copies = append(b.Copies, positionOf(n))
@@ -136,7 +148,7 @@ func (o *owner) look(p *process, reader state.Reader, view replica.View) {
 		if state.EndOf(now.Slots) <= open && endOf(b.Slots) <= open && (p.mayLack(id) || p.turnedAwayBeforeFloor(id) || len(now.Slots) > 0) {
 			continue // neither the booking nor the belief is in open time
 		}
-		stands := model.Booking{Slots: slotsAsSent(now.Slots)}
+		stands := model.Booking{Slots: w.ledger.spelt(slotsAsSent(now.Slots))}
 		if now.Diverted {
 			stands.Status = client.Diverted
 		}
