@@ -42,16 +42,16 @@ func (p *person) label(a *record.Amend) {
 	}
 }
 
-// newTrim asks for the slots that the booking was last answered with, a little shorter or longer. It takes other units if need be.
+// newTrim asks for the slots that the booking was last answered with, as they are or shorter or longer. It may take other units.
 func (p *person) newTrim(booking string) record.Write {
 	if len(p.slots[booking]) == 0 {
 		return p.newAmend(booking)
 	}
-	w, longer := p.newBareAmend(booking), p.percent(30)
+	w := p.newBareAmend(booking)
 	for _, slot := range p.slots[booking] {
 		need := record.Need{Resource: p.spell(slot.Resource), Window: slot.Window}
-		if need.End -= record.Minute(p.IntN(int(slot.End - slot.Start))); longer {
-			need.End = slot.End + 30
+		need.End += pick(p.dice, []record.Minute{30, 0, -(slot.End - slot.Start) / 2, -record.Minute(p.IntN(int(slot.End - slot.Start)))})
+		if p.percent(50) {
 			need.Else = []record.Fallback{{Kind: p.fleet.kind(slot.Resource), WithinKM: 30}}
 		}
 		w.Amend.Needs = append(w.Amend.Needs, need)

@@ -24,17 +24,19 @@ func (d *ruling) fill() []record.Result {
 			results = append(results, d.booked(slots))
 		}
 	}
-	var slots []record.Slot
+	var wanted, slots []record.Slot
 	for _, need := range needs {
-		slots = append(slots, record.Slot{Resource: need.Resource, Window: need.Window})
+		wanted = append(wanted, record.Slot{Resource: need.Resource, Window: need.Window})
 	}
-	if d.givesBack(slots) {
-		return append(results, d.booked(slots))
+	held := d.givesBack(wanted)
+	if held && len(without(d.held, wanted)) > 0 {
+		return append(results, d.booked(wanted))
 	}
-	slots = nil
 	for _, need := range needs {
 		slot, found := d.choose(need, slots)
-		if !found {
+		if !found && held { // It has asked again for just what it holds.
+			return append(results, d.booked(wanted))
+		} else if !found {
 			return append(results, rejected)
 		}
 		slots = append(slots, slot)

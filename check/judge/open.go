@@ -65,10 +65,10 @@ func (c changes) informs(r *request, name string) bool {
 // mayBeReplaced says whether the list's owner has had an edit answered, or has read a mark, in a view that may have had the answer which r got at t.
 // What a replica had seen commits first, unless the later write is urgent.
 func (c changes) mayBeReplaced(r *request, t record.Time, list *record.Call) bool {
+	relabels := r.author != list.ID && r.For() == "" // An answer with slots says nothing of that.
 	replaces := func(edit *request) bool {
-		return edit != r && edit.author == list.ID && edit.Book == nil && edit.Seen == nil && slices.ContainsFunc(edit.sends, func(s send) bool {
-			succeeded := s.result == nil || s.Wait || s.result.Committed() || s.result.Outcome == "booked" || s.result.Outcome == "applied"
-			return succeeded && s.End > t && s.Begin < list.End && (s.Urgent || last(edit.entries).Commit > r.first().Commit)
+		return edit != r && !(relabels && edit.Amend != nil) && edit.author == list.ID && edit.Book == nil && edit.Seen == nil && slices.ContainsFunc(edit.sends, func(s send) bool {
+			return s.maySucceed() && s.End > t && s.Begin < list.End && (s.Urgent || last(edit.entries).Commit > r.first().Commit)
 		})
 	}
 	return slices.ContainsFunc(c.history(r.Booking(), list), replaces) || slices.ContainsFunc(c.acks[r.Booking()], func(a ack) bool {

@@ -88,37 +88,62 @@ func (j *judge) answerOfOneDisk(r *request) (answer *record.Result) {
 	return answer
 }
 
-// ticketsInToken is how many of a session's latest writes must have their tickets in its token.
-const ticketsInToken = 30
+const (
+	// ticketsInToken is how many of a session's latest writes must have their tickets in its token.
+	ticketsInToken = 30
+	// roomyToken is the length up to which a token has surely lost no ticket for want of room. The documents say 1,000 bytes.
+	roomyToken = 900
+	// pendingInToken is how many of its latest writes with keep must stay pending, whatever the token's length.
+	pendingInToken = 32
+)
 
 // markRetries notes the retries whose session token must have had the ticket of the first answer.
 func (j *judge) markRetries() {
-	sent := map[string]int{} // By client, which makes one call at a time: its writes.
-	before := map[*record.Call]int{}
-	for _, c := range j.Calls {
-		before[c] = sent[c.Client]
-		sent[c.Client] += len(c.Writes)
-	}
+	before, after := j.countWrites(func(record.Write) bool { return true })
 	for _, r := range j.requests {
 		i := slices.IndexFunc(r.sends, func(s send) bool { return s.result != nil })
 		for n := i + 1; i >= 0 && n < len(r.sends); n++ {
 			first, s := r.sends[i], &r.sends[n]
-			s.inToken = s.Client == first.Client && !first.NoSession && !s.NoSession && !s.FirstToken && before[s.Call]+len(s.Writes)-before[first.Call] <= ticketsInToken
+			s.inToken = s.continues(first) && after[s.Call]-before[first.Call] <= ticketsInToken &&
+				(s.TokenBytes < roomyToken || first.result.CoveredBy != "")
 		}
 	}
 }
 
-// judgePendingRetries looks at a write with keep whose first answer was pending. That copy may decide the id,
-// so no replica may give a tentative answer to a retry that comes with the ticket.
-func (j *judge) judgePendingRetries(r *request) {
-	acks := r.acknowledged()
-	if !r.Keeps() || len(acks) == 0 || !acks[0].result.Pending() {
-		return
-	}
-	for _, s := range acks[1:] {
-		if s.ticketed || s.inToken {
-			j.expect(pendingAgain, s.result.Pending() || s.result.Committed() || s.result.Outcome == "conflict",
-				"%v has keep and was answered pending, and its retry at %s was answered %v", acks[0].Call, s.Replica, *s.result)
+// judgePendingRetries looks at the writes with keep whose first answer was pending. That copy may decide the id,
+// so no replica may give a tentative answer to a retry that comes with the ticket or the token.
+func (j *judge) judgePendingRetries() {
+	before, after := j.countWrites(record.Write.Keeps)
+	for _, r := range j.requests {
+		acks := r.acknowledged()
+		if !r.Keeps() || len(acks) == 0 || !acks[0].result.Pending() {
+			continue
+		}
+		for _, s := range acks[1:] {
+			if s.ticketed || s.continues(acks[0]) && after[s.Call]-before[acks[0].Call] <= pendingInToken {
+				j.expect(pendingAgain, s.result.Pending() || s.result.Committed() || s.result.Outcome == "conflict",
+					"%v has keep and was answered pending, and its retry at %s was answered %v", acks[0].Call, s.Replica, *s.result)
+			}
 		}
 	}
+}
+
+// continues says whether a sending had a token that descends from the answer to an earlier one.
+func (s send) continues(first send) bool {
+	return s.Client == first.Client && !first.NoSession && !s.NoSession && !s.FirstToken
+}
+
+// countWrites gives how many suitable writes each call's client had sent, before it and with it. A client makes one call at a time.
+func (j *judge) countWrites(suits func(record.Write) bool) (before, after map[*record.Call]int) {
+	sent, before, after := map[string]int{}, map[*record.Call]int{}, map[*record.Call]int{}
+	for _, c := range j.Calls {
+		before[c] = sent[c.Client]
+		for _, w := range c.Writes {
+			if suits(w) {
+				sent[c.Client]++
+			}
+		}
+		after[c] = sent[c.Client]
+	}
+	return before, after
 }
