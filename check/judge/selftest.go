@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -41,7 +42,7 @@ func SelfTest(recorded []byte, out io.Writer) (passed bool, err error) {
 	if err := truth.Incomplete(); err != nil {
 		return true, err
 	}
-	const workers = 4
+	workers := min(max(runtime.GOMAXPROCS(0)/2, 1), 12) // Each holds a whole record.
 	verdicts := make([]string, len(lies))
 	var all sync.WaitGroup
 	for first := range workers {
