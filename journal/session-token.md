@@ -16,9 +16,9 @@ Its vouchers, its checksums of pending ids and its numbering were three answers 
 
 | in this order | it costs |
 |-|-|
-| Tickets without a cover, already at 1 KB | A program that keeps no tickets may get another answer to an old retry. The booking is then listed. |
+| Plain tickets, already at 1 KB without the other kinds | A program that keeps no tickets may get another answer to an old retry. The booking is then listed. |
 | More than 64 streams of early results | Reads wait for the log. |
-| Covered tickets | Such a program may lose a cover to its own retry. |
+| Covered tickets, and those of `pending` with `keep` | Such a program may lose a cover, or an answer that it asked to keep, to its own retry. |
 | The other early results, and all but eight lines | Reads wait for the log; overlapping first edits are ordered only by their counters. |
 | The oldest streams of its own writes, beyond about 200 | Tentative reads are refused until a reset. |
 
@@ -33,6 +33,8 @@ The names are packed into one byte string. As CBOR arrays, 51 streams would take
 ## Tickets
 
 One list replaces the vouchers and the checksums. Each ticket keeps a stamp, as those did, so that a join never drops a ticket for an earlier one. With a CBOR item for each ticket and a map to join them, a write made 406 allocations where it had made 294. As one byte string, and without a map for a single token, it makes 299 against 297.
+
+At first the tickets without a cover had only the room that the covered ones left. The independent check showed that after a dozen covered answers a token took no other ticket at all, so the retry of a `pending` write with `keep` was answered, and its first copy then decided. 0.2.0 had always named the latest 32 of those. Now each of three kinds has its own room, and a token with covered tickets is up to 670 bytes longer.
 
 ## Lines
 

@@ -23,6 +23,7 @@ const (
 	ticketVoucher = iota // an earlier release's proof of a cover follows instead
 	ticketPlain
 	ticketCovered
+	ticketPending // and its request has keep
 )
 
 const (
@@ -35,7 +36,10 @@ const (
 var shownTags = [...]uint8{tagShown, tagRest, tagRefusal, tagCode, tagSpelt, tagPending}
 
 // Covered reports whether the ticket is that of a covered answer.
-func (t Ticket) Covered() bool { return t != "" && t[0] != ticketPlain }
+func (t Ticket) Covered() bool { return t != "" && (t[0] == ticketCovered || t[0] == ticketVoucher) }
+
+// KeepsPending reports whether the ticket is that of the answer "pending" to a request with keep.
+func (t Ticket) KeepsPending() bool { return t != "" && t[0] == ticketPending }
 
 // Ticket returns the ticket of a request that has been answered, or nothing if its operation has none.
 func (r *Request) Ticket(t state.Reader, id string) Ticket {
@@ -50,6 +54,9 @@ func (r *Request) Ticket(t state.Reader, id string) Ticket {
 		first.Shown.Code = codeOf(h.Secret, id, hash, first.terms())
 	}
 	b := append(make([]byte, 0, 64), ticketPlain+flagIf(r.Shown.Cover.Hold != "", 1))
+	if r.Keep && r.Shown.Pending {
+		b[0] = ticketPending
+	}
 	b = state.AppendLines(append(b, ticketCheck(id, hash)...), r.Lines)
 	for _, tag := range shownTags {
 		b = first.appendAttribute(b, tag)
@@ -91,7 +98,7 @@ func (r *Request) UseTicket(t state.Reader, id string, ticket Ticket) bool {
 }
 
 func (r *Request) readTicket(id string, ticket Ticket) bool {
-	if len(ticket) <= 1+ticketCheckBytes || ticket[0] > ticketCovered || string(ticket[1:1+ticketCheckBytes]) != ticketCheck(id, r.Hash()) {
+	if len(ticket) <= 1+ticketCheckBytes || ticket[0] > ticketPending || string(ticket[1:1+ticketCheckBytes]) != ticketCheck(id, r.Hash()) {
 		return false
 	}
 	in := state.ReadRow(string(ticket[1+ticketCheckBytes:]))

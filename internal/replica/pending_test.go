@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/changes"
+	"emberline/internal/session"
 	"emberline/internal/state"
 )
 
@@ -161,5 +163,27 @@ func TestPendingIsRecordedAgainAfterItWasAcknowledged(t *testing.T) {
 	}
 	if answer := g.send(new(Session), sub); !answer.Pending || len(listed()) != 1 {
 		t.Errorf("after the answer %+v, the list has %+v", answer, listed())
+	}
+}
+
+// A program that keeps no tickets has only its session token.
+func TestATokenHasAPendingAnswerAfterManyCoveredOnes(t *testing.T) {
+	hold := holdOfT14
+	hold.Secret = "sixteen bytes..."
+	g, s, codec := laptopAfter(t, hold), new(Session), session.NewCodec("cluster")
+	for i := range 50 {
+		r := bookingT14
+		r.Needs = []booking.Need{{Resource: "T-14", Window: state.Window{Start: state.Minute(200 + i), End: state.Minute(201 + i)}}}
+		if answer := g.send(s, sending(fmt.Sprint("e41:", i), r)); answer.CoveredBy == "" {
+			t.Fatalf("setup: the answer is %+v", answer)
+		}
+	}
+	s.Saw(900)
+	if answer := g.send(s, keeping(1, bookingT14)); !answer.Pending {
+		t.Fatalf("setup: the answer is %+v", answer)
+	}
+	carried := must(codec.Decode(codec.Encode(*s)))
+	if answer := laptopAfter(t).send(&Session{Tickets: carried.Tickets, Clock: carried.Clock}, keeping(2, bookingT14)); !answer.Pending {
+		t.Errorf("at another replica, its retry is answered %+v", answer)
 	}
 }

@@ -20,11 +20,30 @@ type Ticket struct {
 	Stamp uint64
 }
 
-// A token has room for the latest tickets. The covered ones come first, since a retry without one can cost a crew its cover.
+// A token has room for the latest tickets of each kind, so that no kind pushes another out.
+const (
+	plainKind   = iota
+	pendingKind // without its ticket, a retry could be given an answer that the first copy won't keep
+	coveredKind // and without this one it could cost a crew its cover
+)
+
+// roomFor is in bytes. A busy client's every token has all that of the plain kind.
+var roomFor = [...]int{plainKind: 500, pendingKind: 800, coveredKind: coveredBytesMax}
+
+func kindOf(t booking.Ticket) int {
+	switch {
+	case t.Covered():
+		return coveredKind
+	case t.KeepsPending():
+		return pendingKind
+	}
+	return plainKind
+}
+
+func (t Ticket) size() int { return len(t.Ticket) + ticketOverhead }
+
 const (
 	coveredBytesMax = 1400
-	// plainBytesMax is what the others may fill the list up to. A busy client's every token has that much.
-	plainBytesMax = 500
 	// ticketOverhead is about what the encoding adds to each.
 	ticketOverhead = 4
 	// ticketBytesMin is about the least that one takes with that.
@@ -56,15 +75,9 @@ func (s *Session) TicketsFor(id string) iter.Seq[booking.Ticket] {
 // Keep adds the tickets that the writes of one request were answered with, in order. An empty one is none.
 func (s *Session) Keep(n int, ticket func(i int) (id string, t booking.Ticket)) {
 	var kept []Ticket
-	for i, room := n-1, [...]int{plainBytesMax, coveredBytesMax}; i >= 0; i-- { // a large batch has room only for its last
+	for i, room := n-1, roomFor; i >= 0; i-- { // a large batch has room only for its last
 		id, t := ticket(i)
-		kind := 0
-		if t == "" {
-			continue
-		} else if t.Covered() {
-			kind = 1
-		}
-		if room[kind] > 0 {
+		if kind := kindOf(t); t != "" && room[kind] > 0 {
 			kept, room[kind] = append(kept, Ticket{Ticket: t, Tag: tagOf(id)}), room[kind]-len(t)
 		}
 	}
@@ -110,36 +123,37 @@ func (s *Session) joinTickets(others []Session) {
 	s.Tickets = latest(all)
 }
 
-// latest keeps, in place, the latest covered tickets that there is room for, and then the latest others.
+// latest keeps, in place, the latest tickets of each kind that there is room for.
 func latest(all []Ticket) []Ticket {
-	used := 0
-	for _, kind := range [...]struct {
-		covered bool
-		room    int
-	}{{true, coveredBytesMax}, {false, plainBytesMax}} {
-		full := false
-		for i := len(all) - 1; i >= 0; i-- {
-			if t := &all[i]; t.Ticket != "" && t.Covered() == kind.covered {
-				size := len(t.Ticket) + ticketOverhead
-				if size > kind.room { // one that is too large by itself must not push all the others out
-					t.Ticket = ""
-				} else if full = full || used+size > kind.room; full {
-					t.Ticket = ""
-				} else {
-					used += size
-				}
-			}
+	room := roomFor
+	for i := len(all) - 1; i >= 0; i-- {
+		t := &all[i]
+		kind := kindOf(t.Ticket)
+		if t.size() > roomFor[kind] { // one that is too large by itself must not push all the others out
+			t.Ticket = ""
+		} else if room[kind] -= t.size(); room[kind] < 0 {
+			t.Ticket = ""
 		}
 	}
 	return slices.DeleteFunc(all, func(t Ticket) bool { return t.Ticket == "" })
 }
 
-// dropPlain saves so many bytes if it can, by the earliest tickets without a cover. It changes no slice in place.
+// beyondPlain returns about how many bytes the other kinds of tickets take.
+func (s *Session) beyondPlain() (size int) {
+	for _, t := range s.Tickets {
+		if kindOf(t.Ticket) != plainKind {
+			size += t.size()
+		}
+	}
+	return size
+}
+
+// dropPlain saves so many bytes if it can, by the earliest plain tickets. It changes no slice in place.
 func (s *Session) dropPlain(excess int) {
 	s.Tickets = slices.DeleteFunc(slices.Clone(s.Tickets), func(t Ticket) bool {
-		drop := excess > 0 && !t.Covered()
+		drop := excess > 0 && kindOf(t.Ticket) == plainKind
 		if drop {
-			excess -= len(t.Ticket) + ticketOverhead
+			excess -= t.size()
 		}
 		return drop
 	})

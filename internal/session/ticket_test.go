@@ -40,6 +40,31 @@ func TestCoveredTicketsComeFirst(t *testing.T) {
 	}
 }
 
+func TestNoKindOfTicketPushesAnotherOut(t *testing.T) {
+	pending := func(n int) booking.Ticket { return booking.Ticket(fmt.Sprintf("\x03%20d", n)) } // of an amend, which has a line
+	kinds := []func(int) booking.Ticket{plain, pending, covered}
+	for _, order := range [][]int{{0, 1, 2}, {2, 1, 0}, {1, 0}, {2, 0}, {1, 2}} {
+		s := Session{Writes: streams(2)}
+		for _, kind := range order {
+			for n := 1; n <= 100; n++ {
+				give(&s, kinds[kind], 1000*kind+n, 1000*kind+n)
+				s = joined(t, s)
+			}
+		}
+		for _, kind := range order {
+			want := [...]int{28, 32, 40}[kind]
+			if kind == 0 && len(order) == 3 { // all three don't fit in a token
+				want = 5
+			}
+			for n := 101 - want; n <= 100; n++ {
+				if !has(s, kinds[kind], 1000*kind+n) {
+					t.Fatalf("after the kinds %v, the token lacks ticket %d of kind %d", order, n, kind)
+				}
+			}
+		}
+	}
+}
+
 // A ticket may be missing only if the token has no room for it beside all that may have come after it.
 func TestOverlappingRequestsNeverPushATicketOutForAnEarlierOne(t *testing.T) {
 	type request struct {

@@ -34,7 +34,7 @@ const (
 	// TokenMax is the most bytes that a token has. A stock nginx takes 4 KiB for all the headers of an answer.
 	TokenMax = 3200
 	bodyMax  = TokenMax*3/4 - 1 - tagBytes - checksumBytes
-	// ordinaryMax is the body of a token of 1 KB, beyond which it keeps no tickets without a cover.
+	// ordinaryMax is the body of a token of 1 KB, beyond which it keeps no plain tickets. Those of other kinds come on top.
 	ordinaryMax = 730
 	// namesMax is more names than a token has room for.
 	namesMax = bodyMax / (streamBytes + 1)
@@ -84,7 +84,7 @@ func NewCodec(cluster string) Codec {
 // replica or spares less trouble, but never for one that lets a replica show less.
 func (c Codec) Encode(s Session) string {
 	encoded := s.encode()
-	if excess := len(encoded) - ordinaryMax; excess > 0 {
+	if excess := len(encoded) - min(ordinaryMax+s.beyondPlain(), bodyMax); excess > 0 {
 		s.dropPlain(excess)
 		encoded = s.encode()
 	}
