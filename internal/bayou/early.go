@@ -48,6 +48,33 @@ func (r *replay) reach(t *tail, n Name) bool {
 	return true
 }
 
+// afloatMax bounds the writes that are redone for each slice of receipts.
+const afloatMax = 64
+
+// onTop reports whether receipts now go above tentative writes. Further writes then needn't wait for those that are due.
+func (r *replay) onTop() bool { return r.filled && len(r.ordered) > 0 }
+
+// lift rolls the newest writes back, so that they are redone above the receipts that are due. A neighbour's write often belongs
+// just before them, and would otherwise undo those receipts. It returns the work that they had taken.
+func (r *replay) lift() int {
+	keep, work := len(r.done), r.work()
+	for keep > max(len(r.done)-r.afloat, 0) && r.done[keep-1].receipt == nil && work-r.workBefore(keep-1) <= sliceWork {
+		keep--
+	}
+	if keep < len(r.done) {
+		r.rollBack(keep)
+	}
+	return work - r.work()
+}
+
+// learnLateness is told of a rollback. If that undoes receipts, twice as many writes as it undoes are lifted from now on.
+func (r *replay) learnLateness(keep int) {
+	n, _ := slices.BinarySearch(r.ordered, int32(keep))
+	if writes := len(r.ordered) - n; writes < len(r.done)-keep {
+		r.afloat = min(max(r.afloat, 2*writes), afloatMax)
+	}
+}
+
 // applyDue applies receipts until all the work of r exceeds the limit, and reports whether none is left.
 func (v *View) applyDue(r *replay, limit int) bool {
 	for ; len(r.due) > 0; r.due = r.due[1:] {
@@ -91,6 +118,7 @@ func (v *View) applyReceipt(r *replay, next *Receipt) {
 	}
 	step, at := len(r.done)-1, r.earlyAt(next.Commit)
 	r.done[step].receipt, r.done[step].again = next, again
+	r.done[step].earlySum += work
 	r.mixed = r.mixed || len(r.ordered) > 0 || at < len(r.early)
 	r.early, r.final[next.Stream] = slices.Insert(r.early, at, int32(step)), next.Seq
 	v.executed(r, h, result, work)
@@ -180,6 +208,14 @@ func (v *View) EarlyWrites() (names []Name) {
 
 // IsFinal reports whether the tentative view has the named write's commit or its receipt.
 func (v *View) IsFinal(n Name) bool { return v.IsCommitted(n) || v.shown.final[n.Stream] >= n.Seq }
+
+// WillBeFinal reports whether it has, or will have without a Rebase.
+func (v *View) WillBeFinal(n Name) bool {
+	return v.IsFinal(n) || len(v.shown.due) > 0 && !v.shown.lacking && v.shown.queued[n.Stream] >= n.Seq
+}
+
+// Due counts the receipts that Work has yet to put into the view.
+func (v *View) Due() int { return len(v.shown.due) }
 
 // Receipt returns the entry of a commit that the tentative view has ahead of the log, and the write's
 // body if that is here.

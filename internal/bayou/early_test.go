@@ -304,3 +304,44 @@ func TestAReceiptBringsTheCommitsOfItsStreamThatTheViewLacks(t *testing.T) {
 		}
 	}
 }
+
+// A neighbour's write reaches a replica after that has made a later one, and has put a message of receipts on top.
+func TestAFloodOfReceiptsLeavesOutNoWriteAndIsNotRedone(t *testing.T) {
+	const backlog, perMessage = 40_000, 2000
+	var now time.Duration
+	camp := bayou.NewLog(new(booking.Rules), 2, nil, func() time.Duration { now += 10 * time.Microsecond; return now })
+	view, neighbour, link := camp.View(), newSite(3, 1), bayou.NewPeer()
+	cancel := booking.Request{Op: booking.Cancel, By: dispatcher, Booking: "nothing"}
+	var receipts []bayou.Receipt
+	for i := range backlog {
+		w := camp.Accept(fmt.Sprint("own:", i), cancel.Encode(), noon)
+		receipts = append(receipts, bayou.Receipt{Commit: bayou.CSN(100 + i), Entry: bayou.Entry{Name: w.Name, ID: w.ID, Result: (&state.Result{Outcome: state.Applied}).Encode()}})
+	}
+	work := func() {
+		for view.Look(); view.Busy(); {
+			view.Work()
+		}
+	}
+	work()
+	before, at := view.Counters().Executions, noon
+	for message := range slices.Chunk(receipts, perMessage) {
+		at = at.Add(time.Minute)
+		late := neighbour.accept(fmt.Sprint("late:", at.Unix()), cancel, at)
+		own := camp.Accept(fmt.Sprint("fresh:", at.Unix()), cancel.Encode(), at.Add(time.Second))
+		work()
+		camp.TakeReceipts(message)
+		if view.Look(); view.Due() == 0 || !view.Has(own.Name) || !view.Admits(at.Add(2*time.Second)) {
+			t.Fatalf("with %d receipts due, the view lacks a write or takes none", view.Due())
+		}
+		work()
+		if _, err := camp.Receive(link, []*bayou.Write{late}); err != nil {
+			t.Fatal(err)
+		}
+		if work(); !view.Has(late.Name) || !view.IsFinal(message[perMessage-1].Name) {
+			t.Fatalf("the view has left out %s, or a receipt", late.ID)
+		}
+	}
+	if steps := view.Counters().Executions - before; steps > backlog*11/10 {
+		t.Errorf("%d receipts have taken %d steps", backlog, steps)
+	}
+}

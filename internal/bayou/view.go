@@ -87,8 +87,11 @@ func (v *View) Look() bool {
 	return v.shown.filled
 }
 
-// Complete reports whether the last Look got to the end, and left out no write that was accepted here.
-func (v *View) Complete() bool { return v.complete(v.shown) && v.Has(v.log.own) && v.Has(v.log.urgent) }
+// Complete reports whether the last Look got to the end of the writes, and left out none that was accepted here.
+func (v *View) Complete() bool {
+	r := v.shown
+	return (v.complete(r) || r.onTop() && r.seen == v.log.tail.added) && v.Has(v.log.own) && v.Has(v.log.urgent)
+}
 
 // Admits reports whether a write accepted now could join the view at once. It usually comes last. But a
 // peer's stamp may be beyond any clock, and its place before such writes may be too far back.
@@ -187,11 +190,18 @@ func (v *View) advance(r *replay, budget int) bool {
 
 // executeLacking goes on until all the work of r exceeds the limit, and reports whether it got to the end.
 func (v *View) executeLacking(r *replay, limit int) bool {
-	if !v.applyDue(r, limit) {
+	hadDue := len(r.due) > 0
+	if hadDue && r.filled {
+		limit -= r.lift()
+	}
+	if !v.applyDue(r, limit) && !r.onTop() {
 		return false
 	}
-	if v.makeRoom(r); !v.applyDue(r, limit) {
+	if v.makeRoom(r); !v.applyDue(r, min(limit, r.work()+lookWorkMax)) && !r.onTop() {
 		return false
+	}
+	if r.filled && (hadDue || len(r.due) > 0) { // the receipts may have left nothing for the writes
+		limit = max(limit, r.work()+2*sliceWork)
 	}
 	for h := range v.following(r).inOrder() {
 		if r.work() > limit {
@@ -205,7 +215,7 @@ func (v *View) executeLacking(r *replay, limit int) bool {
 		v.executed(r, h, result, work)
 	}
 	r.seen, r.filled = v.log.tail.added, true
-	return true
+	return len(r.due) == 0
 }
 
 func (v *View) executed(r *replay, h *held, result string, work int) {
@@ -229,6 +239,7 @@ func (v *View) makeRoom(r *replay) {
 	}
 	if keep < len(r.done) {
 		v.counters.Rollbacks++
+		r.learnLateness(keep)
 		r.rollBack(keep)
 	}
 }

@@ -150,7 +150,7 @@ const (
 func (p *rebaser) replay(heartbeats bool) {
 	view, began := p.db.view, p.Now()
 	rebasing := view.Rebasing()
-	if rebasing && view.Complete() && p.shrankAt > p.began && began-p.shrankAt < rebaseGapMin {
+	if rebasing && view.Complete() && view.Due() == 0 && p.shrankAt > p.began && began-p.shrankAt < rebaseGapMin {
 		// The backlog is committing, and the head will be shown sooner if this keeps out of its way.
 		p.replaying, p.rest = false, rebaseGapMin/10
 		return

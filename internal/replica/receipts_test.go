@@ -13,6 +13,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/commit"
 	"emberline/internal/release"
+	"emberline/internal/session"
 	"emberline/internal/state"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
@@ -241,6 +242,31 @@ func TestAListHasAnEarlyResultAsSoonAsAWaitingClient(t *testing.T) {
 	if known, _ := view.Lookup(w.ID); known.Commit != 901 {
 		t.Error("the view calls the write tentative until all waiting writes have been replayed")
 	}
+}
+
+func TestAReaderForcesNoRebaseForReceiptsThatAreGoingOnTop(t *testing.T) {
+	g, l := pinnedLaptop(t)
+	g.held[Replaying] = true
+	var list []bayou.Receipt
+	for _, w := range g.db.log.AcceptedAfter(0) {
+		list = append(list, bayou.Receipt{Commit: bayou.CSN(900 + w.Seq), Entry: bayou.Entry{Name: w.Name, ID: w.ID, Result: (&state.Result{Outcome: state.Applied}).Encode()}})
+	}
+	for part := range slices.Chunk(list, 1024) {
+		g.say(l, signedReceipts(somePrimary, part...))
+	}
+	var s Session
+	last := list[len(list)-1]
+	s.SawEarly(session.Early{Commit: last.Commit, Writes: []bayou.Name{last.Name}})
+	if g.read(s, Tentative) == nil {
+		t.Fatal("setup: the reader need not wait")
+	}
+	g.call(func() { _, _ = g.service.Record(new(Session), Tentative, last.ID) })
+	if g.db.view.Rebasing() {
+		t.Fatal("a rebase has begun")
+	}
+	g.held[Replaying] = false
+	g.work()
+	g.must(g.read(s, Tentative))
 }
 
 // The voters were restored, and the book has committed again, later than its amend had. Both receipts are genuine.
