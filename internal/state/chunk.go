@@ -210,8 +210,13 @@ func (c *chunk) pack(records *[chunkSize]record) {
 			extents[j].take(v)
 		}
 	}
-	if top := extents[recordVersion].top; top > 0 { // later versions will have higher keys
-		extents[recordVersion].take(uint32(min(4*uint64(top), uint64(noKey))))
+	if extents[recordVersion].top > 0 { // these bookings are being edited, from any stream and under ever higher keys
+		for _, j := range [...]int{recordVersion, recordStatus, recordSource, recordSeq} {
+			if top := extents[j].top; top > 0 {
+				extents[j].take(1)
+				extents[j].take(uint32(min(4*uint64(top), uint64(noKey))))
+			}
+		}
 	}
 	c.rowBytes = layOut(c.columns[:], extents[:])
 	c.plain, c.rows = nil, make([]byte, (chunkSize-c.shelved.count())*int(c.rowBytes))

@@ -79,6 +79,12 @@ type ledger struct {
 	chunks []chunk
 	Shelving
 	due []int // chunks for shelveDue to look at
+
+	// fetched is the last record that was read from the shelf. A write asks for the same one several times.
+	fetched struct {
+		batch uint64
+		shelved
+	}
 }
 
 func (l *ledger) fork() ledger {
@@ -94,10 +100,13 @@ func (l *ledger) get(k key) record {
 		return record{}
 	}
 	c, i := &l.chunks[k/chunkSize], k%chunkSize
-	if c.shelved.has(i) {
-		return findShelved(l.Shelf, c.lastBatch, i)
+	if !c.shelved.has(i) {
+		return c.get(i)
 	}
-	return c.get(i)
+	if f := &l.fetched; f.batch != c.lastBatch || f.index != i {
+		f.shelved, f.batch = shelved{i, findShelved(l.Shelf, c.lastBatch, i)}, c.lastBatch
+	}
+	return l.fetched.record
 }
 
 // all yields the records that are not zero, the shelved ones too, in no order.

@@ -137,7 +137,7 @@ func hashLine(by string, line uint64) uint32 {
 
 // recordOrder notes an edit that has taken effect. Nothing precedes the epoch zero of a line, so that needs no note.
 func (v *view) recordOrder(t Target, by, id string, parts Parts, lines []Line) {
-	k, edit, all := v.names.ids.intern(t.spelling()), latest{parts: parts}, make([]latest, 0, 8)
+	k, edit, all := v.names.ids.intern(t.spelling()), latest{parts: parts}, v.edits[:0]
 	for in := ReadRow(v.rows.extra(orders, k)); in.Rest() != ""; {
 		all = append(all, in.latest())
 	}
@@ -151,7 +151,7 @@ func (v *view) recordOrder(t Target, by, id string, parts Parts, lines []Line) {
 	if edit.epoch == 0 && edit.client != 0 {
 		all = raise(all, edit)
 	}
-	v.row = v.row[:0]
+	v.row, v.edits = v.row[:0], all
 	for _, l := range thin(all, parts) {
 		v.row = l.append(v.row)
 	}
@@ -180,13 +180,12 @@ func thin(all []latest, parts Parts) []latest {
 	if len(all) <= firstEditsMax {
 		return all
 	}
-	var kept []latest
-	firsts, alike := 0, 0
+	from, firsts, alike := len(all), 0, 0 // those that are kept gather at the end
 	for _, l := range slices.Backward(all) {
 		if l.parts == parts {
 			if l.epoch == 1 && firsts >= firstEditsMax {
 				l.line, l.epoch = 0, 0
-				if l.client == 0 || slices.ContainsFunc(kept, func(o latest) bool { return o.parts == parts && o.client == l.client && o.counter >= l.counter }) {
+				if l.client == 0 || slices.ContainsFunc(all[from:], func(o latest) bool { return o.parts == parts && o.client == l.client && o.counter >= l.counter }) {
 					continue
 				}
 			} else if l.epoch == 1 {
@@ -196,11 +195,10 @@ func thin(all []latest, parts Parts) []latest {
 				continue
 			}
 		}
-		kept = append(kept, l)
+		from--
+		all[from] = l
 	}
-	kept = kept[:min(len(kept), 4*LatestMax)]
-	slices.Reverse(kept)
-	return kept
+	return all[max(from, len(all)-4*LatestMax):]
 }
 
 // dropOrder is for a booking that takes no more edits.

@@ -41,11 +41,15 @@ func (p *boardPage) setLarge(k key, row string) {
 
 // find returns the row of k, and where in its page's rows it is or would be.
 func (p *boardPage) find(k key) (row string, from, to int) {
-	bit, in := uint64(1)<<(k%boardPageSize), ReadRow(p.rows)
-	for range bits.OnesCount64(p.keys & (bit - 1)) {
-		in.Text()
+	for range bits.OnesCount64(p.keys & (1<<(k%boardPageSize) - 1)) {
+		if size := int(p.rows[from]); size < 0x80 {
+			from += 1 + size
+		} else { // no text here is longer than inPageMax
+			from += 2 + size&0x7f + int(p.rows[from+1])<<7
+		}
 	}
-	if from = len(p.rows) - len(in.Rest()); p.keys&bit != 0 {
+	in := ReadRow(p.rows[from:])
+	if p.has(k) {
 		row = p.whole(k, in.Text())
 	}
 	return row, from, len(p.rows) - len(in.Rest())
@@ -53,13 +57,25 @@ func (p *boardPage) find(k key) (row string, from, to int) {
 
 // get returns nothing for a key that has no row, as for noKey.
 func (b board) get(k key) string {
-	n := int(k / boardPageSize)
-	if n >= len(b) || b[n].keys>>(k%boardPageSize)&1 == 0 {
+	p := b.page(k)
+	if !p.has(k) {
 		return ""
 	}
-	row, _, _ := b[n].find(k)
+	row, _, _ := p.find(k)
 	return row
 }
+
+var emptyPage boardPage
+
+// page returns the page of k, to be read.
+func (b board) page(k key) *boardPage {
+	if n := int(k / boardPageSize); n < len(b) {
+		return &b[n]
+	}
+	return &emptyPage
+}
+
+func (p *boardPage) has(k key) bool { return p.keys>>(k%boardPageSize)&1 != 0 }
 
 func (b *board) set(k key, row []byte, ownerBit uint64) {
 	if short := int(k/boardPageSize) + 1 - len(*b); short > 0 {
@@ -67,19 +83,22 @@ func (b *board) set(k key, row []byte, ownerBit uint64) {
 	}
 	p, bit := &(*b)[k/boardPageSize], uint64(1)<<(k%boardPageSize)
 	old, from, to := p.find(k)
-	text := make([]byte, 0, 64)
-	if p.keys &^= bit; len(old) > inPageMax {
+	text := make([]byte, 0, inPageMax+2)
+	if len(row) > inPageMax {
+		p.setLarge(k, string(row))
+		text = append(text, 0)
+	} else if len(row) > 0 {
+		text = append(binary.AppendUvarint(text, uint64(len(row))), row...)
+	}
+	if len(old) > inPageMax && len(row) <= inPageMax {
 		p.setLarge(k, "")
 	}
-	if len(row) > 0 {
-		if len(row) > inPageMax {
-			p.setLarge(k, string(row))
-			row = nil
-		}
-		text = append(binary.AppendUvarint(text, uint64(len(row))), row...)
+	if p.keys &^= bit; len(row) > 0 {
 		p.keys, p.owners = p.keys|bit, p.owners|ownerBit
 	}
-	p.rows = p.rows[:from] + string(text) + p.rows[to:]
+	if p.rows[from:to] != string(text) {
+		p.rows = p.rows[:from] + string(text) + p.rows[to:]
+	}
 }
 
 // all yields the rows of the pages that are wanted.

@@ -41,6 +41,7 @@ func (t *Tables) Prefetch(n int, entry func(i int) (id, result string)) {
 	p.touchOwners(t.names.owners)
 	p.touchRecords(&t.ledger)
 	p.touchCalendars(t)
+	p.touchBoards(t.board, t.extras[orders])
 }
 
 // changeFor returns what Prefetch has decoded for a write, or else decodes it.
@@ -109,12 +110,41 @@ func (p *prefetch) touchRecords(l *ledger) {
 		for _, g := range c.grants {
 			p.slots = append(p.slots, slotAhead{resource: g.resource, start: g.Start})
 		}
-		if c.booking != c.key {
+		if c.booking != c.key && !l.isShelved(c.booking) {
 			if r := l.get(c.booking); r.is(active) {
 				p.slots = append(p.slots, slotAhead{resource: r.firstSlot().resource, start: r.start})
 			}
 		}
 	}
+}
+
+func (l *ledger) isShelved(k key) bool {
+	return int(k/chunkSize) < len(l.chunks) && l.chunks[k/chunkSize].shelved.has(k%chunkSize)
+}
+
+// touchBoards fetches the pages that say whether the keys have notices or an order, and then those rows.
+func (p *prefetch) touchBoards(notices, orders board) {
+	for i := range p.changes {
+		c := &p.changes[i]
+		p.touched += notices.page(c.key).keys + notices.page(c.booking).keys + orders.page(c.booking).keys
+	}
+	for i := range p.changes {
+		c := &p.changes[i]
+		if len(c.Effects) > 1 || notices.page(c.booking).has(c.booking) {
+			p.touched += notices.page(c.booking).touch()
+		}
+		if c.booking != c.key && (len(c.Effects) > 1 || orders.page(c.booking).has(c.booking)) {
+			p.touched += orders.page(c.booking).touch()
+		}
+	}
+}
+
+func (p *boardPage) touch() (sum uint64) {
+	const line, most = 64, 1024 // the processor follows longer rows by itself
+	for at := 0; at < min(len(p.rows), most); at += line {
+		sum += uint64(p.rows[at])
+	}
+	return sum
 }
 
 func (l *ledger) touchChunk(k key) uint64 {

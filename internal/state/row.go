@@ -198,8 +198,8 @@ func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
 
 // word reads four bytes, the lowest first.
 func (in *RowReader) word() (w uint32) {
-	for shift := 0; shift < 32; shift += 8 {
-		w |= uint32(in.Byte()) << shift
+	if in.Require(len(in.rest) >= 4); len(in.rest) >= 4 {
+		w, in.rest = uint32(in.rest[0])|uint32(in.rest[1])<<8|uint32(in.rest[2])<<16|uint32(in.rest[3])<<24, in.rest[4:]
 	}
 	return w
 }
