@@ -334,3 +334,17 @@ func TestARevokedAuthorIsOfferedWhatAReplayGives(t *testing.T) {
 	a.view = a.Fork().Overlay()
 	a.blind("new", wanting("C", 0), "rejected")
 }
+
+// The office took the slot before the hold came into force, and has only relabelled or shortened its booking since.
+func TestABreachGoesByTheWriteThatTookTheSlot(t *testing.T) {
+	for _, since := range []Request{{Op: Amend, By: dispatcher, Booking: "o:1", Sets: NotePart, Note: "x"}, {Op: Release, By: dispatcher, Booking: "o:1", At: 130}} {
+		a := newAbsence(t)
+		a.blind("c:1", wanting("A", 100), "booked A, covered")
+		a.atOffice("o:1", wanting("A", 100), "booked A")
+		a.engage(true)
+		since.Accepted = 1
+		a.write(t, "o:2", since)
+		a.write(t, "o:3", since)
+		a.returns("rejected, gap")
+	}
+}

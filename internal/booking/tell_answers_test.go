@@ -126,3 +126,16 @@ func TestAMarkThatCameAheadIsComparedOnceAnotherHasTakenTheID(t *testing.T) {
 	camp.returns("rejected held", "rejected unknown_booking")
 	f.tells(ana, "b:1 lost A60-120> undone")
 }
+
+// The crew heard "rejected" for a second copy of its book, and the first has won. The camp has only a later receipt that states the row.
+func TestAReceiptThatStatesARowIsComparedWithWaitingAnswers(t *testing.T) {
+	f := newFire(t)
+	camp := f.leave("camp")
+	camp.send("b:1", wants("A60-120").from(ben), "booked A60-120")
+	camp.send("a:1", wants("A60-120"), "rejected held")
+	f.do("a:1", wants("A60-120"), "booked A60-120")
+	receipt := f.at(laptop+100, "b:2", cancelOf("a:1").from(ben))
+	equal(t, "it is shown", camp.view.ApplyEarly(90, uint64(laptop+100), 1, "b:2", receipt.Encode()), true)
+	b, _ := camp.view.Booking("a:1")
+	equal(t, "the booking, and ana's changes", []int{len(b.Slots), len(changesOf(camp.view, ana))}, []int{1, 1})
+}

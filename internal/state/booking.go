@@ -124,12 +124,47 @@ func (v *view) putBooking(c *change, e *Effect) {
 		r.order, r.bits = e.Made, r.bits&contested|known
 	}
 	if e.Changed {
+		v.noteNoNewTime(c, e, r)
 		v.setRow(c, e, r)
 	} else if lacked && len(c.Effects) > 1 && v.checkFree(c, e) == nil {
 		sum := v.sum // it has always counted the slots
 		v.setRow(c, e, r)
 		v.sum = sum
 	}
+}
+
+// noteNoNewTime is for an edit that leaves a booking only time that it had. The version of that edit's own record names the write that took the time.
+func (v *view) noteNoNewTime(c *change, e *Effect, r record) {
+	if r.status != StatusActive || e.Status != StatusActive || c.Old {
+		return
+	}
+	had := v.slotsOf(c.booking, r)
+	for _, g := range c.grants {
+		if !slices.ContainsFunc(had, func(h grant) bool { return h.resource == g.resource && h.Start <= g.Start && g.End <= h.End }) {
+			return
+		}
+	}
+	edit := v.rows.record(c.key)
+	edit.setVersion(v.taker(c.booking, r))
+	v.rows.setRecord(c.key, edit)
+}
+
+// taker returns the last write that gave an active booking time which it did not have.
+func (v *view) taker(k key, r record) key {
+	if r.version == 0 {
+		return k
+	} else if edit := v.rows.record(key(r.version - 1)); edit.version != 0 {
+		return key(edit.version - 1)
+	}
+	return key(r.version - 1)
+}
+
+// TakenBy implements Reader.
+func (v *view) TakenBy(booking string) string {
+	if k, r := v.find(booking); r.status == StatusActive {
+		return v.names.ids.id(v.taker(k, r))
+	}
+	return booking
 }
 
 // setRow gives a record the row of an effect.

@@ -119,10 +119,11 @@ func (v *view) fitting(c finding, kind ChangeKind) ChangeKind {
 	} else if !c.tentative {
 		return kind
 	}
-	switch status, now := v.standingFor(c.key, v.names.owners.name(c.owner)); {
-	case kind.holdsNothing() && status == StatusActive && v.Base() != 0:
+	status, now := v.standingFor(c.key, v.names.owners.name(c.owner))
+	switch belied := kind.holdsNothing() && status == StatusActive && len(now) > 0; { // the row and the notice are of different steps
+	case belied && v.Base() != 0:
 		return Archived
-	case kind.holdsNothing() && status == StatusActive: // the row and the notice are of different steps
+	case belied:
 		return Gained
 	case !kind.holdsNothing() && len(now) == 0:
 		return Lost
