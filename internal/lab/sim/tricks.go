@@ -241,6 +241,7 @@ func (t *thief) writeAs(e *end, subs []sent, urgent bool) wire.Message {
 		write := &bayou.Write{Name: name, Stamp: stamp, ID: sub.ID, Body: sub.Body}
 		request := requestOf(write)
 		request.Urgent, request.Accepted = urgent, uint32(max(t.wall().Unix(), 1))
+		request.DrawSecret(t.process.log().Tables(), w.Rand) // or no ticket could prove a cover of a hold that he has passed on
 		write.Body = request.Encode()
 		if signer.Add(write, must(signer.Papers(sub.Body, ""))); w.oneIn(2) {
 			signer.EndRun()
