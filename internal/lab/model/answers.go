@@ -152,7 +152,7 @@ func (t *Telling) fileCopy(e *client.Entry, b *record) {
 		first := t.record(e.Write.ID).commit
 		a.saying, a.idle = saysNoEffect, e.Result.Outcome != client.Conflict && t.results[e.Write.ID].outcome == client.Rejected
 		if a.idle && first <= t.archived && first != e.Commit { // a camp may have forgotten how the first copy came out
-			a.saying, a.idle, a.doubtful = saysUnknown, false, true
+			a.saying, a.idle, a.doubtful, a.byResult = saysUnknown, false, true, true
 		}
 	}
 	t.add(p, a)

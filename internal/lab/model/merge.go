@@ -55,7 +55,7 @@ func (m *Model) ways(e *client.Entry, needs []client.Need, held []slot) (ways []
 	m.asker.held = held
 	wanted := m.wanted(needs)
 	shown := m.asker.shown[:min(len(needs), len(m.asker.shown))] // any more are past time that was kept
-	if (keeps(e.Write) || slices.ContainsFunc(shown, m.meetsOwnHold)) && len(shown) == len(needs) && (within(shown, held) || m.canKeep(shown)) {
+	if (keeps(e.Write) || slices.ContainsFunc(m.asker.shown, m.meetsOwnHold)) && len(shown) == len(needs) && (within(shown, held) || m.canKeep(shown)) {
 		if ways = [][]slot{slices.Clone(shown)}; cutShort(shown, needs) {
 			m.asker.moment = minuteOf(e.Shown.At)
 		}
