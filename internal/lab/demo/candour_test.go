@@ -459,7 +459,7 @@ func TestARestoredBrowserGivesNoIDAgain(t *testing.T) {
 		(await import('/page/user.js')).settings.set('lastID', { client: 'web.restored', counter: 9e10 });
 		return (await (await import('/page/outbox.js')).submit({ move: { resource: 'T-14', lat: 44, lon } }, { about: 'a test' })).outcome;
 	}`
-	for _, lon := range []int{-121, -122} {
+	for _, lon := range []int{-121, -122, -123, -124, -125, -126} {
 		if got := dispatch.page.MustEval(move, lon).Str(); got != "applied" {
 			t.Errorf("the move to %d is %s", lon, got)
 		}
