@@ -30,6 +30,7 @@ type office struct {
 	*Inviter
 	addr  string
 	links atomic.Int32 // connections that became links
+	drops atomic.Int32 // how many of the next it ends at once
 }
 
 func newOffice(t *testing.T) *office {
@@ -49,7 +50,9 @@ func newOffice(t *testing.T) *office {
 	go func() {
 		for raw, err := listener.Accept(); err == nil; raw, err = listener.Accept() {
 			go func() {
-				if conn, err := transport.Answer(t.Context(), raw); err == nil {
+				if o.drops.Add(-1) >= 0 {
+					raw.Close()
+				} else if conn, err := transport.Answer(t.Context(), raw); err == nil {
 					o.links.Add(1)
 					conn.Close()
 				}
@@ -67,6 +70,14 @@ func wantRefusal(t *testing.T, code Code, why string) {
 	t.Helper()
 	if _, _, err := Join(t.Context(), code); err == nil || !strings.Contains(err.Error(), why) {
 		t.Errorf("Join gives %v, want %q", err, why)
+	}
+}
+
+func TestJoinOutlastsAnInviterThatStartsOver(t *testing.T) {
+	o := newOffice(t)
+	o.drops.Store(2)
+	if _, _, err := Join(t.Context(), o.invite("h7@office", trust.Laptop)); err != nil {
+		t.Error(err)
 	}
 }
 

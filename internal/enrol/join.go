@@ -18,7 +18,9 @@ import (
 const Protocol = "emberline-enrol/1"
 
 const (
-	joinTimeout     = 30 * time.Second
+	joinTimeout = 30 * time.Second
+	// redialFor outlasts the moment in which an inviter starts over, as after an archive.
+	redialFor       = 3 * time.Second
 	welcomeBytesMax = 64 << 10
 )
 
@@ -91,6 +93,10 @@ func exchange(ctx context.Context, code Code, req request) (w welcome, err error
 	defer cancel()
 	dialer := tls.Dialer{Config: code.clientTLS()}
 	conn, err := dialer.DialContext(ctx, "tcp", code.addr)
+	for began := time.Now(); err != nil && !errors.Is(err, errImpostor) && ctx.Err() == nil && time.Since(began) < redialFor; {
+		time.Sleep(redialFor / 20)
+		conn, err = dialer.DialContext(ctx, "tcp", code.addr)
+	}
 	if errors.Is(err, errImpostor) {
 		return w, fmt.Errorf("%s: %w", code.addr, err)
 	} else if err != nil {
