@@ -26,7 +26,7 @@ func (c changes) judgeOpenAnswers(book *request, list *record.Call, listed *reco
 			continue // The replica that answered may have taken it for another's booking.
 		}
 		for _, s := range r.acknowledged() {
-			if s.End > list.Begin || !c.misleads(r, *s.result, list, now) || c.mayBeReplaced(r, s.Begin, list) || c.closed(book, list, [][]record.Slot{s.result.Slots}, now) {
+			if s.End > list.Begin || !c.misleads(r, *s.result, list, now) || c.mayBeReplaced(r, r.firstGiven(s), list) || c.closed(book, list, c.countsOn(book, s, list), now) {
 				continue
 			}
 			p := openAnswers
@@ -36,6 +36,24 @@ func (c changes) judgeOpenAnswers(book *request, list *record.Call, listed *reco
 			c.expect(p, listed != nil, "%v lacks %s, which holds %v. Nothing can have replaced the answer %v to %v, which is %v", list, book.ID, now, *s.result, s.Call, r.first().Result)
 		}
 	}
+}
+
+// firstGiven gives the time from which an answer dates. A retry that leaves no copy may only repeat an earlier answer which says the same.
+func (r *request) firstGiven(s send) record.Time {
+	acks := r.acknowledged()
+	if len(r.entries) >= len(acks) {
+		return s.Begin
+	}
+	return acks[slices.IndexFunc(acks, func(earlier send) bool { return sameOutcome(*earlier.result, *s.result) })].Begin
+}
+
+// countsOn gives the slots by which an answer's change lies in archived time or not. If it has none, those are what the owner knew before.
+func (c changes) countsOn(book *request, s send, list *record.Call) [][]record.Slot {
+	if len(s.result.Slots) > 0 {
+		return [][]record.Slot{s.result.Slots}
+	}
+	states, _ := c.known(book, list)
+	return states
 }
 
 // misleads says whether an answer is a reason to list its booking for as long as it is open.
