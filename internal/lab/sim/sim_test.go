@@ -35,6 +35,9 @@ func TestSeeds(t *testing.T) {
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(400)) // a run keeps little and allocates much
 	s := Sweep(1, count, runtime.GOMAXPROCS(0), Options{})
+	if count >= seedsInFull {
+		s.reach(t, Options{}, []string{"views with receipts on top", "amends that kept past time"})
+	}
 	t.Logf("ran %d seeds, of which the slowest settled in %v", s.Seeds, s.Slowest)
 	for _, r := range s.Failures {
 		t.Errorf("%s\nfor a trace: emberlab sim --from %d --seeds 1", r.Violation, r.Seed)
@@ -51,8 +54,8 @@ func TestSeeds(t *testing.T) {
 		"old folders noticed", "hashes sent in place of bodies", "views replayed behind the head",
 		"reads of a shelf", "starts with a checkpoint",
 		"results given early", "views with receipts", "bookings that gave way to a receipt", "receipts kept over a restart", "final rows ahead of the log",
-		"urgent writes", "urgent writes that passed", "urgent writes that queued", "express copies declined", "views with receipts on top",
-		"retries with a ticket", "refusals that stood", "needs with no time left", "amends that kept past time", "amends that outlived their books",
+		"urgent writes", "urgent writes that passed", "urgent writes that queued", "express copies declined",
+		"retries with a ticket", "refusals that stood", "needs with no time left", "amends that outlived their books",
 		"versions of a failed amend", "bookings handed over", "releases that left time",
 	}
 	for _, f := range faults {
