@@ -96,6 +96,8 @@ func (t *Tables) doubtRevoked(rev *Revocation) {
 	}
 	for _, s := range suspects {
 		n, why := t.notice(s.key, t.names.owners.name(s.owner)), CauseNone
+		status, now := t.standingFor(s.key, n.Owner)
+		lapsed := n.Kind.IsChange() && n.span(now).End <= t.season.Before
 		for i := range n.Answers {
 			if a := &n.Answers[i]; cause(a.To, n.Owner) != CauseNone {
 				a.Doubtful, a.Until, why = true, MinuteMax, cause(a.To, n.Owner)
@@ -104,8 +106,7 @@ func (t *Tables) doubtRevoked(rev *Revocation) {
 		if why == CauseNone {
 			continue
 		}
-		if n.Kind == Unchanged {
-			status, now := t.standingFor(s.key, n.Owner)
+		if n.Kind == Unchanged || lapsed {
 			n.Kind, n.Cause, n.By = KindOf(status, n.Was(now), now, true), why, ""
 		}
 		t.post(s.key, &n)
