@@ -38,6 +38,7 @@ type answer struct {
 	doubtful bool // it may not have been recorded
 	idle     bool // it is of an edit that was rejected as it was answered, and is never open
 	ofLabels bool // another has changed only those, which no answer to an edit shows
+	disarmed bool // it replaces nothing, though it did while it was tentative
 	// byResult is set if the answer comes from what its entry did. A view that had the write uncommitted may lack it.
 	byResult bool
 
@@ -142,7 +143,7 @@ func (t *Telling) fileCopy(e *client.Entry, b *record) {
 		a.saying = saysUnknown
 	case said.Outcome != client.Rejected && said.Outcome != client.Conflict:
 		a.slots = t.shownTo(&client.Entry{Shown: said})
-		if isEdit && !t.isRevoked(by) {
+		if a.disarmed = isEdit && t.isRevoked(by); isEdit && !a.disarmed {
 			sight, noted := t.sights[e.Position]
 			if a.replaces = &sight; !noted {
 				sight.Commit = e.Commit - 1
@@ -168,7 +169,7 @@ func (t *Telling) fileMarks(e *client.Entry) {
 			continue
 		}
 		a := &answer{name: e.Position, entry: e, slots: t.shownTo(&client.Entry{Shown: &client.Shown{Slots: c.Now}}), outage: c.OutOfService}
-		if e.Result.Outcome == client.Applied {
+		if a.disarmed = e.Result.Outcome != client.Applied; !a.disarmed {
 			a.replaces = &seen.Sight
 		}
 		a.doubtful = slices.Contains(t.outdated, c.Mark)
@@ -212,11 +213,25 @@ func (a *answer) replacesAnswer(o *answer, c certainty) bool {
 	return a.replaces.had(o.entry) || a.replaces.Has != nil && a.replaces.Has(o.name) || c == possibly && a.entry.Write.Seen == nil && o.name.Stream == a.name.Stream && o.name.Seq < a.name.Seq
 }
 
+// couldName reports whether a view that had an answer surely had it open and under its own name, or else committed.
+// A waiting write may have replaced it there and not in the log, and many answers may have become one.
+func (f *file) couldName(s *Sight, a *answer) bool {
+	had, hidden := 0, false
+	for _, o := range f.answers {
+		if s.had(o.entry) && !o.idle {
+			had, hidden = had+1, hidden || o.disarmed && o != a && o.entry.Commit > s.Commit
+		}
+	}
+	return a.entry.Commit <= s.Commit || had <= openMax && !hidden
+}
+
 // openAnswers lists the answers that no other has replaced.
 func (t *Telling) openAnswers(f *file, c certainty) (open []*answer) {
 	for _, a := range f.answers {
 		replaced := slices.ContainsFunc(f.answers, func(twin *answer) bool {
-			return (twin == a || twin.name == a.name && !twin.idle && !twin.byResult && !a.byResult) && slices.ContainsFunc(f.answers, func(o *answer) bool { return o.replacesAnswer(twin, !c) })
+			return (twin == a || twin.name == a.name && !twin.idle && !twin.byResult && !a.byResult) && slices.ContainsFunc(f.answers, func(o *answer) bool {
+				return o.replacesAnswer(twin, !c) && (c == surely || f.couldName(o.replaces, twin))
+			})
 		})
 		if !replaced && !a.idle && !(c == surely && a.doubtful) {
 			open = append(open, a)

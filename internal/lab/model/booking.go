@@ -38,7 +38,8 @@ type booking struct {
 	status  status
 	version string // empty if the book was rejected
 	slots   []slot
-	filled  *record // of the last book or amend that gave it slots
+	filled  *record // of the last book or amend that gave it more than it had
+	moved   *record // of the last that had needs
 }
 
 // A touch is a booking that the write at hand has changed, with its labels until then.
@@ -101,7 +102,7 @@ func (m *Model) book(e *client.Entry, own *record, choose chooser) verdict {
 		return m.unfilled()
 	}
 	m.claim(own, granted)
-	own.filled = own
+	own.filled, own.moved = own, own
 	return verdict{outcome: client.Booked, slots: granted}
 }
 
@@ -158,7 +159,9 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 			return m.unfilled()
 		}
 		m.claim(b, granted)
-		b.filled = m.record(e.Write.ID)
+		if b.moved = m.record(e.Write.ID); !within(granted, held) {
+			b.filled = b.moved
+		}
 	}
 	m.touch(b, e.Write.ID, active)
 	if sets&ownerPart != 0 {

@@ -142,7 +142,7 @@ func (t *Telling) checkChange(c client.Change, p Party) error {
 	case !slices.Contains(t.kinds(c, b), c.Kind):
 		return fmt.Errorf("its kind can only be one of %v", t.kinds(c, b))
 	case c.Cause == "edited" && c.By != "" && b.owner == p.Name && b.version != "" && c.By != t.record(b.version).author &&
-		!(b.status == active && c.By == b.filled.author) && !slices.ContainsFunc(t.openAnswers(t.files[p], possibly), relabelled):
+		!(b.status == active && c.By == b.moved.author) && !slices.ContainsFunc(t.openAnswers(t.files[p], possibly), relabelled):
 		return fmt.Errorf("it was last changed by %s", t.record(b.version).author)
 	}
 	return nil

@@ -114,6 +114,9 @@ func (p *process) needsOverlay(w *bayou.Write, result string) bool {
 	ahead := func(s changes.Scope) bool { return s.Through > uint64(p.viewed) }
 	var res state.Result
 	breached := r.Shown.Cover.Hold != "" && (res.Decode(result) != nil || !state.SameSlots(res.Slots(), r.Shown.Slots))
+	if r.Op == booking.Book && state.OutcomeOf(result).Repeats() && r.Answer().Known {
+		return true // only a commit compares its answer with the first copy's result
+	}
 	return breached || r.Op == booking.Revoke || (r.For != "" || p.world.requests.reused[w.ID]) && state.OutcomeOf(result).Repeats() ||
 		ahead(r.Replaces) || slices.ContainsFunc(r.Marks, func(m changes.Mark) bool { return ahead(m.Replaces) })
 }
