@@ -261,7 +261,7 @@ func TestAReaderForcesNoRebaseForReceiptsThatAreGoingOnTop(t *testing.T) {
 		t.Fatal("setup: the reader need not wait")
 	}
 	g.call(func() { _, _ = g.service.Record(new(Session), Tentative, last.ID) })
-	if g.db.view.Rebasing() {
+	if g.db.view.Rebasing() || g.db.view.Len() < len(list) {
 		t.Fatal("a rebase has begun")
 	}
 	g.held[Replaying] = false
