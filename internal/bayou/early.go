@@ -51,14 +51,16 @@ func (r *replay) reach(t *tail, n Name) bool {
 // afloatMax bounds the writes that are redone for each slice of receipts.
 const afloatMax = 64
 
-// onTop reports whether receipts now go above tentative writes. Further writes then needn't wait for those that are due.
-func (r *replay) onTop() bool { return r.filled && len(r.ordered) > 0 }
+// onTop reports whether writes may pass the receipts that are due, which then go above them. A new replay has its
+// receipts first, and a presumption comes between those and the first write.
+func (r *replay) onTop() bool { return r.filled && (len(r.ordered) > 0 || len(r.presumed) == 0) }
 
 // lift rolls the newest writes back, so that they are redone above the receipts that are due. A neighbour's write often belongs
 // just before them, and would otherwise undo those receipts. It returns the work that they had taken.
 func (r *replay) lift() int {
 	keep, work := len(r.done), r.work()
-	for keep > max(len(r.done)-r.afloat, 0) && r.done[keep-1].receipt == nil && work-r.workBefore(keep-1) <= sliceWork {
+	floor := keep - min(r.afloat, len(r.ordered)-1) // the first write stays, or a presumption would hold the others up
+	for keep > floor && r.done[keep-1].receipt == nil && work-r.workBefore(keep-1) <= sliceWork {
 		keep--
 	}
 	if keep < len(r.done) {
@@ -139,6 +141,9 @@ func (r *replay) withdraw(receipt *Receipt) {
 
 // earlyAt returns how many of the receipts in done are of earlier commits than c.
 func (r *replay) earlyAt(c CSN) int {
+	if n := len(r.early); n == 0 || r.done[r.early[n-1]].receipt.Commit < c { // as for nearly every new one
+		return n
+	}
 	at, _ := slices.BinarySearchFunc(r.early, c, func(step int32, c CSN) int { return cmp.Compare(r.done[step].receipt.Commit, c) })
 	return at
 }

@@ -333,6 +333,9 @@ func TestAFloodOfReceiptsLeavesOutNoWriteAndIsNotRedone(t *testing.T) {
 		if view.Look(); view.Due() == 0 || !view.Has(own.Name) || !view.Admits(at.Add(2*time.Second)) {
 			t.Fatalf("with %d receipts due, the view lacks a write or takes none", view.Due())
 		}
+		if own = camp.Accept(own.ID+"0", cancel.Encode(), at.Add(time.Second)); !view.Look() || view.Due() == 0 || !view.Has(own.Name) {
+			t.Fatalf("with %d receipts due, a new write has not joined the view", view.Due())
+		}
 		work()
 		if _, err := camp.Receive(link, []*bayou.Write{late}); err != nil {
 			t.Fatal(err)

@@ -79,12 +79,17 @@ func (v *View) Counters() Counters { return v.counters }
 // Look brings the tentative view as far up to date as a reader can wait for. It returns false
 // if the view is not fit to be shown yet. Work then carries on with it.
 func (v *View) Look() bool {
-	budget := lookWorkMax
-	if v.shown.filled && len(v.shown.due) > 0 { // receipts come by the thousand, and a reader whose session needs one waits for it
-		budget = sliceWork
+	// Receipts come by the thousand, and a reader whose session needs one waits for it.
+	r := v.shown
+	switch flood := r.filled && len(r.due) > 0; {
+	case !v.awaited && flood:
+		v.awaited = !v.advance(r, sliceWork)
+	case !v.awaited:
+		v.awaited = !v.advance(r, lookWorkMax)
+	case flood && r.onTop() && r.seen != v.log.tail.added: // Work has the receipts in hand, but new writes don't wait for it
+		v.advance(r, 0)
 	}
-	v.awaited = v.awaited || !v.advance(v.shown, budget)
-	return v.shown.filled
+	return r.filled
 }
 
 // Complete reports whether the last Look got to the end of the writes, and left out none that was accepted here.
