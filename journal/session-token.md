@@ -36,6 +36,8 @@ One list replaces the vouchers and the checksums. Each ticket keeps a stamp, as 
 
 At first the tickets without a cover had only the room that the covered ones left. The independent check showed that after a dozen covered answers a token took no other ticket at all, so the retry of a `pending` write with `keep` was answered, and its first copy then decided. 0.2.0 had always named the latest 32 of those. Now each of three kinds has its own room, and a token with covered tickets is up to 670 bytes longer.
 
+The check then showed a `pending` write that had committed unread, whose retry with `stale=ok` was answered at a camp that lacked the commit. So those tickets now outlast the waiting writes, for 64 later answers. To keep them for good would leave 1 KB in a busy client's every token. To drop each when its result is shown would go by a 16-bit tag, and a long list of results would drop others by chance.
+
 ## Lines
 
 A join keeps every line. We first thought that an edit which records two lines could end one of them. It can't: if x is on the second, y on both and z on the first, and they commit as z, x, y, then x undoes z.

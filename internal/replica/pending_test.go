@@ -187,3 +187,18 @@ func TestATokenHasAPendingAnswerAfterManyCoveredOnes(t *testing.T) {
 		t.Errorf("at another replica, its retry is answered %+v", answer)
 	}
 }
+
+// The write has committed at the office, where its session has since read something else.
+func TestAStaleRetryIsPendingThoughItsSessionHasNothingWaiting(t *testing.T) {
+	s, sub := pendingElsewhere(t, keeping(1, bookingT14)), keeping(2, bookingT14)
+	s.Shorten(900, func(bayou.Name) bool { return true })
+	old := s.Clone()
+	sub.StaleOK = true
+	if answer := laptopAfter(t).send(s, sub); !answer.Pending {
+		t.Errorf("it is answered %+v", answer)
+	}
+	old.Clock += 100
+	if old.Shorten(900, nil); len(old.Tickets) > 0 {
+		t.Errorf("after many later answers the token still has %v", old.Tickets)
+	}
+}

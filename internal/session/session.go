@@ -111,8 +111,12 @@ func (s *Session) Disown(before []bayou.Name) {
 	s.Writes = slices.Clone(before)
 }
 
+// recentAnswers lets the token of a session with nothing waiting become small again.
+const recentAnswers = 64
+
 // Shorten lets a commit stand for all the session's writes that are committed by then. Once none is
 // waiting, no later edit can be undone and no retry can decide anything, so the lines and tickets go too.
+// Recent ones of "pending" with keep stay. The client may not know the result, and a stale answer to its retry could not be kept.
 func (s *Session) Shorten(at bayou.CSN, committed func(bayou.Name) bool) {
 	for _, names := range [...]*[]bayou.Name{&s.Writes, &s.GivenUp} {
 		if slices.ContainsFunc(*names, committed) {
@@ -121,7 +125,13 @@ func (s *Session) Shorten(at bayou.CSN, committed func(bayou.Name) bool) {
 		}
 	}
 	if len(s.Writes)+len(s.GivenUp) == 0 && !s.Overflowed {
-		s.Lines, s.Tickets = nil, nil
+		var kept []Ticket
+		for _, t := range s.Tickets {
+			if t.KeepsPending() && s.Clock-t.Stamp < recentAnswers {
+				kept = append(kept, t)
+			}
+		}
+		s.Lines, s.Tickets = nil, kept
 	}
 }
 
