@@ -192,13 +192,13 @@ func (m *Model) touch(b *record, version string, s status) {
 }
 
 // changed reports whether a write names another version than a booking has. It may name the author's
-// own amend that got no slots, if nothing has changed the booking since.
+// own edit that got no slots, if nothing has changed the booking since.
 func (m *Model) changed(version, named string, by client.Author) bool {
 	if named == "" || version == "" || named == version {
 		return false
 	}
 	v := m.record(named)
-	return !v.noSlots || v.author != by.Name || v.write.Amend == nil || m.record(version).commit > v.commit
+	return !v.noSlots || v.author != by.Name || v.write.Book != nil || m.record(version).commit > v.commit
 }
 
 func (m *Model) releaseTime(e *client.Entry, by client.Author, b *record) verdict {

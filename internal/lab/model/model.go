@@ -50,7 +50,7 @@ type record struct {
 	commit  uint64        // likewise
 	site    string        // likewise
 	down    string        // the resource, while that write is a service window
-	noSlots bool          // that write was rejected for a cause about slots, or is an amend of a rejected book
+	noSlots bool          // that write was rejected for a cause about slots, or is an edit of a rejected book
 
 	cancelled   bool     // by a dispatcher, before that write committed
 	cancelledBy []string // the crews that did so
@@ -186,7 +186,7 @@ func (m *Model) execute(e *client.Entry, choose chooser) verdict {
 	}
 	v := m.try(e, by, own, choose)
 	own.write, own.author, own.commit, own.site = w, by.Name, m.commit, e.Site
-	own.noSlots = v.outcome == client.Rejected && len(v.causes) > 0 && (slices.Contains(slotCauses, v.causes[0]) || w.Amend != nil && v.causes[0] == unknownBooking)
+	own.noSlots = v.outcome == client.Rejected && len(v.causes) > 0 && (slices.Contains(slotCauses, v.causes[0]) || v.causes[0] == unknownBooking)
 	if w.Book != nil {
 		own.conclude(e, v)
 	}
