@@ -47,10 +47,11 @@ func (wr *writer) postBatch(c *call) (any, error) {
 		writes = append(writes, w)
 		return p
 	})
+	call := wr.callOf(c, writes)
 	if err != nil || len(writes) == 0 {
-		return &client.Results{}, err
+		return &client.Results{}, cmp.Or(err, c.query.err)
 	}
-	results, err := wr.submit(c, wr.callOf(c, writes), func(i int, p *client.Problem) *client.Problem { return within(element("writes", i), p) })
+	results, err := wr.submit(c, call, func(i int, p *client.Problem) *client.Problem { return within(element("writes", i), p) })
 	return &client.Results{Results: results}, err
 }
 

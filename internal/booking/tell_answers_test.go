@@ -139,3 +139,10 @@ func TestAReceiptThatStatesARowIsComparedWithWaitingAnswers(t *testing.T) {
 	b, _ := camp.view.Booking("a:1")
 	equal(t, "the booking, and ana's changes", []int{len(b.Slots), len(changesOf(camp.view, ana))}, []int{1, 1})
 }
+
+func TestAPendingEditAheadOfAnothersBookIsNoChangeOfItsAuthors(t *testing.T) {
+	f := newFire(t)
+	f.late("d:1", wants("B60-120").of("b:1").from(dispatcher).with(func(r *Request) { r.Shown.Pending = true }))
+	f.do("b:1", wants("A60-120").from(ben), "booked A60-120")
+	f.tells(dispatcher)
+}
