@@ -85,6 +85,7 @@ func TestBadWritesNameTheFieldAndStoreNothing(t *testing.T) {
 		inBatch := strings.TrimSuffix("writes[1]."+bad.field, ".body")
 		s.raw("POST /v1/writes/batch", `{"writes": [`+goodWrite+`,`+bad.body+`]}`).want(t, bad.status, inBatch)
 	}
+	s.raw("POST /v1/writes/batch?retry=maybe", `{"writes": []}`).want(t, 400, "retry")
 	for body, field := range map[string]string{"": "body", goodWrite + goodWrite: "body", goodWrite + "x": "body", `{"cancel": {`: "cancel"} {
 		s.raw("POST /v1/writes", body).want(t, 400, field)
 	}
