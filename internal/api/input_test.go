@@ -106,6 +106,9 @@ func TestBadWritesNameTheFieldAndStoreNothing(t *testing.T) {
 
 func TestBadParameters(t *testing.T) {
 	s := newVoter(t)
+	for _, page := range []string{"http://a%5Bb/", "http://%5B::.%5D/", "https://user@example.org/"} {
+		s.raw("POST /v1/sign-in-codes?page="+page, "").want(t, 400, "page")
+	}
 	search := func(from, to string) string {
 		const good = "availability?kind=tender&lat=44&lon=-121&within_km=5&start=2027-08-03T14:00:00Z&end=2027-08-03T18:00:00Z"
 		return strings.Replace(good, from, to, 1)

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"net/url"
 	"regexp"
 	"strings"
 	"sync"
@@ -52,7 +53,7 @@ func (si *signIns) routes() []route {
 	}}
 }
 
-var pageParam = param{name: "page", schema: huma.Schema{Type: huma.TypeString, Pattern: `^(https?://[!"$->@-~]{1,500})?$`},
+var pageParam = param{name: "page", schema: huma.Schema{Type: huma.TypeString, Pattern: `^(https?://([A-Za-z0-9._-]{1,253}|\[[0-9A-Fa-f:.]{2,45}\])(:[0-9]{1,5})?(/[!"$->@-~]{0,200})?)?$`},
 	doc: "behind a proxy, give the address of the page, as in https://example.org/fleet/"}
 
 var pageForm = regexp.MustCompile(pageParam.schema.Pattern)
@@ -60,8 +61,8 @@ var pageForm = regexp.MustCompile(pageParam.schema.Pattern)
 // pageAddress has no final slash. Only the caller knows it behind a proxy, which may change the scheme, the host and the path.
 func (c *call) pageAddress() (string, error) {
 	page := c.query.text(pageParam)
-	switch {
-	case !pageForm.MatchString(page):
+	switch _, err := url.Parse(page); {
+	case err != nil || !pageForm.MatchString(page):
 		return "", invalid(pageParam.name, quote(page)+" is not the address of a page", pageParam.doc)
 	case page != "":
 		return strings.TrimSuffix(page, "/"), nil
