@@ -42,14 +42,10 @@ var liesOfRules = []lie{
 		l.result(l.single(func(r *request) bool { return r.Amend != nil && r.first().tookEffect() && l.held(r) == nil }), "rejected", "unknown_booking")
 	}},
 	{"an amend revives a loss that was given up", revival, func(l liar) {
-		r := l.single(func(r *request) bool { return r.Amend != nil && r.first().tookEffect() && l.held(r) == nil })
-		seen := middle(l.log[l.owners[r.Booking()].Commit:r.first().Commit], func(e *entry) bool { return e.tookEffect() && e.Write != nil && e.Write.Seen != nil })
-		list := l.after(l.answer(record.GetChanges, func(*record.Call) bool { return true }))
-		list.Begin, list.End, list.Changes = never-2, never-1, []record.Change{{Booking: r.Booking(), Mark: seen.Write.Seen.Marks[0]}}
-		for _, s := range seen.request.sends {
-			s.As = l.only(r.Booking()).owner()
-		}
-		l.rewrite(seen, func(e *record.Entry) { e.By = &record.Author{Name: l.only(r.Booking()).owner()} })
+		l.result(l.single(func(r *request) bool {
+			lost, e := l.world.lost[r.Booking()], r.first()
+			return r.Amend != nil && r.Keeps() && r.Needs() != nil && e.Result.Cause == "unknown_booking" && !e.stands() && lost != nil && lost.request.author == r.author
+		}), "booked", "", unbooked...)
 	}},
 	{"a fallback gets hours that are over", timeToCome, func(l liar) {
 		r := l.single(func(r *request) bool {

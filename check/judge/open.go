@@ -53,6 +53,16 @@ func (c changes) countsOn(book *request, s send, list *record.Call) [][]record.S
 		return [][]record.Slot{s.result.Slots}
 	}
 	states, _ := c.known(book, list)
+	if len(slices.Concat(states...)) > 0 {
+		return states
+	}
+	for _, r := range slices.Backward(c.history(book.ID, list)) { // A cancel that is pending has not ended those.
+		for _, earlier := range r.acknowledged() {
+			if r.author == list.ID && earlier.End < s.Begin && len(earlier.result.Slots) > 0 {
+				return [][]record.Slot{earlier.result.Slots}
+			}
+		}
+	}
 	return states
 }
 

@@ -24,11 +24,11 @@ func (j *judge) judgeTickets(r *request) {
 		return
 	}
 	site := j.replicas[r.sends[0].Replica].Site
-	inHold := slices.ContainsFunc(answer.Slots, func(s record.Slot) bool { return j.world.everHeld(s, site) }) // Elsewhere the site decides nothing.
 	for _, e := range r.entries {
 		if e.Write == nil || e != r.first() && r.first().sent < r.sends[len(r.sends)-1].End { // A retry of what has committed decides nothing.
 			continue
 		}
+		inHold := slices.ContainsFunc(answer.Slots, func(s record.Slot) bool { return j.world.heldFor(site, s, e.Commit) }) // Elsewhere the site decides nothing.
 		shown := r.Booking() == "" || e.Shown != nil && (sameOutcome(*e.Shown, *answer) && e.Shown.CoveredBy == answer.CoveredBy || answer.Pending() && r.sends[0].Wait)
 		j.expect(tickets, shown && (e.Site == site || !inHold) && (r.first().Write == nil || slices.Equal(e.Lines, r.first().Lines)),
 			"%v was answered %v, and every retry had that ticket. Commit %d was shown %v at %s with the lines %v, and the first entry has %v",
