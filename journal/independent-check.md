@@ -261,6 +261,63 @@ The 13 cases all passed. Of the 110 reproductions, 106 passed, and commit-3, upg
 
 The four runs have no thieves, upgrades, replicas of 0.1.0, changes of voters, second devices or streams of changes, so they don't test the mends that need those.
 
+## On the rules of 0.3.0
+
+**The check now sends and judges the new rules, and excuses a retry only where the documents state a limit.** A case of a limit in which the crew is not told would undo that.
+A model that had written none of the product, and read none of it, made the change from the documents. It had read `internal/lab/model`, the other second copy of the rules, so the two are not independent of each other.
+
+Every run lasted 3 minutes, on a seed drawn at random and the newest code, beside other work with a load of up to 310. No seed was run twice. The violations are those that the judge gave at the time.
+
+| seed | flags | code | voters | commits | faults | violations |
+|-|-|-|-|-|-|-|
+| 838727 | `--wide` | 16075728 | 3 | 81,228 | 85 | **6 of "21 ... before an archive" (A), 23 of "62, 74" (B)**, and the false alarms of the judge's first draft |
+| 158472 | | 65ccf668 | 5 | 87,284 | 76 | **6 of "21 ... before an archive" (A)** |
+| 213111 | `--wide` | b2f32b99 | 5 | | | It did not run, since `emberlab` did not build. |
+| 263054 | `--wide` | bdfcb67b | 5 | 76,119 | 93 | **1 of "80" (C)**, and 7 from two rules that had just been changed |
+| 539172 | `--wide` | 980b0716 | 3 | 75,567 | 86 | **2 of "17 ... pending" and 2 of "80" (C)** |
+| 278876 | | 7e3adcaa | 3 | 85,625 | 79 | **2 of "80" (C)** |
+| 532289 | `--wide` | 917081c0 | 5 | 81,516 | 94 | 7 of "81", which were false |
+| 666575 | | 097dc9bc | 5 | 71,690 | 75 | **1 of "17 ... pending" (D)**, and 2 of "80", which were false |
+| 154217 | `--wide` | 0e0be3bc | 3 | 74,257 | 90 | 16 of "81" and 1 of "80", which were false |
+| 429541 | `--wide` | 45752bea | 5 | 75,707 | 84 | none |
+
+All settled within 2 s. Run 263054 used the `emberlab` of f26ea2d1.
+
+- **A.** A cancel of a service window that was answered `pending` was listed as a lost booking. After an archive the camps listed it for good as `archived`, for every crew. It is mended.
+- **B.** A primary that was paused for 7 s, and kept the lead, gave 23 commits the time at which it had been paused. No clock was wrong. It is mended in f11671ea.
+- **C.** After about 14 covered answers, a session token took no ticket of any other answer. A retry without its own ticket was then answered `booked` although its first copy was `pending`, which 0.2.0 had prevented. It is mended in 2afc27a5.
+- **D.** A book with `keep` was answered `pending` and committed, and the token then dropped its ticket, though the crew had not read the result. A retry with `stale=ok` and no ticket, at a camp that lacked the commit, was answered with a free slot that it never got. The crew was told. It is mended in 9d45e718.
+
+### What the judge no longer allows
+
+- A write with `keep` that went to several replicas was not judged. It is now, if its retries had the ticket.
+- A retry could supersede a later amend from the crew's other device.
+- An archive could close time that a hold in force reached into.
+- A `put_resource` behind a later `move` could be superseded whole.
+- A booking could be listed once more if a `seen` committed after a later one, and be shown without its labels beside an early amend.
+
+### Where the judge was wrong
+
+The first four are in rules that are new in this round. They have yet to be read by somebody else. The records of 532289 and 154217 pass the corrected judge.
+
+- It demanded the first copy's site, `shown` and lines of every retry with a ticket. The site passes only with an answer inside a hold, as the documents now say, and is judged while that hold stands. A retry that is sent once the write has committed decides nothing, so only the first entry, and copies that surely raced with it, are judged.
+- It demanded a change for a `pending` answer that merely repeated an open one and left no copy. It also placed a `pending` release or cancel by the book's needs, and not by the slots that the crew knew, which an archive had closed.
+- It demanded a ticket in the answer to a forgotten write that had waited for its commit.
+- It looked for a declined copy's request by an id that the entry doesn't have.
+- Two rules were changed while it ran, and it followed them: `if_version` may name an amend that was rejected as `unknown_booking`, and only a mark ends the news of another's labels. Under the new judge, the earlier record of 158472 fails on both, as it should.
+- An urgent write may have two entries, and a crew may get 403 for a booking that a dispatcher has tried to give away. Both follow from the new rules.
+
+We first guessed that C was the documented loss of tickets beyond 1,000 bytes. The record then gained the token's length, which was 846 bytes.
+
+### Torture
+
+`emberlab torture --duration 90s`, with all drills, had no violation on seed 666172 at f26ea2d1: 48 faults, 290,685 commits, and 858 refusals that stood. It excused 1,198 of 260,638 writes.
+Its test `TestShortRunKeepsThePromises` failed once at 760e8cf3, under a load of about 200. Three first writes at a camp server took 3 s while a later one took 0.5 s. All writes there then stalled for 5 to 7 s, so we take it for the machine, but that is not proven.
+
+### The self-test
+
+A first draft caught all of its 115 lies in the record of 838727. In that of 532289, one lie was missed because it altered a reading of a mark that the judge does not use, and a new one had no place because the audit read no calendar of the present. The lie was replaced, and the audit widened.
+
 ## The simulation's checks of holds
 
 Three of them raised false alarms with `--holds --thief`, which no test combined. `TestSeedsWithOptionsCombined` now does.
