@@ -7,6 +7,8 @@ The simulation catches 26 of [28 bugs planted](planted-bugs.md) in the present c
 
 **We would undo** it if keeping the core deterministic cost more than the bugs that it finds.
 
+[The judges of the present rules](judges.md) have an entry of their own.
+
 **What is gone.** The sweeps and planted bugs below are of the first core. Commit 3a356a2 is the last that has it, and a seed repeats only at its own commit.
 
 ## How to run it
