@@ -92,7 +92,7 @@ These are the six, with `emberlab sim --mixed --seeds 1 --from SEED` at 45752bea
 |-|-|
 | 181167, 181169 | A view with receipts lists no change of a book. Both look like the open fault of a row without its notice. |
 | 180935 | `edited` names the wrong author. |
-| 181594 | The rule demands a change at the end that is not listed. We have not found out whether the store or the judge is wrong. |
+| 181594 | The judge was wrong, and is mended: the two copies of an urgent book for another give its owner one answer. |
 | 180163 | An express copy shares the answer of a write that the ledger has under another id. The run has a thief, whose twins may explain it. Not confirmed. |
 | 180568 | After two voters were restored, a voter that is outside the roster still lacks a commit's hash when all has settled. Not explained. |
 

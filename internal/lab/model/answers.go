@@ -100,7 +100,7 @@ func (t *Telling) fileAnswers(e *client.Entry) {
 	tell := func(id, name string, doubtful, ofLabels bool) {
 		if name != authorOf(e).Name {
 			guess := t.shownTo(&client.Entry{Shown: cmp.Or(e.Answered, e.Shown)})
-			t.add(Party{id, name}, &answer{name: e.Position, entry: e, saying: saysUnknown, slots: guess, byResult: true, doubtful: doubtful, ofLabels: ofLabels})
+			t.add(Party{id, name}, &answer{name: *cmp.Or(e.AnswerOf, &e.Position), entry: e, saying: saysUnknown, slots: guess, byResult: true, doubtful: doubtful, ofLabels: ofLabels})
 		}
 	}
 	if e.Result.Outcome == client.Conflict {
