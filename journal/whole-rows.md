@@ -25,3 +25,15 @@ The cost is that `state/upgrade.go` stays for as long as an old result may be in
 
 A second reader replayed 60,000 commits of the old simulation into the new state, and compared 970,000 listed changes. That found four faults which our recorded clusters had not: an old `seen` that named other streams was malformed, an old amend replaced a mark that it had never seen,
 an unsure change ended too soon, and an old cancel that had found nothing to end was told. All four are mended. One `gained` change of that replay went unlisted, and we have not found why.
+
+## What the new rules cost a return
+
+`emberlab bench settle --size small --seed 4101`, with the default history, in three alternating runs on 32 cores. Every answer was right. The first run of each shared its host with other work.
+
+| | 172bb3d7 | 66b1251c |
+|-|-|-|
+| Time to settle | 21.1, 13.2, 12.4 s | 20.6, 23.7, 19.2 |
+| MB up | 2.60, 2.52, 2.51 | 2.35, 2.38, 2.34 |
+| MB down | 10.4, 10.1, 10.1 | 11.8, 11.9, 11.8 |
+
+[Receipts that set off rebases](receipts-and-rebases.md) were part of that, and are mended. [docs/performance.md](../docs/performance.md#the-present-release) has what is left. We had guessed that the downlink's bytes would be the cost, and it is mostly a laptop's processor.
