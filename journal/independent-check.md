@@ -270,7 +270,7 @@ Every run lasted 3 minutes, on a seed drawn at random and the newest code, besid
 
 | seed | flags | code | voters | commits | faults | violations |
 |-|-|-|-|-|-|-|
-| 838727 | `--wide` | 16075728 | 3 | 81,228 | 85 | **6 of "21 ... before an archive" (A), 23 of "62, 74" (B)**, and the false alarms of the judge's first draft |
+| 838727 | `--wide` | 16075728 | 3 | 81,228 | 91 | **6 of "21 ... before an archive" (A), 23 of "62, 74" (B)**, and the false alarms of the judge's first draft |
 | 158472 | | 65ccf668 | 5 | 87,284 | 76 | **6 of "21 ... before an archive" (A)** |
 | 213111 | `--wide` | b2f32b99 | 5 | | | It did not run, since `emberlab` did not build. |
 | 263054 | `--wide` | bdfcb67b | 5 | 76,119 | 93 | **1 of "80" (C)**, and 7 from two rules that had just been changed |
@@ -278,8 +278,9 @@ Every run lasted 3 minutes, on a seed drawn at random and the newest code, besid
 | 278876 | | 7e3adcaa | 3 | 85,625 | 79 | **2 of "80" (C)** |
 | 532289 | `--wide` | 917081c0 | 5 | 81,516 | 94 | 7 of "81", which were false |
 | 666575 | | 097dc9bc | 5 | 71,690 | 75 | **1 of "17 ... pending" (D)**, and 2 of "80", which were false |
-| 154217 | `--wide` | 0e0be3bc | 3 | 74,257 | 90 | 16 of "81" and 1 of "80", which were false |
-| 429541 | `--wide` | 45752bea | 5 | 75,707 | 84 | none |
+| 154217 | `--wide` | 0e0be3bc | 3 | 74,257 | 91 | 16 of "81" and 1 of "80", which were false |
+| 429541 | `--wide` | 45752bea | 5 | 75,707 | 90 | none |
+| 730319 | | 4881bdad | 3 | 79,792 | 78 | none |
 
 All settled within 2 s. Run 263054 used the `emberlab` of f26ea2d1.
 
@@ -312,11 +313,13 @@ We first guessed that C was the documented loss of tickets beyond 1,000 bytes. T
 ### Torture
 
 `emberlab torture --duration 90s`, with all drills, had no violation on seed 666172 at f26ea2d1: 48 faults, 290,685 commits, and 858 refusals that stood. It excused 1,198 of 260,638 writes.
+Nor had 60 s with `--fenced --no-drills` on seed 611443 at c33b5424: 33 faults and 113,550 commits, with 1 write excused.
 Its test `TestShortRunKeepsThePromises` failed once at 760e8cf3, under a load of about 200. Three first writes at a camp server took 3 s while a later one took 0.5 s. All writes there then stalled for 5 to 7 s, so we take it for the machine, but that is not proven.
 
 ### The self-test
 
 A first draft caught all of its 115 lies in the record of 838727. In that of 532289, one lie was missed because it altered a reading of a mark that the judge does not use, and a new one had no place because the audit read no calendar of the present. The lie was replaced, and the audit widened.
+In the record of 429541, 114 of 116 were caught. One of the others altered a late copy, which is no longer judged, and now alters the first. One was planted in a refusal that stands, and now avoids those. Both were then caught in that record, in a run of those two alone.
 
 ## The simulation's checks of holds
 

@@ -441,7 +441,7 @@ var liesOfWideRuns = []lie{
 	{"a retry supersedes a later amend from the crew's phone", otherDevice, func(l liar) {
 		r := l.single(func(r *request) bool {
 			others := l.about[r.Booking()]
-			return r.Amend != nil && len(others) == 3 && r == others[2] && others[1].client() != r.client() && others[1].author == r.author &&
+			return r.Amend != nil && !r.first().stands() && len(others) == 3 && r == others[2] && others[1].client() != r.client() && others[1].author == r.author &&
 				others[1].sends[len(others[1].sends)-1].FirstToken && others[1].first() != nil && others[1].first().tookEffect() && others[1].first().Commit < r.first().Commit
 		})
 		l.rewrite(r.first(), func(e *record.Entry) {

@@ -105,7 +105,7 @@ var liesOfRules = []lie{
 		r := middle(l.requests, func(r *request) bool {
 			return r.Book != nil && len(r.entries) > 1 && len(r.sends) > 1 && r.firstAnswer() != nil && r.firstAnswer().Outcome == "booked" && r.sends[1].ticketed
 		})
-		l.rewrite(r.entries[1], func(e *record.Entry) {
+		l.rewrite(r.first(), func(e *record.Entry) {
 			if e.Shown != nil {
 				e.Shown.Slots = unbooked
 			}
