@@ -199,3 +199,9 @@ Without `stale=ok`, a replica that lacks the crew's last write answers `pending`
 
 **With `stale=ok` one roaming device is listed six times as often,** though only 33 of its 212 changes differ from what it heard. The design had expected 11% more.
 An edit at a camp that lacks the same device's previous edit can't replace that answer, because counters replace nothing. A cure would be to let it replace the answers of the waiting writes that its own session token names. We have not built that.
+
+## Two of the first thousand seeds
+
+Seed 473 named the author of a release for a change that was an earlier author's labels. A change now names nobody once its owner has edited since.
+In seed 449 the check was wrong: a resource's first put had another spelling, and the check read its calendar only under the usual one. It now reads it under the id that the view has. Nobody else has read that change yet.
+A few seeds take minutes each. One stack sample was in `checkFinalRows`, which lists every change again for each receipt.

@@ -146,3 +146,12 @@ func TestAPendingEditAheadOfAnothersBookIsNoChangeOfItsAuthors(t *testing.T) {
 	f.do("b:1", wants("A60-120").from(ben), "booked A60-120")
 	f.tells(dispatcher)
 }
+
+func TestAChangeNamesNoAuthorOnceItsOwnerHasEditedSince(t *testing.T) {
+	f := newFire(t)
+	f.do("a:1", wants("A60-120"), "booked A60-120")
+	f.do("d:1", noting("a:1", "north gate").from(dispatcher), "booked A60-120")
+	equal(t, "by", changesOf(f.Tables, ana)[0].By, dispatcher.Name)
+	f.do("a:2", wants("A60-180").of("a:1"), "booked A60-180")
+	equal(t, "by, after her amend", changesOf(f.Tables, ana)[0].By, "")
+}

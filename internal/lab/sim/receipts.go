@@ -172,7 +172,8 @@ type claim struct {
 func calendarsOf(r state.Reader) calendars {
 	all := calendars{}
 	for n := range fleetSize {
-		for _, c := range r.Claims(resourceID(n), allTime, 1<<20) {
+		id, _ := r.Spelling(resourceID(n)) // its first put may have had another
+		for _, c := range r.Claims(id, allTime, 1<<20) {
 			all = append(all, claim{resourceID(n), c.Window, c.Booking})
 		}
 	}
