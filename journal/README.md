@@ -13,7 +13,7 @@ Follow a camp's return from 32 s to 10: [baseline](baseline.md), [bytes-on-the-l
 [time-to-settle](time-to-settle.md). Then see what real packets make of it, in [separate-machines](separate-machines.md).
 For what a crew is promised without a link, read [shown](shown.md), [holds](holds.md) and [open-answers](open-answers.md).
 For the hardest part of being correct, read [voter-recovery](voter-recovery.md) and then [changing-voters](changing-voters.md).
-For what is still wrong, read [the known issues](../README.md#known-issues), [bugs](bugs.md) and [laptop-cost](laptop-cost.md).
+For what is still wrong, read [the known issues](../README.md#known-issues), [bugs](bugs/README.md) and [laptop-cost](laptop-cost.md).
 
 These rival designs were built and measured, and can be checked out:
 
@@ -167,4 +167,4 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [independent-check](independent-check.md): the check that is kept in the repository, and all its runs.
 - [power-cuts](power-cuts.md): real replicas, restarted on the disks that a cut before any sync could leave.
 - [suspicions](suspicions.md): what was suspected at 74392d7 and not reproduced, and what came of each.
-- [bugs](bugs.md): bugs in the product, and what found each. Every bug since 74392d7 has a file of its own.
+- [bugs](bugs/README.md): bugs in the product, and what found each. Every bug since 74392d7 has a file of its own.

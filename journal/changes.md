@@ -37,7 +37,7 @@ An outage has no effect on notices, since one write can strand hundreds of booki
 - **That a write without `shown` could be taken to know its result.** That spared the crews of release 0.1.0 a change for every booking, but a camp that was dark while the level was raised lost bookings and had an empty list.
   To take it to know its first choice would still miss a crew that was shown a fallback, a rejection or `pending`, and then got its first choice. So such a write counts as `pending`, if it commits at level 2.
 - **That a cancel always comes out as it was answered.** Its `if_version` or a revocation can turn it either way. It now records a rejection, and the usual cancel has the same bytes as before.
-  After one has failed, an amend ends that change only if its id shows it to be the later word. A failed cancel [now leaves a fence](bug-a-mark-is-ignored-where-views-disagree.md) as well.
+  After one has failed, an amend ends that change only if its id shows it to be the later word. A failed cancel [now leaves a fence](bugs/a-mark-is-ignored-where-views-disagree.md) as well.
 - **That the owner knows only what its write was shown.** One that waits for the commit knows the result instead. A book was shown a rejection, became final as booked, and was cancelled by a dispatcher: no net change, and a crew on its way to a tender.
   Another's edit now never ends a change that the owner's own write began.
 - **That a result can't outgrow its request.** A `seen` with the longest ids made a result of over 16 KiB, which would have stopped the primary. A test now builds the largest.

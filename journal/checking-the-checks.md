@@ -180,7 +180,7 @@ Each planted bug ran under the old check and the new, for 60 seeds.
 | The model gave up on a booking that was amended after a `pending` word, or a failed cancel, of unknown order | Silence about that booking, for good (P9). The planted bug failed no seed | The change must be listed, and it fails 1 |
 | The model gave up on a booking after some repeated cancels, even if both copies had the same answer | Any list for it, though a planted bug was still caught under both | A duplicate with the same answer excuses nothing |
 | A `superseded` write without `after` could be of any numbered session, since `/v1/results` doesn't say | The same from a full log, where it is known to be of none | Only torture's judge has that excuse, and it also goes by the order sent |
-| The independent judge took any booking that was gone for its owner's doing, once that had sent a cancel | An amend that was answered `booked` after the cancel, and was lost untold. One old record had two, both of kinds that [have been mended](bugs.md) | A later amend with slots ends the excuse |
+| The independent judge took any booking that was gone for its owner's doing, once that had sent a cancel | An amend that was answered `booked` after the cancel, and was lost untold. One old record had two, both of kinds that [have been mended](bugs/README.md) | A later amend with slots ends the excuse |
 | That judge let any later change of the author explain `superseded`, and let a resource go back after any early result | A write superseded by another session that never named it; a view without the very move that it had given as final | The change must name the write, and the resource must show the move. Two old records pass both |
 | A fence no longer stops a higher counter of its own `CLIENT`, and two tests' ids were renamed to suit | A client that counts out of order can undo its last word | **This stands.** The rule is what saves a retry, and [guarantees.md](../docs/guarantees.md#limits) now has the limit |
 
@@ -237,7 +237,7 @@ It newly accepts one history, with ids that have no counter and two retries at t
 
 - `TestDamagedHistoryIsFetchedAgain` failed once because the laptop gave all its history rightly, and never met the damage. That did not recur in 164 runs. Listings showed that the store writes its first tables just when the test flips their bits, so we infer that they were still empty. The test now waits until they hold 2 MiB.
 - `TestNoCommandGoesBackOnWhatWatchHasTold` expected one line for each amend, but even a voter shows one as tentative for a moment. It now allows that line, and demands the final one.
-- `bench.TestSmoke/holds` took a retry that was answered `pending` for one that records nothing. With [a voucher](bug-cover-lost-to-its-own-retry.md) it records the covered answer, and the check now knows that.
+- `bench.TestSmoke/holds` took a retry that was answered `pending` for one that records nothing. With [a voucher](bugs/cover-lost-to-its-own-retry.md) it records the covered answer, and the check now knows that.
 
 ## After c01a369
 
@@ -252,7 +252,7 @@ The mend of marks-4 made the booking `doubtful` for good, so the model also acce
 - The model still doesn't demand a change where the late cancel took effect and the owner's later amend, which left no fence, was answered with slots. Nor did c01a369. `booking.TestEveryOrderOfCommitTellsTheOwner` demands it of one session.
 
 **A write may now pass an urgent one that waits.** `mayPassUrgent` in the simulation and `mayWait` in torture's judge are stricter than when they were first written, but c01a369 had neither excuse.
-It promised that what a write's origin had seen commits first, unless that later write is urgent or sites take turns. The [mend of last-1](bug-urgent-book-passes-a-cancel-that-its-camp-cannot-place.md) gave up some of that, and the limits say so.
+It promised that what a write's origin had seen commits first, unless that later write is urgent or sites take turns. The [mend of last-1](bugs/urgent-book-passes-a-cancel-that-its-camp-cannot-place.md) gave up some of that, and the limits say so.
 Neither excuse checks that the urgent write needed to wait. `mayWait` also guards only the booking that the passing write names, not its slot, and only against that site's last urgent write of the session.
 
 | change | verdict |
@@ -279,7 +279,7 @@ A reader who had written none of them took the checks that f823822e, e6872ae3, 5
 | `TestAnyLostOrChangedKeyIsDamage` lets a summary be lost | As strict. Every key that there was must still be missed, and a summary that is empty, changed or nonsense must be damage. A lost one only makes a search read its segment, which another test compares with a plain scan |
 | `readHistory` and `FuzzStoredPair` also search | Stricter. The search comes after the replay and the reads, and reads no old key that they don't, so it can't cover for them |
 | Four tests in `state` expect a final booking without the rival's name | As strict, and right. The tentative booking that they had demanded was itself a bug |
-| `TestAnEarlyEditIsFinalAndHasNoRivalsLabels` is new | It finds no fault with a booking that is missing, and so let [xlate-1](bug-an-early-cancel-undid-a-final-booking.md) through. A second test now demands that booking |
+| `TestAnEarlyEditIsFinalAndHasNoRivalsLabels` is new | It finds no fault with a booking that is missing, and so let [xlate-1](bugs/an-early-cancel-undid-a-final-booking.md) through. A second test now demands that booking |
 | `mayPassUrgent` lets a stranger's edit pass, and a book of a slot that the waiting write would fail to leave | Looser, rightly, and the limits say so. The first changes no booking in either order. The second would not get its slot if the wait ended, and the check asks the rules whether that is so |
 | `TestSnapshotWithLaterTermsThatARestoreHasPassedOverLosesNoCommit` has moved to `lineage_test.go` | Stricter. It keeps its three seeds and its check, runs each also idle, which had been the expected failure, and wants every voter to name the contradiction |
 | A simulated voter of 0.1.0 withholds no entries, and `restored.pml` has such voters | Stricter, since that release doesn't. The model's old cases keep their verdicts in `check.sh` |
@@ -287,7 +287,7 @@ A reader who had written none of them took the checks that f823822e, e6872ae3, 5
 
 ## Presumed holds, and vouchers that are passed on
 
-A reader who had written neither took the checks of [disk-19](bug-a-camp-shows-its-covered-booking-lost.md) and [rules-8](bug-cover-lost-to-its-own-retry.md). **One was looser than it had to be, and the seeds hardly reach either mend.**
+A reader who had written neither took the checks of [disk-19](bugs/a-camp-shows-its-covered-booking-lost.md) and [rules-8](bugs/cover-lost-to-its-own-retry.md). **One was looser than it had to be, and the seeds hardly reach either mend.**
 In 1,020 seeds with holds, 20 views presumed a hold, and no voucher was redeemed. So `bayou.TestCampsThatPresumeHoldsAgreeInAnyOrderOfDelivery` and `e2e.TestVouchersThatArePassedOnOutlastARestartAndAFailover` now aim at them.
 
 | change | verdict |
@@ -297,7 +297,7 @@ In 1,020 seeds with holds, 20 views presumed a hold, and no voucher was redeemed
 | The ledger redeems a voucher with the product's own rule | As strict as for any result. It fails if no replica gave that request that cover, and the model judges the logged write against what was sent. It would not notice a good voucher that was left unredeemed; the tests of rules-8 do |
 | `checkRequest` lets a replica that is no voter keep the body as it was signed | Looser, rightly. It allows that one body, with the same hash, and only voters serve bodies in the log |
 | The tests of disk-19 moved to `bayou` | A little looser. The other site's write now records no answer. If it was shown the covered slot, the booking stays but is no longer called covered, as [the API](../docs/api.md#holds) says |
-| `agreeButForCover` also passes over the effect `Contest` | Made by that reader, for [xcovers-5](bug-a-presumption-freed-a-taken-slot-for-a-cover.md). Like the other three it is only a forecast, which plain tables don't keep |
+| `agreeButForCover` also passes over the effect `Contest` | Made by that reader, for [xcovers-5](bugs/a-presumption-freed-a-taken-slot-for-a-cover.md). Like the other three it is only a forecast, which plain tables don't keep |
 
 By reading, neither the independent check nor torture's judge objects to a redeemed write. Both compare the request and its author, which don't change, and both already met retries that are logged with the site and the answer of their covered copy.
 
@@ -309,7 +309,7 @@ If both writes committed while the hold was dormant, that cover breaks as `gap`.
 
 ## Second seens, and seens that lose their ids
 
-A reader who had written none of them took the checks that e6872ae3, 3a1e6744, 5fe2256d, e8cb5ca0 and 0a564b3b changed. **None excuses a change that goes untold, and none had to be tightened.** But no check had met [wave-1](bug-a-seen-that-lost-its-id-told-nothing.md).
+A reader who had written none of them took the checks that e6872ae3, 3a1e6744, 5fe2256d, e8cb5ca0 and 0a564b3b changed. **None excuses a change that goes untold, and none had to be tightened.** But no check had met [wave-1](bugs/a-seen-that-lost-its-id-told-nothing.md).
 
 | change | verdict |
 |-|-|
@@ -335,7 +335,7 @@ Somebody who had written neither change read these two.
 
 ## The first commits after a restore
 
-Somebody who had not written the mend of [voters-11](bug-the-first-commits-after-a-restore-could-be-undone.md) read its changes to the checks.
+Somebody who had not written the mend of [voters-11](bugs/the-first-commits-after-a-restore-could-be-undone.md) read its changes to the checks.
 
 | change | verdict |
 |-|-|
@@ -346,17 +346,17 @@ Somebody who had not written the mend of [voters-11](bug-the-first-commits-after
 
 No commit reaches a client or a camp from an entry that was never applied. Receipts, early results and anti-entropy come from the history, which a proposal enters only through `Apply`.
 A primary drafts nothing and sends no beacon until it has applied an entry of its term, and `Overtaken` only adds hashes to commits that are there.
-Two things lie outside the model. A roster counts once it is committed, applied or not. And a follower of 0.1.0 doesn't wait for the second entry, so only [its term](bug-a-voter-of-a-release-vouched-for-no-leap.md) stands for what it has applied.
+Two things lie outside the model. A roster counts once it is committed, applied or not. And a follower of 0.1.0 doesn't wait for the second entry, so only [its term](bugs/a-voter-of-a-release-vouched-for-no-leap.md) stands for what it has applied.
 
 We looked for a wait that never ends. Groups of one, three and five, idle or busy, with learners, changes of voters, and restarts or cuts between the two entries, all went on in 450 runs.
-`TestIdleGroupGoesOnAfterFaultsBetweenTheFirstEntriesOfARestore` keeps some of them. Beside 0.1.0 we found [a fork](bug-a-voter-of-a-release-vouched-for-no-leap.md) and [a stall](bug-a-sound-voter-of-a-release-was-taken-for-passed-over.md).
+`TestIdleGroupGoesOnAfterFaultsBetweenTheFirstEntriesOfARestore` keeps some of them. Beside 0.1.0 we found [a fork](bugs/a-voter-of-a-release-vouched-for-no-leap.md) and [a stall](bugs/a-sound-voter-of-a-release-was-taken-for-passed-over.md).
 
 ## The cost of a new link
 
 `sim.TestIdleLinkIsQuietAfterTenThousandRestarts` allowed a camp server's restart 10,000 bytes, to show that a link doesn't name dead streams. It began to fail at afa039e9, which changed only the booking rules, with 13,034.
 We first blamed a second link, and set a limit for each. A second reader showed that there are always two, so that this had only raised the limit, and we undid it.
 Then we blamed the server's overlapping dials, and allowed 3,000 bytes and 1,200 for each connection. That was looser too, beyond five connections, and the failing run made ten. The commit before it had broken the old limit in 4 of 36 restarts.
-The test had been right. Eight of the ten connections were the laptops', and six of those came of [a bug](bug-a-servers-restart-sent-every-laptop-to-the-voters.md), which is mended. The test has its limit of 10,000 bytes again, and the limit for each connection beside it. Its seed and its load are as they were.
+The test had been right. Eight of the ten connections were the laptops', and six of those came of [a bug](bugs/a-servers-restart-sent-every-laptop-to-the-voters.md), which is mended. The test has its limit of 10,000 bytes again, and the limit for each connection beside it. Its seed and its load are as they were.
 
 ## The model of what an owner knows
 

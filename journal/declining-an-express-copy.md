@@ -10,9 +10,9 @@ On `thin`, behind 600 long notes, an urgent book that followed a declined one wa
 
 ## The problem
 
-A camp that is behind can't know which slot its waiting cancel will free. So its urgent book could reach the primary, meet the booking that the cancel would end, and be [rejected for good](bug-urgent-book-passes-a-cancel-that-its-camp-cannot-place.md).
-Release 0.2.0 kept such a write at the primary until the cancel came. But the voters can't tell a camp that is cut off from [one that is gone](bug-an-urgent-write-waits-for-a-camp-that-is-gone.md).
-The wait so needed an end after 30 quiet seconds, another after 48 hours, a third for writes that built on it, and limits for each replica and issuer. Each end could still give the wrong rejection, and [others could bring one about](bug-others-can-end-an-urgent-writes-wait.md).
+A camp that is behind can't know which slot its waiting cancel will free. So its urgent book could reach the primary, meet the booking that the cancel would end, and be [rejected for good](bugs/urgent-book-passes-a-cancel-that-its-camp-cannot-place.md).
+Release 0.2.0 kept such a write at the primary until the cancel came. But the voters can't tell a camp that is cut off from [one that is gone](bugs/an-urgent-write-waits-for-a-camp-that-is-gone.md).
+The wait so needed an end after 30 quiet seconds, another after 48 hours, a third for writes that built on it, and limits for each replica and issuer. Each end could still give the wrong rejection, and [others could bring one about](bugs/others-can-end-an-urgent-writes-wait.md).
 
 ## The options
 

@@ -206,7 +206,7 @@ The run with real clocks and full disks was not repeated, for lack of time.
 
 ### At ae0db0e
 
-Somebody new wrote a script for the promises that the documents had gained, from those alone, and tried it at cb5d0e7. **It found two bugs**, both [fixed](bugs.md) in 7bc7bdf.
+Somebody new wrote a script for the promises that the documents had gained, from those alone, and tried it at cb5d0e7. **It found two bugs**, both [fixed](bugs/README.md) in 7bc7bdf.
 
 - **Early reads.** A camp returns with 30,000 writes, having missed 250,000 commits or more, and its server is restarted. Clients without a session then read there, and each answer must include
   what every voter had before that start. Of 12 servers on `geo`, 4 answered after 2 s, about 300,000 commits behind. All four had kept their own disks, and were level with their laptops.
@@ -229,7 +229,7 @@ The whole check then ran once at ae0db0e, with the same seeds and limits, and th
 ## With rules level 2
 
 These runs of `emberlab torture` had the rebuilt core with receipts, changes and holds. Each had a VM of 8 cores for its nine replicas and its clients, which kept that VM about 90% busy.
-**None of these runs of 30 minutes was clean.** [Later ones](#the-second-version-checked) found out why. The table has every finished run from 2611c7e on, except four of 6 minutes at that commit, whose findings are in [bugs.md](bugs.md) or were faults of the checker.
+**None of these runs of 30 minutes was clean.** [Later ones](#the-second-version-checked) found out why. The table has every finished run from 2611c7e on, except four of 6 minutes at that commit, whose findings are in [The list of bugs](bugs/README.md) or were faults of the checker.
 
 | commit | length | seeds | result |
 |-|-|-|-|
@@ -240,7 +240,7 @@ These runs of `emberlab torture` had the rebuilt core with receipts, changes and
 | 2611c7e | 30 minutes | 1401, 1402 | Neither settled. In 1401 an earlier write undid a later one five times. |
 
 **The drill's late urgent bookings** have [a cause that is mended](receipts.md#the-standby-must-be-empty). We found it in new runs, so we can't say that it was the only one in these.
-Two runs of 5 minutes followed at 2fa7524, on 8 cores of a shared machine whose load was over 100. **Neither was clean.** Seed 1615 passed every drill, and found [a bug in changes](bugs.md).
+Two runs of 5 minutes followed at 2fa7524, on 8 cores of a shared machine whose load was over 100. **Neither was clean.** Seed 1615 passed every drill, and found [a bug in changes](bugs/README.md).
 Seed 1604 did not get to the drills: after 60 s three laptops still lacked up to 12,273 of 576,066 commits, which their servers had.
 Seed 1621, at 8c898ce and on the same cores, was clean, and settled in 34 s.
 
@@ -254,7 +254,7 @@ In two of them the reading of the final log had timed out, and in the third the 
 The earlier write's stream was missing from the later write in each pair that we read. We did not read those of the other seeds.
 
 The simulation ran 42,200 seeds at 28f1218: plain, with a thief, with owners, with holds, and with both of those. Two failed, and neither is diagnosed.
-In 443385 (`--owners`) an owner is listed no change for a booking that does not exist. In 425578 (`--thief`) a laptop answers a new write from a view that lacks it; [that is mended](bugs.md).
+In 443385 (`--owners`) an owner is listed no change for a booking that does not exist. In 425578 (`--thief`) a laptop answers a new write from a view that lacks it; [that is mended](bugs/README.md).
 
 ## The second version, checked
 
@@ -262,7 +262,7 @@ In 443385 (`--owners`) an owner is listed no change for a booking that does not 
 
 The faults of level 2 keep each camp cut off, or on `thin`, for most of a run. So its backlog grows on any machine, and after 30 minutes the link needs more than a minute for it.
 `torture` now waits for replicas that are late, so that it can judge the other promises, and it measures what the link had to carry. [P7's limit](../docs/guarantees.md#limits) was then [put into the check](checking-the-checks.md).
-The voter of 5.5 GB was [a real bug](bugs.md), in the fences.
+The voter of 5.5 GB was [a real bug](bugs/README.md), in the fences.
 
 These runs had a machine of 32 cores, which other work often overloaded. The table has every one of 15 minutes or more that we let finish.
 
@@ -276,18 +276,18 @@ So **no run of 30 minutes has been clean.** We did not run the last again.
 
 ### The simulation
 
-At f4b4bf0 it ran 50,400 plain seeds, 50,400 with a thief, and 10,527 with owners, holds or archives. Two failed: 1010465 (P5) and 1540174 (P9). [Both are mended](bugs.md), and the sweep was not repeated.
+At f4b4bf0 it ran 50,400 plain seeds, 50,400 with a thief, and 10,527 with owners, holds or archives. Two failed: 1010465 (P5) and 1540174 (P9). [Both are mended](bugs/README.md), and the sweep was not repeated.
 One machine's share with archives and a thief was stopped after 527 of its 1,000 seeds, for lack of time. An earlier sweep of 23,589 seeds at bca745c had failed six, of which two were faults of the checks.
 
 ### The independent check
 
 [Its two parts](../docs/guarantees.md#the-independent-check) first ran at 37e624f and the commits after it. P1 to P8 held in the recorded histories, also through 13 power cuts, but P9 and covers did not.
-The aimed scripts found 21 faults, far more than random load. [bugs.md](bugs.md) has each. Somebody else repeated both parts at 61c4a82, after the last mend of the product.
+The aimed scripts found 21 faults, far more than random load. [The list of bugs](bugs/README.md) has each. Somebody else repeated both parts at 61c4a82, after the last mend of the product.
 
 | at 61c4a82 | result |
 |-|-|
 | The 13 scripts for the first version's known defects | All pass. |
-| 139 aimed checks | 136 pass. The other three were [known](bugs.md#since-74392d7): a repeated outage, a session at a laptop of 0.1.0, and a mark after an archive. |
+| 139 aimed checks | 136 pass. The other three were [known](bugs/README.md#since-74392d7): a repeated outage, a session at a laptop of 0.1.0, and a mark after an archive. |
 | A recorded history on one machine, first try | No verdict. The recorder fell behind the voters' truncated log, so its reader was replaced, and a second person read that. |
 | The same again: 223,194 requests, 75,455 writes, 92 faults | P1 to P9 held, but the judge raised 23 alarms; see below. Nine covered bookings were lost to their own retry at another site. |
 | The same on 8 VMs: 82,983 writes, and 38 losses of power | P1 to P9 held, and no write was lost. The judge raised 12 alarms, and nine covers were lost in the same way. |
@@ -312,18 +312,18 @@ of a run of 5 minutes with the same seed. That had backlog-1 mended, and an over
 
 | bytes | as it was | now |
 |-|-|-|
-| a commit: its fence ([backlog-1](bug-every-fence-spelled-its-session-out-again.md)) | 22.1 | 2.4 |
+| a commit: its fence ([backlog-1](bugs/every-fence-spelled-its-session-out-again.md)) | 22.1 | 2.4 |
 | its notices | 1.7 | 1.7 |
 | the rest of it, mostly ids and notes | 18.7 | 18.7 |
 | the blocks' digests and seals | 0.3 | 0.3 |
 | all else that came down, with TLS | 2.2 | not measured |
-| a write: its papers ([backlog-2](bug-a-token-crossed-a-link-once-for-each-stream.md)) | 20.8 | 8.2 |
+| a write: its papers ([backlog-2](bugs/a-token-crossed-a-link-once-for-each-stream.md)) | 20.8 | 8.2 |
 | the write itself, with its positions (backlog-1) | 30.8 | 26.7 |
 | its signatures | 0.5 | 0.5 |
 
 So no commit came down twice, and neither did the camps' own writes. In the short run, receipts were 0.4% of the bytes down, and all other small messages 0.1%.
 
-**Both camps sent nearly the same writes** ([backlog-3](bug-camps-with-one-backlog-each-send-all-of-it.md), which is open). We infer that: laptops had moved 49 times, twice in the last 30 s, and each camp sent 41 to 44 bytes for every write that the voters lacked.
+**Both camps sent nearly the same writes** ([backlog-3](bugs/camps-with-one-backlog-each-send-all-of-it.md), which is open). We infer that: laptops had moved 49 times, twice in the last 30 s, and each camp sent 41 to 44 bytes for every write that the voters lacked.
 The meter allows 48 bytes for a write on all links together, and takes the excess from each. So it granted the uplinks 19 s, and its 70.2 s were for 32 bytes a commit down.
 Two links that shared the work perfectly would have needed 64 s, which is less than that, so the verdict was fair.
 
@@ -333,7 +333,7 @@ With both fixes a write would take about 25 bytes, and each camp 73 s up and 54 
 The run of 5 minutes also failed P7: 109.9 s, where the links needed 88.1, for one camp's 23.6 MB at 49 bytes a write. And 47 times a stream that was resumed after the calm had said nothing for over 5 s, which fails P9.
 It excused 175,665 of 1,121,628 writes.
 
-**Those streams were working through the log, on a starved machine** ([late-1](bug-a-stream-that-resumes-far-back-is-late.md), since mended). The record has 12 that were over 5 s late, all in camp 2, whose replicas had refused reads until just before the calm.
+**Those streams were working through the log, on a starved machine** ([late-1](bugs/a-stream-that-resumes-far-back-is-late.md), since mended). The record has 12 that were over 5 s late, all in camp 2, whose replicas had refused reads until just before the calm.
 Each resumed at commit 150,663 or lower, of 1,055,705, and told of every result that we followed, the last after 13.5 s. Those results were in the log by then, so this is not reads-11. The streams had `ahead=true`, so the mend of xthief-4 has no part in it.
 The machine's load was over 200. In those 15 s the camp's server took 0.4 s for the median `status`, and 1 ms afterwards. One stream alone passes a million commits in 0.2 s.
 So we put the failure at this size down to starvation, but have not repeated the run on a quiet machine. The delay grew with the log on any machine.
@@ -341,7 +341,7 @@ So we put the failure at this size down to starvation, but have not repeated the
 ## The second run of 30 minutes
 
 The same command ran at 6473c4f, on the same machine, and again beside light work on 6 cores. **It failed P7, since commits stopped for good** in its 28th minute, at number 2,556,835.
-A restored voter had called itself well too soon ([stall-1](bug-a-restored-voter-looked-well-too-soon.md)), so `torture` put a second voter's folder back. The two then waited for 2,402 commits that the third held only as proposals ([stall-2](bug-two-restored-voters-wait-for-a-proposal.md)).
+A restored voter had called itself well too soon ([stall-1](bugs/a-restored-voter-looked-well-too-soon.md)), so `torture` put a second voter's folder back. The two then waited for 2,402 commits that the third held only as proposals ([stall-2](bugs/two-restored-voters-wait-for-a-proposal.md)).
 
 It had 1,053 faults and 9,233,027 operations. Of 6,256,916 acknowledged writes it excused 3,818,722, so it too proves nothing about P1. None of its other violations showed a further bug in the store.
 
@@ -362,7 +362,7 @@ That also catches an outsider who was sent second and got into the hold, which u
 The same command ran at be5f668, with stall-1 mended, and again beside light work on 6 cores. Commits never stopped. **By our own reckoning it failed P7, and it has no verdict on anything else:** the machine was shut down while the judge was at work, and the record was lost.
 
 It took about 225 s to settle, at 4,917,089 commits. The camps sent 53.9 and 54.0 MB, and fetched 97.2 and 93.8 MB for the 3.7 million commits that each lacked.
-On `geo` that is 216 s up, so both uplinks were full nearly all the time. As in the first run, we infer that they carried the same backlog ([backlog-3](bug-camps-with-one-backlog-each-send-all-of-it.md)). We worked out that the meter would have granted the links about 120 s.
+On `geo` that is 216 s up, so both uplinks were full nearly all the time. As in the first run, we infer that they carried the same backlog ([backlog-3](bugs/camps-with-one-backlog-each-send-all-of-it.md)). We worked out that the meter would have granted the links about 120 s.
 
 ## The fourth run of 30 minutes
 
@@ -387,7 +387,7 @@ The same command ran at ebdf4a1. Other work had at most 8 of the 32 cores, at th
 | 9,025,372 | 1,045 | 4,695,301 | 6,231,255 | 2,326,851 | 277.6 s | 67.5 s |
 
 It excused 37% of the acknowledged writes, so it proves nothing about P1. The voters lacked 1,513,760 writes, and the camps sent 64.6 and 62.0 MB, which is 259 s on `geo`, and five times the promised size.
-That is over 40 bytes from each camp for every write, so we infer that both sent the same backlog again ([backlog-3](bug-camps-with-one-backlog-each-send-all-of-it.md)), and the meter grants no time for that.
+That is over 40 bytes from each camp for every write, so we infer that both sent the same backlog again ([backlog-3](bugs/camps-with-one-backlog-each-send-all-of-it.md)), and the meter grants no time for that.
 
 **The pause of the fourth run did not come back,** so we looked for what could cause one. A build that logged every step under a replica's lock of over 250 ms ran the same seed for 7 minutes, without drills, at a load of up to 70.
 It too failed only P7, with 114.6 s where the links needed 63.8, and 27 and 28 MB from the two camps. The long steps were of three kinds:
@@ -397,12 +397,12 @@ It too failed only P7, with 114.6 s where the links needed 63.8, and 27 and 28 M
 - **An urgent write walks all of its replica's waiting writes,** at least twice. That took up to 0.5 s, and is the only such step at a running laptop that grew with the backlog.
 
 So three or four such steps in a row on a starved machine would explain that pause. We can't show that they did, since that run's stacks were not taken. Every request at a replica waits for them alike, and none waits for its session.
-The urgent write's walks have since been mended ([pause-1](bug-an-urgent-write-held-every-request-up.md)).
+The urgent write's walks have since been mended ([pause-1](bugs/an-urgent-write-held-every-request-up.md)).
 
 ## Two short runs at afa039e9
 
 Both ran once at afa039e9, on a busy machine. `torture --fenced --duration 3m --seed 1403` had 114 faults and no violation, and excused only 721 of 316,051 acknowledged writes, so it does speak for P1.
-`torture --from` 0.1.0 with `--duration 3m --rate 200 --backlog 4000 --seed 7` had 169 faults and **one violation**, at rules level 1, which is [replay-2](bug-a-retry-fences-its-own-session-at-level-one.md).
+`torture --from` 0.1.0 with `--duration 3m --rate 200 --backlog 4000 --seed 7` had 169 faults and **one violation**, at rules level 1, which is [replay-2](bugs/a-retry-fences-its-own-session-at-level-one.md).
 
 ## The sixth run of 30 minutes
 
@@ -413,7 +413,7 @@ The same command ran at 08e60215, which lacks only a change to `import` and one 
 | 8,884,361 | 1,051 | 4,448,342 | 6,426,270 | 2,851,405 | 210.5 s | 68.1 s |
 
 It excused 44% of the acknowledged writes, so it proves nothing about P1. The voters lacked 1,255,649 writes, and the camps sent 51.6 and 51.3 MB, which is 206 s on `geo`, and four times the promised size.
-That is 41 bytes from each camp for every write, so we again infer [backlog-3](bug-camps-with-one-backlog-each-send-all-of-it.md). The objections to the order are [moved-1](bug-a-moved-laptop-passes-its-own-writes.md), which is new. No laptop paused.
+That is 41 bytes from each camp for every write, so we again infer [backlog-3](bugs/camps-with-one-backlog-each-send-all-of-it.md). The objections to the order are [moved-1](bugs/a-moved-laptop-passes-its-own-writes.md), which is new. No laptop paused.
 
 ## Two short runs at 251f05bb
 

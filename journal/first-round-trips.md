@@ -53,7 +53,7 @@ What we got wrong:
 - **The link's own slow start stalled**, because the voter leaves it unread while the prelude arrives, and its window filled. After 5 s the upload was
   only 55 KB ahead of the old one. With a larger receive buffer it was 230.
 - **A second voter was sent the same writes**, if it answered first: 20,512 went up for 16,000 in the simulation. A prelude now counts as an early offer.
-- **One for each absence was too many.** A prelude [then](staying-camps.md) counted only when all of it had arrived, so [short spells of a thin link moved nothing](bugs.md). Now there is one for each
+- **One for each absence was too many.** A prelude [then](staying-camps.md) counted only when all of it had arrived, so [short spells of a thin link moved nothing](bugs/README.md). Now there is one for each
   backlog, after at least 15 s away, so a drop in mid-return doesn't bring another.
 
 ## Slow start

@@ -38,7 +38,7 @@ Each resource lists the holds and service windows that have it. A state without 
 
 ## A free slot may not be free
 
-Since [rules-9](bug-cover-rested-on-another-cover.md), every slot that a waiting write has freed is in doubt. This section tells how it was first built.
+Since [rules-9](bugs/cover-rested-on-another-cover.md), every slot that a waiting write has freed is in doubt. This section tells how it was first built.
 
 A camp amends a booking out of its hold, and books the freed slot. If the amend loses its new slot at the commit, the old booking stays, and the second booking fails.
 So a slot is **in doubt** if an uncovered tentative write has freed it, or was shown it and lacks it. We weighed three ways to know that.
@@ -60,7 +60,7 @@ Now `same_site` needs a booking in the way that came in while the hold was in fo
 
 ## A retry at another site
 
-[Vouchers](bug-cover-lost-to-its-own-retry.md) have since mended this for a client that has had the covered answer. What follows holds for a copy without one.
+[Vouchers](bugs/cover-lost-to-its-own-retry.md) have since mended this for a client that has had the covered answer. What follows holds for a copy without one.
 
 A request is covered in a cut-off camp, and is also sent to an office. That copy commits first, and the crew's own hold refuses it. We found no sound rule that prevents this,
 because to the primary the copy is exactly an outsider's request, of which no other copy may exist.

@@ -38,8 +38,8 @@ All settled within 2 s. None reached "17 ... the answer to a retry after pending
 
 It also ran several times while the fixes were being made. Apart from seed 146335, those runs failed only on history-1 to history-6, before they were mended.
 
-At the same commit, 2,000 new seeds of the simulation ran, 125 for each combination of `--holds`, `--thief`, `--owners` and `--seasons`. One failed, by [a form of archive-3](bug-a-tentative-change-lacks-its-forgotten-booking.md).
-With `--squatters` added to all four, 3 of 60 seeds had failed a little earlier; [security-9](bug-a-crew-took-anothers-next-ids.md) says why.
+At the same commit, 2,000 new seeds of the simulation ran, 125 for each combination of `--holds`, `--thief`, `--owners` and `--seasons`. One failed, by [a form of archive-3](bugs/a-tentative-change-lacks-its-forgotten-booking.md).
+With `--squatters` added to all four, 3 of 60 seeds had failed a little earlier; [security-9](bugs/a-crew-took-anothers-next-ids.md) says why.
 
 ## After the second round of fixes
 
@@ -60,9 +60,9 @@ Somebody who had written no fix ran it on new seeds while the last fixes were la
 
 All settled within 2 s. None reached "17 ... the answer to a retry after pending".
 
-- All four of "15" are [check-1](bug-a-voucher-died-with-its-hold.md): the hold had been ended and put again, unknown to the camp.
-- The six of "20, 42" are one change, which six camp replicas leave out. That is [check-2](bug-a-superseded-amend-is-not-told-behind-a-rejected-one.md).
-- The one of "55" is a backup that got 503, "the replica has stopped", from a ready camp server at the moment when it took up its base after an archive. Nothing was lost, and the command said to try again. That is [check-3](bug-a-backup-failed-as-its-replica-took-a-base.md).
+- All four of "15" are [check-1](bugs/a-voucher-died-with-its-hold.md): the hold had been ended and put again, unknown to the camp.
+- The six of "20, 42" are one change, which six camp replicas leave out. That is [check-2](bugs/a-superseded-amend-is-not-told-behind-a-rejected-one.md).
+- The one of "55" is a backup that got 503, "the replica has stopped", from a ready camp server at the moment when it took up its base after an archive. Nothing was lost, and the command said to try again. That is [check-3](bugs/a-backup-failed-as-its-replica-took-a-base.md).
 - The six of "19" are replay-1: each retry went with the session as it was by then. No retry that had its first token, as its session or in `Emberline-First-Session`, superseded anything.
 
 `--wide` and `--provoke` are new, and [the check's README](../check/README.md#what-it-does) says what they add. The judge has four more lines, and a camp may no longer leave out a change whose `pending` amend was for open time.
@@ -91,7 +91,7 @@ The 13 cases that show the defects of 3a356a2 all passed. Of the 110 reproductio
 - reads-11: a stream without `ahead=true` was at least 30 s behind a waiting client.
 
 The reproductions of replay-1, rules-8 and reads-13 pass, but narrower forms of those bugs are open.
-These runs don't cover what changed after 57cc472, which includes [a mend to early results](bug-a-duplicates-booking-stayed-tentative.md).
+These runs don't cover what changed after 57cc472, which includes [a mend to early results](bugs/a-duplicates-booking-stayed-tentative.md).
 
 ## After disk-19 and rules-8, at 81e739d
 
@@ -111,7 +111,7 @@ At most two of them seem to have been redeemed at the primary, going by their re
 
 **Six covers broke in a way that the judge allows, but that the known issues did not name at that commit.** It is a form of rules-8 with the copies in the other order.
 A crew was answered `pending` at an office, and sent the request again at a camp, with its token and `stale=ok`. The camp knew that it was behind the session, and still answered `covered`.
-The office's copy decided the id, so five crews got other slots and one got none. `crew-22:426` of seed 993102 is that one. That is [check-4](bug-a-stale-answer-was-called-covered.md).
+The office's copy decided the id, so five crews got other slots and one got none. `crew-22:426` of seed 993102 is that one. That is [check-4](bugs/a-stale-answer-was-called-covered.md).
 
 ## At 249ed48
 
@@ -125,7 +125,7 @@ Somebody who had written no fix ran the saved judge on four new seeds, all on th
 | 995104 | `--archives 3` | 5 | 64,127 | 89 | **12 of "20, 42"** |
 
 The twelve are one change, which no voter lists. A dispatcher cancelled `crew-3:428`. Its crew then sent a cancel with `if_version`, which was answered `pending`, and its retries got the final `rejected`.
-That doesn't say that the booking is gone, but the rejected cancel took the dispatcher's off the list. A cancel records no answer but `rejected`, so the crew was taken to know. That is [check-5](bug-a-rejected-cancel-ended-a-change.md). The same three writes show it at 81e739d too.
+That doesn't say that the booking is gone, but the rejected cancel took the dispatcher's off the list. A cancel records no answer but `rejected`, so the crew was taken to know. That is [check-5](bugs/a-rejected-cancel-ended-a-change.md). The same three writes show it at 81e739d too.
 
 All settled within 8 s. None reached "17 ... the answer to a retry after pending", and 995101 did not reach "15 ... sends it again". The stricter judge in `check` found nothing more in these records.
 The judge allowed 292 writes that were lost with their only disk. It allowed 259 covers that broke as `archived`, 45 as `edited`, 7 as `diverted`, 3 as `same_site` and 1 as `released`.
@@ -157,7 +157,7 @@ It allowed 410 covers that broke as `archived`, 55 as `edited`, 12 as `diverted`
 
 The 13 cases all passed. Of the 110 reproductions, 106 passed, and commit-3, upgrade-7, rules-7 and reads-11 stand as before.
 
-These runs have no thieves. A second reading found that, at this commit, [the mend of xthief-5](bug-a-revoked-token-left-a-change-for-good.md) **can hide a change**. So 8bd5fff undid it, which is the last change to the product.
+These runs have no thieves. A second reading found that, at this commit, [the mend of xthief-5](bugs/a-revoked-token-left-a-change-for-good.md) **can hide a change**. So 8bd5fff undid it, which is the last change to the product.
 Somebody else who had written no fix then ran four more new seeds on that commit, at a load of about 40 to 55. All settled within 5 s.
 
 | seed | flags | voters | commits | faults | violations |
@@ -184,7 +184,7 @@ All settled within 8 s. 998103 did not reach "15 ... sends it again". The judge 
 It allowed 8,266 writes that were lost with their only disk. Of those, 8,137 were at one voter in 998104, which was wiped nine seconds after all voters had restarted, before there was a primary, and two seconds after a flood.
 Another voter was in reach. In a trial by hand, two such voters took 10 s to share their writes.
 
-None reached "17 ... the answer to a retry after pending", and we found no flags that would. That line needs a write with `keep` that is answered `pending` and then tentatively `booked`, all at one replica, and [the mend of history-3](bug-answer-after-pending-was-not-kept.md) gives no such answer.
+None reached "17 ... the answer to a retry after pending", and we found no flags that would. That line needs a write with `keep` that is answered `pending` and then tentatively `booked`, all at one replica, and [the mend of history-3](bugs/answer-after-pending-was-not-kept.md) gives no such answer.
 The load does try: of 1,424 such retries, 1,203 were `pending` again and the rest were final.
 
 **A retry at another replica can still get an answer that is not kept.** The judge skips a write that went to several replicas. In these records 105 such retries were answered `booked`.
@@ -205,7 +205,7 @@ Somebody who had written no fix ran the saved judge on four new seeds, all on th
 
 All settled within 8 s. None reached "17 ... the answer to a retry after pending".
 The stricter judge in `check` found nothing more in these records. It judged 2,345 retries that had the token of a `pending` answer, and none was given a tentative result.
-Neither judge checks that `keep` holds for a retry at another replica without that token, which is the open part of [check-6](bug-keep-did-not-hold-a-retry-elsewhere.md).
+Neither judge checks that `keep` holds for a retry at another replica without that token, which is the open part of [check-6](bugs/keep-did-not-hold-a-retry-elsewhere.md).
 
 The judge allowed 137 writes that were lost with their only disk. It allowed 239 covers that broke as `archived`, 27 as `edited`, 12 as `released`, 4 as `diverted` and 2 as `same_site`.
 One more broke to another copy that had no token, which is the open part of rules-8.
@@ -215,7 +215,7 @@ The 13 cases all passed. Of the 110 reproductions, 106 passed, and commit-3, upg
 
 These runs have no thieves, revocations, restores of all voters or replicas of 0.1.0, so they don't test the mends of xthief-5, disk-22 and xvoters-8.
 
-Two small changes to the rules followed: the mend of [sweep-2](bug-a-camp-kept-the-fence-of-a-forgotten-retry.md), and one condition for an amend with a lower counter than its pending book.
+Two small changes to the rules followed: the mend of [sweep-2](bugs/a-camp-kept-the-fence-of-a-forgotten-retry.md), and one condition for an amend with a lower counter than its pending book.
 At d9ead2dd, which has both, somebody who had written no fix ran the saved judge once on each of 999201, 999202 (five voters), 999203 (`--archives 3`) and 999204 (both), and it found no violation in 286,810 commits and 320 faults.
 That reader could not break the first change, but the second can hide a change that afa039e9 listed, if [counters don't rise](../docs/changes.md): the book `a:9` is `pending`, its mark is read, the amend `a:2` is answered `booked` but rejected at commit, and a `seen` of that mark then ends the change. So we undid it. It had made no difference where counters rise, as they do in this check.
 
@@ -327,4 +327,4 @@ Three of them raised false alarms with `--holds --thief`, which no test combined
 
 - A camp whose server a thief has killed is cut off for good, so its hold is rightly in force. The check now demands that, and that every other dormant hold is stood down.
 - A thief can sign several writes under one name. Whether a replica had seen a write now goes by which of them it had.
-- A thief can have a covered write commit before one that it rests on, as [security.md](../docs/security.md#what-a-thief-can-do) says. The check of covers allowed that, until [covers ceased to rest on waiting writes](bug-cover-rested-on-another-cover.md).
+- A thief can have a covered write commit before one that it rests on, as [security.md](../docs/security.md#what-a-thief-can-do) says. The check of covers allowed that, until [covers ceased to rest on waiting writes](bugs/cover-rested-on-another-cover.md).

@@ -1,7 +1,7 @@
 # Order belongs to requests
 
 **Decision.** Of one author's edits with one `CLIENT`, the lower counter comes first. With different ones, the lower epoch on a shared line does. A row keeps the highest numbers that have taken effect on each set of its parts, and an earlier edit is `superseded` in those parts.
-It replaces fences, [numbered sessions](numbered-sessions.md) and [the narrowing of a retry's fence](bug-a-retry-fenced-another-device.md), whose last form is at 172bb3d7.
+It replaces fences, [numbered sessions](numbered-sessions.md) and [the narrowing of a retry's fence](bugs/a-retry-fenced-another-device.md), whose last form is at 172bb3d7.
 
 **Figure.** `state/order.go` and `booking/order.go` have about 340 lines with the migration. Two devices share no line, so replay-1 can't happen.
 

@@ -1,6 +1,6 @@
 # What a fleet's file leaves out
 
-The gap that this note describes [has since been closed](bug-import-undid-changes-elsewhere.md), and the warning is gone.
+The gap that this note describes [has since been closed](bugs/import-undid-changes-elsewhere.md), and the warning is gone.
 
 **Decision.** `import` reads the fleet, and fills in the tags and the service state that a row leaves out. If the row then changes nothing, it is not written. If it changes only the position, and rules level 2 is in force, it is sent as a `move`.
 

@@ -144,4 +144,4 @@ It doesn't judge the tentative order, so it can't see 10.
 **One test failed with no bug planted.** `TestCutOffCampAgreesAndCarriesADeadLaptopsWrite` failed under nine plants, some of which can't affect it, and then in
 four of eight runs on the clean tree. It expects the earlier of two blind writes to win. In the log that we read, the second laptop was up 40 ms after
 the first write, stamps tick every 100 ms, and within a tick the random stream decides. So we count none of its failures above, though under 4 and 10 it may have been right.
-The test was right about the product, too: the coarse stamps were [a bug](bugs.md), fixed in 3ff1320.
+The test was right about the product, too: the coarse stamps were [a bug](bugs/README.md), fixed in 3ff1320.

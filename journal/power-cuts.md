@@ -21,7 +21,7 @@ They give some 6,000 different disks. CI tries a few hundred: an even sample, an
 
 ## What it found
 
-[A start could lose a whole store](bug-a-power-cut-at-a-start-could-lose-a-store.md), and [a restore or a repair could be spoiled](bug-a-power-cut-spoiled-a-restore-or-a-repair.md). Both are mended.
+[A start could lose a whole store](bugs/a-power-cut-at-a-start-could-lose-a-store.md), and [a restore or a repair could be spoiled](bugs/a-power-cut-spoiled-a-restore-or-a-repair.md). Both are mended.
 It found nothing wrong in the order of the tail, the history, the base, the checkpoint, the mark and the roster.
 
 ## That it can fail

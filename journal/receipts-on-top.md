@@ -18,7 +18,7 @@ On the benchmark's traffic a receipt takes 8 to 10 µs on that machine, where to
 
 ## The problem
 
-[Lists and streams lagged behind a waiting client](bug-events-told-of-early-results-late.md) by a whole replay, and by the rest between replays. A result was a difference, which was true only of the state that it was computed for.
+[Lists and streams lagged behind a waiting client](bugs/events-told-of-early-results-late.md) by a whole replay, and by the rest between replays. A result was a difference, which was true only of the state that it was computed for.
 Now a result states its booking's row whole, so it can go onto any state. What remains is to say which of two rows stands.
 
 ## Which row stands

@@ -75,7 +75,7 @@ Reads in that camp took up to 254 ms at p99, where 100 is the aim. [A later roun
 
 ## What the checks found
 
-Sweeps of the simulation failed 49 of 21,000 seeds when receipts, holds and changes first met, and [bugs.md](bugs.md) has each cause. The one that changed the design was that receipts at first went only from the hub down.
+Sweeps of the simulation failed 49 of 21,000 seeds when receipts, holds and changes first met, and [the list of bugs](bugs/README.md) has each cause. The one that changed the design was that receipts at first went only from the hub down.
 The replicas of a camp that was cut off again could then hold different numbers of them, and did not agree until the log came. Receipts now spread in every direction, as writes do.
 
 ## Receipts of a revoked voter

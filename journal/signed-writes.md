@@ -92,7 +92,7 @@ safe only if whatever one honest replica accepts, the next accepts too, and an o
 that: the next write of one can be stamped before the last of the other. The honest link would end at that write after every dial, with a whole camp behind it.
 `TestStolenLaptopBlocksNoOtherStream` fails when we put the error back. A voter instead raises the stamp, as it has no more use for the signature.
 
-**A laptop believed its own camp's server,** until [that proved unsafe](bug-stolen-server-wedged-its-laptops.md). Otherwise sixteen laptops would each spend those 16 s. We first meant to limit that to origins
+**A laptop believed its own camp's server,** until [that proved unsafe](bugs/stolen-server-wedged-its-laptops.md). Otherwise sixteen laptops would each spend those 16 s. We first meant to limit that to origins
 of the server's site. But that would spare a camp whose server is stolen very little, since that server can enrol any laptop there.
 
 ## What we got wrong

@@ -58,7 +58,7 @@ has 60 s to settle.
   34 s in one process, and 13 s with an encoder for each core. That would cost every real replica memory, so the command forks instead.
 
 40 seeds must each give the same hash, and the same trace of every message, when run again. That has found one use of map order
-in the product, in `Unpark` (see [bugs](bugs.md)).
+in the product, in `Unpark` (see [bugs](bugs/README.md)).
 
 ## Results
 
@@ -85,7 +85,7 @@ The 600-replica run passed too.
 At 19a6b1d, 50,000 new seeds from 11,000,001 all passed: 1.2 million faults and 74 million commits. The slowest settled in 11 s. Eight runs of 600 replicas, from seed 13,000,001, passed too.
 Of 8,000 seeds with a thief, [one failed](stolen-laptop.md#an-old-roster).
 
-At ff3c4ff one of 5,000 new seeds failed: [parked writes had travelled ahead](bugs.md) of writes that they depended on. That rule is the fix described above, and three sweeps of 50,000 had passed with it since.
+At ff3c4ff one of 5,000 new seeds failed: [parked writes had travelled ahead](bugs/README.md) of writes that they depended on. That rule is the fix described above, and three sweeps of 50,000 had passed with it since.
 The fault needs a lost history, a neighbour that has the commits, and an offer to a voter between two messages. So a clean sweep of 50,000 says less than we had thought about anything that takes three accidents.
 At ae0db0e, 25,000 new seeds from 25,000,001 all passed, and the slowest settled in 11.25 s. Of 3,000 with a thief one failed P7, for a reason that had nothing to do with him, and 1ab1759 mends it.
 
@@ -93,13 +93,13 @@ At ae0db0e, 25,000 new seeds from 25,000,001 all passed, and the slowest settled
 
 At 889713a3, 5,040 new seeds ran, 45 for each of the 112 combinations of the flags. **Two failed,** as they do at 500f73c4.
 
-- `--from 61059027 --owners --squatters --movers --holds --seasons` showed [sweep-6](bug-a-retry-under-a-taken-client-was-covered.md), which is mended.
+- `--from 61059027 --owners --squatters --movers --holds --seasons` showed [sweep-6](bugs/a-retry-under-a-taken-client-was-covered.md), which is mended.
 - `--from 61106027 --owners --restless --squatters --named --movers --holds` still fails, and the model is wrong there. An administrator cancels a pending book. The owner's last cancel commits next, and is rejected, and then its session's earlier one is applied.
   The product keeps the booking listed as `cancelled`, which is true, and the last word ended no change. The model takes the earlier cancel for the last word. We tried to teach it the order, but the log doesn't show a cancel's session. So we left it, and did not loosen it.
 
 At 251f05bb, 9,900 more ran, 90 for each of 110 combinations. We stopped the other two combinations before their end. **Two failed,** as they do at 500f73c4, and both still do. The product has since gained one condition, for sweep-6.
 
-- `--from 62061086 --owners --squatters --movers --thief --seasons` shows [sweep-7](bug-a-second-copy-that-will-be-turned-away-looks-booked.md), which is open.
+- `--from 62061086 --owners --squatters --movers --thief --seasons` shows [sweep-7](bugs/a-second-copy-that-will-be-turned-away-looks-booked.md), which is open.
 - In `--from 62087082 --owners --squatters --named --thief --holds --seasons` an owner's first write gets 409, which the check takes for a refusal. But a different write in that owner's own name had committed under the id, so 409 is right.
   It has no record of an answer, so we infer that the thief made it with the owner's token. We have not changed the check.
 
@@ -107,7 +107,7 @@ At 251f05bb, 9,900 more ran, 90 for each of 110 combinations. We stopped the oth
 
 At afa039e9, 10,080 new seeds ran, 90 for each of the 112 combinations of the flags. **Three failed,** and all three pass now.
 
-- `--from 52023069 --owners --thief --holds --seasons` showed [sweep-2](bug-a-camp-kept-the-fence-of-a-forgotten-retry.md), which is mended.
+- `--from 52023069 --owners --thief --holds --seasons` showed [sweep-2](bugs/a-camp-kept-the-fence-of-a-forgotten-retry.md), which is mended.
 - In `--from 52007022 --thief --holds --seasons` a rejected cancel committed after an amend that its session had made later. The model took the cancel for the last word, and so wanted another `was`.
   It now goes by the amend. A second reader found our first form of that too loose, and made it demand one `was`, unless a `seen` came between. It demands a listing in the same of 34,077 enumerated stories as before.
   In 1,733 of those it objected to the product, as it always had. Where we read them, it passed over an amend that commits after such a cancel. It now takes that amend for the last word. We did not count those stories again.
@@ -115,7 +115,7 @@ At afa039e9, 10,080 new seeds ran, 90 for each of the 112 combinations of the fl
   That could hide a change, as `booking.TestAnAmendWithALowerCounterThanItsPendingBookOutdatesAMark` shows, so we undid it, and the model now knows that the book is the first word.
   A second reader tightened a neighbouring case. That still left the model looser than before, which is mended [below](#the-model-against-its-older-self).
 
-Smaller sweeps beside that one showed [xorder-6](bug-an-urgent-write-waits-for-a-camp-that-is-gone.md) again, [sweep-3](bug-a-voter-hangs-up-on-commits-that-it-asked-for.md) and [sweep-4](bug-an-acknowledged-cancel-is-listed-once-more.md). [The list of bugs](bugs.md) says which are still open.
+Smaller sweeps beside that one showed [xorder-6](bugs/an-urgent-write-waits-for-a-camp-that-is-gone.md) again, [sweep-3](bugs/a-voter-hangs-up-on-commits-that-it-asked-for.md) and [sweep-4](bugs/an-acknowledged-cancel-is-listed-once-more.md). [The list of bugs](bugs/README.md) says which are still open.
 
 ### The model against its older self
 
@@ -129,7 +129,7 @@ The first row has every story of a book and up to three more writes, from 18 sor
 | two, with retries | 431,485 | 4,953 | 8 | 6,173, 733, 485 |
 
 The model no longer gives up on an amend that commits after an edit with a higher counter. It demands that such an amend end no change, unless that edit was rejected as it was answered, and so told the owner nothing.
-It also demands that another's edit be listed after a result that the owner may have waited for, and that no such edit be listed otherwise if it restores the slots. Before, it took either. That showed [model-1](bug-an-edit-hides-a-result-that-was-waited-for.md).
+It also demands that another's edit be listed after a result that the owner may have waited for, and that no such edit be listed otherwise if it restores the slots. Before, it took either. That showed [model-1](bugs/an-edit-hides-a-result-that-was-waited-for.md).
 
 In the first row 4,630 verdicts are reversed, and the old model objected to the product in each. In 3,564 it wanted a listing, though the owner had last been answered with what the booking holds.
 In 1,066 it wanted silence after amends that commit against their counters. In 914 of those the owner believes something else than the booking holds. [A second reader](checking-the-checks.md#the-model-of-what-an-owner-knows) found the other 152 right too.
@@ -139,7 +139,7 @@ Some objections in the longer stories are new, where the model used to demand no
 
 ### Earlier sweeps
 
-At 7c9662d, 5,040 new seeds ran over the 112 combinations of the flags, and three failed. They showed [wave-5](bug-a-pending-retry-of-a-cancel-was-not-recorded.md) and [wave-6](bug-a-camp-gave-a-change-another-cause.md), which are mended, and [xorder-6](bug-an-urgent-write-waits-for-a-camp-that-is-gone.md), which is open.
+At 7c9662d, 5,040 new seeds ran over the 112 combinations of the flags, and three failed. They showed [wave-5](bugs/a-pending-retry-of-a-cancel-was-not-recorded.md) and [wave-6](bugs/a-camp-gave-a-change-another-cause.md), which are mended, and [xorder-6](bugs/an-urgent-write-waits-for-a-camp-that-is-gone.md), which is open.
 
 Then 10,080 more ran, 90 for each combination: 4,860 at f8d013d, and 5,220 at 8bd5fff, which undid one condition. **Two failed.** The mend of disk-22 has changed the runs of both, so use ebdf4a1f to see them.
 
@@ -167,7 +167,7 @@ Five bugs that make a camp say `archived` needlessly were planted, and ran under
 | a base leaves out the last word that a notice names | 1 |
 | doubt any write beside a forgotten last word, and not only a retry | **survived** both |
 
-After the mend of disk-22, 400 new seeds ran over ten combinations. One failed, and showed [sweep-1](bug-a-camp-listed-a-change-for-another-crew.md), which is mended. After that mend 200 more ran, and passed.
+After the mend of disk-22, 400 new seeds ran over ten combinations. One failed, and showed [sweep-1](bugs/a-camp-listed-a-change-for-another-crew.md), which is mended. After that mend 200 more ran, and passed.
 
 Seed 49000254, with `--thief --owners --seasons`, was once stopped after 8 minutes in `checkFinalRows`. We could not make that happen again. Run alone at 70d766d6, it passes in 70 s, makes 30,633 commits, settles in 9.25 s and never reaches that check.
 

@@ -12,7 +12,7 @@ A replica that holds only another's tentative copy of a write takes its own befo
 ## The problem
 
 Signed commits, signed writes and revocation were built side by side, and each passed its own tests. We then read them together as a
-thief would. That found seven faults, each shown by a test that failed first; [bugs](bugs.md) lists them. None broke a signature. Two came of
+thief would. That found seven faults, each shown by a test that failed first; [bugs](bugs/README.md) lists them. None broke a signature. Two came of
 one freedom that signatures leave: an origin can sign two versions of its stream, and honest replicas then hold pieces of both.
 
 Nothing here was measured for speed. Options that lost were weighed, and not built.
@@ -87,7 +87,7 @@ The checks allow him what [security.md](../docs/security.md#what-a-thief-can-do)
 | protocol | Honest replicas may refuse only his messages, and each other's notices for his writes. No alarm. |
 
 **What it found.** Half of the first 200 seeds failed, because a bogus parked write was in the end offered to a voter, which hung up. After that, 4 of about 3,400 seeds failed P7, and all by rumours: a server
-took a laptop for its hub, or its dials to the voters were spoilt. We had thought of rumours as harmless extra addresses. [Bugs](bugs.md) lists these, and three more that came of reading.
+took a laptop for its hub, or its dials to the voters were spoilt. We had thought of rumours as harmless extra addresses. [Bugs](bugs/README.md) lists these, and three more that came of reading.
 No seed lost a write, forged one or forked a log.
 
 **It also showed a promise to be false.** 12 of 400 seeds broke the order between honest writes; of ten that we looked into, nine had a stamp near the top. A clock follows others only up to 2^62 past its own wall,

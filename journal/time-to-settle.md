@@ -37,7 +37,7 @@ last write to go up, commit and come back. We expected that once bytes were down
   drop. Now they go on one link, and once for each backlog.
 - **Dial every 200 ms**, with attempts that overlap. While the link is down that costs nothing.
 - **Stamps lose their milliseconds in a backlog.** They are up to ten bits of noise in an 80-bit write, and clocks without a link are no better than a second anyway.
-  We first made all stamps coarse, which let the later of two blind bookings win; see [bugs](bugs.md).
+  We first made all stamps coarse, which let the later of two blind bookings win; see [bugs](bugs/README.md).
 
 We did not measure these three apart.
 

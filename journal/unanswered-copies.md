@@ -26,7 +26,7 @@ The counter must also work the other way. A crew amends twice in a cut-off camp,
 So its fence covered the second amend, which was `superseded` by the earlier one. The independent check found that by reading. From level 2 on, no fence stops a write that has its `CLIENT` and a higher `COUNTER`.
 
 With UUIDs only the first copy can show the order. If it commits as a duplicate from behind its own retry's fence, the fence is lifted from the rest of that stream, whose writes would have stood had that copy come first.
-The fence is now [replaced by the first copy's](bug-a-retry-fenced-another-device.md), for any id. That doesn't help if the later change commits before that copy. So a superseded amend is listed as a change unless the counters prove it the earlier one.
+The fence is now [replaced by the first copy's](bugs/a-retry-fenced-another-device.md), for any id. That doesn't help if the later change commits before that copy. So a superseded amend is listed as a change unless the counters prove it the earlier one.
 A client with UUIDs is thus also told of amends that it really has replaced.
 
 ## Ids that outlast a run

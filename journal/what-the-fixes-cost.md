@@ -1,6 +1,6 @@
 # What the fixes of 0.2.0 cost
 
-[The fixes](bugs.md#since-74392d7) were timed together. These are three alternating runs of `emberlab bench settle --size small --history 200000 --seed 7`, on a machine of 32 cores that ran nothing else.
+[The fixes](bugs/README.md#since-74392d7) were timed together. These are three alternating runs of `emberlab bench settle --size small --history 200000 --seed 7`, on a machine of 32 cores that ran nothing else.
 08e60215 has all the fixes but two small ones.
 
 | | before, 74392d7 | after, 08e60215 |

@@ -1,0 +1,475 @@
+# Bugs in the product, and what found them
+
+P1 to P9 are [the promises](../../docs/promises.md#the-promises). Bugs that we put in on purpose are in [planted bugs](../planted-bugs.md).
+
+## Since 74392d7
+
+Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with its cause, its fix, its test and any cost that we know of. Most fixes were not timed singly, but [all of them were together](../what-the-fixes-cost.md). An id names the area or the review that found it.
+
+### Open, in whole or in part
+
+[The README](../../README.md#known-issues) says what each means to a user.
+
+| id | what went wrong |
+|-|-|
+| commit-3 | [While one voter is down, a restart of another stops commits](a-restart-beside-a-dead-voter-stops-commits.md) |
+| backlog-3 | [Camps with one backlog each send all of it](camps-with-one-backlog-each-send-all-of-it.md) |
+| settle-11 | [Very short spells of uplink don't find a thief out](short-spells-do-not-find-a-thief-out.md) |
+| settle-14 | [Cuts that are too short to be noticed make a hub seem slow](short-cuts-make-a-hub-seem-slow.md) |
+
+### Ended when voters no longer had to run beside release 0.1.0
+
+| id | what went wrong |
+|-|-|
+| weak-2 | [A write under another name's id takes effect twice if a primary of 0.1.0 decides its retry](a-write-under-anothers-name-takes-effect-twice-after-a-rollback.md) |
+| xvoters-8 | [A primary of release 0.1.0 lets a snapshot in that a restore has passed over](a-primary-of-a-release-lets-a-passed-over-snapshot-in.md) |
+| upgrade-7 | [Beside a voter of release 0.1.0 that is too old, a restart of another stops commits](an-outgrown-voter-answers-no-poll.md) |
+| xvoters-10 | [A sound voter of release 0.1.0 was taken for one that a restore had passed over](a-sound-voter-of-a-release-was-taken-for-passed-over.md) |
+| xvoters-1 | [A wiped voter holds two of release 0.1.0 back from the commit that it waits for](a-wiped-voter-holds-those-of-a-release-back.md) |
+
+### Ended by the order of commits and receipts in 0.3.0
+
+| id | what went wrong |
+|-|-|
+| reads-11 | [Events told of an early result 18 s after a waiting client had it](events-told-of-early-results-late.md) |
+| rules-7 | [An archive took a covered booking from a dark camp](archive-took-a-covered-booking.md) |
+| xorder-6 | [An urgent write waits two days for a camp that is gone](an-urgent-write-waits-for-a-camp-that-is-gone.md) |
+| moved-1 | [A laptop that has moved to another camp passes its own earlier writes](a-moved-laptop-passes-its-own-writes.md) |
+
+### Ended by answers, lines and tickets in 0.3.0
+
+| id | what went wrong |
+|-|-|
+| rules-8, history-2 | [A covered booking was lost to its own retry](cover-lost-to-its-own-retry.md) |
+| check-6 | [`keep` didn't hold the answer to a retry at another replica](keep-did-not-hold-a-retry-elsewhere.md) |
+| replay-1 | [The retry of an earlier amend made a later one from another device fail](a-retry-fenced-another-device.md) |
+| replay-2 | [At rules level 1, a retry makes its own session's later amend fail](a-retry-fences-its-own-session-at-level-one.md) |
+| xarchive-7 | [A booking with more than 64 outages is listed again when one ends](many-outages-are-listed-again.md) |
+| xreach-8 | [A change can go untold where a crew's writes share no session](a-mark-is-ignored-where-views-disagree.md) |
+| sweep-7 | [A second copy that will be turned away looks booked, and is not listed](a-second-copy-that-will-be-turned-away-looks-booked.md) |
+| xthief-6 | [A thief's cancel hides a later amend of the crew's](a-thiefs-cancel-hides-a-later-amend.md) |
+
+### Mended, worst first
+
+| id | what went wrong |
+|-|-|
+| security-1 | [One write crashed every voter that became the primary](one-write-crashed-every-primary.md) |
+| security-4 | [A chain of made-up marks crashed every voter at the next archive](a-chain-of-marks-crashed-the-voters.md) |
+| security-2 | [One frame from any laptop crashed any replica](one-frame-crashed-any-replica.md) |
+| reads-3 | [A panic in a request left the replica locked for ever](panic-left-the-replica-locked.md) |
+| security-3, rules-2, reads-4 | [Changes of one row made its fences grow until commits stopped](fences-grew-without-a-ceiling.md) |
+| rules-1 | [One valid condition stopped all commits for 12 s](a-condition-stopped-all-commits.md) |
+| security-5 | [A stranger took 250 MB with each request](session-header-filled-memory.md) |
+| commit-1, voters-1 | [Voters that knew their folders to be old gave out commit numbers again](restored-voters-reused-commit-numbers.md) |
+| disk-1, voters-2, voters-3 | [The repair of damaged tentative writes threw a sound history away](a-damaged-tail-cost-the-history.md) |
+| disk-3, voters-4 | [A backup of an emptied replica replaced the last good one](an-empty-backup-replaced-a-good-one.md) |
+| disk-4 | [A bad sector in the history kept a replica from starting](a-bad-sector-kept-a-replica-down.md) |
+| rules-3 | [A move dropped its session's change of service](a-move-dropped-a-change-of-service.md) |
+| rules-5, clients-14 | [An import undid changes that its replica had not heard of](import-undid-changes-elsewhere.md) |
+| clients-11 | [After an upgrade the page forgot its unsent bookings and its untold losses](page-forgot-what-release-one-kept.md) |
+| commit-2 | [One voter was low on disk, another restarted, and commits stopped](a-full-voter-answered-no-poll.md) |
+| disk-2 | [Refilling one voter emptied a second, for one bad byte in an old segment](one-bad-byte-emptied-a-second-voter.md) |
+| disk-5 | [A replica could not start on a full disk](no-start-on-a-full-disk.md) |
+| security-6 | [A voter's key that was revoked for good could archive all time](revoked-voters-key-archived-all-time.md) |
+| security-7 | [One message of a stolen camp server cut another camp off for good](stolen-server-cut-another-camp-off.md) |
+| security-8 | [A stolen camp server could keep its laptops' writes from ever committing](stolen-server-wedged-its-laptops.md) |
+| security-9 | [Any crew could take a dark camp's next ids](a-crew-took-anothers-next-ids.md) |
+| security-10 | [An expired token went on reading events](expired-token-read-events.md) |
+| security-11 | [A revoked thief's parked writes stayed in memory for good](thiefs-parked-writes-stayed.md) |
+| reads-5 | [A stalled download held all writes up for a minute](stalled-download-held-up-writes.md) |
+| disk-12 | [A flipped bit in the roster went unnoticed, and failover failed](a-flipped-bit-in-the-roster.md) |
+| reads-1 | [An urgent book passed the cancel that freed its slot, and was rejected for good](urgent-book-passed-its-own-cancel.md) |
+| reads-2 | [At a busy primary an amend passed its own booking, and was rejected for good](amend-passed-its-booking-at-a-busy-primary.md) |
+| sim-1 | [An old mark ended the change of a later amend for good](an-old-mark-hid-a-failed-amend.md) |
+| sim-2 | [A change was taken for past, or archived, while the crew counted on next week](a-lost-slot-passed-for-past.md) |
+| commit-4 | [A primary that woke from a freeze put every dormant hold in force](woken-primary-put-holds-in-force.md) |
+| rules-4 | [A covered amend was lost to the crew's own amend that had been answered `rejected`](cover-lost-to-an-amend-that-looked-rejected.md) |
+| upgrade-2 | [At rules level 1, a booking was active again just after its cancel had become final](cancelled-booking-came-back-at-level-1.md) |
+| reads-6, early-1 | [Beside results ahead of the log, a camp showed as committed what no commit had left so](early-view-showed-rows-that-no-commit-left.md) |
+| reads-8 | [A revocation that had been given as committed was listed as tentative](final-revocation-was-listed-as-tentative.md) |
+| reads-9 | [A retry was answered `committed` with a token that didn't record it](token-missed-a-final-answer.md) |
+| rules-6, reads-7 | [During a return, a booking was listed once for each of its slots](early-booking-was-listed-for-each-slot.md) |
+| sim-3 | [A view that was rebuilt in haste hid changes](haste-hid-changes.md) |
+| reads-10 | [Urgent writes queued although they depended on nothing](urgent-writes-queued-for-nothing.md) |
+| history-1, disk-11 | [After an archive, a retry made a committed write tentative, or unknown](a-retry-made-a-forgotten-write-tentative.md) |
+| disk-8, history-4, disk-6 | [A camp said that a forgotten booking held nothing, and left its change out of the crew's list](a-camp-misspelled-the-change-of-a-forgotten-booking.md) |
+| disk-7, sim-4 | [A base forgot a cancel or an amend that had come ahead of its booking](a-base-forgot-what-came-ahead.md) |
+| sim-5, disk-9, archive-1, archive-4 | [After an archive, a retry that was answered `booked` lost its slot untold](a-retry-of-a-forgotten-write-went-untold.md) |
+| rules-11, archive-2 | [A lost booking was missing from the changes of its crew and its incident](a-lost-booking-had-no-crew.md) |
+| rules-10 | [A condition that was true of a resource failed it in silence](a-true-condition-failed-in-silence.md) |
+| rules-13 | [Availability skipped a free unit between two pages](availability-skipped-a-free-unit.md) |
+| rules-12, history-3 | [`keep` didn't hold the answer to a retry after `pending`](answer-after-pending-was-not-kept.md) |
+| rules-14, history-5 | [An acknowledged outage was listed again when another one ended](an-acknowledged-outage-was-listed-again.md) |
+| reads-12, history-6 | [The log had a write more often than it was sent](write-was-logged-more-often-than-sent.md) |
+| rules-9 | [A covered booking was lost when a different slot was diverted](cover-rested-on-another-cover.md) |
+| commit-6 | [A revoked primary put no hold in force](revoked-primary-put-no-hold-in-force.md) |
+| disk-13 | [A server that adopted a base refused reads until it had caught up](a-new-season-stopped-reads.md) |
+| commit-5 | [The removal of a lost voter lost hashes that another voter still had](a-lost-voter-took-hashes-along.md) |
+| disk-10 | [A dispatcher was listed as the owner of a crew's forgotten booking](a-dispatcher-was-listed-as-the-owner.md) |
+| settle-1 | [A slow camp took its honest upstream for a liar](a-slow-hub-was-taken-for-a-liar.md) |
+| settle-2 | [After a link had flapped, every laptop fetched the backlog for itself](a-flapping-link-made-every-laptop-a-hub.md) |
+| settle-4 | [Laptops left a hub that was fetching a base](laptops-left-a-hub-that-fetched-a-base.md) |
+| settle-5 | [A laptop that was the hub was backed off while it uploaded at full speed](a-hub-was-backed-off-while-it-uploaded.md) |
+| excused-2 | [A returning camp server checked each signature 16 times](a-returning-server-checked-each-signature-16-times.md) |
+| settle-3 | [Camps that had traded writes each uploaded all of them](camps-that-traded-each-uploaded-everything.md) |
+| settle-6 | [With many crews, papers outweighed the writes](papers-outweighed-the-backlog.md) |
+| upgrade-5 | [An old laptop that had slept through an archive refused all reads](an-old-laptop-waited-for-archived-commits.md) |
+| clients-1 | [The dispatcher's "Not seen" view froze, and went on saying that every crew had seen its changes](not-seen-froze-in-silence.md) |
+| clients-2 | [`watch --seen` acknowledged a change that it had never printed](watch-acknowledged-what-it-never-printed.md) |
+| clients-3 | [`cancel` with an amend's id said "applied", and the booking stood](cancel-by-an-amends-id-freed-nothing.md) |
+| clients-4 | [*Rebook* was offered again, and booked a second unit](rebook-was-offered-twice.md) |
+| clients-5 | [The page said that a request was lost, but not which](lost-request-was-not-named.md) |
+| clients-6, clients-7 | [Output came before the session was saved](output-came-before-the-session-was-saved.md) |
+| clients-8, clients-10 | [The advice after a lost answer led to booking twice](advice-after-a-lost-answer-booked-twice.md) |
+| clients-9, page-4 | [The page said "nothing was saved" of a booking that was final](page-disowned-a-stored-booking.md) |
+| upgrade-1, page-2 | [At rules level 1 the page no longer told of a dispatcher's cancel](page-hid-a-dispatchers-cancel-at-level-one.md) |
+| clients-12 | [A loss at rules level 1 was never told once the level had been raised](raising-the-level-hid-a-loss.md) |
+| upgrade-4 | [After a rollback an open page had its bookings refused, and dropped them](open-page-dropped-bookings-after-a-rollback.md) |
+| upgrade-3 | [The event stream crashed the Python client of 0.1.0, and repeated commits to it](event-ids-crashed-old-clients.md) |
+| upgrade-6, cli-1 | [An old replica ignored query parameters in silence](an-old-replica-ignored-parameters-in-silence.md) |
+| clients-13, cli-2 | [`--wait` ended with 0 though nothing was final](wait-ended-well-though-nothing-was-final.md) |
+| clients-15 | [`export --mine` left older bookings out](export-of-mine-left-older-bookings-out.md) |
+| clients-16 | [`export` dropped a booking that moved while it ran](export-dropped-a-booking-that-moved.md) |
+| clients-17, clients-18 | [`audit` passed a double booking, and raised an alarm at a true log](audit-passed-a-double-booking.md) |
+| clients-19 | [A dispatcher was promised to be told, and was not](dispatcher-was-not-told-after-all.md) |
+| clients-20 | [A running `watch` undid `reset-session`](watch-undid-a-reset-of-the-session.md) |
+| clients-21, page-3 | [The sheet didn't mark a unit that had left a booking](sheet-hid-a-withdrawn-unit.md) |
+| clients-22 | [*Change* moved a time in the hour that repeats](change-form-moved-the-repeated-hour.md) |
+| clients-23 | [With full storage the page stopped reading its changes, and said "Connected"](full-storage-stopped-the-changes.md) |
+| stall-2 | [Two restored voters wait for a commit that the third holds as a proposal](two-restored-voters-wait-for-a-proposal.md) |
+
+### Found while those were mended and reviewed, and mended too
+
+| id | what went wrong |
+|-|-|
+| archive-3 | [While its write was tentative, a camp misdescribed the change of a forgotten booking](a-tentative-change-lacks-its-forgotten-booking.md) |
+| archive-5 | [A base dropped the change of a book for open time](a-base-dropped-a-change-without-slots.md) |
+| archive-7 | [Another's copy of a forgotten id hid the owner's change](anothers-copy-disowned-an-amend.md) |
+| archive-8 | [A crew's earlier cancel hid a dispatcher's](a-late-cancel-hid-anothers-cancel.md) |
+| archive-9 | [A camp left out the change of an amend that named a cancel](an-amend-named-a-cancel-of-a-forgotten-booking.md) |
+| archive-10 | [An older word hid the answer to a retry](an-older-seen-hides-a-pending-retry.md) |
+| backlog-1 | [Every fence spelled its session's positions out again](every-fence-spelled-its-session-out-again.md) |
+| backlog-2 | [A token crossed a link once for each stream that it wrote in](a-token-crossed-a-link-once-for-each-stream.md) |
+| backlog-4 | [An early duplicate crashed a camp's replica](an-early-duplicate-crashed-a-camps-replica.md) |
+| ceilings-1 | [A divert read hundreds of claims for each resource, uncounted](a-divert-read-claims-uncounted.md) |
+| ceilings-2 | [Large made-up marks made each later seen slow at every replica](large-marks-made-every-seen-slow.md) |
+| disk-19 | [A cut-off camp showed a covered booking as lost](a-camp-shows-its-covered-booking-lost.md) |
+| check-1 | [A voucher was no good once its hold had been ended, or put again](a-voucher-died-with-its-hold.md) |
+| check-2 | [A crew counted on a superseded amend, and its change didn't say so](a-superseded-amend-is-not-told-behind-a-rejected-one.md) |
+| check-3 | [A backup failed when its replica took up a base](a-backup-failed-as-its-replica-took-a-base.md) |
+| check-5 | [A crew's rejected cancel took a dispatcher's cancel off its list](a-rejected-cancel-ended-a-change.md) |
+| model-1 | [Another's edit hid a result that the owner had waited for](an-edit-hides-a-result-that-was-waited-for.md) |
+| check-4 | [A camp that was behind a session covered a request which an office already had](a-stale-answer-was-called-covered.md) |
+| cli-3, cli-4, cli-5 | [The silence of `watch` and of an acknowledgement passed for good news](silence-passed-for-good-news.md) |
+| cli-6, cli-7 | [A session was forgotten, in part or whole](a-session-was-forgotten-in-part.md) |
+| cli-8 | [The Python client could not follow as many ids as the API allows](python-could-not-follow-many-ids.md) |
+| clients-25 | [A profile that was restored from a backup gave an id again](a-restored-profile-gave-an-id-again.md) |
+| clients-26 | [`torture --next` objected to its own raising of the level](torture-objected-to-its-own-upgrade.md) |
+| disk-14 | [A power cut during a start could leave a store that no longer opened](a-power-cut-at-a-start-could-lose-a-store.md) |
+| disk-15, disk-20 | [A power cut could spoil a restore or a repair](a-power-cut-spoiled-a-restore-or-a-repair.md) |
+| disk-16 | [A thief who went on from a voter's chain left writes that no voter would take](a-thief-went-on-from-a-voters-chain.md) |
+| disk-17 | [A condition that didn't compile cost several times what it was charged](a-condition-that-failed-to-compile-was-undercharged.md) |
+| disk-18 | [A mark that was sent again listed an acknowledged outage again](a-resent-mark-listed-an-outage-again.md) |
+| disk-21 | [`audit` passed a right answer with a wrong effect](audit-passed-a-wrong-effect.md) |
+| disk-23 | [Beside results ahead of the log, a change said `cancelled` of a booking with slots](an-early-change-did-not-fit-its-booking.md) |
+| disk-24 | [Beside results ahead of the log, a change could lack its cause or its slots](an-early-change-can-lack-its-cause.md) |
+| excused-1 | [Torture excused the writes of a replica that never passed them on](torture-excused-lost-writes.md) |
+| ids-1 | [The writes that a revoked voter had accepted vanished](a-revoked-voters-own-writes-vanished.md) |
+| last-1 | [An urgent book passed a cancel whose slot its camp didn't know](urgent-book-passes-a-cancel-that-its-camp-cannot-place.md) |
+| xorder-5 | [Others could end the wait of an urgent write, which then passed its cancel after all](others-can-end-an-urgent-writes-wait.md) |
+| marks-1, marks-2, marks-3, marks-4 | [An owner's earlier words, committing late, hid the change of its last one](late-words-of-an-owner-hid-its-last.md) |
+| pause-1 | [An urgent write held every other request up](an-urgent-write-held-every-request-up.md) |
+| late-1 | [A stream that resumed far back told of a result 13 s late](a-stream-that-resumes-far-back-is-late.md) |
+| order-1 | [One site's costly writes held up sites that only shared an author's name](a-shared-name-made-other-sites-wait.md) |
+| page-1 | [*Acknowledge all* took changes that had never been shown](acknowledge-all-took-changes-that-were-never-shown.md) |
+| page-5 | [Only the browser that made a `pending` request could say which one was lost](other-devices-cannot-name-a-lost-request.md) |
+| page-6 | [A printed sheet didn't say that its machine was catching up, or too old](sheet-did-not-say-that-it-was-behind.md) |
+| page-7 | [Two tests of hostile peers failed on a starved machine](two-tests-failed-on-a-starved-machine.md) |
+| page-8 | [A late answer took the keyboard away](a-late-answer-moved-the-keyboard.md) |
+| reach-1 | [A booking stayed tentative after a dispatcher's committed cancel](a-duplicates-booking-stayed-tentative.md) |
+| restore-1 | [A learner that was away during a restore stopped following, or committed a proposal of the past](a-learner-that-missed-a-restore-went-astray.md) |
+| restore-2, voters-5 | [Restored voters used their forgotten terms again, and a learner committed a proposal of the past](a-learner-keeps-a-forgotten-proposal.md) |
+| settle-7 | [A slow laptop blamed its source for its own pace](a-slow-laptop-blamed-its-source.md) |
+| settle-8 | [Receipts overflowed each new link in a long return](receipts-overflowed-a-new-link.md) |
+| settle-9 | [The time that a laptop spent on a thief's commits was added to his own](applying-a-thiefs-commits-bought-him-time.md) |
+| settle-10 | [A thief's plea kept a laptop from a neighbour that had a way](a-plea-kept-a-laptop-from-a-neighbour-with-a-way.md) |
+| settle-12 | [A spell that brought no beacon used up an honest hub's time](a-spell-without-a-beacon-used-up-a-hubs-time.md) |
+| sweep-3 | [A voter hung up on commits that it had asked for](a-voter-hangs-up-on-commits-that-it-asked-for.md) |
+| dial-1 | [A server's restart sent every laptop to the voters](a-servers-restart-sent-every-laptop-to-the-voters.md) |
+| settle-13 | [Each laptop sent a returning server the whole backlog](each-laptop-sent-a-returning-server-the-backlog.md) |
+| thief-1 | [A voter that was cut off passed on what a revoked voter's key had signed](cut-off-voter-passed-on-a-stolen-voters-writes.md) |
+| thief-2 | [A stolen camp server could pose as another camp's, and keep its holds from coming into force](server-posed-as-another-camps.md) |
+| thief-3 | [A laptop's false way to the primary hid that its camp was cut off](false-way-hid-a-cut.md) |
+| voters-6 | [A voter from a backup that an earlier restore had passed over never caught up](a-backup-that-a-restore-had-passed-over.md) |
+| stall-1 | [A restored voter looked well before it had the group's log](a-restored-voter-looked-well-too-soon.md) |
+| stall-3 | [A voter looked well before its disk had the group's log](a-voter-looked-well-before-its-disk-had-the-log.md) |
+| voters-7 | [Two restored voters of release 0.1.0 forked the log beside one of today](restored-voters-of-the-first-release-forked-the-log.md) |
+| disk-22 | [The removal of a lost voter waited for ever for a commit that a camp had archived](the-removal-of-a-lost-voter-waited-for-an-archived-commit.md) |
+| voters-8 | [The removal of a lost voter gave up on a camp's commit beside a restored voter](a-restored-voter-stopped-waiting-for-a-camp.md) |
+| xvoters-2 | [A snapshot that a restore had passed over won an election, and sound voters dropped their logs](a-passed-over-snapshot-won-an-election.md) |
+| voters-9 | [A term that a restore had passed over brought the terms after it back into use](a-passed-over-term-brought-its-successors-back.md) |
+| voters-10 | [A primary of release 0.1.0 let a voter be elected that lacked the camps' commits](a-primary-of-a-release-fed-a-voter-that-lacked-commits.md) |
+| xvoters-9 | [A passed-over snapshot was elected when only a voter of 0.1.0 had the later leap](a-voter-of-a-release-vouched-for-no-leap.md) |
+| voters-11 | [A snapshot that a restore had passed over could undo the first commits after that restore](the-first-commits-after-a-restore-could-be-undone.md) |
+| voters-12 | [A restored voter that was low on disk didn't hold those of release 0.1.0 back](a-voter-that-was-low-on-disk-held-nobody-back.md) |
+| xarchive-1 | [A receipt recalled a booking that the camp had never had](a-receipt-recalled-what-was-never-forgotten.md) |
+| xarchive-6 | [One `seen` had no room to recall all its forgotten bookings](a-seen-has-no-room-to-recall-all.md) |
+| xarchive-9 | [A cover that was lost to its own retry named no breach once the booking had been edited](a-lost-cover-names-no-breach-after-an-edit.md) |
+| xarchive-20 | [A `seen` that committed late hid a superseded amend](a-late-seen-hid-a-superseded-amend.md) |
+| xarchive-21 | [A camp left out the change of a retry that followed the retry of a forgotten amend](a-camp-left-out-a-retry-behind-a-forgotten-one.md) |
+| xarchive-22, xarchive-23 | [A camp's waiting change differed from a voter's in its mark, or in its state](a-camps-waiting-change-differed-from-a-voters.md) |
+| xarchive-24 | [A book that had lost its id was shown as a final booking](a-rivals-book-was-shown-as-final.md) |
+| xarchive-25 | [A camp and a voter named other holders of an archived slot](a-camp-and-a-voter-named-other-holders.md) |
+| xarchive-26 | [A camp left out the change of a retried `seen` behind a cancel](a-camp-left-out-the-retry-of-a-seen.md) |
+| xclients-1 | [The page's ledger let go of a tentative booking when the level was raised](ledger-let-go-of-a-tentative-booking.md) |
+| xclients-2 | [Beside an old replica's token, the clients kept the wrong one of their own](the-wrong-token-was-kept-beside-an-old-one.md) |
+| xclients-3 | [Behind a proxy, `watch` blamed the replica's release every two seconds](watch-blamed-the-release-behind-a-proxy.md) |
+| xclients-4 | [A long `--wait` undid `reset-session`](a-long-wait-undid-a-reset.md) |
+| xclients-5 | [`cancel` did not say that its id had gone unchecked](cancel-did-not-say-that-it-was-unchecked.md) |
+| xclients-6 | [The command line hid the remedy for ids that another name had taken](the-remedy-for-a-squatted-client-was-hidden.md) |
+| xclients-8, clients-24 | [An amend that was made at release 0.1.0 could be undone by one that was given up on](an-amend-at-release-one-guards-no-lost-write.md) |
+| xclients-9, xclients-20, xclients-21 | [A rollback stranded some of the page's waiting writes without a word](a-rollback-strands-some-waiting-writes.md) |
+| xclients-10 | [A new tab emptied one that still ran the page of 0.1.0](a-new-tab-emptied-an-old-one.md) |
+| xclients-22 | [The lab could not begin with an earlier release](the-lab-could-not-begin-with-an-earlier-release.md) |
+| xcovers-1, review-1 | [An old token pushed out the newest vouchers](old-token-pushed-out-new-vouchers.md) |
+| xcovers-2 | [An archive that spared a hold still broke its cover](archive-before-a-hold-broke-a-cover.md) |
+| xcovers-3 | [A cover overlooked a waiting write whose id looked taken](cover-overlooked-a-repeated-id.md) |
+| xcovers-4 | [A camp that reached only a full voter got no hold](stranded-camp-got-no-hold.md) |
+| xcovers-5 | [A presumption freed a taken slot for a cover](a-presumption-freed-a-taken-slot-for-a-cover.md) |
+| xcovers-6 | [Each presumed hold replayed the tail again](each-presumed-hold-replayed-the-tail-again.md) |
+| xearly-1 | [A crew could make every site wait for its costly writes](a-crew-made-every-site-wait.md) |
+| xearly-2 | [A session waited for ever for a write that was never saved](session-waited-for-a-write-that-was-never-saved.md) |
+| xearly-3 | [A new stream passed over a result that its session awaited](new-stream-skipped-an-archived-result.md) |
+| xearly-4 | [A booking was shown as committed with the owner of a tentative book](final-booking-had-a-tentative-owner.md) |
+| xearly-5 | [Voters asked the camps for commits just as they could have elected a primary](voters-asked-the-camps-before-an-election.md) |
+| xids-1 | [A voter with a new key could not pass on the writes that it had kept](a-voter-with-a-new-key-stranded-its-writes.md) |
+| wave-2 | [A camp told an owner that its booking was somebody else's](a-camp-told-an-owner-not-owner.md) |
+| wave-3 | [A camp did not doubt all that a voter does](a-camp-does-not-doubt-what-a-voter-does.md) |
+| xseed-1 | [`watch --seen` acknowledged an archived change without end](watch-acknowledged-without-end.md) |
+| wave-5 | [The retry of a rejected cancel was answered `pending`, and nothing recorded that](a-pending-retry-of-a-cancel-was-not-recorded.md) |
+| wave-6 | [A camp gave a change another cause than a voter](a-camp-gave-a-change-another-cause.md) |
+| sweep-1 | [A camp listed an `archived` change for another crew than a voter](a-camp-listed-a-change-for-another-crew.md) |
+| sweep-6 | [A retry was answered `covered`, though its replica knew that it would be turned away](a-retry-under-a-taken-client-was-covered.md) |
+| token-1 | [An old token pushed a session's latest pending writes and vouchers out](an-old-token-pushed-a-new-list-out.md) |
+| xarchive-27 | [A camp omitted a lost book that was cancelled ahead](a-camp-omits-a-lost-book-that-was-cancelled-ahead.md) |
+| xsweep-1 | [A change that a camp only kept in doubt stayed in another crew's list](a-change-kept-in-doubt-kept-its-crew.md) |
+| sweep-2 | [A camp kept the fence of a forgotten retry, and superseded a later write](a-camp-kept-the-fence-of-a-forgotten-retry.md) |
+| sweep-4 | [An acknowledged cancel was listed once more after its owner's own retried one](an-acknowledged-cancel-is-listed-once-more.md) |
+| xwave-1, xwave-2 | [A write that was turned away stayed its crew's last word for ever](a-turned-away-write-stayed-the-last-word.md) |
+| sweep-5 | [The model let a cancel end a doubt that has a trail](the-model-missed-the-trail-of-a-revoked-cancel.md) |
+| xwave-3 | [An amend that was turned away had no place among its crew's words](a-turned-away-amend-has-no-place.md) |
+| wave-4 | [A view did not know that a waiting write was turned away](a-view-forgot-a-waiting-write-that-was-turned-away.md) |
+| weak-1 | [Receipts of two histories crashed a replica at every start](receipts-of-two-histories-crashed-a-replica.md) |
+| weak-3 | [A primary asked nobody for the hashes that it lacked](a-primary-asked-nobody-for-its-hashes.md) |
+| xids-2 | [A write under another name's id took effect twice across an upgrade](a-write-under-anothers-name-took-effect-twice.md) |
+| xlate-1, xlate-2 | [An early cancel made a final booking unknown, or tentative again](an-early-cancel-undid-a-final-booking.md) |
+| xorder-1 | [A camp that was catching up showed a cancelled booking as diverted, and as final](an-early-view-called-a-cancel-a-divert.md) |
+| xorder-2 | [A voter that took a commit from a camp got its hash late, or never](a-voter-could-stay-without-the-hash-of-a-camps-commit.md) |
+| xorder-3 | [Urgent writes that awaited each other each waited afresh for the same lost cancel](urgent-writes-waited-in-turn-for-one-lost-cancel.md) |
+| xorder-4 | [A camp blamed its hub, and kept its holds in force, for another camp's urgent write](a-camp-blamed-its-hub-for-another-camps-urgent-write.md) |
+| xreach-1, xreach-2, xreach-3 | [An early edit made a loser's book final, or left its booking tentative](an-early-edit-made-a-losers-book-final.md) |
+| xreach-4, xreach-5, xreach-6, xreach-7 | [A second seen was taken for an old one, and a change went untold](a-second-seen-was-taken-for-an-old-one.md) |
+| xreach-9, wave-1 | [A seen that lost its id left its crew counting on a slot](a-seen-that-lost-its-id-told-nothing.md) |
+| xreach-10 | [An amend that a counter had set aside left no fence, and its loss went untold](an-amend-that-was-set-aside-left-no-fence.md) |
+| xreach-11 | [A mark was ignored after its amend had been set aside, and a change went untold](a-mark-was-ignored-after-its-amend-was-set-aside.md) |
+| xreach-12 | [An old mark replaced a later one that agreed with an amend, and a change went untold](an-old-mark-replaced-one-that-agreed-with-an-amend.md) |
+| xtell-1, xreach-13 | [An old mark hid the loss of an amend that had been set aside](an-old-mark-hid-an-amend-that-was-set-aside.md) |
+| xtell-2 | [A mark that was read between two rejected edits was ignored](a-mark-was-ignored-between-two-rejected-edits.md) |
+| xtell-3 | [A late copy hid that an amend's retry was answered `rejected`](a-late-copy-hid-a-rejected-retry.md) |
+| xrules-1 | [A write under another name's CLIENT vanished](a-turned-away-write-vanished.md) |
+| xrules-2 | [What a condition cost depended on earlier writes](a-conditions-cost-depended-on-earlier-writes.md) |
+| xrules-3 | [An earlier put made news of an outage that had been acknowledged](an-earlier-put-made-news-of-an-outage.md) |
+| xsettle-1 | [Real outages renewed a thief's time for ever](real-outages-renewed-a-thiefs-time.md) |
+| xsettle-2 | [A slow hub with only one voter to ask was still taken for a liar](a-slow-hub-with-one-voter-is-taken-for-a-liar.md) |
+| xsettle-3 | [One write that a server couldn't take cost every laptop a turn](one-write-cost-every-laptop-a-turn.md) |
+| xthief-1 | [A plain event stream did not say that a slot was lost, though its replica knew](plain-stream-hid-a-lost-slot.md) |
+| xthief-3 | [At rules level 1, a voter that was cut off passed on a stolen voter's writes](at-level-1-a-cut-off-voter-passes-on-stolen-writes.md) |
+| xthief-5 | [A revoked write with a high counter outranked a crew's later words](a-revoked-token-left-a-change-for-good.md) |
+| xthief-4 | [A plain event stream called tentative what its client had just read as final](plain-stream-calls-a-final-result-tentative.md) |
+| xvoters-1, xvoters-2, xvoters-3 | [Restored voters could still fork the log, in three ways](restored-voters-could-still-fork-the-log.md) |
+| xvoters-3 | [A change of the voters was refused on the first word of a new primary](a-refusal-outlived-its-primary.md) |
+| xvoters-4 | [A learner could not follow voters that had been restored](a-learner-could-not-follow-restored-voters.md) |
+| xvoters-5 | [A restored voter took commits that a stolen voter had sealed after its revocation](a-restored-voter-took-a-stolen-voters-seals.md) |
+| xvoters-6 | [A laptop with the base of a voter that was revoked since was taken for a forger](a-laptop-with-an-old-voters-base-was-taken-for-a-forger.md) |
+| xvoters-7 | [A restored voter that was only cut off took commits without their hashes](a-cut-off-voter-took-commits-without-hashes.md) |
+| xvoters-11 | [A voter kept a floor that no log had any more](a-voter-kept-a-floor-that-no-log-had.md) |
+
+## Up to 74392d7
+
+A test is named as it was when the bug was fixed. Some went with [the first core](../second-design.md), and commit 3a356a2 has those.
+
+| symptom | cause | found by | fixed in |
+|-|-|-|-|
+| A damaged store opened without a word, and acknowledged writes were gone | Pebble takes damage at the end of its log for a torn write; see [storage](../storage.md) | the store's bit-flip test | 1e52df4 |
+| A voter took an answer with an impossible match index | it reached the Raft library unchecked | `FuzzStep` | 971d929 |
+| Saved tentative writes were never deleted | a crash between the flush of the history and that of the tail left nobody to forget them | review | 49eafe3 |
+| A laptop cloned from another's folder refused to start | every folder was labelled with its replica's name | torture | 85d0e57 |
+| Commits shown just before a crash were missing from a cut-off laptop's disk | history was synced lazily even when no flow would bring it again | end-to-end tests | 85d0e57 |
+| A write's answer didn't put the commit that it was computed on into the session | only reads recorded the commit that they had seen | end-to-end tests | 85d0e57 |
+| A camp waited 8 s on a paused primary | only silence ended the link to its parent, though the standby knew of the election | end-to-end tests | 85d0e57 |
+| Writes were refused (P6) while a running replica set damaged history aside | calls failed with the run that they had begun in; by review, `Moved` could also wait on it for ever | `TestDamagedHistoryIsFetchedAgain` | 3a9f8fc |
+| Nothing from a camp committed (P7) while its server was low on space | laptops kept as their parent a server that took none of their writes | review, then `TestCampGoesRoundAServerThatIsLowOnSpace` | 45eb26d |
+| A hundred valid but costly writes caused an election | proposals, readers and replay each ran them under the lock that heartbeats need | `TestCostliestWritesNeitherStallNorUnseatThePrimary` | 612a515 |
+| Costly writes still caused one on two shared cores | the primary went on replaying them for its tentative view, under the lock: 5.7 s in all, against under 0.7 s now that it waits for their commits | the same test, pinned to two cores | 84c7464 |
+| Writes with long conditions, all different, caused one too | compiling them didn't count toward the work in a block | review, then the same test | 612a515 |
+| The partner policy remembered every address that it had ever dialed | nothing removed old attempts | review | 45eb26d |
+| After a plain power cut a store could refuse to open (P1) | Pebble syncs its directory once for a new manifest and the marker that names it, so the marker could survive alone | the store's crash test, under the race detector | f6c2b0f |
+| A simulation seed didn't repeat its run | saved writes re-entered the tail in map order, which decided the copy that a retry found | `TestSeedRepeatsItsRun` | 6e99b32 |
+| A cut-off camp's tentative views differed until the link returned, and new writes stayed on one disk | a replica with parked writes passed nothing on; now those travel ahead of the rest, and only the way to the voters is held | 7 of 50,004 simulation seeds | 3ff1320 |
+| Of two blind bookings made 20 ms apart, the later one won tentatively half the time | stamps had a grain of 100 ms, to save bytes; now they tell milliseconds apart until a backlog builds up | `TestCutOffCampAgreesAndCarriesADeadLaptopsWrite` | 3ff1320 |
+| Several replicas of a camp kept uplinks for good, so writes crossed the satellite up to four times | a link to the primary counted as shorter than one to another voter | `TestEachWriteCrossesACampsLinkOnce`, `TestOneAddressIsEnough` | f335f5e |
+| When 20 camps returned together, commits seemed to stop and the voters held election after election | see [separate machines](../separate-machines.md#the-mass-return-failed) | `bench settle --returning 20` on VMs | 8edcb81 |
+| A `changed` event could carry a committed result | a tentative second copy of a committed request changed its verdict | the independent check | 8edcb81 |
+| Long torture runs nearly stopped committing, and then needed 63 to 70 s to settle (P7) | a voter's start grew with history until two were seldom up together; see [voter restart](../voter-restart.md) | three runs of `emberlab torture`, of 15 and 30 minutes | d675a28 |
+| A voter stalled for 300 ms at each snapshot | it was encoded into one buffer | `emberlab bench ceiling` | 6308424 |
+| One write with the highest stamp pinned every clock, so that names alone ordered later writes | a clock followed any stamp; past a limit, wall clocks now order them | review, while [signing writes](../signed-writes.md) | 12b16de |
+| One parked write that followed nothing made voters refuse all its camp's carried files, and delayed each return by 30 s | a parked write was taken to wait for a real commit | the same review | c3b6f88 |
+| A crew could cancel another's booking through a replica that was behind | ownership was checked only where a write was accepted; see [revocation](../revocation.md) | by hand, now `TestCrewGainsNothingAtALaggingReplica` | 30f4808 |
+| A member could pad a block to 52 MiB, which its peer would store and pass on | zstd skips padding frames, and a packed block is kept as it came | review | 3ad13b3 |
+| A member could hold any number of connections open, or fill a link's memory with claims | nothing counted links without a Hello, or the streams that Haves name | review | b5bb1ce |
+| A camp that turned to its standby during a return sent its backlog again | the standby said what it held only once, and its heartbeat overslept; see [resuming](../resuming.md) | reading, and then `TestStandbyIsNotSentWhatWentUpBefore` | 51a103a |
+| After a server's crash, three laptops each fetched the whole return | they had missed each other, and the restarted server waited for one of them | `resent_percent` in `bench settle --crash-server` | 95fd95f |
+| A laptop that crashed twice in a row lost neighbours' writes that it had been serving | what it fetched after a start was synced only 2 s later | `TestSmoke/restart`, on a busy machine | 2e28b68 |
+| With an office cut off, commits stopped for 1.7 s | the remaining voters split the vote; see [separate machines](../separate-machines.md#surge) | `bench surge --fault cut` at 600 replicas | 11f6665 |
+| Seven camps got no commits for 9 s of that cut | their standby was in the same office as their uplink | the same run | 9a28d8a |
+| One camp of a mass return took 200 s | `--uplink-kbit` also paced a laptop's first link to its own server; see [separate machines](../separate-machines.md#the-mass-return) | `bench settle --returning 20` at 600 replicas | 4becb9a |
+| Backlogs committed at a third of their rate in that run | each look at the primary walked hundreds of streams under the lock | its profile | 44f9543 |
+| A thief could make an acknowledged write vanish (P1) | a retry was acknowledged on the strength of his copy, which a twin then displaced; see [a thief at the seams](../stolen-laptop.md) | review, then `TestThiefCannotTakeBackAnAcknowledgedRetry` | e213e6d |
+| After a thief's falling stamps and a crash, a voter would commit nothing whenever it led (P7) | a start dropped the write whose stamp fell, so the next stayed parked, and a primary waits for parked writes | review, then `TestFallingStampsLeaveNothingParkedAtAVoter` | e213e6d |
+| A thief could make an honest relay's offers too large for any peer (P7) | twins in one message were parked without the ends of their runs, and a run could overdraw a message without limit | review, then `TestRunsWithoutAnEndDoNotSwellAnOffer` | e213e6d |
+| With over 131,072 of a thief's streams, a replica could never link again (P7) | its Hello listed them all, and peers refused it | review, then `TestReplicaWithTooManyStreamsToListCanStillLink` | e213e6d |
+| After one write with the highest stamp, a replica with a slow clock ordered its writes before those that it had seen, until it restarted | the clock capped that stamp each time, and never forgot it | review, then `TestWritesFollowWhatTheySawOnceTheHighestStampHasPassed` | e213e6d |
+| Any laptop could pass on new commits sealed by a removed and revoked voter | a voter's key was good for ever | review | e213e6d |
+| `revoke --wait` succeeded though nothing was revoked | another write had taken the id, and its result was read | review, then `TestRevokeSaysWhenAnotherWriteHasTakenItsID` | 0d193c5 |
+| Finding damage in the history took up to a minute, in which a starting replica accepted no writes (P6) | Pebble tries every repair of one bit before it reports a bad block; see [checking the checks](../checking-the-checks.md#flakes) | the running times of `TestDamagedHistoryIsFetchedAgain` | 0997c97 |
+| A write that lost its id was told the winner's result, as `booked` with another crew's slots (P2) | the answer was looked up by id alone. Our own checkers did the same, and now hold an answer to its write | the independent check, then `TestWriteThatLosesItsIDIsNotToldTheWinnersResult` | c24d18e |
+| A wait for a commit that ran out said `pending` though the replica had caught up; a stored write could be answered with an error if the node started over; a link could sleep through a rebase | slips in d293740 and 4e57769 | review, each with a failing test | 6ee46f6 |
+| The same wrong answer remained at a camp that had the winner only trimmed, without its print | the first fix guessed from the result whether it was a retry. Now the answer is `pending` until the write's own copy commits, and the simulation exempts no replica | the repeated independent check | 2608435 |
+| Once an id had 64 conflicts, such a camp answered `pending` for good, and no replica could tell a later loser that its `conflict` was final | a write's commit was sought in the id's list of conflicts, which ends there. Now a receipt follows the conflicts as they commit | the same check, then `TestWriteUnderAMuchContestedIDGetsItsOwnFinalResult` | f553c79 |
+| The command line advised `reset-session` after any 503, also that of a `handover` which took too long | it went by the status, and not by whether the problem names something `missing` | review | e542d51 |
+| `retire` refused to start with `wait = true` in the settings | its `--wait` was a duration, and everybody else's a switch. It is now `--timeout` | review | |
+| The laptops of a revoked server learnt of it only by a random visit, and never if the server said that all was well (P7) | nobody else spoke to them; see [revocation](../revocation.md#telling-a-revoked-servers-laptops) | the independent check, then `stolen_server_test.go` | becc69f |
+| One parked write that followed nothing stopped its camp's upload for good (P7). We had it down as a delay of 30 s for each | when the wait ended, the write was offered to the voter, which hung up. The test of that wait had no voter to object; see [a thief at the seams](../stolen-laptop.md#parked-writes-that-follow-nothing) | reading, then `TestCampOutlastsAParkedWriteThatFollowsNothing` | c8371ff |
+| With a revoked voter's key, any laptop could write in any name | a voter's signature was good for any stream, for ever; see [revocation](../revocation.md#what-a-stolen-voter-has-vouched-for) | review, then `TestStolenVotersKeyVouchesForNothingThroughALaptop` | 081218c |
+| A `where` of a few hundred bytes could exhaust a replica's memory, and in a thief's signed write every primary's (P6, P7) | CEL's type checker ran before our limits did, and has none of its own; see [bounding a merge](../state-in-memory.md#the-type-checker-had-no-bound) | review, then `TestCompilingIsBounded` | a667a9d |
+| A valid write took 1.9 s of a budget that stands for 0.1 s | CEL charges for comparing lists by their length, whatever is in them | the same review | a667a9d |
+| A laptop could make a new replica's list of voters' certificates too large for any peer, for good (P7) | Go's X.509 parser ignores what follows the signature, so a relay could pad a certificate | review, then `TestRelayCannotSwellACertificate` | 658f953 |
+| A token for a name and a site of 64 bytes each was issued, but could never write | with the `@` that is one byte more than a write's author may have | review, then `TestLongestNamesCanWrite` | 658f953 |
+| Whoever had an invitation could have another machine's key remembered under his name, and so revoked in his place | a newcomer sent a public key, and never proved that it was its own | review, then `TestNewcomerCannotEnrolAnothersKey` | a4b9cf7 |
+| One message of rumours made a laptop pass on more than its peers would decode | each later record of one name was news again | review, then `TestNewsHasOneRecordForEachName` | fe0e243 |
+| A stolen camp server could hide the voters from each other for good (P7) | its word on their addresses was fact, and the highest date can't be outbid | review, then `TestCampServerCannotHideOneVoterFromAnother` | dba594d |
+| A thief could keep a whole camp from the voters, for as long as he liked (P7) | a rumour gave a linked laptop a server's rank, so the real server took it for its hub and stopped dialing | [the simulation's thief](../stolen-laptop.md#a-thief-in-the-simulation), then `TestRumourCannotRaiseTheRankOfALinkedLaptop` | 0acbeab |
+| The same, by another way (P7) | rumours put neighbours at the voters' addresses. Those links were hung up at the Hello, having kept the real ones out | likewise, then `TestNoNeighbourIsSoughtAtAVotersAddress` | 0acbeab |
+| A false haul idled each new uplink for 30 s; a laptop hub that reported no way out was never doubted; a laptop could claim the address that a newcomer joins | none of these claims was on credit | reading, while writing that thief; a test for each | 0acbeab |
+| A camp whose uplink came in short spells uploaded nothing: on a `thin` link that was up for 8 s in 34, none of 40,000 writes committed in four spells | a prelude counts only when all of it has arrived, its link waits behind it, and each absence had a new one. Now a backlog has one, and the same four spells commit 36,000 | review, a run with real processes, then `TestBacklogThatOutlastsASpellHasNoSecondPrelude` | 27d87ec |
+| With a long tail, a read could time out, or a write be answered `pending`, though the view had what it waited for | only a slice of replay woke waiters, and another reader's look could leave that slice nothing to do. 120 large batches, four at a time, did not hit it | review, then `TestWaitingReaderIsWokenWhenAnotherReaderFinishesTheReplay` | 482fc28 |
+| A thief's parked streams slowed a replica for good, also once given up and after his revocation: 100,000 cost 67 ms at every block, on a busy machine (P7) | each block and each message of writes had them all sorted and looked at. Now only those that have moved are | review, then `TestStreamsThatStayParkedAreNotGoneThroughAgain` | 481108c |
+| With its server dead and its voters replaced, a camp's writes stayed behind a lying hub for good (P7) | the laptops' [roster was old](../stolen-laptop.md#an-old-roster). They hung up on a new voter with an old name before it could say so, and dialled none with a new name | `sim --thief`, one seed in 8,000, then `TestAnOldRosterDoesNotTieALaptopToALyingHub` | 9bb89a7 |
+| After a suspend of 30 s, later writes could overtake a parked one (P2), and its honest origin was a defaulter for good | the replica's own pause counted as waiting; see [parked writes](../stolen-laptop.md#parked-writes-that-follow-nothing) | reading, then `TestOwnPauseIsNoWaitForAParkedWrite` | ee818e8 |
+| A thief who withheld a write could make its origin a defaulter for good, and `retire` would then not wait for that origin's parked writes (P1) | the verdict was never reviewed, and `retire` took it for one on the write | reading, then `TestOriginWhoseWriteWasWithheldIsAcquitted`, `TestNoWriteIsBogusWhileCommitsMayBeMissing` | ee818e8 |
+| A replica whose history took over 2 s to load (a server's, 4 s) served reads from what might be an old disk, before it had dialled anybody | its search for peers was timed from the start. Now half of it must come after loading | reading, then `TestTimeSpentLoadingIsNoSearchForPeers` | ee818e8 |
+| A camp on a `thin` link never caught up with a history of long notes (P7): no commit in 500 s | a range is one frame, and a frame had two minutes. After 10 s the standby was also asked for it, and the two shared the link. Now only a pause counts against a frame, and its voter is not left; see [uneven traffic](../uneven-traffic.md) | review, a run with real processes, then `TestAFrameMayTakeAnyTimeWhileItMoves` and `TestAVoterIsNotLeftInTheMidstOfALongMessage` | 1cb4f30 |
+| 10,000 retries of old writes in one batch froze a replica for 5.4 s, and cost the primary its lead (P6) | under the lock, each decoded a range of the 800,000 commits. Now each range is read once, beforehand: 0.3 s in all, on a busy machine | review, a run with real processes, then `TestRetriesOfOldWritesHoldNobodyUp` | b6591df |
+| After a restart or a suspend, a cut-off replica gave the age of its answers in seconds, however long it had been away | `out_of_touch_s` went by the monotonic clock alone | review, then `TestAgeOutlastsRestartsAndSuspends` | 8b4dded |
+| With offices on uplinks of 10 or 20 Mbit/s, a backlog of 5,000 long notes caused 5 to 11 elections, and took up to 21 s on a busy machine | heartbeats waited behind blocks of a megabyte. At a quarter of that there was no election, and it took up to 9 s. Ordinary blocks were smaller already | review, a run with real processes, then `TestLongNotesAreProposedInSmallBlocks` | 61c381a |
+| With two of three voters revoked, a revoked server's laptop could take over 40 s to say so | it waited 10 to 20 s after each voter that it [would not believe](../revocation.md#voters-that-are-of-no-use) | the independent check, then `TestVotersThatAreOfNoUseDoNotHoldAnInquiryUp` | ca9c3c7 |
+| Of two laptops that hid commits from an idle neighbour, only the first was discredited (P7) | the evidence was dropped with the first, in case it was a boast; see [doubting a hub](../stolen-laptop.md#one-way-to-doubt-a-hub) | reading, then `TestHubsThatHideCommitsAreFoundOutOneAfterAnother` | ca9c3c7 |
+| A laptop that had missed 190,000 commits, made one at a time, took 18 s and 221 bytes a write to catch up on a LAN, and not 0.6 s and 20 | each block came alone, with a seal to check; see [a trickle](../a-trickle.md) | a run with real processes, then `TestANeighbourThatMissedATrickleGetsItInFewMessages` | c743d9b |
+| Six camps that returned with long notes held an office's bookings up for 11 s, and took a voter to 900 MB | a voter knew a backlog by its count of writes alone | review, a run with real processes, then `TestABusyVoterHoldsOffBacklogsOfManyWritesOrOfLongOnes` | 84a8c4d |
+| In short spells of uplink, a backlog of long writes never went up: none of 20,000 in five spells of 5 s on `geo` | a message could be a megabyte, and while the camp was catching up each link began with writes that the voter had; see [short spells](../short-spells.md) | a run with real processes, then `TestLongWritesGoUpInShortMessagesWithoutAPause` and `TestUploadDoesNotStartOverInEachSpellOfADownload` | e6455b1 |
+| A return on a `leo` link that was up for 3 s and down for 5 moved at a tenth of the link's rate | the old connection sat out each spell in TCP's back-off, and was never silent for long enough to be given up | a run with real processes, then `TestAHaulerSoonGivesUpASilentLinkIfANewOneIsCheap` | e6455b1 |
+| A store that was read just behind its end kept 16,384 more entries decoded than before | ranges that now wait packed were decoded into the cache, and stayed there | [a second reader of its test](../checking-the-checks.md#after-ba85edf) | 56b4979 |
+| A replica with a long tail that was paused during a rebase refused reads that needed the next for as long again, and a voter put off its replay for three times the pause | the pause counted as work to rest from | review, then `TestOwnPauseDuringARebaseEarnsNoRest`; the voter's rest by reading alone | fcfda9a |
+| With no server, long notes and a `thin` link, ten idle laptops discredited one another in turn, and after 600 s two had no new commit. They now settle in 508 s | each asked a voter after [every hub](../stolen-laptop.md#one-way-to-doubt-a-hub) that it gave up, and each new hub fetched the same range | review, then a run with real processes | ffa12f1 |
+| A replica wrote a note each minute, even to a full disk, where a failed sync would have stopped it | the time of its last contact was saved whatever the space | review, then `TestAgeIsNotNotedOnAFullDisk` | cb5d0e7 |
+| A camp server that restarted just as its link returned served reads 300,000 commits behind, in 4 of 12 tries | it waited for what its laptop had when their link opened, and took that laptop's later contact with the primary as proof. Nor did it wait for voters that it had dialed and that were about to speak | the independent check | 7bc7bdf |
+| `out_of_touch_s` was 6 or 7 s too low | it counted from when the link was given up, and not from its last word | the independent check | 7bc7bdf |
+| A start could still answer early: when a neighbour learnt of many more commits without ever having lost the primary, when a peer had dialed it and not yet answered, or when a server had dialed a cut-off laptop | the first fix followed the one trace, and not the rule | review of that fix | 482882f |
+| A write committed before one that its origin had held (P2) | a laptop that had lost its history sent its parked writes ahead of all others. Its neighbour had the missing commits, and passed them to a voter before it read the next message. We had thought only of what depends on a parked write, and not of what that depends on | simulation seed 23002331 | d8731cd |
+| In the first fix for that, a short write could overtake long ones, and 4,000 writes in 2,000 parked streams took 3.5 s to offer | each stream was cut at the quota by itself, and every change between parked and other writes looked at all streams again. It now takes 4 ms | review of that fix | ea52eb7 |
+| A machine enrolled under the name of a cluster's only voter had a link for 50 ms in every 30 s (P7) | a record under a replica's own name is kept apart from those that it dials, so it waited to be dialed | simulation seed 26002332, with a thief | 1ab1759 |
+| An amend that got no answer, and was sent again at a second replica, could undo a later amend made at a third | the session knew only the second copy. While the later amend's fence stands, the first copy is now [known by its id](../unanswered-copies.md) | review, then `TestAnUnansweredCopyDoesNotUndoALaterAmend` and the simulation's check of each session's last word | |
+| A revoked server with a hoard of beacons could hold its laptops' writes back for 3 hours | in the rebuilt core a server owed only beacons and commits. Writes that wait for 20 s now make a laptop try a voter, as they did before | comparing [security.md](../../docs/security.md) with the new code, then `TestLaptopWhoseWritesDoNotCommitTriesAVoterThoughItsServerBringsBeacons` | |
+| A thief could fill the voters' memory and disks for good, even past his revocation | voters had begun to park writes, and one that follows nothing never commits. A voter now drops it when it is set aside | the same comparison, then `TestAVoterKeepsNothingOfWritesThatFollowNothing` | ba7c4a4 |
+| The first copy of an unanswered amend could still undo a later one | a row remembered only the last write that had set a fence on it, which might be another client's, or have less to wait for. It now keeps each for as long as its fence stands | simulation seeds 201458, and 500824 with a thief, at 71876de | |
+| A thief could have a write that he never relayed commit before one that its origin had held (P2) | he left a write parked at a voter, which passed it on. The receiver concluded that the voter had all earlier writes of that stream, and never sent them. It now concludes that only from a write that follows on from what the peer is known to hold | seeds 402785 and 500302, with a thief, at 71876de | |
+| A laptop whose hub was stolen, and reported no way out, never tried a voter (P7) | the thief's rumours sent other camps' replicas to it, and each was a way to the primary for the moment before it hung up. That started the 6 s again. An outage now ends only with a way that lasts 6 s | seeds 401409 and 402222, with a thief, at 71876de | |
+| A laptop that had just started followed a thief, and was out of touch for good (P7) | he claimed a way to the primary but named none, which passed for an election. Unless it is a voter, such a peer is now the last choice, and no reason to give up an uplink | seed 501551, with a thief, at 71876de | |
+| A replica that had just started never served reads (P7) | it waited for each new link to answer, and a thief's rumours kept up a stream of dials to the wrong site, so one was always open. Links that have not answered now hold reads for 10 s together | seeds 26957, 47156 and 49919, with a thief, at 90fdbcc | |
+| A laptop whose old folder lacked a write that was gone for good never served reads (P7) | it waited to catch up with a peer that serves, and its stolen hub passed every commit on but never answered its Hello. A laptop that is the way to the primary now counts as such a peer once its time to hold reads is up | seed 4343, with a thief, at 90fdbcc | |
+| An urgent booking was shown as covered, and then rejected | it passed the waiting cancel that had freed its slot. The test for that decided the write without its site, so inside a hold it found no slots; and it looked only at committed bookings, though a waiting one may commit before its cancel does | the simulation, six seeds in 42,000, then `TestAnUrgentWriteQueuesForTheWriteThatFreedItsSlot` | with that test |
+| To make a covered booking urgent could lose it | at a replica that was behind the session the copy was shown nothing, so the site's own hold kept it out | review, then `TestACoveredWriteGetsNoUrgentCopyWithoutAnAnswer` | with that test |
+| An earlier amend undid a later one of the same session | a session that had lost writes at more than 64 starts named too many streams for an amend to carry, and those with the lowest numbers were chosen. It now carries those that were used last | 30 minutes of `torture` |
+| The replicas of a cut-off camp showed different bookings for good | receipts went only down from the hub, so those that had come while a laptop was the hub, or with one from another camp, never reached the server. They now spread in every direction | seeds 100580, 130252 and 131345, and 124257 with owners, at 5cb344f | |
+| A laptop that was behind its hub could miss receipts for good | the hub had dropped earlier ones, as its log had caught up with them, and sent the later ones before those commits | counting the receipts that left a gap: 92 messages in 200 seeds | |
+| A crew's cancel was final in its camp, and the booking was still shown as active there (P9) | somebody else had cancelled first, in a commit that the camp lacked, so the receipt had no effect. At level 2 such a result now names the booking | seeds 124777, 125292 and 139771, with owners, at 5cb344f | |
+| A voter answered a batch from a view without the session's earlier writes (P5) | it had just found the primary, and so replayed only its own writes. One of those belonged before a wild stamp, and the rollback dropped the others. A rollback now always redoes what it undid | seeds 118886 and 118919, with a thief, at 5cb344f | |
+| A book was left `pending`, and no change ever followed (P9) | another name had committed under its id while it waited, and the laptop said that it couldn't tell them apart, though the write recorded an answer. The result's author now settles that, as it did for a new write | seed 124881, with owners, at 5cb344f | |
+| A camp showed an earlier amend over the receipt of its session's later one | the earlier had already committed, so the later result had no fence, but the camp had neither that commit nor its receipt. At level 2 a fence names all that the write waited for | seed 126166, with owners, at 23fd6e6 | |
+| A stale `seen` ended the change that a later amend had begun (P9) | marks were ordered by commits, and the mark's own amend had committed after the later one | seed 139639, with owners, at 23fd6e6 | |
+| A laptop lost receipts that it had saved (P4) | their signer's certificate was new, and was in the history, which had not been flushed. A site now keeps such certificates beside its receipts too | seeds 204453 and 218136, with a thief, at a84a693 | |
+| A cut-off laptop refused a session's reads although it had the write | a `duplicate`'s receipt had come before the write itself, and nothing rebuilt the view when that followed | review, then `TestAWriteIsRevealedOnceItFollowsItsReceipt` | |
+| A camp relied on a hold that was not yet in force | the only voter had restarted, and counted the 30 s anew; see [holds](../holds.md#a-voter-that-has-just-started) | the simulation, then `TestARestartOfEveryVoterDoesNotPutAHoldOff` | with that test |
+| A crew was never told its booking's result (P9) | the first answer was lost, and the retry met a replica that could only say `pending`. The first copy still said that the crew had been shown a result. Such a retry is now stored as a second copy that was shown nothing | 6 minutes of `torture`, then `TestARetryThatIsAnsweredAsPendingIsRecordedSo` | with that test |
+| Any link could sign a crew out, or in under another's name, who would then own its bookings | the page took a token or a code from its address without asking | review, then `TestALinkReplacesNobodysTokenUnasked` | ea12cf7 |
+| Any web page could shut sign-in for whoever opened it | a form's POST needs no preflight, and its wrong codes counted against the visitor's address | review, then `TestOtherSitesCannotUseUpSignInGuesses` | ea12cf7 |
+| An import at a cut-off replica returned a unit to service by moving it | it sent all of the resource; it now sends a `move` | review, then `TestImportThatMovesAResourceUndoesNoChangeOfService` | 37c94fb |
+| An earlier amend or put undid a later one of its session | the session had more streams than a write has room to name; see [numbered sessions](../numbered-sessions.md) | three of four 30-minute `torture` runs, then `TestALastWordStandsAgainstAnyNumberOfStreams` | with that test |
+| The first copy of an unanswered amend undid a later command's | each run of the command line, and each tab, had a new `CLIENT` in its ids; see [unanswered copies](../unanswered-copies.md) | review, then `TestAnUnansweredCopyDoesNotUndoALaterCommand` | with that test |
+| With six tabs open on plain HTTP, the page said that the replica was not answering | each tab's event stream took one of the browser's six connections. One tab now listens for all | use, then `TestManyTabsShareOneStream` | with that test |
+| A laptop answered a new write from a view that then lacked it, so one batch could be shown the same slot twice (P5) | after a thief's stamp beyond 2^62, the write belonged before more writes than a reader can wait to have redone, and the view left it out. Such a write is now answered `pending` | seed 425578, with a thief, at 37e624f | with `TestAWriteThatBelongsTooFarBackIsNotAnswered` |
+| A session could be served from a view without its write (P5) | the view had left that write out in the same way, and a later one of the stream came last, and moved the stream's cursor past both | reading, then `TestAWriteDoesNotPassOneThatTheViewLeftOut` | with that test |
+| After such a stamp, a batch of 1,000 writes ran the rules 2 million times under the replica's lock | each of its writes had the thief's 2,000 redone, and that was not charged to the batch | reading, then `TestABatchPaysForTheWritesThatAreRedoneAfterIt` | with that test |
+| A laptop refused receipts that its server showed, and so all later ones too, and the camp's views differed until the log came | their signer had been revoked and removed since the server took them. They are now [believed from the server](../receipts.md#receipts-of-a-revoked-voter), as that voter's seals are | reading, then `TestARevokedVotersReceiptsAreBelievedOnlyFromTheServer` | with that test |
+| A crew whose retry was answered `pending` was never told its result (P9) | the second copy recorded the first one's result as shown, but its answer was looked up only once it was on disk, when the view might have fallen behind. [The answer is now the one that is recorded](../shown.md#retries) | simulation seed 332598 with owners, at b603f80, then `TestARetryIsGivenTheAnswerThatItsCopyRecords` and `TestARetryThatMeetsOnlyItsResult` | with those tests |
+| A returning camp showed a booking as rejected, and listed no change (P9) | the receipt of a `seen` says only that the owner knows the booking as it stands. The book was another site's, and was replayed after that receipt with another result. Such a notice is now unsure until the log comes | simulation seed 443385 with owners, at 28f1218, then `TestASeenThatComesAheadOfTheLogHidesNoChange` | with that test |
+| A stale `seen` ended a change that the crew had never been told of (P9) | its mark was of an amend that was booked, and committed after the crew's later amend, which was rejected. The state knew the author only of a rejected amend. A mark now says whether the owner's last word was an edit | reading, then "the same, if that amend is booked" in `booking.TestChanges` | with that test |
+| An urgent write was not final after 12 s on `thin` | after a short cut the hub had changed voters, and kept the old link as its standby, with its sockets full both ways. It now [closes a link that it has left](../receipts.md#the-standby-must-be-empty) | the drill "crews first", then `TestAnUrgentWriteIsQuickAfterTheHubHasChangedVoters` | with that test |
+| A voter grew to 5.5 GB, and was killed | sessions named dozens of writes that were lost with their disks, and each amend then left three map entries for each of them, for good. Fences took 460 of a voter's 650 MB after 15 minutes. A fence is now only its list of positions, and waits for one at a time | 30-minute `torture`, a heap profile, then `TestAFenceAgainstLostWritesWaitsForOneAtATime` | with that test |
+| A cancel that was answered `rejected` was applied, or one that was answered `applied` was rejected, and the crew was not told (P9) | a cancel recorded no answer, and was taken to know its result. It now records a rejection | two independent checks, then the cancels in `booking.TestChanges`, and `TestACancelRecordsOnlyARejection` | with those tests |
+| A booking from a camp that was dark while the level was raised moved or was lost, untold (P9) | a write that records no answer was taken to know its result. It now counts as `pending` | an independent check, then "a write from level 1" in `booking.TestChanges` | with that test |
+| The result of a write of nearly the largest size was never told (P9) | it had no room to record `pending`, and so passed for a write from level 1 | an independent check, then `TestAWriteWithNoRoomForItsAnswerIsAChange` | with that test |
+| A wait that ran out answered with slots that `keep` did not protect | the write had recorded `pending`, and the answer was looked up after the wait. It is now `pending` too | an independent check, then `TestAWaitThatRunsOutGivesNoAnswerThatIsNotRecorded` | with that test |
+| The retry of an earlier amend undid the session's later one, and the crew might not be told | the retry's fence named all that the session had written by then; see [unanswered copies](../unanswered-copies.md#the-retry-of-an-earlier-change) | the independent check, then `TestTheRetryOfAnEarlierAmendDoesNotUndoALaterOne` | with that test |
+| On an overloaded machine, acknowledgements took 1.7 and 2.3 s beside others that took under 0.3 | a write could wait half a second for a replay twice, and now does so once in all. A profile also gave a tenth of the time to `Status`, under the lock, for callers that wanted one number of it | `TestShortRunKeepsThePromises`, at a load of 200 | we could not repeat the failure, so this is the likely cause and not a proved one |
+| Any crew could keep every dormant hold from coming into force, while its camp said "covered" | the primary's own writes had ids that could be worked out and taken first. After a failure to submit one, it also waited for a write that it had never made. The ids are now random | an independent check, then `TestTakingIDsDoesNotPutAHoldOff` and `TestASwitchThatFailedIsTriedAgain` | with those tests |
+| Any crew could have a replica refuse others' writes that had no id (P6) | it took the next ids of the replica's series. A replica that finds one taken now starts a new series | the same check, then `TestAWriteWithoutAnIDGetsOneThatIsFree` | with that test |
+| An urgent write passed the write that had ended a hold or an outage, or added its resource, and was rejected | the test of dependence knew nothing of holds, and was skipped for a divert. The rules themselves now fill the needs on the committed state too | the same check, then `TestAnUrgentWriteQueuesIfItWouldFareWorseAhead` | with that test |
+| A booking was covered by a hold that the camp knew only from a receipt, and was lost to an older one | the commits before the hold were missing. The breach was `same_site`, which stood for [all that had no explanation](../holds.md#telling-the-causes-apart) | the same check, then `TestAHoldThatIsKnownOnlyFromAReceiptCoversNothing` and `TestABreachBlamesNobodyWithoutProof` | with those tests |
+| A covered booking that was lost to its own retry at another site blamed `same_site` | the loss [can't be avoided](../holds.md#a-retry-at-another-site). Its breach and its change now say `retried` | an independent check under load, then `TestACoverThatIsLostToItsOwnRetrySaysSo` | with that test |
+| A session's own committed write was missing from its view at a returning camp (P5) | a receipt's hold named a resource that the camp lacked, and that effect was skipped; or it amended a booking that the camp lacked, which then read as 404 and as the amender's. A receipt is now shown whole, with stand-ins, or not at all, and a read of such a booking waits for the log | the independent check, then `TestAnEarlyHoldMayNameAResourceThatIsNotKnownYet` and `TestABookingKnownOnlyFromAReceiptIsNotDenied` | with those tests |
+| One malformed write from a stolen laptop stopped every later audit | the audit held each write to what a replica asks of its clients, though the log may have worse. It now leaves that to the rules, and `/v1/log` shows no malformed body | the independent check, then `TestAThiefsWriteDoesNotEndTheAudit` | with that test |
+| One request at a laptop of release 0.1.0 locked a session out of a returning camp | that release drops the part of a token that says which results came ahead of the log. The clients now keep their own token when an answer shows nothing | the independent check, then `TestAnAnswerThatShowsNothingLeavesTheSession` and its twins in TypeScript and Python | with those tests |
+| A retry at a second replica was answered `pending`, and got no change afterwards (P9) | its first copy, never seen there, committed while the second was being saved with another answer. The write is now submitted again, which records `pending` | the simulation, whose owners no longer excuse it, then `TestAnAnswerThatIsWithdrawnIsRecordedAsPending` | with that test |
+| An amend's retry was answered `pending`, and no change followed (P9) | its unanswered first copy had committed before the booking. The book then counted as the owner's later word, and so the retry as outdated | 5 minutes of `torture`, seed 1615 at 2fa7524, then `booking.TestChanges` | with that test |
+| An amend that was answered `booked` was rejected after its owner's cancel elsewhere, and nobody was told (P9) | a cancel was taken for the owner's last word, wherever it stood in the log. It now is so only if nothing shows a later answer with slots | the independent check, under load, then two stories in `booking.TestChanges` | with those |
+| After `session/reset`, the write that was given up undid the session's later one | the reset took it out of the token, so the later one left no fence. It now stays there for fences, and not for reads | the independent check, then `TestAWriteThatWasGivenUpDoesNotUndoALaterOne` | with that test |
+| A voter that had just started refused to remove a lost one, whatever the `timeout` | it answers clients after 300 ms, and has no commit group until it has read its disk. A change of the group now waits for that | the independent check, then `TestAChangeOfTheGroupWaitsForTheDiskToBeRead` | with that test |
+| A laptop executed the retry of a write that an archive had made it forget, and showed a tentative result after the final one (P4) | a crowded sketch could not tell UUIDs apart, and even a retry that it knew only had its answer held back. [The sketch](../seasons.md#retries) is now exact for every write that could take effect again, and the view leaves those out | an independent check, then `TestARetryOfAForgottenWriteIsNotExecuted` | with that test |
+| After an archive, one write by any crew made all of another client's writes `pending` | the sketch took every counter below a client's highest for a retry | the same check, then `TestManyLooseIDsDoNotMakeNewOnesSeemOld` | with that test |
+| After an archive, a laptop listed a committed revocation as tentative (P4) | a base kept the revocation, but not its write | the same check, then `TestABaseKeepsTheWritesOfRevocations` | with that test |
+| After an archive, a laptop called archived time free, and listed no bookings there | nothing told a forgotten calendar from an empty one. Such a list now has a header or is a 410, and closed time is never offered | an independent check, then `TestArchivedBookingsLeaveLaptopsAndStayAtVoters` and `TestArchivedTimeIsNotOffered` | with those tests |
+| At a laptop, a change about a forgotten booking had no crew, or never became past | the state took both from the booking. The result now has the labels, and a forgotten booking's time is the closed one | the same check, then `TestAChangeOfAForgottenBookingHasItsCrewAndItsTime` | with that test |
+| With UUIDs, the retry of an earlier amend still undid the later one, untold (P9) | only counters showed the order. [The first copy now does too](../unanswered-copies.md#the-retry-of-an-earlier-change), and without proof the crew is told | the same check, then `TestAFirstCopyLiftsItsRetrysFence` and `TestASupersededAmendIsToldUnlessCountersShowItEarlier` | with those tests |
+| An old mark ended a change after the retry of its owner's cancel, so a crew held a slot that it took to be gone (P9) | the owner had been shown no slots before either, so the retry seemed to say nothing new, and outdated no mark | simulation seed 710055 with `--owners --holds` at bca745c, then a story in `booking.TestChanges` | with that story |
+| A camp that was catching up showed a booking which its owner rightly took to be gone, and listed no change (P9) | the receipt of the owner's cancel or `seen` said "no change", and the commit that had ended the booking was missing. Such a result now says that the booking is gone, and the view takes its slots | seeds 780615 with `--owners` and 810175 with `--owners --seasons` at bca745c, then `TestAReceiptOfAnOwnerWhoKnowsABookingGoneEndsItInTheView` | with that test |
+| After an archive, a camp did not list a booking whose cancel had been rejected, though its retry was answered `pending` (P9) | a view left out the retry of a forgotten write altogether, and so what it was answered | seed 650470 with `--owners --seasons` at bca745c, then `TestARetryOfAForgottenCancelIsTold` | with that test |
+| The simulation's model asked for a change that its owner had acknowledged | the model was at fault: a `seen` without its session had committed before the `pending` amend whose result it acknowledged | seed 780044 with `--owners` at bca745c | with that seed only |
+| After an archive, a laptop listed no change for an amend that had been answered `booked`, and whose booking had been archived since (P9) | it had forgotten the booking, and took its book to be yet to come. So it said nothing until the amend committed. An owner who counts on open time under a forgotten id is now told at once | seed 1540174 with `--owners --seasons` at f4b4bf0, then `TestAnAmendOfAForgottenBookingIsTold` | with that test |
+| A voter that lost its history served reads from before a commit that it had once synced (P5) | a sync that ended during a start had set its mark back, to the last commit that had been read by then | simulation seed 1010465 at f4b4bf0, the only failure of 50,400, then `TestASyncDuringAStartDoesNotSetTheMarkBack` | with that test |
+
+## Known, and not fixed
+
+The open bugs are [above](#open-in-whole-or-in-part). The [limits of the promises](../../docs/guarantees.md#limits) can't be avoided, or only at a price that they state. These are left besides.
+
+- **Two runs are still not clean, or not repeated.** [Twenty camps](../separate-machines.md#600-replicas-with-the-second-core) among 600 replicas took 88 s to settle before the fixes. No 30-minute run of `torture` has been clean. [The sixth](../fault-runs.md#the-sixth-run-of-30-minutes) missed P7 and showed moved-1, and in [the fourth](../fault-runs.md#the-fourth-run-of-30-minutes) a laptop paused for 1.5 s. We infer that pause-1 caused that, but can't show it.
+- A stolen hub or server that has hoarded beacons can keep laptops that have no write waiting on old results for up to 3 hours. A beacon has the primary's time, but a laptop's own clock is too unreliable to judge it by.
+- A thief can name any site in his writes, and so use up another site's turn at the primary, and book inside its hold. A check against his certificate would not do: a laptop's has no site, because an honest laptop
+  that is moved to another camp uses that camp's hold. A camp server's has one, but a stolen server can enrol a laptop. A visitor would need a pass from the camp's server, which may be dead when it arrives.
+- A fence against writes that never come, as after a lost laptop, stays in every replica's memory, and so does that of a [numbered session](../numbered-sessions.md). Each row's fences have a ceiling.
+- A voter replays its own clients' tentative writes under its lock, and one write can't be interrupted. The costliest takes 0.15 s, so a primary that gets a fifth of a core or less can lose the lead to it.
+- Other [long steps](../fault-runs.md#the-fifth-run-of-30-minutes) hold every request at a replica up. With a very large backlog on a starved machine, a start took 1.3 s, and a replay 0.55 s at a laptop and once 1.7 s at a voter.
+- A camp's replica that is starting over from the base of an archive may refuse a read with "the replica has stopped", which sounds worse than it is.
+- The simulation's model of what an owner knows has [known false alarms](../simulation.md#the-model-against-its-older-self), so a rare seed can fail though the product is right.
+- Compiling a condition is charged as 5 ms, and has been seen to take 18 ms on a busy machine.
+- `emberlab bench --binary` can't run the `baseline` build, whose voters need a flag, folders and tokens that the harness no longer gives. Its own `emberlab` can.
