@@ -26,13 +26,14 @@ func (f labFlags) apply(do func(*cluster.Cluster) error) error {
 // shapeFlags say what a new cluster consists of.
 type shapeFlags struct {
 	Voters  int    `default:"3" help:"Office servers in the commit group."`
+	Offices int    `placeholder:"N" help:"Offices that the voters are spread over (default 3)."`
 	Camps   int    `default:"2" help:"Camps, each with one server."`
 	Laptops int    `default:"2" help:"Laptops per camp."`
 	Link    string `default:"geo" enum:"lan,wan,leo,geo,thin" help:"The camps' link: ${enum}."`
 }
 
 func (f shapeFlags) spec(dir string, keepLog int) cluster.Spec {
-	return cluster.Spec{Dir: dir, Voters: f.Voters, Camps: f.Camps, Laptops: f.Laptops, Link: f.Link, KeepLog: keepLog}
+	return cluster.Spec{Dir: dir, Voters: f.Voters, Offices: f.Offices, Camps: f.Camps, Laptops: f.Laptops, Link: f.Link, KeepLog: keepLog}
 }
 
 type upCmd struct {

@@ -32,7 +32,7 @@ func (h *harness) startLab(ctx context.Context) error {
 	h.say("starting %d voters and %d camps of %d in %s", h.size.voters, h.size.camps, 1+h.size.laptops, dir)
 	lab, err := cluster.Up(ctx, cluster.Spec{
 		Dir: dir, Binary: h.opts.Binary, Link: h.opts.Link, KeepLog: h.size.keepLog,
-		Voters: h.size.voters, Camps: h.size.camps, Laptops: h.size.laptops,
+		Voters: h.size.voters, Offices: h.opts.Offices, Camps: h.size.camps, Laptops: h.size.laptops,
 		Packets: h.opts.Packets, CampCongestion: h.opts.CampCongestion,
 	})
 	h.stopLab = func(failed bool) (err error) {

@@ -48,6 +48,8 @@ type Variant struct {
 	UUIDs     bool `json:"uuids,omitzero" name:"uuids" help:"Make every id a random UUID."`
 	FullFleet bool `json:"full_fleet,omitzero" help:"Shorten the season until the history nearly fills it."`
 
+	Offices int `json:"offices,omitzero" placeholder:"N" help:"Offices that the voters are spread over (default 3)."`
+
 	Packets        bool    `json:"packets,omitzero" help:"Send real packets between network namespaces. Needs Linux, and unshare --net."`
 	Loss           float64 `json:"loss_pct,omitzero" placeholder:"PERCENT" help:"With --packets, lose this share each way on the camps' links."`
 	CampCongestion string  `json:"camp_congestion,omitzero" placeholder:"NAME" help:"With --packets, camps send as Windows or macOS would: with this congestion control, such as cubic, and no socket option of Linux's."`
@@ -116,6 +118,9 @@ func (o Options) size() (size, error) {
 	}
 	if o.Loss != 0 && !o.Packets || o.Packets && o.Cluster != "" {
 		return s, errors.New("--loss needs --packets, and that can't be used with --cluster")
+	}
+	if o.Offices != 0 && o.Cluster != "" {
+		return s, errors.New("--offices can't be used with --cluster, whose plan has placed the voters")
 	}
 	// A longer history needs a longer season to fit in.
 	s.days = max(s.days, (s.days*history+s.history-1)/s.history)

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	officesMax  = 3
-	replicasMax = 5000 // two ports each, from a range that other labs share
+	usualOffices = 3
+	replicasMax  = 5000 // two ports each, from a range that other labs share
 )
 
 // A Spec describes a lab.
@@ -21,6 +21,7 @@ type Spec struct {
 	Dir     string
 	Binary  string // emberline; empty: the one beside this executable, else on PATH
 	Voters  int
+	Offices int // that the voters are spread over; 0: three, or one for each if they are fewer
 	Camps   int
 	Laptops int      // per camp
 	Link    string   // the camps' profile; empty: geo
@@ -43,6 +44,8 @@ func (s Spec) resolve() (Spec, error) {
 		return s, errors.New("the camps' congestion control can be chosen only with real packets")
 	case s.Voters < 1:
 		return s, errors.New("a lab needs at least one voter")
+	case s.Offices < 0 || s.Offices > s.Voters:
+		return s, fmt.Errorf("%d voters can't be spread over %d offices", s.Voters, s.Offices)
 	case min(s.Camps, s.Laptops, s.KeepLog) < 0:
 		return s, errors.New("the numbers of camps, laptops and kept writes can't be negative")
 	case max(s.Voters, s.Camps, s.Laptops, s.Voters+s.Camps*(1+s.Laptops)) > replicasMax:
@@ -60,9 +63,9 @@ func (s Spec) resolve() (Spec, error) {
 	return s, err
 }
 
-// officeOf spreads voters over three offices: 1+1+1, or 2+2+1.
+// officeOf spreads voters evenly over the offices: 1+1+1 or 2+2+1 over three, 2+1 or 3+2 over two.
 func (s Spec) officeOf(voter int) string {
-	return officeName(voter * min(s.Voters, officesMax) / s.Voters)
+	return officeName(voter * cmp.Or(s.Offices, min(s.Voters, usualOffices)) / s.Voters)
 }
 
 func (s Spec) profile(kind link.Kind) (link.Profile, error) {
