@@ -99,6 +99,7 @@ func acknowledge(r state.Reader, w *bayou.Write, req *Request, res *state.Result
 				word.Replaces, word.ReplacesBook = m.Replaces, m.IsOld()
 			}
 			changes.Record(&n, word, word.Position, r)
+			n.GivesUp = n.GivesUp || counts && len(m.Slots) == 0
 		}
 		if !n.Kind.IsChange() {
 			n.Cause, n.By = state.CauseUndone, ""
@@ -117,8 +118,10 @@ func acknowledge(r state.Reader, w *bayou.Write, req *Request, res *state.Result
 	// A row lets a replica show the notice ahead of the log, or after an archive. Those go that there is no room for.
 	room := state.ResultMax - len(notices.Encode()) - resultSlack
 	for i := range rows {
-		if size := rowBytes(&rows[i], w, res); rows[i].ID != "" && size <= room {
-			res.Add(state.PutBooking).SetRow(&rows[i], w.ID, res.By)
+		alone := state.Result{By: res.By}
+		restateRow(r, w, &alone, &rows[i])
+		if size := len(alone.Encode()) - len(res.By); rows[i].ID != "" && size <= room {
+			restateRow(r, w, res, &rows[i])
 			room -= size
 		}
 		*res.Add(state.PutNotice) = notices.Effects[i]
@@ -128,8 +131,7 @@ func acknowledge(r state.Reader, w *bayou.Write, req *Request, res *state.Result
 // resultSlack is more than a result has besides its author's name and its effects.
 const resultSlack = 128
 
-func rowBytes(row *state.Row, w *bayou.Write, res *state.Result) int {
-	var alone state.Result
-	alone.Add(state.PutBooking).SetRow(row, w.ID, res.By)
-	return len(alone.Encode())
+func restateRow(r state.Reader, w *bayou.Write, res *state.Result, row *state.Row) {
+	res.Add(state.PutBooking).SetRow(row, w.ID, res.By)
+	restateNotice(r, res, row, res.By)
 }

@@ -154,4 +154,42 @@ func TestAChangeNamesNoAuthorOnceItsOwnerHasEditedSince(t *testing.T) {
 	equal(t, "by", changesOf(f.Tables, ana)[0].By, dispatcher.Name)
 	f.do("a:2", wants("A60-180").of("a:1"), "booked A60-180")
 	equal(t, "by, after her amend", changesOf(f.Tables, ana)[0].By, "")
+	for i := range state.AnswersMax {
+		f.late(fmt.Sprint("phone:", i), wants("Z60-120").of("a:1").with(asPending))
+	}
+	equal(t, "by, once her answers have become one", changesOf(f.Tables, ana)[0].By, "")
+}
+
+func TestAnAcknowledgedLossStandsThoughItsMarkLeavesNoAnswer(t *testing.T) {
+	// lose returns a camp whose amend would revive ana's lost book.
+	lose := func(f *fire) *desk {
+		camp, far := f.leave("camp"), f.leave("far")
+		camp.send("a:1", wants("A60-120"), "booked A60-120")
+		far.send("a:1", wants("A60-120"), "booked A60-120")
+		far.send("a:2", wants("B60-120").of("a:1"), "booked B60-120")
+		f.do("b:1", wants("A60-120").from(ben), "booked A60-120")
+		camp.returns("rejected held")
+		return far
+	}
+	fireStories(t, map[string]func(f *fire){
+		"a write that replaces it has come first": func(f *fire) {
+			far, north := lose(f), f.leave("north")
+			north.send("tablet:1", seenAt(north, ana), "applied")
+			f.late("phone:1", wants("A60-120").of("a:1").with(func(r *Request) {
+				r.Shown = Shown{Known: true, Slots: []state.Slot{{Resource: "A", Window: r.Needs[0].Window}}}
+				r.Replaces.Named = []state.Position{positionOf(north.waiting[0].Name)}
+			}))
+			north.returns("applied")
+			far.returns("duplicate", "rejected unknown_booking")
+		},
+		"it is one answer too many": func(f *fire) {
+			far, north := lose(f), f.leave("north")
+			north.send("tablet:1", seenAt(north, ana), "applied")
+			for i := 0; i <= state.AnswersMax || len(f.Notice("a:1", ana.Name).Answers) < state.AnswersMax; i++ {
+				f.late(fmt.Sprint("phone:", i), wants("A60-120").of("a:1").with(asPending))
+			}
+			north.returns("applied")
+			far.returns("duplicate", "rejected unknown_booking")
+		},
+	})
 }

@@ -82,7 +82,7 @@ type Word struct {
 func IsOfLabels(a state.Answer) bool { return a.Says == state.SaysRelabelled }
 
 func (w *Word) replaces(a *state.Answer) bool {
-	if w.SparesLabels && IsOfLabels(*a) {
+	if w.SparesLabels && IsOfLabels(*a) || w.Aside && !a.Aside {
 		return false
 	}
 	return w.Replaces.Has(a) || w.ReplacesEarlier && a.Stream == w.Stream && a.Seq < w.Seq || w.ReplacesBook && a.OfBook
@@ -104,7 +104,7 @@ func Record(n *state.Notice, w Word, at state.Position, log Log) {
 	if w.Repeats {
 		w.Doubtful, w.Until = true, state.MinuteMax // the crew may go by an answer that this one has replaced
 		for i := range n.Answers {
-			if a := &n.Answers[i]; a.Request == w.Request && a.Position != w.Position {
+			if a := &n.Answers[i]; a.Request == w.Request && a.Position != w.Position && (a.Aside || !w.Aside) {
 				a.Doubtful, a.Until = true, state.MinuteMax
 			}
 		}
@@ -125,8 +125,8 @@ func Record(n *state.Notice, w Word, at state.Position, log Log) {
 	condense(n)
 }
 
-// noticeBytesMax leaves a result room for a row and the notices of two names.
-const noticeBytesMax = 4 << 10
+// noticeBytesMax leaves a result room for a row and the notices of three names: an author and two owners.
+const noticeBytesMax = 3 << 10
 
 // condense makes one answer of too many, which says "unknown". Its name stands for all of theirs, so only a view
 // that had the same ones can replace it before it has committed.
@@ -141,6 +141,9 @@ func condense(n *state.Notice) {
 	}
 	if slices.ContainsFunc(n.Answers, IsOfLabels) {
 		all.Says = state.SaysRelabelled
+	}
+	if !slices.ContainsFunc(n.Answers, func(a state.Answer) bool { return !a.Aside }) {
+		all.Aside, all.Request = true, n.Answers[0].Request
 	}
 	all.Stream = xxhash.Sum64(state.AppendPositions(nil, names))
 	n.Answers = append(n.Answers[:0], all)

@@ -210,12 +210,6 @@ func (v *view) spell(found finding) Change {
 	case kind != c.Kind:
 		c.Kind, c.Cause, c.By = kind, CauseCatchingUp, ""
 	}
-	if r := v.rows.record(k); c.Cause == CauseEdited && r.version != 0 {
-		last := NameHash(v.names.ids.id(key(r.version - 1)))
-		if slices.ContainsFunc(n.Answers, func(a Answer) bool { return a.Request == last }) {
-			c.By = "" // the owner has edited it since, and what it has yet to see may be an earlier author's
-		}
-	}
 	c.By = cmp.Or(c.By, v.blame(k, &c))
 	return c
 }

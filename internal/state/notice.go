@@ -15,6 +15,8 @@ type Notice struct {
 	Answers []Answer
 	// Awaited names answers that have yet to come, and are not to be recorded when they do.
 	Awaited []Position
+	// GivesUp says that the name has acknowledged having no booking, so that no amend revives a lost one. Only an effect has it.
+	GivesUp bool
 
 	// The rest only describes a change.
 	Kind  ChangeKind
@@ -37,6 +39,8 @@ type Answer struct {
 	// Doubtful is set if the name may go by something else, even if the booking has these slots.
 	Doubtful bool
 	OfBook   bool
+	// Aside is for an edit of somebody else's booking. Its answer counts only if the booking becomes the name's.
+	Aside bool
 	// To is to whom it was given, if it has replaced any answer.
 	To Credentials
 
@@ -64,7 +68,7 @@ const (
 // Was returns the slots that a change shows as the old ones: those of the latest answer that has others than now.
 func (n *Notice) Was(now []Slot) (was []Slot) {
 	for i := len(n.Answers) - 1; i >= 0; i-- {
-		if a := &n.Answers[i]; a.Says == SaysSlots || len(a.Slots) > 0 {
+		if a := &n.Answers[i]; (a.Says == SaysSlots || len(a.Slots) > 0) && (!a.Aside || len(now) > 0) {
 			if was = a.Slots; !SameSlots(was, now) {
 				break
 			}
@@ -152,15 +156,18 @@ const PutNotice EffectKind = 23
 
 const (
 	answerDoubtful = 1 << (2 + iota) // what it says is below these
-	answerOfBook
+	answerOfBook                     // beside answerRequest it stands for Aside
 	answerOwn
 	answerStands
 	answerRequest
 	answerUntil
 )
 
+// noticeGivesUp is set in the count of answers.
+const noticeGivesUp = 1 << 6
+
 func (a *Answer) flags() byte {
-	return byte(a.Says) | flagIf(a.Doubtful, answerDoubtful) | flagIf(a.OfBook, answerOfBook) | flagIf(a.Own, answerOwn) |
+	return byte(a.Says) | flagIf(a.Doubtful, answerDoubtful) | flagIf(a.OfBook || a.Aside, answerOfBook) | flagIf(a.Own, answerOwn) |
 		flagIf(a.Stands, answerStands) | flagIf(a.Request != 0, answerRequest) | flagIf(a.Until != 0, answerUntil)
 }
 
@@ -168,7 +175,7 @@ func (a *Answer) flags() byte {
 // the row is shorter and means something only beside that table.
 func (n *Notice) appendBody(b []byte, sources *sourceTable) []byte {
 	b = appendSlots(AppendText(append(b, byte(n.Cause)), n.By), n.Asked)
-	b = binary.AppendUvarint(AppendPositions(b, n.Awaited), uint64(len(n.Answers)))
+	b = binary.AppendUvarint(AppendPositions(b, n.Awaited), uint64(len(n.Answers))|uint64(flagIf(n.GivesUp, noticeGivesUp)))
 	for i := range n.Answers {
 		a := &n.Answers[i]
 		if b = append(b, a.flags()); !a.Own {
@@ -194,7 +201,9 @@ func (n *Notice) appendBody(b []byte, sources *sourceTable) []byte {
 
 func (in *RowReader) noticeBody(n *Notice, sources *sourceTable) {
 	n.Cause, n.By, n.Asked, n.Awaited = Cause(in.Byte()), in.Text(), in.anySlots(n.Asked), in.Positions(n.Awaited, AwaitedMax)
-	n.Answers = resize(n.Answers, in.Count(AnswersMax))
+	count := in.Count(AnswersMax | noticeGivesUp)
+	n.Answers, n.GivesUp = resize(n.Answers, count&^noticeGivesUp), count&noticeGivesUp != 0
+	in.Require(len(n.Answers) <= AnswersMax)
 	for i := range n.Answers {
 		a, flags := &n.Answers[i], in.Byte()
 		*a = Answer{
@@ -211,7 +220,7 @@ func (in *RowReader) noticeBody(n *Notice, sources *sourceTable) {
 			a.Seq, a.Commit = in.Uint64(), in.Uint64()
 		}
 		if flags&answerRequest != 0 {
-			a.Request = in.word()
+			a.Request, a.Aside, a.OfBook = in.word(), a.OfBook, false
 		}
 		if flags&answerUntil != 0 {
 			a.Until = Minute(in.Uint32())
@@ -252,9 +261,12 @@ func (k EffectKind) OnNotices() bool {
 	return k == PutNotice || k == Order || k == AddFence || putOldNotices <= k && k <= recall
 }
 
-// Differs reports whether an answer makes a change of a booking that has a status and these slots.
+// Differs reports whether an answer makes a change of a booking that has a status and these slots. Another's has neither.
 // A diverted booking holds only time that is over, so a crew that takes it to be gone is right.
 func (a *Answer) Differs(status Status, now []Slot) bool {
+	if a.Aside && status == 0 {
+		return false
+	}
 	agrees := SameSlots(a.Slots, now) || len(a.Slots) == 0 && status == StatusDiverted
 	return a.Doubtful || a.Says >= SaysUnknown || a.Says == SaysSlots && !agrees
 }

@@ -15,6 +15,7 @@ import (
 type noticeHead struct {
 	ofRow, ofOther             bool // its booking is that of the row before it, or is spelled, and else is the write's id
 	owned, labelled, by, acked bool
+	givesUp                    bool
 	kind                       state.ChangeKind
 	cause                      state.Cause
 	asked, awaited, answers    uint8
@@ -25,6 +26,7 @@ type noticeHead struct {
 type answerHead struct {
 	says                          state.Saying
 	doubtful, ofBook, own, stands bool
+	aside                         bool
 	ofThis, ofAnother             bool // which edit it answers, if any
 	forEver, until, given         bool
 	slots                         uint8
@@ -33,7 +35,7 @@ type answerHead struct {
 func spellNoticeHead(m *model, h noticeHead) noticeHead {
 	return noticeHead{
 		ofRow: m.bit(h.ofRow), ofOther: m.bit(h.ofOther), owned: m.bit(h.owned), labelled: m.bit(h.labelled), by: m.bit(h.by), acked: m.bit(h.acked),
-		kind: small(m, h.kind, state.Diverted), cause: small(m, h.cause, math.MaxUint8), asked: small(m, h.asked, state.SlotsMax),
+		givesUp: m.bit(h.givesUp), kind: small(m, h.kind, state.Diverted), cause: small(m, h.cause, math.MaxUint8), asked: small(m, h.asked, state.SlotsMax),
 		awaited: small(m, h.awaited, state.AwaitedMax), answers: small(m, h.answers, state.AnswersMax), first: spellAnswerHead(m, h.first),
 	}
 }
@@ -42,14 +44,14 @@ func spellAnswerHead(m *model, h answerHead) answerHead {
 	return answerHead{
 		says: small(m, h.says, state.SaysRelabelled), doubtful: m.bit(h.doubtful), ofBook: m.bit(h.ofBook), own: m.bit(h.own), stands: m.bit(h.stands),
 		ofThis: m.bit(h.ofThis), ofAnother: m.bit(h.ofAnother), forEver: m.bit(h.forEver), until: m.bit(h.until), given: m.bit(h.given),
-		slots: small(m, h.slots, state.SlotsMax),
+		aside: m.bit(h.aside), slots: small(m, h.slots, state.SlotsMax),
 	}
 }
 
 func answerHeadOf(a *state.Answer, id string) answerHead {
 	ofThis := a.Request != 0 && a.Request == state.NameHash(id)
 	return answerHead{
-		says: a.Says, doubtful: a.Doubtful, ofBook: a.OfBook, own: a.Own, stands: a.Stands, ofThis: ofThis, ofAnother: a.Request != 0 && !ofThis,
+		says: a.Says, doubtful: a.Doubtful, ofBook: a.OfBook, aside: a.Aside, own: a.Own, stands: a.Stands, ofThis: ofThis, ofAnother: a.Request != 0 && !ofThis,
 		forEver: a.Until == state.MinuteMax, until: a.Until != 0 && a.Until != state.MinuteMax, given: a.To != state.Credentials{}, slots: uint8(len(a.Slots)),
 	}
 }
@@ -59,7 +61,7 @@ func (m *entryModel) noticeHeadOf(e *state.Effect, id string) noticeHead {
 	h := noticeHead{
 		ofRow: n.Booking != "" && n.Booking == m.rowID, ofOther: n.Booking != "" && n.Booking != m.rowID,
 		owned: n.Owner != "", labelled: n.Crew != "" || n.Incident != "", by: n.By != "", acked: len(e.Outages) > 0,
-		kind: n.Kind, cause: n.Cause, asked: uint8(len(n.Asked)), awaited: uint8(len(n.Awaited)), answers: uint8(len(n.Answers)),
+		givesUp: n.GivesUp, kind: n.Kind, cause: n.Cause, asked: uint8(len(n.Asked)), awaited: uint8(len(n.Awaited)), answers: uint8(len(n.Answers)),
 	}
 	if len(n.Answers) > 0 {
 		h.first = answerHeadOf(&n.Answers[0], id)
@@ -74,7 +76,7 @@ func (m *entryModel) notice(e *state.Effect, id string, from *sender) {
 	}
 	h = m.noticeHeads.code(m.model, colNotice, h, nil, spellNoticeHead).key
 	n := &e.Notice
-	if n.Kind, n.Cause = h.kind, h.cause; h.ofRow {
+	if n.Kind, n.Cause, n.GivesUp = h.kind, h.cause, h.givesUp; h.ofRow {
 		n.Booking = m.repeat(m.rowID)
 	} else if h.ofOther {
 		n.Booking = m.reference(n.Booking, from)
@@ -99,7 +101,7 @@ func (m *entryModel) notice(e *state.Effect, id string, from *sender) {
 func (m *entryModel) answer(a *state.Answer, h answerHead, id, booking string) {
 	const answerBytes = 1
 	given := *a
-	*a = state.Answer{Says: h.says, Doubtful: h.doubtful, OfBook: h.ofBook, Own: h.own, Stands: h.stands}
+	*a = state.Answer{Says: h.says, Doubtful: h.doubtful, OfBook: h.ofBook, Aside: h.aside, Own: h.own, Stands: h.stands}
 	m.expand(answerBytes)
 	a.Slots = m.slotsLike(m.granted, resize(given.Slots, int(h.slots)), cmp.Or(booking, id), booking != "")
 	if !h.own {
