@@ -93,6 +93,7 @@ func (h *harness) tryRate(ctx context.Context, rate int) (CeilingStep, error) {
 		return step, err
 	}
 
+	h.elapsed = load.elapsed
 	latency := load.timings.latency()
 	step.P50MS, step.P99MS = latency.p50, latency.p99
 	// Requests that fell due and were never sent would be missing from the latencies.

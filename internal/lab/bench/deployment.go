@@ -52,6 +52,6 @@ func (h *harness) startLab(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	h.lab, h.token = lab, lab.Token
+	h.lab, h.labDir, h.token = lab, dir, lab.Token
 	return nil
 }

@@ -89,6 +89,7 @@ type feed struct {
 	phase    phase
 	replicas []*replica
 	count    int
+	beside   int // the writes that other feeds make meanwhile
 	// batch is how many writes of one replica's clients go in a request. With 1,
 	// each client sends its own.
 	batch int
@@ -136,7 +137,7 @@ func (h *harness) feed(ctx context.Context, f feed) error {
 				authors = drawn.replica.senders
 			}
 			select {
-			case laneOf(authors[0]) <- order{drawn, pack(rng, min(f.batch, f.count-sent), authors...)}:
+			case laneOf(authors[0]) <- order{drawn, pack(rng, min(f.batch, f.count-sent), h.elapsed+sent+sent*f.beside/f.count, authors...)}:
 				progress(f.batch)
 			case <-ctx.Done():
 				return ctx.Err()

@@ -32,6 +32,7 @@ type harness struct {
 	started time.Time
 
 	lab     deployment
+	labDir  string // empty for a remote one
 	stopLab func(failed bool) error
 	token   string
 	http    *http.Client
@@ -39,6 +40,7 @@ type harness struct {
 	replicas []*replica
 	camps    []string
 	world    *traffic.World
+	elapsed  int // the writes of the phases that are over; see traffic.Client.Elapsed
 	ledger   ledger
 }
 
@@ -66,6 +68,11 @@ func run[Report any](ctx context.Context, opts Options, size size, scenario func
 	ctx, cancel := context.WithTimeoutCause(ctx, cmp.Or(opts.Timeout, time.Hour), errors.New("the run is over its --timeout"))
 	defer cancel() // also ends whatever a failed scenario leaves running
 
+	stopProfile, err := h.profileSelf()
+	if err != nil {
+		return report, err
+	}
+	defer stopProfile()
 	if err := h.connect(ctx); err != nil {
 		return report, err
 	}
@@ -77,6 +84,10 @@ func run[Report any](ctx context.Context, opts Options, size size, scenario func
 
 func (h *harness) connect(ctx context.Context) (err error) {
 	if h.link, err = h.opts.linkNamed(h.opts.Link); err != nil {
+		return err
+	}
+	habits, err := traffic.HabitsNamed(cmp.Or(h.opts.MixName, "usual"))
+	if err != nil {
 		return err
 	}
 	if h.opts.Cluster == "" {
@@ -96,7 +107,7 @@ func (h *harness) connect(ctx context.Context) (err error) {
 	if len(h.voters()) == 0 {
 		return errors.New("the cluster lists no voter")
 	}
-	world := traffic.Config{Seed: h.opts.Seed, Camps: cmp.Or(len(h.camps), campsOfOffices), Days: h.size.days, Notes: h.opts.Notes, UUIDs: h.opts.UUIDs}
+	world := traffic.Config{Seed: h.opts.Seed, Camps: cmp.Or(len(h.camps), campsOfOffices), Days: h.size.days, Habits: habits, Notes: h.opts.Notes, UUIDs: h.opts.UUIDs}
 	if h.opts.FullFleet {
 		world.FullWith = h.size.history
 	}

@@ -22,6 +22,8 @@ const (
 	returningPhase // live writes in a camp that has just returned
 )
 
+var phaseNames = [...]string{"history", "backlog", "missed", "live", "returning"}
+
 // The ledger holds every write that was sent, and what its client was told.
 type ledger struct {
 	mu sync.Mutex

@@ -37,6 +37,7 @@ type load struct {
 	halt     context.CancelFunc
 	requests sync.WaitGroup
 	room     chan struct{}
+	elapsed  int           // see traffic.Client.Elapsed
 	lastDue  time.Duration // of a write; read only after finish
 
 	mu      sync.Mutex
@@ -47,7 +48,7 @@ type load struct {
 // startLoad starts the clients of some replicas, which make rate writes a second
 // between them. They must not be part of another load.
 func (h *harness) startLoad(ctx context.Context, phase phase, replicas []*replica, rate, batch int) *load {
-	l := &load{h: h, phase: phase, batch: batch, room: make(chan struct{}, inFlightMax)}
+	l := &load{h: h, phase: phase, batch: batch, elapsed: h.elapsed, room: make(chan struct{}, inFlightMax)}
 	dispatching, halt := context.WithCancel(ctx)
 	l.halt = halt
 	if rate == 0 {
@@ -75,7 +76,8 @@ func (l *load) finish() error {
 }
 
 func (l *load) write(ctx context.Context, rng *rand.Rand, s *sender, due time.Duration) {
-	p := pack(rng, l.batch, s)
+	p := pack(rng, l.batch, l.elapsed, s)
+	l.elapsed += l.batch
 	t := timing{kind: ack, replica: s.replica, due: due}
 	var wait time.Duration
 	// A returning camp's fresh writes queue behind its backlog, so none is awaited.

@@ -86,7 +86,7 @@ func (h *harness) mix(ctx context.Context, count int) error {
 		return err
 	}
 	err = h.feed(ctx, feed{what: "mixed", phase: missedPhase, replicas: h.voters(), count: count, batch: mixedBatch, admit: h.asCommitted(base)})
-	if err == nil {
+	if h.elapsed += count; err == nil {
 		_, err = h.converge(ctx, h.replicas)
 	}
 	return err

@@ -34,7 +34,7 @@ type Options struct {
 	Keep     bool          `help:"Leave the replicas' data and logs behind."`
 	Binary   string        `placeholder:"FILE" help:"The emberline to measure, if not the one beside emberlab."`
 	Timeline string        `placeholder:"FILE" help:"Write CSV samples of one camp's link and progress."`
-	Profile  string        `placeholder:"DIR" help:"Write CPU and heap profiles of four replicas during settle or surge."`
+	Profile  string        `placeholder:"DIR" help:"Write CPU and heap profiles of each kind of replica during settle or surge, and one of emberlab."`
 	Timeout  time.Duration `placeholder:"T" help:"Give up on the whole run after this long (default 1h)."`
 
 	Remote `group:"A cluster that is already running"`
@@ -44,9 +44,10 @@ type Options struct {
 
 // A Variant departs from the benchmarks' usual traffic or links. Reports repeat it.
 type Variant struct {
-	Notes     bool `json:"notes,omitzero" help:"Put a note on four writes in five."`
-	UUIDs     bool `json:"uuids,omitzero" name:"uuids" help:"Make every id a random UUID."`
-	FullFleet bool `json:"full_fleet,omitzero" help:"Shorten the season until the history nearly fills it."`
+	MixName   string `json:"mix_name,omitzero" name:"mix" placeholder:"NAME" help:"What crews ask for: usual (the default), bad-day, one-day or churn."`
+	Notes     bool   `json:"notes,omitzero" help:"Put a note on four writes in five."`
+	UUIDs     bool   `json:"uuids,omitzero" name:"uuids" help:"Make every id a random UUID."`
+	FullFleet bool   `json:"full_fleet,omitzero" help:"Shorten the season until the history nearly fills it."`
 
 	Offices int `json:"offices,omitzero" placeholder:"N" help:"Offices that the voters are spread over (default 3)."`
 

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime/pprof"
 	"slices"
 	"sync"
 )
@@ -23,15 +24,12 @@ type profiler struct {
 	fetchers sync.WaitGroup
 }
 
-// startProfiler begins CPU profiles of the primary, of a camp's server and one of
-// its laptops, and of a laptop in another camp.
+// startProfiler begins CPU profiles of the primary and another voter, and of a server
+// and a laptop both in the given camp and in the first other one.
 func (h *harness) startProfiler(ctx context.Context, camp string) (*profiler, error) {
 	p := &profiler{h: h, halt: func() {}}
 	if h.opts.Profile == "" {
 		return p, nil
-	}
-	if err := os.MkdirAll(h.opts.Profile, 0o755); err != nil {
-		return nil, err
 	}
 	primary, err := h.primary(ctx)
 	if err != nil {
@@ -43,6 +41,8 @@ func (h *harness) startProfiler(ctx context.Context, camp string) (*profiler, er
 			p.subjects[name] = among[i]
 		}
 	}
+	choose("voter", "voter", filter(h.voters(), func(r *replica) bool { return r != primary }))
+	choose("other-server", "camp", h.notAt(camp))
 	choose("camp-server", "camp", h.at(camp))
 	choose("camp-laptop", "laptop", h.at(camp))
 	choose("other-laptop", "laptop", h.notAt(camp))
@@ -61,6 +61,21 @@ func (h *harness) startProfiler(ctx context.Context, camp string) (*profiler, er
 		})
 	}
 	return p, nil
+}
+
+// profileSelf begins a CPU profile of the harness, over the whole run.
+func (h *harness) profileSelf() (stop func(), err error) {
+	if h.opts.Profile == "" {
+		return func() {}, nil
+	}
+	if err := os.MkdirAll(h.opts.Profile, 0o755); err != nil {
+		return nil, err
+	}
+	file, err := os.Create(filepath.Join(h.opts.Profile, "emberlab.cpu.pprof"))
+	if err != nil {
+		return nil, err
+	}
+	return func() { pprof.StopCPUProfile(); file.Close() }, pprof.StartCPUProfile(file)
 }
 
 // finish adds the heap profiles. They force a collection, so nothing may still be timed.

@@ -111,11 +111,13 @@ type bundle struct {
 	writes, again []client.Write
 }
 
-// pack draws n writes from some senders.
-func pack(rng *rand.Rand, n int, senders ...*sender) bundle {
+// pack draws n writes from some senders, when everybody has made so many.
+func pack(rng *rand.Rand, n, elapsed int, senders ...*sender) bundle {
 	var p bundle
 	for range n {
-		w := senders[rng.IntN(len(senders))].requests.Next()
+		author := senders[rng.IntN(len(senders))].requests
+		author.Elapsed = elapsed
+		w := author.Next()
 		p.writes = append(p.writes, w)
 		if rng.IntN(100) < resendPercent {
 			p.again = append(p.again, w)

@@ -38,6 +38,7 @@ type SettleOptions struct {
 	Join          bool   `help:"Afterwards, add an empty laptop to the camp."`
 	KeepShown     bool   `help:"Send every book and amend with keep."`
 	Holds         bool   `help:"That, and give every camp a hold for when it is cut off."`
+	Record        string `placeholder:"DIR" help:"Keep the folders of three replicas from before and after the return, and all writes. Voters then truncate nothing."`
 }
 
 // An absenceRun is one run of Settle.
@@ -80,12 +81,18 @@ func settleOnce(ctx context.Context, opts SettleOptions, overstay time.Duration)
 	if s.awayLink, err = opts.linkNamed(cmp.Or(opts.ReturningLink, opts.Link)); err != nil {
 		return nil, err
 	}
+	if opts.Record != "" {
+		if opts.Cluster != "" {
+			return nil, errors.New("--record can't reach the folders of --cluster")
+		}
+		size.keepLog = 0
+	}
 	if opts.ReturningLink != "" {
 		s.overstay += calmBefore
 	}
 	return run(ctx, opts.Options, size, func(ctx context.Context, h *harness) (*SettleReport, error) {
 		s.harness = h
-		for _, step := range []func(context.Context) error{s.planHolds, s.cutOff, s.awaitHolds, s.writeApart, s.timeReturn, s.awaitStandDown, s.join, s.conclude} {
+		for _, step := range []func(context.Context) error{s.planHolds, s.cutOff, s.awaitHolds, s.writeApart, s.timeReturn, s.awaitStandDown, s.join, s.conclude, s.recordEnd} {
 			if err := step(ctx); err != nil {
 				return nil, err
 			}

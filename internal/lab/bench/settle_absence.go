@@ -20,6 +20,9 @@ const (
 	missedBatch = 20
 )
 
+// writtenApart is how many writes the two sides of the cut make in all.
+func (s *absenceRun) writtenApart() int { return s.missed + s.backlog*len(s.away) }
+
 // writeApart has both sides of the cut write at once. Everybody else's clocks jump
 // to the end of the absence, while the camps' run fast through it.
 func (s *absenceRun) writeApart(ctx context.Context) error {
@@ -79,7 +82,7 @@ func (s *absenceRun) writeBacklog(ctx context.Context, camp string) (span time.D
 		left := absence - span - time.Duration(float64(s.now()-adjusted)*speed)
 		return setSpeed(ctx, max(1, left.Seconds()*kept/float64(s.backlog-sent)))
 	}
-	if err := s.feed(ctx, feed{what: camp, phase: backlogPhase, replicas: replicas, count: s.backlog, batch: 1, admit: admit}); err != nil {
+	if err := s.feed(ctx, feed{what: camp, phase: backlogPhase, replicas: replicas, count: s.backlog, beside: s.writtenApart() - s.backlog, batch: 1, admit: admit}); err != nil {
 		return 0, err
 	}
 	if err := setSpeed(ctx, 1); err != nil {
@@ -91,7 +94,7 @@ func (s *absenceRun) writeBacklog(ctx context.Context, camp string) (span time.D
 func (s *absenceRun) writeMissed(ctx context.Context) error {
 	s.say("everybody else commits %d writes", s.missed)
 	present := s.notAt(s.away...)
-	missed := feed{what: "missed writes", phase: missedPhase, replicas: present, count: s.missed, batch: missedBatch, admit: s.asCommitted(s.position)}
+	missed := feed{what: "missed writes", phase: missedPhase, replicas: present, count: s.missed, beside: s.writtenApart() - s.missed, batch: missedBatch, admit: s.asCommitted(s.position)}
 	if err := s.feed(ctx, missed); err != nil {
 		return err
 	}
@@ -101,7 +104,7 @@ func (s *absenceRun) writeMissed(ctx context.Context) error {
 	// A variant that misses less needn't be truncated, and the report says whether it was.
 	return s.awaitStatuses(ctx, "truncation", present, func(all []client.Status) error {
 		i := slices.IndexFunc(all, func(status client.Status) bool { return status.Truncated <= s.position })
-		if s.report.Truncated = i < 0; i >= 0 && s.missed >= s.size.missed {
+		if s.report.Truncated = i < 0; i >= 0 && s.missed >= s.size.missed && s.size.keepLog > 0 {
 			return fmt.Errorf("%s has truncated only to %d", all[i].Replica, all[i].Truncated)
 		}
 		return nil

@@ -59,6 +59,7 @@ func (s *absenceRun) listen(ctx context.Context) *listeners {
 	camp := s.at(s.away[0])
 	at := camp[len(camp)-1]
 	from := &sender{replica: at, requests: s.world.NewClient(slices.Index(s.camps, at.Site))}
+	from.requests.Elapsed = s.elapsed
 	from.homes = slices.Repeat([]*client.Client{s.newSession(at.URL)}, homesMax)
 	l.group.Go(func() error {
 		for due := s.healed; sleep(booking, due-s.now()) == nil; due += time.Second {

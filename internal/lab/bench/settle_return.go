@@ -63,10 +63,11 @@ func (s *absenceRun) endSetUp(ctx context.Context) error {
 	if s.variant.Thrash {
 		awayLink.UpBits = starvedBits
 	}
-	if err := errors.Join(s.awaitSilence(ctx), s.restoreLinks(), s.shape(awayLink, s.away...)); err != nil {
+	if err := errors.Join(s.awaitSilence(ctx), s.recordFolders("before"), s.restoreLinks(), s.shape(awayLink, s.away...)); err != nil {
 		return err
 	}
 	runtime.GC() // now, rather than in the middle of the return
+	s.elapsed += s.writtenApart()
 	s.monitor = s.watch(ctx, s.away...)
 	s.others = s.startLoad(ctx, livePhase, s.notAt(s.away...), s.size.rate, 1)
 	return sleep(ctx, warmUp+s.overstay)

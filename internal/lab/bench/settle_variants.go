@@ -93,7 +93,7 @@ func (s *absenceRun) disturb(ctx context.Context) error {
 // awaitShare waits until the returning camps have received, on average, a share of the
 // commits that the absence calls for.
 func (s *absenceRun) awaitShare(ctx context.Context, share float64) error {
-	goal := s.position + uint64(share*float64(s.missed+s.backlog*len(s.away)))
+	goal := s.position + uint64(share*float64(s.writtenApart()))
 	return s.await(ctx, fmt.Sprintf("%.0f%% of the return", 100*share), closePoll, func() error {
 		var sum uint64
 		for _, camp := range s.away {

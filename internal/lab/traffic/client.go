@@ -32,6 +32,8 @@ var (
 // A Client is not safe for concurrent use.
 type Client struct {
 	Name string
+	// Elapsed is how many writes everybody has made so far. Under some habits it decides which day is tomorrow.
+	Elapsed int
 
 	world   *World
 	rng     *rand.Rand
@@ -68,17 +70,16 @@ func (w *World) Rehearsal(camp int) *Client {
 	return &Client{Name: "rehearsal", world: w, camp: camp, rng: rand.New(rand.NewPCG(^w.seed, uint64(camp+1)))}
 }
 
-// Next returns the client's next write: 55% book, 20% amend, 20% cancel and
-// 5% move a resource. A client with nothing to amend or cancel books instead.
+// Next returns the client's next write. A client with nothing to amend or cancel books instead.
 func (c *Client) Next() client.Write {
 	write := client.Write{ID: c.nextID()}
 	c.lastID = write.ID
-	home := c.home()
+	home, habits := c.home(), &c.world.habits
 	switch roll := c.rng.IntN(100); {
-	case roll < 5:
+	case roll < habits.move:
 		write.PutResource = c.move(home)
-	case roll < 45 && len(c.made)+len(c.world.camps[home].history) > 0:
-		if cancel := roll < 25; cancel {
+	case roll < habits.move+habits.cancel+habits.amend && len(c.made)+len(c.world.camps[home].history) > 0:
+		if roll < habits.move+habits.cancel {
 			write.Cancel = &client.Cancel{Booking: c.recall(home, true).id}
 		} else {
 			write.Amend = c.amend(home, c.recall(home, false))
@@ -93,7 +94,7 @@ func (c *Client) Next() client.Write {
 }
 
 func (c *Client) nextID() string {
-	if chance(c.rng, 5) || c.world.uuids {
+	if chance(c.rng, c.world.habits.uuid) {
 		return uuid(c.rng)
 	}
 	c.counter++
@@ -116,13 +117,13 @@ func (c *Client) crew(home int) string {
 }
 
 func (c *Client) book(home int, id string) *client.Book {
-	b := booked{id: id, resource: c.world.wanted(c.rng, home), window: c.world.window(c.rng)}
+	b := booked{id: id, resource: c.world.wanted(c.rng, home), window: c.window()}
 	if len(c.made) == rememberedMax {
 		c.made = slices.Delete(c.made, 0, rememberedMax/2)
 	}
 	c.made = append(c.made, b)
 	book := &client.Book{Needs: c.needs(b), Crew: c.crew(home), Incident: c.world.camps[home].incidents.draw(c.rng)}
-	if c.world.notes && chance(c.rng, manyNotes) || !c.world.notes && chance(c.rng, 25) {
+	if chance(c.rng, c.world.habits.note) {
 		book.Note = c.world.note(c.rng)
 	}
 	return book
@@ -173,7 +174,7 @@ func (c *Client) move(home int) *client.Resource {
 func (c *Client) needs(b booked) []client.Need {
 	first := c.world.resources[b.resource]
 	needs := []client.Need{c.need(first, b.window)}
-	if chance(c.rng, 5) {
+	if chance(c.rng, c.world.habits.several) {
 		for range 1 + c.rng.IntN(2) {
 			needs = append(needs, c.need(c.neighbour(first), b.window))
 		}
@@ -211,7 +212,7 @@ func (c *Client) fallback(wanted resource) client.Fallback {
 
 func (c *Client) search(wanted resource) client.Fallback {
 	f := client.Fallback{Kind: wanted.kind, WithinKM: oneOf(c.rng, radiiKM[wanted.kind])}
-	if chance(c.rng, 5) {
+	if chance(c.rng, c.world.habits.near) {
 		near := around(c.rng, c.world.fires[wanted.fire].at)
 		f.Near = &near
 	}

@@ -16,7 +16,7 @@ type Read func(context.Context, *client.Client) error
 // booking, of a day of a resource's calendar, or of what is free near a place.
 func (c *Client) NextRead() Read {
 	r := c.world.resources[c.world.wanted(c.rng, c.home())]
-	start, end := c.world.window(c.rng).times()
+	start, end := c.window().times()
 	switch roll := c.rng.IntN(100); {
 	case roll < 20 && c.lastID != "":
 		id := c.lastID

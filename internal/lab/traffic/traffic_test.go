@@ -1,6 +1,8 @@
 package traffic_test
 
 import (
+	"encoding/json"
+	"hash/crc32"
 	"reflect"
 	"strings"
 	"testing"
@@ -27,6 +29,22 @@ func TestSeedDecidesEverything(t *testing.T) {
 	}
 	if reflect.DeepEqual(stream(1), stream(2)) {
 		t.Error("two seeds gave one stream")
+	}
+}
+
+// Figures of two commits compare only while a seed gives both the same requests.
+func TestTheUsualTrafficNeverChanges(t *testing.T) {
+	world := traffic.NewWorld(traffic.Config{Seed: 1, Camps: 3})
+	writes := append(world.Fleet(), world.History(5000, 100)...)
+	for _, c := range []*traffic.Client{world.NewClient(traffic.Office), world.NewClient(2), world.Rehearsal(1)} {
+		for range 5000 {
+			writes = append(writes, c.Next())
+			c.NextRead()
+		}
+	}
+	encoded, err := json.Marshal(writes)
+	if sum := crc32.ChecksumIEEE(encoded); err != nil || sum != 0xd0e96845 {
+		t.Errorf("the traffic's checksum is %#x (%v)", sum, err)
 	}
 }
 
@@ -72,6 +90,38 @@ func TestMix(t *testing.T) {
 				t.Errorf("%d camps: %s is %v%%, want %v to %v", camps, share.name, share.got, share.low, share.high)
 			}
 		}
+	}
+}
+
+func TestOtherMixes(t *testing.T) {
+	for name, holds := range map[string]func(mix traffic.Mix, days int) bool{
+		"bad-day": func(m traffic.Mix, days int) bool { return m.Cancel < 3 && m.Rejected < 10 && m.UUID > 30 && days == 2 },
+		"one-day": func(m traffic.Mix, days int) bool { return m.Rejected > 10 && days == 1 },
+		"churn":   func(m traffic.Mix, days int) bool { return m.Book < 30 && days == 150 },
+	} {
+		habits, err := traffic.HabitsNamed(name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		world, rules := traffic.NewWorld(traffic.Config{Seed: 7, Camps: 3, Habits: habits}), model.New()
+		for _, w := range world.Fleet() {
+			rules.Decide(&w)
+		}
+		var tally traffic.Tally
+		c, days := world.NewClient(0), map[int]bool{}
+		for c.Elapsed = range 24_000 {
+			w := c.Next()
+			if tally.Add(&w, rules.Decide(&w)); w.Book != nil {
+				days[w.Book.Needs[0].Start.YearDay()] = true
+			}
+		}
+		mix := world.Mix(&tally)
+		if t.Logf("%s is for %d days: %+v", name, len(days), mix); !holds(mix, len(days)) {
+			t.Errorf("%s is not what its name says", name)
+		}
+	}
+	if _, err := traffic.HabitsNamed("calm"); err == nil || !strings.Contains(err.Error(), "bad-day") {
+		t.Errorf("an unknown mix gave %v", err)
 	}
 }
 

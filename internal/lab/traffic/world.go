@@ -58,8 +58,9 @@ type Config struct {
 	Tenders  int
 	Days     int
 
-	Notes bool // on four writes in five, and not on one booking in four
-	UUIDs bool // all ids, and not one in twenty
+	Habits Habits
+	Notes  bool // on four writes in five, and not on one booking in four
+	UUIDs  bool // all ids, and not one in twenty
 	// FullWith takes the place of Days: the season is so short that a History of this many nearly fills it.
 	FullWith int
 }
@@ -67,16 +68,17 @@ type Config struct {
 // A World is the setting of one run. Call History, if at all, before the first
 // NewClient, and neither concurrently; clients can then run side by side.
 type World struct {
-	seed         uint64
-	notes, uuids bool
-	steps        int // length of the season
-	resources    []resource
-	fires        []fire
-	camps        []camp
-	campRanks    zipf
-	words        []string
-	wordRanks    zipf
-	names        map[string]bool // of clients
+	seed      uint64
+	habits    Habits
+	notes     bool // on other writes than books too
+	steps     int  // length of the season
+	resources []resource
+	fires     []fire
+	camps     []camp
+	campRanks zipf
+	words     []string
+	wordRanks zipf
+	names     map[string]bool // of clients
 }
 
 type resource struct {
@@ -103,13 +105,20 @@ type camp struct {
 func NewWorld(cfg Config) *World {
 	rng := rand.New(rand.NewPCG(cfg.Seed, 0))
 	w := &World{
-		seed:  cfg.Seed,
-		notes: cfg.Notes, uuids: cfg.UUIDs,
+		seed:      cfg.Seed,
+		habits:    cmp.Or(cfg.Habits, usual),
+		notes:     cfg.Notes,
 		steps:     cmp.Or(cfg.Days, 150) * stepsPerDay,
 		camps:     make([]camp, cfg.Camps),
 		campRanks: newZipf(cfg.Camps, campSkew),
 		words:     vocabulary(rng),
 		names:     map[string]bool{},
+	}
+	if cfg.Notes {
+		w.habits.note = manyNotes
+	}
+	if cfg.UUIDs {
+		w.habits.uuid = 100
 	}
 	w.wordRanks = newZipf(len(w.words), nameSkew)
 	w.drawFleet(rng, cmp.Or(cfg.Aircraft, 900), cmp.Or(cfg.Tenders, 4000))
@@ -174,7 +183,9 @@ func (w *World) CampShare(camp int) float64 { return w.campRanks.share(camp) }
 
 // wanted draws the resource that a crew of the home camp asks for.
 func (w *World) wanted(rng *rand.Rand, home int) int {
-	if len(w.camps) > 1 && chance(rng, 30) {
+	if w.habits.anywhere {
+		home = rng.IntN(len(w.camps))
+	} else if len(w.camps) > 1 && chance(rng, 30) {
 		for own := home; home == own; {
 			home = w.campRanks.draw(rng)
 		}
