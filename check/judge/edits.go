@@ -71,7 +71,9 @@ func (e *entry) precedes(later *entry) bool {
 func (w *world) overwritten(e *entry, suits func(*entry) bool) (lost parts) {
 	subject, asked := e.request.edits()
 	for _, other := range w.edits[subject] {
-		if suits(other) {
+		if _, all := other.request.edits(); suits(other) && other.request.PutResource != nil {
+			lost |= all
+		} else if suits(other) {
 			lost |= other.sets.overwrites()
 		}
 	}

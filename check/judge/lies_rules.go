@@ -111,6 +111,17 @@ var liesOfRules = []lie{
 			}
 		})
 	}},
+	{"a later copy records other slots than its ticket", tickets, func(l liar) {
+		r := middle(l.requests, func(r *request) bool {
+			return r.Book != nil && len(r.entries) > 1 && len(r.sends) > 1 && r.firstAnswer() != nil && r.firstAnswer().Outcome == "booked" && r.sends[1].ticketed &&
+				r.entries[1].Shown != nil && !r.entries[1].Shown.Pending()
+		})
+		l.rewrite(r.entries[1], func(e *record.Entry) {
+			if e.Shown != nil {
+				e.Shown.Slots = unbooked
+			}
+		})
+	}},
 	{"keep loses a free slot to a retry at another replica", kept, func(l liar) {
 		middle(l.requests, func(r *request) bool {
 			return r.Book != nil && r.Keeps() && len(r.Needs()) == 1 && len(r.sends) > 1 && r.sends[1].Replica != r.sends[0].Replica &&

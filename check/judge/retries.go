@@ -24,16 +24,34 @@ func (j *judge) judgeTickets(r *request) {
 		return
 	}
 	site := j.replicas[r.sends[0].Replica].Site
+	late := r.lateRetries()
 	for _, e := range r.entries {
-		if e.Write == nil || e != r.first() && r.first().sent < r.sends[len(r.sends)-1].End { // A retry of what has committed decides nothing.
+		if e.Write == nil {
 			continue
 		}
 		inHold := slices.ContainsFunc(answer.Slots, func(s record.Slot) bool { return j.world.heldFor(site, s, e.Commit) }) // Elsewhere the site decides nothing.
 		shown := r.Booking() == "" || e.Shown != nil && (sameOutcome(*e.Shown, *answer) && e.Shown.CoveredBy == answer.CoveredBy || answer.Pending() && r.sends[0].Wait)
-		j.expect(tickets, shown && (e.Site == site || !inHold) && (r.first().Write == nil || slices.Equal(e.Lines, r.first().Lines)),
+		alike := shown && (e.Site == site || !inHold) && (r.first().Write == nil || slices.Equal(e.Lines, r.first().Lines))
+		if i := slices.IndexFunc(late, func(s send) bool { return e.mayBeLateAt(j.replicas[s.Replica].Site) }); !alike && i >= 0 && e != r.first() {
+			late = slices.Delete(late, i, i+1) // A retry of what has committed decides nothing, and leaves one copy.
+			continue
+		}
+		j.expect(tickets, alike,
 			"%v was answered %v, and every retry had that ticket. Commit %d was shown %v at %s with the lines %v, and the first entry has %v",
 			r.sends[0].Call, *answer, e.Commit, e.Shown, e.Site, e.Lines, r.first().Lines)
 	}
+}
+
+// lateRetries gives those that a replica may have taken when it knew the request's commit.
+func (r *request) lateRetries() []send {
+	return slices.DeleteFunc(slices.Clone(r.sends[1:]), func(s send) bool {
+		return r.first() == nil || s.End <= r.first().sent || !s.stored() || s.result != nil && !s.result.Pending() && !s.result.Committed()
+	})
+}
+
+// mayBeLateAt says whether an entry can be the copy of such a retry, which records no tentative result.
+func (e *entry) mayBeLateAt(site string) bool {
+	return e.Site == site && (e.Shown == nil || e.Shown.Pending())
 }
 
 func (s send) refusalStands(r *request) bool {

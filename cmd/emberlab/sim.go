@@ -44,6 +44,7 @@ func (c *simCmd) Run(ctx context.Context) error {
 	case c.Trace:
 		return sim.Run(c.From, opts).Err
 	case c.Worker:
+		defer runtime.KeepAlive(make([]byte, ballastBytes))
 		opts.Trace = nil
 		return json.NewEncoder(os.Stdout).Encode(sim.Sweep(c.From, int(c.Seeds), 1, opts))
 	}
@@ -66,7 +67,11 @@ func (c *simCmd) Run(ctx context.Context) error {
 	return err
 }
 
-const seedsPerWorkerMax = 50
+// seedsPerWorkerMax is small, since a few seeds take a hundred times as long as most, and the last worker runs alone.
+const seedsPerWorkerMax = 8
+
+// ballastBytes are never touched. They spare a worker with a small heap most of its collections.
+const ballastBytes = 100 << 20
 
 // sweep shares the seeds out among processes. Within one, all replicas of all runs would
 // queue for the one compressor that package wire keeps.

@@ -77,3 +77,8 @@ func (v *voter) hearHashes(from *Link, m wire.Hashes) {
 		}
 	}
 }
+
+// SeeksHash reports whether a voter will ask the commit group for a commit's hash, once it is a member.
+func (r Reporter) SeeksHash(c bayou.CSN) bool {
+	return r.voter != nil && slices.Contains(r.voter.unhashed, c)
+}

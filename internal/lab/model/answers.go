@@ -42,8 +42,9 @@ type answer struct {
 	// byResult is set if the answer comes from what its entry did. A view that had the write uncommitted may lack it.
 	byResult bool
 
-	replaces *Sight // the answers in that view
-	outage   bool   // it is a mark that showed the booking as out of service
+	inherits []*answer // a change may show their slots for it, since it stands for them all or has none to show
+	replaces *Sight    // the answers in that view
+	outage   bool      // it is a mark that showed the booking as out of service
 }
 
 // leaves returns the slots that the answer leaves to its name, which has none of a booking that it has given away.
@@ -69,14 +70,6 @@ type file struct {
 
 func (f *file) String() string { return fmt.Sprint(f.answers) }
 
-func (f *file) says(slots []slot) bool {
-	return f != nil && slices.ContainsFunc(f.answers, func(a *answer) bool { return same(a.slots, slots) })
-}
-
-func (f *file) vague() bool {
-	return f != nil && slices.ContainsFunc(f.answers, func(a *answer) bool { return a.saying != saysSlots })
-}
-
 func (t *Telling) file(p Party) *file {
 	if t.files[p] == nil {
 		t.files[p] = new(file)
@@ -86,8 +79,11 @@ func (t *Telling) file(p Party) *file {
 
 func (t *Telling) add(p Party, a *answer) {
 	f := t.file(p)
+	if a.saying == saysSlots && len(a.leaves())+len(t.holds(p)) == 0 && a.entry.Write.Seen == nil && t.differsFromResult(a, possibly) {
+		a.inherits = t.heritage(f)
+	}
 	if f.answers = append(f.answers, a); len(f.answers) > openMax && len(t.openAnswers(f, possibly)) > openMax {
-		f.answers = append(f.answers, &answer{name: a.name, entry: a.entry, saying: saysUnknown, doubtful: true, byResult: true})
+		f.answers = append(f.answers, &answer{name: a.name, entry: a.entry, saying: saysUnknown, doubtful: true, byResult: true, inherits: t.heritage(f)})
 	}
 }
 
@@ -172,6 +168,9 @@ func (t *Telling) fileMarks(e *client.Entry) {
 		if a.disarmed = e.Result.Outcome != client.Applied; !a.disarmed {
 			a.replaces = &seen.Sight
 		}
+		if c.Kind == client.ChangeArchived { // it stands for the archived slots too, which it could not show
+			a.inherits = []*answer{{slots: t.holds(p)}}
+		}
 		a.doubtful = slices.Contains(t.outdated, c.Mark)
 		t.add(p, a)
 	}
@@ -238,6 +237,44 @@ func (t *Telling) openAnswers(f *file, c certainty) (open []*answer) {
 		}
 	}
 	return open
+}
+
+// mayShow reports whether a change may have these old slots. They are those of the latest open answer that has others than now.
+// Without any such, they are the same as now if an open answer says so, and otherwise none.
+func (t *Telling) mayShow(f *file, was, now []slot) bool {
+	open, sure := t.openAnswers(f, possibly), t.openAnswers(f, surely)
+	for _, a := range slices.Backward(open) {
+		if a.mayGive(was) && (!same(was, now) || a.inherits != nil) {
+			return true
+		} else if a.saying == saysSlots && !same(a.leaves(), now) && slices.Contains(sure, a) {
+			return false
+		}
+	}
+	if len(was) == 0 {
+		return len(now) == 0 || !slices.ContainsFunc(sure, func(a *answer) bool { return a.saying == saysSlots })
+	}
+	return slices.ContainsFunc(open, func(a *answer) bool { return a.mayGive(was) })
+}
+
+func (a *answer) mayGive(was []slot) bool {
+	gives := func(o *answer) bool { return (o.saying == saysSlots || len(was) > 0) && same(o.shows(), was) }
+	return gives(a) || slices.ContainsFunc(a.inherits, gives)
+}
+
+// shows returns the slots that a change shows for the answer.
+func (a *answer) shows() []slot {
+	if a.saying == saysSlots {
+		return a.leaves()
+	}
+	return a.slots
+}
+
+// heritage lists the answers whose slots an answer may inherit now.
+func (t *Telling) heritage(f *file) []*answer {
+	open := t.openAnswers(f, possibly)
+	return slices.DeleteFunc(slices.Clone(f.answers), func(a *answer) bool {
+		return !slices.ContainsFunc(open, func(o *answer) bool { return o == a || slices.Contains(o.inherits, a) })
+	})
 }
 
 // reason says why a booking is to be listed, or else is empty.

@@ -34,7 +34,7 @@ func (m *Model) put(e *client.Entry) verdict {
 		m.withdrawn[r.ID] = m.commit
 	}
 	m.fleet.put(r)
-	m.noteEdit(about, e, sets)
+	m.noteEdit(about, e, asked) // what supersedes a part of it is later than all that it supersedes
 	return verdict{outcome: client.Applied}
 }
 

@@ -135,8 +135,8 @@ func (t *Telling) checkChange(c client.Change, p Party) error {
 		return errors.New("no write has that id")
 	case t.reason(p, possibly) == "":
 		return fmt.Errorf("no open answer gives a reason, of %v", t.files[p])
-	case len(was) > 0 && !t.files[p].says(was) && !(t.files[p].vague() && same(was, now)):
-		return fmt.Errorf("nobody has said that, in %v", t.files[p])
+	case !t.mayShow(t.file(p), was, now) && !(c.Kind == client.ChangeOutOfService && same(was, now)):
+		return fmt.Errorf("its old slots are not those of the latest open answer that differs, of %v", t.openAnswers(t.files[p], possibly))
 	case c.Cause == "":
 		return errors.New("it has no cause")
 	case !slices.Contains(t.kinds(c, b), c.Kind):

@@ -14,6 +14,7 @@ type tale struct {
 	*testing.T
 	*model.Telling
 	commits uint64
+	was     []client.Slot // what a change is to show as the old slots
 }
 
 func onT(n int) client.Result { return booked(slot(fmt.Sprint("T-", n), 1, 2, 0)) }
@@ -56,17 +57,22 @@ func (s *tale) own(w *client.Write, answer, result client.Result) {
 // blind has the next write answered in a view that lacks the last commits.
 func (s *tale) blind(lacks uint64) { s.NoteSight(s.next(), model.Sight{Commit: s.commits - lacks}) }
 
-func (s *tale) book() { s.own(book("b", need("T-1", 1, 2)), onT(1), onT(1)) }
+func (s *tale) book() {
+	s.own(book("b", need("T-1", 1, 2)), onT(1), onT(1))
+	s.was = onT(1).Slots
+}
 
 // change describes the booking rightly.
 func (s *tale) change() client.Change {
 	b, made := s.Booking("b")
-	c := client.Change{Booking: "b", Owner: "ana", Cause: "retried", Crew: b.Crew, Mark: fmt.Sprint("m", s.commits), Kind: client.ChangeGained}
+	c := client.Change{Booking: "b", Owner: "ana", Cause: "retried", Crew: b.Crew, Mark: fmt.Sprint("m", s.commits), Kind: client.ChangeGained, Was: s.was}
 	switch {
 	case !made || b.Owner != "ana":
 		c.Kind = client.ChangeLost
 	case b.Status == client.Cancelled:
 		c.Kind = client.ChangeCancelled
+	case len(c.Was) > 0:
+		c.Kind, c.Now = client.ChangeAmended, b.Slots
 	default:
 		c.Now = b.Slots
 	}
@@ -109,20 +115,27 @@ func TestWhatIsListedUntilOneAcknowledgement(t *testing.T) {
 		"two answers to an amend": func(s *tale) {
 			s.own(moveTo("a", 2), onT(2), onT(2))
 			s.own(moveTo("a", 2), onT(2), duplicate)
+			s.was = onT(2).Slots
 		},
-		"two answers to the book": func(s *tale) { s.own(book("b", need("T-1", 1, 2)), rejected("held"), duplicate) },
+		"two answers to the book": func(s *tale) {
+			s.own(book("b", need("T-1", 1, 2)), rejected("held"), duplicate)
+			s.was = nil
+		},
 		"two devices that had not met": func(s *tale) {
 			s.own(moveTo("phone:1", 2), onT(2), onT(2))
 			s.blind(1)
 			s.own(moveTo("tablet:1", 3), onT(3), onT(3))
+			s.was = onT(2).Slots
 		},
 		"a cancel that had not seen an amend": func(s *tale) {
 			s.own(moveTo("phone:1", 2), onT(2), onT(2))
 			s.blind(1)
 			s.own(cancel("phone:9", "b"), applied, applied)
+			s.was = onT(2).Slots
 		},
 		"a thief's amend, once he is revoked": func(s *tale) {
 			s.commit(by(stolen, plain(moveTo("a", 2), onT(2))))
+			s.was = onT(2).Slots
 			s.demand(false)
 			s.commit(revoke)
 		},
@@ -141,6 +154,7 @@ func TestWhatIsListedUntilOneAcknowledgement(t *testing.T) {
 			s.own(moveTo("a", 3), onT(3), onT(3))
 			s.demand(false)
 			s.acknowledge("old", c, readAt, applied)
+			s.was = onT(2).Slots
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -201,6 +215,7 @@ func TestBothOwnersAreToldOfAHandover(t *testing.T) {
 	s.demand(true)
 	s.acknowledge("s", s.change(), s.commits, applied)
 	s.demand(false)
+	s.was = onT(1).Slots
 	s.commit(by(desk, plain(&client.Write{ID: "h", Amend: &client.Amend{Booking: "b", For: "bob"}}, onT(1))))
 	s.demand(true, client.Change{Booking: "b", Owner: "bob", Kind: client.ChangeGained, Cause: client.Assigned, Now: onT(1).Slots})
 	if _, err := s.CheckChanges([]client.Change{s.change()}); err == nil {
@@ -253,7 +268,8 @@ func TestAnOutageIsListedUntilAMarkNamesIt(t *testing.T) {
 
 func TestAChangeIsHeldToWhatItSays(t *testing.T) {
 	s := newTale(t)
-	s.book()
+	s.own(book("b", need("T-0", 1, 2)), onT(0), onT(0))
+	s.own(moveTo("a", 1), onT(1), onT(1))
 	s.commit(by(desk, plain(moveTo("d", 2), onT(2))))
 	right := client.Change{Booking: "b", Owner: "ana", Kind: client.ChangeAmended, Cause: "edited", By: "desk", Was: onT(1).Slots, Now: onT(2).Slots}
 	if _, err := s.CheckChanges([]client.Change{right}); err != nil {
@@ -262,14 +278,17 @@ func TestAChangeIsHeldToWhatItSays(t *testing.T) {
 		t.Error("it may be listed twice")
 	}
 	for lie, spoil := range map[string]func(*client.Change){
-		"now":    func(c *client.Change) { c.Now = onT(3).Slots },
-		"was":    func(c *client.Change) { c.Was = onT(3).Slots },
-		"kind":   func(c *client.Change) { c.Kind = client.ChangeCancelled },
-		"cause":  func(c *client.Change) { c.Cause = "" },
-		"by":     func(c *client.Change) { c.By = "bob" },
-		"owner":  func(c *client.Change) { c.Owner = "desk" },
-		"crew":   func(c *client.Change) { c.Crew = "H-7" },
-		"outage": func(c *client.Change) { c.OutOfService = true },
+		"now":                         func(c *client.Change) { c.Now = onT(3).Slots },
+		"was":                         func(c *client.Change) { c.Was = onT(3).Slots },
+		"was, from a replaced answer": func(c *client.Change) { c.Was = onT(0).Slots },
+		"was, the same as now":        func(c *client.Change) { c.Was = c.Now },
+		"was, left out":               func(c *client.Change) { c.Was, c.Kind = nil, client.ChangeGained },
+		"kind":                        func(c *client.Change) { c.Kind = client.ChangeCancelled },
+		"cause":                       func(c *client.Change) { c.Cause = "" },
+		"by":                          func(c *client.Change) { c.By = "bob" },
+		"owner":                       func(c *client.Change) { c.Owner = "desk" },
+		"crew":                        func(c *client.Change) { c.Crew = "H-7" },
+		"outage":                      func(c *client.Change) { c.OutOfService = true },
 	} {
 		c := right
 		spoil(&c)

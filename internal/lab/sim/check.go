@@ -20,8 +20,9 @@ type watch struct {
 	receipts     uint64       // how many it has taken
 	epoch        uint64       // of its roster
 	viewed       bayou.CSN
-	reference    *state.Tables // the ledger's state at viewed, on which to replay its tail
-	whole        *state.Tables // the same at wholeAt, but with nothing forgotten; only if it has a floor
+	reference    *state.Tables        // the ledger's state at viewed, on which to replay its tail
+	whole        *state.Tables        // the same at wholeAt, but with nothing forgotten; only if it has a floor
+	matchedAt    map[string]bayou.CSN // by the text of a finalRow, a commit that has left it so
 	wholeAt      bayou.CSN
 	wholeDue     time.Duration
 	syncedCommit bayou.CSN // the last that its disk holds
@@ -115,11 +116,11 @@ func (p *process) checkRequest(e *entry, got bayou.Request) {
 	}
 }
 
-// checkHashes runs once all has settled.
+// checkHashes runs once all has settled. A voter outside the roster decides nothing, and can ask nobody until it is admitted.
 func (p *process) checkHashes() {
-	l := p.world.ledger
+	l, outside := p.world.ledger, !p.world.roster().Has(p.machine.voter())
 	for c := bayou.CSN(1); c <= p.head; c++ {
-		if e := l.at(c); e.salvaged && must(p.history.Hash(c)) != l.rules.Hash(e.Body) {
+		if e := l.at(c); e.salvaged && must(p.history.Hash(c)) != l.rules.Hash(e.Body) && !(outside && p.reporter().SeeksHash(c)) {
 			p.violate("P2", "still can't tell a retry of %s from a different write", e.ID)
 		}
 	}
@@ -138,9 +139,15 @@ const holdsCheckedMax = 500
 
 var allTime = state.Window{End: state.MinuteMax}
 
+// storedID returns the id that a state has for a resource, whose first put may have spelt it otherwise.
+func storedID(r state.Reader, resource string) string {
+	id, _ := r.Spelling(resource)
+	return id
+}
+
 // checkCalendar looks for a double booking of one resource.
 func (p *process) checkCalendar(reader state.Reader, resource string) {
-	holds := reader.Claims(resource, allTime, holdsCheckedMax)
+	holds := reader.Claims(storedID(reader, resource), allTime, holdsCheckedMax)
 	for i := 1; i < len(holds); i++ {
 		if holds[i].Start < holds[i-1].End {
 			p.violate("P8", "shows %s held by both %+v and %+v", resource, holds[i-1], holds[i])

@@ -316,9 +316,10 @@ func (e *end) refuse(err error) {
 	p := e.process
 	alarm := p.reporter().Status().Alarm
 	hung := p.machine.slowUntil > 0 && strings.Contains(alarm, "disk has stopped answering") // which no message can cause
-	alarmed := alarm != "" && !hung && !slices.Contains(p.world.replaced, p.machine)
+	replaced := slices.Contains(p.world.replaced, p.machine) && strings.Contains(alarm, "has been restored or moved")
+	alarmed := alarm != "" && !hung && !replaced
 	if !e.touchesThief() || alarmed {
-		p.violate("protocol", "refuses a message from %s: %v", e.peer.name, err)
+		p.violate("protocol", "refuses a message from %s: %v; its alarm is %q", e.peer.name, err, alarm)
 	}
 	p.world.trace.detailf(p.machine.label, "refuses a message from %s: %v", e.peer.name, err)
 	p.world.tally["messages refused"]++

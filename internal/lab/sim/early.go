@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"emberline/internal/bayou"
@@ -34,31 +33,40 @@ func (p *process) checkFinalRows(view *bayou.View) {
 		}
 	}
 
-	unmatched := finalRows(shown, named, nil)
-	match := func(whole state.Reader) {
-		sought := map[string]bool{}
-		for _, id := range unmatched {
-			sought[id] = true
-		}
-		for row := range finalRows(whole, slices.Collect(maps.Keys(sought)), sought) {
-			delete(unmatched, row)
-		}
+	unmatched := finalRows(shown, named)
+	match := func(whole state.Reader, c bayou.CSN) {
+		unmatched = slices.DeleteFunc(unmatched, func(row finalRow) bool {
+			found := row.isIn(whole)
+			if found {
+				p.matchedAt[row.text] = c
+			}
+			return found
+		})
 	}
 	follow := func(whole *state.Tables, from bayou.CSN) {
 		for c := from + 1; c <= view.Early() && len(unmatched) > 0; c++ {
 			if must(whole, l.at(c).applyTo(whole)); ahead[c] {
-				match(whole)
+				match(whole, c)
 			}
 		}
 	}
-	match(p.reference)
+	if p.matchedAt == nil {
+		p.matchedAt = map[string]bayou.CSN{}
+	}
+	unmatched = slices.DeleteFunc(unmatched, func(row finalRow) bool {
+		c, matched := p.matchedAt[row.text]
+		return matched && (c == p.viewed || ahead[c])
+	})
+	if match(p.reference, p.viewed); len(unmatched) == 0 {
+		return
+	}
 	p.world.tally["final rows ahead of the log"] += len(unmatched)
 	if follow(p.reference.Fork(), p.viewed); len(unmatched) > 0 && p.floor() != 0 { // a receipt may state a booking that is forgotten
 		follow(l.seasons[p.floor()].whole.Fork(), p.floor())
 	}
 	if len(unmatched) > 0 {
-		row := slices.Min(slices.Collect(maps.Keys(unmatched)))
-		p.violate("P4", "shows as committed what no commit from %d to %d left so: %s%s%s", p.viewed, view.Early(), row, l.storyOf(unmatched[row]), p.tailOf(unmatched[row]))
+		row := unmatched[0]
+		p.violate("P4", "shows as committed what no commit from %d to %d left so: %s%s%s", p.viewed, view.Early(), row.text, l.storyOf(row.booking), p.tailOf(row.booking))
 	}
 }
 
@@ -93,39 +101,93 @@ func (p *process) checkListed(shown state.Reader) {
 	}
 }
 
-// finalRows spells out what r has as final: the named bookings, each with its id, and all rows of the other kinds.
-// The changes may be narrowed to those of some bookings.
-func finalRows(r state.Reader, bookings []string, changesOf map[string]bool) map[string]string {
-	rows := map[string]string{}
-	add := func(booking string, row ...any) { rows[fmt.Sprintf("%+v", row)] = booking }
-	for _, id := range bookings {
-		if b, ok := r.Booking(id); ok && !b.Tentative {
-			add(id, "booking", id, b.Owner, b.By, b.Crew, b.Incident, b.Version, b.Cancelled, b.Diverted, b.Slots)
+// A finalRow is something that a state shows as committed.
+type finalRow struct {
+	text, booking string
+	read          func(state.Reader) []string // the narrowest read that gives it
+}
+
+func (row finalRow) isIn(r state.Reader) bool { return slices.Contains(row.read(r), row.text) }
+
+// finalRows lists what r has as final: the named bookings, and all rows of the other kinds.
+func finalRows(r state.Reader, bookings []string) (rows []finalRow) {
+	add := func(booking string, read func(state.Reader) []string) {
+		for _, text := range read(r) {
+			rows = append(rows, finalRow{text, booking, read})
 		}
+	}
+	slices.Sort(bookings)
+	for _, id := range slices.Compact(bookings) {
+		add(id, func(r state.Reader) []string { return finalBooking(r, id) })
 	}
 	for n := range fleetSize {
-		if resource, tentative, ok := r.Resource(resourceID(n)); ok && !tentative {
-			add("", "resource", resource)
-		}
-		for _, w := range r.ServiceWindows(resourceID(n)) {
-			if !w.Tentative {
-				add("", "service window", *w)
-			}
+		add("", func(r state.Reader) []string { return finalResource(r, storedID(r, resourceID(n))) })
+	}
+	add("", finalHolds)
+	add("", finalRevocations)
+	for _, c := range allChanges(r, state.Filter{Window: allTime}) {
+		if !c.Tentative {
+			rows = append(rows, finalRow{spellChange(&c), c.Booking, func(r state.Reader) []string { return finalChange(r, &c) }})
 		}
 	}
+	return rows
+}
+
+func spellRow(fields ...any) string { return fmt.Sprintf("%+v", fields) }
+
+func spellChange(c *state.Change) string {
+	return spellRow("change", c.Booking, c.Labels, c.Kind, c.Cause, c.Was, c.Now)
+}
+
+func finalBooking(r state.Reader, id string) []string {
+	if b, ok := r.Booking(id); ok && !b.Tentative {
+		return []string{spellRow("booking", id, b.Owner, b.By, b.Crew, b.Incident, b.Version, b.Cancelled, b.Diverted, b.Slots)}
+	}
+	return nil
+}
+
+func finalResource(r state.Reader, id string) (rows []string) {
+	if resource, tentative, ok := r.Resource(id); ok && !tentative {
+		rows = append(rows, spellRow("resource", resource))
+	}
+	for _, w := range r.ServiceWindows(id) {
+		if !w.Tentative {
+			rows = append(rows, spellRow("service window", *w))
+		}
+	}
+	return rows
+}
+
+func finalHolds(r state.Reader) (rows []string) {
 	for _, h := range r.Holds() {
 		if !h.Tentative {
-			add("", "hold", h.HoldTerms, h.InForce, h.Version, h.By, h.Note)
+			rows = append(rows, spellRow("hold", h.HoldTerms, h.InForce, h.Version, h.By, h.Note))
 		}
 	}
+	return rows
+}
+
+func finalRevocations(r state.Reader) (rows []string) {
 	for _, revoked := range r.Revoked() {
 		if made, _ := r.Lookup(revoked.ID); made.Commit != 0 {
-			add("", "revocation", revoked)
+			rows = append(rows, spellRow("revocation", revoked))
 		}
 	}
-	for _, c := range r.Changes(state.Filter{Window: allTime}, noTimeHasPassed, state.Cursor{}, 1<<20).Changes {
-		if !c.Tentative && (changesOf == nil || changesOf[c.Booking]) {
-			add(c.Booking, "change", c.Booking, c.Labels, c.Kind, c.Cause, c.Was, c.Now)
+	return rows
+}
+
+// finalChange looks for a change like the given one, among those of its owner and its time.
+func finalChange(r state.Reader, like *state.Change) (rows []string) {
+	f := state.Filter{Labels: state.Labels{Owner: like.Owner}, Window: allTime}
+	if slots := slices.Concat(like.Was, like.Now); len(slots) > 0 {
+		f.Window = state.Window{Start: slots[0].Start, End: state.EndOf(slots)}
+		for _, s := range slots {
+			f.Start = min(f.Start, s.Start)
+		}
+	}
+	for _, c := range allChanges(r, f) {
+		if !c.Tentative && c.Booking == like.Booking {
+			rows = append(rows, spellChange(&c))
 		}
 	}
 	return rows

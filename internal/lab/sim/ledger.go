@@ -333,7 +333,7 @@ func (l *ledger) enter(e entry) error {
 	l.entries = append(l.entries, e)
 	l.model.NoteSight(positionOf(e.Name), e.saw.forModel(l))
 	if err := l.model.Commit(e.forModel(sent, &result)); err != nil {
-		return fmt.Errorf("%w; it was committed at %d%s", err, state.MinuteOf(e.at), l.storyOf(cmp.Or(targetOf(sent.Write), e.ID)))
+		return fmt.Errorf("%w; it was committed at %d%s", err, state.MinuteOf(e.at), l.storyOf(cmp.Or(targetOf(sent.Write), sent.resource(), e.ID)))
 	}
 	l.count(&e, sent, before)
 	errs := []error{l.checkRows(&e, sent), l.checkDeclined(&e), l.checkCover(&e, result.Site()), l.noteSeason()}

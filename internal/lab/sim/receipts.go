@@ -10,6 +10,7 @@ import (
 	"emberline/client"
 	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
+	"emberline/internal/fold"
 	"emberline/internal/replica"
 	"emberline/internal/state"
 	"emberline/internal/wire"
@@ -172,8 +173,7 @@ type claim struct {
 func calendarsOf(r state.Reader) calendars {
 	all := calendars{}
 	for n := range fleetSize {
-		id, _ := r.Spelling(resourceID(n)) // its first put may have had another
-		for _, c := range r.Claims(id, allTime, 1<<20) {
+		for _, c := range r.Claims(storedID(r, resourceID(n)), allTime, 1<<20) {
 			all = append(all, claim{resourceID(n), c.Window, c.Booking})
 		}
 	}
@@ -191,27 +191,38 @@ func (cs calendars) sorted() calendars {
 func (p *process) giveWay(cs calendars, e *entry) calendars {
 	for _, row := range e.rows() {
 		cs = slices.DeleteFunc(cs, func(c claim) bool {
-			taken := slices.ContainsFunc(row.Slots, func(s state.Slot) bool { return s.Resource == c.resource && s.Overlaps(c.Window) })
+			taken := slices.ContainsFunc(row.Slots, func(s state.Slot) bool { return s.Overlaps(c.Window) && fold.Same(s.Resource, c.resource) })
 			if taken && c.booking != row.ID {
 				p.world.tally["bookings that gave way to a receipt"]++
 			}
 			return taken || c.booking == row.ID
 		})
 		for _, s := range row.Slots {
-			cs = append(cs, claim{s.Resource, s.Window, row.ID})
+			cs = append(cs, claim{usualID(s.Resource), s.Window, row.ID})
 		}
 	}
 	return cs
 }
 
+// usualID undoes a misspelling.
+func usualID(resource string) string {
+	for n := range fleetSize {
+		if fold.Same(resource, resourceID(n)) {
+			return resourceID(n)
+		}
+	}
+	return resource
+}
+
 // checkClaims holds all the calendars of a view with receipts to P8, and to its bookings.
 func (p *process) checkClaims(reader state.Reader) {
 	for n := range fleetSize {
-		p.checkCalendar(reader, resourceID(n))
-		for _, c := range reader.Claims(resourceID(n), allTime, holdsCheckedMax) {
+		id := storedID(reader, resourceID(n))
+		p.checkCalendar(reader, id)
+		for _, c := range reader.Claims(id, allTime, holdsCheckedMax) {
 			b, _ := reader.Booking(c.Booking)
-			if !slices.ContainsFunc(b.Slots, func(s state.Slot) bool { return s.Resource == resourceID(n) && s.Window == c.Window }) {
-				p.violate("P8", "has %+v in the calendar of %s, but the booking is %+v", c, resourceID(n), b)
+			if !slices.ContainsFunc(b.Slots, func(s state.Slot) bool { return s.Resource == id && s.Window == c.Window }) {
+				p.violate("P8", "has %+v in the calendar of %s, but the booking is %+v", c, id, b)
 			}
 		}
 	}

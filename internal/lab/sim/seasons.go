@@ -11,6 +11,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/bayou"
+	"emberline/internal/changes"
 	"emberline/internal/replica"
 	"emberline/internal/state"
 	"emberline/internal/wire"
@@ -81,7 +82,7 @@ func (l *ledger) checkOpenTime(got, whole state.Reader, before state.Minute) err
 	open := changesOf(got, openTime(before), before)
 	wanted = changesOf(whole, openTime(before), before)
 	for _, key := range slices.Sorted(maps.Keys(wanted)) {
-		if _, listed := open[key]; !listed && !l.isRevokedSince(wanted[key], bayou.CSN(got.Base())) {
+		if _, listed := open[key]; !listed && !l.isRevokedSince(wanted[key], bayou.CSN(got.Base()), whole) {
 			return fmt.Errorf("lacks the change %+v in open time%s", wanted[key], l.storyOf(wanted[key].Booking))
 		}
 	}
@@ -96,17 +97,20 @@ func isForgottenNothing(c state.Change, whole state.Reader) bool {
 	return c.Kind == state.Archived && len(c.Now) == 0 && !isBook && taken && first.Commit != 0 && first.Commit <= whole.Season().Commit
 }
 
-// isRevokedSince reports whether a change comes from a revocation after a base that has left its booking out. Only voters list that.
-func (l *ledger) isRevokedSince(c state.Change, base bayou.CSN) bool {
-	if c.Cause != state.CauseTokenRevoked && c.Cause != state.CauseReplicaRevoked || l.first[c.Booking] > base {
+// isRevokedSince reports whether a change comes from a revocation after a base that has left its booking out,
+// and from a write before that base. Only voters list that.
+func (l *ledger) isRevokedSince(c state.Change, base bayou.CSN, whole state.Reader) bool {
+	then, first := l.seasons[base], l.first[c.Booking]
+	if c.Cause != state.CauseTokenRevoked && c.Cause != state.CauseReplicaRevoked || first == 0 || first > base || then.live[c.Booking] {
 		return false
 	}
-	then := l.seasons[base]
-	if then.whole == nil || then.live[c.Booking] {
-		return false
+	isTheft := func(e entry) bool {
+		r := requestOf(e.Write)
+		about := r.Booking == c.Booking || slices.ContainsFunc(r.Marks, func(m changes.Mark) bool { return m.Booking == c.Booking })
+		return about && then.whole.Bars(&r.By) == state.CauseNone && whole.Bars(&r.By) != state.CauseNone
 	}
 	_, listed := changesOf(then.whole, openTime(then.before), then.before)[c.Booking+" "+c.Owner]
-	return !listed
+	return !listed && slices.ContainsFunc(l.entries[:base], isTheft)
 }
 
 func openTime(before state.Minute) state.Filter {
@@ -131,11 +135,12 @@ func otherBooking(got, whole state.Reader, before state.Minute) (id string, err 
 
 // changesOf returns changes by booking and owner.
 func changesOf(r state.Reader, f state.Filter, before state.Minute) map[string]state.Change {
-	changes := map[string]state.Change{}
-	for _, c := range r.Changes(f, before, state.Cursor{}, 1<<20).Changes {
-		changes[c.Booking+" "+c.Owner] = described(c)
+	list := r.Changes(f, before, state.Cursor{}, 1<<20).Changes
+	byKey := make(map[string]state.Change, len(list))
+	for _, c := range list {
+		byKey[c.Booking+" "+c.Owner] = described(c)
 	}
-	return changes
+	return byKey
 }
 
 // wholeLogEvery spaces those comparisons out, since each reads every list whole. It is for up to 5,000 commits.
@@ -166,8 +171,8 @@ func (p *process) checkAgainstWholeLog() {
 	for i := range view.Len() {
 		w, result := view.Execution(i)
 		r := requestOf(w)
-		if lacks(r.IfVersion) && strings.HasPrefix(visible(result), "rejected changed") {
-			return // only a voter still knows whether that version is an amend that got no slots
+		if p.mayLack(r.IfVersion) && l.at(l.first[r.IfVersion]).outcome == state.Rejected && strings.HasPrefix(visible(result), "rejected changed") {
+			w = withUnknownVersion(w) // only a voter still knows whether that version is an edit that got no slots
 		}
 		ids := []string{cmp.Or(r.Booking, w.ID)}
 		for _, m := range r.Marks {
@@ -188,7 +193,7 @@ func (p *process) checkAgainstWholeLog() {
 		if ok && got.Labels != c.Labels { // then the list of its crew and incident must have it all the same
 			_, ok = changesOf(view.Tentative(), state.Filter{Labels: c.Labels, Window: allTime}, before)[key]
 		}
-		if !ok && !l.isRevokedSince(c, p.floor()) {
+		if !ok && !l.isRevokedSince(c, p.floor(), p.whole) {
 			p.violate("P9", "lacks the change %+v in its tentative view%s%s", c, l.storyOf(c.Booking), p.tailOf(c.Booking))
 		}
 	}
@@ -204,6 +209,13 @@ func (p *process) checkAgainstWholeLog() {
 			p.violate("P9", "has the change %+v in its tentative view, but the whole log gives %+v%s%s", c, wanted[key], l.storyOf(c.Booking), p.tailOf(c.Booking))
 		}
 	}
+}
+
+func withUnknownVersion(w *bayou.Write) *bayou.Write {
+	other, r := *w, requestOf(w)
+	r.IfVersion = "unknown"
+	other.Body = r.Encode()
+	return &other
 }
 
 func (p *process) floor() bayou.CSN { return p.history.Bases().Floor().Commit }

@@ -32,7 +32,7 @@ func (w *world) mend() {
 		}
 	}
 	for _, m := range w.machines {
-		m.doom, m.slowUntil = "", 0
+		m.doom, m.slowUntil = "", min(m.slowUntil, w.now) // a sync that is under way stays slow
 		m.setSpace(replica.Plenty)
 		if m.role == wire.Laptop && m.name != m.label { // a clone gets a certificate of its own
 			m.crash()
@@ -194,7 +194,7 @@ func (p *process) checkAgainstModel() {
 	}
 	for n := range fleetSize {
 		want := l.model.Calendar(resourceID(n))
-		if !slices.EqualFunc(reader.Claims(resourceID(n), allTime, len(want)+1), want, same) {
+		if !slices.EqualFunc(reader.Claims(storedID(reader, resourceID(n)), allTime, len(want)+1), want, same) {
 			p.violate("P8", "ends with a calendar for %s that is not the model's", resourceID(n))
 		}
 	}

@@ -5,10 +5,12 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/changes"
+	"emberline/internal/fold"
 )
 
-// storyOf lists the commits that concern a booking, for the report of a violation.
+// storyOf lists the commits that concern a booking or a resource, for the report of a violation.
 func (l *ledger) storyOf(id string) (story string) {
 	for _, e := range l.entries {
 		if told := l.describe(e.Write, id); told != "" {
@@ -39,7 +41,8 @@ func (l *ledger) describe(w *bayou.Write, id string) string {
 		return ""
 	}
 	i := slices.IndexFunc(r.Marks, func(m changes.Mark) bool { return m.Booking == id })
-	if w.ID != id && r.Booking != id && i < 0 && !slices.Contains(r.Divert, id) {
+	placed := (r.Op == booking.Put || r.Op == booking.Move) && fold.Same(l.requests.writes[submissionOf(w)].resource(), id)
+	if w.ID != id && r.Booking != id && i < 0 && !placed && !slices.Contains(r.Divert, id) {
 		return ""
 	}
 	told := fmt.Sprintf("%s %s %v by %s", r.Op, w.ID, w.Name, r.By.Name)
@@ -47,6 +50,9 @@ func (l *ledger) describe(w *bayou.Write, id string) string {
 		return fmt.Sprintf("%s, of %+v", told, r.Marks[i])
 	}
 	a := l.writes[w.Name]
+	if placed {
+		told += fmt.Sprintf(" of %q", l.requests.writes[submissionOf(w)].resource())
+	}
 	for _, n := range r.Needs {
 		told += fmt.Sprintf(" %v", n)
 	}

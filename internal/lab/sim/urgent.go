@@ -35,10 +35,14 @@ func (p *process) checkUrgent(s *submission, express []*bayou.Write) {
 }
 
 // answererOf returns the copy whose answer a write shares, if any. For an express copy that is the ordinary one.
+// Under a name of the thief's it is the twin with that id, whichever of them commits.
 func (l *ledger) answererOf(later *bayou.Write) *accepted {
 	of := requestOf(later).AnswerOf
-	if w := l.writes[bayou.Name{Stream: bayou.Stream(of.Stream), Seq: of.Seq}]; w != nil && w.ID == later.ID {
-		return w
+	name := bayou.Name{Stream: bayou.Stream(of.Stream), Seq: of.Seq}
+	for _, w := range append([]*accepted{l.writes[name]}, l.twins[name]...) {
+		if w != nil && w.ID == later.ID {
+			return w
+		}
 	}
 	return nil
 }

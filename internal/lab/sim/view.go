@@ -73,7 +73,7 @@ func count(yes bool) int {
 }
 
 // A plainReplay follows a view step by step. It uses tables, which share little code with the view's overlay,
-// wherever those can give the same state.
+// wherever those can give the same state. Their results have commit numbers, so the view's bytes are held to a new overlay's.
 type plainReplay struct {
 	state.Reader
 	p        *process
@@ -97,12 +97,11 @@ func (p *process) newPlainReplay() *plainReplay {
 	for i := 0; plain && i < view.Len(); i++ {
 		plain = !p.needsOverlay(view.Execution(i))
 	}
-	if plain {
+	if r.overlay = p.reference.Overlay(); plain {
 		r.tables = p.reference.Fork()
 		r.Reader = tentatively{r.tables}
 	} else {
-		r.overlay, r.calendars = p.reference.Overlay(), calendarsOf(p.reference)
-		r.Reader = r.overlay
+		r.Reader, r.calendars = r.overlay, calendarsOf(p.reference)
 	}
 	return r
 }
@@ -143,16 +142,19 @@ func (p *process) decide(r state.Reader, w *bayou.Write) (result string) {
 
 func (r *plainReplay) execute(step int, got *bayou.Write, result string) {
 	p := r.p
-	if r.checkCalendars(); r.previous == nil && r.overlay != nil {
-		p.presumeAsView(r.overlay.Presume)
-	} else if r.previous == nil {
-		p.presumeAsView(r.tables.Presume)
+	if r.checkCalendars(); r.previous == nil {
+		if p.presumeAsView(r.overlay.Presume); r.tables != nil {
+			p.presumeAsView(r.tables.Presume)
+		}
 	}
-	want := p.decide(r.Reader, got)
-	if p.checkCoverIsShown(r.Reader, got, want); r.overlay != nil {
-		r.overlay.Apply(uint64(got.Stream), got.Seq, got.ID, want)
-	} else {
-		must(r, r.tables.Apply(uint64(p.viewed)+uint64(step)+1, uint64(got.Stream), got.Seq, got.ID, whileTentative(got, want)))
+	want := p.decide(r.overlay, got)
+	onTables := want
+	if r.tables != nil {
+		onTables = p.decide(r.Reader, got)
+	}
+	p.checkCoverIsShown(r.Reader, got, onTables)
+	if r.overlay.Apply(uint64(got.Stream), got.Seq, got.ID, want); r.tables != nil {
+		must(r, r.tables.Apply(uint64(p.viewed)+uint64(step)+1, uint64(got.Stream), got.Seq, got.ID, whileTentative(got, onTables)))
 	}
 	before := bayou.Name{Stream: got.Stream, Seq: got.Seq - 1}
 	switch {
@@ -164,7 +166,9 @@ func (r *plainReplay) execute(step int, got *bayou.Write, result string) {
 		p.violate("view", "shows %s %v without the write before it", got.ID, got.Name)
 	case r.previous != nil && r.previous.Compare(got) >= 0:
 		p.violate("view", "shows %s before %s, against their stamps", r.previous.ID, got.ID)
-	case result != want && (r.overlay != nil || visible(result) != visible(want)):
+	case r.tables != nil && !looksTheSame(result, onTables):
+		p.violate("view", "gives %s the result %s, but a replay on tables gives %s", got.ID, visible(result), visible(onTables))
+	case result != want:
 		p.violate("view", "gives %s the result %s, but a plain replay gives %s\n  %q\n  %q", got.ID, visible(result), visible(want), result, want)
 	}
 	r.have[got.Stream], r.previous = got.Seq, got
@@ -177,6 +181,15 @@ func visible(result string) string {
 		return result
 	}
 	return fmt.Sprintf("%s %s (need %d) by %s with %v", r.Outcome, r.Cause, r.Need, r.By, r.Slots())
+}
+
+// looksTheSame compares what visible spells out.
+func looksTheSame(result, other string) bool {
+	var a, b state.Result
+	if a.Decode(result) != nil || b.Decode(other) != nil {
+		return result == other
+	}
+	return a.Outcome == b.Outcome && a.Cause == b.Cause && a.Need == b.Need && a.By == b.By && slices.Equal(a.Slots(), b.Slots())
 }
 
 // firstResult returns the result of the write that has an id in the tentative view. Plain tables are not tentative, so the rules may ask for it.
