@@ -108,6 +108,7 @@ func (v *View) applyReceipt(r *replay, next *Receipt) {
 	}
 	if shown || again || h.Body == "" {
 		if !shown && !again {
+			r.overlay.ShowCopy()
 			r.concealed = append(r.concealed, next)
 		}
 		work = timed(work, v.now()-began)
@@ -148,7 +149,7 @@ func (r *replay) earlyAt(c CSN) int {
 	return at
 }
 
-// Conceals reports whether the view says nothing of the named write or an earlier one of its stream, though
+// Conceals reports whether the view has no result of the named write or an earlier one of its stream, though
 // it Has them. That is so if a receipt can't be shown, and the write itself was not here.
 func (v *View) Conceals(n Name) bool {
 	return slices.ContainsFunc(v.shown.concealed, func(c *Receipt) bool { return c.Stream == n.Stream && c.Seq <= n.Seq })

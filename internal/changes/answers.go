@@ -20,8 +20,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"emberline/internal/state"
 )
 
@@ -121,27 +119,5 @@ func Record(n *state.Notice, w Word, at state.Position, log Log) {
 			n.Awaited = append(n.Awaited, p)
 		}
 	}
-	n.Awaited = n.Awaited[max(len(n.Awaited)-state.AwaitedMax, 0):] // to forget one can only list more
-	condense(n)
-}
-
-// noticeBytesMax leaves a result room for a row and the notices of two names.
-const noticeBytesMax = 4 << 10
-
-// condense makes one answer of too many, which says "unknown". Its name stands for all of theirs, so only a view
-// that had the same ones can replace it before it has committed.
-func condense(n *state.Notice) {
-	if len(n.Answers) <= 1 || len(n.Answers) <= state.AnswersMax && len(n.Append(make([]byte, 0, 256))) <= noticeBytesMax {
-		return
-	}
-	var names []state.Position
-	all := state.Answer{Says: state.SaysUnknown, Slots: n.Was(nil)}
-	for _, a := range n.Answers {
-		names, all.Until = append(names, a.Position), max(all.Until, a.Until, state.EndOf(a.Slots))
-	}
-	if slices.ContainsFunc(n.Answers, IsOfLabels) {
-		all.Says = state.SaysRelabelled
-	}
-	all.Stream = xxhash.Sum64(state.AppendPositions(nil, names))
-	n.Answers = append(n.Answers[:0], all)
+	n.Condense()
 }

@@ -260,7 +260,8 @@ func TestABookingIsNotFinalWithTheOwnerOfATentativeBook(t *testing.T) {
 	o.Apply(3, 1, "new", (&Result{Outcome: Booked, By: "rival", Effects: []Effect{book(slotOf("T", 900))}}).Encode())
 	b, _ := o.Booking("new")
 	equal(t, "the labels, the slots, and tentative", []any{b.By, b.Crew, b.Incident, b.Slots, b.Tentative}, []any{"owner", "E41", "Cedar", []Slot{slotOf("T", 600)}, false})
-	lost := changesIn(o)[0]
+	gained, lost := changesIn(o)[0], changesIn(o)[1]
+	equal(t, "what the owner is told", []any{gained.Owner, gained.Kind, gained.Cause}, []any{"owner", Gained, CauseCatchingUp})
 	equal(t, "what the rival is told", []any{lost.Owner, lost.Kind, lost.Was}, []any{"rival", Lost, []Slot{slotOf("T", 900)}})
 }
 

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // A Notice has the open answers that one name has been given about one booking, and says whether they make a
@@ -262,4 +264,26 @@ func (a *Answer) Differs(status Status, now []Slot) bool {
 // Differs reports whether any of a notice's answers does.
 func (n *Notice) Differs(status Status, now []Slot) bool {
 	return slices.ContainsFunc(n.Answers, func(a Answer) bool { return a.Differs(status, now) })
+}
+
+// noticeBytesMax leaves a result room for a row and the notices of two names.
+const noticeBytesMax = 4 << 10
+
+// Condense makes one answer of too many, which says "unknown". Its name stands for all of theirs, so only a view
+// that had the same ones can replace it before it has committed.
+func (n *Notice) Condense() {
+	n.Awaited = n.Awaited[max(len(n.Awaited)-AwaitedMax, 0):] // to forget one can only list more
+	if len(n.Answers) <= 1 || len(n.Answers) <= AnswersMax && len(n.Append(make([]byte, 0, 256))) <= noticeBytesMax {
+		return
+	}
+	var names []Position
+	all := Answer{Says: SaysUnknown, Slots: n.Was(nil)}
+	for _, a := range n.Answers {
+		names, all.Until = append(names, a.Position), max(all.Until, a.Until, EndOf(a.Slots))
+	}
+	if slices.ContainsFunc(n.Answers, func(a Answer) bool { return a.Says == SaysRelabelled }) {
+		all.Says = SaysRelabelled
+	}
+	all.Stream = xxhash.Sum64(AppendPositions(nil, names))
+	n.Answers = append(n.Answers[:0], all)
 }

@@ -149,6 +149,10 @@ func (r *plainReplay) takeReceipt(step int, w *bayou.Write, result string) {
 		r.calendars = nil
 		r.overlay.Undo(step)
 		r.overlay.Apply(uint64(w.Stream), w.Seq, w.ID, p.decide(r.overlay, w))
+	case !had:
+		if r.overlay.ShowCopy(); r.calendars != nil {
+			r.calendars = p.giveWay(r.calendars, e)
+		}
 	}
 }
 

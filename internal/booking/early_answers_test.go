@@ -1,0 +1,120 @@
+package booking
+
+import (
+	"fmt"
+	"testing"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+// commitNext commits the desk's first waiting write, and returns its receipt.
+func (d *desk) commitNext() bayou.Receipt {
+	w := d.waiting[0]
+	d.waiting = d.waiting[1:]
+	result := d.pass(w).Encode()
+	return bayou.Receipt{Commit: bayou.CSN(d.commits), Entry: bayou.Entry{Name: w.Name, ID: w.ID, Result: result}}
+}
+
+func (d *desk) takes(r bayou.Receipt) bool {
+	return d.view.ApplyEarly(uint64(r.Commit), uint64(r.Stream), r.Seq, r.ID, r.Result)
+}
+
+// hears has the desk execute a neighbour's write.
+func (d *desk) hears(w *bayou.Write) {
+	var rules Rules
+	result := rules.Repeat(d.view, w, true, nil)
+	if _, taken := d.view.Lookup(w.ID); !taken {
+		result, _ = rules.Decide(d.view, w)
+	}
+	d.view.Apply(uint64(w.Stream), w.Seq, w.ID, result)
+}
+
+// pends has the desk accept a write without a result.
+func (d *desk) pends(id string, r Request) *bayou.Write {
+	r.Pend(d.view)
+	w := &bayou.Write{Name: next(d.view, d.stream), ID: id, Body: r.Encode()}
+	d.waiting = append(d.waiting, w)
+	d.hears(w)
+	return w
+}
+
+func (d *desk) lists(who state.Author, want ...string) {
+	d.Helper()
+	var got []string
+	for _, c := range changesOf(d.view, who) {
+		got = append(got, fmt.Sprintf("%s %v %s>%s", c.Booking, c.Kind, spell(c.Was), spell(c.Now)))
+	}
+	equal(d.T, "the changes of "+who.Name, got, want)
+}
+
+func acknowledging(c listed) Request { return Request{Op: Seen, By: ana, Marks: []aMark{c.Mark}} }
+
+func TestNoAnswerIsLostBetweenAReceiptAndTheView(t *testing.T) {
+	fireStories(t, map[string]func(f *fire){
+		"the receipt of an old mark, under a tentative cancel": func(f *fire) {
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			f.do("d:1", wants("B60-120").of("a:1").from(dispatcher), "booked B60-120")
+			camp, laptop := f.leave("camp"), f.leave("camp")
+			camp.send("a:2", Request{Op: Cancel, By: ana, Booking: "a:1"}, "applied")
+			laptop.send("a:3", acknowledging(changesOf(laptop.view, ana)[0]), "applied")
+			camp.lists(ana)
+			camp.takes(laptop.commitNext())
+			camp.lists(ana, "a:1 cancelled B60-120>")
+		},
+		"a pending book whose rejected row has come first": func(f *fire) {
+			f.do("b:1", wants("A60-120").from(ben), "booked A60-120")
+			camp, far, laptop := f.leave("camp"), f.leave("far"), f.leave("camp")
+			book := far.pends("a:1", wants("A60-120"))
+			far.commitNext()
+			laptop.hears(book)
+			laptop.answer("b:2", wants("B60-120").of("a:1").from(ben))
+			camp.takes(laptop.commitNext())
+			camp.hears(book)
+			camp.lists(ana, "a:1 lost >")
+		},
+		"a book whose row has come first with other slots": func(f *fire) {
+			camp, far := f.leave("camp"), f.leave("far")
+			far.send("a:1", wants("AB60-120"), "booked A60-120")
+			f.do("b:1", wants("A60-120").from(ben), "booked A60-120")
+			book := far.waiting[0]
+			far.commitNext()
+			laptop := f.leave("camp")
+			laptop.answer("b:2", wants("C60-120").of("a:1").from(ben))
+			camp.takes(laptop.commitNext())
+			camp.hears(book)
+			camp.lists(ana, "a:1 moved A60-120>B60-120")
+		},
+		"a book for another whose row has come first": func(f *fire) {
+			camp, far := f.leave("camp"), f.leave("far")
+			far.send("d:1", wants("A60-120").from(dispatcher).with(func(r *Request) { r.For = ana.Name }), "booked A60-120")
+			book := far.waiting[0]
+			far.commitNext()
+			laptop := f.leave("camp")
+			laptop.answer("b:1", wants("C60-120").of("d:1").from(ben))
+			camp.takes(laptop.commitNext())
+			camp.lists(ana, "d:1 gained >A60-120")
+			camp.hears(book)
+			camp.lists(ana, "d:1 gained A60-120>A60-120")
+		},
+		"the receipt of a mark, under a pending copy of the book": func(f *fire) {
+			f.do("b:1", wants("A60-120").from(ben), "booked A60-120")
+			camp := f.leave("camp")
+			camp.pends("a:1", wants("A60-120"))
+			camp.send("a:2", acknowledging(changesOf(camp.view, ana)[0]), "applied")
+			camp.takes(camp.commitNext())
+			camp.lists(ana)
+			camp.hears(f.leave("far").pends("a:1", wants("A60-120")))
+			camp.takes(camp.commitNext())
+			camp.lists(ana, "a:1 lost >")
+		},
+		"the receipt of a pending copy, where no copy has come": func(f *fire) {
+			camp, laptop := f.leave("camp"), f.leave("camp")
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			laptop.pends("a:1", wants("A60-120"))
+			equal(f.T, "the result is shown", camp.takes(laptop.commitNext()), false)
+			camp.view.ShowCopy()
+			camp.lists(ana, "a:1 amended A60-120>A60-120")
+		},
+	})
+}
