@@ -1,10 +1,17 @@
 package bench
 
 import (
+	"bytes"
 	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"emberline/client"
+	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/cluster/clustertest"
 )
 
@@ -24,6 +31,46 @@ func requireFigures(t *testing.T, report any, names ...string) {
 	for _, name := range names {
 		if figure, ok := fields[name].(float64); !ok || figure <= 0 {
 			t.Errorf("%s is %v", name, fields[name])
+		}
+	}
+}
+
+func TestAQuickRefusalIsAMiss(t *testing.T) {
+	var all timings
+	for i := range 100 {
+		all = append(all, timing{kind: ack, done: time.Millisecond, missed: i < 2}, timing{kind: read, done: time.Millisecond, missed: i < 3})
+	}
+	got := all.answers()
+	if got.AckP99MS != 1 || got.ReadP99MS != 1 || got.StrictAckP99MS != 30_000 || got.StrictReadP99MS != 30_000 || got.PendingAcks != 2 || got.RefusedReads != 3 {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestEveryOfficeClientHasAHomeInAnotherOffice(t *testing.T) {
+	var voters []*replica
+	for _, site := range "aaabb" {
+		voters = append(voters, &replica{Replica: cluster.Replica{Site: string(site)}})
+	}
+	for i, r := range voters {
+		if homes := homesOf(r, voters); homes[0] != r || !slices.ContainsFunc(homes[:], func(home *replica) bool { return home.Site != r.Site }) {
+			t.Errorf("the clients of voter %d can't outlive its office", i+1)
+		}
+	}
+}
+
+func TestBadOptionsAreRefusedBeforeAnythingStarts(t *testing.T) {
+	for want, opts := range map[string]SettleOptions{
+		"can't list more": {Backlog: []int{1, 2}},
+		"can't be -1":     {Returning: 2, Backlog: []int{1, -1}},
+		"unknown link":    {ReturningLink: []string{"pigeon"}},
+		"unknown mix":     {Options: Options{Variant: Variant{MixName: "calm"}}},
+		"negative":        {Phones: -1},
+		"leave out":       {KillPrimary: true, LoseOffice: true},
+		"not empty":       {Record: "."},
+	} {
+		opts.Size = "smoke"
+		if _, err := Settle(t.Context(), opts); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("wanted %q, and got %v", want, err)
 		}
 	}
 }
@@ -51,6 +98,44 @@ func TestSmoke(t *testing.T) {
 			"blind_changed_pct", "connected_rejected_pct")
 		if !report.Truncated {
 			t.Error("the others had not truncated past the camp")
+		}
+	})
+	t.Run("all camps", func(t *testing.T) {
+		t.Parallel()
+		opts := SettleOptions{Options: smoke(t), Returning: 2, Backlog: []int{3000, 300}, ReturningLink: []string{"geo", "leo"}, LoseOffice: true, Record: t.TempDir()}
+		opts.MixName, opts.Laptops = "bad-day", 1
+		report, err := Settle(t.Context(), opts)
+		if err != nil {
+			t.Fatal(err)
+		}
+		requireFigures(t, report, "settle_s", "failover_s", "laptop_cpu_s_per_million", "ack_p99_strict_ms")
+		for i, camp := range report.Camps {
+			requireFigures(t, camp, "floor_s", "last_result_s", "caught_up_s", "settled_s")
+			if camp.Backlog != opts.Backlog[i] || camp.Link != opts.ReturningLink[i] || camp.CaughtUpS > camp.SettledS || camp.SettledS > report.SettleS {
+				t.Errorf("camp %d is %+v", i, camp)
+			}
+		}
+		for _, role := range []string{"primary", "voter", "returning_camp", "returning_laptop"} {
+			requireFigures(t, report.Roles[role], "cpu_s", "start_mb")
+		}
+		if len(report.Camps) != 2 || len(report.Killed) != 1 || report.UpWrites < 3300 || report.Mix.Cancel > 3 {
+			t.Error("the options were not followed")
+		}
+		writes, err := os.ReadFile(filepath.Join(opts.Record, "writes.jsonl"))
+		if folders, _ := filepath.Glob(filepath.Join(opts.Record, "*", "*", "emberline.json")); len(folders) != 6 || bytes.Count(writes, []byte(`"phase":"backlog"`)) != 3300 {
+			t.Errorf("the recording has %v and %d bytes of writes (%v)", folders, len(writes), err)
+		}
+	})
+	t.Run("phones", func(t *testing.T) {
+		t.Parallel()
+		opts := SurgeOptions{Options: smoke(t), Phones: 10, Fault: "power"}
+		opts.Camps, opts.Laptops = 1, 1
+		report, err := Surge(t.Context(), opts)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if requireFigures(t, report.Pages, "requests", "request_p99_ms", "cancels", "told_p99_ms", "server_ack_p99_ms"); report.Pages.Untold == report.Pages.Cancels {
+			t.Error("no page was seen to list a cancel")
 		}
 	})
 	t.Run("seasons", func(t *testing.T) {
@@ -83,7 +168,7 @@ func TestSmoke(t *testing.T) {
 	})
 	t.Run("memory", func(t *testing.T) {
 		t.Parallel()
-		report, err := Memory(t.Context(), MemoryOptions{Options: smoke(t), Mixed: 2000})
+		report, err := Memory(t.Context(), MemoryOptions{Options: smoke(t), Mixed: 2000, Backlog: 500})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -68,8 +68,8 @@ func copyFolder(to, from string) error {
 			return err
 		case d.IsDir():
 			return os.Mkdir(dst, 0o700)
-		case filepath.Ext(name) == ".sst":
-			return os.Link(src, dst)
+		case filepath.Ext(name) == ".sst" && os.Link(src, dst) == nil: // that fails between two disks
+			return nil
 		}
 		data, err := os.ReadFile(src)
 		if err != nil {

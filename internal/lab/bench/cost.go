@@ -14,6 +14,15 @@ import (
 type cost struct {
 	cpuSeconds float64
 	residentMB float64
+	peakMB     float64
+}
+
+// cost is for a replica on this machine.
+func (r *replica) cost() cost {
+	if r.killed {
+		return r.ended
+	}
+	return cost{r.ended.cpuSeconds + cpuSeconds(r.PID), r.residentMB(), r.peakMB()}
 }
 
 // costs asks the system about replicas on this machine, and the others for their metrics.
@@ -21,8 +30,8 @@ func (h *harness) costs(ctx context.Context, replicas []*replica) map[*replica]c
 	all := make([]cost, len(replicas))
 	_ = each(replicas, func(r *replica) error {
 		if i := slices.Index(replicas, r); r.local() {
-			all[i] = cost{cpuSeconds(r.PID), r.residentMB()}
-		} else {
+			all[i] = r.cost()
+		} else if !r.killed {
 			all[i] = h.scrapeCost(ctx, r)
 		}
 		return nil

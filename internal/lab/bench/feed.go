@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"emberline/client"
 )
 
 const (
@@ -44,21 +42,28 @@ func (h *harness) loadHistory(ctx context.Context) error {
 		return err
 	}
 
-	loader := &sender{replica: primary, homes: slices.Repeat([]*client.Client{h.newSession(primary.URL)}, homesMax)}
+	loader := h.stayingAt(primary, h.token)
 	fleet := bundle{writes: h.world.Fleet()}
-	if err := h.send(ctx, loader, historyPhase, fleet, func() {}, time.Minute); err != nil {
+	if err := h.send(ctx, loader, historyPhase, fleet, nil, time.Minute); err != nil {
 		return err
 	}
 	// Waiting for each write's commit would cost the primary more than the writes do.
 	admit, progress := h.asCommitted(uint64(len(fleet.writes))), h.progress("history", len(history))
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(historyLanes)
-	sent := 0
-	for batch := range slices.Chunk(history, historyBatch) {
+	sent, size, crews := 0, historyBatch, h.phones.crews
+	if len(crews) > 0 {
+		size = min(size, max(2, len(history)/len(crews)&^1)) // even, as History asks
+	}
+	for batch := range slices.Chunk(history, size) {
 		if err := admit(groupCtx, sent); err != nil {
 			return errors.Join(err, group.Wait())
 		}
-		group.Go(func() error { return h.send(groupCtx, loader, historyPhase, bundle{writes: batch}, func() {}, 0) })
+		author := loader
+		if len(crews) > 0 {
+			author = h.stayingAt(primary, crews[sent/size%len(crews)].own(batch))
+		}
+		group.Go(func() error { return h.send(groupCtx, author, historyPhase, bundle{writes: batch}, nil, 0) })
 		sent += len(batch)
 		progress(len(batch))
 	}
@@ -110,7 +115,7 @@ func (h *harness) feed(ctx context.Context, f feed) error {
 			lanes[s] = lane
 			group.Go(func() error {
 				for o := range lane {
-					if err := h.send(ctx, o.sender, f.phase, o.bundle, func() {}, 0); err != nil {
+					if err := h.send(ctx, o.sender, f.phase, o.bundle, nil, 0); err != nil {
 						return err
 					}
 				}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -32,16 +33,18 @@ type harness struct {
 	started time.Time
 
 	lab     deployment
-	labDir  string // empty for a remote one
+	labDir  string // has its lab.json
 	stopLab func(failed bool) error
 	token   string
 	http    *http.Client
 
-	replicas []*replica
-	camps    []string
-	world    *traffic.World
-	elapsed  int // the writes of the phases that are over; see traffic.Client.Elapsed
-	ledger   ledger
+	replicas  []*replica
+	camps     []string
+	world     *traffic.World
+	elapsed   int // the writes of the phases that are over; see traffic.Client.Elapsed
+	ledger    ledger
+	phones    phones
+	unpowered []string // sites
 }
 
 type replica struct {
@@ -51,6 +54,7 @@ type replica struct {
 	killed  bool
 	// restarted says that its counters began again from zero.
 	restarted bool
+	ended     cost // of its processes that have been killed
 }
 
 func (r *replica) office() bool { return r.Role == "voter" }
@@ -99,7 +103,7 @@ func (h *harness) connect(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		h.lab, h.token = remote, remote.token
+		h.lab, h.labDir, h.token = remote, filepath.Dir(h.opts.Cluster), remote.token
 	}
 	for _, r := range h.lab.Replicas() {
 		h.add(r)
@@ -112,7 +116,7 @@ func (h *harness) connect(ctx context.Context) (err error) {
 		world.FullWith = h.size.history
 	}
 	h.world = traffic.NewWorld(world)
-	return nil
+	return h.issuePhones()
 }
 
 func (h *harness) add(listed cluster.Replica) *replica {
@@ -126,8 +130,10 @@ func (h *harness) add(listed cluster.Replica) *replica {
 
 // newSession returns a client that never tries again by itself, so that no
 // refusal goes unseen.
-func (h *harness) newSession(url string) *client.Client {
-	return client.New(client.Config{URLs: []string{url}, Token: h.token, HTTP: h.http, Attempts: 1, Patience: time.Minute, NoKeep: true})
+func (h *harness) newSession(url string) *client.Client { return h.sessionOf(h.token, url) }
+
+func (h *harness) sessionOf(token, url string) *client.Client {
+	return client.New(client.Config{URLs: []string{url}, Token: token, HTTP: h.http, Attempts: 1, Patience: time.Minute, NoKeep: true})
 }
 
 // ask makes a request that package client has no call for, and returns the body of a good answer.
@@ -221,9 +227,27 @@ func (h *harness) kill(victims ...*replica) error {
 	return h.stop(victims)
 }
 
+// cutPower kills a site's replicas without a packet to tell the others of it.
+func (h *harness) cutPower(site string) error {
+	h.unpowered = append(h.unpowered, site)
+	return errors.Join(h.lab.Cut(site), h.kill(h.at(site)...))
+}
+
+func (h *harness) killedNames() (names []string) {
+	for _, r := range h.replicas {
+		if r.killed {
+			names = append(names, r.Name)
+		}
+	}
+	return names
+}
+
 // stop is kill without a word for each.
 func (h *harness) stop(replicas []*replica) error {
 	for _, r := range replicas {
+		if r.local() {
+			r.ended = r.cost()
+		}
 		r.killed = true
 	}
 	return each(replicas, func(r *replica) error { return h.lab.Kill(r.Name) })
@@ -244,7 +268,10 @@ func (h *harness) revive(ctx context.Context) error {
 		h.say("starting %s again", r.Name)
 		r.killed, r.restarted = false, true
 	}
-	return each(dead, func(r *replica) error { return h.lab.Start(ctx, r.Name) })
+	defer h.notePIDs()
+	healed := each(h.unpowered, h.lab.Heal)
+	h.unpowered = nil
+	return errors.Join(healed, each(dead, func(r *replica) error { return h.lab.Start(ctx, r.Name) }))
 }
 
 // About says what was run.
@@ -256,6 +283,7 @@ type About struct {
 	Replicas  int    `json:"replicas"`
 	History   int    `json:"history"`
 	Cancelled int    `json:"cancelled,omitzero"`
+	Phones    int    `json:"phones,omitzero"`
 	Remote    bool   `json:"remote,omitzero"`
 	Variant
 }
@@ -263,6 +291,6 @@ type About struct {
 func (h *harness) about(benchmark string) About {
 	return About{
 		Benchmark: benchmark, Size: h.opts.Size, Seed: h.opts.Seed, Link: cmp.Or(h.opts.Link, "geo"),
-		Replicas: len(h.replicas), History: h.size.history, Cancelled: h.opts.Cancelled, Remote: h.opts.Cluster != "", Variant: h.opts.Variant,
+		Replicas: len(h.replicas), History: h.size.history, Cancelled: h.opts.Cancelled, Phones: h.size.phones, Remote: h.opts.Cluster != "", Variant: h.opts.Variant,
 	}
 }

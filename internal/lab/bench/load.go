@@ -86,7 +86,11 @@ func (l *load) write(ctx context.Context, rng *rand.Rand, s *sender, due time.Du
 	}
 	l.launch(func() {
 		t.sent = l.h.now()
-		if err := l.h.send(ctx, s, l.phase, p, func() { l.record(t) }, wait); err != nil {
+		answered := func(first client.Result) {
+			t.missed = first.Outcome == client.Pending
+			l.record(t)
+		}
+		if err := l.h.send(ctx, s, l.phase, p, answered, wait); err != nil {
 			l.fail(err)
 		}
 	})
@@ -100,7 +104,7 @@ func (l *load) read(ctx context.Context, s *sender, due time.Duration) {
 		switch {
 		case err == nil || errors.Is(err, client.ErrNotFound):
 		case errors.Is(err, client.ErrBehind):
-			t.kind = refusedRead
+			t.missed = true
 		default:
 			l.fail(fmt.Errorf("read at %s: %w", s.replica.Name, err))
 			return

@@ -18,14 +18,16 @@ const (
 // MemoryOptions add to Options.
 type MemoryOptions struct {
 	Options
-	Mixed int `placeholder:"N" help:"Writes of the usual mix after the history, with its amends, late cancels and rejections."`
+	Mixed   int `placeholder:"N" help:"Writes of the usual mix after the history, with its amends, late cancels and rejections."`
+	Backlog int `placeholder:"N" help:"Cut the camp off, and have it accept this many writes first."`
 }
 
 // MemoryReport holds the figures of Memory.
 type MemoryReport struct {
 	About
 	Checked
-	Mixed int `json:"mixed,omitzero"`
+	Mixed   int `json:"mixed,omitzero"`
+	Backlog int `json:"backlog,omitzero"`
 	// Followed is a laptop that has applied every commit as it came. Resumed is the same
 	// laptop once it has been killed and started again.
 	Followed Resident  `json:"followed"`
@@ -38,6 +40,7 @@ type MemoryReport struct {
 type Resident struct {
 	MedianMB float64 `json:"rss_mb"`
 	WorstMB  float64 `json:"worst_rss_mb"`
+	PeakMB   float64 `json:"peak_mb"` // since the process began
 }
 
 // Memory measures a laptop that follows a trickle of writes after a long history, before and after a crash.
@@ -46,18 +49,23 @@ func Memory(ctx context.Context, opts MemoryOptions) (*MemoryReport, error) {
 	if err != nil {
 		return nil, err
 	}
-	size.voters, size.camps, size.laptops, size.backlog, size.rate = 1, 1, 2, 0, given(opts.Rate, memoryRate)
-	if opts.Mixed < 0 || size.rate == 0 {
-		return nil, errors.New("--mixed can't be negative, and --rate can't be zero")
+	size.voters, size.camps, size.laptops, size.backlog, size.rate = 1, 1, 2, opts.Backlog, given(opts.Rate, memoryRate)
+	if min(opts.Mixed, opts.Backlog) < 0 || size.rate == 0 {
+		return nil, errors.New("--mixed and --backlog can't be negative, and --rate can't be zero")
 	}
 	return run(ctx, opts.Options, size, func(ctx context.Context, h *harness) (*MemoryReport, error) {
 		laptop, err := h.firstLaptop()
 		if err != nil {
 			return nil, err
 		}
-		report := &MemoryReport{About: h.about("memory"), Mixed: opts.Mixed}
+		report := &MemoryReport{About: h.about("memory"), Mixed: opts.Mixed, Backlog: opts.Backlog}
 		if err := h.mix(ctx, opts.Mixed); err != nil {
 			return nil, err
+		}
+		if opts.Backlog > 0 {
+			if err := h.strand(ctx, laptop.Site); err != nil {
+				return nil, err
+			}
 		}
 		if report.Followed, err = h.watchMemory(ctx, laptop); err != nil {
 			return nil, err
@@ -70,6 +78,11 @@ func Memory(ctx context.Context, opts MemoryOptions) (*MemoryReport, error) {
 		}
 		report.DiskMB = round(laptop.diskMB())
 
+		if opts.Backlog > 0 {
+			if err := h.lab.Heal(laptop.Site); err != nil {
+				return nil, err
+			}
+		}
 		audit, err := h.check(ctx)
 		if err != nil {
 			return nil, err
@@ -112,5 +125,5 @@ func (h *harness) watchMemory(ctx context.Context, laptop *replica) (Resident, e
 		return Resident{}, err
 	}
 	slices.Sort(samples)
-	return Resident{round(samples[len(samples)/2]), round(samples[len(samples)-1])}, err
+	return Resident{round(samples[len(samples)/2]), round(samples[len(samples)-1]), round(laptop.peakMB())}, err
 }

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"emberline/client"
 )
 
 const (
@@ -47,6 +49,10 @@ type progress struct {
 	tentative  int
 	unanswered int
 	ready      bool
+}
+
+func progressOf(s client.Status) progress {
+	return progress{commit: s.Commit, received: s.Received, tentative: s.Tentative, unanswered: s.Progress.ToSend, ready: s.Ready}
 }
 
 // carried is a link's running totals of bytes.
@@ -104,7 +110,7 @@ func (m *monitor) pollStatus(ctx context.Context, r *replica) {
 	if err != nil {
 		return // killed; one that should be running is missed when all must agree
 	}
-	now := progress{commit: status.Commit, received: status.Received, tentative: status.Tentative, unanswered: status.Progress.ToSend, ready: status.Ready}
+	now := progressOf(status)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if series := m.progress[r]; len(series) > 0 {

@@ -24,6 +24,7 @@ type Options struct {
 	Seed      uint64 `default:"1" help:"Decides all data."`
 	Link      string `placeholder:"NAME" help:"The camps' links: lan, wan, leo, geo (the default) or thin."`
 	Camps     int    `placeholder:"N" help:"Camps, instead of the size's."`
+	Laptops   int    `placeholder:"N" help:"Laptops in each camp, instead of the size's."`
 	History   *int   `placeholder:"N" help:"Reservations in the store beforehand, instead of the size's."`
 	Cancelled int    `placeholder:"N" help:"Further bookings in the history, each with its cancel."`
 	Rate      *int   `placeholder:"N" help:"Timed writes a second, instead of the size's."`
@@ -71,6 +72,7 @@ type size struct {
 	history                int
 	missed, backlog        int
 	rate                   int
+	phones                 int
 
 	surge  time.Duration
 	thrash time.Duration
@@ -111,11 +113,11 @@ func (o Options) size() (size, error) {
 	if err != nil {
 		return s, err
 	}
-	s.camps = cmp.Or(o.Camps, s.camps)
+	s.camps, s.laptops = cmp.Or(o.Camps, s.camps), cmp.Or(o.Laptops, s.laptops)
 	s.rate = given(o.Rate, s.rate)
 	history := given(o.History, s.history)
-	if min(s.camps, s.rate, history, o.Cancelled) < 0 {
-		return s, errors.New("--camps, --rate, --history and --cancelled can't be negative")
+	if min(s.camps, s.laptops, s.rate, history, o.Cancelled) < 0 {
+		return s, errors.New("--camps, --laptops, --rate, --history and --cancelled can't be negative")
 	}
 	if o.Loss != 0 && !o.Packets || o.Packets && o.Cluster != "" {
 		return s, errors.New("--loss needs --packets, and that can't be used with --cluster")

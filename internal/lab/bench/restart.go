@@ -9,7 +9,11 @@ import (
 	"emberline/client"
 )
 
-const restartPollEvery = 10 * time.Millisecond
+const (
+	restartPollEvery = 10 * time.Millisecond
+	// strandedRequests is how many requests a long backlog is sent in.
+	strandedRequests = 200_000
+)
 
 // RestartReport holds the figures of Restart. Times count from the start of the process.
 type RestartReport struct {
@@ -84,7 +88,8 @@ func (h *harness) strand(ctx context.Context, camp string) error {
 		return err
 	}
 	h.say("%s is cut off, and accepts %d writes", camp, h.size.backlog)
-	backlog := feed{what: camp, phase: backlogPhase, replicas: h.at(camp), count: h.size.backlog, batch: 1, admit: h.atRate(backlogRate)}
+	batch := max(1, h.size.backlog/strandedRequests)
+	backlog := feed{what: camp, phase: backlogPhase, replicas: h.at(camp), count: h.size.backlog, batch: batch, admit: h.atRate(batch * backlogRate)}
 	if err := h.feed(ctx, backlog); err != nil {
 		return err
 	}

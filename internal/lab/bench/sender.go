@@ -38,16 +38,34 @@ func (h *harness) makeSenders() {
 			camp, neighbours = slices.Index(h.camps, r.Site), h.at(r.Site)
 			share = (1 - officeShare) * h.world.CampShare(camp)
 		}
-		own := slices.Index(neighbours, r)
+		homes := homesOf(r, neighbours)
 		for range sendersPerReplica {
 			s := &sender{replica: r, requests: h.world.NewClient(camp), share: share / float64(sendersPerReplica*len(neighbours))}
 			session := h.newSession(r.URL)
-			for i := range homesMax {
-				s.homes = append(s.homes, session.At(neighbours[(own+i)%len(neighbours)].URL))
+			for _, home := range homes {
+				s.homes = append(s.homes, session.At(home.URL))
 			}
 			r.senders = append(r.senders, s)
 		}
 	}
+}
+
+// homesOf takes a replica and the next of its neighbours. The last is in another site, if only that outlives an office.
+func homesOf(r *replica, neighbours []*replica) (homes [homesMax]*replica) {
+	own := slices.Index(neighbours, r)
+	for i := range homes {
+		homes[i] = neighbours[(own+i)%len(neighbours)]
+	}
+	elsewhere := func(other *replica) bool { return other.Site != r.Site }
+	if i := slices.IndexFunc(neighbours, elsewhere); i >= 0 && !slices.ContainsFunc(homes[:], elsewhere) {
+		homes[homesMax-1] = neighbours[i]
+	}
+	return homes
+}
+
+// stayingAt returns a sender, with no requests of its own, that never turns to another replica.
+func (h *harness) stayingAt(r *replica, token string) *sender {
+	return &sender{replica: r, homes: slices.Repeat([]*client.Client{h.sessionOf(token, r.URL)}, homesMax)}
 }
 
 // try makes a request at one of the sender's homes, and moves on to the next only
@@ -126,17 +144,17 @@ func pack(rng *rand.Rand, n, elapsed int, senders ...*sender) bundle {
 	return p
 }
 
-// send submits a bundle and enters it in the ledger. It calls answered as soon as
+// send submits a bundle and enters it in the ledger. It calls answered, if any, as soon as
 // the first request is, before any second one. The first waits so long for its final results.
-func (h *harness) send(ctx context.Context, s *sender, phase phase, p bundle, answered func(), wait time.Duration) error {
+func (h *harness) send(ctx context.Context, s *sender, phase phase, p bundle, answered func(first client.Result), wait time.Duration) error {
 	var opts []client.Option
 	if h.wish(p.writes); wait > 0 {
 		opts = append(opts, client.WaitCommitted(wait))
 	}
 	results, err := s.submit(ctx, 0, p.writes, opts...)
 	at := h.now()
-	if err == nil {
-		answered()
+	if err == nil && answered != nil {
+		answered(results[0])
 	}
 	h.ledger.enter(s.replica, phase, at, wait > 0, p.writes, results)
 	if err != nil || len(p.again) == 0 {

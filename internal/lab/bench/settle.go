@@ -1,15 +1,14 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
 	"emberline/client"
-	"emberline/internal/lab/link"
 )
 
 const (
@@ -17,53 +16,56 @@ const (
 	returningRate = 100
 	// warmUp lets a load reach its steady state before anything is timed.
 	warmUp = 2 * time.Second
-	// calmBefore is how long the other sites are measured before a return on another link.
-	calmBefore = 20 * time.Second
 )
 
 // SettleOptions choose a variant of Settle.
 type SettleOptions struct {
 	Options
 
-	Missed        *int   `placeholder:"N" help:"Commits that the camp misses, instead of the size's."`
-	Backlog       *int   `placeholder:"N" help:"Writes that each cut-off camp accepts, instead of the size's."`
-	Returning     int    `placeholder:"N" help:"Camps that are cut off and return together (default 1)."`
-	ReturningLink string `placeholder:"NAME" help:"The returning camps' link, if not that of the others."`
-	Drops         int    `placeholder:"N" help:"Drop the link this often during the return."`
-	CrashServer   bool   `help:"Crash and restart the camp server halfway through the return."`
-	KillPrimary   bool   `help:"Kill the primary halfway through the return."`
-	StopWrites    bool   `help:"Stop all writes when the link returns."`
-	Starve        string `placeholder:"CPUS" help:"Confine the returning camps to these processors, such as 0-2, when the link returns. Needs taskset."`
-	Thrash        bool   `help:"Starve the camp's uplink for a while, as commits keep landing ahead of its tail."`
-	Join          bool   `help:"Afterwards, add an empty laptop to the camp."`
-	KeepShown     bool   `help:"Send every book and amend with keep."`
-	Holds         bool   `help:"That, and give every camp a hold for when it is cut off."`
-	Record        string `placeholder:"DIR" help:"Keep the folders of three replicas from before and after the return, and all writes. Voters then truncate nothing."`
+	Missed        *int     `placeholder:"N" help:"Commits that the camp misses, instead of the size's."`
+	Backlog       []int    `placeholder:"N" help:"Writes that each cut-off camp accepts, instead of the size's. The last of a list holds for the remaining camps."`
+	Returning     int      `placeholder:"N" help:"Camps that are cut off and return together (default 1)."`
+	ReturningLink []string `placeholder:"NAME" help:"The returning camps' links, if not that of the others. The last of a list holds for the remaining camps."`
+	Drops         int      `placeholder:"N" help:"Drop the link this often during the return."`
+	CrashServer   bool     `help:"Crash and restart the camp server halfway through the return."`
+	KillPrimary   bool     `help:"Kill the primary halfway through the return."`
+	LoseOffice    bool     `help:"The primary's office loses power halfway through the return."`
+	Once          bool     `help:"Leave out resent_percent, which takes a second run without the faults."`
+	Phones        int      `placeholder:"N" help:"Phones with the page open, spread over the returning camps' servers."`
+	StopWrites    bool     `help:"Stop all writes when the link returns."`
+	Starve        string   `placeholder:"CPUS" help:"Confine the returning camps to these processors, such as 0-2, when the link returns. Needs taskset."`
+	Thrash        bool     `help:"Starve the camp's uplink for a while, as commits keep landing ahead of its tail."`
+	Join          bool     `help:"Afterwards, add an empty laptop to the camp."`
+	KeepShown     bool     `help:"Send every book and amend with keep."`
+	Holds         bool     `help:"That, and give every camp a hold for when it is cut off."`
+	Record        string   `placeholder:"DIR" help:"Keep the folders of three replicas from before and after the return, and all writes. Voters then truncate nothing."`
 }
 
 // An absenceRun is one run of Settle.
 type absenceRun struct {
 	*harness
-	variant         SettleOptions
-	overstay        time.Duration // how much longer the link stays down, once the others write
-	missed, backlog int
-	away            []string // the camps that are cut off
-	awayLink        link.Profile
-	position        uint64                     // their commit
-	lastOfBacklog   map[*replica]string        // the id that each acknowledged last
-	holds           map[string]*client.PutHold // as planned, by camp
-	report          SettleReport
+	variant       SettleOptions
+	overstay      time.Duration // how much longer the link stays down, once the others write
+	missed        int
+	backlog       int                        // of all camps together
+	away          []string                   // the camps that are cut off
+	returners     []*CampReport              // those camps, in the same order
+	position      uint64                     // their commit
+	lastOfBacklog map[*replica]string        // the id that each acknowledged last
+	holds         map[string]*client.PutHold // as planned, by camp
+	report        SettleReport
 
 	monitor      *monitor
 	others, camp *load
 	healed       time.Duration
+	struck       time.Duration // when the primary was killed
 	linksAtHeal  map[string]carried
 }
 
 // Settle cuts camps off, lets both sides write, and times their return.
 func Settle(ctx context.Context, opts SettleOptions) (*SettleReport, error) {
 	report, err := settleOnce(ctx, opts, 0)
-	if err != nil || !opts.disturbed() || opts.Cluster != "" { // only an empty cluster can be used
+	if err != nil || !opts.disturbed() || opts.Once || opts.Cluster != "" { // only an empty cluster can be used
 		return report, err
 	}
 	return report, report.compareWithUndisturbed(ctx, opts)
@@ -74,21 +76,27 @@ func settleOnce(ctx context.Context, opts SettleOptions, overstay time.Duration)
 	if err != nil {
 		return nil, err
 	}
-	s := &absenceRun{variant: opts, overstay: overstay, missed: given(opts.Missed, size.missed), backlog: given(opts.Backlog, size.backlog)}
-	if min(s.missed, s.backlog, opts.Returning, opts.Drops) < 0 {
-		return nil, errors.New("--missed, --backlog, --returning and --drops can't be negative")
+	s := &absenceRun{variant: opts, overstay: overstay, missed: given(opts.Missed, size.missed)}
+	if size.phones = opts.Phones; min(s.missed, opts.Returning, opts.Drops, opts.Phones) < 0 {
+		return nil, errors.New("--missed, --returning, --drops and --phones can't be negative")
 	}
-	if s.awayLink, err = opts.linkNamed(cmp.Or(opts.ReturningLink, opts.Link)); err != nil {
+	if opts.KillPrimary && opts.LoseOffice {
+		return nil, errors.New("--lose-office kills the primary too, so leave out --kill-primary")
+	}
+	if s.returners, err = opts.planCamps(size); err != nil {
 		return nil, err
 	}
 	if opts.Record != "" {
 		if opts.Cluster != "" {
 			return nil, errors.New("--record can't reach the folders of --cluster")
 		}
+		if entries, _ := os.ReadDir(opts.Record); len(entries) > 0 {
+			return nil, fmt.Errorf("%s is not empty; give --record a new folder", opts.Record)
+		}
 		size.keepLog = 0
 	}
-	if opts.ReturningLink != "" {
-		s.overstay += calmBefore
+	if len(opts.ReturningLink) > 0 {
+		s.overstay += size.idle // the other sites are measured so long beforehand
 	}
 	return run(ctx, opts.Options, size, func(ctx context.Context, h *harness) (*SettleReport, error) {
 		s.harness = h
@@ -103,12 +111,15 @@ func settleOnce(ctx context.Context, opts SettleOptions, overstay time.Duration)
 
 // cutOff takes the last camps, so that the busiest go on writing.
 func (s *absenceRun) cutOff(ctx context.Context) (err error) {
-	returning := max(1, s.variant.Returning)
+	returning := len(s.returners)
 	if returning > len(s.camps) {
 		return fmt.Errorf("%d camps can't return to a cluster that has %d", returning, len(s.camps))
 	}
 	s.away = s.camps[len(s.camps)-returning:]
-	s.report = SettleReport{About: s.about("settle"), Returning: returning, Backlog: s.backlog, Missed: s.missed, Rate: s.size.rate}
+	for i, c := range s.returners {
+		c.Camp, s.backlog = s.away[i], s.backlog+c.Backlog
+	}
+	s.report = SettleReport{Camps: s.returners, About: s.about("settle"), Returning: returning, Backlog: s.backlog / returning, Missed: s.missed, Rate: s.size.rate}
 	if s.position, err = s.converge(ctx, s.replicas); err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ const (
 )
 
 // writtenApart is how many writes the two sides of the cut make in all.
-func (s *absenceRun) writtenApart() int { return s.missed + s.backlog*len(s.away) }
+func (s *absenceRun) writtenApart() int { return s.missed + s.backlog }
 
 // writeApart has both sides of the cut write at once. Everybody else's clocks jump
 // to the end of the absence, while the camps' run fast through it.
@@ -33,11 +33,11 @@ func (s *absenceRun) writeApart(ctx context.Context) error {
 	if err := s.setClocks(ctx, present, absence, 1); err != nil {
 		return err
 	}
-	s.say("each accepts %d writes", s.backlog)
+	s.say("they accept %d writes", s.backlog)
 	spans := make([]time.Duration, len(s.away))
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.writeMissed(groupCtx) })
-	for i, camp := range s.away {
+	for i, camp := range s.returners {
 		group.Go(func() (err error) {
 			spans[i], err = s.writeBacklog(groupCtx, camp)
 			return err
@@ -60,9 +60,9 @@ func (s *absenceRun) writeApart(ctx context.Context) error {
 }
 
 // writeBacklog has one camp accept its writes, and returns how long their stamps span.
-func (s *absenceRun) writeBacklog(ctx context.Context, camp string) (span time.Duration, err error) {
-	replicas, rate := s.at(camp), max(1, backlogRate/len(s.away))
-	paced, leg := s.atRate(rate), max(1, s.backlog/backlogLegs)
+func (s *absenceRun) writeBacklog(ctx context.Context, camp *CampReport) (span time.Duration, err error) {
+	replicas, rate := s.at(camp.Camp), max(1, backlogRate*camp.Backlog/s.backlog)
+	paced, leg := s.atRate(rate), max(1, camp.Backlog/backlogLegs)
 	start, speed := s.now(), 0.0
 	adjusted := start
 	setSpeed := func(ctx context.Context, to float64) error {
@@ -80,15 +80,15 @@ func (s *absenceRun) writeBacklog(ctx context.Context, camp string) (span time.D
 			kept = min(kept, float64(sent)/(s.now()-start).Seconds())
 		}
 		left := absence - span - time.Duration(float64(s.now()-adjusted)*speed)
-		return setSpeed(ctx, max(1, left.Seconds()*kept/float64(s.backlog-sent)))
+		return setSpeed(ctx, max(1, left.Seconds()*kept/float64(camp.Backlog-sent)))
 	}
-	if err := s.feed(ctx, feed{what: camp, phase: backlogPhase, replicas: replicas, count: s.backlog, beside: s.writtenApart() - s.backlog, batch: 1, admit: admit}); err != nil {
+	if err := s.feed(ctx, feed{what: camp.Camp, phase: backlogPhase, replicas: replicas, count: camp.Backlog, beside: s.writtenApart() - camp.Backlog, batch: 1, admit: admit}); err != nil {
 		return 0, err
 	}
 	if err := setSpeed(ctx, 1); err != nil {
 		return 0, err
 	}
-	return span, s.awaitSpread(ctx, replicas, s.backlog)
+	return span, s.awaitSpread(ctx, replicas, camp.Backlog)
 }
 
 func (s *absenceRun) writeMissed(ctx context.Context) error {

@@ -50,7 +50,7 @@ func (s *absenceRun) listen(ctx context.Context) *listeners {
 		}
 	}
 	for r, id := range s.lastOfBacklog {
-		l.await(ctx, r, id, &l.heard.OwnResultsS)
+		l.await(ctx, r, id, &s.returner(r.Site).LastResultS)
 	}
 	booking, halt := context.WithCancel(ctx)
 	if l.halt = halt; s.variant.StopWrites {
@@ -58,9 +58,9 @@ func (s *absenceRun) listen(ctx context.Context) *listeners {
 	}
 	camp := s.at(s.away[0])
 	at := camp[len(camp)-1]
-	from := &sender{replica: at, requests: s.world.NewClient(slices.Index(s.camps, at.Site))}
+	from := s.stayingAt(at, s.token)
+	from.requests = s.world.NewClient(slices.Index(s.camps, at.Site))
 	from.requests.Elapsed = s.elapsed
-	from.homes = slices.Repeat([]*client.Client{s.newSession(at.URL)}, homesMax)
 	l.group.Go(func() error {
 		for due := s.healed; sleep(booking, due-s.now()) == nil; due += time.Second {
 			w := from.requests.Next()
@@ -124,6 +124,9 @@ func (l *listeners) finish(ctx context.Context) (Heard, error) {
 		if err != nil || gistOf(logged) != gistOf(told) {
 			return l.heard, fmt.Errorf("a crew was told %+v, but the log has %+v (%v)", told, logged, err)
 		}
+	}
+	for _, c := range l.run.returners {
+		l.heard.OwnResultsS = max(l.heard.OwnResultsS, c.LastResultS)
 	}
 	for _, t := range l.urgent {
 		l.heard.UrgentFinalS = max(l.heard.UrgentFinalS, seconds(t.done-t.due))

@@ -62,7 +62,7 @@ func (s *absenceRun) planHolds(ctx context.Context) error {
 	if s.ledger.keepShown = s.variant.KeepShown || s.variant.Holds; !s.variant.Holds {
 		return nil
 	}
-	return s.send(ctx, s.voters()[0].senders[0], historyPhase, bundle{writes: puts}, func() {}, time.Minute)
+	return s.send(ctx, s.voters()[0].senders[0], historyPhase, bundle{writes: puts}, nil, time.Minute)
 }
 
 // awaitHolds lets the first minute of the cut pass. It stands for 36 hours, of which that is nothing.

@@ -2,9 +2,7 @@ package bench
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"time"
 
 	"emberline/client"
 )
@@ -12,12 +10,13 @@ import (
 // SettleReport holds the figures of Settle.
 type SettleReport struct {
 	About
-	Returning    int     `json:"returning"`
-	Backlog      int     `json:"backlog"`
-	BacklogSpanH float64 `json:"backlog_span_h"`
-	Missed       int     `json:"missed"`
-	Truncated    bool    `json:"truncated_past_camp"`
-	Rate         int     `json:"rate"`
+	Returning    int           `json:"returning"`
+	Backlog      int           `json:"backlog"` // the mean
+	BacklogSpanH float64       `json:"backlog_span_h"`
+	Missed       int           `json:"missed"`
+	Truncated    bool          `json:"truncated_past_camp"`
+	Rate         int           `json:"rate"`
+	Camps        []*CampReport `json:"camps"`
 
 	Checked
 	Standing
@@ -31,6 +30,12 @@ type SettleReport struct {
 	Join    *JoinReport   `json:"join,omitzero"`
 	OutageS float64       `json:"outage_s,omitzero"` // the part of settle_s that drops took
 	*Resent
+	Pages     *PhonesReport `json:"pages,omitzero"`
+	Killed    []string      `json:"killed,omitzero"` // voters
+	FailoverS float64       `json:"failover_s,omitzero"`
+
+	Roles               map[string]RoleCost `json:"roles"`
+	LaptopCPUPerMillion float64             `json:"laptop_cpu_s_per_million"`
 
 	RedoPerWrite     float64 `json:"redo_per_write"`
 	RedoWorstAt      string  `json:"redo_worst_at"`
@@ -83,15 +88,9 @@ func (s *absenceRun) conclude(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var needed uint64
-	for r := range s.ledger.all {
-		if r.acked && r.at < s.healed {
-			needed = max(needed, r.fate.commit)
-		}
-	}
-	settled, err := s.monitor.reached(running, func(p progress) bool { return p.commit >= needed })
+	settled, err := s.reportSettling(running)
 	if err != nil {
-		return fmt.Errorf("settling takes commit %d: %w", needed, err)
+		return err
 	}
 
 	r := &s.report
@@ -99,39 +98,26 @@ func (s *absenceRun) conclude(ctx context.Context) error {
 	r.SettleS = seconds(settled - s.healed)
 	r.Finals = s.others.timings.dueIn(s.healed, settled).finals()
 	r.Answers = s.camp.timings.dueIn(s.healed, settled).answers()
-	if s.variant.ReturningLink != "" {
-		r.Before = new(s.others.timings.dueIn(s.healed-calmBefore, s.healed).finals())
+	r.Pages = s.phones.report(s.healed, settled, s.camp.timings.dueIn(s.healed, settled))
+	if len(r.Killed) > 0 {
+		r.FailoverS = seconds(s.monitor.longestGap(s.struck, settled))
+	}
+	if len(s.variant.ReturningLink) > 0 {
+		r.Before = new(s.others.timings.dueIn(s.healed-s.size.idle, s.healed).finals())
 	}
 	if r.Thrash != nil {
 		r.Thrash.Answers = s.camp.timings.dueIn(r.Thrash.from, r.Thrash.to).answers()
 	}
-	s.reportLinks(audit, settled)
+	s.reportLinks(settled)
 	s.reportStanding(audit)
 	return s.monitor.writeTimeline(s.away[0], s.healed, settled)
 }
 
-// reportLinks counts a write as having crossed once the camp serves its commit:
-// upward if the camp made it, and otherwise downward.
-func (s *absenceRun) reportLinks(audit *audit, settled time.Duration) {
-	r := &s.report
-	served := map[string]uint64{}
-	for _, camp := range s.away {
-		_, served[camp] = s.monitor.commitsAt(s.at(camp), settled)
-		link := s.monitor.carriedAt(camp, settled).since(s.linksAtHeal[camp])
-		r.UpBytes += link.up
-		r.DownBytes += link.down
-		r.LinkFloorS = max(r.LinkFloorS, ratio(8*link.up, s.awayLink.UpBits), ratio(8*link.down, s.awayLink.DownBits))
-	}
-	for _, f := range audit.fates {
-		for camp, commit := range served {
-			switch {
-			case f.commit <= s.position || f.commit > commit:
-			case f.first.replica.Site == camp:
-				r.UpWrites++
-			default:
-				r.DownWrites++
-			}
-		}
-	}
-	r.UpBytesPerWrite, r.DownBytesPerWrite = ratio(r.UpBytes, r.UpWrites), ratio(r.DownBytes, r.DownWrites)
+// reportCosts takes what was used until the given statuses were read.
+func (s *absenceRun) reportCosts(from, to usage, primary *replica, after map[*replica]client.Status) {
+	s.report.Roles = costByRole(from, to, primary, s.away)
+	laptops := filter(s.at(s.away...), func(r *replica) bool { return r.Role == "laptop" })
+	s.report.LaptopCPUPerMillion, _ = medianAndWorst(laptops, func(r *replica) float64 {
+		return ratio(1e6*to.spent(from, r), after[r].Commit-s.position)
+	})
 }

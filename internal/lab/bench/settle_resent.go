@@ -23,8 +23,8 @@ func (r *SettleReport) compareWithUndisturbed(ctx context.Context, opts SettleOp
 		fmt.Fprintf(opts.Progress, "that took %.1f s, and %d bytes up for %d writes and %d down for %d; now the same undisturbed\n",
 			r.SettleS, r.UpBytes, r.UpWrites, r.DownBytes, r.DownWrites)
 	}
-	opts.Drops, opts.CrashServer, opts.KillPrimary = 0, false, false
-	opts.Join, opts.Timeline, opts.Profile = false, "", ""
+	opts.Drops, opts.CrashServer, opts.KillPrimary, opts.LoseOffice = 0, false, false, false
+	opts.Join, opts.Timeline, opts.Profile, opts.Record = false, "", "", ""
 	calm, err := settleOnce(ctx, opts, time.Duration(r.OutageS*float64(time.Second)))
 	if err != nil {
 		return fmt.Errorf("the undisturbed return: %w", err)

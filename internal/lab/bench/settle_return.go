@@ -1,10 +1,12 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"time"
 
 	"emberline/client"
@@ -22,7 +24,11 @@ func (s *absenceRun) timeReturn(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	usageBefore := s.usage(ctx, nil)
+	primary, err := s.primary(ctx)
+	if err != nil {
+		s.say("the report will name no primary: %v", err)
+	}
+	usageBefore := s.usage(ctx, s.replicas)
 	if err := s.heal(ctx); err != nil {
 		return err
 	}
@@ -34,13 +40,14 @@ func (s *absenceRun) timeReturn(ctx context.Context) error {
 	if err := s.awaitBacklog(ctx); err != nil {
 		return err
 	}
-	usageAfter := s.usage(ctx, nil)
+	usageAfter := s.usage(ctx, s.replicas)
 	profiler.halt()
 	after, err := s.counters(ctx)
 	if err != nil {
 		return err
 	}
 	s.reportRedo(before, after)
+	s.reportCosts(usageBefore, usageAfter, primary, after)
 
 	s.camp.halt()
 	crews.halt()
@@ -54,16 +61,16 @@ func (s *absenceRun) timeReturn(ctx context.Context) error {
 	quiet, err := s.monitor.quiet(ctx, max(s.others.lastDue, s.camp.lastDue))
 	s.report.QuietS = seconds(quiet)
 	profiler.finish(ctx)
-	return errors.Join(err, s.monitor.stop())
+	return errors.Join(err, s.monitor.stop(), s.phones.close(ctx))
 }
 
 // endSetUp restores the links' shapes and starts the other sites writing.
 func (s *absenceRun) endSetUp(ctx context.Context) error {
-	awayLink := s.awayLink
+	var upBits int64
 	if s.variant.Thrash {
-		awayLink.UpBits = starvedBits
+		upBits = starvedBits
 	}
-	if err := errors.Join(s.awaitSilence(ctx), s.recordFolders("before"), s.restoreLinks(), s.shape(awayLink, s.away...)); err != nil {
+	if err := errors.Join(s.awaitSilence(ctx), s.recordFolders("before"), s.restoreLinks(), s.shapeReturners(upBits), s.phones.open(ctx, s.away...)); err != nil {
 		return err
 	}
 	runtime.GC() // now, rather than in the middle of the return
@@ -120,7 +127,8 @@ func (s *absenceRun) awaitBacklog(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return sleep(ctx, s.awayLink.RoundTrip+100*time.Millisecond)
+	farthest := slices.MaxFunc(s.returners, func(a, b *CampReport) int { return cmp.Compare(a.link.RoundTrip, b.link.RoundTrip) })
+	return sleep(ctx, farthest.link.RoundTrip+100*time.Millisecond)
 }
 
 // standing describes a return that is not over.

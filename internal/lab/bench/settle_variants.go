@@ -68,42 +68,49 @@ func (s *absenceRun) disturb(ctx context.Context) error {
 			return err
 		}
 	}
-	if !s.variant.CrashServer && !s.variant.KillPrimary {
+	if !s.variant.CrashServer && !s.variant.KillPrimary && !s.variant.LoseOffice {
 		return nil
 	}
 	if err := s.awaitShare(ctx, 0.5); err != nil {
 		return err
 	}
 	if s.variant.CrashServer {
-		servers := filter(s.at(s.away...), func(r *replica) bool { return r.Role == "camp" })
-		if err := errors.Join(s.kill(servers...), sleep(ctx, restartAfter), s.revive(ctx)); err != nil {
+		if err := errors.Join(s.kill(s.returningServers()...), sleep(ctx, restartAfter), s.revive(ctx)); err != nil {
 			return err
 		}
 	}
-	if !s.variant.KillPrimary {
+	if !s.variant.KillPrimary && !s.variant.LoseOffice {
 		return nil
 	}
 	primary, err := s.primary(ctx)
 	if err != nil {
 		return err
 	}
-	return s.kill(primary)
+	if s.struck = s.now(); s.variant.LoseOffice {
+		err = s.cutPower(primary.Site)
+	} else {
+		err = s.kill(primary)
+	}
+	s.report.Killed = s.killedNames()
+	return err
+}
+
+func (s *absenceRun) returningServers() []*replica {
+	return filter(s.at(s.away...), func(r *replica) bool { return r.Role == "camp" })
 }
 
 // awaitShare waits until the returning camps have received, on average, a share of the
 // commits that the absence calls for.
 func (s *absenceRun) awaitShare(ctx context.Context, share float64) error {
+	servers := s.returningServers()
 	goal := s.position + uint64(share*float64(s.writtenApart()))
 	return s.await(ctx, fmt.Sprintf("%.0f%% of the return", 100*share), closePoll, func() error {
 		var sum uint64
-		for _, camp := range s.away {
-			status, err := s.at(camp)[0].api.Status(ctx)
-			if err != nil {
-				return err
-			}
-			sum += max(status.Commit, status.Received) // what it serves stands still until near the end
+		for _, server := range servers {
+			p := s.monitor.progressAt(server, s.now())
+			sum += max(p.commit, p.received) // what it serves stands still until near the end
 		}
-		if sum < goal*uint64(len(s.away)) {
+		if sum < goal*uint64(len(servers)) {
 			return s.standing()
 		}
 		return nil
@@ -155,7 +162,7 @@ func (s *absenceRun) thrash(ctx context.Context) error {
 	last, _ := s.monitor.commitsAt(camp, r.to)
 	r.CommitsPerS = ratio(last-first, r.Seconds)
 	s.report.Thrash = r
-	return s.shape(s.awayLink, s.away...)
+	return s.shapeReturners(0)
 }
 
 func (s *absenceRun) join(ctx context.Context) error {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"slices"
 	"time"
 )
 
@@ -18,17 +17,21 @@ type SurgeOptions struct {
 	Options
 
 	Duration time.Duration `placeholder:"T" help:"How long the sites write, instead of the size's."`
-	Fault    string        `default:"kill" enum:"kill,cut,office" help:"Halfway: kill the primary, cut off its office for a while, or kill every voter in that office."`
+	Fault    string        `default:"kill" enum:"kill,cut,office,power" help:"Halfway: kill the primary, cut off its office for a while, kill every voter in that office, or have it lose power."`
+	Phones   int           `placeholder:"N" help:"Phones with the page open at the first camp's server."`
 }
 
 // SurgeReport holds the figures of Surge.
 type SurgeReport struct {
 	About
-	Rate      int     `json:"rate"`
-	DurationS float64 `json:"duration_s"`
-	Fault     string  `json:"fault"`
+	Rate      int      `json:"rate"`
+	DurationS float64  `json:"duration_s"`
+	Fault     string   `json:"fault"`
+	Killed    []string `json:"killed,omitzero"`
 
 	Checked
+	Roles map[string]RoleCost `json:"roles"` // before the fault, as are the pages
+	Pages *PhonesReport       `json:"pages,omitzero"`
 	Rig
 	AfterKill Period `json:"after_kill"`
 	Period           // before the kill
@@ -78,6 +81,9 @@ func Surge(ctx context.Context, opts SurgeOptions) (*SurgeReport, error) {
 	if err != nil {
 		return nil, err
 	}
+	if size.phones = opts.Phones; size.phones < 0 {
+		return nil, errors.New("--phones can't be negative")
+	}
 	return run(ctx, opts.Options, size, func(ctx context.Context, h *harness) (*SurgeReport, error) {
 		if len(h.camps) == 0 {
 			return nil, errors.New("the cluster lists no camp")
@@ -100,7 +106,7 @@ func Surge(ctx context.Context, opts SurgeOptions) (*SurgeReport, error) {
 }
 
 func (s *surgeRun) surge(ctx context.Context) error {
-	if err := s.restoreLinks(); err != nil {
+	if err := errors.Join(s.restoreLinks(), s.phones.open(ctx, s.camps[0])); err != nil {
 		return err
 	}
 	runtime.GC() // now, rather than in the middle of the surge
@@ -128,7 +134,7 @@ func (s *surgeRun) surge(ctx context.Context) error {
 	}
 	profiler.halt()
 	quiet, err := s.monitor.quiet(ctx, load.lastDue)
-	if err := errors.Join(err, s.monitor.stop()); err != nil {
+	if err := errors.Join(err, s.monitor.stop(), s.phones.close(ctx)); err != nil {
 		return err
 	}
 
@@ -140,7 +146,7 @@ func (s *surgeRun) surge(ctx context.Context) error {
 	})
 	r := &s.report
 	r.Period, r.AfterKill = s.period(steady, start, struck), s.period(upset, struck, recovered)
-	r.Rig = s.rig(before, after, steady)
+	r.Rig, r.Pages, r.Killed = s.rig(before, after, steady), s.phones.report(start, struck, steady), s.killedNames()
 	r.QuietS, r.FailoverS = seconds(quiet), seconds(s.monitor.longestGap(start, end))
 	costs := s.costs(ctx, s.laptops)
 	r.RSSMB, r.WorstRSSMB = medianAndWorst(s.laptops, func(r *replica) float64 { return costs[r].residentMB })
@@ -155,20 +161,19 @@ func (s *surgeRun) steadyHalf(ctx context.Context, until time.Duration) (before,
 	if err != nil {
 		return before, after, err
 	}
-	measured := append(slices.Clone(s.laptops), primary)
 	// A timeline needs the laptops' progress, whatever that costs them.
 	s.monitor.sparing.Store(s.opts.Timeline == "")
 	defer s.monitor.sparing.Store(false)
-	before = s.usage(ctx, measured)
+	before = s.usage(ctx, s.replicas)
 	first, errFirst := primary.api.Status(ctx)
 	errRun := s.runUntil(ctx, until)
 	last, errLast := primary.api.Status(ctx)
-	after = s.usage(ctx, measured)
+	after = s.usage(ctx, s.replicas)
 
 	r := &s.report
 	r.NeedlessElections = last.PrimaryChanges - first.PrimaryChanges
 	r.Cores, r.WorstCores = medianAndWorst(s.laptops, func(r *replica) float64 { return after.cores(before, r) })
-	r.PrimaryCores = round(after.cores(before, primary))
+	r.PrimaryCores, r.Roles = round(after.cores(before, primary)), costByRole(before, after, primary, nil)
 	return before, after, errors.Join(errFirst, errRun, errLast)
 }
 
@@ -184,12 +189,14 @@ func (s *surgeRun) strike(ctx context.Context, until time.Duration) error {
 		return s.kill(primary)
 	case "office":
 		return s.kill(s.at(primary.Site)...)
+	case "power":
+		return s.cutPower(primary.Site)
 	case "cut":
 		s.cutSite = primary.Site
 		s.say("cutting off %s", s.cutSite)
 		return errors.Join(s.lab.Cut(s.cutSite), s.runUntil(ctx, until), s.lab.Heal(s.cutSite))
 	}
-	return fmt.Errorf("unknown fault %q: use kill, cut or office", s.fault)
+	return fmt.Errorf("unknown fault %q: use kill, cut, office or power", s.fault)
 }
 
 // runUntil lets the load run, and shows how it goes.

@@ -12,12 +12,12 @@ const (
 	ack timingKind = iota
 	final
 	read
-	refusedRead
 )
 
 // A timing is the life of one request.
 type timing struct {
 	kind            timingKind
+	missed          bool // a read was refused, or a write was answered with pending
 	replica         *replica
 	due, sent, done time.Duration
 }
@@ -31,8 +31,8 @@ func (ts timings) dueIn(from, to time.Duration) timings {
 	return ts.where(func(t timing) bool { return from <= t.due && t.due < to })
 }
 
-func (ts timings) of(kinds ...timingKind) timings {
-	return ts.where(func(t timing) bool { return slices.Contains(kinds, t.kind) })
+func (ts timings) of(kind timingKind) timings {
+	return ts.where(func(t timing) bool { return t.kind == kind })
 }
 
 // A spread is some percentiles in milliseconds, or zeros if there were no requests.
@@ -57,6 +57,18 @@ func (ts timings) latency() spread {
 	return ts.spread(func(t timing) time.Duration { return t.done - t.due })
 }
 
+// strictLatency counts a miss as a request that was never answered.
+func (ts timings) strictLatency() spread {
+	return ts.spread(func(t timing) time.Duration {
+		if t.missed {
+			return max(finalPatience, t.done-t.due)
+		}
+		return t.done - t.due
+	})
+}
+
+func (ts timings) misses() int { return len(ts.where(func(t timing) bool { return t.missed })) }
+
 // Answers describes how promptly replicas answered by themselves.
 type Answers struct {
 	AckP50MS     float64 `json:"ack_p50_ms"`
@@ -67,12 +79,16 @@ type Answers struct {
 	Acks         int     `json:"acks"`
 	Reads        int     `json:"reads"`
 	RefusedReads int     `json:"refused_reads"`
+	PendingAcks  int     `json:"pending_acks"`
+	// These count a pending answer and a refused read as never answered.
+	StrictAckP99MS  float64 `json:"ack_p99_strict_ms"`
+	StrictReadP99MS float64 `json:"read_p99_strict_ms"`
 }
 
 func (ts timings) answers() Answers {
-	acks, reads := ts.of(ack), ts.of(read, refusedRead)
+	acks, reads := ts.of(ack), ts.of(read)
 	a, r := acks.latency(), reads.latency()
-	return Answers{a.p50, a.p99, a.p999, r.p50, r.p99, len(acks), len(reads), len(reads.of(refusedRead))}
+	return Answers{a.p50, a.p99, a.p999, r.p50, r.p99, len(acks), len(reads), reads.misses(), acks.misses(), acks.strictLatency().p99, reads.strictLatency().p99}
 }
 
 // Finals describes the time from a booking to its committed result.

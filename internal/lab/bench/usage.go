@@ -2,11 +2,13 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shirou/gopsutil/v4/cpu"
@@ -20,17 +22,15 @@ type usage struct {
 	at       time.Duration
 	machine  float64
 	own      float64
-	replicas map[*replica]float64
+	replicas map[*replica]cost
 }
 
 func (h *harness) usage(ctx context.Context, replicas []*replica) usage {
-	u := usage{at: h.now(), own: cpuSeconds(os.Getpid()), replicas: map[*replica]float64{}}
+	u := usage{at: h.now(), own: cpuSeconds(os.Getpid())}
 	if all, err := cpu.Times(false); err == nil && len(all) > 0 {
 		u.machine = all[0].User + all[0].Nice + all[0].System + all[0].Irq + all[0].Softirq + all[0].Steal
 	}
-	for r, cost := range h.costs(ctx, replicas) {
-		u.replicas[r] = cost.cpuSeconds
-	}
+	u.replicas = h.costs(ctx, replicas)
 	return u
 }
 
@@ -43,7 +43,12 @@ func cpuSeconds(pid int) float64 {
 }
 
 func (u usage) cores(earlier usage, r *replica) float64 {
-	return (u.replicas[r] - earlier.replicas[r]) / (u.at - earlier.at).Seconds()
+	return u.spent(earlier, r) / (u.at - earlier.at).Seconds()
+}
+
+// spent is zero for a replica on another machine that has been killed meanwhile.
+func (u usage) spent(earlier usage, r *replica) float64 {
+	return max(0, u.replicas[r].cpuSeconds-earlier.replicas[r].cpuSeconds)
 }
 
 // Rig shows whether the test machine, rather than the product, was the limit.
@@ -81,6 +86,15 @@ func (r *replica) residentMB() float64 {
 		return 0
 	}
 	return float64(memory.RSS) / megabyte
+}
+
+// peakMB is the most resident memory that the process has had. Only Linux tells.
+func (r *replica) peakMB() float64 {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", r.PID))
+	_, line, _ := strings.Cut(string(status), "VmHWM:")
+	var kib float64
+	_, _ = fmt.Sscan(line, &kib)
+	return kib * 1024 / megabyte
 }
 
 func (r *replica) diskMB() float64 {

@@ -53,6 +53,9 @@ func (p Plan) Write(dir string) ([]Placement, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := authority.Save(filepath.Join(dir, authorityDir)); err != nil {
+		return nil, err
+	}
 	m := p.layOut()
 	if m.Token, err = authority.Token("lab", trust.Admin, time.Time{}); err != nil {
 		return nil, err
