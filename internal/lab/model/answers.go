@@ -83,7 +83,7 @@ func (t *Telling) add(p Party, a *answer) {
 		a.inherits = t.heritage(f)
 	}
 	if f.answers = append(f.answers, a); len(f.answers) > openMax && len(t.openAnswers(f, possibly)) > openMax {
-		f.answers = append(f.answers, &answer{name: a.name, entry: a.entry, saying: saysUnknown, doubtful: true, byResult: true, inherits: t.heritage(f)})
+		f.answers = append(f.answers, &answer{name: a.name, entry: a.entry, saying: saysUnknown, doubtful: true, byResult: true, inherits: slices.Clip(f.answers)})
 	}
 }
 
@@ -169,7 +169,7 @@ func (t *Telling) fileMarks(e *client.Entry) {
 			a.replaces = &seen.Sight
 		}
 		if c.Kind == client.ChangeArchived { // it stands for the archived slots too, which it could not show
-			a.inherits = []*answer{{slots: t.holds(p)}}
+			a.inherits = []*answer{{entry: e, slots: t.holds(p)}}
 		}
 		a.doubtful = slices.Contains(t.outdated, c.Mark)
 		t.add(p, a)
@@ -246,7 +246,7 @@ func (t *Telling) mayShow(f *file, was, now []slot) bool {
 	for _, a := range slices.Backward(open) {
 		if a.mayGive(was) && (!same(was, now) || a.inherits != nil) {
 			return true
-		} else if a.saying == saysSlots && !same(a.leaves(), now) && slices.Contains(sure, a) {
+		} else if a.saying == saysSlots && !same(a.leaves(), now) && slices.Contains(sure, a) && (same(was, now) || !f.repeats(a)) {
 			return false
 		}
 	}
@@ -254,6 +254,11 @@ func (t *Telling) mayShow(f *file, was, now []slot) bool {
 		return len(now) == 0 || !slices.ContainsFunc(sure, func(a *answer) bool { return a.saying == saysSlots })
 	}
 	return slices.ContainsFunc(open, func(a *answer) bool { return a.mayGive(was) })
+}
+
+// repeats reports whether an earlier copy has brought the same answer.
+func (f *file) repeats(a *answer) bool {
+	return slices.ContainsFunc(f.answers, func(o *answer) bool { return o.name == a.name && o.entry.Commit < a.entry.Commit })
 }
 
 func (a *answer) mayGive(was []slot) bool {
