@@ -29,6 +29,8 @@ type census struct {
 	moves   uint64                 // counts the changes in commits and tentative writes
 	takenAt time.Duration
 
+	saved     map[string]release.Level // by name, as the note has them
+	misleads  bool                     // the note lacks a replica, or has it at too high a level
 	savedNews uint64
 	savedAt   time.Duration
 }
@@ -62,7 +64,43 @@ const (
 
 func loadCensus(e *env, ls *links) (*census, error) {
 	c := &census{env: e, links: ls, entries: map[string]censusEntry{}, shares: map[string]int{}}
-	return c, loadNote(e.Tail, noteCensus, &c.entries)
+	err := loadNote(e.Tail, noteCensus, &c.entries)
+	c.noteSaved()
+	return c, err
+}
+
+func (c *census) save() {
+	saveNote(c.Tail, noteCensus, c.entries)
+	c.savedAt = c.Now()
+	c.noteSaved()
+}
+
+func (c *census) noteSaved() {
+	c.saved, c.savedNews, c.misleads = map[string]release.Level{}, c.news, false
+	for name, e := range c.entries {
+		c.saved[name] = e.Level
+	}
+}
+
+// saveIfUrgent saves a voter's list, and reports true, if after a restart it would overlook a replica that an upgrade stops.
+func (c *census) saveIfUrgent() bool {
+	urgent := c.misleads && c.isVoter()
+	if urgent {
+		c.save()
+	}
+	return urgent
+}
+
+// greet notes at once a peer that is news of that kind.
+func (c *census) greet(l *Link) {
+	if c.isVoter() && c.overlooks(l.peer.Name, l.build.Level) {
+		c.look()
+	}
+}
+
+func (c *census) overlooks(name string, level release.Level) bool {
+	saved, known := c.saved[name]
+	return !known || level < saved
 }
 
 // tick notes what the links show, and tells the voters in reach if that is due.
@@ -79,9 +117,8 @@ func (c *census) tick() {
 			c.tell(l, now)
 		}
 	}
-	if c.isVoter() && (c.savedNews != c.news || now-c.savedAt >= censusEveryFar) {
-		c.savedNews, c.savedAt = c.news, now
-		saveNote(c.Tail, noteCensus, c.entries)
+	if c.isVoter() && !c.misleads && (c.savedNews != c.news || now-c.savedAt >= censusEveryFar) {
+		c.save()
 	}
 }
 
@@ -197,7 +234,7 @@ func (c *census) note(by string, r wire.Report) {
 	if old.Commit != r.Commit || old.Tentative != r.Tentative || old.Oldest != r.Oldest {
 		c.moves++
 	}
-	c.entries[r.Name] = latest
+	c.entries[r.Name], c.misleads = latest, c.misleads || c.overlooks(r.Name, r.Level)
 }
 
 // prune drops the longest silent from a full list, and counts the shares.

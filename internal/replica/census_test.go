@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/release"
 	"emberline/internal/wire"
 )
 
@@ -65,4 +66,25 @@ func TestALinkedLaptopIsHeardWheneverItsServerIs(t *testing.T) {
 	g.drop(g.say(camp, wire.Census{report}))
 	g.pass(time.Minute, func() {})
 	expectSilent(time.Minute)
+}
+
+// The camp may be dark by then, and can't report again before the upgrade.
+func TestAVoterThatCrashesAtOnceKnowsWhomItHadHeardOf(t *testing.T) {
+	g := newVoterAmong(t)
+	expectAfterCrash := func(name string, level release.Level) {
+		t.Helper()
+		g.work()
+		g.switchOn()
+		list := g.report().Replicas()
+		if !slices.ContainsFunc(list, func(e FleetEntry) bool { return e.Name == name && e.Level == level }) {
+			t.Errorf("%s at level %d is not in %+v", name, level, list)
+		}
+	}
+	camp := wire.Member{Name: "server", Site: "ridge", Role: wire.Camp}
+	hello := g.helloAt(camp, 0)
+	hello.Build.Level = release.LevelMax
+	g.opened(hello)
+	expectAfterCrash(camp.Name, release.LevelMax)
+	g.say(g.greeted(camp), wire.Census{{Name: "e41", Role: wire.Laptop, Level: 2, Linked: true}})
+	expectAfterCrash("e41", 2)
 }

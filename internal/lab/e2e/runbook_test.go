@@ -29,10 +29,7 @@ func TestUpgradeRunbook(t *testing.T) {
 	page, err := os.ReadFile("../../../docs/upgrades.md")
 	l.must(err)
 	r := runbook{lab: l, folder: t.TempDir(), installed: map[string]string{}}
-	// A voter saves its census as it passes that on. One that alone has heard of a laptop may not have saved it yet.
-	for _, voter := range []string{"voter-1", "voter-2", "voter-3"} {
-		l.awaitCensus(voter, len(l.Replicas()))
-	}
+	l.awaitCensus("voter-1", len(l.Replicas()))
 	stop := l.writeEverywhere()
 	for _, block := range consoleBlock.FindAllStringSubmatch(string(page), -1) {
 		switch event, where, _ := strings.Cut(block[2], " "); event {
