@@ -188,6 +188,26 @@ func TestAnAmendOutlivesItsLostBook(t *testing.T) {
 			equal(f.T, "the booking", []string{b.Owner, b.Crew, spell(b.Slots)}, []string{ana.Name, "E41", "B60-120"})
 			f.tells(ana, "a:1 gained B60-120>B60-120 revived")
 		},
+		"so does a release, if what it keeps is free": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:1", ofEngine41(wants("A60-120")), "booked A60-120")
+			f.do("b:1", wants("A100-120").from(ben), "booked A100-120")
+			f.now = 90
+			camp.send("a:2", releaseOf("a:1", 0), "applied A60-90")
+			f.now = 500
+			camp.returns("rejected held", "applied A60-90")
+			b, _ := f.Booking("a:1")
+			equal(f.T, "the booking", []string{b.Owner, b.Crew, b.Version, spell(b.Slots)}, []string{ana.Name, "E41", "a:2", "A60-90"})
+			f.tells(ana, "a:1 gained A60-90>A60-90 revived")
+			f.do("b:2", wants("A60-70").from(ben), "rejected held")
+		},
+		"a release whose time is taken gives the book up": func(f *fire) {
+			camp := lose(f)
+			camp.send("a:2", releaseOf("a:1", 90), "applied A60-90")
+			camp.returns("rejected held", "applied")
+			f.holds("a:1", "")
+			f.do("a:3", wants("B60-120").of("a:1"), "rejected unknown_booking")
+		},
 		"only with keep": func(f *fire) {
 			camp := lose(f)
 			camp.send("a:2", wants("B60-120").of("a:1").with(func(r *Request) { r.Keep = false }), "booked B60-120")

@@ -124,7 +124,7 @@ func (r *Request) sameAnswer(view state.Reader, id string, res *state.Result, fi
 func (r *Request) situate(view state.Reader, stream uint64) {
 	if r.Op.shows() && r.Op != Book {
 		row, _ := view.Row(r.Booking)
-		r.OfAnother, r.Revives = row.Owner != "" && row.Owner != r.By.Name, row.Status == state.StatusLost && r.Op == Amend
+		r.OfAnother, r.Revives = row.Owner != "" && row.Owner != r.By.Name, row.Status == state.StatusLost && r.Op != Cancel
 	}
 	r.Outdated = nil
 	for i := range r.Marks {

@@ -201,20 +201,36 @@ func (m *Model) changed(version, named string, by client.Author) bool {
 	return !v.noSlots || v.author != by.Name || v.write.Book != nil || m.record(version).commit > v.commit
 }
 
+// regains returns what a release was shown to leave of a lost book, if it can have all of that.
+func (m *Model) regains(e *client.Entry, by client.Author, b *record) []slot {
+	unsure := b.status == maybeLost || m.unread[b.owner]
+	if b.status != lost && b.status != maybeLost || by.Name != b.owner && by.Name != b.author || unsure && e.Result.Outcome == client.Applied && len(e.Result.Slots) == 0 {
+		return nil
+	}
+	m.ask(e)
+	for i, s := range m.asker.shown {
+		if !m.passes(s, m.asker.shown[:i]) {
+			return nil
+		}
+	}
+	return m.asker.shown
+}
+
 func (m *Model) releaseTime(e *client.Entry, by client.Author, b *record) verdict {
 	op, about := e.Write.Release, subject{by.Name, ofBooking, b.id}
+	regained := m.regains(e, by, b)
 	switch {
 	case b.write == nil && b.id != e.Write.ID:
 		return rejected(client.NotArrived)
 	case b.status == noBooking:
 		return rejected(unknownBooking)
-	case b.status != active:
+	case b.status != active && len(regained) == 0:
 		return m.endAgain(by, b, op.IfVersion)
 	case by.Rights == crewRights && b.owner != by.Name:
 		return rejected(notOwner)
 	case m.overtaken(about, e, releasedPart) != 0:
 		return rejected(client.Superseded)
-	case m.changed(b.version, op.IfVersion, by):
+	case m.changed(cmp.Or(b.version, b.id), op.IfVersion, by):
 		return rejected(client.Changed)
 	}
 	at := op.At
@@ -224,7 +240,7 @@ func (m *Model) releaseTime(e *client.Entry, by client.Author, b *record) verdic
 	if at.IsZero() {
 		at = e.AcceptedAt
 	}
-	m.claim(b, before(m.release(b), max(minuteOf(at), m.open)))
+	m.claim(b, before(append(m.release(b), regained...), max(minuteOf(at), m.open)))
 	if m.touch(b, e.Write.ID, active); b.slots == nil {
 		b.status = cancelled
 	}
