@@ -108,7 +108,8 @@ type Booking struct {
 	Version          string        `json:"version" doc:"The id of the last write that changed it. Send it as if_version."`
 	Slots            []Slot        `json:"slots"`
 	Covered          bool          `json:"covered,omitzero" doc:"It is tentative, but a hold covers the write that last changed it."`
-	OutOfService     bool          `json:"out_of_service" doc:"One of its resources has been taken out of service."`
+	OutOfService     bool          `json:"out_of_service" doc:"One of its resources is out of service for booked time that is still to come, by this replica's clock."`
+	SlotsOut         []int         `json:"slots_out_of_service,omitempty" doc:"Which of its slots those are, counted from 0."`
 	ServiceTentative bool          `json:"service_tentative,omitzero" doc:"A tentative write last changed one of its resources, so out_of_service may still change."`
 	Crew             string        `json:"crew,omitzero"`
 	Incident         string        `json:"incident,omitzero"`

@@ -24,7 +24,16 @@ It doesn't if the client waits for the commit, since it has not heard the refusa
 
 A book's result says `rejected` for ever, and a client that waited has heard that. So the owner is always told of a revival. A cancel or an acknowledged loss ends the chance of one: a crew that has accepted its loss must not get a unit from a phone that was dark for a day.
 
-A release doesn't revive the free part of a lost book, though the same wish as an amend does. The crew is told of the loss. A second reader holds that it should, and we agree, but it needs a `keep` of its own.
+A release revives too, with the slots that its copy was shown to leave, all or none. At first it did not, so a crew that had worked the morning lost it from the record when another took the afternoon.
+We thought that this needed a `keep` on the release. It doesn't: `keep` chooses between the answer and a better choice, and a release has no choices. One that was answered `pending` was shown nothing, and a lost book's row has no slots, so it can't revive.
+
+## Worked time in the clients
+
+A booking that had moved off a broken unit stayed `out_of_service` for good, because of the slot that it had worked. The state has no clock, and replicas must agree on it, so the API cuts the slots at its own clock and names those that are hit.
+A flag in each slot would have made a booking's slots differ from its result's, which programs compare. A change keeps its timeless flag, since that says what its mark acknowledges.
+
+The rules let the wanted unit lie in the past, so that a record can be corrected. So it is the command line, like the page, that adds the worked slots to an amend as needs, unless it is told `--rewrite`.
+That has a cost: if the book then loses those very hours to a clash, the whole amend fails, and the crew is told.
 
 ## Giving back
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"emberline/client"
 	"emberline/internal/phrase"
@@ -45,23 +46,14 @@ func (c *listCmd) Run(ctx context.Context, h home) error {
 			if len(b.Slots) == 0 {
 				rows = append(rows, []string{b.ID, phrase.State(b.State), bookingStatus(b), "-", "-", b.Crew, b.Owner})
 			}
-			for _, s := range b.Slots {
+			for i, s := range b.Slots {
 				b := b
-				b.OutOfService = b.OutOfService && (len(b.Slots) == 1 || c.mayBeDown(ctx, d, s))
+				b.OutOfService = slices.Contains(b.SlotsOut, i)
 				rows = append(rows, []string{b.ID, phrase.State(b.State), bookingStatus(b), s.Resource, slotWindow(s), b.Crew, b.Owner})
 			}
 		}
 		return c.print(d, bookings, rows...)
 	})
-}
-
-// mayBeDown reports whether a slot may be one for which its booking is flagged. A booking keeps the time that a broken unit has worked.
-func (c *listCmd) mayBeDown(ctx context.Context, d *desk, s client.Slot) bool {
-	if r, err := d.Resource(ctx, s.Resource, c.view()); err != nil || !r.InService {
-		return true
-	}
-	windows, err := d.ServiceWindows(ctx, s.Resource, s.Start, s.End, c.view())
-	return err != nil || len(windows) > 0
 }
 
 func (c *listCmd) listFleet(ctx context.Context, d *desk) error {

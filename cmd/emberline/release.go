@@ -38,7 +38,7 @@ func (c *releaseCmd) Run(ctx context.Context, h home) error {
 // offerRelease reports whether the user takes a release in place of a cancel, which would also erase the time that has been worked.
 // Only a user at a terminal can. A script's cancel is sent as it is.
 func offerRelease(ctx context.Context, d *desk, booking string, ask bool) bool {
-	slots, err := d.lastSlots(ctx, booking)
+	slots, _, err := d.lastSlots(ctx, booking)
 	held := phrase.Span(slots)
 	if err != nil || !held.Start.Before(d.reading.Now.Truncate(time.Minute)) {
 		return false

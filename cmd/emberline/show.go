@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -85,8 +86,12 @@ func (c *showCmd) showResource(ctx context.Context, d *desk, view client.Option,
 
 func bookingDetails(b client.Booking) [][]string {
 	rows := [][]string{{"Booking", bookingStatus(b) + ", " + phrase.State(b.State)}}
-	for _, s := range b.Slots {
-		rows = append(rows, []string{"Holds", s.Resource + " " + slotWindow(s)})
+	for i, s := range b.Slots {
+		holds := s.Resource + " " + slotWindow(s)
+		if len(b.Slots) > 1 && slices.Contains(b.SlotsOut, i) {
+			holds += ", OUT OF SERVICE"
+		}
+		rows = append(rows, []string{"Holds", holds})
 	}
 	for _, row := range [][]string{{"Crew", b.Crew}, {"Incident", b.Incident}, {"Note", b.Note}, {"Owner", b.Owner}, {"By", b.By}, {"Version", b.Version}} {
 		if strings.TrimSpace(row[1]) != "" {

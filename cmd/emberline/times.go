@@ -103,7 +103,7 @@ func (d *desk) timeIn(ctx context.Context, booking, text string) (time.Time, err
 // held returns the span of a booking, which is to give a day to some text. A repeat of the command gets the same.
 func (d *desk) held(ctx context.Context, booking, text string) (phrase.Window, error) {
 	if d.reading.HeldFrom.IsZero() {
-		slots, err := d.lastSlots(ctx, booking)
+		slots, _, err := d.lastSlots(ctx, booking)
 		if err != nil {
 			return phrase.Window{}, fmt.Errorf("the day of %s is not known here, so name it, as in \"today %s\": %w", booking, text, err)
 		}
@@ -114,8 +114,10 @@ func (d *desk) held(ctx context.Context, booking, text string) (phrase.Window, e
 }
 
 // lastSlots returns what a booking holds. If it has been lost, or the replica is behind, it returns what the user was last told that it holds.
-func (d *desk) lastSlots(ctx context.Context, id string) ([]client.Slot, error) {
+// Those slots stand unless the replica has said that they are gone.
+func (d *desk) lastSlots(ctx context.Context, id string) (slots []client.Slot, stands bool, err error) {
 	b, err := d.Booking(ctx, id, client.Timeout(0))
+	stands = len(b.Slots) > 0 || err != nil && !absent(err)
 	if own := d.profile.Find(id); len(b.Slots) == 0 && own != nil {
 		if b.Slots = own.Told.Slots; own.Holds != nil {
 			b.Slots = own.Holds.Slots
@@ -125,9 +127,9 @@ func (d *desk) lastSlots(ctx context.Context, id string) ([]client.Slot, error) 
 		b, err = d.AllowStale(func() {}).Booking(ctx, id, client.Timeout(0))
 	}
 	if len(b.Slots) > 0 {
-		return b.Slots, nil
+		return b.Slots, stands, nil
 	} else if err == nil {
 		err = invalidIf(errors.New("it holds nothing"))
 	}
-	return nil, err
+	return nil, false, err
 }

@@ -57,19 +57,23 @@ func slotsOf(slots []state.Slot) []client.Slot {
 }
 
 // bookingOf returns how a booking stands, without its labels.
-func bookingOf(view state.Reader, id string) (client.Booking, bool) {
+func bookingOf(view state.Reader, id string, now state.Minute) (client.Booking, bool) {
 	b, found := view.Booking(id)
-	return standingOf(view, b), found
+	return standingOf(view, b, now), found
 }
 
-func labelledOf(view state.Reader, b state.Booking) client.Booking {
-	answer := standingOf(view, b)
+func labelledOf(view state.Reader, b state.Booking, now state.Minute) client.Booking {
+	answer := standingOf(view, b, now)
 	answer.Crew, answer.Incident, answer.Owner, answer.By = b.Crew, b.Incident, b.Owner, b.By
 	return answer
 }
 
-func standingOf(view state.Reader, b state.Booking) client.Booking {
-	answer := client.Booking{ID: b.ID, Status: client.Active, State: stateOf(b.Tentative), Version: b.Version, Slots: slotsOf(b.Slots), OutOfService: b.OutOfService}
+func standingOf(view state.Reader, b state.Booking, now state.Minute) client.Booking {
+	answer := client.Booking{ID: b.ID, Status: client.Active, State: stateOf(b.Tentative), Version: b.Version, Slots: slotsOf(b.Slots)}
+	if b.OutOfService {
+		answer.SlotsOut = slotsOut(view, b.Slots, now)
+		answer.OutOfService = answer.SlotsOut != nil
+	}
 	if b.Diverted {
 		answer.Status = client.Diverted
 	} else if b.Cancelled {
@@ -81,6 +85,17 @@ func standingOf(view state.Reader, b state.Booking) client.Booking {
 		answer.ServiceTentative = answer.ServiceTentative || tentative
 	}
 	return answer
+}
+
+// slotsOut returns the indexes of the slots whose resource is out of service for some of the time that they have left.
+// A booking keeps the hours that a unit worked before it broke down, and those are no cause for alarm.
+func slotsOut(view state.Reader, slots []state.Slot, now state.Minute) (out []int) {
+	for i, s := range slots {
+		if s.Start = max(s.Start, now); s.Start < s.End && view.Obstacle(s.Resource, s.Window, "") == state.CauseOutOfService {
+			out = append(out, i)
+		}
+	}
+	return out
 }
 
 // isCovered looks at the write, since a committed booking is tentative too once a receipt has hidden one of its slots.

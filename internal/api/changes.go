@@ -89,6 +89,7 @@ func (rd *reader) listBookings(c *call) (any, error) {
 	filter, after, limit := c.filter(), c.query.cursor(), c.query.limit()
 	filter.Resources, filter.Steady = c.query.ids(onParam), c.query.flag(steadyParam)
 	var page client.BookingsPage
+	now := rd.now()
 	err := rd.readDuring(c, filter.Window, func(view state.Reader) {
 		for i, name := range filter.Resources {
 			filter.Resources[i] = c.query.resource(view, onParam, name)
@@ -96,7 +97,7 @@ func (rd *reader) listBookings(c *call) (any, error) {
 		bookings, next := view.Bookings(filter, after, limit)
 		page = client.BookingsPage{Bookings: make([]client.Booking, len(bookings)), Next: nextOf(next)}
 		for i, b := range bookings {
-			page.Bookings[i] = labelledOf(view, b)
+			page.Bookings[i] = labelledOf(view, b, now)
 		}
 	})
 	return &page, err
@@ -105,12 +106,24 @@ func (rd *reader) listBookings(c *call) (any, error) {
 func (rd *reader) listChanges(c *call) (any, error) {
 	filter, after, limit := c.changesFilter(), c.query.cursor(), c.query.limit()
 	var list state.ChangeList
-	if err := rd.readDuring(c, filter.Window, func(view state.Reader) { list = view.Changes(filter, rd.now(), after, limit) }); err != nil {
+	var out [][]int
+	now := rd.now()
+	err := rd.readDuring(c, filter.Window, func(view state.Reader) {
+		list = view.Changes(filter, now, after, limit)
+		out = make([][]int, len(list.Changes))
+		for i := range list.Changes {
+			if change := &list.Changes[i]; change.OutOfService {
+				out[i] = slotsOut(view, change.Now, now)
+			}
+		}
+	})
+	if err != nil {
 		return nil, err
 	}
 	page := &client.ChangesPage{Changes: make([]client.Change, len(list.Changes)), Tally: tallyOf(&list), Next: nextOf(list.Next)}
 	for i := range list.Changes {
 		page.Changes[i] = ChangeOf(&list.Changes[i], c.readAt)
+		page.Changes[i].SlotsOut = out[i]
 	}
 	return page, nil
 }

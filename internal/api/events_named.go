@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"emberline/client"
-	"emberline/internal/node"
 	"emberline/internal/replica"
 	"emberline/internal/session"
 	"emberline/internal/state"
@@ -17,7 +16,7 @@ import (
 // that differs from what it last sent. It looks at the state and not at the writes, so it makes
 // no difference who caused a change, or whether the client was connected at the time.
 type namedFeed struct {
-	node     *node.Node
+	*reader
 	view     replica.View
 	by       string // the reader's name
 	session  session.Session
@@ -29,9 +28,9 @@ type namedFeed struct {
 	sentBookings map[string]client.Booking
 }
 
-func newNamedFeed(n *node.Node, view replica.View, by string, session session.Session, writes, bookings []string, watch *changesWatch) *namedFeed {
+func newNamedFeed(rd *reader, view replica.View, by string, session session.Session, writes, bookings []string, watch *changesWatch) *namedFeed {
 	return &namedFeed{
-		node: n, view: view, by: by, session: session, writes: writes, bookings: bookings, watch: watch,
+		reader: rd, view: view, by: by, session: session, writes: writes, bookings: bookings, watch: watch,
 		sentResults: map[string]client.Result{}, sentBookings: map[string]client.Booking{},
 	}
 }
@@ -77,8 +76,9 @@ func (f *namedFeed) sendResult(out *stream, id string) error {
 func (f *namedFeed) sendBookings(out *stream) error {
 	var changed []client.Booking
 	err := f.node.Read(noWait, &f.session, f.view, func(view state.Reader) {
+		now := f.now()
 		for _, id := range f.bookings {
-			if b, found := bookingOf(view, id); !found {
+			if b, found := bookingOf(view, id, now); !found {
 				delete(f.sentBookings, id)
 			} else if !reflect.DeepEqual(b, f.sentBookings[id]) {
 				f.sentBookings[id], changed = b, append(changed, b)

@@ -96,7 +96,7 @@ func (c *cluster) voter(cfg node.Config) *site {
 
 func newVoter(t testing.TB) *site { return newCluster(t).voter(node.Config{}) }
 
-func hour(h int) time.Time { return time.Date(2027, time.August, 3, h, 0, 0, 0, time.UTC) }
+func hour(h int) time.Time { return time.Date(2099, time.August, 3, h, 0, 0, 0, time.UTC) }
 
 func put(id string, lat float64) client.Write {
 	return client.Write{PutResource: &client.Resource{ID: id, Kind: "tender", Lat: lat, Lon: -121.31, Tags: []string{"type1"}, InService: true}}

@@ -128,8 +128,8 @@ func TestDispatchersWritesAreChecked(t *testing.T) {
 	c := newCluster(t)
 	s := c.voter(node.Config{})
 	const (
-		window = `"start":"2027-08-03T01:00:00Z","end":"2027-08-03T02:00:00Z"`
-		back   = `"start":"2027-08-03T02:00:00Z","end":"2027-08-03T01:00:00Z"`
+		window = `"start":"2099-08-03T01:00:00Z","end":"2099-08-03T02:00:00Z"`
+		back   = `"start":"2099-08-03T02:00:00Z","end":"2099-08-03T01:00:00Z"`
 	)
 	booking := func(fallback, more string) string {
 		return `{"book":{"needs":[{"resource":"T-1",` + window + `,"else":[` + fallback + `]}]` + more + `}}`

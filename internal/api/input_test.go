@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	goodWindow = `"start": "2027-08-03T14:00:00Z", "end": "2027-08-03T18:00:00Z"`
+	goodWindow = `"start": "2099-08-03T14:00:00Z", "end": "2099-08-03T18:00:00Z"`
 	goodWrite  = `{"cancel": {"booking": "a:1"}}`
 )
 
@@ -28,7 +28,7 @@ func withNeed(fields string) string {
 }
 
 func withStart(start string) string {
-	return withNeed(`"start": "` + start + `", "end": "2027-08-03T18:00:00Z"`)
+	return withNeed(`"start": "` + start + `", "end": "2099-08-03T18:00:00Z"`)
 }
 
 func withElse(list string) string { return withNeed(goodWindow + `, "else": [` + list + `]`) }
@@ -58,11 +58,11 @@ var badWrites = []struct {
 	{`{"put_resource": {"id": "T-1", "lat": 0, "lon": 0}}`, 400, "put_resource.kind"},
 	{`{"put_resource": {"id": "T-1", "colour": "red"}}`, 400, "put_resource.colour"},
 	{withNeed(goodWindow + `, "until": 1`), 400, "book.needs[0].until"},
-	{withNeed(`"start": "2027-08-03T14:00:00Z"`), 400, "book.needs[0].end"},
-	{withNeed(`"start": "2027-08-03T14:00:00Z", "end": "9999-12-31T23:59:00-23:00"`), 400, "book.needs[0].end"},
-	{withStart("2027-08-03T18:00:00Z"), 400, "book.needs[0].end"},
-	{withStart("2027-08-03T14:00:30Z"), 400, "book.needs[0].start"},
-	{withStart("2027-08-03T14:00:00.5Z"), 400, "book.needs[0].start"},
+	{withNeed(`"start": "2099-08-03T14:00:00Z"`), 400, "book.needs[0].end"},
+	{withNeed(`"start": "2099-08-03T14:00:00Z", "end": "9999-12-31T23:59:00-23:00"`), 400, "book.needs[0].end"},
+	{withStart("2099-08-03T18:00:00Z"), 400, "book.needs[0].end"},
+	{withStart("2099-08-03T14:00:30Z"), 400, "book.needs[0].start"},
+	{withStart("2099-08-03T14:00:00.5Z"), 400, "book.needs[0].start"},
 	{withStart("1969-08-03T14:00:00Z"), 400, "book.needs[0].start"},
 	{withStart("tomorrow"), 400, "book.needs[0].start"},
 	{withElse(`{"kind": "tender", "within_km": 1e9}`), 400, "book.needs[0].else[0].within_km"},
@@ -110,7 +110,7 @@ func TestBadParameters(t *testing.T) {
 		s.raw("POST /v1/sign-in-codes?page="+page, "").want(t, 400, "page")
 	}
 	search := func(from, to string) string {
-		const good = "availability?kind=tender&lat=44&lon=-121&within_km=5&start=2027-08-03T14:00:00Z&end=2027-08-03T18:00:00Z"
+		const good = "availability?kind=tender&lat=44&lon=-121&within_km=5&start=2099-08-03T14:00:00Z&end=2099-08-03T18:00:00Z"
 		return strings.Replace(good, from, to, 1)
 	}
 	for path, field := range map[string]string{

@@ -20,7 +20,7 @@ func TestCrewChangesOnlyItsOwnBookings(t *testing.T) {
 		token := must(c.authority.Token(name, trust.Crew, time.Time{}))
 		return s.raw("POST /v1/writes"+path+"?wait=committed&timeout=20s", body, "Authorization", "Bearer "+token)
 	}
-	const needs = `"needs": [{"resource": %q, "start": "2027-08-03T14:00:00Z", "end": "2027-08-03T18:00:00Z"}]`
+	const needs = `"needs": [{"resource": %q, "start": "2099-08-03T14:00:00Z", "end": "2099-08-03T18:00:00Z"}]`
 	books := func(id, resource string) string { return fmt.Sprintf(`{"id": %q, "book": {`+needs+`}}`, id, resource) }
 	amends := func(id string) string { return fmt.Sprintf(`{"amend": {"booking": %q, `+needs+`}}`, id, "T-1") }
 	cancels := func(id string) string { return fmt.Sprintf(`{"cancel": {"booking": %q}}`, id) }
@@ -79,5 +79,5 @@ func TestABookingChangesHands(t *testing.T) {
 	ana.raw("POST /v1/writes", `{"release": {"booking": "hq:1"}}`).want(t, 403, "release.booking")
 	ben.raw("POST /v1/writes", `{"amend": {"booking": "hq:1"}}`).want(t, 400, "amend.needs")
 	ben.raw("POST /v1/writes", `{"amend": {"booking": "hq:1", "needs": [], "crew": "H-7"}}`).want(t, 400, "amend.needs")
-	ben.raw("POST /v1/writes", `{"release": {"booking": "hq:1", "at": "2027-08-03T05:00:30Z"}}`).want(t, 400, "release.at")
+	ben.raw("POST /v1/writes", `{"release": {"booking": "hq:1", "at": "2099-08-03T05:00:30Z"}}`).want(t, 400, "release.at")
 }

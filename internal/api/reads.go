@@ -93,7 +93,7 @@ func (rd *reader) getBooking(c *call) (any, error) {
 	err := rd.read(c, func(view state.Reader) {
 		forgotten = view.Forgot(id) != state.No
 		if b, found = view.Booking(id); found {
-			answer = labelledOf(view, b)
+			answer = labelledOf(view, b, rd.now())
 			// A waiting write may have lost its id, so it can't give its note to a booking that is final.
 			noted, taken := view.Lookup(b.Noted)
 			ahead = !taken && view.Forgot(b.Noted) == state.No || taken && noted.Commit == 0 && !b.Tentative

@@ -24,7 +24,7 @@ func TestLifeOfABooking(t *testing.T) {
 
 	r := s.raw("GET /v1/writes/e41:207?wait=committed&timeout=20s", "")
 	const want = `{"id":"e41:207","state":"committed","commit":5,"outcome":"booked",` +
-		`"slots":[{"resource":"T-2","start":"2027-08-03T14:00:00Z","end":"2027-08-03T18:00:00Z","choice":1}],` +
+		`"slots":[{"resource":"T-2","start":"2099-08-03T14:00:00Z","end":"2099-08-03T18:00:00Z","choice":1}],` +
 		`"cause":"held","reason":"T-1 is held by h7:88"}`
 	if r.text != want {
 		t.Errorf("\n got %s\nwant %s", r.text, want)
@@ -37,7 +37,7 @@ func TestLifeOfABooking(t *testing.T) {
 	retire.PutResource.InService = false
 	must(s.Submit(ctx, retire, final))
 	same(t, must(s.Booking(ctx, w.ID, client.View(client.Committed))), client.Booking{
-		ID: w.ID, Status: client.Active, State: client.Committed, Version: "e41:a", OutOfService: true,
+		ID: w.ID, Status: client.Active, State: client.Committed, Version: "e41:a", OutOfService: true, SlotsOut: []int{0},
 		Slots: []client.Slot{{Resource: "T-3", Start: hour(9), End: hour(10)}},
 		Crew:  "Engine 41", Incident: "Cedar Ridge", Note: "east flank", Owner: "tester", By: "tester",
 	})

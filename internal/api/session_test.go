@@ -121,7 +121,7 @@ func TestEveryReadCanBeStale(t *testing.T) {
 	for _, path := range []string{
 		"writes/a:1?wait=committed", "bookings/a:1?", "resources?view=committed", "resources/T-1?", "resources/T-1/bookings?",
 		"timeline?resources=T-1", "log?", "results?", "revocations?",
-		"availability?kind=tender&lat=44&lon=-121&within_km=50&start=2027-08-03T14:00:00Z&end=2027-08-03T15:00:00Z",
+		"availability?kind=tender&lat=44&lon=-121&within_km=50&start=2099-08-03T14:00:00Z&end=2099-08-03T15:00:00Z",
 	} {
 		r := s.raw("GET /v1/"+path+"&stale=ok&timeout=1m", "", client.SessionHeader, ahead)
 		r.want(t, 200, "")

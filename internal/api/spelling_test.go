@@ -19,7 +19,7 @@ func TestEveryReadTakesAnySpelling(t *testing.T) {
 	results := must(s.SubmitBatch(t.Context(), []client.Write{unit, booked, down}, final))
 	same(t, results[1].Slots[0].Resource, "Camión 2")
 
-	id, when := url.PathEscape("camión  2\u200b"), "start=2027-08-03T10:00:00Z&end=2027-08-03T11:00:00Z"
+	id, when := url.PathEscape("camión  2\u200b"), "start=2099-08-03T10:00:00Z&end=2099-08-03T11:00:00Z"
 	for path, want := range map[string]string{
 		"/v1/resources/" + id:                      `"id":"Camión 2"`,
 		"/v1/resources/" + id + "/bookings":        `"id":"mine"`,

@@ -101,8 +101,8 @@ func eventOf(b client.Booking, slot int) Event {
 		Start: s.Start.Unix(), End: s.End.Unix(), Status: ics.ObjectStatusConfirmed,
 		Title: joinText(" for ", s.Resource, b.Crew), Description: joinText("\n", "Booking "+b.ID, b.Incident, b.Note),
 	}}
-	if b.OutOfService {
-		e.Title += " (a resource is out of service)"
+	if slices.Contains(b.SlotsOut, slot) {
+		e.Title += " (out of service)"
 	}
 	if b.State == client.Tentative {
 		e.Status = ics.ObjectStatusTentative

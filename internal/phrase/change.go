@@ -51,9 +51,11 @@ func Was(c client.Change, zone *time.Location) string {
 // Kind words what sort of change it is.
 func Kind(c client.Change) string {
 	switch {
+	case c.Kind == client.ChangeOutOfService && len(c.SlotsOut) == 0:
+		return "out of service, only for time that is over"
 	case c.Kind == client.ChangeOutOfService:
 		return "OUT OF SERVICE"
-	case c.OutOfService:
+	case len(c.SlotsOut) > 0:
 		return string(c.Kind) + ", and OUT OF SERVICE"
 	}
 	return string(c.Kind)

@@ -64,6 +64,7 @@ func TestARestoredProfileGivesNoIDAgain(t *testing.T) {
 		written, restored time.Time
 	}{
 		"a minute after an import":    {10_000, began.Add(time.Hour), began.Add(time.Hour + time.Minute)},
+		"with one a little behind":    {1, began.Add(-5 * time.Minute), began.Add(-4 * time.Minute)},
 		"with a clock that is behind": {1, began.AddDate(-1, 0, 0), began.AddDate(-1, 0, 1)},
 	} {
 		var p Profile
@@ -90,5 +91,18 @@ func TestCountersRiseAndStayShort(t *testing.T) {
 			t.Fatalf("%d days after %s:%d it gives %s:%d", days, last.Client, last.Counter, p.Client, p.Counter)
 		}
 		last = p
+	}
+}
+
+// Only the CLIENT puts an edit after one whose answer was lost.
+func TestAFlatBatteryCostsNoClient(t *testing.T) {
+	var p Profile
+	now := time.Date(2027, time.August, 3, 12, 0, 0, 0, time.UTC)
+	p.NextID("e41", "token", now)
+	for _, clock := range []time.Time{time.Unix(60, 0), now.Add(time.Hour), now.AddDate(50, 0, 0), now.Add(2 * time.Hour)} {
+		last := p
+		if id := p.NextID("e41", "token", clock); p.Client != last.Client || p.Counter <= last.Counter {
+			t.Errorf("at %v, %s follows %s", clock, id, last.lastID())
+		}
 	}
 }

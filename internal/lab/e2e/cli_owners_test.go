@@ -150,7 +150,48 @@ func TestACommandThatALaterOneOvertakesIsDone(t *testing.T) {
 	first, err := dispatch.command("move T-14 44.1,-121 --wait").Output()
 	l.must(err)
 	client, _, _ := strings.Cut(string(first), ":")
-	dispatch.expect("move T-14 44.3,-121 --wait --id "+client+":1000", 0)
+	dispatch.expect("move T-14 44.3,-121 --wait --id "+client+":10000000", 0)
 	dispatch.expect("move T-14 44.2,-121", 0, "changed the same thing later")
-	dispatch.expect("move T-14 44.2,-121 --id "+client+":999", 3, "changed the same thing later")
+	dispatch.expect("move T-14 44.2,-121 --id "+client+":9999999", 3, "changed the same thing later")
+}
+
+func TestHoursThatABrokenUnitWorkedStayAndRaiseNoAlarm(t *testing.T) {
+	u := up(t, cluster.Spec{Voters: 1}).user("voter-1")
+	start := time.Now().UTC().Add(-4 * time.Hour)
+	from, worked := " "+start.Format("2006-01-02T15:04"), "T-14 "+start.Format("Mon 2006-01-02 15:04")
+	u.expect("book T-14"+from+"+8h --crew E41 --id e41:1 --wait", 0)
+	u.save("fleet.csv", "id,kind,lat,lon,in_service\nT-14,tender,44,-121,no\n")
+	u.expect("import fleet.csv --wait", 0)
+	u.expect("show e41:1", 0, "Booking +OUT OF SERVICE")
+
+	u.expect("amend e41:1 T-14"+from+"+8h --else T-22 --wait", 0, "booked T-22 .*, "+worked)
+	u.expect("show e41:1 --json", 0, `"out_of_service":false`)
+	u.expect("show e41:1", 0, "Booking +active")
+	u.expect("export", 0, "T-22,.*,false,", "T-14,.*,false,")
+	u.expect("export --format ics", 0, "SUMMARY:T-22 for E41\r", "SUMMARY:T-14 for E41\r")
+	u.expect("changes", 0, "only for time that is over")
+
+	for range 2 { // the repeat is the same write
+		u.expect("amend e41:1 T-22"+from+"+10h --id e41:2 --wait", 0, "booked T-22 .*, "+worked, "keeps the time that is over")
+	}
+	u.expect("out-of-service T-22 now+1h --wait", 0)
+	u.expect("show e41:1", 0, "T-22 .*, OUT OF SERVICE\nHolds +T-14 .* UTC\n")
+	u.expect("export", 0, "T-22,.*,true,", "T-14,.*,false,")
+	u.expect("amend e41:1 T-31"+from+"+1h", 2, "was worked by T-14", "--rewrite")
+	u.expect("amend e41:1 T-31"+from+"+1h --rewrite --wait", 0, "booked T-31 [^,]*;")
+}
+
+func TestARestoredHomeThatHasCountedLessStillHasTheLastWord(t *testing.T) {
+	u := up(t, cluster.Spec{Voters: 1}).user("voter-1")
+	u.save("fleet.csv", "id,kind,lat,lon\nT-14,tender,44.4,-121\n")
+	for command, place := range map[string]string{"move T-14 44.3,-121": "44.3000", "import fleet.csv": "44.4000"} {
+		first, err := u.command("move T-14 44.1,-121 --wait").Output()
+		u.must(err)
+		client, _, _ := strings.Cut(string(first), ":")
+		lost := u // the home as it went on after its backup, with a clock that was a day ahead
+		lost.home = t.TempDir()
+		lost.expect("move T-14 44.2,-121 --wait --id "+client+":86400000", 0)
+		u.expect(command+" --wait", 0)
+		u.expect("show T-14", 0, place)
+	}
 }
