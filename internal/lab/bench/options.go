@@ -24,6 +24,7 @@ type Options struct {
 	Seed      uint64 `default:"1" help:"Decides all data."`
 	Link      string `placeholder:"NAME" help:"The camps' links: lan, wan, leo, geo (the default) or thin."`
 	Camps     int    `placeholder:"N" help:"Camps, instead of the size's."`
+	Laptops   int    `placeholder:"N" help:"Laptops in each camp, instead of the size's."`
 	History   *int   `placeholder:"N" help:"Reservations in the store beforehand, instead of the size's."`
 	Cancelled int    `placeholder:"N" help:"Further bookings in the history, each with its cancel."`
 	Rate      *int   `placeholder:"N" help:"Timed writes a second, instead of the size's."`
@@ -34,7 +35,7 @@ type Options struct {
 	Keep     bool          `help:"Leave the replicas' data and logs behind."`
 	Binary   string        `placeholder:"FILE" help:"The emberline to measure, if not the one beside emberlab."`
 	Timeline string        `placeholder:"FILE" help:"Write CSV samples of one camp's link and progress."`
-	Profile  string        `placeholder:"DIR" help:"Write CPU and heap profiles of four replicas during settle or surge."`
+	Profile  string        `placeholder:"DIR" help:"Write CPU and heap profiles of each kind of replica during settle or surge, and one of emberlab."`
 	Timeout  time.Duration `placeholder:"T" help:"Give up on the whole run after this long (default 1h)."`
 
 	Remote `group:"A cluster that is already running"`
@@ -44,9 +45,10 @@ type Options struct {
 
 // A Variant departs from the benchmarks' usual traffic or links. Reports repeat it.
 type Variant struct {
-	Notes     bool `json:"notes,omitzero" help:"Put a note on four writes in five."`
-	UUIDs     bool `json:"uuids,omitzero" name:"uuids" help:"Make every id a random UUID."`
-	FullFleet bool `json:"full_fleet,omitzero" help:"Shorten the season until the history nearly fills it."`
+	MixName   string `json:"mix_name,omitzero" name:"mix" placeholder:"NAME" help:"What crews ask for: usual (the default), bad-day, one-day or churn."`
+	Notes     bool   `json:"notes,omitzero" help:"Put a note on four writes in five."`
+	UUIDs     bool   `json:"uuids,omitzero" name:"uuids" help:"Make every id a random UUID."`
+	FullFleet bool   `json:"full_fleet,omitzero" help:"Shorten the season until the history nearly fills it."`
 
 	Offices int `json:"offices,omitzero" placeholder:"N" help:"Offices that the voters are spread over (default 3)."`
 
@@ -70,6 +72,7 @@ type size struct {
 	history                int
 	missed, backlog        int
 	rate                   int
+	phones                 int
 
 	surge  time.Duration
 	thrash time.Duration
@@ -110,11 +113,11 @@ func (o Options) size() (size, error) {
 	if err != nil {
 		return s, err
 	}
-	s.camps = cmp.Or(o.Camps, s.camps)
+	s.camps, s.laptops = cmp.Or(o.Camps, s.camps), cmp.Or(o.Laptops, s.laptops)
 	s.rate = given(o.Rate, s.rate)
 	history := given(o.History, s.history)
-	if min(s.camps, s.rate, history, o.Cancelled) < 0 {
-		return s, errors.New("--camps, --rate, --history and --cancelled can't be negative")
+	if min(s.camps, s.laptops, s.rate, history, o.Cancelled) < 0 {
+		return s, errors.New("--camps, --laptops, --rate, --history and --cancelled can't be negative")
 	}
 	if o.Loss != 0 && !o.Packets || o.Packets && o.Cluster != "" {
 		return s, errors.New("--loss needs --packets, and that can't be used with --cluster")
