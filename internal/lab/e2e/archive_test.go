@@ -154,7 +154,7 @@ func TestArchivedBookingsLeaveLaptopsAndStayAtVoters(t *testing.T) {
 	if b, err := l.at("voter-2").Booking(t.Context(), flights[0].ID); err != nil || b.Note != flights[0].Book.Note {
 		t.Fatalf("at a voter, the archived booking is %+v: %v", b, err)
 	}
-	const firstDay = "export --during 2099-08-03T14:00:00Z+24h"
+	const firstDay = "export --during 2027-08-03T14:00:00Z+24h"
 	l.user("voter-2").expect(firstDay, 0, `e41:1,`, `e41:24,`)
 	l.user(campLaptop).expect(firstDay, 0, "export at a voter")
 	l.user(campLaptop).expect("show e41:1", 5, "ask a voter")

@@ -220,7 +220,11 @@ func TestAnUnansweredCopyDoesNotUndoALaterCommand(t *testing.T) {
 	target, err := url.Parse(l.replica(campServer).URL)
 	l.must(err)
 	proxy := httputil.NewSingleHostReverseProxy(target)
-	lossy := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	lossy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet { // or the command would go elsewhere before it writes
+			proxy.ServeHTTP(w, r)
+			return
+		}
 		proxy.ServeHTTP(httptest.NewRecorder(), r)
 		panic(http.ErrAbortHandler)
 	}))

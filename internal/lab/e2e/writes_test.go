@@ -24,7 +24,7 @@ func fleet() []client.Write {
 	return writes
 }
 
-var afternoon = time.Date(2099, time.August, 3, 14, 0, 0, 0, time.UTC)
+var afternoon = time.Date(2027, time.August, 3, 14, 0, 0, 0, time.UTC)
 
 // bookTender always wants the same afternoon: the first gets T-14/0, the second T-22/2, the third nothing.
 func bookTender(id string) client.Write {
