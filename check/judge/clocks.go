@@ -13,15 +13,13 @@ const clockSlack = 4 * time.Second
 // judgeClocks holds the log's times to the true ones, since results turn on them.
 // Of the voters and camp servers, one may have a wrong clock without effect.
 func (j *judge) judgeClocks() {
-	i := slices.IndexFunc(j.Steps, func(s *record.Step) bool { return s.Kind == record.Began })
-	if i < 0 {
+	began, wrong := j.began, j.wrongClock
+	if began.IsZero() {
 		return
 	}
-	began, _ := time.Parse(time.RFC3339Nano, j.Steps[i].Target)
 	within := func(t time.Time, p period) bool {
 		return p.begin-clockSlack <= t.Sub(began) && t.Sub(began) <= p.end+clockSlack
 	}
-	wrong := j.wrongClocks()
 	for _, e := range j.log {
 		possible, faulty := period{e.sent, e.read}, 0
 		for name, periods := range wrong {
@@ -38,6 +36,21 @@ func (j *judge) judgeClocks() {
 			}
 		}
 	}
+}
+
+func (j *judge) gatherClocks() {
+	if i := slices.IndexFunc(j.Steps, func(s *record.Step) bool { return s.Kind == record.Began }); i >= 0 {
+		j.began, _ = time.Parse(time.RFC3339Nano, j.Steps[i].Target)
+	}
+	j.wrongClock = j.wrongClocks()
+}
+
+// clockAt gives the earliest and the latest minute that a replica may have taken for the present.
+func (j *judge) clockAt(replica string, p period) record.Window {
+	if slices.ContainsFunc(j.wrongClock[replica], p.overlaps) {
+		return allTime
+	}
+	return record.Window{Start: record.MinuteOf(j.began.Add(p.begin - clockSlack)), End: record.MinuteOf(j.began.Add(p.end + clockSlack))}
 }
 
 // wrongClocks gives, by replica, the time from each setting of its clock until others have heard of its next start.

@@ -80,6 +80,16 @@ func before(slots []record.Slot, t record.Minute) (parts []record.Slot) {
 	return parts
 }
 
+// from gives the parts of slots that lie from t on.
+func from(slots []record.Slot, t record.Minute) (parts []record.Slot) {
+	for _, slot := range slots {
+		if slot.Start = max(slot.Start, t); slot.Start < slot.End {
+			parts = append(parts, slot)
+		}
+	}
+	return parts
+}
+
 // without gives the parts of slots that none of the others has.
 func without(slots, others []record.Slot) []record.Slot {
 	for _, other := range others {

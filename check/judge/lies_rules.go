@@ -47,6 +47,12 @@ var liesOfRules = []lie{
 			return r.Amend != nil && r.Keeps() && r.Needs() != nil && e.Result.Cause == "unknown_booking" && !e.stands() && lost != nil && lost.request.author == r.author
 		}), "booked", "", unbooked...)
 	}},
+	{"a booking hides an outage that is still to come", stateFinal, func(l liar) {
+		l.answer(record.GetBooking, func(c *record.Call) bool {
+			out := l.world.outOfService(from(c.Bookings[0].Slots, l.clockAt(c.Replica, during(c)).End)...)
+			return c.Final && !audited(c) && c.Bookings[0].OutOfService && out.covers(l.bounds[c])
+		}).Bookings[0].OutOfService = false
+	}},
 	{"a fallback gets hours that are over", timeToCome, func(l liar) {
 		r := l.single(func(r *request) bool {
 			return r.Book != nil && len(r.Needs()) == 1 && r.Book.Divert == nil && wasCutShort(r)

@@ -206,7 +206,7 @@ func (a *answer) replacesAnswer(o *answer, c certainty) bool {
 		return false
 	case c == surely && (a.doubtful || a.name != a.entry.Position || a.replaces.Forgot):
 		return false
-	case c == surely && (o.byResult || o.saying == saysNoEffect || a.replaces.Ahead != 0):
+	case c == surely && (o.byResult || o.saying == saysNoEffect || a.replaces.Ahead != 0 || a.replaces.Anothers):
 		return o.entry.Commit <= a.replaces.Commit
 	}
 	return a.replaces.had(o.entry) || a.replaces.Has != nil && a.replaces.Has(o.name) || c == possibly && a.entry.Write.Seen == nil && o.name.Stream == a.name.Stream && o.name.Seq < a.name.Seq

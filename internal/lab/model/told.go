@@ -29,10 +29,11 @@ type Party struct{ Booking, Name string }
 
 // A Sight is what a view had when it gave an answer or a mark.
 type Sight struct {
-	Commit uint64                     // the log up to here
-	Has    func(client.Position) bool // and these writes besides
-	Lost   bool                       // it had the book that the write edits as rejected
-	Forgot bool                       // it may have forgotten that booking, and so the answers about it
+	Commit   uint64                     // the log up to here
+	Has      func(client.Position) bool // and these writes besides
+	Lost     bool                       // it had the book that the write edits as rejected
+	Forgot   bool                       // it may have forgotten that booking, and so the answers about it
+	Anothers bool                       // it had that booking as somebody else's, so that the author's waiting edits have left no answers
 	// Ahead is its last receipt, if any. That may have shown it what any commit up to there had left.
 	Ahead uint64
 }

@@ -13,13 +13,14 @@ import (
 
 // A sight is what a replica's view had when it accepted a write, or gave a mark.
 type sight struct {
-	floor  bayou.CSN
-	commit bayou.CSN
-	lost   bool      // it had the book that the write edits as rejected
-	forgot bool      // it may have forgotten that booking
-	early  bayou.CSN // the last of its receipts
-	tips   bayou.Vector
-	twins  map[bayou.Name]sent // which of the thief's writes it had under each of his names
+	floor    bayou.CSN
+	commit   bayou.CSN
+	lost     bool      // it had the book that the write edits as rejected
+	forgot   bool      // it may have forgotten that booking
+	anothers bool      // it had that booking as somebody else's
+	early    bayou.CSN // the last of its receipts
+	tips     bayou.Vector
+	twins    map[bayou.Name]sent // which of the thief's writes it had under each of his names
 }
 
 // has reports whether the view had this very write.
@@ -55,7 +56,7 @@ func positionOf(n bayou.Name) client.Position {
 }
 
 func (s sight) forModel(l *ledger) model.Sight {
-	return model.Sight{Commit: uint64(s.commit), Ahead: uint64(s.early), Lost: s.lost, Forgot: s.forgot, Has: func(at client.Position) bool {
+	return model.Sight{Commit: uint64(s.commit), Ahead: uint64(s.early), Lost: s.lost, Forgot: s.forgot, Anothers: s.anothers, Has: func(at client.Position) bool {
 		w := l.writes[bayou.Name{Stream: bayou.Stream(must(strconv.ParseUint(at.Stream, 16, 64))), Seq: at.Seq}]
 		if w == nil {
 			return false

@@ -138,6 +138,7 @@ func (p *process) recordAccepted(s *submission, held, session []bayou.Name) (cop
 			first := p.firstResult(r.Booking)
 			a.saw.lost = first != "" && state.OutcomeOf(first) == state.Rejected
 		}
+		a.saw.anothers = r.OfAnother && (i < len(writes)-1 || log.View().Tentative().Standing(r.Booking).Owner != r.By.Name)
 		if first := l.answererOf(w); first != nil {
 			first.sharers = append(first.sharers, a)
 		}
