@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"emberline/internal/commit"
+	"emberline/internal/commit/quorum"
 	"emberline/internal/enrol"
 	"emberline/internal/node"
 	"emberline/internal/trust"
@@ -38,7 +38,7 @@ func (c *initCmd) Run(h home) error {
 	if err := authority.Save(c.Identity); err != nil {
 		return err
 	}
-	if err := node.Found(c.Data, c.Identity, id, commit.FirstRoster(node.VoterOf(id))); err != nil {
+	if err := node.Found(c.Data, c.Identity, id, quorum.FirstRoster(node.VoterOf(id))); err != nil {
 		return err
 	}
 	if err := c.furnish(h, id, enrol.Terms{Site: c.Site, Token: token}); err != nil {

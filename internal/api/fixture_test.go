@@ -16,7 +16,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"emberline/client"
-	"emberline/internal/commit"
+	"emberline/internal/commit/quorum"
 	lab "emberline/internal/lab/cluster"
 	"emberline/internal/node"
 	"emberline/internal/trust"
@@ -64,7 +64,7 @@ func (c *cluster) start(name, role string, cfg node.Config) *site {
 	cfg.Identity, cfg.Log = must(c.authority.Enrol(name, role)), slog.New(slog.DiscardHandler)
 	if role == "voter" {
 		cfg.KeyDir = c.t.TempDir()
-		if err := node.Found(cfg.Dir, cfg.KeyDir, cfg.Identity, commit.FirstRoster(node.VoterOf(cfg.Identity))); err != nil {
+		if err := node.Found(cfg.Dir, cfg.KeyDir, cfg.Identity, quorum.FirstRoster(node.VoterOf(cfg.Identity))); err != nil {
 			c.t.Fatal(err)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/commit/quorum"
 	"emberline/internal/store"
 	"emberline/internal/trust"
 )
@@ -134,7 +135,7 @@ func newCluster(t testing.TB, size int, seed uint64) *cluster {
 	for i := range size {
 		founders = append(founders, c.enrol(fmt.Sprint("voter-", i+1)).Voter)
 	}
-	c.roster = FirstRoster(founders...)
+	c.roster = quorum.FirstRoster(founders...)
 	for _, v := range c.voters {
 		v.disk.change(Genesis(c.roster))
 		v.start()
@@ -290,7 +291,7 @@ func (v *voter) Send(to Voter, msg []byte) {
 }
 
 func (v *voter) Save(c store.GroupChange) store.Mark {
-	if v.unbroken && c.Snapshot != nil && v.group != nil && v.group.log.base.Index == 1 && c.From == 0 {
+	if v.unbroken && c.Snapshot != nil && v.group != nil && v.group.log.Base().Index == 1 && c.From == 0 {
 		v.t.Fatalf("%s drops its log at %v", v.name, v.now)
 	}
 	v.cache.change(c)

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"emberline/internal/commit/quorum"
 )
 
 // An Op is something that an administrator may ask of the group.
@@ -81,7 +83,7 @@ func (g *Group) Begin(op Op, name string) (*Errand, error) {
 	v, found := g.roster.Named(name)
 	var lost []Voter
 	if op == RemoveLost {
-		lost, found = g.roster.allNamed(strings.Split(name, ","))
+		lost, found = g.roster.AllNamed(strings.Split(name, ","))
 	}
 	anybody := op == HandOver && name == ""
 	switch {
@@ -128,7 +130,7 @@ func (g *Group) Awaited(e *Errand) string {
 	case e.cleared:
 		return "the primary has yet to commit the removal"
 	}
-	return cmp.Or(string(g.loss.refusal(g.roster, e.lost, g.clock.now)), g.loss.delay(g.roster.votersBut(e.lost)), "the remaining voters are electing a primary")
+	return cmp.Or(string(g.loss.refusal(g.roster, e.lost, g.clock.now)), g.loss.delay(g.roster.VotersBut(e.lost)), "the remaining voters are electing a primary")
 }
 
 // End stops the asking. A change that the primary has already begun may still come about.
@@ -140,7 +142,7 @@ func (g *Group) handedOver(e *Errand) bool {
 	if e.Voter == (Voter{}) {
 		return g.leader != e.from
 	}
-	return g.leader == e.Voter.id()
+	return g.leader == e.Voter.ID()
 }
 
 func (g *Group) stillMembers(e *Errand) []Voter {
@@ -240,7 +242,7 @@ func (g *Group) promote(v Voter) Refusal {
 	case len(g.fit([]Voter{v})) == 0:
 		return Refusal(v.Name + " is out of reach, or has yet to catch up")
 	}
-	next := g.roster.promoting(v)
+	next := g.roster.Promoting(v)
 	if !g.keepsMajority(next) {
 		return g.noMajority(next)
 	}
@@ -249,7 +251,7 @@ func (g *Group) promote(v Voter) Refusal {
 }
 
 func (g *Group) remove(v Voter) Refusal {
-	switch next := g.roster.removing(v); {
+	switch next := g.roster.Removing(v); {
 	case !g.roster.Has(v):
 	case len(next.Voters) == 0:
 		return onlyVoter(v)
@@ -269,7 +271,7 @@ func (g *Group) noMajority(r Roster) Refusal {
 	fit := g.fit(r.Voters)
 	unfit := slices.DeleteFunc(slices.Clone(r.Voters), func(v Voter) bool { return slices.Contains(fit, v) })
 	return Refusal(fmt.Sprintf("commits would stop: they would need %d of the voters %s, and the primary can't count on %s (out of reach, or catching up)",
-		r.majority(), strings.Join(names(r.Voters), ", "), strings.Join(names(unfit), " or ")))
+		r.Majority(), strings.Join(quorum.Names(r.Voters), ", "), strings.Join(quorum.Names(unfit), " or ")))
 }
 
 // handOver has the library stop taking proposals, bring the successor's log up to date and
@@ -281,14 +283,14 @@ func (g *Group) handOver(to Voter) Refusal {
 	case to == Voter{} && len(heirs) == 0:
 		return "no other voter is in reach and caught up"
 	case to == Voter{}:
-		best := slices.MaxFunc(heirs, func(a, b Voter) int { return cmp.Compare(g.match(a.id()), g.match(b.id())) })
-		g.raft.TransferLeader(best.id())
+		best := slices.MaxFunc(heirs, func(a, b Voter) int { return cmp.Compare(g.match(a.ID()), g.match(b.ID())) })
+		g.raft.TransferLeader(best.ID())
 	case !g.roster.Votes(to):
 		return Refusal(to.Name + " does not vote, so it can't be the primary")
 	case !slices.Contains(heirs, to):
 		return Refusal(to.Name + " is out of reach, or has yet to catch up")
 	default:
-		g.raft.TransferLeader(to.id())
+		g.raft.TransferLeader(to.ID())
 	}
 	return ""
 }

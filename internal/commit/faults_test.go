@@ -201,7 +201,7 @@ func (c *cluster) goneVoters() []*voter {
 
 func (c *cluster) majorityStaysWithout(other *voter) bool {
 	staying := slices.DeleteFunc(slices.Clone(c.voters), func(v *voter) bool { return v == other || v.leaving || !c.roster.Votes(v.Voter) })
-	return len(staying) >= c.roster.majority()
+	return len(staying) >= c.roster.Majority()
 }
 
 // removeGone does what an administrator would, in a group that has healed but for its dead.

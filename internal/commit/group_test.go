@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/commit/quorum"
+	"emberline/internal/commit/raftlog"
 	"emberline/internal/store"
 )
 
@@ -21,7 +23,7 @@ func TestLoneVoterLeadsWithoutTimeout(t *testing.T) {
 func TestNewRefuses(t *testing.T) {
 	v := newCluster(t, 1, 1).voters[0]
 	var twins disk
-	twins.change(Genesis(FirstRoster(v.Voter, Voter{Name: v.Name})))
+	twins.change(Genesis(quorum.FirstRoster(v.Voter, Voter{Name: v.Name})))
 	for name, saved := range map[string]store.GroupState{
 		"two voters of one name": twins.group,
 		"a damaged state":        {Hard: []byte{0xff}, Snapshot: v.disk.group.Snapshot},
@@ -71,7 +73,7 @@ func TestHealthyPrimaryKeepsItsTerm(t *testing.T) {
 		"a follower restarts": func(_, follower *voter) { follower.restart() },
 		"a follower returns from behind the snapshot": func(primary, follower *voter) {
 			follower.crash()
-			follower.await("compaction", func() bool { return primary.group.log.base.Index > 100 })
+			follower.await("compaction", func() bool { return primary.group.log.Base().Index > 100 })
 			follower.start()
 		},
 		"the whole machine stalls": func(primary, _ *voter) { primary.now += 10 * time.Second },
@@ -122,17 +124,17 @@ func TestSnapshotWaitsForHistory(t *testing.T) {
 			primary, followers := c.settle()
 			late := followers[0]
 			late.crash()
-			c.await("compaction", func() bool { return primary.group.log.base.Index > 10 })
+			c.await("compaction", func() bool { return primary.group.log.Base().Index > 10 })
 			c.padding = 0
 			late.noFetching = true
 			late.restore(disk{})
 			c.run(2 * time.Second)
-			if g := late.group; g.recovering() || !g.Behind() || g.Current() || !g.log.empty() {
-				t.Fatalf("without history: behind %v, log %+v: %s", g.Behind(), g.log.last(), g.Explain())
+			if g := late.group; g.recovering() || !g.Behind() || g.Current() || !g.log.Empty() {
+				t.Fatalf("without history: behind %v, log %+v: %s", g.Behind(), g.log.Last(), g.Explain())
 			}
 			late.noFetching = false
 			c.settle()
-			if kept := len(primary.disk.group.Entries); kept > appliedEntriesMax+2 {
+			if kept := len(primary.disk.group.Entries); kept > raftlog.AppliedEntriesMax+2 {
 				t.Errorf("%d entries on disk", kept)
 			}
 		})

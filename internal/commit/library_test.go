@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"emberline/internal/commit/quorum"
+	"emberline/internal/commit/raftlog"
 	"emberline/internal/store"
 	"emberline/internal/trust"
 )
@@ -25,16 +27,16 @@ var bareVoters = []Voter{{Name: "a", Key: trust.KeyIDOf([]byte("a"))}, {Name: "b
 
 func newBareNode(self Voter, r Roster) *bareNode {
 	genesis := Genesis(r)
-	log, _, err := loadLog(store.GroupState{Hard: genesis.Hard, Snapshot: genesis.Snapshot}, self)
+	log, _, err := raftlog.Load(store.GroupState{Hard: genesis.Hard, Snapshot: genesis.Snapshot})
 	must(err)
-	n := &bareNode{Group: &Group{self: self, roster: r, log: log, logger: slog.New(slog.DiscardHandler)}}
+	n := &bareNode{Group: &Group{self: self, roster: r, log: &storage{Log: log, self: self}, logger: slog.New(slog.DiscardHandler)}}
 	n.raft = n.newRawNode()
 	return n
 }
 
 // bareLeader is the only voter.
 func bareLeader() *bareNode {
-	n := newBareNode(bareVoters[0], FirstRoster(bareVoters[0]))
+	n := newBareNode(bareVoters[0], quorum.FirstRoster(bareVoters[0]))
 	must(n.raft.Campaign())
 	n.work()
 	return n
@@ -46,14 +48,14 @@ func (n *bareNode) work() {
 		for _, m := range n.raft.Ready().Messages {
 			switch m.GetTo() {
 			case raft.LocalAppendThread:
-				n.log.write(m)
+				n.log.Write(m)
 			case raft.LocalApplyThread:
 				n.toApply = append(n.toApply, m)
 			default:
 				n.sent = append(n.sent, m)
 			}
 			for _, response := range m.GetResponses() {
-				if response.GetTo() == n.self.id() {
+				if response.GetTo() == n.self.ID() {
 					must(n.raft.Step(response))
 				} else {
 					n.sent = append(n.sent, response)
@@ -67,12 +69,12 @@ func (n *bareNode) voters() []uint64 { return n.raft.Status().Config.Voters[0].S
 
 func TestLibraryLogsAnEmptyConfChangeAsItIsAndActsOnNone(t *testing.T) {
 	n := bareLeader()
-	for _, want := range []Roster{n.roster.admitting(bareVoters[1]), n.roster.admitting(bareVoters[1]).promoting(bareVoters[1])} {
+	for _, want := range []Roster{n.roster.Admitting(bareVoters[1]), n.roster.Admitting(bareVoters[1]).Promoting(bareVoters[1])} {
 		n.proposeRoster(want)
 		n.work()
-		e := n.log.entry(n.changed)
-		if got, err := rosterIn(e); e.GetType() != pb.EntryConfChange || err != nil || got.Epoch != want.Epoch || n.log.hard.GetCommit() != n.changed {
-			t.Fatalf("roster %d is logged as %v, with the commit index at %d: %v", want.Epoch, e, n.log.hard.GetCommit(), err)
+		e := n.log.Entry(n.changed)
+		if got, err := raftlog.RosterIn(e); e.GetType() != pb.EntryConfChange || err != nil || got.Epoch != want.Epoch || n.log.Hard().GetCommit() != n.changed {
+			t.Fatalf("roster %d is logged as %v, with the commit index at %d: %v", want.Epoch, e, n.log.Hard().GetCommit(), err)
 		}
 		if len(n.raft.Status().Progress) != 1 {
 			t.Fatalf("the library has changed its members to %v by itself", n.raft.Status().Config)
@@ -85,22 +87,22 @@ func TestLibraryCountsByChangesThatNoEntryHas(t *testing.T) {
 	commits := func() bool {
 		index := n.appendEntry(nil)
 		n.work()
-		return n.log.hard.GetCommit() == index
+		return n.log.Hard().GetCommit() == index
 	}
-	admitted := n.roster.admitting(other)
-	if n.configure(admitted); !commits() || !slices.ContainsFunc(n.sent, func(m *pb.Message) bool { return m.GetTo() == other.id() }) {
+	admitted := n.roster.Admitting(other)
+	if n.configure(admitted); !commits() || !slices.ContainsFunc(n.sent, func(m *pb.Message) bool { return m.GetTo() == other.ID() }) {
 		t.Error("a learner counts toward the majority, or is sent nothing")
 	}
-	if n.configure(admitted.promoting(other)); commits() {
+	if n.configure(admitted.Promoting(other)); commits() {
 		t.Error("one voter of two commits alone")
 	}
-	if n.configure(admitted.promoting(other).removing(other)); !commits() {
+	if n.configure(admitted.Promoting(other).Removing(other)); !commits() {
 		t.Error("a voter that was removed still counts")
 	}
 }
 
 func TestLibraryTakesItsMembersFromTheStorageAndNotFromASavedSnapshot(t *testing.T) {
-	n := newBareNode(bareVoters[0], FirstRoster(bareVoters...))
+	n := newBareNode(bareVoters[0], quorum.FirstRoster(bareVoters...))
 	snapshot, err := n.log.Snapshot()
 	must(err)
 	if saved := snapshot.GetMetadata().GetConfState().GetVoters(); len(saved) != 0 || len(n.voters()) != 2 {
@@ -110,24 +112,24 @@ func TestLibraryTakesItsMembersFromTheStorageAndNotFromASavedSnapshot(t *testing
 
 func TestLibraryTakesASnapshotWithTheMembersThatItsReceiverPutsIn(t *testing.T) {
 	from, to := bareVoters[0], bareVoters[1]
-	n := newBareNode(to, FirstRoster(from)) // so the receiver is no member, as far as it knows
+	n := newBareNode(to, quorum.FirstRoster(from)) // so the receiver is no member, as far as it knows
 	snapshot, err := n.log.Snapshot()
 	must(err)
 	snapshot.Metadata.Index, snapshot.Metadata.ConfState = new(uint64(9)), n.log.confState()
-	must(n.raft.Step(&pb.Message{Type: pb.MsgSnap.Enum(), From: new(from.id()), To: new(to.id()), Term: new(uint64(2)), Snapshot: snapshot}))
-	if n.work(); n.log.base.Index != 9 || !slices.Equal(n.voters(), []uint64{from.id()}) {
-		t.Errorf("the log starts at %d, with the voters %v", n.log.base.Index, n.voters())
+	must(n.raft.Step(&pb.Message{Type: pb.MsgSnap.Enum(), From: new(from.ID()), To: new(to.ID()), Term: new(uint64(2)), Snapshot: snapshot}))
+	if n.work(); n.log.Base().Index != 9 || !slices.Equal(n.voters(), []uint64{from.ID()}) {
+		t.Errorf("the log starts at %d, with the voters %v", n.log.Base().Index, n.voters())
 	}
 }
 
 // The group applies entries from the storage, perhaps long after it has acknowledged them.
 func TestLibraryKeepsEntriesThatWereAcknowledgedAndCampaignsBeforeTheyAreApplied(t *testing.T) {
 	n := bareLeader()
-	n.proposeRoster(n.roster.admitting(bareVoters[1]))
+	n.proposeRoster(n.roster.Admitting(bareVoters[1]))
 	n.work()
-	last := n.appendEntry(encodeProposal(1, 1, []byte("x")))
+	last := n.appendEntry(raftlog.EncodeProposal(1, 1, []byte("x")))
 	n.work()
-	next := n.log.base.Index + 1
+	next := n.log.Base().Index + 1
 	for _, m := range n.toApply {
 		for _, e := range m.GetEntries() {
 			if e.GetIndex() != next {
@@ -136,30 +138,30 @@ func TestLibraryKeepsEntriesThatWereAcknowledgedAndCampaignsBeforeTheyAreApplied
 			next++
 		}
 	}
-	if _, _, proposal := proposalIn(n.log.entry(last)); next != last+1 || string(proposal) != "x" {
+	if _, _, proposal := raftlog.ProposalIn(n.log.Entry(last)); next != last+1 || string(proposal) != "x" {
 		t.Errorf("entries up to %d of %d were handed over, and the last has %q", next-1, last, proposal)
 	}
 	n.enterTerm(9)
 	n.work()
 	must(n.raft.Campaign())
-	if n.work(); n.raft.BasicStatus().Lead != n.self.id() {
+	if n.work(); n.raft.BasicStatus().Lead != n.self.ID() {
 		t.Error("a change that was never applied keeps it from leading")
 	}
 }
 
 func TestLibraryTakesAHigherTermFromAResponseInItsOwnName(t *testing.T) {
-	for _, n := range []*bareNode{bareLeader(), newBareNode(bareVoters[1], FirstRoster(bareVoters...))} {
-		last := n.log.last()
-		for _, term := range []uint64{3 * leapMin, leapMin} {
+	for _, n := range []*bareNode{bareLeader(), newBareNode(bareVoters[1], quorum.FirstRoster(bareVoters...))} {
+		last := n.log.Last()
+		for _, term := range []uint64{3 * raftlog.LeapMin, raftlog.LeapMin} {
 			n.enterTerm(term)
 			n.work()
 			status := n.raft.BasicStatus()
-			if status.RaftState != raft.StateFollower || status.Lead != raft.None || n.log.hard.GetTerm() != 3*leapMin || n.log.hard.GetVote() != raft.None {
-				t.Errorf("after term %d it is %v under %x, and has saved %v", term, status.RaftState, status.Lead, n.log.hard)
+			if status.RaftState != raft.StateFollower || status.Lead != raft.None || n.log.Hard().GetTerm() != 3*raftlog.LeapMin || n.log.Hard().GetVote() != raft.None {
+				t.Errorf("after term %d it is %v under %x, and has saved %v", term, status.RaftState, status.Lead, n.log.Hard())
 			}
 		}
-		if n.log.last() != last || len(n.sent) > 0 {
-			t.Errorf("its log goes from %v to %v, and it sends %v", last, n.log.last(), n.sent)
+		if n.log.Last() != last || len(n.sent) > 0 {
+			t.Errorf("its log goes from %v to %v, and it sends %v", last, n.log.Last(), n.sent)
 		}
 	}
 }

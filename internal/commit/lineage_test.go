@@ -2,15 +2,14 @@ package commit
 
 import (
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/encoding/protowire"
 
+	"emberline/internal/commit/raftlog"
 	"emberline/internal/store"
 )
 
@@ -93,7 +92,7 @@ func TestPassedOverSnapshotOfThePrimaryUndoesNoCommitThatOnlyItKnewToBeFinal(t *
 		c, late := restoredTwice(t, 3, 1, 20, 30*time.Second)
 		c.proposing = false
 		c.await("the floors", c.recovered)
-		third := slices.MinFunc(c.voters, func(a, b *voter) int { return a.group.log.last().compare(b.group.log.last()) })
+		third := slices.MinFunc(c.voters, func(a, b *voter) int { return a.group.log.Last().Compare(b.group.log.Last()) })
 		third.cut(lagging, c.voters...) // it then has nothing to hold against the snapshot
 		c.run(4 * reconnectTime)
 		old, before := c.primary(), c.primary().Commit()
@@ -139,7 +138,7 @@ func TestPassedOverSnapshotYieldsToAPrimary(t *testing.T) {
 			old.restored = noticed
 			old.start()
 			c.runBesideAPassedOverLog(2 * reconnectTime)
-			if primary, _ = c.settle(); primary.group.term >= term+leapMin {
+			if primary, _ = c.settle(); primary.group.term >= term+raftlog.LeapMin {
 				t.Errorf("the term goes from %d to %d", term, primary.group.term)
 			}
 		}
@@ -167,44 +166,19 @@ func TestLineageComesWithASnapshot(t *testing.T) {
 	}
 	behind.putBack(first)
 	c.heal()
-	if got := refilled.group.log.baseLineage; len(got.Leaps) != 2 || got.Since != 1 {
+	if got := refilled.group.log.LineageUpTo(0); len(got.Leaps) != 2 || got.Since != 1 {
 		t.Errorf("the refilled voter has the lineage %+v", got)
 	}
 	c.settle()
 }
 
-// Such a snapshot has its lineage in an unknown field, or has none, which must not look as if its log had lacked those leaps.
-func TestSnapshotsFromBeforeFolderFormatSevenKeepTheirLineage(t *testing.T) {
-	roster, listed := FirstRoster(bareVoters...), lineage{Since: 1, Leaps: []uint64{2 * leapMin}}
-	field := protowire.AppendBytes(protowire.AppendTag(nil, 100, protowire.BytesType), encodeCBOR(listed))
-	for _, c := range []struct {
-		field []byte
-		want  lineage
-	}{{field, listed}, {nil, lineage{Since: 3 * leapMin}}} {
-		term, index := new(uint64(3*leapMin)), new(uint64(7))
-		old := marshal(&pb.Snapshot{Data: append(encodeCSN(5), roster.Encode()...), Metadata: &pb.SnapshotMetadata{Term: term, Index: index}})
-		l, got, err := loadLog(store.GroupState{Hard: marshal(&pb.HardState{Term: term, Commit: index}), Snapshot: append(old, c.field...)}, bareVoters[0])
-		if err != nil || got.Epoch != roster.Epoch || l.baseCSN != 5 || !reflect.DeepEqual(l.baseLineage, c.want) {
-			t.Fatalf("it opens at commit %d with %+v and %+v: %v", l.baseCSN, got, l.baseLineage, err)
-		}
-		sent, err := l.Snapshot()
-		must(err)
-		if sent.ProtoReflect().SetUnknown(nil); !reflect.DeepEqual(summaryOf(sent).lineage, c.want) {
-			t.Errorf("its data alone has %+v, and not %+v", summaryOf(sent).lineage, c.want)
-		}
-	}
-	if l := (lineage{Since: 3 * leapMin}); l.lacksAny([]uint64{leapMin, 3 * leapMin}) || !l.lacksAny([]uint64{4 * leapMin}) {
-		t.Error("a lineage that lists nothing is held to the wrong leaps")
-	}
-}
-
 func TestLongestLineageFitsAnAnswer(t *testing.T) {
-	var l lineage
-	for term := uint64(counterMax - 2*leapsMax*leapMin); term < counterMax; term += leapMin {
-		l = l.extended(term-leapMin, term)
+	var l raftlog.Lineage
+	for term := uint64(raftlog.CounterMax - 2*raftlog.LeapsMax*raftlog.LeapMin); term < raftlog.CounterMax; term += raftlog.LeapMin {
+		l = l.Extended(term-raftlog.LeapMin, term)
 	}
 	got, err := decodeTestimony(append(encodeFixed(kindAnswer, answer{})[1:], encodeCBOR(past{Lineage: l, Vouched: l.Leaps})...))
-	if err != nil || got.past.Lineage.lacksAny([]uint64{l.Since, l.Leaps[0]}) {
+	if err != nil || got.past.Lineage.LacksAny([]uint64{l.Since, l.Leaps[0]}) {
 		t.Errorf("it has %d leaps since %d: %v", len(got.past.Lineage.Leaps), got.past.Lineage.Since, err)
 	}
 }
@@ -263,7 +237,7 @@ func TestTermsThatFollowAPassedOverOneAreNotUsedAgain(t *testing.T) {
 	c.restoreAll(early)
 	c.settle()
 	late := early[old.index]
-	late.change(store.GroupChange{Hard: marshal(&pb.HardState{Term: new(c.primary().group.term), Commit: new(uint64(1))})})
+	late.change(store.GroupChange{Hard: raftlog.Marshal(&pb.HardState{Term: new(c.primary().group.term), Commit: new(uint64(1))})})
 	for range 4 {
 		c.primary().restart()
 		c.settle()
@@ -311,7 +285,7 @@ func (c *cluster) electWithout(absent int) (primary *voter, others, away []*vote
 	c.t.Helper()
 	c.proposing = false
 	c.await("the floors", c.recovered)
-	away = slices.SortedFunc(slices.Values(c.voters), func(a, b *voter) int { return a.group.log.last().compare(b.group.log.last()) })[:absent]
+	away = slices.SortedFunc(slices.Values(c.voters), func(a, b *voter) int { return a.group.log.Last().Compare(b.group.log.Last()) })[:absent]
 	for _, v := range away {
 		v.cut(true, c.voters...)
 	}
@@ -400,11 +374,11 @@ func TestNothingIsFinalAfterARestoreUntilMostDisksVouchForTheLeap(t *testing.T) 
 		c.await("the commit", func() bool { return len(c.commits) > before })
 		vouching := 0
 		for _, v := range c.voters {
-			l, _, err := loadLog(v.disk.group, v.Voter)
+			l, _, err := raftlog.Load(v.disk.group)
 			must(err)
-			vouching += len(l.committedLeaps())
+			vouching += len(l.CommittedLeaps())
 		}
-		if vouching < c.roster.majority() {
+		if vouching < c.roster.Majority() {
 			t.Errorf("seed %d: only %d vouch", seed, vouching)
 		}
 	}
@@ -417,10 +391,10 @@ func TestRestoredVoterKeepsALogWithACommittedLeap(t *testing.T) {
 	c.restoreAll(c.backups())
 	primary, others := c.settle()
 	g := others[0].group
-	had := g.log.last()
+	had := g.log.Last()
 	g.restoration.pending = true
-	if g.doubt(primary.id(), g.term+leapMin); g.log.last() != had {
-		t.Errorf("its log goes from %v to %v on a leader's word alone", had, g.log.last())
+	if g.doubt(primary.ID(), g.term+raftlog.LeapMin); g.log.Last() != had {
+		t.Errorf("its log goes from %v to %v on a leader's word alone", had, g.log.Last())
 	}
 }
 

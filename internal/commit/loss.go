@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"emberline/internal/bayou"
+	"emberline/internal/commit/quorum"
+	"emberline/internal/commit/raftlog"
 	"emberline/internal/store"
 )
 
@@ -73,7 +75,7 @@ func (l *loss) note(from uint64, r report, now time.Duration) {
 }
 
 func (l *loss) reportOf(v Voter, now time.Duration) (report, bool) {
-	r, heard := l.reports[v.id()]
+	r, heard := l.reports[v.ID()]
 	return r.report, heard && now-r.at < declarationLasts
 }
 
@@ -82,7 +84,7 @@ func (l *loss) refusal(roster Roster, lost []Voter, now time.Duration) Refusal {
 	if why := tooFewRemain(roster, lost); why != "" {
 		return why
 	}
-	for _, v := range roster.votersBut(lost) {
+	for _, v := range roster.VotersBut(lost) {
 		switch r, heard := l.reportOf(v, now); {
 		case !heard:
 			return Refusal(v.Name + " does not answer, and every remaining voter must; if it is lost too, name all the lost voters at once")
@@ -96,7 +98,7 @@ func (l *loss) refusal(roster Roster, lost []Voter, now time.Duration) Refusal {
 }
 
 func tooFewRemain(roster Roster, lost []Voter) Refusal {
-	if remaining := len(roster.votersBut(lost)); remaining < roster.majority() {
+	if remaining := len(roster.VotersBut(lost)); remaining < roster.Majority() {
 		return Refusal(fmt.Sprintf("only %d of the %d voters would remain, which is no majority", remaining, len(roster.Voters)))
 	}
 	return ""
@@ -108,7 +110,7 @@ func (l *loss) delay(remaining []Voter) string {
 	var highest bayou.CSN
 	var holder string
 	for _, v := range remaining {
-		r := l.reports[v.id()]
+		r := l.reports[v.ID()]
 		if r.Commit > highest {
 			highest, holder = r.Commit, v.Name
 		}
@@ -117,7 +119,7 @@ func (l *loss) delay(remaining []Voter) string {
 		}
 	}
 	for _, v := range remaining {
-		switch r := l.reports[v.id()]; {
+		switch r := l.reports[v.ID()]; {
 		case r.Commit < highest:
 			return fmt.Sprintf("%s has the commits up to %d, and is fetching those up to %d, which %s has", v.Name, r.Commit, highest, holder)
 		case !r.Settled:
@@ -131,7 +133,7 @@ func (l *loss) delay(remaining []Voter) string {
 // From then on none of them can help a lost voter to a majority, whatever befalls its disk.
 func (l *loss) keptBy(remaining, lost []Voter) bool {
 	return !slices.ContainsFunc(remaining, func(v Voter) bool {
-		kept := l.reports[v.id()].Voters
+		kept := l.reports[v.ID()].Voters
 		return len(kept) == 0 || slices.ContainsFunc(lost, func(o Voter) bool { return slices.Contains(kept, o) })
 	})
 }
@@ -145,12 +147,12 @@ func (g *Group) Salvaging() bool {
 // excused lists the voters that a poll may leave out just now.
 func (g *Group) excused() []Voter {
 	l, now := &g.loss, g.clock.now
-	remaining := g.roster.votersBut(l.lost)
+	remaining := g.roster.VotersBut(l.lost)
 	if !l.inForce(now) || !slices.Contains(remaining, g.self) || l.refusal(g.roster, l.lost, now) != "" || l.delay(remaining) != "" {
 		return nil
 	}
 	for _, v := range remaining {
-		if a, answered := g.recovery.answers[v.id()]; answered && a.Incarnation != l.reports[v.id()].Incarnation {
+		if a, answered := g.recovery.answers[v.ID()]; answered && a.Incarnation != l.reports[v.ID()].Incarnation {
 			return nil // it has restarted, perhaps on another disk
 		}
 	}
@@ -174,11 +176,11 @@ func (g *Group) tickReport() {
 	commit := g.host.Commit()
 	if g.Salvaging() && (!p.saving || p.commit != commit) {
 		g.dropOverruled()
-		p.saving, p.commit, p.mark = true, commit, g.host.Save(g.log.saveHard())
+		p.saving, p.commit, p.mark = true, commit, g.host.Save(g.log.SaveHard())
 	}
 	r := report{
 		Incarnation: g.recovery.incarnation,
-		Empty:       g.log.empty(),
+		Empty:       g.log.Empty(),
 		Old:         g.oldFolder && !g.recovery.held,
 		Settled:     now >= reconnectTime && p.saving && p.commit == commit && g.durable >= p.mark,
 		Led:         g.expectsPrimary(),
@@ -189,15 +191,15 @@ func (g *Group) tickReport() {
 	if g.rosterKept() {
 		r.Voters = g.roster.Voters
 	}
-	g.loss.note(g.self.id(), r, now)
+	g.loss.note(g.self.ID(), r, now)
 	g.broadcast(append([]byte{kindReport}, encodeCBOR(r)...))
 }
 
 // ShowOvertaken gives the host the proposals that overlap some commits which it has just fetched. They may not be
 // known to be committed for a long time, and a snapshot may take their place.
 func (g *Group) ShowOvertaken(from, to bayou.CSN) {
-	for index := g.applied.Index + 1; index <= g.log.last().Index; index++ {
-		if first, last, proposal := proposalIn(g.log.entry(index)); first != 0 && first <= to && last >= from {
+	for index := g.applied.Index + 1; index <= g.log.Last().Index; index++ {
+		if first, last, proposal := raftlog.ProposalIn(g.log.Entry(index)); first != 0 && first <= to && last >= from {
 			g.host.Overtaken(first, proposal)
 		}
 	}
@@ -205,8 +207,8 @@ func (g *Group) ShowOvertaken(from, to bayou.CSN) {
 
 // Proposals returns those in the log that have yet to be applied, and overlap some commits.
 func (g *Group) Proposals(from, to bayou.CSN) (proposals [][]byte) {
-	for index := g.applied.Index + 1; index <= g.log.last().Index; index++ {
-		if first, last, proposal := proposalIn(g.log.entry(index)); first != 0 && first <= to && last >= from {
+	for index := g.applied.Index + 1; index <= g.log.Last().Index; index++ {
+		if first, last, proposal := raftlog.ProposalIn(g.log.Entry(index)); first != 0 && first <= to && last >= from {
 			proposals = append(proposals, proposal)
 		}
 	}
@@ -217,13 +219,13 @@ func (g *Group) Proposals(from, to bayou.CSN) (proposals [][]byte) {
 // other writes. A deposed primary holds such proposals, and ordinarily its successor's log
 // replaces them. That log may be among the lost ones.
 func (g *Group) dropOverruled() {
-	for index := g.log.hard.GetCommit() + 1; index <= g.log.last().Index; index++ {
-		first, _, proposal := proposalIn(g.log.entry(index))
+	for index := g.log.Hard().GetCommit() + 1; index <= g.log.Last().Index; index++ {
+		first, _, proposal := raftlog.ProposalIn(g.log.Entry(index))
 		if first == 0 || first > g.host.Commit() || !g.host.Overruled(proposal) {
 			continue
 		}
 		g.logger.Warn("dropping proposals that other commits have overruled", "from_commit", first)
-		g.written = g.host.Save(g.log.truncate(index))
+		g.written = g.host.Save(g.log.Truncate(index))
 		// The library can't be told to forget entries, so this voter starts over.
 		g.oldFolder = g.oldFolder && !g.recovery.held
 		g.raft, g.unsaved, g.recovery = nil, nil, newRecovery(g.rand.Uint64())
@@ -234,8 +236,8 @@ func (g *Group) dropOverruled() {
 // adviseOnLoss names the command that ends a wait for the given voters, if it could succeed.
 // While another voter follows a primary, it is this one's links that are at fault.
 func (g *Group) adviseOnLoss(absent []Voter) string {
-	for _, v := range g.roster.votersBut(absent) {
-		if primary := g.host.PrimaryOf(v); slices.Contains(names(absent), primary) {
+	for _, v := range g.roster.VotersBut(absent) {
+		if primary := g.host.PrimaryOf(v); slices.Contains(quorum.Names(absent), primary) {
 			return fmt.Sprintf(" But %s follows %s as the primary, so commits go on. Mend the link between this voter and %[2]s.", v.Name, primary)
 		} else if primary != "" {
 			return ""
@@ -245,5 +247,5 @@ func (g *Group) adviseOnLoss(absent []Voter) string {
 		return ""
 	}
 	return fmt.Sprintf(" If %s will never come back, an administrator can end the wait with `emberline voters remove --lost %s`.",
-		strings.Join(names(absent), " and "), strings.Join(names(absent), " "))
+		strings.Join(quorum.Names(absent), " and "), strings.Join(quorum.Names(absent), " "))
 }

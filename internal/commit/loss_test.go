@@ -141,7 +141,7 @@ func TestNobodyIsExcusedUntilFetchedCommitsAreDurable(t *testing.T) {
 func TestReportFromAnEndedRunExcusesNobody(t *testing.T) {
 	c, asking, other := stalledPair(t)
 	c.await("the reports", func() bool { return asking.group.excused() != nil })
-	asking.group.recovery.answers[other.id()] = testimony{answer: answer{Incarnation: other.group.recovery.incarnation + 1}}
+	asking.group.recovery.answers[other.ID()] = testimony{answer: answer{Incarnation: other.group.recovery.incarnation + 1}}
 	if asking.group.excused() != nil {
 		t.Error("an answer from another run was taken on the strength of this run's report")
 	}

@@ -6,6 +6,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"emberline/internal/commit/quorum"
 )
 
 // A committed roster is true whoever tells of it, so a voter goes by the newest that it
@@ -39,11 +41,11 @@ func (g *Group) learn(r Roster) {
 		return
 	}
 	g.roster = r
-	g.written = g.host.Save(g.log.saveHard())
+	g.written = g.host.Save(g.log.SaveHard())
 	g.rosterMark = g.written
 	g.recovery.pollAnew()
-	g.logger.Info("the roster changed", "epoch", r.Epoch, "voters", names(r.Voters), "learners", names(r.Learners))
-	if _, stays := r.withID(g.leader); !stays && g.leader != raft.None && !g.leading() {
+	g.logger.Info("the roster changed", "epoch", r.Epoch, "voters", quorum.Names(r.Voters), "learners", quorum.Names(r.Learners))
+	if _, stays := r.WithID(g.leader); !stays && g.leader != raft.None && !g.leading() {
 		g.suspectLeader()
 	}
 }
@@ -52,7 +54,7 @@ func (g *Group) rosterKept() bool { return g.durable >= g.rosterMark }
 
 // commitRosters notes those up to the commit index that came after an earlier one.
 func (g *Group) commitRosters(after uint64) {
-	for r := range g.log.rosters(after, g.log.hard.GetCommit()) {
+	for r := range g.log.Rosters(after, g.log.Hard().GetCommit()) {
 		g.learn(r)
 		g.rosterDue = r
 	}
@@ -88,7 +90,7 @@ func (g *Group) mayChange() bool {
 }
 
 func (g *Group) proposeRoster(r Roster) {
-	g.changed = g.log.last().Index + 1
+	g.changed = g.log.Last().Index + 1
 	must(g.raft.ProposeConfChange(&pb.ConfChange{Context: r.Encode()}))
 }
 
@@ -100,19 +102,19 @@ func (g *Group) tendRoster() {
 		return
 	}
 	r := g.roster
-	if ready := g.fit(r.Learners); len(ready) > len(r.Voters)%2 && g.keepsMajority(r.promoting(ready[0])) {
-		g.proposeRoster(r.promoting(ready[0]))
+	if ready := g.fit(r.Learners); len(ready) > len(r.Voters)%2 && g.keepsMajority(r.Promoting(ready[0])) {
+		g.proposeRoster(r.Promoting(ready[0]))
 		return
 	}
 	for _, v := range g.linked {
 		if !r.Has(v) && r.Obstacle(v) == "" {
-			g.proposeRoster(r.admitting(v))
+			g.proposeRoster(r.Admitting(v))
 			return
 		}
 	}
 }
 
-func (g *Group) keepsMajority(r Roster) bool { return len(g.fit(r.Voters)) >= r.majority() }
+func (g *Group) keepsMajority(r Roster) bool { return len(g.fit(r.Voters)) >= r.Majority() }
 
 // A member is fit if the leader has just heard from it, and it lacks few of the commits.
 const (
@@ -126,8 +128,8 @@ func (g *Group) fit(members []Voter) []Voter {
 		if v == g.self {
 			return false
 		}
-		heardAt, heard := g.heardAt[v.id()]
-		match := g.match(v.id())
+		heardAt, heard := g.heardAt[v.ID()]
+		match := g.match(v.ID())
 		return !heard || g.clock.now-heardAt > fitSilenceMax || match == 0 || match+fitLagMax < g.applied.Index
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"emberline/internal/commit/quorum"
 )
 
 // ask runs an errand at v to its end.
@@ -52,7 +54,7 @@ func wantRefusal(t *testing.T, err error, words string) {
 
 func TestGroupGrowsByOddNumbers(t *testing.T) {
 	c := newCluster(t, 1, 1)
-	c.await("compaction", func() bool { return c.voters[0].group.log.base.Index > 100 })
+	c.await("compaction", func() bool { return c.voters[0].group.log.Base().Index > 100 })
 	for i, want := range [][2]int{{1, 1}, {3, 0}, {3, 1}, {5, 0}} {
 		c.join(strings.Repeat("v", i+1))
 		c.awaitRoster(want[0], want[1])
@@ -65,7 +67,7 @@ func TestGroupGrowsByOddNumbers(t *testing.T) {
 func TestLearnerCountsOnlyOnceCaughtUp(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	first := c.voters[0]
-	c.await("compaction", func() bool { return first.group.log.base.Index > 100 })
+	c.await("compaction", func() bool { return first.group.log.Base().Index > 100 })
 	late := c.join("late")
 	late.noFetching = true
 	c.run(2 * time.Second)
@@ -194,11 +196,11 @@ func TestPromotionThatOnlyTheLearnerHoldsIsDropped(t *testing.T) {
 	c.proposing = false
 	c.run(time.Second)
 	first.diskFrozen = true
-	last := second.group.log.last()
+	last := second.group.log.Last()
 	if _, err := first.group.Begin(Promote, second.Name); err != nil {
 		t.Fatal(err)
 	}
-	c.await("the proposal", func() bool { return last.before(second.group.log.last()) })
+	c.await("the proposal", func() bool { return last.Before(second.group.log.Last()) })
 	first.restart()
 	c.heal()
 	c.settle()
@@ -218,16 +220,16 @@ func TestNobodyCountsByARosterThatIsNotKept(t *testing.T) {
 	candidate, v := followers[0], followers[1]
 	c.roster.Epoch++
 	request := forge(candidate, v, pb.MsgVote, func(m *pb.Message) { *m.Term++; m.Context = []byte(handOverContext) })
-	if _ = v.group.Step(candidate.Voter, request, c.now); v.group.log.hard.GetVote() == candidate.id() {
+	if _ = v.group.Step(candidate.Voter, request, c.now); v.group.log.Hard().GetVote() == candidate.ID() {
 		t.Error("a vote was given under an unknown roster")
 	}
 }
 
 func FuzzDecodeRoster(f *testing.F) {
 	c := newCluster(f, 3, 1)
-	f.Add(c.roster.removing(c.voters[0].Voter).admitting(Voter{Name: "learner"}).Encode())
+	f.Add(c.roster.Removing(c.voters[0].Voter).Admitting(Voter{Name: "learner"}).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		r, err := DecodeRoster(data)
+		r, err := quorum.DecodeRoster(data)
 		if err != nil {
 			return
 		}

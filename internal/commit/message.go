@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/fxamacker/cbor/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"emberline/internal/commit/raftlog"
 )
 
 // A message between voters starts with its kind.
@@ -20,10 +23,7 @@ const (
 	kindStartOver
 )
 
-const (
-	messageBytesMax = 16 << 20
-	counterMax      = 1 << 62 // of terms and indexes, so that no sum of them overflows
-)
+const messageBytesMax = 16 << 20
 
 // handOverContext is how the library marks the vote requests of a leader's chosen successor.
 const handOverContext = "CampaignTransfer"
@@ -39,9 +39,9 @@ type answer struct {
 	Poll        poll
 	Incarnation uint64 // of the voter that answers
 	Term        uint64
-	Last        position // zero if the folder is empty
-	Match       position // from a leader: what it believes that the poller holds
-	Epoch       uint64   // of its roster; zero while that is not durable
+	Last        raftlog.Position // zero if the folder is empty
+	Match       raftlog.Position // from a leader: what it believes that the poller holds
+	Epoch       uint64           // of its roster; zero while that is not durable
 	// Confirmed says that the sender leads, and that Last is a marker which it made
 	// after the poll and has committed.
 	Confirmed bool
@@ -70,17 +70,17 @@ func decodeTestimony(data []byte) (t testimony, err error) {
 }
 
 func (a answer) possible() bool {
-	if a.Term > counterMax || a.Match.Index > counterMax {
+	if a.Term > raftlog.CounterMax || a.Match.Index > raftlog.CounterMax {
 		return false
 	}
-	if a.Last == (position{}) {
+	if a.Last == (raftlog.Position{}) {
 		return !a.Confirmed
 	}
-	return a.Last.possible(a.Term)
+	return a.Last.Possible(a.Term)
 }
 
 func encodeRaft(m *pb.Message, epoch uint64) []byte {
-	return append(binary.AppendUvarint([]byte{kindRaft}, epoch), marshal(m)...)
+	return append(binary.AppendUvarint([]byte{kindRaft}, epoch), raftlog.Marshal(m)...)
 }
 
 func encodeFixed[T poll | answer](kind byte, body T) []byte {
@@ -108,7 +108,7 @@ func (g *Group) dispatch(from uint64, msg []byte) error {
 			return errors.New("no epoch")
 		}
 		m := new(pb.Message)
-		if err := unmarshal(body[n:], m); err != nil {
+		if err := raftlog.Unmarshal(body[n:], m); err != nil {
 			return err
 		}
 		if err := g.checkForm(from, m); err != nil {
@@ -159,17 +159,12 @@ func (g *Group) dispatch(from uint64, msg []byte) error {
 	return nil
 }
 
-// possible reports whether a voter in the given term could hold an entry at p.
-func (p position) possible(term uint64) bool {
-	return p.Index > 0 && p.Index <= counterMax && p.Term > 0 && p.Term <= term
-}
-
 // checkForm refuses what no voter would send. The library trusts its peers, and panics.
 func (g *Group) checkForm(from uint64, m *pb.Message) error {
-	if m.GetFrom() != from || m.GetTo() != g.self.id() {
+	if m.GetFrom() != from || m.GetTo() != g.self.ID() {
 		return fmt.Errorf("addressed from %x to %x", m.GetFrom(), m.GetTo())
 	}
-	if m.GetTerm() == 0 || m.GetTerm() > counterMax {
+	if m.GetTerm() == 0 || m.GetTerm() > raftlog.CounterMax {
 		return fmt.Errorf("impossible term %d", m.GetTerm())
 	}
 	handedOver := m.GetType() == pb.MsgVote && string(m.GetContext()) == handOverContext
@@ -178,13 +173,13 @@ func (g *Group) checkForm(from uint64, m *pb.Message) error {
 	}
 	switch m.GetType() {
 	case pb.MsgApp:
-		previous := position{Term: m.GetLogTerm(), Index: m.GetIndex()}
-		if !previous.possible(m.GetTerm()) {
+		previous := raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
+		if !previous.Possible(m.GetTerm()) {
 			return fmt.Errorf("impossible position %+v", previous)
 		}
-		return checkEntries(previous, m.GetEntries(), m.GetTerm())
+		return raftlog.CheckEntries(previous, m.GetEntries(), m.GetTerm())
 	case pb.MsgSnap:
-		return checkSnapshot(m.GetSnapshot(), m.GetTerm())
+		return raftlog.CheckSnapshot(m.GetSnapshot(), m.GetTerm())
 	case pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgVote, pb.MsgVoteResp, pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgTimeoutNow:
 		return nil
 	default:
@@ -197,7 +192,7 @@ func (g *Group) checkInPlace(m *pb.Message) error {
 	if m.GetTerm() < g.term {
 		return nil
 	}
-	last := g.log.last().Index
+	last := g.log.Last().Index
 	ownTerm := g.leading() && m.GetTerm() == g.term
 	switch m.GetType() {
 	case pb.MsgApp, pb.MsgSnap, pb.MsgHeartbeat:
@@ -215,35 +210,18 @@ func (g *Group) checkInPlace(m *pb.Message) error {
 	return nil
 }
 
-func checkEntries(previous position, entries []*pb.Entry, term uint64) error {
-	for _, e := range entries {
-		p := position{Term: e.GetTerm(), Index: e.GetIndex()}
-		if !p.possible(term) || p.Index != previous.Index+1 || p.Term < previous.Term {
-			return fmt.Errorf("entry %+v can't follow %+v in term %d", p, previous, term)
-		}
-		if err := checkContent(e); err != nil {
-			return fmt.Errorf("entry %d: %w", p.Index, err)
-		}
-		previous = p
-	}
-	return nil
+// cborBytesMax has room for the longest roster.
+const cborBytesMax = 16 << 10
+
+func encodeCBOR(v any) []byte {
+	data, err := cbor.Marshal(v)
+	must(err)
+	return data
 }
 
-func checkContent(e *pb.Entry) error {
-	if e.GetType() == pb.EntryConfChange {
-		_, err := rosterIn(e)
-		return err
+func decodeCBOR(data []byte, v any) error {
+	if len(data) > cborBytesMax {
+		return fmt.Errorf("%d bytes, of at most %d", len(data), cborBytesMax)
 	}
-	if first, last, _ := proposalIn(e); e.GetType() != pb.EntryNormal || len(e.GetData()) > 0 && (first == 0 || last < first) {
-		return errors.New("no valid proposal")
-	}
-	return nil
-}
-
-func checkSnapshot(s *pb.Snapshot, term uint64) error {
-	if !snapshotPosition(s).possible(term) {
-		return errors.New("malformed snapshot")
-	}
-	_, err := decodeSummary(s)
-	return err
+	return cbor.Unmarshal(data, v)
 }

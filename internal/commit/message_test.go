@@ -6,14 +6,16 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"emberline/internal/commit/quorum"
+	"emberline/internal/commit/raftlog"
 	"emberline/internal/store"
 )
 
 // forge returns a message in the receiver's term, changed by edit.
 func forge(from, to *voter, kind pb.MessageType, edit func(*pb.Message)) []byte {
-	last := to.group.log.last()
+	last := to.group.log.Last()
 	m := &pb.Message{
-		Type: kind.Enum(), From: new(from.id()), To: new(to.id()),
+		Type: kind.Enum(), From: new(from.ID()), To: new(to.ID()),
 		Term: new(to.group.term), Index: new(last.Index), LogTerm: new(last.Term),
 	}
 	if edit != nil {
@@ -24,7 +26,7 @@ func forge(from, to *voter, kind pb.MessageType, edit func(*pb.Message)) []byte 
 
 func withEntry(edit func(*pb.Entry)) func(*pb.Message) {
 	return func(m *pb.Message) {
-		m.Entries = []*pb.Entry{{Term: m.Term, Index: new(m.GetIndex() + 1), Data: encodeProposal(1, 1, nil)}}
+		m.Entries = []*pb.Entry{{Term: m.Term, Index: new(m.GetIndex() + 1), Data: raftlog.EncodeProposal(1, 1, nil)}}
 		edit(m.Entries[0])
 	}
 }
@@ -32,7 +34,7 @@ func withEntry(edit func(*pb.Entry)) func(*pb.Message) {
 func withSnapshot(r Roster) func(*pb.Message) {
 	return func(m *pb.Message) {
 		m.Snapshot = new(pb.Snapshot)
-		must(unmarshal(Genesis(r).Snapshot, m.Snapshot))
+		must(raftlog.Unmarshal(Genesis(r).Snapshot, m.Snapshot))
 		m.Snapshot.Metadata.Index = new(m.GetIndex() + 5)
 	}
 }
@@ -60,7 +62,7 @@ func TestBadMessagesAreRefused(t *testing.T) {
 		"a change without a roster": down(pb.MsgApp, withEntry(func(e *pb.Entry) { e.Type = pb.EntryConfChange.Enum() })),
 		"a short proposal":          down(pb.MsgApp, withEntry(func(e *pb.Entry) { e.Data = []byte{1} })),
 		"no snapshot":               down(pb.MsgSnap, nil),
-		"a snapshot without voters": down(pb.MsgSnap, withSnapshot(FirstRoster())),
+		"a snapshot without voters": down(pb.MsgSnap, withSnapshot(quorum.FirstRoster())),
 		"a short request":           {kindRequest, 0x83},
 		"a short declaration":       {kindDeclaration, 0x81},
 		"a short report":            {kindReport, 0xa1},
@@ -107,7 +109,7 @@ func FuzzStep(f *testing.F) {
 	c, pairs := fuzzTargets(f)
 	for i, pair := range pairs {
 		from, to := pair[0], pair[1]
-		floor := encodeFixed(kindAnswer, answer{Poll: poll{Incarnation: to.group.recovery.incarnation}, Term: 2, Last: position{2, 3}, Confirmed: true})
+		floor := encodeFixed(kindAnswer, answer{Poll: poll{Incarnation: to.group.recovery.incarnation}, Term: 2, Last: raftlog.Position{Term: 2, Index: 3}, Confirmed: true})
 		f.Add(uint8(i), encodeFixed(kindPoll, poll{}), floor)
 		f.Add(uint8(i), append([]byte{kindDeclaration}, encodeCBOR([]Voter{from.Voter})...), append([]byte{kindReport}, encodeCBOR(report{Settled: true})...))
 		for _, op := range []Op{Promote, Remove, HandOver, RemoveLost} {
@@ -115,7 +117,7 @@ func FuzzStep(f *testing.F) {
 		}
 		for kind := range pb.MsgForgetLeader {
 			f.Add(uint8(i), floor, forge(from, to, kind, func(m *pb.Message) { m.Term = new(uint64(3)) }))
-			f.Add(uint8(i), forge(from, to, kind, withEntry(func(*pb.Entry) {})), forge(from, to, kind, withSnapshot(c.roster.removing(to.Voter))))
+			f.Add(uint8(i), forge(from, to, kind, withEntry(func(*pb.Entry) {})), forge(from, to, kind, withSnapshot(c.roster.Removing(to.Voter))))
 		}
 	}
 	f.Fuzz(func(t *testing.T, target uint8, first, second []byte) {

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"emberline/internal/commit/raftlog"
 	"emberline/internal/store"
 )
 
@@ -30,10 +31,38 @@ type unsavedResponse struct {
 	message *pb.Message
 }
 
+// A storage is the log as the library sees it.
+type storage struct {
+	*raftlog.Log
+	self       Voter
+	configured Roster // that the library counts by
+}
+
+// InitialState names the voters even if the log is empty. No saved snapshot has a ConfState, since the roster stands for it.
+func (l *storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	return l.Hard(), l.confState(), nil
+}
+
+// confState lists this voter as a learner if it is no member, since the library takes no
+// snapshot that leaves it out.
+func (l *storage) confState() *pb.ConfState {
+	state := new(pb.ConfState)
+	for _, v := range l.configured.Voters {
+		state.Voters = append(state.Voters, v.ID())
+	}
+	for _, v := range l.configured.Learners {
+		state.Learners = append(state.Learners, v.ID())
+	}
+	if _, listed := l.configured.WithID(l.self.ID()); !listed {
+		state.Learners = append(state.Learners, l.self.ID())
+	}
+	return state
+}
+
 func (g *Group) newRawNode() *raft.RawNode {
 	g.log.configured = g.roster
 	node, err := raft.NewRawNode(&raft.Config{
-		ID:                        g.self.id(),
+		ID:                        g.self.ID(),
 		Storage:                   g.log,
 		HeartbeatTick:             1,
 		ElectionTick:              int(electionTimeoutMin / heartbeatInterval),
@@ -89,12 +118,12 @@ func (g *Group) stepFromLeader(m *pb.Message) error {
 	}
 	if m.GetType() == pb.MsgSnap {
 		snapshot := m.GetSnapshot()
-		s := summaryOf(snapshot)
-		if s.commit > g.host.Commit() {
-			g.wanted = s.commit
+		s := raftlog.SummaryOf(snapshot)
+		if s.Commit > g.host.Commit() {
+			g.wanted = s.Commit
 			return nil // the leader offers it again after every heartbeat
 		}
-		g.learn(s.roster)
+		g.learn(s.Roster)
 		snapshot.Metadata.ConfState = g.log.confState() // only configure changes that
 	}
 	return g.raft.Step(m)
@@ -102,7 +131,7 @@ func (g *Group) stepFromLeader(m *pb.Message) error {
 
 // appendEntry adds to the leader's log and returns the entry's index.
 func (g *Group) appendEntry(data []byte) uint64 {
-	index := g.log.last().Index + 1
+	index := g.log.Last().Index + 1
 	must(g.raft.Propose(data))
 	return index
 }
@@ -114,8 +143,8 @@ func (g *Group) drain() {
 		return
 	}
 	for g.heedDisk(); g.raft.HasReady(); g.heedDisk() {
-		if status := g.raft.BasicStatus(); status.Lead == g.self.id() && (!g.leading() || status.GetTerm() != g.term) {
-			g.unlogged = g.log.lastUnlogged(g.host.Commit()) // before its first entry leaves
+		if status := g.raft.BasicStatus(); status.Lead == g.self.ID() && (!g.leading() || status.GetTerm() != g.term) {
+			g.unlogged = g.log.LastUnlogged(g.host.Commit()) // before its first entry leaves
 		}
 		for _, m := range g.raft.Ready().Messages {
 			g.route(m)
@@ -138,7 +167,7 @@ func (g *Group) route(m *pb.Message) {
 		for _, response := range m.GetResponses() {
 			g.route(response)
 		}
-	case g.self.id():
+	case g.self.ID():
 		must(g.raft.Step(m))
 	default:
 		if g.hideCommit(m); !g.withholds(m) {
@@ -153,30 +182,30 @@ func (g *Group) route(m *pb.Message) {
 }
 
 func (g *Group) send(to uint64, msg []byte) {
-	if v, member := g.roster.withID(to); member && v != g.self && g.Seated() {
+	if v, member := g.roster.WithID(to); member && v != g.self && g.Seated() {
 		g.host.Send(v, msg)
 	}
 }
 
 func (g *Group) broadcast(msg []byte) {
 	for _, v := range g.roster.Members() {
-		g.send(v.id(), msg)
+		g.send(v.ID(), msg)
 	}
 }
 
 func (g *Group) persist(m *pb.Message) {
-	committed := g.log.hard.GetCommit()
-	committedTerm := g.log.termAt(committed)
-	if change, needed := g.log.write(m); needed {
+	committed := g.log.Hard().GetCommit()
+	committedTerm := g.log.TermAt(committed)
+	if change, needed := g.log.Write(m); needed {
 		g.written = g.host.Save(change)
 	}
-	if g.log.termAt(g.log.hard.GetCommit())-committedTerm >= leapMin {
-		g.written = g.host.Save(g.log.saveHard()) // it must vouch for the leap after a crash too
+	if g.log.TermAt(g.log.Hard().GetCommit())-committedTerm >= raftlog.LeapMin {
+		g.written = g.host.Save(g.log.SaveHard()) // it must vouch for the leap after a crash too
 		g.restoration.leapSaved = g.written
 	}
 	g.commitRosters(committed) // before the responses, so that they wait until the host has kept it
 	if m.GetSnapshot() != nil {
-		g.applied = g.log.base
+		g.applied = g.log.Base()
 	}
 	for _, response := range m.GetResponses() {
 		g.unsaved = append(g.unsaved, unsavedResponse{mark: g.written, since: g.clock.now, message: response})
@@ -201,9 +230,9 @@ func (g *Group) diskStalled() bool {
 
 // apply hands committed proposals to the host, up to the first that doesn't fit yet.
 func (g *Group) apply() {
-	for g.applied.Index < g.appliable && !g.log.leapIsNews(g.log.hard.GetCommit()) {
-		e := g.log.entry(g.applied.Index + 1)
-		first, last, proposal := proposalIn(e)
+	for g.applied.Index < g.appliable && !g.log.LeapIsNews(g.log.Hard().GetCommit()) {
+		e := g.log.Entry(g.applied.Index + 1)
+		first, last, proposal := raftlog.ProposalIn(e)
 		if first > g.host.Commit()+1 {
 			g.wanted = first - 1
 			break
@@ -217,10 +246,10 @@ func (g *Group) apply() {
 				return
 			}
 		}
-		g.applied = position{Term: e.GetTerm(), Index: e.GetIndex()}
-		g.log.appliedBytes += len(e.GetData())
+		g.applied = raftlog.Position{Term: e.GetTerm(), Index: e.GetIndex()}
+		g.log.NoteApplied(e)
 	}
-	if change, needed := g.log.compact(g.applied.Index, g.roster); needed {
+	if change, needed := g.log.Trim(g.applied.Index, g.roster); needed {
 		g.host.Save(change)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"emberline/internal/commit/raftlog"
 	"emberline/internal/store"
 )
 
@@ -49,8 +50,8 @@ func TestForgetfulVoterElectsNoStaleLog(t *testing.T) {
 // inTerm returns the disk as it would be in the given term before any vote.
 func (d disk) inTerm(term uint64) disk {
 	hard := new(pb.HardState)
-	must(unmarshal(d.group.Hard, hard))
-	d.change(store.GroupChange{Hard: marshal(&pb.HardState{Term: &term, Commit: hard.Commit})})
+	must(raftlog.Unmarshal(d.group.Hard, hard))
+	d.change(store.GroupChange{Hard: raftlog.Marshal(&pb.HardState{Term: &term, Commit: hard.Commit})})
 	return d
 }
 
@@ -64,7 +65,7 @@ func TestForgottenVoteIsNotCastAgain(t *testing.T) {
 	if err := forgetful.group.Step(rival.Voter, forge(rival, forgetful, pb.MsgVote, nil), c.now); err != nil {
 		t.Fatal(err)
 	}
-	if forgetful.group.log.hard.GetVote() == rival.id() {
+	if forgetful.group.log.Hard().GetVote() == rival.ID() {
 		t.Errorf("voted in term %d, which %s has won", forgetful.group.term, primary.name)
 	}
 }
@@ -191,6 +192,6 @@ func TestFloorBeyondThePrimarysTermIsAskedForAgain(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	_, others := c.settle()
 	g := others[0].group
-	g.recovery.held, g.recovery.floor.last = false, position{Term: g.term + 5, Index: 2}
+	g.recovery.held, g.recovery.floor.last = false, raftlog.Position{Term: g.term + 5, Index: 2}
 	c.await("it to be current", func() bool { return g.Current() && g.Explain() == "" })
 }

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"emberline/internal/bayou"
+	"emberline/internal/commit/raftlog"
 	"emberline/internal/store"
 )
 
@@ -57,14 +58,14 @@ type restoration struct {
 func (g *Group) Restored() bool { return g.restoration.pending }
 
 // Whole reports whether this voter's folder is as good as any other voter's, as far as it knows.
-func (g *Group) Whole() bool { return !g.restoration.pending && !g.shortOfMark() && !g.log.empty() }
+func (g *Group) Whole() bool { return !g.restoration.pending && !g.shortOfMark() && !g.log.Empty() }
 
 // mayElect reports whether this voter's past lets it help a candidate, which may be itself.
 func (g *Group) mayElect(candidate uint64) bool {
 	if g.shortOfMark() || !g.restoration.pending {
 		return !g.shortOfMark()
 	}
-	v, _ := g.roster.withID(candidate)
+	v, _ := g.roster.WithID(candidate)
 	_, reported := g.loss.reportOf(v, g.clock.now)
 	return reported && g.gathered() && g.restoration.leaptTo != 0
 }
@@ -84,7 +85,7 @@ const (
 // it apart from them even if the clock is wrong. It would depose a primary, so it comes last.
 func (g *Group) leap() {
 	seconds := uint64(min(max(g.restoration.started.Unix(), 0), leapSecondsMax))
-	term := max(g.term, seconds*termsPerSecond) + leapMin + g.rand.Uint64N(termsPerSecond)
+	term := max(g.term, seconds*termsPerSecond) + raftlog.LeapMin + g.rand.Uint64N(termsPerSecond)
 	g.restoration.leaptTo = term
 	g.enterTerm(term)
 	g.drain()
@@ -93,13 +94,13 @@ func (g *Group) leap() {
 
 // enterTerm makes up a message, since the library takes a term only from one. It ignores a term that is not higher than its own.
 func (g *Group) enterTerm(term uint64) {
-	must(g.raft.Step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(g.self.id()), To: new(g.self.id()), Term: &term}))
+	must(g.raft.Step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(g.self.ID()), To: new(g.self.ID()), Term: &term}))
 }
 
 // inheritsLeap reports whether the term is a leap beyond the log's, and none of this voter's choosing. It may then
 // have come from a learner or a snapshot that a restore has passed over, and the terms after it may have been used.
 func (g *Group) inheritsLeap() bool {
-	return g.term-g.log.last().Term >= leapMin && g.term != g.restoration.leaptTo
+	return g.term-g.log.Last().Term >= raftlog.LeapMin && g.term != g.restoration.leaptTo
 }
 
 func (g *Group) shortOfMark() bool { return g.host.Commit() < g.restoration.mark.Commit }
@@ -138,7 +139,7 @@ func (g *Group) majorityLacksPrimary() bool {
 			count++
 		}
 	}
-	return count >= g.roster.majority()
+	return count >= g.roster.Majority()
 }
 
 // offered returns the highest commit that this voter knows to have been made, and who vouches for it.
@@ -166,18 +167,18 @@ func (g *Group) withholds(m *pb.Message) bool {
 	if g.unlogged == 0 || m.GetType() != pb.MsgApp && m.GetType() != pb.MsgSnap {
 		return false
 	}
-	member, _ := g.roster.withID(m.GetTo())
+	member, _ := g.roster.WithID(m.GetTo())
 	return g.host.CommitAt(member) < g.unlogged
 }
 
 // isFromLearnerAhead reports whether a learner claims entries beyond this leader's log. Restored
 // voters have forgotten those, and since nobody polls a learner, they use the places again.
 func (g *Group) isFromLearnerAhead(m *pb.Message) bool {
-	from, _ := g.roster.withID(m.GetFrom())
-	return g.leading() && m.GetTerm() == g.term && m.GetType() == pb.MsgAppResp && m.GetIndex() > g.log.last().Index && !g.roster.Votes(from)
+	from, _ := g.roster.WithID(m.GetFrom())
+	return g.leading() && m.GetTerm() == g.term && m.GetType() == pb.MsgAppResp && m.GetIndex() > g.log.Last().Index && !g.roster.Votes(from)
 }
 
-// isAstray reports whether a leader's log contradicts this member's as Raft never lets it. Then one of the two
+// isAstray reports whether a leader's log.Contradicts this member's as Raft never lets it. Then one of the two
 // is a log that restored voters have forgotten: a learner's that was away, or one from a backup that they did not use.
 func (g *Group) isAstray(m *pb.Message) bool {
 	if m.GetTerm() < g.term {
@@ -188,9 +189,9 @@ func (g *Group) isAstray(m *pb.Message) bool {
 	case pb.MsgHeartbeat:
 		return known
 	case pb.MsgSnap:
-		return known || g.log.rulesOutSnapshot(m.GetSnapshot())
+		return known || g.log.RulesOutSnapshot(m.GetSnapshot())
 	case pb.MsgApp:
-		return known || g.log.rulesOut(position{Term: m.GetLogTerm(), Index: m.GetIndex()}) || slices.ContainsFunc(m.GetEntries(), g.log.contradicts)
+		return known || g.log.RulesOut(raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}) || slices.ContainsFunc(m.GetEntries(), g.log.Contradicts)
 	}
 	return false
 }
@@ -198,7 +199,7 @@ func (g *Group) isAstray(m *pb.Message) bool {
 // doubt settles whose log is the forgotten one. It may be the leader's, so a voter that knows of no restore, or has
 // committed a leap, keeps its own, and heeds that leader no more, until a majority without it has committed a marker there.
 func (g *Group) doubt(leader, term uint64) {
-	if g.restoration.pending && len(g.log.committedLeaps()) == 0 || !g.roster.Votes(g.self) {
+	if g.restoration.pending && len(g.log.CommittedLeaps()) == 0 || !g.roster.Votes(g.self) {
 		g.startOver(term)
 		return
 	}
@@ -209,7 +210,7 @@ func (g *Group) doubt(leader, term uint64) {
 func (g *Group) doubting() bool { return g.restoration.doubtedTerm >= max(g.term, 1) }
 
 func (g *Group) explainDoubt() string {
-	v, _ := g.roster.withID(g.restoration.doubted)
+	v, _ := g.roster.WithID(g.restoration.doubted)
 	return explainContradiction(v.Name, "this voter's")
 }
 
@@ -228,9 +229,9 @@ func (g *Group) stepStartOver(from uint64) {
 // It takes the leader's term, since to go on from a forgotten one would use those after it again.
 func (g *Group) startOver(term uint64) {
 	g.logger.Warn("dropping the group's log, which the voters have forgotten in a restore")
-	g.written = g.host.Save(g.log.rewind(g.roster, term))
+	g.written = g.host.Save(g.log.Rewind(g.roster, term))
 	g.raft, g.unsaved, g.recovery = nil, nil, newRecovery(g.rand.Uint64())
-	g.leader, g.applied, g.appliable, g.wanted = raft.None, g.log.base, 0, 0
+	g.leader, g.applied, g.appliable, g.wanted = raft.None, g.log.Base(), 0, 0
 	g.restoration.pending, g.restoration.leaptTo, g.restoration.doubtedTerm, g.oldFolder = true, 0, 0, true
 }
 

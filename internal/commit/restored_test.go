@@ -292,7 +292,7 @@ func restoreBehindLearner(t *testing.T, elections int) (c *cluster, learner *vot
 		v.start()
 	}
 	c.await("a longer log", func() bool {
-		return c.primary() != nil && c.primary().group.applied.Index > learner.group.log.last().Index+2*inFlightMax
+		return c.primary() != nil && c.primary().group.applied.Index > learner.group.log.Last().Index+2*inFlightMax
 	})
 	return c, learner
 }
@@ -311,7 +311,7 @@ func TestLearnerThatMissedARestoreFollowsInAQuietCluster(t *testing.T) {
 	c.proposing, learner.noFetching = false, false
 	c.await("the learner", func() bool {
 		clear(c.terms) // it has applied other entries in these places
-		return c.primary() != nil && learner.group.applied == c.primary().group.log.last()
+		return c.primary() != nil && learner.group.applied == c.primary().group.log.Last()
 	})
 	c.proposing = true
 	c.settle()
@@ -333,11 +333,11 @@ func TestLearnerThatMissedARestoreAndAnElectionKeepsNoProposalOfThePast(t *testi
 	c, learner := restoreBehindLearner(t, 2)
 	c.primary().restart()
 	c.settle()
-	stale := learner.group.log.last().Index
+	stale := learner.group.log.Last().Index
 	learner.cache.history = slices.Clone(c.commits) // or it would apply that proposal, and the harness would end the test
 	learner.comeBack()
 	c.await("the learner", func() bool { return learner.group.applied.Index > stale })
-	if !bytes.Equal(learner.group.log.entry(stale).GetData(), c.primary().group.log.entry(stale).GetData()) {
+	if !bytes.Equal(learner.group.log.Entry(stale).GetData(), c.primary().group.log.Entry(stale).GetData()) {
 		t.Error("the learner takes a proposal for committed that the voters have forgotten")
 	}
 }
@@ -440,8 +440,8 @@ func TestVoterFromABackupThatARestoreHasPassedOverCatchesUp(t *testing.T) {
 				for end := c.now + 10*time.Second; c.now < end; c.run(simStep) {
 					clear(c.terms) // it has applied other entries in these places
 				}
-				if old.group.applied != c.primary().group.log.last() {
-					t.Fatalf("%v forgotten, %v since: it has applied %+v of %+v", forgotten, since, old.group.applied, c.primary().group.log.last())
+				if old.group.applied != c.primary().group.log.Last() {
+					t.Fatalf("%v forgotten, %v since: it has applied %+v of %+v", forgotten, since, old.group.applied, c.primary().group.log.Last())
 				}
 				c.proposing = true
 				c.primary().crash()

@@ -18,11 +18,11 @@ func TestRestoredVoterSaysSoUntilItHasCaughtUpWithTheLog(t *testing.T) {
 		backup := v.disk
 		c.distance = 50 * time.Millisecond
 		c.run(3 * time.Second)
-		had := v.group.log.last()
+		had := v.group.log.Last()
 		v.restored = noticed
 		v.restore(backup)
 		c.await("the voter to name no stall", func() bool { return v.group.Explain() == "" })
-		if now := v.group.log.last(); !v.group.Whole() || now.before(had) {
+		if now := v.group.log.Last(); !v.group.Whole() || now.Before(had) {
 			t.Errorf("noticed %v: it names no stall with a log up to %v, and had one up to %v", noticed, now, had)
 		}
 	}
@@ -37,12 +37,12 @@ func TestRestoredVoterSaysSoUntilTheLogIsOnItsDisk(t *testing.T) {
 	c.run(time.Second)
 	c.proposing = false
 	c.run(time.Second)
-	had := v.group.log.last()
+	had := v.group.log.Last()
 	c.syncTime, v.unnoticed = 200*time.Millisecond, true
 	v.restore(backup)
 	c.await("the voter to name no stall", func() bool { return v.group.Explain() == "" })
-	if v.restart(); v.group.log.last().before(had) {
-		t.Errorf("it named no stall with a log up to %v on its disk, and had one up to %v", v.group.log.last(), had)
+	if v.restart(); v.group.log.Last().Before(had) {
+		t.Errorf("it named no stall with a log up to %v on its disk, and had one up to %v", v.group.log.Last(), had)
 	}
 }
 

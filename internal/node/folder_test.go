@@ -17,6 +17,7 @@ import (
 	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
+	"emberline/internal/commit/quorum"
 	"emberline/internal/parcel"
 	"emberline/internal/replica"
 	"emberline/internal/store"
@@ -43,7 +44,7 @@ func newHome(t *testing.T, role string) Config {
 func TestNoBackupOfAFolderThatIsOldOrEmpty(t *testing.T) {
 	t.Parallel()
 	cfg := newHome(t, trust.Voter)
-	mustDo(t, Found(cfg.Dir, cfg.KeyDir, cfg.Identity, commit.FirstRoster(VoterOf(cfg.Identity))))
+	mustDo(t, Found(cfg.Dir, cfg.KeyDir, cfg.Identity, quorum.FirstRoster(VoterOf(cfg.Identity))))
 	n, err := Start(cfg)
 	mustDo(t, err)
 	mustDo(t, submit(t.Context(), n, "e41:1"))
@@ -146,7 +147,7 @@ func TestNoFlippedBitChangesTheRoster(t *testing.T) {
 func TestVoterKnowsARestoredHistoryBesideItsOwnWrites(t *testing.T) {
 	t.Parallel()
 	cfg := newHome(t, trust.Voter)
-	mustDo(t, Found(cfg.Dir, cfg.KeyDir, cfg.Identity, commit.FirstRoster(VoterOf(cfg.Identity))))
+	mustDo(t, Found(cfg.Dir, cfg.KeyDir, cfg.Identity, quorum.FirstRoster(VoterOf(cfg.Identity))))
 	n, err := Start(cfg)
 	mustDo(t, err)
 	var backup bytes.Buffer

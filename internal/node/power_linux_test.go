@@ -23,6 +23,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/commit"
+	"emberline/internal/commit/quorum"
 	"emberline/internal/release"
 	"emberline/internal/replica"
 	"emberline/internal/session"
@@ -288,7 +289,7 @@ func (s story) setUp(t *testing.T) (image, transcript) {
 	token, err := authority.Token("ops", trust.Admin, time.Time{})
 	mustDo(t, errors.Join(err, os.WriteFile(r.path("token"), []byte(token), 0o600)))
 	cfg := r.config(s.homes[0])
-	mustDo(t, Found(cfg.Dir, cfg.KeyDir, cfg.Identity, commit.FirstRoster(VoterOf(cfg.Identity))))
+	mustDo(t, Found(cfg.Dir, cfg.KeyDir, cfg.Identity, quorum.FirstRoster(VoterOf(cfg.Identity))))
 	if s.prepare != nil {
 		s.prepare(r)
 	}

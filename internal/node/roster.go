@@ -15,6 +15,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
+	"emberline/internal/commit/quorum"
 	"emberline/internal/disk"
 	"emberline/internal/replica"
 	"emberline/internal/trust"
@@ -56,7 +57,7 @@ func KeptRoster(keyDir string, id *trust.Identity) (commit.Roster, error) {
 	}
 	decode := func(data []byte) (commit.Roster, error) {
 		encoded, ours := bytes.CutPrefix(data, []byte(id.Cluster))
-		r, err := commit.DecodeRoster(encoded)
+		r, err := quorum.DecodeRoster(encoded)
 		if !ours || err != nil {
 			return commit.Roster{}, fmt.Errorf("%s is damaged or another cluster's; replace it with another voter's", path)
 		}

@@ -12,7 +12,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
-	"emberline/internal/commit"
+	"emberline/internal/commit/quorum"
 	"emberline/internal/replica"
 	"emberline/internal/session"
 	"emberline/internal/state"
@@ -54,7 +54,7 @@ func TestAWaitingWriteIsNotStoredAgainAfterStartingOver(t *testing.T) {
 	authority := must(trust.NewAuthority())
 	cfg := Config{Dir: t.TempDir(), KeyDir: t.TempDir(), Site: "office", Listen: "127.0.0.1:0", Log: slog.New(slog.DiscardHandler)}
 	cfg.Identity = must(authority.Enrol("voter", "voter"))
-	must(0, Found(cfg.Dir, cfg.KeyDir, cfg.Identity, commit.FirstRoster(VoterOf(cfg.Identity))))
+	must(0, Found(cfg.Dir, cfg.KeyDir, cfg.Identity, quorum.FirstRoster(VoterOf(cfg.Identity))))
 	voter := must(Start(cfg))
 	cfg.Dir, cfg.KeyDir, cfg.Join, cfg.Identity = t.TempDir(), "", []string{voter.shell.Load().replica.Self.Addr}, must(authority.Enrol("laptop", "laptop"))
 	n := must(Start(cfg))

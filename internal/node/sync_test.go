@@ -11,6 +11,7 @@ import (
 
 	"emberline/internal/booking"
 	"emberline/internal/commit"
+	"emberline/internal/commit/quorum"
 	"emberline/internal/replica"
 	"emberline/internal/session"
 	"emberline/internal/store"
@@ -124,7 +125,7 @@ func startLoneVoter(t *testing.T) (n *Node, writes, history *slowDisk) {
 	check(err)
 	folder.History, err = store.OpenHistory(history, keepAll)
 	check(err)
-	folder.History.SaveGroup(commit.Genesis(commit.FirstRoster(VoterOf(cfg.Identity))))
+	folder.History.SaveGroup(commit.Genesis(quorum.FirstRoster(VoterOf(cfg.Identity))))
 	_, _, err = folder.History.Flush()
 	check(err)
 	cfg.open = func(string, *trust.Identity, int) (*store.Folder, error) { return &folder, nil }

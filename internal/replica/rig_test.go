@@ -14,6 +14,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/commit"
+	"emberline/internal/commit/quorum"
 	"emberline/internal/origin/origintest"
 	"emberline/internal/session"
 	"emberline/internal/state"
@@ -74,7 +75,7 @@ func install(t testing.TB, m wire.Member, founders ...string) *rig {
 			voters = append(voters, commit.Voter{Name: name, Key: keyOf(name)})
 		}
 		history := must(store.OpenHistory(&g.historyDisk, 10))
-		history.SaveGroup(commit.Genesis(commit.FirstRoster(voters...)))
+		history.SaveGroup(commit.Genesis(quorum.FirstRoster(voters...)))
 		_, _, err := history.Flush()
 		g.must(err)
 	}

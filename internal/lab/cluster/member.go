@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"emberline/internal/commit"
+	"emberline/internal/commit/quorum"
 	"emberline/internal/node"
 	"emberline/internal/trust"
 )
@@ -96,7 +97,7 @@ func found(dir, identities, name string, voters []string) error {
 			self = id
 		}
 	}
-	return node.Found(dir, filepath.Join(identities, name), self, commit.FirstRoster(founders...))
+	return node.Found(dir, filepath.Join(identities, name), self, quorum.FirstRoster(founders...))
 }
 
 // args needs l.mu.

@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
+	"emberline/internal/commit/quorum"
 	"emberline/internal/lab/link"
 	"emberline/internal/store"
 	"emberline/internal/trust"
@@ -95,7 +96,7 @@ func (w *world) build() {
 	for _, m := range w.voters() {
 		founders = append(founders, m.voter())
 	}
-	w.rosters = []commit.Roster{commit.FirstRoster(founders...)}
+	w.rosters = []commit.Roster{quorum.FirstRoster(founders...)}
 	for _, m := range w.voters() {
 		m.roster, m.disk = w.roster(), w.foundersDisk()
 	}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"emberline/internal/commit"
+	"emberline/internal/commit/quorum"
 	"emberline/internal/wire"
 )
 
@@ -57,7 +57,7 @@ func (t *trace) received(to, from string, m wire.Message) {
 	case wire.Group:
 		t.printf(to, "< %s: %d bytes for the commit group", from, len(m))
 	case wire.Config:
-		roster, _ := commit.DecodeRoster(m.Roster) // most have none
+		roster, _ := quorum.DecodeRoster(m.Roster) // most have none
 		t.printf(to, "< %s: members %+v, %d sealers, roster %+v", from, m.Members, len(m.Sealers), roster)
 	case wire.Writes:
 		if writes := writesIn(m); len(writes) > 0 {

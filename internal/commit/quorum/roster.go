@@ -1,10 +1,13 @@
-package commit
+// Package quorum says who is in the commit group, and who of them are enough to decide.
+package quorum
 
 import (
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"emberline/internal/trust"
 )
@@ -14,6 +17,9 @@ const (
 	// removedMax bounds the removed keys, which are kept for ever. A group that could come to
 	// pass it admits nobody more.
 	removedMax = 1024
+	epochMax   = 1 << 62
+	// BytesMax has room for the longest roster.
+	BytesMax = 16 << 10
 )
 
 // A Voter is the holder of a voter's certificate. Another machine that is enrolled under
@@ -24,8 +30,8 @@ type Voter struct {
 	Key  trust.KeyID
 }
 
-// id is the voter's in Raft. It avoids those that the library reserves: zero and the two highest.
-func (v Voter) id() uint64 { return binary.BigEndian.Uint64(v.Key[:])>>1 + 1 }
+// ID is the voter's in Raft. It avoids those that the library reserves: zero and the two highest.
+func (v Voter) ID() uint64 { return binary.BigEndian.Uint64(v.Key[:])>>1 + 1 }
 
 // A Roster says who is in the group. Each is an entry in the group's log, and differs from
 // the one before in a single voter. Its slices are never changed.
@@ -44,7 +50,7 @@ func FirstRoster(voters ...Voter) Roster { return Roster{Epoch: 1, Voters: voter
 func (r Roster) Members() []Voter { return slices.Concat(r.Voters, r.Learners) }
 
 // Names lists those of the members.
-func (r Roster) Names() []string { return names(r.Members()) }
+func (r Roster) Names() []string { return Names(r.Members()) }
 
 // Has reports whether v is a member.
 func (r Roster) Has(v Voter) bool { return r.Votes(v) || slices.Contains(r.Learners, v) }
@@ -66,14 +72,14 @@ func (r Roster) Named(name string) (Voter, bool) {
 	return r.find(func(v Voter) bool { return v.Name == name })
 }
 
-// allNamed returns the members of those names in the roster's order, and whether there is one for each name.
-func (r Roster) allNamed(wanted []string) ([]Voter, bool) {
+// AllNamed returns the members of those names in the roster's order, and whether there is one for each name.
+func (r Roster) AllNamed(wanted []string) ([]Voter, bool) {
 	named := slices.DeleteFunc(r.Members(), func(v Voter) bool { return !slices.Contains(wanted, v.Name) })
 	return named, !slices.ContainsFunc(wanted, func(name string) bool { return !slices.Contains(r.Names(), name) })
 }
 
-func (r Roster) withID(id uint64) (Voter, bool) {
-	return r.find(func(v Voter) bool { return v.id() == id })
+func (r Roster) WithID(id uint64) (Voter, bool) {
+	return r.find(func(v Voter) bool { return v.ID() == id })
 }
 
 func (r Roster) find(match func(Voter) bool) (Voter, bool) {
@@ -85,16 +91,16 @@ func (r Roster) find(match func(Voter) bool) (Voter, bool) {
 	return Voter{}, false
 }
 
-func (r Roster) majority() int { return len(r.Voters)/2 + 1 }
+func (r Roster) Majority() int { return len(r.Voters)/2 + 1 }
 
-// votersBut lists the voters that are not among the given ones.
-func (r Roster) votersBut(those []Voter) []Voter {
+// VotersBut lists the voters that are not among the given ones.
+func (r Roster) VotersBut(those []Voter) []Voter {
 	return slices.DeleteFunc(slices.Clone(r.Voters), func(v Voter) bool { return slices.Contains(those, v) })
 }
 
-// rankAfter counts the voters between leader and v, going round the list.
-func (r Roster) rankAfter(leader uint64, v Voter) int {
-	n, at := len(r.Voters), slices.IndexFunc(r.Voters, func(l Voter) bool { return l.id() == leader })
+// RankAfter counts the voters between leader and v, going round the list.
+func (r Roster) RankAfter(leader uint64, v Voter) int {
+	n, at := len(r.Voters), slices.IndexFunc(r.Voters, func(l Voter) bool { return l.ID() == leader })
 	return (slices.Index(r.Voters, v) - at - 1 + n) % n
 }
 
@@ -105,19 +111,19 @@ func (r Roster) next(v Voter) Roster {
 	return Roster{Epoch: r.Epoch + 1, Voters: others(r.Voters), Learners: others(r.Learners), Removed: r.Removed}
 }
 
-func (r Roster) admitting(v Voter) Roster {
+func (r Roster) Admitting(v Voter) Roster {
 	r = r.next(v)
 	r.Learners = append(r.Learners, v)
 	return r
 }
 
-func (r Roster) promoting(v Voter) Roster {
+func (r Roster) Promoting(v Voter) Roster {
 	r = r.next(v)
 	r.Voters = append(r.Voters, v)
 	return r
 }
 
-func (r Roster) removing(v Voter) Roster {
+func (r Roster) Removing(v Voter) Roster {
 	r = r.next(v)
 	r.Removed = append(slices.Clip(r.Removed), v.Key)
 	return r
@@ -126,7 +132,7 @@ func (r Roster) removing(v Voter) Roster {
 // Obstacle says why v, which is no member, can't become one, or returns "".
 func (r Roster) Obstacle(v Voter) string {
 	_, nameTaken := r.Named(v.Name)
-	_, idTaken := r.withID(v.id())
+	_, idTaken := r.WithID(v.ID())
 	switch members := len(r.Voters) + len(r.Learners); {
 	case r.HasRemoved(v.Key):
 		return "it has been removed, and its key can never vote again"
@@ -143,12 +149,18 @@ func (r Roster) Obstacle(v Voter) string {
 }
 
 // Encode is the inverse of DecodeRoster.
-func (r Roster) Encode() []byte { return encodeCBOR(r) }
+func (r Roster) Encode() []byte {
+	data, _ := cbor.Marshal(r) // strings and numbers always encode
+	return data
+}
 
 // DecodeRoster refuses what no group could have agreed on.
 func DecodeRoster(data []byte) (Roster, error) {
 	var r Roster
-	if err := decodeCBOR(data, &r); err != nil {
+	if len(data) > BytesMax {
+		return r, fmt.Errorf("a roster of %d bytes, of at most %d", len(data), BytesMax)
+	}
+	if err := cbor.Unmarshal(data, &r); err != nil {
 		return Roster{}, fmt.Errorf("roster: %w", err)
 	}
 	if err := r.Check(); err != nil {
@@ -159,7 +171,7 @@ func DecodeRoster(data []byte) (Roster, error) {
 
 // Check reports whether a group could have this roster.
 func (r Roster) Check() error {
-	if r.Epoch == 0 || r.Epoch > counterMax || len(r.Voters) == 0 {
+	if r.Epoch == 0 || r.Epoch > epochMax || len(r.Voters) == 0 {
 		return errors.New("a roster needs an epoch and a voter")
 	}
 	sofar := Roster{Removed: r.Removed}
@@ -172,7 +184,7 @@ func (r Roster) Check() error {
 	return nil
 }
 
-func names(voters []Voter) (names []string) {
+func Names(voters []Voter) (names []string) {
 	for _, v := range voters {
 		names = append(names, v.Name)
 	}

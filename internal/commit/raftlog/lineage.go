@@ -1,0 +1,58 @@
+package raftlog
+
+import "slices"
+
+const (
+	LeapMin  = 1 << 16 // a rise in the terms of a log that elections alone don't make
+	LeapsMax = 512     // so that an answer stays below 16 KiB
+)
+
+// A Lineage tells which restores a log has come through.
+type Lineage struct {
+	_     struct{} `cbor:",toarray"`
+	Since uint64   // leaps up to this term are unknown: they were too many, or an old snapshot lists none
+	Leaps []uint64 // the terms that they led to
+}
+
+// Extended adds an entry's term, given that of the entry before.
+func (l Lineage) Extended(before, term uint64) Lineage {
+	if term-before >= LeapMin {
+		l.Leaps = append(slices.Clip(l.Leaps), term)
+	}
+	if len(l.Leaps) > LeapsMax {
+		l.Since, l.Leaps = l.Leaps[0], l.Leaps[1:]
+	}
+	return l
+}
+
+func (l Lineage) LacksAny(leaps []uint64) bool {
+	return slices.ContainsFunc(leaps, func(term uint64) bool { return term > l.Since && !slices.Contains(l.Leaps, term) })
+}
+
+// Skips reports whether a log of this lineage that ends in one term has leapt over another, and over the leap that led to it.
+func (l Lineage) Skips(term, last uint64) bool {
+	leadsThere := func(from uint64) bool { return from <= term && term-from < LeapMin }
+	return term >= LeapMin && term+LeapMin <= last && term >= l.Since+LeapMin && !slices.ContainsFunc(l.Leaps, leadsThere)
+}
+
+// LineageUpTo is that of the log's entries up to an index.
+func (l *Log) LineageUpTo(index uint64) Lineage {
+	found := l.baseLineage
+	for i := l.base.Index; i < index; i++ {
+		found = found.Extended(l.TermAt(i), l.TermAt(i+1))
+	}
+	return found
+}
+
+func (l *Log) CommittedLeaps() []uint64 { return l.LineageUpTo(l.hard.GetCommit()).Leaps }
+
+// LeapIsNews reports whether a leap is committed, but a majority may not know that, and so not vouch for it. They do once
+// two entries of one term are committed, since a leader makes its second only after its first is. Until then nothing is applied.
+func (l *Log) LeapIsNews(commit uint64) bool {
+	for i := commit; i > l.base.Index; i-- {
+		if rise := l.TermAt(i) - l.TermAt(i-1); rise == 0 || rise >= LeapMin {
+			return rise != 0
+		}
+	}
+	return false
+}

@@ -1,0 +1,310 @@
+// Package raftlog is a voter's Raft log, and the form of its entries and snapshots. A snapshot has no
+// state, since history travels by anti-entropy.
+package raftlog
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"emberline/internal/bayou"
+	"emberline/internal/commit/quorum"
+	"emberline/internal/store"
+)
+
+// Once the applied entries pass either ceiling, the log is cut back to half of both.
+// Cutting seldom gives a voter that has just taken a snapshot time to ask for what follows.
+const (
+	AppliedEntriesMax = 1024
+	appliedBytesMax   = 32 << 20
+)
+
+// A Position is a place in the Raft log.
+type Position struct {
+	Term, Index uint64
+}
+
+// Compare is Raft's order of how up to date two logs are.
+func (p Position) Compare(q Position) int {
+	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
+}
+
+func (p Position) Before(q Position) bool { return p.Compare(q) < 0 }
+
+// Genesis returns what each founding voter saves when a cluster is created. It is what
+// tells a new voter from one that has lost its disk.
+func Genesis(r quorum.Roster) store.GroupChange {
+	first := Position{Term: 1, Index: 1}
+	return store.GroupChange{
+		Hard: Marshal(&pb.HardState{Term: new(first.Term), Commit: new(first.Index)}),
+		Snapshot: Marshal(&pb.Snapshot{
+			Data:     Summary{Roster: r, Lineage: Lineage{Since: first.Term}}.encode(),
+			Metadata: &pb.SnapshotMetadata{Index: new(first.Index), Term: new(first.Term)},
+		}),
+	}
+}
+
+// A Log is the Raft log as the disk will hold it once all changes are durable.
+type Log struct {
+	*raft.MemoryStorage
+	hard *pb.HardState
+
+	// The snapshot stands for all entries up to base; see summary.
+	base        Position
+	baseCSN     bayou.CSN
+	baseLineage Lineage
+
+	appliedBytes int // of the applied entries after base
+}
+
+// Load also returns the last roster that the log shows to be committed.
+func Load(saved store.GroupState) (*Log, quorum.Roster, error) {
+	l := &Log{MemoryStorage: raft.NewMemoryStorage(), hard: new(pb.HardState)}
+	if err := l.load(saved); err != nil || l.Empty() {
+		return l, quorum.Roster{}, err
+	}
+	snapshot, err := l.Snapshot()
+	must(err)
+	roster := SummaryOf(snapshot).Roster
+	for r := range l.Rosters(l.base.Index, l.hard.GetCommit()) {
+		if r.Epoch > roster.Epoch {
+			roster = r
+		}
+	}
+	return l, roster, nil
+}
+
+func (l *Log) load(saved store.GroupState) error {
+	if err := Unmarshal(saved.Hard, l.hard); err != nil {
+		return err
+	}
+	if len(saved.Snapshot) > 0 {
+		snapshot := new(pb.Snapshot)
+		if err := Unmarshal(saved.Snapshot, snapshot); err != nil {
+			return err
+		}
+		if err := CheckSnapshot(snapshot, l.hard.GetTerm()); err != nil {
+			return err
+		}
+		// One from before folder format 7 is brought into the present form.
+		l.restore(&pb.Snapshot{Metadata: snapshot.Metadata, Data: SummaryOf(snapshot).encode()})
+	}
+	entries := make([]*pb.Entry, len(saved.Entries))
+	for i, data := range saved.Entries {
+		entries[i] = new(pb.Entry)
+		if err := Unmarshal(data, entries[i]); err != nil {
+			return err
+		}
+	}
+	if err := CheckEntries(l.base, entries, l.hard.GetTerm()); err != nil {
+		return err
+	}
+	if len(entries) > 0 && l.Empty() {
+		return errors.New("entries without a snapshot")
+	}
+	must(l.Append(entries))
+	if commit := l.hard.GetCommit(); commit < l.base.Index || commit > l.Last().Index {
+		return fmt.Errorf("commit index %d lies outside the log, %d to %d", commit, l.base.Index, l.Last().Index)
+	}
+	if l.hard.GetTerm() > CounterMax {
+		return fmt.Errorf("impossible term %d", l.hard.GetTerm())
+	}
+	return nil
+}
+
+// Hard returns the term, the vote and the commit index.
+func (l *Log) Hard() *pb.HardState { return l.hard }
+
+// Base returns the place of the snapshot.
+func (l *Log) Base() Position { return l.base }
+
+// NoteApplied counts an entry toward the next Trim.
+func (l *Log) NoteApplied(e *pb.Entry) { l.appliedBytes += len(e.GetData()) }
+
+// Empty reports whether the voter was neither a founder nor has had a snapshot since
+// its folder was made.
+func (l *Log) Empty() bool { return l.base.Index == 0 }
+
+func (l *Log) Last() Position {
+	index, err := l.LastIndex()
+	must(err)
+	return Position{Term: l.TermAt(index), Index: index}
+}
+
+func (l *Log) TermAt(index uint64) uint64 {
+	term, err := l.Term(index)
+	must(err)
+	return term
+}
+
+func (l *Log) Entry(index uint64) *pb.Entry {
+	entries, err := l.Entries(index, index+1, math.MaxUint64)
+	must(err)
+	return entries[0]
+}
+
+// Rosters yields those among the entries after one index and up to another.
+func (l *Log) Rosters(after, upTo uint64) iter.Seq[quorum.Roster] {
+	return func(yield func(quorum.Roster) bool) {
+		for index := max(after, l.base.Index) + 1; index <= upTo; index++ {
+			if e := l.Entry(index); e.GetType() == pb.EntryConfChange {
+				r, err := RosterIn(e)
+				must(err) // it was checked on its way in
+				if !yield(r) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// LastUnlogged returns the highest commit that was made but for which neither the snapshot nor an
+// entry stands, or zero. There are such only after commits have come back from a camp.
+func (l *Log) LastUnlogged(commit bayou.CSN) (unlogged bayou.CSN) {
+	logged := l.baseCSN
+	for index := l.base.Index + 1; index <= l.Last().Index; index++ {
+		first, last, _ := ProposalIn(l.Entry(index))
+		if first > logged+1 {
+			unlogged = first - 1
+		}
+		logged = max(logged, last)
+	}
+	if commit > logged {
+		return commit
+	}
+	return unlogged
+}
+
+// Holds reports whether the log agrees up to p with that of a current leader.
+func (l *Log) Holds(p Position) bool {
+	if p.Index <= l.hard.GetCommit() {
+		return true
+	}
+	term, err := l.Term(p.Index)
+	return err == nil && term == p.Term
+}
+
+// RulesOut reports whether this log has committed the place of p in another term.
+func (l *Log) RulesOut(p Position) bool {
+	if p.Index < l.base.Index {
+		return p.Term > l.base.Term
+	}
+	term, err := l.Term(p.Index)
+	return err == nil && term != p.Term && p.Index <= l.hard.GetCommit()
+}
+
+// RulesOutSnapshot also holds for one that stands for all that this log has committed, and yet for fewer commits or leaps.
+func (l *Log) RulesOutSnapshot(s *pb.Snapshot) bool {
+	p, committed := SnapshotPosition(s), l.baseCSN
+	for index := l.base.Index + 1; index <= l.hard.GetCommit(); index++ {
+		_, last, _ := ProposalIn(l.Entry(index))
+		committed = max(committed, last)
+	}
+	theirs := SummaryOf(s)
+	if theirs.Lineage.Since >= l.TermAt(l.hard.GetCommit())+LeapMin {
+		theirs.Lineage.Since = 0 // a log that has leapt past this one gets no credit for the leaps that it doesn't know
+	}
+	return l.RulesOut(p) || p.Index >= l.hard.GetCommit() && (theirs.Commit < committed || theirs.Lineage.LacksAny(l.CommittedLeaps()))
+}
+
+// Contradicts reports whether this log rules an entry out, or has another in its place and term.
+func (l *Log) Contradicts(e *pb.Entry) bool {
+	if e.GetIndex() > l.base.Index && e.GetIndex() <= l.Last().Index {
+		if own := l.Entry(e.GetIndex()); own.GetTerm() == e.GetTerm() {
+			return !bytes.Equal(own.GetData(), e.GetData())
+		}
+	}
+	return l.RulesOut(Position{Term: e.GetTerm(), Index: e.GetIndex()})
+}
+
+func (l *Log) restore(snapshot *pb.Snapshot) {
+	must(l.ApplySnapshot(snapshot))
+	s := SummaryOf(snapshot)
+	l.base, l.baseCSN, l.baseLineage, l.appliedBytes = SnapshotPosition(snapshot), s.Commit, s.Lineage, 0
+}
+
+// RaiseTerm is for use before the library runs.
+func (l *Log) RaiseTerm(term uint64) store.GroupChange {
+	l.hard = &pb.HardState{Term: new(term), Commit: new(l.hard.GetCommit())}
+	return l.SaveHard()
+}
+
+// Truncate drops the entries from an uncommitted one on. It is not for use while the library runs.
+func (l *Log) Truncate(from uint64) store.GroupChange {
+	var kept []*pb.Entry
+	for index := l.base.Index + 1; index < from; index++ {
+		kept = append(kept, l.Entry(index))
+	}
+	snapshot, err := l.Snapshot()
+	must(err)
+	l.MemoryStorage = raft.NewMemoryStorage()
+	must(l.ApplySnapshot(snapshot))
+	must(l.Append(kept))
+	return store.GroupChange{Hard: Marshal(l.hard), From: from}
+}
+
+// Rewind leaves only a term, and the founding entry, with which all logs begin. It is not for use while the library runs.
+func (l *Log) Rewind(r quorum.Roster, term uint64) store.GroupChange {
+	change := Genesis(r)
+	change.DropBefore = l.Last().Index + 1
+	*l = Log{MemoryStorage: raft.NewMemoryStorage(), hard: new(pb.HardState)}
+	must(l.load(store.GroupState{Hard: change.Hard, Snapshot: change.Snapshot}))
+	l.hard.Term = &term
+	change.Hard = Marshal(l.hard)
+	return change
+}
+
+func (l *Log) SaveHard() store.GroupChange { return store.GroupChange{Hard: Marshal(l.hard)} }
+
+// Write takes a MsgStorageAppend. A commit index that moves alone is not worth a sync:
+// it goes along with the next change.
+func (l *Log) Write(m *pb.Message) (change store.GroupChange, needed bool) {
+	if m.Term != nil {
+		needed = m.GetTerm() != l.hard.GetTerm() || m.GetVote() != l.hard.GetVote()
+		l.hard = &pb.HardState{Term: m.Term, Vote: m.Vote, Commit: m.Commit}
+	}
+	if snapshot := m.GetSnapshot(); snapshot != nil {
+		l.restore(snapshot)
+		change.Snapshot = Marshal(snapshot)
+		change.DropBefore = l.base.Index + 1
+		change.From = l.base.Index + 1
+		needed = true
+	}
+	if entries := m.GetEntries(); len(entries) > 0 {
+		must(l.Append(entries))
+		change.From = entries[0].GetIndex()
+		for _, e := range entries {
+			change.Entries = append(change.Entries, Marshal(e))
+		}
+		needed = true
+	}
+	if needed {
+		change.Hard = Marshal(l.hard)
+	}
+	return change, needed
+}
+
+// Trim drops the oldest applied entries if there are too many.
+func (l *Log) Trim(applied uint64, r quorum.Roster) (change store.GroupChange, needed bool) {
+	if applied-l.base.Index <= AppliedEntriesMax && l.appliedBytes <= appliedBytesMax {
+		return change, false
+	}
+	for applied-l.base.Index > AppliedEntriesMax/2 || l.appliedBytes > appliedBytesMax/2 {
+		e := l.Entry(l.base.Index + 1)
+		_, last, _ := ProposalIn(e)
+		l.baseLineage = l.baseLineage.Extended(l.base.Term, e.GetTerm())
+		l.base = Position{Term: e.GetTerm(), Index: e.GetIndex()}
+		l.baseCSN = max(l.baseCSN, last)
+		l.appliedBytes -= len(e.GetData())
+	}
+	snapshot, err := l.CreateSnapshot(l.base.Index, nil, Summary{l.baseCSN, r, l.baseLineage}.encode())
+	must(err)
+	must(l.Compact(l.base.Index))
+	return store.GroupChange{Hard: Marshal(l.hard), Snapshot: Marshal(snapshot), DropBefore: l.base.Index + 1}, true
+}
