@@ -22,6 +22,14 @@ type deployment interface {
 	AddLaptop(ctx context.Context, site string) (cluster.Replica, error)
 }
 
+func (h *harness) up(ctx context.Context, spec cluster.Spec) (*cluster.Cluster, error) {
+	if h.opts.Build == "" {
+		return cluster.Up(ctx, spec)
+	}
+	spec.Binary = filepath.Join(h.opts.Build, "emberline")
+	return cluster.DetachWith(ctx, filepath.Join(h.opts.Build, "emberlab"), spec)
+}
+
 // startLab starts a lab in a new folder. Stopping it removes the folder, but for
 // the logs of a run that failed.
 func (h *harness) startLab(ctx context.Context) error {
@@ -30,7 +38,7 @@ func (h *harness) startLab(ctx context.Context) error {
 		return err
 	}
 	h.say("starting %d voters and %d camps of %d in %s", h.size.voters, h.size.camps, 1+h.size.laptops, dir)
-	lab, err := cluster.Up(ctx, cluster.Spec{
+	lab, err := h.up(ctx, cluster.Spec{
 		Dir: dir, Binary: h.opts.Binary, Link: h.opts.Link, KeepLog: h.size.keepLog,
 		Voters: h.size.voters, Offices: h.opts.Offices, Camps: h.size.camps, Laptops: h.size.laptops,
 		Packets: h.opts.Packets, CampCongestion: h.opts.CampCongestion,

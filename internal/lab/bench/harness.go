@@ -62,9 +62,10 @@ func (r *replica) office() bool { return r.Role == "voter" }
 // run gives a scenario a cluster with its history loaded, and cleans up after it.
 func run[Report any](ctx context.Context, opts Options, size size, scenario func(context.Context, *harness) (Report, error)) (report Report, err error) {
 	h := &harness{opts: opts, size: size, started: time.Now(), stopLab: func(bool) error { return nil }}
-	h.http = &http.Client{Transport: &http.Transport{
-		MaxIdleConns: idleConnectionsMax, MaxIdleConnsPerHost: idleConnectionsMax, IdleConnTimeout: time.Minute,
-	}}
+	transport := &http.Transport{MaxIdleConns: idleConnectionsMax, MaxIdleConnsPerHost: idleConnectionsMax, IdleConnTimeout: time.Minute}
+	if h.http = (&http.Client{Transport: transport}); opts.Build != "" {
+		h.http.Transport = unjoined{transport}
+	}
 	defer h.http.CloseIdleConnections()
 	defer func(interrupt context.Context) {
 		err = errors.Join(err, h.stopLab(err != nil && interrupt.Err() == nil))
@@ -110,6 +111,9 @@ func (h *harness) connect(ctx context.Context) (err error) {
 	}
 	if len(h.voters()) == 0 {
 		return errors.New("the cluster lists no voter")
+	}
+	if n := h.opts.Offices; n != 0 && n != len(h.offices()) {
+		return errors.New("the emberlab of --build doesn't know --offices")
 	}
 	world := traffic.Config{Seed: h.opts.Seed, Camps: cmp.Or(len(h.camps), campsOfOffices), Days: h.size.days, Habits: habits, Notes: h.opts.Notes, UUIDs: h.opts.UUIDs}
 	if h.opts.FullFleet {
@@ -284,6 +288,7 @@ type About struct {
 	History   int    `json:"history"`
 	Cancelled int    `json:"cancelled,omitzero"`
 	Phones    int    `json:"phones,omitzero"`
+	Build     string `json:"build,omitzero"`
 	Remote    bool   `json:"remote,omitzero"`
 	Variant
 }
@@ -291,6 +296,6 @@ type About struct {
 func (h *harness) about(benchmark string) About {
 	return About{
 		Benchmark: benchmark, Size: h.opts.Size, Seed: h.opts.Seed, Link: cmp.Or(h.opts.Link, "geo"),
-		Replicas: len(h.replicas), History: h.size.history, Cancelled: h.opts.Cancelled, Phones: h.size.phones, Remote: h.opts.Cluster != "", Variant: h.opts.Variant,
+		Replicas: len(h.replicas), History: h.size.history, Cancelled: h.opts.Cancelled, Phones: h.size.phones, Build: h.opts.Build, Remote: h.opts.Cluster != "", Variant: h.opts.Variant,
 	}
 }

@@ -33,7 +33,8 @@ type Options struct {
 
 	Dir      string        `type:"existingdir" placeholder:"DIR" help:"Where the replicas' folder is made; it should be on a real disk."`
 	Keep     bool          `help:"Leave the replicas' data and logs behind."`
-	Binary   string        `placeholder:"FILE" help:"The emberline to measure, if not the one beside emberlab."`
+	Binary   string        `xor:"build" placeholder:"FILE" help:"The emberline to measure, if not the one beside emberlab."`
+	Build    string        `xor:"build" type:"existingdir" placeholder:"DIR" help:"Measure a build with other formats: the emberlab in this folder runs the emberline beside it."`
 	Timeline string        `placeholder:"FILE" help:"Write CSV samples of one camp's link and progress."`
 	Profile  string        `placeholder:"DIR" help:"Write CPU and heap profiles of each kind of replica during settle or surge, and one of emberlab."`
 	Timeout  time.Duration `placeholder:"T" help:"Give up on the whole run after this long (default 1h)."`

@@ -20,11 +20,20 @@ func daemonArgs(dir string) []string { return []string{"daemon", dir} }
 // Detach is Up for a lab that outlives this process. It runs the current
 // executable again as `daemon DIR`, which must call Daemon.
 func Detach(ctx context.Context, spec Spec) (*Cluster, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	return DetachWith(ctx, self, spec)
+}
+
+// DetachWith leaves the lab to some emberlab, which makes the keys and folders in its own build's formats.
+func DetachWith(ctx context.Context, emberlab string, spec Spec) (*Cluster, error) {
 	spec, err := spec.resolve()
 	if err != nil {
 		return nil, err
 	}
-	daemon, report, err := startDaemon(spec)
+	daemon, report, err := startDaemon(emberlab, spec)
 	if err != nil {
 		return nil, fmt.Errorf("start the lab's daemon: %w", err)
 	}
@@ -48,11 +57,7 @@ func Detach(ctx context.Context, spec Spec) (*Cluster, error) {
 	return Open(spec.Dir)
 }
 
-func startDaemon(spec Spec) (daemon *exec.Cmd, report io.ReadCloser, err error) {
-	self, err := os.Executable()
-	if err != nil {
-		return nil, nil, err
-	}
+func startDaemon(emberlab string, spec Spec) (daemon *exec.Cmd, report io.ReadCloser, err error) {
 	encoded, err := json.Marshal(spec)
 	if err != nil {
 		return nil, nil, err
@@ -62,7 +67,7 @@ func startDaemon(spec Spec) (daemon *exec.Cmd, report io.ReadCloser, err error) 
 		return nil, nil, err
 	}
 	defer log.Close()
-	daemon = exec.Command(self, daemonArgs(spec.Dir)...)
+	daemon = exec.Command(emberlab, daemonArgs(spec.Dir)...)
 	daemon.Stdin, daemon.Stderr, daemon.SysProcAttr = bytes.NewReader(encoded), log, daemonAttributes()
 	if report, err = daemon.StdoutPipe(); err != nil {
 		return nil, nil, err

@@ -1,0 +1,20 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+)
+
+// unjoined lets today's client talk to a build that has no route for joining session tokens.
+// It answers a join with the tokens as they were, which any replica takes when no proxy is in between.
+type unjoined struct{ *http.Transport }
+
+func (t unjoined) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path != "/v1/session" {
+		return t.Transport.RoundTrip(r)
+	}
+	answer := fmt.Sprintf(`{"session": %q}`, r.Clone(r.Context()).FormValue("tokens"))
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(answer))}, nil
+}
