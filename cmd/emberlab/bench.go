@@ -4,6 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"os"
+	"runtime/debug"
+
+	"github.com/shirou/gopsutil/v4/mem"
 
 	"emberline/internal/lab/bench"
 )
@@ -15,6 +18,15 @@ type benchCmd struct {
 	Restart restartCmd `cmd:"" help:"Time the start of a laptop that crashed with a long backlog."`
 	Memory  memoryCmd  `cmd:"" help:"Measure a laptop's memory after a long history, and its start."`
 	Seasons seasonsCmd `cmd:"" help:"Book and archive five seasons, and measure a laptop in each."`
+}
+
+// AfterApply spends memory to leave the replicas more of the processors, where there is plenty of it.
+func (*benchCmd) AfterApply() error {
+	if memory, err := mem.VirtualMemory(); err == nil && memory.Available > 48<<30 && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(400)
+		debug.SetMemoryLimit(int64(memory.Available / 4))
+	}
+	return nil
 }
 
 type settleCmd struct{ bench.SettleOptions }

@@ -28,11 +28,14 @@ type CeilingReport struct {
 // A CeilingStep is one rate that was tried.
 type CeilingStep struct {
 	Rate       int     `json:"rate"`
+	SentPerS   float64 `json:"sent_per_s"` // what the generator really offered
 	Batch      int     `json:"batch"`
 	Held       bool    `json:"held"`
 	P50MS      float64 `json:"office_final_p50_ms"`
 	P99MS      float64 `json:"office_final_p99_ms"`
 	VoterCores float64 `json:"voter_cores"` // of the busiest
+	UplinkMbit float64 `json:"uplink_mbit"` // of the busiest office
+	PeakMB     float64 `json:"peak_mb"`     // of the largest voter, since it began
 	Rig
 }
 
@@ -81,14 +84,28 @@ func Ceiling(ctx context.Context, opts Options) (*CeilingReport, error) {
 	})
 }
 
+// sentByOffices gives running totals of bytes. One that can't be read is zero.
+func (h *harness) sentByOffices() (sent []float64) {
+	for _, site := range h.offices() {
+		link, _ := h.carried(site)
+		sent = append(sent, float64(link.up))
+	}
+	return sent
+}
+
 func (h *harness) tryRate(ctx context.Context, rate int) (CeilingStep, error) {
 	step := CeilingStep{Rate: rate, Batch: max(2, rate/ceilingRequestsPerS)}
 	local := filter(h.voters(), (*replica).local)
 	runtime.GC()
 	before := h.usage(ctx, local)
+	sentBefore := h.sentByOffices()
 	load := h.startLoad(ctx, livePhase, h.voters(), rate, step.Batch)
 	errSleep := sleep(ctx, h.size.step)
 	after := h.usage(ctx, local)
+	span := (after.at - before.at).Seconds()
+	for i, sent := range h.sentByOffices() {
+		step.UplinkMbit = max(step.UplinkMbit, ratio(8*(sent-sentBefore[i]), 1e6*span))
+	}
 	if err := errors.Join(errSleep, load.finish()); err != nil {
 		return step, err
 	}
@@ -99,6 +116,8 @@ func (h *harness) tryRate(ctx context.Context, rate int) (CeilingStep, error) {
 	// Requests that fell due and were never sent would be missing from the latencies.
 	sentAll := after.at-load.lastDue < finalLimitMS*time.Millisecond
 	step.Held = sentAll && latency.p99 <= finalLimitMS
+	step.SentPerS = ratio(step.Batch*len(load.timings.where(func(t timing) bool { return t.sent < after.at })), span)
+	_, step.PeakMB = medianAndWorst(local, (*replica).peakMB)
 	step.Rig = h.rig(before, after, load.timings)
 	_, step.VoterCores = medianAndWorst(local, func(r *replica) float64 { return after.cores(before, r) })
 	_, err := h.converge(ctx, h.replicas)

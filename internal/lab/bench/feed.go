@@ -115,6 +115,10 @@ func (h *harness) feed(ctx context.Context, f feed) error {
 			lanes[s] = lane
 			group.Go(func() error {
 				for o := range lane {
+					for waiting := len(lane); h.opts.Quick && f.phase != livePhase && waiting > 0; waiting-- {
+						next := <-lane
+						o.writes, o.again = append(o.writes, next.writes...), append(o.again, next.again...)
+					}
 					if err := h.send(ctx, o.sender, f.phase, o.bundle, nil, 0); err != nil {
 						return err
 					}

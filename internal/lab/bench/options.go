@@ -51,7 +51,8 @@ type Variant struct {
 	UUIDs     bool   `json:"uuids,omitzero" name:"uuids" help:"Make every id a random UUID."`
 	FullFleet bool   `json:"full_fleet,omitzero" help:"Shorten the season until the history nearly fills it."`
 
-	Offices int `json:"offices,omitzero" placeholder:"N" help:"Offices that the voters are spread over (default 3)."`
+	Quick   bool `json:"quick,omitzero" help:"Send the same untimed writes in fewer requests. They then pack a little better."`
+	Offices int  `json:"offices,omitzero" placeholder:"N" help:"Offices that the voters are spread over (default 3)."`
 
 	Packets        bool    `json:"packets,omitzero" help:"Send real packets between network namespaces. Needs Linux, and unshare --net."`
 	Loss           float64 `json:"loss_pct,omitzero" placeholder:"PERCENT" help:"With --packets, lose this share each way on the camps' links."`

@@ -15,6 +15,7 @@ const (
 	absence = 36 * time.Hour
 	// backlogRate is the most writes a second that the cut-off camps take together.
 	backlogRate = 10_000
+	quickFactor = 3 // on that, with --quick
 	// backlogLegs is how often a camp's clocks are adjusted to the rate it really keeps.
 	backlogLegs = 20
 	missedBatch = 20
@@ -62,6 +63,9 @@ func (s *absenceRun) writeApart(ctx context.Context) error {
 // writeBacklog has one camp accept its writes, and returns how long their stamps span.
 func (s *absenceRun) writeBacklog(ctx context.Context, camp *CampReport) (span time.Duration, err error) {
 	replicas, rate := s.at(camp.Camp), max(1, backlogRate*camp.Backlog/s.backlog)
+	if s.opts.Quick {
+		rate *= quickFactor
+	}
 	paced, leg := s.atRate(rate), max(1, camp.Backlog/backlogLegs)
 	start, speed := s.now(), 0.0
 	adjusted := start

@@ -34,6 +34,8 @@ type SettleReport struct {
 	Killed    []string      `json:"killed,omitzero"` // voters
 	FailoverS float64       `json:"failover_s,omitzero"`
 
+	SetUpS              float64             `json:"set_up_s"`
+	SetUpCPUS           float64             `json:"set_up_cpu_s"` // of the replicas and the generator
 	Roles               map[string]RoleCost `json:"roles"`
 	LaptopCPUPerMillion float64             `json:"laptop_cpu_s_per_million"`
 
@@ -115,6 +117,11 @@ func (s *absenceRun) conclude(ctx context.Context) error {
 
 // reportCosts takes what was used until the given statuses were read.
 func (s *absenceRun) reportCosts(from, to usage, primary *replica, after map[*replica]client.Status) {
+	spent := from.own
+	for _, c := range from.replicas {
+		spent += c.cpuSeconds
+	}
+	s.report.SetUpS, s.report.SetUpCPUS = seconds(from.at), round(spent)
 	s.report.Roles = costByRole(from, to, primary, s.away)
 	laptops := filter(s.at(s.away...), func(r *replica) bool { return r.Role == "laptop" })
 	s.report.LaptopCPUPerMillion, _ = medianAndWorst(laptops, func(r *replica) float64 {

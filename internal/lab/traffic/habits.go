@@ -32,7 +32,7 @@ var (
 )
 
 func badDay(writesPerDay int) Habits {
-	return Habits{move: 3, cancel: 2, amend: 5, uuid: 33, several: 15, note: 70, near: 50, anywhere: true, writesPerDay: writesPerDay}
+	return Habits{move: 3, cancel: 2, amend: 5, uuid: 33, several: 25, note: 95, near: 90, anywhere: true, writesPerDay: writesPerDay}
 }
 
 // HabitsNamed returns one of the mixes of docs/benchmarks.md.
