@@ -23,6 +23,10 @@ type medianClock struct {
 	ownThen          time.Time
 	pausedAt, wokeAt time.Duration // the last pause, in which the monotonic clock ran on
 	leaptAt          time.Duration // when the wall clock last leapt ahead of the monotonic one; zero if it never has
+
+	// agreed is the last median that a second clock bore out, and ownAgreed is this replica's clock then.
+	// It outlasts the links, so that a clock which was outvoted doesn't win when the others are out of touch.
+	agreed, ownAgreed time.Time
 }
 
 // A clockLink is what a link was last told of the time, and what it has said. A wall clock is kept as the time that it
@@ -40,6 +44,10 @@ const (
 	clockToldEveryFar = 10 * time.Minute
 	// drainMax is how long a replica that wakes may take to read what has waited in its connections.
 	drainMax = 2 * time.Second
+	// agreementMax is how far apart two clocks may be that bear each other out.
+	agreementMax = time.Minute
+	// agreedName stands for the agreed time among the clocks that a voter tells. No replica can have it.
+	agreedName = "="
 )
 
 func (c *medianClock) own() time.Time { return c.Wall().Round(0).Add(-c.Now()) }
@@ -80,6 +88,7 @@ func (c *medianClock) tick() {
 	now, own, every := c.lookedAt, c.ownThen, clockToldEveryFar
 	if c.isVoter() {
 		every = reportEvery
+		c.read() // a voter that follows must know the agreed time too
 	}
 	for _, l := range c.links.open {
 		if !l.toVoter() || !l.session.Answered() || own.Sub(l.clock.told).Abs() < clockJumpMin && now-l.clock.toldAt < every {
@@ -87,6 +96,9 @@ func (c *medianClock) tick() {
 		}
 		l.clock.told, l.clock.toldAt = own, now
 		clocks := wire.Clocks{{Milli: own.Add(now).UnixMilli()}}
+		if !c.agreed.IsZero() {
+			clocks = append(clocks, wire.Clock{Name: agreedName, Milli: c.agreed.Add(now).UnixMilli()})
+		}
 		for _, server := range c.links.open {
 			if zero, heard := server.clock.heard[server.key.Name]; heard && !server.toVoter() && !c.doubts(server) {
 				clocks = append(clocks, wire.Clock{Name: server.key.Name, Milli: zero.Add(now).UnixMilli()})
@@ -119,7 +131,8 @@ func (c *medianClock) hear(l *Link, clocks wire.Clocks) {
 	}
 }
 
-// read returns the median. Of two clocks in the middle it takes the nearer to its own, so that a lone server can't overrule a lone voter.
+// read returns the median. Of two clocks in the middle it takes the nearer to the agreed time. A voter that has just started
+// has that from another, or else goes by its own clock, so that a lone server can't overrule a lone voter.
 func (c *medianClock) read() time.Time {
 	own := c.own()
 	byName := map[string]time.Time{c.Self.Name: own}
@@ -130,10 +143,20 @@ func (c *medianClock) read() time.Time {
 			}
 		}
 	}
-	zeros := slices.SortedFunc(maps.Values(byName), time.Time.Compare)
-	lower, upper := zeros[(len(zeros)-1)/2], zeros[len(zeros)/2]
-	if upper.Sub(own).Abs() < lower.Sub(own).Abs() {
-		return upper.Add(c.Now())
+	agreed := cmp.Or(c.agreed, byName[agreedName], own)
+	delete(byName, agreedName)
+	if len(byName) == 1 && own.Sub(c.ownAgreed).Abs() < clockJumpMin {
+		return agreed.Add(c.Now()) // until somebody sets the clock
 	}
-	return lower.Add(c.Now())
+	zeros := slices.SortedFunc(maps.Values(byName), time.Time.Compare)
+	middle := (len(zeros) - 1) / 2
+	if upper := len(zeros) / 2; zeros[upper].Sub(agreed).Abs() < zeros[middle].Sub(agreed).Abs() {
+		middle = upper
+	}
+	median := zeros[middle]
+	bearsOut := func(zero time.Time) bool { return zero.Sub(median).Abs() <= agreementMax }
+	if slices.ContainsFunc(slices.Delete(zeros, middle, middle+1), bearsOut) && !slices.ContainsFunc(c.links.open, c.doubts) {
+		c.agreed, c.ownAgreed = median, own
+	}
+	return median.Add(c.Now())
 }

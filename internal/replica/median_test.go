@@ -42,8 +42,30 @@ func TestOneWrongClockDoesNotChangeTheTimeOfACommit(t *testing.T) {
 	g.drop(ridge)
 	g.say(voter, wire.Clocks{says("", 0), says("ridge", 0)})
 	expect("with the server linked only to the other voter", 0)
+	g.say(voter, wire.Clocks{says("", 0)})
+	expect("with only the other voter left", 0)
 	g.drop(voter)
-	expect("alone", wrongBy)
+	expect("alone", 0)
+	wrongBy = time.Hour
+	expect("alone, once its clock has been set", wrongBy)
+}
+
+func TestAVoterThatStartsWithAWrongClockLearnsTheAgreedTime(t *testing.T) {
+	me := wire.Member{Name: self.Name, Site: self.Site, Role: wire.Voter}
+	stayed := install(t, me, self.Name, office.Name).switchOn()
+	ridge := stayed.say(stayed.greeted(wire.Member{Name: "ridge", Site: "ridge", Role: wire.Camp}), wire.Clocks{{Milli: stayed.Wall().UnixMilli()}})
+	stayed.pass(time.Second, nil)
+	stayed.drop(ridge)
+	voter := stayed.greeted(office)
+	stayed.pass(time.Second, nil)
+	told := only[wire.Clocks](stayed.sent(voter))
+
+	started := install(t, me, self.Name, office.Name)
+	started.cfg.Wall = func() time.Time { return stayed.Wall().AddDate(1, 0, 0) }
+	started.switchOn().say(started.greeted(office), told[len(told)-1])
+	if off := started.median.read().Sub(stayed.Wall()); off.Abs() > time.Second {
+		t.Errorf("the time is out by %v", off)
+	}
 }
 
 func TestAServerTellsTheTimeOnlyWhenItsClockIsSet(t *testing.T) {
