@@ -128,8 +128,9 @@ func (t *Telling) fileCopy(e *client.Entry, b *record) {
 	p, a := Party{b.id, by.Name}, &answer{name: *cmp.Or(e.AnswerOf, &e.Position), entry: e}
 	f := t.file(p)
 	f.copies, f.booked = append(f.copies, e.Position, a.name), f.booked || !isEdit
-	// Only the owner is answered. But the view that answered may have had another owner than the log has now.
-	a.doubtful = said == nil || isEdit && (b.owner != by.Name || b.id == e.Write.ID) || !isEdit && !t.hasRights(by, e.Write)
+	// Only the owner is answered, and a crew that has heard "pending". But the view that answered may have had another owner than the log has now.
+	awaits := said != nil && said.Outcome == client.Pending && by.Rights == crewRights && b.version != ""
+	a.doubtful = said == nil || isEdit && (b.owner != by.Name && !awaits || b.id == e.Write.ID) || !isEdit && !t.hasRights(by, e.Write)
 	// A later copy need say nothing of a booking that is archived.
 	if a.doubtful = a.doubtful || t.isArchived(b) && t.record(e.Write.ID).commit < e.Commit; !isEdit && ownerNamedIn(e) != by.Name {
 		return

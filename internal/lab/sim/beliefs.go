@@ -94,8 +94,6 @@ func (h *household) expects(reader state.Reader, id string) (b model.Belief, now
 	if now, _ = reader.Booking(id); now.Owner != h.by.Name {
 		now = state.Booking{}
 	}
-	// A result that is to come is owed only to the owner. A former one still counts on the slots that it knew.
-	b.Pending = b.Pending && (taken.Owner == h.by.Name || !taken.Taken)
 	b.Void = b.Void || !taken.Taken && !known.own || slices.ContainsFunc(h.devices, func(o *owner) bool { return slices.Contains(o.inFlight(), id) })
 	b.Outage = slices.ContainsFunc(known.stranded, func(was client.Slot) bool {
 		return slices.ContainsFunc(now.Slots, func(s state.Slot) bool { return fold.Same(s.Resource, was.Resource) })
