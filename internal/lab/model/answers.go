@@ -200,8 +200,9 @@ func (s Sight) had(e *client.Entry) bool {
 
 // replacesAnswer reports whether one answer has replaced another.
 func (a *answer) replacesAnswer(o *answer, c certainty) bool {
+	follows := func(p client.Position) bool { return p.Stream == a.entry.Stream && p.Seq > a.entry.Seq } // a batch has one sight
 	switch {
-	case a.replaces == nil || a.name == o.name || o.entry.Stream == a.entry.Stream && o.entry.Seq > a.entry.Seq:
+	case a.replaces == nil || a.name == o.name || follows(o.entry.Position) || follows(o.name):
 		return false
 	case o.ofLabels && a.entry.Write.Seen == nil && len(a.leaves()) > 0:
 		return false

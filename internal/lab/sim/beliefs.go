@@ -94,6 +94,8 @@ func (h *household) expects(reader state.Reader, id string) (b model.Belief, now
 	if now, _ = reader.Booking(id); now.Owner != h.by.Name {
 		now = state.Booking{}
 	}
+	_, isBook := reader.Row(id)
+	b.Pending = b.Pending && (isBook || taken.Owner == h.by.Name || !taken.Taken) // another's write of some other sort leaves nothing to tell of
 	b.Void = b.Void || !taken.Taken && !known.own || slices.ContainsFunc(h.devices, func(o *owner) bool { return slices.Contains(o.inFlight(), id) })
 	b.Outage = slices.ContainsFunc(known.stranded, func(was client.Slot) bool {
 		return slices.ContainsFunc(now.Slots, func(s state.Slot) bool { return fold.Same(s.Resource, was.Resource) })
