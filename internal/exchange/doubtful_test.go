@@ -13,6 +13,13 @@ func TestAnIgnoredColumnThatCallsAUnitBrokenRefusesItsRow(t *testing.T) {
 		{"OOS flag", "x", ""},
 		{"Condition", "Down", "Good"},
 		{"Vehicle Status", "In shop", "Available"},
+		{"Remarks", "Out of service - brakes", "serviced in May"},
+		{"Condition", "Needs repair", "Fair"},
+		{"State", "down", "OR"},
+		{"Ready", "no", "yes"},
+		{"In maintenance", "yes", "no"},
+		{"Maintenance", "TRUE", "2027-03-01"},
+		{"Serviceable", "✗", "✓"},
 		{"Notes", "OOS", "new pump"},
 	} {
 		table := "id,kind,lat,lon," + c.heading + "\nT-1,tender,44,-121,"

@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -106,21 +107,24 @@ func (l layout) cell(cells []string, f field) string {
 
 // The words for service, as keys. Yes and no answer the heading, and the others speak for themselves.
 var (
-	yesWords = []string{"yes", "y", "true", "t", "1"}
-	noWords  = []string{"no", "n", "false", "f", "0"}
+	yesWords = []string{"yes", "y", "true", "t", "1", "✓", "✔", "☑", "✅"}
+	noWords  = []string{"no", "n", "false", "f", "0", "✗", "✘", "☐", "❌"}
 	inWords  = []string{"inservice", "in", "available", "active", "operational", "ready", "ok"}
 	outWords = append([]string{"out", "unavailable", "notavailable", "inactive", "down"}, brokenWords...)
 	// These say so under any heading.
-	brokenWords = []string{"outofservice", "outofsvc", "notinservice", "oos", "broken", "damaged", "inshop", "inrepair"}
+	brokenWords = []string{"outofservice", "outofsvc", "notinservice", "oos", "broken", "damaged", "inshop", "inrepair", "inoperable"}
+	// And these do so within a remark.
+	brokenPhrase = regexp.MustCompile(`(outof|notin)(service|svc)|outoforder|brokendown|(needs|under|for)repair|(under|downfor)maint|inservice(false|no|0)`)
 
-	aboutService = regexp.MustCompile(`^inse|servic|svc|status|avail|activ|operat|condition`)
+	aboutService = regexp.MustCompile(`^inse|servic|svc|status|avail|activ|operat|condition|^(is)?(state|ready|working|enabled|usable|online)`)
+	aboutRepair  = regexp.MustCompile(`^(is)?(in|under|needs)?(maint|repair)`)
 	// asking matches what makes a question of a heading, as in "Is broken" and "Out of service Y/N".
 	asking = regexp.MustCompile(`^is|(yn|yesno|flag)$`)
 )
 
 // serviceWord reads what a cell under a heading, given as its key, says of service.
 func serviceWord(key, cell string) (inService, understood bool) {
-	word, negated := keyOf(cell), asksIfOut(key)
+	word, negated := cmp.Or(keyOf(wholeNumber(cell)), strings.Trim(cell, " \ufe0f")), asksIfOut(key) || aboutRepair.MatchString(key)
 	switch {
 	case strings.ContainsAny(cell, "?([") && !slices.Contains(outWords, word): // as in "ready (from Monday)"
 		return false, false
@@ -133,6 +137,11 @@ func serviceWord(key, cell string) (inService, understood bool) {
 	return inService, inService || slices.Contains(outWords, word)
 }
 
+var zeroDecimals = regexp.MustCompile(`^(\d+)[.,]0+$`)
+
+// wholeNumber undoes the 1.0 that data tools make of a 1 in a column with gaps.
+func wholeNumber(text string) string { return zeroDecimals.ReplaceAllString(text, "$1") }
+
 // asksIfOut reports whether a yes under a heading means out of service.
 func asksIfOut(key string) bool { return slices.Contains(outWords, asking.ReplaceAllString(key, "")) }
 
@@ -142,7 +151,8 @@ func seemsBroken(key, cell string) bool {
 	if asksIfOut(key) {
 		return !in && strings.TrimSpace(cell) != "" // as with a cross, or the date since when
 	}
-	return understood && !in && aboutService.MatchString(key) || slices.Contains(brokenWords, keyOf(cell))
+	return understood && !in && (aboutService.MatchString(key) || aboutRepair.MatchString(key)) ||
+		slices.Contains(brokenWords, keyOf(cell)) || brokenPhrase.MatchString(keyOf(cell))
 }
 
 // service reads whether a resource is in service, and whether the file says so at all. Where it doesn't,
@@ -180,9 +190,12 @@ func (l layout) degrees(cells []string, f field) (float64, error) {
 	return x, nil
 }
 
+// countedList matches a list as GDAL writes it into a text field: (2:type1,4x4).
+var countedList = regexp.MustCompile(`^\(\d+:(.*)\)$`)
+
 // tags reads a list as it is typed into one cell, or as JSON.
 func (l layout) tags(cells []string) (tags []string, err error) {
-	cell := l.cell(cells, fieldTags)
+	cell := countedList.ReplaceAllString(l.cell(cells, fieldTags), "$1")
 	typed := strings.FieldsFunc(cell, func(c rune) bool { return c == ';' || c == ',' || c == '\n' })
 	if strings.HasPrefix(cell, "[") && json.Unmarshal([]byte(cell), &typed) != nil {
 		return nil, fmt.Errorf("tags: %s is not a list of texts; write them as in type1;4x4", cell)
@@ -195,9 +208,22 @@ func (l layout) tags(cells []string) (tags []string, err error) {
 	return tags, nil
 }
 
+// spoilt matches what a spreadsheet leaves of a formula that has failed, or of a long number.
+var spoilt = regexp.MustCompile(`^(#N/A|#NAME\?|#[A-Z/0]+!|\d[.,]\d+E\+\d\d)$`)
+
 // row reads all of a resource but its position.
 func (l layout) row(cells []string) (r Row, err error) {
+	for _, f := range []field{fieldID, fieldKind, fieldTags} {
+		if cell := l.cell(cells, f); spoilt.MatchString(cell) {
+			return r, fmt.Errorf("%s: %q is a spreadsheet's error or rounded number; type the name as text", f, cell)
+		}
+	}
 	r.ID, r.Kind = l.cell(cells, fieldID), l.cell(cells, fieldKind)
+	for i, cell := range cells[:min(len(cells), len(l.keys))] {
+		if slices.Contains(synonyms[fieldID], l.keys[i]) && rowNumber.MatchString(r.ID) && cell != "" && !rowNumber.MatchString(strings.TrimSpace(cell)) {
+			return r, fmt.Errorf("id: %s seems to be a row number, beside %q under %q; rename or remove one of the two", r.ID, cell, l.headings[i])
+		}
+	}
 	if r.InService, r.HasService, err = l.service(cells); err != nil {
 		return r, err
 	}

@@ -103,7 +103,11 @@ func (f *reading) readCSV(data []byte) {
 			f.ignore(fmt.Sprintf("the column %q", heading))
 		}
 	}
+	whole := bytes.Count(data, []byte("\n")) // a line after these may have been cut short
 	for r := range records(data, h.separator) {
+		if r.line <= whole && h.onlyLacksItsEnd(r.cells) {
+			r.cells = append(r.cells, make([]string, len(h.headings)-len(r.cells))...)
+		}
 		switch {
 		case r.line < h.line:
 			if _, _, err := h.position(r.cells); err == nil { // as after sorting a sheet with its header
@@ -116,6 +120,22 @@ func (f *reading) readCSV(data []byte) {
 			f.readRecord(h, r)
 		}
 	}
+}
+
+// onlyLacksItsEnd reports whether a row is short because a program has left out its last, empty cells. It then has all the required
+// ones, with the position last among them, and no word on service has slipped into another column.
+func (h header) onlyLacksItsEnd(cells []string) bool {
+	position := max(h.at[fieldLat], h.at[fieldLon])
+	if len(cells) >= len(h.headings) || len(cells) <= position || position < max(h.at[fieldID], h.at[fieldKind]) {
+		return false
+	}
+	service, hasService := h.at[fieldService]
+	for i := position + 1; i < len(cells); i++ {
+		if _, understood := serviceWord("", cells[i]); understood && (!hasService || i < service) {
+			return false
+		}
+	}
+	return true
 }
 
 func (f *reading) readRecord(h header, r record) {

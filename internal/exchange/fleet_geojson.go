@@ -8,6 +8,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -29,8 +30,8 @@ var (
 	inDegrees = regexp.MustCompile(`(CRS:?8[34]|\b(4326|4979|4269|4617|6318|4258|4283|7844))$`)
 
 	// A GIS numbers its features, and keeps the name that people know in a property.
-	rowNumber = regexp.MustCompile(`^(\w+\.)?\d+$`)
-	naming    = regexp.MustCompile(`(id|name|unit|resource|asset|callsign|label|title|number|designator)$`)
+	rowNumber = regexp.MustCompile(`^((\w+\.)?\d+|\{?[[:xdigit:]-]{32,36}\}?)$`)
+	naming    = regexp.MustCompile(`(id|name|unit|resource|asset|vehicle|truck|apparatus|equipment|callsign|label|title|number|designator|ident|identifier)(no|num|nr|code)?$`)
 )
 
 // readGeoJSON takes each feature as the decoder reaches it, which is what gives it a line.
@@ -104,6 +105,14 @@ func (f *reading) resourceOf(value jsontext.Value) (Row, error) {
 			return Row{}, fmt.Errorf("%s has the wrong type", names[i])
 		}
 	}
+	var members map[string]jsontext.Value
+	_ = json.Unmarshal(value, &members) // it has just been read as an object
+	for _, name := range slices.Sorted(maps.Keys(members)) {
+		if !slices.Contains([]string{"type", "id", "bbox", "geometry", "properties"}, name) { // no field is read from these, but one may call the resource broken
+			f.ignore(fmt.Sprintf("%q, which is outside the properties", name))
+			l.headings, l.keys, cells = append(l.headings, name), append(l.keys, keyOf(name)), append(cells, textOf(members[name]))
+		}
+	}
 	r, err := l.row(cells)
 	if err == nil && r.ID == "" {
 		r.ID, err = given.ownID(l)
@@ -117,7 +126,7 @@ func (f *reading) resourceOf(value jsontext.Value) (Row, error) {
 // textOf returns a value as it would stand in a cell.
 func textOf(value jsontext.Value) (text string) {
 	if len(value) > 0 && json.Unmarshal(value, &text) != nil {
-		return string(value)
+		return wholeNumber(string(value))
 	}
 	return text
 }
@@ -135,7 +144,7 @@ func (ft feature) ownID(l layout) (string, error) {
 }
 
 func (ft feature) position() (lat, lon float64, err error) {
-	points := make([][]*float64, 1) // so that null doesn't pass for zero
+	points := make([][]jsontext.Value, 1)
 	switch keyOf(ft.Geometry.Type) {
 	case "point":
 		err = json.Unmarshal(ft.Geometry.Coordinates, &points[0])
@@ -144,8 +153,15 @@ func (ft feature) position() (lat, lon float64, err error) {
 	default:
 		return 0, 0, fmt.Errorf("the geometry is %s, and not a Point", cmp.Or(ft.Geometry.Type, "missing"))
 	}
-	if err != nil || len(points) != 1 || len(points[0]) < 2 || slices.Contains(points[0][:2], nil) {
+	single := err == nil && len(points) == 1 && len(points[0]) >= 2
+	if single { // a converter from CSV may have left the numbers in quotes
+		var latErr error
+		lat, latErr = strconv.ParseFloat(textOf(points[0][1]), 64)
+		lon, err = strconv.ParseFloat(textOf(points[0][0]), 64)
+		err = cmp.Or(latErr, err)
+	}
+	if !single || err != nil {
 		return 0, 0, fmt.Errorf("the geometry has the coordinates %.60s, and not two numbers as in [lon, lat]", strings.Join(strings.Fields(string(ft.Geometry.Coordinates)), ""))
 	}
-	return *points[0][1], *points[0][0], nil
+	return lat, lon, nil
 }
