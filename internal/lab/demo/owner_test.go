@@ -131,6 +131,31 @@ func TestRebookingLeavesWorkedTimeAsItWas(t *testing.T) {
 			t.Errorf("the booking has %+v", s)
 		}
 	})
+	t.Run("by the form, to another day", func(t *testing.T) {
+		r := newRig(t, oneOffice)
+		id, start, _ := r.bookUnderWay("T-31")
+		crew := r.open(engine, office)
+		crew.press("Change")
+		crew.sees("#needs select", "any tender")
+		crew.enter("#needs [name=resource]", "T-41")
+		crew.pickWindow("#needs", hour(8), hour(12))
+		crew.press("Save the change")
+		crew.sees("#mine .card.final", "T-41")
+		if s := r.expectWorked(id, "T-31", start).Slots; len(s) != 2 || !s[1].Start.Equal(hour(8)) {
+			t.Errorf("the booking has %+v", s)
+		}
+	})
+	t.Run("by a fallback, on another device", func(t *testing.T) {
+		r := newRig(t, oneOffice)
+		id, start, end := r.bookUnderWay("T-31")
+		r.write(dispatcher, office, client.Write{PutResource: &client.Resource{ID: "T-31", Kind: "tender", Lat: 44.273, Lon: -121.174}})
+		needs := booking("", "", "T-31", start, end, client.Fallback{Resource: "T-32"}).Book.Needs
+		r.write(engine, office, client.Write{Amend: &client.Amend{Booking: id, Needs: needs}})
+		crew := r.open(engine, office)
+		crew.sees("#change-list li", "^TO CHECK[^]*none of the time that you have left")
+		crew.sees("#mine .card.final", "T-32")
+		crew.seesNo("#mine", "[Oo]ut of service")
+	})
 	t.Run("after a divert", func(t *testing.T) {
 		r := newRig(t, oneOffice)
 		id, start, end := r.bookUnderWay("T-31")

@@ -5,7 +5,7 @@ import { getAll } from './api.js';
 import { isOver, overlap, thisMinute } from './words.js';
 
 /** @typedef {{ resource: string, start: string, end: string }} Slot */
-/** @typedef {{ booking: string, was: Slot[], now: Slot[], out_of_service?: boolean, broken?: Slot[] }} Change */
+/** @typedef {{ booking: string, was: Slot[], now: Slot[], out_of_service?: boolean, slots_out_of_service?: number[], broken?: Slot[] }} Change */
 
 /** @type {(a: Slot, b: Slot) => boolean} */
 export const sameTime = (a, b) => Date.parse(a.start) === Date.parse(b.start) && Date.parse(a.end) === Date.parse(b.end);
@@ -51,12 +51,10 @@ export const readOutages = (window = { from: thisMinute() }) => getAll('/v1/outa
 export const isHit = (outages, booking, slot) => outages.some((each) => each.id === booking && each.resource === slot.resource && overlap(each, slot));
 
 /**
- * withBroken adds to each change the slots that are out of service. It asks only about a booking of several.
- * @param {Change[]} changes
- * @returns {Promise<Change[]>}
+ * withBroken adds to each change the slots that are out of service. A unit whose hours have all been worked does not count.
+ * @type {(changes: Change[]) => Change[]}
  */
-export async function withBroken(changes) {
-  const outages = changes.some((change) => change.out_of_service && change.now.length > 1) ? await readOutages() : [];
-  const broken = (/** @type {Change} */ { booking, now }) => (now.length > 1 ? now.filter((slot) => isHit(outages, booking, slot)) : now);
-  return changes.map((change) => (change.out_of_service ? { ...change, broken: broken(change) } : change));
-}
+export const withBroken = (changes) => changes.map((change) => {
+  const broken = change.now.filter((_, i) => change.slots_out_of_service?.includes(i));
+  return { ...change, broken, out_of_service: broken.length > 0 };
+});

@@ -110,6 +110,7 @@ export function summary(changes) {
 }
 
 const FORGOTTEN = 'Part of its history has been archived, so this machine can’t say what has changed. Ask the office.';
+const WORKED_OUTAGE = 'A unit was taken out of service, but that concerns none of the time that you have left.';
 
 // A change that has no slots says what was asked for.
 const askedWords = (asked) => list(asked.map((need) => `${need.resource || `any ${need.kind}`} for ${span(need)}`));
@@ -120,7 +121,7 @@ export function storyOf(change) {
   const onlyWorked = !change.past && now.length > 0 && now.every(isOver);
   const gained = kind === 'diverted' || onlyWorked ? '' : replacements(now, was);
   const doer = by || 'a dispatcher';
-  const causes = { cancelled: `It was cancelled by ${doer}.`, diverted: `It was diverted by ${doer}.`, out_of_service: '', archived: FORGOTTEN };
+  const causes = { cancelled: `It was cancelled by ${doer}.`, diverted: `It was diverted by ${doer}.`, out_of_service: broken.length ? '' : WORKED_OUTAGE, archived: FORGOTTEN };
   return told(
     asked && `You asked for ${askedWords(asked)}.`,
     gone.length && `You had ${named(gone, was)}.`,
@@ -146,6 +147,7 @@ export function inBrief({ was, now, asked, kind, out_of_service: isBroken, broke
   if (kind === 'diverted') return `diverted: ${slots(lostTime({ was, now })) || slots(gone)}`;
   if (gone.length) return `${slots(gone)} is now ${come || 'gone'}${broke}`;
   if (come) return `gained ${come}${broke}`;
+  if (kind === 'out_of_service' && !isBroken) return `${slots(now)}; an outage concerns only time that is over`;
   return isBroken ? `${slots(broken.length ? broken : now)}, out of service` : `${slots(was)} is now the same`;
 }
 
