@@ -23,11 +23,14 @@ Whatever wasn't understood got a default. `InService` was an unknown column, so 
 
 The separator is not sniffed from counts. We try each of four, and take the row that names the most fields, which finds the header under a title too.
 Rows above it are named and skipped, unless one has a position: a sheet that was sorted with its header would otherwise lose half its fleet in silence.
-A row with too few cells is refused, although some programs save such rows, because `T-1,tender,44,-121,no` would get the tag `no` and be in service.
+A row with too few cells was at first always refused, because `T-1,tender,44,-121,no` would get the tag `no` and be in service. But spreadsheets save such rows, so one is now read unless a word on service may have slipped, or the file may have been cut off in it.
 A decimal comma is safe, since no latitude has thousands. Legacy code pages are refused with the cause, since Windows-1252 and Mac Roman can't be told apart.
 
 The first version ranked a heading only by its letters, and so refused a file with both `Lat` and `Lat (DMS)`, which had always worked. The exact heading now wins.
 Go's `TrimLeadingSpace` swallows an empty cell between two tabs, so it is off for those.
+
+A second reader tried 52 files that no generator makes. A broken unit still passed under `Ready: no`, `Maintenance: yes`, a remark such as "Out of service - brakes", or `in_service` outside a feature's properties. `#REF!` passed for a name, and so did a row number beside `UNIT_NO`.
+Those are now refused. The lists of words can never be whole, so the warning that names each ignored column is still the last defence. An `id` of 1, 2, 3 beside a `Name` is taken as it stands, since some fleets do number their units.
 
 Names are not normalized on import. Twins that are already stored are told apart by their exact bytes, so folding is left to the store.
 

@@ -34,6 +34,7 @@ A flag in each slot would have made a booking's slots differ from its result's, 
 
 The rules let the wanted unit lie in the past, so that a record can be corrected. So it is the command line, like the page, that adds the worked slots to an amend as needs, unless it is told `--rewrite`.
 That has a cost: if the book then loses those very hours to a clash, the whole amend fails, and the crew is told.
+The page had the same two faults in other places: its list of changes called such a booking out of service, and its form dropped the hours of a running unit that got no relief.
 
 ## Giving back
 

@@ -47,6 +47,7 @@ func (c *amendCmd) Run(ctx context.Context, h home) error {
 			return err
 		}
 		defer warnOfUnknownOwner(ctx, d, c.For)
+		defer warnOfUnknownFallbacks(ctx, d, amend.Needs)
 		return c.submit(ctx, d, client.Write{Amend: amend})
 	})
 }

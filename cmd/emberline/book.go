@@ -44,6 +44,7 @@ func (c *bookCmd) Run(ctx context.Context, h home) error {
 		}
 		defer warnOfUnknown(ctx, d, c.Divert) // afterwards, so that it delays no booking
 		defer warnOfUnknownOwner(ctx, d, c.For)
+		defer warnOfUnknownFallbacks(ctx, d, needs)
 		return c.submit(ctx, d, client.Write{Book: book})
 	})
 }
@@ -56,6 +57,18 @@ func warnOfUnknown(ctx context.Context, d *desk, diverted []string) {
 		}
 		if known, err := d.knowsHold(ctx, id); err == nil && !known {
 			fmt.Fprintf(os.Stderr, "emberline: warning: --divert: this replica knows no booking or hold %q\n", id)
+		}
+	}
+}
+
+// warnOfUnknownFallbacks catches a mistyped choice, which passes for a resource and would fail only once it is needed.
+func warnOfUnknownFallbacks(ctx context.Context, d *desk, needs []client.Need) {
+	if len(needs) == 0 {
+		return
+	}
+	for _, f := range needs[0].Else {
+		if f.Resource != "" && !d.knowsResource(ctx, f.Resource) {
+			fmt.Fprintf(os.Stderr, "emberline: warning: --else: this replica knows no resource %q. A search is written as tender:20km, and a later time as +1h.\n", f.Resource)
 		}
 	}
 }
@@ -96,6 +109,11 @@ func (a *needFlags) wishes() (keep, holdFirst *bool) {
 
 func (a *needFlags) needs(ctx context.Context, d *desk, words []string, windowOf func(string) (phrase.Window, error)) ([]client.Need, error) {
 	last := len(words) - 1
+	if last > 1 { // a day that is not in quotes with its times would pass for a resource
+		if _, err := phrase.ParseWindow(words[last-1] + " " + words[last]); err == nil {
+			words, last = append(slices.Clone(words[:last-1]), words[last-1]+" "+words[last]), last-1
+		}
+	}
 	if last < 1 {
 		return nil, exitError{exitInvalid, errors.New("give a resource and then a window, as in T-14 14:00-18:00")}
 	}

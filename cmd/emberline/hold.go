@@ -50,7 +50,9 @@ func (c *holdListCmd) Run(ctx context.Context, h home) error {
 		rows := [][]string{{"HOLD", "STATE", "SITE", "WHEN", "NOW", "WINDOW", "RESOURCES"}}
 		for _, hold := range holds {
 			now, resources := "dormant", strings.Join(hold.Resources[:min(len(hold.Resources), namedMax)], " ")
-			if hold.InForce {
+			if !hold.End.After(time.Now()) {
+				now = "over"
+			} else if hold.InForce {
 				now = "IN FORCE"
 			}
 			if more := len(hold.Resources) - namedMax; more > 0 {

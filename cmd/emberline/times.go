@@ -107,7 +107,7 @@ func (d *desk) held(ctx context.Context, booking, text string) (phrase.Window, e
 		if err != nil {
 			return phrase.Window{}, fmt.Errorf("the day of %s is not known here, so name it, as in \"today %s\": %w", booking, text, err)
 		}
-		span := phrase.Span(slots)
+		span := phrase.Current(slots, d.reading.Now)
 		d.reading.HeldFrom, d.reading.HeldUntil = span.Start, span.End
 	}
 	return phrase.Window{Start: d.reading.HeldFrom, End: d.reading.HeldUntil}, nil

@@ -60,6 +60,8 @@ var badWrites = []struct {
 	{withNeed(goodWindow + `, "until": 1`), 400, "book.needs[0].until"},
 	{withNeed(`"start": "2099-08-03T14:00:00Z"`), 400, "book.needs[0].end"},
 	{withNeed(`"start": "2099-08-03T14:00:00Z", "end": "9999-12-31T23:59:00-23:00"`), 400, "book.needs[0].end"},
+	{`{"amend": {"booking": "hq:1", "for": "Engine 41"}}`, 400, "amend.for"},
+	{`{"book": {"for": "e41 ", "needs": [{"resource": "T-1", ` + goodWindow + `}]}}`, 400, "book.for"},
 	{withStart("2099-08-03T18:00:00Z"), 400, "book.needs[0].end"},
 	{withStart("2099-08-03T14:00:30Z"), 400, "book.needs[0].start"},
 	{withStart("2099-08-03T14:00:00.5Z"), 400, "book.needs[0].start"},

@@ -11,6 +11,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/release"
 	"emberline/internal/state"
+	"emberline/internal/trust"
 )
 
 const timeRemedy = "give an RFC 3339 time in whole minutes, as in 2027-08-03T14:00:00Z"
@@ -21,6 +22,9 @@ func requestOf(w *client.Write, by state.Author) (*booking.Request, *client.Prob
 	r, p := translate(w, by)
 	if p != nil {
 		return r, p
+	}
+	if r.For != "" && !trust.IsName(r.For) {
+		return r, invalid(r.Op.String()+".for", "is no name that a token can have, so nobody would be told", "give the name in the crew's token, such as e41@ridge; a label such as Engine 41 goes in crew")
 	}
 	return r, fieldProblem(r.Validate())
 }

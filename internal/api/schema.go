@@ -60,6 +60,7 @@ func writeRules() map[string]map[string]rule {
 		optionalID   = textOf(idPattern, 0, booking.IDMax)
 		name         = textOf(namePattern, 1, booking.NameMax)
 		optionalName = textOf(namePattern, 0, booking.NameMax)
+		owner        = textOf(`^([A-Za-z0-9][A-Za-z0-9._-]*(@[A-Za-z0-9][A-Za-z0-9._-]*)?)?$`, 0, booking.NameMax)
 		label        = textOf("", 0, booking.LabelMax)
 		key          = textOf(keyPattern, 0, 2*len(state.KeyID{}))
 		needs        = listOf(1, booking.NeedsMax)
@@ -69,11 +70,11 @@ func writeRules() map[string]map[string]rule {
 	return map[string]map[string]rule{
 		"Batch":    {"writes": listOf(0, client.BatchMax)},
 		"Write":    {"id": optionalID, "note": textOf("", 0, booking.WriteNoteMax)},
-		"Book":     {"needs": needs, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax), "divert": each(booking.DivertMax, target), "for": optionalName},
+		"Book":     {"needs": needs, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax), "divert": each(booking.DivertMax, target), "for": owner},
 		"Move":     {"resource": name, "lat": rangeOf(latitude), "lon": rangeOf(longitude)},
 		"Downtime": {"resource": name, "start": minute, "end": minute},
 		"PutHold":  {"id": target, "site": optionalName, "resources": each(state.HoldResourcesMax, name), "start": minute, "end": minute},
-		"Amend":    {"booking": target, "if_version": optionalID, "needs": needs, "for": optionalName, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax)},
+		"Amend":    {"booking": target, "if_version": optionalID, "needs": needs, "for": owner, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax)},
 		"Release":  {"booking": target, "if_version": optionalID, "at": minute},
 		"Cancel":   {"booking": target, "if_version": optionalID},
 		"Archive":  {"before": minute},

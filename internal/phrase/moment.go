@@ -48,7 +48,7 @@ type Moment struct {
 
 var (
 	relativeDays = map[string]int{"yesterday": -1, "today": 0, "tomorrow": 1}
-	localTime    = regexp.MustCompile(`^(?:(yesterday|today|tomorrow|\d{4}-\d\d-\d\d)[T ])?([01]?\d|2[0-4]):([0-5]\d)$`)
+	localTime    = regexp.MustCompile(`(?i)^(?:(yesterday|today|tomorrow|\d{4}-\d\d-\d\d)[T ])?([01]?\d|2[0-4]):([0-5]\d)$`)
 )
 
 // ParseMoment reads now, a time in RFC 3339, or a local time with or without its day.
@@ -62,7 +62,7 @@ func ParseMoment(text string) (Moment, error) {
 	}
 	hour, _ := strconv.Atoi(parts[2]) // both are digits, by the pattern
 	minute, _ := strconv.Atoi(parts[3])
-	return Moment{text: text, local: true, day: parts[1], clock: time.Duration(60*hour+minute) * time.Minute}, nil
+	return Moment{text: text, local: true, day: strings.ToLower(parts[1]), clock: time.Duration(60*hour+minute) * time.Minute}, nil
 }
 
 // Local reports whether the moment's meaning depends on the time zone.

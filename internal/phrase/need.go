@@ -13,7 +13,7 @@ import (
 
 const kmPerMile = 1.609344
 
-var search = regexp.MustCompile(`^(.+):(\d+(?:\.\d+)?)(km|mi)$`)
+var search = regexp.MustCompile(`(?i)^(.+): *(\d+(?:\.\d+)?) *(km|mi) *$`)
 
 // ParseSearch reads KIND:RADIUS, as in tender:20km, and reports whether text is one.
 func ParseSearch(text string) (kind string, withinKM float64, ok bool) {
@@ -22,7 +22,7 @@ func ParseSearch(text string) (kind string, withinKM float64, ok bool) {
 		return "", 0, false
 	}
 	withinKM, err := strconv.ParseFloat(parts[2], 64)
-	if parts[3] == "mi" {
+	if strings.EqualFold(parts[3], "mi") {
 		withinKM *= kmPerMile
 	}
 	return parts[1], withinKM, err == nil

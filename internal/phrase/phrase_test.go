@@ -22,6 +22,7 @@ func TestParseWindow(t *testing.T) {
 		"today 6:00-9:00":                 "Tue 2027-08-03 06:00-09:00 PDT",
 		"22:00-06:00":                     "Tue 2027-08-03 22:00 to Wed 2027-08-04 06:00 PDT",
 		"tomorrow 18:00-24:00":            "Wed 2027-08-04 18:00 to Thu 2027-08-05 00:00 PDT",
+		"Tomorrow 06:00 – 18:00":          "Wed 2027-08-04 06:00-18:00 PDT",
 		"now+90m":                         "Tue 2027-08-03 15:10-16:40 PDT",
 		"now-18:00":                       "Tue 2027-08-03 15:10-18:00 PDT",
 		"2027-11-07T00:00+4h":             "Sun 2027-11-07 00:00 PDT to 03:00 PST",
@@ -47,6 +48,7 @@ func TestParseFallback(t *testing.T) {
 		"Tender 3, reserve,+1h":        {Resource: "Tender 3, reserve", ShiftMinutes: 60},
 		`tender, heavy:5km,1\,000 gal`: {Kind: "tender, heavy", WithinKM: 5, Tags: []string{"1,000 gal"}},
 		"+1h":                          {ShiftMinutes: 60},
+		"Tender: 20 KM":                {Kind: "Tender", WithinKM: 20},
 		"tender:10mi":                  {Kind: "tender", WithinKM: 16.09344},
 		"tender:2.5km,4x4,+1h,where=id in ['a','b']": {
 			Kind: "tender", WithinKM: 2.5, Tags: []string{"4x4"}, ShiftMinutes: 60, Where: "id in ['a','b']",

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -52,6 +53,7 @@ type Typed struct {
 // ParseWindow reads a start, and an end or a length.
 func ParseWindow(text string) (Typed, error) {
 	t, separator := Typed{text: text}, "-"
+	text = strings.ReplaceAll(text, "–", "-") // as the page prints it
 	if strings.Contains(text, "/") {
 		separator = "/"
 	} else if strings.Contains(text, "+") {
@@ -62,10 +64,10 @@ func ParseWindow(text string) (Typed, error) {
 		return t, t.fault(errors.New("it has no end"))
 	}
 	var startErr, endErr error
-	if t.start, startErr = ParseMoment(text[:i]); separator == "+" {
+	if t.start, startErr = ParseMoment(strings.TrimSpace(text[:i])); separator == "+" {
 		t.length, endErr = parseMinutes(text[i+1:])
 	} else {
-		t.end, endErr = ParseMoment(text[i+1:])
+		t.end, endErr = ParseMoment(strings.TrimSpace(text[i+1:]))
 	}
 	return t, t.fault(cmp.Or(startErr, endErr))
 }
@@ -156,4 +158,15 @@ func Span(slots []client.Slot) (w Window) {
 		}
 	}
 	return w
+}
+
+// Current is Span without the shifts that are over and apart from the rest, unless all are over.
+func Current(slots []client.Slot, now time.Time) Window {
+	slots = slices.SortedFunc(slices.Values(slots), func(a, b client.Slot) int { return b.End.Compare(a.End) })
+	for i, s := range slots {
+		if later := Span(slots[:i]); later.End.After(now) && !s.End.After(now) && s.End.Before(later.Start) {
+			return later
+		}
+	}
+	return Span(slots)
 }

@@ -45,6 +45,9 @@ type Subject struct {
 	Site string
 }
 
+// IsName reports whether a token could have this name.
+func IsName(name string) bool { return validateName(name) == nil }
+
 func validateName(name string) error {
 	if len(name) > booking.NameMax {
 		return fmt.Errorf("%q is too long: a name and its site may have %d bytes in all", name, booking.NameMax)

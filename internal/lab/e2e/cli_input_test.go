@@ -112,3 +112,10 @@ func TestImportPassesAProxyThatLimitsBodies(t *testing.T) {
 	}), 0, "Imported 100 resources: final")
 	u.expect("list --fleet", 0, `(?m)(^D-.*\n){100}`)
 }
+
+func TestCommandsTakeNoSlipInSilence(t *testing.T) {
+	u := up(t, cluster.Spec{Voters: 1}).user("voter-1")
+	u.expect("book T-14 2040-08-03 06:00-18:00 --else 1h", 0, "booked T-14 Fri 2040-08-03 06:00-18:00", `--else: .* no resource "1h"`)
+	u.expect("hold put old office-1 2020-08-03T06:00-18:00 T-22 --always --wait", 0)
+	u.expect("hold", 0, "old +final +office-1 +always +over")
+}

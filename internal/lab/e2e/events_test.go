@@ -77,7 +77,9 @@ func TestStreamOpenedAfterAWriteMissesNothingOfIt(t *testing.T) {
 func TestStreamTellsWhatOthersDoToABooking(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
 	crew, dispatcher := l.at(campLaptop), l.at(campServer)
-	l.submit(crew, bookTender("e41:1"))
+	tender := bookTender("e41:1")
+	tender.Book.Needs[0].End = afternoon.AddDate(100, 0, 0) // an outage counts only for time that is still to come
+	l.submit(crew, tender)
 	l.settle()
 	l.must(l.Cut("camp-1"))
 	follow := client.Follow{Writes: []string{"e41:1"}, Bookings: []string{"e41:1"}}
