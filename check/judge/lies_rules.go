@@ -47,6 +47,12 @@ var liesOfRules = []lie{
 			return r.Amend != nil && r.Keeps() && r.Needs() != nil && e.Result.Cause == "unknown_booking" && !e.stands() && lost != nil && lost.request.author == r.author
 		}), "booked", "", unbooked...)
 	}},
+	{"a booking hides an outage that is still to come", stateFinal, func(l liar) {
+		l.answer(record.GetBooking, func(c *record.Call) bool {
+			out := l.world.outOfService(from(c.Bookings[0].Slots, l.clockAt(c.Replica, during(c)).End)...)
+			return c.Final && !audited(c) && c.Bookings[0].OutOfService && out.covers(l.bounds[c])
+		}).Bookings[0].OutOfService = false
+	}},
 	{"a fallback gets hours that are over", timeToCome, func(l liar) {
 		r := l.single(func(r *request) bool {
 			return r.Book != nil && len(r.Needs()) == 1 && r.Book.Divert == nil && wasCutShort(r)
@@ -106,6 +112,17 @@ var liesOfRules = []lie{
 			return r.Book != nil && len(r.entries) > 1 && len(r.sends) > 1 && r.firstAnswer() != nil && r.firstAnswer().Outcome == "booked" && r.sends[1].ticketed
 		})
 		l.rewrite(r.first(), func(e *record.Entry) {
+			if e.Shown != nil {
+				e.Shown.Slots = unbooked
+			}
+		})
+	}},
+	{"a later copy records other slots than its ticket", tickets, func(l liar) {
+		r := middle(l.requests, func(r *request) bool {
+			return r.Book != nil && len(r.entries) > 1 && len(r.sends) > 1 && r.firstAnswer() != nil && r.firstAnswer().Outcome == "booked" && r.sends[1].ticketed &&
+				r.entries[1].Shown != nil && !r.entries[1].Shown.Pending()
+		})
+		l.rewrite(r.entries[1], func(e *record.Entry) {
 			if e.Shown != nil {
 				e.Shown.Slots = unbooked
 			}

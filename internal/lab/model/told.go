@@ -29,10 +29,11 @@ type Party struct{ Booking, Name string }
 
 // A Sight is what a view had when it gave an answer or a mark.
 type Sight struct {
-	Commit uint64                     // the log up to here
-	Has    func(client.Position) bool // and these writes besides
-	Lost   bool                       // it had the book that the write edits as rejected
-	Forgot bool                       // it may have forgotten that booking, and so the answers about it
+	Commit   uint64                     // the log up to here
+	Has      func(client.Position) bool // and these writes besides
+	Lost     bool                       // it had the book that the write edits as rejected
+	Forgot   bool                       // it may have forgotten that booking, and so the answers about it
+	Anothers bool                       // it had that booking as somebody else's, so that the author's waiting edits have left no answers
 	// Ahead is its last receipt, if any. That may have shown it what any commit up to there had left.
 	Ahead uint64
 }
@@ -135,8 +136,8 @@ func (t *Telling) checkChange(c client.Change, p Party) error {
 		return errors.New("no write has that id")
 	case t.reason(p, possibly) == "":
 		return fmt.Errorf("no open answer gives a reason, of %v", t.files[p])
-	case len(was) > 0 && !t.files[p].says(was) && !(t.files[p].vague() && same(was, now)):
-		return fmt.Errorf("nobody has said that, in %v", t.files[p])
+	case !t.mayShow(t.file(p), was, now) && !(c.Kind == client.ChangeOutOfService && same(was, now)):
+		return fmt.Errorf("its old slots are not those of the latest open answer that differs, of %v", t.openAnswers(t.files[p], possibly))
 	case c.Cause == "":
 		return errors.New("it has no cause")
 	case !slices.Contains(t.kinds(c, b), c.Kind):
