@@ -49,3 +49,6 @@ A POSIX rule in `TZ` could be honoured by wrapping it in a zone file, but Go tak
 
 A comma in a list parameter is escaped with a backslash. Percent-encoding can't serve, since every client already encodes the separators too, and neither can repeating the parameter, since one item alone would still be split.
 Refusing commas in names would strand those that are stored. The command line needs no escape for a resource: it asks the replica whether the whole is a name.
+
+A slash is the separator of a path. Under a sub-path nginx turns `%2F` into `/`, so one unit named `Pickup 3/4 ton` made every `export` fail. The replica now joins the parts again.
+A query parameter for the name would also pass `a//b`, but all four clients and every user's program would have had to change.

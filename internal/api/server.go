@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -108,11 +109,25 @@ func (s *Server) mount(routes []route) {
 // ServeHTTP routes a request. The router's own refusals would be plain text without a
 // session, so requests that match nothing get a route of their own.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if r = overridden(r); !s.routed(r) {
+	if r = rejoined(overridden(r)); !s.routed(r) {
 		s.handler(route{sessionless: true, serve: s.noRoute}).ServeHTTP(w, r)
 		return
 	}
 	s.mux.ServeHTTP(w, r)
+}
+
+// resourcePath matches the routes of one resource, even if its name has slashes.
+var resourcePath = regexp.MustCompile(`^(/v1/resources/)(.+?)(/bookings|/service-windows)?$`)
+
+// rejoined escapes the slashes in a resource's name again. nginx decodes them when it serves the API under a path.
+func rejoined(r *http.Request) *http.Request {
+	parts := resourcePath.FindStringSubmatch(r.URL.EscapedPath())
+	if parts == nil || !strings.Contains(parts[2], "/") {
+		return r
+	}
+	r = r.Clone(r.Context())
+	r.URL.RawPath = parts[1] + strings.ReplaceAll(parts[2], "/", "%2F") + parts[3]
+	return r
 }
 
 // routed reports whether r would reach a route, and not a refusal or a redirect.

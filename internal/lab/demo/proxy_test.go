@@ -125,3 +125,18 @@ func TestLongListsFitNginx(t *testing.T) {
 	dispatch.awaitEmptyOutbox()
 	dispatch.seesNo("#faults p", "")
 }
+
+func TestANameWithASlashPassesNginx(t *testing.T) {
+	r := newRig(t, oneOffice)
+	unit := client.Resource{ID: "Pickup 3/4 ton", Kind: "truck", Lat: 44, Lon: -121, InService: true}
+	r.write(dispatcher, office, client.Write{PutResource: &unit}, booking("Engine 41", "", unit.ID, hour(8), hour(12)))
+	address, _ := r.behindNginx(map[string]string{"/fleet/": office})
+	crew := client.New(client.Config{URLs: []string{address + "/fleet"}, Token: r.tokens[engine]})
+	got, err := crew.Resource(t.Context(), unit.ID)
+	r.ok(err)
+	_, err = crew.ServiceWindows(t.Context(), unit.ID, hour(0), hour(24))
+	r.ok(err)
+	if claims, err := client.Collect(crew.Claims(t.Context(), unit.ID, hour(0), hour(24))); got.ID != unit.ID || len(claims) != 1 {
+		t.Errorf("got %+v with %+v, %v", got, claims, err)
+	}
+}
