@@ -37,3 +37,34 @@ func TestAnOldWaitingAmendDoesNotReplaceAnOldMark(t *testing.T) {
 	s.atOld(laptop, "a:2", asking("a:1", "B", "B"))
 	s.expect("moved A>B concurrent")
 }
+
+func TestAnOldWaitingWriteReplacesNoAnswerThatItsReplicaLacked(t *testing.T) {
+	const putOldNotices, unsure, ofBook = 16, 1, 16
+	commit := func(s telling, stream bayou.Stream, id string, outcome state.Outcome, effects ...state.Effect) {
+		s.commits++
+		res := state.Result{Old: true, Outcome: outcome, By: ana.Name, Effects: effects}
+		must(t, s.Apply(uint64(s.commits), uint64(stream), next(s, stream).Seq, id, res.Encode()))
+	}
+	onA := []state.Slot{{Resource: "A", Window: theHour}}
+	book := state.Effect{Kind: state.MakeBooking, Slots: onA}
+	for name, story := range map[string]func(s telling){
+		"a later word has come before the stream's last commit": func(s telling) {
+			notice := append(state.AppendText([]byte{1}, "a:1"), byte(state.Gained), byte(state.CauseWasPending), unsure, 0)
+			commit(s, laptop, "a:2", state.Booked, state.Effect{Kind: state.SetSlots, Booking: "a:1", Slots: onA},
+				state.Effect{Kind: putOldNotices, Note: string(state.AppendText(notice, "a:9"))})
+		},
+		"a retry of the book has committed before the upgrade": func(s telling) {
+			notice := []byte{1, 0, byte(state.Gained), byte(state.CauseRetried), unsure | ofBook, 0}
+			commit(s, office, "a:1", state.Duplicate, state.Effect{Kind: putOldNotices, Note: string(notice)})
+		},
+		"or after it": func(s telling) { s.atOld(office, "a:1", asking("", "A", "rejected")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTelling(t)
+			commit(s, laptop, "a:1", state.Booked, book)
+			story(s)
+			s.atOld(laptop, "a:3", asking("a:1", "B", "B"))
+			equal(t, "the changes", len(anasChanges(s.Tables)), 1)
+		})
+	}
+}

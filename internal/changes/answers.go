@@ -68,7 +68,7 @@ type Word struct {
 	Replaces Scope
 	// ReplacesEarlier adds the answers that came before it in its stream. An edit's view has all of those, so they need no names.
 	ReplacesEarlier bool
-	// ReplacesBook adds those to the book. It is for a write of an earlier release, which names none.
+	// ReplacesBook adds the answer to the book, if it has only one. It is for a write of an earlier release, which names none.
 	ReplacesBook bool
 	// SparesLabels is for an edit that leaves the booking standing. Its answer shows no labels, so the news of those stays open.
 	SparesLabels bool
@@ -86,12 +86,22 @@ func (w *Word) replaces(a *state.Answer) bool {
 	return w.Replaces.Has(a) || w.ReplacesEarlier && a.Stream == w.Stream && a.Seq < w.Seq || w.ReplacesBook && a.OfBook
 }
 
+func answersToBook(n *state.Notice) (count int) {
+	for i := range n.Answers {
+		if n.Answers[i].OfBook {
+			count++
+		}
+	}
+	return count
+}
+
 // A Log says how far each stream has come before the write at hand.
 type Log interface{ Passed(stream uint64) uint64 }
 
 // Record adds a word to a notice, for the write at some position. That is the word's own, unless the write shares another copy's answer.
 func Record(n *state.Notice, w Word, at state.Position, log Log) {
 	toCome := func(p state.Position) bool { return p.Seq > log.Passed(p.Stream) }
+	w.ReplacesBook = w.ReplacesBook && answersToBook(n) == 1
 	n.Answers = slices.DeleteFunc(n.Answers, func(a state.Answer) bool {
 		replaced := a.Position != w.Position && w.replaces(&a)
 		if replaced && w.Doubtful { // the crew may have heard that it failed

@@ -89,7 +89,8 @@ type oldNotice struct {
 	Notice
 	was                  []Slot
 	unsure, acknowledged bool
-	ofBook               bool
+	ofBook, ofWrite      bool // what the owner has last learnt is the book's answer, or that of the write with the notice
+	trailed              bool // some of its words had no order
 	until                Minute
 	outages              string
 }
@@ -104,13 +105,15 @@ func (in *RowReader) oldNotice() (n oldNotice) {
 	n.Kind, n.Cause, n.was = ChangeKind(kind%kindReread), Cause(cause), in.anySlots(nil)
 	in.Require(n.Kind <= Diverted)
 	n.unsure, n.acknowledged = flags&unsure != 0, flags&acknowledged != 0
-	if n.ofBook = flags&ofBook != 0; !n.ofBook {
-		n.ofBook = in.Text() == n.Booking
+	learnt := n.Booking
+	if flags&ofBook == 0 {
+		learnt = in.Text()
 	}
+	n.ofBook, n.ofWrite = learnt == n.Booking, learnt == ""
 	if kind&kindSaid != 0 {
 		in.Text()
 	}
-	if kind&kindTrail != 0 {
+	if n.trailed = kind&kindTrail != 0; n.trailed {
 		in.Uint64()
 	}
 	if flags&outages != 0 {
@@ -131,13 +134,15 @@ func (in *RowReader) oldNotice() (n oldNotice) {
 // answer returns the one open answer that an old notice becomes. If the owner's own write came out otherwise
 // than it was shown, the owner may have waited for that result.
 func (n *oldNotice) answer() Answer {
-	a := Answer{Slots: n.was, Until: n.until, OfBook: n.ofBook && !n.acknowledged, Stands: n.Kind == Unchanged}
+	a := Answer{Slots: n.was, Until: n.until, OfBook: n.ofBook && !n.acknowledged && !n.unsure, Stands: n.Kind == Unchanged}
 	if n.unsure && n.Kind != Unchanged {
 		a.Says = SaysUnknown
 	}
 	a.Doubtful = n.Kind.IsChange() && n.Cause != CauseEdited && !n.acknowledged
 	return a
 }
+
+func (n *oldNotice) namesNoSlot() bool { return n.Kind.holdsNothing() && len(n.was) == 0 }
 
 // upgradeNotice adds the effect for an old notice, which left out what the one before it had said.
 func (v *view) upgradeNotice(c *change, old *oldNotice) {
@@ -151,12 +156,21 @@ func (v *view) upgradeNotice(c *change, old *oldNotice) {
 	if n.Crew == "" && n.Incident == "" {
 		n.Crew, n.Incident = before.Crew, before.Incident
 	}
-	if len(n.Asked) == 0 {
+	if !old.namesNoSlot() {
+		n.Asked = nil
+	} else if len(n.Asked) == 0 {
 		n.Asked = before.Asked
 	}
 	a := old.answer()
-	if a.Own = true; old.unsure {
-		a.Until = max(a.Until, before.lasts(), v.changeEnds(k, c.By))
+	if old.unsure || old.namesNoSlot() {
+		a.Until = max(a.Until, v.changeEnds(k, c.By))
+	}
+	if old.unsure {
+		a.Until = max(a.Until, before.lasts())
+	}
+	// A notice may stand for answers that other replicas gave. It must not then have the write's name, which the next edit in that stream replaces.
+	if a.Own = old.ofWrite && !(old.unsure && (old.trailed || c.Outcome.Repeats())); a.Own {
+		a.OfBook = old.ofBook && !old.acknowledged
 	}
 	n.Answers = []Answer{a}
 	e := c.Add(PutNotice)

@@ -44,7 +44,7 @@ func (v *view) readOldRecord(in RowReader) (s oldRecord, ok bool) {
 		n.Labels, n.By = v.names.owners.labels(v.names.owners.spelled(in.Text())), v.names.owners.name(v.names.owners.spelled(in.Text()))
 		_, end := in.Uint32(), min(Minute(in.Uint32()), MinuteMax)
 		// The row doesn't say when the notice was made. A mark must replace it at a voter too, which knows that.
-		if a.Commit = max(v.Base(), uint64(s.order), 1); old.unsure {
+		if a.Commit = max(v.Base(), uint64(s.order), 1); old.unsure || old.namesNoSlot() {
 			a.Until = max(a.Until, end)
 		}
 		n.Answers = []Answer{a}

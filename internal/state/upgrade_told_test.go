@@ -60,3 +60,18 @@ func TestAnOldChangeLastsAsLongAsAnySlotThatItsOwnerMayHaveHeardOf(t *testing.T)
 		}
 	}
 }
+
+func TestAnOldChangeWithoutSlotsIsNotDatedByARequestThatWasAcknowledged(t *testing.T) {
+	const unsure, acknowledged, ofBook, asked = 1, 2, 16, 64
+	notice := func(booking string, kind ChangeKind, flags byte, rest ...byte) Effect {
+		row := append(AppendText([]byte{1}, booking), byte(kind), byte(CauseUndone), flags|ofBook, 0)
+		return Effect{Kind: putOldNotices, Note: string(append(row, rest...))}
+	}
+	l := newOldLog(t)
+	l.add("a:1", "ana", Rejected, notice("", Lost, unsure|asked, appendSlots(nil, hourFrom(60))...))
+	l.add("a:2", "ana", Applied, notice("a:1", Unchanged, acknowledged))
+	l.add("a:3", "ana", Applied, notice("a:1", Lost, unsure|acknowledged))
+	if got := l.changesFrom(500); len(got) != 1 || got[0].Asked != nil {
+		t.Errorf("got %+v, want a change that is for any time", got)
+	}
+}
