@@ -27,6 +27,7 @@ func main() {
 	flag.Uint64Var(&o.Seed, "seed", rand.Uint64N(1e6), "seeds the load and the faults; timing still differs from run to run")
 	flag.DurationVar(&o.Duration, "duration", 3*time.Minute, "how long load and faults last")
 	flag.IntVar(&o.Voters, "voters", 3, "3 or 5")
+	flag.IntVar(&o.Offices, "offices", 3, "3, or 2 to lose, cut and restore whole offices as well")
 	flag.IntVar(&o.Camps, "camps", 2, "camps, each with a server")
 	flag.IntVar(&o.Laptops, "laptops", 2, "laptops in each camp")
 	flag.StringVar(&o.Link, "link", "geo", "the camps' link; the 60 s are promised for geo or better")
@@ -42,7 +43,9 @@ func main() {
 	examples := flag.Int("examples", 2, "counterexamples to print for each promise")
 	selfTest := flag.Bool("self-test", false, "judge the judge instead: plant lies in the record, and see that each is caught")
 	flag.Parse()
-	o.Wide = o.Wide || *selfTest
+	if *selfTest {
+		o.Wide, o.Offices = true, 2
+	}
 
 	examine := func(path string) int { return verdict(path, *examples) }
 	if *selfTest {

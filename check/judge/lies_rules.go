@@ -106,6 +106,12 @@ var liesOfRules = []lie{
 	{"the commits are an hour late", trueTimes, func(l liar) {
 		l.rewrite(l.log[0], func(e *record.Entry) { e.CommittedAt = e.CommittedAt.Add(time.Hour) })
 	}},
+	{"an office takes 11 s to go on alone", goesOn, func(l liar) {
+		l.afterDrill(11*time.Second, func(s *record.Status, before int) { s.Commit = min(s.Commit, before) })
+	}},
+	{"a lost office never counts again", rejoins, func(l liar) {
+		l.afterDrill(time.Hour, func(s *record.Status, _ int) { s.Outlives = "no further loss" })
+	}},
 	{"a tentative answer lacks its ticket", tickets, func(l liar) { l.single(func(r *request) bool { return r.Release != nil }).sends[0].result.Ticket = "" }},
 	{"a retry with a ticket is decided by its own answer", tickets, func(l liar) {
 		r := middle(l.requests, func(r *request) bool {

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"check/record"
 )
@@ -125,6 +126,16 @@ func (l liar) after(c *record.Call) *record.Call {
 	next.Results, next.Bookings = slices.Clone(c.Results), slices.Clone(c.Bookings)
 	l.Calls = append(l.Calls, &next)
 	return &next
+}
+
+// afterDrill alters the statuses for a while after the loss of an office. It gives alter the head before that.
+func (l liar) afterDrill(length time.Duration, alter func(s *record.Status, before int)) {
+	drill := middle(l.Steps, func(s *record.Step) bool { return s.Kind == record.Drill })
+	for _, c := range l.Calls {
+		if c.Status != nil && during(c).overlaps(period{drill.Begin, drill.Begin + length}) {
+			alter(c.Status, l.reach(drill.Begin))
+		}
+	}
 }
 
 // rewrite alters a commit in every reading of the log.
