@@ -111,12 +111,12 @@ func (v *View) applyReceipt(r *replay, next *Receipt) {
 			r.overlay.ShowCopy()
 			r.concealed = append(r.concealed, next)
 		}
-		work = timed(work, v.now()-began)
+		work = v.timed(work, v.now()-began)
 		r.record(h, result, work)
 		r.have[h.Stream] = max(had, h.Seq)
 	} else {
 		r.overlay.Undo(len(r.done))
-		result, work = r.execute(v.rules, h, v.now)
+		result, work = v.execute(r, h)
 		r.ordered = r.ordered[:len(r.ordered)-1]
 	}
 	step, at := len(r.done)-1, r.earlyAt(next.Commit)

@@ -23,9 +23,10 @@ type View struct {
 	awaited bool    // shown needs more replay than a reader could wait for, so Work must do it
 	ownOnly bool
 
-	credit   int // work that may be spent on replaying writes again
-	creditAt time.Duration
-	meanWork int // of a write, lately
+	credit    int // work that may be spent on replaying writes again
+	creditAt  time.Duration
+	meanWork  int // of a write, lately
+	leastWork int // see SetStepCost
 
 	changes  changeLog
 	counters Counters
@@ -118,7 +119,7 @@ func (v *View) Extend(w *Write, result string, work int, took time.Duration) (re
 		v.Look()
 		return redone
 	}
-	work = timed(work, took)
+	work = v.timed(work, took)
 	result = r.add(h, result, work)
 	r.seen++
 	v.executed(r, h, result, work)
@@ -160,6 +161,9 @@ func (v *View) SetOwnOnly(ownOnly bool) {
 		v.ownOnly, v.shown.seen = ownOnly, 0
 	}
 }
+
+// SetStepCost makes each step count as at least so long. A simulation can then slice a short tail like a long one.
+func (v *View) SetStepCost(least time.Duration) { v.leastWork = int(least / workUnit) }
 
 // OwnOnly reports whether that limit is set.
 func (v *View) OwnOnly() bool { return v.ownOnly }
@@ -216,7 +220,7 @@ func (v *View) executeLacking(r *replay, limit int) bool {
 			v.counters.Rollbacks++
 			return v.executeLacking(r, min(limit, r.work()+2*lookWorkMax))
 		}
-		result, work := r.execute(v.rules, h, v.now)
+		result, work := v.execute(r, h)
 		v.executed(r, h, result, work)
 	}
 	r.seen, r.filled = v.log.tail.added, true

@@ -123,15 +123,21 @@ func (p *process) asListed(c *state.Change, view replica.View) client.Change {
 
 // look reads the crew's changes from a view that honours the device's session.
 func (o *owner) look(p *process, reader state.Reader, view replica.View) {
-	w, name := o.world, o.by.Name
-	filter := state.Filter{Labels: state.Labels{Owner: name}, Window: allTime}
-	listed := allChanges(reader, filter)
-	if o.flight == nil && (view == replica.Tentative || w.oneIn(4)) {
+	if w := o.world; o.flight == nil && (view == replica.Tentative || w.oneIn(4)) {
+		listed := allChanges(reader, state.Filter{Labels: state.Labels{Owner: o.by.Name}, Window: allTime})
 		o.unseen, o.readIn, o.readAt = nil, p.sightIn(view).forModel(w.ledger), w.ledger.tick()
 		for _, i := range w.Perm(len(listed)) {
 			o.unseen = append(o.unseen, p.asListed(&listed[i], view))
 		}
 	}
+	o.checkBeliefs(p, reader)
+}
+
+// checkBeliefs holds any view to P9.
+func (o *owner) checkBeliefs(p *process, reader state.Reader) {
+	w, name := o.world, o.by.Name
+	filter := state.Filter{Labels: state.Labels{Owner: name}, Window: allTime}
+	listed := allChanges(reader, filter)
 	ids := slices.Collect(maps.Keys(o.beliefs))
 	assigned, _ := reader.Bookings(filter, state.Cursor{}, 1<<20)
 	for _, b := range assigned {

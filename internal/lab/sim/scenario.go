@@ -19,6 +19,7 @@ type scenario struct {
 	Voters, Camps, Laptops int // Laptops is for each camp
 	KeepLog                int
 	ReceiptLag             bayou.CSN     // zero leaves it so high that only a bulk of writes brings receipts
+	StepCost               time.Duration // of replay in a camp; only with Options.Receipts
 	Sync                   time.Duration // a healthy disk takes up to this long
 	Lag                    time.Duration // a woken goroutine starts within this
 	SendBuffer             int           // a writer blocks with more bytes than this unsent

@@ -45,6 +45,8 @@ type Options struct {
 	Movers bool
 	// Rebuild has voters restored on new machines, after which the old ones return (rebuild.go). That makes another run.
 	Rebuild bool
+	// Receipts keeps the camps' logs far behind their results, and makes their replays slow (ahead.go). That makes another run.
+	Receipts bool
 	// Mixed has the seed pick all of the above but Replicas.
 	Mixed bool
 	// Trace receives the scenario, the faults and the replicas' logs. It never changes the run.
@@ -53,12 +55,13 @@ type Options struct {
 	Messages bool
 }
 
-// combinations counts the ways to combine the options: five that are free, and no owners or one of six sorts.
+// combinations counts the ways to combine the options, but for Receipts: five that are free, and no owners or one of six sorts.
 const combinations = 32 * 7
 
 func (o *Options) pick(seed uint64) {
 	n := seed % combinations
 	o.Thief, o.Holds, o.Seasons, o.Movers, o.Rebuild = n&1 != 0, n&2 != 0, n&4 != 0, n&8 != 0, n&16 != 0
+	o.Receipts = seed%3 == 0
 	sort := n / 32
 	o.Owners, o.Restless, o.Squatters, o.Named = sort > 0, sort > 0 && sort%2 == 0, sort > 2, sort > 4
 }
@@ -142,6 +145,9 @@ func Run(seed uint64, opts Options) (report Report) {
 	if opts.Restless { // so many readers would spend minutes on checking the views of a bulk of writes
 		w.Bulk = 0
 	}
+	if opts.Receipts {
+		w.makeRoomForReceipts(w.chance)
+	}
 	w.trace.printf("world", "seed %d: %+v", seed, w.scenario)
 	w.build()
 	w.startClients()
@@ -157,6 +163,9 @@ func Run(seed uint64, opts Options) (report Report) {
 	}
 	if opts.Holds {
 		w.startAbsence()
+	}
+	if opts.Receipts {
+		w.startReturns()
 	}
 	if opts.Rebuild {
 		w.startRebuild()
