@@ -119,6 +119,9 @@ func (v *View) applyReceipt(r *replay, next *Receipt) {
 		result, work = v.execute(r, h)
 		r.ordered = r.ordered[:len(r.ordered)-1]
 	}
+	if !shown {
+		r.overlay.MarkUnshown(next.ID, uint64(next.Commit))
+	}
 	step, at := len(r.done)-1, r.earlyAt(next.Commit)
 	r.done[step].receipt, r.done[step].again = next, again
 	r.done[step].earlySum += work

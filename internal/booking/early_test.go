@@ -85,6 +85,7 @@ func (l *earlyLog) view(early, waiting int) *state.Overlay {
 		if !view.ApplyEarly(uint64(l.first+i), uint64(e.Stream), e.Seq, e.ID, e.result) {
 			view.Undo(steps)
 			execute(e.Write)
+			view.MarkUnshown(e.ID, uint64(l.first+i))
 		}
 		steps++
 	}

@@ -316,8 +316,18 @@ func TestAnEarlyAmendOutweighsADuplicateThatWasExecuted(t *testing.T) {
 	o.Undo(0)
 	o.Reset() // as a replay does before its first step
 	o.Apply(3, 1, "again", resultOf(edit("w:3", slotOf("T", 900))))
+	o.MarkUnshown("again", 89)
 	o.ApplyEarly(90, 2, 1, "d:1", resultOf(edit("w:3", slotOf("T", 600))))
 	expectBooking(t, o, "w:3", false, slotOf("T", 600))
+}
+
+func TestAnOlderResultDoesNotUndoACancelWhoseDuplicateHasCommitted(t *testing.T) {
+	o := withOneBooking(t)
+	o.Apply(3, 1, "again", resultOf(edit("w:3")))
+	o.ApplyEarly(95, 3, 1, "again", (&Result{Outcome: Duplicate, By: "ana"}).Encode())
+	o.MarkUnshown("again", 95)
+	o.ApplyEarly(90, 2, 1, "d:1", resultOf(edit("w:3", slotOf("T", 600))))
+	equal(t, "active", o.Standing("w:3").Active, false)
 }
 
 // No one history has these after an amend of e:1. Neither may leave the stand-in's claim behind.

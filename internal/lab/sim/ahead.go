@@ -1,10 +1,15 @@
 package sim
 
 import (
+	"maps"
+	"slices"
 	"time"
 
+	"emberline/internal/bayou"
+	"emberline/internal/fold"
 	"emberline/internal/replica"
 	"emberline/internal/session"
+	"emberline/internal/state"
 	"emberline/internal/wire"
 )
 
@@ -60,4 +65,72 @@ func (p *process) mayGlance() {
 			return nil
 		})
 	})
+}
+
+// A statedRow is a booking as some commit has left it.
+type statedRow struct {
+	state.Row
+	commit bayou.CSN
+}
+
+// checkRowsThatStand holds a view with receipts to the results that it gives, in whatever order it has applied them.
+// Unlike a plain replay, it shares no code with the overlay.
+func (p *process) checkRowsThatStand(view *bayou.View) {
+	l, shown, latest := p.world.ledger, view.Tentative(), map[string]statedRow{}
+	for i := range view.Receipts() {
+		w, _ := view.Execution(view.ReceiptStep(i))
+		e := l.at(l.writes[w.Name].commit)
+		if known, _ := shown.Lookup(e.ID); l.first[e.ID] != e.commit {
+			continue // a later copy's result need not be shown
+		} else if known.Commit != uint64(e.commit) {
+			p.violate("P4", "has the receipt of %s, commit %d, and shows it as %+v", e.ID, e.commit, known)
+		}
+		for _, row := range e.rows() {
+			latest[row.ID] = statedRow{row, e.commit}
+		}
+	}
+	edits := p.tentativeEdits(view)
+	for _, id := range slices.Sorted(maps.Keys(latest)) {
+		stated, edited := latest[id], edits[id]
+		row, _ := shown.Row(id)
+		b, _ := shown.Booking(id)
+		fault := ""
+		switch version, _ := shown.Lookup(row.Version); {
+		case stated.Status != state.StatusActive && stated.Status != state.StatusLost:
+			if row.Status == state.StatusActive {
+				fault = "a receipt has ended"
+			}
+		case edited != "" && row.Version != edited && (l.first[edited] == 0 || l.first[edited] > view.Early()) && version.Commit != 0:
+			fault = "the tentative result of " + edited + " has changed"
+		case row.Version != stated.Version && l.first[row.Version] < stated.commit && (version.Commit != 0 || !b.Tentative || row.Version == id):
+			fault = "a later receipt has changed"
+		case row.Version == stated.Version && (b.Tentative || !sameHours(row.Slots, stated.Slots)) && !l.changedSince(id, stated.commit):
+			fault = "is final"
+		}
+		if fault != "" {
+			p.violate("P4", "shows %+v (tentative: %t), which %s; commit %d left %+v%s%s", row, b.Tentative, fault, stated.commit, stated.Row, l.storyOf(id), p.tailOf(id))
+		}
+	}
+}
+
+func sameHours(a, b []state.Slot) bool {
+	return slices.EqualFunc(a, b, func(a, b state.Slot) bool { return fold.Same(a.Resource, b.Resource) && a.Window == b.Window })
+}
+
+// tentativeEdits names for each booking the last write that has changed it, and whose result is still tentative.
+func (p *process) tentativeEdits(view *bayou.View) map[string]string {
+	edits := map[string]string{}
+	var res state.Result
+	for i := range view.Len() {
+		w, result := view.Execution(i)
+		if known, _ := view.Tentative().Lookup(w.ID); known.Commit != 0 || view.IsFinal(w.Name) || res.Decode(result) != nil {
+			continue
+		}
+		for _, e := range res.Effects {
+			if e.Kind == state.PutBooking && e.Changed && e.Booking != "" {
+				edits[e.Booking] = w.ID
+			}
+		}
+	}
+	return edits
 }

@@ -143,6 +143,7 @@ func (r *plainReplay) takeReceipt(step int, w *bayou.Write, result string) {
 		if r.calendars != nil {
 			r.calendars = p.giveWay(r.calendars, e)
 		}
+		return
 	case l.first[e.ID] == c && !overtaken:
 		p.violate("view", "can't show the receipt of %s", e.ID)
 	case !had && new(state.Result).Decode(result) == nil: // it is a later copy, which the view has executed in the place of the first
@@ -154,6 +155,7 @@ func (r *plainReplay) takeReceipt(step int, w *bayou.Write, result string) {
 			r.calendars = p.giveWay(r.calendars, e)
 		}
 	}
+	r.overlay.MarkUnshown(e.id, uint64(c))
 }
 
 // checkCalendars runs once, when the first receipts have been applied in their order.

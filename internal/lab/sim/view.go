@@ -57,6 +57,7 @@ func (p *process) checkTentative() {
 	if r.checkCalendars(); early > 0 {
 		p.checkClaims(view.Tentative())
 		p.checkFinalRows(view)
+		p.checkRowsThatStand(view)
 	} else if p.floor() != 0 {
 		p.checkAgainstWholeLog()
 	}
