@@ -33,7 +33,9 @@ func (w *world) startReturns() {
 		var leave func()
 		leave = func() {
 			away := w.between(0, 4*time.Second)
-			w.cutFor(camp, away)
+			if max(camp.up.cutUntil, camp.down.cutUntil) <= w.now { // or else it would end a longer cut
+				w.cutFor(camp, away)
+			}
 			camp.starvedUntil = w.now + away + w.between(3*time.Second, 12*time.Second)
 			w.afterFault(away+w.between(0, 2*time.Second), func() { w.handSlotTo(camp) })
 			w.afterFault(camp.starvedUntil-w.now+w.between(0, 3*time.Second), leave)
@@ -91,20 +93,21 @@ func (p *process) checkRowsThatStand(view *bayou.View) {
 	}
 	edits := p.tentativeEdits(view)
 	for _, id := range slices.Sorted(maps.Keys(latest)) {
-		stated, edited := latest[id], edits[id]
+		stated := latest[id]
+		edit, edited := edits[id]
 		row, _ := shown.Row(id)
 		b, _ := shown.Booking(id)
 		fault := ""
 		switch version, _ := shown.Lookup(row.Version); {
-		case stated.Status != state.StatusActive && stated.Status != state.StatusLost:
+		case hasEnded(&stated.Row):
 			if row.Status == state.StatusActive {
 				fault = "a receipt has ended"
 			}
-		case edited != "" && row.Version != edited && (l.first[edited] == 0 || l.first[edited] > view.Early()) && version.Commit != 0:
-			fault = "the tentative result of " + edited + " has changed"
+		case edited && !hasEnded(&row) && version.Commit != 0 && (hasEnded(&edit.Row) || l.first[edit.by] == 0 || l.first[edit.by] > view.Early()):
+			fault = "the tentative result of " + edit.by + " has changed"
 		case row.Version != stated.Version && l.first[row.Version] < stated.commit && (version.Commit != 0 || !b.Tentative || row.Version == id):
 			fault = "a later receipt has changed"
-		case row.Version == stated.Version && (b.Tentative || !sameHours(row.Slots, stated.Slots)) && !l.changedSince(id, stated.commit):
+		case row.Version == stated.Version && row.Version != edit.by && (b.Tentative || !sameHours(row.Slots, stated.Slots)) && !l.changedSince(id, stated.commit):
 			fault = "is final"
 		}
 		if fault != "" {
@@ -113,13 +116,23 @@ func (p *process) checkRowsThatStand(view *bayou.View) {
 	}
 }
 
+func hasEnded(row *state.Row) bool {
+	return row.Status != state.StatusActive && row.Status != state.StatusLost
+}
+
 func sameHours(a, b []state.Slot) bool {
 	return slices.EqualFunc(a, b, func(a, b state.Slot) bool { return fold.Same(a.Resource, b.Resource) && a.Window == b.Window })
 }
 
+// An editedRow is a booking as some tentative result leaves it.
+type editedRow struct {
+	state.Row
+	by string // the write's id
+}
+
 // tentativeEdits names for each booking the last write that has changed it, and whose result is still tentative.
-func (p *process) tentativeEdits(view *bayou.View) map[string]string {
-	edits := map[string]string{}
+func (p *process) tentativeEdits(view *bayou.View) map[string]editedRow {
+	edits := map[string]editedRow{}
 	var res state.Result
 	for i := range view.Len() {
 		w, result := view.Execution(i)
@@ -128,7 +141,7 @@ func (p *process) tentativeEdits(view *bayou.View) map[string]string {
 		}
 		for _, e := range res.Effects {
 			if e.Kind == state.PutBooking && e.Changed && e.Booking != "" {
-				edits[e.Booking] = w.ID
+				edits[e.Booking] = editedRow{e.Row(w.ID, res.By), w.ID}
 			}
 		}
 	}

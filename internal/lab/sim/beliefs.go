@@ -24,6 +24,7 @@ type belief struct {
 	slots                     []client.Slot
 	given, pendingAt, refused int
 
+	waited   string        // the id whose final result gave the slots, if its copy has recorded another answer
 	copies   []bayou.Name  // as in a model.Belief
 	stranded []client.Slot // those of the changes with an outage that it has sent a mark of
 	own      bool          // it has had an answer to the book
@@ -39,7 +40,7 @@ func (h *household) belief(id string) *belief {
 // hear takes what was said at some time, unless the crew knows of something later.
 func (b *belief) hear(given int, slots []client.Slot) {
 	if given > b.given {
-		b.slots, b.given = slots, given
+		b.slots, b.given, b.waited = slots, given, ""
 	}
 }
 
@@ -64,7 +65,11 @@ func (o *owner) learn(s *submission, r replica.Result) {
 	case r.Pending:
 		b.pendingAt = max(b.pendingAt, given)
 	case w.Book != nil || r.Outcome == state.Booked || r.Outcome == state.Applied:
+		news := given > b.given
 		b.hear(given, l.spelt(slotsAsSent(r.Slots)))
+		if recorded := requestOf(l.writes[s.copies[0]].Write); news && s.final && !recorded.Answer().Pending && !state.SameSlots(recorded.Answer().Slots, r.Slots) {
+			b.waited = w.ID
+		}
 	}
 }
 
@@ -149,6 +154,9 @@ func (o *owner) checkBeliefs(p *process, reader state.Reader) {
 		b, now := o.expects(reader, id)
 		if b.Void || slices.ContainsFunc(o.beliefs[id].copies, lacks) {
 			continue
+		}
+		if known, _ := reader.Lookup(o.beliefs[id].waited); o.beliefs[id].waited != "" && known.Commit == 0 && reader.IsTentative() {
+			continue // no view can know what the crew has heard before it has that result
 		}
 		open := reader.Season().Before
 		if state.EndOf(now.Slots) <= open && endOf(b.Slots) <= open && (p.mayLack(id) || p.turnedAwayBeforeFloor(id) || len(now.Slots) > 0) {
