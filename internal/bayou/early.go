@@ -92,7 +92,7 @@ func (v *View) applyDue(r *replay, limit int) bool {
 }
 
 // applyReceipt adds a step for a receipt. If that can't be shown, its write is executed instead, so that later receipts build on it.
-// But if tentative writes may be what keeps it from being shown, it is put off until the next rebase, with the rest of its stream.
+// But if tentative writes or later receipts may be what keeps it from being shown, it is put off until the next rebase, with the rest of its stream.
 func (v *View) applyReceipt(r *replay, next *Receipt) {
 	began, h := v.now(), v.log.writeOf(next)
 	if h == nil {
@@ -101,7 +101,7 @@ func (v *View) applyReceipt(r *replay, next *Receipt) {
 	result, work, had := toldFinal, workPerRepeat, r.cursor(h.Stream)
 	again := had >= h.Seq
 	shown := r.prepare().ApplyEarly(uint64(next.Commit), uint64(next.Stream), next.Seq, next.ID, next.Result)
-	if !shown && len(r.ordered) > 0 && state.OutcomeOf(next.Result) != state.Duplicate {
+	if !shown && (len(r.ordered) > 0 || r.earlyAt(next.Commit+1) < len(r.early)) && state.OutcomeOf(next.Result) != state.Duplicate {
 		r.overlay.Undo(len(r.done))
 		r.lacking = true
 		return

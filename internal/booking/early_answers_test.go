@@ -95,7 +95,7 @@ func TestNoAnswerIsLostBetweenAReceiptAndTheView(t *testing.T) {
 			camp.takes(laptop.commitNext())
 			camp.lists(ana, "d:1 gained >A60-120")
 			camp.hears(book)
-			camp.lists(ana, "d:1 gained A60-120>A60-120")
+			camp.lists(ana, "d:1 gained >A60-120")
 		},
 		"the receipt of a mark, under a pending copy of the book": func(f *fire) {
 			f.do("b:1", wants("A60-120").from(ben), "booked A60-120")
@@ -117,4 +117,16 @@ func TestNoAnswerIsLostBetweenAReceiptAndTheView(t *testing.T) {
 			camp.lists(ana, "a:1 amended A60-120>A60-120")
 		},
 	})
+}
+
+func TestAReceiptDoesNotUndoADispatchersCancelOfALostBook(t *testing.T) {
+	f := newFire(t)
+	camp, far := f.leave("camp"), f.leave("far")
+	far.send("a:1", wants("A60-120"), "booked A60-120")
+	camp.send("b:1", wants("A60-120").from(ben), "booked A60-120")
+	camp.hears(far.waiting[0])
+	camp.send("d:1", Request{Op: Cancel, By: dispatcher, Booking: "a:1"}, "applied")
+	camp.takes(camp.commitNext())
+	camp.takes(far.commitNext())
+	camp.send("a:2", wants("B60-120").of("a:1"), "rejected unknown_booking")
 }

@@ -75,6 +75,7 @@ type Request struct {
 	Attributes string
 
 	// Rules.Decide sets these.
+	stated string       // a book's own id, if a receipt has stated its row before the book has come
 	moment state.Minute // before which time is over
 	twins  []string     // of which it names one ambiguously; see resolve
 	looked int          // earlier edits of its row

@@ -155,8 +155,6 @@ func (o *Overlay) list(p *party, n Notice) {
 	case status == 0 && n.Kind == Early && (p.had.Kind == Early || len(p.had.Answers) == 0):
 	case !n.Differs(status, now):
 		n.Kind, n.Cause, n.By, n.Asked = Unchanged, CauseNone, "", nil
-	case unmoved && p.had.Kind.IsChange() && n.Cause == p.had.Cause && SameSlots(n.Was(now), now):
-		n.Kind = p.had.Kind
 	default:
 		if !n.Kind.IsChange() {
 			n.Kind, n.Cause, n.By, n.Asked = p.had.Kind, p.had.Cause, p.had.By, p.had.Asked

@@ -343,3 +343,20 @@ func TestAnEarlyResultOfAnotherHistoryLeavesAStandInWhole(t *testing.T) {
 		equal(t, "sum", o.Sum(), sum)
 	}
 }
+
+// The older edit's result would show a row as final that the later one has replaced, or leave its tentative row standing.
+func TestAResultWhoseTentativeRowHidesALaterOneWaitsForAReplay(t *testing.T) {
+	for _, laterFirst := range []bool{true, false} {
+		o := withOneBooking(t)
+		steps := []func(){
+			func() { o.Apply(2, 1, "e:1", resultOf(edit("w:3", slotOf("T", 300)))) },
+			func() { o.ApplyEarly(90, 3, 1, "u:1", resultOf(edit("w:3", slotOf("T", 600)))) },
+		}
+		if laterFirst {
+			steps[0], steps[1] = steps[1], steps[0]
+		}
+		steps[0]()
+		steps[1]()
+		equal(t, "shown", o.ApplyEarly(80, 2, 1, "e:1", resultOf(edit("w:3", slotOf("U", 300)))), false)
+	}
+}

@@ -98,7 +98,7 @@ func (p *process) checkRowsThatStand(view *bayou.View) {
 		row, _ := shown.Row(id)
 		b, _ := shown.Booking(id)
 		fault := ""
-		switch version, _ := shown.Lookup(row.Version); {
+		switch version, has := shown.Lookup(row.Version); {
 		case hasEnded(&stated.Row):
 			if row.Status == state.StatusActive {
 				fault = "a receipt has ended"
@@ -107,7 +107,7 @@ func (p *process) checkRowsThatStand(view *bayou.View) {
 			fault = "the tentative result of " + edit.by + " has changed"
 		case row.Version != stated.Version && l.first[row.Version] < stated.commit && (version.Commit != 0 || !b.Tentative || row.Version == id):
 			fault = "a later receipt has changed"
-		case row.Version == stated.Version && row.Version != edit.by && (b.Tentative || !sameHours(row.Slots, stated.Slots)) && !l.changedSince(id, stated.commit):
+		case row.Version == stated.Version && (version.Commit != 0 || !has) && (b.Tentative || !sameHours(row.Slots, stated.Slots)) && !l.changedSince(id, stated.commit):
 			fault = "is final"
 		}
 		if fault != "" {

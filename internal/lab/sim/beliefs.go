@@ -8,6 +8,7 @@ import (
 	"emberline/client"
 	"emberline/internal/api"
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/fold"
 	"emberline/internal/lab/model"
 	"emberline/internal/replica"
@@ -24,7 +25,7 @@ type belief struct {
 	slots                     []client.Slot
 	given, pendingAt, refused int
 
-	waited   string        // the id whose final result gave the slots, if its copy has recorded another answer
+	waited   string        // an id whose final result it has heard since, if its copy has recorded another answer
 	copies   []bayou.Name  // as in a model.Belief
 	stranded []client.Slot // those of the changes with an outage that it has sent a mark of
 	own      bool          // it has had an answer to the book
@@ -65,12 +66,17 @@ func (o *owner) learn(s *submission, r replica.Result) {
 	case r.Pending:
 		b.pendingAt = max(b.pendingAt, given)
 	case w.Book != nil || r.Outcome == state.Booked || r.Outcome == state.Applied:
-		news := given > b.given
 		b.hear(given, l.spelt(slotsAsSent(r.Slots)))
-		if recorded := requestOf(l.writes[s.copies[0]].Write); news && s.final && !recorded.Answer().Pending && !state.SameSlots(recorded.Answer().Slots, r.Slots) {
-			b.waited = w.ID
-		}
 	}
+	if recorded := requestOf(l.writes[s.copies[0]].Write); r.Commit != 0 && given >= b.given && contradicts(r, recorded.Answer()) {
+		b.waited = w.ID
+	}
+}
+
+// contradicts reports whether a result says something else than a copy's answer. A cancel's says nothing unless it was rejected.
+func contradicts(r replica.Result, answer *booking.Shown) bool {
+	refused := answer.Known && len(answer.Slots) == 0
+	return !answer.Pending && (!state.SameSlots(answer.Slots, r.Slots) || refused != (r.Outcome == state.Rejected))
 }
 
 // spelt gives slots the ids that their resources have in the log. A view that lacks one may know it by another spelling.
