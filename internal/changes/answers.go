@@ -80,7 +80,7 @@ type Word struct {
 func IsOfLabels(a state.Answer) bool { return a.Says == state.SaysRelabelled }
 
 func (w *Word) replaces(a *state.Answer) bool {
-	if w.SparesLabels && IsOfLabels(*a) {
+	if w.SparesLabels && IsOfLabels(*a) || w.Aside && !a.Aside {
 		return false
 	}
 	return w.Replaces.Has(a) || w.ReplacesEarlier && a.Stream == w.Stream && a.Seq < w.Seq || w.ReplacesBook && a.OfBook
@@ -102,7 +102,7 @@ func Record(n *state.Notice, w Word, at state.Position, log Log) {
 	if w.Repeats {
 		w.Doubtful, w.Until = true, state.MinuteMax // the crew may go by an answer that this one has replaced
 		for i := range n.Answers {
-			if a := &n.Answers[i]; a.Request == w.Request && a.Position != w.Position {
+			if a := &n.Answers[i]; a.Request == w.Request && a.Position != w.Position && (a.Aside || !w.Aside) {
 				a.Doubtful, a.Until = true, state.MinuteMax
 			}
 		}

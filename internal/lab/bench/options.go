@@ -33,7 +33,8 @@ type Options struct {
 
 	Dir      string        `type:"existingdir" placeholder:"DIR" help:"Where the replicas' folder is made; it should be on a real disk."`
 	Keep     bool          `help:"Leave the replicas' data and logs behind."`
-	Binary   string        `placeholder:"FILE" help:"The emberline to measure, if not the one beside emberlab."`
+	Binary   string        `xor:"build" placeholder:"FILE" help:"The emberline to measure, if not the one beside emberlab."`
+	Build    string        `xor:"build" type:"existingdir" placeholder:"DIR" help:"Measure a build with other formats: the emberlab in this folder runs the emberline beside it."`
 	Timeline string        `placeholder:"FILE" help:"Write CSV samples of one camp's link and progress."`
 	Profile  string        `placeholder:"DIR" help:"Write CPU and heap profiles of each kind of replica during settle or surge, and one of emberlab."`
 	Timeout  time.Duration `placeholder:"T" help:"Give up on the whole run after this long (default 1h)."`
@@ -50,7 +51,8 @@ type Variant struct {
 	UUIDs     bool   `json:"uuids,omitzero" name:"uuids" help:"Make every id a random UUID."`
 	FullFleet bool   `json:"full_fleet,omitzero" help:"Shorten the season until the history nearly fills it."`
 
-	Offices int `json:"offices,omitzero" placeholder:"N" help:"Offices that the voters are spread over (default 3)."`
+	Quick   bool `json:"quick,omitzero" help:"Send the same untimed writes in fewer requests. They then pack a little better."`
+	Offices int  `json:"offices,omitzero" placeholder:"N" help:"Offices that the voters are spread over (default 3)."`
 
 	Packets        bool    `json:"packets,omitzero" help:"Send real packets between network namespaces. Needs Linux, and unshare --net."`
 	Loss           float64 `json:"loss_pct,omitzero" placeholder:"PERCENT" help:"With --packets, lose this share each way on the camps' links."`
