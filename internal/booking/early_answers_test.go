@@ -130,3 +130,21 @@ func TestAReceiptDoesNotUndoADispatchersCancelOfALostBook(t *testing.T) {
 	camp.takes(far.commitNext())
 	camp.send("a:2", wants("B60-120").of("a:1"), "rejected unknown_booking")
 }
+
+// The office has moved a booking, and the camp knows only that a receipt has taken its slot.
+func TestWritesAboutADisplacedBookingAreNotFaulty(t *testing.T) {
+	f := newFire(t)
+	f.do("a:1", wants("A60-120"), "booked A60-120")
+	camp := f.leave("camp")
+	f.do("d:1", wants("B60-120").of("a:1").from(dispatcher), "booked B60-120")
+	laptop := f.leave("camp")
+	laptop.send("b:1", wants("A60-120").from(ben), "booked A60-120")
+	camp.takes(laptop.commitNext())
+	camp.lists(ana, "a:1 lost A60-120>")
+
+	camp.send("a:2", acknowledging(changesOf(camp.view, ana)[0]), "applied")
+	camp.lists(ana)
+	camp.send("a:3", Request{Op: Amend, By: ana, Booking: "a:1", Keep: true, Sets: CrewPart, Crew: "H7"}, "pending")
+	camp.send("a:4", Request{Op: Release, By: ana, Booking: "a:1", At: 90}, "pending")
+	camp.returns("applied", "booked B60-120", "applied B60-90")
+}

@@ -143,6 +143,11 @@ func (r *Request) record(view state.Reader, name bayou.Name, res *state.Result, 
 		}
 		answer.Cause, answer.At = res.Cause, r.cutOf(answer.Slots)
 	}
+	if (r.Op == Amend || r.Op == Release) && len(answer.Slots) == 0 {
+		if row, _ := view.Row(r.Booking); row.IsDisplaced() {
+			return false
+		}
+	}
 	if r.Op.books() && res.Outcome == state.Rejected && r.Keep && !s.Waits && mayStand(res.Cause) {
 		answer.Stands, answer.Cause, answer.Need = true, res.Cause, res.Need
 	}

@@ -120,7 +120,7 @@ func acknowledge(r state.Reader, w *bayou.Write, req *Request, res *state.Result
 	for i := range rows {
 		alone := state.Result{By: res.By}
 		restateRow(r, w, &alone, &rows[i])
-		if size := len(alone.Encode()) - len(res.By); rows[i].ID != "" && size <= room {
+		if size := len(alone.Encode()) - len(res.By); rows[i].ID != "" && !rows[i].IsDisplaced() && size <= room {
 			restateRow(r, w, res, &rows[i])
 			room -= size
 		}

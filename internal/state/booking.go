@@ -36,6 +36,10 @@ type Row struct {
 	Made uint32
 }
 
+// IsDisplaced reports whether a result ahead of the log has taken all the slots of a booking that has not ended. Only
+// a missing commit or a new replay can say what it holds now, so no result may state such a row.
+func (r *Row) IsDisplaced() bool { return r.Status == StatusActive && len(r.Slots) == 0 }
+
 // PutBooking states a row. It uses Booking, Owner, Crew, Incident, Maker, Noted, Status, Version, Slots and Made,
 // which SetRow fills in, and also Changed, Known and Note.
 const PutBooking EffectKind = 22

@@ -121,7 +121,7 @@ func (o *Overlay) merge(c *change, p *party, n Notice) Notice {
 			n.Answers[i].Doubtful, n.Answers[i].Until, n.Answers[i].Commit = true, MinuteMax, a.Commit
 		}
 	}
-	mayReplace := slices.ContainsFunc(kept, func(a Answer) bool { return a.Says == SaysSlots && !a.OfBook })
+	mayReplace := slices.ContainsFunc(kept, func(a Answer) bool { return a.Says == SaysSlots && !a.OfBook && !a.Aside })
 	n.Answers = slices.DeleteFunc(n.Answers, func(a Answer) bool {
 		met := a.Commit <= o.head || a.Seq != 0 && a.Seq <= o.Passed(a.Stream) || slices.Contains(p.had.Awaited, a.Position)
 		return a.isBlank() || mayReplace && met && !has(p.had.Answers, a.Position) && !(c.surprises && a.Commit == c.commit)

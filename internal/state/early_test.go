@@ -360,3 +360,12 @@ func TestAResultWhoseTentativeRowHidesALaterOneWaitsForAReplay(t *testing.T) {
 		equal(t, "shown", o.ApplyEarly(80, 2, 1, "e:1", resultOf(edit("w:3", slotOf("U", 300)))), false)
 	}
 }
+
+func TestAnEarlyResultMakesNoTwinOfATentativeResource(t *testing.T) {
+	for _, e := range []Effect{put("NEW"), book(slotOf("NEW", 0))} {
+		o := withOneBooking(t)
+		o.Apply(3, 1, "d:1", resultOf(put("new")))
+		shown := o.ApplyEarly(90, 2, 1, "e:1", resultOf(e))
+		equal(t, "shown, and the fleet", []any{shown, len(o.Resources("", 9))}, []any{false, 3})
+	}
+}

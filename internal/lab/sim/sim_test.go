@@ -207,6 +207,19 @@ func TestSeedsWithMovers(t *testing.T) {
 	}
 }
 
+func TestSeedsWithReceiptsInSlices(t *testing.T) {
+	t.Parallel()
+	count, opts := 2*seedsWithSeasons, Options{Owners: true, Receipts: true}
+	if light() {
+		count = 1
+	}
+	s := Sweep(1, count, runtime.GOMAXPROCS(0), opts)
+	s.reach(t, opts, []string{"views with receipts on top", "views with receipts due", "views replayed behind the head", "changes ahead of their causes"})
+	for _, r := range s.Failures {
+		t.Errorf("%s\nfor a trace: emberlab sim --owners --receipts --from %d --seeds 1", r.Violation, r.Seed)
+	}
+}
+
 func TestSeedsWithVotersRestoredOnNewMachines(t *testing.T) {
 	t.Parallel()
 	count := seedsWithSeasons
