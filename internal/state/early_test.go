@@ -369,3 +369,11 @@ func TestAnEarlyResultMakesNoTwinOfATentativeResource(t *testing.T) {
 		equal(t, "shown, and the fleet", []any{shown, len(o.Resources("", 9))}, []any{false, 3})
 	}
 }
+
+func TestATentativeEditOfALaterRowGivesWayToAnEarlyResult(t *testing.T) {
+	o := withOneBooking(t)
+	o.ApplyEarly(90, 3, 1, "u:1", resultOf(book(slotOf("T", 300))))
+	o.Apply(4, 1, "waits", resultOf(edit("u:1", slotOf("T", 600))))
+	o.ApplyEarly(80, 2, 1, "e:1", resultOf(book(slotOf("T", 600))))
+	expectBooking(t, o, "e:1", false, slotOf("T", 600))
+}
