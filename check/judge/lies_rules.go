@@ -47,7 +47,7 @@ var liesOfRules = []lie{
 			return r.Amend != nil && r.Keeps() && r.Needs() != nil && e.Result.Cause == "unknown_booking" && !e.stands() && lost != nil && lost.request.author == r.author
 		}), "booked", "", unbooked...)
 	}},
-	{"a booking hides an outage that is still to come", stateFinal, func(l liar) {
+	{"a booking hides an outage that is still to come", neverBack, func(l liar) {
 		l.answer(record.GetBooking, func(c *record.Call) bool {
 			out := l.world.outOfService(from(c.Bookings[0].Slots, l.clockAt(c.Replica, during(c)).End)...)
 			return c.Final && !audited(c) && c.Bookings[0].OutOfService && out.covers(l.bounds[c])

@@ -290,7 +290,8 @@ func (t *Telling) reason(p Party, c certainty) string {
 	for _, a := range t.openAnswers(f, c) {
 		w, by := a.entry.Write, authorOf(a.entry)
 		another := func(o *answer) bool {
-			return o.entry.Write.ID == w.ID && o.name != a.name && !o.byResult && !(c == surely && (o.doubtful || o.idle || o.entry.Result.Outcome == client.Conflict))
+			twoWrites := o.entry.Result.Outcome == client.Conflict || a.entry.Result.Outcome == client.Conflict
+			return o.entry.Write.ID == w.ID && o.name != a.name && !o.byResult && !(c == surely && (o.doubtful || o.idle || twoWrites))
 		}
 		switch {
 		case a.saying == saysUnknown:
