@@ -263,14 +263,28 @@ func (l *ledger) knows(w *bayou.Write) bool {
 	return l.writes[w.Name] != nil && unproved(l.writes[w.Name].Write) == unproved(w)
 }
 
-// commit gives the next CSN to the write that an entry names.
-func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
-	name := got.Name
-	for _, twin := range l.twins[name] {
+// chooseTwin finds which of the thief's writes under a name has committed. Without its body, only
+// the result tells apart those that differ in what a replica adds.
+func (l *ledger) chooseTwin(got *bayou.Entry, request bayou.Request, at time.Time) {
+	l.rules.Tick(at)
+	for _, twin := range l.twins[got.Name] {
 		if twin.ID == got.ID && (twin.Body == request.Body || request.Body == "" && l.rules.Hash(twin.Body) == request.Hash) {
-			l.writes[name] = twin
+			l.writes[got.Name] = twin
+			if result, _ := l.rules.Decide(l.tables, twin.Write); request.Body == "" && result == got.Result {
+				return
+			}
 		}
 	}
+}
+
+// commit gives the next CSN to the write that an entry names.
+func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
+	var logged state.Result
+	if err := logged.Decode(got.Result); err != nil {
+		return err
+	}
+	name, at := got.Name, time.Unix(int64(logged.At), 0)
+	l.chooseTwin(got, request, at)
 	c, w := l.head()+1, l.writes[name]
 	switch {
 	case w == nil:
@@ -291,11 +305,7 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 	if isCostly(w.Write) || w.passed {
 		l.busyAt = c
 	}
-	var logged state.Result
-	if err := logged.Decode(got.Result); err != nil {
-		return err
-	}
-	return l.enter(l.decide(w, time.Unix(int64(logged.At), 0)))
+	return l.enter(l.decide(w, at))
 }
 
 // decide works out the result of the next commit. Only its time is taken from the primary.
