@@ -136,12 +136,19 @@ func (p *process) tentativeEdits(view *bayou.View) map[string]editedRow {
 	var res state.Result
 	for i := range view.Len() {
 		w, result := view.Execution(i)
-		if known, _ := view.Tentative().Lookup(w.ID); known.Commit != 0 || view.IsFinal(w.Name) || res.Decode(result) != nil {
+		if res.Decode(result) != nil {
 			continue
 		}
+		known, _ := view.Tentative().Lookup(w.ID)
 		for _, e := range res.Effects {
-			if e.Kind == state.PutBooking && e.Changed && e.Booking != "" {
-				edits[e.Booking] = editedRow{e.Row(w.ID, res.By), w.ID}
+			if e.Kind != state.PutBooking || !e.Changed || e.Booking == "" {
+				continue
+			}
+			left := e.Row(w.ID, res.By)
+			if row, _ := view.Tentative().Row(e.Booking); known.Commit == 0 && !view.IsFinal(w.Name) {
+				edits[e.Booking] = editedRow{left, w.ID}
+			} else if row.Version == left.Version && row.Labels == left.Labels && row.Noted == left.Noted && sameHours(row.Slots, left.Slots) {
+				delete(edits, e.Booking) // it was overwritten in the view, and the receipt has only confirmed that row
 			}
 		}
 	}
