@@ -214,7 +214,7 @@ func (a *answer) replacesAnswer(o *answer, c certainty) bool {
 	return a.replaces.had(o.entry) || a.replaces.Has != nil && a.replaces.Has(o.name) || c == possibly && a.entry.Write.Seen == nil && o.name.Stream == a.name.Stream && o.name.Seq < a.name.Seq
 }
 
-// couldName reports whether a view that had an answer surely had it open and under its own name, or else committed.
+// couldName reports whether a view that had an answer surely had it open, and either committed or under its own name.
 // A waiting write may have replaced it there and not in the log, and many answers may have become one.
 func (f *file) couldName(s *Sight, a *answer) bool {
 	had, hidden := 0, false
@@ -223,7 +223,7 @@ func (f *file) couldName(s *Sight, a *answer) bool {
 			had, hidden = had+1, hidden || o.disarmed && o != a && o.entry.Commit > s.Commit
 		}
 	}
-	return a.entry.Commit <= s.Commit || had <= openMax && !hidden
+	return !hidden && (a.entry.Commit <= s.Commit || had <= openMax)
 }
 
 // openAnswers lists the answers that no other has replaced.
