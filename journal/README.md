@@ -125,7 +125,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [numbered-sessions](numbered-sessions.md): how a change guards against more streams than it has room to name.
 - [unanswered-copies](unanswered-copies.md): why an amend whose answer was lost no longer undoes a later one.
 - [telling-a-crew](telling-a-crew.md): event streams that miss nothing, and that tell what others do to a booking.
-- [order-belongs-to-requests](order-belongs-to-requests.md): counters and lines in place of fences, and why a row must forget.
+- [order-belongs-to-requests](order-belongs-to-requests.md): counters and lines in place of fences, and how a row remembers every edit.
 - [open-answers](open-answers.md): a list of changes that no order of commits can fool, and how much more it lists.
 - [changes](changes.md): keeping what each owner knows in the replicated state, so that any device can be told.
 - [lists-without-an-index](lists-without-an-index.md): a page among two million bookings, at little cost to a commit.

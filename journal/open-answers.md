@@ -72,8 +72,36 @@ We replayed the story of every mended bug against the new rule before deleting a
 - **That a notice which came ahead of its book could wait for that name's book.** After a handover the book is another name's. Any write that takes the id now wakes it.
 - **That an outage's hash could be mixed with its owner's by XOR.** Any crew could then acknowledge another's outage. The two are kept side by side.
 - **That a `seen` could restate each lost book that it ends.** 125 marks then made a result too large, for ever. The state now ends the book when it records the mark.
+- **That the mark's answer could stand for that.** A mark that is awaited, or is one answer too many, leaves none, and an amend then revived the book (seed 171791 at 14a8ed10). The notice now has a flag.
+- **That the answers could say whether the owner has edited since another did.** Answers that have become one can't, so a change named the wrong author (211318 at 2e7a3339). The owner's edit now clears the name.
+- **That an edit of another's booking needs no answer.** See below.
+
+## Edits ahead of a handover
+
+A crew is given a booking in a dark camp, acknowledges that, and edits it at an office. The edit commits first and fails, and nothing told the crew (171647 at 14a8ed10).
+
+| option | |
+|-|-|
+| Record every `pending` edit | A dispatcher would be listed each booking that it edits during a rush, as `lost`. It also misses a cancel that was answered `applied`, and a dispatcher's amend that the handover undoes. |
+| Keep the author's whole notice asleep until the handover | A dispatcher who has given a booking away has a live notice, and its next edit would be listed. |
+| **Record every such edit, and count that answer only while the booking is its author's** | Chosen. It costs one more notice for each amend of another's booking. A crew's `pending` edit counts at once, since the handover may never come. |
+
+The random stories then showed an older fault. A result that restated a forgotten row for a stranger's notice brought it back without its owner's, and the camp took the owner to know it. Such a result now has both.
+
+## A revocation after an archive
+
+A revocation lists again what its token has replaced. We had thought that a base can't know which bookings those will be, so only voters listed the ones that it had left out.
+It need not know. A thief can hide open time only where a booking's slots or answers have once reached into it.
+
+| option | |
+|-|-|
+| Let those changes lapse at voters too | It hides a real loss everywhere. |
+| Restate the rows in the revocation's result | That has room for about a hundred. |
+| Make a new base after a revocation | Every camp would fetch it over its thin link. |
+| **Remember how far each booking has reached, and keep those that pass the archive** | Chosen. A base gains the bookings for open time that were cancelled, lost or moved away. The change of any other lies in archived time, at voters too. |
+
+Our first form kept that minute in a table of its own, and a dead write then took 7.1 bytes of memory where 4 are allowed. A dead record has no use for its first slot's start, so it holds the minute there, on the shelf.
 
 ## What is left
 
 - With `stale=ok`, each edit at a camp that lacks the device's previous edit leaves both answers open: 212 listed where 33 differ. An edit could also replace the answers of its token's own waiting writes, since the client has heard those. We have not built that.
-- A revocation lists again what its token has replaced. A base can't know which bookings those will be, so after an archive only voters list the ones that it left out. To let those lapse would have hidden a real loss at the voters too.

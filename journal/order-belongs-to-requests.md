@@ -3,7 +3,7 @@
 **Decision.** Of one author's edits with one `CLIENT`, the lower counter comes first. With different ones, the lower epoch on a shared line does. A row keeps the highest numbers that have taken effect on each set of its parts, and an earlier edit is `superseded` in those parts.
 It replaces fences, [numbered sessions](numbered-sessions.md) and [the narrowing of a retry's fence](bugs/a-retry-fenced-another-device.md), whose last form is at 172bb3d7.
 
-**Figure.** `state/order.go` and `booking/order.go` have about 340 lines with the migration. Two devices share no line, so replay-1 can't happen.
+**Figure.** `state/order.go`, `state/order_tree.go` and `booking/order.go` have about 420 lines with the migration. Two devices share no line, so replay-1 can't happen.
 
 **We would undo it** if programs commonly went on from copies of one token, since those count as one session.
 
@@ -15,7 +15,7 @@ A fence named positions in streams, and each replica derived it afresh from the 
 
 A booking's parts are its slots, its release, its owner and each label, so an amend of the note supersedes no amend of the time. Releases have a part of their own: two of them give the same result in either order, and only a later amend of the slots must stop one.
 
-## A row must forget
+## A row forgets nothing
 
 The design said that nothing is capped. We built that first (2b51da40), and a second reader broke it in minutes. A session begins a new line whenever it has no write waiting, so every move of a tracker added an entry for good, and each later move read them all.
 20,000 moves of one unit took 17 s. 500 amends with 64 made-up lines each took 27 s, at every replica.
@@ -25,7 +25,12 @@ The design said that nothing is capped. We built that first (2b51da40), and a se
 | Reject an edit at a ceiling, as fences did | A tracker would reach it in two hours, and never move again. |
 | Begin lines at epoch 0, which needs no entry | A retry with its first session could then undo the edit that began the line. |
 | Forget the oldest entry of the row | Moves would push out the put that a dark camp's earlier put must still lose to. |
-| **Forget the oldest of the same parts** | Chosen. A row keeps 256 of each, and 32 first edits of lines. A first edit that goes leaves its `CLIENT`'s counter behind. |
+| Forget the oldest of the same parts | Built, and last at 2b9322ec: 256 of each, and 32 first edits of lines. A late edit behind so many others took effect, and for a resource or a hold nobody was told. |
+| Reject whatever a forgotten entry might follow | Only a clock tells such an edit from a new `CLIENT`'s first. A filter of the forgotten hashes fills up, and then rejects every new device. |
+| **Keep all, in a tree** | Chosen. A row holds its latest 32 entries. Older ones go into nodes of 32, by three bits of their hash a level, once for the `CLIENT` and once for the line. |
+
+Our wrong guess was that the entries were the cost, when it was reading them all. In `state.TestARowForgetsNoEdit` a row has 4,000 edits, and each answer is checked against all of them.
+A base leaves out the tree of first edits, which gains an entry with each of a tracker's moves. A camp may then answer `applied` to a retry under `Emberline-First-Session` that commits as `superseded`, which is an ordinary tentative result.
 
 `CLIENT`s and lines are kept as 32-bit hashes with the author's name. Two of one row's entries collide about once in four billion pairs, and the crew is then told of a superseded amend.
 

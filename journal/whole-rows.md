@@ -24,7 +24,17 @@ The design started the new rules with a committed upgrade. Since 0.3.0 runs besi
 The cost is that `state/upgrade.go` stays for as long as an old result may be in a log.
 
 A second reader replayed 60,000 commits of the old simulation into the new state, and compared 970,000 listed changes. That found four faults which our recorded clusters had not: an old `seen` that named other streams was malformed, an old amend replaced a mark that it had never seen,
-an unsure change ended too soon, and an old cancel that had found nothing to end was told. All four are mended. One `gained` change of that replay went unlisted, and we have not found why.
+an unsure change ended too soon, and an old cancel that had found nothing to end was told. All four are mended.
+
+One `gained` change of that replay went unlisted, and its run was not kept. So we replayed about 300 more seeds, in two ways.
+
+- **Old results, applied to both states.** No listed change of 1.7 million was missing. Comparing each change's time after every commit, on the old tests' random stories too, found one that ended too soon: a change without slots kept the time of a request that had been acknowledged since. That is mended.
+  Such a change may still start later than it did, since the old list spanned all the earlier requests. That shows in the order of the list, and with `to`.
+- **Old waiting writes, decided by the new rules** from every 23rd commit on. In 660,000 decisions, a `gained` or `amended` change of the old list was missing 12 times. We read two of those stories, one of each kind. In both the crew's last answer, from the replica of its `pending` amend, had the booking's very slots, so the old list had been needless.
+  About 70 changes without slots were missing too. In those that we read, the crew's last word was its own cancel.
+
+Reading for the cause found two real ways, which no seed had shown. An old notice can stand for answers from several replicas, but took the name of its last write, so that stream's next edit replaced them all.
+And an old edit replaced every answer to its book, even one that a retry had got elsewhere afterwards. Such a notice now has no name, and an old edit replaces the book's answer only if there is just one.
 
 ## What the new rules cost a return
 

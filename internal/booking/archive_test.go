@@ -23,6 +23,9 @@ func (s telling) forgetful(before state.Minute) *state.Tables {
 	return tables
 }
 
+// irrevocable is ana without a token. No revocation can list her edits again, so a base keeps nothing for those.
+var irrevocable = state.Author{Name: ana.Name, Rights: state.Crew}
+
 func TestARetryOfAForgottenWriteIsNotExecuted(t *testing.T) {
 	s := newTelling(t)
 	for i := range 20_000 { // which crowds the filter
@@ -42,7 +45,7 @@ func TestARetryOfAForgottenWriteIsNotExecuted(t *testing.T) {
 	}
 	for _, id := range []string{"gone", "gone:1"} {
 		s.write(s, id, recorded(open("", "A")))
-		s.write(s, "cancel-"+id, Request{Op: Cancel, By: ana, Booking: id})
+		s.write(s, "cancel-"+id, Request{Op: Cancel, By: irrevocable, Booking: id})
 	}
 	s.write(s, "live", recorded(open("", "A")))
 	s.write(s, "earlier", recorded(open("live", "B")))
@@ -410,15 +413,15 @@ func TestACampTellsOfTheRefusedRetryOfAForgottenEdit(t *testing.T) {
 		"pending amend": {asking("a:1", "B", "B"), asking("a:1", "B", "pending")},
 		"cancel":        {cancelling(state.Applied), cancelling(state.Rejected)},
 	} {
-		for _, by := range []state.Author{ana, dispatcher} {
+		for _, by := range []state.Author{irrevocable, dispatcher} {
 			s := newTelling(t)
 			s.write(s, "a:1", during(nextWeek, asking("", "A", "A")))
 			copies[0].By, copies[1].By = by, by
 			retry, shown := copies[1], copies[1].Shown
 			retry.Shown = Shown{}
 			retry.Shown = shown
-			if s.write(s, "e:2", copies[0]); by != ana {
-				s.see(changesFrom(s.Tables, 0)[0].Mark)
+			if s.write(s, "e:2", copies[0]); by == dispatcher {
+				s.write(s, "a:3", Request{Op: Seen, By: irrevocable, Marks: []aMark{changesFrom(s.Tables, 0)[0].Mark}})
 			}
 			camp, voter, w := s.forgetful(1000).Overlay(), s.Overlay(), s.accept("e:2", retry)
 			voter.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(voter, w, true, nil))
@@ -426,7 +429,7 @@ func TestACampTellsOfTheRefusedRetryOfAForgottenEdit(t *testing.T) {
 			count := func(r state.Reader) int {
 				return len(listOf(r, state.Filter{Window: nextWeek}, 0))
 			}
-			if want := count(voter); count(camp) != want || (want == 1) != (by == ana) {
+			if want := count(voter); count(camp) != want || (want == 1) != (by == irrevocable) {
 				t.Errorf("after the %s of %s, the camp has %d changes next week, and a voter %d", name, by.Name, count(camp), want)
 			}
 		}
@@ -641,4 +644,60 @@ func TestTheCauseOfAChangeDoesNotTurnOnAForgottenSlot(t *testing.T) {
 		s.tentatively(view, "a:3", during(nextWeek, asking("a:1", "C", "rejected")))
 	}
 	equal(t, "changes", changesFrom(camp, nextWeek.Start), changesFrom(voter, nextWeek.Start))
+}
+
+func TestARevocationAfterAnArchiveListsOpenTimeAtACampToo(t *testing.T) {
+	thief := ana
+	thief.Token = stolenToken
+	for name, story := range map[string]struct {
+		hide func(f *fire)
+		open int
+	}{
+		"a cancel": {func(f *fire) {
+			f.do("a:1", wants("A2000-2060"), "booked A2000-2060")
+			f.do("thief:1", cancelOf("a:1").from(thief), "applied")
+		}, 1},
+		"a move into the time that is archived": {func(f *fire) {
+			f.do("a:1", wants("A2000-2060"), "booked A2000-2060")
+			f.do("thief:1", wants("A60-120").of("a:1").from(thief), "booked A60-120")
+		}, 1},
+		"both": {func(f *fire) {
+			f.do("a:1", wants("A2000-2060"), "booked A2000-2060")
+			f.do("thief:1", wants("A60-120").of("a:1").from(thief), "booked A60-120")
+			f.do("thief:2", cancelOf("a:1").from(thief), "applied")
+		}, 1},
+		"the acknowledgement of a loss": {func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:1", wants("A2000-2060"), "booked A2000-2060")
+			f.do("b:1", wants("A2000-2060").from(ben), "booked A2000-2060")
+			camp.returns("rejected held")
+			f.acknowledges(thief)
+		}, 1},
+		"a cancel that has come ahead of the book": {func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:1", wants("A2000-2060"), "booked A2000-2060")
+			f.late("thief:1", cancelOf("a:1").from(thief).with(func(r *Request) { r.Replaces.Named = []state.Position{positionOf(camp.waiting[0].Name)} }))
+			camp.returns("rejected cancelled")
+		}, 1},
+		"a cancel of archived time": {func(f *fire) {
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			f.do("thief:1", cancelOf("a:1").from(thief), "applied")
+		}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFire(t)
+			story.hide(f)
+			f.tells(ana)
+			camp := f.forgetful(1000)
+			w := f.accept("revoke:1", Request{Op: Revoke, By: state.Author{Name: "root", Rights: state.Admin}, Revocation: state.Revocation{Token: stolenToken.ID}})
+			result, _ := f.rules.Decide(f.Tables, w)
+			open := state.Filter{Window: state.Window{Start: 1000, End: state.MinuteMax}}
+			for _, s := range []*state.Tables{f.Tables, camp} {
+				entry{w, result}.applyTo(t, s, f.commits+1)
+				equal(t, "the changes in open time", len(listOf(s, open, 0)), story.open)
+			}
+			equal(t, "the camp's", listOf(camp, open, 0), listOf(f.Tables, open, 0))
+			equal(t, "all of the voter's", len(anasChanges(f.Tables)), 1)
+		})
+	}
 }

@@ -122,6 +122,8 @@ func Record(n *state.Notice, w Word, at state.Position, log Log) {
 	if !slices.Contains(n.Awaited, w.Position) || len(n.Answers) == 0 {
 		w.Own = w.Position == at
 		n.Answers = append(n.Answers, w.Answer)
+	} else if last, end := &n.Answers[len(n.Answers)-1], state.EndOf(w.Slots); end > state.EndOf(last.Slots) {
+		last.Until = max(last.Until, end) // the crew goes by it after all, if a thief has replaced it
 	}
 	n.Awaited = slices.DeleteFunc(n.Awaited, func(p state.Position) bool { return p == at || !toCome(p) })
 	for _, p := range append(slices.Clip(w.Replaces.Named), w.Position) {

@@ -10,7 +10,7 @@ import (
 type record struct {
 	order   uint32 // the write's commit number, or its depth while tentative
 	version uint32 // 1 + the key of the last write that changed the booking, or 0 if none has
-	start   Minute // of an active booking's first slot, whose end is in the calendar
+	start   Minute // of an active booking's first slot, whose end is in the calendar; a dead record has its reach here
 	bits    uint32 // that slot's resource and choice, then the flags
 	owner   owner
 	status  Status
@@ -178,7 +178,7 @@ func (l *ledger) setSlots(k key, r record, slots []grant) {
 		c.slots.drop(k)
 	}
 	r.bits &^= active | several
-	r.setFirstSlot(slotRef{})
+	r.setFirstSlot(slotRef{start: r.start})
 	for i, g := range slots {
 		if ref := (slotRef{g.Start, g.resource, g.choice}); i == 0 {
 			r.setFirstSlot(ref)

@@ -137,10 +137,8 @@ func hashLine(by string, line uint64) uint32 {
 
 // recordOrder notes an edit that has taken effect. Nothing precedes the epoch zero of a line, so that needs no note.
 func (v *view) recordOrder(t Target, by, id string, parts Parts, lines []Line) {
-	k, edit, all := v.names.ids.intern(t.spelling()), latest{parts: parts}, v.edits[:0]
-	for in := ReadRow(v.rows.extra(orders, k)); in.Rest() != ""; {
-		all = append(all, in.latest())
-	}
+	k, edit := v.names.ids.intern(t.spelling()), latest{parts: parts}
+	all := v.entries(k)
 	edit.client, edit.counter = hashClient(by, id)
 	for _, l := range lines {
 		if l.Epoch > 0 {
@@ -151,11 +149,11 @@ func (v *view) recordOrder(t Target, by, id string, parts Parts, lines []Line) {
 	if edit.epoch == 0 && edit.client != 0 {
 		all = raise(all, edit)
 	}
-	v.row, v.edits = v.row[:0], all
-	for _, l := range thin(all, parts) {
-		v.row = l.append(v.row)
+	over := max(len(all)-nodeMax, 0)
+	v.setEntries(k, all[over:])
+	for _, l := range slices.Clone(all[:over]) {
+		v.spill(t, l)
 	}
-	v.rows.setExtra(orders, k, v.row)
 }
 
 // raise adds an edit to a row's entries, which are kept oldest first.
@@ -167,38 +165,21 @@ func raise(all []latest, edit latest) []latest {
 	return append(all, edit)
 }
 
-// A tracker begins a line with every move, and each entry costs every later edit of its row. So a row forgets its oldest.
-// Those of other parts don't count, so that moves push out no put.
-const (
-	// firstEditsMax is for the first edits of lines, which matter only to a retry that says it is older than its line.
-	firstEditsMax = 32
-	// LatestMax is for all of the same parts.
-	LatestMax = 256
-)
+// entries returns those of a row or a node, in scratch space.
+func (v *view) entries(k key) []latest {
+	v.edits = slices.Grow(v.edits[:0], nodeMax+LinesMax)
+	for in := ReadRow(v.rows.extra(orders, k)); in.Rest() != ""; {
+		v.edits = append(v.edits, in.latest())
+	}
+	return v.edits
+}
 
-func thin(all []latest, parts Parts) []latest {
-	if len(all) <= firstEditsMax {
-		return all
+func (v *view) setEntries(k key, all []latest) {
+	v.row = v.row[:0]
+	for _, l := range all {
+		v.row = l.append(v.row)
 	}
-	from, firsts, alike := len(all), 0, 0 // those that are kept gather at the end
-	for _, l := range slices.Backward(all) {
-		if l.parts == parts {
-			if l.epoch == 1 && firsts >= firstEditsMax {
-				l.line, l.epoch = 0, 0
-				if l.client == 0 || slices.ContainsFunc(all[from:], func(o latest) bool { return o.parts == parts && o.client == l.client && o.counter >= l.counter }) {
-					continue
-				}
-			} else if l.epoch == 1 {
-				firsts++
-			}
-			if alike++; alike > LatestMax {
-				continue
-			}
-		}
-		from--
-		all[from] = l
-	}
-	return all[max(from, len(all)-4*LatestMax):]
+	v.rows.setExtra(orders, k, v.row)
 }
 
 // dropOrder is for a booking that takes no more edits.
@@ -210,8 +191,8 @@ func (v *view) dropOrder(k key) {
 
 // Superseded implements Reader.
 func (v *view) Superseded(t Target, by, id string, lines []Line) (parts Parts, looked int) {
-	row := v.rows.extra(orders, v.keyOf(t.spelling()))
-	if row == "" {
+	k := v.keyOf(t.spelling())
+	if v.rows.extra(orders, k) == "" {
 		return 0, 0
 	}
 	client, counter := hashClient(by, id)
@@ -219,14 +200,37 @@ func (v *view) Superseded(t Target, by, id string, lines []Line) (parts Parts, l
 	for _, l := range lines {
 		own = append(own, latest{line: hashLine(by, l.ID), epoch: l.Epoch})
 	}
-	for in := ReadRow(row); in.Rest() != ""; looked += 1 + len(own)/8 {
-		l := in.latest()
-		follows := l.counter > counter
-		if l.client != client || client == 0 {
-			follows = slices.ContainsFunc(own, func(o latest) bool { return o.line == l.line && o.epoch < l.epoch })
+	look := func(k key, own []latest) (full bool) {
+		all := v.entries(k)
+		for _, l := range all {
+			follows := l.counter > counter
+			if l.client != client || client == 0 {
+				follows = slices.ContainsFunc(own, func(o latest) bool { return o.line == l.line && o.epoch < l.epoch })
+			}
+			if looked += 1 + len(own)/8; follows {
+				parts |= l.parts
+			}
 		}
-		if follows {
-			parts |= l.parts
+		return len(all) >= nodeMax
+	}
+	if !look(k, own) {
+		return parts, looked
+	}
+	search := func(tree string, hash uint32, own []latest) {
+		for node := range nodes(tree, t, hash) {
+			if !look(v.keyOf(node), own) {
+				return
+			}
+		}
+	}
+	if client != 0 {
+		search(otherEdits, client, nil)
+	}
+	for i, o := range own {
+		if search(otherEdits, o.line, own[i:i+1]); o.epoch == 0 {
+			search(firstEdits, o.line, own[i:i+1])
+		} else {
+			looked += 4 * nodeMax // for the entry that it will push out of the row
 		}
 	}
 	return parts, looked

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"testing"
 )
 
@@ -73,6 +74,43 @@ func TestAFenceOfLevelTwoStillSupersedes(t *testing.T) {
 		for seq, want := range map[uint64]bool{1: true, 300: true, 301: false} {
 			parts, _ := s.Superseded(theTender, "ana", "late", []Line{{7, seq}})
 			equal(t, fmt.Sprint("write ", seq, " is superseded"), parts != 0, want)
+		}
+	}
+}
+
+// The answer is checked against every earlier edit.
+func TestARowForgetsNoEdit(t *testing.T) {
+	type edit struct {
+		client, counter int
+		parts           Parts
+		Line
+	}
+	random, s := rand.New(rand.NewPCG(1, 2)), New()
+	draw := func() edit {
+		lines := []uint64{3, 4000}[random.IntN(2)] // a few lines have many CLIENTs
+		return edit{random.IntN(1500), 1 + random.IntN(1_000_000), 1 << random.IntN(3), Line{random.Uint64N(lines), random.Uint64N(3 + 600/lines)}}
+	}
+	id := func(e edit) string { return fmt.Sprint("c", e.client, ":", e.counter) }
+	var all []edit
+	for range 4000 {
+		e := draw()
+		all = append(all, e)
+		edited(t, s, id(e), e.parts, e.Line)
+	}
+	for _, s := range everyForm(t, s) {
+		for range 3000 {
+			late, want := draw(), Parts(0)
+			if s.Base() != 0 && late.Epoch == 0 {
+				continue // see firstEdits
+			}
+			for _, e := range all {
+				if e.client == late.client && e.counter > late.counter || e.client != late.client && e.ID == late.ID && e.Epoch > late.Epoch {
+					want |= e.parts
+				}
+			}
+			if got, looked := s.Superseded(theTender, "ana", id(late), []Line{late.Line}); got != want || looked > 500 {
+				t.Fatalf("%+v: got the parts %b after %d entries, want %b", late, got, looked, want)
+			}
 		}
 	}
 }

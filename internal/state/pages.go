@@ -133,6 +133,7 @@ type extraKind uint8
 const (
 	orders       extraKind = iota // see order.go
 	acknowledged                  // see outage.go
+	reaches                       // see reach.go
 	extraKinds
 )
 

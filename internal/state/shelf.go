@@ -74,7 +74,7 @@ type shelved struct {
 func (s shelved) appendAfter(b []byte, before shelved) []byte {
 	b = binary.AppendUvarint(b, uint64(s.index-before.index))
 	b = binary.AppendVarint(b, int64(int32(s.order-before.order)))
-	b = binary.AppendUvarint(b, uint64(s.bits))
+	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.start)), uint64(s.bits))
 	b = binary.AppendUvarint(b, uint64(s.owner))
 	if b = append(binary.AppendUvarint(b, uint64(s.version)), byte(s.status)); s.hasRow() {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.source)), uint64(s.seq))
@@ -86,6 +86,7 @@ func (s shelved) appendAfter(b []byte, before shelved) []byte {
 func (s *shelved) readAfter(in *RowReader) {
 	s.index += key(in.Uint32())
 	s.order += uint32(in.Int32())
+	s.start = Minute(in.Uint32())
 	s.bits, s.owner, s.version, s.status = in.Uint32(), owner(in.Uint32()), in.Uint32(), Status(in.Byte())
 	if s.source, s.seq = 0, 0; s.hasRow() {
 		s.source, s.seq = sourceNumber(in.Uint32()), in.Uint32()

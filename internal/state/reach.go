@@ -1,0 +1,136 @@
+package state
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// A thief can replace an owner's answers, and so hide that it counts on slots which its booking no longer has. Only
+// the revocation shows that, and an archive may come first. So the tables remember how far a booking has ever reached,
+// by its slots or by any answer. A base keeps those that have reached into open time.
+
+// reach returns the end of a booking's former slots and its answers, if those have outlasted the slots that it had.
+// A dead record has that in itself, and so takes it to the shelf.
+func (t *Tables) reach(k key, r record) Minute {
+	end, _ := binary.Uvarint([]byte(t.extra(reaches, k)))
+	if r.isDead() {
+		return max(Minute(end), r.start)
+	}
+	return Minute(end)
+}
+
+// noteReach is for a booking whose slots end at now. An overlay neither makes a base nor lists what a revocation finds.
+func (v *view) noteReach(k key, end, now Minute) {
+	t, ok := v.rows.(*Tables)
+	if !ok || end <= now {
+		return
+	}
+	switch r := t.record(k); {
+	case end <= t.reach(k, r):
+	case r.isDead():
+		r.start = end
+		t.setRecord(k, r)
+	default:
+		t.setReach(k, end)
+	}
+}
+
+func (t *Tables) setReach(k key, end Minute) {
+	t.setExtra(reaches, k, binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen32), uint64(end)))
+}
+
+// keepReach is for a record that is about to exchange its slots for others, given when each end.
+func (v *view) keepReach(k key, r *record, had, now Minute) {
+	if r.isDead() {
+		had = r.start
+	}
+	if t, ok := v.rows.(*Tables); !ok || had <= now {
+		return
+	} else if end := max(had, t.reach(k, *r)); now != 0 {
+		t.setReach(k, end)
+	} else if r.start = end; t.extra(reaches, k) != "" {
+		t.setExtra(reaches, k, nil)
+	}
+}
+
+// mayHideOpenTime reports whether a revocation could make a change in open time of a booking that has no slot there.
+func (t *Tables) mayHideOpenTime(k key, r record) bool {
+	if t.reach(k, r) <= t.season.Before {
+		return false
+	}
+	for h := range heads(t.notices(k)) {
+		if slices.ContainsFunc(t.unpack(k, h).Answers, func(a Answer) bool { return a.To != Credentials{} }) {
+			return true
+		}
+	}
+	return t.names.sources.list[r.source].Credentials != Credentials{}
+}
+
+// reach is lasts without the answers that last for ever. Those stand for replaced ones, which have been noted.
+func (n *Notice) reach() (end Minute) {
+	for i := range n.Answers {
+		a := &n.Answers[i]
+		if end = max(end, EndOf(a.Slots)); a.Until != MinuteMax {
+			end = max(end, a.Until)
+		}
+	}
+	return end
+}
+
+func endOfGrants(grants []grant) (end Minute) {
+	for _, g := range grants {
+		end = max(end, g.End)
+	}
+	return end
+}
+
+// doubtRevoked lists every booking with an open answer that has replaced another, and was given to
+// what is now revoked. It may have been given to a thief, and the owner may still go by the answer before.
+func (t *Tables) doubtRevoked(rev *Revocation) {
+	if !slices.ContainsFunc(t.names.sources.list, func(s source) bool { return rev.barsGiven(s.Credentials, rev.Name) != CauseNone }) {
+		return
+	}
+	var suspects []finding
+	var n Notice
+	for p := range t.postings(^uint64(0)) {
+		for h := range heads(p.notices) {
+			in, name := ReadRow(h.rest), t.names.owners.name(h.owner)
+			if in.noticeBody(&n, t.names.sources); slices.ContainsFunc(n.Answers, func(a Answer) bool { return rev.barsGiven(a.To, name) != CauseNone }) {
+				suspects = append(suspects, finding{key: p.key, owner: h.owner})
+			}
+		}
+	}
+	for k, r := range t.ledger.all() {
+		if r.source != 0 && rev.barsGiven(t.names.sources.list[r.source].Credentials, t.names.owners.name(r.owner)) != CauseNone {
+			suspects = append(suspects, finding{key: k, owner: r.owner})
+		}
+	}
+	for _, s := range suspects {
+		t.doubtAnswers(rev, s.key, t.names.owners.name(s.owner))
+	}
+}
+
+func (r *Revocation) barsGiven(to Credentials, name string) Cause {
+	if to == (Credentials{}) {
+		return CauseNone
+	}
+	return r.bars(to.of(name))
+}
+
+func (t *Tables) doubtAnswers(rev *Revocation, k key, name string) {
+	n, why, until := t.notice(k, name), CauseNone, MinuteMax
+	status, now := t.standingFor(k, name)
+	if open := t.season.Before; open != 0 && max(t.reach(k, t.record(k)), EndOf(now)) <= open {
+		until = open // nothing that he can have hidden lies in open time
+	}
+	lapsed := n.Kind.IsChange() && n.span(now).End <= t.season.Before
+	for i := range n.Answers {
+		if a := &n.Answers[i]; rev.barsGiven(a.To, name) != CauseNone {
+			a.Doubtful, a.Until, why = true, max(a.Until, until), rev.barsGiven(a.To, name)
+		}
+	}
+	if n.Kind == Unchanged || lapsed {
+		n.Kind, n.Cause, n.By = KindOf(status, n.Was(now), now, true), why, ""
+	}
+	t.post(k, &n)
+}
