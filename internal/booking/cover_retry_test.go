@@ -21,3 +21,15 @@ func TestACoverThatIsLostToItsOwnRetrySaysSoAfterAnEdit(t *testing.T) {
 		}
 	}
 }
+
+func TestACoveredAmendThatSetsOnlyItsNoteBlamesNoReplica(t *testing.T) {
+	for name, later := range map[string]Request{"an amend": wants("C60-120").of("a:1"), "a release": {Op: Release, By: ana, Booking: "a:1", At: 90}} {
+		f, covered := newFire(t), wants("B60-120").of("a:1")
+		covered.Sets, covered.Note = NotePart, "north gate"
+		covered.Shown = Shown{Known: true, Slots: []state.Slot{{Resource: "B", Window: covered.Needs[0].Window}}, Cover: Cover{"ridge", 1}}
+		f.do("a:1", wants("A60-120"), "booked A60-120")
+		f.at(office, "a:3", later)
+		res := f.at(laptop, "a:2", covered)
+		equal(t, "the outcome and the breach after "+name, []any{res.Outcome, res.Breach()}, []any{state.Booked, state.CauseEdited})
+	}
+}

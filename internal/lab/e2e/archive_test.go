@@ -165,7 +165,11 @@ func TestLateWritesAndRetriesAfterAnArchive(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	flights, office, camp := bookFlights("e41", flightsArchived+2), l.at("voter-1"), l.at(campServer)
 	uuid, cancelled := bookTender("6f1c2a9e-5b7d-4c3a-9e21-0d8f4b6a7c55"), flights[flightsArchived]
-	l.submitAll(office, append(slices.Clone(flights), uuid, cancelOf("desk:1", cancelled.ID)))
+	l.submitAll(office, append(slices.Clone(flights), uuid))
+	refused := flightAt("desk:1", cancelled.Book.Needs[0].Start) // whose time is free by the archive
+	l.submit(office, refused)
+	l.submit(office, cancelOf("desk:2", cancelled.ID))
+	l.expect(l.final(office, refused.ID), "committed rejected")
 	l.awaitForgotten(l.archive("voter-1", seasonEnd), campServer)
 
 	later := flightAt("", seasonEnd.Add(100*time.Hour)).Book.Needs
@@ -182,10 +186,11 @@ func TestLateWritesAndRetriesAfterAnArchive(t *testing.T) {
 
 	// The voter knows a retry at once. The camp takes a copy, and the primary finds it a duplicate.
 	l.expect(l.submit(office, flights[0]), "committed booked H-1/0")
-	for _, retry := range []client.Write{flights[0], uuid, cancelled} {
+	l.expect(l.final(camp, cancelled.ID), "committed booked H-1/0") // which it keeps, since a revocation could list it
+	for _, retry := range []client.Write{flights[0], uuid, refused} {
 		l.expect(l.submit(camp, retry), "tentative pending")
 	}
-	for _, retry := range []client.Write{flights[0], uuid, cancelled} {
+	for _, retry := range []client.Write{flights[0], uuid, refused} {
 		r, err := camp.Submit(t.Context(), retry, client.WaitCommitted(patience))
 		if l.must(err); r.Outcome != client.Pending || !strings.Contains(r.Reason, "ask a voter") {
 			t.Fatalf("the retry of %s is answered %+v", retry.ID, r)
@@ -311,7 +316,8 @@ func TestANewStreamDoesNotSkipAnArchivedResultThatItsSessionAwaits(t *testing.T)
 func TestWatchDoesNotKeepAcknowledgingAnArchivedChange(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	e41, flight := l.issue("e41", trust.Crew), flightAt("e41:1", seasonEnd.Add(time.Hour))
-	l.submitAll(e41.at("voter-1"), []client.Write{flight, cancelOf("e41:2", flight.ID)})
+	l.submit(l.at("voter-1"), flightAt("desk:1", seasonEnd.Add(time.Hour)))
+	l.submit(e41.at("voter-1"), flight) // which is rejected, and so forgotten
 	l.awaitForgotten(l.archive("voter-1", seasonEnd), campServer)
 	l.must(l.Cut("camp-1"))
 	l.submit(e41.at(campServer), flight)
