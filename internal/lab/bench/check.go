@@ -32,6 +32,8 @@ type Checked struct {
 	Calendars  int    `json:"checked_calendars"`
 	Live       int    `json:"live_bookings"`
 	Changed    int    `json:"changed_results"`
+	// WithoutModel says that a --build has other rules than the model, which therefore judged nothing.
+	WithoutModel bool `json:"without_model,omitzero"`
 	Lists
 	Mix traffic.Mix `json:"mix"`
 }
@@ -67,6 +69,9 @@ func (h *harness) check(ctx context.Context) (*audit, error) {
 		return err
 	})
 	a := newAudit(&h.ledger)
+	if a.WithoutModel, err = h.hasOtherRules(ctx); err != nil {
+		return nil, err
+	}
 	for page := range a.fetchLog(ctx, h.voters(), commits) {
 		if err := a.replay(<-page); err != nil {
 			return nil, err
@@ -88,7 +93,11 @@ func (h *harness) check(ctx context.Context) (*audit, error) {
 	if a.Lists, err = h.timeLists(ctx); err != nil {
 		return nil, err
 	}
-	h.say("every answer is right")
+	if a.WithoutModel {
+		h.say("all other checks have passed, but the model doesn't know the rules of this build")
+	} else {
+		h.say("every answer is right")
+	}
 	return a, nil
 }
 
@@ -164,7 +173,7 @@ func (a *audit) replay(page logPage) error {
 			} else if entry.Write == nil {
 				return fmt.Errorf("commit %d is %s, which nobody sent", entry.Commit, entry.Result.ID)
 			}
-			if err := a.rules.Commit(entry); err != nil {
+			if err := a.judge(entry); err != nil {
 				return err
 			}
 			continue
@@ -178,10 +187,13 @@ func (a *audit) replay(page logPage) error {
 			a.complete(&entry, known)
 		}
 		// The model also insists that a second copy is logged as a duplicate.
-		if err := a.rules.Commit(entry); err != nil {
+		if err := a.judge(entry); err != nil {
 			return fmt.Errorf("%w; the write is %s, in stream %s; its answers were %v and %v", err, known.first.write, entry.Stream, known.first, known.again)
 		}
 		if known.commit != 0 {
+			if entry.Result.Outcome != client.Duplicate && a.WithoutModel {
+				return fmt.Errorf("%s is both commit %d and commit %d", entry.Result.ID, known.commit, entry.Commit)
+			}
 			a.Duplicates++
 			continue
 		}
@@ -191,6 +203,13 @@ func (a *audit) replay(page logPage) error {
 		}
 	}
 	return page.err
+}
+
+func (a *audit) judge(entry client.Entry) error {
+	if a.WithoutModel {
+		return nil
+	}
+	return a.rules.Commit(entry)
 }
 
 // checkReceipts compares what clients were told with the log.
@@ -256,15 +275,25 @@ func (a *audit) checkCalendars(readings []*reading) error {
 	}
 	a.Calendars, a.Live = len(readings), len(live)
 	return each(readings, func(r *reading) error {
+		if a.WithoutModel {
+			return r.blame(findOverlap(r.holds))
+		}
 		return r.blame(compareCalendar(r.holds, a.rules.Calendar(r.resource)))
 	})
 }
 
-func compareCalendar(served []client.Claim, want []model.Claim) error {
+func findOverlap(served []client.Claim) error {
 	for i := 1; i < len(served); i++ {
 		if served[i].Start.Before(served[i-1].End) {
 			return fmt.Errorf("%+v overlaps %+v", served[i], served[i-1])
 		}
+	}
+	return nil
+}
+
+func compareCalendar(served []client.Claim, want []model.Claim) error {
+	if err := findOverlap(served); err != nil {
+		return err
 	}
 	same := func(s client.Claim, w model.Claim) bool {
 		return s.ID == w.Booking && s.Start.Equal(w.Start) && s.End.Equal(w.End) && s.State == client.Committed

@@ -1,11 +1,22 @@
 package bench
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
+
+	"emberline/internal/release"
 )
+
+func (h *harness) hasOtherRules(ctx context.Context) (bool, error) {
+	if h.opts.Build == "" {
+		return false, nil
+	}
+	status, err := h.voters()[0].api.Status(ctx)
+	return release.Level(status.Level) != release.LevelMax, err
+}
 
 // unjoined lets today's client talk to a build that has no route for joining session tokens.
 // It answers a join with the tokens as they were, which any replica takes when no proxy is in between.

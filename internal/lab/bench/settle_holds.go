@@ -219,4 +219,7 @@ func (s *absenceRun) reportStanding(a *audit) {
 	if s.report.IdlePct = round(100 - percent(booked, held*int(s.world.Season().Minutes()))); s.variant.Holds {
 		s.report.Held = held
 	}
+	if a.WithoutModel {
+		s.report.IdlePct = 0
+	}
 }
