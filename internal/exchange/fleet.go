@@ -4,6 +4,7 @@ package exchange
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -69,7 +70,7 @@ func ReadFleet(r io.Reader) (Fleet, error) {
 	}
 	data = []byte(lineEnds.Replace(string(data)))
 
-	f := &reading{lines: map[string]int{}, ignored: map[string]bool{}}
+	f := &reading{lines: map[string]int{}, kinds: map[string]string{}, ignored: map[string]bool{}}
 	if bytes.HasPrefix(bytes.TrimSpace(data), []byte("{")) || bytes.Contains(data, []byte(`"FeatureCollection"`)) {
 		f.readGeoJSON(data)
 	} else {
@@ -92,7 +93,8 @@ func ReadFleet(r io.Reader) (Fleet, error) {
 // A reading gathers the rows of a file and what is wrong with them.
 type reading struct {
 	Fleet
-	lines      map[string]int // where each id was first seen, by its key
+	lines      map[string]int    // where each id was first seen, by its key
+	kinds      map[string]string // the first spelling of each, by its key without a final period
 	ignored    map[string]bool
 	faults     []error
 	faultCount int
@@ -128,6 +130,11 @@ func (f *reading) add(line int, r Row) {
 	}
 	if first, seen := f.lines[fold.Key(r.ID)]; seen {
 		f.refuse(line, fmt.Errorf("id: %s is already on line %d, perhaps in another case or spacing", r.ID, first))
+		return
+	}
+	kind := strings.TrimSuffix(fold.Key(r.Kind), ".")
+	if f.kinds[kind] = cmp.Or(f.kinds[kind], r.Kind); !fold.Same(f.kinds[kind], r.Kind) {
+		f.refuse(line, fmt.Errorf("kind: %q and an earlier row's %q differ by a period, so no search would find both; write them alike", r.Kind, f.kinds[kind]))
 		return
 	}
 	f.lines[fold.Key(r.ID)] = line
