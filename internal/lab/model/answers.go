@@ -128,8 +128,9 @@ func (t *Telling) fileCopy(e *client.Entry, b *record) {
 	p, a := Party{b.id, by.Name}, &answer{name: *cmp.Or(e.AnswerOf, &e.Position), entry: e}
 	f := t.file(p)
 	f.copies, f.booked = append(f.copies, e.Position, a.name), f.booked || !isEdit
-	// Only the owner is answered. But the view that answered may have had another owner than the log has now.
-	a.doubtful = said == nil || isEdit && (b.owner != by.Name || b.id == e.Write.ID) || !isEdit && !t.hasRights(by, e.Write)
+	// Only the owner is answered, and a crew that has heard "pending". But the view that answered may have had another owner than the log has now.
+	awaits := said != nil && said.Outcome == client.Pending && by.Rights == crewRights && b.version != ""
+	a.doubtful = said == nil || isEdit && (b.owner != by.Name && !awaits || b.id == e.Write.ID) || !isEdit && !t.hasRights(by, e.Write)
 	// A later copy need say nothing of a booking that is archived.
 	if a.doubtful = a.doubtful || t.isArchived(b) && t.record(e.Write.ID).commit < e.Commit; !isEdit && ownerNamedIn(e) != by.Name {
 		return
@@ -199,8 +200,9 @@ func (s Sight) had(e *client.Entry) bool {
 
 // replacesAnswer reports whether one answer has replaced another.
 func (a *answer) replacesAnswer(o *answer, c certainty) bool {
+	follows := func(p client.Position) bool { return p.Stream == a.entry.Stream && p.Seq > a.entry.Seq } // a batch has one sight
 	switch {
-	case a.replaces == nil || a.name == o.name || o.entry.Stream == a.entry.Stream && o.entry.Seq > a.entry.Seq:
+	case a.replaces == nil || a.name == o.name || follows(o.entry.Position) || follows(o.name):
 		return false
 	case o.ofLabels && a.entry.Write.Seen == nil && len(a.leaves()) > 0:
 		return false

@@ -8,6 +8,7 @@ import (
 	"emberline/client"
 	"emberline/internal/api"
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/fold"
 	"emberline/internal/lab/model"
 	"emberline/internal/replica"
@@ -24,6 +25,7 @@ type belief struct {
 	slots                     []client.Slot
 	given, pendingAt, refused int
 
+	waited   string        // an id whose final result it has heard since, if its copy has recorded another answer
 	copies   []bayou.Name  // as in a model.Belief
 	stranded []client.Slot // those of the changes with an outage that it has sent a mark of
 	own      bool          // it has had an answer to the book
@@ -39,7 +41,7 @@ func (h *household) belief(id string) *belief {
 // hear takes what was said at some time, unless the crew knows of something later.
 func (b *belief) hear(given int, slots []client.Slot) {
 	if given > b.given {
-		b.slots, b.given = slots, given
+		b.slots, b.given, b.waited = slots, given, ""
 	}
 }
 
@@ -66,6 +68,15 @@ func (o *owner) learn(s *submission, r replica.Result) {
 	case w.Book != nil || r.Outcome == state.Booked || r.Outcome == state.Applied:
 		b.hear(given, l.spelt(slotsAsSent(r.Slots)))
 	}
+	if recorded := requestOf(l.writes[s.copies[0]].Write); r.Commit != 0 && given >= b.given && contradicts(r, recorded.Answer()) {
+		b.waited = w.ID
+	}
+}
+
+// contradicts reports whether a result says something else than a copy's answer. A cancel's says nothing unless it was rejected.
+func contradicts(r replica.Result, answer *booking.Shown) bool {
+	refused := answer.Known && len(answer.Slots) == 0
+	return !answer.Pending && (!state.SameSlots(answer.Slots, r.Slots) || refused != (r.Outcome == state.Rejected))
 }
 
 // spelt gives slots the ids that their resources have in the log. A view that lacks one may know it by another spelling.
@@ -94,8 +105,8 @@ func (h *household) expects(reader state.Reader, id string) (b model.Belief, now
 	if now, _ = reader.Booking(id); now.Owner != h.by.Name {
 		now = state.Booking{}
 	}
-	// A result that is to come is owed only to the owner. A former one still counts on the slots that it knew.
-	b.Pending = b.Pending && (taken.Owner == h.by.Name || !taken.Taken)
+	_, isBook := reader.Row(id)
+	b.Pending = b.Pending && (isBook || taken.Owner == h.by.Name || !taken.Taken) // another's write of some other sort leaves nothing to tell of
 	b.Void = b.Void || !taken.Taken && !known.own || slices.ContainsFunc(h.devices, func(o *owner) bool { return slices.Contains(o.inFlight(), id) })
 	b.Outage = slices.ContainsFunc(known.stranded, func(was client.Slot) bool {
 		return slices.ContainsFunc(now.Slots, func(s state.Slot) bool { return fold.Same(s.Resource, was.Resource) })
@@ -123,15 +134,21 @@ func (p *process) asListed(c *state.Change, view replica.View) client.Change {
 
 // look reads the crew's changes from a view that honours the device's session.
 func (o *owner) look(p *process, reader state.Reader, view replica.View) {
-	w, name := o.world, o.by.Name
-	filter := state.Filter{Labels: state.Labels{Owner: name}, Window: allTime}
-	listed := allChanges(reader, filter)
-	if o.flight == nil && (view == replica.Tentative || w.oneIn(4)) {
+	if w := o.world; o.flight == nil && (view == replica.Tentative || w.oneIn(4)) {
+		listed := allChanges(reader, state.Filter{Labels: state.Labels{Owner: o.by.Name}, Window: allTime})
 		o.unseen, o.readIn, o.readAt = nil, p.sightIn(view).forModel(w.ledger), w.ledger.tick()
 		for _, i := range w.Perm(len(listed)) {
 			o.unseen = append(o.unseen, p.asListed(&listed[i], view))
 		}
 	}
+	o.checkBeliefs(p, reader)
+}
+
+// checkBeliefs holds any view to P9.
+func (o *owner) checkBeliefs(p *process, reader state.Reader) {
+	w, name := o.world, o.by.Name
+	filter := state.Filter{Labels: state.Labels{Owner: name}, Window: allTime}
+	listed := allChanges(reader, filter)
 	ids := slices.Collect(maps.Keys(o.beliefs))
 	assigned, _ := reader.Bookings(filter, state.Cursor{}, 1<<20)
 	for _, b := range assigned {
@@ -143,6 +160,9 @@ func (o *owner) look(p *process, reader state.Reader, view replica.View) {
 		b, now := o.expects(reader, id)
 		if b.Void || slices.ContainsFunc(o.beliefs[id].copies, lacks) {
 			continue
+		}
+		if known, _ := reader.Lookup(o.beliefs[id].waited); o.beliefs[id].waited != "" && known.Commit == 0 && reader.IsTentative() {
+			continue // no view can know what the crew has heard before it has that result
 		}
 		open := reader.Season().Before
 		if state.EndOf(now.Slots) <= open && endOf(b.Slots) <= open && (p.mayLack(id) || p.turnedAwayBeforeFloor(id) || len(now.Slots) > 0) {
