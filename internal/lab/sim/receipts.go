@@ -270,7 +270,7 @@ func (c *crew) checkEarly(p *process, view replica.View) {
 	for _, commit := range c.early {
 		e := c.world.ledger.at(commit)
 		if k, _ := reader.Lookup(e.ID); k.Commit != uint64(commit) && !(p.mayLack(e.ID) && reader.Forgot(e.ID) != state.No) {
-			p.violate("P4", "answers %s from a view without commit %d, %s, which it has been given", c.name, commit, e.ID)
+			p.violate("P4", "answers %s from a view without commit %d, %s, which it has been given%s%s", c.name, commit, e.ID, c.world.ledger.storyOf(e.ID), p.tailOf(e.ID))
 		}
 		id := cmp.Or(requestOf(e.Write).Booking, e.ID)
 		if b, ok := reader.Booking(id); ok && b.Tentative && b.Version == e.ID && !c.world.ledger.changedSince(id, commit) {
