@@ -16,8 +16,6 @@ type Setting struct {
 	Reach    Reach
 	MayCover bool // nothing suggests an earlier copy that the view lacks
 	Waits    bool // the client waits for the final result, so a refusal is not its last word
-	// Heard are the session's latest writes that the view lacks. The client has had their answers, so an edit replaces those too.
-	Heard []bayou.Name
 
 	// These are set if the view has the id: its result there, and the copy that has got it if that is at hand.
 	First     string
@@ -162,9 +160,6 @@ func (r *Request) record(view state.Reader, name bayou.Name, res *state.Result, 
 		// The head is higher than need be, but is the same for a whole backlog and so costs the link nothing.
 		if r.Replaces = changes.ScopeOf(open, view.Head(), uint64(name.Stream)); r.Replaces.Through != 0 {
 			r.Replaces.Through = view.Head()
-		}
-		for _, n := range s.Heard[max(len(s.Heard)+len(r.Replaces.Named)-state.AnswersMax, 0):] {
-			r.Replaces.Named = append(r.Replaces.Named, positionOf(n))
 		}
 	}
 	return true

@@ -68,7 +68,6 @@ func (sv *Service) offersFor(c *WriteCall, out *copier) *offers {
 	}
 	if o.open {
 		s.Saw(sv.db.view.Point().Commit)
-		o.setting.Heard = slices.DeleteFunc(slices.Clone(s.Writes), sv.db.view.Has)
 	}
 	return o
 }
