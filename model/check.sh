@@ -76,6 +76,8 @@ check() {
 		file=passed.pml
 	elif [[ " $* " == *' -DREPLACING '* ]]; then
 		file=replaced.pml
+	elif [[ " $* " == *' -DOFFICES='* ]]; then
+		file=offices.pml
 	fi
 	scratch=$(mktemp -d)
 	trap 'rm -rf "$scratch"' EXIT

@@ -33,7 +33,9 @@ type cluster struct {
 	wall    func(now time.Duration) time.Time
 	roster  Roster            // the newest that any voter has heard of
 	rosters map[uint64]string // all of them, by epoch
+	alone   []Roster          // that any failover has proposed
 	voters  []*voter
+	servers []*server
 	trace   hash.Hash64 // of every message sent
 
 	latency   time.Duration // one way, at most
@@ -93,6 +95,7 @@ type voter struct {
 	*cluster
 	Voter
 	name  string // tells it from an earlier voter of the same Name
+	site  string
 	index int
 	group *Group // nil while down
 	links []link // by the peer's index
@@ -115,6 +118,7 @@ type voter struct {
 	marked       bayou.CSN    // what its host knows it to have had
 	markedDigest bayou.Digest // zero in an old mark
 	restored     bool         // its host knows that its disk is from a backup
+	successor    bool
 
 	kept     Roster // apart from the disk
 	disk     disk   // durable
@@ -165,6 +169,9 @@ func (c *cluster) run(d time.Duration) {
 				v.step()
 			}
 		}
+		for _, s := range c.servers {
+			c.stepServer(s)
+		}
 	}
 }
 
@@ -211,7 +218,7 @@ func (c *cluster) settle() (primary *voter, followers []*voter) {
 }
 
 func (v *voter) config() Config {
-	return Config{Self: v.Voter, Roster: v.kept, Mark: bayou.Point{Commit: v.marked, Digest: v.markedDigest}, Restored: v.restored, Started: v.wall(v.now), Rand: rand.New(rand.NewPCG(v.rand.Uint64(), 0))}
+	return Config{Self: v.Voter, Roster: v.kept, Mark: bayou.Point{Commit: v.marked, Digest: v.markedDigest}, Restored: v.restored, Successor: v.successor, Started: v.wall(v.now), Rand: rand.New(rand.NewPCG(v.rand.Uint64(), 0))}
 }
 
 func (v *voter) start() {
@@ -454,7 +461,7 @@ func (v *voter) sync() {
 func (v *voter) gossip() {
 	peer := v.voters[v.rand.IntN(len(v.voters))]
 	if l := v.links[peer.index]; l.live != 0 && !l.deaf && !peer.paused && !v.group.Roster().HasRemoved(peer.Key) {
-		v.group.Learn(peer.group.Roster())
+		v.group.Learn(peer.Voter, peer.group.Roster())
 	}
 }
 
@@ -492,6 +499,9 @@ func (v *voter) check() {
 		if v.epoch, v.rosters[r.Epoch] = r.Epoch, string(r.Encode()); r.Epoch > v.roster.Epoch {
 			v.roster = r
 		}
+	}
+	if r := g.failover.roster; g.failingOver() && !slices.ContainsFunc(v.alone, func(o Roster) bool { return o.Epoch == r.Epoch && slices.Equal(o.Absent, r.Absent) }) {
+		v.alone = append(v.alone, r)
 	}
 	if g.recovery.held && g.durable >= g.written {
 		v.forgetful = false

@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"emberline/internal/commit/arbiter"
 	"emberline/internal/commit/quorum"
 )
 
@@ -22,6 +23,8 @@ const (
 	HandOver               // make a voter the primary; with no name, any other voter
 	// RemoveLost takes out members that will never come back, and needs no primary to begin with.
 	RemoveLost
+	// Force has the voters in reach elect a primary without the arbiters; see loss.go.
+	Force
 )
 
 // ErrNoMember marks a name that is not in the roster.
@@ -51,7 +54,7 @@ type Errand struct {
 	refusedAt time.Duration // first
 	refusal   error         // once it has stood
 
-	// Of RemoveLost.
+	// Of RemoveLost and Force.
 	lost      []Voter
 	declareAt time.Duration
 	cleared   bool // the remaining voters have met the conditions, and there is a primary
@@ -85,6 +88,9 @@ func (g *Group) Begin(op Op, name string) (*Errand, error) {
 	if op == RemoveLost {
 		lost, found = g.roster.AllNamed(strings.Split(name, ","))
 	}
+	if op == Force {
+		lost, found = g.unlinked(), true
+	}
 	anybody := op == HandOver && name == ""
 	switch {
 	case !g.Seated():
@@ -95,7 +101,9 @@ func (g *Group) Begin(op Op, name string) (*Errand, error) {
 		return nil, onlyVoter(g.roster.Voters[0]) // no waiting would change that
 	case slices.Contains(lost, g.self):
 		return nil, Refusal(g.self.Name + " is answering this request, so it is not lost")
-	case tooFewRemain(g.roster, lost) != "":
+	case op == Force && g.refusalToForce() != "":
+		return nil, g.refusalToForce()
+	case op == RemoveLost && tooFewRemain(g.roster, lost) != "":
 		return nil, tooFewRemain(g.roster, lost)
 	case anybody && g.Leader() == "":
 		return nil, Refusal("there is no primary to hand over")
@@ -107,6 +115,27 @@ func (g *Group) Begin(op Op, name string) (*Errand, error) {
 	return e, nil
 }
 
+func (g *Group) refusalToForce() Refusal {
+	_, inTouch := g.panel.Highest(g.roster.Arbiters, func(r arbiter.Reply) uint64 {
+		if r.View.InTouch {
+			return 1
+		}
+		return 0
+	})
+	inReach := quorum.SetOf(g.unlinked()...).Not()
+	switch _, enough := g.roster.Failover(inReach); {
+	case g.leader != raft.None:
+		return Refusal(g.Leader() + " is the primary, so there is nothing to force")
+	case inTouch > 0:
+		return "the camps are in touch with a primary, so commits go on elsewhere; mend the link to the other voters"
+	case !g.arbitrated():
+		return "only a wait for the camps can be ended by force, and these voters don't ask the camps"
+	case !enough && !g.roster.Suffices(inReach):
+		return Refusal("the voters in reach may lack commits that " + listed(g.unlinked()) + " made without them; bring one of those back, or restore it")
+	}
+	return ""
+}
+
 // Outcome reports whether the errand is over, and its Refusal if there was one.
 func (g *Group) Outcome(e *Errand) (over bool, err error) {
 	switch {
@@ -114,7 +143,7 @@ func (g *Group) Outcome(e *Errand) (over bool, err error) {
 		return g.rosterKept(), nil // the removed machine may be destroyed at once
 	case e.Op == RemoveLost && len(g.stillMembers(e)) == 0:
 		return g.loss.keptBy(g.roster.Voters, e.lost), nil
-	case e.Op == HandOver && g.handedOver(e) && g.Current():
+	case e.Op == HandOver && g.handedOver(e) && g.Current(), e.Op == Force && g.Current():
 		return true, nil
 	case !g.Seated():
 		return true, Refusal(g.self.Name + " has been removed meanwhile")
@@ -122,9 +151,11 @@ func (g *Group) Outcome(e *Errand) (over bool, err error) {
 	return e.refusal != nil, e.refusal
 }
 
-// Awaited says what a RemoveLost that is not over is waiting for.
+// Awaited says what a RemoveLost or a Force that is not over is waiting for.
 func (g *Group) Awaited(e *Errand) string {
 	switch {
+	case e.Op == Force:
+		return cmp.Or(g.gatheringDelay(), "the voters in reach are electing a primary")
 	case len(g.stillMembers(e)) == 0:
 		return "the removal is committed, but not every remaining voter has confirmed it"
 	case e.cleared:
@@ -149,17 +180,21 @@ func (g *Group) stillMembers(e *Errand) []Voter {
 	return slices.DeleteFunc(slices.Clone(e.lost), func(v Voter) bool { return !g.roster.Has(v) })
 }
 
-// tickDeclarations keeps the declaration of each RemoveLost in force at all members, and
+// tickDeclarations keeps the declaration of each RemoveLost and Force alive at all members, and
 // judges their reports. It runs while this voter is still recovering, too.
 func (g *Group) tickDeclarations() {
 	now := g.clock.now
 	for _, e := range g.errands {
-		if e.Op != RemoveLost || e.refusal != nil || now < e.declareAt {
+		if e.Op != RemoveLost && e.Op != Force || e.refusal != nil || now < e.declareAt {
 			continue
 		}
-		e.declareAt = now + askEvery
+		if e.declareAt = now + askEvery; e.Op == Force {
+			g.force(e.lost)
+			g.broadcast(encodeMessage(kindForce, e.lost))
+			continue
+		}
 		g.loss.declare(e.lost, now)
-		g.broadcast(append([]byte{kindDeclaration}, encodeCBOR(e.lost)...))
+		g.broadcast(encodeMessage(kindDeclaration, e.lost))
 		if e.cleared {
 			continue
 		}
@@ -173,7 +208,7 @@ func (g *Group) tickDeclarations() {
 
 func (g *Group) tickErrands() {
 	for _, e := range g.errands {
-		if over, _ := g.Outcome(e); over || g.clock.now < e.askAt || e.Op == HandOver && g.handedOver(e) {
+		if over, _ := g.Outcome(e); over || g.clock.now < e.askAt || e.Op == Force || e.Op == HandOver && g.handedOver(e) {
 			continue
 		}
 		if e.Op == RemoveLost {
@@ -189,7 +224,7 @@ func (g *Group) tickErrands() {
 			e.term, e.refused = g.term, false // a new primary has yet to hear from everybody
 		}
 		if !g.leading() {
-			g.send(g.leader, append([]byte{kindRequest}, encodeCBOR(e.request)...))
+			g.send(g.leader, encodeMessage(kindRequest, e.request))
 		} else if why := g.serve(e.request); why != "" {
 			e.noteRefusal(why, g.clock.now)
 		}
@@ -199,7 +234,7 @@ func (g *Group) tickErrands() {
 
 func (g *Group) stepRequest(from uint64, q request) {
 	if why := g.serve(q); why != "" {
-		g.send(from, append([]byte{kindRefusal}, encodeCBOR(refusalMessage{ID: q.ID, Why: why})...))
+		g.send(from, encodeMessage(kindRefusal, refusalMessage{ID: q.ID, Why: why}))
 	}
 }
 
@@ -243,7 +278,7 @@ func (g *Group) promote(v Voter) Refusal {
 		return Refusal(v.Name + " is out of reach, or has yet to catch up")
 	}
 	next := g.roster.Promoting(v)
-	if !g.keepsMajority(next) {
+	if !g.keepsQuorum(next) {
 		return g.noMajority(next)
 	}
 	g.proposeRoster(next)
@@ -255,7 +290,7 @@ func (g *Group) remove(v Voter) Refusal {
 	case !g.roster.Has(v):
 	case len(next.Voters) == 0:
 		return onlyVoter(v)
-	case !g.keepsMajority(next):
+	case !g.keepsQuorum(next):
 		return g.noMajority(next)
 	case v == g.self:
 		return g.handOver(Voter{}) // and its successor is asked in turn
@@ -270,27 +305,27 @@ func onlyVoter(v Voter) Refusal { return Refusal(v.Name + " is the only voter; a
 func (g *Group) noMajority(r Roster) Refusal {
 	fit := g.fit(r.Voters)
 	unfit := slices.DeleteFunc(slices.Clone(r.Voters), func(v Voter) bool { return slices.Contains(fit, v) })
-	return Refusal(fmt.Sprintf("commits would stop: they would need %d of the voters %s, and the primary can't count on %s (out of reach, or catching up)",
-		r.Majority(), strings.Join(quorum.Names(r.Voters), ", "), strings.Join(quorum.Names(unfit), " or ")))
+	return Refusal(fmt.Sprintf("commits would stop: they would need %s, and the primary can't count on %s (out of reach, or catching up)",
+		g.placed(r).Needs(), strings.Join(quorum.Names(unfit), " or ")))
 }
 
-// handOver has the library stop taking proposals, bring the successor's log up to date and
-// tell it to campaign. If that takes longer than an election timeout, this voter leads on.
+// handOver stops taking proposals, brings the successor's log up to date and
+// tells it to campaign. If that takes longer than an election timeout, this voter leads on.
 func (g *Group) handOver(to Voter) Refusal {
-	heirs := slices.DeleteFunc(g.fit(g.roster.Voters), func(v Voter) bool { return v == g.self })
+	heirs := slices.DeleteFunc(g.fit(g.roster.Present()), func(v Voter) bool { return v == g.self })
 	switch {
 	case to == g.self:
 	case to == Voter{} && len(heirs) == 0:
 		return "no other voter is in reach and caught up"
 	case to == Voter{}:
-		best := slices.MaxFunc(heirs, func(a, b Voter) int { return cmp.Compare(g.match(a.ID()), g.match(b.ID())) })
-		g.raft.TransferLeader(best.ID())
+		matches := g.matches()
+		g.beginHandOver(slices.MaxFunc(heirs, func(a, b Voter) int { return cmp.Compare(matches.of(a.ID()), matches.of(b.ID())) }))
 	case !g.roster.Votes(to):
 		return Refusal(to.Name + " does not vote, so it can't be the primary")
 	case !slices.Contains(heirs, to):
 		return Refusal(to.Name + " is out of reach, or has yet to catch up")
 	default:
-		g.raft.TransferLeader(to.ID())
+		g.beginHandOver(to)
 	}
 	return ""
 }

@@ -243,6 +243,9 @@ func (v *voter) mend() {
 
 func (c *cluster) heal() {
 	c.proposing = true
+	for _, s := range c.servers {
+		s.dark, s.cutFrom = false, nil
+	}
 	for _, v := range c.voters {
 		v.mend()
 	}

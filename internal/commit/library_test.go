@@ -21,6 +21,7 @@ import (
 type bareNode struct {
 	*Group
 	sent, toApply []*pb.Message
+	tellerWaits   bool
 }
 
 var bareVoters = []Voter{{Name: "a", Key: trust.KeyIDOf([]byte("a"))}, {Name: "b", Key: trust.KeyIDOf([]byte("b"))}}
@@ -34,7 +35,7 @@ func newBareNode(self Voter, r Roster) *bareNode {
 	return n
 }
 
-// bareLeader is the only voter.
+// bareLeader has a teller that agrees at once.
 func bareLeader() *bareNode {
 	n := newBareNode(bareVoters[0], quorum.FirstRoster(bareVoters[0]))
 	must(n.raft.Campaign())
@@ -51,6 +52,11 @@ func (n *bareNode) work() {
 				n.log.Write(m)
 			case raft.LocalApplyThread:
 				n.toApply = append(n.toApply, m)
+			case teller:
+				answer := map[pb.MessageType]pb.MessageType{pb.MsgPreVote: pb.MsgPreVoteResp, pb.MsgVote: pb.MsgVoteResp, pb.MsgApp: pb.MsgAppResp}
+				if !n.tellerWaits {
+					n.stepTeller(answer[m.GetType()], m.GetTerm(), m.GetIndex()+uint64(len(m.GetEntries())))
+				}
 			default:
 				n.sent = append(n.sent, m)
 			}
@@ -70,13 +76,13 @@ func (n *bareNode) voters() []uint64 { return n.raft.Status().Config.Voters[0].S
 func TestLibraryLogsAnEmptyConfChangeAsItIsAndActsOnNone(t *testing.T) {
 	n := bareLeader()
 	for _, want := range []Roster{n.roster.Admitting(bareVoters[1]), n.roster.Admitting(bareVoters[1]).Promoting(bareVoters[1])} {
-		n.proposeRoster(want)
+		n.appendRoster(want)
 		n.work()
 		e := n.log.Entry(n.changed)
 		if got, err := raftlog.RosterIn(e); e.GetType() != pb.EntryConfChange || err != nil || got.Epoch != want.Epoch || n.log.Hard().GetCommit() != n.changed {
 			t.Fatalf("roster %d is logged as %v, with the commit index at %d: %v", want.Epoch, e, n.log.Hard().GetCommit(), err)
 		}
-		if len(n.raft.Status().Progress) != 1 {
+		if len(n.raft.Status().Progress) != 2 {
 			t.Fatalf("the library has changed its members to %v by itself", n.raft.Status().Config)
 		}
 	}
@@ -89,15 +95,19 @@ func TestLibraryCountsByChangesThatNoEntryHas(t *testing.T) {
 		n.work()
 		return n.log.Hard().GetCommit() == index
 	}
-	admitted := n.roster.Admitting(other)
-	if n.configure(admitted); !commits() || !slices.ContainsFunc(n.sent, func(m *pb.Message) bool { return m.GetTo() == other.ID() }) {
-		t.Error("a learner counts toward the majority, or is sent nothing")
+	n.roster = n.roster.Admitting(other)
+	if n.configure(); !commits() || !slices.ContainsFunc(n.sent, func(m *pb.Message) bool { return m.GetTo() == other.ID() }) {
+		t.Error("a member counts beside the teller, or is sent nothing")
 	}
-	if n.configure(admitted.Promoting(other)); commits() {
-		t.Error("one voter of two commits alone")
+	n.tellerWaits = true
+	committed := commits()
+	must(n.raft.Step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: new(other.ID()), Term: n.log.Hard().Term, Index: new(n.log.Last().Index)}))
+	if n.work(); committed || n.log.Hard().GetCommit() == n.log.Last().Index || n.matches().of(other.ID()) != n.log.Last().Index {
+		t.Error("members commit without the teller, or a learner's match is not kept")
 	}
-	if n.configure(admitted.Promoting(other).Removing(other)); !commits() {
-		t.Error("a voter that was removed still counts")
+	n.roster = n.roster.Removing(other)
+	if n.configure(); len(n.raft.Status().Progress) != 2 {
+		t.Error("a member that was removed is still sent entries")
 	}
 }
 
@@ -117,7 +127,7 @@ func TestLibraryTakesASnapshotWithTheMembersThatItsReceiverPutsIn(t *testing.T) 
 	must(err)
 	snapshot.Metadata.Index, snapshot.Metadata.ConfState = new(uint64(9)), n.log.confState()
 	must(n.raft.Step(&pb.Message{Type: pb.MsgSnap.Enum(), From: new(from.ID()), To: new(to.ID()), Term: new(uint64(2)), Snapshot: snapshot}))
-	if n.work(); n.log.Base().Index != 9 || !slices.Equal(n.voters(), []uint64{from.ID()}) {
+	if n.work(); n.log.Base().Index != 9 || !slices.Equal(n.voters(), []uint64{to.ID(), teller}) {
 		t.Errorf("the log starts at %d, with the voters %v", n.log.Base().Index, n.voters())
 	}
 }
@@ -125,7 +135,7 @@ func TestLibraryTakesASnapshotWithTheMembersThatItsReceiverPutsIn(t *testing.T) 
 // The group applies entries from the storage, perhaps long after it has acknowledged them.
 func TestLibraryKeepsEntriesThatWereAcknowledgedAndCampaignsBeforeTheyAreApplied(t *testing.T) {
 	n := bareLeader()
-	n.proposeRoster(n.roster.Admitting(bareVoters[1]))
+	n.appendRoster(n.roster.Admitting(bareVoters[1]))
 	n.work()
 	last := n.appendEntry(raftlog.EncodeProposal(1, 1, []byte("x")))
 	n.work()

@@ -20,7 +20,7 @@ import (
 
 // tickLeap makes that second entry.
 func (g *Group) tickLeap() {
-	if commit := g.log.Hard().GetCommit(); g.leading() && !g.handingOver && commit == g.log.Last().Index && g.log.LeapIsNews(commit) {
+	if commit := g.log.Hard().GetCommit(); g.leading() && !g.handingOver() && commit == g.log.Last().Index && g.log.LeapIsNews(commit) {
 		g.appendEntry(nil)
 		g.drain()
 	}
@@ -34,15 +34,16 @@ func (g *Group) hideCommit(m *pb.Message) {
 	}
 }
 
-// A past goes with an answer, if the log has leapt.
+// A past goes with an answer, if the log has leapt or has a roster that may have been decided.
 type past struct {
 	_       struct{} `cbor:",toarray"`
 	Lineage raftlog.Lineage
 	Vouched []uint64 // the leaps that are committed, even at a restored voter: it may have helped to commit since
+	Rosters []Roster // after the one that is known
 }
 
 func (g *Group) past() past {
-	return past{Lineage: g.log.LineageUpTo(g.log.Last().Index), Vouched: g.log.CommittedLeaps()}
+	return past{Lineage: g.log.LineageUpTo(g.log.Last().Index), Vouched: g.log.CommittedLeaps(), Rosters: g.log.InForce(g.roster)[1:]}
 }
 
 // isPassedOver judges this log by a primary's fresh marker, whose log has all that is committed.
@@ -59,7 +60,7 @@ func (g *Group) atOdds(answers map[uint64]testimony) (latest Voter, others []Vot
 		}
 		return answers[v.ID()]
 	}
-	members := append(g.witnesses(), g.self)
+	members := append(slices.DeleteFunc(g.roster.Present(), func(v Voter) bool { _, answered := answers[v.ID()]; return !answered }), g.self)
 	latest = slices.MaxFunc(members, func(a, b Voter) int { return of(a).Last.Compare(of(b).Last) })
 	whole := of(latest)
 	return latest, slices.DeleteFunc(members, func(v Voter) bool {

@@ -3,7 +3,6 @@ package commit
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -24,6 +23,10 @@ import (
 // lost voters are alive, unless a remaining voter has an old disk that nobody has noticed.
 // To limit the harm in that case, all remaining voters first fetch every commit that any
 // replica in reach has.
+//
+// Where an election needs the arbiters, they may be dark, or unbriefed, or know of commits that are lost. An
+// administrator may then force it, by vouching that the voters out of reach are not running. That word
+// takes the place of the arbiters' consent, and the remaining voters count as restored.
 
 const (
 	// A declaration or a report counts for this long. Both are repeated every askEvery.
@@ -52,20 +55,39 @@ type heardReport struct {
 
 // A loss is the declaration in force at this voter, if any, and what the voters have reported.
 type loss struct {
-	lost    []Voter
-	until   time.Duration
-	reports map[uint64]heardReport // by voter, this one included
+	lost        []Voter
+	until       time.Duration
+	forcedUntil time.Duration
+	reports     map[uint64]heardReport // by voter, this one included
 }
 
 // declare renews the declaration in force, or takes another once that has lapsed. One that
 // names nobody (restored.go) gives way to an administrator's.
 func (l *loss) declare(lost []Voter, now time.Duration) {
-	if !l.inForce(now) || len(l.lost) == 0 || slices.Equal(lost, l.lost) {
+	if !l.inForce(now) || len(l.lost) == 0 && !l.forced(now) || slices.Equal(lost, l.lost) {
 		l.lost, l.until = lost, now+declarationLasts
 	}
 }
 
 func (l *loss) inForce(now time.Duration) bool { return now < l.until }
+
+func (l *loss) forced(now time.Duration) bool { return now < l.forcedUntil }
+
+// forces reports whether some voters need no arbiters. They must be all that remain, so there are no others.
+func (l *loss) forces(roster Roster, voters quorum.Set, now time.Duration) bool {
+	return l.forced(now) && !slices.ContainsFunc(roster.VotersBut(l.lost), func(v Voter) bool { return roster.Counts(v) && !voters(v.Key) })
+}
+
+func (g *Group) force(lost []Voter) {
+	l, now := &g.loss, g.clock.now
+	if !l.forced(now) {
+		if g.leader != raft.None {
+			return
+		}
+		g.restoration.pending, g.restoration.leaptTo = true, 0
+	}
+	l.lost, l.until, l.forcedUntil = lost, now+declarationLasts, now+declarationLasts
+}
 
 func (l *loss) note(from uint64, r report, now time.Duration) {
 	if l.reports == nil {
@@ -98,8 +120,12 @@ func (l *loss) refusal(roster Roster, lost []Voter, now time.Duration) Refusal {
 }
 
 func tooFewRemain(roster Roster, lost []Voter) Refusal {
-	if remaining := len(roster.VotersBut(lost)); remaining < roster.Majority() {
-		return Refusal(fmt.Sprintf("only %d of the %d voters would remain, which is no majority", remaining, len(roster.Voters)))
+	switch remaining := roster.VotersBut(lost); {
+	case roster.Suffices(quorum.SetOf(remaining...)):
+	case len(remaining) < roster.Majority():
+		return Refusal(fmt.Sprintf("only %d of the %d voters would remain, which is no majority", len(remaining), len(roster.Voters)))
+	case !roster.Blocks(quorum.SetOf(remaining...)):
+		return Refusal(listed(lost) + " went on without the others, and may hold commits that those lack")
 	}
 	return ""
 }
@@ -148,7 +174,7 @@ func (g *Group) Salvaging() bool {
 func (g *Group) excused() []Voter {
 	l, now := &g.loss, g.clock.now
 	remaining := g.roster.VotersBut(l.lost)
-	if !l.inForce(now) || !slices.Contains(remaining, g.self) || l.refusal(g.roster, l.lost, now) != "" || l.delay(remaining) != "" {
+	if !l.inForce(now) || !slices.Contains(remaining, g.self) || !l.forced(now) && l.refusal(g.roster, l.lost, now) != "" || l.delay(remaining) != "" {
 		return nil
 	}
 	for _, v := range remaining {
@@ -192,7 +218,7 @@ func (g *Group) tickReport() {
 		r.Voters = g.roster.Voters
 	}
 	g.loss.note(g.self.ID(), r, now)
-	g.broadcast(append([]byte{kindReport}, encodeCBOR(r)...))
+	g.broadcast(encodeMessage(kindReport, r))
 }
 
 // ShowOvertaken gives the host the proposals that overlap some commits which it has just fetched. They may not be
@@ -228,24 +254,7 @@ func (g *Group) dropOverruled() {
 		g.written = g.host.Save(g.log.Truncate(index))
 		// The library can't be told to forget entries, so this voter starts over.
 		g.oldFolder = g.oldFolder && !g.recovery.held
-		g.raft, g.unsaved, g.recovery = nil, nil, newRecovery(g.rand.Uint64())
+		g.recoverAnew()
 		return
 	}
-}
-
-// adviseOnLoss names the command that ends a wait for the given voters, if it could succeed.
-// While another voter follows a primary, it is this one's links that are at fault.
-func (g *Group) adviseOnLoss(absent []Voter) string {
-	for _, v := range g.roster.VotersBut(absent) {
-		if primary := g.host.PrimaryOf(v); slices.Contains(quorum.Names(absent), primary) {
-			return fmt.Sprintf(" But %s follows %s as the primary, so commits go on. Mend the link between this voter and %[2]s.", v.Name, primary)
-		} else if primary != "" {
-			return ""
-		}
-	}
-	if len(absent) == 0 || tooFewRemain(g.roster, absent) != "" {
-		return ""
-	}
-	return fmt.Sprintf(" If %s will never come back, an administrator can end the wait with `emberline voters remove --lost %s`.",
-		strings.Join(quorum.Names(absent), " and "), strings.Join(quorum.Names(absent), " "))
 }

@@ -209,10 +209,13 @@ func TestPromotionThatOnlyTheLearnerHoldsIsDropped(t *testing.T) {
 func TestNobodyCountsByARosterThatIsNotKept(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	primary, followers := c.settle()
+	if _, err := followers[1].group.Begin(Remove, followers[0].Name); err != nil {
+		t.Fatal(err)
+	}
+	c.await("the removal to commit", func() bool { return !primary.group.roster.Has(followers[0].Voter) })
 	primary.diskFrozen = true
-	followers[1].mustAsk(Remove, followers[0].Name)
-	if c.run(time.Second); primary.group.log.configured.Epoch != primary.kept.Epoch {
-		t.Errorf("the primary counts by %+v", primary.group.log.configured)
+	if c.run(time.Second); !primary.group.tally.from.Has(followers[0].Voter) {
+		t.Errorf("the primary counts by %+v", primary.group.tally.from)
 	}
 
 	c = newCluster(t, 3, 1)
@@ -235,7 +238,7 @@ func FuzzDecodeRoster(f *testing.F) {
 		}
 		c := newCluster(t, 3, 1)
 		for _, v := range c.voters {
-			v.group.Learn(r)
+			v.group.Learn(v.Voter, r)
 			v.group.Tick(time.Second)
 		}
 	})

@@ -8,6 +8,8 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"emberline/internal/commit/arbiter"
+	"emberline/internal/commit/quorum"
 	"emberline/internal/commit/raftlog"
 )
 
@@ -21,6 +23,10 @@ const (
 	kindDeclaration
 	kindReport
 	kindStartOver
+	kindCamps
+	kindQuestion
+	kindReply
+	kindForce
 )
 
 const messageBytesMax = 16 << 20
@@ -97,6 +103,18 @@ func decodeFixed[T poll | answer](data []byte) (body T, err error) {
 	return body, nil
 }
 
+func encodeMessage(kind byte, body any) []byte { return append([]byte{kind}, encodeCBOR(body)...) }
+
+// decoded passes a message's body to step, if it is well formed.
+func decoded[T any](body []byte, step func(T)) error {
+	var value T
+	err := decodeCBOR(body, &value)
+	if err == nil {
+		step(value)
+	}
+	return err
+}
+
 func (g *Group) dispatch(from uint64, msg []byte) error {
 	if len(msg) == 0 || len(msg) > messageBytesMax {
 		return fmt.Errorf("message of %d bytes", len(msg))
@@ -128,29 +146,21 @@ func (g *Group) dispatch(from uint64, msg []byte) error {
 		}
 		g.stepAnswer(from, t)
 	case kindRequest:
-		var q request
-		if err := decodeCBOR(body, &q); err != nil {
-			return err
-		}
-		g.stepRequest(from, q)
+		return decoded(body, func(q request) { g.stepRequest(from, q) })
 	case kindRefusal:
-		var r refusalMessage
-		if err := decodeCBOR(body, &r); err != nil {
-			return err
-		}
-		g.stepRefusal(r)
+		return decoded(body, g.stepRefusal)
 	case kindDeclaration:
-		var lost []Voter
-		if err := decodeCBOR(body, &lost); err != nil {
-			return err
-		}
-		g.loss.declare(lost, g.clock.now)
+		return decoded(body, func(lost []Voter) { g.loss.declare(lost, g.clock.now) })
+	case kindForce:
+		return decoded(body, g.force)
 	case kindReport:
-		var r report
-		if err := decodeCBOR(body, &r); err != nil {
-			return err
-		}
-		g.loss.note(from, r, g.clock.now)
+		return decoded(body, func(r report) { g.loss.note(from, r, g.clock.now) })
+	case kindCamps:
+		return decoded(body, func(camps []arbiter.Contact) { g.panel.Report(from, camps) })
+	case kindQuestion:
+		return decoded(body, func(q arbiter.Question) { g.stepQuestion(from, q) })
+	case kindReply:
+		return decoded(body, g.stepReply)
 	case kindStartOver:
 		g.stepStartOver(from)
 	default:
@@ -210,8 +220,8 @@ func (g *Group) checkInPlace(m *pb.Message) error {
 	return nil
 }
 
-// cborBytesMax has room for the longest roster.
-const cborBytesMax = 16 << 10
+// cborBytesMax has room for several of the longest rosters.
+const cborBytesMax = 16 * quorum.BytesMax
 
 func encodeCBOR(v any) []byte {
 	data, err := cbor.Marshal(v)

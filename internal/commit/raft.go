@@ -35,7 +35,7 @@ type unsavedResponse struct {
 type storage struct {
 	*raftlog.Log
 	self       Voter
-	configured Roster // that the library counts by
+	configured Roster // whose members the library sends entries to
 }
 
 // InitialState names the voters even if the log is empty. No saved snapshot has a ConfState, since the roster stands for it.
@@ -43,18 +43,13 @@ func (l *storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	return l.Hard(), l.confState(), nil
 }
 
-// confState lists this voter as a learner if it is no member, since the library takes no
-// snapshot that leaves it out.
+// confState is the same but for the learners under every roster; see teller.
 func (l *storage) confState() *pb.ConfState {
-	state := new(pb.ConfState)
-	for _, v := range l.configured.Voters {
-		state.Voters = append(state.Voters, v.ID())
-	}
-	for _, v := range l.configured.Learners {
-		state.Learners = append(state.Learners, v.ID())
-	}
-	if _, listed := l.configured.WithID(l.self.ID()); !listed {
-		state.Learners = append(state.Learners, l.self.ID())
+	state := &pb.ConfState{Voters: []uint64{l.self.ID(), teller}}
+	for _, v := range l.configured.Members() {
+		if v.ID() != l.self.ID() {
+			state.Learners = append(state.Learners, v.ID())
+		}
 	}
 	return state
 }
@@ -62,29 +57,33 @@ func (l *storage) confState() *pb.ConfState {
 func (g *Group) newRawNode() *raft.RawNode {
 	g.log.configured = g.roster
 	node, err := raft.NewRawNode(&raft.Config{
-		ID:                        g.self.ID(),
-		Storage:                   g.log,
-		HeartbeatTick:             1,
-		ElectionTick:              int(electionTimeoutMin / heartbeatInterval),
-		AsyncStorageWrites:        true,
-		PreVote:                   true,
-		CheckQuorum:               true,
-		StepDownOnRemoval:         true,
-		DisableProposalForwarding: true,
-		MaxSizePerMsg:             appendBytesMax,
-		MaxInflightMsgs:           inflightAppendsMax,
-		MaxInflightBytes:          inflightBytesMax,
-		Logger:                    &raft.DefaultLogger{Logger: slog.NewLogLogger(g.logger.Handler(), slog.LevelDebug)},
+		ID:                          g.self.ID(),
+		Storage:                     g.log,
+		HeartbeatTick:               1,
+		ElectionTick:                int(electionTimeoutMin / heartbeatInterval),
+		AsyncStorageWrites:          true,
+		PreVote:                     true,
+		CheckQuorum:                 true,
+		DisableConfChangeValidation: true,
+		DisableProposalForwarding:   true,
+		MaxSizePerMsg:               appendBytesMax,
+		MaxInflightMsgs:             inflightAppendsMax,
+		MaxInflightBytes:            inflightBytesMax,
+		Logger:                      &raft.DefaultLogger{Logger: slog.NewLogLogger(g.logger.Handler(), slog.LevelDebug)},
 	})
 	must(err)
 	return node
 }
 
 // stepRaft passes a well-formed message from another voter to the library. epoch is that
-// of the sender's roster.
+// of the roster under which the sender campaigns, or else of the last that it has kept.
 func (g *Group) stepRaft(m *pb.Message, epoch uint64) error {
 	if g.recovering() || len(g.unsaved) >= unsavedMax {
 		return nil
+	}
+	from, _ := g.roster.WithID(m.GetFrom())
+	if slices.Contains(g.roster.Absent, from.Key) && !raft.IsResponseMsg(m.GetType()) {
+		return nil // polls leave it out, and so would not find what it had been promised
 	}
 	if g.isFromLearnerAhead(m) {
 		g.send(m.GetFrom(), []byte{kindStartOver})
@@ -108,6 +107,7 @@ func (g *Group) stepRaft(m *pb.Message, epoch uint64) error {
 	case pb.MsgTimeoutNow:
 		return g.stepHandOver(m)
 	default:
+		g.tally.note(from, m, epoch, g.clock.now)
 		return g.stepResponse(m)
 	}
 }
@@ -142,7 +142,13 @@ func (g *Group) drain() {
 	if g.recovering() || g.err != nil {
 		return
 	}
-	for g.heedDisk(); g.raft.HasReady(); g.heedDisk() {
+	for {
+		g.configure()
+		if g.heedDisk(); !g.raft.HasReady() {
+			if g.count(); !g.raft.HasReady() {
+				break
+			}
+		}
 		if status := g.raft.BasicStatus(); status.Lead == g.self.ID() && (!g.leading() || status.GetTerm() != g.term) {
 			g.unlogged = g.log.LastUnlogged(g.host.Commit()) // before its first entry leaves
 		}
@@ -150,8 +156,12 @@ func (g *Group) drain() {
 			g.route(m)
 		}
 		g.observeLeader()
+		for _, m := range g.toTeller { // now that the log has all of that
+			g.tell(m)
+		}
+		g.toTeller = g.toTeller[:0]
 	}
-	g.observeLeader() // a handover begins and may end with nothing to send
+	g.completeHandOver()
 	g.noteFloorHeld()
 	g.confirmMarkers()
 	g.apply()
@@ -167,11 +177,13 @@ func (g *Group) route(m *pb.Message) {
 		for _, response := range m.GetResponses() {
 			g.route(response)
 		}
+	case teller:
+		g.toTeller = append(g.toTeller, m)
 	case g.self.ID():
 		must(g.raft.Step(m))
 	default:
 		if g.hideCommit(m); !g.withholds(m) {
-			g.send(m.GetTo(), encodeRaft(m, g.roster.Epoch))
+			g.send(m.GetTo(), encodeRaft(m, g.keptEpoch()))
 		}
 		if m.GetType() == pb.MsgSnap {
 			// A snapshot is a few bytes, so the leader repeats it until it is
@@ -214,9 +226,6 @@ func (g *Group) persist(m *pb.Message) {
 
 // heedDisk does what has been waiting for a change to become durable.
 func (g *Group) heedDisk() {
-	if g.rosterKept() {
-		g.configure(g.rosterDue)
-	}
 	n := 0
 	for ; n < len(g.unsaved) && g.unsaved[n].mark <= g.durable; n++ {
 		g.route(g.unsaved[n].message)

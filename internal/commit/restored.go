@@ -1,8 +1,6 @@
 package commit
 
 import (
-	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -10,6 +8,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"emberline/internal/bayou"
+	"emberline/internal/commit/arbiter"
+	"emberline/internal/commit/quorum"
 	"emberline/internal/commit/raftlog"
 	"emberline/internal/store"
 )
@@ -41,9 +41,11 @@ const gatherAfter = 2 * time.Second
 
 // A restoration is what a voter knows of its folder's past.
 type restoration struct {
-	mark    bayou.Point // it once had the commits up to here
-	pending bool        // it has not caught up with a primary since the folder went back
+	mark      bayou.Point // it once had the commits up to here
+	pending   bool        // it has not caught up with a primary since the folder went back
+	successor bool        // nor since this machine took the key over from another
 
+	commit    bayou.CSN // the host's at the start
 	started   time.Time
 	leaptTo   uint64     // the term of its last leap, if it has made one since it started or started over
 	leapSaved store.Mark // once this is durable, the disk has that term, and later says that the log's last leap is committed
@@ -57,11 +59,35 @@ type restoration struct {
 // Restored reports whether the host must still set Config.Restored at the next start.
 func (g *Group) Restored() bool { return g.restoration.pending }
 
+// Successor does the same for Config.Successor.
+func (g *Group) Successor() bool { return g.restoration.successor }
+
+// mayBeTwin reports whether the machine that this one replaces could go on with the arbiters, if it still runs.
+// This one must then not speak for their office, so that the other office has to ask the arbiters too.
+func (g *Group) mayBeTwin() bool {
+	return g.restoration.successor && (g.roster.TwoOffices() || g.roster.Alone())
+}
+
+// isOutrun reports whether this log is the latest of those that count, and yet others have commits beyond it. Then voters
+// that went on alone have all gone back in time.
+func (g *Group) isOutrun() bool {
+	_, elsewhere := g.panel.Highest(g.roster.Arbiters, func(r arbiter.Reply) uint64 { return uint64(r.View.Commit) })
+	for _, v := range g.roster.VotersBut(g.roster.Present()) {
+		elsewhere = max(elsewhere, uint64(g.host.CommitAt(v)))
+	}
+	last := g.log.Last()
+	return !last.Before(g.recovery.floor.last) && bayou.CSN(elsewhere) > max(g.log.LastCSN(last.Index), g.restoration.commit)
+}
+
 // Whole reports whether this voter's folder is as good as any other voter's, as far as it knows.
 func (g *Group) Whole() bool { return !g.restoration.pending && !g.shortOfMark() && !g.log.Empty() }
 
 // mayElect reports whether this voter's past lets it help a candidate, which may be itself.
 func (g *Group) mayElect(candidate uint64) bool {
+	// Where voters have gone on alone, one of them must be intact, and lead.
+	if (g.mayBeTwin() || g.restoration.pending && g.roster.Alone() && candidate == g.self.ID()) && !g.loss.forced(g.clock.now) {
+		return false
+	}
 	if g.shortOfMark() || !g.restoration.pending {
 		return !g.shortOfMark()
 	}
@@ -113,14 +139,15 @@ func (g *Group) tickRestoration() {
 	switch {
 	case g.leader != raft.None:
 		r.pending, r.ledAt = r.pending && (!g.Current() || g.durable < r.leapSaved), now
+		r.successor = r.successor && !g.Current()
 	case g.recovering() || !g.Seated() || !r.pending && !g.shortOfMark():
 		r.ledAt = now
 	case now-r.ledAt >= gatherAfter && now >= g.reporter.dueAt:
 		r.pending = true
 		g.loss.declare(nil, now)
-		g.broadcast(append([]byte{kindDeclaration}, encodeCBOR([]Voter{})...))
+		g.broadcast(encodeMessage(kindDeclaration, []Voter{}))
 	}
-	if r.pending && r.leaptTo == 0 && g.roster.Votes(g.self) && g.Salvaging() && g.gathered() {
+	if r.pending && r.leaptTo == 0 && g.roster.Counts(g.self) && g.Salvaging() && g.gathered() {
 		g.leap()
 	}
 }
@@ -133,13 +160,12 @@ func (g *Group) expectsPrimary() bool {
 // majorityLacksPrimary reports whether enough voters for an election say that they need one. Otherwise
 // the camps' commits may well be a primary's, which has their hashes too.
 func (g *Group) majorityLacksPrimary() bool {
-	count := 0
-	for _, v := range g.roster.Voters {
-		if r, heard := g.loss.reportOf(v, g.clock.now); heard && !r.Led {
-			count++
-		}
-	}
-	return count >= g.roster.Majority()
+	leaderless := slices.DeleteFunc(slices.Clone(g.roster.Voters), func(v Voter) bool {
+		r, heard := g.loss.reportOf(v, g.clock.now)
+		return !heard || r.Led
+	})
+	_, enough := g.roster.Failover(quorum.SetOf(leaderless...))
+	return enough || g.roster.Suffices(quorum.SetOf(leaderless...))
 }
 
 // offered returns the highest commit that this voter knows to have been made, and who vouches for it.
@@ -175,7 +201,7 @@ func (g *Group) withholds(m *pb.Message) bool {
 // voters have forgotten those, and since nobody polls a learner, they use the places again.
 func (g *Group) isFromLearnerAhead(m *pb.Message) bool {
 	from, _ := g.roster.WithID(m.GetFrom())
-	return g.leading() && m.GetTerm() == g.term && m.GetType() == pb.MsgAppResp && m.GetIndex() > g.log.Last().Index && !g.roster.Votes(from)
+	return g.leading() && m.GetTerm() == g.term && m.GetType() == pb.MsgAppResp && m.GetIndex() > g.log.Last().Index && !g.roster.Counts(from)
 }
 
 // isAstray reports whether a leader's log.Contradicts this member's as Raft never lets it. Then one of the two
@@ -199,7 +225,7 @@ func (g *Group) isAstray(m *pb.Message) bool {
 // doubt settles whose log is the forgotten one. It may be the leader's, so a voter that knows of no restore, or has
 // committed a leap, keeps its own, and heeds that leader no more, until a majority without it has committed a marker there.
 func (g *Group) doubt(leader, term uint64) {
-	if g.restoration.pending && len(g.log.CommittedLeaps()) == 0 || !g.roster.Votes(g.self) {
+	if g.restoration.pending && len(g.log.CommittedLeaps()) == 0 || !g.roster.Counts(g.self) {
 		g.startOver(term)
 		return
 	}
@@ -209,18 +235,8 @@ func (g *Group) doubt(leader, term uint64) {
 
 func (g *Group) doubting() bool { return g.restoration.doubtedTerm >= max(g.term, 1) }
 
-func (g *Group) explainDoubt() string {
-	v, _ := g.roster.WithID(g.restoration.doubted)
-	return explainContradiction(v.Name, "this voter's")
-}
-
-func explainContradiction(name, others string) string {
-	return fmt.Sprintf("The log of %s contradicts %s. One of these machines was put back to a snapshot or backup that a restore of the voters had passed over: "+
-		"stop that one, move its data folder aside, and start it again.", name, others)
-}
-
 func (g *Group) stepStartOver(from uint64) {
-	if from == g.leader && !g.roster.Votes(g.self) {
+	if from == g.leader && !g.roster.Counts(g.self) {
 		g.startOver(g.term)
 	}
 }
@@ -230,9 +246,16 @@ func (g *Group) stepStartOver(from uint64) {
 func (g *Group) startOver(term uint64) {
 	g.logger.Warn("dropping the group's log, which the voters have forgotten in a restore")
 	g.written = g.host.Save(g.log.Rewind(g.roster, term))
-	g.raft, g.unsaved, g.recovery = nil, nil, newRecovery(g.rand.Uint64())
-	g.leader, g.applied, g.appliable, g.wanted = raft.None, g.log.Base(), 0, 0
+	g.recoverAnew()
+	g.applied, g.appliable, g.wanted = g.log.Base(), 0, 0
 	g.restoration.pending, g.restoration.leaptTo, g.restoration.doubtedTerm, g.oldFolder = true, 0, 0, true
+}
+
+// recoverAnew leaves Raft, as a new incarnation.
+func (g *Group) recoverAnew() {
+	g.raft, g.unsaved, g.recovery = nil, nil, newRecovery(g.rand.Uint64())
+	g.leader, g.role = raft.None, raft.StateFollower
+	g.panel.Forget()
 }
 
 // gatheringDelay says what the voters that report still have to fetch, or returns "".
@@ -241,18 +264,4 @@ func (g *Group) gatheringDelay() string {
 		_, heard := g.loss.reportOf(v, g.clock.now)
 		return !heard
 	}))
-}
-
-func (g *Group) explainAbstention() string {
-	if g.shortOfMark() {
-		return fmt.Sprintf("This voter's data folder is old: it once had the commits up to %d, and has those up to %d. "+
-			"It elects no primary until it has fetched the rest, so bring a voter or any other replica that has them in reach. "+
-			"If none has them any more, stop this voter and delete identity/mark: unless a voter still has them as proposals, those commits are then lost, and their numbers are given out again.",
-			g.restoration.mark.Commit, g.host.Commit())
-	}
-	delay := cmp.Or(g.gatheringDelay(), "they are about to ask")
-	if !g.majorityLacksPrimary() {
-		delay = "they ask once a majority of them is in reach and has no primary"
-	}
-	return fmt.Sprintf("This voter was restored or started empty, so it elects no primary until the voters have every commit that a replica in reach has: %s.", delay)
 }

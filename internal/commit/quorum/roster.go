@@ -2,6 +2,7 @@
 package quorum
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,7 +20,7 @@ const (
 	removedMax = 1024
 	epochMax   = 1 << 62
 	// BytesMax has room for the longest roster.
-	BytesMax = 16 << 10
+	BytesMax = 64 << 10
 )
 
 // A Voter is the holder of a voter's certificate. Another machine that is enrolled under
@@ -34,13 +35,37 @@ type Voter struct {
 func (v Voter) ID() uint64 { return binary.BigEndian.Uint64(v.Key[:])>>1 + 1 }
 
 // A Roster says who is in the group. Each is an entry in the group's log, and differs from
-// the one before in a single voter. Its slices are never changed.
+// the one before in a single member at most. Its slices are never changed.
 type Roster struct {
 	_        struct{} `cbor:",toarray"`
 	Epoch    uint64   // counts the rosters; zero if none is known
 	Voters   []Voter
 	Learners []Voter // are sent the log, and don't count
 	Removed  []trust.KeyID
+
+	Absent   []trust.KeyID // voters that have fallen silent, and count again once they have caught up
+	Arbiters []Place       // camp servers that can break a tie; none, or at least ArbitersMin
+	Sites    []Place       // of the voters, while there are arbiters
+}
+
+// UnmarshalCBOR also takes a roster from before folder format 7, which ends after Removed.
+func (r *Roster) UnmarshalCBOR(data []byte) error {
+	var items []cbor.RawMessage
+	err := cbor.Unmarshal(data, &items)
+	fields := []any{&r.Epoch, &r.Voters, &r.Learners, &r.Removed, &r.Absent, &r.Arbiters, &r.Sites}
+	if err != nil || len(items) != len(fields) && len(items) != 4 {
+		return cmp.Or(err, fmt.Errorf("%d fields", len(items)))
+	}
+	for i, item := range items {
+		err = cmp.Or(err, cbor.Unmarshal(item, fields[i]))
+	}
+	return err
+}
+
+// Abridged leaves out what only voters need.
+func (r Roster) Abridged() Roster {
+	r.Arbiters, r.Sites = nil, nil
+	return r
 }
 
 // FirstRoster is that of a new cluster. Each founder must list the voters in the same order.
@@ -55,13 +80,14 @@ func (r Roster) Names() []string { return Names(r.Members()) }
 // Has reports whether v is a member.
 func (r Roster) Has(v Voter) bool { return r.Votes(v) || slices.Contains(r.Learners, v) }
 
-// Votes reports whether v counts toward a majority.
+// Votes reports whether v is a voter, absent or not.
 func (r Roster) Votes(v Voter) bool { return slices.Contains(r.Voters, v) }
 
 // HasRemoved reports whether the key was a member's once, and so can never be again.
 func (r Roster) HasRemoved(key trust.KeyID) bool { return slices.Contains(r.Removed, key) }
 
-// Follows reports whether r can be a later roster than the other. No two have the same members.
+// Follows reports whether r can be a later roster than the other, where both are from before
+// folder format 7. No two of those have the same members.
 func (r Roster) Follows(other Roster) bool {
 	same := slices.Equal(r.Voters, other.Voters) && slices.Equal(r.Learners, other.Learners) && slices.Equal(r.Removed, other.Removed)
 	return r.Epoch > other.Epoch && !same
@@ -78,6 +104,7 @@ func (r Roster) AllNamed(wanted []string) ([]Voter, bool) {
 	return named, !slices.ContainsFunc(wanted, func(name string) bool { return !slices.Contains(r.Names(), name) })
 }
 
+// WithID returns the member with that ID.
 func (r Roster) WithID(id uint64) (Voter, bool) {
 	return r.find(func(v Voter) bool { return v.ID() == id })
 }
@@ -91,6 +118,7 @@ func (r Roster) find(match func(Voter) bool) (Voter, bool) {
 	return Voter{}, false
 }
 
+// Majority is that of all the voters, absent or not.
 func (r Roster) Majority() int { return len(r.Voters)/2 + 1 }
 
 // VotersBut lists the voters that are not among the given ones.
@@ -108,21 +136,26 @@ func (r Roster) next(v Voter) Roster {
 	others := func(list []Voter) []Voter {
 		return slices.DeleteFunc(slices.Clone(list), func(o Voter) bool { return o == v })
 	}
-	return Roster{Epoch: r.Epoch + 1, Voters: others(r.Voters), Learners: others(r.Learners), Removed: r.Removed}
+	r.Epoch, r.Voters, r.Learners = r.Epoch+1, others(r.Voters), others(r.Learners)
+	r.Absent = slices.DeleteFunc(slices.Clone(r.Absent), func(key trust.KeyID) bool { return key == v.Key })
+	return r
 }
 
+// Admitting returns the next roster, with v as a learner.
 func (r Roster) Admitting(v Voter) Roster {
 	r = r.next(v)
 	r.Learners = append(r.Learners, v)
 	return r
 }
 
+// Promoting returns the next roster, with v as a voter.
 func (r Roster) Promoting(v Voter) Roster {
 	r = r.next(v)
 	r.Voters = append(r.Voters, v)
 	return r
 }
 
+// Removing returns the next roster, without v.
 func (r Roster) Removing(v Voter) Roster {
 	r = r.next(v)
 	r.Removed = append(slices.Clip(r.Removed), v.Key)
@@ -174,6 +207,9 @@ func (r Roster) Check() error {
 	if r.Epoch == 0 || r.Epoch > epochMax || len(r.Voters) == 0 {
 		return errors.New("a roster needs an epoch and a voter")
 	}
+	if present := len(r.Present()); present == 0 || present+len(r.Absent) != len(r.Voters) {
+		return errors.New("only voters can be absent, and not all of them")
+	}
 	sofar := Roster{Removed: r.Removed}
 	for _, v := range r.Members() {
 		if why := sofar.Obstacle(v); why != "" {
@@ -184,6 +220,7 @@ func (r Roster) Check() error {
 	return nil
 }
 
+// Names lists those of some voters.
 func Names(voters []Voter) (names []string) {
 	for _, v := range voters {
 		names = append(names, v.Name)

@@ -1,6 +1,10 @@
 package raftlog
 
-import "slices"
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
 
 const (
 	LeapMin  = 1 << 16 // a rise in the terms of a log that elections alone don't make
@@ -25,6 +29,7 @@ func (l Lineage) Extended(before, term uint64) Lineage {
 	return l
 }
 
+// LacksAny reports whether the log is known not to have come through one of some leaps.
 func (l Lineage) LacksAny(leaps []uint64) bool {
 	return slices.ContainsFunc(leaps, func(term uint64) bool { return term > l.Since && !slices.Contains(l.Leaps, term) })
 }
@@ -44,13 +49,15 @@ func (l *Log) LineageUpTo(index uint64) Lineage {
 	return found
 }
 
+// CommittedLeaps lists those up to the commit index.
 func (l *Log) CommittedLeaps() []uint64 { return l.LineageUpTo(l.hard.GetCommit()).Leaps }
 
 // LeapIsNews reports whether a leap is committed, but a majority may not know that, and so not vouch for it. They do once
 // two entries of one term are committed, since a leader makes its second only after its first is. Until then nothing is applied.
+// A roster doesn't count, since that of a failover comes at once.
 func (l *Log) LeapIsNews(commit uint64) bool {
 	for i := commit; i > l.base.Index; i-- {
-		if rise := l.TermAt(i) - l.TermAt(i-1); rise == 0 || rise >= LeapMin {
+		if rise := l.TermAt(i) - l.TermAt(i-1); rise == 0 && l.Entry(i).GetType() == pb.EntryNormal || rise >= LeapMin {
 			return rise != 0
 		}
 	}

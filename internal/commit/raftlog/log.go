@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -27,6 +28,7 @@ const (
 
 // A Position is a place in the Raft log.
 type Position struct {
+	_           struct{} `cbor:",toarray"`
 	Term, Index uint64
 }
 
@@ -35,6 +37,7 @@ func (p Position) Compare(q Position) int {
 	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
 }
 
+// Before reports whether p is the less up to date.
 func (p Position) Before(q Position) bool { return p.Compare(q) < 0 }
 
 // Genesis returns what each founding voter saves when a cluster is created. It is what
@@ -60,7 +63,13 @@ type Log struct {
 	baseCSN     bayou.CSN
 	baseLineage Lineage
 
-	appliedBytes int // of the applied entries after base
+	appliedBytes int            // of the applied entries after base
+	rosters      []loggedRoster // among the entries after base
+}
+
+type loggedRoster struct {
+	index  uint64
+	roster quorum.Roster
 }
 
 // Load also returns the last roster that the log shows to be committed.
@@ -108,7 +117,7 @@ func (l *Log) load(saved store.GroupState) error {
 	if len(entries) > 0 && l.Empty() {
 		return errors.New("entries without a snapshot")
 	}
-	must(l.Append(entries))
+	l.extend(entries)
 	if commit := l.hard.GetCommit(); commit < l.base.Index || commit > l.Last().Index {
 		return fmt.Errorf("commit index %d lies outside the log, %d to %d", commit, l.base.Index, l.Last().Index)
 	}
@@ -131,18 +140,21 @@ func (l *Log) NoteApplied(e *pb.Entry) { l.appliedBytes += len(e.GetData()) }
 // its folder was made.
 func (l *Log) Empty() bool { return l.base.Index == 0 }
 
+// Last returns the place of the last entry.
 func (l *Log) Last() Position {
 	index, err := l.LastIndex()
 	must(err)
 	return Position{Term: l.TermAt(index), Index: index}
 }
 
+// TermAt is for an index from that of Base to that of Last.
 func (l *Log) TermAt(index uint64) uint64 {
 	term, err := l.Term(index)
 	must(err)
 	return term
 }
 
+// Entry is for an index after that of Base.
 func (l *Log) Entry(index uint64) *pb.Entry {
 	entries, err := l.Entries(index, index+1, math.MaxUint64)
 	must(err)
@@ -152,16 +164,52 @@ func (l *Log) Entry(index uint64) *pb.Entry {
 // Rosters yields those among the entries after one index and up to another.
 func (l *Log) Rosters(after, upTo uint64) iter.Seq[quorum.Roster] {
 	return func(yield func(quorum.Roster) bool) {
-		for index := max(after, l.base.Index) + 1; index <= upTo; index++ {
-			if e := l.Entry(index); e.GetType() == pb.EntryConfChange {
-				r, err := RosterIn(e)
-				must(err) // it was checked on its way in
-				if !yield(r) {
-					return
-				}
+		for _, r := range l.rosters {
+			if after < r.index && r.index <= upTo && !yield(r.roster) {
+				return
 			}
 		}
 	}
+}
+
+// InForce returns a roster that is known to have been decided, and the later ones in this log, which may have been.
+func (l *Log) InForce(known quorum.Roster) quorum.Joint {
+	joint := quorum.Joint{known}
+	for _, r := range l.rosters {
+		if r.roster.Epoch > joint.Last().Epoch {
+			joint = append(joint, r.roster)
+		}
+	}
+	return joint
+}
+
+// extend puts entries in the place of those from their first index on.
+func (l *Log) extend(entries []*pb.Entry) {
+	if len(entries) > 0 {
+		l.keepRosters(entries[0].GetIndex() - 1)
+	}
+	must(l.Append(entries))
+	for _, e := range entries {
+		if e.GetType() == pb.EntryConfChange {
+			r, err := RosterIn(e)
+			must(err) // it was checked on its way in
+			l.rosters = append(l.rosters, loggedRoster{e.GetIndex(), r})
+		}
+	}
+}
+
+func (l *Log) keepRosters(upTo uint64) {
+	l.rosters = slices.DeleteFunc(l.rosters, func(r loggedRoster) bool { return r.index <= l.base.Index || r.index > upTo })
+}
+
+// LastCSN returns the highest that the log stands for up to an index.
+func (l *Log) LastCSN(upTo uint64) bayou.CSN {
+	csn := l.baseCSN
+	for index := l.base.Index + 1; index <= upTo; index++ {
+		_, last, _ := ProposalIn(l.Entry(index))
+		csn = max(csn, last)
+	}
+	return csn
 }
 
 // LastUnlogged returns the highest commit that was made but for which neither the snapshot nor an
@@ -201,11 +249,7 @@ func (l *Log) RulesOut(p Position) bool {
 
 // RulesOutSnapshot also holds for one that stands for all that this log has committed, and yet for fewer commits or leaps.
 func (l *Log) RulesOutSnapshot(s *pb.Snapshot) bool {
-	p, committed := SnapshotPosition(s), l.baseCSN
-	for index := l.base.Index + 1; index <= l.hard.GetCommit(); index++ {
-		_, last, _ := ProposalIn(l.Entry(index))
-		committed = max(committed, last)
-	}
+	p, committed := SnapshotPosition(s), l.LastCSN(l.hard.GetCommit())
 	theirs := SummaryOf(s)
 	if theirs.Lineage.Since >= l.TermAt(l.hard.GetCommit())+LeapMin {
 		theirs.Lineage.Since = 0 // a log that has leapt past this one gets no credit for the leaps that it doesn't know
@@ -227,6 +271,7 @@ func (l *Log) restore(snapshot *pb.Snapshot) {
 	must(l.ApplySnapshot(snapshot))
 	s := SummaryOf(snapshot)
 	l.base, l.baseCSN, l.baseLineage, l.appliedBytes = SnapshotPosition(snapshot), s.Commit, s.Lineage, 0
+	l.rosters = nil
 }
 
 // RaiseTerm is for use before the library runs.
@@ -246,6 +291,7 @@ func (l *Log) Truncate(from uint64) store.GroupChange {
 	l.MemoryStorage = raft.NewMemoryStorage()
 	must(l.ApplySnapshot(snapshot))
 	must(l.Append(kept))
+	l.keepRosters(from - 1)
 	return store.GroupChange{Hard: Marshal(l.hard), From: from}
 }
 
@@ -260,6 +306,7 @@ func (l *Log) Rewind(r quorum.Roster, term uint64) store.GroupChange {
 	return change
 }
 
+// SaveHard returns the change that saves Hard.
 func (l *Log) SaveHard() store.GroupChange { return store.GroupChange{Hard: Marshal(l.hard)} }
 
 // Write takes a MsgStorageAppend. A commit index that moves alone is not worth a sync:
@@ -277,7 +324,7 @@ func (l *Log) Write(m *pb.Message) (change store.GroupChange, needed bool) {
 		needed = true
 	}
 	if entries := m.GetEntries(); len(entries) > 0 {
-		must(l.Append(entries))
+		l.extend(entries)
 		change.From = entries[0].GetIndex()
 		for _, e := range entries {
 			change.Entries = append(change.Entries, Marshal(e))
@@ -306,5 +353,6 @@ func (l *Log) Trim(applied uint64, r quorum.Roster) (change store.GroupChange, n
 	snapshot, err := l.CreateSnapshot(l.base.Index, nil, Summary{l.baseCSN, r, l.baseLineage}.encode())
 	must(err)
 	must(l.Compact(l.base.Index))
+	l.keepRosters(l.Last().Index)
 	return store.GroupChange{Hard: Marshal(l.hard), Snapshot: Marshal(snapshot), DropBefore: l.base.Index + 1}, true
 }

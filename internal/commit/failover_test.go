@@ -1,0 +1,389 @@
+package commit
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"emberline/internal/commit/quorum"
+)
+
+var twoOffices = [][]int{{2, 1}, {3, 2}}
+
+// eachOffice runs a test once for each office of each layout, with five camps.
+func eachOffice(t *testing.T, test func(t *testing.T, c *cluster, this, other []*voter)) {
+	for _, sizes := range twoOffices {
+		for n := 1; n <= 2; n++ {
+			t.Run(fmt.Sprintf("%d+%d/office-%d", sizes[0], sizes[1], n), func(t *testing.T) {
+				t.Parallel()
+				c := newOffices(t, sizes, 5, 1)
+				test(t, c, c.office(n), c.office(3-n))
+			})
+		}
+	}
+}
+
+func each(voters []*voter, do func(*voter)) {
+	for _, v := range voters {
+		do(v)
+	}
+}
+
+func (c *cluster) part(these, those []*voter) { each(these, func(v *voter) { v.cut(true, those...) }) }
+
+func (c *cluster) cutCamps(from *voter, camps ...*server) {
+	for _, s := range camps {
+		s.cutFrom = []string{from.site}
+	}
+}
+
+func (c *cluster) mustGoOn(v *voter) {
+	c.t.Helper()
+	c.run(200 * time.Millisecond) // for what was under way
+	had := len(c.commits)
+	took := c.await(v.name+" to get new commits", func() bool { return int(v.Commit()) > had })
+	if took > 5*time.Second {
+		c.t.Errorf("%s had no new commit for %v", v.name, took)
+	}
+}
+
+func (c *cluster) mustWait(v *voter, says string) {
+	c.t.Helper()
+	c.run(time.Second)
+	had := v.Commit()
+	if c.run(20 * time.Second); v.Commit() > had || !strings.Contains(v.group.Explain(), says) {
+		c.t.Fatalf("%s goes from commit %d to %d, and says %q", v.name, had, v.Commit(), v.group.Explain())
+	}
+}
+
+// A snapshot is of a voter's whole machine.
+type snapshot struct {
+	*voter
+	disk disk
+	kept Roster
+}
+
+func snapshots(voters []*voter) (all []snapshot) {
+	each(voters, func(v *voter) { all = append(all, snapshot{v, v.disk, v.kept}) })
+	return all
+}
+
+func putBack(all ...snapshot) {
+	for _, s := range all {
+		s.crash()
+	}
+	for _, s := range all {
+		s.voter.kept, s.unnoticed = s.kept, true
+		s.restore(s.disk)
+	}
+}
+
+func TestOfficeGoesOnWithoutTheOtherWhichRejoinsWithAnyDisk(t *testing.T) {
+	eachOffice(t, func(t *testing.T, c *cluster, lost, left []*voter) {
+		old := snapshots(lost)
+		for _, comeBack := range []func(){
+			c.heal,
+			func() { putBack(old...) },
+			func() { each(lost, func(v *voter) { v.restore(disk{}) }) },
+		} {
+			each(lost, (*voter).crash)
+			c.mustGoOn(left[0])
+			comeBack()
+			c.awaitEverybody()
+		}
+		c.part(lost, left)
+		c.cutCamps(lost[0], c.servers...)
+		c.mustGoOn(left[0])
+		c.mustWait(lost[0], "There is no primary")
+		c.heal()
+		c.awaitEverybody()
+	})
+}
+
+func TestLargerOfficeWinsWhereBothReachTheCamps(t *testing.T) {
+	eachOffice(t, func(t *testing.T, c *cluster, leading, _ []*voter) {
+		leading[0].mustAsk(HandOver, leading[0].Name)
+		c.part(c.office(1), c.office(2))
+		c.mustGoOn(c.office(1)[0])
+		c.mustWait(c.office(2)[0], "commits go on without this voter")
+		if _, err := c.office(2)[0].group.Begin(Force, ""); err == nil {
+			t.Error("the other office can be forced to go on too")
+		}
+	})
+}
+
+func TestStolenServerBreaksNoTie(t *testing.T) {
+	eachOffice(t, func(t *testing.T, c *cluster, this, other []*voter) {
+		c.servers[0].stolen = true
+		c.cutCamps(this[0], c.servers[1:3]...)
+		c.cutCamps(other[0], c.servers[3:]...)
+		each(this, func(v *voter) { each(other, v.disconnect) })
+		c.mustWait(c.office(2)[0], "4 of the 5 camp servers, and 3 can")
+	})
+}
+
+func TestCampsThatRestartLetNoSecondOfficeGoOn(t *testing.T) {
+	eachOffice(t, func(t *testing.T, c *cluster, this, other []*voter) {
+		c.part(this, other)
+		c.cutCamps(other[0], c.servers...)
+		c.mustGoOn(this[0])
+		c.cutCamps(this[0], c.servers...)
+		for _, s := range c.servers {
+			c.restartServer(s)
+		}
+		c.mustWait(other[0], "and 0 can give it")
+	})
+}
+
+func TestOfficesThatReachEachOtherNeedNoCamps(t *testing.T) {
+	for _, sizes := range twoOffices {
+		// The camps go dark at each stage of a failover.
+		for after := time.Duration(0); after < 4*time.Second; after += 300 * time.Millisecond {
+			c := newOffices(t, sizes, 5, 1)
+			c.part(c.office(1), c.office(2))
+			c.run(after)
+			c.heal()
+			for _, s := range c.servers {
+				s.dark = true
+			}
+			c.settle()
+			c.run(time.Second)
+			c.voters[0].crash()
+			c.mustGoOn(c.voters[1])
+		}
+	}
+}
+
+func TestOfficeGoesOnWithoutOneWhoseDisksHang(t *testing.T) {
+	eachOffice(t, func(t *testing.T, c *cluster, hanging, left []*voter) {
+		left[0].mustAsk(HandOver, left[0].Name)
+		each(hanging, func(v *voter) { v.diskFrozen = true })
+		c.mustGoOn(left[0])
+	})
+}
+
+func TestVotersRestartBesideDeadOnes(t *testing.T) {
+	for _, layout := range []struct{ sizes, dead []int }{
+		{[]int{2, 1}, []int{0}}, {[]int{2, 1}, []int{2}}, {[]int{2, 1}, []int{0, 1}},
+		{[]int{3, 2}, []int{3, 4}}, {[]int{3, 2}, []int{0, 1, 2}}, {[]int{1, 1, 1}, []int{0}}, {[]int{3}, []int{0}},
+	} {
+		c := newOffices(t, layout.sizes, 5, 1)
+		for _, i := range layout.dead {
+			c.voters[i].crash()
+		}
+		c.run(absentAfter + 2*time.Second)
+		left := slices.DeleteFunc(slices.Clone(c.voters), func(v *voter) bool { return v.group == nil })
+		each(left, func(v *voter) {
+			v.restart()
+			c.mustGoOn(v)
+		})
+		each(left, (*voter).restart)
+		c.mustGoOn(left[0])
+	}
+}
+
+// To these two it looks like a plain restart beside a dead voter.
+func TestVoterThatIsPutBackToBeforeAnotherReturnedWaitsForIt(t *testing.T) {
+	for _, sizes := range [][]int{{2, 1}, {1, 1, 1}} {
+		c := newOffices(t, sizes, 5, 1)
+		returning, stale, v := c.voters[0], c.voters[1], c.voters[2]
+		returning.cut(true, stale, v)
+		c.run(absentAfter + 2*time.Second)
+		old := snapshots([]*voter{v})
+		stale.paused = true
+		stale.cut(true, v)
+		returning.cut(false, v)
+		c.mustGoOn(returning)
+		returning.crash()
+t.Log(sizes, len(c.commits), v.group.term, v.group.roster, v.leadTerm, v.proposed, v.Commit(), len(returning.disk.history), c.leaders)
+		putBack(old...)
+		stale.mend()
+		c.mustWait(v, returning.Name)
+		c.heal()
+		c.awaitEverybody()
+	}
+}
+
+func TestOfficeThatIsPutBackToWhenItWasAloneWaitsForTheOther(t *testing.T) {
+	eachOffice(t, func(t *testing.T, c *cluster, this, other []*voter) {
+		each(other, (*voter).crash)
+		c.mustGoOn(this[0])
+		old := snapshots(this)
+		c.heal()
+		c.awaitEverybody()
+		c.run(2 * time.Second)
+		c.part(this, other)
+		c.cutCamps(other[0], c.servers...)
+		putBack(old...)
+		c.mustWait(this[0], other[0].Name)
+		c.heal()
+		c.awaitEverybody()
+	})
+}
+
+func TestOfficeThatForgetsWhatItDidAloneWaitsForAPerson(t *testing.T) {
+	for _, empty := range []bool{false, true} {
+		eachOffice(t, func(t *testing.T, c *cluster, this, other []*voter) {
+			each(other, (*voter).crash)
+			c.mustGoOn(this[0])
+			old := snapshots(this)
+			c.run(time.Second)
+			c.proposing = false
+			c.run(2 * time.Second)
+			if c.proposing = true; empty {
+				each(this, (*voter).crash)
+				each(this, func(v *voter) { v.restore(disk{}) })
+			} else {
+				putBack(old...)
+			}
+			c.mustWait(this[0], "voters force")
+			each(this, func(v *voter) { v.camp = slices.Clone(c.commits) })
+			clear(c.terms) // the commits come back, but not the entries
+			this[0].mustAsk(Force, "")
+			c.heal()
+			c.awaitEverybody()
+		})
+	}
+}
+
+func TestPersonForcesAnOfficeToGoOnWithoutTheCamps(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		eachOffice(t, func(t *testing.T, c *cluster, lost, left []*voter) {
+			if _, err := left[0].group.Begin(Force, ""); err == nil {
+				t.Error("an election can be forced beside a primary")
+			}
+			for _, s := range c.servers {
+				s.dark = true
+			}
+			if each(lost, (*voter).crash); restart {
+				each(left, (*voter).restart)
+			}
+			c.mustWait(left[0], lost[0].Name)
+			left[0].mustAsk(Force, "")
+			c.mustGoOn(left[0])
+			c.heal()
+			c.awaitEverybody()
+		})
+	}
+}
+
+// The first machine could be going on with the camps.
+func TestSuccessorDoesNotSpeakForItsOffice(t *testing.T) {
+	eachOffice(t, func(t *testing.T, c *cluster, replaced, other []*voter) {
+		for _, s := range c.servers {
+			s.dark = true
+		}
+		each(replaced, func(v *voter) {
+			v.successor = true
+			v.restart()
+		})
+		c.mustWait(other[0], "camp servers")
+		c.heal()
+		c.mustGoOn(replaced[0])
+	})
+}
+
+func TestArbitersFollowTheCamps(t *testing.T) {
+	c := newOffices(t, []int{2, 1}, 3, 1)
+	c.proposing = false
+	mustBe := func(want ...*server) {
+		t.Helper()
+		c.run(5 * time.Second)
+		if got := c.roster.Arbiters; len(got) != len(want) || slices.ContainsFunc(want, func(s *server) bool { return !slices.Contains(got, s.Place) }) {
+			t.Fatalf("the arbiters are %v", got)
+		}
+	}
+	a, b, d := c.servers[0], c.servers[1], c.servers[2]
+	second := c.addServer(a.Site)
+	a.dark, b.dark = true, true
+	mustBe(a, b, d)
+	c.run(time.Minute)
+	mustBe(second, b, d)
+	b.revoked = true
+	mustBe(second, d)
+	d.revoked = true
+	mustBe()
+	c.proposing = true
+	c.voters[2].crash()
+	c.mustGoOn(c.voters[0])
+}
+
+func TestRandomOfficeFaults(t *testing.T) {
+	count := *seeds / 3
+	if testing.Short() {
+		count = 1
+	}
+	for _, sizes := range [][]int{{2, 1}, {3, 2}, {1, 1, 1}, {2, 2, 1}} {
+		for seed := range count {
+			t.Run(fmt.Sprintf("voters=%v/seed=%d", sizes, seed), func(t *testing.T) {
+				t.Parallel()
+				runOfficeFaults(newOffices(t, sizes, 2+int(seed%4), seed))
+			})
+		}
+	}
+}
+
+func runOfficeFaults(c *cluster) {
+	c.unbroken, c.servers[0].stolen = true, c.rand.IntN(2) == 0
+	c.latency, c.syncTime = c.upTo(40*time.Millisecond), c.upTo(80*time.Millisecond)
+	var old [][]snapshot
+	campsRestart := c.rand.IntN(2) == 0
+	for range 40 {
+		old = append(old, snapshots(c.voters))
+		v, s := c.voters[c.rand.IntN(len(c.voters))], c.servers[c.rand.IntN(len(c.servers))]
+		victims := slices.DeleteFunc(slices.Clone(c.voters), func(o *voter) bool { return o.site != v.site })
+		if c.rand.IntN(3) == 0 {
+			victims = []*voter{v}
+		}
+		switch c.rand.IntN(14) {
+		case 0, 1:
+			each(victims, (*voter).crash)
+		case 2:
+			each(victims, (*voter).restart)
+		case 3, 4:
+			c.part(victims, slices.DeleteFunc(slices.Clone(c.voters), func(o *voter) bool { return slices.Contains(victims, o) }))
+		case 5:
+			c.cutCamps(v, c.servers[c.rand.IntN(len(c.servers)):]...)
+		case 6:
+			if campsRestart {
+				c.restartServer(s)
+			}
+		case 7, 8:
+			if then := old[c.rand.IntN(len(old))]; c.mayForget(victims) {
+				putBack(slices.DeleteFunc(slices.Clone(then), func(s snapshot) bool { return !slices.Contains(victims, s.voter) })...)
+			}
+		case 9:
+			if c.mayForget(victims) {
+				each(victims, func(v *voter) { v.restore(disk{}) })
+			}
+		case 10:
+			v.paused, v.diskFrozen = c.rand.IntN(2) == 0, true
+		case 11:
+			each(victims, (*voter).mend)
+		default:
+			c.heal()
+		}
+		c.run(c.upTo([]time.Duration{300 * time.Millisecond, 3 * time.Second, 7 * time.Second}[c.rand.IntN(3)]))
+	}
+	c.heal()
+	c.awaitEverybody()
+}
+
+// mayForget keeps to the assumption of model/offices.pml.
+func (c *cluster) mayForget(victims []*voter) bool {
+	var forgetful []Voter
+	oneOffice := c.roster.TwoOffices()
+	for _, v := range c.voters {
+		if v.forgetful || slices.Contains(victims, v) || v.group != nil && v.group.Restored() {
+			forgetful, oneOffice = append(forgetful, v.Voter), oneOffice && v.site == victims[0].site
+		}
+	}
+	told := !slices.ContainsFunc(c.servers, func(s *server) bool { return s.view.Epoch < c.roster.Epoch }) &&
+		slices.ContainsFunc(c.voters, func(v *voter) bool { return v.kept.Epoch == c.roster.Epoch && !slices.Contains(forgetful, v.Voter) })
+	alone := slices.ContainsFunc(c.alone, func(r Roster) bool {
+		return r.Suffices(quorum.SetOf(forgetful...)) && (r.Epoch >= c.roster.Epoch || !told)
+	})
+	return !alone && (oneOffice || len(forgetful) < c.roster.Majority())
+}
