@@ -261,6 +261,7 @@ type Status struct {
 	Uncopied int     `json:"uncopied" doc:"Tentative writes that no peer in reach has confirmed receiving."`
 	Sites    []Site  `json:"sites,omitempty" doc:"At a voter: the other sites, by name."`
 	Voters   []Voter `json:"voters,omitempty" doc:"The commit group, as far as it is known here."`
+	Outlives string  `json:"outlives,omitzero" doc:"At a voter that has a primary: in words, the losses after which commits would go on with nobody's help."`
 
 	TentativeSeen  uint64  `json:"tentative_seen"`
 	Executions     uint64  `json:"executions"`

@@ -20,6 +20,7 @@ type Voter struct {
 	Key      string `json:"key" doc:"Tells the machine from an earlier one of the same name."`
 	Site     string `json:"site"`
 	Standing string `json:"standing" enum:"primary,voter,learner,waiting,removed" doc:"Only the first two count toward a majority."`
+	Absent   bool   `json:"absent,omitzero" doc:"The other voters have gone on without it. It counts again by itself, once it has caught up."`
 	Why      string `json:"why,omitzero" doc:"What keeps it out of the group."`
 	Linked   bool   `json:"linked" doc:"To the replica that answers. A voter links to all others, and a camp to two."`
 	Commit   uint64 `json:"commit" doc:"Its highest commit, if it is linked."`
@@ -58,6 +59,12 @@ func (c *Client) RemoveLostVoters(ctx context.Context, names []string, opts ...O
 	r := newRequest(http.MethodDelete, "/v1/voters/"+url.PathEscape(strings.Join(names, ",")), opts)
 	r.query.Set("lost", "true")
 	return callOnce[Voters](ctx, c, r)
+}
+
+// ForceElection has the voters in reach elect a primary without the camps' consent. The caller
+// vouches that no other voter is running. If one has gone on alone, final results can be lost.
+func (c *Client) ForceElection(ctx context.Context, opts ...Option) (Voters, error) {
+	return callOnce[Voters](ctx, c, newRequest(http.MethodPost, "/v1/force-election", opts))
 }
 
 // HandOver makes the named voter the primary, or with no name any other than the present one.

@@ -26,6 +26,7 @@ type simCmd struct {
 	Parallel  uint64 `placeholder:"N" help:"Seeds to run at a time. Default: one for each core."`
 	Thief     bool   `help:"Put one laptop in the hands of a thief who lies."`
 	Rebuild   bool   `help:"Restore voters on new machines, and then bring the old ones back."`
+	Offices bool `help:"Put the voters in two offices, and lose, cut off and restore whole offices."`
 	Holds     bool   `help:"Give the camps holds, and cut one off for long enough to rely on them."`
 	Owners    bool   `help:"Add crews that go by the list of changes, and acknowledge them."`
 	Seasons   bool   `help:"Archive a few times in the middle of the faults."`
@@ -39,7 +40,7 @@ type simCmd struct {
 }
 
 func (c *simCmd) Run(ctx context.Context) error {
-	opts := sim.Options{Replicas: int(c.Replicas), Thief: c.Thief, Holds: c.Holds, Owners: c.Owners, Seasons: c.Seasons, Restless: c.Restless, Squatters: c.Squatters, Named: c.Named, Movers: c.Movers, Rebuild: c.Rebuild, Mixed: c.Mixed, Trace: os.Stdout, Messages: c.Trace}
+	opts := sim.Options{Replicas: int(c.Replicas), Thief: c.Thief, Holds: c.Holds, Owners: c.Owners, Seasons: c.Seasons, Restless: c.Restless, Squatters: c.Squatters, Named: c.Named, Movers: c.Movers, Rebuild: c.Rebuild, Offices: c.Offices, Mixed: c.Mixed, Trace: os.Stdout, Messages: c.Trace}
 	switch {
 	case c.Trace:
 		return sim.Run(c.From, opts).Err
@@ -102,7 +103,7 @@ func (c *simCmd) runWorker(ctx context.Context, from, seeds uint64) (s sim.Summa
 	worker := exec.CommandContext(ctx, self, "sim", "--worker",
 		fmt.Sprint("--from=", from), fmt.Sprint("--seeds=", seeds), fmt.Sprint("--replicas=", c.Replicas),
 		fmt.Sprint("--thief=", c.Thief), fmt.Sprint("--holds=", c.Holds), fmt.Sprint("--rebuild=", c.Rebuild), fmt.Sprint("--owners=", c.Owners), fmt.Sprint("--seasons=", c.Seasons),
-		fmt.Sprint("--restless=", c.Restless), fmt.Sprint("--squatters=", c.Squatters), fmt.Sprint("--named=", c.Named), fmt.Sprint("--movers=", c.Movers), fmt.Sprint("--mixed=", c.Mixed))
+		fmt.Sprint("--restless=", c.Restless), fmt.Sprint("--squatters=", c.Squatters), fmt.Sprint("--named=", c.Named), fmt.Sprint("--movers=", c.Movers), fmt.Sprint("--offices=", c.Offices), fmt.Sprint("--mixed=", c.Mixed))
 	worker.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400") // a run keeps little and allocates much
 	worker.Stderr = os.Stderr
 	out, err := worker.Output()

@@ -40,6 +40,8 @@ func statusRows(s client.Status) [][]string {
 	for _, v := range s.Voters {
 		if v.Standing != client.StandingPrimary && v.Standing != client.StandingVoter {
 			v.Name += " (" + v.Standing + ")"
+		} else if v.Absent {
+			v.Name += " (absent)"
 		}
 		voters = append(voters, v.Name)
 	}
@@ -53,6 +55,9 @@ func statusRows(s client.Status) [][]string {
 		{"Final", fmt.Sprintf("%d writes, digest %.16s", s.Commit, s.Digest)},
 		{"Tentative", fmt.Sprintf("%d writes", s.Tentative)},
 		{"Linked to", cmp.Or(strings.Join(peers, ", "), "nobody")},
+	}
+	if s.Outlives != "" {
+		rows = append(rows, []string{"Outlives", s.Outlives})
 	}
 	if p := s.Progress; p.LeftS > 0 {
 		left := time.Duration(math.Ceil(p.LeftS)) * time.Second

@@ -13,6 +13,7 @@ type votersCmd struct {
 	List   votersListCmd   `cmd:"" default:"withargs" help:"List the commit group."`
 	Add    votersAddCmd    `cmd:"" help:"Give a learner its vote now. Otherwise it gets it when that makes the number of voters odd."`
 	Remove votersRemoveCmd `cmd:"" help:"Take a voter or learner out for good. Its machine can never vote again."`
+	Force  votersForceCmd  `cmd:"" help:"End a wait for the camps. You give your word that no voter out of reach is running. If one has gone on alone, final results can be lost."`
 }
 
 // groupFlags are those of the commands that end by listing the commit group.
@@ -32,6 +33,9 @@ func (f *groupFlags) show(h home, ask func(*desk) (client.Voters, error)) error 
 			commit := "no link"
 			if v.Linked {
 				commit = fmt.Sprint(v.Commit)
+			}
+			if v.Absent {
+				v.Why = "absent, until it has caught up"
 			}
 			rows = append(rows, []string{v.Name, v.Standing, v.Site, v.Key, commit, v.Why})
 		}
@@ -79,4 +83,10 @@ func (c *votersRemoveCmd) Run(ctx context.Context, h home) error {
 		}
 		return d.RemoveVoter(ctx, c.Voters[0], client.Timeout(c.Timeout))
 	})
+}
+
+type votersForceCmd struct{ changeFlags }
+
+func (c *votersForceCmd) Run(ctx context.Context, h home) error {
+	return c.show(h, func(d *desk) (client.Voters, error) { return d.ForceElection(ctx, client.Timeout(c.Timeout)) })
 }

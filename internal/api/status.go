@@ -53,7 +53,7 @@ func (o *operator) getStatus(*call) (any, error) {
 	}
 	overview := o.node.Overview()
 	answer.Cluster, answer.Uncopied = o.identity.Cluster, overview.Uncopied
-	answer.Voters = votersOf(overview.Voters)
+	answer.Voters, answer.Outlives = votersOf(overview.Voters), overview.Outlives
 	for _, site := range overview.Sites {
 		answer.Sites = append(answer.Sites, client.Site{
 			Site: site.Name, Heard: site.Heard, SilentS: site.Silent.Seconds(), Lag: uint64(site.Lag), Backlog: site.Backlog,

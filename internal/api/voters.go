@@ -37,6 +37,10 @@ func (o *operator) voterRoutes() []route {
 		name: "remove-voter", summary: "Take a member out of the commit group, and bar its key for good",
 		params: []param{voterParam, lostParam, timeoutParam}, answer: client.Voters{}, problems: refusals,
 	}, {
+		method: http.MethodPost, path: "/v1/force-election", rights: trust.Admin, sessionless: true, serve: o.forceElection,
+		name: "force-election", summary: "Have the voters in reach go on without the others, and without the camps' consent",
+		params: []param{timeoutParam}, answer: client.Voters{}, problems: refusals,
+	}, {
 		method: http.MethodPost, path: "/v1/handover", rights: trust.Admin, sessionless: true, serve: o.handOver,
 		name: "hand-over", summary: "Make another voter the primary",
 		params: []param{heirParam, timeoutParam}, answer: client.Voters{}, problems: refusals,
@@ -77,6 +81,17 @@ func (o *operator) removeLost(c *call, names string) (any, error) {
 	return group, nil
 }
 
+func (o *operator) forceElection(c *call) (any, error) {
+	group, err := o.changeGroup(c, commit.Force, "")
+	if err != nil {
+		return nil, err
+	}
+	group.AtRisk = "If a voter that is out of reach had gone on without these, or if these have old data folders, then commits that no replica in reach had are gone: " +
+		"their numbers are given out again, and a replica that holds them will raise an alarm."
+	o.log.Warn("an election was forced", "by", c.caller.Name)
+	return group, nil
+}
+
 func (o *operator) handOver(c *call) (any, error) {
 	return o.changeGroup(c, commit.HandOver, c.query.text(heirParam))
 }
@@ -90,7 +105,7 @@ func (o *operator) changeGroup(c *call, op commit.Op, name string) (*client.Vote
 	_, unfinished := errors.AsType[node.Unfinished](err)
 	switch {
 	case unfinished:
-		return nil, problem(http.StatusServiceUnavailable, "", "time ran out, and the removal may yet come about: "+err.Error(),
+		return nil, problem(http.StatusServiceUnavailable, "", "time ran out, and the change may yet come about: "+err.Error(),
 			"look at the list of voters, and ask again with a longer timeout; commits that were fetched are kept")
 	case refused:
 		return nil, problem(http.StatusConflict, "", err.Error(), "nothing has changed")
@@ -108,7 +123,7 @@ func (o *operator) changeGroup(c *call, op commit.Op, name string) (*client.Vote
 func votersOf(statuses []replica.VoterStatus) (voters []client.Voter) {
 	for _, v := range statuses {
 		voters = append(voters, client.Voter{
-			Name: v.Name, Key: v.Key.String(), Site: v.Site, Standing: string(v.Standing), Why: v.Obstacle, Linked: v.Linked, Commit: v.Commit,
+			Name: v.Name, Key: v.Key.String(), Site: v.Site, Standing: string(v.Standing), Absent: v.Absent, Why: v.Obstacle, Linked: v.Linked, Commit: v.Commit,
 		})
 	}
 	return voters

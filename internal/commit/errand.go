@@ -185,7 +185,7 @@ func (g *Group) stillMembers(e *Errand) []Voter {
 func (g *Group) tickDeclarations() {
 	now := g.clock.now
 	for _, e := range g.errands {
-		if e.Op != RemoveLost && e.Op != Force || e.refusal != nil || now < e.declareAt {
+		if e.Op != RemoveLost && (e.Op != Force || g.Current()) || e.refusal != nil || now < e.declareAt {
 			continue
 		}
 		if e.declareAt = now + askEvery; e.Op == Force {

@@ -12,7 +12,7 @@ import (
 	"emberline/internal/commit/quorum"
 )
 
-// This file tells people why commits wait. No decision rests on it.
+// This file tells people why commits wait, or would. No decision rests on it.
 
 // Explain says why commits are stalled here, or returns "".
 func (g *Group) Explain() string {
@@ -60,8 +60,8 @@ func (g *Group) explainUnseated() string {
 }
 
 func (g *Group) explainRecovery() string {
-	if g.recovery.tooEmpty && g.roster.Alone() {
-		return "The voters that went on alone have empty data folders. Bring every camp in reach, and " + adviceToForce
+	if g.recovery.tooEmpty && g.roster.Alone() || g.recovery.forgotten {
+		return "The only voters that held the latest commits have old or empty data folders. If their own disks can't be brought back, get every camp in reach, and " + adviceToForce
 	}
 	if g.recovery.tooEmpty {
 		return "Most voters have empty data folders, and a cluster is never inferred from those: restore them, or create a new cluster."
@@ -141,6 +141,38 @@ func (g *Group) explainArbitration() string {
 		why = " It is safe to bring those voters back."
 	}
 	return why + " Only if no machine out of reach is running as a voter, " + adviceToForce
+}
+
+// Outlives says which further losses commits would go on after, with nobody's help. It is empty without a primary.
+func (g *Group) Outlives() string {
+	r, ready := g.roster, g.panel.Ready()
+	if g.Leader() == "" {
+		return ""
+	}
+	outlives := func(lost func(Voter) bool) bool {
+		rest := quorum.SetOf(slices.DeleteFunc(r.Present(), func(v Voter) bool { return lost(v) || slices.Contains(g.unlinked(), v) })...)
+		_, may := r.Failover(rest)
+		return r.Suffices(rest) || may && r.Prevails(rest, ready)
+	}
+	verdicts := map[bool][]string{}
+	anyOne := !slices.ContainsFunc(r.Present(), func(v Voter) bool { return !outlives(func(o Voter) bool { return o == v }) })
+	verdicts[anyOne] = []string{"any one voter"}
+	for _, v := range r.Present() {
+		site := g.host.SiteOf(v)
+		if verdict := outlives(func(o Voter) bool { return g.host.SiteOf(o) == site }); site != "" && !slices.Contains(verdicts[verdict], site) {
+			verdicts[verdict] = append(verdicts[verdict], site)
+		}
+	}
+	said := "the loss of " + strings.Join(verdicts[true], " or ")
+	if len(verdicts[true]) == 0 {
+		said = "no further loss"
+	} else if len(verdicts[false]) > 0 {
+		said += ", but not of " + strings.Join(verdicts[false], " or ")
+	}
+	if r.Arbitrated() {
+		said += fmt.Sprintf("; %d of the %d camp servers are ready to break a tie, which takes up to %d", r.ArbitersAmong(ready), len(r.Arbiters), r.ArbitersFor(quorum.SetOf()))
+	}
+	return said
 }
 
 func listed(voters []Voter) string { return strings.Join(quorum.Names(voters), " and ") }

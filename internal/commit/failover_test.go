@@ -195,9 +195,9 @@ func TestVoterThatIsPutBackToBeforeAnotherReturnedWaitsForIt(t *testing.T) {
 		stale.paused = true
 		stale.cut(true, v)
 		returning.cut(false, v)
+		c.await("its return", func() bool { return returning.kept.Counts(returning.Voter) && !returning.kept.Counts(stale.Voter) })
 		c.mustGoOn(returning)
 		returning.crash()
-t.Log(sizes, len(c.commits), v.group.term, v.group.roster, v.leadTerm, v.proposed, v.Commit(), len(returning.disk.history), c.leaders)
 		putBack(old...)
 		stale.mend()
 		c.mustWait(v, returning.Name)
@@ -246,6 +246,19 @@ func TestOfficeThatForgetsWhatItDidAloneWaitsForAPerson(t *testing.T) {
 			c.awaitEverybody()
 		})
 	}
+}
+
+func TestOfficeThatForgetsItsFailoverWaitsThoughAllVotersAnswer(t *testing.T) {
+	eachOffice(t, func(t *testing.T, c *cluster, this, other []*voter) {
+		old := snapshots(this)
+		each(other, (*voter).crash)
+		c.mustGoOn(this[0])
+		putBack(old...)
+		c.run(2 * time.Second)
+		c.heal()
+		c.run(5 * time.Second) // in which it fetches the other office's commits
+		c.mustWait(this[0], "voters force")
+	})
 }
 
 func TestPersonForcesAnOfficeToGoOnWithoutTheCamps(t *testing.T) {

@@ -28,6 +28,9 @@ import (
 // later change as Saved, and pass it to New at the next start.
 func (g *Group) Roster() Roster { return g.roster }
 
+// LoggedRoster returns the newest in this voter's log, if that is later than Roster. It may never be decided.
+func (g *Group) LoggedRoster() Roster { return g.log.InForce(g.roster).Last() }
+
 // Seated reports whether this voter is a member, as far as it knows.
 func (g *Group) Seated() bool { return g.roster.Has(g.self) }
 

@@ -123,13 +123,13 @@ func (sh *shell) changeGroup(ctx context.Context, op commit.Op, name string) err
 	}
 	defer sh.step(replica.Call(func(*replica.Service) error { group.End(errand); return nil }))
 	err := sh.poll(ctx, func(replica.Reporter) (bool, error) { return group.Outcome(errand) })
-	if op == commit.RemoveLost && errors.Is(err, context.DeadlineExceeded) {
+	if (op == commit.RemoveLost || op == commit.Force) && errors.Is(err, context.DeadlineExceeded) {
 		sh.look(func(replica.Reporter) { err = Unfinished(group.Awaited(errand)) })
 	}
 	return err
 }
 
-// Unfinished says what the removal of lost voters was waiting for when its time ran out.
+// Unfinished says what the removal of lost voters, or a forced election, was waiting for when its time ran out.
 type Unfinished string
 
 func (u Unfinished) Error() string { return string(u) }

@@ -125,6 +125,7 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 	if l.inGroup() {
 		r.voter.group.LinkUp(l.voter(), r.Now())
 	}
+	r.voter.linkArbiter(l)
 	return nil
 }
 
@@ -140,6 +141,7 @@ func (r *Replica) close(l *Link) {
 func (r *Replica) leave(l *Link) {
 	r.links.remove(l)
 	r.router.Remove(l.peer)
+	r.voter.unlinkArbiter(l)
 	if l.inGroup() {
 		r.voter.group.LinkDown(l.voter(), r.Now())
 	}

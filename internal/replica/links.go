@@ -46,6 +46,7 @@ type Link struct {
 	comparison comparison
 	aside      bool // see aside.go
 	asideAt    time.Duration
+	arbitrates bool // the commit group knows it as a link to an arbiter
 
 	build  release.Build // as its Hello said
 	census censusLink

@@ -17,6 +17,7 @@ type Overview struct {
 	Uncopied int          // tentative writes that no linked peer has confirmed receiving
 	Sites    []SiteStatus // at a voter: the other sites, by name
 	Voters   []VoterStatus
+	Outlives string // at a voter: the losses after which commits would go on
 }
 
 // SiteStatus is the last that any voter heard from a site.
@@ -44,6 +45,7 @@ type VoterStatus struct {
 	commit.Voter
 	Site     string
 	Standing Standing
+	Absent   bool   // it has a vote, which doesn't count until it has caught up
 	Obstacle string // why it is no member
 	Linked   bool   // to this replica, or it is this one
 	Commit   uint64 // if linked
@@ -60,6 +62,9 @@ func (r Reporter) Overview() Overview {
 	o := Overview{Uncopied: r.db.log.Beyond(confirmed), Voters: r.voters()}
 	if r.isVoter() {
 		o.Sites = r.otherSites()
+	}
+	if r.voter.seated() {
+		o.Outlives = r.voter.group.Outlives()
 	}
 	return o
 }
@@ -97,7 +102,7 @@ func (r Reporter) voters() (list []VoterStatus) {
 	}
 	primary, _ := r.router.Primary()
 	for _, v := range voters {
-		s := VoterStatus{Voter: v, Standing: standingOf(v, roster, primary), Site: r.members.dir.SiteOf(v.Name)}
+		s := VoterStatus{Voter: v, Standing: standingOf(v, roster, primary), Site: r.members.dir.SiteOf(v.Name), Absent: slices.Contains(roster.Absent, v.Key)}
 		if !roster.Has(v) {
 			s.Obstacle = roster.Obstacle(v)
 		}

@@ -30,6 +30,7 @@ type Succession struct {
 	Generation wire.Generation
 	Addr       string
 	Former     []string // the addresses of the last machines that it has replaced
+	Unproven   bool     // it may have replaced one that still runs, and has yet to follow a primary; see commit.Config.Successor
 }
 
 const (
@@ -71,6 +72,7 @@ func loadSuccession(e *env) (*succession, error) {
 	if i := slices.IndexFunc(members, func(m wire.Member) bool { return m.Name == e.Self.Name }); s.own.Addr == "" && i >= 0 {
 		s.own.Addr = members[i].Addr // the folder is from before folder format 7
 	}
+	restored := s.claiming
 	if e.Tail.Note(noteSuccession) == nil && e.History.Synced() == 0 {
 		group, err := e.History.LoadGroup()
 		if err != nil {
@@ -78,6 +80,7 @@ func loadSuccession(e *env) (*succession, error) {
 		}
 		s.claiming = s.claiming || group.Snapshot == nil
 	}
+	s.own.Unproven = s.own.Unproven || restored || s.own.Addr != e.Self.Addr && (s.own.Addr != "" || s.claiming)
 	return s, s.takePlace()
 }
 
@@ -202,6 +205,10 @@ func (r *Replica) hearClaims(from *Link, claims []wire.Claim) error {
 // concludeSuccession saves a voter's file if that is due, and ends or renews its claiming.
 func (r *Replica) concludeSuccession() {
 	s := r.succession
+	if s.own.Unproven && r.voter != nil && !r.voter.group.Successor() {
+		s.own.Unproven, s.changes = false, s.changes+1
+		s.note()
+	}
 	if s.saving == s.saved && s.unsaved() {
 		s.saveFile(SavingTail)
 	}

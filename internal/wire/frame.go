@@ -74,6 +74,8 @@ func (e *Encoder) Encode(m Message) []byte {
 		return slices.Concat(head, PackPart(m))
 	case Revoked, Optional:
 		return head
+	case Arbitration:
+		return slices.Concat(head, m)
 	case Group:
 		return slices.Concat(head, m)
 	case Writes:
@@ -141,6 +143,8 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 			return nil, errors.New("it should be empty")
 		}
 		return Revoked{}, nil
+	case kindArbitration:
+		return Arbitration(bytes.Clone(body)), nil
 	case kindGroup:
 		return Group(bytes.Clone(body)), nil
 	case kindWrites:

@@ -207,6 +207,9 @@ type Revoked struct{}
 // Group is a message between voters. Only the commit group can read it.
 type Group []byte
 
+// Arbitration is a voter's question to a camp's server, or its reply. Package commit encodes both.
+type Arbitration []byte
+
 // Writes are at most bayou.BlockEntriesMax tentative writes, in tentative order.
 type Writes []*bayou.Write
 
@@ -237,6 +240,7 @@ const (
 	kindColumnCommitsLess // without the entries that have gone as receipts
 	kindPart
 	kindClocks
+	kindArbitration
 
 	// These kinds are ignored by a release that doesn't know them, so they need
 	// no new link version. They must not use the column coder, whose two ends would fall out of
@@ -264,3 +268,5 @@ func (Group) kind() kind    { return kindGroup }
 func (Writes) kind() kind   { return kindWrites }
 func (Signed) kind() kind   { return kindSigned }
 func (Commits) kind() kind  { return kindCommits }
+
+func (Arbitration) kind() kind { return kindArbitration }

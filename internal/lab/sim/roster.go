@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -25,20 +26,18 @@ func (w *world) members() []*machine {
 // checkRoster holds the roster that a replica believes to be committed against the others'.
 func (p *process) checkRoster() {
 	w, r := p.world, p.reporter().Roster()
-	if r.Epoch == p.epoch {
+	if p.noteAlone(); r.Epoch == p.epoch {
 		return
 	}
 	p.epoch = r.Epoch
-	for uint64(len(w.rosters)) < r.Epoch {
-		w.rosters = append(w.rosters, commit.Roster{}) // one step may commit two
-	}
-	if known := w.rosters[r.Epoch-1]; known.Epoch == 0 {
-		w.rosters[r.Epoch-1] = r
+	i, found := slices.BinarySearchFunc(w.rosters, r, func(a, b commit.Roster) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	if !found {
+		w.rosters = slices.Insert(w.rosters, i, r)
 		w.tally[fmt.Sprint("rosters committed with voters: ", len(r.Voters))]++
-	} else if !bytes.Equal(known.Encode(), r.Encode()) {
+	} else if known := w.rosters[i]; !bytes.Equal(known.Encode(), r.Encode()) {
 		p.violate("P3", "has the roster %+v, where another has %+v", r, known)
 	}
-	for _, earlier := range w.rosters[:r.Epoch] {
+	for _, earlier := range w.rosters[:i+1] {
 		if slices.ContainsFunc(r.Members(), func(v commit.Voter) bool { return earlier.HasRemoved(v.Key) }) {
 			p.violate("roster", "has a member in %+v that was removed by %+v", r, earlier)
 		}
@@ -51,7 +50,7 @@ func (w *world) fewForget() bool {
 	roster := w.roster()
 	staying := w.where(func(m *machine) bool { return roster.Votes(m.voter()) && !m.leaving })
 	forgetful := w.where(func(m *machine) bool { return m.forgetful && !roster.HasRemoved(m.key) })
-	return len(forgetful) <= max(len(staying)-1, 0)/2
+	return len(forgetful) <= max(len(staying)-1, 0)/2 && !w.wouldForgetAll()
 }
 
 // addVoter starts one or two, so that the group as often grows as gains a learner.

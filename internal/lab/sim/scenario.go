@@ -81,7 +81,10 @@ func drawScenario(c chance, replicas int) scenario {
 
 // build lays the cluster out as package cluster does, and starts it.
 func (w *world) build() {
-	offices := []*site{w.addSite("office-1", "wan"), w.addSite("office-2", "wan"), w.addSite("office-3", "wan")}
+	offices := []*site{w.addSite("office-1", "wan"), w.addSite("office-2", "wan")}
+	if !w.opts.Offices {
+		offices = append(offices, w.addSite("office-3", "wan"))
+	}
 	for i := range w.Voters {
 		w.addMachine(fmt.Sprintf("voter-%d", i+1), wire.Voter, offices[i%len(offices)])
 	}

@@ -1,0 +1,188 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"emberline/internal/commit"
+	"emberline/internal/commit/quorum"
+	"emberline/internal/replica"
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+// With Options.Offices the voters stand in two offices, and whole offices fail amid the other faults. Before
+// those begin, one office is lost in a cluster that is otherwise well, and the other must go on in time.
+
+const (
+	failoverMax = 10 * time.Second
+	formingMax  = 20 * time.Second // for the camps to become arbiters
+)
+
+var officeFaults = []fault{
+	{"dead office", (*world).killOffice},
+	{"cut-off office", (*world).cutOffice},
+	{"parted offices", (*world).partOffices},
+	{"office with old disks", (*world).restoreOffice},
+}
+
+func (s *scenario) drawOffices(c chance) {
+	s.Voters, s.Camps, s.Laptops = pick(c, 3, 5), max(s.Camps, 2+c.IntN(4)), min(s.Laptops, 1)
+	s.Stormy += 30 * time.Second
+}
+
+func (w *world) offices() []*site { return w.sites[:len(w.sites)-w.Camps] }
+
+// loseAnOffice runs before any other fault has begun, and then starts those.
+func (w *world) loseAnOffice() {
+	if !slices.ContainsFunc(w.voters(), w.outlivesBothOffices) {
+		if w.now > formingMax {
+			w.violate("offices", "no voter says that the cluster outlives either office, with every camp ready")
+		}
+		w.afterFault(lookEvery, w.loseAnOffice)
+		return
+	}
+	lost := pick(w.chance, w.offices()...)
+	until := w.now + failoverMax
+	if w.oneIn(2) {
+		lost.cut(until)
+	} else {
+		w.downFor(lost, failoverMax)
+	}
+	w.note(lost.name, "first loss of an office")
+	var look func()
+	look = func() {
+		switch {
+		case slices.ContainsFunc(w.voters(), func(m *machine) bool {
+			return m.site != lost && m.process.group().LeadTerm() != 0 && m.process.group().Roster().Alone()
+		}):
+			w.tally["first failovers"]++
+			w.tally["first failovers, ms in all"] += int((w.now + failoverMax - until) / ms)
+			w.startFaults()
+			w.strikeOffices()
+		case w.now >= until:
+			w.violate("offices", "%v after the loss of %s there is no primary", failoverMax, lost.name)
+		default:
+			w.afterFault(50*ms, look)
+		}
+	}
+	look()
+}
+
+func (w *world) outlivesBothOffices(m *machine) bool {
+	if m.process == nil || m.process.group() == nil {
+		return false
+	}
+	g := m.process.group()
+	return g.LeadTerm() != 0 && g.Roster().ArbitersAmong(g.Camps().Ready()) == w.Camps && !strings.Contains(g.Outlives(), "but not")
+}
+
+func (w *world) strikeOffices() {
+	w.afterFault(w.between(time.Second, 12*time.Second), func() {
+		if f, m := pick(w.chance, officeFaults...), pick(w.chance, w.members()...); f.strike(w, m) {
+			w.note(m.site.name, f.name)
+		}
+		w.strikeOffices()
+	})
+}
+
+func (w *world) downFor(office *site, d time.Duration) {
+	for _, m := range w.membersOf(office) {
+		m.crash()
+		w.after(d, m.start)
+	}
+}
+
+func (w *world) officeSpell() time.Duration { return w.between(500*ms, 12*time.Second) }
+
+func (w *world) killOffice(m *machine) bool {
+	w.downFor(m.site, w.officeSpell())
+	return true
+}
+
+func (w *world) cutOffice(m *machine) bool {
+	w.cutFor(m.site, w.officeSpell())
+	return true
+}
+
+// partOffices leaves each camp in reach of either office, or of both.
+func (w *world) partOffices(m *machine) bool {
+	until := w.now + w.officeSpell()
+	part := func(a, b *site) {
+		for _, x := range w.membersOf(a) {
+			for _, y := range w.membersOf(b) {
+				w.cuts[[2]*machine{x, y}], w.cuts[[2]*machine{y, x}] = until, until
+			}
+		}
+	}
+	part(w.offices()[0], w.offices()[1])
+	for _, camp := range w.camps() {
+		if w.oneIn(4) {
+			part(camp, pick(w.chance, w.offices()...))
+		}
+	}
+	return true
+}
+
+// restoreOffice gives all its voters old or empty disks at once, though they may be a majority.
+func (w *world) restoreOffice(m *machine) bool {
+	office := w.membersOf(m.site)
+	settled := w.roster().TwoOffices() && len(w.voters()) == w.Voters
+	if !settled || slices.ContainsFunc(w.voters(), func(o *machine) bool { return o.forgetful || o.leaving }) || w.wouldForgetAll(office...) {
+		return false
+	}
+	for _, o := range office {
+		o.forgetful = true
+		o.bounce(func() { o.disk, o.mark.lostData = pick(w.chance, o.backup.clone, newDisk)(), true })
+	}
+	return true
+}
+
+// noteAlone remembers the rosters under which some voters may have gone on alone.
+func (p *process) noteAlone() {
+	if w, g := p.world, p.group(); w.opts.Offices && g != nil {
+		r := g.LoggedRoster()
+		if r.Alone() && !slices.ContainsFunc(w.alone, func(o commit.Roster) bool { return o.Epoch == r.Epoch && slices.Equal(o.Absent, r.Absent) }) {
+			w.alone = append(w.alone, r)
+		}
+	}
+}
+
+// wouldForgetAll reports whether all who may be going on alone would be forgetful, along with some more.
+// That is beyond the assumption in model/README.md.
+func (w *world) wouldForgetAll(more ...*machine) bool {
+	intact := w.where(func(m *machine) bool {
+		return m.role == wire.Voter && !m.forgetful && !m.leaving && !slices.Contains(more, m)
+	})
+	var isIntact quorum.Set = func(key trust.KeyID) bool {
+		return slices.ContainsFunc(intact, func(m *machine) bool { return m.key == key })
+	}
+	return slices.ContainsFunc(w.alone, func(r commit.Roster) bool {
+		over := slices.ContainsFunc(intact, func(m *machine) bool { return m.roster.Epoch > r.Epoch })
+		return !over && !r.Blocks(isIntact)
+	})
+}
+
+// forceIfAdvised does what the operations guide says after voters have been restored on new machines. Those need the
+// camps' consent, which a camp's server can't give if it has restarted since there last was a primary.
+func (w *world) forceIfAdvised() {
+	if !w.opts.Offices || len(w.replaced) == 0 {
+		return
+	}
+	w.after(2*failoverMax, func() {
+		for _, m := range w.members() {
+			if p := m.process; p != nil && p.group() != nil && strings.Contains(p.group().Explain(), "voters force") {
+				err := p.call(func(*replica.Service) error {
+					errand, err := p.group().Begin(commit.Force, "")
+					p.after(2*failoverMax, func() { p.group().End(errand) })
+					return err
+				})
+				if err == nil {
+					w.note(m.label, "a forced election")
+					return
+				}
+			}
+		}
+	})
+}

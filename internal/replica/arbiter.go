@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+
+	"emberline/internal/auth"
+	"emberline/internal/commit"
+	"emberline/internal/commit/arbiter"
+	"emberline/internal/commit/quorum"
+	"emberline/internal/state"
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+// This file joins the commit group to the camp servers, which are its arbiters.
+
+// linkArbiter tells the group of a link that has opened, if it leads from a voter to a camp's server.
+func (v *voter) linkArbiter(l *Link) {
+	if l.arbitrates = v != nil && l.key.Role == wire.Camp; l.arbitrates {
+		v.group.Camps().LinkUp(quorum.Place{Key: l.key.ID, Site: cmp.Or(l.CertifiedSite, l.peer.Site)})
+	}
+}
+
+func (v *voter) unlinkArbiter(l *Link) {
+	if l.arbitrates {
+		l.arbitrates = false
+		v.group.Camps().LinkDown(l.key.ID)
+	}
+}
+
+// inquiring reports whether some voter waits for the camps' replies, which may lie behind their backlogs.
+func (v *voter) inquiring() bool { return v.voting() && v.group.Inquiring() }
+
+func (r *Replica) hearArbitration(l *Link, m wire.Arbitration) error {
+	switch {
+	case l.arbitrates && r.voter.voting():
+		return r.voter.group.StepCamp(l.key.ID, m, r.Now())
+	case l.arbitrates:
+		return nil
+	case r.arbiter == nil || !l.toVoter():
+		return errors.New("only a voter and a camp's server may arbitrate")
+	case r.members.roster.HasRemoved(l.key.ID):
+		return nil
+	}
+	reply, err := commit.Arbitrate(r.arbiter, m, arbiter.View{Epoch: r.members.roster.Epoch, Commit: r.db.head(), InTouch: !r.router.Lost()})
+	if err == nil {
+		l.session.Send(wire.Arbitration(reply))
+	}
+	return err
+}
+
+func (h host) Ask(camp trust.KeyID, msg []byte) {
+	if l := h.links.find(func(l *Link) bool { return l.arbitrates && l.key.ID == camp }); l != nil {
+		l.session.Send(wire.Arbitration(msg))
+	}
+}
+
+func (h host) SiteOf(v commit.Voter) string {
+	if v == h.members.asVoter() {
+		return h.Self.Site
+	}
+	return h.members.dir.SiteOf(v.Name)
+}
+
+func (h host) Revoked(camp trust.KeyID) bool {
+	return h.db.revocations.Barred().Revoked(auth.Key{Credential: state.Credential{ID: camp}})
+}
