@@ -26,7 +26,7 @@ type simCmd struct {
 	Parallel  uint64 `placeholder:"N" help:"Seeds to run at a time. Default: one for each core."`
 	Thief     bool   `help:"Put one laptop in the hands of a thief who lies."`
 	Rebuild   bool   `help:"Restore voters on new machines, and then bring the old ones back."`
-	Offices bool `help:"Put the voters in two offices, and lose, cut off and restore whole offices."`
+	Offices   bool   `help:"Put the voters in two offices, and lose, cut off and restore whole offices."`
 	Holds     bool   `help:"Give the camps holds, and cut one off for long enough to rely on them."`
 	Owners    bool   `help:"Add crews that go by the list of changes, and acknowledge them."`
 	Seasons   bool   `help:"Archive a few times in the middle of the faults."`

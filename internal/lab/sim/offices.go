@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -29,45 +30,34 @@ var officeFaults = []fault{
 
 func (s *scenario) drawOffices(c chance) {
 	s.Voters, s.Camps, s.Laptops = pick(c, 3, 5), max(s.Camps, 2+c.IntN(4)), min(s.Laptops, 1)
-	s.Stormy += 30 * time.Second
+	s.TwoOffices, s.Stormy = true, s.Stormy+20*time.Second
 }
 
 func (w *world) offices() []*site { return w.sites[:len(w.sites)-w.Camps] }
 
-// loseAnOffice runs before any other fault has begun, and then starts those.
+// loseAnOffice runs before any other fault has begun.
 func (w *world) loseAnOffice() {
-	if !slices.ContainsFunc(w.voters(), w.outlivesBothOffices) {
-		if w.now > formingMax {
-			w.violate("offices", "no voter says that the cluster outlives either office, with every camp ready")
+	within := func(limit time.Duration, what string, holds func(*machine) bool) time.Duration {
+		began := w.now
+		for ; w.err == nil && !slices.ContainsFunc(w.voters(), holds); w.runFor(50 * ms) {
+			if w.now-began >= limit {
+				w.violate("offices", "after %v there is no primary that %s", limit, what)
+			}
 		}
-		w.afterFault(lookEvery, w.loseAnOffice)
-		return
+		return w.now - began
 	}
+	within(formingMax, "outlives either office, with every camp ready", w.outlivesBothOffices)
 	lost := pick(w.chance, w.offices()...)
-	until := w.now + failoverMax
 	if w.oneIn(2) {
-		lost.cut(until)
+		w.cutFor(lost, failoverMax)
 	} else {
 		w.downFor(lost, failoverMax)
 	}
 	w.note(lost.name, "first loss of an office")
-	var look func()
-	look = func() {
-		switch {
-		case slices.ContainsFunc(w.voters(), func(m *machine) bool {
-			return m.site != lost && m.process.group().LeadTerm() != 0 && m.process.group().Roster().Alone()
-		}):
-			w.tally["first failovers"]++
-			w.tally["first failovers, ms in all"] += int((w.now + failoverMax - until) / ms)
-			w.startFaults()
-			w.strikeOffices()
-		case w.now >= until:
-			w.violate("offices", "%v after the loss of %s there is no primary", failoverMax, lost.name)
-		default:
-			w.afterFault(50*ms, look)
-		}
-	}
-	look()
+	took := within(failoverMax, "goes on without "+lost.name, func(m *machine) bool {
+		return m.site != lost && m.process.group().LeadTerm() != 0 && m.process.group().Roster().Alone()
+	})
+	w.tally[fmt.Sprintf("first failovers within %d s", took/time.Second+1)]++
 }
 
 func (w *world) outlivesBothOffices(m *machine) bool {
@@ -141,7 +131,7 @@ func (w *world) restoreOffice(m *machine) bool {
 
 // noteAlone remembers the rosters under which some voters may have gone on alone.
 func (p *process) noteAlone() {
-	if w, g := p.world, p.group(); w.opts.Offices && g != nil {
+	if w, g := p.world, p.group(); w.TwoOffices && g != nil {
 		r := g.LoggedRoster()
 		if r.Alone() && !slices.ContainsFunc(w.alone, func(o commit.Roster) bool { return o.Epoch == r.Epoch && slices.Equal(o.Absent, r.Absent) }) {
 			w.alone = append(w.alone, r)
@@ -167,7 +157,7 @@ func (w *world) wouldForgetAll(more ...*machine) bool {
 // forceIfAdvised does what the operations guide says after voters have been restored on new machines. Those need the
 // camps' consent, which a camp's server can't give if it has restarted since there last was a primary.
 func (w *world) forceIfAdvised() {
-	if !w.opts.Offices || len(w.replaced) == 0 {
+	if !w.TwoOffices || len(w.replaced) == 0 {
 		return
 	}
 	w.after(2*failoverMax, func() {

@@ -34,7 +34,7 @@ func (p *process) checkRoster() {
 	if !found {
 		w.rosters = slices.Insert(w.rosters, i, r)
 		w.tally[fmt.Sprint("rosters committed with voters: ", len(r.Voters))]++
-	} else if known := w.rosters[i]; !bytes.Equal(known.Encode(), r.Encode()) {
+	} else if known := w.rosters[i]; !bytes.Equal(p.machine.shareOf(known).Encode(), r.Encode()) {
 		p.violate("P3", "has the roster %+v, where another has %+v", r, known)
 	}
 	for _, earlier := range w.rosters[:i+1] {
@@ -42,6 +42,14 @@ func (p *process) checkRoster() {
 			p.violate("roster", "has a member in %+v that was removed by %+v", r, earlier)
 		}
 	}
+}
+
+// shareOf returns as much of a roster as the machine is told.
+func (m *machine) shareOf(r commit.Roster) commit.Roster {
+	if m.role != wire.Voter {
+		return r.Abridged()
+	}
+	return r
 }
 
 // fewForget reports whether the voters that are forgetful are a minority, even once all

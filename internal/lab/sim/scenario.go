@@ -18,6 +18,7 @@ import (
 // that the rest come often enough to meet each other.
 type scenario struct {
 	Voters, Camps, Laptops int // Laptops is for each camp
+	TwoOffices             bool
 	KeepLog                int
 	ReceiptLag             bayou.CSN     // zero leaves it so high that only a bulk of writes brings receipts
 	Sync                   time.Duration // a healthy disk takes up to this long
@@ -82,7 +83,7 @@ func drawScenario(c chance, replicas int) scenario {
 // build lays the cluster out as package cluster does, and starts it.
 func (w *world) build() {
 	offices := []*site{w.addSite("office-1", "wan"), w.addSite("office-2", "wan")}
-	if !w.opts.Offices {
+	if !w.TwoOffices {
 		offices = append(offices, w.addSite("office-3", "wan"))
 	}
 	for i := range w.Voters {

@@ -47,6 +47,8 @@ type Options struct {
 	Rebuild bool
 	// Mixed has the seed pick all of the above but Replicas.
 	Mixed bool
+	// Offices puts the voters in two offices, which fail whole (offices.go). That makes another run.
+	Offices bool
 	// Trace receives the scenario, the faults and the replicas' logs. It never changes the run.
 	Trace io.Writer
 	// Messages adds every message and every client's call to the Trace.
@@ -89,7 +91,8 @@ type world struct {
 	machines []*machine
 	replaced []*machine                    // which no fault strikes, and no client asks
 	cuts     map[[2]*machine]time.Duration // until when nothing gets from one to the other
-	rosters  []commit.Roster               // by epoch, less one
+	rosters  []commit.Roster               // by epoch
+	alone    []commit.Roster               // under which some voters may have gone on alone
 	ledger   *ledger
 	requests *requests
 	clients  []*crew
@@ -133,6 +136,9 @@ func Run(seed uint64, opts Options) (report Report) {
 		report.Seed, report.Err, report.Hash, report.Tally = seed, w.err, w.trace.hash.Sum64(), w.tally
 	}()
 	w.scenario = drawScenario(w.chance, opts.Replicas)
+	if opts.Offices {
+		w.drawOffices(w.chance)
+	}
 	if opts.Thief {
 		w.Laptops++
 	}
@@ -150,6 +156,10 @@ func Run(seed uint64, opts Options) (report Report) {
 	}
 	if opts.Squatters {
 		w.startSquatters(opts.Named)
+	}
+	if opts.Offices {
+		w.loseAnOffice()
+		w.strikeOffices()
 	}
 	w.startFaults()
 	if opts.Thief {
