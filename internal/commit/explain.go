@@ -42,8 +42,8 @@ func (g *Group) Explain() string {
 		return g.explainAbstention()
 	case !g.recovery.held:
 		return "There is no primary, and this voter may vote only for one whose log is newer than its own." + g.adviseOnLoss(g.unlinked())
-	case g.roster.Arbitrated():
-		return fmt.Sprintf("There is no primary; electing one takes %s.", g.roster.Needs()) + g.adviseOnLoss(g.unlinked())
+	case g.arbitrated():
+		return fmt.Sprintf("There is no primary; electing one takes %s.", g.log.InForce(g.roster).Needs()) + g.adviseOnLoss(g.unlinked())
 	default:
 		return fmt.Sprintf("There is no primary; electing one takes %d of the %d voters.", g.roster.Majority(), len(g.roster.Voters)) + g.adviseOnLoss(g.unlinked())
 	}

@@ -282,6 +282,23 @@ func TestPersonForcesAnOfficeToGoOnWithoutTheCamps(t *testing.T) {
 	}
 }
 
+// Its return may have been decided, so the others need its vote.
+func TestVoterThatLosesItsDiskAsItReturnsStillHelpsToElect(t *testing.T) {
+	c := newOffices(t, []int{2, 1}, 5, 1)
+	returning, v := c.voters[0], c.voters[2]
+	each(c.office(1), (*voter).crash)
+	c.mustGoOn(v)
+	each(c.office(1), (*voter).start)
+	c.await("the proposal of its return", func() bool { return v.group.LoggedRoster().Counts(returning.Voter) })
+	returning.crash()
+	for _, s := range c.servers {
+		s.dark = true
+	}
+	c.run(3 * time.Second)
+	returning.restore(disk{})
+	c.settle()
+}
+
 // The first machine could be going on with the camps.
 func TestSuccessorDoesNotSpeakForItsOffice(t *testing.T) {
 	eachOffice(t, func(t *testing.T, c *cluster, replaced, other []*voter) {

@@ -147,7 +147,7 @@ func (g *Group) tickRestoration() {
 		g.loss.declare(nil, now)
 		g.broadcast(encodeMessage(kindDeclaration, []Voter{}))
 	}
-	if r.pending && r.leaptTo == 0 && g.roster.Counts(g.self) && g.Salvaging() && g.gathered() {
+	if r.pending && r.leaptTo == 0 && g.roster.Votes(g.self) && g.Salvaging() && g.gathered() {
 		g.leap()
 	}
 }

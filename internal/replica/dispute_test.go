@@ -15,11 +15,13 @@ func (m *machine) mustDispute() {
 }
 
 // forkValley lets that camp take some commits from the north, and then has the voters restored without them.
+// It takes three sites, since one of two offices commits nothing by itself.
 func forkValley(t *testing.T, lost int) (n *network, valley *machine) {
-	n = founded(t, twoOffices+"valley camp valley\n")
-	valley, old := n.machine("valley"), n.in("north")
+	n = founded(t, "n1 voter north\nn2 voter east\ns1 voter south\nserver camp ridge\nvalley camp valley\n")
+	valley, old := n.machine("valley"), n.hosts[:2]
 	copies := []voterCopy{old[0].copied(), old[1].copied()}
 	n.cut(true, "north", "south", "ridge")
+	n.cut(true, "east", "south", "ridge")
 	n.cut(true, "valley", "south", "ridge")
 	for i := range lost {
 		n.mustCommit(valley, fmt.Sprint("lost:", i+1))

@@ -12,7 +12,6 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/commit"
-	"emberline/internal/knownbug"
 	"emberline/internal/release"
 	"emberline/internal/state"
 	"emberline/internal/store"
@@ -304,8 +303,8 @@ func TestNewSeasonDoesNotStopTheReadsOfAReplicaThatIsBehind(t *testing.T) {
 }
 
 // The restarted voter may have acknowledged commits that only the dead one holds, and can't know
-// that its folder is current.
-func TestVoterRestartsWhileAnotherIsDown(t *testing.T) {
+// that its folder is current. Only camps could tell it that no such commits were made.
+func TestWithoutCampsAVoterThatRestartsWaitsForADeadOne(t *testing.T) {
 	n := founded(t, threeVoters)
 	primary, dead, restarted := n.roles()
 	n.crash(dead)
@@ -313,14 +312,12 @@ func TestVoterRestartsWhileAnotherIsDown(t *testing.T) {
 	n.run(3 * time.Second) // it has saved everything, as at a clean stop
 	n.crash(restarted)
 	n.start(restarted)
-	var symptom error
-	if !n.commits(primary, "e41:2", time.Minute) {
-		symptom = errors.New("two of three voters run, and nothing commits for a minute")
-		if why := restarted.report().Status().Stalled; !strings.Contains(why, "--lost "+dead.name) {
-			t.Errorf("the status says %q", why)
-		}
+	if n.commits(primary, "e41:2", time.Minute) {
+		t.Error("the restarted voter helps to commit")
 	}
-	knownbug.Stands(t, "commit-3", symptom)
+	if why := restarted.report().Status().Stalled; !strings.Contains(why, "--lost "+dead.name) {
+		t.Errorf("the status says %q", why)
+	}
 	n.start(dead)
 	n.mustCommit(primary, "e41:3")
 }

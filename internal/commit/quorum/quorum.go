@@ -195,3 +195,12 @@ func (j Joint) All(holds func(Roster) bool) bool {
 
 // Suffices is that of each roster.
 func (j Joint) Suffices(s Set) bool { return j.All(func(r Roster) bool { return r.Suffices(s) }) }
+
+// Needs is that of each roster.
+func (j Joint) Needs() string {
+	var needs []string
+	for _, r := range j {
+		needs = append(needs, r.Needs())
+	}
+	return strings.Join(slices.Compact(needs), ", and also ")
+}
