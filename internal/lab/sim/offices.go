@@ -131,7 +131,7 @@ func (w *world) restoreOffice(m *machine) bool {
 
 // noteAlone remembers the rosters under which some voters may have gone on alone.
 func (p *process) noteAlone() {
-	if w, g := p.world, p.group(); w.TwoOffices && g != nil {
+	if w, g := p.world, p.group(); g != nil && g.Roster().Arbitrated() {
 		r := g.LoggedRoster()
 		if r.Alone() && !slices.ContainsFunc(w.alone, func(o commit.Roster) bool { return o.Epoch == r.Epoch && slices.Equal(o.Absent, r.Absent) }) {
 			w.alone = append(w.alone, r)
@@ -157,7 +157,7 @@ func (w *world) wouldForgetAll(more ...*machine) bool {
 // forceIfAdvised does what the operations guide says after voters have been restored on new machines. Those need the
 // camps' consent, which a camp's server can't give if it has restarted since there last was a primary.
 func (w *world) forceIfAdvised() {
-	if !w.TwoOffices || len(w.replaced) == 0 {
+	if !w.roster().TwoOffices() || len(w.replaced) == 0 {
 		return
 	}
 	w.after(2*failoverMax, func() {
