@@ -31,25 +31,19 @@ func (c *Checkpoint) fork() *Checkpoint {
 	return &Checkpoint{c.Point, maps.Clone(c.Vector), c.Tables.Fork()}
 }
 
-// prefetchMax is how many entries the tables are told of ahead. More would leave the cache again.
-const prefetchMax = 128
-
 // apply moves the checkpoint on by the next block, or as far into it as it can. The vector
 // moved says where the whole block leaves each of its streams.
 func (c *Checkpoint) apply(b Block, moved Vector) error {
-	for i := range b.Entries {
-		if i%prefetchMax == 0 {
-			ahead := b.Entries[i:min(i+prefetchMax, len(b.Entries))]
-			c.Tables.Prefetch(len(ahead), func(i int) (id, result string) { return ahead[i].ID, ahead[i].Result })
+	n, err := c.Tables.ApplyAll(uint64(b.First), len(b.Entries), func(i int) (_ state.Position, id, result string) {
+		e := &b.Entries[i]
+		return state.Position{Stream: uint64(e.Stream), Seq: e.Seq}, e.ID, e.Result
+	})
+	if err != nil {
+		c.Point = Point{b.First + CSN(n) - 1, c.Digest.chain(b.Entries[:n])}
+		for _, applied := range b.Entries[:n] {
+			c.Vector[applied.Stream] = applied.Seq
 		}
-		e, at := &b.Entries[i], b.First+CSN(i)
-		if err := c.Tables.Apply(uint64(at), uint64(e.Stream), e.Seq, e.ID, e.Result); err != nil {
-			c.Point = Point{at - 1, c.Digest.chain(b.Entries[:i])}
-			for _, applied := range b.Entries[:i] {
-				c.Vector[applied.Stream] = applied.Seq
-			}
-			return fmt.Errorf("commit %d: %w", at, err)
-		}
+		return fmt.Errorf("commit %d: %w", c.Commit+1, err)
 	}
 	c.Point = Point{b.Last(), b.Digest}
 	maps.Copy(c.Vector, moved)

@@ -3,6 +3,8 @@ package state
 import (
 	"fmt"
 	"iter"
+	"math"
+	"math/bits"
 	"slices"
 )
 
@@ -12,100 +14,117 @@ type claim struct {
 	booking key
 }
 
-// The columns of a calendar.
+// A calendar lists the claims of one resource in order of time. They never overlap.
+//
+// Calendars are far larger than any cache, so a write costs what it touches of them. The claims therefore lie
+// in small leaves with some room to spare, and a lookup or a change needs the list of bounds and one leaf.
+type calendar struct {
+	leaves []leaf
+	bounds []Minute // a claim is in the first leaf whose bound is not before its end
+	claimFormat
+	owned bool // otherwise a fork may see leaves and bounds
+}
+
+// A leaf has the words of some claims, and then vacant ones. Only the sole leaf of a calendar can be empty.
+type leaf [leafWords]uint64
+
 const (
-	claimEnd = iota
-	claimLength
-	claimBooking
-	claimColumns
+	leafWords = 32
+	vacant    = math.MaxUint64
 )
 
-func (h claim) values() [claimColumns]uint32 {
-	return [...]uint32{claimEnd: uint32(h.End), claimLength: uint32(h.End - h.Start), claimBooking: uint32(h.booking)}
+// A claimFormat packs a claim into one word: from the top its end, its length and its booking. So words sort as
+// their claims do. If a calendar's numbers are too far apart for that, the booking takes a second word.
+type claimFormat struct {
+	base                  Minute // ends are counted from here
+	endShift, lengthShift uint8
+	extraWords            uint8
 }
 
-// A calendar lists the claims of one resource in order of time. They never overlap.
-type calendar struct {
-	// rows has room at both ends, so that a change moves only the claims on its shorter side.
-	rows       []byte
-	first, len int32  // the rows in use
-	span       Window // from the first claim to the last
-	columns    [claimColumns]column
-	rowBytes   uint8
-	owned      bool // otherwise a fork may see rows
+var wideClaims = claimFormat{endShift: 32, extraWords: 1}
+
+// formatFor returns a format for some claims, and for those that are likely to follow.
+func formatFor(claims []claim) claimFormat {
+	first, last, longest, topKey := MinuteMax, Minute(0), Minute(0), key(0)
+	for _, h := range claims {
+		first, last, longest, topKey = min(first, h.End), max(last, h.End), max(longest, h.End-h.Start), max(topKey, h.booking)
+	}
+	endBits, lengthBits, keyBits := bits.Len32(uint32(last-first)+1), bits.Len32(uint32(longest)), bits.Len32(uint32(topKey))
+	spare := 64 - endBits - lengthBits - keyBits
+	if spare < 0 {
+		return wideClaims
+	}
+	lengthBits, keyBits = lengthBits+spare/5, min(keyBits+spare/3, 32)
+	endBits = min(64-lengthBits-keyBits, 32)
+	slack := Minute(uint64(1)<<endBits-2) - (last - first)
+	return claimFormat{base: first - min(first, slack/2), endShift: uint8(64 - endBits), lengthShift: uint8(keyBits)}
 }
 
-// from returns the rows from that of claim i on.
-func (c *calendar) from(i int) []byte { return c.rows[c.bytes(int(c.first)+i):] }
+func (f *claimFormat) words() int { return 1 + int(f.extraWords) }
 
-func (c *calendar) bytes(rows int) int { return rows * int(c.rowBytes) }
+// endMax is what a vacant word has in the place of an end.
+func (f *claimFormat) endMax() uint64 { return vacant >> (f.endShift & 63) }
 
-func (c *calendar) count() int { return int(c.len) }
-
-func (c *calendar) at(i int) claim {
-	row := c.from(i)
-	end := Minute(c.columns[claimEnd].get(row))
-	return claim{Window{end - Minute(c.columns[claimLength].get(row)), end}, key(c.columns[claimBooking].get(row))}
+func (f *claimFormat) fits(h claim) bool {
+	return h.End >= f.base && uint64(h.End-f.base) < f.endMax() && uint64(h.End-h.Start)>>((f.endShift-f.lengthShift)&63) == 0 &&
+		(uint64(h.booking)>>(f.lengthShift&63) == 0 || f.extraWords > 0)
 }
 
-func (c *calendar) set(i int, h claim) {
-	row := c.from(i)
-	for j, v := range h.values() {
-		c.columns[j].set(row, v)
+func (f *claimFormat) read(words []uint64) claim {
+	end, low := f.base+Minute(words[0]>>(f.endShift&63)), words[0]&(1<<(f.endShift&63)-1)
+	h := claim{Window{end - Minute(low>>(f.lengthShift&63)), end}, key(low & (1<<(f.lengthShift&63) - 1))}
+	if f.extraWords > 0 {
+		h.booking = key(words[1])
 	}
+	return h
 }
 
-func (c *calendar) fits(h claim) bool {
-	for j, v := range h.values() {
-		if !c.columns[j].fits(v) {
-			return false
-		}
-	}
-	return true
+func (f *claimFormat) write(words []uint64, h claim) {
+	words[f.extraWords] = 0
+	words[0] = uint64(h.End-f.base)<<(f.endShift&63) | uint64(h.End-h.Start)<<(f.lengthShift&63)
+	words[f.extraWords] |= uint64(h.booking)
 }
 
-// after returns the index of the first claim that ends after m. Most of a write's time is
-// spent waiting for memory here, so it starts where m would be if the claims were evenly
-// spread, and takes doubling steps from there: at worst twice those of a binary search.
-func (c *calendar) after(m Minute) int {
-	if m >= c.span.End {
-		return c.count()
-	}
-	if m < c.span.Start {
-		return 0
-	}
-	rows, rowBytes, column := c.from(0), c.bytes(1), c.columns[claimEnd]
-	end := func(i int) Minute { return Minute(column.get(rows[i*rowBytes:])) }
-	guess := c.guess(m)
-	from, to := guess, guess
-	for step := 4; end(to) <= m; step *= 2 {
-		from, to = to+1, min(to+step, c.count()-1)
-	}
-	for step := 4; from > 0 && end(from-1) > m; step *= 2 {
-		from, to = max(from-step, 0), from-1
-	}
-	for from < to {
-		if middle := int(uint(from+to) / 2); end(middle) > m {
-			to = middle
-		} else {
-			from = middle + 1
-		}
-	}
-	return from
+// ifBelow returns n if a < b, and otherwise zero. A search that branched would guess wrong at every other step.
+func ifBelow(a, b uint64, n int) int {
+	_, borrow := bits.Sub64(a, b, 0)
+	return n & -int(borrow)
 }
 
-// guess returns where m would be if the claims were evenly spread.
-func (c *calendar) guess(m Minute) int {
-	into := min(max(m, c.span.Start), c.span.End) - c.span.Start
-	return int(uint64(into) * uint64(c.len) / uint64(max(c.span.End-c.span.Start, 1)))
+// rank returns the number of words before the first claim whose word is at least w.
+func (l *leaf) rank(w uint64, wordsEach int) (at int) {
+	for step := leafWords / 2; step >= wordsEach; step >>= 1 {
+		at += ifBelow(l[(at+step-wordsEach)&(leafWords-1)], w, step)
+	}
+	return at + ifBelow(l[at&(leafWords-1)], w, wordsEach)
+}
+
+// leafAfter returns the leaf for a claim that ends just after m. There must be a leaf.
+func (c *calendar) leafAfter(m Minute) (n int) {
+	for size := len(c.bounds); size > 1; size -= size >> 1 {
+		n += ifBelow(uint64(c.bounds[n+size>>1-1]), uint64(m)+1, size>>1)
+	}
+	return n
+}
+
+// seek returns that leaf, and the place for such a claim in it. All claims from there on end after m.
+func (c *calendar) seek(m Minute) (n, at int) {
+	n = c.leafAfter(m)
+	end := min(uint64(max(int64(m)+1-int64(c.base), 0)), c.endMax())
+	return n, c.leaves[n].rank(end<<(c.endShift&63), c.words())
 }
 
 // during yields the claims that overlap w, in order.
 func (c *calendar) during(w Window) iter.Seq[claim] {
 	return func(yield func(claim) bool) {
-		for i := c.after(w.Start); i < c.count(); i++ {
-			if h := c.at(i); h.Start >= w.End || !yield(h) {
-				return
+		if len(c.leaves) == 0 {
+			return
+		}
+		for n, at := c.seek(w.Start); n < len(c.leaves); n, at = n+1, 0 {
+			for l := &c.leaves[n]; at < leafWords && l[at] != vacant; at += c.words() {
+				if h := c.read(l[at:]); h.Start >= w.End || !yield(h) {
+					return
+				}
 			}
 		}
 	}
@@ -132,11 +151,14 @@ func (c *calendar) claimant(w Window, self key) key {
 	return noKey
 }
 
-// find returns a claim that must exist, and its index.
-func (c *calendar) find(start Minute) (claim, int) {
-	if i := c.after(start); i < c.count() {
-		if h := c.at(i); h.Start == start {
-			return h, i
+// find returns a claim that must exist, and its place.
+func (c *calendar) find(start Minute) (h claim, n, at int) {
+	if n, at = c.seek(start); at == leafWords || c.leaves[n][at] == vacant {
+		n, at = n+1, 0
+	}
+	if n < len(c.leaves) {
+		if h = c.read(c.leaves[n][at:]); h.Start == start {
+			return h, n, at
 		}
 	}
 	panic(fmt.Sprintf("state: no claim starts at minute %d", start))
@@ -144,87 +166,94 @@ func (c *calendar) find(start Minute) (claim, int) {
 
 // add takes a claim whose window is free.
 func (c *calendar) add(h claim) {
-	i, n := c.after(h.Start), c.count()
-	if i < n && c.at(i).Start < h.End {
-		panic(fmt.Sprintf("state: claim %v overlaps %v", h, c.at(i)))
-	}
-	if !c.fits(h) {
+	if c.own(); !c.fits(h) {
 		c.layOutFor(h)
-	} else if !c.owned || !c.hasRoom(1) {
-		c.reallocate()
 	}
-	if fullAtEnd := len(c.from(n)) < c.bytes(1); fullAtEnd || c.first > 0 && i < n/2 {
-		c.first--
-		copy(c.from(0), c.from(1)[:c.bytes(i)])
-	} else {
-		copy(c.from(i+1), c.from(i)[:c.bytes(n-i)])
+	n, at := c.seek(h.End - 1)
+	if c.leaves[n][leafWords-1] != vacant {
+		c.makeRoom(n)
+		n, at = c.seek(h.End - 1)
 	}
-	c.len++
-	c.set(i, h)
-	c.respan(i)
+	l, size := &c.leaves[n], c.words()
+	if l[at] != vacant && c.read(l[at:]).Start < h.End || at > 0 && c.read(l[at-size:]).End > h.Start {
+		panic(fmt.Sprintf("state: claim %v overlaps another", h))
+	}
+	copy(l[at+size:], l[at:])
+	c.write(l[at:], h)
 }
 
 func (c *calendar) remove(start Minute) {
-	_, i := c.find(start)
+	c.own()
+	_, n, at := c.find(start)
+	l, size := &c.leaves[n], c.words()
+	copy(l[at:], l[at+size:])
+	if l[leafWords-size], l[leafWords-1] = vacant, vacant; l[0] == vacant && len(c.leaves) > 1 {
+		c.leaves, c.bounds = slices.Delete(c.leaves, n, n+1), slices.Delete(c.bounds, n, n+1)
+		c.bounds[len(c.bounds)-1] = math.MaxUint32
+	}
+}
+
+// clear removes all claims, and keeps the memory.
+func (c *calendar) clear() {
+	if c.own(); len(c.leaves) > 0 {
+		c.leaves, c.bounds = c.leaves[:1], append(c.bounds[:0], math.MaxUint32)
+		c.leaves[0].fill(nil)
+	}
+}
+
+func (c *calendar) own() {
 	if !c.owned {
-		c.reallocate()
-	}
-	if c.len--; i < c.count()/2 {
-		copy(c.from(1), c.from(0)[:c.bytes(i)])
-		c.first++
-	} else {
-		copy(c.from(i), c.from(i + 1)[:c.bytes(c.count()-i)])
-	}
-	c.respan(i)
-}
-
-// respan updates the span after a change at index i.
-func (c *calendar) respan(i int) {
-	if last := c.count() - 1; last < 0 {
-		c.span = Window{}
-	} else if i == 0 || i >= last {
-		c.span = Window{c.at(0).Start, c.at(last).End}
+		c.leaves, c.bounds, c.owned = slices.Clone(c.leaves), slices.Clone(c.bounds), true
 	}
 }
 
-func (c *calendar) hasRoom(claims int) bool { return c.bytes(c.count()+claims) <= len(c.rows) }
+var emptyLeaf = leaf(slices.Repeat([]uint64{vacant}, leafWords))
 
-// newRows leaves less room to grow than append would, as calendars are much of the heap.
-func (c *calendar) newRows() []byte {
-	rows := slices.Grow([]byte(nil), c.bytes(c.count()+c.count()/16+4))
-	return rows[:cap(rows)]
+func (l *leaf) fill(words []uint64) {
+	*l = emptyLeaf
+	copy(l[:], words)
 }
 
-func (c *calendar) reallocate() { c.moveTo(c.newRows()) }
-
-// moveTo copies the claims to the middle of rows that nobody else has.
-func (c *calendar) moveTo(rows []byte) {
-	old := c.from(0)[:c.bytes(c.count())]
-	c.use(rows)
-	copy(c.from(0), old)
-}
-
-func (c *calendar) use(rows []byte) {
-	c.rows, c.first, c.owned = rows, int32((len(rows)/c.bytes(1)-c.count())/2), true
-}
-
-// layOutFor moves the claims to rows that can also take h.
-func (c *calendar) layOutFor(h claim) {
-	var extents [claimColumns]extent
-	take := func(h claim) {
-		for j, v := range h.values() {
-			extents[j].take(v)
+// makeRoom shares the claims of a full leaf with its neighbours, and with a new leaf if those are nearly full too.
+// Leaves are then about 86% full, where splitting one in two would leave them 69% full.
+func (c *calendar) makeRoom(n int) {
+	const neighbours = 2
+	from, to, size := max(n-neighbours, 0), min(n+neighbours+1, len(c.leaves)), c.words()
+	words := make([]uint64, 0, (2*neighbours+1)*leafWords)
+	for i := from; i < to; i++ {
+		words = append(words, c.leaves[i][:c.leaves[i].rank(vacant, size)]...)
+	}
+	if len(words) > (to-from)*(leafWords-2*size) {
+		if count := len(c.leaves); count == cap(c.leaves) { // calendars are much of the heap, so they grow less than append would
+			c.leaves = append(slices.Grow([]leaf(nil), count+count/10+1), c.leaves...)
 		}
+		c.leaves, c.bounds = slices.Insert(c.leaves, to, leaf{}), slices.Insert(c.bounds, from, 0)
+		to++
 	}
-	take(h)
-	extents[claimBooking].take(uint32(min(4*uint64(h.booking), uint64(noKey)))) // keys only grow
-	for i := range c.count() {
-		take(c.at(i))
+	c.spread(words, from, to)
+}
+
+// spread shares words evenly among some leaves. The bound of the last stays.
+func (c *calendar) spread(words []uint64, from, to int) {
+	for n, size := from, c.words(); n < to; n++ {
+		share := len(words) / size / (to - n) * size
+		if c.leaves[n].fill(words[:share]); n < to-1 {
+			c.bounds[n] = c.read(words[share-size:]).End
+		}
+		words = words[share:]
 	}
-	old := *c
-	c.rowBytes = layOut(c.columns[:], extents[:])
-	c.use(c.newRows())
-	for i := range c.count() {
-		c.set(i, old.at(i))
+}
+
+// layOutFor changes to a format that can also take h.
+func (c *calendar) layOutFor(h claim) {
+	claims := slices.AppendSeq(make([]claim, 0, len(c.leaves)*leafWords+1), c.during(Window{End: MinuteMax}))
+	c.claimFormat = formatFor(append(claims, h))
+	words := make([]uint64, len(claims)*c.words())
+	for i, h := range claims {
+		c.write(words[i*c.words():], h)
 	}
+	count := len(words)/(leafWords-2) + 1
+	c.leaves, c.bounds = resize(c.leaves, count), resize(c.bounds, count)
+	c.bounds[count-1] = math.MaxUint32
+	c.spread(words, 0, count)
 }

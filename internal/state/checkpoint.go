@@ -13,7 +13,7 @@ import (
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
-const checkpointVersion = 90
+const checkpointVersion = 100
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 
@@ -259,13 +259,21 @@ func (t *tape) resource(s *Tables, n int) {
 }
 
 func (t *tape) calendar(c *calendar) {
-	if t.rows(&c.rows, &c.rowBytes, c.columns[:]); t.loading {
+	word(t, &c.base)
+	word(t, &c.endShift)
+	word(t, &c.lengthShift)
+	if word(t, &c.extraWords); t.loading {
 		c.owned = true
 	}
-	word(t, &c.first)
-	word(t, &c.len)
-	word(t, &c.span.Start)
-	word(t, &c.span.End)
+	list(t, &c.bounds, func(m *Minute) { word(t, m) })
+	list(t, &c.leaves, func(l *leaf) {
+		if t.loading {
+			l.fill(nil)
+		}
+		for i := range min(t.count(l.rank(vacant, c.words()), 8), leafWords) {
+			t.long(&l[i])
+		}
+	})
 }
 
 func (t *tape) rows(rows *[]byte, rowBytes *uint8, columns []column) {
@@ -296,10 +304,10 @@ func word[T ~uint8 | ~uint16 | ~int32 | ~uint32](t *tape, v *T) {
 }
 
 func (t *tape) long(v *uint64) {
-	low, high := uint32(*v), uint32(*v>>32)
-	word(t, &low)
-	if word(t, &high); t.loading {
-		*v = uint64(high)<<32 | uint64(low)
+	if !t.loading {
+		t.data = binary.LittleEndian.AppendUint64(t.data, *v)
+	} else if b := t.take(8); b != nil {
+		*v = binary.LittleEndian.Uint64(b)
 	}
 }
 

@@ -96,16 +96,7 @@ func (c *chunk) read(row []byte) record {
 	}
 }
 
-// touch reads a record's memory, and waits for nothing that it reads; see prefetch.go.
-func (c *chunk) touch(i key) uint64 {
-	switch {
-	case c.plain != nil:
-		return uint64(c.plain[i].bits)
-	case c.rowBytes != 0 && !c.shelved.has(i):
-		return uint64(c.row(i)[0])
-	}
-	return 0
-}
+func (c *chunk) isShelved(i key) bool { return c.plain == nil && c.shelved.has(i) }
 
 // set needs a chunk that is owned. A key that was shelved gets a row again.
 func (c *chunk) set(i key, r record) {

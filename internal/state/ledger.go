@@ -100,7 +100,7 @@ func (l *ledger) get(k key) record {
 		return record{}
 	}
 	c, i := &l.chunks[k/chunkSize], k%chunkSize
-	if !c.shelved.has(i) {
+	if !c.isShelved(i) {
 		return c.get(i)
 	}
 	if f := &l.fetched; f.batch != c.lastBatch || f.index != i {

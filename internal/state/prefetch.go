@@ -1,183 +1,167 @@
 package state
 
-// Applying a write follows a few chains of pointers, some twenty links in all, and most of
-// them are in no cache. One write at a time, it would wait for each link in turn. Prefetch
-// takes the same link of many writes in one short loop, so that the processor fetches them
-// side by side. What it decodes on the way is kept for Apply.
+import "unsafe"
 
-// A prefetch holds the results of the writes that are to be applied next.
-type prefetch struct {
-	changes []change
-	next    int // those before it have been applied
+// Applying a write follows a few chains of pointers, and most of their links are in no cache. One write at a
+// time, the processor would wait for each link in turn. So ApplyAll works as a pipeline: while it applies one
+// write, it asks for the next link of each of the following few, which has arrived by the time that it is needed.
 
-	clients []uint32
-	homes   []int
-	slots   []slotAhead
-	// touched gathers what was read, or the compiler would leave the reads out.
-	touched uint64
+// stages is the length of that pipeline.
+const stages = 8
+
+// A coming is a write in the pipeline.
+type coming struct {
+	change
+	ready    bool    // it has been decoded, and has its keys and resources
+	released slotRef // the first slot that its booking has now, if frees is set
+	frees    bool
 }
 
-type slotAhead struct {
-	resource resourceNumber
-	start    Minute
-	at       int
-}
-
-// Prefetch makes it quicker to Apply n writes next. It changes no answer. The cache keeps what
-// about a hundred writes touch, so n should be no more.
-func (t *Tables) Prefetch(n int, entry func(i int) (id, result string)) {
-	p := &t.prefetch
-	p.changes, p.next = resize(p.changes, n), 0
-	for i := range p.changes {
-		if id, result := entry(i); t.read(&p.changes[i], id, result) != nil {
-			p.changes = p.changes[:i] // a write before it may put the resource that it lacks
-			break
-		}
-	}
-	p.touchIDs(t.names.ids)
-	for i := range p.changes {
-		t.findKeys(&p.changes[i])
-	}
-	p.touchOwners(t.names.owners)
-	p.touchRecords(&t.ledger)
-	p.touchCalendars(t)
-	p.touchBoards(t.board, t.extras[orders])
-}
-
-// changeFor returns what Prefetch has decoded for a write, or else decodes it.
-func (t *Tables) changeFor(id, result string) (*change, error) {
-	p := &t.prefetch
-	if p.next == len(p.changes) || p.changes[p.next].id != id || p.changes[p.next].row != result {
-		p.changes, p.next = resize(p.changes, 1), 1
-		c := &p.changes[0]
-		if err := t.read(c, id, result); err != nil {
-			return nil, err
-		}
-		t.findKeys(c)
-		return c, nil
-	}
-	p.next++
-	return &p.changes[p.next-1], nil
-}
-
-func (p *prefetch) touchIDs(t *idTable) {
-	for i := range p.changes {
-		c := &p.changes[i]
-		if p.addClient(t, c.id); len(c.Effects) > 0 && c.Effects[0].Booking != "" {
-			p.addClient(t, c.Effects[0].Booking)
-		}
-	}
-	for _, c := range p.clients {
-		pages := t.clients[c].pages
-		p.touched += uint64(t.pages[pages[len(pages)-1]].number)
-	}
-	p.clients = p.clients[:0]
-}
-
-func (p *prefetch) addClient(t *idTable, id string) {
-	if name, _, ok := splitID(id); ok {
-		if c, ok := t.clientAt[name]; ok {
-			p.clients = append(p.clients, c)
-		}
-	}
-}
-
-func (p *prefetch) touchOwners(t *ownerTable) {
-	p.homes = p.homes[:0]
-	for i := range p.changes {
-		if c := &p.changes[i]; len(c.Effects) > 0 && c.Effects[0].Kind == PutBooking {
-			p.homes = append(p.homes, t.home(labelRow{Labels: Labels{c.By, c.Effects[0].Crew, c.Effects[0].Incident}}))
-		}
-	}
-	for _, i := range p.homes {
-		if o := t.index[i]; o != anybody && t.names[o-1] != "" {
-			p.touched += uint64(t.names[o-1][0])
-		}
-	}
-}
-
-// touchRecords also lists the slots that will be granted and released.
-func (p *prefetch) touchRecords(l *ledger) {
-	for i := range p.changes {
-		p.touched += l.touchChunk(p.changes[i].key) + l.touchChunk(p.changes[i].booking)
-	}
-	for i := range p.changes {
-		p.touched += l.touchRecord(p.changes[i].key) + l.touchRecord(p.changes[i].booking)
-	}
-	p.slots = p.slots[:0]
-	for i := range p.changes {
-		c := &p.changes[i]
-		for _, g := range c.grants {
-			p.slots = append(p.slots, slotAhead{resource: g.resource, start: g.Start})
-		}
-		if c.booking != c.key && !l.isShelved(c.booking) {
-			if r := l.get(c.booking); r.is(active) {
-				p.slots = append(p.slots, slotAhead{resource: r.firstSlot().resource, start: r.start})
+// ApplyAll is Apply for n consecutive commits, and takes about half the time. It returns how many it has applied.
+func (t *Tables) ApplyAll(first uint64, n int, entry func(i int) (at Position, id, result string)) (applied int, err error) {
+	defer t.emptyPipeline(n)
+	at := func(i int) *coming { return &t.pipeline[uint(i)%stages] }
+	ready := func(i int) bool { return uint(i) < uint(n) && at(i).ready }
+	for i := -6; i < n; i++ {
+		if c := at(i + 6); i+6 < n {
+			c.Position, c.id, c.row = entry(i + 6)
+			if c.ready = t.prepare(&c.change) == nil; c.ready { // a write before it may put the resource that it lacks
+				t.fetchHeads(c)
 			}
 		}
-	}
-}
-
-func (l *ledger) isShelved(k key) bool {
-	return int(k/chunkSize) < len(l.chunks) && l.chunks[k/chunkSize].shelved.has(k%chunkSize)
-}
-
-// touchBoards fetches the pages that say whether the keys have notices or an order, and then those rows.
-func (p *prefetch) touchBoards(notices, orders board) {
-	for i := range p.changes {
-		c := &p.changes[i]
-		p.touched += notices.page(c.key).keys + notices.page(c.booking).keys + orders.page(c.booking).keys
-	}
-	for i := range p.changes {
-		c := &p.changes[i]
-		if len(c.Effects) > 1 || notices.page(c.booking).has(c.booking) {
-			p.touched += notices.page(c.booking).touch()
+		if ready(i + 5) {
+			t.fetchRecords(at(i + 5))
 		}
-		if c.booking != c.key && (len(c.Effects) > 1 || orders.page(c.booking).has(c.booking)) {
-			p.touched += orders.page(c.booking).touch()
+		if ready(i + 4) {
+			t.fetchGranted(at(i + 4))
+		}
+		if c := at(i + 3); ready(i+3) && c.frees {
+			t.calendars[c.released.resource].fetchBounds()
+		}
+		if c := at(i + 2); ready(i+2) && c.frees {
+			t.calendars[c.released.resource].fetchLeaf(c.released.start)
+		}
+		if i < 0 {
+			continue
+		}
+		if !ready(i) {
+			if err := t.prepare(&at(i).change); err != nil {
+				return i, err
+			}
+		}
+		if err := t.commit(&at(i).change, first+uint64(i)); err != nil {
+			return i, err
+		}
+	}
+	return n, nil
+}
+
+// emptyPipeline lets go of the texts of the last writes. Each would keep its whole block in memory.
+func (t *Tables) emptyPipeline(used int) {
+	for i := range min(used, stages) {
+		c := &t.pipeline[i]
+		c.id, c.row = "", ""
+		c.Result.clear()
+	}
+}
+
+// fetch asks for the line of the cache that has the start of *p, and doesn't wait for it.
+func fetch[T any](p *T) { fetchLine(unsafe.Pointer(p)) }
+
+func (t *Tables) fetchHeads(c *coming) {
+	for _, g := range c.grants {
+		fetch(&t.calendars[g.resource])
+	}
+	t.ledger.fetchChunk(c.key)
+	if fetch(t.board.page(c.key)); c.edits() {
+		t.ledger.fetchChunk(c.booking)
+		fetch(t.board.page(c.booking))
+		fetch(t.extras[orders].page(c.booking))
+		fetch(t.extras[reaches].page(c.booking))
+	}
+}
+
+// edits reports whether the first effect is about another write's booking.
+func (c *coming) edits() bool { return c.booking != c.key && c.booking != noKey }
+
+func (t *Tables) fetchRecords(c *coming) {
+	for _, g := range c.grants {
+		t.calendars[g.resource].fetchBounds()
+	}
+	if t.ledger.fetchRecord(c.key); c.edits() {
+		t.ledger.fetchRecord(c.booking)
+		t.extras[orders].page(c.booking).fetchRows()
+		t.extras[reaches].page(c.booking).fetchRows()
+	}
+	if p := t.board.page(c.booking); len(c.Effects) > 1 || p.has(c.booking) {
+		p.fetchRows()
+	}
+}
+
+func (t *Tables) fetchGranted(c *coming) {
+	for _, g := range c.grants {
+		t.calendars[g.resource].fetchLeaf(g.Start)
+	}
+	if c.frees = false; c.edits() {
+		if c.released, c.frees = t.ledger.firstSlot(c.booking); c.frees {
+			fetch(&t.calendars[c.released.resource])
 		}
 	}
 }
 
-func (p *boardPage) touch() (sum uint64) {
-	const line, most = 64, 1024 // the processor follows longer rows by itself
-	for at := 0; at < min(len(p.rows), most); at += line {
-		sum += uint64(p.rows[at])
-	}
-	return sum
-}
-
-func (l *ledger) touchChunk(k key) uint64 {
+func (l *ledger) fetchChunk(k key) {
 	if n := int(k / chunkSize); n < len(l.chunks) {
 		c := &l.chunks[n]
-		return uint64(len(c.rows)) + uint64(c.rowBytes) + c.shelved[k%chunkSize/64]
+		if fetch(c); n < len(l.chunks)-plainChunks {
+			fetch(&c.columns[recordColumns-1])
+			fetch(&c.shelved[len(c.shelved)-1])
+		}
 	}
-	return 0
 }
 
-func (l *ledger) touchRecord(k key) uint64 {
-	if n := int(k / chunkSize); n < len(l.chunks) {
-		return l.chunks[n].touch(k % chunkSize)
+func (l *ledger) fetchRecord(k key) {
+	if n, i := int(k/chunkSize), k%chunkSize; n < len(l.chunks) {
+		if c := &l.chunks[n]; c.plain != nil {
+			fetch(&c.plain[i])
+		} else if c.rowBytes != 0 && !c.shelved.has(i) {
+			row := c.row(i)
+			fetch(&row[0])
+			fetch(&row[c.rowBytes-1])
+		}
 	}
-	return 0
 }
 
-func (p *prefetch) touchCalendars(t *Tables) {
-	const claimsPerLine = 8 // of the cache
-	for i := range p.slots {
-		n := p.slots[i].resource
-		p.touched += t.fleet.members[n].idHash + uint64(t.calendars[n].span.End)
+// firstSlot returns that of an active booking, without a look at the shelf.
+func (l *ledger) firstSlot(k key) (slotRef, bool) {
+	n, i := int(k/chunkSize), k%chunkSize
+	if n >= len(l.chunks) || l.chunks[n].isShelved(i) {
+		return slotRef{}, false
 	}
-	for i := range p.slots {
-		a := &p.slots[i]
-		a.at = t.calendars[a.resource].guess(a.start)
+	r := l.chunks[n].get(i)
+	return r.firstSlot(), r.is(active)
+}
+
+const lineBytes = 64
+
+func (p *boardPage) fetchRows() {
+	const most = 8 * lineBytes // the processor follows longer rows by itself
+	for at := 0; at < min(len(p.rows), most); at += lineBytes {
+		fetch(unsafe.StringData(p.rows[at:]))
 	}
-	for i := range p.slots {
-		c, at := &t.calendars[p.slots[i].resource], p.slots[i].at
-		if last := c.count() - 1; last >= 0 {
-			for step := -2 * claimsPerLine; step <= 2*claimsPerLine; step += claimsPerLine {
-				p.touched += uint64(c.from(min(max(at+step, 0), last))[0])
-			}
+}
+
+func (c *calendar) fetchBounds() {
+	if n := len(c.bounds); n > 1 {
+		fetch(&c.bounds[n/4])
+		fetch(&c.bounds[n*3/4])
+	}
+}
+
+func (c *calendar) fetchLeaf(m Minute) {
+	if len(c.leaves) > 0 {
+		l := &c.leaves[c.leafAfter(m)]
+		for at := 0; at < leafWords; at += lineBytes / 8 {
+			fetch(&l[at])
 		}
 	}
 }

@@ -24,7 +24,7 @@ type Tables struct {
 	turnedAway turnedAway
 	former     []FormerHold
 
-	prefetch prefetch
+	pipeline [stages]coming
 	trial    *Overlay // nil until it is first needed
 }
 
@@ -74,11 +74,27 @@ func (t *Tables) Detach() *Tables {
 // ErrUnknownEffect for a result of a later release, and another error for one that is
 // malformed or can't be true of this state. After an error nothing has changed.
 func (t *Tables) Apply(commit, stream, seq uint64, id, result string) error {
-	c, err := t.changeFor(id, result)
-	if err != nil {
+	c := &t.pipeline[0].change
+	c.Position, c.id, c.row = Position{stream, seq}, id, result
+	if err := t.prepare(c); err != nil {
 		return err
 	}
-	if c.Position, c.commit = (Position{stream, seq}), commit; c.laterMayFail() {
+	return t.commit(c, commit)
+}
+
+// prepare decodes the result of c, and finds its keys and resources. It changes no answer.
+func (t *Tables) prepare(c *change) error {
+	err := t.read(c, c.id, c.row)
+	if err == nil {
+		t.findKeys(c)
+	}
+	return err
+}
+
+// commit applies a change that has been prepared.
+func (t *Tables) commit(c *change, commit uint64) error {
+	stream, seq, id, result := c.Stream, c.Seq, c.id, c.row
+	if c.commit = commit; c.laterMayFail() {
 		// Whether a later effect fits depends on the earlier ones, and tables can't undo.
 		if t.trial == nil {
 			t.trial = t.Overlay()
@@ -126,7 +142,7 @@ func (t *Tables) conflicts(k key) []uint64 { return t.ledger.conflicts(k) }
 
 func (t *Tables) appendSlots(slots []grant, k key, r record) []grant {
 	for ref := range t.ledger.slots(k, r) {
-		h, _ := t.calendars[ref.resource].find(ref.start)
+		h, _, _ := t.calendars[ref.resource].find(ref.start)
 		slots = append(slots, grant{h.Window, ref.resource, ref.choice})
 	}
 	return slots

@@ -1,0 +1,10 @@
+//go:build amd64 || arm64
+
+package state
+
+import "unsafe"
+
+// fetchLine is the processor's prefetch instruction, which Go offers only to its own runtime.
+//
+//go:noescape
+func fetchLine(p unsafe.Pointer)

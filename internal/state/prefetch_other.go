@@ -1,0 +1,7 @@
+//go:build !amd64 && !arm64
+
+package state
+
+import "unsafe"
+
+func fetchLine(unsafe.Pointer) {}
