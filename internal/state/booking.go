@@ -90,7 +90,7 @@ func (e *Effect) appendRow(b []byte) []byte {
 	return b
 }
 
-func (in *RowReader) row(e *Effect) {
+func (in *RowReader) booking(e *Effect) {
 	flags := in.Byte()
 	e.Status, e.Changed, e.Known = Status(flags%rowChanged), flags&rowChanged != 0, flags&rowKnown != 0
 	e.Booking, e.Slots, e.Crew, e.Incident, e.Note = in.Text(), in.anySlots(e.Slots), in.Text(), in.Text(), in.Text()

@@ -218,7 +218,7 @@ func (v *view) spell(found finding) Change {
 // Only open time counts, since a replica with a base can't say who has the rest, and all must list the same.
 func (v *view) blame(k key, c *Change) string {
 	for _, s := range c.Was {
-		n, ok := v.fleet.numbers[s.Resource]
+		n, ok := v.fleet.numbers.find(s.Resource)
 		switch {
 		case !ok:
 		case c.Cause == CauseHeld, CauseDiverted <= c.Cause && c.Cause <= CauseUnfounded:

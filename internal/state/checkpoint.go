@@ -94,7 +94,7 @@ func (t *tape) state(s *Tables) {
 		t.chunk(c)
 		t.batches(c, s.ledger.Shelf)
 	})
-	t.owners(s.names.owners)
+	texts(t, &s.names.owners.names)
 	t.revocations(&s.revoked)
 	t.passed(s.passed)
 	t.long(&s.head)
@@ -126,15 +126,12 @@ func (t *tape) ids(ids *idTable) {
 		word(t, &p.used)
 	})
 	list(t, &ids.clients, func(c *client) {
-		t.text(&c.name)
+		word(t, &c.latest)
+		word(t, &c.latestNumber)
 		list(t, &c.pages, func(p *uint32) { word(t, p) })
 	})
 	word(t, &ids.loosePage)
-	if t.loading {
-		for i, c := range ids.clients {
-			ids.clientAt[c.name] = uint32(i)
-		}
-	}
+	texts(t, &ids.clientNames)
 
 	t.loose(&ids.loose)
 }
@@ -210,17 +207,11 @@ func (t *tape) batches(c *chunk, shelf Shelf) {
 	})
 }
 
-func (t *tape) owners(table *ownerTable) {
-	if list(t, &table.names, t.text); t.loading {
-		table.reindex()
-	}
-}
-
 func (t *tape) revocations(rs *Revocations) {
 	all := rs.list
 	list(t, &all, func(r *Revoked) {
-		in := RowReader{rest: string(AppendRevocation(nil, &r.Revocation))}
-		for _, text := range [...]*string{&in.rest, &r.ID, &r.By, &r.Note} {
+		in := RowReader{row: string(AppendRevocation(nil, &r.Revocation))}
+		for _, text := range [...]*string{&in.row, &r.ID, &r.By, &r.Note} {
 			t.text(text)
 		}
 		if t.loading {
@@ -249,9 +240,9 @@ func (t *tape) resource(s *Tables, n int) {
 	}
 	var in RowReader
 	var r Resource
-	t.text(&in.rest)
+	t.text(&in.row)
 	in.Resource(&r)
-	if _, twice := f.numbers[r.ID]; in.failed || twice {
+	if _, twice := f.numbers.find(r.ID); in.failed || twice {
 		t.fail()
 		return
 	}

@@ -21,7 +21,7 @@ const (
 	recordColumns
 )
 
-func (r record) values() [recordColumns]uint32 {
+func (r *record) values() [recordColumns]uint32 {
 	return [...]uint32{
 		recordOrder: r.order, recordVersion: r.version, recordStart: uint32(r.start), recordBits: r.bits, recordOwner: uint32(r.owner),
 		recordStatus: uint32(r.status), recordSource: uint32(r.source), recordSeq: r.seq,
@@ -60,6 +60,19 @@ func (s *keySet) below(i key) int {
 		n += bits.OnesCount64(word)
 	}
 	return n
+}
+
+// others yields the keys that are not in the set, in order.
+func (s *keySet) others() iter.Seq[key] {
+	return func(yield func(key) bool) {
+		for n, word := range s {
+			for word = ^word; word != 0; word &= word - 1 {
+				if !yield(key(64*n+bits.TrailingZeros64(word)) % chunkSize) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (s *keySet) count() (n int) {
@@ -104,28 +117,40 @@ func (c *chunk) set(i key, r record) {
 		c.plain[i] = r
 		return
 	}
-	if !c.shelved.has(i) && c.get(i).isDead() {
-		c.dead--
-	}
 	if r.isDead() {
 		c.dead++
 	}
-	if c.shelved.has(i) || !c.write(c.row(i), r) {
-		records := c.all()
-		records[i] = r
-		c.shelved.remove(i)
-		c.pack(&records)
+	if !c.shelved.has(i) {
+		row := c.row(i)
+		if (record{bits: c.columns[recordBits].get(row)}).isDead() {
+			c.dead--
+		}
+		if c.write(row, &r) {
+			return
+		}
 	}
+	c.packWith(i, r)
 }
 
-// write reports whether r fits in a row. If it doesn't, the row is spoilt.
-func (c *chunk) write(row []byte, r record) bool {
-	for j, v := range r.values() {
+func (c *chunk) packWith(i key, r record) {
+	var records [chunkSize]record
+	c.unpack(&records)
+	records[i] = r
+	c.shelved.remove(i)
+	c.pack(&records)
+}
+
+// write reports whether r fits in a row.
+func (c *chunk) write(row []byte, r *record) bool {
+	values := r.values()
+	for j, v := range &values {
 		if !c.columns[j].fits(v) {
 			return false
 		}
-		c.columns[j].set(row, v)
 	}
+	var packed [rowBytesMax + rowPadding]byte
+	writeRow(packed[:], &c.columns, &values)
+	copy(row, packed[:c.rowBytes])
 	return true
 }
 
@@ -134,12 +159,17 @@ func (c *chunk) all() (records [chunkSize]record) {
 	if c.plain != nil {
 		return *c.plain
 	}
-	for i, rows := key(0), c.rows; len(rows) > 0; i++ {
-		if !c.shelved.has(i) {
+	c.unpack(&records)
+	return records
+}
+
+// unpack is all for a packed chunk, and records that are zero.
+func (c *chunk) unpack(records *[chunkSize]record) {
+	if rows := c.rows; len(rows) > 0 {
+		for i := range c.shelved.others() {
 			records[i], rows = c.read(rows), rows[c.rowBytes:]
 		}
 	}
-	return records
 }
 
 // bookings yields the records of some owners' active bookings, without their order and version.
@@ -154,7 +184,7 @@ func (c *chunk) bookings(owners ownerSet) iter.Seq2[key, record] {
 			return
 		}
 		ownerOf, bitsOf, startOf, size := c.columns[recordOwner], c.columns[recordBits], c.columns[recordStart], int(c.rowBytes)
-		for i, rows := key(0), c.rows; len(rows) > 0; i++ {
+		for i, rows := key(0), c.rows; len(rows) > rowPadding; i++ {
 			if c.shelved.has(i) {
 				continue
 			}
@@ -178,56 +208,64 @@ func (c *chunk) wantsShelving() bool {
 
 // shelve moves the dead records to the shelf, and packs the others in new rows.
 func (c *chunk) shelve(shelf Shelf) {
-	records := c.all()
-	var batch []byte
+	records := c.plain
+	if records == nil {
+		records = new([chunkSize]record)
+		c.unpack(records)
+	}
+	batch := make([]byte, 0, 8*chunkSize)
 	var last shelved
-	for i, r := range &records {
-		if next := (shelved{key(i), r}); r.isDead() {
-			batch, last, records[i] = next.appendAfter(batch, last), next, record{}
-			c.shelved.add(key(i))
+	for i := range c.shelved.others() {
+		if records[i].isDead() {
+			next := shelved{i, records[i]}
+			batch, last = next.appendAfter(batch, &last), next
+			c.shelved.add(i)
 		}
 	}
-	if c.dead = 0; batch != nil {
+	if c.dead = 0; len(batch) > 0 {
 		c.lastBatch = putBatch(shelf, c.lastBatch, batch)
 	}
-	c.pack(&records)
+	c.pack(records)
 }
 
-// pack puts records in the place of the chunk's, in new rows. Those of shelved keys are zero.
+// pack puts records in the place of the chunk's, in new rows. It passes over those of shelved keys.
 func (c *chunk) pack(records *[chunkSize]record) {
+	kept := make([][recordColumns]uint32, 0, chunkSize)
+	for i := range c.shelved.others() {
+		kept = append(kept, records[i].values())
+	}
 	var extents [recordColumns]extent
-	for i := range records {
-		for j, v := range records[i].values() {
-			extents[j].take(v)
+	for j := range extents {
+		var e extent
+		for i := range kept {
+			e = e.with(kept[i][j])
 		}
+		extents[j] = e
 	}
 	if extents[recordVersion].top > 0 { // these bookings are being edited, from any stream and under ever higher keys
 		for _, j := range [...]int{recordVersion, recordStatus, recordSource} {
 			if top := extents[j].top; top > 0 {
-				extents[j].take(1)
-				extents[j].take(uint32(min(4*uint64(top), uint64(noKey))))
+				extents[j] = extents[j].with(1).with(uint32(min(4*uint64(top), uint64(noKey))))
 			}
 		}
 	}
 	c.rowBytes = layOut(c.columns[:], extents[:])
-	c.plain, c.rows = nil, make([]byte, (chunkSize-c.shelved.count())*int(c.rowBytes))
-	for i, rows := key(0), c.rows; len(rows) > 0; i++ {
-		if !c.shelved.has(i) {
-			for j, v := range records[i].values() {
-				c.columns[j].set(rows, v)
-			}
-			rows = rows[c.rowBytes:]
-		}
+	c.plain, c.rows = nil, make([]byte, len(kept)*int(c.rowBytes)+rowPadding)
+	for i := range kept {
+		writeRow(c.rows[i*int(c.rowBytes):], &c.columns, &kept[i])
 	}
 }
 
-// own copies what a fork may see.
-func (c *chunk) own() {
+// own copies what a fork may see. A new chunk takes the spare records, if there are any.
+func (c *chunk) own(spare **[chunkSize]record) {
 	switch {
 	case c.plain != nil:
 		c.plain = new(*c.plain)
 	case c.rowBytes != 0:
 		c.rows = slices.Clone(c.rows)
+	case *spare != nil:
+		c.plain, *spare = *spare, nil
+		clear(c.plain[:])
 	default:
 		c.plain = new([chunkSize]record)
 	}

@@ -35,14 +35,14 @@ type fleet struct {
 	members []*member
 	kinds   map[string]places // of the resources in service, by the fold.Key of their kind
 
-	numbers   map[string]resourceNumber
+	numbers   dictionary[resourceNumber]
 	spellings map[string][]resourceNumber // by the fold.Key of their ids; see spelling.go
 	byID      []resourceNumber
 	ownsIDs   bool // otherwise another fleet may see numbers, spellings and byID
 }
 
 func newFleet() *fleet {
-	return &fleet{numbers: map[string]resourceNumber{}, spellings: map[string][]resourceNumber{}, kinds: map[string]places{}}
+	return &fleet{spellings: map[string][]resourceNumber{}, kinds: map[string]places{}}
 }
 
 func (f *fleet) fork() *fleet {
@@ -92,6 +92,12 @@ func (r Resource) export() Resource {
 	return r
 }
 
+// number needs a resource that is in the fleet.
+func (f *fleet) number(id string) resourceNumber {
+	n, _ := f.numbers.find(id)
+	return n
+}
+
 // rank returns where id is, or would be, in byID.
 func (f *fleet) rank(id string) (int, bool) {
 	return slices.BinarySearchFunc(f.byID, id, func(n resourceNumber, id string) int {
@@ -101,7 +107,7 @@ func (f *fleet) rank(id string) (int, bool) {
 
 // put adds a resource and returns nil, or replaces one and returns what it was.
 func (f *fleet) put(m *member) (old *member) {
-	n, ok := f.numbers[m.ID]
+	n, ok := f.numbers.find(m.ID)
 	if !ok {
 		f.add(m)
 		return nil
@@ -119,13 +125,13 @@ func (f *fleet) put(m *member) (old *member) {
 
 func (f *fleet) add(m *member) {
 	if !f.ownsIDs {
-		f.numbers, f.spellings, f.byID, f.ownsIDs = maps.Clone(f.numbers), maps.Clone(f.spellings), slices.Clone(f.byID), true
+		f.numbers, f.spellings, f.byID, f.ownsIDs = f.numbers.clone(), maps.Clone(f.spellings), slices.Clone(f.byID), true
 	}
 	n := resourceNumber(len(f.members))
 	rank, _ := f.rank(m.ID)
 	f.byID = slices.Insert(f.byID, rank, n)
 	f.members = append(f.members, m)
-	f.numbers[m.ID] = n
+	f.numbers.intern(m.ID)
 	f.addSpelling(n)
 	f.list(n)
 }
@@ -136,7 +142,7 @@ func (f *fleet) removeLast() {
 	f.unlist(n)
 	rank, _ := f.rank(f.members[n].ID)
 	f.byID = slices.Delete(f.byID, rank, rank+1)
-	delete(f.numbers, f.members[n].ID)
+	f.numbers.removeLast()
 	f.removeSpelling(n)
 	f.members = f.members[:n]
 }

@@ -163,7 +163,7 @@ func (v *view) setHold(h *Hold, newTerms bool) {
 // refer changes the lists of holds that a hold's resources have.
 func (v *view) refer(h *Hold, change func([]holdRef) []holdRef) {
 	for _, id := range h.Resources {
-		m := *v.fleet.members[v.fleet.numbers[id]]
+		m := *v.fleet.members[v.fleet.number(id)]
 		m.holds = change(m.holds)
 		v.rows.putMember(&m)
 	}
@@ -171,7 +171,7 @@ func (v *view) refer(h *Hold, change func([]holdRef) []holdRef) {
 
 func (v *view) hasAll(resources []string) bool {
 	return !slices.ContainsFunc(resources, func(id string) bool {
-		_, ok := v.fleet.numbers[id]
+		_, ok := v.fleet.numbers.find(id)
 		return !ok
 	})
 }
@@ -188,7 +188,7 @@ func (v *view) HoldCount() int { return v.holds.count }
 // HoldsOn implements Reader.
 func (v *view) HoldsOn(resource string, w Window) []*Hold {
 	v.held = v.held[:0]
-	if n, ok := v.fleet.numbers[resource]; ok {
+	if n, ok := v.fleet.numbers.find(resource); ok {
 		for _, ref := range v.fleet.members[n].holds {
 			if ref.Overlaps(w) {
 				v.held = append(v.held, v.holds.get(ref.id))
@@ -213,7 +213,7 @@ func (t *tape) holds(s *Tables) {
 			h = **row
 		}
 		in := ReadRow(string(appendFlag(AppendHoldTerms(nil, &h.HoldTerms), h.InForce)))
-		for _, text := range [...]*string{&in.rest, &h.Version, &h.By, &h.Note, &h.Secret} {
+		for _, text := range [...]*string{&in.row, &h.Version, &h.By, &h.Note, &h.Secret} {
 			t.text(text)
 		}
 		t.long(&h.Opened)

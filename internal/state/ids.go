@@ -3,11 +3,9 @@ package state
 import (
 	"cmp"
 	"hash/maphash"
-	"maps"
 	"math"
 	"slices"
 	"strconv"
-	"strings"
 )
 
 // A key stands for a write's id. Keys are dense, so they index arrays. They differ from
@@ -24,9 +22,9 @@ const noKey key = math.MaxUint32
 // a known one, so that sparse counters and one-off clients don't waste a page each.
 // All other ids are loose: their text is kept, and they fill pages in order of arrival.
 type idTable struct {
-	pages    []page
-	clients  []client
-	clientAt map[string]uint32
+	pages       []page
+	clients     []client
+	clientNames dictionary[uint32]
 
 	loose     looseIDs
 	loosePage uint32 // the one being filled
@@ -39,8 +37,9 @@ const (
 )
 
 type client struct {
-	name  string
 	pages []uint32 // by counter
+	// Nearly every new id is in the last of those pages, so this spares a look at the list.
+	latest, latestNumber uint32
 }
 
 type page struct {
@@ -50,34 +49,27 @@ type page struct {
 }
 
 func newIDTable(shelf Shelf) *idTable {
-	return &idTable{
-		clientAt: make(map[string]uint32),
-		loose:    looseIDs{seed: maphash.MakeSeed(), index: make([]looseEntry, 64), shelf: shelf},
-	}
+	return &idTable{loose: looseIDs{seed: maphash.MakeSeed(), index: make([]looseEntry, 64), shelf: shelf}}
 }
 
 func (t *idTable) clone() *idTable {
 	c := *t
-	c.pages, c.clients, c.clientAt = slices.Clone(t.pages), slices.Clone(t.clients), maps.Clone(t.clientAt)
+	c.pages, c.clients, c.clientNames = slices.Clone(t.pages), slices.Clone(t.clients), t.clientNames.clone()
 	for i := range c.clients {
 		c.clients[i].pages = slices.Clone(c.clients[i].pages)
 	}
-	c.loose.groups, c.loose.index = slices.Clone(t.loose.groups), slices.Clone(t.loose.index)
+	c.loose.groups, c.loose.index, c.loose.text = slices.Clone(t.loose.groups), slices.Clone(t.loose.index), slices.Clip(t.loose.text)
 	return &c
 }
 
 // splitID takes apart CLIENT:COUNTER, if the counter is written as strconv would write it.
 func splitID(id string) (client string, counter uint64, ok bool) {
-	colon := strings.LastIndexByte(id, ':')
-	digits := id[colon+1:]
-	if colon < 0 || digits == "" || len(digits) > counterDigitsMax || (digits[0] == '0' && digits != "0") {
-		return "", 0, false
+	colon := len(id) - 1
+	for worth := uint64(1); colon >= 0 && id[colon]-'0' <= 9; colon-- {
+		counter, worth = counter+uint64(id[colon]-'0')*worth, worth*10
 	}
-	for _, c := range []byte(digits) {
-		if c < '0' || c > '9' {
-			return "", 0, false
-		}
-		counter = counter*10 + uint64(c-'0')
+	if digits := len(id) - 1 - colon; colon < 0 || id[colon] != ':' || digits == 0 || digits > counterDigitsMax || digits > 1 && id[colon+1] == '0' {
+		return "", 0, false
 	}
 	return id[:colon], counter, true
 }
@@ -90,35 +82,34 @@ func joinID(client string, counter uint64) string {
 // paged returns the key that the counter has or would have in its page, or noKey if the
 // page isn't open.
 func (t *idTable) paged(client string, counter uint64) (k key, used bool) {
-	c, ok := t.clientAt[client]
+	n, ok := t.clientNames.find(client)
 	if !ok {
 		return noKey, false
 	}
-	return t.pagedAmong(t.clients[c].pages, counter)
-}
-
-func (t *idTable) pagedAmong(pages []uint32, counter uint64) (k key, used bool) {
-	offset := counter % pageSize
-	i, ok := t.rank(pages, uint32(counter/pageSize))
-	if !ok {
-		return noKey, false
+	c, number, offset := &t.clients[n], uint32(counter/pageSize), counter%pageSize
+	p := c.latest
+	if number != c.latestNumber {
+		i, ok := t.rank(c, number)
+		if !ok {
+			return noKey, false
+		}
+		p = c.pages[i]
 	}
-	return key(pages[i])*pageSize + key(offset), t.pages[pages[i]].used&(1<<offset) != 0
+	return key(p)*pageSize + key(offset), t.pages[p].used&(1<<offset) != 0
 }
 
 // rank returns where the page with a number is, or would be, among a client's.
-func (t *idTable) rank(pages []uint32, number uint32) (int, bool) {
-	if len(pages) == 0 {
-		return 0, false
+func (t *idTable) rank(c *client, number uint32) (int, bool) {
+	if number > c.latestNumber {
+		return len(c.pages), false
 	}
 	// A client that counts without gaps has every page up to its latest.
-	latest := len(pages) - 1
-	if behind := t.pages[pages[latest]].number - number; behind <= uint32(latest) {
-		if i := latest - int(behind); t.pages[pages[i]].number == number {
+	if behind := c.latestNumber - number; behind < uint32(len(c.pages)) {
+		if i := len(c.pages) - 1 - int(behind); t.pages[c.pages[i]].number == number {
 			return i, true
 		}
 	}
-	return slices.BinarySearchFunc(pages, number, func(p, number uint32) int {
+	return slices.BinarySearchFunc(c.pages, number, func(p, number uint32) int {
 		return cmp.Compare(t.pages[p].number, number)
 	})
 }
@@ -135,22 +126,23 @@ func (t *idTable) find(id string) key {
 
 // intern returns the key of id, which it makes if there is none.
 func (t *idTable) intern(id string) key {
-	k, used := noKey, false
 	client, counter, counted := splitID(id)
-	if counted {
-		if k, used = t.paged(client, counter); used {
-			return k
-		}
+	if !counted {
+		return t.internLoose(id)
 	}
-	if !counted || counter < *t.loose.top(client) {
+	k, used := t.paged(client, counter)
+	if used {
+		return k
+	}
+	if k == noKey && (counter == 0 || !t.seems(client, counter-1)) {
+		return t.internLoose(id)
+	}
+	if counter < *t.loose.top(client) {
 		if loose := t.loose.find(id); loose != noKey {
 			return loose
 		}
 	}
 	if k == noKey {
-		if !counted || counter == 0 || !t.seems(client, counter-1) {
-			return t.addLoose(id)
-		}
 		k = t.openPage(client, counter)
 	}
 	t.pages[k/pageSize].used |= 1 << (k % pageSize)
@@ -169,26 +161,30 @@ func (t *idTable) seems(client string, counter uint64) bool {
 }
 
 func (t *idTable) openPage(name string, counter uint64) key {
-	c, ok := t.clientAt[name]
-	if !ok {
-		c, name = uint32(len(t.clients)), strings.Clone(name)
-		t.clients = append(t.clients, client{name: name})
-		t.clientAt[name] = c
+	n := t.clientNames.intern(name)
+	if int(n) == len(t.clients) {
+		t.clients = append(t.clients, client{})
 	}
-	number := uint32(counter / pageSize)
-	i, _ := t.rank(t.clients[c].pages, number)
-	p := t.addPage(page{number: number, client: c})
-	t.clients[c].pages = slices.Insert(withRoom(t.clients[c].pages), i, p)
+	c, number := &t.clients[n], uint32(counter/pageSize)
+	i, _ := t.rank(c, number)
+	p := t.addPage(page{number: number, client: n})
+	if c.pages = slices.Insert(withRoom(c.pages), i, p); i == len(c.pages)-1 {
+		c.latest, c.latestNumber = p, number
+	}
 	return key(p)*pageSize + key(counter%pageSize)
 }
 
-func (t *idTable) addLoose(id string) key {
+func (t *idTable) internLoose(id string) key {
+	spelling := appendSpelling(make([]byte, 0, spellingRoom), id)
+	if k := t.loose.findSpelled(spelling); k != noKey {
+		return k
+	}
 	number := t.loose.total
 	if number%pageSize == 0 {
 		t.loosePage = t.addPage(page{number: number / pageSize, client: looseClient})
 	}
 	k := key(t.loosePage)*pageSize + key(number%pageSize)
-	t.loose.add(id, k)
+	t.loose.add(spelling, k)
 	return k
 }
 
@@ -206,7 +202,7 @@ func withRoom[T any](list []T) []T {
 	if len(list) < cap(list) {
 		return list
 	}
-	return append(make([]T, 0, len(list)+len(list)/32+2), list...)
+	return append(make([]T, 0, len(list)+len(list)/8+2), list...)
 }
 
 // dropShelved lets go of the text of those ids of a chunk whose records are shelved.
@@ -227,5 +223,5 @@ func (t *idTable) id(k key) string {
 	if p.client == looseClient {
 		return t.loose.id(uint32(n))
 	}
-	return joinID(t.clients[p.client].name, n)
+	return joinID(t.clientNames.text(p.client), n)
 }

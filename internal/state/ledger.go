@@ -78,7 +78,8 @@ const plainChunks = 128
 type ledger struct {
 	chunks []chunk
 	Shelving
-	due []int // chunks for shelveDue to look at
+	due   []int              // chunks for shelveDue to look at
+	spare *[chunkSize]record // of the chunk that was packed last, for the next new one
 
 	// fetched is the last record that was read from the shelf. A write asks for the same one several times.
 	fetched struct {
@@ -142,6 +143,9 @@ func (l *ledger) set(k key, r record) {
 func (l *ledger) shelveDue(ids *idTable) {
 	for _, n := range l.due {
 		if c := &l.chunks[n]; c.plain != nil || c.wantsShelving() || l.Eager && c.dead > 0 {
+			if c.owned && c.plain != nil {
+				l.spare = c.plain
+			}
 			c.shelve(l.Shelf)
 			ids.dropShelved(n, &c.shelved)
 		}
@@ -156,7 +160,7 @@ func (l *ledger) own(k key) *chunk {
 	c := &l.chunks[k/chunkSize]
 	if !c.owned {
 		// Keys that tentative writes took long ago can be the first of a chunk that is already old.
-		if c.own(); c.plain != nil && int(k/chunkSize) < len(l.chunks)-plainChunks {
+		if c.own(&l.spare); c.plain != nil && int(k/chunkSize) < len(l.chunks)-plainChunks {
 			l.due = append(l.due, int(k/chunkSize))
 		}
 	}

@@ -102,7 +102,7 @@ func (v *view) Bookings(f Filter, after Cursor, limit int) (page []Booking, next
 	}
 	chosen := make([]bool, len(opens))
 	for _, id := range f.Resources {
-		if n, ok := v.fleet.numbers[id]; ok {
+		if n, ok := v.fleet.numbers.find(id); ok {
 			chosen[n] = true
 		}
 	}

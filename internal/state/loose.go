@@ -1,6 +1,7 @@
 package state
 
 import (
+	"encoding/binary"
 	"hash/maphash"
 	"iter"
 	"strings"
@@ -14,6 +15,7 @@ type looseIDs struct {
 	index  []looseEntry // open addressing
 	seed   maphash.Seed // secret, so that nobody can choose ids that collide
 	total  uint32
+	text   []byte // the spellings of the group that is filling; its bytes never change
 	shelf  Shelf
 	// tops spares most new CLIENT:COUNTER ids a look at the index, which would miss the
 	// cache. Clients share its places by hash, and each is above all their loose counters.
@@ -128,7 +130,10 @@ func (l *looseIDs) candidates(spelling []byte) iter.Seq[uint32] {
 }
 
 func (l *looseIDs) find(id string) key {
-	spelling := appendSpelling(make([]byte, 0, spellingRoom), id)
+	return l.findSpelled(appendSpelling(make([]byte, 0, spellingRoom), id))
+}
+
+func (l *looseIDs) findSpelled(spelling []byte) key {
 	for n := range l.candidates(spelling) {
 		if l.spelling(n) == string(spelling) {
 			return l.groups[n/pageSize].first + key(n%pageSize)
@@ -138,13 +143,19 @@ func (l *looseIDs) find(id string) key {
 }
 
 // add takes keys that are consecutive within each group.
-func (l *looseIDs) add(id string, k key) {
+func (l *looseIDs) add(spelling []byte, k key) {
 	if l.total%pageSize == 0 {
-		l.groups = append(withRoom(l.groups), looseGroup{first: k})
+		l.groups, l.text = append(withRoom(l.groups), looseGroup{first: k}), nil
 	}
-	spelling := string(appendSpelling(make([]byte, 0, spellingRoom), id))
-	l.groups[len(l.groups)-1].spellings += string(AppendText(make([]byte, 0, spellingRoom), spelling))
-	l.enter(spelling)
+	g := &l.groups[len(l.groups)-1]
+	if l.text == nil {
+		l.text = append(make([]byte, 0, pageSize*(2+len(UUID{}))), g.spellings...)
+	}
+	l.text = append(binary.AppendUvarint(l.text, uint64(len(spelling))), spelling...)
+	g.spellings = frozen(l.text)
+	if l.enter(g.spellings[len(l.text)-len(spelling):]); l.total%pageSize == 0 && len(l.text) < cap(l.text) {
+		g.spellings = string(l.text)
+	}
 }
 
 // enter gives the next number to an id that is already in its group.

@@ -61,7 +61,7 @@ func AppendOutages(b []byte, hashes []uint32) []byte {
 
 // Outages reads what AppendOutages wrote.
 func (in *RowReader) Outages() (hashes []uint32) {
-	for range in.Count(min(outagesMax, len(in.rest))) {
+	for range in.Count(min(outagesMax, len(in.Rest()))) {
 		hashes = append(hashes, in.word())
 	}
 	return hashes

@@ -1,8 +1,6 @@
 package state
 
 import (
-	"hash/maphash"
-	"math/bits"
 	"slices"
 	"strings"
 
@@ -45,58 +43,25 @@ const (
 	rareSeparator = 1
 )
 
-// An ownerTable gives numbers to names, for good. A write adds at most two. It has an index of its
-// own in the place of a map, so that prefetch.go can wait for the memory of many lookups at once.
+// An ownerTable gives numbers to names, for good. A write adds at most two.
 type ownerTable struct {
-	names []string // by owner, less one
-	index []owner  // open addressing; a power of two, and at most half full
-	seed  maphash.Seed
-	row   []byte
+	names dictionary[owner] // by owner, less one
 }
 
-func newOwnerTable() *ownerTable {
-	return &ownerTable{index: make([]owner, 16), seed: maphash.MakeSeed()}
-}
+func newOwnerTable() *ownerTable { return &ownerTable{} }
 
-func (t *ownerTable) clone() *ownerTable {
-	return &ownerTable{names: slices.Clone(t.names), index: slices.Clone(t.index), seed: t.seed}
-}
+func (t *ownerTable) clone() *ownerTable { return &ownerTable{names: t.names.clone()} }
 
 func (t *ownerTable) intern(name string) owner { return t.label(labelRow{Labels: Labels{Owner: name}}) }
 
-// home leaves the row of some labels in t.row, and returns where in the index to start looking for it.
-func (t *ownerTable) home(l labelRow) int {
-	if t.row = append(t.row[:0], l.Owner...); l.maker != "" || l.noted != "" {
-		t.row = append(AppendText(AppendText(AppendText(append(t.row, rareSeparator), l.maker), l.noted), l.Crew), l.Incident...)
-	} else if l.Crew != "" || l.Incident != "" {
-		t.row = append(AppendText(append(t.row, labelSeparator), l.Crew), l.Incident...)
-	}
-	return int(maphash.Bytes(t.seed, t.row) & uint64(len(t.index)-1))
-}
-
 func (t *ownerTable) label(l labelRow) owner {
-	i := t.home(l)
-	for ; t.index[i] != anybody; i = (i + 1) % len(t.index) {
-		if o := t.index[i]; t.names[o-1] == string(t.row) {
-			return o
-		}
+	row := append(make([]byte, 0, 128), l.Owner...)
+	if l.maker != "" || l.noted != "" {
+		row = append(AppendText(AppendText(AppendText(append(row, rareSeparator), l.maker), l.noted), l.Crew), l.Incident...)
+	} else if l.Crew != "" || l.Incident != "" {
+		row = append(AppendText(append(row, labelSeparator), l.Crew), l.Incident...)
 	}
-	t.names = append(t.names, string(t.row))
-	if t.index[i] = owner(len(t.names)); 2*len(t.names) > len(t.index) {
-		t.reindex()
-	}
-	return owner(len(t.names))
-}
-
-func (t *ownerTable) reindex() {
-	t.index = make([]owner, 2<<bits.Len(uint(len(t.names))))
-	for n, name := range t.names {
-		i := int(maphash.String(t.seed, name) & uint64(len(t.index)-1))
-		for t.index[i] != anybody {
-			i = (i + 1) % len(t.index)
-		}
-		t.index[i] = owner(n + 1)
-	}
+	return t.names.intern(frozen(row)) + 1
 }
 
 // name returns the names that o stands for. It is empty for anybody.
@@ -108,7 +73,7 @@ func (t *ownerTable) unpack(o owner) (l labelRow) {
 	if o == anybody {
 		return l
 	}
-	row, end := t.names[o-1], 0
+	row, end := t.names.text(o-1), 0
 	for end < len(row) && row[end] > rareSeparator {
 		end++
 	}
@@ -131,7 +96,7 @@ func (t *ownerTable) matching(want Labels) ownerSet {
 		return nil
 	}
 	matches := want.matcher()
-	set := make(ownerSet, len(t.names)+1)
+	set := make(ownerSet, t.names.len()+1)
 	for o := range set {
 		set[o] = matches(t.labels(owner(o)))
 	}

@@ -5,8 +5,8 @@ import (
 	"math/bits"
 )
 
-// Calendars and the ledger are most of a replica's memory, and the numbers in one calendar
-// or one chunk lie close together. So they are kept in rows that give each number only the
+// The ledger is much of a replica's memory, and the numbers in one chunk lie close together.
+// So they are kept in rows that give each number only the
 // bits that its column needs. A number that doesn't fit has all the rows laid out again.
 
 // A column says where in a row one number is. Zero is kept as it is, since it often stands
@@ -16,28 +16,33 @@ type column struct {
 	at, shift, width uint8 // a byte of the row, then bits of the word that starts there
 }
 
-// rowBytesMin lets a column be read as one word without leaving its row.
-const rowBytesMin = 8
+const (
+	rowBytesMax = 4 * recordColumns
+	// rowPadding follows the last row, so that any column can be read as one word.
+	rowPadding = 8
+)
 
-func (c column) mask() uint64 { return 1<<(c.width&63) - 1 }
+func (c *column) mask() uint64 { return 1<<(c.width&63) - 1 }
 
-func (c column) fits(v uint32) bool { return v == 0 || v > c.base && uint64(v-c.base) <= c.mask() }
+func (c *column) fits(v uint32) bool { return v == 0 || v > c.base && uint64(v-c.base) <= c.mask() }
 
-func (c column) get(row []byte) uint32 {
-	v := uint32(binary.LittleEndian.Uint64(row[c.at:]) >> (c.shift & 63) & c.mask())
-	if v != 0 {
-		v += c.base
-	}
-	return v
+func (c *column) get(row []byte) uint32 {
+	v := uint32(binary.LittleEndian.Uint64(row[c.at:int(c.at)+8]) >> (c.shift & 63) & c.mask())
+	return v + c.base&allIfAny(v)
 }
 
-// set takes a value that fits.
-func (c column) set(row []byte, v uint32) {
-	if v != 0 {
-		v -= c.base
+// allIfAny sets every bit unless v is zero.
+func allIfAny(v uint32) uint32 { return uint32(-int64(v) >> 63) }
+
+// writeRow takes values that fit. It may spoil as many bytes after the row as its padding has.
+func writeRow(row []byte, columns *[recordColumns]column, values *[recordColumns]uint32) {
+	var word uint64
+	at := 0
+	for j := range columns {
+		c, v := &columns[j], values[j]
+		word, at = word>>(8*(int(c.at)-at)&63)|uint64(v-c.base&allIfAny(v))<<(c.shift&63), int(c.at)
+		binary.LittleEndian.PutUint64(row[at:at+8], word)
 	}
-	word := binary.LittleEndian.Uint64(row[c.at:])
-	binary.LittleEndian.PutUint64(row[c.at:], word&^(c.mask()<<(c.shift&63))|uint64(v)<<(c.shift&63))
 }
 
 // An extent has the least and the greatest value of a column, zeros apart.
@@ -46,7 +51,7 @@ type extent struct {
 	top      uint32
 }
 
-func (e *extent) take(v uint32) { e.notBelow, e.top = max(e.notBelow, ^(v-1)), max(e.top, v) }
+func (e extent) with(v uint32) extent { return extent{max(e.notBelow, ^(v - 1)), max(e.top, v)} }
 
 func (e extent) size() uint32 { return e.top - min(^e.notBelow, e.top) }
 
@@ -59,7 +64,7 @@ func layOut(columns []column, extents []extent) (rowBytes uint8) {
 		columns[i].width = uint8(bits.Len32(e.size()))
 		total += int(columns[i].width)
 	}
-	rowBytes = uint8(max((total+7)/8, rowBytesMin))
+	rowBytes = uint8(max((total+7)/8, 1))
 	for grown := true; grown; {
 		grown = false
 		for i := range columns {
@@ -72,8 +77,7 @@ func layOut(columns []column, extents []extent) (rowBytes uint8) {
 	for i, e := range extents {
 		c, below := &columns[i], e.top-e.size()
 		c.base = below - min(below, (uint32(c.mask())-e.size())/2)
-		c.at = min(offset/8, rowBytes-rowBytesMin)
-		c.shift, offset = offset-8*c.at, offset+c.width
+		c.at, c.shift, offset = offset/8, offset%8, offset+c.width
 	}
 	return rowBytes
 }

@@ -71,53 +71,48 @@ func AppendAttribute(b []byte, tag uint8, value string) []byte {
 
 // A RowReader takes a row apart. After a failure it yields zeros, so callers check once.
 type RowReader struct {
-	rest   string
+	row    string
+	at     int // a place, and not a shorter string, since storing a pointer costs more
 	failed bool
 }
 
 // ReadRow returns a reader at the start of row. The strings that it yields are parts of row.
-func ReadRow(row string) RowReader { return RowReader{rest: row} }
+func ReadRow(row string) RowReader { return RowReader{row: row} }
 
 // Rest returns what is yet to be read.
-func (in *RowReader) Rest() string { return in.rest }
+func (in *RowReader) Rest() string { return in.row[in.at:] }
 
 // Done reports whether the whole row has been read without a failure.
-func (in *RowReader) Done() bool { return !in.failed && in.rest == "" }
+func (in *RowReader) Done() bool { return !in.failed && in.at == len(in.row) }
 
 // Require makes the reader fail unless ok.
 func (in *RowReader) Require(ok bool) {
 	if !ok {
-		in.rest, in.failed = "", true
+		in.at, in.failed = len(in.row), true
 	}
 }
 
 // Byte reads one byte.
 func (in *RowReader) Byte() byte {
-	if in.rest == "" {
-		in.failed = true
-		return 0
+	if at := in.at; uint(at) < uint(len(in.row)) {
+		in.at++
+		return in.row[at]
 	}
-	b := in.rest[0]
-	in.rest = in.rest[1:]
-	return b
+	in.failed = true
+	return 0
 }
 
 // Uint64 reads a varint, which must be in its shortest form.
 func (in *RowReader) Uint64() (v uint64) {
-	if in.rest != "" && in.rest[0] < 0x80 {
-		return uint64(in.Byte())
-	}
-	for i := range min(len(in.rest), binary.MaxVarintLen64) {
-		b := in.rest[i]
-		v |= uint64(b&0x7f) << (7 * i)
-		if b >= 0x80 {
-			continue
+	for row, at, shift := in.row, in.at, 0; uint(at) < uint(len(row)) && shift < 64; at, shift = at+1, shift+7 {
+		b := uint64(row[at])
+		if v |= b & 0x7f << (shift & 63); b < 0x80 {
+			if shift > 0 && (b == 0 || v>>(shift&63) != b) {
+				break
+			}
+			in.at = at + 1
+			return v
 		}
-		if b == 0 && i > 0 || b > 1 && i == binary.MaxVarintLen64-1 {
-			break
-		}
-		in.rest = in.rest[i+1:]
-		return v
 	}
 	in.Require(false)
 	return 0
@@ -138,6 +133,10 @@ func (in *RowReader) Int32() int32 {
 
 // Count reads a number from 0 to limit.
 func (in *RowReader) Count(limit int) int {
+	if at := in.at; uint(at) < uint(len(in.row)) && int(in.row[at]) <= min(limit, 0x7f) { // the usual, small number
+		in.at++
+		return int(in.row[at])
+	}
 	n := in.Uint64()
 	if n > uint64(limit) {
 		in.Require(false)
@@ -148,18 +147,22 @@ func (in *RowReader) Count(limit int) int {
 
 // Text reads what AppendText wrote.
 func (in *RowReader) Text() string {
-	if rest := in.rest; rest != "" && int(rest[0]) < min(len(rest), 0x80) { // the usual, short text
-		in.rest = rest[1+int(rest[0]):]
-		return rest[1 : 1+int(rest[0])]
+	if row, at := in.row, in.at; uint(at) < uint(len(row)) { // the usual, short text
+		if end := at + 1 + int(row[at]); row[at] < 0x80 && end <= len(row) {
+			in.at = end
+			return row[at+1 : end]
+		}
 	}
-	n := in.Uint64()
-	if n > uint64(len(in.rest)) {
+	return in.take(in.Uint64())
+}
+
+func (in *RowReader) take(n uint64) string {
+	if n > uint64(len(in.row)-in.at) {
 		in.Require(false)
 		return ""
 	}
-	s := in.rest[:n]
-	in.rest = in.rest[n:]
-	return s
+	in.at += int(n)
+	return in.row[in.at-int(n) : in.at]
 }
 
 // Point reads what AppendPoint wrote.
@@ -183,8 +186,8 @@ func (in *RowReader) Resource(r *Resource) {
 
 // Attributes reads the rest of the row, which must be what AppendAttribute wrote.
 func (in *RowReader) Attributes() string {
-	all := in.rest
-	for last := -1; in.rest != ""; {
+	all := in.Rest()
+	for last := -1; in.Rest() != ""; {
 		tag := int(in.Byte())
 		in.Text()
 		in.Require(tag > last)
@@ -197,11 +200,11 @@ func (in *RowReader) Attributes() string {
 func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
 
 // word reads four bytes, the lowest first.
-func (in *RowReader) word() (w uint32) {
-	if in.Require(len(in.rest) >= 4); len(in.rest) >= 4 {
-		w, in.rest = uint32(in.rest[0])|uint32(in.rest[1])<<8|uint32(in.rest[2])<<16|uint32(in.rest[3])<<24, in.rest[4:]
+func (in *RowReader) word() uint32 {
+	if b := in.take(4); len(b) == 4 {
+		return uint32(b[0]) | uint32(b[1])<<8 | uint32(b[2])<<16 | uint32(b[3])<<24
 	}
-	return w
+	return 0
 }
 
 // AppendPositions appends a count and that many positions.

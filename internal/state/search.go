@@ -89,7 +89,7 @@ func (v *view) Search(q Query) *Search {
 	}
 	if q.Near != nil {
 		s.centre = q.Near.vector()
-	} else if n, ok := v.fleet.numbers[q.Around]; ok {
+	} else if n, ok := v.fleet.numbers.find(q.Around); ok {
 		s.centre = v.fleet.members[n].vector
 	} else {
 		return s

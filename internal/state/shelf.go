@@ -71,7 +71,7 @@ type shelved struct {
 	record
 }
 
-func (s shelved) appendAfter(b []byte, before shelved) []byte {
+func (s *shelved) appendAfter(b []byte, before *shelved) []byte {
 	b = binary.AppendUvarint(b, uint64(s.index-before.index))
 	b = binary.AppendVarint(b, int64(int32(s.order-before.order)))
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.start)), uint64(s.bits))

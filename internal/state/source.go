@@ -1,7 +1,7 @@
 package state
 
 import (
-	"maps"
+	"encoding/binary"
 	"slices"
 )
 
@@ -40,22 +40,30 @@ type sourceNumber uint32
 // A sourceTable gives numbers to sources, for good.
 type sourceTable struct {
 	list    []source
-	numbers map[source]sourceNumber
+	numbers dictionary[sourceNumber]
 }
 
 func newSourceTable() *sourceTable {
-	return &sourceTable{[]source{{}}, map[source]sourceNumber{{}: 0}}
+	t := new(sourceTable)
+	t.intern(source{})
+	return t
 }
 
 func (t *sourceTable) clone() *sourceTable {
-	return &sourceTable{slices.Clone(t.list), maps.Clone(t.numbers)}
+	return &sourceTable{slices.Clone(t.list), t.numbers.clone()}
 }
 
 func (t *sourceTable) intern(s source) sourceNumber {
-	n, ok := t.numbers[s]
-	if !ok {
-		n = sourceNumber(len(t.list))
-		t.list, t.numbers[s] = append(t.list, s), n
+	row := binary.LittleEndian.AppendUint64(make([]byte, 0, 48), s.stream)
+	if s.Credentials != (Credentials{}) {
+		for _, id := range [...]KeyID{s.Token.ID, s.Token.Issuer, s.Via.ID, s.Via.Issuer} {
+			row = append(row, id[:]...)
+		}
+		row = binary.LittleEndian.AppendUint32(row, s.Issued)
+	}
+	n := t.numbers.intern(frozen(row))
+	if int(n) == len(t.list) {
+		t.list = append(t.list, s)
 	}
 	return n
 }
@@ -65,7 +73,7 @@ func (t *tape) sources(table *sourceTable) {
 	list(t, &all, func(s *source) {
 		t.long(&s.stream)
 		in := ReadRow(string(appendCredentials(nil, s.Credentials)))
-		if t.text(&in.rest); t.loading {
+		if t.text(&in.row); t.loading {
 			table.intern(source{s.stream, in.credentials()})
 		}
 	})

@@ -1,6 +1,9 @@
 package state
 
-import "encoding/hex"
+import (
+	"encoding/hex"
+	"strings"
+)
 
 // A UUID is the 16 bytes of an id that is spelled as one.
 type UUID [16]byte
@@ -13,13 +16,27 @@ var uuidGroups = [...]int{4, 2, 2, 2, 6}
 
 // ParseUUID accepts only what Append writes.
 func ParseUUID(text string) (u UUID, ok bool) {
-	if len(text) != UUIDLength || text[8] != '-' {
+	if len(text) != UUIDLength || text[8] != '-' || text[13] != '-' || text[18] != '-' || text[23] != '-' {
 		return u, false
 	}
-	digits := text[:8] + text[9:13] + text[14:18] + text[19:23] + text[24:]
-	_, err := hex.Decode(u[:], []byte(digits))
-	return u, err == nil && string(u.Append(make([]byte, 0, UUIDLength))) == text
+	var all byte
+	for i, at := range &uuidDigits {
+		high, low := hexValues[text[at]], hexValues[text[at+1]]
+		u[i], all = high<<4|low, all|high|low
+	}
+	return u, all < 16
 }
+
+// uuidDigits says where in the text each byte is.
+var uuidDigits = [len(UUID{})]uint8{0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34}
+
+// hexValues is 255 for all but the digits in lower case.
+var hexValues = func() (values [256]byte) {
+	for c := range values {
+		values[c] = byte(strings.IndexByte("0123456789abcdef", byte(c)))
+	}
+	return values
+}()
 
 // Append appends the text of u, in lower case.
 func (u UUID) Append(text []byte) []byte {
