@@ -128,24 +128,53 @@ func TestCheckpointAgreesWithApply(t *testing.T) {
 	}
 }
 
-func prefetchAll(s *state.Tables, entries []entry) {
-	s.Prefetch(len(entries), func(i int) (id, result string) { return entries[i].ID, entries[i].result })
+func applyAll(s *state.Tables, first uint64, entries []entry) (int, error) {
+	return s.ApplyAll(first, len(entries), func(i int) (_ state.Position, id, result string) {
+		e := entries[i]
+		return state.Position{Stream: uint64(e.Stream), Seq: e.Seq}, e.ID, e.result
+	})
 }
 
-// Batches book resources that they put, and change bookings that they make. Some are told
-// ahead of writes that then don't come.
-func TestPrefetchChangesNoAnswer(t *testing.T) {
+// unusual makes a result take no short cut, and changes nothing else about it.
+var unusual = string(state.AppendAttribute(nil, 255, ""))
+
+// sameRows compares all that a base would keep, which includes the notices and the order of edits.
+func sameRows(t *testing.T, got, want *state.Tables) {
+	t.Helper()
+	rows := func(s *state.Tables) (all []string) {
+		s = s.Detach()
+		archive := state.Result{Outcome: state.Applied, Effects: []state.Effect{{Kind: state.Archive, Before: 1}}}
+		must(t, s.Apply(s.Head()+1, 99, 1, "the-archive", archive.Encode()))
+		for _, row := range s.Condense() {
+			all = append(all, string(row))
+		}
+		return all
+	}
+	equal(t, "rows", rows(got), rows(want))
+}
+
+// Batches book resources that they put, and change bookings that they make.
+func TestBatchesAndShortCutsChangeNoAnswer(t *testing.T) {
 	c := newCrowd(1)
 	history, p := crowdHistory(t, c, 4000)
-	got := state.New()
-	for i, e := range history {
-		if i == 0 || c.IntN(40) == 0 {
-			from := min(i+c.IntN(2)*c.IntN(3), len(history))
-			prefetchAll(got, history[from:min(from+c.IntN(100), len(history))])
-		}
-		e.applyTo(t, got, i+1)
+	batched, plain := state.New(), state.New()
+	for from, to := 0, 0; from < len(history); from = to {
+		to = min(from+c.IntN(100), len(history))
+		n, err := applyAll(batched, uint64(from+1), history[from:to])
+		equal(t, "applied", []any{n, err}, []any{to - from, nil})
 	}
-	sameState(t, c, got, p.Tables)
+	for i, e := range history {
+		e.result += unusual
+		e.applyTo(t, plain, i+1)
+	}
+	for _, got := range []*state.Tables{batched, p.Tables} {
+		sameState(t, c, got, plain)
+		sameRows(t, got, plain)
+		for i, id := range c.ids {
+			booking, name := cmp.Or(c.sent[i].Booking, id), c.sent[i].By.Name
+			equal(t, "notice", got.Notice(booking, name), plain.Notice(booking, name))
+		}
+	}
 }
 
 // fuzzState returns a small committed state, and adds writes that are new to it as seeds.
@@ -190,15 +219,15 @@ func FuzzDecide(f *testing.F) {
 	})
 }
 
-// Any result is decoded canonically or refused, with or without Prefetch. It can't cause a
+// Any result is decoded canonically or refused, alone or in a batch, with or without a short cut. It can't cause a
 // double booking, and changes nothing if it is refused.
 func FuzzApply(f *testing.F) {
 	c, base := fuzzState(f)
 	f.Fuzz(func(t *testing.T, id, body, result string) {
 		plain, ahead := base.Fork(), base.Fork()
-		prefetchAll(ahead, []entry{{&bayou.Write{ID: id}, result}})
+		_, batchErr := applyAll(ahead, 1000, []entry{{&bayou.Write{Name: bayou.Name{Stream: 9, Seq: 1}, ID: id}, result}})
 		err := plain.Apply(1000, 9, 1, id, result)
-		equal(t, "error after Prefetch", ahead.Apply(1000, 9, 1, id, result), err)
+		equal(t, "error in a batch", batchErr, err)
 		if sameState(t, c, ahead, plain); err != nil {
 			sameState(t, c, plain, base.Tables)
 			return
@@ -213,6 +242,11 @@ func FuzzApply(f *testing.F) {
 		}
 		res := decoded(t, result)
 		equal(t, "row", res.Encode(), result)
+		if long := base.Fork(); res.Attributes == "" && len(result+unusual) <= state.ResultMax {
+			must(t, long.Apply(1000, 9, 1, id, result+unusual))
+			sameState(t, c, plain, long)
+			sameRows(t, plain, long)
+		}
 		Contradicts(body, result)
 		Explain(plain, id, nil, res)
 		if r := new(Request); r.Decode(body) == nil {

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // A Status says whether a booking stands, and if not why. The numbers are stored.
@@ -97,8 +99,14 @@ func (in *RowReader) booking(e *Effect) {
 	if flags&rowRare != 0 {
 		e.Owner, e.Maker, e.Noted, e.Version, e.Made = in.Text(), in.Text(), in.Text(), in.Text(), in.Uint32()
 	}
-	in.Require(flags == e.rowFlags() && StatusActive <= e.Status && e.Status <= StatusRefused && (e.Changed || !e.Known))
-	in.Require(e.Status == StatusDiverted || (e.Status == StatusActive) == (len(e.Slots) > 0))
+	in.Require(flags == e.rowFlags() && rowFits(flags, len(e.Slots)))
+}
+
+// rowFits reports whether a row can have these flags and so many slots.
+func rowFits(flags byte, slots int) bool {
+	status := Status(flags % rowChanged)
+	return StatusActive <= status && status <= StatusRefused && flags&(rowChanged|rowKnown) != rowKnown &&
+		(status == StatusDiverted || (status == StatusActive) == (slots > 0))
 }
 
 // checkRow returns an error if a changed row can't be true of this state.
@@ -110,25 +118,40 @@ func (v *view) checkRow(c *change, e *Effect) error {
 }
 
 func (v *view) checkFree(c *change, e *Effect) error {
-	for i, g := range c.grants {
-		clashes := func(o grant) bool { return o.resource == g.resource && o.Overlaps(g.Window) }
-		if v.rows.claimant(g.resource, g.Window, c.booking) != noKey || slices.ContainsFunc(c.grants[:i], clashes) {
-			return fmt.Errorf("state: resource %q is already held within minutes %d to %d", e.Slots[i].Resource, g.Start, g.End)
-		}
+	if i := v.firstTaken(c.booking, c.grants); i >= 0 {
+		return fmt.Errorf("state: resource %q is already held within minutes %d to %d", e.Slots[i].Resource, c.grants[i].Start, c.grants[i].End)
 	}
 	return nil
+}
+
+// firstTaken returns the first of a booking's new slots that overlaps another booking's or an earlier one of its own, or -1.
+func (v *view) firstTaken(k key, grants []grant) int {
+	for i, g := range grants {
+		clashes := func(o grant) bool { return o.resource == g.resource && o.Overlaps(g.Window) }
+		if v.rows.claimant(g.resource, g.Window, k) != noKey || slices.ContainsFunc(grants[:i], clashes) {
+			return i
+		}
+	}
+	return -1
 }
 
 // putBooking carries out a PutBooking. A row that has not changed matters only to a replica that has
 // forgotten it, and only if a notice rests on it.
 func (v *view) putBooking(c *change, e *Effect) {
+	if !e.Changed && e.Made == 0 {
+		return // and its record may be on the shelf
+	}
 	r := v.rows.record(c.booking)
 	lacked := !r.hasRow() && e.Made != 0
 	if lacked {
 		r.order, r.bits = e.Made, r.bits&contested|known
 	}
 	if e.Changed {
-		v.noteNoNewTime(c, e, r)
+		if taker := v.takerIfNoNewTime(c.booking, r, e.Status, c.grants); taker != 0 && !c.Old {
+			edit := v.rows.record(c.key)
+			edit.version = taker
+			v.rows.setRecord(c.key, edit)
+		}
 		v.setRow(c, e, r)
 	} else if lacked && len(c.Effects) > 1 && v.checkFree(c, e) == nil {
 		sum := v.sum // it has always counted the slots
@@ -137,20 +160,19 @@ func (v *view) putBooking(c *change, e *Effect) {
 	}
 }
 
-// noteNoNewTime is for an edit that leaves a booking only time that it had. The version of that edit's own record names the write that took the time.
-func (v *view) noteNoNewTime(c *change, e *Effect, r record) {
-	if r.status != StatusActive || e.Status != StatusActive || c.Old {
-		return
+// takerIfNoNewTime returns the version for an edit's own record. If the edit leaves a booking only time that it had,
+// that names the write which took the time. Otherwise it is zero.
+func (v *view) takerIfNoNewTime(k key, r record, status Status, grants []grant) uint32 {
+	if r.status != StatusActive || status != StatusActive {
+		return 0
 	}
-	had := v.slotsOf(c.booking, r)
-	for _, g := range c.grants {
-		if !slices.ContainsFunc(had, func(h grant) bool { return h.resource == g.resource && h.Start <= g.Start && g.End <= h.End }) {
-			return
+	had := v.slotsOf(k, r)
+	for _, g := range grants {
+		if !slices.ContainsFunc(had, func(h grant) bool { return h.resource == g.resource && h.Contains(g.Window) }) {
+			return 0
 		}
 	}
-	edit := v.rows.record(c.key)
-	edit.setVersion(v.taker(c.booking, r))
-	v.rows.setRecord(c.key, edit)
+	return uint32(v.taker(k, r)) + 1
 }
 
 // taker returns the last write that gave an active booking time which it did not have.
@@ -174,21 +196,43 @@ func (v *view) TakenBy(booking string) string {
 // setRow gives a record the row of an effect.
 func (v *view) setRow(c *change, e *Effect, r record) {
 	owner := cmp.Or(e.Owner, c.By)
-	r.owner, r.status = v.names.owners.label(labelRow{Labels{owner, e.Crew, e.Incident}, e.Maker, e.Noted}), e.Status
-	if r.bits &^= cancelled; e.Status == StatusCancelled || e.Status == StatusDiverted {
+	row := numberedRow{
+		key: c.booking, idHash: xxhash.Sum64String(cmp.Or(e.Booking, c.id)), version: v.keyIn(c, e.Version), grants: c.grants,
+		owner: v.names.owners.label(labelRow{Labels{owner, e.Crew, e.Incident}, e.Maker, e.Noted}), status: e.Status, known: e.Known,
+	}
+	if e.Known {
+		row.source, row.seq = v.names.sources.intern(source{c.Stream, c.Given}), uint32(c.Seq)
+	}
+	v.replaceRow(r, &row, owner)
+}
+
+// A numberedRow is the row of a booking in the numbers of this replica.
+type numberedRow struct {
+	key, version key
+	idHash       uint64
+	grants       []grant
+	owner        owner
+	status       Status
+	known        bool // as in an Effect; only then do the last two count
+	source       sourceNumber
+	seq          uint32
+}
+
+// replaceRow gives a row to a booking whose record is r.
+func (v *view) replaceRow(r record, row *numberedRow, owner string) {
+	r.owner, r.status, r.version = row.owner, row.status, 0
+	if r.bits &^= cancelled; row.status == StatusCancelled || row.status == StatusDiverted {
 		r.bits |= cancelled
-		v.dropOrder(c.booking)
+		v.dropOrder(row.key)
 	}
-	if version := v.keyIn(c, e.Version); version == c.booking {
-		r.version = 0
-	} else {
-		r.setVersion(version)
+	if row.version != row.key {
+		r.setVersion(row.version)
 	}
-	if r.source, r.seq = 0, 0; e.Known {
-		r.source, r.seq = v.names.sources.intern(source{c.Stream, c.Given}), uint32(c.Seq)
-		v.dropNotice(c.booking, owner)
+	if r.source, r.seq = 0, 0; row.known {
+		r.source, r.seq = row.source, row.seq
+		v.dropNotice(row.key, owner)
 	}
-	v.rebook(c, cmp.Or(e.Booking, c.id), r)
+	v.regrant(row.key, row.idHash, r, row.grants)
 }
 
 // Row implements Reader.

@@ -6,10 +6,11 @@ import (
 	"testing"
 )
 
-// The search guesses from an even spread, so the claims here are anything but even.
+// The claims lie in clusters that are ever further apart, under ever higher keys, so the calendar goes through its formats.
 func TestCalendarSearchAgreesWithAScan(t *testing.T) {
 	rng := rand.New(rand.NewPCG(5, 0))
-	minute := func() Minute { return oneOf(rng, 0, 0, 5000, 30_000_000, MinuteMax-3000) + Minute(rng.IntN(2000)) }
+	clusters := []Minute{30_000_000, 30_005_000, 0, 5000, MinuteMax - 3000}[:1]
+	minute := func() Minute { return oneOf(rng, clusters...) + Minute(rng.IntN(2000)) }
 	var c calendar
 	var claims []claim
 	after := func(m Minute) int {
@@ -19,6 +20,7 @@ func TestCalendarSearchAgreesWithAScan(t *testing.T) {
 		return len(claims)
 	}
 	for step := range 20_000 {
+		clusters = clusters[:min(1+step/2200, cap(clusters))]
 		start := minute()
 		h := claim{Window{start, start + 1 + Minute(rng.IntN(oneOf(rng, 9, 9, 9, 900)))}, key(step << (step / 1200))}
 		if growing := step/4000%2 == 0; !growing && len(claims) > 0 {
@@ -30,7 +32,8 @@ func TestCalendarSearchAgreesWithAScan(t *testing.T) {
 			claims = slices.Insert(claims, after(start), h)
 		}
 		m := minute()
-		equal(t, "first claim that ends later", c.after(m), after(m))
+		later := claims[after(m):]
+		equal(t, "first claim that ends later", c.appendDuring([]claim{}, Window{m, MinuteMax}, 1), append([]claim{}, later[:min(1, len(later))]...))
 		if step%50 == 0 && !slices.Equal(slices.Collect(c.during(Window{End: MinuteMax})), claims) {
 			t.Fatalf("step %d: the calendar has lost or changed claims", step)
 		}

@@ -267,12 +267,16 @@ func (t *tape) calendar(c *calendar) {
 	})
 }
 
-func (t *tape) rows(rows *[]byte, rowBytes *uint8, columns []column) {
-	if n := t.count(len(*rows), 1); !t.loading {
-		t.data = append(t.data, *rows...)
+func (t *tape) bytes(b *[]byte) {
+	if n := t.count(len(*b), 1); !t.loading {
+		t.data = append(t.data, *b...)
 	} else if n > 0 {
-		*rows = bytes.Clone(t.take(n))
+		*b = bytes.Clone(t.take(n))
 	}
+}
+
+func (t *tape) rows(rows *[]byte, rowBytes *uint8, columns []column) {
+	t.bytes(rows)
 	word(t, rowBytes)
 	for i := range columns {
 		c := &columns[i]

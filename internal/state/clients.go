@@ -35,28 +35,28 @@ func NamesAnother(id, by string) bool {
 type clientOwners map[uint64]uint32
 
 // ownable returns the key of an id's CLIENT, if the first name to commit under it gets it.
-func ownable(id string) (client uint64, ok bool) {
-	name, _, counted := splitID(id)
+func ownable(id, client string) (key uint64, ok bool) {
 	// A replica of release 0.1.0 gives the ids of one such series to all names.
-	if !counted || !strings.Contains(strings.TrimPrefix(name, "auto."), ".") || NamedOwner(id) != "" {
+	if strings.IndexByte(strings.TrimPrefix(client, "auto."), '.') < 0 || NamedOwner(id) != "" {
 		return 0, false
 	}
-	return xxhash.Sum64String(name), true
+	return xxhash.Sum64String(client), true
 }
 
 // note takes a write that has got its id. One that can't be read doesn't count, since the log shows no author for it.
-func (cs clientOwners) note(id string, r *Result) {
-	if client, ok := ownable(id); ok && r.Cause != CauseMalformed && r.Cause != CauseAboveLevel {
-		if _, owned := cs[client]; !owned {
-			cs[client] = NameHash(r.By)
+func (cs clientOwners) note(id, client, by string, cause Cause) {
+	if k, ok := ownable(id, client); ok && cause != CauseMalformed && cause != CauseAboveLevel {
+		if _, owned := cs[k]; !owned {
+			cs[k] = NameHash(by)
 		}
 	}
 }
 
 // IsForeign implements Reader.
 func (t *Tables) IsForeign(id, by string) bool {
-	client, ok := ownable(id)
-	owner, owned := t.clients[client]
+	client, _, _ := splitID(id)
+	k, ok := ownable(id, client)
+	owner, owned := t.clients[k]
 	return ok && owned && owner != NameHash(by) || NamesAnother(id, by)
 }
 

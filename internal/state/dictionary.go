@@ -1,80 +1,94 @@
 package state
 
 import (
-	"encoding/binary"
 	"hash/maphash"
-	"math/bits"
 	"slices"
 	"unsafe"
 )
 
-// A dictionary numbers texts from zero, in the order of adding. Every write looks up several, so it is kept
-// small enough for the cache, where a map would follow a pointer to each text. The zero value is empty.
+// A dictionary numbers texts from zero, in the order of adding. Unlike a map it has no pointer for each text,
+// and a lookup can be begun ahead of time; see prefetch.go. The zero value is empty.
 type dictionary[N ~uint32] struct {
-	index   []uint32 // places in entries, by open addressing; a power of two, and at most half full
-	entries []byte   // for each text its number, its length and its bytes, which never change
-	places  []uint32 // by number: where its bytes begin
+	index []dictionaryEntry // open addressing; a power of two, and at most two thirds full
+	texts []byte            // one after another; they never change
+	ends  []uint32          // in texts, by number
 }
 
-// dictionarySeed is secret, so that nobody can choose texts that collide.
-var dictionarySeed = maphash.MakeSeed()
-
-func (d *dictionary[N]) clone() dictionary[N] {
-	return dictionary[N]{slices.Clone(d.index), slices.Clip(d.entries), slices.Clone(d.places)}
+type dictionaryEntry struct {
+	hash               textHash
+	number, start, end uint32
 }
 
-func (d *dictionary[N]) len() int { return len(d.places) }
+// A textHash is never zero, which marks a vacancy.
+type textHash uint32
 
-func (d *dictionary[N]) text(n N) string { return textAt(d.entries, d.places[n]) }
+// textSeed is secret, so that nobody can choose texts that collide.
+var textSeed = maphash.MakeSeed()
 
-func textAt(entries []byte, place uint32) string {
-	return frozen(entries[place : place+binary.LittleEndian.Uint32(entries[place-4:place])])
-}
+func hashText(text string) textHash { return max(textHash(maphash.String(textSeed, text)), 1) }
 
 // frozen returns bytes as a string, without a copy. They must not change while that is in use.
 func frozen(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
-// slot returns where in the index a text is, or would be. There must be an index.
-func (d *dictionary[N]) slot(text string) *uint32 {
-	for i := maphash.String(dictionarySeed, text); ; i++ {
-		if slot := &d.index[i&uint64(len(d.index)-1)]; *slot == 0 || textAt(d.entries, *slot) == text {
-			return slot
+func (d *dictionary[N]) clone() dictionary[N] {
+	return dictionary[N]{slices.Clone(d.index), slices.Clip(d.texts), slices.Clone(d.ends)}
+}
+
+func (d *dictionary[N]) len() int { return len(d.ends) }
+
+func (d *dictionary[N]) start(n N) uint32 {
+	if n == 0 {
+		return 0
+	}
+	return d.ends[n-1]
+}
+
+func (d *dictionary[N]) text(n N) string { return frozen(d.texts[d.start(n):d.ends[n]]) }
+
+// entry returns where in the index a text is, or would be. There must be an index.
+func (d *dictionary[N]) entry(text string, hash textHash) *dictionaryEntry {
+	for i := int(hash); ; i++ {
+		if e := &d.index[i&(len(d.index)-1)]; e.hash == hash && string(d.texts[e.start:e.end]) == text || e.hash == 0 {
+			return e
 		}
 	}
 }
 
-func (d *dictionary[N]) find(text string) (N, bool) {
-	if len(d.index) > 0 {
-		if place := *d.slot(text); place != 0 {
-			return N(binary.LittleEndian.Uint32(d.entries[place-8:])), true
-		}
+func (d *dictionary[N]) find(text string) (N, bool) { return d.findHashed(text, hashText(text)) }
+
+func (d *dictionary[N]) findHashed(text string, hash textHash) (N, bool) {
+	if len(d.index) == 0 {
+		return 0, false
 	}
-	return 0, false
+	e := d.entry(text, hash)
+	return N(e.number), e.hash != 0
 }
 
 // intern returns the number of a text, which it copies if it is new.
-func (d *dictionary[N]) intern(text string) N {
-	n, ok := d.find(text)
+func (d *dictionary[N]) intern(text string) N { return d.internHashed(text, hashText(text)) }
+
+func (d *dictionary[N]) internHashed(text string, hash textHash) N {
+	n, ok := d.findHashed(text, hash)
 	if ok {
 		return n
 	}
-	n = N(d.len())
-	d.entries = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(d.entries, uint32(n)), uint32(len(text)))
-	d.places, d.entries = append(d.places, uint32(len(d.entries))), append(d.entries, text...)
-	unindexed := d.places[n:]
-	if 2*d.len() > len(d.index) {
-		d.index, unindexed = make([]uint32, 2<<bits.Len(uint(d.len()))), d.places
+	n, d.texts = N(d.len()), append(d.texts, text...)
+	from := n
+	if d.ends = append(d.ends, uint32(len(d.texts))); 3*d.len() > 2*len(d.index) {
+		d.index, from = make([]dictionaryEntry, max(2*len(d.index), 8)), 0
 	}
-	for _, place := range unindexed {
-		*d.slot(textAt(d.entries, place)) = place
+	for i := from; i <= n; i++ {
+		hash := hashText(d.text(i))
+		*d.entry(d.text(i), hash) = dictionaryEntry{hash, uint32(i), d.start(i), d.ends[i]}
 	}
 	return n
 }
 
-// removeLast takes out the text that was added last. No other has had to pass its slot.
+// removeLast takes out the text that was added last. No other has had to pass its entry.
 func (d *dictionary[N]) removeLast() {
-	*d.slot(d.text(N(d.len() - 1))) = 0
-	d.places = d.places[:d.len()-1]
+	n := N(d.len() - 1)
+	*d.entry(d.text(n), hashText(d.text(n))) = dictionaryEntry{}
+	d.texts, d.ends = slices.Clip(d.texts[:d.start(n)]), d.ends[:n]
 }
 
 func texts[N ~uint32](t *tape, d *dictionary[N]) {

@@ -18,7 +18,6 @@ type resourceNumber uint32
 
 // A member is one version of a resource. It never changes, so fleets can share it.
 type member struct {
-	idHash uint64
 	Resource
 	kindKey   string
 	vector    vector
@@ -38,7 +37,8 @@ type fleet struct {
 	numbers   dictionary[resourceNumber]
 	spellings map[string][]resourceNumber // by the fold.Key of their ids; see spelling.go
 	byID      []resourceNumber
-	ownsIDs   bool // otherwise another fleet may see numbers, spellings and byID
+	idHashes  []uint64 // by number
+	ownsIDs   bool     // otherwise another fleet may see numbers, spellings, byID and idHashes
 }
 
 func newFleet() *fleet {
@@ -59,13 +59,13 @@ func (f *fleet) copy(from *fleet) {
 	for kind, p := range from.kinds {
 		kinds[kind] = append(f.kinds[kind][:0], p...)
 	}
-	*f = fleet{members: append(f.members[:0], from.members...), kinds: kinds, numbers: from.numbers, spellings: from.spellings, byID: from.byID}
+	*f = fleet{members: append(f.members[:0], from.members...), kinds: kinds, numbers: from.numbers, spellings: from.spellings, byID: from.byID, idHashes: from.idHashes}
 }
 
 // newMember copies r out of the buffer that it was decoded from. It shares what it can
 // with the member that it will replace, since most puts only move a resource.
 func newMember(r *Resource, old *member, lists *tagListTable) *member {
-	m := &member{Resource: old.Resource, kindKey: old.kindKey, vector: r.At.vector(), idHash: xxhash.Sum64String(r.ID), tags: lists.intern(r.Tags), windows: old.windows, holds: old.holds}
+	m := &member{Resource: old.Resource, kindKey: old.kindKey, vector: r.At.vector(), tags: lists.intern(r.Tags), windows: old.windows, holds: old.holds}
 	m.At, m.Tags, m.InService = r.At, lists.lists[m.tags], r.InService
 	if !m.InService {
 		m.outage = old.outage
@@ -126,11 +126,12 @@ func (f *fleet) put(m *member) (old *member) {
 func (f *fleet) add(m *member) {
 	if !f.ownsIDs {
 		f.numbers, f.spellings, f.byID, f.ownsIDs = f.numbers.clone(), maps.Clone(f.spellings), slices.Clone(f.byID), true
+		f.idHashes = slices.Clone(f.idHashes)
 	}
 	n := resourceNumber(len(f.members))
 	rank, _ := f.rank(m.ID)
 	f.byID = slices.Insert(f.byID, rank, n)
-	f.members = append(f.members, m)
+	f.members, f.idHashes = append(f.members, m), append(f.idHashes[:n], xxhash.Sum64String(m.ID))
 	f.numbers.intern(m.ID)
 	f.addSpelling(n)
 	f.list(n)

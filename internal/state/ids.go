@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"hash/maphash"
 	"math"
 	"slices"
 	"strconv"
@@ -49,7 +48,7 @@ type page struct {
 }
 
 func newIDTable(shelf Shelf) *idTable {
-	return &idTable{loose: looseIDs{seed: maphash.MakeSeed(), index: make([]looseEntry, 64), shelf: shelf}}
+	return &idTable{loose: looseIDs{index: make([]looseEntry, 64), shelf: shelf}}
 }
 
 func (t *idTable) clone() *idTable {
@@ -79,14 +78,37 @@ func joinID(client string, counter uint64) string {
 	return client + ":" + string(strconv.AppendUint(digits[:0], counter, 10))
 }
 
+// An idLookup is the search for an id's key, which takes begin, findClient and finish.
+type idLookup struct {
+	id, client        string
+	counter           uint64
+	hash              textHash // of the client, or without a counter of the spelling
+	number            uint32   // of the client, if it has pages
+	counted, hasPages bool
+}
+
+func (l *idLookup) begin(id string) {
+	l.id = id
+	if l.client, l.counter, l.counted = splitID(id); l.counted {
+		l.hash = hashText(l.client)
+	} else {
+		l.hash = hashText(frozen(appendSpelling(make([]byte, 0, spellingRoom), id)))
+	}
+}
+
+func (t *idTable) findClient(l *idLookup) {
+	if l.hasPages = false; l.counted {
+		l.number, l.hasPages = t.clientNames.findHashed(l.client, l.hash)
+	}
+}
+
 // paged returns the key that the counter has or would have in its page, or noKey if the
 // page isn't open.
-func (t *idTable) paged(client string, counter uint64) (k key, used bool) {
-	n, ok := t.clientNames.find(client)
-	if !ok {
+func (t *idTable) paged(l *idLookup, counter uint64) (k key, used bool) {
+	if !l.hasPages {
 		return noKey, false
 	}
-	c, number, offset := &t.clients[n], uint32(counter/pageSize), counter%pageSize
+	c, number, offset := &t.clients[l.number], uint32(counter/pageSize), counter%pageSize
 	p := c.latest
 	if number != c.latestNumber {
 		i, ok := t.rank(c, number)
@@ -117,8 +139,12 @@ func (t *idTable) rank(c *client, number uint32) (int, bool) {
 // find returns the key of id, or noKey.
 func (t *idTable) find(id string) key {
 	if client, counter, ok := splitID(id); ok {
-		if k, used := t.paged(client, counter); used {
+		l := idLookup{client: client, hash: hashText(client), counted: true}
+		t.findClient(&l)
+		if k, used := t.paged(&l, counter); used {
 			return k
+		} else if counter >= *t.loose.top(l.hash) {
+			return noKey
 		}
 	}
 	return t.loose.find(id)
@@ -126,35 +152,44 @@ func (t *idTable) find(id string) key {
 
 // intern returns the key of id, which it makes if there is none.
 func (t *idTable) intern(id string) key {
-	client, counter, counted := splitID(id)
-	if !counted {
-		return t.internLoose(id)
+	var l idLookup
+	l.begin(id)
+	return t.finish(&l)
+}
+
+func (t *idTable) finish(l *idLookup) key {
+	if !l.counted {
+		return t.internLoose(l.id)
+	} else if !l.hasPages { // it may have got its first meanwhile
+		t.findClient(l)
 	}
-	k, used := t.paged(client, counter)
+	k, used := t.paged(l, l.counter)
 	if used {
 		return k
 	}
-	if k == noKey && (counter == 0 || !t.seems(client, counter-1)) {
-		return t.internLoose(id)
+	if k == noKey && !t.seemsToFollow(l) {
+		return t.internLoose(l.id)
 	}
-	if counter < *t.loose.top(client) {
-		if loose := t.loose.find(id); loose != noKey {
+	if l.counter < *t.loose.top(l.hash) {
+		if loose := t.loose.find(l.id); loose != noKey {
 			return loose
 		}
 	}
 	if k == noKey {
-		k = t.openPage(client, counter)
+		k = t.openPage(l.client, l.counter)
 	}
 	t.pages[k/pageSize].used |= 1 << (k % pageSize)
 	return k
 }
 
-// seems reports whether an id probably has a key, without a look at the shelf.
-func (t *idTable) seems(client string, counter uint64) bool {
-	if _, used := t.paged(client, counter); used {
+// seemsToFollow reports whether the id before a counted one probably has a key, without a look at the shelf.
+func (t *idTable) seemsToFollow(l *idLookup) bool {
+	if l.counter == 0 {
+		return false
+	} else if _, used := t.paged(l, l.counter-1); used {
 		return true
 	}
-	for range t.loose.candidates(appendSpelling(nil, joinID(client, counter))) {
+	for range t.loose.candidates(appendSpelling(nil, joinID(l.client, l.counter-1))) {
 		return true
 	}
 	return false

@@ -2,7 +2,6 @@ package state
 
 import (
 	"encoding/binary"
-	"hash/maphash"
 	"iter"
 	"strings"
 )
@@ -13,7 +12,6 @@ import (
 type looseIDs struct {
 	groups []looseGroup // one for each pageSize ids, in order of arrival
 	index  []looseEntry // open addressing
-	seed   maphash.Seed // secret, so that nobody can choose ids that collide
 	total  uint32
 	text   []byte // the spellings of the group that is filling; its bytes never change
 	shelf  Shelf
@@ -32,7 +30,7 @@ type looseGroup struct {
 }
 
 type looseEntry struct {
-	hash   uint32 // never 0, which marks a vacancy
+	hash   textHash
 	number uint32
 }
 
@@ -110,9 +108,7 @@ func (l *looseIDs) drop(group, which uint32) {
 	g.spellings, g.dropped = string(kept), g.dropped|which
 }
 
-func (l *looseIDs) top(client string) *uint64 {
-	return &l.tops[maphash.String(l.seed, client)%uint64(len(l.tops))]
-}
+func (l *looseIDs) top(client textHash) *uint64 { return &l.tops[int(client)%len(l.tops)] }
 
 // spellingRoom is enough for most ids, so that spelling one allocates nothing.
 const spellingRoom = 64
@@ -120,7 +116,7 @@ const spellingRoom = 64
 // candidates yields the numbers of the ids that have the same hash as a spelling.
 func (l *looseIDs) candidates(spelling []byte) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
-		hash := max(uint32(maphash.Bytes(l.seed, spelling)), 1)
+		hash := hashText(frozen(spelling))
 		for i := l.home(hash); l.index[i].hash != 0; i = l.after(i) {
 			if l.index[i].hash == hash && !yield(l.index[i].number) {
 				return
@@ -162,7 +158,7 @@ func (l *looseIDs) add(spelling []byte, k key) {
 func (l *looseIDs) enter(spelling string) {
 	if other, ok := strings.CutPrefix(spelling, otherMark); ok {
 		if client, counter, ok := splitID(other); ok {
-			top := l.top(client)
+			top := l.top(hashText(client))
 			*top = max(*top, counter+1)
 		}
 	}
@@ -176,7 +172,7 @@ func (l *looseIDs) enter(spelling string) {
 			}
 		}
 	}
-	l.insert(looseEntry{max(uint32(maphash.String(l.seed, spelling)), 1), l.total})
+	l.insert(looseEntry{hashText(spelling), l.total})
 	l.total++
 }
 
@@ -188,7 +184,7 @@ func (l *looseIDs) insert(e looseEntry) {
 	l.index[i] = e
 }
 
-func (l *looseIDs) home(hash uint32) int { return int(uint64(hash) * uint64(len(l.index)) >> 32) }
+func (l *looseIDs) home(hash textHash) int { return int(uint64(hash) * uint64(len(l.index)) >> 32) }
 
 func (l *looseIDs) after(i int) int {
 	if i++; i == len(l.index) {

@@ -137,50 +137,61 @@ func hashLine(by string, line uint64) uint32 {
 
 // recordOrder notes an edit that has taken effect. Nothing precedes the epoch zero of a line, so that needs no note.
 func (v *view) recordOrder(t Target, by, id string, parts Parts, lines []Line) {
-	k, edit := v.names.ids.intern(t.spelling()), latest{parts: parts}
-	all := v.entries(k)
+	v.recordOrderOf(v.names.ids.intern(t.spelling()), t, by, id, parts, lines)
+}
+
+// recordOrderOf is given the key of the target.
+func (v *view) recordOrderOf(k key, t Target, by, id string, parts Parts, lines []Line) {
+	row, edit, count := append(v.row[:0], v.rows.extra(orders, k)...), latest{parts: parts}, 0
 	edit.client, edit.counter = hashClient(by, id)
 	for _, l := range lines {
 		if l.Epoch > 0 {
 			edit.line, edit.epoch = hashLine(by, l.ID), l.Epoch
-			all = raise(all, edit)
+			row, count = raise(row, edit)
 		}
 	}
 	if edit.epoch == 0 && edit.client != 0 {
-		all = raise(all, edit)
+		row, count = raise(row, edit)
 	}
-	over := max(len(all)-nodeMax, 0)
-	v.setEntries(k, all[over:])
-	for _, l := range slices.Clone(all[:over]) {
+	in, over := ReadRow(frozen(row)), make([]latest, 0, 2)
+	for ; count > nodeMax; count-- {
+		over = append(over, in.latest())
+	}
+	v.row = row
+	v.rows.setExtra(orders, k, row[in.at:])
+	for _, l := range over {
 		v.spill(t, l)
 	}
 }
 
-// raise adds an edit to a row's entries, which are kept oldest first.
-func raise(all []latest, edit latest) []latest {
-	if i := slices.IndexFunc(all, func(l latest) bool { return l.parts == edit.parts && l.client == edit.client && l.line == edit.line }); i >= 0 {
-		edit.counter, edit.epoch = max(edit.counter, all[i].counter), max(edit.epoch, all[i].epoch)
-		all = slices.Delete(all, i, i+1)
+// raise adds an edit to a row's entries, which are kept oldest first, and counts them.
+func raise(row []byte, edit latest) (_ []byte, count int) {
+	for at := 0; at < len(row); {
+		end := entryEnd(row, at)
+		if end-at > 5 && binary.LittleEndian.Uint32(row[at+1:]) == edit.client {
+			if l := entryIn(row[at:end]); l.parts == edit.parts && l.line == edit.line {
+				edit.counter, edit.epoch, row = max(edit.counter, l.counter), max(edit.epoch, l.epoch), append(row[:at], row[end:]...)
+				continue
+			}
+		}
+		at, count = end, count+1
 	}
-	return append(all, edit)
+	return edit.append(row), count + 1
 }
 
-// entries returns those of a row or a node, in scratch space.
-func (v *view) entries(k key) []latest {
-	v.edits = slices.Grow(v.edits[:0], nodeMax+LinesMax)
-	for in := ReadRow(v.rows.extra(orders, k)); in.Rest() != ""; {
-		v.edits = append(v.edits, in.latest())
+// entryEnd passes over an entry. A busy resource has rows of 32, and an edit needs few of them.
+func entryEnd(row []byte, at int) int {
+	for at += 5; at < len(row) && row[at] >= 0x80; at++ {
 	}
-	return v.edits
+	if at++; at < len(row) && row[at] != 0 {
+		for ; at < len(row) && row[at] >= 0x80; at++ {
+		}
+		at += 4
+	}
+	return min(at+1, len(row))
 }
 
-func (v *view) setEntries(k key, all []latest) {
-	v.row = v.row[:0]
-	for _, l := range all {
-		v.row = l.append(v.row)
-	}
-	v.rows.setExtra(orders, k, v.row)
-}
+func entryIn(row []byte) latest { return new(ReadRow(frozen(row))).latest() }
 
 // dropOrder is for a booking that takes no more edits.
 func (v *view) dropOrder(k key) {
@@ -201,8 +212,9 @@ func (v *view) Superseded(t Target, by, id string, lines []Line) (parts Parts, l
 		own = append(own, latest{line: hashLine(by, l.ID), epoch: l.Epoch})
 	}
 	look := func(k key, own []latest) (full bool) {
-		all := v.entries(k)
-		for _, l := range all {
+		count := 0
+		for in := ReadRow(v.rows.extra(orders, k)); in.Rest() != ""; count++ {
+			l := in.latest()
 			follows := l.counter > counter
 			if l.client != client || client == 0 {
 				follows = slices.ContainsFunc(own, func(o latest) bool { return o.line == l.line && o.epoch < l.epoch })
@@ -211,7 +223,7 @@ func (v *view) Superseded(t Target, by, id string, lines []Line) (parts Parts, l
 				parts |= l.parts
 			}
 		}
-		return len(all) >= nodeMax
+		return count >= nodeMax
 	}
 	if !look(k, own) {
 		return parts, looked

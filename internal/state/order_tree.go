@@ -1,6 +1,7 @@
 package state
 
 import (
+	"encoding/binary"
 	"iter"
 	"slices"
 	"strings"
@@ -56,25 +57,32 @@ func (v *view) spill(t Target, l latest) {
 func (v *view) file(path iter.Seq[string], l latest) {
 	for id := range path {
 		k := v.names.ids.intern(id)
-		if all := lessOutranked(raise(v.entries(k), l), l); len(all) <= nodeMax {
-			v.setEntries(k, all)
+		row, count := raise(append(v.row[:0], v.rows.extra(orders, k)...), l)
+		if v.row = lessOutranked(row, l); len(v.row) < len(row) {
+			count--
+		}
+		if count <= nodeMax {
+			v.rows.setExtra(orders, k, v.row)
 			return
 		}
 	}
 }
 
 // lessOutranked keeps two CLIENTs' entries for the line and the parts of l. Whatever precedes a third, lower one precedes one of those.
-func lessOutranked(all []latest, l latest) []latest {
-	lowest, alike := 0, 0
-	for i, o := range all {
-		if o.epoch != 0 && o.line == l.line && o.parts == l.parts {
-			if alike++; alike == 1 || o.epoch < all[lowest].epoch {
-				lowest = i
+func lessOutranked(row []byte, l latest) []byte {
+	lowest, epoch, alike := 0, uint64(0), 0
+	for at, end := 0, 0; at < len(row) && l.epoch != 0; at = end {
+		if end = entryEnd(row, at); end-at < 4 || binary.LittleEndian.Uint32(row[end-4:]) != l.line {
+			continue
+		}
+		if o := entryIn(row[at:end]); o.epoch != 0 && o.parts == l.parts {
+			if alike++; alike == 1 || o.epoch < epoch {
+				lowest, epoch = at, o.epoch
 			}
 		}
 	}
 	if alike > 2 {
-		return slices.Delete(all, lowest, lowest+1)
+		return slices.Delete(row, lowest, entryEnd(row, lowest))
 	}
-	return all
+	return row
 }

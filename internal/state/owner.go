@@ -55,13 +55,21 @@ func (t *ownerTable) clone() *ownerTable { return &ownerTable{names: t.names.clo
 func (t *ownerTable) intern(name string) owner { return t.label(labelRow{Labels: Labels{Owner: name}}) }
 
 func (t *ownerTable) label(l labelRow) owner {
-	row := append(make([]byte, 0, 128), l.Owner...)
-	if l.maker != "" || l.noted != "" {
-		row = append(AppendText(AppendText(AppendText(append(row, rareSeparator), l.maker), l.noted), l.Crew), l.Incident...)
+	row := frozen(l.append(make([]byte, 0, 128)))
+	return t.internRow(row, hashText(row))
+}
+
+func (t *ownerTable) internRow(row string, hash textHash) owner {
+	return t.names.internHashed(row, hash) + 1
+}
+
+func (l *labelRow) append(b []byte) []byte {
+	if b = append(b, l.Owner...); l.maker != "" || l.noted != "" {
+		b = append(AppendText(AppendText(AppendText(append(b, rareSeparator), l.maker), l.noted), l.Crew), l.Incident...)
 	} else if l.Crew != "" || l.Incident != "" {
-		row = append(AppendText(append(row, labelSeparator), l.Crew), l.Incident...)
+		b = append(AppendText(append(b, labelSeparator), l.Crew), l.Incident...)
 	}
-	return t.names.intern(frozen(row)) + 1
+	return b
 }
 
 // name returns the names that o stands for. It is empty for anybody.

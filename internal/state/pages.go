@@ -1,58 +1,58 @@
 package state
 
 import (
-	"encoding/binary"
 	"iter"
 	"math/bits"
 	"slices"
 )
 
-// A board has a short row for some of the keys. There can be hundreds of thousands, so they are kept
-// in pages that are replaced and never changed.
+// A board has a short row for some of the keys. There can be hundreds of thousands, so the rows of
+// neighbouring keys share a page, which is copied on first write. A row is good only until the next change.
 type board []boardPage
 
-const boardPageSize = 64
-
-// inPageMax is the most bytes of a row that lies among the others, which every change of the page copies.
-const inPageMax = 256
+const (
+	boardPageSize = 64
+	// Finding a row passes those before it, and changing it moves those after. So rows that are longer than
+	// inPageMax, or that find pageBytesMax there already, are kept apart.
+	inPageMax, pageBytesMax = 127, 4 << 10
+)
 
 type boardPage struct {
-	keys   uint64   // a bit for each key that has a row
-	owners uint64   // has the ownerBit of each owner that ever had a notice here
-	rows   string   // a text for each of those keys
-	large  []string // nil, or by key the rows that are too long for that; their text is empty
+	keys   uint64            // a bit for each key that has a row
+	owners uint64            // has the ownerBit of each owner that ever had a notice here
+	rows   []byte            // a text for each of those keys, which is empty for a row that is kept apart
+	apart  *sideList[[]byte] // those rows
+	owned  bool              // otherwise a fork may see rows and apart
 }
 
-// whole returns the row of a key that has one, given its text.
-func (p *boardPage) whole(k key, text string) string {
-	if text == "" {
-		return p.large[k%boardPageSize]
+func (b board) fork() board {
+	for i := range b {
+		b[i].owned = false
 	}
-	return text
+	return slices.Clone(b)
 }
 
-func (p *boardPage) setLarge(k key, row string) {
-	large := make([]string, boardPageSize)
-	copy(large, p.large)
-	if large[k%boardPageSize], p.large = row, nil; slices.ContainsFunc(large, func(s string) bool { return s != "" }) {
-		p.large = large
+// find returns where in the page's rows the text of k is, or would be.
+func (p *boardPage) find(k key) (from, to int) {
+	if !p.has(k) && p.keys>>(k%boardPageSize) == 0 {
+		return len(p.rows), len(p.rows)
 	}
-}
-
-// find returns the row of k, and where in its page's rows it is or would be.
-func (p *boardPage) find(k key) (row string, from, to int) {
 	for range bits.OnesCount64(p.keys & (1<<(k%boardPageSize) - 1)) {
-		if size := int(p.rows[from]); size < 0x80 {
-			from += 1 + size
-		} else { // no text here is longer than inPageMax
-			from += 2 + size&0x7f + int(p.rows[from+1])<<7
-		}
+		from += 1 + int(p.rows[from])
 	}
-	in := ReadRow(p.rows[from:])
 	if p.has(k) {
-		row = p.whole(k, in.Text())
+		return from, from + 1 + int(p.rows[from])
 	}
-	return row, from, len(p.rows) - len(in.Rest())
+	return from, from
+}
+
+// row returns that of a key which has one, given where its text is.
+func (p *boardPage) row(k key, from, to int) string {
+	if to == from+1 {
+		i, _ := p.apart.span(k)
+		return frozen((*p.apart)[i].value)
+	}
+	return frozen(p.rows[from+1 : to])
 }
 
 // get returns nothing for a key that has no row, as for noKey.
@@ -61,8 +61,8 @@ func (b board) get(k key) string {
 	if !p.has(k) {
 		return ""
 	}
-	row, _, _ := p.find(k)
-	return row
+	from, to := p.find(k)
+	return p.row(k, from, to)
 }
 
 var emptyPage boardPage
@@ -77,28 +77,86 @@ func (b board) page(k key) *boardPage {
 
 func (p *boardPage) has(k key) bool { return p.keys>>(k%boardPageSize)&1 != 0 }
 
-func (b *board) set(k key, row []byte, ownerBit uint64) {
-	if short := int(k/boardPageSize) + 1 - len(*b); short > 0 {
-		*b = append(*b, make(board, short)...)
+func (b *board) set(k key, row []byte, ownerBit uint64, spare *spareRows) {
+	for int(k/boardPageSize) >= len(*b) {
+		*b = append(withRoom(*b), boardPage{owned: true})
 	}
 	p, bit := &(*b)[k/boardPageSize], uint64(1)<<(k%boardPageSize)
-	old, from, to := p.find(k)
-	text := make([]byte, 0, inPageMax+2)
-	if len(row) > inPageMax {
-		p.setLarge(k, string(row))
-		text = append(text, 0)
-	} else if len(row) > 0 {
-		text = append(binary.AppendUvarint(text, uint64(len(row))), row...)
-	}
-	if len(old) > inPageMax && len(row) <= inPageMax {
-		p.setLarge(k, "")
-	}
+	p.own()
+	from, to := p.find(k)
+	size := 0
 	if p.keys &^= bit; len(row) > 0 {
-		p.keys, p.owners = p.keys|bit, p.owners|ownerBit
+		p.keys, p.owners, size = p.keys|bit, p.owners|ownerBit, 1+len(row)
 	}
-	if p.rows[from:to] != string(text) {
-		p.rows = p.rows[:from] + string(text) + p.rows[to:]
+	if to == from+1 || len(row) > inPageMax || len(row) > 0 && len(p.rows) > pageBytesMax {
+		p.setApart(k, row, spare)
+		row, size = nil, min(size, 1)
 	}
+	if p.rows = spare.splice(p.rows, from, to, size); size > 0 {
+		p.rows[from] = byte(copy(p.rows[from+1:], row))
+	}
+}
+
+func (p *boardPage) setApart(k key, row []byte, spare *spareRows) {
+	if p.apart == nil {
+		p.apart = new(sideList[[]byte])
+	}
+	i, end := p.apart.span(k)
+	if len(row) == 0 {
+		p.apart.drop(k)
+		return
+	} else if i == end {
+		p.apart.add(k, nil)
+	}
+	kept := &(*p.apart)[i].value
+	*kept = spare.splice(*kept, 0, len(*kept), len(row))
+	copy(*kept, row)
+}
+
+func (p *boardPage) own() {
+	if p.owned {
+		return
+	}
+	if p.rows, p.owned = slices.Clone(p.rows), true; p.apart != nil {
+		p.apart = new(slices.Clone(*p.apart))
+		for i, item := range *p.apart {
+			(*p.apart)[i].value = slices.Clone(item.value)
+		}
+	}
+}
+
+// spareRows keeps the memory that pages have outgrown, by size, for the next ones that grow so far.
+// Otherwise most changes would allocate a page.
+type spareRows [64][][]byte
+
+const spareStep, sparesMax = 16, 32
+
+// splice returns rows with room for size bytes in the place of rows[from:to]. Nobody else may have their memory.
+func (s *spareRows) splice(rows []byte, from, to, size int) []byte {
+	length := len(rows) - (to - from) + size
+	if length <= cap(rows) && 2*length+2*spareStep >= cap(rows) {
+		copy(rows[from+size:length], rows[to:])
+		return rows[:length]
+	}
+	moved := s.take(length)
+	copy(moved, rows[:from])
+	copy(moved[from+size:], rows[to:])
+	if n := cap(rows) / spareStep; 0 < n && n < len(s) && len(s[n]) < sparesMax {
+		s[n] = append(s[n], rows)
+	}
+	return moved
+}
+
+func (s *spareRows) take(length int) []byte {
+	steps := (length + spareStep - 1) / spareStep
+	for n := steps; n < len(s) && n <= steps+steps/8; n++ { // the allocator's sizes lie so far apart
+		if last := len(s[n]) - 1; last >= 0 {
+			rows := s[n][last]
+			s[n] = s[n][:last]
+			return rows[:length]
+		}
+	}
+	return slices.Grow([]byte(nil), steps*spareStep)[:length]
 }
 
 // all yields the rows of the pages that are wanted.
@@ -109,10 +167,12 @@ func (b board) all(wanted func(*boardPage) bool) iter.Seq2[key, string] {
 			if p.keys == 0 || !wanted(p) {
 				continue
 			}
-			for keys, in := p.keys, ReadRow(p.rows); keys != 0; keys &= keys - 1 {
-				if k := key(n*boardPageSize + bits.TrailingZeros64(keys)); !yield(k, p.whole(k, in.Text())) {
+			for keys, from := p.keys, 0; keys != 0; keys &= keys - 1 {
+				k, to := key(n*boardPageSize+bits.TrailingZeros64(keys)), from+1+int(p.rows[from])
+				if !yield(k, p.row(k, from, to)) {
 					return
 				}
+				from = to
 			}
 		}
 	}
@@ -120,10 +180,25 @@ func (b board) all(wanted func(*boardPage) bool) iter.Seq2[key, string] {
 
 func (t *tape) board(b *board) {
 	list(t, b, func(p *boardPage) {
-		t.long(&p.keys)
+		if t.long(&p.keys); p.keys == 0 {
+			return
+		}
 		t.long(&p.owners)
-		t.text(&p.rows)
-		list(t, &p.large, t.text)
+		t.bytes(&p.rows)
+		var apart sideList[[]byte]
+		if p.apart != nil {
+			apart = *p.apart
+		}
+		list(t, &apart, func(item *sideItem[[]byte]) {
+			word(t, &item.key)
+			t.bytes(&item.value)
+		})
+		if !t.loading {
+			return
+		}
+		if p.owned = true; apart != nil {
+			p.apart = new(apart)
+		}
 	})
 }
 
@@ -144,7 +219,7 @@ type extraKey struct {
 
 func (t *Tables) extra(kind extraKind, k key) string { return t.extras[kind].get(k) }
 
-func (t *Tables) setExtra(kind extraKind, k key, row []byte) { t.extras[kind].set(k, row, 0) }
+func (t *Tables) setExtra(kind extraKind, k key, row []byte) { t.extras[kind].set(k, row, 0, &t.spare) }
 
 func (o *Overlay) extra(kind extraKind, k key) string {
 	if row, ok := o.extras[extraKey{kind, k}]; ok {

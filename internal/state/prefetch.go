@@ -1,111 +1,181 @@
 package state
 
-import "unsafe"
+import (
+	"slices"
+	"unsafe"
+)
 
 // Applying a write follows a few chains of pointers, and most of their links are in no cache. One write at a
-// time, the processor would wait for each link in turn. So ApplyAll works as a pipeline: while it applies one
-// write, it asks for the next link of each of the following few, which has arrived by the time that it is needed.
+// time, the processor would wait for each link in turn. So each pass over a batch takes one link of all its
+// writes, and asks for the next, which has arrived by the time that the following pass needs it.
 
-// stages is the length of that pipeline.
-const stages = 8
-
-// A coming is a write in the pipeline.
-type coming struct {
-	change
-	ready    bool    // it has been decoded, and has its keys and resources
-	released slotRef // the first slot that its booking has now, if frees is set
-	frees    bool
-}
-
-// ApplyAll is Apply for n consecutive commits, and takes about half the time. It returns how many it has applied.
-func (t *Tables) ApplyAll(first uint64, n int, entry func(i int) (at Position, id, result string)) (applied int, err error) {
-	defer t.emptyPipeline(n)
-	at := func(i int) *coming { return &t.pipeline[uint(i)%stages] }
-	ready := func(i int) bool { return uint(i) < uint(n) && at(i).ready }
-	for i := -6; i < n; i++ {
-		if c := at(i + 6); i+6 < n {
-			c.Position, c.id, c.row = entry(i + 6)
-			if c.ready = t.prepare(&c.change) == nil; c.ready { // a write before it may put the resource that it lacks
-				t.fetchHeads(c)
-			}
-		}
-		if ready(i + 5) {
-			t.fetchRecords(at(i + 5))
-		}
-		if ready(i + 4) {
-			t.fetchGranted(at(i + 4))
-		}
-		if c := at(i + 3); ready(i+3) && c.frees {
-			t.calendars[c.released.resource].fetchBounds()
-		}
-		if c := at(i + 2); ready(i+2) && c.frees {
-			t.calendars[c.released.resource].fetchLeaf(c.released.start)
-		}
-		if i < 0 {
+// prepare decodes a batch, numbers it, and fetches what applying it will touch. It changes no answer.
+func (t *Tables) prepare(commits []numbered) {
+	ids, owners, sources, resources := t.names.ids, &t.names.owners.names, &t.names.sources.numbers, &t.fleet.numbers
+	usual, edits := make([]*numbered, 0, batchMax), make([]*numbered, 0, batchMax)
+	for i := range commits {
+		c := &commits[i]
+		if c.usual = c.decode(); !c.usual {
 			continue
 		}
-		if !ready(i) {
-			if err := t.prepare(&at(i).change); err != nil {
-				return i, err
-			}
+		usual = append(usual, c)
+		owners.fetchEntry(c.labelsHash)
+		sources.fetchEntry(c.fromHash)
+		for _, hash := range c.resourceHashes {
+			resources.fetchEntry(hash)
 		}
-		if err := t.commit(&at(i).change, first+uint64(i)); err != nil {
-			return i, err
+		if ids.fetchEntry(&c.own); c.booking != "" {
+			ids.fetchEntry(&c.target)
+			edits = append(edits, c)
 		}
 	}
-	return n, nil
+	for _, c := range usual {
+		owners.fetchText(c.labelsHash)
+		sources.fetchText(c.fromHash)
+		ids.fetchClient(&c.own)
+		for _, hash := range c.resourceHashes {
+			if n, ok := resources.fetchText(hash); ok {
+				t.fetchResource(n)
+			}
+		}
+	}
+	for _, c := range edits {
+		ids.fetchClient(&c.target)
+	}
+	for _, c := range usual {
+		if c.usual = t.numberNames(c); c.usual {
+			ids.fetchPage(&c.own, true)
+			for _, g := range c.grants {
+				t.calendars[g.resource].fetchBounds()
+			}
+		}
+	}
+	t.fetchRows(keepUsual(usual), keepUsual(edits))
 }
 
-// emptyPipeline lets go of the texts of the last writes. Each would keep its whole block in memory.
-func (t *Tables) emptyPipeline(used int) {
-	for i := range min(used, stages) {
-		c := &t.pipeline[i]
-		c.id, c.row = "", ""
-		c.Result.clear()
+func keepUsual(commits []*numbered) []*numbered {
+	return slices.DeleteFunc(commits, func(c *numbered) bool { return !c.usual })
+}
+
+// fetchRows goes on from the ids. An edit has the longest chain, so its passes lie between the others.
+func (t *Tables) fetchRows(usual, edits []*numbered) {
+	for _, c := range edits {
+		t.names.ids.fetchPage(&c.target, true)
+	}
+	for _, c := range usual {
+		for _, g := range c.grants {
+			t.calendars[g.resource].fetchLeaf(g.Start)
+		}
+	}
+	for _, c := range edits {
+		t.names.ids.fetchPage(&c.target, false)
+	}
+	for _, c := range usual {
+		t.numberIDs(c)
+		t.ledger.fetchChunk(c.version)
+		if fetch(t.board.page(c.version)); c.key != c.version {
+			t.ledger.fetchChunk(c.key)
+			fetch(t.board.page(c.key))
+			fetch(t.extras[orders].page(c.key))
+		}
+		if c.key != c.version || c.notice != "" {
+			fetch(t.extras[reaches].page(c.key))
+		}
+	}
+	for _, c := range edits {
+		t.ledger.fetchRecord(c.key)
+		t.extras[orders].page(c.key).fetchRows()
+	}
+	for _, c := range usual {
+		t.ledger.fetchRecord(c.version)
+	}
+	for _, c := range edits {
+		if c.released, c.frees = t.ledger.firstSlot(c.key); c.frees {
+			t.fetchResource(c.released.resource)
+		}
+	}
+	for _, c := range usual {
+		if p := t.board.page(c.key); c.notice != "" || p.has(c.key) {
+			p.fetchRows()
+		}
+		if c.order != "" || c.notice != "" {
+			t.extras[reaches].page(c.key).fetchRows()
+		}
+	}
+	edits = slices.DeleteFunc(edits, func(c *numbered) bool { return !c.frees })
+	for _, c := range edits {
+		t.calendars[c.released.resource].fetchBounds()
+	}
+	for _, c := range edits {
+		t.calendars[c.released.resource].fetchLeaf(c.released.start)
 	}
 }
 
 // fetch asks for the line of the cache that has the start of *p, and doesn't wait for it.
 func fetch[T any](p *T) { fetchLine(unsafe.Pointer(p)) }
 
-func (t *Tables) fetchHeads(c *coming) {
-	for _, g := range c.grants {
-		fetch(&t.calendars[g.resource])
-	}
-	t.ledger.fetchChunk(c.key)
-	if fetch(t.board.page(c.key)); c.edits() {
-		t.ledger.fetchChunk(c.booking)
-		fetch(t.board.page(c.booking))
-		fetch(t.extras[orders].page(c.booking))
-		fetch(t.extras[reaches].page(c.booking))
+func fetchText(text string) {
+	const most = 8 * lineBytes // the processor follows a longer one by itself
+	for at := 0; at < min(len(text), most); at += lineBytes {
+		fetch(unsafe.StringData(text[at:]))
 	}
 }
 
-// edits reports whether the first effect is about another write's booking.
-func (c *coming) edits() bool { return c.booking != c.key && c.booking != noKey }
-
-func (t *Tables) fetchRecords(c *coming) {
-	for _, g := range c.grants {
-		t.calendars[g.resource].fetchBounds()
-	}
-	if t.ledger.fetchRecord(c.key); c.edits() {
-		t.ledger.fetchRecord(c.booking)
-		t.extras[orders].page(c.booking).fetchRows()
-		t.extras[reaches].page(c.booking).fetchRows()
-	}
-	if p := t.board.page(c.booking); len(c.Effects) > 1 || p.has(c.booking) {
-		p.fetchRows()
+func (d *dictionary[N]) fetchEntry(hash textHash) {
+	if len(d.index) > 0 {
+		fetch(&d.index[int(hash)&(len(d.index)-1)])
 	}
 }
 
-func (t *Tables) fetchGranted(c *coming) {
-	for _, g := range c.grants {
-		t.calendars[g.resource].fetchLeaf(g.Start)
-	}
-	if c.frees = false; c.edits() {
-		if c.released, c.frees = t.ledger.firstSlot(c.booking); c.frees {
-			fetch(&t.calendars[c.released.resource])
+// fetchText also returns the number that the text probably has.
+func (d *dictionary[N]) fetchText(hash textHash) (N, bool) {
+	for i := int(hash); len(d.index) > 0; i++ {
+		if e := &d.index[i&(len(d.index)-1)]; e.hash == hash && e.start < e.end {
+			fetch(&d.texts[e.start])
+			fetch(&d.texts[e.end-1])
+			return N(e.number), true
+		} else if e.hash == 0 {
+			break
 		}
+	}
+	return 0, false
+}
+
+func (t *Tables) fetchResource(n resourceNumber) {
+	fetch(&t.calendars[n])
+	fetch(&t.fleet.idHashes[n])
+}
+
+func (t *idTable) fetchEntry(l *idLookup) {
+	if l.counted {
+		t.clientNames.fetchEntry(l.hash)
+	} else {
+		home := t.loose.home(l.hash)
+		fetch(&t.loose.index[home])
+		fetch(&t.loose.index[min(home+lineBytes/8, len(t.loose.index)-1)])
+	}
+}
+
+func (t *idTable) fetchClient(l *idLookup) {
+	if n, ok := t.clientNames.fetchText(l.hash); ok {
+		fetch(&t.clients[n])
+	}
+}
+
+// fetchPage takes two calls for a page that is not its client's latest, of which the first is early.
+func (t *idTable) fetchPage(l *idLookup, early bool) {
+	if !l.hasPages {
+		return
+	}
+	c := &t.clients[l.number]
+	switch behind := int(c.latestNumber) - int(l.counter/pageSize); {
+	case behind <= 0:
+		fetch(&t.pages[c.latest])
+	case behind >= len(c.pages):
+	case early:
+		fetch(&c.pages[len(c.pages)-1-behind])
+	default:
+		fetch(&t.pages[c.pages[len(c.pages)-1-behind]])
 	}
 }
 
@@ -143,12 +213,7 @@ func (l *ledger) firstSlot(k key) (slotRef, bool) {
 
 const lineBytes = 64
 
-func (p *boardPage) fetchRows() {
-	const most = 8 * lineBytes // the processor follows longer rows by itself
-	for at := 0; at < min(len(p.rows), most); at += lineBytes {
-		fetch(unsafe.StringData(p.rows[at:]))
-	}
-}
+func (p *boardPage) fetchRows() { fetchText(frozen(p.rows[:cap(p.rows)])) }
 
 func (c *calendar) fetchBounds() {
 	if n := len(c.bounds); n > 1 {

@@ -54,18 +54,26 @@ func (t *sourceTable) clone() *sourceTable {
 }
 
 func (t *sourceTable) intern(s source) sourceNumber {
-	row := binary.LittleEndian.AppendUint64(make([]byte, 0, 48), s.stream)
-	if s.Credentials != (Credentials{}) {
-		for _, id := range [...]KeyID{s.Token.ID, s.Token.Issuer, s.Via.ID, s.Via.Issuer} {
-			row = append(row, id[:]...)
-		}
-		row = binary.LittleEndian.AppendUint32(row, s.Issued)
-	}
-	n := t.numbers.intern(frozen(row))
+	row := frozen(s.append(make([]byte, 0, 48)))
+	return t.internRow(&s, row, hashText(row))
+}
+
+func (t *sourceTable) internRow(s *source, row string, hash textHash) sourceNumber {
+	n := t.numbers.internHashed(row, hash)
 	if int(n) == len(t.list) {
-		t.list = append(t.list, s)
+		t.list = append(t.list, *s)
 	}
 	return n
+}
+
+func (s *source) append(b []byte) []byte {
+	if b = binary.LittleEndian.AppendUint64(b, s.stream); s.Credentials != (Credentials{}) {
+		for _, id := range [...]*KeyID{&s.Token.ID, &s.Token.Issuer, &s.Via.ID, &s.Via.Issuer} {
+			b = binary.LittleEndian.AppendUint64(b, binary.LittleEndian.Uint64(id[:]))
+		}
+		b = binary.LittleEndian.AppendUint32(b, s.Issued)
+	}
+	return b
 }
 
 func (t *tape) sources(table *sourceTable) {

@@ -3,6 +3,7 @@ package state
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"emberline/internal/release"
 )
@@ -24,8 +25,10 @@ type Tables struct {
 	turnedAway turnedAway
 	former     []FormerHold
 
-	pipeline [stages]coming
-	trial    *Overlay // nil until it is first needed
+	spare  spareRows
+	change change
+	batch  *batch   // nil until it is first needed
+	trial  *Overlay // nil until it is first needed
 }
 
 // New returns the state before the first write.
@@ -52,10 +55,10 @@ func (t *Tables) Fork() *Tables {
 	for i := range t.calendars {
 		t.calendars[i].owned = false
 	}
-	fork := &Tables{ledger: t.ledger.fork(), calendars: slices.Clone(t.calendars), board: slices.Clone(t.board), passed: maps.Clone(t.passed), level: t.level}
+	fork := &Tables{ledger: t.ledger.fork(), calendars: slices.Clone(t.calendars), board: t.board.fork(), passed: maps.Clone(t.passed), level: t.level}
 	fork.view = view{rows: fork, names: t.names, fleet: t.fleet.fork(), revoked: t.revoked.Fork(), holds: t.holds.clone(), windows: t.windows.clone(), head: t.head, sum: t.sum}
 	for kind, b := range t.extras {
-		fork.extras[kind] = slices.Clone(b)
+		fork.extras[kind] = b.fork()
 	}
 	fork.clients, fork.turnedAway = maps.Clone(t.clients), maps.Clone(t.turnedAway)
 	fork.season, fork.forgotten, fork.former = t.season, t.forgotten, slices.Clip(t.former)
@@ -70,37 +73,20 @@ func (t *Tables) Detach() *Tables {
 	return fork
 }
 
-// Apply carries out the result of a committed write, without running any rule. It returns
-// ErrUnknownEffect for a result of a later release, and another error for one that is
-// malformed or can't be true of this state. After an error nothing has changed.
-func (t *Tables) Apply(commit, stream, seq uint64, id, result string) error {
-	c := &t.pipeline[0].change
-	c.Position, c.id, c.row = Position{stream, seq}, id, result
-	if err := t.prepare(c); err != nil {
+// applyAny is the part of Apply that depends on the result.
+func (t *Tables) applyAny(commit uint64, at Position, id, result string) error {
+	c := &t.change
+	if err := t.read(c, id, result); err != nil {
 		return err
 	}
-	return t.commit(c, commit)
-}
-
-// prepare decodes the result of c, and finds its keys and resources. It changes no answer.
-func (t *Tables) prepare(c *change) error {
-	err := t.read(c, c.id, c.row)
-	if err == nil {
-		t.findKeys(c)
-	}
-	return err
-}
-
-// commit applies a change that has been prepared.
-func (t *Tables) commit(c *change, commit uint64) error {
-	stream, seq, id, result := c.Stream, c.Seq, c.id, c.row
-	if c.commit = commit; c.laterMayFail() {
+	t.findKeys(c)
+	if c.Position, c.commit = at, commit; c.laterMayFail() {
 		// Whether a later effect fits depends on the earlier ones, and tables can't undo.
 		if t.trial == nil {
 			t.trial = t.Overlay()
 		}
 		t.trial.Reset()
-		if err := t.trial.try(stream, seq, id, result); err != nil {
+		if err := t.trial.try(at.Stream, at.Seq, strings.Clone(id), strings.Clone(result)); err != nil {
 			return err
 		}
 	}
@@ -109,15 +95,13 @@ func (t *Tables) commit(c *change, commit uint64) error {
 	if err := t.apply(c, record{order: uint32(commit), bits: known}); err != nil {
 		return err
 	}
-	if c.Outcome < Duplicate {
-		t.clients.note(id, &c.Result)
+	if client, _, _ := splitID(id); c.Outcome < Duplicate {
+		t.clients.note(id, client, c.By, c.Cause)
 	} else if c.isForeign() {
 		t.turnedAway.note(id, c.By, commit)
 	} else if c.Outcome == Conflict {
 		t.ledger.addConflict(c.key, commit)
 	}
-	t.ledger.shelveDue(t.names.ids)
-	t.passed[stream], t.head = seq, commit
 	return nil
 }
 

@@ -145,3 +145,14 @@ func TestConflictsAreBounded(t *testing.T) {
 	known, _ := s.Lookup(id)
 	equal(t, "conflicts", len(known.Conflicts), ConflictsMax)
 }
+
+func TestABatchStopsAtADoubleBooking(t *testing.T) {
+	s, slot := New(), Slot{"A", Window{0, 60}, 0}
+	commit(t, s, put("A"))
+	results := []string{resultOf(book(slot)), resultOf(edit("b:0")), resultOf(book(slot)), resultOf(book(slot)), resultOf(edit("b:3"))}
+	n, err := s.ApplyAll(2, len(results), func(i int) (_ Position, id, result string) {
+		return Position{2, uint64(i + 1)}, fmt.Sprint("b:", i), results[i]
+	})
+	equal(t, "applied, failed, head", []any{n, err != nil, s.Head()}, []any{3, true, uint64(4)})
+	equal(t, "claims", s.Claims("A", slot.Window, 9), []Claim{{"b:2", slot.Window, false}})
+}
