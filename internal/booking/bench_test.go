@@ -123,13 +123,9 @@ func (s *season) mixed() Request {
 
 func (s *season) load(b *testing.B) *primary {
 	p := newPrimary()
-	for batch := range slices.Chunk(s.history, 128) {
-		prefetchAll(p.Tables, batch)
-		for _, e := range batch {
-			p.commits++
-			e.applyTo(b, p.Tables, p.commits)
-		}
-	}
+	var err error
+	p.commits, err = applyAll(p.Tables, 1, s.history)
+	must(b, err)
 	return p
 }
 
