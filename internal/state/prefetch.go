@@ -1,183 +1,232 @@
 package state
 
-// Applying a write follows a few chains of pointers, some twenty links in all, and most of
-// them are in no cache. One write at a time, it would wait for each link in turn. Prefetch
-// takes the same link of many writes in one short loop, so that the processor fetches them
-// side by side. What it decodes on the way is kept for Apply.
+import (
+	"slices"
+	"unsafe"
+)
 
-// A prefetch holds the results of the writes that are to be applied next.
-type prefetch struct {
-	changes []change
-	next    int // those before it have been applied
+// Applying a write follows a few chains of pointers, and most of their links are in no cache. One write at a
+// time, the processor would wait for each link in turn. So each pass over a batch takes one link of all its
+// writes, and asks for the next, which has arrived by the time that the following pass needs it.
 
-	clients []uint32
-	homes   []int
-	slots   []slotAhead
-	// touched gathers what was read, or the compiler would leave the reads out.
-	touched uint64
+// prepare decodes a batch, numbers it, and fetches what applying it will touch. It changes no answer.
+func (t *Tables) prepare(commits []numbered) {
+	ids, owners, sources, resources := t.names.ids, &t.names.owners.names, &t.names.sources.numbers, &t.fleet.numbers
+	usual, edits := make([]*numbered, 0, batchMax), make([]*numbered, 0, batchMax)
+	for i := range commits {
+		c := &commits[i]
+		if c.usual = c.decode(); !c.usual {
+			continue
+		}
+		usual = append(usual, c)
+		owners.fetchEntry(c.labelsHash)
+		sources.fetchEntry(c.fromHash)
+		for _, hash := range c.resourceHashes {
+			resources.fetchEntry(hash)
+		}
+		if ids.fetchEntry(&c.own); c.booking != "" {
+			ids.fetchEntry(&c.target)
+			edits = append(edits, c)
+		}
+	}
+	for _, c := range usual {
+		owners.fetchText(c.labelsHash)
+		sources.fetchText(c.fromHash)
+		ids.fetchClient(&c.own)
+		for _, hash := range c.resourceHashes {
+			if n, ok := resources.fetchText(hash); ok {
+				t.fetchResource(n)
+			}
+		}
+	}
+	for _, c := range edits {
+		ids.fetchClient(&c.target)
+	}
+	for _, c := range usual {
+		if c.usual = t.numberNames(c); c.usual {
+			ids.fetchPage(&c.own, true)
+			for _, g := range c.grants {
+				t.calendars[g.resource].fetchBounds()
+			}
+		}
+	}
+	t.fetchRows(keepUsual(usual), keepUsual(edits))
 }
 
-type slotAhead struct {
-	resource resourceNumber
-	start    Minute
-	at       int
+func keepUsual(commits []*numbered) []*numbered {
+	return slices.DeleteFunc(commits, func(c *numbered) bool { return !c.usual })
 }
 
-// Prefetch makes it quicker to Apply n writes next. It changes no answer. The cache keeps what
-// about a hundred writes touch, so n should be no more.
-func (t *Tables) Prefetch(n int, entry func(i int) (id, result string)) {
-	p := &t.prefetch
-	p.changes, p.next = resize(p.changes, n), 0
-	for i := range p.changes {
-		if id, result := entry(i); t.read(&p.changes[i], id, result) != nil {
-			p.changes = p.changes[:i] // a write before it may put the resource that it lacks
+// fetchRows goes on from the ids. An edit has the longest chain, so its passes lie between the others.
+func (t *Tables) fetchRows(usual, edits []*numbered) {
+	for _, c := range edits {
+		t.names.ids.fetchPage(&c.target, true)
+	}
+	for _, c := range usual {
+		for _, g := range c.grants {
+			t.calendars[g.resource].fetchLeaf(g.Start)
+		}
+	}
+	for _, c := range edits {
+		t.names.ids.fetchPage(&c.target, false)
+	}
+	for _, c := range usual {
+		t.numberIDs(c)
+		t.ledger.fetchChunk(c.version)
+		if fetch(t.board.page(c.version)); c.key != c.version {
+			t.ledger.fetchChunk(c.key)
+			fetch(t.board.page(c.key))
+			fetch(t.extras[orders].page(c.key))
+		}
+		if c.key != c.version || c.notice != "" {
+			fetch(t.extras[reaches].page(c.key))
+		}
+	}
+	for _, c := range edits {
+		t.ledger.fetchRecord(c.key)
+		t.extras[orders].page(c.key).fetchRows()
+	}
+	for _, c := range usual {
+		t.ledger.fetchRecord(c.version)
+	}
+	for _, c := range edits {
+		if c.released, c.frees = t.ledger.firstSlot(c.key); c.frees {
+			t.fetchResource(c.released.resource)
+		}
+	}
+	for _, c := range usual {
+		if p := t.board.page(c.key); c.notice != "" || p.has(c.key) {
+			p.fetchRows()
+		}
+		if c.order != "" || c.notice != "" {
+			t.extras[reaches].page(c.key).fetchRows()
+		}
+	}
+	edits = slices.DeleteFunc(edits, func(c *numbered) bool { return !c.frees })
+	for _, c := range edits {
+		t.calendars[c.released.resource].fetchBounds()
+	}
+	for _, c := range edits {
+		t.calendars[c.released.resource].fetchLeaf(c.released.start)
+	}
+}
+
+// fetch asks for the line of the cache that has the start of *p, and doesn't wait for it.
+func fetch[T any](p *T) { fetchLine(unsafe.Pointer(p)) }
+
+func fetchText(text string) {
+	const most = 8 * lineBytes // the processor follows a longer one by itself
+	for at := 0; at < min(len(text), most); at += lineBytes {
+		fetch(unsafe.StringData(text[at:]))
+	}
+}
+
+func (d *dictionary[N]) fetchEntry(hash textHash) {
+	if len(d.index) > 0 {
+		fetch(&d.index[int(hash)&(len(d.index)-1)])
+	}
+}
+
+// fetchText also returns the number that the text probably has.
+func (d *dictionary[N]) fetchText(hash textHash) (N, bool) {
+	for i := int(hash); len(d.index) > 0; i++ {
+		if e := &d.index[i&(len(d.index)-1)]; e.hash == hash && e.start < e.end {
+			fetch(&d.texts[e.start])
+			fetch(&d.texts[e.end-1])
+			return N(e.number), true
+		} else if e.hash == 0 {
 			break
 		}
 	}
-	p.touchIDs(t.names.ids)
-	for i := range p.changes {
-		t.findKeys(&p.changes[i])
-	}
-	p.touchOwners(t.names.owners)
-	p.touchRecords(&t.ledger)
-	p.touchCalendars(t)
-	p.touchBoards(t.board, t.extras[orders])
+	return 0, false
 }
 
-// changeFor returns what Prefetch has decoded for a write, or else decodes it.
-func (t *Tables) changeFor(id, result string) (*change, error) {
-	p := &t.prefetch
-	if p.next == len(p.changes) || p.changes[p.next].id != id || p.changes[p.next].row != result {
-		p.changes, p.next = resize(p.changes, 1), 1
-		c := &p.changes[0]
-		if err := t.read(c, id, result); err != nil {
-			return nil, err
-		}
-		t.findKeys(c)
-		return c, nil
-	}
-	p.next++
-	return &p.changes[p.next-1], nil
+func (t *Tables) fetchResource(n resourceNumber) {
+	fetch(&t.calendars[n])
+	fetch(&t.fleet.idHashes[n])
 }
 
-func (p *prefetch) touchIDs(t *idTable) {
-	for i := range p.changes {
-		c := &p.changes[i]
-		if p.addClient(t, c.id); len(c.Effects) > 0 && c.Effects[0].Booking != "" {
-			p.addClient(t, c.Effects[0].Booking)
-		}
-	}
-	for _, c := range p.clients {
-		pages := t.clients[c].pages
-		p.touched += uint64(t.pages[pages[len(pages)-1]].number)
-	}
-	p.clients = p.clients[:0]
-}
-
-func (p *prefetch) addClient(t *idTable, id string) {
-	if name, _, ok := splitID(id); ok {
-		if c, ok := t.clientAt[name]; ok {
-			p.clients = append(p.clients, c)
-		}
+func (t *idTable) fetchEntry(l *idLookup) {
+	if l.counted {
+		t.clientNames.fetchEntry(l.hash)
+	} else {
+		home := t.loose.home(l.hash)
+		fetch(&t.loose.index[home])
+		fetch(&t.loose.index[min(home+lineBytes/8, len(t.loose.index)-1)])
 	}
 }
 
-func (p *prefetch) touchOwners(t *ownerTable) {
-	p.homes = p.homes[:0]
-	for i := range p.changes {
-		if c := &p.changes[i]; len(c.Effects) > 0 && c.Effects[0].Kind == PutBooking {
-			p.homes = append(p.homes, t.home(labelRow{Labels: Labels{c.By, c.Effects[0].Crew, c.Effects[0].Incident}}))
-		}
-	}
-	for _, i := range p.homes {
-		if o := t.index[i]; o != anybody && t.names[o-1] != "" {
-			p.touched += uint64(t.names[o-1][0])
-		}
+func (t *idTable) fetchClient(l *idLookup) {
+	if n, ok := t.clientNames.fetchText(l.hash); ok {
+		fetch(&t.clients[n])
 	}
 }
 
-// touchRecords also lists the slots that will be granted and released.
-func (p *prefetch) touchRecords(l *ledger) {
-	for i := range p.changes {
-		p.touched += l.touchChunk(p.changes[i].key) + l.touchChunk(p.changes[i].booking)
+// fetchPage takes two calls for a page that is not its client's latest, of which the first is early.
+func (t *idTable) fetchPage(l *idLookup, early bool) {
+	if !l.hasPages {
+		return
 	}
-	for i := range p.changes {
-		p.touched += l.touchRecord(p.changes[i].key) + l.touchRecord(p.changes[i].booking)
-	}
-	p.slots = p.slots[:0]
-	for i := range p.changes {
-		c := &p.changes[i]
-		for _, g := range c.grants {
-			p.slots = append(p.slots, slotAhead{resource: g.resource, start: g.Start})
-		}
-		if c.booking != c.key && !l.isShelved(c.booking) {
-			if r := l.get(c.booking); r.is(active) {
-				p.slots = append(p.slots, slotAhead{resource: r.firstSlot().resource, start: r.start})
-			}
-		}
+	c := &t.clients[l.number]
+	switch behind := int(c.latestNumber) - int(l.counter/pageSize); {
+	case behind <= 0:
+		fetch(&t.pages[c.latest])
+	case behind >= len(c.pages):
+	case early:
+		fetch(&c.pages[len(c.pages)-1-behind])
+	default:
+		fetch(&t.pages[c.pages[len(c.pages)-1-behind]])
 	}
 }
 
-func (l *ledger) isShelved(k key) bool {
-	return int(k/chunkSize) < len(l.chunks) && l.chunks[k/chunkSize].shelved.has(k%chunkSize)
-}
-
-// touchBoards fetches the pages that say whether the keys have notices or an order, and then those rows.
-func (p *prefetch) touchBoards(notices, orders board) {
-	for i := range p.changes {
-		c := &p.changes[i]
-		p.touched += notices.page(c.key).keys + notices.page(c.booking).keys + orders.page(c.booking).keys
-	}
-	for i := range p.changes {
-		c := &p.changes[i]
-		if len(c.Effects) > 1 || notices.page(c.booking).has(c.booking) {
-			p.touched += notices.page(c.booking).touch()
-		}
-		if c.booking != c.key && (len(c.Effects) > 1 || orders.page(c.booking).has(c.booking)) {
-			p.touched += orders.page(c.booking).touch()
-		}
-	}
-}
-
-func (p *boardPage) touch() (sum uint64) {
-	const line, most = 64, 1024 // the processor follows longer rows by itself
-	for at := 0; at < min(len(p.rows), most); at += line {
-		sum += uint64(p.rows[at])
-	}
-	return sum
-}
-
-func (l *ledger) touchChunk(k key) uint64 {
+func (l *ledger) fetchChunk(k key) {
 	if n := int(k / chunkSize); n < len(l.chunks) {
 		c := &l.chunks[n]
-		return uint64(len(c.rows)) + uint64(c.rowBytes) + c.shelved[k%chunkSize/64]
+		if fetch(c); n < len(l.chunks)-plainChunks {
+			fetch(&c.columns[recordColumns-1])
+			fetch(&c.shelved[len(c.shelved)-1])
+		}
 	}
-	return 0
 }
 
-func (l *ledger) touchRecord(k key) uint64 {
-	if n := int(k / chunkSize); n < len(l.chunks) {
-		return l.chunks[n].touch(k % chunkSize)
+func (l *ledger) fetchRecord(k key) {
+	if n, i := int(k/chunkSize), k%chunkSize; n < len(l.chunks) {
+		if c := &l.chunks[n]; c.plain != nil {
+			fetch(&c.plain[i])
+		} else if c.rowBytes != 0 && !c.shelved.has(i) {
+			row := c.row(i)
+			fetch(&row[0])
+			fetch(&row[c.rowBytes-1])
+		}
 	}
-	return 0
 }
 
-func (p *prefetch) touchCalendars(t *Tables) {
-	const claimsPerLine = 8 // of the cache
-	for i := range p.slots {
-		n := p.slots[i].resource
-		p.touched += t.fleet.members[n].idHash + uint64(t.calendars[n].span.End)
+// firstSlot returns that of an active booking, without a look at the shelf.
+func (l *ledger) firstSlot(k key) (slotRef, bool) {
+	n, i := int(k/chunkSize), k%chunkSize
+	if n >= len(l.chunks) || l.chunks[n].isShelved(i) {
+		return slotRef{}, false
 	}
-	for i := range p.slots {
-		a := &p.slots[i]
-		a.at = t.calendars[a.resource].guess(a.start)
+	r := l.chunks[n].get(i)
+	return r.firstSlot(), r.is(active)
+}
+
+const lineBytes = 64
+
+func (p *boardPage) fetchRows() { fetchText(frozen(p.rows[:cap(p.rows)])) }
+
+func (c *calendar) fetchBounds() {
+	if n := len(c.bounds); n > 1 {
+		fetch(&c.bounds[n/4])
+		fetch(&c.bounds[n*3/4])
 	}
-	for i := range p.slots {
-		c, at := &t.calendars[p.slots[i].resource], p.slots[i].at
-		if last := c.count() - 1; last >= 0 {
-			for step := -2 * claimsPerLine; step <= 2*claimsPerLine; step += claimsPerLine {
-				p.touched += uint64(c.from(min(max(at+step, 0), last))[0])
-			}
+}
+
+func (c *calendar) fetchLeaf(m Minute) {
+	if len(c.leaves) > 0 {
+		l := &c.leaves[c.leafAfter(m)]
+		for at := 0; at < leafWords; at += lineBytes / 8 {
+			fetch(&l[at])
 		}
 	}
 }
