@@ -104,4 +104,14 @@ Our first form kept that minute in a table of its own, and a dead write then too
 
 ## What is left
 
-- With `stale=ok`, each edit at a camp that lacks the device's previous edit leaves both answers open: 212 listed where 33 differ. An edit could also replace the answers of its token's own waiting writes, since the client has heard those. We have not built that.
+With `stale=ok`, each edit at a camp that lacks the device's previous edit leaves both answers open. We tried letting it replace the answers of the waiting writes that its token names (3d4abbbc, six lines), in one run of the roaming crews above:
+
+| with `stale=ok` | listed, as it stands | listed in the trial | differ in the trial | untold |
+|-|-|-|-|-|
+| One that roams, and loses 2% of answers | 212 | 47 | 32 | 0 |
+| The same, losing 20% | 309 | 199 | 73 | 0 |
+| Two that roam | 196 | 114 | 66 | 0 |
+
+We took it back, for three reasons. A token doesn't say whose writes it names, so where a dispatcher and a crew share a session, the crew's amend would replace the news of the dispatcher's label before that has come.
+The independent check takes an edit to replace only what commits before it, and would have to allow more. And a token names only the last write of each stream, so the run flatters the trial: its crews have one booking each.
+To replace all earlier answers of those streams would let a made-up token hide later ones. The trial is worth finishing if crews complain. An awaited name then needs a flag that spares labels.
