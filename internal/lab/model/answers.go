@@ -44,6 +44,7 @@ type answer struct {
 
 	inherits []*answer // a change may show their slots for it, since it stands for them all or has none to show
 	replaces *Sight    // the answers in that view
+	forgot   bool      // that view may have forgotten them
 	outage   bool      // it is a mark that showed the booking as out of service
 }
 
@@ -79,6 +80,7 @@ func (t *Telling) file(p Party) *file {
 
 func (t *Telling) add(p Party, a *answer) {
 	f := t.file(p)
+	a.forgot = a.replaces != nil && a.replaces.Forgot != nil && a.replaces.Forgot(p.Booking)
 	if a.saying == saysSlots && len(a.leaves())+len(t.holds(p)) == 0 && a.entry.Write.Seen == nil && t.differsFromResult(a, possibly) {
 		a.inherits = t.heritage(f)
 	}
@@ -206,7 +208,7 @@ func (a *answer) replacesAnswer(o *answer, c certainty) bool {
 		return false
 	case o.ofLabels && a.entry.Write.Seen == nil && len(a.leaves()) > 0:
 		return false
-	case c == surely && (a.doubtful || a.name != a.entry.Position || a.replaces.Forgot):
+	case c == surely && (a.doubtful || a.name != a.entry.Position || a.forgot):
 		return false
 	case c == surely && (o.byResult || o.saying == saysNoEffect || a.replaces.Ahead != 0 || a.replaces.Anothers):
 		return o.entry.Commit <= a.replaces.Commit

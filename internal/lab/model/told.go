@@ -32,7 +32,7 @@ type Sight struct {
 	Commit   uint64                     // the log up to here
 	Has      func(client.Position) bool // and these writes besides
 	Lost     bool                       // it had the book that the write edits as rejected
-	Forgot   bool                       // it may have forgotten that booking, and so the answers about it
+	Forgot   func(booking string) bool  // it may have forgotten one, and so the answers about it
 	Anothers bool                       // it had that booking as somebody else's, so that the author's waiting edits have left no answers
 	// Ahead is its last receipt, if any. That may have shown it what any commit up to there had left.
 	Ahead uint64

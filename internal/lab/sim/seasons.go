@@ -11,7 +11,6 @@ import (
 
 	"emberline/client"
 	"emberline/internal/bayou"
-	"emberline/internal/changes"
 	"emberline/internal/replica"
 	"emberline/internal/state"
 	"emberline/internal/wire"
@@ -82,7 +81,7 @@ func (l *ledger) checkOpenTime(got, whole state.Reader, before state.Minute) err
 	open := changesOf(got, openTime(before), before)
 	wanted = changesOf(whole, openTime(before), before)
 	for _, key := range slices.Sorted(maps.Keys(wanted)) {
-		if _, listed := open[key]; !listed && !l.isRevokedSince(wanted[key], bayou.CSN(got.Base()), whole) {
+		if _, listed := open[key]; !listed {
 			return fmt.Errorf("lacks the change %+v in open time%s", wanted[key], l.storyOf(wanted[key].Booking))
 		}
 	}
@@ -95,22 +94,6 @@ func isForgottenNothing(c state.Change, whole state.Reader) bool {
 	_, isBook := whole.Row(c.Booking)
 	first, taken := whole.Lookup(c.Booking)
 	return c.Kind == state.Archived && len(c.Now) == 0 && !isBook && taken && first.Commit != 0 && first.Commit <= whole.Season().Commit
-}
-
-// isRevokedSince reports whether a change comes from a revocation after a base that has left its booking out,
-// and from a write before that base. Only voters list that.
-func (l *ledger) isRevokedSince(c state.Change, base bayou.CSN, whole state.Reader) bool {
-	then, first := l.seasons[base], l.first[c.Booking]
-	if c.Cause != state.CauseTokenRevoked && c.Cause != state.CauseReplicaRevoked || first == 0 || first > base || then.live[c.Booking] {
-		return false
-	}
-	isTheft := func(e entry) bool {
-		r := requestOf(e.Write)
-		about := r.Booking == c.Booking || slices.ContainsFunc(r.Marks, func(m changes.Mark) bool { return m.Booking == c.Booking })
-		return about && then.whole.Bars(&r.By) == state.CauseNone && whole.Bars(&r.By) != state.CauseNone
-	}
-	_, listed := changesOf(then.whole, openTime(then.before), then.before)[c.Booking+" "+c.Owner]
-	return !listed && slices.ContainsFunc(l.entries[:base], isTheft)
 }
 
 func openTime(before state.Minute) state.Filter {
@@ -193,7 +176,7 @@ func (p *process) checkAgainstWholeLog() {
 		if ok && got.Labels != c.Labels { // then the list of its crew and incident must have it all the same
 			_, ok = changesOf(view.Tentative(), state.Filter{Labels: c.Labels, Window: allTime}, before)[key]
 		}
-		if !ok && !l.isRevokedSince(c, p.floor(), p.whole) {
+		if !ok {
 			p.violate("P9", "lacks the change %+v in its tentative view%s%s", c, l.storyOf(c.Booking), p.tailOf(c.Booking))
 		}
 	}
@@ -221,9 +204,10 @@ func withUnknownVersion(w *bayou.Write) *bayou.Write {
 func (p *process) floor() bayou.CSN { return p.history.Bases().Floor().Commit }
 
 // mayLack reports whether an archive may have taken an id from the replica.
-func (p *process) mayLack(id string) bool {
-	l := p.world.ledger
-	return l.first[id] != 0 && l.first[id] <= p.floor() && !l.seasons[p.floor()].live[id]
+func (p *process) mayLack(id string) bool { return p.world.ledger.mayLack(p.floor(), id) }
+
+func (l *ledger) mayLack(floor bayou.CSN, id string) bool {
+	return l.first[id] != 0 && l.first[id] <= floor && !l.seasons[floor].live[id]
 }
 
 // maySayArchived reports whether the replica may give that answer to a crew that asks for a write. It can't tell

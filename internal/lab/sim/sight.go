@@ -16,7 +16,6 @@ type sight struct {
 	floor    bayou.CSN
 	commit   bayou.CSN
 	lost     bool      // it had the book that the write edits as rejected
-	forgot   bool      // it may have forgotten that booking
 	anothers bool      // it had that booking as somebody else's
 	early    bayou.CSN // the last of its receipts
 	tips     bayou.Vector
@@ -56,7 +55,7 @@ func positionOf(n bayou.Name) client.Position {
 }
 
 func (s sight) forModel(l *ledger) model.Sight {
-	return model.Sight{Commit: uint64(s.commit), Ahead: uint64(s.early), Lost: s.lost, Forgot: s.forgot, Anothers: s.anothers, Has: func(at client.Position) bool {
+	return model.Sight{Commit: uint64(s.commit), Ahead: uint64(s.early), Lost: s.lost, Forgot: func(id string) bool { return l.mayLack(s.floor, id) }, Anothers: s.anothers, Has: func(at client.Position) bool {
 		w := l.writes[bayou.Name{Stream: bayou.Stream(must(strconv.ParseUint(at.Stream, 16, 64))), Seq: at.Seq}]
 		if w == nil {
 			return false

@@ -134,7 +134,7 @@ func (p *process) recordAccepted(s *submission, held, session []bayou.Name) (cop
 			fresh[submissionOf(w)] = w.Name
 		}
 		r := requestOf(w)
-		if a.saw.forgot = p.mayLack(r.Booking); r.Op == booking.Amend && r.Keep && r.Answer().Known {
+		if r.Op == booking.Amend && r.Keep && r.Answer().Known {
 			first := p.firstResult(r.Booking)
 			a.saw.lost = first != "" && state.OutcomeOf(first) == state.Rejected
 		}
