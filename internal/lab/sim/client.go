@@ -166,7 +166,8 @@ func (c *crew) write(p *process) {
 	w.trace.detailf(c.name, "sends %d writes from %s to %s", len(c.unsure), c.unsure[0].ID, p.machine.label)
 	c.next(clientTimeout)
 	turn, wishes, offered := c.turn, c.wish(), false
-	lacked := c.unshown(p)
+	var lacked []bayou.CSN
+	wishes.trying = func() { lacked = c.unshown(p) }
 	wishes.offered = func() {
 		owed := c.early
 		if p.log().View().Due() > 0 { // to put the write in its place, after its answer, may have lifted receipts
