@@ -153,6 +153,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [end-of-a-return](end-of-a-return.md): why receipts stop when the log is near, where a returning laptop spends its time, and the aims for scale that are missed.
 - [staying-camps](staying-camps.md): why the other camps waited seconds while one returned; learning a link's rate.
 - [short-spells](short-spells.md): links that come and go or work one way, a server that keeps restarting, a laptop that drives.
+- [timing-every-target](timing-every-target.md): other mixes of traffic, what the harness and its set-up cost, and timing old builds.
 - [link-emulation](link-emulation.md): a satellite link without root.
 
 ## Finding bugs

@@ -51,6 +51,8 @@ type Variant struct {
 	UUIDs     bool   `json:"uuids,omitzero" name:"uuids" help:"Make every id a random UUID."`
 	FullFleet bool   `json:"full_fleet,omitzero" help:"Shorten the season until the history nearly fills it."`
 
+	// Quick saved two fifths of the set-up's processor time in one trial. It is off because it also saves about 4% of the
+	// upload. Use it where both sides of a comparison do; see journal/timing-every-target.md.
 	Quick   bool `json:"quick,omitzero" help:"Send the same untimed writes in fewer requests. They then pack a little better."`
 	Offices int  `json:"offices,omitzero" placeholder:"N" help:"Offices that the voters are spread over (default 3)."`
 
