@@ -1,6 +1,8 @@
 package antientropy
 
 import (
+	"time"
+
 	"emberline/internal/bayou"
 	"emberline/internal/store"
 	"emberline/internal/wire"
@@ -12,6 +14,11 @@ type Commits struct {
 	History     *store.History
 	After, UpTo bayou.CSN
 	Kind        Kind
+
+	// These are set on a far link.
+	cursor   *cursor
+	own      []bayou.Stream // those whose receipts the peer has asked for
+	nextBeat time.Duration
 }
 
 // Costly reports whether the message will take milliseconds to make and encode, and many
@@ -27,7 +34,7 @@ func (d *Commits) Message() (wire.Commits, bayou.CSN, error) {
 	case Group:
 		b, err = d.withRequests()
 	case Far:
-		b, err = d.joined()
+		b, err = joined(d.History, d.After, d.UpTo)
 	default: // a neighbour gets the stored bytes, so that they are encoded once for the whole site
 		packed, last, err := d.History.ReadPacked(d.After + 1)
 		return wire.Commits{Block: bayou.Block{Packed: packed}}, last, err
@@ -36,11 +43,11 @@ func (d *Commits) Message() (wire.Commits, bayou.CSN, error) {
 }
 
 // joined returns as much of a segment as there is, since a longer message compresses better.
-func (d *Commits) joined() (bayou.Block, error) {
+func joined(history *store.History, after, upTo bayou.CSN) (bayou.Block, error) {
 	var blocks []bayou.Block
 	var size bayou.Size
-	for next, ended := d.After+1, false; next <= d.UpTo && !ended; {
-		b, err := d.History.Read(next)
+	for next, ended := after+1, false; next <= upTo && !ended; {
+		b, err := history.Read(next)
 		if err != nil {
 			return bayou.Block{}, err
 		}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
-	"emberline/internal/store"
 	"emberline/internal/wire"
 )
 
@@ -32,9 +31,10 @@ type receipting struct {
 	askedAsStandby bool
 
 	// At the voter.
-	wanted     bayou.Vector // the last write of each stream whose result the peer has, or has been sent
-	searched   bayou.CSN    // no commit up to here is still to be sent as a receipt
-	excerpt    *Excerpt     // the last one, until the next call of Next
+	wanted     bayou.Vector   // the last write of each stream whose result the peer has, or has been sent
+	streams    []bayou.Stream // those of wanted, in a list that only grows
+	searched   bayou.CSN      // no commit up to here is still to be sent as a receipt
+	excerpt    *Excerpt       // the last one, until the next call of Next
 	receiptsAt time.Duration
 	asStandby  bool // they were asked for by a peer that gets its commits elsewhere
 	pursuit    pursuit
@@ -83,6 +83,7 @@ func (s *Session) HearAsk(ask wire.Ask) error {
 		if _, again := s.wanted[n.Stream]; again || len(s.wanted) == wire.ListMax {
 			return fmt.Errorf("the peer asks for the receipts of stream %016x twice, or for too many", n.Stream)
 		}
+		s.streams = append(s.streams, n.Stream)
 		if s.wanted[n.Stream] = n.Seq; s.log.IsCommitted(bayou.Name{Stream: n.Stream, Seq: n.Seq + 1}) {
 			s.searched, s.excerpt = 0, s.excerpt.abandon()
 		}
@@ -114,7 +115,7 @@ func (s *Session) nextExcerpt(now time.Duration, t Terms) *Excerpt {
 		return nil
 	}
 	e := &Excerpt{
-		history: s.history, sign: t.Sign, after: max(s.searched, s.peer.Commit()), upTo: s.log.Head().Commit,
+		feed: s.feed, streams: s.streams, sign: t.Sign, after: max(s.searched, s.peer.Commit()), upTo: s.log.Head().Commit,
 		sent: bayou.Vector{}, last: bayou.Vector{},
 	}
 	for stream, seq := range s.wanted {
@@ -133,7 +134,8 @@ func (s *Session) nextExcerpt(now time.Duration, t Terms) *Excerpt {
 // An Excerpt is the receipts that a peer is to be sent next. They may have to be sought on the disk,
 // so the shell does that outside the replica, before it next asks what to send.
 type Excerpt struct {
-	history     *store.History
+	feed        *Feed
+	streams     []bayou.Stream
 	sign        Signer
 	after, upTo bayou.CSN
 	sent, last  bayou.Vector // of the streams that have receipts to come
@@ -151,7 +153,10 @@ func (e *Excerpt) abandon() *Excerpt {
 func (e *Excerpt) message() (m wire.Receipts, err error) {
 	var size bayou.Size
 	for end := min(e.after+searchedMax, e.upTo); e.after < end && len(e.last) > 0 && size.FitsBlock(); {
-		b, err := e.history.Read(e.after + 1)
+		if e.skipPage() {
+			continue
+		}
+		b, err := e.feed.history.Read(e.after + 1)
 		if err != nil {
 			return m, err
 		}
@@ -177,6 +182,21 @@ func (e *Excerpt) message() (m wire.Receipts, err error) {
 	return m, nil
 }
 
+// skipPage passes over the rest of a page that has none of the peer's commits, and reports whether it did.
+func (e *Excerpt) skipPage() bool {
+	size := e.feed.pageSize()
+	end := nextMultiple(e.after, size)
+	if end > e.upTo {
+		return false
+	}
+	n, err := e.feed.count(end-size, e.streams)
+	if n > 0 || err != nil { // the commits that matter may still be readable
+		return false
+	}
+	e.after = end
+	return true
+}
+
 // Read returns all that is to be sent, and the last commit among it or zero. It is safe to call
 // alongside the replica's methods.
 func (o Outgoing) Read() (messages []wire.Message, last bayou.CSN, err error) {
@@ -187,6 +207,10 @@ func (o Outgoing) Read() (messages []wire.Message, last bayou.CSN, err error) {
 			messages = append(messages, m)
 		}
 		return messages, 0, err
+	}
+	if o.Commits != nil && o.Commits.cursor != nil {
+		commits, last, err := o.Commits.cursor.read(o.Commits)
+		return append(messages, commits...), last, err
 	}
 	if o.Commits != nil {
 		m, last, err := o.Commits.Message()

@@ -13,15 +13,15 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
-	"emberline/internal/store"
 	"emberline/internal/wire"
 )
 
 // A Session is anti-entropy on one link, from its opening to its end.
 type Session struct {
-	log     *bayou.Log
-	history *store.History
-	peer    *bayou.Peer
+	log    *bayou.Log
+	feed   *Feed
+	cursor *cursor
+	peer   *bayou.Peer
 
 	tips      []bayou.Name // in the peer's Hello
 	confirmed []bayou.Name // in its latest Have. Unlike peer, they leave out what is only on its way
@@ -36,8 +36,8 @@ type Session struct {
 }
 
 // NewSession returns the session of a link that has just opened.
-func NewSession(log *bayou.Log, history *store.History) *Session {
-	return &Session{log: log, history: history, peer: bayou.NewPeer(), receipting: receipting{asked: map[bayou.Stream]bool{}, wanted: bayou.Vector{}}}
+func NewSession(log *bayou.Log, feed *Feed) *Session {
+	return &Session{log: log, feed: feed, cursor: feed.newCursor(), peer: bayou.NewPeer(), receipting: receipting{asked: map[bayou.Stream]bool{}, wanted: bayou.Vector{}}}
 }
 
 // Tips names the newest write of as many streams as a message can hold, since a thief can start

@@ -31,7 +31,7 @@ func newSide(t *testing.T, kind Kind) *side {
 	s := &side{t: t, now: time.Minute, terms: Terms{Kind: kind, Writes: true, ToVoter: true}}
 	history, err := store.OpenHistory(new(storetest.Memory), 10)
 	s.must(err)
-	s.Session = NewSession(bayou.NewLog(new(booking.Rules), own, nil, func() time.Duration { return s.now }), history)
+	s.Session = NewSession(bayou.NewLog(new(booking.Rules), own, nil, func() time.Duration { return s.now }), NewFeed(history, ReceiptLag))
 	s.Send(wire.Hello{})
 	s.expect("at first", "Hello Status")
 	return s
@@ -58,7 +58,7 @@ func (s *side) commit(n int) {
 		s.must(err)
 		b, err = s.log.Commit(b)
 		s.must(err)
-		s.history.Append(b)
+		s.feed.history.Append(b)
 	}
 }
 
@@ -175,7 +175,7 @@ func TestStatusGoesWhenItChangesAndOtherwiseAsAHeartbeat(t *testing.T) {
 
 func TestABeaconFollowsTheCertificateToCheckItBy(t *testing.T) {
 	s := newSide(t, Far)
-	s.Session, s.terms.Status.Beacon = NewSession(s.log, s.history), new(wire.Beacon)
+	s.Session, s.terms.Status.Beacon = NewSession(s.log, s.feed), new(wire.Beacon)
 	s.Send(wire.Hello{})
 	s.Send(wire.Config{})
 	s.expect("on a new link", "Hello Status Config Beacon")

@@ -141,7 +141,7 @@ func (c Courier) BeginDelivery(signer auth.Key, first wire.Message) (*Delivery, 
 	c.census.note(signer.Name, wire.Report{
 		Name: signer.Name, Site: hello.Self.Site, Role: signer.Role, Release: hello.Build.Name, Level: hello.Build.Level, Commit: hello.Commit,
 	})
-	return &Delivery{From: hello.Self, Stated: hello.Commit, signer: signer, session: antientropy.NewSession(c.db.log, c.History), tips: bayou.Vector{}}, nil
+	return &Delivery{From: hello.Self, Stated: hello.Commit, signer: signer, session: antientropy.NewSession(c.db.log, c.feed), tips: bayou.Vector{}}, nil
 }
 
 // Deliver takes a file's next message, with the checks that a link has. If it is not taken,

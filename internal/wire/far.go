@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"emberline/internal/bayou"
+	"emberline/internal/wire/column"
 )
 
 // A frame of columns is its kind and the Version, for commits the block's first CSN,
@@ -75,7 +76,7 @@ func (d *Decoder) columnWrites(body []byte) (Writes, error) {
 	return d.columns.Writes(body)
 }
 
-func (d *Decoder) columnCommits(body []byte, less bool) (Commits, error) {
+func (d *Decoder) columnCommits(columns *column.Decoder, body []byte, less bool) (Commits, error) {
 	body, err := cutVersion(body)
 	if err != nil {
 		return Commits{}, err
@@ -95,7 +96,7 @@ func (d *Decoder) columnCommits(body []byte, less bool) (Commits, error) {
 	}
 	n += copy(b.Digest[:], body[n:])
 	b.Seal = bayou.DecodeSeal(body[n:])
-	if b.Entries, err = d.columns.Entries(body[n+bayou.SealSize:]); err != nil {
+	if b.Entries, err = columns.Entries(body[n+bayou.SealSize:]); err != nil {
 		return Commits{}, err
 	}
 	if b.Entries, err = d.ahead.putBack(b.First, b.Entries, int(leftOut)); err != nil {

@@ -70,6 +70,9 @@ func (e *Encoder) Encode(m Message) []byte {
 			m.Packed = PackReceipts(m)
 		}
 		return slices.Concat(head, m.Packed)
+	case Shared:
+		e.ahead.dropUpTo(m.Last)
+		return slices.Clone(m.frame)
 	case Part:
 		return slices.Concat(head, PackPart(m))
 	case Revoked, Optional:
@@ -95,6 +98,7 @@ func (e *Encoder) Encode(m Message) []byte {
 // A Decoder reads the frames of one Encoder, in order.
 type Decoder struct {
 	columns column.Decoder
+	shared  column.Decoder // for the frames of a SharedEncoder
 	ahead   sentAhead
 }
 
@@ -157,7 +161,10 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 	case kindColumnWrites:
 		return d.columnWrites(body)
 	case kindColumnCommits, kindColumnCommitsLess:
-		return d.columnCommits(body, k == kindColumnCommitsLess)
+		d.shared = column.Decoder{} // no more will come for that model
+		return d.columnCommits(&d.columns, body, k == kindColumnCommitsLess)
+	case kindSharedCommits:
+		return d.columnCommits(&d.shared, body, false)
 	case kindAsk:
 		have, err := decodeHave(body)
 		return Ask(have), err

@@ -237,6 +237,7 @@ const (
 	kindColumnCommitsLess // without the entries that have gone as receipts
 	kindPart
 	kindClocks
+	kindSharedCommits
 
 	// These kinds are ignored by a release that doesn't know them, so they need
 	// no new link version. They must not use the column coder, whose two ends would fall out of
