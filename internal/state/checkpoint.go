@@ -13,7 +13,7 @@ import (
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
-const checkpointVersion = 90
+const checkpointVersion = 100
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 
@@ -94,7 +94,7 @@ func (t *tape) state(s *Tables) {
 		t.chunk(c)
 		t.batches(c, s.ledger.Shelf)
 	})
-	t.owners(s.names.owners)
+	texts(t, &s.names.owners.names)
 	t.revocations(&s.revoked)
 	t.passed(s.passed)
 	t.long(&s.head)
@@ -126,15 +126,12 @@ func (t *tape) ids(ids *idTable) {
 		word(t, &p.used)
 	})
 	list(t, &ids.clients, func(c *client) {
-		t.text(&c.name)
+		word(t, &c.latest)
+		word(t, &c.latestNumber)
 		list(t, &c.pages, func(p *uint32) { word(t, p) })
 	})
 	word(t, &ids.loosePage)
-	if t.loading {
-		for i, c := range ids.clients {
-			ids.clientAt[c.name] = uint32(i)
-		}
-	}
+	texts(t, &ids.clientNames)
 
 	t.loose(&ids.loose)
 }
@@ -210,17 +207,11 @@ func (t *tape) batches(c *chunk, shelf Shelf) {
 	})
 }
 
-func (t *tape) owners(table *ownerTable) {
-	if list(t, &table.names, t.text); t.loading {
-		table.reindex()
-	}
-}
-
 func (t *tape) revocations(rs *Revocations) {
 	all := rs.list
 	list(t, &all, func(r *Revoked) {
-		in := RowReader{rest: string(AppendRevocation(nil, &r.Revocation))}
-		for _, text := range [...]*string{&in.rest, &r.ID, &r.By, &r.Note} {
+		in := RowReader{row: string(AppendRevocation(nil, &r.Revocation))}
+		for _, text := range [...]*string{&in.row, &r.ID, &r.By, &r.Note} {
 			t.text(text)
 		}
 		if t.loading {
@@ -249,9 +240,9 @@ func (t *tape) resource(s *Tables, n int) {
 	}
 	var in RowReader
 	var r Resource
-	t.text(&in.rest)
+	t.text(&in.row)
 	in.Resource(&r)
-	if _, twice := f.numbers[r.ID]; in.failed || twice {
+	if _, twice := f.numbers.find(r.ID); in.failed || twice {
 		t.fail()
 		return
 	}
@@ -259,21 +250,33 @@ func (t *tape) resource(s *Tables, n int) {
 }
 
 func (t *tape) calendar(c *calendar) {
-	if t.rows(&c.rows, &c.rowBytes, c.columns[:]); t.loading {
+	word(t, &c.base)
+	word(t, &c.endShift)
+	word(t, &c.lengthShift)
+	if word(t, &c.extraWords); t.loading {
 		c.owned = true
 	}
-	word(t, &c.first)
-	word(t, &c.len)
-	word(t, &c.span.Start)
-	word(t, &c.span.End)
+	list(t, &c.bounds, func(m *Minute) { word(t, m) })
+	list(t, &c.leaves, func(l *leaf) {
+		if t.loading {
+			l.fill(nil)
+		}
+		for i := range min(t.count(l.rank(vacant, c.words()), 8), leafWords) {
+			t.long(&l[i])
+		}
+	})
+}
+
+func (t *tape) bytes(b *[]byte) {
+	if n := t.count(len(*b), 1); !t.loading {
+		t.data = append(t.data, *b...)
+	} else if n > 0 {
+		*b = bytes.Clone(t.take(n))
+	}
 }
 
 func (t *tape) rows(rows *[]byte, rowBytes *uint8, columns []column) {
-	if n := t.count(len(*rows), 1); !t.loading {
-		t.data = append(t.data, *rows...)
-	} else if n > 0 {
-		*rows = bytes.Clone(t.take(n))
-	}
+	t.bytes(rows)
 	word(t, rowBytes)
 	for i := range columns {
 		c := &columns[i]
@@ -296,10 +299,10 @@ func word[T ~uint8 | ~uint16 | ~int32 | ~uint32](t *tape, v *T) {
 }
 
 func (t *tape) long(v *uint64) {
-	low, high := uint32(*v), uint32(*v>>32)
-	word(t, &low)
-	if word(t, &high); t.loading {
-		*v = uint64(high)<<32 | uint64(low)
+	if !t.loading {
+		t.data = binary.LittleEndian.AppendUint64(t.data, *v)
+	} else if b := t.take(8); b != nil {
+		*v = binary.LittleEndian.Uint64(b)
 	}
 }
 

@@ -1,7 +1,7 @@
 package state
 
 import (
-	"hash/maphash"
+	"encoding/binary"
 	"iter"
 	"strings"
 )
@@ -12,8 +12,8 @@ import (
 type looseIDs struct {
 	groups []looseGroup // one for each pageSize ids, in order of arrival
 	index  []looseEntry // open addressing
-	seed   maphash.Seed // secret, so that nobody can choose ids that collide
 	total  uint32
+	text   []byte // the spellings of the group that is filling; its bytes never change
 	shelf  Shelf
 	// tops spares most new CLIENT:COUNTER ids a look at the index, which would miss the
 	// cache. Clients share its places by hash, and each is above all their loose counters.
@@ -30,7 +30,7 @@ type looseGroup struct {
 }
 
 type looseEntry struct {
-	hash   uint32 // never 0, which marks a vacancy
+	hash   textHash
 	number uint32
 }
 
@@ -108,9 +108,7 @@ func (l *looseIDs) drop(group, which uint32) {
 	g.spellings, g.dropped = string(kept), g.dropped|which
 }
 
-func (l *looseIDs) top(client string) *uint64 {
-	return &l.tops[maphash.String(l.seed, client)%uint64(len(l.tops))]
-}
+func (l *looseIDs) top(client textHash) *uint64 { return &l.tops[int(client)%len(l.tops)] }
 
 // spellingRoom is enough for most ids, so that spelling one allocates nothing.
 const spellingRoom = 64
@@ -118,7 +116,7 @@ const spellingRoom = 64
 // candidates yields the numbers of the ids that have the same hash as a spelling.
 func (l *looseIDs) candidates(spelling []byte) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
-		hash := max(uint32(maphash.Bytes(l.seed, spelling)), 1)
+		hash := hashText(frozen(spelling))
 		for i := l.home(hash); l.index[i].hash != 0; i = l.after(i) {
 			if l.index[i].hash == hash && !yield(l.index[i].number) {
 				return
@@ -128,7 +126,10 @@ func (l *looseIDs) candidates(spelling []byte) iter.Seq[uint32] {
 }
 
 func (l *looseIDs) find(id string) key {
-	spelling := appendSpelling(make([]byte, 0, spellingRoom), id)
+	return l.findSpelled(appendSpelling(make([]byte, 0, spellingRoom), id))
+}
+
+func (l *looseIDs) findSpelled(spelling []byte) key {
 	for n := range l.candidates(spelling) {
 		if l.spelling(n) == string(spelling) {
 			return l.groups[n/pageSize].first + key(n%pageSize)
@@ -138,20 +139,26 @@ func (l *looseIDs) find(id string) key {
 }
 
 // add takes keys that are consecutive within each group.
-func (l *looseIDs) add(id string, k key) {
+func (l *looseIDs) add(spelling []byte, k key) {
 	if l.total%pageSize == 0 {
-		l.groups = append(withRoom(l.groups), looseGroup{first: k})
+		l.groups, l.text = append(withRoom(l.groups), looseGroup{first: k}), nil
 	}
-	spelling := string(appendSpelling(make([]byte, 0, spellingRoom), id))
-	l.groups[len(l.groups)-1].spellings += string(AppendText(make([]byte, 0, spellingRoom), spelling))
-	l.enter(spelling)
+	g := &l.groups[len(l.groups)-1]
+	if l.text == nil {
+		l.text = append(make([]byte, 0, pageSize*(2+len(UUID{}))), g.spellings...)
+	}
+	l.text = append(binary.AppendUvarint(l.text, uint64(len(spelling))), spelling...)
+	g.spellings = frozen(l.text)
+	if l.enter(g.spellings[len(l.text)-len(spelling):]); l.total%pageSize == 0 && len(l.text) < cap(l.text) {
+		g.spellings = string(l.text)
+	}
 }
 
 // enter gives the next number to an id that is already in its group.
 func (l *looseIDs) enter(spelling string) {
 	if other, ok := strings.CutPrefix(spelling, otherMark); ok {
 		if client, counter, ok := splitID(other); ok {
-			top := l.top(client)
+			top := l.top(hashText(client))
 			*top = max(*top, counter+1)
 		}
 	}
@@ -165,7 +172,7 @@ func (l *looseIDs) enter(spelling string) {
 			}
 		}
 	}
-	l.insert(looseEntry{max(uint32(maphash.String(l.seed, spelling)), 1), l.total})
+	l.insert(looseEntry{hashText(spelling), l.total})
 	l.total++
 }
 
@@ -177,7 +184,7 @@ func (l *looseIDs) insert(e looseEntry) {
 	l.index[i] = e
 }
 
-func (l *looseIDs) home(hash uint32) int { return int(uint64(hash) * uint64(len(l.index)) >> 32) }
+func (l *looseIDs) home(hash textHash) int { return int(uint64(hash) * uint64(len(l.index)) >> 32) }
 
 func (l *looseIDs) after(i int) int {
 	if i++; i == len(l.index) {
