@@ -22,7 +22,7 @@ func (r *Replica) open(l *Link) error {
 		return ErrUnwanted
 	}
 	l.peer = topology.NewPeer(wire.Member{Name: l.key.Name, Role: l.key.Role}, l.key.ID, l.dialed, r.Now())
-	l.session, l.kind = antientropy.NewSession(r.db.log, r.History), antientropy.Far
+	l.session, l.kind = antientropy.NewSession(r.db.log, r.feed), antientropy.Far
 	if l.dialed != nil && !r.isOwnKey(l) {
 		r.succession.forget(l.dialed.Addr)
 	}
@@ -125,6 +125,7 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 	if l.inGroup() {
 		r.voter.group.LinkUp(l.voter(), r.Now())
 	}
+	r.voter.linkArbiter(l)
 	return nil
 }
 
@@ -140,6 +141,7 @@ func (r *Replica) close(l *Link) {
 func (r *Replica) leave(l *Link) {
 	r.links.remove(l)
 	r.router.Remove(l.peer)
+	r.voter.unlinkArbiter(l)
 	if l.inGroup() {
 		r.voter.group.LinkDown(l.voter(), r.Now())
 	}

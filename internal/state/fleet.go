@@ -18,7 +18,6 @@ type resourceNumber uint32
 
 // A member is one version of a resource. It never changes, so fleets can share it.
 type member struct {
-	idHash uint64
 	Resource
 	kindKey   string
 	vector    vector
@@ -35,14 +34,15 @@ type fleet struct {
 	members []*member
 	kinds   map[string]places // of the resources in service, by the fold.Key of their kind
 
-	numbers   map[string]resourceNumber
+	numbers   dictionary[resourceNumber]
 	spellings map[string][]resourceNumber // by the fold.Key of their ids; see spelling.go
 	byID      []resourceNumber
-	ownsIDs   bool // otherwise another fleet may see numbers, spellings and byID
+	idHashes  []uint64 // by number
+	ownsIDs   bool     // otherwise another fleet may see numbers, spellings, byID and idHashes
 }
 
 func newFleet() *fleet {
-	return &fleet{numbers: map[string]resourceNumber{}, spellings: map[string][]resourceNumber{}, kinds: map[string]places{}}
+	return &fleet{spellings: map[string][]resourceNumber{}, kinds: map[string]places{}}
 }
 
 func (f *fleet) fork() *fleet {
@@ -59,13 +59,13 @@ func (f *fleet) copy(from *fleet) {
 	for kind, p := range from.kinds {
 		kinds[kind] = append(f.kinds[kind][:0], p...)
 	}
-	*f = fleet{members: append(f.members[:0], from.members...), kinds: kinds, numbers: from.numbers, spellings: from.spellings, byID: from.byID}
+	*f = fleet{members: append(f.members[:0], from.members...), kinds: kinds, numbers: from.numbers, spellings: from.spellings, byID: from.byID, idHashes: from.idHashes}
 }
 
 // newMember copies r out of the buffer that it was decoded from. It shares what it can
 // with the member that it will replace, since most puts only move a resource.
 func newMember(r *Resource, old *member, lists *tagListTable) *member {
-	m := &member{Resource: old.Resource, kindKey: old.kindKey, vector: r.At.vector(), idHash: xxhash.Sum64String(r.ID), tags: lists.intern(r.Tags), windows: old.windows, holds: old.holds}
+	m := &member{Resource: old.Resource, kindKey: old.kindKey, vector: r.At.vector(), tags: lists.intern(r.Tags), windows: old.windows, holds: old.holds}
 	m.At, m.Tags, m.InService = r.At, lists.lists[m.tags], r.InService
 	if !m.InService {
 		m.outage = old.outage
@@ -92,6 +92,12 @@ func (r Resource) export() Resource {
 	return r
 }
 
+// number needs a resource that is in the fleet.
+func (f *fleet) number(id string) resourceNumber {
+	n, _ := f.numbers.find(id)
+	return n
+}
+
 // rank returns where id is, or would be, in byID.
 func (f *fleet) rank(id string) (int, bool) {
 	return slices.BinarySearchFunc(f.byID, id, func(n resourceNumber, id string) int {
@@ -101,7 +107,7 @@ func (f *fleet) rank(id string) (int, bool) {
 
 // put adds a resource and returns nil, or replaces one and returns what it was.
 func (f *fleet) put(m *member) (old *member) {
-	n, ok := f.numbers[m.ID]
+	n, ok := f.numbers.find(m.ID)
 	if !ok {
 		f.add(m)
 		return nil
@@ -119,13 +125,14 @@ func (f *fleet) put(m *member) (old *member) {
 
 func (f *fleet) add(m *member) {
 	if !f.ownsIDs {
-		f.numbers, f.spellings, f.byID, f.ownsIDs = maps.Clone(f.numbers), maps.Clone(f.spellings), slices.Clone(f.byID), true
+		f.numbers, f.spellings, f.byID, f.ownsIDs = f.numbers.clone(), maps.Clone(f.spellings), slices.Clone(f.byID), true
+		f.idHashes = slices.Clone(f.idHashes)
 	}
 	n := resourceNumber(len(f.members))
 	rank, _ := f.rank(m.ID)
 	f.byID = slices.Insert(f.byID, rank, n)
-	f.members = append(f.members, m)
-	f.numbers[m.ID] = n
+	f.members, f.idHashes = append(f.members, m), append(f.idHashes[:n], xxhash.Sum64String(m.ID))
+	f.numbers.intern(m.ID)
 	f.addSpelling(n)
 	f.list(n)
 }
@@ -136,7 +143,7 @@ func (f *fleet) removeLast() {
 	f.unlist(n)
 	rank, _ := f.rank(f.members[n].ID)
 	f.byID = slices.Delete(f.byID, rank, rank+1)
-	delete(f.numbers, f.members[n].ID)
+	f.numbers.removeLast()
 	f.removeSpelling(n)
 	f.members = f.members[:n]
 }
