@@ -108,6 +108,13 @@ func TestNoAnswerIsLostBetweenAReceiptAndTheView(t *testing.T) {
 			camp.takes(camp.commitNext())
 			camp.lists(ana, "a:1 lost >")
 		},
+		"the receipt of a pending cancel, over another name's book": func(f *fire) {
+			camp, laptop := f.leave("camp"), f.leave("camp")
+			camp.send("b:1", wants("A60-120").from(ben), "booked A60-120")
+			laptop.pends("a:1", Request{Op: Cancel, By: ana, Booking: "b:1"})
+			camp.takes(laptop.commitNext())
+			camp.lists(ana, "b:1 lost >")
+		},
 		"the receipt of a pending copy, where no copy has come": func(f *fire) {
 			camp, laptop := f.leave("camp"), f.leave("camp")
 			f.do("a:1", wants("A60-120"), "booked A60-120")

@@ -69,6 +69,11 @@ func (o *Overlay) mergeNotice(c *change, e *Effect) {
 	if o.tentative = was; !p.isStatedBy(c) {
 		o.list(&p, o.merge(c, &p, o.notice(k, name)))
 	}
+	if e.Notice.Kind == Early && o.record(k).is(known) { // the view has a write under that id, which the result has not met
+		o.tentative = true
+		o.wake(&change{key: k})
+		o.tentative = was
+	}
 }
 
 // mergeRest is for the parties whose notices a result leaves out. Its row stands for its author's, if that is Known.
