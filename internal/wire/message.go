@@ -240,6 +240,7 @@ const (
 	kindColumnCommitsLess // without the entries that have gone as receipts
 	kindPart
 	kindClocks
+	kindSharedCommits
 	kindArbitration
 
 	// These kinds are ignored by a release that doesn't know them, so they need
