@@ -97,6 +97,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [catching-up](catching-up.md): ranges of results, or a checkpoint's changed chunks.
 - [receipts](receipts.md): a returning camp's own results ahead of the log, urgent writes, and what they cost.
 - [receipts-on-top](receipts-on-top.md): showing a receipt at once, above 200,000 tentative writes.
+- [merging-answers](merging-answers.md): the list of changes in a view with receipts, and making the simulation reach such views.
 - [receipts-and-rebases](receipts-and-rebases.md): why receipts on top made a return slower, and what applying a whole row costs.
 - [declining-an-express-copy](declining-an-express-copy.md): an urgent write is two copies, so the primary waits for nothing.
 - [uneven-traffic](uneven-traffic.md): long notes on thin links, scattered retries, and the shapes that broke nothing.

@@ -62,8 +62,8 @@ Later sweeps found these, each in about one seed of 2,000.
 | A label amend made the breach `gap` read `same_site`. | mended |
 | A voter lists a change in open time, because its owner may count on a slot there, and a camp with a base doesn't. | It was the limit on revocations, under an older cause. |
 | A `pending` edit of a booking that was yet to be handed to its author is never followed by a change. | open |
-| **Untold until the log comes:** a view skips the receipt of a `seen` whose mark is out of date. | open |
-| **Untold until the log comes:** a receipt of another edit states a booking's row, and its book then runs as a tentative step and leaves no notice. | open |
+| **Untold until the log comes:** a view skips the receipt of a `seen` whose mark is out of date. | [mended](merging-answers.md) |
+| **Untold until the log comes:** a receipt of another edit states a booking's row, and its book then runs as a tentative step and leaves no notice. | [mended](merging-answers.md) |
 | A lost book is revived after its loss was acknowledged, if a later mark has committed ahead of the book. | open |
 | `edited` names a dispatcher after many answers have become one, or so we think. | open |
 
@@ -98,7 +98,7 @@ These are the six, with `emberlab sim --mixed --seeds 1 --from SEED` at 45752bea
 
 At 14a8ed10, seed 171647 shows the `pending` edit before a handover, 170968 the row without its notice, and 171791 the revival. At 7d25d236, seed 160764 shows the skipped receipt.
 
-**What the sweeps hardly reach.** Receipts go on top of tentative steps only beside a long tail. Some 1,200 seeds checked 18,678 views with receipts, and only 17 of that sort.
+**What the sweeps hardly reach.** Receipts go on top of tentative steps only beside a long tail. Some 1,200 seeds checked 18,678 views with receipts, and only 17 of that sort. [`--receipts`](merging-answers.md) was added for that.
 
 ## Checks that were replaced
 

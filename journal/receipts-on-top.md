@@ -32,7 +32,7 @@ The aim is the view that a new replay would give, with the receipts first and th
 | another write that is still tentative | It stays, or a crew would see its cancelled booking come back. But a receipt that ends the booking wins. |
 | a write that was executed in the place of a receipt which can't be shown | The receipt's row replaces it. That write looks tentative, but has committed earlier. |
 
-Resources and holds go by the same rule. A notice stays if it has the answer of another tentative write. A tentative booking that loses a slot leaves all its slots in doubt, so that no cover rests on them.
+Resources and holds go by the same rule. The two notices [are merged](merging-answers.md). A tentative booking that loses a slot leaves all its slots in doubt, so that no cover rests on them.
 
 Some results can't take back what their write did tentatively, as when a put is rejected after all. That receipt and the rest of its stream then wait for a rebase, which comes as soon as a session needs it.
 

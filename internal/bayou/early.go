@@ -130,6 +130,13 @@ func (v *View) applyReceipt(r *replay, next *Receipt) {
 	v.executed(r, h, result, work)
 }
 
+// keepsReceipts reports whether one Look would redo all the receipts that a rollback to this place undoes. The
+// rest of a batch is answered from that view, and its session may have been given any of them.
+func (r *replay) keepsReceipts(place int) bool {
+	n, _ := slices.BinarySearch(r.ordered, int32(place))
+	return len(r.ordered)-n == len(r.done)-place || len(r.due) == 0 && r.work()-r.workBefore(place) <= lookWorkMax
+}
+
 // withdraw makes the receipt of a step that is being rolled back due again.
 func (r *replay) withdraw(receipt *Receipt) {
 	at := r.earlyAt(receipt.Commit)

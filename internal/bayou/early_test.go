@@ -2,6 +2,7 @@ package bayou_test
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -346,5 +347,34 @@ func TestAFloodOfReceiptsLeavesOutNoWriteAndIsNotRedone(t *testing.T) {
 	}
 	if steps := view.Counters().Executions - before; steps > backlog*11/10 {
 		t.Errorf("%d receipts have taken %d steps", backlog, steps)
+	}
+}
+
+// A peer's stamp is beyond any clock, so a new write goes before that one, and below the receipts.
+func TestAWriteThatIsAdmittedTakesNoReceiptOutOfTheView(t *testing.T) {
+	for count, admitted := range map[int]bool{5: true, 100: false} {
+		camp, peer := newSite(2, 1), newSite(3, 1)
+		camp.view.SetStepCost(time.Millisecond)
+		cancel := booking.Request{Op: booking.Cancel, By: dispatcher, Booking: "nothing"}
+		var receipts []bayou.Receipt
+		for i := range count {
+			w := camp.accept(fmt.Sprint("own:", i), cancel, noon)
+			receipts = append(receipts, bayou.Receipt{Commit: bayou.CSN(100 + i), Entry: bayou.Entry{Name: w.Name, ID: w.ID, Result: (&state.Result{Outcome: state.Applied}).Encode()}})
+		}
+		far := *peer.accept("far", cancel, noon)
+		far.Stamp = math.MaxUint64 - 1
+		camp.receive(t, bayou.NewPeer(), []*bayou.Write{&far})
+		camp.finishReplay()
+		for camp.TakeReceipts(receipts); camp.view.Busy(); {
+			camp.view.Work()
+		}
+		if camp.view.Admits(noon) {
+			camp.view.Extend(camp.accept("new", cancel, noon), receipts[0].Result, 1, 0)
+		} else if admitted {
+			t.Errorf("%d receipts keep a write out", count)
+		}
+		if camp.view.Receipts() != count {
+			t.Errorf("the view has gone back from %d receipts to %d", count, camp.view.Receipts())
+		}
 	}
 }

@@ -103,7 +103,8 @@ func (v *View) Complete() bool {
 // peer's stamp may be beyond any clock, and its place before such writes may be too far back.
 func (v *View) Admits(wall time.Time) bool {
 	r, clock := v.shown, v.log.clock
-	return v.Complete() && !r.tooFarBack(r.place(&held{Write: &Write{Stamp: clock.next(wall, false)}}))
+	place := r.place(&held{Write: &Write{Stamp: clock.next(wall, false)}})
+	return v.Complete() && !r.tooFarBack(place) && r.keepsReceipts(place)
 }
 
 // Next returns the state on which that write is to be decided.

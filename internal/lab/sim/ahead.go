@@ -44,11 +44,14 @@ func (w *world) startReturns() {
 	}
 }
 
+// glancedWritesMax leaves the views of a longer run to the crews' reads. Beside a thief's flood, glances would take many minutes.
+const glancedWritesMax = 2000
+
 // mayGlance now and then reads a view that has just moved, as a client without a session could. The crews' own
 // reads are too far apart to fall between two slices.
 func (p *process) mayGlance() {
 	w := p.world
-	if p.machine.stepCost() == 0 || p.machine.stolen() || !p.log().View().Mixed() || !w.oneIn(8) {
+	if p.machine.stepCost() == 0 || p.machine.stolen() || !p.log().View().Mixed() || len(w.ledger.writes) > glancedWritesMax || !w.oneIn(8) {
 		return
 	}
 	p.after(0, func() {
