@@ -62,6 +62,7 @@ func (p *process) mayGlance() {
 			}
 			w.tally["views with receipts due"] += count(p.log().View().Due() > 0)
 			p.checkTentative()
+			p.checkNoReceiptIsLeft()
 			for _, c := range w.clients {
 				if c.owner != nil && c.owner.device == 0 {
 					c.owner.checkBeliefs(p, reader)
@@ -70,6 +71,19 @@ func (p *process) mayGlance() {
 			return nil
 		})
 	})
+}
+
+// checkNoReceiptIsLeft holds a view that has nothing to do to all the receipts that have come.
+func (p *process) checkNoReceiptIsLeft() {
+	log, view := p.log(), p.log().View()
+	if view.Due() > 0 || view.LacksReceipts() || log.Stopped() != nil {
+		return
+	}
+	for _, tip := range log.Tips() {
+		if tip.Seq = log.Final(tip.Stream); !log.IsCommitted(tip) && !view.IsFinal(tip) {
+			p.violate("view", "has the receipt of %v, which it neither shows nor has due", tip)
+		}
+	}
 }
 
 // A statedRow is a booking as some commit has left it.
