@@ -43,11 +43,11 @@ func (c *surgeCmd) Run(ctx context.Context) error {
 	return printFigures(bench.Surge(ctx, c.SurgeOptions))
 }
 
-type ceilingCmd struct{ bench.Options }
+type ceilingCmd struct{ bench.CeilingOptions }
 
 func (c *ceilingCmd) Run(ctx context.Context) error {
 	c.Progress = os.Stderr
-	return printFigures(bench.Ceiling(ctx, c.Options))
+	return printFigures(bench.Ceiling(ctx, c.CeilingOptions))
 }
 
 type restartCmd struct{ bench.Options }

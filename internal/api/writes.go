@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"time"
 
 	"emberline/client"
 	"emberline/internal/booking"
@@ -40,7 +41,19 @@ func (wr *writer) postWrite(c *call) (any, error) {
 	return &results[0], nil
 }
 
+// smallBatchBytes is a few writes.
+const smallBatchBytes = 2 << 10
+
 func (wr *writer) postBatch(c *call) (any, error) {
+	if c.r.ContentLength < 0 || c.r.ContentLength > smallBatchBytes {
+		ctx, pass, err := wr.node.AwaitPass(c.r.Context())
+		if err != nil {
+			return nil, err
+		}
+		defer pass.End()
+		c.r = c.r.WithContext(ctx)
+		_ = http.NewResponseController(c.w).SetReadDeadline(time.Now().Add(requestTimeout)) // the wait was not the client's fault
+	}
 	var writes []replica.Write
 	err := newBody(c.r.Body).batch(func(sent *client.Write) *client.Problem {
 		w, p := wr.convert(c, sent)

@@ -64,6 +64,8 @@ type Block struct {
 	// Requests is nil, or has one item for each entry. No seal covers it, so it travels only
 	// between voters.
 	Requests []Request
+	// PackedRequests is their encoding, if that is at hand. Whoever replaces them must clear it.
+	PackedRequests []byte
 
 	// Packed is the encoding of the block without its Requests, if that is at hand. It is
 	// stored and passed on without being encoded again.

@@ -8,7 +8,7 @@
 //
 // The package does no I/O, is handed its time, and never looks inside a write: only the
 // Rules know what a body means. Signatures are for other packages to make and check. Only
-// Batch.Execute may run alongside other calls.
+// Batch.Decide and Draft.Hash may run alongside other calls.
 package bayou
 
 import (
@@ -36,7 +36,7 @@ type Rules interface {
 	// Squats reports whether a write's id says that it is another name's. Such a write never gets it.
 	Squats(w *Write) bool
 
-	// Hash covers the author's name and all that the client sent, and nothing that a replica added.
+	// Hash covers the author's name and all that the client sent, and nothing that a replica added. Any goroutine may call it.
 	Hash(body string) BodyHash
 
 	// Site returns the site at which a write was accepted.

@@ -117,7 +117,7 @@ func TestWhatAReplicaAddsIsNotCountedAgainstTheClient(t *testing.T) {
 	r.Shown.Pending, r.Ticketed, r.Again = true, true, Shown{Known: true, Slots: slices.Repeat([]state.Slot{longest}, state.SlotsMax)}
 	body := r.Encode()
 	must(t, Check(body))
-	equal(t, "the request's hash", hashOf(body), sent)
+	equal(t, "the request's hash", HashOf(body), sent)
 	equal(t, "there is room for as many slots that were shown first", len(body)+len(state.AppendSlots(nil, r.Again.Slots)) <= AcceptedBodyMax, true)
 }
 

@@ -153,13 +153,13 @@ func (r *Request) vouchingHold(t state.Reader, id string, hash bayou.BodyHash) (
 func (r *Request) redeem(t state.Reader, w *bayou.Write) bool {
 	if r.IsOld() && r.Op.books() {
 		for in, left := state.ReadRow(attributeOf(w.Body, tagVouchers)), vouchersMax; in.Rest() != "" && left > 0; left-- {
-			r.useVoucher(t, w.ID, hashOf(w.Body), in.Text())
+			r.useVoucher(t, w.ID, HashOf(w.Body), in.Text())
 		}
 	}
 	if r.Shown.Code == "" {
 		return false
 	}
-	h, ok := r.vouchingHold(t, w.ID, hashOf(w.Body))
+	h, ok := r.vouchingHold(t, w.ID, HashOf(w.Body))
 	if ok = ok && h.Site != r.Site; ok {
 		r.Site = h.Site
 	}

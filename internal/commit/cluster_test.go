@@ -367,6 +367,8 @@ func (v *voter) Overruled(proposal []byte) bool {
 // A proposal names its CSNs, and a value that each of them gets.
 type testProposal struct{ First, Last, Value uint64 }
 
+func (v *voter) Expect([]byte) {}
+
 func (v *voter) Apply(proposal []byte) error {
 	var p testProposal
 	if _, err := binary.Decode(proposal, binary.BigEndian, &p); err != nil {

@@ -186,7 +186,7 @@ func (g *Group) keepsQuorum(r Roster) bool {
 // A member is fit if the leader has just heard from it, and it lacks few of the commits.
 const (
 	fitSilenceMax = electionTimeoutMin
-	fitLagMax     = 4 * inFlightMax
+	fitLagMax     = 32
 )
 
 // fit returns those of the members that the leader can count on just now.

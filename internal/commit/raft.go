@@ -211,6 +211,11 @@ func (g *Group) persist(m *pb.Message) {
 	if change, needed := g.log.Write(m); needed {
 		g.written = g.host.Save(change)
 	}
+	for _, e := range m.GetEntries() {
+		if first, _, proposal := raftlog.ProposalIn(e); first > g.host.Commit() {
+			g.host.Expect(proposal)
+		}
+	}
 	if g.log.TermAt(g.log.Hard().GetCommit())-committedTerm >= raftlog.LeapMin {
 		g.written = g.host.Save(g.log.SaveHard()) // it must vouch for the leap after a crash too
 		g.restoration.leapSaved = g.written

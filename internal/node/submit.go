@@ -10,13 +10,13 @@ import (
 
 // Submit carries a call out, and returns its results once its writes are on disk.
 func (n *Node) Submit(ctx context.Context, c *replica.WriteCall) ([]replica.Result, error) {
-	came := time.Now()
+	came, pass := time.Now(), takePass(ctx)
 	return c.End(n.acrossShells(ctx, func(sh *shell) error {
 		if len(c.Writes) > 1 {
 			defer sh.recallRetried(c.Writes)()
 		}
 		for {
-			if answered, err := sh.advance(ctx, c, came); answered || err != nil {
+			if answered, err := sh.advance(ctx, c, came, pass); answered || err != nil {
 				return err
 			}
 			if ctx.Err() != nil {
@@ -28,7 +28,7 @@ func (n *Node) Submit(ctx context.Context, c *replica.WriteCall) ([]replica.Resu
 }
 
 // advance takes one step of a call, and then waits for what the replica names, or for the end of ctx or of the shell.
-func (sh *shell) advance(ctx context.Context, c *replica.WriteCall, came time.Time) (answered bool, err error) {
+func (sh *shell) advance(ctx context.Context, c *replica.WriteCall, came time.Time, pass *Pass) (answered bool, err error) {
 	var wait replica.Wait
 	var event <-chan struct{}
 	err = sh.call(func(sv *replica.Service) (err error) {
@@ -40,6 +40,9 @@ func (sh *shell) advance(ctx context.Context, c *replica.WriteCall, came time.Ti
 		}
 		return err
 	})
+	if c.Accepted() {
+		pass.End()
+	}
 	if err != nil || wait.For == replica.Answered || wait.For == replica.Turn {
 		return wait.For == replica.Answered, err
 	}

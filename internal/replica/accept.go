@@ -80,7 +80,9 @@ func (sv *Service) accept(c *WriteCall, ids []string) (*acceptance, error) {
 		}
 	}
 	if last, added := out.finish(); added {
-		s.Wrote(last)
+		if s.Wrote(last); sv.isVoter() && len(ids) > smallBatchMax {
+			sv.admission.took(c.Writes[0].Request.By.Name, last, len(out.added))
+		}
 	}
 	if express != nil {
 		a.express = sv.sendAhead(c, ids[0], express)

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,8 +14,8 @@ import (
 )
 
 // A primary is what a voter keeps for one term as the leader. It works in three stages, on three
-// cores: a job executes writes on the draft, another seals and encodes the blocks, and Step proposes
-// and applies them.
+// cores: a job executes writes on the draft, another hashes, seals and encodes the blocks, and Step
+// proposes and applies them.
 type primary struct {
 	*env
 	db     *database
@@ -28,18 +27,12 @@ type primary struct {
 	over   atomic.Bool
 
 	takenAt  time.Duration
-	ownTaken bayou.Name  // the last write that had been accepted here by then
-	waiting  []*proposal // for room in the commit group
-	inFlight []*proposal
+	ownTaken bayou.Name // the last write that had been accepted here by then
+	waiting  []proposal // for room in the commit group
+	inFlight *proposals
 
 	beacons  uint64
 	beaconAt time.Duration
-}
-
-// A proposal is a block on its way through the commit group.
-type proposal struct {
-	block  bayou.Block
-	packed []byte // with its requests
 }
 
 const (
@@ -53,20 +46,25 @@ const (
 	proposeGapOwn = 3 * time.Millisecond
 	proposeOwnMax = 64
 	// draftedMax bounds the writes that have their place and are not yet committed.
-	draftedMax = 8192
+	draftedMax = 16384
+	// inFlightBytesMax bounds what a heartbeat may have to wait behind.
+	inFlightBytesMax = 2 << 20
 )
 
-func newPrimary(e *env, db *database, group *commit.Group, median *medianClock, sealer trust.KeyID) *primary {
+func newPrimary(e *env, db *database, group *commit.Group, inFlight *proposals, median *medianClock, sealer trust.KeyID) *primary {
 	draft := bayou.NewDraft(db.log, &booking.Rules{FirstLevel: e.FirstLevel}, past{e.History})
-	return &primary{env: e, db: db, group: group, term: group.LeadTerm(), sealer: sealer, draft: draft, median: median}
+	inFlight.list = nil // what earlier primaries have left can never commit
+	return &primary{inFlight: inFlight, env: e, db: db, group: group, term: group.LeadTerm(), sealer: sealer, draft: draft, median: median}
 }
 
 // conclude proposes the blocks that are ready, and gives the draft more writes if they are due.
 func (p *primary) conclude() {
-	for len(p.waiting) > 0 && p.group.CanPropose() {
+	for len(p.waiting) > 0 && p.hasRoom() {
 		next := p.waiting[0]
-		p.waiting, p.inFlight = slices.Delete(p.waiting, 0, 1), append(p.inFlight, next)
-		p.group.Propose(next.block.First, next.block.Last(), next.packed)
+		b, _ := next.block()
+		p.waiting = slices.Delete(p.waiting, 0, 1)
+		p.inFlight.add(next)
+		p.group.Propose(b.First, b.Last(), next.packed)
 	}
 	for p.batchDue() {
 		p.takenAt, p.ownTaken = p.Now(), p.db.log.Own()
@@ -78,8 +76,12 @@ func (p *primary) conclude() {
 	}
 }
 
+func (p *primary) hasRoom() bool {
+	return p.group.CanPropose() && p.inFlight.bytes() < inFlightBytesMax
+}
+
 func (p *primary) batchDue() bool {
-	if !p.group.CanPropose() || p.draft.Ahead() >= draftedMax || p.db.holdsDisowned {
+	if !p.hasRoom() || p.draft.Ahead() >= draftedMax || p.db.holdsDisowned {
 		return false
 	}
 	n, gap := p.draft.Untaken(), proposeGap
@@ -95,7 +97,7 @@ func (p *primary) execute(batch *bayou.Batch, emit func(Input) bool) error {
 	if p.over.Load() {
 		return nil
 	}
-	for block, err := range batch.Execute() {
+	for block, err := range batch.Decide() {
 		pack := Job{Lane: Packing, Run: func(emit func(Input) bool) error {
 			packed := p.pack(block)
 			emit(then(func(*Replica) { p.waiting = append(p.waiting, packed) }))
@@ -109,23 +111,11 @@ func (p *primary) execute(batch *bayou.Batch, emit func(Input) bool) error {
 }
 
 // pack runs alongside Step.
-func (p *primary) pack(b bayou.Block) *proposal {
+func (p *primary) pack(b bayou.Block) proposal {
+	b = p.draft.Hash(b)
 	b.Seal.Sealer, b.Seal.Signature = p.sealer, p.Seals.Sign(b.Statement())
-	b.Packed = wire.PackBlock(b)
-	return &proposal{b, wire.AppendWithRequests(nil, b)}
-}
-
-// unpack spares the primary the decoding and hashing of a block that it made itself. At any
-// other voter, p is nil.
-func (p *primary) unpack(packed []byte) (bayou.Block, error) {
-	if p != nil {
-		if i := slices.IndexFunc(p.inFlight, func(o *proposal) bool { return bytes.Equal(o.packed, packed) }); i >= 0 {
-			b := p.inFlight[i].block
-			p.inFlight = slices.Delete(p.inFlight, 0, i+1)
-			return b, nil
-		}
-	}
-	return wire.UnpackWithRequests(packed)
+	b.Packed, b.PackedRequests = wire.PackBlock(b), wire.PackRequests(b.Requests)
+	return proposal{wire.AppendWithRequests(nil, b), func() (bayou.Block, error) { return b, nil }}
 }
 
 // beaconIfDue returns a new beacon at the start of the term, and then at intervals.

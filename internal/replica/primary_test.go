@@ -30,9 +30,9 @@ func TestLongNotesAreProposedInSmallBlocks(t *testing.T) {
 	g.submit(new(Session), subs...)
 	g.now += proposeGap
 	g.observe = func(Output) {
-		for _, p := range g.voter.primary.inFlight {
+		for _, p := range g.voter.proposals.list {
 			if len(p.packed) > blockBytesMax {
-				t.Fatalf("a block of %d writes has %d bytes", len(p.block.Entries), len(p.packed))
+				t.Fatalf("a block has %d bytes", len(p.packed))
 			}
 		}
 	}
@@ -44,7 +44,7 @@ func TestLongNotesAreProposedInSmallBlocks(t *testing.T) {
 func TestABusyVoterHoldsOffBacklogsOfManyWritesOrOfLongOnes(t *testing.T) {
 	g := newVoterAmong(t)
 	g.run()
-	subs := make([]Submission, admitBelow)
+	subs := make([]Submission, queueBurst)
 	for i := range subs {
 		subs[i] = Submission{ID: fmt.Sprint("e41:", i), Body: cancelBody}
 	}

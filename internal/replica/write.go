@@ -15,7 +15,7 @@ import (
 // This file has the way of a write, from its arrival to its answer. A shell passes a WriteCall to Service.Advance,
 // waits for what that names, and repeats this until the call is answered. The shell decides nothing.
 //
-//  1. The call may wait a moment for a replay, so that it need not be answered as pending.
+//  1. A large batch waits until a busy voter has room (admission.go). Any call may wait a moment for a replay, so that it need not be answered as pending.
 //  2. Its writes are accepted, all or none (accept.go). Each copy records the answer that it is to be given (offer.go).
 //  3. It waits for the disk.
 //  4. If the client has asked for that, it waits for the final results.
@@ -41,6 +41,8 @@ type WriteCall struct {
 	StaleOK bool          // a replica that is behind the session may answer
 	Urgent  bool          // the one write is to pass the site's backlog
 	Wait    time.Duration // for final results
+
+	queuedFor time.Duration // until the voter had room for it
 
 	stale    bool
 	before   []bayou.Name  // the session's writes when the call came
@@ -93,13 +95,17 @@ func (sv *Service) Advance(c *WriteCall, age time.Duration) (Wait, error) {
 		}
 	}
 	if c.accepted == nil {
-		if until := sv.admitAt(c); age < until {
+		if !sv.admission.admitsCall(c, age) {
+			c.queuedFor = age
+			return Wait{For: Moved, Until: age + planEvery}, nil
+		}
+		if until := c.queuedFor + sv.admitAt(c); age < until {
 			return Wait{For: Moved, Until: until}, nil
 		}
 		if err := sv.admit(c); err != nil {
 			return Wait{}, err
 		}
-		c.patience = max(replayPatience-age, 0)
+		c.patience = max(c.queuedFor+replayPatience-age, 0)
 	}
 	if c.results == nil {
 		if !sv.Durable(c.accepted.SyncPoint) {
@@ -157,6 +163,9 @@ func (c *WriteCall) End(err error) ([]Result, error) {
 	c.Session.Keep(len(c.results), func(i int) (string, booking.Ticket) { return c.results[i].ID, booking.Ticket(c.results[i].Ticket) })
 	return c.results, nil
 }
+
+// Accepted reports whether the call's writes are in the log.
+func (c *WriteCall) Accepted() bool { return c.accepted != nil }
 
 // Stale reports whether the call is answered by a replica that is behind its session, as StaleOK allows.
 func (c *WriteCall) Stale() bool { return c.stale }

@@ -15,6 +15,7 @@ import (
 type requestRecord struct {
 	first, last bayou.CSN
 	requests    []bayou.Request
+	packed      []byte // as they came, if they came packed
 }
 
 func (r requestRecord) holds(csn bayou.CSN) bool { return r.first <= csn && csn <= r.last }
@@ -38,7 +39,10 @@ func (r requestRecord) appendEdits(edits []Edit, dropped bayou.CSN) []Edit {
 		edits = append(edits, put(recordKey(hashesPrefix, r.first, r.last), hashes))
 	}
 	if r.last > dropped && slices.ContainsFunc(r.requests, func(r bayou.Request) bool { return r.Body != "" }) {
-		edits = append(edits, put(recordKey(bodiesPrefix, r.first, r.last), wire.PackRequests(r.requests)))
+		if r.packed == nil {
+			r.packed = wire.PackRequests(r.requests)
+		}
+		edits = append(edits, put(recordKey(bodiesPrefix, r.first, r.last), r.packed))
 	}
 	return edits
 }
@@ -52,7 +56,7 @@ type recentRequests struct {
 
 func (q *recentRequests) add(b bayou.Block) {
 	if b.Requests != nil {
-		q.records = append(q.records, requestRecord{b.First, b.Last(), b.Requests})
+		q.records = append(q.records, requestRecord{b.First, b.Last(), b.Requests, b.PackedRequests})
 	}
 }
 
@@ -155,7 +159,7 @@ func loadRequests(kv KV, csn, durable bayou.CSN) (requestRecord, error) {
 		return r, err
 	}
 	if r.first != hashes.first || r.last != hashes.last || r.requests == nil {
-		r = requestRecord{hashes.first, hashes.last, make([]bayou.Request, hashes.last-hashes.first+1)}
+		r = requestRecord{first: hashes.first, last: hashes.last, requests: make([]bayou.Request, hashes.last-hashes.first+1)}
 	}
 	for i := range r.requests {
 		if r.requests[i].Hash, err = hashIn(hashes, r.first+bayou.CSN(i)); err != nil {

@@ -117,7 +117,10 @@ func AppendWithRequests(data []byte, b bayou.Block) []byte {
 		b.Packed = PackBlock(b)
 	}
 	data = append(binary.AppendUvarint(data, uint64(len(b.Packed))), b.Packed...)
-	return append(data, PackRequests(b.Requests)...)
+	if b.PackedRequests == nil {
+		b.PackedRequests = PackRequests(b.Requests)
+	}
+	return append(data, b.PackedRequests...)
 }
 
 // UnpackWithRequests is the inverse of AppendWithRequests.
@@ -131,7 +134,8 @@ func UnpackWithRequests(data []byte) (bayou.Block, error) {
 	if err != nil {
 		return bayou.Block{}, err
 	}
-	if b.Requests, err = UnpackRequests(data[end:]); err == nil && len(b.Requests) != len(b.Entries) {
+	b.PackedRequests = data[end:]
+	if b.Requests, err = UnpackRequests(b.PackedRequests); err == nil && len(b.Requests) != len(b.Entries) {
 		err = fmt.Errorf("%d requests for %d entries", len(b.Requests), len(b.Entries))
 	}
 	return b, err

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -15,6 +16,13 @@ const (
 	// ceilingPrecision ends the search once the rate that failed is this close to the one that held.
 	ceilingPrecision = 1.1
 )
+
+// CeilingOptions choose a variant of Ceiling.
+type CeilingOptions struct {
+	Options
+
+	Steps int `placeholder:"N" help:"Try at most N rates (default 12). With 1, only --rate is tried."`
+}
 
 // CeilingReport holds the figures of Ceiling.
 type CeilingReport struct {
@@ -42,7 +50,7 @@ type CeilingStep struct {
 // Ceiling finds the highest rate of writes that three voters, with no camps,
 // commit with a p99 of 250 ms. It doubles the size's rate until that fails, and
 // then halves the difference.
-func Ceiling(ctx context.Context, opts Options) (*CeilingReport, error) {
+func Ceiling(ctx context.Context, opts CeilingOptions) (*CeilingReport, error) {
 	size, err := opts.size()
 	if err != nil {
 		return nil, err
@@ -50,14 +58,22 @@ func Ceiling(ctx context.Context, opts Options) (*CeilingReport, error) {
 	if size.rate == 0 {
 		return nil, errors.New("the search can't start from --rate 0")
 	}
+	if opts.Steps < 0 {
+		return nil, errors.New("--steps can't be negative")
+	}
 	size.voters, size.camps = 3, opts.Camps
-	return run(ctx, opts, size, func(ctx context.Context, h *harness) (*CeilingReport, error) {
+	return run(ctx, opts.Options, size, func(ctx context.Context, h *harness) (*CeilingReport, error) {
 		if err := h.restoreLinks(); err != nil {
 			return nil, err
 		}
 		report := &CeilingReport{About: h.about("ceiling")}
+		profiler, err := h.startProfiler(ctx, "")
+		if err != nil {
+			return nil, err
+		}
+		defer profiler.halt()
 		held, failed := 0, 0
-		for rate := size.rate; len(report.Steps) < ceilingStepsMax && rate > 0; {
+		for rate := size.rate; len(report.Steps) < cmp.Or(opts.Steps, ceilingStepsMax) && rate > 0; {
 			step, err := h.tryRate(ctx, rate)
 			if err != nil {
 				return nil, err
@@ -75,6 +91,7 @@ func Ceiling(ctx context.Context, opts Options) (*CeilingReport, error) {
 				break
 			}
 		}
+		profiler.finish(ctx)
 		audit, err := h.check(ctx)
 		if err != nil {
 			return nil, err

@@ -1,0 +1,185 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"emberline/internal/antientropy"
+	"emberline/internal/bayou"
+)
+
+// An admission keeps the primary's queue short, so that a fresh write never waits long behind others.
+//
+// A voter takes in only as much of its camps' backlogs and its clients' batches as it expects to see
+// committed within queueTarget, going by what has just been. The rest stays with its senders, who are
+// served in the order in which they came. None is refused. journal/admission.md has the reasons.
+type admission struct {
+	*env
+	db *database
+
+	sources map[any]*source // by a link's session, or by the name of a client
+	queued  int             // writes that are neither committed nor overdue
+	passed  []lot           // those that have committed within queueTarget, and when
+	line    []waiter
+
+	head bayou.CSN // when the lots were last reviewed
+}
+
+// A source has the lots of one sender that have yet to commit, the oldest first.
+type source struct {
+	lots   []lot
+	writes int
+}
+
+// A lot is the writes of one message or batch.
+type lot struct {
+	last   bayou.Name
+	writes int
+	at     time.Duration
+}
+
+// A waiter is a link or a call that has been told to wait.
+type waiter struct {
+	who     any
+	writes  int
+	askedAt time.Duration
+}
+
+const (
+	// queueTarget must exceed the time that a commit takes when nothing is queued, or the rate could not rise far.
+	queueTarget = 150 * time.Millisecond
+	// queueMin writes may be queued, however few have just committed.
+	queueMin = 1024
+	// queueBurst takes its place while no camp waits, so that clients who all start at once aren't slowed.
+	queueBurst = 8192
+	// A source passes the line while it has no more than trickleMax writes here. That is some 5,000 a second.
+	trickleMax = 1000
+	// smallBatchMax writes in one call never wait.
+	smallBatchMax = 8
+
+	// A lot is overdue if the primary has put it off, or it is parked. It then holds up only its
+	// own source, and that only while queueBurst writes are uncommitted.
+	lotOverdue = time.Second
+	lotMemory  = time.Minute // it may have been dropped
+	// A waiter asks again at every plan, and has gone if it doesn't.
+	waiterMemory = 4 * planEvery
+)
+
+// sizeOf counts long writes as several, so that every full message is about as large.
+func sizeOf(writes []*bayou.Write) int {
+	weight, full := 0, antientropy.OfferQuota
+	for _, w := range writes {
+		weight += w.Weight()
+	}
+	return max(len(writes), weight*full.Writes/full.Bytes)
+}
+
+// admitsMessage reports whether a camp's writes are to be taken now.
+func (a *admission) admitsMessage(from *antientropy.Session, writes []*bayou.Write) bool {
+	return a.admits(from, a.sources[from], sizeOf(writes), queueMin, !from.Drained())
+}
+
+// admitsCall is the same for a client's. Once commits have stopped it waits no more, since a replica always takes writes.
+func (a *admission) admitsCall(c *WriteCall, age time.Duration) bool {
+	if !a.isVoter() || len(c.Writes) <= smallBatchMax {
+		return true
+	}
+	from, least := a.sources[c.Writes[0].Request.By.Name], queueBurst
+	if a.Now()-a.db.committedAt >= lotOverdue && (age >= lotOverdue || a.isOverdue(from)) {
+		a.leave(c)
+		return true
+	}
+	if slices.ContainsFunc(a.line, func(w waiter) bool { _, camp := w.who.(*antientropy.Session); return camp }) {
+		least = queueMin
+	}
+	return a.admits(c, from, len(c.Writes), least, true)
+}
+
+func (a *admission) admits(who any, from *source, writes, least int, heedOverdue bool) bool {
+	switch {
+	case from == nil && writes <= trickleMax, from != nil && from.writes+writes <= trickleMax:
+	case heedOverdue && a.isOverdue(from) && a.db.log.Uncommitted() >= queueBurst:
+		a.leave(who)
+		return false
+	case a.queued+a.queueUp(who, writes) >= least+a.justPassed():
+		return false
+	}
+	a.leave(who)
+	return true
+}
+
+func (a *admission) isOverdue(s *source) bool { return s != nil && a.Now()-s.lots[0].at >= lotOverdue }
+
+// queueUp keeps a waiter's place in the line, and returns the writes that are ahead of it.
+func (a *admission) queueUp(who any, writes int) (ahead int) {
+	for i := range a.line {
+		if w := &a.line[i]; w.who == who {
+			w.writes, w.askedAt = writes, a.Now()
+			return ahead
+		}
+		ahead += a.line[i].writes
+	}
+	a.line = append(a.line, waiter{who, writes, a.Now()})
+	return ahead
+}
+
+func (a *admission) leave(who any) {
+	a.line = slices.DeleteFunc(a.line, func(w waiter) bool { return w.who == who })
+}
+
+func (a *admission) justPassed() (writes int) {
+	since := a.Now() - queueTarget
+	a.passed = slices.DeleteFunc(a.passed, func(l lot) bool { return l.at < since })
+	for _, l := range a.passed {
+		writes += l.writes
+	}
+	return writes
+}
+
+// took records writes that have been added to the log.
+func (a *admission) took(from any, last bayou.Name, writes int) {
+	s := a.sources[from]
+	if s == nil {
+		s = new(source)
+		a.sources[from] = s
+	}
+	s.lots, s.writes = append(s.lots, lot{last, writes, a.Now()}), s.writes+writes
+	a.queued += writes
+}
+
+// conclude makes room for what has committed.
+func (a *admission) conclude() {
+	if a.head != a.db.head() {
+		a.review()
+	}
+}
+
+// tick lets lots and waiters grow old.
+func (a *admission) tick() {
+	a.review()
+	a.justPassed()
+	a.line = slices.DeleteFunc(a.line, func(w waiter) bool { return a.Now()-w.askedAt > waiterMemory })
+	a.out.Moved = a.out.Moved || len(a.line) > 0 || a.isVoter() && a.db.log.Uncommitted() >= queueBurst
+}
+
+func (a *admission) review() {
+	now := a.Now()
+	a.head, a.queued = a.db.head(), 0
+	for from, s := range a.sources {
+		for ; len(s.lots) > 0; s.lots = s.lots[1:] {
+			l := s.lots[0]
+			if a.db.log.IsCommitted(l.last) {
+				a.passed = append(a.passed, lot{writes: l.writes, at: now})
+			} else if now-l.at < lotMemory {
+				break
+			}
+			s.writes -= l.writes
+		}
+		for i := len(s.lots) - 1; i >= 0 && now-s.lots[i].at < lotOverdue; i-- {
+			a.queued += s.lots[i].writes
+		}
+		if len(s.lots) == 0 {
+			delete(a.sources, from)
+		}
+	}
+}
