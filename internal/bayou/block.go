@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"hash/maphash"
+	"math/bits"
 	"slices"
 
 	"emberline/internal/state"
@@ -70,10 +72,44 @@ type Block struct {
 	Packed []byte
 
 	follows *Digest // set once the entries are known to lead from this digest to the block's
+	tips    []Name  // set once it is committed
 }
 
 // Last returns the CSN of the block's last entry.
 func (b Block) Last() CSN { return b.First + CSN(len(b.Entries)) - 1 }
+
+// Tips returns the last write of each stream in the block.
+func (b Block) Tips() []Name {
+	if b.tips == nil {
+		return tipsOf(b.Entries, nil)
+	}
+	return b.tips
+}
+
+var streamSeed = maphash.MakeSeed()
+
+// tipsOf is Tips. Given a vector, it returns nil unless the entries take each stream on from there, one by one.
+func tipsOf(entries []Entry, before Vector) []Name {
+	tips, found := make([]Name, 0, 1024), make([]uint16, 2<<bits.Len(uint(len(entries)))) // a table of 1 + places in tips
+	scatter, shift := maphash.Comparable(streamSeed, 0)|1, bits.LeadingZeros64(uint64(len(found)-1))
+	for i := range entries {
+		e := &entries[i]
+		at := int(uint64(e.Stream) * scatter >> shift)
+		for found[at] != 0 && tips[found[at]-1].Stream != e.Stream {
+			at = (at + 1) & (len(found) - 1)
+		}
+		if found[at] == 0 {
+			tips = append(tips, Name{e.Stream, before[e.Stream]})
+			found[at] = uint16(len(tips))
+		}
+		tip := &tips[found[at]-1]
+		if before != nil && e.Seq != tip.Seq+1 {
+			return nil
+		}
+		tip.Seq = e.Seq
+	}
+	return append([]Name{}, tips...)
+}
 
 // From returns the part of the block that starts at one of its commits.
 func (b Block) From(c CSN) Block {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"slices"
 
 	"emberline/internal/state"
 )
@@ -31,22 +30,19 @@ func (c *Checkpoint) fork() *Checkpoint {
 	return &Checkpoint{c.Point, maps.Clone(c.Vector), c.Tables.Fork()}
 }
 
-// apply moves the checkpoint on by the next block, or as far into it as it can. The vector
-// moved says where the whole block leaves each of its streams.
-func (c *Checkpoint) apply(b Block, moved Vector) error {
+// apply moves the checkpoint on by the next block, or as far into it as it can.
+func (c *Checkpoint) apply(b Block) error {
 	n, err := c.Tables.ApplyAll(uint64(b.First), len(b.Entries), func(i int) (_ state.Position, id, result string) {
 		e := &b.Entries[i]
 		return state.Position{Stream: uint64(e.Stream), Seq: e.Seq}, e.ID, e.Result
 	})
 	if err != nil {
 		c.Point = Point{b.First + CSN(n) - 1, c.Digest.chain(b.Entries[:n])}
-		for _, applied := range b.Entries[:n] {
-			c.Vector[applied.Stream] = applied.Seq
-		}
+		c.Vector.Raise(tipsOf(b.Entries[:n], nil))
 		return fmt.Errorf("commit %d: %w", c.Commit+1, err)
 	}
 	c.Point = Point{b.Last(), b.Digest}
-	maps.Copy(c.Vector, moved)
+	c.Vector.Raise(b.tips)
 	return nil
 }
 
@@ -61,7 +57,7 @@ func (l *Log) ResumeAt(c Checkpoint) {
 		panic(fmt.Sprintf("bayou: resuming a log that is at commit %d", l.head.Commit))
 	}
 	l.applied = &c
-	l.advance(c.Point, c.Vector)
+	l.advance(c.Point, c.Vector.tips())
 	l.view.showHead()
 }
 
@@ -73,10 +69,7 @@ type checkpointHeader struct {
 
 // Encode writes the checkpoint in a form that only this release need read.
 func (c Checkpoint) Encode(w io.Writer) error {
-	var tips []Name
-	for _, stream := range slices.Sorted(maps.Keys(c.Vector)) {
-		tips = append(tips, Name{Stream: stream, Seq: c.Vector[stream]})
-	}
+	tips := c.Vector.tips()
 	// Both are of fixed size, and so always encode.
 	data, _ := binary.Append(nil, binary.LittleEndian, checkpointHeader{c.Point, c.Tables.Base(), uint32(len(tips))})
 	data, _ = binary.Append(data, binary.LittleEndian, tips)

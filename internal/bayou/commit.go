@@ -3,6 +3,7 @@ package bayou
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // ErrFork means that a block does not continue this replica's committed log.
@@ -21,30 +22,30 @@ func (l *Log) Commit(b Block) (fresh Block, err error) {
 		return Block{}, fmt.Errorf("commit %d does not follow %d", b.First, l.head.Commit)
 	}
 	b = b.From(l.head.Commit + 1)
-	moved, err := l.follow(b)
-	if err != nil {
+	if b.tips, err = l.follow(b); err != nil {
 		return Block{}, err
 	}
 	if !b.Continues(l.head.Digest) {
 		return Block{}, fmt.Errorf("%w at or before commit %d", ErrFork, b.Last())
 	}
-	if b.Requests == nil {
+	held := slices.ContainsFunc(b.tips, func(n Name) bool { return l.tail.last(n.Stream) != nil })
+	if b.Requests == nil && held {
 		b.Requests = l.heldRequests(b.Entries)
 	}
 
 	if l.segment = l.segment.Plus(b.Entries...); b.Seal.EndsSegment {
 		l.segment = Size{}
 	}
-	l.advance(Point{b.Last(), b.Digest}, moved)
+	l.advance(Point{b.Last(), b.Digest}, b.tips)
 	l.redeem(b)
 	if l.stopped == nil {
 		if l.view.staysBehind() {
 			l.applied = l.applied.fork()
 		}
-		l.stopped = l.applied.apply(b, moved)
+		l.stopped = l.applied.apply(b)
 		l.view.follow()
 	}
-	if l.view.shown.base != l.applied {
+	if l.view.shown.base != l.applied && held {
 		l.noteCommits(b)
 	}
 	return b, nil
@@ -60,37 +61,26 @@ func (l *Log) noteCommits(b Block) {
 }
 
 // advance moves the head, given where that leaves the streams which it moves.
-func (l *Log) advance(to Point, moved Vector) {
+func (l *Log) advance(to Point, tips []Name) {
 	l.head = to
-	for s, seq := range moved {
-		l.committed[s] = seq
-		l.parked.stir(s)
+	for _, tip := range tips {
+		l.committed[tip.Stream] = tip.Seq
+		l.parked.stir(tip.Stream)
 	}
 }
 
 // follow checks that b takes each stream on without a gap or a repeat, and returns
 // where it leaves those that it moves.
-func (l *Log) follow(b Block) (Vector, error) {
-	moved := Vector{}
-	for i := range b.Entries {
-		e := &b.Entries[i]
-		last, ok := moved[e.Stream]
-		if !ok {
-			last = l.committed[e.Stream]
-		}
-		if e.Seq != last+1 {
-			return nil, fmt.Errorf("%w: commit %d is write %d of a stream that stands at %d", ErrFork, b.First+CSN(i), e.Seq, last)
-		}
-		moved[e.Stream] = e.Seq
+func (l *Log) follow(b Block) ([]Name, error) {
+	tips := tipsOf(b.Entries, l.committed)
+	if tips == nil {
+		return nil, fmt.Errorf("%w: commits %d to %d leave a gap in a stream, or repeat a write", ErrFork, b.First, b.Last())
 	}
-	return moved, nil
+	return tips, nil
 }
 
 // heldRequests returns the bodies that the tail has for these entries, or nil if it has none.
 func (l *Log) heldRequests(entries []Entry) (requests []Request) {
-	if l.tail.len == 0 {
-		return nil
-	}
 	for i := range entries {
 		if h := l.tail.find(entries[i].Name); h != nil && h.ID == entries[i].ID {
 			if requests == nil {

@@ -1,6 +1,10 @@
 package bayou
 
-import "cmp"
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
 
 // A Stream is one replica's writes between a start and a stop. It is drawn afresh on every
 // start, so a restored or cloned disk never reuses a write's name.
@@ -15,6 +19,21 @@ type Name struct {
 // A Vector holds the highest Seq of each stream. Whoever has a write has all earlier
 // writes of its stream, so this describes a whole log.
 type Vector map[Stream]uint64
+
+// Raise moves some streams on to these writes.
+func (v Vector) Raise(tips []Name) {
+	for _, tip := range tips {
+		v[tip.Stream] = tip.Seq
+	}
+}
+
+// tips returns the last write of each stream, by stream.
+func (v Vector) tips() (tips []Name) {
+	for _, stream := range slices.Sorted(maps.Keys(v)) {
+		tips = append(tips, Name{stream, v[stream]})
+	}
+	return tips
+}
 
 // A CSN, or commit sequence number, is a place in the final order. They count from 1.
 type CSN uint64

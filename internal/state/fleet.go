@@ -19,6 +19,7 @@ type resourceNumber uint32
 // A member is one version of a resource. It never changes, so fleets can share it.
 type member struct {
 	Resource
+	sum       uint64 // its part of the state's
 	kindKey   string
 	vector    vector
 	tags      tagList
@@ -77,14 +78,11 @@ func newMember(r *Resource, old *member, lists *tagListTable) *member {
 		m.Kind = strings.Clone(r.Kind)
 		m.kindKey = fold.Key(m.Kind)
 	}
+	m.sum = xxhash.Sum64(AppendResource(make([]byte, 0, 256), r))
 	return m
 }
 
 func (m *member) place(n resourceNumber) place { return place{m.vector, n, m.tags} }
-
-func (m *member) hash() uint64 {
-	return xxhash.Sum64(AppendResource(make([]byte, 0, 256), &m.Resource))
-}
 
 // export returns a copy that the caller may keep and modify.
 func (r Resource) export() Resource {

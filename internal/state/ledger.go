@@ -110,6 +110,10 @@ func (l *ledger) get(k key) record {
 	return l.fetched.record
 }
 
+func (l *ledger) isShelved(k key) bool {
+	return int(k/chunkSize) < len(l.chunks) && l.chunks[k/chunkSize].isShelved(k%chunkSize)
+}
+
 // all yields the records that are not zero, the shelved ones too, in no order.
 func (l *ledger) all() iter.Seq2[key, record] {
 	return func(yield func(key, record) bool) {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"iter"
 	"math/bits"
 	"slices"
@@ -14,15 +15,27 @@ const (
 	boardPageSize = 64
 	// Finding a row passes those before it, and changing it moves those after. So rows that are longer than
 	// inPageMax, or that find pageBytesMax there already, are kept apart.
-	inPageMax, pageBytesMax = 127, 4 << 10
+	inPageMax, pageBytesMax = 127, 2 << 10
 )
 
 type boardPage struct {
-	keys   uint64            // a bit for each key that has a row
-	owners uint64            // has the ownerBit of each owner that ever had a notice here
-	rows   []byte            // a text for each of those keys, which is empty for a row that is kept apart
-	apart  *sideList[[]byte] // those rows
-	owned  bool              // otherwise a fork may see rows and apart
+	keys   uint64 // a bit for each key that has a row
+	owners uint64 // has the ownerBit of each owner that ever had a notice here
+	rows   []byte // a text for each of those keys, unless its row is kept apart
+	apart  *rowsApart
+	owned  bool // otherwise a fork may see rows and apart
+}
+
+type rowsApart struct {
+	keys uint64
+	rows [][]byte
+}
+
+func (p *boardPage) keysApart() uint64 {
+	if p.apart == nil {
+		return 0
+	}
+	return p.apart.keys
 }
 
 func (b board) fork() board {
@@ -32,28 +45,22 @@ func (b board) fork() board {
 	return slices.Clone(b)
 }
 
-// find returns where in the page's rows the text of k is, or would be.
-func (p *boardPage) find(k key) (from, to int) {
-	if !p.has(k) && p.keys>>(k%boardPageSize) == 0 {
+// find returns where in the page's rows the text of the key with a bit is, or would be.
+func (p *boardPage) find(bit uint64) (from, to int) {
+	keys := p.keys &^ p.keysApart()
+	if keys < bit {
 		return len(p.rows), len(p.rows)
 	}
-	for range bits.OnesCount64(p.keys & (1<<(k%boardPageSize) - 1)) {
+	for range bits.OnesCount64(keys & (bit - 1)) {
 		from += 1 + int(p.rows[from])
 	}
-	if p.has(k) {
+	if keys&bit != 0 {
 		return from, from + 1 + int(p.rows[from])
 	}
 	return from, from
 }
 
-// row returns that of a key which has one, given where its text is.
-func (p *boardPage) row(k key, from, to int) string {
-	if to == from+1 {
-		i, _ := p.apart.span(k)
-		return frozen((*p.apart)[i].value)
-	}
-	return frozen(p.rows[from+1 : to])
-}
+func (a *rowsApart) rank(bit uint64) int { return bits.OnesCount64(a.keys & (bit - 1)) }
 
 // get returns nothing for a key that has no row, as for noKey.
 func (b board) get(k key) string {
@@ -61,8 +68,12 @@ func (b board) get(k key) string {
 	if !p.has(k) {
 		return ""
 	}
-	from, to := p.find(k)
-	return p.row(k, from, to)
+	bit := uint64(1) << (k % boardPageSize)
+	if p.keysApart()&bit != 0 {
+		return frozen(p.apart.rows[p.apart.rank(bit)])
+	}
+	from, to := p.find(bit)
+	return frozen(p.rows[from+1 : to])
 }
 
 var emptyPage boardPage
@@ -83,34 +94,32 @@ func (b *board) set(k key, row []byte, ownerBit uint64, spare *spareRows) {
 	}
 	p, bit := &(*b)[k/boardPageSize], uint64(1)<<(k%boardPageSize)
 	p.own()
-	from, to := p.find(k)
-	size := 0
-	if p.keys &^= bit; len(row) > 0 {
-		p.keys, p.owners, size = p.keys|bit, p.owners|ownerBit, 1+len(row)
-	}
-	if to == from+1 || len(row) > inPageMax || len(row) > 0 && len(p.rows) > pageBytesMax {
-		p.setApart(k, row, spare)
-		row, size = nil, min(size, 1)
-	}
-	if p.rows = spare.splice(p.rows, from, to, size); size > 0 {
+	if p.keysApart()&bit != 0 {
+		p.apart.set(bit, row, spare)
+	} else if from, to := p.find(bit); len(row) == 0 {
+		p.rows = spare.splice(p.rows, from, to, 0)
+	} else if len(row) <= inPageMax && len(p.rows) <= pageBytesMax {
+		p.rows = spare.splice(p.rows, from, to, 1+len(row))
 		p.rows[from] = byte(copy(p.rows[from+1:], row))
+	} else {
+		p.rows, p.apart = spare.splice(p.rows, from, to, 0), cmp.Or(p.apart, new(rowsApart))
+		p.apart.set(bit, row, spare)
+	}
+	if p.keys &^= bit; len(row) > 0 {
+		p.keys, p.owners = p.keys|bit, p.owners|ownerBit
 	}
 }
 
-func (p *boardPage) setApart(k key, row []byte, spare *spareRows) {
-	if p.apart == nil {
-		p.apart = new(sideList[[]byte])
-	}
-	i, end := p.apart.span(k)
+func (a *rowsApart) set(bit uint64, row []byte, spare *spareRows) {
+	i := a.rank(bit)
 	if len(row) == 0 {
-		p.apart.drop(k)
+		a.keys, a.rows = a.keys&^bit, slices.Delete(a.rows, i, i+1)
 		return
-	} else if i == end {
-		p.apart.add(k, nil)
+	} else if a.keys&bit == 0 {
+		a.keys, a.rows = a.keys|bit, slices.Insert(a.rows, i, nil)
 	}
-	kept := &(*p.apart)[i].value
-	*kept = spare.splice(*kept, 0, len(*kept), len(row))
-	copy(*kept, row)
+	a.rows[i] = spare.splice(a.rows[i], 0, len(a.rows[i]), len(row))
+	copy(a.rows[i], row)
 }
 
 func (p *boardPage) own() {
@@ -118,9 +127,9 @@ func (p *boardPage) own() {
 		return
 	}
 	if p.rows, p.owned = slices.Clone(p.rows), true; p.apart != nil {
-		p.apart = new(slices.Clone(*p.apart))
-		for i, item := range *p.apart {
-			(*p.apart)[i].value = slices.Clone(item.value)
+		p.apart = &rowsApart{p.apart.keys, slices.Clone(p.apart.rows)}
+		for i, row := range p.apart.rows {
+			p.apart.rows[i] = slices.Clone(row)
 		}
 	}
 }
@@ -167,12 +176,16 @@ func (b board) all(wanted func(*boardPage) bool) iter.Seq2[key, string] {
 			if p.keys == 0 || !wanted(p) {
 				continue
 			}
-			for keys, from := p.keys, 0; keys != 0; keys &= keys - 1 {
-				k, to := key(n*boardPageSize+bits.TrailingZeros64(keys)), from+1+int(p.rows[from])
-				if !yield(k, p.row(k, from, to)) {
+			for keys, in := p.keys, ReadRow(frozen(p.rows)); keys != 0; keys &= keys - 1 {
+				k, row := key(n*boardPageSize+bits.TrailingZeros64(keys)), ""
+				if p.keysApart()&keys&-keys != 0 {
+					row = b.get(k)
+				} else {
+					row = in.Text()
+				}
+				if !yield(k, row) {
 					return
 				}
-				from = to
 			}
 		}
 	}
@@ -185,20 +198,16 @@ func (t *tape) board(b *board) {
 		}
 		t.long(&p.owners)
 		t.bytes(&p.rows)
-		var apart sideList[[]byte]
-		if p.apart != nil {
-			apart = *p.apart
+		apart := p.keysApart()
+		if t.long(&apart); t.loading {
+			p.owned = true
 		}
-		list(t, &apart, func(item *sideItem[[]byte]) {
-			word(t, &item.key)
-			t.bytes(&item.value)
-		})
-		if !t.loading {
+		if apart == 0 {
 			return
+		} else if t.loading {
+			p.apart = &rowsApart{keys: apart}
 		}
-		if p.owned = true; apart != nil {
-			p.apart = new(apart)
-		}
+		list(t, &p.apart.rows, t.bytes)
 	})
 }
 

@@ -1,8 +1,11 @@
 package store
 
 import (
+	"encoding/binary"
 	"maps"
+	"math/bits"
 	"slices"
+	"strings"
 
 	"emberline/internal/bayou"
 )
@@ -25,37 +28,61 @@ const (
 	nameBytesMax = 12
 )
 
-// hashStarts passes on a hash of each start of an id that a summary holds, the shortest first. Those
+// appendStarts appends a hash of each start of an id that a summary holds, the shortest first. Those
 // are the starts that end with a colon, and the short ones that go no further than the first dot or
 // colon. Whether a start is one depends on nothing after it, so an id has all those of its prefixes.
-func hashStarts(id string, use func(hash uint64)) {
-	hash, inName := uint64(14695981039346656037), true // FNV-1a
-	for i, c := range []byte(id) {
-		hash = (hash ^ uint64(c)) * 1099511628211
-		if c == ':' || inName && i < nameBytesMax {
-			use((hash ^ hash>>32) * 0x9e3779b97f4a7c15) // FNV alone mixes the last byte poorly
+func appendStarts(hashes []uint64, id string) []uint64 {
+	const prime = 1099511628211 // FNV-1a
+	hash, i := uint64(14695981039346656037), 0
+	for inName := true; inName && i < min(len(id), nameBytesMax); i++ {
+		hash, inName = (hash^uint64(id[i]))*prime, id[i] != '.' && id[i] != ':'
+		hashes = append(hashes, hash)
+	}
+	for {
+		colon := strings.IndexByte(id[i:], ':')
+		if colon < 0 {
+			return hashes
 		}
-		inName = inName && c != '.' && c != ':'
+		for end := i + colon; i <= end; i++ {
+			hash = (hash ^ uint64(id[i])) * prime
+		}
+		hashes = append(hashes, hash)
 	}
 }
 
+// probes returns where a start falls in the largest summary, in 16 bits for each probe.
+func probes(hash uint64) uint64 {
+	hash = (hash ^ hash>>32) * 0x9e3779b97f4a7c15 // FNV alone mixes the last byte poorly
+	return hash ^ hash>>32
+}
+
 // bit returns where one of a hash's probes falls.
-func (s summary) bit(hash uint64, probe int) (at int, mask byte) {
-	n := int(uint16((hash ^ hash>>32) >> (16 * probe)))
+func (s summary) bit(probes uint64, probe int) (at int, mask byte) {
+	n := int(uint16(probes >> (16 * probe)))
 	return (n >> 3) & (len(s) - 1), 1 << (n & 7)
 }
 
 func summarize(entries []bayou.Entry) summary {
-	s, set := make(summary, summaryBytesMax), 0
+	var words [summaryBytesMax / 8]uint64
+	var added [1024]uint64 // some of the starts that are in, and so have all their own starts in too
+	starts := make([]uint64, 0, 2*nameBytesMax)
 	for i := range entries {
-		hashStarts(entries[i].ID, func(hash uint64) {
-			for probe := range summaryProbes {
-				if at, mask := s.bit(hash, probe); s[at]&mask == 0 {
-					s[at] |= mask
-					set++
-				}
+		for _, hash := range slices.Backward(appendStarts(starts, entries[i].ID)) {
+			p := probes(hash)
+			if added[p%uint64(len(added))] == p && p != 0 {
+				break
 			}
-		})
+			added[p%uint64(len(added))] = p
+			for range summaryProbes {
+				words[p/64%uint64(len(words))] |= 1 << (p % 64)
+				p >>= 16
+			}
+		}
+	}
+	s, set := make(summary, summaryBytesMax), 0
+	for i, word := range &words {
+		binary.LittleEndian.PutUint64(s[8*i:], word)
+		set += bits.OnesCount64(word)
 	}
 	// Few clients need few bits. With three for each that is set, about 1 in 100 strangers gets through.
 	for half := len(s) / 2; half >= summaryBytesMin && 8*half >= 3*set; half /= 2 {
@@ -71,7 +98,7 @@ func summarize(entries []bayou.Entry) summary {
 func (s summary) excludes(starts []uint64) bool {
 	for _, hash := range starts {
 		for probe := range summaryProbes {
-			if at, mask := s.bit(hash, probe); s[at]&mask == 0 {
+			if at, mask := s.bit(probes(hash), probe); s[at]&mask == 0 {
 				return true
 			}
 		}
@@ -109,9 +136,7 @@ const summariesPerScan = 64
 
 // Search begins a search. It passes over most if the prefix ends with a colon, or is a short name.
 func (h *History) Search(prefix string) *Search {
-	s := &Search{h: h}
-	hashStarts(prefix, func(hash uint64) { s.starts = append(s.starts, hash) })
-	return s
+	return &Search{h: h, starts: appendStarts(nil, prefix)}
 }
 
 // Next returns a block that starts between two commits. No id between the first of them and the

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -207,10 +208,9 @@ func decompress(payload []byte, rowsMax int) (string, error) {
 	}
 	buf := scratch.Get().(*[]byte)
 	defer scratch.Put(buf)
-	if uint64(cap(*buf)) < size {
-		*buf = make([]byte, size)
-	}
-	rows, err := decompressor().DecodeAll(payload[n:], (*buf)[:0:size])
+	const slack = 64 // lets the decoder copy in whole words
+	*buf = slices.Grow((*buf)[:0], int(size)+slack)
+	rows, err := decompressor().DecodeAll(payload[n:], (*buf)[:0:size+slack])
 	if err != nil {
 		return "", err
 	}
