@@ -2,11 +2,13 @@ package bayou
 
 import (
 	"crypto/sha256"
+	"encoding"
 	"encoding/binary"
 	"encoding/hex"
 	"hash/maphash"
 	"math/bits"
 	"slices"
+	"strings"
 
 	"emberline/internal/state"
 )
@@ -70,9 +72,37 @@ type Block struct {
 	// Packed is the encoding of the block without its Requests, if that is at hand. It is
 	// stored and passed on without being encoded again.
 	Packed []byte
+	// Lent is set if the entries and their texts lie in memory that will be used again, once the step that
+	// receives the block has returned. Whoever needs any of them for longer calls Kept.
+	Lent *Loan
 
 	follows *Digest // set once the entries are known to lead from this digest to the block's
 	tips    []Name  // set once it is committed
+}
+
+// A Loan is the memory of a block that is Lent. A flood of commits would otherwise be most of a laptop's garbage.
+type Loan struct {
+	Texts   []byte
+	Entries []Entry
+}
+
+// Kept returns the block in memory of its own.
+func (b Block) Kept() Block {
+	if b.Lent == nil {
+		return b
+	}
+	var texts strings.Builder
+	texts.Grow(Size{}.Plus(b.Entries...).Bytes)
+	keep := func(text string) string {
+		texts.WriteString(text)
+		return texts.String()[texts.Len()-len(text):]
+	}
+	b.Entries, b.Lent = slices.Clone(b.Entries), nil
+	for i := range b.Entries {
+		e := &b.Entries[i]
+		e.ID, e.Result = keep(e.ID), keep(e.Result)
+	}
+	return b
 }
 
 // Last returns the CSN of the block's last entry.
@@ -116,7 +146,7 @@ func (b Block) From(c CSN) Block {
 	if c == b.First {
 		return b
 	}
-	rest := Block{First: c, Entries: b.Entries[c-b.First:], Digest: b.Digest, Seal: b.Seal}
+	rest := Block{First: c, Entries: b.Entries[c-b.First:], Digest: b.Digest, Seal: b.Seal, Lent: b.Lent}
 	if b.Requests != nil {
 		rest.Requests = b.Requests[c-b.First:]
 	}
@@ -196,12 +226,20 @@ func (d Digest) String() string { return hex.EncodeToString(d[:]) }
 // chain extends d by one step for each entry, so that block boundaries don't show in the
 // result. It leaves out Seq, which follows from the entries before.
 func (d Digest) chain(entries []Entry) Digest {
-	buf := make([]byte, 0, 256)
+	// A step is three blocks of SHA-256, and sha256.Sum256 would spend half as long again on starting and ending
+	// it. So the step is padded here, which leaves its sum in the hash's state, just after a name of four bytes.
+	hash := sha256.New()
+	buf, saved := make([]byte, 0, 512), hash.(encoding.BinaryAppender)
 	for i := range entries {
 		e := &entries[i]
 		buf = binary.LittleEndian.AppendUint64(append(buf[:0], d[:]...), uint64(e.Stream))
 		buf = append(append(binary.AppendUvarint(buf, uint64(len(e.ID))), e.ID...), e.Result...)
-		d = sha256.Sum256(buf)
+		size := len(buf)
+		buf = append(append(buf, 0x80), make([]byte, (-size-9)&(sha256.BlockSize-1))...)
+		hash.Reset()
+		hash.Write(binary.BigEndian.AppendUint64(buf, 8*uint64(size)))
+		buf, _ = saved.AppendBinary(buf[:0])
+		d = Digest(buf[4:])
 	}
 	return d
 }

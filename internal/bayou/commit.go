@@ -29,6 +29,9 @@ func (l *Log) Commit(b Block) (fresh Block, err error) {
 		return Block{}, fmt.Errorf("%w at or before commit %d", ErrFork, b.Last())
 	}
 	held := slices.ContainsFunc(b.tips, func(n Name) bool { return l.tail.last(n.Stream) != nil })
+	if held {
+		b = b.Kept()
+	}
 	if b.Requests == nil && held {
 		b.Requests = l.heldRequests(b.Entries)
 	}

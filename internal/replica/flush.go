@@ -52,8 +52,8 @@ const (
 	flushLull = 400 * time.Millisecond
 	// flushLullWriting is the same for a write, which waits for a sync anyway.
 	flushLullWriting = 150 * time.Millisecond
-	// flushBacklog bounds the unsaved commits by number.
-	flushBacklog = 32 << 10
+	// flushBacklog bounds the unsaved commits by number. Each sync of a flood makes several files, whatever its size.
+	flushBacklog = 128 << 10
 )
 
 // syncPatience is far longer than a sync takes on a disk that works.

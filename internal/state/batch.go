@@ -97,10 +97,6 @@ func (t *Tables) dropTexts(n int) {
 		clear(c.slots[:cap(c.slots)])
 	}
 	b.notice, b.answers, b.answerSlots = Notice{}, [AnswersMax]Answer{}, [AnswersMax][2]Slot{}
-	if c := &t.change; c.row != "" {
-		c.id, c.row = "", ""
-		c.Result.clear()
-	}
 }
 
 // decode reports whether the result has the usual shape, and is well-formed up to its later effects.

@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 )
 
@@ -198,6 +199,11 @@ func (in *RowReader) Attributes() string {
 
 // resize keeps the elements that s had, so that their own slices are reused too.
 func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
+
+// BigEndian64 reads eight bytes, the highest first.
+func (in *RowReader) BigEndian64() uint64 {
+	return bits.ReverseBytes64(uint64(in.word()) | uint64(in.word())<<32)
+}
 
 // word reads four bytes, the lowest first.
 func (in *RowReader) word() uint32 {

@@ -3,7 +3,6 @@ package state
 import (
 	"maps"
 	"slices"
-	"strings"
 
 	"emberline/internal/release"
 )
@@ -75,7 +74,8 @@ func (t *Tables) Detach() *Tables {
 
 // applyAny is the part of Apply that depends on the result.
 func (t *Tables) applyAny(commit uint64, at Position, id, result string) error {
-	c := &t.change
+	c, both := &t.change, id+" "+result // a copy, since the caller's texts may not last
+	id, result = both[:len(id)], both[len(id)+1:]
 	if err := t.read(c, id, result); err != nil {
 		return err
 	}
@@ -86,7 +86,7 @@ func (t *Tables) applyAny(commit uint64, at Position, id, result string) error {
 			t.trial = t.Overlay()
 		}
 		t.trial.Reset()
-		if err := t.trial.try(at.Stream, at.Seq, strings.Clone(id), strings.Clone(result)); err != nil {
+		if err := t.trial.try(at.Stream, at.Seq, id, result); err != nil {
 			return err
 		}
 	}

@@ -29,7 +29,10 @@ type unit struct {
 }
 
 func newUnit(b bayou.Block) *unit {
-	u := &unit{first: b.First, last: b.Last(), block: &b, size: bayou.Size{}.Plus(b.Entries...).Bytes}
+	u := &unit{first: b.First, last: b.Last()}
+	if b.Lent == nil {
+		u.block, u.size = &b, bayou.Size{}.Plus(b.Entries...).Bytes
+	}
 	if packed := b.Packed; packed != nil {
 		u.packed = func() []byte { return packed }
 	} else {

@@ -108,7 +108,7 @@ type Decoder struct {
 func NewDecoder() *Decoder { return &Decoder{} }
 
 // Decode returns the message in frame. It shares no memory with frame, except for the
-// Packed fields of Commits and Receipts.
+// Packed fields of Commits and Receipts. Commits may be Lent, and are then good until they are released.
 func (d *Decoder) Decode(frame []byte) (Message, error) {
 	if len(frame) == 0 || len(frame) > FrameMax {
 		return nil, fmt.Errorf("bad frame: %d bytes", len(frame))
@@ -157,7 +157,7 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 	case kindSigned:
 		return d.signed(body)
 	case kindCommits:
-		b, err := UnpackBlock(body)
+		b, err := lendBlock(body)
 		return Commits{b}, err
 	case kindVoterCommits:
 		b, err := UnpackWithRequests(body)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -82,16 +83,36 @@ func PackBlock(b bayou.Block) []byte {
 }
 
 // UnpackBlock is the inverse of PackBlock. The block's Packed is packed itself.
-func UnpackBlock(packed []byte) (bayou.Block, error) {
-	rows, err := unpack(packed, blockRowsMax)
+func UnpackBlock(packed []byte) (bayou.Block, error) { return unpackBlock(packed, new(bayou.Loan)) }
+
+var loans = sync.Pool{New: func() any { return new(bayou.Loan) }}
+
+// lendBlock is UnpackBlock for a caller that may Release the block.
+func lendBlock(packed []byte) (bayou.Block, error) {
+	loan := loans.Get().(*bayou.Loan)
+	b, err := unpackBlock(packed, loan)
+	b.Lent = loan
+	return b, err
+}
+
+// Release takes back the memory that a Decoder has lent to a message, once a replica has taken that. It wipes
+// the memory, so that whoever has wrongly kept some of it fails at once, and in every test.
+func Release(m Message) {
+	if c, ok := m.(Commits); ok && c.Lent != nil {
+		clear(c.Lent.Texts)
+		clear(c.Lent.Entries)
+		loans.Put(c.Lent)
+	}
+}
+
+func unpackBlock(packed []byte, into *bayou.Loan) (b bayou.Block, err error) {
+	if into.Texts, err = unpackInto(into.Texts, packed, blockRowsMax); err == nil {
+		b, err = readBlockRows(asString(into.Texts), into.Entries)
+	}
 	if err != nil {
 		return bayou.Block{}, fmt.Errorf("unpacking a block: %w", err)
 	}
-	b, err := readBlockRows(rows)
-	if err != nil {
-		return bayou.Block{}, fmt.Errorf("unpacking a block: %w", err)
-	}
-	b.Packed = packed
+	b.Packed, into.Entries = packed, b.Entries
 	return b, nil
 }
 
@@ -175,47 +196,53 @@ func pack(compressMin int, appendRows func([]byte) []byte) []byte {
 
 // unpack returns the rows as one string, from which all IDs and bodies are then cut.
 func unpack(packed []byte, rowsMax int) (string, error) {
+	rows, err := unpackInto(nil, packed, rowsMax)
+	return asString(rows), err
+}
+
+func asString(rows []byte) string { return unsafe.String(unsafe.SliceData(rows), len(rows)) }
+
+// unpackInto uses the memory of buf, if that is enough.
+func unpackInto(buf, packed []byte, rowsMax int) ([]byte, error) {
 	packed, err := cutVersion(packed)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	if len(packed) == 0 {
-		return "", errShort
+		return nil, errShort
 	}
 	method, payload := packed[0], packed[1:]
 	if len(payload) > rowsMax {
-		return "", fmt.Errorf("%d bytes, of at most %d", len(payload), rowsMax)
+		return nil, fmt.Errorf("%d bytes, of at most %d", len(payload), rowsMax)
 	}
 	switch method {
 	case methodPlain:
-		return string(payload), nil
+		return append(buf[:0], payload...), nil
 	case methodZstd:
-		return decompress(payload, rowsMax)
+		return decompress(buf, payload, rowsMax)
 	}
-	return "", fmt.Errorf("unknown method %d", method)
+	return nil, fmt.Errorf("unknown method %d", method)
 }
 
-func decompress(payload []byte, rowsMax int) (string, error) {
+func decompress(buf, payload []byte, rowsMax int) ([]byte, error) {
 	size, n := binary.Uvarint(payload)
 	if n <= 0 {
-		return "", errShort
+		return nil, errShort
 	}
 	if size > uint64(rowsMax) {
-		return "", fmt.Errorf("expands to %d bytes, of at most %d", size, rowsMax)
+		return nil, fmt.Errorf("expands to %d bytes, of at most %d", size, rowsMax)
 	}
 	if uint64(len(payload)) >= size { // a packed block is stored and passed on as it came
-		return "", fmt.Errorf("%d bytes are padded to %d", size, len(payload))
+		return nil, fmt.Errorf("%d bytes are padded to %d", size, len(payload))
 	}
-	buf := scratch.Get().(*[]byte)
-	defer scratch.Put(buf)
 	const slack = 64 // lets the decoder copy in whole words
-	*buf = slices.Grow((*buf)[:0], int(size)+slack)
-	rows, err := decompressor().DecodeAll(payload[n:], (*buf)[:0:size+slack])
+	buf = slices.Grow(buf[:0], int(size)+slack)
+	rows, err := decompressor().DecodeAll(payload[n:], buf[:0:size+slack])
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	if uint64(len(rows)) != size {
-		return "", fmt.Errorf("expands to %d bytes, not the stated %d", len(rows), size)
+		return nil, fmt.Errorf("expands to %d bytes, not the stated %d", len(rows), size)
 	}
-	return string(rows), nil
+	return rows, nil
 }

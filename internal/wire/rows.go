@@ -4,8 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"emberline/internal/bayou"
+	"emberline/internal/state"
 )
 
 // The row layout. Streams are random, so they have a fixed width; all other numbers are
@@ -66,19 +68,36 @@ func appendBlockRows(rows []byte, b bayou.Block) []byte {
 	return rows
 }
 
-func readBlockRows(rows string) (bayou.Block, error) {
+func readBlockRows(rows string, entries []bayou.Entry) (bayou.Block, error) {
 	r := rowReader{rest: rows}
 	b := bayou.Block{First: bayou.CSN(r.uvarint())}
 	copy(b.Digest[:], r.take(uint64(len(b.Digest))))
 	b.Seal = bayou.DecodeSeal(r.take(bayou.SealSize))
-	b.Entries = make([]bayou.Entry, r.count())
-	for i := range b.Entries {
-		b.Entries[i] = bayou.Entry{Name: r.nextName(), ID: r.text(), Result: r.text()}
+	count := r.count()
+	if r.err != nil {
+		return b, r.err
 	}
-	if err := r.end(); err != nil {
-		return b, err
+	if b.Entries = slices.Grow(entries[:0], count)[:count]; !readEntries(r.rest, b.Entries) {
+		return b, errors.New("its entries are malformed")
 	}
 	return b, checkBounds(b)
+}
+
+// readEntries reports whether the rows are exactly so many entries.
+func readEntries(rows string, entries []bayou.Entry) bool {
+	in, names := state.ReadRow(rows), make([]bayou.Name, 0, 512)
+	for i := range entries {
+		e, n := &entries[i], in.Count(len(names))
+		if n == 0 {
+			e.Name = bayou.Name{Stream: bayou.Stream(in.BigEndian64()), Seq: in.Uint64()}
+			names = append(names, e.Name)
+		} else {
+			names[n-1].Seq++
+			e.Name = names[n-1]
+		}
+		e.ID, e.Result = in.Text(), in.Text()
+	}
+	return in.Done()
 }
 
 func checkBounds(b bayou.Block) error {
@@ -150,9 +169,8 @@ func appendText(rows []byte, s string) []byte {
 // A rowReader cuts fields off the front of some rows. After its first error it yields
 // zeros, so that callers check only once, with end.
 type rowReader struct {
-	rest  string
-	err   error
-	names []bayou.Name // the last of each stream that a block has spelled out
+	rest string
+	err  error
 }
 
 func (r *rowReader) fail(err error) {
@@ -204,20 +222,6 @@ func (r *rowReader) text() string { return r.take(r.uvarint()) }
 func (r *rowReader) name() bayou.Name {
 	stream := bayou.Stream(r.fixed(8))
 	return bayou.Name{Stream: stream, Seq: r.uvarint()}
-}
-
-// nextName is the inverse of nameWriter.append.
-func (r *rowReader) nextName() bayou.Name {
-	switch n := r.uvarint(); {
-	case n == 0:
-		r.names = append(r.names, r.name())
-		return r.names[len(r.names)-1]
-	case n <= uint64(len(r.names)):
-		r.names[n-1].Seq++
-		return r.names[n-1]
-	}
-	r.fail(errors.New("a name in no known stream"))
-	return bayou.Name{}
 }
 
 // count reads a number of rows that the rest could really hold.

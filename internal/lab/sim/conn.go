@@ -277,7 +277,8 @@ func (e *end) read() {
 	e.deadline.reset(e.silence)
 	switch m := m.(type) {
 	case wire.Commits:
-		p.tookCommits(m.Block)
+		p.tookCommits(m.Kept())
+		wire.Release(m)
 	case wire.Receipts:
 		p.tookReceipts(m)
 	}
