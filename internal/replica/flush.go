@@ -53,7 +53,7 @@ const (
 	// flushLullWriting is the same for a write, which waits for a sync anyway.
 	flushLullWriting = 150 * time.Millisecond
 	// flushBacklog bounds the unsaved commits by number. Each sync of a flood makes several files, whatever its size.
-	flushBacklog = 128 << 10
+	flushBacklog = 64 << 10
 )
 
 // syncPatience is far longer than a sync takes on a disk that works.

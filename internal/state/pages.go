@@ -90,7 +90,7 @@ func (p *boardPage) has(k key) bool { return p.keys>>(k%boardPageSize)&1 != 0 }
 
 func (b *board) set(k key, row []byte, ownerBit uint64, spare *spareRows) {
 	for int(k/boardPageSize) >= len(*b) {
-		*b = append(withRoom(*b), boardPage{owned: true})
+		*b = append(*b, boardPage{owned: true})
 	}
 	p, bit := &(*b)[k/boardPageSize], uint64(1)<<(k%boardPageSize)
 	p.own()

@@ -16,7 +16,10 @@ import (
 
 // A pebbleKV is the KV of a real replica.
 type pebbleKV struct {
-	guard *guard
+	guard   *guard
+	dir     string
+	options *pebble.Options
+	kind    storeKind
 
 	closing sync.RWMutex // read-locked by every use of db
 	db      *pebble.DB   // nil once closed
@@ -92,13 +95,15 @@ func tuneForHistory(o *pebble.Options) {
 
 // openPebble opens the store in dir, and checks that it has lost no batch.
 func openPebble(files vfs.FS, dir string, kind storeKind, mode openMode) (*pebbleKV, error) {
-	kv := &pebbleKV{guard: newGuard()}
+	kv := &pebbleKV{guard: newGuard(), dir: dir, kind: kind}
 	var err error
 	kv.db, err = guarded(kv.guard, func() (*pebble.DB, error) {
 		o := pebbleOptions(files, mode, kv.guard)
 		if kind == historyStore {
 			tuneForHistory(o)
 		}
+		kv.options = o.Clone()
+		kv.options.EnsureDefaults()
 		return pebble.Open(dir, o)
 	})
 	if err != nil {
@@ -170,7 +175,7 @@ func (kv *pebbleKV) Commit(edits []Edit) error {
 	kv.committing.Lock()
 	defer kv.committing.Unlock()
 	number := kv.batches + 1
-	err := kv.guard.do(func() error { return commitBatch(db, number, edits) })
+	err := kv.guard.do(func() error { return kv.commitBatch(db, number, edits) })
 	if err == nil {
 		kv.batches = number
 		err = kv.witness.record(number)
@@ -197,10 +202,15 @@ const (
 	batchOverheadMax = 64
 )
 
-func commitBatch(db *pebble.DB, number uint64, edits []Edit) error {
+func (kv *pebbleKV) commitBatch(db *pebble.DB, number uint64, edits []Edit) error {
 	size := 0
 	for _, e := range edits {
 		size += len(e.Key) + len(e.End) + len(e.Value) + editOverheadMax
+	}
+	if kv.kind == historyStore && size >= ingestBytesMin {
+		if tables := asTables(edits); tables != nil {
+			return kv.ingest(db, number, tables)
+		}
 	}
 	batch := db.NewBatchWithSize(size + batchOverheadMax) // or it would be copied as it doubles
 	err := batch.Merge([]byte(tallyKey), tally{count: 1, highest: number}.encode(), nil)

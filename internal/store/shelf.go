@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -104,7 +105,10 @@ func (s *Shelf) write() {
 			s.writeAt = len(s.unwritten) + shelfPiece
 			break
 		}
-		s.written, s.unwritten, s.writeAt = offset+int64(len(piece)), slices.Clone(s.unwritten[len(piece):]), shelfPiece
+		s.written, s.unwritten, s.writeAt = offset+int64(len(piece)), slices.Delete(s.unwritten, 0, len(piece)), shelfPiece
+		if cap(s.unwritten) > 4*shelfPiece {
+			s.unwritten = slices.Clone(s.unwritten)
+		}
 	}
 	s.writing = false
 }
@@ -130,5 +134,5 @@ func (s *Shelf) Get(place uint64) string {
 	if err != nil {
 		panic(fmt.Errorf("%w from %s: %w", ErrShelfLost, s.dir, err))
 	}
-	return string(data)
+	return unsafe.String(unsafe.SliceData(data), len(data))
 }

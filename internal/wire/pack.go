@@ -244,5 +244,5 @@ func decompress(buf, payload []byte, rowsMax int) ([]byte, error) {
 	if uint64(len(rows)) != size {
 		return nil, fmt.Errorf("expands to %d bytes, not the stated %d", len(rows), size)
 	}
-	return rows, nil
+	return append(buf, rows...), nil // which moves nothing
 }

@@ -1,0 +1,58 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Pebble copies a batch into its write-ahead log, and later into tables. A flood of commits is spared
+// that: its edits are written as tables at once, and Pebble takes those in, all or none.
+
+// ingestBytesMin is about where Pebble would give a batch tables of its own anyway.
+const ingestBytesMin = memTableBytes / 2
+
+// asTables sorts edits into one table for each prefix, so that most tables overlap nothing that is there.
+// It returns nil if the order of the edits could matter.
+func asTables(edits []Edit) (tables [][]Edit) {
+	edits = slices.SortedFunc(slices.Values(edits), func(a, b Edit) int { return strings.Compare(a.Key, b.Key) })
+	for i, e := range edits {
+		if e.Value == nil || e.Key == "" || e.Key >= tallyKey || i > 0 && e.Key == edits[i-1].Key {
+			return nil
+		} else if i == 0 || e.Key[0] != edits[i-1].Key[0] {
+			tables = append(tables, nil)
+		}
+		tables[len(tables)-1] = append(tables[len(tables)-1], e)
+	}
+	return tables
+}
+
+// ingest commits tables as the batch with a number. A crash may leave their files, which the next one replaces.
+func (kv *pebbleKV) ingest(db *pebble.DB, number uint64, tables [][]Edit) error {
+	var paths []string
+	for i, edits := range tables {
+		paths = append(paths, kv.options.FS.PathJoin(kv.dir, fmt.Sprint("INCOMING-", i)))
+		file, err := kv.options.FS.Create(paths[i], vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		w := sstable.NewWriter(objstorageprovider.NewFileWritable(file), kv.options.MakeWriterOptions(0, db.TableFormat()))
+		for _, e := range edits {
+			err = errors.Join(err, w.Set([]byte(e.Key), e.Value))
+		}
+		if i == len(tables)-1 {
+			err = errors.Join(err, w.Merge([]byte(tallyKey), tally{count: 1, highest: number}.encode()))
+		}
+		if err := errors.Join(err, w.Close()); err != nil { // which syncs the file
+			return err
+		}
+	}
+	return db.Ingest(context.Background(), paths)
+}
