@@ -33,11 +33,11 @@ func (r *record) values() [recordColumns]uint32 {
 // that are dead give up their rows and go to the shelf (shelf.go).
 type chunk struct {
 	plain    *[chunkSize]record
+	owned    bool // otherwise a fork may see what the chunk points to
+	rowBytes uint8
+	dead     uint16 // records in rows
 	rows     []byte // for the keys that are not shelved
 	columns  [recordColumns]column
-	rowBytes uint8
-	owned    bool   // otherwise a fork may see what the chunk points to
-	dead     uint16 // records in rows
 
 	lastBatch uint64 // its place on the shelf, or zero
 	shelved   keySet

@@ -189,7 +189,7 @@ func (t *idTable) seemsToFollow(l *idLookup) bool {
 	} else if _, used := t.paged(l, l.counter-1); used {
 		return true
 	}
-	for range t.loose.candidates(appendSpelling(nil, joinID(l.client, l.counter-1))) {
+	for range t.loose.candidates(hashText(otherMark + joinID(l.client, l.counter-1))) {
 		return true
 	}
 	return false

@@ -113,10 +113,9 @@ func (l *looseIDs) top(client textHash) *uint64 { return &l.tops[int(client)%len
 // spellingRoom is enough for most ids, so that spelling one allocates nothing.
 const spellingRoom = 64
 
-// candidates yields the numbers of the ids that have the same hash as a spelling.
-func (l *looseIDs) candidates(spelling []byte) iter.Seq[uint32] {
+// candidates yields the numbers of the ids whose spellings have a hash.
+func (l *looseIDs) candidates(hash textHash) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
-		hash := hashText(frozen(spelling))
 		for i := l.home(hash); l.index[i].hash != 0; i = l.after(i) {
 			if l.index[i].hash == hash && !yield(l.index[i].number) {
 				return
@@ -130,7 +129,7 @@ func (l *looseIDs) find(id string) key {
 }
 
 func (l *looseIDs) findSpelled(spelling []byte) key {
-	for n := range l.candidates(spelling) {
+	for n := range l.candidates(hashText(frozen(spelling))) {
 		if l.spelling(n) == string(spelling) {
 			return l.groups[n/pageSize].first + key(n%pageSize)
 		}

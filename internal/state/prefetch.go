@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"slices"
 	"unsafe"
 )
@@ -13,9 +14,11 @@ import (
 func (t *Tables) prepare(commits []numbered) {
 	ids, owners, sources, resources := t.names.ids, &t.names.owners.names, &t.names.sources.numbers, &t.fleet.numbers
 	usual, edits := make([]*numbered, 0, batchMax), make([]*numbered, 0, batchMax)
+	puts := make([]comingPut, 0, batchMax)
 	for i := range commits {
 		c := &commits[i]
 		if c.usual = c.decode(); !c.usual {
+			puts = t.fetchPut(puts, c.result)
 			continue
 		}
 		usual = append(usual, c)
@@ -32,7 +35,9 @@ func (t *Tables) prepare(commits []numbered) {
 	for _, c := range usual {
 		owners.fetchText(c.labelsHash)
 		sources.fetchText(c.fromHash)
-		ids.fetchClient(&c.own)
+		if c.own.counted {
+			ids.fetchClient(&c.own)
+		}
 		for _, hash := range c.resourceHashes {
 			if n, ok := resources.fetchText(hash); ok {
 				t.fetchResource(n)
@@ -42,6 +47,7 @@ func (t *Tables) prepare(commits []numbered) {
 	for _, c := range edits {
 		ids.fetchClient(&c.target)
 	}
+	t.fetchMore(puts)
 	for _, c := range usual {
 		if c.usual = t.numberNames(c); c.usual {
 			ids.fetchPage(&c.own, true)
@@ -50,7 +56,8 @@ func (t *Tables) prepare(commits []numbered) {
 			}
 		}
 	}
-	t.fetchRows(keepUsual(usual), keepUsual(edits))
+	t.fetchMore(puts)
+	t.fetchRows(keepUsual(usual), keepUsual(edits), puts)
 }
 
 func keepUsual(commits []*numbered) []*numbered {
@@ -58,7 +65,7 @@ func keepUsual(commits []*numbered) []*numbered {
 }
 
 // fetchRows goes on from the ids. An edit has the longest chain, so its passes lie between the others.
-func (t *Tables) fetchRows(usual, edits []*numbered) {
+func (t *Tables) fetchRows(usual, edits []*numbered, puts []comingPut) {
 	for _, c := range edits {
 		t.names.ids.fetchPage(&c.target, true)
 	}
@@ -70,18 +77,20 @@ func (t *Tables) fetchRows(usual, edits []*numbered) {
 	for _, c := range edits {
 		t.names.ids.fetchPage(&c.target, false)
 	}
+	t.fetchMore(puts)
 	for _, c := range usual {
 		t.numberIDs(c)
 		t.ledger.fetchChunk(c.version)
 		if fetch(t.board.page(c.version)); c.key != c.version {
 			t.ledger.fetchChunk(c.key)
-			fetch(t.board.page(c.key))
-			fetch(t.extras[orders].page(c.key))
+			fetchAll(t.board.page(c.key))
+			fetchAll(t.extras[orders].page(c.key))
 		}
 		if c.key != c.version || c.notice != "" {
-			fetch(t.extras[reaches].page(c.key))
+			fetchAll(t.extras[reaches].page(c.key))
 		}
 	}
+	t.fetchMore(puts)
 	for _, c := range edits {
 		t.ledger.fetchRecord(c.key)
 		t.extras[orders].page(c.key).fetchRows()
@@ -102,6 +111,7 @@ func (t *Tables) fetchRows(usual, edits []*numbered) {
 			t.extras[reaches].page(c.key).fetchRows()
 		}
 	}
+	t.fetchMore(puts)
 	edits = slices.DeleteFunc(edits, func(c *numbered) bool { return !c.frees })
 	for _, c := range edits {
 		t.calendars[c.released.resource].fetchBounds()
@@ -111,13 +121,81 @@ func (t *Tables) fetchRows(usual, edits []*numbered) {
 	}
 }
 
+// A comingPut is a put of a resource in a batch. It takes no short cut, but what it needs is fetched too.
+type comingPut struct {
+	link            int // how many it has taken
+	hash, orderHash textHash
+	resource        resourceNumber
+	loose           uint32 // the number of the id under which its order is
+	order           key
+}
+
+// fetchPut takes the first link of a result, if that is a put.
+func (t *Tables) fetchPut(puts []comingPut, result string) []comingPut {
+	in := ReadRow(result)
+	_, _, flags, _, _ := in.Byte(), in.Byte(), in.Byte(), in.Text(), in.Uint32()
+	if _, kind := in.Byte(), in.Byte(); flags != resultTimed || EffectKind(kind) != PutResource {
+		return puts
+	}
+	id := new(ReadRow(in.Text())).Text()
+	p := comingPut{hash: hashText(id), orderHash: hashText(otherMark + Target{ResourceTable, id}.spelling())}
+	t.fleet.numbers.fetchEntry(p.hash)
+	t.names.ids.fetchEntry(&idLookup{hash: p.orderHash})
+	return append(puts, p)
+}
+
+// fetchMore takes the next link of each put, towards its resource and towards its order.
+func (t *Tables) fetchMore(puts []comingPut) {
+	loose := &t.names.ids.loose
+	for i := range puts {
+		p := &puts[i]
+		page, bit := t.extras[orders].page(p.order), uint64(1)<<(p.order%boardPageSize)
+		switch p.link++; {
+		case p.link == 1:
+			var known, ordered bool
+			p.resource, known = t.fleet.numbers.fetchText(p.hash)
+			if p.loose, ordered = loose.fetchGroup(p.orderHash); known && ordered {
+				fetch(&t.fleet.members[p.resource])
+			} else {
+				p.link = math.MinInt
+			}
+		case p.link == 2:
+			fetchAll(t.fleet.members[p.resource])
+			g := &loose.groups[p.loose/pageSize]
+			fetchText(g.spellings)
+			p.order = g.first + key(p.loose%pageSize)
+			fetchAll(t.extras[orders].page(p.order))
+		case p.link == 3:
+			fetchText(t.fleet.members[p.resource].ID)
+			fetchText(t.fleet.members[p.resource].Kind)
+			page.fetchRows()
+			fetch(page.apart)
+		case p.link == 4 && page.keysApart()&bit != 0:
+			fetch(&page.apart.rows[page.apart.rank(bit)])
+		case p.link == 5 && page.keysApart()&bit != 0:
+			fetchText(frozen(page.apart.rows[page.apart.rank(bit)]))
+		}
+	}
+}
+
+// fetchGroup returns the number of the first loose id with a hash.
+func (l *looseIDs) fetchGroup(hash textHash) (uint32, bool) {
+	for n := range l.candidates(hash) {
+		fetch(&l.groups[n/pageSize])
+		return n, true
+	}
+	return 0, false
+}
+
+func fetchAll[T any](p *T) { fetchText(unsafe.String((*byte)(unsafe.Pointer(p)), unsafe.Sizeof(*p))) }
+
 // fetch asks for the line of the cache that has the start of *p, and doesn't wait for it.
 func fetch[T any](p *T) { fetchLine(unsafe.Pointer(p)) }
 
 func fetchText(text string) {
-	const most = 8 * lineBytes // the processor follows a longer one by itself
-	for at := 0; at < min(len(text), most); at += lineBytes {
-		fetch(unsafe.StringData(text[at:]))
+	const most = 16 * lineBytes // the processor follows a longer one by itself
+	if text != "" {
+		fetchLines(unsafe.Pointer(unsafe.StringData(text)), min(len(text), most))
 	}
 }
 
@@ -130,9 +208,8 @@ func (d *dictionary[N]) fetchEntry(hash textHash) {
 // fetchText also returns the number that the text probably has.
 func (d *dictionary[N]) fetchText(hash textHash) (N, bool) {
 	for i := int(hash); len(d.index) > 0; i++ {
-		if e := &d.index[i&(len(d.index)-1)]; e.hash == hash && e.start < e.end {
-			fetch(&d.texts[e.start])
-			fetch(&d.texts[e.end-1])
+		if e := &d.index[i&(len(d.index)-1)]; e.hash == hash {
+			fetchText(frozen(d.texts[e.start:e.end]))
 			return N(e.number), true
 		} else if e.hash == 0 {
 			break
@@ -157,13 +234,20 @@ func (t *idTable) fetchEntry(l *idLookup) {
 }
 
 func (t *idTable) fetchClient(l *idLookup) {
-	if n, ok := t.clientNames.fetchText(l.hash); ok {
+	if !l.counted {
+		t.loose.fetchGroup(l.hash)
+	} else if n, ok := t.clientNames.fetchText(l.hash); ok {
 		fetch(&t.clients[n])
 	}
 }
 
 // fetchPage takes two calls for a page that is not its client's latest, of which the first is early.
 func (t *idTable) fetchPage(l *idLookup, early bool) {
+	if !l.counted && !early {
+		if n, ok := t.loose.fetchGroup(l.hash); ok {
+			fetchText(t.loose.groups[n/pageSize].spellings)
+		}
+	}
 	if !l.hasPages {
 		return
 	}
@@ -182,9 +266,10 @@ func (t *idTable) fetchPage(l *idLookup, early bool) {
 func (l *ledger) fetchChunk(k key) {
 	if n := int(k / chunkSize); n < len(l.chunks) {
 		c := &l.chunks[n]
-		if fetch(c); n < len(l.chunks)-plainChunks {
-			fetch(&c.columns[recordColumns-1])
-			fetch(&c.shelved[len(c.shelved)-1])
+		if n < len(l.chunks)-plainChunks {
+			fetchAll(c)
+		} else {
+			fetch(c)
 		}
 	}
 }
@@ -194,9 +279,7 @@ func (l *ledger) fetchRecord(k key) {
 		if c := &l.chunks[n]; c.plain != nil {
 			fetch(&c.plain[i])
 		} else if c.rowBytes != 0 && !c.shelved.has(i) {
-			row := c.row(i)
-			fetch(&row[0])
-			fetch(&row[c.rowBytes-1])
+			fetchText(frozen(c.row(i)[:c.rowBytes+rowPadding]))
 		}
 	}
 }
@@ -216,17 +299,11 @@ const lineBytes = 64
 func (p *boardPage) fetchRows() { fetchText(frozen(p.rows[:cap(p.rows)])) }
 
 func (c *calendar) fetchBounds() {
-	if n := len(c.bounds); n > 1 {
-		fetch(&c.bounds[n/4])
-		fetch(&c.bounds[n*3/4])
-	}
+	fetchText(unsafe.String((*byte)(unsafe.Pointer(unsafe.SliceData(c.bounds))), 4*len(c.bounds)))
 }
 
 func (c *calendar) fetchLeaf(m Minute) {
 	if len(c.leaves) > 0 {
-		l := &c.leaves[c.leafAfter(m)]
-		for at := 0; at < leafWords; at += lineBytes / 8 {
-			fetch(&l[at])
-		}
+		fetchAll(&c.leaves[c.leafAfter(m)])
 	}
 }

@@ -8,3 +8,8 @@ import "unsafe"
 //
 //go:noescape
 func fetchLine(p unsafe.Pointer)
+
+// fetchLines is fetchLine for all the lines that hold some bytes, of which there is at least one.
+//
+//go:noescape
+func fetchLines(p unsafe.Pointer, size int)

@@ -5,3 +5,5 @@ package state
 import "unsafe"
 
 func fetchLine(unsafe.Pointer) {}
+
+func fetchLines(unsafe.Pointer, int) {}
