@@ -66,3 +66,8 @@ func (h *History) Dirty() bool {
 	defer h.mu.Unlock()
 	return h.mark > h.flushed
 }
+
+const IngestBytesMin = ingestBytesMin
+
+// TakeFloods makes a store write large batches as that of a history does.
+func (kv *pebbleKV) TakeFloods() { kv.kind = historyStore }

@@ -170,7 +170,7 @@ func TestNoAcknowledgedFlushIsLostInACrash(t *testing.T) {
 			}
 			crashes = nil
 		}
-	}, seasons)
+	}, seasons, flood)
 }
 
 // The nth operation of some kinds fails, either once or from then on.
@@ -209,7 +209,7 @@ func TestAFailingDiskNeverYieldsAFalseSuccess(t *testing.T) {
 				}
 			}
 		}
-	}, seasons)
+	}, seasons, flood)
 }
 
 func (w workload) runUntilFailure(t *testing.T, files vfs.FS) (acked int, err error) {
