@@ -81,7 +81,7 @@ func someMessages() []Message {
 
 func withoutPacked(m Message) Message {
 	if c, ok := m.(Commits); ok {
-		c.Packed = nil
+		c.Packed, c.Lent = nil, nil
 		return c
 	}
 	if r, ok := m.(Receipts); ok {
