@@ -33,6 +33,7 @@ func (priced) Declines(state.Reader, *bayou.Write, string) string { return "" }
 
 func (priced) Presumes(state.Reader, *bayou.Write) *state.Hold { return nil }
 func (priced) Squats(*bayou.Write) bool                        { return false }
+func (priced) Expect(*state.Tables, []*bayou.Write)            {}
 func (priced) Tick(time.Time)                                  {}
 
 func (priced) Alters(state.Reader, *bayou.Write, bool) []bayou.Row { return nil }
@@ -390,5 +391,32 @@ func TestOnlyAWaitingWritesOwnSessionWaitsWithIt(t *testing.T) {
 		if p.commitAll(); p.place("later") > p.place("amend") != c.waits || !c.waits && p.place("later") > p.place("plan:59") {
 			t.Errorf("%s has place %d, and the write that waits has %d", name, p.place("later"), p.place("amend"))
 		}
+	}
+}
+
+func TestOrdinaryBacklogsAreNeverPutOff(t *testing.T) {
+	p := newPricedPrimary(t)
+	ids := slices.Concat(p.arrive(2, 25_000, "camp-1 10us"), p.arrive(3, 5000, "camp-2 10us"), p.arrive(4, 1, "office 10us"))
+	if p.commitAll(); !slices.Equal(p.order, ids) {
+		t.Error("the writes have not committed in the order in which they came")
+	}
+}
+
+// entangled are priced rules under which every write depends on all before it.
+type entangled struct{ priced }
+
+func (entangled) Alters(state.Reader, *bayou.Write, bool) []bayou.Row { return []bayou.Row{{}} }
+func (entangled) DependsOn(state.Reader, *bayou.Write) []bayou.Row    { return []bayou.Row{{}} }
+
+func TestSitesThatWaitForEachOtherShareABlock(t *testing.T) {
+	p := newPricedPrimary(t)
+	p.draft = bayou.NewDraft(p.Log, entangled{}, nil)
+	ids := p.arrive(2, 22, "camp-1 10ms")
+	for range 200 {
+		ids = slices.Concat(ids, p.arrive(3, 1, "camp-2 1us"), p.arrive(2, 1, "camp-1 1us"))
+	}
+	p.commitBatch()
+	if p.commitBatch(); !slices.Equal(p.order, ids) {
+		t.Errorf("%d of %d writes have committed after one turn", len(p.order), len(ids))
 	}
 }

@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"emberline/internal/antientropy"
+	"emberline/internal/bayou"
+	"emberline/internal/wire"
+)
+
+// A sendingCamp offers a voter the writes of one stream.
+type sendingCamp struct {
+	g    *rig
+	link *Link
+	last bayou.Name
+}
+
+func campsAt(g *rig, n int) (camps []*sendingCamp) {
+	for i := range n {
+		name := fmt.Sprint("camp-", i)
+		camps = append(camps, &sendingCamp{g, g.greeted(wire.Member{Name: name, Site: name, Role: wire.Camp}), bayou.Name{Stream: bayou.Stream(100 + i)}})
+	}
+	return camps
+}
+
+// offer reports whether the voter has taken the next n writes.
+func (c *sendingCamp) offer(n int) bool {
+	var m wire.Writes
+	for name := c.last; len(m) < n; {
+		name.Seq++
+		m = append(m, &bayou.Write{Name: name, Stamp: bayou.Stamp(name.Seq), ID: fmt.Sprintf("c%d:%d", name.Stream, name.Seq), Body: cancelBody})
+	}
+	err := c.g.step(Received{c.link, m}).Err
+	if err != ErrLater {
+		c.g.must(err)
+		c.last = m[n-1].Name
+	}
+	return err == nil
+}
+
+func batchOf(client string, n int) *WriteCall {
+	subs := make([]Submission, n)
+	for i := range subs {
+		subs[i] = Submission{ID: fmt.Sprint(client, ":", i+1), Body: cancelBody}
+	}
+	return callOf(new(Session), subs...)
+}
+
+func (g *rig) accepts(c *WriteCall, age time.Duration) bool {
+	g.step(Call(func(sv *Service) error { must(sv.Advance(c, age)); return nil }))
+	return c.Accepted()
+}
+
+func TestReturningCampsAreServedInTurnAndKeepTheQueueShort(t *testing.T) {
+	g, full := newVoterAmong(t), antientropy.OfferQuota.Writes
+	g.run()
+	camps := campsAt(g, 9)
+	returning, staying := camps[:8], camps[8]
+	var served []int
+	for range 2 * len(returning) { // each round the primary is slower than queueTarget
+		g.held[Drafting] = true
+		for i, c := range returning {
+			for c.offer(full) {
+				served = append(served, i)
+			}
+		}
+		if !staying.offer(30) || !staying.offer(30) || g.db.log.Uncommitted() > full+60 {
+			t.Fatalf("the camp that stays has sent %d writes, and %d are queued", staying.last.Seq, g.db.log.Uncommitted())
+		}
+		g.held[Drafting] = false
+		g.pass(3*planEvery, nil)
+	}
+	if want := []int{0, 0, 1, 2, 3, 4, 5, 6, 7, 0, 1, 2, 3, 4, 5, 6}; !slices.Equal(served, want) {
+		t.Errorf("the camps were served in the order %v", served)
+	}
+}
+
+func TestAVoterTakesInMoreWhileCommitsAreQuick(t *testing.T) {
+	g := newVoterAmong(t)
+	g.run()
+	camp := campsAt(g, 1)[0]
+	var taken []int
+	for range 4 {
+		n := 0
+		for camp.offer(antientropy.OfferQuota.Writes) {
+			n++
+		}
+		taken = append(taken, n)
+		g.work()
+	}
+	if !slices.Equal(taken, []int{1, 2, 4, 8}) {
+		t.Errorf("it took %v messages", taken)
+	}
+}
+
+func TestWritesThatDoNotCommitHoldUpOnlyTheirOwnCamp(t *testing.T) {
+	g, full := newVoterAmong(t), antientropy.OfferQuota.Writes
+	g.run()
+	camps := campsAt(g, 2)
+	camps[0].last.Seq = 5 // so all are parked
+	if !camps[0].offer(full) || camps[1].offer(full) {
+		t.Fatal("the first message should fill the queue")
+	}
+	if g.pass(lotOverdue+planEvery, nil); !camps[1].offer(full) {
+		t.Error("the other camp still waits")
+	}
+}
+
+func TestABusyVoterSlowsLargeBatchesDownAndRefusesNone(t *testing.T) {
+	g := newVoterAmong(t)
+	g.run()
+	g.held[Drafting] = true
+	late := batchOf("late", 100)
+	if !g.accepts(batchOf("first", queueBurst), 0) || g.accepts(late, 0) || !g.accepts(batchOf("small", smallBatchMax), 0) {
+		t.Fatal("only the second batch should wait")
+	}
+	g.held[Drafting] = false
+	if g.pass(planEvery, nil); !g.accepts(late, planEvery) {
+		t.Errorf("it still waits, with %d writes queued", g.db.log.Uncommitted())
+	}
+}
+
+func TestAVoterThatCannotCommitTakesBatchesAllTheSame(t *testing.T) {
+	g := newVoterAmong(t, "second", "third")
+	g.run()
+	g.accepts(batchOf("first", queueBurst), 0)
+	g.pass(lotOverdue, nil)
+	for i := range 3 {
+		if !g.accepts(batchOf(fmt.Sprint("next-", i), queueBurst), 0) {
+			t.Fatalf("batch %d has to wait", i)
+		}
+	}
+}
