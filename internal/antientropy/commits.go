@@ -58,10 +58,39 @@ func (d *Commits) withRequests() (bayou.Block, error) {
 	if err != nil {
 		return b, err
 	}
-	b = b.From(d.After + 1)
+	return addRequests(d.History, b.From(d.After+1))
+}
+
+// fetchedBytesMax bounds the requests that cross a camp's link in one message, unless a single block has more.
+const fetchedBytesMax = 192 << 10
+
+// ForVoter returns the first of some commits as one block with its requests.
+func ForVoter(history *store.History, after, upTo bayou.CSN) (bayou.Block, error) {
+	var blocks []bayou.Block
+	var requests []bayou.Request
+	var size bayou.Size
+	for bytes, ended := 0, false; after < upTo && !ended && bytes < fetchedBytesMax; {
+		b, err := (&Commits{History: history, After: after}).withRequests()
+		if err != nil {
+			return b, err
+		}
+		if size = size.Plus(b.Entries...); !size.FitsBlock() {
+			break
+		}
+		for _, request := range b.Requests {
+			bytes += len(request.Hash) + len(request.Body)
+		}
+		blocks, requests, after, ended = append(blocks, b), append(requests, b.Requests...), b.Last(), b.Seal.EndsSegment
+	}
+	joined := bayou.Join(blocks)
+	joined.Requests = requests
+	return joined, nil
+}
+
+func addRequests(history *store.History, b bayou.Block) (_ bayou.Block, err error) {
 	b.Requests = make([]bayou.Request, len(b.Entries))
 	for i := 0; i < len(b.Requests) && err == nil; i++ {
-		b.Requests[i], err = d.History.Request(b.First + bayou.CSN(i))
+		b.Requests[i], err = history.Request(b.First + bayou.CSN(i))
 	}
 	return b, err
 }

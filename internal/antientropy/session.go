@@ -27,9 +27,10 @@ type Session struct {
 	confirmed []bayou.Name // in its latest Have. Unlike peer, they leave out what is only on its way
 	answered  bool         // a Have has come
 	following bool         // it has asked for commits
-	deferred  bool         // there is a backlog for it, which it has asked to wait
 	lastWrite bayou.Name   // that it has sent
 
+	upload upload
+	receiving
 	outbox
 	receipting
 	baseSending
@@ -51,33 +52,11 @@ func Tips(log *bayou.Log) []bayou.Name {
 func (s *Session) Greet(hello wire.Hello) {
 	s.tips = hello.Tips
 	s.peer.Reached(hello.Commit)
-	s.AnswerAgain()
-}
-
-// AnswerAgain tells the peer how far this replica now is in the streams of its Hello.
-func (s *Session) AnswerAgain() { s.Send(wire.Have{Names: s.log.Answer(s.peer, s.tips)}) }
-
-// BacklogMin is the fewest writes that neighbours take turns to send.
-const BacklogMin = 2048
-
-// Brings reports whether the peer's Hello named at least so many writes that have yet to come.
-func (s *Session) Brings(writes uint64) bool {
-	for _, tip := range s.tips {
-		lacked := tip.Seq - min(tip.Seq, s.log.Held(tip.Stream))
-		if lacked >= writes {
-			return true
-		}
-		writes -= lacked
-	}
-	return false
+	s.Send(wire.Have{Names: s.log.Answer(s.peer, s.tips)})
 }
 
 // HearStatus takes the peer's Status.
 func (s *Session) HearStatus(status wire.Status) {
-	if s.deferred && !status.Defer {
-		s.offered = 0
-	}
-	s.deferred = status.Defer && (s.deferred || s.log.Unsent(s.peer) >= BacklogMin)
 	s.following = status.Follow
 	s.hearOfBases(status)
 	s.peer.Reached(status.Commit)
@@ -92,6 +71,7 @@ func (s *Session) HearHave(have wire.Have) error {
 	if s.peer.Holds(have.Names...); s.peer.Streams() > claimedStreamsMax {
 		return fmt.Errorf("the peer claims to hold more than %d streams", claimedStreamsMax)
 	}
+	s.noteHeld(have.Names)
 	s.answered, s.confirmed = true, have.Names
 	return nil
 }
@@ -136,6 +116,8 @@ func (s *Session) Confirmed() []bayou.Name { return slices.Concat(s.tips, s.conf
 
 // Drained reports whether the last write that the peer sent has committed.
 func (s *Session) Drained() bool { return s.log.IsCommitted(s.lastWrite) }
+
+func isBacklog(writes wire.Writes) bool { return len(writes) >= repeatsMax || IsBulk(writes) }
 
 // IsBulk reports whether a message is part of a backlog: it is half full, by either measure.
 func IsBulk(writes wire.Writes) bool {

@@ -119,6 +119,14 @@ func (s *Sealers) CheckBeacon(b *wire.Beacon) error {
 	return nil
 }
 
+// CheckFetched fails unless a voter has signed the block with its requests.
+func (s *Sealers) CheckFetched(m wire.Fetched) error {
+	if err := s.check(m.Sealer, m.Statement(), m.Signature); err != nil {
+		return fmt.Errorf("%w: a block with its requests %w", ErrForged, err)
+	}
+	return nil
+}
+
 func (s *Sealers) check(key trust.KeyID, statement []byte, signature bayou.Signature) error {
 	switch by := s.find(key); {
 	case by == nil:

@@ -113,9 +113,7 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 		r.Log.Warn("a camp's server counts for no holds until it is enrolled at its site", "peer", l.key.Name, "site", hello.Self.Site, "enrolled_at", l.CertifiedSite)
 	}
 	r.members.welcome(l, hello)
-	if l.session.Greet(hello); !r.isVoter() { // a voter leaves backlogs unread instead; see hasRoomFor
-		r.intake.admit(l, r.Now())
-	}
+	l.session.Greet(hello)
 	if r.archivist.leavesBehind(l) { // the old program can't know, and so can't say it itself
 		r.Log.Warn("a peer needs an upgrade, since the commits that it lacks are archived", "peer", l.key.Name, "release", l.build.Name)
 	}
@@ -171,9 +169,6 @@ const hearOutMax = 10 * time.Second
 // it may be the roster here that is old.
 func (r *Replica) followPlan(plan topology.Plan) {
 	r.out.Dial = append(r.out.Dial, plan.Dial...)
-	if plan.CutOff {
-		r.router.Excuse()
-	}
 	for _, name := range plan.Drop {
 		r.hangUp(r.links.named(name, r.members.roster))
 	}

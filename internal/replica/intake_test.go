@@ -8,11 +8,12 @@ import (
 
 	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
-	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
-// Each link carries a message every half second, so the backlog takes more than one turn.
+// intakeTurn is how long docs/security.md lets one neighbour hold up another's backlog.
+const intakeTurn = 5 * time.Second
+
 func TestAServerThatReturnsToSixteenLaptopsIsSentTheirBacklogAboutOnce(t *testing.T) {
 	const laptops, streams, backlog = 16, 4, 24_000
 	var writes wire.Writes
@@ -26,56 +27,54 @@ func TestAServerThatReturnsToSixteenLaptopsIsSentTheirBacklogAboutOnce(t *testin
 			whole = hub.now
 		}
 	}
-	if whole <= intakeTurn || whole > 3*intakeTurn || *sent > backlog*5/4 {
+	if whole > intakeTurn || *sent != backlog {
 		t.Errorf("it had the backlog of %d writes after %v, and was sent %d", backlog, whole, *sent)
 	}
 }
 
-// Somebody says first that he has a backlog. An honest neighbour then must wait, but only for one turn at a time.
+// A thief offers the backlog first, so that it is awaited from him.
 func TestNobodyKeepsANeighboursBacklogOutForMoreThanATurn(t *testing.T) {
+	const backlog, perMessage = 8192, 2048
+	var writes wire.Writes
+	for n := range uint64(backlog) {
+		writes = append(writes, honestWrite(7, n+1))
+	}
+	offerAll := func(g *rig, l *Link) {
+		for first := uint64(1); first < backlog; first += perMessage {
+			g.say(l, wire.Offer{Range: first, Spans: []wire.Span{{Stream: 7, First: first, Count: perMessage}}})
+		}
+	}
 	for name, c := range map[string]struct {
-		perTick int // new writes
-		dies    bool
-		turns   int // that he gets
-	}{"he sends nothing": {0, false, 1}, "he dawdles": {1, false, 1}, "he dies": {0, true, 1}, "he floods": {50, false, 2}} {
-		g, cutOff := install(t, server).switchOn(), wire.Status{Hops: topology.NoRoute}
-		bring := func(m wire.Member, stream bayou.Stream) *Link {
-			return g.opened(wire.Hello{Self: m, Tips: []bayou.Name{{Stream: stream, Seq: endless}}}, cutOff, wire.Have{})
+		goesOn func(*rig, *Link)
+		delay  time.Duration
+	}{
+		"he sends nothing": {offerAll, intakeTurn},
+		"he dawdles": {func(g *rig, l *Link) {
+			offerAll(g, g.say(l, writes[g.db.log.Held(7):][:1]))
+		}, intakeTurn},
+		"he sends it to wait for ever": {func(g *rig, l *Link) {
+			for some := range slices.Chunk(writes, perMessage) {
+				g.say(l, wire.After{Names: wire.Names{{Stream: 8, Seq: 1}}}, some)
+			}
+		}, intakeTurn},
+		"he dies": {(*rig).drop, intakeTurn * 3 / 5},
+	} {
+		hub := install(t, server).switchOn()
+		first := hub.greeted(thief)
+		offerAll(hub, first)
+		exchange, _ := neighboursOf(hub, 1, func(int) wire.Writes { return writes })
+		alone := (backlog/perMessage + 1) * time.Second / 2
+		for hub.db.log.Held(7) < backlog && hub.now < time.Minute {
+			c.goesOn(hub, first)
+			exchange()
 		}
-		send := func(l *Link, stream bayou.Stream, count int) {
-			var writes wire.Writes
-			for n := range uint64(count) {
-				writes = append(writes, honestWrite(stream, g.db.log.Held(stream)+n+1))
-			}
-			if count > 0 && !l.closed {
-				g.say(l, writes)
-			}
-		}
-		first, honest := bring(thief, 7), bring(neighbour, 8)
-		if c.dies {
-			g.drop(first)
-		}
-		var deferred bool
-		var waited, longest, inAll time.Duration
-		g.pass(3*intakeTurn, func() {
-			for _, s := range only[wire.Status](g.sent(honest)) {
-				deferred = s.Defer
-			}
-			if send(first, 7, c.perTick); deferred {
-				waited, inAll = waited+planEvery, inAll+planEvery
-			} else {
-				send(honest, 8, 50)
-				waited = 0
-			}
-			longest = max(longest, waited)
-		})
-		if longest > intakeTurn || inAll > time.Duration(c.turns)*intakeTurn || (longest == 0) != c.dies {
-			t.Errorf("%s: the neighbour waited for %v at once, and %v in all", name, longest, inAll)
+		if hub.now <= alone || hub.now > alone+c.delay {
+			t.Errorf("%s: the backlog took %v, and would take %v without him", name, hub.now, alone)
 		}
 	}
 }
 
-func TestOnlyABacklogWaitsForItsTurn(t *testing.T) {
+func TestOnlyABacklogWaitsForAnAnswer(t *testing.T) {
 	for _, count := range []int{10, antientropy.BacklogMin} {
 		g := newLaptop(t)
 		var writes wire.Writes
@@ -83,15 +82,32 @@ func TestOnlyABacklogWaitsForItsTurn(t *testing.T) {
 			writes = append(writes, honestWrite(7, n+1))
 		}
 		g.say(g.greeted(neighbour), writes)
-		l := g.hear(server, wire.Status{Hops: topology.NoRoute, Defer: true})
-		ids := g.offeredOn(l)
+		l := g.greeted(server)
+		ids := idsIn(g.sent(l)...)
 		if waits := count >= antientropy.BacklogMin; waits != (len(ids) == 0) {
 			t.Errorf("of %d writes it sent %d", count, len(ids))
 		}
-		g.say(l, wire.Status{Hops: topology.NoRoute})
 		if ids = append(ids, g.offeredOn(l)...); !slices.Equal(ids, idsIn(writes)) {
 			t.Errorf("of %d writes it sent %d in the end", count, len(ids))
 		}
+	}
+}
+
+func TestARangeWaitsForAllThatItHasPassedAndOutlastsItsLink(t *testing.T) {
+	g := install(t, server).switchOn()
+	passed := wire.Names{{Stream: 7, Seq: 1}, {Stream: 8, Seq: 1}}
+	g.drop(g.say(g.greeted(neighbour), wire.After{Names: passed}, wire.Writes{honestWrite(9, 1)}))
+	g.pass(time.Minute, nil)
+	l := g.greeted(neighbour)
+	g.say(l, wire.Offer{Range: 1, Spans: []wire.Span{{Stream: 7, First: 1, Count: 1}, {Stream: 9, First: 1, Count: 2}}})
+	if wants := only[wire.Want](g.sent(l)); len(wants) != 1 || !slices.Equal(wants[0].Skip, []uint64{0, 1}) {
+		t.Errorf("a new link is answered %+v", wants)
+	}
+	if g.say(l, wire.Writes{honestWrite(7, 1)}); g.db.log.Held(9) != 0 {
+		t.Error("a write has overtaken one that its origin had seen")
+	}
+	if g.say(l, wire.Writes{honestWrite(8, 1)}); g.db.log.Held(9) != 1 {
+		t.Error("the range still waits")
 	}
 }
 

@@ -54,6 +54,8 @@ type Link struct {
 	receiptsFrom uint64    // the number of the first filed receipts that have not been passed on
 	horizon      bayou.CSN // the commits that a replica which has just started waits for; see startup
 
+	fetchAt time.Duration // no Fetch is sent or answered on it before then
+
 	disownedBase   wire.BaseID // the peer's, if a revoked voter has signed it
 	proof          proof       // at a voter
 	late           []lateBlock // at a voter; see putsAside
@@ -162,12 +164,8 @@ func (ls *links) refuses(key trust.KeyID) bool { return ls.Now() < ls.refused[ke
 func (ls *links) forPolicy(router *topology.Router, roster commit.Roster) []topology.Link {
 	list := make([]topology.Link, 0, len(ls.open))
 	for _, l := range ls.open {
-		if p := l.peer; !l.supersededIn(roster) { // or else its successor is still to be dialed
-			list = append(list, topology.Link{
-				Peer: p.Member, Dialed: l.dialed != nil, Opened: p.Opened, Known: l.session.Answered(), Quiet: ls.Now() - p.HeardAt(),
-				Hops: p.Hops(), Full: p.Status().Full || p.BackedOff(), InUse: p == router.Parent() || p == router.Source(),
-				Doubted: p.Doubted(), Pleads: p.Pleads(), Used: p.Used(),
-			})
+		if !l.supersededIn(roster) { // or else its successor is still to be dialed
+			list = append(list, router.Link(l.peer, l.session.Answered(), ls.Now()))
 		}
 	}
 	return list

@@ -198,6 +198,9 @@ func (n *network) delay(e *end) time.Duration {
 }
 
 func (n *network) dial(from *machine, target topology.Target) {
+	if target.Addr == "" {
+		return // a peer that the test has played
+	}
 	to := n.machine(target.Addr)
 	if !to.up || !to.db.loaded || !n.reaches(from, to) || slices.Contains(from.withheld, "dials") {
 		return

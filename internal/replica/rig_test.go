@@ -39,6 +39,7 @@ type rig struct {
 	dials   []topology.Target
 	moved   bool
 	observe func(Output) // if set, it sees the output of every step
+	beside  func()       // if set, it plays a peer after every tick
 	beacons uint64       // that the test has signed
 }
 
@@ -211,7 +212,9 @@ func (g *rig) doOne(lane Lane) bool {
 func (g *rig) pass(d time.Duration, each func()) {
 	for end := g.now + d; g.now < end; {
 		g.now += planEvery
-		g.step(Tick{})
+		if g.step(Tick{}); g.beside != nil {
+			g.beside()
+		}
 		if g.work(); each != nil {
 			each()
 		}
@@ -387,9 +390,15 @@ func (g *rig) sent(l *Link) (messages []wire.Message) {
 	}
 }
 
-// offeredOn returns the IDs of the writes that a link is sent in the next second.
+// offeredOn returns the IDs of the writes that a link is sent in the next second. Its peer wants all that it is offered.
 func (g *rig) offeredOn(l *Link) (ids []string) {
-	g.pass(time.Second, func() { ids = append(ids, idsIn(g.sent(l)...)...) })
+	g.pass(time.Second, func() {
+		messages := g.sent(l)
+		ids = append(ids, idsIn(messages...)...)
+		for _, offer := range only[wire.Offer](messages) {
+			g.say(l, wire.Want{Range: offer.Range, Skip: make([]uint64, len(offer.Spans))})
+		}
+	})
 	return ids
 }
 

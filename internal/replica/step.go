@@ -20,7 +20,8 @@ type (
 
 	// A Tick lets time pass. Each Output of one says when the next is due.
 	Tick struct {
-		Awaited bool // some client is waiting for a commit
+		Awaited bool          // some client is waiting for a commit
+		Late    time.Duration // how long after it was due the shell's timer fired
 	}
 
 	// Space is how much room is left on the disk.

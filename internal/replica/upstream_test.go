@@ -9,7 +9,6 @@ import (
 
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
-	"emberline/internal/knownbug"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -82,16 +81,27 @@ func under(t *testing.T, hub wire.Member, says wire.Status) (*rig, *Link) {
 	return g, g.reach(hub, says)
 }
 
+// withOffice has the office answer every dial and keep its link alive. It commits nothing and brings no beacon.
+func (g *rig) withOffice() {
+	g.members.learn(office)
+	g.beside = func() {
+		way, dialed := wire.Status{Hops: 1, Primary: office.Name}, slices.Contains(g.dialed(), office.Addr)
+		if l := g.links.named(office.Name, g.members.roster); l != nil && g.now-l.peer.HeardAt() >= 3*time.Second {
+			g.say(l, way)
+		} else if l == nil && dialed {
+			g.reach(office, way)
+		}
+	}
+}
+
 func TestALaptopLooksPastAHubThatSwallowsWrites(t *testing.T) {
 	g, liar := under(t, firstThief, allIsWell)
 	if g.passWithBeacons(2*falseRouteLasts, liar, 0); len(g.dialed()) > 0 {
 		t.Fatal("an idle laptop left its hub")
 	}
 	g.submit(new(Session), Submission{ID: "own:1", Body: cancelBody})
-	if g.passWithBeacons(falseRouteLasts+time.Second, liar, 0); !slices.Contains(g.dialed(), office.Addr) {
-		t.Fatal("the laptop never tried the office")
-	}
-	if voter := g.reach(office, wire.Status{Hops: 1, Primary: office.Name}); g.router.Parent() != voter.peer {
+	g.withOffice()
+	if g.passWithBeacons(falseRouteLasts+time.Second, liar, 0); nameOf(g.router.Parent()) != office.Name {
 		t.Errorf("the parent is %s", nameOf(g.router.Parent()))
 	}
 }
@@ -101,6 +111,7 @@ func TestOnlyAFloodOfCommitsExcusesAHubAndNotForEver(t *testing.T) {
 	for perSecond, excused := range map[int]time.Duration{1: falseRouteLasts, 100: falseRouteLasts, 1000: 10 * time.Minute} {
 		g, liar := under(t, firstThief, allIsWell)
 		g.submit(new(Session), Submission{ID: "own:1", Body: cancelBody})
+		g.withOffice()
 		for primary := newTestPrimary(); !liar.peer.BackedOff() && g.now < 2*excused; {
 			for range perSecond {
 				primary.Accept(fmt.Sprint("thief:", primary.Own().Seq), cancelBody, time.Unix(1e9, 0))
@@ -142,6 +153,7 @@ func TestAHubThatHidesCommitsIsFoundOut(t *testing.T) {
 		}, true},
 	} {
 		g, hub := under(t, firstThief, allIsWell)
+		g.withOffice()
 		for g.now < falseRouteLasts+time.Second || !c.foundOut && g.now < 5*falseRouteLasts {
 			c.goesOn(g, hub)
 		}
@@ -191,6 +203,8 @@ func (g *rig) amongLiars(d time.Duration, head bayou.CSN) (backedOff []string) {
 				g.say(l, claim)
 			} else if g.router.Parent() == l.peer {
 				return append(backedOff, "and follows the office")
+			} else {
+				g.say(l, *l.peer.Status())
 			}
 		}
 		g.step(Tick{})
@@ -247,7 +261,7 @@ func TestLaptopTriesAVoterSoonEnoughAndSeldomEnough(t *testing.T) {
 		countMax          int
 	}{
 		"cut off": {topology.NoRoute, false, time.Hour, 3 * s, 8 * s, 20 * s, 360},
-		"lied to": {2, false, 2 * falseRouteLasts, falseRouteLasts, falseRouteLasts + 2*s, 20 * s, 20},
+		"lied to": {2, false, 2 * falseRouteLasts, 2 * topology.BeaconEvery, 2*topology.BeaconEvery + 2*s, 20 * s, 20},
 		"idle":    {2, true, 7 * time.Hour, asksAVoterEvery, asksAVoterEvery + 2*s, asksAVoterEvery + 2*s, 2},
 	} {
 		status := wire.Status{Hops: c.hops, Ready: true, Primary: office.Name}
@@ -482,6 +496,7 @@ func TestCommitsFromALaptopOrAServerDoNotStandForBeacons(t *testing.T) {
 		slow bool // the laptop itself takes most of each second over them
 	}{{firstThief, false}, {server, false}, {firstThief, true}, {server, true}} {
 		g, hub := under(t, c.hub, allIsWell)
+		g.withOffice()
 		for _, b := range blocks[:falseRouteLasts/time.Second+2] {
 			g.pass(planEvery, nil)
 			hub.WaitingSince = g.now
@@ -532,6 +547,7 @@ func TestABeaconThatALaptopFetchesJustBeforeAPleaIsNoCreditToItsHub(t *testing.T
 		if honest {
 			claim.Beacon = way.Beacon
 		}
+		g.withOffice()
 		if g.pass(falseRouteLasts-6*s, func() { g.say(hub, claim); g.say(voter, way) }); hub.peer.BackedOff() == honest {
 			t.Errorf("honest is %v, and backed off is %v", honest, hub.peer.BackedOff())
 		}
@@ -614,7 +630,7 @@ func TestALaptopThatReachesNoVoterLeavesAPleadingHubForANeighbourWithAWay(t *tes
 					l = g.reach(other, way)
 				}
 				if l != nil {
-					offered = offered || len(idsIn(g.sent(g.say(l, way))...)) > 0
+					offered = len(idsIn(g.sent(g.say(l, way))...)) > 0 || offered
 				}
 				if claims && !offered {
 					withheld += planEvery
@@ -692,19 +708,15 @@ func getsPast(t *testing.T, spell time.Duration, claimsAWay bool) bool {
 	return false
 }
 
-// A claim must at least gain him nothing over reporting no way, for which nobody can be blamed.
-func TestAThiefIsBackedOffThoughTheLinkIsUpOnlyForMoments(t *testing.T) {
-	var symptom error
+func TestAWriteGetsPastAThiefThoughTheLinkIsUpOnlyForMoments(t *testing.T) {
 	for spell := 3 * time.Second; spell <= 7*time.Second; spell += time.Second {
-		switch {
-		case getsPast(t, spell, true):
-		case spell > 4*time.Second || getsPast(t, spell, false):
-			t.Errorf("in spells of %v, he gains by claiming a way", spell)
-		default:
-			symptom = fmt.Errorf("in spells of %v he claims a way, and withholds the write for good", spell)
+		if !getsPast(t, spell, true) {
+			t.Errorf("in spells of %v he claims a way, and withholds the write for good", spell)
+		}
+		if spell > 3*time.Second && !getsPast(t, spell, false) { // a laptop then dials too seldom to hit the shortest
+			t.Errorf("in spells of %v he reports no way, and withholds the write for good", spell)
 		}
 	}
-	knownbug.Stands(t, "settle-11", symptom)
 }
 
 // Another site's urgent write may wait at the primary for as long as that site is cut off.
@@ -721,6 +733,7 @@ func TestNobodyHereIsBlamedForAnotherSitesUrgentWrite(t *testing.T) {
 
 		laptop := newLaptop(t)
 		hub := laptop.reach(firstThief, allIsWell)
+		laptop.withOffice()
 		hold(laptop)
 		if laptop.passWithBeacons(2*falseRouteLasts, hub, 0); hub.peer.BackedOff() != c.owed {
 			t.Errorf("%+v: backed off is %t", c, !c.owed)

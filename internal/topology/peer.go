@@ -21,10 +21,12 @@ type Peer struct {
 	far       bool          // bytes are dear and slow on the link
 	roundTrip time.Duration // how long its Hello took to come
 	heardAt   time.Duration
+	upFor     time.Duration // for which its messages have come without a break
 	status    wire.Status
 	backedOff bool
 	doubted   bool
-	pleads    bool
+	overdue   bool
+	starved   bool // it says so, and this replica is not
 	used      bool
 }
 
@@ -42,8 +44,16 @@ func (p *Peer) Greet(hello wire.Hello, far bool, now time.Duration) {
 	p.roundTrip = min(now-p.Opened, greetingPatience)
 }
 
+// steadyGapMax is a little more than the heartbeat of a link between sites.
+const steadyGapMax = 3500 * time.Millisecond
+
 // Hear takes any message from the peer.
 func (p *Peer) Hear(m wire.Message, now time.Duration) {
+	if gap := now - p.heardAt; gap < steadyGapMax {
+		p.upFor += gap
+	} else {
+		p.upFor = 0
+	}
 	switch p.heardAt = now; m := m.(type) {
 	case wire.Status:
 		p.status, p.answered = m, true
@@ -70,14 +80,19 @@ func (p *Peer) Status() *wire.Status { return &p.status }
 // BackedOff reports whether it has failed to make progress lately, and is the last choice.
 func (p *Peer) BackedOff() bool { return p.backedOff }
 
-// Doubted reports whether it is a server by way of which the waiting writes have not committed.
-func (p *Peer) Doubted() bool { return p.doubted }
-
-// Pleads reports whether it is a neighbour that puts its lack of progress down to an outage.
-func (p *Peer) Pleads() bool { return p.pleads }
+// Link describes the peer to the Policy. It is known once it has said what it holds.
+func (r *Router) Link(p *Peer, known bool, now time.Duration) Link {
+	return Link{
+		Peer: p.Member, Dialed: p.Dialed != nil, Opened: p.Opened, Known: known, Quiet: now - p.heardAt,
+		Hops: p.Hops(), Full: p.status.Full || p.lastChoice(), InUse: p == r.parent || p == r.source,
+		Doubted: p.doubted, Overdue: p.overdue, Used: p.used, Follows: p.status.Follow,
+	}
+}
 
 // Used reports whether it has ever been the parent or the source on this link.
 func (p *Peer) Used() bool { return p.used }
+
+func (p *Peer) lastChoice() bool { return p.backedOff || p.starved }
 
 // IsLaptop reports whether the peer is of the kind that is easily stolen.
 func (p *Peer) IsLaptop() bool { return p.Role == wire.Laptop }
@@ -93,10 +108,9 @@ func (p *Peer) Hops() uint8 {
 
 func (p *Peer) routed() bool { return p != nil && p.status.Hops < HopsMax && !p.status.Full }
 
-// claimsUplink reports whether it is a neighbour that says it has its own way to a voter.
-func (p *Peer) claimsUplink() bool { return !p.far && p.routed() && p.distance() <= 2 }
+func (p *Peer) hasWay() bool { return p.routed() && p.Hops() != NoRoute }
 
-// backOffHops is added to the distance of a peer that has been backed off, or names no primary.
+// backOffHops is added to the distance of a peer that is the last choice, or names no primary.
 const backOffHops = 4
 
 // distance ranks ways to the primary. Any voter is as good as the primary itself, since a
@@ -106,7 +120,7 @@ func (p *Peer) distance() uint8 {
 	if p.IsLaptop() {
 		d = max(d, 2) // whatever it says, it is no voter
 	}
-	if p.backedOff || p.Hops() == NoRoute {
+	if p.lastChoice() || p.Hops() == NoRoute {
 		return min(d, NoRoute-backOffHops) + backOffHops
 	}
 	return d
@@ -120,8 +134,8 @@ func (p *Peer) nearer(than *Peer) bool {
 // betterSource compares two peers that have commits beyond the head.
 func (p *Peer) betterSource(than *Peer, head bayou.CSN) bool {
 	switch {
-	case p.backedOff != than.backedOff:
-		return than.backedOff
+	case p.lastChoice() != than.lastChoice():
+		return than.lastChoice()
 	case p.far != than.far && min(p.status.Commit, than.status.Commit) > head+backlogCommits:
 		return than.far
 	}

@@ -8,8 +8,7 @@
 //   - Whoever finds none is the site's hub, and links to two voters: one to use and one
 //     standing by. It also dials those of its site that have not come to it, since they may
 //     not know where it is. So a site finds itself as long as one address still holds.
-//   - A replica that has lost its way to the primary also visits others at random, which
-//     repairs whatever the tree misses and lets cut-off camps trade.
+//   - A replica that has lost its way to the primary also visits others: see visits.go.
 //
 // Over those links the Router chooses the way to the primary. The package does no I/O, and is given its time and its randomness.
 package topology
@@ -58,11 +57,6 @@ const (
 	lookPastFor = 30 * time.Second
 
 	uplinksWanted = 2
-
-	visitAfter    = 3 * time.Second
-	visitLasts    = 10 * time.Second
-	visitEveryHub = 4 * time.Second
-	visitEvery    = 20 * time.Second
 )
 
 // A Link is a connection as the policy sees it.
@@ -73,11 +67,12 @@ type Link struct {
 	Quiet   time.Duration // since its last message
 	Known   bool          // the peer has answered; until then only its name and role are
 	Hops    uint8         // the peer's distance from the primary
-	Full    bool          // nothing gets through the peer: its disk is full, or it is backed off
+	Full    bool          // nothing gets through the peer: its disk is full, or it is the last choice
 	Doubted bool          // writes don't commit by way of it
-	Pleads  bool          // it puts its lack of progress down to an outage
+	Overdue bool          // it has made no progress for so long that other paths are tried
 	InUse   bool          // commits come by it, or it is the way to the primary
 	Used    bool          // that has been so at some time
+	Follows bool          // it gets its commits from this replica
 }
 
 // A Target is an address to dial.
@@ -103,10 +98,10 @@ type Policy struct {
 	nextSeeds  time.Duration
 	nextDoubt  time.Duration
 	voterTurn  int
-	lookout    lookout
-	watching   bool // for a plea, as of the last plan
+	search     search
+	trying     bool // a rival to the hub, as of the last plan
 
-	lookPastUntil time.Duration // after a plea of the hub's
+	lookPastUntil time.Duration // after the hub was last overdue
 	lastOther     time.Duration // when there last was no need to look past it, or a link to another of better rank
 
 	lostAt, stillLostAt time.Duration // the first and the latest moment of the last outage; see outage
@@ -125,8 +120,6 @@ func NewPolicy(dir *Directory, seeds []string, rand *rand.Rand, now time.Duratio
 type Plan struct {
 	Dial []Target
 	Drop []string // names of peers
-	// CutOff means that the replica has seen for itself that no voter can be reached.
-	CutOff bool
 }
 
 // planning is the state of one call to Plan.
@@ -149,7 +142,9 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 			p.nextDoubt = now + checkDoubted
 		}
 	}
-	s.CutOff = !isVoter(p.dir.self) && p.lookout.cutOff(now, links)
+	if outOfTouch == 0 && !s.stuck() {
+		p.search.answered = nil
+	}
 	s.trySeeds(outOfTouch)
 	s.doubtRecords(outOfTouch)
 	if p.dir.self.Role == wire.Voter {
@@ -161,7 +156,15 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 		if d := p.dir; d.outsider && d.isSeated(d.rival) && outOfTouch >= visitAfter {
 			s.dial(d.rival, redialVoter) // the member that has this one's name may be the only voter
 		}
-		return s.Plan
+		if outOfTouch >= searchAfter && !p.dir.outsider {
+			s.searchSites()
+		}
+		for _, l := range links {
+			if isVoter(l.Peer) || l.InUse || l.Follows {
+				s.keep = append(s.keep, l.Peer.Name)
+			}
+		}
+		return s.dropTheRest(outOfTouch)
 	}
 
 	outage := p.outage(now, outOfTouch)
@@ -175,13 +178,20 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 	}
 	s.lookPast(upper)
 	s.keepUplinks(upper, found, outOfTouch)
-	if outOfTouch >= visitAfter {
-		s.visit(hub)
-	} else if (hub || s.hearsPlea()) && s.stuck() {
+	switch {
+	case hub && (outOfTouch >= searchAfter || s.stuck()):
+		s.searchSites()
+	case outOfTouch >= visitAfter:
+		s.visitAnybody()
+	case s.stuck():
 		s.doubtRoster()
 	}
-	for _, l := range links {
-		visiting := outOfTouch > 0 && now-l.Opened < visitLasts && !p.isUpper(l.Peer) && !p.dir.isSeated(l.Peer)
+	return s.dropTheRest(outOfTouch)
+}
+
+func (s *planning) dropTheRest(outOfTouch time.Duration) Plan {
+	for _, l := range s.links {
+		visiting := (outOfTouch > 0 || s.stuck()) && s.now-l.Opened < visitLasts && !s.isUpper(l.Peer) && !s.dir.isSeated(l.Peer)
 		if l.Dialed && l.Known && !visiting && !slices.Contains(s.keep, l.Peer.Name) {
 			s.Drop = append(s.Drop, l.Peer.Name)
 		}
@@ -274,10 +284,10 @@ func (s *planning) gatherSite() {
 	}
 }
 
-// lookPast links the site together without a hub that pleads, as a back-off would. It may be only
+// lookPast links the site together without a hub that is overdue, as a back-off would. It may be only
 // this replica that can't reach a voter, and then its writes must get to a neighbour that can.
 func (s *planning) lookPast(hub Link) {
-	if hub.Pleads {
+	if hub.Overdue {
 		s.lookPastUntil = s.now + lookPastFor
 	}
 	if s.now >= s.lookPastUntil {
@@ -287,7 +297,7 @@ func (s *planning) lookPast(hub Link) {
 	for _, m := range s.dir.where(s.isUpper) {
 		s.keep = append(s.keep, m.Name)
 		l, linked := s.linkTo(m.Name)
-		if linked && m.Name != hub.Peer.Name && !l.Full && !l.Pleads && l.Quiet < doubtAfter && !slices.Contains(s.dir.rumours, m) {
+		if linked && m.Name != hub.Peer.Name && !l.Full && !l.Overdue && l.Quiet < doubtAfter && !slices.Contains(s.dir.rumours, m) {
 			s.lastOther = s.now
 			return
 		}
@@ -326,7 +336,6 @@ func (s *planning) dialVoters(outOfTouch time.Duration) {
 	}
 	if s.now >= s.nextUplink || s.nextUplink-s.now > every { // or a spare's wait is now too long
 		s.nextUplink = s.now + every
-		s.lookout.attempt(s.now, len(voters))
 		s.dialAddr(s.targetOf(s.nextVoter(voters)), 0)
 	}
 }
@@ -337,31 +346,30 @@ func (s *planning) checkWithVoter(hub Link, outage time.Duration) {
 	voters := s.dir.seatedVoters()
 	due := outage >= checkAfter || s.now-s.checkedAt >= checkAnyway || hub.Doubted && s.now >= s.nextDoubt
 	every := min(max(outage, checkAfter)/4, checkEveryMax)
-	watched := s.watching
-	if s.watching = s.hearsPlea(); s.watching {
-		if due, every = true, checkAfter/4; !watched {
+	tried := s.trying
+	if s.trying = hub.Overdue && hub.InUse; s.trying {
+		if due, every = true, checkAfter/4; !tried {
 			s.nextCheck = s.now
 		}
 	}
 	if !due || s.now < s.nextCheck || len(voters) == 0 {
 		return
 	}
-	if slices.ContainsFunc(s.links, func(l Link) bool { return s.dir.isSeated(l.Peer) && l.Hops != NoRoute }) {
+	if s.reachesVoter() {
 		return
 	}
 	s.nextCheck = s.now + every/2 + time.Duration(s.rand.Int64N(int64(every/2)))
-	s.lookout.attempt(s.now, len(voters))
 	s.dial(s.nextVoter(voters), 0)
 }
 
-func (s *planning) hearsPlea() bool {
-	return slices.ContainsFunc(s.links, func(l Link) bool { return l.Pleads })
+// stuck reports whether the only way is one that is overdue or the last choice, and is no voter.
+// It may be that this replica finds no rival only because it dials the wrong addresses.
+func (s *planning) stuck() bool {
+	return slices.ContainsFunc(s.links, func(l Link) bool { return l.InUse && (l.Full || l.Overdue) }) && !s.reachesVoter()
 }
 
-// stuck reports whether the only way is one that has been backed off, or would be but for an outage.
-// What looks like one may be only that this replica dials the wrong addresses.
-func (s *planning) stuck() bool {
-	return slices.ContainsFunc(s.links, func(l Link) bool { return l.InUse && (l.Full || l.Pleads && s.CutOff) })
+func (s *planning) reachesVoter() bool {
+	return slices.ContainsFunc(s.links, func(l Link) bool { return s.dir.isSeated(l.Peer) && l.Hops != NoRoute })
 }
 
 // doubtRoster tries a voter that may be new. A replica whose only way is a laptop that it has backed off
@@ -382,7 +390,7 @@ func (s *planning) keepUplinks(upper Link, found bool, outOfTouch time.Duration)
 	var uplinks []Link
 	for _, l := range s.links {
 		// Any voter counts as the primary, or a laptop that chanced on it would keep its own uplink.
-		needed := !found || int(upper.Hops) > int(max(l.Hops, 1))+1 || upper.Pleads && !l.Used
+		needed := !found || int(upper.Hops) > int(max(l.Hops, 1))+1 || upper.Overdue && !l.Used
 		if l.Dialed && l.Known && needed && (s.dir.isSeated(l.Peer) || (l.InUse && l.Hops != NoRoute)) {
 			uplinks = append(uplinks, l)
 		}

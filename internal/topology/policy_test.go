@@ -166,12 +166,12 @@ func TestVoterWithTheOnlyMembersNameDialsThatMember(t *testing.T) {
 
 // All the voters that it knows of may have moved, and then its dials would excuse a thief for ever.
 func TestALaptopThatSeesAnOutageBehindAHubThatClaimsAWayDialsItsSeeds(t *testing.T) {
-	for _, pleads := range []bool{false, true} {
+	for _, overdue := range []bool{false, true} {
 		hub := linkTo("a1", 2, true)
-		hub.Pleads = pleads
+		hub.Overdue = overdue
 		p := NewPolicy(NewDirectory(cast["a2"], everybody), []string{"b-server"}, rand.New(rand.NewPCG(1, 2)), 0)
-		if dialed, _ := run(p, false, []Link{hub}); slices.Contains(dialed, "b-server") != pleads {
-			t.Errorf("pleads is %v, and it dialed %q", pleads, dialed)
+		if dialed, _ := run(p, false, []Link{hub}); slices.Contains(dialed, "b-server") != overdue {
+			t.Errorf("overdue is %v, and it dialed %q", overdue, dialed)
 		}
 	}
 }

@@ -31,11 +31,10 @@ type Router struct {
 	primaryChanges uint64
 	lost           bool // the primary is out of reach
 	lostAt         time.Duration
+	ledAt          time.Duration // when a voter last was the primary, or had a link to it
 
-	beacon       *wire.Beacon  // the newest
-	beaconAt     time.Duration // when it came
-	accounts     map[trust.KeyID]*account
-	voterHeardAt time.Duration // by this replica itself
+	beacon   *wire.Beacon // the newest
+	accounts map[trust.KeyID]*account
 
 	// The last sign of the primary that rests on no laptop's word, and the beacon that was the newest then.
 	provenAt     time.Duration
@@ -54,7 +53,12 @@ type Seat struct {
 	Leader string // empty if there is none
 	Link   *Peer  // to the leader, if that is another voter and in reach
 	Fed    bool   // the group brings all the commits that there are
+	Voting bool   // it takes part in the group, so only the network can be keeping it from the leader
 }
+
+func (s *Seat) leads(self wire.Member) bool { return s != nil && s.Leader == self.Name }
+
+func (s *Seat) linked() bool { return s != nil && s.Link != nil }
 
 // Needs is what a replica asks of its upstream just now.
 type Needs struct {
@@ -62,6 +66,7 @@ type Needs struct {
 	VotersOnly bool  // it can take commits from no others
 	NoCommits  bool  // it has no room for any
 	Saving     bool  // it takes none until its disk has caught up
+	Starved    bool  // its own machine hardly runs it, so it would do no better than a peer in that state
 }
 
 const (
@@ -82,7 +87,7 @@ const (
 
 // NewRouter returns a router that has no way to the primary yet.
 func NewRouter(dir *Directory, log Log, diary *slog.Logger, now time.Duration) *Router {
-	return &Router{dir: dir, log: log, diary: diary, hops: NoRoute, lost: true, lostAt: now, provenAt: now, accounts: map[trust.KeyID]*account{}}
+	return &Router{dir: dir, log: log, diary: diary, hops: NoRoute, lost: true, lostAt: now, ledAt: now, provenAt: now, accounts: map[trust.KeyID]*account{}}
 }
 
 // Add takes a peer whose link has opened.
@@ -147,7 +152,7 @@ func (r *Router) Unproven(now time.Duration) time.Duration {
 // Describe fills in what a Status tells a peer about the route.
 func (r *Router) Describe(s *wire.Status, to *Peer, seated bool) {
 	s.Hops, s.Primary, s.Follow = r.hops, r.primary, to == r.source
-	if to == r.parent && !seated {
+	if to == r.parent && (!seated || r.hops > 1) {
 		s.Hops, s.Primary = NoRoute, "" // the parent must not think that there is a way through here
 	}
 }
@@ -170,6 +175,9 @@ func (r *Router) Horizon(commitsFlow bool) bayou.CSN {
 // Choose picks the parent and the source. It reports whether the primary came in reach, or went.
 func (r *Router) Choose(now time.Duration, needs Needs) (changed bool) {
 	usable := make([]*Peer, 0, 8)
+	for _, p := range r.peers {
+		p.starved = p.status.Starved && !needs.Starved
+	}
 	for _, p := range r.peers {
 		if (!needs.VotersOnly || p.Role == wire.Voter) && !r.HeldDown(p, now) {
 			usable = append(usable, p)
@@ -215,30 +223,43 @@ func (r *Router) Choose(now time.Duration, needs Needs) (changed bool) {
 // HeldDown reports whether a link that this replica has dialed out of its site must stay idle.
 func (r *Router) HeldDown(p *Peer, now time.Duration) bool {
 	isHub := func(o *Peer) bool {
-		return o.Dialed != nil && !o.far && o.greeted && !o.backedOff && now-o.heardAt < doubtAfter && r.dir.outranks(o.Member)
+		return o.Dialed != nil && !o.far && o.greeted && !o.lastChoice() && now-o.heardAt < doubtAfter && r.dir.outranks(o.Member)
 	}
 	if p.Dialed == nil || !p.far || p == r.source || p == r.parent {
 		return false
 	}
 	return slices.ContainsFunc(r.peers, func(o *Peer) bool {
-		onlyWatches := o.pleads && (o.routed() || now-p.heardAt >= unheardAfter) // see outage.go
-		return isHub(o) && (now-p.Opened < holdDown+p.roundTrip || onlyWatches)
+		onTrial := o.overdue && (o.routed() || now-p.heardAt >= steadyGapMax) // see progress.go
+		return isHub(o) && (now-p.Opened < holdDown+p.roundTrip || onTrial)
 	})
 }
 
-// routeInGroup is for a seated voter, whose parent is the primary itself.
+// Bypasses reports whether a link that is held down is to take a few waiting writes all the same, since the hub
+// has no way for them. A hub whose link has returned with this one gets a moment to say so.
+func (r *Router) Bypasses(p *Peer, now time.Duration) bool {
+	stalled := r.parent == nil && now-p.Opened >= p.roundTrip+patience || r.parent != nil && r.parent.overdue
+	return stalled && p.hasWay() && r.HeldDown(p, now)
+}
+
+// routeInGroup is for a seated voter, whose parent is the primary itself. Once an election would
+// be over, it takes any way that another voter or a camp has to a primary.
 func (r *Router) routeInGroup(now time.Duration, seat *Seat) (primary string) {
-	switch r.parent = seat.Link; {
-	case seat.Leader == r.dir.self.Name:
+	switch {
+	case seat.leads(r.dir.self):
 		r.hops = 0
-	case r.parent != nil:
+	case seat.linked():
 		r.hops = 1
+	case seat.Voting && now-r.ledAt > 2*ElectionGrace:
+		return r.routeByHops(now, slices.DeleteFunc(slices.Clone(r.peers), func(p *Peer) bool {
+			return p.status.Primary == "" || p.status.Primary == r.dir.self.Name || p.status.Hops == 0
+		}))
 	default:
-		if r.primaryChanges == 0 || r.OutOfTouch(now) > ElectionGrace {
+		if r.parent = nil; r.primaryChanges == 0 || now-r.ledAt > ElectionGrace {
 			r.hops = NoRoute
 		}
 		return ""
 	}
+	r.parent, r.ledAt = seat.Link, now
 	return seat.Leader
 }
 
@@ -271,6 +292,9 @@ func (r *Router) Awaiting(now time.Duration) bool {
 
 func (r *Router) chooseSource(now time.Duration, usable []*Peer) *Peer {
 	head, parent, source := r.log.Head().Commit, r.parent, r.source
+	if !slices.Contains(usable, parent) {
+		parent = nil // a camp carries a voter's writes, but has no commits for it
+	}
 	has := func(p *Peer, more bayou.CSN) bool { return p != nil && p.status.Commit > head+more }
 	var ahead *Peer
 	for _, p := range usable {
@@ -281,17 +305,19 @@ func (r *Router) chooseSource(now time.Duration, usable []*Peer) *Peer {
 	if ahead == nil {
 		r.fedAt = now
 	}
-	finishing := has(source, 0) && !source.backedOff && slices.Contains(usable, source)
+	finishing := has(source, 0) && !source.lastChoice() && slices.Contains(usable, source)
 	switch {
-	case r.Awaiting(now) && (ahead == nil || ahead.far):
+	case r.Awaiting(now) && (ahead == nil || ahead.far || ahead.starved):
 		return source
-	case ahead == nil || ahead.backedOff && parent != nil && !parent.backedOff:
+	case parent != nil && parent.starved && (ahead == nil || ahead.starved):
+		return cmp.Or(newcomer(usable, now), parent)
+	case ahead == nil || ahead.lastChoice() && parent != nil && !parent.lastChoice():
 		return cmp.Or(parent, newcomer(usable, now))
-	case !ahead.far && !ahead.backedOff && has(ahead, backlogCommits) && (parent == nil || parent.far) && !(finishing && !source.far):
+	case !ahead.far && !ahead.lastChoice() && has(ahead, backlogCommits) && (parent == nil || parent.far) && !(finishing && !source.far):
 		return ahead // somebody in the site has them
-	case finishing && (!source.far && parent != nil && parent.far || !has(parent, 0) || parent.backedOff):
+	case finishing && (!source.far && parent != nil && parent.far || !has(parent, 0) || parent.lastChoice()):
 		return source
-	case parent == nil || parent.backedOff && !ahead.backedOff:
+	case parent == nil || parent.lastChoice() && !ahead.lastChoice():
 		return ahead
 	case has(parent, 0) || source != parent || now-r.fedAt < quietSource+parent.roundTrip:
 		return parent

@@ -45,6 +45,13 @@ func (d *desk) link(name string, hops uint8, commit bayou.CSN) *Peer {
 	return p
 }
 
+// withRival links a standby voter to a laptop that has an upstream, as soon as that is overdue.
+func (d *desk) withRival() {
+	if p := d.Parent(); p.overdue && len(d.peers) == 1 {
+		d.link("v3", 1, 0)
+	}
+}
+
 func (d *desk) hear(p *Peer, hops uint8, commit bayou.CSN) {
 	p.Hear(wire.Status{Hops: hops, Commit: commit, Primary: "v1"}, d.now)
 	d.Choose(d.now, d.needs)
@@ -67,7 +74,10 @@ func (d *desk) pass(long time.Duration, each func()) {
 }
 
 func (d *desk) beaconAt(commit bayou.CSN) func() {
-	return func() { d.SetBeacon(&wire.Beacon{Count: uint64(d.now), Commit: commit}, d.now) }
+	return func() {
+		d.SetBeacon(&wire.Beacon{Count: uint64(d.now), Commit: commit})
+		d.Brought(d.Parent(), d.Beacon())
+	}
 }
 
 func (d *desk) expect(when, parent, source string) {
@@ -192,9 +202,11 @@ func TestAPeerThatIsBackedOffIsTheLastChoiceOnEveryLinkUntilItsTimeIsUp(t *testi
 	for name, lasts := range map[string]time.Duration{"a-server": serverBackOff, "a1": laptopBackOff} {
 		d := newDesk(t, "a2")
 		p := d.link(name, 2, 0)
-		if d.pass(stallMax, nil); !p.BackedOff() {
+		if d.pass(stallMax, d.withRival); !p.BackedOff() {
 			t.Fatalf("%s has brought no beacon, and is not backed off", name)
 		}
+		d.Remove(d.peers[1])
+		d.pass(tick, nil)
 		d.expect("for want of any other", name, name)
 		d.Remove(p)
 		d.link(name, 2, 0)
@@ -211,7 +223,7 @@ func TestOnlyALaptopOwesTheCommitsOfWaitingWrites(t *testing.T) {
 		d := newDesk(t, "a2")
 		p := d.link(name, 2, 0)
 		d.waiting = []bayou.Name{{Stream: 7, Seq: 1}}
-		if d.pass(stallMax+time.Second, d.beaconAt(0)); p.BackedOff() != owes {
+		if d.pass(stallMax+time.Second, func() { d.beaconAt(0)(); d.withRival() }); p.BackedOff() != owes {
 			t.Errorf("%s: backed off is %v", name, p.BackedOff())
 		}
 	}
@@ -260,7 +272,7 @@ func TestOnlyAVotersCommitsStandForABeaconAndNotForEver(t *testing.T) {
 				want = stallMax
 			}
 			for !p.BackedOff() && d.now < 2*want {
-				d.pass(tick, func() { d.Fed(bytesPerSecond, d.now) })
+				d.pass(tick, func() { d.Fed(bytesPerSecond, d.now); d.withRival() })
 			}
 			if d.now != want {
 				t.Errorf("%s was kept for %v by %d bytes a second, want %v", name, d.now, bytesPerSecond, want)

@@ -61,6 +61,8 @@ func (e *Encoder) Encode(m Message) []byte {
 		return appendControl(head, helloBody{m, pairsOf(m.Tips)})
 	case Status, Config, Sites, Census, Clocks, Hashes, Evidence:
 		return appendControl(head, m)
+	case Offer, Want, After, Fetch, Fetched:
+		return appendControl(head, m)
 	case Have:
 		return appendControl(head, pairsOf(m.Names))
 	case Ask:
@@ -122,6 +124,16 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 		return decodeStatus(body)
 	case kindHave:
 		return decodeHave(body)
+	case kindOffer:
+		return decodeBounded[Offer](body)
+	case kindWant:
+		return decodeBounded[Want](body)
+	case kindAfter:
+		return decodeBounded[After](body)
+	case kindFetch:
+		return decodeBounded[Fetch](body)
+	case kindFetched:
+		return decodeBounded[Fetched](body)
 	case kindConfig:
 		return decodeConfig(body)
 	case kindSites:

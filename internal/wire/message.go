@@ -97,7 +97,7 @@ type Status struct {
 	Base      BaseID    `cbor:"21,keyasint,omitempty"` // the one that the sender hands out
 	Wish      BaseWish  `cbor:"22,keyasint,omitempty"`
 	Laden     bool      `cbor:"27,keyasint,omitempty"` // its tail is too long to trade writes with another site
-	Defer     bool      `cbor:"29,keyasint,omitempty"` // send no backlog yet: it is taking another neighbour's
+	Starved   bool      `cbor:"30,keyasint,omitempty"` // its machine hardly runs it, so any other way is better
 }
 
 // An Absence is what a camp's server says for the sake of its site's holds.
@@ -237,6 +237,11 @@ const (
 	kindColumnCommitsLess // without the entries that have gone as receipts
 	kindPart
 	kindClocks
+	kindOffer
+	kindWant
+	kindAfter
+	kindFetch
+	kindFetched
 
 	// These kinds are ignored by a release that doesn't know them, so they need
 	// no new link version. They must not use the column coder, whose two ends would fall out of

@@ -26,6 +26,8 @@ var faults = []fault{
 	{"one-way cut", (*world).cutOneWay},
 	{"flapping", (*world).flap},
 	{"cut pairs", (*world).cutPairs},
+	{"one path", (*world).leaveOnePath},
+	{"crawl", (*world).crawlOne},
 	{"36-hour cut", (*world).cutForLong},
 	{"slow log", (*world).starve},
 	{"stalled connection", (*world).stallConnection},
@@ -161,6 +163,41 @@ func (w *world) cutPairs(m *machine) bool {
 		}
 	}
 	return true
+}
+
+// leaveOnePath cuts a site off from all others but one, which may be a camp or an office.
+func (w *world) leaveOnePath(m *machine) bool {
+	w.cutAllBut(m.site, pick(w.chance, w.sites...), w.now+w.between(5*time.Second, 25*time.Second))
+	return true
+}
+
+func (w *world) cutAllBut(s, relay *site, until time.Duration) {
+	for _, m := range w.membersOf(s) {
+		for _, o := range w.where(func(o *machine) bool { return o.site != s && o.site != relay }) {
+			w.cuts[[2]*machine{m, o}], w.cuts[[2]*machine{o, m}] = until, until
+		}
+	}
+}
+
+func (w *world) crawlOne(m *machine) bool {
+	if m.process == nil || m.process.paused {
+		return false
+	}
+	m.process.crawl(w.roughly(100*ms, 2*time.Second), w.roughly(2*ms, 50*ms), w.now+w.spell())
+	return true
+}
+
+// crawl lets the process run only for moments, as on a machine that swaps.
+func (p *process) crawl(stopped, running, until time.Duration) {
+	w := p.world
+	if p.paused = w.now < until; p.paused {
+		w.afterFault(stopped, func() {
+			p.resume()
+			w.afterFault(running, func() { p.crawl(stopped, running, until) })
+		})
+	} else {
+		p.resume()
+	}
 }
 
 // cutForLong has every clock jump in the middle of a cut, once links across it have died.

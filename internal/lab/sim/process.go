@@ -36,6 +36,7 @@ type process struct {
 
 	lanes        [replica.LaneCount]lane
 	tick, answer timer
+	tickDue      time.Duration
 
 	watch
 }
@@ -58,7 +59,7 @@ func startProcess(m *machine) {
 	}))
 	m.process = p
 	m.disk.history.sync() // it may have adopted a base
-	p.tick = timer{owner: p, fire: func() { p.step(replica.Tick{}) }}
+	p.tick = timer{owner: p, fire: func() { p.step(replica.Tick{Late: max(w.now-p.tickDue, 0)}) }}
 	p.answer = timer{owner: p, fire: p.answerWaiting}
 	p.saved, p.syncedCommit, p.hadAtStart = bayou.Vector{}, p.history.Synced(), m.mark.current.hadCommit
 	for _, write := range must(tail.Load()) {
@@ -119,6 +120,7 @@ func (p *process) step(in replica.Input) replica.Output {
 	}
 	if out.NextTick > 0 {
 		p.tick.reset(out.NextTick)
+		p.tickDue = p.tick.due
 	}
 	if out.Mark != nil {
 		p.keepMark(*out.Mark)

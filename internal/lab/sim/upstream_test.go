@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"emberline/client"
-	"emberline/internal/knownbug"
 	"emberline/internal/lab/link"
 	"emberline/internal/wire"
 )
@@ -116,7 +115,7 @@ func TestACampKeepsItsHubThroughCutsThatAreTooShortToNotice(t *testing.T) {
 		f.run(7000 * ms)
 	}
 	camp.cut(0)
-	knownbug.Stands(t, "settle-14", f.trySettlingByOneHub())
+	f.settleByOneHub()
 }
 
 // The link carries these cancels in 46 s. Their results are short, so few bytes come down meanwhile.
@@ -196,11 +195,10 @@ func TestTwoCampsShareTheUploadOfABacklogThatBothHold(t *testing.T) {
 	for _, camp := range f.camps() {
 		sent += int(camp.up.carried)
 	}
-	var symptom error
+	t.Logf("it took %v and %d bytes", took, sent)
 	if backlog := count * noteBytes; took > settleMax || sent > backlog*3/2 {
-		symptom = fmt.Errorf("it took %v, and the camps sent %d bytes for a backlog of %d", took, sent, backlog)
+		t.Errorf("it took %v, and the camps sent %d bytes for a backlog of %d", took, sent, backlog)
 	}
-	knownbug.Stands(t, "backlog-3", symptom)
 }
 
 // The server lacks some commits too, so the backlog that each laptop holds doesn't follow on from its log at first.

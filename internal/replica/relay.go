@@ -1,0 +1,152 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"emberline/internal/antientropy"
+	"emberline/internal/auth"
+	"emberline/internal/commit"
+	"emberline/internal/wire"
+)
+
+// This file has the questions that travel toward the primary, and whose answers come back by the same path.
+
+func (r *Replica) parentLink() *Link {
+	return r.links.find(func(l *Link) bool { return l.peer == r.router.Parent() })
+}
+
+// pathUp returns the link on which to pass a question on, or nil, and the path that it then has.
+func (r *Replica) pathUp(from *Link, path wire.Path) (*Link, wire.Path) {
+	up := r.parentLink()
+	if up == nil || up == from || up.session.Crowded() || len(path) == wire.PathMax {
+		return nil, nil
+	}
+	return up, append(slices.Clip(path), from.key.ID)
+}
+
+// pathDown is the same for an answer whose path is not empty.
+func (r *Replica) pathDown(path wire.Path) (*Link, wire.Path) {
+	last := len(path) - 1
+	return r.links.find(func(l *Link) bool { return l.key.ID == path[last] && l.peer.Greeted() && !l.session.Crowded() }), path[:last]
+}
+
+// receiveOffer answers an offer of writes. A voter leaves that to the primary, since two camps may send to different voters.
+func (r *Replica) receiveOffer(l *Link, m wire.Offer) error {
+	sender, kind := [8]byte(l.key.ID), l.kind
+	if len(m.Path) > 0 {
+		if !l.inGroup() {
+			return errors.New("only voters pass offers on")
+		}
+		sender, kind = m.Path[0], antientropy.Far
+	} else if err := l.session.HearOffer(m); err != nil {
+		return err
+	}
+	if up, path := r.pathUp(l, m.Path); up != nil && up.inGroup() {
+		m.Path = path
+		up.session.Send(m)
+	} else {
+		sendWant(l, r.intake.Answer(sender, m, kind, r.Now()))
+	}
+	return nil
+}
+
+func (r *Replica) receiveWant(l *Link, m wire.Want) {
+	if len(m.Path) == 0 {
+		l.session.HearWant(m, r.Now())
+	} else if down, path := r.pathDown(m.Path); down != nil && l.inGroup() {
+		m.Path = path
+		sendWant(down, m)
+	}
+}
+
+func sendWant(l *Link, m wire.Want) {
+	if len(m.Path) == 0 {
+		l.session.SendWant(m)
+	} else {
+		l.session.Send(m)
+	}
+}
+
+// takeRanges adds to the log the writes that came out of turn, once all that they passed is there.
+func (r *Replica) takeRanges() {
+	for next := r.intake.Next(); next != nil; next = r.intake.Next() {
+		fresh, err := next.From.HearWrites(next.Writes, false)
+		if r.db.keep(fresh); err != nil {
+			r.hangUp(r.links.find(func(l *Link) bool { return l.session == next.From }))
+		}
+	}
+}
+
+// A voter needs each commit with its request, which a camp doesn't have. So one whose way to the primary
+// leads through a camp fetches them from the voter beyond. It asks for one message at a time, which leaves
+// most of the camp's link to the camp.
+
+const (
+	// fetchPatience is how long a question or its answer may take, before it counts as lost.
+	fetchPatience = 5 * time.Second
+	// fetchGapMin bounds the reading and signing that one link can ask of a voter.
+	fetchGapMin = planEvery / 2
+)
+
+func (r *Replica) fetchIfDue(now time.Duration) {
+	up := r.parentLink()
+	if r.voter.seated() && up != nil && !up.toVoter() && up.peer.Status().Commit > r.db.head() && now >= up.fetchAt {
+		up.fetchAt = now + fetchPatience
+		up.session.Send(wire.Fetch{After: r.db.head()})
+	}
+}
+
+func (r *Replica) receiveFetch(l *Link, m wire.Fetch) error {
+	if !r.isVoter() {
+		if up, path := r.pathUp(l, m.Path); up != nil && (len(m.Path) > 0 || l.toVoter()) {
+			up.session.Send(wire.Fetch{Path: path, After: m.After})
+		}
+		return nil
+	}
+	if len(m.Path) == 0 || !r.hasSeat(m.Path[0]) || !r.voter.fed() || m.After >= r.db.head() || r.Now() < l.fetchAt {
+		return nil
+	}
+	l.fetchAt = r.Now() + fetchGapMin
+	b, err := antientropy.ForVoter(r.History, m.After, r.db.head())
+	if err != nil {
+		r.Log.Warn("commits could not be read for a voter behind a camp", "after", m.After, "err", err)
+		return nil // the damage will show again where it can be dealt with
+	}
+	answer := wire.Fetched{Path: m.Path, Block: wire.AppendWithRequests(nil, b), Sealer: r.members.sealer}
+	answer.Signature = r.Seals.Sign(answer.Statement())
+	l.session.Send(answer)
+	return nil
+}
+
+func (r *Replica) hasSeat(key [8]byte) bool {
+	return slices.ContainsFunc(r.members.roster.Names(), func(name string) bool { return r.members.roster.Has(commit.Voter{Name: name, Key: key}) })
+}
+
+func (r *Replica) receiveFetched(l *Link, m wire.Fetched) error {
+	if l.peer != r.router.Parent() {
+		return nil
+	}
+	if len(m.Path) > 0 {
+		if down, path := r.pathDown(m.Path); down != nil {
+			m.Path = path
+			down.session.Send(m)
+		}
+		return nil
+	}
+	if !r.voter.seated() || !r.hasSeat(m.Sealer) || auth.Disowned(m.Sealer, r.db.log.Tables(), r.members.roster) {
+		return nil
+	}
+	if err := r.members.sealers.CheckFetched(m); err != nil {
+		return err
+	}
+	b, err := wire.UnpackWithRequests(m.Block)
+	if err != nil || b.First > r.db.head()+1 { // it may have been meant for an earlier run
+		return err
+	}
+	if b.Last() > r.db.head() {
+		l.fetchAt = r.Now() + fetchGapMin
+	}
+	return r.receiveCommits(wire.Voter, b)
+}
