@@ -32,8 +32,9 @@ type Range struct {
 	Writes wire.Writes
 	From   *Session
 
+	After wire.After
+
 	sender [8]byte
-	after  wire.Names
 	spans  []wire.Span
 	bytes  int
 	cameAt time.Duration
@@ -116,37 +117,44 @@ func covered(span wire.Span, by []wire.Span) uint64 {
 
 func (in *Intake) holds(n bayou.Name) bool { return in.log.Held(n.Stream) >= n.Seq }
 
-// Delays takes note of a message of writes. If that has come out of turn, it keeps it, and reports true.
-// It may drop such a range at any time, since the sender then sends it again.
-func (in *Intake) Delays(sender [8]byte, from *Session, writes wire.Writes, now time.Duration) bool {
+// Early takes note of a message of writes, and returns it as a Range if it has come out of turn.
+func (in *Intake) Early(sender [8]byte, from *Session, writes wire.Writes, now time.Duration) *Range {
+	after := from.after
+	if from.after = (wire.After{}); len(after.Path) > 0 {
+		sender = after.Path[0]
+	}
 	if p := in.promises[sender]; p != nil && isBacklog(writes) {
 		p.heardAt = now
 	}
-	after := slices.DeleteFunc(from.after, in.holds)
-	if from.after = nil; len(after) == 0 {
-		return false
+	bytes := 16 * len(after.Names)
+	if after.Names = slices.DeleteFunc(after.Names, in.holds); len(after.Names) == 0 {
+		return nil
 	}
-	r := &Range{Writes: writes, From: from, sender: sender, after: after, bytes: memoryOf(writes) + 16*cap(after), cameAt: now}
-	r.spans, _ = spansOf(writes)
+	from.noteLast(writes)
+	return &Range{Writes: writes, From: from, After: after, sender: sender, bytes: bytes + memoryOf(writes), cameAt: now}
+}
+
+// Keep holds a range until its turn. It may drop one at any time, since the sender then sends it again.
+func (in *Intake) Keep(r *Range) {
+	r.spans, _ = spansOf(r.Writes)
 	bytes, ranges := r.bytes, 1
 	for _, o := range in.early {
-		if o.sender == sender {
+		if o.sender == r.sender {
 			bytes, ranges = bytes+o.bytes, ranges+1
 		}
 	}
 	if bytes <= earlyBytesMax && ranges <= earlyRangesMax {
 		in.early = append(in.early, r)
 	}
-	return true
 }
 
 // Next returns a range whose turn has come, or nil.
 func (in *Intake) Next() *Range {
 	for i, r := range in.early {
-		for len(r.after) > 0 && in.holds(r.after[0]) {
-			r.after = r.after[1:]
+		for len(r.After.Names) > 0 && in.holds(r.After.Names[0]) {
+			r.After.Names = r.After.Names[1:]
 		}
-		if len(r.after) == 0 {
+		if len(r.After.Names) == 0 {
 			in.early = slices.Delete(in.early, i, i+1)
 			return r
 		}
@@ -162,7 +170,7 @@ func (in *Intake) Tick(now time.Duration) {
 
 // receiving is a session's part in its peer's upload.
 type receiving struct {
-	after   wire.Names                  // what the next Writes must wait for
+	after   wire.After                  // what the next Writes must wait for
 	awaited map[bayou.Stream]awaitedSeq // the streams with writes that were offered, and that the peer doesn't know to be here
 }
 
@@ -185,7 +193,7 @@ func (s *Session) HearOffer(offer wire.Offer) error {
 }
 
 // HearAfter takes the condition of the next Writes.
-func (s *Session) HearAfter(m wire.After) { s.after = m.Names }
+func (s *Session) HearAfter(m wire.After) { s.after = m }
 
 // SendWant answers an Offer, and adds what has arrived here since the last answer.
 func (s *Session) SendWant(want wire.Want) {

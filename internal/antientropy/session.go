@@ -83,10 +83,7 @@ const repeatsMax = 128
 // error. If bytes are dear, a peer that sends a backlog again is told how far this replica is.
 func (s *Session) HearWrites(writes wire.Writes, far bool) (fresh []*bayou.Write, err error) {
 	fresh, err = s.log.Receive(s.peer, writes)
-	// An urgent write may wait for the very backlog that is held off until the session has drained.
-	if len(writes) > 0 && (IsBulk(writes) || !s.log.IsUrgent(writes[len(writes)-1])) {
-		s.lastWrite = writes[len(writes)-1].Name
-	}
+	s.noteLast(writes)
 	if far && len(fresh) < len(writes) && (IsBulk(writes) || len(writes)-len(fresh) >= repeatsMax) {
 		var have wire.Have
 		for _, w := range writes {
@@ -97,6 +94,13 @@ func (s *Session) HearWrites(writes wire.Writes, far bool) (fresh []*bayou.Write
 		s.Send(have)
 	}
 	return fresh, err
+}
+
+func (s *Session) noteLast(writes wire.Writes) {
+	// An urgent write may wait for the very backlog that is held off until the session has drained.
+	if len(writes) > 0 && (IsBulk(writes) || !s.log.IsUrgent(writes[len(writes)-1])) {
+		s.lastWrite = writes[len(writes)-1].Name
+	}
 }
 
 // Reached records that the peer has the commits up to c, or that they are on their way.

@@ -17,7 +17,7 @@ import (
 // the receiver for all that it has passed, so no write overtakes one that its origin had seen.
 //
 // No sender relies on another. It keeps each range until the receiver holds all of it, and
-// sends the oldest regardless once its patience is up, or if a link between sites would stand idle.
+// sends the oldest regardless once its patience is up. It also helps out where a link between sites would stand idle.
 //
 // A round trip between sites is dear, so there a sender waits for no answer until one shows that it has company.
 type upload struct {
@@ -114,14 +114,29 @@ func (s *Session) nextWrites(messages []wire.Message, now time.Duration, t Terms
 	}
 	messages = u.poll(messages, now, pace)
 	next := slices.IndexFunc(u.ranges, func(r *writeRange) bool { return r.step == wanted })
-	if idle := t.Kind == Far && u.underWay() == 0; len(u.ranges) > 0 && (idle || now >= u.deadline) {
-		next = 0
-		clear(u.ranges[0].skip)
+	regardless := -1
+	if len(u.ranges) > 0 && now >= u.deadline {
+		regardless = 0
+	} else if t.Kind == Far && u.underWay() == 0 {
+		regardless = u.lastSkipped() // which its sender would come to last
+	}
+	if regardless >= 0 {
+		next = regardless
+		clear(u.ranges[next].skip)
 	}
 	if next < 0 {
 		return messages, nil
 	}
 	return s.sendRange(messages, next, now)
+}
+
+func (u *upload) lastSkipped() int {
+	for i, r := range slices.Backward(u.ranges) {
+		if r.step == skipped {
+			return i
+		}
+	}
+	return -1
 }
 
 func byCount(a, b wire.Span) int { return int(a.Count) - int(b.Count) }

@@ -8,6 +8,7 @@ import (
 	"emberline/internal/antientropy"
 	"emberline/internal/auth"
 	"emberline/internal/commit"
+	"emberline/internal/state"
 	"emberline/internal/wire"
 )
 
@@ -66,6 +67,21 @@ func sendWant(l *Link, m wire.Want) {
 		l.session.SendWant(m)
 	} else {
 		l.session.Send(m)
+	}
+}
+
+// receiveRange keeps writes that have come out of turn. A voter leaves that to the primary too, since the camp's next link may
+// be to another voter. The range then passes the writes that are on their way there from here, and so must wait for those as well.
+func (r *Replica) receiveRange(from auth.Key, early *antientropy.Range) {
+	up, after := r.parentLink(), early.After
+	if up == nil || !up.inGroup() || up.session.Crowded() || len(after.Path) == wire.PathMax {
+		r.intake.Keep(early)
+		return
+	}
+	if after.Names = append(after.Names, r.db.log.Tips()...); len(after.Names) <= wire.ListMax {
+		after.Path = append(after.Path, from.ID)
+		up.session.Send(after)
+		up.session.Send(early.Writes)
 	}
 }
 
@@ -135,7 +151,8 @@ func (r *Replica) receiveFetched(l *Link, m wire.Fetched) error {
 		}
 		return nil
 	}
-	if !r.voter.seated() || !r.hasSeat(m.Sealer) || auth.Disowned(m.Sealer, r.db.log.Tables(), r.members.roster) {
+	revoked := r.db.log.Tables().Revocations()
+	if !r.voter.seated() || r.members.roster.HasRemoved(m.Sealer) || revoked.Bars(&state.Author{Via: state.Credential{ID: m.Sealer}}) != state.CauseNone {
 		return nil
 	}
 	if err := r.members.sealers.CheckFetched(m); err != nil {

@@ -112,6 +112,7 @@ func TestOnlyAFloodOfCommitsExcusesAHubAndNotForEver(t *testing.T) {
 		g, liar := under(t, firstThief, allIsWell)
 		g.submit(new(Session), Submission{ID: "own:1", Body: cancelBody})
 		g.withOffice()
+		var bypassed time.Duration
 		for primary := newTestPrimary(); !liar.peer.BackedOff() && g.now < 2*excused; {
 			for range perSecond {
 				primary.Accept(fmt.Sprint("thief:", primary.Own().Seq), cancelBody, time.Unix(1e9, 0))
@@ -121,9 +122,13 @@ func TestOnlyAFloodOfCommitsExcusesAHubAndNotForEver(t *testing.T) {
 				g.say(liar, wire.Commits{Block: b})
 			}
 			g.passWithBeacons(time.Second, liar, g.db.head())
+			if l := g.links.named(office.Name, g.members.roster); l != nil && slices.Contains(idsIn(g.sent(l)...), "own:1") && bypassed == 0 {
+				bypassed = g.now
+			}
 		}
-		if g.now < excused || g.now > excused+2*time.Second {
-			t.Errorf("%d commits a second kept the laptop for %v, want %v", perSecond, g.now, excused)
+		// What he has brought is set against the time for which the rival has shown the link to be up.
+		if bypassed == 0 || bypassed > excused || g.now < excused || g.now > excused+5*time.Second {
+			t.Errorf("%d commits a second kept the write in for %v and the laptop for %v, want %v", perSecond, bypassed, g.now, excused)
 		}
 	}
 }

@@ -96,13 +96,16 @@ func (r *Router) Add(p *Peer, now time.Duration) {
 	r.peers = append(r.peers, p)
 }
 
-// Surplus reports whether a connection to a voter has come too late to be of use. Dials overlap,
+// Surplus reports whether a connection out of the site has come too late to be of use. Dials overlap,
 // so when a site's link returns, more of them succeed than it needs.
 func (r *Router) Surplus(p *Peer, now time.Duration) bool {
 	newUplink := func(o *Peer) bool {
 		return o.Dialed != nil && o.far && o.Role == wire.Voter && now-o.Opened < answerPatience
 	}
 	ahead := len(slices.DeleteFunc(slices.Clone(r.peers), func(o *Peer) bool { return !newUplink(o) }))
+	if p.Dialed != nil && p.far && p.Role == wire.Camp && r.dir.SiteOf(p.Name) != r.dir.self.Site && r.dir.KnowsAddr(p.Dialed.Addr) { // a visit
+		return r.source != nil && isVoter(r.source.Member) && (r.source.hasWay() || r.Awaiting(now))
+	}
 	return r.dir.self.Role != wire.Voter && newUplink(p) && ahead >= uplinksWanted
 }
 
@@ -223,7 +226,7 @@ func (r *Router) Choose(now time.Duration, needs Needs) (changed bool) {
 // HeldDown reports whether a link that this replica has dialed out of its site must stay idle.
 func (r *Router) HeldDown(p *Peer, now time.Duration) bool {
 	isHub := func(o *Peer) bool {
-		return o.Dialed != nil && !o.far && o.greeted && !o.lastChoice() && now-o.heardAt < doubtAfter && r.dir.outranks(o.Member)
+		return (o.Dialed != nil || o.overdue) && !o.far && o.greeted && !o.lastChoice() && now-o.heardAt < doubtAfter && r.dir.outranks(o.Member)
 	}
 	if p.Dialed == nil || !p.far || p == r.source || p == r.parent {
 		return false

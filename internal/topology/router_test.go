@@ -270,6 +270,8 @@ func TestOnlyAVotersCommitsStandForABeaconAndNotForEver(t *testing.T) {
 			p := d.link(name, 2, 0)
 			if name != "v1" {
 				want = stallMax
+			} else {
+				d.link("v3", 2, 0) // a hub has a standby all along
 			}
 			for !p.BackedOff() && d.now < 2*want {
 				d.pass(tick, func() { d.Fed(bytesPerSecond, d.now); d.withRival() })

@@ -19,11 +19,10 @@ const (
 	visitEvery    = 20 * time.Second
 
 	// A dial that nobody answers costs next to nothing. So a hub tries all who have not answered within
-	// firstSearchTakes, and then again in each searchTakes. Some of those dials are under way when the link
-	// returns, and their handshakes compete with the backlog, so a link that flaps gets few quick searches.
+	// firstSearchTakes, and then again in each searchTakes. It goes no faster, since some of those dials are under way
+	// when the link returns, and their handshakes compete with the backlog.
 	firstSearchTakes = time.Second
 	searchTakes      = 10 * time.Second
-	firstSearchEvery = time.Minute
 	// searchedMax bounds the dials in that time, since a thief can make members up.
 	searchedMax = 64
 )
@@ -64,9 +63,7 @@ func (s *planning) searchSites() {
 	c := &s.search
 	if c.answered == nil {
 		c.answered, c.next, c.turn = map[string]bool{}, s.now, s.rand.IntN(membersMax)
-		if c.quickUntil == 0 || s.now-c.quickUntil >= firstSearchEvery {
-			c.quickUntil = s.now + firstSearchTakes
-		}
+		c.quickUntil = s.now + firstSearchTakes
 	}
 	for _, l := range s.links {
 		c.answered[l.Peer.Name] = true

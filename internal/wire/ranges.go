@@ -43,6 +43,7 @@ type Want struct {
 // After says that the next Writes are a range sent out of turn, which must wait for the named writes.
 type After struct {
 	_     struct{} `cbor:",toarray"`
+	Path  Path
 	Names Names
 }
 
@@ -93,7 +94,7 @@ func (m Offer) inBounds() bool {
 }
 
 func (m Want) inBounds() bool    { return len(m.Path) <= PathMax && len(m.Skip) <= bayou.BlockEntriesMax }
-func (m After) inBounds() bool   { return len(m.Names) > 0 }
+func (m After) inBounds() bool   { return len(m.Path) <= PathMax }
 func (m Fetch) inBounds() bool   { return len(m.Path) <= PathMax }
 func (m Fetched) inBounds() bool { return len(m.Path) <= PathMax }
 
