@@ -26,11 +26,27 @@ type upload struct {
 	lastID uint64
 	held   bayou.Vector // by the receiver's word, in the streams of those
 
-	shared   bool            // new ranges wait for their answers
-	sharedAt time.Duration   // when an answer last showed another sender
-	deadline time.Duration   // of the oldest range
-	polledAt time.Duration   // when ranges were last offered again
-	doneAt   []time.Duration // when the latest ranges were sent or skipped
+	begun, metOthers bool            // see heed
+	shared           bool            // new ranges wait for their answers
+	sharedAt         time.Duration   // when an answer last showed another sender
+	deadline         time.Duration   // of the oldest range
+	polledAt         time.Duration   // when ranges were last offered again
+	doneAt           []time.Duration // when the latest ranges were sent or skipped
+}
+
+// Company is a replica's memory that another site is sending the same backlog. Its next link then asks
+// before it sends, or on a link that flaps it would spend each spell on repeats.
+type Company struct{ until time.Duration }
+
+// heed passes that knowledge between a link and its replica.
+func (u *upload) heed(c *Company, now time.Duration, log *bayou.Log) {
+	if u.metOthers {
+		c.until, u.metOthers = now+earlyKeptFor, false
+	}
+	if !u.begun && now < c.until && log.Uncommitted() >= repeatsMax {
+		u.shared, u.sharedAt, u.doneAt = true, now, slices.Repeat([]time.Duration{now}, polledMax)
+	}
+	u.begun = true
 }
 
 type writeRange struct {
@@ -90,11 +106,13 @@ func spansOf(writes wire.Writes) (spans []wire.Span, spanOf []int32) {
 // nextWrites returns the next writes to send, if any, and adds the messages that must go ahead of them.
 func (s *Session) nextWrites(messages []wire.Message, now time.Duration, t Terms, quota bayou.Quota) ([]wire.Message, wire.Writes) {
 	u, pace := &s.upload, t.Kind.Pace()
-	s.closeRanges(now, pace)
+	if s.closeRanges(now, pace); t.Company != nil && t.Kind == Far {
+		u.heed(t.Company, now, s.log)
+	}
 	if u.shared = u.shared && now-u.sharedAt < pace.patience; !u.shared && len(u.ranges) == 0 {
 		writes := wire.Writes(s.log.Offer(s.peer, quota))
 		switch {
-		case !t.Ranges || !s.answered || !isBacklog(writes):
+		case t.Company == nil || !s.answered || !isBacklog(writes):
 			return messages, writes
 		case t.Kind == Far:
 			u.done(now)
@@ -257,7 +275,7 @@ func (s *Session) HearWant(m wire.Want, now time.Duration) {
 	s.noteHeld(m.Held)
 	i := slices.IndexFunc(u.ranges, func(r *writeRange) bool { return r.id == m.Range && len(r.spans) == len(m.Skip) })
 	if first := m.Range == 0 || i >= 0 && u.ranges[i].step == offered; first && slices.ContainsFunc(m.Skip, func(n uint64) bool { return n > 0 }) {
-		u.shared, u.sharedAt = true, now
+		u.shared, u.sharedAt, u.metOthers = true, now, true
 	}
 	if i < 0 || u.ranges[i].step == sentEarly {
 		return

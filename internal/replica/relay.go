@@ -115,8 +115,11 @@ func (r *Replica) fetchIfDue(now time.Duration) {
 }
 
 func (r *Replica) receiveFetch(l *Link, m wire.Fetch) error {
+	if l.peer.IsLaptop() || len(m.Path) == 0 && !l.toVoter() {
+		return nil // a stolen laptop must not read other sites' requests
+	}
 	if !r.isVoter() {
-		if up, path := r.pathUp(l, m.Path); up != nil && (len(m.Path) > 0 || l.toVoter()) {
+		if up, path := r.pathUp(l, m.Path); up != nil {
 			up.session.Send(wire.Fetch{Path: path, After: m.After})
 		}
 		return nil

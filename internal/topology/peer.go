@@ -27,6 +27,7 @@ type Peer struct {
 	doubted   bool
 	overdue   bool
 	starved   bool // it says so, and this replica is not
+	outdated  bool // it has fallen silent, and another voter has named a new primary since
 	used      bool
 }
 
@@ -92,7 +93,13 @@ func (r *Router) Link(p *Peer, known bool, now time.Duration) Link {
 // Used reports whether it has ever been the parent or the source on this link.
 func (p *Peer) Used() bool { return p.used }
 
-func (p *Peer) lastChoice() bool { return p.backedOff || p.starved }
+func (p *Peer) lastChoice() bool { return p.backedOff || p.starved || p.outdated }
+
+// outdatedBy tells a camp that its voter's office is lost, some seconds before the link's silence would.
+func (p *Peer) outdatedBy(o *Peer) bool {
+	return p.far && isVoter(p.Member) && isVoter(o.Member) && o.status.Primary != "" && p.answered &&
+		o.status.Primary != p.status.Primary && o.heardAt-p.heardAt >= doubtAfter+p.roundTrip
+}
 
 // IsLaptop reports whether the peer is of the kind that is easily stolen.
 func (p *Peer) IsLaptop() bool { return p.Role == wire.Laptop }

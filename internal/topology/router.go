@@ -180,6 +180,7 @@ func (r *Router) Choose(now time.Duration, needs Needs) (changed bool) {
 	usable := make([]*Peer, 0, 8)
 	for _, p := range r.peers {
 		p.starved = p.status.Starved && !needs.Starved
+		p.outdated = p.used && needs.Seat == nil && slices.ContainsFunc(r.peers, p.outdatedBy)
 	}
 	for _, p := range r.peers {
 		if (!needs.VotersOnly || p.Role == wire.Voter) && !r.HeldDown(p, now) {
@@ -254,7 +255,7 @@ func (r *Router) routeInGroup(now time.Duration, seat *Seat) (primary string) {
 		r.hops = 1
 	case seat.Voting && now-r.ledAt > 2*ElectionGrace:
 		return r.routeByHops(now, slices.DeleteFunc(slices.Clone(r.peers), func(p *Peer) bool {
-			return p.status.Primary == "" || p.status.Primary == r.dir.self.Name || p.status.Hops == 0
+			return p.status.Primary == "" || p.status.Primary == r.dir.self.Name || p.status.Hops == 0 || p.IsLaptop()
 		}))
 	default:
 		if r.parent = nil; r.primaryChanges == 0 || now-r.ledAt > ElectionGrace {

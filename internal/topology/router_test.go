@@ -183,6 +183,36 @@ func TestASourceThatClaimsCommitsIsKeptForAsLongAsTheyCome(t *testing.T) {
 	}
 }
 
+func TestASilentSourceIsLeftInAReturnOnceTheStandbyNamesANewPrimary(t *testing.T) {
+	for primary, want := range map[string]string{"v1": "v1", "v3": "v3"} {
+		d := newDesk(t, "a-server")
+		d.link("v1", 1, 1_000_000)
+		standby := d.link("v3", 1, 1_000_000)
+		d.now += doubtAfter
+		standby.Hear(wire.Status{Commit: 1_000_001, Primary: primary}, d.now)
+		d.Choose(d.now, d.needs)
+		d.expect("when the standby names "+primary, want, want)
+	}
+}
+
+func TestAStarvedHubIsLeftOnlyByAReplicaThatIsNot(t *testing.T) {
+	for starved, want := range map[bool]string{false: "v1", true: "a-server"} {
+		d := newDesk(t, "a1")
+		d.needs.Starved = starved
+		d.link("a-server", 2, 0).Hear(wire.Status{Hops: 2, Primary: "v1", Starved: true}, d.now)
+		d.link("v1", 1, 0)
+		d.expect("beside a voter", want, want)
+	}
+}
+
+func TestNobodyIsBackedOffWhileNoOtherPathWorks(t *testing.T) {
+	d := newDesk(t, "a2")
+	p := d.link("a1", 2, 0)
+	if d.pass(2*laptopOwingMax, nil); p.BackedOff() || !p.overdue {
+		t.Errorf("backed off is %v, and overdue %v", p.BackedOff(), p.overdue)
+	}
+}
+
 func TestABacklogIsFetchedWithinTheSiteIfSomebodyThereHasIt(t *testing.T) {
 	d := newDesk(t, "a-server")
 	d.link("v1", 1, 100_000)
