@@ -127,10 +127,12 @@ func (in *Intake) Early(sender [8]byte, from *Session, writes wire.Writes, now t
 		p.heardAt = now
 	}
 	bytes := 16 * len(after.Names)
-	if after.Names = slices.DeleteFunc(after.Names, in.holds); len(after.Names) == 0 {
+	if after.Names = slices.DeleteFunc(after.Names, in.holds); len(after.Names)+len(after.Path) == 0 {
 		return nil
 	}
-	from.noteLast(writes)
+	if from.noteLast(writes); len(after.Path) > 0 {
+		from = NewSession(in.log, nil) // a voter that has only passed a range on must not be taken to hold it
+	}
 	return &Range{Writes: writes, From: from, After: after, sender: sender, bytes: bytes + memoryOf(writes), cameAt: now}
 }
 

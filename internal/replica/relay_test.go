@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"emberline/internal/auth"
+	"emberline/internal/bayou"
 	"emberline/internal/wire"
 )
 
@@ -14,6 +15,7 @@ func TestAVoterBehindACampTakesOnlyRequestsThatAVoterHasSigned(t *testing.T) {
 	primary := newTestPrimary()
 	primary.Accept("hq:1", cancelBody, time.Unix(1e9, 0))
 	block := primary.commitAll()[0]
+	block.Requests = []bayou.Request{{Body: cancelBody}}
 	for _, forged := range []bool{false, true} {
 		g := newVoterAmong(t, "second", "third")
 		camp := g.reach(wire.Member{Name: "relay", Site: "afar", Role: wire.Camp}, wire.Status{Hops: 2, Primary: "second"})
@@ -37,5 +39,16 @@ func TestACampFetchesRequestsForNoLaptop(t *testing.T) {
 	g.say(g.greeted(thief), wire.Fetch{}, wire.Fetch{Path: wire.Path{keyOf("second")}})
 	if asked := only[wire.Fetch](g.sent(up)); len(asked) > 0 {
 		t.Errorf("it has asked %+v", asked)
+	}
+}
+
+// It may be the next primary, and would then commit later writes without these.
+func TestAVoterThatHasPassedARangeOnIsNotTakenToHoldIt(t *testing.T) {
+	g := newVoterAmong(t, "second", "third")
+	l := g.greeted(wire.Member{Name: "second", Site: "afar", Role: wire.Voter})
+	w := honestWrite(7, 1)
+	g.say(l, wire.After{Path: wire.Path{keyOf(server.Name)}}, wire.Writes{w})
+	if g.pass(voterPatience, nil); len(g.offeredOn(l)) != 1 {
+		t.Error("it is never sent the write")
 	}
 }

@@ -531,6 +531,7 @@ func TestABeaconThatALaptopFetchesOnAPleaIsNoCreditToItsHub(t *testing.T) {
 		if honest {
 			claim.Beacon = beacon
 		}
+		g.withOffice()
 		if g.pass(falseRouteLasts/4, func() { g.say(hub, claim); g.say(voter, way) }); hub.peer.BackedOff() == honest {
 			t.Errorf("honest is %v, and backed off is %v", honest, hub.peer.BackedOff())
 		}

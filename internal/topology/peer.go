@@ -21,6 +21,7 @@ type Peer struct {
 	far       bool          // bytes are dear and slow on the link
 	roundTrip time.Duration // how long its Hello took to come
 	heardAt   time.Duration
+	routedAt  time.Duration // when it last claimed a way
 	upFor     time.Duration // for which its messages have come without a break
 	status    wire.Status
 	backedOff bool
@@ -55,6 +56,9 @@ func (p *Peer) Hear(m wire.Message, now time.Duration) {
 	} else {
 		p.upFor = 0
 	}
+	if p.routed() {
+		p.routedAt = now
+	}
 	switch p.heardAt = now; m := m.(type) {
 	case wire.Status:
 		p.status, p.answered = m, true
@@ -86,7 +90,7 @@ func (r *Router) Link(p *Peer, known bool, now time.Duration) Link {
 	return Link{
 		Peer: p.Member, Dialed: p.Dialed != nil, Opened: p.Opened, Known: known, Quiet: now - p.heardAt,
 		Hops: p.Hops(), Full: p.status.Full || p.lastChoice(), InUse: p == r.parent || p == r.source,
-		Doubted: p.doubted, Overdue: p.overdue, Used: p.used, Follows: p.status.Follow,
+		Doubted: p.doubted, Overdue: p.overdue, Used: p.used, Follows: p.status.Follow, Relayed: p.status.Relayed,
 	}
 }
 

@@ -73,6 +73,7 @@ type Link struct {
 	InUse   bool          // commits come by it, or it is the way to the primary
 	Used    bool          // that has been so at some time
 	Follows bool          // it gets its commits from this replica
+	Relayed bool          // it is in another site, and this replica is its way to the primary
 }
 
 // A Target is an address to dial.
@@ -192,7 +193,7 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 func (s *planning) dropTheRest(outOfTouch time.Duration) Plan {
 	for _, l := range s.links {
 		visiting := (outOfTouch > 0 || s.stuck()) && s.now-l.Opened < visitLasts && !s.isUpper(l.Peer) && !s.dir.isSeated(l.Peer)
-		if l.Dialed && l.Known && !visiting && !slices.Contains(s.keep, l.Peer.Name) {
+		if l.Dialed && l.Known && !visiting && !l.Relayed && !slices.Contains(s.keep, l.Peer.Name) {
 			s.Drop = append(s.Drop, l.Peer.Name)
 		}
 	}

@@ -155,6 +155,7 @@ func (r *Router) Unproven(now time.Duration) time.Duration {
 // Describe fills in what a Status tells a peer about the route.
 func (r *Router) Describe(s *wire.Status, to *Peer, seated bool) {
 	s.Hops, s.Primary, s.Follow = r.hops, r.primary, to == r.source
+	s.Relayed = to == r.parent && to.far && !isVoter(to.Member)
 	if to == r.parent && (!seated || r.hops > 1) {
 		s.Hops, s.Primary = NoRoute, "" // the parent must not think that there is a way through here
 	}
@@ -233,7 +234,7 @@ func (r *Router) HeldDown(p *Peer, now time.Duration) bool {
 		return false
 	}
 	return slices.ContainsFunc(r.peers, func(o *Peer) bool {
-		onTrial := o.overdue && (o.routed() || now-p.heardAt >= steadyGapMax) // see progress.go
+		onTrial := o.overdue && (o.routed() || now-o.routedAt < holdDown+p.roundTrip || now-p.heardAt >= steadyGapMax) // see progress.go
 		return isHub(o) && (now-p.Opened < holdDown+p.roundTrip || onTrial)
 	})
 }

@@ -97,6 +97,7 @@ type Status struct {
 	Base      BaseID    `cbor:"21,keyasint,omitempty"` // the one that the sender hands out
 	Wish      BaseWish  `cbor:"22,keyasint,omitempty"`
 	Laden     bool      `cbor:"27,keyasint,omitempty"` // its tail is too long to trade writes with another site
+	Relayed   bool      `cbor:"29,keyasint,omitempty"` // the receiver is a camp that is its way to the primary
 	Starved   bool      `cbor:"30,keyasint,omitempty"` // its machine hardly runs it, so any other way is better
 }
 
