@@ -233,9 +233,10 @@ func (r *Router) HeldDown(p *Peer, now time.Duration) bool {
 	if p.Dialed == nil || !p.far || p == r.source || p == r.parent {
 		return false
 	}
+	returnedAt := p.heardAt - p.upFor // a link that has outlived a cut counts as new
 	return slices.ContainsFunc(r.peers, func(o *Peer) bool {
 		onTrial := o.overdue && (o.routed() || now-o.routedAt < holdDown+p.roundTrip || now-p.heardAt >= steadyGapMax) // see progress.go
-		return isHub(o) && (now-p.Opened < holdDown+p.roundTrip || onTrial)
+		return isHub(o) && (now-returnedAt < holdDown+p.roundTrip || onTrial)
 	})
 }
 
@@ -256,7 +257,8 @@ func (r *Router) routeInGroup(now time.Duration, seat *Seat) (primary string) {
 		r.hops = 1
 	case seat.Voting && now-r.ledAt > 2*ElectionGrace:
 		return r.routeByHops(now, slices.DeleteFunc(slices.Clone(r.peers), func(p *Peer) bool {
-			return p.status.Primary == "" || p.status.Primary == r.dir.self.Name || p.status.Hops == 0 || p.IsLaptop()
+			return p.status.Primary == "" || p.status.Primary == r.dir.self.Name || p.status.Hops == 0 || p.IsLaptop() ||
+				!p.far && now-p.heardAt >= doubtAfter
 		}))
 	default:
 		if r.parent = nil; r.primaryChanges == 0 || now-r.ledAt > ElectionGrace {

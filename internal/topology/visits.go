@@ -29,7 +29,7 @@ const (
 
 // A search is a hub's way through the other sites in an outage.
 type search struct {
-	answered   map[string]bool // by name, since each was last dialed
+	answered   map[string]bool // by name, those that have had no way to offer since they were last dialed
 	turn       int
 	next       time.Duration
 	quickUntil time.Duration
@@ -66,7 +66,7 @@ func (s *planning) searchSites() {
 		c.quickUntil = s.now + firstSearchTakes
 	}
 	for _, l := range s.links {
-		c.answered[l.Peer.Name] = true
+		c.answered[l.Peer.Name] = l.Known && (l.Hops == NoRoute || l.Full)
 	}
 	others := s.dir.where(func(m wire.Member) bool { return s.dir.isUnseated(m) || !isVoter(m) && m.Site != s.dir.self.Site })
 	for c.next = max(c.next, s.now-firstSearchTakes); len(others) > 0 && c.next <= s.now; c.turn++ {
