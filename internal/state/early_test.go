@@ -316,8 +316,18 @@ func TestAnEarlyAmendOutweighsADuplicateThatWasExecuted(t *testing.T) {
 	o.Undo(0)
 	o.Reset() // as a replay does before its first step
 	o.Apply(3, 1, "again", resultOf(edit("w:3", slotOf("T", 900))))
+	o.MarkUnshown("again", 89)
 	o.ApplyEarly(90, 2, 1, "d:1", resultOf(edit("w:3", slotOf("T", 600))))
 	expectBooking(t, o, "w:3", false, slotOf("T", 600))
+}
+
+func TestAnOlderResultDoesNotUndoACancelWhoseDuplicateHasCommitted(t *testing.T) {
+	o := withOneBooking(t)
+	o.Apply(3, 1, "again", resultOf(edit("w:3")))
+	o.ApplyEarly(95, 3, 1, "again", (&Result{Outcome: Duplicate, By: "ana"}).Encode())
+	o.MarkUnshown("again", 95)
+	o.ApplyEarly(90, 2, 1, "d:1", resultOf(edit("w:3", slotOf("T", 600))))
+	equal(t, "active", o.Standing("w:3").Active, false)
 }
 
 // No one history has these after an amend of e:1. Neither may leave the stand-in's claim behind.
@@ -332,4 +342,38 @@ func TestAnEarlyResultOfAnotherHistoryLeavesAStandInWhole(t *testing.T) {
 		o.Undo(0)
 		equal(t, "sum", o.Sum(), sum)
 	}
+}
+
+// The older edit's result would show a row as final that the later one has replaced, or leave its tentative row standing.
+func TestAResultWhoseTentativeRowHidesALaterOneWaitsForAReplay(t *testing.T) {
+	for _, laterFirst := range []bool{true, false} {
+		o := withOneBooking(t)
+		steps := []func(){
+			func() { o.Apply(2, 1, "e:1", resultOf(edit("w:3", slotOf("T", 300)))) },
+			func() { o.ApplyEarly(90, 3, 1, "u:1", resultOf(edit("w:3", slotOf("T", 600)))) },
+		}
+		if laterFirst {
+			steps[0], steps[1] = steps[1], steps[0]
+		}
+		steps[0]()
+		steps[1]()
+		equal(t, "shown", o.ApplyEarly(80, 2, 1, "e:1", resultOf(edit("w:3", slotOf("U", 300)))), false)
+	}
+}
+
+func TestAnEarlyResultMakesNoTwinOfATentativeResource(t *testing.T) {
+	for _, e := range []Effect{put("NEW"), book(slotOf("NEW", 0))} {
+		o := withOneBooking(t)
+		o.Apply(3, 1, "d:1", resultOf(put("new")))
+		shown := o.ApplyEarly(90, 2, 1, "e:1", resultOf(e))
+		equal(t, "shown, and the fleet", []any{shown, len(o.Resources("", 9))}, []any{false, 3})
+	}
+}
+
+func TestATentativeEditOfALaterRowGivesWayToAnEarlyResult(t *testing.T) {
+	o := withOneBooking(t)
+	o.ApplyEarly(90, 3, 1, "u:1", resultOf(book(slotOf("T", 300))))
+	o.Apply(4, 1, "waits", resultOf(edit("u:1", slotOf("T", 600))))
+	o.ApplyEarly(80, 2, 1, "e:1", resultOf(book(slotOf("T", 600))))
+	expectBooking(t, o, "e:1", false, slotOf("T", 600))
 }

@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/fold"
+	"emberline/internal/replica"
+	"emberline/internal/session"
+	"emberline/internal/state"
+	"emberline/internal/wire"
+)
+
+// No time passes within a step, so a run's few hundred writes would all be replayed in one slice. With Options.Receipts a
+// step of replay counts as much as hundreds do, and the camps return again and again to a log that only trickles.
+// Receipts then go on top of tentative steps, writes pass them, and rollbacks undo them, as with a real backlog.
+
+func (s *scenario) makeRoomForReceipts(c chance) {
+	s.StepCost, s.ReceiptLag, s.Bulk = pick(c, ms/5, ms/2, 6*ms/5, 3*ms), 1, 0
+}
+
+func (m *machine) stepCost() time.Duration {
+	if m.role == wire.Voter {
+		return 0
+	}
+	return m.world.StepCost
+}
+
+func (w *world) startReturns() {
+	for _, camp := range w.camps() {
+		var leave func()
+		leave = func() {
+			away := w.between(0, 4*time.Second)
+			if max(camp.up.cutUntil, camp.down.cutUntil) <= w.now { // or else it would end a longer cut
+				w.cutFor(camp, away)
+			}
+			camp.starvedUntil = w.now + away + w.between(3*time.Second, 12*time.Second)
+			w.afterFault(away+w.between(0, 2*time.Second), func() { w.handSlotTo(camp) })
+			w.afterFault(camp.starvedUntil-w.now+w.between(0, 3*time.Second), leave)
+		}
+		w.afterFault(w.between(3*time.Second, 6*time.Second), leave)
+	}
+}
+
+// mayGlance now and then reads a view that has just moved, as a client without a session could. The crews' own
+// reads are too far apart to fall between two slices.
+func (p *process) mayGlance() {
+	w := p.world
+	if p.machine.stepCost() == 0 || p.machine.stolen() || !p.log().View().Mixed() || !w.oneIn(8) {
+		return
+	}
+	p.after(0, func() {
+		_ = p.call(func(sv *replica.Service) error {
+			reader, err := sv.Read(new(session.Session), replica.Tentative)
+			if err != nil {
+				return err
+			}
+			w.tally["views with receipts due"] += count(p.log().View().Due() > 0)
+			p.checkTentative()
+			for _, c := range w.clients {
+				if c.owner != nil && c.owner.device == 0 {
+					c.owner.checkBeliefs(p, reader)
+				}
+			}
+			return nil
+		})
+	})
+}
+
+// A statedRow is a booking as some commit has left it.
+type statedRow struct {
+	state.Row
+	commit bayou.CSN
+}
+
+// checkRowsThatStand holds a view with receipts to the results that it gives, in whatever order it has applied them.
+// Unlike a plain replay, it shares no code with the overlay.
+func (p *process) checkRowsThatStand(view *bayou.View) {
+	l, shown, latest := p.world.ledger, view.Tentative(), map[string]statedRow{}
+	for i := range view.Receipts() {
+		w, _ := view.Execution(view.ReceiptStep(i))
+		e := l.at(l.writes[w.Name].commit)
+		if known, _ := shown.Lookup(e.ID); l.first[e.ID] != e.commit {
+			continue // a later copy's result need not be shown
+		} else if known.Commit != uint64(e.commit) {
+			p.violate("P4", "has the receipt of %s, commit %d, and shows it as %+v", e.ID, e.commit, known)
+		}
+		for _, row := range e.rows() {
+			latest[row.ID] = statedRow{row, e.commit}
+		}
+	}
+	edits := p.tentativeEdits(view)
+	for _, id := range slices.Sorted(maps.Keys(latest)) {
+		stated := latest[id]
+		edit, edited := edits[id]
+		row, _ := shown.Row(id)
+		b, _ := shown.Booking(id)
+		fault := ""
+		switch version, has := shown.Lookup(row.Version); {
+		case hasEnded(&stated.Row):
+			if row.Status == state.StatusActive {
+				fault = "a receipt has ended"
+			}
+		case edited && !hasEnded(&row) && version.Commit != 0 && (hasEnded(&edit.Row) || l.first[edit.by] == 0 || l.first[edit.by] > view.Early()):
+			fault = "the tentative result of " + edit.by + " has changed"
+		case row.Version != stated.Version && l.first[row.Version] < stated.commit && (version.Commit != 0 || !b.Tentative || row.Version == id):
+			fault = "a later receipt has changed"
+		case row.Version == stated.Version && (version.Commit != 0 || !has) && (b.Tentative || !sameHours(row.Slots, stated.Slots)) && !l.changedSince(id, stated.commit):
+			fault = "is final"
+		}
+		if fault != "" {
+			p.violate("P4", "shows %+v (tentative: %t), which %s; commit %d left %+v%s%s", row, b.Tentative, fault, stated.commit, stated.Row, l.storyOf(id), p.tailOf(id))
+		}
+	}
+}
+
+func hasEnded(row *state.Row) bool {
+	return row.Status != state.StatusActive && row.Status != state.StatusLost
+}
+
+func sameHours(a, b []state.Slot) bool {
+	return slices.EqualFunc(a, b, func(a, b state.Slot) bool { return fold.Same(a.Resource, b.Resource) && a.Window == b.Window })
+}
+
+// An editedRow is a booking as some tentative result leaves it.
+type editedRow struct {
+	state.Row
+	by string // the write's id
+}
+
+// tentativeEdits names for each booking the last write that has changed it, and whose result is still tentative.
+func (p *process) tentativeEdits(view *bayou.View) map[string]editedRow {
+	edits := map[string]editedRow{}
+	var res state.Result
+	for i := range view.Len() {
+		w, result := view.Execution(i)
+		if known, _ := view.Tentative().Lookup(w.ID); known.Commit != 0 || view.IsFinal(w.Name) || res.Decode(result) != nil {
+			continue
+		}
+		for _, e := range res.Effects {
+			if e.Kind == state.PutBooking && e.Changed && e.Booking != "" {
+				edits[e.Booking] = editedRow{e.Row(w.ID, res.By), w.ID}
+			}
+		}
+	}
+	return edits
+}
