@@ -392,7 +392,7 @@ func (s *planning) keepUplinks(upper Link, found bool, outOfTouch time.Duration)
 	for _, l := range s.links {
 		// Any voter counts as the primary, or a laptop that chanced on it would keep its own uplink.
 		needed := !found || int(upper.Hops) > int(max(l.Hops, 1))+1 || upper.Overdue && !l.Used
-		if l.Dialed && l.Known && needed && (s.dir.isSeated(l.Peer) || (l.InUse && l.Hops != NoRoute)) {
+		if (l.Dialed || l.InUse && isVoter(l.Peer)) && l.Known && needed && (s.dir.isSeated(l.Peer) || (l.InUse && l.Hops != NoRoute)) {
 			uplinks = append(uplinks, l)
 		}
 	}
@@ -417,25 +417,6 @@ func (s *planning) worth(l Link) int {
 		return 2 // it would be lost along with the link that it stands by for
 	}
 	return 1
-}
-
-// visit dials somebody at random. A hub is already dialing its own site and the commit group,
-// so it chooses among the rest: other camps, former neighbours, and voters that may be new.
-func (s *planning) visit(hub bool) {
-	every, whom := visitEvery, func(wire.Member) bool { return true }
-	if hub {
-		every, whom = visitEveryHub, func(m wire.Member) bool {
-			return s.dir.isUnseated(m) || !isVoter(m) && m.Site != s.dir.self.Site
-		}
-	}
-	if s.now < s.nextVisit {
-		return
-	}
-	due := s.now-s.nextVisit < every // else the last outage is long over, and this one new
-	s.nextVisit = s.now + every/2 + time.Duration(s.rand.Int64N(int64(every)))
-	if choice := s.dir.where(whom); len(choice) > 0 && (due || hub) {
-		s.dial(choice[s.rand.IntN(len(choice))], 0)
-	}
 }
 
 func (s *planning) linkTo(name string) (Link, bool) {
