@@ -10,7 +10,7 @@ import (
 type record struct {
 	order   uint32 // the write's commit number, or its depth while tentative
 	version uint32 // 1 + the key of the last write that changed the booking, or 0 if none has
-	start   Minute // of an active booking's first slot, whose end is in the calendar
+	start   Minute // of an active booking's first slot, whose end is in the calendar; a dead record has its reach here
 	bits    uint32 // that slot's resource and choice, then the flags
 	owner   owner
 	status  Status
@@ -78,7 +78,8 @@ const plainChunks = 128
 type ledger struct {
 	chunks []chunk
 	Shelving
-	due []int // chunks for shelveDue to look at
+	due   []int              // chunks for shelveDue to look at
+	spare *[chunkSize]record // of the chunk that was packed last, for the next new one
 
 	// fetched is the last record that was read from the shelf. A write asks for the same one several times.
 	fetched struct {
@@ -100,7 +101,7 @@ func (l *ledger) get(k key) record {
 		return record{}
 	}
 	c, i := &l.chunks[k/chunkSize], k%chunkSize
-	if !c.shelved.has(i) {
+	if !c.isShelved(i) {
 		return c.get(i)
 	}
 	if f := &l.fetched; f.batch != c.lastBatch || f.index != i {
@@ -142,6 +143,9 @@ func (l *ledger) set(k key, r record) {
 func (l *ledger) shelveDue(ids *idTable) {
 	for _, n := range l.due {
 		if c := &l.chunks[n]; c.plain != nil || c.wantsShelving() || l.Eager && c.dead > 0 {
+			if c.owned && c.plain != nil {
+				l.spare = c.plain
+			}
 			c.shelve(l.Shelf)
 			ids.dropShelved(n, &c.shelved)
 		}
@@ -156,7 +160,7 @@ func (l *ledger) own(k key) *chunk {
 	c := &l.chunks[k/chunkSize]
 	if !c.owned {
 		// Keys that tentative writes took long ago can be the first of a chunk that is already old.
-		if c.own(); c.plain != nil && int(k/chunkSize) < len(l.chunks)-plainChunks {
+		if c.own(&l.spare); c.plain != nil && int(k/chunkSize) < len(l.chunks)-plainChunks {
 			l.due = append(l.due, int(k/chunkSize))
 		}
 	}
@@ -178,7 +182,7 @@ func (l *ledger) setSlots(k key, r record, slots []grant) {
 		c.slots.drop(k)
 	}
 	r.bits &^= active | several
-	r.setFirstSlot(slotRef{})
+	r.setFirstSlot(slotRef{start: r.start})
 	for i, g := range slots {
 		if ref := (slotRef{g.Start, g.resource, g.choice}); i == 0 {
 			r.setFirstSlot(ref)

@@ -137,69 +137,61 @@ func hashLine(by string, line uint64) uint32 {
 
 // recordOrder notes an edit that has taken effect. Nothing precedes the epoch zero of a line, so that needs no note.
 func (v *view) recordOrder(t Target, by, id string, parts Parts, lines []Line) {
-	k, edit, all := v.names.ids.intern(t.spelling()), latest{parts: parts}, v.edits[:0]
-	for in := ReadRow(v.rows.extra(orders, k)); in.Rest() != ""; {
-		all = append(all, in.latest())
-	}
+	v.recordOrderOf(v.names.ids.intern(t.spelling()), t, by, id, parts, lines)
+}
+
+// recordOrderOf is given the key of the target.
+func (v *view) recordOrderOf(k key, t Target, by, id string, parts Parts, lines []Line) {
+	row, edit, count := append(v.row[:0], v.rows.extra(orders, k)...), latest{parts: parts}, 0
 	edit.client, edit.counter = hashClient(by, id)
 	for _, l := range lines {
 		if l.Epoch > 0 {
 			edit.line, edit.epoch = hashLine(by, l.ID), l.Epoch
-			all = raise(all, edit)
+			row, count = raise(row, edit)
 		}
 	}
 	if edit.epoch == 0 && edit.client != 0 {
-		all = raise(all, edit)
+		row, count = raise(row, edit)
 	}
-	v.row, v.edits = v.row[:0], all
-	for _, l := range thin(all, parts) {
-		v.row = l.append(v.row)
+	in, over := ReadRow(frozen(row)), make([]latest, 0, 2)
+	for ; count > nodeMax; count-- {
+		over = append(over, in.latest())
 	}
-	v.rows.setExtra(orders, k, v.row)
+	v.row = row
+	v.rows.setExtra(orders, k, row[in.at:])
+	for _, l := range over {
+		v.spill(t, l)
+	}
 }
 
-// raise adds an edit to a row's entries, which are kept oldest first.
-func raise(all []latest, edit latest) []latest {
-	if i := slices.IndexFunc(all, func(l latest) bool { return l.parts == edit.parts && l.client == edit.client && l.line == edit.line }); i >= 0 {
-		edit.counter, edit.epoch = max(edit.counter, all[i].counter), max(edit.epoch, all[i].epoch)
-		all = slices.Delete(all, i, i+1)
-	}
-	return append(all, edit)
-}
-
-// A tracker begins a line with every move, and each entry costs every later edit of its row. So a row forgets its oldest.
-// Those of other parts don't count, so that moves push out no put.
-const (
-	// firstEditsMax is for the first edits of lines, which matter only to a retry that says it is older than its line.
-	firstEditsMax = 32
-	// LatestMax is for all of the same parts.
-	LatestMax = 256
-)
-
-func thin(all []latest, parts Parts) []latest {
-	if len(all) <= firstEditsMax {
-		return all
-	}
-	from, firsts, alike := len(all), 0, 0 // those that are kept gather at the end
-	for _, l := range slices.Backward(all) {
-		if l.parts == parts {
-			if l.epoch == 1 && firsts >= firstEditsMax {
-				l.line, l.epoch = 0, 0
-				if l.client == 0 || slices.ContainsFunc(all[from:], func(o latest) bool { return o.parts == parts && o.client == l.client && o.counter >= l.counter }) {
-					continue
-				}
-			} else if l.epoch == 1 {
-				firsts++
-			}
-			if alike++; alike > LatestMax {
+// raise adds an edit to a row's entries, which are kept oldest first, and counts them.
+func raise(row []byte, edit latest) (_ []byte, count int) {
+	for at := 0; at < len(row); {
+		end := entryEnd(row, at)
+		if end-at > 5 && binary.LittleEndian.Uint32(row[at+1:]) == edit.client {
+			if l := entryIn(row[at:end]); l.parts == edit.parts && l.line == edit.line {
+				edit.counter, edit.epoch, row = max(edit.counter, l.counter), max(edit.epoch, l.epoch), append(row[:at], row[end:]...)
 				continue
 			}
 		}
-		from--
-		all[from] = l
+		at, count = end, count+1
 	}
-	return all[max(from, len(all)-4*LatestMax):]
+	return edit.append(row), count + 1
 }
+
+// entryEnd passes over an entry. A busy resource has rows of 32, and an edit needs few of them.
+func entryEnd(row []byte, at int) int {
+	for at += 5; at < len(row) && row[at] >= 0x80; at++ {
+	}
+	if at++; at < len(row) && row[at] != 0 {
+		for ; at < len(row) && row[at] >= 0x80; at++ {
+		}
+		at += 4
+	}
+	return min(at+1, len(row))
+}
+
+func entryIn(row []byte) latest { return new(ReadRow(frozen(row))).latest() }
 
 // dropOrder is for a booking that takes no more edits.
 func (v *view) dropOrder(k key) {
@@ -210,8 +202,8 @@ func (v *view) dropOrder(k key) {
 
 // Superseded implements Reader.
 func (v *view) Superseded(t Target, by, id string, lines []Line) (parts Parts, looked int) {
-	row := v.rows.extra(orders, v.keyOf(t.spelling()))
-	if row == "" {
+	k := v.keyOf(t.spelling())
+	if v.rows.extra(orders, k) == "" {
 		return 0, 0
 	}
 	client, counter := hashClient(by, id)
@@ -219,14 +211,38 @@ func (v *view) Superseded(t Target, by, id string, lines []Line) (parts Parts, l
 	for _, l := range lines {
 		own = append(own, latest{line: hashLine(by, l.ID), epoch: l.Epoch})
 	}
-	for in := ReadRow(row); in.Rest() != ""; looked += 1 + len(own)/8 {
-		l := in.latest()
-		follows := l.counter > counter
-		if l.client != client || client == 0 {
-			follows = slices.ContainsFunc(own, func(o latest) bool { return o.line == l.line && o.epoch < l.epoch })
+	look := func(k key, own []latest) (full bool) {
+		count := 0
+		for in := ReadRow(v.rows.extra(orders, k)); in.Rest() != ""; count++ {
+			l := in.latest()
+			follows := l.counter > counter
+			if l.client != client || client == 0 {
+				follows = slices.ContainsFunc(own, func(o latest) bool { return o.line == l.line && o.epoch < l.epoch })
+			}
+			if looked += 1 + len(own)/8; follows {
+				parts |= l.parts
+			}
 		}
-		if follows {
-			parts |= l.parts
+		return count >= nodeMax
+	}
+	if !look(k, own) {
+		return parts, looked
+	}
+	search := func(tree string, hash uint32, own []latest) {
+		for node := range nodes(tree, t, hash) {
+			if !look(v.keyOf(node), own) {
+				return
+			}
+		}
+	}
+	if client != 0 {
+		search(otherEdits, client, nil)
+	}
+	for i, o := range own {
+		if search(otherEdits, o.line, own[i:i+1]); o.epoch == 0 {
+			search(firstEdits, o.line, own[i:i+1])
+		} else {
+			looked += 4 * nodeMax // for the entry that it will push out of the row
 		}
 	}
 	return parts, looked

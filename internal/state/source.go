@@ -1,7 +1,7 @@
 package state
 
 import (
-	"maps"
+	"encoding/binary"
 	"slices"
 )
 
@@ -40,24 +40,40 @@ type sourceNumber uint32
 // A sourceTable gives numbers to sources, for good.
 type sourceTable struct {
 	list    []source
-	numbers map[source]sourceNumber
+	numbers dictionary[sourceNumber]
 }
 
 func newSourceTable() *sourceTable {
-	return &sourceTable{[]source{{}}, map[source]sourceNumber{{}: 0}}
+	t := new(sourceTable)
+	t.intern(source{})
+	return t
 }
 
 func (t *sourceTable) clone() *sourceTable {
-	return &sourceTable{slices.Clone(t.list), maps.Clone(t.numbers)}
+	return &sourceTable{slices.Clone(t.list), t.numbers.clone()}
 }
 
 func (t *sourceTable) intern(s source) sourceNumber {
-	n, ok := t.numbers[s]
-	if !ok {
-		n = sourceNumber(len(t.list))
-		t.list, t.numbers[s] = append(t.list, s), n
+	row := frozen(s.append(make([]byte, 0, 48)))
+	return t.internRow(&s, row, hashText(row))
+}
+
+func (t *sourceTable) internRow(s *source, row string, hash textHash) sourceNumber {
+	n := t.numbers.internHashed(row, hash)
+	if int(n) == len(t.list) {
+		t.list = append(t.list, *s)
 	}
 	return n
+}
+
+func (s *source) append(b []byte) []byte {
+	if b = binary.LittleEndian.AppendUint64(b, s.stream); s.Credentials != (Credentials{}) {
+		for _, id := range [...]*KeyID{&s.Token.ID, &s.Token.Issuer, &s.Via.ID, &s.Via.Issuer} {
+			b = binary.LittleEndian.AppendUint64(b, binary.LittleEndian.Uint64(id[:]))
+		}
+		b = binary.LittleEndian.AppendUint32(b, s.Issued)
+	}
+	return b
 }
 
 func (t *tape) sources(table *sourceTable) {
@@ -65,50 +81,8 @@ func (t *tape) sources(table *sourceTable) {
 	list(t, &all, func(s *source) {
 		t.long(&s.stream)
 		in := ReadRow(string(appendCredentials(nil, s.Credentials)))
-		if t.text(&in.rest); t.loading {
+		if t.text(&in.row); t.loading {
 			table.intern(source{s.stream, in.credentials()})
 		}
 	})
-}
-
-// doubtRevoked lists every booking with an open answer that has replaced another, and was given to
-// what is now revoked. It may have been given to a thief, and the owner may still go by the answer before.
-func (t *Tables) doubtRevoked(rev *Revocation) {
-	cause := func(c Credentials, name string) Cause {
-		if c == (Credentials{}) {
-			return CauseNone
-		}
-		return rev.bars(c.of(name))
-	}
-	if !slices.ContainsFunc(t.names.sources.list, func(s source) bool { return cause(s.Credentials, rev.Name) != CauseNone }) {
-		return
-	}
-	var suspects []finding
-	for p := range t.postings(^uint64(0)) {
-		for h := range heads(p.notices) {
-			suspects = append(suspects, finding{key: p.key, owner: h.owner})
-		}
-	}
-	for k, r := range t.ledger.all() {
-		if r.source != 0 && cause(t.names.sources.list[r.source].Credentials, t.names.owners.name(r.owner)) != CauseNone {
-			suspects = append(suspects, finding{key: k, owner: r.owner})
-		}
-	}
-	for _, s := range suspects {
-		n, why := t.notice(s.key, t.names.owners.name(s.owner)), CauseNone
-		status, now := t.standingFor(s.key, n.Owner)
-		lapsed := n.Kind.IsChange() && n.span(now).End <= t.season.Before
-		for i := range n.Answers {
-			if a := &n.Answers[i]; cause(a.To, n.Owner) != CauseNone {
-				a.Doubtful, a.Until, why = true, MinuteMax, cause(a.To, n.Owner)
-			}
-		}
-		if why == CauseNone {
-			continue
-		}
-		if n.Kind == Unchanged || lapsed {
-			n.Kind, n.Cause, n.By = KindOf(status, n.Was(now), now, true), why, ""
-		}
-		t.post(s.key, &n)
-	}
 }

@@ -1,6 +1,6 @@
 # Very short spells of uplink don't find a thief out
 
-settle-11. **Open.** Since the fix for [the link that flaps](a-flapping-link-made-every-laptop-a-hub.md), a spell counts against a hub only if a voter is heard for 2 s of it, or on a link that is 3 s old. With the handshake that is a spell of some 4 s on a satellite.
+settle-11. **Mended** by [letting overdue writes take a rival path](../any-working-path.md). What follows is how it stood. Since the fix for [the link that flaps](a-flapping-link-made-every-laptop-a-hub.md), a spell counts against a hub only if a voter is heard for 2 s of it, or on a link that is 3 s old. With the handshake that is a spell of some 4 s on a satellite.
 If all are shorter, a stolen hub that claims a way and swallows writes is never backed off. Before, he was after 20 s of claims, and the laptop then used the spells itself. `replica.TestAThiefIsBackedOffThoughTheLinkIsUpOnlyForMoments` shows it.
 
 He can withhold no write that he couldn't before. A hub that reports no way is never blamed, and keeps a neighbour's new uplink idle for 3 s and a round trip, as [the guide](../../docs/security.md#claims-that-nobody-signs) has always said.
