@@ -92,6 +92,8 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 ## Between replicas
 
 - [partners](partners.md): who syncs with whom.
+- [any-working-path](any-working-path.md): judging a hub against a rival path, finding a relay, a server that crawls, a voter behind a camp.
+- [uploads-in-ranges](uploads-in-ranges.md): how peers that hold one backlog share its upload.
 - [coming-home](coming-home.md): how a camp finds itself again after its addresses have changed.
 - [bytes-on-the-link](bytes-on-the-link.md): rows or columns.
 - [catching-up](catching-up.md): ranges of results, or a checkpoint's changed chunks.
