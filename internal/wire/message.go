@@ -246,6 +246,7 @@ const (
 	kindAfter
 	kindFetch
 	kindFetched
+	kindSharedCommits
 	kindArbitration
 
 	// These kinds are ignored by a release that doesn't know them, so they need
