@@ -2,8 +2,8 @@
 //
 // Each write or entry is taken apart into fields. A model, which both ends of a connection keep
 // in step, turns each field into a small number: its rank in a dictionary, or its
-// distance from a prediction. Numbers of one sort gather in a column, and a library
-// entropy-codes each column, with a table that is kept for as long as it fits.
+// distance from a prediction. Numbers of one sort make a column, and a range coder
+// codes each by how often its column has had it.
 // The model learns all it knows from the connection itself.
 //
 // Every field is described once, for both directions. A method such as
@@ -91,10 +91,11 @@ func (e *Encoder) append(b []byte, count int, code func(*model)) ([]byte, bool) 
 		b = binary.AppendUvarint(b, header)
 	}
 	m := e.model
-	m.borrowSheet(count, false)
-	defer m.returnSheet()
+	const usualBytes = 8 // of an entry's symbols, and of its noise
+	m.symbols, m.noise = newEncoding(usualBytes*(count+2)), make([]byte, 0, usualBytes*(count+2))
+	defer m.reset()
 	code(m)
-	if b = m.pack(b, &m.tables); m.err != nil {
+	if b = m.pack(b); m.err != nil {
 		e.model = nil // it has learned what the decoder never will
 		return nil, false
 	}
@@ -153,9 +154,9 @@ func (d *Decoder) read(message []byte, code func(m *model, count int)) error {
 		return errors.New("columns: out of step with the sender")
 	}
 	m, count := d.model, int(header>>1)
-	m.borrowSheet(count, true)
-	defer m.returnSheet()
-	m.unpack(message[n:], &m.tables)
+	defer m.reset()
+	m.decoding = true
+	m.err = m.unpack(message[n:], count)
 	code(m, count)
 	if m.require(m.drained(), "more than the entries need"); m.err != nil {
 		d.model = nil

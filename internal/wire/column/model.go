@@ -11,10 +11,9 @@ import (
 // A model is what one end of a connection has learned from the messages so far. Its own methods
 // code the fields that writes and entries have in common, so that each sort learns from the other.
 type model struct {
-	*sheet         // the message at hand
+	sheet          // the message at hand
 	link    uint16 // the link version, which says what has columns of its own
 	learned int    // bytes in dictionaries
-	tables  tables
 
 	writes  writeModel
 	entries entryModel
@@ -50,7 +49,10 @@ type model struct {
 
 func newModel(link uint16) *model {
 	m := &model{link: link}
-	m.writes.model, m.entries.model = m, m
+	m.writes.model, m.entries.model, m.tables = m, m, make([]*table, columnCount)
+	if m.isOldFile() {
+		m.old = new(oldColumns)
+	}
 	return m
 }
 

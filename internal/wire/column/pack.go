@@ -1,37 +1,38 @@
 package column
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
-	"github.com/klauspost/compress/fse"
 	"github.com/klauspost/compress/zstd"
 )
 
-// A packed sheet is a mask of the columns in use, each of those, and then the noise. The mask has
-// a bit for each column, seven to a byte, and the top bit of a byte says that another follows.
-// A column is a varint of a size and a method, and what that method makes of it.
+// A packed sheet is its text if it has any, its symbols, and then its noise. The first two are parts.
+// A part is a varint of a size and a method, and that many bytes.
 const (
-	methodPlain    = iota // that many symbols
-	methodRepeat          // one symbol, which stands for that many
-	methodFSE             // that many bytes
-	methodZstd            // likewise
-	methodKeptCode        // likewise, in the Huffman code of the column's table
-	methodNewCode         // likewise, after a new code for that table
+	methodPlain    = iota // only old files have this
+	methodRepeat          // and this: one byte, which stands for that many
+	methodFSE             // and this
+	methodZstd            // of the text
+	methodKeptCode        // only old files have this
+	methodNewCode         // and this
+	methodLetters         // the length of the text, and then an interval
+	methodSymbols         // an interval
 	methodBits     = 3
 )
 
 const (
-	// symbolsMax bounds all columns of a message together.
+	// symbolsMax bounds the symbols of a message, and also its text.
 	symbolsMax = 4 << 20
+	// Below this size zstd's tables cost more than it saves.
+	zstdBytesMin = 256
+)
 
-	// Below these sizes a method's tables cost more than it saves.
-	fseSymbolsMin  = 12
-	zstdSymbolsMin = 256
+var (
+	errCutShort = errors.New("a part is cut short")
+	errMethod   = errors.New("an unknown method")
 )
 
 // Only text has repeats worth looking for, and little of it is left, so all connections
@@ -54,111 +55,86 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-type mask [columnCount/7 + 1]byte
+func appendPart(b []byte, method int, part []byte) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(part)<<methodBits|method)), part...)
+}
 
-const maskGoesOn = 1 << 7
-
-func (m *mask) has(col column) bool { return m[col/7]&(1<<(col%7)) != 0 }
-
-func (s *sheet) pack(b []byte, kept *tables) []byte {
-	var used mask
-	total, last := 0, column(0)
-	for col := range columnCount {
-		if n := len(s.columns[col].symbols); n > 0 {
-			used[col/7], total, last = used[col/7]|1<<(col%7), total+n, col
-		}
+func cutPartHead(b []byte) (method, size int, rest []byte, err error) {
+	head, n := binary.Uvarint(b)
+	if n <= 0 || head>>methodBits > symbolsMax {
+		return 0, 0, nil, errCutShort
 	}
-	for i := range last / 7 {
-		used[i] |= maskGoesOn
+	return int(head & (1<<methodBits - 1)), int(head >> methodBits), b[n:], nil
+}
+
+func cutPart(b []byte) (method int, part, rest []byte, err error) {
+	method, size, b, err := cutPartHead(b)
+	if err != nil || size > len(b) {
+		return 0, nil, nil, errCutShort
 	}
-	if s.require(total <= symbolsMax, "too many symbols"); s.err != nil {
+	return method, b[:size], b[size:], nil
+}
+
+func (s *sheet) pack(b []byte) []byte {
+	s.noise = binary.LittleEndian.AppendUint32(s.noise, uint32(s.pending))[:len(s.noise)+(s.pendingN+7)/8]
+	symbols := s.symbols.end()
+	if s.require(max(len(symbols), len(s.letters)) <= symbolsMax/2, "too many symbols"); s.err != nil {
 		return nil
 	}
-	s.bits(0, 7) // pushes out the last byte
-	b = append(slices.Grow(b, total/2+len(s.noise)), used[:last/7+1]...)
-	for col := range columnCount {
-		if used.has(col) {
-			b = s.packColumn(b, col, &kept[col])
-		}
+	if len(s.letters) > 0 {
+		b = s.packText(b)
 	}
-	return append(b, s.noise...)
+	return append(appendPart(b, methodSymbols, symbols), s.noise...)
 }
 
-func (s *sheet) packColumn(b []byte, col column, t *table) []byte {
-	symbols := s.columns[col].symbols
-	if bytes.Count(symbols, symbols[:1]) == len(symbols) {
-		return append(binary.AppendUvarint(b, uint64(len(symbols)<<methodBits|methodRepeat)), symbols[0])
+// packText codes letter by letter, unless zstd finds enough repeats.
+func (s *sheet) packText(b []byte) []byte {
+	t := s.table(colText)
+	before := *t
+	s.symbols = newEncoding(len(s.letters))
+	for _, letter := range s.letters {
+		s.symbol(colText, letter)
 	}
-	method, best := methodPlain, symbols
-	if col == colText && len(symbols) >= zstdSymbolsMin {
-		if coded := compressor().EncodeAll(symbols, nil); len(coded) < len(best) {
-			method, best = methodZstd, coded
+	spelled := append(binary.AppendUvarint(nil, uint64(len(s.letters))), s.symbols.end()...)
+	if len(s.letters) >= zstdBytesMin {
+		if compressed := compressor().EncodeAll(s.letters, nil); len(compressed) < len(spelled) {
+			*t = before
+			return appendPart(b, methodZstd, compressed)
 		}
 	}
-	if coded, how := t.compress(symbols, len(best), &s.huffman); coded != nil {
-		method, best = how, coded
-	} else if len(symbols) >= fseSymbolsMin {
-		if coded, err := fse.Compress(symbols, &s.fse); err == nil && len(coded) < len(best) {
-			method, best = methodFSE, coded
-		}
-	}
-	return append(binary.AppendUvarint(b, uint64(len(best)<<methodBits|method)), best...)
+	return appendPart(b, methodLetters, spelled)
 }
 
-func (s *sheet) unpack(b []byte, kept *tables) {
-	var used mask
-	n := 1 + slices.IndexFunc(b, func(c byte) bool { return c < maskGoesOn })
-	if s.require(n > 0 && copy(used[:], b[:n]) == n && used[len(used)-1]>>(columnCount%7) == 0, "a bad mask"); s.err != nil {
-		return
+func (s *sheet) unpack(b []byte, entries int) (err error) {
+	if s.old != nil {
+		s.noise, err = s.old.unpack(b, entries)
+		return err
 	}
-	b = b[n:]
-	room := symbolsMax
-	for col := range columnCount {
-		if !used.has(col) {
-			continue
-		}
-		c := &s.columns[col]
-		if c.symbols, b, s.err = s.unpackColumn(col, b, &kept[col]); s.err != nil {
-			return
-		}
-		room -= len(c.symbols)
-		if s.require(room >= 0, "too many symbols"); s.err != nil {
-			return
+	method, part, b, err := cutPart(b)
+	if err == nil && method != methodSymbols {
+		if err = s.unpackText(method, part); err == nil {
+			method, part, b, err = cutPart(b)
 		}
 	}
-	s.noise = append(s.noise, b...)
+	if err == nil && method != methodSymbols {
+		return errMethod
+	}
+	s.symbols, s.noise = newDecoding(part), b
+	return err
 }
 
-// unpackColumn returns the symbols of the column that leads b, and the rest of b.
-func (s *sheet) unpackColumn(col column, b []byte, t *table) (symbols, rest []byte, err error) {
-	header, n := binary.Uvarint(b)
-	if n <= 0 || header>>methodBits > symbolsMax {
-		return nil, nil, errors.New("a bad column header")
+func (s *sheet) unpackText(method int, part []byte) (err error) {
+	if method == methodZstd {
+		s.letters, err = decompressor().DecodeAll(part, nil)
+		return err
 	}
-	method, size := header&(1<<methodBits-1), int(header>>methodBits)
-	length := size
-	if method == methodRepeat {
-		length = 1
+	size, n := binary.Uvarint(part)
+	if method != methodLetters || n <= 0 || size > symbolsMax {
+		return errMethod
 	}
-	if length > len(b)-n {
-		return nil, nil, errors.New("a column is cut short")
+	s.letters, s.symbols = make([]byte, size), newDecoding(part[n:])
+	for i := range s.letters {
+		s.letters[i] = s.symbol(colText, 0)
 	}
-	payload, rest := b[n:n+length], b[n+length:]
-	symbols = s.columns[col].symbols
-	switch method {
-	case methodPlain:
-	case methodRepeat:
-		payload = bytes.Repeat(payload, size)
-	case methodFSE:
-		s.fse.DecompressLimit = symbolsMax
-		payload, err = fse.Decompress(payload, &s.fse)
-	case methodZstd:
-		payload, err = decompressor().DecodeAll(payload, nil)
-	case methodKeptCode, methodNewCode:
-		symbols, err = t.decompress(symbols, payload, int(method), &s.huffman)
-		return symbols, rest, err
-	default:
-		err = errors.New("an unknown method")
-	}
-	return append(symbols, payload...), rest, err
+	return s.err
 }

@@ -1,23 +1,20 @@
 package column
 
 import (
+	"encoding/binary"
 	"errors"
 	"math/bits"
 	"strings"
-	"sync"
-
-	"github.com/klauspost/compress/fse"
-	"github.com/klauspost/compress/huff0"
 
 	"emberline/internal/bayou"
 )
 
 // A column gathers symbols that are spread alike, so that one table codes them all.
 // Their order is part of the format.
-type column uint8
+type column uint16
 
 const (
-	colNarrow column = iota // all of a short message
+	colNarrow column = iota // all of an old file's short message
 	colHead
 	colStream
 	colSender
@@ -96,56 +93,32 @@ const (
 	colPositionStep
 	colPositionRun
 	columnCount
+
+	oldColumnCount = colPick
 )
 
-// Fewer entries than this share one column, since headers would outweigh any gain.
-const columnEntriesMin = 24
-
-// A sheet holds one message: its columns, and the bits that no table would
-// shrink. After its first failure it yields zeros, so that callers check only once.
+// A sheet holds one message: its symbols, its text, and the bits that no table would shrink. Only the
+// tables outlast the message. After its first failure it yields zeros, so that callers check only once.
 type sheet struct {
+	tables []*table    // by column, once that is used
+	old    *oldColumns // in place of the tables, for an old carried file
+
 	decoding bool
-	narrow   bool // everything goes into colNarrow
 	err      error
 	carried  int // bytes of IDs and rows
+	coded    int // symbols
 
-	earlier   []*bayou.Write // those before the write at hand
-	originals originals
+	symbols  interval
+	letters  []byte // a decoder has only those that are yet to be read
+	noise    []byte // likewise
+	pending  uint64 // bits on their way to or from noise
+	pendingN int
 
-	columns [columnCount]struct {
-		symbols []byte
-		read    int
-	}
-	noise     []byte
-	noiseRead int
-	pending   uint64 // bits on their way to or from noise
-	pendingN  int
-
-	fse     fse.Scratch
-	huffman huff0.Scratch
+	earlier []*bayou.Write // those before the write at hand
 }
 
-// Sheets are shared, since a connection needs one only while it codes a message.
-var sheets = sync.Pool{New: func() any { return new(sheet) }}
-
-func (m *model) borrowSheet(entries int, decoding bool) {
-	s := sheets.Get().(*sheet)
-	s.decoding, s.narrow, s.err, s.carried = decoding, entries < columnEntriesMin, nil, 0
-	for i := range s.columns {
-		c := &s.columns[i]
-		c.symbols, c.read = c.symbols[:0], 0
-	}
-	s.noise, s.noiseRead, s.pending, s.pendingN = s.noise[:0], 0, 0, 0
-	m.sheet = s
-}
-
-// returnSheet keeps for reuse only a sheet that no failure may have bloated.
-func (m *model) returnSheet() {
-	if m.earlier = nil; m.err == nil {
-		sheets.Put(m.sheet)
-	}
-	m.sheet = nil
-}
+// reset forgets the message.
+func (s *sheet) reset() { *s = sheet{tables: s.tables, old: s.old} }
 
 func (s *sheet) require(ok bool, problem string) {
 	if !ok && s.err == nil {
@@ -154,29 +127,48 @@ func (s *sheet) require(ok bool, problem string) {
 }
 
 func (s *sheet) drained() bool {
-	for i := range s.columns {
-		if c := &s.columns[i]; c.read != len(c.symbols) {
-			return false
-		}
+	return len(s.symbols.bytes)+len(s.letters)+len(s.noise) == 0 && s.pendingN < 8 && s.old.drained()
+}
+
+func (s *sheet) table(col column) *table {
+	if s.tables[col] == nil {
+		s.tables[col] = new(unlearned)
 	}
-	return s.noiseRead == len(s.noise)
+	return s.tables[col]
 }
 
 func (s *sheet) symbol(col column, v byte) byte {
-	if s.narrow {
-		col = colNarrow
+	if s.coded++; s.coded > symbolsMax || s.err != nil || s.old != nil {
+		return s.uncodedSymbol(col)
 	}
-	c := &s.columns[col]
-	if !s.decoding {
-		c.symbols = append(c.symbols, v)
-		return v
+	t := s.table(col)
+	if s.decoding {
+		v = s.symbols.decode(t)
+	} else {
+		s.symbols.encode(t, v)
 	}
-	if c.read == len(c.symbols) || s.err != nil {
-		s.require(false, "a column is cut short")
-		return 0
+	t.counts[v]++
+	if t.due--; t.due == 0 {
+		t.review()
 	}
-	c.read++
-	return c.symbols[c.read-1]
+	return v
+}
+
+// uncodedSymbol returns a symbol of an old file, or zero after a failure.
+func (s *sheet) uncodedSymbol(col column) byte {
+	if s.require(s.coded <= symbolsMax, "too many symbols"); s.err == nil {
+		if taken := s.take(s.old.of(col), 1); taken != nil {
+			return taken[0]
+		}
+	}
+	return 0
+}
+
+func (s *sheet) take(from *[]byte, n int) (taken []byte) {
+	if s.require(n <= len(*from), "a column is cut short"); s.err == nil {
+		taken, *from = (*from)[:n], (*from)[n:]
+	}
+	return taken
 }
 
 // bits codes the low n bits of v as they are.
@@ -187,18 +179,20 @@ func (s *sheet) bits(v uint64, n int) uint64 {
 	mask := uint64(1)<<n - 1
 	if !s.decoding {
 		s.pending |= v & mask << s.pendingN
-		for s.pendingN += n; s.pendingN >= 8; s.pendingN -= 8 {
-			s.noise, s.pending = append(s.noise, byte(s.pending)), s.pending>>8
+		if s.pendingN += n; s.pendingN >= 32 {
+			s.noise = binary.LittleEndian.AppendUint32(s.noise, uint32(s.pending))
+			s.pending, s.pendingN = s.pending>>32, s.pendingN-32
 		}
 		return v & mask
 	}
-	for ; s.pendingN < n; s.pendingN += 8 {
-		if s.noiseRead == len(s.noise) {
+	if s.pendingN < n {
+		var next [4]byte
+		got := copy(next[:], s.noise)
+		s.pending |= uint64(binary.LittleEndian.Uint32(next[:])) << s.pendingN
+		if s.noise, s.pendingN = s.noise[got:], s.pendingN+8*got; s.pendingN < n {
 			s.require(false, "the bits are cut short")
 			return 0
 		}
-		s.pending |= uint64(s.noise[s.noiseRead]) << s.pendingN
-		s.noiseRead++
 	}
 	v, s.pending, s.pendingN = s.pending&mask, s.pending>>n, s.pendingN-n
 	return v
@@ -279,14 +273,12 @@ func (s *sheet) bit(v bool) bool {
 // text returns a copy, so that remembering it keeps no larger string alive.
 func (s *sheet) text(v string, limit int) string {
 	n := s.count(colTextLength, len(v), limit)
-	var b strings.Builder
-	b.Grow(n)
-	for i := range n {
-		var char byte
-		if !s.decoding {
-			char = v[i]
-		}
-		b.WriteByte(s.symbol(colText, char))
+	switch {
+	case !s.decoding:
+		s.letters = append(s.letters, v[:n]...)
+		return strings.Clone(v)
+	case s.old != nil:
+		return string(s.take(s.old.of(colText), n))
 	}
-	return b.String()
+	return string(s.take(&s.letters, n))
 }
