@@ -66,8 +66,8 @@ func (m *model) keyID(k state.KeyID) state.KeyID {
 }
 
 // credentials codes those to which an answer was given.
-func (m *entryModel) credentials(c state.Credentials, guess *term[state.Credentials, struct{}]) *term[state.Credentials, struct{}] {
-	return m.given.code(m.model, colGiven, c, guess, func(m *model, c state.Credentials) state.Credentials {
+func (m *entryModel) credentials(col column, c state.Credentials, guess *term[state.Credentials, struct{}]) *term[state.Credentials, struct{}] {
+	return m.given.code(m.model, col, c, guess, func(m *model, c state.Credentials) state.Credentials {
 		return state.Credentials{Token: m.credential(c.Token), Issued: uint32(m.number(colRare, uint64(c.Issued))), Via: m.credential(c.Via)}
 	})
 }

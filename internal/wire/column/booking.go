@@ -42,7 +42,8 @@ func (m *model) note(noted bool, note string) string {
 	if !m.decoding {
 		return ""
 	}
-	return string(m.row[:len(m.row)-1])
+	m.row = m.row[:len(m.row)-1]
+	return m.keepRow()
 }
 
 type length = term[state.Minute, struct{}]
@@ -73,11 +74,12 @@ var (
 )
 
 // firstClaim predicts a booking's first claim from the one that it had before, if that is remembered.
-func (m *model) firstClaim(booking string, amends bool, resource string, w state.Window) (c claim) {
+func (m *model) firstClaim(booking uint64, amends bool, resource string, w state.Window) (c claim) {
 	const inertia = 32 // of usualStart, in bookings
-	hash := xxhash.Sum64String(booking)
 	if amends {
-		c = m.bookings.find(hash)
+		if last := m.bookings.find(booking); last != nil {
+			c = claim{last.resource, last.length, last.start}
+		}
 	}
 	if c.resource != nil {
 		c = m.claim(m.resource(colAmendedResource, resource, c.resource), w, c, amendedColumns)
@@ -86,7 +88,8 @@ func (m *model) firstClaim(booking string, amends bool, resource string, w state
 		c = m.claim(m.resource(colResource, resource, nil), w, usual, freshColumns)
 		m.usualStart += (int64(c.start) - m.usualStart) / min(int64(m.bookings.count)+1, inertia)
 	}
-	m.bookings.remember(hash, c)
+	s := m.bookings.remember(booking, amends)
+	s.resource, s.length, s.start = c.resource, c.length, c.start
 	return c
 }
 
@@ -108,39 +111,55 @@ func (m *model) spellLength(v state.Minute) state.Minute {
 	return state.Minute(m.number(colRare, uint64(v)))
 }
 
-const bookingsMax = 1 << 14
+const bookingsMax, oldBookingsMax = 1 << 16, 1 << 14
 
-// bookings remembers the first claims of recent bookings, by a hash of their IDs. A collision
+// bookings remembers the first claims and the labels of recent bookings, by a hash of their IDs. A collision
 // forgets one or mistakes it for another, which costs only bytes.
 type bookings struct {
 	slots []bookingSlot // a power of two of them
+	limit int
 	count uint64
 }
 
 type bookingSlot struct {
-	resource *resource
-	length   *length
-	start    state.Minute
-	check    uint32
+	resource       *resource
+	length         *length
+	crew, incident *name
+	start          state.Minute
+	check          uint32
+}
+
+// hashOf gives consecutive IDs neighbouring slots, which are then in the processor's cache.
+func (m *model) hashOf(booking string) uint64 {
+	if last := len(booking) - 1; last >= 0 && !m.isOldFile() {
+		return xxhash.Sum64String(booking[:last]) + uint64(booking[last])
+	}
+	return xxhash.Sum64String(booking)
 }
 
 func (b *bookings) slot(hash uint64) *bookingSlot { return &b.slots[hash&uint64(len(b.slots)-1)] }
 
-func (b *bookings) find(hash uint64) claim {
+// find returns a booking's slot, or nil.
+func (b *bookings) find(hash uint64) *bookingSlot {
 	if b.count > 0 {
 		if s := b.slot(hash); s.check == uint32(hash>>32) {
-			return claim{s.resource, s.length, s.start}
+			return s
 		}
 	}
-	return claim{}
+	return nil
 }
 
-func (b *bookings) remember(hash uint64, c claim) {
+// remember returns a booking's slot, which is empty unless the booking is edited and was known.
+func (b *bookings) remember(hash uint64, edited bool) *bookingSlot {
 	switch b.count++; {
 	case b.slots == nil:
 		b.slots = make([]bookingSlot, 16)
-	case len(b.slots) < bookingsMax && 4*b.count > uint64(len(b.slots)):
+	case len(b.slots) < b.limit && 4*b.count > uint64(len(b.slots)):
 		b.slots = slices.Concat(b.slots, b.slots) // each is then found in one of its two places
 	}
-	*b.slot(hash) = bookingSlot{c.resource, c.length, c.start, uint32(hash >> 32)}
+	s := b.slot(hash)
+	if !edited || s.check != uint32(hash>>32) {
+		*s = bookingSlot{check: uint32(hash >> 32)}
+	}
+	return s
 }

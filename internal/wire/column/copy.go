@@ -2,6 +2,7 @@ package column
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"emberline/internal/bayou"
@@ -57,7 +58,7 @@ func (m *writeModel) copy(head *requestHead, w *bayou.Write, from *sender) {
 	if head.id != idRecent {
 		t = trailOf(from, head.id)
 	}
-	r.Lines = m.lines(resize(given.Lines, int(h.lines)), t)
+	r.Lines = m.lines(resize(given.Lines, int(h.lines)), t, head.id == idCounted)
 	r.Shown = m.shown(h, given.Shown, w.ID)
 	if h.ticketed {
 		r.Again = m.again(given.Again, w.ID)
@@ -77,7 +78,8 @@ func (m *writeModel) copy(head *requestHead, w *bayou.Write, from *sender) {
 // accepted goes by the stamp, which has the time of the fastest clock in reach. Another stays about as far behind that.
 func (m *model) accepted(at uint32, stamp bayou.Stamp) uint32 {
 	second, s := uint32(stamp>>bayou.StampCounterBits), &m.lastStream.memo
-	s.behind += int32(m.signed(colAccepted, int64(int32(second-at)-s.behind)))
+	col := colAccepted.by(min(bits.Len32(uint32(s.behind)), 5)*10 + min(int(bucketOf(uint64(second-s.second))), 9))
+	s.second, s.behind = second, s.behind+int32(m.signed(col, int64(int32(second-at)-s.behind)))
 	return second - uint32(s.behind)
 }
 
@@ -116,7 +118,7 @@ func (m *writeModel) picks(given booking.Shown) (s booking.Shown) {
 	} else if given.Stands {
 		lead = stands
 	}
-	if lead, s.Slots = int(m.symbol(colPick, byte(lead))), given.Slots[:0]; lead < plain {
+	if lead, s.Slots = int(m.symbol(colPick.by(searchesOf(&needs[0])), byte(lead))), given.Slots[:0]; lead < plain {
 		if s.Stands = lead == stands; s.Stands {
 			s.Cause = state.Cause(m.symbol(colRefusal, byte(given.Cause)))
 		}
@@ -141,6 +143,15 @@ func (m *writeModel) picks(given booking.Shown) (s booking.Shown) {
 		s.Cover = m.cover(given.Cover)
 	}
 	return s
+}
+
+// searchesOf tells needs apart by how many fallbacks they have, up to three, and by which of those search.
+func searchesOf(n *booking.Need) int {
+	pattern := 1
+	for i := range min(len(n.Else), 3) {
+		pattern = pattern<<1 | oneIf(n.Else[i].Searches())
+	}
+	return pattern
 }
 
 func (m *writeModel) pick(need, choice int, slot state.Slot) state.Slot {

@@ -33,7 +33,8 @@ func spellFallback(m *model, s fallbackShape) fallbackShape {
 
 func (m *writeModel) fallback(f *booking.Fallback, wanted *resource) {
 	shape := fallbackShape{f.Kind, f.WithinM, f.Shift, f.Until, uint8(len(f.Tags)), f.Resource != "", f.Near != nil, f.Where != ""}
-	t := m.kindOf(wanted).fallbacks.code(m.model, colFallback, shape, nil, spellFallback)
+	known := &m.kindOf(wanted).fallbacks
+	t := known.code(m.model, colFallback.when(wanted.memo.kind == nil), shape, nil, spellFallback)
 	if shape = t.key; shape.kind != "" {
 		if t.memo == nil {
 			t.memo = m.kind(shape.kind)

@@ -86,7 +86,7 @@ func (m *model) id(form idForm, id parsedID, from *sender) string {
 func (m *model) target(form idForm, id parsedID, from *sender, cancels bool) string {
 	switch form {
 	case idCounted:
-		c := m.clients.code(m, colTargetClient, id.client, from.key.client, (*model).spell)
+		c := m.clients.code(m, colTargetClient.by(m.edit), id.client, from.key.client, (*model).spell)
 		if c == from.key.client {
 			if counter, ok := c.memo.standing.code(m, id.number, cancels); ok {
 				return m.counted(id, c, counter)

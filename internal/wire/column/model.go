@@ -41,6 +41,8 @@ type model struct {
 	recentIDs    recentIDs
 	bookings     bookings
 
+	edit int // what the head at hand says that bears on whose booking it names
+
 	// Room to build the row of the write or entry at hand.
 	repeated int // bytes of its tags and words, which a few symbols can multiply
 	row      []byte
@@ -49,9 +51,9 @@ type model struct {
 
 func newModel(link uint16) *model {
 	m := &model{link: link}
-	m.writes.model, m.entries.model, m.tables = m, m, make([]*table, columnCount)
-	if m.isOldFile() {
-		m.old = new(oldColumns)
+	m.writes.model, m.entries.model = m, m
+	if m.bookings.limit = bookingsMax; m.isOldFile() {
+		m.old, m.bookings.limit = new(oldColumns), oldBookingsMax
 	}
 	return m
 }

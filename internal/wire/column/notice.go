@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/cespare/xxhash/v2"
+
 	"emberline/internal/bayou"
 	"emberline/internal/state"
 )
@@ -74,7 +76,8 @@ func (m *entryModel) notice(e *state.Effect, id string, from *sender) {
 	if !m.decoding {
 		h = m.noticeHeadOf(e, id)
 	}
-	h = m.noticeHeads.code(m.model, colNotice, h, nil, spellNoticeHead).key
+	circumstance := 1 + (int(m.result.Outcome)<<2 | oneIf(m.result.Cause != state.CauseNone)<<1 | oneIf(m.rowID != ""))
+	h = m.noticeHeads.code(m.model, colNotice.by(circumstance), h, nil, spellNoticeHead).key
 	n := &e.Notice
 	if n.Kind, n.Cause, n.GivesUp = h.kind, h.cause, h.givesUp; h.ofRow {
 		n.Booking = m.repeat(m.rowID)
@@ -104,13 +107,14 @@ func (m *entryModel) answer(a *state.Answer, h answerHead, id, booking string) {
 	*a = state.Answer{Says: h.says, Doubtful: h.doubtful, OfBook: h.ofBook, Aside: h.aside, Own: h.own, Stands: h.stands}
 	m.expand(answerBytes)
 	a.Slots = m.slotsLike(m.granted, resize(given.Slots, int(h.slots)), cmp.Or(booking, id), booking != "")
+	s := m.lastStream
 	if !h.own {
-		a.Position = m.answerName(given.Position)
-		m.lastAnswered = m.near(colAnswered, m.lastAnswered, given.Commit)
-		a.Commit = m.lastAnswered
+		p := m.answerPlace(&given, cmp.Or(booking, id))
+		s, a.Position, a.Commit = p.stream, state.Position{Stream: uint64(p.stream.key), Seq: p.seq}, p.commit
 	}
 	if h.given {
-		a.To = m.credentials(given.To, nil).key
+		s.memo.given = m.credentials(colGiven.by(1), given.To, s.memo.given)
+		a.To = s.memo.given.key
 	}
 	if h.ofThis {
 		a.Request = state.NameHash(id)
@@ -126,6 +130,41 @@ func (m *entryModel) answer(a *state.Answer, h answerHead, id, booking string) {
 		}
 		a.Until = state.Minute(m.near(colMoment, uint64(likely), uint64(given.Until)))
 	}
+}
+
+// An answerPlace is where in the log an answer was given.
+type answerPlace struct {
+	stream      *stream
+	seq, commit uint64
+	check       uint32 // of the booking's id but for its last two digits
+	digits      uint8
+}
+
+// answerPlaces has the last place for each hundred ids of a client. A collision costs only bytes.
+type answerPlaces []answerPlace
+
+// answerPlace codes the place of an earlier answer. Bookings with neighbouring ids were mostly answered close together.
+func (m *entryModel) answerPlace(a *state.Answer, booking string) answerPlace {
+	const places = 1 << 12
+	if m.answered == nil {
+		m.answered = make(answerPlaces, places)
+	}
+	stem := max(len(booking)-2, 0)
+	hash := xxhash.Sum64String(booking[:stem])
+	p, like := answerPlace{check: uint32(hash >> 32)}, &m.answered[hash%places]
+	for _, digit := range []byte(booking[stem:]) {
+		p.digits = 10*p.digits + digit - '0'
+	}
+	if like.stream != nil && like.check == p.check && m.flag(colAnswerStream.by(1), uint64(like.stream.key) == a.Stream) {
+		p.stream, p.seq = like.stream, m.near(colAnswerSeq.by(1), like.seq+uint64(p.digits)-uint64(like.digits), a.Seq)
+		p.commit = m.near(colAnswered.by(1), like.commit+p.seq-like.seq, a.Commit)
+	} else {
+		p.stream = m.streams.code(m.model, colAnswerStream, bayou.Stream(a.Stream), m.lastStream, (*model).spellStream)
+		p.seq = m.near(colAnswerSeq, p.stream.memo.seq, a.Seq)
+		p.commit = m.near(colAnswered, cmp.Or(p.stream.memo.answered, m.lastAnswered), a.Commit)
+	}
+	*like, m.lastAnswered, p.stream.memo.answered = p, p.commit, p.commit
+	return p
 }
 
 // answerName codes the position of a copy, which is mostly a recent write of a stream that the link has carried.
@@ -167,7 +206,7 @@ func (m *model) slotsLike(like []claim, slots []state.Slot, booking string, know
 				c = m.claim(c.resource, s.Window, c, likeColumns)
 			}
 		case i == 0:
-			c = m.firstClaim(booking, known, s.Resource, s.Window)
+			c = m.firstClaim(m.hashOf(booking), known, s.Resource, s.Window)
 		default:
 			c = m.furtherClaim(c, s.Resource, s.Window)
 		}

@@ -26,7 +26,7 @@ type oldColumns struct {
 }
 
 func (o *oldColumns) of(col column) *[]byte {
-	if o.narrow || col >= oldColumnCount {
+	if col %= 1 << columnBits; o.narrow || col >= oldColumnCount {
 		col = colNarrow
 	}
 	return &o.symbols[col]

@@ -13,7 +13,8 @@ import (
 // A trail is what some session had last.
 type trail struct {
 	positions []bayou.Name
-	lines     []state.Line // the latest first
+	lines     []state.Line // the latest last
+	peak      int          // the most of those that there have been
 }
 
 // trailOf goes by the client, which is mostly one session, or for an id without one by the author.

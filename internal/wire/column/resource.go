@@ -82,7 +82,7 @@ func (m *model) seated(col column, wanted *resource, id string) *resource {
 	if r := m.resources.byKey[id]; r != nil && r.memo.circle == c {
 		seat = r.memo.seat + 1
 	}
-	if seat = m.count(col, seat, len(c.members)); seat > 0 {
+	if seat = m.count(col.by(int(bucketOf(uint64(len(c.members))))), seat, len(c.members)); seat > 0 {
 		return c.members[seat-1]
 	}
 	r := m.resource(colFoundResource, id, nil)
@@ -102,8 +102,9 @@ func (m *model) kindOf(r *resource) *kindMemo {
 func (m *model) kind(v string) *kind { return m.kinds.code(m, colRare, v, nil, (*model).label) }
 
 func (m *model) tags(r *resource, tags []string) {
+	known := &m.kindOf(r).tags
 	for i, tag := range tags {
-		tags[i] = m.repeat(m.kindOf(r).tags.code(m, colTag, tag, nil, (*model).label).key)
+		tags[i] = m.repeat(known.code(m, colTag.by(len(known.ranked)), tag, nil, (*model).label).key)
 	}
 }
 

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"math"
 
-	"github.com/cespare/xxhash/v2"
-
 	"emberline/internal/bayou"
 	"emberline/internal/state"
 )
@@ -18,7 +16,7 @@ type entryModel struct {
 	noticeHeads  dictionary[noticeHead, struct{}]
 	answerHeads  dictionary[answerHead, struct{}] // of all but a notice's first answer
 	given        dictionary[state.Credentials, struct{}]
-	labelled     []labelSlot // by a hash of their booking
+	answered     answerPlaces
 	lastAt       uint64
 	lastAnswered uint64 // the commit that an answer named
 
@@ -153,7 +151,7 @@ func (m *entryModel) entry(e bayou.Entry) bayou.Entry {
 		m.parseEntry(&e, &p)
 	}
 	p.head = m.heads.code(m.model, colHead, p.head, nil, spellResultHead).key
-	from := m.sender(e.Stream, &p.id, &p.by)
+	from := m.sender(e.Stream, p.head.id == idCounted, &p.id, &p.by)
 	if !m.isOldFile() {
 		e.Name = m.name(e.Name)
 	}
@@ -180,7 +178,7 @@ func (m *entryModel) rest(p *parsedEntry, id string, from *sender) {
 		r.At = uint32(m.lastAt)
 	}
 	if h.given {
-		from.memo.given = m.credentials(r.Given, from.memo.given)
+		from.memo.given = m.credentials(colGiven, r.Given, from.memo.given)
 		r.Given = from.memo.given.key
 	}
 	m.effects(p, id, from)
@@ -191,7 +189,7 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 	r := &m.result
 	h, target := p.head.first, p.target
 	var changed state.Target // the row of the last effect, which a fence is likely to guard
-	further := colEffect
+	further, circumstance := colEffect, 0
 	if m.isOldFile() {
 		further = colRare
 	}
@@ -201,15 +199,17 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 			if !m.decoding {
 				h, target = m.parseEffect(&r.Effects[i])
 			}
-			h = m.effectHeads.code(m.model, further, h, nil, spellEffectHead).key
+			h = m.effectHeads.code(m.model, further.by(circumstance), h, nil, spellEffectHead).key
 		}
 		if m.decoding {
 			r.Add(h.kind)
 		}
+		circumstance = int(h.row.status)<<3 | oneIf(h.row.known)<<2 | oneIf(h.row.booking)<<1 | oneIf(h.kind == state.PutNotice)
 		switch e := &r.Effects[i]; h.kind {
 		case state.PutBooking:
 			if h.row.booking {
-				e.Booking = m.repeat(m.target(h.target, target, from, h.row.changed && h.row.status == state.StatusCancelled))
+				m.edit = 5 + oneIf(p.head.id == idCounted) + 2*oneIf(h.row.known) + 4*oneIf(p.head.given)
+				e.Booking, m.edit = m.repeat(m.target(h.target, target, from, h.row.changed && h.row.status == state.StatusCancelled)), 0
 			} else if h.row.status != state.StatusRefused {
 				m.booked(p.head.id, id, from)
 			}
@@ -217,7 +217,7 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 		case state.PutNotice:
 			m.notice(e, id, from)
 		case state.Order:
-			e.Parts, e.Lines = h.parts, m.lines(resize(e.Lines, int(h.lines)), trailOf(from, p.head.id))
+			e.Parts, e.Lines = h.parts, m.lines(resize(e.Lines, int(h.lines)), trailOf(from, p.head.id), p.head.id == idCounted)
 		case state.CancelBooking:
 			e.Booking, e.IfOwn = m.repeat(m.target(h.target, target, from, true)), h.ifOwn
 		case state.PutResource:
@@ -228,12 +228,12 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 
 		// Only the results of earlier releases have the rest.
 		case state.MakeBooking:
-			m.slots(e, h, id, false)
+			m.slots(e, h, m.hashOf(id), false)
 			m.booked(p.head.id, id, from)
 			e.Crew, e.Incident, e.Note = m.repeat(m.crew(from, e.Crew).key), m.repeat(m.incident(e.Incident).key), m.note(h.noted, e.Note)
 		case state.SetSlots:
 			e.Booking = m.repeat(m.target(h.target, target, from, false))
-			m.slots(e, h, e.Booking, true)
+			m.slots(e, h, m.hashOf(e.Booking), true)
 			changed = state.Target{Table: state.BookingTable, ID: e.Booking}
 		case state.AddFence:
 			m.fence(&e.Fence, changed, trailOf(from, p.head.id))
@@ -246,7 +246,7 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 // wholeRow codes all of a row but its booking.
 func (m *entryModel) wholeRow(e *state.Effect, h effectHead, id string, from *sender) {
 	e.Status, e.Changed, e.Known = h.row.status, h.row.changed, h.row.known
-	booking := cmp.Or(e.Booking, id)
+	booking := m.hashOf(cmp.Or(e.Booking, id))
 	m.slots(e, h, booking, h.row.booking)
 	m.rowLabels(e, booking, from)
 	e.Note = m.note(h.noted, e.Note)
@@ -265,30 +265,19 @@ func (m *entryModel) wholeRow(e *state.Effect, h effectHead, id string, from *se
 	m.rowID, m.rowCrew, m.rowIncident = e.Booking, e.Crew, e.Incident
 }
 
-// A labelSlot has the crew and the incident of a recent booking. A collision costs only bytes.
-type labelSlot struct {
-	crew, incident *name
-	check          uint32
-}
-
 // rowLabels codes a row's crew and incident, which the row of an edit mostly repeats.
-func (m *entryModel) rowLabels(e *state.Effect, booking string, from *sender) {
-	if m.labelled == nil {
-		m.labelled = make([]labelSlot, 1)
+func (m *entryModel) rowLabels(e *state.Effect, booking uint64, from *sender) {
+	last := m.bookings.find(booking)
+	if last == nil {
+		last = new(bookingSlot)
 	}
-	for len(m.labelled) < len(m.bookings.slots) { // it grows as those do
-		m.labelled = append(m.labelled, m.labelled...)
-	}
-	hash := xxhash.Sum64String(booking)
-	last := &m.labelled[hash&uint64(len(m.labelled)-1)]
-	known := e.Booking != "" && last.crew != nil && last.check == uint32(hash>>32)
-	if !known || !m.flag(colSameLabels, last.crew.key == e.Crew && last.incident.key == e.Incident) {
-		*last = labelSlot{m.crew(from, e.Crew), m.incident(e.Incident), uint32(hash >> 32)}
+	if e.Booking == "" || last.crew == nil || !m.flag(colSameLabels, last.crew.key == e.Crew && last.incident.key == e.Incident) {
+		last.crew, last.incident = m.crew(from, e.Crew), m.incident(e.Incident)
 	}
 	e.Crew, e.Incident = m.repeat(last.crew.key), m.repeat(last.incident.key)
 }
 
-func (m *entryModel) slots(e *state.Effect, h effectHead, booking string, amends bool) {
+func (m *entryModel) slots(e *state.Effect, h effectHead, booking uint64, amends bool) {
 	e.Slots, m.granted = resize(e.Slots, int(h.slots)), m.granted[:0]
 	for i := range e.Slots {
 		if s := &e.Slots[i]; i == 0 {

@@ -13,9 +13,13 @@ type (
 		lastSender *term[senderKey, senderMemo]
 		// A replica stands in one camp, and so hears of few crews and incidents.
 		crews, incidents names
-		behind           int32  // its clock, in seconds after the last stamp
-		line             uint64 // the number of the last that it began
-		through          uint64 // the commit that it named last
+		answered         uint64
+		second           uint32 // of its last stamp
+		trail            trail
+		given            *term[state.Credentials, struct{}] // of its last answer
+		behind           int32                              // its clock, in seconds after the last stamp
+		line             uint64                             // the number of the last that it began
+		through          uint64                             // the commit that it named last
 	}
 
 	// A client is the part of an ID before its counter.
@@ -51,14 +55,14 @@ func (m *model) stream(s uint64) uint64 {
 }
 
 // sender codes who made the entry at hand, and sets m.lastStream.
-func (m *model) sender(name bayou.Stream, id *parsedID, by *byline) *sender {
+func (m *model) sender(name bayou.Stream, counted bool, id *parsedID, by *byline) *sender {
 	m.lastStream = m.streams.code(m, colStream, name, m.lastStream, (*model).spellStream)
 	s := &m.lastStream.memo
 	var key senderKey
 	if !m.decoding {
 		key = m.senderOf(s.lastSender, id, by)
 	}
-	from := s.senders.code(m, colSender, key, s.lastSender, func(m *model, key senderKey) senderKey {
+	from := s.senders.code(m, colSender.by(2*len(s.senders.ranked)+oneIf(counted)), key, s.lastSender, func(m *model, key senderKey) senderKey {
 		return senderKey{
 			client: m.clients.code(m, colRare, id.client, nil, (*model).spell),
 			author: m.author(key.author, by.authorKey),

@@ -97,6 +97,27 @@ const (
 	oldColumnCount = colPick
 )
 
+// A column may be divided into variants, each with a table of its own.
+const (
+	columnBits = 7
+	variantMax = 63
+)
+
+// by returns the variant of a column for a circumstance that both ends know.
+func (c column) by(circumstance int) column {
+	return c | column(min(circumstance, variantMax))<<columnBits
+}
+
+// when returns one of two variants.
+func (c column) when(circumstance bool) column { return c.by(oneIf(circumstance)) }
+
+func oneIf(set bool) int {
+	if set {
+		return 1
+	}
+	return 0
+}
+
 // A sheet holds one message: its symbols, its text, and the bits that no table would shrink. Only the
 // tables outlast the message. After its first failure it yields zeros, so that callers check only once.
 type sheet struct {
@@ -131,6 +152,9 @@ func (s *sheet) drained() bool {
 }
 
 func (s *sheet) table(col column) *table {
+	if int(col) >= len(s.tables) {
+		s.tables = append(s.tables, make([]*table, 1+int(col)-len(s.tables))...)
+	}
 	if s.tables[col] == nil {
 		s.tables[col] = new(unlearned)
 	}
@@ -141,7 +165,10 @@ func (s *sheet) symbol(col column, v byte) byte {
 	if s.coded++; s.coded > symbolsMax || s.err != nil || s.old != nil {
 		return s.uncodedSymbol(col)
 	}
-	t := s.table(col)
+	if int(col) >= len(s.tables) || s.tables[col] == nil {
+		s.table(col)
+	}
+	t := s.tables[col]
 	if s.decoding {
 		v = s.symbols.decode(t)
 	} else {
@@ -256,18 +283,12 @@ func (s *sheet) count(col column, n, limit int) int {
 }
 
 func (s *sheet) flag(col column, v bool) bool {
-	if v {
-		return s.symbol(col, 1) != 0
-	}
-	return s.symbol(col, 0) != 0
+	return s.symbol(col, byte(oneIf(v))) != 0
 }
 
 // bit codes a flag that is too rare for a table to learn.
 func (s *sheet) bit(v bool) bool {
-	if v {
-		return s.bits(1, 1) != 0
-	}
-	return s.bits(0, 1) != 0
+	return s.bits(uint64(oneIf(v)), 1) != 0
 }
 
 // text returns a copy, so that remembering it keeps no larger string alive.
