@@ -200,6 +200,7 @@ func (t *Transport) newConn(conn *secured, start streamStarter, roundTrip time.D
 		Name: holder.Name, Role: role, Site: holder.Site, Credential: holder.Credential,
 		Version: version, stream: conn, encoder: &wire.Encoder{Link: version}, decoder: wire.NewDecoder(),
 	}
+	wire.Pair(c.encoder, c.decoder)
 	if paced {
 		stream = start(conn, roundTrip, stallMax)
 		c.stream = stream

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"iter"
 
 	"emberline/internal/bayou"
 	"emberline/internal/wire/column"
@@ -9,6 +10,20 @@ import (
 
 // A frame of columns is its kind and the Version, for commits the block's first CSN,
 // digest and seal, for receipts their numbers and seal, and then what package column makes of the entries.
+
+// Pair joins the two coders at one end of a connection, before either is used. Where both ends have
+// done so, the results of a backlog are coded against its requests.
+func Pair(e *Encoder, d *Decoder) {
+	shared := column.Requests{Sent: new(column.Crossed), Received: new(column.Crossed)}
+	e.columns.Requests, d.columns.Requests = shared, shared
+}
+
+func namesIn(b bayou.Block) iter.Seq[bayou.Name] {
+	return func(yield func(bayou.Name) bool) {
+		for i := 0; i < len(b.Entries) && yield(b.Entries[i].Name); i++ {
+		}
+	}
+}
 
 // asColumns reports false for a message that can't go as columns.
 func (e *Encoder) asColumns(m Message) ([]byte, bool) {
@@ -42,6 +57,7 @@ func (e *Encoder) columnCommits(b bayou.Block) ([]byte, bool) {
 	frame, ok := e.columns.AppendEntries(b.Seal.Append(append(frame, b.Digest[:]...)), entries)
 	if ok {
 		e.ahead.dropUpTo(b.Last())
+		e.columns.Received.Forget(namesIn(b))
 	}
 	return frame, ok
 }
@@ -103,5 +119,6 @@ func (d *Decoder) columnCommits(columns *column.Decoder, body []byte, less bool)
 		return Commits{}, err
 	}
 	d.ahead.dropUpTo(b.Last())
+	d.columns.Sent.Forget(namesIn(b))
 	return Commits{b}, checkBounds(b)
 }

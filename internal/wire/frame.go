@@ -72,6 +72,7 @@ func (e *Encoder) Encode(m Message) []byte {
 		return slices.Concat(head, m.Packed)
 	case Shared:
 		e.ahead.dropUpTo(m.Last)
+		e.columns.Received.Forget(slices.Values(m.tips))
 		return slices.Clone(m.frame)
 	case Part:
 		return slices.Concat(head, PackPart(m))

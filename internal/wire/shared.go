@@ -11,6 +11,7 @@ type Shared struct {
 	First, Last bayou.CSN
 	Sealer      [8]byte
 	frame       []byte
+	tips        []bayou.Name // the last write of each stream in it
 }
 
 func (Shared) kind() kind { return kindSharedCommits }
@@ -25,5 +26,13 @@ func (s *SharedEncoder) Encode(b bayou.Block) Shared {
 	if kind(frame[0]) == kindColumnCommits {
 		frame[0] = byte(kindSharedCommits)
 	}
-	return Shared{First: b.First, Last: b.Last(), Sealer: b.Seal.Sealer, frame: append([]byte(nil), frame...)} // it is kept, so it has no spare room
+	last := bayou.Vector{}
+	for name := range namesIn(b) {
+		last[name.Stream] = name.Seq
+	}
+	tips := make([]bayou.Name, 0, len(last))
+	for stream, seq := range last {
+		tips = append(tips, bayou.Name{Stream: stream, Seq: seq})
+	}
+	return Shared{First: b.First, Last: b.Last(), Sealer: b.Seal.Sealer, frame: frame, tips: tips}
 }

@@ -58,6 +58,7 @@ type end struct {
 
 func newEnd(p *process) *end {
 	e := &end{process: p, name: p.machine.name, encoder: wire.NewEncoder(), decoder: wire.NewDecoder()}
+	wire.Pair(e.encoder, e.decoder)
 	e.writer = timer{owner: p, fire: e.write}
 	e.reader = timer{owner: p, fire: e.read}
 	e.deadline = timer{owner: p, fire: func() {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/lab/traffic"
 	"emberline/internal/wire"
 )
 
@@ -82,18 +83,28 @@ func measure(b *testing.B, name string, entries int, messages []wire.Message) {
 // A return takes as long as its bytes. Raise a figure here only for a field that is worth the time.
 func TestBytesOfAReturnDoNotRise(t *testing.T) {
 	for name, c := range map[string]struct {
-		*workload
-		backlog, missed, returned float64
-	}{"season": {season(20_000), 10.6, 7.7, 8.6}, "agency": {agency(t), 26.9, 31.2, 26.4}} {
-		expect := func(what string, most float64, entries int, messages []wire.Message) {
-			if got := float64(new(link).carry(t, messages...)) / float64(entries); got > most {
+		workload                           func() *workload
+		backlog, missed, returned, replies float64
+	}{
+		"season":  {func() *workload { return season(20_000) }, 0, 0, 0, 0},
+		"notes":   {func() *workload { return seasonOf(traffic.Config{Notes: true}, 20_000) }, 0, 0, 0, 0},
+		"uuids":   {func() *workload { return seasonOf(traffic.Config{UUIDs: true}, 20_000) }, 0, 0, 0, 0},
+		"bad day": {func() *workload { return badDay(20_000) }, 0, 0, 0, 0},
+		"agency":  {func() *workload { return agency(t) }, 0, 0, 0, 0},
+	} {
+		expect := func(what string, most float64, l *link, entries int, messages []wire.Message) {
+			if got := float64(l.carry(t, messages...)) / float64(entries); got > most {
 				t.Errorf("%s: each of the %s takes %.2f bytes, and took %.2f at most", name, what, got, most)
 			}
 		}
-		backlog := c.offered(c.writes(c.away, 20_000, 1))
-		missed := c.inTouch(c.writes(c.others, 40_000, c.run))
-		expect("waiting writes", c.backlog, len(backlog), asWrites(backlog, 2048))
-		expect("missed commits", c.missed, len(missed), asCommits(missed, bayou.BlockEntriesMax))
-		expect("backlog's commits", c.returned, len(backlog), asCommits(c.entries(backlog), bayou.BlockEntriesMax))
+		w := c.workload()
+		backlog := w.offered(w.writes(w.away, 20_000, 1))
+		missed := w.inTouch(w.writes(w.others, 40_000, w.run))
+		returned := asCommits(w.entries(backlog), bayou.BlockEntriesMax)
+		up, down := connection()
+		expect("waiting writes", c.backlog, up, len(backlog), asWrites(backlog, 2048))
+		expect("missed commits", c.missed, new(link), len(missed), asCommits(missed, bayou.BlockEntriesMax))
+		expect("backlog's commits at another camp", c.returned, new(link), len(backlog), returned)
+		expect("backlog's commits at its own camp", c.replies, down, len(backlog), returned)
 	}
 }

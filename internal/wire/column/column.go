@@ -49,29 +49,42 @@ const (
 	oldFileLink = 1
 )
 
+// Requests are what the Encoder and the Decoder at one end of a connection share. Without them, no result is coded against its request.
+type Requests struct{ Sent, Received *Crossed }
+
 // An Encoder encodes the messages of one direction of one connection. Its zero value is
 // ready for use.
 //
 // Its methods report false for a message that is too large. That message must then travel
 // in some other encoding.
 type Encoder struct {
-	Link  uint16 // the link version to write, or zero for the highest; it must not change
+	Link uint16 // the link version to write, or zero for the highest; it must not change
+	Requests
 	model *model
 }
 
 // AppendWrites appends the encoding of ws to b.
 func (e *Encoder) AppendWrites(b []byte, ws []*bayou.Write) ([]byte, bool) {
-	return e.append(b, len(ws), func(m *model) {
+	keeps := e.Sent.hasRoomFor(ws)
+	b, ok := e.append(b, len(ws), func(m *model) {
+		m.flag(colKept, keeps)
 		for i := 0; i < len(ws) && m.err == nil; i++ {
 			m.earlier = ws[:i]
 			m.writes.write(*ws[i])
 		}
 	})
+	if ok && keeps {
+		e.Sent.add(ws)
+	}
+	return b, ok
 }
 
 // AppendEntries appends the encoding of entries to b.
 func (e *Encoder) AppendEntries(b []byte, entries []bayou.Entry) ([]byte, bool) {
 	return e.append(b, len(entries), func(m *model) {
+		if m.flag(colKept.by(1), !e.Received.isEmpty()) {
+			m.crossed = e.Received
+		}
 		for i := 0; i < len(entries) && m.err == nil; i++ {
 			m.entries.entry(entries[i])
 		}
@@ -104,12 +117,17 @@ func (e *Encoder) append(b []byte, count int, code func(*model)) ([]byte, bool) 
 
 // A Decoder reads the messages of one Encoder, in order. Its zero value is ready for
 // use. What it returns shares no memory with its input.
-type Decoder struct{ model *model }
+type Decoder struct {
+	Requests
+	model *model
+}
 
 // Writes is the inverse of Encoder.AppendWrites.
 func (d *Decoder) Writes(message []byte) ([]*bayou.Write, error) {
 	var ws []*bayou.Write
+	var kept bool
 	err := d.read(message, func(m *model, count int) {
+		kept = !m.isOldFile() && m.flag(colKept, false)
 		writes := make([]bayou.Write, count)
 		ws = make([]*bayou.Write, count)
 		for i := 0; i < count && m.err == nil; i++ {
@@ -121,6 +139,9 @@ func (d *Decoder) Writes(message []byte) ([]*bayou.Write, error) {
 	if err != nil {
 		return nil, err
 	}
+	if kept {
+		d.Received.add(ws)
+	}
 	return ws, nil
 }
 
@@ -128,6 +149,9 @@ func (d *Decoder) Writes(message []byte) ([]*bayou.Write, error) {
 func (d *Decoder) Entries(message []byte) ([]bayou.Entry, error) {
 	var entries []bayou.Entry
 	err := d.read(message, func(m *model, count int) {
+		if !m.isOldFile() && m.flag(colKept.by(1), false) {
+			m.crossed = cmp.Or(d.Sent, new(Crossed))
+		}
 		entries = make([]bayou.Entry, count)
 		for i := 0; i < count && m.err == nil; i++ {
 			entries[i] = m.entries.entry(bayou.Entry{})

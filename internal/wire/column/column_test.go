@@ -323,7 +323,7 @@ func TestEveryCutOfAMessageIsRefused(t *testing.T) {
 }
 
 func TestHostileMessagesAreRefused(t *testing.T) {
-	const oneEntry, fresh, link, repeat, keptCode = 2, 1, 1, 1, 4
+	const oneEntry, fresh, link, repeat, keptCode, letters, symbols = 2, 1, 1, 1, 4, 6, 7
 	repeated := func(n uint64) []byte { return append(binary.AppendUvarint(nil, n<<3|repeat), 0) }
 	for name, message := range map[string][]byte{
 		"no model yet":         {0, 0},
@@ -337,6 +337,11 @@ func TestHostileMessagesAreRefused(t *testing.T) {
 		"spare bits":           {fresh, link, 0, 0},
 		"a huge column":        slices.Concat([]byte{fresh, link, 1}, repeated(1<<40)),
 		"many large columns":   slices.Concat([]byte{fresh, link, 0x7f}, slices.Repeat(repeated(3<<20), 7)),
+		"no symbols":           {fresh, release.LinkMax},
+		"a huge text":          slices.Concat([]byte{fresh, release.LinkMax, 6<<3 | letters}, binary.AppendUvarint(nil, 1<<40), []byte{symbols}),
+		"spare text":           {fresh, release.LinkMax, 1<<3 | letters, 1, symbols},
+		"two texts":            {fresh, release.LinkMax, 1<<3 | letters, 0, 1<<3 | letters, 0},
+		"spare noise":          {fresh, release.LinkMax, symbols, 0},
 		"no link version":      {fresh},
 		"a later link version": {fresh, release.LinkMax + 1, 0},
 	} {

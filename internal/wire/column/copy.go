@@ -133,7 +133,11 @@ func (m *writeModel) picks(given booking.Shown) (s booking.Shown) {
 		if i > 0 {
 			choice = m.count(colChoice, s.Slots[i].Choice, booking.FallbacksMax)
 		}
-		s.Slots[i] = m.pick(i, choice, s.Slots[i])
+		var wanted *resource
+		if i < len(m.wanted) { // a retry's needs were not coded
+			wanted = m.wanted[i].resource
+		}
+		s.Slots[i] = m.pick(&needs[i], choice, s.Slots[i], wanted)
 	}
 	likely := state.CauseNone
 	if s.Slots[0].Choice > 0 {
@@ -154,8 +158,8 @@ func searchesOf(n *booking.Need) int {
 	return pattern
 }
 
-func (m *writeModel) pick(need, choice int, slot state.Slot) state.Slot {
-	n := &m.request.Needs[need]
+// pick codes the slot that a need got by a choice. The wanted resource may be nil.
+func (m *model) pick(n *booking.Need, choice int, slot state.Slot, wanted *resource) state.Slot {
 	if m.require(choice <= len(n.Else), "no such fallback"); m.err != nil {
 		return slot
 	}
@@ -168,9 +172,9 @@ func (m *writeModel) pick(need, choice int, slot state.Slot) state.Slot {
 	if f.Until != 0 {
 		p.Step = m.count(colRare, p.Step, booking.StepsMax)
 	}
-	if f.Searches() && need < len(m.wanted) {
-		p.Resource = m.seated(colShownSeat, m.wanted[need].resource, p.Resource).key
-	} else if f.Searches() { // a retry's needs were not coded
+	if f.Searches() && wanted != nil {
+		p.Resource = m.seated(colShownSeat, wanted, p.Resource).key
+	} else if f.Searches() {
 		p.Resource = m.resource(colFoundResource, p.Resource, nil).key
 	}
 	slot, ok := n.Slot(p)

@@ -12,10 +12,11 @@ const (
 // A dictionary ranks the keys that have been seen, most used first, and keeps a memo
 // about each. Its zero value is empty.
 type dictionary[K comparable, M any] struct {
-	byKey  map[K]*term[K, M] // only an encoder has it
-	ranked []*term[K, M]
-	counts []uint32 // by rank
-	uses   int      // since the counts were last halved
+	byKey   map[K]*term[K, M] // only an encoder has it, unless indexed is set
+	indexed bool
+	ranked  []*term[K, M]
+	counts  []uint32 // by rank
+	uses    int      // since the counts were last halved
 }
 
 type term[K comparable, M any] struct {
@@ -70,7 +71,7 @@ func (d *dictionary[K, M]) add(m *model, key K) *term[K, M] {
 		return t
 	}
 	m.learned += termBytes
-	if !m.decoding {
+	if !m.decoding || d.indexed {
 		if d.byKey == nil {
 			d.byKey = map[K]*term[K, M]{}
 		}

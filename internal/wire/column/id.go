@@ -17,6 +17,7 @@ const (
 	idCapitalUUID
 	idText
 	idRecent // of a target, one of the last IDs without a counter; of a write, a retry's
+	idAsked  // of a reply's target, the request's
 )
 
 // A parsedID is an ID as the encoder sees it.

@@ -32,6 +32,7 @@ type answerHead struct {
 	ofThis, ofAnother             bool // which edit it answers, if any
 	forEver, until, given         bool
 	slots                         uint8
+	source                        slotSource
 }
 
 func spellNoticeHead(m *model, h noticeHead) noticeHead {
@@ -46,16 +47,20 @@ func spellAnswerHead(m *model, h answerHead) answerHead {
 	return answerHead{
 		says: small(m, h.says, state.SaysRelabelled), doubtful: m.bit(h.doubtful), ofBook: m.bit(h.ofBook), own: m.bit(h.own), stands: m.bit(h.stands),
 		ofThis: m.bit(h.ofThis), ofAnother: m.bit(h.ofAnother), forEver: m.bit(h.forEver), until: m.bit(h.until), given: m.bit(h.given),
-		aside: m.bit(h.aside), slots: small(m, h.slots, state.SlotsMax),
+		aside: m.bit(h.aside), slots: small(m, h.slots, state.SlotsMax), source: m.spellSource(h.source),
 	}
 }
 
-func answerHeadOf(a *state.Answer, id string) answerHead {
+func (m *entryModel) answerHeadOf(a *state.Answer, id string) answerHead {
 	ofThis := a.Request != 0 && a.Request == state.NameHash(id)
-	return answerHead{
+	h := answerHead{
 		says: a.Says, doubtful: a.Doubtful, ofBook: a.OfBook, aside: a.Aside, own: a.Own, stands: a.Stands, ofThis: ofThis, ofAnother: a.Request != 0 && !ofThis,
 		forEver: a.Until == state.MinuteMax, until: a.Until != 0 && a.Until != state.MinuteMax, given: a.To != state.Credentials{}, slots: uint8(len(a.Slots)),
 	}
+	if h.source = m.sourceOf(a.Slots); h.source != slotsSpelled {
+		h.slots = 0
+	}
+	return h
 }
 
 func (m *entryModel) noticeHeadOf(e *state.Effect, id string) noticeHead {
@@ -66,7 +71,7 @@ func (m *entryModel) noticeHeadOf(e *state.Effect, id string) noticeHead {
 		givesUp: n.GivesUp, kind: n.Kind, cause: n.Cause, asked: uint8(len(n.Asked)), awaited: uint8(len(n.Awaited)), answers: uint8(len(n.Answers)),
 	}
 	if len(n.Answers) > 0 {
-		h.first = answerHeadOf(&n.Answers[0], id)
+		h.first = m.answerHeadOf(&n.Answers[0], id)
 	}
 	return h
 }
@@ -93,7 +98,7 @@ func (m *entryModel) notice(e *state.Effect, id string, from *sender) {
 	n.Answers = resize(n.Answers, int(h.answers))
 	for i := range n.Answers {
 		if i > 0 {
-			h.first = m.answerHeads.code(m.model, colNotice, answerHeadOf(&n.Answers[i], id), nil, spellAnswerHead).key
+			h.first = m.answerHeads.code(m.model, colNotice, m.answerHeadOf(&n.Answers[i], id), nil, spellAnswerHead).key
 		}
 		m.answer(&n.Answers[i], h.first, id, n.Booking)
 	}
@@ -106,7 +111,11 @@ func (m *entryModel) answer(a *state.Answer, h answerHead, id, booking string) {
 	given := *a
 	*a = state.Answer{Says: h.says, Doubtful: h.doubtful, OfBook: h.ofBook, Aside: h.aside, Own: h.own, Stands: h.stands}
 	m.expand(answerBytes)
-	a.Slots = m.slotsLike(m.granted, resize(given.Slots, int(h.slots)), cmp.Or(booking, id), booking != "")
+	if h.source == slotsSpelled {
+		a.Slots = m.slotsLike(m.granted, resize(given.Slots, int(h.slots)), cmp.Or(booking, id), booking != "")
+	} else {
+		a.Slots = m.askedSlots(h.source, given.Slots)
+	}
 	s := m.lastStream
 	if !h.own {
 		p := m.answerPlace(&given, cmp.Or(booking, id))
@@ -124,10 +133,7 @@ func (m *entryModel) answer(a *state.Answer, h answerHead, id, booking string) {
 	if h.forEver {
 		a.Until = state.MinuteMax
 	} else if h.until {
-		likely := state.Minute(m.usualStart)
-		if len(m.granted) > 0 {
-			likely = m.granted[0].window().End
-		}
+		likely := cmp.Or(m.rowEnd, state.Minute(m.usualStart))
 		a.Until = state.Minute(m.near(colMoment, uint64(likely), uint64(given.Until)))
 	}
 }

@@ -79,8 +79,10 @@ func (m *model) alternative(wanted *resource, id string) *resource {
 
 func (m *model) seated(col column, wanted *resource, id string) *resource {
 	c, seat := circleOf(wanted), 0 // counted from 1
-	if r := m.resources.byKey[id]; r != nil && r.memo.circle == c {
-		seat = r.memo.seat + 1
+	if !m.decoding {
+		if r := m.resources.byKey[id]; r != nil && r.memo.circle == c {
+			seat = r.memo.seat + 1
+		}
 	}
 	if seat = m.count(col.by(int(bucketOf(uint64(len(c.members))))), seat, len(c.members)); seat > 0 {
 		return c.members[seat-1]

@@ -17,6 +17,7 @@ type entryModel struct {
 	answerHeads  dictionary[answerHead, struct{}] // of all but a notice's first answer
 	given        dictionary[state.Credentials, struct{}]
 	answered     answerPlaces
+	reply        replyModel
 	lastAt       uint64
 	lastAnswered uint64 // the commit that an answer named
 
@@ -25,6 +26,7 @@ type entryModel struct {
 	fenced                      []bayou.Name
 	granted                     []claim
 	rowID, rowCrew, rowIncident string
+	rowEnd                      state.Minute
 }
 
 // A resultHead is the outline of an entry, and is coded as one term like a requestHead.
@@ -44,7 +46,8 @@ type resultHead struct {
 type effectHead struct {
 	kind   state.EffectKind
 	slots  uint8
-	choice uint8 // of the first slot
+	choice uint8      // of the first slot
+	source slotSource // unless they are spelled, the two above are zero
 	target idForm
 	noted  bool
 	ifOwn  bool
@@ -94,7 +97,8 @@ func spellEffectHead(m *model, h effectHead) effectHead {
 		row:    h.row,
 		slots:  small(m, h.slots, state.SlotsMax),
 		choice: small(m, h.choice, state.ChoiceMax),
-		target: small(m, h.target, idRecent),
+		source: m.spellSource(h.source),
+		target: small(m, h.target, idAsked),
 		noted:  m.flag(colRare, h.noted),
 		ifOwn:  m.flag(colRare, h.ifOwn),
 	}
@@ -110,6 +114,7 @@ type parsedEntry struct {
 	head       resultHead
 	by         byline
 	id, target parsedID
+	write      crossedWrite // of a reply
 }
 
 func (m *entryModel) parseEntry(e *bayou.Entry, p *parsedEntry) {
@@ -122,22 +127,31 @@ func (m *entryModel) parseEntry(e *bayou.Entry, p *parsedEntry) {
 	if h.opaque {
 		return
 	}
-	p.by.Name, p.by.named = r.By, true
+	p.by.Name, p.by.named, p.write = r.By, true, m.findRequest(e)
 	h.outcome, h.cause, h.need, h.effects, h.attributes = r.Outcome, r.Cause, r.Need, uint8(len(r.Effects)), r.Attributes != ""
 	if h.old, h.given = r.Old, r.Given != (state.Credentials{}); len(r.Effects) > 0 {
 		h.first, p.target = m.parseEffect(&r.Effects[0])
+	}
+	if q := m.reply.asked; q != nil {
+		if h.id = idCounted; h.first.source == slotsShown {
+			h.cause ^= q.Shown.Cause
+		}
 	}
 }
 
 func (m *entryModel) parseEffect(e *state.Effect) (h effectHead, target parsedID) {
 	h = effectHead{kind: e.Kind, slots: uint8(len(e.Slots)), noted: e.Note != "" && !e.Kind.IsInNote(), ifOwn: e.IfOwn, parts: e.Parts, lines: uint8(len(e.Lines))}
-	if len(e.Slots) > 0 {
+	if h.source = m.sourceOf(e.Slots); h.source != slotsSpelled {
+		h.slots = 0
+	} else if len(e.Slots) > 0 {
 		h.choice = uint8(e.Slots[0].Choice)
 	}
 	if e.Kind == state.PutBooking {
 		h.row = rowHead{e.Status, e.Changed, e.Known, e.Booking != "", e.Version != "", e.Noted != "", e.Owner != "", e.Maker != "", e.Made != 0}
 	}
-	if e.Kind == state.SetSlots || e.Kind == state.CancelBooking || h.row.booking {
+	if q := m.reply.asked; q != nil && h.row.booking && e.Booking == q.Booking {
+		h.target = idAsked
+	} else if e.Kind == state.SetSlots || e.Kind == state.CancelBooking || h.row.booking {
 		target = m.parseTarget(e.Booking)
 		h.target = target.form
 	}
@@ -147,15 +161,21 @@ func (m *entryModel) parseEffect(e *state.Effect) (h effectHead, target parsedID
 // entry codes an entry. An encoder has no use for what it returns, and isn't given a faithful copy.
 func (m *entryModel) entry(e bayou.Entry) bayou.Entry {
 	var p parsedEntry
-	if !m.decoding {
+	replied := m.reply.asked != nil
+	if m.reply.asked = nil; !m.decoding {
 		m.parseEntry(&e, &p)
 	}
-	p.head = m.heads.code(m.model, colHead, p.head, nil, spellResultHead).key
-	from := m.sender(e.Stream, p.head.id == idCounted, &p.id, &p.by)
-	if !m.isOldFile() {
-		e.Name = m.name(e.Name)
+	var from *sender
+	if m.crossed != nil && m.flag(colReply.when(replied), m.reply.asked != nil) {
+		from = m.beginReply(&e, &p)
+	} else {
+		p.head = m.heads.code(m.model, colHead, p.head, nil, spellResultHead).key
+		if from = m.sender(e.Stream, p.head.id == idCounted, &p.id, &p.by); !m.isOldFile() {
+			e.Name = m.name(e.Name)
+		}
+		e.ID = m.id(p.head.id, p.id, from)
 	}
-	if e.ID = m.id(p.head.id, p.id, from); p.head.opaque {
+	if p.head.opaque {
 		e.Result = m.text(e.Result, rowBytesMax)
 	} else if m.rest(&p, e.ID, from); m.decoding && m.err == nil {
 		m.row = m.result.Append(m.row[:0])
@@ -173,11 +193,17 @@ func (m *entryModel) rest(p *parsedEntry, id string, from *sender) {
 	if m.decoding {
 		*r = state.Result{Old: h.old, Outcome: h.outcome, Cause: h.cause, Need: h.need, By: from.key.author.key.Name, Effects: r.Effects[:0]}
 	}
+	q := m.reply.asked
+	if q != nil && m.decoding {
+		if r.By = q.By.Name; h.first.source == slotsShown {
+			r.Cause ^= q.Shown.Cause
+		}
+	}
 	if !h.old {
 		m.lastAt = m.near(colCommitted, m.lastAt, uint64(r.At))
 		r.At = uint32(m.lastAt)
 	}
-	if h.given {
+	if h.given && (q == nil || !asAsked(m, colAskedGiven, &r.Given, q.By.Credentials())) {
 		from.memo.given = m.credentials(colGiven, r.Given, from.memo.given)
 		r.Given = from.memo.given.key
 	}
@@ -193,7 +219,7 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 	if m.isOldFile() {
 		further = colRare
 	}
-	m.granted, m.rowID, m.rowCrew, m.rowIncident = m.granted[:0], "", "", ""
+	m.granted, m.rowID, m.rowCrew, m.rowIncident, m.rowEnd = m.granted[:0], "", "", "", 0
 	for i := range int(p.head.effects) {
 		if i > 0 {
 			if !m.decoding {
@@ -207,21 +233,27 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 		circumstance = int(h.row.status)<<3 | oneIf(h.row.known)<<2 | oneIf(h.row.booking)<<1 | oneIf(h.kind == state.PutNotice)
 		switch e := &r.Effects[i]; h.kind {
 		case state.PutBooking:
-			if h.row.booking {
+			if q := m.reply.asked; q != nil && h.target == idAsked {
+				e.Booking = m.repeat(q.Booking)
+			} else if h.row.booking {
 				m.edit = 5 + oneIf(p.head.id == idCounted) + 2*oneIf(h.row.known) + 4*oneIf(p.head.given)
 				e.Booking, m.edit = m.repeat(m.target(h.target, target, from, h.row.changed && h.row.status == state.StatusCancelled)), 0
-			} else if h.row.status != state.StatusRefused {
+			} else if h.row.status != state.StatusRefused && q == nil {
 				m.booked(p.head.id, id, from)
 			}
 			m.wholeRow(e, h, id, from)
 		case state.PutNotice:
 			m.notice(e, id, from)
 		case state.Order:
-			e.Parts, e.Lines = h.parts, m.lines(resize(e.Lines, int(h.lines)), trailOf(from, p.head.id), p.head.id == idCounted)
+			if e.Parts, e.Lines = h.parts, resize(e.Lines, int(h.lines)); !m.askedLines(e.Lines) {
+				m.lines(e.Lines, trailOf(from, p.head.id), p.head.id == idCounted)
+			}
 		case state.CancelBooking:
 			e.Booking, e.IfOwn = m.repeat(m.target(h.target, target, from, true)), h.ifOwn
 		case state.PutResource:
-			m.put(&e.Resource)
+			if !m.askedResource(&e.Resource) {
+				m.put(&e.Resource)
+			}
 			changed = state.Target{Table: state.ResourceTable, ID: e.Resource.ID}
 		case state.AddRevocation:
 			e.Revocation, e.Note = m.revocation(e.Revocation), m.note(h.noted, e.Note)
@@ -249,7 +281,11 @@ func (m *entryModel) wholeRow(e *state.Effect, h effectHead, id string, from *se
 	booking := m.hashOf(cmp.Or(e.Booking, id))
 	m.slots(e, h, booking, h.row.booking)
 	m.rowLabels(e, booking, from)
-	e.Note = m.note(h.noted, e.Note)
+	if q := m.reply.asked; q != nil && h.noted && asAsked(m, colAskedNote, &e.Note, q.Note) {
+		m.repeat(e.Note)
+	} else {
+		e.Note = m.note(h.noted, e.Note)
+	}
 	e.Owner, e.Maker = m.person(h.row.owner, e.Owner), m.person(h.row.maker, e.Maker)
 	if h.row.version && m.flag(colVersion, e.Version == e.Booking) {
 		e.Version = m.repeat(e.Booking)
@@ -262,7 +298,7 @@ func (m *entryModel) wholeRow(e *state.Effect, h effectHead, id string, from *se
 	if h.row.made {
 		e.Made = uint32(m.number(colAnswered, uint64(e.Made)))
 	}
-	m.rowID, m.rowCrew, m.rowIncident = e.Booking, e.Crew, e.Incident
+	m.rowID, m.rowCrew, m.rowIncident, m.rowEnd = e.Booking, e.Crew, e.Incident, state.EndOf(e.Slots)
 }
 
 // rowLabels codes a row's crew and incident, which the row of an edit mostly repeats.
@@ -271,13 +307,19 @@ func (m *entryModel) rowLabels(e *state.Effect, booking uint64, from *sender) {
 	if last == nil {
 		last = new(bookingSlot)
 	}
-	if e.Booking == "" || last.crew == nil || !m.flag(colSameLabels, last.crew.key == e.Crew && last.incident.key == e.Incident) {
+	same := e.Booking != "" && last.crew != nil && m.flag(colSameLabels, last.crew.key == e.Crew && last.incident.key == e.Incident)
+	if !same && !m.askedLabels(e, last) {
 		last.crew, last.incident = m.crew(from, e.Crew), m.incident(e.Incident)
 	}
 	e.Crew, e.Incident = m.repeat(last.crew.key), m.repeat(last.incident.key)
 }
 
 func (m *entryModel) slots(e *state.Effect, h effectHead, booking uint64, amends bool) {
+	if h.source != slotsSpelled {
+		e.Slots, m.granted = m.askedSlots(h.source, e.Slots), m.granted[:0]
+		m.bookings.remember(booking, amends) // for its labels
+		return
+	}
 	e.Slots, m.granted = resize(e.Slots, int(h.slots)), m.granted[:0]
 	for i := range e.Slots {
 		if s := &e.Slots[i]; i == 0 {

@@ -92,6 +92,16 @@ const (
 	colPositions
 	colPositionStep
 	colPositionRun
+	colKept
+	colReply
+	colReplyHead
+	colAskedSlot
+	colAskedChoice
+	colAskedLabels
+	colAskedNote
+	colAskedGiven
+	colAskedLines
+	colAskedResource
 	columnCount
 
 	oldColumnCount = colPick
@@ -135,6 +145,7 @@ type sheet struct {
 	pending  uint64 // bits on their way to or from noise
 	pendingN int
 
+	crossed *Crossed       // the writes that entries may reply to
 	earlier []*bayou.Write // those before the write at hand
 }
 

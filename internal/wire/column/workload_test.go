@@ -43,9 +43,20 @@ func newWorkload(run int) *workload {
 }
 
 // season is the traffic of emberlab bench at size small.
-func season(history int) *workload {
+func season(history int) *workload { return seasonOf(traffic.Config{}, history) }
+
+func badDay(history int) *workload {
+	habits, err := traffic.HabitsNamed("bad-day")
+	if err != nil {
+		panic(err)
+	}
+	return seasonOf(traffic.Config{Habits: habits}, history)
+}
+
+func seasonOf(config traffic.Config, history int) *workload {
 	const camps, replicas, seats = 3, 5, 4
-	w, world := newWorkload(20), traffic.NewWorld(traffic.Config{Seed: 1, Camps: camps})
+	config.Seed, config.Camps = 1, camps
+	w, world := newWorkload(20), traffic.NewWorld(config)
 	for _, write := range slices.Concat(world.Fleet(), world.History(history, 0)) {
 		id, r := requestOf(write)
 		w.decide(&bayou.Write{ID: id, Body: r.Encode()})

@@ -1,0 +1,189 @@
+package column
+
+import (
+	"slices"
+	"strings"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/state"
+)
+
+// This file codes a reply, which is an entry whose write has crossed the other way. Each field is first compared with what
+// the request says, and otherwise coded as in any entry. So no rule of booking needs to hold for a reply to arrive unchanged.
+
+// A replyModel remembers what only replies have.
+type replyModel struct {
+	// The request of the entry at hand, or nil if that is no reply.
+	asked *booking.Request
+
+	request  booking.Request
+	heads    dictionary[resultHead, struct{}]
+	streams  map[bayou.Stream]*stream
+	next     bayou.Stream
+	anybody  sender           // stands in for the sender, which isn't coded
+	labelled map[string]*name // the crews and incidents of requests
+}
+
+// A slotSource says how the slots of a reply are coded.
+type slotSource uint8
+
+const (
+	slotsSpelled slotSource = iota // as in any entry
+	slotsShown
+	slotsPicked // by the pick of each need
+)
+
+func (m *model) spellSource(s slotSource) slotSource {
+	if m.entries.reply.asked == nil {
+		return slotsSpelled
+	}
+	return small(m, s, slotsPicked)
+}
+
+// findRequest sets m.reply.asked in an encoder, and returns the write.
+func (m *entryModel) findRequest(e *bayou.Entry) crossedWrite {
+	w := m.crossed.take(e.Name)
+	if w.Write == nil || w.ID != e.ID || !m.readRequest(w) || m.reply.asked.By.Name != m.result.By {
+		m.reply.asked = nil
+	}
+	return w
+}
+
+func (m *entryModel) readRequest(w crossedWrite) bool {
+	r := &m.reply
+	r.asked = &r.request
+	return w.Write != nil && len(w.Body) <= parsedBytesMax && r.request.DecodeAt(w.Body, m.level()) == nil
+}
+
+// beginReply codes a reply's name and head.
+func (m *entryModel) beginReply(e *bayou.Entry, p *parsedEntry) *sender {
+	r := &m.reply
+	if r.streams == nil {
+		r.streams, r.labelled = map[bayou.Stream]*stream{}, map[string]*name{}
+		r.anybody.key = senderKey{client: m.clients.code(m.model, colRare, "", nil, (*model).spell), author: new(author)}
+	}
+	s := m.streams.code(m.model, colStream.by(1), e.Stream, r.streams[r.next], (*model).spellStream)
+	if m.lastStream = s; s.key != r.next || r.streams[s.key] == nil {
+		r.streams[s.key] = s
+	}
+	if e.Name = m.name(e.Name); m.decoding {
+		if p.write = m.crossed.take(e.Name); !m.readRequest(p.write) {
+			m.require(false, "a reply to no write")
+			r.asked = nil
+			return &r.anybody
+		}
+	}
+	q := r.asked
+	e.ID, r.next = p.write.ID, p.write.next
+	first := 3 * oneIf(q.Shown.Pending)
+	if len(q.Shown.Slots) > 0 {
+		first = 1 + oneIf(q.Shown.Slots[0].Choice > 0)
+	}
+	sort := min(int(q.Op), 3)<<4 | first<<2 | oneIf(q.Note != "")<<1 | oneIf(q.Replaces.IsZero())
+	p.head = r.heads.code(m.model, colReplyHead.by(sort), p.head, nil, spellResultHead).key
+	return &r.anybody
+}
+
+// asAsked codes whether a field is what the request says, and if so sets it.
+func asAsked[T comparable](m *entryModel, col column, field *T, asked T) bool {
+	same := m.flag(col, *field == asked)
+	if same {
+		*field = asked
+	}
+	return same
+}
+
+func (m *entryModel) sourceOf(slots []state.Slot) slotSource {
+	switch q := m.reply.asked; {
+	case q == nil || len(slots) == 0:
+	case slices.Equal(slots, q.Shown.Slots):
+		return slotsShown
+	case isPicked(&booking.Shown{Slots: slots}, q.Needs):
+		return slotsPicked
+	}
+	return slotsSpelled
+}
+
+// askedSlots codes slots whose source is the request.
+func (m *entryModel) askedSlots(source slotSource, slots []state.Slot) []state.Slot {
+	q := m.reply.asked
+	if m.require(q != nil, "slots of no request"); q == nil {
+		return slots[:0]
+	}
+	if source == slotsShown {
+		slots = append(slots[:0], q.Shown.Slots...)
+	} else {
+		slots = resize(slots, len(q.Needs))
+		for i := range slots {
+			slots[i] = m.askedSlot(q, i, slots[i])
+		}
+	}
+	for _, s := range slots {
+		m.expand(1 + len(s.Resource))
+	}
+	return slots
+}
+
+func (m *entryModel) askedSlot(q *booking.Request, need int, slot state.Slot) state.Slot {
+	n, shown := &q.Needs[need], 0
+	if need < len(q.Shown.Slots) {
+		if len(q.Needs) > 1 && asAsked(m, colAskedSlot, &slot, q.Shown.Slots[need]) {
+			return slot
+		}
+		shown = min(q.Shown.Slots[need].Choice, 3)
+	}
+	choice := m.count(colAskedChoice.by(searchesOf(n)<<2|shown), slot.Choice, booking.FallbacksMax)
+	return m.pick(n, choice, slot, m.knownResource(n.Resource))
+}
+
+// knownResource returns the term of a resource that both ends can name.
+func (m *model) knownResource(id string) *resource {
+	if r := m.resources.byKey[id]; r != nil {
+		return r
+	}
+	m.learned += len(id)
+	return m.resources.add(m, strings.Clone(id))
+}
+
+// askedLabels codes whether a row has the request's crew and incident, and if so sets them.
+func (m *entryModel) askedLabels(e *state.Effect, into *bookingSlot) bool {
+	q := m.reply.asked
+	if q == nil || q.Op != booking.Book || !m.flag(colAskedLabels, e.Crew == q.Crew && e.Incident == q.Incident) {
+		return false
+	}
+	into.crew, into.incident = m.askedLabel(q.Crew), m.askedLabel(q.Incident)
+	return true
+}
+
+func (m *entryModel) askedLabel(text string) *name {
+	t := m.reply.labelled[text]
+	if t == nil {
+		t = &name{key: strings.Clone(text)}
+		m.reply.labelled[t.key], m.learned = t, m.learned+termBytes+len(text)
+	}
+	return t
+}
+
+func (m *entryModel) askedLines(lines []state.Line) bool {
+	q := m.reply.asked
+	same := q != nil && len(lines) == len(q.Lines) && m.flag(colAskedLines, slices.Equal(lines, q.Lines))
+	if same {
+		m.expand(2 * copy(lines, q.Lines))
+	}
+	return same
+}
+
+func (m *entryModel) askedResource(r *state.Resource) bool {
+	q := m.reply.asked
+	if q == nil || q.Op != booking.Put {
+		return false
+	}
+	asked := q.Resource
+	same := r.ID == asked.ID && r.Kind == asked.Kind && r.At == asked.At && r.InService == asked.InService && slices.Equal(r.Tags, asked.Tags)
+	if same = m.flag(colAskedResource, same); same {
+		asked.Tags = append(r.Tags[:0], asked.Tags...)
+		*r = asked
+	}
+	return same
+}
