@@ -35,9 +35,14 @@ func (l *link) carry(t *testing.T, messages ...wire.Message) (size int) {
 		if c, ok := got.(wire.Commits); ok {
 			c.Packed = nil
 			got = c
+			for j, e := range c.Entries {
+				if sent := want.(wire.Commits).Entries; j < len(sent) && e != sent[j] {
+					t.Fatalf("entry %d of message %d: sent %#v, got %#v", j, i, sent[j], e)
+				}
+			}
 		}
 		if err != nil || !reflect.DeepEqual(got, want) {
-			t.Fatalf("message %d: sent %.300v, got %.300v, %v", i, fmt.Sprint(want), fmt.Sprint(got), err)
+			t.Fatalf("message %d: sent %.300q, got %.300q, %v", i, fmt.Sprint(want), fmt.Sprint(got), err)
 		}
 		size += len(frame)
 	}

@@ -37,7 +37,7 @@ const (
 	codeRank  // and up
 )
 
-// code codes key as the guess, which may be nil, or by its rank, or else by spelling it.
+// code codes key as the guess, which is nil or a term of this dictionary, or by its rank, or else by spelling it.
 func (d *dictionary[K, M]) code(m *model, col column, key K, guess *term[K, M], spell func(*model, K) K) *term[K, M] {
 	code := uint64(codeNew)
 	if !m.decoding {

@@ -19,10 +19,15 @@ type replyModel struct {
 
 	request  booking.Request
 	heads    dictionary[resultHead, struct{}]
-	streams  map[bayou.Stream]*stream
+	streams  map[bayou.Stream]*replied
 	next     bayou.Stream
-	anybody  sender           // stands in for the sender, which isn't coded
 	labelled map[string]*name // the crews and incidents of requests
+}
+
+// A replied is a stream that has had a reply.
+type replied struct {
+	stream  *stream
+	anybody sender // stands in for the sender, which isn't coded
 }
 
 // A slotSource says how the slots of a reply are coded.
@@ -60,18 +65,24 @@ func (m *entryModel) readRequest(w crossedWrite) bool {
 func (m *entryModel) beginReply(e *bayou.Entry, p *parsedEntry) *sender {
 	r := &m.reply
 	if r.streams == nil {
-		r.streams, r.labelled = map[bayou.Stream]*stream{}, map[string]*name{}
-		r.anybody.key = senderKey{client: m.clients.code(m.model, colRare, "", nil, (*model).spell), author: new(author)}
+		r.streams, r.labelled = map[bayou.Stream]*replied{}, map[string]*name{}
 	}
-	s := m.streams.code(m.model, colStream.by(1), e.Stream, r.streams[r.next], (*model).spellStream)
-	if m.lastStream = s; s.key != r.next || r.streams[s.key] == nil {
-		r.streams[s.key] = s
+	var guess *stream
+	if next := r.streams[r.next]; next != nil {
+		guess = next.stream
+	}
+	m.lastStream = m.streams.code(m.model, colStream.by(1), e.Stream, guess, (*model).spellStream)
+	to := r.streams[m.lastStream.key]
+	if to == nil || to.stream != m.lastStream {
+		nobody := m.clients.code(m.model, colRare, "", nil, (*model).spell)
+		to = &replied{m.lastStream, sender{key: senderKey{client: nobody, author: new(author)}}}
+		r.streams[m.lastStream.key] = to
 	}
 	if e.Name = m.name(e.Name); m.decoding {
 		if p.write = m.crossed.take(e.Name); !m.readRequest(p.write) {
 			m.require(false, "a reply to no write")
 			r.asked = nil
-			return &r.anybody
+			return &to.anybody
 		}
 	}
 	q := r.asked
@@ -82,7 +93,7 @@ func (m *entryModel) beginReply(e *bayou.Entry, p *parsedEntry) *sender {
 	}
 	sort := min(int(q.Op), 3)<<4 | first<<2 | oneIf(q.Note != "")<<1 | oneIf(q.Replaces.IsZero())
 	p.head = r.heads.code(m.model, colReplyHead.by(sort), p.head, nil, spellResultHead).key
-	return &r.anybody
+	return &to.anybody
 }
 
 // asAsked codes whether a field is what the request says, and if so sets it.
