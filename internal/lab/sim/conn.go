@@ -278,7 +278,8 @@ func (e *end) read() {
 	e.deadline.reset(e.silence)
 	switch m := m.(type) {
 	case wire.Commits:
-		p.tookCommits(m.Block)
+		p.tookCommits(m.Kept())
+		wire.Release(m)
 	case wire.Receipts:
 		p.tookReceipts(m)
 	}
