@@ -131,7 +131,7 @@ func (in *Intake) Early(sender [8]byte, from *Session, writes wire.Writes, now t
 		return nil
 	}
 	if from.noteLast(writes); len(after.Path) > 0 {
-		from = NewSession(in.log, nil) // a voter that has only passed a range on must not be taken to hold it
+		from = &Session{log: in.log, peer: bayou.NewPeer()} // a voter that has only passed a range on must not be taken to hold it
 	}
 	return &Range{Writes: writes, From: from, After: after, sender: sender, bytes: bytes + memoryOf(writes), cameAt: now}
 }

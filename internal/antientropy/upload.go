@@ -109,7 +109,7 @@ func (s *Session) nextWrites(messages []wire.Message, now time.Duration, t Terms
 	if s.closeRanges(now, pace); t.Company != nil && t.Kind == Far {
 		u.heed(t.Company, now, s.log)
 	}
-	if u.shared = u.shared && now-u.sharedAt < pace.patience; !u.shared && len(u.ranges) == 0 {
+	if u.shared = u.shared && (len(u.ranges) > 0 || now-u.sharedAt < pace.patience); !u.shared && len(u.ranges) == 0 {
 		writes := wire.Writes(s.log.Offer(s.peer, quota))
 		switch {
 		case t.Company == nil || !s.answered || !isBacklog(writes):
