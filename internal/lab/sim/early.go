@@ -34,19 +34,22 @@ func (p *process) checkFinalRows(view *bayou.View) {
 	}
 
 	unmatched := finalRows(shown, named)
-	match := func(whole state.Reader, c bayou.CSN) {
+	match := func(whole state.Reader, c bayou.CSN, tries func(finalRow) bool) {
 		unmatched = slices.DeleteFunc(unmatched, func(row finalRow) bool {
-			found := row.isIn(whole)
+			found := tries(row) && row.isIn(whole)
 			if found {
 				p.matchedAt[row.text] = c
 			}
 			return found
 		})
 	}
-	follow := func(whole *state.Tables, from bayou.CSN) {
+	follow := func(whole *state.Tables, from bayou.CSN, thorough bool) {
 		for c := from + 1; c <= view.Early() && len(unmatched) > 0; c++ {
 			if must(whole, l.at(c).applyTo(whole)); ahead[c] {
-				match(whole, c)
+				stated := l.at(c).rows()
+				match(whole, c, func(row finalRow) bool {
+					return thorough || len(stated) == 0 && row.ofFleet || slices.ContainsFunc(stated, func(r state.Row) bool { return r.ID == row.booking })
+				})
 			}
 		}
 	}
@@ -57,12 +60,15 @@ func (p *process) checkFinalRows(view *bayou.View) {
 		c, matched := p.matchedAt[row.text]
 		return matched && (c == p.viewed || ahead[c])
 	})
-	if match(p.reference, p.viewed); len(unmatched) == 0 {
+	if match(p.reference, p.viewed, func(finalRow) bool { return true }); len(unmatched) == 0 {
 		return
 	}
 	p.world.tally["final rows ahead of the log"] += len(unmatched)
-	if follow(p.reference.Fork(), p.viewed); len(unmatched) > 0 && p.floor() != 0 { // a receipt may state a booking that is forgotten
-		follow(l.seasons[p.floor()].whole.Fork(), p.floor())
+	if follow(p.reference.Fork(), p.viewed, false); len(unmatched) > 0 { // most rows are found at a commit that states them
+		follow(p.reference.Fork(), p.viewed, true)
+	}
+	if len(unmatched) > 0 && p.floor() != 0 { // a receipt may state a booking that is forgotten
+		follow(l.seasons[p.floor()].whole.Fork(), p.floor(), true)
 	}
 	if len(unmatched) > 0 {
 		row := unmatched[0]
@@ -104,6 +110,7 @@ func (p *process) checkListed(shown state.Reader) {
 // A finalRow is something that a state shows as committed.
 type finalRow struct {
 	text, booking string
+	ofFleet       bool                        // it is no booking, or a change that an outage has made
 	read          func(state.Reader) []string // the narrowest read that gives it
 }
 
@@ -113,7 +120,7 @@ func (row finalRow) isIn(r state.Reader) bool { return slices.Contains(row.read(
 func finalRows(r state.Reader, bookings []string) (rows []finalRow) {
 	add := func(booking string, read func(state.Reader) []string) {
 		for _, text := range read(r) {
-			rows = append(rows, finalRow{text, booking, read})
+			rows = append(rows, finalRow{text, booking, booking == "", read})
 		}
 	}
 	slices.Sort(bookings)
@@ -127,7 +134,7 @@ func finalRows(r state.Reader, bookings []string) (rows []finalRow) {
 	add("", finalRevocations)
 	for _, c := range allChanges(r, state.Filter{Window: allTime}) {
 		if !c.Tentative {
-			rows = append(rows, finalRow{spellChange(&c), c.Booking, func(r state.Reader) []string { return finalChange(r, &c) }})
+			rows = append(rows, finalRow{spellChange(&c), c.Booking, c.Kind == state.OutOfService, func(r state.Reader) []string { return finalChange(r, &c) }})
 		}
 	}
 	return rows
