@@ -32,7 +32,7 @@ func (j *judge) judgeTickets(r *request) {
 		inHold := slices.ContainsFunc(answer.Slots, func(s record.Slot) bool { return j.world.heldFor(site, s, e.Commit) }) // Elsewhere the site decides nothing.
 		shown := r.Booking() == "" || e.Shown != nil && (sameOutcome(*e.Shown, *answer) && e.Shown.CoveredBy == answer.CoveredBy || answer.Pending() && r.sends[0].Wait)
 		alike := shown && (e.Site == site || !inHold) && (r.first().Write == nil || slices.Equal(e.Lines, r.first().Lines))
-		if i := slices.IndexFunc(late, func(s send) bool { return e.mayBeLateAt(j.replicas[s.Replica].Site) }); !alike && i >= 0 && e != r.first() {
+		if i := slices.IndexFunc(late, func(s send) bool { return e.Site == j.replicas[s.Replica].Site && s.mayIgnoreTicket(e) }); !alike && i >= 0 && e != r.first() {
 			late = slices.Delete(late, i, i+1) // A retry of what has committed decides nothing, and leaves one copy.
 			continue
 		}
@@ -42,16 +42,16 @@ func (j *judge) judgeTickets(r *request) {
 	}
 }
 
-// lateRetries gives those that a replica may have taken when it knew the request's commit.
+// lateRetries gives those that a replica may have taken after the request's commit.
 func (r *request) lateRetries() []send {
-	return slices.DeleteFunc(slices.Clone(r.sends[1:]), func(s send) bool {
-		return r.first() == nil || s.End <= r.first().sent || !s.stored() || s.result != nil && !s.result.Pending() && !s.result.Committed()
-	})
+	return slices.DeleteFunc(slices.Clone(r.sends[1:]), func(s send) bool { return r.first() == nil || s.End <= r.first().sent || !s.stored() })
 }
 
-// mayBeLateAt says whether an entry can be the copy of such a retry, which records no tentative result.
-func (e *entry) mayBeLateAt(site string) bool {
-	return e.Site == site && (e.Shown == nil || e.Shown.Pending())
+// mayIgnoreTicket says whether such a retry can have left this entry. A replica that knows of the commit gives no tentative result.
+// One that doesn't is behind any session whose token has dropped the ticket.
+func (s send) mayIgnoreTicket(e *entry) bool {
+	untold := s.result == nil || s.result.Pending() || s.result.Committed()
+	return untold && (e.Shown == nil || e.Shown.Pending()) || !s.ticketed && s.StaleOK && (s.Stale || s.result == nil)
 }
 
 func (s send) refusalStands(r *request) bool {

@@ -35,8 +35,9 @@ func (p *process) checkFinalRows(view *bayou.View) {
 
 	unmatched := finalRows(shown, named)
 	match := func(whole state.Reader, c bayou.CSN, tries func(finalRow) bool) {
+		in := rowFinder{Reader: whole}
 		unmatched = slices.DeleteFunc(unmatched, func(row finalRow) bool {
-			found := tries(row) && row.isIn(whole)
+			found := tries(row) && in.has(row)
 			if found {
 				p.matchedAt[row.text] = c
 			}
@@ -110,17 +111,37 @@ func (p *process) checkListed(shown state.Reader) {
 // A finalRow is something that a state shows as committed.
 type finalRow struct {
 	text, booking string
+	isChange      bool
 	ofFleet       bool                        // it is no booking, or a change that an outage has made
 	read          func(state.Reader) []string // the narrowest read that gives it
 }
 
-func (row finalRow) isIn(r state.Reader) bool { return slices.Contains(row.read(r), row.text) }
+// A rowFinder looks for rows in a state. Each read of a change scans all notices, so after a few it lists them all.
+type rowFinder struct {
+	state.Reader
+	scans   int
+	changes map[string][]state.Change // by booking
+}
+
+func (f *rowFinder) has(row finalRow) bool {
+	const scansMax = 8
+	if f.scans += count(row.isChange); !row.isChange || f.scans <= scansMax {
+		return slices.Contains(row.read(f.Reader), row.text)
+	}
+	if f.changes == nil {
+		f.changes = map[string][]state.Change{}
+		for _, c := range allChanges(f.Reader, state.Filter{Window: allTime}) {
+			f.changes[c.Booking] = append(f.changes[c.Booking], c)
+		}
+	}
+	return slices.ContainsFunc(f.changes[row.booking], func(c state.Change) bool { return !c.Tentative && spellChange(&c) == row.text })
+}
 
 // finalRows lists what r has as final: the named bookings, and all rows of the other kinds.
 func finalRows(r state.Reader, bookings []string) (rows []finalRow) {
 	add := func(booking string, read func(state.Reader) []string) {
 		for _, text := range read(r) {
-			rows = append(rows, finalRow{text, booking, booking == "", read})
+			rows = append(rows, finalRow{text: text, booking: booking, ofFleet: booking == "", read: read})
 		}
 	}
 	slices.Sort(bookings)
@@ -134,7 +155,10 @@ func finalRows(r state.Reader, bookings []string) (rows []finalRow) {
 	add("", finalRevocations)
 	for _, c := range allChanges(r, state.Filter{Window: allTime}) {
 		if !c.Tentative {
-			rows = append(rows, finalRow{spellChange(&c), c.Booking, c.Kind == state.OutOfService, func(r state.Reader) []string { return finalChange(r, &c) }})
+			rows = append(rows, finalRow{
+				text: spellChange(&c), booking: c.Booking, isChange: true, ofFleet: c.Kind == state.OutOfService,
+				read: func(r state.Reader) []string { return finalChange(r, &c) },
+			})
 		}
 	}
 	return rows
