@@ -51,7 +51,7 @@ func (o *Overlay) mergeNotice(c *change, e *Effect) {
 		o.parties = slices.Delete(o.parties, i, i+1)
 	} else {
 		p = o.partyOf(k, name)
-		p.exact = p.status == 0 && (o.statedAt[k] == c.commit || o.statedAt[k] < c.commit && e.Notice.Kind.holdsNothing())
+		p.exact = p.status == 0 && (o.statedAt(k) == c.commit || o.statedAt(k) < c.commit && e.Notice.Kind.holdsNothing())
 	}
 	if p.isAfter(c) {
 		o.acknowledge(k, name, e.Outages)

@@ -61,7 +61,7 @@ func TestAnEarlyDuplicateEndsABookingAndIsUndone(t *testing.T) {
 			slots = []Slot{slotOf("T", 600)}
 			o.ApplyEarly(80, 3, 1, "e:1", resultOf(edit("w:3", slots...)))
 		}
-		steps, sum := len(o.steps), o.Sum()
+		steps, sum := o.undo.len(), o.Sum()
 		told := Result{Outcome: Duplicate, By: "ana", Effects: []Effect{found("", StatusCancelled, "d:1"), noticeOf("", Cancelled)}}
 		equal(t, "applied", o.ApplyEarly(90, 2, 1, "w:3", told.Encode()), true)
 		equal(t, "the claims that are left", len(o.Claims("T", slots[0].Window, 9)), 0)
@@ -164,7 +164,7 @@ func TestAnEarlyResultIsShownWholeOrNotAtAll(t *testing.T) {
 	before := o.Sum()
 	equal(t, "applied", o.ApplyEarly(90, 2, 1, "e:1", resultOf(put("V"), book(slotOf("T", 100), slotOf("T", 100)))), false)
 	_, known := o.Lookup("e:1")
-	equal(t, "the state", []any{known, o.Sum(), len(o.steps)}, []any{false, before, 1})
+	equal(t, "the state", []any{known, o.Sum(), o.undo.len()}, []any{false, before, 1})
 }
 
 func TestAWindowThatAnEarlyResultHasClosedIsNotOpenedAgain(t *testing.T) {

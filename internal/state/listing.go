@@ -173,8 +173,7 @@ func (o *Overlay) slotsWhere(owners ownerSet, wanted func(slotRef) bool) iter.Se
 				return
 			}
 		}
-		for i := range o.versions {
-			v := &o.versions[i]
+		for v := range o.versions.all {
 			for _, g := range o.grantedTo(v) {
 				s := slotRef{g.Start, g.resource, g.choice}
 				if owners.has(v.owner) && wanted(s) && o.version(v.key) == v && !yield(v.key, s) {

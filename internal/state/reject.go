@@ -26,7 +26,7 @@ func WithoutEffects(result string) string {
 // ApplyOrReject is Apply for a result that may be faulty. It returns the result that it has carried out.
 func (o *Overlay) ApplyOrReject(stream, seq uint64, id, result string) string {
 	if o.try(stream, seq, id, result) != nil {
-		o.Undo(len(o.steps) - 1)
+		o.Undo(o.undo.len() - 1)
 		result = WithoutEffects(result)
 		o.Apply(stream, seq, id, result)
 	}

@@ -1,0 +1,83 @@
+package state
+
+// A version is a record and its slots as an overlay has them. It hides the record in the tables, and any
+// claims that the booking has there.
+type version struct {
+	record
+	key      key
+	from, to int32 // its slots in granted
+}
+
+// A versionTable has an overlay's one version of each key. A client's keys are consecutive, and so are its writes
+// and their receipts. An index by pages of keys therefore stays in the cache, where a map of keys would not.
+type versionTable struct {
+	chunks []*[versionsPerChunk]version // in the order in which keys first got one
+	len    int32
+
+	pages    [][versionsPerPage]versionRef
+	pageOf   map[key]int32 // counted from 1
+	lastKey  key           // that was looked up in pageOf
+	lastPage int32
+}
+
+const versionsPerChunk, versionsPerPage = 128, 16
+
+type versionRef struct {
+	number   int32  // counted from 1
+	statedAt uint32 // the commit of the last row that has come ahead of the log
+}
+
+// ref returns the entry of k, or nil if its page has none.
+func (t *versionTable) ref(k key) *versionRef {
+	if k/versionsPerPage != t.lastKey {
+		t.lastKey, t.lastPage = k/versionsPerPage, t.pageOf[k/versionsPerPage]
+	}
+	if t.lastPage == 0 {
+		return nil
+	}
+	return &t.pages[t.lastPage-1][k%versionsPerPage]
+}
+
+// makeRef is ref that adds a page if need be.
+func (t *versionTable) makeRef(k key) *versionRef {
+	if t.ref(k) == nil {
+		if t.pageOf == nil {
+			t.pageOf = map[key]int32{}
+		}
+		t.pages = append(t.pages, [versionsPerPage]versionRef{})
+		t.lastPage = int32(len(t.pages))
+		t.pageOf[t.lastKey] = t.lastPage
+	}
+	return t.ref(k)
+}
+
+func (t *versionTable) at(number int32) *version {
+	return &t.chunks[uint32(number-1)/versionsPerChunk][uint32(number-1)%versionsPerChunk]
+}
+
+func (t *versionTable) find(k key) *version {
+	if ref := t.ref(k); ref != nil && ref.number != 0 {
+		return t.at(ref.number)
+	}
+	return nil
+}
+
+// add returns the number of a new, empty version of k.
+func (t *versionTable) add(k key) int32 {
+	if int(t.len) == len(t.chunks)*versionsPerChunk {
+		t.chunks = append(t.chunks, new([versionsPerChunk]version))
+	}
+	t.len++
+	*t.at(t.len) = version{key: k}
+	return t.len
+}
+
+func (t *versionTable) all(yield func(*version) bool) {
+	for n := int32(1); n <= t.len && yield(t.at(n)); n++ {
+	}
+}
+
+func (t *versionTable) clear() {
+	clear(t.pageOf)
+	t.len, t.pages, t.lastPage = 0, t.pages[:0], 0
+}
