@@ -155,3 +155,14 @@ func TestWritesAboutADisplacedBookingAreNotFaulty(t *testing.T) {
 	camp.send("a:4", Request{Op: Release, By: ana, Booking: "a:1", At: 90}, "pending")
 	camp.returns("applied", "booked B60-120", "applied B60-90")
 }
+
+func TestAReceiptThatTakesBackAnEditKeepsTheTentativeEditBelowIt(t *testing.T) {
+	f := newFire(t)
+	f.do("a:1", wants("A60-120"), "booked A60-120")
+	camp, laptop := f.leave("camp"), f.leave("camp")
+	f.do("b:1", wants("C60-120").from(ben), "booked C60-120")
+	camp.send("a:2", wants("B60-120").of("a:1"), "booked B60-120")
+	laptop.send("a:3", wants("C60-120").of("a:1"), "booked C60-120")
+	camp.hears(laptop.waiting[0])
+	equal(t, "the rejection is shown without a new replay", camp.takes(laptop.commitNext()), false)
+}

@@ -5,7 +5,8 @@ package state
 type version struct {
 	record
 	key      key
-	from, to int32 // its slots in granted
+	from, to int32  // its slots in granted
+	over     uint32 // for a tentative edit, the record.version that its booking had in the overlay
 }
 
 // A versionTable has an overlay's one version of each key. A client's keys are consecutive, and so are its writes
