@@ -193,3 +193,17 @@ func TestAnAcknowledgedLossStandsThoughItsMarkLeavesNoAnswer(t *testing.T) {
 		},
 	})
 }
+
+func TestARevocationListsNothingWhereTheOwnerHasBeenAnsweredSince(t *testing.T) {
+	thief := ana
+	thief.Token = stolenToken
+	fireStories(t, map[string]func(f *fire){
+		"a second cancel": func(f *fire) {
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			f.do("thief:1", cancelOf("a:1").from(thief), "applied")
+			f.do("a:2", cancelOf("a:1"), "applied")
+			revokeStolen(f.telling)
+			f.tells(ana)
+		},
+	})
+}

@@ -129,6 +129,9 @@ func (t *Tables) doubtAnswers(rev *Revocation, k key, name string) {
 			a.Doubtful, a.Until, why = true, max(a.Until, until), rev.barsGiven(a.To, name)
 		}
 	}
+	if why == CauseNone {
+		return // another answer has replaced his
+	}
 	if n.Kind == Unchanged || lapsed {
 		n.Kind, n.Cause, n.By = KindOf(status, n.Was(now), now, true), why, ""
 	}
