@@ -72,6 +72,7 @@ func (e *Encoder) Encode(m Message) []byte {
 		return slices.Concat(head, m.Packed)
 	case Shared:
 		e.ahead.dropUpTo(m.Last)
+		e.columns.Received.Forget(slices.Values(m.tips))
 		return slices.Clone(m.frame)
 	case Part:
 		return slices.Concat(head, PackPart(m))
@@ -108,7 +109,7 @@ type Decoder struct {
 func NewDecoder() *Decoder { return &Decoder{} }
 
 // Decode returns the message in frame. It shares no memory with frame, except for the
-// Packed fields of Commits and Receipts.
+// Packed fields of Commits and Receipts. Commits may be Lent, and are then good until they are released.
 func (d *Decoder) Decode(frame []byte) (Message, error) {
 	if len(frame) == 0 || len(frame) > FrameMax {
 		return nil, fmt.Errorf("bad frame: %d bytes", len(frame))
@@ -157,7 +158,7 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 	case kindSigned:
 		return d.signed(body)
 	case kindCommits:
-		b, err := UnpackBlock(body)
+		b, err := lendBlock(body)
 		return Commits{b}, err
 	case kindVoterCommits:
 		b, err := UnpackWithRequests(body)

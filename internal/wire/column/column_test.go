@@ -35,9 +35,14 @@ func (l *link) carry(t *testing.T, messages ...wire.Message) (size int) {
 		if c, ok := got.(wire.Commits); ok {
 			c.Packed = nil
 			got = c
+			for j, e := range c.Entries {
+				if sent := want.(wire.Commits).Entries; j < len(sent) && e != sent[j] {
+					t.Fatalf("entry %d of message %d: sent %#v, got %#v", j, i, sent[j], e)
+				}
+			}
 		}
 		if err != nil || !reflect.DeepEqual(got, want) {
-			t.Fatalf("message %d: sent %.300v, got %.300v, %v", i, fmt.Sprint(want), fmt.Sprint(got), err)
+			t.Fatalf("message %d: sent %.300q, got %.300q, %v", i, fmt.Sprint(want), fmt.Sprint(got), err)
 		}
 		size += len(frame)
 	}
@@ -323,7 +328,7 @@ func TestEveryCutOfAMessageIsRefused(t *testing.T) {
 }
 
 func TestHostileMessagesAreRefused(t *testing.T) {
-	const oneEntry, fresh, link, repeat, keptCode = 2, 1, 1, 1, 4
+	const oneEntry, fresh, link, repeat, keptCode, letters, symbols = 2, 1, 1, 1, 4, 6, 7
 	repeated := func(n uint64) []byte { return append(binary.AppendUvarint(nil, n<<3|repeat), 0) }
 	for name, message := range map[string][]byte{
 		"no model yet":         {0, 0},
@@ -337,6 +342,11 @@ func TestHostileMessagesAreRefused(t *testing.T) {
 		"spare bits":           {fresh, link, 0, 0},
 		"a huge column":        slices.Concat([]byte{fresh, link, 1}, repeated(1<<40)),
 		"many large columns":   slices.Concat([]byte{fresh, link, 0x7f}, slices.Repeat(repeated(3<<20), 7)),
+		"no symbols":           {fresh, release.LinkMax},
+		"a huge text":          slices.Concat([]byte{fresh, release.LinkMax, 6<<3 | letters}, binary.AppendUvarint(nil, 1<<40), []byte{symbols}),
+		"spare text":           {fresh, release.LinkMax, 1<<3 | letters, 1, symbols},
+		"two texts":            {fresh, release.LinkMax, 1<<3 | letters, 0, 1<<3 | letters, 0},
+		"spare noise":          {fresh, release.LinkMax, symbols, 0},
 		"no link version":      {fresh},
 		"a later link version": {fresh, release.LinkMax + 1, 0},
 	} {

@@ -11,10 +11,9 @@ import (
 // A model is what one end of a connection has learned from the messages so far. Its own methods
 // code the fields that writes and entries have in common, so that each sort learns from the other.
 type model struct {
-	*sheet         // the message at hand
+	sheet          // the message at hand
 	link    uint16 // the link version, which says what has columns of its own
 	learned int    // bytes in dictionaries
-	tables  tables
 
 	writes  writeModel
 	entries entryModel
@@ -42,6 +41,8 @@ type model struct {
 	recentIDs    recentIDs
 	bookings     bookings
 
+	edit int // what the head at hand says that bears on whose booking it names
+
 	// Room to build the row of the write or entry at hand.
 	repeated int // bytes of its tags and words, which a few symbols can multiply
 	row      []byte
@@ -50,7 +51,10 @@ type model struct {
 
 func newModel(link uint16) *model {
 	m := &model{link: link}
-	m.writes.model, m.entries.model = m, m
+	m.writes.model, m.entries.model, m.resources.indexed = m, m, true
+	if m.bookings.limit = bookingsMax; m.isOldFile() {
+		m.old, m.bookings.limit = new(oldColumns), oldBookingsMax
+	}
 	return m
 }
 
