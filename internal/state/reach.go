@@ -27,7 +27,7 @@ func (v *view) noteReach(k key, end, now Minute) {
 	}
 	switch r := t.record(k); {
 	case end <= t.reach(k, r):
-	case r.isDead():
+	case r.isDead() && !t.ledger.isShelved(k):
 		r.start = end
 		t.setRecord(k, r)
 	default:
@@ -128,6 +128,9 @@ func (t *Tables) doubtAnswers(rev *Revocation, k key, name string) {
 		if a := &n.Answers[i]; rev.barsGiven(a.To, name) != CauseNone {
 			a.Doubtful, a.Until, why = true, max(a.Until, until), rev.barsGiven(a.To, name)
 		}
+	}
+	if why == CauseNone {
+		return // another answer has replaced his
 	}
 	if n.Kind == Unchanged || lapsed {
 		n.Kind, n.Cause, n.By = KindOf(status, n.Was(now), now, true), why, ""
