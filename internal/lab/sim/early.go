@@ -34,19 +34,23 @@ func (p *process) checkFinalRows(view *bayou.View) {
 	}
 
 	unmatched := finalRows(shown, named)
-	match := func(whole state.Reader, c bayou.CSN) {
+	match := func(whole state.Reader, c bayou.CSN, tries func(finalRow) bool) {
+		in := rowFinder{Reader: whole}
 		unmatched = slices.DeleteFunc(unmatched, func(row finalRow) bool {
-			found := row.isIn(whole)
+			found := tries(row) && in.has(row)
 			if found {
 				p.matchedAt[row.text] = c
 			}
 			return found
 		})
 	}
-	follow := func(whole *state.Tables, from bayou.CSN) {
+	follow := func(whole *state.Tables, from bayou.CSN, thorough bool) {
 		for c := from + 1; c <= view.Early() && len(unmatched) > 0; c++ {
 			if must(whole, l.at(c).applyTo(whole)); ahead[c] {
-				match(whole, c)
+				stated := l.at(c).rows()
+				match(whole, c, func(row finalRow) bool {
+					return thorough || len(stated) == 0 && row.ofFleet || slices.ContainsFunc(stated, func(r state.Row) bool { return r.ID == row.booking })
+				})
 			}
 		}
 	}
@@ -57,12 +61,15 @@ func (p *process) checkFinalRows(view *bayou.View) {
 		c, matched := p.matchedAt[row.text]
 		return matched && (c == p.viewed || ahead[c])
 	})
-	if match(p.reference, p.viewed); len(unmatched) == 0 {
+	if match(p.reference, p.viewed, func(finalRow) bool { return true }); len(unmatched) == 0 {
 		return
 	}
 	p.world.tally["final rows ahead of the log"] += len(unmatched)
-	if follow(p.reference.Fork(), p.viewed); len(unmatched) > 0 && p.floor() != 0 { // a receipt may state a booking that is forgotten
-		follow(l.seasons[p.floor()].whole.Fork(), p.floor())
+	if follow(p.reference.Fork(), p.viewed, false); len(unmatched) > 0 { // most rows are found at a commit that states them
+		follow(p.reference.Fork(), p.viewed, true)
+	}
+	if len(unmatched) > 0 && p.floor() != 0 { // a receipt may state a booking that is forgotten
+		follow(l.seasons[p.floor()].whole.Fork(), p.floor(), true)
 	}
 	if len(unmatched) > 0 {
 		row := unmatched[0]
@@ -104,16 +111,37 @@ func (p *process) checkListed(shown state.Reader) {
 // A finalRow is something that a state shows as committed.
 type finalRow struct {
 	text, booking string
+	isChange      bool
+	ofFleet       bool                        // it is no booking, or a change that an outage has made
 	read          func(state.Reader) []string // the narrowest read that gives it
 }
 
-func (row finalRow) isIn(r state.Reader) bool { return slices.Contains(row.read(r), row.text) }
+// A rowFinder looks for rows in a state. Each read of a change scans all notices, so after a few it lists them all.
+type rowFinder struct {
+	state.Reader
+	scans   int
+	changes map[string][]state.Change // by booking
+}
+
+func (f *rowFinder) has(row finalRow) bool {
+	const scansMax = 8
+	if f.scans += count(row.isChange); !row.isChange || f.scans <= scansMax {
+		return slices.Contains(row.read(f.Reader), row.text)
+	}
+	if f.changes == nil {
+		f.changes = map[string][]state.Change{}
+		for _, c := range allChanges(f.Reader, state.Filter{Window: allTime}) {
+			f.changes[c.Booking] = append(f.changes[c.Booking], c)
+		}
+	}
+	return slices.ContainsFunc(f.changes[row.booking], func(c state.Change) bool { return !c.Tentative && spellChange(&c) == row.text })
+}
 
 // finalRows lists what r has as final: the named bookings, and all rows of the other kinds.
 func finalRows(r state.Reader, bookings []string) (rows []finalRow) {
 	add := func(booking string, read func(state.Reader) []string) {
 		for _, text := range read(r) {
-			rows = append(rows, finalRow{text, booking, read})
+			rows = append(rows, finalRow{text: text, booking: booking, ofFleet: booking == "", read: read})
 		}
 	}
 	slices.Sort(bookings)
@@ -127,7 +155,10 @@ func finalRows(r state.Reader, bookings []string) (rows []finalRow) {
 	add("", finalRevocations)
 	for _, c := range allChanges(r, state.Filter{Window: allTime}) {
 		if !c.Tentative {
-			rows = append(rows, finalRow{spellChange(&c), c.Booking, func(r state.Reader) []string { return finalChange(r, &c) }})
+			rows = append(rows, finalRow{
+				text: spellChange(&c), booking: c.Booking, isChange: true, ofFleet: c.Kind == state.OutOfService,
+				read: func(r state.Reader) []string { return finalChange(r, &c) },
+			})
 		}
 	}
 	return rows
