@@ -101,12 +101,14 @@ func (a *admission) admits(who any, from *source, writes, least int, heedOverdue
 	case heedOverdue && a.isOverdue(from) && a.db.log.Uncommitted() >= queueBurst:
 		a.leave(who)
 		return false
-	case a.queued+a.queueUp(who, writes) >= least+a.justPassed():
+	case !a.hasRoom(a.queueUp(who, writes), least):
 		return false
 	}
 	a.leave(who)
 	return true
 }
+
+func (a *admission) hasRoom(ahead, least int) bool { return a.queued+ahead < least || a.queued+ahead < least+a.justPassed() }
 
 func (a *admission) isOverdue(s *source) bool { return s != nil && a.Now()-s.lots[0].at >= lotOverdue }
 
@@ -134,6 +136,12 @@ func (a *admission) justPassed() (writes int) {
 		writes += l.writes
 	}
 	return writes
+}
+
+func (a *admission) tookMessage(from *antientropy.Session, fresh []*bayou.Write) {
+	if a.isVoter() && len(fresh) > 0 {
+		a.took(from, fresh[len(fresh)-1].Name, sizeOf(fresh))
+	}
 }
 
 // took records writes that have been added to the log.

@@ -45,6 +45,13 @@ func (d *desk) link(name string, hops uint8, commit bayou.CSN) *Peer {
 	return p
 }
 
+// withRival links a standby voter to a laptop that has an upstream, as soon as that is overdue.
+func (d *desk) withRival() {
+	if p := d.Parent(); p.overdue && len(d.peers) == 1 {
+		d.link("v3", 1, 0)
+	}
+}
+
 func (d *desk) hear(p *Peer, hops uint8, commit bayou.CSN) {
 	p.Hear(wire.Status{Hops: hops, Commit: commit, Primary: "v1"}, d.now)
 	d.Choose(d.now, d.needs)
@@ -67,7 +74,10 @@ func (d *desk) pass(long time.Duration, each func()) {
 }
 
 func (d *desk) beaconAt(commit bayou.CSN) func() {
-	return func() { d.SetBeacon(&wire.Beacon{Count: uint64(d.now), Commit: commit}, d.now) }
+	return func() {
+		d.SetBeacon(&wire.Beacon{Count: uint64(d.now), Commit: commit})
+		d.Brought(d.Parent(), d.Beacon())
+	}
 }
 
 func (d *desk) expect(when, parent, source string) {
@@ -173,6 +183,36 @@ func TestASourceThatClaimsCommitsIsKeptForAsLongAsTheyCome(t *testing.T) {
 	}
 }
 
+func TestASilentSourceIsLeftInAReturnOnceTheStandbyNamesANewPrimary(t *testing.T) {
+	for primary, want := range map[string]string{"v1": "v1", "v3": "v3"} {
+		d := newDesk(t, "a-server")
+		d.link("v1", 1, 1_000_000)
+		standby := d.link("v3", 1, 1_000_000)
+		d.now += doubtAfter
+		standby.Hear(wire.Status{Commit: 1_000_001, Primary: primary}, d.now)
+		d.Choose(d.now, d.needs)
+		d.expect("when the standby names "+primary, want, want)
+	}
+}
+
+func TestAStarvedHubIsLeftOnlyByAReplicaThatIsNot(t *testing.T) {
+	for starved, want := range map[bool]string{false: "v1", true: "a-server"} {
+		d := newDesk(t, "a1")
+		d.needs.Starved = starved
+		d.link("a-server", 2, 0).Hear(wire.Status{Hops: 2, Primary: "v1", Starved: true}, d.now)
+		d.link("v1", 1, 0)
+		d.expect("beside a voter", want, want)
+	}
+}
+
+func TestNobodyIsBackedOffWhileNoOtherPathWorks(t *testing.T) {
+	d := newDesk(t, "a2")
+	p := d.link("a1", 2, 0)
+	if d.pass(2*laptopOwingMax, nil); p.BackedOff() || !p.overdue {
+		t.Errorf("backed off is %v, and overdue %v", p.BackedOff(), p.overdue)
+	}
+}
+
 func TestABacklogIsFetchedWithinTheSiteIfSomebodyThereHasIt(t *testing.T) {
 	d := newDesk(t, "a-server")
 	d.link("v1", 1, 100_000)
@@ -192,9 +232,11 @@ func TestAPeerThatIsBackedOffIsTheLastChoiceOnEveryLinkUntilItsTimeIsUp(t *testi
 	for name, lasts := range map[string]time.Duration{"a-server": serverBackOff, "a1": laptopBackOff} {
 		d := newDesk(t, "a2")
 		p := d.link(name, 2, 0)
-		if d.pass(stallMax, nil); !p.BackedOff() {
+		if d.pass(stallMax, d.withRival); !p.BackedOff() {
 			t.Fatalf("%s has brought no beacon, and is not backed off", name)
 		}
+		d.Remove(d.peers[1])
+		d.pass(tick, nil)
 		d.expect("for want of any other", name, name)
 		d.Remove(p)
 		d.link(name, 2, 0)
@@ -211,7 +253,7 @@ func TestOnlyALaptopOwesTheCommitsOfWaitingWrites(t *testing.T) {
 		d := newDesk(t, "a2")
 		p := d.link(name, 2, 0)
 		d.waiting = []bayou.Name{{Stream: 7, Seq: 1}}
-		if d.pass(stallMax+time.Second, d.beaconAt(0)); p.BackedOff() != owes {
+		if d.pass(stallMax+time.Second, func() { d.beaconAt(0)(); d.withRival() }); p.BackedOff() != owes {
 			t.Errorf("%s: backed off is %v", name, p.BackedOff())
 		}
 	}
@@ -258,9 +300,11 @@ func TestOnlyAVotersCommitsStandForABeaconAndNotForEver(t *testing.T) {
 			p := d.link(name, 2, 0)
 			if name != "v1" {
 				want = stallMax
+			} else {
+				d.link("v3", 2, 0) // a hub has a standby all along
 			}
 			for !p.BackedOff() && d.now < 2*want {
-				d.pass(tick, func() { d.Fed(bytesPerSecond, d.now) })
+				d.pass(tick, func() { d.Fed(bytesPerSecond, d.now); d.withRival() })
 			}
 			if d.now != want {
 				t.Errorf("%s was kept for %v by %d bytes a second, want %v", name, d.now, bytesPerSecond, want)
