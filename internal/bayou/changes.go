@@ -18,9 +18,6 @@ type changeLog struct {
 
 type change struct {
 	number uint64
-	// news is false only for the first result of a write that was accepted here, which its
-	// acknowledgement gives. Any other write may have been given another result elsewhere.
-	news bool
 	*held
 }
 
@@ -31,13 +28,19 @@ func newChangeLog(own Stream) changeLog {
 
 // tell notes the result that a write has in the shown view.
 func (c *changeLog) tell(h *held, result string) {
-	if h.told == result && !h.owed {
-		return
+	if sum := sumOf(result); h.told != sum || h.owed {
+		c.add(h)
+		h.told = sum
 	}
-	c.last++
-	c.items = append(c.items, change{c.last, h.told != "" || h.owed || h.Stream != c.own, h})
-	h.told, h.toldAt, h.owed = result, c.last, false
 }
+
+func (c *changeLog) add(h *held) {
+	c.last++
+	c.items = append(c.items, change{c.last, h})
+	h.news, h.toldAt, h.owed = h.told != 0 || h.owed || h.Stream != c.own, uint32(c.last), false
+}
+
+func (i change) isOutdated() bool { return uint32(i.number) != i.toldAt }
 
 // changesSlack keeps a short list from being pruned at every commit.
 const changesSlack = 256
@@ -45,7 +48,7 @@ const changesSlack = 256
 // prune drops the items that are out of date, once they are most of the list.
 func (c *changeLog) prune(tentative int, committed func(Name) bool) {
 	if len(c.items) > 2*tentative+changesSlack {
-		c.items = slices.Clone(slices.DeleteFunc(c.items, func(i change) bool { return i.number != i.toldAt || committed(i.Name) }))
+		c.items = slices.Clone(slices.DeleteFunc(c.items, func(i change) bool { return i.isOutdated() || committed(i.Name) }))
 	}
 }
 
@@ -76,10 +79,10 @@ func (v *View) Changed(cursor Cursor, prefix string) (writes []*Write, next Curs
 		switch {
 		case len(writes) == changesGivenMax || n == changesPassedMax:
 			return writes, Cursor{i.number - 1, cursor.repeatTo}, true
-		case i.number != i.toldAt || !i.news && i.number > cursor.repeatTo:
-		case !strings.HasPrefix(i.ID, prefix) || v.IsCommitted(i.Name):
+		case i.isOutdated() || !i.news && i.number > cursor.repeatTo:
+		case v.IsCommitted(i.Name) || !strings.HasPrefix(i.write().ID, prefix):
 		case v.Has(i.Name):
-			writes = append(writes, i.Write)
+			writes = append(writes, i.write())
 		default:
 			i.owed = true // it is rolled back just now
 		}
@@ -91,7 +94,7 @@ func (v *View) Changed(cursor Cursor, prefix string) (writes []*Write, next Curs
 // cursor. A reader may have been told of a later one already.
 func (v *View) OweIfChanged(n Name, since Cursor) (changed bool) {
 	h := v.log.tail.find(n)
-	if changed = h != nil && (h.toldAt > since.after || h.displaced); changed {
+	if changed = h != nil && (h.told != 0 && v.changes.last-uint64(uint32(v.changes.last)-h.toldAt) > since.after || h.displaced); changed {
 		v.Owe(n)
 	}
 	return changed
@@ -101,8 +104,8 @@ func (v *View) OweIfChanged(n Name, since Cursor) (changed bool) {
 // It is for a write that was acknowledged without a result.
 func (v *View) Owe(n Name) {
 	if h := v.log.tail.find(n); h != nil {
-		if h.owed = true; h.told != "" && v.Has(n) {
-			v.changes.tell(h, h.told)
+		if h.owed = true; h.told != 0 && v.Has(n) {
+			v.changes.add(h)
 		}
 	}
 }

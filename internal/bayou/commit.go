@@ -29,9 +29,6 @@ func (l *Log) Commit(b Block) (fresh Block, err error) {
 		return Block{}, fmt.Errorf("%w at or before commit %d", ErrFork, b.Last())
 	}
 	held := slices.ContainsFunc(b.tips, func(n Name) bool { return l.tail.last(n.Stream) != nil })
-	if held {
-		b = b.Kept()
-	}
 	if b.Requests == nil && held {
 		b.Requests = l.heldRequests(b.Entries)
 	}
@@ -39,6 +36,7 @@ func (l *Log) Commit(b Block) (fresh Block, err error) {
 	if l.segment = l.segment.Plus(b.Entries...); b.Seal.EndsSegment {
 		l.segment = Size{}
 	}
+	late := held && l.view.Long()
 	l.advance(Point{b.Last(), b.Digest}, b.tips)
 	l.redeem(b)
 	if l.stopped == nil {
@@ -49,18 +47,11 @@ func (l *Log) Commit(b Block) (fresh Block, err error) {
 		l.view.follow()
 	}
 	if l.view.shown.base != l.applied && held {
-		l.noteCommits(b)
-	}
-	return b, nil
-}
-
-// noteCommits tells the tail's writes of their commits, which the view may need in place of receipts.
-func (l *Log) noteCommits(b Block) {
-	for i := range b.Entries {
-		if h := l.tail.find(b.Entries[i].Name); h != nil {
-			h.commit, h.entry = b.First+CSN(i), &b.Entries[i]
+		for i := 0; i < len(b.Entries); i += BlockEntriesMax {
+			l.tail.packCommits(&l.view.shown.results.scratch, b.First+CSN(i), b.Entries[i:min(i+BlockEntriesMax, len(b.Entries))], late)
 		}
 	}
+	return b, nil
 }
 
 // advance moves the head, given where that leaves the streams which it moves.
@@ -85,11 +76,11 @@ func (l *Log) follow(b Block) ([]Name, error) {
 // heldRequests returns the bodies that the tail has for these entries, or nil if it has none.
 func (l *Log) heldRequests(entries []Entry) (requests []Request) {
 	for i := range entries {
-		if h := l.tail.find(entries[i].Name); h != nil && h.ID == entries[i].ID {
+		if h := l.tail.find(entries[i].Name); h != nil && h.idSum == sumOf(entries[i].ID) {
 			if requests == nil {
 				requests = make([]Request, len(entries))
 			}
-			requests[i].Body = h.Body
+			requests[i].Body = h.write().Body
 		}
 	}
 	return requests

@@ -26,6 +26,7 @@ func (v *View) take(receipt *Receipt) {
 	if v.log.stopped != nil {
 		return
 	}
+	v.newReceipts = true
 	for r := range v.replays {
 		if r.reach(&v.log.tail, receipt.Name) {
 			r.due, r.queued[receipt.Stream] = append(r.due, receipt), receipt.Seq
@@ -40,51 +41,31 @@ func (v *View) take(receipt *Receipt) {
 func (r *replay) reach(t *tail, n Name) bool {
 	for seq := max(r.queued[n.Stream], r.base.Vector[n.Stream]) + 1; seq < n.Seq; seq++ {
 		h := t.find(Name{n.Stream, seq})
-		if h == nil || h.entry == nil {
+		if h == nil || h.asReceipt() == nil {
 			return false
 		}
-		r.due, r.queued[n.Stream] = append(r.due, &Receipt{h.commit, *h.entry}), seq
+		r.due, r.queued[n.Stream] = append(r.due, h.asReceipt()), seq
 	}
 	return true
 }
 
-// afloatMax bounds the writes that are redone for each slice of receipts.
-const afloatMax = 64
-
-// onTop reports whether writes may pass the receipts that are due, which then go above them. A new replay has its
-// receipts first, and a presumption comes between those and the first write.
-func (r *replay) onTop() bool { return r.filled && (len(r.ordered) > 0 || len(r.presumed) == 0) }
-
-// lift rolls the newest writes back, so that they are redone above the receipts that are due. A neighbour's write often belongs
-// just before them, and would otherwise undo those receipts. It returns the work that they had taken.
-func (r *replay) lift() int {
-	keep, work := len(r.done), r.work()
-	floor := keep - min(r.afloat, len(r.ordered)-1) // the first write stays, or a presumption would hold the others up
-	for keep > floor && r.done[keep-1].receipt == nil && work-r.workBefore(keep-1) <= sliceWork {
-		keep--
-	}
-	if keep < len(r.done) {
-		r.rollBack(keep)
-	}
-	return work - r.work()
-}
-
-// learnLateness is told of a rollback. If that undoes receipts, twice as many writes as it undoes are lifted from now on.
-func (r *replay) learnLateness(keep int) {
-	n, _ := slices.BinarySearch(r.ordered, int32(keep))
-	if writes := len(r.ordered) - n; writes < len(r.done)-keep {
-		r.afloat = min(max(r.afloat, 2*writes), afloatMax)
+// Hasten has the view show a write as final, like one with a receipt, if that has committed since the view's Point.
+func (v *View) Hasten(n Name) {
+	if v.log.stopped == nil && v.log.IsCommitted(n) {
+		for r := range v.replays {
+			r.reach(&v.log.tail, Name{n.Stream, n.Seq + 1})
+		}
 	}
 }
 
-// applyDue applies receipts until all the work of r exceeds the limit, and reports whether none is left.
-func (v *View) applyDue(r *replay, limit int) bool {
+// applyDue applies receipts until the budget is overdrawn, and reports whether none is left.
+func (v *View) applyDue(r *replay, budget *int) bool {
 	for ; len(r.due) > 0; r.due = r.due[1:] {
-		if r.work() > limit {
+		if *budget < 0 {
 			return false
 		}
 		if next := r.due[0]; next.Seq == max(r.final[next.Stream], r.base.Vector[next.Stream])+1 { // or else an earlier one was put off
-			v.applyReceipt(r, next)
+			*budget -= v.applyReceipt(r, next)
 		}
 	}
 	r.due = nil
@@ -93,69 +74,42 @@ func (v *View) applyDue(r *replay, limit int) bool {
 
 // applyReceipt adds a step for a receipt. If that can't be shown, its write is executed instead, so that later receipts build on it.
 // But if tentative writes or later receipts may be what keeps it from being shown, it is put off until the next rebase, with the rest of its stream.
-func (v *View) applyReceipt(r *replay, next *Receipt) {
-	began, h := v.now(), v.log.writeOf(next)
+func (v *View) applyReceipt(r *replay, next *Receipt) (work int) {
+	began, h, o := v.now(), v.log.writeOf(next), r.prepare()
 	if h == nil {
-		h = &held{Write: &Write{Name: next.Name, ID: next.ID}, told: toldFinal}
+		h = &held{Name: next.Name, young: &Write{Name: next.Name, ID: next.ID}, told: sumOf(toldFinal)}
 	}
-	result, work, had := toldFinal, workPerRepeat, r.cursor(h.Stream)
-	again := had >= h.Seq
-	shown := r.prepare().ApplyEarly(uint64(next.Commit), uint64(next.Stream), next.Seq, next.ID, next.Result)
-	if !shown && (len(r.ordered) > 0 || r.earlyAt(next.Commit+1) < len(r.early)) && state.OutcomeOf(next.Result) != state.Duplicate {
-		r.overlay.Undo(len(r.done))
-		r.lacking = true
-		return
-	}
-	if shown || again || h.Body == "" {
-		if !shown && !again {
-			r.overlay.ShowCopy()
+	result, work, at := toldFinal, workPerRepeat, r.earlyAt(next.Commit)
+	if !o.ApplyEarly(uint64(next.Commit), uint64(next.Stream), next.Seq, next.ID, next.Result) {
+		switch {
+		case (r.writes > 0 || r.earlyAt(next.Commit+1) < len(r.early)) && state.OutcomeOf(next.Result) != state.Duplicate:
+			o.Undo(len(r.done))
+			r.lacking = true
+			return 0
+		case r.cursor(h.Stream) >= h.Seq: // an earlier step has executed the write
+		case h.write().Body == "":
+			o.ShowCopy()
 			r.concealed = append(r.concealed, next)
+		default:
+			o.Undo(len(r.done))
+			result, work = v.execute(o, h.write())
 		}
-		work = v.timed(work, v.now()-began)
-		r.record(h, result, work)
-		r.have[h.Stream] = max(had, h.Seq)
-	} else {
-		r.overlay.Undo(len(r.done))
-		result, work = v.execute(r, h)
-		r.ordered = r.ordered[:len(r.ordered)-1]
+		o.MarkUnshown(next.ID, uint64(next.Commit))
 	}
-	if !shown {
-		r.overlay.MarkUnshown(next.ID, uint64(next.Commit))
-	}
-	step, at := len(r.done)-1, r.earlyAt(next.Commit)
-	r.done[step].receipt, r.done[step].again = next, again
-	r.done[step].earlySum += work
-	r.mixed = r.mixed || len(r.ordered) > 0 || at < len(r.early)
-	r.early, r.final[next.Stream] = slices.Insert(r.early, at, int32(step)), next.Seq
-	v.executed(r, h, result, work)
-}
-
-// keepsReceipts reports whether one Look would redo all the receipts that a rollback to this place undoes. The
-// rest of a batch is answered from that view, and its session may have been given any of them.
-func (r *replay) keepsReceipts(place int) bool {
-	n, _ := slices.BinarySearch(r.ordered, int32(place))
-	return len(r.ordered)-n == len(r.done)-place || len(r.due) == 0 && r.work()-r.workBefore(place) <= lookWorkMax
-}
-
-// withdraw makes the receipt of a step that is being rolled back due again.
-func (r *replay) withdraw(receipt *Receipt) {
-	at := r.earlyAt(receipt.Commit)
-	for r.done[r.early[at]].receipt != receipt { // restored voters can give a commit number out twice
-		at++
-	}
-	r.early, r.due = slices.Delete(r.early, at, at+1), append(r.due, receipt)
-	r.concealed = slices.DeleteFunc(r.concealed, func(c *Receipt) bool { return c == receipt })
-	if r.final[receipt.Stream] = receipt.Seq - 1; receipt.Seq-1 <= r.base.Vector[receipt.Stream] {
-		delete(r.final, receipt.Stream)
-	}
+	work = v.timed(work, v.now()-began)
+	r.mixed = r.mixed || r.writes > 0 || at < len(r.early)
+	r.early, r.earlyWork, r.final[next.Stream] = slices.Insert(r.early, at, earlyStep{next, len(r.done)}), r.earlyWork+work, next.Seq
+	v.addStep(r, h, result, work)
+	r.fix(&v.log.tail, len(r.done))
+	return work
 }
 
 // earlyAt returns how many of the receipts in done are of earlier commits than c.
 func (r *replay) earlyAt(c CSN) int {
-	if n := len(r.early); n == 0 || r.done[r.early[n-1]].receipt.Commit < c { // as for nearly every new one
+	if n := len(r.early); n == 0 || r.early[n-1].Commit < c { // as for nearly every new one
 		return n
 	}
-	at, _ := slices.BinarySearchFunc(r.early, c, func(step int32, c CSN) int { return cmp.Compare(r.done[step].receipt.Commit, c) })
+	at, _ := slices.BinarySearchFunc(r.early, c, func(s earlyStep, c CSN) int { return cmp.Compare(s.Commit, c) })
 	return at
 }
 
@@ -167,7 +121,7 @@ func (v *View) Conceals(n Name) bool {
 
 // couldReveal reports whether such a write has come since.
 func (v *View) couldReveal() bool {
-	return slices.ContainsFunc(v.shown.concealed, func(c *Receipt) bool { h := v.log.writeOf(c); return h != nil && h.Body != "" })
+	return slices.ContainsFunc(v.shown.concealed, func(c *Receipt) bool { h := v.log.writeOf(c); return h != nil && h.write().Body != "" })
 }
 
 // LacksReceipts reports whether some can be shown only after a Rebase.
@@ -199,16 +153,16 @@ func (v *View) Receipts() int {
 }
 
 // ReceiptStep returns the number, for Execution, of the nth of them in the order of their commits.
-func (v *View) ReceiptStep(n int) int { return int(v.shown.early[n]) }
+func (v *View) ReceiptStep(n int) int { return v.shown.early[n].step }
 
 // Mixed reports whether receipts have gone on top of tentative writes, or are about to. Such a write may
 // then have lost a slot that its result still names.
-func (v *View) Mixed() bool { return v.shown.mixed || len(v.shown.due) > 0 && len(v.shown.ordered) > 0 }
+func (v *View) Mixed() bool { return v.shown.mixed || len(v.shown.due) > 0 && v.shown.writes > 0 }
 
 // Early returns the last commit among the receipts in the view, or zero.
 func (v *View) Early() CSN {
 	if n := v.Receipts(); n > 0 {
-		return v.shown.done[v.ReceiptStep(n-1)].receipt.Commit
+		return v.shown.early[n-1].Commit
 	}
 	return 0
 }
@@ -236,6 +190,6 @@ func (v *View) Due() int { return len(v.shown.due) }
 // Receipt returns the entry of a commit that the tentative view has ahead of the log, and the write's
 // body if that is here.
 func (v *View) Receipt(c CSN) (Entry, Request) {
-	s := v.shown.done[v.ReceiptStep(v.shown.earlyAt(c))]
-	return s.receipt.Entry, Request{Body: s.Body}
+	s := v.shown.early[v.shown.earlyAt(c)]
+	return s.Entry, Request{Body: v.shown.done[s.step].write().Body}
 }

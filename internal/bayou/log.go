@@ -51,7 +51,7 @@ func NewLog(rules Rules, own Stream, saved []*Write, now func() time.Duration) *
 		parked:    newParking(),
 	}
 	l.view = newView(l, rules, now)
-	l.park(saved)
+	l.Park(saved)
 	return l
 }
 
@@ -100,20 +100,20 @@ func (l *Log) Keeps(n Name) bool {
 }
 
 // Find returns the named write, which must be in the tail.
-func (l *Log) Find(n Name) *Write { return l.tail.find(n).Write }
+func (l *Log) Find(n Name) *Write { return l.tail.find(n).write() }
 
 // FindTentative returns a tentative write with this ID, or nil. It prefers one of its own stream, and an ordinary copy to an express one.
 func (l *Log) FindTentative(id string) *Write {
-	if h := l.tail.byID[id]; h != nil {
-		return h.Write
+	if h := l.tail.withID(id); h != nil && h.write().ID == id {
+		return h.write()
 	}
 	return nil
 }
 
 // SentAhead reports whether the write that FindTentative finds is an express copy, or has had one here.
 func (l *Log) SentAhead(id string) bool {
-	h := l.tail.byID[id]
-	return h != nil && (h.sentAhead || l.IsUrgent(h.Write))
+	h := l.tail.withID(id)
+	return h != nil && (h.sentAhead || l.IsUrgent(h.write()))
 }
 
 // Accept makes a new tentative write, ordered after all that this replica has seen.
@@ -144,9 +144,9 @@ func (l *Log) AcceptAlong(id, body string) *Write { return l.accept(&l.own, id, 
 func (l *Log) accept(last *Name, id, body string, stamp Stamp) *Write {
 	last.Seq++
 	w := &Write{Name: *last, Stamp: stamp, ID: id, Body: body}
-	l.tail.add(w)
-	if h := l.tail.last(w.Stream); !h.express {
-		l.tail.byID[id] = h
+	h := l.tail.hold(w)
+	if l.tail.add(h); !h.express {
+		l.tail.byID[h.idSum] = h
 	}
 	return w
 }
@@ -187,24 +187,28 @@ func (l *Log) Receive(from *Peer, writes []*Write) (fresh []*Write, err error) {
 			return fresh, fmt.Errorf("write %d of this replica's own stream, which stands at %d", w.Seq, have)
 		case w.Seq > have+1:
 			afterGaps = append(afterGaps, w)
-		case l.tail.fit(w) == nil:
-			from.diverged[w.Stream] = true
 		default:
-			w = l.tail.fit(w)
+			h := l.tail.fit(l.tail.hold(w))
+			if h == nil {
+				from.diverged[w.Stream] = true
+				break
+			}
+			w = h.write()
 			l.clock.observe(w.Stamp)
-			l.tail.add(w)
+			l.tail.add(h)
 			l.parked.stir(w.Stream)
 			l.noteSent(from, w.Name)
 			fresh = append(fresh, w)
 		}
 	}
-	fresh = append(fresh, l.park(afterGaps)...)
+	fresh = append(fresh, l.Park(afterGaps)...)
 	l.Unpark()
 	return fresh, nil
 }
 
-func (l *Log) park(writes []*Write) (fresh []*Write) {
-	fresh = l.parked.add(writes)
+// Park keeps writes until they follow on from what is held, and returns those that were new.
+func (l *Log) Park(writes []*Write) (fresh []*Write) {
+	fresh = l.parked.add(&l.tail, writes)
 	for _, w := range fresh {
 		l.clock.observe(w.Stamp)
 		l.offerable++
@@ -248,9 +252,11 @@ func (l *Log) Oldest() (Stamp, bool) {
 func (l *Log) AcceptedAfter(seq uint64) []*Write { return l.WritesAfter(Name{l.own.Stream, seq}) }
 
 // WritesAfter returns the writes in the tail that follow the named one in its stream.
-func (l *Log) WritesAfter(n Name) (writes []*Write) {
-	for _, h := range beyond(l.tail.streams[n.Stream], n.Seq) {
-		writes = append(writes, h.Write)
+func (l *Log) WritesAfter(n Name) []*Write { return writesOf(beyond(l.tail.streams[n.Stream], n.Seq)) }
+
+func writesOf(run []*held) (writes []*Write) {
+	for _, h := range run {
+		writes = append(writes, h.write())
 	}
 	return writes
 }

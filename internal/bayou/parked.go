@@ -24,8 +24,8 @@ type parking struct {
 }
 
 type parkedStream struct {
-	writes []*Write // by Seq; never empty
-	sweeps int      // that have found it parked
+	writes []*held // by Seq; never empty
+	sweeps int     // that have found it parked
 }
 
 // setAsideAfter is the number of sweeps that a gap must outlast.
@@ -42,11 +42,11 @@ func (p *parking) find(n Name) (at int, known bool) {
 	if s == nil {
 		return 0, false
 	}
-	return slices.BinarySearchFunc(s.writes, n.Seq, func(w *Write, seq uint64) int { return cmp.Compare(w.Seq, seq) })
+	return slices.BinarySearchFunc(s.writes, n.Seq, func(h *held, seq uint64) int { return cmp.Compare(h.Seq, seq) })
 }
 
 // add parks writes, and returns those that were new.
-func (p *parking) add(writes []*Write) (fresh []*Write) {
+func (p *parking) add(t *tail, writes []*Write) (fresh []*Write) {
 	for len(writes) > 0 {
 		n := cmp.Or(1+slices.IndexFunc(writes, (*Write).EndsRun), len(writes))
 		for _, w := range p.unparkedEnd(writes[:n]) {
@@ -63,7 +63,8 @@ func (p *parking) add(writes []*Write) (fresh []*Write) {
 			if i < len(s.writes) {
 				p.reorders++
 			}
-			s.writes, p.stirred[w.Stream] = slices.Insert(s.writes, i, w), true
+			s.writes, p.stirred[w.Stream] = slices.Insert(s.writes, i, t.hold(w)), true
+			t.pageOut(s.writes)
 			fresh = append(fresh, w)
 		}
 		writes = writes[n:]
@@ -92,7 +93,7 @@ func (p *parking) stir(s Stream) {
 }
 
 // release offers take the first parked write of each stirred stream, until it refuses one.
-func (p *parking) release(take func(*Write) bool) {
+func (p *parking) release(take func(*held) bool) {
 	if len(p.stirred) == 0 {
 		return
 	}
@@ -120,7 +121,7 @@ func (p *parking) sweep() {
 }
 
 // waiting returns the parked writes of each stream that is not set aside, in no order.
-func (p *parking) waiting() (all [][]*Write) {
+func (p *parking) waiting() (all runs) {
 	if p.active == 0 {
 		return nil
 	}
@@ -152,9 +153,9 @@ func (p *parking) unsent(to *Peer, quota Quota) (next runs) {
 			i++
 		}
 		for more := true; more && i < len(writes); i++ {
-			next = append(next, []*held{{Write: writes[i]}})
+			next = append(next, writes[i:i+1])
 			falls := i+1 < len(writes) && writes[i+1].Stamp < writes[i].Stamp // only a thief's do
-			more = share.Admit(writes[i]) && !falls
+			more = share.Admit(writes[i].write()) && !falls
 		}
 	}
 	return next
@@ -162,13 +163,23 @@ func (p *parking) unsent(to *Peer, quota Quota) (next runs) {
 
 // Unpark moves into the tail the parked writes that now follow on from what is held.
 func (l *Log) Unpark() {
-	l.parked.release(func(w *Write) bool {
-		have := l.Held(w.Stream)
-		if fitted := l.tail.fit(w); w.Seq == have+1 && fitted != nil {
+	l.parked.release(func(h *held) bool {
+		have := l.Held(h.Stream)
+		if h.Seq != have+1 {
+			return h.Seq <= have
+		} else if fitted := l.tail.fit(h); fitted != nil {
 			l.tail.add(fitted)
 		}
-		return w.Seq <= have+1
+		return true
 	})
+}
+
+// Parked returns the parked writes of a stream.
+func (l *Log) Parked(stream Stream) []*Write {
+	if s := l.parked.streams[stream]; s != nil {
+		return writesOf(s.writes)
+	}
+	return nil
 }
 
 // Sweep is to be called at long intervals, each time when the log is known to have had every
@@ -178,7 +189,7 @@ func (l *Log) Sweep() { l.parked.sweep() }
 // SetAside returns the named write if it is parked and has been set aside, or else nil.
 func (l *Log) SetAside(n Name) *Write {
 	if i, known := l.parked.find(n); known && l.parked.streams[n.Stream].setAside() {
-		return l.parked.streams[n.Stream].writes[i]
+		return l.parked.streams[n.Stream].writes[i].write()
 	}
 	return nil
 }
@@ -189,8 +200,8 @@ func (l *Log) SetAsideBytes() (n int) {
 	for _, s := range l.parked.streams {
 		if s.setAside() {
 			n += perStream
-			for _, w := range s.writes {
-				n += perWrite + len(w.ID) + len(w.Body)
+			for _, h := range s.writes {
+				n += perWrite + len(h.write().ID) + len(h.write().Body)
 			}
 		}
 	}
@@ -199,13 +210,12 @@ func (l *Log) SetAsideBytes() (n int) {
 
 // HoldsAny reports whether any write that has not committed, parked or not, is of some sort.
 func (l *Log) HoldsAny(of func(*Write) bool) bool {
+	all := l.uncommitted()
 	for _, s := range l.parked.streams {
-		if slices.ContainsFunc(s.writes, of) {
-			return true
-		}
+		all = append(all, s.writes)
 	}
-	return slices.ContainsFunc(l.uncommitted(), func(run []*held) bool {
-		return slices.ContainsFunc(run, func(h *held) bool { return of(h.Write) })
+	return slices.ContainsFunc(all, func(run []*held) bool {
+		return slices.ContainsFunc(run, func(h *held) bool { return of(h.write()) })
 	})
 }
 
@@ -214,7 +224,7 @@ func (l *Log) HoldsAny(of func(*Write) bool) bool {
 func (l *Log) DropSetAside(keep func(*Write) bool) Vector {
 	dropped := Vector{}
 	for stream, s := range l.parked.streams {
-		if s.setAside() && l.tail.last(stream) == nil && !keep(s.writes[0]) {
+		if s.setAside() && l.tail.last(stream) == nil && !keep(s.writes[0].write()) {
 			dropped[stream] = s.writes[len(s.writes)-1].Seq
 			delete(l.parked.streams, stream)
 			delete(l.parked.stirred, stream)

@@ -14,25 +14,23 @@ import (
 // A presumption is a dormant hold that binds all the tentative writes of a replay, as do the others of its site.
 type presumption struct {
 	hold   *state.Hold
-	write  *Write // that needed it
+	write  *held  // that needed it
 	before Vector // the writes that had been executed by then
 }
 
-// presume is called before h is executed. It reports whether r has been rolled back to its receipts for the sake of h.
-func (r *replay) presume(rules Rules, h *held) bool {
+// presume is called before h is executed. It reports whether r has started again for the sake of h.
+func (r *replay) presume(rules Rules, h *held, w *Write) bool {
 	for _, p := range r.presumed {
 		// With this write, a new replay might not have needed the presumption.
-		r.skipped = r.skipped || h.Seq > p.before[h.Stream] && h.Compare(p.write) < 0
+		r.skipped = r.skipped || h.Seq > p.before[h.Stream] && h.compare(p.write) < 0
 	}
-	hold := rules.Presumes(r.prepare(), h.Write)
+	hold := rules.Presumes(r.forWrite(), w)
 	// Whatever the rules say, no site starts the replay again more than once.
 	if hold == nil || slices.ContainsFunc(r.presumed, func(p presumption) bool { return p.hold.Site == hold.Site }) {
 		return false
 	}
-	r.presumed = append(r.presumed, presumption{hold, h.Write, maps.Clone(r.have)})
-	// Readers wait, since the view is about to lack what it has shown.
-	r.filled = false
-	r.rollBack(r.stepOf(0))
+	r.presumed = append(r.presumed, presumption{hold, h, maps.Clone(r.have)})
+	r.startAgain()
 	return true
 }
 

@@ -58,19 +58,21 @@ func (l *Log) TakeReceipts(list []Receipt) (fresh Size) {
 		return fresh
 	}
 	rs, had := &l.receipts, len(l.receipts.list)
-	for _, r := range list {
+	list = slices.Clone(list)
+	for i := range list {
+		r := &list[i]
 		if r.Commit <= l.head.Commit || r.Seq != l.Final(r.Stream)+1 {
 			continue
 		}
 		if len(rs.list) == 0 {
 			rs.upTo = Vector{}
 		}
-		rs.list, rs.upTo[r.Stream], fresh = append(rs.list, &r), r.Seq, fresh.Plus(r.Entry)
-		if h := l.writeOf(&r); h != nil {
-			l.tail.noteReceipt(h, &r)
+		rs.list, rs.upTo[r.Stream], fresh = append(rs.list, r), r.Seq, fresh.Plus(r.Entry)
+		if h := l.writeOf(r); h != nil {
+			l.tail.noteReceipt(h, r)
 		}
-		rs.latest, rs.added = append(rs.latest, &r), rs.added+1
-		l.view.take(&r)
+		rs.latest, rs.added = append(rs.latest, r), rs.added+1
+		l.view.take(r)
 	}
 	if fresh.Entries > 0 {
 		rs.sortIn(had)
@@ -80,18 +82,33 @@ func (l *Log) TakeReceipts(list []Receipt) (fresh Size) {
 
 // writeOf returns the tentative write that a receipt is for, or nil.
 func (l *Log) writeOf(r *Receipt) *held {
-	if h := l.tail.find(r.Name); h != nil && h.ID == r.ID {
+	if h := l.tail.find(r.Name); h != nil && h.idSum == sumOf(r.ID) {
 		return h
 	}
 	return nil
 }
 
 func (t *tail) noteReceipt(h *held, r *Receipt) {
-	if ordinary := t.byID[h.ID]; h.express && ordinary != nil && !state.OutcomeOf(r.Result).Repeats() && t.rules.Hash(h.Body) == t.rules.Hash(ordinary.Body) {
-		ordinary.receipt = r
-	} else if h.receipt == nil {
+	if h.express && !state.OutcomeOf(r.Result).Repeats() {
+		if ordinary := t.byID[h.idSum]; ordinary != nil && t.rules.Hash(h.write().Body) == t.rules.Hash(ordinary.write().Body) {
+			ordinary.receipt = r
+			return
+		}
+	}
+	if h.receipt == nil {
 		h.receipt = r
 	}
+}
+
+// asReceipt returns the commit that the write has beyond the state that readers are shown, or nil. The
+// result of an earlier release may say too little to be shown out of turn.
+func (h *held) asReceipt() *Receipt {
+	if h.commits == nil {
+		return nil
+	} else if r := &h.commits.items()[h.commitAt]; !state.IsOld(r.Result) {
+		return r
+	}
+	return nil
 }
 
 func (l *Log) followOn(list []Receipt) bool {
@@ -119,12 +136,20 @@ func (l *Log) Ahead() int { return len(l.receipts.list) }
 func (l *Log) Receipts() uint64 { return l.receipts.added }
 
 // ReceiptOf returns the receipt of the tentative write that FindTentative finds, or nil, and that write.
-// If its express copy has taken the id, the receipt is that copy's.
+// If its express copy has taken the id, the receipt is that copy's. A commit that waits for a rebase counts as one too.
 func (l *Log) ReceiptOf(id string) (*Receipt, *Write) {
-	if h := l.tail.byID[id]; h != nil && l.contradicted == nil && l.stopped == nil {
-		return h.receipt, h.Write
+	h := l.tail.withID(id)
+	if h == nil || l.contradicted != nil || l.stopped != nil {
+		return nil, nil
 	}
-	return nil, nil
+	r := h.receipt
+	if r == nil && h.commits != nil && h.commits.late {
+		r = h.asReceipt()
+	}
+	if r == nil || r.ID != id {
+		return nil, nil
+	}
+	return r, h.write()
 }
 
 // Contradicted returns an error once a commit has differed from its receipt. A voter has then

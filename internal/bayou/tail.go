@@ -9,63 +9,56 @@ import (
 	"slices"
 )
 
-// held is a tentative write with what readers have been shown of it.
-type held struct {
-	*Write
-	told    string // its result, as readers could last see it
-	toldAt  uint64 // the number in the changeLog at which it got that result
-	receipt *Receipt
-	// These are set if the write has committed beyond the state that readers are shown.
-	commit CSN
-	entry  *Entry
-	owed   bool // some reader lacks that result, so its next execution is news in any case
-	// displaced is set if it was answered as the last write, and then executed in an earlier place.
-	displaced bool
-	squats    bool // its ID is another name's, so it is no copy of that request
-	express   bool // it is an express copy, and another copy stands for it in byID
-	sentAhead bool // it is that other copy
-}
-
 // tail holds the tentative writes.
 //
 // While readers are shown an older commit than the log's head, the tail keeps the
 // writes committed since, and a stream can have a hole where commits overtook it.
 type tail struct {
 	streams map[Stream][]*held // by Seq, and so by Stamp; never empty
-	byID    map[string]*held   // the copy of each request that was accepted here, or else came first
+	byID    map[uint64]*held   // by idSum, the copy of each request that was accepted here, or else came first
 	rules   Rules
 	widest  int // the most streams that the map has had
 	len     int
 	weight  int    // of all its writes
 	added   uint64 // writes ever added, which tells a view whether it has seen them all
+
+	holding int // len, and the writes that have been parked since any were last dropped
+	slab    []held
+	paging  Paging
+	scratch Scratch // of its writes
+	buffer  []byte
 }
 
 func newTail(rules Rules) tail {
-	return tail{rules: rules, streams: map[Stream][]*held{}, byID: map[string]*held{}}
+	return tail{rules: rules, streams: map[Stream][]*held{}, byID: map[uint64]*held{}}
 }
 
-func (t *tail) add(w *Write) {
-	if last := t.last(w.Stream); last != nil && (w.Seq <= last.Seq || w.Stamp < last.Stamp) {
-		panic(fmt.Sprintf("bayou: write %v with stamp %d follows %v with stamp %d", w.Name, w.Stamp, last.Name, last.Stamp))
+func (t *tail) add(h *held) {
+	run := t.streams[h.Stream]
+	if n := len(run); n > 0 && (h.Seq <= run[n-1].Seq || h.Stamp < run[n-1].Stamp) {
+		panic(fmt.Sprintf("bayou: write %v with stamp %d follows %v with stamp %d", h.Name, h.Stamp, run[n-1].Name, run[n-1].Stamp))
 	}
-	h := &held{Write: w, squats: t.rules.Squats(w)}
-	t.streams[w.Stream] = append(t.streams[w.Stream], h)
-	if !h.squats {
+	run = append(run, h)
+	if t.streams[h.Stream] = run; !h.squats {
 		t.index(h)
 	}
-	t.len, t.weight = t.len+1, t.weight+w.Weight()
+	t.len, t.weight = t.len+1, t.weight+int(h.weight)
 	t.added++
+	t.pageOut(run)
 }
+
+// withID returns the write that byID has for an ID, or nil.
+func (t *tail) withID(id string) *held { return t.byID[sumOf(id)] }
 
 // index adds a write to byID. An express copy gives way to an ordinary one, which outlasts it if it is declined.
 func (t *tail) index(h *held) {
-	switch first := t.byID[h.ID]; {
+	switch first := t.byID[h.idSum]; {
 	case first == nil:
-		t.byID[h.ID] = h
-	case t.rules.IsUrgent(h.Write):
+		t.byID[h.idSum] = h
+	case t.rules.IsUrgent(h.write()):
 		h.express, first.sentAhead = true, true
-	case t.rules.IsUrgent(first.Write):
-		first.express, h.sentAhead, t.byID[h.ID] = true, true, h
+	case t.rules.IsUrgent(first.write()):
+		first.express, h.sentAhead, t.byID[h.idSum] = true, true, h
 	}
 }
 
@@ -77,14 +70,14 @@ func (t *tail) last(s Stream) *held {
 	return nil
 }
 
-// fit returns w as it can follow its stream's newest write, since stamps never fall there.
+// fit returns h as it can follow its stream's newest write, since stamps never fall there.
 // One that needs no proof gets the later stamp, and for any other the result is then nil.
-func (t *tail) fit(w *Write) *Write {
-	switch last := t.last(w.Stream); {
-	case last == nil || last.Stamp <= w.Stamp:
-		return w
-	case w.Proof == nil || w.HasOnlyPapers():
-		return &Write{Name: w.Name, Stamp: last.Stamp, ID: w.ID, Body: w.Body, Proof: w.Proof}
+func (t *tail) fit(h *held) *held {
+	last := t.last(h.Stream)
+	if last == nil || last.Stamp <= h.Stamp {
+		return h
+	} else if w := h.write(); w.Proof == nil || w.HasOnlyPapers() {
+		return t.hold(&Write{Name: w.Name, Stamp: last.Stamp, ID: w.ID, Body: w.Body, Proof: w.Proof})
 	}
 	return nil
 }
@@ -130,26 +123,31 @@ func (t *tail) forget(gone runs) {
 		for _, run := range gone {
 			for _, h := range run {
 				if !h.squats && !h.express {
-					delete(t.byID, h.ID)
+					delete(t.byID, h.idSum)
 				}
 			}
 		}
 	}
 	for _, run := range gone {
 		for _, h := range run {
-			t.weight -= h.Weight()
+			t.weight -= int(h.weight)
 		}
 		clear(run)
+	}
+	if n > 0 {
+		if t.holding = t.len; t.pageLen() == 0 {
+			t.scratch, t.slab = nil, nil
+		}
 	}
 }
 
 // stillIndexed returns the part of byID that is about writes in the tail.
-func (t *tail) stillIndexed() map[string]*held {
-	byID := make(map[string]*held, t.len)
+func (t *tail) stillIndexed() map[uint64]*held {
+	byID := make(map[uint64]*held, t.len)
 	for _, run := range t.streams {
 		for _, h := range run {
-			if t.byID[h.ID] == h {
-				byID[h.ID] = h
+			if t.byID[h.idSum] == h {
+				byID[h.idSum] = h
 			}
 		}
 	}
@@ -209,7 +207,7 @@ func (rs runs) upTo(v Vector) runs {
 
 // pick keeps the runs that it likes the first write of, using them up.
 func (rs runs) pick(likes func(*Write) bool) runs {
-	return slices.DeleteFunc(rs, func(run []*held) bool { return !likes(run[0].Write) })
+	return slices.DeleteFunc(rs, func(run []*held) bool { return !likes(run[0].write()) })
 }
 
 func (rs runs) tips() Vector {
@@ -237,7 +235,7 @@ func (rs runs) inOrder() iter.Seq[*held] {
 }
 
 func (rs runs) Len() int           { return len(rs) }
-func (rs runs) Less(i, j int) bool { return rs[i][0].Compare(rs[j][0].Write) < 0 }
+func (rs runs) Less(i, j int) bool { return rs[i][0].compare(rs[j][0]) < 0 }
 func (rs runs) Swap(i, j int)      { rs[i], rs[j] = rs[j], rs[i] }
 func (rs *runs) Push(run any)      { *rs = append(*rs, run.([]*held)) }
 func (rs *runs) Pop() any          { *rs = (*rs)[:len(*rs)-1]; return nil }

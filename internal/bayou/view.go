@@ -23,6 +23,8 @@ type View struct {
 	awaited bool    // shown needs more replay than a reader could wait for, so Work must do it
 	ownOnly bool
 
+	newReceipts bool // some have come since the view last had all
+
 	credit    int // work that may be spent on replaying writes again
 	creditAt  time.Duration
 	meanWork  int // of a write, lately
@@ -80,35 +82,31 @@ func (v *View) Counters() Counters { return v.counters }
 // Look brings the tentative view as far up to date as a reader can wait for. It returns false
 // if the view is not fit to be shown yet. Work then carries on with it.
 func (v *View) Look() bool {
-	// Receipts come by the thousand, and a reader whose session needs one waits for it.
 	r := v.shown
-	switch flood := r.filled && len(r.due) > 0; {
-	case !v.awaited && flood:
-		v.awaited = !v.advance(r, sliceWork)
-	case !v.awaited:
-		v.awaited = !v.advance(r, lookWorkMax)
-	case flood && r.onTop() && r.seen != v.log.tail.added: // Work has the receipts in hand, but new writes don't wait for it
-		v.advance(r, 0)
+	if !v.awaited {
+		v.awaited = !v.advance(r, lookWorkMax, len(r.due) <= lookReceiptsMax) && !v.hasWrites(r)
 	}
 	return r.filled
 }
 
+// lookReceiptsMax is the most receipts that a reader puts on top itself. They may come by the thousand,
+// and a reader whose session needs one of those waits for Work.
+const lookReceiptsMax = 64
+
 // Complete reports whether the last Look got to the end of the writes, and left out none that was accepted here.
 func (v *View) Complete() bool {
-	r := v.shown
-	return (v.complete(r) || r.onTop() && r.seen == v.log.tail.added) && v.Has(v.log.own) && v.Has(v.log.urgent)
+	return v.hasWrites(v.shown) && v.Has(v.log.own) && v.Has(v.log.urgent)
 }
 
 // Admits reports whether a write accepted now could join the view at once. It usually comes last. But a
 // peer's stamp may be beyond any clock, and its place before such writes may be too far back.
 func (v *View) Admits(wall time.Time) bool {
-	r, clock := v.shown, v.log.clock
-	place := r.place(&held{Write: &Write{Stamp: clock.next(wall, false)}})
-	return v.Complete() && !r.tooFarBack(place) && r.keepsReceipts(place)
+	clock := v.log.clock
+	return v.Complete() && !v.shown.tooFarBack(&held{Stamp: clock.next(wall, false)})
 }
 
 // Next returns the state on which that write is to be decided.
-func (v *View) Next() state.Reader { return v.shown.prepare() }
+func (v *View) Next() state.Reader { return v.shown.forWrite() }
 
 // Extend adds the write that has just been accepted to a view that Admits it, with the result that the
 // rules give it there. That spares running them again, unless the write doesn't come last. It returns
@@ -116,14 +114,14 @@ func (v *View) Next() state.Reader { return v.shown.prepare() }
 func (v *View) Extend(w *Write, result string, work int, took time.Duration) (redone int) {
 	r, h := v.shown, v.log.tail.last(w.Stream)
 	if place := r.place(h); r.seen+1 != v.log.tail.added || place < len(r.done) {
-		h.displaced, redone = true, r.work()-r.workBefore(place)
+		if h.displaced = true; place < len(r.done) {
+			redone = r.work - r.recent[len(r.recent)-(len(r.done)-place)].workBefore
+		}
 		v.Look()
 		return redone
 	}
-	work = v.timed(work, took)
-	result = r.add(h, result, work)
 	r.seen++
-	v.executed(r, h, result, work)
+	v.addWrite(r, h, r.overlay.ApplyOrReject(uint64(w.Stream), w.Seq, w.ID, result), v.timed(work, took))
 	return 0
 }
 
@@ -142,7 +140,7 @@ func (v *View) Excludes(n Name) bool {
 	case h == nil || v.log.tail.find(n) == nil || v.ownOnly && !v.log.isOwn(n.Stream):
 		return true
 	default:
-		return v.shown.tooFarBack(v.shown.place(h))
+		return v.shown.tooFarBack(h)
 	}
 }
 
@@ -151,7 +149,7 @@ func (v *View) Len() int { return len(v.shown.done) }
 
 // Execution returns the nth of them, from 0, and its result.
 func (v *View) Execution(n int) (*Write, string) {
-	return v.shown.done[n].Write, v.shown.done[n].result
+	return v.shown.done[n].write(), v.shown.results.at(n)
 }
 
 // SetOwnOnly limits the replay to the writes that were accepted here, or lifts that limit.
@@ -184,92 +182,90 @@ func (v *View) lacking(r *replay) runs {
 	return rs.upTo(r.undone).with(v.log.tail.streams[own], r.cursor(own)).with(v.log.tail.streams[second], r.cursor(second))
 }
 
-func (v *View) complete(r *replay) bool {
-	return r.filled && r.seen == v.log.tail.added && len(r.due) == 0
-}
+func (v *View) hasWrites(r *replay) bool { return r.filled && r.seen == v.log.tail.added }
 
-// advance fits into r the writes that it lacks, until the budget is spent, and reports whether
-// it got to the end. Wherever it stops, r is a valid view of fewer writes.
-func (v *View) advance(r *replay, budget int) bool {
+func (v *View) complete(r *replay) bool { return v.hasWrites(r) && len(r.due) == 0 }
+
+// advance fits into r the writes that it lacks, and then perhaps the receipts that are due, until the budget is spent.
+// It reports whether it got to the end. Wherever it stops, r is a valid view of fewer writes.
+func (v *View) advance(r *replay, budget int, receipts bool) bool {
 	if v.complete(r) {
 		return true
 	}
 	defer func(began time.Duration) { v.counters.ReplayTime += v.now() - began }(v.now())
-	return v.executeLacking(r, budget+r.work()) // what is rolled back is redone on top of the budget
+	if !v.hasWrites(r) && !v.executeLacking(r, &budget) {
+		return false
+	}
+	budget = min(budget, sliceWork)
+	return len(r.due) == 0 || receipts && v.applyDue(r, &budget)
 }
 
-// executeLacking goes on until all the work of r exceeds the limit, and reports whether it got to the end.
-func (v *View) executeLacking(r *replay, limit int) bool {
-	hadDue := len(r.due) > 0
-	if hadDue && r.filled {
-		limit -= r.lift()
-	}
-	if !v.applyDue(r, limit) && !r.onTop() {
+// executeLacking goes on until the budget is overdrawn, and reports whether it got to the end of the writes.
+// What it rolls back is redone on top of the budget.
+func (v *View) executeLacking(r *replay, budget *int) bool {
+	if !r.filled && !v.applyDue(r, budget) {
 		return false
 	}
-	if v.makeRoom(r); !v.applyDue(r, min(limit, r.work()+lookWorkMax)) && !r.onTop() {
-		return false
-	}
-	if r.filled && (hadDue || len(r.due) > 0) { // the receipts may have left nothing for the writes
-		limit = max(limit, r.work()+2*sliceWork)
-	}
+	*budget += v.makeRoom(r)
+	began := v.now()
 	for h := range v.following(r).inOrder() {
-		if r.work() > limit {
+		if *budget < 0 {
 			return false
 		}
-		if r.presume(v.rules, h) {
+		w, had := h.write(), r.work+r.earlyWork
+		if r.presume(v.rules, h, w) {
 			v.counters.Rollbacks++
-			return v.executeLacking(r, min(limit, r.work()+2*lookWorkMax))
+			*budget = min(*budget+had, 2*lookWorkMax)
+			return v.executeLacking(r, budget)
 		}
-		result, work := v.execute(r, h)
-		v.executed(r, h, result, work)
+		result, work := v.execute(r.overlay, w)
+		ended := v.now()
+		work, began = v.timed(work, ended-began), ended
+		*budget -= work
+		v.addWrite(r, h, result, work)
 	}
 	r.seen, r.filled = v.log.tail.added, true
-	return len(r.due) == 0
+	return true
 }
 
-func (v *View) executed(r *replay, h *held, result string, work int) {
-	v.counters.Executions++
-	v.meanWork = r.work()/len(r.done) + 1
-	if r == v.shown {
-		if h.told != "" {
-			v.credit = max(v.credit-work, 0)
-		}
-		v.changes.tell(h, result)
+// makeRoom rolls r back to the first place where it lacks a write, unless that is too far. It returns the work that it has undone.
+func (v *View) makeRoom(r *replay) int {
+	keep, work := len(r.done), r.work
+	if keep == r.fixed {
+		return 0
 	}
-}
-
-// makeRoom rolls r back to the first place where it lacks a write, unless that is too far.
-func (v *View) makeRoom(r *replay) {
-	keep := len(r.done)
-	for _, run := range v.lacking(r) {
-		if i := r.place(run[0]); i < keep && !r.tooFarBack(i) {
-			keep = i
-		}
+	for _, run := range v.following(r) {
+		keep = min(keep, r.place(run[0]))
 	}
 	if keep < len(r.done) {
 		v.counters.Rollbacks++
-		r.learnLateness(keep)
 		r.rollBack(keep)
 	}
+	return work - r.work
 }
 
-// following returns the writes that r lacks, and that belong after all that it has.
+// following returns the writes that r lacks, and that don't belong too far back.
 func (v *View) following(r *replay) runs {
 	return slices.DeleteFunc(v.lacking(r), func(run []*held) bool {
-		late := r.place(run[0]) < len(r.done)
+		late := r.tooFarBack(run[0])
 		r.skipped = r.skipped || late
 		return late
 	})
 }
 
-// cost estimates the work of replaying the tail on the head.
-func (v *View) cost() int {
+// Cost estimates the time that it takes to replay one write.
+func (v *View) Cost() time.Duration { return time.Duration(v.meanWork) * workUnit }
+
+// Replayed counts the writes that a replay on the head would execute.
+func (v *View) Replayed() int {
 	if own := v.log.own; v.ownOnly {
-		return int(own.Seq-v.log.committed[own.Stream]) * v.meanWork
+		return int(own.Seq - v.log.committed[own.Stream])
 	}
-	return v.log.Uncommitted() * v.meanWork
+	return v.log.Uncommitted()
 }
+
+// cost estimates the work of replaying the tail on the head.
+func (v *View) cost() int { return v.Replayed() * v.meanWork }
 
 // affordable reports whether the replay's share of time allows for that now.
 func (v *View) affordable() bool {
@@ -326,7 +322,6 @@ func (v *View) Stale() bool {
 func (v *View) Rebase() {
 	if v.Long() {
 		v.next = v.log.newReplay()
-		v.next.reserve(v.log.Uncommitted() * 17 / 16) // more writes come while it is built
 	} else {
 		v.showHead()
 	}
@@ -335,11 +330,16 @@ func (v *View) Rebase() {
 // Rebasing reports whether a Rebase is under way.
 func (v *View) Rebasing() bool { return v.next != nil }
 
-// Busy reports whether Work has something to do. A long tail is replayed before anybody looks,
-// and so are receipts, since a client may be waiting for one.
+// Busy reports whether Work has something to do. A long tail is replayed before anybody looks, but for a
+// last slice: neighbours' writes come out of order, and are then executed only once. New receipts don't wait
+// for a reader either, since a client may be waiting for one.
 func (v *View) Busy() bool {
-	ahead := v.shown.base != v.log.applied || v.Long() && !v.ownOnly || len(v.shown.queued) > 0
-	return v.next != nil || v.awaited || ahead && !v.complete(v.shown)
+	r := v.shown
+	if v.next != nil || v.awaited || len(r.due) > 0 && (r.filled || v.newReceipts) {
+		return true
+	}
+	lags := !r.filled || int(v.log.tail.added-r.seen)*v.meanWork > sliceWork
+	return lags && (r.base != v.log.applied || v.Long() && !v.ownOnly)
 }
 
 // Work does a few milliseconds of replay, and reports whether readers may see a difference.
@@ -348,17 +348,22 @@ func (v *View) Work() (moved bool) {
 		return false
 	}
 	moved = v.awaited || !v.complete(v.shown)
-	if v.awaited = !v.advance(v.shown, sliceWork); v.awaited {
+	if !v.advance(v.shown, sliceWork, true) {
+		v.awaited = !v.hasWrites(v.shown)
 		return true
 	}
-	if v.next == nil || !v.advance(v.next, sliceWork) {
+	if v.awaited, v.newReceipts = false, false; v.next == nil || !v.advance(v.next, sliceWork, true) {
 		return moved
 	}
-	v.shown, v.next = v.next, nil
+	r := v.next
+	v.shown, v.next = r, nil
 	v.dropCommitted()
-	for _, s := range v.shown.done {
-		if s.receipt != nil || !v.IsFinal(s.Name) {
-			v.changes.tell(s.held, s.result)
+	for _, s := range r.early {
+		v.changes.tell(r.done[s.step], r.results.at(s.step))
+	}
+	for step, h := range r.done {
+		if r.final[h.Stream] < h.Seq {
+			v.changes.tell(h, r.results.at(step))
 		}
 	}
 	return true

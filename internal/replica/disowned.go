@@ -81,23 +81,14 @@ func (db *database) disowned() func(*bayou.Write) bool {
 	}
 }
 
-// dropDisowned takes them off the disk, and returns the rest of the saved writes. Others in the same
-// stream stay, since they may be ones that this replica has acknowledged.
-func (db *database) dropDisowned(saved []*bayou.Write) []*bayou.Write {
-	disowned, streams, before := db.disowned(), bayou.Vector{}, len(saved)
-	for _, w := range saved {
-		if streams[w.Stream] != 0 || disowned(w) {
-			streams[w.Stream] = w.Seq
-		}
-	}
-	if len(streams) == 0 {
-		return saved
-	}
-	saved = slices.DeleteFunc(saved, disowned)
+// dropDisowned takes them off the disk, given the ends of their streams. The log has parked the others in
+// those streams, which stay, since they may be ones that this replica has acknowledged.
+func (db *database) dropDisowned(streams bayou.Vector, count int) {
 	db.forget(streams) // it reaches the disk in one batch with what follows
-	db.Tail.Add(slices.DeleteFunc(slices.Clone(saved), func(w *bayou.Write) bool { return streams[w.Stream] == 0 }))
-	db.Log.Warn("dropped tentative writes that a revoked voter has signed; their origins will send the real ones again", "writes", before-len(saved))
-	return saved
+	for s := range streams {
+		db.Tail.Add(db.log.Parked(s))
+	}
+	db.Log.Warn("dropped tentative writes that a revoked voter has signed; their origins will send the real ones again", "writes", count)
 }
 
 // seekDisowned is told of the revocations that have just become final.

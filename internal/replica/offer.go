@@ -109,13 +109,14 @@ func (o *offers) decide(w *accepted, prior *priorCopy) *decision {
 	d, view := &o.decision, o.sv.db.view
 	*d = decision{request: *w.request, isNew: true}
 	held := o.termsOf(prior.waiting)
-	heard := o.place(&d.request, w, held, prior.commit != 0 || prior.waiting != nil && o.sv.finalOf(w.id) != 0)
+	final := prior.commit != 0 || prior.waiting != nil && o.sv.finalOf(w.id) != 0
+	heard := o.place(&d.request, w, held, final)
 
 	if o.open = o.open && o.spare > 0 && (view.Complete() || view.Look() && view.Complete()); o.open {
 		began, reader := o.sv.Now(), view.Next()
 		if _, taken := reader.Lookup(w.id); taken {
 			o.repeat(reader, w, prior, heard)
-		} else if !o.turnedAway(w, prior) {
+		} else if !final && !o.turnedAway(w, prior) { // the view may lag behind the log
 			d.result, d.work = o.sv.db.rules.Offer(reader, o.out.next, w.id, &d.request, o.setting)
 			o.spare, d.took = o.spare-d.work, o.sv.Now()-began
 			// The first copy of a declared retry may record other slots, and would decide the id. If the crew has heard those,
@@ -242,7 +243,7 @@ func (o *offers) turnedAway(w *accepted, prior *priorCopy) bool {
 			return true
 		}
 	}
-	return (prior.commit != 0 || prior.own) && o.sv.isForeign(w.id, w.request) // priorCopies has asked that of the others
+	return prior.own && o.sv.isForeign(w.id, w.request) // priorCopies has asked that of the others
 }
 
 // express returns the copy that is to pass the backlog, or says why the write must wait its turn. It returns neither if there is nothing to gain.

@@ -1,14 +1,15 @@
 package replica
 
 import (
+	"math"
 	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/topology"
 )
 
-// A rebaser keeps the replay of a long tail from thrashing: after each one, the replica
-// rests for a multiple of the time that it took, and answers from the last view meanwhile.
+// A rebaser says when a long tail is replayed on the head. Readers are answered from the last view meanwhile,
+// and a result that somebody waits for goes on top of that. So a return needs no rebase at all.
 //
 // A camp rebases in step, at the commit that its hub names. Otherwise each replica would
 // show another commit, and a client that had been to one would wait at most of the others.
@@ -19,44 +20,40 @@ type rebaser struct {
 	replaying bool          // a job is due to replay the next slice
 	rest      time.Duration // before that
 
-	restingSince time.Duration // when the view was last built, or last up to date
-	began, took  time.Duration
-	beganAwake   time.Duration // by the awake clock, which is too coarse to serve alone
-	at           bayou.CSN     // the head when the last one began
-	wanted       bool          // a reader is waiting for what a rebase would show
-	endedAt      time.Duration
-	awaited      bool // a client is waiting for some commit, which it may show
+	at      bayou.CSN     // the head when the last rebase began
+	builtAt time.Duration // when that ended
+	freshAt time.Duration // when the view was last built, or last up to date
+	seen    uint64        // the writes that the log had seen by then
+	wanted  bool          // a reader is waiting for what a rebase would show
 
 	shrankAt time.Duration // when the tail last lost an eighth of its writes
 	backlog  int           // how many it had then
 }
 
 const (
-	rebaseRest        = 7 // so replay takes an eighth of a core
-	rebaseRestAwaited = 3
-	rebaseRestWanted  = 1
-	rebaseGapMin      = 250 * time.Millisecond
-	// rebaseGuess is the cost of one write. It keeps the first commits after an absence
-	// from starting a replay of a backlog that is about to commit.
-	rebaseGuess = 5 * time.Microsecond
-	// rebaseGapMax outlasts an ordinary return, even on slow machines.
-	rebaseGapMax = time.Minute
+	rebaseRest   = 7 // so replay takes an eighth of a core
+	rebaseGapMin = 250 * time.Millisecond
+	// A return is waited out for so many times the cost of a rebase, but at most for this long.
+	returnRest, returnMax = 256, time.Minute
+	// A backlog counts as committing while it loses each eighth within so many times its cost, but at most this time.
+	shrinkRest, shrinkMax = 32, 3 * time.Second
 )
 
 // staleness is how a view falls short.
 type staleness struct {
-	tentative  int  // writes that a rebase would replay
-	settled    int  // writes that it shows as tentative, though they have committed
-	onlyLate   bool // it has every commit, and lacks only writes that came late
-	receipts   bool // it lacks some
+	each      time.Duration // that a write takes to replay
+	tentative int           // writes that a rebase would replay
+	settled   int           // writes that it shows as tentative, though they have committed
+	arrived   int           // writes that have come since it was up to date
+
+	onlyLate   bool // it has every commit
 	catchingUp bool
 	ready      bool
+	ownOnly    bool // it is that of a voter near the primary
 	led        bool // the hub names the commits to rebase at
 }
 
 func (p *rebaser) want() { p.wanted = true }
-
-func (p *rebaser) setAwaited(awaited bool) { p.awaited = awaited }
 
 // conclude starts a rebase if one is due, and the next slice of replay if there is any to do.
 func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats bool) {
@@ -68,20 +65,18 @@ func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats 
 		}
 		shown := view.Point().Commit
 		s := staleness{
-			tentative: p.db.log.Uncommitted(), settled: view.Settled(), onlyLate: shown == head,
-			receipts: view.LacksReceipts(), catchingUp: catchingUp, ready: ready, led: hubAt != 0,
+			each: view.Cost(), tentative: view.Replayed(), settled: view.Settled(), arrived: int(p.db.log.Seen() - p.seen),
+			onlyLate: shown == head, catchingUp: catchingUp, ready: ready, ownOnly: view.OwnOnly(), led: hubAt != 0,
 		}
 		p.watch(now, s.tentative)
 		if inStep := shown < hubAt && hubAt <= head && p.db.log.Stopped() == nil; inStep || p.due(now, s) {
-			p.began, p.beganAwake, p.at, p.wanted = now, p.awake, head, false
+			p.at, p.builtAt, p.wanted = head, now, false
 			view.Rebase()
 			p.out.Moved = p.out.Moved || !view.Rebasing()
 		}
 	} else {
-		p.restingSince, p.wanted = now, false // a reader whom the next view fails will ask again
-		if view.Rebasing() {
-			p.watch(now, p.db.log.Uncommitted())
-		} else {
+		p.freshAt, p.seen, p.wanted = now, p.db.log.Seen(), false // a reader whom the next view fails will ask again
+		if !view.Rebasing() {
 			p.backlog = 0
 		}
 	}
@@ -104,30 +99,30 @@ func (p *rebaser) watch(now time.Duration, tentative int) {
 }
 
 func (p *rebaser) due(now time.Duration, s staleness) bool {
-	rested, guess := now-p.restingSince, rebaseRest*rebaseGuess*time.Duration(s.tentative)
-	if s.receipts && p.wanted && now-p.endedAt >= rebaseRestWanted*p.took {
-		return true
+	cost, stale, rested, steady := s.each*time.Duration(s.tentative), now-p.freshAt, now-p.builtAt, now-p.shrankAt
+	if p.builtAt == 0 {
+		rested = math.MaxInt64
 	}
-	if p.wanted || !s.ready && !s.catchingUp {
-		return rested >= rebaseRestWanted*p.took
+	switch {
+	case p.wanted || !s.ready && !s.catchingUp:
+		return rested >= cost
+	case s.ownOnly:
+		return stale >= rebaseRest*cost
+	case s.led: // the hub should come first
+		stale, rested, steady = stale/2, rested/2, steady/2
 	}
-	gap := max(rebaseGapMin, rebaseRest*p.took)
-	if s.onlyLate {
-		return rested >= gap
+	if !s.onlyLate {
+		rested = stale // the first commits after an absence may be followed by the backlog's
 	}
-	patience := max(rebaseGapMin, guess)
-	switch gap = max(gap, patience); {
-	case p.awaited && s.settled > 0:
-		gap = max(rebaseGapMin, rebaseRestAwaited*p.took)
-	case s.catchingUp:
-		// A new view is then out of date at once, and is good only for the results that it makes final.
-		gap = max(gap, min(gap*time.Duration(s.tentative)/time.Duration(s.settled+1), rebaseGapMax))
+	// While the log catches up behind a backlog, or that commits, a new view would be out of date at once.
+	waiting := s.tentative + s.settled
+	whole := s.each * time.Duration(waiting)
+	behind := s.catchingUp && s.settled < s.tentative && stale < min(returnRest*whole, returnMax)
+	committing := p.shrankAt != 0 && steady < max(min(shrinkRest*whole, shrinkMax), rebaseRest*cost)
+	if backlog := s.arrived < waiting/8; backlog && (behind || committing) {
+		return false
 	}
-	if s.led {
-		gap, patience = 2*gap, 2*patience // the hub should come first
-	}
-	// While the tail shrinks this fast, the head will be shown sooner without a replay.
-	return rested >= gap && now-p.shrankAt >= patience
+	return stale >= rebaseGapMin && rested >= rebaseRest*cost
 }
 
 // campsCommit is the commit for the rest of the camp to rebase at, or zero with a short tail.
@@ -150,16 +145,10 @@ const (
 func (p *rebaser) replay(heartbeats bool) {
 	view, began := p.db.view, p.Now()
 	rebasing := view.Rebasing()
-	if rebasing && view.Complete() && view.Due() == 0 && p.shrankAt > p.began && began-p.shrankAt < rebaseGapMin {
-		// The backlog is committing, and the head will be shown sooner if this keeps out of its way.
-		p.replaying, p.rest = false, rebaseGapMin/10
-		return
-	}
 	p.out.Moved = view.Work() || p.out.Moved
 	p.db.indexWaiting() // so that it is ready no later than the view
 	if rebasing && !view.Rebasing() {
-		p.endedAt = p.Now()
-		p.took = min(p.Now()-p.began, p.awake-p.beganAwake+planGapMax) // a pause is no work to rest from
+		p.builtAt = p.Now()
 	}
 	p.replaying, p.rest = false, 0
 	if took := p.Now() - began; took >= sliceLong && heartbeats {

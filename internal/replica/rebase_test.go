@@ -81,14 +81,14 @@ type homecoming struct {
 
 // play returns how long the backlog's last result stays hidden, and how many writes are replayed.
 func (h homecoming) play() (hidden time.Duration, replayed int) {
-	const backlog, tick = 200_000, 10 * time.Millisecond
+	const backlog, tick, each = 200_000, 10 * time.Millisecond, 5 * time.Microsecond
 	var p rebaser
 	from := time.Duration(h.from) * time.Second
 	end := from + backlog*time.Second/time.Duration(h.rate)
 	made := func(perSecond int, d time.Duration) int { return int(max(d, 0).Seconds() * float64(perSecond)) }
 	for now, shown := tick, 0; ; now += tick {
 		committed := min(made(h.rate, now-from), backlog) + made(3*h.fresh, now-end)
-		s := staleness{tentative: backlog + made(h.fresh, now) - committed, settled: committed - shown, catchingUp: true, ready: true}
+		s := staleness{each: each, arrived: made(h.fresh, now-p.freshAt), tentative: backlog + made(h.fresh, now) - committed, settled: committed - shown, catchingUp: true, ready: true}
 		if s.tentative <= bayou.BlockEntriesMax { // the head is shown
 			return max(now-end, 0), replayed
 		}
@@ -96,10 +96,10 @@ func (h homecoming) play() (hidden time.Duration, replayed int) {
 			continue
 		}
 		replayed, shown = replayed+s.tentative, committed
-		p = rebaser{took: time.Duration(s.tentative) * rebaseGuess}
-		p.restingSince = now + p.took
+		p = rebaser{freshAt: now + time.Duration(s.tentative)*each}
+		p.builtAt = p.freshAt
 		if committed >= backlog {
-			return p.restingSince - end, replayed
+			return p.freshAt - end, replayed
 		}
 	}
 }
@@ -136,7 +136,7 @@ func TestOwnPauseDuringARebaseEarnsNoRest(t *testing.T) {
 	g.now += time.Hour
 	g.work()
 	if !rebasesFor(someLog.blocks[1]) {
-		t.Fatalf("a reader must wait while it rests for %v", g.rebaser.took)
+		t.Fatal("a reader must wait while it rests")
 	}
 }
 

@@ -165,11 +165,12 @@ type Finals struct {
 	commit bayou.CSN
 	here   uint64 // receipts
 	shown  int
+	head   bayou.CSN
 }
 
 // Finals returns the present value.
 func (r Reporter) Finals() Finals {
-	return Finals{r.Commit(), r.db.log.Receipts(), r.db.view.Receipts()}
+	return Finals{r.Commit(), r.db.log.Receipts(), r.db.view.Receipts(), r.db.head()}
 }
 
 // Markable returns the commit for the folder's mark, once the history has been flushed for the last time.

@@ -90,36 +90,64 @@ func OpenTail(kv KV) (*Tail, error) {
 // Load returns the flushed writes, by stream and seq. Some may be committed already:
 // pieces go only as a whole, and a crash can undo a Forget. A stream has a gap where a
 // write arrived committed and so was never added.
-func (t *Tail) Load() ([]*bayou.Write, error) {
+func (t *Tail) Load() (all []*bayou.Write, err error) {
+	if err := t.Read(func(ws []*bayou.Write) { all = append(all, ws...) }); err != nil {
+		return nil, err
+	}
+	return all, nil
+}
+
+// Read is Load that passes the writes on as it reads them, since a long backlog need not fit into memory.
+func (t *Tail) Read(take func([]*bayou.Write)) error {
 	t.flushing.Lock()
 	defer t.flushing.Unlock()
 	papers, err := loadPapers(t.kv)
 	if err != nil {
-		return nil, err
+		return err
 	}
+	// Pieces overlap if a write was added twice. Only the start of one may be left out, since
+	// its proofs lead to a signature at its end. So they are taken by their first writes.
 	var pieces [][]*bayou.Write
+	var last *bayou.Write
+	pass := func() {
+		slices.SortStableFunc(pieces, func(a, b []*bayou.Write) int { return byName(a[0], b[0]) })
+		for _, ws := range pieces {
+			if ws = slices.DeleteFunc(ws, func(w *bayou.Write) bool { return last != nil && byName(w, last) <= 0 }); len(ws) > 0 {
+				last = ws[len(ws)-1]
+				take(ws)
+			}
+		}
+		pieces = pieces[:0]
+	}
+	nested := t.nested()
 	for p, err := range scan(t.kv, key(piecePrefix), key(piecePrefix+1)) {
 		if err != nil {
-			return nil, err
+			return err
 		}
 		ws, err := unpackPiece(p.Value, papers)
 		if err != nil {
-			return nil, corruptf("at key %q: %w", p.Key, err)
+			return corruptf("at key %q: %w", p.Key, err)
 		}
-		pieces = append(pieces, ws)
-	}
-	// Pieces overlap if a write was added twice. Only the start of one may be left out, since
-	// its proofs lead to a signature at its end.
-	slices.SortStableFunc(pieces, func(a, b []*bayou.Write) int { return byName(a[0], b[0]) })
-	var all []*bayou.Write
-	for _, ws := range pieces {
-		for _, w := range ws {
-			if len(all) == 0 || byName(all[len(all)-1], w) < 0 {
-				all = append(all, w)
-			}
+		if pieces = append(pieces, ws); !nested[ws[0].Stream] {
+			pass()
 		}
 	}
-	return all, nil
+	pass()
+	return nil
+}
+
+// nested returns the streams in which a piece starts before one that has a lower key.
+func (t *Tail) nested() map[bayou.Stream]bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	nested := map[bayou.Stream]bool{}
+	for stream, pieces := range t.stored {
+		nested[stream] = !slices.IsSortedFunc(pieces, func(a, b piece) int { return cmp.Compare(a.first, b.first) })
+	}
+	for _, pc := range t.forgotten {
+		nested[pc.stream] = true // it may be
+	}
+	return nested
 }
 
 func byName(a, b *bayou.Write) int {

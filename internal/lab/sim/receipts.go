@@ -85,9 +85,10 @@ func (l *ledger) receipt(c bayou.CSN) bayou.Receipt {
 }
 
 // hasReceipt reports whether a commit's receipt has come, though the log may since have overtaken it.
+// A commit of a write in the tail counts as one until the view has it.
 func (p *process) hasReceipt(c bayou.CSN) bool {
 	l := p.world.ledger
-	return p.log().Receipts() > 0 && c <= l.head() && p.log().Final(l.at(c).Stream) >= l.at(c).Seq
+	return c <= l.head() && (p.log().Receipts() > 0 || p.log().Keeps(l.at(c).Name)) && p.log().Final(l.at(c).Stream) >= l.at(c).Seq
 }
 
 // keptReceipts are those that a flush of the tail has saved. They follow on from a commit.
@@ -134,6 +135,7 @@ func (r *plainReplay) takeReceipt(step int, w *bayou.Write, result string) {
 		p.violate("view", "shows the receipt of %s %v, commit %d, after commit %d or without the write before it", w.ID, w.Name, c, r.lastReceipt)
 		return
 	}
+	r.sinceReceipt = nil
 	e, overtaken := l.at(c), c < r.lastReceipt
 	if overtaken {
 		r.checkCalendars()

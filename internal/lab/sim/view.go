@@ -82,10 +82,11 @@ type plainReplay struct {
 	overlay  *state.Overlay
 	receipts map[int]bool // by step
 
-	have, final bayou.Vector
-	previous    *bayou.Write // the last step without a receipt
-	lastReceipt bayou.CSN
-	calendars   calendars // as the receipts leave them, for as long as there has been nothing else
+	have, final  bayou.Vector
+	previous     *bayou.Write // the latest of the steps without a receipt
+	sinceReceipt *bayou.Write // the same for those after the last receipt
+	lastReceipt  bayou.CSN
+	calendars    calendars // as the receipts leave them, for as long as there has been nothing else
 }
 
 func (p *process) newPlainReplay() *plainReplay {
@@ -158,6 +159,7 @@ func (r *plainReplay) execute(step int, got *bayou.Write, result string) {
 		must(r, r.tables.Apply(uint64(p.viewed)+uint64(step)+1, uint64(got.Stream), got.Seq, got.ID, whileTentative(got, onTables)))
 	}
 	before := bayou.Name{Stream: got.Stream, Seq: got.Seq - 1}
+	view, passed := p.log().View(), r.previous != nil && r.previous.Compare(got) >= 0
 	switch {
 	case !p.world.ledger.knows(got):
 		p.violate("P2", "shows %s %v, which nobody accepted like that", got.ID, got.Name)
@@ -165,14 +167,18 @@ func (r *plainReplay) execute(step int, got *bayou.Write, result string) {
 		p.violate("P2", "shows %s %v as tentative over commit %d, which includes it", got.ID, got.Name, p.viewed)
 	case r.have[got.Stream] != before.Seq && !r.isCommitted(before):
 		p.violate("view", "shows %s %v without the write before it", got.ID, got.Name)
-	case r.previous != nil && r.previous.Compare(got) >= 0:
-		p.violate("view", "shows %s before %s, against their stamps", r.previous.ID, got.ID)
+	case r.sinceReceipt != nil && r.sinceReceipt.Compare(got) >= 0:
+		p.violate("view", "shows %s before %s, against their stamps", r.sinceReceipt.ID, got.ID)
+	case passed && !view.Stale() && !view.Rebasing():
+		p.violate("view", "shows %s before %s, against their stamps, and has no replay due", r.previous.ID, got.ID)
 	case r.tables != nil && !looksTheSame(result, onTables):
 		p.violate("view", "gives %s the result %s, but a replay on tables gives %s", got.ID, visible(result), visible(onTables))
 	case result != want:
 		p.violate("view", "gives %s the result %s, but a plain replay gives %s\n  %q\n  %q", got.ID, visible(result), visible(want), result, want)
 	}
-	r.have[got.Stream], r.previous = got.Seq, got
+	if r.have[got.Stream], r.sinceReceipt = got.Seq, got; !passed {
+		r.previous = got
+	}
 }
 
 // visible spells out all of a result that doesn't depend on whether it is final.
