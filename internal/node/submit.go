@@ -55,10 +55,10 @@ func (sh *shell) advance(ctx context.Context, c *replica.WriteCall, came time.Ti
 		_ = sh.awaitCommit(ctx, wait.ID, wait.Lost) // the next step finds out why it has ended
 		return false, nil
 	}
-	select {
-	case <-event:
-	case <-ctx.Done():
-	case <-sh.ctx.Done():
+	if wait.For == replica.Moved {
+		_ = sh.awaitInCrowd(ctx, event)
+	} else {
+		_ = await(ctx, sh, event)
 	}
 	return false, nil
 }

@@ -18,14 +18,45 @@ func (sh *shell) until(ctx context.Context, b *broadcast, in replica.Input) erro
 		if err != replica.ErrLater {
 			return err
 		}
-		select {
-		case <-next:
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-sh.ctx.Done():
-			return ErrStopped
+		if _, client := in.(replica.Call); client {
+			err = sh.awaitInCrowd(ctx, next)
+		} else {
+			err = await(ctx, sh, next)
+		}
+		if err != nil {
+			return err
 		}
 	}
+}
+
+func await[T any](ctx context.Context, sh *shell, event <-chan T) error {
+	select {
+	case <-event:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-sh.ctx.Done():
+		return ErrStopped
+	}
+}
+
+const (
+	// crowdMin calls may try again after every broadcast.
+	crowdMin = 64
+	// crowdGap is the mean time between the tries of a larger crowd, all told.
+	crowdGap = 100 * time.Microsecond
+)
+
+// awaitInCrowd waits for a broadcast, and longer if many other calls do. Each write is broadcast, so thousands of
+// waiting reads would otherwise take all the lock's time, and keep out the very commits that they wait for.
+func (sh *shell) awaitInCrowd(ctx context.Context, event <-chan struct{}) error {
+	defer sh.crowd.Add(-1)
+	if n := sh.crowd.Add(1); n > crowdMin {
+		if err := await(ctx, sh, time.After(time.Duration(n-crowdMin)*crowdGap)); err != nil {
+			return err
+		}
+	}
+	return await(ctx, sh, event)
 }
 
 // callUntil repeats a call, after each broadcast, until it is done or fails.
