@@ -86,7 +86,7 @@ func someMessages() []Message {
 
 func withoutPacked(m Message) Message {
 	if c, ok := m.(Commits); ok {
-		c.Packed, c.Lent = nil, nil
+		c.Packed, c.PackedRequests, c.Lent = nil, nil, nil
 		return c
 	}
 	if r, ok := m.(Receipts); ok {
