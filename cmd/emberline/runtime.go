@@ -45,6 +45,16 @@ const (
 	gearCheckEvery      = 500 * time.Millisecond
 )
 
+// roomMax bounds the garbage that a large heap gathers between collections, as far as cruising would.
+// Such a heap is a long backlog or a long history, and neither has much to mark.
+const roomMax = 128 << 20
+
+// fitted returns the gear for a live heap of so many bytes.
+func (g gear) fitted(live uint64) gear {
+	g.gcPercent = int(min(uint64(g.gcPercent), max(100*roomMax/(live+1), uint64(cruising.gcPercent))))
+	return g
+}
+
 func (g gear) engage() {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(g.gcPercent)
@@ -61,15 +71,19 @@ func shiftGears(ctx context.Context, n *node.Node, role string) {
 	if role == trust.Voter {
 		return // an office server has memory to spare, and collecting would delay heartbeats
 	}
-	for moved := n.Moved(); !n.Reach().Ready; moved = n.Moved() {
+	for moved, collected := n.Moved(), nextCollection(); !n.Reach().Ready; moved = n.Moved() {
 		select {
 		case <-moved:
+		case <-collected:
+			collected = nextCollection()
+			starting.fitted(readGauges(n).live).engage()
 		case <-ctx.Done():
 			return
 		}
 	}
 	box := gearbox{laptop: role == trust.Laptop, gear: working, checked: readGauges(n)}
-	working.engage()
+	engaged := working.fitted(box.checked.live)
+	engaged.engage()
 
 	checks := time.NewTicker(gearCheckEvery)
 	defer checks.Stop()
@@ -85,13 +99,13 @@ func shiftGears(ctx context.Context, n *node.Node, role string) {
 		case <-ctx.Done():
 			return
 		}
-		if box.gear == before {
-			continue
-		}
-		if box.calm == calmChecks {
+		if box.gear != before && box.calm == calmChecks {
 			debug.FreeOSMemory()
 		}
-		box.gear.engage()
+		if g := box.gear.fitted(box.checked.live); g != engaged {
+			engaged = g
+			g.engage()
+		}
 	}
 }
 
@@ -130,12 +144,13 @@ func (b *gearbox) shiftUp(now gauges) bool {
 type gauges struct {
 	commit    bayou.CSN
 	allocated uint64 // bytes, ever
+	live      uint64 // bytes, at the last collection
 }
 
 func readGauges(n *node.Node) gauges {
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
-	return gauges{n.Reach().Received, samples[0].Value.Uint64()}
+	return gauges{n.Reach().Received, samples[0].Value.Uint64(), samples[1].Value.Uint64()}
 }
 
 // nextCollection returns a channel that the next collection closes.

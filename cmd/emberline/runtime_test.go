@@ -37,3 +37,11 @@ func TestGearsFollowTheWork(t *testing.T) {
 		expect("catching up slowly", working)
 	}
 }
+
+func TestALargeHeapGetsLessRoom(t *testing.T) {
+	for live, want := range map[uint64]int{0: working.gcPercent, 200 << 20: working.gcPercent, 500 << 20: 25, 8 << 30: cruising.gcPercent} {
+		if got := working.fitted(live).gcPercent; got != want {
+			t.Errorf("%d MB get %d%%, not %d%%", live>>20, got, want)
+		}
+	}
+}

@@ -37,7 +37,8 @@ func (rs *Rules) Offer(view state.Reader, name bayou.Name, id string, req *Reque
 	if _, taken := view.Lookup(id); taken {
 		return req.offerAgain(view, name, id, s), 0
 	}
-	w := &bayou.Write{Name: name, ID: id, Body: req.Encode()}
+	w, res := &rs.offered, &rs.answer
+	*w = bayou.Write{Name: name, ID: id, Body: req.Encode()}
 	if !req.Op.shows() {
 		return rs.Decide(view, w)
 	}
@@ -47,10 +48,9 @@ func (rs *Rules) Offer(view state.Reader, name bayou.Name, id string, req *Reque
 		rs.merge.offer = setting
 	}
 	result, work = rs.Decide(view, w)
-	var res state.Result
 	rs.merge.offer = offer{}
 	if res.Decode(result) != nil || res.Outcome.Repeats() || res.Cause == state.CauseAboveLevel ||
-		MayRepeatArchived(view, id, res.Cause) || !req.record(view, name, &res, s) {
+		MayRepeatArchived(view, id, res.Cause) || !req.record(view, name, res, s) {
 		req.Pend(view)
 		return "", work
 	}
@@ -63,16 +63,19 @@ func (rs *Rules) Offer(view state.Reader, name bayou.Name, id string, req *Reque
 	rs.merge.repeats = !holds && (req.Ticketed || !req.Keep || res.Outcome != state.Booked)
 	w.Body = req.Encode()
 	result, again := rs.Decide(view, w)
-	if rs.merge.repeats = false; res.Decode(result) != nil || !req.Answer().is(req.Op, &res) {
+	if rs.merge.repeats = false; res.Decode(result) != nil || !req.Answer().is(req.Op, res) {
 		req.Pend(view) // as when a slot in the hold has left a later need without one
 		return "", work + again
 	}
-	if res.Outcome == state.Rejected && !req.Ticketed && !req.Shown.Stands && req.record(view, name, &res, s) && req.Shown.Stands {
+	if res.Outcome == state.Rejected && !req.Ticketed && !req.Shown.Stands && req.record(view, name, res, s) && req.Shown.Stands {
 		w.Body = req.Encode() // without its own hold it has failed for another cause, which stands
 		result, _ = rs.Decide(view, w)
 	}
 	return result, work + again
 }
+
+// OfferedBody returns the encoded request, after an Offer that has given a result to a new id.
+func (rs *Rules) OfferedBody() string { return rs.offered.Body }
 
 // offerAgain answers a copy whose id the view has.
 func (r *Request) offerAgain(view state.Reader, name bayou.Name, id string, s Setting) (result string) {

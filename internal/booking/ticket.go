@@ -42,11 +42,14 @@ func (t Ticket) Covered() bool { return t != "" && (t[0] == ticketCovered || t[0
 func (t Ticket) KeepsPending() bool { return t != "" && t[0] == ticketPending }
 
 // Ticket returns the ticket of a request that has been answered, or nothing if its operation has none.
-func (r *Request) Ticket(t state.Reader, id string) Ticket {
+func (r *Request) Ticket(t state.Reader, id string) Ticket { return r.TicketOf(t, id, r.Encode()) }
+
+// TicketOf is Ticket, given the encoded request.
+func (r *Request) TicketOf(t state.Reader, id, body string) Ticket {
 	if !r.Op.shows() && !r.Op.IsEdit() {
 		return ""
 	}
-	first, hash := *r, r.Hash()
+	first, hash := *r, hashOf(body)
 	if r.Op == Release && r.At == 0 {
 		first.Shown.At = r.releasesAt()
 	}

@@ -30,11 +30,15 @@ func (s *Signer) Stream() bayou.Stream { return s.own.Stream }
 
 // Papers returns what Add needs for a body that was made under the token.
 func (s *Signer) Papers(body, token string) (*bayou.Papers, error) {
+	return s.PapersOf(booking.AuthorOf(body), booking.OpOf(body), token)
+}
+
+// PapersOf is Papers for a request that has yet to be encoded.
+func (s *Signer) PapersOf(author state.Author, op booking.Op, token string) (*bayou.Papers, error) {
 	// A voter needs no warrant, but a write that has one outlasts the revocation of its word. Only its word raises the level.
-	if s.voter && (token == "" || booking.OpOf(body) == booking.Upgrade) {
+	if s.voter && (token == "" || op == booking.Upgrade) {
 		return nil, nil
 	}
-	author := booking.AuthorOf(body)
 	if p := s.papers[author]; p != nil {
 		return p, nil
 	}

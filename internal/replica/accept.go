@@ -101,7 +101,7 @@ func (sv *Service) restsOnItsWord(c *WriteCall) bool {
 // sendAhead adds an urgent write's express copy. Failing that, the ordinary one commits in its turn.
 func (sv *Service) sendAhead(c *WriteCall, id string, express *booking.Request) (name bayou.Name) {
 	if out, err := sv.newCopier(c, true); err == nil {
-		out.add(id, express)
+		out.add(id, express.Encode(), express.By)
 		name, _ = out.finish()
 		sv.db.view.Look()
 	}
@@ -127,7 +127,7 @@ func (sv *Service) newCopier(c *WriteCall, second bool) (out *copier, err error)
 	out.next.Seq++
 	for i, w := range c.Writes {
 		if by := w.Request.By; i == 0 || by != c.Writes[i-1].Request.By {
-			if out.papers[by], err = out.signer.Papers(w.Request.Encode(), c.Token); err != nil {
+			if out.papers[by], err = out.signer.PapersOf(by, w.Request.Op, c.Token); err != nil {
 				return nil, err
 			}
 		}
@@ -135,17 +135,16 @@ func (sv *Service) newCopier(c *WriteCall, second bool) (out *copier, err error)
 	return out, nil
 }
 
-// add encodes a request, which is final from then on.
-func (out *copier) add(id string, r *booking.Request) (w *bayou.Write) {
+func (out *copier) add(id, body string, by state.Author) (w *bayou.Write) {
 	switch log := out.sv.db.log; {
 	case out.signer.InRun():
-		w = log.AcceptAlong(id, r.Encode())
+		w = log.AcceptAlong(id, body)
 	case out.second:
-		w = log.AcceptUrgent(id, r.Encode(), out.sv.Wall())
+		w = log.AcceptUrgent(id, body, out.sv.Wall())
 	default:
-		w = log.Accept(id, r.Encode(), out.sv.Wall())
+		w = log.Accept(id, body, out.sv.Wall())
 	}
-	out.signer.Add(w, out.papers[r.By])
+	out.signer.Add(w, out.papers[by])
 	out.added = append(out.added, w)
 	out.next.Seq++
 	return w

@@ -286,9 +286,12 @@ func (o *offers) express(id string, prior *priorCopy, d *decision) (express *boo
 // record carries a decision out.
 func (o *offers) record(w *accepted, prior *priorCopy, d *decision) {
 	db, r := o.sv.db, &d.request
-	w.answer, w.ticket = d.answer, ""
+	body := db.rules.OfferedBody()
+	if w.answer, w.ticket = d.answer, ""; !d.first {
+		body = r.Encode()
+	}
 	if d.answer.Commit == 0 {
-		w.ticket = r.Ticket(db.log.Tables(), w.id)
+		w.ticket = r.TicketOf(db.log.Tables(), w.id, body)
 		if o.call.Session.Edited(w.id, r.Lines); o.first != nil {
 			o.first.Edited(w.id, r.Lines)
 		}
@@ -299,11 +302,11 @@ func (o *offers) record(w *accepted, prior *priorCopy, d *decision) {
 		}
 		return
 	}
-	added := o.out.add(w.id, r)
+	added := o.out.add(w.id, body, r.By)
 	if w.copy = added.Name; d.first {
 		o.spare -= db.view.Extend(added, d.result, d.work, d.took)
-		rec, _ := o.sv.describeTentative(db.view.Tentative(), added, d.result, r) // the rules' own result is never damaged
-		w.answer = rec.Result
+		rec, _ := o.sv.describeTentative(db.view.Tentative(), added, d.result, r, &o.sv.decoded) // the rules' own result is never damaged
+		w.answer, w.answer.Slots = rec.Result, slices.Clone(rec.Slots)
 	} else if o.open {
 		db.view.Look()
 	}

@@ -174,3 +174,54 @@ func TestAStaleReadStillWaitsForTheWritesThatWereMadeHere(t *testing.T) {
 	g.work()
 	g.must(g.read(part, Tentative))
 }
+
+// pinnedWithCommits returns a laptop with a long tail, whose first ten writes have committed.
+func pinnedWithCommits(t *testing.T) (*rig, []*bayou.Write) {
+	g, _ := pinnedLaptop(t)
+	primary, writes := newTestPrimary(), g.db.log.AcceptedAfter(0)[:10]
+	must(primary.Receive(bayou.NewPeer(), writes))
+	if g.commit(primary.commitAll()[0]); g.db.view.Point().Commit != 0 {
+		t.Fatal("setup: the view has followed the log")
+	}
+	return g, writes
+}
+
+func TestAWaitingClientIsGivenItsCommitWithoutARebase(t *testing.T) {
+	g, writes := pinnedWithCommits(t)
+	var s Session
+	var rec Record
+	if g.call(func() { rec = must(g.service.Record(&s, Earliest, writes[4].ID)) }); rec.Commit != 5 || g.report().CommitOf(writes[4].ID) != 5 {
+		t.Fatalf("it is given %+v", rec.Result)
+	}
+	neighbour, _ := pinnedWithCommits(t)
+	for at, session := range map[*rig]Session{g: {}, neighbour: s} {
+		at.must(at.read(session, Tentative))
+		if known, _ := at.db.view.Tentative().Lookup(writes[4].ID); known.Commit != 5 || at.db.view.Rebasing() {
+			t.Errorf("a list has the write as %+v, and rebasing is %v", known, at.db.view.Rebasing())
+		}
+	}
+}
+
+func TestARetryIsNotDecidedAnewWhileTheViewLacksItsCommit(t *testing.T) {
+	g, _ := pinnedLaptop(t)
+	primary, retry := newTestPrimary(), Submission{ID: "sent", Body: byAdmin(bookingT14), StaleOK: true}
+	primary.Accept(retry.ID, retry.Body, g.cfg.Wall())
+	g.commit(primary.commitAll()[0])
+	if a := g.submit(new(Session), retry); a.writes[0].offered() {
+		t.Errorf("it is answered %+v", a.writes[0].answer)
+	}
+}
+
+func TestAReturnOfManyCampsSetsOffNoRebase(t *testing.T) {
+	const backlog, perSecond, tick = 20_000, 2000, 10 * time.Millisecond
+	var p rebaser
+	for now, settled := tick, 0; backlog-settled > 3000; now += tick {
+		settled = int(max(now-6*time.Second, 0).Seconds() * perSecond)
+		s := staleness{each: 5 * time.Microsecond, tentative: backlog - settled, settled: settled, catchingUp: now < 8*time.Second, ready: true}
+		if p.watch(now, s.tentative); p.due(now, s) {
+			t.Fatalf("one is due after %v, with %+v", now, s)
+		} else if !p.due(now+time.Minute, s) {
+			t.Fatalf("none would ever come if the return stalled after %v", now)
+		}
+	}
+}
