@@ -72,7 +72,7 @@ func (d *Decoder) columnReceipts(body []byte) (Receipts, error) {
 		return Receipts{}, errReceipts
 	}
 	b := bayou.Block{First: 1, Seal: bayou.DecodeSeal(body)}
-	if b.Entries, err = d.columns.Entries(body[bayou.SealSize:]); err != nil {
+	if b.Entries, err = d.columns.Entries(body[bayou.SealSize:], new(bayou.Loan)); err != nil {
 		return Receipts{}, err
 	}
 	m, err := receiptsOf(list, b)
@@ -111,8 +111,8 @@ func (d *Decoder) columnCommits(columns *column.Decoder, body []byte, less bool)
 		return Commits{}, errShort
 	}
 	n += copy(b.Digest[:], body[n:])
-	b.Seal = bayou.DecodeSeal(body[n:])
-	if b.Entries, err = columns.Entries(body[n+bayou.SealSize:]); err != nil {
+	b.Seal, b.Lent = bayou.DecodeSeal(body[n:]), loans.Get().(*bayou.Loan)
+	if b.Entries, err = columns.Entries(body[n+bayou.SealSize:], b.Lent); err != nil {
 		return Commits{}, err
 	}
 	if b.Entries, err = d.ahead.putBack(b.First, b.Entries, int(leftOut)); err != nil {
@@ -120,5 +120,9 @@ func (d *Decoder) columnCommits(columns *column.Decoder, body []byte, less bool)
 	}
 	d.ahead.dropUpTo(b.Last())
 	d.columns.Sent.Forget(namesIn(b))
-	return Commits{b}, checkBounds(b)
+	if err := checkBounds(b); err != nil {
+		return Commits{}, err
+	}
+	b.Packed = PackBlock(b) // which is all that the receiver keeps
+	return Commits{b}, nil
 }

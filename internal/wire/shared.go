@@ -26,13 +26,5 @@ func (s *SharedEncoder) Encode(b bayou.Block) Shared {
 	if kind(frame[0]) == kindColumnCommits {
 		frame[0] = byte(kindSharedCommits)
 	}
-	last := bayou.Vector{}
-	for name := range namesIn(b) {
-		last[name.Stream] = name.Seq
-	}
-	tips := make([]bayou.Name, 0, len(last))
-	for stream, seq := range last {
-		tips = append(tips, bayou.Name{Stream: stream, Seq: seq})
-	}
-	return Shared{First: b.First, Last: b.Last(), Sealer: b.Seal.Sealer, frame: frame, tips: tips}
+	return Shared{First: b.First, Last: b.Last(), Sealer: b.Seal.Sealer, frame: frame, tips: b.Tips()}
 }

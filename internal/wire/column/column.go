@@ -31,6 +31,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"emberline/internal/bayou"
 	"emberline/internal/release"
@@ -145,22 +146,25 @@ func (d *Decoder) Writes(message []byte) ([]*bayou.Write, error) {
 	return ws, nil
 }
 
-// Entries is the inverse of Encoder.AppendEntries.
-func (d *Decoder) Entries(message []byte) ([]bayou.Entry, error) {
-	var entries []bayou.Entry
+// Entries is the inverse of Encoder.AppendEntries. It uses the memory of a loan, as far as that goes.
+func (d *Decoder) Entries(message []byte, into *bayou.Loan) ([]bayou.Entry, error) {
 	err := d.read(message, func(m *model, count int) {
 		if !m.isOldFile() && m.flag(colKept.by(1), false) {
 			m.crossed = cmp.Or(d.Sent, new(Crossed))
 		}
-		entries = make([]bayou.Entry, count)
+		const usualBytes = 160 // of an entry, with the texts that it is built from
+		own := m.row
+		into.Entries, into.Texts = resize(into.Entries, count), slices.Grow(into.Texts[:0], usualBytes*(count+4))
+		m.row = into.Texts
 		for i := 0; i < count && m.err == nil; i++ {
-			entries[i] = m.entries.entry(bayou.Entry{})
+			into.Entries[i] = m.entries.entry(bayou.Entry{})
 		}
+		m.row, into.Texts = own, into.Texts[:min(m.kept, cap(into.Texts))]
 	})
 	if err != nil {
 		return nil, err
 	}
-	return entries, nil
+	return into.Entries, nil
 }
 
 func (d *Decoder) read(message []byte, code func(m *model, count int)) error {

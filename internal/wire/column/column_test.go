@@ -32,8 +32,9 @@ func (l *link) carry(t *testing.T, messages ...wire.Message) (size int) {
 		frame := l.encoder.Encode(want)
 		got, err := l.decoder.Decode(frame)
 		clear(frame)
+		lent := got
 		if c, ok := got.(wire.Commits); ok {
-			c.Packed = nil
+			c.Packed, c.Lent = nil, nil
 			got = c
 			for j, e := range c.Entries {
 				if sent := want.(wire.Commits).Entries; j < len(sent) && e != sent[j] {
@@ -44,6 +45,7 @@ func (l *link) carry(t *testing.T, messages ...wire.Message) (size int) {
 		if err != nil || !reflect.DeepEqual(got, want) {
 			t.Fatalf("message %d: sent %.300q, got %.300q, %v", i, fmt.Sprint(want), fmt.Sprint(got), err)
 		}
+		wire.Release(lent)
 		size += len(frame)
 	}
 	return size
@@ -350,7 +352,7 @@ func TestHostileMessagesAreRefused(t *testing.T) {
 		"no link version":      {fresh},
 		"a later link version": {fresh, release.LinkMax + 1, 0},
 	} {
-		if _, err := new(column.Decoder).Entries(message); err == nil {
+		if _, err := new(column.Decoder).Entries(message, new(bayou.Loan)); err == nil {
 			t.Errorf("%s: accepted", name)
 		}
 	}
@@ -390,7 +392,7 @@ func FuzzDecode(f *testing.F) {
 					onward.carry(t, m)
 				}
 			case wire.Commits:
-				if m.Packed = nil; err == nil {
+				if m.Packed, m.Lent = nil, nil; err == nil {
 					onward.carry(t, m)
 				}
 			}

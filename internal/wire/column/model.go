@@ -1,7 +1,7 @@
 package column
 
 import (
-	"strings"
+	"unsafe"
 
 	"emberline/internal/bayou"
 	"emberline/internal/release"
@@ -46,7 +46,6 @@ type model struct {
 	// Room to build the row of the write or entry at hand.
 	repeated int // bytes of its tags and words, which a few symbols can multiply
 	row      []byte
-	chunk    strings.Builder
 }
 
 func newModel(link uint16) *model {
@@ -126,14 +125,12 @@ func (m *model) name(name bayou.Name) bayou.Name {
 	return bayou.Name{Stream: s.key, Seq: s.memo.seq}
 }
 
-// keepRow returns m.row as a string, cut from a chunk that it shares with its neighbours.
+// keepRow returns m.row as a string, and moves it on to the room that follows.
 func (m *model) keepRow() string {
-	const chunkBytes = 8 << 10
-	if m.chunk.Cap()-m.chunk.Len() < len(m.row) {
-		m.chunk.Reset()
-		m.chunk.Grow(chunkBytes)
+	const chunkBytes, roomMin = 8 << 10, 256
+	row := unsafe.String(unsafe.SliceData(m.row), len(m.row))
+	if m.row, m.kept = m.row[len(row):], m.kept+len(row); cap(m.row) < roomMin {
+		m.row = make([]byte, 0, chunkBytes)
 	}
-	from := m.chunk.Len()
-	m.chunk.Write(m.row)
-	return m.chunk.String()[from:]
+	return row
 }

@@ -29,7 +29,7 @@ func oldMessages(t testing.TB) (messages []wire.Message) {
 			for _, e := range read.Entries {
 				fmt.Fprintf(sum, "%d %d %q %q\n", e.Stream, e.Seq, e.ID, e.Result)
 			}
-			read.Packed = nil
+			read.Packed, read.Lent = nil, nil
 			m = read
 		}
 		if err != nil || fmt.Sprintf("%.16x", sum.Sum(nil)) != block.Headers["Digest"] {

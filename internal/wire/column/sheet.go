@@ -137,6 +137,7 @@ type sheet struct {
 	decoding bool
 	err      error
 	carried  int // bytes of IDs and rows
+	kept     int // bytes that keepRow has returned
 	coded    int // symbols
 
 	symbols  interval
