@@ -106,6 +106,18 @@ func TestWritesGoAtOnceAndSkipWhatThePeerSaysItHolds(t *testing.T) {
 	s.expect("after the answer", "Writes(7001-9048) Writes(9049-10000)")
 }
 
+func TestMessagesAreLongerInTheMiddleOfALongBacklog(t *testing.T) {
+	s := newSide(t, Far)
+	s.accept(steadyWrites + 3*longWritesMax - 1)
+	var sizes []int
+	for out := s.Next(s.now, s.terms); out.Idle == 0; out = s.Next(s.now, s.terms) {
+		sizes = append(sizes, len(out.Messages[0].(wire.Writes)))
+	}
+	if want := append(slices.Repeat([]int{2048}, 8), 3840, 2048, 2048, 2048, 1535); !slices.Equal(sizes, want) {
+		t.Errorf("the messages have %v writes, want %v", sizes, want)
+	}
+}
+
 func TestABacklogThatComesAgainIsAnsweredOnlyWhereBytesAreDear(t *testing.T) {
 	backlog := newSide(t, Far).accept(3000)
 	for _, w := range backlog {
