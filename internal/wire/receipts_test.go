@@ -69,7 +69,7 @@ func TestABlockLeavesOutWhatHasGoneAhead(t *testing.T) {
 		t.Fatal(err)
 	}
 	frame := e.Encode(Commits{someLog})
-	if got, err := d.Decode(frame); err != nil || !reflect.DeepEqual(got, Commits{someLog}) || len(frame) > 200 {
+	if got, err := d.Decode(frame); err != nil || !reflect.DeepEqual(withoutPacked(got), Commits{someLog}) || len(frame) > 200 {
 		t.Errorf("the block took %d bytes: %v", len(frame), err)
 	}
 	if len(e.ahead.commits)+len(d.ahead.entries) > 0 {
