@@ -49,7 +49,7 @@ func (r *Request) TicketOf(t state.Reader, id, body string) Ticket {
 	if !r.Op.shows() && !r.Op.IsEdit() {
 		return ""
 	}
-	first, hash := *r, hashOf(body)
+	first, hash := *r, HashOf(body)
 	if r.Op == Release && r.At == 0 {
 		first.Shown.At = r.releasesAt()
 	}

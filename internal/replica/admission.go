@@ -108,7 +108,9 @@ func (a *admission) admits(who any, from *source, writes, least int, heedOverdue
 	return true
 }
 
-func (a *admission) hasRoom(ahead, least int) bool { return a.queued+ahead < least || a.queued+ahead < least+a.justPassed() }
+func (a *admission) hasRoom(ahead, least int) bool {
+	return a.queued+ahead < least || a.queued+ahead < least+a.justPassed()
+}
 
 func (a *admission) isOverdue(s *source) bool { return s != nil && a.Now()-s.lots[0].at >= lotOverdue }
 
