@@ -19,19 +19,23 @@ import (
 type gear struct {
 	gcPercent int
 	procsMax  int
+	roomMin   uint64 // bytes of garbage that a small heap may gather all the same
 }
 
 var (
 	// While history is restored the heap only grows, and collecting finds little.
-	starting = gear{gcPercent: 100, procsMax: 4}
+	starting = gear{gcPercent: 100, procsMax: 4, roomMin: 16 << 20}
 	// Letting the heap double between collections, as Go does, would waste memory. With less room than
 	// this, a flood or a long tail spends a fifth of its time collecting.
-	working = gear{gcPercent: 50, procsMax: 4}
+	working = gear{gcPercent: 50, procsMax: 4, roomMin: 16 << 20}
 	// A camp server that only keeps up has mostly calendars without pointers, which cost little to mark.
-	serving = gear{gcPercent: 25, procsMax: 4}
+	serving = gear{gcPercent: 25, procsMax: 4, roomMin: 32 << 20}
 	// A laptop that only keeps up sleeps between messages. A second processor would be
 	// woken for each of them, and find nothing to do.
-	cruising = gear{gcPercent: 15, procsMax: 1}
+	cruising = gear{gcPercent: 15, procsMax: 1, roomMin: 12 << 20}
+	// An office server has memory to spare, and each collection delays commits and heartbeats. On a
+	// crowded machine it also waits for every processor to be scheduled, and a voter has work for few.
+	voting = gear{gcPercent: 100, procsMax: 12, roomMin: 256 << 20}
 )
 
 const (
@@ -51,7 +55,12 @@ const roomMax = 128 << 20
 
 // fitted returns the gear for a live heap of so many bytes.
 func (g gear) fitted(live uint64) gear {
-	g.gcPercent = int(min(uint64(g.gcPercent), max(100*roomMax/(live+1), uint64(cruising.gcPercent))))
+	percent := uint64(g.gcPercent)
+	if g.roomMin < roomMax {
+		percent = min(percent, max(100*roomMax/(live+1), uint64(cruising.gcPercent)))
+	}
+	const step = 4 << 20 // so that the gear changes seldom. Go takes any heap to be that large
+	g.gcPercent = int(max(percent, 100*g.roomMin/(live/step*step+step)))
 	return g
 }
 
@@ -69,7 +78,8 @@ var startProcs = runtime.GOMAXPROCS(0)
 // shiftGears follows the node's work until ctx ends.
 func shiftGears(ctx context.Context, n *node.Node, role string) {
 	if role == trust.Voter {
-		return // an office server has memory to spare, and collecting would delay heartbeats
+		keepFitted(ctx, n, voting)
+		return
 	}
 	for moved, collected := n.Moved(), nextCollection(); !n.Reach().Ready; moved = n.Moved() {
 		select {
@@ -105,6 +115,22 @@ func shiftGears(ctx context.Context, n *node.Node, role string) {
 		if g := box.gear.fitted(box.checked.live); g != engaged {
 			engaged = g
 			g.engage()
+		}
+	}
+}
+
+// keepFitted stays in one gear until ctx ends.
+func keepFitted(ctx context.Context, n *node.Node, g gear) {
+	for engaged := (gear{}); ; {
+		collected := nextCollection()
+		if fitted := g.fitted(readGauges(n).live); fitted != engaged {
+			engaged = fitted
+			engaged.engage()
+		}
+		select {
+		case <-collected:
+		case <-ctx.Done():
+			return
 		}
 	}
 }

@@ -39,9 +39,21 @@ func TestGearsFollowTheWork(t *testing.T) {
 }
 
 func TestALargeHeapGetsLessRoom(t *testing.T) {
-	for live, want := range map[uint64]int{0: working.gcPercent, 200 << 20: working.gcPercent, 500 << 20: 25, 8 << 30: cruising.gcPercent} {
+	for live, want := range map[uint64]int{40 << 20: working.gcPercent, 200 << 20: working.gcPercent, 500 << 20: 25, 8 << 30: cruising.gcPercent} {
 		if got := working.fitted(live).gcPercent; got != want {
 			t.Errorf("%d MB get %d%%, not %d%%", live>>20, got, want)
+		}
+	}
+}
+
+func TestASmallHeapGetsMoreRoomAndAVotersNeverLess(t *testing.T) {
+	for _, c := range []struct {
+		gear gear
+		live uint64
+		want int
+	}{{cruising, 0, 300}, {cruising, 21 << 20, 50}, {cruising, 90 << 20, 15}, {voting, 60 << 20, 400}, {voting, 8 << 30, 100}} {
+		if got := c.gear.fitted(c.live).gcPercent; got != c.want {
+			t.Errorf("%+v: %d MB get %d%%, not %d%%", c.gear, c.live>>20, got, c.want)
 		}
 	}
 }
