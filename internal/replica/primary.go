@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,17 +17,19 @@ import (
 // proposes and applies them.
 type primary struct {
 	*env
-	db     *database
-	group  *commit.Group
-	term   uint64
-	sealer trust.KeyID
-	draft  *bayou.Draft
-	median *medianClock
-	over   atomic.Bool
+	db       *database
+	group    *commit.Group
+	term     uint64
+	sealer   trust.KeyID
+	draft    *bayou.Draft
+	median   *medianClock
+	over     atomic.Bool
+	backedUp atomic.Bool // more than backedUpBytes are in flight
 
 	takenAt  time.Duration
-	ownTaken bayou.Name // the last write that had been accepted here by then
-	waiting  []proposal // for room in the commit group
+	ownTaken bayou.Name             // the last write that had been accepted here by then
+	waiting  map[bayou.CSN]proposal // for their turn, and for room in the commit group; by their first commits
+	proposed bayou.CSN
 	inFlight *proposals
 
 	beacons  uint64
@@ -49,23 +50,31 @@ const (
 	draftedMax = 16384
 	// inFlightBytesMax bounds what a heartbeat may have to wait behind.
 	inFlightBytesMax = 2 << 20
+	// An office's uplink of 100 Mbit/s carries rows for only 50,000 commits a second to three voters, and
+	// returning camps take much of it. So long blocks go as columns while proposals back up.
+	backedUpBytes = 128 << 10
+	columnsMin    = 128 // entries
 )
 
 func newPrimary(e *env, db *database, group *commit.Group, inFlight *proposals, median *medianClock, sealer trust.KeyID) *primary {
 	draft := bayou.NewDraft(db.log, &booking.Rules{FirstLevel: e.FirstLevel}, past{e.History})
 	inFlight.list = nil // what earlier primaries have left can never commit
-	return &primary{inFlight: inFlight, env: e, db: db, group: group, term: group.LeadTerm(), sealer: sealer, draft: draft, median: median}
+	return &primary{
+		env: e, db: db, group: group, term: group.LeadTerm(), sealer: sealer, draft: draft, median: median,
+		waiting: map[bayou.CSN]proposal{}, proposed: db.head(), inFlight: inFlight,
+	}
 }
 
 // conclude proposes the blocks that are ready, and gives the draft more writes if they are due.
 func (p *primary) conclude() {
-	for len(p.waiting) > 0 && p.hasRoom() {
-		next := p.waiting[0]
+	for next, ok := p.waiting[p.proposed+1]; ok && p.hasRoom(); next, ok = p.waiting[p.proposed+1] {
 		b, _ := next.block()
-		p.waiting = slices.Delete(p.waiting, 0, 1)
+		delete(p.waiting, b.First)
+		p.proposed = b.Last()
 		p.inFlight.add(next)
 		p.group.Propose(b.First, b.Last(), next.packed)
 	}
+	p.backedUp.Store(p.inFlight.bytes() > backedUpBytes && len(p.group.Roster().Voters) > 1)
 	for p.batchDue() {
 		p.takenAt, p.ownTaken = p.Now(), p.db.log.Own()
 		batch := p.draft.Take(p.median.read())
@@ -99,8 +108,7 @@ func (p *primary) execute(batch *bayou.Batch, emit func(Input) bool) error {
 	}
 	for block, err := range batch.Decide() {
 		pack := Job{Lane: Packing, Run: func(emit func(Input) bool) error {
-			packed := p.pack(block)
-			emit(then(func(*Replica) { p.waiting = append(p.waiting, packed) }))
+			emit(p.pack(block))
 			return nil
 		}}
 		if err != nil || p.over.Load() || !emit(pack) {
@@ -110,12 +118,25 @@ func (p *primary) execute(batch *bayou.Batch, emit func(Input) bool) error {
 	return nil
 }
 
-// pack runs alongside Step.
-func (p *primary) pack(b bayou.Block) proposal {
+// pack seals and encodes the next block, or leaves that to another job. It runs alongside Step.
+func (p *primary) pack(b bayou.Block) Input {
 	b = p.draft.Hash(b)
 	b.Seal.Sealer, b.Seal.Signature = p.sealer, p.Seals.Sign(b.Statement())
-	b.Packed, b.PackedRequests = wire.PackBlock(b), wire.PackRequests(b.Requests)
-	return proposal{wire.AppendWithRequests(nil, b), func() (bayou.Block, error) { return b, nil }}
+	if len(b.Entries) < columnsMin || !p.backedUp.Load() {
+		return p.offer(b, nil)
+	}
+	return Job{Lane: p.inFlight.nextLane(), Run: func(emit func(Input) bool) error {
+		emit(p.offer(b, wire.ProposalAsColumns(b)))
+		return nil
+	}}
+}
+
+// offer returns what has a block proposed, as these columns or else as rows.
+func (p *primary) offer(b bayou.Block, packed []byte) Input {
+	if b = packForStore(b); packed == nil {
+		packed = wire.AppendWithRequests(nil, b)
+	}
+	return then(func(*Replica) { p.waiting[b.First] = proposal{packed, func() (bayou.Block, error) { return b, nil }} })
 }
 
 // beaconIfDue returns a new beacon at the start of the term, and then at intervals.

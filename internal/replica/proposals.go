@@ -21,31 +21,45 @@ type proposal struct {
 // in which a job decodes and hashes them, so that Step has only to apply them.
 type proposals struct {
 	list   []proposal
+	coded  atomic.Uint32
 	digest atomic.Pointer[bayou.Digest] // of the last that was decoded, which the next one probably follows
 }
 
-// proposalsMax is more than a primary has in flight. A voter that catches up may have more, and decodes those late.
-const proposalsMax = 64
+// proposalsMax is about what a voter that catches up is sent at a time. Any more are decoded in Step.
+const proposalsMax = 512
 
 func (ps *proposals) add(p proposal) {
 	ps.list = append(slices.Delete(ps.list, 0, max(len(ps.list)+1-proposalsMax, 0)), p)
 }
 
-// expect adds another voter's proposal, and returns the job that decodes it.
-func (ps *proposals) expect(packed []byte) Job {
-	p := proposal{packed, sync.OnceValues(func() (bayou.Block, error) { return ps.decode(packed) })}
-	ps.add(p)
-	return Job{Lane: Packing, Run: func(func(Input) bool) error {
-		_, _ = p.block() // an error matters only if it commits
-		return nil
-	}}
+// nextLane shares the work on columns out, since one core would not keep up with a flood.
+func (ps *proposals) nextLane() Lane { return Coding + Lane(ps.coded.Add(1)%codingLanes) }
+
+// expect adds another voter's proposal, and returns the jobs that decode it. An error matters only if it commits.
+func (ps *proposals) expect(packed []byte) []Job {
+	decoded := sync.OnceValues(func() (bayou.Block, error) { return decodeProposal(packed) })
+	verified := sync.OnceValues(func() (bayou.Block, error) {
+		b, err := decoded()
+		if before := ps.digest.Swap(new(b.Digest)); before != nil && err == nil {
+			b = b.Verify(*before)
+		}
+		return b, err
+	})
+	ps.add(proposal{packed, verified})
+	job := func(lane Lane, work func() (bayou.Block, error)) Job {
+		return Job{Lane: lane, Run: func(func(Input) bool) error { _, _ = work(); return nil }}
+	}
+	if !wire.IsColumns(packed) {
+		return []Job{job(Packing, verified)}
+	}
+	return []Job{job(ps.nextLane(), decoded), job(Packing, verified)}
 }
 
 // take returns the block of a proposal that has committed, and forgets those before it.
 func (ps *proposals) take(packed []byte) (bayou.Block, error) {
 	i := slices.IndexFunc(ps.list, func(p proposal) bool { return bytes.Equal(p.packed, packed) })
 	if i < 0 {
-		return ps.decode(packed)
+		return decodeProposal(packed)
 	}
 	p := ps.list[i]
 	ps.list = slices.Delete(ps.list, 0, i+1)
@@ -59,8 +73,8 @@ func (ps *proposals) bytes() (n int) {
 	return n
 }
 
-func (ps *proposals) decode(packed []byte) (bayou.Block, error) {
-	b, err := wire.UnpackWithRequests(packed)
+func decodeProposal(packed []byte) (bayou.Block, error) {
+	b, err := wire.UnpackProposal(packed)
 	if err != nil {
 		return b, err
 	}
@@ -69,8 +83,13 @@ func (ps *proposals) decode(packed []byte) (bayou.Block, error) {
 			r.Hash = booking.HashOf(r.Body)
 		}
 	}
-	if before := ps.digest.Swap(new(b.Digest)); before != nil {
-		b = b.Verify(*before)
+	return packForStore(b), nil
+}
+
+// packForStore keeps that work out of the syncs which the commit group waits for.
+func packForStore(b bayou.Block) bayou.Block {
+	if b.Packed == nil {
+		b.Packed, b.PackedRequests = wire.PackBlock(b), wire.PackRequests(b.Requests)
 	}
-	return b, nil
+	return b
 }

@@ -61,7 +61,7 @@ func (r *Replica) takeProvenProposals() {
 func (v *voter) proposalsTo(end bayou.Point) (blocks []bayou.Block) {
 	at := v.db.log.Head()
 	for _, proposal := range v.group.Proposals(at.Commit+1, end.Commit) {
-		b, err := wire.UnpackWithRequests(proposal)
+		b, err := wire.UnpackProposal(proposal)
 		if err == nil && b.First <= at.Commit+1 && b.Last() > at.Commit && b.From(at.Commit+1).Continues(at.Digest) {
 			blocks, at = append(blocks, b), bayou.Point{Commit: b.Last(), Digest: b.Digest}
 		}

@@ -153,7 +153,10 @@ const (
 	Replaying
 	Drafting
 	Packing
-	LaneCount
+	Coding    // the first of codingLanes, for proposals that are columns
+	LaneCount = Coding + codingLanes
+
+	codingLanes = 4
 )
 
 func (o *Output) start(job Job) { o.Jobs = append(o.Jobs, job) }

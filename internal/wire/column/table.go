@@ -54,7 +54,7 @@ func (t *table) review() {
 			t.index[part] = byte(symbol)
 		}
 	}
-	if t.due = min(1+int(counted/4), reviewSymbolsMax); counted > countedMax {
+	if t.due = min(2+int(counted/2), reviewSymbolsMax); counted > countedMax {
 		for symbol, n := range &t.counts {
 			t.counts[symbol] = (n + 1) / 2
 		}
