@@ -3,7 +3,7 @@
 **Decision.** An upstream that makes no progress is *overdue*. The replica then opens other paths, and its waiting writes take them. The upstream is backed off only once such a rival has worked while it has not.
 Whoever has no way at all searches every other site, and a machine that hardly runs its replica says so itself.
 
-**Figure.** Among 35 simulated camps on `geo`, a write is final through the only relay 13 to 14.4 s after the cut, of which 8 are the silence that ends a link. With real processes it had taken 105 s.
+**Figure.** Among 35 simulated camps on `geo`, a write is final through the only relay 13 to 14.4 s after the cut, of which 8 are the silence that ends a link. With real processes, and 40 ms between camps, it takes 10.8 s, and had taken 105.
 Under a server that runs for 5% of the time, at 3,000 writes a second, the laptops' p99 to final is 1.8 s. Idle links carry 142 to 144 B/s.
 
 **We would undo** the rivals if their handshakes proved dear on a real thin link, and the self-report if overloaded servers were seen to lose their laptops in a return.
