@@ -10,6 +10,7 @@
  *          REPLACE (1: the last voter's key gets a second machine, while the first runs on)
  *          WITNESS (1: the rival design, in which a single camp server has a vote)
  *          STORY (the voters that each entry has present, as decimal digits from the right; 0: any)
+ *          DEAD (so many of the last voters never run)
  *          STEPWISE (1: others go on between the answers to a poll)
  * Rule:    WITHOUT names the part to leave out.
  */
@@ -49,6 +50,9 @@
 #endif
 #ifndef STORY
 #define STORY 0
+#endif
+#ifndef DEAD
+#define DEAD 0
 #endif
 #ifndef STEPWISE
 #define STEPWISE 0
@@ -520,9 +524,9 @@ init {
 		entry[0].prefix = 1;
 		entry[0].present = ALL;
 		entry[0].arbiters = (SWAP -> 1 : BIT(CAMPS) - 1);
-		for (a : 0 .. MACHINES - 1) {
+		for (a : 0 .. MACHINES - DEAD - 1) {
 			run alone(a);
-			for (b : 0 .. MACHINES - 1) {
+			for (b : 0 .. MACHINES - DEAD - 1) {
 				if
 				:: SEAT(a) != SEAT(b) -> run hear(a, b)
 				:: else
