@@ -9,6 +9,7 @@
 | what we do | why we don't follow the documents |
 |-|-|
 | Propose an empty `ConfChange` with the roster as its context, and apply changes of our own making | A voter goes by the newest committed roster that it has heard of, in its log or not, and by none before it is kept beside its key. [An old disk needs that](changing-voters.md). |
+| Name every other member as a learner, and answer for one made-up voter | The library knows only majorities, and [two offices need other quorums](two-offices.md#why-the-library-no-longer-counts). |
 | Save no `ConfState`, and fill one in when a snapshot arrives | The roster is the one record. A second could disagree with it after a restore. |
 | Acknowledge committed entries before they are applied | An entry may have to wait for commits that come by anti-entropy. The library would refuse to campaign meanwhile. |
 | Raise the term with a made-up response | The documented way is to make a new node from the storage. That node would take entries that are not yet synced for stable ones. |

@@ -53,6 +53,6 @@ So the successors dial the old addresses every 300 ms, for ever, and a cold star
 
 ## What is left
 
-- A majority of old machines that runs on while cut off commits until it meets a replica that knows. So does one that an operator helps with `voters remove --lost`.
+- With three sites, a majority of old machines that runs on while cut off commits until it meets a replica that knows. So does one that an operator helps with `voters remove --lost`. With [two offices](two-offices.md), the successors wait instead.
 - A copy of a whole home that runs at the same address as the original has the same generation.
 - A tentative write on a replaced machine can't commit if an earlier one of its stream was committed only in the lost log.

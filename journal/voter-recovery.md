@@ -4,7 +4,7 @@
 
 **Figure.** Without this rule, the model checker finds a fork in nine steps. It also finds one if any of the rule's nine parts is taken out.
 
-**We would undo** it if a voter could prove that its disk is current. The price is that a restart, while another of three voters is down, stops commits.
+**We would undo** it if a voter could prove that its disk is current. The price is that a restart, while another of three voters is down, stops commits unless [the camps answer for it](two-offices.md).
 
 ## The problem
 

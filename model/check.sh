@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Checks recovery.pml, restored.pml, passed.pml and replaced.pml with Spin: no fork with the whole rule, and a fork without each part
+# Checks the models in this folder with Spin: no fork with the whole rule, and a fork without each part
 # of it. Exits non-zero on any other outcome. Needs spin and a C compiler.
 #
-#   check.sh          the cases below, about four minutes of CPU time
+#   check.sh          the cases below, about six minutes of CPU time
 #   check.sh CASE...  one case, as a line of the table; with -DNAMED it prints how a fork came about
 set -euo pipefail
 
@@ -54,6 +54,31 @@ cases() {
 		fork     SAVED_FIRST    3      -     -       1        -DREPLACING
 		fork     BESIDE_KEY     3      -     -       1        -DREPLACING
 		fork     POLLING_ALL    3      -     -       0        -DREPLACING
+		safe     NOTHING        3      2     2       1        -DOFFICES=2
+		safe     NOTHING        3      2     2       1        -DOFFICES=0
+		safe     NOTHING        3      2     2       0        -DOFFICES=2 -DCAMPS=2
+		safe     NOTHING        3      3     3       0        -DOFFICES=2 -DWIPES=1 -DSTORY=347
+		safe     NOTHING        3      2     3       1        -DOFFICES=0 -DSTORY=353
+		safe     NOTHING        3      2     2       0        -DOFFICES=2 -DREPLACE=1 -DSTORY=74
+		safe     NOTHING        3      2     2       0        -DOFFICES=2 -DCAMPS=2 -DSWAP=1 -DSTORY=43
+		fork     BOTH_OFFICES   3      2     2       0        -DOFFICES=2
+		fork     BLOCKING       3      2     2       0        -DOFFICES=2
+		fork     OVERLAP        3      2     2       0        -DOFFICES=2 -DCAMPS=2
+		fork     CAMP_TERM      3      2     2       0        -DOFFICES=2
+		fork     CAMP_LOG       3      2     2       0        -DOFFICES=2
+		fork     BRIEFING       3      2     2       0        -DOFFICES=2 -DWIPES=1
+		fork     FRESH_BRIEF    3      2     3       0        -DOFFICES=2 -DWIPES=1 -DSTORY=347
+		fork     JOINT          3      2     3       0        -DOFFICES=2 -DCAMPS=2 -DSWAP=1 -DSTORY=437
+		fork     ASKING         3      2     3       1        -DOFFICES=2
+		fork     PENDING        3      2     4       1        -DOFFICES=0 -DSTORY=3773
+		fork     KEPT_BY_ALL    3      2     3       1        -DOFFICES=0 -DSTORY=353
+		fork     OWN_QUORUM     3      2     3       1        -DOFFICES=0 -DSTORY=556
+		fork     HEEDING        3      2     3       1        -DOFFICES=0 -DSTORY=353
+		fork     SUCCESSOR      3      2     2       0        -DOFFICES=2 -DREPLACE=1 -DSTORY=74
+		fork     ASSUMPTION     3      2     2       1        -DOFFICES=2
+		fork     NOTHING        3      2     2       0        -DOFFICES=2 -DWITNESS=1 -DCAMPS=0
+		safe     NOTHING        3      2     2       0        -DOFFICES=2 -DWITNESS=1 -DSTOLEN=0 -DWIPES=1
+		fork     COPIES         5      2     3       2        -DOFFICES=0 -DSTORY=777 -DDEAD=2
 	EOF
 }
 

@@ -54,6 +54,10 @@ func (g *Group) Camps() *arbiter.Panel { return g.panel }
 // Inquiring reports whether some voter is waiting for the camps' replies, so that the host must read what they send.
 func (g *Group) Inquiring() bool { return g.clock.now < g.inquiry.busyUntil }
 
+func (g *Group) campsHavePrimary() bool {
+	return g.panel.TwoSay(g.roster.Arbiters, func(r arbiter.Reply) bool { return r.View.InTouch })
+}
+
 // StepCamp takes a message from a camp server. After an error the host ends that link.
 func (g *Group) StepCamp(from trust.KeyID, msg []byte, now time.Duration) error {
 	r := relayedReply{Camp: from}

@@ -10,7 +10,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"emberline/internal/commit/arbiter"
 	"emberline/internal/commit/quorum"
 )
 
@@ -116,17 +115,11 @@ func (g *Group) Begin(op Op, name string) (*Errand, error) {
 }
 
 func (g *Group) refusalToForce() Refusal {
-	_, inTouch := g.panel.Highest(g.roster.Arbiters, func(r arbiter.Reply) uint64 {
-		if r.View.InTouch {
-			return 1
-		}
-		return 0
-	})
 	inReach := quorum.SetOf(g.unlinked()...).Not()
 	switch _, enough := g.roster.Failover(inReach); {
 	case g.leader != raft.None:
 		return Refusal(g.Leader() + " is the primary, so there is nothing to force")
-	case inTouch > 0:
+	case g.campsHavePrimary():
 		return "the camps are in touch with a primary, so commits go on elsewhere; mend the link to the other voters"
 	case !g.arbitrated():
 		return "only a wait for the camps can be ended by force, and these voters don't ask the camps"

@@ -124,8 +124,8 @@ func (g *Group) explainArbitration() string {
 		return ""
 	}
 	whom := cmp.Or(listed(missing), "the voters that take no part")
-	knowMore := g.panel.Who(func(r arbiter.Reply) bool { return r.View.Epoch > g.roster.Epoch || g.log.Last().Term < r.Record.Term })
-	if g.roster.ArbitersAmong(g.panel.Who(func(r arbiter.Reply) bool { return r.View.InTouch })) >= quorum.ArbitersMin && g.roster.ArbitersAmong(knowMore) >= quorum.ArbitersMin {
+	knowMore := g.panel.TwoSay(g.roster.Arbiters, func(r arbiter.Reply) bool { return r.View.Epoch > g.roster.Epoch || g.log.Last().Term < r.Record.Term })
+	if knowMore && g.campsHavePrimary() {
 		return fmt.Sprintf(" The camps say that commits go on without this voter. It rejoins by itself once it reaches %s, so mend that link, and restore nothing.", whom)
 	}
 	if g.recovering() {
@@ -135,7 +135,7 @@ func (g *Group) explainArbitration() string {
 	why := fmt.Sprintf(" To go on without %s takes the consent of %d of the %d camp servers, and %d can give it; one that has restarted can't until it has met a primary. It is safe to bring back either those voters or the camps.",
 		whom, need, len(g.roster.Arbiters), have)
 	switch {
-	case g.roster.ArbitersAmong(knowMore) >= quorum.ArbitersMin:
+	case knowMore:
 		why = fmt.Sprintf(" The camps have let %s go on without this voter, which may so lack commits. It is safe to bring those voters back.", whom)
 	case g.recovering() && slices.ContainsFunc(missing, g.roster.Counts):
 		why = " It is safe to bring those voters back."

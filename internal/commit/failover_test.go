@@ -254,7 +254,6 @@ func TestOfficeThatForgetsItsFailoverWaitsThoughAllVotersAnswer(t *testing.T) {
 		each(other, (*voter).crash)
 		c.mustGoOn(this[0])
 		putBack(old...)
-		c.run(2 * time.Second)
 		c.heal()
 		c.run(5 * time.Second) // in which it fetches the other office's commits
 		c.mustWait(this[0], "voters force")

@@ -12,7 +12,6 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 
 | id | what went wrong |
 |-|-|
-| commit-3 | [While one voter is down, a restart of another stops commits](a-restart-beside-a-dead-voter-stops-commits.md) |
 | backlog-3 | [Camps with one backlog each send all of it](camps-with-one-backlog-each-send-all-of-it.md) |
 | settle-11 | [Very short spells of uplink don't find a thief out](short-spells-do-not-find-a-thief-out.md) |
 | settle-14 | [Cuts that are too short to be noticed make a hub seem slow](short-cuts-make-a-hub-seem-slow.md) |
@@ -67,6 +66,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | rules-3 | [A move dropped its session's change of service](a-move-dropped-a-change-of-service.md) |
 | rules-5, clients-14 | [An import undid changes that its replica had not heard of](import-undid-changes-elsewhere.md) |
 | clients-11 | [After an upgrade the page forgot its unsent bookings and its untold losses](page-forgot-what-release-one-kept.md) |
+| commit-3 | [While one voter is down, a restart of another stops commits](a-restart-beside-a-dead-voter-stops-commits.md) |
 | commit-2 | [One voter was low on disk, another restarted, and commits stopped](a-full-voter-answered-no-poll.md) |
 | disk-2 | [Refilling one voter emptied a second, for one bad byte in an old segment](one-bad-byte-emptied-a-second-voter.md) |
 | disk-5 | [A replica could not start on a full disk](no-start-on-a-full-disk.md) |

@@ -1,6 +1,9 @@
 # While one voter is down, a restart of another stops commits
 
-commit-3. **Open.** A voter has no proof that its folder is current, so after every start it needs a primary or every other voter. With one of three down there is neither, until that one returns or `voters remove --lost` evicts it.
+commit-3. **Mended** where two camp servers are in touch: the silent voter becomes absent, and [the camps answer a poll in its place](../two-offices.md). Without camps, the history below shows that nothing can tell the two cases apart.
+The only other way is to forbid its step 2, so that a voter which returns could no longer stand in for one that dies. That trades one stall for another.
+
+A voter has no proof that its folder is current, so after every start it needs a primary or every other voter. With one of three down there is neither, until that one returns or `voters remove --lost` evicts it.
 
 After a crash no safe mend exists: the voter may have acknowledged commits that only the silent one holds, and a restored machine looks just the same. The model forks if a majority's answers will do.
 
@@ -18,4 +21,4 @@ A token that expires, and that `--lost` waits out, would make the order of commi
 The other way out is to forbid step 2: a voter with a token refuses to declare its witness lost. Spin finds no fork then. But if the witness really dies while V is stopped, two sound voters can never commit again, where today one command ends the wait.
 That is worse than the bug, so no code was written.
 
-`TestVoterRestartsWhileAnotherIsDown` is expected to fail.
+`TestVoterRestartsWhileAnotherIsDown` guards the mend, and `TestWithoutCampsAVoterThatRestartsWaitsForADeadOne` the wait.

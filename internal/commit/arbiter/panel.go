@@ -114,6 +114,16 @@ func (p *Panel) Who(holds func(Reply) bool) quorum.Set {
 	}
 }
 
+// Replied reports whether a camp server has, briefed or not.
+func (p *Panel) Replied(camp trust.KeyID) bool { return p.replies[camp].Asker != 0 }
+
+// TwoSay reports whether the last replies of two arbiters meet a condition, and so that of an honest one.
+func (p *Panel) TwoSay(among []quorum.Place, holds func(Reply) bool) bool {
+	says := func(a quorum.Place) bool { return p.Replied(a.Key) && holds(p.replies[a.Key].Reply) }
+	first := slices.IndexFunc(among, says)
+	return first >= 0 && slices.ContainsFunc(among[first+1:], says)
+}
+
 // Highest returns the two highest values in the arbiters' replies. A stolen server can raise only the first.
 func (p *Panel) Highest(among []quorum.Place, value func(Reply) uint64) (first, second uint64) {
 	for _, a := range among {

@@ -9,7 +9,7 @@ import (
 )
 
 func startDemo(t *testing.T) (r rig, pages []page) {
-	r = newEmptyRig(t, cluster.Spec{Voters: 3, Camps: 2, Laptops: 2, Link: "geo"})
+	r = newEmptyRig(t, cluster.Spec{Voters: 3, Offices: 2, Camps: 2, Laptops: 2, Link: "geo"})
 	board, err := openSwitchboard(r.lab, r.tokens)
 	r.ok(err)
 	t.Cleanup(board.close)
@@ -25,8 +25,8 @@ func TestDemoEndsAtTheSummary(t *testing.T) {
 	crew.sees("#mine .card.final", "H-1")
 	crew.inspect("demo")
 
-	crew.press("Stop the primary")
-	crew.sees("button", "Start voter-. again")
+	crew.press("Stop the primary’s office")
+	crew.sees("button", "Start office-. again")
 	crew.pressLike("^Rebook with AT-102")
 	crew.sees("#mine .card.final", "AT-102")
 	crew.sees("#summary", `changed: 1 moved\.`)

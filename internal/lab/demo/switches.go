@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,7 +33,7 @@ type switchboard struct {
 
 	mu      sync.Mutex
 	cut     map[string]bool // by camp
-	stopped string          // the voter that is down, if one is
+	stopped string          // the office that is down, if one is
 }
 
 // A page is a link that signs in at one place in the cluster.
@@ -73,10 +74,19 @@ func (b *switchboard) close() {
 func (b *switchboard) runningVoter() string {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.stopped == office {
-		return "voter-2"
+	if slices.Contains(b.votersOf(b.stopped), office) {
+		return "voter-3"
 	}
 	return office
+}
+
+func (b *switchboard) votersOf(site string) (names []string) {
+	for _, r := range b.lab.Replicas() {
+		if r.Site == site {
+			names = append(names, r.Name)
+		}
+	}
+	return names
 }
 
 func (b *switchboard) routes(replica func() string) http.Handler {
@@ -93,7 +103,7 @@ func (b *switchboard) routes(replica func() string) http.Handler {
 	mux.Handle("GET /demo/switches", b.handler(func(*http.Request) error { return nil }))
 	mux.Handle("POST /demo/cut/{camp}", b.handler(func(r *http.Request) error { return b.setCut(r.PathValue("camp"), true) }))
 	mux.Handle("POST /demo/heal/{camp}", b.handler(func(r *http.Request) error { return b.setCut(r.PathValue("camp"), false) }))
-	mux.Handle("POST /demo/stop", b.handler(func(r *http.Request) error { return b.stopPrimary(r.Context()) }))
+	mux.Handle("POST /demo/stop", b.handler(func(r *http.Request) error { return b.stopPrimarysOffice(r.Context()) }))
 	mux.Handle("POST /demo/start", b.handler(func(r *http.Request) error { return b.startAgain(r.Context()) }))
 	return mux
 }
@@ -156,9 +166,9 @@ func (b *switchboard) setCut(camp string, cut bool) error {
 	return nil
 }
 
-func (b *switchboard) stopPrimary(ctx context.Context) error {
+func (b *switchboard) stopPrimarysOffice(ctx context.Context) error {
 	if b.stopped != "" {
-		return errors.New("start " + b.stopped + " first: it takes two of the three voters to commit")
+		return errors.New("start " + b.stopped + " first: one office must run")
 	}
 	voter, err := b.lab.Replica(office)
 	if err != nil {
@@ -171,19 +181,22 @@ func (b *switchboard) stopPrimary(ctx context.Context) error {
 	if status.Primary == "" {
 		return errors.New("the voters are choosing a primary; try again in a moment")
 	}
-	if err := b.lab.Kill(status.Primary); err != nil {
+	primary, err := b.lab.Replica(status.Primary)
+	if err != nil {
 		return err
 	}
-	b.stopped = status.Primary
-	return nil
+	b.stopped = primary.Site
+	for _, name := range b.votersOf(b.stopped) {
+		err = errors.Join(err, b.lab.Kill(name))
+	}
+	return err
 }
 
 func (b *switchboard) startAgain(ctx context.Context) error {
-	if b.stopped == "" {
-		return nil
-	}
-	if err := b.lab.Start(context.WithoutCancel(ctx), b.stopped); err != nil {
-		return err
+	for _, name := range b.votersOf(b.stopped) {
+		if err := b.lab.Start(context.WithoutCancel(ctx), name); err != nil {
+			return err
+		}
 	}
 	b.stopped = ""
 	return nil

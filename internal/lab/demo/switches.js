@@ -18,7 +18,7 @@ function draw({ cut, stopped, pages }) {
     h('div', {}, h('h2', {}, 'Demo: cause a clash'), h('ol', {}, STEPS.map((step) => h('li', {}, step)))),
     h('div', {},
       h('div', { class: 'row' }, Object.entries(cut).map(camp),
-        stopped ? action('primary', `Start ${stopped} again`, '/demo/start') : action('primary', 'Stop the primary', '/demo/stop')),
+        stopped ? action('primary', `Start ${stopped} again`, '/demo/start') : action('primary', 'Stop the primary’s office', '/demo/stop')),
       h('div', { class: 'row' }, 'Open:', pages.map((page) => h('a', { href: page.url, target: '_blank' }, page.title)))));
   $('#demo').hidden = false;
 }

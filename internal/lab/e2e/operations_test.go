@@ -41,7 +41,7 @@ func TestOperationsGuide(t *testing.T) {
 		return regexp.MustCompile("(?s)<!-- " + comment + " -->\n```.*?```").FindString(guide)
 	}
 	repairOf := func(store string) string { return blockAfter("damage " + store) }
-	t.Run("five machines", func(t *testing.T) {
+	t.Run("six machines", func(t *testing.T) {
 		a := newAgency(t)
 		a.follow(strings.NewReplacer(repairOf("solo history"), "", blockAfter("started empty"), "").Replace(guide))
 		a.expectAllFinal("north3")

@@ -1,0 +1,81 @@
+# Camp servers break the tie between two offices
+
+**Decision.** Where the voters stand in two sites, a quorum is a majority with both offices in it. A whole office with most camp servers is a quorum too, but only to elect a leader and to decide a roster in which the other voters are *absent*.
+A camp server takes part as a Raft voter without a log, an *arbiter*, and keeps its state only in memory. [The user's page](../docs/offices.md) has the behaviour, and [the model](../model/README.md#with-two-offices) the rule.
+
+**Figure.** FIGURES
+
+**We would undo it** if the agency had a third site. We would give the arbiters a disk if camps commonly restarted while they were dark.
+
+## The problem
+
+A majority of five voters in two offices lies in one of them. When that office was evacuated, commits stopped until it returned. When the other was lost, [one restart stopped them too](bugs/a-restart-beside-a-dead-voter-stops-commits.md).
+The mend had to keep every history safe that was safe before. That includes a voter whose whole machine is put back to a snapshot, any number of wiped camp servers, and one that is stolen.
+
+## The two designs
+
+We modelled both before writing code, in one file, since the rival is the chosen design with a single arbiter.
+
+| | one stolen server | a camp's old or empty disk | an office is lost while a tenth of the camps is dark |
+|-|-|-|-|
+| A witness at one camp | **forks,** after 990 states | safe, in 303,803 states | commits stop one time in ten |
+| Quorums of camps that overlap in two | safe, in up to 47 million states | safe | they go on |
+
+The witness is unsafe, so it was not built or timed. It would take the same round trips.
+
+## Why the arbiters are Raft voters
+
+Our first sketch was Vertical Paxos to the letter: the remaining voters freeze the old roster, and the camps agree on the next in a register of their own. It failed on paper three times.
+
+- Camps that go dark halfway leave the voters frozen, though the offices may reach each other again. Thawing safely needs a second agreement.
+- Where both offices reach the camps, they split the votes. Ballots mend that, but then the proposer reads values from the camps, and a stolen one can invent them.
+- The new roster must name a log position that its voters have to reach. If the one voter that holds it is wiped just then, nobody ever does.
+
+With the arbiters in Raft's own terms, an attempt that is left halfway is only an uncommitted entry. An arbiter says nothing but yes or no, so a thief can only say yes to both sides, which the overlap absorbs.
+The few numbers that voters do take from camps (a term, an epoch, a commit) count only if two camps say them.
+
+## Why the library no longer counts
+
+`go.etcd.io/raft` knows majorities, and joint pairs of them. A majority of each office would stop commits when one voter of the smaller office died. Holding acknowledgements back can make a quorum larger, but not smaller.
+So to the library every other member is now a learner, and the only other voter is a made-up *teller*, which answers when a quorum has. The handover, which the library refuses for a learner, took 12 lines.
+A commit now always waits for the primary's own disk. The primary could not apply it before that anyway.
+
+## What Spin found
+
+The first three searches of the whole rule each found a fork.
+
+1. **The arbiters stood in for a voter of the new roster.** With three sites, a leader decided "I and C" with the camps' help while C held nothing. The leader then lost its disk, and the only other copy was at a voter that was now absent. The new roster's own voters must hold it.
+2. **An absent voter led.** It had begun to campaign before it became absent. A poll leaves absent voters out, and so missed the vote that it held, and one term got two leaders. Now nobody heeds an absent voter, and one that may be absent asks no camps.
+3. **Our assumption was too generous.** We thought that an office had stopped being alone once the next roster was decided. If its only voter is put back before anybody else has kept that roster, it believes itself alone again. That stays a limit, and lasts one round trip longer than we thought.
+
+Two more came from argument, and the model confirms both. A poll must not leave out an absent voter that some answer's log is bringing back. And the camps must commit nothing themselves, or an absent voter could hold the only other copy.
+
+## Wrong guesses
+
+- **That marking a silent voter absent would end commit-3 by itself.** It does, until that voter returns and another leaves. Then a voter that is put back to a snapshot polls only the one that has left. So the poll asks the camps in place of the absent, and nobody is marked absent while the camps are dark.
+- **That absent voters could campaign,** which would have let every answer count toward the floor. Each patch for the votes that a poll then misses needed another.
+- **That a restored office needs no rule of its own.** If the old machines run on and reach the camps, they fail over, while their successors and the other office make a quorum without any camp. So a machine that is new to its key elects nobody until it has followed a primary.
+  A wipe at the same address doesn't count as new, or an emptied office would stop commits whenever the camps are dark.
+- **That an absent voter needn't gather or leap.** In seed 24 of the first `emberlab sim --offices`, one was wiped while the roster that brought it back was undecided. The others needed its vote, and it abstained for good.
+- **That a camp knows whether there is a primary.** A stolen laptop told two camps that there was, and so kept `voters force` from working. Only a voter's word counts now.
+
+## Options weighed and not built
+
+| | |
+|-|-|
+| Arbiters with a disk, and larger quorums while some have restarted | Camps that restart in the dark could then still help. But enough old disks at camps would fork the log, and today any number is harmless. |
+| Dropping dark camps from the arbiters within minutes | The smaller office could then be lost in the dark. But an office that is lost during an outage could not be outlived when the camps return. |
+| Letting `voters remove --lost` stand in for the camps | That command is safe even if the voter is alive. With the other office going on, it no longer would be. `voters force` asks for the stronger word. |
+| Every commit on every voter, as with Kafka's in-sync replicas | It is simpler, but the slowest disk sets the pace, and three sites would change. |
+| Having a lone voter's commits wait for a camp | It would spare the last commits when that one disk is lost, and add a satellite's round trip to every final result for days. |
+
+## Measured
+
+MEASURED
+
+## What is left
+
+- Losing the smaller office while most camps are dark stops commits, and did not before.
+- With fewer than two camp servers, or with most of them dark, a restart beside a dead voter still waits.
+- A copy of a voter's key that starts empty at the very address of a machine that runs on is taken for a wipe. It can then speak for its office.
+- The model has no learners, no changes of the voters and no forced elections. The simulation has those.
