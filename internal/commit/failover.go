@@ -38,6 +38,7 @@ const (
 type failover struct {
 	ledAt      time.Duration // when it last had a leader
 	yieldUntil time.Duration
+	unableAt   time.Duration // when it last lacked the pre-votes
 
 	// At a leader.
 	roster Roster
@@ -69,14 +70,16 @@ func (g *Group) failoverDue(voters quorum.Set) bool {
 	return g.clock.now >= max(g.failover.ledAt+wait, g.failover.yieldUntil)
 }
 
-// electedByArbiters takes their last replies for their pre-votes.
+// electedByArbiters takes their last replies for their pre-votes. Those reach all the voters of an office
+// at once, and a split vote would cost a satellite's round trip, so they take turns.
 func (g *Group) electedByArbiters(votes quorum.Set) bool {
-	return g.failoverDue(votes) && g.mayFailOver(votes, g.panel.Who(func(r arbiter.Reply) bool {
-		if g.role == raft.StatePreCandidate {
-			return !g.log.Last().Before(r.Record)
-		}
-		return r.Voted && r.Term == g.term
-	}))
+	if g.role == raft.StateCandidate {
+		return g.failoverDue(votes) && g.mayFailOver(votes, g.panel.Who(func(r arbiter.Reply) bool { return r.Voted && r.Term == g.term }))
+	}
+	if !g.failoverDue(votes) || !g.mayFailOver(votes, g.panel.Who(func(r arbiter.Reply) bool { return !g.log.Last().Before(r.Record) })) {
+		g.failover.unableAt = g.clock.now
+	}
+	return g.clock.now-max(g.failover.unableAt, g.tally.askedAt) >= g.turnAfter(raft.None)
 }
 
 // awaitsArbiters reports whether a candidate or leader has some voters, and may yet get the arbiters that it lacks.
