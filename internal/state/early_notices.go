@@ -51,7 +51,7 @@ func (o *Overlay) mergeNotice(c *change, e *Effect) {
 		o.parties = slices.Delete(o.parties, i, i+1)
 	} else {
 		p = o.partyOf(k, name)
-		p.exact = p.status == 0 && (o.statedAt[k] == c.commit || o.statedAt[k] < c.commit && e.Notice.Kind.holdsNothing())
+		p.exact = p.status == 0 && (o.statedAt(k) == c.commit || o.statedAt(k) < c.commit && e.Notice.Kind.holdsNothing())
 	}
 	if p.isAfter(c) {
 		o.acknowledge(k, name, e.Outages)
@@ -68,6 +68,11 @@ func (o *Overlay) mergeNotice(c *change, e *Effect) {
 	o.putNotice(c, e)
 	if o.tentative = was; !p.isStatedBy(c) {
 		o.list(&p, o.merge(c, &p, o.notice(k, name)))
+	}
+	if e.Notice.Kind == Early && o.record(k).is(known) { // the view has a write under that id, which the result has not met
+		o.tentative = true
+		o.wake(&change{key: k})
+		o.tentative = was
 	}
 }
 

@@ -61,6 +61,8 @@ func (e *Encoder) Encode(m Message) []byte {
 		return appendControl(head, helloBody{m, pairsOf(m.Tips)})
 	case Status, Config, Sites, Census, Clocks, Hashes, Evidence:
 		return appendControl(head, m)
+	case Offer, Want, After, Fetch, Fetched:
+		return appendControl(head, m)
 	case Have:
 		return appendControl(head, pairsOf(m.Names))
 	case Ask:
@@ -72,6 +74,7 @@ func (e *Encoder) Encode(m Message) []byte {
 		return slices.Concat(head, m.Packed)
 	case Shared:
 		e.ahead.dropUpTo(m.Last)
+		e.columns.Received.Forget(slices.Values(m.tips))
 		return slices.Clone(m.frame)
 	case Part:
 		return slices.Concat(head, PackPart(m))
@@ -108,7 +111,7 @@ type Decoder struct {
 func NewDecoder() *Decoder { return &Decoder{} }
 
 // Decode returns the message in frame. It shares no memory with frame, except for the
-// Packed fields of Commits and Receipts.
+// Packed fields of Commits and Receipts. Commits may be Lent, and are then good until they are released.
 func (d *Decoder) Decode(frame []byte) (Message, error) {
 	if len(frame) == 0 || len(frame) > FrameMax {
 		return nil, fmt.Errorf("bad frame: %d bytes", len(frame))
@@ -128,6 +131,16 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 		return decodeStatus(body)
 	case kindHave:
 		return decodeHave(body)
+	case kindOffer:
+		return decodeBounded[Offer](body)
+	case kindWant:
+		return decodeBounded[Want](body)
+	case kindAfter:
+		return decodeBounded[After](body)
+	case kindFetch:
+		return decodeBounded[Fetch](body)
+	case kindFetched:
+		return decodeBounded[Fetched](body)
 	case kindConfig:
 		return decodeConfig(body)
 	case kindSites:
@@ -157,7 +170,7 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 	case kindSigned:
 		return d.signed(body)
 	case kindCommits:
-		b, err := UnpackBlock(body)
+		b, err := lendBlock(body)
 		return Commits{b}, err
 	case kindVoterCommits:
 		b, err := UnpackWithRequests(body)

@@ -60,6 +60,11 @@ func someMessages() []Message {
 		Part{PartHeader{Base: Base{BaseID: BaseID{7, 8}, Level: 2, Parts: 3}, Index: 2, Through: 7, Signature: someSeal.Signature}, PackRows([]byte("rows"))},
 		Status{Commit: 7, Horizon: 9, Hops: 2, Follow: true, Ready: true, Full: true, Primary: "voter-1"},
 		Status{RebasedAt: 5, Waiting: 3, Unheard: 8, Beacon: &Beacon{Term: 2, Count: 3, Commit: 7, Time: 1.8e9, Sealer: someSeal.Sealer, Signature: someSeal.Signature}},
+		Offer{Path: Path{{1}}, Range: 3, Spans: []Span{{Stream: math.MaxUint64, First: 7, Count: 2}}},
+		Want{Path: Path{{1}, {2}}, Range: 3, Skip: []uint64{0, 2}, Held: names},
+		After{Names: names},
+		Fetch{After: 9},
+		Fetched{Path: Path{{1}}, Block: []byte("packed"), Sealer: someSeal.Sealer, Signature: someSeal.Signature},
 		Have{},
 		Have{Names: names},
 		Ask{Names: append(names, bayou.Name{Stream: 3})},
@@ -81,7 +86,7 @@ func someMessages() []Message {
 
 func withoutPacked(m Message) Message {
 	if c, ok := m.(Commits); ok {
-		c.Packed = nil
+		c.Packed, c.Lent = nil, nil
 		return c
 	}
 	if r, ok := m.(Receipts); ok {

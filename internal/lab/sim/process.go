@@ -36,6 +36,7 @@ type process struct {
 
 	lanes        [replica.LaneCount]lane
 	tick, answer timer
+	tickDue      time.Duration
 
 	watch
 }
@@ -52,13 +53,13 @@ func startProcess(m *machine) {
 		Self:       wire.Member{Name: m.name, Role: m.role, Site: m.site.name, Addr: m.addr},
 		Credential: state.Credential{ID: m.key}, Seeds: m.seeds(), Seals: p.notary, Claims: claimant(m.key), Proofs: m.proofs(),
 		Tail: tail, History: p.history, Files: p, Roster: m.roster, Succession: m.succession, Mark: m.mark.current.FolderMark, CheckpointEvery: 1024, ReceiptLag: w.ReceiptLag,
-		Shelving: state.Shelving{Shelf: &shelf{world: w}, Eager: true}, StepCost: m.stepCost(),
+		Shelving: state.Shelving{Shelf: &shelf{world: w}, Eager: true}, Paging: bayou.Paging{Eager: true}, StepCost: m.stepCost(),
 		Now:  func() time.Duration { return w.now + w.skipped - began },
 		Wall: m.wall, Rand: rand.New(rand.NewPCG(w.Uint64(), w.Uint64())), Log: w.trace.logger(m.label),
 	}))
 	m.process = p
 	m.disk.history.sync() // it may have adopted a base
-	p.tick = timer{owner: p, fire: func() { p.step(replica.Tick{}) }}
+	p.tick = timer{owner: p, fire: func() { p.step(replica.Tick{Late: max(w.now-p.tickDue, 0)}) }}
 	p.answer = timer{owner: p, fire: p.answerWaiting}
 	p.saved, p.syncedCommit, p.hadAtStart = bayou.Vector{}, p.history.Synced(), m.mark.current.hadCommit
 	for _, write := range must(tail.Load()) {
@@ -119,6 +120,7 @@ func (p *process) step(in replica.Input) replica.Output {
 	}
 	if out.NextTick > 0 {
 		p.tick.reset(out.NextTick)
+		p.tickDue = p.tick.due
 	}
 	if out.Mark != nil {
 		p.keepMark(*out.Mark)

@@ -85,9 +85,10 @@ func (l *ledger) receipt(c bayou.CSN) bayou.Receipt {
 }
 
 // hasReceipt reports whether a commit's receipt has come, though the log may since have overtaken it.
+// A commit of a write in the tail counts as one until the view has it.
 func (p *process) hasReceipt(c bayou.CSN) bool {
 	l := p.world.ledger
-	return p.log().Receipts() > 0 && c <= l.head() && p.log().Final(l.at(c).Stream) >= l.at(c).Seq
+	return c <= l.head() && (p.log().Receipts() > 0 || p.log().Keeps(l.at(c).Name)) && p.log().Final(l.at(c).Stream) >= l.at(c).Seq
 }
 
 // keptReceipts are those that a flush of the tail has saved. They follow on from a commit.
@@ -134,6 +135,7 @@ func (r *plainReplay) takeReceipt(step int, w *bayou.Write, result string) {
 		p.violate("view", "shows the receipt of %s %v, commit %d, after commit %d or without the write before it", w.ID, w.Name, c, r.lastReceipt)
 		return
 	}
+	r.sinceReceipt = nil
 	e, overtaken := l.at(c), c < r.lastReceipt
 	if overtaken {
 		r.checkCalendars()
@@ -261,16 +263,21 @@ func (c *crew) sawReceipts(p *process) {
 	}
 }
 
+// unshown returns those of the crew's early results that a replica's view doesn't have as final.
+func (c *crew) unshown(p *process) []bayou.CSN {
+	return slices.DeleteFunc(slices.Clone(c.early), func(commit bayou.CSN) bool { return p.log().View().IsFinal(c.world.ledger.at(commit).Name) })
+}
+
 // checkEarly runs when the crew has been answered from a view. That must have all that it was given early.
-func (c *crew) checkEarly(p *process, view replica.View) {
+func (c *crew) checkEarly(p *process, view replica.View, early []bayou.CSN) {
 	reader := p.log().View().Tentative()
 	if view == replica.Committed {
 		reader = p.log().View().Committed()
 	}
-	for _, commit := range c.early {
+	for _, commit := range early {
 		e := c.world.ledger.at(commit)
 		if k, _ := reader.Lookup(e.ID); k.Commit != uint64(commit) && !(p.mayLack(e.ID) && reader.Forgot(e.ID) != state.No) {
-			p.violate("P4", "answers %s from a view without commit %d, %s, which it has been given", c.name, commit, e.ID)
+			p.violate("P4", "answers %s from a view without commit %d, %s, which it has been given%s%s", c.name, commit, e.ID, c.world.ledger.storyOf(e.ID), p.tailOf(e.ID))
 		}
 		id := cmp.Or(requestOf(e.Write).Booking, e.ID)
 		if b, ok := reader.Booking(id); ok && b.Tentative && b.Version == e.ID && !c.world.ledger.changedSince(id, commit) {

@@ -53,7 +53,9 @@ func (p *process) advance(s *submission) error {
 	if fresh {
 		held = append(p.log().Tips(), namesIn(p.saved)...)
 		p.forgetTurnedAway(s.subs)
-		s.tick = p.world.ledger.tick()
+		if s.tick = p.world.ledger.tick(); s.trying != nil {
+			s.trying()
+		}
 	}
 	err := p.call(func(sv *replica.Service) (err error) {
 		wait, err = sv.Advance(s.call, p.world.now-s.came)
@@ -134,7 +136,7 @@ func (p *process) recordAccepted(s *submission, held, session []bayou.Name) (cop
 			fresh[submissionOf(w)] = w.Name
 		}
 		r := requestOf(w)
-		if a.saw.forgot = p.mayLack(r.Booking); r.Op == booking.Amend && r.Keep && r.Answer().Known {
+		if r.Op == booking.Amend && r.Keep && r.Answer().Known {
 			first := p.firstResult(r.Booking)
 			a.saw.lost = first != "" && state.OutcomeOf(first) == state.Rejected
 		}

@@ -17,6 +17,7 @@ const (
 	idCapitalUUID
 	idText
 	idRecent // of a target, one of the last IDs without a counter; of a write, a retry's
+	idAsked  // of a reply's target, the request's
 )
 
 // A parsedID is an ID as the encoder sees it.
@@ -86,7 +87,7 @@ func (m *model) id(form idForm, id parsedID, from *sender) string {
 func (m *model) target(form idForm, id parsedID, from *sender, cancels bool) string {
 	switch form {
 	case idCounted:
-		c := m.clients.code(m, colTargetClient, id.client, from.key.client, (*model).spell)
+		c := m.clients.code(m, colTargetClient.by(m.edit), id.client, from.key.client, (*model).spell)
 		if c == from.key.client {
 			if counter, ok := c.memo.standing.code(m, id.number, cancels); ok {
 				return m.counted(id, c, counter)
