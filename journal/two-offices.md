@@ -57,6 +57,8 @@ Two more came from argument, and the model confirms both. A poll must not leave 
 - **That a restored office needs no rule of its own.** If the old machines run on and reach the camps, they fail over, while their successors and the other office make a quorum without any camp. So a machine that is new to its key elects nobody until it has followed a primary.
   A wipe at the same address doesn't count as new, or an emptied office would stop commits whenever the camps are dark.
 - **That an absent voter needn't gather or leap.** In seed 24 of the first `emberlab sim --offices`, one was wiped while the roster that brought it back was undecided. The others needed its vote, and it abstained for good.
+- **That a candidate may wait for the camps whenever its office has voted for it.** Two from different offices then waited the same 6 s, and collided again for ever (seed 300964). A candidate that hears a rival no longer waits, and the wait ends at a random time.
+- **That a new machine could wait until it had applied a primary's entry.** In seed 250356 that primary's first commit was its own removal, which left two such machines in two sites. Knowing the entry to be committed is enough.
 - **That a camp knows whether there is a primary.** A stolen laptop told two camps that there was, and so kept `voters force` from working. Only a voter's word counts now.
 
 ## Options weighed and not built

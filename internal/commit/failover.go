@@ -85,11 +85,11 @@ func (g *Group) electedByArbiters(votes quorum.Set) bool {
 // awaitsArbiters reports whether a candidate or leader has some voters, and may yet get the arbiters that it lacks.
 func (g *Group) awaitsArbiters(voters quorum.Set) bool {
 	candidate := g.role == raft.StateCandidate
-	refusers := g.panel.Who(func(r arbiter.Reply) bool {
-		return r.Term > g.term || g.log.Last().Before(r.Record) || candidate && r.Term == g.term && !r.Voted
+	willing := g.panel.Who(func(r arbiter.Reply) bool {
+		return !g.log.Last().Before(r.Record) && (r.Term < g.term || r.Term == g.term && (r.Voted || !candidate))
 	})
-	return (candidate && g.failoverDue(voters) || g.failingOver()) &&
-		g.clock.now-max(g.tally.askedAt, g.failover.began) < arbiterPatience && g.mayFailOver(voters, refusers.Not())
+	return (candidate && !g.tally.split && g.failoverDue(voters) || g.failingOver()) &&
+		g.clock.now-max(g.tally.askedAt, g.failover.began) < arbiterPatience && g.mayFailOver(voters, willing)
 }
 
 // termsUnconfirmedMax bounds what one arbiter's word adds to the term at a time.

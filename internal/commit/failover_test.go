@@ -322,6 +322,23 @@ func TestCandidatesOfBothOfficesThatCollideTryAgainAtOnce(t *testing.T) {
 	}
 }
 
+// The removal leaves them in two offices, where a successor would elect nobody.
+func TestSuccessorsElectAfterTheirFirstPrimaryIsRemovedAtOnce(t *testing.T) {
+	c := newOffices(t, []int{1, 1, 1}, 5, 1)
+	c.proposing = false
+	primary, others := c.primary(), slices.DeleteFunc(slices.Clone(c.voters), func(v *voter) bool { return v == c.primary() })
+	each(others, (*voter).crash)
+	primary.group.proposeRoster(primary.group.roster.Removing(primary.Voter))
+	c.run(2 * time.Second)
+	each(others, func(v *voter) {
+		v.successor, v.restored = true, true
+		v.start()
+	})
+	c.await("the removal", func() bool { return !c.roster.Has(primary.Voter) })
+	c.proposing = true
+	c.settle()
+}
+
 // The first machine could be going on with the camps.
 func TestSuccessorDoesNotSpeakForItsOffice(t *testing.T) {
 	eachOffice(t, func(t *testing.T, c *cluster, replaced, other []*voter) {

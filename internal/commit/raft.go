@@ -163,6 +163,7 @@ func (g *Group) drain() {
 	}
 	g.completeHandOver()
 	g.noteFloorHeld()
+	g.noteSuccession()
 	g.confirmMarkers()
 	g.apply()
 }

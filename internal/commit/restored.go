@@ -43,7 +43,7 @@ const gatherAfter = 2 * time.Second
 type restoration struct {
 	mark      bayou.Point // it once had the commits up to here
 	pending   bool        // it has not caught up with a primary since the folder went back
-	successor bool        // nor since this machine took the key over from another
+	successor bool        // it has taken the key over from another machine, which may yet go on with the arbiters
 
 	commit    bayou.CSN // the host's at the start
 	started   time.Time
@@ -62,8 +62,16 @@ func (g *Group) Restored() bool { return g.restoration.pending }
 // Successor does the same for Config.Successor.
 func (g *Group) Successor() bool { return g.restoration.successor }
 
-// mayBeTwin reports whether the machine that this one replaces could go on with the arbiters, if it still runs.
-// This one must then not speak for their office, so that the other office has to ask the arbiters too.
+// noteSuccession ends a successor's abstention, without which the other office would not have to ask the arbiters. The
+// machine that it replaces can't go on with those if no office can, or once a leader has committed without either's vote.
+func (g *Group) noteSuccession() {
+	if r := &g.restoration; r.successor && g.recovery.held {
+		alone := slices.ContainsFunc(g.log.InForce(g.roster), func(r Roster) bool { return r.TwoOffices() || r.Alone() })
+		r.successor = alone && g.log.TermAt(g.log.Hard().GetCommit()) < g.term
+	}
+}
+
+// mayBeTwin reports whether this voter abstains for that reason.
 func (g *Group) mayBeTwin() bool {
 	return g.restoration.successor && (g.roster.TwoOffices() || g.roster.Alone())
 }
@@ -139,7 +147,6 @@ func (g *Group) tickRestoration() {
 	switch {
 	case g.leader != raft.None:
 		r.pending, r.ledAt = r.pending && (!g.Current() || g.durable < r.leapSaved), now
-		r.successor = r.successor && !g.Current()
 	case g.recovering() || !g.Seated() || !r.pending && !g.shortOfMark():
 		r.ledAt = now
 	case now-r.ledAt >= gatherAfter && now >= g.reporter.dueAt:

@@ -24,6 +24,7 @@ type tally struct {
 	request *pb.Message // for the votes
 	askedAt time.Duration
 	votes   []Voter
+	split   bool // another voter campaigns in the same term
 
 	kept       map[uint64]uint64        // by member: the epoch of the last roster that it has kept
 	heardAt    map[uint64]time.Duration // by member, on any link and in any incarnation
