@@ -13,9 +13,6 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | id | what went wrong |
 |-|-|
 | commit-3 | [While one voter is down, a restart of another stops commits](a-restart-beside-a-dead-voter-stops-commits.md) |
-| backlog-3 | [Camps with one backlog each send all of it](camps-with-one-backlog-each-send-all-of-it.md) |
-| settle-11 | [Very short spells of uplink don't find a thief out](short-spells-do-not-find-a-thief-out.md) |
-| settle-14 | [Cuts that are too short to be noticed make a hub seem slow](short-cuts-make-a-hub-seem-slow.md) |
 
 ### Ended when voters no longer had to run beside release 0.1.0
 
@@ -196,6 +193,9 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | settle-12 | [A spell that brought no beacon used up an honest hub's time](a-spell-without-a-beacon-used-up-a-hubs-time.md) |
 | sweep-3 | [A voter hung up on commits that it had asked for](a-voter-hangs-up-on-commits-that-it-asked-for.md) |
 | dial-1 | [A server's restart sent every laptop to the voters](a-servers-restart-sent-every-laptop-to-the-voters.md) |
+| backlog-3 | [Camps with one backlog each send all of it](camps-with-one-backlog-each-send-all-of-it.md) |
+| settle-11 | [Very short spells of uplink don't find a thief out](short-spells-do-not-find-a-thief-out.md) |
+| settle-14 | [Cuts that are too short to be noticed make a hub seem slow](short-cuts-make-a-hub-seem-slow.md) |
 | settle-13 | [Each laptop sent a returning server the whole backlog](each-laptop-sent-a-returning-server-the-backlog.md) |
 | thief-1 | [A voter that was cut off passed on what a revoked voter's key had signed](cut-off-voter-passed-on-a-stolen-voters-writes.md) |
 | thief-2 | [A stolen camp server could pose as another camp's, and keep its holds from coming into force](server-posed-as-another-camps.md) |
