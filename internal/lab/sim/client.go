@@ -166,15 +166,9 @@ func (c *crew) write(p *process) {
 	w.trace.detailf(c.name, "sends %d writes from %s to %s", len(c.unsure), c.unsure[0].ID, p.machine.label)
 	c.next(clientTimeout)
 	turn, wishes, offered := c.turn, c.wish(), false
-	var lacked []bayou.CSN
-	wishes.trying = func() { lacked = c.unshown(p) }
 	wishes.offered = func() {
-		owed := c.early
-		if p.log().View().Due() > 0 { // to put the write in its place, after its answer, may have lifted receipts
-			owed = lacked
-		}
 		if offered = true; c.turn == turn {
-			c.checkHas(p, c.unsure[0].ID, owed)
+			c.checkHas(p, c.unsure[0].ID)
 		}
 	}
 	wishes.refused = func(err error) {
@@ -209,9 +203,9 @@ func (c *crew) write(p *process) {
 
 // checkHas runs when a write's answer is taken from the tentative view. For a new write that is as
 // it is accepted, and otherwise once it is on disk.
-func (c *crew) checkHas(p *process, id string, early []bayou.CSN) {
+func (c *crew) checkHas(p *process, id string) {
 	c.checkSession(p, replica.Tentative)
-	c.checkEarly(p, replica.Tentative, early)
+	c.checkEarly(p, replica.Tentative)
 	if !p.hasOrForgot(p.log().View().Tentative(), id) && !c.mayHaveLost(p, id) {
 		p.violate("P5", "answers %s from a view without its write %s", c.name, id)
 	}
@@ -241,7 +235,7 @@ func (c *crew) answered(p *process, s *submission, results []replica.Result, off
 	case offered || s.final:
 		c.checkSession(p, replica.Committed)
 	case !results[0].Pending:
-		c.checkHas(p, results[0].ID, c.early)
+		c.checkHas(p, results[0].ID)
 		p.checkTentative()
 	}
 	for _, r := range results {
@@ -287,7 +281,7 @@ func (c *crew) readState(p *process, sv *replica.Service, view replica.View) err
 	}
 	c.world.trace.number(reader.Sum())
 	c.checkSession(p, view)
-	if c.checkEarly(p, view, c.early); view == replica.Tentative {
+	if c.checkEarly(p, view); view == replica.Tentative {
 		c.sawReceipts(p)
 	}
 	if c.owner != nil {

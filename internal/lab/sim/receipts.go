@@ -263,18 +263,13 @@ func (c *crew) sawReceipts(p *process) {
 	}
 }
 
-// unshown returns those of the crew's early results that a replica's view doesn't have as final.
-func (c *crew) unshown(p *process) []bayou.CSN {
-	return slices.DeleteFunc(slices.Clone(c.early), func(commit bayou.CSN) bool { return p.log().View().IsFinal(c.world.ledger.at(commit).Name) })
-}
-
 // checkEarly runs when the crew has been answered from a view. That must have all that it was given early.
-func (c *crew) checkEarly(p *process, view replica.View, early []bayou.CSN) {
+func (c *crew) checkEarly(p *process, view replica.View) {
 	reader := p.log().View().Tentative()
 	if view == replica.Committed {
 		reader = p.log().View().Committed()
 	}
-	for _, commit := range early {
+	for _, commit := range c.early {
 		e := c.world.ledger.at(commit)
 		if k, _ := reader.Lookup(e.ID); k.Commit != uint64(commit) && !(p.mayLack(e.ID) && reader.Forgot(e.ID) != state.No) {
 			p.violate("P4", "answers %s from a view without commit %d, %s, which it has been given%s%s", c.name, commit, e.ID, c.world.ledger.storyOf(e.ID), p.tailOf(e.ID))

@@ -27,7 +27,6 @@ type wishes struct {
 	// For the checks.
 	inOrder  bool       // the call is where its client's order puts it
 	ticketOf bayou.Name // the copy that gave the ticket, if that is known
-	trying   func()     // is called, if it is set, before each step that may accept the writes
 	offered  func()     // is called, if it is set, as the first write is accepted and answered
 
 	refused  func(error) // if it is set, it is called in place of the reply

@@ -53,9 +53,7 @@ func (p *process) advance(s *submission) error {
 	if fresh {
 		held = append(p.log().Tips(), namesIn(p.saved)...)
 		p.forgetTurnedAway(s.subs)
-		if s.tick = p.world.ledger.tick(); s.trying != nil {
-			s.trying()
-		}
+		s.tick = p.world.ledger.tick()
 	}
 	err := p.call(func(sv *replica.Service) (err error) {
 		wait, err = sv.Advance(s.call, p.world.now-s.came)
