@@ -61,11 +61,11 @@ Later sweeps found these, each in about one seed of 2,000.
 | A change that a receipt had woken was shown as committed. | mended |
 | A label amend made the breach `gap` read `same_site`. | mended |
 | A voter lists a change in open time, because its owner may count on a slot there, and a camp with a base doesn't. | It was the limit on revocations, under an older cause. |
-| A `pending` edit of a booking that was yet to be handed to its author is never followed by a change. | open |
+| A `pending` edit of a booking that was yet to be handed to its author is never followed by a change. | mended |
 | **Untold until the log comes:** a view skips the receipt of a `seen` whose mark is out of date. | [mended](merging-answers.md) |
 | **Untold until the log comes:** a receipt of another edit states a booking's row, and its book then runs as a tentative step and leaves no notice. | [mended](merging-answers.md) |
-| A lost book is revived after its loss was acknowledged, if a later mark has committed ahead of the book. | open |
-| `edited` names a dispatcher after many answers have become one, or so we think. | open |
+| A lost book is revived after its loss was acknowledged, if a later mark has committed ahead of the book. | mended |
+| `edited` names a dispatcher after many answers have become one, or so we think. | mended |
 
 The model was wrong, or the description silent, about as often. It had to learn that an amend may name itself, that a crew's `for` names nobody, that a note which is written again counts as new,
 that a rejected edit leaves no answer in a tentative view, that a view has an answer if it has a copy that shares it, and that a camp can't replace answers which it has forgotten.
@@ -93,8 +93,8 @@ These are the six, with `emberlab sim --mixed --seeds 1 --from SEED` at 45752bea
 | 181167, 181169 | A view with receipts lists no change of a book. Both look like the open fault of a row without its notice. |
 | 180935 | `edited` names the wrong author. |
 | 181594 | The judge was wrong, and is mended: the two copies of an urgent book for another give its owner one answer. |
-| 180163 | An express copy shares the answer of a write that the ledger has under another id. The run has a thief, whose twins may explain it. Not confirmed. |
-| 180568 | After two voters were restored, a voter that is outside the roster still lacks a commit's hash when all has settled. Not explained. |
+| 180163 | An express copy shares the answer of a write that the ledger has under another id. The judge was wrong: the replica held one of the thief's twins, and the ledger looked at the other. |
+| 180568 | After two voters were restored, a voter that is outside the roster still lacks a commit's hash when all has settled. The judge was wrong. That machine waits under a member's name and can ask nobody. When we removed the member, it was admitted and fetched the hash at once. |
 
 At 14a8ed10, seed 171647 shows the `pending` edit before a handover, 170968 the row without its notice, and 171791 the revival. At 7d25d236, seed 160764 shows the skipped receipt.
 
@@ -203,5 +203,65 @@ An edit at a camp that lacks the same device's previous edit can't replace that 
 ## Two of the first thousand seeds
 
 Seed 473 named the author of a release for a change that was an earlier author's labels. A change now names nobody once its owner has edited since.
-In seed 449 the check was wrong: a resource's first put had another spelling, and the check read its calendar only under the usual one. It now reads it under the id that the view has. Nobody else has read that change yet.
-A few seeds take minutes each. One stack sample was in `checkFinalRows`, which lists every change again for each receipt.
+In seed 449 the check was wrong: a resource's first put had another spelling, and the check read its calendar only under the usual one. It now reads it under the id that the view has.
+
+## After a second reading
+
+A second reader found seven checks looser than those that they had replaced. Somebody who wrote no product code tightened them.
+
+| check | now | planted bug, and the first seed that caught it |
+|-|-|-|
+| `was` could be anything that the name had ever been told. | It has the slots of the latest open answer that differs. | It shows the earliest: `--owners --restless`, 4 |
+| A replay on tables compared only outcomes and slots. | Each step is also replayed on a new overlay, and compared to the byte. | An offered result lacks its credentials: 1 |
+| The limit on revocations didn't ask when the theft was. | The limit has gone from the product, and the exemption with it. | A camp with a base lists no revocation: `--owners --restless --seasons`, 13, even before that |
+| A forgotten `if_version` ended the comparison with a voter. | The version must be a rejected write. The voter is then given the camp's verdict on that one edit, and all else is compared. | none |
+| Any alarm of a replaced machine was excused. | Only the one that says so is. That alarm hides the others in `status`, so this gains little. | none |
+| Several checks read a calendar under the usual spelling. | All read it under its stored id. | none |
+| `check/` skipped every later copy of a retry once the first might have committed. | Each late sending excuses one copy, which must record no result, or else be a stale one without a ticket. | A new lie alters a later copy, and is caught. |
+
+The stricter `was` found no fault in the product, but four holes in the model that the question "is it listed?" had almost never reached.
+A plant that makes voters ignore the hashes that they have asked for survived 80 seeds of `--rebuild`. Seeds hardly reach that path.
+
+### What the later sweeps found
+
+| fault in the product | seed and commit |
+|-|-|
+| A camp and a voter gave different causes for a write under another's id. | 1111 at 2e7a3339 |
+| `edited` named a dispatcher after many answers had become one. | 211318 at 2e7a3339 |
+| The receipt of a crew's `pending` cancel was not listed under another's tentative book. | 241623 at 1c3c4285 |
+| A revocation listed a change without a cause. We had asked for the speed-up that dropped the guard. | 250022 at 6e571a97 |
+| The receipt of a rejected cancel also took back the tentative amend below it. | 250023 at 6e571a97 |
+| Restored voters waited for ever after a new primary had committed its own removal. | 250356 at 6e571a97 |
+| Two servers' times waited in a flapping link, and dated commits 3.5 s back. | 260014 at 2fb858d8, merged with the main of that moment |
+| Two offices' candidates split the vote in step, ten terms in a row. | 300964 at 36c8314c |
+| A camp took a `pending` label edit of a forgotten book for past. | 301999 at 36c8314c |
+
+The judges were wrong more often than that. Each of these changes is for a second reader.
+
+| false alarm | change |
+|-|-|
+| A voter outside the roster lacked a hash. | It must have the commit on the list that it will ask for. Members must still have the hash. |
+| An express copy named the thief's other twin, and two twins differed only in a hold's secret. | The ledger picks the twin by its id, and by its result. |
+| A slow sync outlasted the mending, and raised its alarm. | The machine still counts as one whose disk was slowed. |
+| A put that was partly superseded went on to supersede an earlier put in that part. | The API was silent, and this is the safer reading. The model, the check and the API now say so. |
+| An edit seemed to replace the shared answer of a later edit in its batch. | It doesn't, which demands more. |
+| A mark or an edit seemed to replace answers that were not open in its view: a waiting `seen` had hidden them, the camp had forgotten them, or the booking was another's there. | Those are only possibly replaced. |
+| A different write under an edit's id counted as a second answer. | It is only possibly one. |
+| A receipt confirmed a row that had already overwritten a tentative edit, or rejected the book that a tentative cancel had ended. | Neither edit need show. |
+
+## What a seed costs
+
+A mixed seed took 2.6 s of a core on average. The checks were about 30% of that, and the rest is the replicas, with no function above 3%. These are processor seconds for seeds 1037 to 1048, each run once on a busy machine.
+
+| | seconds |
+|-|-|
+| 2e7a3339 | 21.5 |
+| `checkFinalRows` remembers the commit at which it found a row, and reads only the rows that it still seeks. This includes the new replay to the byte. | 18.4 |
+| With that, profile-guided optimization | 18.9 |
+| With that, `GOGC=1600` in place of 400 | 17.5 |
+| With that, no collection below 600 MiB | 16.9 |
+
+A worker now has 100 MiB of ballast, which does about the same as the last row and can't make a large seed thrash.
+
+**A wrong guess:** reading each change by its owner and time looked cheaper than listing them all. But every read scans all notices, and a seed with 25,000 commits spent 66 s there. Now the ninth read lists them all once.
+The slowest seed that we profiled, 329, was not in the checks at all. Half of its 176 s went on revocations, each of which unpacked every notice at every replica.
