@@ -33,6 +33,10 @@ const (
 	EventBooking EventKind = "booking"
 	// EventChanges says that the list which Follow.Changes selects is not as it was: read it again.
 	EventChanges EventKind = "changes"
+	// EventOwned says that a booking of the caller may not be as it was: read them again.
+	EventOwned EventKind = "owned"
+	// EventStatus gives the replica's status.
+	EventStatus EventKind = "status"
 )
 
 // An Event tells of a result or a booking that changed or became final.
@@ -41,6 +45,7 @@ type Event struct {
 	Result  Result
 	Booking Booking // in place of the result, for EventBooking
 	Tally   Tally   // likewise, for EventChanges
+	Status  *Status // likewise, for EventStatus
 	// Position resumes the stream after this event, at any replica. It begins with the number of
 	// the last commit that the stream has covered. The client adds it to its session, so
 	// that no later read goes back on the event.
@@ -60,6 +65,8 @@ type Follow struct {
 	// Changes, if set, also takes the place of the log. The stream has an EventChanges at its start,
 	// and whenever Client.Changes would yield something else for this filter.
 	Changes *Filter
+	// Owned asks for an EventOwned likewise, and Status for an EventStatus once a second.
+	Owned, Status bool
 
 	// Interrupted, if set, is told why each time that the stream breaks or can't be opened.
 	Interrupted func(error)
@@ -81,6 +88,12 @@ func (c *Client) Events(ctx context.Context, follow Follow, opts ...Option) iter
 		}
 		if follow.Changes != nil {
 			r.setFilter(*follow.Changes).query.Set("changes", "true")
+		}
+		if follow.Owned {
+			r.query.Set("owned", "true")
+		}
+		if follow.Status {
+			r.query.Set("status", "true")
 		}
 		pause := newBackOff()
 		for {
@@ -164,6 +177,8 @@ func readEvent(lines *bufio.Scanner) (Event, error) {
 				data = &event.Booking
 			case EventChanges:
 				data = &event.Tally
+			case EventStatus:
+				data = &event.Status
 			}
 			if err := json.Unmarshal(value, data); err != nil {
 				return Event{}, fmt.Errorf("event: %w", err)

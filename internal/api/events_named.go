@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"reflect"
+	"slices"
+	"sync"
 	"time"
 
 	"emberline/client"
@@ -16,43 +18,116 @@ import (
 // that differs from what it last sent. It looks at the state and not at the writes, so it makes
 // no difference who caused a change, or whether the client was connected at the time.
 type namedFeed struct {
-	*reader
-	view     replica.View
-	by       string // the reader's name
-	session  session.Session
-	writes   []string
-	bookings []string
-	watch    *changesWatch // or nil
+	*streamer
+	view        replica.View
+	by          string // the reader's name
+	session     session.Session
+	stale       bool
+	writes      []string // that it has not sent as committed
+	bookings    []string
+	watch       listWatch
+	owner       *subscription // nil unless the watch is of one owner
+	sendsStatus bool
+
+	lookAt, statusAt time.Time       // when each is next due
+	moved            <-chan struct{} // nil unless any move of the node calls for a look
+	cost             time.Duration   // of the last look
 
 	sentResults  map[string]client.Result
 	sentBookings map[string]client.Booking
 }
 
-func newNamedFeed(rd *reader, view replica.View, by string, session session.Session, writes, bookings []string, watch *changesWatch) *namedFeed {
-	return &namedFeed{
-		reader: rd, view: view, by: by, session: session, writes: writes, bookings: bookings, watch: watch,
-		sentResults: map[string]client.Result{}, sentBookings: map[string]client.Booking{},
+const (
+	// lookGapMin is long, because each look reads everything that is named.
+	lookGapMin = 100 * time.Millisecond
+	lookGapMax = client.KeepAlive
+	// readCost is about what a read costs the node, beside what it looks at.
+	readCost = 5 * time.Microsecond
+	// pollShare is the time that must pass for each unit of time that such looks hold the node's lock.
+	pollShare = 20
+)
+
+// A pollBudget keeps the looks that any move of the node calls for to a small share of its lock. More
+// streams, or longer lists, make their events later and never slow the commits.
+type pollBudget struct {
+	mu   sync.Mutex
+	free time.Time // when the next look may start
+}
+
+// reserve returns the time for a look of some cost.
+func (b *pollBudget) reserve(cost time.Duration) time.Time {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	turn := time.Now().Add(min(max(time.Until(b.free), lookGapMin), lookGapMax))
+	b.free = turn.Add(pollShare * cost)
+	return turn
+}
+
+func (f *namedFeed) wait(ctx context.Context, deadline time.Time) {
+	var woken chan struct{}
+	if f.owner != nil {
+		woken = f.owner.wake
+	}
+	rest := min(time.Until(deadline), time.Until(f.lookAt))
+	if f.sendsStatus {
+		rest = min(rest, time.Until(f.statusAt))
+	}
+	select {
+	case <-woken:
+		f.lookAt = time.Time{}
+	case <-f.moved:
+		f.lookAt, f.moved = f.polls.reserve(f.cost), nil
+	case <-time.After(rest):
+	case <-ctx.Done():
 	}
 }
 
-// pause is long, because each step reads everything that is named.
-func (*namedFeed) pause() time.Duration { return 100 * time.Millisecond }
+func (f *namedFeed) step(_ context.Context, out *stream) (more bool, err error) {
+	if time.Until(f.lookAt) <= 0 {
+		f.watcher.turn.Lock()
+		f.lookAt, f.moved = time.Now().Add(lookGapMax), f.node.Moved() // taken first, so that nothing slips in before the wait
+		f.watcher.turn.Unlock()
+		if err := f.look(out); err != nil && !isBehind(err) {
+			return false, err
+		} else if err == nil && f.owner != nil && !f.stale && len(f.writes)+len(f.bookings) == 0 {
+			f.moved = nil
+		}
+	}
+	if !f.sendsStatus || time.Until(f.statusAt) > 0 {
+		return false, nil
+	}
+	f.statusAt = time.Now().Add(statusEvery)
+	status, err := f.status.get()
+	if err != nil {
+		return false, err
+	}
+	return false, out.add(client.EventStatus, status)
+}
 
-// step sends results before bookings, so that the last word on a booking is how it stands now.
-func (f *namedFeed) step(ctx context.Context, out *stream) (more bool, err error) {
-	for i := 0; i < len(f.writes) && err == nil; i++ {
-		err = f.sendResult(out, f.writes[i])
+// look sends results before bookings, so that the last word on a booking is how it stands now.
+func (f *namedFeed) look(out *stream) error {
+	var news uint64
+	if f.cost = readCost * time.Duration(1+len(f.writes)); f.owner != nil {
+		news = f.owner.news.Load()
+		defer func() { f.owner.cost.Store(int64(f.cost)) }()
 	}
-	if err == nil {
-		err = f.sendBookings(out)
+	for _, id := range f.writes {
+		if err := f.sendResult(out, id); err != nil {
+			return err
+		}
 	}
-	if err == nil && f.watch != nil {
-		err = f.watch.step(ctx, out, &f.session, f.view)
+	f.writes = slices.DeleteFunc(f.writes, func(id string) bool { return f.sentResults[id].State == client.Committed })
+	changed, err := f.read()
+	if err != nil {
+		return err
 	}
-	if isBehind(err) {
-		return false, nil // the node says when it has moved
+	for i := range changed {
+		out.follow(f.session)
+		if err := out.add(client.EventBooking, &changed[i]); err != nil {
+			return err
+		}
 	}
-	return false, err
+	return f.watch.send(out, f.session, news)
 }
 
 func (f *namedFeed) sendResult(out *stream, id string) error {
@@ -73,10 +148,12 @@ func (f *namedFeed) sendResult(out *stream, id string) error {
 	return out.addResult(&record.Result)
 }
 
-func (f *namedFeed) sendBookings(out *stream) error {
-	var changed []client.Booking
-	err := f.node.Read(noWait, &f.session, f.view, func(view state.Reader) {
-		now := f.now()
+// read returns the named bookings that differ from what was sent, and lets the watch look.
+func (f *namedFeed) read() (changed []client.Booking, err error) {
+	f.watcher.turn.Lock()
+	defer f.watcher.turn.Unlock()
+	err = f.node.Read(noWait, &f.session, f.view, func(view state.Reader) {
+		began, now := time.Now(), f.reads.now()
 		for _, id := range f.bookings {
 			if b, found := bookingOf(view, id, now); !found {
 				delete(f.sentBookings, id)
@@ -84,10 +161,8 @@ func (f *namedFeed) sendBookings(out *stream) error {
 				f.sentBookings[id], changed = b, append(changed, b)
 			}
 		}
+		f.watch.look(view, now)
+		f.cost += time.Since(began)
 	})
-	for i := 0; i < len(changed) && err == nil; i++ {
-		out.follow(f.session)
-		err = out.add(client.EventBooking, &changed[i])
-	}
-	return err
+	return changed, err
 }

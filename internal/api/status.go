@@ -26,7 +26,9 @@ func (o *operator) getHealth(*call) (any, error) {
 	return &health{Status: "ok"}, o.node.Err()
 }
 
-func (o *operator) getStatus(*call) (any, error) {
+func (o *operator) getStatus(*call) (any, error) { return o.status(), nil }
+
+func (o *operator) status() *client.Status {
 	st := o.node.Status()
 	answer := &client.Status{
 		Replica: st.Replica, Site: st.Site, Role: st.Role,
@@ -59,5 +61,5 @@ func (o *operator) getStatus(*call) (any, error) {
 			Site: site.Name, Heard: site.Heard, SilentS: site.Silent.Seconds(), Lag: uint64(site.Lag), Backlog: site.Backlog,
 		})
 	}
-	return answer, nil
+	return answer
 }

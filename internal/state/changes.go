@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 
@@ -65,11 +66,8 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 		}
 	}
 
-	owners, ownerBits := v.names.owners.matching(f.Labels), uint64(math.MaxUint64)
-	if f.Owner != "" {
-		ownerBits = ownerBit(f.Owner)
-	}
-	for p := range v.rows.postings(ownerBits) {
+	owners := v.selection(f.Labels)
+	for p := range v.postingsIn(owners) {
 		for h := range heads(p.notices) {
 			if h.kind.IsChange() && h.span.Overlaps(f.Window) && (owners.has(h.owner) || v.mayMatch(f.Labels, p.key, h)) {
 				touched := p.touched != 0 && p.touched&ownerBit(v.names.owners.name(h.owner)) != 0
@@ -153,7 +151,19 @@ func (v *view) mayMatch(want Labels, k key, h noticeHead) bool {
 
 // eachStranded calls f once for each booking of these owners that holds a resource which is out of
 // service within a window.
-func (v *view) eachStranded(owners ownerSet, within Window, f func(k key, r record, span Window, slots []grant)) {
+func (v *view) eachStranded(owners selection, within Window, f func(k key, r record, span Window, slots []grant)) {
+	if len(owners) > 0 && owners[0].bookings.count <= claimCost*len(v.fleet.members) {
+		for k, r := range v.holdersIn(owners) {
+			if !r.is(several) && !v.fleet.members[r.firstSlot().resource].downDuring(Window{r.start, MinuteMax}) {
+				continue
+			}
+			stranded := func(g grant) bool { return g.Overlaps(within) && v.fleet.members[g.resource].downDuring(g.Window) }
+			if slots := v.slotsOf(k, r); slices.ContainsFunc(slots, stranded) {
+				f(k, r, spanOf(slots), slots)
+			}
+		}
+		return
+	}
 	var claims []claim
 	var grants []grant
 	var order []uint64 // a key, then the index of its grant
@@ -173,14 +183,37 @@ func (v *view) eachStranded(owners ownerSet, within Window, f func(k key, r reco
 			continue
 		}
 		slots := grants[uint32(item):][:1]
-		if r.mayHaveSeveral() {
+		if r.is(several) {
 			slots = v.slotsOf(k, r)
 		}
-		span := slots[0].Window
-		for _, g := range slots {
-			span = Window{min(span.Start, g.Start), max(span.End, g.End)}
+		f(k, r, spanOf(slots), slots)
+	}
+}
+
+func spanOf(slots []grant) Window {
+	span := slots[0].Window
+	for _, g := range slots {
+		span = span.Spanning(g.Window)
+	}
+	return span
+}
+
+// postingsIn yields at least those that have a change which a selection may want.
+func (v *view) postingsIn(s selection) iter.Seq[posting] {
+	if len(s) == 0 {
+		return v.postings
+	}
+	keys := slices.Collect(s[0].notices.all)
+	if s[0].kind != byOwner && v.Base() != 0 { // see mayMatch
+		keys = slices.AppendSeq(keys, s[0].find("").notices.all)
+		slices.Sort(keys)
+	}
+	return func(yield func(posting) bool) {
+		for _, k := range slices.Compact(keys) {
+			if !yield(v.rows.posting(k)) {
+				return
+			}
 		}
-		f(k, r, span, slots)
 	}
 }
 

@@ -172,33 +172,6 @@ func (c *chunk) unpack(records *[chunkSize]record) {
 	}
 }
 
-// bookings yields the records of some owners' active bookings, without their order and version.
-func (c *chunk) bookings(owners ownerSet) iter.Seq2[key, record] {
-	return func(yield func(key, record) bool) {
-		if c.plain != nil {
-			for i := range c.plain {
-				if r := &c.plain[i]; r.is(active) && owners.has(r.owner) && !yield(key(i), *r) {
-					return
-				}
-			}
-			return
-		}
-		ownerOf, bitsOf, startOf, size := c.columns[recordOwner], c.columns[recordBits], c.columns[recordStart], int(c.rowBytes)
-		for i, rows := key(0), c.rows; len(rows) > rowPadding; i++ {
-			if c.shelved.has(i) {
-				continue
-			}
-			row := rows
-			if rows = rows[size:]; !owners.has(owner(ownerOf.get(row))) {
-				continue
-			}
-			if r := (record{start: Minute(startOf.get(row)), bits: bitsOf.get(row)}); r.is(active) && !yield(i, r) {
-				return
-			}
-		}
-	}
-}
-
 // wantsShelving reports whether enough of a packed chunk is dead to pay for packing it again.
 // The least is also what bounds the batches that a lookup may have to read.
 func (c *chunk) wantsShelving() bool {

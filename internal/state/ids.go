@@ -61,6 +61,9 @@ func (t *idTable) clone() *idTable {
 	return &c
 }
 
+// count returns how many keys have been set aside.
+func (t *idTable) count() int { return len(t.pages) * pageSize }
+
 // splitID takes apart CLIENT:COUNTER, if the counter is written as strconv would write it.
 func splitID(id string) (client string, counter uint64, ok bool) {
 	colon := len(id) - 1

@@ -100,6 +100,7 @@ func (o *Overlay) Undo(keep int) {
 		o.sum, o.passed[s.before.Stream], o.granted, o.vacated = s.sum, s.before.Seq, o.granted[:s.granted], o.vacated[:s.vacated]
 		u.steps, u.replaced, u.reversals = u.steps[:len(u.steps)-1], u.replaced[:s.replaced], u.reversals[:s.reversals]
 	}
+	o.reindex()
 }
 
 func (o *Overlay) restore(had *replacement) {

@@ -3,8 +3,6 @@ package state
 import (
 	"slices"
 	"strings"
-
-	"emberline/internal/fold"
 )
 
 // An owner stands for the name that owns a booking, together with the crew and the incident that
@@ -20,14 +18,6 @@ type Labels struct{ Owner, Crew, Incident string }
 type labelRow struct {
 	Labels
 	maker, noted string
-}
-
-// matcher returns a test for the labels that a filter selects. An empty label matches any, and a crew or an incident any spelling.
-func (want Labels) matcher() func(Labels) bool {
-	crew, incident := fold.Key(want.Crew), fold.Key(want.Incident)
-	return func(l Labels) bool {
-		return (want.Owner == "" || want.Owner == l.Owner) && (crew == "" || fold.HasKey(l.Crew, crew)) && (incident == "" || fold.HasKey(l.Incident, incident))
-	}
 }
 
 // anybody includes every name. It is whose booking a dispatcher cancels ahead.
@@ -46,6 +36,7 @@ const (
 // An ownerTable gives numbers to names, for good. A write adds at most two.
 type ownerTable struct {
 	names dictionary[owner] // by owner, less one
+	index listIndex
 }
 
 func newOwnerTable() *ownerTable { return &ownerTable{} }
@@ -92,23 +83,6 @@ func (t *ownerTable) unpack(o owner) (l labelRow) {
 	}
 	l.Crew, l.Incident = in.Text(), in.Rest()
 	return l
-}
-
-// An ownerSet says of each owner whether it is wanted. If it is nil, all are.
-type ownerSet []bool
-
-func (s ownerSet) has(o owner) bool { return s == nil || s[o] }
-
-func (t *ownerTable) matching(want Labels) ownerSet {
-	if want == (Labels{}) {
-		return nil
-	}
-	matches := want.matcher()
-	set := make(ownerSet, t.names.len()+1)
-	for o := range set {
-		set[o] = matches(t.labels(owner(o)))
-	}
-	return set
 }
 
 // ownerBit stands for a name in a small filter, which it shares with one name in 64.

@@ -19,11 +19,10 @@ const (
 )
 
 type boardPage struct {
-	keys   uint64 // a bit for each key that has a row
-	owners uint64 // has the ownerBit of each owner that ever had a notice here
-	rows   []byte // a text for each of those keys, unless its row is kept apart
-	apart  *rowsApart
-	owned  bool // otherwise a fork may see rows and apart
+	keys  uint64 // a bit for each key that has a row
+	rows  []byte // a text for each of those keys, unless its row is kept apart
+	apart *rowsApart
+	owned bool // otherwise a fork may see rows and apart
 }
 
 type rowsApart struct {
@@ -88,7 +87,7 @@ func (b board) page(k key) *boardPage {
 
 func (p *boardPage) has(k key) bool { return p.keys>>(k%boardPageSize)&1 != 0 }
 
-func (b *board) set(k key, row []byte, ownerBit uint64, spare *spareRows) {
+func (b *board) set(k key, row []byte, spare *spareRows) {
 	for int(k/boardPageSize) >= len(*b) {
 		*b = append(*b, boardPage{owned: true})
 	}
@@ -106,7 +105,7 @@ func (b *board) set(k key, row []byte, ownerBit uint64, spare *spareRows) {
 		p.apart.set(bit, row, spare)
 	}
 	if p.keys &^= bit; len(row) > 0 {
-		p.keys, p.owners = p.keys|bit, p.owners|ownerBit
+		p.keys |= bit
 	}
 }
 
@@ -168,12 +167,12 @@ func (s *spareRows) take(length int) []byte {
 	return slices.Grow([]byte(nil), steps*spareStep)[:length]
 }
 
-// all yields the rows of the pages that are wanted.
-func (b board) all(wanted func(*boardPage) bool) iter.Seq2[key, string] {
+// all yields the rows in the order of their keys.
+func (b board) all() iter.Seq2[key, string] {
 	return func(yield func(key, string) bool) {
 		for n := range b {
 			p := &b[n]
-			if p.keys == 0 || !wanted(p) {
+			if p.keys == 0 {
 				continue
 			}
 			for keys, in := p.keys, ReadRow(frozen(p.rows)); keys != 0; keys &= keys - 1 {
@@ -196,7 +195,6 @@ func (t *tape) board(b *board) {
 		if t.long(&p.keys); p.keys == 0 {
 			return
 		}
-		t.long(&p.owners)
 		t.bytes(&p.rows)
 		apart := p.keysApart()
 		if t.long(&apart); t.loading {
@@ -228,7 +226,7 @@ type extraKey struct {
 
 func (t *Tables) extra(kind extraKind, k key) string { return t.extras[kind].get(k) }
 
-func (t *Tables) setExtra(kind extraKind, k key, row []byte) { t.extras[kind].set(k, row, 0, &t.spare) }
+func (t *Tables) setExtra(kind extraKind, k key, row []byte) { t.extras[kind].set(k, row, &t.spare) }
 
 func (o *Overlay) extra(kind extraKind, k key) string {
 	if row, ok := o.extras[extraKey{kind, k}]; ok {

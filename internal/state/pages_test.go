@@ -21,7 +21,7 @@ func TestBoardAgreesWithAMap(t *testing.T) {
 	for step := range 30_000 {
 		k := key(rng.IntN(oneOf(rng, 2, 5, 40) * boardPageSize))
 		row := strings.Repeat(fmt.Sprint(step, " "), oneOf(rng, 0, 0, 1, 2, 18, rng.IntN(60)))
-		if now.set(k, []byte(row), 0, &spare); row == "" {
+		if now.set(k, []byte(row), &spare); row == "" {
 			delete(now.want, k)
 		} else {
 			now.want[k] = row
@@ -31,7 +31,7 @@ func TestBoardAgreesWithAMap(t *testing.T) {
 		}
 	}
 	for _, c := range append(forks, now) {
-		equal(t, "rows", maps.Collect(c.all(func(*boardPage) bool { return true })), c.want)
+		equal(t, "rows", maps.Collect(c.all()), c.want)
 	}
 }
 

@@ -92,7 +92,7 @@ func (t *Tables) doubtRevoked(rev *Revocation) {
 	}
 	var suspects []finding
 	var n Notice
-	for p := range t.postings(^uint64(0)) {
+	for p := range t.postings {
 		for h := range heads(p.notices) {
 			in, name := ReadRow(h.rest), t.names.owners.name(h.owner)
 			if in.noticeBody(&n, t.names.sources); slices.ContainsFunc(n.Answers, func(a Answer) bool { return rev.barsGiven(a.To, name) != CauseNone }) {

@@ -23,6 +23,7 @@ type Tables struct {
 
 	turnedAway turnedAway
 	former     []FormerHold
+	changedAt  []uint64 // by group of owners, the last commit that changed one of its rows; see activity.go
 
 	spare  spareRows
 	change change
@@ -60,6 +61,7 @@ func (t *Tables) Fork() *Tables {
 		fork.extras[kind] = b.fork()
 	}
 	fork.clients, fork.turnedAway = maps.Clone(t.clients), maps.Clone(t.turnedAway)
+	fork.indexed, fork.changedAt = t.indexed, slices.Clone(t.changedAt)
 	fork.season, fork.forgotten, fork.former = t.season, t.forgotten, slices.Clip(t.former)
 	return fork
 }
@@ -68,6 +70,7 @@ func (t *Tables) Fork() *Tables {
 // neither side ever writes to what they still share.
 func (t *Tables) Detach() *Tables {
 	fork := t.Fork()
+	fork.indexed = listIndex{}
 	fork.names = &names{t.names.ids.clone(), t.names.owners.clone(), t.names.tagLists.clone(), t.names.sources.clone()}
 	return fork
 }
@@ -143,6 +146,7 @@ func (t *Tables) appendClaims(claims []claim, n resourceNumber, w Window, limit 
 func (t *Tables) setRecord(k key, r record) { t.ledger.set(k, r) }
 
 func (t *Tables) setBooking(k key, r record, released, granted []grant) {
+	t.noteBooking(k, r.owner, released, granted)
 	for _, g := range released {
 		t.calendars[g.resource].remove(g.Start)
 	}

@@ -24,30 +24,23 @@ func (p *phone) showPage(ctx context.Context, age time.Duration) {
 			}
 		})
 	}
-	var outdated atomic.Bool
+	var outdated, listsChanges atomic.Bool
 	readMine := func() {
 		outdated.Store(false)
 		p.skim(ctx, "/v1/bookings?mine=true&limit=20&from="+time.Now().UTC().Truncate(time.Minute).Format(time.RFC3339))
 	}
 
-	var pulse progress
-	every(time.Second, func() {
-		p.ask(ctx, func(ctx context.Context) error {
-			status, err := p.api.Status(ctx)
-			if now := progressOf(status); now != pulse {
-				pulse = now
-				outdated.Store(true)
-			}
-			return err
-		})
-	})
 	every(30*time.Second, func() { outdated.Store(true) })
 	every(time.Second, func() {
 		if outdated.Load() {
 			readMine()
 		}
 	})
-	every(time.Minute, func() { p.skim(ctx, "/v1/resources?limit=10000") })
+	every(time.Minute, func() {
+		if listsChanges.Load() {
+			p.skim(ctx, "/v1/resources?limit=10000")
+		}
+	})
 
 	changed := make(chan struct{}, 1)
 	reread := func() {
@@ -57,27 +50,33 @@ func (p *phone) showPage(ctx context.Context, age time.Duration) {
 		}
 	}
 	every(2*time.Second, func() {
-		for range p.api.Events(ctx, client.Follow{Changes: &client.Filter{Mine: true}}) {
-			reread()
+		for event := range p.api.Events(ctx, client.Follow{Changes: &client.Filter{Mine: true}, Owned: true, Status: true}) {
+			switch event.Kind {
+			case client.EventStatus:
+			case client.EventOwned:
+				outdated.Store(true)
+			default:
+				reread()
+			}
 		}
 	})
-	every(time.Second, func() {
+	readChanges := func(ctx context.Context) error {
+		changes, err := client.Collect(p.api.Changes(ctx, client.Filter{Mine: true}, client.PageSize(10_000)))
+		listsChanges.Store(len(changes) > 0)
+		p.show(changes)
+		return err
+	}
+	every(time.Second/2, func() {
 		select {
 		case <-ctx.Done():
 		case <-changed:
-			if p.ask(ctx, p.readChanges) {
+			if p.ask(ctx, readChanges) {
 				readMine()
 			} else {
 				reread()
 			}
 		}
 	})
-}
-
-func (p *phone) readChanges(ctx context.Context) error {
-	changes, err := client.Collect(p.api.Changes(ctx, client.Filter{Mine: true}, client.PageSize(10_000)))
-	p.show(changes)
-	return err
 }
 
 // skim takes an answer as a browser would, but spares the test machine the work of reading it.

@@ -118,7 +118,7 @@ export async function listen(params, stop, onEvent) {
     const texts = (rest + value).split('\n\n');
     rest = texts.pop();
     for (const [, id, kind, data] of texts.map((text) => text.match(/^id: (.*)\nevent: (.*)\ndata: (.*)$/s)).filter(Boolean)) {
-      advance([shown], id); // an event's id is a session token, which covers those of the events before it
+      if (id !== shown) advance([shown], id); // an event's id is a session token, which covers those of the events before it
       shown = id;
       onEvent(kind, JSON.parse(data));
     }

@@ -22,5 +22,5 @@ export function giveUpTurn() {
   if (hasTurn()) settings.remove('listener');
 }
 
-// A message on this channel says that the list of changes is to be read again.
+// A message on this channel names a list that is to be read again.
 export const otherTabs = new BroadcastChannel(settings.prefix);

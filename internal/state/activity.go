@@ -1,0 +1,100 @@
+package state
+
+import (
+	"github.com/cespare/xxhash/v2"
+)
+
+// Activity tells a watcher whose lists are worth another look. Its numbers mean something only within one process.
+type Activity struct {
+	// Owners has a number for each name that was asked about. It differs if one of that name's bookings or notices does.
+	Owners []uint64
+	// Shared differs if anybody's list may, as after an outage or an archive.
+	Shared uint64
+}
+
+// Activity implements Reader.
+func (t *Tables) Activity(owners []string) Activity { return t.activity(owners, t, nil) }
+
+// Activity implements Reader. An overlay is built again and again with the same rows, so it goes by what those say.
+func (o *Overlay) Activity(owners []string) Activity {
+	x := o.labelIndex(byOwner)
+	sums := make([]uint64, x.groups())
+	for v := range o.versions.all {
+		if !v.hasRow() {
+			continue
+		}
+		sum, last := mix(uint64(v.key)<<32|uint64(v.version), uint64(v.status)<<32|uint64(v.bits&(tentative|touched))), v.key
+		if v.version != 0 {
+			last = key(v.version - 1)
+		}
+		if o.forecast.covered[last] {
+			sum++
+		}
+		for _, g := range o.grantedTo(v) {
+			sum = mix(sum+uint64(g.resource), uint64(g.Start)<<32|uint64(g.End))
+		}
+		sums[x.groupOf(v.owner).number] += sum
+	}
+	for _, p := range o.board {
+		for h := range heads(p.notices) {
+			sums[x.groupOf(h.owner).number] += mix(xxhash.Sum64String(p.notices)+p.touched, uint64(p.key))
+		}
+	}
+	return o.activity(owners, o.base, sums)
+}
+
+func mix(a, b uint64) uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	h := ((a^a>>32)*odd + b) * odd
+	return h ^ h>>29
+}
+
+func (v *view) activity(owners []string, t *Tables, overlaid []uint64) Activity {
+	x, a := v.labelIndex(byOwner), Activity{Owners: make([]uint64, len(owners)), Shared: mix(v.season.Commit, v.Base())}
+	for i, name := range owners {
+		n := x.find(name).number
+		for _, byGroup := range [...][]uint64{t.changedAt, overlaid} {
+			if uint(n) < uint(len(byGroup)) {
+				a.Owners[i] += byGroup[n]
+			}
+		}
+	}
+	for n, w := range v.downtimes() {
+		out := v.outageOf([]grant{{Window: w, resource: n}})
+		a.Shared += mix(uint64(n)<<32|uint64(out.hash), uint64(flagIf(out.tentative, 1)))
+	}
+	return a
+}
+
+// noteChange records that the commit at hand changes one of an owner's rows.
+func (t *Tables) noteChange(x *labelIndex, o owner) {
+	n := x.groupOf(o).number
+	for n >= len(t.changedAt) {
+		t.changedAt = append(t.changedAt, 0)
+	}
+	t.changedAt[n] = t.head + 1
+}
+
+// noteBooking is called before a booking gets a record and slots.
+func (t *Tables) noteBooking(k key, o owner, released, granted []grant) {
+	index := &t.names.owners.index
+	index.noteBooking(k, o, granted)
+	if x := index.labels[byOwner]; x != nil {
+		if t.noteChange(x, o); len(released) > 0 {
+			t.noteChange(x, t.holder(k).owner)
+		}
+	}
+}
+
+// noteNotices is called before a key gets these notices.
+func (t *Tables) noteNotices(k key, notices string) {
+	index := &t.names.owners.index
+	index.noteNotices(k, notices)
+	if x := index.labels[byOwner]; x != nil {
+		for _, rows := range [...]string{t.board.get(k), notices} {
+			for h := range heads(rows) {
+				t.noteChange(x, h.owner)
+			}
+		}
+	}
+}

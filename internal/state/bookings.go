@@ -1,0 +1,152 @@
+package state
+
+import (
+	"iter"
+	"math"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// A bookingSearch finds one page of bookings. There are three sources of candidates, which all give the same page.
+type bookingSearch struct {
+	*view
+	Filter
+	selection selection
+	resources map[resourceNumber]bool // nil for all
+	lengths   *slotLengths
+	list      *shortlist[key]
+}
+
+// claimCost is how many keys of the index can be checked in the time of one claim or calendar, since those lie at random.
+const claimCost = 4
+
+// Bookings implements Reader.
+func (v *view) Bookings(f Filter, after Cursor, limit int) (page []Booking, next *Cursor) {
+	s := bookingSearch{view: v, Filter: f, selection: v.selection(f.Labels), lengths: v.slotLengths(), list: newShortlist(after, limit, v.names.ids.id)}
+	if len(f.Resources) > 0 {
+		s.resources = map[resourceNumber]bool{}
+	}
+	for _, id := range f.Resources {
+		if n, ok := v.fleet.numbers.find(id); ok {
+			s.resources[n] = true
+		}
+	}
+	budget := v.names.ids.count() / claimCost
+	if len(s.selection) > 0 {
+		budget = s.selection[0].bookings.count / claimCost
+	}
+	if !s.byCalendars(budget) {
+		if s.list = newShortlist(after, limit, v.names.ids.id); len(s.selection) > 0 {
+			s.among(v.holdersIn(s.selection))
+		} else {
+			s.among(v.holders(s.orders))
+		}
+	}
+	keys, next := s.list.page()
+	for _, k := range keys {
+		page = append(page, v.booking(v.names.ids.id(k), k, v.rows.record(k)))
+	}
+	return page, next
+}
+
+func (s *bookingSearch) counts(n resourceNumber) bool { return s.resources == nil || s.resources[n] }
+
+// byCalendars reads each calendar only as far as the page can reach. It gives up once it has looked at so many claims and calendars.
+func (s *bookingSearch) byCalendars(budget int) bool {
+	rest := s.Window
+	if s.resources == nil {
+		budget -= len(s.fleet.members)
+	}
+	if !s.Steady {
+		rest.Start = Minute(min(max(uint64(rest.Start), s.list.after.Rank), uint64(rest.End)))
+	} else if s.resources == nil && (s.Start == 0 || s.End == MinuteMax) {
+		return false // it would have to read most of every calendar
+	}
+	var claims []claim
+	for n := resourceNumber(0); int(n) < len(s.fleet.members) && budget >= 0; n++ {
+		for w, batch := rest, 2; s.counts(n) && w.Start < w.End && budget >= 0; batch = min(2*batch, 256) {
+			claims = s.rows.appendClaims(claims[:0], n, w, batch)
+			for _, c := range claims {
+				if s.Steady || s.list.wants(uint64(c.Start)) {
+					s.considerClaim(n, c)
+					budget--
+				}
+			}
+			if len(claims) < batch || !s.Steady && uint64(claims[batch-1].End) > s.list.bound {
+				break
+			}
+			w.Start = claims[batch-1].End
+		}
+	}
+	return budget >= 0
+}
+
+func (s *bookingSearch) considerClaim(n resourceNumber, c claim) {
+	r := s.rows.holder(c.booking)
+	if !s.selection.has(r.owner) {
+		return
+	}
+	if r.is(several) {
+		if first, _ := s.firstInWindow(c.booking, r); first.resource != n || first.Start != c.Start {
+			return
+		}
+	}
+	s.list.add(s.rank(c.booking, r, c.Start), c.booking)
+}
+
+// among looks at some active bookings. Most are ruled out by their records alone.
+func (s *bookingSearch) among(holders iter.Seq2[key, record]) {
+	for k, r := range holders {
+		only := r.firstSlot()
+		switch {
+		case r.is(several):
+		case only.start >= s.End || !s.lengths.mayReach(only, s.Start) || !s.list.wants(s.rank(k, r, only.start)) || !s.counts(only.resource):
+			continue
+		case only.start >= s.Start:
+			s.list.add(s.rank(k, r, only.start), k)
+			continue
+		}
+		if first, ok := s.firstInWindow(k, r); ok {
+			s.list.add(s.rank(k, r, first.Start), k)
+		}
+	}
+}
+
+// firstInWindow returns the slot whose place a booking takes in the list.
+func (s *bookingSearch) firstInWindow(k key, r record) (first grant, ok bool) {
+	for _, g := range s.slotsOf(k, r) {
+		if s.counts(g.resource) && g.Overlaps(s.Window) && (!ok || g.Start < first.Start || g.Start == first.Start && g.resource < first.resource) {
+			first, ok = g, true
+		}
+	}
+	return first, ok
+}
+
+// steadyFinal is added to a commit for a rank.
+const steadyFinal = 1 << 32
+
+// rank orders a steady list by the commits that made the bookings. Those that have none yet come first, so a booking
+// can only move ahead of a reader, and never behind.
+func (s *bookingSearch) rank(k key, r record, start Minute) uint64 {
+	if !s.Steady {
+		return uint64(start)
+	} else if r.is(known) && !r.is(tentative) {
+		return steadyFinal + uint64(r.order)
+	}
+	return xxhash.Sum64String(s.names.ids.id(k)) >> 32
+}
+
+// orders returns the first and the last commit whose booking may still get onto the page.
+func (s *bookingSearch) orders() (from, to uint32) {
+	if !s.Steady {
+		return anyOrder()
+	}
+	commit := func(rank uint64) uint32 { return uint32(min(max(rank, steadyFinal)-steadyFinal, math.MaxUint32)) }
+	return commit(s.list.after.Rank), commit(s.list.bound)
+}
+
+// slotsOf returns the slots of k in scratch space.
+func (v *view) slotsOf(k key, r record) []grant {
+	v.slots = v.rows.appendSlots(v.slots[:0], k, r)
+	return v.slots
+}

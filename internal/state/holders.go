@@ -1,0 +1,155 @@
+package state
+
+import (
+	"iter"
+	"maps"
+	"math"
+)
+
+// listRows is how lists read the rows of Tables or an Overlay. A holder is a booking that has slots. Its record
+// has the first of them, and is never on the shelf.
+type listRows interface {
+	// holder returns a record that is not active for any other key.
+	holder(k key) record
+
+	// These leave out the tables below an overlay, and have no order. ownHolders may also leave out
+	// the bookings whose commits are outside a range, which it asks for now and then.
+	ownHolders(orders func() (from, to uint32)) iter.Seq2[key, record]
+	ownPostings() iter.Seq[posting]
+	ownSlots() iter.Seq2[resourceNumber, Window]
+}
+
+func anyOrder() (from, to uint32) { return 0, math.MaxUint32 }
+
+// holders is ownHolders with the tables below.
+func (v *view) holders(orders func() (from, to uint32)) iter.Seq2[key, record] {
+	return func(yield func(key, record) bool) {
+		if o, overlaid := v.rows.(*Overlay); overlaid {
+			for k, r := range o.base.ownHolders(orders) {
+				if o.version(k) == nil && !yield(k, r) {
+					return
+				}
+			}
+		}
+		v.rows.ownHolders(orders)(yield)
+	}
+}
+
+// postings is ownPostings with the tables below.
+func (v *view) postings(yield func(posting) bool) {
+	if o, overlaid := v.rows.(*Overlay); overlaid {
+		for p := range o.base.ownPostings() {
+			if _, hidden := o.board[p.key]; !hidden && !yield(p) {
+				return
+			}
+		}
+	}
+	v.rows.ownPostings()(yield)
+}
+
+func (t *Tables) holder(k key) record {
+	if t.ledger.isShelved(k) {
+		return record{}
+	}
+	return t.ledger.get(k)
+}
+
+func (t *Tables) ownHolders(orders func() (from, to uint32)) iter.Seq2[key, record] {
+	return func(yield func(key, record) bool) {
+		for n := range t.ledger.chunks {
+			for i, r := range t.ledger.chunks[n].holders(orders()) {
+				if !yield(key(n*chunkSize)+i, r) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// holders yields those whose order is zero or within a range.
+func (c *chunk) holders(from, to uint32) iter.Seq2[key, record] {
+	return func(yield func(key, record) bool) {
+		if c.plain != nil {
+			for i := range c.plain {
+				if r := &c.plain[i]; r.is(active) && !yield(key(i), *r) {
+					return
+				}
+			}
+			return
+		}
+		orderOf, size := c.columns[recordOrder], int(c.rowBytes)
+		for i, rows := key(0), c.rows; len(rows) > rowPadding; i++ {
+			if c.shelved.has(i) {
+				continue
+			}
+			if order := orderOf.get(rows); order-from <= to-from || order == 0 {
+				if r := c.read(rows); r.is(active) && !yield(i, r) {
+					return
+				}
+			}
+			rows = rows[size:]
+		}
+	}
+}
+
+func (t *Tables) ownPostings() iter.Seq[posting] {
+	return func(yield func(posting) bool) {
+		for k, notices := range t.board.all() {
+			if !yield(posting{key: k, notices: notices}) {
+				return
+			}
+		}
+	}
+}
+
+func (t *Tables) ownSlots() iter.Seq2[resourceNumber, Window] {
+	return func(yield func(resourceNumber, Window) bool) {
+		for n := range t.calendars {
+			for c := range t.calendars[n].during(Window{End: MinuteMax}) {
+				if !yield(resourceNumber(n), c.Window) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (o *Overlay) holder(k key) record {
+	if v := o.version(k); v != nil {
+		return o.asHolder(v)
+	}
+	return o.base.holder(k)
+}
+
+func (o *Overlay) asHolder(v *version) (r record) {
+	if slots := o.grantedTo(v); len(slots) > 0 {
+		r = v.record
+		r.setFirstSlot(slotRef{slots[0].Start, slots[0].resource, slots[0].choice})
+		if r.bits |= active; len(slots) > 1 {
+			r.bits |= several
+		}
+	}
+	return r
+}
+
+func (o *Overlay) ownHolders(func() (from, to uint32)) iter.Seq2[key, record] {
+	return func(yield func(key, record) bool) {
+		for v := range o.versions.all {
+			if r := o.asHolder(v); r.is(active) && !yield(v.key, r) {
+				return
+			}
+		}
+	}
+}
+
+func (o *Overlay) ownPostings() iter.Seq[posting] { return maps.Values(o.board) }
+
+func (o *Overlay) ownSlots() iter.Seq2[resourceNumber, Window] {
+	return func(yield func(resourceNumber, Window) bool) {
+		for _, g := range o.granted {
+			if !yield(g.resource, g.Window) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,262 @@
+package state
+
+import (
+	"cmp"
+	"iter"
+	"math/bits"
+	"slices"
+	"strings"
+
+	"emberline/internal/fold"
+)
+
+// A listIndex tells a list where to look. It says which keys have ever had a booking or a notice with some label,
+// in any view that shares the names. Nothing is taken out of it, so it needs no undo and no copy for a fork,
+// and a list checks each key against its own view.
+//
+// Each part is built when a list first needs it, and kept up from then on. A replica that is asked for no list
+// pays nothing. journal/lists.md has the figures.
+type listIndex struct {
+	labels  [labelKinds]*labelIndex
+	lengths *slotLengths
+}
+
+// A labelKind is one of the fields of Labels.
+type labelKind uint8
+
+const (
+	byOwner labelKind = iota
+	byCrew
+	byIncident
+	labelKinds
+)
+
+func (l Labels) key(kind labelKind) string {
+	switch kind {
+	case byCrew:
+		return fold.Key(l.Crew)
+	case byIncident:
+		return fold.Key(l.Incident)
+	}
+	return l.Owner
+}
+
+// A labelIndex has a group for each value of one kind of label.
+type labelIndex struct {
+	kind    labelKind
+	owners  *ownerTable
+	byKey   map[string]*group
+	byOwner []*group
+}
+
+// A group has the keys that may have one label.
+type group struct {
+	number            int
+	bookings, notices sparseKeys
+}
+
+func (x *labelIndex) groupOf(o owner) *group {
+	for int(o) >= len(x.byOwner) {
+		label := x.owners.labels(owner(len(x.byOwner))).key(x.kind)
+		if x.byKey[label] == nil {
+			x.byKey[strings.Clone(label)] = &group{number: len(x.byKey)}
+		}
+		x.byOwner = append(x.byOwner, x.byKey[label])
+	}
+	return x.byOwner[o]
+}
+
+// groups returns how many there are for all the owners so far.
+func (x *labelIndex) groups() int {
+	x.groupOf(owner(x.owners.names.len()))
+	return len(x.byKey)
+}
+
+// find returns an empty group for a label that nothing has.
+func (x *labelIndex) find(label string) *group { return cmp.Or(x.byKey[label], &group{number: -1}) }
+
+// sparseKeys is a set that is small if its keys are those of a few clients.
+type sparseKeys struct {
+	pages []keyPage // in order
+	count int
+}
+
+type keyPage struct{ number, keys uint32 }
+
+func (s *sparseKeys) add(k key) {
+	number, bit := uint32(k/pageSize), uint32(1)<<(k%pageSize)
+	i := len(s.pages) - 1
+	if i < 0 || s.pages[i].number != number {
+		var found bool
+		if i, found = slices.BinarySearchFunc(s.pages, number, func(p keyPage, n uint32) int { return cmp.Compare(p.number, n) }); !found {
+			s.pages = slices.Insert(s.pages, i, keyPage{number: number})
+		}
+	}
+	if p := &s.pages[i]; p.keys&bit == 0 {
+		p.keys, s.count = p.keys|bit, s.count+1
+	}
+}
+
+func (s *sparseKeys) all(yield func(key) bool) {
+	for _, p := range s.pages {
+		for keys := p.keys; keys != 0; keys &= keys - 1 {
+			if !yield(key(p.number)*pageSize + key(bits.TrailingZeros32(keys))) {
+				return
+			}
+		}
+	}
+}
+
+// slotLengths has the longest slot that each resource has had. A record has the start of a slot but not its end,
+// so this spares a look at the calendar for one that is long over.
+type slotLengths []Minute
+
+func (l *slotLengths) note(n resourceNumber, w Window) {
+	for int(n) >= len(*l) {
+		*l = append(*l, 0)
+	}
+	(*l)[n] = max((*l)[n], w.End-w.Start)
+}
+
+func (l *slotLengths) mayReach(s slotRef, m Minute) bool { return s.start+(*l)[s.resource] > m }
+
+func (x *listIndex) noteBooking(k key, o owner, slots []grant) {
+	if len(slots) == 0 {
+		return
+	}
+	for _, labels := range &x.labels {
+		if labels != nil {
+			labels.groupOf(o).bookings.add(k)
+		}
+	}
+	if x.lengths != nil {
+		for _, g := range slots {
+			x.lengths.note(g.resource, g.Window)
+		}
+	}
+}
+
+func (x *listIndex) noteNotices(k key, notices string) {
+	for _, labels := range &x.labels {
+		if labels != nil {
+			labels.noteNotices(k, notices)
+		}
+	}
+}
+
+func (x *labelIndex) noteNotices(k key, notices string) {
+	for h := range heads(notices) {
+		if h.kind.IsChange() {
+			x.groupOf(h.owner).notices.add(k)
+		}
+	}
+}
+
+// labelIndex returns a part of the index that has all of the view's rows.
+func (v *view) labelIndex(kind labelKind) *labelIndex {
+	x := &v.names.owners.index.labels[kind]
+	if *x == nil {
+		*x = &labelIndex{kind: kind, owners: v.names.owners, byKey: map[string]*group{}}
+	}
+	v.completeIndex()
+	return *x
+}
+
+// slotLengths likewise returns that part.
+func (v *view) slotLengths() *slotLengths {
+	index := &v.names.owners.index
+	if index.lengths == nil {
+		index.lengths = new(slotLengths)
+	}
+	v.completeIndex()
+	return index.lengths
+}
+
+// completeIndex adds the rows that the view had before some part of the index was begun.
+func (v *view) completeIndex() {
+	whole := v.names.owners.index
+	if v.indexed == whole {
+		return
+	}
+	lacking := whole
+	for kind, x := range v.indexed.labels {
+		if x == whole.labels[kind] {
+			lacking.labels[kind] = nil
+		}
+	}
+	if v.indexed.lengths == whole.lengths {
+		lacking.lengths = nil
+	}
+	lacking.addRows(v.rows)
+	switch rows := v.rows.(type) {
+	case *Overlay:
+		rows.base.completeIndex()
+		rows.unindexed = rows.undo.len()
+	case *Tables:
+		if x := lacking.labels[byOwner]; x != nil { // any owner's rows may differ from those of an older fork
+			rows.changedAt = slices.Repeat([]uint64{rows.head}, x.groups())
+		}
+	}
+	v.indexed = whole
+}
+
+func (x *listIndex) addRows(rows listRows) {
+	for _, labels := range &x.labels {
+		if labels == nil {
+			continue
+		}
+		for k, r := range rows.ownHolders(anyOrder) {
+			labels.groupOf(r.owner).bookings.add(k)
+		}
+		for p := range rows.ownPostings() {
+			labels.noteNotices(p.key, p.notices)
+		}
+	}
+	if x.lengths != nil {
+		for n, w := range rows.ownSlots() {
+			x.lengths.note(n, w)
+		}
+	}
+}
+
+// reindex follows an Undo, which may have brought back rows that were replaced before the index was begun.
+func (o *Overlay) reindex() {
+	if o.undo.len() < o.unindexed {
+		o.unindexed = o.undo.len()
+		o.indexed.addRows(o)
+	}
+}
+
+// A selection has the groups of the labels that a filter names, the smallest first.
+type selection []selected
+
+type selected struct {
+	*labelIndex
+	*group
+}
+
+func (v *view) selection(want Labels) (s selection) {
+	for kind := range labelKinds {
+		if label := want.key(kind); label != "" {
+			x := v.labelIndex(kind)
+			s = append(s, selected{x, x.find(label)})
+		}
+	}
+	slices.SortStableFunc(s, func(a, b selected) int { return cmp.Compare(a.bookings.count, b.bookings.count) })
+	return s
+}
+
+func (s selection) has(o owner) bool {
+	return !slices.ContainsFunc(s, func(x selected) bool { return x.groupOf(o) != x.group })
+}
+
+// holdersIn yields the active bookings of a selection that is not empty, in the order of their keys.
+func (v *view) holdersIn(s selection) iter.Seq2[key, record] {
+	return func(yield func(key, record) bool) {
+		for k := range s[0].bookings.all {
+			if r := v.rows.holder(k); r.is(active) && s.has(r.owner) && !yield(k, r) {
+				return
+			}
+		}
+	}
+}
