@@ -131,7 +131,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [order-belongs-to-requests](order-belongs-to-requests.md): counters and lines in place of fences, and how a row remembers every edit.
 - [open-answers](open-answers.md): a list of changes that no order of commits can fool, and how much more it lists.
 - [changes](changes.md): keeping what each owner knows in the replicated state, so that any device can be told.
-- [lists-without-an-index](lists-without-an-index.md): a page among two million bookings, at little cost to a commit.
+- [lists](lists.md): a page among two million bookings, and 2,000 open pages on one server.
 - [partial-imports](partial-imports.md): what a fleet's file leaves out stays as it is.
 - [page](page.md): the web page keeps only an outbox, and reads the rest from the replica; signing in by a short code.
 - [what-the-page-may-claim](what-the-page-may-claim.md): the page asks or says so where it can't know; prints, outages, zones and proxies.

@@ -2,7 +2,7 @@
 
 **The page reads a crew's bookings and changes from the replica, and keeps only an outbox of its own.** With 2 million reservations and 1,000 changes for one crew,
 every view was usable within 0.42 s of a cold start, after 3 to 9 requests. We would go back to working anything out in the browser only if the replica's
-[lists, which have no index](lists-without-an-index.md), became too slow to read every second or so.
+[lists](lists.md) became too slow to read every second or so.
 
 ## The first page kept the list itself
 

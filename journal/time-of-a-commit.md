@@ -28,6 +28,7 @@ Laptops have no say, since there are many and any may be stolen. A server speaks
 The first design took every reading as fresh. In a run of the independent check, a primary was paused for 7 s and stayed primary. The readings that had waited in its connections outvoted its own clock, and 23 commits were dated 6 s before their writes were sent. After minutes, a fallback would have got time that was over.
 
 - **A pause.** A reading can be late, but never early. So for 2 s after a pause, one that is behind by no more than the pause leaves that clock as it was known. Going by the primary's own clock after each pause would have been shorter, but one wrong clock would then decide.
+- **A stalled link** delays a reading too. In one seed of about 8,000, two servers' readings waited 3 to 5 s and dated commits before their acceptance. So one that is behind by less than its link may be silent changes nothing.
 - **A suspend** stops the monotonic clock, so every reading that is carried forward is behind. The primary can't tell that from its own clock being set ahead, where the others are right. But links don't outlive a suspend. So while it is outvoted after such a leap, it commits nothing until each link has spoken again or is lost. That takes 2 to 8 s.
 
 A suspend that is too short to end the links leaves a server's reading a few seconds early until its next one.

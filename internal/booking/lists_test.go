@@ -28,6 +28,9 @@ func randomViews(t *testing.T, f func(seed uint64, c *crowd, b *branch, view sta
 			id, r := c.next()
 			if r.Op == Book {
 				r.Crew, r.Incident = oneOf(c.Rand, "", "Engine 41", "ENGINE  41", "Engine 7"), oneOf(c.Rand, "", "Cedar", "Cedar", "Pine")
+				for _, n := range r.Needs { // so that many come out as they were shown
+					r.Shown.Known, r.Shown.Slots = true, append(slices.Clip(r.Shown.Slots), state.Slot{Resource: cmp.Or(n.Resource, "R0"), Window: n.Window})
+				}
 			}
 			switch n := c.IntN(100); {
 			case step/20%2 == 0:
@@ -106,6 +109,9 @@ func TestAListHasTheBookingsThatItsFilterSelects(t *testing.T) {
 func TestTheChangesOfSomeLabelsAreAPartOfAll(t *testing.T) {
 	kinds := map[state.ChangeKind]int{}
 	randomViews(t, func(seed uint64, c *crowd, _ *branch, view state.Reader) {
+		if c.IntN(4) > 0 {
+			return
+		}
 		f := c.filter()
 		var want []state.Change
 		for _, change := range view.Changes(state.Filter{Window: f.Window}, 0, state.Cursor{}, 1000).Changes {

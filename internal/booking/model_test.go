@@ -134,6 +134,9 @@ func (m *model) execute(id string, name bayou.Name, r *Request, at state.Known) 
 		return state.Applied, nil
 	case r.Op == Book && (slices.Contains(m.doomed[id], "") || slices.Contains(m.doomed[id], r.By.Name)),
 		r.Op == Amend && (!exists || target.Cancelled):
+		if _, arrived := m.writes[r.Booking]; r.Op == Amend && !exists && arrived && r.Booking != id {
+			m.unfilled[id] = r.By.Name // its cause is unknown_booking
+		}
 		return state.Rejected, nil
 	case r.Op == Amend:
 		id = r.Booking

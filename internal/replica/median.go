@@ -126,8 +126,11 @@ func (c *medianClock) hear(l *Link, clocks wire.Clocks) {
 		}
 		name, zero := cmp.Or(clock.Name, l.key.Name), time.UnixMilli(clock.Milli).Add(-now)
 		// As far as a wait in the connection can explain that it is behind, it has not changed.
-		behind := cmp.Or(before[name], c.ownThen).Sub(zero)
-		l.clock.heard[name] = zero.Add(min(max(behind, 0), lateMax))
+		behind := max(cmp.Or(before[name], c.agreed, c.ownThen).Sub(zero), 0)
+		if behind > l.kind.Pace().Silence {
+			behind = min(behind, lateMax)
+		}
+		l.clock.heard[name] = zero.Add(behind)
 	}
 }
 

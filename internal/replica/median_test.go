@@ -156,3 +156,15 @@ func TestASuspendIsToldFromAClockThatWasSetAhead(t *testing.T) {
 		}
 	}
 }
+
+func TestTimesThatWaitedInStalledLinksDoNotDateACommitBack(t *testing.T) {
+	g, servers, _ := primaryWithTwoServers(t)
+	stale := wire.Clocks{{Milli: g.Wall().UnixMilli()}}
+	g.pass(5*time.Second, nil)
+	for _, l := range servers {
+		g.say(l, stale)
+	}
+	if behind := g.Wall().Sub(g.median.read()); behind != 0 {
+		t.Errorf("the time is back by %v", behind)
+	}
+}

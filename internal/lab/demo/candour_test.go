@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -38,7 +39,7 @@ func (r rig) newFront(user, replica string) *front {
 		if serve := (*f.meddling.Load())[request.URL.Path]; serve != nil {
 			serve(w, request, proxy)
 		} else {
-			proxy.ServeHTTP(w, request)
+			proxy.ServeHTTP(statusFilter{w, f}, request)
 		}
 	}))
 	r.t.Cleanup(func() { server.Config.Close() })
@@ -47,6 +48,25 @@ func (r rig) newFront(user, replica string) *front {
 }
 
 func (f *front) meddle(m meddling) { f.meddling.Store(&m) }
+
+// A statusFilter keeps the true status out of the event stream while the front meddles with its route.
+type statusFilter struct {
+	http.ResponseWriter
+	front *front
+}
+
+func (w statusFilter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+var statusEvent = regexp.MustCompile("id: .*\nevent: status\ndata: .*\n\n")
+
+func (w statusFilter) Write(data []byte) (int, error) {
+	passed := data
+	if (*w.front.meddling.Load())["/v1/status"] != nil {
+		passed = statusEvent.ReplaceAll(data, nil)
+	}
+	_, err := w.ResponseWriter.Write(passed)
+	return len(data), err
+}
 
 func answering(status int, body string) func(http.ResponseWriter, *http.Request, http.Handler) {
 	return func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
