@@ -87,8 +87,13 @@ func (r *Replica) receiveRange(from auth.Key, early *antientropy.Range) {
 
 // takeRanges adds to the log the writes that came out of turn, once all that they passed is there.
 func (r *Replica) takeRanges() {
-	for next := r.intake.Next(); next != nil; next = r.intake.Next() {
+	for r.admission.hasRoom(0, queueMin) || r.stranded() {
+		next := r.intake.Next()
+		if next == nil {
+			return
+		}
 		fresh, err := next.From.HearWrites(next.Writes, false)
+		r.admission.tookMessage(next.From, fresh)
 		if r.db.keep(fresh); err != nil {
 			r.hangUp(r.links.find(func(l *Link) bool { return l.session == next.From }))
 		}
