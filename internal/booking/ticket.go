@@ -42,11 +42,14 @@ func (t Ticket) Covered() bool { return t != "" && (t[0] == ticketCovered || t[0
 func (t Ticket) KeepsPending() bool { return t != "" && t[0] == ticketPending }
 
 // Ticket returns the ticket of a request that has been answered, or nothing if its operation has none.
-func (r *Request) Ticket(t state.Reader, id string) Ticket {
+func (r *Request) Ticket(t state.Reader, id string) Ticket { return r.TicketOf(t, id, r.Encode()) }
+
+// TicketOf is Ticket, given the encoded request.
+func (r *Request) TicketOf(t state.Reader, id, body string) Ticket {
 	if !r.Op.shows() && !r.Op.IsEdit() {
 		return ""
 	}
-	first, hash := *r, r.Hash()
+	first, hash := *r, HashOf(body)
 	if r.Op == Release && r.At == 0 {
 		first.Shown.At = r.releasesAt()
 	}
@@ -153,13 +156,13 @@ func (r *Request) vouchingHold(t state.Reader, id string, hash bayou.BodyHash) (
 func (r *Request) redeem(t state.Reader, w *bayou.Write) bool {
 	if r.IsOld() && r.Op.books() {
 		for in, left := state.ReadRow(attributeOf(w.Body, tagVouchers)), vouchersMax; in.Rest() != "" && left > 0; left-- {
-			r.useVoucher(t, w.ID, hashOf(w.Body), in.Text())
+			r.useVoucher(t, w.ID, HashOf(w.Body), in.Text())
 		}
 	}
 	if r.Shown.Code == "" {
 		return false
 	}
-	h, ok := r.vouchingHold(t, w.ID, hashOf(w.Body))
+	h, ok := r.vouchingHold(t, w.ID, HashOf(w.Body))
 	if ok = ok && h.Site != r.Site; ok {
 		r.Site = h.Site
 	}
