@@ -3,7 +3,7 @@
 **Decision.** Where the voters stand in two sites, a quorum is a majority with both offices in it. A whole office with most camp servers is a quorum too, but only to elect a leader and to decide a roster in which the other voters are *absent*.
 A camp server takes part as a Raft voter without a log, an *arbiter*, and keeps its state only in memory. [The user's page](../docs/offices.md) has the behaviour, and [the model](../model/README.md#with-two-offices) the rule.
 
-**Figure.** FIGURES
+**Figure.** Over satellite links of 600 ms, commits stop for 2.3 to 3.3 s when the smaller office is lost, and for 3.8 to 4.5 s when the larger is. On real processes under load, on a busy machine, it was up to 5.8 s. A final result takes no longer than with three sites.
 
 **We would undo it** if the agency had a third site. We would give the arbiters a disk if camps commonly restarted while they were dark.
 
@@ -73,7 +73,33 @@ Two more came from argument, and the model confirms both. A poll must not leave 
 
 ## Measured
 
-MEASURED
+**The gap between commits, in simulated time.** Five camps are 600 ms away, and an office is cut off in silence. Each figure is the median and the worst of 20 seeds.
+At first all the voters of an office asked for votes as soon as the camps' replies came, and often split them. They now take turns 40 ms apart.
+
+| voters | lost | the primary was in | at first | with turns |
+|-|-|-|-|-|
+| 2 + 1 | the smaller | the smaller | 2.3, 2.7 s | 2.4, 2.8 s |
+| 2 + 1 | the smaller | the larger | 2.9, 4.0 s | 2.9, 3.2 s |
+| 2 + 1 | the larger | the larger | 3.7, 3.7 s | 3.8, 3.8 s |
+| 2 + 1 | the larger | the smaller | 4.0, 4.2 s | 4.1, 4.3 s |
+| 3 + 2 | the smaller | the smaller | 2.3, 2.8 s | 2.4, 2.8 s |
+| 3 + 2 | the smaller | the larger | 3.0, 3.5 s | 3.0, 3.3 s |
+| 3 + 2 | the larger | the larger | 4.4, 5.5 s | 3.9, 4.0 s |
+| 3 + 2 | the larger | the smaller | 4.1, 4.4 s | 4.3, 4.5 s |
+
+The floor is 1.65 s: 0.45 s to notice the silence, and two round trips. A third round trip is the pre-vote, without which an office that was cut off would raise its term all the while.
+The smaller office waits 2 s, so that the larger wins where both reach the camps.
+
+**On real processes,** with one run each, on a machine that was busy with other work:
+
+| | |
+|-|-|
+| 3 + 2 voters and five camps, 300 writes a second; from the fault to a camp's next final result | The larger office cut off: 5.8 s; killed: 4.4 s. The smaller: 3.6 and 3.3 s. |
+| `bench surge --offices 2 --fault power`, 2 + 1 and five camps, 3,000 writes a second | Commits stopped for 5.5 s without the larger office. With three sites, an office's loss stopped them for 0.7 s. |
+| `bench settle --offices 2 --lose-office`, while one camp of three returned with 40,000 writes | Commits stopped for 5.3 s without the smaller office. |
+
+**The cost to a final result** is at most one round trip between the offices, which a primary in the larger office did not need before. Three sites always paid it.
+In that `surge`, the median at an office was 96 ms with two offices and 125 ms with three, and at a camp 814 and 887 ms. The differences are within that machine's noise.
 
 ## What is left
 
