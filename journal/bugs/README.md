@@ -8,11 +8,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 
 ### Open, in whole or in part
 
-[The README](../../README.md#known-issues) says what each means to a user.
-
-| id | what went wrong |
-|-|-|
-| commit-3 | [While one voter is down, a restart of another stops commits](a-restart-beside-a-dead-voter-stops-commits.md) |
+None is open.
 
 ### Ended when voters no longer had to run beside release 0.1.0
 
@@ -64,6 +60,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | rules-3 | [A move dropped its session's change of service](a-move-dropped-a-change-of-service.md) |
 | rules-5, clients-14 | [An import undid changes that its replica had not heard of](import-undid-changes-elsewhere.md) |
 | clients-11 | [After an upgrade the page forgot its unsent bookings and its untold losses](page-forgot-what-release-one-kept.md) |
+| commit-3 | [While one voter is down, a restart of another stops commits](a-restart-beside-a-dead-voter-stops-commits.md) |
 | commit-2 | [One voter was low on disk, another restarted, and commits stopped](a-full-voter-answered-no-poll.md) |
 | disk-2 | [Refilling one voter emptied a second, for one bad byte in an old segment](one-bad-byte-emptied-a-second-voter.md) |
 | disk-5 | [A replica could not start on a full disk](no-start-on-a-full-disk.md) |
