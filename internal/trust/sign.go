@@ -41,11 +41,7 @@ func (i *Identity) Sign(purpose string, message []byte) [SignatureSize]byte {
 
 // Signed reports whether the holder signed this message for this purpose.
 func (h Holder) Signed(purpose string, message []byte, signature [SignatureSize]byte) bool {
-	options := signing(h.cluster, purpose)
-	if m := busy.use(h.key); m != nil {
-		return m.verify(h.key, options.Context, message, signature)
-	}
-	return ed25519.VerifyWithOptions(h.key, message, signature[:], options) == nil
+	return ed25519.VerifyWithOptions(h.key, message, signature[:], signing(h.cluster, purpose)) == nil
 }
 
 // fileSigning is Ed25519ph, which needs only a file's sum. Its context keeps the signature
