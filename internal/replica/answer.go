@@ -118,9 +118,12 @@ func (sv *Service) awaitsReceipts(s *session.Session) bool {
 func (sv *Service) finalResult(s *session.Session, a *acceptance, i int) (Result, error) {
 	// No final result can go back on another, so the session's receipts and writes don't matter.
 	view, seen, w := Committed, session.Session{Commit: s.Commit}, &a.writes[i]
-	if rec, ok := sv.receipted(w.id); ok && rec.Name == w.copy {
-		sv.told(s, &rec.Result)
-		return rec.Result, nil
+	if r, _ := sv.receiptOf(w.id); r != nil && r.Name == w.copy { // so its request needn't be decoded again
+		if rec, err := describeRequest(sv.db.view.Committed(), r.Commit, r.Entry, bayou.Request{}, w.request, &sv.decoded); err == nil {
+			rec.Slots = slices.Clone(rec.Slots)
+			sv.told(s, &rec.Result)
+			return rec.Result, nil
+		}
 	}
 	if sv.commitOf(w.id) != sv.shownFinal(w.id) {
 		view = Tentative

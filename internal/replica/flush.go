@@ -49,9 +49,9 @@ const (
 	flushBurst = 16
 	// flushLull is the longest gap between blocks that still counts as a flow. It is well
 	// above a far link's spacing, or a little jitter would cost a sync for every block.
-	flushLull = 400 * time.Millisecond
+	flushLull = 460 * time.Millisecond
 	// flushLullWriting is the same for a write, which waits for a sync anyway.
-	flushLullWriting = 220 * time.Millisecond
+	flushLullWriting = 210 * time.Millisecond
 	// flushBacklog bounds the unsaved commits by number. Each sync of a flood makes several files, whatever its size.
 	flushBacklog = 64 << 10
 )
