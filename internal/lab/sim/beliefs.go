@@ -28,6 +28,7 @@ type belief struct {
 	waited   string        // an id whose final result it has heard since, if its copy has recorded another answer
 	copies   []bayou.Name  // as in a model.Belief
 	stranded []client.Slot // those of the changes with an outage that it has sent a mark of
+	givenUp  []string      // the ids of its writes that were refused, which a stray client may still send in its name
 	own      bool          // it has had an answer to the book
 }
 
@@ -93,14 +94,20 @@ func (l *ledger) spelt(slots []client.Slot) []client.Slot {
 // giveUp takes a refusal of the write in flight. An earlier copy of it may be under way, whose answer nobody will hear.
 func (o *owner) giveUp() {
 	for _, id := range o.inFlight() {
-		o.belief(id).refused = o.world.ledger.tick()
+		b := o.belief(id)
+		b.refused, b.givenUp = o.world.ledger.tick(), append(b.givenUp, o.flight.ID)
 	}
 	o.flight, o.acks = nil, nil
 }
 
 // expects returns what a state owes the crew about a booking, and what the crew has of it there.
 func (h *household) expects(reader state.Reader, id string) (b model.Belief, now state.Booking) {
-	known := h.belief(id)
+	known, l := h.belief(id), h.devices[0].world.ledger
+	for _, refused := range known.givenUp {
+		if copies := l.copies[refused+" "+h.by.Name]; len(copies) > 0 { // nobody of the crew hears the answer to the first
+			known.refused = max(known.refused, l.writes[copies[0]].tick)
+		}
+	}
 	b, taken := model.Belief{Slots: known.slots, Pending: known.pendingAt > known.given, Void: known.refused > max(known.given, known.pendingAt)}, reader.Standing(id)
 	if now, _ = reader.Booking(id); now.Owner != h.by.Name {
 		now = state.Booking{}
