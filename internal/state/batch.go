@@ -6,7 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// Every replica applies every commit, and nineteen results in twenty have one shape: the row of one booking, and
+// Every replica applies every commit, and nearly all results have one shape: the row of one booking or resource, and
 // perhaps its order and one notice. This file turns such a result straight into numbers, without a Result,
 // and for a batch of commits at a time, so that they wait for memory together (prefetch.go).
 //
@@ -26,13 +26,15 @@ type numbered struct {
 
 	booking       string
 	slots         []Slot
+	resource      Resource // if it is a put
+	puts          bool
 	order, notice string // the fields of those effects, if it has them
-	labels, from  []byte // the texts of its owner and its source
+	labels, from  []byte // the texts of its owner, or for a put of its target, and of its source
 
 	own, target          idLookup
 	labelsHash, fromHash textHash
 	resourceHashes       []textHash
-	released             slotRef // the first slot that its booking had, if frees is set
+	released             slotRef // the first slot that its booking had, if frees is set; or the resource that it puts
 	frees                bool
 	numberedRow
 }
@@ -40,6 +42,7 @@ type numbered struct {
 // A batch has the commits that are being applied, and scratch space for their later effects.
 type batch struct {
 	commits     [batchMax]numbered
+	parts       Parts
 	lines       []Line
 	notice      Notice
 	answers     [AnswersMax]Answer
@@ -95,6 +98,8 @@ func (t *Tables) dropTexts(n int) {
 		c := &b.commits[i]
 		c.By, c.id, c.result, c.booking, c.order, c.notice, c.own, c.target = "", "", "", "", "", "", idLookup{}, idLookup{}
 		clear(c.slots[:cap(c.slots)])
+		c.resource = Resource{Tags: c.resource.Tags}
+		clear(c.resource.Tags[:cap(c.resource.Tags)])
 	}
 	b.notice, b.answers, b.answerSlots = Notice{}, [AnswersMax]Answer{}, [AnswersMax][2]Slot{}
 }
@@ -104,7 +109,7 @@ func (c *numbered) decode() bool {
 	in := ReadRow(c.result)
 	c.outcome, c.cause = Outcome(in.Byte()), Cause(in.Byte())
 	flags := in.Byte()
-	if c.outcome >= Duplicate || flags&resultTimed == 0 || flags%resultGiven >= SlotsMax || len(c.result) > ResultMax {
+	if c.outcome > Duplicate || flags&resultTimed == 0 || flags%resultGiven >= SlotsMax || len(c.result) > ResultMax {
 		return false
 	}
 	c.By, _, c.Given = in.Text(), in.Uint32(), Credentials{}
@@ -112,40 +117,50 @@ func (c *numbered) decode() bool {
 		c.Given = in.credentials()
 		in.Require(c.Given != Credentials{})
 	}
-	effects := in.Byte()
-	if EffectKind(in.Byte()) != PutBooking || effects == 0 || effects > 3 {
-		return false
-	}
-	row := ReadRow(in.Text())
-	c.flags, c.booking, c.slots = row.Byte(), row.Text(), row.anySlots(c.slots)
-	labels := labelRow{Labels: Labels{c.By, row.Text(), row.Text()}}
-	if row.Text(); !row.Done() || c.flags >= rowRare || !rowFits(c.flags, len(c.slots)) {
+	effects, kind, fields := in.Byte(), EffectKind(in.Byte()), ReadRow(in.Text())
+	c.flags, c.booking, c.slots, c.resourceHashes, c.puts = 0, "", c.slots[:0], c.resourceHashes[:0], kind == PutResource
+	if effects == 0 || !(kind == PutBooking && c.decodeRow(&fields) || c.puts && c.decodePut(&fields)) {
 		return false
 	}
 	for c.order, c.notice = "", ""; effects > 1; effects-- {
 		switch kind, fields := EffectKind(in.Byte()), in.Text(); {
-		case kind == Order && fields != "" && c.order == "" && c.notice == "" && c.booking != "":
+		case kind == Order && fields != "" && c.order == "" && c.notice == "" && c.hasTarget():
 			c.order = fields
-		case kind == PutNotice && fields != "" && c.notice == "":
+		case kind == PutNotice && fields != "" && c.notice == "" && !c.puts:
 			c.notice = fields
 		default:
 			return false
 		}
 	}
-	c.hashNames(&labels)
-	return in.Done()
+	c.own.begin(c.id)
+	return in.Done() && (c.outcome != Duplicate || !c.changes() && !c.puts && c.order == "")
 }
 
-func (c *numbered) hashNames(labels *labelRow) {
-	if c.own.begin(c.id); c.booking != "" {
+func (c *numbered) decodeRow(in *RowReader) bool {
+	c.flags, c.booking, c.slots = in.Byte(), in.Text(), in.anySlots(c.slots)
+	labels := labelRow{Labels: Labels{c.By, in.Text(), in.Text()}}
+	in.Text() // the note stays in the log
+	if c.booking != "" {
 		c.target.begin(c.booking)
 	}
-	c.labels, c.from = labels.append(c.labels[:0]), (&source{c.Stream, c.Given}).append(c.from[:0])
-	c.labelsHash, c.fromHash, c.resourceHashes = hashText(frozen(c.labels)), hashText(frozen(c.from)), c.resourceHashes[:0]
+	c.labels, c.from = labels.append(c.labels[:0]), appendSource(c.from[:0], c.Stream, &c.Given)
+	c.labelsHash, c.fromHash = hashText(frozen(c.labels)), hashText(frozen(c.from))
 	for i := range c.slots {
 		c.resourceHashes = append(c.resourceHashes, hashText(c.slots[i].Resource))
 	}
+	return in.Done() && c.flags < rowRare && rowFits(c.flags, len(c.slots))
 }
+
+func (c *numbered) decodePut(in *RowReader) bool {
+	in.Resource(&c.resource)
+	c.labels = append(append(c.labels[:0], orderPrefixes[ResourceTable]...), c.resource.ID...)
+	c.target.begin(frozen(c.labels))
+	c.resourceHashes = append(c.resourceHashes, hashText(c.resource.ID))
+	return in.Done()
+}
+
+// hasTarget reports whether the result is about another row than its write's own.
+func (c *numbered) hasTarget() bool { return c.booking != "" || c.puts }
 
 func (c *numbered) changes() bool { return c.flags&rowChanged != 0 }
 
@@ -160,13 +175,18 @@ func (t *Tables) numberNames(c *numbered) bool {
 		}
 		c.grants = append(c.grants, grant{s.Window, n, uint8(s.Choice)})
 	}
-	if c.status, c.known = Status(c.flags%rowChanged), c.flags&rowKnown != 0; c.changes() {
+	if c.status, c.known = Status(c.flags%rowChanged), c.flags&rowKnown != 0; c.puts {
+		n, ok := t.fleet.numbers.findHashed(c.resource.ID, c.resourceHashes[0])
+		if c.released.resource = n; !ok {
+			return false
+		}
+	} else if c.changes() || c.notice != "" {
 		c.owner = t.names.owners.internRow(frozen(c.labels), c.labelsHash)
 	}
 	if c.known {
 		c.source, c.seq = t.names.sources.internRow(&source{c.Stream, c.Given}, frozen(c.from), c.fromHash), uint32(c.Seq)
 	}
-	if t.names.ids.findClient(&c.own); c.booking != "" {
+	if t.names.ids.findClient(&c.own); c.hasTarget() {
 		t.names.ids.findClient(&c.target)
 	}
 	return true
@@ -174,7 +194,7 @@ func (t *Tables) numberNames(c *numbered) bool {
 
 func (t *Tables) numberIDs(c *numbered) {
 	c.version = t.names.ids.finish(&c.own)
-	if c.key = c.version; c.booking != "" {
+	if c.key = c.version; c.hasTarget() {
 		c.key = t.names.ids.finish(&c.target)
 	}
 	c.idHash = xxhash.Sum64String(cmp.Or(c.booking, c.id))
@@ -193,20 +213,11 @@ func (t *Tables) applyNumbered(c *numbered) error {
 
 // applyUsual reports false, and changes nothing, unless the state is as usual too.
 func (t *Tables) applyUsual(c *numbered) bool {
-	b, own, r := t.batch, c.version, record{order: uint32(c.commit), bits: known}
-	if t.ledger.get(own) != (record{}) || t.board.page(own).has(own) {
-		return false // the id is taken, or something has come ahead of its write
-	}
-	var parts Parts
-	if in := ReadRow(c.order); c.order != "" {
-		if parts, b.lines = Parts(in.Byte()), in.Lines(b.lines); !in.Done() {
-			return false
-		}
-	}
-	if c.notice != "" && !b.readNotice(c) || c.changes() && t.firstTaken(c.key, c.grants) >= 0 {
+	own, r := c.version, record{order: uint32(c.commit), bits: known}
+	if !t.idIsAsStated(c) || !t.batch.readLaterEffects(c) || c.changes() && t.firstTaken(c.key, c.grants) >= 0 {
 		return false
 	}
-	if c.key != own || !c.changes() {
+	if c.outcome != Duplicate && (c.key != own || !c.changes()) {
 		edit := t.ownRecord(r, c.outcome, c.cause, c.By)
 		if c.changes() {
 			if r = t.ledger.get(c.key); !r.hasRow() {
@@ -216,21 +227,51 @@ func (t *Tables) applyUsual(c *numbered) bool {
 		}
 		t.setRecord(own, edit)
 	}
-	if c.changes() {
+	target := Target{BookingTable, c.booking}
+	if c.puts {
+		t.putResource(&c.resource, c.id, c.By)
+		target = Target{ResourceTable, c.resource.ID}
+	} else if c.changes() {
 		t.replaceRow(r, &c.numberedRow, c.By)
 	}
 	if c.order != "" {
-		t.recordOrderOf(c.key, Target{BookingTable, c.booking}, c.By, c.id, parts, b.lines)
+		t.recordOrderOf(c.key, target, c.By, c.id, t.batch.parts, t.batch.lines)
 	}
-	if n := &b.notice; c.notice != "" {
-		if t.fillIn(c.key, n, &c.stamp); c.changes() && n.Owner == c.By {
-			t.postBeside(c.key, n, c.owner, c.slots)
-		} else {
-			t.post(c.key, n)
+	if c.notice != "" {
+		t.postUsual(c, &t.batch.notice)
+	}
+	if c.outcome != Duplicate {
+		t.clients.note(c.id, c.own.client, c.By, c.cause)
+	}
+	return true
+}
+
+// idIsAsStated reports whether the id of a duplicate is taken, or whether any other is free and nothing has come ahead of it.
+func (t *Tables) idIsAsStated(c *numbered) bool {
+	own := c.version
+	if c.outcome == Duplicate {
+		return t.ledger.isShelved(own) || t.ledger.get(own).is(known)
+	}
+	return t.ledger.get(own) == record{} && !t.board.page(own).has(own)
+}
+
+// postUsual goes by the row that the result states, if that spares a look at the calendars or the shelf.
+func (t *Tables) postUsual(c *numbered, n *Notice) {
+	if t.fillIn(c.key, n, &c.stamp); n.Owner == c.By && (c.changes() || len(c.slots) == 0 && t.ledger.isShelved(c.key)) {
+		t.postBeside(c.key, n, c.owner, c.slots)
+	} else {
+		t.post(c.key, n)
+	}
+}
+
+// readLaterEffects reports whether the order and the notice of c are as usual, if it has them.
+func (b *batch) readLaterEffects(c *numbered) bool {
+	if in := ReadRow(c.order); c.order != "" {
+		if b.parts, b.lines = Parts(in.Byte()), in.Lines(b.lines); !in.Done() {
+			return false
 		}
 	}
-	t.clients.note(c.id, c.own.client, c.By, c.cause)
-	return true
+	return c.notice == "" || b.readNotice(c)
 }
 
 // readNotice reports whether the notice of c is well-formed, is about its booking, is not early, and acknowledges no outage.

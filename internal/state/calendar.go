@@ -93,10 +93,11 @@ func ifBelow(a, b uint64, n int) int {
 
 // rank returns the number of words before the first claim whose word is at least w.
 func (l *leaf) rank(w uint64, wordsEach int) (at int) {
-	for step := leafWords / 2; step >= wordsEach; step >>= 1 {
-		at += ifBelow(l[(at+step-wordsEach)&(leafWords-1)], w, step)
-	}
-	return at + ifBelow(l[at&(leafWords-1)], w, wordsEach)
+	// Three comparisons at a time take little longer than one, since each step waits for the last.
+	at = ifBelow(l[8-wordsEach], w, 8) + ifBelow(l[16-wordsEach], w, 8) + ifBelow(l[24-wordsEach], w, 8)
+	rest := (*[5]uint64)(l[at+2-wordsEach:])
+	at += ifBelow(rest[0], w, 2) + ifBelow(rest[2], w, 2) + ifBelow(rest[4], w, 2)
+	return at + ifBelow(l[at%leafWords], w, wordsEach) + ifBelow(l[(at+1)%leafWords], w, 2-wordsEach)
 }
 
 // leafAfter returns the leaf for a claim that ends just after m. There must be a leaf.

@@ -193,3 +193,21 @@ func (t *tagListTable) intern(tags []string) tagList {
 	t.lists, t.keys = append(t.lists, list), append(t.keys, appendKeys(nil, list))
 	return tagList(len(t.lists) - 1)
 }
+
+// putResource carries out the put of the write with an id.
+func (v *view) putResource(r *Resource, id, by string) {
+	old := &member{}
+	if n, ok := v.fleet.numbers.find(r.ID); ok {
+		old = v.fleet.members[n]
+		v.sum -= old.sum
+	}
+	m := newMember(r, old, v.names.tagLists)
+	if !m.InService && m.outage.hash == 0 {
+		m.outage = outage{hash: NameHash(id), by: v.names.owners.intern(by)}
+	}
+	if _, overlaid := v.rows.(*Overlay); overlaid {
+		m.putBy = id
+	}
+	v.sum, m.tentative = v.sum+m.sum, v.tentative
+	v.rows.putMember(m)
+}

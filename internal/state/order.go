@@ -79,9 +79,9 @@ const (
 )
 
 // spelling returns the id under which a row's order is kept. No write can have that of a resource or a hold.
-func (t Target) spelling() string {
-	return [...]string{BookingTable: "", ResourceTable: "resource/", HoldTable: "hold/"}[t.Table] + t.ID
-}
+func (t Target) spelling() string { return orderPrefixes[t.Table] + t.ID }
+
+var orderPrefixes = [...]string{BookingTable: "", ResourceTable: "resource/", HoldTable: "hold/"}
 
 // Order records that the write has set some parts of the row of its first effect. It uses Parts and Lines.
 const Order EffectKind = 24

@@ -16,10 +16,6 @@ type outage struct {
 	tentative bool
 }
 
-func (v *view) outageBy(c *change) outage {
-	return outage{hash: NameHash(c.id), by: v.names.owners.intern(c.By)}
-}
-
 // NameHash returns a short hash that is never zero, and is the same in every release.
 func NameHash(name string) uint32 { return uint32(xxhash.Sum64String(name))>>5 | 1<<27 }
 

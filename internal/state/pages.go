@@ -68,12 +68,19 @@ func (b board) get(k key) string {
 	if !p.has(k) {
 		return ""
 	}
-	bit := uint64(1) << (k % boardPageSize)
-	if p.keysApart()&bit != 0 {
-		return frozen(p.apart.rows[p.apart.rank(bit)])
+	if row := b.apart(k); row != nil {
+		return frozen(*row)
 	}
-	from, to := p.find(bit)
+	from, to := p.find(1 << (k % boardPageSize))
 	return frozen(p.rows[from+1 : to])
+}
+
+// apart returns the row of k if that is kept apart, or else nil.
+func (b board) apart(k key) *[]byte {
+	if p, bit := b.page(k), uint64(1)<<(k%boardPageSize); p.keysApart()&bit != 0 {
+		return &p.apart.rows[p.apart.rank(bit)]
+	}
+	return nil
 }
 
 var emptyPage boardPage

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"math"
 	"slices"
 	"unsafe"
 )
@@ -14,11 +13,9 @@ import (
 func (t *Tables) prepare(commits []numbered) {
 	ids, owners, sources, resources := t.names.ids, &t.names.owners.names, &t.names.sources.numbers, &t.fleet.numbers
 	usual, edits := make([]*numbered, 0, batchMax), make([]*numbered, 0, batchMax)
-	puts := make([]comingPut, 0, batchMax)
 	for i := range commits {
 		c := &commits[i]
 		if c.usual = c.decode(); !c.usual {
-			puts = t.fetchPut(puts, c.result)
 			continue
 		}
 		usual = append(usual, c)
@@ -27,7 +24,7 @@ func (t *Tables) prepare(commits []numbered) {
 		for _, hash := range c.resourceHashes {
 			resources.fetchEntry(hash)
 		}
-		if ids.fetchEntry(&c.own); c.booking != "" {
+		if ids.fetchEntry(&c.own); c.hasTarget() {
 			ids.fetchEntry(&c.target)
 			edits = append(edits, c)
 		}
@@ -47,7 +44,6 @@ func (t *Tables) prepare(commits []numbered) {
 	for _, c := range edits {
 		ids.fetchClient(&c.target)
 	}
-	t.fetchMore(puts)
 	for _, c := range usual {
 		if c.usual = t.numberNames(c); c.usual {
 			ids.fetchPage(&c.own, true)
@@ -56,8 +52,7 @@ func (t *Tables) prepare(commits []numbered) {
 			}
 		}
 	}
-	t.fetchMore(puts)
-	t.fetchRows(keepUsual(usual), keepUsual(edits), puts)
+	t.fetchRows(keepUsual(usual), keepUsual(edits))
 }
 
 func keepUsual(commits []*numbered) []*numbered {
@@ -65,9 +60,12 @@ func keepUsual(commits []*numbered) []*numbered {
 }
 
 // fetchRows goes on from the ids. An edit has the longest chain, so its passes lie between the others.
-func (t *Tables) fetchRows(usual, edits []*numbered, puts []comingPut) {
+func (t *Tables) fetchRows(usual, edits []*numbered) {
 	for _, c := range edits {
-		t.names.ids.fetchPage(&c.target, true)
+		t.names.ids.fetchSpelling(&c.target)
+		if t.names.ids.fetchPage(&c.target, true); c.puts {
+			fetch(&t.fleet.members[c.released.resource])
+		}
 	}
 	for _, c := range usual {
 		for _, g := range c.grants {
@@ -75,9 +73,10 @@ func (t *Tables) fetchRows(usual, edits []*numbered, puts []comingPut) {
 		}
 	}
 	for _, c := range edits {
-		t.names.ids.fetchPage(&c.target, false)
+		if t.names.ids.fetchPage(&c.target, false); c.puts {
+			fetchAll(t.fleet.members[c.released.resource])
+		}
 	}
-	t.fetchMore(puts)
 	for _, c := range usual {
 		t.numberIDs(c)
 		t.ledger.fetchChunk(c.version)
@@ -90,7 +89,6 @@ func (t *Tables) fetchRows(usual, edits []*numbered, puts []comingPut) {
 			fetchAll(t.extras[reaches].page(c.key))
 		}
 	}
-	t.fetchMore(puts)
 	for _, c := range edits {
 		t.ledger.fetchRecord(c.key)
 		t.extras[orders].page(c.key).fetchRows()
@@ -101,6 +99,8 @@ func (t *Tables) fetchRows(usual, edits []*numbered, puts []comingPut) {
 	for _, c := range edits {
 		if c.released, c.frees = t.ledger.firstSlot(c.key); c.frees {
 			t.fetchResource(c.released.resource)
+		} else {
+			fetch(t.extras[orders].apart(c.key))
 		}
 	}
 	for _, c := range usual {
@@ -111,69 +111,16 @@ func (t *Tables) fetchRows(usual, edits []*numbered, puts []comingPut) {
 			t.extras[reaches].page(c.key).fetchRows()
 		}
 	}
-	t.fetchMore(puts)
-	edits = slices.DeleteFunc(edits, func(c *numbered) bool { return !c.frees })
 	for _, c := range edits {
-		t.calendars[c.released.resource].fetchBounds()
+		if c.frees {
+			t.calendars[c.released.resource].fetchBounds()
+		} else if row := t.extras[orders].apart(c.key); row != nil {
+			fetchText(frozen(*row))
+		}
 	}
 	for _, c := range edits {
-		t.calendars[c.released.resource].fetchLeaf(c.released.start)
-	}
-}
-
-// A comingPut is a put of a resource in a batch. It takes no short cut, but what it needs is fetched too.
-type comingPut struct {
-	link            int // how many it has taken
-	hash, orderHash textHash
-	resource        resourceNumber
-	loose           uint32 // the number of the id under which its order is
-	order           key
-}
-
-// fetchPut takes the first link of a result, if that is a put.
-func (t *Tables) fetchPut(puts []comingPut, result string) []comingPut {
-	in := ReadRow(result)
-	_, _, flags, _, _ := in.Byte(), in.Byte(), in.Byte(), in.Text(), in.Uint32()
-	if _, kind := in.Byte(), in.Byte(); flags != resultTimed || EffectKind(kind) != PutResource {
-		return puts
-	}
-	id := new(ReadRow(in.Text())).Text()
-	p := comingPut{hash: hashText(id), orderHash: hashText(otherMark + Target{ResourceTable, id}.spelling())}
-	t.fleet.numbers.fetchEntry(p.hash)
-	t.names.ids.fetchEntry(&idLookup{hash: p.orderHash})
-	return append(puts, p)
-}
-
-// fetchMore takes the next link of each put, towards its resource and towards its order.
-func (t *Tables) fetchMore(puts []comingPut) {
-	loose := &t.names.ids.loose
-	for i := range puts {
-		p := &puts[i]
-		page, bit := t.extras[orders].page(p.order), uint64(1)<<(p.order%boardPageSize)
-		switch p.link++; {
-		case p.link == 1:
-			var known, ordered bool
-			p.resource, known = t.fleet.numbers.fetchText(p.hash)
-			if p.loose, ordered = loose.fetchGroup(p.orderHash); known && ordered {
-				fetch(&t.fleet.members[p.resource])
-			} else {
-				p.link = math.MinInt
-			}
-		case p.link == 2:
-			fetchAll(t.fleet.members[p.resource])
-			g := &loose.groups[p.loose/pageSize]
-			fetchText(g.spellings)
-			p.order = g.first + key(p.loose%pageSize)
-			fetchAll(t.extras[orders].page(p.order))
-		case p.link == 3:
-			fetchText(t.fleet.members[p.resource].ID)
-			fetchText(t.fleet.members[p.resource].Kind)
-			page.fetchRows()
-			fetch(page.apart)
-		case p.link == 4 && page.keysApart()&bit != 0:
-			fetch(&page.apart.rows[page.apart.rank(bit)])
-		case p.link == 5 && page.keysApart()&bit != 0:
-			fetchText(frozen(page.apart.rows[page.apart.rank(bit)]))
+		if c.frees {
+			t.calendars[c.released.resource].fetchLeaf(c.released.start)
 		}
 	}
 }
@@ -241,13 +188,16 @@ func (t *idTable) fetchClient(l *idLookup) {
 	}
 }
 
+func (t *idTable) fetchSpelling(l *idLookup) {
+	if l.counted {
+		return
+	} else if n, ok := t.loose.fetchGroup(l.hash); ok {
+		fetchText(t.loose.groups[n/pageSize].spellings)
+	}
+}
+
 // fetchPage takes two calls for a page that is not its client's latest, of which the first is early.
 func (t *idTable) fetchPage(l *idLookup, early bool) {
-	if !l.counted && !early {
-		if n, ok := t.loose.fetchGroup(l.hash); ok {
-			fetchText(t.loose.groups[n/pageSize].spellings)
-		}
-	}
 	if !l.hasPages {
 		return
 	}
@@ -296,7 +246,11 @@ func (l *ledger) firstSlot(k key) (slotRef, bool) {
 
 const lineBytes = 64
 
-func (p *boardPage) fetchRows() { fetchText(frozen(p.rows[:cap(p.rows)])) }
+func (p *boardPage) fetchRows() {
+	if fetchText(frozen(p.rows[:cap(p.rows)])); p.apart != nil {
+		fetch(p.apart)
+	}
+}
 
 func (c *calendar) fetchBounds() {
 	fetchText(unsafe.String((*byte)(unsafe.Pointer(unsafe.SliceData(c.bounds))), 4*len(c.bounds)))

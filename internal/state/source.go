@@ -54,7 +54,7 @@ func (t *sourceTable) clone() *sourceTable {
 }
 
 func (t *sourceTable) intern(s source) sourceNumber {
-	row := frozen(s.append(make([]byte, 0, 48)))
+	row := frozen(appendSource(make([]byte, 0, 48), s.stream, &s.Credentials))
 	return t.internRow(&s, row, hashText(row))
 }
 
@@ -66,8 +66,8 @@ func (t *sourceTable) internRow(s *source, row string, hash textHash) sourceNumb
 	return n
 }
 
-func (s *source) append(b []byte) []byte {
-	if b = binary.LittleEndian.AppendUint64(b, s.stream); s.Credentials != (Credentials{}) {
+func appendSource(b []byte, stream uint64, s *Credentials) []byte {
+	if b = binary.LittleEndian.AppendUint64(b, stream); *s != (Credentials{}) {
 		for _, id := range [...]*KeyID{&s.Token.ID, &s.Token.Issuer, &s.Via.ID, &s.Via.Issuer} {
 			b = binary.LittleEndian.AppendUint64(b, binary.LittleEndian.Uint64(id[:]))
 		}
