@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"time"
 
 	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
@@ -16,22 +17,26 @@ import (
 // A checkpointer is what a database knows of its checkpoints.
 type checkpointer struct {
 	at         bayou.CSN // about where the last was taken
-	catchingUp bool      // the replica is
-	busy       bool      // one has been taken, and is not yet saved
+	takenAt    time.Duration
+	catchingUp bool // the replica is
+	busy       bool // one has been taken, and is not yet saved
 	waiting    *bayou.Checkpoint
 }
 
 // checkpointEvery commits take about as long to apply as a checkpoint does to load.
 const checkpointEvery = 128 << 10
 
+// checkpointRest is the least time that so many commits take, except in a rush.
+const checkpointRest = 10 * time.Second
+
 // checkpointIfDue is called at the end of each segment. It takes them further apart as they grow,
 // so that the cost per commit doesn't. A voter takes more, since the commit group is a voter short
-// while it starts.
+// while it starts. In a rush they would cost it more than applying does, so then it takes no more than others.
 func (db *database) checkpointIfDue() {
 	c, head := &db.checkpoints, db.head()
 	grown := (head - db.History.Bases().Floor().Commit) / 16
 	every := max(checkpointEvery, grown)
-	if !db.isVoter() {
+	if !db.isVoter() || db.loaded && db.Now()-c.takenAt < checkpointRest {
 		every = max(4*checkpointEvery, grown)
 	}
 	every = cmp.Or(db.CheckpointEvery, every)
@@ -44,7 +49,7 @@ func (db *database) checkpointIfDue() {
 
 func (db *database) takeCheckpoint(about bayou.CSN) {
 	c := &db.checkpoints
-	c.at, c.busy, c.waiting = about, true, new(db.log.Checkpoint())
+	c.at, c.takenAt, c.busy, c.waiting = about, db.Now(), true, new(db.log.Checkpoint())
 }
 
 // inAHurry reports whether a start or a return is under way, which has better uses for the time.
