@@ -172,7 +172,7 @@ func (c *calendar) add(h claim) {
 	}
 	n, at := c.seek(h.End - 1)
 	if c.leaves[n][leafWords-1] != vacant {
-		c.makeRoom(n)
+		c.makeRoom(n, at)
 		n, at = c.seek(h.End - 1)
 	}
 	l, size := &c.leaves[n], c.words()
@@ -216,22 +216,32 @@ func (l *leaf) fill(words []uint64) {
 }
 
 // makeRoom shares the claims of a full leaf with its neighbours, and with a new leaf if those are nearly full too.
-// Leaves are then about 86% full, where splitting one in two would leave them 69% full.
-func (c *calendar) makeRoom(n int) {
+// Leaves are then about nine tenths full, where splitting one in two would leave them seven tenths full.
+func (c *calendar) makeRoom(n, at int) {
+	if n == len(c.leaves)-1 && at == leafWords { // claims that come in order of time leave full leaves behind
+		c.addLeaf(n)
+		c.bounds[n] = c.read(c.leaves[n][leafWords-c.words():]).End
+		return
+	}
 	const neighbours = 2
 	from, to, size := max(n-neighbours, 0), min(n+neighbours+1, len(c.leaves)), c.words()
 	words := make([]uint64, 0, (2*neighbours+1)*leafWords)
 	for i := from; i < to; i++ {
 		words = append(words, c.leaves[i][:c.leaves[i].rank(vacant, size)]...)
 	}
-	if len(words) > (to-from)*(leafWords-2*size) {
-		if count := len(c.leaves); count == cap(c.leaves) { // calendars are much of the heap, so they grow less than append would
-			c.leaves = append(slices.Grow([]leaf(nil), count+count/10+1), c.leaves...)
-		}
-		c.leaves, c.bounds = slices.Insert(c.leaves, to, leaf{}), slices.Insert(c.bounds, from, 0)
+	if len(words) > (to-from)*(leafWords-size) {
+		c.addLeaf(to - 1)
 		to++
 	}
 	c.spread(words, from, to)
+}
+
+// addLeaf puts an empty leaf after leaf n, with the same bound.
+func (c *calendar) addLeaf(n int) {
+	if count := len(c.leaves); count == cap(c.leaves) { // calendars are much of the heap, so they grow less than append would
+		c.leaves = append(slices.Grow([]leaf(nil), count+count/32+1), c.leaves...)
+	}
+	c.leaves, c.bounds = slices.Insert(c.leaves, n+1, emptyLeaf), slices.Insert(c.bounds, n, c.bounds[n])
 }
 
 // spread shares words evenly among some leaves. The bound of the last stays.

@@ -13,7 +13,7 @@ import (
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
-const checkpointVersion = 101
+const checkpointVersion = 102
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 

@@ -13,9 +13,9 @@ const (
 	recordOrder = iota
 	recordVersion
 	recordStart
-	recordBits
+	recordSlot // the bits above the flags
 	recordOwner
-	recordStatus
+	recordStatus // above the flags, which mostly go with it
 	recordSource
 	recordSeq
 	recordColumns
@@ -23,8 +23,8 @@ const (
 
 func (r *record) values() [recordColumns]uint32 {
 	return [...]uint32{
-		recordOrder: r.order, recordVersion: r.version, recordStart: uint32(r.start), recordBits: r.bits, recordOwner: uint32(r.owner),
-		recordStatus: uint32(r.status), recordSource: uint32(r.source), recordSeq: r.seq,
+		recordOrder: r.order, recordVersion: r.version, recordStart: uint32(r.start), recordSlot: r.bits >> flagBits, recordOwner: uint32(r.owner),
+		recordStatus: uint32(r.status)<<flagBits | r.bits&allFlags, recordSource: uint32(r.source), recordSeq: r.seq,
 	}
 }
 
@@ -97,13 +97,14 @@ func (c *chunk) get(i key) record {
 }
 
 func (c *chunk) read(row []byte) record {
+	status := c.columns[recordStatus].get(row)
 	return record{
 		order:   c.columns[recordOrder].get(row),
 		version: c.columns[recordVersion].get(row),
 		start:   Minute(c.columns[recordStart].get(row)),
-		bits:    c.columns[recordBits].get(row),
+		bits:    c.columns[recordSlot].get(row)<<flagBits | status&allFlags,
 		owner:   owner(c.columns[recordOwner].get(row)),
-		status:  Status(c.columns[recordStatus].get(row)),
+		status:  Status(status >> flagBits),
 		source:  sourceNumber(c.columns[recordSource].get(row)),
 		seq:     c.columns[recordSeq].get(row),
 	}
@@ -122,7 +123,7 @@ func (c *chunk) set(i key, r record) {
 	}
 	if !c.shelved.has(i) {
 		row := c.row(i)
-		if (record{bits: c.columns[recordBits].get(row)}).isDead() {
+		if (record{bits: c.columns[recordStatus].get(row)}).isDead() {
 			c.dead--
 		}
 		if c.write(row, &r) {
@@ -148,9 +149,7 @@ func (c *chunk) write(row []byte, r *record) bool {
 			return false
 		}
 	}
-	var packed [rowBytesMax + rowPadding]byte
-	writeRow(packed[:], &c.columns, &values)
-	copy(row, packed[:c.rowBytes])
+	writeRow(row, &c.columns, &values)
 	return true
 }
 
@@ -183,8 +182,8 @@ func (c *chunk) bookings(owners ownerSet) iter.Seq2[key, record] {
 			}
 			return
 		}
-		ownerOf, bitsOf, startOf, size := c.columns[recordOwner], c.columns[recordBits], c.columns[recordStart], int(c.rowBytes)
-		for i, rows := key(0), c.rows; len(rows) > rowPadding; i++ {
+		ownerOf, slotOf, startOf, size := c.columns[recordOwner], c.columns[recordSlot], c.columns[recordStart], int(c.rowBytes)
+		for i, rows := key(0), c.rows; len(rows) > 0; i++ {
 			if c.shelved.has(i) {
 				continue
 			}
@@ -192,7 +191,7 @@ func (c *chunk) bookings(owners ownerSet) iter.Seq2[key, record] {
 			if rows = rows[size:]; !owners.has(owner(ownerOf.get(row))) {
 				continue
 			}
-			if r := (record{start: Minute(startOf.get(row)), bits: bitsOf.get(row)}); r.is(active) && !yield(i, r) {
+			if r := (record{start: Minute(startOf.get(row)), bits: slotOf.get(row)<<flagBits | c.columns[recordStatus].get(row)&allFlags}); r.is(active) && !yield(i, r) {
 				return
 			}
 		}
@@ -250,7 +249,7 @@ func (c *chunk) pack(records *[chunkSize]record) {
 		}
 	}
 	c.rowBytes = layOut(c.columns[:], extents[:])
-	c.plain, c.rows = nil, make([]byte, len(kept)*int(c.rowBytes)+rowPadding)
+	c.plain, c.rows = nil, make([]byte, len(kept)*int(c.rowBytes))
 	for i := range kept {
 		writeRow(c.rows[i*int(c.rowBytes):], &c.columns, &kept[i])
 	}

@@ -237,7 +237,7 @@ func withRoom[T any](list []T) []T {
 	if len(list) < cap(list) {
 		return list
 	}
-	return append(make([]T, 0, len(list)+len(list)/8+2), list...)
+	return append(make([]T, 0, len(list)+len(list)/16+2), list...)
 }
 
 // dropShelved lets go of the text of those ids of a chunk whose records are shelved.

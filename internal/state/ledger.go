@@ -22,15 +22,16 @@ type record struct {
 
 // Flags of a record.
 const (
-	known     = 1 << iota // a write has this id
+	several   = 1 << iota // the booking has further slots in its chunk; it is lowest, since only it varies among live records
+	known                 // a write has this id
 	tentative             // that write is tentative
 	active                // it made a booking, which holds slots
 	cancelled             // it made one that was cancelled; without known, a cancel came first
 	touched               // a tentative write made or last changed the booking
-	several               // the booking has further slots in its chunk
 	contested             // the id has conflicts in its chunk
 
 	flagBits   = iota
+	allFlags   = 1<<flagBits - 1
 	choiceBits = 5
 )
 

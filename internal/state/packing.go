@@ -16,11 +16,8 @@ type column struct {
 	at, shift, width uint8 // a byte of the row, then bits of the word that starts there
 }
 
-const (
-	rowBytesMax = 4 * recordColumns
-	// rowPadding follows the last row, so that any column can be read as one word.
-	rowPadding = 8
-)
+// rowBytesMin lets a column be read as one word without leaving its row.
+const rowBytesMin = 8
 
 func (c *column) mask() uint64 { return 1<<(c.width&63) - 1 }
 
@@ -34,7 +31,7 @@ func (c *column) get(row []byte) uint32 {
 // allIfAny sets every bit unless v is zero.
 func allIfAny(v uint32) uint32 { return uint32(-int64(v) >> 63) }
 
-// writeRow takes values that fit. It may spoil as many bytes after the row as its padding has.
+// writeRow takes values that fit. It only writes, since reading a word back would wait for the last write.
 func writeRow(row []byte, columns *[recordColumns]column, values *[recordColumns]uint32) {
 	var word uint64
 	at := 0
@@ -64,7 +61,7 @@ func layOut(columns []column, extents []extent) (rowBytes uint8) {
 		columns[i].width = uint8(bits.Len32(e.size()))
 		total += int(columns[i].width)
 	}
-	rowBytes = uint8(max((total+7)/8, 1))
+	rowBytes = uint8(max((total+7)/8, rowBytesMin))
 	for grown := true; grown; {
 		grown = false
 		for i := range columns {
@@ -77,7 +74,8 @@ func layOut(columns []column, extents []extent) (rowBytes uint8) {
 	for i, e := range extents {
 		c, below := &columns[i], e.top-e.size()
 		c.base = below - min(below, (uint32(c.mask())-e.size())/2)
-		c.at, c.shift, offset = offset/8, offset%8, offset+c.width
+		c.at = min(offset/8, rowBytes-rowBytesMin)
+		c.shift, offset = offset-8*c.at, offset+c.width
 	}
 	return rowBytes
 }

@@ -49,6 +49,6 @@ func TestNeighbouringNumbersPackSmall(t *testing.T) {
 		records[i] = record{order: 2_000_000 + 500*i, version: i * 0x9e3779b1, start: Minute(30_000_000 + 999*i), bits: i << 17}
 	}
 	c.pack(&records)
-	equal(t, "bytes in a row", c.rowBytes, 12)
+	equal(t, "bytes in a row", c.rowBytes, 11)
 	equal(t, "records", c.all() == records, true)
 }

@@ -229,7 +229,7 @@ func (l *ledger) fetchRecord(k key) {
 		if c := &l.chunks[n]; c.plain != nil {
 			fetch(&c.plain[i])
 		} else if c.rowBytes != 0 && !c.shelved.has(i) {
-			fetchText(frozen(c.row(i)[:c.rowBytes+rowPadding]))
+			fetchText(frozen(c.row(i)[:c.rowBytes]))
 		}
 	}
 }
