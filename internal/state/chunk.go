@@ -242,7 +242,7 @@ func (c *chunk) pack(records *[chunkSize]record) {
 		extents[j] = e
 	}
 	if extents[recordVersion].top > 0 { // these bookings are being edited, from any stream and under ever higher keys
-		for _, j := range [...]int{recordVersion, recordStatus, recordSource, recordSeq} {
+		for _, j := range [...]int{recordVersion, recordStatus, recordSource} {
 			if top := extents[j].top; top > 0 {
 				extents[j] = extents[j].with(1).with(uint32(min(4*uint64(top), uint64(noKey))))
 			}
