@@ -17,7 +17,7 @@ import (
 // A checkpointer is what a database knows of its checkpoints.
 type checkpointer struct {
 	at         bayou.CSN // about where the last was taken
-	takenAt    time.Duration
+	restUntil  time.Duration
 	catchingUp bool // the replica is
 	busy       bool // one has been taken, and is not yet saved
 	waiting    *bayou.Checkpoint
@@ -36,7 +36,7 @@ func (db *database) checkpointIfDue() {
 	c, head := &db.checkpoints, db.head()
 	grown := (head - db.History.Bases().Floor().Commit) / 16
 	every := max(checkpointEvery, grown)
-	if !db.isVoter() || db.loaded && db.Now()-c.takenAt < checkpointRest {
+	if !db.isVoter() || db.Now() < c.restUntil {
 		every = max(4*checkpointEvery, grown)
 	}
 	every = cmp.Or(db.CheckpointEvery, every)
@@ -49,7 +49,7 @@ func (db *database) checkpointIfDue() {
 
 func (db *database) takeCheckpoint(about bayou.CSN) {
 	c := &db.checkpoints
-	c.at, c.takenAt, c.busy, c.waiting = about, db.Now(), true, new(db.log.Checkpoint())
+	c.at, c.restUntil, c.busy, c.waiting = about, db.Now()+checkpointRest, true, new(db.log.Checkpoint())
 }
 
 // inAHurry reports whether a start or a return is under way, which has better uses for the time.

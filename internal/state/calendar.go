@@ -172,10 +172,7 @@ func (c *calendar) add(h claim) {
 	}
 	n, at := c.seek(h.End - 1)
 	if c.leaves[n][leafWords-1] != vacant {
-		had := len(c.leaves)
-		if c.makeRoom(n, at); had < len(c.leaves) && len(c.leaves) == cap(c.leaves) && c.isThin() {
-			c.layOutFor(h) // in the place of growing again
-		}
+		c.makeRoom(n, at)
 		n, at = c.seek(h.End - 1)
 	}
 	l, size := &c.leaves[n], c.words()
@@ -239,15 +236,6 @@ func (c *calendar) makeRoom(n, at int) {
 	c.spread(words, from, to)
 }
 
-// isThin reports whether removals have left the leaves less than four fifths full.
-func (c *calendar) isThin() bool {
-	words := 0
-	for n := range c.leaves {
-		words += c.leaves[n].rank(vacant, c.words())
-	}
-	return 5*words < 4*(len(c.leaves)-1)*leafWords
-}
-
 // addLeaf puts an empty leaf after leaf n, with the same bound.
 func (c *calendar) addLeaf(n int) {
 	if count := len(c.leaves); count == cap(c.leaves) { // calendars are much of the heap, so they grow less than append would
@@ -267,7 +255,7 @@ func (c *calendar) spread(words []uint64, from, to int) {
 	}
 }
 
-// layOutFor spreads the claims anew, in a format that can also take h. It leaves room in every leaf.
+// layOutFor changes to a format that can also take h.
 func (c *calendar) layOutFor(h claim) {
 	claims := slices.AppendSeq(make([]claim, 0, len(c.leaves)*leafWords+1), c.during(Window{End: MinuteMax}))
 	c.claimFormat = formatFor(append(claims, h))

@@ -242,9 +242,10 @@ func (c *chunk) pack(records *[chunkSize]record) {
 		extents[j] = e
 	}
 	if extents[recordVersion].top > 0 { // these bookings are being edited, from any stream and under ever higher keys
-		for _, j := range [...]int{recordVersion, recordStatus, recordSource} {
+		extents[recordStatus] = extents[recordStatus].with(uint32(StatusCancelled)<<flagBits | known | cancelled)
+		for _, j := range [...]int{recordVersion, recordSource} {
 			if top := extents[j].top; top > 0 {
-				extents[j] = extents[j].with(1).with(uint32(min(4*uint64(top), uint64(noKey))))
+				extents[j] = extents[j].with(1).with(uint32(min(2*uint64(top), uint64(noKey))))
 			}
 		}
 	}
