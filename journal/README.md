@@ -150,6 +150,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [laptop-cost](laptop-cost.md): a laptop's CPU, memory, disk and restart, and the target that was missed.
 - [packed-tables](packed-tables.md): calendars and the ledger in as few bits as their numbers need.
 - [applying-a-flood](applying-a-flood.md): what commits cost when they come back to back.
+- [following-the-log](following-the-log.md): results become numbers in batches, and what each part of a commit still costs.
 - [starved-camps](starved-camps.md): why a busy camp that lags fell further behind, and which moves need no replay.
 - [first-round-trips](first-round-trips.md): the seconds of a return in which the link stood idle.
 - [pacing](pacing.md): learning a link's rate, keeping its sockets nearly empty, and sharing a backlog among connections.

@@ -6,7 +6,7 @@
 
 **We would undo** it if a laptop's CPU came to matter more than its memory.
 
-**What is gone.** Records no longer hold a fingerprint (*print*), and the bulk loader is gone. Commit 3a356a2 is the last that has them.
+**What is gone.** Records no longer hold a fingerprint (*print*), and the bulk loader is gone. Commit 3a356a2 is the last that has them. Calendars now have [leaves of whole words](following-the-log.md).
 
 ## The problem
 

@@ -158,6 +158,7 @@ func TestBatchesAndShortCutsChangeNoAnswer(t *testing.T) {
 	c := newCrowd(1)
 	history, p := crowdHistory(t, c, 4000)
 	batched, plain := state.New(), state.New()
+	batched.SetShelving(state.Shelving{Eager: true})
 	for from, to := 0, 0; from < len(history); from = to {
 		to = min(from+c.IntN(100), len(history))
 		n, err := applyAll(batched, uint64(from+1), history[from:to])

@@ -1,0 +1,40 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+)
+
+// The short cut has a decoder of its own. It must take a result just as applyAny does, or refuse it, whichever byte is altered.
+func TestTheShortCutAgreesOnAlteredResults(t *testing.T) {
+	base, slot, free := New(), Slot{"A", Window{0, 60}, 0}, Slot{"A", Window{60, 120}, 1}
+	commit(t, base, put("A"))
+	made := commit(t, base, book(slot))
+	order := Effect{Kind: Order, Parts: 1, Lines: []Line{{8, 2}}}
+	notice := func(booking string) Effect {
+		answers := []Answer{{Own: true, Slots: []Slot{{"A", Window{500, 600}, 0}}}, {Position: Position{7, 3}, Stands: true}}
+		return Effect{Kind: PutNotice, Notice: Notice{Booking: booking, Kind: Moved, Answers: answers}}
+	}
+	told := Result{By: "ana", Given: Credentials{Issued: 5}, Effects: []Effect{edit(made, free), order, notice(made)}}
+	repeat := Result{Outcome: Duplicate, By: "ana", Effects: []Effect{{Kind: PutBooking, Status: StatusActive, Slots: []Slot{slot}}, notice("")}}
+	portray := func(s *Tables, err error) (all []any) {
+		for _, id := range []string{made, "w:3", "resource/A"} {
+			row, _ := s.Row(id)
+			known, _ := s.Lookup(id)
+			k, r := s.find(id)
+			all = append(all, row, known, s.Standing(id), s.Notice(id, "ana"), s.TakenBy(id), s.extra(orders, k), s.reach(k, r))
+		}
+		return append(all, fmt.Sprint(err), s.Sum(), s.Resources("", 9))
+	}
+	for _, result := range []string{resultOf(book(free), notice("")), told.Encode(), resultOf(edit(made)), resultOf(put("A"), order), repeat.Encode()} {
+		for _, id := range []string{"w:3", made} {
+			for at := range len(result) {
+				for _, delta := range []byte{0, 1, 2, 3, 4, 8, 16, 32, 64, 128, 240, 248, 254, 255} {
+					altered := result[:at] + string([]byte{result[at] + delta}) + result[at+1:]
+					short, long := base.Fork(), base.Fork()
+					equal(t, fmt.Sprintf("%s, %q", id, altered), portray(short, short.Apply(3, 1, 3, id, altered)), portray(long, long.applyAny(3, Position{1, 3}, id, altered)))
+				}
+			}
+		}
+	}
+}
