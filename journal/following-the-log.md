@@ -75,6 +75,7 @@ We switched the parts off one after another, at 174dd40d, when the whole took 3.
 
 - We took tables of 100 KB to stay in the cache. On a crowded machine each lookup missed twice, at 50 ns or more. Reading one hash from a resource's row cost 160 ns a commit.
 - Lending blocks gained nothing at first. The decompressor returned its buffer with the capacity cut short, so most blocks allocated again.
+- We noted a shelved booking's reach beside its record, to spare bringing that back. No answer changed, but a base then depended on when its voter had shelved, and voters must make the same one. A test with eager shelving found that.
 - Eight bytes of padding after a chunk's rows pushed many into the allocator's next size, and claims that come in order of time left their leaves a quarter empty. Together they cost a seventh of the heap.
 
 ## What would reach the target

@@ -150,7 +150,13 @@ func sameRows(t *testing.T, got, want *state.Tables) {
 		}
 		return all
 	}
-	equal(t, "rows", rows(got), rows(want))
+	have, wanted := rows(got), rows(want)
+	for i := range min(len(have), len(wanted)) {
+		if have[i] != wanted[i] {
+			t.Fatalf("row %d:\n got %q\nwant %q", i, have[i], wanted[i])
+		}
+	}
+	equal(t, "rows", len(have), len(wanted))
 }
 
 // Batches book resources that they put, and change bookings that they make.

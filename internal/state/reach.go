@@ -27,7 +27,7 @@ func (v *view) noteReach(k key, end, now Minute) {
 	}
 	switch r := t.record(k); {
 	case end <= t.reach(k, r):
-	case r.isDead() && !t.ledger.isShelved(k):
+	case r.isDead():
 		r.start = end
 		t.setRecord(k, r)
 	default:
