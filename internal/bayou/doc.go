@@ -8,7 +8,7 @@
 //
 // The package does no I/O, is handed its time, and never looks inside a write: only the
 // Rules know what a body means. Signatures are for other packages to make and check. Only
-// Batch.Execute may run alongside other calls.
+// Batch.Decide and Draft.Hash may run alongside other calls.
 package bayou
 
 import (
@@ -21,6 +21,9 @@ import (
 type Rules interface {
 	// Tick gives the commit time of the writes that are decided next. Only a draft calls it.
 	Tick(now time.Time)
+
+	// Expect names the next few writes, at most state.ComingMax, so that deciding them is quicker. It changes no result.
+	Expect(t *state.Tables, writes []*Write)
 
 	// Decide runs the dependency check and the merge procedure of a write whose id is new to r.
 	// The result depends only on r, the write and the last Tick. Work is in units of about 100 ns.
@@ -36,7 +39,7 @@ type Rules interface {
 	// Squats reports whether a write's id says that it is another name's. Such a write never gets it.
 	Squats(w *Write) bool
 
-	// Hash covers the author's name and all that the client sent, and nothing that a replica added.
+	// Hash covers the author's name and all that the client sent, and nothing that a replica added. Any goroutine may call it.
 	Hash(body string) BodyHash
 
 	// Site returns the site at which a write was accepted.
