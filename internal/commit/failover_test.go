@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"emberline/internal/commit/quorum"
 )
 
@@ -254,7 +256,6 @@ func TestOfficeThatForgetsItsFailoverWaitsThoughAllVotersAnswer(t *testing.T) {
 		each(other, (*voter).crash)
 		c.mustGoOn(this[0])
 		putBack(old...)
-		c.run(2 * time.Second)
 		c.heal()
 		c.run(5 * time.Second) // in which it fetches the other office's commits
 		c.mustWait(this[0], "voters force")
@@ -296,6 +297,45 @@ func TestVoterThatLosesItsDiskAsItReturnsStillHelpsToElect(t *testing.T) {
 	}
 	c.run(3 * time.Second)
 	returning.restore(disk{})
+	c.settle()
+}
+
+// Each blocks, and so might wait for the camps, though the other is alive.
+func TestCandidatesOfBothOfficesThatCollideTryAgainAtOnce(t *testing.T) {
+	for _, dark := range []bool{false, true} {
+		c := newOffices(t, []int{1, 1}, 5, 1)
+		for _, s := range c.servers {
+			s.dark = dark
+		}
+		c.latency, c.distance, c.proposing = 0, 50*time.Millisecond, false
+		c.run(time.Second)
+		c.part(c.office(1), c.office(2))
+		c.run(time.Second)
+		each(c.voters, func(v *voter) { v.group.failover.ledAt -= failOverAloneAfter })
+		c.voters[0].cut(false, c.voters[1])
+		each(c.voters, func(v *voter) { v.group.election.campaignAt = 0 })
+		c.await("both to campaign", func() bool {
+			return c.voters[0].group.role == raft.StateCandidate && c.voters[1].group.role == raft.StateCandidate
+		})
+		c.proposing = true
+		c.mustGoOn(c.voters[0])
+	}
+}
+
+// The removal leaves them in two offices, where a successor would elect nobody.
+func TestSuccessorsElectAfterTheirFirstPrimaryIsRemovedAtOnce(t *testing.T) {
+	c := newOffices(t, []int{1, 1, 1}, 5, 1)
+	c.proposing = false
+	primary, others := c.primary(), slices.DeleteFunc(slices.Clone(c.voters), func(v *voter) bool { return v == c.primary() })
+	each(others, (*voter).crash)
+	primary.group.proposeRoster(primary.group.roster.Removing(primary.Voter))
+	c.run(2 * time.Second)
+	each(others, func(v *voter) {
+		v.successor, v.restored = true, true
+		v.start()
+	})
+	c.await("the removal", func() bool { return !c.roster.Has(primary.Voter) })
+	c.proposing = true
 	c.settle()
 }
 
