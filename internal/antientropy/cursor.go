@@ -112,7 +112,7 @@ func (c *cursor) nextShared(due *Commits) (m wire.Shared, ends bool, err error) 
 	if err != nil {
 		return m, false, err
 	}
-	if short {
+	if short && b.Last() >= due.UpTo { // the end of a segment may have cut it shorter still
 		s.shortUntil = due.nextBeat
 	}
 	if m, ends = s.encoder.Encode(b), b.Last() >= c.until && c.mayBeginAfter(b); ends {

@@ -79,13 +79,18 @@ func (s *span) add(m wire.Shared, ends bool) {
 	s.frames, s.ended = append(s.frames, m), ends
 }
 
-// isChoppy reports whether many short frames follow, as they do once the furthest link has caught up.
+// isChoppy reports whether the next frames are mostly parts of segments, as they are once the furthest link has caught up.
 func (s *span) isChoppy(from int) bool {
 	const many = 16
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	next := s.frames[from:]
-	return len(next) >= many && next[many-1].Last-next[0].First < many*gatheredCommitsMax
+	partial := 0
+	for _, m := range s.frames[from:min(from+many, len(s.frames))] {
+		if !m.EndsSegment {
+			partial++
+		}
+	}
+	return partial > many/2
 }
 
 // Links that are up to date have spans apart from the others', since their short frames take more bytes.

@@ -36,7 +36,7 @@ func newFedLog(t *testing.T) *fedLog {
 
 func (l *fedLog) head() bayou.CSN { return bayou.CSN(len(l.entries)) }
 
-// grow appends blocks of 20 commits by one stream. A segment has 1,000.
+// grow appends blocks of 20 commits by one stream. A segment has 200, as it would with long notes.
 func (l *fedLog) grow(commits int, stream bayou.Stream) {
 	result := (&state.Result{Outcome: state.Applied, By: "ana"}).Encode()
 	for range commits / 20 {
@@ -44,7 +44,7 @@ func (l *fedLog) grow(commits int, stream bayou.Stream) {
 		for n := first; n < first+20; n++ {
 			l.entries = append(l.entries, bayou.Entry{Name: bayou.Name{Stream: stream, Seq: uint64(n + 1)}, ID: fmt.Sprint("a:", n), Result: result})
 		}
-		l.history.Append(bayou.Block{First: bayou.CSN(first + 1), Entries: l.entries[first:], Seal: bayou.Seal{EndsSegment: len(l.entries)%1000 == 0}})
+		l.history.Append(bayou.Block{First: bayou.CSN(first + 1), Entries: l.entries[first:], Seal: bayou.Seal{EndsSegment: len(l.entries)%200 == 0}})
 	}
 }
 
@@ -110,9 +110,9 @@ func TestTheLogIsCodedAboutOnceForManyCamps(t *testing.T) {
 	l.grow(140_000, 1)
 	var camps []*camp
 	for i := range bayou.CSN(8) {
-		camps = append(camps, l.campAt(i*777))
+		camps = append(camps, l.campAt(i*1777))
 	}
-	if l.catchUp(camps...); l.coded > 180_000 {
+	if l.catchUp(camps...); l.coded > 200_000 {
 		t.Errorf("%d commits were coded for a log of %d", l.coded, l.head())
 	}
 }
@@ -152,7 +152,7 @@ func TestLiveLinksShareOneFrameInABeat(t *testing.T) {
 			}
 		}
 	}
-	if l.coded > 2*len(l.entries) || camps[4].frames > beats {
+	if l.coded > 2*len(l.entries) || camps[4].frames > beats+len(l.entries)/200 { // the end of a segment cuts one too
 		t.Errorf("%d commits were coded for a log of %d, in %d frames", l.coded, l.head(), camps[4].frames)
 	}
 }

@@ -10,6 +10,7 @@ import (
 type Shared struct {
 	First, Last bayou.CSN
 	Sealer      [8]byte
+	EndsSegment bool
 	frame       []byte
 	tips        []bayou.Name // the last write of each stream in it
 }
@@ -26,5 +27,5 @@ func (s *SharedEncoder) Encode(b bayou.Block) Shared {
 	if kind(frame[0]) == kindColumnCommits {
 		frame[0] = byte(kindSharedCommits)
 	}
-	return Shared{First: b.First, Last: b.Last(), Sealer: b.Seal.Sealer, frame: frame, tips: b.Tips()}
+	return Shared{First: b.First, Last: b.Last(), Sealer: b.Seal.Sealer, EndsSegment: b.Seal.EndsSegment, frame: frame, tips: b.Tips()}
 }
