@@ -701,3 +701,37 @@ func TestARevocationAfterAnArchiveListsOpenTimeAtACampToo(t *testing.T) {
 		})
 	}
 }
+
+func TestACampListsAPendingEditWithoutATimeAsLongAsAVoterDoes(t *testing.T) {
+	relabel := Request{Op: Amend, By: ana, Booking: "a:1", Sets: NotePart, Note: "east flank"}
+	relabel.Shown.Pending = true
+	edits := []Request{relabel, asking("a:1", "B", "pending"), asking("a:1", "B", "rejected"), asking("a:1", "B", "B"), cancelling(state.Applied), {Op: Seen, By: ana}}
+	listed := 0
+	for story := range 2 * len(edits) * len(edits) * len(edits) {
+		s := newTelling(t)
+		s.write(s, "d:1", asking("", "A", "A").from(dispatcher))
+		s.write(s, "a:1", asking("", "A", []string{"rejected", "A"}[story%2]).from(irrevocable))
+		camp, voter := s.forgetful(1000).Overlay(), s.Overlay()
+		for i, rest := 0, story/2; i < 3; i, rest = i+1, rest/len(edits) {
+			edit := edits[rest%len(edits)]
+			if changes := changesFrom(camp, 0); edit.Op == Seen && len(changes) == 0 {
+				continue
+			} else if edit.Op == Seen {
+				edit.Marks = []aMark{changes[0].Mark}
+			}
+			edit.By = irrevocable
+			edit.situate(camp, uint64(office))
+			w := s.accept(fmt.Sprint("a:", 2+i), edit)
+			w.Name = next(camp, w.Stream)
+			for _, view := range []*state.Overlay{voter, camp} {
+				result, _ := s.rules.Decide(view, w)
+				view.Apply(uint64(w.Stream), w.Seq, w.ID, result)
+			}
+			want := len(changesFrom(voter, 2000))
+			if listed += want; len(changesFrom(camp, 2000)) < want {
+				t.Errorf("after edit %d of story %d, only the voter lists a change in open time", i, story)
+			}
+		}
+	}
+	equal(t, "the voter has listed some", listed > 0, true)
+}
