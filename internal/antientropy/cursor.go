@@ -34,6 +34,7 @@ func (f *Feed) newCursor() *cursor { return &cursor{Feed: f, id: f.cursors.Add(1
 
 // read returns the next commits, and the last among them. It returns none if they are to gather for the next beat.
 func (c *cursor) read(due *Commits) (messages []wire.Message, last bayou.CSN, err error) {
+	c.expire(due.nextBeat)
 	c.choose(due)
 	for c.span != nil && c.after < min(due.UpTo, due.After+gatheredCommitsMax) {
 		m, ends, err := c.nextShared(due)
@@ -73,7 +74,7 @@ func (c *cursor) choose(due *Commits) {
 	}
 	if c.mayBegin && c.after >= c.until {
 		if c.leave(); c.company {
-			c.span, c.frame, c.until = cached(c.spans, spanKey{c.after, behind}), 0, c.spanEnd(c.after)
+			c.span, c.frame, c.until = c.join(spanKey{c.after, behind}, due.nextBeat), 0, c.spanEnd(c.after)
 		}
 		c.company = false
 	}

@@ -18,6 +18,8 @@ const (
 	// When there are more spans or pages than these, the least used are made again if they are needed.
 	// A span takes up to a few megabytes, and a page a few kilobytes.
 	spansMax, pagesMax = 32, 1024
+	// A span that no link has joined for this long is kept only by those that still read it.
+	spanKeptFor = 5 * time.Minute
 )
 
 // A Feed does once, for all of a replica's far links, what each would otherwise do to the whole log: it codes
@@ -25,6 +27,7 @@ const (
 type Feed struct {
 	history *store.History
 	unit    bayou.CSN // spans begin just after its multiples
+	joining sync.Mutex
 	spans   *lru.Cache[spanKey, *span]
 	pages   *lru.Cache[bayou.CSN, *page]
 
@@ -54,6 +57,8 @@ func cached[K comparable, V any](c *lru.Cache[K, *V], key K) *V {
 
 // A span is a stretch of the log that is coded with a model of its own. Whichever link is furthest codes the next frame.
 type span struct {
+	joinedAt time.Duration // under Feed.joining
+
 	mu     sync.Mutex
 	frames []wire.Shared
 	ended  bool
@@ -97,6 +102,23 @@ func (s *span) isChoppy(from int) bool {
 type spanKey struct {
 	after  bayou.CSN
 	behind bool
+}
+
+func (f *Feed) join(key spanKey, now time.Duration) *span {
+	f.joining.Lock()
+	defer f.joining.Unlock()
+	s := cached(f.spans, key)
+	s.joinedAt = now
+	return s
+}
+
+// expire forgets the span that was joined longest ago, if its time is up.
+func (f *Feed) expire(now time.Duration) {
+	f.joining.Lock()
+	defer f.joining.Unlock()
+	if _, s, ok := f.spans.GetOldest(); ok && now-s.joinedAt > spanKeptFor {
+		f.spans.RemoveOldest()
+	}
 }
 
 // spanEnd returns the commit after which a span ends, as soon as another can begin. Each new model costs bytes, so spans

@@ -169,6 +169,22 @@ func TestAPeerThatGetsCommitsElsewhereLeavesItsSpan(t *testing.T) {
 	}
 }
 
+func TestSpansAreForgottenAfterAReturn(t *testing.T) {
+	l := newFedLog(t)
+	l.grow(20_000, 1)
+	c := l.campAt(0)
+	l.catchUp(c, l.campAt(0))
+	kept := l.spans.Len()
+	l.beat += spanKeptFor
+	for range kept {
+		l.grow(20, 1)
+		l.catchUp(c)
+	}
+	if kept == 0 || l.spans.Len() > 0 {
+		t.Errorf("%d of %d spans are still kept", l.spans.Len(), kept)
+	}
+}
+
 func TestLinksReadAFeedAtOnce(t *testing.T) {
 	l := newFedLog(t)
 	l.grow(40_000, 1)

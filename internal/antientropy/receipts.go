@@ -13,8 +13,8 @@ import (
 const (
 	// ReceiptLag is how many commits a peer must usually lack before it is worth sending some out of turn.
 	ReceiptLag = 2 * bayou.BlockEntriesMax
-	// receiptLead is how far ahead of the log a receipt must be. A commit whose receipt has gone takes no
-	// time on the link, so the peer has to apply it when the link could be carrying the next.
+	// receiptLead is how far ahead of the log a receipt must be. Every replica of the camp checks,
+	// saves and shows it, and then applies the same commit.
 	receiptLead = 6 * time.Second
 	// searchedMax bounds the commits that one Excerpt reads, so that heartbeats needn't wait long.
 	searchedMax = 64 << 10
