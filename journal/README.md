@@ -112,6 +112,10 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [restart-during-a-return](restart-during-a-return.md): why a camp server that crashed mid-return refuses reads, and why it must.
 - [one-break-with-old-releases](one-break-with-old-releases.md): 0.3.0 opens old data by changing one label, and recorded clusters prove it.
 - [strangers-and-status](strangers-and-status.md): one budget for all requests without a token; Pebble's cache; how a hung disk and cloned laptops are noticed.
+- [coding-the-log-once](coding-the-log-once.md): spans that all camps share, and what a new model costs.
+- [tables-that-never-travel](tables-that-never-travel.md): a range coder for the columns, closer predictions, longer messages, and why decoding is no faster.
+- [replies](replies.md): a camp's own results, coded against its requests.
+- [what-could-follow-later](what-could-follow-later.md): an annex of notes, which is designed but not built, and a net delta, which doesn't pay.
 - [columns-for-whole-rows](columns-for-whole-rows.md): what the new rules' fields cost on a far link, and why a line has a counter for its name.
 - [upgrades](upgrades.md): three numbers in place of one, and what release 0.1.0 tolerates of the next.
 - [carry](carry.md): a link that is a USB stick.

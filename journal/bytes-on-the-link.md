@@ -2,7 +2,7 @@
 
 Writes and commits travel between sites as columns with dictionaries (`internal/wire/column`). In a recorded return of a camp, a write takes 9.06 bytes
 up and a commit 6.51 down, before signatures and TCP. Rows with zstd take about 35 and 23. We would go back to rows if the satellite links became
-so fast that coding took longer than sending: a write takes 1.4 µs to encode and 0.8 to decode. [The third round](#a-third-round-results) has the latest figures.
+so fast that coding took longer than sending: a write takes 1.4 µs to encode and 0.8 to decode. These are the figures of [the third round](#a-third-round-results), and [a later entry](tables-that-never-travel.md) has today's.
 The earlier rounds measured trimmed entries and notices, which are gone. Commit 3a356a2 is the last that has them.
 
 ## The problem
