@@ -150,7 +150,13 @@ func sameRows(t *testing.T, got, want *state.Tables) {
 		}
 		return all
 	}
-	equal(t, "rows", rows(got), rows(want))
+	have, wanted := rows(got), rows(want)
+	for i := range min(len(have), len(wanted)) {
+		if have[i] != wanted[i] {
+			t.Fatalf("row %d:\n got %q\nwant %q", i, have[i], wanted[i])
+		}
+	}
+	equal(t, "rows", len(have), len(wanted))
 }
 
 // Batches book resources that they put, and change bookings that they make.
@@ -158,6 +164,7 @@ func TestBatchesAndShortCutsChangeNoAnswer(t *testing.T) {
 	c := newCrowd(1)
 	history, p := crowdHistory(t, c, 4000)
 	batched, plain := state.New(), state.New()
+	batched.SetShelving(state.Shelving{Eager: true})
 	for from, to := 0, 0; from < len(history); from = to {
 		to = min(from+c.IntN(100), len(history))
 		n, err := applyAll(batched, uint64(from+1), history[from:to])

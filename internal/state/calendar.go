@@ -93,10 +93,11 @@ func ifBelow(a, b uint64, n int) int {
 
 // rank returns the number of words before the first claim whose word is at least w.
 func (l *leaf) rank(w uint64, wordsEach int) (at int) {
-	for step := leafWords / 2; step >= wordsEach; step >>= 1 {
-		at += ifBelow(l[(at+step-wordsEach)&(leafWords-1)], w, step)
-	}
-	return at + ifBelow(l[at&(leafWords-1)], w, wordsEach)
+	// Three comparisons at a time take little longer than one, since each step waits for the last.
+	at = ifBelow(l[8-wordsEach], w, 8) + ifBelow(l[16-wordsEach], w, 8) + ifBelow(l[24-wordsEach], w, 8)
+	rest := (*[5]uint64)(l[at+2-wordsEach:])
+	at += ifBelow(rest[0], w, 2) + ifBelow(rest[2], w, 2) + ifBelow(rest[4], w, 2)
+	return at + ifBelow(l[at%leafWords], w, wordsEach) + ifBelow(l[(at+1)%leafWords], w, 2-wordsEach)
 }
 
 // leafAfter returns the leaf for a claim that ends just after m. There must be a leaf.
@@ -171,7 +172,7 @@ func (c *calendar) add(h claim) {
 	}
 	n, at := c.seek(h.End - 1)
 	if c.leaves[n][leafWords-1] != vacant {
-		c.makeRoom(n)
+		c.makeRoom(n, at)
 		n, at = c.seek(h.End - 1)
 	}
 	l, size := &c.leaves[n], c.words()
@@ -215,22 +216,32 @@ func (l *leaf) fill(words []uint64) {
 }
 
 // makeRoom shares the claims of a full leaf with its neighbours, and with a new leaf if those are nearly full too.
-// Leaves are then about 86% full, where splitting one in two would leave them 69% full.
-func (c *calendar) makeRoom(n int) {
+// Leaves are then about nine tenths full, where splitting one in two would leave them seven tenths full.
+func (c *calendar) makeRoom(n, at int) {
+	if n == len(c.leaves)-1 && at == leafWords { // claims that come in order of time leave full leaves behind
+		c.addLeaf(n)
+		c.bounds[n] = c.read(c.leaves[n][leafWords-c.words():]).End
+		return
+	}
 	const neighbours = 2
 	from, to, size := max(n-neighbours, 0), min(n+neighbours+1, len(c.leaves)), c.words()
 	words := make([]uint64, 0, (2*neighbours+1)*leafWords)
 	for i := from; i < to; i++ {
 		words = append(words, c.leaves[i][:c.leaves[i].rank(vacant, size)]...)
 	}
-	if len(words) > (to-from)*(leafWords-2*size) {
-		if count := len(c.leaves); count == cap(c.leaves) { // calendars are much of the heap, so they grow less than append would
-			c.leaves = append(slices.Grow([]leaf(nil), count+count/10+1), c.leaves...)
-		}
-		c.leaves, c.bounds = slices.Insert(c.leaves, to, leaf{}), slices.Insert(c.bounds, from, 0)
+	if len(words) > (to-from)*(leafWords-size) {
+		c.addLeaf(to - 1)
 		to++
 	}
 	c.spread(words, from, to)
+}
+
+// addLeaf puts an empty leaf after leaf n, with the same bound.
+func (c *calendar) addLeaf(n int) {
+	if count := len(c.leaves); count == cap(c.leaves) { // calendars are much of the heap, so they grow less than append would
+		c.leaves = append(slices.Grow([]leaf(nil), count+count/32+1), c.leaves...)
+	}
+	c.leaves, c.bounds = slices.Insert(c.leaves, n+1, emptyLeaf), slices.Insert(c.bounds, n, c.bounds[n])
 }
 
 // spread shares words evenly among some leaves. The bound of the last stays.
