@@ -35,7 +35,7 @@ type simCmd struct {
 	Named     bool   `help:"With --squatters: those ids say whose they are."`
 	Movers    bool   `help:"Crews follow a put with a move of its resource."`
 	Receipts  bool   `help:"Keep the camps' logs far behind their results, and slice their replays finely."`
-	Mixed     bool   `help:"Let each seed pick among the flags above. Any 672 seeds in a row have every combination."`
+	Mixed     bool   `help:"Let each seed pick among the flags above. Any 3,360 seeds in a row have every combination."`
 	Trace     bool   `help:"Run only the first seed, and print its every message."`
 	Worker    bool   `hidden:"" help:"Run the seeds in this process, and print their summary as JSON."`
 }

@@ -47,7 +47,7 @@ type Options struct {
 	Rebuild bool
 	// Receipts keeps the camps' logs far behind their results, and makes their replays slow (ahead.go). That makes another run.
 	Receipts bool
-	// Mixed has the seed pick all of the above but Replicas. Receipts stays if it is set.
+	// Mixed has the seed pick all of the above but Replicas. Receipts and Offices stay if they are set.
 	Mixed bool
 	// Offices puts the voters in two offices, which fail whole (offices.go). That makes another run.
 	Offices bool
@@ -57,13 +57,13 @@ type Options struct {
 	Messages bool
 }
 
-// combinations counts the ways to combine the options, but for Receipts: five that are free, and no owners or one of six sorts.
+// combinations counts the ways to combine the options, but for Receipts and Offices: five that are free, and no owners or one of six sorts.
 const combinations = 32 * 7
 
 func (o *Options) pick(seed uint64) {
 	n := seed % combinations
 	o.Thief, o.Holds, o.Seasons, o.Movers, o.Rebuild = n&1 != 0, n&2 != 0, n&4 != 0, n&8 != 0, n&16 != 0
-	o.Receipts = o.Receipts || seed%3 == 0
+	o.Receipts, o.Offices = o.Receipts || seed%3 == 0, o.Offices || seed%5 == 0
 	sort := n / 32
 	o.Owners, o.Restless, o.Squatters, o.Named = sort > 0, sort > 0 && sort%2 == 0, sort > 2, sort > 4
 }
