@@ -111,6 +111,16 @@ func TestPromisesOfLevel2(t *testing.T) {
 		s.commit("a", Booked, slot(1))
 	}
 	// The session has an urgent book in the camp, and then books at the office. A write of some client there commits in between.
+	readsDeclined := func(s *script, hour int) {
+		s.book(1, "camp", "a", 1)
+		s.urgent(booking("u", 3), tentative("u", Booked, slot(3)))
+		s.commit("", Declined)
+		declined := s.log[len(s.log)-1]
+		declined.Write = new(booking("", hour))
+		s.commit("a", Booked, slot(1))
+		s.commit("u", Booked, slot(3))
+		s.op(2, "office", Op{Kind: ReadLog, After: declined.Commit - 1, Code: http.StatusOK, Entries: []Entry{declined}})
+	}
 	passesUrgent := func(s *script, by int, between client.Write, late, declined bool) {
 		s.statusOf("camp", "camp", "ridge", 1)
 		s.statusOf("office", "voter", "town", 1)
@@ -182,6 +192,8 @@ func TestPromisesOfLevel2(t *testing.T) {
 			s.commit("", Declined)
 			s.commit("a", Booked, slot(1))
 		}},
+		{"the log shows a declined copy", "", func(s *script) { readsDeclined(s, 3) }},
+		{"with a write that nobody hurried", ExactlyOnce, func(s *script) { readsDeclined(s, 1) }},
 		{"a queued one passes", Causality, func(s *script) {
 			s.book(1, "camp", "a", 1)
 			s.urgent(booking("u", 3), Result{ID: "u", State: Tentative, Outcome: Booked, Slots: []Slot{slot(3)}, Queued: "why"})

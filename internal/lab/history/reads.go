@@ -229,8 +229,7 @@ func (c *checker) judgeLogPage(e *Event) {
 			c.fail(OneOrder, e, ids(id), "%s has commit %d (%s), but only the first %d of the final log had been sent by then", op.Replica, commit, id, reach)
 		case !sameResult(got.Result, c.log[commit-1].Result):
 			c.fail(OneOrder, e, ids(id, c.log[commit-1].Result.ID), "the log of %s has %s, but the final log has %s", op.Replica, show(got.Result), show(c.log[commit-1].Result))
-		case got.Write != nil && got.Write.ID != id && got.Result.Outcome != Declined,
-			got.Write != nil && !c.request(got.Write.ID).mayLog(commit, got.Write):
+		case got.Write != nil && !c.belongs(got):
 			c.fail(ExactlyOnce, e, ids(id), "the log of %s has a write at commit %d that does not belong there: %s", op.Replica, commit, show(got.Write))
 		default:
 			s.see(commit)
@@ -238,6 +237,22 @@ func (c *checker) judgeLogPage(e *Event) {
 		}
 		return
 	}
+}
+
+// belongs reports whether an entry can have its write. That of a declined one has no id, and must have been sent as urgent.
+func (c *checker) belongs(e Entry) bool {
+	if e.Write.ID != e.Result.ID {
+		return false
+	} else if e.Result.Outcome != Declined {
+		return c.request(e.Write.ID).mayLog(e.Commit, e.Write)
+	}
+	named := *e.Write
+	for id, r := range c.requests {
+		if named.ID = id; slices.ContainsFunc(r.bodies, func(b *body) bool { return b.express > 0 && alike(b.write, &named) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // byPrimary reports whether no client sent r, and its id is of the kind with which the primary switches a hold.
