@@ -30,11 +30,13 @@ type scratchShelf struct {
 }
 
 // NewScratch returns a scratch that lasts no longer than the folder is open. It is not safe for concurrent use.
-func (f *Folder) NewScratch() bayou.Scratch {
+// It keeps its bytes in memory if they would leave less than reserve free on the disk.
+func (f *Folder) NewScratch(reserve uint64) bayou.Scratch {
 	var last *scratchShelf
 	return func(data []byte) func() string {
 		if last == nil || last.bytes >= scratchShelfBytes {
-			last = f.scratch.add()
+			free, err := FreeBytes(f.dir)
+			last = f.scratch.add(err == nil && free > reserve && free-reserve > 4*scratchShelfBytes)
 		}
 		shelf, places := last, make([]uint64, 0, 1)
 		for item := range slices.Chunk(data, scratchItemMax) {
@@ -52,11 +54,11 @@ func (f *Folder) NewScratch() bayou.Scratch {
 	}
 }
 
-func (s *scratchShelves) add() *scratchShelf {
+func (s *scratchShelves) add(onDisk bool) *scratchShelf {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	shelf := &scratchShelf{Shelf: &Shelf{dir: s.dir, writeAt: shelfPiece, closed: s.open == nil}}
-	if s.open != nil {
+	shelf := &scratchShelf{Shelf: &Shelf{dir: s.dir, writeAt: shelfPiece, closed: !onDisk || s.open == nil}}
+	if !shelf.closed { // or else it writes nothing
 		s.open[shelf.Shelf] = true
 		runtime.AddCleanup(shelf, s.remove, shelf.Shelf)
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"math"
 	"path/filepath"
 	"runtime"
 	"testing"
@@ -25,9 +26,10 @@ func TestAScratchKeepsJustTheFilesThatCanStillBeRead(t *testing.T) {
 			}
 		}
 	}
-	scratch, large := f.NewScratch(), bytes.Repeat([]byte("abc"), scratchShelfBytes/3+1)
+	scratch, large := f.NewScratch(0), bytes.Repeat([]byte("abc"), scratchShelfBytes/3+1)
 	first, second := scratch(large), scratch(large[1:2*shelfPiece])
-	if expectFiles(2); first() != string(large) {
+	withoutRoom := f.NewScratch(math.MaxUint64)(large)
+	if expectFiles(2); withoutRoom() != string(large) || first() != string(large) {
 		t.Error("an item that takes several places has changed")
 	}
 	if expectFiles(1); second() != string(large[1:2*shelfPiece]) {
