@@ -9,6 +9,8 @@ The first rebase began after 42 s of a 53 s return, where it had begun after 4 s
 
 **We would undo** the lifting of writes if a camp's neighbours heard each other within a slice of 2 ms. It adds a third to a half to the cost of receipts.
 
+**What is gone.** The lifting of writes and the discount for receipts: [no rollback undoes a receipt now](a-return-without-a-rebase.md).
+
 ## The problem
 
 With the new rules, `emberlab bench settle --size small` went from 12.4, 13.2 and 21.1 s to 19.2, 20.6 and 23.7 s on a quiet machine of 32 cores. The p99 of acknowledgements went from 160 to 520 ms, and some reads were refused.

@@ -7,6 +7,8 @@ While it catches up, the rest grows with the writes to replay and shrinks with t
 
 **We would undo** it if a rebase became so cheap that it could follow every block.
 
+**What is gone.** The rest by cost over gain: [a return is now waited out](a-return-without-a-rebase.md).
+
 ## What a rebase costs
 
 A replica with a long tail shows new commits only when it [rebases](replay.md), which runs every tentative write again: a second of CPU for 200,000.
