@@ -38,6 +38,7 @@ const (
 type failover struct {
 	ledAt      time.Duration // when it last had a leader
 	yieldUntil time.Duration
+	unableAt   time.Duration // when it last lacked the pre-votes
 
 	// At a leader.
 	roster Roster
@@ -69,24 +70,26 @@ func (g *Group) failoverDue(voters quorum.Set) bool {
 	return g.clock.now >= max(g.failover.ledAt+wait, g.failover.yieldUntil)
 }
 
-// electedByArbiters takes their last replies for their pre-votes.
+// electedByArbiters takes their last replies for their pre-votes. Those reach all the voters of an office
+// at once, and a split vote would cost a satellite's round trip, so they take turns.
 func (g *Group) electedByArbiters(votes quorum.Set) bool {
-	return g.failoverDue(votes) && g.mayFailOver(votes, g.panel.Who(func(r arbiter.Reply) bool {
-		if g.role == raft.StatePreCandidate {
-			return !g.log.Last().Before(r.Record)
-		}
-		return r.Voted && r.Term == g.term
-	}))
+	if g.role == raft.StateCandidate {
+		return g.failoverDue(votes) && g.mayFailOver(votes, g.panel.Who(func(r arbiter.Reply) bool { return r.Voted && r.Term == g.term }))
+	}
+	if !g.failoverDue(votes) || !g.mayFailOver(votes, g.panel.Who(func(r arbiter.Reply) bool { return !g.log.Last().Before(r.Record) })) {
+		g.failover.unableAt = g.clock.now
+	}
+	return g.clock.now-max(g.failover.unableAt, g.tally.askedAt) >= g.turnAfter(raft.None)
 }
 
 // awaitsArbiters reports whether a candidate or leader has some voters, and may yet get the arbiters that it lacks.
 func (g *Group) awaitsArbiters(voters quorum.Set) bool {
 	candidate := g.role == raft.StateCandidate
-	refusers := g.panel.Who(func(r arbiter.Reply) bool {
-		return r.Term > g.term || g.log.Last().Before(r.Record) || candidate && r.Term == g.term && !r.Voted
+	willing := g.panel.Who(func(r arbiter.Reply) bool {
+		return !g.log.Last().Before(r.Record) && (r.Term < g.term || r.Term == g.term && (r.Voted || !candidate))
 	})
-	return (candidate && g.failoverDue(voters) || g.failingOver()) &&
-		g.clock.now-max(g.tally.askedAt, g.failover.began) < arbiterPatience && g.mayFailOver(voters, refusers.Not())
+	return (candidate && !g.tally.split && g.failoverDue(voters) || g.failingOver()) &&
+		g.clock.now-max(g.tally.askedAt, g.failover.began) < arbiterPatience && g.mayFailOver(voters, willing)
 }
 
 // termsUnconfirmedMax bounds what one arbiter's word adds to the term at a time.
