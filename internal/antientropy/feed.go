@@ -18,6 +18,8 @@ const (
 	// When there are more spans or pages than these, the least used are made again if they are needed.
 	// A span takes up to a few megabytes, and a page a few kilobytes.
 	spansMax, pagesMax = 32, 1024
+	// A span that no link has joined for this long is kept only by those that still read it.
+	spanKeptFor = 5 * time.Minute
 )
 
 // A Feed does once, for all of a replica's far links, what each would otherwise do to the whole log: it codes
@@ -25,6 +27,7 @@ const (
 type Feed struct {
 	history *store.History
 	unit    bayou.CSN // spans begin just after its multiples
+	joining sync.Mutex
 	spans   *lru.Cache[spanKey, *span]
 	pages   *lru.Cache[bayou.CSN, *page]
 
@@ -54,6 +57,8 @@ func cached[K comparable, V any](c *lru.Cache[K, *V], key K) *V {
 
 // A span is a stretch of the log that is coded with a model of its own. Whichever link is furthest codes the next frame.
 type span struct {
+	joinedAt time.Duration // under Feed.joining
+
 	mu     sync.Mutex
 	frames []wire.Shared
 	ended  bool
@@ -79,19 +84,41 @@ func (s *span) add(m wire.Shared, ends bool) {
 	s.frames, s.ended = append(s.frames, m), ends
 }
 
-// isChoppy reports whether many short frames follow, as they do once the furthest link has caught up.
+// isChoppy reports whether the next frames are mostly parts of segments, as they are once the furthest link has caught up.
 func (s *span) isChoppy(from int) bool {
 	const many = 16
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	next := s.frames[from:]
-	return len(next) >= many && next[many-1].Last-next[0].First < many*gatheredCommitsMax
+	partial := 0
+	for _, m := range s.frames[from:min(from+many, len(s.frames))] {
+		if !m.EndsSegment {
+			partial++
+		}
+	}
+	return partial > many/2
 }
 
 // Links that are up to date have spans apart from the others', since their short frames take more bytes.
 type spanKey struct {
 	after  bayou.CSN
 	behind bool
+}
+
+func (f *Feed) join(key spanKey, now time.Duration) *span {
+	f.joining.Lock()
+	defer f.joining.Unlock()
+	s := cached(f.spans, key)
+	s.joinedAt = now
+	return s
+}
+
+// expire forgets the span that was joined longest ago, if its time is up.
+func (f *Feed) expire(now time.Duration) {
+	f.joining.Lock()
+	defer f.joining.Unlock()
+	if _, s, ok := f.spans.GetOldest(); ok && now-s.joinedAt > spanKeptFor {
+		f.spans.RemoveOldest()
+	}
 }
 
 // spanEnd returns the commit after which a span ends, as soon as another can begin. Each new model costs bytes, so spans

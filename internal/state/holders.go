@@ -78,7 +78,7 @@ func (c *chunk) holders(from, to uint32) iter.Seq2[key, record] {
 			return
 		}
 		orderOf, size := c.columns[recordOrder], int(c.rowBytes)
-		for i, rows := key(0), c.rows; len(rows) > rowPadding; i++ {
+		for i, rows := key(0), c.rows; len(rows) > 0; i++ {
 			if c.shelved.has(i) {
 				continue
 			}
