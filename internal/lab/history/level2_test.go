@@ -111,7 +111,7 @@ func TestPromisesOfLevel2(t *testing.T) {
 		s.commit("a", Booked, slot(1))
 	}
 	// The session has an urgent book in the camp, and then books at the office. A write of some client there commits in between.
-	readsDeclined := func(s *script, hour int) {
+	readsDeclined := func(s *script, hour Minute) {
 		s.book(1, "camp", "a", 1)
 		s.urgent(booking("u", 3), tentative("u", Booked, slot(3)))
 		s.commit("", Declined)
