@@ -56,10 +56,13 @@ func (w *world) startClients() {
 	if w.Costly {
 		w.startCostlyBatch()
 	}
+}
+
+// startBulk has a camp build up a long tail while the offices commit far past it.
+func (w *world) startBulk() {
 	if w.Bulk == 0 {
 		return
 	}
-	// A camp builds up a long tail while the offices commit far past it.
 	camp := pick(w.chance, w.camps()...)
 	w.afterFault(3*time.Second, func() {
 		w.cutFor(camp, w.between(8*time.Second, 20*time.Second))

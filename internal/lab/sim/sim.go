@@ -156,7 +156,9 @@ func Run(seed uint64, opts Options) (report Report) {
 	}
 	w.trace.printf("world", "seed %d: %+v", seed, w.scenario)
 	w.build()
-	w.startClients()
+	if w.startClients(); !opts.Offices {
+		w.startBulk()
+	}
 	if opts.Owners {
 		w.startOwners(opts.Restless)
 	}
@@ -166,6 +168,7 @@ func Run(seed uint64, opts Options) (report Report) {
 	if opts.Offices {
 		w.loseAnOffice()
 		w.strikeOffices()
+		w.startBulk() // only now, since it cuts a camp off
 	}
 	w.startFaults()
 	if opts.Thief {
