@@ -28,12 +28,12 @@ These are microseconds a commit, as the median of three runs with the worst in b
 | a block's streams and clients once each (76f42d86) | 3.37 (3.40) | 3.68 (3.97) |
 | blocks in lent memory, and less overhead round SHA-256 (174dd40d) | 3.03 (3.28) | 3.51 (3.69) |
 | a flood goes to Pebble as tables, in half as many syncs (a5f14be4) | 2.78 (3.16) | 3.34 (3.34) |
-| moves and duplicates take the short cut too (f8ed162d) | 2.64 (2.64) | 3.18 (3.27) |
+| moves and duplicates take the short cut too (f8ed162d), and rows are packed more tightly (60760798) | 2.64 (2.64) | 3.18 (3.27) |
 
 The wide log went from 6.33 (6.88) to 3.23 (3.26). Allocation fell from 925 bytes a commit to 265.
 
 A real laptop that fetched the default log from its server over TLS, with nothing else to do, took 5.3 s a million before and 3.2 after, in one run each and without the last row. Its peak fell from 202 MB to 155.
-With 200,000 writes waiting, under the view of that time, it took 7.7 and 4.2.
+With 200,000 writes waiting, under the view of that time, it took 7.7 and 4.2. At 9e279998, which also has the newer view and the index of lists, the two took 3.2 and 4.1.
 
 **Memory and disk.** The heap for the default log fell from 66 MB to 43. The old batch of decoded results kept texts beyond the ends of its slices, and each of those kept a whole block.
 Two million plain bookings take 53 MB, where they took 54. `BenchmarkChurn` gives 52 before and after, and 46 at 172bb3d7, whose records had three columns fewer. The history's size on disk is the same.
