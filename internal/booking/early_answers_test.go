@@ -115,6 +115,24 @@ func TestNoAnswerIsLostBetweenAReceiptAndTheView(t *testing.T) {
 			camp.takes(laptop.commitNext())
 			camp.lists(ana, "b:1 lost >")
 		},
+		"the receipt of a cancel, whose retry has replaced a pending amend": func(f *fire) {
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			camp, laptop, cancel := f.leave("camp"), f.leave("camp"), Request{Op: Cancel, By: ana, Booking: "a:1"}
+			laptop.send("a:2", cancel, "applied")
+			camp.pends("a:3", wants("B60-120").of("a:1"))
+			camp.send("a:2", cancel, "applied")
+			camp.lists(ana)
+			camp.takes(laptop.commitNext())
+			camp.lists(ana, "a:1 cancelled >")
+		},
+		"the receipt of a book, whose retry was answered with other slots": func(f *fire) {
+			camp, laptop := f.leave("camp"), f.leave("camp")
+			laptop.send("a:1", wants("AB60-120"), "booked A60-120")
+			camp.send("b:1", wants("A60-120").from(ben), "booked A60-120")
+			camp.send("a:1", wants("AB60-120"), "booked B60-120")
+			camp.takes(laptop.commitNext())
+			camp.lists(ana, "a:1 moved B60-120>A60-120")
+		},
 		"the receipt of a pending copy, where no copy has come": func(f *fire) {
 			camp, laptop := f.leave("camp"), f.leave("camp")
 			f.do("a:1", wants("A60-120"), "booked A60-120")

@@ -126,6 +126,15 @@ func (o *Overlay) merge(c *change, p *party, n Notice) Notice {
 			n.Answers[i].Doubtful, n.Answers[i].Until, n.Answers[i].Commit = true, MinuteMax, a.Commit
 		}
 	}
+	for i := range kept { // two copies of one edit have met
+		if k := &kept[i]; k.Request != 0 {
+			for j := range n.Answers {
+				if a := &n.Answers[j]; a.Request == k.Request && !has(p.had.Answers, a.Position) {
+					a.Doubtful, a.Until, k.Doubtful, k.Until = true, MinuteMax, true, MinuteMax
+				}
+			}
+		}
+	}
 	mayReplace := slices.ContainsFunc(kept, func(a Answer) bool { return a.Says == SaysSlots && !a.OfBook && !a.Aside })
 	n.Answers = slices.DeleteFunc(n.Answers, func(a Answer) bool {
 		met := a.Commit <= o.head || a.Seq != 0 && a.Seq <= o.Passed(a.Stream) || slices.Contains(p.had.Awaited, a.Position)
