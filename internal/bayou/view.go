@@ -291,7 +291,9 @@ func (v *View) follow() {
 
 // CatchUp shows the head if the view is Stale and that has become affordable. It reports whether it did.
 func (v *View) CatchUp() bool {
-	if !v.Stale() || !v.affordable() {
+	// A voter's own commits may come faster than they go on top, and then no Rebase would ever end.
+	outrun := v.ownOnly && len(v.shown.due) > max(v.Replayed(), lookReceiptsMax)
+	if !v.Stale() || !v.affordable() && !outrun {
 		return false
 	}
 	v.showHead()

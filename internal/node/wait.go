@@ -10,15 +10,23 @@ import (
 
 // until steps an input again after each broadcast, for as long as it fails with replica.ErrLater.
 func (sh *shell) until(ctx context.Context, b *broadcast, in replica.Input) error {
-	for {
+	_, client := in.(replica.Call)
+	try := func() (<-chan struct{}, error) {
+		if client {
+			sh.clients.enter()
+			defer sh.clients.leave()
+		}
 		sh.mu.Lock()
+		defer sh.mu.Unlock()
 		next := b.next() // taken first, since the step itself may bring about what it waits for
-		err := sh.stepLocked(in).Err
-		sh.mu.Unlock()
+		return next, sh.stepLocked(in).Err
+	}
+	for {
+		next, err := try()
 		if err != replica.ErrLater {
 			return err
 		}
-		if _, client := in.(replica.Call); client {
+		if client {
 			err = sh.awaitInCrowd(ctx, next)
 		} else {
 			err = await(ctx, sh, next)

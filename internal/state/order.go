@@ -168,7 +168,7 @@ func (v *view) recordOrderOf(k key, t Target, by, id string, parts Parts, lines 
 func raise(row []byte, edit latest) (_ []byte, count int) {
 	for at := 0; at < len(row); {
 		end := entryEnd(row, at)
-		if end-at > 5 && binary.LittleEndian.Uint32(row[at+1:]) == edit.client {
+		if end-at > 5 && binary.LittleEndian.Uint32(row[at+1:]) == edit.client && (edit.line == 0 || binary.LittleEndian.Uint32(row[end-4:]) == edit.line) {
 			if l := entryIn(row[at:end]); l.parts == edit.parts && l.line == edit.line {
 				edit.counter, edit.epoch, row = max(edit.counter, l.counter), max(edit.epoch, l.epoch), append(row[:at], row[end:]...)
 				continue

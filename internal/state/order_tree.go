@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -55,8 +56,12 @@ func (v *view) spill(t Target, l latest) {
 }
 
 func (v *view) file(path iter.Seq[string], l latest) {
+	hash := frozen(binary.LittleEndian.AppendUint32(make([]byte, 0, 4), cmp.Or(l.line, l.client)))
 	for id := range path {
 		k := v.names.ids.intern(id)
+		if node := v.rows.extra(orders, k); (l.line != 0 || l.epoch == 0) && !strings.Contains(node, hash) && isFull([]byte(node)) {
+			continue // as most on the way are, with nothing that l could take the place of
+		}
 		row, count := raise(append(v.row[:0], v.rows.extra(orders, k)...), l)
 		if v.row = lessOutranked(row, l); len(v.row) < len(row) {
 			count--
@@ -66,6 +71,14 @@ func (v *view) file(path iter.Seq[string], l latest) {
 			return
 		}
 	}
+}
+
+func isFull(node []byte) bool {
+	at := 0
+	for range nodeMax - 1 {
+		at = entryEnd(node, at)
+	}
+	return at < len(node)
 }
 
 // lessOutranked keeps two CLIENTs' entries for the line and the parts of l. Whatever precedes a third, lower one precedes one of those.
