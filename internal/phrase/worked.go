@@ -53,6 +53,7 @@ func KeepWorked(typed []client.Need, worked []client.Slot, zone *time.Location) 
 			}
 		}
 		if !n.Start.Before(n.End) {
+			kept = slices.DeleteFunc(kept, func(s client.Slot) bool { return !s.Start.Before(window.End) })
 			return nil, nil, fmt.Errorf("that time is over, and was worked by %s", slots(kept, zone))
 		}
 		needs = append(needs, n)

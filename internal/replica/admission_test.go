@@ -67,7 +67,7 @@ func TestReturningCampsAreServedInTurnAndKeepTheQueueShort(t *testing.T) {
 				served = append(served, i)
 			}
 		}
-		if !staying.offer(30) || !staying.offer(30) || g.db.log.Uncommitted() > full+60 {
+		if first, second := staying.offer(30), staying.offer(30); !first || !second || g.db.log.Uncommitted() > full+60 {
 			t.Fatalf("the camp that stays has sent %d writes, and %d are queued", staying.last.Seq, g.db.log.Uncommitted())
 		}
 		g.held[Drafting] = false
