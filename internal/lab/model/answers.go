@@ -250,7 +250,7 @@ func (t *Telling) mayShow(f *file, was, now []slot) bool {
 	for _, a := range slices.Backward(open) {
 		if a.mayGive(was) && (!same(was, now) || a.inherits != nil) {
 			return true
-		} else if a.saying == saysSlots && !same(a.leaves(), now) && slices.Contains(sure, a) && (same(was, now) || !f.repeats(a)) {
+		} else if a.saying == saysSlots && !a.mayGive(now) && slices.Contains(sure, a) && (same(was, now) || !f.repeats(a)) {
 			return false
 		}
 	}

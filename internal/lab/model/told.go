@@ -125,7 +125,7 @@ func (t *Telling) concerns(p Party) bool {
 }
 
 func (t *Telling) checkChange(c client.Change, p Party) error {
-	b, now, was := t.record(c.Booking), t.holds(p), slotsOf(c.Was)
+	b, now, was := t.record(c.Booking), t.holds(p), t.shownTo(&client.Entry{Shown: &client.Shown{Slots: c.Was}})
 	relabelled := func(a *answer) bool { return a.ofLabels && authorOf(a.entry).Name == c.By }
 	switch {
 	case !same(slotsOf(c.Now), now) || c.OutOfService != (t.outages(now) != nil):
