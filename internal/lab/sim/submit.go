@@ -145,7 +145,7 @@ func (p *process) recordAccepted(s *submission, held, session []bayou.Name) (cop
 		if err := l.noteCover(a); err != nil {
 			p.violate("holds", "%v", err)
 		}
-		if first := l.writes[s.ticketOf]; first != nil && i < ordinary && l.first[w.ID] == 0 && l.foreign[w.ID] == nil { // or else it decides nothing
+		if first := l.writes[s.ticketOf]; first != nil && first.ID == w.ID && i < ordinary && l.first[w.ID] == 0 && l.foreign[w.ID] == nil { // or else it decides nothing
 			p.checkTicket(w, first.Write)
 		}
 	}
