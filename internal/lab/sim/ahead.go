@@ -112,6 +112,9 @@ func (p *process) checkRowsThatStand(view *bayou.View) {
 	for _, id := range slices.Sorted(maps.Keys(latest)) {
 		stated := latest[id]
 		edit, edited := edits[id]
+		if first := l.first[edit.by]; first != 0 && first < stated.commit && l.at(first).outcome == state.Rejected {
+			edited = false // the stated row has met that edit
+		}
 		row, _ := shown.Row(id)
 		b, _ := shown.Booking(id)
 		fault := ""
