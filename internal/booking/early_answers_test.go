@@ -184,3 +184,28 @@ func TestAReceiptThatTakesBackAnEditKeepsTheTentativeEditBelowIt(t *testing.T) {
 	camp.hears(laptop.waiting[0])
 	equal(t, "the rejection is shown without a new replay", camp.takes(laptop.commitNext()), false)
 }
+
+func TestAReceiptDropsNoTentativeEditFromUnderItsOwnRow(t *testing.T) {
+	fireStories(t, map[string]func(f *fire){
+		"an amend that has passed a new label": func(f *fire) {
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			camp, laptop := f.leave("camp"), f.leave("camp")
+			camp.answer("a:2", Request{Op: Amend, By: ana, Booking: "a:1", Sets: CrewPart, Crew: "Engine 9"})
+			laptop.send("a:3", wants("C60-120").of("a:1"), "booked C60-120")
+			camp.hears(laptop.waiting[0])
+			equal(f.T, "it is shown without a new replay", camp.takes(laptop.commitNext()), false)
+		},
+		"the second of two rejected amends": func(f *fire) {
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			camp, laptop := f.leave("camp"), f.leave("camp")
+			f.do("b:1", wants("C60-240").from(ben), "booked C60-240")
+			camp.send("a:2", wants("B60-120").of("a:1"), "booked B60-120")
+			laptop.send("a:3", wants("C60-120").of("a:1"), "booked C60-120")
+			laptop.send("a:4", wants("C180-240").of("a:1"), "booked C180-240")
+			camp.hears(laptop.waiting[0])
+			camp.hears(laptop.waiting[1])
+			equal(f.T, "the first is shown", camp.takes(laptop.commitNext()), true)
+			equal(f.T, "the second is shown without a new replay", camp.takes(laptop.commitNext()), false)
+		},
+	})
+}
