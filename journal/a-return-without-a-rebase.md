@@ -50,6 +50,9 @@ The rollback of receipts had also given a wrong answer: a write undid results th
 One rule remains: a rebase waits for seven times its estimated cost. It is held off while the log catches up behind a backlog, or while that shrinks.
 The measured length of the last rebase, its correction for pauses, the guessed cost, the waiting client's rest and the replay that stood aside are gone.
 
+**A rebase could starve.** It got a slice only when the shown view had nothing to do, and waited-for commits now kept that busy. A saturated voter stayed on one commit for 20 s.
+A rebase now gets a slice each time, which also pays for all that has come since its last.
+
 **We did not get rid of the clock.** A rule by counts never shows a lone commit behind a long tail. A rule by clashes doesn't either, and a dispatcher's cancel clashes with nothing.
 
 ## A neighbour's write

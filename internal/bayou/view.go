@@ -324,6 +324,7 @@ func (v *View) Stale() bool {
 func (v *View) Rebase() {
 	if v.Long() {
 		v.next = v.log.newReplay()
+		v.next.offered = v.log.tail.added + uint64(len(v.next.due))
 	} else {
 		v.showHead()
 	}
@@ -350,15 +351,19 @@ func (v *View) Work() (moved bool) {
 		return false
 	}
 	moved = v.awaited || !v.complete(v.shown)
-	if !v.advance(v.shown, sliceWork, true) {
-		v.awaited = !v.hasWrites(v.shown)
-		return true
-	}
-	if v.awaited, v.newReceipts = false, false; v.next == nil || !v.advance(v.next, sliceWork, true) {
+	done := v.advance(v.shown, sliceWork, true)
+	v.awaited, v.newReceipts = !v.hasWrites(v.shown), v.newReceipts && !done
+	r := v.next
+	if r == nil {
 		return moved
 	}
-	r := v.next
-	v.shown, v.next = r, nil
+	// A slice also pays for what has come since the last, or a busy replica would never get to the end.
+	steps := v.log.tail.added + uint64(len(r.due)+len(r.early))
+	budget := sliceWork + min(int(steps-min(r.offered, steps))*v.meanWork, lookWorkMax)
+	if r.offered = steps; !v.advance(r, budget, true) {
+		return moved
+	}
+	v.shown, v.next, v.awaited = r, nil, false
 	v.dropCommitted()
 	for _, s := range r.early {
 		v.changes.tell(r.done[s.step], r.results.at(s.step))

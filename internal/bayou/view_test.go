@@ -99,3 +99,20 @@ func TestAWriteIsRevealedOnceItFollowsItsReceipt(t *testing.T) {
 		t.Error("the view says nothing of a write that is here, or is still stale")
 	}
 }
+
+func TestARebaseEndsThoughWritesComeFasterThanItsSlices(t *testing.T) {
+	camp := newPricedPrimary(t)
+	view := camp.View()
+	camp.arrive(2, 500, "camp 100us")
+	for view.Look(); view.Busy(); {
+		view.Work()
+	}
+	view.Rebase()
+	for slice := 0; view.Rebasing(); slice++ {
+		if slice == 100 {
+			t.Fatal("it has not ended")
+		}
+		camp.arrive(2, 40, "camp 100us")
+		view.Work()
+	}
+}
