@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 
+	"emberline/internal/commit/arbiter"
 	"emberline/internal/commit/quorum"
 )
 
@@ -186,6 +188,55 @@ func TestVotersRestartBesideDeadOnes(t *testing.T) {
 	}
 }
 
+// withAnAbsentVoter has three sites.
+func withAnAbsentVoter(t *testing.T) (c *cluster, primary, follower, absent *voter) {
+	c = newOffices(t, []int{1, 1, 1}, 5, 1)
+	primary, others := c.settle()
+	c.proposing = false
+	others[1].cut(true, primary, others[0])
+	c.run(absentAfter + 2*time.Second)
+	return c, primary, others[0], others[1]
+}
+
+func TestNobodyFollowsAnAbsentVoter(t *testing.T) {
+	c, _, follower, absent := withAnAbsentVoter(t)
+	term := follower.group.term
+	must(follower.group.Step(absent.Voter, forge(absent, follower, pb.MsgHeartbeat, func(m *pb.Message) { *m.Term++ }), c.now))
+	if follower.group.term != term {
+		t.Error("it has taken that one's term")
+	}
+}
+
+// The two may have committed since, and the third voter would not know.
+func TestPollWaitsForAnAbsentVoterWhoseReturnMayHaveBeenDecided(t *testing.T) {
+	c, primary, follower, absent := withAnAbsentVoter(t)
+	old := snapshots([]*voter{primary})
+	primary.group.proposeRoster(c.roster.Keeping(quorum.SetOf().Not()))
+	c.await("the proposal", func() bool { return follower.group.LoggedRoster().Counts(absent.Voter) })
+	putBack(old...)
+	if c.run(10 * time.Second); !primary.group.recovering() {
+		t.Error("it has recovered")
+	}
+}
+
+// Until then a poll would take that voter for absent, and pass its log over.
+func TestFailoverCommitsNothingUntilAVoterThatWasAbsentHasKeptTheRoster(t *testing.T) {
+	for _, holdsEntry := range []bool{false, true} {
+		c, primary, leader, returning := withAnAbsentVoter(t)
+		primary.crash()
+		returning.cut(false, leader)
+		g := leader.group
+		c.await("the failover", func() bool {
+			return g.failingOver() && (!holdsEntry || g.matches().of(returning.ID()) >= g.failover.entry.Index)
+		})
+		returning.diskFrozen = true
+		g.ask(arbiter.Question{Asker: g.recovery.incarnation, Kind: arbiter.Record, Term: g.term, Last: g.failover.entry})
+		if c.run(2 * time.Second); g.LeadTerm() != 0 || g.roster.Counts(returning.Voter) != holdsEntry {
+			t.Errorf("that voter holds the entry: %t, and the leader is the primary of term %d under %+v", holdsEntry, g.LeadTerm(), g.roster)
+		}
+	}
+}
+
 // To these two it looks like a plain restart beside a dead voter.
 func TestVoterThatIsPutBackToBeforeAnotherReturnedWaitsForIt(t *testing.T) {
 	for _, sizes := range [][]int{{2, 1}, {1, 1, 1}} {
@@ -289,14 +340,15 @@ func TestVoterThatLosesItsDiskAsItReturnsStillHelpsToElect(t *testing.T) {
 	returning, v := c.voters[0], c.voters[2]
 	each(c.office(1), (*voter).crash)
 	c.mustGoOn(v)
-	each(c.office(1), (*voter).start)
+	returning.start()
 	c.await("the proposal of its return", func() bool { return v.group.LoggedRoster().Counts(returning.Voter) })
 	returning.crash()
 	for _, s := range c.servers {
 		s.dark = true
 	}
-	c.run(3 * time.Second)
+	c.mustWait(v, returning.Name)
 	returning.restore(disk{})
+	c.voters[1].start()
 	c.settle()
 }
 

@@ -62,6 +62,12 @@ func TestEachOfficeNeedsAsManyCampsAsTheDocumentsSay(t *testing.T) {
 	}
 }
 
+func TestAbsentVotersDoNotLowerTheNumberOfCopies(t *testing.T) {
+	if r := rosterOf("abcde", 3).Keeping(numbered(0b111)); r.Suffices(numbered(0b11011)) || !r.Suffices(numbered(0b111)) {
+		t.Errorf("with three of five present, a commit takes %s", r.Needs())
+	}
+}
+
 func TestRostersOfBothFormatsDecode(t *testing.T) {
 	whole := rosterOf("aab", 3).Keeping(numbered(0b100))
 	former := Roster{Epoch: 4, Voters: whole.Voters[:1], Learners: whole.Voters[1:], Removed: []trust.KeyID{{9}}}
