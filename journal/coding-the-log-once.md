@@ -35,6 +35,8 @@ These are single runs in one process on a crowded machine, with the recorded log
 
 A further camp costs about 45 ms, which is mostly its own 8,000 commits up to the first span. Shorter first spans would save that, and cost every camp one more new model.
 
+With real processes, 12 camps that each lacked 250,000 commits got 91% of their commits in spans, and every answer was right. Coding was 14% and 25% of the two voters that we profiled.
+
 **Receipts.** The feed counts each stream's commits in pages of 4,096, once, and a search passes over the pages that have none of a camp's. Searching a million commits in vain took 0.14 s for one camp, and 0.13 s for 58.
 A page that has any of a camp's commits is still read for that camp.
 

@@ -52,6 +52,7 @@ These are microseconds an entry on the usual mix. The two versions ran side by s
 | decoding it | 1.48 to 1.53 | 1.35 to 1.75 |
 
 So a voter decodes over 500,000 writes a second on each link. A camp's server spends about 2.2 s on coding in a whole return, by these figures. It decodes commits into lent memory, so they leave no garbage.
+A real server on a full machine was much slower. Decoding and packing took it 3.4 µs a commit, which was two fifths of its time, and would be over 4 s in a whole return.
 
 **We aimed to halve the decoding, and did not.** Packing is 0.42 of it. Of the other 0.85, the range coder is a fifth, ranks a seventh and writing the row a seventh, and the rest is flat.
 We estimate the floor at 0.3, for a dozen symbols that no branch predictor can foresee and 100 bytes of output. Getting near it would take a second decoder that writes rows directly, and the fields would no longer be described once for both ends.
