@@ -310,7 +310,10 @@ func (t *Telling) reason(p Party, c certainty) string {
 	}
 	for _, commit := range t.outages(now) {
 		named := func(a *answer) bool {
-			return a.outage && slices.ContainsFunc(t.sayingSo(commit), t.seens[seenID{a.entry.Write.ID, p.Name}].had)
+			read := t.seens[seenID{a.entry.Write.ID, p.Name}]
+			return a.outage && slices.ContainsFunc(t.sayingSo(commit), func(e *client.Entry) bool {
+				return read.had(e) || read.HasCopy != nil && read.HasCopy(e.Write.ID, authorOf(e).Name)
+			})
 		}
 		if c == possibly || !slices.ContainsFunc(f.answers, named) {
 			return fmt.Sprintf("no mark names the outage of commit %d", commit)

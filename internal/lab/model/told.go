@@ -34,6 +34,8 @@ type Sight struct {
 	Lost     bool                       // it had the book that the write edits as rejected
 	Forgot   func(booking string) bool  // it may have forgotten one, and so the answers about it
 	Anothers bool                       // it had that booking as somebody else's, so that the author's waiting edits have left no answers
+	// HasCopy reports whether it had any copy of a request, even one that was lost afterwards.
+	HasCopy func(id, author string) bool
 	// Ahead is its last receipt, if any. That may have shown it what any commit up to there had left.
 	Ahead uint64
 }

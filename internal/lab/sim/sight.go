@@ -55,7 +55,12 @@ func positionOf(n bayou.Name) client.Position {
 }
 
 func (s sight) forModel(l *ledger) model.Sight {
-	return model.Sight{Commit: uint64(s.commit), Ahead: uint64(s.early), Lost: s.lost, Forgot: func(id string) bool { return l.mayLack(s.floor, id) }, Anothers: s.anothers, Has: func(at client.Position) bool {
+	hasCopy := func(id, author string) bool {
+		return slices.ContainsFunc(l.copies[id+" "+author], func(n bayou.Name) bool {
+			return slices.ContainsFunc(append([]*accepted{l.writes[n]}, l.twins[n]...), func(w *accepted) bool { return w.ID == id && s.has(w.Write) })
+		})
+	}
+	return model.Sight{HasCopy: hasCopy, Commit: uint64(s.commit), Ahead: uint64(s.early), Lost: s.lost, Forgot: func(id string) bool { return l.mayLack(s.floor, id) }, Anothers: s.anothers, Has: func(at client.Position) bool {
 		w := l.writes[bayou.Name{Stream: bayou.Stream(must(strconv.ParseUint(at.Stream, 16, 64))), Seq: at.Seq}]
 		if w == nil {
 			return false
