@@ -235,6 +235,11 @@ A plant that makes voters ignore the hashes that they have asked for survived 80
 | Two servers' times waited in a flapping link, and dated commits 3.5 s back. | 260014 at 2fb858d8, merged with the main of that moment |
 | Two offices' candidates split the vote in step, ten terms in a row. | 300964 at 36c8314c |
 | A camp took a `pending` label edit of a forgotten book for past. | 301999 at 36c8314c |
+| The receipt of an edit's first copy, on top of its retry, left the two answers unlisted. | 321759 at 2662ece6 |
+| Any receipt that replaced its own tentative row dropped the tentative edits below it. The first mend had covered only rejections. | 380118 and 380496 at bc055573 |
+| A camp took a thief's edit under another's archived id for past. | 400493 at d5bf5071 |
+| A dispatcher's nine answers became one, which was listed without a cause. | 400667 at d5bf5071 |
+| A camp had forgotten a lost book, so it rejected a waiting amend that a voter booked. | 400892 at d5bf5071 |
 
 The judges were wrong more often than that. Each of these changes is for a second reader.
 
@@ -248,6 +253,11 @@ The judges were wrong more often than that. Each of these changes is for a secon
 | A mark or an edit seemed to replace answers that were not open in its view: a waiting `seen` had hidden them, the camp had forgotten them, or the booking was another's there. | Those are only possibly replaced. |
 | A different write under an edit's id counted as a second answer. | It is only possibly one. |
 | A receipt confirmed a row that had already overwritten a tentative edit, or rejected the book that a tentative cancel had ended. | Neither edit need show. |
+| A receipt stated a row after an edit's rejection, whose own receipt had yet to come. | That edit need not show either. |
+| A stray client sent a crew's refused write in its name, and the crew heard no answer. | The crew's belief is void from then on, as after any refusal, until it hears again. |
+| A mark named an outage that its view had from a copy which was then lost. | The model asks whether the view had any copy. |
+| With `--offices`, a hold had to be in force "without faults" while offices failed, and a camp was cut off during the timed failover. | Such a run counts as one with faults, and the camp is cut off afterwards. |
+| `torture` looked a declined entry's write up by its id, which it has none of. | It must equal a write that was sent as urgent. |
 
 ## What a seed costs
 
