@@ -27,6 +27,7 @@ type replicaFlags struct {
 	Join       []string `placeholder:"HOST:PORT" help:"Peers to start from; it learns the rest."`
 	Proxy      string   `placeholder:"HOST:PORT" help:"A SOCKS5 proxy for peers outside this site."`
 	Congestion string   `default:"auto" placeholder:"NAME" help:"TCP congestion control between peers, if Linux offers it to this user. The default, auto, is bbr without its pauses in live traffic; system leaves it alone."`
+	TCPOnly    bool     `name:"tcp-only" help:"Keep links between sites on TCP. Use this if your network slows UDP down; one that blocks it needs no setting."`
 	KeepLog    uint32   `placeholder:"N" help:"At a voter, keep the author, note and request of only about this many committed writes. Default: of all. Results are always kept."`
 	Reserve    uint64   `placeholder:"BYTES" help:"Free disk space that is kept for this replica's own writes."`
 }
@@ -43,7 +44,7 @@ func (c *replicaFlags) config(log *slog.Logger) (node.Config, error) {
 	return node.Config{
 		Dir: c.Data, Identity: identity, KeyDir: c.Identity, Site: c.Site,
 		Listen: c.Listen, Advertise: c.advertised(c.Join), Join: c.Join,
-		Network: peer.Options{Proxy: c.Proxy, Congestion: c.Congestion},
+		Network: peer.Options{Proxy: c.Proxy, Congestion: c.Congestion, TCPOnly: c.TCPOnly},
 		KeepLog: int(c.KeepLog), Reserve: c.Reserve, Log: log,
 	}, nil
 }

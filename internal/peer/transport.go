@@ -47,6 +47,7 @@ type Transport struct {
 	congestion     string
 	dialer         *net.Dialer
 	proxy          string
+	quic           quicUse
 
 	mu      sync.Mutex
 	shaking map[string]time.Time // when the running handshake with an address began
@@ -57,6 +58,7 @@ type Transport struct {
 type Options struct {
 	Proxy      string // SOCKS5, for peers that are not known to be in this site
 	Congestion string // AutoCongestion if empty; only Linux heeds it
+	TCPOnly    bool   // no link is to move to QUIC
 }
 
 // NewTransport returns a transport.
@@ -65,6 +67,7 @@ func NewTransport(id *trust.Identity, o Options) *Transport {
 		id: id, client: id.ClientTLS(), server: id.ServerTLS(), congestion: cmp.Or(o.Congestion, AutoCongestion),
 		dialer:  &net.Dialer{KeepAlive: -1, Control: tuner(o.Congestion)}, // heartbeats do that job
 		proxy:   o.Proxy,
+		quic:    quicUse{off: o.TCPOnly, roundTripMin: quicRoundTripMin},
 		shaking: map[string]time.Time{}, shaken: map[string]time.Time{},
 	}
 	if t.outward = t.client; id.Role == trust.Voter {
@@ -99,6 +102,8 @@ func (t *Transport) Dial(ctx context.Context, addr string, local bool) (_ *Conn,
 	if local {
 		config = t.client
 	}
+	attempt := t.tryQUIC(ctx, raw, local, connecting)
+	defer func() { attempt.Abandon() }()
 	conn, began := t.secure(raw, tls.Client, config), time.Now()
 	if err := conn.handshake(ctx); err != nil {
 		return nil, err
@@ -108,6 +113,8 @@ func (t *Transport) Dial(ctx context.Context, addr string, local bool) (_ *Conn,
 	}
 	c, stream, err := t.newConn(conn, uplink.Dial, min(connecting, time.Since(began)))
 	if stream != nil {
+		t.moveToQUIC(attempt, c, stream, secretOf(conn.Conn))
+		attempt = nil
 		go t.widen(ctx, addr, c, stream, secretOf(conn.Conn))
 	}
 	return c, err

@@ -89,11 +89,11 @@ func (t *Transport) widen(ctx context.Context, addr string, c *Conn, stream *upl
 			stream.Add(number, conn)
 		}
 	}
-	if !stream.AwaitBacklog() {
+	if !stream.AwaitBacklog() || stream.SelfPaced() {
 		return
 	}
 	go join(uplink.ReportsConn)
-	if stream.AwaitRate(thinRate) {
+	if stream.AwaitRate(thinRate) && !stream.SelfPaced() {
 		for number := uplink.ReportsConn + 1; number < connsWanted; number++ {
 			go join(number)
 		}
@@ -129,15 +129,14 @@ func (j *joinable) offer(key streamKey, stream *uplink.Stream) {
 	j.streams.Delete(key)
 }
 
-// admit adds a connection to the stream that it names. A lost packet may let it overtake that stream's handshake.
-func (j *joinable) admit(conn *secured, dialer state.Credential) error {
+// admit adds a connection to the stream that it names. It may have overtaken that stream's handshake.
+func (j *joinable) admit(conn io.ReadWriteCloser, dialer state.Credential) error {
 	var greeting [17]byte
-	giveUp := time.Now().Add(handshakeMax)
-	_ = conn.SetReadDeadline(giveUp) // fails only if closed, and then so does the read
+	began := time.Now()
+	late := time.AfterFunc(handshakeMax, func() { conn.Close() })
 	_, err := io.ReadFull(conn, greeting[:])
-	for ; err == nil && time.Now().Before(giveUp); time.Sleep(100 * time.Millisecond) {
+	for late.Stop(); err == nil && time.Since(began) < handshakeMax; time.Sleep(5*time.Millisecond + time.Since(began)/16) {
 		if stream, ok := j.streams.Load(streamKey{[16]byte(greeting[:]), dialer}); ok {
-			_ = conn.SetReadDeadline(time.Time{})
 			stream.(*uplink.Stream).Add(int(greeting[16]), conn)
 			return ErrJoined
 		}

@@ -5,7 +5,8 @@
 // rest stays in the log, where an urgent write can pass it. This needs nothing of the operating system.
 //
 // A stream may have several connections. One then carries only reports, and a site spreads its bytes
-// over the others, so that a lost packet slows only a part of them.
+// over the others, so that a lost packet slows only a part of them. But a connection that paces
+// itself, as QUIC does, takes everything over.
 package uplink
 
 import (
@@ -31,6 +32,9 @@ const (
 	takenStep = 32 << 10
 	// ReportsConn carries no chunks. Behind those, on a starved uplink, reports would stall the download.
 	ReportsConn = 1
+	// SelfPacedConn takes only what the link is about to carry. Reports then only make room, and can be rarer.
+	SelfPacedConn        = ConnsMax - 1
+	selfPacedReportEvery = 200 * time.Millisecond
 )
 
 // ErrProtocol means that the peer has sent what no honest one would.
@@ -105,12 +109,24 @@ func (s *Stream) Add(number int, c io.ReadWriteCloser) {
 	}
 	s.conns[number] = &conn{ReadWriteCloser: c}
 	go s.receive(number, c)
-	if number <= ReportsConn {
-		go s.keepReporting(s.conns[number])
+	if s.reporter() != s.conns[number] {
+		return
 	}
-	if number == ReportsConn {
+	go s.keepReporting(s.conns[number])
+	if s.told.total() > 0 {
 		s.reportable.raise() // the last may be stuck behind chunks
 	}
+}
+
+func (s *Stream) reporter() *conn {
+	return cmp.Or(s.conns[SelfPacedConn], s.conns[ReportsConn], s.conns[0])
+}
+
+// SelfPaced reports whether the stream has such a connection.
+func (s *Stream) SelfPaced() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.conns[SelfPacedConn] != nil
 }
 
 // AwaitBacklog returns once much that was written is under way. It reports false if the stream closes first.
@@ -173,10 +189,12 @@ func (s *Stream) awaitTurn(p []byte) (chunk, *conn, error) {
 		c, wait := chunk{s.written, p[:min(len(p), s.pacer.chunkSize())]}, s.pacer.wait(now)
 		if s.pacer.sent+c.weight() > s.heard.taken+heldMax {
 			wait = never
+		} else if s.conns[SelfPacedConn] != nil {
+			wait = 0
 		}
 		switch {
 		case wait == 0:
-			via := s.leastBusy()
+			via := cmp.Or(s.conns[SelfPacedConn], s.leastBusy())
 			s.written, via.sent = s.written+1, via.sent+c.weight()
 			if s.pacer.send(c.weight(), now); s.pacer.underWay() >= windowMin {
 				s.backedUp.raise()
@@ -350,7 +368,10 @@ func (s *Stream) keepReporting(via *conn) {
 			return
 		}
 		s.mu.Lock()
-		r, best, gap := s.state, cmp.Or(s.conns[ReportsConn], via), s.pacer.reportGap()
+		r, best, gap := s.state, s.reporter(), s.pacer.reportGap()
+		if best == s.conns[SelfPacedConn] {
+			gap = max(gap, min(s.pacer.roundTrip, selfPacedReportEvery))
+		}
 		if best == via {
 			s.told, s.state.notice = r, ""
 		}

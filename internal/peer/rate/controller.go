@@ -1,0 +1,218 @@
+// Package rate is the congestion control of a link between a site and a voter, where that runs on QUIC.
+//
+// It has no slow start. Like the IETF's Careful Resume, it sends one round trip's worth at a rate that is
+// remembered or guessed, and retreats to what has arrived if the link can't carry that. From then on it is
+// like BBR: it keeps to the rate at which packets arrive, tries a higher one every few round trips, and
+// drains the queue that this has made. A satellite's random loss doesn't slow it.
+//
+// The package has no clock of its own, and no time that it is given may be zero. Sizes are in
+// bytes, and rates in bytes a second.
+package rate
+
+import "time"
+
+const (
+	// A link that delivers less than this share of what it is given, in two samples running, is full.
+	lagBelow = 0.88
+	// Many senders on a short queue each lose less than that, for ever. So steady loss
+	// beyond a satellite's own takes a multiple of itself off the rate.
+	lossTolerated, lossWeight = 0.02, 3
+
+	probeGain, probeGainMax, drainGain = 1.25, 2, 0.75
+	// A probe goes on for as long as each round trip finds this much more.
+	growthMin   = 1.12
+	cruiseTrips = 6
+	drainTrips  = 3 // at most, since the queue may be another sender's
+
+	// queueAim is what a drain leaves in the queue, if the round trip is no shorter than four times that.
+	queueAim = 100 * time.Millisecond
+	// After so long a drain empties the queue, to see whether the path has grown longer.
+	roundTripStale = 10 * time.Second
+	// openingMax bounds, in time at the opening rate, what is sent before anything has been measured.
+	openingMax = 700 * time.Millisecond
+	ackDelay   = 50 * time.Millisecond
+
+	sampleSpanMin = 80 * time.Millisecond
+	// Packets leave in bursts of this long, which saves wake-ups. A late sender may make up for lateMax.
+	burst, lateMax = 10 * time.Millisecond, 40 * time.Millisecond
+
+	rateMin   = 2000
+	windowMin = 6000
+)
+
+type phase uint8
+
+const (
+	opening  phase = iota // at a rate that has not been checked
+	cruising              // at the measured rate
+	probing
+	draining
+)
+
+// A Controller decides when one end's next packet may go.
+type Controller struct {
+	rate        float64
+	measured    bool          // the link has been seen to carry no more than rate
+	roundTrip   time.Duration // with no queue
+	roundTripAt time.Duration
+	latestTrip  time.Duration
+
+	phase        phase
+	since, until time.Duration
+	probe        probe
+	emptying     bool // the last drain was to leave no queue, so the next sample has the path's round trip
+
+	next    time.Duration // when the packets so far have had their time
+	blocked bool          // the window has been full since the last packet
+
+	sampler sampler
+	last    sample
+	cycle   sample // since the rate was last measured
+}
+
+// A probe is a search for a higher rate.
+type probe struct {
+	from, reached float64 // the rate at its start, and when it last grew
+	best          float64 // of its samples
+}
+
+// New returns a controller that opens at some rate.
+func New(rate float64, roundTrip, now time.Duration) *Controller {
+	return &Controller{rate: max(rate, rateMin), roundTrip: roundTrip, roundTripAt: now, latestTrip: roundTrip, next: now}
+}
+
+// Expect raises the rate to a better guess, unless it has been measured.
+func (c *Controller) Expect(rate float64) {
+	if !c.measured && rate > c.rate {
+		c.rate, c.phase = rate, opening
+	}
+}
+
+// Rate returns what the link is taken to carry, and whether that has been measured.
+func (c *Controller) Rate() (rate float64, measured bool) { return c.rate, c.measured }
+
+// RoundTrip returns the path's, without queues.
+func (c *Controller) RoundTrip() time.Duration { return c.roundTrip }
+
+// Window bounds what may be under way.
+func (c *Controller) Window() int64 {
+	if c.phase == opening {
+		return max(c.carriedIn(min(c.roundTrip, openingMax)+ackDelay), windowMin)
+	}
+	return max(c.carriedIn(2*(c.roundTrip+ackDelay)), windowMin)
+}
+
+// HasRoom reports whether the window allows another packet beside those under way.
+func (c *Controller) HasRoom(underWay int64) bool {
+	full := underWay >= c.Window()
+	c.blocked = c.blocked || full
+	return !full
+}
+
+// Due reports whether it is time for another packet.
+func (c *Controller) Due(now time.Duration) bool { return c.next < now+burst }
+
+// NextBurst returns when to ask again, once no packet is due.
+func (c *Controller) NextBurst() time.Duration { return c.next }
+
+// Sent takes note of a packet that will be acknowledged. Numbers must rise.
+func (c *Controller) Sent(number, size int64, now time.Duration) {
+	p := packet{number: number, size: size, sentAt: now}
+	if late := now - c.next; c.blocked {
+		c.next = max(c.next, now-burst)
+	} else if late > lateMax {
+		p.unused, c.next = late, now-burst
+	}
+	c.next, c.blocked = c.next+time.Duration(float64(size)/c.pace()*float64(time.Second)), false
+	c.sampler.add(p)
+}
+
+func (c *Controller) pace() float64 {
+	switch c.phase {
+	case probing: // the more it has found, the more there may be
+		return c.rate * min(probeGain*c.probe.reached/c.probe.from, probeGainMax)
+	case draining:
+		return c.rate * drainGain
+	}
+	return c.rate
+}
+
+// Resolved takes note that a packet has arrived, or else is lost. Heard must follow.
+func (c *Controller) Resolved(number int64, arrived bool, now time.Duration) {
+	if took, ok := c.sampler.resolve(number, arrived, now); ok {
+		c.latestTrip, c.roundTrip = took, min(c.roundTrip, took)
+	}
+}
+
+// Heard acts on all that one acknowledgement has resolved.
+func (c *Controller) Heard(now time.Duration) {
+	if s, ok := c.sampler.take(max(c.roundTrip/4, sampleSpanMin), now); ok {
+		c.cycle = s.after(c.cycle)
+		c.follow(s, now)
+		c.last = s
+	}
+	keep := c.roundTrip + min(queueAim, c.roundTrip/4)
+	if c.emptying {
+		keep = c.roundTrip * 9 / 10
+	}
+	if c.phase == draining && (c.sampler.underWay <= c.carriedIn(keep) || now >= c.until) {
+		c.enter(cruising, cruiseTrips*c.roundTrip, now)
+	}
+}
+
+func (c *Controller) follow(s sample, now time.Duration) {
+	light := !s.busy() && !s.lags() && s.offered() < c.rate/2
+	if light || c.emptying && c.phase == cruising && s.sentTo >= c.since {
+		c.roundTrip, c.roundTripAt, c.emptying = s.roundTrip, now, false
+	}
+	if c.last.packets == 0 {
+		return
+	}
+	both := s.after(c.last)
+	// A few lost heartbeats say nothing of the rate.
+	if s.lags() && c.last.lags() && (both.busy() || c.sampler.underWay > 4*windowMin) {
+		c.rate, c.measured, c.cycle = max(s.delivered(), rateMin), true, sample{}
+		c.enter(draining, drainTrips*c.latestTrip, now)
+		return
+	}
+	c.rate = max(c.rate, min(both.delivered(), s.delivered()/lagBelow))
+	switch {
+	case c.phase != draining && !c.emptying && !s.lags() && both.roundTrip > 3*c.roundTrip+2*ackDelay: // the window can't have queued so much
+		c.empty(now)
+	case c.phase == probing:
+		c.followProbe(both, now)
+	case both.busy() && (c.phase == opening || c.phase == cruising && now >= c.until):
+		c.probe = probe{from: c.rate, reached: c.rate}
+		c.enter(probing, 0, now)
+	}
+}
+
+func (c *Controller) followProbe(s sample, now time.Duration) {
+	c.probe.best = max(c.probe.best, s.delivered())
+	switch {
+	case c.rate >= growthMin*c.probe.reached:
+		c.probe.reached, c.since, c.measured = c.rate, now, false
+	case s.sentFrom < c.since: // it is too early to tell
+	case !s.busy():
+		c.enter(cruising, 0, now)
+	default:
+		excess := max(1-float64(c.cycle.arrived)/float64(c.cycle.sent)-lossTolerated, 0)
+		c.rate, c.measured, c.cycle = max(c.probe.best*max(1-lossWeight*excess, 0.5), rateMin), true, sample{}
+		if now-c.roundTripAt > roundTripStale {
+			c.empty(now)
+		} else {
+			c.enter(draining, (now-c.since)*3/2, now)
+		}
+	}
+}
+
+func (c *Controller) empty(now time.Duration) {
+	c.emptying = true
+	c.enter(draining, drainTrips*c.latestTrip, now)
+}
+
+func (c *Controller) enter(p phase, lasting, now time.Duration) {
+	c.phase, c.since, c.until = p, now, now+lasting
+}
+
+func (c *Controller) carriedIn(d time.Duration) int64 { return int64(c.rate * d.Seconds()) }

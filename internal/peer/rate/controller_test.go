@@ -1,0 +1,220 @@
+package rate
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+const (
+	ms         = time.Millisecond
+	packetSize = 1280
+
+	thin, geoUp, geoDown = 50_000, 250_000, 1_250_000
+)
+
+// A bottleneck is a wire behind a queue that drops what doesn't fit.
+type bottleneck struct {
+	rate, loss       float64
+	roundTrip, queue time.Duration
+	now, free        time.Duration
+	rand             *rand.Rand
+	flows            []*flow
+}
+
+type fate struct {
+	number  int64
+	heardAt time.Duration
+	arrived bool
+}
+
+// A flow is a controller's, or else Reno's with some window.
+type flow struct {
+	*Controller
+	window   float64
+	halvedAt int64
+
+	supply, stock float64 // what it is given to send a second, if that is limited
+	sent          int64
+	fates         []fate
+	tally
+}
+
+type tally struct {
+	arrived, lost float64
+	queued        time.Duration
+}
+
+func newLink(rate float64, roundTrip time.Duration) *bottleneck {
+	return &bottleneck{rate: rate, roundTrip: roundTrip, queue: roundTrip, now: ms, rand: rand.New(rand.NewPCG(1, 2))}
+}
+
+func (b *bottleneck) open(rate float64) *flow {
+	f := &flow{Controller: New(rate, b.roundTrip, b.now)}
+	b.flows = append(b.flows, f)
+	return f
+}
+
+func (f *flow) maySend(now time.Duration) bool {
+	if f.Controller == nil {
+		return float64(len(f.fates)) < f.window
+	}
+	return f.HasRoom(int64(len(f.fates))*packetSize) && f.Due(now) && (f.supply == 0 || f.stock >= packetSize)
+}
+
+func (b *bottleneck) send(f *flow) {
+	f.sent, f.stock = f.sent+1, max(f.stock-packetSize, 0)
+	if f.Controller != nil {
+		f.Sent(f.sent, packetSize, b.now)
+	}
+	b.free = max(b.free, b.now)
+	fits := b.free-b.now <= b.queue
+	if fits {
+		b.free += time.Duration(packetSize / b.rate * float64(time.Second))
+	}
+	arrived := fits && b.rand.Float64() >= b.loss
+	if f.fates = append(f.fates, fate{f.sent, b.free + b.roundTrip, arrived}); arrived {
+		f.arrived, f.queued = f.arrived+1, f.queued+b.free-b.now
+	} else {
+		f.lost++
+	}
+}
+
+func (f *flow) hear(now time.Duration) {
+	heard := false
+	for ; len(f.fates) > 0 && f.fates[0].heardAt <= now; f.fates = f.fates[1:] {
+		switch p := f.fates[0]; {
+		case f.Controller != nil:
+			f.Resolved(p.number, p.arrived, now)
+			heard = true
+		case p.arrived:
+			f.window += 1 / f.window
+		case p.number > f.halvedAt:
+			f.window, f.halvedAt = max(f.window/2, 2), f.sent
+		}
+	}
+	if heard {
+		f.Heard(now)
+	}
+}
+
+// An outcome is over all flows.
+type outcome struct {
+	used, lost float64
+	queue      time.Duration // on average
+}
+
+func (b *bottleneck) run(d time.Duration) outcome {
+	for _, f := range b.flows {
+		f.tally = tally{}
+	}
+	for end := b.now + d; b.now < end; b.now += ms {
+		for _, i := range b.rand.Perm(len(b.flows)) {
+			f := b.flows[i]
+			if (int(b.now/ms)+i)%20 == 0 { // acknowledgements are gathered
+				f.hear(b.now)
+			}
+			for f.stock += f.supply / 1000; f.maySend(b.now); {
+				b.send(f)
+			}
+		}
+	}
+	var sum tally
+	for _, f := range b.flows {
+		sum = tally{sum.arrived + f.arrived, sum.lost + f.lost, sum.queued + f.queued}
+	}
+	return outcome{sum.arrived * packetSize / b.rate / d.Seconds(), sum.lost / (sum.arrived + sum.lost), sum.queued / time.Duration(max(sum.arrived, 1))}
+}
+
+func (got outcome) check(t *testing.T, what string, want outcome) {
+	t.Helper()
+	t.Logf("%s: used %.3f, lost %.3f, queue %v", what, got.used, got.lost, got.queue.Round(ms))
+	if got.used < want.used || got.lost > want.lost || got.queue > want.queue {
+		t.Errorf("%s: that is worse than %+v", what, want)
+	}
+}
+
+func TestItFillsALinkFromTheStart(t *testing.T) {
+	for name, c := range map[string]struct{ rate, loss float64 }{
+		"up": {geoUp, 0}, "down": {geoDown, 0}, "thin": {thin, 0}, "up at 1% loss": {geoUp, 0.01}, "down at 1% loss": {geoDown, 0.01}, "up at 5% loss": {geoUp, 0.05},
+	} {
+		b := newLink(c.rate, 600*ms)
+		b.loss = c.loss
+		b.open(c.rate)
+		b.run(8*time.Second).check(t, name, outcome{0.97 - 2*c.loss, 2 * c.loss, 250 * ms})
+		b.run(3*time.Minute).check(t, name+", later", outcome{0.96 - 2*c.loss, 2 * c.loss, 250 * ms})
+	}
+}
+
+func TestItRetreatsFromAWrongGuess(t *testing.T) {
+	for name, queue := range map[string]time.Duration{"a policer": 30 * ms, "a modem": time.Second, "a bloated modem": 20 * time.Second} {
+		b := newLink(thin, time.Second)
+		b.queue = queue
+		b.open(geoUp)
+		b.run(15*time.Second).check(t, name+" at first", outcome{0.8, 0.35, 3 * time.Second})
+		b.run(time.Minute).check(t, name, outcome{0.88, 0.07, 450 * ms})
+	}
+}
+
+func TestItOutgrowsAWrongGuess(t *testing.T) {
+	b := newLink(geoDown, 600*ms)
+	b.open(thin)
+	b.run(9 * time.Second)
+	b.run(10*time.Second).check(t, "after 9 s", outcome{0.9, 0.01, 350 * ms})
+}
+
+func TestItFollowsALinkThatChanges(t *testing.T) {
+	b := newLink(geoDown, 50*ms)
+	b.open(geoUp)
+	b.run(5 * time.Second)
+	for _, c := range []struct {
+		name      string
+		rate      float64
+		roundTrip time.Duration
+	}{{"longer", geoDown, 600 * ms}, {"a little slower", 0.7 * geoDown, 600 * ms}, {"thin", thin, time.Second}, {"faster", geoUp, 600 * ms}, {"starved", 4000, 600 * ms}} {
+		b.rate, b.roundTrip, b.queue = c.rate, c.roundTrip, c.roundTrip
+		b.run(20 * time.Second)
+		b.run(30*time.Second).check(t, c.name, outcome{0.88, 0.12, c.roundTrip/2 + 2*time.Duration(packetSize/c.rate*float64(time.Second))})
+	}
+}
+
+func TestLightTrafficLeavesTheRateAlone(t *testing.T) {
+	b := newLink(geoDown, 30*ms)
+	b.loss = 0.05
+	f := b.open(geoDown)
+	for _, f.supply = range []float64{500, 30_000} {
+		b.run(5 * time.Minute)
+		b.roundTrip, b.queue = 600*ms, 600*ms
+	}
+	f.supply, b.loss = 0, 0
+	b.run(3*time.Second).check(t, "a flood", outcome{0.95, 0, 250 * ms})
+}
+
+func TestItSharesWithTCP(t *testing.T) {
+	b := newLink(geoUp, 600*ms)
+	tcp := &flow{window: 100}
+	b.flows = append(b.flows, tcp)
+	b.run(30 * time.Second)
+	ours := b.open(geoUp)
+	b.run(2*time.Minute).check(t, "both", outcome{0.95, 0.03, 600 * ms})
+	share := ours.arrived / (ours.arrived + tcp.arrived)
+	if t.Logf("its share is %.2f", share); share < 0.25 || share > 0.85 {
+		t.Error("that is unfair")
+	}
+}
+
+func TestManyCampsShareAnOfficesLink(t *testing.T) {
+	b := newLink(12_500_000, 600*ms)
+	b.queue = 50 * ms
+	for range 20 {
+		b.open(geoDown)
+		b.run(10 * ms)
+	}
+	b.run(2 * time.Second)
+	b.run(30*time.Second).check(t, "after 2 s", outcome{0.85, 0.05, 50 * ms})
+	for i, f := range b.flows {
+		if got := f.arrived * packetSize / 30; got < b.rate/20/3 {
+			t.Errorf("camp %d gets only %.0f", i, got)
+		}
+	}
+}

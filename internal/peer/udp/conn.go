@@ -1,0 +1,121 @@
+// Package udp is a stream of bytes over QUIC, between a site and a voter. Unlike TCP it lets a program on any
+// system choose its own congestion control, which is package rate.
+package udp
+
+import (
+	"context"
+	"crypto/tls"
+	"sync"
+	"time"
+
+	"github.com/apernet/quic-go"
+)
+
+const (
+	handshakeIdleMax = 5 * time.Second // and twice that in all
+	// idleMax only tidies up. Whoever reads the stream gives it up much sooner.
+	idleMax = 3 * time.Minute
+
+	// A window must cover the round trips in which a lost packet is sent again, or twice.
+	downWindow, upWindow = 4 << 20, 1 << 20
+
+	// unsentFor is how much Write takes ahead of the link, so that the link is busy while the next message is made.
+	unsentFor = 150 * time.Millisecond
+	// pieceMax is handed to the library at a time, so that room for more is made evenly.
+	pieceMax = 8 << 10
+)
+
+func configWith(window uint64, streams int64) *quic.Config {
+	return &quic.Config{
+		Versions: []quic.Version{quic.Version1}, HandshakeIdleTimeout: handshakeIdleMax, MaxIdleTimeout: idleMax,
+		InitialStreamReceiveWindow: window, InitialConnectionReceiveWindow: window,
+		MaxStreamReceiveWindow: downWindow, MaxConnectionReceiveWindow: downWindow,
+		MaxIncomingStreams: streams, MaxIncomingUniStreams: -1,
+		DisablePathMTUDiscovery: true, // the largest packets would save half a percent
+	}
+}
+
+// A Conn is one end. One goroutine may Write while another Reads.
+type Conn struct {
+	quic    *quic.Conn
+	stream  *quic.Stream
+	control *control
+	ended   context.Context
+	guessed bool // its opening rate
+
+	mu      sync.Mutex
+	changed sync.Cond
+	unsent  []byte
+}
+
+func newConn(q *quic.Conn, stream *quic.Stream, rates *Rates, key string, guess float64) *Conn {
+	roundTrip := q.ConnectionStats().MinRTT
+	c := &Conn{quic: q, stream: stream, ended: q.Context(), guessed: true}
+	if known, ok := rates.recall(key, roundTrip, time.Now()); ok {
+		guess, c.guessed = known, false
+	}
+	c.control, c.changed.L = newControl(guess, roundTrip), &c.mu
+	c.control.learnt = func(rate float64, roundTrip time.Duration) { rates.keep(key, rate, roundTrip, time.Now()) }
+	q.SetCongestionControl(c.control)
+	context.AfterFunc(c.ended, func() { c.change(func() {}) })
+	go c.keepSending()
+	return c
+}
+
+func (c *Conn) change(do func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	do()
+	c.changed.Broadcast()
+}
+
+// TLS returns what the handshake has shown.
+func (c *Conn) TLS() tls.ConnectionState { return c.quic.ConnectionState().TLS }
+
+// Unanswered returns how long ago the peer last acknowledged anything.
+func (c *Conn) Unanswered() time.Duration { return c.control.unanswered() }
+
+func (c *Conn) Read(p []byte) (int, error) { return c.stream.Read(p) }
+
+// Write waits until the link is about to carry the first of p.
+func (c *Conn) Write(p []byte) (n int, err error) {
+	c.change(func() {
+		for len(c.unsent) > c.control.carriedIn(unsentFor) && c.ended.Err() == nil {
+			c.changed.Wait()
+		}
+		if err = context.Cause(c.ended); err == nil {
+			c.unsent, n = append(c.unsent, p...), len(p)
+		}
+	})
+	return n, err
+}
+
+// keepSending stands in for a socket's buffer. The library's own Write returns only when its bytes have left.
+func (c *Conn) keepSending() {
+	defer c.Close()
+	var piece []byte
+	for peer := c.quic.RemoteAddr(); c.ended.Err() == nil; {
+		c.change(func() { c.unsent = c.unsent[len(piece):] })
+		piece = c.awaitPiece()
+		if now := c.quic.RemoteAddr(); now != peer { // a router has given the site a new port, and the library has taken over again
+			peer = now
+			c.quic.SetCongestionControl(c.control)
+		}
+		if _, err := c.stream.Write(piece); err != nil {
+			return
+		}
+	}
+}
+
+func (c *Conn) awaitPiece() []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.unsent) == 0 && c.ended.Err() == nil {
+		c.unsent = nil
+		c.changed.Wait()
+	}
+	return c.unsent[:min(len(c.unsent), pieceMax)]
+}
+
+// Close ends the connection, and drops what has not been sent.
+func (c *Conn) Close() error { return c.quic.CloseWithError(0, "") }

@@ -1,0 +1,109 @@
+package udp
+
+import (
+	"sync"
+	"time"
+
+	"github.com/apernet/quic-go/congestion"
+	"github.com/apernet/quic-go/monotime"
+
+	"emberline/internal/peer/rate"
+)
+
+// headerBytes of IP and UDP take their time on the link too.
+const headerBytes = 28
+
+// control is a rate.Controller in the library's terms.
+type control struct {
+	learnt func(rate float64, roundTrip time.Duration)
+
+	mu      sync.Mutex
+	rate    *rate.Controller
+	heardAt monotime.Time
+	told    float64 // to learnt
+}
+
+var _ congestion.CongestionControlEx = (*control)(nil)
+
+func newControl(opening float64, roundTrip time.Duration) *control {
+	now := monotime.Now()
+	return &control{rate: rate.New(opening, roundTrip, time.Duration(now)), heardAt: now}
+}
+
+func (c *control) lock() *sync.Mutex {
+	c.mu.Lock()
+	return &c.mu
+}
+
+func (c *control) expect(rate float64) {
+	defer c.lock().Unlock()
+	c.rate.Expect(rate)
+}
+
+func (c *control) carriedIn(d time.Duration) int {
+	defer c.lock().Unlock()
+	rate, _ := c.rate.Rate()
+	return int(rate * d.Seconds())
+}
+
+func (c *control) unanswered() time.Duration {
+	defer c.lock().Unlock()
+	return monotime.Now().Sub(c.heardAt)
+}
+
+func (c *control) TimeUntilSend(congestion.ByteCount) monotime.Time {
+	defer c.lock().Unlock()
+	return monotime.Time(c.rate.NextBurst())
+}
+
+func (c *control) HasPacingBudget(now monotime.Time) bool {
+	defer c.lock().Unlock()
+	return c.rate.Due(time.Duration(now))
+}
+
+func (c *control) CanSend(underWay congestion.ByteCount) bool {
+	defer c.lock().Unlock()
+	return c.rate.HasRoom(int64(underWay))
+}
+
+func (c *control) GetCongestionWindow() congestion.ByteCount {
+	defer c.lock().Unlock()
+	return congestion.ByteCount(c.rate.Window())
+}
+
+func (c *control) OnPacketSent(now monotime.Time, _ congestion.ByteCount, n congestion.PacketNumber, size congestion.ByteCount, elicitsAck bool) {
+	if elicitsAck {
+		defer c.lock().Unlock()
+		c.rate.Sent(int64(n), int64(size)+headerBytes, time.Duration(now))
+	}
+}
+
+// OnCongestionEventEx tells of one acknowledgement, or else of packets that a timer has given up.
+func (c *control) OnCongestionEventEx(_ congestion.ByteCount, now monotime.Time, acked []congestion.AckedPacketInfo, lost []congestion.LostPacketInfo) {
+	defer c.lock().Unlock()
+	for _, p := range lost {
+		c.rate.Resolved(int64(p.PacketNumber), false, time.Duration(now))
+	}
+	for _, p := range acked {
+		c.rate.Resolved(int64(p.PacketNumber), true, time.Duration(now))
+	}
+	if len(acked) == 0 {
+		return
+	}
+	c.heardAt = now
+	c.rate.Heard(time.Duration(now))
+	if rate, measured := c.rate.Rate(); measured && rate != c.told {
+		c.told = rate
+		c.learnt(rate, c.rate.RoundTrip())
+	}
+}
+
+func (*control) OnPacketAcked(_ congestion.PacketNumber, _, _ congestion.ByteCount, _ monotime.Time) {
+}
+func (*control) OnCongestionEvent(_ congestion.PacketNumber, _, _ congestion.ByteCount) {}
+func (*control) SetRTTStatsProvider(congestion.RTTStatsProvider)                        {}
+func (*control) MaybeExitSlowStart()                                                    {}
+func (*control) OnRetransmissionTimeout(bool)                                           {}
+func (*control) SetMaxDatagramSize(congestion.ByteCount)                                {}
+func (*control) InSlowStart() bool                                                      { return false }
+func (*control) InRecovery() bool                                                       { return false }

@@ -1,0 +1,93 @@
+package udp
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"time"
+)
+
+const (
+	// gatherFor is how long the packets of a download are held, so that one acknowledgement does for all. The
+	// library would send one for every second packet, which takes a tenth of a VSAT's uplink.
+	gatherFor   = 20 * time.Millisecond
+	gatheredMax = 32 // which is as many as the library reads before it answers
+	// A shorter packet than fullPacket is the last for now.
+	fullPacket, packetMax = 1200, 1500
+)
+
+// A siteSocket is the socket of one connection that a site has dialed.
+type siteSocket struct {
+	net.PacketConn // hides the methods by which the library would read and write past this type
+	raw            *net.UDPConn
+	attempt        *Attempt
+
+	began  sync.Once
+	sent   chan<- struct{} // closed by the first packet
+	sentAt time.Time
+
+	buffer   [gatheredMax][packetMax]byte
+	sizes    [gatheredMax]int
+	next, of int
+}
+
+func (s *siteSocket) SetReadBuffer(n int) error { return s.raw.SetReadBuffer(n) }
+
+// WriteTo treats a packet that the system refuses as lost, as TCP would while a route is missing.
+func (s *siteSocket) WriteTo(p []byte, _ net.Addr) (int, error) {
+	if !s.isPremature() {
+		_, _ = s.raw.Write(p)
+	}
+	return len(p), nil
+}
+
+// isPremature reports whether a packet repeats the greeting before any answer could have come. The
+// library does so after 200 ms, and can't be told the round trip.
+func (s *siteSocket) isPremature() bool {
+	s.began.Do(func() {
+		s.sentAt = time.Now()
+		close(s.sent)
+	})
+	waited := time.Since(s.sentAt)
+	return !s.attempt.answered.Load() && waited > 180*time.Millisecond && waited < s.attempt.roundTrip*3/4
+}
+
+func (s *siteSocket) ReadFrom(p []byte) (int, net.Addr, error) {
+	if s.next == s.of {
+		if err := s.gather(); err != nil {
+			return 0, nil, err
+		}
+	}
+	n := copy(p, s.buffer[s.next][:s.sizes[s.next]])
+	s.next++
+	return n, s.raw.RemoteAddr(), nil
+}
+
+// gather reads at least one packet.
+func (s *siteSocket) gather() error {
+	const longHeader = 0x80                // which only a handshake's packets have
+	_ = s.raw.SetReadDeadline(time.Time{}) // fails only if closed, and then so does Read
+	for s.next, s.of = 0, 0; s.of < gatheredMax; {
+		packet := s.buffer[s.of][:]
+		n, err := s.raw.Read(packet)
+		switch {
+		case err == nil:
+		case s.of > 0:
+			return nil
+		case errors.Is(err, net.ErrClosed), errors.Is(err, os.ErrDeadlineExceeded), !s.attempt.answered.Load():
+			return err
+		default: // a router has complained of one packet
+			time.Sleep(time.Millisecond)
+			continue
+		}
+		s.attempt.answered.Store(true)
+		if s.sizes[s.of], s.of = n, s.of+1; n < fullPacket || packet[0]&longHeader != 0 {
+			return nil
+		}
+		if s.of == 1 {
+			_ = s.raw.SetReadDeadline(time.Now().Add(gatherFor))
+		}
+	}
+	return nil
+}
