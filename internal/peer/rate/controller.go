@@ -14,9 +14,6 @@ import "time"
 const (
 	// A link that delivers less than this share of what it is given, in two samples running, is full.
 	lagBelow = 0.88
-	// Many senders on a short queue each lose less than that, for ever. So steady loss
-	// beyond a satellite's own takes a multiple of itself off the rate.
-	lossTolerated, lossWeight = 0.02, 3
 
 	probeGain, probeGainMax, drainGain = 1.25, 2, 0.75
 	// A probe goes on for as long as each round trip finds this much more.
@@ -34,7 +31,7 @@ const (
 
 	sampleSpanMin = 80 * time.Millisecond
 	// Packets leave in bursts of this long, which saves wake-ups. A late sender may make up for lateMax.
-	burst, lateMax = 10 * time.Millisecond, 40 * time.Millisecond
+	burst, lateMax = 20 * time.Millisecond, 40 * time.Millisecond
 
 	rateMin   = 2000
 	windowMin = 6000
@@ -60,6 +57,7 @@ type Controller struct {
 	phase        phase
 	since, until time.Duration
 	probe        probe
+	queues       bool // the last drain began with a queue, and not only with loss
 	emptying     bool // the last drain was to leave no queue, so the next sample has the path's round trip
 
 	next    time.Duration // when the packets so far have had their time
@@ -67,7 +65,9 @@ type Controller struct {
 
 	sampler sampler
 	last    sample
-	cycle   sample // since the rate was last measured
+
+	reported   float64 // see Reported
+	reportedAt time.Duration
 }
 
 // A probe is a search for a higher rate.
@@ -119,9 +119,9 @@ func (c *Controller) NextBurst() time.Duration { return c.next }
 func (c *Controller) Sent(number, size int64, now time.Duration) {
 	p := packet{number: number, size: size, sentAt: now}
 	if late := now - c.next; c.blocked {
-		c.next = max(c.next, now-burst)
+		c.next = max(c.next, now)
 	} else if late > lateMax {
-		p.unused, c.next = late, now-burst
+		p.unused, c.next = late, now
 	}
 	c.next, c.blocked = c.next+time.Duration(float64(size)/c.pace()*float64(time.Second)), false
 	c.sampler.add(p)
@@ -130,7 +130,7 @@ func (c *Controller) Sent(number, size int64, now time.Duration) {
 func (c *Controller) pace() float64 {
 	switch c.phase {
 	case probing: // the more it has found, the more there may be
-		return c.rate * min(probeGain*c.probe.reached/c.probe.from, probeGainMax)
+		return c.rate * min(max(c.probe.reached/c.probe.from, probeGain), probeGainMax)
 	case draining:
 		return c.rate * drainGain
 	}
@@ -144,10 +144,13 @@ func (c *Controller) Resolved(number int64, arrived bool, now time.Duration) {
 	}
 }
 
+// Reported takes the peer's word for the rate at which packets have lately arrived. Acknowledgements alone
+// mislead while the queue of the other direction grows or shrinks, since they wait in it.
+func (c *Controller) Reported(rate float64, now time.Duration) { c.reported, c.reportedAt = rate, now }
+
 // Heard acts on all that one acknowledgement has resolved.
 func (c *Controller) Heard(now time.Duration) {
 	if s, ok := c.sampler.take(max(c.roundTrip/4, sampleSpanMin), now); ok {
-		c.cycle = s.after(c.cycle)
 		c.follow(s, now)
 		c.last = s
 	}
@@ -169,26 +172,35 @@ func (c *Controller) follow(s sample, now time.Duration) {
 		return
 	}
 	both := s.after(c.last)
-	// A few lost heartbeats say nothing of the rate.
-	if s.lags() && c.last.lags() && (both.busy() || c.sampler.underWay > 4*windowMin) {
-		c.rate, c.measured, c.cycle = max(s.delivered(), rateMin), true, sample{}
+	delivered := both.delivered()
+	if c.reportedAt >= both.heardFrom {
+		delivered = min(c.reported, both.offered())
+	}
+	heavy := both.busy() || c.sampler.underWay > 4*windowMin // a few lost heartbeats say nothing of the rate
+	if heavy && s.lags() && c.last.lags() && delivered < lagBelow*both.offered() {
+		c.rate, c.measured = max(delivered, rateMin), true
 		c.enter(draining, drainTrips*c.latestTrip, now)
 		return
 	}
-	c.rate = max(c.rate, min(both.delivered(), s.delivered()/lagBelow))
+	c.rate = max(c.rate, delivered)
 	switch {
 	case c.phase != draining && !c.emptying && !s.lags() && both.roundTrip > 3*c.roundTrip+2*ackDelay: // the window can't have queued so much
 		c.empty(now)
 	case c.phase == probing:
+		c.probe.best = max(c.probe.best, delivered)
 		c.followProbe(both, now)
-	case both.busy() && (c.phase == opening || c.phase == cruising && now >= c.until):
+	case both.busy() && !c.emptying && (c.phase == opening || c.phase == cruising && (now >= c.until || c.hasSlack(both))):
 		c.probe = probe{from: c.rate, reached: c.rate}
 		c.enter(probing, 0, now)
 	}
 }
 
+// hasSlack reports whether a cruise has left the link with no queue, on a link that has shown that it keeps one.
+func (c *Controller) hasSlack(s sample) bool {
+	return c.queues && s.sentFrom >= c.since && s.roundTrip < c.roundTrip+burst
+}
+
 func (c *Controller) followProbe(s sample, now time.Duration) {
-	c.probe.best = max(c.probe.best, s.delivered())
 	switch {
 	case c.rate >= growthMin*c.probe.reached:
 		c.probe.reached, c.since, c.measured = c.rate, now, false
@@ -196,8 +208,7 @@ func (c *Controller) followProbe(s sample, now time.Duration) {
 	case !s.busy():
 		c.enter(cruising, 0, now)
 	default:
-		excess := max(1-float64(c.cycle.arrived)/float64(c.cycle.sent)-lossTolerated, 0)
-		c.rate, c.measured, c.cycle = max(c.probe.best*max(1-lossWeight*excess, 0.5), rateMin), true, sample{}
+		c.rate, c.measured = max(c.probe.best, rateMin), true
 		if now-c.roundTripAt > roundTripStale {
 			c.empty(now)
 		} else {
@@ -212,6 +223,9 @@ func (c *Controller) empty(now time.Duration) {
 }
 
 func (c *Controller) enter(p phase, lasting, now time.Duration) {
+	if p == draining {
+		c.queues = c.latestTrip > c.roundTrip+ackDelay
+	}
 	c.phase, c.since, c.until = p, now, now+lasting
 }
 

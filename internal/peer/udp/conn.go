@@ -21,8 +21,8 @@ const (
 
 	// unsentFor is how much Write takes ahead of the link, so that the link is busy while the next message is made.
 	unsentFor = 150 * time.Millisecond
-	// pieceMax is handed to the library at a time, so that room for more is made evenly.
-	pieceMax = 8 << 10
+	// pieceFor is how much of that is handed to the library at a time.
+	pieceFor = 50 * time.Millisecond
 )
 
 func configWith(window uint64, streams int64) *quic.Config {
@@ -30,7 +30,7 @@ func configWith(window uint64, streams int64) *quic.Config {
 		Versions: []quic.Version{quic.Version1}, HandshakeIdleTimeout: handshakeIdleMax, MaxIdleTimeout: idleMax,
 		InitialStreamReceiveWindow: window, InitialConnectionReceiveWindow: window,
 		MaxStreamReceiveWindow: downWindow, MaxConnectionReceiveWindow: downWindow,
-		MaxIncomingStreams: streams, MaxIncomingUniStreams: -1,
+		MaxIncomingStreams: streams, MaxIncomingUniStreams: -1, EnableDatagrams: true,
 		DisablePathMTUDiscovery: true, // the largest packets would save half a percent
 	}
 }
@@ -40,6 +40,7 @@ type Conn struct {
 	quic    *quic.Conn
 	stream  *quic.Stream
 	control *control
+	meter   *meter
 	ended   context.Context
 	guessed bool // its opening rate
 
@@ -48,9 +49,8 @@ type Conn struct {
 	unsent  []byte
 }
 
-func newConn(q *quic.Conn, stream *quic.Stream, rates *Rates, key string, guess float64) *Conn {
-	roundTrip := q.ConnectionStats().MinRTT
-	c := &Conn{quic: q, stream: stream, ended: q.Context(), guessed: true}
+func newConn(q *quic.Conn, stream *quic.Stream, rates *Rates, key string, guess float64, roundTrip time.Duration) *Conn {
+	c := &Conn{quic: q, stream: stream, ended: q.Context(), guessed: true, meter: startMeter(q, roundTrip)}
 	if known, ok := rates.recall(key, roundTrip, time.Now()); ok {
 		guess, c.guessed = known, false
 	}
@@ -59,6 +59,7 @@ func newConn(q *quic.Conn, stream *quic.Stream, rates *Rates, key string, guess 
 	q.SetCongestionControl(c.control)
 	context.AfterFunc(c.ended, func() { c.change(func() {}) })
 	go c.keepSending()
+	go hearMeter(q, c.control)
 	return c
 }
 
@@ -75,7 +76,11 @@ func (c *Conn) TLS() tls.ConnectionState { return c.quic.ConnectionState().TLS }
 // Unanswered returns how long ago the peer last acknowledged anything.
 func (c *Conn) Unanswered() time.Duration { return c.control.unanswered() }
 
-func (c *Conn) Read(p []byte) (int, error) { return c.stream.Read(p) }
+func (c *Conn) Read(p []byte) (int, error) {
+	n, err := c.stream.Read(p)
+	c.meter.read(n)
+	return n, err
+}
 
 // Write waits until the link is about to carry the first of p.
 func (c *Conn) Write(p []byte) (n int, err error) {
@@ -114,7 +119,7 @@ func (c *Conn) awaitPiece() []byte {
 		c.unsent = nil
 		c.changed.Wait()
 	}
-	return c.unsent[:min(len(c.unsent), pieceMax)]
+	return c.unsent[:min(len(c.unsent), max(c.control.carriedIn(pieceFor), packetMax))]
 }
 
 // Close ends the connection, and drops what has not been sent.

@@ -19,6 +19,7 @@ type control struct {
 
 	mu      sync.Mutex
 	rate    *rate.Controller
+	untold  congestion.RTTStatsProvider
 	heardAt monotime.Time
 	told    float64 // to learnt
 }
@@ -40,6 +41,11 @@ func (c *control) expect(rate float64) {
 	c.rate.Expect(rate)
 }
 
+func (c *control) reported(rate float64) {
+	defer c.lock().Unlock()
+	c.rate.Reported(rate, time.Duration(monotime.Now()))
+}
+
 func (c *control) carriedIn(d time.Duration) int {
 	defer c.lock().Unlock()
 	rate, _ := c.rate.Rate()
@@ -49,6 +55,12 @@ func (c *control) carriedIn(d time.Duration) int {
 func (c *control) unanswered() time.Duration {
 	defer c.lock().Unlock()
 	return monotime.Now().Sub(c.heardAt)
+}
+
+// SetRTTStatsProvider tells the library the round trip. It learns none from a handshake whose packets it has repeated.
+func (c *control) SetRTTStatsProvider(stats congestion.RTTStatsProvider) {
+	defer c.lock().Unlock()
+	c.untold = stats
 }
 
 func (c *control) TimeUntilSend(congestion.ByteCount) monotime.Time {
@@ -63,6 +75,10 @@ func (c *control) HasPacingBudget(now monotime.Time) bool {
 
 func (c *control) CanSend(underWay congestion.ByteCount) bool {
 	defer c.lock().Unlock()
+	if c.untold != nil { // only the library's own goroutine may do this
+		c.untold.SetInitialRTT(c.rate.RoundTrip())
+		c.untold = nil
+	}
 	return c.rate.HasRoom(int64(underWay))
 }
 
@@ -101,7 +117,6 @@ func (c *control) OnCongestionEventEx(_ congestion.ByteCount, now monotime.Time,
 func (*control) OnPacketAcked(_ congestion.PacketNumber, _, _ congestion.ByteCount, _ monotime.Time) {
 }
 func (*control) OnCongestionEvent(_ congestion.PacketNumber, _, _ congestion.ByteCount) {}
-func (*control) SetRTTStatsProvider(congestion.RTTStatsProvider)                        {}
 func (*control) MaybeExitSlowStart()                                                    {}
 func (*control) OnRetransmissionTimeout(bool)                                           {}
 func (*control) SetMaxDatagramSize(congestion.ByteCount)                                {}

@@ -25,7 +25,7 @@ type Attempt struct {
 // Dial begins a handshake with a voter that has lately answered within roundTrip. Await or Abandon must follow.
 // It returns once the first packet has left, so the answer comes ahead of that to anything sent afterwards.
 func Dial(ctx context.Context, addr netip.AddrPort, config *tls.Config, roundTrip time.Duration, rates *Rates) *Attempt {
-	a := &Attempt{roundTrip: min(roundTrip, time.Second), done: make(chan struct{})}
+	a := &Attempt{roundTrip: roundTrip, done: make(chan struct{})}
 	ctx, a.cancel = context.WithCancel(ctx)
 	sent := make(chan struct{})
 	go func() {
@@ -50,6 +50,7 @@ func (a *Attempt) run(ctx context.Context, addr *net.UDPAddr, config *tls.Config
 		raw.Close()
 		transport.Close()
 	}
+	began := time.Now()
 	q, err := transport.Dial(ctx, addr, config, configWith(downWindow, -1))
 	if err != nil {
 		release()
@@ -61,7 +62,7 @@ func (a *Attempt) run(ctx context.Context, addr *net.UDPAddr, config *tls.Config
 		release()
 		return nil, err
 	}
-	return newConn(q, stream, rates, "", upGuess), nil
+	return newConn(q, stream, rates, "", upGuess, min(a.roundTrip, time.Since(began))), nil
 }
 
 // WorthWaiting returns how soon the handshake should end. That is zero if nothing has come back, since UDP may be blocked.
@@ -69,7 +70,7 @@ func (a *Attempt) WorthWaiting() time.Duration {
 	if !a.answered.Load() {
 		return 0
 	}
-	return a.roundTrip / 4
+	return min(a.roundTrip, time.Second) / 4
 }
 
 // Await returns the connection.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/apernet/quic-go"
 )
@@ -24,7 +25,13 @@ type Listener struct {
 	pending   chan struct{}
 }
 
-type releaseKey struct{}
+// A reservation is one of the pending places. It is in its connection's context.
+type reservation struct {
+	at      time.Time
+	release func()
+}
+
+type reservationKey struct{}
 
 // Listen opens the port.
 func Listen(addr string, config *tls.Config, rates *Rates) (*Listener, error) {
@@ -52,7 +59,7 @@ func (l *Listener) reserve(ctx context.Context, _ *quic.ClientInfo) (context.Con
 	}
 	release := sync.OnceFunc(func() { <-l.pending })
 	context.AfterFunc(ctx, release)
-	return context.WithValue(ctx, releaseKey{}, release), nil
+	return context.WithValue(ctx, reservationKey{}, reservation{time.Now(), release}), nil
 }
 
 // Serve calls admit for each connection, in a goroutine of its own. When ctx ends it closes them all, and the port.
@@ -65,7 +72,9 @@ func (l *Listener) Serve(ctx context.Context, admit func(*Conn)) {
 }
 
 func (l *Listener) answer(q *quic.Conn, admit func(*Conn)) {
-	defer q.Context().Value(releaseKey{}).(func())()
+	reserved := q.Context().Value(reservationKey{}).(reservation)
+	defer reserved.release()
+	roundTrip := time.Since(reserved.at)
 	ctx, cancel := context.WithTimeout(q.Context(), 2*handshakeIdleMax)
 	defer cancel()
 	stream, err := q.AcceptStream(ctx)
@@ -74,7 +83,7 @@ func (l *Listener) answer(q *quic.Conn, admit func(*Conn)) {
 		return
 	}
 	site := q.ConnectionState().TLS.PeerCertificates[0].RawSubjectPublicKeyInfo
-	conn := newConn(q, stream, l.rates, string(site), cautiousGuess)
+	conn := newConn(q, stream, l.rates, string(site), cautiousGuess, roundTrip)
 	if conn.guessed {
 		go conn.guessFromUpload(l.rates)
 	}

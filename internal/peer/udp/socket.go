@@ -50,7 +50,7 @@ func (s *siteSocket) isPremature() bool {
 		close(s.sent)
 	})
 	waited := time.Since(s.sentAt)
-	return !s.attempt.answered.Load() && waited > 180*time.Millisecond && waited < s.attempt.roundTrip*3/4
+	return !s.attempt.answered.Load() && waited > 180*time.Millisecond && waited < min(s.attempt.roundTrip*5/4, time.Second)
 }
 
 func (s *siteSocket) ReadFrom(p []byte) (int, net.Addr, error) {
