@@ -109,8 +109,10 @@ func (t *Transport) AnswerQUIC(ctx context.Context, tcp net.Addr) error {
 	if err != nil {
 		return err
 	}
-	listener.Serve(ctx, func(conn *udp.Conn) {
-		_ = t.joinable.admit(conn, t.id.PeerOf(conn.TLS()).Credential) // it closes one that names no link
-	})
+	listener.Serve(ctx, t.admitQUIC)
 	return nil
+}
+
+func (t *Transport) admitQUIC(conn *udp.Conn) {
+	_ = t.joinable.admit(conn, t.id.PeerOf(conn.TLS()).Credential) // it closes one that names no link
 }

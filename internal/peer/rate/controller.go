@@ -17,9 +17,10 @@ const (
 
 	probeGain, probeGainMax, drainGain = 1.25, 2, 0.75
 	// A probe goes on for as long as each round trip finds this much more.
-	growthMin   = 1.12
-	cruiseTrips = 6
-	drainTrips  = 3 // at most, since the queue may be another sender's
+	growthMin = 1.12
+	// A sender with more under way cruises for more round trips, so that shares of a link grow equal.
+	cruiseTripsMin, cruiseTripsMax, bytesPerCruiseTrip = 4, 16, 64 << 10
+	drainTrips                                         = 3 // at most, since the queue may be another sender's
 
 	// queueAim is what a drain leaves in the queue, if the round trip is no shorter than four times that.
 	queueAim = 100 * time.Millisecond
@@ -159,7 +160,8 @@ func (c *Controller) Heard(now time.Duration) {
 		keep = c.roundTrip * 9 / 10
 	}
 	if c.phase == draining && (c.sampler.underWay <= c.carriedIn(keep) || now >= c.until) {
-		c.enter(cruising, cruiseTrips*c.roundTrip, now)
+		trips := min(cruiseTripsMin+c.carriedIn(c.roundTrip)/bytesPerCruiseTrip, cruiseTripsMax)
+		c.enter(cruising, time.Duration(trips)*c.roundTrip, now)
 	}
 }
 
