@@ -1,5 +1,5 @@
 // Package peer carries messages between replicas: length-prefixed frames over mutual
-// TLS over TCP. It knows nothing of what they mean.
+// TLS, on TCP or QUIC. It knows nothing of what they mean.
 package peer
 
 import (

@@ -58,7 +58,9 @@ type Transport struct {
 type Options struct {
 	Proxy      string // SOCKS5, for peers that are not known to be in this site
 	Congestion string // AutoCongestion if empty; only Linux heeds it
-	TCPOnly    bool   // no link is to move to QUIC
+	// TCPOnly is for a network that passes UDP but slows it down. It is off because elsewhere it
+	// makes a return over a satellite 3 to 10 s longer; see journal/quic.md.
+	TCPOnly bool
 }
 
 // NewTransport returns a transport.

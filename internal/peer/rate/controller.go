@@ -16,6 +16,7 @@ const (
 	lagBelow = 0.88
 
 	probeGain, probeGainMax, drainGain = 1.25, 2, 0.75
+	probeBytes, probeGainMin           = 64 << 10, 1.15
 	// A probe goes on for as long as each round trip finds this much more.
 	growthMin = 1.12
 	// A sender with more under way cruises for more round trips, so that shares of a link grow equal.
@@ -130,7 +131,11 @@ func (c *Controller) Sent(number, size int64, now time.Duration) {
 
 func (c *Controller) pace() float64 {
 	switch c.phase {
-	case probing: // the more it has found, the more there may be
+	case probing:
+		if c.measured && !c.queues { // many may share this link, and those that have most should ask for least
+			return c.rate * min(max(1+probeBytes/float64(c.carriedIn(c.roundTrip)+1), probeGainMin), probeGain)
+		}
+		// The more it has found, the more there may be.
 		return c.rate * min(max(c.probe.reached/c.probe.from, probeGain), probeGainMax)
 	case draining:
 		return c.rate * drainGain
@@ -226,7 +231,7 @@ func (c *Controller) empty(now time.Duration) {
 
 func (c *Controller) enter(p phase, lasting, now time.Duration) {
 	if p == draining {
-		c.queues = c.latestTrip > c.roundTrip+ackDelay
+		c.queues = c.latestTrip > c.roundTrip+min(queueAim, c.roundTrip/2)
 	}
 	c.phase, c.since, c.until = p, now, now+lasting
 }
