@@ -74,7 +74,8 @@ type Controller struct {
 
 // A probe is a search for a higher rate.
 type probe struct {
-	from, reached float64 // the rate at its start, and when it last grew
+	gain          float64
+	from, reached float64 // the measured rate at its start, if any, and the rate when it last grew
 	best          float64 // of its samples
 }
 
@@ -132,11 +133,7 @@ func (c *Controller) Sent(number, size int64, now time.Duration) {
 func (c *Controller) pace() float64 {
 	switch c.phase {
 	case probing:
-		if c.measured && !c.queues { // many may share this link, and those that have most should ask for least
-			return c.rate * min(max(1+probeBytes/float64(c.carriedIn(c.roundTrip)+1), probeGainMin), probeGain)
-		}
-		// The more it has found, the more there may be.
-		return c.rate * min(max(c.probe.reached/c.probe.from, probeGain), probeGainMax)
+		return c.rate * c.probe.gain
 	case draining:
 		return c.rate * drainGain
 	}
@@ -197,8 +194,7 @@ func (c *Controller) follow(s sample, now time.Duration) {
 		c.probe.best = max(c.probe.best, delivered)
 		c.followProbe(both, now)
 	case both.busy() && !c.emptying && (c.phase == opening || c.phase == cruising && (now >= c.until || c.hasSlack(both))):
-		c.probe = probe{from: c.rate, reached: c.rate}
-		c.enter(probing, 0, now)
+		c.startProbe(now)
 	}
 }
 
@@ -207,10 +203,21 @@ func (c *Controller) hasSlack(s sample) bool {
 	return c.queues && s.sentFrom >= c.since && s.roundTrip < c.roundTrip+burst
 }
 
+func (c *Controller) startProbe(now time.Duration) {
+	if c.probe = (probe{gain: probeGain, reached: c.rate}); c.measured {
+		c.probe.from = c.rate
+	}
+	if c.measured && !c.queues { // many may share this link, and those that have most should ask for least
+		c.probe.gain = min(max(1+probeBytes/float64(c.carriedIn(c.roundTrip)+1), probeGainMin), probeGain)
+	}
+	c.enter(probing, 0, now)
+}
+
 func (c *Controller) followProbe(s sample, now time.Duration) {
 	switch {
 	case c.rate >= growthMin*c.probe.reached:
 		c.probe.reached, c.since, c.measured = c.rate, now, false
+		c.probe.gain = min(max(c.rate/(c.probe.from+1), probeGain), probeGainMax) // the more it has found, the more there may be
 	case s.sentFrom < c.since: // it is too early to tell
 	case !s.busy():
 		c.enter(cruising, 0, now)

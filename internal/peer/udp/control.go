@@ -13,6 +13,10 @@ import (
 // headerBytes of IP and UDP take their time on the link too.
 const headerBytes = 28
 
+// The handshake numbers its packets from zero too, and the library doesn't say which it means. So the first
+// few go unwatched, or an acknowledgement of the handshake would pass for a very short round trip.
+const handshakeNumbers = 16
+
 // control is a rate.Controller in the library's terms.
 type control struct {
 	learnt func(rate float64, roundTrip time.Duration)
@@ -76,7 +80,7 @@ func (c *control) HasPacingBudget(now monotime.Time) bool {
 func (c *control) CanSend(underWay congestion.ByteCount) bool {
 	defer c.lock().Unlock()
 	if c.untold != nil { // only the library's own goroutine may do this
-		c.untold.SetInitialRTT(c.rate.RoundTrip())
+		c.untold.UpdateRTT(c.rate.RoundTrip(), 0)
 		c.untold = nil
 	}
 	return c.rate.HasRoom(int64(underWay))
@@ -88,7 +92,7 @@ func (c *control) GetCongestionWindow() congestion.ByteCount {
 }
 
 func (c *control) OnPacketSent(now monotime.Time, _ congestion.ByteCount, n congestion.PacketNumber, size congestion.ByteCount, elicitsAck bool) {
-	if elicitsAck {
+	if elicitsAck && n >= handshakeNumbers {
 		defer c.lock().Unlock()
 		c.rate.Sent(int64(n), int64(size)+headerBytes, time.Duration(now))
 	}
