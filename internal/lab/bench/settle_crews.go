@@ -19,6 +19,9 @@ type Heard struct {
 	UrgentFinalS float64 `json:"urgent_final_s"` // the worst of those that went ahead
 	UrgentP50S   float64 `json:"urgent_final_p50_s"`
 	Urgent       int     `json:"urgent"`
+	// The primary declined the express copies of so many, which then waited for the backlog. They count in the figures above.
+	UrgentDeclined      int     `json:"urgent_declined"`
+	UrgentExpressFinalS float64 `json:"urgent_express_final_s"` // the worst of the others
 	// These were answered that they depend on the backlog, and so must wait for it.
 	UrgentQueued       int     `json:"urgent_queued"`
 	UrgentQueuedFinalS float64 `json:"urgent_queued_final_s,omitzero"`
@@ -33,10 +36,11 @@ type listeners struct {
 	halt  context.CancelFunc
 	group errgroup.Group
 
-	mu     sync.Mutex
-	heard  Heard
-	urgent timings
-	told   []client.Result
+	mu      sync.Mutex
+	heard   Heard
+	urgent  timings
+	commits []uint64 // of each of those
+	told    []client.Result
 }
 
 // listen waits for the oldest blind write and for each replica's last, and makes an urgent booking
@@ -106,7 +110,7 @@ func (l *listeners) bookUrgently(ctx context.Context, from *sender, w client.Wri
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.told = append(l.told, final); results[0].Queued == "" {
-		l.urgent = append(l.urgent, timing{due: due, done: s.now()})
+		l.urgent, l.commits = append(l.urgent, timing{due: due, done: s.now()}), append(l.commits, final.Commit)
 	} else {
 		l.heard.UrgentQueued++
 		l.heard.UrgentQueuedFinalS = max(l.heard.UrgentQueuedFinalS, seconds(s.now()-due))
@@ -128,9 +132,22 @@ func (l *listeners) finish(ctx context.Context) (Heard, error) {
 	for _, c := range l.run.returners {
 		l.heard.OwnResultsS = max(l.heard.OwnResultsS, c.LastResultS)
 	}
-	for _, t := range l.urgent {
+	for i, t := range l.urgent {
+		if l.isOrdinaryCopy(ctx, l.commits[i]) {
+			l.heard.UrgentDeclined++
+		} else {
+			l.heard.UrgentExpressFinalS = max(l.heard.UrgentExpressFinalS, seconds(t.done-t.due))
+		}
 		l.heard.UrgentFinalS = max(l.heard.UrgentFinalS, seconds(t.done-t.due))
 	}
 	l.heard.Urgent, l.heard.UrgentP50S = len(l.urgent), round(l.urgent.latency().p50/1000)
 	return l.heard, nil
+}
+
+// isOrdinaryCopy reports whether the log shows that a commit is no express copy's.
+func (l *listeners) isOrdinaryCopy(ctx context.Context, commit uint64) bool {
+	for entry, err := range l.run.voters()[0].api.Log(ctx, commit-1) {
+		return err == nil && entry.AnswerOf == nil
+	}
+	return false
 }
