@@ -4,6 +4,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -24,6 +25,8 @@ var (
 	loss       = flag.Float64("loss", 0, "percent of its packets that are lost, each way")
 	up         = flag.Int("up", 2_000_000, "bytes that each camp sends")
 	down       = flag.Int("down", 9_400_000, "bytes that it is sent")
+	upKbit     = flag.Int64("up-kbit", 0, "another rate for its uplink")
+	cut        = flag.Duration("cut", 0, "cut the first camp off for so long, 4 s into the return")
 	camps      = flag.Int("camps", 1, "how many return at once")
 	officeMbit = flag.Int64("office-mbit", 100, "the rate of the voter's link")
 	tcpOnly    = flag.Bool("tcp-only", false, "the camps don't try QUIC")
@@ -64,6 +67,10 @@ func main() {
 	for _, s := range sites {
 		fmt.Fprintln(s.in)
 	}
+	if *cut > 0 {
+		time.AfterFunc(4*time.Second, func() { must(0, network.Cut("camp-0")) })
+		time.AfterFunc(4*time.Second+*cut, func() { must(0, network.Heal("camp-0")) })
+	}
 	voter, camp := sites[0].slowest(*camps), arrival{}
 	for _, s := range sites[1:] {
 		camp = camp.orLater(s.slowest(1))
@@ -97,7 +104,7 @@ type site struct {
 
 func startSite(ctx context.Context, network *link.Network, authority *trust.Authority, name, role string) *site {
 	kind, p, forced := link.Camp, must(link.Named(*profile)), *congestion
-	if p.LossPercent = *loss; role == trust.Voter {
+	if p.LossPercent, p.UpBits = *loss, cmp.Or(*upKbit*1000, p.UpBits); role == trust.Voter {
 		kind, p, forced = link.Office, link.Profile{UpBits: *officeMbit * 1e6, DownBits: *officeMbit * 1e6}, ""
 	}
 	dir := filepath.Join(*folder, name)
