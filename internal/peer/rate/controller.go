@@ -16,6 +16,7 @@ const (
 	lagBelow = 0.88
 
 	probeGain, probeGainMax, drainGain = 1.25, 2, 0.75
+	slackGain                          = 1.6 // once a probe has found more, and still no queue
 	probeBytes, probeGainMin           = 64 << 10, 1.15
 	// A probe goes on for as long as each round trip finds this much more.
 	growthMin = 1.12
@@ -31,6 +32,8 @@ const (
 	openingMax = 700 * time.Millisecond
 	ackDelay   = 50 * time.Millisecond
 
+	// Even the slowest link acknowledges a packet within cutMin, unless it is cut or idle.
+	cutMin        = 1200 * time.Millisecond
 	sampleSpanMin = 80 * time.Millisecond
 	// Packets leave in bursts of this long, which saves wake-ups. A late sender may make up for lateMax.
 	burst, lateMax = 20 * time.Millisecond, 40 * time.Millisecond
@@ -67,6 +70,7 @@ type Controller struct {
 
 	sampler sampler
 	last    sample
+	heardAt time.Duration
 
 	reported   float64 // see Reported
 	reportedAt time.Duration
@@ -153,6 +157,10 @@ func (c *Controller) Reported(rate float64, now time.Duration) { c.reported, c.r
 
 // Heard acts on all that one acknowledgement has resolved.
 func (c *Controller) Heard(now time.Duration) {
+	if gap := now - c.heardAt; gap > cutMin && c.carriedIn(gap) > windowMin { // a sample across it would say nothing of the rate
+		c.sampler.open, c.last = sample{}, sample{}
+	}
+	c.heardAt = now
 	if s, ok := c.sampler.take(max(c.roundTrip/4, sampleSpanMin), now); ok {
 		c.follow(s, now)
 		c.last = s
@@ -182,7 +190,7 @@ func (c *Controller) follow(s sample, now time.Duration) {
 	}
 	heavy := both.busy() || c.sampler.underWay > 4*windowMin // a few lost heartbeats say nothing of the rate
 	if heavy && s.lags() && c.last.lags() && delivered < lagBelow*both.offered() {
-		c.rate, c.measured = max(delivered, rateMin), true
+		c.rate, c.measured = max(delivered, min(s.delivered(), c.rate), rateMin), true
 		c.enter(draining, drainTrips*c.latestTrip, now)
 		return
 	}
@@ -218,6 +226,9 @@ func (c *Controller) followProbe(s sample, now time.Duration) {
 	case c.rate >= growthMin*c.probe.reached:
 		c.probe.reached, c.since, c.measured = c.rate, now, false
 		c.probe.gain = min(max(c.rate/(c.probe.from+1), probeGain), probeGainMax) // the more it has found, the more there may be
+		if c.queues && s.roundTrip < c.roundTrip+burst {
+			c.probe.gain = max(c.probe.gain, slackGain)
+		}
 	case s.sentFrom < c.since: // it is too early to tell
 	case !s.busy():
 		c.enter(cruising, 0, now)
