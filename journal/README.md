@@ -101,6 +101,8 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [receipts](receipts.md): a returning camp's own results ahead of the log, urgent writes, and what they cost.
 - [receipts-on-top](receipts-on-top.md): showing a receipt at once, above 200,000 tentative writes.
 - [merging-answers](merging-answers.md): the list of changes in a view with receipts, and making the simulation reach such views.
+- [a-return-without-a-rebase](a-return-without-a-rebase.md): deciding only clashes again, adopting the hub's replay, or waiting for the final results.
+- [paging-the-tail](paging-the-tail.md): keeping a long backlog's bodies and results outside the heap.
 - [receipts-and-rebases](receipts-and-rebases.md): why receipts on top made a return slower, and what applying a whole row costs.
 - [declining-an-express-copy](declining-an-express-copy.md): an urgent write is two copies, so the primary waits for nothing.
 - [uneven-traffic](uneven-traffic.md): long notes on thin links, scattered retries, and the shapes that broke nothing.
@@ -112,6 +114,10 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [restart-during-a-return](restart-during-a-return.md): why a camp server that crashed mid-return refuses reads, and why it must.
 - [one-break-with-old-releases](one-break-with-old-releases.md): 0.3.0 opens old data by changing one label, and recorded clusters prove it.
 - [strangers-and-status](strangers-and-status.md): one budget for all requests without a token; Pebble's cache; how a hung disk and cloned laptops are noticed.
+- [coding-the-log-once](coding-the-log-once.md): spans that all camps share, and what a new model costs.
+- [tables-that-never-travel](tables-that-never-travel.md): a range coder for the columns, closer predictions, longer messages, and why decoding is no faster.
+- [replies](replies.md): a camp's own results, coded against its requests.
+- [what-could-follow-later](what-could-follow-later.md): an annex of notes, which is designed but not built, and a net delta, which doesn't pay.
 - [columns-for-whole-rows](columns-for-whole-rows.md): what the new rules' fields cost on a far link, and why a line has a counter for its name.
 - [upgrades](upgrades.md): three numbers in place of one, and what release 0.1.0 tolerates of the next.
 - [carry](carry.md): a link that is a USB stick.
@@ -151,6 +157,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [laptop-cost](laptop-cost.md): a laptop's CPU, memory, disk and restart, and the target that was missed.
 - [packed-tables](packed-tables.md): calendars and the ledger in as few bits as their numbers need.
 - [applying-a-flood](applying-a-flood.md): what commits cost when they come back to back.
+- [following-the-log](following-the-log.md): results become numbers in batches, and what each part of a commit still costs.
 - [starved-camps](starved-camps.md): why a busy camp that lags fell further behind, and which moves need no replay.
 - [first-round-trips](first-round-trips.md): the seconds of a return in which the link stood idle.
 - [pacing](pacing.md): learning a link's rate, keeping its sockets nearly empty, and sharing a backlog among connections.

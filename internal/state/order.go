@@ -79,9 +79,9 @@ const (
 )
 
 // spelling returns the id under which a row's order is kept. No write can have that of a resource or a hold.
-func (t Target) spelling() string {
-	return [...]string{BookingTable: "", ResourceTable: "resource/", HoldTable: "hold/"}[t.Table] + t.ID
-}
+func (t Target) spelling() string { return orderPrefixes[t.Table] + t.ID }
+
+var orderPrefixes = [...]string{BookingTable: "", ResourceTable: "resource/", HoldTable: "hold/"}
 
 // Order records that the write has set some parts of the row of its first effect. It uses Parts and Lines.
 const Order EffectKind = 24
@@ -168,7 +168,7 @@ func (v *view) recordOrderOf(k key, t Target, by, id string, parts Parts, lines 
 func raise(row []byte, edit latest) (_ []byte, count int) {
 	for at := 0; at < len(row); {
 		end := entryEnd(row, at)
-		if end-at > 5 && binary.LittleEndian.Uint32(row[at+1:]) == edit.client {
+		if end-at > 5 && binary.LittleEndian.Uint32(row[at+1:]) == edit.client && (edit.line == 0 || binary.LittleEndian.Uint32(row[end-4:]) == edit.line) {
 			if l := entryIn(row[at:end]); l.parts == edit.parts && l.line == edit.line {
 				edit.counter, edit.epoch, row = max(edit.counter, l.counter), max(edit.epoch, l.epoch), append(row[:at], row[end:]...)
 				continue
