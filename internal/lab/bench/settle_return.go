@@ -119,8 +119,10 @@ func (s *absenceRun) awaitBacklog(ctx context.Context) error {
 		}
 	}
 	err := s.await(ctx, "every replica to serve it", closePoll, func() error {
-		if lowest, _ := s.monitor.commitsAt(s.running(), s.now()); lowest < needed {
-			return s.standing()
+		for _, r := range s.running() {
+			if at, _ := s.monitor.commitsAt([]*replica{r}, s.now()); at < needed {
+				return fmt.Errorf("%s serves commit %d; %w", r.Name, at, s.standing())
+			}
 		}
 		return nil
 	})
