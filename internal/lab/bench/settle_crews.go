@@ -36,11 +36,10 @@ type listeners struct {
 	halt  context.CancelFunc
 	group errgroup.Group
 
-	mu      sync.Mutex
-	heard   Heard
-	urgent  timings
-	commits []uint64 // of each of those
-	told    []client.Result
+	mu     sync.Mutex
+	heard  Heard
+	urgent timings
+	told   []client.Result
 }
 
 // listen waits for the oldest blind write and for each replica's last, and makes an urgent booking
@@ -107,13 +106,20 @@ func (l *listeners) bookUrgently(ctx context.Context, from *sender, w client.Wri
 	if err != nil {
 		return err
 	}
+	done := s.now()
+	declined := results[0].Queued == "" && l.isOrdinaryCopy(ctx, final.Commit) // now, before the voter drops the request
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.told = append(l.told, final); results[0].Queued == "" {
-		l.urgent, l.commits = append(l.urgent, timing{due: due, done: s.now()}), append(l.commits, final.Commit)
+		l.urgent = append(l.urgent, timing{due: due, done: done})
+		if declined {
+			l.heard.UrgentDeclined++
+		} else {
+			l.heard.UrgentExpressFinalS = max(l.heard.UrgentExpressFinalS, seconds(done-due))
+		}
 	} else {
 		l.heard.UrgentQueued++
-		l.heard.UrgentQueuedFinalS = max(l.heard.UrgentQueuedFinalS, seconds(s.now()-due))
+		l.heard.UrgentQueuedFinalS = max(l.heard.UrgentQueuedFinalS, seconds(done-due))
 	}
 	return nil
 }
@@ -132,12 +138,7 @@ func (l *listeners) finish(ctx context.Context) (Heard, error) {
 	for _, c := range l.run.returners {
 		l.heard.OwnResultsS = max(l.heard.OwnResultsS, c.LastResultS)
 	}
-	for i, t := range l.urgent {
-		if l.isOrdinaryCopy(ctx, l.commits[i]) {
-			l.heard.UrgentDeclined++
-		} else {
-			l.heard.UrgentExpressFinalS = max(l.heard.UrgentExpressFinalS, seconds(t.done-t.due))
-		}
+	for _, t := range l.urgent {
 		l.heard.UrgentFinalS = max(l.heard.UrgentFinalS, seconds(t.done-t.due))
 	}
 	l.heard.Urgent, l.heard.UrgentP50S = len(l.urgent), round(l.urgent.latency().p50/1000)
