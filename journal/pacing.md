@@ -9,6 +9,8 @@ On a quiet machine f4b4bf0 took 15.1, 15.3 and 16.3 s, in alternation with 4d399
 
 **We would undo it** if sockets on all three systems could be told to take little, and the modems in the field proved to queue little.
 
+Where UDP gets through, [QUIC](quic.md) now takes the link over, and this is what remains elsewhere.
+
 ## The problem
 
 An urgent write can pass what waits in the log, but not what a socket has taken. A connection that is cut goes on taking bytes until its buffers are full, and has to deliver them all when it comes back to life.

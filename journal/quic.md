@@ -1,0 +1,85 @@
+# QUIC at a remembered rate
+
+**Decision.** A link between a site and a voter opens on TCP, as before. On a path of 40 ms or more the site shakes hands by QUIC at the same time as by TLS, and QUIC then carries everything (`peer/quic.go`, `peer/udp`).
+Its congestion control is ours (`peer/rate`). It opens at the rate that was last measured, or else at a VSAT's, and retreats to what arrives. Where UDP is blocked, [the paced TCP link](pacing.md) goes on, and nothing has waited.
+
+**Figure.** Bare, a return on `geo` takes 10.1 s instead of 13.5, and 10.7 to 11.4 instead of 17.7 to 20.5 at 1% loss. With two round trips of handshakes the link can't do it in under 9.9.
+A voter spends about 0.1 CPU-s more on each returning camp.
+
+**We would undo it** if the field's modems all sped TCP up themselves, or if the library's fork were no longer kept. Its upstream lets nobody else's congestion control in.
+
+## The problem
+
+With real packets `settle` took 15.8 s, and 19 under loss, where the emulated link took 11.8. TCP needs about six round trips to fill a `geo` downlink, only root can give it a larger first window, and on Windows and macOS a lost packet slows it for many seconds.
+[Four connections, BBR and pacing](pacing.md) were the best that we had found for TCP.
+
+## Bare figures
+
+These are seconds from the dial until 2.0 MB are up and 9.4 MB down, by [`lab/link/bare`](../docs/lab.md#real-packets), with real packets. The machine had a load of 60 to 230 on 32 cores, and runs went side by side.
+QUIC is as of 7036d107, or ceefb2c4 where marked †. It had no rate to remember unless a row says so.
+
+| | TCP | QUIC |
+|-|-|-|
+| `geo` | 13.5, 13.5 | 10.1, 10.1, 10.2 |
+| 1% loss | 17.7, 20.0 | 10.7, 10.7, 10.9, 11.4 |
+| that, with the camp on CUBIC | 20.1, 20.5 | it doesn't use the system's |
+| 5% loss; both QUIC runs lost 2 s to a handshake | 22.7 | 13.8 †, 15.4 |
+| nothing to upload | 14.4 | 12.3 |
+| a cut of 0.5, 2 and 5 s | 15.9, 20.4, 24.9 | 12.1, 14.9 to 15.0, 20.0 |
+| `leo` | 2.5 | 2.3, 2.3; with a remembered rate 1.9, in a draft |
+| `thin`, with 0.5 and 0.7 MB: up; down | 14.9; 25.2 | 15.0, 15.4; 18.3, 18.4 |
+| its slowest message: up; down | 4.6; 6.3 | **6.0, 6.3**; 3.9, 3.8. With a remembered rate 1.9; 1.6 |
+| an uplink of 32 kbit/s, with 64 KB and 2 MB: first message; up; down | 2.1; 19.8, 21.1; 28.4, 29.8 | **4.8**; **26.1**; 15.6 |
+| 12 camps on an office's 100 Mbit/s | 17.0, 17.5 | 16.3 † |
+| the voter's CPU-s for those; for one camp | 2.2, 2.3; 0.3 | **3.5** †; **0.6** |
+| idle, in bytes a second | 107 | 100, in a draft |
+| the voter's UDP port is closed: first message; all | 1.52; 13.5 | 1.53; 14.1, in a draft |
+
+One lossy run of a draft took 14.6 s, since its first message came only after 5.4. The harness dials once, where a camp has several dials under way.
+
+## Whole returns
+
+We have no quiet run yet.
+
+## What it costs
+
+- **A second handshake,** of about 5 KB each way. On a starved uplink that is over a second, and in the lab's short queue it also pushes TLS's first packet out.
+- **A wrong guess on a thin link** loses most of the first 190 KB and fills the modem's queue for some seconds. That happens once after each start of the hub, since rates are kept only in memory.
+- **Processor time.** For 58 camps we estimate 6 CPU-s more, over all voters. The profile is flat: a third is the library's loop, and a fifth system calls.
+- **Fairness.** In the controller's simulation it takes 73% of a link that it shares with one Reno flow. Twenty senders on a queue of 50 ms lose 8% of their packets for as long as they last.
+  So when more than four camps return within 3 s, a voter guesses less for the later ones. That is why 12 camps took 14.5 s † even at 1 Gbit/s.
+- **About 1,000 lines, and a dependency** without tagged releases, which brings uTLS along. The TCP design stays whole, as networks that block UDP need it.
+
+Strangers can hold 128 handshakes, where TCP allows 1,024. Forged addresses get only 64, which took 8 MB in the test, its own dialers included. A camp that finds them taken stays on TCP.
+
+## Designs
+
+| | |
+|-|-|
+| quic-go as it is | An earlier trial took 30 s, and over 98 under loss. Version 0.67 offers only NewReno and Prague. So we use `apernet/quic-go`, which the Hysteria proxy keeps. |
+| A fixed rate | The same trial took 10.1 and 10.7 s, which we now match or nearly so. It never backs off. |
+| Dial by QUIC, and race TCP | Not built. It saves 0.6 s. But a cut-off hub dials five times a second, and QUIC's first flight is 2.6 KB with a post-quantum key, where a SYN is 60 bytes. With the voters down that is a quarter of `thin`, and a gigabyte a day. A killed voter would also be noticed only by its silence. |
+| **QUIC joins the TCP link** | Versions, guests, the proxy and the choice among dials stay as they are, and a late handshake simply joins late. |
+
+A replica with `--proxy` sends no UDP. So nothing can get round the lab's emulated link, and QUIC is exercised only by real packets and its own tests. `emberlab torture` does not reach it.
+
+## What we got wrong
+
+- **Acknowledgements don't show the rate when both directions are full.** They wait in the other direction's queue, so while that grows this one seems slow. The camp took a thin uplink of 50 KB/s for 19, and needed 19.5 and 25.5 s; `geo` took 10.6 to 11.8.
+  The receiver now reports the rate by its own clock, in a datagram (d2fdea58). That alone gave 14.0, and 10.1 to 10.4.
+- **The library learns no round trip from a satellite handshake,** since it repeats its packets after 200 ms. We believed its default of 100 ms, and the upload took 14 to 21 s (2324a5fc).
+- **It numbers the handshake's packets like the others.** One acknowledgement then passed for a round trip of 53 ms.
+- **A cut looked like a slow link.** After 2 s of it the uplink began again from 18 KB/s, and the return took 19.1 and 21.6 s. A sample across a silence is now dropped.
+- **Taking steady loss off the rate** did nothing for twenty senders (8.7% with and without), since the next sample raised it again. On paper, a form that worked would collapse under random loss at the same level.
+  We had hoped for 5%, and the test asks for 12. Having large senders probe less, and less often, did make their shares more equal.
+
+The library acknowledges every second packet, which we reckon at a tenth of a `geo` uplink. The site therefore hands it a download's packets in batches, of up to 40 ms. The uplink carries 2.11 MB, against TCP's 2.33.
+
+## Next
+
+1. **Early data** after the SYN's answer would win the 0.6 s back. It needs session tickets, and thought about a replayed Hello. Beyond that only fewer bytes help.
+2. **Save the rates,** and let a camp tell a voter that it has not used before.
+3. **Fault runs over QUIC,** by real packets in `torture`, or UDP through the lab's proxy.
+4. **Probe during a cut.** The library doubles its wait as TCP does, so a cut of 2 s costs 5.
+5. **Try QUIC again on an open link.** One that opened on a short path, or whose handshake failed, stays on TCP. The benchmark's staying camps do.
+6. **Run it on Windows and macOS.** It is only compiled for them so far.
