@@ -90,7 +90,7 @@ func (rs *Rules) Declines(r state.Reader, w *bayou.Write, result string) string 
 	}
 	hint, _ := req.Field(tagPassed, rs.Level(r))
 	waiting, marks := readPassed(r, hint)
-	if !waiting {
+	if !waiting || marks == "" && res.Outcome == state.Booked { // behind a long backlog, a fallback now is worth more
 		return ""
 	} else if inWay := inWayOf(r, req, &res); len(inWay) > 0 && !marksFit(marks, inWay) {
 		return ""
