@@ -8,7 +8,10 @@ On a quiet machine [40,000 to 80,000 do](end-of-a-return.md), which we reckon at
 
 **We would undo it** if crews suffered from being answered on the old state during a long return. That state is renewed once a minute while the log catches up.
 
-All times here are a thread's processor time, on 32 cores with a load of 60 to 130. They are up to twice those of a quiet machine. **We have no latencies from a quiet machine.**
+One run of `settle --size small` on a quiet machine, at 86044ee1 and so with much other work, gave a p99 of 47 ms for reads and **69 ms for acknowledgements, against an aim of 50**. That is 80 ms if four `pending` answers count as never given.
+With twenty camps returning, the laptops of the camps that had stayed took 0.6 cores each while their tails were long. We have not traced that, nor run it again since the starving rebase was mended.
+
+All other times here are processor time, on 32 cores with a load of 60 to 130. They are up to twice those of a quiet machine.
 
 ## The problem
 

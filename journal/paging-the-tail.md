@@ -4,6 +4,7 @@
 A page that has been read stays until the next garbage collection, and the collector also says when a file can go. A large heap gets 128 MB of room between collections, or 15%.
 
 **Figure.** A waiting write takes 305 bytes of live heap where it took 820, and a receipt 73 where it took 383. The files take 315 bytes a write, and 410 on the bad-day mix.
+**The aim of 120 MB is missed.** In one run, two laptops that had just taken 200,000 writes had 141 and 151 MB resident, and peaked at 200 MB during their return. We have not run 2 million.
 
 **We would undo it** if laptops' disks were tighter than their memory, or if reading a page that the system has evicted held the lock for too long. We have not timed a cold disk.
 
