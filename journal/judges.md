@@ -240,6 +240,7 @@ A plant that makes voters ignore the hashes that they have asked for survived 80
 | A camp took a thief's edit under another's archived id for past. | 400493 at d5bf5071 |
 | A dispatcher's nine answers became one, which was listed without a cause. | 400667 at d5bf5071 |
 | A camp had forgotten a lost book, so it rejected a waiting amend that a voter booked. | 400892 at d5bf5071 |
+| A voter counted the time of an answer about another's booking, which a base had dropped. | 420271 at f083dd45 |
 
 The judges were wrong more often than that. Each of these changes is for a second reader.
 
@@ -254,7 +255,7 @@ The judges were wrong more often than that. Each of these changes is for a secon
 | A different write under an edit's id counted as a second answer. | It is only possibly one. |
 | A receipt confirmed a row that had already overwritten a tentative edit, or rejected the book that a tentative cancel had ended. | Neither edit need show. |
 | A receipt stated a row after an edit's rejection, whose own receipt had yet to come. | That edit need not show either. |
-| A stray client sent a crew's refused write in its name, and the crew heard no answer. | The crew's belief is void from then on, as after any refusal, until it hears again. |
+| A stray client sent a crew's refused write in its name, and the crew heard no answer. | The crew's belief is void from then on, as after any refusal, until it hears again. A later `pending` doesn't make it count on the old slots. |
 | A mark named an outage that its view had from a copy which was then lost. | The model asks whether the view had any copy. |
 | With `--offices`, a hold had to be in force "without faults" while offices failed, and a camp was cut off during the timed failover. | Such a run counts as one with faults, and the camp is cut off afterwards. |
 | `torture` looked a declined entry's write up by its id, which it has none of. | It must equal a write that was sent as urgent. |

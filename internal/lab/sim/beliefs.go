@@ -183,7 +183,7 @@ func (o *owner) checkBeliefs(p *process, reader state.Reader) {
 		switch i := slices.IndexFunc(listed, func(c state.Change) bool { return c.Booking == id }); {
 		case i >= 0 && !state.SameSlots(listed[i].Now, now.Slots):
 			p.violate("P9", "tells %s of %+v, but the booking holds %v", name, listed[i], now.Slots)
-		case i >= 0 && differs && lapsesEarly(reader, filter, id, endOf(b.Slots)):
+		case i >= 0 && differs && o.beliefs[id].refused <= o.beliefs[id].given && lapsesEarly(reader, filter, id, endOf(b.Slots)):
 			p.violate("P9", "takes %+v for past while %s still counts on %v%s%s", listed[i], name, b.Slots, w.ledger.storyOf(id), p.tailOf(id))
 		case i >= 0 && differs:
 			w.tally["changes told: "+listed[i].Kind.String()]++
