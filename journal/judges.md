@@ -254,7 +254,7 @@ The judges were wrong more often than that. Each of these changes is for a secon
 | A mark or an edit seemed to replace answers that were not open in its view: a waiting `seen` had hidden them, the camp had forgotten them, or the booking was another's there. | Those are only possibly replaced. |
 | A different write under an edit's id counted as a second answer. | It is only possibly one. |
 | A receipt confirmed a row that had already overwritten a tentative edit, or rejected the book that a tentative cancel had ended. | Neither edit need show. |
-| A receipt stated a row after an edit's rejection, whose own receipt had yet to come. | That edit need not show either. |
+| A receipt stated a row after an edit had been rejected or had lost its id, which the view could not show yet. | That edit need not show either. |
 | A stray client sent a crew's refused write in its name, and the crew heard no answer. | The crew's belief is void from then on, as after any refusal, until it hears again. A later `pending` doesn't make it count on the old slots. |
 | A mark named an outage that its view had from a copy which was then lost. | The model asks whether the view had any copy. |
 | With `--offices`, a hold had to be in force "without faults" while offices failed, and a camp was cut off during the timed failover. | Such a run counts as one with faults, and the camp is cut off afterwards. |

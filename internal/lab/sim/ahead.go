@@ -112,8 +112,8 @@ func (p *process) checkRowsThatStand(view *bayou.View) {
 	for _, id := range slices.Sorted(maps.Keys(latest)) {
 		stated := latest[id]
 		edit, edited := edits[id]
-		if first := l.first[edit.by]; first != 0 && first < stated.commit && l.at(first).outcome == state.Rejected {
-			edited = false // the stated row has met that edit
+		if first := l.first[edit.by]; first != 0 && first < stated.commit {
+			edited = false // its id was taken by then, so it can change the stated row no further
 		}
 		row, _ := shown.Row(id)
 		b, _ := shown.Booking(id)
