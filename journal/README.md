@@ -81,6 +81,8 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 ## The commit group
 
 - [primary](primary.md): a Raft leader that proposes results, in a pipeline.
+- [admission](admission.md): why others waited behind a backlog, a queue that is short in time, and proposals as columns.
+- [the-ceiling](the-ceiling.md): what a commit costs the draft and a voter's lock, and what a steady flow costs a camp.
 - [voter-recovery](voter-recovery.md): a voter can't tell that its disk is old.
 - [changing-voters](changing-voters.md): adding and removing voters, when an old disk holds an old list of them.
 - [lost-voters](lost-voters.md): ending the wait for a voter that will never come back.

@@ -8,7 +8,7 @@ The other voters apply those results and run no rule.
 **We would undo** the pipeline if the primary could not afford its second copy of the state.
 
 **What is gone.** Pinned views, and the rules by which a voter put a backlog off, have given way to [four rules](four-rules.md). Commit 3a356a2 is the last that has them.
-Proposing one block at a time lost, and 5eb7ea6 has it.
+Proposing one block at a time lost, and 5eb7ea6 has it. The pipeline now has 32 blocks, and [the queue has no fixed limit](admission.md).
 
 ## One block at a time, or a pipeline
 

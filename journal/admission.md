@@ -1,0 +1,73 @@
+# Voters keep the primary's queue short, and only costly writes take turns
+
+**Decision.** Each voter takes in only as much of its camps' backlogs and its clients' batches as it has seen commit in the last 150 ms, and 1,024 writes more. The rest waits at the senders,
+who are served in order. The primary commits ordinary writes as they come. While proposals back up, they travel as columns.
+
+**Figure.** Offered 150,000 writes a second, three voters on a crowded machine commit 69,600, refuse none and peak at 1.5 GB. At 172bb3d7 that was 648, and 3.9 GB.
+In simulated time, twenty backlogs of 20,000 commit 5.6 s after the links return, and an office's write takes at most 0.45 s meanwhile. **Real processes have yet to show that.**
+
+**We would undo** the columns if offices had uplinks of a gigabit, and the 150 ms if offices were so far apart that a commit took longer than that.
+
+## The problem
+
+Twenty camps returned with 400,000 writes, and the voters took 55 s over them. We ran that with 47 replicas on a machine with a load near 100. It took 140 s, and an office waited 41 s at the median.
+The primary used 0.74 cores, and its draft a tenth of one. So no stage was short of processor time. We found five causes.
+
+1. **Turns.** By the profile, 10 of the draft's 14 s went on writes that had been put off. After 0.2 s of work every site had used its share, the offices too. With 40,000 writes waiting, many a write
+   depends on some other site's. A turn ended at the first such write, each turn was a block of its own, and only eight blocks were in flight.
+2. **Nothing bounded the queue in time.** Each camp could always have one message of 2,048 in it, and clients any number of batches.
+3. **Eight blocks in flight** are too few even when they are full. A block ends with its segment, so it has about 360 commits.
+4. **The primary's uplink.** A commit with its body took 73 bytes to each voter. With three voters elsewhere, 100 Mbit/s carry 57,000 a second, if no camp downloads.
+5. **The lock, once a voter had fallen behind.** Every write woke every waiting read, which was 15% of a voter's time. A commit or a heartbeat then queued behind all those calls, and one
+   primary lost its post that way. Another voter's view stayed on one commit for 20 s, since its own commits came faster than they went on top.
+
+## What each change gains
+
+This is `TestAnOfficeWaitsBehindNoBacklogWhenManyCampsReturn`: five voters, and ten camps with 16,000 writes each. Links have their real rates, but work takes no time. The first 1.7 s go on dialling.
+Each row is one seed, at 642fb92b with one change taken back.
+
+| | all committed, s | an office's worst wait, ms |
+|-|-|-|
+| as it is | 2.85 | 150 |
+| no limit on the queue | 2.75 | 340 |
+| 8 blocks in flight, not 32 | 4.17 | 530 |
+| proposals always as rows | 4.47 | 470 |
+| ordinary writes count toward a site's share | 2.85 | 150 |
+
+The last row shows nothing, since a primary whose work takes no time keeps catching up. `TestOrdinaryBacklogsAreNeverPutOff` and `TestSitesThatWaitForEachOtherShareABlock` hold those two rules instead.
+Nor can a simulation show the changes to the lock, and we have no figure for each of them by itself:
+
+- A step that only looked no longer works out every link's terms. That was 4 to 8% of a voter's time.
+- A crowd of waiting calls tries again at most 10,000 times a second in all.
+- At a voter, one client's call at a time asks for the lock. A camp's replica doesn't do that, or each call would wait for a block of a flood.
+- A voter's view that has more receipts due than writes to replay shows the head.
+
+## The form of a proposal
+
+These are bytes and processor time for each of 60,000 recorded commits, in the draft's own blocks, on a crowded machine.
+
+| | usual, bytes | µs to code | bad day, bytes | µs |
+|-|-|-|-|-|
+| rows, with results and bodies compressed apart | 73 | 2.8 | 137 | 3.4 |
+| compressed together | 60 | 1.1 | 109 | 1.9 |
+| the same at zstd's default level | 58 | 3.4 | 106 | 5.9 |
+| columns with a model for each link | 17 | 7.4 for each link | 46 | 11.8 |
+| columns that stand alone | 28 | 13.9 | 64 | 18.5 |
+| **those, with results coded against their requests, and read back** | **21** | 23 | **46** | 31 |
+
+A model for each link could not be an entry of the Raft log. Two fifths of the last row went on reviewing a new model's tables. Fewer reviews took it from 21 µs to 14 side by side, for 1.4% more bytes.
+A voter that follows pays 7 µs. That is dear, so it is done on four lanes, and only while more than 128 KiB are in flight.
+The primary reads its own columns back, since an entry that nobody can apply would stop every voter for good.
+
+## Only weighed
+
+- **A fair queue of messages.** A camp that stays sends 25 writes to a message, and would get one message in for each round of backlogs. So a sender with under 1,000 writes in the queue passes the line.
+- **A fixed limit.** 8,192 writes at each of five voters are 0.4 s at the best rate, and seconds on a starved machine.
+- **Holding batches back only once they are decoded.** A million waiting requests would take about a gigabyte. So only 16 large batches are read at a time (`node/turnstile.go`).
+
+## Wrong guesses, and what is open
+
+- We took a pause of 8 s in the benchmark's set-up for a fault of the queue. It is there without these changes, and fits the primary waiting out the links that outvote its clock, which the benchmark has just set.
+- We thought that the turns and the queue were all. With only the first three causes mended, and part of the fifth (86044ee1), twenty camps among 113 replicas on a quiet machine still took 81 s with the primary killed,
+  and offices waited 33 s at p99. The voters used 1.2 cores each, which points at the lock. That run has not been traced.
+- Under overload one voter's readers were once 420,000 commits behind its log, though none was refused.
