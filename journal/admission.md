@@ -4,7 +4,7 @@
 who are served in order. The primary commits ordinary writes as they come. While proposals back up, they travel as columns.
 
 **Figure.** Offered 150,000 writes a second, three voters on a crowded machine commit 69,600, refuse none and peak at 1.5 GB. At 172bb3d7 that was 648, and 3.9 GB.
-In simulated time, twenty backlogs of 20,000 commit 5.6 s after the links return, and an office's write takes at most 0.45 s meanwhile. **Real processes have yet to show that.**
+In simulated time, twenty backlogs of 20,000 commit 5.6 s after the links return, and an office's write takes at most 0.45 s meanwhile. It was 9.8 and 1.95 s. **Real processes have yet to show that.**
 
 **We would undo** the columns if offices had uplinks of a gigabit, and the 150 ms if offices were so far apart that a commit took longer than that.
 
@@ -15,6 +15,7 @@ The primary used 0.74 cores, and its draft a tenth of one. So no stage was short
 
 1. **Turns.** By the profile, 10 of the draft's 14 s went on writes that had been put off. After 0.2 s of work every site had used its share, the offices too. With 40,000 writes waiting, many a write
    depends on some other site's. A turn ended at the first such write, each turn was a block of its own, and only eight blocks were in flight.
+   We took that to leave a few writes for each round trip, but did not count the blocks of that run. A simulation of it, without the other sites' live writes, had 350 to a block.
 2. **Nothing bounded the queue in time.** Each camp could always have one message of 2,048 in it, and clients any number of batches.
 3. **Eight blocks in flight** are too few even when they are full. A block ends with its segment, so it has about 360 commits.
 4. **The primary's uplink.** A commit with its body took 73 bytes to each voter. With three voters elsewhere, 100 Mbit/s carry 57,000 a second, if no camp downloads.
@@ -70,4 +71,4 @@ The primary reads its own columns back, since an entry that nobody can apply wou
 - We took a pause of 8 s in the benchmark's set-up for a fault of the queue. It is there without these changes, and fits the primary waiting out the links that outvote its clock, which the benchmark has just set.
 - We thought that the turns and the queue were all. With only the first three causes mended, and part of the fifth (86044ee1), twenty camps among 113 replicas on a quiet machine still took 81 s with the primary killed,
   and offices waited 33 s at p99. The voters used 1.2 cores each, which points at the lock. That run has not been traced.
-- Under overload one voter's readers were once 420,000 commits behind its log, though none was refused.
+- Under overload one voter's readers were once 420,000 commits behind its log, though none was refused. Its lock was busy 95% of the time.
