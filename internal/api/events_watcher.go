@@ -50,7 +50,7 @@ type sharedNews struct {
 const (
 	roundGapMin = 100 * time.Millisecond
 	// roundShare is the time that must pass for each unit of time that a round and its looks hold the node's lock.
-	roundShare = 8
+	roundShare = 5
 )
 
 func (w *watcher) subscribe(owner string, view replica.View) *subscription {
@@ -92,9 +92,10 @@ func (w *watcher) subscriptions() []*subscription {
 }
 
 func (w *watcher) run(joined <-chan struct{}) {
+	var tentative, committed state.Activity
 	for all := w.subscriptions(); len(all) > 0; all = w.subscriptions() {
 		moved := w.node.Moved()
-		cost := w.round(all, replica.Tentative) + w.round(all, replica.Committed)
+		cost := w.round(all, replica.Tentative, &tentative) + w.round(all, replica.Committed, &committed)
 		time.Sleep(max(roundGapMin, min(roundShare*cost, lookGapMax)))
 		select {
 		case <-moved:
@@ -104,7 +105,7 @@ func (w *watcher) run(joined <-chan struct{}) {
 }
 
 // round wakes those of one view that have news, and returns what that and their looks will have cost.
-func (w *watcher) round(all []*subscription, view replica.View) (cost time.Duration) {
+func (w *watcher) round(all []*subscription, view replica.View, activity *state.Activity) (cost time.Duration) {
 	all = slices.DeleteFunc(slices.Clone(all), func(s *subscription) bool { return s.view != view })
 	if len(all) == 0 {
 		return 0
@@ -113,15 +114,14 @@ func (w *watcher) round(all []*subscription, view replica.View) (cost time.Durat
 	for i, s := range all {
 		owners[i] = s.owner
 	}
-	var activity state.Activity
 	err := w.node.Read(noWait, new(session.Session), view, func(r state.Reader) {
 		began := time.Now()
-		activity, cost = r.Activity(owners), time.Since(began)
+		*activity, cost = r.Activity(owners, *activity), time.Since(began)
 	})
 	shared := sharedNews{activity.Shared, w.node.Barred(), w.node.Disputed(), err != nil}
 	for i, s := range all {
 		differs := s.shared != shared
-		if err == nil && (s.own != activity.Owners[i] || s.news.Load() == 0) {
+		if err == nil && (s.own != activity.Owners[i] || activity.Outages[i] || s.news.Load() == 0) {
 			s.own, differs = activity.Owners[i], true
 			s.news.Add(1)
 		}

@@ -130,9 +130,10 @@ func TestActivityDiffersWheneverAnOwnersListsDo(t *testing.T) {
 		seed, own, shared, changes uint64
 		bookings                   []state.Booking
 	}
+	var activity state.Activity
 	last, quiet, looks := map[string]sight{}, 0, 0
 	randomViews(t, func(seed uint64, _ *crowd, _ *branch, view state.Reader) {
-		activity := view.Activity(listedOwners)
+		activity = view.Activity(listedOwners, activity)
 		for i, name := range listedOwners[:3] {
 			f := state.Filter{Labels: state.Labels{Owner: name}, Window: allTime}
 			now := sight{seed: seed + 1, own: activity.Owners[i], shared: activity.Shared, changes: view.Changes(f, 0, state.Cursor{}, 0).Sum}
@@ -140,7 +141,7 @@ func TestActivityDiffersWheneverAnOwnersListsDo(t *testing.T) {
 			for i := range now.bookings {
 				now.bookings[i].OutOfService, now.bookings[i].Made = false, state.Known{}
 			}
-			if was := last[name]; was.seed == now.seed && was.own == now.own {
+			if was := last[name]; was.seed == now.seed && was.own == now.own && !activity.Outages[i] {
 				if quiet++; !reflect.DeepEqual(was.bookings, now.bookings) || was.shared == now.shared && was.changes != now.changes {
 					t.Fatalf("seed %d: %s has no activity between\n%+v and\n%+v", seed, name, was, now)
 				}

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"math"
+
 	"github.com/cespare/xxhash/v2"
 )
 
@@ -8,15 +10,26 @@ import (
 type Activity struct {
 	// Owners has a number for each name that was asked about. It differs if one of that name's bookings or notices does.
 	Owners []uint64
-	// Shared differs if anybody's list may, as after an outage or an archive.
+	// Outages says of each name whether an outage has begun, ended or become final on a unit of its bookings since the last Activity.
+	Outages []bool
+	// Shared differs if anybody's list may, as after an archive.
 	Shared uint64
+
+	downtimes map[downtime]outage
+}
+
+type downtime struct {
+	resourceNumber
+	Window
 }
 
 // Activity implements Reader.
-func (t *Tables) Activity(owners []string) Activity { return t.activity(owners, t, nil) }
+func (t *Tables) Activity(owners []string, last Activity) Activity {
+	return t.activity(owners, last, t, nil)
+}
 
 // Activity implements Reader. An overlay is built again and again with the same rows, so it goes by what those say.
-func (o *Overlay) Activity(owners []string) Activity {
+func (o *Overlay) Activity(owners []string, last Activity) Activity {
 	x := o.labelIndex(byOwner)
 	sums := make([]uint64, x.groups())
 	for v := range o.versions.all {
@@ -40,7 +53,7 @@ func (o *Overlay) Activity(owners []string) Activity {
 			sums[x.groupOf(h.owner).number] += mix(xxhash.Sum64String(p.notices)+p.touched, uint64(p.key))
 		}
 	}
-	return o.activity(owners, o.base, sums)
+	return o.activity(owners, last, o.base, sums)
 }
 
 func mix(a, b uint64) uint64 {
@@ -49,21 +62,39 @@ func mix(a, b uint64) uint64 {
 	return h ^ h>>29
 }
 
-func (v *view) activity(owners []string, t *Tables, overlaid []uint64) Activity {
+func (v *view) activity(owners []string, last Activity, t *Tables, overlaid []uint64) Activity {
 	x, a := v.labelIndex(byOwner), Activity{Owners: make([]uint64, len(owners)), Shared: mix(v.season.Commit, v.Base())}
+	a.Outages, a.downtimes = make([]bool, len(owners)), map[downtime]outage{}
+	for n, w := range v.downtimes() {
+		a.downtimes[downtime{n, w}] = v.outageOf([]grant{{Window: w, resource: n}})
+	}
+	concerned := v.concerned(x, a.downtimes, last.downtimes)
 	for i, name := range owners {
 		n := x.find(name).number
+		a.Outages[i] = concerned[n]
 		for _, byGroup := range [...][]uint64{t.changedAt, overlaid} {
 			if uint(n) < uint(len(byGroup)) {
 				a.Owners[i] += byGroup[n]
 			}
 		}
 	}
-	for n, w := range v.downtimes() {
-		out := v.outageOf([]grant{{Window: w, resource: n}})
-		a.Shared += mix(uint64(n)<<32|uint64(out.hash), uint64(flagIf(out.tentative, 1)))
-	}
 	return a
+}
+
+// concerned returns the groups that have a booking in a downtime which is not as it was.
+func (v *view) concerned(x *labelIndex, now, before map[downtime]outage) map[int]bool {
+	groups := map[int]bool{}
+	for _, downtimes := range [...]map[downtime]outage{now, before} {
+		for d := range downtimes {
+			if before == nil || now[d] == before[d] || int(d.resourceNumber) >= len(v.fleet.members) {
+				continue
+			}
+			for _, c := range v.rows.appendClaims(nil, d.resourceNumber, d.Window, math.MaxInt) {
+				groups[x.groupOf(v.rows.holder(c.booking).owner).number] = true
+			}
+		}
+	}
+	return groups
 }
 
 // noteChange records that the commit at hand changes one of an owner's rows.
