@@ -735,3 +735,17 @@ func TestACampListsAPendingEditWithoutATimeAsLongAsAVoterDoes(t *testing.T) {
 	}
 	equal(t, "the voter has listed some", listed > 0, true)
 }
+
+// A view takes any waiting write under a committed id for a duplicate, and a camp that has forgotten the id sees the conflict.
+func TestAnEditUnderAnothersIDIsListedAlikeAsDuplicateAndConflict(t *testing.T) {
+	id := "b" + state.OwnerMark + ben.Name + ":1"
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "A", "A"))
+	s.write(s, id, asking("", "C", "C").from(ben))
+	w := s.accept(id, asking("a:1", "B", "B"))
+	for _, same := range []bool{true, false} {
+		view := s.Overlay()
+		view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, same, nil))
+		equal(t, "changes in all, and once its time is over", []int{len(changesFrom(view, 0)), len(changesFrom(view, 2000))}, []int{1, 0})
+	}
+}
