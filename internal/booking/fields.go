@@ -256,7 +256,7 @@ func (r *Request) readHint(tag uint8, value string) bool {
 		refused := r.Op.books() && r.Shown.Known && len(s.Slots) == 0
 		return setIf(&r.Shown, s, in.Done() && refused && mayStand(s.Cause) && int(s.Need) < max(len(r.Needs), 1))
 	case tagCode:
-		return setIf(&r.Shown.Code, value, len(value) == codeBytes && len(r.Needs) > 0 && len(r.Shown.Slots) > 0)
+		return setIf(&r.Shown.Code, value, len(value) == codeBytes && len(r.Shown.Slots) > 0)
 	case tagLines:
 		lines := in.Lines(r.Lines)
 		return setIf(&r.Lines, lines, in.Done() && len(lines) > 0 && r.Op.IsEdit())

@@ -207,3 +207,20 @@ func TestARevocationListsNothingWhereTheOwnerHasBeenAnsweredSince(t *testing.T) 
 		},
 	})
 }
+
+func TestAChangeHasACauseHoweverManyAnswersAreCondensed(t *testing.T) {
+	f := newFire(t)
+	f.do("d:1", wants("A60-120").from(dispatcher), "booked A60-120")
+	f.do("d:2", wants("A60-120").of("d:1").from(dispatcher).with(func(r *Request) { r.For = ana.Name }), "booked A60-120")
+	var desks []*desk
+	for i := range 12 {
+		desks = append(desks, f.leave(fmt.Sprint("camp-", i)))
+		desks[i].answer(fmt.Sprint("e", i, ":1"), wants(fmt.Sprint("A60-", 130+i)).of("d:1").from(dispatcher))
+	}
+	for i, d := range desks {
+		d.returns(fmt.Sprint("booked A60-", 130+i))
+		for _, c := range f.Changes(state.Filter{Window: allTime}, 0, state.Cursor{}, 10).Changes {
+			equal(t, "the change of "+c.Owner+" has a cause", c.Cause != state.CauseNone, true)
+		}
+	}
+}

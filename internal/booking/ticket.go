@@ -69,7 +69,7 @@ func (r *Request) TicketOf(t state.Reader, id, body string) Ticket {
 
 // holdOfShown returns a hold of the request's site that has some of the slots which it was shown.
 func (r *Request) holdOfShown(t state.Reader) *state.Hold {
-	if t.HoldCount() == 0 || r.Ticketed || len(r.Needs) == 0 {
+	if t.HoldCount() == 0 || r.Ticketed {
 		return nil
 	}
 	for _, s := range r.Shown.Slots {

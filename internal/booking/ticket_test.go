@@ -126,3 +126,16 @@ func FuzzTicket(f *testing.F) {
 		}
 	})
 }
+
+func TestTheTicketOfAReleasePassesItsSite(t *testing.T) {
+	f := newFire(t)
+	camp, other, release := heldCamp(f), f.leave("other"), releaseOf("a:1", 90)
+	camp.send("a:1", wants("A60-120"), "booked A60-120")
+	ticket := camp.send("a:2", release, "applied A60-90")
+	equal(t, "it fits", release.UseTicket(f.Tables, "a:2", ticket), true)
+	other.answer("a:2", release)
+	var retry Request
+	must(t, retry.Decode(other.waiting[0].Body))
+	retry.redeem(f.Tables, other.waiting[0])
+	equal(t, "the site of the retry", retry.Site, "ridge")
+}
