@@ -162,7 +162,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [first-round-trips](first-round-trips.md): the seconds of a return in which the link stood idle.
 - [pacing](pacing.md): learning a link's rate, keeping its sockets nearly empty, and sharing a backlog among connections.
 - [quic](quic.md): QUIC beside TCP, with no slow start, and what misled its congestion control.
-- [where-an-urgent-write-waits](where-an-urgent-write-waits.md): it is the declined express copy, and not the link.
+- [where-an-urgent-write-waits](where-an-urgent-write-waits.md): on `geo` it is the declined express copy, and not the link.
 - [end-of-a-return](end-of-a-return.md): why receipts stop when the log is near, where a returning laptop spends its time, and the aims for scale that are missed.
 - [staying-camps](staying-camps.md): why the other camps waited seconds while one returned; learning a link's rate.
 - [short-spells](short-spells.md): links that come and go or work one way, a server that keeps restarting, a laptop that drives.

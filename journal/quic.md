@@ -39,7 +39,18 @@ One lossy run of a draft took 14.6 s, since its first message came only after 5.
 
 ## Whole returns
 
-We have no quiet run yet.
+These are all the runs of `settle --size small --history 20000 --laptops 1 --quick --packets` that we made. They are single runs on a busy machine, with no control, so they show only that it works. Those that ended had every answer right.
+
+| | `own_results_s` | `settle_s` | busy cores |
+|-|-|-|-|
+| `--camps 2`, as it stands | 12.3 | 12.3 | 28 |
+| half the backlog and half the missed commits, at 1% loss on CUBIC, as it stands | 8.6 | 8.6 | 26 |
+| `--camps 2` on `thin`, with 40,000 writes, 80,000 missed and `--rate 200`; its bytes need 20.2 s | 15.3 | 22.7 | 11 |
+| `--camps 2` at 1% loss on CUBIC, earlier | 18.6 | **304** | 32 |
+| `--camps 2`, earlier, with the change of 3d1914ec | about 30 | **stopped after 67** | |
+
+In the last two the returning camp caught up and some other replica did not. A rebase could then starve on a busy replica, and the stall has not come back since that was mended.
+**The last one also downloaded only 2.7 MB in its first 10 s, and we don't know why.** The voter may have lacked processor time. But the controller ends a probe whenever its sender pauses, so a voter that stalls often may never outgrow a low rate. That should be tested first.
 
 ## What it costs
 

@@ -1,6 +1,6 @@
 # Where an urgent write waits
 
-**Decision.** We changed no rule, and the target of 3 s for every urgent write is missed. The link is not the cause. A write whose express copy is [declined](declining-an-express-copy.md) waits for its backlog, and so does one that is `queued`.
+**Decision.** We changed no rule, and the target of 3 s for every urgent write is missed. On `geo` the link is not the cause. A write whose express copy is [declined](declining-an-express-copy.md) waits for its backlog, and so does one that is `queued`.
 `settle` now reports the declined ones apart, as well as in `urgent_final_s`.
 
 **Figure.** On emulated `geo`, express copies that were decided took 0.7 to 1.1 s, and 2.2 for the one that was made as the link returned. All the others were final at the same moment, when the backlog ended.
@@ -21,11 +21,21 @@ In whole runs 8 of 19 were declined, and 45 of 74 with `--mix bad-day`. We had e
 All three declined copies would have been booked, on a fallback. One met a booking of its own camp's backlog. Two had their first choice taken, and their search found another tender than the one that they were shown.
 No hint had marks, since a backlog with more than 128 "may free anything".
 
+With real packets and [QUIC](quic.md#whole-returns), in one run each:
+
+| | `urgent_final_s` | declined | the worst of the rest | the worst that was `queued` |
+|-|-|-|-|-|
+| `geo` | 9.3 | 1 of 12 | 2.1 | 11.3 |
+| 1% loss, with half the data | 6.6 | 3 of 9 | 1.9 | 8.6 |
+| `thin`, where the target is 6 | 8.4 | 1 of 23 | **8.4** | 14.3 |
+
+On `thin` the median was 1.9 s. We take the 8.4 for the link's opening, which had no rate to remember and guessed five times too much. Bare, a remembered rate brings the slowest message there from 6 s to under 2.
+
 ## The options
 
 | | |
 |-|-|
 | A finer hint, or asking the camp after a decline | Not built, since exact knowledge would decline most of them too. The usual backlog changes 2,774 resources, and 89% of new books name one of those. It also amends or cancels 46% of its own books. |
-| Behind a long backlog, decline only a copy that would be rejected (3d1914ec) | Not timed. It gives a fallback where the camp's waiting cancel would have freed the first choice. That changes an answer for speed, so it lost. |
+| Behind a long backlog, decline only a copy that would be rejected (3d1914ec) | Its one run was stopped for [another reason](quic.md#whole-returns). It would have spared all three declines above. It gives a fallback where the camp's waiting cancel would have freed the first choice. That changes an answer for speed, so it lost. |
 | Send ahead the writes that it depends on | Not built. It is the only way that keeps the answers, and would also serve the `queued` third. But a cancel needs its book to go first, and that book would then win clashes out of turn. |
 | Streams with priorities | Not built. They could save only the link's queue, of about 0.3 s, and the standby link passes part of that already. |
