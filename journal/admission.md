@@ -4,7 +4,8 @@
 who are served in order. The primary commits ordinary writes as they come. While proposals back up, they travel as columns.
 
 **Figure.** Offered 150,000 writes a second, three voters on a crowded machine commit 69,600, refuse none and peak at 1.5 GB. At 172bb3d7 that was 648, and 3.9 GB.
-In simulated time, twenty backlogs of 20,000 commit 5.6 s after the links return, and an office's write takes at most 0.45 s meanwhile. It was 9.8 and 1.95 s. **Real processes have yet to show that.**
+In simulated time, twenty backlogs of 20,000 commit 5.6 s after the links return, and an office's write takes at most 0.45 s meanwhile. It was 9.8 and 1.95 s.
+Among 47 real replicas, at a load of 57 and with the primary killed, they settle in 17.8 s. Other camps then wait 2.3 s at p99, and **offices 2.4 s, which misses their 0.5**. All these are single runs.
 
 **We would undo** the columns if offices had uplinks of a gigabit, and the 150 ms if offices were so far apart that a commit took longer than that.
 
@@ -70,5 +71,7 @@ The primary reads its own columns back, since an entry that nobody can apply wou
 
 - We took a pause of 8 s in the benchmark's set-up for a fault of the queue. It is there without these changes, and fits the primary waiting out the links that outvote its clock, which the benchmark has just set.
 - We thought that the turns and the queue were all. With only the first three causes mended, and part of the fifth (86044ee1), twenty camps among 113 replicas on a quiet machine still took 81 s with the primary killed,
-  and offices waited 33 s at p99. The voters used 1.2 cores each, which points at the lock. That run has not been traced.
-- Under overload one voter's readers were once 420,000 commits behind its log, though none was refused. Its lock was busy 95% of the time.
+  and offices waited 33 s at p99. The voters used 1.2 cores each, which points at the lock. That run has not been traced, or repeated.
+- In the run with 47 replicas, commits went on at about 30,000 a second before and after the kill. The voters' locks were held 50 to 80% of the time, half of that for clients.
+  Finished blocks often waited, either behind one that was still being coded, or because small blocks filled the 32 places.
+- Under overload one voter's readers were once 420,000 commits behind its log, though none was refused. Its lock was busy 95% of the time, and its rebase never ended. `View.Work` has since been changed for that.

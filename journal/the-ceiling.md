@@ -49,7 +49,16 @@ collecting about 20%, and signatures and system calls 8% each. So we went for wh
 - Camps get commits every 140 ms, not 60. `BenchmarkFollow` takes 0.028 cores at 60 ms and 0.017 at 200. A hub could instead hold blocks for the laptops that wait for none, but a client that moved between laptops would then be answered `pending` more often.
 - A small heap may gather 12 MB of garbage at a laptop, 32 at a server and 256 at a voter. A laptop with 2 million bookings had that much already.
 
-**Neither has been timed on whole camps,** so we don't know whether 600 replicas fit one machine.
+We ran builds from before and after side by side, once, with two such camps each. They also differ in other work on the view and the tables, so this is not the gain of those two changes alone.
+
+| | before | after |
+|-|-|-|
+| commits a second, of 3,000 offered | 1,313 | 2,991 |
+| the median laptop's cores | 0.064 | 0.045 |
+| its peak, MB | 71 | 81 |
+| a server's cores | 0.16 | 0.14 |
+
+At that crowded price 560 laptops and 35 servers take 30 cores, before the voters and the load. **So we don't expect 600 replicas to fit 32 cores with room to spare, and have not tried them.**
 
 Signatures are checked as before:
 
