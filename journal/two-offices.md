@@ -95,8 +95,10 @@ The smaller office waits 2 s, so that the larger wins where both reach the camps
 | | |
 |-|-|
 | 3 + 2 voters and five camps, 300 writes a second; from the fault to a camp's next final result | The larger office cut off: 5.8 s; killed: 4.4 s. The smaller: 3.6 and 3.3 s. |
+| The same with 2 + 1 | The larger: 5.7 and 4.2 s. The smaller: 3.0 and 3.2 s. |
 | `bench surge --offices 2 --fault power`, 2 + 1 and five camps, 3,000 writes a second | Commits stopped for 5.5 s without the larger office. With three sites, an office's loss stopped them for 0.7 s. |
 | `bench settle --offices 2 --lose-office`, while one camp of three returned with 40,000 writes | Commits stopped for 5.3 s without the smaller office. |
+| The same while all six camps returned with 40,000 writes each | By its log, the smaller office had decided its roster 3.5 s after it noticed the silence. The run then ended unchecked, since the benchmark sent a read to a voter that it had killed. |
 
 **The cost to a final result** is at most one round trip between the offices, which a primary in the larger office did not need before. Three sites always paid it.
 In that `surge`, the median at an office was 96 ms with two offices and 125 ms with three, and at a camp 814 and 887 ms. The differences are within that machine's noise.
