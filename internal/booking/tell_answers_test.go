@@ -224,3 +224,15 @@ func TestAChangeHasACauseHoweverManyAnswersAreCondensed(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEditOfAnothersBookingDoesNotProlongOnesOwnChange(t *testing.T) {
+	f := newFire(t)
+	f.do("d:1", wants("A60-120").from(dispatcher), "booked A60-120")
+	colleague := state.Author{Name: "dee", Rights: state.Dispatcher}
+	f.do("c:1", wants("A60-120").of("d:1").from(colleague).with(func(r *Request) { r.For = ana.Name }), "booked A60-120")
+	f.do("d:2", wants("A2000-2060").of("d:1").from(dispatcher), "booked A2000-2060")
+	count := func(from state.Minute) int {
+		return len(f.Changes(state.Filter{Labels: state.Labels{Owner: dispatcher.Name}, Window: state.Window{Start: from, End: state.MinuteMax}}, 0, state.Cursor{}, 10).Changes)
+	}
+	equal(t, "its changes, in all and after the time that it had", []int{count(0), count(1000)}, []int{1, 0})
+}

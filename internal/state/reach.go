@@ -123,7 +123,7 @@ func (t *Tables) doubtAnswers(rev *Revocation, k key, name string) {
 	if open := t.season.Before; open != 0 && max(t.reach(k, t.record(k)), EndOf(now)) <= open {
 		until = open // nothing that he can have hidden lies in open time
 	}
-	lapsed := n.Kind.IsChange() && n.span(now).End <= t.season.Before
+	lapsed := n.Kind.IsChange() && t.spanFor(k, &n, now).End <= t.season.Before
 	for i := range n.Answers {
 		if a := &n.Answers[i]; rev.barsGiven(a.To, name) != CauseNone {
 			a.Doubtful, a.Until, why = true, max(a.Until, until), rev.barsGiven(a.To, name)
