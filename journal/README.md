@@ -81,6 +81,8 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 ## The commit group
 
 - [primary](primary.md): a Raft leader that proposes results, in a pipeline.
+- [admission](admission.md): why others waited behind a backlog, a queue that is short in time, and proposals as columns.
+- [the-ceiling](the-ceiling.md): what a commit costs the draft and a voter's lock, and what a steady flow costs a camp.
 - [voter-recovery](voter-recovery.md): a voter can't tell that its disk is old.
 - [changing-voters](changing-voters.md): adding and removing voters, when an old disk holds an old list of them.
 - [lost-voters](lost-voters.md): ending the wait for a voter that will never come back.
@@ -162,7 +164,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [first-round-trips](first-round-trips.md): the seconds of a return in which the link stood idle.
 - [pacing](pacing.md): learning a link's rate, keeping its sockets nearly empty, and sharing a backlog among connections.
 - [quic](quic.md): QUIC beside TCP, with no slow start, and what misled its congestion control.
-- [where-an-urgent-write-waits](where-an-urgent-write-waits.md): it is the declined express copy, and not the link.
+- [where-an-urgent-write-waits](where-an-urgent-write-waits.md): on `geo` it is the declined express copy, and not the link.
 - [end-of-a-return](end-of-a-return.md): why receipts stop when the log is near, where a returning laptop spends its time, and the aims for scale that are missed.
 - [staying-camps](staying-camps.md): why the other camps waited seconds while one returned; learning a link's rate.
 - [short-spells](short-spells.md): links that come and go or work one way, a server that keeps restarting, a laptop that drives.

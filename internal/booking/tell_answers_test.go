@@ -207,3 +207,32 @@ func TestARevocationListsNothingWhereTheOwnerHasBeenAnsweredSince(t *testing.T) 
 		},
 	})
 }
+
+func TestAChangeHasACauseHoweverManyAnswersAreCondensed(t *testing.T) {
+	f := newFire(t)
+	f.do("d:1", wants("A60-120").from(dispatcher), "booked A60-120")
+	f.do("d:2", wants("A60-120").of("d:1").from(dispatcher).with(func(r *Request) { r.For = ana.Name }), "booked A60-120")
+	var desks []*desk
+	for i := range 12 {
+		desks = append(desks, f.leave(fmt.Sprint("camp-", i)))
+		desks[i].answer(fmt.Sprint("e", i, ":1"), wants(fmt.Sprint("A60-", 130+i)).of("d:1").from(dispatcher))
+	}
+	for i, d := range desks {
+		d.returns(fmt.Sprint("booked A60-", 130+i))
+		for _, c := range f.Changes(state.Filter{Window: allTime}, 0, state.Cursor{}, 10).Changes {
+			equal(t, "the change of "+c.Owner+" has a cause", c.Cause != state.CauseNone, true)
+		}
+	}
+}
+
+func TestAnEditOfAnothersBookingDoesNotProlongOnesOwnChange(t *testing.T) {
+	f := newFire(t)
+	f.do("d:1", wants("A60-120").from(dispatcher), "booked A60-120")
+	colleague := state.Author{Name: "dee", Rights: state.Dispatcher}
+	f.do("c:1", wants("A60-120").of("d:1").from(colleague).with(func(r *Request) { r.For = ana.Name }), "booked A60-120")
+	f.do("d:2", wants("A2000-2060").of("d:1").from(dispatcher), "booked A2000-2060")
+	count := func(from state.Minute) int {
+		return len(f.Changes(state.Filter{Labels: state.Labels{Owner: dispatcher.Name}, Window: state.Window{Start: from, End: state.MinuteMax}}, 0, state.Cursor{}, 10).Changes)
+	}
+	equal(t, "its changes, in all and after the time that it had", []int{count(0), count(1000)}, []int{1, 0})
+}
