@@ -8,7 +8,9 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 
 ### Open, in whole or in part
 
-None is open.
+| id | what goes wrong |
+|-|-|
+| base-1 | [A camp forgets a lost book that an amend revives](a-camp-forgets-a-lost-book-that-an-amend-revives.md) |
 
 ### Ended when voters no longer had to run beside release 0.1.0
 
