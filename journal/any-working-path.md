@@ -27,6 +27,7 @@ We ran 60 patterns on `thin`: spells of 1.5 to 8 s, cuts of 4 to 15 s, with and 
 | The rival must be working at the moment of the verdict | A thief who reported no way for 0.2 s in each second had the rival used, dropped and dialed again. He lasted 34 s. The evidence is now kept with the debt. |
 | A write that the rival carried pays the hub's debt | A hub that swallows writes was never backed off, and each write took 15 s. The hub now stays overdue for 30 s after such a payment. |
 | Any held-down link takes writes while the hub has no way | An ordinary return sent its first writes twice. The hub now gets 0.4 s to say that it has a way too. |
+| A hub that reports no way gets only those 0.4 s | In one seed of `sim.TestWhatIsSentAtOnceIsNotSentAgain`, an honest server's handshake ended 0.56 s after a laptop's, and 256 writes went up twice: the short message runs on to the next signature. One lost packet outlasts any grace that fits into a short spell. So a tail of more than 32 writes now passes such a hub only after it has missed a spell, which gains a thief that one spell. The same rule for all writes kept a lone one in for 2.6 s longer (transcript `11-hold-down`), so up to 32 still go at once, and may go twice. |
 | The hold-down counts from a link's opening (d76bd6ce) | 2 of the 60 patterns had two hubs for some seconds. A laptop's link had outlived a cut that ended the hub's. We first blamed the verdict, but nobody had been backed off. It now counts from the link's last break, and all 60 pass. |
 
 **The costs.** A thief who trickles 100 commits a second keeps his place for 24 s instead of 20, though the write passes him after 15. He keeps it for the full 10 minutes with about 8 KB a second instead of 13.

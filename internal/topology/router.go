@@ -35,6 +35,8 @@ type Router struct {
 
 	beacon   *wire.Beacon // the newest
 	accounts map[trust.KeyID]*account
+	keptIn   []bayou.Name // see noteKeptIn
+	keptInAt time.Duration
 
 	// The last sign of the primary that rests on no laptop's word, and the beacon that was the newest then.
 	provenAt     time.Duration
@@ -241,10 +243,22 @@ func (r *Router) HeldDown(p *Peer, now time.Duration) bool {
 }
 
 // Bypasses reports whether a link that is held down is to take a few waiting writes all the same, since the hub
-// has no way for them. A hub whose link has returned with this one gets a moment to say so.
-func (r *Router) Bypasses(p *Peer, now time.Duration) bool {
-	stalled := r.parent == nil && now-p.Opened >= p.roundTrip+patience || r.parent != nil && r.parent.overdue
+// has no way for them. A hub whose link has returned with this one gets a moment to say so. Its handshake may
+// be seconds behind, so a backlog, which needs the whole uplink, passes it only after it has missed an earlier spell.
+func (r *Router) Bypasses(p *Peer, now time.Duration, backlog bool) bool {
+	due := !backlog || len(r.keptIn) > 0 && now-r.keptInAt >= holdDown
+	stalled := r.parent == nil && due && now-p.Opened >= p.roundTrip+patience || r.parent != nil && r.parent.overdue
 	return stalled && p.hasWay() && r.HeldDown(p, now)
+}
+
+// noteKeptIn remembers the writes that wait while the only way is held down. Nothing but their commits
+// strikes them off, since a thief could bring beacons or other commits between the spells.
+func (r *Router) noteKeptIn(now time.Duration) {
+	r.keptIn = slices.DeleteFunc(r.keptIn, r.log.IsCommitted)
+	idleWay := func(p *Peer) bool { return p.hasWay() && r.HeldDown(p, now) }
+	if len(r.keptIn) == 0 && r.parent == nil && slices.ContainsFunc(r.peers, idleWay) {
+		r.keptIn, r.keptInAt = r.log.Tips(), now
+	}
 }
 
 // routeInGroup is for a seated voter, whose parent is the primary itself. Once an election would

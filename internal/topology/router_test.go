@@ -312,3 +312,24 @@ func TestOnlyAVotersCommitsStandForABeaconAndNotForEver(t *testing.T) {
 		}
 	}
 }
+
+func TestABacklogPassesAHubWithNoWayOnlyAfterItHasMissedASpell(t *testing.T) {
+	d := newDesk(t, "a2")
+	d.link("a-server", NoRoute, 0)
+	passInASpell := func() bool {
+		voter := d.link("v2", 1, 0)
+		d.pass(2*time.Second, nil)
+		passes := d.Bypasses(voter, d.now, true)
+		d.Remove(voter)
+		d.pass(10*time.Second, nil)
+		return passes
+	}
+	for seq := range uint64(2) {
+		d.waiting = []bayou.Name{{Stream: 7, Seq: seq + 1}}
+		if first, second := passInASpell(), passInASpell(); first || !second {
+			t.Errorf("backlog %d passes in its first spell: %t, and in its second: %t", seq+1, first, second)
+		}
+		d.waiting = nil
+		d.pass(time.Second, nil)
+	}
+}
