@@ -3,9 +3,9 @@
 **Decision.** Each voter takes in only as much of its camps' backlogs and its clients' batches as it has seen commit in the last 150 ms, and 1,024 writes more. The rest waits at the senders,
 who are served in order. The primary commits ordinary writes as they come. While proposals back up, they travel as columns.
 
-**Figure.** Offered 150,000 writes a second, three voters on a crowded machine commit 69,600, refuse none and peak at 1.5 GB. At 172bb3d7 that was 648, and 3.9 GB.
+**Figure.** Offered 150,000 writes a second, three voters on a crowded machine committed 69,600 and 65,600 in two runs, refused none and peaked at 1.5 and 1.0 GB. At 172bb3d7 that was 648, and 3.9 GB.
 In simulated time, twenty backlogs of 20,000 commit 5.6 s after the links return, and an office's write takes at most 0.45 s meanwhile. It was 9.8 and 1.95 s.
-Among 47 real replicas, at a load of 57 and with the primary killed, they settle in 17.8 s. Other camps then wait 2.3 s at p99, and **offices 2.4 s, which misses their 0.5**. All these are single runs.
+Among 47 real replicas, at a load of 57 and with the primary killed, they settle in 17.8 s. Other camps then wait 2.3 s at p99, and **offices 2.4 s, which misses their 0.5**. Those are single runs.
 
 **We would undo** the columns if offices had uplinks of a gigabit, and the 150 ms if offices were so far apart that a commit took longer than that.
 
@@ -75,3 +75,4 @@ The primary reads its own columns back, since an entry that nobody can apply wou
 - In the run with 47 replicas, commits went on at about 30,000 a second before and after the kill. The voters' locks were held 50 to 80% of the time, half of that for clients.
   Finished blocks often waited, either behind one that was still being coded, or because small blocks filled the 32 places.
 - Under overload one voter's readers were once 420,000 commits behind its log, though none was refused. Its lock was busy 95% of the time, and its rebase never ended. `View.Work` has since been changed for that.
+- In the second run at 150,000 a second, at a load of 66 to 91, 15 of 1,800 batches outwaited their client's 60 s. Each voter had up to a million writes waiting at its senders, and nothing makes the voters' shares equal.
