@@ -147,7 +147,7 @@ func TestNoAcknowledgedFlushIsLostInACrash(t *testing.T) {
 				}
 				return nil
 			})
-			kv := must(store.OpenPebble(errorfs.Wrap(files, cutPower), dir))
+			kv := must(store.OpenPebble(errorfs.Wrap(linkingApart{files, &mu}, cutPower), dir))
 			acked.Store(int64(must(w.steps(t, kv))))
 			step := must(w.start(t, kv))
 			for range 40 {
@@ -366,4 +366,16 @@ func TestOnlyTheWitnessTellsADamagedLogFromATornOne(t *testing.T) {
 			}
 		}
 	})
+}
+
+// linkingApart makes no link while a crash is cloned. MemFS.Link takes its read lock twice, so the two would deadlock.
+type linkingApart struct {
+	vfs.FS
+	cloning *sync.Mutex
+}
+
+func (fs linkingApart) Link(from, to string) error {
+	fs.cloning.Lock()
+	defer fs.cloning.Unlock()
+	return fs.FS.Link(from, to)
 }
