@@ -47,3 +47,17 @@ And an old edit replaced every answer to its book, even one that a retry had got
 | MB down | 10.4, 10.1, 10.1 | 11.8, 11.9, 11.8 |
 
 [Receipts that set off rebases](receipts-and-rebases.md) were part of that, and are mended. [docs/performance.md](../docs/performance.md#the-present-release) has what is left. We had guessed that the downlink's bytes would be the cost, and it is mostly a laptop's processor.
+
+After that mend, these were three alternating runs with `--history 200000 --seed 7`, on a machine of 32 cores that ran nothing else.
+
+| | 0.2.0, 172bb3d7 | 33116d31 |
+|-|-|-|
+| Time to settle | 11.75, 11.86, 11.86 s | **14.33, 15.83, 16.84** |
+| Bytes a write, up | 12.03, 12.07, 12.10 | 10.92, 10.96, 11.00 |
+| Bytes a write, down | 10.14, 10.15, 10.17 | 11.16, 11.17, 11.22 |
+| The camp's first final result | 2.45, 2.49, 2.67 s | 2.32, 2.41, 2.53 |
+| The slowest urgent booking, queued or not | 3.74, 3.86, 3.86 s | **6.27, 7.73, 8.71** |
+| p99 of acknowledgements in that camp | 68, 146, 192 ms | **216, 317, 524** |
+| p99 of reads there | 629, 662, 1,785 ms | **2,007, 2,015, 2,016** |
+| Reads that were refused there | 0, 0, 2 | **13, 32, 40** |
+| Processor time of the whole run | 1,302, 1,350, 1,360 s | 1,530, 1,603, 1,623 |
