@@ -328,3 +328,41 @@ Three of them raised false alarms with `--holds --thief`, which no test combined
 - A camp whose server a thief has killed is cut off for good, so its hold is rightly in force. The check now demands that, and that every other dormant hold is stood down.
 - A thief can sign several writes under one name. Whether a replica had seen a write now goes by which of them it had.
 - A thief can have a covered write commit before one that it rests on, as [security.md](../docs/security.md#what-a-thief-can-do) says. The check of covers allowed that, until [covers ceased to rest on waiting writes](bugs/cover-rested-on-another-cover.md).
+
+## With two offices, up to d1ded3e9
+
+Somebody who wrote no product code, but read it to explain failures, ran each seed once, at a load of about 30 to 220. The violations are those that the judge gave at the time. All runs settled within 9 s.
+
+| seed | flags | code | voters | commits | faults | violations |
+|-|-|-|-|-|-|-|
+| 2100001 | `--wide` | 2e7a3339 | 3 | 70,666 | 87 | **401 of "62, 74" (A)** |
+| 2100002 | `--wide` | 2cf0c737 | 3 | 83,136 | 89 | **1 of "15, 16" (B)** |
+| 2100003 | `--offices 2 --camps 4 --laptops 1 --duration 100s --archives 1` | 6b6852c4 | 3 | 114,791 | 44 | none |
+| 2100011 | | 6e571a97 | 3 | 72,658 | 87 | none |
+| 2100012 | | 6e571a97 | 5 | 86,160 | 76 | 1 of "80", which was false |
+| 2100013 | `--wide` | 6e571a97 | 3 | 71,105 | 93 | **1 of "17" and 1 of "80" (C)** |
+| 2100014 | `--wide` | 6e571a97 | 5 | 85,019 | 98 | none |
+| 2100021 | `--wide` | 512a46da | 3 | 59,057 | 96 | **2 of "80" (D)** |
+| 2100022 | `--wide` | 512a46da | 5 | 78,692 | 94 | **1 of "80" (D)** |
+| 2100023 | `--wide --offices 2 --camps 4 --laptops 1` | 512a46da | 3 | 138,001 | 91 | 12 of "22", which were false |
+| 2100024 | `--offices 2 --camps 3 --laptops 1` | 512a46da | 5 | 106,024 | 76 | none |
+| 2100031 | | d1ded3e9 | 3 | 60,019 | 75 | none |
+| 2100032 | `--wide` | d1ded3e9 | 5 | 79,669 | 92 | none |
+| 2100033 | `--wide --offices 2 --camps 4 --laptops 1` | d1ded3e9 | 3 | 138,125 | 102 | 2 of "22", which we take for false |
+| 2100034 | `--offices 2 --camps 3 --laptops 1` | d1ded3e9 | 5 | 117,471 | 76 | 2 of "17", which we take for false |
+
+In all ten drills the other office went on within 6 s. These four faults are mended.
+
+- **A.** The primary's clock was a year ahead, and outvoted. With the camps cut off, one kill left two clocks, and it went by its own.
+- **B.** A covered amend whose slots were superseded, but not its note, had the breach `unfounded` in place of `edited`.
+- **C.** A laptop whose view lagged behind its log answered the retry of a committed write as a new one.
+- **D.** A release's ticket didn't pass its site, which matters now that a release can outlive its book.
+
+The judge was corrected four times, and each record then passed. Somebody else has read the first two changes. **The last two have yet to be read.**
+
+- 2100012: a token drops the ticket of a write that has committed, so a stale retry gets lines of its own. Only the tightened rule objected.
+- 2100023: a cancel at a camp can't replace the answers about a booking that the camp has forgotten.
+- 2100033: a voter committed a book before it had answered it, otherwise than it would have answered. The guide says that this is listed, but the judge allowed it only if the client had asked to wait.
+- 2100034: a write's first answer was `booked` or `rejected`, and lost in a kill. Its retry was `pending`, and the next got the first answer, which was kept. The judge took `pending` for the first answer. It now allows just the result that the deciding copy records.
+
+The four new lies were caught, each in one of these records. The whole self-test has not been repeated.

@@ -3,7 +3,7 @@
 **Decision.** The model and the simulation were rewritten for the new rules from the promises, the API and a description of the behaviour, by somebody who had not written them. The source was read only afterwards, to explain failures and to plant bugs.
 The list of changes is judged in three ways that share nothing: by what each crew has really heard, by the rule of open answers, and by whether one acknowledgement clears it. No booking is "doubtful" any more.
 
-**Figure.** Of 34 planted bugs the simulation catches 33. The judges found about 20 faults in the new rules, several of which left a crew untold. Of the last 1,631 seeds [six still fail](#the-sweeps), and no sweep of 10,000 has passed.
+**Figure.** Of 34 planted bugs the simulation catches 33. The judges found about 35 faults, several of which left a crew untold. Of the last 1,708 seeds [two fail](#the-later-sweeps), and no sweep of 10,000 has passed.
 
 **We would undo** the judge of the rule if it had to copy the store's encoding to stay exact. The judge of what was heard stays whatever the rules become.
 
@@ -222,7 +222,35 @@ A second reader found seven checks looser than those that they had replaced. Som
 The stricter `was` found no fault in the product, but four holes in the model that the question "is it listed?" had almost never reached.
 A plant that makes voters ignore the hashes that they have asked for survived 80 seeds of `--rebuild`. Seeds hardly reach that path.
 
+### The later sweeps
+
+Each took new seeds with `--mixed`, and was stopped when the product or the judges had changed. Eight more, of about 6,400 seeds, ran on judges that were being written, and 54 of those failed, mostly by the judges' fault.
+
+| commit | seeds | failed |
+|-|-|-|
+| 2e7a3339 | 1,272 | 5 |
+| 3e21cc35 | 704 | 0 |
+| 2cf0c737 | 144 | 0 |
+| 6e571a97 | 1,052 | 5 |
+| 36c8314c | 2,076 | 3 |
+| 2662ece6 | 3,216 | 2 |
+| 113980fc | 664 | 0 |
+| 2dbbb8a1, from here with two offices in every fifth | 540 | 4 |
+| bc055573 | 1,752 | 10 |
+| d5bf5071 | 1,676 | 6 |
+| f083dd45 | 948 | 3 |
+| d1ded3e9 | 1,708 | 2 |
+
+Seeds 1 to 1,000 without flags passed at bc055573 and at d1ded3e9. **These two at d1ded3e9 are not mended,** and their causes are read from the reports alone.
+
+| seed | |
+|-|-|
+| 441115 | A tentative view runs a crew's `seen` as a `duplicate`, probably because a different write has its id. Its mark is then not recorded, so the view lists no change though the booking has other slots. |
+| 441210 | A view with receipts shows a tentative revocation as committed, probably because a receipt gave its id to a different write. `GET /v1/revocations` goes by the same test. |
+
 ### What the later sweeps found
+
+All of these are mended but [400892](bugs/a-camp-forgets-a-lost-book-that-an-amend-revives.md).
 
 | fault in the product | seed and commit |
 |-|-|
