@@ -36,6 +36,8 @@ var (
 	// An office server has memory to spare, and each collection delays commits and heartbeats. On a
 	// crowded machine it also waits for every processor to be scheduled, and a voter has work for few.
 	voting = gear{gcPercent: 100, procsMax: 12, roomMin: 256 << 20}
+	// Garbage that comes without commits may be a stranger's requests, which must not fill the memory.
+	attending = gear{gcPercent: 100, procsMax: 12, roomMin: 32 << 20}
 )
 
 const (
@@ -78,7 +80,7 @@ var startProcs = runtime.GOMAXPROCS(0)
 // shiftGears follows the node's work until ctx ends.
 func shiftGears(ctx context.Context, n *node.Node, role string) {
 	if role == trust.Voter {
-		keepFitted(ctx, n, voting)
+		shiftVotersGears(ctx, n)
 		return
 	}
 	for moved, collected := n.Moved(), nextCollection(); !n.Reach().Ready; moved = n.Moved() {
@@ -119,14 +121,23 @@ func shiftGears(ctx context.Context, n *node.Node, role string) {
 	}
 }
 
-// keepFitted stays in one gear until ctx ends.
-func keepFitted(ctx context.Context, n *node.Node, g gear) {
-	for engaged := (gear{}); ; {
-		collected := nextCollection()
-		if fitted := g.fitted(readGauges(n).live); fitted != engaged {
-			engaged = fitted
+// votersGear returns a voter's gear, given the gauges at its last two collections.
+func votersGear(before, now gauges) gear {
+	const busyCommitsMin = 500
+	if now.commit < before.commit+busyCommitsMin {
+		return attending.fitted(now.live)
+	}
+	return voting.fitted(now.live)
+}
+
+func shiftVotersGears(ctx context.Context, n *node.Node) {
+	for engaged, before := (gear{}), readGauges(n); ; {
+		collected, now := nextCollection(), readGauges(n)
+		if g := votersGear(before, now); g != engaged {
+			engaged = g
 			engaged.engage()
 		}
+		before = now
 		select {
 		case <-collected:
 		case <-ctx.Done():

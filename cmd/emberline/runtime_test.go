@@ -57,3 +57,14 @@ func TestASmallHeapGetsMoreRoomAndAVotersNeverLess(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoterGathersMuchGarbageOnlyWhileItCommits(t *testing.T) {
+	const live = 16 << 20
+	room := func(commits gauges) int { return votersGear(gauges{commit: 100}, commits).gcPercent * live / 100 >> 20 }
+	if got := room(gauges{commit: 103, allocated: 1 << 30, live: live}); got > 32 {
+		t.Errorf("requests that commit nothing may leave %d MB of garbage", got)
+	}
+	if got := room(gauges{commit: 10_000, live: live}); got < 128 {
+		t.Errorf("a busy voter collects after %d MB", got)
+	}
+}

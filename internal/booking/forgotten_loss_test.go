@@ -1,10 +1,8 @@
 package booking
 
 import (
-	"fmt"
 	"testing"
 
-	"emberline/internal/knownbug"
 	"emberline/internal/state"
 )
 
@@ -20,9 +18,5 @@ func TestACampLetsAnAmendOutliveALostBookOfAnArchivedSeason(t *testing.T) {
 		return state.OutcomeOf(result)
 	}
 	equal(t, "the amend at a voter", outcomeIn(s.Overlay()), state.Booked)
-	var symptom error
-	if got := outcomeIn(camp); got != state.Booked {
-		symptom = fmt.Errorf("a camp shows the amend as %v", got)
-	}
-	knownbug.Stands(t, "base-1", symptom)
+	equal(t, "the amend at a camp", outcomeIn(camp), state.Booked)
 }

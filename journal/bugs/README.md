@@ -6,7 +6,7 @@ P1 to P9 are [the promises](../../docs/promises.md#the-promises). Bugs that we p
 
 Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with its cause, its fix, its test and any cost that we know of. Most fixes were not timed singly, but [all of them were together](../what-the-fixes-cost.md). An id names the area or the review that found it.
 
-### Open, in whole or in part
+### Found by the last sweeps of 0.3.0, and mended
 
 | id | what goes wrong |
 |-|-|
