@@ -78,7 +78,7 @@ cases() {
 		fork     ASSUMPTION     3      2     2       1        -DOFFICES=2
 		fork     NOTHING        3      2     2       0        -DOFFICES=2 -DWITNESS=1 -DCAMPS=0
 		safe     NOTHING        3      2     2       0        -DOFFICES=2 -DWITNESS=1 -DSTOLEN=0 -DWIPES=1
-		fork     COPIES         5      2     3       2        -DOFFICES=0 -DSTORY=777 -DDEAD=2
+		fork     COPIES         5      2     3       2        -DOFFICES=0 -DSTORY=70707 -DDEAD=2
 	EOF
 }
 

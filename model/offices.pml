@@ -9,9 +9,9 @@
  *          SWAP (1: one honest server is an arbiter at a time, and a roster may name another)
  *          REPLACE (1: the last voter's key gets a second machine, while the first runs on)
  *          WITNESS (1: the rival design, in which a single camp server has a vote)
- *          STORY (the voters that each entry has present, as decimal digits from the right; 0: any)
+ *          STORY (the voters that each entry has present, as decimal digits from the right, or pairs of them with five voters; 0: any)
  *          DEAD (so many of the last voters never run)
- *          STEPWISE (1: others go on between the answers to a poll)
+ *          STEPWISE (1: others go on between the answers to a poll; 0: a poll is one step)
  * Rule:    WITHOUT names the part to leave out.
  */
 
@@ -55,7 +55,7 @@
 #define DEAD 0
 #endif
 #ifndef STEPWISE
-#define STEPWISE 0
+#define STEPWISE REPLACE /* there an answer changes its giver */
 #endif
 #ifndef WITNESS
 #define WITNESS 0
@@ -300,29 +300,74 @@ inline mayForget(set) {
 #define RUNS(v)   (v.role != RECOVERING && v.role != UNBORN)
 #define MAY_ELECT (RUNS(me) && !me.successor && entries < ENTRIES)
 
-#define POLLS(m)  ((m) < MACHINES && voter[(m) % MACHINES].role == RECOVERING && (voter[(m) % MACHINES].heard || voter[(m) % MACHINES].camps))
-#define TURN      (STEPWISE || POLLS(self) || !(POLLS(0) || POLLS(1) || POLLS(2) || POLLS(3) || POLLS(4)))
+#define SHUT_OUT(a, b) (voter[a].refuses && (b) == VOTERS - 1)
+#define LINKED(v)      (me.role != UNBORN && voter[v].role != UNBORN && !SHUT_OUT(self, v) && !SHUT_OUT(v, self))
+#define HEEDS          (LINKED(other) && (entry[me.known].present & SEAT(other) || WITHOUT == HEEDING))
+
+#define MAY_ANSWER(v) (LINKED(v) && !((me.heard | SEAT(self)) & SEAT(v)) && entry[me.known].epoch == entry[voter[v].known].epoch)
+#define MAY_REPLY(c)  (camp[c].briefed && !IN(me.camps, c) && entry[me.known].present != ALL)
+
+inline takeAnswer(v) {
+	me.heard = me.heard | SEAT(v);
+	voter[v].refuses = voter[v].refuses || me.refuses;
+	if
+	:: entry[me.known].present & SEAT(v) -> /* an absent voter can't lead, so its log is no floor */
+		me.pollTerm = (voter[v].term > me.pollTerm -> voter[v].term : me.pollTerm);
+		me.pollLog = LATER(voter[v].log, me.pollLog);
+		me.pollRosters = me.pollRosters | entry[voter[v].log].prefix
+	:: else
+	fi;
+	printf("%d is answered by %d: term %d, log %d\n", self, v, voter[v].term, voter[v].log)
+}
+
+inline takeReply(c) {
+	me.camps = me.camps | BIT(c);
+	me.pollRecord = LATER(camp[c].record, me.pollRecord);
+	printf("%d is answered by camp %d: record %d\n", self, c, camp[c].record)
+}
+
+inline finishPoll() {
+	ok = true;
+	pick = LATER(me.pollLog, me.log);
+	for (r : 0 .. entries) {
+		ok = ok && (!IN_FORCE(me.known, (WITHOUT == PENDING -> 0 : me.pollRosters | LAST.prefix)) || (me.heard | SEAT(self)) == ALL ||
+			!(entry[r].present & ~(me.heard | SEAT(self))) &&
+			(WITHOUT == ASKING || CONSENT(me.camps, entry[r].arbiters, 0) && POSITION(me.pollRecord) <= POSITION(pick)))
+	}
+	if
+	:: ok -> printf("%d takes the floor %d from its answers\n", self, pick); join(me.pollTerm, pick, true)
+	:: else
+	fi;
+	pick = 0
+}
+
+#include "colleagues.pml"
 
 /* What a voter does by itself. */
 proctype alone(byte self) {
 end:
 	do
-	:: d_step { TURN && MAY_ELECT && me.floor == 0 && entry[me.known].present & SEAT(self) && me.term < TERMS ->
+	:: d_step { MAY_ELECT && me.floor == 0 && entry[me.known].present & SEAT(self) && me.term < TERMS ->
 		follow(self, me.term + 1);
 		me.role = CANDIDATE;
 		me.counts = me.known;
 		me.voted = true;
 		me.heard = SEAT(self);
-		printf("%d campaigns in term %d\n", self, me.term)
+		printf("%d campaigns in term %d\n", self, me.term);
+		sortColleagues()
 	}
-	:: atomic { TURN && (me.role == CANDIDATE || me.role == LEADER) && entries < ENTRIES ->
+	:: atomic { (me.role == CANDIDATE || me.role == LEADER) && entries < ENTRIES ->
 		/* Any roster that has the leader. Only two offices go on with less than a majority. */
-		select (pick : 1 .. ALL);
-		select (pickToo : 0 .. SWAP);
 		d_step {
 			count(self, me.heard, me.camps, true);
+			pickToo = (ok || me.role == LEADER -> ALL : 0)
+		}
+		skip;
+		select (pick : 0 .. pickToo);
+		select (pickToo : 0 .. SWAP);
+		d_step {
 			if
-			:: (ok || me.role == LEADER) && pick & SEAT(self) && (!STORY || pick == STORY / tens[entries] % 10) && (OFFICES || SIZE(pick) >= MAJORITY) ->
+			:: pick & SEAT(self) && (!STORY || pick == STORY / tens[entries] % tens[1]) && (OFFICES || SIZE(pick) >= MAJORITY) ->
 				endPoll(self);
 				me.role = LEADER;
 				pickToo = (pickToo -> 3 - LAST.arbiters : LAST.arbiters);
@@ -330,18 +375,20 @@ end:
 			:: else
 			fi;
 			pick = 0;
-			pickToo = 0
+			pickToo = 0;
+			sortColleagues()
 		}
 	}
-	:: d_step { TURN && me.role == LEADER && me.counts != me.known && HOLDS(me.log, me.known) ->
+	:: d_step { me.role == LEADER && me.counts != me.known && HOLDS(me.log, me.known) ->
 		j = 0;
 		for (i : 0 .. MACHINES - 1) { j = j | (voter[i].known == me.known && voter[i].term == me.term -> SEAT(i) : 0) }
 		if
 		:: SUFFICE(j, entry[me.known].present) || WITHOUT == KEPT_BY_ALL -> me.counts = me.known; acknowledge(self, 0, 0)
 		:: else
-		fi
+		fi;
+		sortColleagues()
 	}
-	:: atomic { TURN && restarts < RESTARTS && self < VOTERS && (STEPWISE || entries < ENTRIES) ->
+	:: atomic { restarts < RESTARTS && self < VOTERS && (STEPWISE || entries < ENTRIES) ->
 		/* Any log that there has been up to its term, and any roster that it may have known. */
 		select (pick : 0 .. entries);
 		select (pickToo : 0 .. entries);
@@ -368,17 +415,19 @@ end:
 			:: else
 			fi;
 			pick = 0;
-			pickToo = 0
+			pickToo = 0;
+			sortColleagues()
 		}
 	}
-	:: d_step { TURN && me.role == UNBORN ->
+	:: d_step { me.role == UNBORN ->
 		me.role = RECOVERING;
 		me.successor = WITHOUT != SUCCESSOR;
 		me.refuses = true;
 		me.made = entries;
-		printf("%d takes the key of %d\n", self, self - 1)
+		printf("%d takes the key of %d\n", self, self - 1);
+		sortColleagues()
 	}
-	:: atomic { TURN && me.role == RECOVERING && me.made < entries ->
+	:: atomic { me.role == RECOVERING && me.made < entries ->
 		select (pick : me.made + 1 .. entries);
 		d_step {
 			if
@@ -387,65 +436,70 @@ end:
 				join(entry[pick].term, pick, false)
 			:: else
 			fi;
-			pick = 0
+			pick = 0;
+			sortColleagues()
 		}
 	}
-	:: d_step { TURN && me.role == RECOVERING ->
-		ok = true;
+#if STEPWISE
+	:: d_step { me.role == RECOVERING ->
+		finishPoll();
+		sortColleagues()
+	}
+#else
+	:: d_step { me.role == RECOVERING ->
+		/* Fewer answers would give the same floor or none, so it takes all that can help. */
+		for (pickToo : 0 .. VOTERS - DEAD - 1) {
+			if
+			:: MAY_ANSWER(pickToo) -> takeAnswer(pickToo)
+			:: else
+			fi
+		}
 		pick = LATER(me.pollLog, me.log);
-		for (r : 0 .. entries) {
-			ok = ok && (!IN_FORCE(me.known, (WITHOUT == PENDING -> 0 : me.pollRosters | LAST.prefix)) || (me.heard | SEAT(self)) == ALL ||
-				!(entry[r].present & ~(me.heard | SEAT(self))) &&
-				(WITHOUT == ASKING || CONSENT(me.camps, entry[r].arbiters, 0) && POSITION(me.pollRecord) <= POSITION(pick)))
+		for (pickToo : 0 .. CAMPS) {
+			if
+			:: pickToo < CAMPS && MAY_REPLY(pickToo) && POSITION(camp[pickToo].record) <= POSITION(pick) -> takeReply(pickToo)
+			:: else
+			fi
 		}
-		if
-		:: ok -> printf("%d takes the floor %d from its answers\n", self, pick); join(me.pollTerm, pick, true)
-		:: else
-		fi;
-		pick = 0
+		pickToo = 0;
+		finishPoll();
+		endPoll(self);
+		sortColleagues()
 	}
+#endif
 	od
 }
-
-#define SHUT_OUT(a, b) (voter[a].refuses && (b) == VOTERS - 1)
-#define LINKED (me.role != UNBORN && peer.role != UNBORN && !SHUT_OUT(self, other) && !SHUT_OUT(other, self))
-#define HEEDS  (LINKED && (entry[me.known].present & SEAT(other) || WITHOUT == HEEDING))
 
 /* What a voter does on hearing from one other. */
 proctype hear(byte self, other) {
 end:
 	do
-	:: d_step { TURN && HEEDS && peer.role == CANDIDATE && MAY_ELECT && (me.term < peer.term || me.term == peer.term && !me.voted) &&
+	:: d_step { HEEDS && peer.role == CANDIDATE && MAY_ELECT && (me.term < peer.term || me.term == peer.term && !me.voted) &&
 		POSITION(peer.log) >= POSITION(me.log) && POSITION(peer.log) >= POSITION(me.floor) ->
 		learn(self, peer.counts);
 		follow(self, peer.term);
 		me.voted = true;
 		peer.heard = peer.heard | SEAT(self);
-		printf("%d votes for %d\n", self, other)
+		printf("%d votes for %d\n", self, other);
+		sortColleagues()
 	}
-	:: d_step { TURN && HEEDS && peer.role == LEADER && RUNS(me) && me.term <= peer.term ->
+	:: d_step { HEEDS && peer.role == LEADER && RUNS(me) && me.term <= peer.term ->
 		follow(self, peer.term);
 		me.log = peer.log;
 		me.successor = me.successor && !LAST.committed;
 		noteFloorHeld();
 		printf("%d takes log %d from %d\n", self, me.log, other);
-		acknowledge(other, SEAT(self), 0)
+		acknowledge(other, SEAT(self), 0);
+		sortColleagues()
 	}
-	:: d_step { TURN && LINKED && entry[peer.known].epoch > entry[me.known].epoch ->
+	:: d_step { LINKED(other) && entry[peer.known].epoch > entry[me.known].epoch ->
 		printf("%d hears of roster %d\n", self, peer.known);
-		learn(self, peer.known)
+		learn(self, peer.known);
+		sortColleagues()
 	}
-	:: d_step { TURN && LINKED && me.role == RECOVERING && !(me.heard & SEAT(other)) && entry[me.known].epoch == entry[peer.known].epoch ->
-		me.heard = me.heard | SEAT(other);
-		peer.refuses = peer.refuses || me.refuses;
-		if
-		:: entry[me.known].present & SEAT(other) -> /* an absent voter can't lead, so its log is no floor */
-			me.pollTerm = (peer.term > me.pollTerm -> peer.term : me.pollTerm);
-			me.pollLog = LATER(peer.log, me.pollLog);
-			me.pollRosters = me.pollRosters | entry[peer.log].prefix
-		:: else
-		fi;
-		printf("%d is answered by %d: term %d, log %d\n", self, other, peer.term, peer.log)
+	:: d_step { STEPWISE && me.role == RECOVERING && MAY_ANSWER(other) ->
+		takeAnswer(other);
+		sortColleagues()
 	}
 	od
 }
@@ -456,24 +510,25 @@ end:
 proctype ask(byte self, c) {
 end:
 	do
-	:: d_step { TURN && me.role == CANDIDATE && entries < ENTRIES && server.briefed && (server.term < me.term || server.term == me.term && !server.voted) &&
+	:: d_step { me.role == CANDIDATE && entries < ENTRIES && server.briefed && (server.term < me.term || server.term == me.term && !server.voted) &&
 		(POSITION(me.log) >= POSITION(server.record) || WITHOUT == CAMP_LOG) ->
 		server.term = me.term;
 		server.voted = true;
 		me.camps = me.camps | BIT(c);
-		printf("%d gets the vote of camp %d\n", self, c)
+		printf("%d gets the vote of camp %d\n", self, c);
+		sortColleagues()
 	}
-	:: d_step { TURN && me.role == LEADER && server.briefed && LAST.roster != 0 ->
+	:: d_step { me.role == LEADER && server.briefed && LAST.roster != 0 ->
 		server.voted = server.voted && server.term >= me.term;
 		server.term = (me.term > server.term -> me.term : server.term);
 		server.record = LATER(me.log, server.record);
 		printf("%d has camp %d record entry %d\n", self, c, me.log);
-		acknowledge(self, 0, (server.term == me.term || WITHOUT == CAMP_TERM) << c)
+		acknowledge(self, 0, (server.term == me.term || WITHOUT == CAMP_TERM) << c);
+		sortColleagues()
 	}
-	:: d_step { TURN && me.role == RECOVERING && server.briefed && !IN(me.camps, c) && entry[me.known].present != ALL ->
-		me.camps = me.camps | BIT(c);
-		me.pollRecord = LATER(server.record, me.pollRecord);
-		printf("%d is answered by camp %d: record %d\n", self, c, server.record)
+	:: d_step { STEPWISE && me.role == RECOVERING && MAY_REPLY(c) ->
+		takeReply(c);
+		sortColleagues()
 	}
 	od
 }
@@ -482,7 +537,7 @@ end:
 proctype serve(byte self, c) {
 end:
 	do
-	:: d_step { TURN && wipes < WIPES ->
+	:: d_step { wipes < WIPES ->
 		wipes++;
 		server.briefed = WITHOUT == BRIEFING;
 		server.voted = false;
@@ -491,7 +546,7 @@ end:
 		server.made = entries;
 		printf("%d is a camp that restarts\n", c)
 	}
-	:: atomic { TURN && !server.briefed && entries > 0 ->
+	:: atomic { !server.briefed && entries > 0 ->
 		select (pick : 1 .. entries);
 		d_step {
 			if
@@ -515,7 +570,7 @@ init {
 	atomic {
 		for (a : 1 .. 31) { size[a] = size[a / 2] + a % 2 }
 		tens[0] = 1;
-		for (a : 1 .. 7) { tens[a] = 10 * tens[a - 1] }
+		for (a : 1 .. ENTRIES) { tens[a] = (VOTERS > 3 -> 100 : 10) * tens[a - 1] }
 		if
 		:: voter[0].role = LEADER
 		:: OFFICES -> voter[VOTERS - 1].role = LEADER
