@@ -30,6 +30,9 @@ func Arbitrate(a *arbiter.Arbiter, msg []byte, view arbiter.View) ([]byte, error
 
 // An inquiry is the questions that a voter has asked and passed on.
 type inquiry struct {
+	*seat
+	panel *arbiter.Panel
+
 	last           arbiter.Question
 	since, askedAt time.Duration
 	askers         map[uint64]uint64 // by voter: the incarnation that asked last
@@ -54,8 +57,8 @@ func (g *Group) Camps() *arbiter.Panel { return g.panel }
 // Inquiring reports whether some voter is waiting for the camps' replies, so that the host must read what they send.
 func (g *Group) Inquiring() bool { return g.clock.now < g.inquiry.busyUntil }
 
-func (g *Group) campsHavePrimary() bool {
-	return g.panel.TwoSay(g.roster.Arbiters, func(r arbiter.Reply) bool { return r.View.InTouch })
+func (in *inquiry) campsHavePrimary() bool {
+	return in.panel.TwoSay(in.roster.Arbiters, func(r arbiter.Reply) bool { return r.View.InTouch })
 }
 
 // StepCamp takes a message from a camp server. After an error the host ends that link.
@@ -64,44 +67,45 @@ func (g *Group) StepCamp(from trust.KeyID, msg []byte, now time.Duration) error 
 	if err := decodeCBOR(msg, &r.Reply); err != nil {
 		return fmt.Errorf("bad reply from an arbiter: %w", err)
 	}
-	if g.clock.advance(now); !g.panel.Hear(from, r.Reply) {
-		return nil
+	if g.clock.advance(now); g.panel.Hear(from, r.Reply) {
+		g.inquiry.relay(r)
+		g.drain()
 	}
-	for _, v := range g.linked {
-		if asker, asked := g.inquiry.askers[v.ID()]; asked && asker == r.Reply.Asker {
-			g.send(v.ID(), encodeMessage(kindReply, r))
-		}
-	}
-	g.stepReply(r)
-	g.drain()
 	return nil
 }
 
-func (g *Group) stepReply(r relayedReply) {
-	if r.Reply.Asker == g.recovery.incarnation {
-		g.panel.Note(r.Camp, r.Reply, g.clock.now)
+// relay passes a reply from one of this voter's own camps to the voter that asked.
+func (in *inquiry) relay(r relayedReply) {
+	for _, v := range in.linked {
+		if asker, asked := in.askers[v.ID()]; asked && asker == r.Reply.Asker {
+			in.send(v.ID(), encodeMessage(kindReply, r))
+		}
+	}
+	in.stepReply(r)
+}
+
+func (in *inquiry) stepReply(r relayedReply) {
+	if r.Reply.Asker == in.incarnation {
+		in.panel.Note(r.Camp, r.Reply, in.clock.now)
 	}
 }
 
-func (g *Group) stepQuestion(from uint64, q arbiter.Question) {
-	if g.inquiry.askers[from] = q.Asker; q.Kind != arbiter.Brief && !g.Current() || q.Kind == arbiter.Record {
-		g.inquiry.busyUntil = g.clock.now + askArbitersSeldom
+// stepQuestion passes a question on to this voter's own camps. led says that this voter follows a primary.
+func (in *inquiry) stepQuestion(from uint64, q arbiter.Question, led bool) {
+	if in.askers[from] = q.Asker; q.Kind != arbiter.Brief && !led || q.Kind == arbiter.Record {
+		in.busyUntil = in.clock.now + askArbitersSeldom
 	}
-	g.panel.Ask(q)
+	in.panel.Ask(q)
 }
 
-func (g *Group) ask(q arbiter.Question) {
-	g.broadcast(encodeMessage(kindQuestion, q))
-	g.stepQuestion(g.self.ID(), q)
+func (in *inquiry) ask(q arbiter.Question) {
+	in.broadcast(encodeMessage(kindQuestion, q))
+	in.stepQuestion(in.self.ID(), q, false)
 }
 
-func (g *Group) tickCamps() {
-	in, now := &g.inquiry, g.clock.now
-	if own, due := g.panel.Tick(now, len(g.roster.Arbiters) > 0); due {
-		g.broadcast(encodeMessage(kindCamps, own))
-	}
-	q, asking := g.question()
-	every := askArbitersEvery
+// repeat asks a new question at once, and a standing one from time to time.
+func (in *inquiry) repeat(q arbiter.Question, asking bool) {
+	now, every := in.clock.now, askArbitersEvery
 	if now-in.since >= askArbitersOftenFor {
 		every = askArbitersSeldom
 	}
@@ -113,26 +117,38 @@ func (g *Group) tickCamps() {
 		fallthrough
 	case now-in.askedAt >= every:
 		in.askedAt = now
-		g.ask(q)
-	}
-	if g.CanPropose() {
-		g.brief()
+		in.ask(q)
 	}
 }
 
-func (g *Group) brief() {
-	switch in := &g.inquiry; {
-	case in.entry.Term == g.term && len(in.unbriefed) > 0:
-		if in.entry.Index <= g.log.Hard().GetCommit() {
+// brief sends a primary's briefing once it is committed, and reports whether other arbiters need a new one.
+func (in *inquiry) brief() (needed bool) {
+	switch {
+	case in.entry.Term == in.term && len(in.unbriefed) > 0:
+		if in.entry.Index <= in.log.Hard().GetCommit() {
 			for _, incarnation := range in.unbriefed {
-				g.ask(arbiter.Question{Asker: g.recovery.incarnation, Kind: arbiter.Brief, Last: in.entry, For: incarnation})
+				in.ask(arbiter.Question{Asker: in.incarnation, Kind: arbiter.Brief, Last: in.entry, For: incarnation})
 			}
 			in.unbriefed = nil
 		}
-	case g.clock.now-in.briefedAt >= briefEvery:
-		if in.briefedAt, in.unbriefed = g.clock.now, g.panel.Unbriefed(); len(in.unbriefed) > 0 {
-			in.entry = raftlog.Position{Term: g.term, Index: g.appendEntry(nil)}
-			g.drain()
-		}
+	case in.clock.now-in.briefedAt >= briefEvery:
+		in.briefedAt, in.unbriefed = in.clock.now, in.panel.Unbriefed()
+		return len(in.unbriefed) > 0
+	}
+	return false
+}
+
+func (in *inquiry) noteBriefing(index uint64) {
+	in.entry = raftlog.Position{Term: in.term, Index: index}
+}
+
+func (g *Group) tickCamps() {
+	if own, due := g.panel.Tick(g.clock.now, len(g.roster.Arbiters) > 0); due {
+		g.broadcast(encodeMessage(kindCamps, own))
+	}
+	g.inquiry.repeat(g.failover.question(g.raft.matches))
+	if g.CanPropose() && g.inquiry.brief() {
+		g.inquiry.noteBriefing(g.raft.appendEntry(nil))
+		g.drain()
 	}
 }

@@ -409,7 +409,7 @@ func (v *voter) step() {
 	v.sync()
 	v.gossip()
 	gathering := v.group.Salvaging() && len(v.group.loss.lost) == 0
-	unfed := slices.ContainsFunc(v.voters, func(o *voter) bool { return o.group != nil && o.group.unlogged > v.Commit() }) && !v.group.Current()
+	unfed := slices.ContainsFunc(v.voters, func(o *voter) bool { return o.group != nil && o.group.leadership.unlogged > v.Commit() }) && !v.group.Current()
 	if v.group.Behind() || gathering || unfed || v.rand.IntN(200) == 0 {
 		v.fetch(v.voters[v.rand.IntN(len(v.voters))])
 	}
@@ -481,13 +481,13 @@ func (v *voter) check() {
 	if g.Err() != nil {
 		v.t.Fatal(g.Err())
 	}
-	if v.unbroken && g.doubting() {
+	if v.unbroken && g.restoration.doubting() {
 		v.t.Fatalf("%s at %v: %s", v.name, v.now, g.Explain())
 	}
-	if term, ok := v.terms[g.applied.Index]; ok && term != g.applied.Term {
-		v.t.Fatalf("fork at %v: %s applied %+v, another voter term %d", v.now, v.name, g.applied, term)
+	if term, ok := v.terms[g.applier.applied.Index]; ok && term != g.applier.applied.Term {
+		v.t.Fatalf("fork at %v: %s applied %+v, another voter term %d", v.now, v.name, g.applier.applied, term)
 	}
-	v.terms[g.applied.Index] = g.applied.Term
+	v.terms[g.applier.applied.Index] = g.applier.applied.Term
 	if g.leading() {
 		if name, ok := v.leaders[g.term]; ok && name != v.name {
 			v.t.Fatalf("both %s and %s lead term %d", name, v.name, g.term)
@@ -502,7 +502,7 @@ func (v *voter) check() {
 			v.roster = r
 		}
 	}
-	if r := g.failover.roster; g.failingOver() && !slices.ContainsFunc(v.alone, func(o Roster) bool { return o.Epoch == r.Epoch && slices.Equal(o.Absent, r.Absent) }) {
+	if r := g.failover.next; g.failover.underWay() && !slices.ContainsFunc(v.alone, func(o Roster) bool { return o.Epoch == r.Epoch && slices.Equal(o.Absent, r.Absent) }) {
 		v.alone = append(v.alone, r)
 	}
 	if g.recovery.held && g.durable >= g.written {

@@ -17,28 +17,28 @@ import (
 // Explain says why commits are stalled here, or returns "".
 func (g *Group) Explain() string {
 	switch {
-	case g.err != nil:
-		return fmt.Sprintf("This voter has stopped: %v.", g.err)
+	case g.applier.err != nil:
+		return fmt.Sprintf("This voter has stopped: %v.", g.applier.err)
 	case !g.Seated():
 		return g.explainUnseated()
 	case g.recovering():
 		return g.explainRecovery()
-	case g.doubting():
+	case g.restoration.doubting():
 		return g.explainDoubt()
-	case g.diskStalled():
+	case g.unsaved.stalled(g.clock.now):
 		return "This voter's disk is not completing writes."
 	case g.Behind():
-		return fmt.Sprintf("This voter is fetching commits up to %d before it can follow the primary.", g.wanted)
+		return fmt.Sprintf("This voter is fetching commits up to %d before it can follow the primary.", g.applier.wanted)
 	case g.leader != raft.None && (!g.Whole() || !g.recovery.held || g.durable < g.recovery.heldMark):
 		return "This voter is catching up with the commit group's log, and could not yet take another's place, so leave the other voters and their folders alone."
 	case g.leader != raft.None:
 		return ""
 	case !g.roster.Counts(g.self) && g.roster.Votes(g.self):
 		return fmt.Sprintf("There is no primary in reach. This voter has been absent, and counts again once it has caught up with one among %s.", listed(g.roster.Present()))
-	case (g.mayBeTwin() || g.restoration.pending && g.roster.Alone()) && !g.loss.forced(g.clock.now):
+	case (g.restoration.mayBeTwin() || g.restoration.pending && g.roster.Alone()) && !g.loss.forced():
 		return "This voter was restored, moved or started empty, and can't tell what has been committed without it, so it waits for the other voters and the camps to elect a primary. " +
 			"If they can't, and no machine out of reach is running as a voter, " + adviceToForce
-	case !g.mayElect(g.self.ID()):
+	case !g.restoration.mayElect(g.self.ID()):
 		return g.explainAbstention()
 	case !g.recovery.held:
 		return "There is no primary, and this voter may vote only for one whose log is newer than its own." + g.adviseOnLoss(g.unlinked())
@@ -48,9 +48,6 @@ func (g *Group) Explain() string {
 		return fmt.Sprintf("There is no primary; electing one takes %d of the %d voters.", g.roster.Majority(), len(g.roster.Voters)) + g.adviseOnLoss(g.unlinked())
 	}
 }
-
-// unlinked lists the other voters that this one has no link to.
-func (g *Group) unlinked() []Voter { return g.roster.VotersBut(append(slices.Clip(g.linked), g.self)) }
 
 func (g *Group) explainUnseated() string {
 	if g.roster.Epoch == 0 {
@@ -69,7 +66,7 @@ func (g *Group) explainRecovery() string {
 	if r := g.recovery; len(r.objectors) > 0 {
 		return explainContradiction(r.latest.Name, "that of "+listed(r.objectors))
 	}
-	return fmt.Sprintf("This voter has just started, and must hear from a primary or else from %s before it may vote.", listed(g.silentWitnesses())) +
+	return fmt.Sprintf("This voter has just started, and must hear from a primary or else from %s before it may vote.", listed(g.recovery.silentWitnesses())) +
 		g.adviseOnLoss(g.unlinked())
 }
 
@@ -84,14 +81,14 @@ func explainContradiction(name, others string) string {
 }
 
 func (g *Group) explainAbstention() string {
-	if g.shortOfMark() {
+	if g.restoration.shortOfMark() {
 		return fmt.Sprintf("This voter's data folder is old: it once had the commits up to %d, and has those up to %d. "+
 			"It elects no primary until it has fetched the rest, so bring a voter or any other replica that has them in reach. "+
 			"If none has them any more, stop this voter and delete identity/mark: unless a voter still has them as proposals, those commits are then lost, and their numbers are given out again.",
 			g.restoration.mark.Commit, g.host.Commit())
 	}
-	delay := cmp.Or(g.gatheringDelay(), "they are about to ask")
-	if !g.majorityLacksPrimary() {
+	delay := cmp.Or(g.loss.gatheringDelay(), "they are about to ask")
+	if !g.loss.majorityLacksPrimary() {
 		delay = "they ask once a majority of them is in reach and has no primary"
 	}
 	return fmt.Sprintf("This voter was restored or started empty, so it elects no primary until the voters have every commit that a replica in reach has: %s.", delay)
@@ -125,7 +122,7 @@ func (g *Group) explainArbitration() string {
 	}
 	whom := cmp.Or(listed(missing), "the voters that take no part")
 	knowMore := g.panel.TwoSay(g.roster.Arbiters, func(r arbiter.Reply) bool { return r.View.Epoch > g.roster.Epoch || g.log.Last().Term < r.Record.Term })
-	if knowMore && g.campsHavePrimary() {
+	if knowMore && g.inquiry.campsHavePrimary() {
 		return fmt.Sprintf(" The camps say that commits go on without this voter. It rejoins by itself once it reaches %s, so mend that link, and restore nothing.", whom)
 	}
 	if g.recovering() {

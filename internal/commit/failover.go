@@ -36,136 +36,142 @@ const (
 
 // A failover is this voter's part in that.
 type failover struct {
+	*seat
+	panel *arbiter.Panel
+	tally *tally
+	loss  *loss
+
 	ledAt      time.Duration // when it last had a leader
 	yieldUntil time.Duration
 	unableAt   time.Duration // when it last lacked the pre-votes
 
 	// At a leader.
-	roster Roster
-	entry  raftlog.Position
-	began  time.Duration
+	next  Roster
+	entry raftlog.Position
+	began time.Duration
 }
 
-// failingOver reports whether this voter leads, and has yet to take the last step.
-func (g *Group) failingOver() bool {
-	return g.leading() && g.failover.entry.Term == g.term && g.tally.from.Epoch < g.failover.roster.Epoch
+// underWay reports whether this voter leads, and has yet to take the last step.
+func (f *failover) underWay() bool {
+	return f.leading() && f.entry.Term == f.term && f.tally.from.Epoch < f.next.Epoch
 }
 
-// mayFailOver reports whether this voter could lead some voters on, if the given camps agreed. One that may be
+// possible reports whether this voter could lead some voters on, if the given camps agreed. One that may be
 // absent asks no arbiters, since polls leave it out, and would not find the votes that it holds.
-func (g *Group) mayFailOver(voters, camps quorum.Set) bool {
-	joint := g.inForce()
-	forced := g.loss.forces(g.roster, voters, g.clock.now)
+func (f *failover) possible(voters, camps quorum.Set) bool {
+	joint := f.tally.inForce()
+	forced := f.loss.forces(voters)
 	_, may := joint.Last().Failover(voters)
 	return may && joint.All(func(r Roster) bool {
-		return r.Counts(g.self) && (r.Prevails(voters, camps) || forced && r.Blocks(voters))
+		return r.Counts(f.self) && (r.Prevails(voters, camps) || forced && r.Blocks(voters))
 	})
 }
 
-func (g *Group) failoverDue(voters quorum.Set) bool {
+func (f *failover) due(voters quorum.Set) bool {
 	wait := failOverAfter
-	if next, _ := g.inForce().Last().Failover(voters); next.Minority() {
+	if next, _ := f.tally.inForce().Last().Failover(voters); next.Minority() {
 		wait = failOverAloneAfter
 	}
-	return g.clock.now >= max(g.failover.ledAt+wait, g.failover.yieldUntil)
+	return f.clock.now >= max(f.ledAt+wait, f.yieldUntil)
 }
 
 // electedByArbiters takes their last replies for their pre-votes. Those reach all the voters of an office
 // at once, and a split vote would cost a satellite's round trip, so they take turns.
-func (g *Group) electedByArbiters(votes quorum.Set) bool {
-	if g.role == raft.StateCandidate {
-		return g.failoverDue(votes) && g.mayFailOver(votes, g.panel.Who(func(r arbiter.Reply) bool { return r.Voted && r.Term == g.term }))
+func (f *failover) electedByArbiters(votes quorum.Set) bool {
+	if f.role == raft.StateCandidate {
+		return f.due(votes) && f.possible(votes, f.panel.Who(func(r arbiter.Reply) bool { return r.Voted && r.Term == f.term }))
 	}
-	if !g.failoverDue(votes) || !g.mayFailOver(votes, g.panel.Who(func(r arbiter.Reply) bool { return !g.log.Last().Before(r.Record) })) {
-		g.failover.unableAt = g.clock.now
+	if !f.due(votes) || !f.possible(votes, f.panel.Who(func(r arbiter.Reply) bool { return !f.log.Last().Before(r.Record) })) {
+		f.unableAt = f.clock.now
 	}
-	return g.clock.now-max(g.failover.unableAt, g.tally.askedAt) >= g.turnAfter(raft.None)
+	return f.clock.now-max(f.unableAt, f.tally.askedAt) >= f.turnAfter(raft.None)
 }
 
 // awaitsArbiters reports whether a candidate or leader has some voters, and may yet get the arbiters that it lacks.
-func (g *Group) awaitsArbiters(voters quorum.Set) bool {
-	candidate := g.role == raft.StateCandidate
-	willing := g.panel.Who(func(r arbiter.Reply) bool {
-		return !g.log.Last().Before(r.Record) && (r.Term < g.term || r.Term == g.term && (r.Voted || !candidate))
+func (f *failover) awaitsArbiters(voters quorum.Set) bool {
+	candidate := f.role == raft.StateCandidate
+	willing := f.panel.Who(func(r arbiter.Reply) bool {
+		return !f.log.Last().Before(r.Record) && (r.Term < f.term || r.Term == f.term && (r.Voted || !candidate))
 	})
-	return (candidate && !g.tally.split && g.failoverDue(voters) || g.failingOver()) &&
-		g.clock.now-max(g.tally.askedAt, g.failover.began) < arbiterPatience && g.mayFailOver(voters, willing)
+	return (candidate && !f.tally.split && f.due(voters) || f.underWay()) &&
+		f.clock.now-max(f.tally.askedAt, f.began) < arbiterPatience && f.possible(voters, willing)
 }
 
 // termsUnconfirmedMax bounds what one arbiter's word adds to the term at a time.
 const termsUnconfirmedMax = 16
 
-// heedArbiters takes the term that the arbiters have reached with other candidates.
-func (g *Group) heedArbiters() {
-	first, second := g.panel.Highest(g.roster.Arbiters, func(r arbiter.Reply) uint64 {
-		if g.log.Last().Before(r.Record) {
+// arbitersTerm returns the term that the arbiters have reached with other candidates.
+func (f *failover) arbitersTerm() uint64 {
+	first, second := f.panel.Highest(f.roster.Arbiters, func(r arbiter.Reply) uint64 {
+		if f.log.Last().Before(r.Record) {
 			return 0 // no term would win its vote
 		}
 		return r.Term
 	})
-	if second > g.term {
-		g.failover.yieldUntil = g.clock.now + yieldFor
+	if second > f.term {
+		f.yield()
 	}
-	if term := min(first, second+termsUnconfirmedMax, raftlog.CounterMax/2); term > g.term {
-		g.enterTerm(term)
+	return min(first, second+termsUnconfirmedMax, raftlog.CounterMax/2)
+}
+
+// question returns what this voter has to ask the arbiters just now, if anything.
+func (f *failover) question(held func() matches) (q arbiter.Question, asking bool) {
+	q.Asker = f.incarnation
+	switch {
+	case f.underWay():
+		// A record of an entry that no disk holds would keep the arbiters from ever voting.
+		q.Kind, q.Term, q.Last = arbiter.Record, f.term, f.entry
+		return q, f.next.Suffices(held().holding(f.entry.Index))
+	case f.role == raft.StateCandidate && f.awaitsArbiters(f.tally.voters()):
+		q.Kind, q.Term, q.Last = arbiter.Vote, f.term, f.log.Last()
+		return q, true
+	}
+	return q, f.leader == raft.None && f.clock.now-f.ledAt >= lookAfter && f.arbitrated()
+}
+
+// yield gives another voter's attempt its time.
+func (f *failover) yield() { f.yieldUntil = f.clock.now + yieldFor }
+
+func (f *failover) tick() {
+	if f.leader != raft.None {
+		f.ledAt, f.yieldUntil = f.clock.now, 0
 	}
 }
 
+// begin notes the roster that this leader has appended at an index.
+func (f *failover) begin(next Roster, index uint64) {
+	f.next, f.entry, f.began = next, raftlog.Position{Term: f.term, Index: index}, f.clock.now
+	f.logger.Warn("asking the camps to let some voters go on without the others", "voters", quorum.Names(next.Present()))
+}
+
+// carried reports whether that roster's own voters hold it, and the arbiters have recorded it.
+func (f *failover) carried(held matches) bool {
+	holders := held.holding(f.entry.Index)
+	return f.next.Suffices(holders) && f.possible(holders, f.panel.Who(func(r arbiter.Reply) bool { return r.Record == f.entry }))
+}
+
 func (g *Group) tickFailover() {
-	now := g.clock.now
-	if g.leader != raft.None {
-		g.failover.ledAt, g.failover.yieldUntil = now, 0
-	}
-	if !g.leading() || g.failingOver() || g.handingOver() {
+	if g.failover.tick(); !g.leading() || g.failover.underWay() || g.leadership.handingOver() {
 		return
 	}
-	holders := g.matches().holding(max(g.tally.acked+1, g.termStart))
-	if !holders(g.self.Key) {
-		g.tally.ackedAt = now
-	} else if now-g.tally.ackedAt >= stuckAfter && g.mayFailOver(holders, g.panel.Ready()) {
+	if holders, stuck := g.tally.stuck(g.raft.matches(), g.leadership.termStart); stuck && g.failover.possible(holders, g.panel.Ready()) {
 		g.failOver(holders)
 	}
 }
 
 func (g *Group) failOver(voters quorum.Set) {
-	next, _ := g.inForce().Last().Failover(voters)
+	next, _ := g.tally.inForce().Last().Failover(voters)
 	next = g.proposeRoster(next)
-	g.failover.roster, g.failover.entry, g.failover.began = next, raftlog.Position{Term: g.term, Index: g.changed}, g.clock.now
-	g.logger.Warn("asking the camps to let some voters go on without the others", "voters", quorum.Names(next.Present()))
+	g.failover.begin(next, g.leadership.changed)
 }
 
 // countFailover takes the second step at a leader that the arbiters have elected.
 func (g *Group) countFailover() {
-	f := &g.failover
-	if votes := quorum.SetOf(g.tally.votes...); g.log.Last().Index == g.termStart && !g.inForce().Suffices(votes) {
+	if votes := g.tally.voters(); g.log.Last().Index == g.leadership.termStart && !g.tally.inForce().Suffices(votes) {
 		g.failOver(votes)
 	}
-	if !g.failingOver() || g.rosterDue.Epoch >= f.roster.Epoch {
-		return
+	if f := g.failover; f.underWay() && g.tally.decided.Epoch < f.next.Epoch && f.carried(g.raft.matches()) {
+		g.learn(f.next)
+		g.tally.noteDecided(f.next)
 	}
-	holders := g.matches().holding(f.entry.Index)
-	recorders := g.panel.Who(func(r arbiter.Reply) bool { return r.Record == f.entry })
-	if f.roster.Suffices(holders) && g.mayFailOver(holders, recorders) {
-		g.learn(f.roster)
-		g.rosterDue = f.roster
-	}
-}
-
-// question returns what this voter has to ask the arbiters just now, if anything.
-func (g *Group) question() (q arbiter.Question, asking bool) {
-	q.Asker = g.recovery.incarnation
-	switch f := &g.failover; {
-	case g.failingOver():
-		// A record of an entry that no disk holds would keep the arbiters from ever voting.
-		q.Kind, q.Term, q.Last = arbiter.Record, g.term, f.entry
-		return q, f.roster.Suffices(g.matches().holding(f.entry.Index))
-	case g.role == raft.StateCandidate && g.awaitsArbiters(quorum.SetOf(g.tally.votes...)):
-		q.Kind, q.Term, q.Last = arbiter.Vote, g.term, g.log.Last()
-		return q, true
-	}
-	return q, g.leader == raft.None && g.clock.now-g.failover.ledAt >= lookAfter && g.arbitrated()
-}
-
-func (g *Group) arbitrated() bool {
-	return !g.log.InForce(g.roster).All(func(r Roster) bool { return !r.Arbitrated() })
 }

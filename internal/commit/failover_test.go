@@ -112,7 +112,7 @@ func TestLargerOfficeWinsWhereBothReachTheCamps(t *testing.T) {
 		c.part(c.office(1), c.office(2))
 		c.mustGoOn(c.office(1)[0])
 		c.mustWait(c.office(2)[0], "commits go on without this voter")
-		if _, err := c.office(2)[0].group.Begin(Force, ""); err == nil {
+		if _, err := c.office(2)[0].group.admin.Begin(Force, ""); err == nil {
 			t.Error("the other office can be forced to go on too")
 		}
 	})
@@ -227,10 +227,10 @@ func TestFailoverCommitsNothingUntilAVoterThatWasAbsentHasKeptTheRoster(t *testi
 		returning.cut(false, leader)
 		g := leader.group
 		c.await("the failover", func() bool {
-			return g.failingOver() && (!holdsEntry || g.matches().of(returning.ID()) >= g.failover.entry.Index)
+			return g.failover.underWay() && (!holdsEntry || g.raft.matches().of(returning.ID()) >= g.failover.entry.Index)
 		})
 		returning.diskFrozen = true
-		g.ask(arbiter.Question{Asker: g.recovery.incarnation, Kind: arbiter.Record, Term: g.term, Last: g.failover.entry})
+		g.inquiry.ask(arbiter.Question{Asker: g.recovery.incarnation, Kind: arbiter.Record, Term: g.term, Last: g.failover.entry})
 		if c.run(2 * time.Second); g.LeadTerm() != 0 || g.roster.Counts(returning.Voter) != holdsEntry {
 			t.Errorf("that voter holds the entry: %t, and the leader is the primary of term %d under %+v", holdsEntry, g.LeadTerm(), g.roster)
 		}
@@ -316,7 +316,7 @@ func TestOfficeThatForgetsItsFailoverWaitsThoughAllVotersAnswer(t *testing.T) {
 func TestPersonForcesAnOfficeToGoOnWithoutTheCamps(t *testing.T) {
 	for _, restart := range []bool{false, true} {
 		eachOffice(t, func(t *testing.T, c *cluster, lost, left []*voter) {
-			if _, err := left[0].group.Begin(Force, ""); err == nil {
+			if _, err := left[0].group.admin.Begin(Force, ""); err == nil {
 				t.Error("an election can be forced beside a primary")
 			}
 			for _, s := range c.servers {

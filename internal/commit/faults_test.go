@@ -164,12 +164,12 @@ func (v *voter) changeRoster() {
 	case op == 0 || op > HandOver || v.group == nil || v.paused:
 	case op == Remove:
 		if target, _ := v.group.Roster().Named(other.Name); target == other.Voter && other.mayLeave() {
-			_, _ = v.group.Begin(op, other.Name) // it may well be refused
+			_, _ = v.group.admin.Begin(op, other.Name) // it may well be refused
 		}
 	default:
-		if e, err := v.group.Begin(op, other.Name); err == nil {
+		if e, err := v.group.admin.Begin(op, other.Name); err == nil {
 			v.run(v.upTo(200 * time.Millisecond))
-			v.group.End(e)
+			v.group.admin.End(e)
 		}
 	}
 }
@@ -189,7 +189,7 @@ func (v *voter) loseVoters() {
 		if len(lost) == 0 || v.rand.IntN(3) == 0 && v.majorityStaysWithout(other) {
 			lost, other.leaving = append(lost, other), true
 		}
-		_, _ = v.group.Begin(RemoveLost, commaNames(lost...)) // it may well be refused
+		_, _ = v.group.admin.Begin(RemoveLost, commaNames(lost...)) // it may well be refused
 	case choice == 5:
 		v.run(reconnectTime) // or declarations would seldom outlast the wait for camps
 	}
@@ -211,7 +211,7 @@ func (c *cluster) removeGone() {
 	}
 	for _, v := range c.voters {
 		if v.group != nil {
-			v.group.errands = nil // their administrators have given up
+			v.group.admin.requests = nil // their administrators have given up
 		}
 	}
 	c.run(2 * declarationLasts)

@@ -30,8 +30,8 @@ func newBareNode(self Voter, r Roster) *bareNode {
 	genesis := Genesis(r)
 	log, _, err := raftlog.Load(store.GroupState{Hard: genesis.Hard, Snapshot: genesis.Snapshot})
 	must(err)
-	n := &bareNode{Group: &Group{self: self, roster: r, log: &storage{Log: log, self: self}, logger: slog.New(slog.DiscardHandler)}}
-	n.raft = n.newRawNode()
+	n := &bareNode{Group: &Group{seat: &seat{self: self, roster: r, log: &storage{Log: log, self: self}, logger: slog.New(slog.DiscardHandler)}}}
+	n.raft = newNode(n.seat)
 	return n
 }
 
@@ -55,7 +55,7 @@ func (n *bareNode) work() {
 			case teller:
 				answer := map[pb.MessageType]pb.MessageType{pb.MsgPreVote: pb.MsgPreVoteResp, pb.MsgVote: pb.MsgVoteResp, pb.MsgApp: pb.MsgAppResp}
 				if !n.tellerWaits {
-					n.stepTeller(answer[m.GetType()], m.GetTerm(), m.GetIndex()+uint64(len(m.GetEntries())))
+					n.raft.stepTeller(answer[m.GetType()], m.GetTerm(), m.GetIndex()+uint64(len(m.GetEntries())))
 				}
 			default:
 				n.sent = append(n.sent, m)
@@ -76,10 +76,10 @@ func (n *bareNode) voters() []uint64 { return n.raft.Status().Config.Voters[0].S
 func TestLibraryLogsAnEmptyConfChangeAsItIsAndActsOnNone(t *testing.T) {
 	n := bareLeader()
 	for _, want := range []Roster{n.roster.Admitting(bareVoters[1]), n.roster.Admitting(bareVoters[1]).Promoting(bareVoters[1])} {
-		n.appendRoster(want)
+		index := n.raft.appendRoster(want)
 		n.work()
-		e := n.log.Entry(n.changed)
-		if got, err := raftlog.RosterIn(e); e.GetType() != pb.EntryConfChange || err != nil || got.Epoch != want.Epoch || n.log.Hard().GetCommit() != n.changed {
+		e := n.log.Entry(index)
+		if got, err := raftlog.RosterIn(e); e.GetType() != pb.EntryConfChange || err != nil || got.Epoch != want.Epoch || n.log.Hard().GetCommit() != index {
 			t.Fatalf("roster %d is logged as %v, with the commit index at %d: %v", want.Epoch, e, n.log.Hard().GetCommit(), err)
 		}
 		if len(n.raft.Status().Progress) != 2 {
@@ -91,22 +91,22 @@ func TestLibraryLogsAnEmptyConfChangeAsItIsAndActsOnNone(t *testing.T) {
 func TestLibraryCountsByChangesThatNoEntryHas(t *testing.T) {
 	n, other := bareLeader(), bareVoters[1]
 	commits := func() bool {
-		index := n.appendEntry(nil)
+		index := n.raft.appendEntry(nil)
 		n.work()
 		return n.log.Hard().GetCommit() == index
 	}
 	n.roster = n.roster.Admitting(other)
-	if n.configure(); !commits() || !slices.ContainsFunc(n.sent, func(m *pb.Message) bool { return m.GetTo() == other.ID() }) {
+	if n.raft.configure(); !commits() || !slices.ContainsFunc(n.sent, func(m *pb.Message) bool { return m.GetTo() == other.ID() }) {
 		t.Error("a member counts beside the teller, or is sent nothing")
 	}
 	n.tellerWaits = true
 	committed := commits()
 	must(n.raft.Step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: new(other.ID()), Term: n.log.Hard().Term, Index: new(n.log.Last().Index)}))
-	if n.work(); committed || n.log.Hard().GetCommit() == n.log.Last().Index || n.matches().of(other.ID()) != n.log.Last().Index {
+	if n.work(); committed || n.log.Hard().GetCommit() == n.log.Last().Index || n.raft.matches().of(other.ID()) != n.log.Last().Index {
 		t.Error("members commit without the teller, or a learner's match is not kept")
 	}
 	n.roster = n.roster.Removing(other)
-	if n.configure(); len(n.raft.Status().Progress) != 2 {
+	if n.raft.configure(); len(n.raft.Status().Progress) != 2 {
 		t.Error("a member that was removed is still sent entries")
 	}
 }
@@ -135,9 +135,9 @@ func TestLibraryTakesASnapshotWithTheMembersThatItsReceiverPutsIn(t *testing.T) 
 // The group applies entries from the storage, perhaps long after it has acknowledged them.
 func TestLibraryKeepsEntriesThatWereAcknowledgedAndCampaignsBeforeTheyAreApplied(t *testing.T) {
 	n := bareLeader()
-	n.appendRoster(n.roster.Admitting(bareVoters[1]))
+	n.raft.appendRoster(n.roster.Admitting(bareVoters[1]))
 	n.work()
-	last := n.appendEntry(raftlog.EncodeProposal(1, 1, []byte("x")))
+	last := n.raft.appendEntry(raftlog.EncodeProposal(1, 1, []byte("x")))
 	n.work()
 	next := n.log.Base().Index + 1
 	for _, m := range n.toApply {
@@ -151,7 +151,7 @@ func TestLibraryKeepsEntriesThatWereAcknowledgedAndCampaignsBeforeTheyAreApplied
 	if _, _, proposal := raftlog.ProposalIn(n.log.Entry(last)); next != last+1 || string(proposal) != "x" {
 		t.Errorf("entries up to %d of %d were handed over, and the last has %q", next-1, last, proposal)
 	}
-	n.enterTerm(9)
+	n.raft.enterTerm(9)
 	n.work()
 	must(n.raft.Campaign())
 	if n.work(); n.raft.BasicStatus().Lead != n.self.ID() {
@@ -163,7 +163,7 @@ func TestLibraryTakesAHigherTermFromAResponseInItsOwnName(t *testing.T) {
 	for _, n := range []*bareNode{bareLeader(), newBareNode(bareVoters[1], quorum.FirstRoster(bareVoters...))} {
 		last := n.log.Last()
 		for _, term := range []uint64{3 * raftlog.LeapMin, raftlog.LeapMin} {
-			n.enterTerm(term)
+			n.raft.enterTerm(term)
 			n.work()
 			status := n.raft.BasicStatus()
 			if status.RaftState != raft.StateFollower || status.Lead != raft.None || n.log.Hard().GetTerm() != 3*raftlog.LeapMin || n.log.Hard().GetVote() != raft.None {

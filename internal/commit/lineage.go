@@ -3,8 +3,6 @@ package commit
 import (
 	"slices"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"emberline/internal/commit/raftlog"
 )
 
@@ -18,19 +16,11 @@ import (
 //
 // model/passed.pml checks these rules.
 
-// tickLeap makes that second entry.
+// tickLeap makes a second entry after a leap, since nothing is applied until one is committed; see raftlog.LeapIsNews.
 func (g *Group) tickLeap() {
-	if commit := g.log.Hard().GetCommit(); g.leading() && !g.handingOver() && commit == g.log.Last().Index && g.log.LeapIsNews(commit) {
-		g.appendEntry(nil)
+	if commit := g.log.Hard().GetCommit(); g.leading() && !g.leadership.handingOver() && commit == g.log.Last().Index && g.log.LeapIsNews(commit) {
+		g.raft.appendEntry(nil)
 		g.drain()
-	}
-}
-
-// hideCommit keeps a member from taking the entries before such a leap for committed while it lacks the leap itself.
-func (g *Group) hideCommit(m *pb.Message) {
-	reaches := m.GetType() == pb.MsgApp && m.GetIndex()+uint64(len(m.GetEntries())) >= m.GetCommit()
-	if m.GetCommit() > 0 && !reaches && g.log.LeapIsNews(min(g.raft.BasicStatus().GetCommit(), g.log.Last().Index)) {
-		m.Commit = nil
 	}
 }
 
@@ -42,25 +32,25 @@ type past struct {
 	Rosters []Roster // after the one that is known
 }
 
-func (g *Group) past() past {
-	return past{Lineage: g.log.LineageUpTo(g.log.Last().Index), Vouched: g.log.CommittedLeaps(), Rosters: g.log.InForce(g.roster)[1:]}
+func (r *recovery) past() past {
+	return past{Lineage: r.log.LineageUpTo(r.log.Last().Index), Vouched: r.log.CommittedLeaps(), Rosters: r.log.InForce(r.roster)[1:]}
 }
 
 // isPassedOver judges this log by a primary's fresh marker, whose log has all that is committed.
-func (g *Group) isPassedOver(marker testimony) bool {
-	return !g.log.Last().Before(marker.Last) || marker.past.Lineage.LacksAny(g.log.CommittedLeaps())
+func (r *recovery) isPassedOver(marker testimony) bool {
+	return !r.log.Last().Before(marker.Last) || marker.past.Lineage.LacksAny(r.log.CommittedLeaps())
 }
 
 // atOdds names the voter with the latest log, and those that vouch for a leap which it lacks, if any do.
 // Where a log can't name its leaps, the term up to which they are unknown stands for them.
-func (g *Group) atOdds(answers map[uint64]testimony) (latest Voter, others []Voter) {
+func (r *recovery) atOdds(answers map[uint64]testimony) (latest Voter, others []Voter) {
 	of := func(v Voter) testimony {
-		if v == g.self {
-			return testimony{answer{Term: g.log.Hard().GetTerm(), Last: g.log.Last()}, g.past()}
+		if v == r.self {
+			return testimony{answer{Term: r.log.Hard().GetTerm(), Last: r.log.Last()}, r.past()}
 		}
 		return answers[v.ID()]
 	}
-	members := append(slices.DeleteFunc(g.roster.Present(), func(v Voter) bool { _, answered := answers[v.ID()]; return !answered }), g.self)
+	members := append(slices.DeleteFunc(r.roster.Present(), func(v Voter) bool { _, answered := answers[v.ID()]; return !answered }), r.self)
 	latest = slices.MaxFunc(members, func(a, b Voter) int { return of(a).Last.Compare(of(b).Last) })
 	whole := of(latest)
 	return latest, slices.DeleteFunc(members, func(v Voter) bool {

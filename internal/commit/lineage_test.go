@@ -121,8 +121,8 @@ func TestVoterCountsAsRestoredUntilItsDiskVouchesForTheLeap(t *testing.T) {
 		}
 		return first != nil
 	})
-	if first.restart(); len(first.group.past().Vouched) != 1 {
-		t.Errorf("it vouches for %v", first.group.past().Vouched)
+	if first.restart(); len(first.group.recovery.past().Vouched) != 1 {
+		t.Errorf("it vouches for %v", first.group.recovery.past().Vouched)
 	}
 }
 

@@ -55,6 +55,8 @@ type heardReport struct {
 
 // A loss is the declaration in force at this voter, if any, and what the voters have reported.
 type loss struct {
+	*seat
+	reporter    reporter
 	lost        []Voter
 	until       time.Duration
 	forcedUntil time.Duration
@@ -63,51 +65,52 @@ type loss struct {
 
 // declare renews the declaration in force, or takes another once that has lapsed. One that
 // names nobody (restored.go) gives way to an administrator's.
-func (l *loss) declare(lost []Voter, now time.Duration) {
-	if !l.inForce(now) || len(l.lost) == 0 && !l.forced(now) || slices.Equal(lost, l.lost) {
-		l.lost, l.until = lost, now+declarationLasts
+func (l *loss) declare(lost []Voter) {
+	if !l.inForce() || len(l.lost) == 0 && !l.forced() || slices.Equal(lost, l.lost) {
+		l.lost, l.until = lost, l.clock.now+declarationLasts
 	}
 }
 
-func (l *loss) inForce(now time.Duration) bool { return now < l.until }
+func (l *loss) inForce() bool { return l.clock.now < l.until }
 
-func (l *loss) forced(now time.Duration) bool { return now < l.forcedUntil }
+func (l *loss) forced() bool { return l.clock.now < l.forcedUntil }
 
 // forces reports whether some voters need no arbiters. They must be all that remain, so there are no others.
-func (l *loss) forces(roster Roster, voters quorum.Set, now time.Duration) bool {
-	return l.forced(now) && !slices.ContainsFunc(roster.VotersBut(l.lost), func(v Voter) bool { return roster.Counts(v) && !voters(v.Key) })
+func (l *loss) forces(voters quorum.Set) bool {
+	return l.forced() && !slices.ContainsFunc(l.roster.VotersBut(l.lost), func(v Voter) bool { return l.roster.Counts(v) && !voters(v.Key) })
+}
+
+// force renews an administrator's word that the voters out of reach are not running.
+func (l *loss) force(lost []Voter) {
+	l.lost, l.until, l.forcedUntil = lost, l.clock.now+declarationLasts, l.clock.now+declarationLasts
 }
 
 func (g *Group) force(lost []Voter) {
-	l, now := &g.loss, g.clock.now
-	if !l.forced(now) {
+	if !g.loss.forced() {
 		if g.leader != raft.None {
 			return
 		}
-		g.restoration.pending, g.restoration.leaptTo = true, 0
+		g.restoration.begin()
 	}
-	l.lost, l.until, l.forcedUntil = lost, now+declarationLasts, now+declarationLasts
+	g.loss.force(lost)
 }
 
-func (l *loss) note(from uint64, r report, now time.Duration) {
-	if l.reports == nil {
-		l.reports = make(map[uint64]heardReport)
-	}
-	l.reports[from] = heardReport{r, now}
+func (l *loss) note(from uint64, r report) {
+	l.reports[from] = heardReport{r, l.clock.now}
 }
 
-func (l *loss) reportOf(v Voter, now time.Duration) (report, bool) {
+func (l *loss) reportOf(v Voter) (report, bool) {
 	r, heard := l.reports[v.ID()]
-	return r.report, heard && now-r.at < declarationLasts
+	return r.report, heard && l.clock.now-r.at < declarationLasts
 }
 
 // refusal says why the given voters can't be removed as lost, or returns "".
-func (l *loss) refusal(roster Roster, lost []Voter, now time.Duration) Refusal {
-	if why := tooFewRemain(roster, lost); why != "" {
+func (l *loss) refusal(lost []Voter) Refusal {
+	if why := tooFewRemain(l.roster, lost); why != "" {
 		return why
 	}
-	for _, v := range roster.VotersBut(lost) {
-		switch r, heard := l.reportOf(v, now); {
+	for _, v := range l.roster.VotersBut(lost) {
+		switch r, heard := l.reportOf(v); {
 		case !heard:
 			return Refusal(v.Name + " does not answer, and every remaining voter must; if it is lost too, name all the lost voters at once")
 		case r.Empty:
@@ -166,19 +169,20 @@ func (l *loss) keptBy(remaining, lost []Voter) bool {
 
 // Salvaging reports whether the host should take commits from any replica that has more,
 // and not only from voters.
-func (g *Group) Salvaging() bool {
-	return g.loss.inForce(g.clock.now) && g.leader == raft.None && (len(g.loss.lost) > 0 || g.majorityLacksPrimary())
+func (g *Group) Salvaging() bool { return g.loss.salvaging() }
+
+func (l *loss) salvaging() bool {
+	return l.inForce() && l.leader == raft.None && (len(l.lost) > 0 || l.majorityLacksPrimary())
 }
 
-// excused lists the voters that a poll may leave out just now.
-func (g *Group) excused() []Voter {
-	l, now := &g.loss, g.clock.now
-	remaining := g.roster.VotersBut(l.lost)
-	if !l.inForce(now) || !slices.Contains(remaining, g.self) || !l.forced(now) && l.refusal(g.roster, l.lost, now) != "" || l.delay(remaining) != "" {
+// excused lists the voters that a poll may leave out just now, given its answers so far.
+func (l *loss) excused(answers map[uint64]testimony) []Voter {
+	remaining := l.roster.VotersBut(l.lost)
+	if !l.inForce() || !slices.Contains(remaining, l.self) || !l.forced() && l.refusal(l.lost) != "" || l.delay(remaining) != "" {
 		return nil
 	}
 	for _, v := range remaining {
-		if a, answered := g.recovery.answers[v.ID()]; answered && a.Incarnation != l.reports[v.ID()].Incarnation {
+		if a, answered := answers[v.ID()]; answered && a.Incarnation != l.reports[v.ID()].Incarnation {
 			return nil // it has restarted, perhaps on another disk
 		}
 	}
@@ -194,51 +198,35 @@ type reporter struct {
 }
 
 func (g *Group) tickReport() {
-	p, now := &g.reporter, g.clock.now
-	if !g.loss.inForce(now) || now < p.dueAt {
+	if !g.loss.reportDue() {
 		return
 	}
-	p.dueAt = now + askEvery
-	commit := g.host.Commit()
-	if g.Salvaging() && (!p.saving || p.commit != commit) {
+	if g.loss.salvaging() && !g.loss.savingHistory() {
 		g.dropOverruled()
-		p.saving, p.commit, p.mark = true, commit, g.host.Save(g.log.SaveHard())
+		g.loss.saveHistory()
 	}
-	r := report{
-		Incarnation: g.recovery.incarnation,
-		Empty:       g.log.Empty(),
-		Old:         g.oldFolder && !g.recovery.held,
-		Settled:     now >= reconnectTime && p.saving && p.commit == commit && g.durable >= p.mark,
-		Led:         g.expectsPrimary(),
-		Commit:      commit,
-		Mark:        g.restoration.mark,
-	}
-	r.Offered, r.OfferedBy = g.offered()
-	if g.rosterKept() {
-		r.Voters = g.roster.Voters
-	}
-	g.loss.note(g.self.ID(), r, now)
-	g.broadcast(encodeMessage(kindReport, r))
+	r := report{Old: g.recovery.folderIsOld(), Led: g.restoration.expectsPrimary(), Mark: g.restoration.mark}
+	r.Offered, r.OfferedBy = g.restoration.offered()
+	g.loss.publish(r)
 }
 
-// ShowOvertaken gives the host the proposals that overlap some commits which it has just fetched. They may not be
-// known to be committed for a long time, and a snapshot may take their place.
-func (g *Group) ShowOvertaken(from, to bayou.CSN) {
-	for index := g.applied.Index + 1; index <= g.log.Last().Index; index++ {
-		if first, last, proposal := raftlog.ProposalIn(g.log.Entry(index)); first != 0 && first <= to && last >= from {
-			g.host.Overtaken(first, proposal)
-		}
-	}
+func (l *loss) reportDue() bool { return l.inForce() && l.clock.due(&l.reporter.dueAt, askEvery) }
+
+func (l *loss) savingHistory() bool { return l.reporter.saving && l.reporter.commit == l.host.Commit() }
+
+func (l *loss) saveHistory() {
+	l.reporter.saving, l.reporter.commit, l.reporter.mark = true, l.host.Commit(), l.host.Save(l.log.SaveHard())
 }
 
-// Proposals returns those in the log that have yet to be applied, and overlap some commits.
-func (g *Group) Proposals(from, to bayou.CSN) (proposals [][]byte) {
-	for index := g.applied.Index + 1; index <= g.log.Last().Index; index++ {
-		if first, last, proposal := raftlog.ProposalIn(g.log.Entry(index)); first != 0 && first <= to && last >= from {
-			proposals = append(proposals, proposal)
-		}
+// publish completes this voter's report, and sends it.
+func (l *loss) publish(r report) {
+	r.Incarnation, r.Empty, r.Commit = l.incarnation, l.log.Empty(), l.host.Commit()
+	r.Settled = l.clock.now >= reconnectTime && l.savingHistory() && l.durable >= l.reporter.mark
+	if l.rosterKept() {
+		r.Voters = l.roster.Voters
 	}
-	return proposals
+	l.note(l.self.ID(), r)
+	l.broadcast(encodeMessage(kindReport, r))
 }
 
 // dropOverruled cuts the log back to before the first proposal whose commit numbers went to
@@ -251,10 +239,28 @@ func (g *Group) dropOverruled() {
 			continue
 		}
 		g.logger.Warn("dropping proposals that other commits have overruled", "from_commit", first)
-		g.written = g.host.Save(g.log.Truncate(index))
+		g.save(g.log.Truncate(index))
 		// The library can't be told to forget entries, so this voter starts over.
-		g.oldFolder = g.oldFolder && !g.recovery.held
-		g.recoverAnew()
+		g.recoverAnew(g.recovery.folderIsOld())
 		return
 	}
+}
+
+// majorityLacksPrimary reports whether enough voters for an election say that they need one. Otherwise
+// the camps' commits may well be a primary's, which has their hashes too.
+func (l *loss) majorityLacksPrimary() bool {
+	leaderless := slices.DeleteFunc(slices.Clone(l.roster.Voters), func(v Voter) bool {
+		r, heard := l.reportOf(v)
+		return !heard || r.Led
+	})
+	_, enough := l.roster.Failover(quorum.SetOf(leaderless...))
+	return enough || l.roster.Suffices(quorum.SetOf(leaderless...))
+}
+
+// gatheringDelay says what the voters that report still have to fetch, or returns "".
+func (l *loss) gatheringDelay() string {
+	return l.delay(slices.DeleteFunc(l.roster.Members(), func(v Voter) bool {
+		_, heard := l.reportOf(v)
+		return !heard
+	}))
 }

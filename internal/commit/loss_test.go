@@ -83,15 +83,15 @@ func TestOnlyOneOfTwoRivalRemovalsSucceeds(t *testing.T) {
 				v.restart()
 			}
 		}
-		var errands [2]*Errand
+		var requests [2]*AdminRequest
 		for i, v := range rivals {
-			errands[i], _ = v.group.Begin(RemoveLost, rivals[1-i].Name)
+			requests[i], _ = v.group.admin.Begin(RemoveLost, rivals[1-i].Name)
 			c.run(c.upTo(askEvery))
 		}
 		c.run(20 * time.Second)
 		succeeded := 0
 		for i, v := range rivals {
-			if over, err := v.group.Outcome(errands[i]); over && err == nil {
+			if over, err := v.group.admin.Outcome(requests[i]); over && err == nil {
 				succeeded++
 			}
 		}
@@ -103,13 +103,13 @@ func TestOnlyOneOfTwoRivalRemovalsSucceeds(t *testing.T) {
 	}
 }
 
-// Both errands pass their checks, since all three voters run. Only the first leaves a majority.
+// Both requests pass their checks, since all three voters run. Only the first leaves a majority.
 func TestSecondRemovalIsJudgedByTheNewRoster(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	primary, followers := c.settle()
-	first, _ := primary.group.Begin(RemoveLost, followers[0].Name)
+	first, _ := primary.group.admin.Begin(RemoveLost, followers[0].Name)
 	wantRefusal(t, primary.ask(RemoveLost, followers[1].Name), "no majority")
-	if over, err := primary.group.Outcome(first); !over || err != nil {
+	if over, err := primary.group.admin.Outcome(first); !over || err != nil {
 		t.Errorf("the first removal: %t, %v", over, err)
 	}
 }
@@ -122,7 +122,7 @@ func stalledPair(t *testing.T) (c *cluster, asking, other *voter) {
 	lost.crash()
 	remaining[0].restart()
 	c.run(2 * reconnectTime)
-	if _, err := remaining[0].group.Begin(RemoveLost, lost.Name); err != nil {
+	if _, err := remaining[0].group.admin.Begin(RemoveLost, lost.Name); err != nil {
 		t.Fatal(err)
 	}
 	return c, remaining[0], remaining[1]
@@ -140,9 +140,9 @@ func TestNobodyIsExcusedUntilFetchedCommitsAreDurable(t *testing.T) {
 
 func TestReportFromAnEndedRunExcusesNobody(t *testing.T) {
 	c, asking, other := stalledPair(t)
-	c.await("the reports", func() bool { return asking.group.excused() != nil })
+	c.await("the reports", func() bool { return asking.group.recovery.excused() != nil })
 	asking.group.recovery.answers[other.ID()] = testimony{answer: answer{Incarnation: other.group.recovery.incarnation + 1}}
-	if asking.group.excused() != nil {
+	if asking.group.recovery.excused() != nil {
 		t.Error("an answer from another run was taken on the strength of this run's report")
 	}
 }

@@ -14,13 +14,13 @@ import (
 // ask runs an errand at v to its end.
 func (v *voter) ask(op Op, name string) error {
 	v.t.Helper()
-	e, err := v.group.Begin(op, name)
+	e, err := v.group.admin.Begin(op, name)
 	if err != nil {
 		return err
 	}
-	defer v.group.End(e)
+	defer v.group.admin.End(e)
 	v.await("the end of an errand", func() (over bool) {
-		over, err = v.group.Outcome(e)
+		over, err = v.group.admin.Outcome(e)
 		return over
 	})
 	return err
@@ -197,7 +197,7 @@ func TestPromotionThatOnlyTheLearnerHoldsIsDropped(t *testing.T) {
 	c.run(time.Second)
 	first.diskFrozen = true
 	last := second.group.log.Last()
-	if _, err := first.group.Begin(Promote, second.Name); err != nil {
+	if _, err := first.group.admin.Begin(Promote, second.Name); err != nil {
 		t.Fatal(err)
 	}
 	c.await("the proposal", func() bool { return last.Before(second.group.log.Last()) })
@@ -209,7 +209,7 @@ func TestPromotionThatOnlyTheLearnerHoldsIsDropped(t *testing.T) {
 func TestNobodyCountsByARosterThatIsNotKept(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	primary, followers := c.settle()
-	if _, err := followers[1].group.Begin(Remove, followers[0].Name); err != nil {
+	if _, err := followers[1].group.admin.Begin(Remove, followers[0].Name); err != nil {
 		t.Fatal(err)
 	}
 	c.await("the removal to commit", func() bool { return !primary.group.roster.Has(followers[0].Voter) })
@@ -251,7 +251,7 @@ func TestRefusalMustStandUnderOnePrimary(t *testing.T) {
 	leaving, slow := others[0], others[1]
 	slow.paused = true
 	c.run(2 * fitSilenceMax)
-	e, err := leaving.group.Begin(Remove, leaving.Name)
+	e, err := leaving.group.admin.Begin(Remove, leaving.Name)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -264,7 +264,7 @@ func TestRefusalMustStandUnderOnePrimary(t *testing.T) {
 	c.run(refusalPatience / 3)
 	slow.paused = false
 	c.await("the end of the errand", func() (over bool) {
-		over, err = leaving.group.Outcome(e)
+		over, err = leaving.group.admin.Outcome(e)
 		return over
 	})
 	if err != nil {

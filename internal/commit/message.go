@@ -129,7 +129,7 @@ func (g *Group) dispatch(from uint64, msg []byte) error {
 		if err := raftlog.Unmarshal(body[n:], m); err != nil {
 			return err
 		}
-		if err := g.checkForm(from, m); err != nil {
+		if err := checkForm(from, g.self.ID(), m); err != nil {
 			return fmt.Errorf("%v: %w", m.GetType(), err)
 		}
 		return g.stepRaft(m, epoch)
@@ -146,21 +146,21 @@ func (g *Group) dispatch(from uint64, msg []byte) error {
 		}
 		g.stepAnswer(from, t)
 	case kindRequest:
-		return decoded(body, func(q request) { g.stepRequest(from, q) })
+		return decoded(body, func(q request) { g.admin.stepRequest(from, q) })
 	case kindRefusal:
-		return decoded(body, g.stepRefusal)
+		return decoded(body, g.admin.stepRefusal)
 	case kindDeclaration:
-		return decoded(body, func(lost []Voter) { g.loss.declare(lost, g.clock.now) })
+		return decoded(body, func(lost []Voter) { g.loss.declare(lost) })
 	case kindForce:
 		return decoded(body, g.force)
 	case kindReport:
-		return decoded(body, func(r report) { g.loss.note(from, r, g.clock.now) })
+		return decoded(body, func(r report) { g.loss.note(from, r) })
 	case kindCamps:
 		return decoded(body, func(camps []arbiter.Contact) { g.panel.Report(from, camps) })
 	case kindQuestion:
-		return decoded(body, func(q arbiter.Question) { g.stepQuestion(from, q) })
+		return decoded(body, func(q arbiter.Question) { g.inquiry.stepQuestion(from, q, g.Current()) })
 	case kindReply:
-		return decoded(body, g.stepReply)
+		return decoded(body, g.inquiry.stepReply)
 	case kindStartOver:
 		g.stepStartOver(from)
 	default:
@@ -170,8 +170,8 @@ func (g *Group) dispatch(from uint64, msg []byte) error {
 }
 
 // checkForm refuses what no voter would send. The library trusts its peers, and panics.
-func (g *Group) checkForm(from uint64, m *pb.Message) error {
-	if m.GetFrom() != from || m.GetTo() != g.self.ID() {
+func checkForm(from, to uint64, m *pb.Message) error {
+	if m.GetFrom() != from || m.GetTo() != to {
 		return fmt.Errorf("addressed from %x to %x", m.GetFrom(), m.GetTo())
 	}
 	if m.GetTerm() == 0 || m.GetTerm() > raftlog.CounterMax {

@@ -9,7 +9,6 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/commit/arbiter"
-	"emberline/internal/commit/quorum"
 	"emberline/internal/commit/raftlog"
 	"emberline/internal/store"
 )
@@ -41,6 +40,9 @@ const gatherAfter = 2 * time.Second
 
 // A restoration is what a voter knows of its folder's past.
 type restoration struct {
+	*seat
+	loss *loss
+
 	mark      bayou.Point // it once had the commits up to here
 	pending   bool        // it has not caught up with a primary since the folder went back
 	successor bool        // it has taken the key over from another machine, which may yet go on with the arbiters
@@ -56,6 +58,21 @@ type restoration struct {
 	freeAt time.Duration // since when it has had no primary, though it could take part in an election
 }
 
+func newRestoration(s *seat, loss *loss, cfg Config) *restoration {
+	r := &restoration{seat: s, loss: loss, mark: cfg.Mark, started: cfg.Started, successor: cfg.Successor, commit: s.host.Commit()}
+	r.pending = cfg.Restored || s.log.Empty() || r.shortOfMark()
+	return r
+}
+
+// begin has the voter count as one that has just been restored.
+func (r *restoration) begin() { r.pending, r.leaptTo = true, 0 }
+
+// awaitDisk has it count as restored at least until the changes so far are durable.
+func (r *restoration) awaitDisk() { r.leapSaved = r.written }
+
+// noteDoubt notes the leader of a term whose log contradicts this one. Zeros end the doubt.
+func (r *restoration) noteDoubt(leader, term uint64) { r.doubted, r.doubtedTerm = leader, term }
+
 // Restored reports whether the host must still set Config.Restored at the next start.
 func (g *Group) Restored() bool { return g.restoration.pending }
 
@@ -64,50 +81,52 @@ func (g *Group) Successor() bool { return g.restoration.successor }
 
 // noteSuccession ends a successor's abstention, without which the other office would not have to ask the arbiters. The
 // machine that it replaces can't go on with those if no office can, or once a leader has committed without either's vote.
-func (g *Group) noteSuccession() {
-	if r := &g.restoration; r.successor && g.recovery.held {
-		alone := slices.ContainsFunc(g.log.InForce(g.roster), func(r Roster) bool { return r.TwoOffices() || r.Alone() })
-		r.successor = alone && g.log.TermAt(g.log.Hard().GetCommit()) < g.term
+func (r *restoration) noteSuccession(floorHeld bool) {
+	if r.successor && floorHeld {
+		alone := slices.ContainsFunc(r.log.InForce(r.roster), func(r Roster) bool { return r.TwoOffices() || r.Alone() })
+		r.successor = alone && r.log.TermAt(r.log.Hard().GetCommit()) < r.term
 	}
 }
 
 // mayBeTwin reports whether this voter abstains for that reason.
-func (g *Group) mayBeTwin() bool {
-	return g.restoration.successor && (g.roster.TwoOffices() || g.roster.Alone())
+func (r *restoration) mayBeTwin() bool {
+	return r.successor && (r.roster.TwoOffices() || r.roster.Alone())
 }
 
-// isOutrun reports whether this log is the latest of those that count, and yet others have commits beyond it. Then voters
+// noteOutrun has the voter count as restored if its log is the latest of those that count, and yet others have commits beyond it. Then voters
 // that went on alone have all gone back in time.
-func (g *Group) isOutrun() bool {
-	_, elsewhere := g.panel.Highest(g.roster.Arbiters, func(r arbiter.Reply) uint64 { return uint64(r.View.Commit) })
-	for _, v := range g.roster.VotersBut(g.roster.Present()) {
-		elsewhere = max(elsewhere, uint64(g.host.CommitAt(v)))
+func (r *restoration) noteOutrun(floor raftlog.Position, panel *arbiter.Panel) {
+	_, elsewhere := panel.Highest(r.roster.Arbiters, func(r arbiter.Reply) uint64 { return uint64(r.View.Commit) })
+	for _, v := range r.roster.VotersBut(r.roster.Present()) {
+		elsewhere = max(elsewhere, uint64(r.host.CommitAt(v)))
 	}
-	last := g.log.Last()
-	return !last.Before(g.recovery.floor.last) && bayou.CSN(elsewhere) > max(g.log.LastCSN(last.Index), g.restoration.commit)
+	last := r.log.Last()
+	r.pending = r.pending || !last.Before(floor) && bayou.CSN(elsewhere) > max(r.log.LastCSN(last.Index), r.commit)
 }
 
 // Whole reports whether this voter's folder is as good as any other voter's, as far as it knows.
-func (g *Group) Whole() bool { return !g.restoration.pending && !g.shortOfMark() && !g.log.Empty() }
+func (g *Group) Whole() bool {
+	return !g.restoration.pending && !g.restoration.shortOfMark() && !g.log.Empty()
+}
 
 // mayElect reports whether this voter's past lets it help a candidate, which may be itself.
-func (g *Group) mayElect(candidate uint64) bool {
+func (r *restoration) mayElect(candidate uint64) bool {
 	// Where voters have gone on alone, one of them must be intact, and lead.
-	if (g.mayBeTwin() || g.restoration.pending && g.roster.Alone() && candidate == g.self.ID()) && !g.loss.forced(g.clock.now) {
+	if (r.mayBeTwin() || r.pending && r.roster.Alone() && candidate == r.self.ID()) && !r.loss.forced() {
 		return false
 	}
-	if g.shortOfMark() || !g.restoration.pending {
-		return !g.shortOfMark()
+	if r.shortOfMark() || !r.pending {
+		return !r.shortOfMark()
 	}
-	v, _ := g.roster.WithID(candidate)
-	_, reported := g.loss.reportOf(v, g.clock.now)
-	return reported && g.gathered() && g.restoration.leaptTo != 0
+	v, _ := r.roster.WithID(candidate)
+	_, reported := r.loss.reportOf(v)
+	return reported && r.gathered() && r.leaptTo != 0
 }
 
 // gathered reports whether the voters in reach have fetched all that there is to fetch.
-func (g *Group) gathered() bool {
-	allHeard := g.clock.now-g.restoration.ledAt >= gatherAfter+declarationLasts // that are in reach
-	return allHeard && g.gatheringDelay() == ""
+func (r *restoration) gathered() bool {
+	allHeard := r.clock.now-r.ledAt >= gatherAfter+declarationLasts // that are in reach
+	return allHeard && r.loss.gatheringDelay() == ""
 }
 
 const (
@@ -115,71 +134,58 @@ const (
 	leapSecondsMax = 1 << 33 // in the year 2242, which leaves terms far below counterMax
 )
 
-// leap takes the term from the time, so that it is beyond those of every earlier restore. Chance keeps
-// it apart from them even if the clock is wrong. It would depose a primary, so it comes last.
-func (g *Group) leap() {
-	seconds := uint64(min(max(g.restoration.started.Unix(), 0), leapSecondsMax))
-	term := max(g.term, seconds*termsPerSecond) + raftlog.LeapMin + g.rand.Uint64N(termsPerSecond)
-	g.restoration.leaptTo = term
-	g.enterTerm(term)
-	g.drain()
-	g.restoration.leapSaved = g.written
+// chooseLeap takes the term from the time, so that it is beyond those of every earlier restore. Chance keeps
+// it apart from them even if the clock is wrong.
+func (r *restoration) chooseLeap() uint64 {
+	seconds := uint64(min(max(r.started.Unix(), 0), leapSecondsMax))
+	r.leaptTo = max(r.term, seconds*termsPerSecond) + raftlog.LeapMin + r.rand.Uint64N(termsPerSecond)
+	return r.leaptTo
 }
 
-// enterTerm makes up a message, since the library takes a term only from one. It ignores a term that is not higher than its own.
-func (g *Group) enterTerm(term uint64) {
-	must(g.raft.Step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(g.self.ID()), To: new(g.self.ID()), Term: &term}))
+// leap enters such a term. It would depose a primary, so it comes last.
+func (g *Group) leap() {
+	g.raft.enterTerm(g.restoration.chooseLeap())
+	g.drain()
+	g.restoration.awaitDisk()
 }
 
 // inheritsLeap reports whether the term is a leap beyond the log's, and none of this voter's choosing. It may then
 // have come from a learner or a snapshot that a restore has passed over, and the terms after it may have been used.
-func (g *Group) inheritsLeap() bool {
-	return g.term-g.log.Last().Term >= raftlog.LeapMin && g.term != g.restoration.leaptTo
+func (r *restoration) inheritsLeap() bool {
+	return r.term-r.log.Last().Term >= raftlog.LeapMin && r.term != r.leaptTo
 }
 
-func (g *Group) shortOfMark() bool { return g.host.Commit() < g.restoration.mark.Commit }
+func (r *restoration) shortOfMark() bool { return r.host.Commit() < r.mark.Commit }
 
-func (g *Group) tickRestoration() {
-	r, now := &g.restoration, g.clock.now
-	if g.leader != raft.None || g.recovering() {
+// tick lets time pass, and reports whether it is time to leap.
+func (r *restoration) tick(recovering, current bool) bool {
+	now := r.clock.now
+	if r.leader != raft.None || recovering {
 		r.freeAt = now
 	}
 	switch {
-	case g.leader != raft.None:
-		r.pending, r.ledAt = r.pending && (!g.Current() || g.durable < r.leapSaved), now
-	case g.recovering() || !g.Seated() || !r.pending && !g.shortOfMark():
+	case r.leader != raft.None:
+		r.pending, r.ledAt = r.pending && (!current || r.durable < r.leapSaved), now
+	case recovering || !r.Seated() || !r.pending && !r.shortOfMark():
 		r.ledAt = now
-	case now-r.ledAt >= gatherAfter && now >= g.reporter.dueAt:
+	case now-r.ledAt >= gatherAfter && now >= r.loss.reporter.dueAt:
 		r.pending = true
-		g.loss.declare(nil, now)
-		g.broadcast(encodeMessage(kindDeclaration, []Voter{}))
+		r.loss.declare(nil)
+		r.broadcast(encodeMessage(kindDeclaration, []Voter{}))
 	}
-	if r.pending && r.leaptTo == 0 && g.roster.Votes(g.self) && g.Salvaging() && g.gathered() {
-		g.leap()
-	}
+	return r.pending && r.leaptTo == 0 && r.roster.Votes(r.self) && r.loss.salvaging() && r.gathered()
 }
 
 // expectsPrimary reports whether this voter has a primary, or has yet to give an election its time.
-func (g *Group) expectsPrimary() bool {
-	return g.leader != raft.None || g.clock.now-g.restoration.freeAt < gatherAfter
-}
-
-// majorityLacksPrimary reports whether enough voters for an election say that they need one. Otherwise
-// the camps' commits may well be a primary's, which has their hashes too.
-func (g *Group) majorityLacksPrimary() bool {
-	leaderless := slices.DeleteFunc(slices.Clone(g.roster.Voters), func(v Voter) bool {
-		r, heard := g.loss.reportOf(v, g.clock.now)
-		return !heard || r.Led
-	})
-	_, enough := g.roster.Failover(quorum.SetOf(leaderless...))
-	return enough || g.roster.Suffices(quorum.SetOf(leaderless...))
+func (r *restoration) expectsPrimary() bool {
+	return r.leader != raft.None || r.clock.now-r.freeAt < gatherAfter
 }
 
 // offered returns the highest commit that this voter knows to have been made, and who vouches for it.
-func (g *Group) offered() (bayou.CSN, string) {
-	commit, by := g.host.Offered()
-	if g.shortOfMark() && commit < g.restoration.mark.Commit {
-		return g.restoration.mark.Commit, "the mark of " + g.self.Name
+func (r *restoration) offered() (bayou.CSN, string) {
+	commit, by := r.host.Offered()
+	if r.shortOfMark() && commit < r.mark.Commit {
+		return r.mark.Commit, "the mark of " + r.self.Name
 	}
 	return commit, by
 }
@@ -188,43 +194,27 @@ func (g *Group) offered() (bayou.CSN, string) {
 // to the digest of one is that commit, whichever primary made it, and the host may take it for that.
 func (g *Group) Marks() (marks []bayou.Point) {
 	for _, v := range g.roster.Members() {
-		if r, heard := g.loss.reportOf(v, g.clock.now); heard && r.Mark.Commit > g.host.Commit() {
+		if r, heard := g.loss.reportOf(v); heard && r.Mark.Commit > g.host.Commit() {
 			marks = append(marks, r.Mark)
 		}
 	}
 	return marks
 }
 
-// withholds reports whether a message would bring entries to a member that lacks commits which no entry has.
-func (g *Group) withholds(m *pb.Message) bool {
-	if g.unlogged == 0 || m.GetType() != pb.MsgApp && m.GetType() != pb.MsgSnap {
-		return false
-	}
-	member, _ := g.roster.WithID(m.GetTo())
-	return g.host.CommitAt(member) < g.unlogged
-}
-
-// isFromLearnerAhead reports whether a learner claims entries beyond this leader's log. Restored
-// voters have forgotten those, and since nobody polls a learner, they use the places again.
-func (g *Group) isFromLearnerAhead(m *pb.Message) bool {
-	from, _ := g.roster.WithID(m.GetFrom())
-	return g.leading() && m.GetTerm() == g.term && m.GetType() == pb.MsgAppResp && m.GetIndex() > g.log.Last().Index && !g.roster.Counts(from)
-}
-
-// isAstray reports whether a leader's log.Contradicts this member's as Raft never lets it. Then one of the two
+// isAstray reports whether a leader's log contradicts this member's as Raft never lets it. Then one of the two
 // is a log that restored voters have forgotten: a learner's that was away, or one from a backup that they did not use.
-func (g *Group) isAstray(m *pb.Message) bool {
-	if m.GetTerm() < g.term {
+func (r *restoration) isAstray(m *pb.Message) bool {
+	if m.GetTerm() < r.term {
 		return false
 	}
-	known := m.GetTerm() == g.restoration.doubtedTerm
+	known := m.GetTerm() == r.doubtedTerm
 	switch m.GetType() {
 	case pb.MsgHeartbeat:
 		return known
 	case pb.MsgSnap:
-		return known || g.log.RulesOutSnapshot(m.GetSnapshot())
+		return known || r.log.RulesOutSnapshot(m.GetSnapshot())
 	case pb.MsgApp:
-		return known || g.log.RulesOut(raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}) || slices.ContainsFunc(m.GetEntries(), g.log.Contradicts)
+		return known || r.log.RulesOut(raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}) || slices.ContainsFunc(m.GetEntries(), r.log.Contradicts)
 	}
 	return false
 }
@@ -236,11 +226,11 @@ func (g *Group) doubt(leader, term uint64) {
 		g.startOver(term)
 		return
 	}
-	g.restoration.doubted, g.restoration.doubtedTerm = leader, term
-	g.sendPoll(leader)
+	g.restoration.noteDoubt(leader, term)
+	g.recovery.sendPoll(leader)
 }
 
-func (g *Group) doubting() bool { return g.restoration.doubtedTerm >= max(g.term, 1) }
+func (r *restoration) doubting() bool { return r.doubtedTerm >= max(r.term, 1) }
 
 func (g *Group) stepStartOver(from uint64) {
 	if from == g.leader && !g.roster.Counts(g.self) {
@@ -252,23 +242,16 @@ func (g *Group) stepStartOver(from uint64) {
 // It takes the leader's term, since to go on from a forgotten one would use those after it again.
 func (g *Group) startOver(term uint64) {
 	g.logger.Warn("dropping the group's log, which the voters have forgotten in a restore")
-	g.written = g.host.Save(g.log.Rewind(g.roster, term))
-	g.recoverAnew()
-	g.applied, g.appliable, g.wanted = g.log.Base(), 0, 0
-	g.restoration.pending, g.restoration.leaptTo, g.restoration.doubtedTerm, g.oldFolder = true, 0, 0, true
+	g.save(g.log.Rewind(g.roster, term))
+	g.recoverAnew(true)
+	g.applier.rewind()
+	g.restoration.begin()
+	g.restoration.noteDoubt(raft.None, 0)
 }
 
 // recoverAnew leaves Raft, as a new incarnation.
-func (g *Group) recoverAnew() {
-	g.raft, g.unsaved, g.recovery = nil, nil, newRecovery(g.rand.Uint64())
-	g.leader, g.role = raft.None, raft.StateFollower
+func (g *Group) recoverAnew(oldFolder bool) {
+	g.reincarnate()
+	g.raft, g.unsaved, g.recovery = nil, nil, newRecovery(g.seat, g.panel, g.loss, oldFolder)
 	g.panel.Forget()
-}
-
-// gatheringDelay says what the voters that report still have to fetch, or returns "".
-func (g *Group) gatheringDelay() string {
-	return g.loss.delay(slices.DeleteFunc(g.roster.Members(), func(v Voter) bool {
-		_, heard := g.loss.reportOf(v, g.clock.now)
-		return !heard
-	}))
 }

@@ -292,7 +292,7 @@ func restoreBehindLearner(t *testing.T, elections int) (c *cluster, learner *vot
 		v.start()
 	}
 	c.await("a longer log", func() bool {
-		return c.primary() != nil && c.primary().group.applied.Index > learner.group.log.Last().Index+2*inFlightMax
+		return c.primary() != nil && c.primary().group.applier.applied.Index > learner.group.log.Last().Index+2*inFlightMax
 	})
 	return c, learner
 }
@@ -311,7 +311,7 @@ func TestLearnerThatMissedARestoreFollowsInAQuietCluster(t *testing.T) {
 	c.proposing, learner.noFetching = false, false
 	c.await("the learner", func() bool {
 		clear(c.terms) // it has applied other entries in these places
-		return c.primary() != nil && learner.group.applied == c.primary().group.log.Last()
+		return c.primary() != nil && learner.group.applier.applied == c.primary().group.log.Last()
 	})
 	c.proposing = true
 	c.settle()
@@ -336,7 +336,7 @@ func TestLearnerThatMissedARestoreAndAnElectionKeepsNoProposalOfThePast(t *testi
 	stale := learner.group.log.Last().Index
 	learner.cache.history = slices.Clone(c.commits) // or it would apply that proposal, and the harness would end the test
 	learner.comeBack()
-	c.await("the learner", func() bool { return learner.group.applied.Index > stale })
+	c.await("the learner", func() bool { return learner.group.applier.applied.Index > stale })
 	if !bytes.Equal(learner.group.log.Entry(stale).GetData(), c.primary().group.log.Entry(stale).GetData()) {
 		t.Error("the learner takes a proposal for committed that the voters have forgotten")
 	}
@@ -440,8 +440,8 @@ func TestVoterFromABackupThatARestoreHasPassedOverCatchesUp(t *testing.T) {
 				for end := c.now + 10*time.Second; c.now < end; c.run(simStep) {
 					clear(c.terms) // it has applied other entries in these places
 				}
-				if old.group.applied != c.primary().group.log.Last() {
-					t.Fatalf("%v forgotten, %v since: it has applied %+v of %+v", forgotten, since, old.group.applied, c.primary().group.log.Last())
+				if old.group.applier.applied != c.primary().group.log.Last() {
+					t.Fatalf("%v forgotten, %v since: it has applied %+v of %+v", forgotten, since, old.group.applier.applied, c.primary().group.log.Last())
 				}
 				c.proposing = true
 				c.primary().crash()
@@ -609,7 +609,7 @@ func TestRestoredVoterWaitsForACampThoughItsCommitsAreProposed(t *testing.T) {
 		restored.restore(backup)
 		restored.camp, restored.campDelay = slices.Clone(c.commits), c.now+time.Hour
 		deposed.cut(false, restored)
-		if _, err := deposed.group.Begin(RemoveLost, lost.Name); err != nil {
+		if _, err := deposed.group.admin.Begin(RemoveLost, lost.Name); err != nil {
 			t.Fatal(err)
 		}
 		c.run(time.Minute)

@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"emberline/internal/commit/quorum"
@@ -18,8 +17,15 @@ import (
 // vote, acknowledges an entry or answers a heartbeat when a quorum has.
 const teller = 1<<63 + 1 // beyond every Voter.ID
 
-// A tally is what a candidate or a leader has counted since it last asked for votes.
+// A tally counts votes and acknowledgements for a candidate or a leader.
 type tally struct {
+	*seat
+	decided Roster // the last in this log that is known to be
+	ballot
+}
+
+// A ballot is what has been counted since this voter last asked for votes.
+type ballot struct {
 	from    Roster      // the oldest that it counts by
 	request *pb.Message // for the votes
 	askedAt time.Duration
@@ -34,40 +40,81 @@ type tally struct {
 }
 
 // inForce returns the rosters that a candidate or leader counts by.
-func (g *Group) inForce() quorum.Joint { return g.log.InForce(g.tally.from) }
+func (t *tally) inForce() quorum.Joint { return t.log.InForce(t.from) }
+
+// askForVotes sends the library's request to the voters of every roster that may be in force.
+func (t *tally) askForVotes(m *pb.Message) {
+	now := t.clock.now
+	t.ballot = ballot{from: t.roster, request: m, askedAt: now, ackedAt: now, votes: []Voter{t.self}, kept: map[uint64]uint64{}, heardAt: map[uint64]time.Duration{}}
+	for _, v := range t.roster.Members() {
+		if v != t.self && slices.ContainsFunc(t.inForce(), func(r Roster) bool { return r.Votes(v) }) {
+			request := proto.CloneOf(m)
+			request.To = new(v.ID())
+			t.send(v.ID(), encodeRaft(request, t.from.Epoch))
+		}
+	}
+}
+
+func (t *tally) voters() quorum.Set { return quorum.SetOf(t.votes...) }
+
+func (t *tally) noteRival(m *pb.Message) {
+	t.split = t.split || m.GetType() == pb.MsgVote && m.GetTerm() == t.term
+}
+
+func (t *tally) noteDecided(r Roster) { t.decided = r }
+
+func (t *tally) noteAnswered() { t.answeredAt = t.clock.now }
+
+// silence returns how long this leader has not heard from a member.
+func (t *tally) silence(member trust.KeyID) time.Duration {
+	return t.clock.now - max(t.heardAt[idOf(member)], t.askedAt)
+}
+
+// advance reports whether a quorum holds more than the teller has acknowledged.
+func (t *tally) advance(held matches) bool {
+	keepers := func(key trust.KeyID) bool { return key == t.self.Key || t.kept[idOf(key)] >= t.decided.Epoch }
+	if t.decided.Epoch > t.from.Epoch && t.rosterKept() && t.decided.Suffices(keepers) {
+		t.from = t.decided
+	}
+	joint, before := t.inForce(), t.acked
+	for _, m := range held {
+		if m.index > t.acked && joint.Suffices(held.holding(m.index)) {
+			t.acked, t.ackedAt = m.index, t.clock.now
+		}
+	}
+	return t.acked > before
+}
+
+// stuck reports whether an entry of this term has long waited for a quorum, and returns those who hold it.
+func (t *tally) stuck(held matches, termStart uint64) (holders quorum.Set, stuck bool) {
+	if holders = held.holding(max(t.acked+1, termStart)); !holders(t.self.Key) {
+		t.ackedAt = t.clock.now
+	}
+	return holders, t.clock.now-t.ackedAt >= stuckAfter
+}
 
 // tell takes the library's message to the teller.
 func (g *Group) tell(m *pb.Message) {
-	t, now := &g.tally, g.clock.now
 	switch m.GetType() {
 	case pb.MsgPreVote, pb.MsgVote:
-		*t = tally{from: g.roster, request: m, askedAt: now, ackedAt: now, votes: []Voter{g.self}, kept: map[uint64]uint64{}, heardAt: map[uint64]time.Duration{}}
-		for _, v := range g.roster.Members() {
-			if v != g.self && slices.ContainsFunc(g.inForce(), func(r Roster) bool { return r.Votes(v) }) {
-				request := proto.CloneOf(m)
-				request.To = new(v.ID())
-				g.send(v.ID(), encodeRaft(request, t.from.Epoch))
-			}
-		}
+		g.tally.askForVotes(m)
 	case pb.MsgHeartbeat:
-		heard := func(key trust.KeyID) bool { return key == g.self.Key || g.heardAt[idOf(key)] > t.answeredAt }
-		if g.roster.Counts(g.self) && (g.inForce().Suffices(heard) || g.awaitsArbiters(heard)) {
-			t.answeredAt = now
-			g.stepTeller(pb.MsgHeartbeatResp, m.GetTerm(), 0)
+		heard := func(key trust.KeyID) bool {
+			return key == g.self.Key || g.leadership.heardAt[idOf(key)] > g.tally.answeredAt
+		}
+		if g.roster.Counts(g.self) && (g.tally.inForce().Suffices(heard) || g.failover.awaitsArbiters(heard)) {
+			g.tally.noteAnswered()
+			g.raft.stepTeller(pb.MsgHeartbeatResp, m.GetTerm(), 0)
 		}
 	}
-}
-
-func (g *Group) stepTeller(kind pb.MessageType, term, index uint64) {
-	must(g.raft.Step(&pb.Message{Type: &kind, From: new(uint64(teller)), To: new(g.self.ID()), Term: &term, Index: &index}))
 }
 
 // note takes a member's response, and the epoch of the roster that it has kept.
-func (t *tally) note(from Voter, m *pb.Message, epoch uint64, now time.Duration) {
+func (t *tally) note(from Voter, m *pb.Message, epoch uint64) {
 	if t.request == nil || m.GetTerm() != t.request.GetTerm() {
 		return
 	}
-	t.kept[from.ID()], t.heardAt[from.ID()] = epoch, now
+	t.kept[from.ID()], t.heardAt[from.ID()] = epoch, t.clock.now
 	if m.GetType() == t.responseType() && !m.GetReject() && !slices.Contains(t.votes, from) {
 		t.votes = append(t.votes, from)
 	}
@@ -82,26 +129,15 @@ func (t *tally) responseType() pb.MessageType {
 
 // count has the teller do what a quorum has done.
 func (g *Group) count() {
-	switch t := &g.tally; g.role {
+	switch t := g.tally; g.role {
 	case raft.StatePreCandidate, raft.StateCandidate:
-		if votes := quorum.SetOf(t.votes...); g.inForce().Suffices(votes) || g.electedByArbiters(votes) {
-			g.stepTeller(t.responseType(), t.request.GetTerm(), 0)
+		if votes := t.voters(); g.tally.inForce().Suffices(votes) || g.failover.electedByArbiters(votes) {
+			g.raft.stepTeller(t.responseType(), t.request.GetTerm(), 0)
 		}
 	case raft.StateLeader:
 		g.countFailover()
-		keptDue := func(key trust.KeyID) bool { return key == g.self.Key || t.kept[idOf(key)] >= g.rosterDue.Epoch }
-		if g.rosterDue.Epoch > t.from.Epoch && g.rosterKept() && g.rosterDue.Suffices(keptDue) {
-			t.from = g.rosterDue
-		}
-		matches, joint, acked := g.matches(), g.inForce(), t.acked
-		for _, m := range matches {
-			if m.index > acked && joint.Suffices(matches.holding(m.index)) {
-				acked = m.index
-			}
-		}
-		if acked > t.acked {
-			t.acked, t.ackedAt = acked, g.clock.now
-			g.stepTeller(pb.MsgAppResp, g.term, acked)
+		if t.advance(g.raft.matches()) {
+			g.raft.stepTeller(pb.MsgAppResp, g.term, t.acked)
 		}
 	}
 }
@@ -111,13 +147,6 @@ type (
 	match   struct{ member, index uint64 }
 	matches []match
 )
-
-func (g *Group) matches() (all matches) {
-	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		all = append(all, match{id, progress.Match})
-	})
-	return all
-}
 
 func (all matches) of(member uint64) uint64 {
 	if i := slices.IndexFunc(all, func(m match) bool { return m.member == member }); i >= 0 {

@@ -112,19 +112,19 @@ func (n *Node) ChangeGroup(ctx context.Context, op commit.Op, name string) error
 
 func (sh *shell) changeGroup(ctx context.Context, op commit.Op, name string) error {
 	var group *commit.Group
-	var errand *commit.Errand
+	var request *commit.AdminRequest
 	if err := sh.call(func(*replica.Service) (err error) {
 		if group, err = (replica.Reporter{Replica: sh.replica}).Group(); err == nil {
-			errand, err = group.Begin(op, name)
+			request, err = group.Admin().Begin(op, name)
 		}
 		return err
 	}); err != nil {
 		return err
 	}
-	defer sh.step(replica.Call(func(*replica.Service) error { group.End(errand); return nil }))
-	err := sh.poll(ctx, func(replica.Reporter) (bool, error) { return group.Outcome(errand) })
+	defer sh.step(replica.Call(func(*replica.Service) error { group.Admin().End(request); return nil }))
+	err := sh.poll(ctx, func(replica.Reporter) (bool, error) { return group.Admin().Outcome(request) })
 	if (op == commit.RemoveLost || op == commit.Force) && errors.Is(err, context.DeadlineExceeded) {
-		sh.look(func(replica.Reporter) { err = Unfinished(group.Awaited(errand)) })
+		sh.look(func(replica.Reporter) { err = Unfinished(group.Admin().Awaited(request)) })
 	}
 	return err
 }

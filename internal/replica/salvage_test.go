@@ -46,7 +46,7 @@ func TestVotersTakeTheProposalsUpToACampsBaseAndThenItsCommits(t *testing.T) {
 	if n.run(15 * time.Second); camp.History.Bases().Floor().Commit != 5 || camp.db.head() != 6 || follower.db.head() != 1 {
 		t.Fatalf("setup: the camp has commits %d to %d, and the follower is at %d", camp.History.Bases().Floor().Commit, camp.db.head(), follower.db.head())
 	}
-	third.call(func() { must(third.voter.group.Begin(commit.RemoveLost, lost.name)) })
+	third.call(func() { must(third.voter.group.Admin().Begin(commit.RemoveLost, lost.name)) })
 	n.mustCommit(third, "e41:1")
 	n.run(10 * time.Second)
 	for _, m := range []*machine{follower, third} {
@@ -90,7 +90,7 @@ func TestVotersTakeNoOverruledProposalForACampsArchive(t *testing.T) {
 	if len(proposals) != 1 || camp.History.Bases().Floor().Commit != 2 || third.db.head() != 1 {
 		t.Fatalf("setup: %d proposals, the camp starts from commit %d, and the third voter is at %d", len(proposals), camp.History.Bases().Floor().Commit, third.db.head())
 	}
-	third.call(func() { must(third.voter.group.Begin(commit.RemoveLost, second.name)) })
+	third.call(func() { must(third.voter.group.Admin().Begin(commit.RemoveLost, second.name)) })
 	n.run(10 * time.Second)
 	if !deposed.voter.salvaging() || deposed.links.find(func(l *Link) bool { return l.proof.base == camp.History.Bases().Floor().BaseID }) == nil {
 		t.Fatal("setup: the camp's base has not been tried")
@@ -211,7 +211,7 @@ func TestAVoterThatFetchesAgainTakesTheCommitsThatCameLate(t *testing.T) {
 		n.start(third)
 		n.run(3 * time.Second)
 		l := follower.hear(server, wire.Status{Commit: first + 1, Hops: topology.NoRoute})
-		third.call(func() { must(third.voter.group.Begin(commit.RemoveLost, lost.name)) })
+		third.call(func() { must(third.voter.group.Admin().Begin(commit.RemoveLost, lost.name)) })
 		n.run(2 * time.Second)
 		n.cuts[sitesOf(follower.name, third.name)] = true
 		if n.run(2 * time.Second); !l.peer.Used() || follower.voter.salvaging() || follower.db.head() != first-1 {

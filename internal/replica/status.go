@@ -227,7 +227,7 @@ func (r Reporter) Whole() error {
 	return nil
 }
 
-// Group returns the commit group, for a Call to begin an errand with.
+// Group returns the commit group, for a Call to begin an administrator's request with.
 func (r Reporter) Group() (*commit.Group, error) {
 	switch {
 	case !r.isVoter():

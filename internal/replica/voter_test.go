@@ -349,7 +349,7 @@ func withACommitThatOnlyACampKnowsOf(t *testing.T) (n *network, lost, follower, 
 
 func TestRemovalOfALostVoterLosesNoHashThatAnotherHas(t *testing.T) {
 	n, lost, follower, third, want := withACommitThatOnlyACampKnowsOf(t)
-	follower.call(func() { must(follower.voter.group.Begin(commit.RemoveLost, lost.name)) })
+	follower.call(func() { must(follower.voter.group.Admin().Begin(commit.RemoveLost, lost.name)) })
 	n.mustCommit(follower, "e41:2")
 	n.run(3 * time.Second)
 	for _, m := range []*machine{follower, third} {
@@ -366,7 +366,7 @@ func TestRemovalOfALostVoterLosesNoHashThatAnotherHas(t *testing.T) {
 // The proposal may not be known to be committed for a long time, and the voter answers clients meanwhile.
 func TestAVoterTakesTheHashOfACampsCommitFromItsOwnProposalAtOnce(t *testing.T) {
 	n, lost, follower, _, want := withACommitThatOnlyACampKnowsOf(t)
-	follower.call(func() { must(follower.voter.group.Begin(commit.RemoveLost, lost.name)) })
+	follower.call(func() { must(follower.voter.group.Admin().Begin(commit.RemoveLost, lost.name)) })
 	for end := n.now + time.Minute; follower.db.head() < 2 && n.now < end; {
 		n.run(beat)
 	}
@@ -409,7 +409,7 @@ func withAVoterThatMissedAProposal(t *testing.T) (n *network, voters []*machine,
 		n.start(m)
 	}
 	n.run(15 * time.Second)
-	voters[0].call(func() { must(voters[0].voter.group.Begin(commit.RemoveLost, lost.name)) })
+	voters[0].call(func() { must(voters[0].voter.group.Admin().Begin(commit.RemoveLost, lost.name)) })
 	for end := n.now + time.Minute; leading() < 0 && n.now < end; {
 		n.run(beat)
 	}
@@ -490,7 +490,7 @@ func TestRemovalOfALostVoterBesideACampThatHasArchivedACommit(t *testing.T) {
 		if n.run(15 * time.Second); camp.History.Bases().Floor().Commit != 2 || follower.db.head() != 1 {
 			t.Fatalf("the camp starts from commit %d, and the follower is at %d", camp.History.Bases().Floor().Commit, follower.db.head())
 		}
-		third.call(func() { must(third.voter.group.Begin(commit.RemoveLost, lost.name)) })
+		third.call(func() { must(third.voter.group.Admin().Begin(commit.RemoveLost, lost.name)) })
 		if goOn := n.commits(third, "e41:1", time.Minute); goOn != saved {
 			t.Fatalf("commits go on when %s: %t", name, goOn)
 		}

@@ -139,22 +139,22 @@ func (w *world) askGroup(op commit.Op, target commit.Voter) bool {
 	if named, _ := p.reporter().Roster().Named(target.Name); named != target {
 		return false
 	}
-	var errand *commit.Errand
+	var request *commit.AdminRequest
 	group, err := p.reporter().Group()
 	if err == nil {
-		err = p.call(func(*replica.Service) (err error) { errand, err = group.Begin(op, target.Name); return err })
+		err = p.call(func(*replica.Service) (err error) { request, err = group.Admin().Begin(op, target.Name); return err })
 	}
 	if err != nil {
 		return false
 	}
 	p.after(w.spell(), func() {
-		if over, refusal := group.Outcome(errand); refusal != nil {
+		if over, refusal := group.Admin().Outcome(request); refusal != nil {
 			w.trace.printf(p.machine.label, "was refused: %v", refusal)
 			w.tally["errands refused"]++
 		} else if over {
 			w.tally["errands done"]++
 		}
-		p.step(replica.Call(func(*replica.Service) error { group.End(errand); return nil }))
+		p.step(replica.Call(func(*replica.Service) error { group.Admin().End(request); return nil }))
 	})
 	return true
 }

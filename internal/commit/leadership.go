@@ -1,0 +1,147 @@
+package commit
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"emberline/internal/bayou"
+	"emberline/internal/commit/quorum"
+	"emberline/internal/commit/raftlog"
+	"emberline/internal/trust"
+)
+
+// A leadership is what a voter keeps track of while it leads a term.
+type leadership struct {
+	*seat
+	termStart uint64    // index of its first entry
+	proposed  uint64    // of its last proposal
+	changed   uint64    // of its last roster
+	unlogged  bayou.CSN // what a member must have before it is sent entries; see restored.go
+
+	markers map[uint64]*marker       // by polling voter
+	heardAt map[uint64]time.Duration // by member, in this term and in its present incarnation
+	tendAt  time.Duration
+
+	heir      uint64 // to whom it is handing over, until heirUntil
+	heirUntil time.Duration
+}
+
+func newLeadership(s *seat) *leadership {
+	return &leadership{seat: s, markers: make(map[uint64]*marker), heardAt: make(map[uint64]time.Duration)}
+}
+
+// reset follows a change of term or leader.
+func (l *leadership) reset() {
+	l.proposed, l.changed, l.heirUntil = 0, 0, 0
+	clear(l.markers)
+	clear(l.heardAt)
+	if l.leading() {
+		l.termStart = l.log.Last().Index
+	}
+}
+
+func (l *leadership) noteUnlogged() { l.unlogged = l.log.LastUnlogged(l.host.Commit()) }
+
+func (l *leadership) noteProposal(index uint64) { l.proposed = index }
+
+func (l *leadership) noteChange(index uint64) { l.changed = index }
+
+func (l *leadership) hear(member uint64) { l.heardAt[member] = l.clock.now }
+
+func (l *leadership) forget(member uint64) { delete(l.heardAt, member) }
+
+// tendingDue paces the changes of the roster that need no administrator.
+func (l *leadership) tendingDue() bool { return l.clock.due(&l.tendAt, tendEvery) }
+
+// A marker is an empty entry that a leader appended after a voter's poll.
+type marker struct {
+	poll      poll
+	index     uint64
+	confirmed bool // the voter has been told that it is committed
+}
+
+// notePoll reports whether a poll needs a new marker.
+func (l *leadership) notePoll(from uint64, p poll) bool {
+	l.forget(from)
+	if m := l.markers[from]; m != nil && m.poll.Incarnation == p.Incarnation {
+		m.confirmed = false // the confirmation may have been lost
+		return false
+	}
+	return !l.handingOver() && (l.log.Hard().GetCommit() >= l.termStart || l.term < raftlog.LeapMin) // see LeapIsNews
+}
+
+func (l *leadership) noteMarker(from uint64, p poll, index uint64) {
+	l.markers[from] = &marker{poll: p, index: index}
+}
+
+// confirm returns a voter's marker if that is committed, and the voter has yet to be told.
+func (l *leadership) confirm(voter uint64) *marker {
+	m := l.markers[voter]
+	if m == nil || m.confirmed || m.index > l.log.Hard().GetCommit() {
+		return nil
+	}
+	m.confirmed = true
+	return m
+}
+
+// takeHeir returns the heir once, when it holds the whole log.
+func (l *leadership) takeHeir(held matches) (heir uint64) {
+	if held.of(l.heir) == l.log.Last().Index {
+		heir, l.heir = l.heir, raft.None
+	}
+	return heir
+}
+
+// A member is fit if the leader has just heard from it, and it lacks few of the commits.
+const (
+	fitSilenceMax = electionTimeoutMin
+	fitLagMax     = 32
+)
+
+// fit returns the members that the leader can count on just now.
+func (l *leadership) fit(held matches, applied uint64) quorum.Set {
+	return func(key trust.KeyID) bool {
+		heardAt, heard := l.heardAt[idOf(key)]
+		match := held.of(idOf(key))
+		return key == l.self.Key || heard && l.clock.now-heardAt <= fitSilenceMax && match != 0 && match+fitLagMax >= applied
+	}
+}
+
+// handingOver reports whether this leader makes no entries, so that its heir can catch up and win.
+func (l *leadership) handingOver() bool { return l.clock.now < l.heirUntil }
+
+// beginHandOver stops taking proposals, until the heir's log is up to date and it has been
+// told to campaign. If that takes longer than an election timeout, this voter leads on.
+func (l *leadership) beginHandOver(heir Voter) {
+	l.heir, l.heirUntil = heir.ID(), l.clock.now+electionTimeoutMin
+}
+
+// matchOf returns what the leader believes that a follower holds. Links are FIFO, so by
+// the time a poll arrives no acknowledgement from an earlier incarnation is left to raise it.
+func (l *leadership) matchOf(follower uint64, held matches) raftlog.Position {
+	match := raftlog.Position{Index: held.of(follower)}
+	if match.Index >= l.termStart {
+		match.Term = l.term
+	} else if term, err := l.log.Term(match.Index); err == nil {
+		match.Term = term // otherwise it matches no entry, which at worst costs an election
+	}
+	return match
+}
+
+// withholds reports whether a message would bring entries to a member that lacks commits which no entry has.
+func (l *leadership) withholds(m *pb.Message) bool {
+	if l.unlogged == 0 || m.GetType() != pb.MsgApp && m.GetType() != pb.MsgSnap {
+		return false
+	}
+	member, _ := l.roster.WithID(m.GetTo())
+	return l.host.CommitAt(member) < l.unlogged
+}
+
+// isFromLearnerAhead reports whether a learner claims entries beyond this leader's log. Restored
+// voters have forgotten those, and since nobody polls a learner, they use the places again.
+func (l *leadership) isFromLearnerAhead(m *pb.Message) bool {
+	from, _ := l.roster.WithID(m.GetFrom())
+	return l.leading() && m.GetTerm() == l.term && m.GetType() == pb.MsgAppResp && m.GetIndex() > l.log.Last().Index && !l.roster.Counts(from)
+}
