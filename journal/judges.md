@@ -241,12 +241,12 @@ Each took new seeds with `--mixed`, and was stopped when the product or the judg
 | f083dd45 | 948 | 3 |
 | d1ded3e9 | 1,708 | 2 |
 
-Seeds 1 to 1,000 without flags passed at bc055573 and at d1ded3e9. **These two at d1ded3e9 are not mended,** and their causes are read from the reports alone.
+Seeds 1 to 1,000 without flags passed at bc055573 and at d1ded3e9. These two at d1ded3e9 [are mended](bugs/two-writes-under-one-id.md).
 
 | seed | |
 |-|-|
-| 441115 | A tentative view runs a crew's `seen` as a `duplicate`, probably because a different write has its id. Its mark is then not recorded, so the view lists no change though the booking has other slots. |
-| 441210 | A view with receipts shows a tentative revocation as committed, probably because a receipt gave its id to a different write. `GET /v1/revocations` goes by the same test. |
+| 441115 | A tentative view ran a crew's `seen` as a `duplicate`, because a different write had its id. Its mark was then not recorded, so the view listed no change though the booking had other slots. |
+| 441210 | A view with receipts showed a tentative revocation as committed, because a receipt gave its id to a different write. |
 
 ### What the later sweeps found
 

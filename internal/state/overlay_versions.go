@@ -7,6 +7,7 @@ type version struct {
 	key      key
 	from, to int32  // its slots in granted
 	over     uint32 // for a tentative edit, the record.version that its booking had in the overlay
+	deed     deed
 }
 
 // A versionTable has an overlay's one version of each key. A client's keys are consecutive, and so are its writes
