@@ -38,7 +38,7 @@ const (
 	// segmentBytes of ids and results end a segment. Packed, it then takes less than 64 KiB.
 	segmentBytes = 56 << 10
 	// BlockBytesMax leaves room for the largest entry to be the last of a segment.
-	BlockBytesMax = segmentBytes + state.ResultMax + 1<<10
+	BlockBytesMax = segmentBytes + state.PlanResultMax + 1<<10
 )
 
 // A Size measures consecutive entries.

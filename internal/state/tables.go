@@ -83,7 +83,12 @@ func (t *Tables) applyAny(commit uint64, at Position, id, result string) error {
 		return err
 	}
 	t.findKeys(c)
-	if c.Position, c.commit = at, commit; c.laterMayFail() {
+	steps := c.Steps()
+	if steps != nil {
+		t.standInForForgotten(c)
+		t.standInForSteps(steps)
+	}
+	if c.Position, c.commit = at, commit; steps != nil || c.laterMayFail() {
 		// Whether a later effect fits depends on the earlier ones, and tables can't undo.
 		if t.trial == nil {
 			t.trial = t.Overlay()
@@ -93,6 +98,22 @@ func (t *Tables) applyAny(commit uint64, at Position, id, result string) error {
 			return err
 		}
 	}
+	err := t.applyOne(c)
+	if err == nil && steps != nil {
+		t.makeWay(steps)
+	}
+	for i := 0; i < len(steps) && err == nil; i++ {
+		if err = t.read(c, steps[i].ID, steps[i].Result); err == nil {
+			t.findKeys(c)
+			err = t.applyOne(c)
+		}
+	}
+	return err
+}
+
+// applyOne carries out the result of one id.
+func (t *Tables) applyOne(c *change) error {
+	id, commit := c.id, c.commit
 	t.standInForForgotten(c)
 	// Keys run out at about the time that commit numbers outgrow 32 bits; see addPage.
 	if err := t.apply(c, record{order: uint32(commit), bits: known}); err != nil {

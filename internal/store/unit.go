@@ -14,7 +14,7 @@ const (
 	// Older ones wait for the disk in their packed form: entries take five times the room, and
 	// every collection would follow their pointers.
 	recentEntriesMax = bayou.BlockEntriesMax
-	recentBytesMax   = 8 * bayou.BlockBytesMax
+	recentBytesMax   = 584 << 10
 	cachedUnitsMax   = 8 // segments that were decoded again
 )
 

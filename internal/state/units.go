@@ -1,0 +1,36 @@
+package state
+
+import "emberline/internal/fold"
+
+// Units implements Reader. It goes by the calendars, so its cost does not grow with the bookings of other times.
+func (v *view) Units(incident, kind string, w Window, limit int) (units, looked int) {
+	incident, kind = fold.Key(incident), fold.Key(kind)
+	matches := map[owner]bool{}
+	var claims []claim
+	looked = len(v.fleet.members) / membersPerLook
+	for _, n := range v.fleet.byID { // their numbers may differ between views
+		if v.fleet.members[n].kindKey != kind {
+			continue
+		}
+		claims = v.rows.appendClaims(claims[:0], n, w, max(limit-looked, 0))
+		if looked += 1 + len(claims); looked > limit {
+			return units, looked
+		}
+		for _, c := range claims {
+			o := v.rows.record(c.booking).owner
+			match, known := matches[o]
+			if !known {
+				match = v.names.owners.labels(o).key(byIncident) == incident
+				matches[o] = match
+			}
+			if match {
+				units++
+				break
+			}
+		}
+	}
+	return units, looked
+}
+
+// membersPerLook is how many resources of other kinds can be passed over in the time of one look at a calendar.
+const membersPerLook = 16
