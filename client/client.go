@@ -47,6 +47,7 @@ type Client struct {
 	urls    []string
 	failed  atomic.Uint64 // counts moves to the next of urls
 	onStale func()        // if set, stale answers are allowed
+	joiner  joiner        // not shared, since a join that fails at these replicas may work at others
 }
 
 // caller is what a Client shares with those derived from it by At.
@@ -60,7 +61,6 @@ type caller struct {
 	counter  atomic.Uint64
 	session  session
 	answers  answers
-	joiner   joiner
 	inFlight chan struct{}
 }
 
@@ -81,7 +81,6 @@ func New(cfg Config) *Client {
 		attempts: cfg.Attempts,
 		patience: cmp.Or(cfg.Patience, patienceDefault),
 		idPrefix: DrawClient(cmp.Or(cfg.Name, "client"), cfg.Token) + ":",
-		joiner:   joiner{turn: make(chan struct{}, 1)},
 		inFlight: make(chan struct{}, InFlightMax),
 	}
 	if cfg.Session != "" {
@@ -109,7 +108,7 @@ func (c *Client) AllowStale(onStale func()) *Client {
 }
 
 func (c *caller) at(urls []string) *Client {
-	client := &Client{caller: c}
+	client := &Client{caller: c, joiner: joiner{turn: make(chan struct{}, 1)}}
 	for _, url := range urls {
 		client.urls = append(client.urls, strings.TrimRight(url, "/"))
 	}

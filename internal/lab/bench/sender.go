@@ -70,14 +70,16 @@ func (h *harness) stayingAt(r *replica, token string) *sender {
 
 // try makes a request at one of the sender's homes, and moves on to the next only
 // if it gets no answer at all.
-func (s *sender) try(ctx context.Context, home int, request func(*client.Client) error) (err error) {
+func (s *sender) try(ctx context.Context, home int, request func(*client.Client) error) error {
+	var failures []error
 	for attempt := range attemptsMax {
-		err = request(s.homes[(home+attempt)%homesMax])
+		err := request(s.homes[(home+attempt)%homesMax])
 		if _, refused := errors.AsType[*client.Problem](err); err == nil || refused || ctx.Err() != nil {
-			break
+			return err
 		}
+		failures = append(failures, err)
 	}
-	return err
+	return errors.Join(failures...)
 }
 
 // submit sends writes in one request, starting at the given home.
