@@ -25,7 +25,7 @@ func (o *Overlay) takesBack(c *change, own record) bool {
 	}
 	did := o.version(c.key).deed
 	same := did.copy == sumOf(c.Position) || did.subject == c.subject()
-	return same && (c.Outcome == Booked || c.Outcome == Applied || slices.ContainsFunc(c.Effects, statesRow))
+	return same && (c.Outcome == Booked || c.Outcome == Applied || c.HasSteps() || slices.ContainsFunc(c.Effects, statesRow))
 }
 
 // noteDeed is for the tentative write at hand.
