@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -9,9 +10,11 @@ import (
 	"maps"
 	"os"
 	"os/exec"
+	"os/signal"
 	"runtime"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,26 +40,26 @@ type simCmd struct {
 	Receipts  bool   `help:"Keep the camps' logs far behind their results, and slice their replays finely."`
 	Mixed     bool   `help:"Let each seed pick among the flags above. Any 3,360 seeds in a row have every combination."`
 	Trace     bool   `help:"Run only the first seed, and print its every message."`
-	Worker    bool   `hidden:"" help:"Run the seeds in this process, and print their summary as JSON."`
+	Worker    bool   `hidden:"" help:"Run the seeds in this process, and print their summaries as JSON."`
 }
 
 func (c *simCmd) Run(ctx context.Context) error {
 	opts := sim.Options{Replicas: int(c.Replicas), Thief: c.Thief, Holds: c.Holds, Owners: c.Owners, Seasons: c.Seasons, Restless: c.Restless, Squatters: c.Squatters, Named: c.Named, Movers: c.Movers, Rebuild: c.Rebuild, Offices: c.Offices, Receipts: c.Receipts, Mixed: c.Mixed, Trace: os.Stdout, Messages: c.Trace}
 	switch {
 	case c.Trace:
-		return sim.Run(c.From, opts).Err
+		return traceSeed(c.From, opts)
 	case c.Worker:
-		defer runtime.KeepAlive(make([]byte, ballastBytes))
-		opts.Trace = nil
-		return json.NewEncoder(os.Stdout).Encode(sim.Sweep(c.From, int(c.Seeds), 1, opts))
+		return c.work(opts)
 	}
 
 	began := time.Now()
 	s, err := c.sweep(ctx)
 	took := time.Since(began).Round(time.Second)
-	if len(s.Failures) > 0 {
+	if ctx.Err() != nil {
+		err = fmt.Errorf("stopped after %d of %d seeds, of which %d failed", s.Seeds, c.Seeds, len(s.Failures))
+	} else if len(s.Failures) > 0 {
 		first := s.Failures[0].Seed
-		sim.Run(first, opts)
+		_ = traceSeed(first, opts) // its violation is printed below
 		err = errors.Join(err, fmt.Errorf("%d seeds failed; the first is traced above, and --from %d --trace adds its messages", len(s.Failures), first))
 	}
 	for _, what := range slices.Sorted(maps.Keys(s.Tally)) {
@@ -66,7 +69,29 @@ func (c *simCmd) Run(ctx context.Context) error {
 		fmt.Printf("seed %d: %s\n", f.Seed, f.Violation)
 	}
 	fmt.Printf("%d seeds in %v; the slowest to settle was seed %d, in %v\n", s.Seeds, took, s.SlowestSeed, s.Slowest)
+	fmt.Printf("the longest to simulate was seed %d, in %v\n", s.LongestSeed, s.Longest.Round(time.Second/10))
 	return err
+}
+
+// dieOnSignal is for a process that runs a seed itself. A run looks at no context, and has nothing to clean up.
+func dieOnSignal() { signal.Reset(os.Interrupt, syscall.SIGTERM) }
+
+func traceSeed(seed uint64, opts sim.Options) error {
+	dieOnSignal()
+	return sim.Run(seed, opts).Err
+}
+
+// work prints each seed's summary by itself, so that a sweep which is stopped loses none.
+func (c *simCmd) work(opts sim.Options) error {
+	dieOnSignal()
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
+	opts.Trace = nil
+	for i := range c.Seeds {
+		if err := json.NewEncoder(os.Stdout).Encode(sim.Sweep(c.From+i, 1, 1, opts)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // seedsPerWorkerMax is small, since a few seeds take a hundred times as long as most, and the last worker runs alone.
@@ -83,11 +108,14 @@ func (c *simCmd) sweep(ctx context.Context) (total sim.Summary, err error) {
 	var mu sync.Mutex
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(int(parallel))
-	for done := uint64(0); done < c.Seeds; done += share {
+	for done := uint64(0); done < c.Seeds && ctx.Err() == nil; done += share {
 		workers.Go(func() error {
 			s, err := c.runWorker(ctx, c.From+done, min(share, c.Seeds-done))
 			mu.Lock()
 			defer mu.Unlock()
+			for _, f := range s.Failures {
+				fmt.Fprintf(os.Stderr, "seed %d has failed\n", f.Seed)
+			}
 			total.Add(s)
 			return err
 		})
@@ -108,9 +136,13 @@ func (c *simCmd) runWorker(ctx context.Context, from, seeds uint64) (s sim.Summa
 	worker.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400") // a run keeps little and allocates much
 	worker.Stderr = os.Stderr
 	out, err := worker.Output()
-	if err != nil {
-		return s, fmt.Errorf("running seeds %d to %d: %w", from, from+seeds-1, err)
+	for line := range bytes.Lines(out) {
+		var one sim.Summary
+		err = cmp.Or(err, json.Unmarshal(line, &one))
+		s.Add(one)
 	}
-	err = json.Unmarshal(out, &s)
-	return s, err
+	if err != nil {
+		return s, fmt.Errorf("running seed %d: %w", from+uint64(s.Seeds), err)
+	}
+	return s, nil
 }

@@ -15,6 +15,8 @@ type Summary struct {
 	Failures    []Failure // by seed
 	Slowest     time.Duration
 	SlowestSeed uint64 // the one that took longest to settle
+	Longest     time.Duration
+	LongestSeed uint64 // and to simulate
 	Tally       Tally
 }
 
@@ -31,8 +33,9 @@ func Sweep(first uint64, count, parallel int, opts Options) (s Summary) {
 	runs.SetLimit(parallel)
 	for i := range uint64(count) {
 		runs.Go(func() error {
+			began := time.Now()
 			r := Run(first+i, opts)
-			one := Summary{Seeds: 1, Slowest: r.Settled, SlowestSeed: r.Seed, Tally: r.Tally}
+			one := Summary{Seeds: 1, Slowest: r.Settled, SlowestSeed: r.Seed, Longest: time.Since(began), LongestSeed: r.Seed, Tally: r.Tally}
 			if r.Err != nil {
 				one.Failures = []Failure{{r.Seed, r.Err.Error()}}
 			}
@@ -50,6 +53,9 @@ func Sweep(first uint64, count, parallel int, opts Options) (s Summary) {
 func (s *Summary) Add(o Summary) {
 	if s.Seeds == 0 || o.Slowest > s.Slowest {
 		s.Slowest, s.SlowestSeed = o.Slowest, o.SlowestSeed
+	}
+	if o.Longest > s.Longest {
+		s.Longest, s.LongestSeed = o.Longest, o.LongestSeed
 	}
 	s.Seeds += o.Seeds
 	s.Failures = append(s.Failures, o.Failures...)
