@@ -13,7 +13,7 @@ Follow a camp's return from 32 s to 10: [baseline](baseline.md), [bytes-on-the-l
 [time-to-settle](time-to-settle.md). Then see what real packets make of it, in [separate-machines](separate-machines.md).
 For what a crew is promised without a link, read [shown](shown.md), [holds](holds.md) and [open-answers](open-answers.md).
 For the hardest part of being correct, read [voter-recovery](voter-recovery.md) and then [changing-voters](changing-voters.md).
-For what is still wrong, read [the known issues](../README.md#known-issues), [bugs](bugs/README.md) and [laptop-cost](laptop-cost.md).
+For what is still wrong, read [the known issues](../docs/known-issues.md), [bugs](bugs/README.md) and [laptop-cost](laptop-cost.md).
 
 These rival designs were built and measured, and can be checked out:
 
@@ -32,8 +32,8 @@ These rival designs were built and measured, and can be checked out:
 
 Smaller trials that were never committed have figures but no commit. An option that was only *weighed* was not built.
 
-- **P1 to P9** are [the promises](../docs/promises.md#the-promises). `settle`, `surge`, `ceiling` and `restart` are [the benchmarks](../docs/benchmarks.md),
-  and `geo`, `leo` and `thin` are [links](../docs/lab.md#links).
+- **P1 to P9** are [the promises](../internal/lab/torture/README.md#the-promises). `settle`, `surge`, `ceiling` and `restart` are [the benchmarks](../internal/lab/bench/README.md),
+  and `geo`, `leo` and `thin` are [links](../docs/testing.md#links).
 - **The starting design** is the one written before any code, and the **targets** were set then too.
 - **A busy machine** was shared with other work. Trust its bytes and counts, and compare its times only within one run.
 - **Redo** is the number of times that each tentative write is run. A **blind** write is one that was made without a link.

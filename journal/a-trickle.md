@@ -69,4 +69,4 @@ returned at once on `geo`, each with 40,000 bookings whose long notes compress w
 
 A token names each stream in which its client has a write waiting, and each start begins a stream. We thought of keeping only the newest write,
 since it travels after all that its origin had seen. But an earlier one that has committed meanwhile travels as a commit, perhaps by another link, and a
-thief can withhold one. A replica could then hold the newest alone, and serve a view without the client's own write. So [the limit](../docs/api.md#sessions) stays.
+thief can withhold one. A replica could then hold the newest alone, and serve a view without the client's own write. So [the limit](../spec/sessions.md#sessions) stays.

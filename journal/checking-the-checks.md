@@ -182,7 +182,7 @@ Each planted bug ran under the old check and the new, for 60 seeds.
 | A `superseded` write without `after` could be of any numbered session, since `/v1/results` doesn't say | The same from a full log, where it is known to be of none | Only torture's judge has that excuse, and it also goes by the order sent |
 | The independent judge took any booking that was gone for its owner's doing, once that had sent a cancel | An amend that was answered `booked` after the cancel, and was lost untold. One old record had two, both of kinds that [have been mended](bugs/README.md) | A later amend with slots ends the excuse |
 | That judge let any later change of the author explain `superseded`, and let a resource go back after any early result | A write superseded by another session that never named it; a view without the very move that it had given as final | The change must name the write, and the resource must show the move. Two old records pass both |
-| A fence no longer stops a higher counter of its own `CLIENT`, and two tests' ids were renamed to suit | A client that counts out of order can undo its last word | **This stands.** The rule is what saves a retry, and [guarantees.md](../docs/guarantees.md#limits) now has the limit |
+| A fence no longer stops a higher counter of its own `CLIENT`, and two tests' ids were renamed to suit | A client that counts out of order can undo its last word | **This stands.** The rule is what saves a retry, and [spec/limits.md](../spec/limits.md) now has the limit |
 
 The product passed the stricter simulation unchanged. The other changes lose nothing. Torture waits longer for a cluster to settle, but still failed it at 60 s ([until later](#p7-and-the-size-of-a-backlog)), and the three words for `same_site` allow the same histories as the one.
 The model also took 18 digits for a counter, where the API says 11.
@@ -217,7 +217,7 @@ We found no sign of sending twice. We have not shown that 46 bytes is the least:
 | The way down was allowed all that the emptiest replica lacked, so one wiped or silent laptop made that the whole log | Only what no replica of that camp had |
 | The backlog was counted from what the voters said at that moment, which is too low just after they restart | From the highest commit ever reported |
 | Asking them put off the start of the 60 s, by up to 2 s | The meter asks nobody |
-| The 48 s were in no document, though the check called them published | [guarantees.md](../docs/guarantees.md#limits) has them |
+| The 48 s were in no document, though the check called them published | [spec/limits.md](../spec/limits.md) has them |
 
 A stall sends nothing, and so buys nothing. By its logs the run above passes the tighter check too, with a limit of 141 s. It was not run again, and **it says nothing about the 60 s**. The 15-minute run does: 48.0 s of link, settled in 50.5.
 The 48 s come from that one run. They are more than the documents had claimed, so they excuse nothing that was promised.
@@ -225,7 +225,7 @@ The 48 s come from that one run. They are more than the documents had claimed, s
 Two weaknesses remain. A product that uploads badly while the faults last leaves a larger backlog, and is given time for it. The drills and `settle`, whose backlogs are fixed, must catch that.
 And the 48 bytes fit today's load. If that grows heavier, a run beyond the promise may fail unjustly.
 
-**The model's allowance after a rejected cancel** (above) stands: [changes.md](../docs/changes.md) asks for that listing, and it excuses no silence. It applied after any edit by another, even a rejected one. It now needs an amend that took effect.
+**The model's allowance after a rejected cancel** (above) stands: [changes.md](../spec/changes.md) asks for that listing, and it excuses no silence. It applied after any edit by another, even a rejected one. It now needs an amend that took effect.
 
 ## A model that never heard of duplicates
 
@@ -243,7 +243,7 @@ It newly accepts one history, with ids that have no counter and two retries at t
 
 A reader who had written none of them took these changes. The verdicts are by reading, but for the last row. **One excused too much, and has been mended. One follows a narrowed promise.**
 
-**The model gave up on too much after a late cancel.** At c01a369 it took such a cancel for the owner's last word, which [changes.md](../docs/changes.md#limits) does not promise if the owner has spoken since.
+**The model gave up on too much after a late cancel.** At c01a369 it took such a cancel for the owner's last word, which [changes.md](../spec/changes.md#limits) does not promise if the owner has spoken since.
 The mend of marks-4 made the booking `doubtful` for good, so the model also accepted silence about it, even after a later divert, and P9 forbids that. Commit 9b3a3cac put `spokenSince` in its place, and a third reader took that.
 
 - It is stricter than its parent in every case, and it judges silence just as c01a369 did.
@@ -296,7 +296,7 @@ In 1,020 seeds with holds, 20 views presumed a hold, and no voucher was redeemed
 | `checkCoverIsShown` is new | Stricter. It overlooked a cover that was lost to an outage, and no longer does |
 | The ledger redeems a voucher with the product's own rule | As strict as for any result. It fails if no replica gave that request that cover, and the model judges the logged write against what was sent. It would not notice a good voucher that was left unredeemed; the tests of rules-8 do |
 | `checkRequest` lets a replica that is no voter keep the body as it was signed | Looser, rightly. It allows that one body, with the same hash, and only voters serve bodies in the log |
-| The tests of disk-19 moved to `bayou` | A little looser. The other site's write now records no answer. If it was shown the covered slot, the booking stays but is no longer called covered, as [the API](../docs/api.md#holds) says |
+| The tests of disk-19 moved to `bayou` | A little looser. The other site's write now records no answer. If it was shown the covered slot, the booking stays but is no longer called covered, as [the API](../spec/writes.md#holds) says |
 | `agreeButForCover` also passes over the effect `Contest` | Made by that reader, for [xcovers-5](bugs/a-presumption-freed-a-taken-slot-for-a-cover.md). Like the other three it is only a forecast, which plain tables don't keep |
 
 By reading, neither the independent check nor torture's judge objects to a redeemed write. Both compare the request and its author, which don't change, and both already met retries that are logged with the site and the answer of their covered copy.
@@ -313,7 +313,7 @@ A reader who had written none of them took the checks that e6872ae3, 3a1e6744, 5
 
 | change | verdict |
 |-|-|
-| `checkAgainstWholeLog` allows `archived` where a waiting mark or its notice names a forgotten write | Looser, rightly, since only a voter knows that order, and [the guide](../docs/changes.md#after-an-archive) says so. The camp must still list all that a voter does, with the right slots in `now`, and the excuse ends when the `seen` commits. It is a little wider than the rules need, as it doesn't ask whether the order matters |
+| `checkAgainstWholeLog` allows `archived` where a waiting mark or its notice names a forgotten write | Looser, rightly, since only a voter knows that order, and [the guide](../spec/changes.md#after-an-archive) says so. The camp must still list all that a voter does, with the right slots in `now`, and the excuse ends when the `seen` commits. It is a little wider than the rules need, as it doesn't ask whether the order matters |
 | The model allows any listing of a booking after a `seen` of it has lost its id | Looser, rightly. Its owner, slots and labels are still checked, silence is judged as before, and the owner's next `seen` ends it. The model doesn't demand that listing; the simulation's check of owners and two tests in `booking` do |
 | `spokenSince` ends with the owner's next `seen` | Stricter. An applied cancel keeps it, as it must, and nothing else has changed |
 | Four tests in `state` expect a final booking without the rival's name | As strict, and right, as the last reader found. Each still compares the owner exactly. Two have gained the `TellOwner` that a real result of somebody else's cancel has |
@@ -322,7 +322,7 @@ A reader who had written none of them took the checks that e6872ae3, 3a1e6744, 5
 By reading, the independent check objects to none of the changes that are now listed needlessly. It calls one needless only if nothing but the book has happened, or if the owner has acknowledged a final change and nothing has been sent since.
 Such a mark names the notice's own last word, and so meets none of the new doubts. Its crews lose no id of a `seen`.
 We also tried 3,000 random logs with early results, edits that had lost their ids, and every choice of what a camp has. No row was final that no commit had left so.
-A final booking turned tentative without a waiting edit only where a later result said that it had ended, which [the guide](../docs/changes.md#the-list) allows.
+A final booking turned tentative without a waiting edit only where a later result said that it had ended, which [the guide](../spec/changes.md#the-list) allows.
 
 ## Whose write committed, and stale covers
 

@@ -1,7 +1,7 @@
 # Long fault runs, and real power loss
 
-[`emberlab torture`](../docs/promises.md) judged every run: 3 voters and 2 camps of 3 replicas, `--keep-log 2000`.
-An acknowledged write that never commits is [excused](../docs/promises.md#what-is-excused) if every disk that may have held it was destroyed.
+[`emberlab torture`](../internal/lab/torture/README.md) judged every run: 3 voters and 2 camps of 3 replicas, `--keep-log 2000`.
+An acknowledged write that never commits is [excused](../internal/lab/torture/README.md#what-is-excused) if every disk that may have held it was destroyed.
 
 | run | commit | writes/s | operations | faults | violations | acknowledged | excused |
 |-|-|-|-|-|-|-|-|
@@ -53,7 +53,7 @@ A review of that change found torture as strict as before: only the choice of po
 
 ## Power loss
 
-Seven 2-core VMs held the replicas ([`emberlab plan`](../docs/lab.md#on-several-machines)) and an eighth the load, with 600 ms
+Seven 2-core VMs held the replicas ([`emberlab plan`](../internal/lab/README.md#on-several-machines)) and an eighth the load, with 600 ms
 between camp and office and 30 ms between voters. A power cut ends the processes and drops whatever was written without a sync.
 
 The 46 cuts hit the primary alone at least 6 times, all voters at once 10 times, a whole camp that was cut off 3 times, and once every
@@ -148,18 +148,18 @@ That ends at an id with 64 conflicts, which is all that are listed: the camp the
 **One of the script's checks failed at 2608435**, in both of its runs, having passed before. A camp server was revoked with `issued`, and after 30 s its laptop's status still didn't say `revoked`.
 By the logs, the voters had dropped the server before the revocation reached it. The laptop stayed linked to it, and no voter turned the laptop away. A laptop in that state visits a member at random every 10 to 30 s,
 and is told only if it picks a voter. With just a voter, a server and a laptop, that took 3 to 60 s at f592ef3 and 3 to 52 s at 2608435, and over 30 s in three of eight trials at each.
-So the earlier passes were luck. A laptop now [asks a voter](../docs/security.md#a-stolen-camp-server).
+So the earlier passes were luck. A laptop now [asks a voter](../spec/threats.md#a-stolen-camp-server).
 
-No acknowledged write was lost, but for those that the revoked laptop took from about the time of its revocation, and those [excused](../docs/promises.md#what-is-excused) with their wiped or restored disks: 2,226, 1,117 and 4,697 in torture, and 100 and 2 on one machine at 2608435. The six machines were 2-core VMs: three voters, a learner, and
+No acknowledged write was lost, but for those that the revoked laptop took from about the time of its revocation, and those [excused](../internal/lab/torture/README.md#what-is-excused) with their wiped or restored disks: 2,226, 1,117 and 4,697 in torture, and 100 and 2 on one machine at 2608435. The six machines were 2-core VMs: three voters, a learner, and
 600 ms away a camp server and a machine with two laptops. Before the load they went through all of [the guide](../docs/operations.md), at 17b7dc5, f592ef3 and 2608435.
 
 The judge was corrected twice, and the first two records judged again:
 
 - It learnt of outages only by polling, missed short ones, and so reported 97 requests that a dying replica left unanswered. It is now told when each replica went down; all 97 fell at such times.
-- It expected a crew's amend or cancel of another's *cancelled* booking to be denied. The amend is rejected for the cancellation, and the cancel is `applied`. Neither changes anything, so [api.md](../docs/api.md#writes) now says so.
+- It expected a crew's amend or cancel of another's *cancelled* booking to be denied. The amend is rejected for the cancellation, and the cancel is `applied`. Neither changes anything, so [spec/writes.md](../spec/writes.md#writes) now says so.
 
 The script also expected that a laptop revoked in a cut-off camp could get no more writes committed. It dialled the voters itself and was ahead of its revocation.
-That is within the rules, but [security.md](../docs/security.md#revocation) had said that it takes backdating.
+That is within the rules, but [spec/threats.md](../spec/threats.md#revocation) had said that it takes backdating.
 
 **At 19a6b1d** somebody new repeated the whole check once, the guide on six machines included. By then it had grown to cover the API line by line, tentative results,
 disks, clocks and hostile clients. Nothing failed, and the faults above are gone: 90 rivals for one id each got their own result, and the true retry its own. 101 writes on five voters and 1 on six machines
@@ -173,7 +173,7 @@ were excused with their disks, and 816 and 1,965 stayed on the revoked laptop. A
 | So once more, with 40,000 longer writes in each camp | All 12 faults came in mid-return. 508,700 writes, each logged once and in order; settled in 11.9 s. |
 
 Six of the newer checks had been loosened by their author after they first failed, so each was judged against the documents again. Five now ask just what the contract says: of clamping `limit` and `timeout`,
-a timeline's row, an endless carried file, an oversized write, and 507 at a full disk. The sixth had met a real limit, the [budget for searches](../docs/guarantees.md#limits).
+a timeline's row, an endless carried file, an oversized write, and 507 at a full disk. The sixth had met a real limit, the [budget for searches](../spec/limits.md).
 
 ### After the last fixes
 
@@ -189,7 +189,7 @@ A start at 3b46ad0 was broken off after half a minute, with no failure, when tha
 | 19a6b1d | 32 | 2 | 45.8 s |
 | 6088f8c, with no voter revoked | 8 | 0 | 6.7 s |
 
-So it is older than these fixes, and the pass at 19a6b1d was not a sure one. Every laptop learnt in the end, within the 6 s and 20 s for each voter that [security.md](../docs/security.md#a-stolen-camp-server) allows.
+So it is older than these fixes, and the pass at 19a6b1d was not a sure one. Every laptop learnt in the end, within the 6 s and 20 s for each voter that [spec/threats.md](../spec/threats.md#a-stolen-camp-server) allows.
 Our guess was that a laptop spends turns on voters that it knows to be revoked. That was [later traced, and fixed](revocation.md#voters-that-are-of-no-use).
 
 **On five voters the judge reported 266,436 violations, from a log that ended early.** No replica keeps the whole log there, so the check follows it. When a majority came back, 8,000 writes committed in 0.2 s,
@@ -261,7 +261,7 @@ In 443385 (`--owners`) an owner is listed no change for a booking that does not 
 ### Why long runs fell behind
 
 The faults of level 2 keep each camp cut off, or on `thin`, for most of a run. So its backlog grows on any machine, and after 30 minutes the link needs more than a minute for it.
-`torture` now waits for replicas that are late, so that it can judge the other promises, and it measures what the link had to carry. [P7's limit](../docs/guarantees.md#limits) was then [put into the check](checking-the-checks.md).
+`torture` now waits for replicas that are late, so that it can judge the other promises, and it measures what the link had to carry. [P7's limit](../spec/limits.md) was then [put into the check](checking-the-checks.md).
 The voter of 5.5 GB was [a real bug](bugs/README.md), in the fences.
 
 These runs had a machine of 32 cores, which other work often overloaded. The table has every one of 15 minutes or more that we let finish.
@@ -281,7 +281,7 @@ One machine's share with archives and a thief was stopped after 527 of its 1,000
 
 ### The independent check
 
-[Its two parts](../docs/guarantees.md#the-independent-check) first ran at 37e624f and the commits after it. P1 to P8 held in the recorded histories, also through 13 power cuts, but P9 and covers did not.
+[Its two parts](verdicts-before-0.3.0.md#the-independent-check) first ran at 37e624f and the commits after it. P1 to P8 held in the recorded histories, also through 13 power cuts, but P9 and covers did not.
 The aimed scripts found 21 faults, far more than random load. [The list of bugs](bugs/README.md) has each. Somebody else repeated both parts at 61c4a82, after the last mend of the product.
 
 | at 61c4a82 | result |

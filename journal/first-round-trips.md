@@ -83,7 +83,7 @@ The staying camps' p99 to a final result was 0.8 to 4.3 s in these runs, and oft
 **CUBIC until the first loss (f33e558) was a mistake.** On a paced socket it avoided the dip, and bare it ended the upload at 12.1 s instead of 12.8. But once the voter used it too,
 the download left slow start at about a sixth of the link's rate, on a clean link. We suppose that HyStart took the uplink's queue for its own; a real satellite's jitter could do the same to the upload. It is gone.
 
-**A larger first window** is worth about a second, but only root can set it, so it is [advice](../docs/deploying.md#a-camp). Bare, the download ended at 10.7 s with 40 packets and 10.4 with 100, instead of 11.7.
+**A larger first window** is worth about a second, but only root can set it, so it is [advice](../docs/deploying.md#camps). Bare, the download ended at 10.7 s with 40 packets and 10.4 with 100, instead of 11.7.
 
 Tried bare, and not built:
 

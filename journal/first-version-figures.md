@@ -17,7 +17,7 @@ With real packets the same return takes 12.1 to 12.6 s on a clean link whose rat
 
 ![A camp's return over time](first-return.svg)
 
-The plot is of `settle --size small --seed 80 --timeline return.csv` at `19a6b1d`, drawn by `emberlab plot return return.csv`. [benchmarks.md](../docs/benchmarks.md) defines every field. Latencies are in ms.
+The plot is of `settle --size small --seed 80 --timeline return.csv` at `19a6b1d`, drawn by `emberlab plot return return.csv`. [internal/lab/bench/README.md](../internal/lab/bench/README.md) defines every field. Latencies are in ms.
 Commands begin with `bin/emberlab bench`, after `go build -o bin/ ./cmd/...`. The final product is `1ab1759`. Runs on VMs are of `ae0db0e`, which lacks one fix to how a spare voter dials. Figures that were not measured again are from `19a6b1d`, and say so.
 
 ## Against the baseline
@@ -140,7 +140,7 @@ A meter at the sender would also count what is put into a dead link: about 17% f
 
 ## Real packets
 
-`settle --size small --cluster plan/lab.json` at `ae0db0e`, on [VMs](../docs/lab.md#on-several-machines) of 8 cores, with a VM and a link for each camp: real TCP, 1,500-byte packets, 600 ms, 10/2 Mbit/s.
+`settle --size small --cluster plan/lab.json` at `ae0db0e`, on [VMs](../internal/lab/README.md#on-several-machines) of 8 cores, with a VM and a link for each camp: real TCP, 1,500-byte packets, 600 ms, 10/2 Mbit/s.
 Camps ran with `--uplink-kbit 2000 --downlink-kbit 10000`, as [advised](../docs/operations.md). Each figure is one run, and every run is shown; [the journal](separate-machines.md#at-ae0db0e) has the set-up.
 
 | | target | `--congestion auto`, the default | `bbr` | `cubic` | `auto`, told no rate |
@@ -175,7 +175,7 @@ On one 32-core machine `surge --size full` collapsed at `6308424`, with all core
 
 ![Cost against replicas and against history](../docs/scale.svg)
 
-[Single runs](separate-machines.md#the-plot-at-19a6b1d) of [these commands](../docs/benchmarks.md#cost-against-replicas-and-against-history) at `19a6b1d`, on the same VMs.
+[Single runs](separate-machines.md#the-plot-at-19a6b1d) of [these commands](../internal/lab/bench/README.md#cost-against-replicas-and-against-history) at `19a6b1d`, on the same VMs.
 Nothing grows with the cluster; cores fall because each laptop takes fewer of the writes. Memory does grow with dead history: 2 million live bookings take 121 MB alone, and 258 MB among 10 million writes.
 
 ## Every target
@@ -225,6 +225,6 @@ A dagger (†) marks a figure from `19a6b1d` or before.
 ## How large a backlog settles within 60 s
 
 On the emulated `geo` link P7 held up to **800,000 writes, or 7.7 MB**, which settled in 34.8 s. With 1.2 million (11.5 MB) it took 62.8 s, over a floor of 45.8.
-Each camp had also missed a million commits. These are [single runs](../docs/guarantees.md#limits) at `1fef5d6` on one 8-core machine, which was nearly full and may have been a limit:
+Each camp had also missed a million commits. These are [single runs](../spec/limits.md) at `1fef5d6` on one 8-core machine, which was nearly full and may have been a limit:
 `settle --size small --camps 2 --history 200000 --rate 1000 --backlog 800000 --seed 1`.
 With real packets only 200,000 writes were measured: at worst 41 s, with loss and a drop. On `thin` even those take too long.

@@ -5,7 +5,7 @@
 **Figure.** On `geo` it gave a round trip of 601.9 ms, and 9.649 Mbit/s of payload where 9.653 is ideal.
 It has no slow start and no loss, so [real packets](separate-machines.md) settle seconds later.
 
-**We would undo** it for any question that depends on congestion control. Only real packets can answer those, and on Linux [the lab can carry them](../docs/lab.md#real-packets).
+**We would undo** it for any question that depends on congestion control. Only real packets can answer those, and on Linux [the lab can carry them](../internal/lab/README.md#real-packets).
 
 ## The problem
 
@@ -14,7 +14,7 @@ claim about the product. It must also run on any developer's machine and in CI, 
 
 **Options.** Only the last was built and measured.
 
-- Kernel shaping (network namespaces, netem). Real packets and real TCP, but it needs root and Linux. The benchmarks have since gained [something like it](../docs/lab.md#real-packets) as an option.
+- Kernel shaping (network namespaces, netem). Real packets and real TCP, but it needs root and Linux. The benchmarks have since gained [something like it](../internal/lab/README.md#real-packets) as an option.
 - A delay inside the replica's own transport. Cheap, but a camp's rate is shared by 17 processes, and the code being
   measured would be grading itself.
 - A proxy per site. A replica needs only an ordinary `--proxy` flag (SOCKS5), and one process sees all of a site's bytes.

@@ -1,7 +1,7 @@
 # The list compares a set of open answers with what stands
 
 **Decision.** Each copy of an owner's write records its answer, and which answers that replaces. A booking is listed while an open answer differs from it, or can't be trusted.
-[docs/changes.md](../docs/changes.md#when-a-booking-is-listed) has the rule, and package `changes` its argument. It replaces [one value of what the owner knows](changes.md), whose last form is at 172bb3d7.
+[spec/changes.md](../spec/changes.md#when-a-booking-is-listed) has the rule, and package `changes` its argument. It replaces [one value of what the owner knows](changes.md), whose last form is at 172bb3d7.
 
 **Figure.** In 40,000 random orders of a crew's writes that share no session, the old list left 887 changes untold, and this one none. On the benchmark's traffic it lists about 14% more, nearly all of it cancels that were answered `pending`.
 

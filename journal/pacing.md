@@ -58,7 +58,7 @@ The two ends agree on this in the TLS handshake. Release 0.1.0 gets a plain conn
 
 ## With real packets
 
-These ran on one machine with [`--packets`](../docs/lab.md#real-packets), on `geo`, and nobody was told a rate. *Lossy* is 1% each way, with the camp on CUBIC and none of Linux's socket options.
+These ran on one machine with [`--packets`](../internal/lab/README.md#real-packets), on `geo`, and nobody was told a rate. *Lossy* is 1% each way, with the camp on CUBIC and none of Linux's socket options.
 Others kept the machine busy throughout. *Bare* figures are from two programs that only move 2.0 MB up and 9.4 MB down through package `peer`, and need little of it.
 They are seconds from the dial until both have arrived, as the range of four to six runs.
 

@@ -15,7 +15,7 @@ With real packets `settle` took 15.8 s, and 19 under loss, where the emulated li
 
 ## Bare figures
 
-These are seconds from the dial until 2.0 MB are up and 9.4 MB down, by [`lab/link/bare`](../docs/lab.md#real-packets), with real packets. The machine had a load of 60 to 230 on 32 cores, and runs went side by side.
+These are seconds from the dial until 2.0 MB are up and 9.4 MB down, by [`lab/link/bare`](../internal/lab/README.md#real-packets), with real packets. The machine had a load of 60 to 230 on 32 cores, and runs went side by side.
 QUIC is as of 7036d107, or ceefb2c4 where marked †. It had no rate to remember unless a row says so.
 
 | | TCP | QUIC |

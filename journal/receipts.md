@@ -85,7 +85,7 @@ An honest user could meet that. A voter that is revoked before it is removed goe
 A session that had seen them at the server then got 503 at the laptop. P5 allows that, but we also promise that a cut-off camp agrees.
 
 Receipts now follow the rule for seals: a revoked key's are believed from the site's server, and from no laptop. A thief who has both the server and the key could already forge whole blocks for that camp.
-What only laptops hold stays [a limit](../docs/guarantees.md#voters-and-thieves). We weighed two ways to end it, and built neither:
+What only laptops hold stays [a limit](../spec/limits.md#voters-and-thieves). We weighed two ways to end it, and built neither:
 
 - **Believing them from anybody.** A stolen key and any laptop could then show false final results for ever.
 - **Dropping those already held.** Crews that had been shown one could then read nowhere in the camp. Nor would the views agree, since only some laptops hear the roster from a voter.

@@ -20,7 +20,7 @@ Three ways to get `resent_percent`. We built the last, and only weighed the othe
 
 - **Replicas count what they receive twice.** The product would grade itself, and miss what never arrived, handshakes and worse packing.
 - **Extrapolate from the bytes a write before the first fault.** Entries get dearer toward the end of a return.
-- **Run it again without the fault**, and take the difference ([definition](../docs/benchmarks.md#settle)). It doubles the benchmark's time, and misses nothing.
+- **Run it again without the fault**, and take the difference ([definition](../internal/lab/bench/README.md#settle)). It doubles the benchmark's time, and misses nothing.
 
 **The emulator was charging for bytes that TCP doesn't send.** A cut loses what is in the air, which is right. But after the heal it sent the
 whole window again at the link's rate, on a connection that both ends had given up. TCP tries one packet, and is reset. Now the emulator also

@@ -17,4 +17,4 @@ No check had found it, because none revoked every voter and also killed a camp's
 - **Let in whoever is in the server's roster.** If the server died before a stolen voter was removed, the laptops would let that voter in.
 - **Do so only if the revoked are a majority of that roster**, which we chose. Otherwise every majority that can commit has a voter that the laptop accepts.
 
-A stolen server can use this to have its laptops accept a stolen voter. That gives a thief who has both nothing new, as [his server can already pass on that voter's seals](../docs/security.md#a-stolen-voter).
+A stolen server can use this to have its laptops accept a stolen voter. That gives a thief who has both nothing new, as [his server can already pass on that voter's seals](../spec/threats.md#a-stolen-voter).

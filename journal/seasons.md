@@ -44,7 +44,7 @@ Most UUIDs are those of bookings that have ended just as they were asked for. Th
 
 ## Measured
 
-This is one run of [`emberlab bench seasons --link lan`](../docs/benchmarks.md#seasons) at c4bf77d, on a shared machine of 32 cores with a load near 30. The aim was to stay within a fifth of the first season, and misses are in bold.
+This is one run of [`emberlab bench seasons --link lan`](../internal/lab/bench/README.md#seasons) at c4bf77d, on a shared machine of 32 cores with a load near 30. The aim was to stay within a fifth of the first season, and misses are in bold.
 
 | season | 1 | 2 | 3 | 4 | 5 |
 |-|-|-|-|-|-|

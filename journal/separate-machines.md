@@ -13,7 +13,7 @@ On roomier machines [the second core](#600-replicas-with-the-second-core) took 2
 ## The method
 
 The lab's link has no slow start, no loss and no modem queue. These runs had real TCP between virtual machines
-([`emberlab plan`](../docs/lab.md#on-several-machines), `bench --cluster`). Every run that we made is here, each with seed 1 unless we say otherwise.
+([`emberlab plan`](../internal/lab/README.md#on-several-machines), `bench --cluster`). Every run that we made is here, each with seed 1 unless we say otherwise.
 All that finished passed the benchmark's checks.
 
 They stand in the order in which we made them, so early ones miss targets that later ones meet. The latest are [at 19a6b1d](#at-19a6b1d), and those with the most machines under [a machine for each camp](#a-machine-for-each-camp).
@@ -194,7 +194,7 @@ Since d293740 it waits a minute.
 
 ### Cost against replicas and against history
 
-[The plot](../docs/scale.svg), since [drawn again](#the-plot-at-19a6b1d), was first drawn from these single runs, by [these commands](../docs/benchmarks.md#cost-against-replicas-and-against-history).
+[The plot](../docs/scale.svg), since [drawn again](#the-plot-at-19a6b1d), was first drawn from these single runs, by [these commands](../internal/lab/bench/README.md#cost-against-replicas-and-against-history).
 The first two are from 6308424 on one busy 32-core machine, and the others are the first two `surge` runs above.
 
 | replicas | 56 | 209 | 600 | 1,008 |

@@ -152,7 +152,7 @@ In that seed a live book and a rejected amend of it committed before an archive,
 A voter lets that retry renew the change only if the amend had first come ahead of the book.
 
 **The camp can't know that.** `booking.TestACampCannotKnowWhatARetryMeansBesideAForgottenWord` plays both orders. The rows of the base and the result after it are the same bytes in both, but a voter calls the change committed in one and tentative in the other.
-So `archived` is the only list that is right in both. [The guide](../docs/changes.md#after-an-archive) already said that it is enough if a retry waits beside a forgotten edit. The check allowed that kind only for a waiting write that itself names a forgotten one.
+So `archived` is the only list that is right in both. [The guide](../spec/changes.md#after-an-archive) already said that it is enough if a retry waits beside a forgotten edit. The check allowed that kind only for a waiting write that itself names a forgotten one.
 
 **The check now allows one more case** (`mayLackOrder`). The waiting write must be a book whose id had committed by the camp's base. Its author's last word on that booking, by the whole log, must also be from before the base, and be no live booking.
 That word must have been neither the booking's version nor the last word at the archive, since a base keeps those. Only that author's change of that booking is excused, and its slots are still checked. None of this asks what the camp or its base has.

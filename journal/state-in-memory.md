@@ -44,7 +44,7 @@ arithmetic and did not build it.
 `go test -run - -bench . ./internal/booking`: 4,900 resources round 35 fires, and 2.22 million
 writes that leave 2 million live bookings, from 2,400 clients, with 5% long random ids and 5%
 several needs. Windows are spread at random over 150 days, the worst case for caches. The tail is
-200,000 writes in [the benchmarks' mix](../docs/benchmarks.md). Ranges are over three runs, with both versions running
+200,000 writes in [the benchmarks' mix](../internal/lab/bench/README.md). Ranges are over three runs, with both versions running
 side by side on a 32-core machine whose load average was near 29. They have not been repeated on a
 quiet machine.
 

@@ -76,7 +76,7 @@ blocks, and blocks of his own making; and writes of his own, with twins, gaps, w
 clients' requests. All the usual faults go on. In one seed of three his camp's server then dies, and in one of four he is revoked. He never stops lying.
 
 It is a mode of its own, so that the other seeds stay as strict; the first 100 gave the same hashes before and after. Only here do authors name the replica that accepted their write.
-The checks allow him what [security.md](../docs/security.md#what-a-thief-can-do) does:
+The checks allow him what [spec/threats.md](../spec/threats.md#what-a-thief-can-do) does:
 
 | | with a thief |
 |-|-|

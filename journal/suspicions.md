@@ -46,7 +46,7 @@ The search for bugs that found about a hundred also left 32 suspicions, which ha
 | Aside: a view with results ahead of the log shows changes whose kind doesn't fit `now`, or that have no cause. | two tests, and a probe in 250 seeds of the simulation | Real. [Mended](bugs/an-early-change-did-not-fit-its-booking.md) in part, and [**open**](bugs/an-early-change-can-lack-its-cause.md) for the rest. |
 | A 503 to a write hands back a token that names it. If the write was never saved, the session gets 503 everywhere. | a test | Real, [mended](bugs/session-waited-for-a-write-that-was-never-saved.md). |
 | A new stream, of a session whose waiting write has committed below the floor, skips it without a 410. | a test | Real, [mended](bugs/new-stream-skipped-an-archived-result.md). |
-| `POST /v1/upgrade` leaves its write out of the session, and the documents don't say so. | by reading | Only a gap in [the documents](../docs/api.md#sessions), which now say so. |
+| `POST /v1/upgrade` leaves its write out of the session, and the documents don't say so. | by reading | Only a gap in [the documents](../spec/sessions.md#sessions), which now say so. |
 
 ## Clients and upgrades
 

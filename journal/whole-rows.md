@@ -46,7 +46,7 @@ And an old edit replaced every answer to its book, even one that a retry had got
 | MB up | 2.60, 2.52, 2.51 | 2.35, 2.38, 2.34 |
 | MB down | 10.4, 10.1, 10.1 | 11.8, 11.9, 11.8 |
 
-[Receipts that set off rebases](receipts-and-rebases.md) were part of that, and are mended. [docs/performance.md](../docs/performance.md#the-present-release) has what is left. We had guessed that the downlink's bytes would be the cost, and it is mostly a laptop's processor.
+[Receipts that set off rebases](receipts-and-rebases.md) were part of that, and are mended. [journal/figures-of-0.2.0.md](figures-of-0.2.0.md#the-present-release) has what is left. We had guessed that the downlink's bytes would be the cost, and it is mostly a laptop's processor.
 
 After that mend, these were three alternating runs with `--history 200000 --seed 7`, on a machine of 32 cores that ran nothing else.
 

@@ -6,7 +6,7 @@ import (
 	"check/record"
 )
 
-// This file has the rule of docs/changes.md. The record doesn't show which answers a replica had, so an answer counts as open
+// This file has the rule of spec/changes.md. The record doesn't show which answers a replica had, so an answer counts as open
 // only if no edit or mark can have replaced it. All copies of the booking's writes have committed, as far as the list goes.
 
 // judgeOpenAnswers sees that a booking is listed for each open answer that misleads its owner.

@@ -52,7 +52,7 @@ func (rt route) operation(schemas huma.Registry) *huma.Operation {
 		return map[string]*huma.MediaType{media: {Schema: schemas.Schema(reflect.TypeOf(value), true, "")}}
 	}
 	op := &huma.Operation{
-		Method: rt.method, Path: rt.path, OperationID: rt.name, Summary: rt.summary,
+		Method: rt.method, Path: rt.path, OperationID: rt.name, Summary: rt.summary, Description: descriptions[rt.method+" "+rt.path],
 		Responses: map[string]*huma.Response{},
 	}
 	respond := func(status int, media string, value any) {

@@ -20,7 +20,7 @@ const (
 	seasonQuarters = 150 * 24 * 4
 )
 
-// A season is traffic of about the size and shape of docs/benchmarks.md: a history
+// A season is traffic of about the size and shape of lab/bench/README.md: a history
 // that leaves 2 million live bookings, and a tail of the full mix to run on top of it.
 type season struct {
 	*rand.Rand

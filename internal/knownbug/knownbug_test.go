@@ -10,7 +10,7 @@ import (
 	"testing"
 )
 
-func TestTheReadmeListsTheBugsThatTestsShowToBeOpen(t *testing.T) {
+func TestTheKnownIssuesListTheBugsThatTestsShowToBeOpen(t *testing.T) {
 	project := os.DirFS("../..")
 	// idsIn returns what a pattern's group matches in the files under a folder whose names end so.
 	idsIn := func(folder, ending, pattern string) []string {
@@ -31,8 +31,8 @@ func TestTheReadmeListsTheBugsThatTestsShowToBeOpen(t *testing.T) {
 		return slices.Sorted(maps.Keys(ids))
 	}
 	tested := idsIn("internal", "_test.go", `knownbug\.Stands\([\w.]+, "([a-z]+-\d+)"`)
-	if listed := idsIn("README.md", ".md", `\*\* \(([a-z]+-\d+)\)`); !slices.Equal(listed, tested) {
-		t.Errorf("the README lists %v, and the tests show %v", listed, tested)
+	if listed := idsIn("docs/known-issues.md", ".md", `\*\* \(([a-z]+-\d+)\)`); !slices.Equal(listed, tested) {
+		t.Errorf("the known issues list %v, and the tests show %v", listed, tested)
 	}
 	if open := idsIn("journal", ".md", `(?m)^([a-z]+-\d+)[a-z\d, -]*\. \*\*Open`); !slices.Equal(open, tested) {
 		t.Errorf("the journal has %v as open, and the tests show %v", open, tested)

@@ -11,7 +11,7 @@ import (
 	"emberline/internal/wire"
 )
 
-// intakeTurn is how long docs/security.md lets one neighbour hold up another's backlog.
+// intakeTurn is how long spec/threats.md lets one neighbour hold up another's backlog.
 const intakeTurn = 5 * time.Second
 
 func TestAServerThatReturnsToSixteenLaptopsIsSentTheirBacklogAboutOnce(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"emberline/internal/wire"
 )
 
-// setAsideWithin is how long a gap lasts in touch, as docs/security.md promises.
+// setAsideWithin is how long a gap lasts in touch, as spec/threats.md promises.
 const setAsideWithin = 30 * time.Second
 
 // inTouch returns a link to a voter that says that no commit is missing.

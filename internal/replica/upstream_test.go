@@ -15,7 +15,7 @@ import (
 
 const endless = 1 << 60
 
-// These are the times that docs/security.md promises.
+// These are the times that spec/threats.md promises.
 const (
 	falseCommitsLast = 5 * time.Second
 	falseRouteLasts  = 20 * time.Second

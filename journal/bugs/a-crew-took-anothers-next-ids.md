@@ -18,7 +18,7 @@ To refuse it on the link was rejected: an honest laptop of 0.1.0 may have accept
 Ids are longer by the name and four characters, and an existing id that happens to have `.by=` before its last colon now belongs to that name. The map stays, for the clients of 0.1.0.
 
 For an id that names nobody no more can be done. Say that two names each write under `tablet.x:1`, in camps that are cut off, and that the second commits first. In one history the first drew that `CLIENT` and the second overheard it, and in another it was the other way round.
-The two writes, their signatures and the log are the same in both, and the primary must decide the second's write before it has heard of the first's. One history wants it refused, and the other wants it to stand. It is now one of the [limits](../../docs/guarantees.md#limits).
+The two writes, their signatures and the log are the same in both, and the primary must decide the second's write before it has heard of the first's. One history wants it refused, and the other wants it to stand. It is now one of the [limits](../../spec/limits.md).
 
 The simulation's squatters now run beside all its other options in CI. It allows a covered write to be turned away only if its id names nobody, and its replica had no commit under that `CLIENT`.
 Seed 880011 had raised a false alarm under P9: a node owes its streams the first result of a write that it answers `pending`, and the simulation left that call out. It now makes it, and the check is unchanged.

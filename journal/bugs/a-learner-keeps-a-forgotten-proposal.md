@@ -11,7 +11,7 @@ Learners and laptops of release 0.1.0 gain as much, since no message changes.
 `TestLearnerThatMissedARestoreAndAnElectionKeepsNoProposalOfThePast`, `TestLearnerThatMissedARestoreAndElectionsAppliesNoProposalOfThePast`, `TestRestoredVotersUseNoTermAgain` and `TestLaptopBelievesTheBeaconsOfRestoredVoters` show it.
 A voter that is away never had the trouble, because restored ones wait for its answer (`TestVoterThatMissedARestoreAppliesNoProposalOfThePast`).
 
-It costs terms of 16 digits in the logs, and may cost one more election. Voters that don't know that they were restored don't leap; that is [the limit](../../docs/guarantees.md#voters-and-thieves) of whole machines.
+It costs terms of 16 digits in the logs, and may cost one more election. Voters that don't know that they were restored don't leap; that is [the limit](../../spec/limits.md#voters-and-thieves) of whole machines.
 
 A first attempt skipped a random number of terms. A later restore then set the beacons far back, and a voter that came late deposed the primary. Now a voter leaps only while a majority says that it has no primary.
 We also weighed having a learner drop what it has not committed. But it may have been promoted without knowing, and then those entries have counted toward a majority.

@@ -8,7 +8,7 @@ It is one more kind of row in `booking/depend.go`. A prototype had it in `bayou`
 A laptop acknowledged a booking in one camp, and was started in the other 3 s later. Its first writes there committed up to 2,200 commits before that booking.
 
 We infer the cause from the code, and the test shows that it can do this. While the primary is overloaded, sites take turns, and a stream goes by the site of its first write. The laptop's new stream so belongs to the new camp, and passes the old camp's backlog.
-No write passes one that it depends on, so only a clash between the two can go to the later one, and the other's crew is told. [The limits](../../docs/guarantees.md#limits) allow that between sites, but the judge holds one replica to its order wherever it stands. We have not changed the judge.
+No write passes one that it depends on, so only a clash between the two can go to the later one, and the other's crew is told. [The limits](../../spec/limits.md) allow that between sites, but the judge holds one replica to its order wherever it stands. We have not changed the judge.
 
 We built no mend, since no order keeps every promise here. The laptop's earlier write follows the old camp's backlog, and the new camp's later writes follow the laptop's new one. To keep the laptop's order too, the new camp must wait for that backlog, but no site is to be held up by another's.
 To let the laptop's stream wait alone would break the new camp's own order instead. The present choice gives up the order of writes that don't depend on each other.

@@ -89,4 +89,4 @@ No mend can close this way. In the test, all the voters restart, and the snapsho
 0.1.0 tells only where its log ends, and the restore has left no trace. There it must answer, or no cluster in mid-upgrade would outlive a power cut. Once it has, the machine and one voter of 0.1.0 go on without it.
 The machine can also be let in before any voter is upgraded.
 
-If the upgraded voters lose their folders or are restored again as well, they forget the leap. Most voters have then lost data at one moment, which is [beyond what we promise](../../docs/guarantees.md#voters-and-thieves).
+If the upgraded voters lose their folders or are restored again as well, they forget the leap. Most voters have then lost data at one moment, which is [beyond what we promise](../../spec/limits.md#voters-and-thieves).

@@ -6,4 +6,4 @@ The owner sent it again as urgent, and was answered `covered`. That copy was tur
 **Cause.** A new write under another name's `CLIENT` is refused, but a retry is not, since its first copy is stored. The view found the id free again, and a view doesn't know whose a `CLIENT` is.
 
 **Fix.** Such a copy is now `pending`, also where only the receipt shows it, which our first form missed. `replica.TestARetryUnderAClientThatAnotherHasTakenIsNotAnsweredCovered` fails without that, and the seed passes. It costs one lookup for each write.
-Until the first copy has been turned away, a retry still repeats the answer that it had, which may be `covered`. That is [the limit of ids that name nobody](../../docs/guarantees.md#writes-and-their-results).
+Until the first copy has been turned away, a retry still repeats the answer that it had, which may be `covered`. That is [the limit of ids that name nobody](../../spec/limits.md#writes-and-their-results).

@@ -11,6 +11,6 @@ The figures are of one run each on a busy machine, so the bytes and the processo
 
 The first fix let anybody's commits stand for a beacon. A thief or a revoked server with 8 MB of commits that a laptop lacked then had 10 minutes in place of 20 s (`replica.TestCommitsFromALaptopOrAServerDoNotStandForBeacons`).
 
-The starved camp of 17 real processes, which first took 96 s and fetched 27.9 MB, was run again four times before and after, on a machine with a load of 60 to 350. [The figures and the command](../../docs/performance.md#a-camp-that-is-short-of-processors) are in the guide.
+The starved camp of 17 real processes, which first took 96 s and fetched 27.9 MB, was run again four times before and after, on a machine with a load of 60 to 350. [The figures and the command](../figures-of-0.2.0.md#a-camp-that-is-short-of-processors) are in the guide.
 At worst it had 46 back-offs, fetched 33.2 MB and took 177 s. Now it has none, and at worst fetched 9.9 MB, which is 9.2 bytes a commit, and took 146 s. The least disturbed run took 65 s, with the camp's three cores 98% busy.
 One run of the old build failed the present model's check at the end, on an amend that it had rejected as `superseded`. We did not look into that, and took its figures from its progress lines.

@@ -5,7 +5,7 @@ But it called the change `lost`, with an empty `now`, where a voter said `moved`
 `emberlab sim --seeds 1 --from 7001598 --holds --thief --owners --seasons` met one more form: a different book under a forgotten id lent the change its own crew, so the first one's crew didn't have it.
 
 Nothing at a cut-off camp says how the booking stands. To answer 410 for the list would hide this lost slot, which is [a worse bug](a-retry-of-a-forgotten-write-went-untold.md). To put the booking into every amend would cost more than the amend, and would still not say how it stood at the archive.
-So the camp now says that it doesn't know. The rules flag each notice that may rest on something forgotten, and the list gives its change [the kind `archived`](../../docs/changes.md#after-an-archive), with no labels from the waiting write. The page and the command line say so in words, and still name the slot that is not held.
+So the camp now says that it doesn't know. The rules flag each notice that may rest on something forgotten, and the list gives its change [the kind `archived`](../../spec/changes.md#after-an-archive), with no labels from the waiting write. The page and the command line say so in words, and still name the slot that is not held.
 The commit [recalls the booking](a-camp-misspelled-the-change-of-a-forgotten-booking.md), and clears the flag.
 
 archive-6 went with it. A camp had guessed from missing labels that it had forgotten them, and so listed the committed change of a turned-away book without a crew under every crew.

@@ -8,7 +8,7 @@ No rule can tell this from a crew that amends and then cancels, where the list m
 
 We tried to list both, in two ways, and kept neither:
 
-- A cancel's counter no longer spared an amend that commits after it. That lists a crew's own cancel, against [the documented rule](../../docs/changes.md#limits). And the thief hid the amend again with one more write, whose fence claims the session.
+- A cancel's counter no longer spared an amend that commits after it. That lists a crew's own cancel, against [the documented rule](../../spec/changes.md#limits). And the thief hid the amend again with one more write, whose fence claims the session.
 - Every amend that was answered `booked` and fails behind a later word was listed, whatever counters and fences say. That stopped the false fence too. But it listed a crew's own amends that its later ones had replaced, which failed four tests, and the random stories had up to 9 % more needless listings.
 
 Neither helps if the amend commits first, and the thief chooses when to send his write. That log is of an ordinary amend and an ordinary cancel, so we would have to list every cancel of a booking to the crew that made it. He could then acknowledge that.

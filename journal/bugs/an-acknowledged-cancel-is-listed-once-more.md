@@ -7,4 +7,4 @@ Now the retry of a cancel outdates no mark if the booking is cancelled, and the 
 `booking.TestAnAcknowledgedCancelIsNotListedAgainAfterTheOwnersRetriedOne` fails without it, and so does that seed. Some results of level 2 differ, and we know of no other cost.
 
 A first form spared every such retry. That left 4 more of 60,000 orders untold for a crew with neither counters nor a session, so we narrowed it, and it now leaves as many as before.
-A retry that counters don't place among the crew's other writes about the booking, or one of a booking with a trail, still lists it once more. That is [a limit](../../docs/changes.md#limits) of any late copy.
+A retry that counters don't place among the crew's other writes about the booking, or one of a booking with a trail, still lists it once more. That is [a limit](../../spec/changes.md#limits) of any late copy.

@@ -1,6 +1,6 @@
 # Another's edit hid a result that the owner had waited for
 
-model-1. [Enumerated stories](../simulation.md#the-model-against-its-older-self) showed it, once the model demanded what [the guide](../../docs/changes.md) says: after a booking's own result has changed, another's edit is always listed. No seed has shown it.
+model-1. [Enumerated stories](../simulation.md#the-model-against-its-older-self) showed it, once the model demanded what [the guide](../../spec/changes.md) says: after a booking's own result has changed, another's edit is always listed. No seed has shown it.
 
 - A crew acknowledges that it has B. Its amend is shown a rejection, but commits with C. A dispatcher moves the booking back to B, and nothing was listed. A crew that waited for the commit believed that it had C.
 - A dispatcher moves a booking from A to B. The crew's amend is shown C, but is rejected. The dispatcher moves the booking to C, and nothing was listed. A crew that waited believed that it had A.

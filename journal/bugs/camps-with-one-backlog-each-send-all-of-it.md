@@ -2,7 +2,7 @@
 
 backlog-3. **Mended** by [uploads in ranges](../uploads-in-ranges.md). What follows is how it stood. This is what is left of [settle-3](camps-that-traded-each-uploaded-everything.md). A laptop that moves between cut-off camps leaves both with the same writes. Each hub must send them in order, so that nothing passes what its origin had seen.
 A voter tells a hub of what it has already, but that only moves both to the same place. So the backlog takes as long as on one link, and both links pay. [A long fault run](../fault-runs.md#the-run-of-30-minutes-after-the-fixes) failed P7 in this way.
-`sim.TestTwoCampsShareTheUploadOfABacklogThatBothHold` shows it. No camp takes longer than it would alone, so a backlog within [the promised size](../../docs/guarantees.md#limits) is not made late by it.
+`sim.TestTwoCampsShareTheUploadOfABacklogThatBothHold` shows it. No camp takes longer than it would alone, so a backlog within [the promised size](../../spec/limits.md) is not made late by it.
 
 **The attempt: a leap.** A voter that got a whole message of repeats told its sender to leap. That hub passed over 12 s of its backlog and sent the next 12 s, which the voter set aside. It then went back, sent whatever the voter
 still lacked before that point, and told it to take the rest up. So the order held, and no hub relied on another's word. It took a new message, and up to 32 MB that any member could park at a voter on each link.

@@ -9,7 +9,7 @@ If the primary would give it neither its first choice nor what it was shown, and
 `replica.TestAnUrgentBookPassesNoCancelOfABookingThatItsCampHasElsewhere` shows it in thirteen ways, and `sim.TestAnUrgentBookWaitsForItsCancelUnlessThatIsLost` across a second cut.
 
 The wait can't be endless. A cancel that is late and one that was lost with its disk look the same to the primary, and in the second case the urgent write must still commit. It waits while the site is out of touch or its backlog is coming, and otherwise for 30 s.
-[The guarantees](../../docs/guarantees.md#writes-and-their-results) have the details.
+[The guarantees](../../spec/limits.md#writes-and-their-results) have the details.
 
 The cost is a new hint at level 2, of about 11 bytes a stream and up to 256 for the marks, and a pass over the waiting writes for each urgent book or amend. The primary decides such a write twice.
 One that waits holds up its replica's later urgent writes, and may wait for nothing: a crew's name stands for all its bookings, over 128 marks stand for anything, and a search that finds nothing waits for any cancel.

@@ -10,6 +10,6 @@ xseed-1. It came with [the mend of wave-3](a-camp-does-not-doubt-what-a-voter-do
 
 **Tests.** `e2e.TestWatchDoesNotKeepAcknowledgingAnArchivedChange`, and `demo.TestPageSaysThatItCannotDescribeAnArchivedChange` for the page's words.
 
-**Cost.** None. The libraries acknowledge nothing by themselves, but a program that does so at every event needs the same care, as [the list of changes](../../docs/changes.md#after-an-archive) says.
+**Cost.** None. The libraries acknowledge nothing by themselves, but a program that does so at every event needs the same care, as [the list of changes](../../spec/changes.md#after-an-archive) says.
 
 A second reader would keep the fix, having only read it: a change that `watch` has shown goes unacknowledged only while it is `archived` and reads as it did at a `seen` that was accepted, so if that one is lost or ends nothing, the change stays listed until it reads otherwise or another run acknowledges it.

@@ -1,5 +1,5 @@
 // Package bench measures a cluster of real replicas through its public API, and
-// checks every answer. docs/benchmarks.md defines the scenarios and their figures.
+// checks every answer. lab/bench/README.md defines the scenarios and their figures.
 //
 // Each scenario (settle, surge, ceiling, restart, memory, seasons) is a short script over one harness. The
 // harness feeds untimed writes, drives timed ones in an open loop, and keeps a

@@ -1,5 +1,5 @@
 // Package history records what clients send to a cluster and get back, and judges that record against
-// the promises listed in docs/promises.md.
+// the promises listed in lab/torture/README.md.
 //
 // The judge stands outside the store. It knows the HTTP contract and shares no code with a replica, and
 // it decodes answers into its own types. Because the store publishes its commit order, no search for an

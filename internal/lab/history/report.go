@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// A Promise is named as in docs/promises.md.
+// A Promise is named as in lab/torture/README.md.
 type Promise string
 
 const (

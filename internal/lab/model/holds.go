@@ -7,7 +7,7 @@ import (
 	"emberline/client"
 )
 
-// The limits that docs/api.md gives.
+// The limits that spec/writes.md gives.
 const holdsMax, windowsMax = 1024, 1024
 
 type hold struct {

@@ -17,7 +17,7 @@ import (
 // it sends goes through his tricks (tricks.go). He signs only with the laptop's key. No mending
 // stops him, except that he makes no new writes once the clients have stopped.
 //
-// This file is also where the checks allow him what docs/security.md does, and no more.
+// This file is also where the checks allow him what spec/threats.md does, and no more.
 type thief struct {
 	*machine
 	tricks []trick

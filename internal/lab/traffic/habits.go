@@ -35,7 +35,7 @@ func badDay(writesPerDay int) Habits {
 	return Habits{move: 3, cancel: 2, amend: 5, uuid: 33, several: 25, note: 95, near: 90, anywhere: true, writesPerDay: writesPerDay}
 }
 
-// HabitsNamed returns one of the mixes of docs/benchmarks.md.
+// HabitsNamed returns one of the mixes of lab/bench/README.md.
 func HabitsNamed(name string) (Habits, error) {
 	habits, known := habitsByName[name]
 	if !known {

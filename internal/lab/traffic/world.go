@@ -3,7 +3,7 @@
 //
 // Everything follows from a seed, and each seed gives new names, words and
 // places, so that nothing in the product can be tuned to the data.
-// docs/benchmarks.md lists the properties that the traffic must keep.
+// lab/bench/README.md lists the properties that the traffic must keep.
 package traffic
 
 import (

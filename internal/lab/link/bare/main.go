@@ -1,5 +1,5 @@
 // Bare times a return's bytes through package peer and nothing else, with real packets. It needs so little
-// processor time that its figures hold on a busy machine. docs/lab.md says how to run it.
+// processor time that its figures hold on a busy machine. lab/README.md says how to run it.
 package main
 
 import (

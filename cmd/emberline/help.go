@@ -1,0 +1,63 @@
+package main
+
+// These are the finer points that --help gives below a command's summary. Indented lines are not wrapped.
+
+func (*amendCmd) Help() string {
+	return `A window without a day is on the day when the booking starts, or on the day before or after if it mostly coincides with the booking there. So 22:00-08:00 lengthens a night shift, whenever you type it. If that would move the booking to a time that is over, the next such window is taken. Earlier shifts that are over don't count. Name the day if the rest spans several, or if the replica doesn't know the booking.
+
+Time that is over stays with the resource that worked it. At noon, "amend ID T-22 06:00-20:00" keeps T-14's morning, and books T-22 from 12:00. If T-22 took over at ten, write 10:00-20:00. Naming the same resource at an overlapping time sets its hours as typed.
+
+The owner and the labels can be changed with or without a resource and a window, and an empty label is erased. As --if-version, the id of your own last amend will do, even if that amend gets no slots.`
+}
+
+func (*cancelCmd) Help() string {
+	return `A cancel erases all of a booking. If that has begun, the command offers a release at a terminal, and elsewhere it warns.
+
+It refuses an id that the replica doesn't know, or that is not a booking's or a service window's. A replica that is behind you can't check, and takes it with a warning. "release" and "hold end" check in the same way.`
+}
+
+func (*watchCmd) Help() string {
+	return `This follows the latest 500 writes that were made from this home folder, and their bookings. It also prints the other changes to bookings under your token's name, starting with those that are not yet acknowledged. It says whether a change is tentative, and prints another line when that is final. --seen acknowledges only what this run has printed.
+
+While no replica answers it keeps trying, and says OUT OF TOUCH on standard error. With --json, a line is a result, a booking or a change.`
+}
+
+func (*auditCmd) Help() string {
+	return `Run this at a voter, since only voters keep the writes. It stops at the first outcome, cause or slot that differs. It then compares the replica's bookings with those that the rules have left, but for any that have changed since. A wrong effect on a resource, a hold or a list of changes is found only once it changes a later result.
+
+A write that is malformed or of a later release must have been rejected, and is counted as unreadable. Commits from before 0.3.0 are not decided again: the audit applies their effects, checks that each got what it asked for, and counts them as earlier.
+
+Of a log that --keep-log has truncated, it checks only that commits have no gaps, that each id took effect once, and that each remaining write got slots that it asked for. That wouldn't catch a double booking, so it exits with 9.`
+}
+
+const fleetFileHelp = `A fleet may be a table as spreadsheets save it: UTF-8, or UTF-16 with its byte-order mark, with commas, semicolons, tabs or | between the cells. Blank rows, and titles above the header, are passed over. A total or a note below the table is refused. A row may leave out empty cells after its position. Other columns are named, and ignored.
+
+Case, spaces, punctuation and a remark in brackets don't matter in a heading. Where the usual one is absent, these will do: unit id, resource id, latitude, longitude, long, lng, tag, status, out of service.
+
+  lat, lon    Decimal degrees, with a point or a comma. South and west need
+              their minus sign, whatever the heading says.
+  tags        Separated by semicolons or commas, or a JSON list. An empty cell
+              removes a resource's tags. Without the column it keeps them.
+  in_service  yes or no, true or false, 1 or 0, or words such as "available"
+              and "out of service". An empty cell changes nothing, and is
+              refused if an ignored column seems to call the resource broken.
+
+GeoJSON is a FeatureCollection of points in degrees, with the properties id, kind, tags and in_service. Without an id property the feature's own counts, unless that is a number or a generated key beside a property such as OBJECTID or Name.
+
+Ids match regardless of case and spacing, so t-14 updates T-14, and one file can't have both. A new resource starts in service and without tags. A row that leaves fields out is written only if it changes something, or with --wait if what it says is still tentative. The missing fields stay as they are, whatever has become of them elsewhere.
+
+Up to 10,000 resources are stored all or none. A larger file, or one that a proxy finds too large, goes in several batches. If that is interrupted, import it again.`
+
+func (*importCmd) Help() string { return fleetFileHelp }
+
+func (*exportCmd) Help() string {
+	return `A tentative booking has the state "tentative", or in a calendar STATUS:TENTATIVE and a title that says so. A slot is marked as out of service only for time that is still to come. CSV is in UTF-8, and text that a spreadsheet would run as a formula gets a ' in front.
+
+An export reads about 10,000 bookings a second, so it is not of one moment. But it misses no booking that is selected throughout, however often that is amended.
+
+In a calendar, each event keeps its UID, and gets a higher SEQUENCE when it changes. One that an earlier export had, and that is gone, comes with STATUS:CANCELLED. For that, the folder "calendars" in the home keeps what was exported for each selection, until 30 days after an event's end. Only --during may differ between such exports.`
+}
+
+func (*revokeReplicaCmd) Help() string {
+	return `This revokes the machine's key, and the tokens so far in its name, unless another key has that name now. A name will do if the replica that you ask has met just one key of it. A voter must be removed from the commit group first.`
+}

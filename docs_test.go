@@ -1,0 +1,48 @@
+package emberline_test
+
+import (
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var (
+	markdownLink = regexp.MustCompile(`\]\(([^):\s]*)\)`)
+	heading      = regexp.MustCompile(`(?m)^#+ (.*)$`)
+	notInAnchor  = regexp.MustCompile(`\]\([^)]*\)|[^\pL\pN_\- ]`)
+)
+
+func TestEveryLinkInTheDocumentsLeadsSomewhere(t *testing.T) {
+	pages, anchors := map[string]string{}, map[string]bool{}
+	err := fs.WalkDir(os.DirFS("."), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && name != "." && (entry.Name()[0] == '.' || entry.Name() == "node_modules" || name == "bin") {
+			return fs.SkipDir
+		} else if err != nil || path.Ext(name) != ".md" {
+			return err
+		}
+		text, err := os.ReadFile(name)
+		pages[name] = string(text)
+		for _, h := range heading.FindAllStringSubmatch(pages[name], -1) {
+			anchors[name+"#"+strings.ReplaceAll(strings.ToLower(notInAnchor.ReplaceAllString(h[1], "")), " ", "-")] = true
+		}
+		return err
+	})
+	if err != nil || len(pages) == 0 {
+		t.Fatalf("found %d pages: %v", len(pages), err)
+	}
+	for name, text := range pages {
+		for _, link := range markdownLink.FindAllStringSubmatch(text, -1) {
+			target := name
+			file, anchor, anchored := strings.Cut(link[1], "#")
+			if file != "" {
+				target = path.Join(path.Dir(name), file)
+			}
+			if _, err := os.Stat(target); err != nil || anchored && !anchors[target+"#"+anchor] {
+				t.Errorf("%s links to %s, which doesn't exist", name, link[1])
+			}
+		}
+	}
+}
