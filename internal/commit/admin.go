@@ -136,7 +136,7 @@ func (a *Admin) refusalToForce() Refusal {
 	return ""
 }
 
-// Outcome reports whether the errand is over, and its Refusal if there was one.
+// Outcome reports whether the request is over, and its Refusal if there was one.
 func (a *Admin) Outcome(req *AdminRequest) (over bool, err error) {
 	switch {
 	case req.Op == Promote && a.roster.Votes(req.Voter), req.Op == Remove && a.roster.HasRemoved(req.Voter.Key):

@@ -11,7 +11,7 @@ import (
 	"emberline/internal/commit/quorum"
 )
 
-// ask runs an errand at v to its end.
+// ask runs a request at v to its end.
 func (v *voter) ask(op Op, name string) error {
 	v.t.Helper()
 	e, err := v.group.admin.Begin(op, name)
@@ -19,7 +19,7 @@ func (v *voter) ask(op Op, name string) error {
 		return err
 	}
 	defer v.group.admin.End(e)
-	v.await("the end of an errand", func() (over bool) {
+	v.await("the end of a request", func() (over bool) {
 		over, err = v.group.admin.Outcome(e)
 		return over
 	})
@@ -263,7 +263,7 @@ func TestRefusalMustStandUnderOnePrimary(t *testing.T) {
 	c.await("a primary", func() bool { return leaving.group.term > term && leaving.group.Current() })
 	c.run(refusalPatience / 3)
 	slow.paused = false
-	c.await("the end of the errand", func() (over bool) {
+	c.await("the end of the request", func() (over bool) {
 		over, err = leaving.group.admin.Outcome(e)
 		return over
 	})

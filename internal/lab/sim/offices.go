@@ -164,8 +164,8 @@ func (w *world) forceIfAdvised() {
 		for _, m := range w.members() {
 			if p := m.process; p != nil && p.group() != nil && strings.Contains(p.group().Explain(), "voters force") {
 				err := p.call(func(*replica.Service) error {
-					errand, err := p.group().Admin().Begin(commit.Force, "")
-					p.after(2*failoverMax, func() { p.group().Admin().End(errand) })
+					request, err := p.group().Admin().Begin(commit.Force, "")
+					p.after(2*failoverMax, func() { p.group().Admin().End(request) })
 					return err
 				})
 				if err == nil {
