@@ -2,6 +2,8 @@ package commit
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"emberline/internal/commit/arbiter"
@@ -59,6 +61,18 @@ func (g *Group) Inquiring() bool { return g.clock.now < g.inquiry.busyUntil }
 
 func (in *inquiry) campsHavePrimary() bool {
 	return in.panel.TwoSay(in.roster.Arbiters, func(r arbiter.Reply) bool { return r.View.InTouch })
+}
+
+// darkCamps names the camps whose arbiters have not replied.
+func (in *inquiry) darkCamps() string {
+	var sites []string
+	for _, a := range in.roster.Arbiters {
+		if !in.panel.Replied(a.Key) {
+			sites = append(sites, a.Site)
+		}
+	}
+	slices.Sort(sites)
+	return strings.Join(sites, ", ")
 }
 
 // StepCamp takes a message from a camp server. After an error the host ends that link.

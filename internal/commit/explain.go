@@ -129,13 +129,20 @@ func (g *Group) explainArbitration() string {
 		inReach = quorum.SetOf()
 	}
 	have, need := g.roster.ArbitersAmong(g.panel.Who(func(arbiter.Reply) bool { return true })), g.roster.ArbitersFor(inReach)
-	why := fmt.Sprintf(" To go on without %s takes the consent of %d of the %d camp servers, and %d can give it; one that has restarted can't until it has met a primary. It is safe to bring back either those voters or the camps.",
-		whom, need, len(g.roster.Arbiters), have)
+	restarted := g.roster.ArbitersAmong(g.panel.Replied) - have
+	why := fmt.Sprintf(" To go on without %s takes the consent of %d of the %d camp servers, and %d can give it.", whom, need, len(g.roster.Arbiters), have)
+	if restarted > 0 {
+		why += fmt.Sprintf(" Another %d cannot, having restarted since there was a primary.", restarted)
+	}
 	switch {
 	case knowMore:
 		why = fmt.Sprintf(" The camps have let %s go on without this voter, which may so lack commits. It is safe to bring those voters back.", whom)
 	case g.recovering() && slices.ContainsFunc(missing, g.roster.Counts):
 		why = " It is safe to bring those voters back."
+	case len(g.roster.Arbiters)-restarted < need:
+		why += " So waiting for the camps won't help. It is safe to bring those voters back."
+	case have < need:
+		why += fmt.Sprintf(" It is safe to bring back either those voters or the links to %s. Don't restart the camps' servers.", g.inquiry.darkCamps())
 	}
 	return why + " Only if no machine out of reach is running as a voter, " + adviceToForce
 }

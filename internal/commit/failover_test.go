@@ -141,6 +141,30 @@ func TestCampsThatRestartLetNoSecondOfficeGoOn(t *testing.T) {
 	})
 }
 
+func TestWaitingOfficeNamesTheCampsOnlyIfTheyCanHelp(t *testing.T) {
+	c := newOffices(t, []int{2, 1}, 5, 1)
+	left := c.office(2)[0]
+	c.servers[1].dark, c.servers[3].dark = true, true
+	each(c.office(1), (*voter).crash)
+	c.restartServer(c.servers[0])
+	c.mustWait(left, "2 can give it. Another 1 cannot, having restarted since there was a primary. It is safe to bring back either those voters or the links to camp-2, camp-4.")
+	c.restartServer(c.servers[2])
+	c.mustWait(left, "So waiting for the camps won't help. It is safe to bring those voters back.")
+}
+
+func TestOfficeGoesOnThoughTheSamePowerFailureRestartsSomeCamps(t *testing.T) {
+	for _, sizes := range twoOffices {
+		for lost, restarted := range map[int]int{1: 16, 2: 17} {
+			c := newOffices(t, sizes, 35, 1)
+			each(c.office(lost), (*voter).crash)
+			for _, s := range c.servers[:restarted] {
+				c.restartServer(s)
+			}
+			c.mustGoOn(c.office(3 - lost)[0])
+		}
+	}
+}
+
 func TestOfficesThatReachEachOtherNeedNoCamps(t *testing.T) {
 	for _, sizes := range twoOffices {
 		// The camps go dark at each stage of a failover.

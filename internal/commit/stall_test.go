@@ -110,3 +110,19 @@ func TestVoterThatIsCutFromThePrimaryAloneAdvisesNoRemoval(t *testing.T) {
 		}
 	}
 }
+
+// Its camps would otherwise be told of a primary, and then of none, with every heartbeat.
+func TestFollowerWhoseDiskHangsSteadilyNamesNoPrimary(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	_, followers := c.settle()
+	v := followers[0]
+	v.diskFrozen = true
+	c.run(diskPatience + time.Second)
+	for range 100 {
+		if c.run(simStep); v.group.Leader() != "" {
+			t.Fatalf("it names %s, and says %q", v.group.Leader(), v.group.Explain())
+		}
+	}
+	v.diskFrozen = false
+	c.settle()
+}
