@@ -122,6 +122,7 @@ byte entries, restarts, wipes;
 byte forgetful; /* a set of voters */
 byte history;   /* the longest log that anybody has committed */
 byte decided = 1; /* the set of rosters that have been */
+bool over;      /* no fork can follow */
 
 byte pick, pickToo; /* choices within one step; zero between steps */
 hidden int tens[8];
@@ -343,8 +344,27 @@ inline finishPoll() {
 
 #include "colleagues.pml"
 
+/*
+ * A fork takes two entries on different branches, and an entry is committed only by the leader that made it. So once
+ * all entries have been made and no such pair is left, the search stops, in a state that is always the same.
+ */
+inline endStep() {
+	r = 0;
+	for (j : 1 .. entries) {
+		for (i : 0 .. MACHINES - 1) { r = r | (entry[j].committed || voter[i].role == LEADER && OWN(i, j)) << j }
+	}
+	over = entries == ENTRIES;
+	for (j : 1 .. entries) {
+		for (i : 1 .. j) { over = over && (!IN(r, i) || !IN(r, j) || HOLDS(j, i)) }
+	}
+	if
+	:: over -> c_code { memset(now.entry, 0, sizeof now.entry); memset(now.voter, 0, sizeof now.voter); memset(now.camp, 0, sizeof now.camp); }
+	:: else -> sortColleagues()
+	fi
+}
+
 /* What a voter does by itself. */
-proctype alone(byte self) {
+proctype alone(byte self) provided (!over) {
 end:
 	do
 	:: d_step { MAY_ELECT && me.floor == 0 && entry[me.known].present & SEAT(self) && me.term < TERMS ->
@@ -354,7 +374,7 @@ end:
 		me.voted = true;
 		me.heard = SEAT(self);
 		printf("%d campaigns in term %d\n", self, me.term);
-		sortColleagues()
+		endStep()
 	}
 	:: atomic { (me.role == CANDIDATE || me.role == LEADER) && entries < ENTRIES ->
 		/* Any roster that has the leader. Only two offices go on with less than a majority. */
@@ -376,7 +396,7 @@ end:
 			fi;
 			pick = 0;
 			pickToo = 0;
-			sortColleagues()
+			endStep()
 		}
 	}
 	:: d_step { me.role == LEADER && me.counts != me.known && HOLDS(me.log, me.known) ->
@@ -386,7 +406,7 @@ end:
 		:: SUFFICE(j, entry[me.known].present) || WITHOUT == KEPT_BY_ALL -> me.counts = me.known; acknowledge(self, 0, 0)
 		:: else
 		fi;
-		sortColleagues()
+		endStep()
 	}
 	:: atomic { restarts < RESTARTS && self < VOTERS && (STEPWISE || entries < ENTRIES) ->
 		/* Any log that there has been up to its term, and any roster that it may have known. */
@@ -416,7 +436,7 @@ end:
 			fi;
 			pick = 0;
 			pickToo = 0;
-			sortColleagues()
+			endStep()
 		}
 	}
 	:: d_step { me.role == UNBORN ->
@@ -425,7 +445,7 @@ end:
 		me.refuses = true;
 		me.made = entries;
 		printf("%d takes the key of %d\n", self, self - 1);
-		sortColleagues()
+		endStep()
 	}
 	:: atomic { me.role == RECOVERING && me.made < entries ->
 		select (pick : me.made + 1 .. entries);
@@ -437,13 +457,13 @@ end:
 			:: else
 			fi;
 			pick = 0;
-			sortColleagues()
+			endStep()
 		}
 	}
 #if STEPWISE
 	:: d_step { me.role == RECOVERING ->
 		finishPoll();
-		sortColleagues()
+		endStep()
 	}
 #else
 	:: d_step { me.role == RECOVERING ->
@@ -464,14 +484,14 @@ end:
 		pickToo = 0;
 		finishPoll();
 		endPoll(self);
-		sortColleagues()
+		endStep()
 	}
 #endif
 	od
 }
 
 /* What a voter does on hearing from one other. */
-proctype hear(byte self, other) {
+proctype hear(byte self, other) provided (!over) {
 end:
 	do
 	:: d_step { HEEDS && peer.role == CANDIDATE && MAY_ELECT && (me.term < peer.term || me.term == peer.term && !me.voted) &&
@@ -481,7 +501,7 @@ end:
 		me.voted = true;
 		peer.heard = peer.heard | SEAT(self);
 		printf("%d votes for %d\n", self, other);
-		sortColleagues()
+		endStep()
 	}
 	:: d_step { HEEDS && peer.role == LEADER && RUNS(me) && me.term <= peer.term ->
 		follow(self, peer.term);
@@ -490,16 +510,16 @@ end:
 		noteFloorHeld();
 		printf("%d takes log %d from %d\n", self, me.log, other);
 		acknowledge(other, SEAT(self), 0);
-		sortColleagues()
+		endStep()
 	}
 	:: d_step { LINKED(other) && entry[peer.known].epoch > entry[me.known].epoch ->
 		printf("%d hears of roster %d\n", self, peer.known);
 		learn(self, peer.known);
-		sortColleagues()
+		endStep()
 	}
 	:: d_step { STEPWISE && me.role == RECOVERING && MAY_ANSWER(other) ->
 		takeAnswer(other);
-		sortColleagues()
+		endStep()
 	}
 	od
 }
@@ -507,7 +527,7 @@ end:
 #define server camp[c]
 
 /* What a camp server does on hearing from a voter. */
-proctype ask(byte self, c) {
+proctype ask(byte self, c) provided (!over) {
 end:
 	do
 	:: d_step { me.role == CANDIDATE && entries < ENTRIES && server.briefed && (server.term < me.term || server.term == me.term && !server.voted) &&
@@ -516,7 +536,7 @@ end:
 		server.voted = true;
 		me.camps = me.camps | BIT(c);
 		printf("%d gets the vote of camp %d\n", self, c);
-		sortColleagues()
+		endStep()
 	}
 	:: d_step { me.role == LEADER && server.briefed && LAST.roster != 0 ->
 		server.voted = server.voted && server.term >= me.term;
@@ -524,17 +544,17 @@ end:
 		server.record = LATER(me.log, server.record);
 		printf("%d has camp %d record entry %d\n", self, c, me.log);
 		acknowledge(self, 0, (server.term == me.term || WITHOUT == CAMP_TERM) << c);
-		sortColleagues()
+		endStep()
 	}
 	:: d_step { STEPWISE && me.role == RECOVERING && MAY_REPLY(c) ->
 		takeReply(c);
-		sortColleagues()
+		endStep()
 	}
 	od
 }
 
 /* A camp server keeps nothing on its disk, so an intact, an old and an empty one are the same. */
-proctype serve(byte self, c) {
+proctype serve(byte self, c) provided (!over) {
 end:
 	do
 	:: d_step { wipes < WIPES ->
