@@ -58,6 +58,13 @@ func (l *rowList) addNamed(r state.Reader, req *Request) {
 	}
 }
 
+// addRival adds the booking that fills a write's request now, and may be about to end.
+func (l *rowList) addRival(r state.Reader, id string, req *Request) {
+	if rival, fills := req.rival(r, id); fills {
+		l.addBooking(r, rival)
+	}
+}
+
 // givenUp yields the bookings that a seen shows without slots. No amend can revive one of them afterwards.
 func (r *Request) givenUp(yield func(booking string) bool) {
 	for i := range r.Marks {
@@ -150,11 +157,13 @@ func (rs *Rules) DependsOn(r state.Reader, w *bayou.Write) []bayou.Row {
 	switch req.Op {
 	case Book, Amend:
 		rows.addNamed(r, req)
+		rows.addRival(r, w.ID, req)
 		for i := range req.Needs {
 			rows.addNeed(r, req, i)
 		}
 	case Cancel, Release:
 		rows.addNamed(r, req)
+		rows.addRival(r, w.ID, req)
 	case Seen:
 		for id := range req.givenUp {
 			rows.addBooking(r, id)

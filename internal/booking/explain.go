@@ -77,6 +77,13 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 			return "several resources have a name like one that it gives; spell it exactly as the fleet does"
 		}
 		return fmt.Sprintf("the fleet has the resources %+q, and it could mean any of them; spell it exactly as the fleet does", req.twins)
+	case state.CauseFilled:
+		if req != nil {
+			if rival, fills := req.rival(r, id); fills {
+				return "its request is already filled by booking " + rival
+			}
+		}
+		return "its request had already been filled by another booking"
 	case state.CauseFleetFull:
 		return fmt.Sprintf("the fleet already has %d resources", state.FleetMax)
 	case state.CauseAboveLevel:
@@ -112,6 +119,7 @@ var breachWords = map[state.Cause]string{
 	state.CauseEdited:         "somebody edited the booking",
 	state.CauseGap:            "the hold was not yet in force when the slot was taken",
 	state.CauseUnfounded:      "it counted on a waiting write that has not taken effect",
+	state.CauseFilled:         "its request was filled elsewhere first",
 	state.CauseArchived:       "its time had been archived",
 	state.CauseTokenRevoked:   "its token was revoked",
 	state.CauseReplicaRevoked: "its replica was revoked",

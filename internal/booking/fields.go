@@ -11,12 +11,14 @@ import (
 
 // The fields that were added after an operation's release are attributes at the end of a request's row; see level.go. These are their tags.
 const (
-	tagNote   = 1 // the text
-	tagUntil  = 2 // for each fallback that has it: its need's index, its own index, and the minutes
-	tagDivert = 3 // the names, each as a text
-	tagLeave  = 4 // one byte of Parts; it stays among the Attributes, so the columns need not know it
-	tagFor    = 5 // the name
-	tagLabels = 6 // one byte of Parts, and a text for each
+	tagNote    = 1 // the text
+	tagUntil   = 2 // for each fallback that has it: its need's index, its own index, and the minutes
+	tagDivert  = 3 // the names, each as a text
+	tagLeave   = 4 // one byte of Parts; it stays among the Attributes, so the columns need not know it
+	tagFor     = 5 // the name
+	tagLabels  = 6 // one byte of Parts, and a text for each
+	tagNumber  = 7 // the text
+	tagSighted = 8 // the number
 
 	tagWishes   = ReplicaTagsFrom // one byte of flags
 	tagShown    = 129             // see appendShown
@@ -48,7 +50,8 @@ const (
 	wishKeep = 1 << iota
 	wishSkipHold
 	wishUrgent // the accepting replica sets this one, if it grants it
-	wishAll    = 1<<iota - 1
+	wishPressing
+	wishAll = 1<<iota - 1
 )
 
 // The flags of tagView.
@@ -59,7 +62,7 @@ const (
 )
 
 var addedTags = [...]uint8{
-	tagNote, tagUntil, tagDivert, tagFor, tagLabels, tagWishes, tagShown, tagSecret, tagAccepted, tagRest, tagRefusal,
+	tagNote, tagUntil, tagDivert, tagFor, tagLabels, tagNumber, tagSighted, tagWishes, tagShown, tagSecret, tagAccepted, tagRest, tagRefusal,
 	tagCode, tagSpelt, tagAgain, tagLines, tagReplaces, tagAnswerOf, tagView, tagOutdated, tagStreams, tagPending,
 }
 
@@ -109,8 +112,14 @@ func (r *Request) appendField(b []byte, tag uint8) []byte {
 				b = state.AppendText(b, *label)
 			}
 		}
+	case tagNumber:
+		return append(b, r.Number...)
+	case tagSighted:
+		if r.Sighted != 0 {
+			return binary.AppendUvarint(b, uint64(r.Sighted))
+		}
 	case tagWishes:
-		return appendUnlessZero(b, flagIf(r.Keep, wishKeep)|flagIf(r.SkipHold, wishSkipHold)|flagIf(r.Urgent, wishUrgent))
+		return appendUnlessZero(b, flagIf(r.Keep, wishKeep)|flagIf(r.SkipHold, wishSkipHold)|flagIf(r.Urgent, wishUrgent)|flagIf(r.Pressing, wishPressing))
 	default:
 		return r.appendHint(b, tag)
 	}
@@ -222,10 +231,16 @@ func (r *Request) readField(tag uint8, value string) (sound bool) {
 			}
 		}
 		return in.Done() && r.Op == Amend && r.Sets != 0 && r.Sets&^labelParts == 0
+	case tagNumber:
+		r.Number = value
+		return value != "" && r.Op == Book
+	case tagSighted:
+		r.Sighted = in.Uint32()
+		return in.Done() && r.Sighted != 0 && r.Op == Move
 	case tagWishes:
 		wishes := in.Count(wishAll)
 		if sound = wishes != 0 && in.Done() && (r.Op.books() || wishes == wishUrgent && r.Op.mayBeUrgent()); sound {
-			r.Keep, r.SkipHold, r.Urgent = wishes&wishKeep != 0, wishes&wishSkipHold != 0, wishes&wishUrgent != 0
+			r.Keep, r.SkipHold, r.Urgent, r.Pressing = wishes&wishKeep != 0, wishes&wishSkipHold != 0, wishes&wishUrgent != 0, wishes&wishPressing != 0
 		}
 		return sound
 	default:

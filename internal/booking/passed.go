@@ -85,14 +85,14 @@ func (rs *Rules) Declines(r state.Reader, w *bayou.Write, result string) string 
 		return ""
 	}
 	var res state.Result
-	if res.Decode(result) != nil || !needCauses[res.Cause] || res.Outcome == state.Booked && state.SameSlots(req.Shown.Slots, res.Slots()) {
+	if res.Decode(result) != nil || !needCauses[res.Cause] && res.Cause != state.CauseFilled || res.Outcome == state.Booked && state.SameSlots(req.Shown.Slots, res.Slots()) {
 		return "" // it has its first choice or what it was shown, or fails for something else than a slot
 	}
 	hint, _ := req.Field(tagPassed, rs.Level(r))
 	waiting, marks := readPassed(r, hint)
 	if !waiting {
 		return ""
-	} else if inWay := inWayOf(r, req, &res); len(inWay) > 0 && !marksFit(marks, inWay) {
+	} else if inWay := inWayOf(r, w.ID, req, &res); len(inWay) > 0 && !marksFit(marks, inWay) {
 		return ""
 	}
 	return (&state.Result{Outcome: state.Declined, By: res.By, At: res.At}).Encode()
@@ -109,7 +109,11 @@ func readPassed(r state.Reader, hint string) (waiting bool, marks string) {
 }
 
 // inWayOf returns what stands between a request and a slot that it names or was shown, or nothing if any slot might have done.
-func inWayOf(r state.Reader, req *Request, res *state.Result) (rows rowList) {
+func inWayOf(r state.Reader, id string, req *Request, res *state.Result) (rows rowList) {
+	if res.Cause == state.CauseFilled {
+		rows.addRival(r, id, req)
+		return rows
+	}
 	for i := range req.Needs {
 		n := &req.Needs[i]
 		if res.Outcome == state.Rejected && slices.ContainsFunc(n.Else, func(f Fallback) bool { return f.Searches() || f.steps() > 1 }) {

@@ -49,10 +49,12 @@ type Request struct {
 	Needs                []Need           // Book, Amend
 	For                  string           // Book, Amend: the owner, if it is not the author or is to change
 	Crew, Incident, Note string           // Book, and Amend as far as Sets goes; the note is also for Revoke
+	Number               string           // Book: that of its request within the incident, unless its own id serves
 	Sets                 Parts            // Amend: those of the three that it gives
 	At                   state.Minute     // Release: zero for when it is accepted
 	Divert               []string         // Book: the bookings and holds that it may displace
 	Resource             state.Resource   // Put; Move uses ID and At, and OutOfService only ID
+	Sighted              uint32           // Move: when the unit was seen there, in seconds since 1970, or zero
 	Window               state.Window     // OutOfService
 	Hold                 *state.HoldTerms // PutHold; SwitchHold uses only ID
 	InForce              bool             // SwitchHold
@@ -67,6 +69,7 @@ type Request struct {
 	// Two copies of a request may differ in the client's wishes.
 	Keep     bool // Book, Amend: try Shown first
 	SkipHold bool // Book, Amend: a site that is cut off is not to try its hold first
+	Pressing bool // Book, Amend: it was sent as urgent, whether or not it has an express copy
 	Urgent   bool // Book, Amend, Cancel, Release: this is an express copy
 
 	Copy

@@ -43,7 +43,7 @@ func (s *Shown) is(op Op, res *state.Result) bool {
 
 // mayStand reports whether a refusal with this cause can stand. One for time that is over may have had a wrong clock.
 func mayStand(c state.Cause) bool {
-	return state.CauseNone < c && c <= state.CauseAmbiguous && c != state.CausePast && c != state.CauseForeignID && c != state.CauseAboveLevel
+	return state.CauseNone < c && c <= state.CauseFilled && c != state.CausePast && c != state.CauseForeignID && c != state.CauseAboveLevel
 }
 
 // A Cover names the hold that an answer said it was covered by, if any.

@@ -24,12 +24,12 @@ type numbered struct {
 	cause      Cause
 	flags      byte // of its row
 
-	booking       string
-	slots         []Slot
-	resource      Resource // if it is a put
-	puts          bool
-	order, notice string // the fields of those effects, if it has them
-	labels, from  []byte // the texts of its owner, or for a put of its target, and of its source
+	booking             string
+	slots               []Slot
+	resource            Resource // if it is a put
+	puts                bool
+	order, notice, want string // the fields of those effects, if it has them
+	labels, from        []byte // the texts of its owner, or for a put of its target, and of its source
 
 	own, target          idLookup
 	labelsHash, fromHash textHash
@@ -45,6 +45,7 @@ type batch struct {
 	parts       Parts
 	lines       []Line
 	notice      Notice
+	want        Want
 	answers     [AnswersMax]Answer
 	answerSlots [AnswersMax][2]Slot
 }
@@ -96,12 +97,12 @@ func (t *Tables) dropTexts(n int) {
 	b := t.batch
 	for i := range min(n, batchMax) {
 		c := &b.commits[i]
-		c.By, c.id, c.result, c.booking, c.order, c.notice, c.own, c.target = "", "", "", "", "", "", idLookup{}, idLookup{}
+		c.By, c.id, c.result, c.booking, c.order, c.notice, c.want, c.own, c.target = "", "", "", "", "", "", "", idLookup{}, idLookup{}
 		clear(c.slots[:cap(c.slots)])
 		c.resource = Resource{Tags: c.resource.Tags}
 		clear(c.resource.Tags[:cap(c.resource.Tags)])
 	}
-	b.notice, b.answers, b.answerSlots = Notice{}, [AnswersMax]Answer{}, [AnswersMax][2]Slot{}
+	b.notice, b.want, b.answers, b.answerSlots = Notice{}, Want{}, [AnswersMax]Answer{}, [AnswersMax][2]Slot{}
 }
 
 // decode reports whether the result has the usual shape, and is well-formed up to its later effects.
@@ -122,12 +123,14 @@ func (c *numbered) decode() bool {
 	if effects == 0 || !(kind == PutBooking && c.decodeRow(&fields) || c.puts && c.decodePut(&fields)) {
 		return false
 	}
-	for c.order, c.notice = "", ""; effects > 1; effects-- {
+	for c.order, c.notice, c.want = "", "", ""; effects > 1; effects-- {
 		switch kind, fields := EffectKind(in.Byte()), in.Text(); {
 		case kind == Order && fields != "" && c.order == "" && c.notice == "" && c.hasTarget():
 			c.order = fields
 		case kind == PutNotice && fields != "" && c.notice == "" && !c.puts:
 			c.notice = fields
+		case kind == PutWant && fields != "" && effects == 1 && !c.puts && c.outcome != Duplicate:
+			c.want = fields
 		default:
 			return false
 		}
@@ -180,7 +183,7 @@ func (t *Tables) numberNames(c *numbered) bool {
 		if c.released.resource = n; !ok {
 			return false
 		}
-	} else if c.changes() || c.notice != "" {
+	} else if c.changes() || c.notice != "" || c.want != "" {
 		c.owner = t.names.owners.internRow(frozen(c.labels), c.labelsHash)
 	}
 	if c.known {
@@ -240,8 +243,13 @@ func (t *Tables) applyUsual(c *numbered) bool {
 	if c.notice != "" {
 		t.postUsual(c, &t.batch.notice)
 	}
+	if c.want != "" {
+		t.addWant(wantRow{c.commit, c.key, c.owner, c.want})
+	}
 	if c.outcome != Duplicate {
-		t.clients.note(c.id, c.own.client, c.By, c.cause)
+		if t.clients.note(c.id, c.own.client, c.By, c.cause); c.booking != "" {
+			t.noteEdit(c.key, c.commit)
+		}
 	}
 	return true
 }
@@ -264,10 +272,15 @@ func (t *Tables) postUsual(c *numbered, n *Notice) {
 	}
 }
 
-// readLaterEffects reports whether the order and the notice of c are as usual, if it has them.
+// readLaterEffects reports whether the order, the notice and the want of c are as usual, if it has them.
 func (b *batch) readLaterEffects(c *numbered) bool {
 	if in := ReadRow(c.order); c.order != "" {
 		if b.parts, b.lines = Parts(in.Byte()), in.Lines(b.lines); !in.Done() {
+			return false
+		}
+	}
+	if in := ReadRow(c.want); c.want != "" {
+		if in.want(&b.want); !in.Done() || b.want.Booking != "" {
 			return false
 		}
 	}

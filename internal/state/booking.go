@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -36,13 +37,15 @@ type Row struct {
 	Slots   []Slot
 	// Made is the commit of its book, but only if that came before the last archive, so that a replica may have forgotten it.
 	Made uint32
+	// Request is the number that its book gave, if any; see requests.go.
+	Request string
 }
 
 // IsDisplaced reports whether a result ahead of the log has taken all the slots of a booking that has not ended. Only
 // a missing commit or a new replay can say what it holds now, so no result may state such a row.
 func (r *Row) IsDisplaced() bool { return r.Status == StatusActive && len(r.Slots) == 0 }
 
-// PutBooking states a row. It uses Booking, Owner, Crew, Incident, Maker, Noted, Status, Version, Slots and Made,
+// PutBooking states a row. It uses Booking, Owner, Crew, Incident, Maker, Noted, Status, Version, Slots, Made and Request,
 // which SetRow fills in, and also Changed, Known and Note.
 const PutBooking EffectKind = 22
 
@@ -55,25 +58,26 @@ func (e *Effect) SetRow(row *Row, id, author string) {
 		return s
 	}
 	e.Booking, e.Version, e.Noted = unless(id, row.ID), unless(id, row.Version), unless(row.ID, row.Noted)
-	e.Owner, e.Maker, e.Made = unless(author, row.Owner), unless(row.Owner, row.By), row.Made
+	e.Owner, e.Maker, e.Made, e.Request = unless(author, row.Owner), unless(row.Owner, row.By), row.Made, row.Request
 	e.Crew, e.Incident, e.Status, e.Slots = row.Crew, row.Incident, row.Status, append(e.Slots[:0], row.Slots...)
 }
 
 // Row is the inverse of SetRow. The slots are not a copy.
 func (e *Effect) Row(id, author string) Row {
 	booking, owner := cmp.Or(e.Booking, id), cmp.Or(e.Owner, author)
-	return Row{booking, Labels{owner, e.Crew, e.Incident}, cmp.Or(e.Maker, owner), cmp.Or(e.Noted, booking), e.Status, cmp.Or(e.Version, id), e.Slots, e.Made}
+	return Row{booking, Labels{owner, e.Crew, e.Incident}, cmp.Or(e.Maker, owner), cmp.Or(e.Noted, booking), e.Status, cmp.Or(e.Version, id), e.Slots, e.Made, e.Request}
 }
 
 const (
 	rowChanged = 1 << (3 + iota) // the status is below these
 	rowKnown
 	rowRare // the fields that are mostly empty follow
+	rowNumbered
 )
 
 func (e *Effect) rowFlags() byte {
 	return byte(e.Status) | flagIf(e.Changed, rowChanged) | flagIf(e.Known, rowKnown) |
-		flagIf(e.Owner != "" || e.Maker != "" || e.Noted != "" || e.Version != "" || e.Made != 0, rowRare)
+		flagIf(e.Owner != "" || e.Maker != "" || e.Noted != "" || e.Version != "" || e.Made != 0, rowRare) | flagIf(e.Request != "", rowNumbered)
 }
 
 func flagIf(set bool, flag byte) byte {
@@ -89,6 +93,9 @@ func (e *Effect) appendRow(b []byte) []byte {
 		b = AppendText(AppendText(AppendText(AppendText(b, e.Owner), e.Maker), e.Noted), e.Version)
 		b = binary.AppendUvarint(b, uint64(e.Made))
 	}
+	if e.Request != "" {
+		b = AppendText(b, e.Request)
+	}
 	return b
 }
 
@@ -98,6 +105,9 @@ func (in *RowReader) booking(e *Effect) {
 	e.Booking, e.Slots, e.Crew, e.Incident, e.Note = in.Text(), in.anySlots(e.Slots), in.Text(), in.Text(), in.Text()
 	if flags&rowRare != 0 {
 		e.Owner, e.Maker, e.Noted, e.Version, e.Made = in.Text(), in.Text(), in.Text(), in.Text(), in.Uint32()
+	}
+	if flags&rowNumbered != 0 {
+		e.Request = in.Text()
 	}
 	in.Require(flags == e.rowFlags() && rowFits(flags, len(e.Slots)))
 }
@@ -204,6 +214,7 @@ func (v *view) setRow(c *change, e *Effect, r record) {
 		row.source, row.seq = v.names.sources.intern(source{c.Stream, c.Given}), uint32(c.Seq)
 	}
 	v.replaceRow(r, &row, owner)
+	v.setRequest(c, e)
 }
 
 // A numberedRow is the row of a booking in the numbers of this replica.
@@ -246,7 +257,7 @@ func (v *view) Row(id string) (Row, bool) {
 
 func (v *view) rowOf(id string, k key, r record) Row {
 	l := v.names.owners.unpack(r.owner)
-	row := Row{id, l.Labels, cmp.Or(l.maker, l.Owner), cmp.Or(l.noted, id), r.status, id, v.export(v.slotsOf(k, r)), 0}
+	row := Row{id, l.Labels, cmp.Or(l.maker, l.Owner), cmp.Or(l.noted, id), r.status, id, v.export(v.slotsOf(k, r)), 0, strings.Clone(v.rows.extra(requests, k))}
 	if !r.is(tentative) && uint64(r.order) <= v.season.Commit {
 		row.Made = r.order
 	}

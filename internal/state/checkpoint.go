@@ -13,7 +13,7 @@ import (
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
-const checkpointVersion = 111
+const checkpointVersion = 112
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 
@@ -105,6 +105,14 @@ func (t *tape) state(s *Tables) {
 	for kind := range s.extras {
 		t.board(&s.extras[kind])
 	}
+	if t.loading {
+		for range s.extras[requests].all() {
+			s.names.numbered = true
+			break
+		}
+	}
+	t.spool(&s.wants, s.ledger.Shelf)
+	t.spool(&s.edits, s.ledger.Shelf)
 	resources := uint32(len(s.fleet.members))
 	word(t, &resources)
 	for n := 0; n < int(min(resources, FleetMax)) && !t.failed; n++ {

@@ -223,6 +223,8 @@ const (
 	orders       extraKind = iota // see order.go
 	acknowledged                  // see outage.go
 	reaches                       // see reach.go
+	requests                      // see requests.go
+	sightings                     // see sighting.go
 	extraKinds
 )
 

@@ -70,6 +70,19 @@ func AppendAttribute(b []byte, tag uint8, value string) []byte {
 	return AppendText(append(b, tag), value)
 }
 
+// WithAttribute sets one attribute among others, which stay in the order of their tags.
+func WithAttribute(attributes string, tag uint8, value string) string {
+	var below, above []byte
+	for in := ReadRow(attributes); in.Rest() != ""; {
+		if other, text := in.Byte(), in.Text(); other < tag {
+			below = AppendAttribute(below, other, text)
+		} else if other > tag {
+			above = AppendAttribute(above, other, text)
+		}
+	}
+	return string(AppendAttribute(below, tag, value)) + string(above)
+}
+
 // A RowReader takes a row apart. After a failure it yields zeros, so callers check once.
 type RowReader struct {
 	row    string

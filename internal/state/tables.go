@@ -18,6 +18,8 @@ type Tables struct {
 	extras    [extraKinds]board
 	clients   clientOwners
 	board     board
+	wants     spool             // see wants.go
+	edits     spool             // see edits.go
 	passed    map[uint64]uint64 // the highest Seq of each stream
 	level     release.Level
 
@@ -34,7 +36,7 @@ type Tables struct {
 // New returns the state before the first write.
 func New() *Tables {
 	t := &Tables{clients: clientOwners{}, turnedAway: turnedAway{}, passed: map[uint64]uint64{}}
-	t.view = view{rows: t, names: &names{newIDTable(nil), newOwnerTable(), newTagListTable(), newSourceTable()}, fleet: newFleet()}
+	t.view = view{rows: t, names: &names{ids: newIDTable(nil), owners: newOwnerTable(), tagLists: newTagListTable(), sources: newSourceTable()}, fleet: newFleet()}
 	t.SetShelving(Shelving{})
 	return t
 }
@@ -61,6 +63,7 @@ func (t *Tables) Fork() *Tables {
 		fork.extras[kind] = b.fork()
 	}
 	fork.clients, fork.turnedAway = maps.Clone(t.clients), maps.Clone(t.turnedAway)
+	fork.wants, fork.edits = t.wants.fork(), t.edits.fork()
 	fork.indexed, fork.changedAt = t.indexed, slices.Clone(t.changedAt)
 	fork.season, fork.forgotten, fork.former = t.season, t.forgotten, slices.Clip(t.former)
 	return fork
@@ -71,7 +74,9 @@ func (t *Tables) Fork() *Tables {
 func (t *Tables) Detach() *Tables {
 	fork := t.Fork()
 	fork.indexed = listIndex{}
-	fork.names = &names{t.names.ids.clone(), t.names.owners.clone(), t.names.tagLists.clone(), t.names.sources.clone()}
+	fork.names = &names{
+		ids: t.names.ids.clone(), owners: t.names.owners.clone(), tagLists: t.names.tagLists.clone(), sources: t.names.sources.clone(), numbered: t.names.numbered,
+	}
 	return fork
 }
 
@@ -98,6 +103,7 @@ func (t *Tables) applyAny(commit uint64, at Position, id, result string) error {
 	if err := t.apply(c, record{order: uint32(commit), bits: known}); err != nil {
 		return err
 	}
+	t.noteEdits(c)
 	if client, _, _ := splitID(id); c.Outcome < Duplicate {
 		t.clients.note(id, client, c.By, c.Cause)
 	} else if c.isForeign() {

@@ -161,7 +161,7 @@ func (r *requests) repeats(sub sent, w *bayou.Write) bool {
 // submissionOf returns a write without what the accepting replica added to it.
 func submissionOf(w *bayou.Write) sent {
 	request := requestOf(w)
-	request.Copy, request.Urgent = booking.Copy{}, false
+	request.Copy, request.Urgent, request.Pressing = booking.Copy{}, false, false
 	request.Attributes = "" // the simulation's clients send none, so these are a replica's hints
 	return sent{ID: w.ID, Body: request.Encode()}
 }

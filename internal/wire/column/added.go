@@ -14,13 +14,14 @@ import (
 // An addedHead is the outline of those fields.
 type addedHead struct {
 	keep, skipHold, urgent, noted, forAnother bool
+	pressing, numbered, sighted               bool
 	diverts                                   uint8
 	sets                                      state.Parts
 	copy                                      copyHead
 }
 
 func addedHeadOf(r *booking.Request) addedHead {
-	return addedHead{r.Keep, r.SkipHold, r.Urgent, r.WriteNote != "", r.For != "", uint8(len(r.Divert)), r.Sets, copyHeadOf(r)}
+	return addedHead{r.Keep, r.SkipHold, r.Urgent, r.WriteNote != "", r.For != "", r.Pressing, r.Number != "", r.Sighted != 0, uint8(len(r.Divert)), r.Sets, copyHeadOf(r)}
 }
 
 func spellAddedHead(m *model, h addedHead) addedHead {
@@ -29,6 +30,7 @@ func spellAddedHead(m *model, h addedHead) addedHead {
 	}
 	return addedHead{
 		keep: m.bit(h.keep), skipHold: m.bit(h.skipHold), urgent: m.bit(h.urgent), noted: m.bit(h.noted), forAnother: m.bit(h.forAnother),
+		pressing: m.bit(h.pressing), numbered: m.bit(h.numbered), sighted: m.bit(h.sighted),
 		diverts: small(m, h.diverts, booking.DivertMax), sets: small(m, h.sets, math.MaxUint8), copy: spellCopyHead(m, h.copy),
 	}
 }
@@ -37,6 +39,12 @@ func spellAddedHead(m *model, h addedHead) addedHead {
 func (m *writeModel) added(h addedHead, from *sender) {
 	r := &m.request
 	r.WriteNote, r.For, r.Sets = m.note(h.noted, r.WriteNote), m.person(h.forAnother, r.For), h.sets
+	if h.numbered {
+		r.Number = m.reference(r.Number, from)
+	}
+	if h.sighted {
+		r.Sighted = uint32(m.near(colMoment.by(1), uint64(m.lastStamp.Time().Unix()), uint64(r.Sighted)))
+	}
 	r.Divert = resize(r.Divert, int(h.diverts))
 	for i := range r.Divert {
 		r.Divert[i] = m.reference(r.Divert[i], from)

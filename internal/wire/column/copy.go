@@ -44,7 +44,7 @@ func spellCopyHead(m *model, h copyHead) copyHead {
 // copy codes the copy of a write whose name and stamp are known.
 func (m *writeModel) copy(head *requestHead, w *bayou.Write, from *sender) {
 	r, h := &m.request, head.added.copy
-	r.Keep, r.SkipHold, r.Urgent = head.added.keep, head.added.skipHold, head.added.urgent
+	r.Keep, r.SkipHold, r.Urgent, r.Pressing = head.added.keep, head.added.skipHold, head.added.urgent, head.added.pressing
 	given := r.Copy
 	r.Copy = booking.Copy{Site: r.Site, After: r.After, Ticketed: h.ticketed, OfAnother: h.ofAnother, Revives: h.revives}
 	if h.accepted {

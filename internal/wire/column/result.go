@@ -54,6 +54,7 @@ type effectHead struct {
 	row    rowHead
 	parts  state.Parts
 	lines  uint8
+	want   wantHead
 }
 
 // A rowHead is the rest of the outline of a booking's row. It says which fields are not empty.
@@ -61,6 +62,7 @@ type rowHead struct {
 	status                                      state.Status
 	changed, known                              bool
 	booking, version, noted, owner, maker, made bool
+	numbered                                    bool
 }
 
 func spellResultHead(m *model, h resultHead) resultHead {
@@ -82,6 +84,8 @@ func spellEffectHead(m *model, h effectHead) effectHead {
 	switch h.kind = small(m, h.kind, math.MaxUint8); {
 	case h.kind == state.Order:
 		return effectHead{kind: h.kind, parts: small(m, h.parts, math.MaxUint8), lines: small(m, h.lines, state.LinesMax)}
+	case h.kind == state.PutWant:
+		return effectHead{kind: h.kind, want: spellWantHead(m, h.want)}
 	case h.kind == state.PutNotice, h.kind.IsInNote():
 		return effectHead{kind: h.kind}
 	case h.kind == state.PutBooking:
@@ -89,6 +93,7 @@ func spellEffectHead(m *model, h effectHead) effectHead {
 		h.row = rowHead{
 			status: small(m, r.status, state.StatusRefused), changed: m.bit(r.changed), known: m.bit(r.known),
 			booking: m.bit(r.booking), version: m.bit(r.version), noted: m.bit(r.noted), owner: m.bit(r.owner), maker: m.bit(r.maker), made: m.bit(r.made),
+			numbered: m.bit(r.numbered),
 		}
 	}
 	m.require(kindHasColumns(h.kind), "no such effect")
@@ -106,7 +111,7 @@ func spellEffectHead(m *model, h effectHead) effectHead {
 
 // kindHasColumns is false of the rare effects, and of those of later releases. A result with one goes as text.
 func kindHasColumns(k state.EffectKind) bool {
-	return k <= state.AddFence || k == state.PutBooking || k == state.PutNotice || k == state.Order || k.IsInNote()
+	return k <= state.AddFence || k == state.PutBooking || k == state.PutNotice || k == state.PutWant || k == state.Order || k.IsInNote()
 }
 
 // A parsedEntry is what an encoder has found out about an entry, besides m.result.
@@ -122,7 +127,8 @@ func (m *entryModel) parseEntry(e *bayou.Entry, p *parsedEntry) {
 	p.id = parseID(e.ID)
 	h.id, h.opaque = p.id.form, len(e.Result) > parsedBytesMax || r.Decode(e.Result) != nil || len(r.Effects) > math.MaxUint8
 	for i := range r.Effects {
-		h.opaque = h.opaque || !kindHasColumns(r.Effects[i].Kind)
+		e := &r.Effects[i]
+		h.opaque = h.opaque || !kindHasColumns(e.Kind) || e.Kind == state.PutWant && !wantHasColumns(&e.Want)
 	}
 	if h.opaque {
 		return
@@ -140,6 +146,9 @@ func (m *entryModel) parseEntry(e *bayou.Entry, p *parsedEntry) {
 }
 
 func (m *entryModel) parseEffect(e *state.Effect) (h effectHead, target parsedID) {
+	if e.Kind == state.PutWant {
+		return effectHead{kind: e.Kind, want: m.wantHeadOf(&e.Want)}, target
+	}
 	h = effectHead{kind: e.Kind, slots: uint8(len(e.Slots)), noted: e.Note != "" && !e.Kind.IsInNote(), ifOwn: e.IfOwn, parts: e.Parts, lines: uint8(len(e.Lines))}
 	if h.source = m.sourceOf(e.Slots); h.source != slotsSpelled {
 		h.slots = 0
@@ -147,7 +156,7 @@ func (m *entryModel) parseEffect(e *state.Effect) (h effectHead, target parsedID
 		h.choice = uint8(e.Slots[0].Choice)
 	}
 	if e.Kind == state.PutBooking {
-		h.row = rowHead{e.Status, e.Changed, e.Known, e.Booking != "", e.Version != "", e.Noted != "", e.Owner != "", e.Maker != "", e.Made != 0}
+		h.row = rowHead{e.Status, e.Changed, e.Known, e.Booking != "", e.Version != "", e.Noted != "", e.Owner != "", e.Maker != "", e.Made != 0, e.Request != ""}
 	}
 	if q := m.reply.asked; q != nil && h.row.booking && e.Booking == q.Booking {
 		h.target = idAsked
@@ -244,6 +253,8 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 			m.wholeRow(e, h, id, from)
 		case state.PutNotice:
 			m.notice(e, id, from)
+		case state.PutWant:
+			m.want(&e.Want, h.want, id, from)
 		case state.Order:
 			if e.Parts, e.Lines = h.parts, resize(e.Lines, int(h.lines)); !m.askedLines(e.Lines) {
 				m.lines(e.Lines, trailOf(from, p.head.id), p.head.id == idCounted)
@@ -297,6 +308,9 @@ func (m *entryModel) wholeRow(e *state.Effect, h effectHead, id string, from *se
 	}
 	if h.row.made {
 		e.Made = uint32(m.number(colAnswered, uint64(e.Made)))
+	}
+	if h.row.numbered {
+		e.Request = m.reference(e.Request, from)
 	}
 	m.rowID, m.rowCrew, m.rowIncident, m.rowEnd = e.Booking, e.Crew, e.Incident, state.EndOf(e.Slots)
 }

@@ -33,7 +33,7 @@ func (m *writeModel) findOriginal(id, body string) int {
 		return 0
 	}
 	m.retried.lines = o.Lines
-	if o.Keep, o.SkipHold, o.Urgent, o.Copy = r.Keep, r.SkipHold, r.Urgent, r.Copy; o.Encode() != body {
+	if o.Keep, o.SkipHold, o.Urgent, o.Pressing, o.Copy = r.Keep, r.SkipHold, r.Urgent, r.Pressing, r.Copy; o.Encode() != body {
 		return 0
 	}
 	return len(m.earlier) - at

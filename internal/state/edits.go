@@ -1,0 +1,84 @@
+package state
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// A booking's record has only the commit of its book. For its history, the tables spool the booking and the commit
+// of every other write that is about it.
+
+func (t *Tables) noteEdit(booking key, commit uint64) {
+	t.edits.open = binary.LittleEndian.AppendUint64(t.edits.open, commit<<32|uint64(booking))
+	t.edits.endRow(t.ledger.Shelving)
+}
+
+// noteEdits is noteEdit for all the bookings that a result names. A later copy of a write is no edit.
+func (t *Tables) noteEdits(c *change) {
+	note := func(id string) {
+		if id != "" && c.Outcome < Duplicate {
+			t.noteEdit(t.names.ids.intern(id), c.commit)
+		}
+	}
+	for i := range c.Effects {
+		if e := &c.Effects[i]; e.Kind == PutBooking && e.Booking != c.Booking() {
+			note(e.Booking)
+		}
+	}
+	note(c.Booking())
+}
+
+// An editIndex has a Bloom filter of the bookings in each batch. Like a wantIndex, it grows only when it is asked.
+type editIndex struct {
+	batches []uint64
+	filters [][128]uint64 // a booking's bits are in one word
+}
+
+func editProbe(k key) (word, bits uint64) {
+	h := mix(uint64(k), 0)
+	return h >> 57, 1<<(h&63) | 1<<(h>>6&63) | 1<<(h>>12&63) | 1<<(h>>18&63) | 1<<(h>>24&63)
+}
+
+// History returns the commits whose results are about an id, in order: that of its own write, and those that name it.
+// Tables that have started from a base lack the earlier ones.
+func (t *Tables) History(id string) (commits []uint64) {
+	k, r := t.find(id)
+	if r.is(known) {
+		commits = append(commits, uint64(r.order))
+	}
+	search := func(batch string) {
+		for in := ReadRow(batch); in.Rest() != ""; {
+			if booking, commit := key(in.word()), in.word(); booking == k {
+				commits = append(commits, uint64(commit))
+			}
+		}
+	}
+	x, shelf := t.editIndex(), t.ledger.Shelf
+	word, bits := editProbe(k)
+	for n, place := range t.edits.batches {
+		if x.filters[n][word]&bits == bits {
+			search(shelf.Get(place))
+		}
+	}
+	search(frozen(t.edits.open))
+	slices.Sort(commits)
+	return slices.Compact(commits)
+}
+
+func (t *Tables) editIndex() *editIndex {
+	x := &t.names.edits
+	if !t.edits.agrees(x.batches) {
+		*x = editIndex{}
+	}
+	for n := len(x.batches); n < len(t.edits.batches); n++ {
+		x.batches, x.filters = append(x.batches, t.edits.batches[n]), append(x.filters, [128]uint64{})
+		for in := ReadRow(t.ledger.Shelf.Get(x.batches[n])); in.Rest() != ""; in.word() {
+			word, bits := editProbe(key(in.word()))
+			x.filters[n][word] |= bits
+		}
+	}
+	return x
+}
+
+// SetBooking records which booking an edit is about, where no effect says so.
+func (r *Result) SetBooking(id string) { r.Attributes = WithAttribute(r.Attributes, tagBooking, id) }

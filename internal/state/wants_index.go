@@ -1,0 +1,173 @@
+package state
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"emberline/internal/fold"
+)
+
+// A wantIndex orders the wants in the batches of a spool, and finds those of one request. Tables share it with their
+// forks. Only a list adds to it, so it costs commits nothing, and doesn't exist at a replica that is asked for none.
+type wantIndex struct {
+	batches []uint64
+	from    Minute // it may lack the wants that were over by then
+	wants   []indexedWant
+	byRank  []int32 // the first so many wants, in the order of the list
+	buckets []int32 // by request, one more than the latest want; a power of two of them
+
+	kinds    map[string]kindSet
+	kindKeys []string // of the resources, as they were when their wants were summarized
+}
+
+// A wantSummary is enough to pass over a want without reading it.
+type wantSummary struct {
+	rank    uint64
+	request uint64 // a hash of its name, which is never zero
+	end     Minute // zero for a withdrawal
+	kinds   kindSet
+}
+
+// A kindSet has a bit for each kind that a want may be for. Kinds share bits if there are many.
+type kindSet uint32
+
+type indexedWant struct {
+	wantSummary
+	owner         owner
+	batch, offset int32
+	earlier       int32 // one more than the previous want in its bucket
+}
+
+const (
+	// unrankedMax is how many of the latest wants a list looks at one by one.
+	unrankedMax = 4096
+	// wantIndexLife is how long wants that are over stay in the index, in minutes.
+	wantIndexLife = 7 * 24 * 60
+)
+
+// wantIndex returns an index that has all the batches of t.
+func (t *Tables) wantIndex(now Minute) *wantIndex {
+	x := t.names.wants
+	if x == nil || now < x.from || now > x.from+wantIndexLife || !t.wants.agrees(x.batches) || !x.knowsKinds(t.fleet) {
+		const slack = 60 // so that a clock which is set back a little costs no new index
+		x = &wantIndex{from: max(now, slack) - slack, buckets: make([]int32, 1), kinds: map[string]kindSet{}}
+		t.names.wants = x
+	}
+	for n := len(x.kindKeys); n < len(t.fleet.members); n++ {
+		x.kindKeys = append(x.kindKeys, t.fleet.members[n].kindKey)
+	}
+	var scratch Want
+	for n := len(x.batches); n < len(t.wants.batches); n++ {
+		x.batches = append(x.batches, t.wants.batches[n])
+		for offset, w := range wantRows(t.ledger.Shelf.Get(x.batches[n])) {
+			// One that is over or withdrawn matters only for what it says of earlier ones.
+			if s := t.summarize(x, &w, &scratch); s.end > x.from || x.latest(s.request) >= 0 {
+				x.add(indexedWant{wantSummary: s, owner: w.owner, batch: int32(n), offset: int32(offset)})
+			}
+		}
+	}
+	if len(x.wants)-len(x.byRank) > unrankedMax || t.ledger.Eager {
+		x.rank()
+	}
+	return x
+}
+
+// knowsKinds reports whether no resource has changed its kind.
+func (x *wantIndex) knowsKinds(f *fleet) bool {
+	n := min(len(x.kindKeys), len(f.members))
+	return slices.EqualFunc(x.kindKeys[:n], f.members[:n], func(kind string, m *member) bool { return kind == m.kindKey })
+}
+
+func (x *wantIndex) kindSet(kindKey string) kindSet {
+	if x.kinds[kindKey] == 0 {
+		x.kinds[string([]byte(kindKey))] = 1 << (len(x.kinds) % 32)
+	}
+	return x.kinds[kindKey]
+}
+
+func (v *view) summarize(x *wantIndex, row *wantRow, w *Want) wantSummary {
+	in := ReadRow(row.fields)
+	in.want(w)
+	name := appendRequestName(make([]byte, 0, 128), v.names.owners.labels(row.owner).Incident, v.numberOf(row.booking))
+	s := wantSummary{rank: w.rank(), request: xxhash.Sum64(name) | 1<<63, end: EndOf(w.Asked)}
+	for _, slot := range w.Asked {
+		if kind, known := v.kindAsked(slot); known {
+			s.kinds |= x.kindSet(kind)
+		} else {
+			s.kinds = math.MaxUint32 // it may yet join the fleet
+		}
+	}
+	return s
+}
+
+// numberOf returns the number of a booking's request. It is good until the next change.
+func (v *view) numberOf(k key) string {
+	if given := v.rows.extra(requests, k); given != "" {
+		return given
+	}
+	return v.names.ids.id(k)
+}
+
+// kindAsked returns the fold.Key of the kind that a first choice is for.
+func (v *view) kindAsked(s Slot) (kind string, known bool) {
+	if s.Choice != 0 {
+		return fold.Key(s.Resource), true
+	}
+	id, _ := v.Spelling(s.Resource)
+	if n, ok := v.fleet.numbers.find(id); ok {
+		return v.fleet.members[n].kindKey, true
+	}
+	return "", false
+}
+
+func (x *wantIndex) bucket(request uint64) *int32 {
+	return &x.buckets[request&uint64(len(x.buckets)-1)]
+}
+
+func (x *wantIndex) add(w indexedWant) {
+	first := len(x.wants)
+	if x.wants = append(withRoom(x.wants), w); len(x.wants) > len(x.buckets) {
+		x.buckets, first = make([]int32, 2*len(x.buckets)), 0
+	}
+	for i := first; i < len(x.wants); i++ {
+		latest := x.bucket(x.wants[i].request)
+		x.wants[i].earlier, *latest = *latest, int32(i+1)
+	}
+}
+
+// latest returns the last want of a request, or -1.
+func (x *wantIndex) latest(request uint64) int32 { return x.seek(*x.bucket(request)-1, request) }
+
+// previous returns the want before one of the same request, or -1.
+func (x *wantIndex) previous(i int32) int32 { return x.seek(x.wants[i].earlier-1, x.wants[i].request) }
+
+func (x *wantIndex) seek(i int32, request uint64) int32 {
+	for i >= 0 && x.wants[i].request != request {
+		i = x.wants[i].earlier - 1
+	}
+	return i
+}
+
+// rank merges the latest wants into byRank.
+func (x *wantIndex) rank() {
+	var added []uint64 // a rank, then an index
+	for i := len(x.byRank); i < len(x.wants); i++ {
+		added = append(added, x.wants[i].rank<<31|uint64(i))
+	}
+	slices.Sort(added)
+	merged, rest := make([]int32, 0, len(x.wants)), x.byRank
+	for _, item := range added {
+		n := x.firstFrom(rest, item>>31)
+		merged, rest = append(append(merged, rest[:n]...), int32(item&math.MaxInt32)), rest[n:]
+	}
+	x.byRank = append(merged, rest...)
+}
+
+// firstFrom returns how many of some ordered wants are below a rank.
+func (x *wantIndex) firstFrom(ordered []int32, rank uint64) int {
+	n, _ := slices.BinarySearchFunc(ordered, rank, func(i int32, rank uint64) int { return cmp.Compare(x.wants[i].rank, rank) })
+	return n
+}

@@ -1,0 +1,83 @@
+package column
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"emberline/internal/booking"
+	"emberline/internal/state"
+)
+
+// This file codes the needs that a result repeats for the list of unfilled requests. They go as in a request, but beside
+// the slots that the result's notice has just named, and cost a reply nothing.
+
+// wantHasColumns reports whether a want is as the rules make it from some needs.
+func wantHasColumns(w *state.Want) bool { return wantsJust(w, booking.NeedsOf(w)) }
+
+func wantsJust(w *state.Want, needs []booking.Need) bool {
+	if slices.ContainsFunc(needs, func(n booking.Need) bool { return n.Resource == "" && len(n.Else) == 0 }) {
+		return false
+	}
+	var other state.Want
+	booking.SetNeeds(&other, needs)
+	return slices.Equal(w.Asked, other.Asked) && w.Else == other.Else
+}
+
+// A wantHead is the outline of a want.
+type wantHead struct {
+	ofOther, urgent, asAsked bool
+	cause                    state.Cause // where it differs from the result's, bit by bit
+	needs                    uint8
+}
+
+func (m *entryModel) wantHeadOf(w *state.Want) wantHead {
+	h := wantHead{ofOther: w.Booking != "", urgent: w.Urgent, cause: w.Cause ^ m.result.Cause, needs: uint8(len(w.Asked))}
+	if q := m.reply.asked; q != nil && h.needs > 0 && wantsJust(w, q.Needs) {
+		h.asAsked, h.needs = true, 0
+	}
+	return h
+}
+
+func spellWantHead(m *model, h wantHead) wantHead {
+	return wantHead{m.bit(h.ofOther), m.bit(h.urgent), m.bit(h.asAsked), small(m, h.cause, math.MaxUint8), small(m, h.needs, booking.NeedsMax)}
+}
+
+func (m *entryModel) want(w *state.Want, h wantHead, id string, from *sender) {
+	if w.Cause, w.Urgent = h.cause^m.result.Cause, h.urgent; h.ofOther {
+		w.Booking = m.reference(w.Booking, from)
+	}
+	var needs []booking.Need
+	if q := m.reply.asked; h.asAsked && q != nil {
+		needs = q.Needs
+	} else if h.needs > 0 {
+		needs = m.wantedNeeds(resize(booking.NeedsOf(w), int(h.needs)), cmp.Or(w.Booking, m.rowID, id))
+	}
+	for _, n := range needs {
+		m.require(n.Resource != "" || len(n.Else) > 0, "a need for nothing")
+	}
+	if m.decoding && m.err == nil {
+		booking.SetNeeds(w, needs)
+		m.repeat(w.Else)
+	}
+}
+
+func (m *entryModel) wantedNeeds(needs []booking.Need, id string) []booking.Need {
+	var like []claim
+	if last := m.bookings.find(m.hashOf(id)); last != nil && last.resource != nil {
+		like = []claim{{last.resource, last.length, last.start}}
+	}
+	slots := make([]state.Slot, len(needs))
+	for i, n := range needs {
+		slots[i] = state.Slot{Resource: n.Resource, Window: n.Window}
+	}
+	for i, s := range m.slotsLike(like, slots, id, false) {
+		n := &needs[i]
+		n.Resource, n.Window, n.Else = s.Resource, s.Window, resize(n.Else, m.count(colFallbackCount, len(n.Else), booking.FallbacksMax))
+		for j := range n.Else {
+			m.writes.fallback(&n.Else[j], m.knownResource(n.Resource))
+			m.expand(len(n.Else[j].Where) + len(n.Else[j].Resource) + len(n.Else[j].Kind))
+		}
+	}
+	return needs
+}
