@@ -129,3 +129,5 @@ func NeedsOf(w *state.Want) []Need {
 	}
 	return needs
 }
+
+var _ = want

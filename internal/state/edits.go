@@ -13,10 +13,14 @@ func (t *Tables) noteEdit(booking key, commit uint64) {
 	t.edits.endRow(t.ledger.Shelving)
 }
 
-// noteEdits is noteEdit for all the bookings that a result names. A later copy of a write is no edit.
-func (t *Tables) noteEdits(c *change) {
+// noteEdits is noteEdit for all the bookings that a result names.
+func (v *view) noteEdits(c *change) {
+	t, committed := v.rows.(*Tables)
+	if !committed {
+		return
+	}
 	note := func(id string) {
-		if id != "" && c.Outcome < Duplicate {
+		if id != "" {
 			t.noteEdit(t.names.ids.intern(id), c.commit)
 		}
 	}

@@ -172,6 +172,11 @@ func (s *unfilledSearch) selects(o owner) bool {
 
 // rowsOf returns the view's wants and withdrawals of a request, the latest first.
 func (s *unfilledSearch) rowsOf(request uint64) (rows []wantRow) {
+	for _, w := range slices.Backward(s.byHash[request]) {
+		if w.write == noKey || s.known(w.write, s.rows.record(w.write)).Place() == w.place { // or else its receipt has come
+			rows = append(rows, w.wantRow)
+		}
+	}
 	x := s.index
 	for i := x.latest(request); i >= 0; i = x.previous(i) {
 		if w := &x.wants[i]; int(w.batch) < len(s.tables.wants.batches) {
@@ -180,11 +185,6 @@ func (s *unfilledSearch) rowsOf(request uint64) (rows []wantRow) {
 			}
 			in := ReadRow(s.batches[w.batch][w.offset:])
 			rows = append(rows, in.wantRow())
-		}
-	}
-	for _, w := range s.byHash[request] {
-		if w.write == noKey || s.known(w.write, s.rows.record(w.write)).Place() == w.place { // or else its receipt has come
-			rows = append(rows, w.wantRow)
 		}
 	}
 	slices.SortStableFunc(rows, func(a, b wantRow) int { return cmp.Compare(b.place, a.place) })
@@ -240,22 +240,17 @@ func (s *unfilledSearch) spell(w *openWant) (u *Unfilled, filled bool) {
 	return &Unfilled{cmp.Or(row.Request, row.ID), row.Labels, w.Want, w.place > s.head || rival != noKey}, filled
 }
 
-// openWants returns all the wants that reach into open time and are not withdrawn, filled or not, in the order of their commits.
+// openWants returns all the wants that reach into open time and are not withdrawn, filled or not. Every replica gives the same order.
 func (t *Tables) openWants() (rows []wantRow) {
-	s, done := t.searchUnfilled(UnfilledFilter{}, 0), map[uint64]bool{}
+	s, requests := t.searchUnfilled(UnfilledFilter{}, 0), []uint64(nil)
 	for w := range s.candidates(0) {
-		if !done[w.request] {
-			for _, open := range s.open(w.request) {
-				rows = append(rows, open.wantRow)
-			}
-		}
-		done[w.request] = true
+		requests = append(requests, w.request)
 	}
-	slices.SortFunc(rows, func(a, b wantRow) int {
-		if a.place != b.place {
-			return cmp.Compare(a.place, b.place)
+	slices.Sort(requests)
+	for _, request := range slices.Compact(requests) {
+		for _, w := range slices.Backward(s.open(request)) {
+			rows = append(rows, w.wantRow)
 		}
-		return strings.Compare(t.names.ids.id(a.booking), t.names.ids.id(b.booking))
-	})
+	}
 	return rows
 }
