@@ -3,7 +3,8 @@
 # of it. Exits non-zero on any other outcome. Needs spin and a C compiler.
 #
 #   check.sh          the cases below, about six minutes of CPU time
-#   check.sh CASE...  one case, as a line of the table; with -DNAMED it prints how a fork came about
+#   check.sh CASE...  one case, as a line of the table; with -DNAMED it prints how a fork came about,
+#                     and with -DHC4 it stores only a hash of each state
 set -euo pipefail
 
 model=$(cd "$(dirname "$0")" && pwd)
@@ -61,12 +62,15 @@ cases() {
 		safe     NOTHING        3      2     3       1        -DOFFICES=0 -DSTORY=353
 		safe     NOTHING        3      2     2       0        -DOFFICES=2 -DREPLACE=1 -DSTORY=74
 		safe     NOTHING        3      2     2       0        -DOFFICES=2 -DCAMPS=2 -DSWAP=1 -DSTORY=43
+		safe     NOTHING        3      2     3       1        -DOFFICES=2
+		safe     NOTHING        5      2     2       0        -DOFFICES=3 -DTOGETHER=1
 		fork     BOTH_OFFICES   3      2     2       0        -DOFFICES=2
 		fork     BLOCKING       3      2     2       0        -DOFFICES=2
 		fork     OVERLAP        3      2     2       0        -DOFFICES=2 -DCAMPS=2
 		fork     CAMP_TERM      3      2     2       0        -DOFFICES=2
 		fork     CAMP_LOG       3      2     2       0        -DOFFICES=2
 		fork     BRIEFING       3      2     2       0        -DOFFICES=2 -DWIPES=1
+		fork     BRIEFING       3      2     2       0        -DOFFICES=2 -DWIPES=2 -DCAMPS=2 -DSTOLEN=0
 		fork     FRESH_BRIEF    3      2     3       0        -DOFFICES=2 -DWIPES=1 -DSTORY=347
 		fork     JOINT          3      2     3       0        -DOFFICES=2 -DCAMPS=2 -DSWAP=1 -DSTORY=437
 		fork     ASKING         3      2     3       1        -DOFFICES=2
@@ -94,7 +98,7 @@ outcome() {
 }
 
 check() {
-	local expect=$1 found states file=recovery.pml
+	local expect=$1 found states file=recovery.pml storage=()
 	if [[ " $* " == *' -DRESTORED '* ]]; then
 		file=restored.pml
 	elif [[ " $* " == *' -DPASSED_OVER '* ]]; then
@@ -104,12 +108,15 @@ check() {
 	elif [[ " $* " == *' -DOFFICES='* ]]; then
 		file=offices.pml
 	fi
+	if [[ " $* " == *' -DHC4 '* ]]; then
+		storage=(-DHC4)
+	fi
 	scratch=$(mktemp -d)
 	trap 'rm -rf "$scratch"' EXIT
 	cd "$scratch"
 	cp "$model"/*.pml .
 	spin -DWITHOUT="$2" -DVOTERS="$3" -DTERMS="$4" -DENTRIES="$5" -DRESTARTS="$6" "${@:7}" -a "$file"
-	"${CC:-cc}" -O1 -w -DSAFETY -DNOREDUCE -DNOFAIR -o pan pan.c
+	"${CC:-cc}" -O1 -w -DSAFETY -DNOREDUCE -DNOFAIR "${storage[@]}" -o pan pan.c
 	./pan -n -m200000 -w23 >report || true
 	found=$(outcome)
 	states=$(awk '/states, stored/ { print $1 }' report)

@@ -10,6 +10,7 @@
  *          REPLACE (1: the last voter's key gets a second machine, while the first runs on)
  *          WITNESS (1: the rival design, in which a single camp server has a vote)
  *          STORY (the voters that each entry has present, as decimal digits from the right, or pairs of them with five voters; 0: any)
+ *          TOGETHER (1: an office is absent whole or not at all)
  *          DEAD (so many of the last voters never run)
  *          STEPWISE (1: others go on between the answers to a poll; 0: a poll is one step)
  * Rule:    WITHOUT names the part to leave out.
@@ -50,6 +51,9 @@
 #endif
 #ifndef STORY
 #define STORY 0
+#endif
+#ifndef TOGETHER
+#define TOGETHER 0
 #endif
 #ifndef DEAD
 #define DEAD 0
@@ -377,17 +381,18 @@ end:
 		endStep()
 	}
 	:: atomic { (me.role == CANDIDATE || me.role == LEADER) && entries < ENTRIES ->
-		/* Any roster that has the leader. Only two offices go on with less than a majority. */
 		d_step {
 			count(self, me.heard, me.camps, true);
 			pickToo = (ok || me.role == LEADER -> ALL : 0)
 		}
-		skip;
+		skip; /* a loop may not follow a d_step at once */
+		/* Any roster that has the leader. Only two offices go on with less than a majority. */
 		select (pick : 0 .. pickToo);
 		select (pickToo : 0 .. SWAP);
 		d_step {
 			if
-			:: pick & SEAT(self) && (!STORY || pick == STORY / tens[entries] % tens[1]) && (OFFICES || SIZE(pick) >= MAJORITY) ->
+			:: pick & SEAT(self) && (!STORY || pick == STORY / tens[entries] % tens[1]) && (OFFICES || SIZE(pick) >= MAJORITY) &&
+				(!TOGETHER || pick == ALL || pick == FIRST || pick == ALL - FIRST) ->
 				endPoll(self);
 				me.role = LEADER;
 				pickToo = (pickToo -> 3 - LAST.arbiters : LAST.arbiters);
