@@ -81,7 +81,7 @@ func (s *streamIndex) add(w *bayou.Write, req *Request) {
 	if req.Decode(w.Body) != nil {
 		return
 	}
-	for _, name := range req.named() {
+	for _, name := range req.madeOrNamed() {
 		put(nameKeys, sumOf(name))
 	}
 	if frees {

@@ -16,18 +16,24 @@ func Contradicts(body, result string) bool {
 	if req.Decode(body) != nil || res.Decode(result) != nil {
 		return false
 	}
+	return req.contradicts(&res)
+}
+
+func (r *Request) contradicts(res *state.Result) bool {
 	switch {
-	case req.By.Name != res.By:
+	case r.By.Name != res.By:
 		return true
+	case r.Op == Plan || res.HasSteps():
+		return r.contradictsSteps(res)
 	case res.Outcome != state.Booked && res.Outcome != state.Applied:
 		return false
-	case req.Op.books() != (res.Outcome == state.Booked):
+	case r.Op.books() != (res.Outcome == state.Booked):
 		return true
 	case !slices.ContainsFunc(res.Effects, isMain):
-		edit := req.Op == Cancel || req.Op == Release
-		return edit && cmp.Or(res.Booking(), req.Booking) != req.Booking || !edit && req.Op != Upgrade && req.Op != Seen && req.Op != Archive
+		edit := r.Op == Cancel || r.Op == Release
+		return edit && cmp.Or(res.Booking(), r.Booking) != r.Booking || !edit && r.Op != Upgrade && r.Op != Seen && r.Op != Archive
 	}
-	return !slices.ContainsFunc(res.Effects, func(e state.Effect) bool { return operations[req.Op].couldGive(&req, &e) })
+	return !slices.ContainsFunc(res.Effects, func(e state.Effect) bool { return operations[r.Op].couldGive(r, &e) })
 }
 
 // isMain reports whether an effect is what its write was for. A write that finds nothing to do has none.

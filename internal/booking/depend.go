@@ -84,6 +84,7 @@ func (rs *Rules) loadIfAllowed(r state.Reader, w *bayou.Write) *Request {
 		return nil
 	}
 	req.resolve(r)
+	req.editSteps(func(s *Step) { s.resolve(r) })
 	return req
 }
 
@@ -99,37 +100,48 @@ func (rs *Rules) Alters(r state.Reader, w *bayou.Write, holdsSession bool) []bay
 	if req == nil || r.Standing(w.ID).Taken {
 		return rows
 	}
+	rows.addAltered(r, w.ID, req)
+	return rows
+}
+
+// addAltered adds what the request of a write with a free id may change.
+func (l *rowList) addAltered(r state.Reader, write string, req *Request) {
 	switch req.Op {
 	case Book:
-		rows.add(freeRow, w.ID)
-		rows.add(ownedRow, ownedBy(w.ID, cmp.Or(req.For, req.By.Name)))
+		l.add(freeRow, write)
+		l.add(ownedRow, ownedBy(write, cmp.Or(req.For, req.By.Name)))
 		for _, id := range req.Divert {
-			rows.add(namedRow, id)
+			l.add(namedRow, id)
 		}
 	case Amend, Cancel, Release:
 		if req.By.Rights < state.Dispatcher {
-			rows.add(ownedRow, ownedBy(req.Booking, req.By.Name))
+			l.add(ownedRow, ownedBy(req.Booking, req.By.Name))
 		} else {
-			rows.add(namedRow, req.Booking)
+			l.add(namedRow, req.Booking)
+		}
+	case Plan:
+		for i := range req.Steps {
+			if s := &req.Steps[i]; !r.Standing(s.ID).Taken {
+				l.addAltered(r, s.ID, &s.Request)
+			}
 		}
 	case Seen:
 		for id := range req.givenUp {
-			rows.add(ownedRow, ownedBy(id, req.By.Name))
+			l.add(ownedRow, ownedBy(id, req.By.Name))
 		}
 	case Put:
-		rows.add(resourceRow, req.Resource.ID)
+		l.add(resourceRow, req.Resource.ID)
 	case Move:
-		rows.add(placeRow, req.Resource.ID)
+		l.add(placeRow, req.Resource.ID)
 	case OutOfService:
-		rows.add(namedRow, w.ID)
-		rows.add(resourceRow, req.Resource.ID)
+		l.add(namedRow, write)
+		l.add(resourceRow, req.Resource.ID)
 	case PutHold:
-		rows.add(namedRow, req.Hold.ID)
+		l.add(namedRow, req.Hold.ID)
 		for _, id := range req.Hold.Resources {
-			rows.add(resourceRow, id)
+			l.add(resourceRow, id)
 		}
 	}
-	return rows
 }
 
 // DependsOn implements bayou.Rules. The primary's own switch of a hold waits for nothing, and nor does a revocation.
@@ -147,30 +159,57 @@ func (rs *Rules) DependsOn(r state.Reader, w *bayou.Write) []bayou.Row {
 		return rows
 	}
 	rows.addSession(req)
+	rows.addNeeded(r, req)
+	return rows
+}
+
+// addNeeded adds what a request builds on.
+func (l *rowList) addNeeded(r state.Reader, req *Request) {
 	switch req.Op {
 	case Book, Amend:
-		rows.addNamed(r, req)
+		l.addNamed(r, req)
 		for i := range req.Needs {
-			rows.addNeed(r, req, i)
+			l.addNeed(r, req, i)
 		}
 	case Cancel, Release:
-		rows.addNamed(r, req)
+		l.addNamed(r, req)
+	case Plan:
+		for i := range req.Steps {
+			l.addNeeded(r, &req.Steps[i].Request)
+		}
+		for _, text := range req.Conditions {
+			l.addMentioned(r, text)
+		}
 	case Seen:
 		for id := range req.givenUp {
-			rows.addBooking(r, id)
+			l.addBooking(r, id)
 		}
 	case Put, Move:
-		rows.add(resourceRow, req.Resource.ID)
-		rows.add(placeRow, req.Resource.ID)
+		l.add(resourceRow, req.Resource.ID)
+		l.add(placeRow, req.Resource.ID)
 	case OutOfService:
-		rows.add(resourceRow, req.Resource.ID)
+		l.add(resourceRow, req.Resource.ID)
 	case PutHold:
-		rows.add(namedRow, req.Hold.ID)
+		l.add(namedRow, req.Hold.ID)
 		for _, id := range req.Hold.Resources {
-			rows.addResource(r, id, req.Hold.Window)
+			l.addResource(r, id, req.Hold.Window)
 		}
 	}
-	return rows
+}
+
+// addMentioned adds the bookings and the slots that a plan's condition may ask about. A count of units depends on nothing, like a clash.
+func (l *rowList) addMentioned(r state.Reader, condition string) {
+	if condition == "" {
+		return
+	}
+	m := source{condition, true}.compiled().mentions
+	for _, name := range m.names {
+		l.addBooking(r, name)
+		for _, w := range m.windows {
+			resource, _ := r.Spelling(name)
+			l.addSlot(r, state.Slot{Resource: resource, Window: w})
+		}
+	}
 }
 
 // sessionStreamsMax bounds the hint of Follows. A session with more is taken to have all its author's writes.

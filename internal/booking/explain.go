@@ -30,7 +30,9 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 		plain.Attributes = ""
 		return strings.TrimSuffix("it was covered, but "+why+"; "+Explain(r, id, req, &plain), "; ")
 	}
-	if req != nil && res.Cause != state.CauseNone {
+	if res.HasSteps() && res.Cause != state.CauseNone {
+		return explainPlan(r, req, res)
+	} else if req != nil && res.Cause != state.CauseNone {
 		req = req.spelt(r)
 	}
 	if req != nil && req.Op == Archive && res.Cause == state.CauseOnHold {
@@ -77,6 +79,12 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 			return "several resources have a name like one that it gives; spell it exactly as the fleet does"
 		}
 		return fmt.Sprintf("the fleet has the resources %+q, and it could mean any of them; spell it exactly as the fleet does", req.twins)
+	case state.CauseNotChosen:
+		return "its alternative of the plan has not taken effect"
+	case state.CauseUnmet:
+		return "the condition of each alternative was false"
+	case state.CauseIDTaken:
+		return "a different write came first under its id"
 	case state.CauseFleetFull:
 		return fmt.Sprintf("the fleet already has %d resources", state.FleetMax)
 	case state.CauseAboveLevel:
@@ -103,6 +111,24 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 		return "the replica that accepted it has been revoked; make it anew at another replica"
 	}
 	return "the cause is " + res.Cause.String() + ", which this release doesn't know"
+}
+
+// explainPlan is for a plan that was rejected. It names the first step that failed, if the cause is a step's.
+func explainPlan(r state.Reader, req *Request, res *state.Result) string {
+	failure := &state.Result{Outcome: state.Rejected, Cause: res.Cause}
+	switch res.Cause {
+	case state.CauseUnmet, state.CauseTooLarge, state.CauseFaulty, state.CauseArchived, state.CauseNoRights, state.CauseTokenRevoked, state.CauseReplicaRevoked:
+		return Explain(r, "", req, failure)
+	case state.CauseTooCostly:
+		return "no alternative could take effect, and one ran out of work (use fewer or smaller searches, or shorter windows in units)"
+	}
+	steps := res.Steps()
+	i := min(int(res.FailedStep()), len(steps)-1)
+	var step *Request
+	if req != nil && i < len(req.Steps) && len(req.Steps[i].Needs) <= 1 { // the result doesn't say which need it was
+		step = &req.Steps[i].Request
+	}
+	return "no alternative could take effect; step " + steps[i].ID + ": " + Explain(r, steps[i].ID, step, failure)
 }
 
 var breachWords = map[state.Cause]string{

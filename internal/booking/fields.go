@@ -18,22 +18,24 @@ const (
 	tagFor    = 5 // the name
 	tagLabels = 6 // one byte of Parts, and a text for each
 
-	tagWishes   = ReplicaTagsFrom // one byte of flags
-	tagShown    = 129             // see appendShown
-	tagSecret   = 130             // the bytes
-	tagAccepted = 131             // the number
-	tagRest     = 132             // see appendRest
-	tagRefusal  = 133             // a byte each for the cause and the need of a refusal that stands
-	tagCode     = 134             // the bytes
-	tagSpelt    = 135             // see appendSpellings
-	tagAgain    = 136             // see appendAgain
-	tagLines    = 137
-	tagReplaces = 138
-	tagAnswerOf = 139
-	tagView     = 140 // one byte of flags
-	tagOutdated = 141 // the indexes, in rising order
-	tagStreams  = 142 // see Follows
-	tagPending  = 253 // the byte 1
+	tagWishes     = ReplicaTagsFrom // one byte of flags
+	tagShown      = 129             // see appendShown
+	tagSecret     = 130             // the bytes
+	tagAccepted   = 131             // the number
+	tagRest       = 132             // see appendRest
+	tagRefusal    = 133             // a byte each for the cause and the need of a refusal that stands
+	tagCode       = 134             // the bytes
+	tagSpelt      = 135             // see appendSpellings
+	tagAgain      = 136             // see appendAgain
+	tagLines      = 137
+	tagReplaces   = 138
+	tagAnswerOf   = 139
+	tagView       = 140 // one byte of flags
+	tagOutdated   = 141 // the indexes, in rising order
+	tagStreams    = 142 // see Follows
+	tagStepsShown = 150 // for each step of a plan, a text with those of its attributes that say what it was shown
+	tagStepHints  = 151 // the same with its other hints
+	tagPending    = 253 // the byte 1
 
 	// These stay among the Attributes.
 	tagVouchers = 249 // only in an old write; see redeem
@@ -60,7 +62,7 @@ const (
 
 var addedTags = [...]uint8{
 	tagNote, tagUntil, tagDivert, tagFor, tagLabels, tagWishes, tagShown, tagSecret, tagAccepted, tagRest, tagRefusal,
-	tagCode, tagSpelt, tagAgain, tagLines, tagReplaces, tagAnswerOf, tagView, tagOutdated, tagStreams, tagPending,
+	tagCode, tagSpelt, tagAgain, tagLines, tagReplaces, tagAnswerOf, tagView, tagOutdated, tagStreams, tagStepsShown, tagStepHints, tagPending,
 }
 
 // appendAttributes appends the added fields of r among its other attributes, in the order of their tags.
@@ -150,6 +152,10 @@ func (r *Request) appendHint(b []byte, tag uint8) []byte {
 		}
 	case tag == tagStreams:
 		return append(b, r.Streams...)
+	case tag == tagStepsShown:
+		return r.appendOfSteps(b, isShown)
+	case tag == tagStepHints:
+		return r.appendOfSteps(b, isStepHint)
 	case tag == tagPending:
 		return appendUnlessZero(b, flagIf(r.Shown.Pending, 1))
 	}
@@ -224,7 +230,7 @@ func (r *Request) readField(tag uint8, value string) (sound bool) {
 		return in.Done() && r.Op == Amend && r.Sets != 0 && r.Sets&^labelParts == 0
 	case tagWishes:
 		wishes := in.Count(wishAll)
-		if sound = wishes != 0 && in.Done() && (r.Op.books() || wishes == wishUrgent && r.Op.mayBeUrgent()); sound {
+		if sound = wishes != 0 && in.Done() && (r.Op.books() || r.Op == Plan && wishes == wishKeep || wishes == wishUrgent && r.Op.mayBeUrgent()); sound {
 			r.Keep, r.SkipHold, r.Urgent = wishes&wishKeep != 0, wishes&wishSkipHold != 0, wishes&wishUrgent != 0
 		}
 		return sound
@@ -253,10 +259,10 @@ func (r *Request) readHint(tag uint8, value string) bool {
 		return setIf(&r.Accepted, at, in.Done() && at != 0)
 	case tagRefusal:
 		s := Shown{Known: true, Slots: r.Shown.Slots, Stands: true, Cause: state.Cause(in.Byte()), Need: in.Byte()}
-		refused := r.Op.books() && r.Shown.Known && len(s.Slots) == 0
-		return setIf(&r.Shown, s, in.Done() && refused && mayStand(s.Cause) && int(s.Need) < max(len(r.Needs), 1))
+		refused := (r.Op.books() || r.Op == Plan) && r.Shown.Known && len(s.Slots) == 0
+		return setIf(&r.Shown, s, in.Done() && refused && mayStand(s.Cause) && int(s.Need) < max(len(r.Needs), len(r.Steps), 1))
 	case tagCode:
-		return setIf(&r.Shown.Code, value, len(value) == codeBytes && len(r.Shown.Slots) > 0)
+		return setIf(&r.Shown.Code, value, len(value) == codeBytes && (len(r.Shown.Slots) > 0 || r.Op == Plan))
 	case tagLines:
 		lines := in.Lines(r.Lines)
 		return setIf(&r.Lines, lines, in.Done() && len(lines) > 0 && r.Op.IsEdit())
@@ -280,6 +286,10 @@ func (r *Request) readHint(tag uint8, value string) bool {
 		return setIf(&r.Outdated, marks, in.Done())
 	case tagStreams:
 		return setIf(&r.Streams, value, len(value) <= 2*sessionStreamsMax)
+	case tagStepsShown:
+		return r.readOfSteps(&in, isShown)
+	case tagStepHints:
+		return r.readOfSteps(&in, isStepHint)
 	case tagPending:
 		return setIf(&r.Shown.Pending, true, value == "\x01" && r.Op.shows() && !r.Shown.Known)
 	}

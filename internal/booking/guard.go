@@ -57,7 +57,7 @@ func (rs *Rules) guard(result *string, decide func()) (fault state.Cause) {
 			panic(p)
 		}
 	}()
-	if decide(); len(*result) > state.ResultMax {
+	if decide(); len(*result) > state.SizeLimit(*result) {
 		return state.CauseTooLarge
 	} else if rs.decoded.Decode(*result) != nil {
 		return state.CauseFaulty

@@ -60,10 +60,10 @@ func (rs *Rules) Offer(view state.Reader, name bayou.Name, id string, req *Reque
 	}
 
 	// The rules fill the needs otherwise only if they now go by what was shown. If not, that work is done.
-	rs.merge.repeats = !holds && (req.Ticketed || !req.Keep || res.Outcome != state.Booked)
+	rs.merge.repeats = req.Op != Plan && !holds && (req.Ticketed || !req.Keep || res.Outcome != state.Booked)
 	w.Body = req.Encode()
 	result, again := rs.Decide(view, w)
-	if rs.merge.repeats = false; res.Decode(result) != nil || !req.Answer().is(req.Op, res) {
+	if rs.merge.repeats = false; res.Decode(result) != nil || !req.isAnsweredWith(res) {
 		req.Pend(view) // as when a slot in the hold has left a later need without one
 		return "", work + again
 	}
@@ -86,7 +86,14 @@ func (r *Request) offerAgain(view state.Reader, name bayou.Name, id string, s Se
 		r.Pend(view)
 		return ""
 	}
-	if earlier, ok := r.sameAnswer(view, id, &first, s.FirstCopy); ok {
+	if r.Op == Plan {
+		earlier, _ := r.sameAnswers(view, &first, s.FirstCopy)
+		r.editSteps(func(s *Step) {
+			if name := earlier[cmp.Or(s.Booking, s.ID)]; name.Seq != 0 {
+				s.AnswerOf, s.Replaces = name, changes.Scope{}
+			}
+		})
+	} else if earlier, ok := r.sameAnswer(view, id, &first, s.FirstCopy); ok {
 		r.AnswerOf, r.Replaces = earlier, changes.Scope{}
 	}
 	return s.First
@@ -97,6 +104,9 @@ func HasAnswered(view state.Reader, id string, req *Request, s Setting) bool {
 	var first state.Result
 	if first.Decode(s.First) != nil {
 		return false
+	} else if req.Op == Plan {
+		_, all := req.sameAnswers(view, &first, s.FirstCopy)
+		return all
 	}
 	_, ok := req.sameAnswer(view, id, &first, s.FirstCopy)
 	return ok || !req.Op.shows()
@@ -125,7 +135,8 @@ func (r *Request) sameAnswer(view state.Reader, id string, res *state.Result, fi
 
 // situate notes what a view says of the bookings that a request names.
 func (r *Request) situate(view state.Reader, stream uint64) {
-	if r.Op.shows() && r.Op != Book {
+	r.editSteps(func(s *Step) { s.situate(view, stream) })
+	if r.Op.IsStep() && r.Op != Book {
 		row, _ := view.Row(r.Booking)
 		r.OfAnother, r.Revives = row.Owner != "" && row.Owner != r.By.Name, row.Status == state.StatusLost && r.Op != Cancel
 	}
@@ -151,10 +162,12 @@ func (r *Request) record(view state.Reader, name bayou.Name, res *state.Result, 
 			return false
 		}
 	}
-	if r.Op.books() && res.Outcome == state.Rejected && r.Keep && !s.Waits && mayStand(res.Cause) {
-		answer.Stands, answer.Cause, answer.Need = true, res.Cause, res.Need
+	if (r.Op.books() || r.Op == Plan) && res.Outcome == state.Rejected && r.Keep && !s.Waits && mayStand(res.Cause) {
+		answer.Stands, answer.Cause, answer.Need = true, res.Cause, max(res.Need, res.FailedStep())
 	}
-	r.setAnswer(answer)
+	if r.setAnswer(answer); r.Op == Plan {
+		return r.recordSteps(view, name, res)
+	}
 	if r.Replaces = (changes.Scope{}); r.Op != Book && answer.granted(r.Op) {
 		open := view.Notice(r.Booking, r.By.Name).Answers
 		if len(answer.Slots) > 0 {
@@ -174,9 +187,15 @@ func (r *Request) Pend(committed state.Reader) {
 		r.setAnswer(Shown{Pending: true})
 	}
 	r.Replaces, r.AnswerOf, r.Revives = changes.Scope{}, state.Position{}, false
+	r.editSteps(func(s *Step) { s.Pend(committed) })
 }
 
+// setAnswer leaves the steps of a plan rejected, or pending.
 func (r *Request) setAnswer(answer Shown) {
+	r.editSteps(func(s *Step) {
+		s.setAnswer(Shown{Pending: answer.Pending, Known: !answer.Pending})
+		s.Replaces, s.AnswerOf = changes.Scope{}, state.Position{}
+	})
 	if r.Ticketed {
 		r.Again = Shown{Pending: answer.Pending, Known: answer.Known, Slots: answer.Slots}
 	} else {
@@ -187,6 +206,9 @@ func (r *Request) setAnswer(answer Shown) {
 // RestsOnKeep reports whether a request asks to keep slots that another copy might pass over though they are free, and needs its
 // record of them for nothing else. A need without fallbacks has one slot in any copy, and only a record opens the site's hold.
 func (r *Request) RestsOnKeep(view state.Reader) bool {
+	if r.Op == Plan {
+		return r.planRestsOnKeep(view)
+	}
 	m := merge{reader: view, req: r}
 	return r.Keep && !r.Ticketed && len(r.Shown.Slots) > 0 &&
 		slices.ContainsFunc(r.Needs, func(n Need) bool { return len(n.Else) > 0 }) && !slices.ContainsFunc(r.Shown.Slots, m.meetsOwnHold)

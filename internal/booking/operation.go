@@ -24,6 +24,7 @@ const (
 	SwitchHold
 	Archive
 	Release
+	Plan
 
 	Seen Op = 16
 )
@@ -48,6 +49,7 @@ var operations = [256]struct {
 	SwitchHold:   {"switch_hold", 2, state.Admin, switchHoldOp{}},
 	Archive:      {"archive", 2, state.Admin, archiveOp{}},
 	Release:      {"release", 3, state.Crew, releaseOp{}},
+	Plan:         {"plan", 3, state.Crew, planOp{}},
 	Seen:         {"seen", 2, state.Crew, seenOp{}},
 }
 
@@ -86,12 +88,15 @@ func (o Op) Needs() state.Rights { return max(operations[o].rights, state.Crew) 
 func (o Op) books() bool { return o == Book || o == Amend }
 
 // shows reports whether the operation records what it was answered; see Shown.
-func (o Op) shows() bool { return o.books() || o == Cancel || o == Release }
+func (o Op) shows() bool { return o.IsStep() || o == Plan }
+
+// IsStep reports whether the operation makes or edits one booking, and so can be a step of a plan.
+func (o Op) IsStep() bool { return o.books() || o == Cancel || o == Release }
 
 // IsEdit reports whether the operation can be superseded, and so has lines. A cancel never is.
 func (o Op) IsEdit() bool {
 	_, ok := operations[o].operation.(overwriter)
-	return ok
+	return ok || o == Plan
 }
 
 func (r *Request) target() state.Target { return operations[r.Op].operation.(overwriter).target(r) }

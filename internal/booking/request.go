@@ -61,11 +61,13 @@ type Request struct {
 	Before               state.Minute     // Archive
 	SpareHolds           bool             // Archive
 	Marks                []changes.Mark   // Seen
+	Conditions           []string         // Plan: that of each alternative, which may be empty
+	Steps                []Step           // Plan: those of all alternatives, in order
 	WriteNote            string           // any operation: about the write itself
 	By                   state.Author
 
 	// Two copies of a request may differ in the client's wishes.
-	Keep     bool // Book, Amend: try Shown first
+	Keep     bool // Book, Amend, Plan: try Shown first
 	SkipHold bool // Book, Amend: a site that is cut off is not to try its hold first
 	Urgent   bool // Book, Amend, Cancel, Release: this is an express copy
 
@@ -75,10 +77,12 @@ type Request struct {
 	Attributes string
 
 	// Rules.Decide sets these.
-	stated string       // a book's own id, if a receipt has stated its row before the book has come
-	moment state.Minute // before which time is over
-	twins  []string     // of which it names one ambiguously; see resolve
-	looked int          // earlier edits of its row
+	stated  string       // a book's own id, if a receipt has stated its row before the book has come
+	moment  state.Minute // before which time is over
+	twins   []string     // of which it names one ambiguously; see resolve
+	looked  int          // earlier edits of its row
+	failed  uint8        // Plan: the step that its cause is about
+	instead *Request     // the step that has taken effect on the booking in its place; see speakers
 }
 
 // A Copy is what the accepting replica adds to a request.

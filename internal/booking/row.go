@@ -143,7 +143,11 @@ func (r *Request) DecodeAt(body string, level release.Level) error {
 	if err := r.decode(body, nil); err != nil {
 		return err
 	}
-	return r.readAttributes(level)
+	err := r.readAttributes(level)
+	for i := range r.Steps {
+		r.share(&r.Steps[i])
+	}
+	return err
 }
 
 // decode reads no attribute. It takes the points of fallbacks from spare while they last.
@@ -158,16 +162,30 @@ func (r *Request) decode(body string, spare []state.Point) error {
 	r.Op = Op(row.Byte())
 	in := reader{state.ReadRow(row.Text()), spare}
 	r.Attributes = row.Attributes()
-	if !r.readAfter(after) || !row.Done() || len(body) > BodyMax && (len(body) > AcceptedBodyMax || sentBytes(body) > BodyMax) || len(r.Site) > NameMax {
+	if !r.readAfter(after) || !row.Done() || r.Op != Plan && !r.hasRoomFor(body) || len(r.Site) > NameMax {
 		return errEnvelope
 	}
 	if operations[r.Op].operation == nil {
 		return ErrUnknownOp
 	}
-	if !operations[r.Op].read(in, r) || len(r.After) > 0 && !r.Op.IsEdit() && r.Op != Seen {
+	read := len(body) <= acceptedPlanMax && operations[r.Op].read(in, r)
+	if r.Op == Plan && !r.hasRoomFor(body) {
+		return errEnvelope
+	} else if !read || len(r.After) > 0 && !r.Op.IsEdit() && r.Op != Seen {
 		return errBody
 	}
 	return nil
+}
+
+func (r *Request) hasRoomFor(body string) bool {
+	return len(body) <= BodyMax || len(body) <= r.acceptedMax() && sentBytes(body) <= r.sentMax()
+}
+
+// sentMax and acceptedMax are the limits for this request's body. Each step adds to a plan's entry in
+// the log too, so the bodies of a block's plans take no more room than those of other writes could.
+func (r *Request) sentMax() int { return min(max(len(r.Steps), 1)*BodyMax, PlanBodyMax) }
+func (r *Request) acceptedMax() int {
+	return min(max(len(r.Steps), 1)*AcceptedBodyMax, acceptedPlanMax)
 }
 
 // parts are the pieces of a body that can be found without decoding it.

@@ -21,7 +21,7 @@ type Shown struct {
 	At      state.Minute // from which some were cut short, or a release gives time back
 	Code    string       // see Ticket
 
-	// Stands is set if it was a rejection that the crew has taken for final. It then has a Cause, which is about this need.
+	// Stands is set if it was a rejection that the crew has taken for final. It then has a Cause, which is about this need or step.
 	Stands bool
 	Need   uint8
 }
@@ -43,7 +43,7 @@ func (s *Shown) is(op Op, res *state.Result) bool {
 
 // mayStand reports whether a refusal with this cause can stand. One for time that is over may have had a wrong clock.
 func mayStand(c state.Cause) bool {
-	return state.CauseNone < c && c <= state.CauseAmbiguous && c != state.CausePast && c != state.CauseForeignID && c != state.CauseAboveLevel
+	return c == state.CauseUnmet || c == state.CauseIDTaken || state.CauseNone < c && c <= state.CauseAmbiguous && c != state.CausePast && c != state.CauseForeignID && c != state.CauseAboveLevel
 }
 
 // A Cover names the hold that an answer said it was covered by, if any.
@@ -166,7 +166,7 @@ func (r *Request) appendRest(b []byte) []byte {
 func (r *Request) readRest(in *state.RowReader) bool {
 	at, cut, further := state.Minute(in.Uint32()), in.Uint64(), in.Slots(nil)
 	slots := slices.Clone(r.Shown.Slots)
-	in.Require(r.Op.shows() && r.Op != Cancel && cut>>len(slots) == 0 && (at != 0 || len(further) > 0) && (at != 0) == (cut != 0 || r.Op == Release && at != 0))
+	in.Require(r.Op.IsStep() && r.Op != Cancel && cut>>len(slots) == 0 && (at != 0 || len(further) > 0) && (at != 0) == (cut != 0 || r.Op == Release && at != 0))
 	for i := range slots {
 		if cut>>i&1 != 0 {
 			in.Require(slots[i].Start < at && at < slots[i].End)
@@ -203,7 +203,7 @@ func (r *Request) readAgain(in *state.RowReader) bool {
 		a.Pending = true
 	case 2:
 		a.Known, a.Slots = true, in.Slots(nil)
-		in.Require(len(a.Slots) == 0 || r.Op != Cancel && !slices.Equal(a.Slots, r.Shown.Slots))
+		in.Require(len(a.Slots) == 0 || r.Op != Cancel && r.Op != Plan && !slices.Equal(a.Slots, r.Shown.Slots))
 		in.Require(!slices.ContainsFunc(a.Slots, func(s state.Slot) bool { return checkName("", s.Resource, NameMax) != nil }))
 	case 2 | 4:
 		a.Known, a.Slots = true, r.Shown.Slots

@@ -33,7 +33,7 @@ const (
 )
 
 // shownTags are the attributes that make up what was shown, in order.
-var shownTags = [...]uint8{tagShown, tagRest, tagRefusal, tagCode, tagSpelt, tagPending}
+var shownTags = [...]uint8{tagShown, tagRest, tagRefusal, tagCode, tagSpelt, tagStepsShown, tagPending}
 
 // Covered reports whether the ticket is that of a covered answer.
 func (t Ticket) Covered() bool { return t != "" && (t[0] == ticketCovered || t[0] == ticketVoucher) }
@@ -50,9 +50,8 @@ func (r *Request) TicketOf(t state.Reader, id, body string) Ticket {
 		return ""
 	}
 	first, hash := *r, HashOf(body)
-	if r.Op == Release && r.At == 0 {
-		first.Shown.At = r.releasesAt()
-	}
+	first.fixMoment()
+	first.editSteps(func(s *Step) { s.fixMoment() })
 	if h := r.holdOfShown(t); h != nil && r.Shown.Code == "" {
 		first.Shown.Code = codeOf(h.Secret, id, hash, first.terms())
 	}
@@ -67,12 +66,15 @@ func (r *Request) TicketOf(t state.Reader, id, body string) Ticket {
 	return Ticket(b)
 }
 
+// fixMoment makes a release that gives no time mean the same in a later copy.
+func (r *Request) fixMoment() { setIf(&r.Shown.At, r.releasesAt(), r.Op == Release && r.At == 0) }
+
 // holdOfShown returns a hold of the request's site that has some of the slots which it was shown.
 func (r *Request) holdOfShown(t state.Reader) *state.Hold {
 	if t.HoldCount() == 0 || r.Ticketed {
 		return nil
 	}
-	for _, s := range r.Shown.Slots {
+	for _, s := range r.shownSlots() {
 		for _, h := range t.HoldsOn(s.Resource, s.Window) {
 			if cover := r.Shown.Cover.Hold; h.Site == r.Site && h.Secret != "" && !h.Tentative && (cover == "" || cover == h.ID) {
 				return h
@@ -89,6 +91,7 @@ func (r *Request) UseTicket(t state.Reader, id string, ticket Ticket) bool {
 	}
 	retry := *r
 	retry.Shown = Shown{}
+	retry.editSteps(func(s *Step) { s.Shown, s.Ticketed = Shown{}, true })
 	if ticket[0] == ticketVoucher {
 		if !retry.useVoucher(t, id, r.Hash(), string(ticket[1:])) {
 			return false
@@ -96,7 +99,7 @@ func (r *Request) UseTicket(t state.Reader, id string, ticket Ticket) bool {
 	} else if !retry.readTicket(id, ticket) {
 		return false
 	}
-	r.Shown, r.Lines, r.Ticketed = retry.Shown, retry.Lines, r.Op.shows()
+	r.Shown, r.Steps, r.Lines, r.Ticketed = retry.Shown, retry.Steps, retry.Lines, r.Op.shows()
 	return true
 }
 
@@ -110,7 +113,7 @@ func (r *Request) readTicket(id string, ticket Ticket) bool {
 	in.Require(r.Op.IsEdit() || len(r.Lines) == 0)
 	for fields := state.ReadRow(attributes); in.Done() && fields.Rest() != ""; {
 		tag, value := fields.Byte(), fields.Text()
-		in.Require(slices.Contains(shownTags[:], tag) && r.readField(tag, value))
+		in.Require(slices.Contains(shownTags[:], tag) && len(value) <= planShownMax && r.readField(tag, value))
 	}
 	return in.Done()
 }
@@ -122,7 +125,7 @@ func ticketCheck(id string, request bayou.BodyHash) string {
 
 // terms returns what a code vouches for.
 func (r *Request) terms() string {
-	return string(r.appendRest(r.appendPicks(binary.AppendUvarint(nil, r.Shown.Cover.Opened))))
+	return string(r.appendOfSteps(r.appendRest(r.appendPicks(binary.AppendUvarint(nil, r.Shown.Cover.Opened))), isShown))
 }
 
 func codeOf(secret, id string, request bayou.BodyHash, terms string) string {
@@ -134,7 +137,7 @@ func codeOf(secret, id string, request bayou.BodyHash, terms string) string {
 // vouchingHold returns the hold whose secret has made the request's code. It may have changed or ended unknown to its camp.
 func (r *Request) vouchingHold(t state.Reader, id string, hash bayou.BodyHash) (state.FormerHold, bool) {
 	var holds []state.FormerHold
-	for _, s := range r.Shown.Slots {
+	for _, s := range r.shownSlots() {
 		for _, h := range t.HoldsOn(s.Resource, s.Window) {
 			holds = append(holds, formerOf(h))
 		}

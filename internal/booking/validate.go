@@ -7,6 +7,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"emberline/internal/release"
 	"emberline/internal/state"
 )
 
@@ -59,13 +60,32 @@ func (r *Request) Validate() error {
 	if e := r.checkForm(); e != nil {
 		return e
 	}
-	if size := sentBytes(r.Encode()); size > BodyMax {
-		e := &FieldError{r.Op.String(), fmt.Sprintf("takes %d bytes when encoded, and the limit is %d", size, BodyMax),
+	if size := sentBytes(r.Encode()); size > r.sentMax() {
+		e := &FieldError{r.Op.String(), fmt.Sprintf("takes %d bytes when encoded, and the limit is %d", size, r.sentMax()),
 			"use fewer needs, fallbacks or resources, or shorter conditions and notes"}
 		if r.Op == Seen {
 			e.Field, e.Remedy = "seen.marks", "send the marks in several writes"
 		}
 		return e
+	}
+	if e := r.checkConditions(); e != nil {
+		return e
+	}
+	return nil
+}
+
+func (r *Request) checkConditions() *FieldError {
+	for n, text := range r.Conditions {
+		if text == "" {
+			continue
+		} else if err := (source{text, true}).compiled().err; err != nil {
+			return &FieldError{fmt.Sprintf("plan[%d].if", n), err.Error(), ifRemedy}
+		}
+	}
+	for i := range r.Steps {
+		if e := r.Steps[i].checkConditions(); e != nil {
+			return e.under("%s", r.StepField(i))
+		}
 	}
 	for i := range r.Needs {
 		for j := range r.Needs[i].Else {
@@ -93,6 +113,8 @@ func Check(body string) error {
 	defer checkScratch.Put(r)
 	if err := r.load(body, 1); err != nil && (err == errEnvelope || levelOf(r.Op, r.Attributes) == 1) {
 		return err
+	} else if len(body) > AcceptedBodyMax { // only a plan may be so large, and only if all its steps will have a result
+		return r.load(body, release.LevelMax)
 	}
 	return nil
 }
@@ -116,7 +138,9 @@ func (r *Request) checkForm() *FieldError {
 	} else {
 		e = &FieldError{"", "is not an operation", "use one that /openapi.json lists"}
 	}
-	if e != nil {
+	if e != nil && r.Op == Plan { // which is a list, and has given the whole path
+		return e
+	} else if e != nil {
 		return e.under("%s", r.Op)
 	}
 	if e = first(checkText("note", r.WriteNote, WriteNoteMax), checkLeave(r)); e != nil || r.By.Name == "" {

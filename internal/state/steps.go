@@ -124,3 +124,24 @@ func (c *change) withSteps(do func(*change) bool) bool {
 	c.id, c.row = id, row
 	return ok
 }
+
+// SizeLimit returns the most bytes that an encoded result of this sort may have.
+func SizeLimit(result string) int {
+	if len(result) > ResultMax && hasSteps(result) {
+		return PlanResultMax
+	}
+	return ResultMax
+}
+
+// tagFailed is the attribute of a rejected plan whose cause is about another step than its first. No attribute has a higher tag.
+const tagFailed = 16
+
+// SetFailedStep records which of all its steps a plan's cause is about.
+func (r *Result) SetFailedStep(index uint8) {
+	if index != 0 {
+		r.Attributes += string(AppendAttribute(nil, tagFailed, string([]byte{index})))
+	}
+}
+
+// FailedStep returns what SetFailedStep has recorded.
+func (r *Result) FailedStep() uint8 { return new(ReadRow(r.attribute(tagFailed))).Byte() }

@@ -1,0 +1,260 @@
+package booking
+
+import (
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+// What a plan costs, in the units of WorkMax. Unlike another write it is charged for every check, since it may have far more.
+const (
+	workPerStep  = 60 // to decode it, and to make and apply its result
+	workPerClaim = 4
+	// overdraftMax is left for the checks of all alternatives, once their searches have run out.
+	overdraftMax = WorkMax / 8
+	slotsPerWork = 32 // of those that a trial has granted
+)
+
+// decide leaves the results of the chosen steps in rs.chosen.
+func (planOp) decide(rs *Rules, r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
+	if !MayRepeatArchived(r, w.ID, state.CauseNone) {
+		rs.chosen, work = rs.choose(r, w, req, res)
+	}
+	return work
+}
+
+// choose finds the first alternative that can take effect, and returns the results of its steps. If there is none,
+// the cause is that of the first step that has failed. The alternatives share a write's budget as its searches do.
+func (rs *Rules) choose(r state.Reader, w *bayou.Write, req *Request, res *state.Result) (results []state.Result, work int) {
+	m, count := &rs.merge, len(req.Conditions)
+	defer func() { m.trial = nil }()
+	m.conditions.startWrite()
+	all := WorkMax - overdraftMax - workPerStep*len(req.Steps)
+	left, reserve := all, all/2/count
+	res.Cause = state.CauseUnmet
+	for tried, n := range req.inOrderOfTrial() {
+		t := &trial{Reader: r, merge: m, overdraft: overdraftMax / count, slots: map[string][]trialSlot{}, rows: map[string]state.Row{}}
+		steps, from := req.alternative(n)
+		for i := range steps {
+			t.searches += budgetFor(steps[i].Needs).searches
+		}
+		share := left - (count-1-tried)*reserve
+		m.trial, m.work, m.budget = t, 0, budget{left: share, reserve: share / 2 / max(t.searches, 1)}
+
+		cause, failed := m.test(r, req.Conditions[n], req.Site), 0
+		if t.work = m.work; cause == state.CauseNone {
+			results, cause = t.run(rs, w, steps)
+			failed = len(results)
+		}
+		if work, left = work+t.work, left-share+max(m.budget.left, 0); cause == state.CauseNone {
+			res.Outcome, res.Cause, res.Need = state.Applied, state.CauseNone, uint8(n)
+			return results, work
+		} else if res.Cause == state.CauseUnmet && cause != state.CauseUnmet {
+			res.Cause, req.failed = cause, uint8(from+failed)
+		}
+	}
+	return nil, work
+}
+
+// inOrderOfTrial returns the numbers of the alternatives. With keep, the one that was shown comes first.
+func (r *Request) inOrderOfTrial() (order []int) {
+	shown, ok := r.ShownAlternative(func(s *Step) *Shown { return &s.Shown })
+	if ok = ok && r.Keep; ok {
+		order = append(order, shown)
+	}
+	for n := range r.Conditions {
+		if !ok || n != shown {
+			order = append(order, n)
+		}
+	}
+	return order
+}
+
+// ShownAlternative returns the alternative that has taken effect by one of the answers which the steps record.
+func (r *Request) ShownAlternative(answer func(*Step) *Shown) (n int, ok bool) {
+	for i := range r.Steps {
+		if s := &r.Steps[i]; answer(s).granted(s.Op) {
+			return s.Alternative, true
+		}
+	}
+	return 0, false
+}
+
+// A trial is the state as the steps of one alternative see it: without what any of them gives up, and with what the earlier ones have got.
+type trial struct {
+	state.Reader
+	merge     *merge
+	overdraft int
+	searches  int // of the step at hand and the later ones
+	work      int
+
+	rows   map[string]state.Row   // that steps have left
+	hidden []string               // the bookings whose slots in the state don't count, in order
+	slots  map[string][]trialSlot // by resource, what those and the new ones have
+}
+
+type trialSlot struct {
+	booking string
+	state.Window
+}
+
+// run decides the steps in order, and returns the results of those before the first that fails.
+func (t *trial) run(rs *Rules, w *bayou.Write, steps []Step) (results []state.Result, cause state.Cause) {
+	for i := range steps {
+		if row, _ := t.Row(steps[i].Booking); row.Status == state.StatusActive {
+			t.hide(row.ID)
+			t.grant(row.ID, steps[i].retains(row.Slots, t.Season().Before))
+		}
+	}
+	results = make([]state.Result, len(steps))
+	for i := range steps {
+		s, res := &steps[i], &results[i]
+		*res = state.Result{Outcome: state.Rejected, By: s.By.Name, At: rs.now}
+		switch {
+		case t.Standing(s.ID).Taken || t.IsForeign(s.ID, s.By.Name):
+			res.Cause = state.CauseIDTaken
+		case MayRepeatArchived(t, s.ID, state.CauseNone):
+			res.Cause = state.CauseArchived
+		case t.isOverdrawn():
+			res.Cause = state.CauseTooCostly
+		default:
+			t.work += rs.decide(t, stepWrite(w, s), &s.Request, res)
+			t.charge(s.looked / latestPerWork)
+		}
+		if s.looked = 0; res.Outcome == state.Rejected {
+			return results[:i], res.Cause
+		} else if !t.take(s, res) {
+			return results[:i], state.CauseHeld
+		}
+		t.searches -= budgetFor(s.Needs).searches
+	}
+	return results, state.CauseNone
+}
+
+func stepWrite(plan *bayou.Write, s *Step) *bayou.Write {
+	return &bayou.Write{Name: plan.Name, Stamp: plan.Stamp, ID: s.ID}
+}
+
+// retains returns what an edit does not give up of its booking's slots. An amend gives up all that it does not ask for again.
+func (r *Request) retains(held []state.Slot, archived state.Minute) []state.Slot {
+	switch {
+	case r.Op == Cancel:
+		return nil
+	case r.Op == Release:
+		return before(held, max(r.releasesAt(), archived))
+	case len(r.Needs) == 0:
+		return held
+	}
+	var kept []state.Slot
+	for _, h := range held {
+		for i := range r.Needs {
+			if n := &r.Needs[i]; n.Resource == h.Resource && n.Overlaps(h.Window) {
+				kept = append(kept, state.Slot{Resource: h.Resource, Window: state.Window{Start: max(n.Start, h.Start), End: min(n.End, h.End)}})
+			}
+		}
+	}
+	return kept
+}
+
+// take adds the rows of a step's result. It reports false if one has a slot that an earlier step was given, since
+// that was to be given up: the time that is over, or all that a superseded amend had.
+func (t *trial) take(s *Step, res *state.Result) bool {
+	for i := range res.Effects {
+		e := &res.Effects[i]
+		if e.Kind != state.PutBooking {
+			continue
+		}
+		row := e.Row(s.ID, res.By)
+		if slices.ContainsFunc(row.Slots, func(slot state.Slot) bool { return t.hasGiven(slot.Resource, slot.Window, row.ID, nil) }) {
+			return false
+		}
+		if had, _ := t.Row(row.ID); row.ID != s.ID {
+			t.hide(row.ID)
+			for _, slot := range had.Slots {
+				t.charge(len(t.slots[slot.Resource]) / slotsPerWork)
+				t.slots[slot.Resource] = slices.DeleteFunc(t.slots[slot.Resource], func(o trialSlot) bool { return o.booking == row.ID })
+			}
+		}
+		t.rows[row.ID] = row
+		t.grant(row.ID, row.Slots)
+	}
+	return true
+}
+
+func (t *trial) hide(booking string) {
+	if at, found := slices.BinarySearch(t.hidden, booking); !found {
+		t.hidden = slices.Insert(t.hidden, at, booking)
+	}
+}
+
+func (t *trial) grant(booking string, slots []state.Slot) {
+	for _, s := range slots {
+		t.slots[s.Resource] = append(t.slots[s.Resource], trialSlot{booking, s.Window})
+	}
+}
+
+func (t *trial) charge(cost int) { t.merge.budget.left, t.work = t.merge.budget.left-cost, t.work+cost }
+
+func (t *trial) isOverdrawn() bool { return t.merge.budget.left < -t.overdraft }
+
+// hasGiven reports whether part of a slot is another booking's by the steps alone. It is false without a trial.
+func (t *trial) hasGiven(resource string, w state.Window, except string, also []string) bool {
+	if t == nil {
+		return false
+	}
+	t.charge(1 + len(t.slots[resource])/slotsPerWork)
+	return slices.ContainsFunc(t.slots[resource], func(s trialSlot) bool {
+		return s.Overlaps(w) && s.booking != except && !slices.Contains(also, s.booking)
+	})
+}
+
+// Row implements state.Reader.
+func (t *trial) Row(id string) (state.Row, bool) {
+	if row, ok := t.rows[id]; ok || id == "" {
+		return row, ok
+	}
+	return t.Reader.Row(id)
+}
+
+// Obstacle implements state.Reader.
+func (t *trial) Obstacle(resource string, w state.Window, except string) state.Cause {
+	if t.merge.budget.left -= workPerCheck; t.isOverdrawn() {
+		return state.CauseTooCostly
+	}
+	cause := t.Reader.Obstacle(resource, w, except)
+	if cause == state.CauseHeld && len(t.hidden) > 0 && !t.stillClaimed(resource, w, except, nil) {
+		cause = state.CauseNone
+	}
+	if cause == state.CauseNone && t.hasGiven(resource, w, except, nil) {
+		cause = state.CauseHeld
+	}
+	return cause
+}
+
+// Claimed implements state.Reader.
+func (t *trial) Claimed(resource string, w state.Window, except string, also []string) bool {
+	return t.stillClaimed(resource, w, except, also) || t.hasGiven(resource, w, except, also)
+}
+
+// stillClaimed is Claimed for the bookings that no step is about.
+func (t *trial) stillClaimed(resource string, w state.Window, except string, also []string) bool {
+	counts := func(c state.Claim) bool {
+		_, hidden := slices.BinarySearch(t.hidden, c.Booking)
+		return !hidden && c.Booking != except && !slices.Contains(also, c.Booking)
+	}
+	for limit := 2; ; limit *= 4 {
+		claims := t.Claims(resource, w, limit)
+		t.charge(workPerCheck + workPerClaim*len(claims))
+		if other := slices.ContainsFunc(claims, counts); other || len(claims) < limit {
+			return other
+		}
+	}
+}
+
+// Search implements state.Reader, except that it may yield what hasGiven is true of.
+func (t *trial) Search(q state.Query) *state.Search {
+	t.charge(len(t.hidden))
+	q.Also = slices.Concat(q.Also, t.hidden)
+	return t.Reader.Search(q)
+}
