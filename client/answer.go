@@ -76,6 +76,9 @@ type Result struct {
 	Queued    string   `json:"queued,omitzero" doc:"Why a write that was sent as urgent must wait behind its site's backlog all the same."`
 	Denied    Denial   `json:"denied,omitzero" enum:"rights,owner,revoked_token,revoked_replica" doc:"Present if it was rejected because of who made it."`
 	Conflicts []uint64 `json:"conflicts,omitempty" doc:"Commit numbers of different writes under this id."`
+
+	Alternative *int     `json:"alternative,omitzero" doc:"Which alternative of a plan has taken effect, counted from 0."`
+	Steps       []Result `json:"steps,omitempty" doc:"The results of that alternative's steps."`
 }
 
 // Results answers a Batch, in its order.
@@ -185,6 +188,9 @@ type Shown struct {
 	Stands     bool      `json:"stands,omitzero" doc:"The answer was a refusal, and the write commits as that."`
 	CoveredBy  string    `json:"covered_by,omitzero" doc:"The hold that the answer named."`
 	HoldOpened uint64    `json:"hold_opened,omitzero" doc:"That hold's opened, as the replica knew it."`
+
+	Alternative *int    `json:"alternative,omitzero" doc:"As in the result of a plan."`
+	Steps       []Shown `json:"steps,omitempty" doc:"The answers to the steps of all a plan's alternatives, in order."`
 }
 
 // FleetPage is one page of the fleet, by id.

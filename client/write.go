@@ -13,23 +13,25 @@ const BatchMax = 10_000
 
 // A Write is an id and exactly one operation.
 type Write struct {
-	ID           string      `json:"id,omitzero" doc:"Up to 128 URL-safe characters, usually CLIENT:COUNTER. Assigned if absent."`
-	Note         string      `json:"note,omitzero" doc:"Why the write was made, in up to 4,000 bytes. It is kept in the log."`
-	Ticket       string      `json:"ticket,omitzero" doc:"With a retry: the ticket of the write's first result, so that this copy is decided as that one is. It is no part of the request."`
-	Book         *Book       `json:"book,omitzero"`
-	Amend        *Amend      `json:"amend,omitzero"`
-	Cancel       *Cancel     `json:"cancel,omitzero"`
-	Release      *Release    `json:"release,omitzero"`
-	Seen         *Seen       `json:"seen,omitzero"`
-	PutResource  *Resource   `json:"put_resource,omitzero"`
-	Leave        []string    `json:"leave,omitempty" enum:"tags,in_service" doc:"With put_resource: the fields that stay as they are if the resource is known."`
-	Move         *Move       `json:"move,omitzero"`
-	OutOfService *Downtime   `json:"out_of_service,omitzero"`
-	PutHold      *PutHold    `json:"put_hold,omitzero"`
-	SwitchHold   *SwitchHold `json:"switch_hold,omitzero" readOnly:"true" doc:"Only in the log. The primary makes it."`
-	Revoke       *Revoke     `json:"revoke,omitzero"`
-	Archive      *Archive    `json:"archive,omitzero"`
-	Upgrade      *Upgrade    `json:"upgrade,omitzero" readOnly:"true" doc:"Only in the log. POST /v1/upgrade makes it."`
+	ID           string        `json:"id,omitzero" doc:"Up to 128 URL-safe characters, usually CLIENT:COUNTER. Assigned if absent."`
+	Note         string        `json:"note,omitzero" doc:"Why the write was made, in up to 4,000 bytes. It is kept in the log."`
+	Ticket       string        `json:"ticket,omitzero" doc:"With a retry: the ticket of the write's first result, so that this copy is decided as that one is. It is no part of the request."`
+	Book         *Book         `json:"book,omitzero"`
+	Amend        *Amend        `json:"amend,omitzero"`
+	Cancel       *Cancel       `json:"cancel,omitzero"`
+	Release      *Release      `json:"release,omitzero"`
+	Plan         []Alternative `json:"plan,omitzero" doc:"The first alternative whose condition is true, and all of whose steps succeed, takes effect whole. If there is none, the plan is rejected. It has at most 256 steps in all, and is never urgent or covered."`
+	Keep         *bool         `json:"keep,omitzero" doc:"With plan: try the alternative of the first answer first, and let a refusal stand. It is also the default for the steps. If absent, it is true if any step has keep, and a Client sets it unless told not to."`
+	Seen         *Seen         `json:"seen,omitzero"`
+	PutResource  *Resource     `json:"put_resource,omitzero"`
+	Leave        []string      `json:"leave,omitempty" enum:"tags,in_service" doc:"With put_resource: the fields that stay as they are if the resource is known."`
+	Move         *Move         `json:"move,omitzero"`
+	OutOfService *Downtime     `json:"out_of_service,omitzero"`
+	PutHold      *PutHold      `json:"put_hold,omitzero"`
+	SwitchHold   *SwitchHold   `json:"switch_hold,omitzero" readOnly:"true" doc:"Only in the log. The primary makes it."`
+	Revoke       *Revoke       `json:"revoke,omitzero"`
+	Archive      *Archive      `json:"archive,omitzero"`
+	Upgrade      *Upgrade      `json:"upgrade,omitzero" readOnly:"true" doc:"Only in the log. POST /v1/upgrade makes it."`
 }
 
 // Book makes a booking, which takes the id of its write. Its needs are filled in

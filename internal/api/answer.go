@@ -40,6 +40,9 @@ func resultOf(r *replica.Result) client.Result {
 		Queued:    r.Queued,
 		Denied:    denials[r.Cause],
 	}
+	for i := range r.Steps {
+		result.Alternative, result.Steps = new(r.Alternative), append(result.Steps, resultOf(&r.Steps[i]))
+	}
 	for _, csn := range r.Conflicts {
 		result.Conflicts = append(result.Conflicts, uint64(csn))
 	}
@@ -148,6 +151,8 @@ func writeOf(id string, r *booking.Request) *client.Write {
 		if w.Release = (&client.Release{Booking: r.Booking, IfVersion: r.IfVersion}); r.At != 0 {
 			w.Release.At = r.At.Time()
 		}
+	case booking.Plan:
+		w.Plan, w.Keep = planAsSent(r), new(r.Keep)
 	case booking.Put:
 		w.PutResource = new(resourceOf(r.Resource))
 		for part, name := range partNames {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -29,8 +30,8 @@ func EntryOf(r *replica.Record, withBody bool) client.Entry {
 	}
 	e.Write, e.By, e.Site = writeOf(r.ID, request), authorAsSent(request.By), cmp.Or(r.Site, request.Site)
 	e.AcceptedAt, e.Lines, e.Shown = timeOf(request.Accepted), linesAsSent(request.Lines), ShownAsSent(request, &request.Shown)
-	if first, own := &request.Shown, request.Answer(); own.Pending != first.Pending || own.Known != first.Known || !state.SameSlots(own.Slots, first.Slots) {
-		e.Answered = ShownAsSent(request, own)
+	if answeredOtherwise(request) {
+		e.Answered = ShownAsSent(request, request.Answer())
 	}
 	if of := request.AnswerOf; of.Seq != 0 {
 		e.AnswerOf = new(positionOf(bayou.Name{Stream: bayou.Stream(of.Stream), Seq: of.Seq}))
@@ -39,6 +40,13 @@ func EntryOf(r *replica.Record, withBody bool) client.Entry {
 		e.After = append(e.After, positionOf(name))
 	}
 	return e
+}
+
+// answeredOtherwise reports whether a copy's own answer differs from the one that it is decided by.
+func answeredOtherwise(r *booking.Request) bool {
+	first, own := &r.Shown, r.Answer()
+	return own.Pending != first.Pending || own.Known != first.Known || !state.SameSlots(own.Slots, first.Slots) ||
+		slices.ContainsFunc(r.Steps, func(s booking.Step) bool { return answeredOtherwise(&s.Request) })
 }
 
 // timeOf gives no time for zero.
@@ -72,9 +80,10 @@ func ShownAsSent(r *booking.Request, s *booking.Shown) *client.Shown {
 		shown.Outcome = client.Rejected
 	case s.Known && r.Op != booking.Release:
 		shown.Outcome = client.Booked
-	case r.IsOld() || r.Op != booking.Cancel && r.Op != booking.Release:
+	case r.IsOld() || r.Op != booking.Cancel && r.Op != booking.Release && r.Op != booking.Plan:
 		return nil
 	}
+	addStepsShown(r, s, shown)
 	return shown
 }
 
@@ -119,6 +128,8 @@ func RequestOf(e client.Entry) (booking.Request, error) {
 	if r.Site = e.Site; e.Shown != nil {
 		if r.Shown = shownOf(e.Shown); len(r.Shown.Slots) > 0 && len(r.Needs) > 0 && !r.CouldFill(r.Shown.Slots) {
 			return *r, errors.New("was shown slots that its needs can't get")
+		} else if err := takeStepsShown(r, e.Shown); err != nil {
+			return *r, err
 		}
 	}
 	if !e.AcceptedAt.IsZero() {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -23,10 +24,24 @@ func requestOf(w *client.Write, by state.Author) (*booking.Request, *client.Prob
 	if p != nil {
 		return r, p
 	}
-	if r.For != "" && !trust.IsName(r.For) {
-		return r, invalid(r.Op.String()+".for", "is no name that a token can have, so nobody would be told", "give the name in the crew's token, such as e41@ridge; a label such as Engine 41 goes in crew")
+	for i := range r.Steps {
+		if p := checkOwner(&r.Steps[i].Request); p != nil {
+			return r, within(r.StepField(i), p)
+		}
 	}
-	return r, fieldProblem(r.Validate())
+	if p := checkOwner(r); p != nil {
+		return r, p
+	}
+	id := cmp.Or(w.ID, "auto")
+	named := r.WithStepIDs(id)
+	return r, fieldProblem(cmp.Or(named.Validate(), named.ValidateUnder(id)))
+}
+
+func checkOwner(r *booking.Request) *client.Problem {
+	if r.For != "" && !trust.IsName(r.For) {
+		return invalid(r.Op.String()+".for", "is no name that a token can have, so nobody would be told", "give the name in the crew's token, such as e41@ridge; a label such as Engine 41 goes in crew")
+	}
+	return nil
 }
 
 func translate(w *client.Write, by state.Author) (*booking.Request, *client.Problem) {
@@ -62,6 +77,12 @@ func translate(w *client.Write, by state.Author) (*booking.Request, *client.Prob
 			r.At, p = minuteOf("release.at", op.At)
 			r.At = max(r.At, 1) // zero would mean now
 		}
+	}
+	if w.Plan != nil {
+		operations++
+		r, p = planOf(w)
+	} else if w.Keep != nil {
+		return &r, invalid("keep", "belongs here only beside a plan", "put it inside the book or the amend")
 	}
 	if op := w.PutResource; op != nil {
 		operations++
@@ -117,7 +138,7 @@ func translate(w *client.Write, by state.Author) (*booking.Request, *client.Prob
 		r = booking.Request{Op: booking.Upgrade, Level: release.Level(op.Level)}
 	}
 	if operations != 1 {
-		return &r, invalid("", "a write has exactly one of book, amend, cancel, release, seen, put_resource, move, out_of_service, put_hold, revoke and archive", "give each operation a write of its own")
+		return &r, invalid("", "a write has exactly one of book, amend, cancel, release, plan, seen, put_resource, move, out_of_service, put_hold, revoke and archive", "give each operation a write of its own")
 	}
 	if p != nil {
 		return &r, p

@@ -68,21 +68,23 @@ func writeRules() map[string]map[string]rule {
 	minute := func(s *huma.Schema) { s.Pattern = minutePattern }
 	tags, shift := each(state.TagsMax, textOf(namePattern, 1, booking.TagMax)), rangeOf(between(huma.TypeInteger, -booking.ShiftMax, booking.ShiftMax))
 	return map[string]map[string]rule{
-		"Batch":    {"writes": listOf(0, client.BatchMax)},
-		"Write":    {"id": optionalID, "note": textOf("", 0, booking.WriteNoteMax)},
-		"Book":     {"needs": needs, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax), "divert": each(booking.DivertMax, target), "for": owner},
-		"Move":     {"resource": name, "lat": rangeOf(latitude), "lon": rangeOf(longitude)},
-		"Downtime": {"resource": name, "start": minute, "end": minute},
-		"PutHold":  {"id": target, "site": optionalName, "resources": each(state.HoldResourcesMax, name), "start": minute, "end": minute},
-		"Amend":    {"booking": target, "if_version": optionalID, "needs": needs, "for": owner, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax)},
-		"Release":  {"booking": target, "if_version": optionalID, "at": minute},
-		"Cancel":   {"booking": target, "if_version": optionalID},
-		"Archive":  {"before": minute},
-		"Seen":     {"marks": listOf(1, booking.MarksMax)},
-		"Revoke":   {"replica": key, "token": key, "name": optionalName, "note": textOf("", 0, booking.NoteMax)},
-		"Need":     {"resource": optionalName, "start": minute, "end": minute, "else": listOf(0, booking.FallbacksMax)},
-		"Point":    {"lat": rangeOf(latitude), "lon": rangeOf(longitude)},
-		"Resource": {"id": name, "kind": name, "lat": rangeOf(latitude), "lon": rangeOf(longitude), "tags": tags},
+		"Batch":       {"writes": listOf(0, client.BatchMax)},
+		"Write":       {"id": optionalID, "note": textOf("", 0, booking.WriteNoteMax), "plan": listOf(1, booking.AlternativesMax)},
+		"Alternative": {"if": textOf("", 0, booking.WhereMax), "do": listOf(1, booking.PlanStepsMax)},
+		"Step":        {"id": optionalID},
+		"Book":        {"needs": needs, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax), "divert": each(booking.DivertMax, target), "for": owner},
+		"Move":        {"resource": name, "lat": rangeOf(latitude), "lon": rangeOf(longitude)},
+		"Downtime":    {"resource": name, "start": minute, "end": minute},
+		"PutHold":     {"id": target, "site": optionalName, "resources": each(state.HoldResourcesMax, name), "start": minute, "end": minute},
+		"Amend":       {"booking": target, "if_version": optionalID, "needs": needs, "for": owner, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax)},
+		"Release":     {"booking": target, "if_version": optionalID, "at": minute},
+		"Cancel":      {"booking": target, "if_version": optionalID},
+		"Archive":     {"before": minute},
+		"Seen":        {"marks": listOf(1, booking.MarksMax)},
+		"Revoke":      {"replica": key, "token": key, "name": optionalName, "note": textOf("", 0, booking.NoteMax)},
+		"Need":        {"resource": optionalName, "start": minute, "end": minute, "else": listOf(0, booking.FallbacksMax)},
+		"Point":       {"lat": rangeOf(latitude), "lon": rangeOf(longitude)},
+		"Resource":    {"id": name, "kind": name, "lat": rangeOf(latitude), "lon": rangeOf(longitude), "tags": tags},
 		"Fallback": {
 			"resource": optionalName, "kind": optionalName, "within_km": rangeOf(radius), "tags": tags,
 			"where":         textOf("", 0, booking.WhereMax),
@@ -125,6 +127,9 @@ func splitWrite(schemas map[string]*huma.Schema) {
 	common, operations := map[string]*huma.Schema{}, map[string]*huma.Schema{}
 	for field, s := range logged.Properties {
 		switch {
+		case field == "plan":
+			list := *s
+			list.Nullable, operations[field] = false, &list
 		case s.AnyOf == nil:
 			common[field] = s
 		case !s.ReadOnly:
@@ -135,6 +140,9 @@ func splitWrite(schemas map[string]*huma.Schema) {
 		one := &huma.Schema{Type: huma.TypeObject, AdditionalProperties: false, Required: []string{op}, Properties: maps.Clone(common)}
 		if one.Properties[op] = operations[op]; op != "put_resource" {
 			delete(one.Properties, "leave")
+		}
+		if op != "plan" {
+			delete(one.Properties, "keep")
 		}
 		name := casing.Camel(op) + "Write"
 		schemas[name], union.OneOf = one, append(union.OneOf, &huma.Schema{Ref: prefix + name})

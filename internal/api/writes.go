@@ -120,17 +120,17 @@ func (wr *writer) submit(c *call, call *replica.WriteCall, blame func(int, *clie
 	answers, err := wr.node.Submit(c.r.Context(), call)
 	c.stale = call.Stale()
 	if conflict, ok := errors.AsType[*replica.ConflictError](err); ok && conflict.Foreign {
-		return nil, blame(conflict.Index, problem(http.StatusConflict, "id", "the CLIENT of "+quote(conflict.ID)+" is another name's",
+		return nil, blame(conflict.Index, problem(http.StatusConflict, conflict.Step+"id", "the CLIENT of "+quote(conflict.ID)+" is another name's",
 			"give each name a CLIENT of its own; for the command line, run reset-session"))
 	} else if ok {
-		return nil, blame(conflict.Index, problem(http.StatusConflict, "id", "a different write has the id "+quote(conflict.ID),
+		return nil, blame(conflict.Index, problem(http.StatusConflict, conflict.Step+"id", "a different write has the id "+quote(conflict.ID),
 			"give this write a new id; to change a booking, amend it"))
 	}
 	if wrong, ok := errors.AsType[*replica.TicketError](err); ok {
 		return nil, blame(wrong.Index, wrongTicket())
 	}
 	if foreign, ok := errors.AsType[*replica.NotOwnerError](err); ok {
-		return nil, blame(foreign.Index, problem(http.StatusForbidden, call.Writes[foreign.Index].Request.Op.String()+".booking",
+		return nil, blame(foreign.Index, problem(http.StatusForbidden, foreign.Field,
 			quote(foreign.Booking)+" does not belong to "+c.caller.Name, "ask its owner, or a dispatcher"))
 	}
 	results := make([]client.Result, len(answers))

@@ -3,7 +3,6 @@ package bayou
 import (
 	"cmp"
 	"slices"
-	"strings"
 )
 
 // A changeLog numbers the tentative results that readers could see, so that an event stream
@@ -80,7 +79,7 @@ func (v *View) Changed(cursor Cursor, prefix string) (writes []*Write, next Curs
 		case len(writes) == changesGivenMax || n == changesPassedMax:
 			return writes, Cursor{i.number - 1, cursor.repeatTo}, true
 		case i.isOutdated() || !i.news && i.number > cursor.repeatTo:
-		case v.IsCommitted(i.Name) || !strings.HasPrefix(i.write().ID, prefix):
+		case v.IsCommitted(i.Name) || !v.log.tail.hasPrefix(i.write(), prefix):
 		case v.Has(i.Name):
 			writes = append(writes, i.write())
 		default:

@@ -39,6 +39,9 @@ type Rules interface {
 	// Squats reports whether a write's id says that it is another name's. Such a write never gets it.
 	Squats(w *Write) bool
 
+	// StepIDs returns the further ids that a write may take.
+	StepIDs(body string) []string
+
 	// Hash covers the author's name and all that the client sent, and nothing that a replica added. Any goroutine may call it.
 	Hash(body string) BodyHash
 

@@ -3,7 +3,6 @@ package bayou
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"emberline/internal/state"
 )
@@ -137,7 +136,7 @@ func (v *View) Unshown(after uint64, prefix string, limit int) (found []*Receipt
 	}
 	end := min(rs.added, after+changesPassedMax)
 	for next = after; next < end && len(found) < limit && v.log.stopped == nil; next++ {
-		if r := rs.latest[next-first]; r.ID != "" && strings.HasPrefix(r.ID, prefix) && !v.IsFinal(r.Name) && !state.OutcomeOf(r.Result).Repeats() {
+		if r := rs.latest[next-first]; r.HasPrefix(prefix) && !v.IsFinal(r.Name) && !state.OutcomeOf(r.Result).Repeats() {
 			found = append(found, r)
 		}
 	}

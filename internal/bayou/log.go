@@ -102,9 +102,11 @@ func (l *Log) Keeps(n Name) bool {
 // Find returns the named write, which must be in the tail.
 func (l *Log) Find(n Name) *Write { return l.tail.find(n).write() }
 
-// FindTentative returns a tentative write with this ID, or nil. It prefers one of its own stream, and an ordinary copy to an express one.
+// FindTentative returns a tentative write with this ID or with such a step, or nil. It prefers one of its own stream, and an ordinary copy to an express one.
 func (l *Log) FindTentative(id string) *Write {
 	if h := l.tail.withID(id); h != nil && h.write().ID == id {
+		return h.write()
+	} else if h := l.tail.byStep[id]; h != nil {
 		return h.write()
 	}
 	return nil

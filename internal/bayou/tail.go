@@ -16,6 +16,7 @@ import (
 type tail struct {
 	streams map[Stream][]*held // by Seq, and so by Stamp; never empty
 	byID    map[uint64]*held   // by idSum, the copy of each request that was accepted here, or else came first
+	byStep  map[string]*held   // the first to come that has a step with each id
 	rules   Rules
 	widest  int // the most streams that the map has had
 	len     int
@@ -30,7 +31,7 @@ type tail struct {
 }
 
 func newTail(rules Rules) tail {
-	return tail{rules: rules, streams: map[Stream][]*held{}, byID: map[uint64]*held{}}
+	return tail{rules: rules, streams: map[Stream][]*held{}, byID: map[uint64]*held{}, byStep: map[string]*held{}}
 }
 
 func (t *tail) add(h *held) {
@@ -42,6 +43,7 @@ func (t *tail) add(h *held) {
 	if t.streams[h.Stream] = run; !h.squats {
 		t.index(h)
 	}
+	t.indexSteps(h)
 	t.len, t.weight = t.len+1, t.weight+int(h.weight)
 	t.added++
 	t.pageOut(run)
@@ -110,7 +112,9 @@ func (t *tail) drop(committed Vector) {
 		// Every step walks this map, at a cost that follows its largest size.
 		t.streams, t.widest = maps.Collect(maps.All(t.streams)), 0
 	}
-	t.forget(gone)
+	if t.forget(gone); len(gone) > 0 {
+		t.forgetSteps(committed)
+	}
 }
 
 // forget takes dropped writes out of the count and out of byID.

@@ -32,6 +32,7 @@ func (priced) Site(body string) string                                       { r
 func (priced) Declines(state.Reader, *bayou.Write, string) string { return "" }
 
 func (priced) Presumes(state.Reader, *bayou.Write) *state.Hold { return nil }
+func (priced) StepIDs(string) []string                         { return nil }
 func (priced) Squats(*bayou.Write) bool                        { return false }
 func (priced) Expect(*state.Tables, []*bayou.Write)            {}
 func (priced) Tick(time.Time)                                  {}

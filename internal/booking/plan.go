@@ -69,7 +69,10 @@ func (r *Request) WithStepIDs(id string) *Request {
 		return r
 	}
 	named := *r
-	named.editSteps(func(i int, s *Step) { setIf(&s.ID, id+"."+strconv.Itoa(i), s.ID == "") })
+	named.Steps = slices.Clone(r.Steps)
+	for i := range named.Steps {
+		setIf(&named.Steps[i].ID, id+"."+strconv.Itoa(i), named.Steps[i].ID == "")
+	}
 	return &named
 }
 
@@ -96,7 +99,9 @@ func (*Rules) StepIDs(body string) (ids []string) {
 	}
 	if r := new(Request); r.decode(body, nil) == nil {
 		for i := range r.Steps {
-			ids = append(ids, r.Steps[i].ID)
+			if id := r.Steps[i].ID; !state.NamesAnother(id, r.By.Name) {
+				ids = append(ids, id)
+			}
 		}
 	}
 	return ids

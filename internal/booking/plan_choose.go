@@ -16,11 +16,18 @@ const (
 	slotsPerWork = 32 // of those that a trial has granted
 )
 
-// decide leaves the results of the chosen steps in rs.chosen.
+// decide leaves the results of the chosen steps in rs.chosen. Like any write, a plan has no effect unless it gets all its ids.
 func (planOp) decide(rs *Rules, r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
-	if !MayRepeatArchived(r, w.ID, state.CauseNone) {
-		rs.chosen, work = rs.choose(r, w, req, res)
+	for i := range req.Steps {
+		if id := req.Steps[i].ID; MayRepeatArchived(r, w.ID, state.CauseNone) || MayRepeatArchived(r, id, state.CauseNone) {
+			res.Cause = state.CauseArchived
+			return 0
+		} else if r.Standing(id).Taken || r.IsForeign(id, res.By) {
+			res.Cause, req.failed = state.CauseIDTaken, uint8(i)
+			return 0
+		}
 	}
+	rs.chosen, work = rs.choose(r, w, req, res)
 	return work
 }
 
@@ -111,17 +118,12 @@ func (t *trial) run(rs *Rules, w *bayou.Write, steps []Step) (results []state.Re
 	for i := range steps {
 		s, res := &steps[i], &results[i]
 		*res = state.Result{Outcome: state.Rejected, By: s.By.Name, At: rs.now}
-		switch {
-		case t.Standing(s.ID).Taken || t.IsForeign(s.ID, s.By.Name):
-			res.Cause = state.CauseIDTaken
-		case MayRepeatArchived(t, s.ID, state.CauseNone):
-			res.Cause = state.CauseArchived
-		case t.isOverdrawn():
-			res.Cause = state.CauseTooCostly
-		default:
-			t.work += rs.decide(t, stepWrite(w, s), &s.Request, res)
-			t.charge(s.looked / latestPerWork)
+		if t.isOverdrawn() {
+			return results[:i], state.CauseTooCostly
 		}
+		work := rs.decide(t, stepWrite(w, s), &s.Request, res)
+		t.work += work
+		t.charge(s.looked / latestPerWork)
 		if s.looked = 0; res.Outcome == state.Rejected {
 			return results[:i], res.Cause
 		} else if !t.take(s, res) {

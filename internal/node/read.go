@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	"emberline/internal/bayou"
@@ -104,7 +103,7 @@ func (n *Node) Commits(ctx context.Context, after bayou.CSN, prefix string) (rec
 		}
 		upTo, more = end, end < shown
 		return sh.whenCaughtUp(ctx, func(sv *replica.Service) (err error) {
-			records, err = sv.Describe(found)
+			records, err = sv.Describe(found, prefix)
 			return err
 		})
 	})
@@ -129,7 +128,7 @@ func (sh *shell) search(after, end bayou.CSN, prefix string) (found []replica.Lo
 			}
 			upTo = b.First
 		}
-		if e := b.Entries[upTo-b.First]; e.ID != "" && strings.HasPrefix(e.ID, prefix) { // a declined copy has none
+		if e := b.Entries[upTo-b.First]; e.HasPrefix(prefix) {
 			kept, err := sh.folder.History.Request(upTo)
 			if err != nil {
 				return nil, after, err

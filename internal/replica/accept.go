@@ -47,7 +47,7 @@ func (sv *Service) accept(c *WriteCall, ids []string) (*acceptance, error) {
 	s := c.Session
 	a := &acceptance{writes: make([]accepted, len(ids)), blind: !sv.holds(s), conflicts: sv.db.conflicts}
 	for i, w := range c.Writes {
-		a.writes[i] = accepted{id: ids[i], request: w.Request, ticket: booking.Ticket(w.Ticket)}
+		a.writes[i] = accepted{id: ids[i], request: w.Request.WithStepIDs(ids[i]), ticket: booking.Ticket(w.Ticket)}
 	}
 	known, err := sv.priorCopies(a.writes)
 	if err != nil {

@@ -128,7 +128,7 @@ func (o *offers) decide(w *accepted, prior *priorCopy) *decision {
 	}
 	if d.isNew && d.result == "" {
 		d.request.Pend(o.sv.db.log.Tables())
-		d.isNew = !(prior.own && held != nil && held.Answer().Pending && o.isStillPending(w))
+		d.isNew = !(prior.own && held != nil && held.Answer().Pending && o.isStillPending(w.id, w.request))
 	}
 	if !recordsAnswer(w.request.Op) && (prior.committed || prior.own) {
 		d.isNew = false
@@ -156,11 +156,13 @@ func (o *offers) termsOf(waiting *bayou.Write) *booking.Request {
 
 // isStillPending reports whether a write's earlier answer "pending" keeps its booking listed, as far as the view can tell.
 // Its owner may have acknowledged that since, and must then be told again.
-func (o *offers) isStillPending(w *accepted) bool {
+func (o *offers) isStillPending(write string, r *booking.Request) bool {
 	if !o.open {
 		return true
+	} else if r.Op == booking.Plan {
+		return !slices.ContainsFunc(r.Steps, func(s booking.Step) bool { s.By = r.By; return !o.isStillPending(s.ID, &s.Request) })
 	}
-	view, name, id := o.sv.db.view.Tentative(), w.request.By.Name, cmp.Or(w.request.Booking, w.id)
+	view, name, id := o.sv.db.view.Tentative(), r.By.Name, cmp.Or(r.Booking, write)
 	if row, ok := view.Row(id); !ok || row.Owner != name {
 		return true
 	}
@@ -175,7 +177,7 @@ func (o *offers) place(r *booking.Request, w *accepted, held *booking.Request, f
 	r.Follows(o.follows)
 	r.DrawSecret(tables, sv.Rand)
 	if r.Op.IsEdit() {
-		r.Lines = o.call.Session.Place(w.id, o.first, sv.newLine)
+		r.Lines = o.call.Session.Place(r.OrderID(w.id), o.first, sv.newLine)
 	}
 	if final { // so this copy decides nothing, and must not claim a cover that may be broken
 		return false
@@ -210,7 +212,7 @@ func (o *offers) repeat(view state.Reader, w *accepted, prior *priorCopy, heard 
 	case err != nil || !same || first.Pending: // its answer will have the error or the conflict
 	case first.Commit != 0: // a final result needs no record
 		d.answer, d.isNew = first.Result, false
-	case o.call.Retry && !heard && outgrew(view, &first):
+	case o.call.Retry && !heard && first.Request != nil && first.Request.Outgrew(view, first.result):
 	case d.request.Keep && d.request.Shown.Pending: // the first copy may decide the id, and would keep no answer
 	case prior.own && booking.HasAnswered(view, w.id, &d.request, setting):
 		d.answer, d.result, d.isNew = first.Result, first.result, false
@@ -223,16 +225,6 @@ func (o *offers) repeat(view state.Reader, w *accepted, prior *priorCopy, heard 
 	if d.request.Shown.Cover.Hold == "" {
 		d.answer.CoveredBy = "" // either copy may commit first, and this one was never judged against the hold
 	}
-}
-
-// outgrew reports whether a first copy now has slots that it doesn't record, and so wouldn't keep for a retry that is answered with them.
-func outgrew(view state.Reader, first *Record) bool {
-	if first.Request == nil || state.SameSlots(first.Request.Shown.Slots, first.Slots) {
-		return false
-	}
-	answered := *first.Request
-	answered.Shown, answered.Ticketed = booking.Shown{Known: true, Slots: first.Slots}, false
-	return answered.RestsOnKeep(view)
 }
 
 // turnedAway reports whether a write whose id is free in the view will lose it all the same. The log may say that its
@@ -292,8 +284,8 @@ func (o *offers) record(w *accepted, prior *priorCopy, d *decision) {
 	}
 	if d.answer.Commit == 0 {
 		w.ticket = r.TicketOf(db.log.Tables(), w.id, body)
-		if o.call.Session.Edited(w.id, r.Lines); o.first != nil {
-			o.first.Edited(w.id, r.Lines)
+		if o.call.Session.Edited(r.OrderID(w.id), r.Lines); o.first != nil {
+			o.first.Edited(r.OrderID(w.id), r.Lines)
 		}
 	}
 	if !d.isNew {
@@ -314,5 +306,5 @@ func (o *offers) record(w *accepted, prior *priorCopy, d *decision) {
 
 // recordsAnswer reports whether the list of changes goes by what such a write is answered.
 func recordsAnswer(op booking.Op) bool {
-	return op == booking.Book || op == booking.Amend || op == booking.Cancel || op == booking.Release
+	return op.IsStep() || op == booking.Plan
 }

@@ -10,6 +10,7 @@ import (
 type NotOwnerError struct {
 	Index   int // in the batch
 	Booking string
+	Field   string // the JSON path that names it
 }
 
 func (e *NotOwnerError) Error() string { return fmt.Sprintf("booking %q is another's", e.Booking) }
@@ -22,8 +23,8 @@ func (sv *Service) checkOwners(c *WriteCall) error {
 	}
 	var view state.Reader
 	for i, w := range c.Writes {
-		id, by := w.Request.Booking, &w.Request.By
-		if id == "" || by.Rights >= state.Dispatcher || w.Ticket != "" {
+		by := &w.Request.By
+		if w.Request.Booking == "" && len(w.Request.Steps) == 0 || by.Rights >= state.Dispatcher || w.Ticket != "" {
 			continue
 		}
 		if view == nil {
@@ -32,8 +33,17 @@ func (sv *Service) checkOwners(c *WriteCall) error {
 				return nil
 			}
 		}
-		if s := view.Standing(id); s.Taken && s.Owner != by.Name && !view.Standing(w.ID).Taken && isEditable(view, id) {
-			return &NotOwnerError{Index: i, Booking: id}
+		isAnothers := func(id string) bool {
+			s := view.Standing(id)
+			return s.Taken && s.Owner != by.Name && !view.Standing(w.ID).Taken && isEditable(view, id)
+		}
+		if r := w.Request; isAnothers(r.Booking) {
+			return &NotOwnerError{Index: i, Booking: r.Booking, Field: r.Op.String() + ".booking"}
+		}
+		for j := range w.Request.Steps { // with another alternative, the plan may take effect all the same
+			if s := &w.Request.Steps[j]; len(w.Request.Conditions) == 1 && isAnothers(s.Booking) {
+				return &NotOwnerError{Index: i, Booking: s.Booking, Field: w.Request.StepField(j) + "." + s.Op.String() + ".booking"}
+			}
 		}
 	}
 	return nil

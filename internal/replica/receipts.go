@@ -115,8 +115,12 @@ func (sv *Service) Receipted(s *session.Session, cursor *uint64, prefix string, 
 		if err != nil {
 			continue // it is of a later release, and the log will say so
 		}
-		sv.told(s, &rec.Result)
-		results = append(results, rec.Result)
+		for _, rec := range rec.withPrefix(sv.db.view.Committed(), prefix) {
+			if !rec.Outcome.Repeats() {
+				sv.told(s, &rec.Result)
+				results = append(results, rec.Result)
+			}
+		}
 	}
 	moved, *cursor = next != *cursor, next
 	return results, moved

@@ -13,7 +13,8 @@ import (
 type ConflictError struct {
 	Index   int // in the batch
 	ID      string
-	Foreign bool // no write has it yet, but its CLIENT is another name's
+	Foreign bool   // no write has it yet, but its CLIENT is another name's
+	Step    string // if the ID is a step's, the JSON path of that and a dot
 }
 
 func (e *ConflictError) Error() string {
@@ -58,6 +59,10 @@ func (sv *Service) priorCopies(writes []accepted) ([]priorCopy, error) {
 			return nil, &ConflictError{Index: i, ID: w.id, Foreign: true}
 		case w.ticket != "" && !new(*w.request).UseTicket(sv.db.log.Tables(), w.id, w.ticket):
 			return nil, &TicketError{Index: i}
+		case !repeated && prior.commit == 0 && prior.waiting == nil:
+			if err := sv.checkStepIDs(i, w, inBatch); err != nil {
+				return nil, err
+			}
 		}
 		prior.first = first
 		known[i] = prior

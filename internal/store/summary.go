@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"emberline/internal/bayou"
+	"emberline/internal/state"
 )
 
 // A stream of events wants the few commits whose ids start with its client's name, however far back
@@ -66,8 +67,8 @@ func summarize(entries []bayou.Entry) summary {
 	var words [summaryBytesMax / 8]uint64
 	var added [1024]uint64 // some of the starts that are in, and so have all their own starts in too
 	starts := make([]uint64, 0, 2*nameBytesMax)
-	for i := range entries {
-		for _, hash := range slices.Backward(appendStarts(starts, entries[i].ID)) {
+	add := func(id string) {
+		for _, hash := range slices.Backward(appendStarts(starts, id)) {
 			p := probes(hash)
 			if added[p%uint64(len(added))] == p && p != 0 {
 				break
@@ -77,6 +78,12 @@ func summarize(entries []bayou.Entry) summary {
 				words[p/64%uint64(len(words))] |= 1 << (p % 64)
 				p >>= 16
 			}
+		}
+	}
+	for i := range entries {
+		add(entries[i].ID)
+		for _, step := range state.StepsOf(entries[i].Result) {
+			add(step.ID)
 		}
 	}
 	s, set := make(summary, summaryBytesMax), 0

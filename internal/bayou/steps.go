@@ -1,0 +1,47 @@
+package bayou
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"emberline/internal/state"
+)
+
+// A write may take further ids than its own, one for each of its steps. They are found as its own is.
+
+// ResultOf returns the result that an entry gives an id, or "".
+func (e *Entry) ResultOf(id string) string {
+	if e.ID == id {
+		return e.Result
+	}
+	for _, s := range state.StepsOf(e.Result) {
+		if s.ID == id {
+			return s.Result
+		}
+	}
+	return ""
+}
+
+// HasPrefix reports whether one of an entry's ids has a prefix. A declined copy has none.
+func (e *Entry) HasPrefix(prefix string) bool {
+	return e.ID != "" && strings.HasPrefix(e.ID, prefix) ||
+		slices.ContainsFunc(state.StepsOf(e.Result), func(s state.StepResult) bool { return strings.HasPrefix(s.ID, prefix) })
+}
+
+func (t *tail) hasPrefix(w *Write, prefix string) bool {
+	has := func(id string) bool { return strings.HasPrefix(id, prefix) }
+	return has(w.ID) || slices.ContainsFunc(t.rules.StepIDs(w.Body), has)
+}
+
+func (t *tail) indexSteps(h *held) {
+	for _, id := range t.rules.StepIDs(h.write().Body) {
+		if t.byStep[id] == nil {
+			t.byStep[strings.Clone(id)] = h
+		}
+	}
+}
+
+func (t *tail) forgetSteps(committed Vector) {
+	maps.DeleteFunc(t.byStep, func(_ string, h *held) bool { return h.Seq <= committed[h.Stream] })
+}
