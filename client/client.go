@@ -35,7 +35,7 @@ type Config struct {
 	// Patience is how long a silent replica is given, beyond any waiting that the request
 	// asked of it, before the next is tried. The default is 15 seconds.
 	Patience time.Duration
-	// NoKeep stops the client from setting Keep on the books and amends that leave it open.
+	// NoKeep stops the client from setting Keep on the books, amends and plans that leave it open.
 	NoKeep bool
 	// HTTP sends the requests. It should have no Timeout, which would cut event streams.
 	HTTP *http.Client

@@ -58,6 +58,13 @@ func (l *rowList) addNamed(r state.Reader, req *Request) {
 	}
 }
 
+// addRival adds the booking that fills a write's request now, and may be about to end.
+func (l *rowList) addRival(r state.Reader, id string, req *Request) {
+	if rival, fills := req.rival(r, id); fills {
+		l.addBooking(r, rival)
+	}
+}
+
 // givenUp yields the bookings that a seen shows without slots. No amend can revive one of them afterwards.
 func (r *Request) givenUp(yield func(booking string) bool) {
 	for i := range r.Marks {
@@ -159,23 +166,32 @@ func (rs *Rules) DependsOn(r state.Reader, w *bayou.Write) []bayou.Row {
 		return rows
 	}
 	rows.addSession(req)
-	rows.addNeeded(r, req)
+	rows.addNeeded(r, w.ID, req)
 	return rows
 }
 
+// neededRowsMax is about the most that one book can have. Beyond that, the slots of a plan's steps are left to clash.
+const neededRowsMax = 2 * NeedsMax * FallbacksMax * DivertMax
+
 // addNeeded adds what a request builds on.
-func (l *rowList) addNeeded(r state.Reader, req *Request) {
+func (l *rowList) addNeeded(r state.Reader, write string, req *Request) {
 	switch req.Op {
 	case Book, Amend:
 		l.addNamed(r, req)
+		l.addRival(r, write, req)
 		for i := range req.Needs {
 			l.addNeed(r, req, i)
 		}
 	case Cancel, Release:
 		l.addNamed(r, req)
+		l.addRival(r, write, req)
 	case Plan:
 		for i := range req.Steps {
-			l.addNeeded(r, &req.Steps[i].Request)
+			if s := &req.Steps[i]; len(*l) < neededRowsMax {
+				l.addNeeded(r, s.ID, &s.Request)
+			} else {
+				l.addNamed(r, &s.Request)
+			}
 		}
 		for _, text := range req.Conditions {
 			l.addMentioned(r, text)
@@ -202,7 +218,7 @@ func (l *rowList) addMentioned(r state.Reader, condition string) {
 	if condition == "" {
 		return
 	}
-	m := source{condition, true}.compiled().mentions
+	m := conditionSource{condition, true}.compiled().mentions
 	for _, name := range m.names {
 		l.addBooking(r, name)
 		for _, w := range m.windows {

@@ -115,6 +115,9 @@ func spell(slots []state.Slot) string {
 }
 
 func outline(res *state.Result) string {
+	if res.HasSteps() && res.Outcome == state.Applied {
+		return outlinePlan(res)
+	}
 	if res.Outcome == state.Rejected {
 		return "rejected " + res.Cause.String()
 	}

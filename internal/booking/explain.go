@@ -85,6 +85,13 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 		return "the condition of each alternative was false"
 	case state.CauseIDTaken:
 		return "a different write came first under its id"
+	case state.CauseFilled:
+		if req != nil {
+			if rival, fills := req.rival(r, id); fills {
+				return "its request is already filled by booking " + rival
+			}
+		}
+		return "its request had already been filled by another booking"
 	case state.CauseFleetFull:
 		return fmt.Sprintf("the fleet already has %d resources", state.FleetMax)
 	case state.CauseAboveLevel:
@@ -138,6 +145,7 @@ var breachWords = map[state.Cause]string{
 	state.CauseEdited:         "somebody edited the booking",
 	state.CauseGap:            "the hold was not yet in force when the slot was taken",
 	state.CauseUnfounded:      "it counted on a waiting write that has not taken effect",
+	state.CauseFilled:         "its request was filled elsewhere first",
 	state.CauseArchived:       "its time had been archived",
 	state.CauseTokenRevoked:   "its token was revoked",
 	state.CauseReplicaRevoked: "its replica was revoked",

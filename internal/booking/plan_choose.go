@@ -1,6 +1,7 @@
 package booking
 
 import (
+	"cmp"
 	"slices"
 
 	"emberline/internal/bayou"
@@ -131,7 +132,32 @@ func (t *trial) run(rs *Rules, w *bayou.Write, steps []Step) (results []state.Re
 		}
 		t.searches -= budgetFor(s.Needs).searches
 	}
+	if i := t.firstFilled(steps); i >= 0 {
+		return results[:i], state.CauseFilled
+	}
 	return results, state.CauseNone
+}
+
+// Rival implements state.Reader. A later step may yet end the rival, so firstFilled looks for those once all have run.
+func (*trial) Rival(*state.Row) (booking string, fills bool) { return "", false }
+
+// firstFilled returns the first step that has given its booking a request which another fills, or -1.
+func (t *trial) firstFilled(steps []Step) int {
+	fillers := map[string]int{}
+	for _, row := range t.rows {
+		if row.Status == state.StatusActive {
+			fillers[row.RequestKey()]++
+		}
+	}
+	return slices.IndexFunc(steps, func(s Step) bool {
+		row := t.rows[cmp.Or(s.Booking, s.ID)]
+		if was, _ := t.Reader.Row(s.Booking); row.Status != state.StatusActive || was.Status == state.StatusActive && was.Incident == row.Incident {
+			return false
+		}
+		rival, fills := t.Reader.Rival(&row)
+		_, changed := t.rows[rival]
+		return fills && !changed || fillers[row.RequestKey()] > 1
+	})
 }
 
 func stepWrite(plan *bayou.Write, s *Step) *bayou.Write {

@@ -51,8 +51,11 @@ func (q *query) parameters() []string {
 	return q.names
 }
 
-// A compiled condition serves every state and goroutine. So a macro gives each query the state as a first argument, by a name that nobody can type.
-const factsName = "@facts"
+// A compiled condition serves every state and goroutine. So a macro gives each query the state as a first argument.
+const (
+	untypable = "@" // starts the names that it uses
+	factsName = untypable + "facts"
+)
 
 var factsType = cel.OpaqueType("bookings")
 
@@ -61,7 +64,7 @@ var ifEnv = sync.OnceValues(func() (*cel.Env, error) {
 	for _, q := range &queries {
 		takes := append([]*cel.Type{factsType}, slices.Repeat([]*cel.Type{cel.StringType}, len(q.parameters()))...)
 		options = append(options, cel.Macros(cel.GlobalVarArgMacro(q.name, q.expand)),
-			cel.Function(q.name, cel.MemberOverload(q.name, takes, q.gives, cel.FunctionBinding(q.call))))
+			cel.Function(untypable+q.name, cel.MemberOverload(q.name, takes, q.gives, cel.FunctionBinding(q.call))))
 	}
 	return cel.NewCustomEnv(options...)
 })
@@ -77,7 +80,7 @@ func (q *query) expand(f cel.MacroExprFactory, _ ast.Expr, args []ast.Expr) (ast
 			return nil, f.NewError(facts.ID(), q.name+" "+err.Error())
 		}
 	}
-	return f.NewMemberCall(q.name, facts, args...), nil
+	return f.NewMemberCall(untypable+q.name, facts, args...), nil
 }
 
 func (q *query) call(args ...ref.Val) ref.Val {
@@ -127,7 +130,7 @@ func mentionsIn(parsed *ast.AST) (m mentions) {
 	ast.PreOrderVisit(parsed.Expr(), ast.NewExprVisitor(func(e ast.Expr) {
 		if text, ok := e.AsLiteral().(types.String); ok && !slices.Contains(m.names, string(text)) {
 			m.names = append(m.names, string(text))
-		} else if e.Kind() == ast.CallKind && e.AsCall().FunctionName() == "free" {
+		} else if e.Kind() == ast.CallKind && e.AsCall().FunctionName() == untypable+"free" {
 			w, _ := windowIn(e.AsCall().Args())
 			m.windows = append(m.windows, w)
 		}
@@ -140,7 +143,7 @@ func (m *merge) test(r state.Reader, text, site string) state.Cause {
 	if text == "" {
 		return state.CauseNone
 	}
-	met, cost := m.conditions.find(source{text, true}, m).evaluate(&facts{r, m, site}, 0)
+	met, cost := m.conditions.find(conditionSource{text, true}, m).evaluate(&facts{r, m, site}, 0)
 	switch m.charge(workPerCondition+cost*workPerCELUnit, workPerCondition+cost*workPerCELUnit); {
 	case m.budget.left < 0 || cost > conditionCostMax:
 		return state.CauseTooCostly

@@ -78,7 +78,7 @@ func (r *Request) checkConditions() *FieldError {
 	for n, text := range r.Conditions {
 		if text == "" {
 			continue
-		} else if err := (source{text, true}).compiled().err; err != nil {
+		} else if err := (conditionSource{text, true}).compiled().err; err != nil {
 			return &FieldError{fmt.Sprintf("plan[%d].if", n), err.Error(), ifRemedy}
 		}
 	}

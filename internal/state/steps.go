@@ -1,6 +1,9 @@
 package state
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A plan is one write whose steps have ids of their own. Its result has an ordinary result for each step, and
 // those are carried out like any other, at the plan's commit and position. So no other code need know of plans.
@@ -145,3 +148,8 @@ func (r *Result) SetFailedStep(index uint8) {
 
 // FailedStep returns what SetFailedStep has recorded.
 func (r *Result) FailedStep() uint8 { return new(ReadRow(r.attribute(tagFailed))).Byte() }
+
+// RequestKey is the same for all rows that are for one request.
+func (r *Row) RequestKey() string {
+	return string(appendRequestName(nil, r.Incident, cmp.Or(r.Request, r.ID)))
+}
