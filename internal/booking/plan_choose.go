@@ -280,6 +280,14 @@ func (t *trial) stillClaimed(resource string, w state.Window, except string, als
 	}
 }
 
+// extraPerPlace is what a search costs more, since it must look at who has each resource.
+func (t *trial) extraPerPlace() int {
+	if t == nil || len(t.hidden) == 0 {
+		return 0
+	}
+	return workPerCheck + len(t.hidden)/(4*slotsPerWork)
+}
+
 // Search implements state.Reader, except that it may yield what hasGiven is true of.
 func (t *trial) Search(q state.Query) *state.Search {
 	t.charge(len(t.hidden))
