@@ -116,7 +116,7 @@ class Client:
     `session` continues an earlier client's. A request is sent up to `attempts` times, by default
     three for each replica, and a silent replica is given `patience` seconds beyond any waiting that
     was asked of it. Give `http` to trust a private certificate or to use a proxy. Unless `keep` is
-    false, the client sets it on the books and amends that leave it open.
+    false, the client sets it on the books, amends and plans that leave it open.
     """
 
     def __init__(
@@ -316,6 +316,8 @@ class Client:
 
 
 def keeping(write: Mapping[str, Any]) -> Write:
+    if write.get("plan"):
+        return cast(Write, {"keep": True, **write})
     return cast(Write, {**write, **{op: {"keep": True, **write[op]} for op in ("book", "amend") if write.get(op)}})
 
 
