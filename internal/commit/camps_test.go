@@ -20,7 +20,8 @@ type server struct {
 	arbiter *arbiter.Arbiter
 	view    arbiter.View
 	links   []*uplink
-	cutFrom []string // sites
+	cutFrom []string      // sites
+	queue   time.Duration // that questions wait in, behind commits
 	dark    bool
 	revoked bool
 	stolen  bool // it agrees to everything
@@ -124,7 +125,7 @@ func (v *voter) Ask(camp trust.KeyID, msg []byte) {
 	for _, s := range v.servers {
 		for _, l := range s.links {
 			if s.Key == camp && l.group == v.group {
-				l.down = append(l.down, event{at: v.now + satellite + v.upTo(v.latency), msg: msg})
+				l.down = append(l.down, event{at: v.now + satellite + s.queue + v.upTo(v.latency), msg: msg})
 			}
 		}
 	}

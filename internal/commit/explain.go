@@ -147,10 +147,10 @@ func (g *Group) explainArbitration() string {
 	return why + " Only if no machine out of reach is running as a voter, " + adviceToForce
 }
 
-// Outlives says which further losses commits would go on after, with nobody's help. It is empty without a primary.
+// Outlives says which further losses commits would go on after, with nobody's help. It is empty until this voter follows a primary.
 func (g *Group) Outlives() string {
 	r, ready := g.roster, g.panel.Ready()
-	if g.Leader() == "" {
+	if !g.Current() {
 		return ""
 	}
 	outlives := func(lost func(Voter) bool) bool {

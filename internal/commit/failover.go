@@ -97,6 +97,14 @@ func (f *failover) awaitsArbiters(voters quorum.Set) bool {
 		f.clock.now-max(f.tally.askedAt, f.began) < arbiterPatience && f.possible(voters, willing)
 }
 
+// holdsBack reports whether this candidate ignores the campaign of a voter that has voted for it. Where the
+// arbiters are slow to reply, the voters of an office would otherwise cut each other's attempts short for ever.
+func (f *failover) holdsBack(voter uint64) bool {
+	v, _ := f.roster.WithID(voter)
+	voters := f.tally.voters()
+	return voters(v.Key) && f.awaitsArbiters(voters)
+}
+
 // termsUnconfirmedMax bounds what one arbiter's word adds to the term at a time.
 const termsUnconfirmedMax = 16
 

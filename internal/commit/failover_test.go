@@ -118,6 +118,26 @@ func TestLargerOfficeWinsWhereBothReachTheCamps(t *testing.T) {
 	})
 }
 
+// A failover takes three round trips to the camps, however long those are while they catch up on thin links.
+func TestVotersLetTheirCandidateWaitForSlowCamps(t *testing.T) {
+	eachOffice(t, func(t *testing.T, c *cluster, lost, left []*voter) {
+		for queue := time.Second; queue <= 4*time.Second; queue += time.Second {
+			for _, s := range c.servers {
+				s.queue = queue
+			}
+			each(lost, (*voter).crash)
+			c.run(time.Second)
+			had := len(c.commits)
+			took := time.Second + c.await("new commits", func() bool { return len(c.commits) > had })
+			if limit := 3*(queue+2*satellite) + 2*time.Second; took > limit {
+				t.Errorf("behind queues of %v it took %v, of at most %v", queue, took, limit)
+			}
+			c.heal()
+			c.awaitEverybody()
+		}
+	})
+}
+
 func TestStolenServerBreaksNoTie(t *testing.T) {
 	eachOffice(t, func(t *testing.T, c *cluster, this, other []*voter) {
 		c.servers[0].stolen = true
