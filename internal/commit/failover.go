@@ -28,8 +28,8 @@ const (
 	failOverAloneAfter = 2 * time.Second
 	// yieldFor is the time that another's attempt gets.
 	yieldFor = 2500 * time.Millisecond
-	// arbiterPatience is how long a step may wait for the arbiters.
-	arbiterPatience = 6 * time.Second
+	// A step may wait for the arbiters as long as commits had stood still before it, within these bounds.
+	arbiterPatienceMin, arbiterPatienceMax = 6 * time.Second, 30 * time.Second
 	// A leader goes on without voters that answer, but have acknowledged nothing for so long.
 	stuckAfter = 3 * time.Second
 )
@@ -42,6 +42,7 @@ type failover struct {
 	loss  *loss
 
 	ledAt      time.Duration // when it last had a leader
+	flowedAt   time.Duration // and one that could commit
 	yieldUntil time.Duration
 	unableAt   time.Duration // when it last lacked the pre-votes
 
@@ -93,8 +94,9 @@ func (f *failover) awaitsArbiters(voters quorum.Set) bool {
 	willing := f.panel.Who(func(r arbiter.Reply) bool {
 		return !f.log.Last().Before(r.Record) && (r.Term < f.term || r.Term == f.term && (r.Voted || !candidate))
 	})
-	return (candidate && !f.tally.split && f.due(voters) || f.underWay()) &&
-		f.clock.now-max(f.tally.askedAt, f.began) < arbiterPatience && f.possible(voters, willing)
+	began := max(f.tally.askedAt, f.began)
+	patience := min(max(began-f.flowedAt, arbiterPatienceMin), arbiterPatienceMax)
+	return (candidate && !f.tally.split && f.due(voters) || f.underWay()) && f.clock.now-began < patience && f.possible(voters, willing)
 }
 
 // holdsBack reports whether this candidate ignores the campaign of a voter that has voted for it. Where the
@@ -140,7 +142,10 @@ func (f *failover) question(held func() matches) (q arbiter.Question, asking boo
 // yield gives another voter's attempt its time.
 func (f *failover) yield() { f.yieldUntil = f.clock.now + yieldFor }
 
-func (f *failover) tick() {
+func (f *failover) tick(flowing bool) {
+	if flowing {
+		f.flowedAt = f.clock.now
+	}
 	if f.leader != raft.None {
 		f.ledAt, f.yieldUntil = f.clock.now, 0
 	}
@@ -159,7 +164,7 @@ func (f *failover) carried(held matches) bool {
 }
 
 func (g *Group) tickFailover() {
-	if g.failover.tick(); !g.leading() || g.failover.underWay() || g.leadership.handingOver() {
+	if g.failover.tick(g.Current()); !g.leading() || g.failover.underWay() || g.leadership.handingOver() {
 		return
 	}
 	if holders, stuck := g.tally.stuck(g.raft.matches(), g.leadership.termStart); stuck && g.failover.possible(holders, g.panel.Ready()) {

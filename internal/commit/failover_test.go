@@ -138,6 +138,17 @@ func TestVotersLetTheirCandidateWaitForSlowCamps(t *testing.T) {
 	})
 }
 
+func TestOfficeGoesOnThoughTheCampsOutlastItsFirstPatience(t *testing.T) {
+	eachOffice(t, func(t *testing.T, c *cluster, lost, _ []*voter) {
+		for _, s := range c.servers {
+			s.queue = arbiterPatienceMin
+		}
+		each(lost, (*voter).crash)
+		c.run(time.Second)
+		c.settle()
+	})
+}
+
 func TestStolenServerBreaksNoTie(t *testing.T) {
 	eachOffice(t, func(t *testing.T, c *cluster, this, other []*voter) {
 		c.servers[0].stolen = true
