@@ -20,6 +20,7 @@ type fedLog struct {
 	t       *testing.T
 	entries []bayou.Entry
 	beat    time.Duration
+	segment int // commits
 
 	mu     sync.Mutex
 	coded  int
@@ -31,12 +32,12 @@ func newFedLog(t *testing.T) *fedLog {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &fedLog{Feed: NewFeed(history, bayou.BlockEntriesMax/2), t: t, frames: map[string]bool{}}
+	return &fedLog{Feed: NewFeed(history, bayou.BlockEntriesMax/2), t: t, segment: 200, frames: map[string]bool{}}
 }
 
 func (l *fedLog) head() bayou.CSN { return bayou.CSN(len(l.entries)) }
 
-// grow appends blocks of 20 commits by one stream. A segment has 200, as it would with long notes.
+// grow appends blocks of 20 commits by one stream. A segment has 200 at first, as it would with long notes.
 func (l *fedLog) grow(commits int, stream bayou.Stream) {
 	result := (&state.Result{Outcome: state.Applied, By: "ana"}).Encode()
 	for range commits / 20 {
@@ -44,7 +45,7 @@ func (l *fedLog) grow(commits int, stream bayou.Stream) {
 		for n := first; n < first+20; n++ {
 			l.entries = append(l.entries, bayou.Entry{Name: bayou.Name{Stream: stream, Seq: uint64(n + 1)}, ID: fmt.Sprint("a:", n), Result: result})
 		}
-		l.history.Append(bayou.Block{First: bayou.CSN(first + 1), Entries: l.entries[first:], Seal: bayou.Seal{EndsSegment: len(l.entries)%200 == 0}})
+		l.history.Append(bayou.Block{First: bayou.CSN(first + 1), Entries: l.entries[first:], Seal: bayou.Seal{EndsSegment: len(l.entries)%l.segment == 0}})
 	}
 }
 
@@ -106,14 +107,17 @@ func (l *fedLog) catchUp(camps ...*camp) {
 }
 
 func TestTheLogIsCodedAboutOnceForManyCamps(t *testing.T) {
-	l := newFedLog(t)
-	l.grow(140_000, 1)
-	var camps []*camp
-	for i := range bayou.CSN(8) {
-		camps = append(camps, l.campAt(i*1777))
-	}
-	if l.catchUp(camps...); l.coded > 200_000 {
-		t.Errorf("%d commits were coded for a log of %d", l.coded, l.head())
+	for _, c := range []struct{ segment, apart, most int }{{1000, 777, 180_000}, {200, 1777, 200_000}} {
+		l := newFedLog(t)
+		l.segment = c.segment
+		l.grow(140_000, 1)
+		var camps []*camp
+		for i := range 8 {
+			camps = append(camps, l.campAt(bayou.CSN(i*c.apart)))
+		}
+		if l.catchUp(camps...); l.coded > c.most {
+			t.Errorf("%+v: %d commits were coded for a log of %d", c, l.coded, l.head())
+		}
 	}
 }
 
@@ -140,7 +144,13 @@ func TestACampsBacklogIsCodedByItsOwnLink(t *testing.T) {
 }
 
 func TestLiveLinksShareOneFrameInABeat(t *testing.T) {
+	followLive(t, 1000)
+	followLive(t, 200)
+}
+
+func followLive(t *testing.T, segment int) {
 	l := newFedLog(t)
+	l.segment = segment
 	camps := []*camp{l.campAt(0), l.campAt(0), l.campAt(0), l.campAt(0), l.campAt(0)}
 	const beats = 400
 	for range beats {
@@ -152,7 +162,7 @@ func TestLiveLinksShareOneFrameInABeat(t *testing.T) {
 			}
 		}
 	}
-	if l.coded > 2*len(l.entries) || camps[4].frames > beats+len(l.entries)/200 { // the end of a segment cuts one too
+	if l.coded > 2*len(l.entries) || camps[4].frames > beats+len(l.entries)/segment { // the end of a segment cuts one too
 		t.Errorf("%d commits were coded for a log of %d, in %d frames", l.coded, l.head(), camps[4].frames)
 	}
 }

@@ -209,3 +209,41 @@ func TestAReceiptDropsNoTentativeEditFromUnderItsOwnRow(t *testing.T) {
 		},
 	})
 }
+
+func TestNoLaterReceiptDropsATentativeEditFromUnderACommittedWrite(t *testing.T) {
+	fireStories(t, map[string]func(f *fire){
+		"a divert that has found nothing to take": func(f *fire) {
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			camp, laptop := f.leave("camp"), f.leave("camp")
+			camp.send("a:2", wants("B60-120").of("a:1"), "booked B60-120")
+			laptop.send("d:1", wants("B60-120").from(dispatcher).with(func(r *Request) { r.Divert = []string{"a:1"} }), "booked B60-120")
+			camp.hears(laptop.waiting[0])
+			equal(f.T, "it is shown without a new replay", camp.takes(laptop.commitNext()), false)
+		},
+		"a second copy that has been executed": func(f *fire) {
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			camp, laptop := f.leave("camp"), f.leave("camp")
+			camp.answer("a:2", Request{Op: Amend, By: ana, Booking: "a:1", Sets: CrewPart, Crew: "Engine 9"})
+			f.do("phone:1", wants("C60-120").of("a:1"), "booked C60-120")
+			laptop.send("phone:1", wants("C60-120").of("a:1"), "booked C60-120")
+			laptop.send("b:1", wants("B60-120").of("a:1").from(ben), "rejected not_owner")
+			camp.hears(laptop.waiting[0])
+			second := laptop.commitNext()
+			equal(f.T, "the copy is shown", camp.takes(second), false)
+			camp.view.MarkUnshown(second.ID, uint64(second.Commit))
+			equal(f.T, "the row is shown without a new replay", camp.takes(laptop.commitNext()), false)
+		},
+	})
+}
+
+func TestARetryWhoseFirstAnswerHasComeInAReceiptIsNeverPast(t *testing.T) {
+	f := newFire(t)
+	f.do("a:1", wants("A60-180"), "booked A60-180")
+	camp, laptop, shorter := f.leave("camp"), f.leave("camp"), wants("A60-120").of("a:1")
+	f.do("a:2", shorter, "booked A60-120")
+	laptop.pends("phone:1", Request{Op: Release, By: ana, Booking: "a:1", At: 90, IfVersion: "a:1"})
+	camp.takes(laptop.commitNext())
+	camp.pends("a:2", shorter)
+	list := listOf(camp.view, state.Filter{Window: state.Window{End: state.MinuteMax}}, 150)
+	equal(t, "a change that is not past", len(list) == 1 && !list[0].Past, true)
+}

@@ -41,6 +41,15 @@ func TestARestartOfEveryVoterDoesNotPutAHoldOff(t *testing.T) {
 	g.expectHold(8*time.Second, true, "48 s after the last word")
 }
 
+func TestAVoterThatRestartsCountsASilenceFromAnothersLastWord(t *testing.T) {
+	g := voterThatLostItsCamp(t)
+	g.steward.servers = map[string]serverNews{}
+	g.steward.hear(wire.Sites{{Name: "camp", Ago: g.now + 25*time.Second, Server: true}}) // its clock begins at zero
+	if h := g.db.log.Tables().Hold("ridge"); g.steward.wantsSwitching(h, 4*time.Second) || !g.steward.wantsSwitching(h, 5*time.Second) {
+		t.Error("the hold is not due 30 s after the last word")
+	}
+}
+
 // A frozen machine hears nobody, so the silence says nothing of the camp.
 func TestAPrimaryThatWakesFromAFreezeListensBeforeItPutsAHoldInForce(t *testing.T) {
 	g := voterThatLostItsCamp(t)

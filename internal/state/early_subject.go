@@ -8,7 +8,7 @@ import (
 // Readers take what was done under an id for final once that id has a commit. But the result that brings the commit may be
 // that of a different write than the one which has the id tentatively. So it must state again whatever that one has changed.
 
-// A deed has sums of the name of a tentative write that is no book, and of what that is about.
+// A deed has sums of the name of a tentative write, and of what that has changed besides a booking under its own id.
 type deed struct{ copy, subject uint32 }
 
 // tookEffect reports whether the record is that of a tentative write which was not rejected, and is no book.
@@ -19,7 +19,8 @@ func (o *Overlay) takesBack(c *change, own record) bool {
 	statesRow := func(e Effect) bool { return e.Kind == PutBooking && (e.Booking == "") == own.hasRow() }
 	switch {
 	case own.hasRow():
-		return slices.ContainsFunc(c.Effects, statesRow)
+		diverted := o.version(c.key).deed.subject
+		return slices.ContainsFunc(c.Effects, statesRow) && (diverted == 0 || diverted == c.diverted())
 	case !own.tookEffect():
 		return true
 	}
@@ -33,12 +34,25 @@ func (o *Overlay) noteDeed(c *change) {
 	if c.Outcome != Booked && c.Outcome != Applied {
 		return
 	}
-	if v := o.version(c.key); v != nil && v.tookEffect() { // this step has made v, so Undo needs no copy
-		// A thief can sign two writes under one name, and only its id says whether a revocation is tentative.
-		if v.deed.subject = c.subject(); len(c.Effects) == 0 || c.Effects[0].Kind != AddRevocation {
-			v.deed.copy = sumOf(c.Position)
+	switch v := o.version(c.key); { // this step has made v, so Undo needs no copy
+	case v == nil:
+	case v.hasRow():
+		v.deed.subject = c.diverted()
+	case len(c.Effects) > 0 && c.Effects[0].Kind == AddRevocation:
+		v.deed.subject = c.subject() // only its id says whether it is tentative, and a thief can sign two writes under one name
+	default:
+		v.deed = deed{sumOf(c.Position), c.subject()}
+	}
+}
+
+// diverted returns a sum of the other bookings that a book has changed, or zero.
+func (c *change) diverted() (sum uint32) {
+	for i := range c.Effects {
+		if e := &c.Effects[i]; e.Kind == PutBooking && e.Booking != "" && e.Changed {
+			sum += sumOf(e.Booking)
 		}
 	}
+	return sum
 }
 
 // deedSeed is secret, so nobody can choose two things with one sum.

@@ -24,6 +24,7 @@ import (
 type belief struct {
 	slots                     []client.Slot
 	given, pendingAt, refused int
+	strayed                   int // like refused, once some replica has accepted such a write all the same
 
 	waited   string        // an id whose final result it has heard since, if its copy has recorded another answer
 	copies   []bayou.Name  // as in a model.Belief
@@ -105,7 +106,8 @@ func (h *household) expects(reader state.Reader, id string) (b model.Belief, now
 	known, l := h.belief(id), h.devices[0].world.ledger
 	for _, refused := range known.givenUp {
 		if copies := l.copies[refused+" "+h.by.Name]; len(copies) > 0 { // nobody of the crew hears the answer to the first
-			known.refused = max(known.refused, l.writes[copies[0]].tick)
+			known.strayed = max(known.strayed, known.refused, l.writes[copies[0]].tick)
+			known.refused = known.strayed
 		}
 	}
 	b, taken := model.Belief{Slots: known.slots, Pending: known.pendingAt > known.given, Void: known.refused > max(known.given, known.pendingAt)}, reader.Standing(id)
@@ -183,7 +185,7 @@ func (o *owner) checkBeliefs(p *process, reader state.Reader) {
 		switch i := slices.IndexFunc(listed, func(c state.Change) bool { return c.Booking == id }); {
 		case i >= 0 && !state.SameSlots(listed[i].Now, now.Slots):
 			p.violate("P9", "tells %s of %+v, but the booking holds %v", name, listed[i], now.Slots)
-		case i >= 0 && differs && o.beliefs[id].refused <= o.beliefs[id].given && lapsesEarly(reader, filter, id, endOf(b.Slots)):
+		case i >= 0 && differs && o.beliefs[id].strayed <= o.beliefs[id].given && lapsesEarly(reader, filter, id, endOf(b.Slots)):
 			p.violate("P9", "takes %+v for past while %s still counts on %v%s%s", listed[i], name, b.Slots, w.ledger.storyOf(id), p.tailOf(id))
 		case i >= 0 && differs:
 			w.tally["changes told: "+listed[i].Kind.String()]++

@@ -57,8 +57,7 @@ func TestAVoterThatIsCutFromThePrimaryHasItsWritesCommittedByAnyWay(t *testing.T
 				voter := f.membersOf(cut)[0]
 				delete(f.cuts, [2]*machine{voter, behind.server})
 				delete(f.cuts, [2]*machine{behind.server, voter})
-				f.load([]*machine{voter, primary}, 30, 10*time.Second)
-				f.load([]*machine{voter, primary, behind.server}, 30, 20*time.Second)
+				f.load([]*machine{voter, primary, behind.server}, 30, 40*time.Second)
 				f.untilFinal(15 * time.Second)
 				if worst := slices.Max(f.finals); worst > 15*time.Second {
 					t.Errorf("a write took %v", worst)
@@ -137,9 +136,9 @@ func TestCampsShareABacklogWhateverTheirLinksDo(t *testing.T) {
 		faults func(*field)
 		within time.Duration
 	}{
-		"two on geo":           {[]string{"geo", "geo"}, 25_000, nil, 50 * s},
-		"four":                 {[]string{"thin", "thin", "thin", "thin"}, 5000, nil, 40 * s},
-		"unequal":              {[]string{"thin", "geo"}, 25_000, nil, 82 * s},
+		"two on geo":           {[]string{"geo", "geo"}, 25_000, nil, 45 * s},
+		"four":                 {[]string{"thin", "thin", "thin", "thin"}, 5000, nil, 35 * s},
+		"unequal":              {[]string{"thin", "geo"}, 25_000, nil, 80 * s},
 		"one is cut off":       {[]string{"thin", "thin"}, 5000, func(f *field) { f.after(20*s, func() { f.camps()[0].cut(forever) }) }, 80 * s},
 		"spells":               {[]string{"thin", "thin"}, 5000, spells(20*s, 20*s), 90 * s},
 		"one has short spells": {[]string{"thin", "thin"}, 5000, spells(17*s, 8*s), 150 * s},

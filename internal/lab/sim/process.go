@@ -22,6 +22,7 @@ type process struct {
 	world           *world
 	machine         *machine
 	replica         *replica.Replica
+	began           time.Duration
 	notary          notary
 	history         *store.History
 	markSyncedUntil time.Duration // the mark is not synced again before then
@@ -45,7 +46,7 @@ func startProcess(m *machine) {
 	w := m.world
 	tail := must(store.OpenTail(m.disk.tail))
 	p := &process{
-		world: w, machine: m, notary: newNotary(m), shaking: map[string]time.Duration{},
+		world: w, machine: m, began: w.now, notary: newNotary(m), shaking: map[string]time.Duration{},
 		history: must(store.OpenHistory(m.disk.history, w.KeepLog)),
 	}
 	began := w.now + w.skipped
