@@ -70,11 +70,7 @@ func (seenOp) decide(_ *Rules, _ state.Reader, _ *bayou.Write, req *Request, res
 // acknowledge records the answers of a seen. One that has lost its id or is revoked ends no change, but its
 // owner may go by its marks all the same. Only the primary can tell that from a second copy, which adds nothing.
 func acknowledge(r state.Reader, w *bayou.Write, req *Request, res *state.Result) {
-	if req.Op != Seen {
-		return
-	}
-	mayHaveLost := r.IsTentative() && (res.Outcome == state.Duplicate || MayRepeatArchived(r, w.ID, res.Cause))
-	if !mayHaveLost && (res.Outcome == state.Duplicate || res.Outcome == state.Rejected && r.Bars(&req.By) == state.CauseNone) {
+	if req.Op != Seen || res.Outcome == state.Duplicate && !r.IsTentative() || res.Outcome == state.Rejected && r.Bars(&req.By) == state.CauseNone {
 		return
 	}
 	counts := res.Outcome == state.Applied

@@ -9,6 +9,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/lab/model"
 	"emberline/internal/replica"
+	"emberline/internal/state"
 )
 
 // A sight is what a replica's view had when it accepted a write, or gave a mark.
@@ -68,4 +69,18 @@ func (s sight) forModel(l *ledger) model.Sight {
 		// A waiting copy that shares another's answer shows that.
 		return s.has(w.Write) || slices.ContainsFunc(w.sharers, func(o *accepted) bool { return (o.commit == 0 || o.commit > s.commit) && s.has(o.Write) })
 	}}
+}
+
+// revivedBefore reports whether a tentative write ahead of an edit in the view has given slots to the same booking.
+func (p *process) revivedBefore(edit *bayou.Write) bool {
+	view, id := p.log().View(), requestOf(edit).Booking
+	var res state.Result
+	for i := range view.Len() {
+		if w, result := view.Execution(i); w.ID == edit.ID {
+			break
+		} else if res.Decode(result) == nil && res.Booking() == id && len(res.Slots()) > 0 {
+			return true
+		}
+	}
+	return false
 }

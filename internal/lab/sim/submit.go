@@ -136,7 +136,7 @@ func (p *process) recordAccepted(s *submission, held, session []bayou.Name) (cop
 		r := requestOf(w)
 		if r.Op == booking.Amend && r.Keep && r.Answer().Known {
 			first := p.firstResult(r.Booking)
-			a.saw.lost = first != "" && state.OutcomeOf(first) == state.Rejected
+			a.saw.lost = first != "" && state.OutcomeOf(first) == state.Rejected && !p.revivedBefore(w)
 		}
 		a.saw.anothers = r.OfAnother && (i < len(writes)-1 || log.View().Tentative().Standing(r.Booking).Owner != r.By.Name)
 		if first := l.answererOf(w); first != nil {

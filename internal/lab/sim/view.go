@@ -117,6 +117,8 @@ func (p *process) needsOverlay(w *bayou.Write, result string) bool {
 	breached := r.Shown.Cover.Hold != "" && (res.Decode(result) != nil || !state.SameSlots(res.Slots(), r.Shown.Slots))
 	if r.Op == booking.Book && state.OutcomeOf(result).Repeats() && r.Answer().Known {
 		return true // only a commit compares its answer with the first copy's result
+	} else if r.Op == booking.Seen && state.OutcomeOf(result).Repeats() {
+		return true // only a commit knows that it is no different write, and so leaves its marks out
 	}
 	return breached || r.Op == booking.Revoke || (r.For != "" || p.world.requests.reused[w.ID]) && state.OutcomeOf(result).Repeats() ||
 		ahead(r.Replaces) || slices.ContainsFunc(r.Marks, func(m changes.Mark) bool { return ahead(m.Replaces) })
