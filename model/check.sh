@@ -68,6 +68,7 @@ cases() {
 		fork     BLOCKING       3      2     2       0        -DOFFICES=2
 		fork     OVERLAP        3      2     2       0        -DOFFICES=2 -DCAMPS=2
 		fork     CAMP_TERM      3      2     2       0        -DOFFICES=2
+		fork     CAMP_VOTE      3      2     2       0        -DOFFICES=2
 		fork     CAMP_LOG       3      2     2       0        -DOFFICES=2
 		fork     BRIEFING       3      2     2       0        -DOFFICES=2 -DWIPES=1
 		fork     BRIEFING       3      2     2       0        -DOFFICES=2 -DWIPES=2 -DCAMPS=2 -DSTOLEN=0
@@ -78,6 +79,8 @@ cases() {
 		fork     KEPT_BY_ALL    3      2     3       1        -DOFFICES=0 -DSTORY=353
 		fork     OWN_QUORUM     3      2     3       1        -DOFFICES=0 -DSTORY=556
 		fork     HEEDING        3      2     3       1        -DOFFICES=0 -DSTORY=353
+		fork     ABSENT_ASKS    3      2     3       1        -DOFFICES=0
+		fork     CAMP_COMMIT    3      2     3       1        -DOFFICES=2
 		fork     SUCCESSOR      3      2     2       0        -DOFFICES=2 -DREPLACE=1 -DSTORY=74
 		fork     ASSUMPTION     3      2     2       1        -DOFFICES=2
 		fork     NOTHING        3      2     2       0        -DOFFICES=2 -DWITNESS=1 -DCAMPS=0

@@ -28,11 +28,14 @@
 #define COPIES       9  /* absent voters don't lower the number of copies until it takes the camps */
 #define ASKING       10 /* a poll that leaves absent voters out asks the camps instead */
 #define PENDING      11 /* and leaves nobody out whom a roster in an answer's log brings back */
-#define KEPT_BY_ALL  12 /* camps commit nothing, and a leader counts by a roster alone once a quorum has kept it */
+#define KEPT_BY_ALL  12 /* a leader counts by a roster alone once a quorum has kept it */
 #define SUCCESSOR    13 /* a machine that is new to its key elects nobody */
 #define OWN_QUORUM   14 /* camps stand in for no voter of the roster that is being decided */
-#define HEEDING      15 /* nobody follows or elects an absent voter, and it asks no camps */
-#define ASSUMPTION   16 /* not a part of the rule: all who go on alone may forget */
+#define HEEDING      15 /* nobody follows or elects an absent voter */
+#define ABSENT_ASKS  16 /* one that may be absent asks no camps */
+#define CAMP_COMMIT  17 /* camps commit nothing */
+#define CAMP_VOTE    18 /* a camp votes once in a term */
+#define ASSUMPTION   19 /* not a part of the rule: all who go on alone may forget */
 
 #ifndef CAMPS
 #define CAMPS 1
@@ -157,7 +160,7 @@ inline count(m, voters, servers, withCamps) {
 	ok = true;
 	mayAsk = true;
 	for (r : 0 .. entries) {
-		mayAsk = mayAsk && (!IN_FORCE(voter[m].counts, entry[voter[m].log].prefix) || entry[r].present & SEAT(m) || WITHOUT == HEEDING)
+		mayAsk = mayAsk && (!IN_FORCE(voter[m].counts, entry[voter[m].log].prefix) || entry[r].present & SEAT(m) || WITHOUT == ABSENT_ASKS)
 	}
 	for (r : 0 .. entries) {
 		ok = ok && (!IN_FORCE(voter[m].counts, (WITHOUT == JOINT -> 0 : entry[voter[m].log].prefix)) || SUFFICE(voters, entry[r].present) ||
@@ -201,7 +204,7 @@ inline acknowledge(l, voters, servers) {
 				learn(l, entry[j].roster)
 			:: else
 			fi;
-			count(l, entry[j].acks, entry[j].records, WITHOUT == KEPT_BY_ALL);
+			count(l, entry[j].acks, entry[j].records, WITHOUT == CAMP_COMMIT);
 			if
 			:: ok ->
 				printf("%d commits entry %d\n", l, j);
@@ -535,7 +538,7 @@ end:
 proctype ask(byte self, c) provided (!over) {
 end:
 	do
-	:: d_step { me.role == CANDIDATE && entries < ENTRIES && server.briefed && (server.term < me.term || server.term == me.term && !server.voted) &&
+	:: d_step { me.role == CANDIDATE && entries < ENTRIES && server.briefed && (server.term < me.term || server.term == me.term && (!server.voted || WITHOUT == CAMP_VOTE)) &&
 		(POSITION(me.log) >= POSITION(server.record) || WITHOUT == CAMP_LOG) ->
 		server.term = me.term;
 		server.voted = true;
