@@ -103,6 +103,16 @@ func (v *View) applyReceipt(r *replay, next *Receipt) (work int) {
 	return work
 }
 
+// decidingStep returns the step whose result readers get for a receipt's write. A later copy's receipt leaves that to its execution.
+func (r *replay) decidingStep(s earlyStep) int {
+	if state.OutcomeOf(s.Result).Repeats() {
+		if first, ok := r.overlay.Lookup(s.ID); ok && first.Commit == 0 && r.done[first.Depth].Name == s.Name {
+			return first.Depth
+		}
+	}
+	return s.step
+}
+
 // earlyAt returns how many of the receipts in done are of earlier commits than c.
 func (r *replay) earlyAt(c CSN) int {
 	if n := len(r.early); n == 0 || r.early[n-1].Commit < c { // as for nearly every new one

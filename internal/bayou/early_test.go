@@ -378,3 +378,28 @@ func TestAWriteThatIsAdmittedTakesNoReceiptOutOfTheView(t *testing.T) {
 		}
 	}
 }
+
+// The receipt of a second copy leaves its write tentative. Here it comes while a rebase is giving that write another result.
+func TestANewResultIsToldThoughItsCopyHasAReceiptThatSaysNothing(t *testing.T) {
+	primary, camp := newSite(1, 1), newSite(2, 100_000)
+	need := booking.Need{Resource: putT14.Resource.ID, Window: state.Window{Start: firstHour, End: firstHour + 60}}
+	book := camp.accept("book", booking.Request{Op: booking.Book, By: dispatcher, Needs: []booking.Need{need}}, noon)
+	for i := range 8 {
+		camp.accept(fmt.Sprint("more:", i), booking.Request{Op: booking.Cancel, By: dispatcher, Booking: "nothing"}, noon)
+	}
+	camp.finishReplay()
+	primary.accept("put", putT14, noon)
+	camp.commit(t, mustPropose(t, primary))
+	camp.view.Rebase()
+	camp.view.Work()
+	second := (&state.Result{Outcome: state.Duplicate}).Encode()
+	camp.TakeReceipts([]bayou.Receipt{{Commit: 90, Entry: bayou.Entry{Name: book.Name, ID: book.ID, Result: second}}})
+	var cursor bayou.Cursor
+	for camp.view.Rebasing() {
+		_, cursor = camp.news(cursor)
+		camp.view.Work()
+	}
+	if ids, _ := camp.news(cursor); cursor == (bayou.Cursor{}) || !slices.Contains(ids, book.ID) {
+		t.Errorf("the rebase has booked it, and the news is %v", ids)
+	}
+}

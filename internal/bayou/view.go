@@ -366,7 +366,7 @@ func (v *View) Work() (moved bool) {
 	v.shown, v.next, v.awaited = r, nil, false
 	v.dropCommitted()
 	for _, s := range r.early {
-		v.changes.tell(r.done[s.step], r.results.at(s.step))
+		v.changes.tell(r.done[s.step], r.results.at(r.decidingStep(s)))
 	}
 	for step, h := range r.done {
 		if r.final[h.Stream] < h.Seq {
