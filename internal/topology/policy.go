@@ -397,13 +397,19 @@ func (s *planning) keepUplinks(upper Link, found bool, outOfTouch time.Duration)
 		}
 	}
 	if outOfTouch == 0 {
-		uplinks = slices.DeleteFunc(uplinks, func(l Link) bool { return l.Used && !l.InUse })
+		uplinks = slices.DeleteFunc(uplinks, func(l Link) bool { return l.Used && !l.InUse && !s.mayBeFailingOver(l) })
 		slices.SortStableFunc(uplinks, func(a, b Link) int { return cmp.Compare(s.worth(a), s.worth(b)) })
 		uplinks = uplinks[:min(len(uplinks), uplinksWanted)]
 	}
 	for _, l := range uplinks {
 		s.keep = append(s.keep, l.Peer.Name)
 	}
+}
+
+// mayBeFailingOver reports whether a voter has lost the primary, while the peer that it was left for has been quiet
+// for longer. That peer's office may be gone, and then this voter needs the link to ask for the camp's consent.
+func (s *planning) mayBeFailingOver(l Link) bool {
+	return l.Hops > 1 && !slices.ContainsFunc(s.links, func(o Link) bool { return o.InUse && o.Quiet <= l.Quiet })
 }
 
 // worth is lower for the link that is more worth keeping.

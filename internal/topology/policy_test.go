@@ -71,6 +71,17 @@ func TestPlan(t *testing.T) {
 			links: []Link{linkTo("v1", 1, true), linkTo("a-server", NoRoute, false)},
 		},
 		{
+			name: "a hub keeps a voter that has lost the primary, while the one that it turned to is quiet", self: "a-server",
+			links: []Link{
+				{Peer: cast["v3"], Dialed: true, Known: true, Hops: NoRoute, Used: true, Quiet: time.Second},
+				{Peer: cast["v1"], Dialed: true, Known: true, Hops: 1, InUse: true, Quiet: 2 * time.Second},
+			},
+		},
+		{
+			name: "and drops it once that one has spoken", self: "a-server", drops: []string{"v3"},
+			links: []Link{{Peer: cast["v3"], Dialed: true, Known: true, Hops: NoRoute, Used: true, Quiet: time.Second}, linkTo("v1", 1, true)},
+		},
+		{
 			name: "a hub dials the neighbours that have not come, and keeps those links", self: "a-server", alone: true,
 			links: []Link{linkTo("v1", 1, true), linkTo("v3", 1, false), linkTo("a1", 3, false)}, dials: []string{"a2"},
 		},
