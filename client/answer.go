@@ -113,6 +113,7 @@ type Booking struct {
 	ServiceTentative bool          `json:"service_tentative,omitzero" doc:"A tentative write last changed one of its resources, so out_of_service may still change."`
 	Crew             string        `json:"crew,omitzero"`
 	Incident         string        `json:"incident,omitzero"`
+	Request          string        `json:"request,omitzero" doc:"The request that it fills, if that is not its own id."`
 	Note             string        `json:"note,omitzero"`
 	Owner            string        `json:"owner,omitzero" doc:"Who may edit it and is told of its changes. The same as by, unless a dispatcher has named another."`
 	By               string        `json:"by,omitzero" doc:"The holder of the token that it was made with."`

@@ -40,6 +40,7 @@ type Change struct {
 	Owner        string     `json:"owner"`
 	Crew         string     `json:"crew,omitzero"`
 	Incident     string     `json:"incident,omitzero"`
+	Request      string     `json:"request,omitzero" doc:"The request that the booking no longer fills. Rebook with this and the incident, so that two devices can't get two units."`
 	OutOfService bool       `json:"out_of_service,omitzero" doc:"A resource that it now holds is out of service, whatever the kind, and even if its time is over."`
 	SlotsOut     []int      `json:"slots_out_of_service,omitempty" doc:"Which slots of now are out of service for time that is still to come, counted from 0."`
 	Past         bool       `json:"past,omitzero" doc:"All its slots, old and new, have ended by this replica's clock."`
@@ -66,9 +67,10 @@ type ChangesPage struct {
 	Next string `json:"next,omitzero"`
 }
 
-// BookingsPage is one page of active bookings, by start. They have no notes.
+// BookingsPage is one page of active bookings, by start and without their notes, or one of BookingsSince.
 type BookingsPage struct {
 	Bookings []Booking `json:"bookings"`
+	Commit   *uint64   `json:"commit,omitzero" doc:"Only with since: the commit to go on from."`
 	Next     string    `json:"next,omitzero"`
 }
 

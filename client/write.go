@@ -39,6 +39,7 @@ type Book struct {
 	For       string   `json:"for,omitzero" doc:"For dispatchers: the name that is to own the booking. The caller if absent."`
 	Crew      string   `json:"crew,omitzero"`
 	Incident  string   `json:"incident,omitzero"`
+	Request   string   `json:"request,omitzero" doc:"Its number within the incident, such as E-7. The write's id if absent. While an active booking has the same incident and request, it is rejected as filled."`
 	Note      string   `json:"note,omitzero"`
 	Keep      *bool    `json:"keep,omitzero" doc:"Try the slots of the first answer first. False if absent, but a Client sets it unless told not to."`
 	HoldFirst *bool    `json:"hold_first,omitzero" doc:"At a site that is cut off, prefer any choice inside its hold. True if absent."`
@@ -124,9 +125,10 @@ type Resource struct {
 
 // Move changes only where a resource is.
 type Move struct {
-	Resource string  `json:"resource"`
-	Lat      float64 `json:"lat"`
-	Lon      float64 `json:"lon"`
+	Resource string    `json:"resource"`
+	Lat      float64   `json:"lat"`
+	Lon      float64   `json:"lon"`
+	At       time.Time `json:"at,omitzero" doc:"When the unit was seen there, kept to the second. It counts as no later than the commit. A move with a later at supersedes this one."`
 }
 
 // Archive closes a season, for good. Bookings that ended by then stay only at the voters.

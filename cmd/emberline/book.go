@@ -19,6 +19,7 @@ type bookCmd struct {
 	For      string   `env:"-" unshared:"" placeholder:"NAME" help:"For dispatchers: the token's name that is to own the booking, and be told of it."`
 	Crew     string   `help:"Which crew it is for, as a label."`
 	Incident string   `help:"Which fire it is for."`
+	Request  string   `env:"-" unshared:"" placeholder:"NUMBER" help:"Its number within the incident, such as E-7. One request gets only one booking."`
 	Note     string   `help:"Anything else."`
 	Divert   []string `env:"-" placeholder:"ID" help:"For dispatchers: a booking or a hold that this one may displace."`
 	writeFlags
@@ -37,7 +38,7 @@ func (c *bookCmd) Run(ctx context.Context, h home) error {
 		if err != nil {
 			return err
 		}
-		book := &client.Book{Needs: needs, For: c.For, Crew: c.Crew, Incident: c.Incident, Note: c.Note, Divert: c.Divert}
+		book := &client.Book{Needs: needs, For: c.For, Crew: c.Crew, Incident: c.Incident, Request: c.Request, Note: c.Note, Divert: c.Divert}
 		book.Keep, book.HoldFirst = c.wishes()
 		if n := len(d.profile.Writes); n > 0 && c.ID == "" && d.profile.Writes[n-1].Books && d.profile.Writes[n-1].Unanswered {
 			fmt.Fprintf(os.Stderr, "emberline: warning: your last booking, %s, has had no answer and may be stored. This one is another.\n", d.profile.Writes[n-1].Told.ID)

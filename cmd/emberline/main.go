@@ -34,6 +34,9 @@ type cli struct {
 	List         listCmd                      `cmd:"" group:"Booking:" help:"List your bookings, others' or the fleet."`
 	Free         freeCmd                      `cmd:"" group:"Booking:" help:"Find what is free nearby."`
 	Changes      changesCmd                   `cmd:"" group:"Booking:" help:"List what has changed in your bookings, or which crews have yet to see theirs."`
+	Unfilled     unfilledCmd                  `cmd:"" group:"Booking:" help:"List the requests that got no unit, urgent first, with what is free."`
+	Fill         fillCmd                      `cmd:"" group:"Booking:" help:"Book a unit for an unfilled request."`
+	History      historyCmd                   `cmd:"" group:"Booking:" help:"Show who made and changed a booking, when and why."`
 	Watch        watchCmd                     `cmd:"" group:"Booking:" help:"Tell of your results and bookings as they change or become final."`
 	Status       statusCmd                    `cmd:"" group:"Booking:" help:"Say whether commits are flowing, and why not."`
 	Import       importCmd                    `cmd:"" group:"Booking:" help:"Import a fleet from CSV or GeoJSON."`

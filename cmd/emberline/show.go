@@ -93,7 +93,7 @@ func bookingDetails(b client.Booking) [][]string {
 		}
 		rows = append(rows, []string{"Holds", holds})
 	}
-	for _, row := range [][]string{{"Crew", b.Crew}, {"Incident", b.Incident}, {"Note", b.Note}, {"Owner", b.Owner}, {"By", b.By}, {"Version", b.Version}} {
+	for _, row := range [][]string{{"Crew", b.Crew}, {"Incident", b.Incident}, {"Request", b.Request}, {"Note", b.Note}, {"Owner", b.Owner}, {"By", b.By}, {"Version", b.Version}} {
 		if strings.TrimSpace(row[1]) != "" {
 			rows = append(rows, row)
 		}

@@ -84,6 +84,11 @@ func (d *desk) windowFor(ctx context.Context, booking, text string) (phrase.Wind
 
 // timeIn reads a time, which lies within a booking unless it names its day.
 func (d *desk) timeIn(ctx context.Context, booking, text string) (time.Time, error) {
+	return d.timeWithin(text, func() (phrase.Window, error) { return d.held(ctx, booking, text) })
+}
+
+// timeWithin reads a time. If that has no day, it lies within a window.
+func (d *desk) timeWithin(text string, window func() (phrase.Window, error)) (time.Time, error) {
 	moment, err := phrase.ParseMoment(text)
 	if err != nil {
 		return time.Time{}, invalidIf(err)
@@ -92,7 +97,7 @@ func (d *desk) timeIn(ctx context.Context, booking, text string) (time.Time, err
 	}
 	var held phrase.Window
 	if moment.Dayless() {
-		if held, err = d.held(ctx, booking, text); err != nil {
+		if held, err = window(); err != nil {
 			return time.Time{}, err
 		}
 	}

@@ -64,7 +64,7 @@ func bookingOf(view state.Reader, id string, now state.Minute) (client.Booking, 
 
 func labelledOf(view state.Reader, b state.Booking, now state.Minute) client.Booking {
 	answer := standingOf(view, b, now)
-	answer.Crew, answer.Incident, answer.Owner, answer.By = b.Crew, b.Incident, b.Owner, b.By
+	answer.Crew, answer.Incident, answer.Owner, answer.By, answer.Request = b.Crew, b.Incident, b.Owner, b.By, b.Request
 	return answer
 }
 
@@ -132,7 +132,7 @@ func writeOf(id string, r *booking.Request) *client.Write {
 	w := &client.Write{ID: id, Note: r.WriteNote}
 	switch r.Op {
 	case booking.Book:
-		w.Book = &client.Book{Needs: needsAsSent(r.Needs), Crew: r.Crew, Incident: r.Incident, Note: r.Note, Divert: r.Divert, For: r.For}
+		w.Book = &client.Book{Needs: needsAsSent(r.Needs), Crew: r.Crew, Incident: r.Incident, Request: r.Number, Note: r.Note, Divert: r.Divert, For: r.For}
 		w.Book.Keep, w.Book.HoldFirst = flagIf(r.Keep, true), flagIf(r.SkipHold, false)
 	case booking.Amend:
 		w.Amend = &client.Amend{Booking: r.Booking, Needs: needsAsSent(r.Needs), IfVersion: r.IfVersion, For: r.For}
@@ -156,7 +156,7 @@ func writeOf(id string, r *booking.Request) *client.Write {
 			}
 		}
 	case booking.Move:
-		w.Move = &client.Move{Resource: r.Resource.ID}
+		w.Move = &client.Move{Resource: r.Resource.ID, At: timeOf(r.Sighted)}
 		w.Move.Lat, w.Move.Lon = r.Resource.At.Degrees()
 	case booking.OutOfService:
 		w.OutOfService = &client.Downtime{Resource: r.Resource.ID, Start: r.Window.Start.Time(), End: r.Window.End.Time()}

@@ -33,8 +33,8 @@ func (rd *reader) listRoutes() []route {
 	params := reading(ownerParam, mineParam, crewParam, incidentParam, fromParam, toParam, cursorParam, limitParam)
 	return []route{{
 		method: http.MethodGet, path: "/v1/bookings", rights: trust.Crew, serve: rd.listBookings,
-		name: "list-bookings", summary: "Active bookings by owner, crew, incident and time, by start",
-		params: slices.Concat(params, []param{onParam, steadyParam}), answer: client.BookingsPage{},
+		name: "list-bookings", summary: "Active bookings by owner, crew, incident and time, by start; or all that have changed since a commit",
+		params: slices.Concat(params, []param{onParam, steadyParam, sinceParam}), answer: client.BookingsPage{},
 	}, {
 		method: http.MethodGet, path: "/v1/changes", rights: trust.Crew, serve: rd.listChanges,
 		name: "list-changes", summary: "What the owners of bookings have yet to acknowledge, soonest first",
@@ -86,6 +86,9 @@ func nextOf(c *state.Cursor) string {
 }
 
 func (rd *reader) listBookings(c *call) (any, error) {
+	if c.query.text(sinceParam) != "" {
+		return rd.listChanged(c)
+	}
 	filter, after, limit := c.filter(), c.query.cursor(), c.query.limit()
 	filter.Resources, filter.Steady = c.query.ids(onParam), c.query.flag(steadyParam)
 	var page client.BookingsPage
@@ -150,7 +153,7 @@ func ChangeOf(c *state.Change, readAt bayou.Stream) client.Change {
 	return client.Change{
 		Booking: c.Booking, Kind: client.ChangeKind(c.Kind.String()), Was: slotsOf(c.Was), Now: slotsOf(c.Now), Asked: askedOf(c.Asked),
 		State: stateOf(c.Tentative), Cause: client.Cause(c.Cause.String()), By: c.By, Mark: markAsSent(new(changes.MarkOf(c, uint64(readAt)))),
-		Owner: c.Owner, Crew: c.Crew, Incident: c.Incident, OutOfService: c.OutOfService, Past: c.Past,
+		Owner: c.Owner, Crew: c.Crew, Incident: c.Incident, Request: c.Request, OutOfService: c.OutOfService, Past: c.Past,
 	}
 }
 

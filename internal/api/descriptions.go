@@ -14,6 +14,14 @@ var descriptions = map[string]string{
 		"`limit` counts the resources that a page looks at, so a page may be empty and still have a `next`.",
 	"GET /v1/availability": "`{\"resources\": […]}` that are in service, free and not on hold for another site, nearest first, each with `distance_km`. " +
 		"`tags` are separated by commas, and must all be present.",
+	"GET /v1/bookings": "With `since`, this is a feed for a mirror: each booking that a later commit has changed, once, with its note and whatever its status. " +
+		"It has only what is committed, and takes no filter. Store the answer's `commit` and give it as the next `since`, at any replica. " +
+		"While there is a `next`, more can be had at once, even after a short or empty page. " +
+		"A replica that is behind `since` answers 503. One that has archived those commits answers 410, which a voter never does.",
+	"GET /v1/bookings/{id}/history": "The entries are as in `/v1/log`. They include rejected writes, the book that diverted it and plans with a step about it, " +
+		"but not acknowledgements or later copies of a write. Any other replica than a voter answers 410.",
+	"GET /v1/unfilled": "The requests that were refused, lost or diverted, that no active booking fills, and whose time is not over by this replica's clock. " +
+		"Each is listed once, however many books it has had. `kind` goes by the first choice of each need.",
 	"GET /v1/log": "The committed log. Only voters serve it.",
 	"GET /v1/results": "The log without the writes and what their replicas added to them. Every replica serves it. " +
 		"Only an archive truncates it, and never at a voter.",

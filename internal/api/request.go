@@ -35,7 +35,7 @@ func translate(w *client.Write, by state.Author) (*booking.Request, *client.Prob
 	operations := 0
 	if op := w.Book; op != nil {
 		operations++
-		r = booking.Request{Op: booking.Book, Crew: op.Crew, Incident: op.Incident, Note: op.Note, Divert: op.Divert, For: op.For}
+		r = booking.Request{Op: booking.Book, Crew: op.Crew, Incident: op.Incident, Number: op.Request, Note: op.Note, Divert: op.Divert, For: op.For}
 		r.Keep, r.SkipHold = is(op.Keep, true), is(op.HoldFirst, false)
 		r.Needs, p = needsOf("book.needs", op.Needs)
 	}
@@ -75,6 +75,8 @@ func translate(w *client.Write, by state.Author) (*booking.Request, *client.Prob
 		r = booking.Request{Op: booking.Move, Resource: state.Resource{ID: op.Resource}}
 		if r.Resource.At, p = pointOf(op.Lat, op.Lon); p != nil {
 			p = within("move", p)
+		} else if !op.At.IsZero() {
+			r.Sighted = uint32(min(max(op.At.Unix(), 1), math.MaxUint32))
 		}
 	}
 	if op := w.OutOfService; op != nil {

@@ -70,7 +70,7 @@ func writeRules() map[string]map[string]rule {
 	return map[string]map[string]rule{
 		"Batch":    {"writes": listOf(0, client.BatchMax)},
 		"Write":    {"id": optionalID, "note": textOf("", 0, booking.WriteNoteMax)},
-		"Book":     {"needs": needs, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax), "divert": each(booking.DivertMax, target), "for": owner},
+		"Book":     {"needs": needs, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax), "request": textOf(namePattern, 0, booking.LabelMax), "divert": each(booking.DivertMax, target), "for": owner},
 		"Move":     {"resource": name, "lat": rangeOf(latitude), "lon": rangeOf(longitude)},
 		"Downtime": {"resource": name, "start": minute, "end": minute},
 		"PutHold":  {"id": target, "site": optionalName, "resources": each(state.HoldResourcesMax, name), "start": minute, "end": minute},

@@ -98,7 +98,7 @@ func New(cfg Config) *Server {
 // documented returns the routes that the OpenAPI document describes.
 func (s *Server) documented() []route {
 	return slices.Concat(s.routes(), s.reads.listRoutes(), s.reads.holdRoutes(), s.signIns.routes(), s.reads.revocationRoutes(),
-		s.fileRoutes(), s.operator.voterRoutes(), s.operator.upgradeRoutes())
+		s.fileRoutes(), s.operator.voterRoutes(), s.operator.upgradeRoutes(), s.reads.unfilledRoutes(), s.reads.recordRoutes())
 }
 
 func (s *Server) mount(routes []route) {

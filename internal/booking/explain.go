@@ -64,6 +64,9 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 	case state.CauseNotArrived:
 		return "the booking to amend is unknown, or had not arrived yet; if it has by now, amend it again"
 	case state.CauseSuperseded:
+		if req != nil && req.Sighted != 0 {
+			return "a later report of where the unit is stands"
+		}
 		return "you changed the same thing later, and that change stands"
 	case state.CauseTooMany:
 		return fmt.Sprintf("there can be only %d holds, and %d service windows of one resource; end some", HoldsMax, ServiceWindowsMax)

@@ -83,51 +83,30 @@ func wantDiverted(r state.Reader, res *state.Result, now state.Row) {
 	}
 }
 
-// wantedFallbacksMax bounds the bytes of fallbacks that a want repeats. Every camp has to fetch those, and
-// they have all failed already. journal/unfilled-requests.md has the figures.
-const wantedFallbacksMax = 16
-
-// SetNeeds gives a want some valid needs. If they have many fallbacks, each keeps only its first choice.
+// SetNeeds gives a want the first choices of some valid needs. Their fallbacks have all failed already,
+// and would cost every camp's link more than the rest; see journal/unfilled-requests.md.
 func SetNeeds(w *state.Want, needs []Need) {
-	b := appendElse(make([]byte, 0, 128), needs, FallbacksMax)
-	if len(b) > wantedFallbacksMax {
-		b = appendElse(b[:0], needs, 0)
-	}
-	w.Asked, w.Else = (&Request{Needs: needs}).asked(), string(b)
-}
-
-// appendElse appends the search of each need that names no resource, and up to so many further fallbacks.
-func appendElse(b []byte, needs []Need, further int) []byte {
-	used := 0
+	var searches []byte
 	for _, n := range needs {
-		kept := n.Else[:min(len(n.Else), further+int(flagIf(n.Resource == "", 1)))]
-		b = binary.AppendUvarint(b, uint64(len(kept)))
-		for j, f := range kept {
-			if j == 0 && n.Resource == "" {
-				f.Kind = "" // the first choice has it
-			}
-			b = binary.AppendVarint(appendFallback(b, &f), int64(f.Until))
-			used = len(b)
+		if n.Resource == "" {
+			search := n.Else[0]
+			search.Kind = "" // Asked has it
+			searches = binary.AppendVarint(appendFallback(searches, &search), int64(search.Until))
 		}
 	}
-	return b[:used]
+	w.Asked, w.Searches = (&Request{Needs: needs}).asked(), string(searches)
 }
 
-// NeedsOf is the inverse of SetNeeds.
+// NeedsOf returns those first choices.
 func NeedsOf(w *state.Want) []Need {
-	needs, in := make([]Need, len(w.Asked)), reader{RowReader: state.ReadRow(w.Else)}
+	needs, in := make([]Need, len(w.Asked)), reader{RowReader: state.ReadRow(w.Searches)}
 	for i, s := range w.Asked {
-		n := Need{s.Resource, s.Window, make([]Fallback, in.Count(FallbacksMax))}
-		for j := range n.Else {
-			in.fallback(&n.Else[j])
-			n.Else[j].Until = in.Int32()
+		if needs[i] = (Need{Resource: s.Resource, Window: s.Window}); s.Choice != 0 {
+			var search Fallback
+			in.fallback(&search)
+			search.Kind, search.Until = s.Resource, in.Int32()
+			needs[i].Resource, needs[i].Else = "", []Fallback{search}
 		}
-		if s.Choice != 0 && len(n.Else) > 0 {
-			n.Resource, n.Else[0].Kind = "", s.Resource
-		}
-		needs[i] = n
 	}
 	return needs
 }
-
-var _ = want

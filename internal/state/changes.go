@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -13,6 +14,7 @@ import (
 type Change struct {
 	Booking string
 	Labels
+	Request      string // that the booking no longer fills, if it is the owner's
 	Kind         ChangeKind
 	Was, Now     []Slot
 	Asked        []Slot // as in a Notice
@@ -228,6 +230,9 @@ func (v *view) spell(found finding) Change {
 	if status, now := v.standingFor(k, labels.Owner); status != 0 {
 		r := v.rows.record(k)
 		slots := v.slotsOf(k, r)
+		if status != StatusActive || len(slots) == 0 {
+			c.Request = strings.Clone(v.numberOf(k))
+		}
 		news, seen := v.outagesOf(k, labels.Owner, slots)
 		out, c.Now, c.Outages = v.outageOf(slots), now, append(news, seen...)
 		c.OutOfService, c.Tentative = out.hash != 0, c.Tentative || r.is(touched) || out.tentative || out.hash != 0 && v.outageIsMixed(k, out)

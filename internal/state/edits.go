@@ -43,8 +43,10 @@ func editProbe(k key) (word, bits uint64) {
 	return h >> 57, 1<<(h&63) | 1<<(h>>6&63) | 1<<(h>>12&63) | 1<<(h>>18&63) | 1<<(h>>24&63)
 }
 
-// History returns the commits whose results are about an id, in order: that of its own write, and those that name it.
-// Tables that have started from a base lack the earlier ones.
+// History implements Reader.
+func (o *Overlay) History(id string) []uint64 { return o.base.History(id) }
+
+// History implements Reader.
 func (t *Tables) History(id string) (commits []uint64) {
 	k, r := t.find(id)
 	if r.is(known) {
@@ -86,3 +88,14 @@ func (t *Tables) editIndex() *editIndex {
 
 // SetBooking records which booking an edit is about, where no effect says so.
 func (r *Result) SetBooking(id string) { r.Attributes = WithAttribute(r.Attributes, tagBooking, id) }
+
+// Changed yields the bookings that the write has made or changed. Its own is empty.
+func (r *Result) Changed(yield func(booking string) bool) {
+	for i := range r.Effects {
+		e := &r.Effects[i]
+		old := e.Kind == MakeBooking || e.Kind == SetSlots || e.Kind == CancelBooking && r.Old
+		if (old || e.Kind == PutBooking && e.Changed && e.Status <= StatusDiverted) && !yield(e.Booking) {
+			return
+		}
+	}
+}

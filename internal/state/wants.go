@@ -17,17 +17,17 @@ type Want struct {
 	Urgent  bool
 	// Asked has the first choice of each need, as in a Notice. If it is empty, the booking's owner
 	// has withdrawn all its earlier wants for that request.
-	Asked []Slot
-	Else  string // the fallbacks, which only package booking can read
+	Asked    []Slot
+	Searches string // the rest of those choices that are searches, which only package booking can read
 }
 
 func (w *Want) append(b []byte) []byte {
-	return append(appendSlots(appendFlag(append(AppendText(b, w.Booking), byte(w.Cause)), w.Urgent), w.Asked), w.Else...)
+	return append(appendSlots(appendFlag(append(AppendText(b, w.Booking), byte(w.Cause)), w.Urgent), w.Asked), w.Searches...)
 }
 
 func (in *RowReader) want(w *Want) {
 	w.Booking, w.Cause, w.Urgent, w.Asked = in.Text(), Cause(in.Byte()), in.Count(1) == 1, in.anySlots(w.Asked)
-	w.Else, in.at = in.Rest(), len(in.row)
+	w.Searches, in.at = in.Rest(), len(in.row)
 }
 
 // routine is added to the start of a want that is not urgent, for its rank.

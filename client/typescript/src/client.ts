@@ -1,5 +1,5 @@
 import { Answers } from "./answers.js";
-import type { Booking, Change, ChangesPage, Claim, Entry, Hold, Listing, Nearby, paths, Result, Results, ServiceWindow, Status, Write } from "./schema.js";
+import type { Booking, Change, ChangesPage, Claim, Entry, Hold, Listing, Nearby, paths, Result, Results, ServiceWindow, Status, Unfilled, Write } from "./schema.js";
 import { type Config, Failure, type Options, type Request, Transport } from "./transport.js";
 
 export type { Config, Options };
@@ -152,6 +152,21 @@ export class Client {
   /** Yields what owners have yet to acknowledge, soonest first. Without a filter a crew gets its own, and a dispatcher everybody's. */
   changes(filter: Query<"/v1/changes"> = {}): AsyncGenerator<Change, void> {
     return this.#pages("/v1/changes", "changes", filter);
+  }
+
+  /** Yields the requests that still need a unit: the urgent ones first, and then the soonest. */
+  unfilled(filter: Query<"/v1/unfilled"> = {}): AsyncGenerator<Unfilled, void> {
+    return this.#pages("/v1/unfilled", "requests", filter);
+  }
+
+  /** Yields every committed write that made, changed or tried to change a booking. Only a voter has that. */
+  history(id: string, options: Query<"/v1/bookings/{id}/history"> = {}): AsyncGenerator<Entry, void> {
+    return this.#pages(`/v1/bookings/${encodeURIComponent(id)}/history`, "entries", options);
+  }
+
+  /** Returns a page of the bookings that have changed after a commit, whole and whatever their status. Go on from its `commit`, at once if it has a `next`. */
+  bookingsSince(commit: number, options: Options & { limit?: number } = {}): Promise<{ bookings: Booking[]; commit: number; next?: string }> {
+    return this.#transport.call(request("/v1/bookings", { ...options, since: commit }));
   }
 
   /** Counts what `changes` would yield. */

@@ -22,6 +22,10 @@ export function slotsToReplace(change) {
   return (change.broken ?? []).filter((slot) => Date.parse(slot.end) > Date.parse(from)).map((slot) => ({ ...bare(slot), start: Date.parse(slot.start) < Date.parse(from) ? from : slot.start }));
 }
 
+// requestOf is the same on every device, so two that rebook get one unit. A booking that has lost only part of its time
+// still fills its own request, so that part gets another.
+export const requestOf = (change) => change.request ?? `${change.booking}/${slotsToReplace(change)[0]?.end ?? 'again'}`;
+
 function searchLike(id) {
   const { kind, lat, lon, tags } = fleet.get(id);
   return { kind, near: { lat, lon }, within_km: REBOOK_KM, ...demanding(tags ?? []) };
@@ -41,7 +45,7 @@ export async function rebook(change, offer) {
   const details = { about: `booking ${needWords(needs)}`, replaces: change.mark };
   const booking = change.kind === 'lost' || (change.kind === 'archived' && !change.now.length) ? null : await find('bookings', change.booking);
   if (replacedMarks().has(change.mark)) return null; // by another press meanwhile
-  if (!stillStands(change)) return perform({ book: { needs, keep: true, crew: change.crew, incident: change.incident, note: booking?.note } }, details);
+  if (!stillStands(change)) return perform({ book: { needs, keep: true, crew: change.crew, incident: change.incident, request: requestOf(change), note: booking?.note } }, details);
   const essence = (some) => some.map(({ resource, start, end }) => [resource, start, end]).join();
   if (essence(booking?.slots ?? []) !== essence(change.now)) throw new Error('That booking has just changed again. Look at it once more.');
   const staying = change.now.map((slot) => ({ ...bare(slot), end: slots.find((rest) => rest.resource === slot.resource && overlap(rest, slot))?.start ?? slot.end }))

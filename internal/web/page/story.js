@@ -40,11 +40,13 @@ const CAUSES = {
   concurrent: () => 'you have changed it on two machines that could not reach each other',
   revived: () => 'what you first asked for was lost, but your change of it went through',
   ambiguous: () => 'several units have that name, so it must be spelt exactly',
+  filled: () => 'its request has been filled already, by another booking',
   above_level: () => 'this cluster must be upgraded first',
 };
 
 const sentence = (text) => text && `${text[0].toUpperCase()}${text.slice(1)}.`;
-const why = ({ cause, by, reason }) => sentence(CAUSES[cause]?.(by) ?? reason ?? (cause && `the cause is “${cause.replaceAll('_', ' ')}”`));
+/** @type {(thing: { cause?: string, by?: string, reason?: string }) => string | undefined} */
+export const why = ({ cause, by, reason }) => sentence(CAUSES[cause]?.(by) ?? reason ?? (cause && `the cause is “${cause.replaceAll('_', ' ')}”`));
 const told = (...sentences) => sentences.filter(Boolean).join(' ');
 
 // replacements names the slots that have come, each beside the one that it replaces. It leaves out a time that goes without saying.
@@ -163,7 +165,7 @@ export function newsOf({ write, about }, result) {
   const queued = result.queued && `It is saved, but can’t go ahead of the others: ${result.queued}.`;
   if (result.outcome === 'rejected' || result.outcome === 'conflict') {
     const perhaps = result.state !== 'committed' && !refusalStands(write, result);
-    return told(`That did not work: ${about}.`, why(result),
+    return told(`That did not work: ${about}.`, write.move && result.cause === 'superseded' ? 'A later report of where it is stands.' : why(result),
       needs?.length > 1 && 'It was all or none.',
       perhaps && 'If it goes through after all, you will be told.');
   }

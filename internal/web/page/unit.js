@@ -5,6 +5,7 @@ import { show, showForm } from './dialog.js';
 import { button, field, h, report } from './dom.js';
 import { loadFleet, placeNamed } from './fleet.js';
 import { amend, book, divert } from './form.js';
+import { showHistory } from './history.js';
 import { editHold } from './holds.js';
 import { end, endLabel } from './mine.js';
 import { perform } from './notices.js';
@@ -28,7 +29,7 @@ const move = (unit) => showForm(`Move ${unit.id}`,
     field('To (a unit, or lat, lon)', { name: 'place', list: 'units', autocomplete: 'off', required: true })],
   'Move it', async ({ place }) => {
     const to = placeNamed(place.value);
-    await perform({ move: { resource: unit.id, ...to } }, { about: `moving ${unit.id} to ${to.lat}, ${to.lon}` });
+    await perform({ move: { resource: unit.id, ...to, at: new Date().toISOString() } }, { about: `moving ${unit.id} to ${to.lat}, ${to.lon}` });
     loadFleet().catch(console.warn);
   });
 
@@ -68,6 +69,7 @@ export async function showBooking(unit, claim, view) {
       booking.out_of_service && h('p', { class: 'problem' }, 'A unit in this booking is out of service.')],
     may && ['Change', () => amend({ note: '', ...booking })],
     may && [endLabel(booking), () => end(booking, booking.version)],
+    ['History', () => showHistory(booking)],
     active && user.dispatches && [`Divert ${unit.id}`, () => divert({ resource: unit.id, start: claim.start, end: claim.end })]);
 }
 

@@ -240,6 +240,9 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 			r.Add(h.kind)
 		}
 		circumstance = int(h.row.status)<<3 | oneIf(h.row.known)<<2 | oneIf(h.row.booking)<<1 | oneIf(h.kind == state.PutNotice)
+		if h.kind == state.PutNotice && r.Outcome == state.Rejected {
+			circumstance = variantMax - oneIf(m.reply.asked != nil) // a want follows
+		}
 		switch e := &r.Effects[i]; h.kind {
 		case state.PutBooking:
 			if q := m.reply.asked; q != nil && h.target == idAsked {

@@ -21,7 +21,7 @@ func wantsJust(w *state.Want, needs []booking.Need) bool {
 	}
 	var other state.Want
 	booking.SetNeeds(&other, needs)
-	return slices.Equal(w.Asked, other.Asked) && w.Else == other.Else
+	return slices.Equal(w.Asked, other.Asked) && w.Searches == other.Searches
 }
 
 // A wantHead is the outline of a want.
@@ -58,7 +58,7 @@ func (m *entryModel) want(w *state.Want, h wantHead, id string, from *sender) {
 	}
 	if m.decoding && m.err == nil {
 		booking.SetNeeds(w, needs)
-		m.repeat(w.Else)
+		m.repeat(w.Searches)
 	}
 }
 
@@ -73,10 +73,9 @@ func (m *entryModel) wantedNeeds(needs []booking.Need, id string) []booking.Need
 	}
 	for i, s := range m.slotsLike(like, slots, id, false) {
 		n := &needs[i]
-		n.Resource, n.Window, n.Else = s.Resource, s.Window, resize(n.Else, m.count(colFallbackCount, len(n.Else), booking.FallbacksMax))
-		for j := range n.Else {
-			m.writes.fallback(&n.Else[j], m.knownResource(n.Resource))
-			m.expand(len(n.Else[j].Where) + len(n.Else[j].Resource) + len(n.Else[j].Kind))
+		if n.Resource, n.Window = s.Resource, s.Window; n.Resource == "" {
+			n.Else = resize(n.Else, 1)
+			m.writes.fallback(&n.Else[0], m.knownResource(""))
 		}
 	}
 	return needs

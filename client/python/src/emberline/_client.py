@@ -11,7 +11,7 @@ import httpx
 
 from ._answers import Answers
 from ._transport import Failure, Session, Transport, join_list
-from .models import Booking, Change, Claim, Entry, Hold, Listing, Nearby, Result, SeenWrite, ServiceWindow, Status, Write
+from .models import Booking, Change, Claim, Entry, Hold, Listing, Nearby, Result, SeenWrite, ServiceWindow, Status, Unfilled, Write
 
 ATTEMPTS_PER_REPLICA = 3
 SEEN_BYTES_MAX = 8000  # how much of marks always fits in one write
@@ -67,6 +67,14 @@ class Tally(TypedDict):
 
     counts: dict[str, int]
     past: int
+
+
+class Feed(TypedDict):
+    """Some bookings that have changed, and the commit to go on from. With `more`, others can be had at once."""
+
+    bookings: list[Booking]
+    commit: int
+    more: bool
 
 
 @dataclass(frozen=True)
@@ -210,6 +218,21 @@ class Client:
     def changes(self, **options: Unpack[Selecting]) -> Iterator[Change]:
         """Yields what owners have yet to acknowledge, soonest first. Without a filter a crew gets its own, and a dispatcher everybody's."""
         return self._pages("/v1/changes", "changes", selecting(options))
+
+    def unfilled(
+        self, *, incident: str = "", kind: str = "", owner: str = "", crew: str = "", mine: bool = False, **options: Unpack[Paging]
+    ) -> Iterator[Unfilled]:
+        """Yields the requests that still need a unit: the urgent ones first, and then the soonest."""
+        return self._pages("/v1/unfilled", "requests", {"incident": incident, "kind": kind, "owner": owner, "crew": crew, "mine": mine, **options})
+
+    def history(self, id: str, **options: Unpack[Paging]) -> Iterator[Entry]:
+        """Yields every committed write that made, changed or tried to change a booking. Only a voter has that."""
+        return self._pages(f"/v1/bookings/{quote(id, safe='')}/history", "entries", options)
+
+    def bookings_since(self, commit: int, **options: Unpack[Paging]) -> Feed:
+        """Returns a page of the bookings that have changed after a commit, whole and whatever their status."""
+        page = self._transport.call("/v1/bookings", {"since": str(commit), **options})
+        return {"bookings": page["bookings"], "commit": page["commit"], "more": "next" in page}
 
     def count_changes(self, **options: Unpack[Selecting]) -> Tally:
         """Counts what `changes` would yield."""

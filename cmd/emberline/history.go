@@ -1,0 +1,88 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/phrase"
+)
+
+type historyCmd struct {
+	Booking string `arg:"" predictor:"booking" help:"The id of the booking."`
+	jsonFlag
+	clientFlags
+}
+
+func (*historyCmd) Help() string {
+	return `Only an office server keeps every request, so point --url at one. SENT is by the clock of the machine that took the write. FIRST TOLD is what its author was answered there, if the result was another.`
+}
+
+func (c *historyCmd) Run(ctx context.Context, h home) error {
+	return c.at(h, func(d *desk) error {
+		entries, err := client.Collect(d.History(ctx, c.Booking))
+		if err != nil {
+			return err
+		}
+		rows := [][]string{{"SENT", "FINAL", "BY", "SITE", "WRITE", "ASKED", "RESULT", "FIRST TOLD", "NOTE"}}
+		for _, whole := range entries {
+			for _, e := range whole.Parts() {
+				if len(whole.Parts()) == 1 || e.Names(c.Booking) {
+					rows = append(rows, historyRow(&e))
+				}
+			}
+		}
+		return c.print(d, entries, rows...)
+	})
+}
+
+func historyRow(e *client.Entry) []string {
+	moment := func(t time.Time) string {
+		if t.IsZero() {
+			return "-"
+		}
+		return t.Local().Format("2006-01-02 15:04:05 MST")
+	}
+	told, by := "", cmp.Or(e.By, &client.Author{Name: "-"})
+	if s := cmp.Or(e.Answered, e.Shown); s != nil && s.Outcome != client.Pending && phrase.Slots(s.Slots, time.UTC) != phrase.Slots(e.Result.Slots, time.UTC) {
+		told = phrase.Slots(s.Slots, time.Local)
+	}
+	asked, note := askedBy(cmp.Or(e.Write, &client.Write{}))
+	return []string{moment(e.AcceptedAt), moment(e.CommittedAt), by.Name, e.Site, e.Result.ID, asked, phrase.Outcome(e.Result, time.Local), told, note}
+}
+
+// askedBy words a write about a booking.
+func askedBy(w *client.Write) (asked, note string) {
+	var words []string
+	describe := func(verb string, needs []client.Need, owner string) {
+		words = []string{verb}
+		for _, n := range needs {
+			words = append(words, wantedBy(n), phrase.Window{Start: n.Start, End: n.End}.In(time.Local))
+		}
+		if owner != "" {
+			words = append(words, "for", owner)
+		}
+	}
+	switch {
+	case w.Book != nil:
+		if describe("book", w.Book.Needs, w.Book.For); len(w.Book.Divert) > 0 {
+			words = append(append(words, "diverting"), w.Book.Divert...)
+		}
+		note = w.Book.Note
+	case w.Amend != nil:
+		describe("amend", w.Amend.Needs, w.Amend.For)
+		for i, label := range []*string{w.Amend.Crew, w.Amend.Incident, w.Amend.Note} {
+			if label != nil {
+				words = append(words, fmt.Sprintf("%s %q", []string{"crew", "incident", "note"}[i], *label))
+			}
+		}
+	case w.Cancel != nil:
+		words = []string{"cancel"}
+	case w.Release != nil:
+		words = []string{"release"}
+	}
+	return cmp.Or(strings.Join(words, " "), "(no longer kept)"), strings.TrimSpace(w.Note + " " + note)
+}

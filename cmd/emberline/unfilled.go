@@ -1,0 +1,191 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/fold"
+	"emberline/internal/phrase"
+)
+
+// reachFlag says how far to look for a unit in the place of one that a request could not get.
+type reachFlag struct {
+	Within float64 `default:"100" env:"-" placeholder:"KM" help:"How far to look for a unit like the one that was wanted. Default: ${default}."`
+}
+
+// searchFor returns a search for what is like a need's first choice. It has no kind if that is a resource which the fleet lacks.
+func (f reachFlag) searchFor(ctx context.Context, d *desk, n client.Need) (client.Fallback, error) {
+	if n.Resource == "" {
+		search := n.Else[0]
+		search.WithinKM = max(search.WithinKM, f.Within)
+		return search, nil
+	}
+	r, err := d.Resource(ctx, n.Resource)
+	if absent(err) {
+		return client.Fallback{}, nil
+	}
+	return client.Fallback{Kind: r.Kind, Tags: r.Tags, Near: &client.Point{Lat: r.Lat, Lon: r.Lon}, WithinKM: f.Within}, err
+}
+
+type unfilledCmd struct {
+	Kind string `env:"-" help:"Only the requests for this kind of unit."`
+	Most int    `env:"-" default:"50" help:"List no more than this many, or all with 0. Default: ${default}."`
+	labelFlags
+	reachFlag
+	viewFlag
+	jsonFlag
+	clientFlags
+}
+
+func (*unfilledCmd) Help() string {
+	return `A request is listed if it was refused, lost or diverted, no active booking fills it, and its time is not over. FREE has the nearest units of the same kind and tags.
+
+"emberline fill REQUEST" books one, and "emberline cancel BOOKING" withdraws it.`
+}
+
+func (c *unfilledCmd) Run(ctx context.Context, h home) error {
+	return c.at(h, func(d *desk) error {
+		requests, rows := []client.Unfilled{}, [][]string{{"REQUEST", "INCIDENT", "NEEDS", "WHEN", "FREE", "WHY", "STATE", "OWNER", "CREW", "BOOKING"}}
+		for u, err := range d.Unfilled(ctx, client.UnfilledFilter{Owner: c.Owner, Crew: c.Crew, Incident: c.Incident, Kind: c.Kind, Mine: c.Mine}, c.view()) {
+			if err != nil {
+				return err
+			} else if c.Most > 0 && len(requests) == c.Most {
+				fmt.Fprintf(os.Stderr, "Only the first %d are listed; --most 0 lists all.\n", c.Most)
+				break
+			}
+			requests = append(requests, u)
+		}
+		for _, u := range requests {
+			why := strings.ReplaceAll(string(u.Cause), "_", " ")
+			if u.Urgent {
+				why = "URGENT, " + why
+			}
+			for i := 0; i < len(u.Needs) && !c.JSON; i++ {
+				n := u.Needs[i]
+				free, err := c.freeFor(ctx, d, n)
+				if err != nil {
+					return err
+				}
+				when := phrase.Window{Start: n.Start, End: n.End}.In(time.Local)
+				rows = append(rows, []string{u.Request, u.Incident, wantedBy(n), when, free, why, phrase.State(u.State), u.Owner, u.Crew, u.Booking})
+			}
+		}
+		if len(requests) == 0 {
+			rows = [][]string{{"No unfilled requests."}}
+		}
+		return c.print(d, requests, rows...)
+	})
+}
+
+func wantedBy(n client.Need) string {
+	if n.Resource == "" {
+		return "any " + n.Else[0].Kind
+	}
+	return n.Resource
+}
+
+// stillToCome returns the rest of a need that has begun.
+func stillToCome(n client.Need, now time.Time) (rest client.Need, ok bool) {
+	if now = now.Truncate(time.Minute).UTC(); n.Start.Before(now) {
+		n.Start = now
+	}
+	return n, n.Start.Before(n.End)
+}
+
+// freeFor names the nearest units that could fill a need.
+func (c *unfilledCmd) freeFor(ctx context.Context, d *desk, n client.Need) (string, error) {
+	const shown = 3
+	like, err := c.searchFor(ctx, d, n)
+	n, ahead := stillToCome(n, d.reading.Now)
+	if err != nil || like.Kind == "" || !ahead {
+		return "-", err
+	}
+	var free []string
+	search := client.Search{Kind: like.Kind, Near: *like.Near, WithinKM: like.WithinKM, Start: n.Start, End: n.End, Tags: like.Tags}
+	for r, err := range d.Available(ctx, search, c.view(), client.PageSize(shown)) {
+		if err != nil {
+			return "", err
+		} else if free = append(free, fmt.Sprintf("%s (%.0f km)", r.ID, r.DistanceKM)); len(free) == shown {
+			break
+		}
+	}
+	return cmp.Or(strings.Join(free, ", "), "none"), nil
+}
+
+type fillCmd struct {
+	Request   string   `arg:"" help:"The request's number or its booking, as \"emberline unfilled\" lists them."`
+	Resources []string `arg:"" optional:"" predictor:"resource" help:"A unit for each of its needs. Default: the one that it wanted, or else the nearest like it."`
+	Incident  string   `env:"-" unshared:"" help:"The request's incident, if several have that number."`
+	Note      string   `env:"-" help:"A note for the booking."`
+	Divert    []string `env:"-" placeholder:"ID" help:"For dispatchers: a booking or a hold that this one may displace."`
+	reachFlag
+	writeFlags
+}
+
+func (*fillCmd) Help() string {
+	return `This books what is left of the request's time, for its owner and under its labels. A crew uses it to rebook what it has lost. If somebody fills the same request elsewhere, the later booking is rejected as filled.`
+}
+
+func (c *fillCmd) Run(ctx context.Context, h home) error {
+	return c.at(h, func(d *desk) (err error) {
+		if d.reading.Fills == nil { // a repeat would find that its first attempt has filled the request
+			if d.reading.Fills, err = c.book(ctx, d); err != nil {
+				return err
+			}
+		}
+		return c.submit(ctx, d, client.Write{Book: d.reading.Fills})
+	})
+}
+
+func (c *fillCmd) book(ctx context.Context, d *desk) (*client.Book, error) {
+	u, err := c.find(ctx, d)
+	if err != nil {
+		return nil, err
+	} else if len(c.Resources) > 0 && len(c.Resources) != len(u.Needs) {
+		return nil, invalidIf(fmt.Errorf("give a unit for each of the %d needs of %s, or none", len(u.Needs), u.Request))
+	}
+	book := &client.Book{Request: u.Request, Incident: u.Incident, Crew: u.Crew, Note: c.Note, Divert: c.Divert}
+	if c.Urgent = c.Urgent || u.Urgent; u.Owner != client.NameIn(d.file.Bearer) {
+		book.For = u.Owner
+	}
+	for i, n := range u.Needs {
+		if len(c.Resources) > 0 {
+			n.Resource, n.Else = c.Resources[i], nil
+		} else if like, err := c.searchFor(ctx, d, n); err != nil {
+			return nil, err
+		} else if like.Kind != "" {
+			n.Else = append(n.Else, like)
+		}
+		if n, ahead := stillToCome(n, d.reading.Now); ahead {
+			book.Needs = append(book.Needs, n)
+		}
+	}
+	return book, nil
+}
+
+func (c *fillCmd) find(ctx context.Context, d *desk) (client.Unfilled, error) {
+	all, err := client.Collect(d.Unfilled(ctx, client.UnfilledFilter{Incident: c.Incident}))
+	found := slices.DeleteFunc(all, func(u client.Unfilled) bool { return !fold.Same(u.Request, c.Request) && u.Booking != c.Request })
+	switch {
+	case err != nil:
+	case len(found) == 1:
+		return found[0], nil
+	case len(found) == 0:
+		err = exitError{exitNotFound, fmt.Errorf("this replica has no unfilled request %q; it may have been filled or withdrawn, or be over", c.Request)}
+	default:
+		err = invalidIf(fmt.Errorf("the incidents %q and %q both have a request %s; choose one with --incident", found[0].Incident, found[1].Incident, c.Request))
+	}
+	return client.Unfilled{}, err
+}
+
+// isUnfilled reports whether a cancel of an id would withdraw a request.
+func isUnfilled(ctx context.Context, d *desk, id string) bool {
+	all, _ := client.Collect(d.Unfilled(ctx, client.UnfilledFilter{}, client.Timeout(0))) // the caller then says that it knows of none
+	return slices.ContainsFunc(all, func(u client.Unfilled) bool { return u.Booking == id || u.Request == id })
+}

@@ -1,0 +1,34 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/replica"
+	"emberline/internal/session"
+)
+
+// History returns the first writes after a commit that made, changed or tried to change a booking.
+// One whose body has been truncated has only its result.
+func (n *Node) History(ctx context.Context, s *session.Session, id string, after bayou.CSN, limit int) (records []replica.Record, err error) {
+	var commits []uint64
+	err = n.whenCaughtUp(ctx, func(sv *replica.Service) (err error) {
+		commits, err = sv.HistoryOf(s, id)
+		return err
+	})
+	for _, c := range commits {
+		if err != nil || bayou.CSN(c) <= after || len(records) == limit {
+			continue
+		}
+		var one []replica.Record
+		if one, err = n.Log(ctx, s, bayou.CSN(c-1), 1, true); errors.Is(err, replica.ErrTruncated) {
+			one, err = n.Log(ctx, s, bayou.CSN(c-1), 1, false)
+		}
+		if len(one) == 1 && (one[0].Request == nil || one[0].Request.Op != booking.Seen) {
+			records = append(records, one[0])
+		}
+	}
+	return records, err
+}

@@ -1,0 +1,126 @@
+// @ts-check
+// The requests that got no unit. A dispatcher sees everybody's and a crew its own, each with what is free for it.
+/** @import { Nearby, Need, Unfilled } from 'api' */
+import { get } from './api.js';
+import { badge } from './badge.js';
+import { demanding, freeUnits } from './capable.js';
+import { ask } from './dialog.js';
+import { $, busy, button, excuse, fill, h, laterFocus, latest } from './dom.js';
+import { lookUp } from './fleet.js';
+import { book } from './form.js';
+import { meet } from './names.js';
+import { perform } from './notices.js';
+import { needWords, why } from './story.js';
+import { user } from './user.js';
+import { count, crewOf, distance, dotted, isOver, list, overlap, span, thisMinute } from './words.js';
+
+const PAGE = 20;
+const REACH_KM = 100;
+const FREE_SHOWN = 3;
+
+const form = $('#unfilled-form');
+let limit = PAGE;
+
+/**
+ * An Offer is what is left of a need, with a search for units like its first choice, the nearest free ones, and the one to book.
+ * @typedef {{ need: Need, search?: object, free: Nearby[], unit?: Nearby }} Offer
+ */
+
+/** @type {(need: Need, most: number) => Promise<Offer>} */
+async function offerFor(asked, most) {
+  const need = { ...asked, start: Date.parse(asked.start) < Date.now() ? thisMinute() : asked.start };
+  const first = need.else?.[0];
+  const like = need.resource ? lookUp(need.resource) : first && { ...first, ...first.near };
+  if (!like) return { need, free: [] };
+  const { kind, lat, lon, where, tags = [] } = like;
+  const within_km = Math.max(like.within_km ?? 0, REACH_KM);
+  const search = { kind, near: { lat, lon }, within_km, ...(where ? { tags, where } : demanding(tags)) };
+  return { need, search, free: await freeUnits({ kind, lat, lon, within_km, start: need.start, end: need.end }, tags, most) };
+}
+
+/** @type {(request: Unfilled) => Promise<Offer[]>} */
+async function offersFor({ needs }) {
+  const offers = await Promise.all(needs.filter((need) => !isOver(need)).map((need) => offerFor(need, FREE_SHOWN + needs.length)));
+  for (const offer of offers) offer.unit = offer.free.find(({ id }) => !offers.some((other) => other.unit?.id === id && overlap(other.need, offer.need)));
+  return offers;
+}
+
+async function load() {
+  const { incident, kind } = form.elements;
+  /** @type {{ requests: Unfilled[], next?: string }} */
+  const { requests, next } = await get('/v1/unfilled', { mine: !user.dispatches, incident: incident.value.trim(), kind: kind.value, limit });
+  return { requests, more: Boolean(next), offers: await Promise.all(requests.map(offersFor)) };
+}
+
+/** @type {(request: Unfilled) => { request: string, crew: string, incident: string, for?: string }} */
+const labelsOf = ({ request, crew, incident, owner }) => ({ request, crew, incident, for: owner === user.name ? undefined : owner });
+
+// Only the replica can judge a condition, so it chooses the unit for a need that has one.
+/** @type {(offer: Offer) => boolean} */
+const hasCondition = ({ need }) => !need.resource && Boolean(need.else?.[0].where);
+
+/** @type {(request: Unfilled, offers: Offer[]) => Promise<unknown>} */
+function fillRequest(request, offers) {
+  const needs = offers.map((offer) => ({ ...offer.need, resource: hasCondition(offer) ? undefined : offer.unit?.id, else: [offer.search] }));
+  return perform({ book: { needs, keep: true, ...labelsOf(request) } }, { urgent: request.urgent, about: `booking ${needWords(needs)}, for ${crewOf(request)}` });
+}
+
+/** @param {Unfilled} request */
+async function withdraw(request) {
+  const what = needWords(request.needs);
+  if (!await ask('Withdraw this request?', `${crewOf(request)} asked for ${what}. Dispatch will no longer see it.`, 'Yes, withdraw it', 'Keep it')) return;
+  await perform({ cancel: { booking: request.booking } }, { about: `withdrawing the request for ${what}` });
+}
+
+/** @param {Offer} offer */
+function needLines({ need, search, free }) {
+  const units = free.slice(0, FREE_SHOWN).map((unit) => `${unit.id} (${distance(unit.distance_km)})`);
+  return [
+    h('p', {}, h('strong', { class: 'unit' }, need.resource ?? `Any ${need.else?.[0].kind}`), ' ', span(need)),
+    units.length ? h('p', {}, `Free: ${list(units)}.`) : search && h('p', { class: 'problem' }, `Nothing as capable is free within ${REACH_KM} km.`),
+  ];
+}
+
+/** @type {(request: Unfilled, offers: Offer[]) => HTMLElement} */
+function card(request, offers) {
+  /** @type {(action: string, task: () => Promise<unknown>, look?: string) => (label: string) => HTMLElement} */
+  const action = (name, task, look) => (label) => button(label, busy(async () => {
+    const focus = laterFocus();
+    await task();
+    focus('#unfilled-title');
+  }), { class: look, 'data-key': `${request.booking} ${name}` });
+  const units = list([...new Set(offers.map((offer) => (hasCondition(offer) ? 'the nearest that suits' : offer.unit?.id)))].filter(Boolean));
+  const slots = offers.map(({ need, unit }) => ({ resource: unit?.id ?? need.resource, start: need.start, end: need.end }));
+  return h('li', { class: `card ${request.urgent ? 'alarm' : ''}` },
+    h('p', { class: 'row' }, request.urgent && h('strong', { class: 'problem' }, 'Urgent'),
+      h('strong', {}, dotted(crewOf(request), request.incident, !request.request.includes(':') && request.request)), request.state !== 'committed' && badge(request)),
+    offers.map(needLines),
+    h('p', { class: 'quiet' }, request.cause === 'diverted' ? 'It was diverted.' : why(request)),
+    h('div', { class: 'row' },
+      offers.length > 0 && offers.every(({ unit }) => unit) && action('fill', () => fillRequest(request, offers), 'primary')(`Fill with ${units}`),
+      button('Choose…', () => book(slots, labelsOf(request)), { 'data-key': `${request.booking} choose` }),
+      action('withdraw', () => withdraw(request))('Withdraw')));
+}
+
+/** @param {Awaited<ReturnType<typeof load>>} answer */
+function draw({ requests, more, offers }) {
+  const total = `${more ? 'More than ' : ''}${count(requests.length, 'request')} ${requests.length === 1 ? 'has' : 'have'} no unit.`;
+  meet(requests);
+  fill($('#unfilled-list'), JSON.stringify([requests, offers, more]),
+    h('p', { class: 'story' }, requests.length ? total : 'No request is waiting for a unit, as far as this machine knows.'),
+    h('ul', { class: 'cards' }, requests.map((request, i) => card(request, offers[i]))),
+    more && h('p', {}, button('Show later ones', showMore, { 'data-key': 'more' })));
+}
+
+export const refreshUnfilled = latest(load, draw, excuse($('#unfilled-list')));
+
+function showMore() {
+  limit += PAGE;
+  refreshUnfilled();
+}
+
+form.onchange = refreshUnfilled;
+form.onsubmit = (/** @type {Event} */ event) => {
+  event.preventDefault();
+  refreshUnfilled();
+};
