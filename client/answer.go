@@ -159,6 +159,7 @@ type Entry struct {
 	Site        string      `json:"site,omitzero" doc:"Where the write was accepted. Absent from /v1/results."`
 	AcceptedAt  time.Time   `json:"accepted_at,omitzero" doc:"When the write was accepted, by that replica's clock. Absent from /v1/results."`
 	CommittedAt time.Time   `json:"committed_at,omitzero" doc:"When it was committed. Absent from commits that an earlier release made."`
+	Urgent      bool        `json:"urgent,omitzero" doc:"This copy of a book or an amend was sent as urgent. Absent from /v1/results."`
 	After       []Position  `json:"after,omitempty" doc:"Only in a write that an earlier release accepted: the session's writes that were on their way."`
 	Lines       []Line      `json:"lines,omitempty" doc:"An edit's place among those of its session. In /v1/results only if the write took effect."`
 	AnswerOf    *Position   `json:"answer_of,omitzero" doc:"The copy whose answer this one shares. Absent from /v1/results."`

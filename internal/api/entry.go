@@ -28,6 +28,7 @@ func EntryOf(r *replica.Record, withBody bool) client.Entry {
 		return e
 	}
 	e.Write, e.By, e.Site = writeOf(r.ID, request), authorAsSent(request.By), cmp.Or(r.Site, request.Site)
+	e.Urgent = request.Pressing
 	e.AcceptedAt, e.Lines, e.Shown = timeOf(request.Accepted), linesAsSent(request.Lines), ShownAsSent(request, &request.Shown)
 	if first, own := &request.Shown, request.Answer(); own.Pending != first.Pending || own.Known != first.Known || !state.SameSlots(own.Slots, first.Slots) {
 		e.Answered = ShownAsSent(request, own)
@@ -116,7 +117,7 @@ func RequestOf(e client.Entry) (booking.Request, error) {
 	if p != nil {
 		return *r, p
 	}
-	if r.Site = e.Site; e.Shown != nil {
+	if r.Site, r.Pressing = e.Site, e.Urgent; e.Shown != nil {
 		if r.Shown = shownOf(e.Shown); len(r.Shown.Slots) > 0 && len(r.Needs) > 0 && !r.CouldFill(r.Shown.Slots) {
 			return *r, errors.New("was shown slots that its needs can't get")
 		}

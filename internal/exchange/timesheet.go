@@ -96,7 +96,7 @@ func (b *timedBooking) edit(e *client.Entry) {
 	}
 	// Its author has said what it wants now, and could not know of those losses.
 	b.losses = slices.DeleteFunc(b.losses, func(l loss) bool {
-		return l.mark == shownThenLost && l.by == e.By.Name && e.AcceptedAt.Before(l.heard) && e.Result.Outcome != client.Duplicate
+		return l.mark == shownThenLost && l.by == e.By.Name && !e.AcceptedAt.After(l.heard) && e.Result.Outcome != client.Duplicate
 	})
 	if lost := until(without(answer.Slots, b.Slots), e.CommittedAt); len(lost) > 0 {
 		b.losses = append(b.losses, loss{lost, shownThenLost, e.By.Name, e.CommittedAt})

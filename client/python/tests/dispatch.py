@@ -31,3 +31,8 @@ client.submit({"amend": {"booking": "d:2", "crew": "Engine 41"}})
 client.submit({"release": {"booking": "d:2", "at": "2028-01-01T09:00:00Z"}})
 booking = client.booking("d:2")
 print(booking["owner"], booking["crew"], booking["slots"][0]["end"])
+
+refused = client.submit({"book": {"request": "E-7", "needs": [{"resource": "T-2", "start": "2099-01-01T06:00:00Z", "end": "2099-01-01T18:00:00Z"}] * 2}}, wait="committed", timeout=60)
+print(*(request["request"] for request in client.unfilled(kind="tender")), len(list(client.history("d:2"))))
+feed = client.bookings_since(0)
+print(*(changed["id"] for changed in feed["bookings"]), feed["commit"] - refused.get("commit", 0))

@@ -22,3 +22,11 @@ await client.submit({ amend: { booking: "d:2", crew: "Engine 41" } });
 await client.submit({ release: { booking: "d:2", at: "2028-01-01T09:00:00Z" } });
 const { owner, crew, slots } = await client.booking("d:2");
 console.log(owner, crew, slots[0].end);
+
+const need = { resource: "T-2", start: "2099-01-01T06:00:00Z", end: "2099-01-01T18:00:00Z" };
+const refused = await client.submit({ book: { request: "E-7", needs: [need, need] } }, { wait: "committed", timeoutMs: 60_000 });
+const history = [];
+for await (const entry of client.history("d:2")) history.push(entry);
+for await (const { request } of client.unfilled({ kind: "tender" })) console.log(request, history.length);
+const feed = await client.bookingsSince(0);
+console.log(feed.bookings.map(({ id }) => id).join(" "), feed.commit - refused.commit!);

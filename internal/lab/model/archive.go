@@ -20,7 +20,8 @@ func (m *Model) isLate(w *client.Write) bool {
 	case w.Amend != nil:
 		return slices.ContainsFunc(w.Amend.Needs, startsEarlier) || m.isArchived(m.record(w.Amend.Booking))
 	case w.Cancel != nil, w.Release != nil:
-		return m.isArchived(m.record(targetOf(w)))
+		b := m.record(targetOf(w))
+		return m.isArchived(b) && (w.Cancel == nil || b.status != diverted)
 	case w.OutOfService != nil:
 		return minuteOf(w.OutOfService.End) <= m.open
 	case w.PutHold != nil:

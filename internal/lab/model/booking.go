@@ -33,7 +33,7 @@ type labels struct{ owner, crew, incident, note string }
 
 // A booking is what a book and the edits of it have left.
 type booking struct {
-	id string
+	id, request string
 	labels
 	status  status
 	version string // empty if the book was rejected
@@ -95,6 +95,9 @@ func ownerNamedIn(e *client.Entry) string {
 }
 
 func (m *Model) book(e *client.Entry, own *record, choose chooser) verdict {
+	if op := e.Write.Book; m.isFilled(&booking{id: own.id, request: op.Request}, op.Incident) {
+		return rejected(client.Filled)
+	}
 	m.ask(e)
 	aside := m.setAside(e.Write.Book.Divert)
 	granted := choose(m.ways(e, e.Write.Book.Needs, nil))
@@ -109,7 +112,7 @@ func (m *Model) book(e *client.Entry, own *record, choose chooser) verdict {
 // conclude takes the verdict on a record's book.
 func (b *record) conclude(e *client.Entry, v verdict) {
 	op := e.Write.Book
-	b.labels = labels{ownerNamedIn(e), op.Crew, op.Incident, op.Note}
+	b.labels, b.request = labels{ownerNamedIn(e), op.Crew, op.Incident, op.Note}, op.Request
 	switch {
 	case v.outcome == client.Booked:
 		b.status, b.version = active, b.id
@@ -149,6 +152,8 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 		return rejected(client.Superseded)
 	case m.changed(cmp.Or(b.version, b.id), op.IfVersion, by):
 		return rejected(client.Changed)
+	case sets&incidentPart != 0 && m.isFilled(&b.booking, *op.Incident), sets&incidentPart == 0 && m.isFilled(&b.booking, b.incident):
+		return rejected(client.Filled)
 	}
 	if sets&slotsPart != 0 {
 		m.ask(e)
@@ -209,7 +214,7 @@ func (m *Model) regains(e *client.Entry, by client.Author, b *record) []slot {
 	}
 	m.ask(e)
 	for i, s := range m.asker.shown {
-		if !m.passes(s, m.asker.shown[:i]) {
+		if !m.passes(s, m.asker.shown[:i]) || m.isFilled(&b.booking, b.incident) {
 			return nil
 		}
 	}

@@ -122,6 +122,7 @@ func (m *Model) displace(e *client.Entry, aside map[string][]slot, granted []slo
 			}
 		}
 		if inTheWay {
+			m.wantDiverted(b, without(slots, before(slots, cut)))
 			slots = before(slots, cut)
 			m.touch(b, e.Write.ID, diverted)
 		}
@@ -158,6 +159,7 @@ func (m *Model) breaches(e *client.Entry) (causes []client.Cause) {
 	edited := booking.cancelled || booking.cancelledBy != nil || booking.status == cancelled || booking.status == diverted
 	edited = edited || e.Write.Amend != nil && by.Rights == crewRights && booking.owner != by.Name
 	add(client.BreachEdited, edited || m.changed(booking.version, ifVersion, by) || m.overtaken(subject{by.Name, ofBooking, booking.id}, e, slotsPart) != 0)
+	add(client.Filled, e.Result.Cause == client.Filled) // which is judged by itself
 	add(client.BreachRetried, own.write != nil || m.isForeign(e))
 
 	h := m.holds[e.Shown.CoveredBy]

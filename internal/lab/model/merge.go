@@ -95,9 +95,9 @@ func (m *Model) wouldGetItsWay(e *client.Entry) bool {
 	m.ask(e)
 	b, needs := m.record(targetOf(e.Write)), []client.Need(nil)
 	switch op := e.Write; {
-	case op.Book != nil:
+	case op.Book != nil && !m.isFilled(&booking{id: op.ID, request: op.Book.Request}, op.Book.Incident):
 		needs = op.Book.Needs
-	case op.Amend != nil && b.status == active && op.Amend.IfVersion == "":
+	case op.Amend != nil && b.status == active && op.Amend.IfVersion == "" && (op.Amend.Incident == nil || !m.isFilled(&b.booking, *op.Amend.Incident)):
 		needs = op.Amend.Needs
 		defer m.claim(b, m.release(b))
 	}

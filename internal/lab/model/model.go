@@ -32,6 +32,11 @@ type Model struct {
 	holds     map[string]*hold
 	downtimes map[string][]downtime // by resource
 	withdrawn map[string]uint64     // by resource: the commit that last took it out of service altogether
+	sighted   map[string]int64      // by resource: the latest at of a move
+
+	numbered  map[string][]*record // the books that have given each request number
+	wants     map[request][]want
+	wantCount int
 
 	open     minute // the time before has been archived
 	archived uint64 // by this commit
@@ -71,6 +76,9 @@ func New() *Model {
 		holds:     map[string]*hold{},
 		downtimes: map[string][]downtime{},
 		withdrawn: map[string]uint64{},
+		sighted:   map[string]int64{},
+		numbered:  map[string][]*record{},
+		wants:     map[request][]want{},
 	}
 }
 
@@ -130,7 +138,7 @@ func (v verdict) explains(cause client.Cause) bool {
 	switch cause {
 	case "":
 		return true
-	case client.Changed, client.Superseded, client.NotArrived, client.Archived:
+	case client.Changed, client.Superseded, client.NotArrived, client.Archived, client.Filled:
 		return slices.Contains(v.causes, cause)
 	}
 	return v.causes == nil || slices.Contains(v.causes, cause)
@@ -188,8 +196,11 @@ func (m *Model) execute(e *client.Entry, choose chooser) verdict {
 	own.write, own.author, own.commit, own.site = w, by.Name, m.commit, e.Site
 	own.noSlots = v.outcome == client.Rejected && len(v.causes) > 0 && (slices.Contains(slotCauses, v.causes[0]) || v.causes[0] == unknownBooking)
 	if w.Book != nil {
-		own.conclude(e, v)
+		if own.conclude(e, v); own.request != "" {
+			m.numbered[m.numberOf(&own.booking)] = append(m.numbered[m.numberOf(&own.booking)], own)
+		}
 	}
+	m.noteWant(e, v)
 	return v
 }
 

@@ -45,9 +45,11 @@ func (m *Model) move(e *client.Entry) verdict {
 		return rejected()
 	}
 	about := subject{authorOf(e).Name, ofResource, r.ID}
-	if m.overtaken(about, e, positionPart) != 0 {
+	sighted := min(op.At.Unix(), e.CommittedAt.Unix())
+	if m.overtaken(about, e, positionPart) != 0 || !op.At.IsZero() && sighted < m.sighted[r.ID] {
 		return rejected(client.Superseded)
 	}
+	m.sighted[r.ID] = max(m.sighted[r.ID], sighted)
 	moved := *r
 	moved.Lat, moved.Lon = op.Lat, op.Lon
 	m.fleet.put(moved)

@@ -119,7 +119,7 @@ func (r *requests) changeAgain(id string, earlier authored) sent {
 	if resource := earlier.resource(); resource == "" {
 		r.edit(w, targetOf(earlier.Write), pick(r.chance, "", earlier.ID), hoursContested)
 	} else if to := r.place(resource, !r.oneIn(4)); r.movers && r.oneIn(2) {
-		w.Move = &client.Move{Resource: resource, Lat: to.Lat, Lon: to.Lon}
+		w.Move = &client.Move{Resource: resource, Lat: to.Lat, Lon: to.Lon, At: r.sighting()}
 	} else {
 		w.PutResource = to
 	}

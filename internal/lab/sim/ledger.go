@@ -346,7 +346,7 @@ func (l *ledger) enter(e entry) error {
 		return fmt.Errorf("%w; it was committed at %d%s", err, state.MinuteOf(e.at), l.storyOf(cmp.Or(targetOf(sent.Write), sent.resource(), e.ID)))
 	}
 	l.count(&e, sent, before)
-	errs := []error{l.checkRows(&e, sent), l.checkDeclined(&e), l.checkCover(&e, result.Site()), l.noteSeason()}
+	errs := []error{l.checkRows(&e, sent), l.checkDeclined(&e), l.checkCover(&e, result.Site()), l.noteSeason(), l.checkUnfilled()}
 	if after := l.snapshot(sent); l.first[e.ID] == e.commit {
 		if !l.stolen[e.Stream] && e.outcome != state.Rejected {
 			errs = append(errs, l.requests.lastWords.take(sent, e.accepted, before, after))
@@ -362,15 +362,17 @@ func (l *ledger) enter(e entry) error {
 func (l *ledger) count(e *entry, w authored, before snapshot) {
 	r, booked := requestOf(e.Write), e.outcome == state.Booked
 	for what, met := range map[string]bool{
-		"changes superseded":               e.cause == state.CauseSuperseded,
-		"refusals that stood":              r.Shown.Stands && e.outcome == state.Rejected,
-		"needs with no time left":          e.cause == state.CausePast,
-		"amends that kept past time":       booked && len(r.Needs) > 0 && len(e.slots) > len(r.Needs),
-		"amends that outlived their books": booked && w.Amend != nil && before.booking.ID == "",
-		"versions of a failed amend":       booked && r.IfVersion != "" && r.IfVersion != cmp.Or(before.booking.Version, r.Booking),
-		"bookings handed over":             booked && w.Amend != nil && r.For != "",
-		"releases that left time":          w.Release != nil && len(e.slots) > 0,
-		"express copies declined":          e.outcome == state.Declined,
+		"changes superseded":                e.cause == state.CauseSuperseded,
+		"refusals that stood":               r.Shown.Stands && e.outcome == state.Rejected,
+		"needs with no time left":           e.cause == state.CausePast,
+		"amends that kept past time":        booked && len(r.Needs) > 0 && len(e.slots) > len(r.Needs),
+		"amends that outlived their books":  booked && w.Amend != nil && before.booking.ID == "",
+		"versions of a failed amend":        booked && r.IfVersion != "" && r.IfVersion != cmp.Or(before.booking.Version, r.Booking),
+		"bookings handed over":              booked && w.Amend != nil && r.For != "",
+		"releases that left time":           w.Release != nil && len(e.slots) > 0,
+		"requests that were filled already": e.cause == state.CauseFilled,
+		"moves superseded":                  w.Move != nil && e.cause == state.CauseSuperseded,
+		"express copies declined":           e.outcome == state.Declined,
 	} {
 		if met {
 			l.tally[what]++

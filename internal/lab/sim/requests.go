@@ -77,7 +77,7 @@ func (r *requests) draw(id string, hours int) sent {
 		r.edit(w, id, pick(r.chance, "", "", id), hours)
 	default:
 		w.Book = &client.Book{Needs: r.needs(hours), Crew: r.label(), Keep: pick(r.chance, nil, new(true)), Note: pick(r.chance, "", "", "by the ford")}
-		if r.oneIn(6) {
+		if r.number(w.Book); r.oneIn(6) {
 			w.Book.For = pick(r.chance, r.crews...)
 		}
 	}

@@ -15,7 +15,7 @@ import (
 func (e *entry) forModel(sent authored, result *state.Result) client.Entry {
 	request := requestOf(e.Write)
 	out := client.Entry{
-		Commit: uint64(e.commit), Position: positionOf(e.Name), Write: sent.Write, By: &sent.by, Site: request.Site,
+		Commit: uint64(e.commit), Position: positionOf(e.Name), Write: sent.Write, By: &sent.by, Site: request.Site, Urgent: request.Pressing || request.Urgent,
 		AcceptedAt: time.Unix(int64(request.Accepted), 0), CommittedAt: time.Unix(int64(result.At), 0),
 		Shown: api.ShownAsSent(request, &request.Shown), Answered: api.ShownAsSent(request, request.Answer()),
 		Result: client.Result{

@@ -146,6 +146,7 @@ func (w *world) settle() time.Duration {
 	}
 	if w.checkBatches(); w.err == nil {
 		w.checkSeasons()
+		w.checkRecord()
 		whole := slices.DeleteFunc(w.honest(), func(m *machine) bool { return m.process.floor() != 0 })
 		pick(w.chance, whole...).process.checkAgainstModel()
 	}

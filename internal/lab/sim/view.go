@@ -61,6 +61,7 @@ func (p *process) checkTentative() {
 	} else if p.floor() != 0 {
 		p.checkAgainstWholeLog()
 	}
+	p.checkRequests(view.Tentative(), r.Reader)
 	if p.checkChanges(view.Tentative(), r.Reader); view.Tentative().Sum() != r.Sum() {
 		p.violate("view", "shows a state that is not commit %d and its %d tentative writes", at, view.Len())
 	}

@@ -132,7 +132,7 @@ export function storyOf(change) {
     onlyWorked && 'You have nothing from now on. The hours that you have worked stay on the record.',
     !gained && !onlyWorked && now.length && !change.out_of_service && `You still have ${was.length && !gone.length ? named(now, was) : slotsWords(now)}.`,
     gained && gone.length < was.length && 'The rest stays as it was.',
-    !now.length && (kind === 'archived' ? 'It holds nothing since the archived time.' : 'You have nothing in its place.'),
+    !now.length && change.cause !== 'filled' && (kind === 'archived' ? 'It holds nothing since the archived time.' : 'You have nothing in its place.'),
     change.out_of_service && `${broken.length ? named(broken, now) : 'A unit of this booking'} ${broken.length > 1 ? 'are' : 'is'} out of service.`,
     kind === 'archived' && 'Once acknowledged, this stays listed until the office has heard of that.');
 }

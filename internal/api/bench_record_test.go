@@ -1,0 +1,62 @@
+package api
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"emberline/client"
+)
+
+var benchBookings = flag.Int("bookings", 2_000_000, "how many bookings BenchmarkDispatchLists makes")
+
+// BenchmarkDispatchLists times whole pages through HTTP, at a voter where one book in ten was refused and one booking in three has been edited.
+// The first-ms of a list includes building its index.
+func BenchmarkDispatchLists(b *testing.B) {
+	const fleet = 4900
+	s, ctx, rng := newVoter(b), b.Context(), rand.New(rand.NewPCG(39, 1))
+	idOf := func(n int) string { return fmt.Sprintf("tablet-%d:%d", n%500, n/500) }
+	var writes []client.Write
+	for n := range fleet {
+		writes = append(writes, put(fmt.Sprint("T-", n), 44))
+	}
+	writes[7].PutResource.Kind = "dozer"
+	for n := range *benchBookings {
+		w := book(idOf(n), fmt.Sprint("T-", n%fleet), 2*(n/fleet), 2*(n/fleet)+2)
+		w.Book.Incident, w.Book.Note = fmt.Sprint("Fire ", n%200), "by the ford"
+		switch writes = append(writes, w); {
+		case n%10 == 0:
+			writes = append(writes, client.Write{ID: fmt.Sprint("late:", n/10), Book: w.Book})
+		case n%3 == 0:
+			earlier := n - rng.IntN(min(n, 200_000))
+			writes = append(writes, client.Write{Release: &client.Release{Booking: idOf(earlier), At: hour(2*(earlier/fleet) + 1)}})
+		}
+		if len(writes) >= client.BatchMax-1 || n == *benchBookings-1 {
+			must(s.SubmitBatch(ctx, writes, final))
+			writes = writes[:0]
+		}
+	}
+	for _, c := range []struct {
+		name string
+		path func() string
+	}{
+		{"unfilled", func() string { return "unfilled" }},
+		{"unfilled of an incident", func() string { return "unfilled?incident=fire+10" }},
+		{"unfilled of a rare kind", func() string { return "unfilled?kind=dozer" }},
+		{"unfilled of nobody", func() string { return "unfilled?owner=nobody" }},
+		{"history", func() string { return "bookings/" + idOf(rng.IntN(*benchBookings)) + "/history" }},
+		{"feed", func() string { return fmt.Sprint("bookings?since=", rng.IntN(*benchBookings)) }},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			began := time.Now()
+			s.raw("GET /v1/"+c.path(), "").want(b, 200, "")
+			first := time.Since(began)
+			for b.Loop() {
+				s.raw("GET /v1/"+c.path(), "").want(b, 200, "")
+			}
+			b.ReportMetric(float64(first.Milliseconds()), "first-ms")
+		})
+	}
+}

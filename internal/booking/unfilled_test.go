@@ -1,0 +1,202 @@
+package booking
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"emberline/internal/state"
+)
+
+func (r Request) numbered(request string) Request { r.Number, r.Incident = request, "Cedar"; return r }
+
+func (r Request) byDispatchFor(owner state.Author) Request {
+	r.By, r.For = dispatcher, owner.Name
+	return r
+}
+
+func ending(id string, by state.Author) Request { return Request{Op: Cancel, Booking: id, By: by} }
+
+func unfilledIn(r state.Reader, f state.UnfilledFilter, now state.Minute, pageSize int) (list []string) {
+	for after := new(state.Cursor); after != nil; {
+		var page []state.Unfilled
+		page, after = r.Unfilled(f, now, *after, pageSize)
+		for _, u := range page {
+			list = append(list, fmt.Sprintf("%s %s %s %v", u.Request, u.Owner, spell(u.Asked), u.Cause))
+		}
+	}
+	return list
+}
+
+func (f *fire) unfilled(want ...string) {
+	f.Helper()
+	equal(f.T, "the unfilled requests", unfilledIn(f.Tables, state.UnfilledFilter{}, f.now, 2), want)
+}
+
+// forget archives the time before a minute, and goes on from the base.
+func (f *fire) forget(before state.Minute) {
+	f.do(fmt.Sprint("archive:", before), Request{Op: Archive, Before: before, By: state.Author{Name: "root", Rights: state.Admin}}, "applied")
+	var rows []string
+	for _, row := range f.Detach().Condense() {
+		rows = append(rows, string(row))
+	}
+	var err error
+	f.Tables, err = state.LoadBase(slices.Values(rows), state.Shelving{})
+	must(f, err)
+}
+
+func TestOneRequestGetsOneUnit(t *testing.T) {
+	fireStories(t, map[string]func(f *fire){
+		"in any spelling, but only within its incident": func(f *fire) {
+			f.do("a:1", wants("A60-120").numbered("E-7"), "booked A60-120")
+			f.do("a:2", wants("B60-120").numbered("e\u20117 ").with(func(r *Request) { r.Incident = "CEDAR" }), "rejected filled")
+			f.do("a:3", wants("B60-120").numbered("E-7").with(func(r *Request) { r.Incident = "Pine" }), "booked B60-120")
+			toCedar := Request{Op: Amend, Booking: "a:3", By: ana, Sets: IncidentPart, Incident: "Cedar"}
+			f.do("a:4", toCedar, "rejected filled")
+			f.do("a:5", ending("a:1", ana), "applied")
+			f.do("a:6", toCedar, "booked B60-120")
+			f.do("a:7", wants("A60-120").numbered("E-7"), "rejected filled")
+		},
+		"radioed in under its id": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:1", wants("AB60-120").numbered(""), "booked A60-120")
+			f.do("hq:1", wants("A60-120").numbered("a:1").byDispatchFor(ana), "booked A60-120")
+			camp.returns("rejected filled")
+			f.tells(ana, "a:1 lost A60-120> filled", "hq:1 gained >A60-120 assigned")
+			f.unfilled()
+			f.do("hq:2", ending("hq:1", dispatcher), "applied")
+			f.unfilled("a:1 ana A60-120 filled")
+		},
+		"rebooked although it stood": func(f *fire) {
+			f.do("a:1", wants("A60-120").numbered(""), "booked A60-120")
+			f.do("a:2", wants("B60-120").numbered("a:1"), "rejected filled")
+			f.do("a:3", ending("a:1", ana), "applied")
+			f.unfilled()
+		},
+		"no edit revives what has been filled": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:1", wants("A60-120").numbered("E-7"), "booked A60-120")
+			camp.send("a:2", wants("B60-120").of("a:1"), "booked B60-120")
+			camp.send("a:3", Request{Op: Release, Booking: "a:1", At: 90, By: ana}, "applied B60-90")
+			edits := camp.waiting[1:]
+			f.do("b:1", wants("A60-120").from(ben), "booked A60-120")
+			camp.waiting = camp.waiting[:1]
+			camp.returns("rejected held")
+			f.do("hq:1", wants("C60-120").numbered("E-7").byDispatchFor(ana), "booked C60-120")
+			camp.waiting = edits
+			camp.returns("rejected filled", "applied")
+		},
+		"after an archive, unless the booking lies in it": func(f *fire) {
+			f.do("a:1", wants("A60-120").numbered("E-7"), "booked A60-120")
+			f.do("a:2", wants("A200-300").numbered("E-8"), "booked A200-300")
+			f.forget(150)
+			f.do("a:3", wants("B200-300").numbered("E-7"), "booked B200-300")
+			f.do("a:4", wants("C200-300").numbered("E-8"), "rejected filled")
+		},
+	})
+}
+
+func TestUnfilledRequestsAreListed(t *testing.T) {
+	fireStories(t, map[string]func(f *fire){
+		"refused, lost and diverted, until they are over": func(f *fire) {
+			camp := f.leave("camp")
+			f.do("b:1", wants("A10-400").from(ben), "booked A10-400")
+			f.do("a:1", wants("A100-200"), "rejected held")
+			f.do("a:2", wants("A300-400").with(func(r *Request) { r.Pressing = true }), "rejected held")
+			camp.send("a:3", wants("A60-120"), "booked A60-120")
+			camp.send("a:4", wants("A70-80"), "rejected held")
+			equal(f.T, "the camp's list", unfilledIn(camp.view, state.UnfilledFilter{}, 0, 9), []string{"a:4 ana A70-80 held"})
+			camp.send("a:5", ending("a:4", ana), "applied")
+			equal(f.T, "the camp's list", unfilledIn(camp.view, state.UnfilledFilter{}, 0, 9), nil)
+			camp.send("a:6", wants("A65-130").of("a:3"), "booked A65-130")
+			camp.returns("rejected held", "rejected held", "applied", "rejected held")
+			f.now = 50
+			f.do("hq:1", wants("A90-95").from(dispatcher).with(func(r *Request) { r.Divert = []string{"b:1"} }), "booked A90-95")
+			f.unfilled("a:2 ana A300-400 held", "b:1 ben A50-400 diverted", "a:3 ana A65-130 held", "a:1 ana A100-200 held")
+			f.now = 130
+			f.unfilled("a:2 ana A300-400 held", "b:1 ben A50-400 diverted", "a:1 ana A100-200 held")
+			f.forget(120)
+			f.unfilled("a:2 ana A300-400 held", "b:1 ben A50-400 diverted", "a:1 ana A100-200 held")
+			f.do("a:7", ending("a:1", ana), "applied")
+			f.do("b:2", ending("b:1", ben), "applied")
+			f.unfilled("a:2 ana A300-400 held")
+		},
+		"once, and only its owner or dispatch withdraws it": func(f *fire) {
+			f.do("b:1", wants("A10-400").from(ben), "booked A10-400")
+			f.do("a:1", wants("A60-120").numbered("E-7"), "rejected held")
+			f.do("hq:1", wants("A70-120").numbered("e-7").byDispatchFor(ana), "rejected held")
+			f.do("b:2", wants("A80-120").numbered("E-7").from(ben), "rejected held")
+			f.do("b:3", ending("b:2", ben), "applied")
+			f.do("b:4", ending("a:1", ben), "applied")
+			f.unfilled("E-7 ana A60-120 held")
+			f.do("hq:2", ending("a:1", dispatcher), "applied")
+			f.unfilled()
+			f.do("a:2", wants("A90-120").numbered("E-7"), "rejected held")
+			f.unfilled("E-7 ana A90-120 held")
+			f.do("a:3", wants("B90-120").numbered("E-7"), "booked B90-120")
+			f.do("a:4", ending("a:3", ana), "applied")
+			f.unfilled()
+		},
+	})
+}
+
+// Tables that shelve eagerly have nearly all their wants in the index, and an overlay has none of its own there.
+func TestTheIndexOfWantsChangesNoList(t *testing.T) {
+	rng, indexed, plain := rand.New(rand.NewPCG(39, 2)), newPrimary(), state.New().Overlay()
+	indexed.SetShelving(state.Shelving{Eager: true})
+	var fork *state.Tables
+	var forked []string
+	for i := range 3000 {
+		unit, start, earlier := oneOf(rng, "A", "B", "C", "D"), 10*(1+rng.IntN(40)), fmt.Sprint("w-", rng.IntN(i+1))
+		r := wants(fmt.Sprintf("%s%d-%d", unit, start, start+50))
+		r.Incident, r.Number, r.Pressing = oneOf(rng, "", "Cedar", "cedar"), oneOf(rng, "", "", earlier, fmt.Sprint("E-", rng.IntN(99))), rng.IntN(9) == 0
+		if rng.IntN(60) == 0 {
+			r = Request{Op: Put, By: dispatcher, Resource: state.Resource{ID: unit, Kind: oneOf(rng, "tender", "Dozer"), InService: true}}
+		} else if r.By = oneOf(rng, ana, ben); rng.IntN(4) == 0 {
+			r = ending(earlier, r.By)
+		}
+		e, _ := indexed.commit(t, indexed.accept(fmt.Sprint("w-", i), r))
+		if plain.Apply(uint64(e.Stream), e.Seq, e.ID, e.result); i%97 != 0 {
+			continue
+		}
+		now, all := state.Minute(rng.IntN(300)), unfilledIn(plain, state.UnfilledFilter{}, 0, 1<<20)
+		for _, f := range []state.UnfilledFilter{{}, {Kind: "dozer"}, {Labels: state.Labels{Owner: "ben"}}, {Labels: state.Labels{Incident: "CEDAR"}, Kind: "tender"}} {
+			equal(t, fmt.Sprint(f), unfilledIn(indexed.Tables, f, now, 1+rng.IntN(300)), unfilledIn(plain, f, now, 1<<20))
+		}
+		equal(t, "others in ben's list", slices.ContainsFunc(unfilledIn(plain, state.UnfilledFilter{Labels: state.Labels{Owner: "ben"}}, 0, 99), func(s string) bool { return strings.Contains(s, "ana") }), false)
+		if fork != nil {
+			equal(t, "an older fork's list", unfilledIn(fork, state.UnfilledFilter{}, 0, 500), forked)
+		}
+		fork, forked = indexed.Fork(), all
+	}
+	equal(t, "a long list", len(forked) > 500, true)
+}
+
+func TestALaterSightingStands(t *testing.T) {
+	f := newFire(t)
+	seen := func(minute uint32) Request {
+		return Request{Op: Move, By: dispatcher, Resource: state.Resource{ID: "A", At: state.Point{Lat: int32(minute)}}, Sighted: 60 * minute}
+	}
+	camp := f.leave("camp")
+	f.now = 20
+	camp.send("camp-1", seen(10), "applied")
+	f.do("hq-1", seen(9999), "applied") // which counts as minute 20
+	f.forget(5)
+	f.now = 30
+	camp.send("camp-2", seen(21), "applied")
+	camp.returns("rejected superseded", "applied")
+	f.do("hq-2", seen(0), "applied")
+}
+
+func TestEveryEditNamesItsBookingAndIsInItsHistory(t *testing.T) {
+	f := newFire(t)
+	first := f.Head() + 1
+	equal(t, "the booking", f.write(t, "a:2", wants("B60-120").of("a:1")).Booking(), "a:1")
+	f.do("a:1", wants("A60-120"), "booked A60-120")
+	f.do("a:3", wants("B60-120"), "booked B60-120")
+	f.do("b:1", ending("a:1", ben), "rejected not_owner")
+	f.do("hq:1", wants("A90-95").from(dispatcher).with(func(r *Request) { r.Divert = []string{"a:1"} }), "booked A90-95")
+	equal(t, "the history", f.History("a:1"), []uint64{first, first + 1, first + 3, first + 4})
+}

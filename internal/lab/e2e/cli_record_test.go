@@ -1,0 +1,53 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"emberline/internal/lab/cluster"
+	"emberline/internal/trust"
+)
+
+func TestDispatchFillsWhatACampCouldNotGet(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	dispatch, engine := l.as("hq", trust.Dispatcher, "voter-1"), l.as("e41", trust.Crew, campServer)
+	dispatch.expect("book T-14"+thatDay+"--id hq:1 --wait", 0)
+	l.settle()
+	engine.expect("book T-14"+thatDay+"--id e41:1 --wait", 3)
+	engine.expect("book T-14"+thatDay+"--id e41:2 --incident Cedar --request E-7 --urgent --wait", 3)
+	dispatch.expect("unfilled", 0, `E-7 +Cedar +T-14 .* T-22 \(.*URGENT, held +final +e41 +e41:2\ne41:1 `)
+	engine.expect("cancel e41:1 --wait", 0)
+	dispatch.expect("fill e41:1", 5, "no unfilled request")
+
+	l.must(l.Cut("camp-1"))
+	engine.expect("fill e-7 --id e41:3", 0, "booked T-22")
+	engine.expect("unfilled --mine", 0, "No unfilled")
+	for range 2 {
+		dispatch.expect("fill E-7 --id hq:2 --note radioed --wait", 0, "booked T-22")
+	}
+	l.must(l.Heal("camp-1"))
+	engine.expect("show e41:3 --wait", 3, "filled by")
+	engine.expect("show hq:2", 0, `Request +E-7\n.*\nOwner +e41`)
+
+	dispatch.expect("amend hq:2 T-14"+thatDay+"--note closer --wait", 3)
+	dispatch.expect("history hq:2", 0, `hq:2 +book T-14 .* for e41 +booked T-22 .*radioed\n.*amend T-14 .*rejected.*closer\n$`)
+	engine.expect("history hq:2", 5, "only a voter keeps", "office server")
+	dispatch.expect("move T-14 T-22 --wait", 0)
+	l.user(campServer).expect("move T-14 44,-121 --id late:1 --wait --at "+time.Now().UTC().Add(-time.Hour).Format("15:04"), 3, "a later report")
+}
+
+func TestHoursMarkWhatADarkCampMayHaveWorked(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	dispatch, engine := l.as("hq", trust.Dispatcher, "voter-1"), l.as("e41", trust.Crew, campServer)
+	start := " " + time.Now().UTC().Add(-9*time.Hour).Format("2006-01-02T15:04")
+	l.settle()
+	l.must(l.Cut("camp-1"))
+	engine.expect("book T-14"+start+"+4h --incident Cedar --id e41:1", 0)
+	engine.expect("book T-22"+start+"+2h --incident cedar --id e41:2", 0)
+	engine.expect("cancel e41:2 --force", 0)
+	dispatch.expect("book T-14 T-22"+start+"+90m --incident Pine --id hq:1 --wait", 0)
+	l.must(l.Heal("camp-1"))
+	l.settle()
+	dispatch.expect("export --format hours", 0, `total_lost_hours\nCedar,,e41:1,T-14,,e41,.*,,4.00,shown_then_lost,,\nCedar,+total,0.00,4.00\n.*,1.50,,,,\n.*\nPine,+total,3.00,0.00\n$`)
+	engine.expect("export --format hours", 5, "office server")
+}
