@@ -18,7 +18,7 @@ var (
 func TestEveryLinkInTheDocumentsLeadsSomewhere(t *testing.T) {
 	pages, anchors := map[string]string{}, map[string]bool{}
 	err := fs.WalkDir(os.DirFS("."), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.IsDir() && name != "." && (entry.Name()[0] == '.' || entry.Name() == "node_modules" || name == "bin") {
+		if err == nil && entry.IsDir() && name != "." && (entry.Name()[0] == '.' || entry.Name() == "node_modules" || name == "bin" || name == "run") {
 			return fs.SkipDir
 		} else if err != nil || path.Ext(name) != ".md" {
 			return err

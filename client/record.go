@@ -22,8 +22,46 @@ func (c *Client) BookingsSince(ctx context.Context, commit uint64, opts ...Optio
 	return call[BookingsPage](ctx, c, r)
 }
 
-// Parts returns the entry itself, or for a plan one entry for each of its steps.
-func (e *Entry) Parts() []Entry { return []Entry{*e} }
+// Parts returns the entry itself, or for a plan one entry for each step of any alternative.
+func (e *Entry) Parts() (parts []Entry) {
+	if e.Write == nil || e.Write.Plan == nil {
+		return []Entry{*e}
+	}
+	answer := func(plan *Shown) *Shown {
+		if plan == nil || len(parts) >= len(plan.Steps) {
+			return nil
+		}
+		return &plan.Steps[len(parts)]
+	}
+	for _, alternative := range e.Write.Plan {
+		for _, step := range alternative.Do {
+			part, w := *e, step.Write()
+			w.Note = e.Write.Note
+			part.Write, part.Shown, part.Answered, part.Result = &w, answer(e.Shown), answer(e.Answered), e.resultOf(step)
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
+
+// resultOf returns the result of a step. If the plan has not taken effect, the step shares its fate.
+func (e *Entry) resultOf(s Step) Result {
+	r := e.Result
+	if i := slices.IndexFunc(r.Steps, func(step Result) bool { return step.ID == s.ID }); i >= 0 {
+		return r.Steps[i]
+	} else if r.Outcome == Applied {
+		r = Result{State: r.State, Commit: r.Commit, Outcome: Rejected, Cause: NotChosen, Reason: "another alternative of its plan took effect"}
+	}
+	switch r.ID = s.ID; {
+	case s.Amend != nil:
+		r.Booking = s.Amend.Booking
+	case s.Cancel != nil:
+		r.Booking = s.Cancel.Booking
+	case s.Release != nil:
+		r.Booking = s.Release.Booking
+	}
+	return r
+}
 
 // Names reports whether the entry's write makes, edits or may divert a booking.
 func (e *Entry) Names(booking string) bool {

@@ -14,7 +14,7 @@ type Unfilled struct {
 	Incident string `json:"incident"`
 	Owner    string `json:"owner"`
 	Crew     string `json:"crew"`
-	Needs    []Need `json:"needs" doc:"What it asked for, or the slots that a divert took. Fallbacks are left out if there are many; the booking's history has them."`
+	Needs    []Need `json:"needs" doc:"The first choice of each need, or the slots that a divert took. The booking's history has the fallbacks."`
 	Urgent   bool   `json:"urgent" doc:"It was sent as urgent."`
 	Cause    Cause  `json:"cause" doc:"The cause of its rejection, or diverted."`
 	Booking  string `json:"booking" doc:"The id of the book. A cancel of that withdraws the request."`

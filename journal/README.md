@@ -142,6 +142,8 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [changes](changes.md): keeping what each owner knows in the replicated state, so that any device can be told.
 - [lists](lists.md): a page among two million bookings, and 2,000 open pages on one server.
 - [partial-imports](partial-imports.md): what a fleet's file leaves out stays as it is.
+- [unfilled-requests](unfilled-requests.md): what a rejected result must repeat so that any replica can list it, and what that costs a link.
+- [the-record](the-record.md): a booking's history, the feed of changed bookings, and hours.
 - [page](page.md): the web page keeps only an outbox, and reads the rest from the replica; signing in by a short code.
 - [what-the-page-may-claim](what-the-page-may-claim.md): the page asks or says so where it can't know; prints, outages, zones and proxies.
 - [enrolment](enrolment.md): enrolling a machine where there is no link.

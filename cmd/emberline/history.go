@@ -30,7 +30,7 @@ func (c *historyCmd) Run(ctx context.Context, h home) error {
 		rows := [][]string{{"SENT", "FINAL", "BY", "SITE", "WRITE", "ASKED", "RESULT", "FIRST TOLD", "NOTE"}}
 		for _, whole := range entries {
 			for _, e := range whole.Parts() {
-				if len(whole.Parts()) == 1 || e.Names(c.Booking) {
+				if e.Result.ID == whole.Result.ID || e.Names(c.Booking) {
 					rows = append(rows, historyRow(&e))
 				}
 			}

@@ -26,6 +26,9 @@ func TestAMirrorThatFollowsTheFeedHasEveryBooking(t *testing.T) {
 				w.Book.Note, w.Book.Divert = fmt.Sprint("note ", made), []string{earlier}
 				writes[i], made = w, made+1
 			}
+			if w := writes[i]; rng.IntN(5) == 0 && w.ID != earlier {
+				writes[i] = client.AllOrNone(w.Step())
+			}
 		}
 		must(s.SubmitBatch(ctx, writes, final))
 		given := map[string]bool{}

@@ -19,10 +19,14 @@ func (rs *Rules) settle(r state.Reader, w *bayou.Write, req *Request, res *state
 	contested := rs.contestedBySteps(r, w, req, res, &work)
 	firsts := sync.OnceValue(func() []state.StepResult { return state.StepsOf(first()) })
 	speakers := req.speakers(func(i int) bool { return tookEffect(r, req.Steps[i].ID, &results[i]) })
+	wanted := req.wantedAlternative(res)
 	for i := range req.Steps {
 		s, step := &req.Steps[i], &results[i]
 		if !step.Outcome.Repeats() {
 			work += rs.conclude(r, stepWrite(w, s), &s.Request, speakers[i], step)
+			if s.Alternative == wanted && s.Op == Book {
+				addWant(step, &s.Request, res.Cause)
+			}
 			if slots := contested[s.ID]; len(slots) > 0 && !state.SameSlots(slots, step.Slots()) {
 				step.Add(state.Contest).Slots = slots
 			}

@@ -2,6 +2,7 @@ package booking
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"emberline/internal/bayou"
 	"emberline/internal/state"
@@ -37,9 +38,7 @@ func want(r state.Reader, w *bayou.Write, req *Request, res *state.Result) {
 	failed := res.Outcome == state.Rejected && leavesWant(res.Cause) && len(req.Needs) > 0
 	switch {
 	case failed && (req.Op == Book || req.mayRevive(r)):
-		e := &res.Add(state.PutWant).Want
-		e.Cause, e.Urgent = res.Cause, req.Pressing || req.Urgent
-		SetNeeds(e, req.Needs)
+		addWant(res, req, res.Cause)
 	case res.Outcome == state.Booked && len(req.Divert) > 0:
 		for i := range len(res.Effects) {
 			if e := &res.Effects[i]; e.Kind == state.PutBooking && e.Status == state.StatusDiverted {
@@ -49,6 +48,25 @@ func want(r state.Reader, w *bayou.Write, req *Request, res *state.Result) {
 	case res.Outcome == state.Applied && (req.Op == Cancel || req.Op == Release) && req.withdraws(r):
 		res.Add(state.PutWant)
 	}
+}
+
+func addWant(res *state.Result, req *Request, cause state.Cause) {
+	w := &res.Add(state.PutWant).Want
+	w.Cause, w.Urgent = cause, req.Pressing || req.Urgent
+	SetNeeds(w, req.Needs)
+}
+
+// wantedAlternative returns the one whose books a rejected plan leaves unfilled, or -1. A crew that would have given
+// something up for them still has that, and must not be sent a second unit.
+func (r *Request) wantedAlternative(res *state.Result) int {
+	if res.Outcome != state.Rejected || !leavesWant(res.Cause) || int(r.failed) >= len(r.Steps) {
+		return -1
+	}
+	n, shown := r.ShownAlternative(func(s *Step) *Shown { return &s.Shown })
+	setIf(&n, r.Steps[r.failed].Alternative, !shown)
+	steps, _ := r.alternative(n)
+	setIf(&n, -1, slices.ContainsFunc(steps, func(s Step) bool { return s.Op == Cancel || s.Op == Release }))
+	return n
 }
 
 // mayRevive reports whether an amend is tried although its book was lost.

@@ -200,3 +200,18 @@ func TestEveryEditNamesItsBookingAndIsInItsHistory(t *testing.T) {
 	f.do("hq:1", wants("A90-95").from(dispatcher).with(func(r *Request) { r.Divert = []string{"a:1"} }), "booked A90-95")
 	equal(t, "the history", f.History("a:1"), []uint64{first, first + 1, first + 3, first + 4})
 }
+
+func TestARejectedPlanLeavesItsBooksUnfilledUnlessItTrades(t *testing.T) {
+	f := newFire(t)
+	f.do("a:1", wants("A60-120").numbered("E-7"), "booked A60-120")
+	made := f.Head()
+	f.do("b:1", wants("B60-120").from(ben), "booked B60-120")
+	f.do("p", trade(), "rejected held")
+	f.do("q", planning("t:", anyway(wants("B60-120")), anyway(wants("B200-260"))), "1: [B200-260]")
+	f.unfilled()
+	f.do("r", planning("u:", anyway(wants("C60-120"), wants("B70-120")), anyway(wants("A60-120"))), "rejected held")
+	f.unfilled("u:1 ana C60-120 held", "u:2 ana B70-120 held")
+	f.do("s", planning("v:", anyway(cancelOf("u:2"), wants("C60-120").with(func(r *Request) { r.Number = "u:1" }))), "0: [] [C60-120]")
+	f.unfilled()
+	equal(t, "the history", f.History("a:1"), []uint64{made, made + 2})
+}

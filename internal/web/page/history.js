@@ -33,16 +33,26 @@ function partLines({ write, result, shown }) {
   ];
 }
 
-/** @type {(entry: Entry) => HTMLElement} */
-const card = (entry) => h('li', { class: 'card' },
+/**
+ * partsOf returns an entry itself, or those steps of its plan that are about a booking.
+ * @type {(entry: Entry, id: string) => Parameters<typeof partLines>[0][]}
+ */
+const partsOf = (entry, id) => entry.write?.plan?.flatMap((alternative) => alternative.do).map((step, i) => ({
+  write: /** @type {LoggedWrite} */ (step),
+  shown: entry.shown?.steps?.[i],
+  result: entry.result.steps?.find((result) => result.id === step.id) ?? { reason: 'its plan went another way', ...entry.result, outcome: /** @type {const} */ ('rejected') },
+})).filter(({ write }) => [write.id, (write.amend ?? write.cancel ?? write.release)?.booking, ...write.book?.divert ?? []].includes(id)) ?? [entry];
+
+/** @type {(entry: Entry, id: string) => HTMLElement} */
+const card = (entry, id) => h('li', { class: 'card' },
   h('p', {}, h('strong', {}, dotted(entry.by?.name, entry.site)), ' ',
     h('span', { class: 'quiet' }, dotted(entry.accepted_at && `sent ${moment(entry.accepted_at)}`, entry.committed_at && `final ${moment(entry.committed_at)}`))),
-  partLines(entry),
+  partsOf(entry, id).map(partLines),
   entry.write?.note && h('p', {}, `“${entry.write.note}”`));
 
 /** @param {{ id: string }} booking */
 export async function showHistory({ id }) {
-  const content = await getAll(`/v1/bookings/${encodeURIComponent(id)}/history`, 'entries', {}).then((entries) => h('ol', { class: 'cards' }, entries.map(card)), (error) => {
+  const content = await getAll(`/v1/bookings/${encodeURIComponent(id)}/history`, 'entries', {}).then((entries) => h('ol', { class: 'cards' }, entries.map((entry) => card(entry, id))), (error) => {
     if (!EXCUSES[error.status]) throw error;
     return h('p', {}, EXCUSES[error.status]);
   });
