@@ -12,7 +12,7 @@ import (
 )
 
 // An Intake is the receiving end of all the uploads to one replica: see upload.go. It knows senders
-// by their keys, so what they have promised and sent outlasts their links.
+// by their keys, so what they have sent outlasts their links.
 type Intake struct {
 	log      *bayou.Log
 	promises map[[8]byte]*promise
@@ -163,6 +163,9 @@ func (in *Intake) Next() *Range {
 	}
 	return nil
 }
+
+// Release stops counting on a sender whose link has ended. The ranges that it has sent stay.
+func (in *Intake) Release(sender [8]byte) { delete(in.promises, sender) }
 
 // Tick forgets what has waited too long.
 func (in *Intake) Tick(now time.Duration) {

@@ -140,6 +140,9 @@ func (r *Replica) leave(l *Link) {
 	r.links.remove(l)
 	r.router.Remove(l.peer)
 	r.voter.unlinkArbiter(l)
+	if l.kind == antientropy.Near { // a far sender's next link may lead to another voter, and go on with its promises
+		r.intake.Release(l.key.ID)
+	}
 	if l.inGroup() {
 		r.voter.group.LinkDown(l.voter(), r.Now())
 	}

@@ -44,32 +44,42 @@ func TestNobodyKeepsANeighboursBacklogOutForMoreThanATurn(t *testing.T) {
 			g.say(l, wire.Offer{Range: first, Spans: []wire.Span{{Stream: 7, First: first, Count: perMessage}}})
 		}
 	}
+	took := func(begins, goesOn func(*rig, *Link)) time.Duration {
+		hub := install(t, server).switchOn()
+		first := hub.greeted(thief)
+		begins(hub, first)
+		exchange, _ := neighboursOf(hub, 1, func(int) wire.Writes { return writes })
+		for hub.db.log.Held(7) < backlog && hub.now < time.Minute {
+			goesOn(hub, first)
+			exchange()
+		}
+		return hub.now
+	}
+	idle := func(*rig, *Link) {}
+	alone := took(idle, idle)
+	turn := intakeTurn - (alone - (backlog/perMessage+1)*time.Second/2) // the round trip of an offer counts toward it
 	for name, c := range map[string]struct {
 		goesOn func(*rig, *Link)
 		delay  time.Duration
 	}{
-		"he sends nothing": {offerAll, intakeTurn},
+		"he sends nothing": {offerAll, turn},
 		"he dawdles": {func(g *rig, l *Link) {
 			offerAll(g, g.say(l, writes[g.db.log.Held(7):][:1]))
-		}, intakeTurn},
+		}, turn},
 		"he sends it to wait for ever": {func(g *rig, l *Link) {
 			for some := range slices.Chunk(writes, perMessage) {
 				g.say(l, wire.After{Names: wire.Names{{Stream: 8, Seq: 1}}}, some)
 			}
-		}, intakeTurn},
-		"he dies": {(*rig).drop, intakeTurn * 3 / 5},
+		}, turn},
+		"he dies": {(*rig).drop, 0},
+		"he dies once the neighbour has been told to wait": {func(g *rig, l *Link) {
+			if g.now >= time.Second {
+				g.drop(l)
+			}
+		}, time.Second},
 	} {
-		hub := install(t, server).switchOn()
-		first := hub.greeted(thief)
-		offerAll(hub, first)
-		exchange, _ := neighboursOf(hub, 1, func(int) wire.Writes { return writes })
-		alone := (backlog/perMessage + 1) * time.Second / 2
-		for hub.db.log.Held(7) < backlog && hub.now < time.Minute {
-			c.goesOn(hub, first)
-			exchange()
-		}
-		if hub.now <= alone || hub.now > alone+c.delay {
-			t.Errorf("%s: the backlog took %v, and would take %v without him", name, hub.now, alone)
+		if got := took(offerAll, c.goesOn); (got > alone) != (c.delay > 0) || got > alone+c.delay {
+			t.Errorf("%s: the backlog took %v, and would take %v without him", name, got, alone)
 		}
 	}
 }
