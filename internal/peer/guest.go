@@ -30,10 +30,7 @@ func (t *Transport) Admit(guests *Guests) { t.guests = guests }
 func (t *Transport) sortDialer() (config *tls.Config, theirs *offer) {
 	config, theirs = t.server.Clone(), new(offer)
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if theirs.at = time.Now(); slices.Contains(hello.SupportedProtos, joinProtocol) {
-			theirs.joins = true
-			return withProtocols(t.server, joinProtocol), nil
-		}
+		theirs.at = time.Now()
 		if t.guests == nil || !slices.Contains(hello.SupportedProtos, t.guests.Protocol) {
 			if theirs.read(hello.SupportedProtos); theirs.common {
 				return nil, nil

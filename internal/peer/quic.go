@@ -7,14 +7,11 @@ import (
 	"time"
 
 	"emberline/internal/peer/udp"
-	"emberline/internal/peer/uplink"
 	"emberline/internal/trust"
 )
 
-// Every link opens on TCP, whose first packet is the cheapest way to ask five times a second whether
-// a cut has ended. Once a voter has answered that, a site shakes hands by QUIC and by TLS at the same
-// time. If QUIC gets through, it joins the link's stream and carries all of it. The TCP connection
-// stays, idle, since its end tells at once that the peer's process has died.
+// A site shakes hands with a voter by QUIC and by TLS on TCP at the same time, and the first to end opens the link. QUIC
+// carries all of it once it is there. The TCP connection stays, idle, since its end tells at once that the peer's process has died.
 
 const (
 	// On a shorter path slow start costs next to nothing. A modem that speeds TCP up by answering for the far end looks so too.
@@ -36,6 +33,7 @@ type quicUse struct {
 	mu         sync.Mutex
 	silentEnds int
 	silentAt   time.Time // the last of them
+	reachedAt  time.Time // when a dial was last answered
 }
 
 func (q *quicUse) paused(now time.Time) bool {
@@ -56,63 +54,59 @@ func (q *quicUse) fellSilent(opened, now time.Time) {
 	}
 }
 
-// tryQUIC begins a handshake with the very address that raw has reached, or returns nil. Nothing may go round a proxy.
-func (t *Transport) tryQUIC(ctx context.Context, raw net.Conn, local bool, roundTrip time.Duration) *udp.Attempt {
-	if local || t.proxy != "" || t.id.Role == trust.Voter || t.quic.off || roundTrip < t.quic.roundTripMin || t.quic.paused(time.Now()) {
-		return nil
+// reached takes note of an answer by TCP. If none came for a while after QUIC fell silent, the whole link was cut.
+func (q *quicUse) reached(now time.Time) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.silentAt.Sub(q.reachedAt) > silentFor && now.Sub(q.silentAt) > silentFor && q.silentEnds < silentEndsMax {
+		q.silentEnds = 0
 	}
-	return udp.Dial(ctx, raw.RemoteAddr().(*net.TCPAddr).AddrPort(), withProtocols(t.client, joinProtocol), roundTrip, &t.quic.rates)
+	q.reachedAt = now
 }
 
-// moveToQUIC adds the attempt's connection to the stream, if and when there is one. It waits only for a
-// handshake that is about to end, since whatever is written before then must get through TCP's slow start.
-func (t *Transport) moveToQUIC(attempt *udp.Attempt, c *Conn, stream *uplink.Stream, secret [16]byte) {
-	if attempt == nil {
-		return
+// seemsCut reports whether no dial has been answered lately.
+func (q *quicUse) seemsCut(now time.Time) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return now.Sub(q.reachedAt) > silentFor
+}
+
+// tryQUIC begins a handshake, or returns nil. The round trip is zero if no answer has shown it.
+func (t *Transport) tryQUIC(ctx context.Context, addr string, roundTrip time.Duration) *udp.Attempt {
+	if t.id.Role == trust.Voter || t.quic.off || t.quic.paused(time.Now()) {
+		return nil
 	}
-	settled := make(chan struct{})
-	go func() {
-		conn, opened := t.joinByQUIC(attempt, c, stream, secret), time.Now()
-		if close(settled); conn == nil {
-			return
-		}
-		if <-stream.Done(); conn.Unanswered() >= silentFor {
-			t.quic.fellSilent(opened, time.Now())
-		}
-	}()
-	select {
-	case <-settled:
-	case <-time.After(attempt.WorthWaiting()):
+	socket := func(ctx context.Context) (net.Conn, error) { return t.dialUDP(ctx, addr) }
+	return udp.Dialer{Socket: socket, TLS: t.outward, Rates: &t.quic.rates}.Dial(ctx, roundTrip)
+}
+
+// watch waits for a link's end, to see whether its QUIC connection had fallen silent.
+func (s dialedStream) watch(conn *udp.Conn) {
+	opened := time.Now()
+	if <-s.Done(); conn.Unanswered() >= silentFor {
+		s.transport.quic.fellSilent(opened, time.Now())
 	}
 }
 
-func (t *Transport) joinByQUIC(attempt *udp.Attempt, c *Conn, stream *uplink.Stream, secret [16]byte) *udp.Conn {
-	conn, err := attempt.Await()
-	if err != nil {
-		return nil
-	}
-	if t.id.PeerOf(conn.TLS()).Credential != c.Credential {
-		conn.Close()
-		return nil
-	}
-	_, _ = conn.Write(append(secret[:], uplink.SelfPacedConn)) // the stream will meet any failure
-	stream.Add(uplink.SelfPacedConn, conn)
-	return conn
-}
-
-// AnswerQUIC lets a voter's links move to QUIC, on the UDP port with the number of its TCP one, until ctx ends.
-func (t *Transport) AnswerQUIC(ctx context.Context, tcp net.Addr) error {
+// AnswerQUIC takes a voter's links on the UDP port with the number of its TCP one, until ctx ends. It calls
+// opened for each that is new, in a goroutine of its own, and waits for those calls.
+func (t *Transport) AnswerQUIC(ctx context.Context, tcp net.Addr, opened func(*Conn)) error {
 	if t.id.Role != trust.Voter || t.quic.off {
 		return nil
 	}
-	listener, err := udp.Listen(tcp.String(), withProtocols(t.server, joinProtocol), &t.quic.rates)
-	if err != nil {
-		return err
+	listener, err := udp.Listen(tcp.String(), t.server, &t.quic.rates)
+	if err == nil {
+		t.serveQUIC(ctx, listener, opened)
 	}
-	listener.Serve(ctx, t.admitQUIC)
-	return nil
+	return err
 }
 
-func (t *Transport) admitQUIC(conn *udp.Conn) {
-	_ = t.joinable.admit(conn, t.id.PeerOf(conn.TLS()).Credential) // it closes one that names no link
+func (t *Transport) serveQUIC(ctx context.Context, listener *udp.Listener, opened func(*Conn)) {
+	var links sync.WaitGroup
+	defer links.Wait()
+	listener.Serve(ctx, func(conn *udp.Conn) {
+		if c, err := t.admit(conn, conn.RoundTrip()); err == nil {
+			links.Go(func() { opened(c) })
+		}
+	})
 }

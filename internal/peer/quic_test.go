@@ -34,11 +34,15 @@ func exchange(t *testing.T, a, b *Conn) {
 
 func onQUIC(c *Conn) bool { return c.stream.(*uplink.Stream).SelfPaced() }
 
+func answerQUIC(t *testing.T, voter *Transport, addr string, conns chan<- *Conn) {
+	go voter.serveQUIC(t.Context(), must(udp.Listen(addr, voter.server, &voter.quic.rates)), func(c *Conn) { conns <- c })
+}
+
 func TestALinkMovesToQUIC(t *testing.T) {
 	t.Parallel()
 	camp, voter := farApart(Options{})
 	addr, conns, _ := answering(t, voter)
-	go must(udp.Listen(addr, withProtocols(voter.server, joinProtocol), &voter.quic.rates)).Serve(t.Context(), voter.admitQUIC)
+	answerQUIC(t, voter, addr, conns)
 	dialed, answered := must(camp.Dial(t.Context(), addr, false)), <-conns
 	defer dialed.Close()
 	for giveUp := time.Now().Add(time.Minute); !onQUIC(dialed) || !onQUIC(answered); exchange(t, dialed, answered) {
@@ -59,11 +63,12 @@ func TestALinkKeepsToTCPWhereUDPIsBlockedOrNotWanted(t *testing.T) {
 	t.Parallel()
 	network := link.New()
 	defer network.Close()
-	proxy := must(network.AddSite("site", link.Camp, link.Profile{}))
+	proxy := must(network.AddSite("site", link.Camp, link.Profile{NoUDP: true}))
+	must(network.AddSite("office", link.Office, link.Profile{}))
 	for options, tries := range map[Options]bool{{}: true, {TCPOnly: true}: false, {Proxy: proxy}: false} {
 		camp, voter := farApart(options)
 		addr, conns, _ := answering(t, voter)
-		must(0, network.Place(addr, "site"))
+		must(0, network.Place(addr, "office"))
 		silent := must(net.ListenPacket("udp", addr))
 		dialed, answered := must(camp.Dial(t.Context(), addr, false)), <-conns
 		exchange(t, dialed, answered)
@@ -91,5 +96,20 @@ func TestQUICIsPausedWhileItKeepsFallingSilent(t *testing.T) {
 	}
 	if !q.paused(now) || q.paused(now.Add(quicPause)) {
 		t.Error("the pause doesn't begin, or doesn't end")
+	}
+}
+
+func TestCutsDoNotPauseQUIC(t *testing.T) {
+	for cut, paused := range map[time.Duration]bool{time.Second: true, 20 * time.Second: false} {
+		var q quicUse
+		now := time.Now()
+		for range silentEndsMax {
+			q.fellSilent(now, now.Add(10*time.Second))
+			now = now.Add(10*time.Second + cut)
+			q.reached(now)
+		}
+		if q.paused(now) != paused {
+			t.Errorf("TCP was answered %v after each silence, and paused is %v", cut, !paused)
+		}
 	}
 }

@@ -5,44 +5,26 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"io"
-	"maps"
 	"net"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
 
-	"golang.org/x/net/proxy"
-
-	"emberline/internal/peer/uplink"
 	"emberline/internal/release"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 
-const (
-	// connectMax is short because fresh attempts keep coming, and beat an old one's back-off.
-	connectMax = 3500 * time.Millisecond
-	// Linux starts a connection whose SYN went three times with a window of one packet, not ten.
-	// Over a satellite that costs over a second, so such an attempt gives way to the next fresh one.
-	connectStale, staleGivesWay = 2 * time.Second, 300 * time.Millisecond
-
-	handshakeMax = 10 * time.Second
-	// handshakeHeadStart is how long one handshake with an address keeps others from starting.
-	handshakeHeadStart = 2 * time.Second
-)
-
-// ErrSurplus means that another attempt at the same address got there first.
-var ErrSurplus = errors.New("already connecting")
+const handshakeMax = 10 * time.Second
 
 // A Transport opens connections in one replica's name. It is safe for concurrent use.
 type Transport struct {
 	id             *trust.Identity
 	client, server *tls.Config
 	outward        *tls.Config // for dials that may leave the site
-	joinable       joinable
+	streams        sync.Map    // those that a voter has answered, by streamKey, while they last
 	guests         *Guests
 	congestion     string
 	dialer         *net.Dialer
@@ -87,61 +69,6 @@ func Listen(addr, congestion string) (net.Listener, error) {
 	return cfg.Listen(context.Background(), "tcp", addr)
 }
 
-// Dial connects to a peer, without the proxy if it is local.
-func (t *Transport) Dial(ctx context.Context, addr string, local bool) (_ *Conn, err error) {
-	dialed := time.Now()
-	raw, err := t.connect(ctx, addr, local)
-	if err != nil {
-		return nil, err
-	}
-	connecting := time.Since(dialed)
-	if !t.beginHandshake(addr, dialed) {
-		raw.Close()
-		return nil, ErrSurplus
-	}
-	defer func() { t.endHandshake(addr, err == nil) }()
-	config := t.outward
-	if local {
-		config = t.client
-	}
-	attempt := t.tryQUIC(ctx, raw, local, connecting)
-	defer func() { attempt.Abandon() }()
-	conn, began := t.secure(raw, tls.Client, config), time.Now()
-	if err := conn.handshake(ctx); err != nil {
-		return nil, err
-	}
-	if conn.ConnectionState().NegotiatedProtocol == "" {
-		return nil, t.hearRange(conn)
-	}
-	c, stream, err := t.newConn(conn, uplink.Dial, min(connecting, time.Since(began)))
-	if stream != nil {
-		t.moveToQUIC(attempt, c, stream, secretOf(conn.Conn))
-		attempt = nil
-		go t.widen(ctx, addr, c, stream, secretOf(conn.Conn))
-	}
-	return c, err
-}
-
-func (t *Transport) connect(ctx context.Context, addr string, local bool) (conn net.Conn, err error) {
-	ctx, cancel := context.WithTimeout(ctx, connectMax)
-	defer cancel()
-	if local {
-		return t.dialer.DialContext(ctx, "tcp", addr)
-	}
-	var dialer proxy.Dialer = t.dialer
-	if t.proxy != "" {
-		if dialer, err = proxy.SOCKS5("tcp", t.proxy, nil, dialer); err != nil {
-			return nil, err
-		}
-	}
-	began := time.Now()
-	conn, err = dialer.(proxy.ContextDialer).DialContext(ctx, "tcp", addr)
-	if err == nil && time.Since(began) >= connectStale {
-		time.Sleep(staleGivesWay)
-	}
-	return conn, err
-}
-
 // secure puts one end of TLS on a connection: tls.Client or tls.Server.
 func (t *Transport) secure(raw net.Conn, end func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *secured {
 	s := &socket{Conn: quiet(raw)}
@@ -159,65 +86,43 @@ func (t *Transport) Answer(ctx context.Context, raw net.Conn) (*Conn, error) {
 	case theirs.guest:
 		t.guests.serve(ctx, conn)
 		return nil, ErrGuest
-	case theirs.joins:
-		return nil, t.joinable.admit(conn, t.id.PeerOf(conn.ConnectionState()).Credential)
 	case !theirs.common:
 		return nil, t.tellRange(conn, theirs)
+	case isPaced(conn):
+		return t.admit(conn, time.Since(theirs.at))
 	}
-	c, stream, err := t.newConn(conn, uplink.New, time.Since(theirs.at))
-	if stream != nil {
-		go t.joinable.offer(streamKey{secretOf(conn.Conn), c.Credential}, stream)
+	return t.plainConn(conn)
+}
+
+// A proven connection has been through TLS's handshake, on TCP or in QUIC.
+type proven interface {
+	io.ReadWriteCloser
+	ConnectionState() tls.ConnectionState
+}
+
+func (t *Transport) plainConn(conn *secured) (*Conn, error) {
+	c, err := t.newConn(conn, conn)
+	if err == nil {
+		c.buffers, _ = conn.raw.(*net.TCPConn)
 	}
 	return c, err
 }
 
-// beginHandshake spares a returning link the handshakes of all the attempts that
-// were waiting for it.
-func (t *Transport) beginHandshake(addr string, dialed time.Time) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if time.Since(t.shaking[addr]) < handshakeHeadStart || dialed.Before(t.shaken[addr]) {
-		return false
-	}
-	t.shaking[addr] = time.Now()
-	return true
-}
-
-func (t *Transport) endHandshake(addr string, well bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	delete(t.shaking, addr)
-	maps.DeleteFunc(t.shaken, func(_ string, at time.Time) bool { return time.Since(at) > connectMax })
-	if well {
-		t.shaken[addr] = time.Now()
-	}
-}
-
-type streamStarter func(c io.ReadWriteCloser, roundTrip, patience time.Duration) *uplink.Stream
-
-// newConn also returns the uplink stream, if the ends have agreed on one.
-func (t *Transport) newConn(conn *secured, start streamStarter, roundTrip time.Duration) (c *Conn, stream *uplink.Stream, err error) {
-	holder := t.id.PeerOf(conn.ConnectionState())
+// newConn returns a link on a stream, to the peer of one of its connections.
+func (t *Transport) newConn(to proven, on stream) (*Conn, error) {
+	holder := t.id.PeerOf(to.ConnectionState())
 	role, err := wire.ParseRole(holder.Role)
 	if err != nil {
-		conn.Close()
-		return nil, nil, err
+		on.Close()
+		return nil, err
 	}
-	protocol, paced := strings.CutSuffix(conn.ConnectionState().NegotiatedProtocol, pacedSuffix)
-	version := release.LinkOf(protocol)
-	c = &Conn{
+	version := release.LinkOf(strings.TrimSuffix(to.ConnectionState().NegotiatedProtocol, pacedSuffix))
+	c := &Conn{
 		Name: holder.Name, Role: role, Site: holder.Site, Credential: holder.Credential,
-		Version: version, stream: conn, encoder: &wire.Encoder{Link: version}, decoder: wire.NewDecoder(),
+		Version: version, stream: on, in: bufio.NewReaderSize(on, 512), encoder: &wire.Encoder{Link: version}, decoder: wire.NewDecoder(),
 	}
 	wire.Pair(c.encoder, c.decoder)
-	if paced {
-		stream = start(conn, roundTrip, stallMax)
-		c.stream = stream
-	} else {
-		c.buffers, _ = conn.raw.(*net.TCPConn)
-	}
-	c.in = bufio.NewReaderSize(c.stream, 512)
-	return c, stream, nil
+	return c, nil
 }
 
 func tuner(congestion string) func(network, addr string, c syscall.RawConn) error {

@@ -2,12 +2,11 @@ package peer
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
-	"fmt"
-	"io"
-	"sync"
+	"strings"
 	"time"
 
 	"emberline/internal/peer/uplink"
@@ -17,11 +16,9 @@ import (
 )
 
 // A link from a site to a voter runs on an uplink.Stream. The ends agree on that in the
-// handshake, by a suffix to the link version's name.
+// handshake, by a suffix to the link version's name. Each connection of a stream then begins with a greeting.
 const (
 	pacedSuffix = "+paced"
-	// joinProtocol marks a further connection of a stream. Its first bytes are the stream's key and its own number.
-	joinProtocol = "emberline-join"
 	// connsWanted leaves four for chunks. CUBIC takes a satellite's random loss for congestion, and
 	// at 1% one connection of it gets a quarter of a VSAT's uplink.
 	connsWanted = 5
@@ -37,6 +34,10 @@ func pacedProtocols() (names []string) {
 		names = append(names, name+pacedSuffix, name)
 	}
 	return names
+}
+
+func isPaced(c proven) bool {
+	return strings.HasSuffix(c.ConnectionState().NegotiatedProtocol, pacedSuffix)
 }
 
 func withProtocols(config *tls.Config, names ...string) *tls.Config {
@@ -69,78 +70,91 @@ func (c *Conn) AwaitBeacon() *wire.Beacon {
 	return b
 }
 
-// A streamKey is known to both ends of a stream's first connection, and to nobody else.
-type streamKey struct {
-	secret [16]byte
-	dialer state.Credential
+// A greeting names a stream, by random bytes of the site's, and gives a connection's number in it.
+type greeting struct {
+	Stream [16]byte
+	Number uint8
 }
 
-func secretOf(conn *tls.Conn) [16]byte {
-	state := conn.ConnectionState()
-	secret, _ := state.ExportKeyingMaterial("EXPORTER-"+joinProtocol, nil, 16) // TLS 1.3 always can
-	return [16]byte(secret)
+// A dialedStream is a site's end of a link to a voter.
+type dialedStream struct {
+	*uplink.Stream
+	transport *Transport
+	name      [16]byte
+	voter     state.Credential
+}
+
+// openStream makes a link of a site's first connection.
+func (t *Transport) openStream(number uint8, conn proven, roundTrip time.Duration) (*Conn, dialedStream, error) {
+	s := dialedStream{Stream: uplink.Dial(roundTrip, stallMax), transport: t, voter: t.id.PeerOf(conn.ConnectionState()).Credential}
+	rand.Read(s.name[:])
+	s.join(number, conn)
+	c, err := t.newConn(conn, s.Stream)
+	return c, s, err
+}
+
+// join adds a connection, unless another replica now answers at the address.
+func (s dialedStream) join(number uint8, conn proven) {
+	if !isPaced(conn) || s.transport.id.PeerOf(conn.ConnectionState()).Credential != s.voter || s.Closed() {
+		conn.Close()
+		return
+	}
+	_ = binary.Write(conn, binary.BigEndian, greeting{s.name, number}) // the stream will meet any failure
+	s.Add(int(number), conn)
 }
 
 // widen gives a stream a connection for its reports once it has a backlog, and more for chunks once it
 // has outrun a thin link, whose queue they would only overflow. It works without them, only worse.
-func (t *Transport) widen(ctx context.Context, addr string, c *Conn, stream *uplink.Stream, secret [16]byte) {
-	join := func(number int) {
-		if conn, err := t.dialJoin(ctx, addr, c.Credential, append(secret[:], byte(number))); err == nil {
-			stream.Add(number, conn)
+func (s dialedStream) widen(ctx context.Context, addr string) {
+	join := func(number uint8) {
+		if raw, err := s.transport.connect(ctx, addr, false); err == nil {
+			if conn := s.transport.secure(raw, tls.Client, s.transport.outward); conn.handshake(ctx) == nil {
+				s.join(number, conn)
+			}
 		}
 	}
-	if !stream.AwaitBacklog() || stream.SelfPaced() {
+	if !s.AwaitBacklog() || s.SelfPaced() {
 		return
 	}
 	go join(uplink.ReportsConn)
-	if stream.AwaitRate(thinRate) && !stream.SelfPaced() {
-		for number := uplink.ReportsConn + 1; number < connsWanted; number++ {
+	if s.AwaitRate(thinRate) && !s.SelfPaced() {
+		for number := uint8(uplink.ReportsConn + 1); number < connsWanted; number++ {
 			go join(number)
 		}
 	}
 }
 
-func (t *Transport) dialJoin(ctx context.Context, addr string, voter state.Credential, greeting []byte) (*secured, error) {
-	raw, err := t.connect(ctx, addr, false)
-	if err != nil {
-		return nil, err
-	}
-	conn := t.secure(raw, tls.Client, withProtocols(t.client, joinProtocol))
-	if err = conn.handshake(ctx); err != nil {
-		return nil, err
-	}
-	if t.id.PeerOf(conn.ConnectionState()).Credential != voter {
-		err = fmt.Errorf("another replica now answers at %s", addr)
-	} else {
-		_, err = conn.Write(greeting)
-	}
-	if err != nil {
-		conn.Close()
-	}
-	return conn, err
+// A streamKey names one of the streams that a voter has answered. No other member can join that.
+type streamKey struct {
+	name   [16]byte
+	dialer state.Credential
 }
 
-// joinable are the streams that a voter has answered, while they last.
-type joinable struct{ streams sync.Map }
-
-func (j *joinable) offer(key streamKey, stream *uplink.Stream) {
-	j.streams.Store(key, stream)
-	<-stream.Done()
-	j.streams.Delete(key)
-}
-
-// admit adds a connection to the stream that it names. It may have overtaken that stream's handshake.
-func (j *joinable) admit(conn io.ReadWriteCloser, dialer state.Credential) error {
-	var greeting [17]byte
+// admit makes a link of a site's connection, or adds it to the one that it names and returns ErrJoined.
+func (t *Transport) admit(conn proven, roundTrip time.Duration) (*Conn, error) {
+	var g greeting
 	began := time.Now()
 	late := time.AfterFunc(handshakeMax, func() { conn.Close() })
-	_, err := io.ReadFull(conn, greeting[:])
-	for late.Stop(); err == nil && time.Since(began) < handshakeMax; time.Sleep(5*time.Millisecond + time.Since(began)/16) {
-		if stream, ok := j.streams.Load(streamKey{[16]byte(greeting[:]), dialer}); ok {
-			stream.(*uplink.Stream).Add(int(greeting[16]), conn)
-			return ErrJoined
+	err := binary.Read(conn, binary.BigEndian, &g)
+	late.Stop()
+	key := streamKey{g.Stream, t.id.PeerOf(conn.ConnectionState()).Credential}
+	if err == nil && (g.Number == uplink.FirstConn || g.Number == uplink.SelfPacedConn) {
+		stream := uplink.New(roundTrip, stallMax)
+		if _, known := t.streams.LoadOrStore(key, stream); !known {
+			go func() {
+				<-stream.Done()
+				t.streams.Delete(key)
+			}()
+			stream.Add(int(g.Number), conn)
+			return t.newConn(conn, stream)
+		}
+	}
+	for ; err == nil && time.Since(began) < handshakeMax; time.Sleep(5*time.Millisecond + time.Since(began)/16) { // it may have overtaken the first
+		if stream, ok := t.streams.Load(key); ok {
+			stream.(*uplink.Stream).Add(int(g.Number), conn)
+			return nil, ErrJoined
 		}
 	}
 	conn.Close()
-	return errors.Join(errors.New("a connection names no link to join"), err)
+	return nil, errors.Join(errors.New("a connection names no link to join"), err)
 }

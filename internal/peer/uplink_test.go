@@ -3,6 +3,8 @@ package peer
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -73,15 +75,15 @@ func TestNobodyElseCanJoinAStreamEvenWithItsSecret(t *testing.T) {
 	dialed := must(transport("camp", trust.Camp).Dial(t.Context(), addr, false))
 	defer dialed.Close()
 	defer (<-conns).Close()
-	var greeting []byte
-	for ; greeting == nil; time.Sleep(time.Millisecond) {
-		for key := range voter.joinable.streams.Range {
-			secret := key.(streamKey).secret
-			greeting = append(secret[:], 1)
-		}
+	var name [16]byte
+	for key := range voter.streams.Range {
+		name = key.(streamKey).name
 	}
-	defer must(transport("thief", trust.Laptop).dialJoin(t.Context(), addr, dialed.Credential, greeting)).Close()
-	if err := <-errs; errors.Is(err, ErrJoined) {
+	thief := transport("thief", trust.Laptop)
+	conn := thief.secure(must(thief.connect(t.Context(), addr, false)), tls.Client, thief.outward)
+	defer conn.Close()
+	must(0, binary.Write(conn, binary.BigEndian, greeting{name, uplink.ReportsConn}))
+	if err := <-errs; name == [16]byte{} || errors.Is(err, ErrJoined) {
 		t.Error("the thief has joined")
 	}
 }

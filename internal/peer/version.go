@@ -37,10 +37,10 @@ func (e *VersionError) Error() string {
 
 // An offer is what a dialer has named in its first message.
 type offer struct {
-	at           time.Time
-	guest, joins bool
-	min, max     uint16
-	common       bool
+	at       time.Time
+	guest    bool
+	min, max uint16
+	common   bool
 }
 
 func (o *offer) read(protocols []string) {

@@ -81,10 +81,14 @@ type Target struct {
 	Addr string
 	// Local means that the peer is expected in this site, so no proxy is needed.
 	Local bool
+	// Eager marks a hub's dial of a voter while a long backlog waits for the link to return.
+	Eager bool
 }
 
 // A Policy is one replica's choice of whom to dial.
 type Policy struct {
+	Laden bool // the replica has a long backlog
+
 	dir     *Directory
 	seeds   []string
 	rand    *rand.Rand
@@ -337,7 +341,9 @@ func (s *planning) dialVoters(outOfTouch time.Duration) {
 	}
 	if s.now >= s.nextUplink || s.nextUplink-s.now > every { // or a spare's wait is now too long
 		s.nextUplink = s.now + every
-		s.dialAddr(s.targetOf(s.nextVoter(voters)), 0)
+		target := s.targetOf(s.nextVoter(voters))
+		target.Eager = s.Laden && !slices.ContainsFunc(s.links, func(l Link) bool { return l.Peer.Site != s.dir.self.Site })
+		s.dialAddr(target, 0)
 	}
 }
 

@@ -5,7 +5,7 @@
 // their delay, rates and cuts. It pays what TCP would for its handshake, its
 // headers and its recovery from a cut. A new connection's slow start, random
 // loss and acknowledgements are not modelled; journal/link-emulation.md says why.
-// For those, a network is made of hosts instead, which send real packets.
+// For those, a network is made of hosts instead, which send real packets. UDP crosses packet by packet in either kind.
 package link
 
 import (
@@ -45,13 +45,14 @@ type site struct {
 	roundTrip time.Duration
 	up, down  wire
 
-	// Only a host has these.
-	tunnel      *os.File
 	lossPercent float64
+	noUDP       bool
+	uplink      chan<- *datagram
+	tunnel      *os.File // only a host has one
 }
 
 func (s *site) setProfile(p Profile) {
-	s.roundTrip, s.up.bits, s.down.bits, s.lossPercent = p.RoundTrip, p.UpBits, p.DownBits, p.LossPercent
+	s.roundTrip, s.up.bits, s.down.bits, s.lossPercent, s.noUDP = p.RoundTrip, p.UpBits, p.DownBits, p.LossPercent, p.NoUDP
 }
 
 // New returns a network with no sites.
@@ -77,11 +78,17 @@ func (n *Network) AddSite(name string, kind Kind, p Profile) (proxy string, err 
 	if err != nil {
 		return "", err
 	}
-	s := &site{kind: kind}
-	s.setProfile(p)
+	s := n.newSite(kind, p)
 	n.sites[name] = s
 	n.serving.Go(func() { n.accept(listener, s) })
 	return listener.Addr().String(), nil
+}
+
+func (n *Network) newSite(kind Kind, p Profile) *site {
+	s := &site{kind: kind}
+	s.setProfile(p)
+	s.uplink = n.uplinkOf(s)
+	return s
 }
 
 // Place declares that an address, IP:PORT, lies in a site. The proxies connect to no others.

@@ -235,7 +235,7 @@ func FuzzReadRequest(f *testing.F) {
 			io.Reader
 			io.Writer
 		}{bytes.NewReader(data), io.Discard}
-		if addr, err := readRequest(conn); err == nil && !addr.IsValid() {
+		if addr, _, err := readRequest(conn); err == nil && !addr.IsValid() {
 			t.Fatalf("accepted %v", addr)
 		}
 	})

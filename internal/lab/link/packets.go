@@ -3,6 +3,7 @@ package link
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/netip"
 	"os"
@@ -44,9 +45,8 @@ func (n *Network) AddHost(name string, kind Kind, p Profile, congestion string) 
 	if err != nil {
 		return Host{}, fmt.Errorf("real packets for %s: %w", name, err)
 	}
-	s := &site{kind: kind, tunnel: ns.tunnel}
-	s.setProfile(p)
-	n.sites[name], n.hosts[addr] = s, s
+	s := n.newSite(kind, p)
+	n.sites[name], n.hosts[addr], s.tunnel = s, s, ns.tunnel
 	n.serving.Go(func() {
 		<-n.ctx.Done()
 		ns.close()
@@ -58,13 +58,16 @@ func (n *Network) AddHost(name string, kind Kind, p Profile, congestion string) 
 // A datagram is an IP packet, and the time at which it leaves the line that it is in.
 type datagram struct {
 	data []byte
+	size int // with its headers
+	udp  bool
 	to   *site
+	exit io.Writer // which takes the data there
 	due  time.Time
 }
 
 // line returns a queue that passes on each datagram when it is due, in order.
-func (n *Network) line(pass func(datagram)) chan<- datagram {
-	queue := make(chan datagram, linePacketsMax)
+func (n *Network) line(pass func(*datagram)) chan<- *datagram {
+	queue := make(chan *datagram, linePacketsMax)
 	n.serving.Go(func() {
 		for {
 			select {
@@ -79,18 +82,29 @@ func (n *Network) line(pass func(datagram)) chan<- datagram {
 	return queue
 }
 
-// route carries a host's packets up its link and down another's, until the network closes.
-func (n *Network) route(from *site) {
-	flying := map[*site]chan<- datagram{}
-	uplink := n.line(func(d datagram) {
+// uplinkOf returns the line that carries a site's packets from its link to another's.
+func (n *Network) uplinkOf(from *site) chan<- *datagram {
+	flying := map[*site]chan<- *datagram{}
+	return n.line(func(d *datagram) {
 		if flying[d.to] == nil {
-			flying[d.to] = n.line(func(d datagram) { n.land(from, d) })
+			flying[d.to] = n.line(func(d *datagram) { n.land(from, d) })
 		}
-		if crossed, ok := n.admit(d.to, &d.to.down, len(d.data), d.due); ok {
-			d.due = crossed.Add(path{&n.mu, from, d.to}.roundTrip() / 2)
+		if n.admit(d.to, &d.to.down, d) {
+			d.due = d.due.Add(path{&n.mu, from, d.to}.roundTrip() / 2)
 			offer(flying[d.to], d)
 		}
 	})
+}
+
+func (n *Network) send(from *site, d datagram) {
+	if d.due = time.Now(); n.admit(from, &from.up, &d) {
+		offer(from.uplink, &d)
+	}
+}
+
+// route sends a host's packets, until the network closes.
+func (n *Network) route(from *site) {
+	const protocolAt, udp = 9, 17
 	for {
 		data := make([]byte, mtu)
 		size, err := from.tunnel.Read(data)
@@ -98,14 +112,12 @@ func (n *Network) route(from *site) {
 			return
 		}
 		if to := n.addressee(data[:size]); to != nil {
-			if crossed, ok := n.admit(from, &from.up, size, time.Now()); ok {
-				offer(uplink, datagram{data[:size], to, crossed})
-			}
+			n.send(from, datagram{data: data[:size], size: size, udp: data[protocolAt] == udp, to: to, exit: to.tunnel})
 		}
 	}
 }
 
-func offer(line chan<- datagram, d datagram) {
+func offer(line chan<- *datagram, d *datagram) {
 	select {
 	case line <- d:
 	default:
@@ -122,20 +134,21 @@ func (n *Network) addressee(packet []byte) *site {
 	return n.hosts[netip.AddrFrom4([4]byte(packet[destinationAt:]))]
 }
 
-// admit books one of a site's wires, and reports false if the packet is lost: to a cut or a full
-// queue, or else in the air, where it has had its turn.
-func (n *Network) admit(s *site, w *wire, size int, ready time.Time) (crossed time.Time, ok bool) {
+// admit books one of a site's wires, and makes the packet due when it has crossed. It reports false if the
+// packet is lost: to a cut, a firewall or a full queue, or else in the air, where it has had its turn.
+func (n *Network) admit(s *site, w *wire, d *datagram) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if w.cut || w.free.Sub(ready) > max(s.roundTrip, queueMin) {
-		return crossed, false
+	if w.cut || s.noUDP && d.udp || w.free.Sub(d.due) > max(s.roundTrip, queueMin) {
+		return false
 	}
-	return w.book(size, ready), rand.Float64()*100 >= s.lossPercent
+	d.due = w.book(d.size, d.due)
+	return rand.Float64()*100 >= s.lossPercent
 }
 
 // land delivers a packet, unless a cut has caught it on its way.
-func (n *Network) land(from *site, d datagram) {
+func (n *Network) land(from *site, d *datagram) {
 	if !(path{&n.mu, from, d.to}).cutSince(d.due) {
-		_, _ = d.to.tunnel.Write(d.data) // a packet may be lost
+		_, _ = d.exit.Write(d.data) // a packet may be lost
 	}
 }

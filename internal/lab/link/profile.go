@@ -14,7 +14,8 @@ const (
 type Profile struct {
 	RoundTrip        time.Duration
 	DownBits, UpBits int64   // per second, shared by the whole site; 0 is unlimited
-	LossPercent      float64 // of the packets each way, at random; only real packets are lost
+	LossPercent      float64 // of the packets each way, at random; emulated TCP loses none
+	NoUDP            bool    // a firewall drops it
 }
 
 // Named returns one of the standard profiles: lan, wan, leo, geo or thin.

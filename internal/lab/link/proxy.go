@@ -51,8 +51,12 @@ func (n *Network) serve(client *net.TCPConn, from *site) {
 	if client.SetReadDeadline(time.Now().Add(requestTimeout)) != nil {
 		return
 	}
-	target, err := readRequest(client)
+	target, udp, err := readRequest(client)
 	if err != nil {
+		return
+	}
+	if udp {
+		n.associate(ctx, client, from)
 		return
 	}
 	out := path{mu: &n.mu, from: from, to: n.siteOf(target)}
@@ -70,7 +74,7 @@ func (n *Network) serve(client *net.TCPConn, from *site) {
 		return
 	}
 	context.AfterFunc(ctx, func() { server.Close() })
-	if errors.Join(prepare(client), prepare(server), writeReply(client, replyConnected)) != nil {
+	if errors.Join(prepare(client), prepare(server), writeReply(client, replyConnected, 0)) != nil {
 		return
 	}
 

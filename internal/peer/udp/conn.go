@@ -70,8 +70,11 @@ func (c *Conn) change(do func()) {
 	c.changed.Broadcast()
 }
 
-// TLS returns what the handshake has shown.
-func (c *Conn) TLS() tls.ConnectionState { return c.quic.ConnectionState().TLS }
+// RoundTrip returns the path's, without queues.
+func (c *Conn) RoundTrip() time.Duration { return c.control.roundTrip() }
+
+// ConnectionState returns what the handshake has shown.
+func (c *Conn) ConnectionState() tls.ConnectionState { return c.quic.ConnectionState().TLS }
 
 // Unanswered returns how long ago the peer last acknowledged anything.
 func (c *Conn) Unanswered() time.Duration { return c.control.unanswered() }

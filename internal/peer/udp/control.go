@@ -56,6 +56,11 @@ func (c *control) carriedIn(d time.Duration) int {
 	return int(rate * d.Seconds())
 }
 
+func (c *control) roundTrip() time.Duration {
+	defer c.lock().Unlock()
+	return c.rate.RoundTrip()
+}
+
 func (c *control) unanswered() time.Duration {
 	defer c.lock().Unlock()
 	return monotime.Now().Sub(c.heardAt)

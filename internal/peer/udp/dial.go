@@ -4,82 +4,97 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
-	"net/netip"
-	"sync/atomic"
 	"time"
 
 	"github.com/apernet/quic-go"
 )
 
-// An Attempt is a site's handshake with a voter.
-type Attempt struct {
-	roundTrip time.Duration
-	answered  atomic.Bool
-	cancel    context.CancelFunc
+// sendingMax bounds how long Dial waits for its first packet, which a proxy or a name server may hold up.
+const sendingMax = 20 * time.Millisecond
 
-	done chan struct{}
+// A Dialer makes a site's attempts at one voter.
+type Dialer struct {
+	Socket func(context.Context) (net.Conn, error)
+	TLS    *tls.Config
+	Rates  *Rates
+}
+
+// An Attempt is a site's handshake with a voter. A nil one has failed.
+type Attempt struct {
+	sent, answered, done chan struct{}
+	cancel               context.CancelFunc
+
 	conn *Conn
 	err  error
 }
 
-// Dial begins a handshake with a voter that has lately answered within roundTrip. Await or Abandon must follow.
+// Dial begins a handshake with a voter that has lately answered within roundTrip. If that is zero, the path may be dead,
+// and so the greeting is sent only once. Await or Abandon must follow.
 // It returns once the first packet has left, so the answer comes ahead of that to anything sent afterwards.
-func Dial(ctx context.Context, addr netip.AddrPort, config *tls.Config, roundTrip time.Duration, rates *Rates) *Attempt {
-	a := &Attempt{roundTrip: roundTrip, done: make(chan struct{})}
-	ctx, a.cancel = context.WithCancel(ctx)
-	sent := make(chan struct{})
+func (d Dialer) Dial(ctx context.Context, roundTrip time.Duration) *Attempt {
+	a := &Attempt{sent: make(chan struct{}), answered: make(chan struct{}), done: make(chan struct{})}
+	ctx, a.cancel = context.WithTimeout(ctx, 2*handshakeIdleMax)
 	go func() {
 		defer close(a.done)
 		defer a.cancel()
-		a.conn, a.err = a.run(ctx, net.UDPAddrFromAddrPort(addr), config, rates, sent)
+		a.conn, a.err = d.run(ctx, a, roundTrip)
 	}()
-	select {
-	case <-sent:
-	case <-a.done:
-	}
+	a.awaits(a.sent, sendingMax)
 	return a
 }
 
-func (a *Attempt) run(ctx context.Context, addr *net.UDPAddr, config *tls.Config, rates *Rates, sent chan<- struct{}) (*Conn, error) {
-	raw, err := net.DialUDP("udp", nil, addr)
+func (d Dialer) run(ctx context.Context, a *Attempt, roundTrip time.Duration) (*Conn, error) {
+	raw, err := d.Socket(ctx)
 	if err != nil {
 		return nil, err
 	}
-	transport := &quic.Transport{Conn: &siteSocket{PacketConn: raw, raw: raw, attempt: a, sent: sent}}
-	release := func() {
+	socket := &siteSocket{Conn: raw, attempt: a, expected: roundTrip}
+	q, err := quic.Dial(ctx, socket, raw.RemoteAddr(), d.TLS, configWith(downWindow, -1))
+	if err != nil {
 		raw.Close()
-		transport.Close()
-	}
-	began := time.Now()
-	q, err := transport.Dial(ctx, addr, config, configWith(downWindow, -1))
-	if err != nil {
-		release()
 		return nil, err
 	}
-	context.AfterFunc(q.Context(), release)
+	context.AfterFunc(q.Context(), func() { raw.Close() })
 	stream, err := q.OpenStream()
 	if err != nil {
-		release()
+		raw.Close()
 		return nil, err
 	}
-	return newConn(q, stream, rates, "", upGuess, min(a.roundTrip, time.Since(began))), nil
+	return newConn(q, stream, d.Rates, "", upGuess, socket.roundTrip), nil
 }
 
-// WorthWaiting returns how soon the handshake should end. That is zero if nothing has come back, since UDP may be blocked.
-func (a *Attempt) WorthWaiting() time.Duration {
-	if !a.answered.Load() {
-		return 0
+// awaits reports whether an event has come before the attempt has ended, or the time is up.
+func (a *Attempt) awaits(event <-chan struct{}, d time.Duration) bool {
+	select {
+	case <-event:
+	case <-a.done:
+	case <-time.After(d):
 	}
-	return min(a.roundTrip, time.Second) / 4
+	return happened(event)
 }
+
+func happened(event <-chan struct{}) bool {
+	select {
+	case <-event:
+		return true
+	default:
+		return false
+	}
+}
+
+// AnsweredWithin waits for the voter's first packet. Until that has come, UDP may be blocked.
+func (a *Attempt) AnsweredWithin(d time.Duration) bool { return a != nil && a.awaits(a.answered, d) }
 
 // Await returns the connection.
 func (a *Attempt) Await() (*Conn, error) {
+	if a == nil {
+		return nil, net.ErrClosed
+	}
 	<-a.done
 	return a.conn, a.err
 }
 
-// Abandon ends the attempt, which may be nil, and its connection.
+// Abandon ends the attempt, and its connection.
 func (a *Attempt) Abandon() {
 	if a == nil {
 		return

@@ -62,12 +62,14 @@ func (l *Listener) reserve(ctx context.Context, _ *quic.ClientInfo) (context.Con
 	return context.WithValue(ctx, reservationKey{}, reservation{time.Now(), release}), nil
 }
 
-// Serve calls admit for each connection, in a goroutine of its own. When ctx ends it closes them all, and the port.
+// Serve calls admit for each connection, in a goroutine of its own. When ctx ends it closes them all and the port, and waits for those calls.
 func (l *Listener) Serve(ctx context.Context, admit func(*Conn)) {
+	var answers sync.WaitGroup
+	defer answers.Wait()
 	defer l.transport.Conn.Close()
 	defer l.transport.Close()
 	for q, err := l.listener.Accept(ctx); err == nil; q, err = l.listener.Accept(ctx) {
-		go l.answer(q, admit)
+		answers.Go(func() { l.answer(q, admit) })
 	}
 }
 

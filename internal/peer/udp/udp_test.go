@@ -2,6 +2,7 @@ package udp
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"crypto/tls"
 	"io"
@@ -85,7 +86,8 @@ func (r *rig) forgetPorts() {
 }
 
 func (r *rig) dial(t *testing.T, rates *Rates) *Attempt {
-	a := Dial(t.Context(), r.front.LocalAddr().(*net.UDPAddr).AddrPort(), r.client, time.Microsecond, rates)
+	socket := func(context.Context) (net.Conn, error) { return net.Dial("udp", r.front.LocalAddr().String()) }
+	a := Dialer{socket, r.client, rates}.Dial(t.Context(), time.Microsecond)
 	t.Cleanup(a.Abandon)
 	return a
 }

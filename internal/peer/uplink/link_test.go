@@ -102,9 +102,9 @@ type testLink struct {
 func newLink(t *testing.T, roundTrip time.Duration, up, down float64) *testLink {
 	l := &testLink{t: t, up: &wire{rate: up * 125, delay: roundTrip / 2}, down: &wire{rate: down * 125, delay: roundTrip / 2}}
 	camp, voter := l.connect(0)
-	l.camp = Dial(camp, roundTrip, patience)
+	l.camp = start(Dial, camp, roundTrip, patience)
 	time.Sleep(time.Hour) // so that their clocks differ
-	l.voter = New(voter, roundTrip, patience)
+	l.voter = start(New, voter, roundTrip, patience)
 	t.Cleanup(l.close)
 	return l
 }
@@ -128,4 +128,10 @@ func (l *testLink) widen(late time.Duration) {
 	camp, voter := l.connect(late)
 	l.camp.Add(number, camp)
 	l.voter.Add(number, voter)
+}
+
+func start(end func(roundTrip, patience time.Duration) *Stream, c io.ReadWriteCloser, roundTrip, patience time.Duration) *Stream {
+	s := end(roundTrip, patience)
+	s.Add(FirstConn, c)
+	return s
 }

@@ -30,6 +30,8 @@ const (
 	heldMax = 4 << 20
 	// What Read has taken is reported in such steps, so that a slow reader holds no Write up for long.
 	takenStep = 32 << 10
+	// FirstConn is the one that every stream has.
+	FirstConn = 0
 	// ReportsConn carries no chunks. Behind those, on a starved uplink, reports would stall the download.
 	ReportsConn = 1
 	// SelfPacedConn takes only what the link is about to carry. Reports then only make room, and can be rarer.
@@ -78,28 +80,25 @@ type conn struct {
 	frame   []byte
 }
 
-// New starts a stream on a connection. Write fails once the peer has taken nothing for as long as patience.
-func New(c io.ReadWriteCloser, roundTrip, patience time.Duration) *Stream {
-	s := &Stream{
+// New returns a stream, which needs its first connection or a self-paced one before it is written to.
+// Write fails once the peer has taken nothing for as long as patience.
+func New(roundTrip, patience time.Duration) *Stream {
+	return &Stream{
 		began: time.Now(), patience: patience, done: make(chan struct{}),
 		backedUp: newSignal(), readable: newSignal(), writable: newSignal(), reportable: newSignal(), noticed: newSignal(),
 		pacer: pacer{roundTrip: roundTrip}, held: map[uint64]chunk{},
 	}
-	s.Add(0, c)
-	return s
 }
 
 // Dial is New for the site's end.
-func Dial(c io.ReadWriteCloser, roundTrip, patience time.Duration) *Stream {
-	s := New(c, roundTrip, patience)
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func Dial(roundTrip, patience time.Duration) *Stream {
+	s := New(roundTrip, patience)
 	s.pacer.upward = true
 	s.pacer.open(openingRate, uplinkOpeningMax, s.now())
 	return s
 }
 
-// Add gives the stream another connection, under a number that both ends agree on. It closes one that it can't use.
+// Add gives the stream a connection, under a number that both ends agree on. It closes one that it can't use.
 func (s *Stream) Add(number int, c io.ReadWriteCloser) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -161,6 +160,13 @@ func (s *Stream) AwaitRate(rate float64) bool {
 
 // Done is closed by Close.
 func (s *Stream) Done() <-chan struct{} { return s.done }
+
+// Closed reports whether that has happened.
+func (s *Stream) Closed() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.closed
+}
 
 // now is never zero.
 func (s *Stream) now() time.Duration { return time.Since(s.began) + 1 }

@@ -183,7 +183,7 @@ func TestAGapIsSilenceWhateverElseComes(t *testing.T) {
 
 // hear gives a stream some bytes and then the end of its connection. It returns what can be read afterwards.
 func hear(frames []byte) ([]byte, error) {
-	s := New(struct {
+	s := start(New, struct {
 		io.Reader
 		io.WriteCloser
 	}{bytes.NewReader(frames), sink{}}, time.Second, patience)
@@ -237,10 +237,10 @@ func TestAVoterOpensBoldlyOnlyIfTheUploadShowsThatTheLinkIsNotThin(t *testing.T)
 		synctest.Test(t, func(t *testing.T) {
 			l := &testLink{t: t, up: &wire{rate: c.up * 125, delay: c.roundTrip / 2}, down: &wire{rate: c.down * 125, delay: c.roundTrip / 2}}
 			camp, voter := l.connect(0)
-			l.camp = Dial(camp, c.roundTrip, patience)
+			l.camp = start(Dial, camp, c.roundTrip, patience)
 			go flood(l.camp)
 			time.Sleep(c.roundTrip / 2)
-			l.voter = New(voter, c.roundTrip, patience)
+			l.voter = start(New, voter, c.roundTrip, patience)
 			t.Cleanup(l.close)
 			go flood(l.voter)
 			time.Sleep(c.roundTrip * 9 / 10)

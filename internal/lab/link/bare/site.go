@@ -47,13 +47,14 @@ func play(id *trust.Identity) {
 
 func answer(transport *peer.Transport) {
 	listener := must(peer.Listen(voterAddr, ""))
-	go func() { must(0, transport.AnswerQUIC(context.Background(), listener.Addr())) }()
+	serve := func(conn *peer.Conn) { receive(conn, *up, func(dialed time.Time) { go send(conn, *down, dialed) }) }
+	go func() { must(0, transport.AnswerQUIC(context.Background(), listener.Addr(), serve)) }()
 	go func() {
 		for {
 			raw := must(listener.Accept())
 			go func() {
 				if conn, err := transport.Answer(context.Background(), raw); err == nil {
-					receive(conn, *up, func(dialed time.Time) { go send(conn, *down, dialed) })
+					serve(conn)
 				}
 			}()
 		}
@@ -68,7 +69,7 @@ func comeBack(id *trust.Identity) {
 	transport := peer.NewTransport(id, options)
 	for range *returns {
 		dialed := time.Now()
-		conn := must(transport.Dial(context.Background(), voterAddr, false))
+		conn := must(transport.DialEagerly(context.Background(), voterAddr))
 		sent := make(chan struct{})
 		go func() {
 			send(conn, *up, dialed)
