@@ -49,15 +49,20 @@ func (d Dialer) run(ctx context.Context, a *Attempt, roundTrip time.Duration) (*
 		return nil, err
 	}
 	socket := &siteSocket{Conn: raw, attempt: a, expected: roundTrip}
-	q, err := quic.Dial(ctx, socket, raw.RemoteAddr(), d.TLS, configWith(downWindow, -1))
-	if err != nil {
+	transport := &quic.Transport{Conn: socket}
+	release := func() {
 		raw.Close()
+		transport.Close()
+	}
+	q, err := transport.Dial(ctx, raw.RemoteAddr(), d.TLS, configWith(downWindow, -1))
+	if err != nil {
+		release()
 		return nil, err
 	}
-	context.AfterFunc(q.Context(), func() { raw.Close() })
+	context.AfterFunc(q.Context(), release)
 	stream, err := q.OpenStream()
 	if err != nil {
-		raw.Close()
+		release()
 		return nil, err
 	}
 	return newConn(q, stream, d.Rates, "", upGuess, socket.roundTrip), nil
