@@ -39,7 +39,7 @@ func (a *answers) note(results ...Result) {
 		if a.newer == nil || len(a.newer) >= BatchMax {
 			a.newer, a.older = map[string]answer{}, a.newer
 		}
-		a.newer[r.ID] = answer{cmp.Or(r.Ticket, known.ticket), known.booked || r.Outcome == Booked}
+		a.newer[r.ID] = answer{cmp.Or(r.Ticket, known.ticket), known.booked || r.Outcome == Booked || len(r.Steps) > 0}
 	}
 }
 

@@ -35,7 +35,7 @@ type Config struct {
 	// Patience is how long a silent replica is given, beyond any waiting that the request
 	// asked of it, before the next is tried. The default is 15 seconds.
 	Patience time.Duration
-	// NoKeep stops the client from setting Keep on the books and amends that leave it open.
+	// NoKeep stops the client from setting Keep on the books, amends and plans that leave it open.
 	NoKeep bool
 	// HTTP sends the requests. It should have no Timeout, which would cut event streams.
 	HTTP *http.Client
@@ -47,6 +47,7 @@ type Client struct {
 	urls    []string
 	failed  atomic.Uint64 // counts moves to the next of urls
 	onStale func()        // if set, stale answers are allowed
+	joiner  joiner        // not shared, since a join that fails at these replicas may work at others
 }
 
 // caller is what a Client shares with those derived from it by At.
@@ -60,7 +61,6 @@ type caller struct {
 	counter  atomic.Uint64
 	session  session
 	answers  answers
-	joiner   joiner
 	inFlight chan struct{}
 }
 
@@ -81,7 +81,6 @@ func New(cfg Config) *Client {
 		attempts: cfg.Attempts,
 		patience: cmp.Or(cfg.Patience, patienceDefault),
 		idPrefix: DrawClient(cmp.Or(cfg.Name, "client"), cfg.Token) + ":",
-		joiner:   joiner{turn: make(chan struct{}, 1)},
 		inFlight: make(chan struct{}, InFlightMax),
 	}
 	if cfg.Session != "" {
@@ -109,7 +108,7 @@ func (c *Client) AllowStale(onStale func()) *Client {
 }
 
 func (c *caller) at(urls []string) *Client {
-	client := &Client{caller: c}
+	client := &Client{caller: c, joiner: joiner{turn: make(chan struct{}, 1)}}
 	for _, url := range urls {
 		client.urls = append(client.urls, strings.TrimRight(url, "/"))
 	}

@@ -49,10 +49,12 @@ type Request struct {
 	Needs                []Need           // Book, Amend
 	For                  string           // Book, Amend: the owner, if it is not the author or is to change
 	Crew, Incident, Note string           // Book, and Amend as far as Sets goes; the note is also for Revoke
+	Number               string           // Book: that of its request within the incident, unless its own id serves
 	Sets                 Parts            // Amend: those of the three that it gives
 	At                   state.Minute     // Release: zero for when it is accepted
 	Divert               []string         // Book: the bookings and holds that it may displace
 	Resource             state.Resource   // Put; Move uses ID and At, and OutOfService only ID
+	Sighted              uint32           // Move: when the unit was seen there, in seconds since 1970, or zero
 	Window               state.Window     // OutOfService
 	Hold                 *state.HoldTerms // PutHold; SwitchHold uses only ID
 	InForce              bool             // SwitchHold
@@ -61,12 +63,15 @@ type Request struct {
 	Before               state.Minute     // Archive
 	SpareHolds           bool             // Archive
 	Marks                []changes.Mark   // Seen
+	Conditions           []string         // Plan: that of each alternative, which may be empty
+	Steps                []Step           // Plan: those of all alternatives, in order
 	WriteNote            string           // any operation: about the write itself
 	By                   state.Author
 
 	// Two copies of a request may differ in the client's wishes.
-	Keep     bool // Book, Amend: try Shown first
+	Keep     bool // Book, Amend, Plan: try Shown first
 	SkipHold bool // Book, Amend: a site that is cut off is not to try its hold first
+	Pressing bool // Book, Amend: it was sent as urgent, whether or not it has an express copy
 	Urgent   bool // Book, Amend, Cancel, Release: this is an express copy
 
 	Copy
@@ -75,10 +80,12 @@ type Request struct {
 	Attributes string
 
 	// Rules.Decide sets these.
-	stated string       // a book's own id, if a receipt has stated its row before the book has come
-	moment state.Minute // before which time is over
-	twins  []string     // of which it names one ambiguously; see resolve
-	looked int          // earlier edits of its row
+	stated  string       // a book's own id, if a receipt has stated its row before the book has come
+	moment  state.Minute // before which time is over
+	twins   []string     // of which it names one ambiguously; see resolve
+	looked  int          // earlier edits of its row
+	failed  uint8        // Plan: the step that its cause is about
+	instead *Request     // the step that has taken effect on the booking in its place; see speakers
 }
 
 // A Copy is what the accepting replica adds to a request.

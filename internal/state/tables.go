@@ -18,6 +18,8 @@ type Tables struct {
 	extras    [extraKinds]board
 	clients   clientOwners
 	board     board
+	wants     spool             // see wants.go
+	edits     spool             // see edits.go
 	passed    map[uint64]uint64 // the highest Seq of each stream
 	level     release.Level
 
@@ -34,7 +36,7 @@ type Tables struct {
 // New returns the state before the first write.
 func New() *Tables {
 	t := &Tables{clients: clientOwners{}, turnedAway: turnedAway{}, passed: map[uint64]uint64{}}
-	t.view = view{rows: t, names: &names{newIDTable(nil), newOwnerTable(), newTagListTable(), newSourceTable()}, fleet: newFleet()}
+	t.view = view{rows: t, names: &names{ids: newIDTable(nil), owners: newOwnerTable(), tagLists: newTagListTable(), sources: newSourceTable()}, fleet: newFleet()}
 	t.SetShelving(Shelving{})
 	return t
 }
@@ -61,6 +63,7 @@ func (t *Tables) Fork() *Tables {
 		fork.extras[kind] = b.fork()
 	}
 	fork.clients, fork.turnedAway = maps.Clone(t.clients), maps.Clone(t.turnedAway)
+	fork.wants, fork.edits = t.wants.fork(), t.edits.fork()
 	fork.indexed, fork.changedAt = t.indexed, slices.Clone(t.changedAt)
 	fork.season, fork.forgotten, fork.former = t.season, t.forgotten, slices.Clip(t.former)
 	return fork
@@ -71,7 +74,9 @@ func (t *Tables) Fork() *Tables {
 func (t *Tables) Detach() *Tables {
 	fork := t.Fork()
 	fork.indexed = listIndex{}
-	fork.names = &names{t.names.ids.clone(), t.names.owners.clone(), t.names.tagLists.clone(), t.names.sources.clone()}
+	fork.names = &names{
+		ids: t.names.ids.clone(), owners: t.names.owners.clone(), tagLists: t.names.tagLists.clone(), sources: t.names.sources.clone(), numbered: t.names.numbered,
+	}
 	return fork
 }
 
@@ -83,7 +88,12 @@ func (t *Tables) applyAny(commit uint64, at Position, id, result string) error {
 		return err
 	}
 	t.findKeys(c)
-	if c.Position, c.commit = at, commit; c.laterMayFail() {
+	steps := c.Steps()
+	if steps != nil {
+		t.standInForForgotten(c)
+		t.standInForSteps(steps)
+	}
+	if c.Position, c.commit = at, commit; steps != nil || c.laterMayFail() {
 		// Whether a later effect fits depends on the earlier ones, and tables can't undo.
 		if t.trial == nil {
 			t.trial = t.Overlay()
@@ -93,6 +103,22 @@ func (t *Tables) applyAny(commit uint64, at Position, id, result string) error {
 			return err
 		}
 	}
+	err := t.applyOne(c)
+	if err == nil && steps != nil {
+		t.makeWay(steps)
+	}
+	for i := 0; i < len(steps) && err == nil; i++ {
+		if err = t.read(c, steps[i].ID, steps[i].Result); err == nil {
+			t.findKeys(c)
+			err = t.applyOne(c)
+		}
+	}
+	return err
+}
+
+// applyOne carries out the result of one id.
+func (t *Tables) applyOne(c *change) error {
+	id, commit := c.id, c.commit
 	t.standInForForgotten(c)
 	// Keys run out at about the time that commit numbers outgrow 32 bits; see addPage.
 	if err := t.apply(c, record{order: uint32(commit), bits: known}); err != nil {
