@@ -35,7 +35,7 @@ const (
 	// Even the slowest link acknowledges a packet within cutMin, unless it is cut or idle.
 	cutMin        = 1200 * time.Millisecond
 	sampleSpanMin = 80 * time.Millisecond
-	// Packets leave in bursts of this long, which saves wake-ups. A late sender may make up for lateMax.
+	// Packets leave in bursts of this long, which saves wake-ups. A late sender may make up for lateMax, or more on a long path.
 	burst, lateMax = 20 * time.Millisecond, 40 * time.Millisecond
 
 	rateMin   = 2000
@@ -127,7 +127,7 @@ func (c *Controller) Sent(number, size int64, now time.Duration) {
 	p := packet{number: number, size: size, sentAt: now}
 	if late := now - c.next; c.blocked {
 		c.next = max(c.next, now)
-	} else if late > lateMax {
+	} else if late > max(lateMax, min(queueAim, c.roundTrip/6)) {
 		p.unused, c.next = late, now
 	}
 	c.next, c.blocked = c.next+time.Duration(float64(size)/c.pace()*float64(time.Second)), false
@@ -193,6 +193,9 @@ func (c *Controller) follow(s sample, now time.Duration) {
 		c.rate, c.measured = max(delivered, min(s.delivered(), c.rate), rateMin), true
 		c.enter(draining, drainTrips*c.latestTrip, now)
 		return
+	}
+	if c.phase == probing && both.busy() && !both.lossy() { // or else a queue has hidden only a part of each spurt
+		delivered /= both.active()
 	}
 	c.rate = max(c.rate, delivered)
 	switch {

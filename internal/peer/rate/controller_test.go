@@ -1,6 +1,7 @@
 package rate
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -34,7 +35,8 @@ type flow struct {
 	window   float64
 	halvedAt int64
 
-	supply, stock float64 // what it is given to send a second, if that is limited
+	supply, stock float64       // what it is given to send a second, if that is limited
+	stall         time.Duration // of each 400 ms, it sends nothing for so long
 	sent          int64
 	fates         []fate
 	tally
@@ -59,7 +61,7 @@ func (f *flow) maySend(now time.Duration) bool {
 	if f.Controller == nil {
 		return float64(len(f.fates)) < f.window
 	}
-	return f.HasRoom(int64(len(f.fates))*packetSize) && f.Due(now) && (f.supply == 0 || f.stock >= packetSize)
+	return now%(400*ms) >= f.stall && f.HasRoom(int64(len(f.fates))*packetSize) && f.Due(now) && (f.supply == 0 || f.stock >= packetSize)
 }
 
 func (b *bottleneck) send(f *flow) {
@@ -161,6 +163,18 @@ func TestItOutgrowsAWrongGuess(t *testing.T) {
 	b.open(thin)
 	b.run(9 * time.Second)
 	b.run(10*time.Second).check(t, "after 9 s", outcome{0.9, 0.01, 350 * ms})
+}
+
+func TestASenderThatOftenStallsOutgrowsAWrongGuess(t *testing.T) {
+	for _, stall := range []time.Duration{80 * ms, 160 * ms, 240 * ms} {
+		for _, roundTrip := range []time.Duration{50 * ms, 600 * ms} {
+			b := newLink(geoDown, roundTrip)
+			b.open(thin).stall = stall
+			b.run(12 * time.Second)
+			running := 1 - stall.Seconds()/0.4
+			b.run(10*time.Second).check(t, fmt.Sprint("stalls of ", stall, " on a path of ", roundTrip), outcome{0.9 * running, 1 - lagBelow, 350 * ms})
+		}
+	}
 }
 
 func TestItFollowsALinkThatChanges(t *testing.T) {

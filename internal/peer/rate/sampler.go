@@ -37,8 +37,16 @@ func (s sample) offered() float64 {
 // lags reports whether the link lost or queued much of what it was given.
 func (s sample) lags() bool { return s.packets > 0 && s.delivered() < lagBelow*s.offered() }
 
-// busy reports whether the sender had something to send nearly all the time.
-func (s sample) busy() bool { return s.packets > 0 && s.unused <= (s.sentTo-s.sentFrom)/8 }
+// lossy reports whether more was lost than a satellite loses by chance.
+func (s sample) lossy() bool { return s.sent-s.arrived > s.sent/32 }
+
+// active is the share of the time in which the sender had something to send.
+func (s sample) active() float64 {
+	return 1 - float64(s.unused)/float64(max(s.sentTo-s.sentFrom, s.unused, 1))
+}
+
+// busy reports whether the rate held the sender back. One that often waits for its processor wants a higher rate all the more.
+func (s sample) busy() bool { return s.packets > 0 && s.active() >= 1.0/3 }
 
 // after returns a sample together with the one before it.
 func (s sample) after(o sample) sample {

@@ -51,6 +51,7 @@ type Conn struct {
 
 func newConn(q *quic.Conn, stream *quic.Stream, rates *Rates, key string, guess float64, roundTrip time.Duration) *Conn {
 	c := &Conn{quic: q, stream: stream, ended: q.Context(), guessed: true, meter: startMeter(q, roundTrip)}
+	guess = guessFor(roundTrip, guess)
 	if known, ok := rates.recall(key, roundTrip, time.Now()); ok {
 		guess, c.guessed = known, false
 	}

@@ -12,12 +12,21 @@ const (
 	// upload has outrun a thin link, which 1.25 MB a second would flood.
 	upGuess, downGuess, cautiousGuess = 250_000, 1_250_000, 150_000
 	thinRate, outrunBy                = 100_000, 12 << 10
+	// A longer round trip than a VSAT's is that of a portable terminal, or of a link that is full already.
+	vsatRoundTripMax, thinGuess = 850 * time.Millisecond, 60_000
 
 	// When more than crowdMin sites return within crowdFor, the office's own link may be the limit, and later ones get a smaller guess.
 	crowdMin, crowdFor = 4, 3 * time.Second
 
 	rememberFor = 7 * 24 * time.Hour
 )
+
+func guessFor(roundTrip time.Duration, usual float64) float64 {
+	if roundTrip > vsatRoundTripMax {
+		return thinGuess
+	}
+	return usual
+}
 
 // Rates remembers how fast one end could send: a site on its one link, and a voter to each site. It is
 // safe for concurrent use, and its zero value knows nothing.
