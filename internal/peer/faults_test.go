@@ -99,7 +99,7 @@ func TestAFullLinkOnQUICOutlastsFaults(t *testing.T) {
 			flows := func(when string) {
 				wasUp, wasDown := up.Load(), down.Load()
 				eventually(t, "messages "+when, func() bool {
-					return up.Load() > wasUp+100 && down.Load() > wasDown+100 && onQUIC(dialed) && onQUIC(answered) || len(upEnded)+len(downEnded) > 0
+					return up.Load() > wasUp+100 && down.Load() > wasDown+100 && dialed.OnQUIC() && answered.OnQUIC() || len(upEnded)+len(downEnded) > 0
 				})
 			}
 			flows("before it")
@@ -118,7 +118,7 @@ func TestALinkWhoseUDPIsBlockedMidwayEndsAndTheNextIsOnTCP(t *testing.T) {
 	t.Parallel()
 	l := newFarLink(t, satellite)
 	dialed, answered := must(l.camp.DialEagerly(t.Context(), l.addr)), <-l.conns
-	eventually(t, "QUIC", func() bool { return onQUIC(dialed) && onQUIC(answered) })
+	eventually(t, "QUIC", func() bool { return dialed.OnQUIC() && answered.OnQUIC() })
 	flood(dialed, answered)
 	_, ended := flood(answered, dialed)
 	l.become(func(p *link.Profile) { p.NoUDP = true })

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"emberline/internal/peer/udp"
+	"emberline/internal/peer/uplink"
 	"emberline/internal/trust"
 )
 
@@ -78,6 +79,12 @@ func (t *Transport) tryQUIC(ctx context.Context, addr string, roundTrip time.Dur
 	}
 	socket := func(ctx context.Context) (net.Conn, error) { return t.dialUDP(ctx, addr) }
 	return udp.Dialer{Socket: socket, TLS: t.outward, Rates: &t.quic.rates}.Dial(ctx, roundTrip)
+}
+
+// OnQUIC reports whether QUIC carries the link.
+func (c *Conn) OnQUIC() bool {
+	stream, paced := c.stream.(*uplink.Stream)
+	return paced && stream.SelfPaced()
 }
 
 // watch waits for a link's end, to see whether its QUIC connection had fallen silent.

@@ -8,7 +8,6 @@ import (
 
 	"emberline/internal/lab/link"
 	"emberline/internal/peer/udp"
-	"emberline/internal/peer/uplink"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -32,8 +31,6 @@ func exchange(t *testing.T, a, b *Conn) {
 	}
 }
 
-func onQUIC(c *Conn) bool { return c.stream.(*uplink.Stream).SelfPaced() }
-
 func answerQUIC(t *testing.T, voter *Transport, addr string, conns chan<- *Conn) {
 	go voter.serveQUIC(t.Context(), must(udp.Listen(addr, voter.server, &voter.quic.rates)), func(c *Conn) { conns <- c })
 }
@@ -45,7 +42,7 @@ func TestALinkMovesToQUIC(t *testing.T) {
 	answerQUIC(t, voter, addr, conns)
 	dialed, answered := must(camp.Dial(t.Context(), addr, false)), <-conns
 	defer dialed.Close()
-	for giveUp := time.Now().Add(time.Minute); !onQUIC(dialed) || !onQUIC(answered); exchange(t, dialed, answered) {
+	for giveUp := time.Now().Add(time.Minute); !dialed.OnQUIC() || !answered.OnQUIC(); exchange(t, dialed, answered) {
 		if time.Now().After(giveUp) {
 			t.Fatal("it is still on TCP")
 		}
@@ -73,7 +70,7 @@ func TestALinkKeepsToTCPWhereUDPIsBlockedOrNotWanted(t *testing.T) {
 		dialed, answered := must(camp.Dial(t.Context(), addr, false)), <-conns
 		exchange(t, dialed, answered)
 		silent.SetReadDeadline(time.Now().Add(time.Second))
-		if _, _, err := silent.ReadFrom(make([]byte, 2000)); (err == nil) != tries || onQUIC(dialed) {
+		if _, _, err := silent.ReadFrom(make([]byte, 2000)); (err == nil) != tries || dialed.OnQUIC() {
 			t.Errorf("%+v: reading the UDP port gives %v", options, err)
 		}
 		silent.Close()

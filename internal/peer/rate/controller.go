@@ -9,7 +9,10 @@
 // bytes, and rates in bytes a second.
 package rate
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// A link that delivers less than this share of what it is given, in two samples running, is full.
@@ -72,6 +75,9 @@ type Controller struct {
 	last    sample
 	heardAt time.Duration
 
+	unheardSince time.Duration // when the first packet after that left, or zero
+	knocks       bool          // one packet may go past the window
+
 	reported   float64 // see Reported
 	reportedAt time.Duration
 }
@@ -111,9 +117,17 @@ func (c *Controller) Window() int64 {
 
 // HasRoom reports whether the window allows another packet beside those under way.
 func (c *Controller) HasRoom(underWay int64) bool {
-	full := underWay >= c.Window()
+	full := underWay >= c.Window() && !c.knocks
 	c.blocked = c.blocked || full
 	return !full
+}
+
+// Knock returns how long an acknowledgement may still take, or false if none is awaited. Once that time is up the link
+// may be cut, and one packet may go to ask whether it still is.
+func (c *Controller) Knock(now time.Duration) (in time.Duration, awaited bool) {
+	in, awaited = c.unheardSince+2*(c.latestTrip+ackDelay)-now, c.unheardSince != 0
+	c.knocks = awaited && in <= 0
+	return in, awaited
 }
 
 // Due reports whether it is time for another packet.
@@ -131,6 +145,7 @@ func (c *Controller) Sent(number, size int64, now time.Duration) {
 		p.unused, c.next = late, now
 	}
 	c.next, c.blocked = c.next+time.Duration(float64(size)/c.pace()*float64(time.Second)), false
+	c.unheardSince, c.knocks = cmp.Or(c.unheardSince, now), false
 	c.sampler.add(p)
 }
 
@@ -160,7 +175,7 @@ func (c *Controller) Heard(now time.Duration) {
 	if gap := now - c.heardAt; gap > cutMin && c.carriedIn(gap) > windowMin { // a sample across it would say nothing of the rate
 		c.sampler.open, c.last = sample{}, sample{}
 	}
-	c.heardAt = now
+	c.heardAt, c.unheardSince = now, 0
 	if s, ok := c.sampler.take(max(c.roundTrip/4, sampleSpanMin), now); ok {
 		c.follow(s, now)
 		c.last = s

@@ -251,3 +251,20 @@ func TestAShortCutLeavesTheRateAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullWindowLetsOnePacketAskWhetherACutHasEnded(t *testing.T) {
+	c := New(geoUp, 600*ms, ms)
+	if _, awaited := c.Knock(time.Hour); awaited {
+		t.Error("an idle link knocks")
+	}
+	c.Sent(1, packetSize, ms)
+	if c.Knock(time.Second); c.HasRoom(c.Window()) {
+		t.Error("it knocks before an answer is overdue")
+	}
+	if c.Knock(2 * time.Second); !c.HasRoom(c.Window()) {
+		t.Error("it may not knock")
+	}
+	if c.Sent(2, packetSize, 2*time.Second); c.HasRoom(c.Window()) {
+		t.Error("the window stays open")
+	}
+}

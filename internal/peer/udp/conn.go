@@ -23,6 +23,8 @@ const (
 	unsentFor = 150 * time.Millisecond
 	// pieceFor is how much of that is handed to the library at a time.
 	pieceFor = 50 * time.Millisecond
+
+	knockEvery = 300 * time.Millisecond
 )
 
 func configWith(window uint64, streams int64) *quic.Config {
@@ -41,6 +43,7 @@ type Conn struct {
 	stream  *quic.Stream
 	control *control
 	meter   *meter
+	knocker *time.Timer
 	ended   context.Context
 	guessed bool // its opening rate
 
@@ -59,6 +62,8 @@ func newConn(q *quic.Conn, stream *quic.Stream, rates *Rates, key string, guess 
 	c.control.learnt = func(rate float64, roundTrip time.Duration) { rates.keep(key, rate, roundTrip, time.Now()) }
 	q.SetCongestionControl(c.control)
 	context.AfterFunc(c.ended, func() { c.change(func() {}) })
+	c.knocker = time.AfterFunc(idleMax, c.knock)
+	c.knocker.Stop()
 	go c.keepSending()
 	go hearMeter(q, c.control)
 	return c
@@ -110,9 +115,18 @@ func (c *Conn) keepSending() {
 			peer = now
 			c.quic.SetCongestionControl(c.control)
 		}
+		c.knocker.Reset(knockEvery)
 		if _, err := c.stream.Write(piece); err != nil {
 			return
 		}
+	}
+}
+
+// knock finds the end of a cut. The library doubles its wait each time, and would sit out as long again.
+func (c *Conn) knock() {
+	in, awaited := c.control.knock()
+	if awaited && c.ended.Err() == nil && (in > 0 || c.quic.SendDatagram(nil) == nil) {
+		c.knocker.Reset(max(in, knockEvery))
 	}
 }
 

@@ -61,6 +61,11 @@ func (c *control) roundTrip() time.Duration {
 	return c.rate.RoundTrip()
 }
 
+func (c *control) knock() (in time.Duration, awaited bool) {
+	defer c.lock().Unlock()
+	return c.rate.Knock(time.Duration(monotime.Now()))
+}
+
 func (c *control) unanswered() time.Duration {
 	defer c.lock().Unlock()
 	return monotime.Now().Sub(c.heardAt)
