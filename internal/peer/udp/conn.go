@@ -23,6 +23,8 @@ const (
 	unsentFor = 150 * time.Millisecond
 	// pieceFor is how much of that is handed to the library at a time.
 	pieceFor = 50 * time.Millisecond
+
+	knockEvery = 300 * time.Millisecond
 )
 
 func configWith(window uint64, streams int64) *quic.Config {
@@ -41,6 +43,7 @@ type Conn struct {
 	stream  *quic.Stream
 	control *control
 	meter   *meter
+	knocker *time.Timer
 	ended   context.Context
 	guessed bool // its opening rate
 
@@ -51,6 +54,7 @@ type Conn struct {
 
 func newConn(q *quic.Conn, stream *quic.Stream, rates *Rates, key string, guess float64, roundTrip time.Duration) *Conn {
 	c := &Conn{quic: q, stream: stream, ended: q.Context(), guessed: true, meter: startMeter(q, roundTrip)}
+	guess = guessFor(roundTrip, guess)
 	if known, ok := rates.recall(key, roundTrip, time.Now()); ok {
 		guess, c.guessed = known, false
 	}
@@ -58,6 +62,8 @@ func newConn(q *quic.Conn, stream *quic.Stream, rates *Rates, key string, guess 
 	c.control.learnt = func(rate float64, roundTrip time.Duration) { rates.keep(key, rate, roundTrip, time.Now()) }
 	q.SetCongestionControl(c.control)
 	context.AfterFunc(c.ended, func() { c.change(func() {}) })
+	c.knocker = time.AfterFunc(idleMax, c.knock)
+	c.knocker.Stop()
 	go c.keepSending()
 	go hearMeter(q, c.control)
 	return c
@@ -70,8 +76,11 @@ func (c *Conn) change(do func()) {
 	c.changed.Broadcast()
 }
 
-// TLS returns what the handshake has shown.
-func (c *Conn) TLS() tls.ConnectionState { return c.quic.ConnectionState().TLS }
+// RoundTrip returns the path's, without queues.
+func (c *Conn) RoundTrip() time.Duration { return c.control.roundTrip() }
+
+// ConnectionState returns what the handshake has shown.
+func (c *Conn) ConnectionState() tls.ConnectionState { return c.quic.ConnectionState().TLS }
 
 // Unanswered returns how long ago the peer last acknowledged anything.
 func (c *Conn) Unanswered() time.Duration { return c.control.unanswered() }
@@ -106,9 +115,18 @@ func (c *Conn) keepSending() {
 			peer = now
 			c.quic.SetCongestionControl(c.control)
 		}
+		c.knocker.Reset(knockEvery)
 		if _, err := c.stream.Write(piece); err != nil {
 			return
 		}
+	}
+}
+
+// knock finds the end of a cut. The library doubles its wait each time, and would sit out as long again.
+func (c *Conn) knock() {
+	in, awaited := c.control.knock()
+	if awaited && c.ended.Err() == nil && (in > 0 || c.quic.SendDatagram(nil) == nil) {
+		c.knocker.Reset(max(in, knockEvery))
 	}
 }
 
