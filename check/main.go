@@ -41,16 +41,18 @@ func main() {
 	flag.StringVar(&o.Dir, "dir", "", "where to keep the record and the replicas' logs (default: a temporary folder, kept only after a failure)")
 	recorded := flag.String("judge", "", "only judge this record")
 	examples := flag.Int("examples", 2, "counterexamples to print for each promise")
-	selfTest := flag.Bool("self-test", false, "judge the judge instead: plant lies in the record, and see that each is caught")
+	selfTest := flag.Bool("self-test", false, "judge the judge too: plant lies in the record, and see that each is caught")
+	flag.BoolVar(&o.Short, "short", false, "make one small run of two offices, judge it, and plant the lies in it")
 	flag.Parse()
+	if o.Short {
+		*selfTest = true
+		o.Duration, o.Camps, o.Laptops, o.Link, o.Archives, o.Crews, o.Flood = 45*time.Second, 3, 1, "thin", 2, 18, 500
+	}
 	if *selfTest {
 		o.Wide, o.Offices = true, 2
 	}
 
-	examine := func(path string) int { return verdict(path, *examples) }
-	if *selfTest {
-		examine = plantLies
-	}
+	examine := func(path string) int { return verdict(path, *examples, *selfTest, o.Short) }
 	if *recorded != "" {
 		os.Exit(examine(*recorded))
 	}
@@ -82,7 +84,7 @@ func recordAndExamine(o drive.Options, examine func(path string) int) int {
 	return code
 }
 
-func verdict(path string, examples int) int {
+func verdict(path string, examples int, selfTest, short bool) int {
 	file, err := os.Open(path)
 	if err != nil {
 		return couldNotRun(err)
@@ -102,15 +104,10 @@ func verdict(path string, examples int) int {
 		return couldNotRun(err)
 	}
 	fmt.Println("No violations.")
-	return 0
-}
-
-func plantLies(path string) int {
-	recorded, err := os.ReadFile(path)
-	if err != nil {
-		return couldNotRun(err)
+	if !selfTest {
+		return 0
 	}
-	switch passed, err := judge.SelfTest(recorded, os.Stdout); {
+	switch passed, err := judge.SelfTest(history, report, short, os.Stdout); {
 	case !passed:
 		return exitViolated
 	case err != nil:

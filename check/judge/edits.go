@@ -118,6 +118,10 @@ func (j *judge) judgeLastWord(d *ruling) {
 		j.expect(contract, !superseded, "%v can't be superseded, and is", r.Write)
 		return
 	}
+	if superseded && d.outdated() {
+		j.met["moves superseded by a later sighting"]++
+		return
+	}
 	if e.stands() || !superseded && !e.tookEffect() || r.Release != nil && !superseded && !j.world.active(r.Booking()) {
 		return
 	}

@@ -24,10 +24,8 @@ func (d *ruling) fill() []record.Result {
 			results = append(results, d.booked(slots))
 		}
 	}
-	var wanted, slots []record.Slot
-	for _, need := range needs {
-		wanted = append(wanted, record.Slot{Resource: need.Resource, Window: need.Window})
-	}
+	var slots []record.Slot
+	wanted := firstChoices(needs)
 	held := d.givesBack(wanted)
 	if held && len(without(d.held, wanted)) > 0 {
 		return append(results, d.booked(wanted))
@@ -151,7 +149,13 @@ func (d *ruling) passes(slot record.Slot, taken []record.Slot, asShown bool) boo
 }
 
 func (d *ruling) blockers(slot record.Slot) []*line {
-	return slices.DeleteFunc(d.inTheWay(slot), func(l *line) bool { return slices.Contains(d.passing, l.booking) })
+	lines := slices.DeleteFunc(d.inTheWay(slot), func(l *line) bool { _, edited := d.left[l.booking]; return edited })
+	for id, slots := range d.left {
+		if slices.ContainsFunc(slots, slot.Clashes) {
+			lines = append(lines, &line{booking: id})
+		}
+	}
+	return slices.DeleteFunc(lines, func(l *line) bool { return slices.Contains(d.passing, l.booking) })
 }
 
 func (d *ruling) choose(need record.Need, taken []record.Slot) (record.Slot, bool) {
@@ -185,7 +189,7 @@ func (d *ruling) choose(need record.Need, taken []record.Slot) (record.Slot, boo
 // divertsPastTime says whether bookings that the write names, and no others, have a part of the slot that is over.
 func (d *ruling) divertsPastTime(slot record.Slot) bool {
 	slot.End = min(slot.End, d.moment)
-	return d.request.Book != nil && len(d.inTheWay(slot)) > 0 && len(d.blockers(slot)) == 0
+	return d.request.Book != nil && slices.ContainsFunc(d.inTheWay(slot), func(l *line) bool { return slices.Contains(d.passing, l.booking) }) && len(d.blockers(slot)) == 0
 }
 
 // search gives the nearest resource that suits a fallback, or "".

@@ -9,21 +9,21 @@ import (
 	"check/record"
 )
 
-var lies = slices.Concat(liesOfTheLog, liesOfResults, liesOfRules, liesOfReads, liesOfChanges, liesOfReplicas, liesOfWideRuns)
+var lies = slices.Concat(liesOfTheLog, liesOfResults, liesOfRules, liesOfReads, liesOfChanges, liesOfReplicas, liesOfWideRuns, liesOfPlans, liesOfRequests)
 
 var liesOfTheLog = []lie{
 	{"an acknowledged write never commits", exactlyOnce, func(l liar) {
 		l.invent(l.Replicas[0].Name, l.faults.stage(record.Healed))
 	}},
 	{"a retry takes effect a second time", exactlyOnce, func(l liar) {
-		e := middle(l.log, func(e *entry) bool { return e.Result.Outcome == "duplicate" && e.request.Cancel != nil })
+		e := place(l, l.log, func(e *entry) bool { return e.Result.Outcome == "duplicate" && e.request.Cancel != nil })
 		l.rewrite(e, func(e *record.Entry) { e.Result.Outcome = "applied" })
 	}},
 	{"a write that was sent once is in the log twice", fewCopies, func(l liar) {
-		l.forget(middle(l.requests, func(r *request) bool { return len(r.sends) == 2 && len(r.entries) == 2 && !r.sends[0].Urgent }).sends[1])
+		l.forget(place(l, l.requests, func(r *request) bool { return len(r.sends) == 2 && len(r.entries) == 2 && !r.sends[0].Urgent }).sends[1])
 	}},
 	{"a retry leaves two duplicates", fewCopies, func(l liar) {
-		l.forget(middle(l.requests, func(r *request) bool {
+		l.forget(place(l, l.requests, func(r *request) bool {
 			return len(r.sends) == 3 && len(r.entries) == 3 && !r.sends[0].Urgent && !r.sends[1].Urgent
 		}).sends[2])
 	}},
@@ -43,11 +43,11 @@ var liesOfTheLog = []lie{
 	{"a write that was refused commits", logAsSent, func(l liar) { refuse(l.single(isBook).sends[0].Call, 400) }},
 	{"the log misreports what was shown", logAsSent, func(l liar) { l.single(wasBooked).sends[0].result.Slots = unbooked }},
 	{"a different write is logged as a duplicate", ownResult, func(l liar) {
-		e := middle(l.log, func(e *entry) bool { return e.Result.Outcome == "conflict" })
+		e := place(l, l.log, func(e *entry) bool { return e.Result.Outcome == "conflict" })
 		l.rewrite(e, func(e *record.Entry) { e.Result.Outcome = "duplicate" })
 	}},
 	{"a write that lost its id is told the winner's result", ownResult, func(l liar) {
-		e := middle(l.log, func(e *entry) bool { return e.Result.Outcome == "conflict" && len(e.request.acknowledged()) > 0 })
+		e := place(l, l.log, func(e *entry) bool { return e.Result.Outcome == "conflict" && len(e.request.acknowledged()) > 0 })
 		*e.request.acknowledged()[0].result = l.owners[e.Result.ID].Result
 	}},
 	{"a batch commits in part", wholeBatch, func(l liar) {
@@ -131,7 +131,7 @@ var liesOfResults = []lie{
 		l.rewrite(r.first(), func(e *record.Entry) { e.Result.Breach = "unfounded" })
 	}},
 	{"a covered booking is lost to its retry at an office", coveredRetry, func(l liar) {
-		r := middle(l.requests, func(r *request) bool {
+		r := place(l, l.requests, func(r *request) bool {
 			return r.Book != nil && len(r.sends) == 2 && r.sends[0].result != nil && l.only(r.ID) != nil && l.whole(r) && r.first().Site != l.replicas[r.sends[0].Replica].Site
 		})
 		*r.sends[0].result = record.Result{ID: r.ID, State: "tentative", Outcome: "booked", Slots: unbooked, CoveredBy: "a hold"}
@@ -274,7 +274,7 @@ func (l liar) everReset(client string) bool {
 	return slices.ContainsFunc(l.Calls, func(c *record.Call) bool { return c.Client == client && c.Route == record.PostReset })
 }
 
-func (l liar) event(suits func(*record.Event) bool) *record.Event { return middle(l.Events, suits) }
+func (l liar) event(suits func(*record.Event) bool) *record.Event { return place(l, l.Events, suits) }
 
 // dropChanges takes all changes of one kind out of the settled lists.
 func (l liar) dropChanges(kind string) {
@@ -367,14 +367,14 @@ var liesOfChanges = []lie{
 
 var liesOfReplicas = []lie{
 	{"a restarted replica lacks a write that it acknowledged", durable, func(l liar) {
-		refuse(middle(l.Calls, func(c *record.Call) bool {
+		refuse(place(l, l.Calls, func(c *record.Call) bool {
 			r := l.only(c.ID)
 			return strings.HasPrefix(c.Client, "inspector") && c.OK() && r != nil && r.sends[0].result != nil && !r.sends[0].result.Committed() &&
 				r.sends[0].Replica == c.Replica && !l.faults.lostDisk(c.Replica, period{r.sent(), c.End})
 		}), 404)
 	}},
 	{"a restored backup lacks a write", backups, func(l liar) {
-		restore := middle(l.Steps, func(s *record.Step) bool {
+		restore := place(l, l.Steps, func(s *record.Step) bool {
 			return s.Kind == record.Restore && l.faults.copies[s.Copy].Kind == record.Backup
 		})
 		l.Steps = slices.DeleteFunc(l.Steps, func(s *record.Step) bool {
@@ -398,7 +398,7 @@ var liesOfReplicas = []lie{
 		}
 	}},
 	{"an old folder serves less than before", oldFolder, func(l liar) {
-		loss := middle(l.Steps, func(s *record.Step) bool { return s.Kind == record.Restore && s.Begin > 20*time.Second })
+		loss := place(l, l.Steps, func(s *record.Step) bool { return s.Kind == record.Restore && s.Begin > 20*time.Second })
 		polls := l.polls[loss.Target]
 		first := polls[slices.IndexFunc(polls, func(c *record.Call) bool { return c.Begin > loss.End })]
 		first.Status.Ready, first.Status.Commit = true, 1
@@ -417,7 +417,7 @@ var liesOfReplicas = []lie{
 	{"a replica raises an alarm", staysUp, func(l liar) { last(l.polls[l.Replicas[0].Name]).Status.Alarm = json.RawMessage(`"fork"`) }},
 	{"a replica ends by itself", staysUp, func(l liar) { refuse(last(l.polls[l.Replicas[0].Name]), 0) }},
 	{"a replica does not start", staysUp, func(l liar) {
-		middle(l.Steps, func(s *record.Step) bool { return s.Kind == "start" }).Error = "exit status 1"
+		place(l, l.Steps, func(s *record.Step) bool { return s.Kind == "start" }).Error = "exit status 1"
 	}},
 }
 
@@ -481,6 +481,6 @@ var liesOfWideRuns = []lie{
 		})
 	}},
 	{"a replica does not stop when it is asked to", staysUp, func(l liar) {
-		middle(l.Steps, func(s *record.Step) bool { return s.Kind == record.Stop }).Error = "it has not ended"
+		place(l, l.Steps, func(s *record.Step) bool { return s.Kind == record.Stop }).Error = "it has not ended"
 	}},
 }

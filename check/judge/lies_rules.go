@@ -75,7 +75,7 @@ var liesOfRules = []lie{
 		c.Bookings = slices.DeleteFunc(c.Bookings, l.isDiverted)
 	}},
 	{"time can't be given back on a unit that is out of service", givingBack, func(l liar) {
-		l.result(middle(l.requests, func(r *request) bool {
+		l.result(place(l, l.requests, func(r *request) bool {
 			return r.author == "patient" && r.Amend != nil && r.first() != nil && r.first().tookEffect()
 		}), "rejected", "out_of_service")
 	}},
@@ -100,7 +100,7 @@ var liesOfRules = []lie{
 		l.result(l.single(func(r *request) bool { return r.respelt && wasBooked(r) }), "rejected", "unknown_resource")
 	}},
 	{"an archive does not spare the holds", spared, func(l liar) {
-		e := middle(l.log, func(e *entry) bool { return e.Write != nil && e.Write.Archive != nil && e.Result.Cause == "on_hold" })
+		e := place(l, l.log, func(e *entry) bool { return e.Write != nil && e.Write.Archive != nil && e.Result.Cause == "on_hold" })
 		l.rewrite(e, func(e *record.Entry) { e.Result.Outcome, e.Result.Cause = "applied", "" })
 	}},
 	{"the commits are an hour late", trueTimes, func(l liar) {
@@ -114,7 +114,7 @@ var liesOfRules = []lie{
 	}},
 	{"a tentative answer lacks its ticket", tickets, func(l liar) { l.single(func(r *request) bool { return r.Release != nil }).sends[0].result.Ticket = "" }},
 	{"a retry with a ticket is decided by its own answer", tickets, func(l liar) {
-		r := middle(l.requests, func(r *request) bool {
+		r := place(l, l.requests, func(r *request) bool {
 			return r.Book != nil && len(r.entries) > 1 && len(r.sends) > 1 && r.firstAnswer() != nil && r.firstAnswer().Outcome == "booked" && r.sends[1].ticketed
 		})
 		l.rewrite(r.first(), func(e *record.Entry) {
@@ -124,7 +124,7 @@ var liesOfRules = []lie{
 		})
 	}},
 	{"a later copy records other slots than its ticket", tickets, func(l liar) {
-		r := middle(l.requests, func(r *request) bool {
+		r := place(l, l.requests, func(r *request) bool {
 			return r.Book != nil && len(r.entries) > 1 && len(r.sends) > 1 && r.firstAnswer() != nil && r.firstAnswer().Outcome == "booked" && r.sends[1].ticketed &&
 				r.entries[1].Shown != nil && !r.entries[1].Shown.Pending()
 		})
@@ -135,7 +135,7 @@ var liesOfRules = []lie{
 		})
 	}},
 	{"keep loses a free slot to a retry at another replica", kept, func(l liar) {
-		middle(l.requests, func(r *request) bool {
+		place(l, l.requests, func(r *request) bool {
 			return r.Book != nil && r.Keeps() && len(r.Needs()) == 1 && len(r.sends) > 1 && r.sends[1].Replica != r.sends[0].Replica &&
 				r.firstAnswer() != nil && r.firstAnswer().Outcome == "booked" && r.first() != nil && r.first().tookEffect()
 		}).sends[0].result.Slots = unbooked
@@ -146,7 +146,7 @@ var liesOfRules = []lie{
 		}), "booked", "", unbooked...)
 	}},
 	{"an express copy is declined though its slot is free", declining, func(l liar) {
-		r := middle(l.requests, func(r *request) bool {
+		r := place(l, l.requests, func(r *request) bool {
 			return r.Book != nil && len(r.sends) == 1 && len(r.entries) == 2 && r.first().tookEffect() && sameOutcome(r.first().Result, *r.first().Shown)
 		})
 		l.rewrite(r.first(), func(e *record.Entry) {

@@ -26,11 +26,13 @@ func (c changes) judgeOpenAnswers(book *request, list *record.Call, listed *reco
 			continue // The replica that answered may have taken it for another's booking.
 		}
 		for _, s := range r.acknowledged() {
-			if s.End > list.Begin || !c.misleads(r, *s.result, list, now) || c.mayBeReplaced(r, r.firstGiven(s), list) || c.closed(book, list, c.countsOn(book, s, list), now) {
+			if s.End > list.Begin || !c.misleads(r, s, list, now) || c.mayBeReplaced(r, r.firstGiven(s), list) || c.closed(book, list, c.countsOn(book, s, list), now) {
 				continue
 			}
 			p := openAnswers
-			if len(r.sends) > 1 && !s.result.Pending() {
+			if r.plan != nil {
+				p = plansTold
+			} else if len(r.sends) > 1 && !s.result.Pending() {
 				p = twoAnswers
 			}
 			c.expect(p, listed != nil, "%v lacks %s, which holds %v. Nothing can have replaced the answer %v to %v, which is %v", list, book.ID, now, *s.result, s.Call, r.first().Result)
@@ -67,12 +69,20 @@ func (c changes) countsOn(book *request, s send, list *record.Call) [][]record.S
 }
 
 // misleads says whether an answer is a reason to list its booking for as long as it is open.
-func (c changes) misleads(r *request, answer record.Result, list *record.Call, now []record.Slot) bool {
+func (c changes) misleads(r *request, s send, list *record.Call, now []record.Slot) bool {
+	answer := *s.result
 	switch {
 	case answer.Committed():
 		return false
 	case answer.Pending():
 		return true
+	case r.plan != nil && r.Book == nil: // A plan gives one answer about a booking, whichever step that is from.
+		whole := r.plan.sends[slices.IndexFunc(r.plan.sends, func(o send) bool { return o.Call == s.Call })].result
+		told, done := r.plan.doneTo(r.Booking(), *whole), r.plan.doneTo(r.Booking(), r.plan.first().Result)
+		if answer.Outcome == "rejected" {
+			return told.Outcome == "rejected" && done.Outcome != "rejected"
+		}
+		return done.Outcome == "rejected" || !record.SameSlots(told.Slots, done.Slots) || !c.fits(told.Slots, r.Booking(), list, now)
 	case r.Book == nil && answer.Outcome == "rejected":
 		return r.first().tookEffect()
 	}
@@ -95,7 +105,7 @@ func (c changes) informs(r *request, name string) bool {
 func (c changes) mayBeReplaced(r *request, t record.Time, list *record.Call) bool {
 	relabels := r.author != list.ID && r.For() == "" // An answer with slots says nothing of that.
 	replaces := func(edit *request) bool {
-		return edit != r && !(relabels && edit.Amend != nil) && edit.author == list.ID && edit.Book == nil && edit.Seen == nil && slices.ContainsFunc(edit.sends, func(s send) bool {
+		return edit != r && (r.plan == nil || edit.plan != r.plan) && !(relabels && edit.Amend != nil) && edit.author == list.ID && edit.Book == nil && edit.Seen == nil && slices.ContainsFunc(edit.sends, func(s send) bool {
 			return s.maySucceed() && s.End > t && s.Begin < list.End && (s.Urgent || last(edit.entries).Commit > r.first().Commit)
 		})
 	}

@@ -61,10 +61,18 @@ func (j *judge) judgeReplicas() {
 	if j.faults.stage(record.Healed) != never {
 		j.expect(settles, j.faults.stage(record.Settled) != never, "the replicas never all agreed at one time, so lost writes and the final state were not judged")
 	}
+	flowing := map[int64]bool{}
+	for _, e := range j.log {
+		flowing[int64(e.read/time.Second)] = true
+	}
+	j.met["seconds with new commits"] = len(flowing)
 	for _, call := range j.Calls {
 		for _, result := range call.Results {
 			if result.Commit > 0 && !j.replicas[call.Replica].Voter() && result.Commit > j.statusAt(call.Replica, call.End+time.Second).Commit {
 				j.met["results ahead of the log, in answers"]++
+				if r := j.only(result.ID); r != nil && (r.Plan != nil || r.plan != nil) {
+					j.met["results ahead of the log, in answers about plans"]++
+				}
 			}
 		}
 	}
@@ -75,6 +83,7 @@ func (j *judge) judgeStep(s *record.Step) {
 	switch {
 	case s.Kind == record.Scene:
 		j.scenes[s.Target]++
+	case s.Kind == record.Remove, s.Kind == record.Enrol: // See judgeVoters.
 	case s.Kind == "start", s.Kind == record.Stop:
 		j.expect(staysUp, s.Error == "", "%s", what)
 	case s.Kind == record.Restore && j.faults.copies[s.Copy].Kind == record.Backup:

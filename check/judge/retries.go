@@ -24,13 +24,16 @@ func (j *judge) judgeTickets(r *request) {
 		return
 	}
 	site := j.replicas[r.sends[0].Replica].Site
-	late := r.lateRetries()
+	late, slots := r.lateRetries(), answer.Slots
+	for _, step := range answer.Steps {
+		slots = slices.Concat(slots, step.Slots)
+	}
 	for _, e := range r.entries {
 		if e.Write == nil {
 			continue
 		}
-		inHold := slices.ContainsFunc(answer.Slots, func(s record.Slot) bool { return j.world.heldFor(site, s, e.Commit) }) // Elsewhere the site decides nothing.
-		shown := r.Booking() == "" || e.Shown != nil && (sameOutcome(*e.Shown, *answer) && e.Shown.CoveredBy == answer.CoveredBy || answer.Pending() && r.sends[0].Wait)
+		inHold := slices.ContainsFunc(slots, func(s record.Slot) bool { return j.world.heldFor(site, s, e.Commit) }) // Elsewhere the site decides nothing.
+		shown := r.Booking() == "" && r.Plan == nil || e.Shown != nil && (sameOutcome(*e.Shown, *answer) && e.Shown.CoveredBy == answer.CoveredBy || answer.Pending() && r.sends[0].Wait)
 		alike := shown && (e.Site == site || !inHold) && (r.first().Write == nil || slices.Equal(e.Lines, r.first().Lines))
 		if i := slices.IndexFunc(late, func(s send) bool { return e.Site == j.replicas[s.Replica].Site && s.mayIgnoreTicket(e) }); !alike && i >= 0 && e != r.first() {
 			late = slices.Delete(late, i, i+1) // A retry of what has committed decides nothing, and leaves one copy.
@@ -75,7 +78,7 @@ func (j *judge) judgeRefusal(d *ruling) {
 // Where two replicas have each taken it for new, only one answer can be kept, and judgeOpenAnswers sees that the crew is told.
 func (j *judge) judgeKeep(d *ruling) {
 	r := d.request
-	if !r.Keeps() || r.Needs() == nil || j.unclear[r.ID] || d.barred() || r.Amend != nil && d.sets&slotsPart == 0 {
+	if !r.Keeps() || r.Needs() == nil || j.unclear[r.ID] || d.barred() || d.filled() || r.Amend != nil && d.sets&slotsPart == 0 {
 		return
 	}
 	answer := r.firstAnswer()

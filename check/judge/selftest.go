@@ -1,13 +1,13 @@
 package judge
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"check/record"
@@ -21,43 +21,46 @@ type lie struct {
 }
 
 // liar alters a record. It finds its way by what the judge has made of the true one.
-type liar struct{ *judge }
+type liar struct {
+	*judge
+	quarter int // How far into the places that suit a lie it is planted.
+}
 
 // The verdicts on a lie.
 const (
-	caught  = "caught"
-	missed  = "MISSED"
-	noPlace = "NO PLACE"
+	caught    = "caught"
+	elsewhere = "2 of 3"
+	missed    = "MISSED"
+	noPlace   = "NO PLACE"
 )
 
 var errNoPlace = errors.New("the record has no place for this lie")
 
-// SelfTest says whether the judge passes a record, catches each lie in a copy of it under the right promise, and has a lie for every promise.
+// SelfTest says whether the judge catches each lie in a copy of a record under the right promise, and has a lie for every promise.
 // An error means that some lies could not be tried.
-func SelfTest(recorded []byte, out io.Writer) (passed bool, err error) {
-	r, err := record.Read(bytes.NewReader(recorded))
-	if err != nil {
-		return true, err
-	}
-	truth := Judge(r)
-	if err := truth.Incomplete(); err != nil {
-		return true, err
-	}
-	workers := min(max(runtime.GOMAXPROCS(0)/2, 1), 12) // Each holds a whole record.
+//
+// A short record reaches fewer rare situations, and has a fault near more of them. So a tenth of the lies may lack a place in it,
+// and one that is missed in its place is tried in two others, in both of which it must be caught.
+func SelfTest(r *record.Record, truth *Report, short bool, out io.Writer) (passed bool, err error) {
 	verdicts := make([]string, len(lies))
 	var all sync.WaitGroup
-	for first := range workers {
+	var next atomic.Int64
+	for range min(max(runtime.GOMAXPROCS(0)/2, 1), 12) { // Each holds a whole record.
 		all.Go(func() {
-			for i := first; i < len(lies); i += workers {
-				verdicts[i] = lies[i].try(recorded, truth)
+			for i := int(next.Add(1)) - 1; i < len(lies); i = int(next.Add(1)) - 1 {
+				verdicts[i] = lies[i].try(r, truth, 2)
+				if short && verdicts[i] == missed && lies[i].try(r, truth, 1) == caught && lies[i].try(r, truth, 3) == caught {
+					verdicts[i] = elsewhere
+				}
 			}
 		})
 	}
 	all.Wait()
 	counts := map[string]int{}
 	for i, lie := range lies {
-		counts[verdicts[i]]++
-		fmt.Fprintf(out, "%-8s  %-10s %s\n", verdicts[i], lie.breaks.number, lie.title)
+		if counts[verdicts[i]]++; verdicts[i] != caught {
+			fmt.Fprintf(out, "%-8s  %-10s %s\n", verdicts[i], lie.breaks.number, lie.title)
+		}
 	}
 	for _, p := range promises {
 		if !slices.ContainsFunc(lies, func(l lie) bool { return l.breaks == p }) {
@@ -65,24 +68,26 @@ func SelfTest(recorded []byte, out io.Writer) (passed bool, err error) {
 			counts[missed]++
 		}
 	}
-	fmt.Fprintf(out, "Of %d lies, %d were caught and %d missed.\n", len(lies), counts[caught], counts[missed])
-	if counts[noPlace] > 0 {
+	fmt.Fprintf(out, "Of %d lies, %d were caught and %d missed.\n", len(lies), counts[caught]+counts[elsewhere], counts[missed])
+	if counts[noPlace] > 0 && !short || counts[noPlace] > len(lies)/10 {
 		err = fmt.Errorf("the record has no place for %d of the lies; try a longer run", counts[noPlace])
 	}
-	if truth.Violations() > 0 {
-		truth.Print(out, 2)
-		fmt.Fprintln(out, "FAILED: the record itself does not pass.")
+	if Judge(r).Violations() != truth.Violations() {
+		err = errors.New("a lie has altered the true record; see Record.Clone")
 	}
-	return counts[missed] == 0 && truth.Violations() == 0, err
+	return counts[missed] == 0, err
 }
 
-func (l lie) try(recorded []byte, truth *Report) (verdict string) {
-	r, _ := record.Read(bytes.NewReader(recorded)) // SelfTest has read it once.
-	switch {
-	case !l.plantIn(liar{judged(r)}):
+func (l lie) try(r *record.Record, truth *Report, quarter int) (verdict string) {
+	r = r.Clone()
+	if !l.plantIn(liar{judged(r), quarter}) {
 		return noPlace
-	case len(Judge(r).violated[l.breaks]) > len(truth.violated[l.breaks]):
+	}
+	switch report := Judge(r); {
+	case len(report.violated[l.breaks]) > len(truth.violated[l.breaks]):
 		return caught
+	case truth.judged[l.breaks] == 0:
+		return noPlace
 	}
 	return missed
 }
@@ -97,23 +102,23 @@ func (l lie) plantIn(by liar) (planted bool) {
 	return true
 }
 
-// middle gives the middle one of those that suit.
-func middle[T any](all []T, suits func(T) bool) T {
+// place gives one of those that suit, as a rule the middle one.
+func place[T any](l liar, all []T, suits func(T) bool) T {
 	found := slices.DeleteFunc(slices.Clone(all), func(x T) bool { return !suits(x) })
 	if len(found) == 0 {
 		panic(errNoPlace)
 	}
-	return found[len(found)/2]
+	return found[len(found)*l.quarter/4]
 }
 
 // answer gives a call that was answered with 200, in a session and not stale.
 func (l liar) answer(route record.Route, suits func(*record.Call) bool) *record.Call {
-	return middle(l.Calls, func(c *record.Call) bool { return c.Route == route && c.OK() && !c.Stale && !c.NoSession && suits(c) })
+	return place(l, l.Calls, func(c *record.Call) bool { return c.Route == route && c.OK() && !c.Stale && !c.NoSession && suits(c) })
 }
 
 // single gives a request that was sent once and alone, was answered tentatively, and has committed.
 func (l liar) single(suits func(*request) bool) *request {
-	return middle(l.requests, func(r *request) bool {
+	return place(l, l.requests, func(r *request) bool {
 		s := r.sends[0]
 		return len(r.sends) == 1 && s.Route == record.PostWrite && s.result != nil && !s.result.Committed() && !s.Urgent && r.first() != nil && l.only(r.ID) != nil && suits(r)
 	})
@@ -130,7 +135,7 @@ func (l liar) after(c *record.Call) *record.Call {
 
 // afterDrill alters the statuses for a while after the loss of an office. It gives alter the head before that.
 func (l liar) afterDrill(length time.Duration, alter func(s *record.Status, before int)) {
-	drill := middle(l.Steps, func(s *record.Step) bool { return s.Kind == record.Drill })
+	drill := place(l, l.Steps, func(s *record.Step) bool { return s.Kind == record.Drill })
 	for _, c := range l.Calls {
 		if c.Status != nil && during(c).overlaps(period{drill.Begin, drill.Begin + length}) {
 			alter(c.Status, l.reach(drill.Begin))
