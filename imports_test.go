@@ -13,7 +13,8 @@ import (
 var layers = [][]string{
 	{"cmd"},
 	{"internal/lab"},
-	{"internal/audit", "internal/demand", "internal/exchange", "internal/phrase", "internal/profile"},
+	{"internal/audit", "internal/demand", "internal/exchange", "internal/profile"},
+	{"internal/phrase"},
 	{"internal/api", "internal/enrol"},
 	{"internal/node", "internal/web"},
 	{"internal/replica"},

@@ -22,6 +22,7 @@ type bookCmd struct {
 	Request  string   `env:"-" unshared:"" placeholder:"NUMBER" help:"Its number within the incident, such as E-7. One request gets only one booking."`
 	Note     string   `help:"Anything else."`
 	Divert   []string `env:"-" placeholder:"ID" help:"For dispatchers: a booking or a hold that this one may displace."`
+	repeatFlags
 	writeFlags
 }
 
@@ -29,7 +30,10 @@ func (*bookCmd) Help() string {
 	return `Examples:
   emberline book T-14 14:00-18:00 --else tender:20km
   emberline book T-14 H-1 "tomorrow 06:00-18:00" --else +1h --wait
-  emberline book tender:20km now+4h --near 44.06,-121.31 --count 3`
+  emberline book tender:20km now+4h --near 44.06,-121.31 --count 3
+  emberline book T-14 T-22 "tomorrow 06:00-18:00" --repeat 14 --incident Cedar
+
+With --repeat, the hours are those of the local clocks, also when these change. The ids count on from --id.`
 }
 
 func (c *bookCmd) Run(ctx context.Context, h home) error {
@@ -46,6 +50,9 @@ func (c *bookCmd) Run(ctx context.Context, h home) error {
 		defer warnOfUnknown(ctx, d, c.Divert) // afterwards, so that it delays no booking
 		defer warnOfUnknownOwner(ctx, d, c.For)
 		defer warnOfUnknownFallbacks(ctx, d, needs)
+		if c.Repeat != nil {
+			return c.repeat(ctx, d, *book)
+		}
 		return c.submit(ctx, d, client.Write{Book: book})
 	})
 }

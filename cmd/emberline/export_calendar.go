@@ -18,6 +18,7 @@ import (
 	"emberline/client"
 	"emberline/internal/disk"
 	"emberline/internal/exchange"
+	"emberline/internal/fold"
 )
 
 // calendarsFolder, in the home, has what was last exported of each selection of bookings.
@@ -30,6 +31,9 @@ func (c *exportCmd) writeCalendar(ctx context.Context, d *desk, h home, cluster 
 		owner = client.NameIn(d.file.Bearer)
 	}
 	selection := fmt.Appendf(nil, "%q %q %q %t", cluster, owner, slices.Sorted(slices.Values(c.Resource)), c.Final)
+	if c.Incident != "" {
+		selection = fmt.Appendf(selection, " %q", fold.Key(c.Incident))
+	}
 	path := filepath.Join(h.path(calendarsFolder), fmt.Sprintf("%.8x", sha256.Sum256(selection)))
 	lock := flock.New(path + ".lock")
 	if os.MkdirAll(filepath.Dir(path), 0o700) == nil && lock.Lock() == nil { // otherwise saving fails too, and says so
@@ -53,7 +57,7 @@ func (c *exportCmd) writeCalendar(ctx context.Context, d *desk, h home, cluster 
 		return !slices.Contains([]client.BookingStatus{client.Active, client.Cancelled, client.Diverted, client.BookingStatus(client.Rejected)}, b.Status)
 	}
 	for i, b := range others {
-		if holdsTime(b) && (c.Mine && b.Owner != owner || len(c.Resource) > 0 && !slices.ContainsFunc(b.Slots, onResource)) {
+		if holdsTime(b) && (c.ofAnotherIncident(b) || c.Mine && b.Owner != owner || len(c.Resource) > 0 && !slices.ContainsFunc(b.Slots, onResource)) {
 			others[i].Status = client.Cancelled // as far as this selection goes
 		}
 	}

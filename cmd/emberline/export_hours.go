@@ -43,7 +43,7 @@ func (c *exportCmd) writeHours(ctx context.Context, d *desk, w io.Writer) error 
 	}
 	name := client.NameIn(d.file.Bearer)
 	return sheet.WriteHours(w, d.reading.Now, func(b client.Booking, s client.Slot) client.Slot {
-		if c.Mine && b.Owner != name || len(c.Resource) > 0 && !slices.Contains(c.Resource, s.Resource) {
+		if c.ofAnotherIncident(b) || c.Mine && b.Owner != name || len(c.Resource) > 0 && !slices.Contains(c.Resource, s.Resource) {
 			return client.Slot{}
 		}
 		if s.Start.Before(window.Start) {

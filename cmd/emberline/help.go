@@ -13,7 +13,9 @@ The owner and the labels can be changed with or without a resource and a window,
 func (*cancelCmd) Help() string {
 	return `A cancel erases all of a booking. If that has begun, the command offers a release at a terminal, and elsewhere it warns.
 
-It refuses an id that the replica doesn't know, or that is not a booking's or a service window's. A replica that is behind you can't check, and takes it with a warning. "release" and "hold end" check in the same way.`
+It refuses an id that the replica doesn't know, or that is not a booking's or a service window's. A replica that is behind you can't check, and takes it with a warning. "release" and "hold end" check in the same way.
+
+With --incident it erases no time that was worked: it leaves the bookings that are over, and releases those that have begun. It lists them and asks first. One that somebody changes meanwhile stays as it is.`
 }
 
 func (*watchCmd) Help() string {
@@ -48,7 +50,11 @@ Ids match regardless of case and spacing, so t-14 updates T-14, and one file can
 
 Up to 10,000 resources are stored all or none. A larger file, or one that a proxy finds too large, goes in several batches. If that is interrupted, import it again.`
 
-func (*importCmd) Help() string { return fleetFileHelp }
+const shiftsFileHelp = `A table of bookings is read likewise. It has the columns of an export, of which it needs resource, start and end, and uses crew, incident, note and owner. It may also have a request. A row whose status is cancelled or lost is passed over. Write a time as 2027-08-03 14:00, which is local unless the cell or its heading says UTC, or with its offset. A date such as 8/3/2027 is refused, since it means two things.
+
+Each row becomes a booking of its own, with a new id and no fallbacks. Only rows with the same request and labels share one. The import changes no booking that exists. It leaves out the rows that are booked already with the same crew, incident and owner, so to repeat it is harmless. It names those whose resource is unknown, taken or out of service, books the others, and then exits with 3.`
+
+func (*importCmd) Help() string { return fleetFileHelp + "\n\n" + shiftsFileHelp }
 
 func (*exportCmd) Help() string {
 	return `A tentative booking has the state "tentative", or in a calendar STATUS:TENTATIVE and a title that says so. A slot is marked as out of service only for time that is still to come. CSV is in UTF-8, and text that a spreadsheet would run as a formula gets a ' in front.

@@ -28,7 +28,7 @@ type cli struct {
 
 	Book         bookCmd                      `cmd:"" group:"Booking:" help:"Book one or more resources, all or none."`
 	Amend        amendCmd                     `cmd:"" group:"Booking:" help:"Replace what a booking holds, its owner or its labels, or leave it as it is."`
-	Cancel       cancelCmd                    `cmd:"" group:"Booking:" help:"Cancel a booking."`
+	Cancel       cancelCmd                    `cmd:"" group:"Booking:" help:"Cancel a booking, or those of an incident."`
 	Release      releaseCmd                   `cmd:"" group:"Booking:" help:"Give back the rest of a booking's time, and keep what has been worked."`
 	Show         showCmd                      `cmd:"" group:"Booking:" help:"Show a booking, a write or a resource."`
 	List         listCmd                      `cmd:"" group:"Booking:" help:"List your bookings, others' or the fleet."`
@@ -39,7 +39,7 @@ type cli struct {
 	History      historyCmd                   `cmd:"" group:"Booking:" help:"Show who made and changed a booking, when and why."`
 	Watch        watchCmd                     `cmd:"" group:"Booking:" help:"Tell of your results and bookings as they change or become final."`
 	Status       statusCmd                    `cmd:"" group:"Booking:" help:"Say whether commits are flowing, and why not."`
-	Import       importCmd                    `cmd:"" group:"Booking:" help:"Import a fleet from CSV or GeoJSON."`
+	Import       importCmd                    `cmd:"" group:"Booking:" help:"Import a fleet from CSV or GeoJSON, or bookings from CSV."`
 	Export       exportCmd                    `cmd:"" group:"Booking:" help:"Export bookings as CSV or iCalendar."`
 	Audit        auditCmd                     `cmd:"" group:"Booking:" help:"Execute the log again, and compare with the recorded results."`
 	ResetSession resetSessionCmd              `cmd:"" group:"Booking:" help:"Give up on your writes that were lost with a laptop."`

@@ -11,15 +11,22 @@ import (
 )
 
 type releaseCmd struct {
-	Booking string `arg:"" predictor:"booking" help:"The booking's id."`
+	Booking string `arg:"" optional:"" predictor:"booking" help:"The booking's id."`
 	At      string `env:"-" placeholder:"TIME" help:"From when, such as 15:30 or 2027-08-03T15:30. Default: now."`
 	Force   bool   `help:"Release it even if this replica hasn't heard of it yet."`
+	incidentFlags
 	versionFlag
 	notedFlags
 }
 
 func (c *releaseCmd) Run(ctx context.Context, h home) error {
+	if err := c.check(c.Booking, c.versionFlag, c.writeFlags); err != nil {
+		return err
+	}
 	return c.at(h, func(d *desk) (err error) {
+		if c.Incident != "" {
+			return c.releaseIncident(ctx, d)
+		}
 		if !c.Force && d.profile.Find(c.ID) == nil {
 			if err := cancellable(ctx, d, c.Booking); err != nil {
 				return exitError{exitNotFound, fmt.Errorf("nothing was released: %w, and --force sends the release all the same", err)}
@@ -33,6 +40,21 @@ func (c *releaseCmd) Run(ctx context.Context, h home) error {
 		}
 		return c.submit(ctx, d, client.Write{Release: release})
 	})
+}
+
+// releaseIncident takes a time without a day for today's.
+func (c *releaseCmd) releaseIncident(ctx context.Context, d *desk) error {
+	e := ending{from: d.reading.Now.Truncate(time.Minute), stated: c.At != ""}
+	if e.stated {
+		moment, err := phrase.ParseMoment(c.At)
+		if err == nil && moment.Dayless() {
+			c.At = "today " + c.At
+		}
+		if e.from, err = d.timeIn(ctx, "", c.At); err != nil {
+			return fmt.Errorf("--at: %w", err)
+		}
+	}
+	return c.end(ctx, d, e, &c.notedFlags)
 }
 
 // offerRelease reports whether the user takes a release in place of a cancel, which would also erase the time that has been worked.

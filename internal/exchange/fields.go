@@ -13,7 +13,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 )
 
-// A field is something that a file says of each resource, under the heading that the manual gives it.
+// A field is something that a file says of each resource or booking, under the heading that the manual gives it.
 type field string
 
 const (
@@ -32,6 +32,14 @@ var synonyms = map[field][]string{
 	fieldLon:     {"longitude", "lng", "long"},
 	fieldTags:    {"tag"},
 	fieldService: {"status", "unitstatus", "servicestatus", "isinservice", "outofservice", "oos"},
+
+	fieldResource: {"unit", "unitid", "resourceid"},
+	fieldStart:    {"from", "starttime", "starts", "begin", "begins"},
+	fieldEnd:      {"until", "to", "endtime", "ends"},
+	fieldIncident: {"fire", "incidentname"},
+	fieldNote:     {"notes"},
+	fieldOwner:    {"for"},
+	fieldRequest:  {"requestno", "requestnumber"},
 }
 
 var remark = regexp.MustCompile(`\(.*\)|\[.*\]`)

@@ -69,10 +69,10 @@ func (f *reading) readGeoJSON(data []byte) {
 	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 		f.refuse(lineAt(syntax.ByteOffset), fmt.Errorf("malformed JSON: %w", syntax.Err))
 	} else if crs := collection.CRS.Properties.Name; crs != "" && !inDegrees.MatchString(crs) {
-		*f = reading{} // what is wrong with each position follows from this
+		*f.findings = findings{} // what is wrong with each position follows from this
 		f.refuse(1, fmt.Errorf("crs: the coordinates are in %s; export them as longitude and latitude, in WGS 84", crs))
 	} else if err != nil || keyOf(collection.Type) != "featurecollection" {
-		*f = reading{}
+		*f.findings = findings{}
 		f.refuse(1, errors.New("not a GeoJSON FeatureCollection"))
 	}
 }

@@ -107,12 +107,12 @@ func (m Moment) on(d day, now time.Time) (time.Time, error) {
 			return time.Time{}, fmt.Errorf("%s is not a day", m.day)
 		}
 	}
-	return whenClocksShow(d.midnight.Add(m.clock), now.Location())
+	return WhenClocksShow(d.midnight.Add(m.clock), now.Location())
 }
 
-// whenClocksShow returns the time at which a zone's clocks show what those of UTC show at wall. If they
+// WhenClocksShow returns the time at which a zone's clocks show what those of UTC show at wall. If they
 // do so never or twice, it returns an error beside the latest time that could be meant.
-func whenClocksShow(wall time.Time, zone *time.Location) (time.Time, error) {
+func WhenClocksShow(wall time.Time, zone *time.Location) (time.Time, error) {
 	const shown = "15:04 on 2006-01-02"
 	byOffsetAt := func(near time.Time) (t time.Time, right bool) {
 		_, offset := near.In(zone).Zone()

@@ -170,3 +170,17 @@ func Current(slots []client.Slot, now time.Time) Window {
 	}
 	return Span(slots)
 }
+
+// DaysLater returns the window whose ends the clocks of a zone show so many days after they show w's.
+func (w Window) DaysLater(days int, zone *time.Location) (Window, error) {
+	if days == 0 {
+		return w, nil // even in the hour that repeats
+	}
+	later := func(t time.Time) (time.Time, error) {
+		t = t.In(zone)
+		return WhenClocksShow(time.Date(t.Year(), t.Month(), t.Day()+days, t.Hour(), t.Minute(), 0, 0, time.UTC), zone)
+	}
+	start, startErr := later(w.Start)
+	end, endErr := later(w.End)
+	return Window{start, end}, cmp.Or(startErr, endErr)
+}

@@ -116,3 +116,21 @@ func TestATimeOfDayWithinABooking(t *testing.T) {
 		}
 	}
 }
+
+func TestAShiftKeepsItsHoursWhenTheClocksChange(t *testing.T) {
+	zone, err := time.LoadLocation("America/Los_Angeles")
+	if err != nil {
+		t.Fatal(err)
+	}
+	night := Window{time.Date(2027, 11, 5, 18, 0, 0, 0, zone), time.Date(2027, 11, 6, 6, 0, 0, 0, zone)}
+	for days, hours := range map[int]float64{0: 12, 1: 13, 2: 12} {
+		w, err := night.DaysLater(days, zone)
+		if err != nil || w.Start.In(zone).Hour() != 18 || w.End.In(zone).Hour() != 6 || w.End.Sub(w.Start).Hours() != hours {
+			t.Errorf("%d days later the shift is %s: %v", days, w.In(zone), err)
+		}
+	}
+	early := Window{time.Date(2027, 3, 13, 2, 30, 0, 0, zone), time.Date(2027, 3, 13, 6, 0, 0, 0, zone)}
+	if w, err := early.DaysLater(1, zone); err == nil {
+		t.Errorf("a shift begins at a time that the clocks skip: %s", w.In(zone))
+	}
+}

@@ -61,8 +61,10 @@ async function held(needs) {
   const lastRead = cache.get('bookings', { bookings: [] }).bookings;
   const fromCache = () => lastRead.flatMap(({ id, crew, owner, slots }) => slots.map((slot) => ({ ...slot, id, crew, owner })));
   if (!isAnswering()) return fromCache();
-  const read = needs.map(async ({ resource, start, end }) =>
-    (await timeline([resource], { from: start, to: end, timeout: '1ms' })).flatMap((/** @type {TimelineRow} */ row) => row.bookings.map((claim) => ({ ...claim, resource }))));
+  /** @type {(resource: string, end: 'start' | 'end') => string[]} */
+  const ends = (resource, end) => needs.filter((need) => need.resource === resource).map((need) => need[end]).sort((a, b) => Date.parse(a) - Date.parse(b));
+  const read = [...new Set(needs.map((need) => need.resource))].map(async (resource) =>
+    (await timeline([resource], { from: ends(resource, 'start')[0], to: ends(resource, 'end').at(-1), timeout: '1ms' })).flatMap((/** @type {TimelineRow} */ row) => row.bookings.map((claim) => ({ ...claim, resource }))));
   return Promise.all(read).then((lists) => lists.flat(), fromCache);
 }
 

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/phrase"
+)
+
+// repeatFlags turn one booking into a plan of shifts.
+type repeatFlags struct {
+	Repeat    *int `env:"-" unshared:"" xor:"series" placeholder:"DAYS" help:"Book the same hours on this many days in a row. Each day and resource is then a booking of its own."`
+	AllOrNone bool `env:"-" unshared:"" help:"With --repeat: book none unless all can be had."`
+}
+
+// repeat books each of a book's needs by itself, on each day.
+func (c *bookCmd) repeat(ctx context.Context, d *desk, book client.Book) error {
+	first, days := phrase.Window{Start: book.Needs[0].Start, End: book.Needs[0].End}, *c.Repeat
+	if days < 1 || days > client.BatchMax/len(book.Needs) {
+		return invalidIf(fmt.Errorf("--repeat: give from 1 to %d days, since one command makes at most %d bookings", client.BatchMax/len(book.Needs), client.BatchMax))
+	} else if c.Urgent || c.Request != "" {
+		return invalidIf(errors.New("--urgent and --request are for one booking; book the first shift by itself"))
+	}
+	id := cmp.Or(c.ID, d.NewID())
+	s, next := series{again: "To be sure of one copy of each, repeat the command with --id " + id}, countFrom(id)
+	if c.AllOrNone {
+		id = next() // a plan comes before its steps, so that its own id repeats it
+	}
+	var last phrase.Window
+	for day := range days {
+		window, err := first.DaysLater(day, time.Local)
+		if err == nil && day > 0 {
+			if err = zoneFault; window.Start.Before(last.End) {
+				err = errors.New("the window is longer than a day, so the shifts would overlap")
+			}
+		}
+		if last = window; err != nil {
+			return invalidIf(fmt.Errorf("--repeat: %w", err))
+		}
+		for _, need := range book.Needs {
+			one := book
+			need.Start, need.End = window.Start, window.End
+			one.Needs = []client.Need{need}
+			s.add(client.Write{ID: next(), Book: &one}, needInWords(need))
+		}
+	}
+	if c.AllOrNone {
+		return s.runAsPlan(ctx, d, id, c.waitFlags, c.jsonFlag)
+	}
+	return s.run(ctx, d, c.waitFlags, c.jsonFlag)
+}
+
+func needInWords(n client.Need) string {
+	if i := slices.IndexFunc(n.Else, func(f client.Fallback) bool { return f.Kind != "" }); n.Resource == "" && i >= 0 {
+		n.Resource = "any " + n.Else[i].Kind
+	}
+	return n.Resource + " " + phrase.Window{Start: n.Start, End: n.End}.In(time.Local)
+}

@@ -1,0 +1,144 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sort"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/exchange"
+	"emberline/internal/fold"
+	"emberline/internal/phrase"
+)
+
+// A forecast is what a replica says of a table of bookings before any is made.
+type forecast struct {
+	Bookings  int      `json:"bookings"`  // the rows
+	Unchanged int      `json:"unchanged"` // of those, how many are already booked as the file has them
+	Blocked   []string `json:"blocked,omitempty"`
+	Ignored   []string `json:"ignored,omitempty"`
+	free      []exchange.Shift
+}
+
+// importShifts books the rows of a table. It leaves out those that are booked already, so to repeat it is harmless.
+func (c *importCmd) importShifts(ctx context.Context, d *desk, file exchange.File) error {
+	f, err := forecastOf(ctx, d, file.Shifts)
+	if err != nil {
+		return fmt.Errorf("nothing was imported from %s:\n%w", c.File.Name(), err)
+	}
+	f.Ignored = file.Ignored
+	var blocked error
+	for _, why := range f.Blocked {
+		fmt.Fprintln(os.Stderr, phrase.Plain(why))
+		blocked = exitError{exitRejected, fmt.Errorf("%d of the %d rows can't be booked", len(f.Blocked), f.Bookings)}
+	}
+	if c.DryRun || len(f.free) == 0 || c.AllOrNone && blocked != nil {
+		line := fmt.Sprintf("Nothing was booked. Of %d rows, %d are already booked as the file has them, and %d are free", f.Bookings, f.Unchanged, len(f.free))
+		if len(f.free) > 0 {
+			line += " here, unless a hold keeps them. The first is " + needInWords(f.free[0].Need)
+		}
+		return cmp.Or(c.print(d, f, []string{line + "."}), blocked)
+	} else if f.Unchanged > 0 {
+		fmt.Fprintf(os.Stderr, "%d rows are already booked as the file has them.\n", f.Unchanged)
+	}
+	s := seriesOf(f.free, client.NameIn(d.file.Bearer))
+	if c.AllOrNone {
+		return s.runAsPlan(ctx, d, "", c.waitFlags, c.jsonFlag)
+	}
+	return cmp.Or(s.run(ctx, d, c.waitFlags, c.jsonFlag), blocked)
+}
+
+// seriesOf makes a booking of each shift. Only one booking can fill a request, so shifts that differ only in their slots share that.
+func seriesOf(shifts []exchange.Shift, user string) *series {
+	s, filling := &series{again: "Importing again is harmless."}, map[[5]string]*client.Book{}
+	for _, shift := range shifts {
+		labels := [5]string{fold.Key(shift.Incident), fold.Key(shift.Request), fold.Key(shift.Crew), shift.Note, shift.Owner}
+		if book := filling[labels]; book != nil && shift.Request != "" {
+			book.Needs = append(book.Needs, shift.Need)
+			continue
+		}
+		book := &client.Book{Needs: []client.Need{shift.Need}, Crew: shift.Crew, Incident: shift.Incident, Request: shift.Request, Note: shift.Note}
+		if filling[labels] = book; shift.Owner != user { // a crew may name no owner, not even itself
+			book.For = shift.Owner
+		}
+		s.add(client.Write{Book: book}, fmt.Sprintf("line %d, %s", shift.Line, needInWords(shift.Need)))
+	}
+	return s
+}
+
+// A prospect is what stands in a shift's slot: the very same booking, an obstacle, or neither.
+type prospect struct {
+	exchange.Shift
+	booked   bool
+	obstacle string
+}
+
+func forecastOf(ctx context.Context, d *desk, shifts []exchange.Shift) (f forecast, err error) {
+	byResource, resources := map[string][]exchange.Shift{}, []string{}
+	for _, s := range shifts {
+		if byResource[s.Resource] == nil {
+			resources = append(resources, s.Resource)
+		}
+		byResource[s.Resource] = append(byResource[s.Resource], s)
+	}
+	each, err := readEach(ctx, "Reading calendars", resources, func(ctx context.Context, id string) ([]prospect, error) {
+		return prospectsOf(ctx, d, byResource[id])
+	})
+	all := slices.Concat(each...)
+	slices.SortFunc(all, func(a, b prospect) int { return cmp.Compare(a.Line, b.Line) })
+	for _, p := range all {
+		switch f.Bookings++; {
+		case p.booked:
+			f.Unchanged++
+		case p.obstacle != "":
+			f.Blocked = append(f.Blocked, fmt.Sprintf("line %d, %s: %s", p.Line, needInWords(p.Need), p.obstacle))
+		default:
+			f.free = append(f.free, p.Shift)
+		}
+	}
+	return f, err
+}
+
+// prospectsOf looks at the shifts of one resource.
+func prospectsOf(ctx context.Context, d *desk, shifts []exchange.Shift) ([]prospect, error) {
+	id, from, to := shifts[0].Resource, shifts[0].Start, shifts[0].End
+	prospects := make([]prospect, len(shifts))
+	for i, s := range shifts {
+		prospects[i] = prospect{Shift: s, obstacle: "the fleet has no such resource"}
+		from, to = slices.MinFunc([]time.Time{from, s.Start}, time.Time.Compare), slices.MaxFunc([]time.Time{to, s.End}, time.Time.Compare)
+	}
+	resource, err := d.Resource(ctx, id)
+	if absent(err) {
+		return prospects, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("line %d: %w", shifts[0].Line, err)
+	}
+	claims, claimsErr := client.Collect(d.Claims(ctx, id, from, to))
+	outages, err := d.ServiceWindows(ctx, id, from, to)
+	if err = cmp.Or(claimsErr, err); err != nil && !errors.Is(err, client.ErrTruncated) { // the rules reject time that is archived
+		return nil, err
+	}
+	for i := range prospects {
+		p := &prospects[i]
+		at := sort.Search(len(claims), func(i int) bool { return claims[i].End.After(p.Start) })
+		out := func(w client.ServiceWindow) bool { return w.Start.Before(p.End) && p.Start.Before(w.End) }
+		switch p.obstacle = ""; {
+		case at < len(claims) && claims[at].Start.Before(p.End):
+			if p.obstacle = "it is held by " + claims[at].ID; claims[at].Start.Equal(p.Start) && claims[at].End.Equal(p.End) {
+				b, err := d.Booking(ctx, claims[at].ID)
+				if err != nil && !absent(err) {
+					return nil, err
+				}
+				p.booked = fold.Same(b.Crew, p.Crew) && fold.Same(b.Incident, p.Incident) && b.Owner == cmp.Or(p.Owner, client.NameIn(d.file.Bearer))
+			}
+		case !resource.InService || slices.ContainsFunc(outages, out):
+			p.obstacle = "it is out of service"
+		}
+	}
+	return prospects, nil
+}

@@ -1,0 +1,95 @@
+// Package exchange reads and writes the files that dispatch offices already have: a fleet comes in
+// as CSV or GeoJSON, and bookings come in as CSV and go out as CSV or iCalendar.
+package exchange
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const (
+	fileBytesMax = 64 << 20
+	faultsMax    = 50 // that are listed; the rest are counted
+)
+
+// A File is what a file says. It holds either resources or shifts.
+type File struct {
+	Rows    []Row
+	Shifts  []Shift
+	Ignored []string // the columns, properties and titles that were passed over, in words
+}
+
+var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+
+// Read reads a whole fleet, or a table of bookings whose local times are in a zone. With a nil zone it refuses those.
+// If any row is bad it returns no rows, and an error with a line for each such row.
+func Read(r io.Reader, zone *time.Location) (File, error) {
+	data, err := io.ReadAll(io.LimitReader(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), fileBytesMax+1))
+	if err != nil {
+		return File{}, err
+	}
+	if len(data) > fileBytesMax {
+		return File{}, fmt.Errorf("the file is over %d MiB", fileBytesMax>>20)
+	}
+	data = []byte(lineEnds.Replace(string(data)))
+
+	f := &findings{ignored: map[string]bool{}}
+	fleet, things := &reading{findings: f, lines: map[string]int{}, kinds: map[string]string{}}, "resources"
+	if bytes.HasPrefix(bytes.TrimSpace(data), []byte("{")) || bytes.Contains(data, []byte(`"FeatureCollection"`)) {
+		fleet.readGeoJSON(data)
+	} else if ofFleet, ofShifts := fleetHeader(data), shiftsHeader(data); ofShifts.namesTimes() && ofFleet.err != nil {
+		things = "bookings"
+		f.readTable(data, ofShifts, &shiftReader{findings: f, zone: zone, byResource: map[string][]int{}})
+	} else {
+		f.readTable(data, ofFleet, fleet)
+	}
+	switch {
+	case f.faultCount > faultsMax:
+		err = fmt.Errorf("%w\nand %d more", errors.Join(f.faults...), f.faultCount-faultsMax)
+	case f.faultCount > 0:
+		err = errors.Join(f.faults...)
+	case len(f.Rows)+len(f.Shifts) == 0:
+		err = errors.New("the file holds no " + things)
+	}
+	if err != nil {
+		f.Rows, f.Shifts = nil, nil
+	}
+	return f.File, err
+}
+
+// findings are the rows of a file, and what is wrong with them.
+type findings struct {
+	File
+	ignored    map[string]bool
+	faults     []error
+	faultCount int
+}
+
+func (f *findings) ignore(what string) {
+	if !f.ignored[what] {
+		f.ignored[what], f.Ignored = true, append(f.Ignored, what)
+	}
+}
+
+func (f *findings) refuse(line int, err error) {
+	if f.faultCount++; f.faultCount <= faultsMax {
+		f.faults = append(f.faults, fmt.Errorf("line %d: %w", line, err))
+	}
+}
+
+func checkEncoding(texts ...string) error {
+	for _, text := range texts {
+		if !utf8.ValidString(text) {
+			return fmt.Errorf("%q is in another encoding than UTF-8; save the file as CSV in UTF-8", text)
+		}
+	}
+	return nil
+}

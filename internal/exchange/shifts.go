@@ -1,0 +1,145 @@
+package exchange
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/booking"
+	"emberline/internal/fold"
+	"emberline/internal/state"
+)
+
+// These are the columns of an export that say what to book.
+const (
+	fieldResource field = "resource"
+	fieldStart    field = "start"
+	fieldEnd      field = "end"
+	fieldCrew     field = "crew"
+	fieldIncident field = "incident"
+	fieldRequest  field = "request"
+	fieldNote     field = "note"
+	fieldOwner    field = "owner"
+	fieldStatus   field = "status"
+)
+
+// A Shift is a row of a table of bookings: one resource for one window.
+type Shift struct {
+	Line int
+	client.Need
+	Crew, Incident, Request, Note, Owner string
+}
+
+func shiftsHeader(data []byte) header {
+	return findHeader(data, []field{fieldResource, fieldStart, fieldEnd}, fieldCrew, fieldIncident, fieldRequest, fieldNote, fieldOwner, fieldStatus,
+		"booking", "state", "out_of_service", "by") // an export has these too, so they are passed over without a word
+}
+
+func (h header) namesTimes() bool {
+	_, start := h.at[fieldStart]
+	_, end := h.at[fieldEnd]
+	return start || end
+}
+
+// A shiftReader gathers the shifts of a table.
+type shiftReader struct {
+	*findings
+	zone       *time.Location
+	byResource map[string][]int // indexes of Shifts, in the order of their starts
+}
+
+func (s *shiftReader) misplaced(h header, cells []string) string {
+	if _, err := s.need(h, cells); err != nil {
+		return ""
+	}
+	return "a booking"
+}
+
+// onlyLacksItsEnd is sure only of a row that ends with its times. Nothing in a label shows that it has slipped into another column.
+func (*shiftReader) onlyLacksItsEnd(h header, cells []string) bool {
+	return len(cells) == 1+max(h.at[fieldStart], h.at[fieldEnd]) && h.at[fieldResource] < len(cells)
+}
+
+func (s *shiftReader) readRow(h header, r record) (err error) {
+	switch status := h.cell(r.cells, fieldStatus); keyOf(status) {
+	case "", "active", "diverted":
+	case "cancelled", "canceled", "rejected", "lost":
+		s.ignore(fmt.Sprintf("the rows whose status is %q", status))
+		return nil
+	default:
+		return fmt.Errorf("status: %q does not say whether to book it; write active or cancelled, or leave it empty", status)
+	}
+	shift := Shift{Line: r.line}
+	if shift.Need, err = s.need(h, r.cells); err != nil {
+		return err
+	}
+	texts := []struct {
+		field
+		into *string
+	}{{fieldResource, &shift.Resource}, {fieldCrew, &shift.Crew}, {fieldIncident, &shift.Incident}, {fieldRequest, &shift.Request}, {fieldNote, &shift.Note}, {fieldOwner, &shift.Owner}}
+	for _, text := range texts {
+		cell := h.cell(r.cells, text.field)
+		if err := checkEncoding(cell); err != nil {
+			return err
+		} else if spoilt.MatchString(cell) {
+			return fmt.Errorf("%s: %q is a spreadsheet's error or rounded number; type it as text", text.field, cell)
+		}
+		*text.into = typed(cell)
+	}
+	if err := shift.validate(); err != nil {
+		return err
+	}
+	return s.add(shift)
+}
+
+// typed undoes inert.
+func typed(cell string) string {
+	if rest, marked := strings.CutPrefix(cell, "'"); marked && inert(rest) == cell {
+		return rest
+	}
+	return cell
+}
+
+func (s *shiftReader) need(h header, cells []string) (n client.Need, err error) {
+	if h.cell(cells, fieldResource) == "" || h.cell(cells, fieldStart) == "" && h.cell(cells, fieldEnd) == "" {
+		return n, fmt.Errorf("the row %.80q lacks a resource or its times; delete it if it is no booking, as a total or a note is not", strings.Join(cells, string(h.separator)))
+	}
+	if n.Start, err = h.time(cells, fieldStart, s.zone); err == nil {
+		n.End, err = h.time(cells, fieldEnd, s.zone)
+	}
+	return n, err
+}
+
+// validate holds a shift to the rules that a replica will, so that none is refused part-way.
+func (s Shift) validate() error {
+	minute := func(t time.Time) state.Minute { return state.Minute(t.Unix() / 60) }
+	request := booking.Request{
+		Op: booking.Book, For: s.Owner, Crew: s.Crew, Incident: s.Incident, Note: s.Note,
+		Needs: []booking.Need{{Resource: s.Resource, Window: state.Window{Start: minute(s.Start), End: minute(s.End)}}},
+	}
+	fault, ok := errors.AsType[*booking.FieldError](request.Validate())
+	if !ok {
+		return nil
+	}
+	if fault.Field = fault.Field[strings.LastIndex(fault.Field, ".")+1:]; fault.Field == "for" {
+		fault.Field = string(fieldOwner)
+	}
+	return fault
+}
+
+// add refuses a shift that overlaps an earlier one of its resource.
+func (s *shiftReader) add(shift Shift) error {
+	key := fold.Key(shift.Resource)
+	others := s.byResource[key]
+	at, _ := slices.BinarySearchFunc(others, shift.Start, func(i int, start time.Time) int { return s.Shifts[i].Start.Compare(start) })
+	for _, i := range others[max(at-1, 0):min(at+1, len(others))] {
+		if other := s.Shifts[i]; other.Start.Before(shift.End) && shift.Start.Before(other.End) {
+			return fmt.Errorf("line %d already books %s for some of this time", other.Line, other.Resource)
+		}
+	}
+	s.byResource[key], s.Shifts = slices.Insert(others, at, len(s.Shifts)), append(s.Shifts, shift)
+	return nil
+}

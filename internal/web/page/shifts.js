@@ -1,0 +1,47 @@
+// @ts-check
+// Planning shifts: the same hours on several days, with each day and unit a booking of its own.
+/** @import { Book, Need, Result } from 'api' */
+import { $, say } from './dom.js';
+import { attempt } from './notices.js';
+import { newID, submitSeries } from './outbox.js';
+import { needWords } from './story.js';
+import { DAY_MS, count, fromInput, list, toInput } from './words.js';
+
+const SHIFTS_MAX = 1000; // all wait in the browser's storage until they are final
+const PLAN_STEPS_MAX = 256;
+
+/** @type {(time: string, days: number) => string} */
+const onLaterDay = (time, days) => (days ? fromInput(new Date(Date.parse(`${toInput(time)}Z`) + days * DAY_MS).toISOString().slice(0, 16)) : time);
+
+/**
+ * repeated returns some needs for each of several days, at the same hours by the local clocks.
+ * @type {(needs: Need[], days: number) => Need[]}
+ */
+export function repeated(needs, days) {
+  if (days > 1 && needs.some(({ start, end }) => Date.parse(onLaterDay(start, 1)) < Date.parse(end))) {
+    throw new Error('A shift that is repeated can last a day at most. Give the hours of the first one.');
+  }
+  if (needs.length * days > SHIFTS_MAX) throw new Error(`That is over ${count(SHIFTS_MAX, 'booking')}. Plan fewer days or units at a time.`);
+  return Array.from({ length: days }, (_, day) => needs.map((need) => ({ ...need, start: onLaterDay(need.start, day), end: onLaterDay(need.end, day) }))).flat();
+}
+
+/**
+ * bookShifts makes a booking of each of a book's needs. Like attempt, it resolves to a rejection if nothing was booked.
+ * @type {(book: Book, allOrNone: boolean) => Promise<Result | null>}
+ */
+export async function bookShifts(book, allOrNone) {
+  const books = book.needs.map((need) => ({ book: { ...book, needs: [need] } }));
+  const all = `booking ${count(books.length, 'shift')}`;
+  if (allOrNone) {
+    if (books.length > PLAN_STEPS_MAX) throw new Error(`At most ${PLAN_STEPS_MAX} shifts can be booked all or none, and these are ${books.length}.`);
+    return attempt({ plan: [{ do: books.map((step) => ({ id: newID(), ...step })) }] }, { about: `${all}, all or none` });
+  }
+  /** @type {(Result | null)[]} */
+  const results = await submitSeries(books.map((write) => [write, { about: `booking ${needWords(write.book.needs)}` }]));
+  const share = (/** @type {string | undefined} */ outcome) => results.filter((result) => result?.outcome === outcome).length;
+  const parts = [['booked', 'booked'], ['pending', 'with no answer yet'], ['rejected', 'refused']].filter(([outcome]) => share(outcome));
+  say($('#done'), share(undefined) ? `Not saved yet, as far as this page knows: ${all}. They may have arrived, so don’t make them again. This page will keep trying while it is open.`
+    : `Of ${count(books.length, 'shift')}: ${list(parts.map(([outcome, words]) => `${share(outcome)} ${words}`))}.`);
+  scrollTo(0, 0);
+  return share('rejected') === results.length ? results[0] : null;
+}
