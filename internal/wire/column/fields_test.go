@@ -3,6 +3,7 @@ package column_test
 import (
 	"fmt"
 	"reflect"
+	"strings"
 	"testing"
 
 	"emberline/internal/bayou"
@@ -20,7 +21,7 @@ func variants(v reflect.Value, path string, visit func(path string)) {
 	switch v.Kind() {
 	case reflect.Struct:
 		for i := range v.NumField() {
-			if field := v.Type().Field(i); field.IsExported() {
+			if field := v.Type().Field(i); field.IsExported() && !(field.Name == "Steps" && strings.Contains(path, ".Steps")) { // a step is no plan
 				variants(v.Field(i), path+"."+field.Name, visit)
 			}
 		}
@@ -61,9 +62,14 @@ func TestNoFieldOfARequestIsDropped(t *testing.T) {
 				Op: op, Booking: "a:1", Hold: &state.HoldTerms{ID: "ridge"}, Copy: booking.Copy{Shown: shown},
 				Needs: []booking.Need{{Resource: "T-1", Window: window, Else: []booking.Fallback{{Kind: "tender", Shift: 30}}}},
 			}
-			variants(reflect.ValueOf(&r).Elem(), fmt.Sprint("operation ", uint8(op)), func(path string) {
-				expectCarried(t, path, wire.Writes{{Name: bayou.Name{Stream: 1, Seq: 1}, ID: "a:2", Body: r.Encode()}})
-			})
+			try := func(name string, r booking.Request) {
+				variants(reflect.ValueOf(&r).Elem(), fmt.Sprint(name, uint8(op)), func(path string) {
+					expectCarried(t, path, wire.Writes{{Name: bayou.Name{Stream: 1, Seq: 1}, ID: "a:2", Body: r.Encode()}})
+				})
+			}
+			if try("operation ", r); op.IsStep() {
+				try("plan with a step ", booking.Request{Op: booking.Plan, Conditions: []string{""}, Steps: []booking.Step{{ID: "a:3", Request: r}}})
+			}
 		}
 	}
 }
