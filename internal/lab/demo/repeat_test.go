@@ -16,5 +16,5 @@ func TestTheFormPlansShiftsOfWhichAClashTakesOne(t *testing.T) {
 	crew.sees("#done", "Not saved yet.*3 shifts")
 	f.meddle(meddling{})
 	crew.sees("#answers", "You asked for T-14.*You got T-22")
-	r.expectUnits(engine, "T-14", "T-22", "T-14")
+	r.expectUnits(engine, "T-14", "T-14", "T-22")
 }
