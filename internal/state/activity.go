@@ -122,7 +122,7 @@ func (t *Tables) noteNotices(k key, notices string) {
 	index := &t.names.owners.index
 	index.noteNotices(k, notices)
 	if x := index.labels[byOwner]; x != nil {
-		for _, rows := range [...]string{t.board.get(k), notices} {
+		for _, rows := range [...]string{t.ledger.part(k, noticeList), notices} {
 			for h := range heads(rows) {
 				t.noteChange(x, h.owner)
 			}

@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // A Status says whether a booking stands, and if not why. The numbers are stored.
@@ -163,16 +161,20 @@ func (v *view) putBooking(c *change, e *Effect) {
 // takerIfNoNewTime returns the version for an edit's own record. If the edit leaves a booking only time that it had,
 // that names the write which took the time. Otherwise it is zero.
 func (v *view) takerIfNoNewTime(k key, r record, status Status, grants []grant) uint32 {
-	if r.status != StatusActive || status != StatusActive {
+	if r.status != StatusActive || status != StatusActive || !isWithin(grants, v.slotsOf(k, r)) {
 		return 0
 	}
-	had := v.slotsOf(k, r)
+	return uint32(v.taker(k, r)) + 1
+}
+
+// isWithin reports whether each of some slots lies inside one that a booking had.
+func isWithin(grants, had []grant) bool {
 	for _, g := range grants {
 		if !slices.ContainsFunc(had, func(h grant) bool { return h.resource == g.resource && h.Contains(g.Window) }) {
-			return 0
+			return false
 		}
 	}
-	return uint32(v.taker(k, r)) + 1
+	return true
 }
 
 // taker returns the last write that gave an active booking time which it did not have.
@@ -196,43 +198,26 @@ func (v *view) TakenBy(booking string) string {
 // setRow gives a record the row of an effect.
 func (v *view) setRow(c *change, e *Effect, r record) {
 	owner := cmp.Or(e.Owner, c.By)
-	row := numberedRow{
-		key: c.booking, idHash: xxhash.Sum64String(cmp.Or(e.Booking, c.id)), version: v.keyIn(c, e.Version), grants: c.grants,
-		owner: v.names.owners.label(labelRow{Labels{owner, e.Crew, e.Incident}, e.Maker, e.Noted}), status: e.Status, known: e.Known,
+	labels := v.names.owners.label(labelRow{Labels{owner, e.Crew, e.Incident}, e.Maker, e.Noted})
+	if r.setRow(labels, e.Status, c.booking, v.keyIn(c, e.Version)); r.is(cancelled) {
+		v.dropOrder(c.booking)
 	}
 	if e.Known {
-		row.source, row.seq = v.names.sources.intern(source{c.Stream, c.Given}), uint32(c.Seq)
+		r.source, r.seq = v.names.sources.intern(source{c.Stream, c.Given}), uint32(c.Seq)
+		v.dropNotice(c.booking, owner)
 	}
-	v.replaceRow(r, &row, owner)
+	v.rebook(c, cmp.Or(e.Booking, c.id), r)
 }
 
-// A numberedRow is the row of a booking in the numbers of this replica.
-type numberedRow struct {
-	key, version key
-	idHash       uint64
-	grants       []grant
-	owner        owner
-	status       Status
-	known        bool // as in an Effect; only then do the last two count
-	source       sourceNumber
-	seq          uint32
-}
-
-// replaceRow gives a row to a booking whose record is r.
-func (v *view) replaceRow(r record, row *numberedRow, owner string) {
-	r.owner, r.status, r.version = row.owner, row.status, 0
-	if r.bits &^= cancelled; row.status == StatusCancelled || row.status == StatusDiverted {
+// setRow gives the record of k the labels, the status and the version of a row, and no open answer.
+func (r *record) setRow(labels owner, status Status, k, version key) {
+	r.owner, r.status, r.version, r.source, r.seq = labels, status, 0, 0, 0
+	if r.bits &^= cancelled; status == StatusCancelled || status == StatusDiverted {
 		r.bits |= cancelled
-		v.dropOrder(row.key)
 	}
-	if row.version != row.key {
-		r.setVersion(row.version)
+	if version != k {
+		r.setVersion(version)
 	}
-	if r.source, r.seq = 0, 0; row.known {
-		r.source, r.seq = row.source, row.seq
-		v.dropNotice(row.key, owner)
-	}
-	v.regrant(row.key, row.idHash, r, row.grants)
 }
 
 // Row implements Reader.

@@ -167,31 +167,45 @@ func (c *calendar) find(start Minute) (h claim, n, at int) {
 
 // add takes a claim whose window is free.
 func (c *calendar) add(h claim) {
+	if !c.addIfFree(h) {
+		panic(fmt.Sprintf("state: claim %v overlaps another", h))
+	}
+}
+
+func (c *calendar) addIfFree(h claim) bool {
 	if c.own(); !c.fits(h) {
 		c.layOutFor(h)
 	}
 	n, at := c.seek(h.End - 1)
-	if c.leaves[n][leafWords-1] != vacant {
+	l, size := &c.leaves[n], c.words()
+	if at%leafWords == 0 || l[at] == vacant { // a neighbour may be in another leaf
+		if c.claimant(h.Window, noKey) != noKey {
+			return false
+		}
+	} else if c.read(l[at:]).Start < h.End || c.read(l[at-size:]).End > h.Start {
+		return false
+	}
+	if l[leafWords-1] != vacant {
 		c.makeRoom(n, at)
 		n, at = c.seek(h.End - 1)
-	}
-	l, size := &c.leaves[n], c.words()
-	if l[at] != vacant && c.read(l[at:]).Start < h.End || at > 0 && c.read(l[at-size:]).End > h.Start {
-		panic(fmt.Sprintf("state: claim %v overlaps another", h))
+		l = &c.leaves[n]
 	}
 	copy(l[at+size:], l[at:])
 	c.write(l[at:], h)
+	return true
 }
 
-func (c *calendar) remove(start Minute) {
+// remove returns the window of the claim.
+func (c *calendar) remove(start Minute) Window {
 	c.own()
-	_, n, at := c.find(start)
+	h, n, at := c.find(start)
 	l, size := &c.leaves[n], c.words()
 	copy(l[at:], l[at+size:])
 	if l[leafWords-size], l[leafWords-1] = vacant, vacant; l[0] == vacant && len(c.leaves) > 1 {
 		c.leaves, c.bounds = slices.Delete(c.leaves, n, n+1), slices.Delete(c.bounds, n, n+1)
 		c.bounds[len(c.bounds)-1] = math.MaxUint32
 	}
+	return h.Window
 }
 
 // clear removes all claims, and keeps the memory.

@@ -3,6 +3,7 @@ package state
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -13,7 +14,7 @@ import (
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
-const checkpointVersion = 111
+const checkpointVersion = 120
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 
@@ -90,10 +91,7 @@ func (t *tape) state(s *Tables) {
 	word(t, &s.level)
 	t.season(s)
 	t.ids(s.names.ids)
-	list(t, &s.ledger.chunks, func(c *chunk) {
-		t.chunk(c)
-		t.batches(c, s.ledger.Shelf)
-	})
+	t.ledger(&s.ledger)
 	texts(t, &s.names.owners.names)
 	t.revocations(&s.revoked)
 	t.passed(s.passed)
@@ -101,10 +99,7 @@ func (t *tape) state(s *Tables) {
 	t.sources(s.names.sources)
 	t.byHash(s.clients)
 	t.byHash(s.turnedAway)
-	t.board(&s.board)
-	for kind := range s.extras {
-		t.board(&s.extras[kind])
-	}
+	list(t, &s.deferred, t.bytes)
 	resources := uint32(len(s.fleet.members))
 	word(t, &resources)
 	for n := 0; n < int(min(resources, FleetMax)) && !t.failed; n++ {
@@ -155,40 +150,29 @@ func (t *tape) loose(l *looseIDs) {
 	})
 }
 
-func (t *tape) chunk(c *chunk) {
-	var records []record
-	if c.plain != nil {
-		records = c.plain[:]
-	}
-	list(t, &records, func(r *record) {
-		word(t, &r.order)
-		word(t, &r.version)
-		word(t, &r.start)
-		word(t, &r.bits)
-		word(t, &r.owner)
-		word(t, &r.status)
-		word(t, &r.source)
-		word(t, &r.seq)
+func (t *tape) ledger(l *ledger) {
+	t.arena(&l.arena)
+	list(t, &l.pages, func(p *ledgerPage) {
+		word(t, &p.rows)
+		word(t, &p.shelved)
+		word(t, &p.dead)
+		word(t, &p.noticed)
 	})
-	if t.loading && len(records) == chunkSize {
-		c.plain = (*[chunkSize]record)(records)
-	}
-	if t.rows(&c.rows, &c.rowBytes, c.columns[:]); t.loading {
-		c.owned = c.plain != nil || c.rowBytes != 0
-	}
-	word(t, &c.dead)
-	for i := range c.shelved {
-		t.long(&c.shelved[i])
-	}
-	list(t, &c.slots, func(s *sideItem[slotRef]) {
-		word(t, &s.key)
-		word(t, &s.value.start)
-		word(t, &s.value.resource)
-		word(t, &s.value.choice)
+	list(t, &l.chunks, func(c *chunk) {
+		word(t, &c.order)
+		word(t, &c.start)
+		word(t, &c.dead)
+		word(t, &c.shelved)
+		t.batches(c, l.Shelf)
 	})
-	list(t, &c.conflicts, func(s *sideItem[uint64]) {
-		word(t, &s.key)
-		t.long(&s.value)
+	long := slices.SortedFunc(maps.Keys(l.apart), func(a, b partKey) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.kind, b.kind)) })
+	list(t, &long, func(at *partKey) {
+		part := l.apart[*at]
+		word(t, &at.key)
+		word(t, &at.kind)
+		if t.text(&part); t.loading {
+			l.keepApart(*at, &part)
+		}
 	})
 }
 
@@ -273,19 +257,6 @@ func (t *tape) bytes(b *[]byte) {
 	} else if n > 0 {
 		*b = bytes.Clone(t.take(n))
 	}
-}
-
-func (t *tape) rows(rows *[]byte, rowBytes *uint8, columns []column) {
-	t.bytes(rows)
-	word(t, rowBytes)
-	for i := range columns {
-		c := &columns[i]
-		word(t, &c.base)
-		word(t, &c.at)
-		word(t, &c.shift)
-		word(t, &c.width)
-	}
-	t.spill()
 }
 
 func (t *tape) fail() { t.data, t.failed = nil, true }

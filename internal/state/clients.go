@@ -43,13 +43,16 @@ func ownable(id, client string) (key uint64, ok bool) {
 	return xxhash.Sum64String(client), true
 }
 
-// note takes a write that has got its id. One that can't be read doesn't count, since the log shows no author for it.
-func (cs clientOwners) note(id, client, by string, cause Cause) {
-	if k, ok := ownable(id, client); ok && cause != CauseMalformed && cause != CauseAboveLevel {
+// note takes a write that has got its id. It reports false for one that can't be read, which doesn't count,
+// since the log shows no author for it.
+func (cs clientOwners) note(id, client, by string, cause Cause) bool {
+	counts := cause != CauseMalformed && cause != CauseAboveLevel
+	if k, ok := ownable(id, client); ok && counts {
 		if _, owned := cs[k]; !owned {
 			cs[k] = NameHash(by)
 		}
 	}
+	return counts
 }
 
 // IsForeign implements Reader.

@@ -7,7 +7,7 @@ import (
 )
 
 // listRows is how lists read the rows of Tables or an Overlay. A holder is a booking that has slots. Its record
-// has the first of them, and is never on the shelf.
+// has the first of them, and is never on the shelf. Lists may get it without its version, source and seq.
 type listRows interface {
 	// holder returns a record that is not active for any other key.
 	holder(k key) record
@@ -48,54 +48,29 @@ func (v *view) postings(yield func(posting) bool) {
 }
 
 func (t *Tables) holder(k key) record {
-	if t.ledger.isShelved(k) {
-		return record{}
+	if row := t.ledger.row(k); row != nil {
+		return t.ledger.outline(k, row)
 	}
-	return t.ledger.get(k)
+	return record{}
 }
 
 func (t *Tables) ownHolders(orders func() (from, to uint32)) iter.Seq2[key, record] {
 	return func(yield func(key, record) bool) {
-		for n := range t.ledger.chunks {
-			for i, r := range t.ledger.chunks[n].holders(orders()) {
-				if !yield(key(n*chunkSize)+i, r) {
+		for n := range t.ledger.pages {
+			from, to := orders()
+			for k, row := range t.ledger.rowsOf(n) {
+				if r := t.ledger.outline(k, row); r.is(active) && (r.order-from <= to-from || r.order == 0) && !yield(k, r) {
 					return
 				}
 			}
-		}
-	}
-}
-
-// holders yields those whose order is zero or within a range.
-func (c *chunk) holders(from, to uint32) iter.Seq2[key, record] {
-	return func(yield func(key, record) bool) {
-		if c.plain != nil {
-			for i := range c.plain {
-				if r := &c.plain[i]; r.is(active) && !yield(key(i), *r) {
-					return
-				}
-			}
-			return
-		}
-		orderOf, size := c.columns[recordOrder], int(c.rowBytes)
-		for i, rows := key(0), c.rows; len(rows) > 0; i++ {
-			if c.shelved.has(i) {
-				continue
-			}
-			if order := orderOf.get(rows); order-from <= to-from || order == 0 {
-				if r := c.read(rows); r.is(active) && !yield(i, r) {
-					return
-				}
-			}
-			rows = rows[size:]
 		}
 	}
 }
 
 func (t *Tables) ownPostings() iter.Seq[posting] {
 	return func(yield func(posting) bool) {
-		for k, notices := range t.board.all() {
-			if !yield(posting{key: k, notices: notices}) {
+		for k := range t.ledger.noticed {
+			if !yield(t.posting(k)) {
 				return
 			}
 		}

@@ -111,7 +111,11 @@ func (t *idTable) paged(l *idLookup, counter uint64) (k key, used bool) {
 	if !l.hasPages {
 		return noKey, false
 	}
-	c, number, offset := &t.clients[l.number], uint32(counter/pageSize), counter%pageSize
+	return t.inPage(l.number, counter)
+}
+
+func (t *idTable) inPage(client uint32, counter uint64) (k key, used bool) {
+	c, number, offset := &t.clients[client], uint32(counter/pageSize), counter%pageSize
 	p := c.latest
 	if number != c.latestNumber {
 		i, ok := t.rank(c, number)
@@ -181,6 +185,10 @@ func (t *idTable) finish(l *idLookup) key {
 	if k == noKey {
 		k = t.openPage(l.client, l.counter)
 	}
+	return t.use(k)
+}
+
+func (t *idTable) use(k key) key {
 	t.pages[k/pageSize].used |= 1 << (k % pageSize)
 	return k
 }
@@ -214,7 +222,12 @@ func (t *idTable) openPage(name string, counter uint64) key {
 
 func (t *idTable) internLoose(id string) key {
 	spelling := appendSpelling(make([]byte, 0, spellingRoom), id)
-	if k := t.loose.findSpelled(spelling); k != noKey {
+	return t.internSpelled(spelling, hashText(frozen(spelling)))
+}
+
+// internSpelled is for an id that has no counter, or no page for it.
+func (t *idTable) internSpelled(spelling []byte, hash textHash) key {
+	if k := t.loose.findSpelled(spelling, hash); k != noKey {
 		return k
 	}
 	number := t.loose.total
@@ -243,14 +256,10 @@ func withRoom[T any](list []T) []T {
 	return append(make([]T, 0, len(list)+len(list)/16+2), list...)
 }
 
-// dropShelved lets go of the text of those ids of a chunk whose records are shelved.
-func (t *idTable) dropShelved(chunk int, shelved *keySet) {
-	const pagesPerChunk = chunkSize / pageSize
-	pages := t.pages[chunk*pagesPerChunk:]
-	for i, p := range pages[:min(pagesPerChunk, len(pages))] {
-		if p.client == looseClient {
-			t.loose.drop(p.number, uint32(shelved[i*pageSize/64]>>(i*pageSize%64)))
-		}
+// dropShelved lets go of the text of those ids of a page whose records are shelved.
+func (t *idTable) dropShelved(page int, shelved uint32) {
+	if p := t.pages[page]; p.client == looseClient {
+		t.loose.drop(p.number, shelved)
 	}
 }
 

@@ -55,6 +55,23 @@ func idSpelled(spelling string) string {
 	return spelling[min(1, len(spelling)):]
 }
 
+// appendSpelled appends the id that a spelling stands for.
+func appendSpelled(b []byte, spelling string) []byte {
+	if spelling[:1] == uuidMark {
+		return UUID([]byte(spelling[1:])).Append(b)
+	}
+	return append(b, spelling[1:]...)
+}
+
+// isSpelling reports whether a text is the spelling of an id without a counter.
+func isSpelling(text string) bool {
+	if id, ok := strings.CutPrefix(text, otherMark); ok {
+		_, isUUID := ParseUUID(id)
+		return !isUUID && !IsCounted(id)
+	}
+	return len(text) == 1+len(UUID{}) && text[:1] == uuidMark
+}
+
 // spellingsIn yields spellings with their numbers in the group, given those that are left out.
 func spellingsIn(spellings string, dropped uint32) iter.Seq2[uint32, string] {
 	return func(yield func(uint32, string) bool) {
@@ -125,11 +142,12 @@ func (l *looseIDs) candidates(hash textHash) iter.Seq[uint32] {
 }
 
 func (l *looseIDs) find(id string) key {
-	return l.findSpelled(appendSpelling(make([]byte, 0, spellingRoom), id))
+	spelling := appendSpelling(make([]byte, 0, spellingRoom), id)
+	return l.findSpelled(spelling, hashText(frozen(spelling)))
 }
 
-func (l *looseIDs) findSpelled(spelling []byte) key {
-	for n := range l.candidates(hashText(frozen(spelling))) {
+func (l *looseIDs) findSpelled(spelling []byte, hash textHash) key {
+	for n := range l.candidates(hash) {
 		if l.spelling(n) == string(spelling) {
 			return l.groups[n/pageSize].first + key(n%pageSize)
 		}

@@ -135,33 +135,95 @@ func hashLine(by string, line uint64) uint32 {
 	return uint32(xxhash.Sum64(binary.LittleEndian.AppendUint64(AppendText(make([]byte, 0, 128), by), line)))
 }
 
-// recordOrder notes an edit that has taken effect. Nothing precedes the epoch zero of a line, so that needs no note.
+// recordOrder notes an edit that has taken effect.
 func (v *view) recordOrder(t Target, by, id string, parts Parts, lines []Line) {
-	v.recordOrderOf(v.names.ids.intern(t.spelling()), t, by, id, parts, lines)
+	v.settleOrder(t)
+	edit := latest{parts: parts}
+	edit.client, edit.counter = hashClient(by, id)
+	v.addToOrder(t, v.inLines(edit, by, lines))
 }
 
-// recordOrderOf is given the key of the target.
-func (v *view) recordOrderOf(k key, t Target, by, id string, parts Parts, lines []Line) {
-	row, edit, count := append(v.row[:0], v.rows.extra(orders, k)...), latest{parts: parts}, 0
-	edit.client, edit.counter = hashClient(by, id)
+// inLines returns the entries for an edit, in scratch space. Nothing precedes the epoch zero of a line, so that needs none.
+func (v *view) inLines(edit latest, by string, lines []Line) []latest {
+	v.latest = v.latest[:0]
 	for _, l := range lines {
 		if l.Epoch > 0 {
 			edit.line, edit.epoch = hashLine(by, l.ID), l.Epoch
-			row, count = raise(row, edit)
+			v.latest = append(v.latest, edit)
 		}
 	}
 	if edit.epoch == 0 && edit.client != 0 {
+		v.latest = append(v.latest, edit)
+	}
+	return v.latest
+}
+
+func (v *view) addToOrder(t Target, edits []latest) {
+	k := v.names.ids.intern(t.spelling())
+	v.row = v.raiseOrder(append(v.row[:0], v.rows.extra(orders, k)...), edits)
+	v.rows.setExtra(orders, k, v.row)
+	v.spillOutranked(t)
+}
+
+// raiseOrder adds the entries of one edit to a row. Those for which it then has no room are left for spillOutranked.
+func (v *view) raiseOrder(row []byte, edits []latest) []byte {
+	count := 0
+	for _, edit := range edits {
 		row, count = raise(row, edit)
 	}
-	in, over := ReadRow(frozen(row)), make([]latest, 0, 2)
 	for ; count > nodeMax; count-- {
-		over = append(over, in.latest())
+		v.outranked = append(v.outranked, entryIn(row))
+		row = slices.Delete(row, 0, entryEnd(row, 0))
 	}
-	v.row = row
-	v.rows.setExtra(orders, k, row[in.at:])
-	for _, l := range over {
+	return row
+}
+
+func (v *view) spillOutranked(t Target) {
+	for _, l := range v.outranked {
 		v.spill(t, l)
 	}
+	v.outranked = v.outranked[:0]
+}
+
+// deferredBytesMax bounds what one resource may have waiting, and so the pause for settling it, at about a millisecond.
+const deferredBytesMax = 8 << 10
+
+// deferOrder keeps the entries of a put until somebody asks for the order of that resource. Most replicas never do,
+// and with its long rows and trees that order costs as much as all the rest of a put.
+func (t *Tables) deferOrder(n resourceNumber, edits []latest) {
+	extend(&t.deferred, int(n)+1)
+	waiting := append(t.deferred[n], byte(len(edits)))
+	for i := range edits {
+		waiting = edits[i].append(waiting)
+	}
+	if t.deferred[n] = waiting; len(waiting) > deferredBytesMax {
+		t.settle(n)
+	}
+}
+
+// settleOrder comes before the order of a row is read.
+func (v *view) settleOrder(target Target) {
+	if target.Table != ResourceTable {
+		return
+	}
+	t, ok := v.rows.(*Tables)
+	if !ok {
+		t = v.rows.(*Overlay).base
+	}
+	if n, ok := t.fleet.numbers.find(target.ID); ok && int(n) < len(t.deferred) {
+		t.settle(n)
+	}
+}
+
+func (t *Tables) settle(n resourceNumber) {
+	for in := ReadRow(frozen(t.deferred[n])); in.Rest() != ""; {
+		t.latest = resize(t.latest, int(in.Byte()))
+		for i := range t.latest {
+			t.latest[i] = in.latest()
+		}
+		t.addToOrder(Target{ResourceTable, t.fleet.members[n].ID}, t.latest)
+	}
+	t.deferred[n] = nil
 }
 
 // raise adds an edit to a row's entries, which are kept oldest first, and counts them.
@@ -202,6 +264,7 @@ func (v *view) dropOrder(k key) {
 
 // Superseded implements Reader.
 func (v *view) Superseded(t Target, by, id string, lines []Line) (parts Parts, looked int) {
+	v.settleOrder(t)
 	k := v.keyOf(t.spelling())
 	if v.rows.extra(orders, k) == "" {
 		return 0, 0

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"slices"
 	"unsafe"
 )
 
@@ -9,119 +8,154 @@ import (
 // time, the processor would wait for each link in turn. So each pass over a batch takes one link of all its
 // writes, and asks for the next, which has arrived by the time that the following pass needs it.
 
-// prepare decodes a batch, numbers it, and fetches what applying it will touch. It changes no answer.
-func (t *Tables) prepare(commits []numbered) {
-	ids, owners, sources, resources := t.names.ids, &t.names.owners.names, &t.names.sources.numbers, &t.fleet.numbers
-	usual, edits := make([]*numbered, 0, batchMax), make([]*numbered, 0, batchMax)
-	for i := range commits {
-		c := &commits[i]
-		if c.usual = c.decode(); !c.usual {
+// prepare finds what the names of a batch stand for, and fetches what applying it will touch. It changes no answer.
+func (f *follower) prepare(steps []followStep, commits []numberedCommit) {
+	var usual, edits stepList
+	var claims [4 * batchMax]slotRef
+	slots := claims[:0]
+	for i := range steps {
+		s := &steps[i]
+		if *s = (followStep{numberedCommit: &commits[i]}); !f.findResources(s) {
 			continue
 		}
-		usual = append(usual, c)
-		owners.fetchEntry(c.labelsHash)
-		sources.fetchEntry(c.fromHash)
-		for _, hash := range c.resourceHashes {
-			resources.fetchEntry(hash)
+		s.usual, s.ownHash = true, f.fetchName(s.has(formCounted), s.client, s.id, s.booking)
+		if usual.add(i); s.has(formTarget) {
+			s.bookHash = f.fetchName(s.has(formCountedTarget), s.target, s.booking, s.tail)
+			edits.add(i)
 		}
-		if ids.fetchEntry(&c.own); c.hasTarget() {
-			ids.fetchEntry(&c.target)
-			edits = append(edits, c)
-		}
-	}
-	for _, c := range usual {
-		owners.fetchText(c.labelsHash)
-		sources.fetchText(c.fromHash)
-		if c.own.counted {
-			ids.fetchClient(&c.own)
-		}
-		for _, hash := range c.resourceHashes {
-			if n, ok := resources.fetchText(hash); ok {
-				t.fetchResource(n)
-			}
+		fetch(f.meanings.combined.places(ownerCombination(s.numberedCommit)))
+		for _, slot := range f.from.slotsOf(s.numberedCommit) {
+			slots = append(slots, slotRef{start: slot.Start, resource: f.meanings.resources[slot.resource] - 1})
 		}
 	}
-	for _, c := range edits {
-		ids.fetchClient(&c.target)
+	if len(steps) == 1 { // there is nothing to wait with
+		f.findKeys(&usual)
+		return
 	}
-	for _, c := range usual {
-		if c.usual = t.numberNames(c); c.usual {
-			ids.fetchPage(&c.own, true)
-			for _, g := range c.grants {
-				t.calendars[g.resource].fetchBounds()
-			}
-		}
+	for _, slot := range slots {
+		f.fetchResource(slot.resource)
 	}
-	t.fetchRows(keepUsual(usual), keepUsual(edits))
+	f.fetchPages(&usual, &edits)
+	for _, slot := range slots {
+		f.calendars[slot.resource].fetchBounds()
+	}
+	f.fetchTargets(&edits, false)
+	for _, slot := range slots {
+		f.calendars[slot.resource].fetchLeaf(slot.start)
+	}
+	f.findKeys(&usual)
+	f.fetchReleased(&edits)
 }
 
-func keepUsual(commits []*numbered) []*numbered {
-	return slices.DeleteFunc(commits, func(c *numbered) bool { return !c.usual })
+// A stepList has the places of some of a batch's steps.
+type stepList struct {
+	places [batchMax]uint8
+	count  int
 }
 
-// fetchRows goes on from the ids. An edit has the longest chain, so its passes lie between the others.
-func (t *Tables) fetchRows(usual, edits []*numbered) {
-	for _, c := range edits {
-		t.names.ids.fetchSpelling(&c.target)
-		if t.names.ids.fetchPage(&c.target, true); c.puts {
-			fetch(&t.fleet.members[c.released.resource])
+func (l *stepList) add(i int) { l.places[l.count], l.count = uint8(i), l.count+1 }
+
+func (l *stepList) all() []uint8 { return l.places[:l.count] }
+
+// findResources reports whether a commit has a usual shape, and names only resources of the fleet.
+func (f *follower) findResources(s *followStep) (ok bool) {
+	if s.has(formPut) {
+		_, ok = f.resource(s.target)
+		return ok && s.outcome != Duplicate
+	}
+	for _, slot := range f.from.slotsOf(s.numberedCommit) {
+		if _, ok := f.resource(slot.resource); !ok {
+			return false
 		}
 	}
-	for _, c := range usual {
-		for _, g := range c.grants {
-			t.calendars[g.resource].fetchLeaf(g.Start)
+	if s.changes() {
+		return s.outcome != Duplicate && (s.has(formTarget) || !s.has(formOrder))
+	}
+	return !s.has(formOrder | formWhole)
+}
+
+// fetchName takes the first link towards a key. It returns the hash of an id that is not counted.
+func (f *follower) fetchName(counted bool, client term, from, to uint32) (hash textHash) {
+	if !counted {
+		hash = hashText(f.from.text(from, to))
+		f.names.ids.loose.fetchEntry(hash)
+	} else if n := f.meanings.clients[client].number; n != 0 {
+		fetch(&f.names.ids.clients[n-1])
+	}
+	return hash
+}
+
+func (f *follower) fetchPages(usual, edits *stepList) {
+	f.fetchTargets(edits, true)
+	for _, i := range usual.all() {
+		s := &f.steps[i]
+		if s.has(formCounted) {
+			f.fetchPage(s.client, s.counter, true)
+		}
+		if s.has(formPut) {
+			f.fetchMember(f.meanings.resources[s.target] - 1)
 		}
 	}
-	for _, c := range edits {
-		if t.names.ids.fetchPage(&c.target, false); c.puts {
-			fetchAll(t.fleet.members[c.released.resource])
+}
+
+// fetchTargets takes two calls, of which the first is early.
+func (f *follower) fetchTargets(edits *stepList, early bool) {
+	for _, i := range edits.all() {
+		if s, loose := &f.steps[i], &f.names.ids.loose; s.has(formCountedTarget) {
+			f.fetchPage(s.target, s.targetCounter, early)
+		} else if n, ok := loose.fetchGroup(s.bookHash); ok && !early {
+			fetchText(loose.groups[n/pageSize].spellings)
 		}
 	}
-	for _, c := range usual {
-		t.numberIDs(c)
-		t.ledger.fetchChunk(c.version)
-		if fetch(t.board.page(c.version)); c.key != c.version {
-			t.ledger.fetchChunk(c.key)
-			fetchAll(t.board.page(c.key))
-			fetchAll(t.extras[orders].page(c.key))
-		}
-		if c.key != c.version || c.notice != "" {
-			fetchAll(t.extras[reaches].page(c.key))
-		}
+}
+
+func (f *follower) fetchPage(client term, counter uint64, early bool) {
+	if n := f.meanings.clients[client].number; n != 0 {
+		f.ledger.fetchPage(f.names.ids.fetchPageOf(n-1, counter, early))
 	}
-	for _, c := range edits {
-		t.ledger.fetchRecord(c.key)
-		t.extras[orders].page(c.key).fetchRows()
-	}
-	for _, c := range usual {
-		t.ledger.fetchRecord(c.version)
-	}
-	for _, c := range edits {
-		if c.released, c.frees = t.ledger.firstSlot(c.key); c.frees {
-			t.fetchResource(c.released.resource)
+}
+
+func (f *follower) findKeys(usual *stepList) {
+	for _, i := range usual.all() {
+		s := &f.steps[i]
+		if s.has(formCounted) {
+			s.own = f.countedKey(s.client, s.counter)
 		} else {
-			fetch(t.extras[orders].apart(c.key))
+			s.own = f.names.ids.internSpelled(f.from.texts[s.id:s.booking], s.ownHash)
+		}
+		if f.ledger.fetchRow(s.own); s.has(formCountedTarget) {
+			s.key = f.countedKey(s.target, s.targetCounter)
+			f.ledger.fetchRow(s.key)
+		} else if s.key = s.own; s.has(formTarget) {
+			s.key = f.names.ids.internSpelled(f.from.texts[s.booking:s.tail], s.bookHash)
+			f.ledger.fetchRow(s.key)
+		}
+		if s.changes() {
+			s.owner = f.ownerOf(s)
 		}
 	}
-	for _, c := range usual {
-		if p := t.board.page(c.key); c.notice != "" || p.has(c.key) {
-			p.fetchRows()
-		}
-		if c.order != "" || c.notice != "" {
-			t.extras[reaches].page(c.key).fetchRows()
-		}
-	}
-	for _, c := range edits {
-		if c.frees {
-			t.calendars[c.released.resource].fetchBounds()
-		} else if row := t.extras[orders].apart(c.key); row != nil {
-			fetchText(frozen(*row))
+}
+
+// fetchReleased goes on from the rows of the bookings that are edited to the slots that they hold.
+func (f *follower) fetchReleased(edits *stepList) {
+	slots := make([]slotRef, 0, batchMax)
+	for _, i := range edits.all() {
+		if slot, ok := f.ledger.fetchAnnex(f.steps[i].key); ok {
+			f.fetchResource(slot.resource)
+			slots = append(slots, slot)
 		}
 	}
-	for _, c := range edits {
-		if c.frees {
-			t.calendars[c.released.resource].fetchLeaf(c.released.start)
-		}
+	for _, slot := range slots {
+		f.calendars[slot.resource].fetchBounds()
+	}
+	for _, slot := range slots {
+		f.calendars[slot.resource].fetchLeaf(slot.start)
+	}
+}
+
+func (t *Tables) fetchMember(n resourceNumber) {
+	if fetchAll(t.fleet.members[n]); int(n) < len(t.deferred) {
+		fetch(&t.deferred[n])
 	}
 }
 
@@ -174,10 +208,14 @@ func (t *idTable) fetchEntry(l *idLookup) {
 	if l.counted {
 		t.clientNames.fetchEntry(l.hash)
 	} else {
-		home := t.loose.home(l.hash)
-		fetch(&t.loose.index[home])
-		fetch(&t.loose.index[min(home+lineBytes/8, len(t.loose.index)-1)])
+		t.loose.fetchEntry(l.hash)
 	}
+}
+
+func (l *looseIDs) fetchEntry(hash textHash) {
+	home := l.home(hash)
+	fetch(&l.index[home])
+	fetch(&l.index[min(home+lineBytes/8, len(l.index)-1)])
 }
 
 func (t *idTable) fetchClient(l *idLookup) {
@@ -188,69 +226,64 @@ func (t *idTable) fetchClient(l *idLookup) {
 	}
 }
 
-func (t *idTable) fetchSpelling(l *idLookup) {
-	if l.counted {
-		return
-	} else if n, ok := t.loose.fetchGroup(l.hash); ok {
-		fetchText(t.loose.groups[n/pageSize].spellings)
-	}
-}
-
 // fetchPage takes two calls for a page that is not its client's latest, of which the first is early.
 func (t *idTable) fetchPage(l *idLookup, early bool) {
-	if !l.hasPages {
-		return
+	if l.hasPages {
+		t.fetchPageOf(l.number, l.counter, early)
 	}
-	c := &t.clients[l.number]
-	switch behind := int(c.latestNumber) - int(l.counter/pageSize); {
-	case behind <= 0:
-		fetch(&t.pages[c.latest])
-	case behind >= len(c.pages):
-	case early:
+}
+
+// fetchPageOf also returns a key of the page that the counter is probably in, or noKey if that is not known yet.
+func (t *idTable) fetchPageOf(client uint32, counter uint64, early bool) key {
+	c := &t.clients[client]
+	p := c.latest
+	if behind := int(c.latestNumber) - int(counter/pageSize); behind >= len(c.pages) {
+		return noKey
+	} else if behind > 0 && early {
 		fetch(&c.pages[len(c.pages)-1-behind])
-	default:
-		fetch(&t.pages[c.pages[len(c.pages)-1-behind]])
+		return noKey
+	} else if behind > 0 {
+		p = c.pages[len(c.pages)-1-behind]
+	}
+	fetch(&t.pages[p])
+	return key(p) * pageSize
+}
+
+func (l *ledger) fetchPage(k key) {
+	if int(k/pageSize) < len(l.pages) {
+		fetch(&l.pages[k/pageSize])
+		fetch(&l.chunks[k/chunkSize])
 	}
 }
 
-func (l *ledger) fetchChunk(k key) {
-	if n := int(k / chunkSize); n < len(l.chunks) {
-		c := &l.chunks[n]
-		if n < len(l.chunks)-plainChunks {
-			fetchAll(c)
-		} else {
-			fetch(c)
+func (l *ledger) fetchRow(k key) { fetch(l.row(k)) }
+
+// fetchAnnex also returns the first slot of an active booking.
+func (l *ledger) fetchAnnex(k key) (slotRef, bool) {
+	var r record
+	if row := l.row(k); row != nil {
+		if tail, annexed := l.chunks[k/chunkSize].unpack(row, &r); annexed {
+			l.arena.fetch(address(tail), lineBytes)
 		}
 	}
-}
-
-func (l *ledger) fetchRecord(k key) {
-	if n, i := int(k/chunkSize), k%chunkSize; n < len(l.chunks) {
-		if c := &l.chunks[n]; c.plain != nil {
-			fetch(&c.plain[i])
-		} else if c.rowBytes != 0 && !c.shelved.has(i) {
-			fetchText(frozen(c.row(i)[:c.rowBytes]))
-		}
-	}
-}
-
-// firstSlot returns that of an active booking, without a look at the shelf.
-func (l *ledger) firstSlot(k key) (slotRef, bool) {
-	n, i := int(k/chunkSize), k%chunkSize
-	if n >= len(l.chunks) || l.chunks[n].isShelved(i) {
-		return slotRef{}, false
-	}
-	r := l.chunks[n].get(i)
 	return r.firstSlot(), r.is(active)
 }
 
-const lineBytes = 64
-
-func (p *boardPage) fetchRows() {
-	if fetchText(frozen(p.rows[:cap(p.rows)])); p.apart != nil {
-		fetch(p.apart)
+// fetchChunk asks for the pages that have something to shelve.
+func (l *ledger) fetchChunk(n int) {
+	for _, p := range l.pages[n*pagesPerChunk:][:pagesPerChunk] {
+		if p.dead != 0 {
+			l.arena.fetch(p.rows, p.size())
+		}
 	}
 }
+
+func (a *arena) fetch(at address, size int) {
+	block := a.read(at)
+	fetchText(frozen(block[:min(size, len(block))]))
+}
+
+const lineBytes = 64
 
 func (c *calendar) fetchBounds() {
 	fetchText(unsafe.String((*byte)(unsafe.Pointer(unsafe.SliceData(c.bounds))), 4*len(c.bounds)))

@@ -59,14 +59,13 @@ func (t *Tables) Expect(writes []Coming) {
 	keys := make([]key, 0, ComingMax) // that the writes will get
 	for i := range own {
 		if k, _ := ids.paged(&own[i], own[i].counter); k != noKey {
-			t.ledger.fetchChunk(k)
-			fetch(t.board.page(k))
+			t.ledger.fetchPage(k)
 			keys = append(keys, k)
 		}
 	}
 	t.fetchCalendars(known)
 	for _, k := range keys {
-		t.ledger.fetchRecord(k)
+		t.ledger.fetchRow(k)
 	}
 }
 
@@ -89,23 +88,15 @@ func (t *Tables) fetchBookings(edits []comingID, slots []comingSlot) []comingSlo
 	found := edits[:0]
 	for _, e := range edits {
 		if e.key = ids.find(e.id); e.key != noKey {
-			t.ledger.fetchChunk(e.key)
-			fetchAll(t.board.page(e.key))
-			fetchAll(t.extras[orders].page(e.key))
-			fetchAll(t.extras[reaches].page(e.key))
+			t.ledger.fetchPage(e.key)
 			found = append(found, e)
 		}
 	}
 	for i := range found {
-		k := found[i].key
-		t.ledger.fetchRecord(k)
-		t.extras[orders].page(k).fetchRows()
-		if p := t.board.page(k); p.has(k) {
-			p.fetchRows()
-		}
+		t.ledger.fetchRow(found[i].key)
 	}
 	for i := range found {
-		if held, ok := t.ledger.firstSlot(found[i].key); ok {
+		if held, ok := t.ledger.fetchAnnex(found[i].key); ok {
 			slots = t.fetchSlot(slots, comingSlot{resource: held.resource, start: held.start})
 		}
 	}

@@ -11,45 +11,58 @@ import (
 
 // reach returns the end of a booking's former slots and its answers, if those have outlasted the slots that it had.
 // A dead record has that in itself, and so takes it to the shelf.
-func (t *Tables) reach(k key, r record) Minute {
-	end, _ := binary.Uvarint([]byte(t.extra(reaches, k)))
-	if r.isDead() {
-		return max(Minute(end), r.start)
+func (e *entry) reach() Minute {
+	end := Minute(new(ReadRow(e.parts[reaches.part()])).Uint64())
+	if e.isDead() {
+		return max(end, e.start)
 	}
-	return Minute(end)
+	return end
+}
+
+func (t *Tables) reach(k key, r record) Minute {
+	e := entry{record: r}
+	e.parts[reaches.part()] = t.extra(reaches, k)
+	return e.reach()
 }
 
 // noteReach is for a booking whose slots end at now. An overlay neither makes a base nor lists what a revocation finds.
 func (v *view) noteReach(k key, end, now Minute) {
-	t, ok := v.rows.(*Tables)
-	if !ok || end <= now {
-		return
+	if t, ok := v.rows.(*Tables); ok && end > now {
+		var e entry
+		if t.ledger.load(k, &e); t.ledger.extendReach(&e, end, now) {
+			t.ledger.store(k, &e)
+		}
 	}
-	switch r := t.record(k); {
-	case end <= t.reach(k, r):
-	case r.isDead():
-		r.start = end
-		t.setRecord(k, r)
+}
+
+// extendReach reports whether it has changed the entry.
+func (l *ledger) extendReach(e *entry, end, now Minute) bool {
+	switch {
+	case end <= now || end <= e.reach():
+		return false
+	case e.isDead():
+		e.start = end
 	default:
-		t.setReach(k, end)
+		l.setReach(e, end)
 	}
+	return true
 }
 
-func (t *Tables) setReach(k key, end Minute) {
-	t.setExtra(reaches, k, binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen32), uint64(end)))
+func (l *ledger) setReach(e *entry, end Minute) {
+	e.parts[reaches.part()] = frozen(binary.AppendUvarint(l.reach[:0], uint64(end)))
 }
 
-// keepReach is for a record that is about to exchange its slots for others, given when each end.
-func (v *view) keepReach(k key, r *record, had, now Minute) {
-	if r.isDead() {
-		had = r.start
+// keepReach is for an entry that is about to exchange its slots for others, given when each end.
+func (l *ledger) keepReach(e *entry, had, now Minute) {
+	if e.isDead() {
+		had = e.start
 	}
-	if t, ok := v.rows.(*Tables); !ok || had <= now {
+	if had <= now {
 		return
-	} else if end := max(had, t.reach(k, *r)); now != 0 {
-		t.setReach(k, end)
-	} else if r.start = end; t.extra(reaches, k) != "" {
-		t.setExtra(reaches, k, nil)
+	} else if end := max(had, e.reach()); now != 0 {
+		l.setReach(e, end)
+	} else {
+		e.start, e.parts[reaches.part()] = end, ""
 	}
 }
 

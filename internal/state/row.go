@@ -180,7 +180,13 @@ func (in *RowReader) Tags(tags []string) []string {
 
 // Resource reads what AppendResource wrote, and reuses r.Tags.
 func (in *RowReader) Resource(r *Resource) {
-	r.ID, r.Kind, r.At = in.Text(), in.Text(), in.Point()
+	r.ID = in.Text()
+	in.resourceFields(r)
+}
+
+// resourceFields reads what follows a resource's id.
+func (in *RowReader) resourceFields(r *Resource) {
+	r.Kind, r.At = in.Text(), in.Point()
 	r.Tags = in.Tags(r.Tags)
 	r.InService = in.Count(1) == 1
 }

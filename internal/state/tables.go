@@ -15,9 +15,8 @@ type Tables struct {
 	view
 	ledger    ledger
 	calendars []calendar // by resource
-	extras    [extraKinds]board
+	deferred  [][]byte   // by resource; see deferOrder
 	clients   clientOwners
-	board     board
 	passed    map[uint64]uint64 // the highest Seq of each stream
 	level     release.Level
 
@@ -25,16 +24,14 @@ type Tables struct {
 	former     []FormerHold
 	changedAt  []uint64 // by group of owners, the last commit that changed one of its rows; see activity.go
 
-	spare  spareRows
 	change change
-	batch  *batch   // nil until it is first needed
 	trial  *Overlay // nil until it is first needed
 }
 
 // New returns the state before the first write.
 func New() *Tables {
 	t := &Tables{clients: clientOwners{}, turnedAway: turnedAway{}, passed: map[uint64]uint64{}}
-	t.view = view{rows: t, names: &names{newIDTable(nil), newOwnerTable(), newTagListTable(), newSourceTable()}, fleet: newFleet()}
+	t.view = view{rows: t, names: &names{ids: newIDTable(nil), owners: newOwnerTable(), tagLists: newTagListTable(), sources: newSourceTable()}, fleet: newFleet()}
 	t.SetShelving(Shelving{})
 	return t
 }
@@ -55,10 +52,11 @@ func (t *Tables) Fork() *Tables {
 	for i := range t.calendars {
 		t.calendars[i].owned = false
 	}
-	fork := &Tables{ledger: t.ledger.fork(), calendars: slices.Clone(t.calendars), board: t.board.fork(), passed: maps.Clone(t.passed), level: t.level}
+	fork := &Tables{ledger: t.ledger.fork(), calendars: slices.Clone(t.calendars), passed: maps.Clone(t.passed), level: t.level}
 	fork.view = view{rows: fork, names: t.names, fleet: t.fleet.fork(), revoked: t.revoked.Fork(), holds: t.holds.clone(), windows: t.windows.clone(), head: t.head, sum: t.sum}
-	for kind, b := range t.extras {
-		fork.extras[kind] = b.fork()
+	fork.deferred = make([][]byte, len(t.deferred))
+	for n, edits := range t.deferred {
+		fork.deferred[n] = slices.Clip(edits)
 	}
 	fork.clients, fork.turnedAway = maps.Clone(t.clients), maps.Clone(t.turnedAway)
 	fork.indexed, fork.changedAt = t.indexed, slices.Clone(t.changedAt)
@@ -71,7 +69,7 @@ func (t *Tables) Fork() *Tables {
 func (t *Tables) Detach() *Tables {
 	fork := t.Fork()
 	fork.indexed = listIndex{}
-	fork.names = &names{t.names.ids.clone(), t.names.owners.clone(), t.names.tagLists.clone(), t.names.sources.clone()}
+	fork.names = &names{ids: t.names.ids.clone(), owners: t.names.owners.clone(), tagLists: t.names.tagLists.clone(), sources: t.names.sources.clone()}
 	return fork
 }
 
@@ -128,7 +126,12 @@ func (t *Tables) record(k key) record { return t.ledger.get(k) }
 func (t *Tables) conflicts(k key) []uint64 { return t.ledger.conflicts(k) }
 
 func (t *Tables) appendSlots(slots []grant, k key, r record) []grant {
-	for ref := range t.ledger.slots(k, r) {
+	e := entry{record: r}
+	if r.is(several) {
+		e.parts[furtherSlots] = t.ledger.part(k, furtherSlots)
+	}
+	for i := range e.slotCount() {
+		ref := e.slot(i)
 		h, _, _ := t.calendars[ref.resource].find(ref.start)
 		slots = append(slots, grant{h.Window, ref.resource, ref.choice})
 	}
@@ -147,13 +150,21 @@ func (t *Tables) setRecord(k key, r record) { t.ledger.set(k, r) }
 
 func (t *Tables) setBooking(k key, r record, released, granted []grant) {
 	t.noteBooking(k, r.owner, released, granted)
+	t.moveClaims(k, released, granted)
+	var e entry
+	t.ledger.load(k, &e)
+	e.record = r
+	t.ledger.exchangeSlots(&e, released, granted)
+	t.ledger.store(k, &e)
+}
+
+func (t *Tables) moveClaims(k key, released, granted []grant) {
 	for _, g := range released {
 		t.calendars[g.resource].remove(g.Start)
 	}
 	for _, g := range granted {
 		t.calendars[g.resource].add(claim{g.Window, k})
 	}
-	t.ledger.setSlots(k, r, granted)
 }
 
 func (t *Tables) putMember(m *member) {

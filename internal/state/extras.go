@@ -1,0 +1,48 @@
+package state
+
+// An extraKind is a short row that some keys have, and of which an overlay only keeps a copy.
+type extraKind uint8
+
+const (
+	orders       extraKind = iota // see order.go
+	acknowledged                  // see outage.go
+	reaches                       // see reach.go
+	extraKinds
+)
+
+func (kind extraKind) part() partKind { return firstExtra + partKind(kind) }
+
+type extraKey struct {
+	kind extraKind
+	key
+}
+
+func (t *Tables) extra(kind extraKind, k key) string { return t.ledger.part(k, kind.part()) }
+
+func (t *Tables) setExtra(kind extraKind, k key, row []byte) {
+	t.ledger.setPart(k, kind.part(), frozen(row))
+}
+
+func (o *Overlay) extra(kind extraKind, k key) string {
+	if row, ok := o.extras[extraKey{kind, k}]; ok {
+		return row
+	}
+	return o.base.extra(kind, k)
+}
+
+func (o *Overlay) setExtra(kind extraKind, k key, row []byte) {
+	setUndoably(o, &o.extras, extraKey{kind, k}, string(row))
+}
+
+// setUndoably sets a value in one of an overlay's maps, which may be nil.
+func setUndoably[K comparable, V any](o *Overlay, m *map[K]V, k K, value V) {
+	if *m == nil {
+		*m = map[K]V{}
+	}
+	if before, ok := (*m)[k]; ok {
+		o.onUndo(func() { (*m)[k] = before })
+	} else {
+		o.onUndo(func() { delete(*m, k) })
+	}
+	(*m)[k] = value
+}

@@ -1,0 +1,148 @@
+package state
+
+import "math/bits"
+
+// meanings says what the terms of one edition of a glossary stand for in some tables. Each is looked up
+// by its text when it is first needed, and is zero until then.
+type meanings struct {
+	edition *Edition
+	fleet   *fleet // of the tables that last used them
+
+	resources []resourceNumber // plus one
+	clients   []clientMeaning
+	senders   []senderMeaning
+	passed    []uint64 // by stream; see follower.stirred
+	combined  combinations
+}
+
+type clientMeaning struct {
+	number uint32 // plus one
+	hash   textHash
+}
+
+type senderMeaning struct {
+	source sourceNumber // without credentials
+	hash   uint32       // see hashClient
+	noted  bool         // among the owners of CLIENTs
+}
+
+// fit makes room for the terms of a glossary. It forgets what doesn't hold for that, or for these tables.
+func (m *meanings) fit(t *Tables, g *Glossary) {
+	if m.edition != g.edition {
+		*m = meanings{edition: g.edition}
+	}
+	if m.fleet != t.fleet {
+		m.fleet, m.resources, m.senders = t.fleet, m.resources[:0], m.senders[:0]
+	}
+	extend(&m.resources, len(g.terms[resourceTerm]))
+	extend(&m.clients, len(g.terms[clientTerm]))
+	extend(&m.senders, len(g.senders))
+	extend(&m.passed, len(g.terms[streamTerm]))
+	if size := min(16<<bits.Len(uint(len(g.terms[crewTerm]))), 1<<16); size > len(m.combined) {
+		m.combined = make(combinations, size)
+	}
+}
+
+func extend[T any](list *[]T, n int) {
+	if n > len(*list) {
+		*list = append(*list, make([]T, n-len(*list))...)
+	}
+}
+
+// combinations is a cache of what several terms stand for together: an author, a crew and an incident for an owner, or
+// credentials and a stream for a source. A word has the terms above the number, and each combination has a pair of places.
+type combinations []uint64
+
+const combinedBits = 64 - 3*termBits - 1
+
+func ownerCombination(c *numberedCommit) uint64 {
+	return (1<<(3*termBits) | uint64(c.author)<<(2*termBits) | uint64(c.crew)<<termBits | uint64(c.incident)) << combinedBits
+}
+
+func sourceCombination(c *numberedCommit) uint64 {
+	return (1<<(2*termBits) | uint64(c.given)<<termBits | uint64(c.stream)) << combinedBits
+}
+
+func (cs combinations) places(terms uint64) *[2]uint64 {
+	return (*[2]uint64)(cs[int((terms>>combinedBits)*0x9e3779b97f4a7c15>>48)&(len(cs)-2):])
+}
+
+// find returns zero for a combination that is not there.
+func (cs combinations) find(terms uint64) uint32 {
+	p := cs.places(terms)
+	if n := min(p[0]^terms, p[1]^terms); n>>combinedBits == 0 {
+		return uint32(n)
+	}
+	return 0
+}
+
+func (cs combinations) add(terms uint64, n uint32) {
+	if p := cs.places(terms); n>>combinedBits == 0 {
+		p[0], p[1] = terms|uint64(n), p[0]
+	}
+}
+
+// resource reports false if that is not in the fleet. An earlier commit of the batch may yet put it.
+func (f *follower) resource(n term) (resourceNumber, bool) {
+	if known := f.meanings.resources[n]; known != 0 {
+		return known - 1, true
+	}
+	return f.findResource(n)
+}
+
+func (f *follower) findResource(n term) (resourceNumber, bool) {
+	number, ok := f.fleet.numbers.find(f.from.glossary.text(resourceTerm, n))
+	if ok {
+		f.meanings.resources[n] = number + 1
+	}
+	return number, ok
+}
+
+func (f *follower) ownerOf(s *followStep) owner {
+	terms, g := ownerCombination(s.numberedCommit), f.from.glossary
+	o := owner(f.meanings.combined.find(terms))
+	if o == 0 {
+		o = f.names.owners.label(labelRow{Labels: Labels{f.by(s), g.text(crewTerm, s.crew), g.text(incidentTerm, s.incident)}})
+		f.meanings.combined.add(terms, uint32(o))
+	}
+	return o
+}
+
+func (f *follower) source(s *followStep) sourceNumber {
+	g := f.from.glossary
+	if s.flags&resultGiven == 0 {
+		m := &f.meanings.senders[s.senderTerm]
+		if m.source == 0 {
+			m.source = f.names.sources.intern(source{stream: g.stream(s.stream)})
+		}
+		return m.source
+	}
+	terms := sourceCombination(s.numberedCommit)
+	n := sourceNumber(f.meanings.combined.find(terms))
+	if n == 0 {
+		n = f.names.sources.intern(source{g.stream(s.stream), new(ReadRow(g.text(givenTerm, s.given))).credentials()})
+		f.meanings.combined.add(terms, uint32(n))
+	}
+	return n
+}
+
+// countedKey is idTable.intern for a CLIENT:COUNTER. Only the first of a page needs its text.
+func (f *follower) countedKey(client term, counter uint64) key {
+	ids, m := f.names.ids, &f.meanings.clients[client]
+	if m.number != 0 {
+		if k, used := ids.inPage(m.number-1, counter); used {
+			return k
+		} else if k != noKey && counter >= *ids.loose.top(m.hash) {
+			return ids.use(k)
+		}
+	}
+	var l idLookup
+	f.text = f.from.appendCounted(f.text[:0], client, counter)
+	l.begin(frozen(f.text))
+	l.number, l.hasPages = m.number-1, m.number != 0
+	k := ids.finish(&l)
+	if l.hasPages {
+		*m = clientMeaning{l.number + 1, l.hash}
+	}
+	return k
+}

@@ -1,0 +1,66 @@
+package state
+
+// A record is all that the state knows of one id.
+type record struct {
+	order   uint32 // the write's commit number, or its depth while tentative
+	version uint32 // 1 + the key of the last write that changed the booking, or 0 if none has
+	start   Minute // of an active booking's first slot, whose end is in the calendar; a dead record has its reach here
+	bits    uint32 // that slot's resource and choice, then the flags
+	owner   owner
+	status  Status
+
+	// These name the owner's one open answer, which says what the booking holds. They count only if the owner has no notice.
+	source sourceNumber
+	seq    uint32
+}
+
+// Flags of a record.
+const (
+	several   = 1 << iota // the booking has further slots
+	known                 // a write has this id
+	tentative             // that write is tentative
+	active                // it made a booking, which holds slots
+	cancelled             // it made one that was cancelled; without known, a cancel came first
+	touched               // a tentative write made or last changed the booking
+	contested             // the id has conflicts
+
+	flagBits   = iota
+	allFlags   = 1<<flagBits - 1
+	choiceBits = 5
+)
+
+func (r record) is(flags uint32) bool { return r.bits&flags == flags }
+
+// hasRow reports whether the id is a booking's, or that of a book which was rejected.
+func (r record) hasRow() bool { return r.status != 0 && r.status != statusUnfilled }
+
+// isBooking reports whether the id is a booking's, which may have ended.
+func (r record) isBooking() bool { return r.status != 0 && r.status <= StatusDiverted }
+
+// isDead reports whether the write holds nothing. Only the amend of a lost book changes that.
+func (r record) isDead() bool { return r.bits&(known|active) == known }
+
+func (r *record) setVersion(k key) { r.version = uint32(k) + 1 }
+
+// A slotRef is enough to find a slot in the calendars.
+type slotRef struct {
+	start    Minute
+	resource resourceNumber
+	choice   uint8
+}
+
+func (r record) firstSlot() slotRef {
+	return slotRef{
+		start:    r.start,
+		resource: resourceNumber(r.bits >> (flagBits + choiceBits)),
+		choice:   uint8(r.bits >> flagBits & (1<<choiceBits - 1)),
+	}
+}
+
+func (r *record) setFirstSlot(s slotRef) {
+	r.start = s.start
+	r.bits = uint32(s.resource)<<(flagBits+choiceBits) | uint32(s.choice)<<flagBits | r.bits&(1<<flagBits-1)
+}
+
+// ConflictsMax is how many conflicts are listed for one id. Later ones are only in the log.
+const ConflictsMax = 64
