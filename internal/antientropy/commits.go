@@ -37,7 +37,7 @@ func (d *Commits) Message() (wire.Commits, bayou.CSN, error) {
 		b, err = joined(d.History, d.After, d.UpTo)
 	default: // a neighbour gets the stored bytes, so that they are encoded once for the whole site
 		packed, last, err := d.History.ReadPacked(d.After + 1)
-		return wire.Commits{Block: bayou.Block{Packed: packed}}, last, err
+		return wire.Commits{Block: packed}, last, err
 	}
 	return wire.Commits{Block: b}, b.Last(), err
 }

@@ -74,6 +74,10 @@ type Block struct {
 	// Packed is the encoding of the block without its Requests, if that is at hand. It is
 	// stored and passed on without being encoded again.
 	Packed []byte
+	// Glossary is what Packed refers to, unless that stands alone.
+	Glossary *state.Glossary
+	// Numbered has the same entries as numbers, if those are at hand. It is good only until the block has been committed and stored.
+	Numbered *state.Numbered
 	// Lent is set if the entries and their texts lie in memory that will be used again, once the step that
 	// receives the block has returned. Whoever needs any of them for longer calls Kept.
 	Lent *Loan
@@ -84,8 +88,9 @@ type Block struct {
 
 // A Loan is the memory of a block that is Lent. A flood of commits would otherwise be most of a laptop's garbage.
 type Loan struct {
-	Texts   []byte
-	Entries []Entry
+	Texts    []byte
+	Numbered state.Numbered
+	Entries  []Entry
 }
 
 // Kept returns the block in memory of its own.
@@ -99,7 +104,7 @@ func (b Block) Kept() Block {
 		texts.WriteString(text)
 		return texts.String()[texts.Len()-len(text):]
 	}
-	b.Entries, b.Lent = slices.Clone(b.Entries), nil
+	b.Entries, b.Lent, b.Numbered = slices.Clone(b.Entries), nil, nil
 	for i := range b.Entries {
 		e := &b.Entries[i]
 		e.ID, e.Result = keep(e.ID), keep(e.Result)
@@ -109,6 +114,12 @@ func (b Block) Kept() Block {
 
 // Last returns the CSN of the block's last entry.
 func (b Block) Last() CSN { return b.First + CSN(len(b.Entries)) - 1 }
+
+// Entry returns one of the block's entries as the tables take it.
+func (b *Block) Entry(i int) (at state.Position, id, result string) {
+	e := &b.Entries[i]
+	return state.Position{Stream: uint64(e.Stream), Seq: e.Seq}, e.ID, e.Result
+}
 
 // Tips returns the last write of each stream in the block.
 func (b Block) Tips() []Name {

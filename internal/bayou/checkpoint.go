@@ -32,10 +32,13 @@ func (c *Checkpoint) fork() *Checkpoint {
 
 // apply moves the checkpoint on by the next block, or as far into it as it can.
 func (c *Checkpoint) apply(b Block) error {
-	n, err := c.Tables.ApplyAll(uint64(b.First), len(b.Entries), func(i int) (_ state.Position, id, result string) {
-		e := &b.Entries[i]
-		return state.Position{Stream: uint64(e.Stream), Seq: e.Seq}, e.ID, e.Result
-	})
+	var n int
+	var err error
+	if b.Numbered != nil {
+		n, err = c.Tables.ApplyNumbered(uint64(b.First), b.Numbered)
+	} else {
+		n, err = c.Tables.ApplyAll(uint64(b.First), len(b.Entries), b.Entry)
+	}
 	if err != nil {
 		c.Point = Point{b.First + CSN(n) - 1, c.Digest.chain(b.Entries[:n])}
 		c.Vector.Raise(tipsOf(b.Entries[:n], nil))

@@ -23,6 +23,7 @@ type Numbered struct {
 
 type numberedCommit struct {
 	shape
+	repeatsClient bool
 	sender
 	shapeTerm, senderTerm term
 	given, crew, incident term

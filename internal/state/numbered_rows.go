@@ -33,6 +33,9 @@ var errNumbered = errors.New("state: malformed rows of numbers")
 // Texts returns what has not been numbered. The caller must not change it.
 func (n *Numbered) Texts() []byte { return n.texts }
 
+// RepeatsClient reports whether the rows have shown that an earlier commit's id has the same CLIENT.
+func (n *Numbered) RepeatsClient(i int) bool { return n.commits[i].repeatsClient }
+
 func (n *Numbered) forgetLast() {
 	n.seqs, n.counters = resize(n.seqs, len(n.glossary.terms[streamTerm])), resize(n.counters, len(n.glossary.terms[clientTerm]))
 	clear(n.seqs)
@@ -58,6 +61,7 @@ func (n *Numbered) AppendRows(b []byte) (_ []byte, ok bool) {
 			return b, false
 		}
 		if n.seqs[c.stream] = c.seq; c.has(formCounted) {
+			c.repeatsClient = n.counters[c.client] != 0
 			b, n.counters[c.client] = binary.AppendVarint(b, int64(c.counter-n.counters[c.client])), c.counter
 		} else {
 			put(uint64(c.booking - c.id))
@@ -198,7 +202,7 @@ func (r *rowsReader) commit(c *numberedCommit) bool {
 	}
 	if r.seqs[c.stream] = c.seq; c.has(formCounted) {
 		c.counter = in.checked(r.counters[c.client]+in.difference(), counterMax+1)
-		r.counters[c.client] = c.counter
+		c.repeatsClient, r.counters[c.client] = r.counters[c.client] != 0, c.counter
 	} else if !r.skipSpelling(c) {
 		return false
 	}

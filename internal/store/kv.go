@@ -14,6 +14,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -84,10 +85,11 @@ func checksum(key string, value []byte) uint32 {
 	return crc32.Update(crc32.Checksum([]byte(key), castagnoli), castagnoli, value)
 }
 
-// put returns the edit that stores value, followed by its checksum.
-func put(key string, value []byte) Edit {
-	stored := append(make([]byte, 0, len(value)+crc32.Size), value...)
-	return Edit{Key: key, Value: binary.BigEndian.AppendUint32(stored, checksum(key, value))}
+// put returns the edit that stores a value, which may come in parts, followed by its checksum.
+func put(key string, parts ...[]byte) Edit {
+	stored := bytes.Join(append(parts, make([]byte, crc32.Size)), nil)
+	value := stored[:len(stored)-crc32.Size]
+	return Edit{Key: key, Value: binary.BigEndian.AppendUint32(value, checksum(key, value))}
 }
 
 // verify checks and removes the checksum that put added.

@@ -21,23 +21,24 @@ func (h *History) Read(csn bayou.CSN) (bayou.Block, error) {
 	if u.block != nil {
 		return *u.block, nil
 	}
-	b, err := record{u.first, u.last, u.packed()}.decode()
+	b, err := u.decode()
 	if err != nil {
 		return bayou.Block{}, asDamage(err)
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	b.Numbered = nil
 	h.cache.add(newUnit(b))
 	return b, nil
 }
 
-// ReadPacked returns the block that Read would, in its packed form, and its last CSN.
-func (h *History) ReadPacked(csn bayou.CSN) (packed []byte, last bayou.CSN, err error) {
+// ReadPacked returns the block that Read would, with only its Packed and its Glossary, and its last CSN.
+func (h *History) ReadPacked(csn bayou.CSN) (packed bayou.Block, last bayou.CSN, err error) {
 	u, err := h.locate(csn)
 	if err != nil {
-		return nil, 0, err
+		return packed, 0, err
 	}
-	return u.packed(), u.last, nil
+	return bayou.Block{Packed: u.packed(), Glossary: u.glossary}, u.last, nil
 }
 
 // locate finds the unit that holds csn, in memory or else on disk.
@@ -47,10 +48,18 @@ func (h *History) locate(csn bayou.CSN) (*unit, error) {
 		return u, err
 	}
 	r, err := fetch(h.kv, prefix, csn)
-	if err != nil {
-		return nil, asDamage(err)
+	if err == nil {
+		u, err = h.unitOf(r)
 	}
-	return &unit{first: r.first, last: r.last, packed: func() []byte { return r.packed }}, nil
+	return u, asDamage(err)
+}
+
+func (h *History) unitOf(r record) (*unit, error) {
+	b, err := h.withGlossary(r)
+	if err == nil && wire.GlossaryNeeded(b.Packed) > len(b.Glossary.Definitions()) {
+		err = corruptf("the glossary of commits %d to %d is cut short", r.first, r.last)
+	}
+	return &unit{first: r.first, last: r.last, packed: func() []byte { return b.Packed }, glossary: b.Glossary}, err
 }
 
 // lookUp returns a copy of the unit that holds csn if that is in memory, or else its prefix.
@@ -116,13 +125,17 @@ func fetch(kv KV, prefix byte, csn bayou.CSN) (record, error) {
 	return r, err
 }
 
-func (r record) decode() (bayou.Block, error) {
-	b, err := wire.UnpackBlock(r.packed)
-	if err != nil {
-		return bayou.Block{}, corruptf("commits %d to %d: %w", r.first, r.last, err)
+func (u *unit) decode() (b bayou.Block, err error) {
+	if u.glossary != nil {
+		b, err = wire.UnpackNumbered(u.packed(), u.glossary)
+	} else {
+		b, err = wire.UnpackBlock(u.packed())
 	}
-	if b.First != r.first || b.Last() != r.last {
-		return bayou.Block{}, corruptf("commits %d to %d are where %d to %d belong", b.First, b.Last(), r.first, r.last)
+	if err != nil {
+		return bayou.Block{}, corruptf("commits %d to %d: %w", u.first, u.last, err)
+	}
+	if b.First != u.first || b.Last() != u.last {
+		return bayou.Block{}, corruptf("commits %d to %d are where %d to %d belong", b.First, b.Last(), u.first, u.last)
 	}
 	return b, nil
 }
@@ -133,7 +146,7 @@ func (r record) decode() (bayou.Block, error) {
 func (h *History) Replay(end bayou.CSN, digest bayou.Digest) iter.Seq2[bayou.Block, error] {
 	return func(yield func(bayou.Block, error) bool) {
 		h.mu.Lock()
-		r := replay{kv: h.kv, read: end, floor: h.bases.floor.Commit, extent: h.durable, digest: make(chan bayou.Digest, 1)}
+		r := replay{h: h, read: end, floor: h.bases.floor.Commit, extent: h.durable, digest: make(chan bayou.Digest, 1)}
 		h.mu.Unlock()
 		r.digest <- digest
 		for r.readAhead(); len(r.ahead) > 0; r.readAhead() {
@@ -149,7 +162,7 @@ func (h *History) Replay(end bayou.CSN, digest bayou.Digest) iter.Seq2[bayou.Blo
 // A replay reads in order on its caller's goroutine, and only decodes and hashes on
 // others, so a simulated disk sees the same calls on every run.
 type replay struct {
-	kv KV
+	h *History
 	extent
 	read, floor bayou.CSN
 	ahead       []chan decoded
@@ -182,12 +195,15 @@ func (r *replay) readAhead() {
 	}
 }
 
-func (r *replay) next() (record, error) {
+func (r *replay) next() (*unit, error) {
 	first := r.read + 1
-	rec, err := fetch(r.kv, r.prefixOf(first), first)
-	// A dishonest relay may have joined blocks across the floor.
-	if err == nil && (rec.first != first && r.read != r.floor || rec.last > r.last) {
-		return rec, corruptf("commits %d to %d follow %d, of %d", rec.first, rec.last, r.read, r.last)
+	rec, err := fetch(r.h.kv, r.prefixOf(first), first)
+	if err != nil {
+		return nil, err
 	}
-	return rec, err
+	// A dishonest relay may have joined blocks across the floor.
+	if rec.first != first && r.read != r.floor || rec.last > r.last {
+		return nil, corruptf("commits %d to %d follow %d, of %d", rec.first, rec.last, r.read, r.last)
+	}
+	return r.h.unitOf(rec)
 }

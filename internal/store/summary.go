@@ -62,12 +62,15 @@ func (s summary) bit(probes uint64, probe int) (at int, mask byte) {
 	return (n >> 3) & (len(s) - 1), 1 << (n & 7)
 }
 
-func summarize(entries []bayou.Entry) summary {
+func summarize(b bayou.Block) summary {
 	var words [summaryBytesMax / 8]uint64
 	var added [1024]uint64 // some of the starts that are in, and so have all their own starts in too
 	starts := make([]uint64, 0, 2*nameBytesMax)
-	for i := range entries {
-		for _, hash := range slices.Backward(appendStarts(starts, entries[i].ID)) {
+	for i := range b.Entries {
+		if b.Numbered != nil && b.Numbered.RepeatsClient(i) {
+			continue
+		}
+		for _, hash := range slices.Backward(appendStarts(starts, b.Entries[i].ID)) {
 			p := probes(hash)
 			if added[p%uint64(len(added))] == p && p != 0 {
 				break
@@ -109,7 +112,7 @@ func (s summary) excludes(starts []uint64) bool {
 // newSummaries wait for a Flush that has other work, under the first commit of each.
 type newSummaries map[bayou.CSN]record
 
-func summaryOf(b bayou.Block) record { return record{b.First, b.Last(), summarize(b.Entries)} }
+func summaryOf(b bayou.Block) record { return record{b.First, b.Last(), summarize(b)} }
 
 // lateSummariesMax is how many summaries of older segments a Flush adds to its work.
 const lateSummariesMax = 256

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"emberline/internal/bayou"
+	"emberline/internal/state"
 	"emberline/internal/wire"
 )
 
@@ -21,7 +22,9 @@ const (
 // A unit is what a History stores under one key: a segment, or a block of the open one.
 type unit struct {
 	first, last bayou.CSN
-	packed      func() []byte // encodes at most once, and under no lock of the History
+	packed      func() []byte   // encodes at most once, and under no lock of the History
+	glossary    *state.Glossary // that the packed form refers to, if any
+	edition     bayou.CSN       // its name in the History
 
 	// These two are zero unless the unit is recent, and belong to the History's lock.
 	block *bayou.Block
@@ -29,8 +32,8 @@ type unit struct {
 }
 
 func newUnit(b bayou.Block) *unit {
-	u := &unit{first: b.First, last: b.Last()}
-	if b.Lent == nil {
+	u := &unit{first: b.First, last: b.Last(), glossary: b.Glossary}
+	if b.Numbered = nil; b.Lent == nil {
 		u.block, u.size = &b, bayou.Size{}.Plus(b.Entries...).Bytes
 	}
 	if packed := b.Packed; packed != nil {
@@ -42,7 +45,7 @@ func newUnit(b bayou.Block) *unit {
 }
 
 func (u *unit) edit(prefix byte) Edit {
-	return put(recordKey(prefix, u.first, u.last), u.packed())
+	return put(recordKey(prefix, u.first, u.last), editionMark(u.edition), u.packed())
 }
 
 // A window holds consecutive units in memory.

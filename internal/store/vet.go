@@ -32,7 +32,11 @@ func vetHistory(dir string, vetter Vetter) (err error) {
 	if err != nil {
 		return err
 	}
-	before, err := vetBases(kv, vet)
+	h, err := OpenHistory(kv, 0)
+	var before bayou.Point
+	if err == nil {
+		before, err = vetBases(h, vet)
+	}
 	if err != nil {
 		return fmt.Errorf("the backup is refused: %w", err)
 	}
@@ -41,7 +45,7 @@ func vetHistory(dir string, vetter Vetter) (err error) {
 		if err != nil || p.Key == "" {
 			return err
 		}
-		b, err := wire.UnpackBlock(p.Value)
+		b, err := h.blockIn(p)
 		if err == nil {
 			err = vet.CheckBlockAfter(before, b)
 		}
@@ -52,12 +56,20 @@ func vetHistory(dir string, vetter Vetter) (err error) {
 	}
 }
 
-// vetBases returns the point at which the log starts.
-func vetBases(kv KV, vet Check) (floor bayou.Point, err error) {
-	h, err := OpenHistory(kv, 0)
+func (h *History) blockIn(p Pair) (bayou.Block, error) {
+	r, err := recordIn(p)
 	if err != nil {
-		return floor, err
+		return bayou.Block{}, err
 	}
+	u, err := h.unitOf(r)
+	if err != nil {
+		return bayou.Block{}, err
+	}
+	return u.decode()
+}
+
+// vetBases returns the point at which the log starts.
+func vetBases(h *History, vet Check) (floor bayou.Point, err error) {
 	for _, b := range h.bases.held {
 		if b.Held == 0 {
 			return floor, fmt.Errorf("the base at commit %d has no parts", b.Commit)

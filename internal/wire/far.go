@@ -123,6 +123,5 @@ func (d *Decoder) columnCommits(columns *column.Decoder, body []byte, less bool)
 	if err := checkBounds(b); err != nil {
 		return Commits{}, err
 	}
-	b.Packed = PackBlock(b) // which is all that the receiver keeps
 	return Commits{b}, nil
 }

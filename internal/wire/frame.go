@@ -40,8 +40,9 @@ type Encoder struct {
 	// Link is the link version that the reader speaks, or zero for the highest.
 	Link uint16
 
-	columns column.Encoder
-	ahead   sentAhead
+	columns    column.Encoder
+	glossaries glossaries
+	ahead      sentAhead
 }
 
 // NewEncoder returns an Encoder for a new connection.
@@ -94,6 +95,8 @@ func (e *Encoder) Encode(m Message) []byte {
 		}
 		if m.Packed == nil {
 			m.Packed = PackBlock(m.Block)
+		} else if m.Glossary != nil {
+			return e.glossaries.frame(m.Block)
 		}
 		return slices.Concat(head, m.Packed)
 	}
@@ -102,9 +105,10 @@ func (e *Encoder) Encode(m Message) []byte {
 
 // A Decoder reads the frames of one Encoder, in order.
 type Decoder struct {
-	columns column.Decoder
-	shared  column.Decoder // for the frames of a SharedEncoder
-	ahead   sentAhead
+	columns    column.Decoder
+	glossaries glossaries
+	shared     column.Decoder // for the frames of a SharedEncoder
+	ahead      sentAhead
 }
 
 // NewDecoder returns a Decoder for a new connection.
@@ -172,6 +176,8 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 	case kindCommits:
 		b, err := lendBlock(body)
 		return Commits{b}, err
+	case kindNumberedCommits:
+		return d.glossaries.commits(body)
 	case kindVoterCommits:
 		b, err := UnpackWithRequests(body)
 		return Commits{b}, err

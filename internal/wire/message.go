@@ -248,6 +248,7 @@ const (
 	kindFetched
 	kindSharedCommits
 	kindArbitration
+	kindNumberedCommits
 
 	// These kinds are ignored by a release that doesn't know them, so they need
 	// no new link version. They must not use the column coder, whose two ends would fall out of

@@ -19,6 +19,7 @@ const (
 	methodZstd  = 1 // their size, then one zstd frame
 	// Only papers on a far link have this one, and they don't stand alone.
 	methodColumns = 2
+	methodNumbers = 3 // only segments have this one; see numbers.go
 )
 
 const (
@@ -135,7 +136,7 @@ func UnpackRequests(packed []byte) (requests []bayou.Request, err error) {
 
 // AppendWithRequests appends a block with its Requests, as one voter sends it to another.
 func AppendWithRequests(data []byte, b bayou.Block) []byte {
-	if b.Packed == nil {
+	if b.Packed == nil || b.Glossary != nil {
 		b.Packed = PackBlock(b)
 	}
 	data = append(binary.AppendUvarint(data, uint64(len(b.Packed))), b.Packed...)
@@ -188,14 +189,18 @@ func pack(compressMin int, appendRows func([]byte) []byte) []byte {
 	defer scratch.Put(buf)
 	*buf = appendRows((*buf)[:0])
 	size := len(*buf)
-	method, payload := byte(methodPlain), *buf
-	if size >= compressMin {
-		*buf = compress(binary.AppendUvarint(*buf, uint64(size)), payload)
-		if compressed := (*buf)[size:]; len(compressed) < size {
-			method, payload = methodZstd, compressed
+	*buf = appendPacked(*buf, *buf, compressMin)
+	return slices.Clone((*buf)[size:])
+}
+
+func appendPacked(b, rows []byte, compressMin int) []byte {
+	if at := len(b); len(rows) >= compressMin {
+		if b = compress(binary.AppendUvarint(append(b, Version, methodZstd), uint64(len(rows))), rows); len(b)-at-2 < len(rows) {
+			return b
 		}
+		b = b[:at]
 	}
-	return append([]byte{Version, method}, payload...)
+	return append(append(b, Version, methodPlain), rows...)
 }
 
 // unpack returns the rows as one string, from which all IDs and bodies are then cut.

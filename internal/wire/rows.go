@@ -57,9 +57,13 @@ func readWriteRows(rows string) ([]*bayou.Write, error) {
 	return ws, r.end()
 }
 
-func appendBlockRows(rows []byte, b bayou.Block) []byte {
+func appendBlockHead(rows []byte, b bayou.Block) []byte {
 	rows = binary.AppendUvarint(rows, uint64(b.First))
-	rows = binary.AppendUvarint(b.Seal.Append(append(rows, b.Digest[:]...)), uint64(len(b.Entries)))
+	return binary.AppendUvarint(b.Seal.Append(append(rows, b.Digest[:]...)), uint64(len(b.Entries)))
+}
+
+func appendBlockRows(rows []byte, b bayou.Block) []byte {
+	rows = appendBlockHead(rows, b)
 	var names nameWriter
 	for i := range b.Entries {
 		e := &b.Entries[i]
@@ -68,12 +72,17 @@ func appendBlockRows(rows []byte, b bayou.Block) []byte {
 	return rows
 }
 
-func readBlockRows(rows string, entries []bayou.Entry) (bayou.Block, error) {
-	r := rowReader{rest: rows}
+// blockHead also returns the number of entries.
+func (r *rowReader) blockHead() (bayou.Block, int) {
 	b := bayou.Block{First: bayou.CSN(r.uvarint())}
 	copy(b.Digest[:], r.take(uint64(len(b.Digest))))
 	b.Seal = bayou.DecodeSeal(r.take(bayou.SealSize))
-	count := r.count()
+	return b, r.count()
+}
+
+func readBlockRows(rows string, entries []bayou.Entry) (bayou.Block, error) {
+	r := rowReader{rest: rows}
+	b, count := r.blockHead()
 	if r.err != nil {
 		return b, r.err
 	}

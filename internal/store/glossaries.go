@@ -1,0 +1,175 @@
+package store
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"sync"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+	"emberline/internal/wire"
+)
+
+// A segment is stored as it came, which mostly is as numbers that refer to a glossary. So the History also stores each
+// edition of a glossary, in the pieces by which it has grown. It names the edition by the first commit that used it.
+// A stored segment that has one begins with a zero, which no packed form does, and that name.
+
+const (
+	// editionSpan is for how many commits a stored edition is used, so that an archive knows which ones to drop.
+	editionSpan = 1 << 20
+	// editionsMax are kept in memory.
+	editionsMax = 4
+	// A neighbour's definitions are stored for as long as they take no more than so many bytes for each commit,
+	// beyond one whole glossary. No seal covers them, so otherwise a thief could fill the disk.
+	definitionBytesEach = 4
+)
+
+// An edition is a glossary as far as the History has it.
+type edition struct {
+	name bayou.CSN
+	*state.Glossary
+	through bayou.CSN // if it was read from the disk, the last commit that was there
+}
+
+// glossaries keeps a History's editions.
+type glossaries struct {
+	numberer state.Numberer
+	numbered state.Numbered
+	own      *state.Edition
+
+	inUse   []edition // those that segments may still be added to, the most recent first
+	spent   int       // bytes of neighbours' definitions that commits have yet to pay for
+	pieces  []Edit    // buffered
+	loading sync.Mutex
+	loaded  []edition // under loading, and not under the History's lock
+}
+
+// Number makes a whole segment ready for the log and for Append, so that its names are looked up only once.
+// The numbers are good until the next call, or the next Append.
+func (h *History) Number(b bayou.Block) bayou.Block {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if b.Glossary == nil && b.Seal.EndsSegment && b.First == h.now.segmented+1 && len(h.open) == 0 {
+		return h.glossaries.number(b)
+	}
+	return b
+}
+
+// number leaves a block as it is if few of its results can be taken apart, as none of an earlier release can.
+func (gs *glossaries) number(b bayou.Block) bayou.Block {
+	numbered := b
+	if b.Glossary != nil {
+		b.Glossary, b.Packed = nil, nil
+	}
+	if state.IsOld(b.Entries[len(b.Entries)/2].Result) || !gs.numberer.Number(&gs.numbered, len(b.Entries), b.Entry) {
+		return b
+	}
+	var ok bool
+	numbered.Numbered, numbered.Glossary, gs.own = &gs.numbered, gs.numbered.Glossary(), gs.numbered.Glossary().Edition()
+	if numbered.Packed, ok = wire.PackNumbered(numbered); !ok {
+		return b
+	}
+	return numbered
+}
+
+// admit returns a whole segment as it is to be stored, and the name of its edition if it has one.
+func (gs *glossaries) admit(b bayou.Block) (bayou.Block, bayou.CSN) {
+	gs.spent = max(gs.spent-definitionBytesEach*len(b.Entries), 0)
+	gs.inUse = slices.DeleteFunc(gs.inUse, func(e edition) bool { return e.name+editionSpan <= b.Last() })
+	if more := len(b.Glossary.Definitions()) - len(gs.find(b).Definitions()); b.Glossary == nil {
+		b = gs.number(b)
+	} else if b.Glossary.Edition() != gs.own && more > 0 {
+		if gs.spent+more > state.GlossaryBytesMax {
+			b = gs.number(b)
+		} else {
+			gs.spent += more
+		}
+	}
+	if b.Glossary == nil {
+		return b, 0
+	}
+	e := gs.find(b)
+	if had, all := len(e.Definitions()), b.Glossary.Definitions(); len(all) > had {
+		gs.pieces, e.Glossary = append(gs.pieces, put(key(glossaryPrefix, uint64(e.name), uint64(had)), wire.PackRows(all[had:]))), b.Glossary
+	}
+	gs.inUse = withFirst(gs.inUse, e)
+	return b, e.name
+}
+
+// find returns the edition of a segment's glossary, or a new and empty one.
+func (gs *glossaries) find(b bayou.Block) edition {
+	if i := slices.IndexFunc(gs.inUse, func(e edition) bool { return e.Edition() == b.Glossary.Edition() }); i >= 0 {
+		return gs.inUse[i]
+	}
+	return edition{name: b.First}
+}
+
+func withFirst(editions []edition, e edition) []edition {
+	editions = slices.DeleteFunc(editions, func(other edition) bool { return other.name == e.name })
+	return slices.Insert(editions[:min(len(editions), editionsMax-1)], 0, e)
+}
+
+func named(editions []edition, name bayou.CSN) *state.Glossary {
+	if i := slices.IndexFunc(editions, func(e edition) bool { return e.name == name }); i >= 0 {
+		return editions[i].Glossary
+	}
+	return nil
+}
+
+func editionMark(name bayou.CSN) []byte {
+	if name == 0 {
+		return nil
+	}
+	return appendNumbers([]byte{0}, uint64(name))
+}
+
+// withGlossary takes a stored block, and gives it the glossary that it names, if any.
+func (h *History) withGlossary(r record) (_ bayou.Block, err error) {
+	const markBytes = 9
+	if len(r.packed) < markBytes || r.packed[0] != 0 {
+		return bayou.Block{Packed: r.packed}, nil
+	}
+	gs, name := &h.glossaries, bayou.CSN(binary.BigEndian.Uint64(r.packed[1:]))
+	h.mu.Lock()
+	b, durable := bayou.Block{Packed: r.packed[markBytes:], Glossary: named(gs.inUse, name)}, h.durable.segmented
+	h.mu.Unlock()
+	if b.Glossary != nil {
+		return b, nil
+	}
+	gs.loading.Lock()
+	defer gs.loading.Unlock()
+	i := slices.IndexFunc(gs.loaded, func(e edition) bool { return e.name == name && e.through >= r.last })
+	e := edition{name: name, through: durable}
+	if i >= 0 {
+		e = gs.loaded[i]
+	} else if e.Glossary, err = loadGlossary(h.kv, name); err != nil {
+		return b, err
+	}
+	gs.loaded, b.Glossary = withFirst(gs.loaded, e), e.Glossary
+	return b, nil
+}
+
+func loadGlossary(kv KV, name bayou.CSN) (g *state.Glossary, err error) {
+	for p, err := range scan(kv, key(glossaryPrefix, uint64(name)), key(glossaryPrefix, uint64(name), math.MaxUint64)) {
+		if err != nil {
+			return nil, err
+		}
+		definitions, err := wire.UnpackRows(p.Value)
+		if err == nil && p.Key == key(glossaryPrefix, uint64(name), uint64(len(g.Definitions()))) {
+			if g, err = g.Extend(definitions); err == nil {
+				continue
+			}
+		}
+		return nil, corruptf("the glossary from commit %d can't be read", name)
+	}
+	if g == nil {
+		return nil, corruptf("the glossary from commit %d is missing", name)
+	}
+	return g, nil
+}
+
+// dropEditions deletes those that no segment after a commit can refer to.
+func dropEditions(upTo bayou.CSN) Edit {
+	return Edit{Key: key(glossaryPrefix), End: key(glossaryPrefix, uint64(upTo-min(upTo, editionSpan)))}
+}

@@ -1,0 +1,149 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+// A whole segment is packed as numbers, which refer to a glossary that is kept and sent beside it; see state.Numbered.
+//
+//	packed = Version, methodNumbers, how many bytes of definitions it needs, first, digest, seal, count,
+//	         the rows as a text, and the packed texts
+//	frame  = kind, a place for an edition, how many bytes of it the connection has carried,
+//	         its further definitions packed and as a text, packed
+
+// PackNumbered encodes a block whose Numbered is set. It reports false if the block is of no log.
+func PackNumbered(b bayou.Block) ([]byte, bool) {
+	buf := scratch.Get().(*[]byte)
+	defer scratch.Put(buf)
+	data := binary.AppendUvarint(append((*buf)[:0], Version, methodNumbers), uint64(len(b.Numbered.Glossary().Definitions())))
+	data, start := state.BeginText(appendBlockHead(data, b))
+	data, ok := b.Numbered.AppendRows(data)
+	*buf = appendPacked(state.EndText(data, start), b.Numbered.Texts(), compressBytesMin)
+	return slices.Clone(*buf), ok
+}
+
+// GlossaryNeeded returns how many bytes of definitions a packed block refers to, or zero if it stands alone.
+func GlossaryNeeded(packed []byte) int {
+	if len(packed) < 2 || packed[1] != methodNumbers {
+		return 0
+	}
+	needed, _ := binary.Uvarint(packed[2:])
+	return int(min(needed, state.GlossaryBytesMax+1))
+}
+
+// UnpackNumbered is the inverse of PackNumbered. The block's Packed is packed itself.
+func UnpackNumbered(packed []byte, g *state.Glossary) (bayou.Block, error) {
+	return unpackNumbered(packed, g, new(bayou.Loan))
+}
+
+func unpackNumbered(packed []byte, g *state.Glossary, into *bayou.Loan) (bayou.Block, error) {
+	b, err := readNumbered(packed, g, into)
+	if err == nil {
+		b.Entries, err = spell(into)
+	}
+	if err == nil {
+		err = checkBounds(b)
+	}
+	if err != nil {
+		return bayou.Block{}, fmt.Errorf("unpacking a segment: %w", err)
+	}
+	return b, nil
+}
+
+func readNumbered(packed []byte, g *state.Glossary, into *bayou.Loan) (b bayou.Block, err error) {
+	body, err := cutVersion(packed)
+	if err != nil {
+		return b, err
+	}
+	needed := GlossaryNeeded(packed)
+	if needed == 0 || needed > len(g.Definitions()) || len(packed) > blockRowsMax {
+		return b, fmt.Errorf("its %d bytes need %d of a glossary that has %d", len(packed), needed, len(g.Definitions()))
+	}
+	r := rowReader{rest: asString(body[1:])}
+	r.uvarint()
+	b, count := r.blockHead()
+	rows := len(r.text())
+	if r.err != nil {
+		return b, r.err
+	}
+	end := len(packed) - len(r.rest)
+	texts, err := unpackInto(into.Numbered.Texts(), packed[end:], blockRowsMax)
+	if err != nil {
+		return b, err
+	}
+	b.Packed, b.Glossary, b.Numbered = packed, g, &into.Numbered
+	return b, b.Numbered.ReadRows(g, count, packed[end-rows:end], texts)
+}
+
+// spell makes the entries for the numbers in a loan.
+func spell(loan *bayou.Loan) ([]bayou.Entry, error) {
+	const usualBytes = 160 // of an entry
+	n := &loan.Numbered
+	entries, texts := slices.Grow(loan.Entries[:0], n.Len())[:n.Len()], slices.Grow(loan.Texts[:0], usualBytes*n.Len())
+	for i := range entries {
+		from, at := len(texts), n.Position(i)
+		texts = n.AppendID(texts, i)
+		middle := len(texts)
+		if texts = n.AppendResult(texts, i); len(texts) > bayou.BlockBytesMax {
+			return nil, errors.New("it is too large for one block")
+		}
+		entries[i] = bayou.Entry{Name: bayou.Name{Stream: bayou.Stream(at.Stream), Seq: at.Seq}, ID: asString(texts[from:middle]), Result: asString(texts[middle:])}
+	}
+	loan.Entries, loan.Texts = entries, texts
+	return entries, nil
+}
+
+// glossaries are those that one direction of a connection has carried, the longest of each edition.
+// A hub's log may go back and forth between its own edition and its server's.
+type glossaries struct {
+	places [4]*state.Glossary
+	next   int // the place that the sender gives to its next edition
+}
+
+func (gs *glossaries) frame(b bayou.Block) []byte {
+	place := slices.IndexFunc(gs.places[:], func(g *state.Glossary) bool { return g.Edition() == b.Glossary.Edition() })
+	if place < 0 {
+		place, gs.next = gs.next, (gs.next+1)%len(gs.places)
+		gs.places[place] = nil
+	}
+	var news []byte
+	carried := len(gs.places[place].Definitions())
+	if all := b.Glossary.Definitions(); len(all) > carried {
+		news, gs.places[place] = PackRows(all[carried:]), b.Glossary
+	}
+	head := binary.AppendUvarint([]byte{byte(kindNumberedCommits), byte(place)}, uint64(carried))
+	return slices.Concat(binary.AppendUvarint(head, uint64(len(news))), news, b.Packed)
+}
+
+func (gs *glossaries) commits(body []byte) (Commits, error) {
+	r := rowReader{rest: asString(body)}
+	place, carried, news := r.fixed(1), r.uvarint(), r.text()
+	if r.err != nil || place >= uint64(len(gs.places)) {
+		return Commits{}, errShort
+	}
+	g := &gs.places[place]
+	if carried == 0 {
+		*g = nil
+	} else if carried != uint64(len((*g).Definitions())) {
+		return Commits{}, errors.New("the glossary is out of step with the sender's")
+	}
+	if news != "" {
+		definitions, err := unpack([]byte(news), state.GlossaryBytesMax)
+		if err == nil {
+			*g, err = (*g).Extend(definitions)
+		}
+		if err != nil {
+			return Commits{}, err
+		}
+	}
+	loan := loans.Get().(*bayou.Loan)
+	b, err := unpackNumbered(body[len(body)-len(r.rest):], *g, loan)
+	b.Lent = loan
+	return Commits{b}, err
+}
