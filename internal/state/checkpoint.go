@@ -100,6 +100,12 @@ func (t *tape) state(s *Tables) {
 	t.byHash(s.clients)
 	t.byHash(s.turnedAway)
 	list(t, &s.deferred, t.bytes)
+	numbered := flagIf(s.names.numbered, 1)
+	if word(t, &numbered); t.loading {
+		s.names.numbered = numbered != 0
+	}
+	t.spool(&s.wants, s.ledger.Shelf)
+	t.spool(&s.edits, s.ledger.Shelf)
 	resources := uint32(len(s.fleet.members))
 	word(t, &resources)
 	for n := 0; n < int(min(resources, FleetMax)) && !t.failed; n++ {

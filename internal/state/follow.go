@@ -161,6 +161,12 @@ func (f *follower) applyUsual(s *followStep, commit uint64) bool {
 		f.fillIn(s.key, &f.later.notice, new(f.stamp(s, commit)))
 		f.post(s.key, &f.later.notice)
 	}
+	if f.later.wanted != "" {
+		f.addWant(wantRow{commit, s.key, f.record(s.key).owner, f.later.wanted})
+	}
+	if s.has(formTarget) && s.outcome != Duplicate {
+		f.noteEdit(s.key, commit)
+	}
 	if m := &f.meanings.senders[s.senderTerm]; !m.noted && s.outcome != Duplicate && s.has(formCounted) {
 		m.noted = f.clients.note(f.id(s), f.from.glossary.text(clientTerm, s.client), f.by(s), s.cause)
 	}
@@ -185,7 +191,7 @@ func (f *follower) stamp(s *followStep, commit uint64) stamp {
 func (f *follower) changeRow(s *followStep, own *record) bool {
 	e, status := entry{record: *own}, Status(s.row%rowChanged)
 	if s.key != s.own {
-		if f.ledger.load(s.key, &e); !e.hasRow() {
+		if f.ledger.load(s.key, &e); !e.hasRow() || e.parts[requests.part()] != "" {
 			return false
 		}
 	}

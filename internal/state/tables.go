@@ -17,6 +17,8 @@ type Tables struct {
 	calendars []calendar // by resource
 	deferred  [][]byte   // by resource; see deferOrder
 	clients   clientOwners
+	wants     spool             // see wants.go
+	edits     spool             // see edits.go
 	passed    map[uint64]uint64 // the highest Seq of each stream
 	level     release.Level
 
@@ -59,6 +61,7 @@ func (t *Tables) Fork() *Tables {
 		fork.deferred[n] = slices.Clip(edits)
 	}
 	fork.clients, fork.turnedAway = maps.Clone(t.clients), maps.Clone(t.turnedAway)
+	fork.wants, fork.edits = t.wants.fork(), t.edits.fork()
 	fork.indexed, fork.changedAt = t.indexed, slices.Clone(t.changedAt)
 	fork.season, fork.forgotten, fork.former = t.season, t.forgotten, slices.Clip(t.former)
 	return fork
@@ -69,7 +72,9 @@ func (t *Tables) Fork() *Tables {
 func (t *Tables) Detach() *Tables {
 	fork := t.Fork()
 	fork.indexed = listIndex{}
-	fork.names = &names{ids: t.names.ids.clone(), owners: t.names.owners.clone(), tagLists: t.names.tagLists.clone(), sources: t.names.sources.clone()}
+	fork.names = &names{
+		ids: t.names.ids.clone(), owners: t.names.owners.clone(), tagLists: t.names.tagLists.clone(), sources: t.names.sources.clone(), numbered: t.names.numbered,
+	}
 	return fork
 }
 
