@@ -28,7 +28,7 @@ const (
 	blockBytesMax = (blockSizes - 1) * grainBytes
 
 	// offcutMin is the fewest grains that are worth leaving over when a free block is split.
-	offcutMin = 6
+	offcutMin = 3
 )
 
 type slab [slabBytes]byte

@@ -1,5 +1,7 @@
 package state
 
+import "iter"
+
 // An extraKind is a short row that some keys have, and of which an overlay only keeps a copy.
 type extraKind uint8
 
@@ -47,4 +49,15 @@ func setUndoably[K comparable, V any](o *Overlay, m *map[K]V, k K, value V) {
 		o.onUndo(func() { delete(*m, k) })
 	}
 	(*m)[k] = value
+}
+
+// allExtras yields those of one kind, in the order of their keys.
+func (t *Tables) allExtras(kind extraKind) iter.Seq2[key, string] {
+	return func(yield func(key, string) bool) {
+		for k := range key(len(t.ledger.pages) * pageSize) {
+			if row := t.extra(kind, k); row != "" && !yield(k, row) {
+				return
+			}
+		}
+	}
 }

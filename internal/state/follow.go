@@ -167,8 +167,8 @@ func (f *follower) applyUsual(s *followStep, commit uint64) bool {
 	if s.has(formTarget) && s.outcome != Duplicate {
 		f.noteEdit(s.key, commit)
 	}
-	if m := &f.meanings.senders[s.senderTerm]; !m.noted && s.outcome != Duplicate && s.has(formCounted) {
-		m.noted = f.clients.note(f.id(s), f.from.glossary.text(clientTerm, s.client), f.by(s), s.cause)
+	if s.has(formCounted) && !f.client(s).noted && s.outcome != Duplicate {
+		f.client(s).noted = f.clients.note(f.id(s), f.from.glossary.text(clientTerm, s.client), f.by(s), s.cause)
 	}
 	return true
 }
@@ -268,11 +268,11 @@ func (f *follower) postBesideRow(s *followStep, e *entry, commit uint64) {
 func (f *follower) edits(s *followStep) []latest {
 	edit := latest{parts: s.parts}
 	if s.has(formCounted) {
-		m := &f.meanings.senders[s.senderTerm]
-		if m.hash == 0 {
-			m.hash, _ = hashClient(f.by(s), f.id(s))
+		m := f.client(s)
+		if m.ordered == 0 {
+			m.ordered, _ = hashClient(f.by(s), f.id(s))
 		}
-		edit.client, edit.counter = m.hash, s.counter
+		edit.client, edit.counter = m.ordered, s.counter
 	}
 	return f.inLines(edit, f.by(s), f.from.linesOf(s.numberedCommit))
 }

@@ -18,6 +18,7 @@ func TestTheShortCutAgreesOnAlteredResults(t *testing.T) {
 	told := Result{By: "ana", Given: Credentials{Issued: 5}, Effects: []Effect{edit(made, free), order, notice(made)}}
 	repeat := Result{Outcome: Duplicate, By: "ana", Effects: []Effect{{Kind: PutBooking, Status: StatusActive, Slots: []Slot{slot}}, notice("")}}
 	portray := func(s *Tables, err error) (all []any) {
+		s.settleOrder(Target{ResourceTable, "A"})
 		for _, id := range []string{made, "w:3", "resource/A"} {
 			row, _ := s.Row(id)
 			known, _ := s.Lookup(id)

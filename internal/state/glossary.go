@@ -3,7 +3,6 @@ package state
 import (
 	"errors"
 	"math"
-	"strings"
 )
 
 // A Glossary has the terms that numbered commits refer to: the names that a log repeats, and the shapes of its results.
@@ -16,7 +15,6 @@ type Glossary struct {
 	definitions []byte // each is a kind, a length and that many bytes
 	terms       [termKinds][]termSpan
 	shapes      []shape
-	senders     []sender
 }
 
 // An Edition is what a glossary has in common with its extensions. Only its address counts.
@@ -30,7 +28,6 @@ type termKind uint8
 // The numbers are stored.
 const (
 	shapeTerm termKind = iota
-	senderTerm
 	streamTerm
 	authorTerm
 	clientTerm
@@ -51,9 +48,6 @@ const (
 
 // A termSpan is where the text of a term begins in the definitions, above a byte for its length.
 type termSpan uint32
-
-// A sender is the stream, the author and the CLIENT of a write, which seldom part.
-type sender struct{ stream, author, client term }
 
 // A shape is the outline of a result.
 type shape struct {
@@ -151,23 +145,12 @@ func (g *Glossary) define(kind termKind, text string) bool {
 			return false
 		}
 		g.shapes = append(g.shapes, s)
-	case senderTerm:
-		read := func(kind termKind) term {
-			n := in.Uint64()
-			in.Require(n < uint64(len(g.terms[kind])))
-			return term(n)
-		}
-		s := sender{read(streamTerm), read(authorTerm), read(clientTerm)}
-		if !in.Done() {
-			return false
-		}
-		g.senders = append(g.senders, s)
 	case streamTerm:
 		if len(text) != 8 {
 			return false
 		}
 	case givenTerm:
-		if in := ReadRow(strings.Clone(text)); in.credentials() == (Credentials{}) || !in.Done() {
+		if in.credentials() == (Credentials{}) || !in.Done() {
 			return false
 		}
 	}
@@ -176,10 +159,9 @@ func (g *Glossary) define(kind termKind, text string) bool {
 	return true
 }
 
-func (g *Glossary) bytes(kind termKind, n term) []byte {
-	span := g.terms[kind][n]
-	return g.definitions[span>>8 : span>>8+span&0xff]
-}
+func (g *Glossary) within(span termSpan) []byte { return g.definitions[span>>8 : span>>8+span&0xff] }
+
+func (g *Glossary) bytes(kind termKind, n term) []byte { return g.within(g.terms[kind][n]) }
 
 func (g *Glossary) text(kind termKind, n term) string { return frozen(g.bytes(kind, n)) }
 

@@ -53,7 +53,7 @@ const (
 	chunkSize     = 512
 	pagesPerChunk = chunkSize / pageSize
 
-	// youngChunks is how many of the newest chunks shelve nothing. Most of their keys are
+	// youngChunks is how many of the newest chunks shelve only in large batches. Most of their keys are
 	// used by the time that so many more have been handed out.
 	youngChunks = 128
 )
@@ -198,7 +198,7 @@ func (l *ledger) rowFor(k key, r *record, noticed uint32) (*[rowBytes]byte, *chu
 	}
 	c.dead += uint16(dead - p.dead>>i&1)
 	p.dead, p.noticed = p.dead&^(1<<i)|dead<<i, p.noticed&^(1<<i)|noticed<<i
-	if n < len(l.chunks)-youngChunks && c.wantsShelving() || l.Eager && dead != 0 && r.order%eagerEvery == 0 {
+	if c.wantsShelving() && (n < len(l.chunks)-youngChunks || c.dead >= chunkSize/4) || l.Eager && dead != 0 && r.order%eagerEvery == 0 {
 		l.due = append(l.due, n)
 	}
 	return (*[rowBytes]byte)(l.arena.write(p.rowAt(k))), c

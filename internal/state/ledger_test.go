@@ -35,6 +35,9 @@ func TestLedgerAgreesWithAMap(t *testing.T) {
 		want, near := now.want[k], [...]uint32{0, 1 << 20, 1 << 31, 1<<32 - 9}[k/chunkSize%4]
 		flags := oneOf(rng, known, known, known|active, known|active|several, rng.Uint32()&allFlags)
 		want.record = record{near + value(), value(), Minute(near + value()), value()<<flagBits | flags, owner(value()), Status(value()), sourceNumber(value()), value()}
+		if !want.hasRow() { // only a booking has an answer
+			want.source, want.seq = 0, 0
+		}
 		kind := rng.IntN(int(partKinds))
 		want.parts[kind] = strings.Repeat(fmt.Sprint(step, " "), oneOf(rng, 0, 0, 0, 0, 0, 0, 0, 1, rng.IntN(40), rng.IntN(400)))
 		e.record, e.parts[kind], now.want[k] = want.record, want.parts[kind], want

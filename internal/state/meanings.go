@@ -10,20 +10,19 @@ type meanings struct {
 
 	resources []resourceNumber // plus one
 	clients   []clientMeaning
-	senders   []senderMeaning
-	passed    []uint64 // by stream; see follower.stirred
+	sources   []sourceNumber // by stream, without credentials
+	passed    []uint64       // by stream; see follower.stirred
 	combined  combinations
 }
 
 type clientMeaning struct {
 	number uint32 // plus one
 	hash   textHash
-}
 
-type senderMeaning struct {
-	source sourceNumber // without credentials
-	hash   uint32       // see hashClient
-	noted  bool         // among the owners of CLIENTs
+	// These hold for the last author to use the CLIENT.
+	author  term
+	noted   bool   // among the owners of CLIENTs
+	ordered uint32 // see hashClient
 }
 
 // fit makes room for the terms of a glossary. It forgets what doesn't hold for that, or for these tables.
@@ -32,11 +31,11 @@ func (m *meanings) fit(t *Tables, g *Glossary) {
 		*m = meanings{edition: g.edition}
 	}
 	if m.fleet != t.fleet {
-		m.fleet, m.resources, m.senders = t.fleet, m.resources[:0], m.senders[:0]
+		m.fleet, m.resources, m.clients = t.fleet, m.resources[:0], m.clients[:0]
 	}
 	extend(&m.resources, len(g.terms[resourceTerm]))
 	extend(&m.clients, len(g.terms[clientTerm]))
-	extend(&m.senders, len(g.senders))
+	extend(&m.sources, len(g.terms[streamTerm]))
 	extend(&m.passed, len(g.terms[streamTerm]))
 	if size := min(16<<bits.Len(uint(len(g.terms[crewTerm]))), 1<<16); size > len(m.combined) {
 		m.combined = make(combinations, size)
@@ -111,11 +110,11 @@ func (f *follower) ownerOf(s *followStep) owner {
 func (f *follower) source(s *followStep) sourceNumber {
 	g := f.from.glossary
 	if s.flags&resultGiven == 0 {
-		m := &f.meanings.senders[s.senderTerm]
-		if m.source == 0 {
-			m.source = f.names.sources.intern(source{stream: g.stream(s.stream)})
+		n := &f.meanings.sources[s.stream]
+		if *n == 0 {
+			*n = f.names.sources.intern(source{stream: g.stream(s.stream)})
 		}
-		return m.source
+		return *n
 	}
 	terms := sourceCombination(s.numberedCommit)
 	n := sourceNumber(f.meanings.combined.find(terms))
@@ -124,6 +123,15 @@ func (f *follower) source(s *followStep) sourceNumber {
 		f.meanings.combined.add(terms, uint32(n))
 	}
 	return n
+}
+
+// client needs an id that is counted.
+func (f *follower) client(s *followStep) *clientMeaning {
+	m := &f.meanings.clients[s.client]
+	if m.author != s.author {
+		m.author, m.noted, m.ordered = s.author, false, 0
+	}
+	return m
 }
 
 // countedKey is idTable.intern for a CLIENT:COUNTER. Only the first of a page needs its text.
@@ -142,7 +150,7 @@ func (f *follower) countedKey(client term, counter uint64) key {
 	l.number, l.hasPages = m.number-1, m.number != 0
 	k := ids.finish(&l)
 	if l.hasPages {
-		*m = clientMeaning{l.number + 1, l.hash}
+		m.number, m.hash = l.number+1, l.hash
 	}
 	return k
 }

@@ -23,11 +23,11 @@ type Numbered struct {
 
 type numberedCommit struct {
 	shape
-	repeatsClient bool
-	sender
-	shapeTerm, senderTerm term
-	given, crew, incident term
-	target                term // its CLIENT, or the resource that is put
+	repeatsClient          bool
+	stream, author, client term
+	shapeTerm              term
+	given, crew, incident  term
+	target                 term // its CLIENT, or the resource that is put
 
 	at                          uint32
 	firstSlot, firstLine        uint32

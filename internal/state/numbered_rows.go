@@ -12,10 +12,10 @@ import (
 // Numbered commits are stored as rows of varints, beside their texts. A row has those of these fields that its shape calls for:
 //
 //	0 and the time, if that is not the last row's
-//	1 + the shape; the sender
+//	1 + the shape; the stream
 //	the seq, in a stream's first row only
-//	the counter less the client's last, or else the length of the id
-//	the credentials
+//	the client, and the counter less that client's last; or else the length of the id
+//	the author; the credentials
 //	the resource that is put; or else
 //	    the target: 0 for the write's own client or else 1 + another, and its counter less that client's last; or else its length
 //	    for each slot its resource, its start less the last, and its length above two bits of its choice, of which 3 says that it follows
@@ -54,17 +54,21 @@ func (n *Numbered) AppendRows(b []byte) (_ []byte, ok bool) {
 			at, b = c.at, binary.AppendVarint(append(b, 0), int64(int32(c.at-at)))
 		}
 		put(1 + uint64(c.shapeTerm))
-		put(uint64(c.senderTerm))
+		put(uint64(c.stream))
 		if last := n.seqs[c.stream]; last == 0 {
 			put(c.seq)
 		} else if c.seq != last+1 {
 			return b, false
 		}
 		if n.seqs[c.stream] = c.seq; c.has(formCounted) {
+			put(uint64(c.client))
 			c.repeatsClient = n.counters[c.client] != 0
 			b, n.counters[c.client] = binary.AppendVarint(b, int64(c.counter-n.counters[c.client])), c.counter
 		} else {
 			put(uint64(c.booking - c.id))
+		}
+		if !c.has(formWhole) {
+			put(uint64(c.author))
 		}
 		if c.flags&resultGiven != 0 {
 			put(uint64(c.given))
@@ -192,21 +196,27 @@ func (r *rowsReader) commit(c *numberedCommit) bool {
 		first = in.next()
 	}
 	*c = numberedCommit{}
-	if c.shapeTerm, c.senderTerm = term(in.checked(first-1, uint64(len(g.shapes)))), r.term(senderTerm); in.failed() {
+	if c.shapeTerm, c.stream = term(in.checked(first-1, uint64(len(g.shapes)))), r.term(streamTerm); in.failed() {
 		return false
 	}
-	c.shape, c.sender = g.shapes[c.shapeTerm], g.senders[c.senderTerm]
+	c.shape = g.shapes[c.shapeTerm]
 	c.at, c.firstSlot, c.firstLine, c.id = r.at, uint32(len(r.slots)), uint32(len(r.lines)), r.used
 	if c.seq = r.seqs[c.stream] + 1; c.seq == 1 {
 		c.seq = in.next()
 	}
 	if r.seqs[c.stream] = c.seq; c.has(formCounted) {
+		if c.client = r.term(clientTerm); in.failed() {
+			return false
+		}
 		c.counter = in.checked(r.counters[c.client]+in.difference(), counterMax+1)
 		c.repeatsClient, r.counters[c.client] = r.counters[c.client] != 0, c.counter
 	} else if !r.skipSpelling(c) {
 		return false
 	}
-	if c.booking = r.used; c.flags&resultGiven != 0 {
+	if c.booking = r.used; !c.has(formWhole) {
+		c.author = r.term(authorTerm)
+	}
+	if c.flags&resultGiven != 0 {
 		c.given = r.term(givenTerm)
 	}
 	if c.has(formPut) {
@@ -230,8 +240,11 @@ func (r *rowsReader) commit(c *numberedCommit) bool {
 func (r *rowsReader) row(c *numberedCommit) bool {
 	in := &r.in
 	if c.has(formCountedTarget) {
-		if c.target = term(in.below(len(r.counters)+1)) - 1; in.failed() || c.target == math.MaxUint16 {
+		if c.target = term(in.below(len(r.counters)+1)) - 1; c.target == math.MaxUint16 {
 			c.target = c.client
+		}
+		if int(c.target) >= len(r.counters) {
+			return false
 		}
 		c.targetCounter = in.checked(r.counters[c.target]+in.difference(), counterMax+1)
 	} else if c.has(formTarget) && (!r.skipSpelling(c) || r.text(c.booking, r.used) == otherMark) {

@@ -1,14 +1,13 @@
 package state
 
-import "encoding/binary"
+import "hash/maphash"
 
 // A Numberer turns commits into numbers, and keeps the glossary for them. Its zero value is ready for use.
 type Numberer struct {
 	glossary Glossary
 	latest   *Glossary // a copy, which others may keep
-	numbers  [termKinds]dictionary[uint32]
-	senders  []term // by client, 1 + the last that it was part of
-	full     bool   // a term has not fitted
+	numbers  [termKinds]termIndex
+	full     bool // a term has not fitted
 }
 
 // NumberedMax is the most commits that are numbered at a time.
@@ -37,30 +36,61 @@ func (nr *Numberer) Number(n *Numbered, count int, entry func(i int) (at Positio
 
 // term makes the reader fail if the text can't be one.
 func (nr *Numberer) term(in *RowReader, kind termKind, text string) term {
-	hash := hashText(text)
-	if n, ok := nr.numbers[kind].findHashed(text, hash); ok || in.failed {
-		return term(n)
-	} else if !nr.glossary.define(kind, text) {
-		nr.full = nr.full || len(nr.glossary.terms[kind]) == termsMax || len(nr.glossary.definitions) > GlossaryBytesMax-2*termBytesMax
+	g, index := &nr.glossary, &nr.numbers[kind]
+	if len(*index) < 2*len(g.terms[kind])+2 {
+		index.grow(g, kind)
+	}
+	place, check := index.find(g, text)
+	if *place != 0 || in.failed {
+		return term(*place)
+	} else if !g.define(kind, text) {
+		nr.full = nr.full || len(g.terms[kind]) == termsMax || len(g.definitions) > GlossaryBytesMax-2*termBytesMax
 		in.Require(false)
 		return 0
 	}
-	return term(nr.numbers[kind].internHashed(text, hash))
+	n := len(g.terms[kind]) - 1
+	*place = check | uint64(g.terms[kind][n])<<16 | uint64(n)
+	return term(n)
+}
+
+// A termIndex finds the terms of one kind by their texts, with open addressing. From the top, a word has 16 bits of a hash, a span and a term.
+type termIndex []uint64
+
+// find returns where a text is or would be, and the top of its word.
+func (x termIndex) find(g *Glossary, text string) (place *uint64, check uint64) {
+	hash := maphash.String(textSeed, text)
+	for i := hash; ; i++ {
+		place = &x[i&uint64(len(x)-1)]
+		if word := *place; (word^hash)>>48 == 0 && string(g.within(termSpan(word>>16))) == text || word == 0 {
+			return place, hash >> 48 << 48
+		}
+	}
+}
+
+func (x *termIndex) grow(g *Glossary, kind termKind) {
+	*x = make(termIndex, max(2*len(*x), 8))
+	for n, span := range g.terms[kind] {
+		place, check := x.find(g, frozen(g.within(span)))
+		*place = check | uint64(span)<<16 | uint64(n)
+	}
 }
 
 // number reports false, and leaves n as it was, if a commit can't be taken apart. One that is left whole needs hardly any terms.
 func (nr *Numberer) number(n *Numbered, c *numberedCommit, at Position, id, result string, whole bool) bool {
 	*c = numberedCommit{seq: at.Seq, firstSlot: uint32(len(n.slots)), firstLine: uint32(len(n.lines)), id: uint32(len(n.texts))}
-	in, author := ReadRow(result), ""
+	in := ReadRow(result)
 	client, counter, counted := splitID(id)
 	if c.counter, c.form = counter, formCounted; !counted || whole && (nr.full || len(client) > termBytesMax) {
-		client, c.counter, c.form, n.texts = "", 0, 0, appendSpelling(n.texts, id)
+		c.counter, c.form, n.texts = 0, 0, appendSpelling(n.texts, id)
+	} else {
+		c.client = nr.term(&in, clientTerm, client)
 	}
+	c.stream = nr.term(&in, streamTerm, frozen(little.AppendUint64(make([]byte, 0, 8), at.Stream)))
 	c.booking, c.tail = uint32(len(n.texts)), uint32(len(n.texts))
 	if whole {
 		c.form |= formWhole | formRest
 	} else {
-		author = nr.takeApart(n, c, &in)
+		nr.takeApart(n, c, &in)
 	}
 	if c.rest = uint32(len(n.texts)); in.Rest() != "" {
 		c.form, n.texts = c.form|formRest, append(n.texts, in.Rest()...)
@@ -68,8 +98,7 @@ func (nr *Numberer) number(n *Numbered, c *numberedCommit, at Position, id, resu
 	c.end = uint32(len(n.texts))
 	in.Require(whole || c.end-c.id <= partedTextsMax)
 	outline := c.shape.bytes()
-	c.shapeTerm = nr.term(&in, shapeTerm, frozen(outline[:]))
-	if nr.findSender(c, &in, at.Stream, author, client); in.failed {
+	if c.shapeTerm = nr.term(&in, shapeTerm, frozen(outline[:])); in.failed {
 		n.slots, n.lines, n.texts = n.slots[:c.firstSlot], n.lines[:c.firstLine], n.texts[:c.id]
 	}
 	return !in.failed
@@ -78,31 +107,11 @@ func (nr *Numberer) number(n *Numbered, c *numberedCommit, at Position, id, resu
 // partedTextsMax bounds the texts of a result that is taken apart, so that it is within ResultMax whatever its numbers are.
 const partedTextsMax = 4 << 10
 
-func (nr *Numberer) findSender(c *numberedCommit, in *RowReader, stream uint64, author, client string) {
-	g, n := &nr.glossary, nr.term(in, clientTerm, client)
-	for int(n) >= len(nr.senders) {
-		nr.senders = append(nr.senders, 0)
-	}
-	if last := nr.senders[n]; last != 0 {
-		if c.senderTerm, c.sender = last-1, g.senders[last-1]; g.stream(c.stream) == stream && g.text(authorTerm, c.author) == author {
-			return
-		}
-	}
-	c.sender = sender{nr.term(in, streamTerm, frozen(little.AppendUint64(make([]byte, 0, 8), stream))), nr.term(in, authorTerm, author), n}
-	text := make([]byte, 0, 3*binary.MaxVarintLen16)
-	for _, n := range [...]term{c.stream, c.author, c.client} {
-		text = binary.AppendUvarint(text, uint64(n))
-	}
-	if c.senderTerm = nr.term(in, senderTerm, frozen(text)); !in.failed {
-		nr.senders[n] = c.senderTerm + 1
-	}
-}
-
-// takeApart reads a result up to the end of its first effect, or of its order, and returns its author.
-func (nr *Numberer) takeApart(n *Numbered, c *numberedCommit, in *RowReader) (author string) {
+// takeApart reads a result up to the end of its first effect, or of its order.
+func (nr *Numberer) takeApart(n *Numbered, c *numberedCommit, in *RowReader) {
 	c.outcome, c.cause, c.flags = Outcome(in.Byte()), Cause(in.Byte()), in.Byte()
 	in.Require(c.flags&resultTimed != 0)
-	if author, c.at = in.Text(), in.Uint32(); c.flags&resultGiven != 0 {
+	if c.author, c.at = nr.term(in, authorTerm, in.Text()), in.Uint32(); c.flags&resultGiven != 0 {
 		from := in.at
 		_, _ = in.Text(), in.Text()
 		c.given = nr.term(in, givenTerm, in.row[from:in.at])
@@ -129,7 +138,6 @@ func (nr *Numberer) takeApart(n *Numbered, c *numberedCommit, in *RowReader) (au
 		}
 		in.Require(order.Done())
 	}
-	return author
 }
 
 func (nr *Numberer) takeRowApart(n *Numbered, c *numberedCommit, in *RowReader) {

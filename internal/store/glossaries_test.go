@@ -1,0 +1,151 @@
+package store_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+	"emberline/internal/store"
+	"emberline/internal/store/storetest"
+	"emberline/internal/wire"
+)
+
+// bookedSegments returns a log of bookings, in which new clients and crews keep turning up.
+func bookedSegments(count int) (segments []bayou.Block) {
+	const size = 50
+	rng, digest := rand.New(rand.NewPCG(1, 2)), bayou.Digest{}
+	for n := range count {
+		b := bayou.Block{First: bayou.CSN(1 + n*size), Seal: bayou.Seal{EndsSegment: true}}
+		for c := uint64(b.First); len(b.Entries) < size; c++ {
+			who, slot := rng.IntN(10*n+1), state.Slot{Resource: fmt.Sprint("T-", rng.IntN(99)), Window: state.Window{Start: state.Minute(c), End: state.Minute(c + 1)}}
+			r := state.Result{By: "ana", Effects: []state.Effect{{Kind: state.PutBooking, Status: state.StatusActive, Crew: fmt.Sprint("Crew ", who), Slots: []state.Slot{slot}}}}
+			b.Entries = append(b.Entries, bayou.Entry{Name: bayou.Name{Stream: 7, Seq: c}, ID: fmt.Sprintf("phone-%d:%d", who, c), Result: r.Encode()})
+		}
+		digest = b.DigestAt(b.Last(), digest)
+		b.Digest = digest
+		segments = append(segments, b)
+	}
+	return segments
+}
+
+func checkSegments(t *testing.T, h *store.History, want []bayou.Block) {
+	t.Helper()
+	for _, b := range want {
+		if got := must(h.Read(b.Last())); !sameBlock(got, b) {
+			t.Fatalf("commits %d to %d have changed", b.First, b.Last())
+		}
+		if e, _, err := h.Commit(b.First + 7); e != b.Entries[7] {
+			t.Fatalf("commit %d is %+v: %v", b.First+7, e, err)
+		}
+	}
+}
+
+// The server restarts, the link breaks, and some segments come in two blocks. So editions come and go, and take turns.
+func TestALaptopKeepsItsServersNumbers(t *testing.T) {
+	segments, serverKV, laptopKV := bookedSegments(120), new(storetest.Memory), new(storetest.Memory)
+	server, laptop := must(store.OpenHistory(serverKV, 0)), must(store.OpenHistory(laptopKV, 0))
+	encoder, decoder := wire.NewEncoder(), wire.NewDecoder()
+	for i, b := range segments {
+		if server.Append(server.Number(b)); i%17 == 16 {
+			flush(server)
+			server = must(store.OpenHistory(serverKV, 0))
+		}
+		if i%23 == 0 {
+			encoder, decoder = wire.NewEncoder(), wire.NewDecoder()
+			flush(laptop)
+		}
+		if i%5 == 0 {
+			laptop.Append(bayou.Block{First: b.First, Entries: b.Entries[:9]})
+			laptop.Append(b.From(b.First + 9))
+			continue
+		}
+		sent, _, err := server.ReadPacked(b.First)
+		m := must(decoder.Decode(encoder.Encode(wire.Commits{Block: must(sent, err)})))
+		laptop.Append(laptop.Number(m.(wire.Commits).Block))
+		wire.Release(m)
+		if kept, _, _ := laptop.ReadPacked(b.First); sent.Glossary == nil || !bytes.Equal(kept.Packed, sent.Packed) {
+			t.Fatalf("segment %d is not kept as the server has numbered it", i)
+		}
+	}
+	checkSegments(t, laptop, segments)
+	flush(laptop)
+	flush(server)
+	for _, kv := range []store.KV{serverKV, laptopKV} {
+		h, before := must(store.OpenHistory(kv, 0)), bayou.Digest{}
+		for b, err := range h.Replay(0, before) {
+			if !must(b, err).Continues(before) {
+				t.Fatalf("commits %d to %d don't match their digest", b.First, b.Last())
+			}
+			before = b.Digest
+		}
+		checkSegments(t, h, segments)
+	}
+}
+
+func TestNeedlessDefinitionsDoNotFillTheDisk(t *testing.T) {
+	segments, kv := bookedSegments(20), new(storetest.Memory)
+	h, rng := must(store.OpenHistory(kv, 0)), rand.New(rand.NewPCG(3, 4))
+	for _, b := range segments {
+		var thief state.Numberer
+		b.Numbered = new(state.Numbered)
+		thief.Number(b.Numbered, 9000, func(int) (state.Position, string, string) {
+			return state.Position{}, fmt.Sprintf("%x%x%x:1", rng.Uint64(), rng.Uint64(), rng.Uint64()), ""
+		})
+		thief.Number(b.Numbered, len(b.Entries), b.Entry)
+		b.Packed, _ = wire.PackNumbered(b)
+		b.Glossary = b.Numbered.Glossary()
+		h.Append(b)
+	}
+	flush(h)
+	stored := 0
+	for _, p := range allPairs(kv) {
+		stored += len(p.Value)
+	}
+	if stored > state.GlossaryBytesMax {
+		t.Errorf("a thousand commits take %d bytes", stored)
+	}
+	checkSegments(t, must(store.OpenHistory(kv, 0)), segments)
+}
+
+func TestAnyMissingPieceOfAGlossaryIsDamage(t *testing.T) {
+	segments := bookedSegments(3)
+	for lost := range segments {
+		kv := new(storetest.Memory)
+		h := must(store.OpenHistory(kv, 0))
+		for _, b := range segments {
+			h.Append(b)
+		}
+		flush(h)
+		pieces := slices.DeleteFunc(allPairs(kv), func(p store.Pair) bool { return !strings.HasPrefix(p.Key, "l") })
+		check(kv.Commit([]store.Edit{{Key: pieces[lost].Key}}))
+		if _, _, err := must(store.OpenHistory(kv, 0)).ReadPacked(segments[2].First); !errors.Is(err, store.ErrDamaged) {
+			t.Errorf("without piece %d: %v", lost, err)
+		}
+	}
+}
+
+func FuzzNumberedFrames(f *testing.F) {
+	h, encoder := must(store.OpenHistory(new(storetest.Memory), 0)), wire.NewEncoder()
+	var frames [][]byte
+	for _, b := range bookedSegments(2) {
+		b = h.Number(b)
+		frames = append(frames, encoder.Encode(wire.Commits{Block: b}))
+		h.Append(b)
+	}
+	f.Add(frames[0], frames[1])
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		decoder := wire.NewDecoder()
+		for _, frame := range [][]byte{first, second} {
+			m, err := decoder.Decode(frame)
+			if c, ok := m.(wire.Commits); err == nil && ok && !sameBlock(must(wire.UnpackBlock(wire.PackBlock(c.Block))), c.Block) {
+				t.Fatal("a block that was taken can't be packed again")
+			}
+		}
+	})
+}
