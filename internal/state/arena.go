@@ -26,9 +26,6 @@ const (
 	slabGrains    = slabBytes / grainBytes
 	blockSizes    = 2048
 	blockBytesMax = (blockSizes - 1) * grainBytes
-
-	// offcutMin is the fewest grains that are worth leaving over when a free block is split.
-	offcutMin = 3
 )
 
 type slab [slabBytes]byte
@@ -63,7 +60,7 @@ func (a *arena) take(size int) address {
 	if a.free[grains] != 0 {
 		return a.pop(grains)
 	}
-	for from := grains + offcutMin; from < blockSizes; from = from&^63 + 64 {
+	for from := grains + 1; from < blockSizes; from = from&^63 + 64 {
 		if larger := a.stocked[from/64] >> (from % 64); larger != 0 {
 			from += bits.TrailingZeros64(larger)
 			at := a.pop(from)

@@ -56,13 +56,17 @@ const (
 const (
 	tailSeveral = 1 << (32 + iota)
 	tailSpilled // the annex has the whole record
+	tailShort   // the annex is one word, with the version above the rest of the source and the seq
+
+	tailUsedBits  = 35 // and the bits above these then have the start of those
+	tailSpareBits = sourceBits + seqBits - tailUsedBits
 )
 
 // An annex begins with the version, the seq, and a word that has the source above a bit for each part. If the
 // record is spilled, its other fields follow. Then come the parts, each as a text, which is empty for one that is kept apart.
 const (
-	annexHeadBytes, spilledBytes = 12, 21
-	annexSourceBits              = 32 - partKinds
+	annexHeadBytes, spilledBytes, shortAnnexBytes = 12, 21, 8
+	annexSourceBits                               = 32 - partKinds
 
 	partBytesMax = (blockBytesMax-annexHeadBytes-spilledBytes)/int(partKinds) - 2
 )
@@ -103,6 +107,12 @@ func toBase(v, base uint32) uint64 {
 
 // readAnnexHead completes a record, and returns a bit for each part, and where those begin.
 func readAnnexHead(annex []byte, tail uint64, r *record) (parts uint32, at int) {
+	if tail&tailShort != 0 {
+		word := little.Uint64(annex)
+		tail = word<<tailSpareBits | tail>>tailUsedBits
+		r.version, r.source, r.seq = uint32(word>>tailUsedBits), sourceNumber(field(tail, 0, sourceBits)), field(tail, sourceBits, seqBits)
+		return 0, shortAnnexBytes
+	}
 	head := (*[annexHeadBytes]byte)(annex)
 	parts = little.Uint32(head[8:])
 	r.version, r.seq, r.source, at = little.Uint32(head[:]), little.Uint32(head[4:]), sourceNumber(parts>>partKinds), annexHeadBytes
@@ -173,10 +183,14 @@ func (l *ledger) storeRecord(k key, r *record, parts uint32, size int) (room []b
 		low |= uint64(r.status)<<rowFlagBits | start<<startShift | uint64(r.owner)<<ownerShift
 		high = uint64(slot.choice) | uint64(slot.resource)<<rowChoiceBits | order<<orderShift
 	}
-	if size > annexHeadBytes || r.version|r.seq>>seqBits|uint32(r.source)>>sourceBits|r.bits&several != 0 {
+	if size > annexHeadBytes || r.version>>(64-tailUsedBits)|r.seq>>seqBits|uint32(r.source)>>sourceBits|r.bits&several != 0 {
 		at := l.arena.take(size)
 		room, low, tail = l.arena.write(at)[:0:size], low|hasAnnex, uint64(at)|uint64(r.bits&several)*tailSeveral
 		room = little.AppendUint32(little.AppendUint64(room, uint64(r.seq)<<32|uint64(r.version)), uint32(r.source)<<partKinds|parts)
+	} else if r.version != 0 {
+		at := l.arena.take(shortAnnexBytes)
+		little.PutUint64(l.arena.write(at), uint64(r.version)<<tailUsedBits|tail>>tailSpareBits)
+		low, tail = low|hasAnnex, uint64(at)|tailShort|tail<<tailUsedBits
 	}
 	if spilled {
 		for _, v := range [...]uint32{r.order, uint32(r.start), r.bits, uint32(r.owner), uint32(r.source)} {

@@ -37,7 +37,7 @@ func bookedSegments(count int) (segments []bayou.Block) {
 func checkSegments(t *testing.T, h *store.History, want []bayou.Block) {
 	t.Helper()
 	for _, b := range want {
-		if got := must(h.Read(b.Last())); !sameBlock(got, b) {
+		if got := must(h.Read(b.Last())); !sameBlock(got, b.From(got.First)) {
 			t.Fatalf("commits %d to %d have changed", b.First, b.Last())
 		}
 		if e, _, err := h.Commit(b.First + 7); e != b.Entries[7] {
