@@ -112,7 +112,7 @@ func TestLargerOfficeWinsWhereBothReachTheCamps(t *testing.T) {
 		c.part(c.office(1), c.office(2))
 		c.mustGoOn(c.office(1)[0])
 		c.mustWait(c.office(2)[0], "commits go on without this voter")
-		if _, err := c.office(2)[0].group.Begin(Force, ""); err == nil {
+		if _, err := c.office(2)[0].group.admin.Begin(Force, ""); err == nil {
 			t.Error("the other office can be forced to go on too")
 		}
 	})
@@ -139,6 +139,30 @@ func TestCampsThatRestartLetNoSecondOfficeGoOn(t *testing.T) {
 		}
 		c.mustWait(other[0], "and 0 can give it")
 	})
+}
+
+func TestWaitingOfficeNamesTheCampsOnlyIfTheyCanHelp(t *testing.T) {
+	c := newOffices(t, []int{2, 1}, 5, 1)
+	left := c.office(2)[0]
+	c.servers[1].dark, c.servers[3].dark = true, true
+	each(c.office(1), (*voter).crash)
+	c.restartServer(c.servers[0])
+	c.mustWait(left, "2 can give it. Another 1 cannot, having restarted since there was a primary. It is safe to bring back either those voters or the links to camp-2, camp-4.")
+	c.restartServer(c.servers[2])
+	c.mustWait(left, "So waiting for the camps won't help. It is safe to bring those voters back.")
+}
+
+func TestOfficeGoesOnThoughTheSamePowerFailureRestartsSomeCamps(t *testing.T) {
+	for _, sizes := range twoOffices {
+		for lost, restarted := range map[int]int{1: 16, 2: 17} {
+			c := newOffices(t, sizes, 35, 1)
+			each(c.office(lost), (*voter).crash)
+			for _, s := range c.servers[:restarted] {
+				c.restartServer(s)
+			}
+			c.mustGoOn(c.office(3 - lost)[0])
+		}
+	}
 }
 
 func TestOfficesThatReachEachOtherNeedNoCamps(t *testing.T) {
@@ -227,10 +251,10 @@ func TestFailoverCommitsNothingUntilAVoterThatWasAbsentHasKeptTheRoster(t *testi
 		returning.cut(false, leader)
 		g := leader.group
 		c.await("the failover", func() bool {
-			return g.failingOver() && (!holdsEntry || g.matches().of(returning.ID()) >= g.failover.entry.Index)
+			return g.failover.underWay() && (!holdsEntry || g.raft.matches().of(returning.ID()) >= g.failover.entry.Index)
 		})
 		returning.diskFrozen = true
-		g.ask(arbiter.Question{Asker: g.recovery.incarnation, Kind: arbiter.Record, Term: g.term, Last: g.failover.entry})
+		g.inquiry.ask(arbiter.Question{Asker: g.recovery.incarnation, Kind: arbiter.Record, Term: g.term, Last: g.failover.entry})
 		if c.run(2 * time.Second); g.LeadTerm() != 0 || g.roster.Counts(returning.Voter) != holdsEntry {
 			t.Errorf("that voter holds the entry: %t, and the leader is the primary of term %d under %+v", holdsEntry, g.LeadTerm(), g.roster)
 		}
@@ -316,7 +340,7 @@ func TestOfficeThatForgetsItsFailoverWaitsThoughAllVotersAnswer(t *testing.T) {
 func TestPersonForcesAnOfficeToGoOnWithoutTheCamps(t *testing.T) {
 	for _, restart := range []bool{false, true} {
 		eachOffice(t, func(t *testing.T, c *cluster, lost, left []*voter) {
-			if _, err := left[0].group.Begin(Force, ""); err == nil {
+			if _, err := left[0].group.admin.Begin(Force, ""); err == nil {
 				t.Error("an election can be forced beside a primary")
 			}
 			for _, s := range c.servers {

@@ -15,6 +15,7 @@ type arena struct {
 
 	free    [blockSizes]address // by size; each free block begins with the address of the next
 	stocked [blockSizes / 64]uint64
+	spare   address // grains in free blocks
 }
 
 // An address counts grains from the start of an arena. No block has the address zero.
@@ -60,13 +61,11 @@ func (a *arena) take(size int) address {
 	if a.free[grains] != 0 {
 		return a.pop(grains)
 	}
-	for from := grains + 1; from < blockSizes; from = from&^63 + 64 {
-		if larger := a.stocked[from/64] >> (from % 64); larger != 0 {
-			from += bits.TrailingZeros64(larger)
-			at := a.pop(from)
-			a.giveBack(at+address(grains), (from-grains)*grainBytes)
-			return at
-		}
+	// To split a block that barely fits would leave an offcut that nothing does.
+	if largest := a.largestIfMuchIsFree(); largest > grains {
+		at := a.pop(largest)
+		a.giveBack(at+address(grains), (largest-grains)*grainBytes)
+		return at
 	}
 	if left := len(a.slabs)*slabGrains - int(a.top); left < grains {
 		a.giveBack(a.top, left*grainBytes)
@@ -74,6 +73,16 @@ func (a *arena) take(size int) address {
 	}
 	a.top += address(grains)
 	return a.top - address(grains)
+}
+
+// largestIfMuchIsFree returns the grains in the largest free block, or else zero.
+func (a *arena) largestIfMuchIsFree() int {
+	for i := len(a.stocked) - 1; i >= 0 && a.spare > a.top/64; i-- {
+		if a.stocked[i] != 0 {
+			return 64*i + bits.Len64(a.stocked[i]) - 1
+		}
+	}
+	return 0
 }
 
 func (a *arena) grow() {
@@ -86,6 +95,7 @@ func (a *arena) grow() {
 
 func (a *arena) pop(grains int) address {
 	at := a.free[grains]
+	a.spare -= address(grains)
 	if a.free[grains] = address(binary.LittleEndian.Uint32(a.read(at))); a.free[grains] == 0 {
 		a.stocked[grains/64] &^= 1 << (grains % 64)
 	}
@@ -95,7 +105,7 @@ func (a *arena) pop(grains int) address {
 func (a *arena) giveBack(at address, size int) {
 	if grains := grainsFor(size); grains > 0 {
 		binary.LittleEndian.PutUint32(a.write(at), uint32(a.free[grains]))
-		a.free[grains] = at
+		a.free[grains], a.spare = at, a.spare+address(grains)
 		a.stocked[grains/64] |= 1 << (grains % 64)
 	}
 }
@@ -109,6 +119,7 @@ func (t *tape) arena(a *arena) {
 		}
 	})
 	word(t, &a.top)
+	word(t, &a.spare)
 	for grains := range a.free {
 		if word(t, &a.free[grains]); t.loading && a.free[grains] != 0 {
 			a.stocked[grains/64] |= 1 << (grains % 64)

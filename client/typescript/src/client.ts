@@ -250,5 +250,6 @@ function request<Q extends Options>(path: string, { timeoutMs, onStale, signal, 
 function keeping(write: Write): Write {
   if ("book" in write && write.book) return { ...write, book: { ...write.book, keep: write.book.keep ?? true } };
   if ("amend" in write && write.amend) return { ...write, amend: { ...write.amend, keep: write.amend.keep ?? true } };
+  if ("plan" in write && write.plan) return { ...write, keep: write.keep ?? true };
   return write;
 }
