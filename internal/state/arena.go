@@ -1,21 +1,29 @@
 package state
 
 import (
-	"encoding/binary"
-	"math/bits"
 	"slices"
+	"unsafe"
 )
 
 // An arena hands out small blocks of memory that the garbage collector need not look at. They are cut from slabs,
-// which forks share until one of them writes there. A block that is given back serves the next request that it fits.
+// which forks share until one of them writes there. A block that is given back serves the next request of its size.
+//
+// Sizes go out of use, as when old pages shrink. Once much is free, the arena retires its slabs, and its user moves the blocks to new ones.
 type arena struct {
-	slabs []*slab
-	owned []bool // otherwise a fork may see that slab
-	top   address
+	slabs  []*slab // nil where one has been let go
+	states []slabState
+	inUse  int
 
-	free    [blockSizes]address // by size; each free block begins with the address of the next
-	stocked [blockSizes / 64]uint64
-	spare   address // grains in free blocks
+	top  address // of the newest slab
+	left int     // grains above that
+
+	free  [blockSizes]address // by size; each free block begins with the address of the next
+	spare int                 // grains in those
+}
+
+type slabState struct {
+	owned   bool // otherwise a fork may see it
+	retired bool
 }
 
 // An address counts grains from the start of an arena. No block has the address zero.
@@ -34,95 +42,122 @@ type slab [slabBytes]byte
 func grainsFor(size int) int { return (size + grainBytes - 1) / grainBytes }
 
 func (a *arena) fork() arena {
-	clear(a.owned)
+	for n := range a.states {
+		a.states[n].owned = false
+	}
 	fork := *a
-	fork.slabs, fork.owned = slices.Clone(a.slabs), slices.Clone(a.owned)
+	fork.slabs, fork.states = slices.Clone(a.slabs), slices.Clone(a.states)
 	return fork
 }
 
+// pointer doesn't touch the slab, as the check for nil in a slice of it would.
+func (a *arena) pointer(at address) unsafe.Pointer {
+	return unsafe.Add(unsafe.Pointer(a.slabs[at/slabGrains]), at%slabGrains*grainBytes)
+}
+
 // read returns the memory from an address to the end of its slab.
-func (a *arena) read(at address) []byte { return a.slabs[at/slabGrains][at%slabGrains*grainBytes:] }
+func (a *arena) read(at address) []byte {
+	return unsafe.Slice((*byte)(a.pointer(at)), slabBytes-at%slabGrains*grainBytes)
+}
 
 // write is read for memory that is about to change.
 func (a *arena) write(at address) []byte {
-	if !a.owned[at/slabGrains] {
-		a.own(at / slabGrains)
+	if n := at / slabGrains; !a.states[n].owned {
+		a.slabs[n], a.states[n].owned = (*slab)(slices.Clone(a.slabs[n][:])), true
 	}
 	return a.read(at)
-}
-
-func (a *arena) own(n address) {
-	a.slabs[n], a.owned[n] = (*slab)(slices.Clone(a.slabs[n][:])), true
 }
 
 // take returns a block of at most blockBytesMax, whose contents may be anything.
 func (a *arena) take(size int) address {
 	grains := grainsFor(size)
-	if a.free[grains] != 0 {
-		return a.pop(grains)
-	}
-	// To split a block that barely fits would leave an offcut that nothing does.
-	if largest := a.largestIfMuchIsFree(); largest > grains {
-		at := a.pop(largest)
-		a.giveBack(at+address(grains), (largest-grains)*grainBytes)
+	if at := a.free[grains]; at != 0 {
+		a.free[grains], a.spare = address(little.Uint32(a.read(at))), a.spare-grains
+		if next := a.free[grains]; next != 0 {
+			fetchLines(a.pointer(next), size)
+		}
 		return at
 	}
-	if left := len(a.slabs)*slabGrains - int(a.top); left < grains {
-		a.giveBack(a.top, left*grainBytes)
+	if a.left < grains {
+		a.giveBack(a.top, a.left*grainBytes)
 		a.grow()
 	}
-	a.top += address(grains)
+	a.top, a.left = a.top+address(grains), a.left-grains
 	return a.top - address(grains)
 }
 
-// largestIfMuchIsFree returns the grains in the largest free block, or else zero.
-func (a *arena) largestIfMuchIsFree() int {
-	for i := len(a.stocked) - 1; i >= 0 && a.spare > a.top/64; i-- {
-		if a.stocked[i] != 0 {
-			return 64*i + bits.Len64(a.stocked[i]) - 1
-		}
-	}
-	return 0
-}
-
+// grow adds a slab in the next vacant place.
 func (a *arena) grow() {
-	if len(a.slabs) == 1<<32/slabGrains-1 {
-		panic("state: out of addresses") // at 16 GiB, which is some 500 million live bookings
+	n := int(a.top / slabGrains)
+	for n < len(a.slabs) && a.slabs[n] != nil {
+		n++
 	}
-	a.top = max(address(len(a.slabs))*slabGrains, 1)
-	a.slabs, a.owned = append(a.slabs, new(slab)), append(a.owned, true)
-}
-
-func (a *arena) pop(grains int) address {
-	at := a.free[grains]
-	a.spare -= address(grains)
-	if a.free[grains] = address(binary.LittleEndian.Uint32(a.read(at))); a.free[grains] == 0 {
-		a.stocked[grains/64] &^= 1 << (grains % 64)
+	if n == 1<<31/slabGrains-1 {
+		panic("state: out of addresses") // at 8 GiB, which is some 250 million live bookings
 	}
-	return at
+	extend(&a.slabs, n+1)
+	extend(&a.states, n+1)
+	a.slabs[n], a.states[n], a.inUse, a.top = new(slab), slabState{owned: true}, a.inUse+1, max(address(n)*slabGrains, 1)
+	a.left = slabGrains - int(a.top%slabGrains)
 }
 
 func (a *arena) giveBack(at address, size int) {
-	if grains := grainsFor(size); grains > 0 {
-		binary.LittleEndian.PutUint32(a.write(at), uint32(a.free[grains]))
-		a.free[grains], a.spare = at, a.spare+address(grains)
-		a.stocked[grains/64] |= 1 << (grains % 64)
+	if grains := grainsFor(size); grains > 0 && !a.states[at/slabGrains].retired {
+		little.PutUint32(a.write(at), uint32(a.free[grains]))
+		a.free[grains], a.spare = at, a.spare+grains
+	}
+}
+
+// retireIfSparse reports whether it has retired all slabs. The caller then moves every block, and ends with dropRetired.
+func (a *arena) retireIfSparse() bool {
+	const slabsMin = 8
+	if a.spare/slabGrains < max(slabsMin, a.inUse/12) {
+		return false
+	}
+	for n := range a.states {
+		a.states[n].retired = true
+	}
+	a.top, a.left, a.inUse, a.free, a.spare = 0, 0, 0, [blockSizes]address{}, 0
+	return true
+}
+
+// move returns the address that a block has from now on.
+func (a *arena) move(at address, size int) address {
+	if !a.states[at/slabGrains].retired {
+		return at
+	}
+	to := a.take(size)
+	copy(a.write(to), a.read(at)[:size])
+	return to
+}
+
+func (a *arena) dropRetired() {
+	for n, s := range a.states {
+		if s.retired {
+			a.slabs[n] = nil
+		}
 	}
 }
 
 func (t *tape) arena(a *arena) {
 	list(t, &a.slabs, func(s **slab) {
-		if !t.loading {
-			t.data = append(t.data, (*s)[:]...)
-		} else if b := t.take(slabBytes); b != nil {
-			*s, a.owned = (*slab)(slices.Clone(b)), append(a.owned, true)
+		var contents []byte
+		if *s != nil {
+			contents = (*s)[:]
+		}
+		if t.bytes(&contents); t.loading && len(contents) == slabBytes {
+			*s = (*slab)(contents)
 		}
 	})
+	list(t, &a.states, func(s *slabState) { t.flag(&s.retired) })
 	word(t, &a.top)
-	word(t, &a.spare)
+	for _, n := range [...]*int{&a.inUse, &a.left, &a.spare} {
+		word(t, n)
+	}
 	for grains := range a.free {
-		if word(t, &a.free[grains]); t.loading && a.free[grains] != 0 {
-			a.stocked[grains/64] |= 1 << (grains % 64)
-		}
+		word(t, &a.free[grains])
+	}
+	for n := 0; n < len(a.states) && t.loading; n++ {
+		a.states[n].owned = true
 	}
 }

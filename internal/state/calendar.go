@@ -19,7 +19,7 @@ type claim struct {
 // Calendars are far larger than any cache, so a write costs what it touches of them. The claims therefore lie
 // in small leaves with some room to spare, and a lookup or a change needs the list of bounds and one leaf.
 type calendar struct {
-	leaves []leaf
+	leaves []*leaf  // all of one size, so that the allocator leaves no gaps as calendars grow
 	bounds []Minute // a claim is in the first leaf whose bound is not before its end
 	claimFormat
 	owned bool // otherwise a fork may see leaves and bounds
@@ -122,7 +122,7 @@ func (c *calendar) during(w Window) iter.Seq[claim] {
 			return
 		}
 		for n, at := c.seek(w.Start); n < len(c.leaves); n, at = n+1, 0 {
-			for l := &c.leaves[n]; at < leafWords && l[at] != vacant; at += c.words() {
+			for l := c.leaves[n]; at < leafWords && l[at] != vacant; at += c.words() {
 				if h := c.read(l[at:]); h.Start >= w.End || !yield(h) {
 					return
 				}
@@ -177,7 +177,7 @@ func (c *calendar) addIfFree(h claim) bool {
 		c.layOutFor(h)
 	}
 	n, at := c.seek(h.End - 1)
-	l, size := &c.leaves[n], c.words()
+	l, size := c.leaves[n], c.words()
 	if at%leafWords == 0 || l[at] == vacant { // a neighbour may be in another leaf
 		if c.claimant(h.Window, noKey) != noKey {
 			return false
@@ -188,7 +188,7 @@ func (c *calendar) addIfFree(h claim) bool {
 	if l[leafWords-1] != vacant {
 		c.makeRoom(n, at)
 		n, at = c.seek(h.End - 1)
-		l = &c.leaves[n]
+		l = c.leaves[n]
 	}
 	copy(l[at+size:], l[at:])
 	c.write(l[at:], h)
@@ -199,7 +199,7 @@ func (c *calendar) addIfFree(h claim) bool {
 func (c *calendar) remove(start Minute) Window {
 	c.own()
 	h, n, at := c.find(start)
-	l, size := &c.leaves[n], c.words()
+	l, size := c.leaves[n], c.words()
 	copy(l[at:], l[at+size:])
 	if l[leafWords-size], l[leafWords-1] = vacant, vacant; l[0] == vacant && len(c.leaves) > 1 {
 		c.leaves, c.bounds = slices.Delete(c.leaves, n, n+1), slices.Delete(c.bounds, n, n+1)
@@ -218,7 +218,14 @@ func (c *calendar) clear() {
 
 func (c *calendar) own() {
 	if !c.owned {
-		c.leaves, c.bounds, c.owned = slices.Clone(c.leaves), slices.Clone(c.bounds), true
+		c.copyLeaves()
+	}
+}
+
+func (c *calendar) copyLeaves() {
+	c.leaves, c.bounds, c.owned = slices.Clone(c.leaves), slices.Clone(c.bounds), true
+	for n, l := range c.leaves {
+		c.leaves[n] = new(*l)
 	}
 }
 
@@ -252,10 +259,7 @@ func (c *calendar) makeRoom(n, at int) {
 
 // addLeaf puts an empty leaf after leaf n, with the same bound.
 func (c *calendar) addLeaf(n int) {
-	if count := len(c.leaves); count == cap(c.leaves) { // calendars are much of the heap, so they grow less than append would
-		c.leaves = append(slices.Grow([]leaf(nil), count+count/32+1), c.leaves...)
-	}
-	c.leaves, c.bounds = slices.Insert(c.leaves, n+1, emptyLeaf), slices.Insert(c.bounds, n, c.bounds[n])
+	c.leaves, c.bounds = slices.Insert(c.leaves, n+1, new(emptyLeaf)), slices.Insert(c.bounds, n, c.bounds[n])
 }
 
 // spread shares words evenly among some leaves. The bound of the last stays.
@@ -278,7 +282,10 @@ func (c *calendar) layOutFor(h claim) {
 		c.write(words[i*c.words():], h)
 	}
 	count := len(words)/(leafWords-2) + 1
-	c.leaves, c.bounds = resize(c.leaves, count), resize(c.bounds, count)
+	for len(c.leaves) < count {
+		c.leaves = append(c.leaves, new(leaf))
+	}
+	c.leaves, c.bounds = c.leaves[:count], resize(c.bounds, count)
 	c.bounds[count-1] = math.MaxUint32
 	c.spread(words, 0, count)
 }

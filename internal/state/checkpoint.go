@@ -100,10 +100,7 @@ func (t *tape) state(s *Tables) {
 	t.byHash(s.clients)
 	t.byHash(s.turnedAway)
 	list(t, &s.deferred, t.bytes)
-	numbered := flagIf(s.names.numbered, 1)
-	if word(t, &numbered); t.loading {
-		s.names.numbered = numbered != 0
-	}
+	t.flag(&s.names.numbered)
 	t.spool(&s.wants, s.ledger.Shelf)
 	t.spool(&s.edits, s.ledger.Shelf)
 	resources := uint32(len(s.fleet.members))
@@ -158,10 +155,10 @@ func (t *tape) loose(l *looseIDs) {
 
 func (t *tape) ledger(l *ledger) {
 	t.arena(&l.arena)
+	word(t, &l.unmoved)
 	list(t, &l.pages, func(p *ledgerPage) {
 		word(t, &p.rows)
 		word(t, &p.shelved)
-		word(t, &p.dead)
 		word(t, &p.noticed)
 	})
 	list(t, &l.chunks, func(c *chunk) {
@@ -169,6 +166,7 @@ func (t *tape) ledger(l *ledger) {
 		word(t, &c.start)
 		word(t, &c.dead)
 		word(t, &c.shelved)
+		word(t, &c.wide)
 		t.batches(c, l.Shelf)
 	})
 	long := slices.SortedFunc(maps.Keys(l.apart), func(a, b partKey) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.kind, b.kind)) })
@@ -247,10 +245,11 @@ func (t *tape) calendar(c *calendar) {
 		c.owned = true
 	}
 	list(t, &c.bounds, func(m *Minute) { word(t, m) })
-	list(t, &c.leaves, func(l *leaf) {
+	list(t, &c.leaves, func(at **leaf) {
 		if t.loading {
-			l.fill(nil)
+			*at = new(emptyLeaf)
 		}
+		l := *at
 		for i := range min(t.count(l.rank(vacant, c.words()), 8), leafWords) {
 			t.long(&l[i])
 		}
@@ -267,11 +266,18 @@ func (t *tape) bytes(b *[]byte) {
 
 func (t *tape) fail() { t.data, t.failed = nil, true }
 
-func word[T ~uint8 | ~uint16 | ~int32 | ~uint32](t *tape, v *T) {
+func word[T ~uint8 | ~uint16 | ~int32 | ~int | ~uint32](t *tape, v *T) {
 	if !t.loading {
 		t.data = binary.LittleEndian.AppendUint32(t.data, uint32(*v))
 	} else if b := t.take(4); b != nil {
 		*v = T(binary.LittleEndian.Uint32(b))
+	}
+}
+
+func (t *tape) flag(set *bool) {
+	b := flagIf(*set, 1)
+	if word(t, &b); t.loading {
+		*set = b != 0
 	}
 }
 

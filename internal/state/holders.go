@@ -4,10 +4,11 @@ import (
 	"iter"
 	"maps"
 	"math"
+	"math/bits"
 )
 
 // listRows is how lists read the rows of Tables or an Overlay. A holder is a booking that has slots. Its record
-// has the first of them, and is never on the shelf. Lists may get it without its version, source and seq.
+// has the first of them, and is never on the shelf.
 type listRows interface {
 	// holder returns a record that is not active for any other key.
 	holder(k key) record
@@ -48,18 +49,19 @@ func (v *view) postings(yield func(posting) bool) {
 }
 
 func (t *Tables) holder(k key) record {
-	if row := t.ledger.row(k); row != nil {
-		return t.ledger.outline(k, row)
+	if t.ledger.isShelved(k) {
+		return record{}
 	}
-	return record{}
+	return t.ledger.get(k)
 }
 
 func (t *Tables) ownHolders(orders func() (from, to uint32)) iter.Seq2[key, record] {
 	return func(yield func(key, record) bool) {
 		for n := range t.ledger.pages {
 			from, to := orders()
-			for k, row := range t.ledger.rowsOf(n) {
-				if r := t.ledger.outline(k, row); r.is(active) && (r.order-from <= to-from || r.order == 0) && !yield(k, r) {
+			for keys := t.ledger.keysWith(n, active, active); keys != 0; keys &= keys - 1 {
+				k := key(n*pageSize + bits.TrailingZeros32(keys))
+				if r := t.ledger.get(k); (r.order-from <= to-from || r.order == 0) && !yield(k, r) {
 					return
 				}
 			}

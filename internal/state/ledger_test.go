@@ -77,10 +77,10 @@ func throughTape(t *testing.T, l *ledger) ledger {
 func TestAPlainBookingLateInASeasonNeedsNoAnnex(t *testing.T) {
 	var l ledger
 	for k := range uint32(chunkSize) {
-		e := entry{record: record{order: 20_000_000 + 30_000*k, bits: known, owner: 400_000, status: StatusActive, source: 200_000, seq: 2_000_000}}
+		e := entry{record: record{order: 20_000_000 + 4000*k, bits: known, owner: 200_000, status: StatusActive, source: 200_000, seq: 9_000_000 + 60*k}}
 		start := Minute(30_000_000 + 999*k)
-		l.exchangeSlots(&e, nil, []grant{{Window{start, start + 60}, 60_000, 7}})
+		l.exchangeSlots(&e, nil, []grant{{Window{start, start + 60}, 30_000, 7}})
 		l.store(key(k), &e)
 	}
-	equal(t, "bytes", int(l.arena.top-1)*grainBytes, chunkSize*rowBytes)
+	equal(t, "bytes", int(l.arena.top-1)*grainBytes, chunkSize*rowBytes+pagesPerChunk*pageHeadBytes)
 }

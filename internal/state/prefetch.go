@@ -256,41 +256,43 @@ func (l *ledger) fetchPage(k key) {
 	}
 }
 
-func (l *ledger) fetchRow(k key) { fetch(l.row(k)) }
+func (l *ledger) fetchRow(k key) {
+	if n := int(k / pageSize); n < len(l.pages) && l.pages[n].hasRow(k) {
+		p := &l.pages[n]
+		fetchLine(l.arena.pointer(p.rows))
+		fetchLine(l.arena.pointer(p.rows + address(p.offset(k, l.chunks[k/chunkSize].isWide(n))/grainBytes)))
+	}
+}
 
 // fetchAnnex also returns the first slot of an active booking.
 func (l *ledger) fetchAnnex(k key) (slotRef, bool) {
 	var r record
-	if row := l.row(k); row != nil {
-		if tail, annexed := l.chunks[k/chunkSize].unpack(row, &r); annexed {
-			l.arena.fetch(address(tail), lineBytes)
+	if row, _ := l.row(k); row != nil {
+		if l.chunks[k/chunkSize].readFirstWord(row, &r); row[0]&hasAnnex != 0 {
+			fetchLines(l.arena.pointer(address(little.Uint32(row[8:])&^shortAnnex)), lineBytes)
 		}
 	}
 	return r.firstSlot(), r.is(active)
 }
 
-// fetchChunk asks for the pages that have something to shelve.
+// fetchChunk asks for the pages of a chunk.
 func (l *ledger) fetchChunk(n int) {
-	for _, p := range l.pages[n*pagesPerChunk:][:pagesPerChunk] {
-		if p.dead != 0 {
-			l.arena.fetch(p.rows, p.size())
+	for i, p := range l.pages[n*pagesPerChunk:][:pagesPerChunk] {
+		if p.rows != 0 {
+			fetchLines(l.arena.pointer(p.rows), p.size(l.chunks[n].isWide(i)))
 		}
 	}
-}
-
-func (a *arena) fetch(at address, size int) {
-	block := a.read(at)
-	fetchText(frozen(block[:min(size, len(block))]))
 }
 
 const lineBytes = 64
 
 func (c *calendar) fetchBounds() {
 	fetchText(unsafe.String((*byte)(unsafe.Pointer(unsafe.SliceData(c.bounds))), 4*len(c.bounds)))
+	fetchText(unsafe.String((*byte)(unsafe.Pointer(unsafe.SliceData(c.leaves))), int(unsafe.Sizeof(&emptyLeaf))*len(c.leaves)))
 }
 
 func (c *calendar) fetchLeaf(m Minute) {
 	if len(c.leaves) > 0 {
-		fetchAll(&c.leaves[c.leafAfter(m)])
+		fetchAll(c.leaves[c.leafAfter(m)])
 	}
 }

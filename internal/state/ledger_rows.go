@@ -1,0 +1,245 @@
+package state
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// The rows of a page lie in one block of the arena, after a head. From its lowest bit on, a row has
+//
+//	the flags, the status, the start, the owner, the choice and the resource; and then the seq and the order
+//
+// A page is mostly one client's, and so its head has the source of all its rows, and a base for their seqs.
+// Any other page is wide: each row has a fourth word, for the bits in which its source differs and the high bits of its seq and order.
+// If an entry has an annex, the address of that takes the place of the seq and the order.
+// An entry that lacks only room for its version has a short annex, with that and the word which the address has displaced.
+const (
+	pageHeadBytes, rowBytes, wideRowBytes = 8, 12, 16
+
+	rowFlagBits, statusBits, startBits, ownerBits, rowChoiceBits, resourceBits = 5, 3, 20, 18, 3, 15
+	seqBits, orderBits, sourceBits, highSeqBits, highOrderBits                 = 11, 21, 18, 10, 4
+
+	startShift    = rowFlagBits + statusBits
+	ownerShift    = startShift + startBits
+	choiceShift   = ownerShift + ownerBits
+	resourceShift = choiceShift + rowChoiceBits
+
+	rowFlags                    = several | known | active | cancelled
+	shortAnnex, shortAnnexBytes = 1 << 31, 8 // the former is set in its address
+	hasAnnex                    = tentative  // which no committed record is
+
+	// spilled is the status of a row whose record has a field that is too large, and so is wholly in the annex.
+	spilled Status = 1<<statusBits - 1
+)
+
+var little = binary.LittleEndian
+
+// A ledgerPage has a bit for each of its keys in each of its sets.
+type ledgerPage struct {
+	rows             address // of the keys that are not shelved, or zero while all their entries are
+	shelved, noticed uint32
+}
+
+func (c *chunk) isWide(page int) bool { return c.wide>>(page&(pagesPerChunk-1))&1 != 0 }
+
+func (p *ledgerPage) hasRow(k key) bool { return p.rows != 0 && p.shelved>>(k%pageSize)&1 == 0 }
+
+func rowsEnd(keys uint32, wide bool) int {
+	if wide {
+		return pageHeadBytes + bits.OnesCount32(keys)*wideRowBytes
+	}
+	return pageHeadBytes + bits.OnesCount32(keys)*rowBytes
+}
+
+func (p *ledgerPage) size(wide bool) int { return rowsEnd(^p.shelved, wide) }
+
+func (p *ledgerPage) offset(k key, wide bool) int {
+	return rowsEnd(^p.shelved&(1<<(k%pageSize)-1), wide)
+}
+
+// row returns nil for a key that has none, as for noKey.
+func (l *ledger) row(k key) (row, head []byte) {
+	if n := int(k / pageSize); n < len(l.pages) && l.pages[n].hasRow(k) {
+		head = l.arena.read(l.pages[n].rows)
+		row = head[l.pages[n].offset(k, l.chunks[k/chunkSize].isWide(n)):]
+	}
+	return row, head
+}
+
+// isBlank reports whether a key has neither a record nor a part.
+func (l *ledger) isBlank(k key) bool {
+	if row, _ := l.row(k); row != nil {
+		return [rowBytes]byte(row) == [rowBytes]byte{}
+	}
+	return !l.isShelved(k)
+}
+
+// keysWith returns those of a page that have rows, and just the wanted ones of some flags.
+func (l *ledger) keysWith(n int, flags, wanted byte) (found uint32) {
+	p, size := &l.pages[n], rowsEnd(1, l.chunks[n/pagesPerChunk].isWide(n))-pageHeadBytes
+	if p.rows == 0 {
+		return 0
+	}
+	for rows, at, keys := l.arena.read(p.rows), pageHeadBytes, ^p.shelved; keys != 0; at, keys = at+size, keys&(keys-1) {
+		found |= keys & -keys & uint32((int32(rows[at]&flags^wanted)-1)>>31)
+	}
+	return found
+}
+
+func field(word uint64, shift, width int) uint32 { return uint32(word >> shift & (1<<width - 1)) }
+
+// Zero often stands for nothing, so it is kept as it is. Any other value is kept as its distance from a base below it.
+func fromBase(distance, base uint32) uint32 { return distance + base&uint32(-int64(distance)>>63) }
+
+// toBase gives a huge number for a value that is not above the base.
+func toBase(v, base uint32) uint64 { return (uint64(v-base-1) + 1) & uint64(-int64(v)>>63) }
+
+func (c *chunk) readFirstWord(row []byte, r *record) {
+	first := little.Uint64(row)
+	r.bits = (uint32(first>>resourceShift)<<choiceBits|field(first, choiceShift, rowChoiceBits))<<flagBits | uint32(first)&rowFlags
+	r.owner, r.status = owner(field(first, ownerShift, ownerBits)), Status(field(first, rowFlagBits, statusBits))
+	r.start = Minute(fromBase(field(first, startShift, startBits), c.start))
+}
+
+// read fills a zero record. It returns the address of any annex, a bit for each part in that, and where those begin.
+func (l *ledger) read(k key, r *record) (annex address, parts uint32, at int) {
+	row, head := l.row(k)
+	if row == nil {
+		if l.isShelved(k) {
+			*r = l.fromShelf(k)
+		}
+		return 0, 0, 0
+	}
+	c, third := &l.chunks[k/chunkSize], little.Uint32(row[8:])
+	if c.readFirstWord(row, r); row[0]&hasAnnex != 0 {
+		if annex = address(third &^ shortAnnex); third&shortAnnex == 0 {
+			parts, at = readAnnexHead(l.arena.read(annex), r)
+			return annex, parts, at
+		}
+		short := little.Uint64(l.arena.read(annex))
+		third, r.version, at = uint32(short), uint32(short>>32), shortAnnexBytes
+	}
+	if r.seq, r.order = third%(1<<seqBits), third>>seqBits; c.isWide(int(k / pageSize)) {
+		fourth := little.Uint32(row[rowBytes:])
+		r.source, r.order = sourceNumber(fourth%(1<<sourceBits)), r.order|field(uint64(fourth), sourceBits, highOrderBits)<<orderBits
+		r.seq |= uint32(int32(fourth)>>(32-highSeqBits)) << seqBits
+	}
+	if r.seq != 0 {
+		r.source, r.seq = r.source^sourceNumber(little.Uint32(head)), r.seq+little.Uint32(head[4:])
+	}
+	r.order = fromBase(r.order, c.order)
+	return annex, 0, at
+}
+
+// storeRecord writes a row, and an annex if the entry has parts, which then take so many bytes with its head, or needs one otherwise.
+// It returns the room there for the parts.
+func (l *ledger) storeRecord(k key, r *record, parts uint32, size int) (room []byte) {
+	p, c := l.makeRow(k, r)
+	p.noticed = p.noticed&^(1<<(k%pageSize)) | parts>>noticeList&1<<(k%pageSize)
+	start, slot, first := toBase(uint32(r.start), c.start), r.firstSlot(), uint64(r.bits&rowFlags)
+	spill := start>>startBits != 0 || r.status >= spilled ||
+		uint32(r.owner>>ownerBits)|uint32(slot.resource>>resourceBits)|uint32(slot.choice>>rowChoiceBits)|uint32(r.source>>annexSourceBits)|r.bits&allFlags&^rowFlags != 0
+	if spill {
+		first |= uint64(spilled) << rowFlagBits
+	} else {
+		first |= uint64(r.status)<<rowFlagBits | start<<startShift | uint64(r.owner)<<ownerShift | uint64(slot.choice)<<choiceShift | uint64(slot.resource)<<resourceShift
+	}
+	n, fits := int(k/pageSize), !spill && parts == 0
+	var third, fourth uint32
+	if fits {
+		third, fourth, fits = laterWords(r, c, l.arena.write(p.rows))
+	}
+	if !fits || r.version != 0 && fourth != 0 && !c.isWide(n) {
+		var at address
+		at, room = l.newAnnex(r, spill, parts, size)
+		first, third = first|hasAnnex, uint32(at)
+	} else if r.version != 0 {
+		at := l.arena.take(shortAnnexBytes)
+		little.PutUint64(l.arena.write(at), uint64(r.version)<<32|uint64(third))
+		first, third = first|hasAnnex, uint32(at)|shortAnnex
+	} else if fourth != 0 && !c.isWide(n) {
+		l.moveRows(n, p.shelved, true)
+	}
+	row := l.arena.write(p.rows)[p.offset(k, c.isWide(n)):]
+	little.PutUint64(row, first)
+	if little.PutUint32(row[8:], third); c.isWide(n) {
+		little.PutUint32(row[rowBytes:], fourth)
+	}
+	return room
+}
+
+// laterWords returns the end of a row that has no annex. The first record with a source sets the page's head.
+func laterWords(r *record, c *chunk, head []byte) (third, fourth uint32, fits bool) {
+	order, source, seq := toBase(r.order, c.order), uint32(r.source), r.seq
+	if fits = order>>(orderBits+highOrderBits) == 0; source|seq != 0 {
+		if little.Uint64(head) == 0 && source != 0 {
+			const slack = 64 // for an id that has overtaken others
+			little.PutUint64(head, uint64(seq-slack)<<32|uint64(source))
+		}
+		const half = 1 << (seqBits + highSeqBits - 1)
+		source, seq = source^little.Uint32(head), seq-little.Uint32(head[4:])
+		fits = fits && r.source != 0 && source>>sourceBits == 0 && seq != 0 && seq+half < 2*half
+	}
+	return uint32(order)<<seqBits | seq%(1<<seqBits), source | uint32(order>>orderBits)<<sourceBits | seq>>seqBits<<(32-highSeqBits), fits
+}
+
+// makeRow comes before a record is written. A key that was shelved gets a row again.
+func (l *ledger) makeRow(k key, r *record) (*ledgerPage, *chunk) {
+	n, number := int(k/pageSize), int(k/chunkSize)
+	for n >= len(l.pages) {
+		l.grow()
+	}
+	p, c := &l.pages[n], &l.chunks[number]
+	if !p.hasRow(k) {
+		c.shelved -= uint16(p.shelved >> (k % pageSize) & 1)
+		l.moveRows(n, p.shelved&^(1<<(k%pageSize)), c.isWide(n))
+	}
+	if c.order == 0 || c.start == 0 {
+		c.setBases(r)
+	}
+	if r.isDead() {
+		c.dead++
+		if c.wantsShelving() && (number < len(l.chunks)-youngChunks || c.dead >= chunkSize/4) || l.Eager && r.order%eagerEvery == 0 {
+			l.due = append(l.due, number)
+		}
+	}
+	return p, c
+}
+
+// setBases makes them odd, since zero says that there is none yet. They may wrap around.
+func (c *chunk) setBases(r *record) {
+	if c.order == 0 && r.order != 0 {
+		c.order = r.order - 2 | 1
+	}
+	if c.start == 0 && r.start != 0 {
+		c.start = uint32(r.start) - 1<<(startBits-1) | 1
+	}
+}
+
+// moveRows gives a page a new block, with rows for all but some keys. A page that is wide stays so.
+func (l *ledger) moveRows(n int, shelved uint32, wide bool) {
+	p, c := &l.pages[n], &l.chunks[n/pagesPerChunk]
+	moved, wasWide := ledgerPage{shelved: shelved, noticed: p.noticed}, c.isWide(n)
+	if ^shelved != 0 {
+		moved.rows = l.arena.take(moved.size(wide))
+		to := l.arena.write(moved.rows)[:moved.size(wide)]
+		if clear(to); p.rows != 0 {
+			from := l.arena.read(p.rows)
+			copy(to, from[:pageHeadBytes])
+			for kept := ^(shelved | p.shelved); kept != 0; kept &= kept - 1 {
+				i := key(bits.TrailingZeros32(kept))
+				if to, from := to[moved.offset(i, wide):], from[p.offset(i, wasWide):]; wasWide {
+					*(*[wideRowBytes]byte)(to) = [wideRowBytes]byte(from)
+				} else {
+					*(*[rowBytes]byte)(to) = [rowBytes]byte(from)
+				}
+			}
+		}
+	}
+	if p.rows != 0 {
+		l.arena.giveBack(p.rows, p.size(wasWide))
+	}
+	if *p = moved; wide {
+		c.wide |= 1 << (n % pagesPerChunk)
+	}
+}
