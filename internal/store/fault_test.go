@@ -147,7 +147,7 @@ func TestNoAcknowledgedFlushIsLostInACrash(t *testing.T) {
 				}
 				return nil
 			})
-			kv := must(store.OpenPebble(errorfs.Wrap(linkingApart{files, &mu}, cutPower), dir))
+			kv := must(store.OpenPebble(errorfs.Wrap(apartFromClones{files, &mu}, cutPower), dir))
 			acked.Store(int64(must(w.steps(t, kv))))
 			step := must(w.start(t, kv))
 			for range 40 {
@@ -368,14 +368,21 @@ func TestOnlyTheWitnessTellsADamagedLogFromATornOne(t *testing.T) {
 	})
 }
 
-// linkingApart makes no link while a crash is cloned. MemFS.Link takes its read lock twice, so the two would deadlock.
-type linkingApart struct {
+// apartFromClones keeps two calls from running while a crash is cloned. In a MemFS each takes the read lock
+// twice, and would deadlock with a clone that asked for the write lock in between.
+type apartFromClones struct {
 	vfs.FS
 	cloning *sync.Mutex
 }
 
-func (fs linkingApart) Link(from, to string) error {
+func (fs apartFromClones) Link(from, to string) error {
 	fs.cloning.Lock()
 	defer fs.cloning.Unlock()
 	return fs.FS.Link(from, to)
+}
+
+func (fs apartFromClones) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	fs.cloning.Lock()
+	defer fs.cloning.Unlock()
+	return fs.FS.ReuseForWrite(from, to, category)
 }
