@@ -1,268 +1,244 @@
 package state
 
 import (
+	"encoding/binary"
 	"iter"
+	"math/bits"
 	"slices"
-	"sort"
 )
 
-// A record is all that the state knows of one id. There are millions, hence the packing.
-type record struct {
-	order   uint32 // the write's commit number, or its depth while tentative
-	version uint32 // 1 + the key of the last write that changed the booking, or 0 if none has
-	start   Minute // of an active booking's first slot, whose end is in the calendar; a dead record has its reach here
-	bits    uint32 // that slot's resource and choice, then the flags
-	owner   owner
-	status  Status
-
-	// These name the owner's one open answer, which says what the booking holds. They count only if the owner has no notice.
-	source sourceNumber
-	seq    uint32
-}
-
-// Flags of a record.
-const (
-	several   = 1 << iota // the booking has further slots in its chunk; it is lowest, since only it varies among live records
-	known                 // a write has this id
-	tentative             // that write is tentative
-	active                // it made a booking, which holds slots
-	cancelled             // it made one that was cancelled; without known, a cancel came first
-	touched               // a tentative write made or last changed the booking
-	contested             // the id has conflicts in its chunk
-
-	flagBits   = iota
-	allFlags   = 1<<flagBits - 1
-	choiceBits = 5
-)
-
-func (r record) is(flags uint32) bool { return r.bits&flags == flags }
-
-// hasRow reports whether the id is a booking's, or that of a book which was rejected.
-func (r record) hasRow() bool { return r.status != 0 && r.status != statusUnfilled }
-
-// isBooking reports whether the id is a booking's, which may have ended.
-func (r record) isBooking() bool { return r.status != 0 && r.status <= StatusDiverted }
-
-// isDead reports whether the write holds nothing. Only the amend of a lost book changes that.
-func (r record) isDead() bool { return r.bits&(known|active) == known }
-
-func (r *record) setVersion(k key) { r.version = uint32(k) + 1 }
-
-// A slotRef is enough to find a slot in the calendars.
-type slotRef struct {
-	start    Minute
-	resource resourceNumber
-	choice   uint8
-}
-
-func (r record) firstSlot() slotRef {
-	return slotRef{
-		start:    r.start,
-		resource: resourceNumber(r.bits >> (flagBits + choiceBits)),
-		choice:   uint8(r.bits >> flagBits & (1<<choiceBits - 1)),
-	}
-}
-
-func (r *record) setFirstSlot(s slotRef) {
-	r.start = s.start
-	r.bits = uint32(s.resource)<<(flagBits+choiceBits) | uint32(s.choice)<<flagBits | r.bits&(1<<flagBits-1)
-}
-
-// ConflictsMax is how many conflicts are listed for one id. Later ones are only in the log.
-const ConflictsMax = 64
-
-// plainChunks is how many of the newest chunks are left unpacked. Most of their keys are
-// used by the time that so many more have been handed out.
-const plainChunks = 128
-
-// A ledger holds a record for every key, in chunks that are copied on first write.
+// A ledger holds an entry for every key. Each is changed in its place, and none is ever packed again, so a
+// commit costs the few lines of the cache that it touches. journal/a-flat-ledger.md has the figures.
+//
+// The rows of a page of keys lie together in the arena. Dead records give up their rows, and go to the shelf a chunk at a time.
 type ledger struct {
-	chunks []chunk
+	arena   arena
+	pages   []ledgerPage
+	chunks  []chunk
+	unmoved int // so many of the first pages may have blocks in retired slabs
+
+	apart     map[partKey]string // the parts that are too long for an annex
+	ownsApart bool
+
 	Shelving
-	due   []int              // chunks for shelveDue to look at
-	spare *[chunkSize]record // of the chunk that was packed last, for the next new one
+	due []int // chunks for shelveDue to look at
 
 	// fetched is the last record that was read from the shelf. A write asks for the same one several times.
 	fetched struct {
 		batch uint64
 		shelved
 	}
+
+	// Scratch space for a batch, and for the parts of the entry that is about to be stored.
+	scratch []byte
+	further [SlotsMax * furtherSlotBytes]byte
+	reach   [binary.MaxVarintLen32]byte
 }
 
+// A chunk is what chunkSize consecutive keys have in common.
+type chunk struct {
+	order, start  uint32 // the bases of those fields, which the first record sets
+	dead, shelved uint16 // records; the former have died since the last batch
+	wide          uint16 // a bit for each page
+	lastBatch     uint64 // its place on the shelf, or zero
+}
+
+const (
+	chunkSize     = 512
+	pagesPerChunk = chunkSize / pageSize
+
+	// youngChunks is how many of the newest chunks shelve only in large batches. Most of their keys are
+	// used by the time that so many more have been handed out.
+	youngChunks = 128
+)
+
 func (l *ledger) fork() ledger {
-	for i := range l.chunks {
-		l.chunks[i].owned = false
-	}
-	return ledger{chunks: slices.Clone(l.chunks), Shelving: l.Shelving}
+	l.ownsApart = false
+	return ledger{arena: l.arena.fork(), pages: slices.Clone(l.pages), chunks: slices.Clone(l.chunks), unmoved: l.unmoved, apart: l.apart, Shelving: l.Shelving}
+}
+
+func (l *ledger) isShelved(k key) bool {
+	return int(k/pageSize) < len(l.pages) && l.pages[k/pageSize].shelved>>(k%pageSize)&1 != 0
 }
 
 // get returns the zero record for a key that has none, as for noKey.
-func (l *ledger) get(k key) record {
-	if int(k/chunkSize) >= len(l.chunks) {
-		return record{}
-	}
-	c, i := &l.chunks[k/chunkSize], k%chunkSize
-	if !c.isShelved(i) {
-		return c.get(i)
-	}
-	if f := &l.fetched; f.batch != c.lastBatch || f.index != i {
+func (l *ledger) get(k key) (r record) {
+	l.read(k, &r)
+	return r
+}
+
+func (l *ledger) fromShelf(k key) record {
+	if f, c, i := &l.fetched, &l.chunks[k/chunkSize], k%chunkSize; f.batch != c.lastBatch || f.index != i {
 		f.shelved, f.batch = shelved{i, findShelved(l.Shelf, c.lastBatch, i)}, c.lastBatch
 	}
 	return l.fetched.record
 }
 
-func (l *ledger) isShelved(k key) bool {
-	return int(k/chunkSize) < len(l.chunks) && l.chunks[k/chunkSize].isShelved(k%chunkSize)
+// part is good until the key next changes.
+func (l *ledger) part(k key, kind partKind) string {
+	if row, _ := l.row(k); row == nil || row[0]&hasAnnex == 0 {
+		return ""
+	}
+	var e entry
+	l.load(k, &e)
+	return e.parts[kind]
 }
 
-// all yields the records that are not zero, the shelved ones too, in no order.
-func (l *ledger) all() iter.Seq2[key, record] {
-	return func(yield func(key, record) bool) {
-		for n := range l.chunks {
-			c := &l.chunks[n]
-			records, left := c.all(), c.shelved
-			for at := range shelvedIn(l.Shelf, c.lastBatch) {
-				if left.has(at.index) {
-					records[at.index] = at.record
-					left.remove(at.index)
-				}
-			}
-			for i, r := range &records {
-				if r != (record{}) && !yield(key(n*chunkSize+i), r) {
-					return
-				}
-			}
-		}
+func (l *ledger) setPart(k key, kind partKind, part string) {
+	if part != "" || l.part(k, kind) != "" {
+		var e entry
+		l.load(k, &e)
+		e.parts[kind] = part
+		l.store(k, &e)
 	}
 }
 
+// set is for a key that has no slots.
 func (l *ledger) set(k key, r record) {
-	c := l.own(k)
-	if c.set(k%chunkSize, r); r.isDead() && (c.wantsShelving() || l.Eager && r.order%eagerEvery == 0) {
-		l.due = append(l.due, int(k/chunkSize))
+	var e entry
+	if !l.isShelved(k) {
+		l.load(k, &e)
 	}
+	e.record = r
+	l.store(k, &e)
+}
+
+func (l *ledger) addConflict(k key, commit uint64) {
+	if len(l.conflicts(k)) < ConflictsMax {
+		var e entry
+		l.load(k, &e)
+		e.bits, e.parts[conflictList] = e.bits|contested, string(binary.AppendUvarint([]byte(e.parts[conflictList]), commit))
+		l.store(k, &e)
+	}
+}
+
+func (l *ledger) conflicts(k key) (commits []uint64) {
+	for in := ReadRow(l.part(k, conflictList)); in.Rest() != ""; {
+		commits = append(commits, in.Uint64())
+	}
+	return commits
+}
+
+func (l *ledger) grow() {
+	l.chunks = append(withRoom(l.chunks), chunk{})
+	for range pagesPerChunk {
+		l.pages = append(withRoom(l.pages), ledgerPage{})
+	}
+	if old := len(l.chunks) - 1 - youngChunks; old >= 0 {
+		l.due = append(l.due, old)
+	}
+}
+
+// wantsShelving reports whether enough of a chunk is dead to pay for moving its rows.
+// The least is also what bounds the batches that a lookup may have to read.
+func (c *chunk) wantsShelving() bool {
+	const deadMin = 16
+	return c.dead >= max(deadMin, (chunkSize-c.shelved)/8)
 }
 
 // shelveDue shelves what is dead in the chunks that want it, and tells ids. It is called between
 // writes, since a booking's record is dead for a moment before it gets its slots.
 func (l *ledger) shelveDue(ids *idTable) {
 	for _, n := range l.due {
-		if c := &l.chunks[n]; c.plain != nil || c.wantsShelving() || l.Eager && c.dead > 0 {
-			if c.owned && c.plain != nil {
-				l.spare = c.plain
+		if l.chunks[n].dead > 0 {
+			l.shelve(n, ids)
+		}
+	}
+	if l.due = l.due[:0]; l.unmoved == 0 && l.arena.retireIfSparse() {
+		l.unmoved = len(l.pages)
+	}
+	if l.unmoved > 0 {
+		l.moveSome()
+	}
+}
+
+// moveSome takes some pages and their annexes out of the retired slabs, in under a millisecond.
+func (l *ledger) moveSome() {
+	const pagesEach = 512
+	for end := max(l.unmoved-pagesEach, 0); l.unmoved > end; l.unmoved-- {
+		n := l.unmoved - 1
+		p, wide := &l.pages[n], l.chunks[n/pagesPerChunk].isWide(n)
+		if p.rows != 0 {
+			p.rows = l.arena.move(p.rows, p.size(wide))
+		}
+		for keys := l.keysWith(n, hasAnnex, hasAnnex); keys != 0; keys &= keys - 1 {
+			var e entry
+			k := key(n*pageSize + bits.TrailingZeros32(keys))
+			l.load(k, &e)
+			third := l.arena.write(p.rows)[p.offset(k, wide)+8:]
+			little.PutUint32(third, little.Uint32(third)&shortAnnex|uint32(l.arena.move(e.annex, e.annexBytes)))
+		}
+	}
+	if l.unmoved == 0 {
+		l.arena.dropRetired()
+	}
+}
+
+func (l *ledger) shelve(number int, ids *idTable) {
+	c, first, batch := &l.chunks[number], number*pagesPerChunk, l.scratch[:0]
+	l.fetchChunk(number)
+	var last shelved
+	for n := first; n < first+pagesPerChunk; n++ {
+		moved := l.pages[n]
+		for dead := l.keysWith(n, known|active, known) &^ moved.noticed; dead != 0; dead &= dead - 1 {
+			k := key(n*pageSize + bits.TrailingZeros32(dead))
+			next := shelved{index: k % chunkSize}
+			annex, parts, size := l.read(k, &next.record)
+			if parts != 0 {
+				continue
 			}
-			c.shelve(l.Shelf)
-			ids.dropShelved(n, &c.shelved)
+			l.arena.giveBack(annex, size)
+			batch, last = next.appendAfter(batch, &last), next
+			moved.shelved, c.shelved = moved.shelved|1<<(k%pageSize), c.shelved+1
+		}
+		if moved != l.pages[n] {
+			l.moveRows(n, moved.shelved, c.isWide(n))
+			ids.dropShelved(n, moved.shelved)
 		}
 	}
-	l.due = l.due[:0]
-}
-
-func (l *ledger) own(k key) *chunk {
-	for int(k/chunkSize) >= len(l.chunks) {
-		l.grow()
-	}
-	c := &l.chunks[k/chunkSize]
-	if !c.owned {
-		// Keys that tentative writes took long ago can be the first of a chunk that is already old.
-		if c.own(&l.spare); c.plain != nil && int(k/chunkSize) < len(l.chunks)-plainChunks {
-			l.due = append(l.due, int(k/chunkSize))
-		}
-	}
-	return c
-}
-
-func (l *ledger) grow() {
-	l.chunks = append(withRoom(l.chunks), chunk{})
-	if old := len(l.chunks) - 1 - plainChunks; old >= 0 && l.chunks[old].plain != nil {
-		l.due = append(l.due, old)
+	if c.dead, l.scratch = 0, batch; len(batch) > 0 {
+		c.lastBatch = putBatch(l.Shelf, c.lastBatch, batch)
 	}
 }
 
-// setSlots makes r the record of k, with these slots in the place of those that it has.
-// The booking is active if there are any.
-func (l *ledger) setSlots(k key, r record, slots []grant) {
-	c := l.own(k)
-	if r.is(several) {
-		c.slots.drop(k)
-	}
-	r.bits &^= active | several
-	r.setFirstSlot(slotRef{start: r.start})
-	for i, g := range slots {
-		if ref := (slotRef{g.Start, g.resource, g.choice}); i == 0 {
-			r.setFirstSlot(ref)
-			r.bits |= active
-		} else {
-			c.slots.add(k, ref)
-			r.bits |= several
-		}
-	}
-	l.set(k, r)
-}
-
-// slots yields the slots of k, whose record is r.
-func (l *ledger) slots(k key, r record) iter.Seq[slotRef] {
-	return func(yield func(slotRef) bool) {
-		if !r.is(active) || !yield(r.firstSlot()) || !r.is(several) {
-			return
-		}
-		list := l.chunks[k/chunkSize].slots
-		from, to := list.span(k)
-		for _, item := range list[from:to] {
-			if !yield(item.value) {
+// inMemory yields the records that are not shelved, in the order of their keys. Some are zero.
+func (l *ledger) inMemory(yield func(key, record) bool) {
+	for n := range l.pages {
+		for keys := l.keysWith(n, 0, 0); keys != 0; keys &= keys - 1 {
+			if k := key(n*pageSize + bits.TrailingZeros32(keys)); !yield(k, l.get(k)) {
 				return
 			}
 		}
 	}
 }
 
-func (l *ledger) addConflict(k key, commit uint64) {
-	r, c := l.get(k), l.own(k)
-	r.bits |= contested
-	l.set(k, r)
-	if from, to := c.conflicts.span(k); to-from < ConflictsMax {
-		c.conflicts.add(k, commit)
+// all yields the records that are not zero, the shelved ones too, in no order.
+func (l *ledger) all() iter.Seq2[key, record] {
+	return func(yield func(key, record) bool) {
+		for k, r := range l.inMemory {
+			if r != (record{}) && !yield(k, r) {
+				return
+			}
+		}
+		for n := range l.chunks {
+			var seen [chunkSize]bool
+			for at := range shelvedIn(l.Shelf, l.chunks[n].lastBatch) {
+				if k := key(n*chunkSize) + at.index; !seen[at.index] && l.isShelved(k) && !yield(k, at.record) {
+					return
+				}
+				seen[at.index] = true
+			}
+		}
 	}
 }
 
-func (l *ledger) conflicts(k key) []uint64 {
-	if !l.get(k).is(contested) {
-		return nil
+// noticed yields the keys that have notices, in order.
+func (l *ledger) noticed(yield func(key) bool) {
+	for n := range l.pages {
+		for keys := l.pages[n].noticed; keys != 0; keys &= keys - 1 {
+			if !yield(key(n*pageSize + bits.TrailingZeros32(keys))) {
+				return
+			}
+		}
 	}
-	return l.chunks[k/chunkSize].conflicts.appendTo(nil, k)
-}
-
-// A sideList holds a few values for a few keys: by key, then in the order of adding.
-type sideList[T any] []sideItem[T]
-
-type sideItem[T any] struct {
-	key   key
-	value T
-}
-
-func (l sideList[T]) span(k key) (from, to int) {
-	from = sort.Search(len(l), func(i int) bool { return l[i].key >= k })
-	to = from
-	for to < len(l) && l[to].key == k {
-		to++
-	}
-	return from, to
-}
-
-func (l sideList[T]) appendTo(values []T, k key) []T {
-	from, to := l.span(k)
-	for _, item := range l[from:to] {
-		values = append(values, item.value)
-	}
-	return values
-}
-
-func (l *sideList[T]) add(k key, value T) {
-	_, to := l.span(k)
-	*l = slices.Insert(*l, to, sideItem[T]{k, value})
-}
-
-func (l *sideList[T]) drop(k key) {
-	from, to := l.span(k)
-	*l = slices.Delete(*l, from, to)
 }
