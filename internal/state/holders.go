@@ -4,6 +4,7 @@ import (
 	"iter"
 	"maps"
 	"math"
+	"math/bits"
 )
 
 // listRows is how lists read the rows of Tables or an Overlay. A holder is a booking that has slots. Its record
@@ -56,46 +57,22 @@ func (t *Tables) holder(k key) record {
 
 func (t *Tables) ownHolders(orders func() (from, to uint32)) iter.Seq2[key, record] {
 	return func(yield func(key, record) bool) {
-		for n := range t.ledger.chunks {
-			for i, r := range t.ledger.chunks[n].holders(orders()) {
-				if !yield(key(n*chunkSize)+i, r) {
+		for n := range t.ledger.pages {
+			from, to := orders()
+			for keys := t.ledger.keysWith(n, active, active); keys != 0; keys &= keys - 1 {
+				k := key(n*pageSize + bits.TrailingZeros32(keys))
+				if r := t.ledger.get(k); (r.order-from <= to-from || r.order == 0) && !yield(k, r) {
 					return
 				}
 			}
-		}
-	}
-}
-
-// holders yields those whose order is zero or within a range.
-func (c *chunk) holders(from, to uint32) iter.Seq2[key, record] {
-	return func(yield func(key, record) bool) {
-		if c.plain != nil {
-			for i := range c.plain {
-				if r := &c.plain[i]; r.is(active) && !yield(key(i), *r) {
-					return
-				}
-			}
-			return
-		}
-		orderOf, size := c.columns[recordOrder], int(c.rowBytes)
-		for i, rows := key(0), c.rows; len(rows) > 0; i++ {
-			if c.shelved.has(i) {
-				continue
-			}
-			if order := orderOf.get(rows); order-from <= to-from || order == 0 {
-				if r := c.read(rows); r.is(active) && !yield(i, r) {
-					return
-				}
-			}
-			rows = rows[size:]
 		}
 	}
 }
 
 func (t *Tables) ownPostings() iter.Seq[posting] {
 	return func(yield func(posting) bool) {
-		for k, notices := range t.board.all() {
-			if !yield(posting{key: k, notices: notices}) {
+		for k := range t.ledger.noticed {
+			if !yield(t.posting(k)) {
 				return
 			}
 		}

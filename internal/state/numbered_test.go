@@ -1,0 +1,140 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+type textCommit struct {
+	Position
+	id, result string
+}
+
+func numberAll(t testing.TB, nr *Numberer, commits []textCommit) *Numbered {
+	n := new(Numbered)
+	if !nr.Number(n, len(commits), func(i int) (Position, string, string) { return commits[i].Position, commits[i].id, commits[i].result }) {
+		t.Fatal("they can't be numbered")
+	}
+	return n
+}
+
+func spellAll(n *Numbered) (commits []textCommit) {
+	for i := range n.Len() {
+		commits = append(commits, textCommit{n.Position(i), string(n.AppendID(nil, i)), string(n.AppendResult(nil, i))})
+	}
+	return commits
+}
+
+// throughRows checks that commits come back from their numbers, and from the bytes of those and of the glossary.
+func throughRows(t *testing.T, nr *Numberer, commits []textCommit) {
+	t.Helper()
+	n, read := numberAll(t, nr, commits), new(Numbered)
+	equal(t, "spelled", spellAll(n), commits)
+	rows, ok := n.AppendRows(nil)
+	g, err := (*Glossary)(nil).Extend(string(n.Glossary().Definitions()))
+	equal(t, "errors", []any{ok, err, read.ReadRows(g, n.Len(), rows, n.Texts())}, []any{true, nil, nil})
+	equal(t, "read", spellAll(read), commits)
+}
+
+const someUUID = "0a77c38a-795c-4461-a8a6-552c81857785"
+
+// usualCommits can all be applied, from the first commit on.
+func usualCommits() (commits []textCommit) {
+	slot := func(hour Minute, choice int) Slot { return Slot{"A", Window{60 * hour, 60*hour + 50}, choice} }
+	order := Effect{Kind: Order, Parts: 1, Lines: []Line{{LineID(1, 3), 2}, {8, 1}}}
+	notice := Effect{Kind: PutNotice, Notice: Notice{Booking: "w:2", Kind: Moved, Answers: []Answer{{Own: true, Slots: []Slot{slot(9, 0)}}, {Position: Position{7, 3}, Stands: true}}}}
+	noted := book(slot(2, 1), slot(3, 30))
+	noted.Crew, noted.Incident, noted.Note = "Engine 4", "Ridge", "by the gate"
+	for i, c := range [][2]string{
+		{"w:0", resultOf(put("A"))}, {"w:1", resultOf(put("A"), order)}, {"w:2", resultOf(book(slot(1, 0)))}, {someUUID, resultOf(noted)},
+		{"v:99999999999", (&Result{By: "ana", At: 77, Given: Credentials{Issued: 5}, Effects: []Effect{edit("w:2", slot(4, 0)), order, notice}}).Encode()},
+		{"plain", resultOf(edit(someUUID))}, {"w:3", resultOf(edit("w:2"))}, {"", (&Result{Outcome: Declined}).Encode()},
+		{"w:4", resultOf(Effect{Kind: MakeBooking, Slots: []Slot{slot(5, 0)}})}, {"w:2", (&Result{Outcome: Duplicate}).Encode()},
+		{"w:5", resultOf(Effect{Kind: PutBooking, Booking: "w:2", Status: StatusCancelled, Version: "w:3"}, notice)},
+	} {
+		commits = append(commits, textCommit{Position{uint64(1 + i%2), uint64(1 + i/2)}, c[0], c[1]})
+	}
+	return commits
+}
+
+func FuzzNumbersSpellOutToTheirTexts(f *testing.F) {
+	for _, c := range usualCommits() {
+		f.Add(c.id, c.result)
+	}
+	long := strings.Repeat("x", 300)
+	f.Add(long+":1", resultOf(book(Slot{"A", Window{1, 2}, 0})))
+	f.Add("w:01", resultOf(edit(long+":1", Slot{long, Window{0, MinuteMax}, 0})))
+	f.Fuzz(func(t *testing.T, id, result string) {
+		throughRows(t, new(Numberer), append(usualCommits(), textCommit{Position{9, 9}, id, result}))
+	})
+}
+
+// No seal covers the numbers. So whatever a neighbour sends must do just what the texts that it spells out to would.
+func FuzzNumbersMeanWhatTheySpell(f *testing.F) {
+	first, rest := usualCommits()[0], usualCommits()[1:]
+	for count := range len(rest) {
+		n := numberAll(f, new(Numberer), rest[:count+1])
+		rows, _ := n.AppendRows(nil)
+		f.Add(string(n.Glossary().Definitions()), uint8(n.Len()), rows, n.Texts())
+	}
+	portray := func(s *Tables) (all []string) {
+		s.settleOrder(Target{ResourceTable, "A"})
+		for k := range key(s.names.ids.count()) {
+			if !s.ledger.isBlank(k) {
+				all = append(all, fmt.Sprint(s.appendRecord(nil, k), s.History(s.names.ids.id(k))))
+			}
+		}
+		slices.Sort(all)
+		changes := s.Changes(Filter{Window: Window{End: MinuteMax}}, 300, Cursor{}, 99)
+		return append(all, fmt.Sprint(s.Sum(), s.Resources("", 99), s.clients, changes.Changes, len(s.wants.open) > 0))
+	}
+	f.Fuzz(func(t *testing.T, definitions string, count uint8, rows, texts []byte) {
+		var n Numbered
+		if g, err := (*Glossary)(nil).Extend(definitions); err != nil || n.ReadRows(g, int(count), rows, texts) != nil {
+			return
+		}
+		short, long := New(), New()
+		for _, s := range []*Tables{short, long} {
+			equal(t, "error", s.Apply(1, 1, 1, first.id, first.result), nil)
+		}
+		applied, failure := short.ApplyNumbered(2, &n)
+		for i, c := range spellAll(&n) {
+			if err := long.applyAny(uint64(2+i), c.Position, c.id, c.result); i == applied || err != nil {
+				equal(t, "failure", fmt.Sprint(applied, failure), fmt.Sprint(i, err))
+				break
+			}
+			long.head++
+		}
+		equal(t, "state", portray(short), portray(long))
+	})
+}
+
+func TestAFullGlossaryGivesWayToANewEdition(t *testing.T) {
+	for _, name := range []string{"c", strings.Repeat("c", 200)} { // it runs out of numbers, or of bytes
+		var nr Numberer
+		tables, editions := New(), map[*Edition]bool{}
+		for first := 0; len(editions) < 2; first += 1000 {
+			var commits []textCommit
+			for i := first; i < first+1000; i++ {
+				refused := Effect{Kind: PutBooking, Status: StatusRefused, Changed: true, Crew: fmt.Sprint("crew ", i/3)}
+				commits = append(commits, textCommit{Position{1, uint64(1 + i)}, fmt.Sprint(name, i, ":1"), resultOf(refused)})
+			}
+			throughRows(t, &nr, commits)
+			n := numberAll(t, &nr, commits)
+			_, err := tables.ApplyNumbered(uint64(1+first), n)
+			row, _ := tables.Row(commits[999].id)
+			equal(t, "error and crew", []any{err, row.Crew}, []any{nil, fmt.Sprint("crew ", (first+999)/3)})
+			editions[n.Glossary().Edition()] = true
+		}
+	}
+}
+
+func TestOnlyTheLongestGlossaryCanBeExtended(t *testing.T) {
+	const crew = string(rune(crewTerm)) + "\x01E"
+	short, _ := (*Glossary)(nil).Extend(crew)
+	_, first := short.Extend(crew)
+	_, second := short.Extend(crew)
+	equal(t, "errors", []error{first, second}, []error{nil, errGlossary})
+}
