@@ -96,19 +96,18 @@ func verdict(path string, examples int, selfTest, short bool) int {
 	}
 	report := judge.Judge(history)
 	report.Print(os.Stdout, examples)
+	passed := true
+	if err = report.Incomplete(); err == nil && selfTest {
+		passed, err = judge.SelfTest(history, report, short, os.Stdout)
+	}
 	if report.Violations() > 0 {
 		fmt.Printf("FAILED: %d violations. The record is %s\n", report.Violations(), path)
 		return exitViolated
 	}
-	if err := report.Incomplete(); err != nil {
-		return couldNotRun(err)
-	}
 	fmt.Println("No violations.")
-	if !selfTest {
-		return 0
-	}
-	switch passed, err := judge.SelfTest(history, report, short, os.Stdout); {
+	switch {
 	case !passed:
+		fmt.Println("FAILED: the judge has missed a lie. The record is", path)
 		return exitViolated
 	case err != nil:
 		return couldNotRun(err)
