@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"emberline/internal/bayou"
 	"emberline/internal/state"
 )
 
@@ -78,7 +79,7 @@ func (m *model) firstClaim(booking uint64, amends bool, resource string, w state
 	const inertia = 32 // of usualStart, in bookings
 	if amends {
 		if last := m.bookings.find(booking); last != nil {
-			c = claim{last.resource, last.length, last.start}
+			c = last.claim()
 		}
 	}
 	if c.resource != nil {
@@ -127,6 +128,21 @@ type bookingSlot struct {
 	crew, incident *name
 	start          state.Minute
 	check          uint32
+
+	// The entry that last had its row. The numbers are only the low bits.
+	stream     *term[bayou.Stream, streamMemo]
+	seq, entry uint32
+	choice     uint8
+}
+
+func (s *bookingSlot) claim() claim { return claim{s.resource, s.length, s.start} }
+
+// end returns that of the claim, or zero if there is none.
+func (s *bookingSlot) end() state.Minute {
+	if s.resource == nil {
+		return 0
+	}
+	return s.claim().window().End
 }
 
 // hashOf gives consecutive IDs neighbouring slots, which are then in the processor's cache.

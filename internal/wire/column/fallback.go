@@ -51,7 +51,9 @@ func (m *writeModel) fallback(f *booking.Fallback, wanted *resource) {
 		f.Resource = m.alternative(wanted, f.Resource).key
 	}
 	if shape.placed {
+		m.isNear = true
 		*f.Near = m.place(wanted, *f.Near)
+		m.isNear = false
 	}
 	m.tags(wanted, f.Tags)
 	if shape.restricted {

@@ -2,6 +2,8 @@ package column
 
 import (
 	"cmp"
+	"math/bits"
+	"os"
 	"slices"
 	"strconv"
 
@@ -13,6 +15,7 @@ type (
 	resourceMemo struct {
 		circle *circle
 		seat   int         // in the circle
+		ties   int         // how firmly it sits there
 		kind   *kind       // as last put, or else as last searched for in its stead
 		at     state.Point // as last put; zero if it never was
 		tags   []string    // likewise
@@ -31,7 +34,11 @@ const circleMax = 256
 // They are likely to do so again, and to be close together.
 type circle struct {
 	members []*term[string, resourceMemo]
-	at      state.Point // the last place given for any of them
+	at      state.Point // about the middle of the places given for them
+	by, to  *term[string, resourceMemo]
+	n       int32
+	strayed bool
+	met     *circle // the last other one from which a resource stood in
 }
 
 func circleOf(r *resource) *circle {
@@ -85,13 +92,52 @@ func (m *model) seated(col column, wanted *resource, id string) *resource {
 		}
 	}
 	if seat = m.count(col.by(int(bucketOf(uint64(len(c.members))))), seat, len(c.members)); seat > 0 {
-		return c.members[seat-1]
+		r := c.members[seat-1]
+		r.memo.ties, wanted.memo.ties = min(r.memo.ties+1, tiesMax), min(wanted.memo.ties+1, tiesMax)
+		return r
 	}
 	r := m.resource(colFoundResource, id, nil)
-	if !m.full() { // or else circles would keep what the dictionary has turned away
+	switch {
+	case m.full(): // circles must not keep what the dictionary has turned away
+	case m.isOldFile():
 		c.merge(circleOf(r))
+	default:
+		acquaint(wanted, r)
 	}
 	return r
+}
+
+var off = envInt("OFF")
+var pl = envInt("PL")
+
+func envInt(n string) int { v, _ := strconv.Atoi(os.Getenv(n)); return v }
+
+var tiesMax, smallMax, meetings = envInt("TIES"), envInt("SMALL"), envInt("MEET")
+
+// acquaint takes note that resources of two circles have stood in for each other. One that has been
+// driven to another fire must not make the two fires' circles one, so it changes circles by itself.
+func acquaint(a, b *resource) {
+	ca, cb := circleOf(a), circleOf(b)
+	if min(len(ca.members), len(cb.members)) <= smallMax || meetings == 1 && ca.met == cb && cb.met == ca && ca.by != a && cb.by != b || meetings == 2 && (ca.met == cb && ca.by != a && ca.to != b || cb.met == ca && cb.by != b && cb.to != a) {
+		ca.merge(cb)
+		return
+	}
+	ca.met, cb.met, ca.by, cb.by, ca.to, cb.to = cb, ca, a, b, b, a
+	if a.memo.ties < b.memo.ties {
+		a, b = b, a
+	}
+	if b.memo.ties--; b.memo.ties < 0 {
+		a.memo.circle.adopt(b)
+	}
+}
+
+func (c *circle) adopt(r *resource) {
+	from := r.memo.circle
+	last := from.members[len(from.members)-1]
+	from.members[r.memo.seat], last.memo.seat = last, r.memo.seat
+	from.members = from.members[:len(from.members)-1]
+	r.memo.circle, r.memo.seat, r.memo.ties = c, len(c.members), 0
+	c.members = append(c.members, r)
 }
 
 func (m *model) kindOf(r *resource) *kindMemo {
@@ -145,8 +191,48 @@ func (m *model) put(p *state.Resource) {
 func (m *model) place(r *resource, p state.Point) state.Point {
 	c := circleOf(r)
 	from := cmp.Or(r.memo.at, c.at, m.lastPlace)
+	if pl > 0 {
+		if pl >= 2 && m.isNear {
+			from = cmp.Or(c.at, from)
+		}
+		p.Lat = from.Lat + int32(m.split(colDegrees, colLastDigit, 10, int64(p.Lat)-int64(from.Lat)))
+		p.Lon = from.Lon + int32(m.split(colDegrees.when(pl == 3 && offBy(p.Lat, from.Lat) > 22), colLastDigit, 10, int64(p.Lon)-int64(from.Lon)))
+		m.lastPlace = p
+		if pl == 1 || c.at == (state.Point{}) {
+			c.at = p
+			return p
+		}
+		if offBy(p.Lat, c.at.Lat) > 22 || offBy(p.Lon, c.at.Lon) > 22 {
+			if c.n /= 4; c.n > 0 {
+				return p
+			}
+		}
+		c.n = min(c.n+1, 15)
+		c.at.Lat += (p.Lat - c.at.Lat) / c.n / 10 * 10
+		c.at.Lon += (p.Lon - c.at.Lon) / c.n / 10 * 10
+		return p
+	}
+	if m.roving > 0 && !m.isOldFile() {
+		from = cmp.Or(c.at, from)
+	}
 	p.Lat = from.Lat + int32(m.split(colDegrees, colLastDigit, 10, int64(p.Lat)-int64(from.Lat)))
-	p.Lon = from.Lon + int32(m.split(colDegrees, colLastDigit, 10, int64(p.Lon)-int64(from.Lon)))
-	c.at, m.lastPlace = p, p
+	p.Lon = from.Lon + int32(m.split(colDegrees.when(offBy(p.Lat, from.Lat) > 22), colLastDigit, 10, int64(p.Lon)-int64(from.Lon)))
+	if r.memo.at != (state.Point{}) && c.at != (state.Point{}) {
+		m.roving = min(max(m.roving+offBy(p.Lat, r.memo.at.Lat)-offBy(p.Lat, c.at.Lat), -64), 64)
+	}
+	if far := offBy(p.Lat, c.at.Lat) > 22 || offBy(p.Lon, c.at.Lon) > 22; far && c.strayed {
+		c.at, c.strayed = p, true
+	} else {
+		c.strayed = far
+	}
+	if m.lastPlace = p; m.isOldFile() || c.at == (state.Point{}) {
+		c.at = p
+	}
+	toward := func(at, to int32) int32 { // a resource that is sent far away hardly counts
+		const inertia, pullMax = 8, 2_000_000
+		return at + int32(min(max(int64(to)-int64(at), -pullMax), pullMax)/inertia/10*10)
+	}
+	c.at = state.Point{Lat: toward(c.at.Lat, p.Lat), Lon: toward(c.at.Lon, p.Lon)}
 	return p
 }
+func offBy(a, b int32) int { return bits.Len32(uint32(max(a, b) - min(a, b))) }

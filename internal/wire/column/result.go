@@ -19,6 +19,8 @@ type entryModel struct {
 	answered     answerPlaces
 	reply        replyModel
 	lastAt       uint64
+	tally        uint64 // of the entries so far
+	skipped      uint64 // by how much that fell short of a commit's number, when an answer last showed it
 	lastAnswered uint64 // the commit that an answer named
 
 	// The entry at hand, and the last row in it.
@@ -26,7 +28,8 @@ type entryModel struct {
 	fenced                      []bayou.Name
 	granted                     []claim
 	rowID, rowCrew, rowIncident string
-	rowEnd                      state.Minute
+	rowEnd, lastEnd             state.Minute
+	former                      bookingSlot // as it was before that row
 }
 
 // A resultHead is the outline of an entry, and is coded as one term like a requestHead.
@@ -171,6 +174,7 @@ func (m *entryModel) parseEffect(e *state.Effect) (h effectHead, target parsedID
 func (m *entryModel) entry(e bayou.Entry) bayou.Entry {
 	var p parsedEntry
 	replied := m.reply.asked != nil
+	m.tally++
 	if m.reply.asked = nil; !m.decoding {
 		m.parseEntry(&e, &p)
 	}
@@ -229,6 +233,7 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 		further = colRare
 	}
 	m.granted, m.rowID, m.rowCrew, m.rowIncident, m.rowEnd = m.granted[:0], "", "", "", 0
+	m.lastEnd, m.former = 0, bookingSlot{}
 	for i := range int(p.head.effects) {
 		if i > 0 {
 			if !m.decoding {
@@ -293,8 +298,24 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 func (m *entryModel) wholeRow(e *state.Effect, h effectHead, id string, from *sender) {
 	e.Status, e.Changed, e.Known = h.row.status, h.row.changed, h.row.known
 	booking := m.hashOf(cmp.Or(e.Booking, id))
-	m.slots(e, h, booking, h.row.booking)
-	m.rowLabels(e, booking, from)
+	known := h.row.booking || m.result.Outcome == state.Duplicate
+	if off&8 != 0 {
+		known = h.row.booking
+	}
+	if known {
+		if last := m.bookings.find(booking); last != nil {
+			m.former = *last
+		}
+	}
+	m.slots(e, h, booking, known)
+	last := m.bookings.find(booking)
+	if last == nil {
+		last = m.bookings.remember(booking, false)
+	}
+	if last.stream, last.seq, last.entry = m.lastStream, uint32(m.lastStream.memo.seq), uint32(m.tally); len(e.Slots) > 0 {
+		last.choice = uint8(e.Slots[0].Choice)
+	}
+	m.rowLabels(e, last, from)
 	if q := m.reply.asked; q != nil && h.noted && asAsked(m, colAskedNote, &e.Note, q.Note) {
 		m.repeat(e.Note)
 	} else {
@@ -319,12 +340,8 @@ func (m *entryModel) wholeRow(e *state.Effect, h effectHead, id string, from *se
 }
 
 // rowLabels codes a row's crew and incident, which the row of an edit mostly repeats.
-func (m *entryModel) rowLabels(e *state.Effect, booking uint64, from *sender) {
-	last := m.bookings.find(booking)
-	if last == nil {
-		last = new(bookingSlot)
-	}
-	same := e.Booking != "" && last.crew != nil && m.flag(colSameLabels, last.crew.key == e.Crew && last.incident.key == e.Incident)
+func (m *entryModel) rowLabels(e *state.Effect, last *bookingSlot, from *sender) {
+	same := last.crew != nil && m.flag(colSameLabels, last.crew.key == e.Crew && last.incident.key == e.Incident)
 	if !same && !m.askedLabels(e, last) {
 		last.crew, last.incident = m.crew(from, e.Crew), m.incident(e.Incident)
 	}
