@@ -132,7 +132,6 @@ type bookingSlot struct {
 	// The entry that last had its row. The numbers are only the low bits.
 	stream     *term[bayou.Stream, streamMemo]
 	seq, entry uint32
-	choice     uint8
 }
 
 func (s *bookingSlot) claim() claim { return claim{s.resource, s.length, s.start} }

@@ -51,9 +51,11 @@ func (m *writeModel) fallback(f *booking.Fallback, wanted *resource) {
 		f.Resource = m.alternative(wanted, f.Resource).key
 	}
 	if shape.placed {
-		m.isNear = true
-		*f.Near = m.place(wanted, *f.Near)
-		m.isNear = false
+		like := circleOf(wanted).at
+		if m.isOldFile() {
+			like = wanted.memo.at
+		}
+		*f.Near = m.place(wanted, like, *f.Near)
 	}
 	m.tags(wanted, f.Tags)
 	if shape.restricted {

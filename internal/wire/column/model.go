@@ -35,8 +35,6 @@ type model struct {
 	lastStream   *stream
 	lastAuthor   *author
 	lastPlace    state.Point
-	roving       int // above zero while circles have told better than their own last places where resources are
-	isNear       bool
 	lastUUIDTime uint64
 	usualStart   int64    // a slow average, in minutes
 	noKind       kindMemo // for resources whose kind is not known
@@ -55,9 +53,6 @@ func newModel(link uint16) *model {
 	m.writes.model, m.entries.model, m.resources.indexed = m, m, true
 	if m.bookings.limit = bookingsMax; m.isOldFile() {
 		m.old, m.bookings.limit = new(oldColumns), oldBookingsMax
-	}
-	if n := envInt("TAB"); n > 0 {
-		m.bookings.limit = 1 << n
 	}
 	return m
 }

@@ -30,7 +30,6 @@ type answerHead struct {
 	says                          state.Saying
 	doubtful, ofBook, own, stands bool
 	aside                         bool
-	former                        bool // its one slot is that of the booking's last row
 	ofThis, ofAnother             bool // which edit it answers, if any
 	forEver, until, given         bool
 	slots                         uint8
@@ -49,7 +48,7 @@ func spellAnswerHead(m *model, h answerHead) answerHead {
 	return answerHead{
 		says: small(m, h.says, state.SaysRelabelled), doubtful: m.bit(h.doubtful), ofBook: m.bit(h.ofBook), own: m.bit(h.own), stands: m.bit(h.stands),
 		ofThis: m.bit(h.ofThis), ofAnother: m.bit(h.ofAnother), forEver: m.bit(h.forEver), until: m.bit(h.until), given: m.bit(h.given),
-		aside: m.bit(h.aside), former: m.bit(h.former), slots: small(m, h.slots, state.SlotsMax), source: m.spellSource(h.source),
+		aside: m.bit(h.aside), slots: small(m, h.slots, state.SlotsMax), source: m.spellSource(h.source),
 	}
 }
 
@@ -61,11 +60,6 @@ func (m *entryModel) answerHeadOf(a *state.Answer, id string) answerHead {
 	}
 	if h.source = m.sourceOf(a.Slots); h.source != slotsSpelled {
 		h.slots = 0
-	} else if f := &m.former; h.slots == 1 && f.resource != nil {
-		if off&2 != 0 {
-			return h
-		}
-		h.former = a.Slots[0] == state.Slot{Resource: f.resource.key, Window: f.claim().window(), Choice: int(f.choice)}
 	}
 	return h
 }
@@ -118,12 +112,7 @@ func (m *entryModel) answer(a *state.Answer, h answerHead, id, booking string) {
 	given := *a
 	*a = state.Answer{Says: h.says, Doubtful: h.doubtful, OfBook: h.ofBook, Aside: h.aside, Own: h.own, Stands: h.stands}
 	m.expand(answerBytes)
-	if h.former {
-		m.require(m.former.resource != nil, "no former slot")
-		if a.Slots = resize(given.Slots, 1); m.err == nil {
-			a.Slots[0] = m.slot(m.former.claim(), int(m.former.choice))
-		}
-	} else if h.source == slotsSpelled {
+	if h.source == slotsSpelled {
 		a.Slots = m.slotsLike(m.granted, resize(given.Slots, int(h.slots)), cmp.Or(booking, id), booking != "")
 	} else {
 		a.Slots = m.askedSlots(h.source, given.Slots)
@@ -145,10 +134,6 @@ func (m *entryModel) answer(a *state.Answer, h answerHead, id, booking string) {
 	if h.forEver {
 		a.Until = state.MinuteMax
 	} else if h.until {
-		if off&1 != 0 {
-			a.Until = state.Minute(m.near(colMoment, uint64(cmp.Or(m.rowEnd, state.Minute(m.usualStart))), uint64(given.Until)))
-			return
-		}
 		a.Until = m.until(given.Until, h.says)
 	}
 	m.lastEnd = cmp.Or(a.Until%state.MinuteMax, state.EndOf(a.Slots))
@@ -181,9 +166,6 @@ type answerPlaces []answerPlace
 // answerPlace codes the place of an earlier answer. That is mostly the booking's last row. Otherwise, bookings with neighbouring ids were mostly answered close together.
 func (m *entryModel) answerPlace(a *state.Answer, booking string) answerPlace {
 	const places = 1 << 12
-	if off&4 != 0 {
-		m.former.stream = nil
-	}
 	if f := &m.former; f.stream != nil {
 		seq := f.stream.memo.seq - uint64(uint32(f.stream.memo.seq)-f.seq)
 		if m.flag(colAnswerStream.by(2), a.Position == state.Position{Stream: uint64(f.stream.key), Seq: seq}) {

@@ -2,8 +2,6 @@ package column
 
 import (
 	"cmp"
-	"math/bits"
-	"os"
 	"slices"
 	"strconv"
 
@@ -28,17 +26,19 @@ type (
 	}
 )
 
-const circleMax = 256
+const (
+	circleMax = 256
+	// A circle of up to looseMax members joins any other that it meets.
+	looseMax = 8
+	tiesMax  = 2
+)
 
 // A circle is resources that have stood in for each other, directly or through others.
 // They are likely to do so again, and to be close together.
 type circle struct {
 	members []*term[string, resourceMemo]
 	at      state.Point // about the middle of the places given for them
-	by, to  *term[string, resourceMemo]
-	n       int32
-	strayed bool
-	met     *circle // the last other one from which a resource stood in
+	places  int32       // on how many that rests
 }
 
 func circleOf(r *resource) *circle {
@@ -56,9 +56,51 @@ func (c *circle) merge(other *circle) {
 		return
 	}
 	for _, r := range other.members {
-		r.memo.circle, r.memo.seat = c, len(c.members)
-		c.members = append(c.members, r)
+		c.add(r)
 	}
+}
+
+func (c *circle) add(r *resource) {
+	r.memo.circle, r.memo.seat, c.members = c, len(c.members), append(c.members, r)
+}
+
+func (c *circle) remove(r *resource) {
+	last := c.members[len(c.members)-1]
+	c.members[r.memo.seat], last.memo.seat = last, r.memo.seat
+	c.members = c.members[:len(c.members)-1]
+}
+
+// acquaint takes note that resources of two circles have stood in for each other. One that has been driven
+// to another fire must not make the two fires' circles one, so it changes circles by itself.
+func (m *model) acquaint(a, b *resource) {
+	if ca, cb := circleOf(a), circleOf(b); min(len(ca.members), len(cb.members)) <= looseMax || m.isOldFile() {
+		ca.merge(cb)
+		return
+	}
+	if a.memo.ties < b.memo.ties {
+		a, b = b, a
+	}
+	if b.memo.ties > 0 {
+		b.memo.ties--
+	} else if to := a.memo.circle; len(to.members) < circleMax {
+		b.memo.circle.remove(b)
+		to.add(b)
+	}
+}
+
+// notePlace moves the circle's middle toward a place. Far ones count only when they keep coming.
+func (c *circle) notePlace(p state.Point) {
+	const far, placesMax = 4_000_000, 15 // 0.4 degrees
+	north, east := int64(p.Lat)-int64(c.at.Lat), int64(p.Lon)-int64(c.at.Lon)
+	if max(north, -north, east, -east) > far {
+		if c.places /= 4; c.places == 0 {
+			c.at, c.places = p, 1
+		}
+		return
+	}
+	c.places = min(c.places+1, placesMax)
+	c.at.Lat += int32(north) / c.places / 10 * 10 // which keeps the last digit
+	c.at.Lon += int32(east) / c.places / 10 * 10
 }
 
 func (m *model) resource(col column, id string, guess *resource) *resource {
@@ -97,47 +139,10 @@ func (m *model) seated(col column, wanted *resource, id string) *resource {
 		return r
 	}
 	r := m.resource(colFoundResource, id, nil)
-	switch {
-	case m.full(): // circles must not keep what the dictionary has turned away
-	case m.isOldFile():
-		c.merge(circleOf(r))
-	default:
-		acquaint(wanted, r)
+	if !m.full() { // or else circles would keep what the dictionary has turned away
+		m.acquaint(wanted, r)
 	}
 	return r
-}
-
-var off = envInt("OFF")
-var pl = envInt("PL")
-
-func envInt(n string) int { v, _ := strconv.Atoi(os.Getenv(n)); return v }
-
-var tiesMax, smallMax, meetings = envInt("TIES"), envInt("SMALL"), envInt("MEET")
-
-// acquaint takes note that resources of two circles have stood in for each other. One that has been
-// driven to another fire must not make the two fires' circles one, so it changes circles by itself.
-func acquaint(a, b *resource) {
-	ca, cb := circleOf(a), circleOf(b)
-	if min(len(ca.members), len(cb.members)) <= smallMax || meetings == 1 && ca.met == cb && cb.met == ca && ca.by != a && cb.by != b || meetings == 2 && (ca.met == cb && ca.by != a && ca.to != b || cb.met == ca && cb.by != b && cb.to != a) {
-		ca.merge(cb)
-		return
-	}
-	ca.met, cb.met, ca.by, cb.by, ca.to, cb.to = cb, ca, a, b, b, a
-	if a.memo.ties < b.memo.ties {
-		a, b = b, a
-	}
-	if b.memo.ties--; b.memo.ties < 0 {
-		a.memo.circle.adopt(b)
-	}
-}
-
-func (c *circle) adopt(r *resource) {
-	from := r.memo.circle
-	last := from.members[len(from.members)-1]
-	from.members[r.memo.seat], last.memo.seat = last, r.memo.seat
-	from.members = from.members[:len(from.members)-1]
-	r.memo.circle, r.memo.seat, r.memo.ties = c, len(c.members), 0
-	c.members = append(c.members, r)
 }
 
 func (m *model) kindOf(r *resource) *kindMemo {
@@ -179,60 +184,24 @@ func (m *model) put(p *state.Resource) {
 		r.memo.tags = slices.Clone(p.Tags)
 		m.learned += stringBytes * len(p.Tags)
 	}
-	r.memo.at = m.place(r, p.At)
+	r.memo.at = m.place(r, r.memo.at, p.At)
 	*p = state.Resource{
 		ID: r.key, Kind: r.memo.kind.key, At: r.memo.at,
 		Tags: append(p.Tags[:0], r.memo.tags...), InService: flags&putInService != 0,
 	}
 }
 
-// place codes p by its distance from the best guess at where r is. Devices seldom give
+// place codes p by its distance from a like one, or if that is zero from r's circle. Devices seldom give
 // the seventh decimal, so that has its own column.
-func (m *model) place(r *resource, p state.Point) state.Point {
+func (m *model) place(r *resource, like, p state.Point) state.Point {
 	c := circleOf(r)
-	from := cmp.Or(r.memo.at, c.at, m.lastPlace)
-	if pl > 0 {
-		if pl >= 2 && m.isNear {
-			from = cmp.Or(c.at, from)
-		}
-		p.Lat = from.Lat + int32(m.split(colDegrees, colLastDigit, 10, int64(p.Lat)-int64(from.Lat)))
-		p.Lon = from.Lon + int32(m.split(colDegrees.when(pl == 3 && offBy(p.Lat, from.Lat) > 22), colLastDigit, 10, int64(p.Lon)-int64(from.Lon)))
-		m.lastPlace = p
-		if pl == 1 || c.at == (state.Point{}) {
-			c.at = p
-			return p
-		}
-		if offBy(p.Lat, c.at.Lat) > 22 || offBy(p.Lon, c.at.Lon) > 22 {
-			if c.n /= 4; c.n > 0 {
-				return p
-			}
-		}
-		c.n = min(c.n+1, 15)
-		c.at.Lat += (p.Lat - c.at.Lat) / c.n / 10 * 10
-		c.at.Lon += (p.Lon - c.at.Lon) / c.n / 10 * 10
-		return p
-	}
-	if m.roving > 0 && !m.isOldFile() {
-		from = cmp.Or(c.at, from)
-	}
+	from := cmp.Or(like, c.at, m.lastPlace)
 	p.Lat = from.Lat + int32(m.split(colDegrees, colLastDigit, 10, int64(p.Lat)-int64(from.Lat)))
-	p.Lon = from.Lon + int32(m.split(colDegrees.when(offBy(p.Lat, from.Lat) > 22), colLastDigit, 10, int64(p.Lon)-int64(from.Lon)))
-	if r.memo.at != (state.Point{}) && c.at != (state.Point{}) {
-		m.roving = min(max(m.roving+offBy(p.Lat, r.memo.at.Lat)-offBy(p.Lat, c.at.Lat), -64), 64)
-	}
-	if far := offBy(p.Lat, c.at.Lat) > 22 || offBy(p.Lon, c.at.Lon) > 22; far && c.strayed {
-		c.at, c.strayed = p, true
-	} else {
-		c.strayed = far
-	}
-	if m.lastPlace = p; m.isOldFile() || c.at == (state.Point{}) {
+	p.Lon = from.Lon + int32(m.split(colDegrees, colLastDigit, 10, int64(p.Lon)-int64(from.Lon)))
+	if m.lastPlace = p; m.isOldFile() {
 		c.at = p
+	} else {
+		c.notePlace(p)
 	}
-	toward := func(at, to int32) int32 { // a resource that is sent far away hardly counts
-		const inertia, pullMax = 8, 2_000_000
-		return at + int32(min(max(int64(to)-int64(at), -pullMax), pullMax)/inertia/10*10)
-	}
-	c.at = state.Point{Lat: toward(c.at.Lat, p.Lat), Lon: toward(c.at.Lon, p.Lon)}
 	return p
 }
-func offBy(a, b int32) int { return bits.Len32(uint32(max(a, b) - min(a, b))) }

@@ -28,8 +28,8 @@ type entryModel struct {
 	fenced                      []bayou.Name
 	granted                     []claim
 	rowID, rowCrew, rowIncident string
-	rowEnd, lastEnd             state.Minute
-	former                      bookingSlot // as it was before that row
+	rowEnd, lastEnd             state.Minute // the latter is that of the last answer
+	former                      bookingSlot  // as it was before that row
 }
 
 // A resultHead is the outline of an entry, and is coded as one term like a requestHead.
@@ -299,9 +299,6 @@ func (m *entryModel) wholeRow(e *state.Effect, h effectHead, id string, from *se
 	e.Status, e.Changed, e.Known = h.row.status, h.row.changed, h.row.known
 	booking := m.hashOf(cmp.Or(e.Booking, id))
 	known := h.row.booking || m.result.Outcome == state.Duplicate
-	if off&8 != 0 {
-		known = h.row.booking
-	}
 	if known {
 		if last := m.bookings.find(booking); last != nil {
 			m.former = *last
@@ -312,9 +309,7 @@ func (m *entryModel) wholeRow(e *state.Effect, h effectHead, id string, from *se
 	if last == nil {
 		last = m.bookings.remember(booking, false)
 	}
-	if last.stream, last.seq, last.entry = m.lastStream, uint32(m.lastStream.memo.seq), uint32(m.tally); len(e.Slots) > 0 {
-		last.choice = uint8(e.Slots[0].Choice)
-	}
+	last.stream, last.seq, last.entry = m.lastStream, uint32(m.lastStream.memo.seq), uint32(m.tally)
 	m.rowLabels(e, last, from)
 	if q := m.reply.asked; q != nil && h.noted && asAsked(m, colAskedNote, &e.Note, q.Note) {
 		m.repeat(e.Note)
