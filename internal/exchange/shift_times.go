@@ -39,7 +39,7 @@ func parseTime(cell, headingsZone string, local *time.Location) (time.Time, erro
 	text := strings.Join(strings.Fields(strings.ToUpper(norm.NFKC.String(cell))), " ")
 	parts := dateAndTime.FindStringSubmatch(text)
 	if yearLast.MatchString(text) {
-		return time.Time{}, errors.New("the day and the month could be either way round; " + forms)
+		return time.Time{}, errors.New("dates in this form put the day first in some countries, and the month in others; " + forms)
 	} else if parts == nil {
 		return time.Time{}, errors.New("this is not a date and a time in whole minutes; " + forms)
 	}
