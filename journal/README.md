@@ -143,9 +143,11 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [lists](lists.md): a page among two million bookings, and 2,000 open pages on one server.
 - [partial-imports](partial-imports.md): what a fleet's file leaves out stays as it is.
 - [unfilled-requests](unfilled-requests.md): what a rejected result must repeat so that any replica can list it, and what that costs a link.
+- [planning-shifts](planning-shifts.md): a series is a batch of plain books; importing twice; why the page took 3 s.
 - [the-record](the-record.md): a booking's history, the feed of changed bookings, and hours.
 - [page](page.md): the web page keeps only an outbox, and reads the rest from the replica; signing in by a short code.
 - [what-the-page-may-claim](what-the-page-may-claim.md): the page asks or says so where it can't know; prints, outages, zones and proxies.
+- [manual-and-specification](manual-and-specification.md): where a rule goes, and where its exceptions go.
 - [enrolment](enrolment.md): enrolling a machine where there is no link.
 - [the-fleet](the-fleet.md): seeing every laptop from an office over an idle link, and whose clock ends a token.
 - [windows](windows.md): what Windows asks of the storage code, and how a release is built.
@@ -156,6 +158,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 
 - [baseline](baseline.md): the plain first version, against which every gain is measured.
 - [first-version-figures](first-version-figures.md): every measurement of the first core, up to 1,008 replicas.
+- [figures-of-0.2.0](figures-of-0.2.0.md): every published figure of that release.
 - [what-the-fixes-cost](what-the-fixes-cost.md): a return before and after the fixes of 0.2.0.
 - [time-to-settle](time-to-settle.md): where the time goes when a camp returns.
 - [laptop-cost](laptop-cost.md): a laptop's CPU, memory, disk and restart, and the target that was missed.
@@ -179,6 +182,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [judges](judges.md): the model and the simulation under the new rules; what they found; how much more is listed.
 - [fault-runs](fault-runs.md): long fault runs, and real power loss.
 - [separate-machines](separate-machines.md): `settle` and `surge` with real packets, up to 1,008 replicas; the mass return; cost against replicas and history.
+- [verdicts-before-0.3.0](verdicts-before-0.3.0.md): how each promise fared in earlier releases.
 - [planted-bugs](planted-bugs.md): whether the checks can fail, in the first core and in the rebuilt one.
 - [aimed-checks](aimed-checks.md): why random faults missed fifteen defects, and how torture now catches them.
 - [checking-the-checks](checking-the-checks.md): which changed tests had lost strictness, a hunt for flakes, and a log that passed too quickly to be read.

@@ -19,20 +19,23 @@ export const bookingOf = (write) => (write.book ? write.id : (write.amend ?? wri
 /** @returns {[string, Need[]][]} */
 const kept = () => cache.get('needs', []);
 
-/** @param {Write} write */
-export function noteNeeds(write) {
-  const [booking, needs] = [bookingOf(write), (write.book ?? write.amend)?.needs];
-  if (needs) cache.set('needs', [...kept().filter(([id]) => id !== booking), [booking, needs]].slice(-KEPT_MAX));
+/** @type {(write: Write) => Need[] | undefined} */
+const needsOf = (write) => (write.book ?? write.amend)?.needs;
+
+/** @param {Write[]} writes of different bookings */
+export function noteNeeds(...writes) {
+  const asked = new Map(writes.filter(needsOf).map((write) => [bookingOf(write), needsOf(write)]));
+  if (asked.size) cache.set('needs', [...kept().filter(([id]) => !asked.has(id)), ...asked].slice(-KEPT_MAX));
 }
 
 /** @returns {Write[]} */
-const unsent = () => entries().filter(isUnsent).map((entry) => entry.write);
+const unsent = (outbox = entries()) => outbox.filter(isUnsent).map((entry) => entry.write);
 
 /**
- * unsentNeeds returns what the last unsent book or amend of a booking asks for.
- * @type {(booking: string) => Need[] | undefined}
+ * unsentNeeds returns what the last unsent book or amend of a booking asks for. Reading a long outbox is slow, so one may be given.
+ * @type {(booking: string, outbox?: ReturnType<typeof entries>) => Need[] | undefined}
  */
-export const unsentNeeds = (booking) => unsent().filter((write) => bookingOf(write) === booking).map((write) => (write.book ?? write.amend)?.needs).findLast(Boolean);
+export const unsentNeeds = (booking, outbox) => unsent(outbox).filter((write) => bookingOf(write) === booking).map(needsOf).findLast(Boolean);
 
 /**
  * versionAfterOwn follows this browser's edits on from a version that was read. An edit that names the result is
@@ -76,10 +79,11 @@ async function held(needs) {
 export async function ownClashes(needs, crew, owner) {
   const name = user.dispatches ? owner : user.name;
   const named = /** @type {Slot[]} */ (needs.filter((need) => need.resource));
-  const writes = unsent();
+  const outbox = entries();
+  const writes = unsent(outbox);
   const edited = new Set(writes.filter((write) => !write.amend || write.amend.needs).map(bookingOf));
   const asked = [...edited].filter((id) => !writes.some((write) => (write.cancel ?? write.release)?.booking === id)).flatMap((id) =>
-    (unsentNeeds(id ?? '') ?? []).map((need) => ({ ...need, owner: user.dispatches ? undefined : user.name, crew: writes.find((write) => write.id === id)?.book?.crew ?? crew })));
+    (unsentNeeds(id ?? '', outbox) ?? []).map((need) => ({ ...need, owner: user.dispatches ? undefined : user.name, crew: writes.find((write) => write.id === id)?.book?.crew ?? crew })));
   const others = [...(await held(named)).filter(({ id }) => !edited.has(id)), ...asked];
   const own = others.filter((other) => (fold(crew) && fold(other.crew) === fold(crew)) || (name && other.owner === name));
   return /** @type {Slot[]} */ (own.filter((other) => named.some((need) => need.resource === other.resource && overlap(need, other))));
