@@ -48,11 +48,28 @@ func (sh *shell) work(l *lane) {
 			if sh.ctx.Err() != nil {
 				return
 			}
-			if err := job.Run(sh.emit); err != nil {
+			emit := sh.emit
+			if job.Lane.GoesFirst() {
+				emit = sh.post
+			}
+			if err := job.Run(emit); err != nil {
 				sh.fail(err)
 			}
 		}
 	}
+}
+
+// post is emit for a job that need not wait for the step.
+func (sh *shell) post(in replica.Input) (goOn bool) {
+	if _, job := in.(replica.Job); job {
+		return sh.emit(in)
+	}
+	sh.mu.post(func() {
+		if err := sh.stepLocked(in).Err; err != nil {
+			sh.fail(err)
+		}
+	})
+	return sh.ctx.Err() == nil
 }
 
 // emit takes a result of a job.

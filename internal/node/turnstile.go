@@ -56,22 +56,3 @@ func (p *Pass) End() {
 		p.leave()
 	}
 }
-
-// A clientQueue lets one call at a time ask for the shell's lock. So a commit or a heartbeat waits behind one call,
-// and not behind all that have gathered for want of it. In a camp it is the calls that must not wait behind a flood of commits.
-type clientQueue struct {
-	used bool // at a voter
-	mu   sync.Mutex
-}
-
-func (q *clientQueue) enter() {
-	if q.used {
-		q.mu.Lock()
-	}
-}
-
-func (q *clientQueue) leave() {
-	if q.used {
-		q.mu.Unlock()
-	}
-}

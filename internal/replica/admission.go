@@ -22,6 +22,8 @@ type admission struct {
 	passed  []lot           // those that have committed within queueTarget, and when
 	line    []waiter
 
+	newest time.Duration // when the newest lot that has committed was taken
+
 	head bayou.CSN // when the lots were last reviewed
 }
 
@@ -54,13 +56,17 @@ const (
 	queueBurst = 8192
 	// A source passes the line while it has no more than trickleMax writes here. That is some 5,000 a second.
 	trickleMax = 1000
+	// A site that keeps up sends short messages, and would get only one of them in for each round of backlogs.
+	// So it passes the line with up to liveMax writes here, which is enough for a busy one while commits are slow.
+	shortMax, liveMax = 256, 8192
 	// smallBatchMax writes in one call never wait.
 	smallBatchMax = 8
 
 	// A lot is overdue if the primary has put it off, or it is parked. It then holds up only its
-	// own source, and that only while queueBurst writes are uncommitted.
-	lotOverdue = time.Second
-	lotMemory  = time.Minute // it may have been dropped
+	// own source, and that only while queueBurst writes are uncommitted. See overdueBefore.
+	lotOverdue  = time.Second
+	lotPatience = 5 * time.Second
+	lotMemory   = time.Minute // it may have been dropped
 	// A waiter asks again at every plan, and has gone if it doesn't.
 	waiterMemory = 4 * planEvery
 )
@@ -76,7 +82,12 @@ func sizeOf(writes []*bayou.Write) int {
 
 // admitsMessage reports whether a camp's writes are to be taken now.
 func (a *admission) admitsMessage(from *antientropy.Session, writes []*bayou.Write) bool {
-	return a.admits(from, a.sources[from], sizeOf(writes), queueMin, !from.Drained())
+	source, size := a.sources[from], sizeOf(writes)
+	if size <= shortMax && source != nil && source.writes < liveMax && !a.isOverdue(source) {
+		a.leave(from)
+		return true
+	}
+	return a.admits(from, source, size, queueMin, !from.Drained())
 }
 
 // admitsCall is the same for a client's. Once commits have stopped it waits no more, since a replica always takes writes.
@@ -112,7 +123,17 @@ func (a *admission) hasRoom(ahead, least int) bool {
 	return a.queued+ahead < least || a.queued+ahead < least+a.justPassed()
 }
 
-func (a *admission) isOverdue(s *source) bool { return s != nil && a.Now()-s.lots[0].at >= lotOverdue }
+func (a *admission) isOverdue(s *source) bool { return s != nil && s.lots[0].at < a.overdueBefore() }
+
+// overdueBefore returns the time before which a lot that has not committed is taken to be stuck. Age alone doesn't show that,
+// or a slow primary would be sent ever more. A newer lot must have passed it, or all commits have stopped.
+func (a *admission) overdueBefore() time.Duration {
+	old := a.Now() - lotOverdue + 1
+	if a.db.committedAt < old {
+		return old
+	}
+	return max(min(old, a.newest), a.Now()-lotPatience)
+}
 
 // queueUp keeps a waiter's place in the line, and returns the writes that are ahead of it.
 func (a *admission) queueUp(who any, writes int) (ahead int) {
@@ -179,17 +200,20 @@ func (a *admission) review() {
 		for ; len(s.lots) > 0; s.lots = s.lots[1:] {
 			l := s.lots[0]
 			if a.db.log.IsCommitted(l.last) {
-				a.passed = append(a.passed, lot{writes: l.writes, at: now})
+				a.passed, a.newest = append(a.passed, lot{writes: l.writes, at: now}), max(a.newest, l.at)
 			} else if now-l.at < lotMemory {
 				break
 			}
 			s.writes -= l.writes
 		}
-		for i := len(s.lots) - 1; i >= 0 && now-s.lots[i].at < lotOverdue; i-- {
-			a.queued += s.lots[i].writes
-		}
 		if len(s.lots) == 0 {
 			delete(a.sources, from)
+		}
+	}
+	overdue := a.overdueBefore()
+	for _, s := range a.sources {
+		for i := len(s.lots) - 1; i >= 0 && s.lots[i].at >= overdue; i-- {
+			a.queued += s.lots[i].writes
 		}
 	}
 }

@@ -159,6 +159,10 @@ const (
 	codingLanes = 4
 )
 
+// GoesFirst reports whether acknowledgements or commits wait for the lane's results. The shell may then
+// step those ahead of other inputs, and after emit has returned.
+func (l Lane) GoesFirst() bool { return l == SavingTail || l == SavingHistory || l >= Drafting }
+
 func (o *Output) start(job Job) { o.Jobs = append(o.Jobs, job) }
 
 // then returns the result of a job that can't fail.
