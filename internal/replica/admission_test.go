@@ -134,3 +134,36 @@ func TestAVoterThatCannotCommitTakesBatchesAllTheSame(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyCampThatKeepsUpWaitsBehindNoBacklog(t *testing.T) {
+	g, full := newVoterAmong(t), antientropy.OfferQuota.Writes
+	g.run()
+	g.held[Drafting] = true
+	camps := campsAt(g, 3)
+	if !camps[0].offer(full) || camps[1].offer(full) {
+		t.Fatal("the first message should fill the queue")
+	}
+	for camps[2].offer(32) {
+	}
+	if sent := camps[2].last.Seq; sent != liveMax {
+		t.Errorf("it had to wait after %d writes", sent)
+	}
+}
+
+func TestASlowPrimaryIsSentNoMore(t *testing.T) {
+	g, full := newVoterAmong(t), antientropy.OfferQuota.Writes
+	g.run()
+	camps := campsAt(g, 2)
+	g.held[Drafting] = true
+	for i := range 4 { // these commit one by one, ahead of the backlog
+		g.submit(new(Session), Submission{ID: fmt.Sprint("early:", i+1), Body: cancelBody})
+		g.pass(planEvery, nil)
+	}
+	camps[0].offer(full)
+	for range 4 {
+		g.doOne(Drafting)
+		if g.pass(lotOverdue/2, nil); camps[1].offer(full) {
+			t.Fatalf("%d writes are queued at commit %d", g.db.log.Uncommitted(), g.db.head())
+		}
+	}
+}
