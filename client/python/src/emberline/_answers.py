@@ -28,7 +28,7 @@ class Answers:
     def note(self, results: Iterable[Result]) -> None:
         with self._lock:
             for result in results:
-                ticket, booked = result.get("ticket", ""), result.get("outcome") == "booked"
+                ticket, booked = result.get("ticket", ""), result.get("outcome") == "booked" or "steps" in result
                 if result.get("state") == "tentative" and (ticket or booked):
                     known = self.of(result["id"])
                     if len(self._newer) >= ANSWERS_MAX:
