@@ -3,6 +3,7 @@ package node
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // A stepLock is the one lock around a replica. Work that is posted to it passes all who wait for it,
@@ -26,6 +27,13 @@ func (l *stepLock) Lock() {
 }
 
 func (l *stepLock) Unlock() { l.held.Unlock() }
+
+// do runs f under the lock.
+func (l *stepLock) do(f func()) {
+	l.Lock()
+	defer l.Unlock()
+	f()
+}
 
 // post has f run under the lock, after all that was posted before. It never waits for the lock.
 func (l *stepLock) post(f func()) {
@@ -71,21 +79,53 @@ func (l *stepLock) ahead(f func()) {
 	<-done
 }
 
-// A clientQueue lets one call at a time ask for the shell's lock. So a link waits behind one call,
-// and not behind all that have gathered for want of it. In a camp it is the calls that must not wait behind a flood of commits.
-type clientQueue struct {
-	used bool // at a voter
-	mu   sync.Mutex
+// A callQueue has clients' calls wait for a stepLock as one. So a link waits behind one turn of theirs, and not behind
+// all that have gathered. The first in the queue takes the lock, and makes the others' calls too while its turn lasts.
+type callQueue struct {
+	mu      sync.Mutex
+	waiting []*queuedCall // the first has the lock, or is asking for it
 }
 
-func (q *clientQueue) enter() {
-	if q.used {
-		q.mu.Lock()
+type queuedCall struct {
+	run  func()
+	made chan bool // false if it has become the first instead
+}
+
+// A turn lasts as long as the wait for it did, within these bounds. So clients get half of a busy lock.
+const callTurnMin, callTurnMax = time.Millisecond, 20 * time.Millisecond
+
+// do runs f under the lock, after the calls that came before it.
+func (q *callQueue) do(l *stepLock, f func()) {
+	call := &queuedCall{f, make(chan bool, 1)}
+	q.mu.Lock()
+	q.waiting = append(q.waiting, call)
+	first := len(q.waiting) == 1
+	q.mu.Unlock()
+	if !first && <-call.made {
+		return
+	}
+
+	asked := time.Now()
+	l.Lock()
+	defer l.Unlock()
+	for end := time.Now().Add(min(max(time.Since(asked), callTurnMin), callTurnMax)); ; l.runPosted() {
+		call.run()
+		call.made <- true
+		if call = q.next(); call == nil {
+			return
+		} else if time.Now().After(end) {
+			call.made <- false
+			return
+		}
 	}
 }
 
-func (q *clientQueue) leave() {
-	if q.used {
-		q.mu.Unlock()
+// next removes the first call, and returns the one after it or nil.
+func (q *callQueue) next() *queuedCall {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.waiting[0], q.waiting = nil, q.waiting[1:]; len(q.waiting) == 0 {
+		return nil
 	}
+	return q.waiting[0]
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 )
 
 func TestPostedWorkPassesAllWhoWaitForTheLock(t *testing.T) {
@@ -50,4 +51,49 @@ func TestAllPostedWorkRunsInOrderThoughNobodyElseTakesTheLock(t *testing.T) {
 	if all.Wait(); total != posters*each {
 		t.Errorf("%d have run", total)
 	}
+}
+
+func TestEachQueuedCallIsMadeOnceBeforeItReturns(t *testing.T) {
+	const clients, each = 50, 40
+	var l stepLock
+	var q callQueue
+	var all sync.WaitGroup
+	total := 0
+	for range clients {
+		all.Go(func() {
+			for i := range each {
+				made := 0
+				q.do(&l, func() {
+					if made, total = made+1, total+1; i%10 == 0 {
+						time.Sleep(callTurnMin) // so that turns end with calls still waiting
+					}
+				})
+				if made != 1 {
+					t.Errorf("a call was made %d times", made)
+				}
+			}
+		})
+	}
+	if all.Wait(); total != clients*each || len(q.waiting) > 0 {
+		t.Errorf("%d calls were made, and %d wait", total, len(q.waiting))
+	}
+}
+
+func TestWorkThatIsPostedDuringATurnRunsBeforeItsNextCall(t *testing.T) {
+	var l stepLock
+	var q callQueue
+	var all sync.WaitGroup
+	owed := 0
+	for range 100 {
+		all.Go(func() {
+			q.do(&l, func() {
+				if owed++; owed > 1 {
+					t.Error("a call has passed posted work")
+				}
+				l.post(func() { owed-- })
+				time.Sleep(callTurnMin / 10)
+			})
+		})
+	}
+	all.Wait()
 }

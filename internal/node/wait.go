@@ -11,18 +11,17 @@ import (
 // until steps an input again after each broadcast, for as long as it fails with replica.ErrLater.
 func (sh *shell) until(ctx context.Context, b *broadcast, in replica.Input) error {
 	_, client := in.(replica.Call)
-	try := func() (<-chan struct{}, error) {
-		if client {
-			sh.clients.enter()
-			defer sh.clients.leave()
-		}
-		sh.mu.Lock()
-		defer sh.mu.Unlock()
-		next := b.next() // taken first, since the step itself may bring about what it waits for
-		return next, sh.stepLocked(in).Err
+	locked := sh.mu.do
+	if client {
+		locked = sh.forClient
 	}
 	for {
-		next, err := try()
+		var next <-chan struct{}
+		var err error
+		locked(func() {
+			next = b.next() // taken first, since the step itself may bring about what it waits for
+			err = sh.stepLocked(in).Err
+		})
 		if err != replica.ErrLater {
 			return err
 		}
