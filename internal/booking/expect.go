@@ -21,10 +21,7 @@ type expected struct {
 
 // Expect implements bayou.Rules.
 func (rs *Rules) Expect(t *state.Tables, writes []*bayou.Write) {
-	if rs.expected == nil {
-		rs.expected = new(expected)
-	}
-	e := rs.expected
+	e := rs.expecting()
 	e.level, e.next, e.n = min(rs.Level(t), release.LevelMax), 0, copy(e.writes[:], writes)
 	for i, w := range e.writes[:e.n] {
 		req, c := &e.requests[i], &e.coming[i]
@@ -34,6 +31,23 @@ func (rs *Rules) Expect(t *state.Tables, writes []*bayou.Write) {
 		}
 	}
 	t.Expect(e.coming[:e.n])
+}
+
+func (rs *Rules) expecting() *expected {
+	if rs.expected == nil {
+		rs.expected = new(expected)
+	}
+	return rs.expected
+}
+
+// ExpectOffers is Expect for the first of n requests that are about to be offered on a view of these tables.
+func (rs *Rules) ExpectOffers(t *state.Tables, n int, request func(i int) (id string, req *Request)) {
+	coming := rs.expecting().coming[:min(n, state.ComingMax)]
+	for i := range coming {
+		id, req := request(i)
+		coming[i] = state.Coming{ID: id, Booking: req.Booking, Slots: req.appendLikely(coming[i].Slots[:0])}
+	}
+	t.Expect(coming)
 }
 
 // appendLikely appends the slots that a request wants first, and any other that it was shown.

@@ -70,6 +70,9 @@ func (sv *Service) accept(c *WriteCall, ids []string) (*acceptance, error) {
 	o := sv.offersFor(c, out)
 	var express *booking.Request
 	for i := range a.writes {
+		if next := a.writes[i:]; i%state.ComingMax == 0 && len(next) > 1 && o.open {
+			sv.db.rules.ExpectOffers(sv.db.view.Committed(), len(next), func(i int) (string, *booking.Request) { return next[i].id, next[i].request })
+		}
 		if w, prior := &a.writes[i], &known[i]; prior.first != i {
 			*w = a.writes[prior.first]
 		} else {

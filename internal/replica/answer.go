@@ -118,10 +118,13 @@ func (sv *Service) awaitsReceipts(s *session.Session) bool {
 func (sv *Service) finalResult(s *session.Session, a *acceptance, i int) (Result, error) {
 	// No final result can go back on another, so the session's receipts and writes don't matter.
 	view, seen, w := Committed, session.Session{Commit: s.Commit}, &a.writes[i]
-	if r, _ := sv.receiptOf(w.id); r != nil && r.Name == w.copy { // so its request needn't be decoded again
-		if rec, err := describeRequest(sv.db.view.Committed(), r.Commit, r.Entry, bayou.Request{}, w.request, &sv.decoded); err == nil {
+	if c, e := sv.ownCommit(w); c != 0 { // so its request needn't be decoded again
+		if rec, err := describeRequest(sv.db.view.Committed(), c, e, bayou.Request{}, w.request, &sv.decoded); err == nil {
 			rec.Slots = slices.Clone(rec.Slots)
-			sv.told(s, &rec.Result)
+			if sv.told(s, &rec.Result); c <= sv.db.view.Point().Commit {
+				s.Saw(sv.db.view.Point().Commit)
+				sv.shorten(s)
+			}
 			return rec.Result, nil
 		}
 	}
@@ -137,6 +140,21 @@ func (sv *Service) finalResult(s *session.Session, a *acceptance, i int) (Result
 	sv.told(s, &result)
 	sv.shorten(s)
 	return result, err
+}
+
+// ownCommit returns the commit or the receipt of a write's own copy, if that has got the id and no other write has tried to.
+func (sv *Service) ownCommit(w *accepted) (bayou.CSN, bayou.Entry) {
+	switch k, _ := sv.db.view.Committed().Lookup(w.id); {
+	case k.Commit == 0:
+		if r, _ := sv.receiptOf(w.id); r != nil && r.Name == w.copy {
+			return r.Commit, r.Entry
+		}
+	case sv.start.ready && len(k.Conflicts) == 0 && sv.turnedAway(w.id, w.request.By.Name) == 0:
+		if e, _, err := sv.History.Commit(bayou.CSN(k.Commit)); err == nil && e.Name == w.copy {
+			return bayou.CSN(k.Commit), e
+		}
+	}
+	return 0, bayou.Entry{}
 }
 
 // resultOf returns the result of an accepted write. That is its ID's, unless a different

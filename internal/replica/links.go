@@ -31,6 +31,8 @@ type Link struct {
 	WaitingSince time.Duration
 	// CertifiedSite is the one in the peer's certificate, if that has any. The shell sets it.
 	CertifiedSite string
+	// WritesChecked is set by a shell that passes on no writes which fail CheckWrites.
+	WritesChecked bool
 
 	key    auth.Key
 	dialed *topology.Target
