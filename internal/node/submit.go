@@ -56,7 +56,7 @@ func (sh *shell) advance(ctx context.Context, c *replica.WriteCall, came time.Ti
 		return false, nil
 	}
 	if wait.For == replica.Moved {
-		_ = sh.awaitInCrowd(ctx, event)
+		_ = sh.awaitInCrowd(ctx, event, 0)
 	} else {
 		_ = await(ctx, sh, event)
 	}

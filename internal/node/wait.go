@@ -15,7 +15,7 @@ func (sh *shell) until(ctx context.Context, b *broadcast, in replica.Input) erro
 	if client {
 		locked = sh.forClient
 	}
-	for {
+	for came := time.Now(); ; {
 		var next <-chan struct{}
 		var err error
 		locked(func() {
@@ -26,7 +26,7 @@ func (sh *shell) until(ctx context.Context, b *broadcast, in replica.Input) erro
 			return err
 		}
 		if client {
-			err = sh.awaitInCrowd(ctx, next)
+			err = sh.awaitInCrowd(ctx, next, min(time.Since(came)/retryShare, retryGapMax))
 		} else {
 			err = await(ctx, sh, next)
 		}
@@ -52,14 +52,16 @@ const (
 	crowdMin = 64
 	// crowdGap is the mean time between the tries of a larger crowd, all told.
 	crowdGap = 100 * time.Microsecond
+	// A read that has waited long probably lacks a write that died with its replica. So it pauses for a share of its age.
+	retryShare, retryGapMax = 16, 100 * time.Millisecond
 )
 
-// awaitInCrowd waits for a broadcast, and longer if many other calls do. Each write is broadcast, so thousands of
+// awaitInCrowd waits for a pause and a broadcast, and longer if many other calls do. Each write is broadcast, so thousands of
 // waiting reads would otherwise take all the lock's time, and keep out the very commits that they wait for.
-func (sh *shell) awaitInCrowd(ctx context.Context, event <-chan struct{}) error {
+func (sh *shell) awaitInCrowd(ctx context.Context, event <-chan struct{}, pause time.Duration) error {
 	defer sh.crowd.Add(-1)
-	if n := sh.crowd.Add(1); n > crowdMin {
-		if err := await(ctx, sh, time.After(time.Duration(n-crowdMin)*crowdGap)); err != nil {
+	if pause = max(pause, time.Duration(sh.crowd.Add(1)-crowdMin)*crowdGap); pause >= crowdGap {
+		if err := await(ctx, sh, time.After(pause)); err != nil {
 			return err
 		}
 	}
