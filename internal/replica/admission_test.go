@@ -167,3 +167,21 @@ func TestASlowPrimaryIsSentNoMore(t *testing.T) {
 		}
 	}
 }
+
+func TestARetryAtAVoterWaitsForTheCommitThatItsClientHasSeen(t *testing.T) {
+	g := newVoterAmong(t)
+	g.run()
+	g.held[Drafting] = true
+	campsAt(g, 1)[0].offer(1)
+	retry := callOf(&Session{Commit: 1}, Submission{ID: "c100:1", Body: cancelBody})
+	if g.accepts(retry, 0) {
+		t.Fatal("it has not waited")
+	}
+	if !g.accepts(callOf(&Session{Commit: 9}, Submission{ID: "e41:2", Body: cancelBody}), commitPatience) {
+		t.Error("a write goes on waiting for commits that don't come")
+	}
+	g.held[Drafting] = false
+	if g.pass(planEvery, nil); !g.accepts(retry, commitPatience/2) || retry.Copies()[0] != (bayou.Name{}) {
+		t.Errorf("the retry has the copies %v", retry.Copies())
+	}
+}

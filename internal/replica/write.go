@@ -82,6 +82,9 @@ const (
 	// urgentPatience is how much longer an urgent write waits for a replay. Without the view an amend or
 	// a cancel must queue behind the whole backlog. A client that awaits the commit gives a quarter of its own patience.
 	urgentPatience = time.Second
+	// commitPatience is how long a write waits at a voter for commits that its client has seen at another, which are
+	// milliseconds away. A retry would otherwise add a copy, and the session's later requests wait for that to commit.
+	commitPatience = 100 * time.Millisecond
 	// finalsPerStep keeps a large batch from holding up other inputs.
 	finalsPerStep = 1024
 )
@@ -212,6 +215,8 @@ func (sv *Service) admitAt(c *WriteCall) time.Duration {
 		return limit + longer
 	case replaying, c.Wait > 0 && !sv.holds(c.Session):
 		return limit
+	case sv.db.view.OwnOnly() && sv.db.head() < max(owed.Commit, owed.Early.Commit):
+		return commitPatience
 	}
 	return 0
 }
