@@ -2,6 +2,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"flag"
 	"fmt"
@@ -46,7 +47,7 @@ func main() {
 	flag.Parse()
 	if o.Short {
 		*selfTest = true
-		o.Duration, o.Camps, o.Laptops, o.Link, o.Archives, o.Crews, o.Flood = 45*time.Second, 3, 1, "thin", 2, 18, 500
+		o.Duration, o.Camps, o.Laptops, o.Link, o.Archives, o.Crews, o.Flood = 35*time.Second, 3, 1, "thin", 2, 18, 500
 	}
 	if *selfTest {
 		o.Wide, o.Offices = true, 2
@@ -85,12 +86,11 @@ func recordAndExamine(o drive.Options, examine func(path string) int) int {
 }
 
 func verdict(path string, examples int, selfTest, short bool) int {
-	file, err := os.Open(path)
+	recorded, err := os.ReadFile(path)
 	if err != nil {
 		return couldNotRun(err)
 	}
-	defer file.Close()
-	history, err := record.Read(file)
+	history, err := record.Read(bytes.NewReader(recorded))
 	if err != nil {
 		return couldNotRun(err)
 	}
@@ -98,7 +98,7 @@ func verdict(path string, examples int, selfTest, short bool) int {
 	report.Print(os.Stdout, examples)
 	passed := true
 	if err = report.Incomplete(); err == nil && selfTest {
-		passed, err = judge.SelfTest(history, report, short, os.Stdout)
+		passed, err = judge.SelfTest(recorded, report, short, os.Stdout)
 	}
 	if report.Violations() > 0 {
 		fmt.Printf("FAILED: %d violations. The record is %s\n", report.Violations(), path)

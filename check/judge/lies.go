@@ -383,11 +383,12 @@ var liesOfReplicas = []lie{
 		l.invent(l.faults.copies[restore.Copy].Target, l.faults.copies[restore.Copy].Begin)
 	}},
 	{"a carried file lacks its writer's writes", carried, func(l liar) {
-		for _, c := range l.Calls {
-			if strings.HasPrefix(c.Client, "courier") && c.Route == record.GetResult {
-				refuse(c, 404)
-			}
-		}
+		reading := l.answer(record.PostCarry, func(c *record.Call) bool { return l.replicas[c.Replica].Voter() && c.Carried.Awaiting == 0 })
+		file := l.Calls[slices.IndexFunc(l.Calls, func(c *record.Call) bool { return c.Client == reading.Client })]
+		l.invent(file.Replica, file.Begin)
+		c := l.after(reading)
+		c.Request = record.Request{Route: record.GetResult, ID: "ghost:1", Final: true}
+		refuse(c, 404)
 	}},
 	{"a sound carried file is refused", carried, func(l liar) { refuse(l.answer(record.PostCarry, func(*record.Call) bool { return true }), 400) }},
 	{"a laptop of a cut-off camp lacks a calendar that its server has", campAgrees, func(l liar) {

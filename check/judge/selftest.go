@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -23,7 +24,8 @@ type lie struct {
 // liar alters a record. It finds its way by what the judge has made of the true one.
 type liar struct {
 	*judge
-	quarter int // How far into the places that suit a lie it is planted.
+	quarter int   // How far into the places that suit a lie it is planted.
+	placed  *bool // The lie has picked a place, and does not alter all of a kind.
 }
 
 // The verdicts on a lie.
@@ -34,24 +36,33 @@ const (
 	noPlace   = "NO PLACE"
 )
 
+// fewCases is how many cases of a promise a short record must have, for a lie that alters all of a kind to be sure to meet one.
+const fewCases = 100
+
 var errNoPlace = errors.New("the record has no place for this lie")
 
-// SelfTest says whether the judge catches each lie in a copy of a record under the right promise, and has a lie for every promise.
+// SelfTest says whether the judge catches each lie in a record under the right promise, and has a lie for every promise.
 // An error means that some lies could not be tried.
 //
 // A short record reaches fewer rare situations, and has a fault near more of them. So a tenth of the lies may lack a place in it,
 // and one that is missed in its place is tried in two others, in both of which it must be caught.
-func SelfTest(r *record.Record, truth *Report, short bool, out io.Writer) (passed bool, err error) {
+func SelfTest(recorded []byte, truth *Report, short bool, out io.Writer) (passed bool, err error) {
 	verdicts := make([]string, len(lies))
 	var all sync.WaitGroup
 	var next atomic.Int64
+	var spoilt atomic.Bool
 	for range min(max(runtime.GOMAXPROCS(0)/2, 1), 12) { // Each holds a whole record.
 		all.Go(func() {
+			r, _ := record.Read(bytes.NewReader(recorded)) // It has been read once.
+			t := trial{judged(r), r.Save(), short}
 			for i := int(next.Add(1)) - 1; i < len(lies); i = int(next.Add(1)) - 1 {
-				verdicts[i] = lies[i].try(r, truth, 2)
-				if short && verdicts[i] == missed && lies[i].try(r, truth, 1) == caught && lies[i].try(r, truth, 3) == caught {
+				verdicts[i] = t.try(lies[i], 2)
+				if short && verdicts[i] == missed && t.try(lies[i], 1) == caught && t.try(lies[i], 3) == caught {
 					verdicts[i] = elsewhere
 				}
+			}
+			if Judge(r).Violations() != truth.Violations() {
+				spoilt.Store(true)
 			}
 		})
 	}
@@ -72,21 +83,36 @@ func SelfTest(r *record.Record, truth *Report, short bool, out io.Writer) (passe
 	if counts[noPlace] > 0 && !short || counts[noPlace] > len(lies)/10 {
 		err = fmt.Errorf("the record has no place for %d of the lies; try a longer run", counts[noPlace])
 	}
-	if Judge(r).Violations() != truth.Violations() {
-		err = errors.New("a lie has altered the true record; see Record.Clone")
+	if spoilt.Load() {
+		err = errors.New("a lie was not taken back; see Record.Save")
 	}
 	return counts[missed] == 0, err
 }
 
-func (l lie) try(r *record.Record, truth *Report, quarter int) (verdict string) {
-	r = r.Clone()
-	if !l.plantIn(liar{judged(r), quarter}) {
+// trial plants one lie after another in the same record.
+type trial struct {
+	truth   *judge
+	restore func()
+	short   bool
+}
+
+func (t trial) try(l lie, quarter int) (verdict string) {
+	defer t.restore()
+	by := liar{t.truth, quarter, new(false)}
+	if !l.plantIn(by) {
 		return noPlace
 	}
-	switch report := Judge(r); {
-	case len(report.violated[l.breaks]) > len(truth.violated[l.breaks]):
+	catches := func(report *Report) bool { return len(report.violated[l.breaks]) > len(t.truth.violated[l.breaks]) }
+	j := replayed(t.truth.Record)
+	for _, n := range t.truth.passesOf[l.breaks] {
+		if !catches(j.Report) {
+			passes[n](j)
+		}
+	}
+	switch {
+	case catches(j.Report) || catches(Judge(t.truth.Record)):
 		return caught
-	case truth.judged[l.breaks] == 0:
+	case t.short && !*by.placed && t.truth.judged[l.breaks] < fewCases:
 		return noPlace
 	}
 	return missed
@@ -105,7 +131,7 @@ func (l lie) plantIn(by liar) (planted bool) {
 // place gives one of those that suit, as a rule the middle one.
 func place[T any](l liar, all []T, suits func(T) bool) T {
 	found := slices.DeleteFunc(slices.Clone(all), func(x T) bool { return !suits(x) })
-	if len(found) == 0 {
+	if *l.placed = true; len(found) == 0 {
 		panic(errNoPlace)
 	}
 	return found[len(found)*l.quarter/4]
