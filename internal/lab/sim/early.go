@@ -21,7 +21,8 @@ func (p *process) checkFinalRows(view *bayou.View) {
 		return
 	}
 	p.checkListed(shown)
-	p.checkDescribed(shown)
+	changes := allChanges(shown, state.Filter{Window: allTime})
+	p.checkDescribed(changes)
 	var named []string // the bookings of the receipts; any other is as the log has it, or tentative
 	ahead := map[bayou.CSN]bool{}
 	for i := range view.Receipts() {
@@ -33,7 +34,7 @@ func (p *process) checkFinalRows(view *bayou.View) {
 		}
 	}
 
-	unmatched := finalRows(shown, named)
+	unmatched := finalRows(shown, named, changes)
 	match := func(whole state.Reader, c bayou.CSN, tries func(finalRow) bool) {
 		in := rowFinder{Reader: whole}
 		unmatched = slices.DeleteFunc(unmatched, func(row finalRow) bool {
@@ -78,8 +79,8 @@ func (p *process) checkFinalRows(view *bayou.View) {
 }
 
 // checkDescribed checks that each change has a cause, and a kind that fits its slots.
-func (p *process) checkDescribed(shown state.Reader) {
-	for _, c := range shown.Changes(state.Filter{Window: allTime}, noTimeHasPassed, state.Cursor{}, 1<<20).Changes {
+func (p *process) checkDescribed(changes []state.Change) {
+	for _, c := range changes {
 		empty := c.Kind == state.Lost || c.Kind == state.Cancelled
 		if c.Cause == state.CauseNone || c.Kind != state.Archived && c.Kind != state.Diverted && empty != (len(c.Now) == 0) {
 			p.violate("P9", "lists %+v, which lacks a cause or has a kind that doesn't fit its slots%s%s", c, p.world.ledger.storyOf(c.Booking), p.tailOf(c.Booking))
@@ -138,7 +139,7 @@ func (f *rowFinder) has(row finalRow) bool {
 }
 
 // finalRows lists what r has as final: the named bookings, and all rows of the other kinds.
-func finalRows(r state.Reader, bookings []string) (rows []finalRow) {
+func finalRows(r state.Reader, bookings []string, changes []state.Change) (rows []finalRow) {
 	add := func(booking string, read func(state.Reader) []string) {
 		for _, text := range read(r) {
 			rows = append(rows, finalRow{text: text, booking: booking, ofFleet: booking == "", read: read})
@@ -153,11 +154,11 @@ func finalRows(r state.Reader, bookings []string) (rows []finalRow) {
 	}
 	add("", finalHolds)
 	add("", finalRevocations)
-	for _, c := range allChanges(r, state.Filter{Window: allTime}) {
-		if !c.Tentative {
+	for i := range changes {
+		if c := &changes[i]; !c.Tentative {
 			rows = append(rows, finalRow{
-				text: spellChange(&c), booking: c.Booking, isChange: true, ofFleet: c.Kind == state.OutOfService,
-				read: func(r state.Reader) []string { return finalChange(r, &c) },
+				text: spellChange(c), booking: c.Booking, isChange: true, ofFleet: c.Kind == state.OutOfService,
+				read: func(r state.Reader) []string { return finalChange(r, c) },
 			})
 		}
 	}

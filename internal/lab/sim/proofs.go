@@ -1,14 +1,50 @@
 package sim
 
 import (
+	"slices"
+
 	"emberline/internal/bayou"
 	"emberline/internal/origin"
 	"emberline/internal/origin/origintest"
+	"emberline/internal/state"
 	"emberline/internal/wire"
 )
 
 func (m *machine) proofs() origin.Notary {
-	return origintest.Notary{Name: m.name, Voter: m.role == wire.Voter}
+	return prover{origintest.Notary{Name: m.name, Voter: m.role == wire.Voter}, m.world.papers}
+}
+
+// A prover parses papers only if nobody in its run has yet.
+type prover struct {
+	origintest.Notary
+	read readPapers
+}
+
+type readPapers map[bayou.Papers]*reading
+
+type reading struct {
+	mandate  origin.Mandate
+	err      error
+	vouchers []state.KeyID
+}
+
+func (p prover) reading(shown *bayou.Papers) *reading {
+	r := p.read[*shown]
+	if r == nil {
+		r = &reading{vouchers: p.Notary.Vouchers(shown)}
+		r.mandate, r.err = p.Notary.Examine(shown)
+		r.mandate.Sources, p.read[*shown] = slices.Clip(r.mandate.Sources), r
+	}
+	return r
+}
+
+func (p prover) Vouchers(shown *bayou.Papers) []state.KeyID {
+	return slices.Clone(p.reading(shown).vouchers)
+}
+
+func (p prover) Examine(shown *bayou.Papers) (origin.Mandate, error) {
+	r := p.reading(shown)
+	return r.mandate, r.err
 }
 
 // startProofs has the connection's writes signed and checked. Whatever one honest replica

@@ -102,6 +102,8 @@ type world struct {
 	squatted []*owner // usually nil
 	named    bool     // their ids say whose they are
 	batches  []batch
+	steps    []replayedStep // room for those of one view
+	papers   readPapers
 	thief    *thief                                  // usually nil
 	overhear func(from, to *machine, m wire.Message) // if set, is told of every delivery
 
@@ -116,6 +118,7 @@ func newWorld(seed uint64, opts Options) *world {
 	w := &world{
 		chance: chance{rand.New(rand.NewPCG(seed, seed))},
 		tally:  Tally{},
+		papers: readPapers{},
 		cuts:   map[[2]*machine]time.Duration{},
 	}
 	w.trace = newTrace(opts, &w.now)
