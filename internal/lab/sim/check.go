@@ -21,7 +21,6 @@ type watch struct {
 	epoch        uint64       // of its roster
 	viewed       bayou.CSN
 	reference    *state.Tables        // the ledger's state at viewed, on which to replay its tail
-	replay       *plainReplay         // the last on that
 	whole        *state.Tables        // the same at wholeAt, but with nothing forgotten; only if it has a floor
 	matchedAt    map[string]bayou.CSN // by the text of a finalRow, a commit that has left it so
 	wholeAt      bayou.CSN

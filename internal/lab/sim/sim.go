@@ -102,7 +102,6 @@ type world struct {
 	squatted []*owner // usually nil
 	named    bool     // their ids say whose they are
 	batches  []batch
-	steps    []replayedStep // room for those of one view
 	papers   readPapers
 	thief    *thief                                  // usually nil
 	overhear func(from, to *machine, m wire.Message) // if set, is told of every delivery

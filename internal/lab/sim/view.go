@@ -45,20 +45,24 @@ func (p *process) checkTentative() {
 	for ; p.viewed < at; p.viewed++ {
 		must(p.reference, l.at(p.viewed+1).applyTo(p.reference))
 	}
-	r, moved := p.replayView()
-	if early == 0 && p.floor() != 0 {
+	r := p.newPlainReplay()
+	p.checkPresumptions()
+	for i := range view.Len() {
+		if got, result := view.Execution(i); r.receipts[i] {
+			r.takeReceipt(i, got, result)
+		} else {
+			r.execute(i, got, result)
+		}
+	}
+	if r.checkCalendars(); early > 0 {
+		p.checkClaims(view.Tentative())
+		p.checkFinalRows(view)
+		p.checkRowsThatStand(view)
+	} else if p.floor() != 0 {
 		p.checkAgainstWholeLog()
 	}
-	if p.checkRequests(view.Tentative(), r.Reader); !r.listsAsBefore(view.Tentative()) || moved {
-		w.tally["views that had changed"]++
-		if p.checkPresumptions(); early > 0 {
-			p.checkClaims(view.Tentative())
-			p.checkFinalRows(view)
-			p.checkRowsThatStand(view)
-		}
-		p.checkChanges(view.Tentative(), r.Reader)
-	}
-	if view.Tentative().Sum() != r.Sum() {
+	p.checkRequests(view.Tentative(), r.Reader)
+	if p.checkChanges(view.Tentative(), r.Reader); view.Tentative().Sum() != r.Sum() {
 		p.violate("view", "shows a state that is not commit %d and its %d tentative writes", at, view.Len())
 	}
 }
@@ -74,12 +78,10 @@ func count(yes bool) int {
 // wherever those can give the same state. Their results have commit numbers, so the view's bytes are held to a new overlay's.
 type plainReplay struct {
 	state.Reader
-	p       *process
-	tables  *state.Tables
-	overlay *state.Overlay
-	terms   replayTerms
-	steps   []replayedStep
-	listed  state.ChangeList // by the view, without the changes themselves
+	p        *process
+	tables   *state.Tables
+	overlay  *state.Overlay
+	receipts map[int]bool // by step
 
 	have, final  bayou.Vector
 	previous     *bayou.Write // the latest of the steps without a receipt
@@ -88,78 +90,23 @@ type plainReplay struct {
 	calendars    calendars // as the receipts leave them, for as long as there has been nothing else
 }
 
-// replayTerms are all that a replay's verdicts depend on, besides its steps.
-type replayTerms struct {
-	at                     bayou.CSN
-	presumed               string
-	stale, mixed, complete bool
-}
-
-type replayedStep struct {
-	write   bayou.Write
-	result  string
-	receipt bool
-}
-
-// replayView brings the plain replay up to the view, and reports whether that took anything.
-// The last replay goes on if the view still begins with the same steps. A replay never undoes a step.
-func (p *process) replayView() (r *plainReplay, moved bool) {
+func (p *process) newPlainReplay() *plainReplay {
 	view := p.log().View()
-	terms := replayTerms{at: p.viewed, stale: view.Stale() || view.Rebasing(), mixed: view.Mixed(), complete: view.Complete()}
-	for _, h := range view.Presumed() {
-		terms.presumed += fmt.Sprintln(h.ID, h.Opened, h.Site)
-	}
-	steps := slices.Grow(p.world.steps[:0], view.Len())[:view.Len()]
-	p.world.steps = steps
-	for i := range steps {
-		w, result := view.Execution(i)
-		steps[i] = replayedStep{write: unproved(w), result: result}
-	}
+	r := &plainReplay{p: p, receipts: map[int]bool{}, have: bayou.Vector{}, final: bayou.Vector{}, lastReceipt: p.viewed}
 	for i := range view.Receipts() {
-		steps[view.ReceiptStep(i)].receipt = true
+		r.receipts[view.ReceiptStep(i)] = true
 	}
-	needsOverlay := func(s replayedStep) bool { return s.receipt || p.needsOverlay(&s.write, s.result) }
-	r = p.replay
-	if r == nil || r.terms != terms || !slices.Equal(r.steps, steps[:min(len(r.steps), len(steps))]) || r.tables != nil && slices.ContainsFunc(steps[len(r.steps):], needsOverlay) {
-		r, moved = p.newPlainReplay(terms, view.Receipts() == 0 && p.floor() == 0 && !slices.ContainsFunc(steps, needsOverlay)), true
+	plain := len(r.receipts) == 0 && p.floor() == 0
+	for i := 0; plain && i < view.Len(); i++ {
+		plain = !p.needsOverlay(view.Execution(i))
 	}
-	done := len(r.steps)
-	p.replay, r.steps = r, append(r.steps, steps[done:]...)
-	if !moved && done == len(steps) {
-		return r, false
-	}
-	for i := done; i < len(r.steps); i++ {
-		if s := &r.steps[i]; s.receipt {
-			r.takeReceipt(i, &s.write, s.result)
-		} else {
-			r.execute(i, &s.write, s.result)
-		}
-	}
-	modelled := r.calendars // more receipts may follow in their order
-	r.checkCalendars()
-	r.calendars = modelled
-	return r, true
-}
-
-func (p *process) newPlainReplay(terms replayTerms, onTables bool) *plainReplay {
-	r := &plainReplay{p: p, terms: terms, have: bayou.Vector{}, final: bayou.Vector{}, lastReceipt: p.viewed}
-	if p.replay != nil {
-		r.steps = p.replay.steps[:0]
-	}
-	if r.overlay = p.reference.Overlay(); onTables {
+	if r.overlay = p.reference.Overlay(); plain {
 		r.tables = p.reference.Fork()
 		r.Reader = tentatively{r.tables}
 	} else {
 		r.Reader, r.calendars = r.overlay, calendarsOf(p.reference)
 	}
 	return r
-}
-
-// listsAsBefore reports whether a view's whole list of changes has the figures and the checksum that it last had.
-func (r *plainReplay) listsAsBefore(view state.Reader) bool {
-	before := r.listed
-	r.listed = view.Changes(state.Filter{Window: allTime}, noTimeHasPassed, state.Cursor{}, 0)
-	return r.listed.Sum == before.Sum && r.listed.Counts == before.Counts
 }
 
 // needsOverlay reports whether a step would list other changes if it were taken for the next commit. Only a commit tells of
