@@ -87,6 +87,8 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [changing-voters](changing-voters.md): adding and removing voters, when an old disk holds an old list of them.
 - [lost-voters](lost-voters.md): ending the wait for a voter that will never come back.
 - [two-offices](two-offices.md): camp servers break the tie when an office is lost.
+- [limits-of-two-offices](limits-of-two-offices.md): why commits still wait in some cases, and why a camp server trusts no disk.
+- [parts-of-the-group](parts-of-the-group.md): how `commit.Group` was split.
 - [replaced-machines](replaced-machines.md): a restored voter shuts out the machine that had its key.
 - [two-logs](two-logs.md): how a replica proves that there is another log, and what it then stops doing.
 - [raft-assumptions](raft-assumptions.md): where we use the Raft library otherwise than it is documented.
