@@ -144,7 +144,7 @@ func (r *plainReplay) takeReceipt(step int, w *bayou.Write, result string) {
 	switch {
 	case r.overlay.ApplyEarly(uint64(c), uint64(w.Stream), w.Seq, e.id, e.result):
 		if r.calendars != nil {
-			r.calendars = p.giveWay(r.calendars, e)
+			r.giveWay(e)
 		}
 		return
 	case l.first[e.ID] == c && !overtaken:
@@ -155,7 +155,7 @@ func (r *plainReplay) takeReceipt(step int, w *bayou.Write, result string) {
 		r.overlay.Apply(uint64(w.Stream), w.Seq, w.ID, p.decide(r.overlay, w))
 	case !had:
 		if r.overlay.ShowCopy(); r.calendars != nil {
-			r.calendars = p.giveWay(r.calendars, e)
+			r.giveWay(e)
 		}
 	}
 	r.overlay.MarkUnshown(e.id, uint64(c))
@@ -163,8 +163,17 @@ func (r *plainReplay) takeReceipt(step int, w *bayou.Write, result string) {
 
 // checkCalendars runs once, when the first receipts have been applied in their order.
 func (r *plainReplay) checkCalendars() {
-	if r.calendars != nil && !slices.Equal(r.calendars.sorted(), calendarsOf(r.overlay).sorted()) {
-		r.p.violate("view", "has its receipts give the calendars %v, but the model gives %v", calendarsOf(r.overlay), r.calendars)
+	if r.calendars == nil {
+		return
+	}
+	if got, want := calendarsOf(r.overlay).sorted(), r.calendars.sorted(); !slices.Equal(got, want) {
+		var stories string
+		for _, c := range slices.Concat(got, want) {
+			if slices.Contains(got, c) != slices.Contains(want, c) {
+				stories += r.p.world.ledger.storyOf(c.booking) + r.p.tailOf(c.booking)
+			}
+		}
+		r.p.violate("view", "has its receipts give the calendars %v, but the model gives %v%s", got, want, stories)
 	}
 	r.calendars = nil
 }
@@ -196,20 +205,42 @@ func (cs calendars) sorted() calendars {
 }
 
 // giveWay adds a commit that has come early. Each booking that it states has just what it says, whoever held that before.
-func (p *process) giveWay(cs calendars, e *entry) calendars {
+// If it is active, a missing commit must have ended any other booking of its request.
+func (r *plainReplay) giveWay(e *entry) {
+	w := r.p.world
 	for _, row := range e.rows() {
-		cs = slices.DeleteFunc(cs, func(c claim) bool {
+		r.stated[row.ID] = row
+		rivals := r.rivalsOf(&row)
+		r.calendars = slices.DeleteFunc(r.calendars, func(c claim) bool {
 			taken := slices.ContainsFunc(row.Slots, func(s state.Slot) bool { return s.Overlaps(c.Window) && fold.Same(s.Resource, c.resource) })
 			if taken && c.booking != row.ID {
-				p.world.tally["bookings that gave way to a receipt"]++
+				w.tally["bookings that gave way to a receipt"]++
 			}
-			return taken || c.booking == row.ID
+			return taken || c.booking == row.ID || slices.Contains(rivals, c.booking)
 		})
 		for _, s := range row.Slots {
-			cs = append(cs, claim{usualID(s.Resource), s.Window, row.ID})
+			r.calendars = append(r.calendars, claim{usualID(s.Resource), s.Window, row.ID})
 		}
 	}
-	return cs
+}
+
+// rivalsOf names the other bookings that have open time for the request which a row fills.
+func (r *plainReplay) rivalsOf(row *state.Row) (ids []string) {
+	m := r.p.world.ledger.model
+	for _, c := range r.calendars {
+		if row.Status != state.StatusActive || c.booking == row.ID || c.End <= r.overlay.Season().Before {
+			continue
+		}
+		other, known := r.stated[c.booking]
+		if !known {
+			other, _ = r.p.reference.Row(c.booking)
+			r.stated[c.booking] = other
+		}
+		if (row.Request != "" || other.Request != "") && m.RequestOf(other.ID, other.Incident, other.Request) == m.RequestOf(row.ID, row.Incident, row.Request) {
+			ids = append(ids, c.booking)
+		}
+	}
+	return ids
 }
 
 // usualID undoes a misspelling.

@@ -87,7 +87,8 @@ type plainReplay struct {
 	previous     *bayou.Write // the latest of the steps without a receipt
 	sinceReceipt *bayou.Write // the same for those after the last receipt
 	lastReceipt  bayou.CSN
-	calendars    calendars // as the receipts leave them, for as long as there has been nothing else
+	calendars    calendars            // as the receipts leave them, for as long as there has been nothing else
+	stated       map[string]state.Row // of the bookings in those
 }
 
 func (p *process) newPlainReplay() *plainReplay {
@@ -104,7 +105,7 @@ func (p *process) newPlainReplay() *plainReplay {
 		r.tables = p.reference.Fork()
 		r.Reader = tentatively{r.tables}
 	} else {
-		r.Reader, r.calendars = r.overlay, calendarsOf(p.reference)
+		r.Reader, r.calendars, r.stated = r.overlay, calendarsOf(p.reference), map[string]state.Row{}
 	}
 	return r
 }

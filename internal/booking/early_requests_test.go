@@ -1,0 +1,53 @@
+package booking
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"emberline/internal/bayou"
+)
+
+// Three bookings fill one request in turn. A camp gets some of those results ahead of its log, in any order.
+func TestNoReceiptsGiveOneRequestTwoUnits(t *testing.T) {
+	for _, ids := range [][]string{{"a:1", "a:2", "a:3"}, {"a:2", "a:1", "a:3"}, {"a:2", "a:3", "a:1"}} {
+		l := newTelling(t)
+		camp, first := l.Fork(), l.commits+1
+		var entries []entry
+		commit := func(id string, r Request) {
+			e, _ := l.decide(&bayou.Write{Name: bayou.Name{Stream: bayou.Stream(10 + len(entries)), Seq: 1}, ID: id, Body: r.Encode()})
+			l.commits++
+			e.applyTo(t, l.Tables, l.commits)
+			entries = append(entries, e)
+		}
+		for i, id := range ids {
+			if i > 0 {
+				commit(fmt.Sprint("a:1", i), ending(ids[i-1], ana))
+			}
+			book := wants(fmt.Sprintf("%c60-120", 'A'+i)).numbered("a:1")
+			if id == book.Number {
+				book.Number = ""
+			}
+			commit(id, book)
+		}
+		if b, _ := l.Booking(ids[2]); len(b.Slots) == 0 {
+			t.Fatalf("the last of %v got nothing", ids)
+		}
+
+		view := camp.Overlay()
+		var extend func(given []int)
+		extend = func(given []int) {
+			if holders := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { b, _ := view.Booking(id); return len(b.Slots) == 0 }); len(holders) > 1 {
+				t.Fatalf("of %v, %v have units after the results %v", ids, holders, given)
+			}
+			for i, e := range entries {
+				if !slices.Contains(given, i) {
+					view.ApplyEarly(uint64(first+i), uint64(e.Stream), e.Seq, e.ID, e.result)
+					extend(append(given, i))
+					view.Undo(len(given))
+				}
+			}
+		}
+		extend(nil)
+	}
+}
