@@ -30,6 +30,7 @@ type SettleOptions struct {
 	CrashServer   bool     `help:"Crash and restart the camp server halfway through the return."`
 	KillPrimary   bool     `help:"Kill the primary halfway through the return."`
 	LoseOffice    bool     `help:"The primary's office loses power halfway through the return."`
+	Office        string   `placeholder:"SITE" help:"With --lose-office, that office in place of the primary's."`
 	Once          bool     `help:"Leave out resent_percent, which takes a second run without the faults."`
 	Phones        int      `placeholder:"N" help:"Phones with the page open, spread over the returning camps' servers."`
 	StopWrites    bool     `help:"Stop all writes when the link returns."`

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,7 +88,7 @@ func (s *absenceRun) disturb(ctx context.Context) error {
 		return err
 	}
 	if s.struck = s.now(); s.variant.LoseOffice {
-		err = s.cutPower(primary.Site)
+		err = s.cutPower(cmp.Or(s.variant.Office, primary.Site))
 	} else {
 		err = s.kill(primary)
 	}

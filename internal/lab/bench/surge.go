@@ -18,6 +18,7 @@ type SurgeOptions struct {
 
 	Duration time.Duration `placeholder:"T" help:"How long the sites write, instead of the size's."`
 	Fault    string        `default:"kill" enum:"kill,cut,office,power" help:"Halfway: kill the primary, cut off its office for a while, kill every voter in that office, or have it lose power."`
+	Office   string        `placeholder:"SITE" help:"The office that --fault strikes, in place of the primary's."`
 	Phones   int           `placeholder:"N" help:"Phones with the page open at the first camp's server."`
 }
 
@@ -67,6 +68,7 @@ type Footprint struct {
 type surgeRun struct {
 	*harness
 	fault    string
+	office   string // to strike; empty for the primary's
 	duration time.Duration
 	report   SurgeReport
 
@@ -88,7 +90,7 @@ func Surge(ctx context.Context, opts SurgeOptions) (*SurgeReport, error) {
 		if len(h.camps) == 0 {
 			return nil, errors.New("the cluster lists no camp")
 		}
-		s := &surgeRun{harness: h, fault: cmp.Or(opts.Fault, "kill"), duration: cmp.Or(opts.Duration, size.surge)}
+		s := &surgeRun{harness: h, office: opts.Office, fault: cmp.Or(opts.Fault, "kill"), duration: cmp.Or(opts.Duration, size.surge)}
 		s.laptops = filter(h.replicas, func(r *replica) bool { return r.Role == "laptop" })
 		s.report = SurgeReport{About: h.about("surge"), Rate: size.rate, DurationS: seconds(s.duration), Fault: s.fault}
 		for _, step := range []func(context.Context) error{s.surge, s.revive, s.idle} {
@@ -184,15 +186,16 @@ func (s *surgeRun) strike(ctx context.Context, until time.Duration) error {
 	if err != nil {
 		return err
 	}
+	office := cmp.Or(s.office, primary.Site)
 	switch s.fault {
 	case "kill":
 		return s.kill(primary)
 	case "office":
-		return s.kill(s.at(primary.Site)...)
+		return s.kill(s.at(office)...)
 	case "power":
-		return s.cutPower(primary.Site)
+		return s.cutPower(office)
 	case "cut":
-		s.cutSite = primary.Site
+		s.cutSite = office
 		s.say("cutting off %s", s.cutSite)
 		return errors.Join(s.lab.Cut(s.cutSite), s.runUntil(ctx, until), s.lab.Heal(s.cutSite))
 	}
