@@ -412,10 +412,10 @@ func (s *planning) keepUplinks(upper Link, found bool, outOfTouch time.Duration)
 	}
 }
 
-// mayBeFailingOver reports whether a voter has lost the primary, while the peer that it was left for has been quiet
-// for longer. That peer's office may be gone, and then this voter needs the link to ask for the camp's consent.
+// mayBeFailingOver reports whether a voter has lost the primary, and no voter that has one has since spoken on the link in use.
+// The other office may be gone, whatever camps still say of it. Then this voter needs the link to ask for the camp's consent.
 func (s *planning) mayBeFailingOver(l Link) bool {
-	return l.Hops > 1 && !slices.ContainsFunc(s.links, func(o Link) bool { return o.InUse && o.Quiet <= l.Quiet })
+	return l.Hops > 1 && !slices.ContainsFunc(s.links, func(o Link) bool { return o.InUse && isVoter(o.Peer) && o.Hops <= 1 && o.Quiet <= l.Quiet })
 }
 
 // worth is lower for the link that is more worth keeping.

@@ -82,6 +82,10 @@ func TestPlan(t *testing.T) {
 			links: []Link{{Peer: cast["v3"], Dialed: true, Known: true, Hops: NoRoute, Used: true, Quiet: time.Second}, linkTo("v1", 1, true)},
 		},
 		{
+			name: "but not for a camp's word that there is a primary", self: "a-server", dials: []string{"v1", "v2"},
+			links: []Link{{Peer: cast["v3"], Dialed: true, Known: true, Hops: NoRoute, Used: true, Quiet: time.Second}, linkTo("b-server", 2, true)},
+		},
+		{
 			name: "a hub dials the neighbours that have not come, and keeps those links", self: "a-server", alone: true,
 			links: []Link{linkTo("v1", 1, true), linkTo("v3", 1, false), linkTo("a1", 3, false)}, dials: []string{"a2"},
 		},

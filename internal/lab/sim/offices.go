@@ -6,15 +6,17 @@ import (
 	"strings"
 	"time"
 
+	"emberline/client"
 	"emberline/internal/commit"
 	"emberline/internal/commit/quorum"
 	"emberline/internal/replica"
+	"emberline/internal/session"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 
 // With Options.Offices the voters stand in two offices, and whole offices fail amid the other faults. Before
-// those begin, one office is lost in a cluster that is otherwise well, and the other must go on in time.
+// those begin, one office is lost, perhaps while some camps are dark or all return, and the other must commit in time.
 
 const (
 	failoverMax = 10 * time.Second
@@ -48,16 +50,43 @@ func (w *world) loseAnOffice() {
 	}
 	within(formingMax, "outlives either office, with every camp ready", w.outlivesBothOffices)
 	lost := pick(w.chance, w.offices()...)
+	circumstance := w.hamperCamps(lost)
 	if w.oneIn(2) {
 		w.cutFor(lost, failoverMax)
 	} else {
 		w.downFor(lost, failoverMax)
 	}
 	w.note(lost.name, "first loss of an office")
-	took := within(failoverMax, "goes on without "+lost.name, func(m *machine) bool {
-		return m.site != lost && m.process.group().LeadTerm() != 0 && m.process.group().Roster().Alone()
+	at := pick(w.chance, w.where(func(m *machine) bool { return m.role == wire.Voter && m.site != lost })...)
+	book := w.requests.submission(&client.Write{ID: "after-the-loss:1", Book: &client.Book{Needs: w.requests.needs(hoursOfBulk)}})
+	must(book, at.process.submit(session.Session{}, w.via(at, []sent{book}), wishes{}, func(*submission, []replica.Result) {}))
+	took := within(failoverMax, "commits without "+lost.name+circumstance, func(m *machine) bool {
+		return m.site != lost && m.process.group().LeadTerm() != 0 && m.process.group().Roster().Alone() && w.ledger.first[book.ID] != 0
 	})
-	w.tally[fmt.Sprintf("first failovers within %d s", took/time.Second+1)]++
+	w.tally[fmt.Sprintf("first failovers%s within %2d s", circumstance, took/time.Second+1)]++
+}
+
+// hamperCamps may leave as many camps dark as the other office can do without, or have all of them just return from a cut.
+func (w *world) hamperCamps(lost *site) (circumstance string) {
+	needed := w.Camps/2 + 1
+	if lost == w.offices()[0] { // the larger
+		needed = (w.Camps + 3) / 2
+	}
+	switch n := w.IntN(3); {
+	case n == 0 && needed < w.Camps:
+		for _, i := range w.Perm(w.Camps)[needed:] {
+			w.cutFor(w.camps()[i], failoverMax)
+		}
+		return " with dark camps"
+	case n == 1:
+		away := w.between(2*time.Second, 12*time.Second)
+		for _, camp := range w.camps() {
+			w.cutFor(camp, away)
+		}
+		w.runFor(away + w.between(0, 3*time.Second))
+		return " during a return"
+	}
+	return ""
 }
 
 func (w *world) outlivesBothOffices(m *machine) bool {
