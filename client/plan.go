@@ -41,3 +41,11 @@ func (w Write) Step() Step {
 
 // AllOrNone returns a plan whose steps take effect together or not at all.
 func AllOrNone(steps ...Step) Write { return Write{Plan: []Alternative{{Do: steps}}} }
+
+// Steps returns those of all a plan's alternatives, in order.
+func (w Write) Steps() (steps []Step) {
+	for _, a := range w.Plan {
+		steps = append(steps, a.Do...)
+	}
+	return steps
+}

@@ -16,11 +16,12 @@ import (
 type bookCmd struct {
 	Words []string `arg:"" name:"resource... window" predictor:"resource" help:"Resources such as T-14 or searches such as tender:20km, booked all or none, and then the window in local time."`
 	needFlags
-	For      string   `env:"-" unshared:"" placeholder:"NAME" help:"For dispatchers: the token's name that is to own the booking, and be told of it."`
-	Crew     string   `help:"Which crew it is for, as a label."`
-	Incident string   `help:"Which fire it is for."`
-	Note     string   `help:"Anything else."`
-	Divert   []string `env:"-" placeholder:"ID" help:"For dispatchers: a booking or a hold that this one may displace."`
+	For       string   `env:"-" unshared:"" placeholder:"NAME" help:"For dispatchers: the token's name that is to own the booking, and be told of it."`
+	Crew      string   `help:"Which crew it is for, as a label."`
+	Incident  string   `help:"Which fire it is for."`
+	Note      string   `help:"Anything else."`
+	Divert    []string `env:"-" placeholder:"ID" help:"For dispatchers: a booking or a hold that this one may displace."`
+	InsteadOf string   `env:"-" xor:"series" placeholder:"ID" predictor:"booking" help:"A booking to give back from now on, but only if this one is made. Its owner and labels are the defaults."`
 	writeFlags
 }
 
@@ -45,7 +46,13 @@ func (c *bookCmd) Run(ctx context.Context, h home) error {
 		defer warnOfUnknown(ctx, d, c.Divert) // afterwards, so that it delays no booking
 		defer warnOfUnknownOwner(ctx, d, c.For)
 		defer warnOfUnknownFallbacks(ctx, d, needs)
-		return c.submit(ctx, d, client.Write{Book: book})
+		w := client.Write{Book: book}
+		if c.InsteadOf != "" {
+			if w, err = insteadOf(ctx, d, c.InsteadOf, book); err != nil {
+				return err
+			}
+		}
+		return c.submit(ctx, d, w)
 	})
 }
 

@@ -30,6 +30,8 @@ type cli struct {
 	Amend        amendCmd                     `cmd:"" group:"Booking:" help:"Replace what a booking holds, its owner or its labels, or leave it as it is."`
 	Cancel       cancelCmd                    `cmd:"" group:"Booking:" help:"Cancel a booking."`
 	Release      releaseCmd                   `cmd:"" group:"Booking:" help:"Give back the rest of a booking's time, and keep what has been worked."`
+	Swap         swapCmd                      `cmd:"" group:"Booking:" help:"Have two bookings exchange their resources, or leave both as they are."`
+	Plan         planCmd                      `cmd:"" group:"Booking:" help:"Make several changes all or none, with conditions and alternatives."`
 	Show         showCmd                      `cmd:"" group:"Booking:" help:"Show a booking, a write or a resource."`
 	List         listCmd                      `cmd:"" group:"Booking:" help:"List your bookings, others' or the fleet."`
 	Free         freeCmd                      `cmd:"" group:"Booking:" help:"Find what is free nearby."`

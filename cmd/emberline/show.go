@@ -30,33 +30,35 @@ type shown struct {
 }
 
 func (c *showCmd) Run(ctx context.Context, h home) error {
-	return c.at(h, func(d *desk) error {
-		view := c.view()
-		if c.Wait {
-			view = client.View(client.Tentative) // or there would be nothing to wait for
-		}
-		result, err := d.Result(ctx, c.ID, view)
-		if absent(err) {
-			return c.showResource(ctx, d, view, err)
-		}
-		if err == nil && c.Wait {
-			result, err = c.await(ctx, d, result)
-		}
-		if err != nil {
-			return err
-		}
-		answer := shown{Result: &result}
-		rows := [][]string{{"Write", phrase.Result(result, time.Local)}}
-		if b, err := d.Booking(ctx, c.ID, c.view()); err == nil {
-			answer.Booking, rows = &b, append(rows, bookingDetails(b)...)
-		} else if !absent(err) {
-			return err
-		}
-		if answer.Booking != nil && result.Outcome == client.Rejected { // an amend has outlived its book
-			result = client.Result{ID: c.ID, State: answer.Booking.State}
-		}
-		return errors.Join(c.print(d, answer, rows...), c.failureOf(result))
-	})
+	return c.at(h, func(d *desk) error { return c.show(ctx, d) })
+}
+
+func (c *showCmd) show(ctx context.Context, d *desk) error {
+	view := c.view()
+	if c.Wait {
+		view = client.View(client.Tentative) // or there would be nothing to wait for
+	}
+	result, err := d.Result(ctx, c.ID, view)
+	if absent(err) {
+		return c.showResource(ctx, d, view, err)
+	}
+	if err == nil && c.Wait {
+		result, err = c.await(ctx, d, result)
+	}
+	if err != nil {
+		return err
+	}
+	answer := shown{Result: &result}
+	rows := [][]string{{"Write", phrase.Result(result, time.Local)}}
+	if b, err := d.Booking(ctx, c.ID, c.view()); err == nil {
+		answer.Booking, rows = &b, append(rows, bookingDetails(b)...)
+	} else if !absent(err) {
+		return err
+	}
+	if answer.Booking != nil && result.Outcome == client.Rejected { // an amend has outlived its book
+		result = client.Result{ID: c.ID, State: answer.Booking.State}
+	}
+	return errors.Join(c.print(d, answer, rows...), c.failureOf(result))
 }
 
 func (c *showCmd) showResource(ctx context.Context, d *desk, view client.Option, noWrite error) error {

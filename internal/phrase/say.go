@@ -1,6 +1,7 @@
 package phrase
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -31,6 +32,15 @@ func Result(r client.Result, zone *time.Location) string {
 
 // Outcome words what a write did and got.
 func Outcome(r client.Result, zone *time.Location) string {
+	if r.Alternative != nil {
+		steps := make([]string, len(r.Steps))
+		for i, step := range r.Steps {
+			if steps[i] = step.ID + " booked " + slots(step.Slots, zone); step.Booking != "" {
+				steps[i] = step.Booking + " holds " + cmp.Or(slots(step.Slots, zone), "nothing")
+			}
+		}
+		return fmt.Sprintf("applied alternative %d: %s", *r.Alternative, strings.Join(steps, "; "))
+	}
 	return strings.TrimSpace(string(r.Outcome) + " " + slots(r.Slots, zone))
 }
 

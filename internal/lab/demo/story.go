@@ -29,10 +29,12 @@ const (
 	// The names in their tokens.
 	engine     = "e41"
 	hotshots   = "h7"
+	planner    = "div-c"
 	dispatcher = "dispatch"
 
 	engineTender, engineHelicopter, engineAirtanker    = "e41-tablet:207", "e41-tablet:208", "e41-tablet:209"
 	hotshotTender, hotshotHelicopter, hotshotAirtanker = "h7-laptop:88", "h7-laptop:89", "h7-laptop:90"
+	plannersPlan                                       = "div-c:12"
 )
 
 type story struct {
@@ -52,7 +54,7 @@ func newStory(cfg Config, lab *cluster.Cluster, dir string) (*story, error) {
 	if err != nil {
 		return nil, err
 	}
-	for name, rights := range map[string]trust.Rights{engine: trust.Crew, hotshots: trust.Crew, dispatcher: trust.Dispatcher} {
+	for name, rights := range map[string]trust.Rights{engine: trust.Crew, hotshots: trust.Crew, planner: trust.Crew, dispatcher: trust.Dispatcher} {
 		if s.tokens[name], err = authority.Token(name, rights, time.Time{}); err != nil {
 			return nil, err
 		}
@@ -66,7 +68,7 @@ func newStory(cfg Config, lab *cluster.Cluster, dir string) (*story, error) {
 
 func (s *story) tell(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{
-		s.enterFleet, s.hold, s.cut, s.engineBooks, s.engineBooksAircraft, s.hotshotsBook, s.heal, s.summarize,
+		s.enterFleet, s.hold, s.cut, s.engineBooks, s.engineBooksAircraft, s.plan, s.hotshotsBook, s.heal, s.summarize,
 	} {
 		stepCtx, cancel := context.WithTimeout(ctx, stepTimeout)
 		err := step(stepCtx)
@@ -135,6 +137,28 @@ func (s *story) engineBooksAircraft(ctx context.Context) error {
 	return s.book(ctx, engineLaptop, engineAirtanker, s.need("AT-101", 16, 17))
 }
 
+func (s *story) plan(ctx context.Context) error {
+	s.say("Division C, in the same camp, sends a plan for the evening. It wants AT-101 with tender T-61,")
+	s.add("or else helicopter H-5 with T-62. A tender without its aircraft would be of no use.")
+	laptop, err := s.lab.Replica(engineNeighbour)
+	if err != nil {
+		return err
+	}
+	w := client.Write{ID: plannersPlan}
+	for _, units := range [][]string{{"AT-101", "T-61"}, {"H-5", "T-62"}} {
+		var both client.Alternative
+		for _, unit := range units {
+			both.Do = append(both.Do, client.Step{Book: &client.Book{Needs: []client.Need{s.need(unit, 18, 20)}, Crew: "Division C", Incident: "Mill Butte"}})
+		}
+		w.Plan = append(w.Plan, both)
+	}
+	result, err := client.New(client.Config{URLs: []string{laptop.URL}, Token: s.tokens[planner]}).Submit(ctx, w)
+	if err == nil {
+		s.show(engineNeighbour, result)
+	}
+	return err
+}
+
 func (s *story) hotshotsBook(ctx context.Context) error {
 	s.say("In camp 2, Hotshots 7 want the same three for 15:00-19:00, and would take another helicopter.")
 	err := errors.Join(
@@ -161,7 +185,11 @@ func (s *story) heal(ctx context.Context) error {
 		return err
 	}
 	s.add("That took %.1f s. A fallback found another tender, and the hold saved the helicopter.", time.Since(healed).Seconds())
-	return s.settle(ctx, len(fleet())+7)
+	if err := s.showFinal(ctx, engineNeighbour, plannersPlan); err != nil {
+		return err
+	}
+	s.add("AT-101 was taken, so the plan's second alternative has taken effect whole, and T-61 is free again.")
+	return s.settle(ctx, len(fleet())+8)
 }
 
 func (s *story) summarize(ctx context.Context) error {
@@ -252,12 +280,18 @@ func (s *story) show(replica string, r client.Result) {
 			line += fmt.Sprintf(", fallback %d", slot.Choice)
 		}
 	}
+	if r.Alternative != nil {
+		line += fmt.Sprint(", alternative ", *r.Alternative)
+	}
 	if r.CoveredBy != "" {
 		line += ", covered by the hold " + r.CoveredBy
 	}
 	s.add("  > %s", line)
 	if r.Reason != "" {
 		s.add("  > %-15s  because %s", "", r.Reason)
+	}
+	for _, step := range r.Steps {
+		s.show("", step)
 	}
 }
 

@@ -101,6 +101,9 @@ func TestDemo(t *testing.T) {
 		"e41-tablet:208 tentative booked H-1 14:00-18:00, covered by the hold",
 		"h7-laptop:89 committed booked H-2",
 		"e41-tablet:208 committed booked H-1",
+		"div-c:12 tentative applied, alternative 0",
+		"div-c:12 committed applied, alternative 1",
+		"div-c:12.3 committed booked T-62",
 		"1 lost, 1 moved",
 		"Ctrl-C",
 	} {

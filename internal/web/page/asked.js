@@ -11,22 +11,29 @@ import { fold, overlap } from './words.js';
 const KEPT_MAX = 200;
 
 /** @typedef {{ resource: string, start: string, end: string }} Slot */
-/** @typedef {{ id: string, book?: { needs: Need[], crew?: string, for?: string }, amend?: { booking: string, needs?: Need[] }, cancel?: { booking: string }, release?: { booking: string } }} Write */
+/** @typedef {{ id: string, book?: { needs: Need[], crew?: string, for?: string }, amend?: { booking: string, needs?: Need[] }, cancel?: { booking: string }, release?: { booking: string }, plan?: { do: Write[] }[] }} Write */
 
 /** @type {(write: Write) => string | undefined} */
 export const bookingOf = (write) => (write.book ? write.id : (write.amend ?? write.cancel ?? write.release)?.booking);
+
+/**
+ * stepsOf returns those of a plan, or else the write itself. The page's plans have one alternative.
+ * @type {(write: Write) => Write[]}
+ */
+export const stepsOf = (write) => write.plan?.[0]?.do ?? [write];
 
 /** @returns {[string, Need[]][]} */
 const kept = () => cache.get('needs', []);
 
 /** @param {Write} write */
 export function noteNeeds(write) {
+  write.plan?.[0]?.do.forEach(noteNeeds);
   const [booking, needs] = [bookingOf(write), (write.book ?? write.amend)?.needs];
   if (needs) cache.set('needs', [...kept().filter(([id]) => id !== booking), [booking, needs]].slice(-KEPT_MAX));
 }
 
 /** @returns {Write[]} */
-const unsent = () => entries().filter(isUnsent).map((entry) => entry.write);
+const unsent = () => entries().filter(isUnsent).flatMap((entry) => stepsOf(entry.write));
 
 /**
  * unsentNeeds returns what the last unsent book or amend of a booking asks for.
@@ -40,6 +47,7 @@ export const unsentNeeds = (booking) => unsent().filter((write) => bookingOf(wri
  * @type {(booking: string, version: string) => string}
  */
 export const versionAfterOwn = (booking, version) => entries()
+  .flatMap((entry) => stepsOf(entry.write).map((write) => ({ ...entry, write })))
   .filter(({ write, refused, result }) => (write.amend ?? write.release)?.booking === booking && !refused && result?.outcome !== 'rejected')
   .reduce((last, { write }) => (((write.amend ?? write.release).if_version ?? last) === last ? write.id : last), version);
 

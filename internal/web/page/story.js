@@ -40,6 +40,8 @@ const CAUSES = {
   concurrent: () => 'you have changed it on two machines that could not reach each other',
   revived: () => 'what you first asked for was lost, but your change of it went through',
   ambiguous: () => 'several units have that name, so it must be spelt exactly',
+  not_chosen: () => 'it was one of several changes that were to be made together, and those could not all be made',
+  id_taken: () => 'somebody else had taken the id of your request',
   above_level: () => 'this cluster must be upgraded first',
 };
 
@@ -154,8 +156,8 @@ export function inBrief({ was, now, asked, kind, out_of_service: isBroken, broke
 // A need without a resource starts with its first fallback.
 const isFirstChoice = (slot, need) => (need.resource ? slot.choice === 0 && slot.resource === need.resource : slot.choice === 1);
 
-// A book or an amend that has been refused will not go through later, unless that was for the time.
-export const refusalStands = (write, { cause }) => Boolean((write.book ?? write.amend)?.keep) && cause !== 'past';
+// A book, an amend or a plan that has been refused will not go through later, unless that was for the time.
+export const refusalStands = (write, { cause }) => Boolean(write.plan || (write.book ?? write.amend)?.keep) && cause !== 'past';
 
 // newsOf returns what the user must be told of a result, or '' if it is what they asked for.
 export function newsOf({ write, about }, result) {
@@ -164,9 +166,11 @@ export function newsOf({ write, about }, result) {
   if (result.outcome === 'rejected' || result.outcome === 'conflict') {
     const perhaps = result.state !== 'committed' && !refusalStands(write, result);
     return told(`That did not work: ${about}.`, why(result),
-      needs?.length > 1 && 'It was all or none.',
+      (needs?.length > 1 || write.plan) && 'It was all or none.',
+      write.plan && 'Everything stays as it was.',
       perhaps && 'If it goes through after all, you will be told.');
   }
+  if (result.steps) return told(...result.steps.map((step, i) => newsOf({ write: write.plan[result.alternative].do[i] }, step)), queued);
   if (result.outcome !== 'booked' || !needs) return told(queued);
   const got = result.slots.filter((slot) => !needs.some((need) => sameTime(slot, need) && isFirstChoice(slot, need)));
   const missed = needs.filter((need) => !result.slots.some((slot) => sameTime(slot, need) && isFirstChoice(slot, need)));

@@ -4,13 +4,14 @@ import { badge } from './badge.js';
 import { show, showForm } from './dialog.js';
 import { button, field, h, report } from './dom.js';
 import { loadFleet, placeNamed } from './fleet.js';
-import { amend, book, divert } from './form.js';
+import { amend, book, divert, replace } from './form.js';
 import { editHold } from './holds.js';
 import { end, endLabel } from './mine.js';
 import { perform } from './notices.js';
+import { swap } from './swap.js';
 import { user } from './user.js';
 import { meant, readWindow, windowFields } from './window.js';
-import { crewOf, dotted, slotWords, span } from './words.js';
+import { crewOf, dotted, isOver, slotWords, span } from './words.js';
 
 // choose shows some facts, and actions as [label, task]. One that is false is left out.
 function choose(title, facts, ...actions) {
@@ -67,6 +68,8 @@ export async function showBooking(unit, claim, view) {
       booking.slots.map((slot) => h('p', {}, slotWords(slot))),
       booking.out_of_service && h('p', { class: 'problem' }, 'A unit in this booking is out of service.')],
     may && ['Change', () => amend({ note: '', ...booking })],
+    may && !isOver(claim) && ['Swap', () => swap(booking, unit.id, claim)],
+    may && !booking.slots.every(isOver) && ['Replace', () => replace(booking)],
     may && [endLabel(booking), () => end(booking, booking.version)],
     active && user.dispatches && [`Divert ${unit.id}`, () => divert({ resource: unit.id, start: claim.start, end: claim.end })]);
 }

@@ -1,0 +1,125 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"emberline/client"
+	"emberline/internal/phrase"
+)
+
+type planCmd struct {
+	File   *os.File `arg:"" help:"A JSON list of alternatives, or - for standard input."`
+	NoKeep bool     `help:"Take the best alternative at the time of the commit, even if the first answer could stand."`
+	notedFlags
+}
+
+func (*planCmd) Help() string {
+	return `The first alternative whose "if" is true, and all of whose steps succeed, takes effect whole. If there is none, nothing changes. A step is a book, an amend, a cancel or a release, as the HTTP API has them:
+
+  [{"if": "stands('e41:7')",
+    "do": [{"cancel": {"booking": "e41:5"}}, {"book": {"needs": [...]}}]},
+   {"do": [{"book": {"needs": [...]}}]}]
+
+A condition is CEL, and can call stands(booking), holds(booking, resource), free(resource, start, end) and units(incident, kind, start, end).`
+}
+
+func (c *planCmd) Run(ctx context.Context, h home) error {
+	defer c.File.Close()
+	w := client.Write{Keep: new(!c.NoKeep)}
+	text := transform.NewReader(c.File, unicode.BOMOverride(transform.Nop))
+	if err := json.UnmarshalRead(text, &w.Plan, json.RejectUnknownMembers(true)); err != nil {
+		return invalidIf(fmt.Errorf("%s is not a JSON list of alternatives, as in --help: %w", c.File.Name(), err))
+	} else if len(w.Plan) == 0 {
+		return invalidIf(fmt.Errorf("%s has no alternative", c.File.Name()))
+	}
+	return c.at(h, func(d *desk) error { return c.submit(ctx, d, w) })
+}
+
+type swapCmd struct {
+	Booking string `arg:"" predictor:"booking" help:"The id of one booking."`
+	Other   string `arg:"" predictor:"booking" help:"That of the other."`
+	notedFlags
+}
+
+func (*swapCmd) Help() string {
+	return `Each booking keeps its hours, and gets the other's resource for those that are still to come. If either can't, or somebody changes one meanwhile, both stay as they are.`
+}
+
+func (c *swapCmd) Run(ctx context.Context, h home) error {
+	return c.at(h, func(d *desk) (err error) {
+		var bookings [2]client.Booking
+		var units [2]string
+		for i, id := range [...]string{c.Booking, c.Other} {
+			if bookings[i], err = d.Booking(ctx, id); err != nil {
+				return err
+			} else if c.ID != "" && bookings[i].Version == fmt.Sprint(c.ID, ".", i) { // the same words would now swap them back
+				return (&showCmd{ID: c.ID, waitFlags: c.waitFlags, jsonFlag: c.jsonFlag}).show(ctx, d)
+			} else if units[i], err = unitToCome(bookings[i], d.reading.Now); err != nil {
+				return invalidIf(fmt.Errorf("nothing was swapped: %s %w", id, err))
+			}
+		}
+		if units[0] == units[1] {
+			return invalidIf(fmt.Errorf("nothing was swapped: both have %s", units[0]))
+		}
+		return c.submit(ctx, d, client.AllOrNone(takeOver(bookings[0], units[1], d.reading.Now), takeOver(bookings[1], units[0], d.reading.Now)))
+	})
+}
+
+// unitToCome returns the one resource that a booking has from now on.
+func unitToCome(b client.Booking, now time.Time) (unit string, err error) {
+	for _, s := range b.Slots {
+		if !s.End.After(now) {
+			continue
+		} else if unit != "" && unit != s.Resource {
+			return "", fmt.Errorf("has both %s and %s; say what each is to hold with `emberline plan`", unit, s.Resource)
+		}
+		unit = s.Resource
+	}
+	if unit == "" {
+		return "", errors.New("holds nothing that is still to come")
+	}
+	return unit, nil
+}
+
+// takeOver returns the amend by which a resource works all that a booking has left.
+func takeOver(b client.Booking, unit string, now time.Time) client.Step {
+	amend, from := &client.Amend{Booking: b.ID, IfVersion: b.Version}, now.Truncate(time.Minute).UTC()
+	for _, s := range phrase.Worked(b.Slots, now) {
+		amend.Needs = append(amend.Needs, client.Need{Resource: s.Resource, Start: s.Start, End: s.End})
+	}
+	for _, s := range b.Slots {
+		if s.End.After(from) {
+			amend.Needs = append(amend.Needs, client.Need{Resource: unit, Start: slices.MaxFunc([]time.Time{s.Start, from}, time.Time.Compare), End: s.End})
+		}
+	}
+	return client.Step{Amend: amend}
+}
+
+// insteadOf returns the plan that ends a booking only if a book succeeds. A release leaves the time that has been worked, and cancels
+// a booking that has not begun. Without the condition it would also be applied to one that somebody has replaced already.
+func insteadOf(ctx context.Context, d *desk, id string, book *client.Book) (client.Write, error) {
+	old, err := d.AllowStale(func() {}).Booking(ctx, id, client.Timeout(0))
+	if err != nil {
+		return client.Write{}, fmt.Errorf("--instead-of: %w", err)
+	}
+	for label, was := range map[*string]string{&book.Crew: old.Crew, &book.Incident: old.Incident, &book.Request: old.Request} {
+		if *label == "" {
+			*label = was
+		}
+	}
+	if book.For == "" && old.Owner != client.NameIn(d.file.Bearer) {
+		book.For = old.Owner
+	}
+	w := client.AllOrNone(client.Step{Book: book}, client.Step{Release: &client.Release{Booking: id}})
+	w.Plan[0].If, w.Keep = fmt.Sprintf("stands(%q)", id), book.Keep
+	return w, nil
+}

@@ -1,0 +1,71 @@
+// @ts-check
+// Changes to two bookings that must happen together or not at all. Each is a plan with one alternative.
+/** @import { Book, Booking, Claim, Need, Step, TimelineRow } from 'api' */
+import { find, timeline } from './api.js';
+import { versionAfterOwn } from './asked.js';
+import { ask, showForm } from './dialog.js';
+import { field, h } from './dom.js';
+import { perform } from './notices.js';
+import { newID } from './outbox.js';
+import { crewOf, isOver, slotsWords, span, thisMinute } from './words.js';
+
+/** @typedef {{ resource: string, start: string, end: string }} Slot */
+
+/**
+ * restOf returns what is still to come of a slot.
+ * @type {(slot: Slot) => Slot}
+ */
+export const restOf = ({ resource, start, end }) => ({ resource, start: Date.parse(start) < Date.parse(thisMinute()) ? thisMinute() : start, end });
+
+/**
+ * relieved returns a booking's slots with one unit in the place of another. The time that has been worked stays as it was.
+ * @type {(booking: Booking, unit: string, relief: string) => Slot[]}
+ */
+const relieved = ({ slots }, unit, relief) => slots.flatMap(({ resource, start, end }) => {
+  if (resource !== unit || isOver({ end })) return [{ resource, start, end }];
+  const rest = restOf({ resource: relief, start, end });
+  return rest.start === start ? [rest] : [{ resource, start, end: rest.start }, rest];
+});
+
+/** @type {(booking: Booking, needs: Need[]) => Step} */
+const amending = ({ id, version }, needs) => ({ id: newID(), amend: { booking: id, if_version: versionAfterOwn(id, version), needs } });
+
+/**
+ * bookingOn returns the one booking that has a unit during a slot, and the unit's own spelling.
+ * @type {(slot: Slot, except: string) => Promise<[Booking, string]>}
+ */
+async function bookingOn(slot, except) {
+  /** @type {TimelineRow[]} */
+  const [row] = await timeline([slot.resource], { from: slot.start, to: slot.end });
+  if (!row) throw new Error(`There is no unit “${slot.resource}”.`);
+  const ids = [...new Set(row.bookings.map(({ id }) => id))].filter((id) => id !== except);
+  if (ids.length > 1) throw new Error(`${row.resource.id} has ${ids.length} bookings during ${span(slot)}, and only one can be swapped.`);
+  const booking = ids.length && await find('bookings', ids[0]);
+  if (!booking) throw new Error(`No other booking has ${row.resource.id} during ${span(slot)}. To take it, choose “Change”.`);
+  return [booking, row.resource.id];
+}
+
+/**
+ * swap asks with which unit a booking is to exchange one of its own. Each crew keeps its hours.
+ * @type {(booking: Booking, unit: string, claim: Claim) => void}
+ */
+export function swap(booking, unit, { start, end }) {
+  showForm(`Swap ${unit}`, field('With the crew that has this unit then', { name: 'other', list: 'units', autocomplete: 'off', required: true }), 'Go on', async (/** @type {{ other: HTMLInputElement }} */ fields) => {
+    const [other, otherUnit] = await bookingOn(restOf({ resource: fields.other.value.trim(), start, end }), booking.id);
+    /** @type {[Booking, Slot[]][]} */
+    const sides = [[booking, relieved(booking, unit, otherUnit)], [other, relieved(other, otherUnit, unit)]];
+    const content = [sides.map(([each, slots]) => h('p', {}, h('strong', {}, crewOf(each)), ` will have ${slotsWords(slots.filter((slot) => !isOver(slot)))}.`)),
+      h('p', { class: 'quiet' }, 'If either can’t, both stay as they are.')];
+    if (!await ask('Swap these units?', content, 'Swap them')) return false;
+    return perform({ plan: [{ do: sides.map(([each, slots]) => amending(each, slots)) }], keep: true }, { about: `swapping ${unit} and ${otherUnit}` });
+  });
+}
+
+/**
+ * inPlaceOf returns the write that ends a booking only if a book succeeds. A release cancels a booking that has not begun.
+ * @type {(booking: Booking, book: Book) => object}
+ */
+export const inPlaceOf = ({ id, version }, book) => ({
+  keep: true,
+  plan: [{ do: [{ id: newID(), release: { booking: id, if_version: versionAfterOwn(id, version), at: thisMinute() } }, { id: newID(), book }] }],
+});
