@@ -111,7 +111,7 @@ func insteadOf(ctx context.Context, d *desk, id string, book *client.Book) (clie
 	if err != nil {
 		return client.Write{}, fmt.Errorf("--instead-of: %w", err)
 	}
-	for label, was := range map[*string]string{&book.Crew: old.Crew, &book.Incident: old.Incident, &book.Request: old.Request} {
+	for label, was := range map[*string]string{&book.Crew: old.Crew, &book.Incident: old.Incident} {
 		if *label == "" {
 			*label = was
 		}

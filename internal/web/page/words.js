@@ -61,6 +61,7 @@ export const slotsWords = (slots, most = SLOTS_NAMED_MAX) => (slots.length > mos
   ? `${slots.slice(0, most - 1).map(slotWords).join('; ')}; and ${slots.length - most + 1} more, until ${day(Math.max(...slots.map(({ end }) => Date.parse(end))))}`
   : list(slots.map(slotWords)));
 export const unitsOf = (slots) => list([...new Set(slots.map((slot) => slot.resource))]);
+/** @type {(thing: { crew?: string, by?: string, owner?: string }) => string} */
 export const crewOf = ({ crew, by, owner }) => crew || owner || by || 'a crew';
 export const dotted = (...parts) => parts.filter(Boolean).join(' · ');
 
