@@ -39,6 +39,7 @@ func (k kit) test(t *testing.T) {
 	t.Run("stock generator", k.testStock)
 	t.Run("example through a failover", k.testExample)
 	t.Run("a crew's changes", k.testInbox)
+	t.Run("a plan", k.testPlan)
 	t.Run("a dispatcher's day", k.testDispatch)
 	t.Run("load through faults", k.testLoad)
 }
@@ -80,9 +81,15 @@ func (k kit) testInbox(t *testing.T) {
 	p.wait()
 }
 
+func (k kit) testPlan(t *testing.T) {
+	p := k.start(t, "plan", k.up(t, cluster.Spec{Voters: 1}))
+	p.expect("applied 1 T-15", "not_chosen", "keep true")
+	p.wait()
+}
+
 func (k kit) testDispatch(t *testing.T) {
 	p := k.start(t, "dispatch", k.up(t, cluster.Spec{Voters: 1}))
-	p.expect("hold ridge", "out of service d:1", "free T 1/2", "T 1/2", "T-14", "T-15", "T-2", "e41 Engine 41 2028-01-01T09:00:00Z")
+	p.expect("hold ridge", "out of service d:1", "free T 1/2", "T 1/2", "T-14", "T-15", "T-2", "e41 Engine 41 2028-01-01T09:00:00Z", "E-7 3", "d:2 0")
 	p.wait()
 }
 

@@ -5,6 +5,7 @@ import { show, showForm } from './dialog.js';
 import { button, field, h, report } from './dom.js';
 import { loadFleet, placeNamed } from './fleet.js';
 import { amend, book, divert, replace } from './form.js';
+import { showHistory } from './history.js';
 import { editHold } from './holds.js';
 import { end, endLabel } from './mine.js';
 import { perform } from './notices.js';
@@ -29,7 +30,7 @@ const move = (unit) => showForm(`Move ${unit.id}`,
     field('To (a unit, or lat, lon)', { name: 'place', list: 'units', autocomplete: 'off', required: true })],
   'Move it', async ({ place }) => {
     const to = placeNamed(place.value);
-    await perform({ move: { resource: unit.id, ...to } }, { about: `moving ${unit.id} to ${to.lat}, ${to.lon}` });
+    await perform({ move: { resource: unit.id, ...to, at: new Date().toISOString() } }, { about: `moving ${unit.id} to ${to.lat}, ${to.lon}` });
     loadFleet().catch(console.warn);
   });
 
@@ -71,6 +72,7 @@ export async function showBooking(unit, claim, view) {
     may && !isOver(claim) && ['Swap', () => swap(booking, unit.id, claim)],
     may && !booking.slots.every(isOver) && ['Replace', () => replace(booking)],
     may && [endLabel(booking), () => end(booking, booking.version)],
+    ['History', () => showHistory(booking)],
     active && user.dispatches && [`Divert ${unit.id}`, () => divert({ resource: unit.id, start: claim.start, end: claim.end })]);
 }
 
