@@ -41,6 +41,8 @@ type answer struct {
 	disarmed bool // it replaces nothing, though it did while it was tentative
 	// byResult is set if the answer comes from what its entry did. A view that had the write uncommitted may lack it.
 	byResult bool
+	// mislabelled is set if the step that took effect in its place gives other labels.
+	mislabelled bool
 
 	inherits []*answer // a change may show their slots for it, since it stands for them all or has none to show
 	replaces *Sight    // the answers in that view
@@ -91,10 +93,16 @@ func (t *Telling) add(p Party, a *answer) {
 
 func (t *Telling) fileAnswers(e *client.Entry) {
 	if id := targetOf(e.Write); id != "" {
-		t.fileCopy(e, t.record(id))
+		t.fileCopy(e, t.record(id), false)
 	} else if e.Write.Seen != nil {
 		t.fileMarks(e)
 	}
+	t.fileSteps(e)
+	t.tellOthers(e)
+}
+
+// tellOthers files the answers that follow from what a write has done.
+func (t *Telling) tellOthers(e *client.Entry) {
 	tell := func(id, name string, doubtful, ofLabels bool) {
 		if name != authorOf(e).Name {
 			guess := t.shownTo(&client.Entry{Shown: cmp.Or(e.Answered, e.Shown)})
@@ -105,6 +113,9 @@ func (t *Telling) fileAnswers(e *client.Entry) {
 		t.file(Party{e.Write.ID, ownerNamedIn(e)}).turnedAway = true
 	}
 	for _, b := range t.touched {
+		if b.version != e.Write.ID { // another step has changed it
+			continue
+		}
 		// The result of its book says for ever that it was rejected, and its owner may have heard that since the amend was answered.
 		if s, noted := t.sights[e.Position]; b.revived && noted && !s.Lost {
 			t.add(Party{b.id, b.before.owner}, &answer{name: e.Position, entry: e, saying: saysUnknown, byResult: true})
@@ -125,9 +136,9 @@ func (t *Telling) fileAnswers(e *client.Entry) {
 }
 
 // fileCopy takes a book, an amend, a cancel or a release.
-func (t *Telling) fileCopy(e *client.Entry, b *record) {
+func (t *Telling) fileCopy(e *client.Entry, b *record, mislabelled bool) {
 	by, isEdit, said := authorOf(e), e.Write.Book == nil, cmp.Or(e.Answered, e.Shown)
-	p, a := Party{b.id, by.Name}, &answer{name: *cmp.Or(e.AnswerOf, &e.Position), entry: e}
+	p, a := Party{b.id, by.Name}, &answer{name: *cmp.Or(e.AnswerOf, &e.Position), entry: e, mislabelled: mislabelled}
 	f := t.file(p)
 	f.copies, f.booked = append(f.copies, e.Position, a.name), f.booked || !isEdit
 	// Only the owner is answered, and a crew that has heard "pending". But the view that answered may have had another owner than the log has now.
@@ -340,7 +351,7 @@ func (t *Telling) differsFromResult(a *answer, c certainty) bool {
 	if e.Result.Outcome == client.Conflict {
 		return c == possibly || e.Write.Book == nil && a.saying == saysSlots
 	}
-	if e.Write.Book == nil && (result.outcome == client.Rejected) != (a.saying == saysNoEffect) {
+	if a.mislabelled || e.Write.Book == nil && (result.outcome == client.Rejected) != (a.saying == saysNoEffect) {
 		return true
 	}
 	return !same(a.slots, result.slots)

@@ -238,19 +238,23 @@ func (m *Model) releaseTime(e *client.Entry, by client.Author, b *record) verdic
 	case m.changed(cmp.Or(b.version, b.id), op.IfVersion, by):
 		return rejected(client.Changed)
 	}
-	at := op.At
+	m.claim(b, before(append(m.release(b), regained...), m.releasesAt(e)))
+	if m.touch(b, e.Write.ID, active); b.slots == nil {
+		b.status = cancelled
+	}
+	m.noteEdit(about, e, releasedPart)
+	return verdict{outcome: client.Applied, slots: b.slots}
+}
+
+func (m *Model) releasesAt(e *client.Entry) minute {
+	at := e.Write.Release.At
 	if at.IsZero() && e.Shown != nil {
 		at = e.Shown.At
 	}
 	if at.IsZero() {
 		at = e.AcceptedAt
 	}
-	m.claim(b, before(append(m.release(b), regained...), max(minuteOf(at), m.open)))
-	if m.touch(b, e.Write.ID, active); b.slots == nil {
-		b.status = cancelled
-	}
-	m.noteEdit(about, e, releasedPart)
-	return verdict{outcome: client.Applied, slots: b.slots}
+	return max(minuteOf(at), m.open)
 }
 
 // cancelsAheadMax is how many crews may cancel one id before its booking comes.
@@ -259,6 +263,8 @@ const cancelsAheadMax = 8
 func (m *Model) cancel(e *client.Entry, by client.Author, b *record) verdict {
 	ifVersion, isCrew := e.Write.Cancel.IfVersion, by.Rights == crewRights
 	switch {
+	case b.down != "" && m.trial != nil:
+		m.trial.windows = append(m.trial.windows, b)
 	case b.down != "":
 		m.putBackInService(b)
 	case b.write == nil && !isCrew:
@@ -318,7 +324,16 @@ func (m *Model) acknowledge(name string, marks []string) {
 	}
 }
 
+// unclaimed reports whether no booking has any part of some slots.
+func (m *Model) unclaimed(slots []slot) bool {
+	return !slices.ContainsFunc(slots, func(s slot) bool { return !m.calendars[s.resource].free(s.window) })
+}
+
 func (m *Model) claim(b *record, slots []slot) {
+	if m.trial != nil && !m.unclaimed(slots) {
+		b.slots, m.trial.lifted[b] = slots, true
+		return
+	}
 	for _, s := range slots {
 		if m.calendars[s.resource] == nil {
 			m.calendars[s.resource] = &calendar{}
@@ -330,9 +345,12 @@ func (m *Model) claim(b *record, slots []slot) {
 
 func (m *Model) release(b *record) []slot {
 	slots := b.slots
+	if b.slots = nil; m.trial != nil && m.trial.lifted[b] {
+		delete(m.trial.lifted, b)
+		return slots
+	}
 	for _, s := range slots {
 		m.calendars[s.resource].remove(s.window)
 	}
-	b.slots = nil
 	return slots
 }

@@ -32,7 +32,7 @@ type conditions map[string]cel.Program
 func (c conditions) holds(where string, r candidate) bool {
 	program, known := c[where]
 	if !known {
-		program = compile(where)
+		program = compile(conditionEnv(), where)
 		c[where] = program
 	}
 	if program == nil {
@@ -45,12 +45,12 @@ func (c conditions) holds(where string, r candidate) bool {
 	return err == nil && value.Value() == true
 }
 
-func compile(where string) cel.Program {
-	ast, issues := conditionEnv().Compile(where)
+func compile(env *cel.Env, text string) cel.Program {
+	ast, issues := env.Compile(text)
 	if issues.Err() != nil {
 		return nil
 	}
-	program, err := conditionEnv().Program(ast)
+	program, err := env.Program(ast)
 	if err != nil {
 		return nil
 	}

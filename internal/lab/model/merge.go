@@ -54,18 +54,19 @@ func (m *Model) unfilled() verdict {
 func (m *Model) ways(e *client.Entry, needs []client.Need, held []slot) (ways [][]slot) {
 	m.asker.held = held
 	wanted := m.wanted(needs)
-	shown := m.asker.shown[:min(len(needs), len(m.asker.shown))] // any more are past time that was kept
-	if (keeps(e.Write) || slices.ContainsFunc(m.asker.shown, m.meetsOwnHold)) && len(shown) == len(needs) && (within(shown, held) || m.canKeep(shown)) {
+	has := func(slots []slot) bool { return within(slots, held) && m.unclaimed(slots) } // another step of its plan may have taken some
+	shown := m.asker.shown[:min(len(needs), len(m.asker.shown))]                        // any more are past time that was kept
+	if (keeps(e.Write) || slices.ContainsFunc(m.asker.shown, m.meetsOwnHold)) && len(shown) == len(needs) && (has(shown) || m.canKeep(shown)) {
 		if ways = [][]slot{slices.Clone(shown)}; cutShort(shown, needs) {
 			m.asker.moment = minuteOf(e.Shown.At)
 		}
-	} else if within(wanted, held) && without(held, wanted) != nil {
+	} else if has(wanted) && without(held, wanted) != nil {
 		ways = [][]slot{wanted}
 	} else {
 		ways = m.fill(needs, nil)
 	}
 	for i, way := range ways {
-		if way == nil && within(wanted, held) { // it has asked again for just what it holds, and no fallback is better
+		if way == nil && has(wanted) { // it has asked again for just what it holds, and no fallback is better
 			ways[i] = wanted
 		} else if cutShort(way, needs) {
 			ways[i] = slices.Concat(way, without(before(held, m.asker.moment), way))

@@ -13,6 +13,8 @@ import (
 	"reflect"
 	"slices"
 
+	"cel.dev/cel-go/cel"
+
 	"emberline/client"
 )
 
@@ -41,11 +43,16 @@ type Model struct {
 	open     minute // the time before has been archived
 	archived uint64 // by this commit
 
+	queries *cel.Env // for the conditions of plans
+
 	// These are of the write at hand.
 	commit   uint64
 	asker    asker
 	touched  []touch
 	outdated []string // the marks that may count for nothing
+	steps    []client.Entry
+	failed   int
+	trial    *trial
 }
 
 // A record is what is known under an id.
@@ -56,6 +63,7 @@ type record struct {
 	site    string        // likewise
 	down    string        // the resource, while that write is a service window
 	noSlots bool          // that write was rejected for a cause about slots, or is an edit of a rejected book
+	isStep  bool          // that write is part of a plan
 
 	cancelled   bool     // by a dispatcher, before that write committed
 	cancelledBy []string // the crews that did so
@@ -97,12 +105,18 @@ func rejected(causes ...client.Cause) verdict { return verdict{client.Rejected, 
 // It keeps the write, which must not change.
 func (m *Model) Commit(e client.Entry) error {
 	recorded, granted := e.Result, slotsOf(e.Result.Slots)
-	if recorded.Outcome == client.Declined {
+	if m.steps = nil; recorded.Outcome == client.Declined {
 		return m.decline(&e)
 	}
 	id := e.Write.ID
-	if err := checkShown(&e); err != nil {
+	err := checkShown(&e)
+	if err == nil && e.Write.Plan != nil {
+		err = m.commitPlan(&e)
+	}
+	if err != nil {
 		return fmt.Errorf("%s at commit %d %w", id, recorded.Commit, err)
+	} else if e.Write.Plan != nil {
+		return nil
 	}
 	var breaches []client.Cause
 	broken := e.Shown != nil && e.Shown.CoveredBy != "" && !same(m.shownTo(&e), granted)
@@ -146,7 +160,7 @@ func (v verdict) explains(cause client.Cause) bool {
 
 // checkShown judges a write's claim that its refusal stands.
 func checkShown(e *client.Entry) error {
-	if s := e.Shown; s != nil && s.Stands && (!keeps(e.Write) || s.Outcome != client.Rejected || s.Cause == client.Past) {
+	if s := e.Shown; s != nil && s.Stands && (!keeps(e.Write) && !keepsPlan(e.Write) || s.Outcome != client.Rejected || s.Cause == client.Past) {
 		return fmt.Errorf("was shown %+v, which is no refusal that can stand", s)
 	}
 	return nil
@@ -179,20 +193,36 @@ type chooser func(ways [][]slot) []slot
 func authorOf(e *client.Entry) client.Author { return *cmp.Or(e.By, &administrator) }
 
 func (m *Model) execute(e *client.Entry, choose chooser) verdict {
-	w, by := e.Write, authorOf(e)
-	own := m.record(w.ID)
-	if m.commit, m.touched = m.commit+1, m.touched[:0]; own.write != nil {
-		if own.author == by.Name && (own.write == w || reflect.DeepEqual(Asked(own.write), Asked(w))) {
-			return verdict{outcome: client.Duplicate}
-		}
-		return verdict{outcome: client.Conflict}
+	m.commit, m.touched = m.commit+1, m.touched[:0]
+	v, free := m.takeID(e)
+	if free {
+		v = m.try(e, authorOf(e), m.record(e.Write.ID), choose)
+		m.finish(e, v)
 	}
-	if m.isForeign(e) {
-		return verdict{outcome: client.Conflict}
-	} else if e.By != nil && isOwnable(w.ID) {
-		m.clients[clientOf(w.ID)] = by.Name
+	return v
+}
+
+// takeID reports whether a write gets its id, and returns its verdict if not.
+func (m *Model) takeID(e *client.Entry) (v verdict, free bool) {
+	switch w, own := e.Write, m.record(e.Write.ID); {
+	case own.write != nil && !own.isStep && own.author == authorOf(e).Name && (own.write == w || reflect.DeepEqual(Asked(own.write), Asked(w))):
+		return verdict{outcome: client.Duplicate}, false
+	case own.write != nil || m.isForeign(e):
+		return verdict{outcome: client.Conflict}, false
 	}
-	v := m.try(e, by, own, choose)
+	m.noteClient(e)
+	return v, true
+}
+
+func (m *Model) noteClient(e *client.Entry) {
+	if e.By != nil && isOwnable(e.Write.ID) {
+		m.clients[clientOf(e.Write.ID)] = e.By.Name
+	}
+}
+
+// finish takes the verdict on the first write under an id.
+func (m *Model) finish(e *client.Entry, v verdict) {
+	w, by, own := e.Write, authorOf(e), m.record(e.Write.ID)
 	own.write, own.author, own.commit, own.site = w, by.Name, m.commit, e.Site
 	own.noSlots = v.outcome == client.Rejected && len(v.causes) > 0 && (slices.Contains(slotCauses, v.causes[0]) || v.causes[0] == unknownBooking)
 	if w.Book != nil {
@@ -201,7 +231,6 @@ func (m *Model) execute(e *client.Entry, choose chooser) verdict {
 		}
 	}
 	m.noteWant(e, v)
-	return v
 }
 
 // Asked returns a write without the wishes that don't tell it from a retry.
@@ -214,6 +243,14 @@ func Asked(w *client.Write) client.Write {
 	if w.Amend != nil {
 		bare.Amend = new(*w.Amend)
 		bare.Amend.Keep, bare.Amend.HoldFirst = nil, nil
+	}
+	bare.Keep, bare.Plan = nil, nil
+	for _, a := range w.Plan {
+		a.Do = slices.Clone(a.Do)
+		for i, step := range a.Do {
+			a.Do[i] = Asked(new(step.Write())).Step()
+		}
+		bare.Plan = append(bare.Plan, a)
 	}
 	return bare
 }

@@ -38,6 +38,13 @@ type Sight struct {
 	HasCopy func(id, author string) bool
 	// Ahead is its last receipt, if any. That may have shown it what any commit up to there had left.
 	Ahead uint64
+	Steps []StepSight // of a plan
+}
+
+// A StepSight has what differs between the steps of a plan.
+type StepSight struct {
+	Lost, Anothers bool
+	AnswerOf       *client.Position // as in an entry
 }
 
 type seenID struct{ id, author string }
@@ -72,11 +79,15 @@ func (t *Telling) Commit(e client.Entry) error {
 	if err := t.Model.Commit(e); err != nil || e.Result.Outcome == client.Declined {
 		return err
 	}
-	if r := e.Result; r.Outcome != client.Duplicate && r.Outcome != client.Conflict {
-		t.results[r.ID] = verdict{outcome: r.Outcome, slots: slotsOf(r.Slots)}
-	}
+	t.noteResult(e.Result)
 	t.fileAnswers(&e)
 	return nil
+}
+
+func (t *Telling) noteResult(r client.Result) {
+	if r.Outcome != client.Duplicate && r.Outcome != client.Conflict {
+		t.results[r.ID] = verdict{outcome: r.Outcome, slots: slotsOf(r.Slots)}
+	}
 }
 
 // holds returns what a name has of a booking.

@@ -20,8 +20,13 @@ func (m *Model) numberOf(b *booking) string {
 	return m.fleet.fold(b.request)
 }
 
-// isFilled reports whether another booking than b is active under its request's number in an incident.
+// isFilled is hasRival, except that the steps of a plan are asked only after the last.
 func (m *Model) isFilled(b *booking, incident string) bool {
+	return m.trial == nil && m.hasRival(b, incident)
+}
+
+// hasRival reports whether another booking than b is active under its request's number in an incident.
+func (m *Model) hasRival(b *booking, incident string) bool {
 	others := m.numbered[m.numberOf(b)]
 	if named := m.records[b.request]; named != nil && named.request == "" {
 		others = append(slices.Clip(others), named)
@@ -56,11 +61,15 @@ func (m *Model) addWant(b *record, needs []client.Need, cause client.Cause, urge
 	m.wants[m.requestOf(b)] = append(slices.DeleteFunc(m.wants[m.requestOf(b)], func(w want) bool { return w.of == b }), w)
 }
 
+func leavesWant(cause client.Cause) bool {
+	return slices.Contains(slotCauses, cause) || cause == client.Ambiguous || cause == client.Filled
+}
+
 // noteWant follows the first write under an id.
 func (m *Model) noteWant(e *client.Entry, v verdict) {
 	w, by, cause := e.Write, authorOf(e), e.Result.Cause
 	b := m.records[targetOf(w)]
-	needy := v.outcome == client.Rejected && (slices.Contains(slotCauses, cause) || cause == client.Ambiguous || cause == client.Filled)
+	needy := v.outcome == client.Rejected && leavesWant(cause)
 	switch {
 	case b == nil || b.status == noBooking:
 	case needy && w.Book != nil:

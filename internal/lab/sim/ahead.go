@@ -99,13 +99,15 @@ func (p *process) checkRowsThatStand(view *bayou.View) {
 	for i := range view.Receipts() {
 		w, _ := view.Execution(view.ReceiptStep(i))
 		e := l.at(l.writes[w.Name].commit)
-		if known, _ := shown.Lookup(e.ID); l.first[e.ID] != e.commit {
-			continue // a later copy's result need not be shown
-		} else if known.Commit != uint64(e.commit) {
-			p.violate("P4", "has the receipt of %s, commit %d, and shows it as %+v", e.ID, e.commit, known)
-		}
-		for _, row := range e.rows() {
-			latest[row.ID] = statedRow{row, e.commit}
+		for _, part := range partsOfResult(e.id, e.result) {
+			if known, _ := shown.Lookup(part.ID); l.first[part.ID] != e.commit {
+				continue // a later copy's result need not be shown
+			} else if known.Commit != uint64(e.commit) {
+				p.violate("P4", "has the receipt of %s, commit %d, and shows it as %+v%s%s", part.ID, e.commit, known, l.storyOf(part.ID), p.tailOf(part.ID))
+			}
+			for _, row := range e.of(part.ID).rows() {
+				latest[row.ID] = statedRow{row, e.commit}
+			}
 		}
 	}
 	edits := p.tentativeEdits(view)
@@ -157,19 +159,21 @@ func (p *process) tentativeEdits(view *bayou.View) map[string]editedRow {
 	var res state.Result
 	for i := range view.Len() {
 		w, result := view.Execution(i)
-		if res.Decode(result) != nil {
-			continue
-		}
-		known, _ := view.Tentative().Lookup(w.ID)
-		for _, e := range res.Effects {
-			if e.Kind != state.PutBooking || !e.Changed || e.Booking == "" {
+		for _, part := range partsOfResult(w.ID, result) {
+			if res.Decode(part.Result) != nil {
 				continue
 			}
-			left := e.Row(w.ID, res.By)
-			if row, _ := view.Tentative().Row(e.Booking); known.Commit == 0 && !view.IsFinal(w.Name) {
-				edits[e.Booking] = editedRow{left, w.ID}
-			} else if row.Version == left.Version && row.Labels == left.Labels && row.Noted == left.Noted && sameHours(row.Slots, left.Slots) {
-				delete(edits, e.Booking) // it was overwritten in the view, and the receipt has only confirmed that row
+			known, _ := view.Tentative().Lookup(part.ID)
+			for _, e := range res.Effects {
+				if e.Kind != state.PutBooking || !e.Changed || e.Booking == "" {
+					continue
+				}
+				left := e.Row(part.ID, res.By)
+				if row, _ := view.Tentative().Row(e.Booking); known.Commit == 0 && !view.IsFinal(w.Name) {
+					edits[e.Booking] = editedRow{left, part.ID}
+				} else if row.Version == left.Version && row.Labels == left.Labels && row.Noted == left.Noted && sameHours(row.Slots, left.Slots) {
+					delete(edits, e.Booking) // it was overwritten in the view, and the receipt has only confirmed that row
+				}
 			}
 		}
 	}

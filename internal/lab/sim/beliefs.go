@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -50,29 +51,54 @@ func (b *belief) hear(given int, slots []client.Slot) {
 // learn takes the answer to the write in flight. A repeated answer dates from when it was first given.
 func (o *owner) learn(s *submission, r replica.Result) {
 	l, w := o.world.ledger, o.flight
-	copies := []bayou.Name{s.copies[0]}
-	if a := l.writes[s.copies[0]]; a.tick < s.tick || requestOf(a.Write).AnswerOf != (state.Position{}) {
-		copies = append(l.honest(l.copies[w.ID+" "+o.by.Name]), s.copies[0])
+	own := l.writes[s.copies[0]]
+	parts := partsAsAccepted(own.Write)
+	copiesAbout := func(id string) []bayou.Name {
+		shares := func(p booking.Step) bool { return cmp.Or(p.Booking, p.ID) == id && p.AnswerOf != (state.Position{}) }
+		if own.tick < s.tick || slices.ContainsFunc(parts, shares) {
+			return append(l.honest(l.copies[w.ID+" "+o.by.Name]), own.Name)
+		}
+		return []bayou.Name{own.Name}
 	}
 	for _, c := range o.acks {
 		b := o.belief(c.Booking)
-		b.copies = append(b.copies, copies...)
+		b.copies = append(b.copies, copiesAbout(w.ID)...)
 		b.hear(o.readAt, l.spelt(c.Now))
 		o.world.tally["changes acknowledged"]++
 	}
 	if o.flight, o.acks = nil, nil; w.Seen != nil {
 		return
 	}
-	b, given := o.belief(targetOf(w)), min(l.writes[copies[0]].tick, l.writes[s.copies[0]].tick)
-	switch b.copies, b.own = append(b.copies, copies...), b.own || w.Book != nil; {
-	case r.Pending:
-		b.pendingAt = max(b.pendingAt, given)
-	case w.Book != nil || r.Outcome == state.Booked || r.Outcome == state.Applied:
-		b.hear(given, l.spelt(slotsAsSent(r.Slots)))
+	for _, id := range targetsOf(w) {
+		b, copies, contradicted := o.belief(id), copiesAbout(id), false
+		given := min(l.writes[copies[0]].tick, own.tick)
+		b.copies = append(b.copies, copies...)
+		for _, part := range parts {
+			if cmp.Or(part.Booking, part.ID) != id {
+				continue
+			}
+			said := resultOfPart(r, part.ID)
+			switch b.own, contradicted = b.own || part.Op == booking.Book, contradicted || contradicts(said, part.Answer()); {
+			case r.Pending:
+				b.pendingAt = max(b.pendingAt, given)
+			case part.Op == booking.Book || said.Outcome == state.Booked || said.Outcome == state.Applied:
+				b.hear(given, l.spelt(slotsAsSent(said.Slots)))
+			}
+		}
+		if r.Commit != 0 && given >= b.given && contradicted {
+			b.waited = w.ID
+		}
 	}
-	if recorded := requestOf(l.writes[s.copies[0]].Write); r.Commit != 0 && given >= b.given && contradicts(r, recorded.Answer()) {
-		b.waited = w.ID
+}
+
+// resultOfPart returns what the result of a write says of one of its parts.
+func resultOfPart(r replica.Result, id string) replica.Result {
+	for _, part := range append(slices.Clip(r.Steps), r) {
+		if part.ID == id {
+			return part
+		}
 	}
+	return replica.Result{ID: id, Outcome: state.Rejected}
 }
 
 // contradicts reports whether a result says something else than a copy's answer. A cancel's says nothing unless it was rejected.

@@ -142,7 +142,9 @@ func (c *crew) compose() (subs []sent) {
 // draw returns a new request. Now and then the crew changes its mind about the last one.
 func (c *crew) draw(hours int) (sub sent) {
 	r := c.world.requests
-	if id := c.nextID(); hours == hoursContested && c.last.Write != nil && r.oneIn(4) {
+	if id := c.nextID(); hours == hoursContested && r.plans && r.oneIn(4) {
+		return c.drawPlan(id)
+	} else if hours == hoursContested && c.last.Write != nil && r.oneIn(4) {
 		sub = r.changeAgain(id, c.last)
 	} else {
 		sub = r.draw(id, hours)
@@ -230,6 +232,9 @@ func (c *crew) answered(p *process, s *submission, results []replica.Result, off
 		c.owner.learn(s, results[0])
 	}
 	for _, r := range results {
+		for _, step := range r.Steps {
+			c.own = append(c.own, step.ID)
+		}
 		c.own = append(c.own, r.ID)
 	}
 	c.own = c.own[max(0, len(c.own)-ownWritesMax):]

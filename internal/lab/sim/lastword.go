@@ -13,9 +13,15 @@ import (
 // Counters order the edits of one CLIENT whatever else happens. Other edits are promised their order only if the
 // earlier one's copy is that whose answer the client has heard, or was sent with its ticket.
 type lastWords struct {
-	made   map[string]*madeBy     // by id
-	effect map[change][]*accepted // the copies that have taken effect
-	placed map[placing]bool       // those that have taken effect, in any session
+	made   map[string]*madeBy // by id
+	effect map[change][]word  // the copies that have taken effect
+	placed map[placing]bool   // those that have taken effect, in any session
+}
+
+// A word is an edit, in the copy that has brought it.
+type word struct {
+	ID string // of the write, or of a step
+	*accepted
 }
 
 // madeBy places an edit among those of its client.
@@ -35,7 +41,7 @@ type placing struct {
 }
 
 func newLastWords() lastWords {
-	return lastWords{map[string]*madeBy{}, map[change][]*accepted{}, map[placing]bool{}}
+	return lastWords{map[string]*madeBy{}, map[change][]word{}, map[placing]bool{}}
 }
 
 // A part is what an edit asks to set. It comes before the same part of a later edit, and the others that are named.
@@ -70,7 +76,7 @@ func partsOf(w *client.Write, before, after snapshot) (subject string, parts []p
 }
 
 // take is given each write that commits first under its id and is not rejected.
-func (lw lastWords) take(w authored, x *accepted, before, after snapshot) error {
+func (lw lastWords) take(w authored, x word, before, after snapshot) error {
 	subject, parts := partsOf(w.Write, before, after)
 	for _, p := range parts {
 		of := change{w.by.Name, subject, p.name}
@@ -78,7 +84,7 @@ func (lw lastWords) take(w authored, x *accepted, before, after snapshot) error 
 		if p.name != "released" { // releases don't undo each other
 			later = append(later, lw.effect[of]...)
 		}
-		undone := slices.IndexFunc(later, func(y *accepted) bool { return lw.precedes(x, y) })
+		undone := slices.IndexFunc(later, func(y word) bool { return lw.precedes(x, y) })
 		if undone >= 0 && (p.changed || len(parts) == 1) {
 			return fmt.Errorf("commits %s, which undoes the %s of %s, though its client made that later", w.ID, p.name, later[undone].ID)
 		} else if p.changed || len(parts) == 1 {
@@ -88,7 +94,7 @@ func (lw lastWords) take(w authored, x *accepted, before, after snapshot) error 
 	return nil
 }
 
-func (lw lastWords) precedes(x, y *accepted) bool {
+func (lw lastWords) precedes(x, y word) bool {
 	first, second := lw.made[x.ID], lw.made[y.ID]
 	if first == nil || second == nil || first.crew != second.crew || first.number > second.number {
 		return false

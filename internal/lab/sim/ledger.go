@@ -188,13 +188,14 @@ func (l *ledger) mayNeedOthers(site string) bool {
 		}
 	}
 	l.needySites[site] = slices.ContainsFunc(own, func(w *accepted) bool {
-		later := requestOf(w.Write)
+		later, parts := requestOf(w.Write), partsAsAccepted(w.Write)
 		return slices.ContainsFunc(others, func(o *accepted) bool {
 			if o.commit != 0 && o.commit <= w.head || w.commit != 0 && w.commit <= o.head {
 				return false
 			}
 			r := requestOf(o.Write)
-			return mayFree(r) || r.By.Name == later.By.Name || o.ID == later.Booking || slices.Contains(later.Divert, o.ID)
+			names := func(s booking.Step) bool { return o.ID == s.Booking || slices.Contains(s.Divert, o.ID) }
+			return mayFree(r) || r.By.Name == later.By.Name || slices.ContainsFunc(parts, names) || strings.Contains(fmt.Sprint(later.Conditions), "'"+o.ID+"'")
 		})
 	})
 	return l.needySites[site]
@@ -215,10 +216,15 @@ func (l *ledger) uncommitted(upTo bayou.Name) (writes []*accepted) {
 // buildsOn reports whether an earlier write makes or changes a booking that w names, or that is in a slot which w was shown.
 // One whose id is taken does neither, and nothing matters to or of a write that lacks its rights.
 func (l *ledger) buildsOn(w, earlier *accepted) bool {
-	later, r := requestOf(w.Write), requestOf(earlier.Write)
-	if l.first[earlier.ID] != 0 || !hasRights(r) || !hasRights(later) {
+	if l.first[earlier.ID] != 0 || !hasRights(requestOf(earlier.Write)) || !hasRights(requestOf(w.Write)) {
 		return false
 	}
+	return slices.ContainsFunc(partsAsAccepted(earlier.Write), func(r booking.Step) bool {
+		return l.first[r.ID] == 0 && slices.ContainsFunc(partsAsAccepted(w.Write), func(later booking.Step) bool { return l.partBuildsOn(&later, &r) })
+	})
+}
+
+func (l *ledger) partBuildsOn(later, r *booking.Step) bool {
 	changes := func(id string) bool {
 		s := l.tables.Standing(id)
 		mayChange := r.By.Rights >= state.Dispatcher || s.Active && s.Owner == r.By.Name
@@ -226,7 +232,7 @@ func (l *ledger) buildsOn(w, earlier *accepted) bool {
 	}
 	for _, id := range append(slices.Clip(later.Divert), later.Booking) {
 		own := id != "" && r.Booking == id && r.By.Name == later.By.Name && !l.tables.Standing(id).Active
-		if own || changes(id) || r.Op == booking.Book && earlier.ID == id && l.tables.Hold(id) == nil {
+		if own || changes(id) || r.Op == booking.Book && r.ID == id && l.tables.Hold(id) == nil {
 			return true
 		}
 	}
@@ -333,7 +339,11 @@ func (l *ledger) decide(w *accepted, at time.Time) entry {
 func (l *ledger) enter(e entry) error {
 	var result state.Result
 	sent, asked := l.requests.writes[submissionOf(e.Write)], requestOf(e.Write)
-	before := l.snapshot(sent)
+	parts := partsAsSent(sent.Write)
+	before := make([]snapshot, len(parts))
+	for i, part := range parts {
+		before[i] = l.snapshot(authored{part, sent.by})
+	}
 	if err := errors.Join(result.Decode(e.result), e.applyTo(l.tables)); err != nil {
 		return err
 	} else if result.Cause == state.CauseFaulty {
@@ -341,18 +351,24 @@ func (l *ledger) enter(e entry) error {
 	}
 	e.outcome, e.cause, e.breach, e.slots, e.sum = result.Outcome, result.Cause, result.Breach(), result.Slots(), l.tables.Sum()
 	l.entries = append(l.entries, e)
+	l.enterSteps(&e)
 	l.model.NoteSight(positionOf(e.Name), e.saw.forModel(l))
+	l.model.NoteFailedStep(int(result.FailedStep()))
 	if err := l.model.Commit(e.forModel(sent, &result)); err != nil {
-		return fmt.Errorf("%w; it was committed at %d%s", err, state.MinuteOf(e.at), l.storyOf(cmp.Or(targetOf(sent.Write), sent.resource(), e.ID)))
+		return fmt.Errorf("%w; it was committed at %d%s", err, state.MinuteOf(e.at), l.storyOf(append(targetsOf(sent.Write), sent.resource(), e.ID)...))
 	}
-	l.count(&e, sent, before)
-	errs := []error{l.checkRows(&e, sent), l.checkDeclined(&e), l.checkCover(&e, result.Site()), l.noteSeason(), l.checkUnfilled()}
-	if after := l.snapshot(sent); l.first[e.ID] == e.commit {
-		if !l.stolen[e.Stream] && e.outcome != state.Rejected {
-			errs = append(errs, l.requests.lastWords.take(sent, e.accepted, before, after))
+	l.count(&e, sent, before[0])
+	errs := []error{l.checkSteps(&e, &result), l.checkRows(&e, sent), l.checkDeclined(&e), l.checkCover(&e, result.Site()), l.noteSeason(), l.checkUnfilled()}
+	for i, part := range parts {
+		if l.first[part.ID] != e.commit {
+			continue
+		}
+		after := l.snapshot(authored{part, sent.by})
+		if !l.stolen[e.Stream] && e.of(part.ID).outcome != state.Rejected {
+			errs = append(errs, l.requests.lastWords.take(authored{part, sent.by}, word{part.ID, e.accepted}, before[i], after))
 		}
 		if asked.Op == booking.Put || asked.Op == booking.Move {
-			errs = append(errs, l.requests.lastWords.takePlacing(e.ID, asked, &result, before.resource, after.resource))
+			errs = append(errs, l.requests.lastWords.takePlacing(e.ID, asked, &result, before[i].resource, after.resource))
 		}
 	}
 	return errors.Join(errs...)

@@ -274,9 +274,11 @@ func (c *crew) checkEarly(p *process, view replica.View) {
 		if k, _ := reader.Lookup(e.ID); k.Commit != uint64(commit) && !(p.mayLack(e.ID) && reader.Forgot(e.ID) != state.No) {
 			p.violate("P4", "answers %s from a view without commit %d, %s, which it has been given%s%s", c.name, commit, e.ID, c.world.ledger.storyOf(e.ID), p.tailOf(e.ID))
 		}
-		id := cmp.Or(requestOf(e.Write).Booking, e.ID)
-		if b, ok := reader.Booking(id); ok && b.Tentative && b.Version == e.ID && !c.world.ledger.changedSince(id, commit) {
-			p.violate("P4", "shows %s the booking %+v as tentative, by a write that it has been given as committed", c.name, b)
+		for _, part := range partsAsAccepted(e.Write) {
+			id := cmp.Or(part.Booking, part.ID)
+			if b, ok := reader.Booking(id); ok && b.Tentative && b.Version == part.ID && c.world.ledger.first[part.ID] == commit && !c.world.ledger.changedSince(id, commit) {
+				p.violate("P4", "shows %s the booking %+v as tentative, by a write that it has been given as committed%s%s", c.name, b, c.world.ledger.storyOf(id), p.tailOf(id))
+			}
 		}
 	}
 }

@@ -35,6 +35,7 @@ type requests struct {
 	sites     []string // that have holds, if any do
 	hours     int      // that those cover
 	movers    bool     // see Options
+	plans     bool     // likewise
 	crews     []string // for whom dispatchers book
 	hasFleet  bool     // it has committed, so a resource keeps its id however a put spells it
 	lastWords lastWords
@@ -62,6 +63,12 @@ func (r *requests) recentID() string {
 
 // draw returns a new request, whose windows lie within so many hours.
 func (r *requests) draw(id string, hours int) sent {
+	w := r.invent(id, hours)
+	r.remember(id)
+	return r.submissionBy(authorOf(id), w)
+}
+
+func (r *requests) invent(id string, hours int) *client.Write {
 	w, hours := &client.Write{ID: id}, max(hours, r.hours)
 	switch n := r.IntN(20); {
 	case n == 0:
@@ -87,8 +94,7 @@ func (r *requests) draw(id string, hours int) sent {
 	if revoke := revokeFor(id); revoke != nil {
 		w = &client.Write{ID: id, Revoke: revoke}
 	}
-	r.remember(id)
-	return r.submissionBy(authorOf(id), w)
+	return w
 }
 
 // edit makes a write an amend or a release.
@@ -147,8 +153,10 @@ func (r *requests) clash() sent {
 // inAnotherName returns an earlier request, with its ID, from another author. That is no retry.
 func (r *requests) inAnotherName() sent {
 	first := r.writes[r.earlier()]
-	r.reused[first.ID] = true
-	delete(r.lastWords.made, first.ID)
+	for _, w := range append(partsAsSent(first.Write), first.Write) {
+		r.reused[w.ID] = true
+		delete(r.lastWords.made, w.ID)
+	}
 	return r.submissionBy(authorOf("rival of "+first.ID), first.Write)
 }
 
@@ -163,6 +171,9 @@ func submissionOf(w *bayou.Write) sent {
 	request := requestOf(w)
 	request.Copy, request.Urgent, request.Pressing = booking.Copy{}, false, false
 	request.Attributes = "" // the simulation's clients send none, so these are a replica's hints
+	for i := range request.Steps {
+		request.Steps[i].Copy = booking.Copy{}
+	}
 	return sent{ID: w.ID, Body: request.Encode()}
 }
 

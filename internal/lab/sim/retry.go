@@ -74,8 +74,10 @@ func (c *crew) resend() {
 func (c *crew) remember(s *submission, results []replica.Result) {
 	l := c.world.ledger
 	for i, name := range s.copies {
-		if made := l.requests.lastWords.made[results[i].ID]; made != nil && made.crew == c && l.writes[name].tick > s.tick {
-			made.heard = requestOf(l.writes[name].Write).Lines
+		for _, part := range partsAsSent(l.requests.writes[s.subs[i]].Write) {
+			if made := l.requests.lastWords.made[part.ID]; made != nil && made.crew == c && l.writes[name].tick > s.tick {
+				made.heard = requestOf(l.writes[name].Write).Lines
+			}
 		}
 	}
 	if len(results) > 1 || l.requests.writes[c.unsure[0]].Seen != nil {
@@ -91,11 +93,18 @@ func (c *crew) remember(s *submission, results []replica.Result) {
 // checkTicket holds a new copy to the one whose ticket it came with.
 func (p *process) checkTicket(again, first *bayou.Write) {
 	a, b := requestOf(again), requestOf(first)
+	p.checkTerms(again.ID, a, b)
+	for i := range a.Steps {
+		p.checkTerms(a.Steps[i].ID, &a.Steps[i].Request, &b.Steps[i].Request)
+	}
+}
+
+func (p *process) checkTerms(id string, a, b *booking.Request) {
 	if b.Op == booking.Release && b.At == 0 && b.Shown.At == 0 {
 		b.Shown.At = state.Minute(b.Accepted / 60)
 	}
 	if a.Shown.Code = b.Shown.Code; !reflect.DeepEqual(a.Shown, b.Shown) || !slices.Equal(a.Lines, b.Lines) {
-		p.violate("retry", "takes %s as shown %+v with the lines %v, but its ticket is of a copy that has %+v and %v", again.ID, a.Shown, a.Lines, b.Shown, b.Lines)
+		p.violate("retry", "takes %s as shown %+v with the lines %v, but its ticket is of a copy that has %+v and %v", id, a.Shown, a.Lines, b.Shown, b.Lines)
 	}
 }
 
@@ -103,17 +112,23 @@ func (p *process) checkTicket(again, first *bayou.Write) {
 func (p *process) checkRecorded(s *submission, own bayou.Name, r replica.Result) {
 	w := p.world.ledger.writes[own]
 	request := requestOf(w.Write)
-	if r.Commit != 0 || r.Pending || w.tick < s.tick || targetOf(p.world.requests.writes[submissionOf(w.Write)].Write) == "" {
+	if r.Commit != 0 || r.Pending || w.tick < s.tick || targetsOf(p.world.requests.writes[submissionOf(w.Write)].Write) == nil {
 		return
 	}
+	for _, step := range request.Steps {
+		if step.Answer().Pending || contradicts(resultOfPart(r, step.ID), step.Answer()) {
+			p.violate("P9", "answers %+v, but its step %s records %+v", r, step.ID, step.Answer())
+		}
+	}
 	said, cover := api.ShownAsSent(request, request.Answer()), request.Shown.Cover.Hold
-	stands := request.Keep && request.Needs != nil && r.Outcome == state.Rejected && r.Cause != state.CausePast && !s.waits
+	keeps := request.Needs != nil || request.Op == booking.Plan
+	stands := request.Keep && keeps && r.Outcome == state.Rejected && r.Cause != state.CausePast && !s.waits
 	switch {
 	case said == nil || string(said.Outcome) != r.Outcome.String() || !slices.Equal(r.Slots, request.Answer().Slots):
 		p.violate("P9", "answers %+v, but the write records %+v", r, said)
 	case r.CoveredBy != cover && (r.CoveredBy != "" || !request.Ticketed):
 		p.violate("holds", "answers %+v, but the write says that it was shown %+v", r, request.Shown)
-	case !request.Ticketed && request.Needs != nil && request.Shown.Stands != stands:
+	case !request.Ticketed && keeps && request.Shown.Stands != stands:
 		p.violate("keep", "answers %+v, and it is %t that this stands%s%s", r, request.Shown.Stands, p.world.ledger.storyOf(request.Booking), p.tailOf(request.Booking))
 	}
 }

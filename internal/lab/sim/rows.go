@@ -7,6 +7,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/api"
+	"emberline/internal/booking"
 	"emberline/internal/state"
 )
 
@@ -18,16 +19,15 @@ func (e *entry) forModel(sent authored, result *state.Result) client.Entry {
 		Commit: uint64(e.commit), Position: positionOf(e.Name), Write: sent.Write, By: &sent.by, Site: request.Site, Urgent: request.Pressing || request.Urgent,
 		AcceptedAt: time.Unix(int64(request.Accepted), 0), CommittedAt: time.Unix(int64(result.At), 0),
 		Shown: api.ShownAsSent(request, &request.Shown), Answered: api.ShownAsSent(request, request.Answer()),
-		Result: client.Result{
-			ID: e.id, Commit: uint64(e.commit), Outcome: client.Outcome(e.outcome.String()), Slots: slotsAsSent(e.slots),
-			Cause: client.Cause(e.cause.String()), Breach: client.Cause(e.breach.String()),
-		},
+		Result: e.asSent(), AnswerOf: answerOf(request),
+	}
+	for _, s := range result.Steps() {
+		if step := e.of(s.ID); step.outcome == state.Booked || step.outcome == state.Applied {
+			out.Result.Alternative, out.Result.Steps = new(int(result.Need)), append(out.Result.Steps, step.asSent())
+		}
 	}
 	if result.Site() != "" {
 		out.Site = result.Site()
-	}
-	if of := request.AnswerOf; of != (state.Position{}) {
-		out.AnswerOf = &client.Position{Stream: fmt.Sprintf("%016x", of.Stream), Seq: of.Seq}
 	}
 	for _, l := range request.Lines {
 		out.Lines = append(out.Lines, client.Line{Line: fmt.Sprintf("%016x", l.ID), Epoch: l.Epoch})
@@ -35,13 +35,31 @@ func (e *entry) forModel(sent authored, result *state.Result) client.Entry {
 	return out
 }
 
+func (e *entry) asSent() client.Result {
+	return client.Result{
+		ID: e.id, Commit: uint64(e.commit), Outcome: client.Outcome(e.outcome.String()), Slots: slotsAsSent(e.slots),
+		Cause: client.Cause(e.cause.String()), Breach: client.Cause(e.breach.String()),
+	}
+}
+
+func answerOf(r *booking.Request) *client.Position {
+	if r.AnswerOf == (state.Position{}) {
+		return nil
+	}
+	return &client.Position{Stream: fmt.Sprintf("%016x", r.AnswerOf.Stream), Seq: r.AnswerOf.Seq}
+}
+
 // rows returns the bookings that an entry's result states.
 func (e *entry) rows() (rows []state.Row) {
 	var result state.Result
-	must(e, result.Decode(e.result))
-	for _, effect := range result.Effects {
-		if effect.Kind == state.PutBooking {
-			rows = append(rows, effect.Row(e.id, result.By))
+	for _, part := range partsOfResult(e.id, e.result) {
+		must(e, result.Decode(part.Result))
+		for _, effect := range result.Effects {
+			if effect.Kind == state.PutBooking {
+				row := effect.Row(part.ID, result.By)
+				row.Slots = slices.Clone(row.Slots)
+				rows = append(rows, row)
+			}
 		}
 	}
 	return rows
@@ -64,12 +82,12 @@ func (l *ledger) snapshot(w authored) (s snapshot) {
 
 // checkRows runs after each commit.
 func (l *ledger) checkRows(e *entry, w authored) error {
-	ids := []string{targetOf(w.Write)}
+	ids := targetsOf(w.Write)
 	for _, row := range e.rows() {
 		ids = append(ids, row.ID)
 	}
-	if w.Book != nil {
-		ids = append(ids, w.Book.Divert...)
+	for _, part := range partsAsAccepted(e.Write) {
+		ids = append(ids, part.Divert...)
 	}
 	for _, id := range ids {
 		got, made := l.tables.Booking(id)
@@ -91,8 +109,8 @@ func (l *ledger) checkRows(e *entry, w authored) error {
 
 func (l *ledger) noteOf(b state.Booking) string {
 	var result state.Result
-	if c := l.first[b.Noted]; c != 0 {
-		must(b, result.Decode(l.at(c).result))
+	if l.first[b.Noted] != 0 {
+		must(b, result.Decode(l.entryOf(b.Noted).result))
 	}
 	return result.Note()
 }

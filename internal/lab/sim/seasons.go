@@ -11,6 +11,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/replica"
 	"emberline/internal/state"
 	"emberline/internal/wire"
@@ -153,16 +154,19 @@ func (p *process) checkAgainstWholeLog() {
 	p.presumeAsView(voter.Presume)
 	for i := range view.Len() {
 		w, result := view.Execution(i)
-		r := requestOf(w)
-		if p.mayLack(r.IfVersion) && l.at(l.first[r.IfVersion]).outcome == state.Rejected && strings.HasPrefix(visible(result), "rejected changed") {
-			w = withUnknownVersion(w) // only a voter still knows whether that version is an edit that got no slots
-		}
-		ids := []string{cmp.Or(r.Booking, w.ID)}
-		for _, m := range r.Marks {
-			ids = append(ids, m.Booking)
-		}
-		for _, id := range ids {
-			forgotten[id] = forgotten[id] || lacks(id) || lacks(w.ID) || lacks(r.IfVersion)
+		for j, r := range partsAsAccepted(w) {
+			// Only a voter still knows whether a version is an edit that got no slots. The result of a plan doesn't say why each step failed.
+			if p.mayLack(r.IfVersion) && l.entryOf(r.IfVersion).outcome == state.Rejected &&
+				(r.ID == w.ID && strings.HasPrefix(visible(result), "rejected changed") || r.ID != w.ID && !view.Committed().Standing(r.IfVersion).Unfilled) {
+				w = withUnknownVersion(w, j)
+			}
+			ids := []string{cmp.Or(r.Booking, r.ID)}
+			for _, m := range r.Marks {
+				ids = append(ids, m.Booking)
+			}
+			for _, id := range ids {
+				forgotten[id] = forgotten[id] || lacks(id) || lacks(w.ID) || lacks(r.ID) || lacks(r.IfVersion)
+			}
 		}
 		voter.Apply(uint64(w.Stream), w.Seq, w.ID, p.decide(voter, w))
 	}
@@ -194,9 +198,11 @@ func (p *process) checkAgainstWholeLog() {
 	}
 }
 
-func withUnknownVersion(w *bayou.Write) *bayou.Write {
+func withUnknownVersion(w *bayou.Write, part int) *bayou.Write {
 	other, r := *w, requestOf(w)
-	r.IfVersion = "unknown"
+	if r.IfVersion = "unknown"; r.Op == booking.Plan {
+		r.Steps[part].IfVersion = "unknown"
+	}
 	other.Body = r.Encode()
 	return &other
 }

@@ -16,8 +16,9 @@ import (
 type sight struct {
 	floor    bayou.CSN
 	commit   bayou.CSN
-	lost     bool      // it had the book that the write edits as rejected
-	anothers bool      // it had that booking as somebody else's
+	lost     bool // it had the book that the write edits as rejected
+	anothers bool // it had that booking as somebody else's
+	steps    []model.StepSight
 	early    bayou.CSN // the last of its receipts
 	tips     bayou.Vector
 	twins    map[bayou.Name]sent // which of the thief's writes it had under each of his names
@@ -61,7 +62,7 @@ func (s sight) forModel(l *ledger) model.Sight {
 			return slices.ContainsFunc(append([]*accepted{l.writes[n]}, l.twins[n]...), func(w *accepted) bool { return w.ID == id && s.has(w.Write) })
 		})
 	}
-	return model.Sight{HasCopy: hasCopy, Commit: uint64(s.commit), Ahead: uint64(s.early), Lost: s.lost, Forgot: func(id string) bool { return l.mayLack(s.floor, id) }, Anothers: s.anothers, Has: func(at client.Position) bool {
+	return model.Sight{HasCopy: hasCopy, Commit: uint64(s.commit), Ahead: uint64(s.early), Lost: s.lost, Forgot: func(id string) bool { return l.mayLack(s.floor, id) }, Anothers: s.anothers, Steps: s.steps, Has: func(at client.Position) bool {
 		w := l.writes[bayou.Name{Stream: bayou.Stream(must(strconv.ParseUint(at.Stream, 16, 64))), Seq: at.Seq}]
 		if w == nil {
 			return false
@@ -72,13 +73,16 @@ func (s sight) forModel(l *ledger) model.Sight {
 }
 
 // revivedBefore reports whether a tentative write ahead of an edit in the view has given slots to the same booking.
-func (p *process) revivedBefore(edit *bayou.Write) bool {
-	view, id := p.log().View(), requestOf(edit).Booking
+func (p *process) revivedBefore(edit *bayou.Write, id string) bool {
+	view := p.log().View()
 	var res state.Result
+	gives := func(part state.StepResult) bool {
+		return res.Decode(part.Result) == nil && res.Booking() == id && len(res.Slots()) > 0
+	}
 	for i := range view.Len() {
 		if w, result := view.Execution(i); w.ID == edit.ID {
 			break
-		} else if res.Decode(result) == nil && res.Booking() == id && len(res.Slots()) > 0 {
+		} else if slices.ContainsFunc(partsOfResult(w.ID, result), gives) {
 			return true
 		}
 	}

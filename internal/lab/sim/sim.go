@@ -49,6 +49,8 @@ type Options struct {
 	Receipts bool
 	// Mixed has the seed pick all of the above but Replicas. Receipts and Offices stay if they are set.
 	Mixed bool
+	// Plans makes some of all clients' writes plans (plans.go). That makes another run.
+	Plans bool
 	// Offices puts the voters in two offices, which fail whole (offices.go). That makes another run.
 	Offices bool
 	// Trace receives the scenario, the faults and the replicas' logs. It never changes the run.
@@ -120,7 +122,7 @@ func newWorld(seed uint64, opts Options) *world {
 	}
 	w.trace = newTrace(opts, &w.now)
 	w.requests = newRequests(w.chance)
-	w.requests.movers = opts.Movers
+	w.requests.movers, w.requests.plans = opts.Movers, opts.Plans
 	w.ledger = newLedger(w.requests, w.tally, w.trueTime)
 	return w
 }

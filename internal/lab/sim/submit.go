@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/lab/model"
 	"emberline/internal/replica"
 	"emberline/internal/session"
 	"emberline/internal/state"
@@ -57,7 +58,7 @@ func (p *process) advance(s *submission) error {
 	}
 	err := p.call(func(sv *replica.Service) (err error) {
 		wait, err = sv.Advance(s.call, p.world.now-s.came)
-		if edit, ok := errors.AsType[*replica.NotOwnerError](err); ok && p.mayNotEdit(s.call.Writes[edit.Index].Request) {
+		if edit, ok := errors.AsType[*replica.NotOwnerError](err); ok && p.mayNotEdit(s.call.Writes[edit.Index].Request, edit.Booking) {
 			s.call.Retry = true // like a changed program, the client insists, and leaves it to the rules
 			wait, err = sv.Advance(s.call, p.world.now-s.came)
 		}
@@ -94,8 +95,8 @@ func (p *process) refuse(s *submission, err error) {
 		p.violate("P6", "has no results for writes that it saved: %v", err)
 	case errors.Is(err, replica.ErrDiskFull) && p.space == replica.Full:
 	case conflicting && !conflict.Foreign && p.world.requests.reused[conflict.ID]:
-	case conflicting && squats(s.subs[conflict.Index]):
-	case conflicting && conflict.Foreign && p.world.ledger.isForeign(s.subs[conflict.Index]):
+	case conflicting && squats(sent{conflict.ID, s.subs[conflict.Index].Body}):
+	case conflicting && conflict.Foreign && p.world.ledger.isForeign(sent{conflict.ID, s.subs[conflict.Index].Body}):
 	default:
 		p.violate("P6", "refuses valid writes: %v", err)
 	}
@@ -105,9 +106,10 @@ func (p *process) refuse(s *submission, err error) {
 }
 
 // mayNotEdit reports whether a request is a crew's edit of what the view shows as another's.
-func (p *process) mayNotEdit(r *booking.Request) bool {
-	standing := p.log().View().Tentative().Standing(r.Booking)
-	return r.By.Rights < state.Dispatcher && standing.Taken && standing.Owner != r.By.Name
+func (p *process) mayNotEdit(r *booking.Request, id string) bool {
+	standing := p.log().View().Tentative().Standing(id)
+	edits := r.Booking == id || slices.ContainsFunc(r.Steps, func(s booking.Step) bool { return s.Booking == id })
+	return edits && r.By.Rights < state.Dispatcher && standing.Taken && standing.Owner != r.By.Name
 }
 
 // acceptedAfter returns the writes in the tail that go beyond these places in a replica's own two streams.
@@ -133,12 +135,14 @@ func (p *process) recordAccepted(s *submission, held, session []bayou.Name) (cop
 		if a.saw, a.session, a.key, a.inOrder = saw, session, p.machine.key, s.inOrder; i < ordinary {
 			fresh[submissionOf(w)] = w.Name
 		}
-		r := requestOf(w)
-		if r.Op == booking.Amend && r.Keep && r.Answer().Known {
-			first := p.firstResult(r.Booking)
-			a.saw.lost = first != "" && state.OutcomeOf(first) == state.Rejected && !p.revivedBefore(w)
+		for _, r := range partsAsAccepted(w) {
+			if a.saw.lost = false; r.Op == booking.Amend && r.Keep && r.Answer().Known {
+				first := (&entry{result: p.firstResult(r.Booking)}).of(r.Booking).result
+				a.saw.lost = first != "" && state.OutcomeOf(first) == state.Rejected && !p.revivedBefore(w, r.Booking)
+			}
+			a.saw.anothers = r.OfAnother && (i < len(writes)-1 || log.View().Tentative().Standing(r.Booking).Owner != r.By.Name)
+			a.saw.steps = append(a.saw.steps, model.StepSight{Lost: a.saw.lost, Anothers: a.saw.anothers, AnswerOf: answerOf(&r.Request)})
 		}
-		a.saw.anothers = r.OfAnother && (i < len(writes)-1 || log.View().Tentative().Standing(r.Booking).Owner != r.By.Name)
 		if first := l.answererOf(w); first != nil {
 			first.sharers = append(first.sharers, a)
 		}

@@ -30,14 +30,19 @@ func (p *process) noteTold(r replica.Result) {
 	if !r.Pending && r.Commit == 0 && r.Outcome != state.Conflict && (followed || len(l.told) < toldMax) {
 		l.told[r.ID] = r
 	}
+	for _, step := range r.Steps {
+		p.noteTold(step)
+	}
 }
 
 // forgetTurnedAway is for ids that are about to be used again. If every write under one has been turned away,
 // the log has had the last word on those, and the first on the next write is its acknowledgement.
 func (p *process) forgetTurnedAway(subs []sent) {
 	for _, sub := range subs {
-		if p.leftFree(sub.ID) && p.log().FindTentative(sub.ID) == nil {
-			delete(p.listener.told, sub.ID)
+		for _, id := range append(p.world.ledger.rules.StepIDs(sub.Body), sub.ID) {
+			if p.leftFree(id) && p.log().FindTentative(id) == nil {
+				delete(p.listener.told, id)
+			}
 		}
 	}
 }
@@ -81,5 +86,5 @@ func (p *process) checkTold(sv *replica.Service) {
 }
 
 func sameResult(a, b replica.Result) bool {
-	return a.Outcome == b.Outcome && a.Cause == b.Cause && slices.Equal(a.Slots, b.Slots)
+	return a.Outcome == b.Outcome && a.Cause == b.Cause && slices.Equal(a.Slots, b.Slots) && a.Alternative == b.Alternative && slices.EqualFunc(a.Steps, b.Steps, sameResult)
 }

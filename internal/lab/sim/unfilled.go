@@ -96,9 +96,12 @@ func (p *process) checkRequests(view, plain state.Reader) {
 func (w *world) checkRecord() {
 	l, histories := w.ledger, map[string][]uint64{}
 	for _, e := range l.entries {
-		if sent := l.requests.writes[submissionOf(e.Write)]; e.outcome < state.Duplicate && sent.Seen == nil {
-			named := []string{targetOf(sent.Write)}
-			for _, row := range e.rows() {
+		for _, part := range partsAsSent(l.requests.writes[submissionOf(e.Write)].Write) {
+			if e.of(part.ID).outcome >= state.Duplicate || part.Seen != nil {
+				continue
+			}
+			named := []string{targetOf(part)}
+			for _, row := range e.of(part.ID).rows() {
 				named = append(named, row.ID)
 			}
 			for _, id := range named {
@@ -115,9 +118,11 @@ func (w *world) checkRecord() {
 	p := w.voters()[0].process
 	isSeen := func(c uint64) bool { return l.requests.writes[submissionOf(l.entries[c-1].Write)].Seen != nil }
 	for _, e := range l.entries {
-		if _, isBook := l.tables.Row(e.ID); isBook && p != nil {
-			if got := slices.DeleteFunc(p.log().Tables().History(e.ID), isSeen); !slices.Equal(got, histories[e.ID]) {
-				p.violate("history", "has the commits %v for %s, and should have %v%s", got, e.ID, histories[e.ID], l.storyOf(e.ID))
+		for _, part := range partsOfResult(e.ID, e.result) {
+			if _, isBook := l.tables.Row(part.ID); isBook && p != nil {
+				if got := slices.DeleteFunc(p.log().Tables().History(part.ID), isSeen); !slices.Equal(got, histories[part.ID]) {
+					p.violate("history", "has the commits %v for %s, and should have %v%s", got, part.ID, histories[part.ID], l.storyOf(part.ID))
+				}
 			}
 		}
 	}

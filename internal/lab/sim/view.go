@@ -112,7 +112,16 @@ func (p *process) newPlainReplay() *plainReplay {
 // needsOverlay reports whether a step would list other changes if it were taken for the next commit. Only a commit tells of
 // a revocation, of a breach, or of what a later write under an id has lost. And a write may replace the answers of commits that are still to come.
 func (p *process) needsOverlay(w *bayou.Write, result string) bool {
-	r := requestOf(w)
+	parts := partsAsAccepted(w)
+	for i, part := range partsOfResult(w.ID, result) {
+		if p.partNeedsOverlay(&parts[i], part.Result) {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *process) partNeedsOverlay(r *booking.Step, result string) bool {
 	ahead := func(s changes.Scope) bool { return s.Through > uint64(p.viewed) }
 	var res state.Result
 	breached := r.Shown.Cover.Hold != "" && (res.Decode(result) != nil || !state.SameSlots(res.Slots(), r.Shown.Slots))
@@ -121,7 +130,7 @@ func (p *process) needsOverlay(w *bayou.Write, result string) bool {
 	} else if r.Op == booking.Seen && state.OutcomeOf(result).Repeats() {
 		return true // only a commit knows that it is no different write, and so leaves its marks out
 	}
-	return breached || r.Op == booking.Revoke || (r.For != "" || p.world.requests.reused[w.ID]) && state.OutcomeOf(result).Repeats() ||
+	return breached || r.Op == booking.Revoke || (r.For != "" || p.world.requests.reused[r.ID]) && state.OutcomeOf(result).Repeats() ||
 		ahead(r.Replaces) || slices.ContainsFunc(r.Marks, func(m changes.Mark) bool { return ahead(m.Replaces) })
 }
 
@@ -190,7 +199,11 @@ func visible(result string) string {
 	if r.Decode(result) != nil {
 		return result
 	}
-	return fmt.Sprintf("%s %s (need %d) by %s with %v", r.Outcome, r.Cause, r.Need, r.By, r.Slots())
+	text := fmt.Sprintf("%s %s (need %d) by %s with %v", r.Outcome, r.Cause, r.Need, r.By, r.Slots())
+	for _, s := range r.Steps() {
+		text += fmt.Sprintf("; %s: %s", s.ID, visible(s.Result))
+	}
+	return text
 }
 
 // looksTheSame compares what visible spells out.
@@ -199,7 +212,8 @@ func looksTheSame(result, other string) bool {
 	if a.Decode(result) != nil || b.Decode(other) != nil {
 		return result == other
 	}
-	return a.Outcome == b.Outcome && a.Cause == b.Cause && a.Need == b.Need && a.By == b.By && slices.Equal(a.Slots(), b.Slots())
+	return a.Outcome == b.Outcome && a.Cause == b.Cause && a.Need == b.Need && a.By == b.By && slices.Equal(a.Slots(), b.Slots()) &&
+		slices.EqualFunc(a.Steps(), b.Steps(), func(a, b state.StepResult) bool { return looksTheSame(a.Result, b.Result) })
 }
 
 // firstResult returns the result of the write that has an id in the tentative view. Plain tables are not tentative, so the rules may ask for it.

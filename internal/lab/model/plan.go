@@ -1,0 +1,152 @@
+package model
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"emberline/client"
+)
+
+// This file follows spec/plans.md. A step is decided by the code for such a write; trial.go puts the steps of an alternative together.
+
+// Steps returns an entry for each step of the last commit, if that was a plan. It has the result that the rules give the step.
+// The cause is there only if the step has not taken effect.
+func (m *Model) Steps() []client.Entry { return m.steps }
+
+// NoteFailedStep says which of its steps the cause of the next plan is about, if that is rejected. The log gives that only in words.
+func (m *Model) NoteFailedStep(index int) { m.failed = index }
+
+// stepsOf returns the steps of a plan, each with the keep that counts for it, and the same by alternative.
+func stepsOf(e *client.Entry) (steps []client.Entry, alternatives [][]client.Entry) {
+	steps = e.Parts()
+	for i := range steps {
+		if w := steps[i].Write; w.Book != nil {
+			w.Book = new(*w.Book)
+			w.Book.Keep = cmp.Or(w.Book.Keep, e.Write.Keep)
+		} else if w.Amend != nil {
+			w.Amend = new(*w.Amend)
+			w.Amend.Keep = cmp.Or(w.Amend.Keep, e.Write.Keep)
+		}
+	}
+	rest := steps
+	for _, a := range e.Write.Plan {
+		alternatives, rest = append(alternatives, rest[:len(a.Do)]), rest[len(a.Do):]
+	}
+	return steps, alternatives
+}
+
+func keepsPlan(w *client.Write) bool {
+	if w.Keep != nil {
+		return *w.Keep
+	}
+	return slices.ContainsFunc(w.Steps(), func(s client.Step) bool { return keeps(new(s.Write())) })
+}
+
+// commitPlan is Commit for a plan.
+func (m *Model) commitPlan(e *client.Entry) (err error) {
+	steps, alternatives := stepsOf(e)
+	var chosen []client.Entry
+	m.commit, m.touched, m.steps = m.commit+1, m.touched[:0], steps
+	v, free := m.takeID(e)
+	if free {
+		if v, chosen, err = m.choose(e, alternatives); err != nil {
+			return err
+		}
+		m.finish(e, v)
+	}
+	if r := e.Result; v.outcome != r.Outcome || !v.explains(r.Cause) || len(r.Steps) != len(chosen) {
+		return fmt.Errorf("is %s (%s) with %d steps, but the rules say %s %v with %d", r.Outcome, r.Cause, len(r.Steps), v.outcome, v.causes, len(chosen))
+	}
+	for i := range steps {
+		if s := &steps[i]; !slices.ContainsFunc(chosen, func(c client.Entry) bool { return c.Write == s.Write }) {
+			m.passOver(e, s)
+		}
+	}
+	if v.outcome == client.Rejected && leavesWant(e.Result.Cause) {
+		m.wantBooks(e, alternatives)
+	}
+	return nil
+}
+
+// choose returns the verdict on a plan that has got its id, and the steps that it has carried out.
+func (m *Model) choose(e *client.Entry, alternatives [][]client.Entry) (v verdict, chosen []client.Entry, err error) {
+	by := authorOf(e)
+	switch {
+	case m.isRevoked(by):
+		return rejected("token_revoked", "replica_revoked"), nil, nil
+	case slices.ContainsFunc(m.steps, func(s client.Entry) bool { return s.Write.Cancel == nil && !m.hasRights(by, s.Write) }):
+		return rejected("no_rights"), nil, nil
+	case e.Shown != nil && e.Shown.Stands:
+		return rejected(e.Shown.Cause), nil, nil
+	case slices.ContainsFunc(m.steps, func(s client.Entry) bool { return m.record(s.Write.ID).write != nil || m.isForeign(&s) }):
+		return rejected(client.IDTaken), nil, nil
+	}
+	var failed *failure // the first
+	for _, n := range orderOfTrial(e) {
+		if !m.isTrue(e.Write.Plan[n].If, e.Site) {
+			continue
+		} else if a := e.Result.Alternative; a != nil && *a == n {
+			return verdict{outcome: client.Applied}, alternatives[n], m.carryOut(alternatives[n])
+		}
+		f := m.findFailure(alternatives[n], func(f *failure) bool {
+			return failed != nil || e.Result.Outcome != client.Rejected || f.explains(e.Result.Cause) && f.step == &m.steps[m.failed]
+		})
+		if f == nil {
+			return v, nil, fmt.Errorf("is %s (%s, in step %d), but the rules don't let alternative %d fail so", e.Result.Outcome, e.Result.Cause, m.failed, n)
+		}
+		failed = cmp.Or(failed, f)
+	}
+	return cmp.Or(failed, &failure{verdict: rejected(client.Unmet)}).verdict, nil, nil
+}
+
+func orderOfTrial(e *client.Entry) (order []int) {
+	if e.Shown != nil && e.Shown.Alternative != nil && keepsPlan(e.Write) {
+		order = append(order, *e.Shown.Alternative)
+	}
+	for n := range e.Write.Plan {
+		if !slices.Contains(order, n) {
+			order = append(order, n)
+		}
+	}
+	return order
+}
+
+// passOver gives its result to a step that has not taken effect in this copy of its plan.
+func (m *Model) passOver(plan, s *client.Entry) {
+	own, cause := m.record(s.Write.ID), client.NotChosen
+	if c := plan.Result.Cause; c == "token_revoked" || c == "replica_revoked" || c == "no_rights" {
+		cause = c
+	}
+	s.Result = client.Result{ID: own.id, Commit: s.Commit, Outcome: client.Conflict}
+	if _, free := m.takeID(s); free {
+		s.Result.Outcome, s.Result.Cause = client.Rejected, cause
+		m.finishStep(s, rejected(cause))
+		own.noSlots = cause == client.NotChosen && s.Write.Book == nil
+	} else if plan.Result.Outcome == client.Duplicate && own.commit == m.record(plan.Write.ID).commit {
+		s.Result.Outcome = client.Duplicate
+	}
+}
+
+func (m *Model) finishStep(s *client.Entry, v verdict) {
+	m.finish(s, v)
+	m.record(s.Write.ID).isStep = true
+}
+
+// wantBooks takes a plan that has been rejected for want of a slot.
+func (m *Model) wantBooks(e *client.Entry, alternatives [][]client.Entry) {
+	n := slices.IndexFunc(alternatives, func(steps []client.Entry) bool {
+		return slices.ContainsFunc(steps, func(s client.Entry) bool { return s.Write == m.steps[m.failed].Write })
+	})
+	if e.Shown != nil && e.Shown.Alternative != nil {
+		n = *e.Shown.Alternative
+	}
+	if slices.ContainsFunc(alternatives[n], func(s client.Entry) bool { return s.Write.Cancel != nil || s.Write.Release != nil }) {
+		return
+	}
+	for _, s := range alternatives[n] {
+		if s.Write.Book != nil && s.Result.Outcome == client.Rejected {
+			m.addWant(m.record(s.Write.ID), s.Write.Book.Needs, e.Result.Cause, false)
+		}
+	}
+}
