@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -105,7 +106,7 @@ func packRows(tables *state.Tables) (parts []wire.Part, kept []bayou.CSN) {
 		}
 		rows = append(binary.AppendUvarint(rows, uint64(len(row))), row...)
 	}
-	return append(parts, wire.Part{Contents: wire.PackRows(rows)}), kept
+	return append(parts, wire.Part{Contents: wire.PackRows(rows)}), slices.Compact(kept) // the steps of a plan share a commit
 }
 
 func packResults(history *store.History, commits []bayou.CSN) (parts []wire.Part, err error) {

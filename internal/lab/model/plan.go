@@ -28,6 +28,9 @@ func stepsOf(e *client.Entry) (steps []client.Entry, alternatives [][]client.Ent
 			w.Amend = new(*w.Amend)
 			w.Amend.Keep = cmp.Or(w.Amend.Keep, e.Write.Keep)
 		}
+		if s := &steps[i]; s.Write.Cancel == nil && s.Write.Release == nil && s.Shown != nil && s.Shown.Outcome == client.Applied {
+			s.Shown, s.Answered = nil, nil // a forged plan records no answer
+		}
 	}
 	rest := steps
 	for _, a := range e.Write.Plan {

@@ -45,7 +45,8 @@ func (m *Model) newQueries() *cel.Env {
 			return has(args[0], func(s slot) bool { return s.resource == m.fleet.spelling(args[1]) })
 		}),
 		query("free", 3, cel.BoolType, func(args []string) ref.Val {
-			return types.Bool(m.passes(slot{resource: m.fleet.spelling(args[0]), window: windowIn(args[1:])}, nil))
+			m.asker.shown = []slot{{resource: m.fleet.spelling(args[0]), window: windowIn(args[1:])}} // so that its own site's hold is open
+			return types.Bool(m.passes(m.asker.shown[0], nil))
 		}),
 		query("units", 4, cel.IntType, func(args []string) ref.Val { return types.Int(m.units(args[0], args[1], windowIn(args[2:]))) }),
 	)

@@ -100,7 +100,7 @@ func (p *process) checkRowsThatStand(view *bayou.View) {
 		w, _ := view.Execution(view.ReceiptStep(i))
 		e := l.at(l.writes[w.Name].commit)
 		for _, part := range partsOfResult(e.id, e.result) {
-			if known, _ := shown.Lookup(part.ID); l.first[part.ID] != e.commit {
+			if known, _ := shown.Lookup(part.ID); l.first[e.ID] != e.commit || l.first[part.ID] != e.commit {
 				continue // a later copy's result need not be shown
 			} else if known.Commit != uint64(e.commit) {
 				p.violate("P4", "has the receipt of %s, commit %d, and shows it as %+v%s%s", part.ID, e.commit, known, l.storyOf(part.ID), p.tailOf(part.ID))
