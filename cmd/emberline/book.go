@@ -23,6 +23,7 @@ type bookCmd struct {
 	Note      string   `help:"Anything else."`
 	Divert    []string `env:"-" placeholder:"ID" help:"For dispatchers: a booking or a hold that this one may displace."`
 	InsteadOf string   `env:"-" xor:"series" placeholder:"ID" predictor:"booking" help:"A booking to give back from now on, but only if this one is made. Its owner and labels are the defaults."`
+	repeatFlags
 	writeFlags
 }
 
@@ -30,7 +31,10 @@ func (*bookCmd) Help() string {
 	return `Examples:
   emberline book T-14 14:00-18:00 --else tender:20km
   emberline book T-14 H-1 "tomorrow 06:00-18:00" --else +1h --wait
-  emberline book tender:20km now+4h --near 44.06,-121.31 --count 3`
+  emberline book tender:20km now+4h --near 44.06,-121.31 --count 3
+  emberline book T-14 T-22 "tomorrow 06:00-18:00" --repeat 14 --incident Cedar
+
+With --repeat, the hours are those of the local clocks, also when these change. The ids count on from --id.`
 }
 
 func (c *bookCmd) Run(ctx context.Context, h home) error {
@@ -47,6 +51,9 @@ func (c *bookCmd) Run(ctx context.Context, h home) error {
 		defer warnOfUnknown(ctx, d, c.Divert) // afterwards, so that it delays no booking
 		defer warnOfUnknownOwner(ctx, d, c.For)
 		defer warnOfUnknownFallbacks(ctx, d, needs)
+		if c.Repeat != nil {
+			return c.repeat(ctx, d, *book)
+		}
 		w := client.Write{Book: book}
 		if c.InsteadOf != "" {
 			if w, err = insteadOf(ctx, d, c.InsteadOf, book); err != nil {

@@ -3,6 +3,7 @@ package state
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -13,7 +14,7 @@ import (
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
-const checkpointVersion = 112
+const checkpointVersion = 120
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 
@@ -90,10 +91,7 @@ func (t *tape) state(s *Tables) {
 	word(t, &s.level)
 	t.season(s)
 	t.ids(s.names.ids)
-	list(t, &s.ledger.chunks, func(c *chunk) {
-		t.chunk(c)
-		t.batches(c, s.ledger.Shelf)
-	})
+	t.ledger(&s.ledger)
 	texts(t, &s.names.owners.names)
 	t.revocations(&s.revoked)
 	t.passed(s.passed)
@@ -101,16 +99,8 @@ func (t *tape) state(s *Tables) {
 	t.sources(s.names.sources)
 	t.byHash(s.clients)
 	t.byHash(s.turnedAway)
-	t.board(&s.board)
-	for kind := range s.extras {
-		t.board(&s.extras[kind])
-	}
-	if t.loading {
-		for range s.extras[requests].all() {
-			s.names.numbered = true
-			break
-		}
-	}
+	list(t, &s.deferred, t.bytes)
+	t.flag(&s.names.numbered)
 	t.spool(&s.wants, s.ledger.Shelf)
 	t.spool(&s.edits, s.ledger.Shelf)
 	resources := uint32(len(s.fleet.members))
@@ -163,40 +153,30 @@ func (t *tape) loose(l *looseIDs) {
 	})
 }
 
-func (t *tape) chunk(c *chunk) {
-	var records []record
-	if c.plain != nil {
-		records = c.plain[:]
-	}
-	list(t, &records, func(r *record) {
-		word(t, &r.order)
-		word(t, &r.version)
-		word(t, &r.start)
-		word(t, &r.bits)
-		word(t, &r.owner)
-		word(t, &r.status)
-		word(t, &r.source)
-		word(t, &r.seq)
+func (t *tape) ledger(l *ledger) {
+	t.arena(&l.arena)
+	word(t, &l.unmoved)
+	list(t, &l.pages, func(p *ledgerPage) {
+		word(t, &p.rows)
+		word(t, &p.shelved)
+		word(t, &p.noticed)
 	})
-	if t.loading && len(records) == chunkSize {
-		c.plain = (*[chunkSize]record)(records)
-	}
-	if t.rows(&c.rows, &c.rowBytes, c.columns[:]); t.loading {
-		c.owned = c.plain != nil || c.rowBytes != 0
-	}
-	word(t, &c.dead)
-	for i := range c.shelved {
-		t.long(&c.shelved[i])
-	}
-	list(t, &c.slots, func(s *sideItem[slotRef]) {
-		word(t, &s.key)
-		word(t, &s.value.start)
-		word(t, &s.value.resource)
-		word(t, &s.value.choice)
+	list(t, &l.chunks, func(c *chunk) {
+		word(t, &c.order)
+		word(t, &c.start)
+		word(t, &c.dead)
+		word(t, &c.shelved)
+		word(t, &c.wide)
+		t.batches(c, l.Shelf)
 	})
-	list(t, &c.conflicts, func(s *sideItem[uint64]) {
-		word(t, &s.key)
-		t.long(&s.value)
+	long := slices.SortedFunc(maps.Keys(l.apart), func(a, b partKey) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.kind, b.kind)) })
+	list(t, &long, func(at *partKey) {
+		part := l.apart[*at]
+		word(t, &at.key)
+		word(t, &at.kind)
+		if t.text(&part); t.loading {
+			l.keepApart(*at, &part)
+		}
 	})
 }
 
@@ -265,10 +245,11 @@ func (t *tape) calendar(c *calendar) {
 		c.owned = true
 	}
 	list(t, &c.bounds, func(m *Minute) { word(t, m) })
-	list(t, &c.leaves, func(l *leaf) {
+	list(t, &c.leaves, func(at **leaf) {
 		if t.loading {
-			l.fill(nil)
+			*at = new(emptyLeaf)
 		}
+		l := *at
 		for i := range min(t.count(l.rank(vacant, c.words()), 8), leafWords) {
 			t.long(&l[i])
 		}
@@ -283,26 +264,20 @@ func (t *tape) bytes(b *[]byte) {
 	}
 }
 
-func (t *tape) rows(rows *[]byte, rowBytes *uint8, columns []column) {
-	t.bytes(rows)
-	word(t, rowBytes)
-	for i := range columns {
-		c := &columns[i]
-		word(t, &c.base)
-		word(t, &c.at)
-		word(t, &c.shift)
-		word(t, &c.width)
-	}
-	t.spill()
-}
-
 func (t *tape) fail() { t.data, t.failed = nil, true }
 
-func word[T ~uint8 | ~uint16 | ~int32 | ~uint32](t *tape, v *T) {
+func word[T ~uint8 | ~uint16 | ~int32 | ~int | ~uint32](t *tape, v *T) {
 	if !t.loading {
 		t.data = binary.LittleEndian.AppendUint32(t.data, uint32(*v))
 	} else if b := t.take(4); b != nil {
 		*v = T(binary.LittleEndian.Uint32(b))
+	}
+}
+
+func (t *tape) flag(set *bool) {
+	b := flagIf(*set, 1)
+	if word(t, &b); t.loading {
+		*set = b != 0
 	}
 }
 

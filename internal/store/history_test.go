@@ -189,7 +189,7 @@ func checkRead(t *testing.T, h *store.History, m *model, c bayou.CSN) {
 		return sameBlock(b, came) || end <= m.last && sameBlock(b, blockOf(end-segmentSize+1, end))
 	}
 	packed, last, err := h.ReadPacked(c)
-	if got := must(wire.UnpackBlock(must(packed, err))); !right(got) || last != got.Last() {
+	if got := must(wire.NewDecoder().Decode(wire.NewEncoder().Encode(wire.Commits{Block: must(packed, err)}))).(wire.Commits).Block; !right(got) || last != got.Last() {
 		t.Fatalf("ReadPacked(%d) = %d to %d, said to end at %d", c, got.First, got.Last(), last)
 	}
 	if got, err := h.Read(c); err != nil || !right(got) {

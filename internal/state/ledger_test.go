@@ -1,0 +1,86 @@
+package state
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"testing"
+)
+
+// Fields come in every width and at both ends of their range, and parts of every length come and go.
+// Meanwhile forks share the memory, that memory is used again, and dead records go to the shelf and come back.
+func TestLedgerAgreesWithAMap(t *testing.T) {
+	rng := rand.New(rand.NewPCG(6, 0))
+	value := func() uint32 { return oneOf(rng, 0, rng.Uint32N(8), rng.Uint32N(8), rng.Uint32()>>rng.IntN(32)) }
+	type stored struct {
+		record
+		parts [partKinds]string
+	}
+	type copied struct {
+		ledger
+		want map[key]stored
+	}
+	const steps, keys = 90_000, (youngChunks + 64) * chunkSize
+	now, ids := copied{ledger{Shelving: Shelving{Shelf: new(memoryShelf)}}, map[key]stored{}}, &idTable{pages: make([]page, 2*keys)}
+	var forks []copied
+	for step := range steps {
+		k := key(rng.IntN(1+step*2*keys/steps)) % oneOf[key](rng, 4*chunkSize, 64*chunkSize, noKey)
+		var e entry
+		now.load(k, &e)
+		equal(t, "entry", stored{e.record, e.parts}, now.want[k])
+		want, near := now.want[k], [...]uint32{0, 1 << 20, 1 << 31, 1<<32 - 9}[k/chunkSize%4]
+		flags := oneOf(rng, known, known, known|active, known|active|several, rng.Uint32()&allFlags)
+		want.record = record{near + value(), value(), Minute(near + value()), value()<<flagBits | flags, owner(value()), Status(value()), sourceNumber(value()), value()}
+		if !want.hasRow() { // only a booking has an answer
+			want.source, want.seq = 0, 0
+		}
+		kind := rng.IntN(int(partKinds))
+		want.parts[kind] = strings.Repeat(fmt.Sprint(step, " "), oneOf(rng, 0, 0, 0, 0, 0, 0, 0, 1, rng.IntN(40), rng.IntN(400)))
+		e.record, e.parts[kind], now.want[k] = want.record, want.parts[kind], want
+		now.store(k, &e)
+		if now.shelveDue(ids); step%15_000 == 0 {
+			forks = append(forks, copied{now.fork(), maps.Clone(now.want)})
+		} else if step == steps/2+1 {
+			now.ledger = throughTape(t, &now.ledger)
+		}
+	}
+	equal(t, "something is shelved", now.chunks[0].shelved > 0, true)
+	for _, c := range append(forks, now) {
+		all, noticed := maps.Collect(c.all()), map[key]bool{}
+		for k := range c.noticed {
+			noticed[k] = true
+		}
+		for k := range key(2 * keys) {
+			var e entry
+			c.load(k, &e)
+			if want := c.want[k]; (stored{e.record, e.parts}) != want || c.get(k) != want.record || all[k] != want.record || noticed[k] != (want.parts[noticeList] != "") {
+				t.Fatalf("key %d: got %v, want %v", k, e, want)
+			}
+		}
+	}
+}
+
+func throughTape(t *testing.T, l *ledger) ledger {
+	var file bytes.Buffer
+	out := &tape{out: bufio.NewWriter(&file)}
+	out.ledger(l)
+	equal(t, "error", out.out.Flush(), nil)
+	loaded := ledger{Shelving: Shelving{Shelf: new(memoryShelf)}}
+	(&tape{in: &io.LimitedReader{R: &file, N: int64(file.Len())}, loading: true}).ledger(&loaded)
+	return loaded
+}
+
+func TestAPlainBookingLateInASeasonNeedsNoAnnex(t *testing.T) {
+	var l ledger
+	for k := range uint32(chunkSize) {
+		e := entry{record: record{order: 20_000_000 + 4000*k, bits: known, owner: 200_000, status: StatusActive, source: 200_000, seq: 9_000_000 + 60*k}}
+		start := Minute(30_000_000 + 999*k)
+		l.exchangeSlots(&e, nil, []grant{{Window{start, start + 60}, 30_000, 7}})
+		l.store(key(k), &e)
+	}
+	equal(t, "bytes", int(l.arena.top-1)*grainBytes, chunkSize*rowBytes+pagesPerChunk*pageHeadBytes)
+}
