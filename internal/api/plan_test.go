@@ -1,15 +1,18 @@
 package api
 
 import (
+	"bufio"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
 	"emberline/client"
 	"emberline/internal/node"
+	"emberline/internal/session"
 	"emberline/internal/trust"
 )
 
@@ -43,8 +46,44 @@ func TestTheIDsOfAPlanReadLikeAnyWrites(t *testing.T) {
 		same(t, []any{other.Outcome, other.Cause, other.Commit}, []any{"rejected", client.NotChosen, result.Commit})
 
 		next := follow(t, s, client.Follow{After: "0", Prefix: "b:"})
-		same(t, next(), client.Event{Kind: client.EventCommitted, Result: other, Position: "3"})
+		covering := "3," + s.server.tokens.Encode(session.Session{Commit: 4})
+		same(t, next(), client.Event{Kind: client.EventCommitted, Result: other, Position: covering})
 		same(t, next(), client.Event{Kind: client.EventCommitted, Result: result.Steps[0], Position: "4"})
+	}
+}
+
+func TestEachIDOfAPlainStreamCoversItsStepAndMissesNone(t *testing.T) {
+	office, ctx := newCluster(t).voter(node.Config{}), t.Context()
+	must(office.SubmitBatch(ctx, []client.Write{plan("a:2", steps(book("a:1", "T-1", 1, 2))), book("a:3", "T-2", 1, 2), book("a:4", "T-3", 1, 2)}, final))
+	for after, want := range map[string]string{"3": "4 a:1 4 a:2 5 a:3 6 a:4", "4": "4 a:1 4 a:2 5 a:3 6 a:4", "5": "6 a:4"} {
+		req := must(http.NewRequestWithContext(ctx, http.MethodGet, office.url+"/v1/events", nil))
+		req.Header.Set("Authorization", "Bearer "+office.token)
+		req.Header.Set("Last-Event-ID", after)
+		resp := must(http.DefaultClient.Do(req))
+		defer resp.Body.Close()
+		var id, got string
+		for lines := bufio.NewScanner(resp.Body); !strings.HasSuffix(got, "a:4") && lines.Scan(); {
+			if next, ok := strings.CutPrefix(lines.Text(), "id: "); ok {
+				id = next
+			} else if data, ok := strings.CutPrefix(lines.Text(), `data: {"id":"`); ok {
+				got += " " + id + " " + data[:3]
+			}
+		}
+		same(t, got, " "+want)
+	}
+}
+
+func TestACampStartsFromABaseThatKeepsSeveralStepsOfAPlan(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	office := c.voter(node.Config{})
+	result := must(office.Submit(ctx, plan("a:3", steps(book("a:1", "T-1", 5, 6), book("a:2", "T-2", 5, 6))), final))
+	archive := must(c.as(office, "root", trust.Admin).Submit(ctx, client.Write{Archive: &client.Archive{Before: hour(3)}}, final))
+	camp := c.start("camp", "camp", node.Config{Join: []string{office.peer}})
+	for status, _ := camp.Status(ctx); status.Floor != archive.Commit; status, _ = camp.Status(ctx) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	for _, step := range result.Steps {
+		same(t, must(camp.Result(ctx, step.ID, client.Timeout(20*time.Second))), step)
 	}
 }
 

@@ -342,6 +342,18 @@ func TestAPlanWaitsForWhatItBuildsOn(t *testing.T) {
 	equal(t, "an edit of the booking that it makes", waits(write("x", noting("s:1", "n")), plan), true)
 }
 
+func TestTheReceiptOfAPlanIsShownThoughAMissingCommitHasTheIDOfAStep(t *testing.T) {
+	f := newFire(t)
+	behind, camp := f.Fork().Overlay(), f.leave("camp")
+	camp.send("p", planning("s:", anyway(wants("A60-120"), wants("B60-120"))), "0: [A60-120] [B60-120]")
+	f.do("s:1", wants("C60-120").from(ben), "booked C60-120")
+	w := camp.waiting[0]
+	e, _ := f.decide(w)
+	equal(t, "its result", outline(decoded(t, e.result)), "rejected id_taken")
+	equal(t, "it is shown", behind.ApplyEarly(uint64(f.commits+1), uint64(w.Stream), w.Seq, w.ID, e.result), true)
+	equal(t, "the changes", len(changesOf(behind, ana)), 2)
+}
+
 func TestAPlanWhoseResultIsTooLargeIsRejectedAndTold(t *testing.T) {
 	f := newFire(t)
 	unit := strings.Repeat("U", NameMax)

@@ -203,6 +203,9 @@ func (o *owner) checkBeliefs(p *process, reader state.Reader) {
 		if state.EndOf(now.Slots) <= open && endOf(b.Slots) <= open && (p.mayLack(id) || p.turnedAwayBeforeFloor(id) || len(now.Slots) > 0) {
 			continue // neither the booking nor the belief is in open time
 		}
+		if b.Pending && p.retriedWhenArchived(o.beliefs[id].copies, now) {
+			b.Pending = false
+		}
 		stands := model.Booking{Slots: w.ledger.spelt(slotsAsSent(now.Slots))}
 		if now.Diverted {
 			stands.Status = client.Diverted
@@ -221,6 +224,22 @@ func (o *owner) checkBeliefs(p *process, reader state.Reader) {
 			p.violate("P9", "lists no change of %s, which is %+v, while %s believes %+v%s%s", id, now, name, b, w.ledger.storyOf(id), p.tailOf(id))
 		}
 	}
+}
+
+// retriedWhenArchived reports whether the view has the receipt of the crew's last copy about a booking, and that is a
+// duplicate which committed after the booking was archived. It then records no answer, though the view may lack that archive.
+func (p *process) retriedWhenArchived(copies []bayou.Name, b state.Booking) bool {
+	l, last := p.world.ledger, copies[len(copies)-1]
+	c := l.writes[last].commit
+	if len(b.Slots) == 0 || !p.log().View().IsFinal(last) || l.at(c).outcome != state.Duplicate {
+		return false
+	}
+	for at, s := range l.seasons {
+		if at < c && state.EndOf(b.Slots) <= s.before && !s.live[b.ID] {
+			return true
+		}
+	}
+	return false
 }
 
 func endOf(slots []client.Slot) (end state.Minute) {

@@ -195,6 +195,22 @@ func TestSeedsWithRestlessOwners(t *testing.T) {
 	}
 }
 
+func TestSeedsWithPlans(t *testing.T) {
+	t.Parallel()
+	count, opts := combinations, Options{Plans: true, Mixed: true}
+	if light() {
+		count = 2
+	}
+	s := Sweep(1, count, runtime.GOMAXPROCS(0), opts)
+	s.reach(t, opts, []string{
+		"plans applied", "plans duplicate", "plans conflict", "plans that took another alternative than was shown", "plans that were shown and then lost",
+		"plans with no condition met", "plans that lacked the id of a step", "plans retried with a ticket",
+	})
+	for _, r := range s.Failures {
+		t.Errorf("%s\nfor a trace: emberlab sim --mixed --plans --from %d --seeds 1", r.Violation, r.Seed)
+	}
+}
+
 // A put that commits after its session's later move must lose its position, and nothing else.
 func TestSeedsWithMovers(t *testing.T) {
 	t.Parallel()
