@@ -134,3 +134,54 @@ func TestAVoterThatCannotCommitTakesBatchesAllTheSame(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyCampThatKeepsUpWaitsBehindNoBacklog(t *testing.T) {
+	g, full := newVoterAmong(t), antientropy.OfferQuota.Writes
+	g.run()
+	g.held[Drafting] = true
+	camps := campsAt(g, 3)
+	if !camps[0].offer(full) || camps[1].offer(full) {
+		t.Fatal("the first message should fill the queue")
+	}
+	for camps[2].offer(32) {
+	}
+	if sent := camps[2].last.Seq; sent != liveMax {
+		t.Errorf("it had to wait after %d writes", sent)
+	}
+}
+
+func TestASlowPrimaryIsSentNoMore(t *testing.T) {
+	g, full := newVoterAmong(t), antientropy.OfferQuota.Writes
+	g.run()
+	camps := campsAt(g, 2)
+	g.held[Drafting] = true
+	for i := range 4 { // these commit one by one, ahead of the backlog
+		g.submit(new(Session), Submission{ID: fmt.Sprint("early:", i+1), Body: cancelBody})
+		g.pass(planEvery, nil)
+	}
+	camps[0].offer(full)
+	for range 4 {
+		g.doOne(Drafting)
+		if g.pass(lotOverdue/2, nil); camps[1].offer(full) {
+			t.Fatalf("%d writes are queued at commit %d", g.db.log.Uncommitted(), g.db.head())
+		}
+	}
+}
+
+func TestARetryAtAVoterWaitsForTheCommitThatItsClientHasSeen(t *testing.T) {
+	g := newVoterAmong(t)
+	g.run()
+	g.held[Drafting] = true
+	campsAt(g, 1)[0].offer(1)
+	retry := callOf(&Session{Commit: 1}, Submission{ID: "c100:1", Body: cancelBody})
+	if g.accepts(retry, 0) {
+		t.Fatal("it has not waited")
+	}
+	if !g.accepts(callOf(&Session{Commit: 9}, Submission{ID: "e41:2", Body: cancelBody}), commitPatience) {
+		t.Error("a write goes on waiting for commits that don't come")
+	}
+	g.held[Drafting] = false
+	if g.pass(planEvery, nil); !g.accepts(retry, commitPatience/2) || retry.Copies()[0] != (bayou.Name{}) {
+		t.Errorf("the retry has the copies %v", retry.Copies())
+	}
+}
