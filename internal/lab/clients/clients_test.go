@@ -39,6 +39,7 @@ func (k kit) test(t *testing.T) {
 	t.Run("stock generator", k.testStock)
 	t.Run("example through a failover", k.testExample)
 	t.Run("a crew's changes", k.testInbox)
+	t.Run("a plan", k.testPlan)
 	t.Run("a dispatcher's day", k.testDispatch)
 	t.Run("load through faults", k.testLoad)
 }
@@ -77,6 +78,12 @@ func (k kit) testInbox(t *testing.T) {
 	}
 	must(l.admin.SubmitBatch(t.Context(), cancels, final))
 	p.expect("1000 e41:0 cancelled", "unseen 0", "left e41:1000")
+	p.wait()
+}
+
+func (k kit) testPlan(t *testing.T) {
+	p := k.start(t, "plan", k.up(t, cluster.Spec{Voters: 1}))
+	p.expect("applied 1 T-15", "not_chosen", "keep true")
 	p.wait()
 }
 
