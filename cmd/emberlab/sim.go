@@ -38,7 +38,7 @@ type simCmd struct {
 	Named     bool   `help:"With --squatters: those ids say whose they are."`
 	Movers    bool   `help:"Crews follow a put with a move of its resource."`
 	Receipts  bool   `help:"Keep the camps' logs far behind their results, and slice their replays finely."`
-	Mixed     bool   `help:"Let each seed pick among the flags above. Any 3,360 seeds in a row have every combination."`
+	Mixed     bool   `help:"Let each seed pick among the flags above. Any 10,080 seeds in a row have every combination."`
 	Plans     bool   `help:"Make some of the writes plans, with alternatives and conditions."`
 	Trace     bool   `help:"Run only the first seed, and print its every message."`
 	Worker    bool   `hidden:"" help:"Run the seeds in this process, and print their summaries as JSON."`
@@ -115,7 +115,7 @@ func (c *simCmd) sweep(ctx context.Context) (total sim.Summary, err error) {
 			mu.Lock()
 			defer mu.Unlock()
 			for _, f := range s.Failures {
-				fmt.Fprintf(os.Stderr, "seed %d has failed\n", f.Seed)
+				fmt.Fprintf(os.Stderr, "seed %d has failed: %s\n", f.Seed, f.Violation)
 			}
 			total.Add(s)
 			return err

@@ -750,3 +750,35 @@ func TestAnEditUnderAnothersIDIsListedAlikeAsDuplicateAndConflict(t *testing.T) 
 		equal(t, "changes in all, and once its time is over", []int{len(changesFrom(view, 0)), len(changesFrom(view, 2000))}, []int{1, 0})
 	}
 }
+
+func TestACancelUnderAnothersIDIsListedAlikeAsDuplicateAndConflict(t *testing.T) {
+	id := "b" + state.OwnerMark + ben.Name + ":1"
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "X", "rejected"))
+	s.write(s, id, asking("", "C", "C").from(ben))
+	w, listed := s.accept(id, cancelling(state.Applied)), map[bool]int{}
+	for _, same := range []bool{true, false} {
+		view := s.Overlay()
+		view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, same, nil))
+		listed[same] = len(changesFrom(view, 0))
+	}
+	equal(t, "changes, by whether it is taken for a duplicate", listed, map[bool]int{true: 1, false: 1})
+}
+
+// A result with several rows is tried out before it is applied.
+func TestACampAppliesAConflictOfSeveralRowsUnderAForgottenID(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "A", "pending"))
+	s.write(s, "a:2", asking("", "B", "pending"))
+	s.write(s, "a:3", Request{Op: Cancel, By: irrevocable, Booking: "a:3"})
+	seen := Request{Op: Seen, By: ana}
+	for _, c := range anasChanges(s.Tables) {
+		seen.Marks = append(seen.Marks, c.Mark)
+	}
+	laptop, w := s.forgetful(1000), s.accept("a:3", seen)
+	e := entry{w, s.rules.Repeat(s.Tables, w, false, nil)}
+	equal(t, "marks, and the outcome", []any{len(seen.Marks), state.OutcomeOf(e.result)}, []any{2, state.Conflict})
+	e.applyTo(s, s.Tables, s.commits+1)
+	e.applyTo(s, laptop, s.commits+1)
+	equal(t, "sum", laptop.Sum(), s.Sum())
+}

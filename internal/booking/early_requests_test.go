@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/state"
 )
 
 // Three bookings fill one request in turn. A camp gets some of those results ahead of its log, in any order.
@@ -50,4 +51,23 @@ func TestNoReceiptsGiveOneRequestTwoUnits(t *testing.T) {
 		}
 		extend(nil)
 	}
+}
+
+// Ana withdraws her waiting book of E-7. A receipt then gives that id to a different book, so the withdrawal's row has another number.
+func TestTheListOfRequestsDoesNotDependOnWhenItWasLastRead(t *testing.T) {
+	var lists [2][]string
+	for i := range lists {
+		s := newTelling(t)
+		view := s.Fork().Overlay()
+		s.tentatively(view, "a:1", wants("X60-120").numbered("E-7"))
+		s.tentatively(view, "a:2", wants("X60-120").numbered("E-7"))
+		if s.tentatively(view, "a:3", ending("a:2", ana)); i == 0 {
+			unfilledIn(view, state.UnfilledFilter{}, 0, 10)
+		}
+		other := wants("A60-120").numbered("E-8")
+		e, _ := s.decide(&bayou.Write{Name: bayou.Name{Stream: 77, Seq: 1}, ID: "a:2", Body: other.Encode()})
+		equal(t, "shown", view.ApplyEarly(uint64(s.commits+1), 77, 1, e.ID, e.result), true)
+		lists[i] = unfilledIn(view, state.UnfilledFilter{}, 0, 10)
+	}
+	equal(t, "the list that had not been read", lists[1], lists[0])
 }

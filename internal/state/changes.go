@@ -99,6 +99,7 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 	if limit > 0 {
 		var findings []finding
 		findings, list.Next = short.page()
+		list.Changes = slices.Grow(list.Changes, len(findings))
 		for _, c := range findings {
 			list.Changes = append(list.Changes, v.spell(c))
 		}

@@ -87,8 +87,7 @@ func (t *Tables) applyAny(commit uint64, at Position, id, result string) error {
 	}
 	t.findKeys(c)
 	steps := c.Steps()
-	if steps != nil {
-		t.standInForForgotten(c)
+	if t.standInForForgotten(c); steps != nil {
 		t.standInForSteps(steps)
 	}
 	if c.Position, c.commit = at, commit; steps != nil || c.laterMayFail() {

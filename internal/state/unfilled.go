@@ -99,8 +99,9 @@ func (s *unfilledSearch) addLoose(w *looseWant) {
 	if s.Owner != "" && s.names.owners.name(w.owner) != s.Owner {
 		return // a withdrawal may be under another crew's label, but is never another owner's
 	}
-	if w.request == 0 {
+	if request := w.request; w.kinds == 0 {
 		w.wantSummary = s.summarize(s.index, &w.wantRow, new(Want))
+		w.request = cmp.Or(request, w.request)
 		w.kinds = math.MaxUint32 // the summary outlasts this index and this fleet
 	}
 	s.loose, s.byHash[w.request] = append(s.loose, w), append(s.byHash[w.request], w)

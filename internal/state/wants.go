@@ -91,7 +91,8 @@ func (v *view) putWant(c *change, e *Effect) {
 	case *Overlay:
 		w.place = Known{Commit: c.commit, Depth: rows.undo.len() - 1}.Place()
 		before := len(rows.wants)
-		rows.wants = append(rows.wants, looseWant{wantRow: w, write: c.key})
+		// Its request is named now, since a receipt may give the booking the row of a different book.
+		rows.wants = append(rows.wants, looseWant{w, c.key, wantSummary{request: v.requestOf(&w)}})
 		rows.onUndo(func() { rows.wants = rows.wants[:before] })
 	}
 }

@@ -91,8 +91,7 @@ func (x *wantIndex) kindSet(kindKey string) kindSet {
 func (v *view) summarize(x *wantIndex, row *wantRow, w *Want) wantSummary {
 	in := ReadRow(row.fields)
 	in.want(w)
-	name := appendRequestName(make([]byte, 0, 128), v.names.owners.labels(row.owner).Incident, v.numberOf(row.booking))
-	s := wantSummary{rank: w.rank(), request: xxhash.Sum64(name) | 1<<63, end: EndOf(w.Asked)}
+	s := wantSummary{rank: w.rank(), request: v.requestOf(row), end: EndOf(w.Asked)}
 	for _, slot := range w.Asked {
 		if kind, known := v.kindAsked(slot); known {
 			s.kinds |= x.kindSet(kind)
@@ -101,6 +100,10 @@ func (v *view) summarize(x *wantIndex, row *wantRow, w *Want) wantSummary {
 		}
 	}
 	return s
+}
+
+func (v *view) requestOf(row *wantRow) uint64 {
+	return xxhash.Sum64(appendRequestName(make([]byte, 0, 128), v.names.owners.labels(row.owner).Incident, v.numberOf(row.booking))) | 1<<63
 }
 
 // numberOf returns the number of a booking's request. It is good until the next change.

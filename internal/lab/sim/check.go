@@ -85,7 +85,7 @@ func (p *process) checkCommits(head bayou.Point) {
 	}
 	l.digests[head.Commit] = head.Digest
 	if p.log().Tables().Sum() != l.sumAt(p.head) {
-		p.violate("P3", "has the right log up to commit %d, but another state", p.head)
+		p.violate("P3", "has the right log up to commit %d, but another state; what has stopped it is %v", p.head, p.log().Stopped())
 	}
 }
 

@@ -79,6 +79,9 @@ type entry struct {
 	breach  state.Cause
 	slots   []state.Slot
 	sum     uint64 // of the state after it
+
+	stated []state.Row // once they have been read
+	rowsOf string      // the result from which
 }
 
 func newLedger(r *requests, tally Tally, trueTime func() time.Time) *ledger {

@@ -50,7 +50,14 @@ func answerOf(r *booking.Request) *client.Position {
 }
 
 // rows returns the bookings that an entry's result states.
-func (e *entry) rows() (rows []state.Row) {
+func (e *entry) rows() []state.Row {
+	if e.rowsOf != e.result {
+		e.rowsOf, e.stated = e.result, e.readRows()
+	}
+	return e.stated
+}
+
+func (e *entry) readRows() (rows []state.Row) {
 	var result state.Result
 	for _, part := range partsOfResult(e.id, e.result) {
 		must(e, result.Decode(part.Result))

@@ -47,7 +47,7 @@ type Options struct {
 	Rebuild bool
 	// Receipts keeps the camps' logs far behind their results, and makes their replays slow (ahead.go). That makes another run.
 	Receipts bool
-	// Mixed has the seed pick all of the above but Replicas. Receipts and Offices stay if they are set.
+	// Mixed has the seed pick all of these flags. Receipts, Plans and Offices stay if they are set.
 	Mixed bool
 	// Plans makes some of all clients' writes plans (plans.go). That makes another run.
 	Plans bool
@@ -59,13 +59,14 @@ type Options struct {
 	Messages bool
 }
 
-// combinations counts the ways to combine the options, but for Receipts and Offices: five that are free, and no owners or one of six sorts.
+// combinations counts the ways to combine the options, but for Receipts, Plans and Offices: five that are free, and no owners or one of six sorts.
 const combinations = 32 * 7
 
 func (o *Options) pick(seed uint64) {
 	n := seed % combinations
 	o.Thief, o.Holds, o.Seasons, o.Movers, o.Rebuild = n&1 != 0, n&2 != 0, n&4 != 0, n&8 != 0, n&16 != 0
 	o.Receipts, o.Offices = o.Receipts || seed%3 == 0, o.Offices || seed%5 == 0
+	o.Plans = o.Plans || (seed/3+seed/(15*combinations))%3 == 0 // in one of any three turns of all the rest
 	sort := n / 32
 	o.Owners, o.Restless, o.Squatters, o.Named = sort > 0, sort > 0 && sort%2 == 0, sort > 2, sort > 4
 }

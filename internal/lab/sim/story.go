@@ -43,7 +43,9 @@ func (l *ledger) describe(w *bayou.Write, ids []string) string {
 	mark := slices.IndexFunc(r.Marks, func(m changes.Mark) bool { return slices.Contains(ids, m.Booking) })
 	concerns := func(id string) bool {
 		return id != "" && (id == w.ID || fold.Same(resource, id) ||
-			slices.ContainsFunc(parts, func(s booking.Step) bool { return s.ID == id || s.Booking == id || slices.Contains(s.Divert, id) }))
+			slices.ContainsFunc(parts, func(s booking.Step) bool {
+				return s.ID == id || s.Booking == id || fold.Same(s.Number, id) || slices.Contains(s.Divert, id)
+			}))
 	}
 	told := fmt.Sprintf("%s %s %v by %s", r.Op, w.ID, w.Name, r.By.Name)
 	if mark >= 0 {
@@ -60,4 +62,8 @@ func (l *ledger) describe(w *bayou.Write, ids []string) string {
 		told += fmt.Sprintf(" of %q %v for %q if %q, answered %v as %v", s.Booking+resource, s.Needs, s.For, s.IfVersion, *s.Answer(), s.AnswerOf)
 	}
 	return told
+}
+
+func (p *process) storyOf(ids ...string) string {
+	return p.world.ledger.storyOf(ids...) + p.tailOf(ids...)
 }

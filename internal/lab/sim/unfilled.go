@@ -43,13 +43,13 @@ func unfilledOf(r state.Reader, f state.UnfilledFilter, pageSize int) (list []cl
 }
 
 // otherRequest returns the first difference between two lists, if there is any.
-func (l *ledger) otherRequest(got, want []client.Unfilled) error {
+func otherRequest(got, want []client.Unfilled, storyOf func(ids ...string) string) error {
 	for i := range max(len(got), len(want)) {
 		a, b := got[min(i, len(got)):min(i+1, len(got))], want[min(i, len(want)):min(i+1, len(want))]
 		if listed, due := must(json.Marshal(a)), must(json.Marshal(b)); string(listed) != string(due) {
 			var stories string
 			for _, u := range slices.Concat(a, b) {
-				stories += l.storyOf(u.Booking)
+				stories += storyOf(u.Booking, u.Request)
 			}
 			return fmt.Errorf("has %s as unfilled request %d, and should have %s%s", listed, i, due, stories)
 		}
@@ -68,7 +68,7 @@ func (l *ledger) checkUnfilled() error {
 func (l *ledger) listsAsModel(r state.Reader) error {
 	want := l.model.Unfilled(state.Minute(noTimeHasPassed).Time())
 	l.tally["unfilled requests judged"] += len(want)
-	return l.otherRequest(unfilledOf(r, state.UnfilledFilter{}, 3+len(want)/3), want)
+	return otherRequest(unfilledOf(r, state.UnfilledFilter{}, 3+len(want)/3), want, l.storyOf)
 }
 
 // checkRequests holds a view's list to that of a plain replay, and demands that no two of its bookings fill one request.
@@ -77,7 +77,7 @@ func (p *process) checkRequests(view, plain state.Reader) {
 	if p.world.tally["views replayed"]%(8+int(l.head())/100) != 0 {
 		return
 	}
-	if err := l.otherRequest(unfilledOf(view, state.UnfilledFilter{}, 1<<20), unfilledOf(plain, state.UnfilledFilter{}, 1<<20)); err != nil {
+	if err := otherRequest(unfilledOf(view, state.UnfilledFilter{}, 1<<20), unfilledOf(plain, state.UnfilledFilter{}, 1<<20), p.storyOf); err != nil {
 		p.violate("unfilled", "in its tentative view %v", err)
 	}
 	bookings, _ := view.Bookings(openTime(view.Season().Before), state.Cursor{}, 1<<20)
