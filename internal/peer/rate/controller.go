@@ -41,6 +41,9 @@ const (
 	// Packets leave in bursts of this long, which saves wake-ups. A late sender may make up for lateMax, or more on a long path.
 	burst, lateMax = 20 * time.Millisecond, 40 * time.Millisecond
 
+	// Two clocks drift apart by less than one part in so many.
+	clockDriftMax = 2000
+
 	rateMin   = 2000
 	windowMin = 6000
 )
@@ -80,6 +83,13 @@ type Controller struct {
 
 	reported   float64 // see Reported
 	reportedAt time.Duration
+	wayBack    wayBack
+}
+
+// wayBack is what the peer's reports show of the other direction.
+type wayBack struct {
+	least time.Duration // that a report has taken, plus the difference between the two clocks
+	queue time.Duration // that the last one met
 }
 
 // A probe is a search for a higher rate.
@@ -166,9 +176,24 @@ func (c *Controller) Resolved(number int64, arrived bool, now time.Duration) {
 	}
 }
 
-// Reported takes the peer's word for the rate at which packets have lately arrived. Acknowledgements alone
-// mislead while the queue of the other direction grows or shrinks, since they wait in it.
-func (c *Controller) Reported(rate float64, now time.Duration) { c.reported, c.reportedAt = rate, now }
+// Reported takes the peer's word for the rate at which packets have lately arrived, and for the time on its clock. Acknowledgements
+// wait in the queue of the other direction, so by themselves they show neither this one's rate nor its queue.
+func (c *Controller) Reported(rate float64, clock, now time.Duration) {
+	took, back := now-clock, &c.wayBack
+	if c.reportedAt == 0 {
+		back.least = took
+	}
+	back.least = min(back.least+(now-c.reportedAt)/clockDriftMax, took)
+	back.queue, c.reported, c.reportedAt = min(took-back.least, c.roundTrip), rate, now
+}
+
+// queueBack returns how long acknowledgements wait on their way, as far as that is known.
+func (c *Controller) queueBack(now time.Duration) time.Duration {
+	if now-c.reportedAt > c.latestTrip {
+		return 0
+	}
+	return max(min(c.wayBack.queue, c.latestTrip-c.roundTrip), 0)
+}
 
 // Heard acts on all that one acknowledgement has resolved.
 func (c *Controller) Heard(now time.Duration) {
@@ -180,9 +205,9 @@ func (c *Controller) Heard(now time.Duration) {
 		c.follow(s, now)
 		c.last = s
 	}
-	keep := c.roundTrip + min(queueAim, c.roundTrip/4)
+	keep := c.roundTrip + c.queueBack(now) + min(queueAim, c.roundTrip/4)
 	if c.emptying {
-		keep = c.roundTrip * 9 / 10
+		keep = c.roundTrip*9/10 + c.queueBack(now)
 	}
 	if c.phase == draining && (c.sampler.underWay <= c.carriedIn(keep) || now >= c.until) {
 		trips := min(cruiseTripsMin+c.carriedIn(c.roundTrip)/bytesPerCruiseTrip, cruiseTripsMax)
@@ -193,7 +218,7 @@ func (c *Controller) Heard(now time.Duration) {
 func (c *Controller) follow(s sample, now time.Duration) {
 	light := !s.busy() && !s.lags() && s.offered() < c.rate/2
 	if light || c.emptying && c.phase == cruising && s.sentTo >= c.since {
-		c.roundTrip, c.roundTripAt, c.emptying = s.roundTrip, now, false
+		c.roundTrip, c.roundTripAt, c.emptying = max(s.roundTrip-c.queueBack(now), min(s.roundTrip, c.roundTrip)), now, false
 	}
 	if c.last.packets == 0 {
 		return

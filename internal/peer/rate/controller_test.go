@@ -18,6 +18,7 @@ const (
 type bottleneck struct {
 	rate, loss       float64
 	roundTrip, queue time.Duration
+	back             time.Duration // the queue of the other direction
 	now, free        time.Duration
 	rand             *rand.Rand
 	flows            []*flow
@@ -75,7 +76,7 @@ func (b *bottleneck) send(f *flow) {
 		b.free += time.Duration(packetSize / b.rate * float64(time.Second))
 	}
 	arrived := fits && b.rand.Float64() >= b.loss
-	if f.fates = append(f.fates, fate{f.sent, b.free + b.roundTrip, arrived}); arrived {
+	if f.fates = append(f.fates, fate{f.sent, b.free + b.roundTrip + b.back, arrived}); arrived {
 		f.arrived, f.queued = f.arrived+1, f.queued+b.free-b.now
 	} else {
 		f.lost++
@@ -146,6 +147,19 @@ func TestItFillsALinkFromTheStart(t *testing.T) {
 		b.run(8*time.Second).check(t, name, outcome{0.97 - 2*c.loss, 2 * c.loss, 250 * ms})
 		b.run(3*time.Minute).check(t, name+", later", outcome{0.96 - 2*c.loss, 2 * c.loss, 250 * ms})
 	}
+}
+
+func TestItDrainsNoQueueOfTheOtherDirection(t *testing.T) {
+	const report, otherClock = 120 * ms, 5 * time.Hour
+	b := newLink(geoUp, 600*ms)
+	f, all := b.open(geoUp), outcome{}
+	for range 500 {
+		got := b.run(report)
+		b.back = min(b.now/10, 350*ms)
+		f.Reported(geoUp, otherClock+b.now-b.back, b.now)
+		all = outcome{all.used + got.used/500, max(all.lost, f.lost), all.queue + got.queue/500}
+	}
+	all.check(t, "behind a download", outcome{0.97, 0, 200 * ms})
 }
 
 func TestItRetreatsFromAWrongGuess(t *testing.T) {

@@ -52,8 +52,8 @@ type Conn struct {
 	unsent  []byte
 }
 
-func newConn(q *quic.Conn, stream *quic.Stream, rates *Rates, key string, guess float64, roundTrip time.Duration) *Conn {
-	c := &Conn{quic: q, stream: stream, ended: q.Context(), guessed: true, meter: startMeter(q, roundTrip)}
+func newConn(q *quic.Conn, stream *quic.Stream, arrived func() uint64, rates *Rates, key string, guess float64, roundTrip time.Duration) *Conn {
+	c := &Conn{quic: q, stream: stream, ended: q.Context(), guessed: true, meter: startMeter(q, arrived, roundTrip)}
 	guess = guessFor(roundTrip, guess)
 	if known, ok := rates.recall(key, roundTrip, time.Now()); ok {
 		guess, c.guessed = known, false

@@ -45,9 +45,9 @@ func (c *control) expect(rate float64) {
 	c.rate.Expect(rate)
 }
 
-func (c *control) reported(rate float64) {
+func (c *control) reported(rate float64, clock time.Duration) {
 	defer c.lock().Unlock()
-	c.rate.Reported(rate, time.Duration(monotime.Now()))
+	c.rate.Reported(rate, clock, time.Duration(monotime.Now()))
 }
 
 func (c *control) carriedIn(d time.Duration) int {

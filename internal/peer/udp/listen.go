@@ -85,7 +85,11 @@ func (l *Listener) answer(q *quic.Conn, admit func(*Conn)) {
 		return
 	}
 	site := q.ConnectionState().TLS.PeerCertificates[0].RawSubjectPublicKeyInfo
-	conn := newConn(q, stream, l.rates, string(site), cautiousGuess, roundTrip)
+	arrived := func() uint64 {
+		stats := q.ConnectionStats()
+		return stats.BytesReceived + headerBytes*stats.PacketsReceived
+	}
+	conn := newConn(q, stream, arrived, l.rates, string(site), cautiousGuess, roundTrip)
 	if conn.guessed {
 		go conn.guessFromUpload(l.rates)
 	}

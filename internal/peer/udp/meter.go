@@ -15,20 +15,22 @@ const (
 )
 
 // A meter tells the peer how fast its packets arrive, by this end's clock. It counts those behind a lost one too.
-// Each report is a QUIC datagram with one varint, of bytes a second.
+// Each report is a QUIC datagram with two varints: bytes a second, with their headers, and that clock in milliseconds.
 type meter struct {
-	wake   chan struct{}
-	unseen int
+	arrived func() uint64 // the bytes so far
+	began   time.Time
+	wake    chan struct{}
+	unseen  int
 }
 
-func startMeter(q *quic.Conn, roundTrip time.Duration) *meter {
-	m := &meter{wake: make(chan struct{}, 1)}
+func startMeter(q *quic.Conn, arrived func() uint64, roundTrip time.Duration) *meter {
+	m := &meter{arrived: arrived, began: time.Now(), wake: make(chan struct{}, 1)}
 	m.wake <- struct{}{} // a new link is likely to be busy
 	go func() {
 		for {
 			select {
 			case <-m.wake:
-				reportWhileBusy(q, min(max(roundTrip/5, meterStepMin), meterStepMax))
+				m.reportWhileBusy(q, min(max(roundTrip/5, meterStepMin), meterStepMax))
 			case <-q.Context().Done():
 				return
 			}
@@ -44,14 +46,14 @@ func (m *meter) read(n int) {
 	}
 }
 
-func reportWhileBusy(q *quic.Conn, step time.Duration) {
+func (m *meter) reportWhileBusy(q *quic.Conn, step time.Duration) {
 	type reading struct {
 		total uint64
 		at    time.Time
 	}
 	var past []reading
 	for ; ; time.Sleep(step) {
-		now := reading{q.ConnectionStats().BytesReceived, time.Now()}
+		now := reading{m.arrived(), time.Now()}
 		for past = append(past, now); len(past) > 3 && now.total-past[1].total >= meterBytes; {
 			past = past[1:]
 		}
@@ -59,7 +61,11 @@ func reportWhileBusy(q *quic.Conn, step time.Duration) {
 		if span > meterSpanMax {
 			return
 		}
-		if got >= meterBytes && len(past) >= 3 && q.SendDatagram(binary.AppendUvarint(nil, uint64(float64(got)/span.Seconds()))) != nil {
+		if got < meterBytes || len(past) < 3 {
+			continue
+		}
+		report := binary.AppendUvarint(nil, uint64(float64(got)/span.Seconds()))
+		if q.SendDatagram(binary.AppendUvarint(report, uint64(now.at.Sub(m.began).Milliseconds()))) != nil {
 			return
 		}
 	}
@@ -67,8 +73,9 @@ func reportWhileBusy(q *quic.Conn, step time.Duration) {
 
 func hearMeter(q *quic.Conn, c *control) {
 	for report, err := q.ReceiveDatagram(q.Context()); err == nil; report, err = q.ReceiveDatagram(q.Context()) {
-		if rate, size := binary.Uvarint(report); size > 0 {
-			c.reported(float64(rate))
+		rate, size := binary.Uvarint(report)
+		if clock, rest := binary.Uvarint(report[max(size, 0):]); size > 0 && rest > 0 {
+			c.reported(float64(rate), time.Duration(clock)*time.Millisecond)
 		}
 	}
 }

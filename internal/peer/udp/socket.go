@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,6 +28,7 @@ type siteSocket struct {
 	began     sync.Once
 	sentAt    time.Time
 	roundTrip time.Duration // set by the first answer
+	arrived   atomic.Uint64 // bytes, counted before they are held
 
 	buffer   [gatheredMax][packetMax]byte
 	sizes    [gatheredMax]int
@@ -98,6 +100,7 @@ func (s *siteSocket) gather() error {
 			continue
 		}
 		s.noteAnswer()
+		s.arrived.Add(uint64(n) + headerBytes)
 		if s.sizes[s.of], s.of = n, s.of+1; n < fullPacket || packet[0]&longHeader != 0 {
 			return nil
 		}
