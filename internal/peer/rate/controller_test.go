@@ -186,7 +186,7 @@ func TestASenderThatOftenStallsOutgrowsAWrongGuess(t *testing.T) {
 			b.open(thin).stall = stall
 			b.run(12 * time.Second)
 			running := 1 - stall.Seconds()/0.4
-			b.run(10*time.Second).check(t, fmt.Sprint("stalls of ", stall, " on a path of ", roundTrip), outcome{0.9 * running, 1 - lagBelow, 350 * ms})
+			b.run(10*time.Second).check(t, fmt.Sprint("stalls of ", stall, " on a path of ", roundTrip), outcome{0.9 * running, 0.08, 350 * ms})
 		}
 	}
 }
@@ -239,7 +239,7 @@ func TestManyCampsShareAnOfficesLink(t *testing.T) {
 		b.run(10 * ms)
 	}
 	b.run(2 * time.Second)
-	b.run(30*time.Second).check(t, "after 2 s", outcome{0.85, 1 - lagBelow, 50 * ms})
+	b.run(30*time.Second).check(t, "after 2 s", outcome{0.85, 0.08, 50 * ms})
 	for i, f := range b.flows {
 		if got := f.arrived * packetSize / 30; got < b.rate/20/3 {
 			t.Errorf("camp %d gets only %.0f", i, got)
