@@ -236,8 +236,9 @@ func (r *Router) HeldDown(p *Peer, now time.Duration) bool {
 		return false
 	}
 	returnedAt := p.heardAt - p.upFor // a link that has outlived a cut counts as new
+	works := p.upFor >= holdDown && now-p.heardAt < steadyGapMax
 	return slices.ContainsFunc(r.peers, func(o *Peer) bool {
-		onTrial := o.overdue && (o.routed() || now-o.routedAt < holdDown+p.roundTrip || now-p.heardAt >= steadyGapMax) // see progress.go
+		onTrial := o.overdue && (o.routed() || now-o.routedAt < holdDown+p.roundTrip || !works) // see progress.go
 		return isHub(o) && (now-returnedAt < holdDown+p.roundTrip || onTrial)
 	})
 }

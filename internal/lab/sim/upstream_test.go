@@ -106,16 +106,18 @@ func TestACampKeepsItsHubThroughALinkThatFlaps(t *testing.T) {
 // The hub reports no outage, and brings a little less than a laptop must.
 func TestACampKeepsItsHubThroughCutsThatAreTooShortToNotice(t *testing.T) {
 	t.Parallel()
-	f, camp := thinCampIsCutOff(t, 1, false)
-	f.bookLongNotes(f.voters()[0], "office", 2400)
-	for range 10 {
+	eachSeed(t, 4, func(t *testing.T, seed uint64) {
+		f, camp := thinCampIsCutOff(t, seed, false)
+		f.bookLongNotes(f.voters()[0], "office", 2400)
+		for range 10 {
+			camp.cut(0)
+			f.run(2500 * ms)
+			camp.cut(forever)
+			f.run(7000 * ms)
+		}
 		camp.cut(0)
-		f.run(2500 * ms)
-		camp.cut(forever)
-		f.run(7000 * ms)
-	}
-	camp.cut(0)
-	f.settleByOneHub()
+		f.settleByOneHub()
+	})
 }
 
 // The link carries these cancels in 46 s. Their results are short, so few bytes come down meanwhile.
