@@ -228,7 +228,9 @@ func (c *Controller) follow(s sample, now time.Duration) {
 	if c.reportedAt >= both.heardFrom {
 		delivered = min(c.reported, both.offered())
 	}
-	heavy := both.busy() || c.sampler.underWay > 4*windowMin // a few lost heartbeats say nothing of the rate
+	// A few lost heartbeats say nothing of the rate. Nor do spurts, unless they leave loss or a queue that outlasts their pauses.
+	standing := s.roundTrip-c.queueBack(now) > c.roundTrip+min(queueAim, c.roundTrip/2)
+	heavy := both.unused == 0 || (both.busy() || c.sampler.underWay > 4*windowMin) && (standing || both.lossy())
 	if heavy && s.lags() && c.last.lags() && delivered < lagBelow*both.offered() {
 		c.rate, c.measured = max(delivered, min(s.delivered(), c.rate), rateMin), true
 		c.enter(draining, drainTrips*c.latestTrip, now)

@@ -191,6 +191,20 @@ func TestASenderThatOftenStallsOutgrowsAWrongGuess(t *testing.T) {
 	}
 }
 
+func TestASenderThatIsShortOfBytesKeepsItsRate(t *testing.T) {
+	b := newLink(geoDown, 600*ms)
+	f := b.open(geoDown)
+	for step := range 60 { // each report covers a pause, and the other direction's queue comes and goes
+		f.supply, b.back = geoDown/2*float64(step%2)+1, time.Duration(step%10)*40*ms
+		b.run(100 * ms)
+		heard := max(f.latestTrip-b.roundTrip, 0)
+		f.Reported(geoDown/8, b.now-heard, b.now)
+		if rate, _ := f.Rate(); rate < geoDown/2 {
+			t.Fatalf("after %v it takes the link to carry %.0f", b.now, rate)
+		}
+	}
+}
+
 func TestItFollowsALinkThatChanges(t *testing.T) {
 	b := newLink(geoDown, 50*ms)
 	b.open(geoUp)
