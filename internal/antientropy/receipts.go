@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// ReceiptLag is how many commits a peer must usually lack before it is worth sending some out of turn.
+	// A peer that lacks more commits than ReceiptLag is taken to be far behind, until its link has shown how long they will take.
 	ReceiptLag = 2 * bayou.BlockEntriesMax
+	// ReceiptLagMin commits take a thin link less than receiptLead, even with long notes.
+	ReceiptLagMin = 128
 	// receiptLead is how far ahead of the log a receipt must be. Every replica of the camp checks,
 	// saves and shows it, and then applies the same commit.
 	receiptLead = 6 * time.Second
@@ -40,23 +42,31 @@ type receipting struct {
 	pursuit    pursuit
 }
 
-// A pursuit is the sending of commits to a peer that is far behind. It shows how long the rest will take.
+// A pursuit is the sending of commits to a peer since it last had about all. It shows how long the rest will take.
 type pursuit struct {
-	since   time.Duration // zero unless one is under way
-	from    bayou.CSN
-	closing bool // the rest will take less than receiptLead
+	since      time.Duration
+	from, aim  bayou.CSN // the latter was the head at the last message
+	timed, far bool      // the rest will take more than receiptLead
 }
 
 // fed is called as the commits after some commit are about to be sent.
-func (p *pursuit) fed(now time.Duration, after, head, farBehind bayou.CSN) {
-	switch took := now - p.since; {
-	case after+farBehind >= head:
-		*p = pursuit{}
-	case p.since == 0:
+func (p *pursuit) fed(now time.Duration, after, head bayou.CSN) {
+	if took := now - p.since; p.hasEnded(after) {
 		*p = pursuit{since: now, from: after}
-	case took > receiptLead/3: // at first, buffers take all that they are given
-		p.closing = float64(head-after)*took.Seconds() < float64(after-p.from)*receiptLead.Seconds()
+	} else if p.timed = took > receiptLead/3; p.timed { // at first, buffers take all that they are given
+		p.far = float64(head-after)*took.Seconds() >= float64(after-p.from)*receiptLead.Seconds()
 	}
+	p.aim = head
+}
+
+func (p *pursuit) hasEnded(after bayou.CSN) bool { return after+ReceiptLagMin >= p.aim }
+
+// isFar reports whether receipts would come well ahead of the log.
+func (p *pursuit) isFar(after, head, usualLag bayou.CSN) bool {
+	if p.timed && !p.hasEnded(after) {
+		return p.far
+	}
+	return after+usualLag < head
 }
 
 // nextAsk names the streams with tentative writes whose receipts have not been asked for on this link.
@@ -93,7 +103,7 @@ func (s *Session) HearAsk(ask wire.Ask) error {
 
 func (s *Session) receiptsDue(t Terms) bool {
 	head := s.log.Head().Commit
-	useful := s.following && s.peer.Commit()+t.ReceiptLag < head && !s.pursuit.closing || !s.following && s.asStandby
+	useful := s.following && s.pursuit.isFar(s.peer.Commit(), head, t.ReceiptLag) || !s.following && s.asStandby
 	return len(s.wanted) > 0 && s.receiptsAt == 0 && s.searched < head && useful
 }
 

@@ -126,7 +126,7 @@ func (sv *Service) Receipted(s *session.Session, cursor *uint64, prefix string, 
 	return results, moved
 }
 
-// receiptTerms says which receipts a hub wants on a link to a voter. It asks its source while it is far
+// receiptTerms says which receipts a hub wants on a link to a voter. It asks its source while it may be far
 // behind. A new link may show that it is, and to wait for the answer would cost the crews a round trip.
 func (r *Replica) receiptTerms(l *Link, t *antientropy.Terms) {
 	source := r.router.Source()
@@ -134,7 +134,7 @@ func (r *Replica) receiptTerms(l *Link, t *antientropy.Terms) {
 		return
 	}
 	t.Standby = l.peer != source && l.session.Answered()
-	t.AskReceipts = t.Standby || l.peer == source && (!l.peer.Greeted() || l.peer.Status().Commit > r.db.head()+r.ReceiptLag)
+	t.AskReceipts = t.Standby || l.peer == source && (!l.peer.Greeted() || l.peer.Status().Commit > r.db.head()+min(r.ReceiptLag, antientropy.ReceiptLagMin))
 }
 
 func (m *membership) signReceipts(r *wire.Receipts) {

@@ -239,3 +239,26 @@ func TestAServerThatReturnsBehindIsSentItsLaptopsBacklogAboutOnce(t *testing.T) 
 	camp.cut(0)
 	f.settleByOneHub()
 }
+
+// The log is far by its bytes, though it has few commits.
+func TestAResultPassesAShortLogOfLongNotes(t *testing.T) {
+	for name, away := range map[string]bool{"the camp returns": true, "it stays": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, camp := thinCampIsCutOff(t, 1, true)
+			if !away {
+				camp.cut(0)
+				f.run(10 * time.Second)
+			}
+			f.bookLongNotes(f.voters()[0], "office", 2400)
+			f.run(time.Second)
+			f.write(camp.server)
+			camp.cut(0)
+			log := camp.server.process.log()
+			f.until("its result", 12*time.Second, func() bool { return log.Unanswered() == 0 })
+			if log.Uncommitted() == 0 {
+				t.Error("the result has come with the log")
+			}
+		})
+	}
+}
