@@ -18,6 +18,7 @@ const (
 type bottleneck struct {
 	rate, loss       float64
 	roundTrip, queue time.Duration
+	back             time.Duration // the queue of the other direction
 	now, free        time.Duration
 	rand             *rand.Rand
 	flows            []*flow
@@ -75,7 +76,7 @@ func (b *bottleneck) send(f *flow) {
 		b.free += time.Duration(packetSize / b.rate * float64(time.Second))
 	}
 	arrived := fits && b.rand.Float64() >= b.loss
-	if f.fates = append(f.fates, fate{f.sent, b.free + b.roundTrip, arrived}); arrived {
+	if f.fates = append(f.fates, fate{f.sent, b.free + b.roundTrip + b.back, arrived}); arrived {
 		f.arrived, f.queued = f.arrived+1, f.queued+b.free-b.now
 	} else {
 		f.lost++
@@ -148,6 +149,19 @@ func TestItFillsALinkFromTheStart(t *testing.T) {
 	}
 }
 
+func TestItDrainsNoQueueOfTheOtherDirection(t *testing.T) {
+	const report, otherClock = 120 * ms, 5 * time.Hour
+	b := newLink(geoUp, 600*ms)
+	f, all := b.open(geoUp), outcome{}
+	for range 500 {
+		got := b.run(report)
+		b.back = min(b.now/10, 350*ms)
+		f.Reported(geoUp, otherClock+b.now-b.back, b.now)
+		all = outcome{all.used + got.used/500, max(all.lost, f.lost), all.queue + got.queue/500}
+	}
+	all.check(t, "behind a download", outcome{0.97, 0, 200 * ms})
+}
+
 func TestItRetreatsFromAWrongGuess(t *testing.T) {
 	for name, queue := range map[string]time.Duration{"a policer": 30 * ms, "a modem": time.Second, "a bloated modem": 20 * time.Second} {
 		b := newLink(thin, time.Second)
@@ -172,7 +186,21 @@ func TestASenderThatOftenStallsOutgrowsAWrongGuess(t *testing.T) {
 			b.open(thin).stall = stall
 			b.run(12 * time.Second)
 			running := 1 - stall.Seconds()/0.4
-			b.run(10*time.Second).check(t, fmt.Sprint("stalls of ", stall, " on a path of ", roundTrip), outcome{0.9 * running, 1 - lagBelow, 350 * ms})
+			b.run(10*time.Second).check(t, fmt.Sprint("stalls of ", stall, " on a path of ", roundTrip), outcome{0.9 * running, 0.08, 350 * ms})
+		}
+	}
+}
+
+func TestASenderThatIsShortOfBytesKeepsItsRate(t *testing.T) {
+	b := newLink(geoDown, 600*ms)
+	f := b.open(geoDown)
+	for step := range 60 { // each report covers a pause, and the other direction's queue comes and goes
+		f.supply, b.back = geoDown/2*float64(step%2)+1, time.Duration(step%10)*40*ms
+		b.run(100 * ms)
+		heard := max(f.latestTrip-b.roundTrip, 0)
+		f.Reported(geoDown/8, b.now-heard, b.now)
+		if rate, _ := f.Rate(); rate < geoDown/2 {
+			t.Fatalf("after %v it takes the link to carry %.0f", b.now, rate)
 		}
 	}
 }
@@ -225,7 +253,7 @@ func TestManyCampsShareAnOfficesLink(t *testing.T) {
 		b.run(10 * ms)
 	}
 	b.run(2 * time.Second)
-	b.run(30*time.Second).check(t, "after 2 s", outcome{0.85, 1 - lagBelow, 50 * ms})
+	b.run(30*time.Second).check(t, "after 2 s", outcome{0.85, 0.08, 50 * ms})
 	for i, f := range b.flows {
 		if got := f.arrived * packetSize / 30; got < b.rate/20/3 {
 			t.Errorf("camp %d gets only %.0f", i, got)
