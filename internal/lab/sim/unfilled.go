@@ -43,13 +43,13 @@ func unfilledOf(r state.Reader, f state.UnfilledFilter, pageSize int) (list []cl
 }
 
 // otherRequest returns the first difference between two lists, if there is any.
-func (l *ledger) otherRequest(got, want []client.Unfilled) error {
+func otherRequest(got, want []client.Unfilled, storyOf func(ids ...string) string) error {
 	for i := range max(len(got), len(want)) {
 		a, b := got[min(i, len(got)):min(i+1, len(got))], want[min(i, len(want)):min(i+1, len(want))]
 		if listed, due := must(json.Marshal(a)), must(json.Marshal(b)); string(listed) != string(due) {
 			var stories string
 			for _, u := range slices.Concat(a, b) {
-				stories += l.storyOf(u.Booking)
+				stories += storyOf(u.Booking, u.Request)
 			}
 			return fmt.Errorf("has %s as unfilled request %d, and should have %s%s", listed, i, due, stories)
 		}
@@ -68,7 +68,7 @@ func (l *ledger) checkUnfilled() error {
 func (l *ledger) listsAsModel(r state.Reader) error {
 	want := l.model.Unfilled(state.Minute(noTimeHasPassed).Time())
 	l.tally["unfilled requests judged"] += len(want)
-	return l.otherRequest(unfilledOf(r, state.UnfilledFilter{}, 3+len(want)/3), want)
+	return otherRequest(unfilledOf(r, state.UnfilledFilter{}, 3+len(want)/3), want, l.storyOf)
 }
 
 // checkRequests holds a view's list to that of a plain replay, and demands that no two of its bookings fill one request.
@@ -77,7 +77,7 @@ func (p *process) checkRequests(view, plain state.Reader) {
 	if p.world.tally["views replayed"]%(8+int(l.head())/100) != 0 {
 		return
 	}
-	if err := l.otherRequest(unfilledOf(view, state.UnfilledFilter{}, 1<<20), unfilledOf(plain, state.UnfilledFilter{}, 1<<20)); err != nil {
+	if err := otherRequest(unfilledOf(view, state.UnfilledFilter{}, 1<<20), unfilledOf(plain, state.UnfilledFilter{}, 1<<20), p.storyOf); err != nil {
 		p.violate("unfilled", "in its tentative view %v", err)
 	}
 	bookings, _ := view.Bookings(openTime(view.Season().Before), state.Cursor{}, 1<<20)
@@ -96,9 +96,12 @@ func (p *process) checkRequests(view, plain state.Reader) {
 func (w *world) checkRecord() {
 	l, histories := w.ledger, map[string][]uint64{}
 	for _, e := range l.entries {
-		if sent := l.requests.writes[submissionOf(e.Write)]; e.outcome < state.Duplicate && sent.Seen == nil {
-			named := []string{targetOf(sent.Write)}
-			for _, row := range e.rows() {
+		for _, part := range partsAsSent(l.requests.writes[submissionOf(e.Write)].Write) {
+			if e.of(part.ID).outcome >= state.Duplicate || part.Seen != nil {
+				continue
+			}
+			named := []string{targetOf(part)}
+			for _, row := range e.of(part.ID).rows() {
 				named = append(named, row.ID)
 			}
 			for _, id := range named {
@@ -115,9 +118,11 @@ func (w *world) checkRecord() {
 	p := w.voters()[0].process
 	isSeen := func(c uint64) bool { return l.requests.writes[submissionOf(l.entries[c-1].Write)].Seen != nil }
 	for _, e := range l.entries {
-		if _, isBook := l.tables.Row(e.ID); isBook && p != nil {
-			if got := slices.DeleteFunc(p.log().Tables().History(e.ID), isSeen); !slices.Equal(got, histories[e.ID]) {
-				p.violate("history", "has the commits %v for %s, and should have %v%s", got, e.ID, histories[e.ID], l.storyOf(e.ID))
+		for _, part := range partsOfResult(e.ID, e.result) {
+			if _, isBook := l.tables.Row(part.ID); isBook && p != nil {
+				if got := slices.DeleteFunc(p.log().Tables().History(part.ID), isSeen); !slices.Equal(got, histories[part.ID]) {
+					p.violate("history", "has the commits %v for %s, and should have %v%s", got, part.ID, histories[part.ID], l.storyOf(part.ID))
+				}
 			}
 		}
 	}
