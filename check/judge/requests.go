@@ -154,20 +154,15 @@ func (j *judge) withdraw(e *entry) {
 	}
 	b := w.bookings[r.Booking()]
 	was := b.at(e.Commit - 1)
-	if named := w.wantOf[r.Booking()]; named != nil && (b == nil || b.now().status == "diverted") && (r.author == named.owner || r.rights != "crew") {
-		end(named.key, func(x *want) bool {
-			if named.unsure && x != named && x.owner == named.owner {
-				x.unsure = true
-				return false
-			}
-			return x.owner == named.owner
-		})
-	}
 	if was == nil {
+		refused := j.owners[r.Booking()]
+		if refused != nil && refused.Commit < e.Commit && refused.request.Book != nil && (r.author == refused.request.owner() || r.rights != "crew") {
+			end(keyOf(refused.request.Book.Incident, refused.request.number()), func(x *want) bool { return x.owner == refused.request.owner() })
+		}
 		return
 	}
 	key := keyOf(was.incident, b.made.request.number())
-	if b.made.request.Book.Request != "" && r.author == was.owner {
+	if b.made.request.Book.Request != "" && r.author == was.owner || was.status == "diverted" && (r.author == was.owner || r.rights != "crew") {
 		end(key, func(x *want) bool { return x.owner == was.owner })
 	} else if key.number == r.Booking() && was.status == "active" && b.now().status == "cancelled" {
 		end(key, func(x *want) bool { return x.cause == "filled" })
