@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/state"
 )
 
 const (
@@ -131,31 +132,78 @@ func elsewhere(s *season, primary *bayou.Log, but int) func(n int) []bayou.Block
 	}
 }
 
-// BenchmarkConnected is a camp that makes 1,500 writes a second and looks at each. They
-// commit 700 ms later, among as many from elsewhere. Run these with -benchtime 1x.
+// A connection is how a camp in touch is fed. Each beat brings the commits of its own writes from so many beats before.
+type connection struct {
+	name                  string
+	beat                  time.Duration
+	beatsAway             int
+	writes, looks, others int // in each beat
+}
+
+// BenchmarkConnected is a laptop whose neighbour takes all its camp's writes. "view-%core" leaves out what the same commits
+// cost a laptop with no tail, and "%wrong" is the slots that it last showed otherwise than they committed. Run these with -benchtime 1x.
 func BenchmarkConnected(b *testing.B) {
-	const perTick, ticksAway = 50, 21
-	s := theSeason()
-	primary, c := s.replica(2, stopped), newCamp(s, 0)
-	own, others, link := s.crews(0, 64), elsewhere(s, primary, 0), bayou.NewPeer()
+	for _, mix := range []string{"usual", "bad-day"} {
+		for _, c := range []connection{
+			{"quiet", 140 * time.Millisecond, 5, 12, 1, 408},
+			{"busy", 140 * time.Millisecond, 5, 140, 35, 280},
+			{"flood", 20 * time.Millisecond, 60, 20, 5, 1000},
+		} {
+			b.Run(mix+"/"+c.name, func(b *testing.B) { c.run(b, newSeason(mix, 200_000)) })
+		}
+	}
+}
+
+func (f connection) run(b *testing.B, s *season) {
+	primary, neighbour, idle, c := s.replica(2, stopped), s.replica(4, stopped), newCamp(s, 0), newCamp(s, 250*time.Millisecond)
+	own, others, up, across := s.answeredCrews(0, 64), elsewhere(s, primary, 0), bayou.NewPeer(), bayou.NewPeer()
 	var underWay [][]bayou.Block
-	for now := time.Duration(0); now < 20*time.Second; now += tick {
-		var writes []*bayou.Write
-		for i := range time.Duration(perTick) {
-			writes = append(writes, own(c.Log, now))
-			c.look(now + i*tick/perTick)
+	var wrong, shown int
+	for now := time.Duration(0); now < 10*time.Second; now += f.beat {
+		for i := range f.looks {
+			var writes []*bayou.Write
+			for range f.writes / f.looks {
+				writes = append(writes, own(neighbour, now))
+			}
+			due := now + f.beat*time.Duration(i)/time.Duration(f.looks)
+			mustReceive(primary, up, writes)
+			c.call(due, func() { mustReceive(c.Log, across, writes) })
+			c.look(due)
 		}
-		if _, err := primary.Receive(link, writes); err != nil {
-			b.Fatal(err)
-		}
-		if underWay = append(underWay, others(perTick)); len(underWay) > ticksAway {
+		if underWay = append(underWay, others(f.others)); len(underWay) > f.beatsAway {
 			for _, block := range underWay[0] {
-				c.commit(now+tick, block)
+				for _, e := range block.Entries {
+					if k, ok := c.Tentative().Lookup(e.ID); ok && k.Commit == 0 {
+						_, result := c.Execution(k.Depth)
+						if shown++; !state.SameSlots(slotsIn(result), slotsIn(e.Result)) {
+							wrong++
+						}
+					}
+				}
+				mustCommit(neighbour, block)
+				idle.commit(now+f.beat, block)
+				c.commit(now+f.beat, block)
 			}
 			underWay = underWay[1:]
 		}
 	}
 	c.report(b)
+	b.ReportMetric(100*(c.busy-idle.busy).Seconds()/c.now.Seconds(), "view-%core")
+	b.ReportMetric(100*float64(wrong)/float64(shown), "%wrong")
+}
+
+func mustReceive(l *bayou.Log, from *bayou.Peer, writes []*bayou.Write) {
+	if _, err := l.Receive(from, writes); err != nil {
+		panic(err)
+	}
+}
+
+func slotsIn(result string) []state.Slot {
+	var r state.Result
+	if err := r.Decode(result); err != nil {
+		panic(err)
+	}
+	return r.Slots()
 }
 
 // withTail runs a case for the busiest camp and for a middling one, each back from some time away.

@@ -40,9 +40,10 @@ func (l *Log) Commit(b Block) (fresh Block, err error) {
 	l.advance(Point{b.Last(), b.Digest}, b.tips)
 	l.redeem(b)
 	if l.stopped == nil {
-		if l.view.staysBehind() {
+		if l.view.staysBehind(len(b.Entries)) {
 			l.applied = l.applied.fork()
 		}
+		l.view.watch()
 		l.stopped = l.applied.apply(b)
 		l.view.follow()
 	}

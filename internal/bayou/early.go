@@ -76,10 +76,10 @@ func (v *View) applyDue(r *replay, budget *int) bool {
 // But if tentative writes or later receipts may be what keeps it from being shown, it is put off until the next rebase, with the rest of its stream.
 func (v *View) applyReceipt(r *replay, next *Receipt) (work int) {
 	began, h, o := v.now(), v.log.writeOf(next), r.prepare()
-	if h == nil {
+	if v.precedents.clear(); h == nil {
 		h = &held{Name: next.Name, young: &Write{Name: next.Name, ID: next.ID}, told: sumOf(toldFinal)}
 	}
-	result, work, at := toldFinal, workPerRepeat, r.earlyAt(next.Commit)
+	result, work, at := toldFinal, v.count(workPerRepeat), r.earlyAt(next.Commit)
 	if !o.ApplyEarly(uint64(next.Commit), uint64(next.Stream), next.Seq, next.ID, next.Result) {
 		switch {
 		case (r.writes > 0 || r.earlyAt(next.Commit+1) < len(r.early)) && state.OutcomeOf(next.Result) != state.Duplicate:
@@ -96,12 +96,11 @@ func (v *View) applyReceipt(r *replay, next *Receipt) (work int) {
 		}
 		o.MarkUnshown(next.ID, uint64(next.Commit))
 	}
-	work = v.timed(work, v.now()-began)
 	r.mixed = r.mixed || r.writes > 0 || at < len(r.early)
 	r.early, r.earlyWork, r.final[next.Stream] = slices.Insert(r.early, at, earlyStep{next, len(r.done)}), r.earlyWork+work, next.Seq
 	v.addStep(r, h, result, work)
 	r.fix(&v.log.tail, len(r.done))
-	return work
+	return timed(work, v.now()-began)
 }
 
 // earlyAt returns how many of the receipts in done are of earlier commits than c.

@@ -369,7 +369,7 @@ func TestAWriteThatIsAdmittedTakesNoReceiptOutOfTheView(t *testing.T) {
 			camp.view.Work()
 		}
 		if camp.view.Admits(noon) {
-			camp.view.Extend(camp.accept("new", cancel, noon), receipts[0].Result, 1, 0)
+			camp.view.Extend(camp.accept("new", cancel, noon), receipts[0].Result, 1)
 		} else if admitted {
 			t.Errorf("%d receipts keep a write out", count)
 		}

@@ -22,15 +22,21 @@ type season struct {
 	history []bayou.Block
 }
 
-var theSeason = sync.OnceValue(func() *season {
-	s := &season{World: traffic.NewWorld(traffic.Config{Seed: 7, Camps: seasonCamps})}
+var theSeason = sync.OnceValue(func() *season { return newSeason("usual", seasonBookings) })
+
+func newSeason(mix string, bookings int) *season {
+	habits, err := traffic.HabitsNamed(mix)
+	if err != nil {
+		panic(err)
+	}
+	s := &season{World: traffic.NewWorld(traffic.Config{Seed: 7, Camps: seasonCamps, Habits: habits})}
 	primary := s.replica(1, stopped)
-	for _, w := range append(s.Fleet(), s.History(seasonBookings, 0)...) {
+	for _, w := range append(s.Fleet(), s.History(bookings, 0)...) {
 		primary.Accept(w.ID, bodyOf(w), noon)
 	}
 	s.history = commitAll(primary, bayou.NewDraft(primary, new(booking.Rules), nil))
 	return s
-})
+}
 
 func stopped() time.Duration { return 0 }
 
@@ -43,17 +49,45 @@ func (s *season) replica(stream bayou.Stream, now func() time.Duration) *bayou.L
 	return l
 }
 
-// crews returns a source of writes from so many new clients of one camp.
-func (s *season) crews(camp, clients int) func(*bayou.Log, time.Duration) *bayou.Write {
+// clients returns a source of writes from so many new clients of one camp.
+func (s *season) clients(camp, clients int) func() client.Write {
 	var all []*traffic.Client
 	for range clients {
 		all = append(all, s.NewClient(camp))
 	}
 	turn := 0
-	return func(l *bayou.Log, now time.Duration) *bayou.Write {
+	return func() client.Write {
 		turn++
-		w := all[turn%clients].Next()
+		return all[turn%clients].Next()
+	}
+}
+
+// crews has a log accept each of those.
+func (s *season) crews(camp, clients int) func(*bayou.Log, time.Duration) *bayou.Write {
+	next := s.clients(camp, clients)
+	return func(l *bayou.Log, now time.Duration) *bayou.Write {
+		w := next()
 		return l.Accept(w.ID, bodyOf(w), noon.Add(now))
+	}
+}
+
+// answeredCrews is crews whose writes record what they were shown.
+func (s *season) answeredCrews(camp, clients int) func(*bayou.Log, time.Duration) *bayou.Write {
+	next, rules := s.clients(camp, clients), new(booking.Rules)
+	return func(l *bayou.Log, now time.Duration) *bayou.Write {
+		w, view, name := next(), l.View(), l.Own()
+		for view.Look(); view.Busy() || view.Stale(); view.Look() {
+			if view.Work(); view.Stale() {
+				view.Rebase()
+			}
+		}
+		var r booking.Request
+		if err := r.Decode(bodyOf(w)); err != nil {
+			panic(err)
+		}
+		name.Seq++
+		rules.Offer(view.Next(), name, w.ID, &r, booking.Setting{})
+		return l.Accept(w.ID, r.Encode(), noon.Add(now))
 	}
 }
 

@@ -10,9 +10,9 @@ import (
 // A View is what readers are shown: a committed state, and the tail replayed in an overlay
 // on it. A write that comes late undoes the end of the replay, which is then redone.
 //
-// A commit makes the overlay stale, and it is built again when somebody looks. That may take
-// only a fixed share of a core. When the tail is too long for that, the view stays on an older
-// commit while the log moves on, until the tail has shrunk or Rebase is called.
+// A commit makes the overlay stale, and it is built again when somebody looks, mostly from its precedents. Commits and
+// new writes pay for that, so it takes no more work if they take longer to come. When the tail costs more than
+// they pay, the view stays on an older commit while the log moves on, until the tail has shrunk or Rebase is called.
 type View struct {
 	log   *Log
 	rules Rules
@@ -23,10 +23,13 @@ type View struct {
 	awaited bool    // shown needs more replay than a reader could wait for, so Work must do it
 	ownOnly bool
 
+	precedents precedents
+	touched    state.Touches // by the commits since the base of shown
+	unwatched  bool          // some of those are missing there
+
 	newReceipts bool // some have come since the view last had all
 
 	credit    int // work that may be spent on replaying writes again
-	creditAt  time.Duration
 	meanWork  int // of a write, lately
 	leastWork int // see SetStepCost
 
@@ -36,7 +39,7 @@ type View struct {
 
 // Counters only ever rise.
 type Counters struct {
-	Executions uint64
+	Executions uint64 // the steps that have followed no precedent
 	Rollbacks  uint64
 	ReplayTime time.Duration
 }
@@ -48,16 +51,17 @@ const (
 	lookWorkMax = int(15 * time.Millisecond / workUnit)
 	// sliceWork is how much Work replays at a time.
 	sliceWork = int(2 * time.Millisecond / workUnit)
-	// replayShare is the time that must pass for each unit of time spent on replaying again.
-	replayShare = 5
+	// These are the credit that a block, each of its commits and a new write earn. To stay behind
+	// takes a fork of the tables, which costs each commit about as much as it earns.
+	creditPerBlock, creditPerCommit, replaysPerWrite = 1000, 10, 4
 	// workGuess stands in for the cost of a write until some have been executed.
-	workGuess = 15
+	workGuess = 45
 )
 
 func newView(l *Log, rules Rules, now func() time.Duration) *View {
 	return &View{
 		log: l, rules: rules, now: now, shown: l.newReplay(),
-		credit: lookWorkMax, creditAt: now(), meanWork: workGuess, changes: newChangeLog(l.own.Stream),
+		credit: lookWorkMax, meanWork: workGuess, changes: newChangeLog(l.own.Stream),
 	}
 }
 
@@ -83,6 +87,9 @@ func (v *View) Counters() Counters { return v.counters }
 // if the view is not fit to be shown yet. Work then carries on with it.
 func (v *View) Look() bool {
 	r := v.shown
+	if r.overlay != nil {
+		r.overlay.EndTrace() // Next may have had no Extend
+	}
 	if !v.awaited {
 		v.awaited = !v.advance(r, lookWorkMax, len(r.due) <= lookReceiptsMax) && !v.hasWrites(r)
 	}
@@ -106,12 +113,16 @@ func (v *View) Admits(wall time.Time) bool {
 }
 
 // Next returns the state on which that write is to be decided.
-func (v *View) Next() state.Reader { return v.shown.forWrite() }
+func (v *View) Next() state.Reader {
+	o := v.shown.forWrite()
+	v.trace()
+	return o
+}
 
 // Extend adds the write that has just been accepted to a view that Admits it, with the result that the
 // rules give it there. That spares running them again, unless the write doesn't come last. It returns
 // the work of the writes that had to be redone after it.
-func (v *View) Extend(w *Write, result string, work int, took time.Duration) (redone int) {
+func (v *View) Extend(w *Write, result string, work int) (redone int) {
 	r, h := v.shown, v.log.tail.last(w.Stream)
 	if place := r.place(h); r.seen+1 != v.log.tail.added || place < len(r.done) {
 		if h.displaced = true; place < len(r.done) {
@@ -121,7 +132,8 @@ func (v *View) Extend(w *Write, result string, work int, took time.Duration) (re
 		return redone
 	}
 	r.seen++
-	v.addWrite(r, h, r.overlay.ApplyOrReject(uint64(w.Stream), w.Seq, w.ID, result), v.timed(work, took))
+	s := precedent{h, r.overlay.ApplyOrReject(uint64(w.Stream), w.Seq, w.ID, result), v.count(work), r.overlay.EndTrace()}
+	v.addWrite(r, &s, s.work)
 	return 0
 }
 
@@ -215,16 +227,18 @@ func (v *View) executeLacking(r *replay, budget *int) bool {
 		w, had := h.write(), r.work+r.earlyWork
 		if r.presume(v.rules, h, w) {
 			v.counters.Rollbacks++
+			v.precedents.clear()
 			*budget = min(*budget+had, 2*lookWorkMax)
 			return v.executeLacking(r, budget)
 		}
-		result, work := v.execute(r.overlay, w)
+		s, spent := v.step(r, h, w)
+		v.addWrite(r, &s, spent)
 		ended := v.now()
-		work, began = v.timed(work, ended-began), ended
-		*budget -= work
-		v.addWrite(r, h, result, work)
+		*budget, began = *budget-timed(spent, ended-began), ended
 	}
-	r.seen, r.filled = v.log.tail.added, true
+	if r.seen, r.filled = v.log.tail.added, true; r == v.shown {
+		v.precedents.clear()
+	}
 	return true
 }
 
@@ -239,6 +253,9 @@ func (v *View) makeRoom(r *replay) int {
 	}
 	if keep < len(r.done) {
 		v.counters.Rollbacks++
+		if r == v.shown {
+			v.precedents.keep(r, len(r.done)-keep)
+		}
 		r.rollBack(keep)
 	}
 	return work - r.work
@@ -267,22 +284,33 @@ func (v *View) Replayed() int {
 // cost estimates the work of replaying the tail on the head.
 func (v *View) cost() int { return v.Replayed() * v.meanWork }
 
-// affordable reports whether the replay's share of time allows for that now.
-func (v *View) affordable() bool {
-	earned := (v.now() - v.creditAt) / (workUnit * replayShare)
-	v.credit, v.creditAt = int(min(int64(v.credit)+int64(earned), int64(lookWorkMax))), v.now()
-	return v.cost() <= v.credit
-}
+func (v *View) affordable() bool { return v.cost() <= v.credit }
+
+func (v *View) earn(credit int) { v.credit = min(v.credit+credit, lookWorkMax) }
 
 // staysBehind reports whether the applied state must be left as it is, since a replay on it
-// is to outlast the next commit.
-func (v *View) staysBehind() bool {
+// is to outlast the next block, of so many commits.
+func (v *View) staysBehind(commits int) bool {
+	v.earn(creditPerBlock + commits*creditPerCommit)
 	inUse := v.shown.base == v.log.applied && len(v.shown.done) > 0 || v.next != nil && v.next.base == v.log.applied
 	return inUse && !v.affordable()
 }
 
-// follow is called after each commit has been applied.
+// watch is called before each block is applied, and follow after that.
+func (v *View) watch() {
+	if v.unwatched = v.unwatched || !v.hasPrecedents(); !v.unwatched {
+		v.log.applied.Tables.NoteChanges(&v.touched)
+	}
+}
+
+// hasPrecedents reports whether a replay on a later commit could follow the steps of the shown one.
+func (v *View) hasPrecedents() bool {
+	r := v.shown
+	return r.fixed == 0 && len(r.presumed) == 0 && (len(r.done) > 0 || v.precedents.remain() && !v.precedents.drift.IsEverywhere())
+}
+
 func (v *View) follow() {
+	v.log.applied.Tables.NoteChanges(nil)
 	onHead := v.shown.base == v.log.applied || v.next != nil && v.next.base == v.log.applied
 	if onHead || v.affordable() {
 		v.showHead()
@@ -301,12 +329,19 @@ func (v *View) CatchUp() bool {
 }
 
 func (v *View) showHead() {
-	v.shown, v.next, v.awaited = v.log.newReplay().reuse(v.shown), nil, false
-	v.dropCommitted()
+	if v.unwatched || !v.hasPrecedents() {
+		v.precedents.clear()
+	} else {
+		v.precedents.keep(v.shown, len(v.shown.done))
+		v.precedents.drift.Add(&v.touched)
+	}
+	v.show(v.log.newReplay().reuse(v.shown))
 }
 
-// dropCommitted lets go of the writes that readers now see as committed.
-func (v *View) dropCommitted() {
+// show gives readers another replay, and lets go of the writes that they now see as committed.
+func (v *View) show(r *replay) {
+	v.shown, v.next, v.awaited, v.unwatched = r, nil, false, r.base != v.log.applied
+	v.touched.Clear()
 	v.log.tail.drop(v.shown.base.Vector)
 	v.changes.prune(v.log.tail.len, v.IsCommitted)
 }
@@ -363,8 +398,8 @@ func (v *View) Work() (moved bool) {
 	if r.offered = steps; !v.advance(r, budget, true) {
 		return moved
 	}
-	v.shown, v.next, v.awaited = r, nil, false
-	v.dropCommitted()
+	v.precedents.clear()
+	v.show(r)
 	for _, s := range r.early {
 		v.changes.tell(r.done[s.step], r.results.at(s.step))
 	}

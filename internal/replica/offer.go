@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
@@ -50,7 +49,6 @@ type decision struct {
 	first   bool            // the write takes its id in the view, with that result
 
 	work int
-	took time.Duration
 }
 
 func (sv *Service) offersFor(c *WriteCall, out *copier) *offers {
@@ -113,12 +111,12 @@ func (o *offers) decide(w *accepted, prior *priorCopy) *decision {
 	heard := o.place(&d.request, w, held, final)
 
 	if o.open = o.open && o.spare > 0 && (view.Complete() || view.Look() && view.Complete()); o.open {
-		began, reader := o.sv.Now(), view.Next()
+		reader := view.Next()
 		if _, taken := reader.Lookup(w.id); taken {
 			o.repeat(reader, w, prior, heard)
 		} else if !final && !o.turnedAway(w, prior) { // the view may lag behind the log
 			d.result, d.work = o.sv.db.rules.Offer(reader, o.out.next, w.id, &d.request, o.setting)
-			o.spare, d.took = o.spare-d.work, o.sv.Now()-began
+			o.spare -= d.work
 			// The first copy of a declared retry may record other slots, and would decide the id. If the crew has heard those,
 			// a pending copy is more likely to keep them than one that is answered.
 			if d.first = d.result != "" && !(o.unheard && !heard && d.request.RestsOnKeep(reader)); !d.first {
@@ -304,7 +302,7 @@ func (o *offers) record(w *accepted, prior *priorCopy, d *decision) {
 	}
 	added := o.out.add(w.id, body, r.By)
 	if w.copy = added.Name; d.first {
-		o.spare -= db.view.Extend(added, d.result, d.work, d.took)
+		o.spare -= db.view.Extend(added, d.result, d.work)
 		rec, _ := o.sv.describeTentative(db.view.Tentative(), added, d.result, r, &o.sv.decoded) // the rules' own result is never damaged
 		w.answer, w.answer.Slots = rec.Result, slices.Clone(rec.Slots)
 	} else if o.open {

@@ -31,6 +31,7 @@ func (v *view) outageOf(slots []grant) (sum outage) {
 // eachOutage gives f each outage with its service window, or with nil if it is of the whole resource.
 func (v *view) eachOutage(slots []grant, f func(outage, *ServiceWindow)) {
 	for _, g := range slots {
+		v.reads.place(g.resource)
 		m := v.fleet.members[g.resource]
 		if !m.InService {
 			f(outage{m.outage.hash, m.outage.by, m.tentative}, nil)

@@ -233,9 +233,13 @@ type extraKey struct {
 
 func (t *Tables) extra(kind extraKind, k key) string { return t.extras[kind].get(k) }
 
-func (t *Tables) setExtra(kind extraKind, k key, row []byte) { t.extras[kind].set(k, row, &t.spare) }
+func (t *Tables) setExtra(kind extraKind, k key, row []byte) {
+	t.writes.key(k)
+	t.extras[kind].set(k, row, &t.spare)
+}
 
 func (o *Overlay) extra(kind extraKind, k key) string {
+	o.reads.key(k)
 	if row, ok := o.extras[extraKey{kind, k}]; ok {
 		return row
 	}
@@ -243,6 +247,7 @@ func (o *Overlay) extra(kind extraKind, k key) string {
 }
 
 func (o *Overlay) setExtra(kind extraKind, k key, row []byte) {
+	o.writes.key(k)
 	setUndoably(o, &o.extras, extraKey{kind, k}, string(row))
 }
 

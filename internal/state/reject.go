@@ -23,10 +23,18 @@ func WithoutEffects(result string) string {
 	return r.Encode()
 }
 
+// TryApply is Apply for a result that may not fit. Then it reports false, and changes nothing.
+func (o *Overlay) TryApply(stream, seq uint64, id, result string) bool {
+	fits := o.try(stream, seq, id, result) == nil
+	if !fits {
+		o.Undo(o.undo.len() - 1)
+	}
+	return fits
+}
+
 // ApplyOrReject is Apply for a result that may be faulty. It returns the result that it has carried out.
 func (o *Overlay) ApplyOrReject(stream, seq uint64, id, result string) string {
-	if o.try(stream, seq, id, result) != nil {
-		o.Undo(o.undo.len() - 1)
+	if !o.TryApply(stream, seq, id, result) {
 		result = WithoutEffects(result)
 		o.Apply(stream, seq, id, result)
 	}

@@ -90,6 +90,7 @@ func (v *view) Search(q Query) *Search {
 	if q.Near != nil {
 		s.centre = q.Near.vector()
 	} else if n, ok := v.fleet.numbers.find(q.Around); ok {
+		v.reads.place(n)
 		s.centre = v.fleet.members[n].vector
 	} else {
 		return s
@@ -113,8 +114,7 @@ func (s *Search) useIndex(needed bool) {
 	}
 }
 
-// Next returns the nearest candidate that it has not returned yet.
-func (s *Search) Next() (Candidate, bool) {
+func (s *Search) next() (Candidate, bool) {
 	v := s.view
 	for s.widen(); len(s.waiting) > 0; s.widen() {
 		n := s.pop()

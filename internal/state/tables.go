@@ -93,6 +93,7 @@ func (t *Tables) applyAny(commit uint64, at Position, id, result string) error {
 			return err
 		}
 	}
+	t.writes.key(c.key)
 	t.standInForForgotten(c)
 	// Keys run out at about the time that commit numbers outgrow 32 bits; see addPage.
 	if err := t.apply(c, record{order: uint32(commit), bits: known}); err != nil {
@@ -143,9 +144,13 @@ func (t *Tables) appendClaims(claims []claim, n resourceNumber, w Window, limit 
 	return t.calendars[n].appendDuring(claims, w, limit)
 }
 
-func (t *Tables) setRecord(k key, r record) { t.ledger.set(k, r) }
+func (t *Tables) setRecord(k key, r record) {
+	t.writes.key(k)
+	t.ledger.set(k, r)
+}
 
 func (t *Tables) setBooking(k key, r record, released, granted []grant) {
+	t.writes.booking(k, released, granted)
 	t.noteBooking(k, r.owner, released, granted)
 	for _, g := range released {
 		t.calendars[g.resource].remove(g.Start)
@@ -157,7 +162,7 @@ func (t *Tables) setBooking(k key, r record, released, granted []grant) {
 }
 
 func (t *Tables) putMember(m *member) {
-	if t.fleet.put(m) == nil {
+	if t.writes.put(t.fleet, m); t.fleet.put(m) == nil {
 		t.calendars = append(t.calendars, calendar{})
 	}
 }

@@ -1,0 +1,152 @@
+package state
+
+import "slices"
+
+// A Drift is where an overlay may differ from the state in which the next steps of an earlier one were made: by the
+// commits since, and by the steps before those that are new, gone or not as they were. Its zero value is nowhere.
+type Drift struct {
+	Touches
+	indexed int // of the list
+	index   *driftIndex
+}
+
+type driftIndex struct {
+	marks [(driftMarks + 2*resourceMarks) / 64]uint64 // of keys, places and service; several share a bit
+	slots [driftPeriods][]touch                       // by the periods that they overlap, which share lists too
+	long  []touch                                     // the slots that overlap too many
+	moved []resourceNumber
+}
+
+const (
+	driftMarks     = 1 << 18
+	resourceMarks  = 1 << 14
+	driftPeriods   = 256
+	periodMinutes  = 512
+	periodsEachMax = 8
+	// driftScanMax bounds the lists that a step is compared with. Beyond it, to decide the write again is quicker.
+	driftScanMax = 2048
+)
+
+// Add adds what some commits have changed.
+func (d *Drift) Add(ts *Touches) {
+	if d.everything = d.everything || ts.everything || len(d.list)+len(ts.list) > touchesMax; !d.everything {
+		d.list = append(d.list, ts.list...)
+	}
+}
+
+// IsEverywhere reports whether no footprint can be clear of the drift.
+func (d *Drift) IsEverywhere() bool { return d.everything }
+
+// AddStep adds a step that only one of the two states has.
+func (d *Drift) AddStep(f *Footprint) {
+	d.everything = d.everything || !f.knowsWrites
+	for _, t := range f.touches[f.reads:] {
+		if t.kind == ofSlot {
+			t.kind = ofFreed // it is free in the other
+		}
+		d.add(t)
+	}
+}
+
+// AddRepeat adds a step that has been decided again, with the same result. Its rows may rest on others that differ.
+func (d *Drift) AddRepeat(was, is *Footprint) {
+	if !was.knowsWrites || !is.knowsWrites || !slices.Equal(was.touches[was.reads:], is.touches[is.reads:]) {
+		d.AddStep(was)
+		d.AddStep(is)
+		return
+	}
+	for _, t := range is.touches[is.reads:] {
+		if t.kind == ofKey {
+			d.add(t)
+		}
+	}
+}
+
+// Clear empties d, at a cost that follows what it had.
+func (d *Drift) Clear() {
+	for _, t := range d.list[:d.indexed] {
+		d.index.marks[t.mark()/64] = 0
+		for period := range periodsOf(t.Window) {
+			d.index.slots[period] = d.index.slots[period][:0]
+		}
+		d.index.long, d.index.moved = d.index.long[:0], d.index.moved[:0]
+	}
+	d.indexed = 0
+	d.Touches.Clear()
+}
+
+// Spares reports whether a step with this footprint would read the same if it were made next in o.
+func (d *Drift) Spares(o *Overlay, f *Footprint) bool {
+	if d.everything || !f.knowsReads || !f.knowsWrites {
+		return false
+	}
+	if d.index == nil {
+		d.index = new(driftIndex)
+	}
+	x := d.index
+	for ; d.indexed < len(d.list); d.indexed++ {
+		x.add(d.list[d.indexed])
+	}
+	return !slices.ContainsFunc(f.touches[:f.reads], x.has) &&
+		!slices.ContainsFunc(f.areas, func(a area) bool { return x.opens(o.fleet, &a) }) &&
+		!slices.ContainsFunc(f.passed, func(p Position) bool { return o.Passed(p.Stream) != p.Seq })
+}
+
+func (t touch) mark() uint32 {
+	switch t.kind {
+	case ofKey:
+		return t.number % driftMarks
+	case ofPlace:
+		return driftMarks + t.number%resourceMarks
+	}
+	return driftMarks + resourceMarks + t.number%resourceMarks
+}
+
+func periodsOf(w Window) func(yield func(int) bool) {
+	return func(yield func(int) bool) {
+		first := int(w.Start / periodMinutes)
+		for n := first; n <= int(w.End/periodMinutes) && n < first+driftPeriods && yield(n%driftPeriods); n++ {
+		}
+	}
+}
+
+func (x *driftIndex) add(t touch) {
+	switch {
+	case t.kind != ofSlot && t.kind != ofFreed:
+		if x.marks[t.mark()/64] |= 1 << (t.mark() % 64); t.kind == ofPlace {
+			x.moved = append(x.moved, resourceNumber(t.number))
+		}
+	case t.End-t.Start > periodsEachMax*periodMinutes:
+		x.long = append(x.long, t)
+	default:
+		for period := range periodsOf(t.Window) {
+			x.slots[period] = append(x.slots[period], t)
+		}
+	}
+}
+
+func (x *driftIndex) has(t touch) bool {
+	return x.marks[t.mark()/64]&(1<<(t.mark()%64)) != 0 ||
+		t.kind == ofSlot && x.hasSlot(t.Window, func(s touch) bool { return s.number == t.number })
+}
+
+// hasSlot reports whether a slot that overlaps w may match.
+func (x *driftIndex) hasSlot(w Window, matches func(touch) bool) bool {
+	for period := range periodsOf(w) {
+		if mayMatch(x.slots[period], w, matches) {
+			return true
+		}
+	}
+	return mayMatch(x.long, w, matches)
+}
+
+func mayMatch(slots []touch, w Window, matches func(touch) bool) bool {
+	return len(slots) > driftScanMax || slices.ContainsFunc(slots, func(s touch) bool { return s.Overlaps(w) && matches(s) })
+}
+
+// opens reports whether a search might find another candidate in an area: one that has been freed there, or has moved there.
+func (x *driftIndex) opens(f *fleet, a *area) bool {
+	within := func(n resourceNumber) bool { return a.centre.distanceTo(f.members[n].vector) <= a.reach }
+	return len(x.moved) > driftScanMax || slices.ContainsFunc(x.moved, within) ||
+		x.hasSlot(a.Window, func(s touch) bool { return s.kind == ofFreed && within(resourceNumber(s.number)) })
+}

@@ -1,0 +1,213 @@
+package state
+
+import "slices"
+
+// A Footprint is what one step of an overlay has read and changed. Its write would get the same result again for as long as
+// nothing that it has read differs; see Drift. The zero Footprint stands for one that has read and changed everything.
+//
+// Only the rows that change all the time are told apart: those of an id, the slots of a resource, and what its puts set.
+// A change to any other row counts as a change to everything, so reading one need not be noted.
+type Footprint struct {
+	touches []touch // those that it has read, and then those that it has changed
+	reads   int
+	areas   []area
+	passed  []Position // how far it has found some streams to be
+
+	knowsReads, knowsWrites bool
+}
+
+// A touch names a part of the state.
+type touch struct {
+	kind   touchKind
+	number uint32 // a key or a resourceNumber
+	Window
+}
+
+type touchKind uint8
+
+const (
+	ofKey     touchKind = iota // the record, slots, notices and extras of an id
+	ofSlot                     // the claims on a resource during the window
+	ofFreed                    // the same, where a claim has gone
+	ofPlace                    // a resource as it was last put, with its position
+	ofService                  // whether it is in service, which every look at its claims rests on
+)
+
+// An area is where a search has found nothing free but the candidates that it has yielded.
+type area struct {
+	centre vector
+	reach  Distance
+	Window
+	search uint64 // its number
+}
+
+// Touches collect the parts of a state that are read or changed. A nil one takes no note.
+type Touches struct {
+	list       []touch
+	everything bool
+}
+
+const (
+	// touchesMax is about where nearly every search of a tail has to be made again.
+	touchesMax = 1 << 16
+	// footprintMax bounds the memory of one step, and the time that it takes to compare with a Drift.
+	footprintMax = 128
+)
+
+// Clear empties ts.
+func (ts *Touches) Clear() { *ts = Touches{list: ts.list[:0]} }
+
+func (ts *Touches) add(t touch) {
+	if len(ts.list) < touchesMax {
+		ts.list = append(ts.list, t)
+	} else {
+		ts.everything = true
+	}
+}
+
+func (ts *Touches) all() {
+	if ts != nil {
+		ts.everything = true
+	}
+}
+
+func (ts *Touches) key(k key) {
+	if ts != nil {
+		ts.addKey(k)
+	}
+}
+
+// addKey leaves out most repeats. A step comes back to its two or three ids a dozen times.
+func (ts *Touches) addKey(k key) {
+	const recent = 6
+	if t := (touch{kind: ofKey, number: uint32(k)}); k != noKey && !slices.Contains(ts.list[max(len(ts.list)-recent, 0):], t) {
+		ts.add(t)
+	}
+}
+
+func (ts *Touches) slot(n resourceNumber, w Window) {
+	if ts != nil {
+		ts.add(touch{ofSlot, uint32(n), w})
+	}
+}
+
+func (ts *Touches) place(n resourceNumber) {
+	if ts != nil {
+		ts.add(touch{kind: ofPlace, number: uint32(n)})
+	}
+}
+
+// effect counts any effect as a change to everything, unless its rows are known to be told apart.
+func (ts *Touches) effect(kind EffectKind) {
+	switch kind {
+	case PutBooking, PutNotice, Order, CancelBooking, PutResource, Cover, Doubt, Unsettle, Contest:
+	default:
+		ts.all()
+	}
+}
+
+// booking notes that a booking gets a record, and exchanges some slots for others.
+func (ts *Touches) booking(k key, released, granted []grant) {
+	if ts == nil {
+		return
+	}
+	ts.addKey(k)
+	for _, g := range released {
+		ts.add(touch{ofFreed, uint32(g.resource), g.Window})
+	}
+	for _, g := range granted {
+		ts.slot(g.resource, g.Window)
+	}
+}
+
+// put notes that a fleet is about to get a member.
+func (ts *Touches) put(f *fleet, m *member) {
+	if ts == nil {
+		return
+	}
+	if n, ok := f.numbers.find(m.ID); !ok {
+		ts.all()
+	} else if ts.place(n); m.InService != f.members[n].InService {
+		ts.add(touch{kind: ofService, number: uint32(n)})
+	}
+}
+
+// NoteChanges has the tables add all that they change to ts, until it is called with nil. Forks don't.
+func (t *Tables) NoteChanges(ts *Touches) { t.writes = ts }
+
+// A tracing is the footprint of the step at hand, so far.
+type tracing struct {
+	reads, writes Touches
+	areas         []area
+	passed        []Position
+	unknown       []string // ids that had no key when they were read
+}
+
+// BeginTrace comes before a write is decided on o, and EndTrace after its result has been applied.
+func (o *Overlay) BeginTrace() {
+	t := &o.tracing
+	t.reads.Clear()
+	t.writes.Clear()
+	t.areas, t.passed, t.unknown, o.reads, o.writes = nil, nil, t.unknown[:0], &t.reads, &t.writes
+}
+
+// EndTrace returns the footprint of all that has happened since BeginTrace, or a zero one if that was not called.
+func (o *Overlay) EndTrace() Footprint {
+	t := &o.tracing
+	if o.reads == nil {
+		return Footprint{}
+	}
+	for _, id := range t.unknown {
+		k := o.names.ids.find(id)
+		if o.reads.key(k); k == noKey {
+			o.reads.all()
+		}
+	}
+	clear(t.unknown)
+	if o.reads, o.writes = nil, nil; t.size() >= footprintMax {
+		return Footprint{}
+	}
+	return Footprint{slices.Concat(t.reads.list, t.writes.list), len(t.reads.list), t.areas, t.passed, !t.reads.everything, !t.writes.everything}
+}
+
+func (t *tracing) size() int {
+	return len(t.reads.list) + len(t.writes.list) + len(t.areas) + len(t.passed) + len(t.unknown)
+}
+
+func (v *view) isTracing() bool { return v.reads != nil && v.tracing.size() < footprintMax }
+
+// findKey returns the key of an id that is about to be read, or noKey.
+func (v *view) findKey(id string) key {
+	k := v.names.ids.find(id)
+	if t := &v.tracing; k == noKey && v.isTracing() && !slices.Contains(t.unknown, id) {
+		t.unknown = append(t.unknown, id)
+	}
+	return k
+}
+
+// Next returns the nearest candidate that it has not returned yet.
+func (s *Search) Next() (Candidate, bool) {
+	v := s.view
+	if !v.isTracing() {
+		return s.next()
+	}
+	t := &v.tracing
+	v.reads = nil // the area stands for the calendars that are passed over
+	c, ok := s.next()
+	if v.reads = &t.reads; ok {
+		n := v.fleet.number(c.ID)
+		v.reads.slot(n, s.window)
+		v.reads.place(n)
+	}
+	if n := len(t.areas); n > 0 && t.areas[n-1].search == s.number {
+		t.areas = t.areas[:n-1]
+	}
+	t.areas = append(t.areas, area{s.centre, s.reached, s.window, s.number})
+	return c, ok
+}
+
+// BreadthMax is the most that Breadth could be, wherever the resources were.
+func (s *Search) BreadthMax() int { return len(s.view.fleet.members) }
+
+// BreadthMatters tells an overlay that the result may depend on Breadth, and so on where any resource is.
+func (s *Search) BreadthMatters() { s.view.reads.all() }
