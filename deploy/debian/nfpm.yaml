@@ -14,6 +14,7 @@ contents:
   - {src: deploy/emberline.service, dst: /usr/lib/systemd/system/emberline.service, file_info: {mode: 0644}}
   - {src: deploy/alerts.yml, dst: /usr/share/doc/emberline/deploy/alerts.yml}
   - {src: docs, dst: /usr/share/doc/emberline/docs}
+  - {src: spec, dst: /usr/share/doc/emberline/spec}
 scripts:
   postinstall: deploy/debian/postinst
   preremove: deploy/debian/prerm

@@ -50,7 +50,7 @@ type Touches struct {
 const (
 	// touchesMax is about where nearly every search of a tail has to be made again.
 	touchesMax = 1 << 16
-	// footprintMax bounds the memory of one step, and the time that it takes to compare with a Drift.
+	// footprintMax bounds the reads of one step, and so the time that it takes to compare them with a Drift.
 	footprintMax = 128
 )
 
@@ -100,7 +100,7 @@ func (ts *Touches) place(n resourceNumber) {
 // effect counts any effect as a change to everything, unless its rows are known to be told apart.
 func (ts *Touches) effect(kind EffectKind) {
 	switch kind {
-	case PutBooking, PutNotice, Order, CancelBooking, PutResource, Cover, Doubt, Unsettle, Contest:
+	case PutBooking, PutNotice, Order, CancelBooking, PutResource, Step, Cover, Doubt, Unsettle, Contest:
 	default:
 		ts.all()
 	}
@@ -164,14 +164,14 @@ func (o *Overlay) EndTrace() Footprint {
 		}
 	}
 	clear(t.unknown)
-	if o.reads, o.writes = nil, nil; t.size() >= footprintMax {
-		return Footprint{}
+	if o.reads, o.writes = nil, nil; t.reads.everything || t.size() >= footprintMax {
+		return Footprint{touches: slices.Clone(t.writes.list), knowsWrites: !t.writes.everything}
 	}
-	return Footprint{slices.Concat(t.reads.list, t.writes.list), len(t.reads.list), t.areas, t.passed, !t.reads.everything, !t.writes.everything}
+	return Footprint{slices.Concat(t.reads.list, t.writes.list), len(t.reads.list), t.areas, t.passed, true, !t.writes.everything}
 }
 
 func (t *tracing) size() int {
-	return len(t.reads.list) + len(t.writes.list) + len(t.areas) + len(t.passed) + len(t.unknown)
+	return len(t.reads.list) + len(t.areas) + len(t.passed) + len(t.unknown)
 }
 
 func (v *view) isTracing() bool { return v.reads != nil && v.tracing.size() < footprintMax }
