@@ -18,7 +18,7 @@ type precedent struct {
 	*held
 	result string
 	work   int
-	state.Footprint
+	*state.Footprint
 }
 
 func (p *precedents) remain() bool { return p.next < len(p.steps) }
@@ -49,7 +49,7 @@ func (p *precedents) find(h *held) *precedent {
 		if p.next++; s.held == h {
 			return s
 		}
-		p.drift.AddStep(&s.Footprint)
+		p.drift.AddStep(s.Footprint)
 	}
 	return nil
 }
@@ -59,11 +59,11 @@ func (p *precedents) decided(was, is *precedent) {
 	switch {
 	case !p.remain():
 	case was == nil:
-		p.drift.AddStep(&is.Footprint)
+		p.drift.AddStep(is.Footprint)
 	case was.result == is.result:
-		p.drift.AddRepeat(&was.Footprint, &is.Footprint)
+		p.drift.AddRepeat(was.Footprint, is.Footprint)
 	default:
-		p.drift.AddStep(&was.Footprint)
-		p.drift.AddStep(&is.Footprint)
+		p.drift.AddStep(was.Footprint)
+		p.drift.AddStep(is.Footprint)
 	}
 }

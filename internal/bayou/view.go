@@ -232,9 +232,11 @@ func (v *View) executeLacking(r *replay, budget *int) bool {
 			return v.executeLacking(r, budget)
 		}
 		s, spent := v.step(r, h, w)
-		v.addWrite(r, &s, spent)
-		ended := v.now()
-		*budget, began = *budget-timed(spent, ended-began), ended
+		if v.addWrite(r, &s, spent); spent > workPerStep { // or else the clock would cost a fifth as much again
+			ended := v.now()
+			spent, began = timed(spent, ended-began), ended
+		}
+		*budget -= spent
 	}
 	if r.seen, r.filled = v.log.tail.added, true; r == v.shown {
 		v.precedents.clear()

@@ -11,13 +11,20 @@ type Drift struct {
 }
 
 type driftIndex struct {
-	marks [(driftMarks + 2*resourceMarks) / 64]uint64 // of keys, places and service; several share a bit
-	slots [driftPeriods][]touch                       // by the periods that they overlap, which share lists too
-	long  []touch                                     // the slots that overlap too many
-	moved []resourceNumber
+	marks   [(driftMarks + 2*resourceMarks) / 64]uint64 // of keys, places and service; several share a bit
+	periods [driftPeriods]driftPeriod                   // several share one too
+	long    []touch                                     // the slots that overlap too many
+	moved   []vector                                    // where resources have come to be
+}
+
+// A driftPeriod has the slots that overlap some time, and a bit for the resources of each.
+type driftPeriod struct {
+	resources [periodWords]uint64
+	slots     []touch
 }
 
 const (
+	periodWords    = 16
 	driftMarks     = 1 << 18
 	resourceMarks  = 1 << 14
 	driftPeriods   = 256
@@ -67,7 +74,9 @@ func (d *Drift) Clear() {
 	for _, t := range d.list[:d.indexed] {
 		d.index.marks[t.mark()/64] = 0
 		for period := range periodsOf(t.Window) {
-			d.index.slots[period] = d.index.slots[period][:0]
+			if p := &d.index.periods[period]; len(p.slots) > 0 {
+				*p = driftPeriod{slots: p.slots[:0]}
+			}
 		}
 		d.index.long, d.index.moved = d.index.long[:0], d.index.moved[:0]
 	}
@@ -85,7 +94,7 @@ func (d *Drift) Spares(o *Overlay, f *Footprint) bool {
 	}
 	x := d.index
 	for ; d.indexed < len(d.list); d.indexed++ {
-		x.add(d.list[d.indexed])
+		x.add(o.fleet, d.list[d.indexed])
 	}
 	return !slices.ContainsFunc(f.touches[:f.reads], x.has) &&
 		!slices.ContainsFunc(f.areas, func(a area) bool { return x.opens(o.fleet, &a) }) &&
@@ -110,43 +119,61 @@ func periodsOf(w Window) func(yield func(int) bool) {
 	}
 }
 
-func (x *driftIndex) add(t touch) {
+func (x *driftIndex) add(f *fleet, t touch) {
 	switch {
 	case t.kind != ofSlot && t.kind != ofFreed:
 		if x.marks[t.mark()/64] |= 1 << (t.mark() % 64); t.kind == ofPlace {
-			x.moved = append(x.moved, resourceNumber(t.number))
+			x.moved = append(x.moved, f.members[t.number].vector)
 		}
 	case t.End-t.Start > periodsEachMax*periodMinutes:
 		x.long = append(x.long, t)
 	default:
 		for period := range periodsOf(t.Window) {
-			x.slots[period] = append(x.slots[period], t)
+			p := &x.periods[period]
+			p.resources[t.number/64%periodWords] |= 1 << (t.number % 64)
+			p.slots = append(p.slots, t)
 		}
 	}
 }
 
+// has reports whether something that a step has read may have changed.
 func (x *driftIndex) has(t touch) bool {
-	return x.marks[t.mark()/64]&(1<<(t.mark()%64)) != 0 ||
-		t.kind == ofSlot && x.hasSlot(t.Window, func(s touch) bool { return s.number == t.number })
-}
-
-// hasSlot reports whether a slot that overlaps w may match.
-func (x *driftIndex) hasSlot(w Window, matches func(touch) bool) bool {
-	for period := range periodsOf(w) {
-		if mayMatch(x.slots[period], w, matches) {
+	if marked := x.marks[t.mark()/64]&(1<<(t.mark()%64)) != 0; marked || t.kind != ofSlot {
+		return marked
+	}
+	same := func(s touch) bool { return s.number == t.number }
+	for period := range periodsOf(t.Window) {
+		if p := &x.periods[period]; p.resources[t.number/64%periodWords]&(1<<(t.number%64)) != 0 && mayMatch(p.slots, t.Window, same) {
 			return true
 		}
 	}
-	return mayMatch(x.long, w, matches)
+	return mayMatch(x.long, t.Window, same)
 }
 
+// mayMatch reports whether a slot that overlaps w may match.
 func mayMatch(slots []touch, w Window, matches func(touch) bool) bool {
-	return len(slots) > driftScanMax || slices.ContainsFunc(slots, func(s touch) bool { return s.Overlaps(w) && matches(s) })
+	for _, s := range slots {
+		if len(slots) > driftScanMax || s.Overlaps(w) && matches(s) {
+			return true
+		}
+	}
+	return false
 }
 
-// opens reports whether a search might find another candidate in an area: one that has been freed there, or has moved there.
+// opens reports whether a search might find another candidate in an area: one that has moved there, or has been freed there.
 func (x *driftIndex) opens(f *fleet, a *area) bool {
-	within := func(n resourceNumber) bool { return a.centre.distanceTo(f.members[n].vector) <= a.reach }
-	return len(x.moved) > driftScanMax || slices.ContainsFunc(x.moved, within) ||
-		x.hasSlot(a.Window, func(s touch) bool { return s.kind == ofFreed && within(resourceNumber(s.number)) })
+	for _, to := range x.moved {
+		if len(x.moved) > driftScanMax || a.has(to) {
+			return true
+		}
+	}
+	freed := func(s touch) bool { return s.kind == ofFreed && a.has(f.members[s.number].vector) }
+	for period := range periodsOf(a.Window) {
+		if mayMatch(x.periods[period].slots, a.Window, freed) {
+			return true
+		}
+	}
+	return mayMatch(x.long, a.Window, freed)
 }
+
+func (a *area) has(v vector) bool { return a.centre.distanceTo(v) <= a.reach }

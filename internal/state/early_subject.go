@@ -38,6 +38,7 @@ func (o *Overlay) noteDeed(c *change) {
 		if v.deed.subject = c.subject(); len(c.Effects) == 0 || c.Effects[0].Kind != AddRevocation {
 			v.deed.copy = sumOf(c.Position)
 		}
+		o.logChange(rowChange{kind: setsDeed, key: c.key, deed: v.deed}, nil, nil)
 	}
 }
 

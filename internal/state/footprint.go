@@ -12,9 +12,12 @@ type Footprint struct {
 	reads   int
 	areas   []area
 	passed  []Position // how far it has found some streams to be
+	redo    redoLog
 
 	knowsReads, knowsWrites bool
 }
+
+var untraced Footprint
 
 // A touch names a part of the state.
 type touch struct {
@@ -97,6 +100,12 @@ func (ts *Touches) place(n resourceNumber) {
 	}
 }
 
+func (ts *Touches) service(n resourceNumber) {
+	if ts != nil {
+		ts.add(touch{kind: ofService, number: uint32(n)})
+	}
+}
+
 // effect counts any effect as a change to everything, unless its rows are known to be told apart.
 func (ts *Touches) effect(kind EffectKind) {
 	switch kind {
@@ -128,7 +137,7 @@ func (ts *Touches) put(f *fleet, m *member) {
 	if n, ok := f.numbers.find(m.ID); !ok {
 		ts.all()
 	} else if ts.place(n); m.InService != f.members[n].InService {
-		ts.add(touch{kind: ofService, number: uint32(n)})
+		ts.service(n)
 	}
 }
 
@@ -140,6 +149,8 @@ type tracing struct {
 	reads, writes Touches
 	areas         []area
 	passed        []Position
+	redo          redoLog
+	step          int      // the overlay had so many before it
 	unknown       []string // ids that had no key when they were read
 }
 
@@ -148,14 +159,15 @@ func (o *Overlay) BeginTrace() {
 	t := &o.tracing
 	t.reads.Clear()
 	t.writes.Clear()
+	t.step, t.redo.rows, t.redo.grants = o.undo.len(), t.redo.rows[:0], t.redo.grants[:0]
 	t.areas, t.passed, t.unknown, o.reads, o.writes = nil, nil, t.unknown[:0], &t.reads, &t.writes
 }
 
 // EndTrace returns the footprint of all that has happened since BeginTrace, or a zero one if that was not called.
-func (o *Overlay) EndTrace() Footprint {
+func (o *Overlay) EndTrace() *Footprint {
 	t := &o.tracing
 	if o.reads == nil {
-		return Footprint{}
+		return &untraced
 	}
 	for _, id := range t.unknown {
 		k := o.names.ids.find(id)
@@ -165,9 +177,9 @@ func (o *Overlay) EndTrace() Footprint {
 	}
 	clear(t.unknown)
 	if o.reads, o.writes = nil, nil; t.reads.everything || t.size() >= footprintMax {
-		return Footprint{touches: slices.Clone(t.writes.list), knowsWrites: !t.writes.everything}
+		return &Footprint{touches: slices.Clone(t.writes.list), knowsWrites: !t.writes.everything}
 	}
-	return Footprint{slices.Concat(t.reads.list, t.writes.list), len(t.reads.list), t.areas, t.passed, true, !t.writes.everything}
+	return &Footprint{slices.Concat(t.reads.list, t.writes.list), len(t.reads.list), t.areas, t.passed, o.redoLogOfStep(), true, !t.writes.everything}
 }
 
 func (t *tracing) size() int {

@@ -247,8 +247,9 @@ func (o *Overlay) extra(kind extraKind, k key) string {
 }
 
 func (o *Overlay) setExtra(kind extraKind, k key, row []byte) {
-	o.writes.key(k)
-	setUndoably(o, &o.extras, extraKey{kind, k}, string(row))
+	text := string(row)
+	o.logChange(rowChange{kind: setsExtra, extra: kind, key: k, text: text}, nil, nil)
+	setUndoably(o, &o.extras, extraKey{kind, k}, text)
 }
 
 // setUndoably sets a value in one of an overlay's maps, which may be nil.
