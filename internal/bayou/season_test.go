@@ -29,7 +29,11 @@ func newSeason(mix string, bookings int) *season {
 	if err != nil {
 		panic(err)
 	}
-	s := &season{World: traffic.NewWorld(traffic.Config{Seed: 7, Camps: seasonCamps, Habits: habits})}
+	return seasonOf(traffic.Config{Seed: 7, Camps: seasonCamps, Habits: habits}, bookings)
+}
+
+func seasonOf(world traffic.Config, bookings int) *season {
+	s := &season{World: traffic.NewWorld(world)}
 	primary := s.replica(1, stopped)
 	for _, w := range append(s.Fleet(), s.History(bookings, 0)...) {
 		primary.Accept(w.ID, bodyOf(w), noon)

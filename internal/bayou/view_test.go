@@ -10,35 +10,45 @@ import (
 	"emberline/internal/state"
 )
 
-// A reader looks after every commit, and each commit makes the whole overlay stale.
-func TestReplayingAgainTakesAFixedShareOfTime(t *testing.T) {
-	const tail, each, commitGap, commits = 100, 100 * time.Microsecond, 2 * time.Millisecond, 5000
-	primary, camp := newPricedPrimary(t), newPricedPrimary(t)
-	for i := range tail {
-		camp.Accept(fmt.Sprint("own:", i), "camp "+each.String(), noon)
-	}
-	view, lag := camp.View(), bayou.CSN(0)
-	for range commits {
-		primary.arrive(2, 1, "office 1us")
-		if _, err := camp.Commit(execute(t, primary.draft)[0]); err != nil {
-			t.Fatal(err)
-		}
-		if camp.now += commitGap; !view.Look() || view.Len() != tail {
-			t.Fatalf("the reader is shown %d of %d tentative writes", view.Len(), tail)
-		}
-		lag = max(lag, camp.Head().Commit-view.Point().Commit)
-	}
-	if spent := time.Duration(view.Counters().Executions) * each; spent > camp.now/4 {
-		t.Errorf("replays took %v of %v", spent, camp.now)
-	}
-	if behind := time.Duration(lag) * commitGap; behind > 100*time.Millisecond {
-		t.Errorf("the view was up to %v behind the head", behind)
-	}
+// readingAll are priced rules whose every result rests on the whole state.
+type readingAll struct{ priced }
 
-	// The last commits are shown although no other follows them.
-	camp.now += 100 * time.Millisecond
-	if view.CatchUp(); view.Point() != camp.Head() {
-		t.Errorf("the view stays at commit %d of %d", view.Point().Commit, camp.Head().Commit)
+func (rules readingAll) Decide(r state.Reader, w *bayou.Write) (string, int) {
+	r.Resources("", 1)
+	return rules.priced.Decide(r, w)
+}
+
+// A reader looks after every commit, and each commit clashes with the whole tail.
+func TestCommitsPayForReplaysAndTimeDoesNot(t *testing.T) {
+	const tail, each, blocks = 100, 100 * time.Microsecond, 1000
+	executions := map[uint64]bool{}
+	for _, commitGap := range []time.Duration{0, 2 * time.Millisecond, time.Second} {
+		var now time.Duration
+		primary, camp := newPricedPrimary(t), bayou.NewLog(readingAll{}, 1, nil, func() time.Duration { return now })
+		for i := range tail {
+			camp.Accept(fmt.Sprint("own:", i), "camp "+each.String(), noon)
+		}
+		view, lag := camp.View(), bayou.CSN(0)
+		for range blocks {
+			primary.arrive(2, 100, "office 1us")
+			for _, b := range execute(t, primary.draft) {
+				mustCommit(camp, b)
+			}
+			if now += commitGap; !view.Look() || view.Len() != tail {
+				t.Fatalf("the reader is shown %d of %d tentative writes", view.Len(), tail)
+			}
+			lag = max(lag, camp.Head().Commit-view.Point().Commit)
+		}
+		executions[view.Counters().Executions] = true
+		if spent := time.Duration(view.Counters().Executions) * each; spent > blocks*250*time.Microsecond {
+			t.Errorf("replays took %v for %d blocks", spent, blocks)
+		}
+		if lag > 51*100 {
+			t.Errorf("the view was up to %d commits behind the head", lag)
+		}
+	}
+	if len(executions) != 1 {
+		t.Errorf("the executions follow the clock: %v", executions)
 	}
 }
 
