@@ -94,9 +94,12 @@ func (l *Log) Held(s Stream) uint64 {
 }
 
 // Keeps reports whether the named write is here as a tentative one, parked or not.
-func (l *Log) Keeps(n Name) bool {
+func (l *Log) Keeps(n Name) bool { return l.IsParked(n) || l.tail.find(n) != nil }
+
+// IsParked reports whether the named write waits for an earlier one of its stream.
+func (l *Log) IsParked(n Name) bool {
 	_, parked := l.parked.find(n)
-	return parked || l.tail.find(n) != nil
+	return parked
 }
 
 // Find returns the named write, which must be in the tail.

@@ -14,6 +14,7 @@ type Proof struct {
 	Before    Digest    // the hash chain over the stream, up to this write
 	Signature Signature // of the chain after this write; zero unless it ends a run
 	Papers    *Papers
+	Checked   bool // the signature is known to be sound, and not only covered by a later one; this is not stored
 }
 
 // Hearsay returns what stands for a proof at a voter that has a write only on other voters' word.

@@ -10,16 +10,18 @@ import (
 
 // A claim is a signature that has yet to be verified.
 type claim struct {
-	name      bayou.Name // of the write that it ends with
+	write     *bayou.Write // that it ends with
+	span      *span
 	signer    *examined
 	chain     bayou.Digest
 	signature *bayou.Signature
+	covered   bool // by a later one in the message
 }
 
 // shareMin is the least work, a few milliseconds, that is worth another core.
 const shareMin = 64
 
-// refuted returns the claims that are false, in order. A relay that takes over a backlog has
+// refuted returns the claims that are false, in order. A backlog that a voter vouches for has
 // one for each write, so they are shared out among half the cores.
 func refuted(claims []claim) []claim {
 	if len(claims) <= shareMin {

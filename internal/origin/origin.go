@@ -4,7 +4,7 @@
 // the chain at the end of each run (signer.go). Papers name the key, and show that the
 // origin was given the author's token (notary.go). Relays keep every run's signature, but
 // send a voter only the last of each stream in a message (sender.go), and whoever gets
-// writes checks them before its replica sees them (checker.go).
+// writes checks them before its replica sees them (checker.go, unchecked.go).
 //
 // Voters are trusted. They keep no proofs, need none from each other, and sign in the
 // origin's stead what they pass to others. But a voter may have missed

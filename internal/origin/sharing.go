@@ -2,28 +2,23 @@ package origin
 
 import (
 	"crypto/sha256"
-	"slices"
 	"sync"
 
 	"emberline/internal/bayou"
 )
 
-// These are more than the links of one replica are ahead of each other, as a rule.
-const (
-	sharedVerdictsMax = 32 << 10
-	sharedPapersMax   = 4 << 10
-)
+// sharedPapersMax is more than the links of one replica are ahead of each other, as a rule.
+const sharedPapersMax = 4 << 10
 
-// Sharing returns a Notary that checks each signature and each set of papers once for all its callers.
-// When a camp's server returns, all its laptops send it the same backlog at the same time.
+// Sharing returns a Notary that checks each set of papers once for all its callers.
+// When a camp's server returns, all its laptops send it the same ones at the same time.
 func Sharing(n Notary) Notary {
-	return &sharing{Notary: n, mandates: memo[finding]{max: sharedPapersMax}, verdicts: memo[bool]{max: sharedVerdictsMax}}
+	return &sharing{Notary: n, mandates: memo[finding]{max: sharedPapersMax}}
 }
 
 type sharing struct {
 	Notary
 	mandates memo[finding]
-	verdicts memo[bool]
 }
 
 type finding struct {
@@ -35,12 +30,6 @@ func (s *sharing) Examine(p *bayou.Papers) (Mandate, error) {
 	papers := sha256.Sum256(append(scopeOf(p.ID.Stream), p.Text...)) // a thief could match the hash in their ID
 	found := s.mandates.of(papers, func() finding {
 		m, err := s.Notary.Examine(p)
-		if signed := m.Signed; err == nil {
-			m.Signed = func(chain bayou.Digest, signature bayou.Signature) bool {
-				claim := sha256.Sum256(slices.Concat(papers[:], chain[:], signature[:]))
-				return s.verdicts.of(claim, func() bool { return signed(chain, signature) })
-			}
-		}
 		return finding{m, err}
 	})
 	return found.Mandate, found.err

@@ -72,7 +72,7 @@ func (s *Signer) Add(w *bayou.Write, papers *bayou.Papers) {
 // EndRun signs the writes that are not signed yet.
 func (s *Signer) EndRun() {
 	if s.InRun() && !s.voter {
-		s.run.Last.Proof.Signature = s.notary.Sign(s.chain)
+		s.run.Last.Proof.Signature, s.run.Last.Proof.Checked = s.notary.Sign(s.chain), true
 	}
 	s.run = bayou.Run{}
 }

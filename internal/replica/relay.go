@@ -92,7 +92,7 @@ func (r *Replica) takeRanges() {
 		if next == nil {
 			return
 		}
-		fresh, err := next.From.HearWrites(next.Writes, false)
+		fresh, err := next.From.HearWrites(r.db.provable(next.Writes), false)
 		r.admission.tookMessage(next.From, fresh)
 		if r.db.keep(fresh); err != nil {
 			r.hangUp(r.links.find(func(l *Link) bool { return l.session == next.From }))

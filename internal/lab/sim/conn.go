@@ -160,9 +160,14 @@ func (e *end) send(messages []wire.Message) {
 	}
 	if m := e.process.machine; m.stolen() {
 		messages = m.world.thief.tamper(e, messages)
+		for i, m := range messages {
+			messages[i] = e.sender.Prove(m)
+		}
+	} else {
+		messages = e.sender.ProveAll(messages...)
 	}
 	for _, m := range messages {
-		frame := e.encoder.Encode(e.sender.Prove(m))
+		frame := e.encoder.Encode(m)
 		e.process.world.trace.bytes(frame)
 		e.link.Sent.Add(uint64(len(frame)))
 		e.unsent, e.unsentBytes = append(e.unsent, frame), e.unsentBytes+len(frame)
