@@ -170,7 +170,7 @@ func TestVoterKnowsARestoredHistoryBesideItsOwnWrites(t *testing.T) {
 func TestVoterThatIsNeededOutlivesDamageMetForOthers(t *testing.T) {
 	for name, meet := range map[string]func(*shell, *store.History) error{
 		"a link": func(sh *shell, damaged *store.History) error {
-			_, _, err := sh.encode(nil, replica.Sending{Outgoing: antientropy.Outgoing{Commits: &antientropy.Commits{History: damaged, UpTo: 1}}})
+			_, _, err := sh.encode(new(link), replica.Sending{Outgoing: antientropy.Outgoing{Commits: &antientropy.Commits{History: damaged, UpTo: 1}}})
 			return err
 		},
 		"a backup": func(sh *shell, damaged *store.History) error {
