@@ -81,7 +81,7 @@ func TestCompilingIsBounded(t *testing.T) {
 	} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		_ = new(condition).compile(source)
+		_ = new(condition).compile(conditionSource{text: source})
 		runtime.ReadMemStats(&after)
 		if used := after.TotalAlloc - before.TotalAlloc; used > bytesMax {
 			t.Errorf("%s: took %d MB to compile", source, used>>20)

@@ -15,11 +15,11 @@ export class Answers {
   }
 
   note(results: Result[]): void {
-    for (const { id, state, outcome, ticket } of results) {
+    for (const { id, state, outcome, ticket, steps } of results) {
       if (state !== "tentative" || (!ticket && outcome !== "booked")) continue;
       const known = this.of(id);
       if (this.#newer.size >= ANSWERS_MAX) [this.#older, this.#newer] = [this.#newer, new Map()];
-      this.#newer.set(id, { ticket: ticket || known.ticket, booked: known.booked || outcome === "booked" });
+      this.#newer.set(id, { ticket: ticket || known.ticket, booked: known.booked || outcome === "booked" || Boolean(steps) });
     }
   }
 
