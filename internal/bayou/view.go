@@ -403,7 +403,7 @@ func (v *View) Work() (moved bool) {
 	v.precedents.clear()
 	v.show(r)
 	for _, s := range r.early {
-		v.changes.tell(r.done[s.step], r.results.at(s.step))
+		v.changes.tell(r.done[s.step], r.results.at(r.decidingStep(s)))
 	}
 	for step, h := range r.done {
 		if r.final[h.Stream] < h.Seq {

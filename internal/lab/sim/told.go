@@ -75,7 +75,7 @@ func (p *process) checkTold(sv *replica.Service) {
 		case now.Commit != 0: // the log tells of that
 			delete(l.told, id)
 		case !sameResult(now.Result, l.told[id]):
-			p.violate("P9", "shows %+v, but its last word on that write was %+v", now.Result, l.told[id])
+			p.violate("P9", "shows %+v, but its last word on that write was %+v%s%s", now.Result, l.told[id], p.world.ledger.storyOf(id), p.tailOf(id))
 		}
 	}
 }
