@@ -34,14 +34,19 @@ func (o *Overlay) noteDeed(c *change) {
 	if c.Outcome != Booked && c.Outcome != Applied {
 		return
 	}
-	switch v := o.version(c.key); { // this step has made v, so Undo needs no copy
+	v := o.version(c.key) // this step has made it, so Undo needs no copy
+	switch {
 	case v == nil:
+		return
 	case v.hasRow():
 		v.deed.subject = c.diverted()
 	case len(c.Effects) > 0 && c.Effects[0].Kind == AddRevocation:
 		v.deed.subject = c.subject() // only its id says whether it is tentative, and a thief can sign two writes under one name
 	default:
 		v.deed = deed{sumOf(c.Position), c.subject()}
+	}
+	if v.deed != (deed{}) {
+		o.logChange(rowChange{kind: setsDeed, key: c.key, deed: v.deed}, nil, nil)
 	}
 }
 
@@ -51,7 +56,6 @@ func (c *change) diverted() (sum uint32) {
 		if e := &c.Effects[i]; e.Kind == PutBooking && e.Booking != "" && e.Changed {
 			sum += sumOf(e.Booking)
 		}
-		o.logChange(rowChange{kind: setsDeed, key: c.key, deed: v.deed}, nil, nil)
 	}
 	return sum
 }
