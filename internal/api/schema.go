@@ -72,7 +72,7 @@ func writeRules() map[string]map[string]rule {
 		"Write":       {"id": optionalID, "note": textOf("", 0, booking.WriteNoteMax), "plan": listOf(1, booking.AlternativesMax)},
 		"Alternative": {"if": textOf("", 0, booking.WhereMax), "do": listOf(1, booking.PlanStepsMax)},
 		"Step":        {"id": optionalID},
-		"Book":        {"needs": needs, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax), "divert": each(booking.DivertMax, target), "for": owner},
+		"Book":        {"needs": needs, "crew": label, "incident": label, "note": textOf("", 0, booking.NoteMax), "request": textOf(namePattern, 0, booking.LabelMax), "divert": each(booking.DivertMax, target), "for": owner},
 		"Move":        {"resource": name, "lat": rangeOf(latitude), "lon": rangeOf(longitude)},
 		"Downtime":    {"resource": name, "start": minute, "end": minute},
 		"PutHold":     {"id": target, "site": optionalName, "resources": each(state.HoldResourcesMax, name), "start": minute, "end": minute},

@@ -9,7 +9,10 @@
 // bytes, and rates in bytes a second.
 package rate
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// A link that delivers less than this share of what it is given, in two samples running, is full.
@@ -35,7 +38,7 @@ const (
 	// Even the slowest link acknowledges a packet within cutMin, unless it is cut or idle.
 	cutMin        = 1200 * time.Millisecond
 	sampleSpanMin = 80 * time.Millisecond
-	// Packets leave in bursts of this long, which saves wake-ups. A late sender may make up for lateMax.
+	// Packets leave in bursts of this long, which saves wake-ups. A late sender may make up for lateMax, or more on a long path.
 	burst, lateMax = 20 * time.Millisecond, 40 * time.Millisecond
 
 	rateMin   = 2000
@@ -71,6 +74,9 @@ type Controller struct {
 	sampler sampler
 	last    sample
 	heardAt time.Duration
+
+	unheardSince time.Duration // when the first packet after that left, or zero
+	knocks       bool          // one packet may go past the window
 
 	reported   float64 // see Reported
 	reportedAt time.Duration
@@ -111,9 +117,17 @@ func (c *Controller) Window() int64 {
 
 // HasRoom reports whether the window allows another packet beside those under way.
 func (c *Controller) HasRoom(underWay int64) bool {
-	full := underWay >= c.Window()
+	full := underWay >= c.Window() && !c.knocks
 	c.blocked = c.blocked || full
 	return !full
+}
+
+// Knock returns how long an acknowledgement may still take, or false if none is awaited. Once that time is up the link
+// may be cut, and one packet may go to ask whether it still is.
+func (c *Controller) Knock(now time.Duration) (in time.Duration, awaited bool) {
+	in, awaited = c.unheardSince+2*(c.latestTrip+ackDelay)-now, c.unheardSince != 0
+	c.knocks = awaited && in <= 0
+	return in, awaited
 }
 
 // Due reports whether it is time for another packet.
@@ -127,10 +141,11 @@ func (c *Controller) Sent(number, size int64, now time.Duration) {
 	p := packet{number: number, size: size, sentAt: now}
 	if late := now - c.next; c.blocked {
 		c.next = max(c.next, now)
-	} else if late > lateMax {
+	} else if late > max(lateMax, min(queueAim, c.roundTrip/6)) {
 		p.unused, c.next = late, now
 	}
 	c.next, c.blocked = c.next+time.Duration(float64(size)/c.pace()*float64(time.Second)), false
+	c.unheardSince, c.knocks = cmp.Or(c.unheardSince, now), false
 	c.sampler.add(p)
 }
 
@@ -160,7 +175,7 @@ func (c *Controller) Heard(now time.Duration) {
 	if gap := now - c.heardAt; gap > cutMin && c.carriedIn(gap) > windowMin { // a sample across it would say nothing of the rate
 		c.sampler.open, c.last = sample{}, sample{}
 	}
-	c.heardAt = now
+	c.heardAt, c.unheardSince = now, 0
 	if s, ok := c.sampler.take(max(c.roundTrip/4, sampleSpanMin), now); ok {
 		c.follow(s, now)
 		c.last = s
@@ -193,6 +208,9 @@ func (c *Controller) follow(s sample, now time.Duration) {
 		c.rate, c.measured = max(delivered, min(s.delivered(), c.rate), rateMin), true
 		c.enter(draining, drainTrips*c.latestTrip, now)
 		return
+	}
+	if c.phase == probing && both.busy() && !both.lossy() { // or else a queue has hidden only a part of each spurt
+		delivered /= both.active()
 	}
 	c.rate = max(c.rate, delivered)
 	switch {

@@ -56,6 +56,16 @@ func (c *control) carriedIn(d time.Duration) int {
 	return int(rate * d.Seconds())
 }
 
+func (c *control) roundTrip() time.Duration {
+	defer c.lock().Unlock()
+	return c.rate.RoundTrip()
+}
+
+func (c *control) knock() (in time.Duration, awaited bool) {
+	defer c.lock().Unlock()
+	return c.rate.Knock(time.Duration(monotime.Now()))
+}
+
 func (c *control) unanswered() time.Duration {
 	defer c.lock().Unlock()
 	return monotime.Now().Sub(c.heardAt)
