@@ -63,7 +63,7 @@ func (s summary) bit(probes uint64, probe int) (at int, mask byte) {
 	return (n >> 3) & (len(s) - 1), 1 << (n & 7)
 }
 
-func summarize(entries []bayou.Entry) summary {
+func summarize(b bayou.Block) summary {
 	var words [summaryBytesMax / 8]uint64
 	var added [1024]uint64 // some of the starts that are in, and so have all their own starts in too
 	starts := make([]uint64, 0, 2*nameBytesMax)
@@ -80,9 +80,11 @@ func summarize(entries []bayou.Entry) summary {
 			}
 		}
 	}
-	for i := range entries {
-		add(entries[i].ID)
-		for _, step := range state.StepsOf(entries[i].Result) {
+	for i := range b.Entries {
+		if b.Numbered == nil || !b.Numbered.RepeatsClient(i) {
+			add(b.Entries[i].ID)
+		}
+		for _, step := range state.StepsOf(b.Entries[i].Result) {
 			add(step.ID)
 		}
 	}
@@ -116,7 +118,7 @@ func (s summary) excludes(starts []uint64) bool {
 // newSummaries wait for a Flush that has other work, under the first commit of each.
 type newSummaries map[bayou.CSN]record
 
-func summaryOf(b bayou.Block) record { return record{b.First, b.Last(), summarize(b.Entries)} }
+func summaryOf(b bayou.Block) record { return record{b.First, b.Last(), summarize(b)} }
 
 // lateSummariesMax is how many summaries of older segments a Flush adds to its work.
 const lateSummariesMax = 256
