@@ -86,7 +86,7 @@ func (d *Drift) Clear() {
 
 // Spares reports whether a step with this footprint would read the same if it were made next in o.
 func (d *Drift) Spares(o *Overlay, f *Footprint) bool {
-	if d.everything || !f.knowsReads || !f.knowsWrites {
+	if d.everything || !f.knowsReads || !f.knowsWrites || f.numbered != o.names.numbered {
 		return false
 	}
 	if d.index == nil {

@@ -210,8 +210,10 @@ func (v *view) settleOrder(target Target) {
 	if !ok {
 		t = v.rows.(*Overlay).base
 	}
-	if n, ok := t.fleet.numbers.find(target.ID); ok && int(n) < len(t.deferred) {
-		t.settle(n)
+	if n, ok := t.fleet.numbers.find(target.ID); ok {
+		if v.reads.place(n); int(n) < len(t.deferred) { // a put that is deferred touches no key
+			t.settle(n)
+		}
 	}
 }
 
