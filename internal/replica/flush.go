@@ -51,7 +51,7 @@ const (
 	// above a far link's spacing, or a little jitter would cost a sync for every block.
 	flushLull = 460 * time.Millisecond
 	// flushLullWriting is the same for a write, which waits for a sync anyway.
-	flushLullWriting = 210 * time.Millisecond
+	flushLullWriting = 300 * time.Millisecond
 	// flushBacklog bounds the unsaved commits by number. Each sync of a flood makes several files, whatever its size.
 	flushBacklog = 64 << 10
 )

@@ -1,0 +1,32 @@
+package antientropy
+
+import (
+	"time"
+
+	"emberline/internal/bayou"
+)
+
+// quickSegment is the longest that a segment may take to fill, if a site is to wait for its end.
+const quickSegment = 270 * time.Millisecond
+
+// A Flow watches how fast the log grows. While segments fill quickly, sites are sent only whole ones. Their replicas then
+// check one seal for each, look its names up once, and store it as it came. See journal/steady-state.md.
+type Flow struct {
+	end           bayou.CSN // of the last whole segment
+	endedAt, took time.Duration
+}
+
+// Note takes each new block.
+func (f *Flow) Note(b bayou.Block, now time.Duration) {
+	if b.Seal.EndsSegment {
+		f.end, f.endedAt, f.took = b.Last(), now, now-f.endedAt
+	}
+}
+
+// Limit returns the last commit to be sent for now, or zero if all may go.
+func (f *Flow) Limit(now time.Duration) bayou.CSN {
+	if f.took <= quickSegment && now-f.endedAt < f.took*5/4 {
+		return f.end
+	}
+	return 0
+}
