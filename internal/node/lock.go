@@ -1,0 +1,131 @@
+package node
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A stepLock is the one lock around a replica. Work that is posted to it passes all who wait for it,
+// because the next goroutine to get the lock does that work first.
+//
+// A commit takes a dozen steps at three voters. If each of them queued behind the clients and the
+// camps, a busy voter would commit slowly just when the most is waiting. See journal/the-commit-path.md.
+type stepLock struct {
+	held sync.Mutex
+
+	posting sync.Mutex
+	posted  []func()
+	due     atomic.Bool // posted is not empty
+	fetched atomic.Bool // a goroutine is waiting for the lock only to do what is posted
+}
+
+// Lock takes the lock, and does what has been posted so far.
+func (l *stepLock) Lock() {
+	l.held.Lock()
+	l.runPosted()
+}
+
+func (l *stepLock) Unlock() { l.held.Unlock() }
+
+// do runs f under the lock.
+func (l *stepLock) do(f func()) {
+	l.Lock()
+	defer l.Unlock()
+	f()
+}
+
+// post has f run under the lock, after all that was posted before. It never waits for the lock.
+func (l *stepLock) post(f func()) {
+	l.posting.Lock()
+	l.posted = append(l.posted, f)
+	l.due.Store(true)
+	l.posting.Unlock()
+
+	if l.held.TryLock() {
+		defer l.held.Unlock()
+		l.runPosted()
+	} else if !l.fetched.Swap(true) {
+		go func() {
+			l.held.Lock()
+			defer l.held.Unlock()
+			l.fetched.Store(false)
+			l.runPosted()
+		}()
+	}
+}
+
+func (l *stepLock) runPosted() {
+	if !l.due.Load() {
+		return
+	}
+	l.posting.Lock()
+	posted := l.posted
+	l.posted = nil
+	l.due.Store(false)
+	l.posting.Unlock()
+	for _, f := range posted {
+		f()
+	}
+}
+
+// ahead is post for a caller that needs f to have run.
+func (l *stepLock) ahead(f func()) {
+	done := make(chan struct{})
+	l.post(func() {
+		defer close(done)
+		f()
+	})
+	<-done
+}
+
+// A callQueue has clients' calls wait for a stepLock as one. So a link waits behind one turn of theirs, and not behind
+// all that have gathered. The first in the queue takes the lock, and makes the others' calls too while its turn lasts.
+type callQueue struct {
+	mu      sync.Mutex
+	waiting []*queuedCall // the first has the lock, or is asking for it
+}
+
+type queuedCall struct {
+	run  func()
+	made chan bool // false if it has become the first instead
+}
+
+// A turn lasts as long as the wait for it did, within these bounds. So clients get half of a busy lock.
+const callTurnMin, callTurnMax = time.Millisecond, 20 * time.Millisecond
+
+// do runs f under the lock, after the calls that came before it.
+func (q *callQueue) do(l *stepLock, f func()) {
+	call := &queuedCall{f, make(chan bool, 1)}
+	q.mu.Lock()
+	q.waiting = append(q.waiting, call)
+	first := len(q.waiting) == 1
+	q.mu.Unlock()
+	if !first && <-call.made {
+		return
+	}
+
+	asked := time.Now()
+	l.Lock()
+	defer l.Unlock()
+	for end := time.Now().Add(min(max(time.Since(asked), callTurnMin), callTurnMax)); ; l.runPosted() {
+		call.run()
+		call.made <- true
+		if call = q.next(); call == nil {
+			return
+		} else if time.Now().After(end) {
+			call.made <- false
+			return
+		}
+	}
+}
+
+// next removes the first call, and returns the one after it or nil.
+func (q *callQueue) next() *queuedCall {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.waiting[0], q.waiting = nil, q.waiting[1:]; len(q.waiting) == 0 {
+		return nil
+	}
+	return q.waiting[0]
+}
