@@ -37,9 +37,11 @@ const (
 )
 
 type writeKey struct {
-	seq uint64
+	seqEnd uint32 // the low bits of the write's Seq
 	sum uint32
 }
+
+func (s *streamIndex) seqOf(k writeKey) uint64 { return s.next - uint64(uint32(s.next)-k.seqEnd) }
 
 func sumOf(s string) uint32 { return crc32.ChecksumIEEE([]byte(s)) }
 
@@ -66,13 +68,13 @@ func (x *BacklogIndex) Update(log Unanswered, limit int) (whole bool) {
 func (s *streamIndex) forgetBefore(seq uint64) {
 	s.first = seq
 	for kind, keys := range s.keys {
-		i, _ := slices.BinarySearchFunc(keys, seq, func(k writeKey, seq uint64) int { return cmp.Compare(k.seq, seq) })
+		i, _ := slices.BinarySearchFunc(keys, seq, func(k writeKey, seq uint64) int { return cmp.Compare(s.seqOf(k), seq) })
 		s.keys[kind] = keys[i:]
 	}
 }
 
 func (s *streamIndex) add(w *bayou.Write, req *Request) {
-	put := func(kind keyKind, sum uint32) { s.keys[kind] = append(s.keys[kind], writeKey{seq: w.Seq, sum: sum}) }
+	put := func(kind keyKind, sum uint32) { s.keys[kind] = append(s.keys[kind], writeKey{uint32(w.Seq), sum}) }
 	put(nameKeys, sumOf(w.ID))
 	frees := mayFree(w.Body)
 	if frees {
@@ -91,28 +93,17 @@ func (s *streamIndex) add(w *bayou.Write, req *Request) {
 	}
 }
 
-// keys yields the keys of one kind for the whole backlog. Each stream's are in order.
-func (b *Backlog) keys(kind keyKind) iter.Seq2[bayou.Stream, []writeKey] {
-	return func(yield func(bayou.Stream, []writeKey) bool) {
-		for stream, s := range b.Index.streams {
-			if !yield(stream, s.keys[kind]) {
-				return
-			}
-		}
-	}
-}
-
 // withKey yields the names of the waiting writes that have some key, and of a few that only share its sum.
 func (b *Backlog) withKey(kind keyKind, key string) iter.Seq[bayou.Name] {
 	return func(yield func(bayou.Name) bool) {
 		sum := sumOf(key)
-		for stream, keys := range b.keys(kind) {
+		for stream, s := range b.Index.streams {
 			var last uint64 // a thief can give one write many keys that fit
-			for _, k := range keys {
-				if k.sum != sum || k.seq == last {
+			for _, k := range s.keys[kind] {
+				if k.sum != sum || s.seqOf(k) == last {
 					continue
 				}
-				if last = k.seq; !yield(bayou.Name{Stream: stream, Seq: k.seq}) {
+				if last = s.seqOf(k); !yield(bayou.Name{Stream: stream, Seq: last}) {
 					return
 				}
 			}

@@ -27,16 +27,16 @@ func (b *Backlog) passedHint(id string) string {
 	var marks []uint16
 	var marked [1 << 16]bool
 	last := bayou.Vector{}
-	for stream, keys := range b.keys(markKeys) {
+	for stream, s := range b.Index.streams {
 		found := false
-		for _, k := range slices.Backward(keys) {
+		for _, k := range slices.Backward(s.keys[markKeys]) {
 			if found && len(marks) > marksMax {
 				break
 			}
-			if found && marked[k.sum] || b.Writes.Find(bayou.Name{Stream: stream, Seq: k.seq}).ID == id {
+			if found && marked[k.sum] || b.Writes.Find(bayou.Name{Stream: stream, Seq: s.seqOf(k)}).ID == id {
 				continue
 			}
-			found, last[stream] = true, max(last[stream], k.seq)
+			found, last[stream] = true, max(last[stream], s.seqOf(k))
 			if !marked[k.sum] {
 				marked[k.sum], marks = true, append(marks, uint16(k.sum))
 			}

@@ -207,7 +207,7 @@ func (v *view) putResource(r *Resource, id, by string) {
 		m.outage = outage{hash: NameHash(id), by: v.names.owners.intern(by)}
 	}
 	if _, overlaid := v.rows.(*Overlay); overlaid {
-		m.putBy = id
+		m.putBy = strings.Clone(id) // or it would keep the whole message that brought the write
 	}
 	v.sum, m.tentative = v.sum+m.sum, v.tentative
 	v.rows.putMember(m)
