@@ -3,6 +3,7 @@ package column
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -133,9 +134,22 @@ func (m *entryModel) answer(a *state.Answer, h answerHead, id, booking string) {
 	if h.forEver {
 		a.Until = state.MinuteMax
 	} else if h.until {
-		likely := cmp.Or(m.rowEnd, state.Minute(m.usualStart))
-		a.Until = state.Minute(m.near(colMoment, uint64(likely), uint64(given.Until)))
+		a.Until = m.until(given.Until, h.says)
 	}
+	m.lastEnd = cmp.Or(a.Until%state.MinuteMax, state.EndOf(a.Slots))
+}
+
+// until codes when an answer lapses. That is mostly an end that the booking has or had, or else a little after the latest of those.
+func (m *entryModel) until(at state.Minute, says state.Saying) state.Minute {
+	ends := [...]state.Minute{m.rowEnd, m.former.end(), m.lastEnd}
+	slices.Sort(ends[:])
+	slices.Reverse(ends[:])
+	circumstance := 4 + (int(says)<<2 | oneIf(m.rowEnd != 0)<<1 | oneIf(m.former.resource != nil))
+	if i := m.count(colMoment.by(circumstance), 1+slices.Index(ends[:], at), len(ends)); i > 0 {
+		return ends[i-1]
+	}
+	from := cmp.Or(int64(ends[0]), m.usualStart/60*60)
+	return state.Minute(from + m.split(colMoment.by(16+circumstance), colMoment.by(2), 60, int64(at)-from))
 }
 
 // An answerPlace is where in the log an answer was given.
@@ -149,9 +163,17 @@ type answerPlace struct {
 // answerPlaces has the last place for each hundred ids of a client. A collision costs only bytes.
 type answerPlaces []answerPlace
 
-// answerPlace codes the place of an earlier answer. Bookings with neighbouring ids were mostly answered close together.
+// answerPlace codes the place of an earlier answer. That is mostly the booking's last row. Otherwise, bookings with neighbouring ids were mostly answered close together.
 func (m *entryModel) answerPlace(a *state.Answer, booking string) answerPlace {
 	const places = 1 << 12
+	if f := &m.former; f.stream != nil {
+		seq := f.stream.memo.seq - uint64(uint32(f.stream.memo.seq)-f.seq)
+		if m.flag(colAnswerStream.by(2), a.Position == state.Position{Stream: uint64(f.stream.key), Seq: seq}) {
+			number := m.tally - uint64(uint32(m.tally)-f.entry)
+			m.skipped = m.near(colAnswered.by(2), m.skipped, a.Commit-number)
+			return answerPlace{stream: f.stream, seq: seq, commit: m.skipped + number}
+		}
+	}
 	if m.answered == nil {
 		m.answered = make(answerPlaces, places)
 	}
