@@ -38,7 +38,7 @@ const (
 
 type writeKey struct {
 	seqEnd uint32 // the low bits of the write's Seq
-	sum uint32
+	sum    uint32
 }
 
 func (s *streamIndex) seqOf(k writeKey) uint64 { return s.next - uint64(uint32(s.next)-k.seqEnd) }
