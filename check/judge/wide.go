@@ -73,7 +73,7 @@ func (c changes) judgeFilters() {
 			book, slots := c.only(change.Booking), slices.Concat(change.Was, change.Now)
 			due := book != nil && book.Book != nil && book.first() != nil && (call.Crew == "" || sameName(call.Crew, c.crewOf(book, change))) &&
 				slices.ContainsFunc(slots, func(s record.Slot) bool { return call.During.End == 0 || s.Overlaps(call.During) })
-			if c.statusAt(call.Replica, whole[key].Begin).Floor != c.statusAt(call.Replica, call.End+grace).Floor { // It took a base between the two.
+			if !whole[key].Forgotten || c.statusAt(call.Replica, whole[key].Begin).Floor != c.statusAt(call.Replica, call.End+grace).Floor { // It may have taken a base between the two.
 				due = due && !c.mayLeaveOut(book, call, slots)
 			}
 			if shown, ok := listed[change.Booking]; due || ok {
