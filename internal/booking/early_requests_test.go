@@ -71,3 +71,19 @@ func TestTheListOfRequestsDoesNotDependOnWhenItWasLastRead(t *testing.T) {
 	}
 	equal(t, "the list that had not been read", lists[1], lists[0])
 }
+
+func TestAReceiptThatStatesAnArchivedBookingTakesNothingFromItsRequest(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", wants("A60-120").numbered("E-7"))
+	view := s.forgetful(1000).Overlay()
+	for i, r := range []Request{wants("B2000-2060").numbered("E-7"), wants("C60-120").of("a:1")} {
+		e, _ := s.decide(s.accept(fmt.Sprint("a:", i+2), r))
+		s.commits++
+		e.applyTo(t, s.Tables, s.commits)
+		equal(t, "shown", view.ApplyEarly(uint64(s.commits), uint64(e.Stream), e.Seq, e.ID, e.result), true)
+	}
+	for id, want := range map[string]string{"a:1": "A60-120", "a:2": "B2000-2060"} {
+		b, _ := view.Booking(id)
+		equal(t, id, spell(b.Slots), want)
+	}
+}

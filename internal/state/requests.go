@@ -77,7 +77,7 @@ func (v *view) serves(k key, incident string) bool {
 // with the earlier word is shown without slots, as if the other had taken them.
 func (o *Overlay) clearRequest(c *change, e *Effect) {
 	row := e.Row(c.id, c.By)
-	if other, fills := o.rival(&row); !fills || e.Status != StatusActive {
+	if other, fills := o.rival(&row); !fills || e.Status != StatusActive || o.season.Archives(e.Slots) {
 		return
 	} else if o.statedAt(other) > c.commit {
 		c.grants = nil

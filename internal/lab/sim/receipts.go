@@ -228,7 +228,7 @@ func (r *plainReplay) giveWay(e *entry) {
 func (r *plainReplay) rivalsOf(row *state.Row) (ids []string) {
 	m := r.p.world.ledger.model
 	for _, c := range r.calendars {
-		if row.Status != state.StatusActive || c.booking == row.ID || c.End <= r.overlay.Season().Before {
+		if row.Status != state.StatusActive || r.overlay.Season().Archives(row.Slots) || c.booking == row.ID || c.End <= r.overlay.Season().Before {
 			continue
 		}
 		other, known := r.stated[c.booking]
