@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"emberline/internal/bayou"
 )
 
 // The tests are outside the package, because they import storetest.
@@ -71,3 +73,6 @@ const IngestBytesMin = ingestBytesMin
 
 // TakeFloods makes a store write large batches as that of a history does.
 func (kv *pebbleKV) TakeFloods() { kv.kind = historyStore }
+
+// NumberAny is Number for a segment that will not be appended.
+func (h *History) NumberAny(b bayou.Block) bayou.Block { return h.glossaries.number(b) }
