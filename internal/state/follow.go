@@ -4,13 +4,13 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// Every replica applies every commit. This file does so from numbers (numbered.go), for a batch of commits at
-// a time, so that they wait for memory together (prefetch.go). It loads and stores each entry of the ledger once.
+// Every replica applies every commit. This file does so from numbers (numbered.go), and fetches the memory
+// of each while it applies those before (prefetch.go). It loads and stores each entry of the ledger once.
 //
 // It is only a short cut. Whatever is at all unusual, and whatever is wrong, is spelled out for applyAny.
 
-// batchMax is how many commits are prepared together. What more would fetch would leave the cache again.
-const batchMax = 64
+// batchMax is how many commits ApplyAll numbers at a time.
+const batchMax = 256
 
 // A follower applies numbered commits. Tables share one with their forks.
 type follower struct {
@@ -22,8 +22,8 @@ type follower struct {
 	numbered       Numbered
 	meanings, last *meanings
 
-	steps   [batchMax]followStep
-	stirred []term // the streams whose positions the tables have yet to be told
+	steps   [2 * stages]followStep // a ring
+	stirred []term                 // the streams whose positions the tables have yet to be told
 
 	// Scratch space for the commit at hand.
 	later               laterEffects
@@ -34,10 +34,12 @@ type follower struct {
 // A followStep has the numbers that a commit's names have in these tables.
 type followStep struct {
 	*numberedCommit
-	usual             bool // otherwise the rest is not set
-	own, key          key  // of its id, and of its booking
-	ownHash, bookHash textHash
+	usual             bool     // otherwise the rest is not set
+	own, key          key      // of its id, and of its booking
+	ownHash, bookHash textHash // of the same, unless they are counted; a put has its resource's
 	owner             owner
+	held              slotRef // the booking's first slot, if it holds any, as it was some commits earlier
+	holds             bool
 }
 
 // Apply carries out the result of a committed write, without running any rule. It returns
@@ -67,17 +69,14 @@ func (t *Tables) ApplyNumbered(first uint64, n *Numbered) (applied int, err erro
 	f := t.follower()
 	f.begin(t, n)
 	defer f.end()
-	for applied < n.Len() {
-		steps := f.steps[:min(n.Len()-applied, batchMax)]
-		f.prepare(steps, n.commits[applied:])
-		for i := range steps {
-			if err := f.apply(&steps[i], applied, first+uint64(applied)); err != nil {
-				return applied, err
-			}
-			applied++
+	for i := -stages; i < n.Len(); i++ {
+		if f.prepare(i); i < 0 {
+			continue
+		} else if err := f.apply(f.step(i), i, first+uint64(i)); err != nil {
+			return i, err
 		}
 	}
-	return applied, nil
+	return n.Len(), nil
 }
 
 func (t *Tables) follower() *follower {
@@ -277,10 +276,13 @@ func (f *follower) edits(s *followStep) []latest {
 	return f.inLines(edit, f.by(s), f.from.linesOf(s.numberedCommit))
 }
 
+func (f *follower) resourcePut(s *followStep) resourceNumber {
+	return f.meanings.resources[s.target] - 1
+}
+
 func (f *follower) put(s *followStep) {
-	n := f.meanings.resources[s.target] - 1
 	f.putResource(&f.later.resource, f.id(s), f.by(s))
 	if s.has(formOrder) {
-		f.deferOrder(n, f.edits(s))
+		f.deferOrder(f.resourcePut(s), f.edits(s))
 	}
 }

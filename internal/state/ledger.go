@@ -157,6 +157,9 @@ func (l *ledger) moveSome() {
 	const pagesEach = 512
 	for end := max(l.unmoved-pagesEach, 0); l.unmoved > end; l.unmoved-- {
 		n := l.unmoved - 1
+		if l.fetchRows(n - 2); n > 0 {
+			l.fetchAnnexes(n-1, l.keysWith(n-1, hasAnnex, hasAnnex))
+		}
 		p, wide := &l.pages[n], l.chunks[n/pagesPerChunk].isWide(n)
 		if p.rows != 0 {
 			p.rows = l.arena.move(p.rows, p.size(wide))
@@ -176,7 +179,7 @@ func (l *ledger) moveSome() {
 
 func (l *ledger) shelve(number int, ids *idTable) {
 	c, first, batch := &l.chunks[number], number*pagesPerChunk, l.scratch[:0]
-	l.fetchChunk(number)
+	l.fetchDead(number)
 	var last shelved
 	for n := first; n < first+pagesPerChunk; n++ {
 		moved := l.pages[n]

@@ -1,61 +1,73 @@
 package state
 
 import (
+	"math/bits"
 	"unsafe"
 )
 
 // Applying a write follows a few chains of pointers, and most of their links are in no cache. One write at a
-// time, the processor would wait for each link in turn. So each pass over a batch takes one link of all its
-// writes, and asks for the next, which has arrived by the time that the following pass needs it.
+// time, the processor would wait for each link in turn. So commits pass through a pipeline. Each stage takes one
+// link and asks for the next, which arrives while an earlier commit is applied.
 
-// prepare finds what the names of a batch stand for, and fetches what applying it will touch. It changes no answer.
-func (f *follower) prepare(steps []followStep, commits []numberedCommit) {
-	var usual, edits stepList
-	var claims [4 * batchMax]slotRef
-	slots := claims[:0]
-	for i := range steps {
-		s := &steps[i]
-		if *s = (followStep{numberedCommit: &commits[i]}); !f.findResources(s) {
-			continue
-		}
-		s.usual, s.ownHash = true, f.fetchName(s.has(formCounted), s.client, s.id, s.booking)
-		if usual.add(i); s.has(formTarget) {
-			s.bookHash = f.fetchName(s.has(formCountedTarget), s.target, s.booking, s.tail)
-			edits.add(i)
-		}
-		fetch(f.meanings.combined.places(ownerCombination(s.numberedCommit)))
-		for _, slot := range f.from.slotsOf(s.numberedCommit) {
-			slots = append(slots, slotRef{start: slot.Start, resource: f.meanings.resources[slot.resource] - 1})
-		}
+// stages is how far ahead of the commit at hand the pipeline begins.
+const stages = 8
+
+func (f *follower) step(i int) *followStep { return &f.steps[uint(i)%uint(len(f.steps))] }
+
+// usualStep returns nil unless there is such a commit, and it has been found to be usual.
+func (f *follower) usualStep(i int) *followStep {
+	if s := f.step(i); uint(i) < uint(f.from.Len()) && s.usual {
+		return s
 	}
-	if len(steps) == 1 { // there is nothing to wait with
-		f.findKeys(&usual)
-		return
-	}
-	for _, slot := range slots {
-		f.fetchResource(slot.resource)
-	}
-	f.fetchPages(&usual, &edits)
-	for _, slot := range slots {
-		f.calendars[slot.resource].fetchBounds()
-	}
-	f.fetchTargets(&edits, false)
-	for _, slot := range slots {
-		f.calendars[slot.resource].fetchLeaf(slot.start)
-	}
-	f.findKeys(&usual)
-	f.fetchReleased(&edits)
+	return nil
 }
 
-// A stepList has the places of some of a batch's steps.
-type stepList struct {
-	places [batchMax]uint8
-	count  int
+// prepare moves the commits after the ith one stage on. It finds what their names stand for, and changes no answer.
+func (f *follower) prepare(i int) {
+	if i+stages < f.from.Len() {
+		f.fetchMeanings(f.step(i+stages), &f.from.commits[i+stages])
+	}
+	if s := f.step(i + 7); uint(i+7) < uint(f.from.Len()) && f.findResources(s) {
+		s.usual = true
+		f.fetchRoots(s)
+	}
+	if s := f.usualStep(i + 6); s != nil {
+		f.fetchBranches(s)
+	}
+	if s := f.usualStep(i + 5); s != nil {
+		f.fetchLeaves(s)
+	}
+	if s := f.usualStep(i + 4); s != nil {
+		f.findKeys(s)
+	}
+	// An edit goes on from its booking's row to the slot that it will release.
+	if s := f.usualStep(i + 3); s != nil && s.key != s.own {
+		if s.held, s.holds = f.ledger.fetchAnnex(s.key); s.holds {
+			f.fetchResource(s.held.resource)
+		}
+	}
+	if s := f.usualStep(i + 2); s != nil && s.holds {
+		f.calendars[s.held.resource].fetchBounds()
+	}
+	if s := f.usualStep(i + 1); s != nil && s.holds {
+		f.calendars[s.held.resource].fetchLeaf(s.held.start)
+	}
 }
 
-func (l *stepList) add(i int) { l.places[l.count], l.count = uint8(i), l.count+1 }
-
-func (l *stepList) all() []uint8 { return l.places[:l.count] }
+func (f *follower) fetchMeanings(s *followStep, c *numberedCommit) {
+	*s = followStep{numberedCommit: c}
+	for _, slot := range f.from.slotsOf(c) {
+		fetch(&f.meanings.resources[slot.resource])
+	}
+	fetch(f.meanings.combined.places(ownerCombination(c)))
+	if s.ownHash = f.fetchName(s.has(formCounted), s.client, s.id, s.booking); s.has(formTarget) {
+		s.bookHash = f.fetchName(s.has(formCountedTarget), s.target, s.booking, s.tail)
+	} else if s.has(formPut) {
+		s.bookHash = hashText(f.from.glossary.text(resourceTerm, s.target))
+		f.fleet.numbers.fetchEntry(s.bookHash)
+		fetch(&f.meanings.resources[s.target])
+	}
+}
 
 // findResources reports whether a commit has a usual shape, and names only resources of the fleet.
 func (f *follower) findResources(s *followStep) (ok bool) {
@@ -79,33 +91,70 @@ func (f *follower) fetchName(counted bool, client term, from, to uint32) (hash t
 	if !counted {
 		hash = hashText(f.from.text(from, to))
 		f.names.ids.loose.fetchEntry(hash)
-	} else if n := f.meanings.clients[client].number; n != 0 {
-		fetch(&f.names.ids.clients[n-1])
+	} else {
+		fetch(&f.meanings.clients[client])
 	}
 	return hash
 }
 
-func (f *follower) fetchPages(usual, edits *stepList) {
-	f.fetchTargets(edits, true)
-	for _, i := range usual.all() {
-		s := &f.steps[i]
-		if s.has(formCounted) {
-			f.fetchPage(s.client, s.counter, true)
+func (f *follower) fetchRoots(s *followStep) {
+	ids := f.names.ids
+	for _, slot := range f.from.slotsOf(s.numberedCommit) {
+		f.fetchResource(f.meanings.resources[slot.resource] - 1)
+	}
+	fetchClient := func(client term) {
+		if n := f.meanings.clients[client].number; n != 0 {
+			fetch(&ids.clients[n-1])
 		}
-		if s.has(formPut) {
-			f.fetchMember(f.meanings.resources[s.target] - 1)
+	}
+	if s.has(formCounted) {
+		fetchClient(s.client)
+	}
+	switch {
+	case s.has(formCountedTarget):
+		fetchClient(s.target)
+	case s.has(formTarget):
+		ids.loose.fetchGroup(s.bookHash)
+	case s.has(formPut):
+		f.fleet.numbers.fetchText(s.bookHash)
+		fetch(&f.fleet.members[f.resourcePut(s)])
+	}
+}
+
+func (f *follower) fetchBranches(s *followStep) {
+	for _, slot := range f.from.slotsOf(s.numberedCommit) {
+		f.calendars[f.meanings.resources[slot.resource]-1].fetchBounds()
+	}
+	if s.has(formCounted) {
+		f.fetchPage(s.client, s.counter, true)
+	}
+	switch loose := &f.names.ids.loose; {
+	case s.has(formCountedTarget):
+		f.fetchPage(s.target, s.targetCounter, true)
+	case s.has(formTarget):
+		if n, ok := loose.fetchGroup(s.bookHash); ok {
+			fetchText(loose.groups[n/pageSize].spellings)
+			f.ledger.fetchPage(loose.groups[n/pageSize].first)
+		}
+	case s.has(formPut):
+		n := f.resourcePut(s)
+		if fetchAll(f.fleet.members[n]); int(n) < len(f.deferred) {
+			fetch(&f.deferred[n])
 		}
 	}
 }
 
-// fetchTargets takes two calls, of which the first is early.
-func (f *follower) fetchTargets(edits *stepList, early bool) {
-	for _, i := range edits.all() {
-		if s, loose := &f.steps[i], &f.names.ids.loose; s.has(formCountedTarget) {
-			f.fetchPage(s.target, s.targetCounter, early)
-		} else if n, ok := loose.fetchGroup(s.bookHash); ok && !early {
-			fetchText(loose.groups[n/pageSize].spellings)
-		}
+func (f *follower) fetchLeaves(s *followStep) {
+	for _, slot := range f.from.slotsOf(s.numberedCommit) {
+		f.calendars[f.meanings.resources[slot.resource]-1].fetchLeaf(slot.Start)
+	}
+	if s.has(formCountedTarget) {
+		f.fetchPage(s.target, s.targetCounter, false)
+	} else if s.has(formPut) {
+		m := f.fleet.members[f.resourcePut(s)]
+		fetchText(m.ID)
+		fetchText(m.Kind)
+		fetchText(m.kindKey)
 	}
 }
 
@@ -115,47 +164,21 @@ func (f *follower) fetchPage(client term, counter uint64, early bool) {
 	}
 }
 
-func (f *follower) findKeys(usual *stepList) {
-	for _, i := range usual.all() {
-		s := &f.steps[i]
-		if s.has(formCounted) {
-			s.own = f.countedKey(s.client, s.counter)
-		} else {
-			s.own = f.names.ids.internSpelled(f.from.texts[s.id:s.booking], s.ownHash)
-		}
-		if f.ledger.fetchRow(s.own); s.has(formCountedTarget) {
-			s.key = f.countedKey(s.target, s.targetCounter)
-			f.ledger.fetchRow(s.key)
-		} else if s.key = s.own; s.has(formTarget) {
-			s.key = f.names.ids.internSpelled(f.from.texts[s.booking:s.tail], s.bookHash)
-			f.ledger.fetchRow(s.key)
-		}
-		if s.changes() {
-			s.owner = f.ownerOf(s)
-		}
+func (f *follower) findKeys(s *followStep) {
+	if s.has(formCounted) {
+		s.own = f.countedKey(s.client, s.counter)
+	} else {
+		s.own = f.names.ids.internSpelled(f.from.texts[s.id:s.booking], s.ownHash)
 	}
-}
-
-// fetchReleased goes on from the rows of the bookings that are edited to the slots that they hold.
-func (f *follower) fetchReleased(edits *stepList) {
-	slots := make([]slotRef, 0, batchMax)
-	for _, i := range edits.all() {
-		if slot, ok := f.ledger.fetchAnnex(f.steps[i].key); ok {
-			f.fetchResource(slot.resource)
-			slots = append(slots, slot)
-		}
+	if f.ledger.fetchRow(s.own); s.has(formCountedTarget) {
+		s.key = f.countedKey(s.target, s.targetCounter)
+		f.ledger.fetchRow(s.key)
+	} else if s.key = s.own; s.has(formTarget) {
+		s.key = f.names.ids.internSpelled(f.from.texts[s.booking:s.tail], s.bookHash)
+		f.ledger.fetchRow(s.key)
 	}
-	for _, slot := range slots {
-		f.calendars[slot.resource].fetchBounds()
-	}
-	for _, slot := range slots {
-		f.calendars[slot.resource].fetchLeaf(slot.start)
-	}
-}
-
-func (t *Tables) fetchMember(n resourceNumber) {
-	if fetchAll(t.fleet.members[n]); int(n) < len(t.deferred) {
-		fetch(&t.deferred[n])
+	if s.changes() {
+		s.owner = f.ownerOf(s)
 	}
 }
 
@@ -275,12 +298,28 @@ func (l *ledger) fetchAnnex(k key) (slotRef, bool) {
 	return r.firstSlot(), r.is(active)
 }
 
-// fetchChunk asks for the pages of a chunk.
-func (l *ledger) fetchChunk(n int) {
-	for i, p := range l.pages[n*pagesPerChunk:][:pagesPerChunk] {
-		if p.rows != 0 {
-			fetchLines(l.arena.pointer(p.rows), p.size(l.chunks[n].isWide(i)))
-		}
+// fetchDead asks for what shelving a chunk will read.
+func (l *ledger) fetchDead(chunk int) {
+	for n := chunk * pagesPerChunk; n < (chunk+1)*pagesPerChunk; n++ {
+		l.fetchRows(n)
+	}
+	for n := chunk * pagesPerChunk; n < (chunk+1)*pagesPerChunk; n++ {
+		l.fetchAnnexes(n, l.keysWith(n, known|active|hasAnnex, known|hasAnnex)&^l.pages[n].noticed)
+	}
+}
+
+// fetchRows asks for the rows of a page, if there is such a page.
+func (l *ledger) fetchRows(n int) {
+	if n >= 0 && l.pages[n].rows != 0 {
+		fetchLines(l.arena.pointer(l.pages[n].rows), l.pages[n].size(l.chunks[n/pagesPerChunk].isWide(n)))
+	}
+}
+
+// fetchAnnexes asks for those of some keys of a page.
+func (l *ledger) fetchAnnexes(n int, keys uint32) {
+	for ; keys != 0; keys &= keys - 1 {
+		row, _ := l.row(key(n*pageSize + bits.TrailingZeros32(keys)))
+		fetchLines(l.arena.pointer(address(little.Uint32(row[8:])&^shortAnnex)), lineBytes/2)
 	}
 }
 

@@ -20,7 +20,7 @@ type comingSlot struct {
 	start    Minute
 }
 
-// Expect fetches what deciding some writes is likely to touch, in passes as prepare does. It changes nothing.
+// Expect fetches what deciding some writes is likely to touch. Each pass takes one link for all of them. It changes nothing.
 func (t *Tables) Expect(writes []Coming) {
 	ids, resources := t.names.ids, &t.fleet.numbers
 	own, edits, slots := make([]idLookup, 0, ComingMax), make([]comingID, 0, ComingMax), make([]comingSlot, 0, 4*ComingMax)
