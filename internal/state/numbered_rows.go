@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"math/bits"
 	"slices"
 	"strings"
 )
@@ -111,26 +110,32 @@ func (n *Numbered) AppendRows(b []byte) (_ []byte, ok bool) {
 	return b, true
 }
 
-// A numberReader reads varints without a branch for their lengths, which the processor could not foresee.
-// Beyond the end of its rows it reads zeros.
-type numberReader struct {
-	rows []byte
-	at   int
-	over uint64 // has its top bit set once a number has been over its limit
+// readVarints has no branch for their lengths, which the processor could not foresee. It reports false if the last is cut short.
+// One that is too long for 64 bits has some other value, which will do, since no seal covers these bytes.
+func readVarints(numbers []uint64, rows []byte) (_ []uint64, ok bool) {
+	numbers = resize(numbers, len(rows))
+	var v, shift, count uint64
+	for _, b := range rows {
+		more := uint64(int64(int8(b)) >> 7)
+		v |= uint64(b&0x7f) << (shift & 63)
+		numbers[count] = v
+		v, shift, count = v&more, (shift+7)&more, count+1+more
+	}
+	return numbers[:count], shift == 0
 }
 
-func (in *numberReader) next() uint64 {
-	if rows := in.rows[min(in.at, len(in.rows)):]; len(rows) >= 4 {
-		word := little.Uint32(rows)
-		if ends := ^word & 0x80808080; ends != 0 {
-			in.at, word = in.at+bits.TrailingZeros32(ends)/8+1, word&(ends^(ends-1))
-			return uint64(word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21))
-		}
+// A numberReader reads zeros beyond the end of its numbers.
+type numberReader struct {
+	numbers []uint64
+	at      int
+	over    uint64 // has its top bit set once a number has been over its limit
+}
+
+func (in *numberReader) next() (v uint64) {
+	if uint(in.at) < uint(len(in.numbers)) {
+		v = in.numbers[in.at]
 	}
-	v, size := binary.Uvarint(in.rows[min(in.at, len(in.rows)):])
-	if in.at += size; size <= 0 {
-		in.at = len(in.rows) + 1
-	}
+	in.at++
 	return v
 }
 
@@ -147,20 +152,27 @@ func (in *numberReader) difference() uint64 {
 	return zigzag>>1 ^ -(zigzag & 1)
 }
 
-func (in *numberReader) failed() bool { return in.over>>63 != 0 || in.at > len(in.rows) }
+func (in *numberReader) failed() bool { return in.over>>63 != 0 || in.at > len(in.numbers) }
 
 // ReadRows is the inverse of AppendRows. It keeps the texts, and accepts nothing that spells out to another meaning than its numbers have.
 func (n *Numbered) ReadRows(g *Glossary, count int, rows, texts []byte) error {
 	n.reset(g)
 	n.forgetLast()
 	n.commits, n.texts = resize(n.commits, count), texts
-	r := rowsReader{Numbered: n, in: numberReader{rows: rows}}
+	var ok bool
+	if n.numbers, ok = readVarints(n.numbers, rows); !ok {
+		return errNumbered
+	}
+	r := rowsReader{Numbered: n, in: numberReader{numbers: n.numbers}}
+	for kind, terms := range &g.terms {
+		r.limits[kind] = uint64(len(terms))
+	}
 	for i := range n.commits {
 		if !r.commit(&n.commits[i]) {
 			return errNumbered
 		}
 	}
-	if r.in.at != len(rows) || int(r.used) != len(texts) {
+	if r.in.at != len(n.numbers) || int(r.used) != len(texts) {
 		return errNumbered
 	}
 	return nil
@@ -169,6 +181,7 @@ func (n *Numbered) ReadRows(g *Glossary, count int, rows, texts []byte) error {
 type rowsReader struct {
 	*Numbered
 	in       numberReader
+	limits   [termKinds]uint64
 	at, used uint32 // the last time, and how much of the texts has been handed out
 	start    Minute
 }
@@ -186,7 +199,7 @@ func (r *rowsReader) skipSpelling(c *numberedCommit) bool {
 	return !r.in.failed() && (isSpelling(r.text(from, to)) || c.has(formWhole) && strings.HasPrefix(r.text(from, to), otherMark))
 }
 
-func (r *rowsReader) term(kind termKind) term { return term(r.in.below(len(r.glossary.terms[kind]))) }
+func (r *rowsReader) term(kind termKind) term { return term(r.in.checked(r.in.next(), r.limits[kind])) }
 
 func (r *rowsReader) commit(c *numberedCommit) bool {
 	in, g := &r.in, r.glossary

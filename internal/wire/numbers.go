@@ -86,6 +86,7 @@ func spell(loan *bayou.Loan) ([]bayou.Entry, error) {
 	const usualBytes = 160 // of an entry
 	n := &loan.Numbered
 	entries, texts := slices.Grow(loan.Entries[:0], n.Len())[:n.Len()], slices.Grow(loan.Texts[:0], usualBytes*n.Len())
+	n.FetchTerms()
 	for i := range entries {
 		from, at := len(texts), n.Position(i)
 		texts = n.AppendID(texts, i)
