@@ -13,6 +13,7 @@ type (
 	resourceMemo struct {
 		circle *circle
 		seat   int         // in the circle
+		ties   int         // how firmly it sits there
 		kind   *kind       // as last put, or else as last searched for in its stead
 		at     state.Point // as last put; zero if it never was
 		tags   []string    // likewise
@@ -25,13 +26,19 @@ type (
 	}
 )
 
-const circleMax = 256
+const (
+	circleMax = 256
+	// A circle of up to looseMax members joins any other that it meets.
+	looseMax = 8
+	tiesMax  = 2
+)
 
 // A circle is resources that have stood in for each other, directly or through others.
 // They are likely to do so again, and to be close together.
 type circle struct {
 	members []*term[string, resourceMemo]
-	at      state.Point // the last place given for any of them
+	at      state.Point // about the middle of the places given for them
+	places  int32       // on how many that rests
 }
 
 func circleOf(r *resource) *circle {
@@ -49,9 +56,51 @@ func (c *circle) merge(other *circle) {
 		return
 	}
 	for _, r := range other.members {
-		r.memo.circle, r.memo.seat = c, len(c.members)
-		c.members = append(c.members, r)
+		c.add(r)
 	}
+}
+
+func (c *circle) add(r *resource) {
+	r.memo.circle, r.memo.seat, c.members = c, len(c.members), append(c.members, r)
+}
+
+func (c *circle) remove(r *resource) {
+	last := c.members[len(c.members)-1]
+	c.members[r.memo.seat], last.memo.seat = last, r.memo.seat
+	c.members = c.members[:len(c.members)-1]
+}
+
+// acquaint takes note that resources of two circles have stood in for each other. One that has been driven
+// to another fire must not make the two fires' circles one, so it changes circles by itself.
+func (m *model) acquaint(a, b *resource) {
+	if ca, cb := circleOf(a), circleOf(b); min(len(ca.members), len(cb.members)) <= looseMax || m.isOldFile() {
+		ca.merge(cb)
+		return
+	}
+	if a.memo.ties < b.memo.ties {
+		a, b = b, a
+	}
+	if b.memo.ties > 0 {
+		b.memo.ties--
+	} else if to := a.memo.circle; len(to.members) < circleMax {
+		b.memo.circle.remove(b)
+		to.add(b)
+	}
+}
+
+// notePlace moves the circle's middle toward a place. Far ones count only when they keep coming.
+func (c *circle) notePlace(p state.Point) {
+	const far, placesMax = 4_000_000, 15 // 0.4 degrees
+	north, east := int64(p.Lat)-int64(c.at.Lat), int64(p.Lon)-int64(c.at.Lon)
+	if max(north, -north, east, -east) > far {
+		if c.places /= 4; c.places == 0 {
+			c.at, c.places = p, 1
+		}
+		return
+	}
+	c.places = min(c.places+1, placesMax)
+	c.at.Lat += int32(north) / c.places / 10 * 10 // which keeps the last digit
+	c.at.Lon += int32(east) / c.places / 10 * 10
 }
 
 func (m *model) resource(col column, id string, guess *resource) *resource {
@@ -85,11 +134,13 @@ func (m *model) seated(col column, wanted *resource, id string) *resource {
 		}
 	}
 	if seat = m.count(col.by(int(bucketOf(uint64(len(c.members))))), seat, len(c.members)); seat > 0 {
-		return c.members[seat-1]
+		r := c.members[seat-1]
+		r.memo.ties, wanted.memo.ties = min(r.memo.ties+1, tiesMax), min(wanted.memo.ties+1, tiesMax)
+		return r
 	}
 	r := m.resource(colFoundResource, id, nil)
 	if !m.full() { // or else circles would keep what the dictionary has turned away
-		c.merge(circleOf(r))
+		m.acquaint(wanted, r)
 	}
 	return r
 }
@@ -133,20 +184,24 @@ func (m *model) put(p *state.Resource) {
 		r.memo.tags = slices.Clone(p.Tags)
 		m.learned += stringBytes * len(p.Tags)
 	}
-	r.memo.at = m.place(r, p.At)
+	r.memo.at = m.place(r, r.memo.at, p.At)
 	*p = state.Resource{
 		ID: r.key, Kind: r.memo.kind.key, At: r.memo.at,
 		Tags: append(p.Tags[:0], r.memo.tags...), InService: flags&putInService != 0,
 	}
 }
 
-// place codes p by its distance from the best guess at where r is. Devices seldom give
+// place codes p by its distance from a like one, or if that is zero from r's circle. Devices seldom give
 // the seventh decimal, so that has its own column.
-func (m *model) place(r *resource, p state.Point) state.Point {
+func (m *model) place(r *resource, like, p state.Point) state.Point {
 	c := circleOf(r)
-	from := cmp.Or(r.memo.at, c.at, m.lastPlace)
+	from := cmp.Or(like, c.at, m.lastPlace)
 	p.Lat = from.Lat + int32(m.split(colDegrees, colLastDigit, 10, int64(p.Lat)-int64(from.Lat)))
 	p.Lon = from.Lon + int32(m.split(colDegrees, colLastDigit, 10, int64(p.Lon)-int64(from.Lon)))
-	c.at, m.lastPlace = p, p
+	if m.lastPlace = p; m.isOldFile() {
+		c.at = p
+	} else {
+		c.notePlace(p)
+	}
 	return p
 }
