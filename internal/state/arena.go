@@ -74,7 +74,7 @@ func (a *arena) take(size int) address {
 	if at := a.free[grains]; at != 0 {
 		a.free[grains], a.spare = address(little.Uint32(a.read(at))), a.spare-grains
 		if next := a.free[grains]; next != 0 {
-			fetchLines(a.pointer(next), size)
+			prefetch(new(uintptr(a.pointer(next))), 1)
 		}
 		return at
 	}

@@ -22,8 +22,9 @@ type follower struct {
 	numbered       Numbered
 	meanings, last *meanings
 
-	steps   [2 * stages]followStep // a ring
-	stirred []term                 // the streams whose positions the tables have yet to be told
+	steps   [2 * stages][groupSize]followStep // a ring
+	ahead   fetcher
+	stirred []term // the streams whose positions the tables have yet to be told
 
 	// Scratch space for the commit at hand.
 	later               laterEffects
@@ -69,14 +70,26 @@ func (t *Tables) ApplyNumbered(first uint64, n *Numbered) (applied int, err erro
 	f := t.follower()
 	f.begin(t, n)
 	defer f.end()
-	for i := -stages; i < n.Len(); i++ {
-		if f.prepare(i); i < 0 {
-			continue
-		} else if err := f.apply(f.step(i), i, first+uint64(i)); err != nil {
-			return i, err
+	if s := &f.steps[0][0]; n.Len() == 1 { // there is nothing to wait with
+		*s = followStep{numberedCommit: &n.commits[0]}
+		if f.hashNames(s); f.findResources(s) {
+			s.usual = true
+			f.findKeys(s)
+		}
+		if f.ahead.count, err = 0, f.apply(s, 0, first); err != nil {
+			return 0, err
+		}
+		return 1, nil
+	}
+	for group := -stages; applied < n.Len(); group++ {
+		f.prepare(group)
+		for steps, i := f.group(group), 0; i < len(steps); i, applied = i+1, applied+1 {
+			if err := f.apply(&steps[i], applied, first+uint64(applied)); err != nil {
+				return applied, err
+			}
 		}
 	}
-	return n.Len(), nil
+	return applied, nil
 }
 
 func (t *Tables) follower() *follower {

@@ -155,11 +155,13 @@ func (l *ledger) shelveDue(ids *idTable) {
 // moveSome takes some pages and their annexes out of the retired slabs, in under a millisecond.
 func (l *ledger) moveSome() {
 	const pagesEach = 512
+	var q fetcher
 	for end := max(l.unmoved-pagesEach, 0); l.unmoved > end; l.unmoved-- {
 		n := l.unmoved - 1
-		if l.fetchRows(n - 2); n > 0 {
-			l.fetchAnnexes(n-1, l.keysWith(n-1, hasAnnex, hasAnnex))
+		if l.fetchRows(&q, n-2); n > 0 {
+			l.fetchAnnexes(&q, n-1, l.keysWith(n-1, hasAnnex, hasAnnex))
 		}
+		q.send()
 		p, wide := &l.pages[n], l.chunks[n/pagesPerChunk].isWide(n)
 		if p.rows != 0 {
 			p.rows = l.arena.move(p.rows, p.size(wide))
@@ -179,7 +181,7 @@ func (l *ledger) moveSome() {
 
 func (l *ledger) shelve(number int, ids *idTable) {
 	c, first, batch := &l.chunks[number], number*pagesPerChunk, l.scratch[:0]
-	l.fetchDead(number)
+	l.fetchDead(new(fetcher), number)
 	var last shelved
 	for n := first; n < first+pagesPerChunk; n++ {
 		moved := l.pages[n]

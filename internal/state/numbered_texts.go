@@ -73,12 +73,13 @@ func appendWord(b []byte, word uint32) []byte {
 
 // FetchTerms comes before all the commits are spelled out. A fleet has too many names for those to stay in the cache.
 func (n *Numbered) FetchTerms() {
-	g := n.glossary
-	for _, s := range n.slots {
-		fetch(&g.terms[resourceTerm][s.resource])
-	}
-	for _, s := range n.slots {
-		fetch(&g.definitions[g.terms[resourceTerm][s.resource]>>8-1])
+	var q fetcher
+	spans := n.glossary.terms[resourceTerm]
+	for some := range slices.Chunk(n.slots, 128) {
+		for _, s := range some {
+			fetch(&q, &n.glossary.definitions[spans[s.resource]>>8-1])
+		}
+		q.send()
 	}
 }
 

@@ -1,19 +1,13 @@
 #include "textflag.h"
 
-TEXT ·fetchLine(SB), NOSPLIT, $0-8
-	MOVQ p+0(FP), AX
-	PREFETCHT0 (AX)
-	RET
-
-TEXT ·fetchLines(SB), NOSPLIT, $0-16
-	MOVQ p+0(FP), AX
-	MOVQ size+8(FP), BX
-	ADDQ AX, BX
+TEXT ·prefetch(SB), NOSPLIT, $0-16
+	MOVQ addresses+0(FP), AX
+	MOVQ count+8(FP), BX
 
 next:
-	PREFETCHT0 (AX)
-	ADDQ $64, AX
-	CMPQ AX, BX
-	JB   next
-	PREFETCHT0 -1(BX)
+	MOVQ       (AX), CX
+	PREFETCHT0 (CX)
+	ADDQ       $8, AX
+	DECQ       BX
+	JNZ        next
 	RET

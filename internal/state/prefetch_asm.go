@@ -2,14 +2,7 @@
 
 package state
 
-import "unsafe"
-
-// fetchLine is the processor's prefetch instruction, which Go offers only to its own runtime.
+// prefetch gives one or more addresses to the processor's instruction, which Go offers only to its own runtime.
 //
 //go:noescape
-func fetchLine(p unsafe.Pointer)
-
-// fetchLines is fetchLine for all the lines that hold some bytes, of which there is at least one.
-//
-//go:noescape
-func fetchLines(p unsafe.Pointer, size int)
+func prefetch(addresses *uintptr, count int)

@@ -2,8 +2,4 @@
 
 package state
 
-import "unsafe"
-
-func fetchLine(unsafe.Pointer) {}
-
-func fetchLines(unsafe.Pointer, int) {}
+func prefetch(*uintptr, int) {}

@@ -22,94 +22,108 @@ type comingSlot struct {
 
 // Expect fetches what deciding some writes is likely to touch. Each pass takes one link for all of them. It changes nothing.
 func (t *Tables) Expect(writes []Coming) {
-	ids, resources := t.names.ids, &t.fleet.numbers
+	q, ids, resources := &t.follower().ahead, t.names.ids, &t.fleet.numbers
 	own, edits, slots := make([]idLookup, 0, ComingMax), make([]comingID, 0, ComingMax), make([]comingSlot, 0, 4*ComingMax)
 	for i := range writes {
 		w := &writes[i]
 		own = append(own, idLookup{})
 		own[i].begin(w.ID)
-		if ids.fetchEntry(&own[i]); w.Booking != "" {
+		if ids.fetchEntry(q, &own[i]); w.Booking != "" {
 			edits = append(edits, comingID{})
 			edits[len(edits)-1].begin(w.Booking)
-			ids.fetchEntry(&edits[len(edits)-1].idLookup)
+			ids.fetchEntry(q, &edits[len(edits)-1].idLookup)
 		}
 		for _, s := range w.Slots {
 			slots = append(slots, comingSlot{hash: hashText(s.Resource), start: s.Start})
-			resources.fetchEntry(slots[len(slots)-1].hash)
+			resources.fetchEntry(q, slots[len(slots)-1].hash)
 		}
 	}
+	q.send()
 	for i := range own {
-		ids.fetchClient(&own[i])
+		ids.fetchClient(q, &own[i])
 	}
+	q.send()
 	for i := range edits {
-		ids.fetchClient(&edits[i].idLookup)
+		ids.fetchClient(q, &edits[i].idLookup)
 	}
 	known := slots[:0]
+	q.send()
 	for _, s := range slots {
 		var ok bool
-		if s.resource, ok = resources.fetchText(s.hash); ok {
-			known = t.fetchSlot(known, s)
+		if s.resource, ok = resources.fetchText(q, s.hash); ok {
+			known = t.fetchSlot(q, known, s)
 		}
 	}
+	q.send()
 	for i := range own {
 		ids.findClient(&own[i])
-		ids.fetchPage(&own[i], true)
+		ids.fetchPage(q, &own[i], true)
 	}
-	known = t.fetchBookings(edits, known)
+	known = t.fetchBookings(q, edits, known)
 	keys := make([]key, 0, ComingMax) // that the writes will get
+	q.send()
 	for i := range own {
 		if k, _ := ids.paged(&own[i], own[i].counter); k != noKey {
-			t.ledger.fetchPage(k)
+			t.ledger.fetchPage(q, k)
 			keys = append(keys, k)
 		}
 	}
-	t.fetchCalendars(known)
+	t.fetchCalendars(q, known)
+	q.send()
 	for _, k := range keys {
-		t.ledger.fetchRow(k)
+		t.ledger.fetchRow(q, k)
 	}
+	q.send()
 }
 
-func (t *Tables) fetchSlot(slots []comingSlot, s comingSlot) []comingSlot {
-	t.fetchResource(s.resource)
-	fetch(&t.fleet.members[s.resource])
+func (t *Tables) fetchSlot(q *fetcher, slots []comingSlot, s comingSlot) []comingSlot {
+	t.fetchResource(q, s.resource)
+	fetch(q, &t.fleet.members[s.resource])
 	return append(slots, s)
 }
 
 // fetchBookings goes on from their clients to their rows, and appends the slots that they hold.
-func (t *Tables) fetchBookings(edits []comingID, slots []comingSlot) []comingSlot {
+func (t *Tables) fetchBookings(q *fetcher, edits []comingID, slots []comingSlot) []comingSlot {
 	ids := t.names.ids
+	q.send()
 	for i := range edits {
 		ids.findClient(&edits[i].idLookup)
-		ids.fetchPage(&edits[i].idLookup, true)
+		ids.fetchPage(q, &edits[i].idLookup, true)
 	}
+	q.send()
 	for i := range edits {
-		ids.fetchPage(&edits[i].idLookup, false)
+		ids.fetchPage(q, &edits[i].idLookup, false)
 	}
 	found := edits[:0]
+	q.send()
 	for _, e := range edits {
 		if e.key = ids.find(e.id); e.key != noKey {
-			t.ledger.fetchPage(e.key)
+			t.ledger.fetchPage(q, e.key)
 			found = append(found, e)
 		}
 	}
+	q.send()
 	for i := range found {
-		t.ledger.fetchRow(found[i].key)
+		t.ledger.fetchRow(q, found[i].key)
 	}
+	q.send()
 	for i := range found {
-		if held, ok := t.ledger.fetchAnnex(found[i].key); ok {
-			slots = t.fetchSlot(slots, comingSlot{resource: held.resource, start: held.start})
+		if held, ok := t.ledger.fetchAnnex(q, found[i].key); ok {
+			slots = t.fetchSlot(q, slots, comingSlot{resource: held.resource, start: held.start})
 		}
 	}
 	return slots
 }
 
-func (t *Tables) fetchCalendars(slots []comingSlot) {
+func (t *Tables) fetchCalendars(q *fetcher, slots []comingSlot) {
+	q.send()
 	for _, s := range slots {
-		t.calendars[s.resource].fetchBounds()
-		fetchAll(t.fleet.members[s.resource])
+		t.calendars[s.resource].fetchBounds(q)
+		fetchAll(q, t.fleet.members[s.resource])
 	}
+	q.send()
 	for _, s := range slots {
-		t.calendars[s.resource].fetchLeaf(s.start)
-		fetchText(t.fleet.members[s.resource].ID)
+		t.calendars[s.resource].fetchLeaf(q, s.start)
+		fetchText(q, t.fleet.members[s.resource].ID)
 	}
 }

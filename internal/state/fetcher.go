@@ -1,0 +1,42 @@
+package state
+
+import "unsafe"
+
+// A fetcher gathers the addresses of some memory that will soon be needed, and then asks for them all at once.
+// A prefetch waits for its address to be translated, and only those that follow closely can wait together.
+type fetcher struct {
+	addresses [256]uintptr
+	count     uint8 // it wraps around, which loses only time
+}
+
+const lineBytes = 64
+
+func (q *fetcher) line(p unsafe.Pointer) { q.addresses[q.count], q.count = uintptr(p), q.count+1 }
+
+func (q *fetcher) lines(p unsafe.Pointer, size int) {
+	for at := uintptr(p) &^ (lineBytes - 1); at < uintptr(p)+uintptr(size); at += lineBytes {
+		q.addresses[q.count], q.count = at, q.count+1
+	}
+}
+
+// send doesn't wait for the memory.
+func (q *fetcher) send() {
+	if q.count > 0 {
+		prefetch(&q.addresses[0], int(q.count))
+	}
+	q.count = 0
+}
+
+// fetch adds the line of the cache that has the start of *p.
+func fetch[T any](q *fetcher, p *T) { q.line(unsafe.Pointer(p)) }
+
+func fetchAll[T any](q *fetcher, p *T) {
+	fetchText(q, unsafe.String((*byte)(unsafe.Pointer(p)), unsafe.Sizeof(*p)))
+}
+
+func fetchText(q *fetcher, text string) {
+	const most = 16 * lineBytes // the processor follows a longer one by itself
+	if text != "" {
+		q.lines(unsafe.Pointer(unsafe.StringData(text)), min(len(text), most))
+	}
+}
