@@ -1,6 +1,9 @@
 package state
 
-import "unsafe"
+import (
+	"slices"
+	"unsafe"
+)
 
 // A fetcher gathers the addresses of some memory that will soon be needed, and then asks for them all at once.
 // A prefetch waits for its address to be translated, and only those that follow closely can wait together.
@@ -38,5 +41,14 @@ func fetchText(q *fetcher, text string) {
 	const most = 16 * lineBytes // the processor follows a longer one by itself
 	if text != "" {
 		q.lines(unsafe.Pointer(unsafe.StringData(text)), min(len(text), most))
+	}
+}
+
+// sendAll asks for a list of any length.
+func sendAll[T any](q *fetcher, list []T) {
+	size := int(unsafe.Sizeof(list[0]))
+	for some := range slices.Chunk(list, len(q.addresses)/2*lineBytes/size) {
+		q.lines(unsafe.Pointer(&some[0]), len(some)*size)
+		q.send()
 	}
 }

@@ -7,7 +7,8 @@ type Numberer struct {
 	glossary Glossary
 	latest   *Glossary // a copy, which others may keep
 	numbers  [termKinds]termIndex
-	full     bool // a term has not fitted
+	full     bool    // a term has not fitted
+	scratch  [9]byte // for a stream or a shape
 }
 
 // NumberedMax is the most commits that are numbered at a time.
@@ -19,6 +20,7 @@ func (nr *Numberer) Number(n *Numbered, count int, entry func(i int) (at Positio
 		*nr = Numberer{glossary: Glossary{edition: new(Edition)}}
 	}
 	fresh := nr.latest == nil
+	nr.fetchFor(count)
 	n.reset(nil)
 	n.commits = resize(n.commits, count)
 	for i := range n.commits {
@@ -32,6 +34,19 @@ func (nr *Numberer) Number(n *Numbered, count int, entry func(i int) (at Positio
 	}
 	n.glossary = nr.latest
 	return true
+}
+
+// fetchFor brings all the terms into the cache, if that takes less time than so many commits would wait for theirs.
+func (nr *Numberer) fetchFor(count int) {
+	const bytesEach = 256 // of definitions, whose index takes about three times as much
+	if len(nr.glossary.definitions) > bytesEach*count {
+		return
+	}
+	var q fetcher
+	for _, index := range &nr.numbers {
+		sendAll(&q, index)
+	}
+	sendAll(&q, nr.glossary.definitions)
 }
 
 // term makes the reader fail if the text can't be one.
@@ -85,7 +100,7 @@ func (nr *Numberer) number(n *Numbered, c *numberedCommit, at Position, id, resu
 	} else {
 		c.client = nr.term(&in, clientTerm, client)
 	}
-	c.stream = nr.term(&in, streamTerm, frozen(little.AppendUint64(make([]byte, 0, 8), at.Stream)))
+	c.stream = nr.term(&in, streamTerm, frozen(little.AppendUint64(nr.scratch[:0], at.Stream)))
 	c.booking, c.tail = uint32(len(n.texts)), uint32(len(n.texts))
 	if whole {
 		c.form |= formWhole | formRest
@@ -97,8 +112,8 @@ func (nr *Numberer) number(n *Numbered, c *numberedCommit, at Position, id, resu
 	}
 	c.end = uint32(len(n.texts))
 	in.Require(whole || c.end-c.id <= partedTextsMax)
-	outline := c.shape.bytes()
-	if c.shapeTerm = nr.term(&in, shapeTerm, frozen(outline[:])); in.failed {
+	nr.scratch = c.shape.bytes()
+	if c.shapeTerm = nr.term(&in, shapeTerm, frozen(nr.scratch[:])); in.failed {
 		n.slots, n.lines, n.texts = n.slots[:c.firstSlot], n.lines[:c.firstLine], n.texts[:c.id]
 	}
 	return !in.failed
