@@ -24,7 +24,7 @@ func PackNumbered(b bayou.Block) ([]byte, bool) {
 	data := binary.AppendUvarint(append((*buf)[:0], Version, methodNumbers), uint64(len(b.Numbered.Glossary().Definitions())))
 	data, start := state.BeginText(appendBlockHead(data, b))
 	data, ok := b.Numbered.AppendRows(data)
-	*buf = appendPacked(state.EndText(data, start), b.Numbered.Texts(), compressBytesMin)
+	*buf = appendLightlyPacked(state.EndText(data, start), b.Numbered.Texts())
 	return slices.Clone(*buf), ok
 }
 

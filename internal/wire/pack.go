@@ -7,6 +7,7 @@ import (
 	"sync"
 	"unsafe"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 
 	"emberline/internal/bayou"
@@ -20,6 +21,7 @@ const (
 	// Only papers on a far link have this one, and they don't stand alone.
 	methodColumns = 2
 	methodNumbers = 3 // only segments have this one; see numbers.go
+	methodS2      = 4 // one block of S2, which begins with their size
 )
 
 const (
@@ -203,6 +205,15 @@ func appendPacked(b, rows []byte, compressMin int) []byte {
 	return append(append(b, Version, methodPlain), rows...)
 }
 
+// appendLightlyPacked is appendPacked in a fraction of the time, and in somewhat more bytes.
+func appendLightlyPacked(b, rows []byte) []byte {
+	head := append(slices.Grow(b, 2+s2.MaxEncodedLen(len(rows))), Version, methodS2)
+	if packed := s2.Encode(head[len(head):cap(head)], rows); len(packed) < len(rows) {
+		return append(head, packed...) // which moves nothing
+	}
+	return append(append(b, Version, methodPlain), rows...)
+}
+
 // unpack returns the rows as one string, from which all IDs and bodies are then cut.
 func unpack(packed []byte, rowsMax int) (string, error) {
 	rows, err := unpackInto(nil, packed, rowsMax)
@@ -227,13 +238,13 @@ func unpackInto(buf, packed []byte, rowsMax int) ([]byte, error) {
 	switch method {
 	case methodPlain:
 		return append(buf[:0], payload...), nil
-	case methodZstd:
-		return decompress(buf, payload, rowsMax)
+	case methodZstd, methodS2:
+		return decompress(method, buf, payload, rowsMax)
 	}
 	return nil, fmt.Errorf("unknown method %d", method)
 }
 
-func decompress(buf, payload []byte, rowsMax int) ([]byte, error) {
+func decompress(method byte, buf, payload []byte, rowsMax int) ([]byte, error) {
 	size, n := binary.Uvarint(payload)
 	if n <= 0 {
 		return nil, errShort
@@ -246,6 +257,9 @@ func decompress(buf, payload []byte, rowsMax int) ([]byte, error) {
 	}
 	const slack = 64 // lets the decoder copy in whole words
 	buf = slices.Grow(buf[:0], int(size)+slack)
+	if method == methodS2 {
+		return s2.Decode(buf[:size], payload)
+	}
 	rows, err := decompressor().DecodeAll(payload[n:], buf[:0:size+slack])
 	if err != nil {
 		return nil, err
