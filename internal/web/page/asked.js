@@ -11,10 +11,16 @@ import { fold, overlap } from './words.js';
 const KEPT_MAX = 200;
 
 /** @typedef {{ resource: string, start: string, end: string }} Slot */
-/** @typedef {{ id: string, book?: { needs: Need[], crew?: string, for?: string }, amend?: { booking: string, needs?: Need[] }, cancel?: { booking: string }, release?: { booking: string } }} Write */
+/** @typedef {{ id: string, book?: { needs: Need[], crew?: string, for?: string }, amend?: { booking: string, needs?: Need[] }, cancel?: { booking: string }, release?: { booking: string }, plan?: { do: Write[] }[] }} Write */
 
 /** @type {(write: Write) => string | undefined} */
 export const bookingOf = (write) => (write.book ? write.id : (write.amend ?? write.cancel ?? write.release)?.booking);
+
+/**
+ * stepsOf returns those of a plan, or else the write itself. The page's plans have one alternative.
+ * @type {(write: Write) => Write[]}
+ */
+export const stepsOf = (write) => write.plan?.[0]?.do ?? [write];
 
 /** @returns {[string, Need[]][]} */
 const kept = () => cache.get('needs', []);
@@ -24,12 +30,12 @@ const needsOf = (write) => (write.book ?? write.amend)?.needs;
 
 /** @param {Write[]} writes of different bookings */
 export function noteNeeds(...writes) {
-  const asked = new Map(writes.filter(needsOf).map((write) => [bookingOf(write), needsOf(write)]));
+  const asked = new Map(writes.flatMap((write) => write.plan?.[0]?.do ?? [write]).filter(needsOf).map((write) => [bookingOf(write), needsOf(write)]));
   if (asked.size) cache.set('needs', [...kept().filter(([id]) => !asked.has(id)), ...asked].slice(-KEPT_MAX));
 }
 
 /** @returns {Write[]} */
-const unsent = (outbox = entries()) => outbox.filter(isUnsent).map((entry) => entry.write);
+const unsent = (outbox = entries()) => outbox.filter(isUnsent).flatMap((entry) => stepsOf(entry.write));
 
 /**
  * unsentNeeds returns what the last unsent book or amend of a booking asks for. Reading a long outbox is slow, so one may be given.
@@ -43,6 +49,7 @@ export const unsentNeeds = (booking, outbox) => unsent(outbox).filter((write) =>
  * @type {(booking: string, version: string) => string}
  */
 export const versionAfterOwn = (booking, version) => entries()
+  .flatMap((entry) => stepsOf(entry.write).map((write) => ({ ...entry, write })))
   .filter(({ write, refused, result }) => (write.amend ?? write.release)?.booking === booking && !refused && result?.outcome !== 'rejected')
   .reduce((last, { write }) => (((write.amend ?? write.release).if_version ?? last) === last ? write.id : last), version);
 
