@@ -161,6 +161,8 @@ func (f *follower) applyUsual(s *followStep, commit uint64) bool {
 	if s.changes() && !f.changeRow(s, &own) {
 		return false
 	}
+	f.writes.key(s.own)
+	f.writes.key(s.key)
 	if s.outcome != Duplicate && (s.key != s.own || !s.changes()) {
 		if s.outcome == Rejected {
 			own = f.ownRecord(own, s.outcome, s.cause, f.by(s))
@@ -216,6 +218,7 @@ func (f *follower) changeRow(s *followStep, own *record) bool {
 	if len(f.granted)+len(f.released) > 0 {
 		f.account(xxhash.Sum64String(f.booking(s)), f.released, f.granted)
 	}
+	f.writes.booking(s.key, f.released, f.granted)
 	f.noteBooking(s.key, s.owner, f.released, f.granted)
 	if e.setRow(s.owner, status, s.key, s.own); e.is(cancelled) {
 		e.parts[orders.part()] = ""

@@ -4,6 +4,7 @@ import "emberline/internal/fold"
 
 // Units implements Reader. It goes by the calendars, so its cost does not grow with the bookings of other times.
 func (v *view) Units(incident, kind string, w Window, limit int) (units, looked int) {
+	v.reads.all()
 	incident, kind = fold.Key(incident), fold.Key(kind)
 	matches := map[owner]bool{}
 	var claims []claim
