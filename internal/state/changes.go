@@ -237,6 +237,8 @@ func (v *view) spell(found finding) Change {
 		news, seen := v.outagesOf(k, labels.Owner, slots)
 		out, c.Now, c.Outages = v.outageOf(slots), now, append(news, seen...)
 		c.OutOfService, c.Tentative = out.hash != 0, c.Tentative || r.is(touched) || out.tentative || out.hash != 0 && v.outageIsMixed(k, out)
+	} else if r := v.rows.record(k); c.Kind == Lost && c.Cause.AboutSlots() && r.isDead() && r.status == 0 {
+		c.Request = c.Booking // a book that an earlier release rejected has no row
 	}
 	if c.Was = n.Was(c.Now); len(c.Was)+len(c.Now) == 0 {
 		c.Asked = n.Asked
