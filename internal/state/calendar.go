@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"unsafe"
 )
 
 // A claim is the slot that a booking has in the calendar of one resource.
@@ -246,6 +247,13 @@ func (c *calendar) makeRoom(n, at int) {
 	}
 	const neighbours = 2
 	from, to, size := max(n-neighbours, 0), min(n+neighbours+1, len(c.leaves)), c.words()
+	var lines [2*neighbours + 1][unsafe.Sizeof(leaf{}) / lineBytes]uintptr
+	for i, l := range c.leaves[from:to] {
+		for j := range lines[i] {
+			lines[i][j] = uintptr(unsafe.Pointer(l)) + uintptr(j*lineBytes)
+		}
+	}
+	prefetch(&lines[0][0], (to-from)*len(lines[0]))
 	words := make([]uint64, 0, (2*neighbours+1)*leafWords)
 	for i := from; i < to; i++ {
 		words = append(words, c.leaves[i][:c.leaves[i].rank(vacant, size)]...)

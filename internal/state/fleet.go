@@ -35,6 +35,10 @@ type fleet struct {
 	members []*member
 	kinds   map[string]places // of the resources in service, by the fold.Key of their kind
 
+	// Most resources move many times between two searches of a replica that is catching up. These are where kinds still has them.
+	left    []place
+	hasLeft []bool // by number
+
 	numbers   dictionary[resourceNumber]
 	spellings map[string][]resourceNumber // by the fold.Key of their ids; see spelling.go
 	byID      []resourceNumber
@@ -56,11 +60,12 @@ func (f *fleet) fork() *fleet {
 // copy makes f a copy of from, in the memory that f has. The copy is good only until from
 // gains a resource, unless from gives up its ids too.
 func (f *fleet) copy(from *fleet) {
+	from.followMoves()
 	kinds := make(map[string]places, len(from.kinds))
 	for kind, p := range from.kinds {
 		kinds[kind] = append(f.kinds[kind][:0], p...)
 	}
-	*f = fleet{members: append(f.members[:0], from.members...), kinds: kinds, numbers: from.numbers, spellings: from.spellings, byID: from.byID, idHashes: from.idHashes}
+	*f = fleet{members: append(f.members[:0], from.members...), kinds: kinds, left: f.left[:0], hasLeft: f.hasLeft[:0], numbers: from.numbers, spellings: from.spellings, byID: from.byID, idHashes: from.idHashes}
 }
 
 // newMember copies r out of the buffer that it was decoded from. It shares what it can
@@ -111,7 +116,9 @@ func (f *fleet) put(m *member) (old *member) {
 		return nil
 	}
 	if old = f.members[n]; old.InService && m.InService && old.kindKey == m.kindKey {
-		f.kinds[m.kindKey].move(old.place(n), m.place(n))
+		if extend(&f.hasLeft, len(f.members)); !f.hasLeft[n] {
+			f.left, f.hasLeft[n] = append(f.left, old.place(n)), true
+		}
 		f.members[n] = m
 		return old
 	}
@@ -119,6 +126,16 @@ func (f *fleet) put(m *member) (old *member) {
 	f.members[n] = m
 	f.list(n)
 	return old
+}
+
+// followMoves comes before a place is looked for in kinds.
+func (f *fleet) followMoves() {
+	for _, p := range f.left {
+		m := f.members[p.resource]
+		f.kinds[m.kindKey].move(p, m.place(p.resource))
+		f.hasLeft[p.resource] = false
+	}
+	f.left = f.left[:0]
 }
 
 func (f *fleet) add(m *member) {
@@ -153,6 +170,7 @@ func (f *fleet) list(n resourceNumber) {
 }
 
 func (f *fleet) unlist(n resourceNumber) {
+	f.followMoves()
 	m := f.members[n]
 	if !m.InService {
 		return

@@ -59,3 +59,6 @@ func (n *Numbered) linesOf(c *numberedCommit) []Line { return n.lines[c.firstLin
 func (n *Numbered) Position(i int) Position {
 	return Position{n.glossary.stream(n.commits[i].stream), n.commits[i].seq}
 }
+
+// IsWhole reports whether a commit's result has been left as a text, as that of a plan always is.
+func (n *Numbered) IsWhole(i int) bool { return n.commits[i].has(formWhole) }

@@ -171,7 +171,9 @@ func (f *follower) fetchLeaves(s *followStep) {
 		m := f.fleet.members[f.resourcePut(s)]
 		fetchText(&f.ahead, m.ID)
 		fetchText(&f.ahead, m.Kind)
-		fetchText(&f.ahead, m.kindKey)
+		if n := int(f.resourcePut(s)); n < len(f.deferred) && len(f.deferred[n]) > 0 {
+			fetch(&f.ahead, &f.deferred[n][len(f.deferred[n])-1])
+		}
 	}
 }
 
@@ -242,8 +244,7 @@ func (t *idTable) fetchEntry(q *fetcher, l *idLookup) {
 
 func (l *looseIDs) fetchEntry(q *fetcher, hash textHash) {
 	home := l.home(hash)
-	fetch(q, &l.index[home])
-	fetch(q, &l.index[min(home+lineBytes/8, len(l.index)-1)])
+	q.lines(unsafe.Pointer(&l.index[home]), 3*lineBytes) // it is so full that the next vacancy is often far
 }
 
 func (t *idTable) fetchClient(q *fetcher, l *idLookup) {

@@ -95,6 +95,7 @@ func (v *view) Search(q Query) *Search {
 	} else {
 		return s
 	}
+	v.fleet.followMoves()
 	s.places, s.reach, s.tags = v.fleet.kinds[fold.Key(q.Kind)], reach(q.WithinM), appendKeys(s.tags[:0], q.Tags)
 	s.middle = s.places.rank(place{vector: s.centre})
 	s.south, s.north = s.middle, s.middle

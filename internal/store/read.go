@@ -6,6 +6,7 @@ import (
 	"iter"
 
 	"emberline/internal/bayou"
+	"emberline/internal/state"
 	"emberline/internal/wire"
 )
 
@@ -21,13 +22,12 @@ func (h *History) Read(csn bayou.CSN) (bayou.Block, error) {
 	if u.block != nil {
 		return *u.block, nil
 	}
-	b, err := u.decode()
+	b, err := u.decode(wire.UnpackEntries)
 	if err != nil {
 		return bayou.Block{}, asDamage(err)
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	b.Numbered = nil
 	h.cache.add(newUnit(b))
 	return b, nil
 }
@@ -125,9 +125,9 @@ func fetch(kv KV, prefix byte, csn bayou.CSN) (record, error) {
 	return r, err
 }
 
-func (u *unit) decode() (b bayou.Block, err error) {
+func (u *unit) decode(unpackNumbers func([]byte, *state.Glossary) (bayou.Block, error)) (b bayou.Block, err error) {
 	if u.glossary != nil {
-		b, err = wire.UnpackNumbered(u.packed(), u.glossary)
+		b, err = unpackNumbers(u.packed(), u.glossary)
 	} else {
 		b, err = wire.UnpackBlock(u.packed())
 	}
@@ -188,7 +188,7 @@ func (r *replay) readAhead() {
 		before, after := r.digest, make(chan bayou.Digest, 1)
 		r.digest = after
 		go func() {
-			b, err := rec.decode()
+			b, err := rec.decode(wire.UnpackNumbered)
 			after <- b.Digest
 			result <- decoded{b.Verify(<-before), err}
 		}()

@@ -84,8 +84,10 @@ func summarize(b bayou.Block) summary {
 		if b.Numbered == nil || !b.Numbered.RepeatsClient(i) {
 			add(b.Entries[i].ID)
 		}
-		for _, step := range state.StepsOf(b.Entries[i].Result) {
-			add(step.ID)
+		if b.Numbered == nil || b.Numbered.IsWhole(i) {
+			for _, step := range state.StepsOf(b.Entries[i].Result) {
+				add(step.ID)
+			}
 		}
 	}
 	s, set := make(summary, summaryBytesMax), 0

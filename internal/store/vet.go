@@ -65,7 +65,7 @@ func (h *History) blockIn(p Pair) (bayou.Block, error) {
 	if err != nil {
 		return bayou.Block{}, err
 	}
-	return u.decode()
+	return u.decode(wire.UnpackEntries)
 }
 
 // vetBases returns the point at which the log starts.

@@ -42,6 +42,15 @@ func UnpackNumbered(packed []byte, g *state.Glossary) (bayou.Block, error) {
 	return unpackNumbered(packed, g, new(bayou.Loan))
 }
 
+// UnpackEntries is UnpackNumbered for a reader that has no use for the numbers.
+func UnpackEntries(packed []byte, g *state.Glossary) (bayou.Block, error) {
+	loan := loans.Get().(*bayou.Loan)
+	defer loans.Put(loan)
+	b, err := unpackNumbered(packed, g, loan)
+	b.Lent = loan
+	return b.Kept(), err
+}
+
 func unpackNumbered(packed []byte, g *state.Glossary, into *bayou.Loan) (bayou.Block, error) {
 	b, err := readNumbered(packed, g, into)
 	if err == nil {
