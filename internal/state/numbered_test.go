@@ -71,6 +71,29 @@ func FuzzNumbersSpellOutToTheirTexts(f *testing.F) {
 	})
 }
 
+func TestPiecesOfEveryLengthAreSpelled(t *testing.T) {
+	var commits []textCommit
+	add := func(id string, e Effect) {
+		commits = append(commits, textCommit{Position{1, uint64(1 + len(commits))}, id, resultOf(e)})
+	}
+	for size := range termBytesMax + 2 {
+		name, start := strings.Repeat("n", size), Minute(1)<<(size/2%32)-Minute(size%2)
+		e := book(Slot{name + "r", Window{start, start + 1<<(size%29)}, 0})
+		e.Crew, e.Incident = name, name[size/2:]
+		add(name+":7", e)
+	}
+	for power := 1; power <= counterMax; power *= 10 {
+		for _, counter := range []int{power - 1, power, 98765432109 / power} {
+			add(fmt.Sprint("w:", counter), edit(fmt.Sprint("v:", counter)))
+		}
+	}
+	throughRows(t, new(Numberer), commits)
+	n := numberAll(t, new(Numberer), commits[:1])
+	for half := range uint64(10_000) {
+		equal(t, "id", string(n.appendCounted(nil, 0, half*10_001)), fmt.Sprint(":", half*10_001))
+	}
+}
+
 // No seal covers the numbers. So whatever a neighbour sends must do just what the texts that it spells out to would.
 func FuzzNumbersMeanWhatTheySpell(f *testing.F) {
 	first, rest := usualCommits()[0], usualCommits()[1:]
