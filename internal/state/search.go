@@ -90,10 +90,12 @@ func (v *view) Search(q Query) *Search {
 	if q.Near != nil {
 		s.centre = q.Near.vector()
 	} else if n, ok := v.fleet.numbers.find(q.Around); ok {
+		v.reads.place(n)
 		s.centre = v.fleet.members[n].vector
 	} else {
 		return s
 	}
+	v.fleet.followMoves()
 	s.places, s.reach, s.tags = v.fleet.kinds[fold.Key(q.Kind)], reach(q.WithinM), appendKeys(s.tags[:0], q.Tags)
 	s.middle = s.places.rank(place{vector: s.centre})
 	s.south, s.north = s.middle, s.middle
@@ -113,8 +115,7 @@ func (s *Search) useIndex(needed bool) {
 	}
 }
 
-// Next returns the nearest candidate that it has not returned yet.
-func (s *Search) Next() (Candidate, bool) {
+func (s *Search) next() (Candidate, bool) {
 	v := s.view
 	for s.widen(); len(s.waiting) > 0; s.widen() {
 		n := s.pop()
