@@ -25,6 +25,17 @@ type Commits struct {
 // more like it follow.
 func (d *Commits) Costly() bool { return d.Kind == Far && d.UpTo-d.After > 2*bayou.BlockEntriesMax }
 
+// Rest returns what may follow o, which has ended with the commit last, though the session is not asked again.
+// That is nothing unless the peer is still far from the head. Another voter's heartbeats must not wait at all.
+func (o Outgoing) Rest(last bayou.CSN) Outgoing {
+	if o.Commits == nil || o.Commits.Kind == Group || last <= o.Commits.After || last+gatheredCommitsMax >= o.Commits.UpTo {
+		return Outgoing{}
+	}
+	rest := *o.Commits
+	rest.After = last
+	return Outgoing{Commits: &rest}
+}
+
 // Message reads the commits and returns them with the last CSN among them. It is safe to
 // call alongside the replica's methods.
 func (d *Commits) Message() (wire.Commits, bayou.CSN, error) {

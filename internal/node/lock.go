@@ -91,8 +91,13 @@ type queuedCall struct {
 	made chan bool // false if it has become the first instead
 }
 
-// A turn lasts as long as the wait for it did, within these bounds. So clients get half of a busy lock.
-const callTurnMin, callTurnMax = time.Millisecond, 20 * time.Millisecond
+const turnMin, turnMax = time.Millisecond, 100 * time.Millisecond
+
+// turnEnd returns when a turn at the lock that begins now must end. It lasts as long as the wait for it did,
+// so whoever has work can have half of a busy lock.
+func turnEnd(asked time.Time) time.Time {
+	return time.Now().Add(min(max(time.Since(asked), turnMin), turnMax))
+}
 
 // do runs f under the lock, after the calls that came before it.
 func (q *callQueue) do(l *stepLock, f func()) {
@@ -108,7 +113,7 @@ func (q *callQueue) do(l *stepLock, f func()) {
 	asked := time.Now()
 	l.Lock()
 	defer l.Unlock()
-	for end := time.Now().Add(min(max(time.Since(asked), callTurnMin), callTurnMax)); ; l.runPosted() {
+	for end := turnEnd(asked); ; l.runPosted() {
 		call.run()
 		call.made <- true
 		if call = q.next(); call == nil {

@@ -65,7 +65,7 @@ func TestEachQueuedCallIsMadeOnceBeforeItReturns(t *testing.T) {
 				made := 0
 				q.do(&l, func() {
 					if made, total = made+1, total+1; i%10 == 0 {
-						time.Sleep(callTurnMin) // so that turns end with calls still waiting
+						time.Sleep(turnMin) // so that turns end with calls still waiting
 					}
 				})
 				if made != 1 {
@@ -91,7 +91,7 @@ func TestWorkThatIsPostedDuringATurnRunsBeforeItsNextCall(t *testing.T) {
 					t.Error("a call has passed posted work")
 				}
 				l.post(func() { owed-- })
-				time.Sleep(callTurnMin / 10)
+				time.Sleep(turnMin / 10)
 			})
 		})
 	}
