@@ -46,10 +46,9 @@ const (
 	// writes come that small blocks would cost throughput.
 	proposeGapOwn = 3 * time.Millisecond
 	proposeOwnMax = 64
-	// The gap is at least this long for each block that is under way beyond the usual. Otherwise, once commits are slow, small
-	// blocks take all the room in the commit group and make them slower still.
-	proposeGapEach  = 4 * time.Millisecond
-	underWayUsually = 6
+	// The gap is at least this long for each block that is under way. Each costs every voter a sync, and once
+	// commits are slow, small blocks would take all the room in the commit group and make them slower still.
+	proposeGapEach = 4 * time.Millisecond
 	// draftedMax bounds the writes that have their place and are not yet committed.
 	draftedMax = 16384
 	// inFlightBytesMax bounds what a heartbeat may have to wait behind.
@@ -101,7 +100,7 @@ func (p *primary) batchDue() bool {
 	if p.db.log.Own().Seq > p.ownTaken.Seq && n <= proposeOwnMax {
 		gap = proposeGapOwn
 	}
-	gap = max(gap, proposeGapEach*time.Duration(len(p.inFlight.list)+len(p.waiting)-underWayUsually))
+	gap = max(gap, proposeGapEach*time.Duration(len(p.inFlight.list)+len(p.waiting)))
 	due := n >= proposeBacklog || n > 0 && p.Now()-p.takenAt >= gap || p.draft.TurnWanted()
 	return due && !p.median.unsure()
 }
