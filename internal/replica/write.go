@@ -285,6 +285,7 @@ func (sv *Service) collectFinal(c *WriteCall) (Wait, error) {
 	if c.settled = end; end < len(c.results) {
 		return Wait{For: Turn}, nil
 	}
+	c.Session.EndJoinedLines(sv.db.log.IsCommitted)
 	return Wait{For: Answered}, nil
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/state"
 )
@@ -57,6 +58,15 @@ func (s *Session) Edited(id string, place []state.Line) {
 		s.joinLine(Line{l, client})
 	}
 	s.boundLines()
+}
+
+// EndJoinedLines drops the lines of a session that has several, if all its writes are committed. Each of its overlapping
+// requests may begin one, and they would pile up for as long as the view is too far behind for Shorten.
+func (s *Session) EndJoinedLines(committed func(bayou.Name) bool) {
+	waits := func(n bayou.Name) bool { return !committed(n) }
+	if len(s.Lines) > 1 && !s.Overflowed && !slices.ContainsFunc(s.Writes, waits) && !slices.ContainsFunc(s.GivenUp, waits) {
+		s.Lines = nil
+	}
 }
 
 func (s *Session) joinLine(l Line) {

@@ -103,3 +103,22 @@ func TestSavedTokensDoNotMakeTwoDevicesOne(t *testing.T) {
 		t.Errorf("one device has made %v and %v, and the other %v", first, second, other)
 	}
 }
+
+func TestJoinedLinesEndOnlyOnceNoWriteCanBeWaiting(t *testing.T) {
+	done, waiting := []bayou.Name{{Stream: 1, Seq: 5}}, []bayou.Name{{Stream: 2, Seq: 1}}
+	for name, c := range map[string]struct {
+		Session
+		lines, want int
+	}{
+		"committed":  {Session{Writes: done, GivenUp: done}, 2, 0},
+		"one line":   {Session{Writes: done}, 1, 1},
+		"waiting":    {Session{Writes: waiting}, 2, 2},
+		"given up":   {Session{GivenUp: waiting}, 2, 2},
+		"overflowed": {Session{Overflowed: true}, 2, 2},
+	} {
+		c.Lines = make([]Line, c.lines)
+		if c.EndJoinedLines(func(n bayou.Name) bool { return n == done[0] }); len(c.Lines) != c.want {
+			t.Errorf("%s: %d lines are left", name, len(c.Lines))
+		}
+	}
+}
