@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
+	"emberline/internal/wire"
 )
 
 // An admission keeps the primary's queue short, so that a fresh write never waits long behind others.
@@ -21,6 +23,9 @@ type admission struct {
 	queued  int             // writes that are neither committed nor overdue
 	passed  []lot           // those that have committed within queueTarget, and when
 	line    []waiter
+
+	// pressed has the sites whose backlogs hold up an urgent write, each with the name of that.
+	pressed map[string]bayou.Name
 
 	newest time.Duration // when the newest lot that has committed was taken
 
@@ -44,7 +49,9 @@ type lot struct {
 type waiter struct {
 	who     any
 	writes  int
-	askedAt time.Duration
+	pressed bool
+
+	cameAt, askedAt time.Duration
 }
 
 const (
@@ -59,6 +66,8 @@ const (
 	// A site that keeps up sends short messages, and would get only one of them in for each round of backlogs.
 	// So it passes the line with up to liveMax writes here, which is enough for a busy one while commits are slow.
 	shortMax, liveMax = 256, 8192
+	// A backlog that holds up an urgent write passes those who have waited for less than this.
+	pressedLead = 3 * time.Second
 	// smallBatchMax writes in one call never wait.
 	smallBatchMax = 8
 
@@ -87,7 +96,23 @@ func (a *admission) admitsMessage(from *antientropy.Session, writes []*bayou.Wri
 		a.leave(from)
 		return true
 	}
-	return a.admits(from, source, size, queueMin, !from.Drained())
+	return a.admits(waiter{who: from, writes: size, pressed: a.isPressed(writes)}, source, queueMin, !from.Drained())
+}
+
+func (a *admission) isPressed(writes []*bayou.Write) bool {
+	return len(a.pressed) > 0 && len(writes) > 0 && a.pressed[a.db.rules.Site(writes[0].Body)] != bayou.Name{}
+}
+
+// notice looks among new commits for declined express copies, whose ordinary ones wait behind their sites' backlogs.
+func (a *admission) notice(fresh bayou.Block) {
+	for i := range fresh.Entries {
+		if fresh.Entries[i].ID != "" {
+			continue
+		}
+		if r := readable(fresh.Requests[i].Body); r != nil && len(a.pressed) < wire.ListMax {
+			a.pressed[r.Site] = bayou.Name{Stream: bayou.Stream(r.AnswerOf.Stream), Seq: r.AnswerOf.Seq}
+		}
+	}
 }
 
 // admitsCall is the same for a client's. Once commits have stopped it waits no more, since a replica always takes writes.
@@ -103,19 +128,19 @@ func (a *admission) admitsCall(c *WriteCall, age time.Duration) bool {
 	if slices.ContainsFunc(a.line, func(w waiter) bool { _, camp := w.who.(*antientropy.Session); return camp }) {
 		least = queueMin
 	}
-	return a.admits(c, from, len(c.Writes), least, true)
+	return a.admits(waiter{who: c, writes: len(c.Writes)}, from, least, true)
 }
 
-func (a *admission) admits(who any, from *source, writes, least int, heedOverdue bool) bool {
+func (a *admission) admits(w waiter, from *source, least int, heedOverdue bool) bool {
 	switch {
-	case from == nil && writes <= trickleMax, from != nil && from.writes+writes <= trickleMax:
+	case from == nil && w.writes <= trickleMax, from != nil && from.writes+w.writes <= trickleMax:
 	case heedOverdue && a.isOverdue(from) && a.db.log.Uncommitted() >= queueBurst:
-		a.leave(who)
+		a.leave(w.who)
 		return false
-	case !a.hasRoom(a.queueUp(who, writes), least):
+	case !a.hasRoom(a.queueUp(w), least):
 		return false
 	}
-	a.leave(who)
+	a.leave(w.who)
 	return true
 }
 
@@ -136,15 +161,20 @@ func (a *admission) overdueBefore() time.Duration {
 }
 
 // queueUp keeps a waiter's place in the line, and returns the writes that are ahead of it.
-func (a *admission) queueUp(who any, writes int) (ahead int) {
-	for i := range a.line {
-		if w := &a.line[i]; w.who == who {
-			w.writes, w.askedAt = writes, a.Now()
-			return ahead
+func (a *admission) queueUp(w waiter) (ahead int) {
+	now := a.Now()
+	at := slices.IndexFunc(a.line, func(o waiter) bool { return o.who == w.who })
+	if at < 0 {
+		for at = len(a.line); w.pressed && at > 0 && !a.line[at-1].pressed && now-a.line[at-1].cameAt < pressedLead; {
+			at--
 		}
-		ahead += a.line[i].writes
+		w.cameAt = now
+		a.line = slices.Insert(a.line, at, w)
 	}
-	a.line = append(a.line, waiter{who, writes, a.Now()})
+	a.line[at].writes, a.line[at].askedAt = w.writes, now
+	for _, o := range a.line[:at] {
+		ahead += o.writes
+	}
 	return ahead
 }
 
@@ -189,6 +219,7 @@ func (a *admission) conclude() {
 func (a *admission) tick() {
 	a.review()
 	a.justPassed()
+	maps.DeleteFunc(a.pressed, func(_ string, urgent bayou.Name) bool { return a.db.log.IsCommitted(urgent) })
 	a.line = slices.DeleteFunc(a.line, func(w waiter) bool { return a.Now()-w.askedAt > waiterMemory })
 	a.out.Moved = a.out.Moved || len(a.line) > 0 || a.isVoter() && a.db.log.Uncommitted() >= queueBurst
 }

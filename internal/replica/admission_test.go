@@ -16,12 +16,13 @@ type sendingCamp struct {
 	g    *rig
 	link *Link
 	last bayou.Name
+	body string
 }
 
 func campsAt(g *rig, n int) (camps []*sendingCamp) {
 	for i := range n {
 		name := fmt.Sprint("camp-", i)
-		camps = append(camps, &sendingCamp{g, g.greeted(wire.Member{Name: name, Site: name, Role: wire.Camp}), bayou.Name{Stream: bayou.Stream(100 + i)}})
+		camps = append(camps, &sendingCamp{g, g.greeted(wire.Member{Name: name, Site: name, Role: wire.Camp}), bayou.Name{Stream: bayou.Stream(100 + i)}, cancelBody})
 	}
 	return camps
 }
@@ -31,7 +32,7 @@ func (c *sendingCamp) offer(n int) bool {
 	var m wire.Writes
 	for name := c.last; len(m) < n; {
 		name.Seq++
-		m = append(m, &bayou.Write{Name: name, Stamp: bayou.Stamp(name.Seq), ID: fmt.Sprintf("c%d:%d", name.Stream, name.Seq), Body: cancelBody})
+		m = append(m, &bayou.Write{Name: name, Stamp: bayou.Stamp(name.Seq), ID: fmt.Sprintf("c%d:%d", name.Stream, name.Seq), Body: c.body})
 	}
 	err := c.g.step(Received{c.link, m}).Err
 	if err != ErrLater {
@@ -183,5 +184,32 @@ func TestARetryAtAVoterWaitsForTheCommitThatItsClientHasSeen(t *testing.T) {
 	g.held[Drafting] = false
 	if g.pass(planEvery, nil); !g.accepts(retry, commitPatience/2) || retry.Copies()[0] != (bayou.Name{}) {
 		t.Errorf("the retry has the copies %v", retry.Copies())
+	}
+}
+
+func TestABacklogThatHoldsUpAnUrgentWritePassesTheOthers(t *testing.T) {
+	g, full := newVoterAmong(t), antientropy.OfferQuota.Writes
+	g.run()
+	camps := campsAt(g, 4)
+	urgent := *readable(cancelBody)
+	urgent.Site = "ridge"
+	camps[3].body = urgent.Encode()
+	rounds := 2 * int(pressedLead/(3*planEvery))
+	ordinary := bayou.Name{Stream: camps[3].last.Stream, Seq: uint64(rounds * 3 / 4 * full)}
+	g.admission.notice(bayou.Block{Entries: make([]bayou.Entry, 1), Requests: []bayou.Request{{Body: urgent.Express(ordinary, "").Encode()}}})
+	var served string
+	for range rounds + 6 {
+		g.held[Drafting] = true
+		for i, c := range camps {
+			for c.offer(full) {
+				served += fmt.Sprint(i)
+			}
+		}
+		g.held[Drafting] = false
+		g.pass(3*planEvery, nil)
+	}
+	// The others have a turn once they have waited for pressedLead, and all take turns once the write has committed.
+	if want := "03333333333012333333012301"; served != want {
+		t.Errorf("the camps were served in the order %s", served)
 	}
 }
