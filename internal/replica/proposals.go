@@ -88,8 +88,11 @@ func decodeProposal(packed []byte) (bayou.Block, error) {
 
 // packForStore keeps that work out of the syncs which the commit group waits for.
 func packForStore(b bayou.Block) bayou.Block {
-	if b.Packed == nil {
-		b.Packed, b.PackedRequests = wire.PackBlock(b), wire.PackRequests(b.Requests)
+	if b.Packed == nil && !b.Seal.EndsSegment { // or else the history packs the whole segment instead
+		b.Packed = wire.PackBlock(b)
+	}
+	if b.PackedRequests == nil {
+		b.PackedRequests = wire.PackRequests(b.Requests)
 	}
 	return b
 }
