@@ -224,3 +224,24 @@ func TestReceiptsAreFoundBeyondPagesWithoutAny(t *testing.T) {
 		t.Errorf("%d receipts were found: %v", len(m.List), err)
 	}
 }
+
+func TestALinkGoesOnUnaskedOnlyWhileItsPeerIsFarBehind(t *testing.T) {
+	l := newFedLog(t)
+	l.grow(20_000, 1)
+	for _, kind := range []Kind{Near, Far} {
+		out, last := Outgoing{Messages: []wire.Message{wire.Status{}}, Commits: &Commits{History: l.history, UpTo: l.head(), Kind: kind}}, bayou.CSN(0)
+		for want := 2; out.Commits != nil; out, want = out.Rest(last), 1 {
+			after := last
+			messages, end, err := out.Read()
+			if last = end; err != nil || len(messages) != want || out.Commits.After != after {
+				t.Fatalf("%d messages follow commit %d, after %d: %v", len(messages), out.Commits.After, after, err)
+			}
+		}
+		if last+gatheredCommitsMax < l.head() {
+			t.Errorf("it has stopped at commit %d", last)
+		}
+	}
+	if rest := (Outgoing{Commits: &Commits{UpTo: l.head(), Kind: Group}}).Rest(1); rest.Commits != nil {
+		t.Error("a voter's heartbeats wait")
+	}
+}

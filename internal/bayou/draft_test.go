@@ -103,3 +103,23 @@ func TestAResultThatCannotBeAppliedBecomesARejection(t *testing.T) {
 		}
 	}
 }
+
+func TestBatchesThatFollowAtOnceMakeWholeSegments(t *testing.T) {
+	primary := newSite(1, 1)
+	draft := primary.newDraft()
+	primary.receive(t, bayou.NewPeer(), newSite(2, 1).backlog(5000, noon))
+	var batches []*bayou.Batch
+	for draft.Untaken() > 0 {
+		batches = append(batches, draft.Take(noon))
+	}
+	for _, batch := range batches {
+		for b, err := range batch.Execute() {
+			if _, forked := primary.Commit(b); err != nil || forked != nil || !b.Seal.EndsSegment && b.Last() != 5000 {
+				t.Fatalf("commits %d to %d are a block: %v, %v", b.First, b.Last(), err, forked)
+			}
+		}
+	}
+	if head := primary.Head().Commit; head != 5000 {
+		t.Errorf("%d writes have committed", head)
+	}
+}

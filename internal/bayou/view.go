@@ -330,6 +330,9 @@ func (v *View) Rebase() {
 	}
 }
 
+// ShowHead is Rebase for a view that nobody is reading. It leaves all replay until somebody looks.
+func (v *View) ShowHead() { v.showHead() }
+
 // Rebasing reports whether a Rebase is under way.
 func (v *View) Rebasing() bool { return v.next != nil }
 

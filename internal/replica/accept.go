@@ -20,6 +20,7 @@ type acceptance struct {
 	express    bayou.Name // the second copy of an urgent write
 	queued     string     // why an urgent write has none
 	answeredAt bayou.Cursor
+	head       bayou.CSN       // then
 	needs      session.Session // what a view must hold to give their results
 	blind      bool            // the replica lacked something that the client had seen or done
 	resumed    bool            // it was made before the replica last started, so conflicts may lack some
@@ -71,7 +72,7 @@ func (sv *Service) accept(c *WriteCall, ids []string) (*acceptance, error) {
 	var express *booking.Request
 	for i := range a.writes {
 		if next := a.writes[i:]; i%state.ComingMax == 0 && len(next) > 1 && o.open {
-			sv.db.rules.ExpectOffers(sv.db.view.Committed(), len(next), func(i int) (string, *booking.Request) { return next[i].id, next[i].request })
+			sv.db.rules.ExpectOffers(o.base(), len(next), func(i int) (string, *booking.Request) { return next[i].id, next[i].request })
 		}
 		if w, prior := &a.writes[i], &known[i]; prior.first != i {
 			*w = a.writes[prior.first]
@@ -91,7 +92,7 @@ func (sv *Service) accept(c *WriteCall, ids []string) (*acceptance, error) {
 	if express != nil {
 		a.express = sv.sendAhead(c, ids[0], express)
 	}
-	a.answeredAt, a.needs = sv.db.view.Cursor(), s.Seen()
+	a.answeredAt, a.head, a.needs = sv.db.view.Cursor(), sv.db.head(), s.Seen()
 	a.needs.Writes, a.needs.Overflowed = slices.Clone(s.Writes), s.Overflowed
 	sv.flushFor(a)
 	return a, nil

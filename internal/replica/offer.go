@@ -29,8 +29,9 @@ type offers struct {
 	call *WriteCall
 	out  *copier
 
-	open    bool // the view has all that comes before the next write
-	spare   int  // work
+	sketch  *state.Overlay // takes the place of the view, unless it is nil
+	open    bool           // the view has all that comes before the next write
+	spare   int            // work
 	setting booking.Setting
 	unheard bool // the call is a retry, and no answer has arrived for any copy that the replica lacks
 
@@ -56,7 +57,7 @@ type decision struct {
 func (sv *Service) offersFor(c *WriteCall, out *copier) *offers {
 	s := c.Session
 	o := &offers{
-		sv: sv, call: c, out: out, open: sv.canOffer(s, c.StaleOK), spare: offerWorkBase + offerWorkEach*len(c.Writes),
+		sv: sv, call: c, out: out, open: c.sketched || sv.canOffer(s, c.StaleOK), spare: offerWorkBase + offerWorkEach*len(c.Writes),
 		setting:  booking.Setting{Reach: sv.steward.reach(), MayCover: sv.mayCover(c), Waits: c.Wait > 0},
 		accepted: uint32(min(max(sv.Wall().Unix(), 1), math.MaxUint32)),
 	}
@@ -66,7 +67,9 @@ func (sv *Service) offersFor(c *WriteCall, out *copier) *offers {
 	if c.First != nil {
 		o.first = new(c.First.Clone())
 	}
-	if o.open {
+	if c.sketched {
+		o.sketch = sv.sketch.onHead(sv.db.log)
+	} else if o.open {
 		s.Saw(sv.db.view.Point().Commit)
 	}
 	return o
@@ -106,14 +109,15 @@ func (sv *Service) replaying(s *session.Session) bool {
 
 // decide finds a write's answer. It changes nothing but the decision, which is good until the next.
 func (o *offers) decide(w *accepted, prior *priorCopy) *decision {
-	d, view := &o.decision, o.sv.db.view
+	d := &o.decision
 	*d = decision{request: *w.request, isNew: true}
 	held := o.termsOf(prior.waiting)
 	final := prior.commit != 0 || prior.waiting != nil && o.sv.finalOf(w.id) != 0
 	heard := o.place(&d.request, w, held, final)
 
-	if o.open = o.open && o.spare > 0 && (view.Complete() || view.Look() && view.Complete()); o.open {
-		began, reader := o.sv.Now(), view.Next()
+	reader := o.next()
+	if o.open = reader != nil; o.open {
+		began := o.sv.Now()
 		if _, taken := reader.Lookup(w.id); taken {
 			o.repeat(reader, w, prior, heard)
 		} else if !final && !o.turnedAway(w, prior) { // the view may lag behind the log
@@ -137,6 +141,39 @@ func (o *offers) decide(w *accepted, prior *priorCopy) *decision {
 		d.request = *held
 	}
 	return d
+}
+
+// next returns the state on which the next write is answered, or nil if it is to be pending.
+func (o *offers) next() state.Reader {
+	switch view := o.sv.db.view; {
+	case !o.open || o.spare <= 0:
+	case o.sketch != nil:
+		return o.sketch
+	case view.Complete() || view.Look() && view.Complete():
+		return view.Next()
+	}
+	return nil
+}
+
+// base returns the tables under that state.
+func (o *offers) base() *state.Tables {
+	if o.sketch != nil {
+		return o.sv.db.log.Tables()
+	}
+	return o.sv.db.view.Committed()
+}
+
+// firstCopy returns the write that has an id in that state.
+func (o *offers) firstCopy(reader state.Reader, id string) (Record, error) {
+	if o.sketch == nil {
+		return o.sv.record(reader, id)
+	}
+	k, _ := reader.Lookup(id)
+	if k.Commit == 0 { // a step of a plan in the same call
+		return Record{}, ErrUnknown
+	}
+	rec, err := o.sv.committedRecord(bayou.CSN(k.Commit), id)
+	return rec.of(reader, id), err
 }
 
 // termsOf returns the request of a waiting copy, or nil. One that an earlier release accepted is put in this release's terms.
@@ -205,7 +242,7 @@ func (sv *Service) newLine() uint64 {
 // repeat answers a write whose id is taken in the view with the result of its first copy.
 func (o *offers) repeat(view state.Reader, w *accepted, prior *priorCopy, heard bool) {
 	d := &o.decision
-	first, err := o.sv.record(view, w.id)
+	first, err := o.firstCopy(view, w.id)
 	setting := o.setting
 	setting.First, setting.FirstCopy = first.result, prior.waiting
 	switch same, _ := o.sv.matches(w.request, first.kept, first.result); {
@@ -296,12 +333,21 @@ func (o *offers) record(w *accepted, prior *priorCopy, d *decision) {
 	}
 	added := o.out.add(w.id, body, r.By)
 	if w.copy = added.Name; d.first {
-		o.spare -= db.view.Extend(added, d.result, d.work, d.took)
-		rec, _ := o.sv.describeTentative(db.view.Tentative(), added, d.result, r, &o.sv.decoded) // the rules' own result is never damaged
+		rec, _ := o.sv.describeTentative(o.extend(added, d), added, d.result, r, &o.sv.decoded) // the rules' own result is never damaged
 		w.answer, w.answer.Slots = rec.Result, slices.Clone(rec.Slots)
-	} else if o.open {
+	} else if o.open && o.sketch == nil {
 		db.view.Look()
 	}
+}
+
+// extend carries out the result of a write that takes its id, and returns the state after that.
+func (o *offers) extend(added *bayou.Write, d *decision) state.Reader {
+	if o.sketch != nil {
+		o.sketch.ApplyOrReject(uint64(added.Stream), added.Seq, added.ID, d.result)
+		return o.sketch
+	}
+	o.spare -= o.sv.db.view.Extend(added, d.result, d.work, d.took)
+	return o.sv.db.view.Tentative()
 }
 
 // recordsAnswer reports whether the list of changes goes by what such a write is answered.

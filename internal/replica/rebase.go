@@ -25,6 +25,7 @@ type rebaser struct {
 	freshAt time.Duration // when the view was last built, or last up to date
 	seen    uint64        // the writes that the log had seen by then
 	wanted  bool          // a reader is waiting for what a rebase would show
+	read    bool          // somebody has asked for the tentative view since the last rebase began
 
 	shrankAt time.Duration // when the tail last lost an eighth of its writes
 	backlog  int           // how many it had then
@@ -55,6 +56,8 @@ type staleness struct {
 
 func (p *rebaser) want() { p.wanted = true }
 
+func (p *rebaser) noteReader() { p.read = true }
+
 // conclude starts a rebase if one is due, and the next slice of replay if there is any to do.
 func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats bool) {
 	view, head, now := p.db.view, p.db.head(), p.Now()
@@ -71,8 +74,12 @@ func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats 
 		p.watch(now, s.tentative)
 		if inStep := shown < hubAt && hubAt <= head && p.db.log.Stopped() == nil; inStep || p.due(now, s) {
 			p.at, p.builtAt, p.wanted = head, now, false
-			view.Rebase()
-			p.out.Moved = p.out.Moved || !view.Rebasing()
+			if s.ownOnly && !p.read {
+				view.ShowHead()
+			} else {
+				view.Rebase()
+			}
+			p.read, p.out.Moved = false, p.out.Moved || !view.Rebasing()
 		}
 	} else {
 		p.freshAt, p.seen, p.wanted = now, p.db.log.Seen(), false // a reader whom the next view fails will ask again

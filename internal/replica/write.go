@@ -45,6 +45,7 @@ type WriteCall struct {
 	queuedFor time.Duration // until the voter had room for it
 
 	stale    bool
+	sketched bool          // see sketch.go
 	before   []bayou.Name  // the session's writes when the call came
 	accepted *acceptance   // nil until then
 	run      bayou.Stream  // names the start of the replica that the acceptance is good for
@@ -102,8 +103,10 @@ func (sv *Service) Advance(c *WriteCall, age time.Duration) (Wait, error) {
 			c.queuedFor = age
 			return Wait{For: Moved, Until: age + planEvery}, nil
 		}
-		if until := c.queuedFor + sv.admitAt(c); age < until {
-			return Wait{For: Moved, Until: until}, nil
+		if c.sketched = sv.maySketch(c); !c.sketched {
+			if until := c.queuedFor + sv.admitAt(c); age < until {
+				return Wait{For: Moved, Until: until}, nil
+			}
 		}
 		if err := sv.admit(c); err != nil {
 			return Wait{}, err
@@ -122,7 +125,10 @@ func (sv *Service) Advance(c *WriteCall, age time.Duration) (Wait, error) {
 		} else if c.Wait > 0 {
 			c.accepted.blind = c.accepted.blind && !sv.holds(&c.accepted.needs) // the replica may have caught up meanwhile
 		}
-		c.answerBy = age + c.patience
+		if c.answerBy = age + c.patience; c.sketched && c.Wait > 0 { // the client gets those answers after all
+			c.Session.Saw(c.accepted.head)
+			sv.oweResults(c.accepted)
+		}
 	}
 	if soon, err := sv.collect(c); err != nil || soon && age < c.answerBy {
 		return Wait{For: Moved, Until: c.answerBy}, err

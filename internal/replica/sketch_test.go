@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"emberline/internal/booking"
+	"emberline/internal/state"
+)
+
+// busyVoter has committed T-14 and some other writes. Its next ones don't commit until the test lets them.
+// Among those is a booking of T-14 by the session that it returns.
+func busyVoter(t *testing.T, committed ...Submission) (*rig, *Session) {
+	g, first := newVoterAmong(t), new(Session)
+	g.run()
+	put := booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T-14", Kind: "tender", InService: true}}
+	g.submit(new(Session), append([]Submission{sending("put", put)}, committed...)...)
+	g.pass(planEvery, nil)
+	g.held[Drafting] = true
+	g.submit(first, sending("first", bookingAt(nextYear(g))))
+	g.accepts(batchOf("busy", sketchFrom), 0)
+	return g, first
+}
+
+func nextYear(g *rig) state.Minute { return state.MinuteOf(g.Wall().AddDate(1, 0, 0)) }
+
+func waitingCall(s *Session, subs ...Submission) *WriteCall {
+	c := callOf(s, subs...)
+	c.Wait = sketchWaitMin
+	return c
+}
+
+func (g *rig) answer(c *WriteCall) []Result {
+	for came := g.now; ; g.pass(planEvery, nil) {
+		var wait Wait
+		if g.call(func() { wait = must(g.service.Advance(c, g.now-came)) }); wait.For == Answered {
+			return must(c.End(nil))
+		}
+	}
+}
+
+func TestABusyVoterReplaysNothingForThoseWhoGetFinalResults(t *testing.T) {
+	g, _ := busyVoter(t, sending("done", cancelOfOld))
+	at, before := nextYear(g), g.db.view.Counters().Executions
+	c := waitingCall(new(Session), sending("clash", bookingAt(at)), sending("free", bookingAt(at+60)), sending("second", bookingAt(at+60)))
+	g.accepts(c, 0)
+	if retried := g.answer(callOf(new(Session), sending("done", cancelOfOld)))[0]; retried.Commit != 2 {
+		t.Errorf("a retry is answered with %+v", retried)
+	}
+	if n := g.db.view.Counters().Executions - before; n > 0 || !c.Offered(0) || c.accepted.writes[2].answer.Outcome != state.Rejected {
+		t.Errorf("the view has run %d writes, and the batch records %+v", n, c.accepted.recorded())
+	}
+	g.held[Drafting] = false
+	for i, r := range g.answer(c) {
+		if want := []state.Outcome{state.Rejected, state.Booked, state.Rejected}[i]; r.Commit == 0 || r.Outcome != want {
+			t.Errorf("%+v", r)
+		}
+	}
+	g.must(g.read(*c.Session, Tentative))
+}
+
+func TestAnAnswerFromASketchIsCorrectedIfTheClientGetsIt(t *testing.T) {
+	g, _ := busyVoter(t)
+	cursor := g.service.Cursor()
+	c := waitingCall(new(Session), sending("clash", bookingAt(nextYear(g))))
+	if r := g.answer(c)[0]; r.Commit != 0 || r.Outcome != state.Booked || c.Session.Commit != g.db.head() {
+		t.Fatalf("it is answered with %+v, in session %+v", r, c.Session)
+	}
+	if news, _, err := g.service.Changes(c.Session, &cursor, "clash"); err != nil || len(news) != 1 || news[0].Outcome != state.Rejected {
+		t.Errorf("a stream tells %+v: %v", news, err)
+	}
+	g.held[Drafting] = false
+	g.pass(planEvery, nil)
+	if n := g.db.log.Tables().Notice("clash", c.Writes[0].Request.By.Name); !n.Kind.IsChange() {
+		t.Errorf("its notice is %+v", n)
+	}
+}
+
+func TestWhoeverMayNeedTheViewGetsIt(t *testing.T) {
+	for i, prepare := range []func(g *rig, c *WriteCall, first *Session){
+		func(_ *rig, c *WriteCall, _ *Session) { c.Wait = 0 },
+		func(_ *rig, c *WriteCall, _ *Session) { c.Wait = 100 * time.Millisecond },
+		func(_ *rig, c *WriteCall, first *Session) { c.Session = first },
+		func(g *rig, _ *WriteCall, _ *Session) { g.pass(2*sketchLull, nil) },
+		nil,
+	} {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			var committed []Submission
+			if prepare == nil {
+				hold := state.HoldTerms{ID: "h", Site: "elsewhere", Resources: []string{"T-14"}, Window: state.Window{End: state.MinuteMax}}
+				committed = append(committed, sending("hold", booking.Request{Op: booking.PutHold, Hold: &hold}))
+			}
+			g, first := busyVoter(t, committed...)
+			c := waitingCall(new(Session), sending("clash", bookingAt(nextYear(g))))
+			if prepare != nil {
+				prepare(g, c, first)
+			}
+			if !g.accepts(c, 0) || c.accepted.writes[0].answer.Outcome != state.Rejected {
+				t.Errorf("it records %+v", c.accepted.recorded())
+			}
+		})
+	}
+}
