@@ -57,10 +57,11 @@ type Stream struct {
 	failure error // of the first connection to end
 
 	// The way out.
-	pacer   pacer
-	written uint64 // chunks
-	heard   report
-	turn    int
+	pacer    pacer
+	written  uint64 // chunks
+	heard    report
+	appetite appetite // of a site. A voter leaves a backlog unread on purpose, and then takes it in bursts
+	turn     int
 
 	// The way in.
 	held        map[uint64]chunk
@@ -193,7 +194,7 @@ func (s *Stream) awaitTurn(p []byte) (chunk, *conn, error) {
 	for giveUp := s.now() + s.patience; s.failure == nil; {
 		now := s.now()
 		c, wait := chunk{s.written, p[:min(len(p), s.pacer.chunkSize())]}, s.pacer.wait(now)
-		if s.pacer.sent+c.weight() > s.heard.taken+heldMax {
+		if s.pacer.sent+c.weight() > s.heard.taken+s.appetite.ahead(now) {
 			wait = never
 		} else if s.conns[SelfPacedConn] != nil {
 			wait = 0
@@ -352,7 +353,9 @@ func (s *Stream) hear(r report) error {
 		s.renewedAt = s.now() // the peer is alive, and may be waiting for reports itself
 	}
 	if r.total() >= s.heard.total() && r.taken >= s.heard.taken { // or it has been overtaken
-		s.heard = r
+		if s.heard = r; !s.pacer.upward {
+			s.appetite.hear(r, s.now())
+		}
 		s.pacer.hear(r.total(), r.at, s.now())
 		s.writable.raise()
 	}

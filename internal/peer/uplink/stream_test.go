@@ -313,3 +313,30 @@ func TestANoticePassesAllThatASlowReaderHasYetToRead(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowCampIsSentLittleAheadAndNeverWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLink(t, 600*time.Millisecond, 2000, 10_000)
+		go flood(l.voter)
+		slowly := func(messages int) (worst time.Duration) {
+			for range messages {
+				message := make([]byte, messageSize)
+				if _, err := io.ReadFull(l.camp, message); err != nil {
+					t.Fatal(err)
+				}
+				worst = max(worst, time.Since(time.Unix(0, int64(binary.BigEndian.Uint64(message)))))
+				time.Sleep(40 * time.Millisecond) // a fifth of the link's rate
+			}
+			return worst
+		}
+		slowly(500)
+		began := time.Now()
+		if worst := slowly(1000); worst > 2500*time.Millisecond || time.Since(began) > 41*time.Second {
+			t.Errorf("40 s of reading took %v, and one message %v", time.Since(began), worst)
+		}
+		watch(t, l.camp, 8*time.Second)
+		if rate, _ := watch(t, l.camp, 5*time.Second); rate < 9000 {
+			t.Errorf("once it is quick again it gets %.0f kbit/s", rate)
+		}
+	})
+}
