@@ -66,8 +66,8 @@ const (
 	// A site that keeps up sends short messages, and would get only one of them in for each round of backlogs.
 	// So it passes the line with up to liveMax writes here, which is enough for a busy one while commits are slow.
 	shortMax, liveMax = 256, 8192
-	// A backlog that holds up an urgent write passes those who have waited for less than this.
-	pressedLead = 3 * time.Second
+	// Pressed writes pass those who have waited for less than pressedLead. See isPressed.
+	pressedLead, freshFor = 6 * time.Second, 30 * time.Second
 	// smallBatchMax writes in one call never wait.
 	smallBatchMax = 8
 
@@ -99,8 +99,9 @@ func (a *admission) admitsMessage(from *antientropy.Session, writes []*bayou.Wri
 	return a.admits(waiter{who: from, writes: size, pressed: a.isPressed(writes)}, source, queueMin, !from.Drained())
 }
 
+// isPressed reports whether somebody may be waiting for some writes: they have just been made, or hold up an urgent one.
 func (a *admission) isPressed(writes []*bayou.Write) bool {
-	return len(a.pressed) > 0 && len(writes) > 0 && a.pressed[a.db.rules.Site(writes[0].Body)] != bayou.Name{}
+	return len(writes) > 0 && (a.Wall().Sub(writes[0].Stamp.Time()).Abs() < freshFor || a.pressed[a.db.rules.Site(writes[0].Body)] != bayou.Name{})
 }
 
 // notice looks among new commits for declined express copies, whose ordinary ones wait behind their sites' backlogs.

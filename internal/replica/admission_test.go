@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,16 +14,17 @@ import (
 
 // A sendingCamp offers a voter the writes of one stream.
 type sendingCamp struct {
-	g    *rig
-	link *Link
-	last bayou.Name
-	body string
+	g     *rig
+	link  *Link
+	last  bayou.Name
+	body  string
+	since bayou.Stamp
 }
 
 func campsAt(g *rig, n int) (camps []*sendingCamp) {
 	for i := range n {
 		name := fmt.Sprint("camp-", i)
-		camps = append(camps, &sendingCamp{g, g.greeted(wire.Member{Name: name, Site: name, Role: wire.Camp}), bayou.Name{Stream: bayou.Stream(100 + i)}, cancelBody})
+		camps = append(camps, &sendingCamp{g, g.greeted(wire.Member{Name: name, Site: name, Role: wire.Camp}), bayou.Name{Stream: bayou.Stream(100 + i)}, cancelBody, 0})
 	}
 	return camps
 }
@@ -32,7 +34,7 @@ func (c *sendingCamp) offer(n int) bool {
 	var m wire.Writes
 	for name := c.last; len(m) < n; {
 		name.Seq++
-		m = append(m, &bayou.Write{Name: name, Stamp: bayou.Stamp(name.Seq), ID: fmt.Sprintf("c%d:%d", name.Stream, name.Seq), Body: c.body})
+		m = append(m, &bayou.Write{Name: name, Stamp: c.since + bayou.Stamp(name.Seq), ID: fmt.Sprintf("c%d:%d", name.Stream, name.Seq), Body: c.body})
 	}
 	err := c.g.step(Received{c.link, m}).Err
 	if err != ErrLater {
@@ -209,7 +211,23 @@ func TestABacklogThatHoldsUpAnUrgentWritePassesTheOthers(t *testing.T) {
 		g.pass(3*planEvery, nil)
 	}
 	// The others have a turn once they have waited for pressedLead, and all take turns once the write has committed.
-	if want := "03333333333012333333012301"; served != want {
+	if want := "0" + strings.Repeat("3", 20) + "012" + strings.Repeat("3", 11) + "01230123012"; served != want {
 		t.Errorf("the camps were served in the order %s", served)
+	}
+}
+
+// As when a camp has moved on from a dead voter, and sends seconds of writes at once.
+func TestLongMessagesOfFreshWritesPassOldBacklogs(t *testing.T) {
+	g, full := newVoterAmong(t), antientropy.OfferQuota.Writes
+	g.run()
+	camps := campsAt(g, 3)
+	g.held[Drafting] = true
+	camps[2].since = g.db.log.Find(g.submit(new(Session), Submission{ID: "now", Body: cancelBody}).writes[0].copy).Stamp
+	if !camps[0].offer(full) || camps[1].offer(full) || camps[2].offer(full) {
+		t.Fatal("the first message should fill the queue")
+	}
+	g.held[Drafting] = false
+	if g.pass(3*planEvery, nil); camps[1].offer(full) || !camps[2].offer(full) {
+		t.Error("the old writes came first")
 	}
 }
