@@ -10,6 +10,8 @@ import (
 type appetite struct {
 	reads     []read // the reports of the last appetiteSpan, and one before them
 	slowUntil time.Duration
+	// A writer that is too far ahead goes on at half the pace of the reader. If it stopped, so would its beacons.
+	shrinking int64
 }
 
 type read struct {
@@ -24,7 +26,11 @@ const (
 	appetiteMin              = 4 * takenStep
 )
 
-func (a *appetite) hear(r report, now time.Duration) {
+func (a *appetite) hear(r report, sent int64, now time.Duration) {
+	if n := len(a.reads); n > 0 {
+		before := a.reads[n-1].taken
+		a.shrinking = min(a.ahead(now), sent-before+chunkMax+chunkCost) - (r.taken-before)/2
+	}
 	a.reads = append(a.reads, read{r.taken, now})
 	recent := slices.IndexFunc(a.reads, func(r read) bool { return now-r.at < appetiteSpan })
 	a.reads = a.reads[max(recent-1, len(a.reads)-readsMax, 0):]
@@ -47,7 +53,7 @@ func (a *appetite) lately() int64 {
 // ahead returns how much may have been written that the reader is not known to have taken.
 func (a *appetite) ahead(now time.Duration) int64 {
 	if now < a.slowUntil {
-		return min(a.lately(), heldMax)
+		return min(max(a.lately(), a.shrinking), heldMax)
 	}
 	return heldMax
 }

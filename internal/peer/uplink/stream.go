@@ -354,7 +354,7 @@ func (s *Stream) hear(r report) error {
 	}
 	if r.total() >= s.heard.total() && r.taken >= s.heard.taken { // or it has been overtaken
 		if s.heard = r; !s.pacer.upward {
-			s.appetite.hear(r, s.now())
+			s.appetite.hear(r, s.pacer.sent, s.now())
 		}
 		s.pacer.hear(r.total(), r.at, s.now())
 		s.writable.raise()
