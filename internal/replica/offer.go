@@ -57,7 +57,7 @@ type decision struct {
 func (sv *Service) offersFor(c *WriteCall, out *copier) *offers {
 	s := c.Session
 	o := &offers{
-		sv: sv, call: c, out: out, open: c.sketched || sv.canOffer(s, c.StaleOK), spare: offerWorkBase + offerWorkEach*len(c.Writes),
+		sv: sv, call: c, out: out, sketch: c.sketch, open: c.sketch != nil || sv.canOffer(s, c.StaleOK), spare: offerWorkBase + offerWorkEach*len(c.Writes),
 		setting:  booking.Setting{Reach: sv.steward.reach(), MayCover: sv.mayCover(c), Waits: c.Wait > 0},
 		accepted: uint32(min(max(sv.Wall().Unix(), 1), math.MaxUint32)),
 	}
@@ -67,9 +67,7 @@ func (sv *Service) offersFor(c *WriteCall, out *copier) *offers {
 	if c.First != nil {
 		o.first = new(c.First.Clone())
 	}
-	if c.sketched {
-		o.sketch = sv.sketch.onHead(sv.db.log)
-	} else if o.open {
+	if o.open && o.sketch == nil {
 		s.Saw(sv.db.view.Point().Commit)
 	}
 	return o

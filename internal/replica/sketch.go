@@ -26,6 +26,14 @@ const (
 	sketchWaitMin, sketchLull = time.Second, 250 * time.Millisecond
 )
 
+// sketchFor returns the state on which a call is to be answered, or nil for the view.
+func (sv *Service) sketchFor(c *WriteCall) *state.Overlay {
+	if !sv.maySketch(c) {
+		return nil
+	}
+	return sv.sketch.onHead(sv.db.log)
+}
+
 // maySketch reports whether a call can do without the view. That takes a session with no uncommitted write.
 // A slot in a hold goes only to a write that was shown it, so holds need the view.
 func (sv *Service) maySketch(c *WriteCall) bool {

@@ -45,14 +45,14 @@ type WriteCall struct {
 	queuedFor time.Duration // until the voter had room for it
 
 	stale    bool
-	sketched bool          // see sketch.go
-	before   []bayou.Name  // the session's writes when the call came
-	accepted *acceptance   // nil until then
-	run      bayou.Stream  // names the start of the replica that the acceptance is good for
-	patience time.Duration // what is left for a replay once the writes are saved
-	results  []Result      // nil until the writes are saved
-	settled  int           // how many of the first results are final
-	answerBy time.Duration // zero until the wait for final results is over
+	sketch   *state.Overlay // takes the place of the view, unless it is nil
+	before   []bayou.Name   // the session's writes when the call came
+	accepted *acceptance    // nil until then
+	run      bayou.Stream   // names the start of the replica that the acceptance is good for
+	patience time.Duration  // what is left for a replay once the writes are saved
+	results  []Result       // nil until the writes are saved
+	settled  int            // how many of the first results are final
+	answerBy time.Duration  // zero until the wait for final results is over
 }
 
 // A Wait says when a call is to be advanced again.
@@ -103,7 +103,7 @@ func (sv *Service) Advance(c *WriteCall, age time.Duration) (Wait, error) {
 			c.queuedFor = age
 			return Wait{For: Moved, Until: age + planEvery}, nil
 		}
-		if c.sketched = sv.maySketch(c); !c.sketched {
+		if c.sketch = sv.sketchFor(c); c.sketch == nil {
 			if until := c.queuedFor + sv.admitAt(c); age < until {
 				return Wait{For: Moved, Until: until}, nil
 			}
@@ -125,7 +125,7 @@ func (sv *Service) Advance(c *WriteCall, age time.Duration) (Wait, error) {
 		} else if c.Wait > 0 {
 			c.accepted.blind = c.accepted.blind && !sv.holds(&c.accepted.needs) // the replica may have caught up meanwhile
 		}
-		if c.answerBy = age + c.patience; c.sketched && c.Wait > 0 { // the client gets those answers after all
+		if c.answerBy = age + c.patience; c.sketch != nil && c.Wait > 0 { // the client gets those answers after all
 			c.Session.Saw(c.accepted.head)
 			sv.oweResults(c.accepted)
 		}
@@ -192,6 +192,9 @@ func (c *WriteCall) Copies() (names []bayou.Name) {
 
 // Offered reports whether the ith write got its answer as it was accepted.
 func (c *WriteCall) Offered(i int) bool { return c.accepted.writes[i].offered() }
+
+// Sketch returns the state on which the writes were answered, unless that was the view. It is good until the next step.
+func (c *WriteCall) Sketch() *state.Overlay { return c.sketch }
 
 // Queued says why a write that was to be urgent waits its turn, if it does.
 func (c *WriteCall) Queued() string { return c.accepted.queued }

@@ -171,8 +171,10 @@ func (c *crew) write(p *process) {
 	w.trace.detailf(c.name, "sends %d writes from %s to %s", len(c.unsure), c.unsure[0].ID, p.machine.label)
 	c.next(clientTimeout)
 	turn, wishes, offered := c.turn, c.wish(), false
-	wishes.offered = func() {
-		if offered = true; c.turn == turn {
+	wishes.offered = func(sketch *state.Overlay) {
+		if offered = true; c.turn == turn && sketch != nil {
+			c.checkSketch(p, sketch, c.unsure[0].ID)
+		} else if c.turn == turn {
 			c.checkHas(p, c.unsure[0].ID)
 		}
 	}
@@ -216,6 +218,21 @@ func (c *crew) checkHas(p *process, id string) {
 	}
 }
 
+// checkSketch is checkHas for an answer that a busy voter has found without its view. It asks the same of that state.
+func (c *crew) checkSketch(p *process, sketch *state.Overlay, id string) {
+	p.checkNotOld()
+	p.world.tally["answers from a sketch"]++
+	if at := bayou.CSN(sketch.Head()); at < c.seen || at != p.log().Head().Commit {
+		p.violate("P5", "answers %s from a sketch on commit %d, after it saw %d", c.name, at, c.seen)
+	}
+	c.checkEarlyIn(p, sketch)
+	for _, id := range append(slices.Clip(c.own), id) {
+		if !p.hasOrForgot(sketch, id) && !c.mayHaveLost(p, id) {
+			p.violate("P5", "answers %s from a sketch without its write %s", c.name, id)
+		}
+	}
+}
+
 func (c *crew) pace() time.Duration {
 	if c.bulk > 0 {
 		return min(c.world.Think, 200*ms)
@@ -240,6 +257,7 @@ func (c *crew) answered(p *process, s *submission, results []replica.Result, off
 	c.own = c.own[max(0, len(c.own)-ownWritesMax):]
 	switch {
 	case s.final && results[0].Commit > p.shown: // from a receipt, and so from no view
+	case offered && s.call.Sketch() != nil && !s.final: // checkSketch has judged the state that it is from
 	case offered || s.final:
 		c.checkSession(p, replica.Committed)
 	case !results[0].Pending:

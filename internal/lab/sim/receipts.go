@@ -269,6 +269,10 @@ func (c *crew) checkEarly(p *process, view replica.View) {
 	if view == replica.Committed {
 		reader = p.log().View().Committed()
 	}
+	c.checkEarlyIn(p, reader)
+}
+
+func (c *crew) checkEarlyIn(p *process, reader state.Reader) {
 	for _, commit := range c.early {
 		e := c.world.ledger.at(commit)
 		if k, _ := reader.Lookup(e.ID); k.Commit != uint64(commit) && !(p.mayLack(e.ID) && reader.Forgot(e.ID) != state.No) {

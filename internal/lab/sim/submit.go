@@ -65,7 +65,7 @@ func (p *process) advance(s *submission) error {
 		if fresh = fresh && s.call.Copies() != nil; fresh {
 			s.copies, s.shown = p.recordAccepted(s, held, before), p.shown
 			if s.call.Offered(0) && s.offered != nil {
-				s.offered()
+				s.offered(s.call.Sketch())
 			}
 		}
 		if err == nil && wait.For == replica.Answered {
