@@ -9,6 +9,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/replica"
 	"emberline/internal/session"
+	"emberline/internal/state"
 )
 
 const (
