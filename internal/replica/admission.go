@@ -38,7 +38,7 @@ type source struct {
 	writes int
 }
 
-// A lot is the writes of one message or batch.
+// A lot is the writes of one batch, or a part of a message.
 type lot struct {
 	last   bayou.Name
 	writes int
@@ -193,8 +193,11 @@ func (a *admission) justPassed() (writes int) {
 }
 
 func (a *admission) tookMessage(from *antientropy.Session, fresh []*bayou.Write) {
-	if a.isVoter() && len(fresh) > 0 {
-		a.took(from, fresh[len(fresh)-1].Name, sizeOf(fresh))
+	if !a.isVoter() {
+		return
+	}
+	for part := range slices.Chunk(fresh, shortMax) { // counted whole, each message that commits would let two in
+		a.took(from, part[len(part)-1].Name, sizeOf(part))
 	}
 }
 
