@@ -126,6 +126,9 @@ func (a *admission) admitsCall(c *WriteCall, age time.Duration) bool {
 		a.leave(c)
 		return true
 	}
+	if view := a.db.view; view.OwnOnly() && view.Rebasing() {
+		return false // or that might never end, and the voter would keep every write that has committed since
+	}
 	if slices.ContainsFunc(a.line, func(w waiter) bool { _, camp := w.who.(*antientropy.Session); return camp }) {
 		least = queueMin
 	}

@@ -231,3 +231,28 @@ func TestLongMessagesOfFreshWritesPassOldBacklogs(t *testing.T) {
 		t.Error("the old writes came first")
 	}
 }
+
+func TestBatchesThatKeepComingLetAVotersViewCatchUp(t *testing.T) {
+	g := newVoterAmong(t)
+	g.run()
+	g.db.view.SetStepCost(20 * time.Microsecond)
+	g.held[Replaying] = true
+	next, worst := batchOf("first", 2000), 0
+	for i := range 60 { // a slice of replay and a batch take turns at the lock
+		g.held[Drafting] = true
+		if g.accepts(next, 0) {
+			next = batchOf(fmt.Sprint("batch-", i), 2000)
+		}
+		g.pass(planEvery, nil)
+		for g.db.log.Uncommitted() > 2000 && g.doOne(Drafting) {
+			g.work()
+		}
+		g.submit(new(Session), Submission{ID: fmt.Sprint("small:", i+1), Body: cancelBody})
+		g.db.committedAt = g.now // others' commits go on
+		g.doOne(Replaying)
+		worst = max(worst, g.db.view.Settled())
+	}
+	if worst > 20_000 || g.db.head() < 22_000 {
+		t.Errorf("the view was up to %d commits behind, of %d", worst, g.db.head())
+	}
+}
