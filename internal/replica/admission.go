@@ -127,6 +127,7 @@ func (a *admission) admitsCall(c *WriteCall, age time.Duration) bool {
 		return true
 	}
 	if view := a.db.view; view.OwnOnly() && view.Rebasing() {
+		a.leave(c)
 		return false // or that might never end, and the voter would keep every write that has committed since
 	}
 	if slices.ContainsFunc(a.line, func(w waiter) bool { _, camp := w.who.(*antientropy.Session); return camp }) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
@@ -51,7 +50,6 @@ type decision struct {
 	first   bool            // the write takes its id in the view, with that result
 
 	work int
-	took time.Duration
 }
 
 func (sv *Service) offersFor(c *WriteCall, out *copier) *offers {
@@ -115,12 +113,11 @@ func (o *offers) decide(w *accepted, prior *priorCopy) *decision {
 
 	reader := o.next()
 	if o.open = reader != nil; o.open {
-		began := o.sv.Now()
 		if _, taken := reader.Lookup(w.id); taken {
 			o.repeat(reader, w, prior, heard)
 		} else if !final && !o.turnedAway(w, prior) { // the view may lag behind the log
 			d.result, d.work = o.sv.db.rules.Offer(reader, o.out.next, w.id, &d.request, o.setting)
-			o.spare, d.took = o.spare-d.work, o.sv.Now()-began
+			o.spare -= d.work
 			// The first copy of a declared retry may record other slots, and would decide the id. If the crew has heard those,
 			// a pending copy is more likely to keep them than one that is answered.
 			if d.first = d.result != "" && !(o.unheard && !heard && d.request.RestsOnKeep(reader)); !d.first {
@@ -344,7 +341,7 @@ func (o *offers) extend(added *bayou.Write, d *decision) state.Reader {
 		o.sketch.ApplyOrReject(uint64(added.Stream), added.Seq, added.ID, d.result)
 		return o.sketch
 	}
-	o.spare -= o.sv.db.view.Extend(added, d.result, d.work, d.took)
+	o.spare -= o.sv.db.view.Extend(added, d.result, d.work)
 	return o.sv.db.view.Tentative()
 }
 

@@ -87,8 +87,7 @@ func (t *Tables) applyAny(commit uint64, at Position, id, result string) error {
 	}
 	t.findKeys(c)
 	steps := c.Steps()
-	if steps != nil {
-		t.standInForForgotten(c)
+	if t.standInForForgotten(c); steps != nil {
 		t.standInForSteps(steps)
 	}
 	if c.Position, c.commit = at, commit; steps != nil || c.laterMayFail() {
@@ -117,6 +116,7 @@ func (t *Tables) applyAny(commit uint64, at Position, id, result string) error {
 // applyOne carries out the result of one id.
 func (t *Tables) applyOne(c *change) error {
 	id, commit := c.id, c.commit
+	t.writes.key(c.key)
 	t.standInForForgotten(c)
 	// Keys run out at about the time that commit numbers outgrow 32 bits; see addPage.
 	if err := t.apply(c, record{order: uint32(commit), bits: known}); err != nil {
@@ -172,9 +172,13 @@ func (t *Tables) appendClaims(claims []claim, n resourceNumber, w Window, limit 
 	return t.calendars[n].appendDuring(claims, w, limit)
 }
 
-func (t *Tables) setRecord(k key, r record) { t.ledger.set(k, r) }
+func (t *Tables) setRecord(k key, r record) {
+	t.writes.key(k)
+	t.ledger.set(k, r)
+}
 
 func (t *Tables) setBooking(k key, r record, released, granted []grant) {
+	t.writes.booking(k, released, granted)
 	t.noteBooking(k, r.owner, released, granted)
 	t.moveClaims(k, released, granted)
 	var e entry
@@ -194,7 +198,7 @@ func (t *Tables) moveClaims(k key, released, granted []grant) {
 }
 
 func (t *Tables) putMember(m *member) {
-	if t.fleet.put(m) == nil {
+	if t.writes.put(t.fleet, m); t.fleet.put(m) == nil {
 		t.calendars = append(t.calendars, calendar{})
 	}
 }
