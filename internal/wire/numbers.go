@@ -24,7 +24,7 @@ func PackNumbered(b bayou.Block) ([]byte, bool) {
 	data := binary.AppendUvarint(append((*buf)[:0], Version, methodNumbers), uint64(len(b.Numbered.Glossary().Definitions())))
 	data, start := state.BeginText(appendBlockHead(data, b))
 	data, ok := b.Numbered.AppendRows(data)
-	*buf = appendPacked(state.EndText(data, start), b.Numbered.Texts(), compressBytesMin)
+	*buf = appendLightlyPacked(state.EndText(data, start), b.Numbered.Texts())
 	return slices.Clone(*buf), ok
 }
 
@@ -40,6 +40,15 @@ func GlossaryNeeded(packed []byte) int {
 // UnpackNumbered is the inverse of PackNumbered. The block's Packed is packed itself.
 func UnpackNumbered(packed []byte, g *state.Glossary) (bayou.Block, error) {
 	return unpackNumbered(packed, g, new(bayou.Loan))
+}
+
+// UnpackEntries is UnpackNumbered for a reader that has no use for the numbers.
+func UnpackEntries(packed []byte, g *state.Glossary) (bayou.Block, error) {
+	loan := loans.Get().(*bayou.Loan)
+	defer loans.Put(loan)
+	b, err := unpackNumbered(packed, g, loan)
+	b.Lent = loan
+	return b.Kept(), err
 }
 
 func unpackNumbered(packed []byte, g *state.Glossary, into *bayou.Loan) (bayou.Block, error) {
@@ -86,6 +95,7 @@ func spell(loan *bayou.Loan) ([]bayou.Entry, error) {
 	const usualBytes = 160 // of an entry
 	n := &loan.Numbered
 	entries, texts := slices.Grow(loan.Entries[:0], n.Len())[:n.Len()], slices.Grow(loan.Texts[:0], usualBytes*n.Len())
+	n.FetchTerms()
 	for i := range entries {
 		from, at := len(texts), n.Position(i)
 		texts = n.AppendID(texts, i)
