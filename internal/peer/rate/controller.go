@@ -120,7 +120,7 @@ func (c *Controller) RoundTrip() time.Duration { return c.roundTrip }
 // Window bounds what may be under way.
 func (c *Controller) Window() int64 {
 	if c.phase == opening {
-		return max(c.carriedIn(min(c.roundTrip, openingMax)+ackDelay), min(c.carriedIn(2*c.roundTrip), 80<<10), windowMin)
+		return max(c.carriedIn(min(c.roundTrip, openingMax)+ackDelay), windowMin)
 	}
 	return max(c.carriedIn(2*(c.roundTrip+ackDelay)), windowMin)
 }

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// The packets of a download are held for an eighth of the round trip, up to gatherMax, so that one acknowledgement does for all. The
+	// The packets of a download are held for a sixteenth of the round trip, up to gatherMax, so that one acknowledgement does for all. The
 	// library would send one for every second packet, which takes a tenth of a VSAT's uplink.
-	gatherMax   = 125 * time.Millisecond
+	gatherMax   = 40 * time.Millisecond
 	gatheredMax = 32 // which is as many as the library reads before it answers
 	// A shorter packet than fullPacket is the last for now.
 	fullPacket, packetMax = 1200, 1500
@@ -105,7 +105,7 @@ func (s *siteSocket) gather() error {
 			return nil
 		}
 		if s.of == 1 {
-			_ = s.SetReadDeadline(time.Now().Add(min(s.roundTrip/8, gatherMax)))
+			_ = s.SetReadDeadline(time.Now().Add(min(s.roundTrip/16, gatherMax)))
 		}
 	}
 	return nil
