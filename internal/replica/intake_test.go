@@ -71,6 +71,13 @@ func TestNobodyKeepsANeighboursBacklogOutForMoreThanATurn(t *testing.T) {
 				g.say(l, wire.After{Names: wire.Names{{Stream: 8, Seq: 1}}}, some)
 			}
 		}, turn},
+		"he floods": {func(g *rig, l *Link) {
+			var own wire.Writes
+			for n := range uint64(perMessage) {
+				own = append(own, honestWrite(8, g.db.log.Held(8)+n+1))
+			}
+			offerAll(g, g.say(l, own))
+		}, turn},
 		"he dies": {(*rig).drop, 0},
 		"he dies once the neighbour has been told to wait": {func(g *rig, l *Link) {
 			if g.now >= time.Second {
