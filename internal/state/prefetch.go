@@ -1,61 +1,90 @@
 package state
 
 import (
+	"iter"
+	"math/bits"
 	"unsafe"
 )
 
 // Applying a write follows a few chains of pointers, and most of their links are in no cache. One write at a
-// time, the processor would wait for each link in turn. So each pass over a batch takes one link of all its
-// writes, and asks for the next, which has arrived by the time that the following pass needs it.
+// time, the processor would wait for each link in turn. So groups of commits pass through a pipeline. Each stage
+// takes one link and asks for the next, which arrives while an earlier group is applied.
 
-// prepare finds what the names of a batch stand for, and fetches what applying it will touch. It changes no answer.
-func (f *follower) prepare(steps []followStep, commits []numberedCommit) {
-	var usual, edits stepList
-	var claims [4 * batchMax]slotRef
-	slots := claims[:0]
-	for i := range steps {
-		s := &steps[i]
-		if *s = (followStep{numberedCommit: &commits[i]}); !f.findResources(s) {
+const stages, groupSize = 8, 8
+
+// group returns the steps of the nth group of the commits at hand, if there is one.
+func (f *follower) group(n int) []followStep {
+	if n < 0 {
+		return nil
+	}
+	return f.steps[n%len(f.steps)][:min(max(f.from.Len()-n*groupSize, 0), groupSize)]
+}
+
+func (f *follower) usualIn(n int) iter.Seq[*followStep] {
+	return func(yield func(*followStep) bool) {
+		for steps, i := f.group(n), 0; i < len(steps) && (!steps[i].usual || yield(&steps[i])); i++ {
+		}
+	}
+}
+
+// prepare moves the groups after the nth one stage on. It finds what their names stand for, and changes no answer.
+func (f *follower) prepare(n int) {
+	for steps, i := f.group(n+stages), 0; i < len(steps); i++ {
+		f.fetchMeanings(&steps[i], &f.from.commits[(n+stages)*groupSize+i])
+	}
+	for steps, i := f.group(n+7), 0; i < len(steps); i++ {
+		if steps[i].usual = f.findResources(&steps[i]); steps[i].usual {
+			f.fetchRoots(&steps[i])
+		}
+	}
+	for s := range f.usualIn(n + 6) {
+		f.fetchBranches(s)
+	}
+	for s := range f.usualIn(n + 5) {
+		f.fetchLeaves(s)
+	}
+	for s := range f.usualIn(n + 4) {
+		f.findKeys(s)
+	}
+	// An edit goes on from its booking's row to the slot that it will release.
+	for s := range f.usualIn(n + 3) {
+		if s.key == s.own {
 			continue
-		}
-		s.usual, s.ownHash = true, f.fetchName(s.has(formCounted), s.client, s.id, s.booking)
-		if usual.add(i); s.has(formTarget) {
-			s.bookHash = f.fetchName(s.has(formCountedTarget), s.target, s.booking, s.tail)
-			edits.add(i)
-		}
-		fetch(f.meanings.combined.places(ownerCombination(s.numberedCommit)))
-		for _, slot := range f.from.slotsOf(s.numberedCommit) {
-			slots = append(slots, slotRef{start: slot.Start, resource: f.meanings.resources[slot.resource] - 1})
+		} else if s.held, s.holds = f.ledger.fetchAnnex(&f.ahead, s.key); s.holds {
+			f.fetchResource(&f.ahead, s.held.resource)
 		}
 	}
-	if len(steps) == 1 { // there is nothing to wait with
-		f.findKeys(&usual)
-		return
+	for s := range f.usualIn(n + 2) {
+		if s.holds {
+			f.calendars[s.held.resource].fetchBounds(&f.ahead)
+		}
 	}
-	for _, slot := range slots {
-		f.fetchResource(slot.resource)
+	for s := range f.usualIn(n + 1) {
+		if s.holds {
+			f.calendars[s.held.resource].fetchLeaf(&f.ahead, s.held.start)
+		}
 	}
-	f.fetchPages(&usual, &edits)
-	for _, slot := range slots {
-		f.calendars[slot.resource].fetchBounds()
-	}
-	f.fetchTargets(&edits, false)
-	for _, slot := range slots {
-		f.calendars[slot.resource].fetchLeaf(slot.start)
-	}
-	f.findKeys(&usual)
-	f.fetchReleased(&edits)
+	f.ahead.send()
 }
 
-// A stepList has the places of some of a batch's steps.
-type stepList struct {
-	places [batchMax]uint8
-	count  int
+func (f *follower) fetchMeanings(s *followStep, c *numberedCommit) {
+	*s = followStep{numberedCommit: c}
+	for _, slot := range f.from.slotsOf(c) {
+		fetch(&f.ahead, &f.meanings.resources[slot.resource])
+	}
+	fetch(&f.ahead, f.meanings.combined.places(ownerCombination(c)))
+	f.hashNames(s)
 }
 
-func (l *stepList) add(i int) { l.places[l.count], l.count = uint8(i), l.count+1 }
-
-func (l *stepList) all() []uint8 { return l.places[:l.count] }
+func (f *follower) hashNames(s *followStep) {
+	if s.ownHash = f.fetchName(s.has(formCounted), s.client, s.id, s.booking); s.has(formTarget) {
+		s.bookHash = f.fetchName(s.has(formCountedTarget), s.target, s.booking, s.tail)
+	} else if s.has(formPut) {
+		s.bookHash = hashText(f.from.glossary.text(resourceTerm, s.target))
+		f.fleet.numbers.fetchEntry(&f.ahead, s.bookHash)
+		fetch(&f.ahead, &f.meanings.resources[s.target])
+	}
+}
 
 // findResources reports whether a commit has a usual shape, and names only resources of the fleet.
 func (f *follower) findResources(s *followStep) (ok bool) {
@@ -78,119 +107,120 @@ func (f *follower) findResources(s *followStep) (ok bool) {
 func (f *follower) fetchName(counted bool, client term, from, to uint32) (hash textHash) {
 	if !counted {
 		hash = hashText(f.from.text(from, to))
-		f.names.ids.loose.fetchEntry(hash)
-	} else if n := f.meanings.clients[client].number; n != 0 {
-		fetch(&f.names.ids.clients[n-1])
+		f.names.ids.loose.fetchEntry(&f.ahead, hash)
+	} else {
+		fetch(&f.ahead, &f.meanings.clients[client])
 	}
 	return hash
 }
 
-func (f *follower) fetchPages(usual, edits *stepList) {
-	f.fetchTargets(edits, true)
-	for _, i := range usual.all() {
-		s := &f.steps[i]
-		if s.has(formCounted) {
-			f.fetchPage(s.client, s.counter, true)
+func (f *follower) fetchRoots(s *followStep) {
+	ids := f.names.ids
+	for _, slot := range f.from.slotsOf(s.numberedCommit) {
+		f.fetchResource(&f.ahead, f.meanings.resources[slot.resource]-1)
+	}
+	fetchClient := func(client term) {
+		if n := f.meanings.clients[client].number; n != 0 {
+			fetch(&f.ahead, &ids.clients[n-1])
 		}
-		if s.has(formPut) {
-			f.fetchMember(f.meanings.resources[s.target] - 1)
+	}
+	if s.has(formCounted) {
+		fetchClient(s.client)
+	}
+	switch {
+	case s.has(formCountedTarget):
+		fetchClient(s.target)
+	case s.has(formTarget):
+		ids.loose.fetchGroup(&f.ahead, s.bookHash)
+	case s.has(formPut):
+		f.fleet.numbers.fetchText(&f.ahead, s.bookHash)
+		fetch(&f.ahead, &f.fleet.members[f.resourcePut(s)])
+	}
+}
+
+func (f *follower) fetchBranches(s *followStep) {
+	for _, slot := range f.from.slotsOf(s.numberedCommit) {
+		f.calendars[f.meanings.resources[slot.resource]-1].fetchBounds(&f.ahead)
+	}
+	if s.has(formCounted) {
+		f.fetchPage(s.client, s.counter, true)
+	}
+	switch loose := &f.names.ids.loose; {
+	case s.has(formCountedTarget):
+		f.fetchPage(s.target, s.targetCounter, true)
+	case s.has(formTarget):
+		if n, ok := loose.fetchGroup(&f.ahead, s.bookHash); ok {
+			fetchText(&f.ahead, loose.groups[n/pageSize].spellings)
+			f.ledger.fetchPage(&f.ahead, loose.groups[n/pageSize].first)
+		}
+	case s.has(formPut):
+		n := f.resourcePut(s)
+		if fetchAll(&f.ahead, f.fleet.members[n]); int(n) < len(f.deferred) {
+			fetch(&f.ahead, &f.deferred[n])
 		}
 	}
 }
 
-// fetchTargets takes two calls, of which the first is early.
-func (f *follower) fetchTargets(edits *stepList, early bool) {
-	for _, i := range edits.all() {
-		if s, loose := &f.steps[i], &f.names.ids.loose; s.has(formCountedTarget) {
-			f.fetchPage(s.target, s.targetCounter, early)
-		} else if n, ok := loose.fetchGroup(s.bookHash); ok && !early {
-			fetchText(loose.groups[n/pageSize].spellings)
+func (f *follower) fetchLeaves(s *followStep) {
+	for _, slot := range f.from.slotsOf(s.numberedCommit) {
+		f.calendars[f.meanings.resources[slot.resource]-1].fetchLeaf(&f.ahead, slot.Start)
+	}
+	if s.has(formCountedTarget) {
+		f.fetchPage(s.target, s.targetCounter, false)
+	} else if s.has(formPut) {
+		m := f.fleet.members[f.resourcePut(s)]
+		fetchText(&f.ahead, m.ID)
+		fetchText(&f.ahead, m.Kind)
+		if n := int(f.resourcePut(s)); n < len(f.deferred) && len(f.deferred[n]) > 0 {
+			fetch(&f.ahead, &f.deferred[n][len(f.deferred[n])-1])
 		}
 	}
 }
 
 func (f *follower) fetchPage(client term, counter uint64, early bool) {
 	if n := f.meanings.clients[client].number; n != 0 {
-		f.ledger.fetchPage(f.names.ids.fetchPageOf(n-1, counter, early))
+		f.ledger.fetchPage(&f.ahead, f.names.ids.fetchPageOf(&f.ahead, n-1, counter, early))
 	}
 }
 
-func (f *follower) findKeys(usual *stepList) {
-	for _, i := range usual.all() {
-		s := &f.steps[i]
-		if s.has(formCounted) {
-			s.own = f.countedKey(s.client, s.counter)
-		} else {
-			s.own = f.names.ids.internSpelled(f.from.texts[s.id:s.booking], s.ownHash)
-		}
-		if f.ledger.fetchRow(s.own); s.has(formCountedTarget) {
-			s.key = f.countedKey(s.target, s.targetCounter)
-			f.ledger.fetchRow(s.key)
-		} else if s.key = s.own; s.has(formTarget) {
-			s.key = f.names.ids.internSpelled(f.from.texts[s.booking:s.tail], s.bookHash)
-			f.ledger.fetchRow(s.key)
-		}
-		if s.changes() {
-			s.owner = f.ownerOf(s)
-		}
+func (f *follower) findKeys(s *followStep) {
+	if s.has(formCounted) {
+		s.own = f.countedKey(s.client, s.counter)
+	} else {
+		s.own = f.names.ids.internSpelled(f.from.texts[s.id:s.booking], s.ownHash)
 	}
-}
-
-// fetchReleased goes on from the rows of the bookings that are edited to the slots that they hold.
-func (f *follower) fetchReleased(edits *stepList) {
-	slots := make([]slotRef, 0, batchMax)
-	for _, i := range edits.all() {
-		if slot, ok := f.ledger.fetchAnnex(f.steps[i].key); ok {
-			f.fetchResource(slot.resource)
-			slots = append(slots, slot)
-		}
+	if f.ledger.fetchRow(&f.ahead, s.own); s.has(formCountedTarget) {
+		s.key = f.countedKey(s.target, s.targetCounter)
+		f.ledger.fetchRow(&f.ahead, s.key)
+	} else if s.key = s.own; s.has(formTarget) {
+		s.key = f.names.ids.internSpelled(f.from.texts[s.booking:s.tail], s.bookHash)
+		f.ledger.fetchRow(&f.ahead, s.key)
 	}
-	for _, slot := range slots {
-		f.calendars[slot.resource].fetchBounds()
-	}
-	for _, slot := range slots {
-		f.calendars[slot.resource].fetchLeaf(slot.start)
-	}
-}
-
-func (t *Tables) fetchMember(n resourceNumber) {
-	if fetchAll(t.fleet.members[n]); int(n) < len(t.deferred) {
-		fetch(&t.deferred[n])
+	if s.changes() {
+		s.owner = f.ownerOf(s)
 	}
 }
 
 // fetchGroup returns the number of the first loose id with a hash.
-func (l *looseIDs) fetchGroup(hash textHash) (uint32, bool) {
+func (l *looseIDs) fetchGroup(q *fetcher, hash textHash) (uint32, bool) {
 	for n := range l.candidates(hash) {
-		fetch(&l.groups[n/pageSize])
+		fetch(q, &l.groups[n/pageSize])
 		return n, true
 	}
 	return 0, false
 }
 
-func fetchAll[T any](p *T) { fetchText(unsafe.String((*byte)(unsafe.Pointer(p)), unsafe.Sizeof(*p))) }
-
-// fetch asks for the line of the cache that has the start of *p, and doesn't wait for it.
-func fetch[T any](p *T) { fetchLine(unsafe.Pointer(p)) }
-
-func fetchText(text string) {
-	const most = 16 * lineBytes // the processor follows a longer one by itself
-	if text != "" {
-		fetchLines(unsafe.Pointer(unsafe.StringData(text)), min(len(text), most))
-	}
-}
-
-func (d *dictionary[N]) fetchEntry(hash textHash) {
+func (d *dictionary[N]) fetchEntry(q *fetcher, hash textHash) {
 	if len(d.index) > 0 {
-		fetch(&d.index[int(hash)&(len(d.index)-1)])
+		fetch(q, &d.index[int(hash)&(len(d.index)-1)])
 	}
 }
 
 // fetchText also returns the number that the text probably has.
-func (d *dictionary[N]) fetchText(hash textHash) (N, bool) {
+func (d *dictionary[N]) fetchText(q *fetcher, hash textHash) (N, bool) {
 	for i := int(hash); len(d.index) > 0; i++ {
 		if e := &d.index[i&(len(d.index)-1)]; e.hash == hash {
-			fetchText(frozen(d.texts[e.start:e.end]))
+			fetchText(q, frozen(d.texts[e.start:e.end]))
 			return N(e.number), true
 		} else if e.hash == 0 {
 			break
@@ -199,100 +229,115 @@ func (d *dictionary[N]) fetchText(hash textHash) (N, bool) {
 	return 0, false
 }
 
-func (t *Tables) fetchResource(n resourceNumber) {
-	fetch(&t.calendars[n])
-	fetch(&t.fleet.idHashes[n])
+func (t *Tables) fetchResource(q *fetcher, n resourceNumber) {
+	fetch(q, &t.calendars[n])
+	fetch(q, &t.fleet.idHashes[n])
 }
 
-func (t *idTable) fetchEntry(l *idLookup) {
+func (t *idTable) fetchEntry(q *fetcher, l *idLookup) {
 	if l.counted {
-		t.clientNames.fetchEntry(l.hash)
+		t.clientNames.fetchEntry(q, l.hash)
 	} else {
-		t.loose.fetchEntry(l.hash)
+		t.loose.fetchEntry(q, l.hash)
 	}
 }
 
-func (l *looseIDs) fetchEntry(hash textHash) {
+func (l *looseIDs) fetchEntry(q *fetcher, hash textHash) {
 	home := l.home(hash)
-	fetch(&l.index[home])
-	fetch(&l.index[min(home+lineBytes/8, len(l.index)-1)])
+	q.lines(unsafe.Pointer(&l.index[home]), 3*lineBytes) // it is so full that the next vacancy is often far
 }
 
-func (t *idTable) fetchClient(l *idLookup) {
+func (t *idTable) fetchClient(q *fetcher, l *idLookup) {
 	if !l.counted {
-		t.loose.fetchGroup(l.hash)
-	} else if n, ok := t.clientNames.fetchText(l.hash); ok {
-		fetch(&t.clients[n])
+		t.loose.fetchGroup(q, l.hash)
+	} else if n, ok := t.clientNames.fetchText(q, l.hash); ok {
+		fetch(q, &t.clients[n])
 	}
 }
 
 // fetchPage takes two calls for a page that is not its client's latest, of which the first is early.
-func (t *idTable) fetchPage(l *idLookup, early bool) {
+func (t *idTable) fetchPage(q *fetcher, l *idLookup, early bool) {
 	if l.hasPages {
-		t.fetchPageOf(l.number, l.counter, early)
+		t.fetchPageOf(q, l.number, l.counter, early)
 	}
 }
 
 // fetchPageOf also returns a key of the page that the counter is probably in, or noKey if that is not known yet.
-func (t *idTable) fetchPageOf(client uint32, counter uint64, early bool) key {
+func (t *idTable) fetchPageOf(q *fetcher, client uint32, counter uint64, early bool) key {
 	c := &t.clients[client]
 	p := c.latest
 	if behind := int(c.latestNumber) - int(counter/pageSize); behind >= len(c.pages) {
 		return noKey
 	} else if behind > 0 && early {
-		fetch(&c.pages[len(c.pages)-1-behind])
+		fetch(q, &c.pages[len(c.pages)-1-behind])
 		return noKey
 	} else if behind > 0 {
 		p = c.pages[len(c.pages)-1-behind]
 	}
-	fetch(&t.pages[p])
+	fetch(q, &t.pages[p])
 	return key(p) * pageSize
 }
 
-func (l *ledger) fetchPage(k key) {
+func (l *ledger) fetchPage(q *fetcher, k key) {
 	if int(k/pageSize) < len(l.pages) {
-		fetch(&l.pages[k/pageSize])
-		fetch(&l.chunks[k/chunkSize])
+		fetch(q, &l.pages[k/pageSize])
+		fetch(q, &l.chunks[k/chunkSize])
 	}
 }
 
-func (l *ledger) fetchRow(k key) {
+func (l *ledger) fetchRow(q *fetcher, k key) {
 	if n := int(k / pageSize); n < len(l.pages) && l.pages[n].hasRow(k) {
 		p := &l.pages[n]
-		fetchLine(l.arena.pointer(p.rows))
-		fetchLine(l.arena.pointer(p.rows + address(p.offset(k, l.chunks[k/chunkSize].isWide(n))/grainBytes)))
+		q.line(l.arena.pointer(p.rows))
+		q.line(l.arena.pointer(p.rows + address(p.offset(k, l.chunks[k/chunkSize].isWide(n))/grainBytes)))
 	}
 }
 
 // fetchAnnex also returns the first slot of an active booking.
-func (l *ledger) fetchAnnex(k key) (slotRef, bool) {
+func (l *ledger) fetchAnnex(q *fetcher, k key) (slotRef, bool) {
 	var r record
 	if row, _ := l.row(k); row != nil {
 		if l.chunks[k/chunkSize].readFirstWord(row, &r); row[0]&hasAnnex != 0 {
-			fetchLines(l.arena.pointer(address(little.Uint32(row[8:])&^shortAnnex)), lineBytes)
+			q.lines(l.arena.pointer(address(little.Uint32(row[8:])&^shortAnnex)), lineBytes)
 		}
 	}
 	return r.firstSlot(), r.is(active)
 }
 
-// fetchChunk asks for the pages of a chunk.
-func (l *ledger) fetchChunk(n int) {
-	for i, p := range l.pages[n*pagesPerChunk:][:pagesPerChunk] {
-		if p.rows != 0 {
-			fetchLines(l.arena.pointer(p.rows), p.size(l.chunks[n].isWide(i)))
-		}
+// fetchDead asks for what shelving a chunk will read.
+func (l *ledger) fetchDead(q *fetcher, chunk int) {
+	for n := chunk * pagesPerChunk; n < (chunk+1)*pagesPerChunk; n++ {
+		l.fetchRows(q, n)
+	}
+	q.send()
+	for n := chunk * pagesPerChunk; n < (chunk+1)*pagesPerChunk; n++ {
+		l.fetchAnnexes(q, n, l.keysWith(n, known|active|hasAnnex, known|hasAnnex)&^l.pages[n].noticed)
+	}
+	q.send()
+}
+
+// fetchRows asks for the rows of a page, if there is such a page.
+func (l *ledger) fetchRows(q *fetcher, n int) {
+	if n >= 0 && l.pages[n].rows != 0 {
+		q.lines(l.arena.pointer(l.pages[n].rows), l.pages[n].size(l.chunks[n/pagesPerChunk].isWide(n)))
 	}
 }
 
-const lineBytes = 64
-
-func (c *calendar) fetchBounds() {
-	fetchText(unsafe.String((*byte)(unsafe.Pointer(unsafe.SliceData(c.bounds))), 4*len(c.bounds)))
-	fetchText(unsafe.String((*byte)(unsafe.Pointer(unsafe.SliceData(c.leaves))), int(unsafe.Sizeof(&emptyLeaf))*len(c.leaves)))
+// fetchAnnexes asks for those of some keys of a page.
+func (l *ledger) fetchAnnexes(q *fetcher, n int, keys uint32) {
+	for ; keys != 0; keys &= keys - 1 {
+		row, _ := l.row(key(n*pageSize + bits.TrailingZeros32(keys)))
+		q.lines(l.arena.pointer(address(little.Uint32(row[8:])&^shortAnnex)), lineBytes/2)
+	}
 }
 
-func (c *calendar) fetchLeaf(m Minute) {
+func (c *calendar) fetchBounds(q *fetcher) {
+	fetchText(q, unsafe.String((*byte)(unsafe.Pointer(unsafe.SliceData(c.bounds))), 4*len(c.bounds)))
+	fetchText(q, unsafe.String((*byte)(unsafe.Pointer(unsafe.SliceData(c.leaves))), int(unsafe.Sizeof(&emptyLeaf))*len(c.leaves)))
+}
+
+func (c *calendar) fetchLeaf(q *fetcher, m Minute) {
 	if len(c.leaves) > 0 {
-		fetchAll(c.leaves[c.leafAfter(m)])
+		fetchAll(q, c.leaves[c.leafAfter(m)])
 	}
 }
