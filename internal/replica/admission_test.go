@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,15 +14,17 @@ import (
 
 // A sendingCamp offers a voter the writes of one stream.
 type sendingCamp struct {
-	g    *rig
-	link *Link
-	last bayou.Name
+	g     *rig
+	link  *Link
+	last  bayou.Name
+	body  string
+	since bayou.Stamp
 }
 
 func campsAt(g *rig, n int) (camps []*sendingCamp) {
 	for i := range n {
 		name := fmt.Sprint("camp-", i)
-		camps = append(camps, &sendingCamp{g, g.greeted(wire.Member{Name: name, Site: name, Role: wire.Camp}), bayou.Name{Stream: bayou.Stream(100 + i)}})
+		camps = append(camps, &sendingCamp{g, g.greeted(wire.Member{Name: name, Site: name, Role: wire.Camp}), bayou.Name{Stream: bayou.Stream(100 + i)}, cancelBody, 0})
 	}
 	return camps
 }
@@ -31,7 +34,7 @@ func (c *sendingCamp) offer(n int) bool {
 	var m wire.Writes
 	for name := c.last; len(m) < n; {
 		name.Seq++
-		m = append(m, &bayou.Write{Name: name, Stamp: bayou.Stamp(name.Seq), ID: fmt.Sprintf("c%d:%d", name.Stream, name.Seq), Body: cancelBody})
+		m = append(m, &bayou.Write{Name: name, Stamp: c.since + bayou.Stamp(name.Seq), ID: fmt.Sprintf("c%d:%d", name.Stream, name.Seq), Body: c.body})
 	}
 	err := c.g.step(Received{c.link, m}).Err
 	if err != ErrLater {
@@ -183,5 +186,73 @@ func TestARetryAtAVoterWaitsForTheCommitThatItsClientHasSeen(t *testing.T) {
 	g.held[Drafting] = false
 	if g.pass(planEvery, nil); !g.accepts(retry, commitPatience/2) || retry.Copies()[0] != (bayou.Name{}) {
 		t.Errorf("the retry has the copies %v", retry.Copies())
+	}
+}
+
+func TestABacklogThatHoldsUpAnUrgentWritePassesTheOthers(t *testing.T) {
+	g, full := newVoterAmong(t), antientropy.OfferQuota.Writes
+	g.run()
+	camps := campsAt(g, 4)
+	urgent := *readable(cancelBody)
+	urgent.Site = "ridge"
+	camps[3].body = urgent.Encode()
+	rounds := 2 * int(pressedLead/(3*planEvery))
+	ordinary := bayou.Name{Stream: camps[3].last.Stream, Seq: uint64(rounds * 3 / 4 * full)}
+	g.admission.notice(bayou.Block{Entries: make([]bayou.Entry, 1), Requests: []bayou.Request{{Body: urgent.Express(ordinary, "").Encode()}}})
+	var served string
+	for range rounds + 6 {
+		g.held[Drafting] = true
+		for i, c := range camps {
+			for c.offer(full) {
+				served += fmt.Sprint(i)
+			}
+		}
+		g.held[Drafting] = false
+		g.pass(3*planEvery, nil)
+	}
+	// The others have a turn once they have waited for pressedLead, and all take turns once the write has committed.
+	if want := "0" + strings.Repeat("3", 20) + "012" + strings.Repeat("3", 11) + "01230123012"; served != want {
+		t.Errorf("the camps were served in the order %s", served)
+	}
+}
+
+// As when a camp has moved on from a dead voter, and sends seconds of writes at once.
+func TestLongMessagesOfFreshWritesPassOldBacklogs(t *testing.T) {
+	g, full := newVoterAmong(t), antientropy.OfferQuota.Writes
+	g.run()
+	camps := campsAt(g, 3)
+	g.held[Drafting] = true
+	camps[2].since = g.db.log.Find(g.submit(new(Session), Submission{ID: "now", Body: cancelBody}).writes[0].copy).Stamp
+	if !camps[0].offer(full) || camps[1].offer(full) || camps[2].offer(full) {
+		t.Fatal("the first message should fill the queue")
+	}
+	g.held[Drafting] = false
+	if g.pass(3*planEvery, nil); camps[1].offer(full) || !camps[2].offer(full) {
+		t.Error("the old writes came first")
+	}
+}
+
+func TestBatchesThatKeepComingLetAVotersViewCatchUp(t *testing.T) {
+	g := newVoterAmong(t)
+	g.run()
+	g.db.view.SetStepCost(20 * time.Microsecond)
+	g.held[Replaying] = true
+	next, worst := batchOf("first", 2000), 0
+	for i := range 60 { // a slice of replay and a batch take turns at the lock
+		g.held[Drafting] = true
+		if g.accepts(next, 0) {
+			next = batchOf(fmt.Sprint("batch-", i), 2000)
+		}
+		g.pass(planEvery, nil)
+		for g.db.log.Uncommitted() > 2000 && g.doOne(Drafting) {
+			g.work()
+		}
+		g.submit(new(Session), Submission{ID: fmt.Sprint("small:", i+1), Body: cancelBody})
+		g.db.committedAt = g.now // others' commits go on
+		g.doOne(Replaying)
+		worst = max(worst, g.db.view.Settled())
+	}
+	if worst > 20_000 || g.db.head() < 22_000 {
+		t.Errorf("the view was up to %d commits behind, of %d", worst, g.db.head())
 	}
 }
