@@ -228,7 +228,7 @@ func (r *plainReplay) giveWay(e *entry) {
 func (r *plainReplay) rivalsOf(row *state.Row) (ids []string) {
 	m := r.p.world.ledger.model
 	for _, c := range r.calendars {
-		if row.Status != state.StatusActive || c.booking == row.ID || c.End <= r.overlay.Season().Before {
+		if row.Status != state.StatusActive || r.overlay.Season().Archives(row.Slots) || c.booking == row.ID || c.End <= r.overlay.Season().Before {
 			continue
 		}
 		other, known := r.stated[c.booking]
@@ -300,6 +300,10 @@ func (c *crew) checkEarly(p *process, view replica.View) {
 	if view == replica.Committed {
 		reader = p.log().View().Committed()
 	}
+	c.checkEarlyIn(p, reader)
+}
+
+func (c *crew) checkEarlyIn(p *process, reader state.Reader) {
 	for _, commit := range c.early {
 		e := c.world.ledger.at(commit)
 		if k, _ := reader.Lookup(e.ID); k.Commit != uint64(commit) && !(p.mayLack(e.ID) && reader.Forgot(e.ID) != state.No) {
