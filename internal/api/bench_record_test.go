@@ -13,7 +13,7 @@ import (
 var benchBookings = flag.Int("bookings", 2_000_000, "how many bookings BenchmarkDispatchLists makes")
 
 // BenchmarkDispatchLists times whole pages through HTTP, at a voter where one book in ten was refused and one booking in three has been edited.
-// The first-ms of a list includes building its index.
+// Of the first 20,000 refused ones, half have been filled and half withdrawn. A list passes over those.
 func BenchmarkDispatchLists(b *testing.B) {
 	const fleet = 4900
 	s, ctx, rng := newVoter(b), b.Context(), rand.New(rand.NewPCG(39, 1))
@@ -23,17 +23,25 @@ func BenchmarkDispatchLists(b *testing.B) {
 		writes = append(writes, put(fmt.Sprint("T-", n), 44))
 	}
 	writes[7].PutResource.Kind = "dozer"
+	writes = append(writes, put("spare", 44))
 	for n := range *benchBookings {
 		w := book(idOf(n), fmt.Sprint("T-", n%fleet), 2*(n/fleet), 2*(n/fleet)+2)
 		w.Book.Incident, w.Book.Note = fmt.Sprint("Fire ", n%200), "by the ford"
 		switch writes = append(writes, w); {
 		case n%10 == 0:
 			writes = append(writes, client.Write{ID: fmt.Sprint("late:", n/10), Book: w.Book})
+			if refused := fmt.Sprint("late:", n/10); n < 200_000 && n%20 == 0 {
+				writes = append(writes, client.Write{Cancel: &client.Cancel{Booking: refused}})
+			} else if n < 200_000 {
+				fill := book("", "spare", n/10, n/10+1)
+				fill.Book.Incident, fill.Book.Request = w.Book.Incident, refused
+				writes = append(writes, fill)
+			}
 		case n%3 == 0:
 			earlier := n - rng.IntN(min(n, 200_000))
 			writes = append(writes, client.Write{Release: &client.Release{Booking: idOf(earlier), At: hour(2*(earlier/fleet) + 1)}})
 		}
-		if len(writes) >= client.BatchMax-1 || n == *benchBookings-1 {
+		if len(writes) >= client.BatchMax-2 || n == *benchBookings-1 {
 			must(s.SubmitBatch(ctx, writes, final))
 			writes = writes[:0]
 		}

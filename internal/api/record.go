@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"emberline/client"
 	"emberline/internal/bayou"
@@ -26,6 +27,23 @@ func (rd *reader) recordRoutes() []route {
 		params: []param{idParam, afterCommitParam, limitParam, staleParam, timeoutParam}, answer: client.LogPage{},
 		problems: []int{http.StatusNotFound, http.StatusGone},
 	}}
+}
+
+// keepIndexed spares the first list after a start, or after a return, the wait for its index. It holds the lock for a tenth of the time at most.
+func (rd *reader) keepIndexed(ctx context.Context, histories bool) {
+	for pause := time.Duration(0); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pause):
+		}
+		pause = time.Second
+		_ = rd.node.Read(ctx, new(session.Session), replica.Committed, func(view state.Reader) { // a replica that serves no reads needs no index
+			if began := time.Now(); !view.IndexWants(rd.now()) || histories && !view.IndexEdits() {
+				pause = 9 * time.Since(began)
+			}
+		})
+	}
 }
 
 func (rd *reader) getHistory(c *call) (any, error) {

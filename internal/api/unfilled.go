@@ -21,11 +21,19 @@ func (rd *reader) unfilledRoutes() []route {
 
 func (rd *reader) listUnfilled(c *call) (any, error) {
 	filter := state.UnfilledFilter{Labels: c.filter().Labels, Kind: c.query.text(anyKindParam)}
-	after, limit, now := c.query.cursor(), c.query.limit(), rd.now()
+	after, limit := c.query.cursor(), c.query.limit()
 	var found []state.Unfilled
 	var next *state.Cursor
-	if err := rd.read(c, func(view state.Reader) { found, next = view.Unfilled(filter, now, after, limit) }); err != nil {
-		return nil, err
+	for indexed := false; !indexed; {
+		err := rd.read(c, func(view state.Reader) {
+			now := rd.now()
+			if indexed = view.IndexWants(now); indexed {
+				found, next = view.Unfilled(filter, now, after, limit)
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
 	}
 	page := &client.UnfilledPage{Requests: make([]client.Unfilled, len(found)), Next: nextOf(next)}
 	for i := range found {

@@ -59,7 +59,7 @@ func (t *Tables) History(id string) (commits []uint64) {
 			}
 		}
 	}
-	x, shelf := t.editIndex(), t.ledger.Shelf
+	x, shelf := t.editIndex(len(t.edits.batches)), t.ledger.Shelf
 	word, bits := editProbe(k)
 	for n, place := range t.edits.batches {
 		if x.filters[n][word]&bits == bits {
@@ -71,12 +71,22 @@ func (t *Tables) History(id string) (commits []uint64) {
 	return slices.Compact(commits)
 }
 
-func (t *Tables) editIndex() *editIndex {
+// IndexEdits implements Reader.
+func (o *Overlay) IndexEdits() bool { return o.base.IndexEdits() }
+
+// IndexEdits implements Reader.
+func (t *Tables) IndexEdits() bool {
+	const batchesAtOnce = 128
+	return len(t.editIndex(batchesAtOnce).batches) >= len(t.edits.batches)
+}
+
+// editIndex returns the index, with up to so many more batches in it.
+func (t *Tables) editIndex(more int) *editIndex {
 	x := &t.names.edits
 	if !t.edits.agrees(x.batches) {
 		*x = editIndex{}
 	}
-	for n := len(x.batches); n < len(t.edits.batches); n++ {
+	for n := len(x.batches); n < len(t.edits.batches) && more > 0; n, more = n+1, more-1 {
 		x.batches, x.filters = append(x.batches, t.edits.batches[n]), append(x.filters, [128]uint64{})
 		for in := ReadRow(t.ledger.Shelf.Get(x.batches[n])); in.Rest() != ""; in.word() {
 			word, bits := editProbe(key(in.word()))

@@ -52,7 +52,7 @@ func (v *view) Unfilled(f UnfilledFilter, now Minute, after Cursor, limit int) (
 	for w := range s.candidates(after.Rank) {
 		if len(list.items) > limit && w.rank > list.items[len(list.items)-1].Rank {
 			break
-		} else if done[w.request] {
+		} else if done[w.request] || s.isFilled(w) {
 			continue
 		}
 		first := s.describing(w.request)
@@ -80,7 +80,7 @@ func (v *view) searchUnfilled(f UnfilledFilter, now Minute) *unfilledSearch {
 	case *Overlay:
 		s.tables, overlaid = rows.base, rows.wants
 	}
-	if s.index = s.tables.wantIndex(now); f.Kind != "" && s.index.knowsKinds(v.fleet) {
+	if s.index = s.tables.wantIndex(now, len(s.tables.wants.batches)); f.Kind != "" && s.index.knowsKinds(v.fleet) {
 		s.kinds = s.index.kindSet(f.Kind)
 	}
 	if f.Labels != (Labels{}) {
@@ -96,12 +96,12 @@ func (v *view) searchUnfilled(f UnfilledFilter, now Minute) *unfilledSearch {
 }
 
 func (s *unfilledSearch) addLoose(w *looseWant) {
-	if s.Owner != "" && s.names.owners.name(w.owner) != s.Owner {
+	if s.Owner != "" && s.names.owners.name(w.wantRow.owner) != s.Owner {
 		return // a withdrawal may be under another crew's label, but is never another owner's
 	}
 	if w.request == 0 {
 		w.wantSummary = s.summarize(s.index, &w.wantRow, new(Want))
-		w.kinds = math.MaxUint32 // the summary outlasts this index and this fleet
+		w.kinds, w.sibling = math.MaxUint32, noKey // the summary outlasts this index and this fleet
 	}
 	s.loose, s.byHash[w.request] = append(s.loose, w), append(s.byHash[w.request], w)
 }
@@ -110,11 +110,11 @@ func (s *unfilledSearch) addLoose(w *looseWant) {
 func (s *unfilledSearch) candidates(from uint64) func(yield func(*wantSummary) bool) {
 	x := s.index
 	var unranked []*wantSummary
-	mayList := func(w *wantSummary, o owner) bool {
-		return w.end > s.now && w.kinds&s.kinds != 0 && w.rank >= from && s.selects(o)
+	mayList := func(w *wantSummary) bool {
+		return w.end > s.now && w.kinds&s.kinds != 0 && w.rank >= from && s.selects(w.owner) && (w.withdrawnIn == 0 || int(w.withdrawnIn) > len(s.tables.wants.batches))
 	}
 	for _, w := range s.loose {
-		if mayList(&w.wantSummary, w.owner) {
+		if mayList(&w.wantSummary) {
 			unranked = append(unranked, &w.wantSummary)
 		}
 	}
@@ -124,7 +124,7 @@ func (s *unfilledSearch) candidates(from uint64) func(yield func(*wantSummary) b
 		ranked, first = nil, 0
 	}
 	for i := first; i < len(x.wants); i++ {
-		if w := &x.wants[i]; mayList(&w.wantSummary, w.owner) {
+		if w := &x.wants[i]; mayList(&w.wantSummary) {
 			unranked = append(unranked, &w.wantSummary)
 		}
 	}
@@ -137,7 +137,7 @@ func (s *unfilledSearch) candidates(from uint64) func(yield func(*wantSummary) b
 					return
 				}
 			}
-			if mayList(&w.wantSummary, w.owner) && !yield(&w.wantSummary) {
+			if mayList(&w.wantSummary) && !yield(&w.wantSummary) {
 				return
 			}
 		}
@@ -146,11 +146,11 @@ func (s *unfilledSearch) candidates(from uint64) func(yield func(*wantSummary) b
 }
 
 // selectsFew reports whether fewer than one in 32 of a sample of the index pass a test.
-func (s *unfilledSearch) selectsFew(passes func(*wantSummary, owner) bool) bool {
+func (s *unfilledSearch) selectsFew(passes func(*wantSummary) bool) bool {
 	const samples = 512
 	wants, passed := s.index.wants, 0
 	for i := 0; i < samples && len(wants) > 0; i++ {
-		if w := &wants[i*len(wants)/samples]; passes(&w.wantSummary, w.owner) {
+		if w := &wants[i*len(wants)/samples]; passes(&w.wantSummary) {
 			passed++
 		}
 	}
@@ -168,6 +168,25 @@ func (s *unfilledSearch) selects(o owner) bool {
 		}
 	}
 	return s.owners[o] > 0
+}
+
+// isFilled finds most of the requests that are filled, without reading from the shelf.
+func (s *unfilledSearch) isFilled(w *wantSummary) bool {
+	if w.sibling == noKey {
+		return false
+	}
+	row := Row{Labels: s.names.owners.labels(w.owner)}
+	if s.serves(w.sibling, row.Incident) {
+		return true
+	} else if !s.names.numbered {
+		return false
+	}
+	row.ID, row.Request = s.names.ids.id(w.sibling), s.rows.extra(requests, w.sibling)
+	filler, filled := s.rival(&row)
+	if filled && s.tables.holder(filler).is(active) {
+		w.sibling = filler
+	}
+	return filled
 }
 
 // rowsOf returns the view's wants and withdrawals of a request, the latest first.

@@ -11,7 +11,7 @@ import (
 )
 
 // A wantIndex orders the wants in the batches of a spool, and finds those of one request. Tables share it with their
-// forks. Only a list adds to it, so it costs commits nothing, and doesn't exist at a replica that is asked for none.
+// forks. Only readers add to it, so it costs commits nothing.
 type wantIndex struct {
 	batches []uint64
 	from    Minute // it may lack the wants that were over by then
@@ -29,6 +29,11 @@ type wantSummary struct {
 	request uint64 // a hash of its name, which is never zero
 	end     Minute // zero for a withdrawal
 	kinds   kindSet
+	owner   owner
+	// sibling is a committed booking of the request: at first the want's own, and then the last that was seen to fill it.
+	sibling key
+	// withdrawnIn is not zero if it is withdrawn in tables that have so many batches.
+	withdrawnIn int32
 }
 
 // A kindSet has a bit for each kind that a want may be for. Kinds share bits if there are many.
@@ -36,7 +41,6 @@ type kindSet uint32
 
 type indexedWant struct {
 	wantSummary
-	owner         owner
 	batch, offset int32
 	earlier       int32 // one more than the previous want in its bucket
 }
@@ -48,8 +52,17 @@ const (
 	wantIndexLife = 7 * 24 * 60
 )
 
-// wantIndex returns an index that has all the batches of t.
-func (t *Tables) wantIndex(now Minute) *wantIndex {
+// IndexWants implements Reader.
+func (o *Overlay) IndexWants(now Minute) bool { return o.base.IndexWants(now) }
+
+// IndexWants implements Reader.
+func (t *Tables) IndexWants(now Minute) bool {
+	const batchesAtOnce = 16
+	return len(t.wantIndex(max(now, t.season.Before), batchesAtOnce).batches) >= len(t.wants.batches)
+}
+
+// wantIndex returns the index, with up to so many more batches in it.
+func (t *Tables) wantIndex(now Minute, more int) *wantIndex {
 	x := t.names.wants
 	if x == nil || now < x.from || now > x.from+wantIndexLife || !t.wants.agrees(x.batches) || !x.knowsKinds(t.fleet) {
 		const slack = 60 // so that a clock which is set back a little costs no new index
@@ -60,12 +73,15 @@ func (t *Tables) wantIndex(now Minute) *wantIndex {
 		x.kindKeys = append(x.kindKeys, t.fleet.members[n].kindKey)
 	}
 	var scratch Want
-	for n := len(x.batches); n < len(t.wants.batches); n++ {
+	for n := len(x.batches); n < len(t.wants.batches) && more > 0; n, more = n+1, more-1 {
 		x.batches = append(x.batches, t.wants.batches[n])
 		for offset, w := range wantRows(t.ledger.Shelf.Get(x.batches[n])) {
 			// One that is over or withdrawn matters only for what it says of earlier ones.
 			if s := t.summarize(x, &w, &scratch); s.end > x.from || x.latest(s.request) >= 0 {
-				x.add(indexedWant{wantSummary: s, owner: w.owner, batch: int32(n), offset: int32(offset)})
+				if len(scratch.Asked) == 0 {
+					x.withdraw(s.request, func(o owner) bool { return t.names.owners.name(o) == t.names.owners.name(w.owner) })
+				}
+				x.add(indexedWant{wantSummary: s, batch: int32(n), offset: int32(offset)})
 			}
 		}
 	}
@@ -92,7 +108,7 @@ func (v *view) summarize(x *wantIndex, row *wantRow, w *Want) wantSummary {
 	in := ReadRow(row.fields)
 	in.want(w)
 	name := appendRequestName(make([]byte, 0, 128), v.names.owners.labels(row.owner).Incident, v.numberOf(row.booking))
-	s := wantSummary{rank: w.rank(), request: xxhash.Sum64(name) | 1<<63, end: EndOf(w.Asked)}
+	s := wantSummary{rank: w.rank(), request: xxhash.Sum64(name) | 1<<63, end: EndOf(w.Asked), owner: row.owner, sibling: row.booking}
 	for _, slot := range w.Asked {
 		if kind, known := v.kindAsked(slot); known {
 			s.kinds |= x.kindSet(kind)
@@ -135,6 +151,17 @@ func (x *wantIndex) add(w indexedWant) {
 	for i := first; i < len(x.wants); i++ {
 		latest := x.bucket(x.wants[i].request)
 		x.wants[i].earlier, *latest = *latest, int32(i+1)
+	}
+}
+
+// withdraw marks one owner's wants of a request, back to that owner's last withdrawal.
+func (x *wantIndex) withdraw(request uint64, owns func(owner) bool) {
+	for i := x.latest(request); i >= 0; i = x.previous(i) {
+		if w := &x.wants[i]; owns(w.owner) && w.withdrawnIn != 0 {
+			return
+		} else if owns(w.owner) {
+			w.withdrawnIn = int32(len(x.batches))
+		}
 	}
 }
 
