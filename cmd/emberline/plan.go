@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -105,21 +106,26 @@ func takeOver(b client.Booking, unit string, now time.Time) client.Step {
 }
 
 // insteadOf returns the plan that ends a booking only if a book succeeds. A release leaves the time that has been worked, and cancels
-// a booking that has not begun. Without the condition it would also be applied to one that somebody has replaced already.
+// a booking that has not begun. Its version keeps two people who replace one booking from getting two units.
 func insteadOf(ctx context.Context, d *desk, id string, book *client.Book) (client.Write, error) {
-	old, err := d.AllowStale(func() {}).Booking(ctx, id, client.Timeout(0))
-	if err != nil {
-		return client.Write{}, fmt.Errorf("--instead-of: %w", err)
-	}
-	for label, was := range map[*string]string{&book.Crew: old.Crew, &book.Incident: old.Incident} {
-		if *label == "" {
-			*label = was
+	if d.reading.Replaced == nil { // a repeat would find what its first attempt has left
+		old, err := d.AllowStale(func() {}).Booking(ctx, id, client.Timeout(0))
+		if err != nil {
+			return client.Write{}, fmt.Errorf("--instead-of: %w", err)
+		} else if !slices.ContainsFunc(old.Slots, func(s client.Slot) bool { return s.End.After(d.reading.Now) }) {
+			return client.Write{}, invalidIf(fmt.Errorf("--instead-of: %s holds nothing that is still to come; it may have been replaced already", id))
 		}
+		d.reading.Replaced = &old
 	}
+	old, at := d.reading.Replaced, d.reading.Now.Truncate(time.Minute).UTC()
+	book.Crew, book.Incident = cmp.Or(book.Crew, old.Crew), cmp.Or(book.Incident, old.Incident)
 	if book.For == "" && old.Owner != client.NameIn(d.file.Bearer) {
 		book.For = old.Owner
 	}
-	w := client.AllOrNone(client.Step{Book: book}, client.Step{Release: &client.Release{Booking: id}})
-	w.Plan[0].If, w.Keep = fmt.Sprintf("stands(%q)", id), book.Keep
+	if !slices.ContainsFunc(old.Slots, func(s client.Slot) bool { return s.Start.Before(at) }) { // or else it goes on filling its request
+		book.Request = cmp.Or(book.Request, old.Request)
+	}
+	w := client.AllOrNone(client.Step{Book: book}, client.Step{Release: &client.Release{Booking: id, IfVersion: old.Version, At: at}})
+	w.Keep = book.Keep
 	return w, nil
 }

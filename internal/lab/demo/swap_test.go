@@ -53,3 +53,17 @@ func TestACrewThatLosesAReplacementKeepsItsBooking(t *testing.T) {
 	crew.sees("#mine .card.final", "T-22")
 	r.expectUnits(engine, "T-22")
 }
+
+func TestANumberedBookingThatHasBegunCanBeReplaced(t *testing.T) {
+	r, now := newRig(t, oneCamp), time.Now().Truncate(time.Hour)
+	w := booking("Engine 41", "Cedar", "T-14", now.Add(-time.Hour), now.Add(4*time.Hour))
+	w.Book.Request = "E-7"
+	r.write(engine, office, w)
+	crew := r.open(engine, engineLaptop)
+	crew.sees("#mine .card.final", "T-14")
+	crew.press("Replace")
+	crew.sees("#booking-title", "in place of T-14")
+	crew.enter("#needs [name=resource]", "T-22")
+	crew.press("Book this instead")
+	crew.sees("#mine .card.final", "T-22")
+}

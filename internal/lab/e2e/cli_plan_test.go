@@ -28,6 +28,12 @@ func TestSwappingAndBookingInsteadOfAnother(t *testing.T) {
 		dispatch.expect("book T-22"+thatDay+"--instead-of e41:1 --id hq:3 --wait", 0, "hq:3.0 booked T-22 .*; e41:1 holds T-14")
 	}
 	engine.expect("show hq:3.0", 0, `Incident +Cedar\nOwner +e41`)
+	engine.expect("book T-14"+thatDay+"--instead-of e41:1 --wait", 2, "replaced already")
+
+	engine.expect("book T-22"+thatDay+"--request E-7 --wait", 3, "held")
+	dispatch.expect("fill E-7 T-14 --id hq:4 --wait", 0)
+	dispatch.expect("book T-14"+thatDay+"--instead-of hq:4 --wait", 0)
+	dispatch.expect("unfilled --owner e41", 0, "No unfilled requests")
 }
 
 func TestAPlanFromAFile(t *testing.T) {

@@ -63,9 +63,12 @@ export function swap(booking, unit, { start, end }) {
 
 /**
  * inPlaceOf returns the write that ends a booking only if a book succeeds. A release cancels a booking that has not begun.
+ * One that has stays active, and so goes on filling its request.
  * @type {(booking: Booking, book: Book) => object}
  */
-export const inPlaceOf = ({ id, version }, book) => ({
-  keep: true,
-  plan: [{ do: [{ id: newID(), release: { booking: id, if_version: versionAfterOwn(id, version), at: thisMinute() } }, { id: newID(), book }] }],
-});
+export function inPlaceOf({ id, version, slots, request }, book) {
+  const at = thisMinute();
+  const filled = book.request === request && slots.some(({ start }) => Date.parse(start) < Date.parse(at));
+  const release = { booking: id, if_version: versionAfterOwn(id, version), at };
+  return { keep: true, plan: [{ do: [{ id: newID(), release }, { id: newID(), book: filled ? { ...book, request: undefined } : book }] }] };
+}
