@@ -23,6 +23,12 @@ func (e *Entry) ResultOf(id string) string {
 	return ""
 }
 
+// workOfRepeat returns the cost of a write whose id is taken, given its result. Each step is settled all the same.
+func workOfRepeat(result string) int {
+	const workPerStep = 60
+	return workPerRepeat + workPerStep*len(state.StepsOf(result))
+}
+
 // HasPrefix reports whether one of an entry's ids has a prefix. A declined copy has none.
 func (e *Entry) HasPrefix(prefix string) bool {
 	return e.ID != "" && strings.HasPrefix(e.ID, prefix) ||

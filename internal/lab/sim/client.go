@@ -212,7 +212,7 @@ func (c *crew) checkHas(p *process, id string) {
 	c.checkSession(p, replica.Tentative)
 	c.checkEarly(p, replica.Tentative)
 	if !p.hasOrForgot(p.log().View().Tentative(), id) && !c.mayHaveLost(p, id) {
-		p.violate("P5", "answers %s from a view without its write %s", c.name, id)
+		p.violate("P5", "answers %s from a view without its write %s%s%s", c.name, id, p.world.ledger.storyOf(id), p.tailOf(id))
 	}
 }
 
@@ -372,7 +372,7 @@ func (c *crew) checkSession(p *process, view replica.View) {
 	}
 	for _, id := range c.own {
 		if !p.hasOrForgot(p.log().View().Tentative(), id) && !c.mayHaveLost(p, id) {
-			p.violate("P5", "answers %s from a view without its write %s", c.name, id)
+			p.violate("P5", "answers %s from a view without its write %s%s%s", c.name, id, p.world.ledger.storyOf(id), p.tailOf(id))
 		}
 	}
 }

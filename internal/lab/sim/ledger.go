@@ -27,6 +27,7 @@ type ledger struct {
 	needySites map[string]bool            // see mayNeedOthers
 	busyFrom   bayou.CSN                  // the first commit of a costly write
 	costly     int                        // how many of those have yet to commit
+	plans      []*accepted                // see costlyPlans
 	busyAt     bayou.CSN                  // the last commit of one, or of a write that was passed
 	stolen     map[bayou.Stream]bool      // the thief's
 	twins      map[bayou.Name][]*accepted // every write that he has signed under a name; writes has the one that commits
@@ -61,6 +62,8 @@ type accepted struct {
 	trueTime time.Time
 	head     bayou.CSN // of the ledger, when it was accepted
 	commit   bayou.CSN
+	work     time.Duration // of a plan, roughly
+	costly   bool
 	passed   bool // a busy primary has put it off
 	urgent   bool // its client asked for that, and was not told that it must queue
 	inOrder  bool // see wishes
@@ -114,7 +117,7 @@ func (l *ledger) accept(w *bayou.Write, after []bayou.Name) error {
 	}
 	l.writes[w.Name] = &accepted{Write: w, after: after, head: l.head(), tick: l.tick(), trueTime: l.trueTime()}
 	l.noteCopy(w)
-	l.noteCost(w)
+	l.noteCost(l.writes[w.Name])
 	return nil
 }
 
@@ -126,7 +129,7 @@ func (l *ledger) noteCopy(w *bayou.Write) {
 func (l *ledger) acceptStolen(w *bayou.Write) {
 	twin := &accepted{Write: w, tick: l.tick()}
 	l.noteCopy(w)
-	l.noteCost(w)
+	l.noteCost(twin)
 	l.stolen[w.Stream], l.twins[w.Name] = true, append(l.twins[w.Name], twin)
 	l.writes[w.Name] = cmp.Or(l.writes[w.Name], twin)
 }
@@ -252,12 +255,14 @@ func (l *ledger) mayDepend(w *accepted) bool {
 	return l.busyAt != 0 && (l.costly > 0 || w.head < l.busyAt)
 }
 
-func isCostly(w *bayou.Write) bool { return strings.HasPrefix(w.ID, costlyPrefix) }
-
-func (l *ledger) noteCost(w *bayou.Write) {
-	if isCostly(w) {
-		l.busySites[l.rules.Site(w.Body)] = true
-		l.costly++
+func (l *ledger) noteCost(w *accepted) {
+	costly := l.costlyPlans(w)
+	if strings.HasPrefix(w.ID, costlyPrefix) {
+		costly = append(costly, w)
+	}
+	for _, w := range costly {
+		l.costly += count(!w.costly)
+		l.busySites[l.rules.Site(w.Body)], w.costly = true, true
 	}
 }
 
@@ -305,10 +310,10 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 		}
 	}
 	w.commit, l.committed[w.Stream] = c, w.Seq
-	if isCostly(w.Write) {
+	if w.costly {
 		l.costly, l.busyFrom = l.costly-1, cmp.Or(l.busyFrom, c)
 	}
-	if isCostly(w.Write) || w.passed {
+	if w.costly || w.passed {
 		l.busyAt = c
 	}
 	return l.enter(l.decide(w, at))

@@ -3,6 +3,8 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"emberline/client"
 	"emberline/internal/bayou"
@@ -99,4 +101,22 @@ func (l *ledger) checkSteps(e *entry, result *state.Result) error {
 		l.tally["plans retried with a ticket"] += count(r.Ticketed)
 	}
 	return nil
+}
+
+// costlyPlans takes a new write, and returns the waiting plans if together they have half of the work at which sites take turns.
+func (l *ledger) costlyPlans(w *accepted) []*accepted {
+	if booking.OpOf(w.Body) != booking.Plan {
+		return nil
+	}
+	r := requestOf(w.Write)
+	w.work = time.Duration(len(r.Steps)+len(strings.Join(r.Conditions, ""))) * 10 * time.Microsecond
+	l.plans = append(slices.DeleteFunc(l.plans, func(a *accepted) bool { return l.committed[a.Stream] >= a.Seq }), w)
+	var all time.Duration
+	for _, a := range l.plans {
+		all += a.work
+	}
+	if all < 100*ms {
+		return nil
+	}
+	return l.plans
 }
