@@ -24,10 +24,12 @@ type extraKey struct {
 func (t *Tables) extra(kind extraKind, k key) string { return t.ledger.part(k, kind.part()) }
 
 func (t *Tables) setExtra(kind extraKind, k key, row []byte) {
+	t.writes.key(k)
 	t.ledger.setPart(k, kind.part(), frozen(row))
 }
 
 func (o *Overlay) extra(kind extraKind, k key) string {
+	o.reads.key(k)
 	if row, ok := o.extras[extraKey{kind, k}]; ok {
 		return row
 	}
@@ -35,7 +37,9 @@ func (o *Overlay) extra(kind extraKind, k key) string {
 }
 
 func (o *Overlay) setExtra(kind extraKind, k key, row []byte) {
-	setUndoably(o, &o.extras, extraKey{kind, k}, string(row))
+	text := string(row)
+	o.logChange(rowChange{kind: setsExtra, extra: kind, key: k, text: text}, nil, nil)
+	setUndoably(o, &o.extras, extraKey{kind, k}, text)
 }
 
 // setUndoably sets a value in one of an overlay's maps, which may be nil.

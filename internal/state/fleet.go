@@ -199,6 +199,7 @@ func (v *view) putResource(r *Resource, id, by string) {
 	old := &member{}
 	if n, ok := v.fleet.numbers.find(r.ID); ok {
 		old = v.fleet.members[n]
+		v.reads.service(n)
 		v.sum -= old.sum
 	}
 	m := newMember(r, old, v.names.tagLists)
@@ -206,7 +207,7 @@ func (v *view) putResource(r *Resource, id, by string) {
 		m.outage = outage{hash: NameHash(id), by: v.names.owners.intern(by)}
 	}
 	if _, overlaid := v.rows.(*Overlay); overlaid {
-		m.putBy = id
+		m.putBy = strings.Clone(id) // or it would keep the whole message that brought the write
 	}
 	v.sum, m.tentative = v.sum+m.sum, v.tentative
 	v.rows.putMember(m)
