@@ -352,6 +352,7 @@ func TestTheReceiptOfAPlanIsShownThoughAMissingCommitHasTheIDOfAStep(t *testing.
 	equal(t, "its result", outline(decoded(t, e.result)), "rejected id_taken")
 	equal(t, "it is shown", behind.ApplyEarly(uint64(f.commits+1), uint64(w.Stream), w.Seq, w.ID, e.result), true)
 	equal(t, "the changes", len(changesOf(behind, ana)), 2)
+	equal(t, "that step is not denied", behind.IsUnshown("s:1"), true)
 }
 
 func TestAPlanWhoseResultIsTooLargeIsRejectedAndTold(t *testing.T) {

@@ -68,7 +68,12 @@ func (sv *Service) tentativeRecords(w *bayou.Write, prefix string) (records []Re
 	for _, id := range append(sv.db.rules.StepIDs(w.Body), w.ID) {
 		// Without a record a thief has signed two writes under its name, and the other has a receipt.
 		k, ok := view.Lookup(id)
-		if !ok || !strings.HasPrefix(id, prefix) || sv.commitOf(id) != 0 { // the last for a later copy of a committed request
+		if !strings.HasPrefix(id, prefix) || sv.commitOf(id) != 0 { // the last for a later copy of a committed request
+			continue
+		} else if !ok {
+			if rec, err := missingRecord(view, id); err == nil && id != w.ID {
+				records = append(records, rec)
+			}
 			continue
 		}
 		if whole.ID == "" || k.Place() != at.Place() {
@@ -83,6 +88,14 @@ func (sv *Service) tentativeRecords(w *bayou.Write, prefix string) (records []Re
 		}
 	}
 	return records, nil
+}
+
+// missingRecord is for an id that a view lacks. The receipt of a plan may say that a commit which has yet to come has taken that of a step.
+func missingRecord(reader state.Reader, id string) (Record, error) {
+	if o, _ := reader.(*state.Overlay); o == nil || !o.IsUnshown(id) || o.Forgot(id) != state.No {
+		return Record{}, ErrUnknown
+	}
+	return Record{Result: Result{ID: id, Pending: true, Reason: "a write with this id has committed, and this replica has yet to catch up with that"}}, nil
 }
 
 // checkStepIDs returns a *ConflictError if the replica knows that a new plan can't have the id of one of its steps. It adds those to the ids of the batch.

@@ -37,8 +37,9 @@ type ledger struct {
 	seasons    map[bayou.CSN]season
 	digests    map[bayou.CSN]bayou.Digest
 
-	covers  map[coveredRequest]sight
-	foreign map[string][]bayou.CSN // by ID, the conflicts that have left it free
+	covers    map[coveredRequest]sight
+	lostSteps map[string]bool        // the ids that the step of a plan has lost
+	foreign   map[string][]bayou.CSN // by ID, the conflicts that have left it free
 
 	tables *state.Tables
 	rules  booking.Rules
@@ -93,7 +94,7 @@ func newLedger(r *requests, tally Tally, trueTime func() time.Time) *ledger {
 		stolen: map[bayou.Stream]bool{}, twins: map[bayou.Name][]*accepted{},
 		tables: state.New(), model: model.NewTelling(), seasons: map[bayou.CSN]season{}, covers: map[coveredRequest]sight{},
 		trueTime: trueTime, copies: map[string][]bayou.Name{},
-		first: map[string]bayou.CSN{}, foreign: map[string][]bayou.CSN{}, digests: map[bayou.CSN]bayou.Digest{},
+		lostSteps: map[string]bool{}, first: map[string]bayou.CSN{}, foreign: map[string][]bayou.CSN{}, digests: map[bayou.CSN]bayou.Digest{},
 	}
 }
 

@@ -227,6 +227,9 @@ func (c *crew) maySayArchived(p *process, view replica.View, id string, own bool
 // hasOrForgot reports whether a view has a write, or rightly says that it may have forgotten it.
 func (p *process) hasOrForgot(view state.Reader, id string) bool {
 	_, ok := view.Lookup(id)
+	if o, _ := view.(*state.Overlay); o != nil && o.IsUnshown(id) && p.world.ledger.lostSteps[id] {
+		return true // it has the receipt of the plan, and reads the step as pending
+	}
 	return ok || p.mayLack(id) && view.Forgot(id) != state.No
 }
 

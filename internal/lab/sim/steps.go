@@ -75,6 +75,8 @@ func (l *ledger) enterSteps(e *entry) {
 			l.foreign[s.ID] = append(l.foreign[s.ID], e.commit)
 		} else if l.first[s.ID] == 0 {
 			l.first[s.ID] = e.commit
+		} else if state.OutcomeOf(s.Result) == state.Conflict {
+			l.lostSteps[s.ID] = true
 		}
 	}
 }
