@@ -311,7 +311,11 @@ func (c *crew) checkEarlyIn(p *process, reader state.Reader) {
 		}
 		for _, part := range partsAsAccepted(e.Write) {
 			id := cmp.Or(part.Booking, part.ID)
-			if b, ok := reader.Booking(id); ok && b.Tentative && b.Version == part.ID && c.world.ledger.first[part.ID] == commit && !c.world.ledger.changedSince(id, commit) {
+			b, ok := reader.Booking(id)
+			if b.Cancelled && b.Made.Commit == 0 && !slices.ContainsFunc(e.rows(), func(r state.Row) bool { return r.ID == id }) {
+				continue // the cancel has committed ahead of the book, which is still tentative here
+			}
+			if ok && b.Tentative && b.Version == part.ID && c.world.ledger.first[part.ID] == commit && !c.world.ledger.changedSince(id, commit) {
 				p.violate("P4", "shows %s the booking %+v as tentative, by a write that it has been given as committed%s%s", c.name, b, c.world.ledger.storyOf(id), p.tailOf(id))
 			}
 		}

@@ -168,7 +168,12 @@ func (p *process) checkAgainstWholeLog() {
 				forgotten[id] = forgotten[id] || lacks(id) || lacks(w.ID) || lacks(r.ID) || lacks(r.IfVersion)
 			}
 		}
-		voter.Apply(uint64(w.Stream), w.Seq, w.ID, p.decide(voter, w))
+		decided := p.decide(voter, w)
+		if p.endsForgottenTime(voter, w, result) {
+			decided = result // which the plain replay has judged
+			p.world.tally["plans that only a voter can decide"]++
+		}
+		voter.Apply(uint64(w.Stream), w.Seq, w.ID, decided)
 	}
 	if id, err := otherBooking(view.Tentative(), voter, before); err != nil {
 		p.violate("P9", "in its tentative view %v%s%s", err, l.storyOf(id), p.tailOf(id))
@@ -196,6 +201,20 @@ func (p *process) checkAgainstWholeLog() {
 			p.violate("P9", "has the change %+v in its tentative view, but the whole log gives %+v%s%s", c, wanted[key], l.storyOf(c.Booking), p.tailOf(c.Booking))
 		}
 	}
+}
+
+// endsForgottenTime reports whether the alternative that a plan has taken ends an archived booking which the replica has forgotten.
+// A voter rejects that step, though not if the booking had been cancelled, and no base tells those apart.
+func (p *process) endsForgottenTime(voter state.Reader, w *bayou.Write, result string) bool {
+	steps := state.StepsOf(result)
+	for i, s := range requestOf(w).Steps[:len(steps)] {
+		b, _ := voter.Booking(s.Booking)
+		_, kept := p.log().View().Committed().Row(s.Booking)
+		if state.OutcomeOf(steps[i].Result) == state.Applied && p.mayLack(s.Booking) && !kept && voter.Season().Archives(b.Slots) {
+			return true
+		}
+	}
+	return false
 }
 
 func withUnknownVersion(w *bayou.Write, part int) *bayou.Write {
