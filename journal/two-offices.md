@@ -100,6 +100,15 @@ The smaller office waits 2 s, so that the larger wins where both reach the camps
 | `bench settle --offices 2 --lose-office`, while one camp of three returned with 40,000 writes | Commits stopped for 5.3 s without the smaller office. |
 | The same while all six camps returned with 40,000 writes each | By its log, the smaller office had decided its roster 3.5 s after it noticed the silence. The run then ended unchecked, since the benchmark sent a read to a voter that it had killed. |
 
+Later, at a load of 100 to 200 on 32 cores, with 2 + 1 voters, five or six camps and every answer right. Each is one run, and gives the longest gap between commits.
+
+| the office that loses power | the larger | the smaller |
+|-|-|-|
+| `bench surge --offices 2 --fault power --office SITE`, 3,000 writes a second | 4.1 s | 2.8 s |
+| `bench settle --offices 2 --lose-office --office SITE`, while all camps return with 40,000 or 80,000 writes between them | 4.6 s | 3.4 s |
+
+In the simulation, 1,000 failovers that began within 3 s of the return of all camps, some on `thin` links, took under 4 s in 706 runs and under 8 s in all. That is until a write made after the loss has committed.
+
 **The cost to a final result** is at most one round trip between the offices, which a primary in the larger office did not need before. Three sites always paid it.
 In that `surge`, the median at an office was 96 ms with two offices and 125 ms with three, and at a camp 814 and 887 ms. The differences are within that machine's noise.
 
@@ -115,5 +124,5 @@ We then broke the code in eleven ways, one at a time, and scripted tests catch t
 - Losing the smaller office while most camps are dark stops commits, and did not before.
 - With fewer than two camp servers, or with most of them dark, a restart beside a dead voter still waits.
 - A copy of a voter's key that starts empty at the very address of a machine that runs on is taken for a wipe. It can then speak for its office.
-- The rule replaced few special cases, since clusters without camps still need them all. The roster, the log and the arbiters have packages of their own, but `Group` has grown from 147 methods to 168.
+- The rule replaced few special cases, since clusters without camps still need them all. The roster, the log and the arbiters have packages of their own, and `Group`, which had grown from 147 methods to 168, [has been split](parts-of-the-group.md).
 - The model has no learners, no changes of the voters and no forced elections. The simulation has those.

@@ -2,7 +2,7 @@
 # Checks the models in this folder with Spin: no fork with the whole rule, and a fork without each part
 # of it. Exits non-zero on any other outcome. Needs spin and a C compiler.
 #
-#   check.sh          the cases below, about six minutes of CPU time
+#   check.sh          the cases below, about seven minutes of CPU time
 #   check.sh CASE...  one case, as a line of the table; with -DNAMED it prints how a fork came about,
 #                     and with -DHC4 it stores only a hash of each state
 set -euo pipefail

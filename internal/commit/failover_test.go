@@ -564,3 +564,34 @@ func (c *cluster) mayForget(victims []*voter) bool {
 	})
 	return !alone && (oneOffice || len(forgetful) < c.roster.Majority())
 }
+
+// The lone voter's log has the promotion, so it needs the vote of one that knows itself only as a learner.
+func TestLearnerThatIsWipedDuringItsPromotionVotes(t *testing.T) {
+	c := newOffices(t, []int{2, 1}, 5, 1)
+	alone := c.office(2)[0]
+	each(c.office(1), (*voter).crash)
+	c.mustGoOn(alone)
+	learner := c.enrol("learner")
+	learner.site = alone.site
+	learner.start()
+	c.await("its admission", func() bool { return len(c.roster.Learners) == 1 })
+	c.proposing = false
+	c.run(time.Second)
+	learner.diskFrozen = true
+	if _, err := alone.group.admin.Begin(Promote, learner.Name); err != nil {
+		t.Fatal(err)
+	}
+	c.await("the proposal", func() bool { return alone.group.LoggedRoster().Votes(learner.Voter) })
+	c.run(100 * time.Millisecond)
+	learner.crash()
+	for _, s := range c.servers {
+		s.dark = true
+	}
+	c.run(2 * time.Second)
+	for _, s := range c.servers {
+		c.restartServer(s)
+	}
+	learner.restore(disk{})
+	c.heal()
+	c.settle()
+}

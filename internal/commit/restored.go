@@ -47,6 +47,8 @@ type restoration struct {
 	pending   bool        // it has not caught up with a primary since the folder went back
 	successor bool        // it has taken the key over from another machine, which may yet go on with the arbiters
 
+	canvassed bool // its vote has been asked for, so its promotion may be in a log that it lacks
+
 	commit    bayou.CSN // the host's at the start
 	started   time.Time
 	leaptTo   uint64     // the term of its last leap, if it has made one since it started or started over
@@ -69,6 +71,8 @@ func (r *restoration) begin() { r.pending, r.leaptTo = true, 0 }
 
 // awaitDisk has it count as restored at least until the changes so far are durable.
 func (r *restoration) awaitDisk() { r.leapSaved = r.written }
+
+func (r *restoration) noteCanvassed() { r.canvassed = true }
 
 // noteDoubt notes the leader of a term whose log contradicts this one. Zeros end the doubt.
 func (r *restoration) noteDoubt(leader, term uint64) { r.doubted, r.doubtedTerm = leader, term }
@@ -165,7 +169,7 @@ func (r *restoration) tick(recovering, current bool) bool {
 	}
 	switch {
 	case r.leader != raft.None:
-		r.pending, r.ledAt = r.pending && (!current || r.durable < r.leapSaved), now
+		r.pending, r.ledAt, r.canvassed = r.pending && (!current || r.durable < r.leapSaved), now, false
 	case recovering || !r.Seated() || !r.pending && !r.shortOfMark():
 		r.ledAt = now
 	case now-r.ledAt >= gatherAfter && now >= r.loss.reporter.dueAt:
@@ -173,7 +177,7 @@ func (r *restoration) tick(recovering, current bool) bool {
 		r.loss.declare(nil)
 		r.broadcast(encodeMessage(kindDeclaration, []Voter{}))
 	}
-	return r.pending && r.leaptTo == 0 && r.roster.Votes(r.self) && r.loss.salvaging() && r.gathered()
+	return r.pending && r.leaptTo == 0 && (r.roster.Votes(r.self) || r.canvassed) && r.loss.salvaging() && r.gathered()
 }
 
 // expectsPrimary reports whether this voter has a primary, or has yet to give an election its time.

@@ -214,6 +214,8 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | voters-12 | [A restored voter that was low on disk didn't hold those of release 0.1.0 back](a-voter-that-was-low-on-disk-held-nobody-back.md) |
 | voters-13 | [With slow camps, an office never went on alone](an-offices-voters-cut-each-others-elections-short.md) |
 | voters-14 | [Camps hung up on the office that needed their consent](camps-hung-up-on-the-surviving-office.md) |
+| voters-15 | [A learner that was wiped during its promotion stopped commits](a-wiped-learner-blocked-its-own-promotion.md) |
+| sweep-8 | [A camp stopped at a conflict under a forgotten id](a-camp-stopped-at-a-conflict-under-a-forgotten-id.md) |
 | xarchive-1 | [A receipt recalled a booking that the camp had never had](a-receipt-recalled-what-was-never-forgotten.md) |
 | xarchive-6 | [One `seen` had no room to recall all its forgotten bookings](a-seen-has-no-room-to-recall-all.md) |
 | xarchive-9 | [A cover that was lost to its own retry named no breach once the booking had been edited](a-lost-cover-names-no-breach-after-an-edit.md) |
