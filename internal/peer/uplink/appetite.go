@@ -38,7 +38,7 @@ func (a *appetite) hear(r report, sent int64, now time.Duration) {
 	if now < a.slowUntil {
 		limit /= 4 // it stays so for as long as it leaves much of that unread
 	}
-	if r.total()-r.taken > limit {
+	if r.total()-r.taken > limit && r.taken > a.reads[0].taken { // one that has paused shows no pace
 		a.slowUntil = now + slowMemory
 	}
 }
