@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"check/record"
@@ -21,43 +22,56 @@ type lie struct {
 }
 
 // liar alters a record. It finds its way by what the judge has made of the true one.
-type liar struct{ *judge }
+type liar struct {
+	*judge
+	quarter int   // How far into the places that suit a lie it is planted.
+	placed  *bool // The lie has picked a place, and does not alter all of a kind.
+}
 
 // The verdicts on a lie.
 const (
-	caught  = "caught"
-	missed  = "MISSED"
-	noPlace = "NO PLACE"
+	caught    = "caught"
+	elsewhere = "2 of 3"
+	missed    = "MISSED"
+	noPlace   = "NO PLACE"
 )
+
+// fewCases is how many cases of a promise a short record must have, for a lie that alters all of a kind to be sure to meet one.
+const fewCases = 100
 
 var errNoPlace = errors.New("the record has no place for this lie")
 
-// SelfTest says whether the judge passes a record, catches each lie in a copy of it under the right promise, and has a lie for every promise.
+// SelfTest says whether the judge catches each lie in a record under the right promise, and has a lie for every promise.
 // An error means that some lies could not be tried.
-func SelfTest(recorded []byte, out io.Writer) (passed bool, err error) {
-	r, err := record.Read(bytes.NewReader(recorded))
-	if err != nil {
-		return true, err
-	}
-	truth := Judge(r)
-	if err := truth.Incomplete(); err != nil {
-		return true, err
-	}
-	workers := min(max(runtime.GOMAXPROCS(0)/2, 1), 12) // Each holds a whole record.
+//
+// A short record reaches fewer rare situations, and has a fault near more of them. So a tenth of the lies may lack a place in it,
+// and one that is missed in its place is tried in two others, in both of which it must be caught.
+func SelfTest(recorded []byte, truth *Report, short bool, out io.Writer) (passed bool, err error) {
 	verdicts := make([]string, len(lies))
 	var all sync.WaitGroup
-	for first := range workers {
+	var next atomic.Int64
+	var spoilt atomic.Bool
+	for range min(max(runtime.GOMAXPROCS(0)/2, 1), 12) { // Each holds a whole record.
 		all.Go(func() {
-			for i := first; i < len(lies); i += workers {
-				verdicts[i] = lies[i].try(recorded, truth)
+			r, _ := record.Read(bytes.NewReader(recorded)) // It has been read once.
+			t := trial{judged(r), r.Save(), short}
+			for i := int(next.Add(1)) - 1; i < len(lies); i = int(next.Add(1)) - 1 {
+				verdicts[i] = t.try(lies[i], 2)
+				if short && verdicts[i] == missed && t.try(lies[i], 1) == caught && t.try(lies[i], 3) == caught {
+					verdicts[i] = elsewhere
+				}
+			}
+			if Judge(r).Violations() != truth.Violations() {
+				spoilt.Store(true)
 			}
 		})
 	}
 	all.Wait()
 	counts := map[string]int{}
 	for i, lie := range lies {
-		counts[verdicts[i]]++
-		fmt.Fprintf(out, "%-8s  %-10s %s\n", verdicts[i], lie.breaks.number, lie.title)
+		if counts[verdicts[i]]++; verdicts[i] != caught {
+			fmt.Fprintf(out, "%-8s  %-10s %s\n", verdicts[i], lie.breaks.number, lie.title)
+		}
 	}
 	for _, p := range promises {
 		if !slices.ContainsFunc(lies, func(l lie) bool { return l.breaks == p }) {
@@ -65,24 +79,41 @@ func SelfTest(recorded []byte, out io.Writer) (passed bool, err error) {
 			counts[missed]++
 		}
 	}
-	fmt.Fprintf(out, "Of %d lies, %d were caught and %d missed.\n", len(lies), counts[caught], counts[missed])
-	if counts[noPlace] > 0 {
+	fmt.Fprintf(out, "Of %d lies, %d were caught and %d missed.\n", len(lies), counts[caught]+counts[elsewhere], counts[missed])
+	if counts[noPlace] > 0 && !short || counts[noPlace] > len(lies)/10 {
 		err = fmt.Errorf("the record has no place for %d of the lies; try a longer run", counts[noPlace])
 	}
-	if truth.Violations() > 0 {
-		truth.Print(out, 2)
-		fmt.Fprintln(out, "FAILED: the record itself does not pass.")
+	if spoilt.Load() {
+		err = errors.New("a lie was not taken back; see Record.Save")
 	}
-	return counts[missed] == 0 && truth.Violations() == 0, err
+	return counts[missed] == 0, err
 }
 
-func (l lie) try(recorded []byte, truth *Report) (verdict string) {
-	r, _ := record.Read(bytes.NewReader(recorded)) // SelfTest has read it once.
-	switch {
-	case !l.plantIn(liar{judged(r)}):
+// trial plants one lie after another in the same record.
+type trial struct {
+	truth   *judge
+	restore func()
+	short   bool
+}
+
+func (t trial) try(l lie, quarter int) (verdict string) {
+	defer t.restore()
+	by := liar{t.truth, quarter, new(false)}
+	if !l.plantIn(by) {
 		return noPlace
-	case len(Judge(r).violated[l.breaks]) > len(truth.violated[l.breaks]):
+	}
+	catches := func(report *Report) bool { return len(report.violated[l.breaks]) > len(t.truth.violated[l.breaks]) }
+	j := replayed(t.truth.Record)
+	for _, n := range t.truth.passesOf[l.breaks] {
+		if !catches(j.Report) {
+			passes[n](j)
+		}
+	}
+	switch {
+	case catches(j.Report) || catches(Judge(t.truth.Record)):
 		return caught
+	case t.short && !*by.placed && t.truth.judged[l.breaks] < fewCases:
+		return noPlace
 	}
 	return missed
 }
@@ -97,23 +128,23 @@ func (l lie) plantIn(by liar) (planted bool) {
 	return true
 }
 
-// middle gives the middle one of those that suit.
-func middle[T any](all []T, suits func(T) bool) T {
+// place gives one of those that suit, as a rule the middle one.
+func place[T any](l liar, all []T, suits func(T) bool) T {
 	found := slices.DeleteFunc(slices.Clone(all), func(x T) bool { return !suits(x) })
-	if len(found) == 0 {
+	if *l.placed = true; len(found) == 0 {
 		panic(errNoPlace)
 	}
-	return found[len(found)/2]
+	return found[len(found)*l.quarter/4]
 }
 
 // answer gives a call that was answered with 200, in a session and not stale.
 func (l liar) answer(route record.Route, suits func(*record.Call) bool) *record.Call {
-	return middle(l.Calls, func(c *record.Call) bool { return c.Route == route && c.OK() && !c.Stale && !c.NoSession && suits(c) })
+	return place(l, l.Calls, func(c *record.Call) bool { return c.Route == route && c.OK() && !c.Stale && !c.NoSession && suits(c) })
 }
 
 // single gives a request that was sent once and alone, was answered tentatively, and has committed.
 func (l liar) single(suits func(*request) bool) *request {
-	return middle(l.requests, func(r *request) bool {
+	return place(l, l.requests, func(r *request) bool {
 		s := r.sends[0]
 		return len(r.sends) == 1 && s.Route == record.PostWrite && s.result != nil && !s.result.Committed() && !s.Urgent && r.first() != nil && l.only(r.ID) != nil && suits(r)
 	})
@@ -130,7 +161,7 @@ func (l liar) after(c *record.Call) *record.Call {
 
 // afterDrill alters the statuses for a while after the loss of an office. It gives alter the head before that.
 func (l liar) afterDrill(length time.Duration, alter func(s *record.Status, before int)) {
-	drill := middle(l.Steps, func(s *record.Step) bool { return s.Kind == record.Drill })
+	drill := place(l, l.Steps, func(s *record.Step) bool { return s.Kind == record.Drill })
 	for _, c := range l.Calls {
 		if c.Status != nil && during(c).overlaps(period{drill.Begin, drill.Begin + length}) {
 			alter(c.Status, l.reach(drill.Begin))

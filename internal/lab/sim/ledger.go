@@ -27,6 +27,7 @@ type ledger struct {
 	needySites map[string]bool            // see mayNeedOthers
 	busyFrom   bayou.CSN                  // the first commit of a costly write
 	costly     int                        // how many of those have yet to commit
+	plans      []*accepted                // see costlyPlans
 	busyAt     bayou.CSN                  // the last commit of one, or of a write that was passed
 	stolen     map[bayou.Stream]bool      // the thief's
 	twins      map[bayou.Name][]*accepted // every write that he has signed under a name; writes has the one that commits
@@ -36,8 +37,9 @@ type ledger struct {
 	seasons    map[bayou.CSN]season
 	digests    map[bayou.CSN]bayou.Digest
 
-	covers  map[coveredRequest]sight
-	foreign map[string][]bayou.CSN // by ID, the conflicts that have left it free
+	covers    map[coveredRequest]sight
+	lostSteps map[string]bool        // the ids that the step of a plan has lost
+	foreign   map[string][]bayou.CSN // by ID, the conflicts that have left it free
 
 	tables *state.Tables
 	rules  booking.Rules
@@ -61,6 +63,8 @@ type accepted struct {
 	trueTime time.Time
 	head     bayou.CSN // of the ledger, when it was accepted
 	commit   bayou.CSN
+	work     time.Duration // of a plan, roughly
+	costly   bool
 	passed   bool // a busy primary has put it off
 	urgent   bool // its client asked for that, and was not told that it must queue
 	inOrder  bool // see wishes
@@ -90,7 +94,7 @@ func newLedger(r *requests, tally Tally, trueTime func() time.Time) *ledger {
 		stolen: map[bayou.Stream]bool{}, twins: map[bayou.Name][]*accepted{},
 		tables: state.New(), model: model.NewTelling(), seasons: map[bayou.CSN]season{}, covers: map[coveredRequest]sight{},
 		trueTime: trueTime, copies: map[string][]bayou.Name{},
-		first: map[string]bayou.CSN{}, foreign: map[string][]bayou.CSN{}, digests: map[bayou.CSN]bayou.Digest{},
+		lostSteps: map[string]bool{}, first: map[string]bayou.CSN{}, foreign: map[string][]bayou.CSN{}, digests: map[bayou.CSN]bayou.Digest{},
 	}
 }
 
@@ -117,7 +121,7 @@ func (l *ledger) accept(w *bayou.Write, after []bayou.Name) error {
 	}
 	l.writes[w.Name] = &accepted{Write: w, after: after, head: l.head(), tick: l.tick(), trueTime: l.trueTime()}
 	l.noteCopy(w)
-	l.noteCost(w)
+	l.noteCost(l.writes[w.Name])
 	return nil
 }
 
@@ -129,7 +133,7 @@ func (l *ledger) noteCopy(w *bayou.Write) {
 func (l *ledger) acceptStolen(w *bayou.Write) {
 	twin := &accepted{Write: w, tick: l.tick()}
 	l.noteCopy(w)
-	l.noteCost(w)
+	l.noteCost(twin)
 	l.stolen[w.Stream], l.twins[w.Name] = true, append(l.twins[w.Name], twin)
 	l.writes[w.Name] = cmp.Or(l.writes[w.Name], twin)
 }
@@ -255,12 +259,14 @@ func (l *ledger) mayDepend(w *accepted) bool {
 	return l.busyAt != 0 && (l.costly > 0 || w.head < l.busyAt)
 }
 
-func isCostly(w *bayou.Write) bool { return strings.HasPrefix(w.ID, costlyPrefix) }
-
-func (l *ledger) noteCost(w *bayou.Write) {
-	if isCostly(w) {
-		l.busySites[l.rules.Site(w.Body)] = true
-		l.costly++
+func (l *ledger) noteCost(w *accepted) {
+	costly := l.costlyPlans(w)
+	if strings.HasPrefix(w.ID, costlyPrefix) {
+		costly = append(costly, w)
+	}
+	for _, w := range costly {
+		l.costly += count(!w.costly)
+		l.busySites[l.rules.Site(w.Body)], w.costly = true, true
 	}
 }
 
@@ -308,10 +314,10 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 		}
 	}
 	w.commit, l.committed[w.Stream] = c, w.Seq
-	if isCostly(w.Write) {
+	if w.costly {
 		l.costly, l.busyFrom = l.costly-1, cmp.Or(l.busyFrom, c)
 	}
-	if isCostly(w.Write) || w.passed {
+	if w.costly || w.passed {
 		l.busyAt = c
 	}
 	return l.enter(l.decide(w, at))
