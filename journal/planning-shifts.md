@@ -23,7 +23,10 @@ The client works out the days, by its own zone's clocks. So a night shift keeps 
 A command can be cut off after its batch was stored. The ids of a series count on from one, so `--id` repeats it exactly.
 
 A file has no such id, and is often imported again after a few rows were mended. We weighed ids that are hashed from each row. A row that was cancelled, or was rejected once, could then never be imported again.
-So `import` reads the calendars first, and leaves out a row whose slot already has a booking with the same crew, incident and owner. The same reading is the dry run. It knows only this replica, and doesn't judge holds, and it says so.
+So `import` reads the calendars first, and leaves out a row whose slot already has a booking with the same crew, incident and owner. The same reading is the dry run.
+
+That was not enough. The independent check imported one file at an office and at a cut-off camp. Every row of the second copy was lost, and was then listed as unfilled although its crew had that very slot, so `fill` sent a second tender.
+A shift now has a `request` that is hashed from its unit, hours and crew, and the store's rule of one booking for a request does the rest. Unlike a hashed id, a request is free again once its booking is cancelled.
 
 Ending an incident sends a release with `if_version` for each booking that the user was shown. A release that leaves nothing is a cancel, so one kind of write serves both commands, worked time always stays, and a booking that changed after the question is left alone.
 

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"slices"
 	"time"
 
 	"emberline/client"
+	"emberline/internal/fold"
 	"emberline/internal/phrase"
 )
 
@@ -46,6 +48,7 @@ func (c *bookCmd) repeat(ctx context.Context, d *desk, book client.Book) error {
 			one := book
 			need.Start, need.End = window.Start, window.End
 			one.Needs = []client.Need{need}
+			one.Request = shiftRequest(one, client.NameIn(d.file.Bearer))
 			s.add(client.Write{ID: next(), Book: &one}, needInWords(need))
 		}
 	}
@@ -53,6 +56,17 @@ func (c *bookCmd) repeat(ctx context.Context, d *desk, book client.Book) error {
 		return s.runAsPlan(ctx, d, id, c.waitFlags, c.jsonFlag)
 	}
 	return s.run(ctx, d, c.waitFlags, c.jsonFlag)
+}
+
+// shiftRequest names the request of a planned shift by its unit, hours and crew. So a shift that is planned twice, on devices
+// that can't see each other, gets one unit. The page's shifts.js gives the same name. A crew may well want any tender twice, so that has none.
+func shiftRequest(book client.Book, user string) string {
+	need, sum := book.Needs[0], fnv.New64a()
+	if need.Resource == "" {
+		return ""
+	}
+	fmt.Fprintln(sum, fold.Key(need.Resource), need.Start.Unix(), need.End.Unix(), cmp.Or(fold.Key(book.Crew), book.For, user))
+	return fmt.Sprintf("shift:%x", sum.Sum64())
 }
 
 func needInWords(n client.Need) string {

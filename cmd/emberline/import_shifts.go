@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -37,16 +36,16 @@ func (c *importCmd) importShifts(ctx context.Context, d *desk, file exchange.Fil
 		fmt.Fprintln(os.Stderr, phrase.Plain(why))
 		blocked = exitError{exitRejected, fmt.Errorf("%d of the %d rows can't be booked", len(f.Blocked), f.Bookings)}
 	}
+	s := seriesOf(f.free, client.NameIn(d.file.Bearer))
 	if c.DryRun || len(f.free) == 0 || c.AllOrNone && blocked != nil {
 		line := fmt.Sprintf("Nothing was booked. Of %d rows, %d are already booked as the file has them, and %d are free", f.Bookings, f.Unchanged, len(f.free))
 		if len(f.free) > 0 {
-			line += " here, unless a hold keeps them. The first is " + needInWords(f.free[0].Need)
+			line += " here. The first is " + needInWords(f.free[0].Need)
 		}
 		return cmp.Or(c.print(d, f, []string{line + "."}), blocked)
 	} else if f.Unchanged > 0 {
 		fmt.Fprintf(os.Stderr, "%d rows are already booked as the file has them.\n", f.Unchanged)
 	}
-	s := seriesOf(f.free, client.NameIn(d.file.Bearer))
 	if c.AllOrNone {
 		return s.runAsPlan(ctx, d, "", c.waitFlags, c.jsonFlag)
 	}
@@ -60,12 +59,14 @@ func seriesOf(shifts []exchange.Shift, user string) *series {
 		labels := [5]string{fold.Key(shift.Incident), fold.Key(shift.Request), fold.Key(shift.Crew), shift.Note, shift.Owner}
 		if book := filling[labels]; book != nil && shift.Request != "" {
 			book.Needs = append(book.Needs, shift.Need)
+			fmt.Fprintf(os.Stderr, "line %d joins the booking of an earlier row with the request %q, so you get all of those rows or none\n", shift.Line, shift.Request)
 			continue
 		}
 		book := &client.Book{Needs: []client.Need{shift.Need}, Crew: shift.Crew, Incident: shift.Incident, Request: shift.Request, Note: shift.Note}
 		if filling[labels] = book; shift.Owner != user { // a crew may name no owner, not even itself
 			book.For = shift.Owner
 		}
+		book.Request = cmp.Or(book.Request, shiftRequest(*book, user))
 		s.add(client.Write{Book: book}, fmt.Sprintf("line %d, %s", shift.Line, needInWords(shift.Need)))
 	}
 	return s
@@ -86,8 +87,14 @@ func forecastOf(ctx context.Context, d *desk, shifts []exchange.Shift) (f foreca
 		}
 		byResource[s.Resource] = append(byResource[s.Resource], s)
 	}
+	status, statusErr := d.Status(ctx)
+	holds, err := client.Collect(d.Holds(ctx, ""))
+	if err = cmp.Or(statusErr, err); err != nil {
+		return f, err
+	}
+	holds = slices.DeleteFunc(holds, func(h client.Hold) bool { return !h.InForce || h.Site == status.Site })
 	each, err := readEach(ctx, "Reading calendars", resources, func(ctx context.Context, id string) ([]prospect, error) {
-		return prospectsOf(ctx, d, byResource[id])
+		return prospectsOf(ctx, d, byResource[id], holds, status.ArchivedBefore)
 	})
 	all := slices.Concat(each...)
 	slices.SortFunc(all, func(a, b prospect) int { return cmp.Compare(a.Line, b.Line) })
@@ -104,8 +111,8 @@ func forecastOf(ctx context.Context, d *desk, shifts []exchange.Shift) (f foreca
 	return f, err
 }
 
-// prospectsOf looks at the shifts of one resource.
-func prospectsOf(ctx context.Context, d *desk, shifts []exchange.Shift) ([]prospect, error) {
+// prospectsOf looks at the shifts of one resource, given the holds that keep this site out, and the end of archived time.
+func prospectsOf(ctx context.Context, d *desk, shifts []exchange.Shift, holds []client.Hold, archivedBefore time.Time) ([]prospect, error) {
 	id, from, to := shifts[0].Resource, shifts[0].Start, shifts[0].End
 	prospects := make([]prospect, len(shifts))
 	for i, s := range shifts {
@@ -118,16 +125,24 @@ func prospectsOf(ctx context.Context, d *desk, shifts []exchange.Shift) ([]prosp
 	} else if err != nil {
 		return nil, fmt.Errorf("line %d: %w", shifts[0].Line, err)
 	}
+	if from.Before(archivedBefore) { // which this replica may have forgotten
+		from, to = archivedBefore, slices.MaxFunc([]time.Time{to, archivedBefore.Add(time.Minute)}, time.Time.Compare)
+	}
 	claims, claimsErr := client.Collect(d.Claims(ctx, id, from, to))
 	outages, err := d.ServiceWindows(ctx, id, from, to)
-	if err = cmp.Or(claimsErr, err); err != nil && !errors.Is(err, client.ErrTruncated) { // the rules reject time that is archived
+	if err = cmp.Or(claimsErr, err); err != nil {
 		return nil, err
 	}
 	for i := range prospects {
 		p := &prospects[i]
 		at := sort.Search(len(claims), func(i int) bool { return claims[i].End.After(p.Start) })
 		out := func(w client.ServiceWindow) bool { return w.Start.Before(p.End) && p.Start.Before(w.End) }
+		kept := slices.IndexFunc(holds, func(h client.Hold) bool {
+			return h.Start.Before(p.End) && p.Start.Before(h.End) && slices.Contains(h.Resources, resource.ID)
+		})
 		switch p.obstacle = ""; {
+		case p.Start.Before(archivedBefore):
+			p.obstacle = "that time is archived"
 		case at < len(claims) && claims[at].Start.Before(p.End):
 			if p.obstacle = "it is held by " + claims[at].ID; claims[at].Start.Equal(p.Start) && claims[at].End.Equal(p.End) {
 				b, err := d.Booking(ctx, claims[at].ID)
@@ -138,6 +153,8 @@ func prospectsOf(ctx context.Context, d *desk, shifts []exchange.Shift) ([]prosp
 			}
 		case !resource.InService || slices.ContainsFunc(outages, out):
 			p.obstacle = "it is out of service"
+		case kept >= 0:
+			p.obstacle = fmt.Sprintf("the hold %s keeps it for %s", holds[kept].ID, holds[kept].Site)
 		}
 	}
 	return prospects, nil

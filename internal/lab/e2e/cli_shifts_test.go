@@ -50,6 +50,30 @@ func TestImportBooksWhatIsFreeAndNothingTwice(t *testing.T) {
 	u.expect("import "+u.home+"/all.csv", 0, "3 are already booked")
 }
 
+func TestAShiftThatIsPlannedAtTwoSitesGetsOneUnit(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	office, camp, day := l.as("hq", trust.Dispatcher, "voter-1"), l.as("hq", trust.Dispatcher, campServer), inDays(2)
+	l.must(l.Cut("camp-1"))
+	office.save("plan.csv", fmt.Sprintf("resource,start,end,crew\nT-31,%[1]s 01:00,%[1]s 05:00,Engine 41\n", day))
+	for _, command := range []string{"import " + office.home + "/plan.csv", "book T-14 " + day + "T06:00-18:00 --else T-22 --repeat 2"} {
+		office.expect(command+" --wait", 0)
+		camp.expect(command, 0, "TENTATIVE")
+	}
+	l.must(l.Heal("camp-1"))
+	l.settle()
+	office.expect("list", 0, `^.*\n(.* T-(14|31) .*\n){3}$`)
+	office.expect("unfilled", 0, "No unfilled requests")
+}
+
+func TestADryRunNamesRowsThatAreHeldOrArchived(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	u := l.user("voter-1")
+	u.expect("archive --before "+inDays(-30)+" --yes", 0)
+	u.expect("hold put ridge camp-1 "+inDays(1)+"T00:00/"+inDays(5)+"T00:00 t-22 --always --wait", 0)
+	u.save("plan.csv", fmt.Sprintf("resource,start,end\nT-14,%[1]s 06:00,%[1]s 18:00\nT-22,%[2]s 06:00,%[2]s 18:00\nT-22,%[3]s 06:00,%[3]s 18:00\n", inDays(-40), inDays(2), inDays(6)))
+	u.expect("import "+u.home+"/plan.csv --dry-run", 3, "line 2, .* archived", "line 3, .* ridge keeps it for camp-1", "1 are free")
+}
+
 func TestEndingAnIncidentAsksFirstAndKeepsWhatWasWorked(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1})
 	u, crew := l.as("hq", trust.Dispatcher, "voter-1"), l.as("e41", trust.Crew, "voter-1")

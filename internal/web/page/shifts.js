@@ -5,7 +5,8 @@ import { $, say } from './dom.js';
 import { attempt } from './notices.js';
 import { newID, submitSeries } from './outbox.js';
 import { needWords } from './story.js';
-import { DAY_MS, count, fromInput, list, toInput } from './words.js';
+import { user } from './user.js';
+import { DAY_MS, count, fold, fromInput, list, toInput } from './words.js';
 
 const SHIFTS_MAX = 1000; // all wait in the browser's storage until they are final
 const PLAN_STEPS_MAX = 256;
@@ -26,11 +27,22 @@ export function repeated(needs, days) {
 }
 
 /**
+ * requestOf names a shift's request as the command line does, by an FNV-1a hash. So one that is planned on two devices gets one unit.
+ * @type {(need: Need, book: Book) => string | undefined}
+ */
+function requestOf({ resource, start, end }, book) {
+  if (!resource) return undefined;
+  const text = `${fold(resource)} ${Date.parse(start) / 1000} ${Date.parse(end) / 1000} ${fold(book.crew ?? '') || book.for || user.name}\n`;
+  const sum = new TextEncoder().encode(text).reduce((hash, byte) => BigInt.asUintN(64, (hash ^ BigInt(byte)) * 0x100000001b3n), 0xcbf29ce484222325n);
+  return `shift:${sum.toString(16)}`;
+}
+
+/**
  * bookShifts makes a booking of each of a book's needs. Like attempt, it resolves to a rejection if nothing was booked.
  * @type {(book: Book, allOrNone: boolean) => Promise<Result | null>}
  */
 export async function bookShifts(book, allOrNone) {
-  const books = book.needs.map((need) => ({ book: { ...book, needs: [need] } }));
+  const books = book.needs.map((need) => ({ book: { ...book, needs: [need], request: requestOf(need, book) } }));
   const all = `booking ${count(books.length, 'shift')}`;
   if (allOrNone) {
     if (books.length > PLAN_STEPS_MAX) throw new Error(`At most ${PLAN_STEPS_MAX} shifts can be booked all or none, and these are ${books.length}.`);
