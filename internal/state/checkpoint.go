@@ -14,7 +14,7 @@ import (
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
-const checkpointVersion = 120
+const checkpointVersion = 130
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 
@@ -164,6 +164,8 @@ func (t *tape) ledger(l *ledger) {
 	list(t, &l.chunks, func(c *chunk) {
 		word(t, &c.order)
 		word(t, &c.start)
+		word(t, &c.earliest)
+		word(t, &c.latest)
 		word(t, &c.dead)
 		word(t, &c.shelved)
 		word(t, &c.wide)

@@ -59,6 +59,9 @@ func (t *Tables) ownHolders(orders func() (from, to uint32)) iter.Seq2[key, reco
 	return func(yield func(key, record) bool) {
 		for n := range t.ledger.pages {
 			from, to := orders()
+			if !t.ledger.chunks[n/pagesPerChunk].mayHave(from, to) {
+				continue
+			}
 			for keys := t.ledger.keysWith(n, active, active); keys != 0; keys &= keys - 1 {
 				k := key(n*pageSize + bits.TrailingZeros32(keys))
 				if r := t.ledger.get(k); (r.order-from <= to-from || r.order == 0) && !yield(k, r) {
@@ -66,6 +69,20 @@ func (t *Tables) ownHolders(orders func() (from, to uint32)) iter.Seq2[key, reco
 				}
 			}
 		}
+	}
+}
+
+// mayHave reports whether a chunk can have a holder that is of a commit in some range, or of none.
+func (c *chunk) mayHave(from, to uint32) bool { return c.earliest <= to && from <= c.latest }
+
+func (c *chunk) noteOrder(r *record) {
+	switch {
+	case r.order == 0 && r.is(active):
+		c.earliest, c.latest = 0, math.MaxUint32
+	case c.latest == 0:
+		c.earliest, c.latest = r.order, r.order
+	case r.order != 0:
+		c.earliest, c.latest = min(c.earliest, r.order), max(c.latest, r.order)
 	}
 }
 

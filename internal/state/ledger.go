@@ -37,10 +37,11 @@ type ledger struct {
 
 // A chunk is what chunkSize consecutive keys have in common.
 type chunk struct {
-	order, start  uint32 // the bases of those fields, which the first record sets
-	dead, shelved uint16 // records; the former have died since the last batch
-	wide          uint16 // a bit for each page
-	lastBatch     uint64 // its place on the shelf, or zero
+	order, start     uint32 // the bases of those fields, which the first record sets
+	earliest, latest uint32 // of the orders that its records have had; see mayHave
+	dead, shelved    uint16 // records; the former have died since the last batch
+	wide             uint16 // a bit for each page
+	lastBatch        uint64 // its place on the shelf, or zero
 }
 
 const (

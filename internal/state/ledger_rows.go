@@ -197,7 +197,7 @@ func (l *ledger) makeRow(k key, r *record) (*ledgerPage, *chunk) {
 	if c.order == 0 || c.start == 0 {
 		c.setBases(r)
 	}
-	if r.isDead() {
+	if c.noteOrder(r); r.isDead() {
 		c.dead++
 		if c.wantsShelving() && (number < len(l.chunks)-youngChunks || c.dead >= chunkSize/4) || l.Eager && r.order%eagerEvery == 0 {
 			l.due = append(l.due, number)

@@ -1,0 +1,55 @@
+package state
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+)
+
+func TestASteadyPageReadsOnlyTheChunksOfItsCommits(t *testing.T) {
+	const bookings, page = 20_000, 700
+	made, want := New(), []string{}
+	apply := func(id string, e Effect) {
+		if err := made.Apply(made.Head()+1, 1, made.Head()+1, id, (&Result{By: "ana", Effects: []Effect{e}}).Encode()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	apply("put", Effect{Kind: PutResource, Resource: Resource{ID: "T-14", Kind: "tender", InService: true}})
+	for i := range Minute(bookings) {
+		id := fmt.Sprintf("crew-%d:%d", i%3, i/3+1)
+		if i%1000 == 0 { // its keys share a chunk, and its commits lie far apart
+			id = fmt.Sprint("rare:", i/1000+1)
+		}
+		want = append(want, id)
+		apply(id, Effect{Kind: PutBooking, Status: StatusActive, Slots: []Slot{{Resource: "T-14", Window: Window{bookings - i, bookings - i + 1}}}})
+	}
+	var saved bytes.Buffer
+	if err := made.WriteCheckpoint(&saved); err != nil {
+		t.Fatal(err)
+	}
+	loaded, err := LoadCheckpoint(&io.LimitedReader{R: &saved, N: int64(saved.Len())}, Shelving{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, tables := range []*Tables{made, loaded} {
+		var got []string
+		for next := new(Cursor); next != nil; {
+			var list []Booking
+			list, next = tables.Bookings(Filter{Window: Window{End: MinuteMax}, Steady: true}, *next, page)
+			for _, b := range list {
+				got = append(got, b.ID)
+			}
+		}
+		read := 0
+		for i := range tables.ledger.chunks {
+			if tables.ledger.chunks[i].mayHave(9000, 9000+page) {
+				read++
+			}
+		}
+		if !slices.Equal(got, want) || read > 5 {
+			t.Errorf("%d of %d bookings are listed, and a page reads %d chunks", len(got), len(want), read)
+		}
+	}
+}
