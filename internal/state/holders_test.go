@@ -12,18 +12,18 @@ func TestASteadyPageReadsOnlyTheChunksOfItsCommits(t *testing.T) {
 	const bookings, page = 20_000, 700
 	made, want := New(), []string{}
 	apply := func(id string, e Effect) {
-		if err := made.Apply(made.Head()+1, 1, made.Head()+1, id, (&Result{By: "ana", Effects: []Effect{e}}).Encode()); err != nil {
+		if err := made.Apply(made.Head()+1, 1, made.Head()+1, id, resultOf(e)); err != nil {
 			t.Fatal(err)
 		}
 	}
-	apply("put", Effect{Kind: PutResource, Resource: Resource{ID: "T-14", Kind: "tender", InService: true}})
+	apply("put", put("A"))
 	for i := range Minute(bookings) {
 		id := fmt.Sprintf("crew-%d:%d", i%3, i/3+1)
 		if i%1000 == 0 { // its keys share a chunk, and its commits lie far apart
 			id = fmt.Sprint("rare:", i/1000+1)
 		}
 		want = append(want, id)
-		apply(id, Effect{Kind: PutBooking, Status: StatusActive, Slots: []Slot{{Resource: "T-14", Window: Window{bookings - i, bookings - i + 1}}}})
+		apply(id, book(Slot{Resource: "A", Window: Window{bookings - i, bookings - i + 1}}))
 	}
 	var saved bytes.Buffer
 	if err := made.WriteCheckpoint(&saved); err != nil {
