@@ -144,6 +144,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [changes](changes.md): keeping what each owner knows in the replicated state, so that any device can be told.
 - [lists](lists.md): a page among two million bookings, and 2,000 open pages on one server.
 - [partial-imports](partial-imports.md): what a fleet's file leaves out stays as it is.
+- [plans](plans.md): a write with its own check and merge is one commit of ordinary steps; how the simulation judges it.
 - [unfilled-requests](unfilled-requests.md): what a rejected result must repeat so that any replica can list it, and what that costs a link.
 - [planning-shifts](planning-shifts.md): a series is a batch of plain books; importing twice; why the page took 3 s.
 - [the-record](the-record.md): a booking's history, the feed of changed bookings, and hours.

@@ -63,7 +63,7 @@ type accepted struct {
 	trueTime time.Time
 	head     bayou.CSN // of the ledger, when it was accepted
 	commit   bayou.CSN
-	work     time.Duration // of a plan, roughly
+	work     time.Duration // of a plan, at most
 	costly   bool
 	passed   bool // a busy primary has put it off
 	urgent   bool // its client asked for that, and was not told that it must queue

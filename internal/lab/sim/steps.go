@@ -105,20 +105,21 @@ func (l *ledger) checkSteps(e *entry, result *state.Result) error {
 	return nil
 }
 
-// costlyPlans takes a new write, and returns the waiting plans if together they have half of the work at which sites take turns.
+// costlyPlans takes a new write, and returns the waiting plans if together they may have the work at which sites take turns.
 func (l *ledger) costlyPlans(w *accepted) []*accepted {
 	if booking.OpOf(w.Body) != booking.Plan {
 		return nil
 	}
 	r := requestOf(w.Write)
-	w.work = time.Duration(len(r.Steps)+len(strings.Join(r.Conditions, ""))) * 10 * time.Microsecond
+	w.work = time.Duration(40*len(r.Steps)+110*len(r.Conditions)+10*len(strings.Join(r.Conditions, ""))) * time.Microsecond
 	l.plans = append(slices.DeleteFunc(l.plans, func(a *accepted) bool { return l.committed[a.Stream] >= a.Seq }), w)
 	var all time.Duration
 	for _, a := range l.plans {
 		all += a.work
 	}
-	if all < 100*ms {
+	if all < 200*ms {
 		return nil
 	}
+	l.tally["plans in a costly backlog"]++
 	return l.plans
 }
