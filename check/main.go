@@ -2,6 +2,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"flag"
 	"fmt"
@@ -41,16 +42,18 @@ func main() {
 	flag.StringVar(&o.Dir, "dir", "", "where to keep the record and the replicas' logs (default: a temporary folder, kept only after a failure)")
 	recorded := flag.String("judge", "", "only judge this record")
 	examples := flag.Int("examples", 2, "counterexamples to print for each promise")
-	selfTest := flag.Bool("self-test", false, "judge the judge instead: plant lies in the record, and see that each is caught")
+	selfTest := flag.Bool("self-test", false, "judge the judge too: plant lies in the record, and see that each is caught")
+	flag.BoolVar(&o.Short, "short", false, "make one small run of two offices, judge it, and plant the lies in it")
 	flag.Parse()
+	if o.Short {
+		*selfTest = true
+		o.Duration, o.Camps, o.Laptops, o.Link, o.Archives, o.Crews, o.Flood = 35*time.Second, 3, 1, "thin", 2, 18, 500
+	}
 	if *selfTest {
 		o.Wide, o.Offices = true, 2
 	}
 
-	examine := func(path string) int { return verdict(path, *examples) }
-	if *selfTest {
-		examine = plantLies
-	}
+	examine := func(path string) int { return verdict(path, *examples, *selfTest, o.Short) }
 	if *recorded != "" {
 		os.Exit(examine(*recorded))
 	}
@@ -82,36 +85,29 @@ func recordAndExamine(o drive.Options, examine func(path string) int) int {
 	return code
 }
 
-func verdict(path string, examples int) int {
-	file, err := os.Open(path)
+func verdict(path string, examples int, selfTest, short bool) int {
+	recorded, err := os.ReadFile(path)
 	if err != nil {
 		return couldNotRun(err)
 	}
-	defer file.Close()
-	history, err := record.Read(file)
+	history, err := record.Read(bytes.NewReader(recorded))
 	if err != nil {
 		return couldNotRun(err)
 	}
 	report := judge.Judge(history)
 	report.Print(os.Stdout, examples)
+	passed := true
+	if err = report.Incomplete(); err == nil && selfTest {
+		passed, err = judge.SelfTest(recorded, report, short, os.Stdout)
+	}
 	if report.Violations() > 0 {
 		fmt.Printf("FAILED: %d violations. The record is %s\n", report.Violations(), path)
 		return exitViolated
 	}
-	if err := report.Incomplete(); err != nil {
-		return couldNotRun(err)
-	}
 	fmt.Println("No violations.")
-	return 0
-}
-
-func plantLies(path string) int {
-	recorded, err := os.ReadFile(path)
-	if err != nil {
-		return couldNotRun(err)
-	}
-	switch passed, err := judge.SelfTest(recorded, os.Stdout); {
+	switch {
 	case !passed:
+		fmt.Println("FAILED: the judge has missed a lie. The record is", path)
 		return exitViolated
 	case err != nil:
 		return couldNotRun(err)
