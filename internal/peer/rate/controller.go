@@ -171,9 +171,15 @@ func (c *Controller) pace() float64 {
 
 // Resolved takes note that a packet has arrived, or else is lost. Heard must follow.
 func (c *Controller) Resolved(number int64, arrived bool, now time.Duration) {
-	if took, ok := c.sampler.resolve(number, arrived, now); ok {
-		c.latestTrip, c.roundTrip = took, min(c.roundTrip, took)
+	took, ok := c.sampler.resolve(number, arrived, now)
+	if !ok {
+		return
 	}
+	// No queue grows so much from one packet to the next. So the path is another, or else the next packets will be quicker again.
+	if jump := took - c.latestTrip; jump > 2*(c.roundTrip+queueAim) {
+		c.roundTrip, c.sampler.open, c.last = c.roundTrip+jump, sample{}, sample{}
+	}
+	c.latestTrip, c.roundTrip = took, min(c.roundTrip, took)
 }
 
 // Reported takes the peer's word for the rate at which packets have lately arrived, and for the time on its clock. Acknowledgements

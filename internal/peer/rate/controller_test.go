@@ -220,6 +220,22 @@ func TestItFollowsALinkThatChanges(t *testing.T) {
 	}
 }
 
+func TestALongerPathIsNotTakenForASlowerOne(t *testing.T) {
+	for _, before := range []time.Duration{ms, 50 * ms} {
+		for _, supply := range []float64{20_000, 200_000, 0} {
+			b := newLink(geoDown, before)
+			b.queue = 600 * ms
+			f := b.open(geoDown)
+			f.supply = supply
+			b.run(20 * time.Second)
+			b.roundTrip = 600 * ms
+			b.run(time.Second)
+			f.supply = 0
+			b.run(4*time.Second).check(t, fmt.Sprint("after ", supply, " bytes a second on a path of ", before), outcome{0.85, 0.01, 350 * ms})
+		}
+	}
+}
+
 func TestLightTrafficLeavesTheRateAlone(t *testing.T) {
 	b := newLink(geoDown, 30*ms)
 	b.loss = 0.05
