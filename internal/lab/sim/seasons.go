@@ -169,7 +169,7 @@ func (p *process) checkAgainstWholeLog() {
 			}
 		}
 		decided := p.decide(voter, w)
-		if p.endsForgottenTime(voter, w, result) {
+		if choiceOf(decided) != choiceOf(result) && p.stepsOnForgotten(voter, w) {
 			decided = result // which the plain replay has judged
 			p.world.tally["plans that only a voter can decide"]++
 		}
@@ -203,18 +203,23 @@ func (p *process) checkAgainstWholeLog() {
 	}
 }
 
-// endsForgottenTime reports whether the alternative that a plan has taken ends an archived booking which the replica has forgotten.
-// A voter rejects that step, though not if the booking had been cancelled, and no base tells those apart.
-func (p *process) endsForgottenTime(voter state.Reader, w *bayou.Write, result string) bool {
-	steps := state.StepsOf(result)
-	for i, s := range requestOf(w).Steps[:len(steps)] {
-		b, _ := voter.Booking(s.Booking)
+// stepsOnForgotten reports whether a plan cancels or releases a booking that the replica has forgotten. A voter rejects that
+// step if the booking holds archived time, and applies it if that had ended otherwise. No base tells those apart.
+func (p *process) stepsOnForgotten(voter state.Reader, w *bayou.Write) bool {
+	return slices.ContainsFunc(requestOf(w).Steps, func(s booking.Step) bool {
+		_, isBook := voter.Row(s.Booking)
 		_, kept := p.log().View().Committed().Row(s.Booking)
-		if state.OutcomeOf(steps[i].Result) == state.Applied && p.mayLack(s.Booking) && !kept && voter.Season().Archives(b.Slots) {
-			return true
-		}
+		return (s.Op == booking.Cancel || s.Op == booking.Release) && isBook && !kept && p.mayLack(s.Booking)
+	})
+}
+
+// choiceOf returns the alternative that a plan has taken, or -1.
+func choiceOf(result string) int {
+	var r state.Result
+	if must(result, r.Decode(result)); r.Outcome != state.Applied {
+		return -1
 	}
-	return false
+	return int(r.Need)
 }
 
 func withUnknownVersion(w *bayou.Write, part int) *bayou.Write {
