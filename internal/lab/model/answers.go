@@ -65,6 +65,7 @@ func (a *answer) String() string {
 
 // A file has all that a name has been answered about a booking.
 type file struct {
+	booking    string
 	answers    []*answer
 	copies     []client.Position
 	booked     bool // the name's book has come, with whatever result
@@ -75,7 +76,7 @@ func (f *file) String() string { return fmt.Sprint(f.answers) }
 
 func (t *Telling) file(p Party) *file {
 	if t.files[p] == nil {
-		t.files[p] = new(file)
+		t.files[p] = &file{booking: p.Booking}
 	}
 	return t.files[p]
 }
@@ -234,6 +235,13 @@ func (f *file) couldName(s *Sight, a *answer) bool {
 	for _, o := range f.answers {
 		if s.had(o.entry) && !o.idle {
 			had, hidden = had+1, hidden || o.disarmed && o != a && o.entry.Commit > s.Commit
+		}
+	}
+	if s.Waiting != nil && a.entry.Commit > s.Commit {
+		for _, at := range s.Waiting(f.booking) { // one may have left an answer there, and none in the log
+			if !slices.ContainsFunc(f.answers, func(o *answer) bool { return o.entry.Position == at }) {
+				had++
+			}
 		}
 	}
 	return !hidden && (a.entry.Commit <= s.Commit || had <= openMax)
