@@ -199,7 +199,7 @@ func (v *view) putResource(r *Resource, id, by string) {
 	old := &member{}
 	if n, ok := v.fleet.numbers.find(r.ID); ok {
 		old = v.fleet.members[n]
-		v.reads.service(n)
+		v.reads.place(n)
 		v.sum -= old.sum
 	}
 	m := newMember(r, old, v.names.tagLists)

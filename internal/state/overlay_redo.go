@@ -20,6 +20,7 @@ type rowChange struct {
 	deed              deed
 	ownerBit          uint64
 	text              string
+	member            *member
 }
 
 type rowChangeKind uint8
@@ -30,6 +31,7 @@ const (
 	setsDeed
 	setsNotices
 	setsExtra
+	setsMember
 )
 
 // logChange notes a change that the step at hand is making.
@@ -82,6 +84,8 @@ func (o *Overlay) Redo(stream, seq uint64, id, result string, f *Footprint) bool
 			o.putNotices(c.key, c.text, c.ownerBit)
 		case setsExtra:
 			setUndoably(o, &o.extras, extraKey{c.extra, c.key}, c.text)
+		case setsMember:
+			o.putMember(c.member)
 		}
 	}
 	o.sum, o.passed[stream] = o.sum+f.redo.sum, seq
