@@ -12,20 +12,25 @@ const quickSegment = 270 * time.Millisecond
 // A Flow watches how fast the log grows. While segments fill quickly, sites are sent only whole ones. Their replicas then
 // check one seal for each, look its names up once, and store it as it came. See journal/steady-state.md.
 type Flow struct {
-	end           bayou.CSN // of the last whole segment
-	endedAt, took time.Duration
+	end     bayou.CSN // of the last whole segment
+	endedAt time.Duration
+	usual   time.Duration // that a segment has taken lately
 }
 
 // Note takes each new block.
 func (f *Flow) Note(b bayou.Block, now time.Duration) {
 	if b.Seal.EndsSegment {
-		f.end, f.endedAt, f.took = b.Last(), now, now-f.endedAt
+		took := min(now-f.endedAt, 8*quickSegment)
+		if f.end == 0 {
+			f.usual = 8 * quickSegment
+		}
+		f.end, f.endedAt, f.usual = b.Last(), now, f.usual+(took-f.usual)/4
 	}
 }
 
 // Limit returns the last commit to be sent for now, or zero if all may go.
 func (f *Flow) Limit(now time.Duration) bayou.CSN {
-	if f.took <= quickSegment && now-f.endedAt < f.took*5/4 {
+	if f.usual <= quickSegment && now-f.endedAt < 2*f.usual {
 		return f.end
 	}
 	return 0
