@@ -66,6 +66,14 @@ func (g gear) fitted(live uint64) gear {
 	return g
 }
 
+// paced lets a large heap gather no more garbage than a second's, since one collection a second costs little.
+func (g gear) paced(live, allocatedPerCheck uint64) gear {
+	const step = 10 // percent, so that the gear changes seldom
+	percent := int(100 * allocatedPerCheck * uint64(time.Second/gearCheckEvery) / (live + 1))
+	g.gcPercent = min(g.gcPercent, max(percent/step*step, cruising.gcPercent))
+	return g
+}
+
 func (g gear) engage() {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(g.gcPercent)
@@ -114,7 +122,7 @@ func shiftGears(ctx context.Context, n *node.Node, role string) {
 		if box.gear != before && box.calm == calmChecks {
 			debug.FreeOSMemory()
 		}
-		if g := box.gear.fitted(box.checked.live); g != engaged {
+		if g := box.gear.paced(box.checked.live, box.allocated).fitted(box.checked.live); g != engaged {
 			engaged = g
 			g.engage()
 		}
@@ -148,17 +156,18 @@ func shiftVotersGears(ctx context.Context, n *node.Node) {
 
 // A gearbox chooses the gear by the work that it sees.
 type gearbox struct {
-	laptop  bool
-	gear    gear
-	checked gauges // at the last check
-	calm    int    // checks in a row
+	laptop    bool
+	gear      gear
+	checked   gauges // at the last check
+	calm      int    // checks in a row
+	allocated uint64 // between the last two checks, or since then if that is more
 }
 
 func (b *gearbox) check(now gauges) {
 	if !b.shiftUp(now) {
 		b.calm = min(b.calm+1, calmChecks)
 	}
-	b.checked = now
+	b.checked, b.allocated = now, now.allocated-b.checked.allocated
 	switch {
 	case b.calm < calmChecks:
 	case b.laptop:
@@ -170,6 +179,7 @@ func (b *gearbox) check(now gauges) {
 
 // shiftUp reports whether the time since the last check has been busy, and if so takes the gear for that.
 func (b *gearbox) shiftUp(now gauges) bool {
+	b.allocated = max(b.allocated, now.allocated-b.checked.allocated)
 	if now.allocated-b.checked.allocated <= calmBytesPerCheck && now.commit <= b.checked.commit+calmCommitsPerCheck {
 		return false
 	}
