@@ -9,6 +9,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/replica"
 	"emberline/internal/session"
+	"emberline/internal/state"
 )
 
 const (
@@ -171,8 +172,10 @@ func (c *crew) write(p *process) {
 	w.trace.detailf(c.name, "sends %d writes from %s to %s", len(c.unsure), c.unsure[0].ID, p.machine.label)
 	c.next(clientTimeout)
 	turn, wishes, offered := c.turn, c.wish(), false
-	wishes.offered = func() {
-		if offered = true; c.turn == turn {
+	wishes.offered = func(sketch *state.Overlay) {
+		if offered = true; c.turn == turn && sketch != nil {
+			c.checkSketch(p, sketch, c.unsure[0].ID)
+		} else if c.turn == turn {
 			c.checkHas(p, c.unsure[0].ID)
 		}
 	}
@@ -212,7 +215,22 @@ func (c *crew) checkHas(p *process, id string) {
 	c.checkSession(p, replica.Tentative)
 	c.checkEarly(p, replica.Tentative)
 	if !p.hasOrForgot(p.log().View().Tentative(), id) && !c.mayHaveLost(p, id) {
-		p.violate("P5", "answers %s from a view without its write %s", c.name, id)
+		p.violate("P5", "answers %s from a view without its write %s%s%s", c.name, id, p.world.ledger.storyOf(id), p.tailOf(id))
+	}
+}
+
+// checkSketch is checkHas for an answer that a busy voter has found without its view. It asks the same of that state.
+func (c *crew) checkSketch(p *process, sketch *state.Overlay, id string) {
+	p.checkNotOld()
+	p.world.tally["answers from a sketch"]++
+	if at := bayou.CSN(sketch.Head()); at < c.seen || at != p.log().Head().Commit {
+		p.violate("P5", "answers %s from a sketch on commit %d, after it saw %d", c.name, at, c.seen)
+	}
+	c.checkEarlyIn(p, sketch)
+	for _, id := range append(slices.Clip(c.own), id) {
+		if !p.hasOrForgot(sketch, id) && !c.mayHaveLost(p, id) {
+			p.violate("P5", "answers %s from a sketch without its write %s", c.name, id)
+		}
 	}
 }
 
@@ -240,6 +258,7 @@ func (c *crew) answered(p *process, s *submission, results []replica.Result, off
 	c.own = c.own[max(0, len(c.own)-ownWritesMax):]
 	switch {
 	case s.final && results[0].Commit > p.shown: // from a receipt, and so from no view
+	case offered && s.call.Sketch() != nil && !s.final: // checkSketch has judged the state that it is from
 	case offered || s.final:
 		c.checkSession(p, replica.Committed)
 	case !results[0].Pending:
@@ -372,7 +391,7 @@ func (c *crew) checkSession(p *process, view replica.View) {
 	}
 	for _, id := range c.own {
 		if !p.hasOrForgot(p.log().View().Tentative(), id) && !c.mayHaveLost(p, id) {
-			p.violate("P5", "answers %s from a view without its write %s", c.name, id)
+			p.violate("P5", "answers %s from a view without its write %s%s%s", c.name, id, p.world.ledger.storyOf(id), p.tailOf(id))
 		}
 	}
 }
