@@ -27,7 +27,7 @@ func (v *View) take(receipt *Receipt) {
 	}
 	v.newReceipts = true
 	for r := range v.replays {
-		if r.reach(&v.log.tail, receipt.Name) {
+		if v.reach(r, receipt.Name) {
 			r.due, r.queued[receipt.Stream] = append(r.due, receipt), receipt.Seq
 		} else {
 			r.lacking = true
@@ -37,9 +37,14 @@ func (v *View) take(receipt *Receipt) {
 
 // reach reports whether r will show all the earlier writes of a stream as final. Those that have committed
 // since its base are made due as if they were receipts, as far as the tail has them.
-func (r *replay) reach(t *tail, n Name) bool {
-	for seq := max(r.queued[n.Stream], r.base.Vector[n.Stream]) + 1; seq < n.Seq; seq++ {
-		h := t.find(Name{n.Stream, seq})
+// But each costs the time and the memory of two writes, so for a long stretch a Rebase may be the cheaper way.
+func (v *View) reach(r *replay, n Name) bool {
+	from := max(r.queued[n.Stream], r.base.Vector[n.Stream]) + 1
+	if n.Seq > from+pagedTailMin && n.Seq > from+uint64(v.Replayed())/2 {
+		return false
+	}
+	for seq := from; seq < n.Seq; seq++ {
+		h := v.log.tail.find(Name{n.Stream, seq})
 		if h == nil || h.asReceipt() == nil {
 			return false
 		}
@@ -52,7 +57,7 @@ func (r *replay) reach(t *tail, n Name) bool {
 func (v *View) Hasten(n Name) {
 	if v.log.stopped == nil && v.log.IsCommitted(n) {
 		for r := range v.replays {
-			r.reach(&v.log.tail, Name{n.Stream, n.Seq + 1})
+			v.reach(r, Name{n.Stream, n.Seq + 1})
 		}
 	}
 }
