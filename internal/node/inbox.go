@@ -41,6 +41,12 @@ func placesOf(m wire.Message) int64 {
 	return int64(min(1+bytes/bytesPerPlace, inboxPlaces/4))
 }
 
+func mayFlood(m wire.Message) bool {
+	_, commits := m.(wire.Commits)
+	_, receipts := m.(wire.Receipts)
+	return commits || receipts
+}
+
 // put waits for room.
 func (in *inbox) put(ctx context.Context, m wire.Message) error {
 	err := in.room.Acquire(ctx, placesOf(m))

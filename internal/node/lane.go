@@ -43,6 +43,7 @@ func (sh *shell) work(l *lane) {
 		for _, job := range l.takeAll() {
 			time.Sleep(job.After)
 			if job.Lane == replica.Replaying {
+				sh.mu.makeWay()
 				runtime.Gosched() // let those who wait for the lock have it before the next slice
 			}
 			if sh.ctx.Err() != nil {

@@ -13,6 +13,7 @@ import (
 // camps, a busy voter would commit slowly just when the most is waiting. See journal/the-commit-path.md.
 type stepLock struct {
 	held sync.Mutex
+	pressed sync.RWMutex // read-locked by those for whom bulk work makes way
 
 	posting sync.Mutex
 	posted  []func()
@@ -33,6 +34,22 @@ func (l *stepLock) do(f func()) {
 	l.Lock()
 	defer l.Unlock()
 	f()
+}
+
+// press is do for work that makeWay waits for.
+func (l *stepLock) press(f func()) {
+	l.pressed.RLock()
+	defer l.pressed.RUnlock()
+	l.do(f)
+}
+
+// makeWay waits until all who are pressing now have had the lock. Whoever asks for a mutex again
+// at once usually gets it, so a flood would otherwise pass a waiting client several times.
+func (l *stepLock) makeWay() (took time.Duration) {
+	asked := time.Now()
+	l.pressed.Lock()
+	defer l.pressed.Unlock()
+	return time.Since(asked)
 }
 
 // post has f run under the lock, after all that was posted before. It never waits for the lock.
@@ -95,8 +112,8 @@ const turnMin, turnMax = time.Millisecond, 100 * time.Millisecond
 
 // turnEnd returns when a turn at the lock that begins now must end. It lasts as long as the wait for it did,
 // so whoever has work can have half of a busy lock.
-func turnEnd(asked time.Time) time.Time {
-	return time.Now().Add(min(max(time.Since(asked), turnMin), turnMax))
+func turnEnd(waited time.Duration) time.Time {
+	return time.Now().Add(min(max(waited, turnMin), turnMax))
 }
 
 // do runs f under the lock, after the calls that came before it.
@@ -113,7 +130,7 @@ func (q *callQueue) do(l *stepLock, f func()) {
 	asked := time.Now()
 	l.Lock()
 	defer l.Unlock()
-	for end := turnEnd(asked); ; l.runPosted() {
+	for end := turnEnd(time.Since(asked)); ; l.runPosted() {
 		call.run()
 		call.made <- true
 		if call = q.next(); call == nil {

@@ -97,3 +97,23 @@ func TestWorkThatIsPostedDuringATurnRunsBeforeItsNextCall(t *testing.T) {
 	}
 	all.Wait()
 }
+
+func TestBulkWorkMakesWayForAClientThatIsWaiting(t *testing.T) {
+	var l stepLock
+	for range 100 {
+		served := false
+		l.Lock()
+		go l.press(func() { served = true })
+		for l.pressed.TryLock() {
+			l.pressed.Unlock()
+			time.Sleep(time.Microsecond)
+		}
+		l.Unlock()
+		l.makeWay()
+		l.do(func() {
+			if !served {
+				t.Fatal("bulk work has had the lock twice while a client waited")
+			}
+		})
+	}
+}
