@@ -68,3 +68,12 @@ func TestAVoterGathersMuchGarbageOnlyWhileItCommits(t *testing.T) {
 		t.Errorf("a busy voter collects after %d MB", got)
 	}
 }
+
+func TestALargeHeapGathersASecondsGarbage(t *testing.T) {
+	const live = 200 << 20
+	for perSecond, want := range map[uint64]int{0: cruising.gcPercent, 65 << 20: 30, 1 << 30: working.gcPercent} {
+		if got := working.paced(live, perSecond/2).fitted(live).gcPercent; got != want {
+			t.Errorf("at %d MB a second it gets %d%%, not %d%%", perSecond>>20, got, want)
+		}
+	}
+}

@@ -83,3 +83,62 @@ func TestOnlyClashesAreDecidedAgainAndTheViewIsThatOfAWholeReplay(t *testing.T) 
 		})
 	}
 }
+
+// Every kind of write takes part. Few commit at a time, so that most results could wrongly be kept.
+func TestTheViewIsThatOfAWholeReplayWhateverTheWritesDo(t *testing.T) {
+	for seed := range uint64(60) {
+		h := newHomecoming(t, seed, 1, 10)
+		h.primary.send(t, h.camp, 1000)
+		h.primary.send(t, h.laptop, 1000)
+		for turn := range 60 {
+			from, to := h.camp, h.laptop
+			if h.IntN(2) == 0 {
+				from, to = to, from
+			}
+			h.answer(from, "camp")
+			if numbered := h.request(to.view.Committed()); turn > 20 && numbered.Op == booking.Book {
+				numbered.Number, numbered.Incident = fmt.Sprint("E-", h.IntN(3)), "Ridge"
+				[]*site{to, h.primary}[h.IntN(2)].accept(fmt.Sprint("n", turn), numbered, noon)
+			}
+			if h.IntN(3) == 0 {
+				h.answer(h.primary, "office")
+			}
+			mustReceive(to.Log, bayou.NewPeer(), from.AcceptedAfter(to.Held(from.Own().Stream)))
+			if turn > 15 {
+				mustReceive(h.primary.Log, bayou.NewPeer(), from.AcceptedAfter(h.primary.Held(from.Own().Stream))[:1])
+				b := mustPropose(t, h.primary)
+				from.commit(t, b)
+				to.commit(t, b)
+			}
+			to.finishReplay()
+			checkAgainstWholeReplay(t, to.view)
+		}
+	}
+}
+
+func TestALongStretchOfCommitsIsLeftToARebaseOnceThatIsCheaper(t *testing.T) {
+	s := seasonOf(traffic.Config{Seed: 1, Camps: 2}, 0)
+	primary, laptop, own := s.replica(2, stopped), s.replica(3, stopped), s.crews(0, 4)
+	draft, view := bayou.NewDraft(primary, new(booking.Rules), nil), laptop.View()
+	var writes []*bayou.Write
+	for range 16_000 {
+		writes = append(writes, own(laptop, 0))
+	}
+	for view.Look(); view.Busy(); {
+		view.Work()
+	}
+	mustReceive(primary, bayou.NewPeer(), writes[:9000])
+	for _, b := range commitAll(primary, draft) {
+		mustCommit(laptop, b)
+	}
+	view.Hasten(writes[99].Name)
+	if view.Hasten(writes[8999].Name); view.Due() != 100 || !view.Stale() {
+		t.Fatalf("%d commits are to go on top, and whether the view is stale is %t", view.Due(), view.Stale())
+	}
+	for view.Rebase(); view.Busy(); {
+		view.Work()
+	}
+	if !view.IsFinal(writes[8999].Name) {
+		t.Error("the rebase has not shown the commit")
+	}
+}
