@@ -33,6 +33,7 @@ var (
 	noUDP      = flag.Bool("no-udp", false, "the voter doesn't answer it")
 	congestion = flag.String("camp-congestion", "", "forced on the camps' TCP, such as cubic")
 	returns    = flag.Int("returns", 1, "returns in a row; the last is reported, and may use a remembered rate")
+	reading    = flag.Duration("reading", 0, "how long each end takes over a message of 8,000 bytes")
 	idle       = flag.Duration("idle", 0, "afterwards, count the bytes of heartbeats for so long")
 
 	part   = flag.String("part", "", "set for the processes that this one starts")

@@ -111,6 +111,7 @@ func receive(conn *peer.Conn, total int, greeted func(dialed time.Time)) {
 			greeted(at(0))
 		} else {
 			total -= len(data)
+			time.Sleep(*reading)
 		}
 	}
 	fmt.Println(a.first, a.last, a.longest)
