@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -10,6 +11,7 @@ import (
 type appetite struct {
 	reads     []read // the reports of the last appetiteSpan, and one before them
 	slowUntil time.Duration
+	busySince read // the first of the reports in a row that have left much unread, or zero
 	// A writer that is too far ahead goes on at half the pace of the reader. If it stopped, so would its beacons.
 	shrinking int64
 }
@@ -34,11 +36,19 @@ func (a *appetite) hear(r report, sent int64, now time.Duration) {
 	a.reads = append(a.reads, read{r.taken, now})
 	recent := slices.IndexFunc(a.reads, func(r read) bool { return now-r.at < appetiteSpan })
 	a.reads = a.reads[max(recent-1, len(a.reads)-readsMax, 0):]
-	limit := a.lately()
-	if now < a.slowUntil {
-		limit /= 4 // it stays so for as long as it leaves much of that unread
+	limit, unread := a.lately(), r.total()-r.taken
+	if a.busySince = cmp.Or(a.busySince, read{r.taken, now}); unread <= takenStep {
+		a.busySince = read{}
 	}
-	if r.total()-r.taken > limit && r.taken > a.reads[0].taken { // one that has paused shows no pace
+	switch busy := now - a.busySince.at; {
+	case now < a.slowUntil:
+		limit /= 4 // it stays so for as long as it leaves much of that unread
+	case busy == 0:
+		return
+	case busy < appetiteSpan: // before that it may have waited for a lost packet
+		limit = max(limit, carried(float64(r.taken-a.busySince.taken)/busy.Seconds(), appetiteSpan))
+	}
+	if unread > limit && r.taken > a.reads[0].taken { // one that has paused shows no pace
 		a.slowUntil = now + slowMemory
 	}
 }

@@ -340,3 +340,14 @@ func TestASlowCampIsSentLittleAheadAndNeverWaits(t *testing.T) {
 		}
 	})
 }
+
+// QUIC hands over nothing behind a lost packet, and then all at once.
+func TestACampThatHasWaitedForALostPacketIsNotSlow(t *testing.T) {
+	var a appetite
+	for _, r := range []struct{ ms, arrived, taken int64 }{{200, 100, 100}, {400, 200, 200}, {1600, 1700, 300}, {1800, 1950, 900}} {
+		now := time.Duration(r.ms) * time.Millisecond
+		if a.hear(report{taken: r.taken << 10, arrived: [ConnsMax]int64{r.arrived << 10}}, 2500<<10, now); a.ahead(now) < heldMax {
+			t.Errorf("after %v it may be sent only %d bytes ahead", now, a.ahead(now))
+		}
+	}
+}
