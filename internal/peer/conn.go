@@ -87,6 +87,12 @@ func (c *Conn) SetNear() {
 	}
 }
 
+// Await returns once the next message has begun to arrive.
+func (c *Conn) Await() error {
+	_, err := c.in.Peek(1)
+	return err
+}
+
 // Receive returns the next message and its size.
 func (c *Conn) Receive() (wire.Message, int, error) {
 	frame, err := readFrame(c.in)
