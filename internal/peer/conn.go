@@ -42,6 +42,7 @@ type Conn struct {
 	stream  stream
 	buffers *net.TCPConn // until their size has been set
 	in      *bufio.Reader
+	sent    []byte // memory that Encode may use again
 	encoder *wire.Encoder
 	decoder *wire.Decoder
 }
@@ -54,16 +55,20 @@ type stream interface {
 
 // Encode returns the bytes to Send for these messages. They must be sent, and in order.
 func (c *Conn) Encode(messages []wire.Message) (buf []byte) {
+	buf, c.sent = c.sent[:0], nil
 	for _, m := range messages {
-		buf = appendFrame(buf, c.encoder.Encode(m))
+		buf = c.encoder.AppendFrame(buf, m)
 		c.hasten(m)
 	}
 	return buf
 }
 
-// Send writes what Encode returned. Between a site and a voter it returns only when the link is about to carry the last of it.
+// Send writes what Encode returned, and uses it up. Between a site and a voter it returns only when the link is about to carry the last of it.
 func (c *Conn) Send(buf []byte) error {
 	_, err := c.stream.Write(buf)
+	if c.sent = nil; cap(buf) <= min(64<<10, 8*len(buf)) { // a link that falls idle lets it go
+		c.sent = buf
+	}
 	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 		return fmt.Errorf("%w: %w", ErrGone, err)
 	}
@@ -101,10 +106,6 @@ func (c *Conn) Receive() (wire.Message, int, error) {
 	}
 	m, err := c.decoder.Decode(frame)
 	return m, len(frame), err
-}
-
-func appendFrame(buf, frame []byte) []byte {
-	return append(binary.AppendUvarint(buf, uint64(len(frame))), frame...)
 }
 
 // readFrame takes a peer's word for a size only up to a point; past it, memory is

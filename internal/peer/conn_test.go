@@ -15,7 +15,7 @@ func connReading(stream []byte) *Conn {
 }
 
 func appendMessage(stream []byte, m wire.Message) []byte {
-	return appendFrame(stream, wire.NewEncoder().Encode(m))
+	return wire.NewEncoder().AppendFrame(stream, m)
 }
 
 func TestAClaimedSizeCostsNoMemory(t *testing.T) {

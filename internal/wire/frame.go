@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -96,11 +97,22 @@ func (e *Encoder) Encode(m Message) []byte {
 		if m.Packed == nil {
 			m.Packed = PackBlock(m.Block)
 		} else if m.Glossary != nil {
-			return e.glossaries.frame(m.Block)
+			return append(e.glossaries.head(m.Block), m.Packed...)
 		}
 		return slices.Concat(head, m.Packed)
 	}
 	panic(fmt.Sprintf("wire: cannot encode a %T; messages go by value", m))
+}
+
+// AppendFrame appends the length of m's frame, and the frame. A hub sends each segment to all its laptops, so that is copied only once.
+func (e *Encoder) AppendFrame(b []byte, m Message) []byte {
+	var head, rest []byte
+	if c, ok := m.(Commits); ok && c.Requests == nil && c.Packed != nil && c.Glossary != nil {
+		head, rest = e.glossaries.head(c.Block), c.Packed
+	} else {
+		head = e.Encode(m)
+	}
+	return append(append(binary.AppendUvarint(b, uint64(len(head)+len(rest))), head...), rest...)
 }
 
 // A Decoder reads the frames of one Encoder, in order.

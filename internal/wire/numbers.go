@@ -116,7 +116,8 @@ type glossaries struct {
 	next   int // the place that the sender gives to its next edition
 }
 
-func (gs *glossaries) frame(b bayou.Block) []byte {
+// head returns what comes before the block in its frame.
+func (gs *glossaries) head(b bayou.Block) []byte {
 	place := slices.IndexFunc(gs.places[:], func(g *state.Glossary) bool { return g.Edition() == b.Glossary.Edition() })
 	if place < 0 {
 		place, gs.next = gs.next, (gs.next+1)%len(gs.places)
@@ -128,7 +129,7 @@ func (gs *glossaries) frame(b bayou.Block) []byte {
 		news, gs.places[place] = PackRows(all[carried:]), b.Glossary
 	}
 	head := binary.AppendUvarint([]byte{byte(kindNumberedCommits), byte(place)}, uint64(carried))
-	return slices.Concat(binary.AppendUvarint(head, uint64(len(news))), news, b.Packed)
+	return append(binary.AppendUvarint(head, uint64(len(news))), news...)
 }
 
 func (gs *glossaries) commits(body []byte) (Commits, error) {

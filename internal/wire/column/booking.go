@@ -170,7 +170,10 @@ func (b *bookings) remember(hash uint64, edited bool) *bookingSlot {
 	case b.slots == nil:
 		b.slots = make([]bookingSlot, 16)
 	case len(b.slots) < b.limit && 4*b.count > uint64(len(b.slots)):
-		b.slots = slices.Concat(b.slots, b.slots) // each is then found in one of its two places
+		if len(b.slots) == b.limit/16 { // so many come only in a flood
+			b.slots = slices.Grow(b.slots, b.limit-len(b.slots))
+		}
+		b.slots = append(b.slots, b.slots...) // each is then found in one of its two places
 	}
 	s := b.slot(hash)
 	if !edited || s.check != uint32(hash>>32) {

@@ -88,9 +88,9 @@ func (d *dictionary[K, M]) use(rank int) *term[K, M] {
 		first := sort.Search(rank, func(i int) bool { return d.counts[i] == count })
 		other := d.ranked[first]
 		d.ranked[first], d.ranked[rank] = t, other
-		t.rank, other.rank = first, rank
+		t.rank, other.rank, rank = first, rank, first
 	}
-	d.counts[t.rank]++
+	d.counts[rank]++
 	if d.uses++; d.uses > usesPerTermMax*len(d.counts) {
 		for i := range d.counts {
 			d.counts[i] /= 2
