@@ -110,8 +110,8 @@ func (n *Numbered) AppendRows(b []byte) (_ []byte, ok bool) {
 	return b, true
 }
 
-// readVarints has no branch for their lengths, which the processor could not foresee. It reports false if the last is cut short.
-// One that is too long for 64 bits has some other value, which will do, since no seal covers these bytes.
+// readVarints has no branch for their lengths, which the processor could not foresee. It reports false if the last is cut short,
+// or if they are padded so as to fill a disk. One that is too long for 64 bits has some other value, which the digest will judge.
 func readVarints(numbers []uint64, rows []byte) (_ []uint64, ok bool) {
 	numbers = resize(numbers, len(rows))
 	var v, shift, count uint64
@@ -121,7 +121,7 @@ func readVarints(numbers []uint64, rows []byte) (_ []uint64, ok bool) {
 		numbers[count] = v
 		v, shift, count = v&more, (shift+7)&more, count+1+more
 	}
-	return numbers[:count], shift == 0
+	return numbers[:count], shift == 0 && uint64(len(rows)) <= count*binary.MaxVarintLen64
 }
 
 // A numberReader reads zeros beyond the end of its numbers.

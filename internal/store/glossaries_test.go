@@ -7,7 +7,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"emberline/internal/bayou"
 	"emberline/internal/state"
@@ -17,14 +21,19 @@ import (
 )
 
 // bookedSegments returns a log of bookings, in which new clients and crews keep turning up.
-func bookedSegments(count int) (segments []bayou.Block) {
+func bookedSegments(count int) []bayou.Block { return notedSegments(count, 0) }
+
+func notedSegments(count, noteWords int) (segments []bayou.Block) {
 	const size = 50
 	rng, digest := rand.New(rand.NewPCG(1, 2)), bayou.Digest{}
 	for n := range count {
 		b := bayou.Block{First: bayou.CSN(1 + n*size), Seal: bayou.Seal{EndsSegment: true}}
 		for c := uint64(b.First); len(b.Entries) < size; c++ {
-			who, slot := rng.IntN(10*n+1), state.Slot{Resource: fmt.Sprint("T-", rng.IntN(99)), Window: state.Window{Start: state.Minute(c), End: state.Minute(c + 1)}}
+			who, slot := rng.IntN(min(10*n+1, 2000)), state.Slot{Resource: fmt.Sprint("T-", rng.IntN(99)), Window: state.Window{Start: state.Minute(c), End: state.Minute(c + 1)}}
 			r := state.Result{By: "ana", Effects: []state.Effect{{Kind: state.PutBooking, Status: state.StatusActive, Crew: fmt.Sprint("Crew ", who), Slots: []state.Slot{slot}}}}
+			for range noteWords {
+				r.Effects[0].Note += fmt.Sprintf("%x ", rng.Uint64())
+			}
 			b.Entries = append(b.Entries, bayou.Entry{Name: bayou.Name{Stream: 7, Seq: c}, ID: fmt.Sprintf("phone-%d:%d", who, c), Result: r.Encode()})
 		}
 		digest = b.DigestAt(b.Last(), digest)
@@ -130,10 +139,82 @@ func TestAnyMissingPieceOfAGlossaryIsDamage(t *testing.T) {
 	}
 }
 
+func TestAnArchiveDropsOnlyTheEditionsThatAreOutOfUse(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes a million commits")
+	}
+	segments, kv := bookedSegments(21_000), new(storetest.Memory)
+	h, open := must(store.OpenHistory(kv, 0)), segments[20_990:]
+	for _, b := range segments {
+		h.Append(b)
+	}
+	for _, p := range partsAt(7) {
+		p.Commit = open[0].First - 1
+		h.Bases().Add(p)
+	}
+	flush(h)
+	check(must(store.OpenHistory(kv, 0)).Bases().Adopt())
+	checkSegments(t, must(store.OpenHistory(kv, 0)), open)
+	if pieces := must(kv.Scan("l", "m", 99)); len(pieces) != 1 {
+		t.Errorf("%d pieces of glossaries are left", len(pieces))
+	}
+}
+
+// Long flushes are written as tables, and short ones to the write-ahead log. Each start begins an edition.
+func TestSegmentsKeepTheirGlossaryThroughAPowerCutAtEverySync(t *testing.T) {
+	t.Parallel()
+	type crash struct {
+		files *vfs.MemFS
+		acked int
+	}
+	var (
+		mu      sync.Mutex
+		acked   int
+		crashes []crash
+	)
+	segments, files, rng := notedSegments(30, 55), newDisk(), rand.New(rand.NewPCG(5, 6))
+	cutPower := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, percent := range []int{0, 50, 100} {
+			if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+				crashes = append(crashes, crash{files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rng}), acked})
+			}
+		}
+		return nil
+	})
+	for range 2 {
+		kv := must(store.OpenPebble(errorfs.Wrap(apartFromClones{files, &mu}, cutPower), dir))
+		kv.TakeFloods()
+		h := must(store.OpenHistory(kv, 0))
+		for _, count := range []int{1, 12, 2} {
+			for _, b := range segments[acked:][:count] {
+				h.Append(b)
+			}
+			flush(h)
+			mu.Lock()
+			acked += count
+			mu.Unlock()
+		}
+		check(kv.Close())
+	}
+	for _, c := range crashes {
+		kv := must(store.OpenPebble(c.files, dir))
+		h := must(store.OpenHistory(kv, 0))
+		kept := int(h.Synced()) / len(segments[0].Entries)
+		if kept < c.acked {
+			t.Fatalf("%d segments were acknowledged, and %d are left", c.acked, kept)
+		}
+		checkSegments(t, h, segments[:kept])
+		check(kv.Close())
+	}
+}
+
 func FuzzNumberedFrames(f *testing.F) {
 	h, encoder := must(store.OpenHistory(new(storetest.Memory), 0)), wire.NewEncoder()
 	var frames [][]byte
 	for _, b := range bookedSegments(2) {
+		b.Entries[3].ID = strings.Repeat("an id that packs well ", 3)
 		b = h.Number(b)
 		frames = append(frames, encoder.Encode(wire.Commits{Block: b}))
 		h.Append(b)
