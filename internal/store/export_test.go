@@ -69,6 +69,8 @@ func (h *History) Dirty() bool {
 	return h.mark > h.flushed
 }
 
+var AsTables = asTables
+
 const IngestBytesMin = ingestBytesMin
 
 // TakeFloods makes a store write large batches as that of a history does.

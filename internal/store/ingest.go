@@ -24,7 +24,8 @@ const ingestBytesMin = memTableBytes / 2
 func asTables(edits []Edit) (tables [][]Edit) {
 	edits = slices.SortedFunc(slices.Values(edits), func(a, b Edit) int { return strings.Compare(a.Key, b.Key) })
 	for i, e := range edits {
-		if e.Value == nil || e.Key == "" || e.Key >= tallyKey || i > 0 && e.Key == edits[i-1].Key {
+		withinPrefix := e.Key != "" && e.Key < tallyKey && (e.Value != nil || e.End > e.Key && e.End[0] == e.Key[0] && e.End <= tallyKey)
+		if !withinPrefix || i > 0 && (e.Key == edits[i-1].Key || e.Key < edits[i-1].End) {
 			return nil
 		} else if i == 0 || e.Key[0] != edits[i-1].Key[0] {
 			tables = append(tables, nil)
@@ -45,7 +46,11 @@ func (kv *pebbleKV) ingest(db *pebble.DB, number uint64, tables [][]Edit) error 
 		}
 		w := sstable.NewWriter(objstorageprovider.NewFileWritable(file), kv.options.MakeWriterOptions(0, db.TableFormat()))
 		for _, e := range edits {
-			err = errors.Join(err, w.Set([]byte(e.Key), e.Value))
+			if e.Value != nil {
+				err = errors.Join(err, w.Set([]byte(e.Key), e.Value))
+			} else {
+				err = errors.Join(err, w.DeleteRange([]byte(e.Key), []byte(e.End)))
+			}
 		}
 		if i == len(tables)-1 {
 			err = errors.Join(err, w.Merge([]byte(tallyKey), tally{count: 1, highest: number}.encode()))

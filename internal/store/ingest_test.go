@@ -3,9 +3,12 @@ package store_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
+	"emberline/internal/bayou"
 	"emberline/internal/store"
+	"emberline/internal/store/storetest"
 )
 
 // In a flood most batches are written as tables. Small ones between them leave something in the write-ahead log.
@@ -17,7 +20,10 @@ func floodEdit(n int) store.Edit {
 
 func startFlood(_ *testing.T, kv store.KV) (func(int) error, error) {
 	kv.(*store.PebbleKV).TakeFloods()
-	return func(n int) error { return kv.Commit([]store.Edit{floodEdit(n), {Key: "x", Value: []byte{byte(n)}}}) }, nil
+	return func(n int) error {
+		latest := fmt.Sprintf("d%03d", n)
+		return kv.Commit([]store.Edit{floodEdit(n), {Key: latest, Value: []byte{1}}, {Key: "d", End: latest}, {Key: "x", Value: []byte{byte(n)}}})
+	}, nil
 }
 
 func floodSteps(t *testing.T, kv store.KV) (int, error) {
@@ -28,6 +34,9 @@ func floodSteps(t *testing.T, kv store.KV) (int, error) {
 	last, values := int(pairs[len(pairs)-1].Value[0]), map[string][]byte{}
 	for _, p := range pairs {
 		values[p.Key] = p.Value
+	}
+	if len(pairs) != min(last, 5)+2 || values[fmt.Sprintf("d%03d", last)] == nil {
+		t.Fatalf("the store is at step %d, and its deletions are not", last)
 	}
 	for n := max(last-4, 1); n <= last; n++ {
 		if e := floodEdit(n); !bytes.Equal(values[e.Key], e.Value) {
@@ -40,4 +49,29 @@ func floodSteps(t *testing.T, kv store.KV) (int, error) {
 func TestADamagedFloodGivesAnErrorOrTheRightData(t *testing.T) {
 	t.Parallel()
 	flood.damageEveryFile(t, youngSteps+1)
+}
+
+type lastBatch struct {
+	storetest.Memory
+	edits []store.Edit
+}
+
+func (kv *lastBatch) Commit(edits []store.Edit) error {
+	kv.edits = edits
+	return kv.Memory.Commit(edits)
+}
+
+// Where few bodies are kept, each flush deletes some.
+func TestAFloodThatDropsBodiesIsWrittenAsTables(t *testing.T) {
+	kv := new(lastBatch)
+	h := must(store.OpenHistory(kv, 1000))
+	for segments := range slices.Chunk(bookedSegments(400), 100) {
+		for _, b := range segments {
+			b.Requests = slices.Repeat([]bayou.Request{{Body: "own"}}, len(b.Entries))
+			h.Append(b)
+		}
+		if flush(h); store.AsTables(kv.edits) == nil {
+			t.Errorf("the flush up to commit %d goes through the write-ahead log", h.Synced())
+		}
+	}
 }
