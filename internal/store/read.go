@@ -22,7 +22,7 @@ func (h *History) Read(csn bayou.CSN) (bayou.Block, error) {
 	if u.block != nil {
 		return *u.block, nil
 	}
-	b, err := u.decode(wire.UnpackEntries)
+	b, err := u.decode(wire.UnpackNumbered)
 	if err != nil {
 		return bayou.Block{}, asDamage(err)
 	}
@@ -188,7 +188,7 @@ func (r *replay) readAhead() {
 		before, after := r.digest, make(chan bayou.Digest, 1)
 		r.digest = after
 		go func() {
-			b, err := rec.decode(wire.UnpackNumbered)
+			b, err := rec.decode(wire.LendNumbered)
 			after <- b.Digest
 			result <- decoded{b.Verify(<-before), err}
 		}()

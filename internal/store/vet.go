@@ -65,7 +65,7 @@ func (h *History) blockIn(p Pair) (bayou.Block, error) {
 	if err != nil {
 		return bayou.Block{}, err
 	}
-	return u.decode(wire.UnpackEntries)
+	return u.decode(wire.UnpackNumbered)
 }
 
 // vetBases returns the point at which the log starts.

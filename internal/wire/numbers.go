@@ -37,21 +37,16 @@ func GlossaryNeeded(packed []byte) int {
 	return int(min(needed, state.GlossaryBytesMax+1))
 }
 
-// UnpackNumbered is the inverse of PackNumbered. The block's Packed is packed itself.
+// UnpackNumbered is the inverse of PackNumbered. The block's Packed is packed itself, and it has no Numbered.
 func UnpackNumbered(packed []byte, g *state.Glossary) (bayou.Block, error) {
-	return unpackNumbered(packed, g, new(bayou.Loan))
-}
-
-// UnpackEntries is UnpackNumbered for a reader that has no use for the numbers.
-func UnpackEntries(packed []byte, g *state.Glossary) (bayou.Block, error) {
-	loan := loans.Get().(*bayou.Loan)
-	defer loans.Put(loan)
-	b, err := unpackNumbered(packed, g, loan)
-	b.Lent = loan
+	b, err := LendNumbered(packed, g)
+	defer Release(Commits{b})
 	return b.Kept(), err
 }
 
-func unpackNumbered(packed []byte, g *state.Glossary, into *bayou.Loan) (bayou.Block, error) {
+// LendNumbered is UnpackNumbered for a caller that will apply the block, and may then Release it.
+func LendNumbered(packed []byte, g *state.Glossary) (bayou.Block, error) {
+	into := loans.Get().(*bayou.Loan)
 	b, err := readNumbered(packed, g, into)
 	if err == nil {
 		b.Entries, err = spell(into)
@@ -86,7 +81,7 @@ func readNumbered(packed []byte, g *state.Glossary, into *bayou.Loan) (b bayou.B
 	if err != nil {
 		return b, err
 	}
-	b.Packed, b.Glossary, b.Numbered = packed, g, &into.Numbered
+	b.Packed, b.Glossary, b.Numbered, b.Lent = packed, g, &into.Numbered, into
 	return b, b.Numbered.ReadRows(g, count, packed[end-rows:end], texts)
 }
 
@@ -153,8 +148,6 @@ func (gs *glossaries) commits(body []byte) (Commits, error) {
 			return Commits{}, err
 		}
 	}
-	loan := loans.Get().(*bayou.Loan)
-	b, err := unpackNumbered(body[len(body)-len(r.rest):], *g, loan)
-	b.Lent = loan
+	b, err := LendNumbered(body[len(body)-len(r.rest):], *g)
 	return Commits{b}, err
 }
