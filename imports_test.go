@@ -25,7 +25,7 @@ var layers = [][]string{
 	{"internal/booking"},
 	{"internal/bayou", "internal/changes"},
 	{"internal/state", "internal/disk", "client"},
-	{"internal/release", "internal/fold", "internal/knownbug"},
+	{"internal/release", "internal/fold", "internal/knownbug", "internal/long"},
 }
 
 var effects = []string{"os", "net", "net/http", "crypto/rand", "math/rand"}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"emberline/client"
+	"emberline/internal/long"
 	"emberline/internal/node"
 )
 
@@ -58,7 +59,7 @@ func TestStreamThatResumesFarBackPassesOverOthersInFewSteps(t *testing.T) {
 
 // P9 gives a stream 5 s however far back it resumes, so its work must not grow with the commits of others.
 func TestStreamThatResumesFarBackFindsItsOwnCommitAtOnce(t *testing.T) {
-	if testing.Short() {
+	if !long.Sweeps() {
 		t.Skip("it commits 70,000 writes")
 	}
 	s, ctx := newVoter(t), t.Context()

@@ -14,6 +14,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/changes"
+	"emberline/internal/long"
 	"emberline/internal/state"
 )
 
@@ -186,6 +187,7 @@ func (h *homecoming) portrait(view state.Reader) map[string]any {
 
 // Mostly the primary decides as the camp has. A receipt must then undo no later write, and leave nothing tentative that is final.
 func TestReceiptsThatConfirmTheViewShowWhatANewReplayWould(t *testing.T) {
+	long.Only(t)
 	for seed := range uint64(150) {
 		h := newHomecoming(t, seed, 1, 0)
 		for executed := h.camp.view.Counters().Executions; h.deliver(true); executed++ {
@@ -248,6 +250,7 @@ func (h *homecoming) checkFinal() error {
 
 // The office has been busy, receipts come out of order, and the camp goes on writing, in part with stamps that roll its view back.
 func TestReceiptsOnTopOfTentativeWritesAreShownTruly(t *testing.T) {
+	long.Only(t)
 	putOff := 0
 	for seed := range uint64(400) {
 		h := newHomecoming(t, seed, []int{1, 200, 5000}[seed%3], 20)

@@ -11,6 +11,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/long"
 	"emberline/internal/state"
 )
 
@@ -250,7 +251,11 @@ func randomRequest(rng *rand.Rand, ids int) booking.Request {
 }
 
 func TestAnyDeliveryOrderEqualsPlainReplay(t *testing.T) {
-	for seed := range uint64(500) {
+	seeds := uint64(25)
+	if long.Sweeps() {
+		seeds = 500
+	}
+	for seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 1))

@@ -10,6 +10,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/changes"
+	"emberline/internal/long"
 	"emberline/internal/state"
 )
 
@@ -114,6 +115,7 @@ func TestAPrimaryThatKeepsUpCommitsInTheTentativeOrder(t *testing.T) {
 }
 
 func TestOtherSitesPassACostlyBatchAndItsOwnSiteDoesNot(t *testing.T) {
+	long.Only(t)
 	p := newPricedPrimary(t)
 	camp := slices.Concat(
 		p.arrive(2, 100, "camp 10ms"),

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/long"
 	"emberline/internal/state"
 )
 
@@ -90,6 +91,7 @@ func archivedStory(t *testing.T, rng *rand.Rand, writes []sagaWrite) (fault []st
 }
 
 func TestACampListsAsAVoterOrSaysArchivedInRandomStories(t *testing.T) {
+	long.Only(t)
 	for name, clients := range map[string][]string{
 		"one client": {"a:"}, "two clients": {"a:", "b:"}, "no counters": {"u"}, "turned away": {"a:", turnedAwayClient},
 		"robbed": {robbedClient}, "no session, one client": {sessionless + ":"},

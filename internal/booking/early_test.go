@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/long"
 	"emberline/internal/state"
 )
 
@@ -118,6 +119,7 @@ func (l *earlyLog) fault(view *state.Overlay) string {
 
 // A camp lacks the commit that made a booking. Of each write it has the result, only the write, or nothing.
 func TestAnEarlyEditIsFinalAndHasNoRivalsLabels(t *testing.T) {
+	long.Only(t)
 	faults := 0
 	var unfold func(story, left []sequel)
 	unfold = func(story, left []sequel) {

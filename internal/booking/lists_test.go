@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"emberline/internal/long"
 	"emberline/internal/state"
 )
 
@@ -126,6 +127,7 @@ func TestTheChangesOfSomeLabelsAreAPartOfAll(t *testing.T) {
 }
 
 func TestActivityDiffersWheneverAnOwnersListsDo(t *testing.T) {
+	long.Only(t)
 	type sight struct {
 		seed, own, shared, changes uint64
 		bookings                   []state.Booking

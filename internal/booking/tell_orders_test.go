@@ -10,6 +10,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/changes"
+	"emberline/internal/long"
 	"emberline/internal/state"
 )
 
@@ -243,7 +244,7 @@ var sagaWrites = flag.Int("saga-writes", 4, "the most writes whose orders TestEv
 // Ana makes up to two edits, of which one may have a second copy, and sends one mark at any time after she has read it.
 func TestEveryOrderOfCommitTellsTheOwner(t *testing.T) {
 	writes := *sagaWrites
-	if testing.Short() {
+	if !long.Sweeps() {
 		writes--
 	}
 	move := asking("a:1", "D", "D")

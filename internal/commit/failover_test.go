@@ -12,6 +12,7 @@ import (
 
 	"emberline/internal/commit/arbiter"
 	"emberline/internal/commit/quorum"
+	"emberline/internal/long"
 )
 
 var twoOffices = [][]int{{2, 1}, {3, 2}}
@@ -197,6 +198,7 @@ func TestOfficeGoesOnThoughTheSamePowerFailureRestartsSomeCamps(t *testing.T) {
 }
 
 func TestOfficesThatReachEachOtherNeedNoCamps(t *testing.T) {
+	long.Only(t)
 	for _, sizes := range twoOffices {
 		// The camps go dark at each stage of a failover.
 		for after := time.Duration(0); after < 4*time.Second; after += 300 * time.Millisecond {
@@ -489,7 +491,7 @@ func TestArbitersFollowTheCamps(t *testing.T) {
 
 func TestRandomOfficeFaults(t *testing.T) {
 	count := *seeds / 3
-	if testing.Short() {
+	if !long.Sweeps() {
 		count = 1
 	}
 	for _, sizes := range [][]int{{2, 1}, {3, 2}, {1, 1, 1}, {2, 2, 1}} {

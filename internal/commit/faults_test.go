@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"emberline/internal/long"
 )
 
 var seeds = flag.Uint64("seeds", 30, "random fault schedules for each size of group")
@@ -23,7 +25,7 @@ func TestRandomFaults(t *testing.T) {
 
 func TestRandomChanges(t *testing.T) {
 	count := *seeds / 3
-	if testing.Short() {
+	if !long.Sweeps() {
 		count = 1 // a run has up to 16 machines and one goroutine, so the race detector is slow and finds nothing
 	}
 	for _, size := range []int{1, 3, 5} {
@@ -38,7 +40,7 @@ func TestRandomChanges(t *testing.T) {
 
 func TestRandomLosses(t *testing.T) {
 	count := *seeds / 2
-	if testing.Short() {
+	if !long.Sweeps() {
 		count = 1
 	}
 	for _, size := range []int{3, 5} {

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"emberline/internal/long"
 )
 
 func commaNames(voters ...*voter) string {
@@ -73,6 +75,7 @@ func TestRemovalOfLostVotersIsRefused(t *testing.T) {
 
 // Each of two voters is declared lost at the other, and the third can hear both.
 func TestOnlyOneOfTwoRivalRemovalsSucceeds(t *testing.T) {
+	long.Only(t)
 	for seed := range uint64(20) {
 		c := newCluster(t, 3, seed)
 		c.settle()

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"emberline/internal/bayou"
+	"emberline/internal/long"
 )
 
 // restoredCluster puts every voter back to a backup of its own age. The marks, if any, lag a little.
@@ -55,6 +56,7 @@ func TestVotersThatKnowTheirFoldersAreOldGiveNoCommitNumberOutAgain(t *testing.T
 }
 
 func TestRestoredVotersWithoutMarksFirstAskTheCamps(t *testing.T) {
+	long.Only(t)
 	for seed := range uint64(12) {
 		c := restoredCluster(t, 1+2*int(seed%3), seed, false)
 		c.voters[0].camp, c.voters[0].campDelay = slices.Clone(c.commits), c.now+4*reconnectTime
@@ -121,6 +123,7 @@ func TestRandomFaultsWithMarks(t *testing.T) {
 
 // Restarts and cuts must not let a voter be elected that has yet to fetch what the camp has brought.
 func TestFaultsWhileRestoredVotersGather(t *testing.T) {
+	long.Only(t)
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -391,7 +394,7 @@ func TestRestoredVotersUseNoTermAgain(t *testing.T) {
 
 // manyRuns leaves a test to the long suite. A run has one goroutine, so the race detector is slow and finds nothing.
 func manyRuns(t *testing.T) {
-	if testing.Short() {
+	if !long.Sweeps() {
 		t.Skip("many simulated runs")
 	}
 	t.Parallel()
@@ -505,7 +508,7 @@ func TestVoterThatMissedARestoreAppliesNoProposalOfThePast(t *testing.T) {
 // The faults go on after the first election, and in a cluster so quiet that no proposal may follow it.
 func TestFaultsAfterRestoredVotersHaveElected(t *testing.T) {
 	count := *seeds
-	if testing.Short() {
+	if !long.Sweeps() {
 		count = 2 // a run has one goroutine, so the race detector is slow and finds nothing
 	}
 	for seed := range count {

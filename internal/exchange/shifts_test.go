@@ -44,7 +44,7 @@ func TestEverySpellingOfAShiftMeansTheSame(t *testing.T) {
 func TestADoubtfulShiftIsRefusedWithItsLine(t *testing.T) {
 	const good = "resource,start,end,crew\nT-14,2027-08-03 14:00,2027-08-03 18:00,\n"
 	for file, cause := range map[string]string{
-		good + "T-22,8/3/2027 14:00,8/3/2027 18:00,\n":                             `line 3: start: "8/3/2027 14:00": the day and the month`,
+		good + "T-22,8/3/2027 14:00,8/3/2027 18:00,\n":                             `line 3: start: "8/3/2027 14:00": dates in this form put the day first`,
 		good + "T-22,14:00,18:00,\n":                                               "line 3: start: \"14:00\": this is not a date",
 		good + "T-22,2027-08-03 14:00:30,2027-08-03 18:00,\n":                      "whole minutes",
 		good + "T-22,2027-02-30 14:00,2027-08-03 18:00,\n":                         "no such day",

@@ -24,6 +24,7 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/commit"
 	"emberline/internal/commit/quorum"
+	"emberline/internal/long"
 	"emberline/internal/release"
 	"emberline/internal/replica"
 	"emberline/internal/session"
@@ -212,6 +213,7 @@ var stories = []story{{
 const storyVariable, rootVariable = "EMBERLINE_TEST_STORY", "EMBERLINE_TEST_ROOT"
 
 func TestPowerIsCutAtAnySync(t *testing.T) {
+	long.Only(t)
 	if name := os.Getenv(storyVariable); name != "" {
 		actUnderTrace(t, name)
 		return
@@ -249,7 +251,7 @@ func sampleSize(usual int) int {
 	switch {
 	case *everyCut:
 		return 1 << 20
-	case testing.Short():
+	case !long.Sweeps():
 		return usual / 4
 	}
 	return usual

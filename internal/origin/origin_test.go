@@ -12,6 +12,7 @@ import (
 	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/long"
 	"emberline/internal/origin"
 	"emberline/internal/origin/origintest"
 	"emberline/internal/state"
@@ -265,6 +266,7 @@ func TestLinkOutlastsAnyNumberOfStreamsThatFail(t *testing.T) {
 }
 
 func TestLinkOutlastsMorePapersThanItRemembers(t *testing.T) {
+	long.Only(t)
 	const remembers = 70_000
 	from, held := standIn("laptop", wire.Laptop), 0
 	l := connect(from, standIn("voter", wire.Voter))

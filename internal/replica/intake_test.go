@@ -8,6 +8,7 @@ import (
 
 	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
+	"emberline/internal/long"
 	"emberline/internal/wire"
 )
 
@@ -15,6 +16,7 @@ import (
 const intakeTurn = 5 * time.Second
 
 func TestAServerThatReturnsToSixteenLaptopsIsSentTheirBacklogAboutOnce(t *testing.T) {
+	long.Only(t)
 	const laptops, streams, backlog = 16, 4, 24_000
 	var writes wire.Writes
 	for n := range uint64(backlog) {

@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
+	"emberline/internal/long"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -108,6 +109,7 @@ func TestALaptopLooksPastAHubThatSwallowsWrites(t *testing.T) {
 
 // The thief has his own writes committed, which the laptop had too, and holds the laptop's back.
 func TestOnlyAFloodOfCommitsExcusesAHubAndNotForEver(t *testing.T) {
+	long.Only(t)
 	for perSecond, excused := range map[int]time.Duration{1: falseRouteLasts, 100: falseRouteLasts, 1000: 10 * time.Minute} {
 		g, liar := under(t, firstThief, allIsWell)
 		g.submit(new(Session), Submission{ID: "own:1", Body: cancelBody})

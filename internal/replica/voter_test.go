@@ -12,6 +12,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/commit"
+	"emberline/internal/long"
 	"emberline/internal/release"
 	"emberline/internal/state"
 	"emberline/internal/store"
@@ -378,7 +379,7 @@ func TestAVoterTakesTheHashOfACampsCommitFromItsOwnProposalAtOnce(t *testing.T) 
 // withAVoterThatMissedAProposal has the last of four voters take a commit from the camp, and be down until the entry
 // has left the group's log. It returns that commit's hash.
 func withAVoterThatMissedAProposal(t *testing.T) (n *network, voters []*machine, want bayou.BodyHash) {
-	if testing.Short() {
+	if !long.Sweeps() {
 		t.Skip("over a thousand blocks")
 	}
 	n = founded(t, threeVoters+"d voter d\ne voter e\nserver camp ridge\n")

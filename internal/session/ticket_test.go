@@ -8,6 +8,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/long"
 )
 
 // These make the nth ticket of each sort, in its usual size.
@@ -67,6 +68,7 @@ func TestNoKindOfTicketPushesAnotherOut(t *testing.T) {
 
 // A ticket may be missing only if the token has no room for it beside all that may have come after it.
 func TestOverlappingRequestsNeverPushATicketOutForAnEarlierOne(t *testing.T) {
+	long.Only(t)
 	type request struct {
 		sent           []*request // whose tokens it went with
 		token          Session

@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"testing"
+
+	"emberline/internal/long"
 )
 
 // A countingShelf counts reads.
@@ -157,6 +159,7 @@ func (c *churn) heap() float64 {
 }
 
 func TestShelvedIDsKeepTheirAnswers(t *testing.T) {
+	long.Only(t)
 	c := newChurn(t, 20, map[string]*fate{})
 	c.run(t, 150_000, 40_000)
 	earlier := &churn{tables: c.tables.Detach(), want: map[string]*fate{}}
@@ -196,6 +199,7 @@ func TestNewIDsAndLiveBookingsNeedNoShelf(t *testing.T) {
 }
 
 func TestDeadWritesTakeLittleMemory(t *testing.T) {
+	long.Only(t)
 	const live, dead = 200_000, 800_000
 	heap := func(writes int) float64 {
 		c := newChurn(t, 5, nil)

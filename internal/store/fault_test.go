@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"emberline/internal/bayou"
+	"emberline/internal/long"
 	"emberline/internal/store"
 )
 
@@ -270,8 +271,8 @@ func withFile(files *vfs.MemFS, path string, data []byte) *vfs.MemFS {
 	return files
 }
 
-// sample reports whether to try the nth case: each in a full run, and one in so many under -short.
-func sample(n, oneIn int) bool { return !testing.Short() || n%oneIn == 0 }
+// sample reports whether to try the nth case: each in a full run, and otherwise one in so many.
+func sample(n, oneIn int) bool { return long.Sweeps() || n%oneIn == 0 }
 
 const flipsPerFile = 30
 

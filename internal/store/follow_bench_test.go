@@ -18,6 +18,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/long"
 	"emberline/internal/state"
 	"emberline/internal/store"
 	"emberline/internal/wire"
@@ -114,7 +115,7 @@ func follow(b *testing.B, far bool) {
 		flooded := log.Head().Commit
 		b.ReportMetric(took*1e6/float64(flooded), "flood-cpu-s/million")
 		b.ReportMetric(timed("checkpoint", func() { check(f.SaveCheckpoint(log.Checkpoint().Encode)) }), "checkpoint-cpu-s")
-		if !testing.Short() {
+		if long.Sweeps() {
 			took = timed("steady", func() { take(steady, gap, 6000) })
 			b.ReportMetric(took*3000/float64(log.Head().Commit-flooded), "steady-cores")
 		}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/long"
 )
 
 var someLog = someBlock(1, 600)
@@ -30,6 +31,7 @@ func someCommits(first, last bayou.CSN) Commits {
 func farEncoder() *Encoder { return &Encoder{Far: true} }
 
 func TestReceiptsAndBlocksArriveUnchangedInAnyOrder(t *testing.T) {
+	long.Only(t)
 	for seed := range uint64(200) {
 		rng, e, d := rand.New(rand.NewPCG(seed, 1)), farEncoder(), NewDecoder()
 		for next, end := bayou.CSN(1), someLog.Last(); next <= end; {

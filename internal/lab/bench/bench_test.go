@@ -13,6 +13,7 @@ import (
 	"emberline/client"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/cluster/clustertest"
+	"emberline/internal/long"
 )
 
 // requireFigures checks that a report has some fields under their fixed names,
@@ -76,7 +77,7 @@ func TestBadOptionsAreRefusedBeforeAnythingStarts(t *testing.T) {
 }
 
 func TestSmoke(t *testing.T) {
-	if testing.Short() {
+	if !long.Sweeps() {
 		t.Skip("starts real replicas")
 	}
 	binary, err := clustertest.Build(t.TempDir())

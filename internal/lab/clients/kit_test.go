@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"emberline/internal/lab/cluster/clustertest"
+	"emberline/internal/long"
 )
 
 // A kit is a folder in which one language's package is installed, beside the programs that use it.
@@ -17,7 +18,7 @@ type kit struct {
 }
 
 func newKit(t *testing.T, tools string) kit {
-	if testing.Short() {
+	if !long.Sweeps() {
 		t.Skip("the clients are built only in a full run")
 	}
 	if _, err := os.Stat(filepath.Join(tools, ".installed")); err != nil {

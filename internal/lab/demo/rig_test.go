@@ -14,6 +14,7 @@ import (
 	"emberline/client"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/cluster/clustertest"
+	"emberline/internal/long"
 	"emberline/internal/trust"
 )
 
@@ -59,7 +60,7 @@ func newRig(t *testing.T, spec cluster.Spec) rig {
 }
 
 func newEmptyRig(t *testing.T, spec cluster.Spec) rig {
-	if testing.Short() {
+	if !long.Sweeps() {
 		t.Skip("starts a cluster and a browser")
 	}
 	t.Parallel()

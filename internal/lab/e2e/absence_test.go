@@ -8,12 +8,13 @@ import (
 
 	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/link"
+	"emberline/internal/long"
 )
 
 // A camp sends its backlog before the voter has said what it holds. A link that fails on that
 // is replaced by another, so only the logs would show it.
 func TestLongBacklogGoesUpAfterALongAbsence(t *testing.T) {
-	if testing.Short() {
+	if !long.Sweeps() {
 		t.Skip("it waits out a long absence")
 	}
 	const longAbsence = 16 * time.Second

@@ -18,6 +18,7 @@ import (
 	"emberline/client"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/link"
+	"emberline/internal/long"
 	"emberline/internal/trust"
 )
 
@@ -82,6 +83,7 @@ func flightAt(id string, start time.Time) client.Write {
 }
 
 func TestArchivedBookingsLeaveLaptopsAndStayAtVoters(t *testing.T) {
+	long.Only(t)
 	const archived = 20_000
 	l := up(t, cluster.Spec{Voters: 3, Camps: 1, Laptops: 1})
 	flights, end := bulkyFlights("e41", archived+10), afternoon.Add(archived*time.Hour)
@@ -253,6 +255,7 @@ func TestLaptopThatSleptThroughArchivesLosesNoWrite(t *testing.T) {
 }
 
 func TestBaseResumesAfterACrash(t *testing.T) {
+	long.Only(t)
 	const live, noteBytes = 15_000, 400
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	for batch := range slices.Chunk(bulkyFlights("e41", live), 5000) {

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"emberline/internal/lab/cluster"
+	"emberline/internal/long"
 )
 
 func (l *lab) restore(name string, backup []byte) (output string, err error) {
@@ -24,6 +25,7 @@ func (l *lab) restore(name string, backup []byte) (output string, err error) {
 // Writes keep moving from the tail to the history while the backups are taken. Each backup
 // is then restored where no peer could make up for a write that it had lost.
 func TestBackupHoldsEveryAcknowledgedWrite(t *testing.T) {
+	long.Only(t)
 	const camp, rounds, batch = "camp-1-server", 3, 20
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1, KeepLog: 100})
 	flights := bookFlights("camp", 9000)

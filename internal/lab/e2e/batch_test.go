@@ -10,11 +10,13 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/long"
 )
 
 // The test goes by the order of commits. It allows no election, since a new primary may get the neighbour's
 // write before the rest of the batch, which that neighbour has never seen.
 func TestOtherSitesPassACostlyBatchAndItsOwnSiteDoesNot(t *testing.T) {
+	long.Only(t)
 	for name, c := range map[string]struct{ origin, neighbour, elsewhere string }{
 		"from a camp":    {campServer, campLaptop, "voter-3"},
 		"from an office": {"voter-1", "", campServer},
@@ -78,6 +80,7 @@ func (l *lab) addDozers(count int) {
 
 // The batch takes many messages, and its replica is killed as soon as another has the first.
 func TestBatchThatHasBegunToLeaveSurvivesAKillWhole(t *testing.T) {
+	long.Only(t)
 	for _, where := range []string{"a laptop", "the primary"} {
 		t.Run(where, func(t *testing.T) {
 			l := up(t, cluster.Spec{Voters: 3, Camps: 1, Laptops: 1})

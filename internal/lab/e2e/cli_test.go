@@ -13,6 +13,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/long"
 )
 
 // A user types commands on a machine with a home of its own.
@@ -121,6 +122,7 @@ func TestWatchTellsWhatOthersDoToABooking(t *testing.T) {
 }
 
 func TestCommandLineOffersStaleAnswers(t *testing.T) {
+	long.Only(t)
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	engine, office := l.user(campServer), " --url "+l.replica("voter-1").URL
 	const window = " 2040-08-03T14:00-18:00 "

@@ -24,6 +24,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/long"
 	"emberline/internal/trust"
 )
 
@@ -125,6 +126,7 @@ func TestCancelRefusesWhatItWouldNotFree(t *testing.T) {
 }
 
 func TestTheSessionIsSavedBeforeAListIsShown(t *testing.T) {
+	long.Only(t)
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	l.must(l.Cut("camp-1"))
 	var writes []client.Write

@@ -7,6 +7,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/long"
 	"emberline/internal/trust"
 )
 
@@ -65,6 +66,7 @@ func TestACrewCannotTakeADarkCampsNextIDs(t *testing.T) {
 
 // A primary of the older release has given it the id. Its retry has waited at a laptop until after the upgrade.
 func TestAWriteUnderAnothersNameTakesEffectOnceAcrossAnUpgrade(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	office, server, laptop := foundWith(t, buildCommit(t, "dd8a116"))
 	token, book := office.run("token", "gateway"), bookTender("desk.by=dispatch:1")

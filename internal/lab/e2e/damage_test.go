@@ -15,6 +15,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/long"
 )
 
 // flipBits flips a bit every few kilobytes of the matching files, in place.
@@ -63,6 +64,7 @@ func (l *lab) awaitTables(pattern string) {
 }
 
 func TestDamagedHistoryIsFetchedAgain(t *testing.T) {
+	long.Only(t)
 	for _, victim := range []string{"camp-1-laptop-1", "voter-2"} {
 		t.Run(victim+" at start", func(t *testing.T) { damageHistory(t, victim, false) })
 		t.Run(victim+" while running", func(t *testing.T) { damageHistory(t, victim, true) })

@@ -13,6 +13,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/enrol"
+	"emberline/internal/long"
 )
 
 func TestCutOffCampEnrolsAndRetiresALaptop(t *testing.T) {
@@ -53,6 +54,7 @@ func TestCutOffCampEnrolsAndRetiresALaptop(t *testing.T) {
 }
 
 func TestSlowGuestsHoldNobodyUp(t *testing.T) {
+	long.Only(t)
 	office := foundCluster(t)
 	var slow []net.Conn
 	for range 50 {

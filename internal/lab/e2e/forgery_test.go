@@ -13,6 +13,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/long"
 	"emberline/internal/origin"
 	"emberline/internal/state"
 	"emberline/internal/wire"
@@ -117,6 +118,7 @@ func TestStolenLaptopWritesInNobodyElsesName(t *testing.T) {
 
 // All that the thief sends here is well signed, so honest replicas take it and pass it on.
 func TestStolenLaptopBlocksNoOtherStream(t *testing.T) {
+	long.Only(t)
 	const laptop, server = "camp-1-laptop-1", "camp-1-server"
 	l := up(t, cluster.Spec{Voters: 3, Camps: 1, Laptops: 1})
 	l.awaitSaved(server)

@@ -15,6 +15,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/long"
 )
 
 func (l *lab) awaitHold(name string, inForce bool) {
@@ -259,7 +260,7 @@ func TestDispatchersCommandsInCarriedFiles(t *testing.T) {
 }
 
 func TestHoldComesIntoForceWhileItsSiteIsCutOff(t *testing.T) {
-	if testing.Short() {
+	if !long.Sweeps() {
 		t.Skip("waits for more than a minute")
 	}
 	l := up(t, cluster.Spec{Voters: 3, Camps: 1, Laptops: 1})
@@ -552,7 +553,7 @@ func TestAnArchiveByTheAPISparesAHoldThatIsInForce(t *testing.T) {
 
 // A revoked voter counts until it is removed, but the rules reject its own writes.
 func TestAHoldComesIntoForceUnderARevokedPrimary(t *testing.T) {
-	if testing.Short() {
+	if !long.Sweeps() {
 		t.Skip("waits for more than half a minute")
 	}
 	l := up(t, cluster.Spec{Voters: 3, Camps: 1})
@@ -569,7 +570,7 @@ func TestAHoldComesIntoForceUnderARevokedPrimary(t *testing.T) {
 
 // No voter stays up for the 30 s that a hold waits.
 func TestRestartsOfVotersDoNotPutAHoldOff(t *testing.T) {
-	if testing.Short() {
+	if !long.Sweeps() {
 		t.Skip("waits for more than half a minute")
 	}
 	l := up(t, cluster.Spec{Voters: 3, Camps: 1})

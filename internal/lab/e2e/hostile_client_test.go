@@ -16,6 +16,7 @@ import (
 	"emberline/client"
 	"emberline/internal/booking"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/long"
 	"emberline/internal/node"
 	"emberline/internal/replica"
 	"emberline/internal/session"
@@ -162,6 +163,7 @@ func TestOversizedRequestsAndBombsStoreNothing(t *testing.T) {
 }
 
 func TestSlowClientsHoldNobodyUp(t *testing.T) {
+	long.Only(t)
 	l := up(t, cluster.Spec{Voters: 1})
 	office := l.at("voter-1")
 	l.submitAll(office, bookFlights("bulk", 5000))

@@ -12,11 +12,13 @@ import (
 	"emberline/client"
 	"emberline/internal/bayou"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/long"
 	"emberline/internal/origin"
 	"emberline/internal/wire"
 )
 
 func TestBadPeerEndsOnlyItsOwnConnection(t *testing.T) {
+	long.Only(t)
 	l := upAlone(t, cluster.Spec{Voters: 3, Camps: 1})
 	intruder := l.laptopKey("intruder")
 
@@ -82,6 +84,7 @@ func costlyBooking(id string, needs int, condition func() string) client.Write {
 }
 
 func TestCostliestWritesNeitherStallNorUnseatThePrimary(t *testing.T) {
+	long.Only(t)
 	serial := 0
 	for _, c := range []struct {
 		name                  string

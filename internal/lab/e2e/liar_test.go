@@ -18,6 +18,7 @@ import (
 	"emberline/client"
 	"emberline/internal/bayou"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/long"
 	"emberline/internal/wire"
 )
 
@@ -53,6 +54,7 @@ func (l *lab) awaitUpstream(name, want string) {
 // The thief claims to be the primary, to hold every commit and write, and to know new
 // addresses for all. Its victims are then restarted, and must find their way from their disks.
 func TestLiesKeepNobodyFromThePrimary(t *testing.T) {
+	long.Only(t)
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
 	f := l.newForger("a-thief")
 	hello := f.hello()

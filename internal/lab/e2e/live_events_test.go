@@ -12,12 +12,14 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/long"
 )
 
 // With a long tail, late writes roll the view back, and it is redone in slices. A stream that
 // looks between two slices must still hear of every result that changes. That is a race, so the
 // test has several streams and several rounds.
 func TestOpenStreamMissesNoChangeWhileALongTailIsRedone(t *testing.T) {
+	long.Only(t)
 	const one, two = campLaptop, "camp-1-laptop-2"
 	const streams, rounds, lateWrites, tenders = 8, 25, 6000, 50
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 2})

@@ -12,9 +12,11 @@ import (
 	"emberline/client"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/link"
+	"emberline/internal/long"
 )
 
 func TestLostVoterIsRemovedAfterAnotherRestarts(t *testing.T) {
+	long.Only(t)
 	a, b, c, l := threeVoters(t, "camp-1")
 	a.makesPrimary("c")
 	l.through("losing the primary, and restarting another", func() {
@@ -96,6 +98,7 @@ func TestLostVoterIsNotRemovedBesideAnEmptyOne(t *testing.T) {
 }
 
 func TestLostVoterIsNotRemovedBesideAnOldOne(t *testing.T) {
+	long.Only(t)
 	l := up(t, cluster.Spec{Voters: 3})
 	l.must(l.Kill("voter-2"))
 	putBack := l.copyFolders(l.replica("voter-2").Dir)
@@ -123,6 +126,7 @@ func TestLostVoterIsNotRemovedBesideAnOldOne(t *testing.T) {
 // The primary is cut off with a proposal in its log, and the others commit without it. Then one of
 // those is lost, and the other's whole machine is put back in time, so that it can't tell.
 func TestCommitsThatOnlyACampHoldsOutliveALostVoter(t *testing.T) {
+	long.Only(t)
 	const camp = "camp-1-server"
 	for name, commits := range map[string]int{"a few": 3, "many segments": 20_000} {
 		t.Run(name, func(t *testing.T) {
@@ -174,6 +178,7 @@ func TestCommitsThatOnlyACampHoldsOutliveALostVoter(t *testing.T) {
 
 // The follower's link is so slow that it is killed before it hears that the archive is final. The camp has started from the base.
 func TestLostVoterIsRemovedBesideACampThatHasArchivedACommit(t *testing.T) {
+	long.Only(t)
 	const camp = "camp-1-server"
 	l := up(t, cluster.Spec{Voters: 3, Camps: 1})
 	lost := l.primary()

@@ -13,6 +13,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/long"
 )
 
 // metric returns the first value of that name.
@@ -60,6 +61,7 @@ func TestMetricsThatAlertsUse(t *testing.T) {
 }
 
 func TestEveryVoterSeesTheFleet(t *testing.T) {
+	long.Only(t)
 	const stopped, running = "camp-1-laptop-1", "camp-1-laptop-2"
 	l := up(t, cluster.Spec{Voters: 3, Camps: 1, Laptops: 2})
 	await := func(voter, what string, holds func(fleet map[string]client.Replica) bool) {

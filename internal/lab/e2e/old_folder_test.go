@@ -10,6 +10,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/long"
 	"emberline/internal/node"
 )
 
@@ -84,6 +85,7 @@ func TestNeighbourThatIsBehindTheMarkDoesNotEndTheWait(t *testing.T) {
 
 // No commit tells these folders apart, since the camp is cut off throughout.
 func TestOldFolderThatLacksOnlyTentativeWrites(t *testing.T) {
+	long.Only(t)
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
 	l.awaitSaved(campServer)
 	l.must(l.Cut("camp-1"))
@@ -108,6 +110,7 @@ func TestOldFolderThatLacksOnlyTentativeWrites(t *testing.T) {
 }
 
 func TestReplicaServesWithoutAUsableMark(t *testing.T) {
+	long.Only(t)
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	putBack := l.copyFolder(campServer)
 	l.must(l.Cut("camp-1"))

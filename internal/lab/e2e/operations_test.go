@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"emberline/internal/lab/cluster"
+	"emberline/internal/long"
 )
 
 var (
@@ -28,6 +29,7 @@ var (
 // under a command must be in its output, and the pages' comments say which disaster happens where.
 // In the end every booking that was acknowledged on the way must be final.
 func TestOperationsGuide(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	var guide string
 	for _, name := range []string{"deploying.md", "operations.md"} {

@@ -15,6 +15,7 @@ import (
 	"emberline/client"
 	"emberline/internal/booking"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/long"
 	"emberline/internal/trust"
 )
 
@@ -78,6 +79,7 @@ func TestASessionsLastWordStands(t *testing.T) {
 
 // Each start of the laptop is a stream, and there are more than a write has room to name. The ids give no order away.
 func TestALastWordStandsAgainstAnyNumberOfStreams(t *testing.T) {
+	long.Only(t)
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
 	l.submit(l.at("voter-1"), client.Write{ID: "booking", Book: &client.Book{Needs: onDay("T-14", 0)}})
 	l.settle()

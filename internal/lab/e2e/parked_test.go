@@ -6,10 +6,12 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/long"
 	"emberline/internal/wire"
 )
 
 func TestCampOutlastsAParkedWriteThatFollowsNothing(t *testing.T) {
+	long.Only(t)
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	thief := l.newForger("thief")
 	thief.next("withheld:1", 1)

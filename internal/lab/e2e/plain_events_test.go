@@ -13,6 +13,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/long"
 	"emberline/internal/trust"
 )
 
@@ -60,6 +61,7 @@ func (l *lab) listenPlainly(name, token, query string, of *client.Client) func()
 }
 
 func TestAPlainStreamGivesNoResultAheadOfTheLog(t *testing.T) {
+	long.Only(t)
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	l.must(l.Cut("camp-1"))
 	e41 := l.issue("e41", trust.Crew)
@@ -91,6 +93,7 @@ func TestAPlainStreamGivesNoResultAheadOfTheLog(t *testing.T) {
 
 // The link may go again before the log has come, and the crew must not go on counting on its first choice.
 func TestAPlainStreamTellsOfALossThatIsAheadOfTheLog(t *testing.T) {
+	long.Only(t)
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	l.must(l.Cut("camp-1"))
 	e41 := l.issue("e41", trust.Crew)

@@ -9,9 +9,11 @@ import (
 
 	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/link"
+	"emberline/internal/long"
 )
 
 func TestAReturnByQUICLosesNothingWhateverItsLinkDoes(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	usual := link.Profile{RoundTrip: 200 * time.Millisecond, UpBits: 1e6, DownBits: 1e6}
 	changed := func(lasting time.Duration, change func(*link.Profile)) func(*lab) {

@@ -11,6 +11,7 @@ import (
 	"emberline/internal/antientropy"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/link"
+	"emberline/internal/long"
 	"emberline/internal/trust"
 )
 
@@ -72,6 +73,7 @@ func (l *lab) expectCommittedViewBehind(c *client.Client, id string) {
 }
 
 func TestResultsComeAheadOfTheLog(t *testing.T) {
+	long.Only(t)
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 2})
 	l.must(l.Cut("camp-1"))
 	e41 := l.issue("e41", trust.Crew)
@@ -148,6 +150,7 @@ func TestResultsComeAheadOfTheLog(t *testing.T) {
 }
 
 func TestABookingKnownOnlyFromAReceiptIsNotDenied(t *testing.T) {
+	long.Only(t)
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	l.must(l.Cut("camp-1"))
 	l.commitMuch()
@@ -177,6 +180,7 @@ func TestABookingKnownOnlyFromAReceiptIsNotDenied(t *testing.T) {
 }
 
 func TestAFinalBookingDoesNotTakeTheWordsOfARivalsBook(t *testing.T) {
+	long.Only(t)
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	l.must(l.Cut("camp-1"))
 	l.commitMuch()
@@ -210,6 +214,7 @@ func withSession(c client.Config, token string) client.Config {
 }
 
 func TestUrgentWritesPassTheBacklog(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	t.Run("on one link", func(t *testing.T) { passTheBacklog(t, 1) })
 	t.Run("with a standby link", func(t *testing.T) { passTheBacklog(t, 3) })
@@ -259,6 +264,7 @@ func passTheBacklog(t *testing.T, voters int) {
 }
 
 func TestARevocationThatIsFinalAheadOfTheLogIsListedSo(t *testing.T) {
+	long.Only(t)
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	l.must(l.Cut("camp-1"))
 	l.commitMuch()

@@ -11,6 +11,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster/clustertest"
+	"emberline/internal/long"
 )
 
 // buildCommit returns the program of a commit in this repository. It skips the test in a shallow clone or
@@ -87,6 +88,7 @@ func expectAgreement(computers []*computer, writes []client.Write) {
 
 // An earlier release gets no link from this one, so its machine is as if cut off until it is upgraded.
 func TestAnEarlierReleaseTakesBookingsAndAsksForTheUpgrade(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	earlier := buildCommit(t, "172bb3d7")
 	office, server, laptop := foundWith(t, earlier)

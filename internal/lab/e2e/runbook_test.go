@@ -14,6 +14,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/long"
 	"emberline/internal/release"
 )
 
@@ -25,6 +26,7 @@ var (
 // TestUpgradeRunbook types the commands of docs/upgrades.md, while crews write at every replica.
 // The page's comments say when a camp is dark, and when somebody uses the new level.
 func TestUpgradeRunbook(t *testing.T) {
+	long.Only(t)
 	l := up(t, cluster.Spec{Voters: 3, Camps: 2, Laptops: 1})
 	page, err := os.ReadFile("../../../docs/upgrades.md")
 	l.must(err)

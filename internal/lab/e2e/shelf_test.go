@@ -11,12 +11,14 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/long"
 )
 
 // deadWrites are enough for a voter to take a checkpoint, and for the first to reach a shelf's file.
 const deadWrites = 140_000
 
 func TestOldWritesOutlastTheShelfAndTheCheckpoint(t *testing.T) {
+	long.Only(t)
 	const voter, server = "voter-1", "camp-1-server"
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	old := []client.Write{bookTender("e41:1"), bookTender("6f1c2a9e-5b7d-4c3a-9e21-0d8f4b6a7c55")}

@@ -12,6 +12,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/long"
 	"emberline/internal/store"
 )
 
@@ -129,6 +130,7 @@ func TestFullDiskGivesUpOthersDataBeforeItsOwnWrites(t *testing.T) {
 }
 
 func TestPrimaryLowOnSpaceDoesNotStallTheGroup(t *testing.T) {
+	long.Only(t)
 	l := up(t, cluster.Spec{Voters: 3, Camps: 1})
 	const voter = "voter-1"
 	d := l.smallDisk(voter, reserve)

@@ -9,6 +9,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/long"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
@@ -46,12 +47,14 @@ func stealServer(t *testing.T) (office, laptop *computer) {
 }
 
 func TestLaptopGetsPastAStolenServerOnceThatIsRevoked(t *testing.T) {
+	long.Only(t)
 	office, laptop := stealServer(t)
 	office.run("revoke", "replica", "server", "--wait")
 	laptop.commits(bookTender("h7:2"))
 }
 
 func TestLaptopLearnsThatItWasRevokedWithAStolenServer(t *testing.T) {
+	long.Only(t)
 	office, laptop := stealServer(t)
 	office.run("revoke", "replica", "server", "--issued", "--wait")
 	laptop.submit(laptop.user(), bookTender("h7:2"))
@@ -60,6 +63,7 @@ func TestLaptopLearnsThatItWasRevokedWithAStolenServer(t *testing.T) {
 
 // The server is honest, but is turned away before it has heard why.
 func TestLaptopsGoOnWithoutAServerThatWasRevokedBehindItsBack(t *testing.T) {
+	long.Only(t)
 	l := up(t, cluster.Spec{Voters: 3, Camps: 1, Laptops: 4})
 	office, key := l.at("voter-1"), l.keyOf(campServer)
 	l.must(l.Cut("camp-1"))

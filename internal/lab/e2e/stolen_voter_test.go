@@ -11,6 +11,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/long"
 	"emberline/internal/origin"
 	"emberline/internal/peer"
 	"emberline/internal/state"
@@ -98,6 +99,7 @@ func (v formerVoter) tell(addr string, writes wire.Writes) {
 // The thief reaches a voter that has not heard, both through a laptop and by himself. That voter
 // restarts, and passes his writes on to a laptop, which is the first to return.
 func TestStolenVotersKeyVouchesForNothingThroughACutOffVoter(t *testing.T) {
+	long.Only(t)
 	l := up(t, cluster.Spec{Voters: 3})
 	voter, courier, site := l.newFormerVoter(), l.newForger("courier"), l.replica("voter-3").Site
 	l.awaitSaved("voter-3")

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"emberline/client"
+	"emberline/internal/long"
 )
 
 // get returns an answer as it came.
@@ -60,6 +61,7 @@ func (c *computer) restoredElsewhere() *computer {
 
 // The camp is away during the restore, with a booking that the backup lacks. No replica but the successor knows of the restore when the old machine returns.
 func TestTheOnlyVoterAndItsCampReturnAfterARestore(t *testing.T) {
+	long.Only(t)
 	old := foundCluster(t, "--name", "solo", "--site", "north")
 	old.commits(fleet()...)
 	camp, successor := old.enrols("post", "--role", "camp", "--site", "ridge"), old.restoredElsewhere()
@@ -93,6 +95,7 @@ func TestTheOnlyVoterAndItsCampReturnAfterARestore(t *testing.T) {
 }
 
 func TestAReplacedMachineReclaimsItsKey(t *testing.T) {
+	long.Only(t)
 	old := foundCluster(t, "--name", "solo", "--site", "north")
 	old.commits(fleet()...)
 	trial := old.restoredElsewhere()

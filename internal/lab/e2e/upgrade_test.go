@@ -19,6 +19,7 @@ import (
 	"emberline/client"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/cluster/clustertest"
+	"emberline/internal/long"
 	"emberline/internal/release"
 )
 
@@ -83,6 +84,7 @@ func (l *lab) awaitUpgradeNeeded(name string) {
 }
 
 func TestWhatIsAboveTheLevelIsRejectedByEitherPrimary(t *testing.T) {
+	long.Only(t)
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
 	l.restartAs(nextRelease(t), campLaptop)
 	for i, primary := range []string{emberline, nextRelease(t)} {
@@ -105,6 +107,7 @@ func TestWhatIsAboveTheLevelIsRejectedByEitherPrimary(t *testing.T) {
 }
 
 func TestOnlyAllVotersTogetherRaiseTheLevel(t *testing.T) {
+	long.Only(t)
 	l := up(t, cluster.Spec{Voters: 3, Camps: 1})
 	refused := func(at string, yes bool, why string) {
 		t.Helper()
@@ -148,6 +151,7 @@ func TestOnlyAllVotersTogetherRaiseTheLevel(t *testing.T) {
 }
 
 func TestOldCampServerPassesOnWhatItCannotRead(t *testing.T) {
+	long.Only(t)
 	const office, oldLaptop = "voter-1", "camp-1-laptop-2"
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 2})
 	l.restartAs(nextRelease(t), office, campLaptop)
@@ -212,6 +216,7 @@ func TestOldCampServerPassesOnWhatItCannotRead(t *testing.T) {
 }
 
 func TestNewClusterStartsAtTheHighestLevel(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	office := newComputer(t)
 	office.binary = nextRelease(t)
@@ -258,6 +263,7 @@ func TestPeerWithNoLinkVersionInCommonIsExplained(t *testing.T) {
 }
 
 func TestAnotherReleaseIgnoresTheCheckpoint(t *testing.T) {
+	long.Only(t)
 	l := up(t, cluster.Spec{Voters: 1})
 	l.restartAs(nextRelease(t), "voter-1")
 	for batch := range slices.Chunk(bookFlights("desk", 140_000), 10_000) {

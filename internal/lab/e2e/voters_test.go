@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"emberline/client"
+	"emberline/internal/long"
 )
 
 // A load writes at one computer without pause, and waits for each commit.
@@ -146,6 +147,7 @@ func threeVoters(t *testing.T, site string) (a, b, c *computer, l *load) {
 }
 
 func TestGroupGrowsAndOutlivesItsFirstVoters(t *testing.T) {
+	long.Only(t)
 	a, b, c, l := threeVoters(t, "camp-1")
 	var d, e *computer
 	l.through("growing to five", func() { d, e = a.enrolsVoter("d"), a.enrolsVoter("e"); a.awaitGroup("a b c d e") })
@@ -167,6 +169,7 @@ func TestGroupGrowsAndOutlivesItsFirstVoters(t *testing.T) {
 }
 
 func TestDeadVoterIsReplaced(t *testing.T) {
+	long.Only(t)
 	a, b, old, l := threeVoters(t, "camp-1")
 	old.switchOff()
 	a.refuses("can't count on c", "voters", "remove", "b")

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/long"
 	"emberline/internal/origin"
 	"emberline/internal/store"
 	"emberline/internal/topology"
@@ -67,6 +68,7 @@ func TestEachWriteAndEachResultCrossesACampsLinkOnce(t *testing.T) {
 }
 
 func TestLaptopTakesTheUplinkWithinFiveSeconds(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	deaths := map[string]func(*machine){
 		"killed": kill,
@@ -160,6 +162,7 @@ func TestCampsTradeWithoutAnOffice(t *testing.T) {
 }
 
 func TestStalledPeerCostsOthersNothing(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	stalls := map[string]func(f *field, camp *site){
 		"paused camp server": func(_ *field, camp *site) { camp.server.process.paused = true },
@@ -227,6 +230,7 @@ func TestIdleLinkIsQuiet(t *testing.T) {
 // What outlasts a start is the stream of the writes accepted in it. A hundred of the
 // starts here are real; of the rest, only their streams are put on the disk.
 func TestIdleLinkIsQuietAfterTenThousandRestarts(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const starts, real = 10_000, 100
 	f := newField(t, 1, 1, 3).begin()

@@ -8,6 +8,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/link"
+	"emberline/internal/long"
 )
 
 // These tests hold that any working path carries writes.
@@ -18,6 +19,7 @@ func (f *field) untilFinal(limit time.Duration) time.Duration {
 }
 
 func TestACampUsesTheOnlyOtherCampThatItReaches(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	eachSeed(t, 3, func(t *testing.T, seed uint64) {
 		f := newField(t, seed, 35, 1).begin()
@@ -41,6 +43,7 @@ func TestACampUsesTheOnlyOtherCampThatItReaches(t *testing.T) {
 }
 
 func TestAVoterThatIsCutFromThePrimaryHasItsWritesCommittedByAnyWay(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for _, way := range []string{"voter", "camp"} {
 		t.Run(way, func(t *testing.T) {
@@ -72,6 +75,7 @@ func TestAVoterThatIsCutFromThePrimaryHasItsWritesCommittedByAnyWay(t *testing.T
 }
 
 func TestLaptopsGoRoundAServerThatCrawls(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	eachSeed(t, 5, func(t *testing.T, seed uint64) {
 		f := newField(t, seed, 1, 4).begin()
@@ -120,6 +124,7 @@ func (f *field) shareBacklog(count int, profiles ...string) (last string) {
 
 // Each backlog takes the fastest of the links 77 s.
 func TestCampsShareABacklogWhateverTheirLinksDo(t *testing.T) {
+	long.Only(t)
 	const s = time.Second
 	spells := func(up ...time.Duration) func(*field) {
 		return func(f *field) {
@@ -171,6 +176,7 @@ func TestCampsShareABacklogWhateverTheirLinksDo(t *testing.T) {
 
 // The world's own checks object if a write commits before one that its origin had seen.
 func TestASharedBacklogKeepsItsOrderThroughFaults(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	eachSeed(t, 8, func(t *testing.T, seed uint64) {
 		f := newField(t, seed, 3, 2).begin()

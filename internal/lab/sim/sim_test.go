@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"emberline/internal/long"
 	"emberline/internal/state"
 )
 
@@ -16,13 +17,13 @@ const seedsInFull, seedsWithAThief, seedsWithHolds = 1000, 100, 100
 
 const seedsWithOwners, seedsWithSeasons, seedsOfACombination = 120, 30, 10
 
-var seeds = flag.Int("seeds", 0, "how many seeds TestSeeds runs; by default 1,000, or 25 with -short or -race")
+var seeds = flag.Int("seeds", 0, "how many seeds TestSeeds runs; by default 25, or 1,000 with -tags long and without -short or -race")
 
 // light reports whether the tests should do less. A run has one goroutine, so the race
 // detector, which makes it ten times slower, has little to find.
 func light() bool {
 	info, ok := debug.ReadBuildInfo()
-	return testing.Short() || ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	return !long.Sweeps() || ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
 func TestSeeds(t *testing.T) {
@@ -94,6 +95,7 @@ func (s *Summary) reach(t *testing.T, opts Options, wanted []string) {
 }
 
 func TestSeedsWithAThief(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	count := seedsWithAThief
 	if light() {
@@ -115,6 +117,7 @@ func TestSeedsWithAThief(t *testing.T) {
 }
 
 func TestSeedsWithHolds(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	count := seedsWithHolds
 	if light() {
@@ -138,6 +141,7 @@ func TestSeedsWithHolds(t *testing.T) {
 
 // P9: no change to a live booking goes untold, under every fault.
 func TestSeedsWithOwners(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	count := seedsWithOwners
 	if light() {
@@ -161,6 +165,7 @@ func TestSeedsWithOwners(t *testing.T) {
 
 // Seasons are archived under every fault, and replicas start again from their bases.
 func TestSeedsWithSeasons(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	count := seedsWithSeasons
 	if light() {
@@ -183,6 +188,7 @@ func TestSeedsWithSeasons(t *testing.T) {
 
 // Owners who keep editing the same bookings meet the orders of commit, and the archives, that others seldom do.
 func TestSeedsWithRestlessOwners(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	count := seedsWithSeasons
 	if light() {
@@ -249,6 +255,7 @@ func TestSeedsWithVotersRestoredOnNewMachines(t *testing.T) {
 
 // A write under another name's CLIENT leaves its id free. Its author must still be able to read it, and be told.
 func TestSeedsWithSquatters(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	count := seedsWithSeasons
 	if light() {
@@ -265,6 +272,7 @@ func TestSeedsWithSquatters(t *testing.T) {
 
 // An owner whose ids say whose they are must lose none, even to the thief.
 func TestSeedsWithSquattersAndAllOtherOptions(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for _, named := range []bool{false, true} {
 		opts, count := Options{Holds: true, Thief: true, Owners: true, Seasons: true, Squatters: true, Named: named}, seedsOfACombination
@@ -306,6 +314,7 @@ func TestSeedsWithOptionsCombined(t *testing.T) {
 }
 
 func TestSeedRepeatsItsRun(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	count := uint64(40)
 	if light() {

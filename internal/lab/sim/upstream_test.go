@@ -11,6 +11,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/link"
+	"emberline/internal/long"
 	"emberline/internal/wire"
 )
 
@@ -122,6 +123,7 @@ func TestACampKeepsItsHubThroughCutsThatAreTooShortToNotice(t *testing.T) {
 
 // The link carries these cancels in 46 s. Their results are short, so few bytes come down meanwhile.
 func TestACampKeepsALaptopAsItsHubWhileThatUploads(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	f, camp := thinCampIsCutOff(t, 1, false)
 	var writes []client.Write
@@ -136,6 +138,7 @@ func TestACampKeepsALaptopAsItsHubWhileThatUploads(t *testing.T) {
 
 // The offices are out of reach, but the camps reach each other.
 func TestCampsThatTradeInAnOutageSendLittleOfEachOthersWritesUp(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const rounds, perRound = 8, 200
 	f := newField(t, 1, 3, 0).begin()
@@ -166,6 +169,7 @@ func TestCampsThatTradeInAnOutageSendLittleOfEachOthersWritesUp(t *testing.T) {
 
 // A laptop has carried one camp's backlog to another. One link takes 77 s for it, so the two could do it in 39.
 func TestTwoCampsShareTheUploadOfABacklogThatBothHold(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const count = 5000
 	f := newField(t, 1, 2, 1).begin()
@@ -205,6 +209,7 @@ func TestTwoCampsShareTheUploadOfABacklogThatBothHold(t *testing.T) {
 
 // The server lacks some commits too, so the backlog that each laptop holds doesn't follow on from its log at first.
 func TestAServerThatReturnsBehindIsSentItsLaptopsBacklogAboutOnce(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const missed, backlog = 3000, 8000
 	f := newField(t, 1, 1, 8).begin()

@@ -12,11 +12,12 @@ import (
 	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/cluster/clustertest"
 	"emberline/internal/lab/history"
+	"emberline/internal/long"
 )
 
 // Seen from outside, a camp that is cut off is like one that never passes its writes on.
 func TestAFencedRunDestroysADiskOnlyBehindACommittedWrite(t *testing.T) {
-	if testing.Short() {
+	if !long.Sweeps() {
 		t.Skip("runs real processes")
 	}
 	binary, err := clustertest.Build(t.TempDir())

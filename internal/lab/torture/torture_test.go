@@ -9,17 +9,18 @@ import (
 
 	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/cluster/clustertest"
+	"emberline/internal/long"
 )
 
 func TestShortRunKeepsThePromises(t *testing.T) {
-	if testing.Short() {
+	if !long.Sweeps() {
 		t.Skip("runs real processes")
 	}
 	shortRun(t, Config{Duration: 15 * time.Second})
 }
 
 func TestShortFencedRunKeepsThePromises(t *testing.T) {
-	if testing.Short() {
+	if !long.Sweeps() {
 		t.Skip("runs real processes")
 	}
 	if report := shortRun(t, Config{Duration: 15 * time.Second, Fenced: true}); report.Fenced+report.Spared == 0 {
@@ -28,7 +29,7 @@ func TestShortFencedRunKeepsThePromises(t *testing.T) {
 }
 
 func TestRolloutKeepsThePromises(t *testing.T) {
-	if testing.Short() {
+	if !long.Sweeps() {
 		t.Skip("runs real processes")
 	}
 	next, err := clustertest.BuildNext(t.TempDir())

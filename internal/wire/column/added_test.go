@@ -10,6 +10,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/changes"
+	"emberline/internal/long"
 	"emberline/internal/state"
 	"emberline/internal/wire"
 )
@@ -58,6 +59,7 @@ func TestAddedFieldsArriveUnchanged(t *testing.T) {
 }
 
 func TestDamagedAddedFieldsDoNotPanic(t *testing.T) {
+	long.Only(t)
 	frame, rng := (&wire.Encoder{Far: true}).Encode(wire.Writes(addedWrites())), rand.New(rand.NewPCG(1, 1))
 	for range 20_000 {
 		damaged := slices.Clone(frame)
