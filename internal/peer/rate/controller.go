@@ -35,7 +35,7 @@ const (
 	openingMax = 700 * time.Millisecond
 	ackDelay   = 50 * time.Millisecond
 
-	// Even the slowest link acknowledges a packet within cutMin, unless it is cut or idle.
+	// Even the slowest link acknowledges a packet within cutMin, unless it is cut or idle. One that has just been quick does so much sooner.
 	cutMin        = 1200 * time.Millisecond
 	sampleSpanMin = 80 * time.Millisecond
 	// Packets leave in bursts of this long, which saves wake-ups. A late sender may make up for lateMax, or more on a long path.
@@ -77,6 +77,7 @@ type Controller struct {
 	sampler sampler
 	last    sample
 	heardAt time.Duration
+	lastGap time.Duration // between the last two acknowledgements
 
 	unheardSince time.Duration // when the first packet after that left, or zero
 	knocks       bool          // one packet may go past the window
@@ -203,10 +204,11 @@ func (c *Controller) queueBack(now time.Duration) time.Duration {
 
 // Heard acts on all that one acknowledgement has resolved.
 func (c *Controller) Heard(now time.Duration) {
-	if gap := now - c.heardAt; gap > cutMin && c.carriedIn(gap) > windowMin { // a sample across it would say nothing of the rate
+	gap := now - c.heardAt
+	if gap > min(cutMin, cutMin/4+2*c.lastGap) && c.carriedIn(gap) > windowMin { // a sample across it would say nothing of the rate
 		c.sampler.open, c.last = sample{}, sample{}
 	}
-	c.heardAt, c.unheardSince = now, 0
+	c.heardAt, c.lastGap, c.unheardSince = now, gap, 0
 	if s, ok := c.sampler.take(max(c.roundTrip/4, sampleSpanMin), now); ok {
 		c.follow(s, now)
 		c.last = s

@@ -278,20 +278,25 @@ func TestManyCampsShareAnOfficesLink(t *testing.T) {
 }
 
 func TestAShortCutLeavesTheRateAlone(t *testing.T) {
+	outlastSilence(t, 3*time.Second)
+	outlastSilence(t, 1100*ms)
+}
+
+func outlastSilence(t *testing.T, silence time.Duration) {
 	for before := time.Second; before < 8*time.Second; before += 200 * ms {
 		b := newLink(geoUp, 600*ms)
 		f := b.open(geoUp)
 		b.run(before)
 		for i := range f.fates { // all is lost but a last packet, which stands for the probe that gets through
-			f.fates[i].heardAt, f.fates[i].arrived = b.now+3*time.Second, false
+			f.fates[i].heardAt, f.fates[i].arrived = b.now+silence, false
 		}
 		b.loss = 1
-		b.run(3*time.Second - b.roundTrip)
+		b.run(silence - b.roundTrip)
 		b.loss = 0
 		b.send(f)
 		b.run(2 * b.roundTrip)
 		if got := b.run(3 * time.Second); got.used < 0.85 {
-			t.Errorf("after a cut at %v: %+v", before, got)
+			t.Errorf("after %v of silence at %v: %+v", silence, before, got)
 		}
 	}
 }
