@@ -82,6 +82,7 @@ func TestACampStartsFromABaseThatKeepsSeveralStepsOfAPlan(t *testing.T) {
 	for status, _ := camp.Status(ctx); status.Floor != archive.Commit; status, _ = camp.Status(ctx) {
 		time.Sleep(10 * time.Millisecond)
 	}
+	office.stop() // or the camp would fetch again what it took for damaged
 	for _, step := range result.Steps {
 		same(t, must(camp.Result(ctx, step.ID, client.Timeout(20*time.Second))), step)
 	}

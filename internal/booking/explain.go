@@ -67,7 +67,7 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 		return "the booking to amend is unknown, or had not arrived yet; if it has by now, amend it again"
 	case state.CauseSuperseded:
 		if req != nil && req.Sighted != 0 {
-			return "a later report of where the unit is stands"
+			return "a later report of where the unit is stands, or you changed the same thing later" // the result does not say which
 		}
 		return "you changed the same thing later, and that change stands"
 	case state.CauseTooMany:

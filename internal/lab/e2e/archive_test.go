@@ -171,6 +171,7 @@ func TestLateWritesAndRetriesAfterAnArchive(t *testing.T) {
 	refused := flightAt("desk:1", cancelled.Book.Needs[0].Start) // whose time is free by the archive
 	l.submit(office, refused)
 	l.submit(office, cancelOf("desk:2", cancelled.ID))
+	l.submit(office, cancelOf("desk:3", refused.ID)) // or its open request would keep it in the base
 	l.expect(l.final(office, refused.ID), "committed rejected")
 	l.awaitForgotten(l.archive("voter-1", seasonEnd), campServer)
 
@@ -320,7 +321,8 @@ func TestWatchDoesNotKeepAcknowledgingAnArchivedChange(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	e41, flight := l.issue("e41", trust.Crew), flightAt("e41:1", seasonEnd.Add(time.Hour))
 	l.submit(l.at("voter-1"), flightAt("desk:1", seasonEnd.Add(time.Hour)))
-	l.submit(e41.at("voter-1"), flight) // which is rejected, and so forgotten
+	l.submit(e41.at("voter-1"), flight) // which is rejected, and forgotten once its request is withdrawn
+	l.submit(l.at("voter-1"), cancelOf("desk:2", flight.ID))
 	l.awaitForgotten(l.archive("voter-1", seasonEnd), campServer)
 	l.must(l.Cut("camp-1"))
 	l.submit(e41.at(campServer), flight)
