@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strconv"
 	"time"
 
 	"check/record"
@@ -16,10 +15,8 @@ import (
 // Results come ahead of the log only while that is more than six seconds away. Notes that can't be compressed put it so far.
 // The record has just the start of such a note. The rest follows from that, and is added on the way out and checked on the way in.
 
-const ballastWrites = 18000
-
-// ballastBytes is the size of a note at which a link takes about twelve seconds for them all.
-var ballastBytes = map[string]int{"thin": 30, "geo": 730}
+// ballastWrites is how many of those notes each link takes about twelve seconds to bring.
+var ballastWrites = map[string]int{"thin": 800, "geo": 18000}
 
 // lateLog has a camp return to a log that it takes a while to fetch.
 func (s scene) lateLog(site string) {
@@ -36,13 +33,13 @@ func (s scene) lateLog(site string) {
 
 func (s scene) ballast() {
 	c := s.newVisitor("ballast", "crew")
-	for left := ballastWrites; left > 0 && sleep(s.busy, 20*time.Millisecond); {
+	for left := ballastWrites[s.Link]; left > 0 && sleep(s.busy, 20*time.Millisecond); {
 		writes := make([]record.Write, min(left, 1000))
 		for i := range writes {
 			n := int(s.ballasts.Add(1))
 			start := season.End + record.Minute(n/len(s.fleet.bulk))
 			need := record.Need{Resource: s.fleet.bulk[n%len(s.fleet.bulk)].ID, Window: record.Window{Start: start, End: start + 1}}
-			writes[i] = record.Write{ID: c.newID(), Book: &record.Book{Wish: record.Wish{Needs: []record.Need{need}}, Note: fmt.Sprint("ballast ", n, " of ", ballastBytes[s.Link], ";")}}
+			writes[i] = record.Write{ID: c.newID(), Book: &record.Book{Wish: record.Wish{Needs: []record.Need{need}}, Note: fmt.Sprint("ballast ", n, ";")}}
 		}
 		if c.call(s.primary(), record.Request{Route: record.PostBatch, Writes: writes, NoSession: true}).OK() {
 			left -= len(writes)
@@ -52,11 +49,10 @@ func (s scene) ballast() {
 	}
 }
 
-var ballastNote = regexp.MustCompile(`"ballast \d+ of \d+;`)
+var ballastNote = regexp.MustCompile(`"ballast \d+;`)
 
 func filling(start []byte) []byte {
-	size, _ := strconv.Atoi(string(start[bytes.LastIndexByte(start, ' ')+1 : len(start)-1]))
-	return base64.RawURLEncoding.AppendEncode(nil, sha3.SumSHAKE256(start, size))
+	return base64.RawURLEncoding.AppendEncode(nil, sha3.SumSHAKE256(start, 730))
 }
 
 func fillNotes(body []byte) []byte {

@@ -12,15 +12,15 @@ func (w *world) changedAfter(commit int) []*version {
 	return w.versions[n:]
 }
 
-// judgeFeed holds a page to the bookings whose last change, at some head, lies in its stretch of the log.
+// judgeFeed holds a page to the bookings that have changed in its stretch of the log. It may lack only one that had changed again when it was read.
 func (v view) judgeFeed() {
 	type key struct{ id, version string }
-	facts, shown := map[key][]span{}, map[key]bool{}
+	facts, shown := map[key]span{}, map[key]bool{}
 	for _, version := range v.world.changedAfter(v.After) {
 		if version.from > v.Commit {
 			break
 		}
-		facts[key{version.booking, version.by.Result.ID}] = []span{version.span}
+		facts[key{version.booking, version.by.Result.ID}] = version.span
 	}
 	changed := 0
 	for _, b := range v.Bookings {
@@ -31,12 +31,19 @@ func (v view) judgeFeed() {
 		}
 		shown[k] = true
 	}
-	reaches := v.Commit >= v.After && (v.Next != nil || v.Commit >= v.bounds.from)
-	if v.bounds.from = max(v.bounds.from, v.Commit); v.Next == nil {
-		v.bounds.to = min(v.bounds.to, v.Commit+1)
+	reaches := v.Commit >= v.After && v.Commit < v.bounds.to && (v.Next != nil || v.Commit >= v.bounds.from)
+	var wrong []key
+	for k := range shown {
+		if !facts[k].has(v.Commit) {
+			wrong = append(wrong, k)
+		}
 	}
-	right := exactly(v, facts, shown).meets(v.bounds)
-	v.expect(feed, reaches && right, "%v goes from commit %d to %d, and fits no head in %v: %s", v.Call, v.After, v.Commit, v.bounds, *v.amiss)
+	for k, when := range facts {
+		if !shown[k] && when.to >= v.bounds.to {
+			wrong = append(wrong, k)
+		}
+	}
+	v.expect(feed, reaches && wrong == nil, "%v goes from commit %d to %d, at a head in %v, and wrongly has or lacks %v", v.Call, v.After, v.Commit, v.bounds, wrong)
 	v.raise(v.Commit, true)
 }
 

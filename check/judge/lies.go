@@ -336,7 +336,9 @@ var liesOfChanges = []lie{
 		l.event(func(e *record.Event) bool { return e.Kind == "committed" && e.Result.Commit == e.Covers }).Result = nil
 	}},
 	{"a stream gives a commit twice", everyCommit, func(l liar) {
-		e := l.event(func(e *record.Event) bool { return e.Kind == "committed" && e.Result.Commit == e.Covers })
+		e := l.event(func(e *record.Event) bool { // A plan may come again when a stream resumes.
+			return e.Kind == "committed" && e.Result.Commit == e.Covers && l.at(e.Covers).steps == nil
+		})
 		l.Events = slices.Insert(l.Events, slices.Index(l.Events, e), e)
 	}},
 	{"a plain stream has a token in an id", plainStreams, func(l liar) {

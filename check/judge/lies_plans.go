@@ -96,9 +96,11 @@ func (l liar) history() *record.Call {
 	})
 }
 
-// feedPage gives one that ends at its replica's head.
+// feedPage gives one whose first booking never changes again.
 func (l liar) feedPage() *record.Call {
-	return l.answer(record.GetFeed, func(c *record.Call) bool { return len(c.Bookings) > 2 && c.Next == nil })
+	return l.answer(record.GetFeed, func(c *record.Call) bool {
+		return len(c.Bookings) > 2 && l.world.bookings[c.Bookings[0].ID].now().from <= c.Commit
+	})
 }
 
 var liesOfRequests = []lie{
