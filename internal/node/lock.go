@@ -12,7 +12,7 @@ import (
 // A commit takes a dozen steps at three voters. If each of them queued behind the clients and the
 // camps, a busy voter would commit slowly just when the most is waiting. See journal/the-commit-path.md.
 type stepLock struct {
-	held sync.Mutex
+	held    sync.Mutex
 	pressed sync.RWMutex // read-locked by those for whom bulk work makes way
 
 	posting sync.Mutex
