@@ -24,6 +24,7 @@ These rival designs were built and measured, and can be checked out:
 | [Whom to sync with](partners.md) | uniform gossip | 449e54f | a tree |
 | [Replay](replay.md) | everything, always | bcd8347 | what was touched while the tail is short, else everything |
 | | only what was touched, always | e115647 | the same |
+| [A connected camp's view](precedents.md) | keeping every result that still fits | d9676778 | keeping those whose reads are unchanged |
 | [What an owner knows](open-answers.md) | one value, with doubt and trails | 172bb3d7 | a set of open answers |
 | [A session's last word](order-belongs-to-requests.md) | fences against streams | 172bb3d7 | counters and lines |
 | [Effects](whole-rows.md) | differences, with recalls | 172bb3d7 | whole rows |
@@ -76,6 +77,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [storage](storage.md): what goes on disk, and how we know that it is still there.
 - [old-folder](old-folder.md): how a replica notices that its data folder has gone back in time.
 - [replay](replay.md): running every tentative write again, or only those that a commit touched.
+- [precedents](precedents.md): deciding a waiting write again only if something that it read has changed.
 - [when-to-rebase](when-to-rebase.md): how often a long tail is worth running again.
 
 ## The commit group
@@ -165,6 +167,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [what-the-fixes-cost](what-the-fixes-cost.md): a return before and after the fixes of 0.2.0.
 - [time-to-settle](time-to-settle.md): where the time goes when a camp returns.
 - [laptop-cost](laptop-cost.md): a laptop's CPU, memory, disk and restart, and the target that was missed.
+- [steady-state](steady-state.md): whole segments, tables for keys and timer slack; clients during a flood; the aims that are missed.
 - [packed-tables](packed-tables.md): calendars and the ledger in as few bits as their numbers need.
 - [applying-a-flood](applying-a-flood.md): what commits cost when they come back to back.
 - [following-the-log](following-the-log.md): results become numbers in batches, and what each part of a commit still costs.

@@ -70,8 +70,8 @@ A rebase now gets a slice each time, which also pays for all that has come since
 The first two rows feed 50,000 recorded writes to a log that nobody reads, one stream in turn. A replica that is read after every message gains nothing.
 The last two are `BenchmarkConnected` at 900 writes a second for 10 s, with a look at each, and include applying the commits.
 
-**The connected case is not mended.** A smaller share pins the view more often, and forking the tables costs most of what the replays save, while commits are shown 70 ms late.
-To keep a result while nothing that it read has changed would leave the quarter of the cost that is applying. It needs [the layer's](replay.md) record of all that a search reads, and we did not build it.
+**The connected case was not mended then.** A smaller share pins the view more often, and forking the tables costs most of what the replays save, while commits are shown 70 ms late.
+To keep a result while nothing that it read has changed would leave the quarter of the cost that is applying. It needs [the layer's](replay.md) record of all that a search reads, and we [built it later](precedents.md).
 
 ## Accepting a write
 
