@@ -132,7 +132,8 @@ var liesOfResults = []lie{
 	}},
 	{"a covered booking is lost to its retry at an office", coveredRetry, func(l liar) {
 		r := place(l, l.requests, func(r *request) bool {
-			return r.Book != nil && len(r.sends) == 2 && r.sends[0].result != nil && l.only(r.ID) != nil && l.whole(r) && r.first().Site != l.replicas[r.sends[0].Replica].Site
+			return r.Book != nil && len(r.sends) == 2 && r.sends[0].result != nil && l.only(r.ID) != nil && l.whole(r) && !r.sends[0].NoSession &&
+				r.first().Site != l.replicas[r.sends[0].Replica].Site
 		})
 		*r.sends[0].result = record.Result{ID: r.ID, State: "tentative", Outcome: "booked", Slots: unbooked, CoveredBy: "a hold"}
 	}},

@@ -71,7 +71,9 @@ var liesOfRules = []lie{
 		}), "rejected", "held")
 	}},
 	{"a divert takes the hours that were worked", identical, func(l liar) {
-		c := l.answer(record.GetCalendar, func(c *record.Call) bool { return audited(c) && slices.ContainsFunc(c.Bookings, l.isDiverted) })
+		c := l.answer(record.GetCalendar, func(c *record.Call) bool {
+			return audited(c) && !c.Forgotten && slices.ContainsFunc(c.Bookings, l.isDiverted)
+		})
 		c.Bookings = slices.DeleteFunc(c.Bookings, l.isDiverted)
 	}},
 	{"time can't be given back on a unit that is out of service", givingBack, func(l liar) {
