@@ -2,7 +2,6 @@ package store_test
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"encoding/json"
 	"flag"
 	"math"
@@ -21,6 +20,7 @@ import (
 	"emberline/internal/long"
 	"emberline/internal/state"
 	"emberline/internal/store"
+	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 
@@ -94,8 +94,8 @@ func follow(b *testing.B, far bool) {
 		work()
 		return used() - began
 	}
-	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	seal := ed25519.Sign(key, nil)
+	notary := must(must(trust.NewAuthority()).Enrol("voter", trust.Voter)).Notary()
+	key, seal := must(notary.Voter(notary.Certificates())), notary.Sign(nil)
 	for b.Loop() {
 		f := must(store.Open(b.TempDir(), "cluster", "laptop", math.MaxInt))
 		log, decoder := bayou.NewLog(&booking.Rules{}, 1, nil, func() time.Duration { return 0 }), wire.NewDecoder()
@@ -104,7 +104,7 @@ func follow(b *testing.B, far bool) {
 			for _, frame := range frames {
 				time.Sleep(gap)
 				m := must(decoder.Decode(bytes.Clone(frame)))
-				ed25519.Verify(key.Public().(ed25519.PublicKey), nil, seal)
+				key.Signed(nil, seal)
 				f.History.Append(must(log.Commit(f.History.Number(m.(wire.Commits).Block))))
 				if wire.Release(m); f.History.Backlog() >= unsavedMax {
 					flush(f.History)
