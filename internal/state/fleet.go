@@ -37,7 +37,7 @@ type fleet struct {
 
 	// Most resources move many times between two searches of a replica that is catching up. These are where kinds still has them.
 	left    []place
-	hasLeft []bool // by number
+	hasLeft []uint32 // by number, 1 + its index in left
 
 	numbers   dictionary[resourceNumber]
 	spellings map[string][]resourceNumber // by the fold.Key of their ids; see spelling.go
@@ -116,8 +116,9 @@ func (f *fleet) put(m *member) (old *member) {
 		return nil
 	}
 	if old = f.members[n]; old.InService && m.InService && old.kindKey == m.kindKey {
-		if extend(&f.hasLeft, len(f.members)); !f.hasLeft[n] {
-			f.left, f.hasLeft[n] = append(f.left, old.place(n)), true
+		if extend(&f.hasLeft, len(f.members)); f.hasLeft[n] == 0 {
+			f.left = append(f.left, old.place(n))
+			f.hasLeft[n] = uint32(len(f.left))
 		}
 		f.members[n] = m
 		return old
@@ -128,14 +129,21 @@ func (f *fleet) put(m *member) (old *member) {
 	return old
 }
 
-// followMoves comes before a place is looked for in kinds.
+// followMoves comes before kinds is searched.
 func (f *fleet) followMoves() {
-	for _, p := range f.left {
-		m := f.members[p.resource]
-		f.kinds[m.kindKey].move(p, m.place(p.resource))
-		f.hasLeft[p.resource] = false
+	for len(f.left) > 0 {
+		f.followMove(f.left[len(f.left)-1].resource)
 	}
-	f.left = f.left[:0]
+}
+
+func (f *fleet) followMove(n resourceNumber) {
+	if int(n) >= len(f.hasLeft) || f.hasLeft[n] == 0 {
+		return
+	}
+	m, i, last := f.members[n], f.hasLeft[n]-1, f.left[len(f.left)-1]
+	f.kinds[m.kindKey].move(f.left[i], m.place(n))
+	f.left[i], f.hasLeft[last.resource] = last, i+1
+	f.left, f.hasLeft[n] = f.left[:len(f.left)-1], 0
 }
 
 func (f *fleet) add(m *member) {
@@ -170,7 +178,7 @@ func (f *fleet) list(n resourceNumber) {
 }
 
 func (f *fleet) unlist(n resourceNumber) {
-	f.followMoves()
+	f.followMove(n)
 	m := f.members[n]
 	if !m.InService {
 		return
