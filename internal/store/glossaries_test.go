@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"emberline/internal/bayou"
+	"emberline/internal/long"
 	"emberline/internal/state"
 	"emberline/internal/store"
 	"emberline/internal/store/storetest"
@@ -140,9 +141,7 @@ func TestAnyMissingPieceOfAGlossaryIsDamage(t *testing.T) {
 }
 
 func TestAnArchiveDropsOnlyTheEditionsThatAreOutOfUse(t *testing.T) {
-	if testing.Short() {
-		t.Skip("takes a million commits")
-	}
+	long.Only(t)
 	segments, kv := bookedSegments(21_000), new(storetest.Memory)
 	h, open := must(store.OpenHistory(kv, 0)), segments[20_990:]
 	for _, b := range segments {
