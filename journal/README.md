@@ -82,7 +82,9 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 
 - [primary](primary.md): a Raft leader that proposes results, in a pipeline.
 - [admission](admission.md): why others waited behind a backlog, a queue that is short in time, and proposals as columns.
-- [the-ceiling](the-ceiling.md): what a commit costs the draft and a voter's lock, and what a steady flow costs a camp.
+- [the-commit-path](the-commit-path.md): who gets a replica's lock, and how one message a turn held a busy camp up for seconds.
+- [who-waits-in-a-mass-return](who-waits-in-a-mass-return.md): each stage against its floor; whose backlog goes first, and a flood that gives way.
+- [the-ceiling](the-ceiling.md): what a commit costs the draft and a voter's lock, answers without replay, and what a steady flow costs a camp.
 - [voter-recovery](voter-recovery.md): a voter can't tell that its disk is old.
 - [changing-voters](changing-voters.md): adding and removing voters, when an old disk holds an old list of them.
 - [lost-voters](lost-voters.md): ending the wait for a voter that will never come back.

@@ -1,11 +1,12 @@
 # What a commit costs the voters
 
 **Decision.** The draft only decides and applies. It decodes 16 requests ahead, and fetches what they name. Hashing, sealing and coding have other lanes, and a voter that follows decodes a proposal before it commits.
-A write that waits for its commit is still answered tentatively first.
+A write that waits for its commit still records a tentative answer. A busy voter finds that on a [sketch](#sketches), and replays nothing for it.
 
-**Figure.** The draft takes 6.5 µs a write on a crowded machine, where the floor is 4.5 to 8. **`bench ceiling` has not been shown to reach 100,000 a second.** At that rate a voter's lock has 1.6 s of work for each second, on that machine.
+**Figure.** On a crowded machine, whose cores did about half their usual work, `bench ceiling` held 30,000 a second with a p99 of 159 to 183 ms in three runs. At c039b38d, 25,000 had taken 774 ms there. The best run at 45,000 took 288 ms, and the worst at 40,000 took 804.
+**It has not been shown to reach 100,000.** The limit is each voter's lock, and over half of that goes on tentative answers. The draft takes 6.5 to 7.5 µs a write there, where the floor is 4.5 to 8.
 
-**We would undo** the tentative answer if that rate were needed from offices' own clients. That takes a new rule for the list of changes.
+**We would undo** the sketch if dispatchers minded the further changes that it can list. We would undo the tentative answer if 100,000 a second were needed from offices' own clients on slow cores. That takes a new rule for the list of changes.
 
 ## The draft
 
@@ -38,8 +39,50 @@ One voter in one process took 100,000 writes from its own clients, in batches of
 A final result is since worded from the client's own request, which was 0.35 of that row. Over half of the rest is for an answer that the client is never given.
 But a copy that records no answer makes a change that its owner must acknowledge, so to leave it out would alter what users see.
 
-On real processes, a quarter of a starved voter's lock went on the order of edits. We think that is because the benchmark's twelve sessions each have many requests open, so that one edit has many lines.
-A full node of a row's tree is now passed without a copy. We have not timed that by itself.
+On real processes, a quarter of a starved voter's lock went on the order of edits. The benchmark's twelve sessions each have many requests open, and each of those may begin a line.
+Lines ended only when the *view* had the session's commits, so they piled up whenever that lagged. Several lines now end as soon as the log has the commits.
+
+## Sketches
+
+Another 28% of the lock went on replaying the voter's own tail, so that the next write could be answered on it. The view also stayed behind for that, so each block was applied to a fork, and own commits went on top as receipts.
+All that served clients who are given only final results.
+
+A voter's view has always left out the other voters' writes. For such a client it may now leave out its own too. The answer comes from an overlay on the head that each block empties, so it is one that another voter could have given.
+The view is not looked at, and so follows the head for nothing. This needs 128 own writes under way, commits that flow, a wait of a second or more, a session with nothing uncommitted, and no holds (`replica/sketch.go`).
+Retries of committed writes take the same way, since one look at the view would bring all the replay back. If the wait does run out, the client gets the recorded answer, and streams and the list of changes correct it as they do any other.
+
+These are single runs of `emberlab bench ceiling --history 200000 --steps 1 --rate N`, with one build of 57843fdf that could leave each change out, on 16 cores at a load near 110.
+
+| | p50, ms | p99 | changes listed |
+|-|-|-|-|
+| 30,000 a second, with neither change | 375 | 955 | |
+| lines end with the log | 143 | 259 | 13,615 |
+| **and sketches** | 115 | 163 | 11,031 |
+| `--mix bad-day` at 20,000, at ad080743, without sketches | 283 | 808 | 18,164 |
+| **with them** | 140 | 230 | 21,985 |
+
+A sketch lacks some waiting writes, but lies on a later commit than a view that lags. So it listed a fifth fewer changes on the usual traffic, and a fifth more where everybody wants tomorrow.
+Nor does a crew get an early 403 there for another's booking; the rules reject the edit. Two seeds in five of the simulation use sketches at any load.
+
+## What is left
+
+At 45,000 a second a follower's lock was held 70 to 85% of the time. The generator took 1.1 cores and was up to 20 ms late, few syncs took over 15 ms, and the busiest uplink carried 37 of its 100 Mbit/s.
+About 100 ms of each wait are two round trips between offices, two syncs and the gap between blocks.
+
+| share of the lock | |
+|-|-|
+| deciding the tentative answer, which takes two runs of the rules | 33% |
+| carrying it out, wording it, its ticket, and the rest of accepting | 22% |
+| applying and numbering all commits | 24% |
+| giving final results | 11% |
+
+No function there has over 4% to itself. We weighed three ways on, and built none:
+
+| | |
+|-|-|
+| Sketching outside the lock, on a copy of the tables | We reckon 1.5 to 1.75 times the rate. But answers name their places in the stream, so all other writes would have to wait for that job. |
+| The primary fills in the answer | The draft would decide each write twice, and be as slow as the lock is now. |
+| No answer for a client that waits | It would halve the lock's work. The list of changes, `keep` and holds would each need a rule for a wait that runs out. |
 
 ## A steady 3,000 a second
 

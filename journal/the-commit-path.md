@@ -3,7 +3,7 @@
 **Decision.** There is still one lock around a replica, and two rules say who gets it. The steps of a commit, and a link's question of what to send, pass all who wait (`node/lock.go`).
 Anybody else gets a *turn*, which lasts as long as the wait for it did, from 1 to 100 ms. In that a link takes all its gathered messages (`node/inbox.go`), and a voter makes all its waiting clients' calls.
 
-**Figure.** While ten camps returned, a write in a camp that had stayed took 3 to 6 s from its laptop to its own hub. It now takes 0.05 to 0.3 s. Those are traces of single runs, on 16 crowded cores.
+**Figure.** While ten camps returned, a write in a camp that had stayed took 3 to 6 s from its laptop to its own hub. It now takes about 0.1 s. Those are traces of single runs, on 16 crowded cores.
 
 **We would undo** the turns if reads left the lock, since most of a busy replica's waiters would go with them.
 
@@ -19,7 +19,7 @@ These are seconds since a laptop of the staying camp accepted a write, 7 s into 
 | with inboxes | 0.07 | 0.57 | 1.49 | 1.95 | 1.97 |
 
 We had looked for that wait in the primary's queue, which had 0.3 s of it. The rest was at the camp's own hub. Its lock was held 90 to 97% of the time, mostly for clients and replay, and a link waited 20 to 300 ms for it.
-A link then stepped one message, which took microseconds. A laptop sends up to 100 messages a second, and its hub took about 25. Blocks from the voter fared no better, so the hub fell 90,000 commits behind.
+A link then stepped one message, which took microseconds. A laptop sends up to 100 messages a second, and its hub took about 13. Blocks from the voter fared no better, so the hub fell 90,000 commits behind.
 Its tail grew meanwhile, which made each replay longer.
 
 An inbox has 256 places. A short message takes one, a block 32, and any other 64. So a thief can make a link hold no more long messages than before.

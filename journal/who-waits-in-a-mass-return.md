@@ -3,7 +3,8 @@
 **Decision.** Writes that somebody is waiting for go first at a voter: those that have just been made, and a backlog that holds up an urgent write. A hub that is slower than its link is sent only two seconds ahead.
 On Linux a hub decodes a flood on a thread of lower priority. [The turns at the lock](the-commit-path.md) belong with these.
 
-**Figure.** FIGURE
+**Figure.** With ten camps returning on 16 crowded cores, a staying camp's p99 to a final result fell from 13.0 s to between 2.0 and 3.7 in four runs, where the aim is 3.
+**The offices' was 1.3 to 2.3 s, and misses its 0.5. An urgent write that is declined took 5 to 13 s, and misses its 3.**
 
 **We would undo** the lower priority if camp servers shared their machines with programs that never rest, since a return would then crawl. It gains nothing where each replica has cores to spare.
 
@@ -20,11 +21,15 @@ emberlab bench settle --size small --camps 11 --returning 10 --rate 1500 --backl
 | c039b38d | 31.1 | 14.4 | 4.8 | 13.0 | 0.20 | 2.0 |
 | turns at the lock, and links that send on unasked (profiled) | 35.7 | 33.7 | 3.7 | 10.2 | 1.6 | 5.5 |
 | and fresh writes first, two seconds ahead, a lower priority | 31.3 | 14.1 | 1.0 | 2.8 | 0.17 | 1.8 |
-| and messages counted in parts; the view now keeps [precedents](README.md#the-shape-of-a-replica) too | 24.9 | 16.2 | 1.1 | 2.0 | 0.45 | 1.3 |
+| and messages counted in parts; the view now also decides fewer writes again | 24.9 | 16.2 | 1.1 | 2.0 | 0.45 | 1.3 |
 | that without the lower priority | 25.0 | 22.8 | 1.5 | 3.0 | 0.67 | 2.2 |
+| 39de99b7, on a machine that was busier still (profiled) | 31.7 | 21.7 | 1.3 | 2.6 | 0.58 | 1.5 |
+| c039b38d with a million missed commits (profiled) | 54.7 | 15.4 | 4.9 | 12.7 | 0.21 | 2.2 |
+| 39de99b7 with a million, on the busier machine | 64.0 | 26.8 | 1.0 | 3.7 | 0.18 | 2.3 |
 
 **None of these rules shortens the time to settle on one machine.** In the first row the replicas took 439 processor-seconds and in the fourth 316, and both times that is about 13 cores for the whole return.
-The voters had 71 and 59 of them. The rules only decide who waits meanwhile.
+The voters had 71 and 59 of them. The rules only decide who waits meanwhile. The later builds' longer times came with a set-up that took a fifth longer, so they can't be compared with the earlier ones.
+The own results are probably later than before, though: the log now flows while the backlogs commit, and the two share the cores.
 
 ## Each stage against its floor
 
@@ -32,7 +37,7 @@ These are from the traces of the fourth row, and from profiles on the same machi
 
 | | it takes | floor | |
 |-|-|-|-|
-| A backlog goes up | 1.5 s | 1.3 | A round trip, and 250 KB. It then lies unread at the voter until its turn. |
+| A backlog goes up | 1.5 s | 1.0 | That is 250 KB. It then lies unread at the voter until its turn. |
 | The draft decides a write | 7.5 µs of processor, 38 by the clock | 4.5 to 8 | Its thread gets a quarter of a core. So 200,000 writes take until second 13. |
 | A voter codes a commit for all its camps | about 6 µs | | It is a quarter of a voter's time, and [is done once](coding-the-log-once.md). |
 | The log goes down | 25 s | 5.6 | The camps' processors are the limit. |
@@ -56,13 +61,13 @@ In the field it only lets a camp server's phones and other programs go first. We
 A hub that was slower than its link let 4 MB gather unread, which is 400,000 commits. Receipts waited behind those. After the kill one hub went on reading its dead voter for 5.5 s, and sent its writes nowhere meanwhile.
 
 The voter now sends no more ahead than the hub has read in the last two seconds, once that much lies unread (`peer/uplink/appetite.go`). With a reader at a fifth of the link's rate a message takes under 2.5 s, where 4 MB are 17 s, and the reader never waits.
-Two older tests caught our first two tries. One stopped the writer until the first burst had drained, and so made a beacon 62 s late. The other took a reader that had paused for a slow one.
+Two older tests caught our first two tries. One stopped the writer until the first burst had drained, and so made a beacon 62 s late. The other took a reader that had paused for a slow one. A third took the wait for a lost packet for slow reading, which cost 1 to 3 s at 1% loss until 00f1773d.
 
 ## Whose turn it is
 
 - **Fresh writes.** A camp that stays passes the line with short messages. But after the kill it sent seconds of writes at once, and waited 7 s among the backlogs. A message whose first write is under 30 s old now goes to the front of the line.
   It still waits for room, so camps that all import at once can't lengthen the queue.
-- **A declined urgent write** waits for its camp's backlog, and with camps in turns every backlog ends last. With six declined, the worst took 13.6 s. That camp now goes to the front too, and with three declined the worst took 5.8 s.
+- **A declined urgent write** waits for its camp's backlog, and with camps in turns every backlog ends last. With six declined, the worst took 13.6 s. That camp now goes to the front too, and the worst took 5.2, 5.8 and 13.1 s in three runs, whose backlogs ended after 22, 16 and 27.
   The aim of 3 s is missed whenever one is declined early: the decline comes after 2 s, and 20,000 writes must then commit. If every camp has such a write, nothing is gained.
 - Nobody is passed after waiting for 6 s, so a thief can't shut other camps out. With 3 s, a starved voter's whole line was that old, and the urgent write took 14.9 s.
 - **A message counts in parts of 256.** Counted whole, each one that committed made room for two, and a voter had 4,000 to 7,000 writes queued.
