@@ -132,7 +132,8 @@ var liesOfResults = []lie{
 	}},
 	{"a covered booking is lost to its retry at an office", coveredRetry, func(l liar) {
 		r := place(l, l.requests, func(r *request) bool {
-			return r.Book != nil && len(r.sends) == 2 && r.sends[0].result != nil && l.only(r.ID) != nil && l.whole(r) && r.first().Site != l.replicas[r.sends[0].Replica].Site
+			return r.Book != nil && len(r.sends) == 2 && r.sends[0].result != nil && l.only(r.ID) != nil && l.whole(r) && !r.sends[0].NoSession &&
+				r.first().Site != l.replicas[r.sends[0].Replica].Site
 		})
 		*r.sends[0].result = record.Result{ID: r.ID, State: "tentative", Outcome: "booked", Slots: unbooked, CoveredBy: "a hold"}
 	}},
@@ -336,7 +337,9 @@ var liesOfChanges = []lie{
 		l.event(func(e *record.Event) bool { return e.Kind == "committed" && e.Result.Commit == e.Covers }).Result = nil
 	}},
 	{"a stream gives a commit twice", everyCommit, func(l liar) {
-		e := l.event(func(e *record.Event) bool { return e.Kind == "committed" && e.Result.Commit == e.Covers })
+		e := l.event(func(e *record.Event) bool { // A plan may come again when a stream resumes.
+			return e.Kind == "committed" && e.Result.Commit == e.Covers && l.at(e.Covers).steps == nil
+		})
 		l.Events = slices.Insert(l.Events, slices.Index(l.Events, e), e)
 	}},
 	{"a plain stream has a token in an id", plainStreams, func(l liar) {

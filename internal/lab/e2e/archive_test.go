@@ -18,6 +18,7 @@ import (
 	"emberline/client"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/link"
+	"emberline/internal/long"
 	"emberline/internal/trust"
 )
 
@@ -82,6 +83,7 @@ func flightAt(id string, start time.Time) client.Write {
 }
 
 func TestArchivedBookingsLeaveLaptopsAndStayAtVoters(t *testing.T) {
+	long.Only(t)
 	const archived = 20_000
 	l := up(t, cluster.Spec{Voters: 3, Camps: 1, Laptops: 1})
 	flights, end := bulkyFlights("e41", archived+10), afternoon.Add(archived*time.Hour)
@@ -169,6 +171,7 @@ func TestLateWritesAndRetriesAfterAnArchive(t *testing.T) {
 	refused := flightAt("desk:1", cancelled.Book.Needs[0].Start) // whose time is free by the archive
 	l.submit(office, refused)
 	l.submit(office, cancelOf("desk:2", cancelled.ID))
+	l.submit(office, cancelOf("desk:3", refused.ID)) // or its open request would keep it in the base
 	l.expect(l.final(office, refused.ID), "committed rejected")
 	l.awaitForgotten(l.archive("voter-1", seasonEnd), campServer)
 
@@ -253,6 +256,7 @@ func TestLaptopThatSleptThroughArchivesLosesNoWrite(t *testing.T) {
 }
 
 func TestBaseResumesAfterACrash(t *testing.T) {
+	long.Only(t)
 	const live, noteBytes = 15_000, 400
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	for batch := range slices.Chunk(bulkyFlights("e41", live), 5000) {
@@ -317,7 +321,8 @@ func TestWatchDoesNotKeepAcknowledgingAnArchivedChange(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	e41, flight := l.issue("e41", trust.Crew), flightAt("e41:1", seasonEnd.Add(time.Hour))
 	l.submit(l.at("voter-1"), flightAt("desk:1", seasonEnd.Add(time.Hour)))
-	l.submit(e41.at("voter-1"), flight) // which is rejected, and so forgotten
+	l.submit(e41.at("voter-1"), flight) // which is rejected, and forgotten once its request is withdrawn
+	l.submit(l.at("voter-1"), cancelOf("desk:2", flight.ID))
 	l.awaitForgotten(l.archive("voter-1", seasonEnd), campServer)
 	l.must(l.Cut("camp-1"))
 	l.submit(e41.at(campServer), flight)
