@@ -34,3 +34,23 @@ func TestAViewTellsOfAWriteThatHasLostItsID(t *testing.T) {
 		},
 	})
 }
+
+func TestASecondConflictDoesNotReopenTheAnswerThatItShares(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "A", "A"))
+	s.write(s, "a:2", Request{Op: Cancel, By: ben, Booking: "b:1"})
+	lose := func(r Request) entry {
+		w := s.accept("a:2", r)
+		s.commits++
+		e := entry{w, s.rules.Repeat(s.Tables, w, false, nil)}
+		e.applyTo(s, s.Tables, s.commits)
+		return e
+	}
+	amend := asking("a:1", "B", "B")
+	amend.AnswerOf = positionOf(lose(amend).Name)
+	equal(t, "changes after the first copy", len(anasChanges(s.Tables)), 1)
+	s.write(s, "a:3", asking("a:1", "C", "C"))
+	equal(t, "changes after a later amend", len(anasChanges(s.Tables)), 0)
+	lose(amend)
+	equal(t, "changes after the second copy", len(anasChanges(s.Tables)), 0)
+}
