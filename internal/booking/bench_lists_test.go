@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"emberline/internal/state"
 )
@@ -61,4 +62,53 @@ func BenchmarkLists(b *testing.B) {
 		}
 	}
 	runtime.KeepAlive(p)
+}
+
+// BenchmarkGrowingRecord times the parts of api.BenchmarkDispatchLists that grow with the bookings, on the same traffic and with
+// the shelf in memory. It reaches 20 million in minutes, where that one takes half an hour.
+func BenchmarkGrowingRecord(b *testing.B) {
+	p, n := wideFleet(b, mixedTags), 0
+	idOf := func(n int) string { return fmt.Sprint("tablet-", n%500, ":", n/500) }
+	startOf := func(n int) state.Minute { return state.Minute(1000 + 120*(n/4900)) }
+	write := func(id string, r Request) { p.commit(b, p.accept(id, r.from(ana))) }
+	for _, size := range []int{2_000_000, 20_000_000} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			for ; n < size; n++ {
+				need := Need{Resource: fmt.Sprint("T-", n%4900), Window: state.Window{Start: startOf(n), End: startOf(n) + 120}}
+				book := Request{Op: Book, Needs: []Need{need}, Incident: fmt.Sprint("Fire ", n%200)}
+				if write(idOf(n), book); n%10 == 0 {
+					refused := fmt.Sprint("late:", n/10)
+					if write(refused, book); n < 200_000 && n%20 == 0 {
+						write(fmt.Sprint("desk:", n/10), cancelOf(refused))
+					} else if n < 200_000 {
+						book.Number, book.Needs[0] = refused, Need{Resource: "T-4999", Window: state.Window{Start: state.Minute(1000 + n), End: state.Minute(1001 + n)}}
+						write(fmt.Sprint("desk:", n/10), book)
+					}
+				} else if earlier := n - n*7919%min(n, 200_000); n%3 == 0 {
+					write(fmt.Sprint("edit:", n/3), Request{Op: Release, Booking: idOf(earlier), At: startOf(earlier) + 60})
+				}
+			}
+			began, longest := time.Now(), time.Duration(0)
+			for done := false; !done; {
+				slice := time.Now()
+				done = p.IndexWants(1) && p.IndexEdits()
+				longest = max(longest, time.Since(slice))
+			}
+			indexing := time.Since(began)
+			for name, f := range map[string]state.Labels{"unfilled": {}, "unfilled of an incident": {Incident: "fire 10"}, "unfilled of nobody": {Owner: "nobody"}} {
+				b.Run(name, func(b *testing.B) {
+					for b.Loop() {
+						p.Unfilled(state.UnfilledFilter{Labels: f}, 1, state.Cursor{}, 1000)
+					}
+				})
+			}
+			b.Run("history", func(b *testing.B) {
+				for i := 0; b.Loop(); i++ {
+					p.History(idOf(i * 104_729 % size))
+				}
+				b.ReportMetric(indexing.Seconds()*1000, "indexing-ms")
+				b.ReportMetric(longest.Seconds()*1000, "longest-slice-ms")
+			})
+		})
+	}
 }
