@@ -1,6 +1,8 @@
 # A booking's history, and the feed
 
-**Decision.** For each commit that names another booking than its own, the tables append 8 bytes to a file on the shelf. A voter that is asked for a history keeps a Bloom filter for each batch of that file. The feed has no index: it reads the log, and gives each booking at the commit that is still its version.
+**Decision.** For each commit that names another booking than its own, the tables append 8 bytes to a file on the shelf. A voter keeps a Bloom filter for each batch of that file. The feed has no index: it reads the log, and gives each booking at the commit that is still its version.
+
+**Figure.** Among 2 million bookings a history takes 1 ms through HTTP, and a page of 1,000 from the feed 11 to 16 ms (`api.BenchmarkDispatchLists`, three runs on a busy machine). Only the search of the filters grows with the bookings, [to 0.3 ms at 20 million](unfilled-requests.md#what-a-list-costs).
 
 **We would undo** the feed's way if mirrors often started from nothing, since a note may cost a segment.
 

@@ -1,6 +1,6 @@
 # Unfilled requests
 
-**Decision.** The result of a book that got nothing repeats the first choice of each need, as a *want*. The tables append wants to a file on the shelf and do nothing else with them. A list builds an index of that file when it is asked.
+**Decision.** The result of a book that got nothing repeats the first choice of each need, as a *want*. The tables append wants to a file on the shelf and do nothing else with them. Servers index that file in the background, and laptops when a list asks.
 
 **Figure.** On the usual mix a commit takes 7.05 bytes on a far link, where it took 7.15. **On a bad day it takes 16.28, where it took 15.32.** The aim was to send no more, so that is a miss.
 
@@ -36,6 +36,33 @@ A rejected write takes no memory, and we wanted to keep it so. A row for each in
 
 Only whole batches of the file are indexed, and a batch is named by its place on the shelf. So forks share one index, and need no hook at a commit or an undo. The last batch and an overlay's wants are looked through at each list.
 A withdrawal is one more row. Whether a request is filled is looked up when it is listed, so no cancel or divert has to find the wants that it reopens.
+
+## What a list costs
+
+`api.BenchmarkDispatchLists` times pages of 1,000 through HTTP, among 2 million bookings and 200,000 refused books that all lie ahead. Its first form had no request that was filled or withdrawn, and gave 13 ms. That flattered us: a list read each such want from the shelf before it could pass over it.
+All these are single runs on a busy machine.
+
+| with 20,000 settled requests ahead of the page | before | after |
+|-|-|-|
+| A page | 92 ms | 15 ms |
+| The first page, which built the index under the lock | 318 ms | 27 ms |
+
+- **A withdrawal marks the wants that it ends** as it is indexed, with its batch, since an older fork may share the index.
+- **A want remembers the booking that was last seen to fill it.** Each list asks its own view whether that is still active, so the hint can't go stale. We timed this and the last only together.
+- **Servers index ahead,** in slices, for at most a tenth of the lock's time. A laptop would pay 56 bytes a want for a list that it may never be asked, so it indexes when asked, and lets go of the lock between slices.
+- **The wants of the same labels form a chain.** A crew's own list had scanned them all: 17.5 ms at 20 million bookings, and now 0.03 ms.
+
+That benchmark did not load 20 million in 28 minutes. `booking.BenchmarkGrowingRecord` has the same traffic without HTTP, and with the shelf in memory:
+
+| | 2 million | 20 million |
+|-|-|-|
+| Everybody's page, in two runs | 7 and 11 ms | 5 and 9 ms |
+| An incident's | 5 ms | 3 ms |
+| A booking's history | 0.02 ms | 0.3 ms |
+| Both indexes from nothing, in two runs | 0.3 and 0.7 s | 3.3 and 4.3 s |
+| The longest slice of that | 12 and 77 ms | 160 and 181 ms |
+
+So a laptop's first list after a start misses the aim of 20 ms by far. To keep the index in the checkpoint would mend that. We take the longest slices to be those in which the index doubles.
 
 ## One request, one booking
 

@@ -215,3 +215,15 @@ func TestARejectedPlanLeavesItsBooksUnfilledUnlessItTrades(t *testing.T) {
 	f.unfilled()
 	equal(t, "the history", f.History("a:1"), []uint64{made, made + 2})
 }
+
+func TestACrewsFewRequestsAreFoundAmongMany(t *testing.T) {
+	f := newFire(t)
+	for n := range 1000 {
+		r := wants("X60-120")
+		if n%300 == 0 {
+			r.By, r.Crew = ben, fmt.Sprint("Engine ", n%600)
+		}
+		f.write(t, fmt.Sprint("a:", n), r)
+	}
+	equal(t, "ben's requests", len(unfilledIn(f.Tables, state.UnfilledFilter{Labels: state.Labels{Owner: "ben"}}, 0, 3)), 4)
+}

@@ -121,8 +121,17 @@ func (s *unfilledSearch) candidates(from uint64) func(yield func(*wantSummary) b
 	}
 	// Wants lie at random in the order of rank, so a filter that selects few is quicker without it.
 	ranked, first := x.byRank[x.firstFrom(x.byRank, from):], len(x.byRank)
-	if s.selectsFew(mayList) {
+	if few := s.selectsFew(mayList); few && s.owners == nil {
 		ranked, first = nil, 0
+	} else if few {
+		ranked, first = nil, len(x.wants)
+		for o, i := range x.byOwner {
+			for ; i > 0 && s.selects(owner(o)); i = x.wants[i-1].ownersLast {
+				if w := &x.wants[i-1].wantSummary; mayList(w) {
+					unranked = append(unranked, w)
+				}
+			}
+		}
 	}
 	for i := first; i < len(x.wants); i++ {
 		if w := &x.wants[i]; mayList(&w.wantSummary) {

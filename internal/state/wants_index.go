@@ -18,6 +18,7 @@ type wantIndex struct {
 	wants   []indexedWant
 	byRank  []int32 // the first so many wants, in the order of the list
 	buckets []int32 // by request, one more than the latest want; a power of two of them
+	byOwner []int32 // by labels, likewise
 
 	kinds    map[string]kindSet
 	kindKeys []string // of the resources, as they were when their wants were summarized
@@ -43,6 +44,7 @@ type indexedWant struct {
 	wantSummary
 	batch, offset int32
 	earlier       int32 // one more than the previous want in its bucket
+	ownersLast    int32 // the same among those with its labels
 }
 
 const (
@@ -148,6 +150,8 @@ func (x *wantIndex) bucket(request uint64) *int32 {
 
 func (x *wantIndex) add(w indexedWant) {
 	first := len(x.wants)
+	x.byOwner = append(x.byOwner, make([]int32, max(int(w.owner)+1-len(x.byOwner), 0))...)
+	w.ownersLast, x.byOwner[w.owner] = x.byOwner[w.owner], int32(first+1)
 	if x.wants = append(withRoom(x.wants), w); len(x.wants) > len(x.buckets) {
 		x.buckets, first = make([]int32, 2*len(x.buckets)), 0
 	}
