@@ -24,6 +24,7 @@ These rival designs were built and measured, and can be checked out:
 | [Whom to sync with](partners.md) | uniform gossip | 449e54f | a tree |
 | [Replay](replay.md) | everything, always | bcd8347 | what was touched while the tail is short, else everything |
 | | only what was touched, always | e115647 | the same |
+| [A connected camp's view](precedents.md) | keeping every result that still fits | d9676778 | keeping those whose reads are unchanged |
 | [What an owner knows](open-answers.md) | one value, with doubt and trails | 172bb3d7 | a set of open answers |
 | [A session's last word](order-belongs-to-requests.md) | fences against streams | 172bb3d7 | counters and lines |
 | [Effects](whole-rows.md) | differences, with recalls | 172bb3d7 | whole rows |
@@ -76,13 +77,16 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [storage](storage.md): what goes on disk, and how we know that it is still there.
 - [old-folder](old-folder.md): how a replica notices that its data folder has gone back in time.
 - [replay](replay.md): running every tentative write again, or only those that a commit touched.
+- [precedents](precedents.md): deciding a waiting write again only if something that it read has changed.
 - [when-to-rebase](when-to-rebase.md): how often a long tail is worth running again.
 
 ## The commit group
 
 - [primary](primary.md): a Raft leader that proposes results, in a pipeline.
 - [admission](admission.md): why others waited behind a backlog, a queue that is short in time, and proposals as columns.
-- [the-ceiling](the-ceiling.md): what a commit costs the draft and a voter's lock, and what a steady flow costs a camp.
+- [the-commit-path](the-commit-path.md): who gets a replica's lock, and how one message a turn held a busy camp up for seconds.
+- [who-waits-in-a-mass-return](who-waits-in-a-mass-return.md): each stage against its floor; whose backlog goes first, and a flood that gives way.
+- [the-ceiling](the-ceiling.md): what a commit costs the draft and a voter's lock, answers without replay, and what a steady flow costs a camp.
 - [voter-recovery](voter-recovery.md): a voter can't tell that its disk is old.
 - [changing-voters](changing-voters.md): adding and removing voters, when an old disk holds an old list of them.
 - [lost-voters](lost-voters.md): ending the wait for a voter that will never come back.
@@ -165,6 +169,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [what-the-fixes-cost](what-the-fixes-cost.md): a return before and after the fixes of 0.2.0.
 - [time-to-settle](time-to-settle.md): where the time goes when a camp returns.
 - [laptop-cost](laptop-cost.md): a laptop's CPU, memory, disk and restart, and the target that was missed.
+- [steady-state](steady-state.md): whole segments, tables for keys and timer slack; clients during a flood; the aims that are missed.
 - [packed-tables](packed-tables.md): calendars and the ledger in as few bits as their numbers need.
 - [applying-a-flood](applying-a-flood.md): what commits cost when they come back to back.
 - [following-the-log](following-the-log.md): results become numbers in batches, and what each part of a commit still costs.
