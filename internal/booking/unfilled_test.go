@@ -227,3 +227,23 @@ func TestACrewsFewRequestsAreFoundAmongMany(t *testing.T) {
 	}
 	equal(t, "ben's requests", len(unfilledIn(f.Tables, state.UnfilledFilter{Labels: state.Labels{Owner: "ben"}}, 0, 3)), 4)
 }
+
+func TestABookOfAFilledRequestIsDecidedAgainWhenItsRivalEnds(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:9", wants("X60-120").numbered(""))
+	s.write(s, "a:1", wants("A60-120").numbered("a:9"))
+	view := s.Overlay()
+	footprint := func(id string, r Request) *state.Footprint {
+		view.Undo(0)
+		view.BeginTrace()
+		s.tentatively(view, id, r)
+		return view.EndTrace()
+	}
+	var drift state.Drift
+	book := footprint("a:2", wants("B60-120").numbered("a:9"))
+	view.Undo(0)
+	equal(t, "spared while nothing has changed", drift.Spares(view, book), true)
+	drift.AddStep(footprint("a:3", ending("a:1", ana)))
+	view.Undo(0)
+	equal(t, "spared after the cancel", drift.Spares(view, book), false)
+}

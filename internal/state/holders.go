@@ -109,6 +109,7 @@ func (t *Tables) ownSlots() iter.Seq2[resourceNumber, Window] {
 }
 
 func (o *Overlay) holder(k key) record {
+	o.reads.key(k)
 	if v := o.version(k); v != nil {
 		return o.asHolder(v)
 	}

@@ -187,7 +187,7 @@ func (r *plainReplay) execute(step int, got *bayou.Write, result string) {
 	case r.tables != nil && !looksTheSame(result, onTables):
 		p.violate("view", "gives %s the result %s, but a replay on tables gives %s", got.ID, visible(result), visible(onTables))
 	case result != want:
-		p.violate("view", "gives %s the result %s, but a plain replay gives %s\n  %q\n  %q", got.ID, visible(result), visible(want), result, want)
+		p.violate("view", "gives %s the result %s, but a plain replay gives %s\n  %q\n  %q%s", got.ID, visible(result), visible(want), result, want, p.storyOf(got.ID, requestOf(got).Booking, requestOf(got).Number))
 	}
 	if r.have[got.Stream], r.sinceReceipt = got.Seq, got; !passed {
 		r.previous = got
