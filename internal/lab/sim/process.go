@@ -31,9 +31,10 @@ type process struct {
 	loaded, paused, leaving, dead bool
 	overdue                       []func() // what came due during a pause
 
-	ends    []*end
-	shaking map[string]time.Duration // until when a handshake with an address keeps others off
-	waiting []*submission
+	ends     []*end
+	shaking  map[string]time.Duration // until when a handshake with an address keeps others off
+	waiting  []*submission
+	sketched sketched
 
 	lanes        [replica.LaneCount]lane
 	tick, answer timer

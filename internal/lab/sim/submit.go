@@ -50,6 +50,7 @@ func (p *process) submit(token session.Session, subs []sent, wishes wishes, repl
 func (p *process) advance(s *submission) error {
 	var wait replica.Wait
 	var held []bayou.Name
+	own := p.log().Own()
 	fresh, before := s.call.Copies() == nil, slices.Clone(s.call.Session.Writes)
 	if fresh {
 		held = append(p.log().Tips(), namesIn(p.saved)...)
@@ -64,7 +65,7 @@ func (p *process) advance(s *submission) error {
 		}
 		if fresh = fresh && s.call.Copies() != nil; fresh {
 			s.copies, s.shown = p.recordAccepted(s, held, before), p.shown
-			if s.call.Offered(0) && s.offered != nil {
+			if p.replaySketch(s, own); s.call.Offered(0) && s.offered != nil {
 				s.offered(s.call.Sketch())
 			}
 		}
