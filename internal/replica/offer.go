@@ -158,17 +158,21 @@ func (o *offers) base() *state.Tables {
 	return o.sv.db.view.Committed()
 }
 
-// firstCopy returns the write that has an id in that state.
-func (o *offers) firstCopy(reader state.Reader, id string) (Record, error) {
-	if o.sketch == nil {
-		return o.sv.record(reader, id)
-	}
+// firstCopy returns the write that has an id in that state. If that lags behind the write's commit or receipt, it returns the final result.
+func (o *offers) firstCopy(reader state.Reader, id string, prior *priorCopy) (Record, error) {
 	k, _ := reader.Lookup(id)
-	if k.Commit == 0 { // a step of a plan in the same call
+	if prior.commit != 0 && (k.Commit == 0 || o.sketch != nil) {
+		rec, err := o.sv.committedRecord(prior.commit, id)
+		return rec.of(reader, id), err
+	} else if o.sketch != nil { // a step of a plan in the same call
 		return Record{}, ErrUnknown
 	}
-	rec, err := o.sv.committedRecord(bayou.CSN(k.Commit), id)
-	return rec.of(reader, id), err
+	if k.Commit == 0 {
+		if rec, ok := o.sv.receipted(id); ok {
+			return rec, nil
+		}
+	}
+	return o.sv.record(reader, id)
 }
 
 // termsOf returns the request of a waiting copy, or nil. One that an earlier release accepted is put in this release's terms.
@@ -237,7 +241,7 @@ func (sv *Service) newLine() uint64 {
 // repeat answers a write whose id is taken in the view with the result of its first copy.
 func (o *offers) repeat(view state.Reader, w *accepted, prior *priorCopy, heard bool) {
 	d := &o.decision
-	first, err := o.firstCopy(view, w.id)
+	first, err := o.firstCopy(view, w.id, prior)
 	setting := o.setting
 	setting.First, setting.FirstCopy = first.result, prior.waiting
 	switch same, _ := o.sv.matches(w.request, first.kept, first.result); {

@@ -102,3 +102,22 @@ func TestWhoeverMayNeedTheViewGetsIt(t *testing.T) {
 		})
 	}
 }
+
+// A tentative answer would add a copy, and that would not go by the retry's ticket.
+func TestARetryGetsItsFinalResultThoughTheViewLagsBehindThat(t *testing.T) {
+	g := newVoterAmong(t)
+	g.run()
+	g.db.view.SetStepCost(20 * time.Microsecond)
+	g.held[Drafting], g.held[Replaying] = true, true
+	sub := sending("first", bookingAt(nextYear(g)))
+	sub.Ticket = g.send(new(Session), sub).Ticket
+	g.accepts(batchOf("busy", 2000), 0)
+	g.doOne(Drafting)
+	if g.work(); g.db.head() != 1 || g.db.view.Point().Commit != 0 {
+		t.Fatalf("the view is at commit %d of %d", g.db.view.Point().Commit, g.db.head())
+	}
+	before := g.db.log.Own()
+	if r := g.send(new(Session), sub); r.Commit != 1 || g.db.log.Own() != before {
+		t.Errorf("it is answered with %+v, and has added %d copies", r, g.db.log.Own().Seq-before.Seq)
+	}
+}
