@@ -117,6 +117,7 @@ func TestARetryGetsItsFinalResultThoughTheViewLagsBehindThat(t *testing.T) {
 		t.Fatalf("the view is at commit %d of %d", g.db.view.Point().Commit, g.db.head())
 	}
 	before := g.db.log.Own()
+	sub.StaleOK = true
 	if r := g.send(new(Session), sub); r.Commit != 1 || g.db.log.Own() != before {
 		t.Errorf("it is answered with %+v, and has added %d copies", r, g.db.log.Own().Seq-before.Seq)
 	}
