@@ -20,6 +20,9 @@ func (v *View) replays(yield func(*replay) bool) {
 	}
 }
 
+// onTopMax bounds the final results that go on top of one replay unasked, and so their memory at about 50 MB.
+const onTopMax = 1 << 18
+
 // take makes a new receipt due.
 func (v *View) take(receipt *Receipt) {
 	if v.log.stopped != nil {
@@ -27,7 +30,8 @@ func (v *View) take(receipt *Receipt) {
 	}
 	v.newReceipts = true
 	for r := range v.replays {
-		if v.reach(r, receipt.Name) {
+		room := uint64(max(onTopMax-len(r.early)-len(r.due), 0))
+		if receipt.Seq <= r.queuedThrough(receipt.Stream)+room && v.reach(r, receipt.Name) {
 			r.due, r.queued[receipt.Stream] = append(r.due, receipt), receipt.Seq
 		} else {
 			r.lacking = true
@@ -35,11 +39,13 @@ func (v *View) take(receipt *Receipt) {
 	}
 }
 
+func (r *replay) queuedThrough(s Stream) uint64 { return max(r.queued[s], r.base.Vector[s]) }
+
 // reach reports whether r will show all the earlier writes of a stream as final. Those that have committed
 // since its base are made due as if they were receipts, as far as the tail has them.
 // But each costs the time and the memory of two writes, so for a long stretch a Rebase may be the cheaper way.
 func (v *View) reach(r *replay, n Name) bool {
-	from := max(r.queued[n.Stream], r.base.Vector[n.Stream]) + 1
+	from := r.queuedThrough(n.Stream) + 1
 	if n.Seq > from+pagedTailMin && n.Seq > from+uint64(v.Replayed())/2 {
 		return false
 	}
