@@ -29,7 +29,7 @@ These are milliseconds for a page of 1,000, among 2 million bookings and 300,000
 
 A crew with no bookings took 21 ms, and now takes 3 µs. Building a part took about 0.3 s on that machine.
 
-A steady list of everybody's bookings still read every record: 58, 148 and 471 ms a page among 2, 6 and 20 million. Each chunk of 512 keys now keeps its earliest and latest commit, and a page takes 10 and 9 ms at the first two sizes.
+A steady list of everybody's bookings still read every record: 58, 148 and 471 ms a page among 2, 6 and 20 million. Each chunk of 512 keys now keeps its earliest and latest commit, and a page takes 10, 9 and 12 ms.
 
 **A trap:** an undo can bring back a row that was replaced before the index was begun. So an overlay adds its rows again when it goes back past that point.
 
