@@ -29,6 +29,7 @@ We ran 60 patterns on `thin`: spells of 1.5 to 8 s, cuts of 4 to 15 s, with and 
 | Any held-down link takes writes while the hub has no way | An ordinary return sent its first writes twice. The hub now gets 0.4 s to say that it has a way too. |
 | A hub that reports no way gets only those 0.4 s | In one seed of `sim.TestWhatIsSentAtOnceIsNotSentAgain`, an honest server's handshake ended 0.56 s after a laptop's, and 256 writes went up twice: the short message runs on to the next signature. One lost packet outlasts any grace that fits into a short spell. So a tail of more than 32 writes now passes such a hub only after it has missed a spell, which gains a thief that one spell. The same rule for all writes kept a lone one in for 2.6 s longer (transcript `11-hold-down`), so up to 32 still go at once, and may go twice. |
 | The hold-down counts from a link's opening (d76bd6ce) | 2 of the 60 patterns had two hubs for some seconds. A laptop's link had outlived a cut that ended the hub's. We first blamed the verdict, but nobody had been backed off. It now counts from the link's last break, and all 60 pass. |
+| The silence of the next cut counts toward the hold-down | With spells of 2.5 s, 2 of the 3 seeds that we traced had several hubs. The hub had missed one spell, and a laptop's link that had been heard for 2.3 s came free 2.7 s into the cut. It must now have been heard for 3 s (0eb57b1f), and 12 seeds of 12 pass. |
 
 **The costs.** A thief who trickles 100 commits a second keeps his place for 24 s instead of 20, though the write passes him after 15. He keeps it for the full 10 minutes with about 8 KB a second instead of 13.
 A hub is no longer backed off when nothing else works, which changed nothing but a warning. A laptop that is the hub of a link which is *steadily* slower than 8 KB a second is still backed off.

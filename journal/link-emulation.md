@@ -3,7 +3,7 @@
 **Decision.** The lab emulates each site's link with a proxy that needs no root. It puts back the costs that a plain proxy hides: handshakes, headers, small buffers and silent cuts.
 
 **Figure.** On `geo` it gave a round trip of 601.9 ms, and 9.649 Mbit/s of payload where 9.653 is ideal.
-It has no slow start and no loss, so [real packets](separate-machines.md) settle seconds later.
+It has no slow start and no loss, so [real packets](separate-machines.md) settle seconds later by TCP. UDP now crosses it packet by packet, so QUIC meets the same queues in both.
 
 **We would undo** it for any question that depends on congestion control. Only real packets can answer those, and on Linux [the lab can carry them](../internal/lab/README.md#real-packets).
 

@@ -1,9 +1,9 @@
 # QUIC at a remembered rate
 
-**Decision.** A link between a site and a voter opens on TCP, as before. On a path of 40 ms or more the site shakes hands by QUIC at the same time as by TLS, and QUIC then carries everything (`peer/quic.go`, `peer/udp`).
+**Decision.** On a path of 40 ms or more a site shakes hands with a voter by QUIC and by TLS on TCP at the same time, and QUIC then carries everything (`peer/quic.go`, `peer/udp`).
 Its congestion control is ours (`peer/rate`). It opens at the rate that was last measured, or else at a VSAT's, and retreats to what arrives. Where UDP is blocked, [the paced TCP link](pacing.md) goes on, and nothing has waited.
 
-**Figure.** Bare, a return on `geo` takes 10.1 s instead of 13.5, and 10.7 to 11.4 instead of 17.7 to 20.5 at 1% loss. With two round trips of handshakes the link can't do it in under 9.9.
+**Figure.** Bare, a return on `geo` takes 9.6 to 10.4 s instead of 13.6, and 10.5 to 11.1 instead of 18.6 to 19.4 at 1% loss. The link can't do it in under 9.3.
 A voter spends about 0.1 CPU-s more on each returning camp.
 
 **We would undo it** if the field's modems all sped TCP up themselves, or if the library's fork were no longer kept. Its upstream lets nobody else's congestion control in.
@@ -37,9 +37,25 @@ QUIC is as of 7036d107, or ceefb2c4 where marked †. It had no rate to remember
 
 One lossy run of a draft took 14.6 s, since its first message came only after 5.4. The harness dials once, where a camp has several dials under way.
 
+## Opening in one round trip
+
+A cut-off hub with a long backlog now sends QUIC's greeting with each SYN, and either connection may open the link (a932ec51). It does so only while no dial is answered, so the 2.6 KB mostly go nowhere. They do cross a working link whose offices are all unreachable.
+A sender that hears nothing also asks every 300 ms whether a cut has ended (75847ca9). [Later mends of the controller](one-camp-at-its-floor.md#where-the-link-stood-idle) are in these bare figures too, which are of aaad6345.
+
+| | TCP | QUIC |
+|-|-|-|
+| `geo`: the first message | 1.55, 1.58 | 0.94 to 0.99 |
+| all | 13.6, 13.6 | 9.7, 9.7, 10.4 |
+| 1% loss | 18.6, 19.4 | 10.5, 11.1, 11.1 |
+| a cut of 2 and of 5 s | 19.5, 29.8 | 13.1, 15.9 |
+| `leo`, at a load of 190; at 140 | 2.6, 2.7 | **3.2, 3.4**; 2.3 to 2.4 |
+| 12 camps on 100 Mbit/s, at a load of 190 | | 19.0 |
+| the voter's UDP port is closed | | 14.1, 14.7 |
+| idle, in bytes a second | 107 | 105 |
+
 ## Whole returns
 
-These are all the runs of `settle --size small --history 20000 --laptops 1 --quick --packets` that we made. They are single runs on a busy machine, with no control, so they show only that it works. Those that ended had every answer right.
+[Later returns](one-camp-at-its-floor.md) have an entry of their own. These are the first runs of `settle --size small --history 20000 --laptops 1 --quick --packets`. They are single runs on a busy machine, with no control, so they show only that it works. Those that ended had every answer right.
 
 | | `own_results_s` | `settle_s` | busy cores |
 |-|-|-|-|
@@ -50,7 +66,7 @@ These are all the runs of `settle --size small --history 20000 --laptops 1 --qui
 | `--camps 2`, earlier, with the change of 3d1914ec | about 30 | **stopped after 67** | |
 
 In the last two the returning camp caught up and some other replica did not. A rebase could then starve on a busy replica, and the stall has not come back since that was mended.
-**The last one also downloaded only 2.7 MB in its first 10 s, and we don't know why.** The voter may have lacked processor time. But the controller ends a probe whenever its sender pauses, so a voter that stalls often may never outgrow a low rate. That should be tested first.
+**The last one also downloaded only 2.7 MB in its first 10 s, and we don't know why.** The voter may have lacked processor time. The controller then ended a probe whenever its sender paused, so a voter that stalled often stayed at 2 to 7% of its link. Commit eadc2a9a mends that.
 
 ## What it costs
 
@@ -69,10 +85,10 @@ Strangers can hold 128 handshakes, where TCP allows 1,024. Forged addresses get 
 |-|-|
 | quic-go as it is | An earlier trial took 30 s, and over 98 under loss. Version 0.67 offers only NewReno and Prague. So we use `apernet/quic-go`, which the Hysteria proxy keeps. |
 | A fixed rate | The same trial took 10.1 and 10.7 s, which we now match or nearly so. It never backs off. |
-| Dial by QUIC, and race TCP | Not built. It saves 0.6 s. But a cut-off hub dials five times a second, and QUIC's first flight is 2.6 KB with a post-quantum key, where a SYN is 60 bytes. With the voters down that is a quarter of `thin`, and a gigabyte a day. A killed voter would also be noticed only by its silence. |
+| Always dial by QUIC, and race TCP | Built only for a long backlog. It saves 0.6 s. But a cut-off hub dials five times a second, and QUIC's first flight is 2.6 KB with a post-quantum key, where a SYN is 60 bytes. With the voters down that is a quarter of `thin`, and a gigabyte a day. A killed voter would also be noticed only by its silence. |
 | **QUIC joins the TCP link** | Versions, guests, the proxy and the choice among dials stay as they are, and a late handshake simply joins late. |
 
-A replica with `--proxy` sends no UDP. So nothing can get round the lab's emulated link, and QUIC is exercised only by real packets and its own tests. `emberlab torture` does not reach it.
+The lab's proxy relays UDP, so benchmarks and fault runs use QUIC too.
 
 ## What we got wrong
 
@@ -88,9 +104,6 @@ The library acknowledges every second packet, which we reckon at a tenth of a `g
 
 ## Next
 
-1. **Early data** after the SYN's answer would win the 0.6 s back. It needs session tickets, and thought about a replayed Hello. Beyond that only fewer bytes help.
-2. **Save the rates,** and let a camp tell a voter that it has not used before.
-3. **Fault runs over QUIC,** by real packets in `torture`, or UDP through the lab's proxy.
-4. **Probe during a cut.** The library doubles its wait as TCP does, so a cut of 2 s costs 5.
-5. **Try QUIC again on an open link.** One that opened on a short path, or whose handshake failed, stays on TCP. The benchmark's staying camps do.
-6. **Run it on Windows and macOS.** It is only compiled for them so far.
+1. **Save the rates,** and let a camp tell a voter that it has not used before.
+2. **Try QUIC again on an open link.** One that opened on a short path, or whose handshake failed, stays on TCP.
+3. **Run it on Windows and macOS.** It is only compiled for them so far.

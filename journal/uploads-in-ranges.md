@@ -48,4 +48,4 @@ Within a site, sixteen laptops now send a returning server exactly 24,000 writes
 
 ## The costs
 
-Any member can keep 32 MB in a peer's memory for 5 minutes. It could already park more than that. A neighbour that dies after an offer delays its range by 2.5 s, where a turn had ended with its link.
+Any member can keep 32 MB in a peer's memory for 5 minutes. It could already park more than that. A neighbour that died after an offer at first delayed its range by 2.5 s. Its offers now end with its link (21005fef).

@@ -2,9 +2,9 @@
 
 **Decision.** Notes and labels still travel with their writes and commits, and there is one way of catching up. The annex below is designed and measured, but not built. The net delta is measured, and does not pay.
 
-**Figure.** An annex of notes would save about 1.0 s of upload on `geo`, and 25 s of download on `thin`. Without it the frames of a return are about 1.9 MB up and 8.4 MB down, so `thin` needs 175 s and can't meet its aim of 150.
+**Figure.** An annex of notes would save 1.1 s of upload on `geo`, which would meet the aim of 9 s. It would save 25 s of download on `thin`, where a return [takes 194](one-camp-at-its-floor.md), and so would not meet the aim of 150.
 
-**We would build** the downward annex of notes first, and only that, if `thin` has to meet its aim.
+**We would build** it if a write could count as served while its note can't be read. The last byte comes no sooner with an annex.
 
 ## Measurements
 
@@ -25,9 +25,23 @@ The last row is a computed entropy, and the others come from the coder. None inc
 
 In a whole return, a byte of each write is 0.84 s on `geo` and 4.2 s on `thin`. A byte of each commit is 0.84 s and 21 s.
 
+## On the wire
+
+We coded a newer recording in each form (fe6c225d), and sent that many bytes through `lab/link/bare` with real packets, beside the upload. Each download includes the camp's own results, and the logs their seals. These are single runs, and no replica applied the bytes.
+
+| what goes first | MB up, down | `thin`: up, down | `geo`: up, down |
+|-|-|-|-|
+| whole writes, and the whole log | 1.89, 8.21 | 43.4, 178.3 s | 8.92, 8.22 s |
+| the log without notes | 1.89, 7.03 | 43.2, 153.1 | |
+| writes without notes too | 1.64, 7.03 | 37.5 up | 7.82, 7.23 |
+| the net delta | 1.89, 4.02 | 43.2, 88.8 | |
+| the taken slots | 1.89, 0.96 | 42.8, 23.1 | |
+
+A return ends about 0.6 s after its upload on `geo`. The benchmark's log on `thin` is 7% longer than this one.
+
 ## The net delta
 
-A camp has settled when it serves every write's result, and a delta has only the last rows. So the log must still follow. On `thin` the camp would see every booking after 80 s in place of 175, and settle after 255.
+A camp has settled when it serves every write's result, and a delta has only the last rows. So the log must still follow. On `thin` the camp would see every booking after 89 s in place of 178, and settle after about 260.
 On a bad day nearly all bookings stand, and the delta is 84% of the log. We had hoped for more, from traffic in which many bookings are cancelled.
 
 **The taken slots alone are the better buy.** They would tell crews what is free after 15 s, or 32 on a bad day, and put the log back by 9%. The downlink carries them while the backlog is still going up.
@@ -55,5 +69,7 @@ The second digest costs 0.06 bytes a commit, so `thin` would need about 151 s. A
 2. A retry and a conflict may differ in nothing but the note. A hash of 16 bytes is longer than the usual note, which takes 9. So a second copy of an id has to wait for both notes, and its stream waits behind it.
    One write in a hundred is a retry, so the camp must send at once the notes of the ids that it holds twice, and the primary must ask for any others.
 3. If the camp's disks are lost in between, a committed booking owes its note for ever. Today the write would be lost whole or not at all. A read can't wait for that, so the API would need a state for it.
+
+A camp also tells a retry from a conflict by the note in the committed result. Until that had come it could only answer `pending`.
 
 Both change the encoding of results, the seal and the store, and the simulation's judges with them.
