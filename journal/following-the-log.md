@@ -1,5 +1,7 @@
 # Following the log
 
+[A log of numbers](a-log-of-numbers.md) has since replaced this design.
+
 **Decision.** The log keeps its results as texts, with the same digest and the same segments. Each replica turns them into numbers itself, 32 commits at a time (`state/batch.go`), and fetches their memory together (`state/prefetch.go`).
 The tables are exact after every commit, so no read waits for a merge, and a follower stops at the very commit that would book a slot twice.
 

@@ -1,5 +1,7 @@
 # Packed tables
 
+[A flat ledger](a-flat-ledger.md) has since replaced the packed one.
+
 **Decision.** Calendars and the ledger of writes keep each column in just the bits that its numbers need (`state/packing.go`).
 
 **Figure.** The heap for 2.2 million writes went from 77.5 MB to 60.2, and applying a commit became some 18% slower.
