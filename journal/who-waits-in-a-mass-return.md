@@ -5,6 +5,7 @@ On Linux a hub decodes a flood on a thread of lower priority. [The turns at the 
 
 **Figure.** With ten camps returning on 16 crowded cores, a staying camp's p99 to a final result fell from 13.0 s to between 2.0 and 3.7 in four runs, where the aim is 3.
 **The offices' was 1.3 to 2.3 s, and misses its 0.5. An urgent write that is declined took 5 to 13 s, and misses its 3.**
+Twenty camps on slower cores wait longer; [docs/performance.md](../docs/performance.md) has the present figures.
 
 **We would undo** the lower priority if camp servers shared their machines with programs that never rest, since a return would then crawl. It gains nothing where each replica has cores to spare.
 
@@ -39,7 +40,7 @@ These are from the traces of the fourth row, and from profiles on the same machi
 |-|-|-|-|
 | A backlog goes up | 1.5 s | 1.0 | That is 250 KB. It then lies unread at the voter until its turn. |
 | The draft decides a write | 7.5 µs of processor, 38 by the clock | 4.5 to 8 | Its thread gets a quarter of a core. So 200,000 writes take until second 13. |
-| A voter codes a commit for all its camps | about 6 µs | | It is a quarter of a voter's time, and [is done once](coding-the-log-once.md). |
+| A voter codes a commit for all its camps | about 6 µs | | It is a quarter of a voter's time. In the last profile only 55% of that went on [shared spans](coding-the-log-once.md). We take the rest for the staying camp, which is alone at the head, and for each camp's own stretch, but have not traced it. |
 | The log goes down | 25 s | 5.6 | The camps' processors are the limit. |
 | The kill | 0.7 s without commits | 0.5 | The dead process's sockets closed after 0.4 s, the election took 0.12, and the first commit 0.15. |
 
