@@ -4,7 +4,7 @@
 A page that has been read stays until the next garbage collection, and the collector also says when a file can go. A large heap gets 128 MB of room between collections, or 15%.
 
 **Figure.** A waiting write takes 305 bytes of live heap where it took 820, and a receipt 73 where it took 383. The files take 315 bytes a write, and 410 on the bad-day mix.
-**The aim of 120 MB is missed.** In one run, two laptops that had just taken 200,000 writes had 141 and 151 MB resident, and peaked at 200 MB during their return. We have not run 2 million.
+**The aim of 120 MB is missed.** A laptop with 200,000 waiting writes has [165 MB resident](#a-second-pass), and peaked at 285 to 395 MB while it returned behind a million commits. With 2 million it has 700 to 800 MB and peaks at 850, within the aim of 1,000.
 
 **We would undo it** if laptops' disks were tighter than their memory, or if reading a page that the system has evicted held the lock for too long. We have not timed a cold disk.
 
@@ -38,3 +38,24 @@ What remains for a write is 88 bytes of order and flags, 53 for its row, 22 in t
 A result or an id is now compared by a 64-bit sum with a secret seed, so that a receipt needs no page. A start reads the saved writes piece by piece, or its peak would be the whole backlog.
 
 Voters don't page, since their tails only pass through. A disk that is near its reserve isn't used either, and the pages then stay in memory.
+
+## A second pass
+
+`bench memory --history 200000 --backlog 200000 --quick` samples a laptop that goes on taking writes. These are single runs.
+
+| | gain by itself |
+|-|-|
+| An overlay copies the ids that it keeps (42edc20a). Each had kept the whole message that brought its write. | 14 MB of live heap |
+| The index for urgent writes has keys of 8 bytes in place of 16, in the same commit. | 6 MB |
+| A large heap gathers only a second's garbage (ff6285d1). | Not measured alone. With the two above, 193 MB resident became 165, and 187 after a restart became 174. |
+
+Of those 165 MB, 45 are the program's own file. We reckon that smaller entries for the order, the ids and the log of changes would save 8 more, which does not reach the aim.
+
+With 2 million plain books the peak came in the return, at 1,145 MB in two runs. One receipt puts all its stream's earlier commits on top of the old view, and a heap profile at 800,000 showed their pages.
+
+| | a laptop's peak, MB | |
+|-|-|-|
+| Leave a long stretch of commits to a rebase, once that is cheaper (18988431) | 530 to 401 at 800,000 | At 2 million it gained nothing, and is the second of those runs. So the smaller one may have been luck. |
+| Put at most 262,144 results on top of one view unasked (81f671c0) | 847 at 2 million | The slowest read fell from 880 ms to 123. Beyond that number, lists show results as tentative until the next rebase. |
+
+After a restart with 2 million, a laptop serves no reads for 23 to 26 s on a crowded machine. Two thirds of a start's profile is the replay, which is serial. Only a saved overlay would spare that, and we did not build one.

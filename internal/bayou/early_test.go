@@ -406,3 +406,19 @@ func TestANewResultIsToldThoughItsCopyHasAReceiptThatSaysNothing(t *testing.T) {
 		t.Errorf("the rebase has booked it, and the news is %v", ids)
 	}
 }
+
+func TestOnlySoManyReceiptsGoOnTopOfOneView(t *testing.T) {
+	camp, receipts := newSite(2, 1), make([]bayou.Receipt, 300_000)
+	for i := range receipts {
+		receipts[i].Commit, receipts[i].Name = bayou.CSN(i+1), bayou.Name{Stream: 3, Seq: uint64(i + 1)}
+	}
+	if camp.TakeReceipts(receipts[:250_000]); camp.view.Due() != 250_000 || camp.view.LacksReceipts() {
+		t.Fatalf("only %d are due", camp.view.Due())
+	}
+	if camp.TakeReceipts(receipts[250_000:]); camp.view.Due() == len(receipts) || !camp.view.LacksReceipts() {
+		t.Fatalf("%d are due, and whether the view waits for a rebase is %t", camp.view.Due(), camp.view.LacksReceipts())
+	}
+	if camp.view.Rebase(); camp.view.Due() != len(receipts) || camp.view.LacksReceipts() {
+		t.Errorf("%d are due after a rebase", camp.view.Due())
+	}
+}
