@@ -47,7 +47,7 @@ Voters don't page, since their tails only pass through. A disk that is near its 
 |-|-|
 | An overlay copies the ids that it keeps (42edc20a). Each had kept the whole message that brought its write. | 14 MB of live heap |
 | The index for urgent writes has keys of 8 bytes in place of 16, in the same commit. | 6 MB |
-| A large heap gathers only a second's garbage (ff6285d1). | Not measured alone. With the two above, 193 MB resident became 165, and 187 after a restart became 174. |
+| A large heap gathers only a second's garbage (ff6285d1). | Not measured alone. With the two above, 193 MB resident became 165, and 187 after a restart became 174. The collector's time in a return seemed to double, so a flood of commits is exempt, and gets at least 48 MB of room. We did not time that. |
 
 Of those 165 MB, 45 are the program's own file. We reckon that smaller entries for the order, the ids and the log of changes would save 8 more, which does not reach the aim.
 

@@ -4,7 +4,7 @@
 On Linux its timers have a millisecond of slack. In a camp, a flood makes way for waiting clients (`node/lock.go`).
 
 **Figure.** In a camp of 17 that follows 3,000 commits a second, a laptop takes 0.026 cores where it took 0.040, and its server 0.11 where it took 0.15. **The aims were 0.015 and 0.07, and are missed.**
-We reckon 21 such cores for 600 replicas with their voters and load, and have not run that.
+On a slower machine of 32 hardware threads, at 39de99b7 and so before the second rule for segments, `surge --size full` gave 2,198 commits a second and acknowledgements within 6.4 s.
 
 **We would undo** the whole segments if 45 ms of the time to a final result mattered more than a quarter of a laptop's work.
 
@@ -56,4 +56,4 @@ These are ms until a write was answered, inside the returning camp's replicas. T
 | Before | 11.3, 16.0 | 39, 69 | 202, 182 |
 | Making way | 8.4, 12.5 | 34, 49 | 76, 151 |
 
-**The aim of 50 ms was not met on that crowded machine.** Steps whose work takes a few milliseconds held the lock for 20 to 70 there.
+**The aim of 50 ms was not met on that crowded machine.** Steps whose work takes a few milliseconds held the lock for 20 to 70 there. On a quiet one, at 39de99b7 and so before this change, the p99 was 50 ms for acknowledgements and 51 for reads.

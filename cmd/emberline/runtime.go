@@ -122,7 +122,7 @@ func shiftGears(ctx context.Context, n *node.Node, role string) {
 		if box.gear != before && box.calm == calmChecks {
 			debug.FreeOSMemory()
 		}
-		if g := box.gear.paced(box.checked.live, box.allocated).fitted(box.checked.live); g != engaged {
+		if g := box.fitted(); g != engaged {
 			engaged = g
 			g.engage()
 		}
@@ -161,10 +161,24 @@ type gearbox struct {
 	checked   gauges // at the last check
 	calm      int    // checks in a row
 	allocated uint64 // between the last two checks, or since then if that is more
+	flooded   int    // checks for which a flood of commits still counts as going on
+}
+
+// floodRoomMin is the garbage that may gather during a flood, when a camp waits for the processor.
+const floodRoomMin = 48 << 20
+
+func (b *gearbox) fitted() gear {
+	g := b.gear
+	if b.flooded > 0 {
+		g.roomMin = floodRoomMin
+	} else {
+		g = g.paced(b.checked.live, b.allocated)
+	}
+	return g.fitted(b.checked.live)
 }
 
 func (b *gearbox) check(now gauges) {
-	if !b.shiftUp(now) {
+	if b.flooded = max(b.flooded-1, 0); !b.shiftUp(now) {
 		b.calm = min(b.calm+1, calmChecks)
 	}
 	b.checked, b.allocated = now, now.allocated-b.checked.allocated
@@ -180,7 +194,9 @@ func (b *gearbox) check(now gauges) {
 // shiftUp reports whether the time since the last check has been busy, and if so takes the gear for that.
 func (b *gearbox) shiftUp(now gauges) bool {
 	b.allocated = max(b.allocated, now.allocated-b.checked.allocated)
-	if now.allocated-b.checked.allocated <= calmBytesPerCheck && now.commit <= b.checked.commit+calmCommitsPerCheck {
+	if now.commit > b.checked.commit+calmCommitsPerCheck {
+		b.flooded = calmChecks
+	} else if now.allocated-b.checked.allocated <= calmBytesPerCheck {
 		return false
 	}
 	b.calm, b.gear = 0, working

@@ -77,3 +77,16 @@ func TestALargeHeapGathersASecondsGarbage(t *testing.T) {
 		}
 	}
 }
+
+func TestAFloodOfCommitsGetsMoreRoomWhileItLasts(t *testing.T) {
+	box, now := gearbox{laptop: true, gear: working}, gauges{commit: 2 * calmCommitsPerCheck, live: 47 << 20}
+	if box.check(now); box.fitted().gcPercent != 100 {
+		t.Errorf("in a flood the gear is %+v", box.fitted())
+	}
+	for range calmChecks {
+		box.check(now)
+	}
+	if box.fitted() != cruising.fitted(now.live) {
+		t.Errorf("after it the gear is %+v", box.fitted())
+	}
+}
