@@ -184,7 +184,9 @@ func (d *Decoder) read(message []byte, code func(m *model, count int)) error {
 	m, count := d.model, int(header>>1)
 	defer m.reset()
 	m.decoding = true
-	m.err = m.unpack(message[n:], count)
+	if err := m.unpack(message[n:], count); err != nil {
+		m.fail(err.Error())
+	}
 	code(m, count)
 	if m.require(m.drained(), "more than the entries need"); m.err != nil {
 		d.model = nil

@@ -76,7 +76,7 @@ func cutPart(b []byte) (method int, part, rest []byte, err error) {
 }
 
 func (s *sheet) pack(b []byte) []byte {
-	s.noise = binary.LittleEndian.AppendUint32(s.noise, uint32(s.pending))[:len(s.noise)+(s.pendingN+7)/8]
+	s.noise = binary.LittleEndian.AppendUint32(s.noise, uint32(s.pending))[:len(s.noise)+int(s.pendingN+7)/8]
 	symbols := s.symbols.end()
 	if s.require(max(len(symbols), len(s.letters)) <= symbolsMax/2, "too many symbols"); s.err != nil {
 		return nil
@@ -90,7 +90,7 @@ func (s *sheet) pack(b []byte) []byte {
 // packText codes letter by letter, unless zstd finds enough repeats.
 func (s *sheet) packText(b []byte) []byte {
 	t := s.table(colText)
-	before := *t
+	before := t.snapshot()
 	s.symbols = newEncoding(len(s.letters))
 	for _, letter := range s.letters {
 		s.symbol(colText, letter)

@@ -131,74 +131,80 @@ func oneIf(set bool) int {
 // A sheet holds one message: its symbols, its text, and the bits that no table would shrink. Only the
 // tables outlast the message. After its first failure it yields zeros, so that callers check only once.
 type sheet struct {
-	tables []*table    // by column, once that is used
-	old    *oldColumns // in place of the tables, for an old carried file
+	message
+	old    *oldColumns               // in place of the tables, for an old carried file
+	tables [1 << columnBits][]*table // by column and variant, once that is used
+}
 
+type message struct {
 	decoding bool
-	err      error
-	carried  int // bytes of IDs and rows
-	kept     int // bytes that keepRow has returned
-	coded    int // symbols
-
+	allowed  int // symbols that may be coded without another look at err and coded
 	symbols  interval
+
+	noise    []byte
+	noiseAt  uint   // the bits of it that a decoder has read
+	pending  uint64 // bits on their way to it
+	pendingN uint
 	letters  []byte // a decoder has only those that are yet to be read
-	noise    []byte // likewise
-	pending  uint64 // bits on their way to or from noise
-	pendingN int
+
+	err     error
+	carried int // bytes of IDs and rows
+	kept    int // bytes that keepRow has returned
+	coded   int // symbols, with those that are allowed
 
 	crossed *Crossed       // the writes that entries may reply to
 	earlier []*bayou.Write // those before the write at hand
 }
 
 // reset forgets the message.
-func (s *sheet) reset() { *s = sheet{tables: s.tables, old: s.old} }
+func (s *sheet) reset() { s.message = message{} }
 
 func (s *sheet) require(ok bool, problem string) {
-	if !ok && s.err == nil {
+	if !ok {
+		s.fail(problem)
+	}
+}
+
+//go:noinline
+func (s *sheet) fail(problem string) {
+	if s.allowed = 0; s.err == nil {
 		s.err = errors.New(problem)
 	}
 }
 
 func (s *sheet) drained() bool {
-	return len(s.symbols.bytes)+len(s.letters)+len(s.noise) == 0 && s.pendingN < 8 && s.old.drained()
+	return len(s.symbols.bytes)+len(s.letters) == 0 && int(s.noiseAt+7)/8 == len(s.noise) && s.old.drained()
 }
 
 func (s *sheet) table(col column) *table {
-	if int(col) >= len(s.tables) {
-		s.tables = append(s.tables, make([]*table, 1+int(col)-len(s.tables))...)
+	variants, variant := &s.tables[col%(1<<columnBits)], int(col>>columnBits)
+	if variant >= len(*variants) {
+		*variants = append(*variants, make([]*table, 1+variant-len(*variants))...)
 	}
-	if s.tables[col] == nil {
-		s.tables[col] = new(unlearned)
+	if (*variants)[variant] == nil {
+		(*variants)[variant] = newTable(s.decoding)
 	}
-	return s.tables[col]
+	return (*variants)[variant]
 }
 
-func (s *sheet) symbol(col column, v byte) byte {
-	if s.coded++; s.coded > symbolsMax || s.err != nil || s.old != nil {
-		return s.uncodedSymbol(col)
-	}
-	if int(col) >= len(s.tables) || s.tables[col] == nil {
-		s.table(col)
-	}
-	t := s.tables[col]
-	if s.decoding {
-		v = s.symbols.decode(t)
-	} else {
-		s.symbols.encode(t, v)
-	}
-	t.counts[v]++
-	if t.due--; t.due == 0 {
-		t.review()
-	}
-	return v
-}
-
-// uncodedSymbol returns a symbol of an old file, or zero after a failure.
-func (s *sheet) uncodedSymbol(col column) byte {
-	if s.require(s.coded <= symbolsMax, "too many symbols"); s.err == nil {
-		if taken := s.take(s.old.of(col), 1); taken != nil {
-			return taken[0]
+// unusualSymbol codes the first symbol of a message or a table, or one of an old file. It returns zero after a failure.
+func (s *sheet) unusualSymbol(col column, v byte) byte {
+	if s.allowed++; s.allowed == 0 {
+		if s.require(s.coded < symbolsMax, "too many symbols"); s.err != nil {
+			return 0
+		} else if s.old != nil {
+			return s.oldSymbol(col)
 		}
+		s.allowed, s.coded = symbolsMax-s.coded, symbolsMax
+	}
+	s.table(col)
+	return s.symbol(col, v)
+}
+
+func (s *sheet) oldSymbol(col column) byte {
+	s.coded++
+	if taken := s.take(s.old.of(col), 1); taken != nil {
+		return taken[0]
 	}
 	return 0
 }
@@ -211,66 +217,86 @@ func (s *sheet) take(from *[]byte, n int) (taken []byte) {
 }
 
 // bits codes the low n bits of v as they are.
-func (s *sheet) bits(v uint64, n int) uint64 {
+func (s *sheet) bits(v uint64, n uint) uint64 {
 	if n > 32 {
 		return s.bits(v>>32, n-32)<<32 | s.bits(v, 32)
 	}
 	mask := uint64(1)<<n - 1
 	if !s.decoding {
-		s.pending |= v & mask << s.pendingN
+		s.pending |= v & mask << (s.pendingN % 32)
 		if s.pendingN += n; s.pendingN >= 32 {
 			s.noise = binary.LittleEndian.AppendUint32(s.noise, uint32(s.pending))
 			s.pending, s.pendingN = s.pending>>32, s.pendingN-32
 		}
 		return v & mask
 	}
-	if s.pendingN < n {
-		var next [4]byte
-		got := copy(next[:], s.noise)
-		s.pending |= uint64(binary.LittleEndian.Uint32(next[:])) << s.pendingN
-		if s.noise, s.pendingN = s.noise[got:], s.pendingN+8*got; s.pendingN < n {
-			s.require(false, "the bits are cut short")
-			return 0
-		}
+	at := s.noiseAt
+	if rest := s.noise[at/8:]; len(rest) >= 8 {
+		v = binary.LittleEndian.Uint64(rest)
+	} else if at+n <= 8*uint(len(s.noise)) {
+		var last [8]byte
+		copy(last[:], rest)
+		v = binary.LittleEndian.Uint64(last[:])
+	} else {
+		s.fail("the bits are cut short")
+		return 0
 	}
-	v, s.pending, s.pendingN = s.pending&mask, s.pending>>n, s.pendingN-n
-	return v
+	s.noiseAt = at + n
+	return v >> (at % 8) & mask
 }
 
 // A number is coded like a float: its length and leading bits make a bucket, which goes
 // into a column, and the remaining bits are noise.
 const (
-	leadingBits = 2   // after the first one
-	bucketHuge  = 127 // all 64 bits follow
+	leadingBits  = 2                // after the first one
+	bucketsOfOne = 2 << leadingBits // these have one number each
+	bucketHuge   = 127              // all 64 bits follow
 )
 
 func bucketOf(v uint64) byte {
-	dropped := max(bits.Len64(v)-leadingBits-1, 0)
-	return byte(min(dropped<<leadingBits+int(v>>dropped), bucketHuge))
+	dropped := uint(bits.Len64(v|1<<leadingBits) - leadingBits - 1)
+	return byte(min(dropped<<leadingBits+uint(v>>(dropped%64)), bucketHuge))
 }
 
-// inBucket codes which of a bucket's numbers v is.
+// inBucket codes which of a bucket's numbers v is, if it has several.
 func (s *sheet) inBucket(bucket byte, v uint64) uint64 {
-	dropped := int(bucket>>leadingBits) - 1
-	switch {
-	case dropped <= 0:
-		return uint64(bucket)
-	case bucket >= bucketHuge:
+	if bucket >= bucketHuge {
 		return s.bits(v, 64)
 	}
-	return uint64(int(bucket)-dropped<<leadingBits)<<dropped | s.bits(v, dropped)
+	dropped := uint(bucket>>leadingBits-1) % 32
+	least := uint64(bucket%(1<<leadingBits)|1<<leadingBits) << dropped
+	if at := s.noiseAt; s.decoding && at/8+8 <= uint(len(s.noise)) { // as in bits
+		s.noiseAt = at + dropped
+		return least | binary.LittleEndian.Uint64(s.noise[at/8:at/8+8])>>(at%8)&(1<<dropped-1)
+	}
+	return least | s.bits(v, dropped)
 }
 
 func (s *sheet) number(col column, v uint64) uint64 {
-	return s.inBucket(s.symbol(col, bucketOf(v)), v)
+	bucket := byte(v)
+	if !s.decoding {
+		bucket = bucketOf(v)
+	}
+	if bucket = s.symbol(col, bucket); bucket < bucketsOfOne {
+		return uint64(bucket)
+	}
+	return s.inBucket(bucket, v)
 }
 
 // signed keeps the sign with the bucket, where it is free if it never varies.
 func (s *sheet) signed(col column, v int64) int64 {
-	sign := v >> 63
-	size := uint64(v ^ sign)
-	symbol := s.symbol(col, bucketOf(size)<<1|byte(sign&1))
-	return int64(s.inBucket(symbol>>1, size)) ^ -int64(symbol&1)
+	var symbol byte
+	var size uint64
+	if !s.decoding {
+		size = uint64(v ^ v>>63)
+		symbol = bucketOf(size)<<1 | byte(v>>63&1)
+	}
+	if symbol = s.symbol(col, symbol); symbol>>1 < bucketsOfOne {
+		size = uint64(symbol >> 1)
+	} else {
+		size = s.inBucket(symbol>>1, size)
+	}
+	return int64(size) ^ -int64(symbol&1)
 }
 
 // near codes v by its distance from a prediction, wrapping around if it must.
@@ -281,8 +307,12 @@ func (s *sheet) near(col column, predicted, v uint64) uint64 {
 // split codes v as whole units and a rest, at most 255. If values keep to some grid
 // within the unit, such as quarters of an hour, the rest's column finds that out.
 func (s *sheet) split(wholes, rests column, unit, v int64) int64 {
-	rest := (v%unit + unit) % unit
-	return s.signed(wholes, (v-rest)/unit)*unit + int64(s.symbol(rests, byte(rest)))
+	var whole, rest int64
+	if !s.decoding {
+		whole, rest = v/unit, v%unit
+		whole, rest = whole+rest>>63, rest+unit&(rest>>63) // rounded down
+	}
+	return s.signed(wholes, whole)*unit + int64(s.symbol(rests, byte(rest)))
 }
 
 func (s *sheet) count(col column, n, limit int) int {
