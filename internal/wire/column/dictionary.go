@@ -1,29 +1,54 @@
 package column
 
-import "sort"
+import (
+	"hash/maphash"
+	"sort"
+	"unsafe"
+)
 
 const (
 	// termBytes is about what a term costs in memory, apart from its text.
 	termBytes = 160
 	// Counts are halved after this many uses a term, so that ranks follow a change of habits.
 	usesPerTermMax = 128
+	// Up to so many terms are searched in the order of their ranks.
+	scannedMax = 4
+	// With manyTerms, ties are so long that a dictionary notes where each begins, for counts below tiedCountMax.
+	manyTerms, tiedCountMax = 128, 512
+	// Terms are made in batches, which double up to this size.
+	batchMax = 64
 )
 
 // A dictionary ranks the keys that have been seen, most used first, and keeps a memo
 // about each. Its zero value is empty.
 type dictionary[K comparable, M any] struct {
-	byKey   map[K]*term[K, M] // only an encoder has it, unless indexed is set
+	ranked  []tallied[K, M]
+	uses    int32 // since the counts were last halved
 	indexed bool
-	ranked  []*term[K, M]
-	counts  []uint32 // by rank
-	uses    int      // since the counts were last halved
+	ahead   *[tiedCountMax]int32 // how many terms have more than each count, if there are manyTerms
+	byHash  []hashed[K, M]       // an open table, at most half full; only an encoder has it, unless indexed is set
+	spare   []term[K, M]
+}
+
+type tallied[K comparable, M any] struct {
+	term  *term[K, M]
+	count uint32
+}
+
+type hashed[K comparable, M any] struct {
+	term *term[K, M]
+	hash uint64
 }
 
 type term[K comparable, M any] struct {
 	memo M
 	key  K
-	rank int
+	rank int32
+	text [24]byte // the bytes of a key that is a short string, which then come into the cache with the rest
 }
+
+// hashSeed only places terms in memory, so the two ends needn't agree on it.
+var hashSeed = maphash.MakeSeed()
 
 // Plain strings, of which nothing else is remembered.
 type (
@@ -43,7 +68,7 @@ func (d *dictionary[K, M]) code(m *model, col column, key K, guess *term[K, M], 
 	if !m.decoding {
 		if guess != nil && guess.key == key {
 			code = codeGuess
-		} else if t := d.byKey[key]; t != nil {
+		} else if t := d.find(key); t != nil {
 			if code = codeRank + uint64(t.rank); guess != nil && t.rank > guess.rank {
 				code--
 			}
@@ -65,37 +90,100 @@ func (d *dictionary[K, M]) code(m *model, col column, key K, guess *term[K, M], 
 	return new(term[K, M])
 }
 
+// find returns a key's term, or nil.
+func (d *dictionary[K, M]) find(key K) *term[K, M] {
+	if d.byHash != nil {
+		return d.place(key, maphash.Comparable(hashSeed, key)).term
+	}
+	for _, r := range d.ranked {
+		if r.term.key == key {
+			return r.term
+		}
+	}
+	return nil
+}
+
+// place returns where in byHash a key is, or else belongs.
+func (d *dictionary[K, M]) place(key K, hash uint64) *hashed[K, M] {
+	for at := hash; ; at++ {
+		if p := &d.byHash[at&uint64(len(d.byHash)-1)]; p.term == nil || p.hash == hash && p.term.key == key {
+			return p
+		}
+	}
+}
+
 func (d *dictionary[K, M]) add(m *model, key K) *term[K, M] {
-	t := &term[K, M]{key: key, rank: len(d.ranked)}
 	if m.full() {
-		return t
+		return &term[K, M]{key: key, rank: int32(len(d.ranked))}
 	}
 	m.learned += termBytes
-	if !m.decoding || d.indexed {
-		if d.byKey == nil {
-			d.byKey = map[K]*term[K, M]{}
-		}
-		d.byKey[key] = t
+	if len(d.spare) == 0 {
+		d.spare = make([]term[K, M], min(1+len(d.ranked), batchMax))
 	}
-	d.ranked, d.counts = append(d.ranked, t), append(d.counts, 0)
-	return d.use(t.rank)
+	t := &d.spare[0]
+	t.key, t.rank, d.spare = key, int32(len(d.ranked)), d.spare[1:]
+	if s, ok := any(&t.key).(*string); ok && len(*s) <= len(t.text) {
+		*s = unsafe.String(&t.text[0], copy(t.text[:], *s))
+	}
+	if d.ranked = append(d.ranked, tallied[K, M]{term: t}); len(d.ranked) == manyTerms {
+		d.noteTies()
+	}
+	if (!m.decoding || d.indexed) && len(d.ranked) > scannedMax {
+		d.indexLast()
+	}
+	return d.use(int(t.rank))
+}
+
+func (d *dictionary[K, M]) indexLast() {
+	missing := d.ranked[len(d.ranked)-1:]
+	if 2*len(d.ranked) > len(d.byHash) {
+		d.byHash, missing = make([]hashed[K, M], max(2*len(d.byHash), 8*scannedMax)), d.ranked
+	}
+	for _, r := range missing {
+		hash := maphash.Comparable(hashSeed, r.term.key)
+		*d.place(r.term.key, hash) = hashed[K, M]{r.term, hash}
+	}
 }
 
 // use counts a use of a term, after moving it ahead of the others with its count.
 func (d *dictionary[K, M]) use(rank int) *term[K, M] {
-	t, count := d.ranked[rank], d.counts[rank]
-	if rank > 0 && d.counts[rank-1] == count {
-		first := sort.Search(rank, func(i int) bool { return d.counts[i] == count })
-		other := d.ranked[first]
-		d.ranked[first], d.ranked[rank] = t, other
-		t.rank, other.rank, rank = first, rank, first
-	}
-	d.counts[rank]++
-	if d.uses++; d.uses > usesPerTermMax*len(d.counts) {
-		for i := range d.counts {
-			d.counts[i] /= 2
+	ranked := d.ranked
+	t, count, first := ranked[rank].term, ranked[rank].count, rank
+	if d.ahead != nil && count < tiedCountMax {
+		first = int(d.ahead[count])
+		d.ahead[count]++
+	} else if d.ahead == nil {
+		for first > 0 && ranked[first-1].count == count {
+			first--
 		}
-		d.uses = 0
+	} else if rank > 0 && ranked[rank-1].count == count {
+		first = sort.Search(rank, func(i int) bool { return ranked[i].count == count })
+	}
+	other := ranked[first].term
+	ranked[rank].term, other.rank = other, int32(rank)
+	ranked[first], t.rank = tallied[K, M]{t, count + 1}, int32(first)
+	if d.uses++; int(d.uses) > usesPerTermMax*len(ranked) {
+		d.halve()
 	}
 	return t
+}
+
+func (d *dictionary[K, M]) halve() {
+	for i := range d.ranked {
+		d.ranked[i].count /= 2
+	}
+	if d.uses = 0; d.ahead != nil {
+		d.noteTies()
+	}
+}
+
+func (d *dictionary[K, M]) noteTies() {
+	d.ahead = new([tiedCountMax]int32)
+	n := len(d.ranked)
+	for count := range d.ahead {
+		for n > 0 && d.ranked[n-1].count <= uint32(count) {
+			n--
+		}
+		d.ahead[count] = int32(n)
+	}
 }

@@ -150,7 +150,7 @@ func (m *entryModel) askedSlot(q *booking.Request, need int, slot state.Slot) st
 
 // knownResource returns the term of a resource that both ends can name.
 func (m *model) knownResource(id string) *resource {
-	if r := m.resources.byKey[id]; r != nil {
+	if r := m.resources.find(id); r != nil {
 		return r
 	}
 	m.learned += len(id)

@@ -11,12 +11,12 @@ import (
 type (
 	resource     = term[string, resourceMemo]
 	resourceMemo struct {
-		circle *circle
-		seat   int         // in the circle
-		ties   int         // how firmly it sits there
+		tags   []string    // as last put
+		at     state.Point // likewise; zero if it never was
 		kind   *kind       // as last put, or else as last searched for in its stead
-		at     state.Point // as last put; zero if it never was
-		tags   []string    // likewise
+		circle *circle
+		seat   int32 // in the circle
+		ties   int32 // how firmly it sits there
 	}
 
 	kind     = term[string, kindMemo]
@@ -61,7 +61,7 @@ func (c *circle) merge(other *circle) {
 }
 
 func (c *circle) add(r *resource) {
-	r.memo.circle, r.memo.seat, c.members = c, len(c.members), append(c.members, r)
+	r.memo.circle, r.memo.seat, c.members = c, int32(len(c.members)), append(c.members, r)
 }
 
 func (c *circle) remove(r *resource) {
@@ -129,8 +129,8 @@ func (m *model) alternative(wanted *resource, id string) *resource {
 func (m *model) seated(col column, wanted *resource, id string) *resource {
 	c, seat := circleOf(wanted), 0 // counted from 1
 	if !m.decoding {
-		if r := m.resources.byKey[id]; r != nil && r.memo.circle == c {
-			seat = r.memo.seat + 1
+		if r := m.resources.find(id); r != nil && r.memo.circle == c {
+			seat = int(r.memo.seat) + 1
 		}
 	}
 	if seat = m.count(col.by(int(bucketOf(uint64(len(c.members))))), seat, len(c.members)); seat > 0 {

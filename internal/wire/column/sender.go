@@ -84,11 +84,11 @@ func (m *model) senderOf(last *sender, id *parsedID, by *byline) (key senderKey)
 		}
 		key.author = last.key.author
 	}
-	if key.client = m.clients.byKey[id.client]; key.client != nil && by.fits(key.client.memo.author) {
+	if key.client = m.clients.find(id.client); key.client != nil && by.fits(key.client.memo.author) {
 		key.author = key.client.memo.author
 	}
 	if key.author == nil {
-		key.author = m.authors.byKey[by.authorKey]
+		key.author = m.authors.find(by.authorKey)
 	}
 	return key
 }
