@@ -1,6 +1,7 @@
 package column
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -78,9 +79,7 @@ var (
 func (m *model) firstClaim(booking uint64, amends bool, resource string, w state.Window) (c claim) {
 	const inertia = 32 // of usualStart, in bookings
 	if amends {
-		if last := m.bookings.find(booking); last != nil {
-			c = last.claim()
-		}
+		c = m.bookings.claim(m.bookings.find(booking))
 	}
 	if c.resource != nil {
 		c = m.claim(m.resource(colAmendedResource, resource, c.resource), w, c, amendedColumns)
@@ -90,7 +89,7 @@ func (m *model) firstClaim(booking uint64, amends bool, resource string, w state
 		m.usualStart += (int64(c.start) - m.usualStart) / min(int64(m.bookings.count)+1, inertia)
 	}
 	s := m.bookings.remember(booking, amends)
-	s.resource, s.length, s.start = c.resource, c.length, c.start
+	s.resource, s.length, s.start = m.bookings.resources.number(c.resource), narrow(m.bookings.lengths.number(c.length)), c.start
 	return c
 }
 
@@ -120,28 +119,43 @@ type bookings struct {
 	slots []bookingSlot // a power of two of them
 	limit int
 	count uint64
+
+	resources roll[string, resourceMemo]
+	labels    roll[string, struct{}]
+	lengths   roll[state.Minute, struct{}]
+	streams   roll[bayou.Stream, streamMemo]
 }
 
+// A bookingSlot is half a line of the cache, and nothing that the collector must read. Its terms are numbers in the rolls, or zero.
 type bookingSlot struct {
-	resource       *resource
-	length         *length
-	crew, incident *name
-	start          state.Minute
 	check          uint32
+	resource       uint32
+	crew, incident uint32
+	start          state.Minute
+	length         uint16
 
 	// The entry that last had its row. The numbers are only the low bits.
-	stream     *term[bayou.Stream, streamMemo]
+	stream     uint16
 	seq, entry uint32
 }
 
-func (s *bookingSlot) claim() claim { return claim{s.resource, s.length, s.start} }
+// narrow returns the number of some term, which is the same one unless there are very many. A wrong one costs only bytes.
+func narrow(number uint32) uint16 { return uint16(min(number, math.MaxUint16)) }
 
-// end returns that of the claim, or zero if there is none.
-func (s *bookingSlot) end() state.Minute {
-	if s.resource == nil {
+// claim returns that of a slot, which may be nil or have none.
+func (b *bookings) claim(s *bookingSlot) claim {
+	if s == nil || s.resource == 0 {
+		return claim{}
+	}
+	return claim{b.resources.term(s.resource), b.lengths.term(uint32(s.length)), s.start}
+}
+
+// end returns that of a slot's claim, or zero if there is none.
+func (b *bookings) end(s *bookingSlot) state.Minute {
+	if s.resource == 0 {
 		return 0
 	}
-	return s.claim().window().End
+	return b.claim(s).window().End
 }
 
 // hashOf gives consecutive IDs neighbouring slots, which are then in the processor's cache.

@@ -41,10 +41,11 @@ type hashed[K comparable, M any] struct {
 }
 
 type term[K comparable, M any] struct {
-	memo M
-	key  K
-	rank int32
-	text [24]byte // the bytes of a key that is a short string, which then come into the cache with the rest
+	memo   M
+	key    K
+	rank   int32
+	number uint32   // in a roll, or zero
+	text   [24]byte // the bytes of a key that is a short string, which then come into the cache with the rest
 }
 
 // hashSeed only places terms in memory, so the two ends needn't agree on it.
@@ -187,3 +188,16 @@ func (d *dictionary[K, M]) noteTies() {
 		d.ahead[count] = int32(n)
 	}
 }
+
+// A roll numbers terms from 1, so that a large table can name them without pointers.
+type roll[K comparable, M any] []*term[K, M]
+
+func (r *roll[K, M]) number(t *term[K, M]) uint32 {
+	if t.number == 0 {
+		*r = append(*r, t)
+		t.number = uint32(len(*r))
+	}
+	return t.number
+}
+
+func (r roll[K, M]) term(number uint32) *term[K, M] { return r[number-1] }

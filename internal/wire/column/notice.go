@@ -141,10 +141,10 @@ func (m *entryModel) answer(a *state.Answer, h answerHead, id, booking string) {
 
 // until codes when an answer lapses. That is mostly an end that the booking has or had, or else a little after the latest of those.
 func (m *entryModel) until(at state.Minute, says state.Saying) state.Minute {
-	ends := [...]state.Minute{m.rowEnd, m.former.end(), m.lastEnd}
+	ends := [...]state.Minute{m.rowEnd, m.bookings.end(&m.former), m.lastEnd}
 	slices.Sort(ends[:])
 	slices.Reverse(ends[:])
-	circumstance := 4 + (int(says)<<2 | oneIf(m.rowEnd != 0)<<1 | oneIf(m.former.resource != nil))
+	circumstance := 4 + (int(says)<<2 | oneIf(m.rowEnd != 0)<<1 | oneIf(m.former.resource != 0))
 	if i := m.count(colMoment.by(circumstance), 1+slices.Index(ends[:], at), len(ends)); i > 0 {
 		return ends[i-1]
 	}
@@ -166,12 +166,13 @@ type answerPlaces []answerPlace
 // answerPlace codes the place of an earlier answer. That is mostly the booking's last row. Otherwise, bookings with neighbouring ids were mostly answered close together.
 func (m *entryModel) answerPlace(a *state.Answer, booking string) answerPlace {
 	const places = 1 << 12
-	if f := &m.former; f.stream != nil {
-		seq := f.stream.memo.seq - uint64(uint32(f.stream.memo.seq)-f.seq)
-		if m.flag(colAnswerStream.by(2), a.Position == state.Position{Stream: uint64(f.stream.key), Seq: seq}) {
+	if f := &m.former; f.stream != 0 {
+		s := m.bookings.streams.term(uint32(f.stream))
+		seq := s.memo.seq - uint64(uint32(s.memo.seq)-f.seq)
+		if m.flag(colAnswerStream.by(2), a.Position == state.Position{Stream: uint64(s.key), Seq: seq}) {
 			number := m.tally - uint64(uint32(m.tally)-f.entry)
 			m.skipped = m.near(colAnswered.by(2), m.skipped, a.Commit-number)
-			return answerPlace{stream: f.stream, seq: seq, commit: m.skipped + number}
+			return answerPlace{stream: s, seq: seq, commit: m.skipped + number}
 		}
 	}
 	if m.answered == nil {

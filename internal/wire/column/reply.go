@@ -157,14 +157,13 @@ func (m *model) knownResource(id string) *resource {
 	return m.resources.add(m, strings.Clone(id))
 }
 
-// askedLabels codes whether a row has the request's crew and incident, and if so sets them.
-func (m *entryModel) askedLabels(e *state.Effect, into *bookingSlot) bool {
+// askedLabels codes whether a row has the request's crew and incident, and if so returns them.
+func (m *entryModel) askedLabels(e *state.Effect) (crew, incident *name) {
 	q := m.reply.asked
 	if q == nil || q.Op != booking.Book || !m.flag(colAskedLabels, e.Crew == q.Crew && e.Incident == q.Incident) {
-		return false
+		return nil, nil
 	}
-	into.crew, into.incident = m.askedLabel(q.Crew), m.askedLabel(q.Incident)
-	return true
+	return m.askedLabel(q.Crew), m.askedLabel(q.Incident)
 }
 
 func (m *entryModel) askedLabel(text string) *name {

@@ -309,7 +309,7 @@ func (m *entryModel) wholeRow(e *state.Effect, h effectHead, id string, from *se
 	if last == nil {
 		last = m.bookings.remember(booking, false)
 	}
-	last.stream, last.seq, last.entry = m.lastStream, uint32(m.lastStream.memo.seq), uint32(m.tally)
+	last.stream, last.seq, last.entry = narrow(m.bookings.streams.number(m.lastStream)), uint32(m.lastStream.memo.seq), uint32(m.tally)
 	m.rowLabels(e, last, from)
 	if q := m.reply.asked; q != nil && h.noted && asAsked(m, colAskedNote, &e.Note, q.Note) {
 		m.repeat(e.Note)
@@ -336,11 +336,18 @@ func (m *entryModel) wholeRow(e *state.Effect, h effectHead, id string, from *se
 
 // rowLabels codes a row's crew and incident, which the row of an edit mostly repeats.
 func (m *entryModel) rowLabels(e *state.Effect, last *bookingSlot, from *sender) {
-	same := last.crew != nil && m.flag(colSameLabels, last.crew.key == e.Crew && last.incident.key == e.Incident)
-	if !same && !m.askedLabels(e, last) {
-		last.crew, last.incident = m.crew(from, e.Crew), m.incident(e.Incident)
+	labels := &m.bookings.labels
+	var crew, incident *name
+	if last.crew != 0 {
+		crew, incident = labels.term(last.crew), labels.term(last.incident)
 	}
-	e.Crew, e.Incident = m.repeat(last.crew.key), m.repeat(last.incident.key)
+	if crew == nil || !m.flag(colSameLabels, !m.decoding && crew.key == e.Crew && incident.key == e.Incident) {
+		if crew, incident = m.askedLabels(e); crew == nil {
+			crew, incident = m.crew(from, e.Crew), m.incident(e.Incident)
+		}
+		last.crew, last.incident = labels.number(crew), labels.number(incident)
+	}
+	e.Crew, e.Incident = m.repeat(crew.key), m.repeat(incident.key)
 }
 
 func (m *entryModel) slots(e *state.Effect, h effectHead, booking uint64, amends bool) {

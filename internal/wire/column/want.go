@@ -64,8 +64,8 @@ func (m *entryModel) want(w *state.Want, h wantHead, id string, from *sender) {
 
 func (m *entryModel) wantedNeeds(needs []booking.Need, id string) []booking.Need {
 	var like []claim
-	if last := m.bookings.find(m.hashOf(id)); last != nil && last.resource != nil {
-		like = []claim{{last.resource, last.length, last.start}}
+	if last := m.bookings.claim(m.bookings.find(m.hashOf(id))); last.resource != nil {
+		like = []claim{last}
 	}
 	slots := make([]state.Slot, len(needs))
 	for i, n := range needs {
