@@ -108,6 +108,7 @@ func (e *Encoder) append(b []byte, count int, code func(*model)) ([]byte, bool) 
 	const usualBytes = 8 // of an entry's symbols, and of its noise
 	m.symbols, m.noise = newEncoding(usualBytes*(count+2)), make([]byte, 0, usualBytes*(count+2))
 	defer m.reset()
+	m.warm(count)
 	code(m)
 	if b = m.pack(b); m.err != nil {
 		e.model = nil // it has learned what the decoder never will
@@ -187,6 +188,7 @@ func (d *Decoder) read(message []byte, code func(m *model, count int)) error {
 	if err := m.unpack(message[n:], count); err != nil {
 		m.fail(err.Error())
 	}
+	m.warm(count)
 	code(m, count)
 	if m.require(m.drained(), "more than the entries need"); m.err != nil {
 		d.model = nil

@@ -28,6 +28,7 @@ type dictionary[K comparable, M any] struct {
 	ahead   *[tiedCountMax]int32 // how many terms have more than each count, if there are manyTerms
 	byHash  []hashed[K, M]       // an open table, at most half full; only an encoder has it, unless indexed is set
 	spare   []term[K, M]
+	batches [][]term[K, M]
 }
 
 type tallied[K comparable, M any] struct {
@@ -117,9 +118,12 @@ func (d *dictionary[K, M]) add(m *model, key K) *term[K, M] {
 	if m.full() {
 		return &term[K, M]{key: key, rank: int32(len(d.ranked))}
 	}
-	m.learned += termBytes
+	m.terms, m.learned = m.terms+1, m.learned+termBytes
 	if len(d.spare) == 0 {
 		d.spare = make([]term[K, M], min(1+len(d.ranked), batchMax))
+		if d.batches = append(d.batches, d.spare); len(d.ranked) == 0 {
+			m.dictionaries = append(m.dictionaries, d)
+		}
 	}
 	t := &d.spare[0]
 	t.key, t.rank, d.spare = key, int32(len(d.ranked)), d.spare[1:]

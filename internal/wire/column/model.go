@@ -13,6 +13,7 @@ import (
 type model struct {
 	sheet          // the message at hand
 	link    uint16 // the link version, which says what has columns of its own
+	terms   int    // in all dictionaries
 	learned int    // bytes in dictionaries
 
 	writes  writeModel
@@ -31,6 +32,9 @@ type model struct {
 	people    names
 
 	papersParts names
+
+	dictionaries []interface{ warm() byte } // all that have any term
+	touched      byte                       // by warm, so that the compiler keeps its reads
 
 	lastStream   *stream
 	lastAuthor   *author
