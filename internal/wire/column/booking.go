@@ -38,8 +38,12 @@ func (m *model) note(noted bool, note string) string {
 	m.row = m.row[:0]
 	for range 1 + m.count(colWordCount, strings.Count(note, " "), parsedBytesMax) {
 		var word string
-		word, note, _ = strings.Cut(note, " ")
-		m.row = append(append(m.row, m.repeat(m.words.code(m, colWord, word, nil, (*model).spell).key)...), ' ')
+		if !m.decoding {
+			word, note, _ = strings.Cut(note, " ")
+		}
+		if word = m.repeat(m.words.code(m, colWord, word, nil, (*model).spell).key); m.decoding {
+			m.row = append(append(m.row, word...), ' ')
+		}
 	}
 	if !m.decoding {
 		return ""
@@ -182,10 +186,10 @@ func (b *bookings) find(hash uint64) *bookingSlot {
 func (b *bookings) remember(hash uint64, edited bool) *bookingSlot {
 	switch b.count++; {
 	case b.slots == nil:
-		b.slots = make([]bookingSlot, 16)
+		b.slots = make([]bookingSlot, 16, 32)
 	case len(b.slots) < b.limit && 4*b.count > uint64(len(b.slots)):
-		if len(b.slots) == b.limit/16 { // so many come only in a flood
-			b.slots = slices.Grow(b.slots, b.limit-len(b.slots))
+		if len(b.slots) == cap(b.slots) { // in few steps, which leave little garbage
+			b.slots = append(make([]bookingSlot, 0, min(16*len(b.slots), b.limit)), b.slots...)
 		}
 		b.slots = append(b.slots, b.slots...) // each is then found in one of its two places
 	}

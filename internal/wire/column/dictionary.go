@@ -2,6 +2,7 @@ package column
 
 import (
 	"hash/maphash"
+	"math/bits"
 	"sort"
 	"unsafe"
 )
@@ -23,10 +24,9 @@ const (
 // about each. Its zero value is empty.
 type dictionary[K comparable, M any] struct {
 	ranked  []tallied[K, M]
-	uses    int32 // since the counts were last halved
-	indexed bool
+	uses    int32                // since the counts were last halved
 	ahead   *[tiedCountMax]int32 // how many terms have more than each count, if there are manyTerms
-	byHash  []hashed[K, M]       // an open table, at most half full; only an encoder has it, unless indexed is set
+	byHash  []hashed[K, M]       // an open table, at most half full; a search makes it when it is too small
 	spare   []term[K, M]
 	batches [][]term[K, M]
 }
@@ -94,7 +94,10 @@ func (d *dictionary[K, M]) code(m *model, col column, key K, guess *term[K, M], 
 
 // find returns a key's term, or nil.
 func (d *dictionary[K, M]) find(key K) *term[K, M] {
-	if d.byHash != nil {
+	if len(d.ranked) > scannedMax {
+		if 2*len(d.ranked) > len(d.byHash) {
+			d.makeIndex()
+		}
 		return d.place(key, maphash.Comparable(hashSeed, key)).term
 	}
 	for _, r := range d.ranked {
@@ -133,21 +136,22 @@ func (d *dictionary[K, M]) add(m *model, key K) *term[K, M] {
 	if d.ranked = append(d.ranked, tallied[K, M]{term: t}); len(d.ranked) == manyTerms {
 		d.noteTies()
 	}
-	if (!m.decoding || d.indexed) && len(d.ranked) > scannedMax {
-		d.indexLast()
+	if 2*len(d.ranked) <= len(d.byHash) {
+		d.index(t)
 	}
 	return d.use(int(t.rank))
 }
 
-func (d *dictionary[K, M]) indexLast() {
-	missing := d.ranked[len(d.ranked)-1:]
-	if 2*len(d.ranked) > len(d.byHash) {
-		d.byHash, missing = make([]hashed[K, M], max(2*len(d.byHash), 8*scannedMax)), d.ranked
+func (d *dictionary[K, M]) makeIndex() {
+	d.byHash = make([]hashed[K, M], 2<<bits.Len(uint(len(d.ranked))))
+	for _, r := range d.ranked {
+		d.index(r.term)
 	}
-	for _, r := range missing {
-		hash := maphash.Comparable(hashSeed, r.term.key)
-		*d.place(r.term.key, hash) = hashed[K, M]{r.term, hash}
-	}
+}
+
+func (d *dictionary[K, M]) index(t *term[K, M]) {
+	hash := maphash.Comparable(hashSeed, t.key)
+	*d.place(t.key, hash) = hashed[K, M]{t, hash}
 }
 
 // use counts a use of a term, after moving it ahead of the others with its count.

@@ -120,13 +120,18 @@ func (m *model) counted(id parsedID, c *client, counter uint64) string {
 }
 
 func (m *model) uncounted(form idForm, id parsedID) string {
-	switch form {
-	case idUUID:
-		return m.uuid(id.uuid).String()
-	case idCapitalUUID:
-		return strings.ToUpper(m.uuid(id.uuid).String())
+	if form != idUUID && form != idCapitalUUID {
+		return m.text(id.text, parsedBytesMax)
 	}
-	return m.text(id.text, parsedBytesMax)
+	switch uuid := m.uuid(id.uuid); {
+	case !m.decoding:
+		return id.text
+	case form == idCapitalUUID:
+		return strings.ToUpper(uuid.String())
+	default:
+		m.row = uuid.Append(m.row[:0])
+		return m.keepRow()
+	}
 }
 
 // uuid puts the version and the variant into a column. The other 122 bits are noise,
@@ -152,12 +157,19 @@ const recentIDsMax = 1 << 15
 // recentIDs is a ring of the last bookings whose IDs have no counter.
 type recentIDs struct {
 	ring      []string
+	chunk     strings.Builder // has copies of the latest, since a message's memory is only lent
 	count     uint64
 	positions map[string]uint64 // only an encoder has it
 }
 
 func (r *recentIDs) add(id string, indexed bool) {
-	if len(r.ring) < recentIDsMax {
+	const chunkIDsMax = 128
+	if r.chunk.Cap()-r.chunk.Len() < len(id) {
+		r.chunk.Reset()
+		r.chunk.Grow(len(id) + state.UUIDLength*min(len(r.ring), chunkIDsMax))
+	}
+	r.chunk.WriteString(id)
+	if id = r.chunk.String()[r.chunk.Len()-len(id):]; len(r.ring) < recentIDsMax {
 		r.ring = append(r.ring, "")
 	}
 	slot := &r.ring[r.count%recentIDsMax]

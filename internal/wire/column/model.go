@@ -54,7 +54,7 @@ type model struct {
 
 func newModel(link uint16) *model {
 	m := &model{link: link}
-	m.writes.model, m.entries.model, m.resources.indexed = m, m, true
+	m.writes.model, m.entries.model = m, m
 	if m.bookings.limit = bookingsMax; m.isOldFile() {
 		m.old, m.bookings.limit = new(oldColumns), oldBookingsMax
 	}

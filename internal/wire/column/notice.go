@@ -103,7 +103,7 @@ func (m *entryModel) notice(e *state.Effect, id string, from *sender) {
 		}
 		m.answer(&n.Answers[i], h.first, id, n.Booking)
 	}
-	n.Asked = m.slotsLike(m.granted, resize(n.Asked, int(h.asked)), cmp.Or(n.Booking, id), n.Booking != "")
+	n.Asked = m.slotsLike(m.granted, m.someSlots(n.Asked, int(h.asked)), cmp.Or(n.Booking, id), n.Booking != "")
 	n.Awaited, e.Outages = m.answerNames(resize(n.Awaited, int(h.awaited))), m.outages(h.acked, e.Outages)
 }
 
@@ -208,6 +208,15 @@ func (m *model) answerNames(names []state.Position) []state.Position {
 		names[i] = m.answerName(names[i])
 	}
 	return names
+}
+
+// someSlots returns an encoder's own, or else room for so many until the next entry.
+func (m *entryModel) someSlots(given []state.Slot, n int) []state.Slot {
+	if len(given) == n {
+		return given
+	}
+	m.room = append(m.room, make([]state.Slot, n)...)
+	return slices.Clip(m.room[len(m.room)-n:])
 }
 
 var likeColumns = claimColumns{colLikeHour, colLikeMinute, colLikeLength}

@@ -39,11 +39,15 @@ type circle struct {
 	members []*term[string, resourceMemo]
 	at      state.Point // about the middle of the places given for them
 	places  int32       // on how many that rests
+
+	few [3]*term[string, resourceMemo] // room for the first members
 }
 
 func circleOf(r *resource) *circle {
 	if r.memo.circle == nil {
-		r.memo.circle = &circle{members: []*resource{r}}
+		c := new(circle)
+		c.members = c.few[:0]
+		c.add(r)
 	}
 	return r.memo.circle
 }

@@ -26,6 +26,7 @@ type entryModel struct {
 	// The entry at hand, and the last row in it.
 	result                      state.Result
 	fenced                      []bayou.Name
+	room                        []state.Slot // for those that result has none for
 	granted                     []claim
 	rowID, rowCrew, rowIncident string
 	rowEnd, lastEnd             state.Minute // the latter is that of the last answer
@@ -233,7 +234,7 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 		further = colRare
 	}
 	m.granted, m.rowID, m.rowCrew, m.rowIncident, m.rowEnd = m.granted[:0], "", "", "", 0
-	m.lastEnd, m.former = 0, bookingSlot{}
+	m.lastEnd, m.former, m.room = 0, bookingSlot{}, m.room[:0]
 	for i := range int(p.head.effects) {
 		if i > 0 {
 			if !m.decoding {

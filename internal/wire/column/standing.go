@@ -19,6 +19,8 @@ func (s *standing) add(m *model, counter uint64) {
 	}
 	if len(s.counters) == standingMax {
 		s.counters = slices.Delete(s.counters, 0, standingMax/2)
+	} else if len(s.counters) == cap(s.counters) {
+		s.counters = append(make([]uint64, 0, min(2+4*len(s.counters), standingMax)), s.counters...)
 	}
 	if s.counters = append(s.counters, counter); len(s.counters) > s.peak {
 		s.peak++

@@ -13,7 +13,12 @@ import (
 // the slots that the result's notice has just named, and cost a reply nothing.
 
 // wantHasColumns reports whether a want is as the rules make it from some needs.
-func wantHasColumns(w *state.Want) bool { return wantsJust(w, booking.NeedsOf(w)) }
+func wantHasColumns(w *state.Want) bool { return isPlain(w) || wantsJust(w, booking.NeedsOf(w)) }
+
+// isPlain reports whether a want is for named resources alone. Its slots then say all.
+func isPlain(w *state.Want) bool {
+	return w.Searches == "" && !slices.ContainsFunc(w.Asked, func(s state.Slot) bool { return s.Resource == "" || s.Choice != 0 })
+}
 
 func wantsJust(w *state.Want, needs []booking.Need) bool {
 	if slices.ContainsFunc(needs, func(n booking.Need) bool { return n.Resource == "" && len(n.Else) == 0 }) {
@@ -51,7 +56,9 @@ func (m *entryModel) want(w *state.Want, h wantHead, id string, from *sender) {
 	if q := m.reply.asked; h.asAsked && q != nil {
 		needs = q.Needs
 	} else if h.needs > 0 {
-		needs = m.wantedNeeds(resize(booking.NeedsOf(w), int(h.needs)), cmp.Or(w.Booking, m.rowID, id))
+		if needs = m.wantedNeeds(w, int(h.needs), cmp.Or(w.Booking, m.rowID, id)); needs == nil {
+			return
+		}
 	}
 	for _, n := range needs {
 		m.require(n.Resource != "" || len(n.Else) > 0, "a need for nothing")
@@ -62,16 +69,23 @@ func (m *entryModel) want(w *state.Want, h wantHead, id string, from *sender) {
 	}
 }
 
-func (m *entryModel) wantedNeeds(needs []booking.Need, id string) []booking.Need {
-	var like []claim
+// wantedNeeds returns nil for a plain want, which is then complete.
+func (m *entryModel) wantedNeeds(w *state.Want, count int, id string) (needs []booking.Need) {
+	like := make([]claim, 0, 1)
 	if last := m.bookings.claim(m.bookings.find(m.hashOf(id))); last.resource != nil {
-		like = []claim{last}
+		like = append(like, last)
 	}
-	slots := make([]state.Slot, len(needs))
+	if !isPlain(w) {
+		needs = booking.NeedsOf(w)
+	}
 	for i, n := range needs {
-		slots[i] = state.Slot{Resource: n.Resource, Window: n.Window}
+		w.Asked[i] = state.Slot{Resource: n.Resource, Window: n.Window}
 	}
-	for i, s := range m.slotsLike(like, slots, id, false) {
+	if w.Asked = m.slotsLike(like, m.someSlots(w.Asked, count), id, false); isPlain(w) {
+		return nil
+	}
+	needs = resize(needs, count)
+	for i, s := range w.Asked {
 		n := &needs[i]
 		if n.Resource, n.Window = s.Resource, s.Window; n.Resource == "" {
 			n.Else = resize(n.Else, 1)
