@@ -76,7 +76,11 @@ func (d *dictionary[K, M]) code(m *model, col column, key K, guess *term[K, M], 
 			}
 		}
 	}
-	code = m.number(col, code)
+	if bucket := m.symbol(col, bucketOf(code)); bucket < bucketsOfOne { // as in number, which is too long to be inlined
+		code = uint64(bucket)
+	} else {
+		code = m.inBucket(bucket, code)
+	}
 	if guess != nil && code >= codeRank+uint64(guess.rank) {
 		code++ // the guess has its own code, and leaves no gap among the ranks
 	}

@@ -32,11 +32,13 @@ type parsedID struct {
 func parseID(text string) parsedID {
 	id := parsedID{text: text, form: idText}
 	if len(text) == state.UUIDLength {
+		if uuid, ok := state.ParseUUID(text); ok {
+			id.form, id.uuid = idUUID, uuid
+			return id
+		}
 		lower := strings.ToLower(text)
 		if uuid, ok := state.ParseUUID(lower); ok {
-			if text == lower {
-				id.form, id.uuid = idUUID, uuid
-			} else if text == strings.ToUpper(lower) {
+			if text == strings.ToUpper(lower) {
 				id.form, id.uuid = idCapitalUUID, uuid
 			}
 			return id
@@ -74,7 +76,7 @@ func (m *model) parseTarget(text string) parsedID {
 }
 
 // id codes an entry's own ID.
-func (m *model) id(form idForm, id parsedID, from *sender) string {
+func (m *model) id(form idForm, id *parsedID, from *sender) string {
 	if form != idCounted {
 		return m.uncounted(form, id)
 	}
@@ -84,7 +86,7 @@ func (m *model) id(form idForm, id parsedID, from *sender) string {
 }
 
 // target codes the ID that an amend or a cancel refers to.
-func (m *model) target(form idForm, id parsedID, from *sender, cancels bool) string {
+func (m *model) target(form idForm, id *parsedID, from *sender, cancels bool) string {
 	switch form {
 	case idCounted:
 		c := m.clients.code(m, colTargetClient.by(m.edit), id.client, from.key.client, (*model).spell)
@@ -108,10 +110,10 @@ func (m *model) reference(text string, from *sender) string {
 	if !m.decoding {
 		id = m.parseTarget(text)
 	}
-	return m.repeat(m.target(idForm(m.count(colReference, int(id.form), int(idRecent))), id, from, false))
+	return m.repeat(m.target(idForm(m.count(colReference, int(id.form), int(idRecent))), &id, from, false))
 }
 
-func (m *model) counted(id parsedID, c *client, counter uint64) string {
+func (m *model) counted(id *parsedID, c *client, counter uint64) string {
 	if !m.decoding {
 		return id.text
 	}
@@ -119,7 +121,7 @@ func (m *model) counted(id parsedID, c *client, counter uint64) string {
 	return m.keepRow()
 }
 
-func (m *model) uncounted(form idForm, id parsedID) string {
+func (m *model) uncounted(form idForm, id *parsedID) string {
 	if form != idUUID && form != idCapitalUUID {
 		return m.text(id.text, parsedBytesMax)
 	}

@@ -140,7 +140,7 @@ func (m *entryModel) parseEntry(e *bayou.Entry, p *parsedEntry) {
 	p.by.Name, p.by.named, p.write = r.By, true, m.findRequest(e)
 	h.outcome, h.cause, h.need, h.effects, h.attributes = r.Outcome, r.Cause, r.Need, uint8(len(r.Effects)), r.Attributes != ""
 	if h.old, h.given = r.Old, r.Given != (state.Credentials{}); len(r.Effects) > 0 {
-		h.first, p.target = m.parseEffect(&r.Effects[0])
+		m.parseEffect(&r.Effects[0], &h.first, &p.target)
 	}
 	if q := m.reply.asked; q != nil {
 		if h.id = idCounted; h.first.source == slotsShown {
@@ -149,11 +149,12 @@ func (m *entryModel) parseEntry(e *bayou.Entry, p *parsedEntry) {
 	}
 }
 
-func (m *entryModel) parseEffect(e *state.Effect) (h effectHead, target parsedID) {
+func (m *entryModel) parseEffect(e *state.Effect, h *effectHead, target *parsedID) {
 	if e.Kind == state.PutWant {
-		return effectHead{kind: e.Kind, want: m.wantHeadOf(&e.Want)}, target
+		*h = effectHead{kind: e.Kind, want: m.wantHeadOf(&e.Want)}
+		return
 	}
-	h = effectHead{kind: e.Kind, slots: uint8(len(e.Slots)), noted: e.Note != "" && !e.Kind.IsInNote(), ifOwn: e.IfOwn, parts: e.Parts, lines: uint8(len(e.Lines))}
+	*h = effectHead{kind: e.Kind, slots: uint8(len(e.Slots)), noted: e.Note != "" && !e.Kind.IsInNote(), ifOwn: e.IfOwn, parts: e.Parts, lines: uint8(len(e.Lines))}
 	if h.source = m.sourceOf(e.Slots); h.source != slotsSpelled {
 		h.slots = 0
 	} else if len(e.Slots) > 0 {
@@ -165,10 +166,9 @@ func (m *entryModel) parseEffect(e *state.Effect) (h effectHead, target parsedID
 	if q := m.reply.asked; q != nil && h.row.booking && e.Booking == q.Booking {
 		h.target = idAsked
 	} else if e.Kind == state.SetSlots || e.Kind == state.CancelBooking || h.row.booking {
-		target = m.parseTarget(e.Booking)
+		*target = m.parseTarget(e.Booking)
 		h.target = target.form
 	}
-	return h, target
 }
 
 // entry codes an entry. An encoder has no use for what it returns, and isn't given a faithful copy.
@@ -187,7 +187,7 @@ func (m *entryModel) entry(e bayou.Entry) bayou.Entry {
 		if from = m.sender(e.Stream, p.head.id == idCounted, &p.id, &p.by); !m.isOldFile() {
 			e.Name = m.name(e.Name)
 		}
-		e.ID = m.id(p.head.id, p.id, from)
+		e.ID = m.id(p.head.id, &p.id, from)
 	}
 	if p.head.opaque {
 		e.Result = m.text(e.Result, rowBytesMax)
@@ -205,7 +205,8 @@ func (m *entryModel) entry(e bayou.Entry) bayou.Entry {
 func (m *entryModel) rest(p *parsedEntry, id string, from *sender) {
 	r, h := &m.result, &p.head
 	if m.decoding {
-		*r = state.Result{Old: h.old, Outcome: h.outcome, Cause: h.cause, Need: h.need, By: from.key.author.key.Name, Effects: r.Effects[:0]}
+		r.Old, r.Outcome, r.Cause, r.Need, r.By = h.old, h.outcome, h.cause, h.need, from.key.author.key.Name
+		r.At, r.Given, r.Effects = 0, state.Credentials{}, r.Effects[:0]
 	}
 	q := m.reply.asked
 	if q != nil && m.decoding {
@@ -227,7 +228,7 @@ func (m *entryModel) rest(p *parsedEntry, id string, from *sender) {
 
 func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 	r := &m.result
-	h, target := p.head.first, p.target
+	h, target := &p.head.first, &p.target
 	var changed state.Target // the row of the last effect, which a fence is likely to guard
 	further, circumstance := colEffect, 0
 	if m.isOldFile() {
@@ -237,10 +238,11 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 	m.lastEnd, m.former, m.room = 0, bookingSlot{}, m.room[:0]
 	for i := range int(p.head.effects) {
 		if i > 0 {
+			var given effectHead
 			if !m.decoding {
-				h, target = m.parseEffect(&r.Effects[i])
+				m.parseEffect(&r.Effects[i], &given, target)
 			}
-			h = m.effectHeads.code(m.model, further.by(circumstance), h, nil, spellEffectHead).key
+			h = &m.effectHeads.code(m.model, further.by(circumstance), given, nil, spellEffectHead).key
 		}
 		if m.decoding {
 			r.Add(h.kind)
@@ -296,7 +298,7 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 }
 
 // wholeRow codes all of a row but its booking.
-func (m *entryModel) wholeRow(e *state.Effect, h effectHead, id string, from *sender) {
+func (m *entryModel) wholeRow(e *state.Effect, h *effectHead, id string, from *sender) {
 	e.Status, e.Changed, e.Known = h.row.status, h.row.changed, h.row.known
 	booking := m.hashOf(cmp.Or(e.Booking, id))
 	known := h.row.booking || m.result.Outcome == state.Duplicate
@@ -351,7 +353,7 @@ func (m *entryModel) rowLabels(e *state.Effect, last *bookingSlot, from *sender)
 	e.Crew, e.Incident = m.repeat(crew.key), m.repeat(incident.key)
 }
 
-func (m *entryModel) slots(e *state.Effect, h effectHead, booking uint64, amends bool) {
+func (m *entryModel) slots(e *state.Effect, h *effectHead, booking uint64, amends bool) {
 	if h.source != slotsSpelled {
 		e.Slots, m.granted = m.askedSlots(h.source, e.Slots), m.granted[:0]
 		m.bookings.remember(booking, amends) // for its labels
