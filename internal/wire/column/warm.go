@@ -13,7 +13,6 @@ func (m *model) warm(entries int) {
 	if m.terms > entries*warmedPerEntry {
 		return
 	}
-	const slotsInPage = 4096 / int(unsafe.Sizeof(bookingSlot{}))
 	var sum byte
 	for _, d := range m.dictionaries {
 		sum += d.warm()
@@ -24,9 +23,6 @@ func (m *model) warm(entries int) {
 				sum += touch(t.cells) + touch(t.index)
 			}
 		}
-	}
-	for at := 0; at < len(m.bookings.slots); at += slotsInPage { // too many to read, but their addresses can be translated
-		sum += byte(m.bookings.slots[at].check)
 	}
 	m.touched = sum + touch(m.bookings.resources) + touch(m.bookings.labels)
 }
