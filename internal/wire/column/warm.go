@@ -5,12 +5,12 @@ import "unsafe"
 // Between two messages, other work pushes a model out of the processor's cache. Each symbol depends on the last, so the coder
 // would then wait for one line at a time. Reading them all in order first is quicker; see journal/cheaper-columns.md.
 
-// warmedPerEntry bounds the terms that are read for each entry, since a short message needs few of them.
-const warmedPerEntry = 40
+// A short message needs too little of a model for that to pay.
+const warmedEntriesMin, warmedTermsPerEntry = 64, 40
 
 // warm reads what a message of so many entries is likely to need.
 func (m *model) warm(entries int) {
-	if m.terms > entries*warmedPerEntry {
+	if entries < warmedEntriesMin || m.terms > entries*warmedTermsPerEntry {
 		return
 	}
 	var sum byte
