@@ -9,9 +9,8 @@ const (
 	// A link codes the log itself where at least one commit in ownShare is its peer's, since only it can leave out what the
 	// peer knows of those. So at most that many links code any commit.
 	ownShare = 8
-	// That share is taken over these pages, since sites take turns at the primary. It is then enough commits
-	// to pay for the new models that a link needs once it has left a span. Near the head, more of the pages lie behind.
-	pagesAround, pagesAhead = 32, 16
+	// That share is taken over these pages, since sites take turns at the primary.
+	pagesBack, pagesAhead = 4, 16
 )
 
 // A cursor is a far link's place in a Feed. It chooses between the shared spans and the link's own coder.
@@ -88,13 +87,13 @@ func (c *cursor) leave() { c.span, c.mayBegin, c.until = nil, false, nextMultipl
 
 // isMuchOf reports whether some streams have their ownShare of the log around the cursor.
 func (c *cursor) isMuchOf(streams []bayou.Stream, head bayou.CSN) bool {
-	size, own := c.pageSize(), 0
-	end := min(c.after/size+pagesAhead, head/size)
-	for p := end - min(end, pagesAround); p < end && len(streams) > 0; p++ {
+	size, own, all := c.pageSize(), 0, 0
+	at := c.after / size
+	for p := at - min(at, pagesBack); p < min(at+pagesAhead, head/size) && len(streams) > 0; p++ {
 		n, _ := c.count(p*size, streams) // what can't be read is reported by whoever has to send it
-		own += n
+		own, all = own+n, all+int(size)
 	}
-	return own*ownShare >= pagesAround*int(size)
+	return own > 0 && own*ownShare >= all
 }
 
 // nextShared returns the span's next frame, and whether that is its last. If no link has coded it yet, it does so.

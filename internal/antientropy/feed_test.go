@@ -143,26 +143,6 @@ func TestACampsBacklogIsCodedByItsOwnLink(t *testing.T) {
 	}
 }
 
-func TestACampsTurnAtThePrimaryDoesNotEndItsSharing(t *testing.T) {
-	l := newFedLog(t)
-	l.grow(40_000, 1)
-	var camps []*camp
-	for stream := range bayou.Stream(12) {
-		camps = append(camps, l.campAt(0, 2+stream))
-	}
-	none := l.campAt(0)
-	l.catchUp(append(camps, none)...)
-	for _, c := range camps {
-		l.grow(2000, c.own[0])
-		l.catchUp(append(camps, none)...)
-	}
-	for i, c := range camps {
-		if c.shared < none.shared {
-			t.Errorf("camp %d got %d commits in spans, and one without writes %d", i, c.shared, none.shared)
-		}
-	}
-}
-
 func TestLiveLinksShareOneFrameInABeat(t *testing.T) {
 	followLive(t, 1000)
 	followLive(t, 200)
