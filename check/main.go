@@ -47,7 +47,7 @@ func main() {
 	flag.Parse()
 	if o.Short {
 		*selfTest = true
-		o.Duration, o.Camps, o.Laptops, o.Link, o.Archives, o.Crews, o.Flood = 35*time.Second, 3, 1, "thin", 2, 18, 500
+		o.Duration, o.Camps, o.Laptops, o.Link, o.Archives, o.Crews, o.Flood = 35*time.Second, 3, 1, "thin", 1, 18, 500
 	}
 	if *selfTest {
 		o.Wide, o.Offices = true, 2

@@ -238,7 +238,9 @@ var liesOfReads = []lie{
 		}).Bookings[0].State = "committed"
 	}},
 	{"the tenders that are offered are those that are not free", stateFinal, func(l liar) {
-		c := l.answer(record.GetAvailability, func(c *record.Call) bool { return c.Final && len(c.Resources) > 0 })
+		c := l.answer(record.GetAvailability, func(c *record.Call) bool {
+			return c.Final && len(c.Resources) > 0 && c.During.Start > record.MinuteOf(l.began)+record.Day // At night all are free, and none was before the fleet.
+		})
 		free := c.Resources
 		c.Resources = nil
 		for id := range l.world.resources {
