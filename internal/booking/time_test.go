@@ -1,6 +1,10 @@
 package booking
 
-import "testing"
+import (
+	"testing"
+
+	"emberline/internal/state"
+)
 
 func diverting(booking string, r Request) Request {
 	r.By, r.Divert = dispatcher, []string{booking}
@@ -65,6 +69,12 @@ func TestTimeThatIsOverStaysWithTheUnitThatWorkedIt(t *testing.T) {
 			f.holds("a:1", "A60-90+B0-30")
 			f.tells(ana, "a:1 diverted A60-120+B0-30+C200-300>A60-90+B0-30 edited")
 			f.do("a:2", wants("B60-120").of("a:1"), "rejected cancelled")
+		},
+		"a divert is not kept out by an outage that is over": func(f *fire) {
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			f.do("down", Request{Op: OutOfService, By: dispatcher, Resource: state.Resource{ID: "A"}, Window: state.Window{Start: 70, End: 80}}, "applied")
+			f.now = 90
+			f.do("d:1", diverting("a:1", wants("A60-120")), "booked A90-120")
 		},
 		"a divert takes nothing once it is over": func(f *fire) {
 			f.do("a:1", wants("A60-120"), "booked A60-120")

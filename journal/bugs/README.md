@@ -13,6 +13,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 | base-1 | [A camp forgets a lost book that an amend revives](a-camp-forgets-a-lost-book-that-an-amend-revives.md) |
 | twins-1 | [A view took two different writes under one id for copies of one](two-writes-under-one-id.md) |
 | plans-1 | [A base with a plan was taken for damaged](a-base-with-a-plan-was-taken-for-damaged.md) |
+| divert-1 | [An outage that was over kept a divert out](a-past-outage-kept-a-divert-out.md) |
 
 ### Ended when voters no longer had to run beside release 0.1.0
 
