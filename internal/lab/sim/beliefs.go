@@ -203,7 +203,7 @@ func (o *owner) checkBeliefs(p *process, reader state.Reader) {
 		if state.EndOf(now.Slots) <= open && endOf(b.Slots) <= open && (p.mayLack(id) || p.turnedAwayBeforeFloor(id) || len(now.Slots) > 0) {
 			continue // neither the booking nor the belief is in open time
 		}
-		if b.Pending && p.retriedWhenArchived(o.beliefs[id].copies, now) {
+		if b.Pending && p.retriedWhenArchived(o.beliefs[id].copies, id) {
 			b.Pending = false
 		}
 		stands := model.Booking{Slots: w.ledger.spelt(slotsAsSent(now.Slots))}
@@ -228,14 +228,14 @@ func (o *owner) checkBeliefs(p *process, reader state.Reader) {
 
 // retriedWhenArchived reports whether the view has the receipt of the crew's last copy about a booking, and that is a
 // duplicate which committed after the booking was archived. It then records no answer, though the view may lack that archive.
-func (p *process) retriedWhenArchived(copies []bayou.Name, b state.Booking) bool {
+func (p *process) retriedWhenArchived(copies []bayou.Name, id string) bool {
 	l, last := p.world.ledger, copies[len(copies)-1]
 	c := l.writes[last].commit
-	if len(b.Slots) == 0 || !p.log().View().IsFinal(last) || l.at(c).outcome != state.Duplicate {
+	if !p.log().View().IsFinal(last) || l.at(c).outcome != state.Duplicate {
 		return false
 	}
 	for at, s := range l.seasons {
-		if at < c && state.EndOf(b.Slots) <= s.before && !s.live[b.ID] {
+		if b, _ := s.whole.Booking(id); at < c && len(b.Slots) > 0 && state.EndOf(b.Slots) <= s.before && !s.live[id] {
 			return true
 		}
 	}
