@@ -92,5 +92,9 @@ func (f incidentFlags) end(ctx context.Context, d *desk, e ending, flags *notedF
 	if err = s.run(ctx, d, flags.waitFlags, flags.jsonFlag); errors.Is(err, client.ErrDenied) && !f.Mine {
 		return fmt.Errorf("%w\nWith --mine the command takes only your own bookings", err)
 	}
+	// The writes are made, so a list that can't be read is no failure.
+	if open, _ := client.Collect(d.Unfilled(ctx, client.UnfilledFilter{Incident: f.Incident, Crew: f.Crew, Mine: f.Mine})); len(open) > 0 {
+		fmt.Fprintf(os.Stderr, "The incident still has unfilled requests (%d). `emberline unfilled` lists them, and `emberline cancel BOOKING` withdraws one.\n", len(open))
+	}
 	return err
 }
