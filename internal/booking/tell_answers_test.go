@@ -97,6 +97,13 @@ func TestWhatNobodyCanBeWrongAboutIsNotListed(t *testing.T) {
 			f.write(f, "d:2", cancelOf("d:1").from(dispatcher).with(func(r *Request) { r.Shown.Pending = true }))
 			f.tells(dispatcher)
 		},
+		"pending cancels before and after their service window": func(f *fire) {
+			cancel := cancelOf("d:1").from(dispatcher).with(func(r *Request) { r.Shown.Pending = true })
+			f.write(f, "d:2", cancel)
+			f.do("d:1", outageOf("A"), "rejected cancelled")
+			f.write(f, "d:3", cancel)
+			f.tells(dispatcher)
+		},
 		"a revoked cancel of a book that has not come": func(f *fire) {
 			f.do("thief:1", cancelOf("a:1").with(func(r *Request) { r.By.Token = stolenToken }), "applied")
 			revokeStolen(f.telling)

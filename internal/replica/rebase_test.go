@@ -225,3 +225,23 @@ func TestAReturnOfManyCampsSetsOffNoRebase(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLastCommitsAreShownThoughNoOtherFollowsToPayForThem(t *testing.T) {
+	g := newLaptop(t)
+	l, view := g.greeted(server), g.db.view
+	g.start.ready = true
+	view.SetStepCost(100 * time.Microsecond)
+	for i := range 100 {
+		g.db.log.Accept(fmt.Sprint("own:", i), cancelBody, g.cfg.Wall())
+	}
+	for i := 0; view.Point().Commit == g.db.head(); i++ {
+		if i == len(someLog.blocks) {
+			t.Fatal("setup: every commit paid for its replay")
+		}
+		g.must(g.read(Session{}, Tentative))
+		g.say(l, wire.Commits{Block: someLog.blocks[i]})
+	}
+	if g.pass(300*time.Millisecond, g.work); view.Point().Commit != g.db.head() {
+		t.Errorf("the view stays at commit %d of %d", view.Point().Commit, g.db.head())
+	}
+}
