@@ -79,7 +79,7 @@ func (rs *Rules) outcomesOfSteps(r state.Reader, w *bayou.Write, req *Request, r
 		step, id := &results[i], req.Steps[i].ID
 		*step = state.Result{Outcome: state.Conflict, By: res.By, At: res.At}
 		switch known, taken := r.Lookup(id); {
-		case taken && again && (known.Place() == plan.Place() || r.Forgot(w.ID) != state.No):
+		case taken && again && (known.Place() == plan.Place() || r.Forgot(w.ID) != state.No && known.Commit <= r.Base()):
 			step.Outcome = state.Duplicate
 		case taken:
 		case r.IsForeign(id, res.By):

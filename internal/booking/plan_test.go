@@ -436,3 +436,15 @@ func BenchmarkCostlyPlans(b *testing.B) {
 		})
 	}
 }
+
+func TestAStepFromAfterTheArchiveIsNoneOfAForgottenPlan(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "p:1", Request{Op: Cancel, By: irrevocable, Booking: "p:1"})
+	camp, w := s.forgetful(10), s.accept("p:1", trade())
+	lost := entry{w, s.rules.Repeat(s.Tables, w, false, nil)}
+	for _, tables := range []*state.Tables{s.Tables, camp} {
+		lost.applyTo(s, tables, s.commits+1)
+		steps := state.StepsOf(s.rules.Repeat(tables.Overlay(), s.accept("p:1", trade()), true, nil))
+		equal(t, "the outcome of the retry's first step", state.OutcomeOf(steps[0].Result), state.Conflict)
+	}
+}
