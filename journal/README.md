@@ -192,6 +192,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 ## Finding bugs
 
 - [simulation](simulation.md): the production code on a simulated clock, network and disk.
+- [sweeps](sweeps.md): what the latest sweeps of the simulation found, and why a seed is no cheaper.
 - [judges](judges.md): the model and the simulation under the new rules; what they found; how much more is listed.
 - [fault-runs](fault-runs.md): long fault runs, and real power loss.
 - [separate-machines](separate-machines.md): `settle` and `surge` with real packets, up to 1,008 replicas; the mass return; cost against replicas and history.

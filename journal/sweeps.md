@@ -1,0 +1,70 @@
+# Sweeps of the mixed simulation
+
+**Decision.** `emberlab sim --mixed` picks among all the flags, plans included, and any 10,080 seeds in a row have every combination. We trace each failing seed to its cause, and do not thin the judges to make seeds cheaper.
+
+**Figure.** No sweep of that length has passed yet. Of 4,816 new seeds on seven commits, 16 failed, and the cause of each is mended.
+A seed takes about 5 s of a core on a busy machine, so 10,080 take about half an hour of 32 cores. The aim was 15 minutes.
+
+**We would undo** the second half if the judges came to cost more than the replicas. They are 35 to 50% of a seed.
+
+## The sweeps
+
+Each was stopped when the product had changed.
+
+| commit | from seed | seeds | failed |
+|-|-|-|-|
+| 74cfb311 | 600000 | 190 | 0 |
+| 8f26766c | 600400 | 1,115 | 5 |
+| ccf6f82c, from here with plans in every third | 602000 | 521 | 2 |
+| b73ef3a8 | 603000 | 588 | 3 |
+| 6d88af7f | 604000 | 869 | 4 |
+| ab943d78 | 605000 | 1,119 | 1 |
+| a9b48c27 | 607000 | 414 | 1 |
+
+## Faults in the product
+
+All are mended, and each has a test that fails without its mend.
+
+| seed | |
+|-|-|
+| 601133 | [A camp stopped for good](bugs/a-camp-stopped-at-a-conflict-under-a-forgotten-id.md) at a conflict of several rows under a forgotten id. |
+| 603245 | [A learner that was wiped during its promotion](bugs/a-wiped-learner-blocked-its-own-promotion.md) stopped commits. |
+| 604799 | A waiting book stayed `filled` after its rival was cancelled, because the read of the rival was missing from its footprint. |
+| 601494 | A receipt that restated an archived booking took the slots of the booking that now fills the same request. |
+| 601044 | A view's unfilled requests depended on when they had last been listed. A waiting withdrawal got its request's name at the first list, by when a receipt could have replaced its row. |
+| 604703 | A second copy that was a conflict recorded again the answer that it shared with the first, after an amend had replaced it. |
+| 600973 | A cancel under another name's id was listed as a change at a camp that had forgotten the id, and not at a voter. |
+| 607124 | A camp took steps that had committed after the archive for those of a plan that it had forgotten. |
+| 602337, 603471 | The step of a plan was unknown in a view with the plan's receipt, if a missing commit had taken its id. It now reads as `pending`. |
+
+The timed failover used to end at the election, in a cluster that was otherwise well. It now ends at the commit of a write that is made after the loss, and may meet dark camps or a return. That showed [one more fault](bugs/camps-hung-up-on-the-surviving-office.md) at once.
+
+## False alarms
+
+| seed | what the judge did not know | what it now demands |
+|-|-|-|
+| 600426 | A receipt that fills a request takes the slots of that request's earlier booking. | Exactly that. |
+| 602419 | A cancel can commit ahead of a book that is still tentative in the view. | The booking is final only if the commit states its row. |
+| 603103, 604110 | A voter rejects the cancel or release of an archived booking, and applies that of a cancelled one. A camp has forgotten both alike, so a waiting plan may take another alternative there. | Only for such a plan, the comparison with a voter goes on from the camp's result. The plain replay still judges that. |
+| 604434 | A view made one of nine answers, the ninth being another's edit that the log then rejected. | Waiting writes that left no answer in the log count toward the eight. |
+| 605829 | A view had only the receipt of a retry that had committed after its booking was archived. | The existing rule for such retries goes by the archive, and not by the view's row. |
+
+## What a seed costs
+
+We profiled 80 seeds without plans at 74cfb311, which took 407 s and allocated 62 GB. The cheapest took 0.1 s and the dearest 32 s. About one in a hundred has a bulk of writes, and two of those took 39 and 147 s.
+A seed of 10 s passes its replicas 250,000 to 600,000 inputs. No function has more than 3% by itself.
+
+| share | |
+|-|-|
+| 28% | Judging tentative views: the plain replay 8, the list of changes 6, and rows that are shown as final 6. |
+| 19% | Reading messages, and applying what they bring. |
+| 13% | Choosing and encoding messages. |
+| 10% | Ticks. |
+
+| tried | gain |
+|-|-|
+| Letting a plain replay go on from the last one, and passing over a view that has not changed (3796085a), with the next row | 5% for 18 seeds. **We had guessed a quarter.** But nine views in ten have changed since the last look, mostly by a commit, so we took it out again. |
+| Parsing the stand-in's papers once in a run, reading a commit's rows once, and listing changes once for two checks | About 3% by the profile. Kept. |
+| No ballast, `GOGC=150`, or 400 MiB of ballast | 9, 31 and 27% slower, in one run each of four seeds. |
+
+To halve the cost we would have to judge fewer views or simulate less time. Fewer seeds would be the same thing, and more honest.
