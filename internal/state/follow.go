@@ -137,8 +137,6 @@ func (f *follower) apply(s *followStep, index int, commit uint64) error {
 	return nil
 }
 
-func (f *follower) mergesLater() bool { return f.from != &f.numbered }
-
 func (s *shape) changes() bool { return s.row&rowChanged != 0 }
 
 func (f *follower) by(s *followStep) string { return f.from.glossary.text(authorTerm, s.author) }
@@ -250,11 +248,6 @@ func (f *follower) changeRow(s *followStep, own *record) bool {
 // exchangeClaims sets f.granted and f.released, and changes the calendars so, unless a slot is taken.
 func (f *follower) exchangeClaims(s *followStep, e *entry) bool {
 	f.granted, f.released = f.granted[:0], f.released[:0]
-	if f.mergesLater() {
-		f.exchangeLater(s, e)
-		return true
-	}
-	f.mergeClaims()
 	for i := range e.slotCount() {
 		ref := e.slot(i)
 		f.released = append(f.released, grant{f.calendars[ref.resource].remove(ref.start), ref.resource, ref.choice})

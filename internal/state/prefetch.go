@@ -140,9 +140,6 @@ func (f *follower) fetchRoots(s *followStep) {
 
 func (f *follower) fetchBranches(s *followStep) {
 	for _, slot := range f.from.slotsOf(s.numberedCommit) {
-		if f.mergesLater() {
-			break
-		}
 		f.calendars[f.meanings.resources[slot.resource]-1].fetchBounds(&f.ahead)
 	}
 	if s.has(formCounted) {
@@ -166,9 +163,6 @@ func (f *follower) fetchBranches(s *followStep) {
 
 func (f *follower) fetchLeaves(s *followStep) {
 	for _, slot := range f.from.slotsOf(s.numberedCommit) {
-		if f.mergesLater() {
-			break
-		}
 		f.calendars[f.meanings.resources[slot.resource]-1].fetchLeaf(&f.ahead, slot.Start)
 	}
 	if s.has(formCountedTarget) {

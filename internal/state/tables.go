@@ -15,8 +15,7 @@ type Tables struct {
 	view
 	ledger    ledger
 	calendars []calendar // by resource
-	unmerged  unmerged
-	deferred  [][]byte // by resource; see deferOrder
+	deferred  [][]byte   // by resource; see deferOrder
 	clients   clientOwners
 	wants     spool             // see wants.go
 	edits     spool             // see edits.go
@@ -52,7 +51,6 @@ func (t *Tables) SetShelving(s Shelving) {
 
 // Fork returns an independent copy, which shares memory until either side changes it.
 func (t *Tables) Fork() *Tables {
-	t.mergeClaims()
 	for i := range t.calendars {
 		t.calendars[i].owned = false
 	}
@@ -160,10 +158,6 @@ func (t *Tables) appendSlots(slots []grant, k key, r record) []grant {
 	}
 	for i := range e.slotCount() {
 		ref := e.slot(i)
-		if recent := t.unmerged.of(k); recent != nil {
-			slots = append(slots, grant{recent[i].Window, ref.resource, ref.choice})
-			continue
-		}
 		h, _, _ := t.calendars[ref.resource].find(ref.start)
 		slots = append(slots, grant{h.Window, ref.resource, ref.choice})
 	}
@@ -195,12 +189,7 @@ func (t *Tables) setBooking(k key, r record, released, granted []grant) {
 }
 
 func (t *Tables) moveClaims(k key, released, granted []grant) {
-	recent := t.unmerged.of(k)
-	for i, g := range released {
-		if recent != nil {
-			recent[i].booking, t.unmerged.at[k] = noKey, 0
-			continue
-		}
+	for _, g := range released {
 		t.calendars[g.resource].remove(g.Start)
 	}
 	for _, g := range granted {
