@@ -22,6 +22,7 @@ type ledger struct {
 
 	Shelving
 	due []int // chunks for shelveDue to look at
+	arrears
 
 	// fetched is the last record that was read from the shelf. A write asks for the same one several times.
 	fetched struct {
@@ -55,7 +56,7 @@ const (
 
 func (l *ledger) fork() ledger {
 	l.ownsApart = false
-	return ledger{arena: l.arena.fork(), pages: slices.Clone(l.pages), chunks: slices.Clone(l.chunks), unmoved: l.unmoved, apart: l.apart, Shelving: l.Shelving}
+	return ledger{arena: l.arena.fork(), pages: slices.Clone(l.pages), chunks: slices.Clone(l.chunks), unmoved: l.unmoved, apart: l.apart, Shelving: l.Shelving, arrears: l.arrears}
 }
 
 func (l *ledger) isShelved(k key) bool {
@@ -140,17 +141,27 @@ func (c *chunk) wantsShelving() bool {
 // shelveDue shelves what is dead in the chunks that want it, and tells ids. It is called between
 // writes, since a booking's record is dead for a moment before it gets its slots.
 func (l *ledger) shelveDue(ids *idTable) {
-	for _, n := range l.due {
+	due := l.due
+	if l.due = due[:0]; l.putOff {
+		return
+	}
+	for _, n := range due {
 		if l.chunks[n].dead > 0 {
 			l.shelve(n, ids)
 		}
 	}
-	if l.due = l.due[:0]; l.unmoved == 0 && l.arena.retireIfSparse() {
+	l.closeGaps()
+}
+
+// closeGaps goes some way towards an arena without many, and reports whether there is more to do.
+func (l *ledger) closeGaps() bool {
+	if l.unmoved == 0 && l.unswept == 0 && l.arena.retireIfSparse() {
 		l.unmoved = len(l.pages)
 	}
 	if l.unmoved > 0 {
 		l.moveSome()
 	}
+	return l.unmoved > 0
 }
 
 // moveSome takes some pages and their annexes out of the retired slabs, in under a millisecond.

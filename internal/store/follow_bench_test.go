@@ -111,6 +111,7 @@ func follow(b *testing.B, far bool) {
 				}
 			}
 		}
+		log.Tables().Foresee(floodEnd)
 		took := timed("flood", func() { take(flood, 0, 64<<10) })
 		flooded := log.Head().Commit
 		b.ReportMetric(took*1e6/float64(flooded), "flood-cpu-s/million")
