@@ -150,7 +150,7 @@ func (t *idTable) find(id string) key {
 		t.findClient(&l)
 		if k, used := t.paged(&l, counter); used {
 			return k
-		} else if counter >= *t.loose.top(l.hash) {
+		} else if !t.loose.mayHave(l.hash, counter) {
 			return noKey
 		}
 	}
@@ -177,7 +177,7 @@ func (t *idTable) finish(l *idLookup) key {
 	if k == noKey && !t.seemsToFollow(l) {
 		return t.internLoose(l.id)
 	}
-	if l.counter < *t.loose.top(l.hash) {
+	if t.loose.mayHave(l.hash, l.counter) {
 		if loose := t.loose.find(l.id); loose != noKey {
 			return loose
 		}

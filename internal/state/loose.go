@@ -18,6 +18,8 @@ type looseIDs struct {
 	// tops spares most new CLIENT:COUNTER ids a look at the index, which would miss the
 	// cache. Clients share its places by hash, and each is above all their loose counters.
 	tops [1024]uint64
+	// One id that has overtaken many would make all of those look. So each loose one also sets a bit here.
+	marks [1024]uint64
 }
 
 // A looseGroup has the spellings of its ids in memory until one of their records is shelved.
@@ -127,6 +129,16 @@ func (l *looseIDs) drop(group, which uint32) {
 
 func (l *looseIDs) top(client textHash) *uint64 { return &l.tops[int(client)%len(l.tops)] }
 
+func (l *looseIDs) mark(client textHash, counter uint64) (word *uint64, bit uint64) {
+	return &l.marks[(uint64(client)+counter/64)%uint64(len(l.marks))], 1 << ((uint64(client>>16) + counter) % 64)
+}
+
+// mayHave reports false only for a CLIENT:COUNTER that is not loose.
+func (l *looseIDs) mayHave(client textHash, counter uint64) bool {
+	word, bit := l.mark(client, counter)
+	return counter < *l.top(client) && *word&bit != 0
+}
+
 // spellingRoom is enough for most ids, so that spelling one allocates nothing.
 const spellingRoom = 64
 
@@ -175,8 +187,9 @@ func (l *looseIDs) add(spelling []byte, k key) {
 func (l *looseIDs) enter(spelling string) {
 	if other, ok := strings.CutPrefix(spelling, otherMark); ok {
 		if client, counter, ok := splitID(other); ok {
-			top := l.top(hashText(client))
-			*top = max(*top, counter+1)
+			hash := hashText(client)
+			word, bit := l.mark(hash, counter)
+			*l.top(hash), *word = max(*l.top(hash), counter+1), *word|bit
 		}
 	}
 	// The index is most of what a dead id costs, so it grows in small steps.

@@ -140,7 +140,7 @@ func (f *follower) countedKey(client term, counter uint64) key {
 	if m.number != 0 {
 		if k, used := ids.inPage(m.number-1, counter); used {
 			return k
-		} else if k != noKey && counter >= *ids.loose.top(m.hash) {
+		} else if k != noKey && !ids.loose.mayHave(m.hash, counter) {
 			return ids.use(k)
 		}
 	}
