@@ -67,7 +67,6 @@ func (t *Tables) ApplyAll(first uint64, n int, entry func(i int) (at Position, i
 
 // ApplyNumbered is ApplyAll for commits that are numbered already.
 func (t *Tables) ApplyNumbered(first uint64, n *Numbered) (applied int, err error) {
-	t.paceShelving(n.Len())
 	f := t.follower()
 	f.begin(t, n)
 	defer f.end()

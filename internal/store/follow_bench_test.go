@@ -71,7 +71,7 @@ func recordedFrames(b *testing.B, far bool, floodEnd bayou.CSN) (flood, steady [
 }
 
 // BenchmarkFollow does all that a replica does for a commit, but for TLS and its steps. It reports the
-// processor time for a flood, for the checkpoint after it, and for 3,000 commits a second. The recording is in the
+// processor time for a flood, for the checkpoint and the shelving after it, and for 3,000 commits a second. The recording is in the
 // heap, so GOGC=30 and -cpu 1 make it collect about as often as a laptop does in a flood.
 func BenchmarkFollow(b *testing.B) {
 	if *recording == "" {
@@ -111,11 +111,16 @@ func follow(b *testing.B, far bool) {
 				}
 			}
 		}
-		log.Tables().Foresee(floodEnd)
+		log.Tables().PaceShelving(true)
 		took := timed("flood", func() { take(flood, 0, 64<<10) })
 		flooded := log.Head().Commit
 		b.ReportMetric(took*1e6/float64(flooded), "flood-cpu-s/million")
 		b.ReportMetric(timed("checkpoint", func() { check(f.SaveCheckpoint(log.Checkpoint().Encode)) }), "checkpoint-cpu-s")
+		b.ReportMetric(timed("shelving", func() {
+			for range 100 {
+				log.Tables().PaceShelving(false)
+			}
+		}), "shelving-cpu-s")
 		if long.Sweeps() {
 			took = timed("steady", func() { take(steady, gap, 6000) })
 			b.ReportMetric(took*3000/float64(log.Head().Commit-flooded), "steady-cores")

@@ -1,0 +1,53 @@
+package state
+
+import (
+	"bytes"
+	"io"
+	"testing"
+)
+
+func TestShelvingThatAFloodPutsOffIsMadeUpFor(t *testing.T) {
+	const flood = 6000
+	deadInMemory := func(tables *Tables) (n int) {
+		for _, r := range tables.ledger.inMemory {
+			if r.isDead() {
+				n++
+			}
+		}
+		return n
+	}
+	rest := func(c *churn) {
+		for range 4 {
+			c.tables.PaceShelving(false)
+		}
+	}
+	for name, end := range map[string]func(*churn){
+		"in a flood without end": func(c *churn) {
+			c.commits += putOffMax
+			c.run(t, 1, 1)
+			for range 4 {
+				c.tables.PaceShelving(true)
+			}
+		},
+		"at rest":   rest,
+		"in a fork": func(c *churn) { c.tables = c.tables.Fork(); rest(c) },
+		"after a restart": func(c *churn) {
+			var file bytes.Buffer
+			err := c.tables.WriteCheckpoint(&file)
+			equal(t, "error", err, nil)
+			c.tables, err = LoadCheckpoint(&io.LimitedReader{R: &file, N: int64(file.Len())}, Shelving{Eager: true})
+			equal(t, "error", err, nil)
+			rest(c)
+		},
+	} {
+		c := newChurn(t, 20, map[string]*fate{})
+		c.tables.ledger.Eager = true
+		before := deadInMemory(c.tables)
+		c.tables.PaceShelving(true)
+		c.run(t, flood, flood/5)
+		equal(t, name+": the flood has left its dead records in memory", deadInMemory(c.tables) > before+flood/2, true)
+		end(c)
+		equal(t, name+": dead records in memory", deadInMemory(c.tables), 0)
+		c.check(t, c.tables)
+	}
+}
