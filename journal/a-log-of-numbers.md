@@ -70,7 +70,7 @@ No line of applying has more than 5% of the whole. A commit passes through some 
 
 ## Designs that lost
 
-- **Calendars merged later, in bulk.** Not built. With no calendars at all a commit costs 17% less, and a merge would keep some of that. A double booking would be found only after it had been served.
+- **Calendars merged later, in bulk.** [A later trial](doing-less-in-a-flood.md) gained 2%. With no calendars at all a commit costs 17% less, and a merge would keep some of that. A double booking would be found only after it had been served.
 - **Segments four times as long** saved 5% at a laptop and 6% at a server, nearly all of it in seals, which have since become cheaper. A read of one old result would decode four times as much, and a list makes many.
 - **A voter that vouches for the numbers,** so that laptops need neither spell nor hash. Not built. It would save 0.29 µs at most, and every hub would have to number exactly as its voter does.
 - **Non-temporal prefetches** were no quicker. **Profile-guided compilation** gave 1.86 against 1.89.
