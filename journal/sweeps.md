@@ -35,6 +35,7 @@ All are mended, and each has a test that fails without its mend.
 | 604703 | A second copy that was a conflict recorded again the answer that it shared with the first, after an amend had replaced it. |
 | 600973 | A cancel under another name's id was listed as a change at a camp that had forgotten the id, and not at a voter. |
 | 607124 | A camp took steps that had committed after the archive for those of a plan that it had forgotten. |
+| 608317 | A pending retry of a forgotten plan recorded another step's answer at a camp than at a voter. |
 | 602337, 603471 | The step of a plan was unknown in a view with the plan's receipt, if a missing commit had taken its id. It now reads as `pending`. |
 
 The timed failover used to end at the election, in a cluster that was otherwise well. It now ends at the commit of a write that is made after the loss, and may meet dark camps or a return. That showed [one more fault](bugs/camps-hung-up-on-the-surviving-office.md) at once.

@@ -18,7 +18,10 @@ func (rs *Rules) settle(r state.Reader, w *bayou.Write, req *Request, res *state
 	results := rs.outcomesOfSteps(r, w, req, res)
 	contested := rs.contestedBySteps(r, w, req, res, &work)
 	firsts := sync.OnceValue(func() []state.StepResult { return state.StepsOf(first()) })
-	speakers := req.speakers(func(i int) bool { return tookEffect(r, req.Steps[i].ID, &results[i]) })
+	speakers := req.speakers(func(i int) bool {
+		// A pending retry is compared with no result, so it needn't know what a replica with a base may have forgotten.
+		return tookEffect(r, req.Steps[i].ID, &results[i]) && !(results[i].Outcome.Repeats() && req.Steps[i].Answer().Pending)
+	})
 	wanted := req.wantedAlternative(res)
 	for i := range req.Steps {
 		s, step := &req.Steps[i], &results[i]

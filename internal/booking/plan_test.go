@@ -448,3 +448,17 @@ func TestAStepFromAfterTheArchiveIsNoneOfAForgottenPlan(t *testing.T) {
 		equal(t, "the outcome of the retry's first step", state.OutcomeOf(steps[0].Result), state.Conflict)
 	}
 }
+
+func TestAPendingRetryOfAForgottenPlanIsListedAsAtAVoter(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "X", "pending"))
+	plan := planning("s:", anyway(wants("X2000-2060").of("a:1")), anyway(cancelOf("a:1")))
+	plan.Shown.Pending = true
+	plan.editSteps(func(s *Step) { s.Shown = Shown{Pending: true} })
+	s.write(s, "p:1", plan)
+	camp, voter, w := s.forgetful(10).Overlay(), s.Overlay(), s.accept("p:1", plan)
+	atCamp, _ := s.rules.Decide(camp, w)
+	camp.Apply(uint64(w.Stream), w.Seq, w.ID, atCamp)
+	voter.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(voter, w, true, nil))
+	equal(t, "what the change asks for", spell(anasChanges(camp)[0].Asked), spell(anasChanges(voter)[0].Asked))
+}
