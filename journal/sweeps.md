@@ -2,7 +2,7 @@
 
 **Decision.** `emberlab sim --mixed` picks among all the flags, plans included, and any 10,080 seeds in a row have every combination. We trace each failing seed to its cause, and do not thin the judges to make seeds cheaper.
 
-**Figure.** No sweep of that length has passed yet. Of 4,816 new seeds on seven commits, 16 failed, and the cause of each is mended.
+**Figure.** No sweep of that length has passed yet. Of 5,404 new seeds on eight commits, 18 failed, and the cause of each is mended.
 A seed takes about 5 s of a core on a busy machine, so 10,080 take about half an hour of 32 cores. The aim was 15 minutes.
 
 **We would undo** the second half if the judges came to cost more than the replicas. They are 35 to 50% of a seed.
@@ -20,6 +20,7 @@ Each was stopped when the product had changed.
 | 6d88af7f | 604000 | 869 | 4 |
 | ab943d78 | 605000 | 1,119 | 1 |
 | a9b48c27 | 607000 | 414 | 1 |
+| 528c6bde | 608000 | 588 | 2 |
 
 ## Faults in the product
 
@@ -36,6 +37,7 @@ All are mended, and each has a test that fails without its mend.
 | 600973 | A cancel under another name's id was listed as a change at a camp that had forgotten the id, and not at a voter. |
 | 607124 | A camp took steps that had committed after the archive for those of a plan that it had forgotten. |
 | 608317 | A pending retry of a forgotten plan recorded another step's answer at a camp than at a voter. |
+| 608365 | A dispatcher's withdrawal brought a forgotten row back to a camp without its owner's change. |
 | 602337, 603471 | The step of a plan was unknown in a view with the plan's receipt, if a missing commit had taken its id. It now reads as `pending`. |
 
 The timed failover used to end at the election, in a cluster that was otherwise well. It now ends at the commit of a write that is made after the loss, and may meet dark camps or a return. That showed [one more fault](bugs/camps-hung-up-on-the-surviving-office.md) at once.

@@ -46,6 +46,9 @@ func want(r state.Reader, w *bayou.Write, req *Request, res *state.Result) {
 			}
 		}
 	case res.Outcome == state.Applied && (req.Op == Cancel || req.Op == Release) && req.withdraws(r):
+		if row, _ := r.Row(req.Booking); len(res.Effects) == 1 && !res.Effects[0].Changed {
+			restateNotice(r, res, &row, "") // the withdrawal brings the row back too
+		}
 		res.Add(state.PutWant)
 	}
 }

@@ -247,3 +247,14 @@ func TestABookOfAFilledRequestIsDecidedAgainWhenItsRivalEnds(t *testing.T) {
 	view.Undo(0)
 	equal(t, "spared after the cancel", drift.Spares(view, book), false)
 }
+
+func TestAWithdrawalBringsAForgottenRowBackWithItsChange(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:2", ending("a:1", irrevocable))
+	s.write(s, "a:1", asking("", "A", "A").from(irrevocable))
+	camp := s.forgetful(1000)
+	_, kept := camp.Row("a:1")
+	equal(t, "kept in the base", kept, false)
+	s.follow(camp, "d:1", ending("a:1", dispatcher))
+	equal(t, "changes", anasChanges(camp), anasChanges(s.Tables))
+}
