@@ -126,6 +126,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [tables-that-never-travel](tables-that-never-travel.md): a range coder for the columns, closer predictions, longer messages, and why decoding is no faster.
 - [replies](replies.md): a camp's own results, coded against its requests.
 - [closer-predictions](closer-predictions.md): 3% fewer bytes from earlier answers and circles, and where the rest go.
+- [cheaper-columns](cheaper-columns.md): the same bytes for a quarter less processor time, and what voters still code twice.
 - [what-could-follow-later](what-could-follow-later.md): an annex of notes, which is designed but not built, and a net delta, which doesn't pay.
 - [columns-for-whole-rows](columns-for-whole-rows.md): what the new rules' fields cost on a far link, and why a line has a counter for its name.
 - [upgrades](upgrades.md): three numbers in place of one, and what release 0.1.0 tolerates of the next.
