@@ -32,7 +32,9 @@ func (j *judge) judgeTickets(r *request) {
 		if e.Write == nil {
 			continue
 		}
-		inHold := slices.ContainsFunc(slots, func(s record.Slot) bool { return j.world.heldFor(site, s, e.Commit) }) // Elsewhere the site decides nothing.
+		inHold := slices.ContainsFunc(slots, func(s record.Slot) bool { // Elsewhere the site decides nothing.
+			return j.world.heldFor(site, s, e.Commit) && j.world.heldFor(site, s, j.statusAt(r.sends[0].Replica, r.sent()).Commit)
+		})
 		shown := r.Booking() == "" && r.Plan == nil || e.Shown != nil && (sameOutcome(*e.Shown, *answer) && e.Shown.CoveredBy == answer.CoveredBy || answer.Pending() && r.sends[0].Wait)
 		alike := shown && (e.Site == site || !inHold) && (r.first().Write == nil || slices.Equal(e.Lines, r.first().Lines))
 		if i := slices.IndexFunc(late, func(s send) bool { return e.Site == j.replicas[s.Replica].Site && s.mayIgnoreTicket(e) }); !alike && i >= 0 && e != r.first() {
