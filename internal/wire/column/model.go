@@ -13,6 +13,7 @@ import (
 type model struct {
 	sheet          // the message at hand
 	link    uint16 // the link version, which says what has columns of its own
+	terms   int    // in all dictionaries
 	learned int    // bytes in dictionaries
 
 	writes  writeModel
@@ -32,6 +33,9 @@ type model struct {
 
 	papersParts names
 
+	dictionaries []interface{ warm() byte } // all that have any term
+	touched      byte                       // by warm, so that the compiler keeps its reads
+
 	lastStream   *stream
 	lastAuthor   *author
 	lastPlace    state.Point
@@ -50,7 +54,7 @@ type model struct {
 
 func newModel(link uint16) *model {
 	m := &model{link: link}
-	m.writes.model, m.entries.model, m.resources.indexed = m, m, true
+	m.writes.model, m.entries.model = m, m
 	if m.bookings.limit = bookingsMax; m.isOldFile() {
 		m.old, m.bookings.limit = new(oldColumns), oldBookingsMax
 	}

@@ -150,21 +150,20 @@ func (m *entryModel) askedSlot(q *booking.Request, need int, slot state.Slot) st
 
 // knownResource returns the term of a resource that both ends can name.
 func (m *model) knownResource(id string) *resource {
-	if r := m.resources.byKey[id]; r != nil {
+	if r := m.resources.find(id); r != nil {
 		return r
 	}
 	m.learned += len(id)
 	return m.resources.add(m, strings.Clone(id))
 }
 
-// askedLabels codes whether a row has the request's crew and incident, and if so sets them.
-func (m *entryModel) askedLabels(e *state.Effect, into *bookingSlot) bool {
+// askedLabels codes whether a row has the request's crew and incident, and if so returns them.
+func (m *entryModel) askedLabels(e *state.Effect) (crew, incident *name) {
 	q := m.reply.asked
 	if q == nil || q.Op != booking.Book || !m.flag(colAskedLabels, e.Crew == q.Crew && e.Incident == q.Incident) {
-		return false
+		return nil, nil
 	}
-	into.crew, into.incident = m.askedLabel(q.Crew), m.askedLabel(q.Incident)
-	return true
+	return m.askedLabel(q.Crew), m.askedLabel(q.Incident)
 }
 
 func (m *entryModel) askedLabel(text string) *name {
