@@ -88,7 +88,7 @@ func (c *simCmd) work(opts sim.Options) error {
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	opts.Trace = nil
 	for i := range c.Seeds {
-		if err := json.NewEncoder(os.Stdout).Encode(sim.Sweep(c.From+i, 1, 1, opts)); err != nil {
+		if err := json.NewEncoder(os.Stdout).Encode(sim.Sweep(c.From+i, 1, opts)); err != nil {
 			return err
 		}
 	}

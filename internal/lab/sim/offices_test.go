@@ -1,9 +1,6 @@
 package sim
 
-import (
-	"runtime"
-	"testing"
-)
+import "testing"
 
 func TestSeedsWithTwoOffices(t *testing.T) {
 	t.Parallel()
@@ -11,7 +8,7 @@ func TestSeedsWithTwoOffices(t *testing.T) {
 	if light() {
 		count = 2
 	}
-	s := Sweep(1, count, runtime.GOMAXPROCS(0), Options{Offices: true})
+	s := Sweep(1, count, Options{Offices: true})
 	for _, f := range s.Failures {
 		t.Errorf("seed %d with --offices: %s", f.Seed, f.Violation)
 	}

@@ -3,7 +3,6 @@ package sim
 import (
 	"flag"
 	"fmt"
-	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -35,7 +34,7 @@ func TestSeeds(t *testing.T) {
 		}
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(400)) // a run keeps little and allocates much
-	s := Sweep(1, count, runtime.GOMAXPROCS(0), Options{})
+	s := Sweep(1, count, Options{})
 	if count >= seedsInFull {
 		s.reach(t, Options{}, []string{"views with receipts on top", "amends that kept past time"})
 	}
@@ -83,7 +82,7 @@ func (s *Summary) reach(t *testing.T, opts Options, wanted []string) {
 	if light() {
 		return
 	}
-	for last := s.Seeds + furtherSeedsMax; ; s.Add(Sweep(uint64(s.Seeds)+1, atOnce, runtime.GOMAXPROCS(0), opts)) {
+	for last := s.Seeds + furtherSeedsMax; ; s.Add(Sweep(uint64(s.Seeds)+1, atOnce, opts)) {
 		wanted = slices.DeleteFunc(wanted, func(what string) bool { return s.Tally[what] > 0 })
 		if len(wanted) == 0 {
 			return
@@ -101,7 +100,7 @@ func TestSeedsWithAThief(t *testing.T) {
 	if light() {
 		count = 3
 	}
-	s := Sweep(1, count, runtime.GOMAXPROCS(0), Options{Thief: true})
+	s := Sweep(1, count, Options{Thief: true})
 	wanted := []string{"fault: revoked", "messages refused", "streams refused"}
 	for _, trick := range tricks {
 		wanted = append(wanted, "thief "+trick.name)
@@ -123,7 +122,7 @@ func TestSeedsWithHolds(t *testing.T) {
 	if light() {
 		count = 3
 	}
-	s := Sweep(1, count, runtime.GOMAXPROCS(0), Options{Holds: true})
+	s := Sweep(1, count, Options{Holds: true})
 	wanted := []string{ // TestPartsOfACampTakeTheSameCoveredSlot demands same_site, which is too rare here
 		"holds put in force", "holds stood down", "covered results kept", "covered results broken: diverted", "covered results broken: released",
 		"covered results broken: edited", "covered results broken: gap", "covered results broken: token_revoked",
@@ -147,8 +146,8 @@ func TestSeedsWithOwners(t *testing.T) {
 	if light() {
 		count = 3
 	}
-	s := Sweep(1, count, runtime.GOMAXPROCS(0), Options{Owners: true})
-	s.Add(Sweep(1, count/3, runtime.GOMAXPROCS(0), Options{Owners: true, Holds: true}))
+	s := Sweep(1, count, Options{Owners: true})
+	s.Add(Sweep(1, count/3, Options{Owners: true, Holds: true}))
 	for _, r := range s.Failures {
 		t.Errorf("%s\nfor a trace: emberlab sim --owners [--holds] --from %d --seeds 1", r.Violation, r.Seed)
 	}
@@ -173,7 +172,7 @@ func TestSeedsWithSeasons(t *testing.T) {
 	}
 	var all Summary
 	for _, opts := range []Options{{Seasons: true, Owners: true}, {Seasons: true, Thief: true}, {Seasons: true, Holds: true}} {
-		s := Sweep(1, count, runtime.GOMAXPROCS(0), opts)
+		s := Sweep(1, count, opts)
 		for _, r := range s.Failures {
 			t.Errorf("%s\nfor a trace: emberlab sim --seasons --owners=%t --thief=%t --holds=%t --from %d --seeds 1", r.Violation, opts.Owners, opts.Thief, opts.Holds, r.Seed)
 		}
@@ -195,7 +194,7 @@ func TestSeedsWithRestlessOwners(t *testing.T) {
 		count = 1
 	}
 	for _, opts := range []Options{{Owners: true, Restless: true, Seasons: true}, {Owners: true, Restless: true, Seasons: true, Holds: true}} {
-		for _, r := range Sweep(1, count, runtime.GOMAXPROCS(0), opts).Failures {
+		for _, r := range Sweep(1, count, opts).Failures {
 			t.Errorf("%s\nfor a trace: emberlab sim --owners --restless --seasons --holds=%t --from %d --seeds 1", r.Violation, opts.Holds, r.Seed)
 		}
 	}
@@ -207,7 +206,7 @@ func TestSeedsWithPlans(t *testing.T) {
 	if light() {
 		count = 2
 	}
-	s := Sweep(1, count, runtime.GOMAXPROCS(0), opts)
+	s := Sweep(1, count, opts)
 	s.reach(t, opts, []string{
 		"plans applied", "plans duplicate", "plans conflict", "plans that took another alternative than was shown", "plans that were shown and then lost",
 		"plans with no condition met", "plans that lacked the id of a step", "plans retried with a ticket",
@@ -224,7 +223,7 @@ func TestSeedsWithMovers(t *testing.T) {
 	if light() {
 		count = 1
 	}
-	for _, r := range Sweep(1, count, runtime.GOMAXPROCS(0), Options{Movers: true}).Failures {
+	for _, r := range Sweep(1, count, Options{Movers: true}).Failures {
 		t.Errorf("%s\nfor a trace: emberlab sim --movers --from %d --seeds 1", r.Violation, r.Seed)
 	}
 }
@@ -235,7 +234,7 @@ func TestSeedsWithReceiptsInSlices(t *testing.T) {
 	if light() {
 		count = 1
 	}
-	s := Sweep(1, count, runtime.GOMAXPROCS(0), opts)
+	s := Sweep(1, count, opts)
 	s.reach(t, opts, []string{"views with receipts on top", "views with receipts due", "views replayed behind the head", "changes ahead of their causes"})
 	for _, r := range s.Failures {
 		t.Errorf("%s\nfor a trace: emberlab sim --owners --receipts --from %d --seeds 1", r.Violation, r.Seed)
@@ -248,7 +247,7 @@ func TestSeedsWithVotersRestoredOnNewMachines(t *testing.T) {
 	if light() {
 		count = 1
 	}
-	for _, r := range Sweep(1, count, runtime.GOMAXPROCS(0), Options{Rebuild: true}).Failures {
+	for _, r := range Sweep(1, count, Options{Rebuild: true}).Failures {
 		t.Errorf("%s\nfor a trace: emberlab sim --rebuild --from %d --seeds 1", r.Violation, r.Seed)
 	}
 }
@@ -262,7 +261,7 @@ func TestSeedsWithSquatters(t *testing.T) {
 		count = 1
 	}
 	for _, opts := range []Options{{Owners: true, Squatters: true}, {Owners: true, Squatters: true, Seasons: true}} {
-		s := Sweep(1, count, runtime.GOMAXPROCS(0), opts)
+		s := Sweep(1, count, opts)
 		s.reach(t, opts, []string{"writes under another's CLIENT", "writes read as turned away"})
 		for _, r := range s.Failures {
 			t.Errorf("%s\nfor a trace: emberlab sim --owners --squatters --seasons=%t --from %d --seeds 1", r.Violation, opts.Seasons, r.Seed)
@@ -281,10 +280,10 @@ func TestSeedsWithSquattersAndAllOtherOptions(t *testing.T) {
 			count = 1
 		} else {
 			for _, seed := range []uint64{880011, 880030, 880059} {
-				failures = append(failures, Sweep(seed, 1, 1, opts).Failures...)
+				failures = append(failures, Sweep(seed, 1, opts).Failures...)
 			}
 		}
-		for _, r := range append(failures, Sweep(1, count, runtime.GOMAXPROCS(0), opts).Failures...) {
+		for _, r := range append(failures, Sweep(1, count, opts).Failures...) {
 			t.Errorf("%s\nfor a trace: emberlab sim --holds --thief --owners --seasons --squatters --named=%t --from %d --seeds 1", r.Violation, named, r.Seed)
 		}
 	}
@@ -306,7 +305,7 @@ func TestSeedsWithOptionsCombined(t *testing.T) {
 		count, combinations = 1, combinations[:1]
 	}
 	for i, opts := range combinations {
-		for _, r := range Sweep(uint64(1+i*count), count, runtime.GOMAXPROCS(0), opts).Failures {
+		for _, r := range Sweep(uint64(1+i*count), count, opts).Failures {
 			t.Errorf("%s\nfor a trace: emberlab sim --holds=%t --thief=%t --owners=%t --seasons=%t --from %d --seeds 1",
 				r.Violation, opts.Holds, opts.Thief, opts.Owners, opts.Seasons, r.Seed)
 		}

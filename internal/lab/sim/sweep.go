@@ -2,11 +2,10 @@ package sim
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // A Summary is what came of some seeds. The zero value is that of none.
@@ -26,13 +25,17 @@ type Failure struct {
 	Violation string
 }
 
-// Sweep runs count seeds from the first on, so many at a time.
-func Sweep(first uint64, count, parallel int, opts Options) (s Summary) {
+// cores has a token for each run of any sweep. More runs at once would be no faster, and each holds a whole cluster in memory.
+var cores = make(chan struct{}, runtime.GOMAXPROCS(0))
+
+// Sweep runs count seeds from the first on, one on each core that other sweeps leave free.
+func Sweep(first uint64, count int, opts Options) (s Summary) {
 	var mu sync.Mutex
-	var runs errgroup.Group
-	runs.SetLimit(parallel)
+	var runs sync.WaitGroup
 	for i := range uint64(count) {
-		runs.Go(func() error {
+		cores <- struct{}{}
+		runs.Go(func() {
+			defer func() { <-cores }()
 			began := time.Now()
 			r := Run(first+i, opts)
 			one := Summary{Seeds: 1, Slowest: r.Settled, SlowestSeed: r.Seed, Longest: time.Since(began), LongestSeed: r.Seed, Tally: r.Tally}
@@ -42,10 +45,9 @@ func Sweep(first uint64, count, parallel int, opts Options) (s Summary) {
 			mu.Lock()
 			defer mu.Unlock()
 			s.Add(one)
-			return nil
 		})
 	}
-	_ = runs.Wait() // failures are in the summary
+	runs.Wait()
 	return s
 }
 
