@@ -34,6 +34,7 @@ func TestSeeds(t *testing.T) {
 		}
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(400)) // a run keeps little and allocates much
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(16 << 30))
 	s := Sweep(1, count, Options{})
 	if count >= seedsInFull {
 		s.reach(t, Options{}, []string{"views with receipts on top", "amends that kept past time"})
