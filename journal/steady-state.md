@@ -25,6 +25,9 @@ Batch verification was weighed. It needs the cofactored equation, so a thief cou
 
 **Our first rule for whole segments showed no gain.** It waited a quarter longer than the last segment had taken. Commits come in bursts, so three in ten still came in pieces, and the noise between runs hid the rest. It now waits twice the mean.
 
+**That second rule made other camps wait behind a returning one.** A thin link's backlog ended four segments in 30 ms, and then none for 300 ms. The mean was short, so a commit in the gap was held for up to 200 ms, and then sent in a piece after all.
+In the simulator (`TestThinReturnHoldsNobodyUp`, over six seeds) another camp's p99 to a final result rose from 859–919 ms to 941–1,049 ms. Voters now wait only while the mean gap *that a commit meets*, which weighs each gap by its length, is within the wait. That gave 863–929 ms.
+
 ## What is left
 
 This is a laptop's profile, kernel included, from before that last step.

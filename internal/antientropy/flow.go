@@ -15,6 +15,7 @@ type Flow struct {
 	end     bayou.CSN // of the last whole segment
 	endedAt time.Duration
 	usual   time.Duration // that a segment has taken lately
+	square  float64       // the like mean of the squares of those times, in seconds
 }
 
 // Note takes each new block.
@@ -25,12 +26,17 @@ func (f *Flow) Note(b bayou.Block, now time.Duration) {
 			f.usual = 8 * quickSegment
 		}
 		f.end, f.endedAt, f.usual = b.Last(), now, f.usual+(took-f.usual)/4
+		f.square += (took.Seconds()*took.Seconds() - f.square) / 4
 	}
 }
 
 // Limit returns the last commit to be sent for now, or zero if all may go.
+//
+// A backlog's segments end in bursts, and other sites' commits mostly fall in the long gaps between those. The gap
+// that a commit meets has the mean square/usual. If that outlasts the wait, the commit would be held back for nothing.
 func (f *Flow) Limit(now time.Duration) bayou.CSN {
-	if f.usual <= quickSegment && now-f.endedAt < 2*f.usual {
+	wait := 2 * f.usual
+	if f.usual <= quickSegment && now-f.endedAt < wait && f.square <= wait.Seconds()*f.usual.Seconds() {
 		return f.end
 	}
 	return 0

@@ -32,4 +32,14 @@ func TestSitesWaitForTheEndOfASegmentOnlyWhileThoseFillQuickly(t *testing.T) {
 	expect("once that has ended", 0)
 	commit(20, 400*time.Millisecond, true)
 	expect("in a slow flow", 0)
+	for range 10 {
+		commit(1, 300*time.Millisecond, true)
+		commit(3, 10*time.Millisecond, true)
+		expect("after a burst", 0)
+	}
+	for range 10 {
+		commit(1, 300*time.Millisecond, true)
+		commit(1, 100*time.Millisecond, true)
+	}
+	expect("in a quick flow that is uneven", head)
 }
