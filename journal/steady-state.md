@@ -27,6 +27,7 @@ Batch verification was weighed. It needs the cofactored equation, so a thief cou
 
 **That second rule made other camps wait behind a returning one.** A thin link's backlog ended four segments in 30 ms, and then none for 300 ms. The mean was short, so a commit in the gap was held for up to 200 ms, and then sent in a piece after all.
 In the simulator (`TestThinReturnHoldsNobodyUp`, over six seeds) another camp's p99 to a final result rose from 859–919 ms to 941–1,049 ms. Voters now wait only while the mean gap *that a commit meets*, which weighs each gap by its length, is within the wait. That gave 863–929 ms.
+A steady flow loses nothing by it. We replayed both rules on the times at which segments ended at the two surviving voters, in the last 38 s of `surge --quick --camps 3 --laptops 2 --history 20000 --rate 3000 --duration 40s`. Each rule waited for all 199.
 
 ## What is left
 
