@@ -168,6 +168,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [baseline](baseline.md): the plain first version, against which every gain is measured.
 - [first-version-figures](first-version-figures.md): every measurement of the first core, up to 1,008 replicas.
 - [figures-of-0.2.0](figures-of-0.2.0.md): every published figure of that release.
+- [figures-on-the-way-to-0.3.0](figures-on-the-way-to-0.3.0.md): each quiet run of the mass return, and what the collector costs it.
 - [what-the-fixes-cost](what-the-fixes-cost.md): a return before and after the fixes of 0.2.0.
 - [time-to-settle](time-to-settle.md): where the time goes when a camp returns.
 - [laptop-cost](laptop-cost.md): a laptop's CPU, memory, disk and restart, and the target that was missed.

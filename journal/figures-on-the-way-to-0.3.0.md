@@ -1,0 +1,49 @@
+# Figures on the way to 0.3.0
+
+**Decision.** We judge the mass return on a quiet machine whose processors it fills, and not by the gains of its parts.
+
+**Figure.** Twenty camps among 113 replicas took 84 s at 9a210024, and 48 to 55 s at 2932b938. The target is 20.
+
+**We would undo** it once a run with a machine for each camp shows another limit.
+
+All runs have `--history 200000 --seed 7`, on 32 threads of a Zen 3 processor. [docs/performance.md](../docs/performance.md) has the commands. Its figure for open pages is of 9a210024.
+
+## Twenty camps
+
+Each line is one run with `--quick`. Processor seconds are of the median replica.
+
+| commit | | `settle_s` | p99 at offices; camps | returning laptop; server | staying laptop; server |
+|-|-|-|-|-|-|
+| 9a210024 | | 84 | 20; 37 | 13; 23 | 46 |
+| 39de99b7 | primary killed | 62.5 | 8.1; 6.9 | 10.2; 18.5 | 29; 36 |
+| 1be54f11 | with profiles | 68.8 | 7.5; 6.0 | 10.8; 21.4 | |
+| 4cb3a5d7 | | 64.1 | 4.3; 6.4 | 10.6; 20.5 | 30; 37 |
+| 4cb3a5d7 | huge pages | 65.5 | 3.4; 9.9 | 11.1; 20.7 | 31; 37 |
+| 4cb3a5d7 | huge pages, `GOGC=200` | 47.5 | 2.1; 3.5 | 8.3; 15.0 | 19; 25 |
+| 2932b938 | 48 MB of room in a flood | 55.2 | 3.3; 5.2 | 9.3; 16.9 | 26; 32 |
+| 2932b938 | the same again | 48.4 | 2.9; 5.6 | 8.0; 15.6 | 20; 27 |
+| 2932b938 | `GOGC=200` | 47.0 | 2.1; 3.4 | 8.4; 15.1 | 18; 23 |
+
+**The collector cost more than its share of a profile.** It had 9% of a laptop's samples and 13% of a server's, but more room took 15 to 25% off the return. We guess that marking also empties the caches that the other replicas use.
+`GOGC=200` takes a returning laptop's peak from 229 MB to 359, and gains no more than two runs of one commit differ by, so we kept the 48 MB.
+
+**The return feeds itself.** The sites that stayed, the voters and the generator take about 10 of the 28 busy threads for as long as it lasts, and each second adds 3,000 commits for everybody. The returning replicas take about 1,000 processor seconds on the rest.
+To settle in 20 s they would have to take 350. [Tuning what they do](doing-less-in-a-flood.md) can't give that. Laptops would have to take their hub's tables in place of applying the log.
+
+**We were slow to profile on this machine.** Applying a commit took 3.1 µs in its crowd, well above the microbenchmark on a newer processor by which the numeric log had been tuned.
+
+## The rest
+
+| commit | | |
+|-|-|-|
+| 9a210024 | `settle --size small` | 11.05, 11.16, 11.29 s |
+| 39de99b7 | the same | 10.02 s |
+| 9a210024 | `--packets`; with 1% loss | 11.2; 14.2 s |
+| f68d0305 | the same | 9.75, 9.75, 10.31; 10.98, 10.96, 10.92 s |
+| 9a210024, 39de99b7, f68d0305 | `ceiling` | 18,000; 42,000; 48,000 |
+| 39de99b7, f68d0305 | `surge --size full`: commits a second, and p99 of acknowledgements | 2,198 and 6.4 s; 2,764 and 3.5 s |
+| f68d0305 | `memory --backlog 200000` | 165 MB, and 185 at its peak |
+
+## What only more machines can answer
+
+With 4 cores for a camp of 17, these costs come to about 145 processor seconds a camp, or 36 s. We don't know how much less a commit costs where 17 processes share the caches in place of 113. That run is still to be made.
