@@ -29,7 +29,7 @@ func EntryOf(r *replica.Record, withBody bool) client.Entry {
 		return e
 	}
 	e.Write, e.By, e.Site = writeOf(r.ID, request), authorAsSent(request.By), cmp.Or(r.Site, request.Site)
-	e.Urgent = request.Pressing
+	e.Urgent = request.Pressing || request.Urgent && len(request.Needs) > 0
 	e.AcceptedAt, e.Lines, e.Shown = timeOf(request.Accepted), linesAsSent(request.Lines), ShownAsSent(request, &request.Shown)
 	if answeredOtherwise(request) {
 		e.Answered = ShownAsSent(request, request.Answer())
