@@ -41,6 +41,9 @@ const (
 	// Packets leave in bursts of this long, which saves wake-ups. A late sender may make up for lateMax, or more on a long path.
 	burst, lateMax = 20 * time.Millisecond, 40 * time.Millisecond
 
+	// For so many round trips of a longer path, QUIC still gives up packets that are only late.
+	newPathTrips = 4
+
 	// Two clocks drift apart by less than one part in so many.
 	clockDriftMax = 2000
 
@@ -64,6 +67,8 @@ type Controller struct {
 	roundTrip   time.Duration // with no queue
 	roundTripAt time.Duration
 	latestTrip  time.Duration
+
+	newPathUntil time.Duration
 
 	phase        phase
 	since, until time.Duration
@@ -179,6 +184,7 @@ func (c *Controller) Resolved(number int64, arrived bool, now time.Duration) {
 	// No queue grows so much from one packet to the next. So the path is another, or else the next packets will be quicker again.
 	if jump := took - c.latestTrip; jump > 2*(c.roundTrip+queueAim) {
 		c.roundTrip, c.sampler.open, c.last = c.roundTrip+jump, sample{}, sample{}
+		c.measured, c.newPathUntil = false, now+newPathTrips*took
 	}
 	c.latestTrip, c.roundTrip = took, min(c.roundTrip, took)
 }
@@ -238,7 +244,8 @@ func (c *Controller) follow(s sample, now time.Duration) {
 	}
 	// A few lost heartbeats say nothing of the rate. Nor do spurts, unless they leave loss or a queue that outlasts their pauses.
 	standing := s.roundTrip-c.queueBack(now) > c.roundTrip+min(queueAim, c.roundTrip/2)
-	heavy := both.unused == 0 || (both.busy() || c.sampler.underWay > 4*windowMin) && (standing || both.lossy())
+	spurting := c.sampler.underWay > 4*windowMin && now >= c.newPathUntil
+	heavy := both.unused == 0 || (both.busy() || spurting) && (standing || both.lossy())
 	if heavy && s.lags() && c.last.lags() && delivered < lagBelow*both.offered() {
 		c.rate, c.measured = max(delivered, min(s.delivered(), c.rate), rateMin), true
 		c.enter(draining, drainTrips*c.latestTrip, now)

@@ -236,6 +236,21 @@ func TestALongerPathIsNotTakenForASlowerOne(t *testing.T) {
 	}
 }
 
+// Until QUIC has learned the longer round trip, it gives up packets that are only late.
+func TestLightTrafficKeepsItsRateThoughALongerPathSeemsToLoseIt(t *testing.T) {
+	b := newLink(geoDown, ms)
+	b.queue = 600 * ms
+	f := b.open(geoDown)
+	f.supply = 70_000
+	b.run(5 * time.Second)
+	b.roundTrip, b.loss = 600*ms, 0.4
+	b.run(1500 * ms)
+	b.loss = 0
+	if b.run(2 * time.Second); f.rate < geoDown {
+		t.Errorf("the rate fell to %.0f", f.rate)
+	}
+}
+
 func TestLightTrafficLeavesTheRateAlone(t *testing.T) {
 	b := newLink(geoDown, 30*ms)
 	b.loss = 0.05
