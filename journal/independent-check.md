@@ -366,3 +366,77 @@ The judge was corrected four times, and each record then passed. Somebody else h
 - 2100034: a write's first answer was `booked` or `rejected`, and lost in a kill. Its retry was `pending`, and the next got the first answer, which was kept. The judge took `pending` for the first answer. It now allows just the result that the deciding copy records.
 
 The four new lies were caught, each in one of these records. The whole self-test has not been repeated.
+
+## With plans, requests and changes of voters, up to 635c2dc4
+
+**The judge makes each step of a plan a request of its own, so that every older rule holds it too.** Only the choice of an alternative needed new rules. A model that had read none of the product's rules wrote them from the documents.
+**Three of the last five runs failed,** each on one small case that is [still open](#open). None of the runs lost a write beyond what the judge allows, changed a final result or booked a unit twice.
+
+Each seed was drawn at random and run once, at a load of about 20 to 400. The violations are those that the judge gave at the time. "Two offices" is `--offices 2 --laptops 1` with three or four camps.
+
+| seed | flags | code | voters | commits | violations |
+|-|-|-|-|-|-|
+| 809192633 | `--wide`, 150 s, the earlier load | 74cfb311 | 3 | 64,331 | none |
+| 344929132 | a draft of `--short` | 74cfb311 | 3 | 15,551 | 1 of "91, 93", which was false |
+| 700692271 | `--short` | 0497a8d5 | 3 | 17,311 | **8 of "10" (A)** |
+| 922024792 | `--wide` | ede9eefb | 5 | 116,034 | **11 of "10" (A)**, and 4 of "99" and 9 of "20, 21", which were false |
+| 208530875 | `--short` | ccf6f82c | 3 | 34,322 | 1,388 of "43" and 9 of "99", which were false |
+| 924446889 | `--wide`, two offices | 97f0aa23 | 5 | 163,167 | 2 of "44", which were false |
+| 425580041 | `--short` | 1028432d | 3 | 34,112 | 1 of "11" and 1 of "101", which were false; a lie was missed |
+| 451202972 | `--wide` | 54f11831 | 3 | 105,719 | **1 of "80" (B)**, and 2 of "101", which were false |
+| 434670229 | `--short` | 39de99b7 | 3 | | none, but a lie was missed |
+| 225497 | `--short`, in CI | 39de99b7 | 3 | | **1 of "11" and 1 of "74" (C)**; a lie was missed |
+| 254747410 | | 443a0155 | 5 | 106,376 | none |
+| 332815906 | `--wide`, two offices | 275cca11 | 3 | 169,706 | **1 of "80" (B)** |
+| 343434086 | `--wide` | 4eb34df9 | 3 | 113,252 | **3 of "21" (D)**, and 1 of "80", which was false |
+| 501961302 | `--short` | 2951be4a | 3 | 16,840 | none |
+| 903319169 | two offices | 6ca98cdd | 5 | 155,435 | 9 of "43", which were false |
+| 662121136 | `--wide --link thin` | 1e399813 | 5 | 89,344 | 2 of "91, 93", which were false |
+| 194730689 | `--wide --archives 3` | dc445fdf | 3 | | none |
+| 328103 | `--short`, in CI | | 3 | | none |
+| 84710123 | `--wide` | f2a15550 | 3 | 108,027 | none |
+| 509500898 | `--wide`, two offices | f2a15550 | 5 | 156,730 | **3 of "99" (E)** |
+| 219314106 | `--wide`, two offices | f2a15550 | 3 | 173,074 | **1 of "22" (F)** |
+| 244774383 | `--wide` | f2a15550 | 5 | 117,023 | none |
+| 222080883 | `--wide`, 2 minutes | 635c2dc4 | 3 | 100,038 | **1 of "17 ... pending" (G)** |
+
+The four at f2a15550 had 19,501 plans, of which 2,540 came out otherwise than shown. They saw results ahead of the log 3,208 times in answers and 15,790 times in streams, replaced 12 voters, and lost a whole office 12 times. Each timed failover took at most 4 s, and all settled within 2 s. No run reached "17 ... the answer to a retry after pending".
+
+These are mended.
+
+- **A.** A base that kept two steps of one plan was taken for damaged, so camps threw their history away and refused reads.
+- **B.** A retry that met its first copy's commit at a lagging view left a duplicate with another `shown` than its ticket's.
+- **C.** A divert was rejected for an outage in past time that it would not have taken.
+- **D.** A `pending` cancel of a service window that was then rejected was listed as a lost booking.
+- Trials by hand found four more. A step's event had an id that did not cover it. Results came ahead of the log by its count of commits, so long notes held them back for 15 s. One file that was imported at two sites left every shift unfilled, ready for a second unit. A dry run called archived and held time free.
+
+### Open
+
+- **E.** When a waiting book is sent again as urgent, the log's entry for its express copy lacks `urgent`. The list of unfilled requests is right.
+- **F.** Another's amend that erases an empty note counts as a change of the labels, so the booking is listed needlessly.
+- **G.** A write's first answer was lost in a kill, and its retry was `pending`. A stale retry with that ticket was then answered `rejected` at a camp, and the write committed as `booked`. The judge allows only the recorded result there. The documents don't say whether the `pending` counts as the first answer, so we changed nothing.
+
+### Where the judge was wrong
+
+With these corrections, the records keep only the violations in bold. That of 922024792 also fails on the earlier ids of steps' events. **Nobody else has read them yet.** The first four change rules from before this round.
+
+- A result may change and come back between two readings. The stream must then have told of both within its 5 s.
+- A ticket passes its site only if the hold stood when the first answer was given.
+- A camp that takes its base between two readings may leave archived changes out of the second.
+- A cancel of a diverted booking is `applied` even in archived time. The specification had a rule for each outcome.
+- The last page of the feed need not end at the head. It may lack only a booking that had changed again.
+- A cancel of any rejected book withdraws its owner's wants, also of one that a plan did not choose.
+- `if_version` may name a cancel that a plan did not choose.
+- The judge took a step for a divert, took the steps of a duplicate for repeats, and once ran without the new ids of steps' events.
+
+### What it took to reach the rare cases
+
+With a fault every second, two offices committed nothing for half of the time, and the run tested little. So a camp now returns to a long log before the other faults begin, and each run reports its seconds with new commits. Early results in answers rose from 6 a run to about 800.
+
+### The short run
+
+The self-test read and judged the record twice for each lie, which took 23 processor-minutes for a small one. It now takes each lie back, and first runs only the passes that its promise concerns. That takes 6.5.
+A whole short run took 212 s in CI, and 4 to 6 minutes at a load of 120 to 190. It has not been timed on a quiet machine.
+
+Its self-test is looser than the full one, as [the README](../check/README.md#changing-it) says. Three lies were missed in the first five short runs. One showed that the judge ignored a repeated step, and two had been planted where they broke no promise or another one, so their places were narrowed.
+The last two runs caught 147 and 144 of 149 and missed none. The full self-test has not been repeated.
