@@ -24,7 +24,7 @@ Each was stopped when the product had changed.
 
 ## Faults in the product
 
-All are mended, and each has a test that fails without its mend.
+These are mended, and each has a test that fails without its mend.
 
 | seed | |
 |-|-|
@@ -41,6 +41,20 @@ All are mended, and each has a test that fails without its mend.
 | 602337, 603471 | The step of a plan was unknown in a view with the plan's receipt, if a missing commit had taken its id. It now reads as `pending`. |
 
 The timed failover used to end at the election, in a cluster that was otherwise well. It now ends at the commit of a write that is made after the loss, and may meet dark camps or a return. That showed [one more fault](bugs/camps-hung-up-on-the-surviving-office.md) at once.
+
+## Seed 700575 is not mended
+
+`emberlab sim --mixed --from 700575 --seeds 1` fails P9 at 635c2dc4. A crew acknowledged a cancelled booking at a cut-off camp. After the return the change was listed again, and `was` had the slots of an older acknowledgement. The booking was right, and nothing went untold.
+
+We printed the open answers at each step. The camp's view had nine: a committed mark, seven `pending` edits, and a waiting retry of that mark's `seen`. It condensed them into one, whose name is a hash of theirs, and the crew's mark named only that.
+The log records no answer for a duplicate `seen`, which only the primary can tell from a conflict. So it had eight and condensed none, and the mark replaced nothing. `Notice.Condense` accepts this, but the spec says that one `seen` ends a change.
+
+| option | why we did not take it |
+|-|-|
+| Let the judge keep a committed answer open if the mark's view may have had more than eight | We tried it, and the seed passes. But the judge would accept what the spec forbids. It already does so for answers that were waiting in that view (604434, below), which a whole mend should take back. |
+| Record no answer in a view for a repeated `seen` | A `seen` that has lost its id would go untold while it waits, and any other difference between the view and the log would still do the same. |
+| Let such a mark replace all that had committed in its view | That would mend `was` here, but the waiting answers would still list the booking again. |
+| Keep the scope of all its parts in a tentative condensed answer, and put that in the mark | We think that this mends the whole kind. A scope holds eight names at most, so it changes the formats of marks, edits and notices, which we would not do just before a release. |
 
 ## False alarms
 
