@@ -337,7 +337,7 @@ func TestSeedRepeatsItsRun(t *testing.T) {
 
 // Two of the thief's twins differ only in when they were accepted, and the ledger first sees their commit without a body.
 func TestVotersSayWhichOfTwoLikeTwinsHasCommitted(t *testing.T) {
-	if light() {
+	if testing.Short() {
 		t.Skip("it runs a whole seed")
 	}
 	t.Parallel()
