@@ -2,14 +2,14 @@
 
 **Decision.** `emberlab sim --mixed` picks among all the flags, plans included, and any 10,080 seeds in a row have every combination. We trace each failing seed to its cause, and do not thin the judges to make seeds cheaper.
 
-**Figure.** No sweep of that length has passed yet. Of 5,404 new seeds on eight commits, 18 failed, and the cause of each is mended.
+**Figure.** No sweep of that length has passed yet. Of 7,146 new seeds on nine commits, 22 failed. Three of those are still open: 700575, 701676 and 701719.
 A seed takes about 5 s of a core on a busy machine, so 10,080 take about half an hour of 32 cores. The aim was 15 minutes.
 
 **We would undo** the second half if the judges came to cost more than the replicas. They are 35 to 50% of a seed.
 
 ## The sweeps
 
-Each was stopped when the product had changed.
+Each was stopped when the product had changed, but for the last, which ran for 16 minutes.
 
 | commit | from seed | seeds | failed |
 |-|-|-|-|
@@ -21,6 +21,9 @@ Each was stopped when the product had changed.
 | ab943d78 | 605000 | 1,119 | 1 |
 | a9b48c27 | 607000 | 414 | 1 |
 | 528c6bde | 608000 | 588 | 2 |
+| 635c2dc4 | 700000 | 1,742 | 4 |
+
+At 635c2dc4, `emberlab sim --offices --from 720000 --seeds 400` passed every seed.
 
 ## Faults in the product
 
@@ -56,6 +59,15 @@ The log records no answer for a duplicate `seen`, which only the primary can tel
 | Let such a mark replace all that had committed in its view | That would mend `was` here, but the waiting answers would still list the booking again. |
 | Keep the scope of all its parts in a tentative condensed answer, and put that in the mark | We think that this mends the whole kind. A scope holds eight names at most, so it changes the formats of marks, edits and notices, which we would not do just before a release. |
 
+## Two seeds that are not traced
+
+We have read only their reports, at 635c2dc4.
+
+| seed | what is known |
+|-|-|
+| 701676, P4 | A laptop shows a booking as final, though a waiting cancel has changed it in that view. The cancel is under another's id, and the view has the receipt of its other copy, which is a conflict. The row is just as its commit left it, and both copies commit as conflicts. We guess that the receipt restates the row, and that the judge doesn't know this. |
+| 701719, P9 | A laptop's tentative view lacks the `lost` change of a booking that was given to another owner before the laptop's base. The former owner's `pending` retry of a rejected cancel is waiting there. The change's old slots are all archived, the last ending just where open time begins. We don't know whether the product or the judge is wrong. |
+
 ## False alarms
 
 | seed | what the judge did not know | what it now demands |
@@ -65,6 +77,7 @@ The log records no answer for a duplicate `seen`, which only the primary can tel
 | 603103, 604110 | A voter rejects the cancel or release of an archived booking, and applies that of a cancelled one. A camp has forgotten both alike, so a waiting plan may take another alternative there. | Only for such a plan, the comparison with a voter goes on from the camp's result. The plain replay still judges that. |
 | 604434 | A view made one of nine answers, the ninth being another's edit that the log then rejected. | Waiting writes that left no answer in the log count toward the eight. |
 | 605829 | A view had only the receipt of a retry that had committed after its booking was archived. | The existing rule for such retries goes by the archive, and not by the view's row. |
+| 701187 | Two of a thief's twins differed only in when they were accepted. The ledger first saw their commit without its body, and guessed the one that the primary had not decided. | The body is that of a twin with the same hash and result, and every voter has the same. |
 
 ## What a seed costs
 
