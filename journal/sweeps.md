@@ -77,7 +77,7 @@ We have read only their reports, at 635c2dc4.
 | 603103, 604110 | A voter rejects the cancel or release of an archived booking, and applies that of a cancelled one. A camp has forgotten both alike, so a waiting plan may take another alternative there. | Only for such a plan, the comparison with a voter goes on from the camp's result. The plain replay still judges that. |
 | 604434 | A view made one of nine answers, the ninth being another's edit that the log then rejected. | Waiting writes that left no answer in the log count toward the eight. |
 | 605829 | A view had only the receipt of a retry that had committed after its booking was archived. | The existing rule for such retries goes by the archive, and not by the view's row. |
-| 701187 | Two of a thief's twins differed only in when they were accepted. The ledger first saw their commit without its body, and guessed the one that the primary had not decided. | The body is that of a twin with the same hash and result, and every voter has the same. |
+| 701187 | Two of a thief's twins differed only in when they were accepted. The ledger first saw their commit without its body, and guessed the one that the primary had not decided. | Nothing new yet, so the seed still fails. b774f73f and 008ae118 mend the judge, and were taken out again until the long tests have run with them. |
 
 ## What a seed costs
 

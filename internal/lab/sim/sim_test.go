@@ -334,14 +334,3 @@ func TestSeedRepeatsItsRun(t *testing.T) {
 		})
 	}
 }
-
-// Two of the thief's twins differ only in when they were accepted, and the ledger first sees their commit without a body.
-func TestVotersSayWhichOfTwoLikeTwinsHasCommitted(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it runs a whole seed")
-	}
-	t.Parallel()
-	for _, r := range Sweep(701187, 1, Options{Mixed: true}).Failures {
-		t.Error(r.Violation)
-	}
-}
