@@ -23,6 +23,7 @@ Each line is one run with `--quick`. Processor seconds are of the median replica
 | 2932b938 | 48 MB of room in a flood | 55.2 | 3.3; 5.2 | 9.3; 16.9 | 26; 32 |
 | 2932b938 | the same again | 48.4 | 2.9; 5.6 | 8.0; 15.6 | 20; 27 |
 | 2932b938 | `GOGC=200` | 47.0 | 2.1; 3.4 | 8.4; 15.1 | 18; 23 |
+| c467c019 | primary killed | 55.4 | 9.6; 5.9 | | |
 
 **The collector cost more than its share of a profile.** It had 9% of a laptop's samples and 13% of a server's, but more room took 15 to 25% off the return. We guess that marking also empties the caches that the other replicas use.
 `GOGC=200` takes a returning laptop's peak from 229 MB to 359, and gains no more than two runs of one commit differ by, so we kept the 48 MB.
@@ -38,11 +39,16 @@ To settle in 20 s they would have to take 350. [Tuning what they do](doing-less-
 |-|-|-|
 | 9a210024 | `settle --size small` | 11.05, 11.16, 11.29 s |
 | 39de99b7 | the same | 10.02 s |
+| cd3665fb, 635c2dc4 | the same, in turns | 11.28, 11.10, 11.22 s; 11.75, 12.41, 9.84 s |
+| c467c019 | the same | 9.94, 9.98, 9.72 s |
 | 9a210024 | `--packets`; with 1% loss | 11.2; 14.2 s |
 | f68d0305 | the same | 9.75, 9.75, 10.31; 10.98, 10.96, 10.92 s |
 | 9a210024, 39de99b7, f68d0305 | `ceiling` | 18,000; 42,000; 48,000 |
 | 39de99b7, f68d0305 | `surge --size full`: commits a second, and p99 of acknowledgements | 2,198 and 6.4 s; 2,764 and 3.5 s |
 | f68d0305 | `memory --backlog 200000` | 165 MB, and 185 at its peak |
+
+**A single run had hidden a regression.** In turns with cd3665fb, two of three runs at 635c2dc4 were slower than it, and the camps that stayed waited 1.8 to 2.0 s for a final result in place of 1.0. Emulated links had begun to carry QUIC, and the set-up lengthens their round trip from 1 ms to 600.
+A trace showed that QUIC then gives up packets for 1.5 s which are only late. The controller took that for loss, and fell to 34 KB a second. It now keeps a light sender's rate for four round trips of a new path (c467c019), and that wait is 0.9 to 1.0 s again. Our first guess, that the round trip grows in two steps, hardly ever did it in the controller's test.
 
 ## What only more machines can answer
 
