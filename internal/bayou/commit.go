@@ -47,7 +47,7 @@ func (l *Log) Commit(b Block) (fresh Block, err error) {
 		l.stopped = l.applied.apply(b)
 		l.view.follow()
 	}
-	if l.view.shown.base != l.applied && held {
+	if l.view.shown.base != l.applied && held && !l.view.inTurn {
 		for i := 0; i < len(b.Entries); i += BlockEntriesMax {
 			l.tail.packCommits(&l.view.shown.results.scratch, b.First+CSN(i), b.Entries[i:min(i+BlockEntriesMax, len(b.Entries))], late)
 		}

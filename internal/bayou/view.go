@@ -22,6 +22,7 @@ type View struct {
 	next    *replay // being built to take its place; usually nil
 	awaited bool    // shown needs more replay than a reader could wait for, so Work must do it
 	ownOnly bool
+	inTurn  bool
 
 	precedents precedents
 	touched    state.Touches // by the commits since the base of shown
@@ -173,6 +174,9 @@ func (v *View) SetOwnOnly(ownOnly bool) {
 	}
 }
 
+// KeepInTurn has the view show a commit only together with all before it, as a voter must. Hasten then does nothing.
+func (v *View) KeepInTurn() { v.inTurn = true }
+
 // SetStepCost makes each step count as at least so long. A simulation can then slice a short tail like a long one.
 func (v *View) SetStepCost(least time.Duration) { v.leastWork = int(least / workUnit) }
 
@@ -321,9 +325,7 @@ func (v *View) follow() {
 
 // CatchUp shows the head if the view is Stale and that has become affordable. It reports whether it did.
 func (v *View) CatchUp() bool {
-	// A voter's own commits may come faster than they go on top, and then no Rebase would ever end.
-	outrun := v.ownOnly && len(v.shown.due) > max(v.Replayed(), lookReceiptsMax)
-	if !v.Stale() || !v.affordable() && !outrun {
+	if !v.Stale() || !v.affordable() {
 		return false
 	}
 	v.showHead()

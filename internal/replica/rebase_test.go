@@ -202,6 +202,48 @@ func TestAWaitingClientIsGivenItsCommitWithoutARebase(t *testing.T) {
 	}
 }
 
+// laggingVoter has committed the write that it returns. Its view has not, for a long tail of its own.
+func laggingVoter(t *testing.T) (*rig, Submission) {
+	g := newVoterAmong(t)
+	g.run()
+	g.db.view.SetStepCost(20 * time.Microsecond)
+	g.held[Drafting] = true
+	sub := sending("first", bookingAt(nextYear(g)))
+	sub.Ticket = g.send(new(Session), sub).Ticket
+	g.accepts(batchOf("busy", 4000), 0)
+	g.doOne(Drafting)
+	if g.work(); g.db.head() != 1 || g.db.view.Point().Commit != 0 {
+		t.Fatalf("the view is at commit %d of %d", g.db.view.Point().Commit, g.db.head())
+	}
+	return g, sub
+}
+
+func TestAVoterShowsNoResultAheadOfItsLog(t *testing.T) {
+	g, sub := laggingVoter(t)
+	cursor := g.service.Cursor()
+	for _, view := range []View{Earliest, Tentative, Tentative} {
+		if rec := must(g.service.Record(new(Session), view, sub.ID)); rec.Commit > g.report().Commit() {
+			t.Errorf("a read gives %+v", rec.Result)
+		}
+	}
+	if news, _, err := g.service.Changes(new(Session), &cursor, sub.ID); err != nil || len(news) > 0 {
+		t.Errorf("a stream tells %+v: %v", news, err)
+	}
+	var s Session
+	sub.StaleOK = true
+	if r := g.send(&s, sub); r.Commit != 1 || s.Commit != 1 {
+		t.Errorf("a retry is given %+v, in the session %+v", r, s)
+	}
+}
+
+func TestAVoterRebasesAtOnceForAWaitingClient(t *testing.T) {
+	g, sub := laggingVoter(t)
+	g.step(Tick{Awaited: true})
+	if g.work(); g.report().CommitOf(sub.ID) != 1 || g.report().Commit() != 1 {
+		t.Errorf("readers see commit %d", g.report().Commit())
+	}
+}
+
 func TestARetryIsNotDecidedAnewWhileTheViewLacksItsCommit(t *testing.T) {
 	g, _ := pinnedLaptop(t)
 	primary, retry := newTestPrimary(), Submission{ID: "sent", Body: byAdmin(bookingT14), StaleOK: true}
