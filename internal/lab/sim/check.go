@@ -111,7 +111,9 @@ func (p *process) checkRequest(e *entry, got bayou.Request) {
 		p.world.tally["commits that a voter took without their hashes"]++
 	case (voter || got.Hash != bayou.BodyHash{}) && got.Hash != l.rules.Hash(e.Body):
 		p.violate("P2", "can't tell a retry of %s from a different write", e.ID)
-	case got.Body != "" && got.Body != e.Body && (voter || !l.stolen[e.Stream]):
+	case voter && slices.Contains(e.alike, got.Body):
+		e.alike = []string{got.Body} // every other voter must have the same
+	case got.Body != "" && !e.mayHaveBody(got.Body) && (voter || !l.stolen[e.Stream]):
 		p.violate("P2", "has another body for %s", e.ID)
 	}
 }

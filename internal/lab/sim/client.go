@@ -371,7 +371,7 @@ func (c *crew) readLog(p *process, sv *replica.Service) error {
 		return err
 	}
 	for i, rec := range records {
-		if rec.Commit != after+bayou.CSN(i)+1 || bodies && rec.Request.Encode() != w.ledger.at(rec.Commit).Body {
+		if rec.Commit != after+bayou.CSN(i)+1 || bodies && !w.ledger.at(rec.Commit).mayHaveBody(rec.Request.Encode()) {
 			p.violate("P3", "gives %+v as entry %d of its log after commit %d", rec, i, after)
 		}
 		p.checkFinal(rec.Result)

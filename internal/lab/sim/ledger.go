@@ -71,6 +71,9 @@ type accepted struct {
 	inOrder  bool // see wishes
 	relayed  bool // the thief has passed it on, perhaps without those
 	planted  bool // the thief has had it parked, so that to hold it is not to have seen it
+
+	// alike is for a thief's write whose commit was first seen without its body. It has the bodies that fit, until a voter shows one.
+	alike []string
 }
 
 type entry struct {
@@ -302,6 +305,35 @@ func (l *ledger) chooseTwin(got *bayou.Entry, request bayou.Request, at time.Tim
 	}
 }
 
+// bodiesThatGive lists those of the thief's twins that have a hash, and would be decided just as an entry was.
+func (l *ledger) bodiesThatGive(got *bayou.Entry, hash bayou.BodyHash) (bodies []string) {
+	for _, twin := range l.twins[got.Name] {
+		if twin.ID != got.ID || l.rules.Hash(twin.Body) != hash {
+			continue
+		}
+		var result string
+		if first := l.first[twin.ID]; first != 0 {
+			result = l.repeat(twin, first)
+		} else {
+			result, _ = l.rules.Decide(l.tables, twin.Write)
+		}
+		if result == got.Result {
+			bodies = append(bodies, twin.Body)
+		}
+	}
+	return bodies
+}
+
+// mayHaveBody reports whether a body can be the one that has committed.
+func (a *accepted) mayHaveBody(body string) bool {
+	return a.alike == nil && body == a.Body || slices.Contains(a.alike, body)
+}
+
+func (l *ledger) repeat(w *accepted, first bayou.CSN) string {
+	same := l.requests.repeats(submissionOf(w.Write), l.at(first).Write)
+	return l.rules.Repeat(l.tables, w.Write, same, func() string { return l.at(first).result })
+}
+
 // commit gives the next CSN to the write that an entry names.
 func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 	var logged state.Result
@@ -311,6 +343,9 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 	name, at := got.Name, time.Unix(int64(logged.At), 0)
 	l.chooseTwin(got, request, at)
 	c, w := l.head()+1, l.writes[name]
+	if w != nil && request.Body == "" {
+		w.alike = l.bodiesThatGive(got, request.Hash)
+	}
 	switch {
 	case w == nil:
 		return fmt.Errorf("commits %v at %d, which nobody accepted", name, c)
@@ -338,8 +373,7 @@ func (l *ledger) decide(w *accepted, at time.Time) entry {
 	e := entry{accepted: w, id: w.ID, at: at}
 	l.rules.Tick(at)
 	if first := l.first[w.ID]; first != 0 {
-		same := l.requests.repeats(submissionOf(w.Write), l.at(first).Write)
-		e.result = l.rules.Repeat(l.tables, w.Write, same, func() string { return l.at(first).result })
+		e.result = l.repeat(w, first)
 		return e
 	}
 	e.result, _ = l.rules.Decide(l.tables, w.Write)
