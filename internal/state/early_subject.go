@@ -25,7 +25,7 @@ func (o *Overlay) takesBack(c *change, own record) bool {
 		return true
 	}
 	did := o.version(c.key).deed
-	same := did.copy == sumOf(c.Position) || did.subject == c.subject()
+	same := did.copy == sumOf(c.Position) || did.subject == c.subject() && !c.isForeign() // which leaves the id to the other write
 	return same && (c.Outcome == Booked || c.Outcome == Applied || c.HasSteps() || slices.ContainsFunc(c.Effects, statesRow))
 }
 

@@ -35,3 +35,12 @@ func TestARejectedEditDoesNotMakeARevocationUnderItsIDFinal(t *testing.T) {
 	rejected := Result{Outcome: Rejected, Cause: CauseHeld, By: "ana", Effects: []Effect{found("w:3", StatusCancelled, "first")}}
 	equal(t, "shown", o.ApplyEarly(90, 2, 1, "shared", rejected.Encode()), false)
 }
+
+func TestAWriteThatLeavesItsIDFreeUndoesNoOtherUnderIt(t *testing.T) {
+	turnedAway := Result{Outcome: Conflict, Cause: CauseForeignID, By: "ben", Effects: []Effect{found("w:3", StatusActive, "w:3", slotOf("T", 0), slotOf("U", 0))}}
+	o := withOneBooking(t)
+	o.Apply(3, 1, "a.x:1", resultOf(edit("w:3", slotOf("T", 1000))))
+	equal(t, "another write's result is shown", o.ApplyEarly(90, 2, 1, "a.x:1", turnedAway.Encode()), false)
+	expectBooking(t, o, "w:3", true, slotOf("T", 1000))
+	equal(t, "its own is shown", o.ApplyEarly(90, 3, 1, "a.x:1", turnedAway.Encode()), true)
+}
