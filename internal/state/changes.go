@@ -71,9 +71,11 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 	owners := v.selection(f.Labels)
 	for p := range v.postingsIn(owners) {
 		for h := range heads(p.notices) {
-			if h.kind.IsChange() && h.span.Overlaps(f.Window) && (owners.has(h.owner) || v.mayMatch(f.Labels, p.key, h)) {
-				touched := p.touched != 0 && p.touched&ownerBit(v.names.owners.name(h.owner)) != 0
-				c := finding{key: p.key, owner: h.owner, tentative: touched}
+			if !h.kind.IsChange() || !h.span.Overlaps(f.Window) {
+				continue
+			}
+			touched := p.touched != 0 && p.touched&ownerBit(v.names.owners.name(h.owner)) != 0
+			if c := (finding{key: p.key, owner: h.owner, tentative: touched}); owners.has(h.owner) || v.mayMatch(f.Labels, c) {
 				note(c, xxhash.Sum64String(p.notices))
 				add(c, v.fitting(c, h.kind), h.span)
 			}
@@ -115,7 +117,7 @@ func (v *view) hasNewOutage(k key, name string, slots []grant) bool {
 // fitting returns the kind to list for a notice's. A notice that has come ahead of the log without its row may be about
 // slots which only the missing commits have. To leave the change out could hide a loss.
 func (v *view) fitting(c finding, kind ChangeKind) ChangeKind {
-	if v.lacksRow(c.key) {
+	if v.cannotDescribe(c) {
 		return Archived
 	} else if !c.tentative {
 		return kind
@@ -132,24 +134,29 @@ func (v *view) fitting(c finding, kind ChangeKind) ChangeKind {
 	return kind
 }
 
-// lacksRow reports whether the replica may have forgotten a booking.
-func (v *view) lacksRow(k key) bool {
+// cannotDescribe reports whether the replica may have forgotten what a change rests on. That is its booking, or else
+// the earlier answers to a name that doesn't own it: a row comes back with its owner's notice, but not with every other.
+func (v *view) cannotDescribe(c finding) bool {
 	if v.Base() == 0 {
 		return false
 	}
-	r := v.rows.record(k)
-	standsIn := !r.is(known) || r.is(tentative) || uint64(r.order) == v.Base()
-	return (!r.hasRow() && standsIn) && v.Forgot(v.names.ids.id(k)) != No
+	r := v.rows.record(c.key)
+	lacks := !r.is(known) || r.is(tentative) || uint64(r.order) == v.Base()
+	if r.hasRow() {
+		lacks = c.tentative && v.names.owners.name(r.owner) != v.names.owners.name(c.owner) &&
+			r.is(known) && !r.is(tentative) && uint64(r.order) <= v.Base() && endOfGrants(v.rows.appendSlots(nil, c.key, r)) <= v.season.Before
+	}
+	return lacks && v.Forgot(v.names.ids.id(c.key)) != No
 }
 
 // mayMatch reports whether a change may be of the wanted crew and incident, which have been forgotten with its booking.
 // To list it for all of them, as one that this replica can't describe, is better than to list it for none.
-func (v *view) mayMatch(want Labels, k key, h noticeHead) bool {
+func (v *view) mayMatch(want Labels, c finding) bool {
 	if v.Base() == 0 {
 		return false
 	}
-	l := v.names.owners.labels(h.owner)
-	return (want.Owner == "" || want.Owner == l.Owner) && l.Crew == "" && l.Incident == "" && v.lacksRow(k)
+	l := v.names.owners.labels(c.owner)
+	return (want.Owner == "" || want.Owner == l.Owner) && l.Crew == "" && l.Incident == "" && v.cannotDescribe(c)
 }
 
 // eachStranded calls f once for each booking of these owners that holds a resource which is out of
