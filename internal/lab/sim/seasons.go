@@ -307,8 +307,10 @@ func (w *world) checkSeasons() {
 			if err := l.checkOpenTime(p.log().Tables(), l.tables, l.seasons[p.floor()].before); err != nil {
 				p.violate("P9", "%v", err)
 			}
-			for id, live := range l.seasons[p.floor()].live {
-				if e, _, err := p.history.Commit(l.first[id]); live && (err != nil || e != l.receipt(l.first[id]).Entry) {
+			live := l.seasons[p.floor()].live
+			byCommit := func(a, b string) int { return cmp.Compare(l.first[a], l.first[b]) } // so that each part of the base is decoded once
+			for _, id := range slices.SortedFunc(maps.Keys(live), byCommit) {
+				if e, _, err := p.history.Commit(l.first[id]); live[id] && (err != nil || e != l.receipt(l.first[id]).Entry) {
 					p.violate("P4", "has lost the result of %s, which was live at the archive: %v", id, err)
 				}
 			}

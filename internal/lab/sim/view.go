@@ -142,9 +142,10 @@ func (r *plainReplay) isCommitted(n bayou.Name) bool {
 
 // decide gives a write the result that it has next in a state. Its moment is that of its acceptance.
 func (p *process) decide(r state.Reader, w *bayou.Write) (result string) {
-	rules := &p.world.ledger.plainRules
-	if rules.Tick(time.Unix(int64(requestOf(w).Accepted), 0)); r.IsTentative() {
-		rules = &p.world.ledger.viewRules
+	rules := &p.world.ledger.viewRules
+	if !r.IsTentative() {
+		rules = &p.world.ledger.plainRules
+		rules.Tick(time.Unix(int64(requestOf(w).Accepted), 0))
 	}
 	if _, taken := r.Lookup(w.ID); taken && r.IsTentative() {
 		return rules.Repeat(r, w, true, nil)
