@@ -43,6 +43,7 @@ func main() {
 	recorded := flag.String("judge", "", "only judge this record")
 	examples := flag.Int("examples", 2, "counterexamples to print for each promise")
 	selfTest := flag.Bool("self-test", false, "judge the judge too: plant lies in the record, and see that each is caught")
+	places := flag.Uint("places", 1, "in how many places the self-test plants each lie")
 	flag.BoolVar(&o.Short, "short", false, "make one small run of two offices, judge it, and plant the lies in it")
 	flag.Parse()
 	if o.Short {
@@ -53,7 +54,7 @@ func main() {
 		o.Wide, o.Offices = true, 2
 	}
 
-	examine := func(path string) int { return verdict(path, *examples, *selfTest, o.Short) }
+	examine := func(path string) int { return verdict(path, *examples, max(int(*places), 1), *selfTest, o.Short) }
 	if *recorded != "" {
 		os.Exit(examine(*recorded))
 	}
@@ -85,7 +86,7 @@ func recordAndExamine(o drive.Options, examine func(path string) int) int {
 	return code
 }
 
-func verdict(path string, examples int, selfTest, short bool) int {
+func verdict(path string, examples, places int, selfTest, short bool) int {
 	recorded, err := os.ReadFile(path)
 	if err != nil {
 		return couldNotRun(err)
@@ -98,7 +99,7 @@ func verdict(path string, examples int, selfTest, short bool) int {
 	report.Print(os.Stdout, examples)
 	passed := true
 	if err = report.Incomplete(); err == nil && selfTest {
-		passed, err = judge.SelfTest(recorded, report, short, os.Stdout)
+		passed, err = judge.SelfTest(recorded, report, places, short, os.Stdout)
 	}
 	if report.Violations() > 0 {
 		fmt.Printf("FAILED: %d violations. The record is %s\n", report.Violations(), path)

@@ -9,7 +9,7 @@ import (
 	"check/record"
 )
 
-var lies = slices.Concat(liesOfTheLog, liesOfResults, liesOfRules, liesOfReads, liesOfChanges, liesOfReplicas, liesOfWideRuns, liesOfPlans, liesOfRequests)
+var lies = slices.Concat(liesOfTheLog, liesOfResults, liesOfRules, liesOfReads, liesOfChanges, liesOfStreams, liesOfReplicas, liesOfWideRuns, liesOfPlans, liesOfRequests)
 
 var liesOfTheLog = []lie{
 	{"an acknowledged write never commits", exactlyOnce, func(l liar) {
@@ -20,22 +20,26 @@ var liesOfTheLog = []lie{
 		l.rewrite(e, func(e *record.Entry) { e.Result.Outcome = "applied" })
 	}},
 	{"a write that was sent once is in the log twice", fewCopies, func(l liar) {
-		l.forget(place(l, l.requests, func(r *request) bool { return len(r.sends) == 2 && len(r.entries) == 2 && !r.sends[0].Urgent }).sends[1])
+		l.forgetLastOf(2)
 	}},
 	{"a retry leaves two duplicates", fewCopies, func(l liar) {
-		l.forget(place(l, l.requests, func(r *request) bool {
-			return len(r.sends) == 3 && len(r.entries) == 3 && !r.sends[0].Urgent && !r.sends[1].Urgent
-		}).sends[2])
+		l.forgetLastOf(3)
 	}},
 	{"one replica has two commits the other way round", oneOrder, func(l liar) {
-		page := l.answer(record.GetResults, func(c *record.Call) bool { return len(c.Entries) > 10 }).Entries
+		page := l.answer(record.GetResults, func(c *record.Call) bool {
+			return len(c.Entries) > 10 && c.Entries[3].Result.ID != c.Entries[4].Result.ID
+		}).Entries
 		page[3].Result.ID, page[4].Result.ID = page[4].Result.ID, page[3].Result.ID
 	}},
 	{"a page of the log has a gap", oneOrder, func(l liar) {
 		c := l.answer(record.GetResults, func(c *record.Call) bool { return len(c.Entries) > 10 })
 		c.Entries = slices.Delete(c.Entries, 3, 4)
 	}},
-	{"two digests at one commit differ", oneOrder, func(l liar) { last(l.polls[l.Replicas[1].Name]).Status.Digest = "0" }},
+	{"two digests at one commit differ", oneOrder, func(l liar) {
+		place(l, l.polls[l.Replicas[1].Name], func(c *record.Call) bool {
+			return slices.ContainsFunc(l.polls[l.Replicas[0].Name], func(o *record.Call) bool { return o.Status.Commit == c.Status.Commit })
+		}).Status.Digest = "0"
+	}},
 	{"a replica has served commits that are gone", oneOrder, func(l liar) { last(l.polls[l.Replicas[1].Name]).Status.Commit = len(l.log) + 1 }},
 	{"the log has another note than was sent", logAsSent, func(l liar) {
 		l.single(isBook).sends[0].Writes[0].Book.Note = "sent, but not logged"
@@ -43,15 +47,20 @@ var liesOfTheLog = []lie{
 	{"a write that was refused commits", logAsSent, func(l liar) { refuse(l.single(isBook).sends[0].Call, 400) }},
 	{"the log misreports what was shown", logAsSent, func(l liar) { l.single(wasBooked).sends[0].result.Slots = unbooked }},
 	{"a different write is logged as a duplicate", ownResult, func(l liar) {
-		e := place(l, l.log, func(e *entry) bool { return e.Result.Outcome == "conflict" })
+		e := place(l, l.log, func(e *entry) bool { return e.Result.Outcome == "conflict" && !l.unclear[e.Result.ID] })
 		l.rewrite(e, func(e *record.Entry) { e.Result.Outcome = "duplicate" })
 	}},
 	{"a write that lost its id is told the winner's result", ownResult, func(l liar) {
-		e := place(l, l.log, func(e *entry) bool { return e.Result.Outcome == "conflict" && len(e.request.acknowledged()) > 0 })
+		e := place(l, l.log, func(e *entry) bool {
+			return e.Result.Outcome == "conflict" && !l.unclear[e.Result.ID] && len(e.request.acknowledged()) > 0
+		})
 		*e.request.acknowledged()[0].result = l.owners[e.Result.ID].Result
 	}},
 	{"a batch commits in part", wholeBatch, func(l liar) {
-		c := l.answer(record.PostBatch, func(c *record.Call) bool { return !l.faults.lostDisk(c.Replica, period{c.Begin, never}) })
+		c := l.answer(record.PostBatch, func(c *record.Call) bool {
+			r := l.only(c.Writes[0].ID)
+			return r != nil && len(r.sends) == 1 && r.first() != nil && !l.faults.lostDisk(c.Replica, period{c.Begin, never})
+		})
 		c.Writes = append(c.Writes, record.Write{ID: "ghost:1", Cancel: &record.Cancel{Booking: "ghost:0"}})
 		refuse(c, 0)
 	}},
@@ -66,18 +75,59 @@ var liesOfTheLog = []lie{
 	}},
 }
 
+// forgetLastOf takes the last of n sendings of a write out of the record, which then has too few for its n copies.
+func (l liar) forgetLastOf(n int) {
+	s := place(l, l.requests, func(r *request) bool {
+		return len(r.sends) == n && len(r.entries) == n && l.logged(r) && r.sends[0].stored() && !slices.ContainsFunc(r.sends[:n-1], send.express)
+	}).sends[n-1]
+	l.Calls = slices.DeleteFunc(l.Calls, func(c *record.Call) bool { return c == s.Call })
+}
+
 func isBook(r *request) bool { return r.Book != nil }
 func wasBooked(r *request) bool {
-	return r.Book != nil && r.sends[0].result.Outcome == "booked" && r.first().tookEffect()
+	return r.Book != nil && r.sends[0].result.Outcome == "booked" && r.first().tookEffect() && r.first().Shown != nil && !r.first().Shown.Pending()
 }
 func wasKept(r *request) bool { return wasBooked(r) && r.Book.Keep && len(r.Needs()) == 1 }
+
+func wasCovered(r *request) bool {
+	return r.sends[0].result.CoveredBy != "" && r.first().Shown != nil && r.first().Shown.CoveredBy != ""
+}
+
+func coverBroke(r *request) bool {
+	return wasCovered(r) && !sameOutcome(r.first().Result, *r.sends[0].result)
+}
+
+func searches(need record.Need) bool {
+	return slices.ContainsFunc(need.Else, func(f record.Fallback) bool { return f.Kind != "" })
+}
+
+// holders gives the lines that were in a slot's way just before an entry.
+func (l liar) holders(slot record.Slot, e *entry) []*line {
+	return slices.DeleteFunc(slices.Clone(l.world.lines[slot.Resource]), func(x *line) bool { return !x.has(e.Commit-1) || !x.Overlaps(slot.Window) })
+}
+
+// overtaken gives an amend of an active booking, which a later amend from the same device has superseded. All its author's writes about that booking suit.
+func (l liar) overtaken(suits func(r, other *request) bool) *request {
+	return l.single(func(r *request) bool {
+		if r.Amend == nil || r.first().Result.Cause != "superseded" || r.first().stands() || !l.wasActive(r) {
+			return false
+		}
+		_, asked := r.edits()
+		own := slices.DeleteFunc(slices.Clone(l.about[r.Booking()]), func(o *request) bool { return o.author != r.author })
+		return !slices.ContainsFunc(own, func(o *request) bool { return o.client() != r.client() || !suits(r, o) }) && slices.ContainsFunc(own, func(o *request) bool {
+			e := o.first()
+			return o.Amend != nil && o.counter() > r.counter() && e != nil && e.tookEffect() && e.Commit < r.first().Commit && e.sets&asked != 0
+		})
+	})
+}
 
 // bookAndAmend gives two calls about one booking to one replica, in quick succession.
 func (l liar) bookAndAmend() (book, amend *record.Call) {
 	r := l.single(func(r *request) bool {
 		book := l.only(r.Booking())
 		return r.Amend != nil && r.sends[0].result.Outcome == "booked" && book != nil && len(book.sends) == 1 && book.sends[0].Route == record.PostWrite &&
-			!book.sends[0].Urgent && book.sends[0].Replica == r.sends[0].Replica && !l.faults.wasDown(r.sends[0].Replica, period{book.sent(), r.sent()})
+			book.plan == nil && book.sends[0].OK() && book.sends[0].End < r.sent() && book.first() != nil &&
+			!book.sends[0].Urgent && book.sends[0].Replica == r.sends[0].Replica && !l.faults.wasDown(r.sends[0].Replica, period{book.sent(), r.sends[0].End})
 	})
 	return l.only(r.Booking()).sends[0].Call, r.sends[0].Call
 }
@@ -91,12 +141,14 @@ var liesOfResults = []lie{
 		*r.sends[0].result = r.first().Result
 	}},
 	{"a booking is rejected though its fallback was free", followsRules, func(l liar) {
-		r := l.single(func(r *request) bool { return wasBooked(r) && r.first().Result.Slots[0].Choice > 0 })
+		r := l.ruled(followsRules, func(r *request) bool { return wasBooked(r) && r.first().Result.Slots[0].Choice > 0 })
 		l.rewrite(r.first(), func(e *record.Entry) { e.Result.Outcome, e.Result.Slots = "rejected", nil })
 	}},
 	{"another site books inside a hold", followsRules, func(l liar) {
 		r := l.single(func(r *request) bool {
-			return wasBooked(r) && strings.HasSuffix(r.first().Shown.CoveredBy, "always") && r.Book.Divert == nil
+			e := r.first() // A search for another unit might be too close to call.
+			return wasBooked(r) && r.Book.Divert == nil && !slices.ContainsFunc(r.Needs(), searches) &&
+				slices.ContainsFunc(l.world.holds[e.Shown.CoveredBy], func(h *holdState) bool { return h.has(e.Commit) && h.InForce && h.touches(e.Result.Slots[0]) })
 		})
 		l.rewrite(r.first(), func(e *record.Entry) { e.Site = "elsewhere" })
 	}},
@@ -106,7 +158,8 @@ var liesOfResults = []lie{
 	}},
 	{"the log gives one slot to two bookings", noDouble, func(l liar) {
 		r := l.single(func(r *request) bool {
-			return r.Book != nil && len(r.Book.Needs) == 1 && r.first().Result.Cause == "held" && !r.first().tookEffect() && !r.first().stands() && r.Book.Divert == nil
+			return r.Book != nil && len(r.Book.Needs) == 1 && r.first().Result.Cause == "held" && !r.first().tookEffect() && r.Book.Divert == nil &&
+				len(l.holders(firstChoices(r.Needs())[0], r.first())) > 0
 		})
 		need := r.Book.Needs[0]
 		l.rewrite(r.first(), func(e *record.Entry) {
@@ -115,25 +168,24 @@ var liesOfResults = []lie{
 	}},
 	{"a covered booking moves without a cause", covered, func(l liar) {
 		l.single(func(r *request) bool {
-			return wasBooked(r) && r.sends[0].result.CoveredBy != "" && r.first().Result.Breach == ""
+			return wasBooked(r) && wasCovered(r) && r.first().Result.Breach == ""
 		}).sends[0].result.Slots = unbooked
 	}},
 	{"a broken cover names a false cause", covered, func(l liar) {
 		r := l.single(func(r *request) bool {
-			return r.sends[0].result.CoveredBy != "" && r.first().Result.Breach == "edited"
+			return coverBroke(r) && r.first().Result.Breach != "diverted" && !slices.ContainsFunc(r.first().Shown.Slots, func(s record.Slot) bool {
+				return slices.ContainsFunc(l.holders(s, r.first()), func(x *line) bool { return x.by.request.Book != nil && x.by.request.Book.Divert != nil })
+			})
 		})
 		l.rewrite(r.first(), func(e *record.Entry) { e.Result.Breach = "diverted" })
 	}},
 	{"a broken cover names no cause but unfounded", covered, func(l liar) {
-		r := l.single(func(r *request) bool {
-			return r.sends[0].result.CoveredBy != "" && r.first().Result.Breach != ""
-		})
-		l.rewrite(r.first(), func(e *record.Entry) { e.Result.Breach = "unfounded" })
+		l.rewrite(l.single(coverBroke).first(), func(e *record.Entry) { e.Result.Breach = "unfounded" })
 	}},
 	{"a covered booking is lost to its retry at an office", coveredRetry, func(l liar) {
 		r := place(l, l.requests, func(r *request) bool {
-			return r.Book != nil && len(r.sends) == 2 && r.sends[0].result != nil && l.only(r.ID) != nil && l.whole(r) && !r.sends[0].NoSession &&
-				r.first().Site != l.replicas[r.sends[0].Replica].Site
+			return r.Book != nil && len(r.sends) == 2 && r.sends[0].result != nil && l.logged(r) && l.whole(r) && !r.sends[0].NoSession &&
+				r.first().Site != l.replicas[r.sends[0].Replica].Site && r.first().Site == l.replicas[r.sends[1].Replica].Site
 		})
 		*r.sends[0].result = record.Result{ID: r.ID, State: "tentative", Outcome: "booked", Slots: unbooked, CoveredBy: "a hold"}
 	}},
@@ -151,10 +203,7 @@ var liesOfResults = []lie{
 		s.result.Outcome, s.result.Slots = "pending", nil
 	}},
 	{"an earlier amend undoes a later one", lastWord, func(l liar) {
-		r := l.single(func(r *request) bool {
-			return r.Amend != nil && r.first().Result.Cause == "superseded" && !r.first().stands() && !slices.ContainsFunc(l.about[r.Booking()], func(o *request) bool { return o.author == r.author && !sameClient(o, r) })
-		})
-		l.rewrite(r.first(), func(e *record.Entry) { e.Result.Outcome, e.Result.Slots, e.Result.Cause = "booked", unbooked, "" })
+		l.result(l.overtaken(sameClient), "booked", "", unbooked...)
 	}},
 	{"the latest amend is superseded", lastWord, func(l liar) {
 		r := l.single(func(r *request) bool { // with no other CLIENT, which would put the lie under another line
@@ -181,7 +230,7 @@ var liesOfResults = []lie{
 func (l liar) calmWrite() *record.Call {
 	return l.single(func(r *request) bool {
 		c := r.sends[0].Call
-		return !c.Stale && !l.faults.wasDown(c.Replica, during(c)) && !l.faults.wasPaused(c.Replica, during(c)) && !l.mayForget(c, r.ID)
+		return !c.Stale && !c.NoSession && !l.faults.wasDown(c.Replica, during(c)) && !l.faults.wasPaused(c.Replica, during(c)) && !l.mayForget(c, r.ID)
 	}).sends[0].Call
 }
 
@@ -193,7 +242,12 @@ var liesOfReads = []lie{
 	}},
 	{"a client does not see its own amend", ownWrites, func(l liar) {
 		r := l.single(func(r *request) bool {
-			return r.Amend != nil && r.Needs() != nil && r.Amend.Needs[0].Resource == record.OwnUnit(r.author) && r.sends[0].result.Outcome == "booked" && r.first().tookEffect() && !l.everReset(r.author)
+			book := l.only(r.Booking())
+			return r.Amend != nil && !r.sends[0].NoSession && r.sends[0].result.Outcome == "booked" && r.first().tookEffect() &&
+				book != nil && book.Book.Needs[0].Resource == record.OwnUnit(r.author) && !record.SameSlots(book.first().Result.Slots, r.first().Result.Slots) &&
+				len(l.resets[r.client()]) == 0 && !slices.ContainsFunc(l.requests, func(o *request) bool {
+				return o.sent() < r.sent() && o.client() == r.client() && o.counter() > r.counter()
+			})
 		})
 		c := l.after(r.sends[0].Call)
 		c.Request = record.Request{Route: record.GetBooking, ID: r.Booking()}
@@ -205,19 +259,23 @@ var liesOfReads = []lie{
 	}},
 	{"a retry makes an archived write tentative again", backArchived, func(l liar) {
 		c := l.answer(record.GetResult, func(c *record.Call) bool {
-			return audited(c) && l.backward(c, c.ID) == backArchived
+			return audited(c) && l.backward(c, c.ID) == backArchived && l.owners[c.ID].Commit <= l.bounds[c].from
 		})
 		c.Results[0] = record.Result{ID: c.ID, State: "tentative", Outcome: "pending"}
 	}},
 	{"a booking goes back to its first version", neverBack, func(l liar) {
 		c := l.after(l.answer(record.GetBooking, func(c *record.Call) bool {
-			return c.Bookings[0].State == "committed" && c.Bookings[0].Version != c.ID && l.owners[c.ID].tookEffect()
+			return l.unsettled(c) && c.Bookings[0].State == "committed" && c.Bookings[0].Version != c.ID && l.owners[c.ID].tookEffect()
 		}))
 		c.Final, c.Bookings[0] = false, record.Booking{ID: c.ID, State: "committed", Status: "active", Version: c.ID, Slots: l.owners[c.ID].Result.Slots}
 	}},
-	{"a committed calendar goes back to being empty", neverBack, func(l liar) { l.after(l.calendar(true)).Bookings = nil }},
+	{"a committed calendar goes back to being empty", neverBack, func(l liar) {
+		c, _ := l.calendar()
+		l.after(c).Bookings = nil
+	}},
 	{"a tentative calendar loses its committed lines", neverBack, func(l liar) {
-		c := l.after(l.calendar(true))
+		c, _ := l.calendar()
+		c = l.after(c)
 		c.Final, c.Bookings = false, nil
 	}},
 	{"the log ends below what the session has seen", neverBack, func(l liar) {
@@ -229,8 +287,14 @@ var liesOfReads = []lie{
 		l.Calls = append(l.Calls, &record.Call{Client: "ghost", Replica: e.Replica, Begin: e.Time + 1, End: e.Time + 2,
 			Request: record.Request{Route: record.GetResult, ID: e.Result.ID, Heard: e}, Answer: record.Answer{Code: 404, Token: true}})
 	}},
-	{"a committed calendar has a line that never was", stateFinal, func(l liar) { l.calendar(true).Bookings[0].End-- }},
-	{"the committed view shows something tentative", stateFinal, func(l liar) { l.calendar(true).Bookings[0].State = "tentative" }},
+	{"a committed calendar has a line that never was", stateFinal, func(l liar) {
+		c, i := l.calendar()
+		c.Bookings[i].End--
+	}},
+	{"the committed view shows something tentative", stateFinal, func(l liar) {
+		c, i := l.calendar()
+		c.Bookings[i].State = "tentative"
+	}},
 	{"a tentative booking is shown as committed", stateFinal, func(l liar) {
 		l.answer(record.GetBooking, func(c *record.Call) bool {
 			e := l.owners[c.Bookings[0].Version]
@@ -238,23 +302,31 @@ var liesOfReads = []lie{
 		}).Bookings[0].State = "committed"
 	}},
 	{"the tenders that are offered are those that are not free", stateFinal, func(l liar) {
-		c := l.answer(record.GetAvailability, func(c *record.Call) bool {
-			return c.Final && len(c.Resources) > 0 && c.During.Start > record.MinuteOf(l.began)+record.Day // At night all are free, and none was before the fleet.
-		})
-		free := c.Resources
-		c.Resources = nil
-		for id := range l.world.resources {
-			if !slices.ContainsFunc(free, func(r record.Resource) bool { return r.ID == id }) {
-				c.Resources = append(c.Resources, record.Resource{ID: id})
+		taken := func(c *record.Call) (units []record.Resource) {
+			for id, states := range l.world.resources {
+				if sameName(states[0].Kind, c.ID) && !slices.ContainsFunc(c.Resources, func(r record.Resource) bool { return r.ID == id }) {
+					units = append(units, record.Resource{ID: id})
+				}
 			}
+			return units
 		}
+		// One unit has been free ever since another that is taken joined the fleet, so the lie was never true.
+		c, _ := placeIn(l, record.GetAvailability, func(c *record.Call) []record.Resource { return c.Resources }, func(c *record.Call, free record.Resource) bool {
+			slot := record.Slot{Resource: free.ID, Window: c.During}
+			return c.Final && l.unsettled(c) && len(l.world.outagesOf(slot)) == 0 && !l.everOnHold(slot) &&
+				!slices.ContainsFunc(l.world.lines[free.ID], func(x *line) bool { return x.from < l.bounds[c].to && x.Overlaps(c.During) }) &&
+				slices.ContainsFunc(taken(c), func(r record.Resource) bool {
+					return l.world.resources[r.ID][0].from > l.world.resources[free.ID][0].from
+				})
+		})
+		c.Resources = taken(c)
 	}},
 	{"a tentative calendar has two bookings at once", noDouble, func(l liar) {
-		c := l.calendar(false)
+		c := l.answer(record.GetCalendar, func(c *record.Call) bool { return !c.Final && l.unsettled(c) && len(c.Bookings) > 4 })
 		c.Bookings[1].Start, c.Bookings[1].State = c.Bookings[0].Start, "tentative"
 	}},
 	{"a settled replica lacks a booking", identical, func(l liar) {
-		c := l.answer(record.GetCalendar, func(c *record.Call) bool { return audited(c) && !c.Forgotten && len(c.Bookings) > 5 })
+		c := l.answer(record.GetCalendar, func(c *record.Call) bool { return l.settled(c) && !c.Forgotten && len(c.Bookings) > 5 })
 		c.Bookings = slices.Delete(c.Bookings, 2, 3)
 	}},
 	{"a voter has forgotten a write", archives, func(l liar) {
@@ -267,107 +339,21 @@ var liesOfReads = []lie{
 	}},
 }
 
-func (l liar) calendar(final bool) *record.Call {
-	return l.answer(record.GetCalendar, func(c *record.Call) bool {
-		return c.Final == final && !audited(c) && !c.Forgotten && len(c.Bookings) > 4
+// calendar gives a whole committed one, and a line in it whose booking nobody has yet tried to change.
+func (l liar) calendar() (*record.Call, int) {
+	return placeIn(l, record.GetCalendar, func(c *record.Call) []record.Booking { return c.Bookings }, func(c *record.Call, line record.Booking) bool {
+		return c.Final && l.unsettled(c) && !c.Forgotten && c.Next == nil && len(c.Bookings) > 4 &&
+			!slices.ContainsFunc(l.about[line.ID], func(r *request) bool { return r.ID != line.ID && r.sent() <= c.End+2 })
 	})
 }
 
-func (l liar) everReset(client string) bool {
-	return slices.ContainsFunc(l.Calls, func(c *record.Call) bool { return c.Client == client && c.Route == record.PostReset })
-}
-
-func (l liar) event(suits func(*record.Event) bool) *record.Event { return place(l, l.Events, suits) }
-
-// dropChanges takes all changes of one kind out of the settled lists.
-func (l liar) dropChanges(kind string) {
-	l.dropFromLists(func(change record.Change) bool { return change.Kind == kind })
-}
-
-func (l liar) dropFromLists(drop func(record.Change) bool) {
-	for _, c := range l.Calls {
-		if audited(c) {
-			c.Changes = slices.DeleteFunc(c.Changes, drop)
+func (l liar) everOnHold(slot record.Slot) bool {
+	for _, states := range l.world.holds {
+		if slices.ContainsFunc(states, func(h *holdState) bool { return h.touches(slot) }) {
+			return true
 		}
 	}
-}
-
-func (l liar) alterChange(suits func(*record.Call, record.Change) bool) {
-	suitable := func(c *record.Call) int {
-		return slices.IndexFunc(c.Changes, func(change record.Change) bool { return suits(c, change) })
-	}
-	c := l.answer(record.GetChanges, func(c *record.Call) bool { return audited(c) && !l.replicas[c.Replica].Voter() && suitable(c) >= 0 })
-	c.Changes[suitable(c)].Was = unbooked
-}
-
-var liesOfChanges = []lie{
-	{"moved bookings are not listed", told, func(l liar) { l.dropChanges("moved") }},
-	{"lost bookings are not listed", told, func(l liar) { l.dropChanges("lost") }},
-	{"results after pending are not listed", told, func(l liar) { l.dropChanges("gained") }},
-	{"a dispatcher's cancels are not listed", told, func(l liar) { l.dropChanges("cancelled") }},
-	{"outages are not listed", told, func(l liar) { l.dropChanges("out_of_service") }},
-	{"tentative changes are not listed", toldEarly, func(l liar) {
-		for _, c := range l.Calls {
-			c.Changes = slices.DeleteFunc(c.Changes, func(change record.Change) bool { return change.State == "tentative" })
-		}
-	}},
-	{"a laptop lists another change than a voter", sameList, func(l liar) {
-		l.alterChange(func(c *record.Call, change record.Change) bool { return !l.mayForget(c, change.Booking) })
-	}},
-	{"a laptop lists another change of an old booking", sameArchived, func(l liar) {
-		l.alterChange(func(c *record.Call, change record.Change) bool { return l.mayForget(c, change.Booking) })
-	}},
-	{"acknowledged changes stay in the list", onlyChanges, func(l liar) {
-		before := map[string][]record.Change{}
-		for _, c := range l.Calls {
-			if c.Route == record.GetChanges && c.Begin > l.faults.stage(record.Audited) {
-				c.Changes, before[c.Client] = append(c.Changes, before[c.Client]...), c.Changes
-			}
-		}
-	}},
-	{"an acknowledged outage is listed again when another ends", outageEnds, func(l liar) {
-		var latest []record.Change
-		for _, c := range l.Calls {
-			if c.Route == record.GetChanges && c.Client == "patient" && len(c.Changes) > 0 {
-				latest = c.Changes
-			} else if c.Route == record.GetChanges && c.Client == "patient" {
-				c.Changes = latest
-			}
-		}
-	}},
-	{"a stream skips a commit", everyCommit, func(l liar) {
-		l.event(func(e *record.Event) bool { return e.Kind == "committed" && e.Result.Commit == e.Covers }).Result = nil
-	}},
-	{"a stream gives a commit twice", everyCommit, func(l liar) {
-		e := l.event(func(e *record.Event) bool { // A plan may come again when a stream resumes.
-			return e.Kind == "committed" && e.Result.Commit == e.Covers && l.at(e.Covers).steps == nil
-		})
-		l.Events = slices.Insert(l.Events, slices.Index(l.Events, e), e)
-	}},
-	{"a plain stream has a token in an id", plainStreams, func(l liar) {
-		e := l.event(func(e *record.Event) bool { return e.Kind == "committed" })
-		e.Plain, e.ID = true, e.ID+",token"
-	}},
-	{"a plain stream gives a result early", plainStreams, func(l liar) {
-		e := l.event(func(e *record.Event) bool { return e.Kind == "committed" && !strings.Contains(e.ID, ",") })
-		e.Plain, e.Covers = true, e.Result.Commit-1
-	}},
-	{"a resumed stream calls a committed write tentative", neverBack, func(l liar) {
-		told := l.event(func(e *record.Event) bool { return e.Kind == "committed" })
-		l.event(func(e *record.Event) bool {
-			return e.Kind == "changed" && e.Client == told.Client && e.Stream > told.Stream
-		}).Result.ID = told.Result.ID
-	}},
-	{"streams keep quiet about changed results", streamsTell, func(l liar) {
-		for _, c := range l.Calls {
-			if strings.HasSuffix(c.Client, " compares") && c.OK() && !c.Results[0].Committed() {
-				c.Results[0].Outcome, c.Results[0].Slots = "booked", unbooked
-			}
-		}
-	}},
-	{"streams of bookings never give the final state", streamsTell, func(l liar) {
-		l.Events = slices.DeleteFunc(l.Events, func(e *record.Event) bool { return e.Booking != nil && e.Booking.State == "committed" })
-	}},
+	return false
 }
 
 var liesOfReplicas = []lie{
@@ -375,7 +361,7 @@ var liesOfReplicas = []lie{
 		refuse(place(l, l.Calls, func(c *record.Call) bool {
 			r := l.only(c.ID)
 			return strings.HasPrefix(c.Client, "inspector") && c.OK() && r != nil && r.sends[0].result != nil && !r.sends[0].result.Committed() &&
-				r.sends[0].Replica == c.Replica && !l.faults.lostDisk(c.Replica, period{r.sent(), c.End})
+				r.sends[0].Replica == c.Replica && r.sends[0].End < c.Begin && !l.faults.lostDisk(c.Replica, period{r.sent(), c.End})
 		}), 404)
 	}},
 	{"a restored backup lacks a write", backups, func(l liar) {
@@ -397,14 +383,25 @@ var liesOfReplicas = []lie{
 	}},
 	{"a sound carried file is refused", carried, func(l liar) { refuse(l.answer(record.PostCarry, func(*record.Call) bool { return true }), 400) }},
 	{"a laptop of a cut-off camp lacks a calendar that its server has", campAgrees, func(l liar) {
-		for _, c := range l.Calls {
-			if strings.HasPrefix(c.Client, "surveyor") && c.OK() && l.replicas[c.Replica].Role == "laptop" {
-				c.Rows[0].Bookings = nil
-			}
+		latest := l.surveys()
+		open := func(row record.Row) bool {
+			return slices.ContainsFunc(row.Bookings, func(b record.Booking) bool { return b.End > l.world.archived(forever) })
 		}
+		shows := func(r record.Replica) bool {
+			return latest[r.Name] != nil && slices.ContainsFunc(latest[r.Name].Rows, open)
+		}
+		rows := latest[place(l, l.Replicas, func(r record.Replica) bool {
+			return r.Role == "laptop" && shows(r) && slices.ContainsFunc(l.Replicas, func(o record.Replica) bool { return o != r && o.Site == r.Site && shows(o) })
+		}).Name].Rows
+		rows[slices.IndexFunc(rows, open)].Bookings = nil
 	}},
 	{"an old folder serves less than before", oldFolder, func(l liar) {
-		loss := place(l, l.Steps, func(s *record.Step) bool { return s.Kind == record.Restore && s.Begin > 20*time.Second })
+		loss := place(l, l.Steps, func(s *record.Step) bool {
+			return s.Kind == record.Restore && slices.ContainsFunc(l.polls[s.Target], func(c *record.Call) bool {
+				noting := period{c.Begin, c.End + markLag}
+				return c.End < s.Begin && c.Status.Ready && c.Status.Commit > 1 && !l.faults.wasDown(s.Target, noting) && !l.faults.wasPaused(s.Target, noting)
+			})
+		})
 		polls := l.polls[loss.Target]
 		first := polls[slices.IndexFunc(polls, func(c *record.Call) bool { return c.Begin > loss.End })]
 		first.Status.Ready, first.Status.Commit = true, 1
@@ -439,7 +436,7 @@ var liesOfWideRuns = []lie{
 		}
 		book := l.single(func(r *request) bool {
 			return r.Book != nil && len(r.Book.Needs) == 1 && r.first().Result.Cause == "held" && !r.first().stands() && strings.HasPrefix(r.Book.Needs[0].Resource, "H-") &&
-				!l.faults.lostDisk(r.sends[0].Replica, during(r.sends[0].Call)) && freedBy(r) != nil && len(freedBy(r).acknowledged()) > 0
+				!l.everOnHold(firstChoices(r.Needs())[0]) && !l.faults.lostDisk(r.sends[0].Replica, during(r.sends[0].Call)) && freedBy(r) != nil && len(freedBy(r).acknowledged()) > 0
 		})
 		cancel := freedBy(book).acknowledged()[0]
 		book.sends[0].Urgent, cancel.Replica, cancel.Begin, cancel.End = true, book.sends[0].Replica, book.sent()-2, book.sent()-1
@@ -447,43 +444,11 @@ var liesOfWideRuns = []lie{
 	{"a retry supersedes a later amend from the crew's phone", otherDevice, func(l liar) {
 		r := l.single(func(r *request) bool {
 			others := l.about[r.Booking()]
-			return r.Amend != nil && !r.first().stands() && len(others) == 3 && r == others[2] && others[1].client() != r.client() && others[1].author == r.author &&
+			return r.Amend != nil && !r.first().stands() && len(others) == 3 && r == others[2] && others[1].Amend != nil && others[1].client() != r.client() && others[1].author == r.author &&
 				others[1].sends[len(others[1].sends)-1].FirstToken && others[1].first() != nil && others[1].first().tookEffect() && others[1].first().Commit < r.first().Commit
 		})
 		l.rewrite(r.first(), func(e *record.Entry) {
 			e.Result.Outcome, e.Result.Slots, e.Result.Cause = "rejected", nil, "superseded"
-		})
-	}},
-	{"a crew's list lacks its lost bookings", filtered, func(l liar) {
-		for _, c := range l.Calls {
-			c.Changes = slices.DeleteFunc(c.Changes, func(change record.Change) bool { return c.Crew != "" && change.Kind == "lost" })
-		}
-	}},
-	{"a list by time lacks what the owner has lost in that time", filtered, func(l liar) {
-		for _, c := range l.Calls {
-			c.Changes = slices.DeleteFunc(c.Changes, func(change record.Change) bool { return c.During.End != 0 && len(change.Now) == 0 })
-		}
-	}},
-	{"a camp forgets an amend for open time whose result is awaited", sameArchived, func(l liar) {
-		c := changes{judge: l.judge}
-		awaited := func(list *record.Call) int {
-			return slices.IndexFunc(list.Changes, func(change record.Change) bool {
-				book, closed := l.only(change.Booking), l.world.archived(forever)
-				open := func(need record.Need) bool { return need.End > closed }
-				return len(change.Was)+len(change.Now) == 0 && book != nil && book.Book != nil && l.mayForget(list, book.ID) && l.world.bookings[book.ID] == nil &&
-					!slices.ContainsFunc(book.Book.Needs, open) && slices.ContainsFunc(c.awaited(book, list), open)
-			})
-		}
-		list := l.answer(record.GetChanges, func(list *record.Call) bool { return audited(list) && list.Forgotten && awaited(list) >= 0 })
-		list.Changes = slices.Delete(list.Changes, awaited(list), awaited(list)+1)
-	}},
-	{"streams of changes speak only when they open", changeStreams, func(l liar) {
-		spoken := map[int]int{}
-		l.Events = slices.DeleteFunc(l.Events, func(e *record.Event) bool {
-			if e.Kind == "changes" {
-				spoken[e.Stream]++
-			}
-			return e.Kind == "changes" && spoken[e.Stream] > 1
 		})
 	}},
 	{"a replica does not stop when it is asked to", staysUp, func(l liar) {

@@ -6,9 +6,9 @@ import (
 	"check/record"
 )
 
-// plan gives the first entry of a plan whose body is known.
+// plan gives the first entry of a plan for which no search was too close to call.
 func (l liar) plan(suits func(*entry) bool) *entry {
-	return place(l, l.log, func(e *entry) bool { return e.steps != nil && e.Write != nil && e == e.request.first() && suits(e) })
+	return place(l, l.log, func(e *entry) bool { return slices.Contains(e.fixedBy, planRules) && suits(e) })
 }
 
 func (l liar) rejectPlan(e *entry, cause string) {
@@ -21,28 +21,30 @@ func (l liar) planAnswer() *record.Result {
 	return l.single(func(r *request) bool { return len(r.sends[0].result.Steps) > 1 }).sends[0].result
 }
 
-// dropSteps takes the changes of some bookings out of the settled lists. A plan's step is all that their owners have done to them, beside a book.
-func (l liar) dropSteps(suits func(step *request, answer record.Result) bool) {
-	l.dropFromLists(func(c record.Change) bool {
-		r := last(l.about[c.Booking])
-		return r != nil && r.plan != nil && r.first() != nil && r.sends[0].result != nil && suits(r, *r.sends[0].result)
-	})
+// surelyApplies says that a plan took effect, and that each of those steps made a booking or edited an active one. The documents let some others fail.
+func (l liar) surelyApplies(e *entry) bool {
+	return e.tookEffect() && !slices.ContainsFunc(e.stepsOf(e.Result.Alternative), func(step *entry) bool { return step.request.Book == nil && !l.wasActive(step.request) })
 }
 
 var liesOfPlans = []lie{
 	{"a swap is rejected", planRules, func(l liar) {
-		l.rejectPlan(l.plan(func(e *entry) bool { return e.swaps && e.request.author == "convoy" }), "held")
+		l.rejectPlan(l.plan(func(e *entry) bool { return e.swaps && e.request.author == "convoy" && l.surelyApplies(e) }), "held")
 	}},
 	{"a plan's second alternative is never tried", planRules, func(l liar) {
-		l.rejectPlan(l.plan(func(e *entry) bool { return e.Result.Alternative == 1 }), "held")
+		l.rejectPlan(l.plan(func(e *entry) bool { return e.Result.Alternative == 1 && l.surelyApplies(e) }), "held")
 	}},
 	{"a step gets other slots than the rules give", planRules, func(l liar) {
 		l.rewrite(l.plan(func(e *entry) bool { return e.tookEffect() && e.Result.Steps[0].Outcome == "booked" }), func(e *record.Entry) { e.Result.Steps[0].Slots = unbooked })
 	}},
 	{"keep does not try the alternative that was shown first", planRules, func(l liar) {
 		e := l.plan(func(e *entry) bool {
-			return e.request.Keep && e.tookEffect() && e.Result.Alternative == 0 && len(e.request.Plan) > 1 && e.request.Plan[1].If == "" &&
-				len(e.stepsOf(1)) == 1 && e.stepsOf(1)[0].request.Cancel != nil && e.stepsOf(1)[0].request.ifVersion() == ""
+			if !e.request.Keep || e.Shown == nil || !e.tookEffect() || e.Result.Alternative != 0 || len(e.stepsOf(1)) != 1 || e.request.Plan[1].If != "" {
+				return false
+			}
+			r := e.stepsOf(1)[0].request // It must be unable to fail.
+			v := l.world.bookings[r.Booking()].at(e.Commit - 1)
+			return r.Cancel != nil && r.ifVersion() == "" && l.world.windows[r.Booking()] == nil &&
+				(v == nil || v.status != "active" || v.owner == r.author && !endedBy(v.slots, l.world.archived(e.Commit)))
 		})
 		l.rewrite(e, func(e *record.Entry) {
 			if e.Shown != nil {
@@ -52,7 +54,7 @@ var liesOfPlans = []lie{
 	}},
 	{"two steps get one slot", noDouble, func(l liar) {
 		e := l.plan(func(e *entry) bool {
-			return e.tookEffect() && e.request.author == "convoy" && e.steps[0].request.Book != nil
+			return e.tookEffect() && e.request.author == "convoy" && e.steps[0].request.Book != nil && e.steps[0].tookEffect() && e.Result.Steps[1].Outcome == "booked"
 		})
 		l.rewrite(e, func(e *record.Entry) { e.Result.Steps[1].Slots = e.Result.Steps[0].Slots })
 	}},
@@ -65,7 +67,9 @@ var liesOfPlans = []lie{
 	{"a plan is answered with only some of its steps", allOrNone, func(l liar) { r := l.planAnswer(); r.Steps = r.Steps[1:] }},
 	{"a rejected plan has steps that took effect", allOrNone, func(l liar) { l.planAnswer().Outcome = "rejected" }},
 	{"a view has half of a plan", wholeViews, func(l liar) {
-		c := place(l, l.Calls, func(c *record.Call) bool { return c.Client == "onlooker" && c.OK() && len(c.Rows[0].Bookings) > 0 })
+		c := place(l, l.Calls, func(c *record.Call) bool {
+			return c.Client == "onlooker" && c.OK() && len(c.Rows[0].Bookings) > 0 && !c.Rows[0].More && !c.Rows[1].More
+		})
 		c.Rows[0].Bookings = c.Rows[0].Bookings[1:]
 	}},
 	{"a step is covered", plainPlans, func(l liar) { l.planAnswer().Steps[0].CoveredBy = "a hold" }},
@@ -73,26 +77,18 @@ var liesOfPlans = []lie{
 		r := &l.answer(record.GetResult, func(c *record.Call) bool { return c.Results[0].Committed() && c.Results[0].Cause == "not_chosen" }).Results[0]
 		r.Outcome, r.Slots = "booked", unbooked
 	}},
-	{"streams leave out the steps that were not chosen", everyCommit, func(l liar) {
-		l.Events = slices.DeleteFunc(l.Events, func(e *record.Event) bool { return e.Result != nil && e.Result.Cause == "not_chosen" })
-	}},
-	{"the book of an alternative that was not shown is not listed", plansTold, func(l liar) {
-		l.dropSteps(func(r *request, answer record.Result) bool { return r.Book != nil && answer.Outcome == "rejected" })
-	}},
-	{"an edit that a plan was shown to make, and did not, is not listed", plansTold, func(l liar) {
-		l.dropSteps(func(r *request, answer record.Result) bool {
-			return r.Book == nil && !answer.Pending() && !r.first().tookEffect()
-		})
-	}},
 }
 
 func (l liar) settledUnfilled() *record.Call {
 	return l.answer(record.GetUnfilled, func(c *record.Call) bool { return audited(c) && len(c.Unfilled) > 3 })
 }
 
-func (l liar) history() *record.Call {
+// longHistory gives one whose second entry is an edit of its booking.
+func (l liar) longHistory() *record.Call {
 	return l.answer(record.GetHistory, func(c *record.Call) bool {
-		return len(c.History) > 2 && l.only(c.ID) != nil && l.only(c.ID).Book != nil
+		return len(c.History) > 2 && l.only(c.ID) != nil && l.only(c.ID).Book != nil && c.History[1].Write != nil && slices.ContainsFunc(l.about[c.ID], func(r *request) bool {
+			return r.Booking() == c.ID && l.logged(r) && r.first().Commit == c.History[1].Commit
+		})
 	})
 }
 
@@ -113,27 +109,37 @@ var liesOfRequests = []lie{
 		l.result(l.single(func(r *request) bool { return wasBooked(r) && r.Book.Request != "" }), "rejected", "filled")
 	}},
 	{"a view has two bookings for one request", oneShown, func(l liar) {
-		c := l.answer(record.GetIncident, func(c *record.Call) bool { return len(c.Bookings) > 1 && c.Bookings[0].Request != "" })
+		c := l.answer(record.GetIncident, func(c *record.Call) bool {
+			return len(c.Bookings) > 1 && c.Bookings[0].Request != "" && c.Bookings[0].Status == "active" && c.Bookings[1].Status == "active"
+		})
 		c.Bookings[1].Request = c.Bookings[0].Request
 	}},
-	{"refused requests are not listed", unfilled, func(l liar) { l.settledUnfilled().Unfilled = nil }},
+	{"refused requests are not listed", unfilled, func(l liar) {
+		c, i := placeIn(l, record.GetUnfilled, func(c *record.Call) []record.Unfilled { return c.Unfilled }, func(c *record.Call, u record.Unfilled) bool {
+			x := l.world.wantOf[u.Booking]
+			return l.settled(c) && x != nil && !x.unsure && x.covers(l.bounds[c]) && !endedBy(x.needs, l.clockAt(c.Replica, during(c)).End)
+		})
+		c.Unfilled = slices.Delete(c.Unfilled, i, i+1)
+	}},
 	{"a request is listed twice", unfilled, func(l liar) { c := l.settledUnfilled(); c.Unfilled[1] = c.Unfilled[0] }},
 	{"a request is listed with other needs", unfilled, func(l liar) { l.settledUnfilled().Unfilled[0].Needs[0].End++ }},
 	{"requests stay listed when they are filled or withdrawn", unfilled, func(l liar) {
-		earlier := map[string][]record.Unfilled{}
+		earlier := map[string][]record.Unfilled{} // By owner.
 		for _, c := range l.Calls {
-			if c.Route == record.GetUnfilled && c.Final && c.ID != "" {
-				if slices.ContainsFunc(c.Unfilled, func(u record.Unfilled) bool {
-					return !slices.ContainsFunc(earlier[c.ID], func(o record.Unfilled) bool { return o.Booking == u.Booking })
-				}) {
-					earlier[c.ID] = c.Unfilled
-				}
-				c.Unfilled = earlier[c.ID]
+			if c.Final && c.ID != "" && l.unsettled(c) {
+				earlier[c.ID] = append(earlier[c.ID], c.Unfilled...)
 			}
 		}
+		c, i := placeIn(l, record.GetUnfilled, func(c *record.Call) []record.Unfilled { return earlier[c.ID] }, func(c *record.Call, u record.Unfilled) bool {
+			x := l.world.wantOf[u.Booking]
+			return l.settled(c) && x != nil && (x.to <= l.bounds[c].from || len(l.world.fillersOf(listedWant(u).key)) > 0) &&
+				!slices.ContainsFunc(c.Unfilled, func(o record.Unfilled) bool { return listedWant(o).key == listedWant(u).key })
+		})
+		c.Unfilled = append(slices.Clone(c.Unfilled), earlier[c.ID][i])
+		slices.SortStableFunc(c.Unfilled, func(a, b record.Unfilled) int { return listedWant(a).compare(listedWant(b)) })
 	}},
-	{"a history lacks an edit", histories, func(l liar) { c := l.history(); c.History = slices.Delete(c.History, 1, 2) }},
-	{"a history names another author", histories, func(l liar) { l.history().History[1].By = &record.Author{Name: "ghost"} }},
+	{"a history lacks an edit", histories, func(l liar) { c := l.longHistory(); c.History = slices.Delete(c.History, 1, 2) }},
+	{"a history names another author", histories, func(l liar) { l.longHistory().History[1].By = &record.Author{Name: "ghost"} }},
 	{"the feed skips a booking", feed, func(l liar) { c := l.feedPage(); c.Bookings = c.Bookings[1:] }},
 	{"the feed gives a booking twice", feed, func(l liar) { c := l.feedPage(); c.Bookings = slices.Insert(c.Bookings, 0, c.Bookings[0]) }},
 	{"the feed gives another note", feed, func(l liar) { l.feedPage().Bookings[0].Note = "never written" }},

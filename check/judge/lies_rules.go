@@ -2,7 +2,6 @@ package judge
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"check/record"
@@ -18,12 +17,31 @@ func (l liar) held(r *request) []record.Slot {
 	return l.world.bookings[r.Booking()].slotsAt(r.first().Commit - 1)
 }
 
+// wasActive says whether a request's booking was, just before it committed.
+func (l liar) wasActive(r *request) bool {
+	v := l.world.bookings[r.Booking()].at(r.first().Commit - 1)
+	return v != nil && v.status == "active"
+}
+
 func (l liar) isDiverted(line record.Booking) bool {
 	return l.world.bookings[line.ID].now().status == "diverted"
 }
 
 func wasCutShort(r *request) bool {
 	return r.first().tookEffect() && (r.Book != nil || r.first().sets&slotsPart != 0) && cutShort(r.first().forNeeds(r.first().Result.Slots), r.Needs())
+}
+
+// misrecord alters what the nth copy of a book was shown. Each retry had the ticket of an answer with slots.
+func (l liar) misrecord(n int) {
+	r := place(l, l.requests, func(r *request) bool {
+		return r.Book != nil && len(r.entries) > 1 && len(r.sends) > 1 && l.logged(r) && r.firstAnswer() != nil && r.firstAnswer().Outcome == "booked" &&
+			!r.resent(0, func(s send) bool { return s.ticketed }) && r.entries[n].Shown != nil && !r.entries[n].Shown.Pending()
+	})
+	l.rewrite(r.entries[n], func(e *record.Entry) {
+		if e.Shown != nil {
+			e.Shown.Slots = unbooked
+		}
+	})
 }
 
 var liesOfRules = []lie{
@@ -39,10 +57,12 @@ var liesOfRules = []lie{
 		l.single(func(r *request) bool { return r.first().stands() }).sends[0].Wait = true
 	}},
 	{"an amend dies with its lost book", revival, func(l liar) {
-		l.result(l.single(func(r *request) bool { return r.Amend != nil && r.first().tookEffect() && l.held(r) == nil }), "rejected", "unknown_booking")
+		l.result(l.ruled(revival, func(r *request) bool {
+			return r.Amend != nil && r.first().tookEffect() && !l.world.lost[r.Booking()].maybeGivenUp
+		}), "rejected", "unknown_booking")
 	}},
 	{"an amend revives a loss that was given up", revival, func(l liar) {
-		l.result(l.single(func(r *request) bool {
+		l.result(l.ruled(revival, func(r *request) bool {
 			lost, e := l.world.lost[r.Booking()], r.first()
 			return r.Amend != nil && r.Keeps() && r.Needs() != nil && e.Result.Cause == "unknown_booking" && !e.stands() && lost != nil && lost.request.author == r.author
 		}), "booked", "", unbooked...)
@@ -50,11 +70,12 @@ var liesOfRules = []lie{
 	{"a booking hides an outage that is still to come", neverBack, func(l liar) {
 		l.answer(record.GetBooking, func(c *record.Call) bool {
 			out := l.world.outOfService(from(c.Bookings[0].Slots, l.clockAt(c.Replica, during(c)).End)...)
-			return c.Final && !audited(c) && c.Bookings[0].OutOfService && out.covers(l.bounds[c])
+			return c.Final && l.unsettled(c) && c.Bookings[0].OutOfService && out.covers(l.bounds[c]) &&
+				l.world.timesOf(c.Bookings[0], false, allTime).and(out.not()).meets(span{0, l.bounds[c].from}) // It once had none.
 		}).Bookings[0].OutOfService = false
 	}},
 	{"a fallback gets hours that are over", timeToCome, func(l liar) {
-		r := l.single(func(r *request) bool {
+		r := l.ruled(timeToCome, func(r *request) bool {
 			return r.Book != nil && len(r.Needs()) == 1 && r.Book.Divert == nil && wasCutShort(r)
 		})
 		slot := r.first().Result.Slots[0]
@@ -62,35 +83,35 @@ var liesOfRules = []lie{
 		l.result(r, "booked", "held", slot)
 	}},
 	{"an amend to another unit drops the hours that were worked", timeToCome, func(l liar) {
-		r := l.single(func(r *request) bool { return wasCutShort(r) && len(r.first().Result.Slots) > len(r.Needs()) })
+		r := l.ruled(timeToCome, func(r *request) bool { return wasCutShort(r) && len(r.first().Result.Slots) > len(r.Needs()) })
 		l.result(r, "booked", "held", r.first().forNeeds(r.first().Result.Slots)...)
 	}},
 	{"a fallback without time left has another cause", timeToCome, func(l liar) {
-		l.result(l.single(func(r *request) bool {
+		l.result(l.ruled(timeToCome, func(r *request) bool {
 			return r.first().Result.Cause == "past" && !r.first().tookEffect() && r.Book != nil && r.Book.Divert == nil
 		}), "rejected", "held")
 	}},
 	{"a divert takes the hours that were worked", identical, func(l liar) {
 		c := l.answer(record.GetCalendar, func(c *record.Call) bool {
-			return audited(c) && !c.Forgotten && slices.ContainsFunc(c.Bookings, l.isDiverted)
+			return l.settled(c) && !c.Forgotten && slices.ContainsFunc(c.Bookings, l.isDiverted)
 		})
 		c.Bookings = slices.DeleteFunc(c.Bookings, l.isDiverted)
 	}},
 	{"time can't be given back on a unit that is out of service", givingBack, func(l liar) {
 		l.result(place(l, l.requests, func(r *request) bool {
-			return r.author == "patient" && r.Amend != nil && r.first() != nil && r.first().tookEffect()
+			return r.author == "patient" && r.Amend != nil && l.logged(r) && r.first().tookEffect() && slices.Contains(r.first().fixedBy, givingBack)
 		}), "rejected", "out_of_service")
 	}},
 	{"a release takes the time before it too", releases, func(l liar) {
-		l.result(l.single(func(r *request) bool { return r.Release != nil && len(r.first().Result.Slots) > 0 }), "applied", "")
+		l.result(l.ruled(releases, func(r *request) bool { return l.wasActive(r) && len(r.first().Result.Slots) > 0 }), "applied", "")
 	}},
 	{"a crew may not edit what was booked for it", owned, func(l liar) {
-		l.result(l.single(func(r *request) bool {
-			return r.rights == "crew" && r.Amend != nil && r.first().tookEffect() && l.held(r) != nil && l.only(r.Booking()).author != r.author
+		l.result(l.ruled(owned, func(r *request) bool {
+			return r.rights == "crew" && r.Amend != nil && r.first().tookEffect() && l.held(r) != nil && l.world.bookings[r.Booking()].made.request.author != r.author
 		}), "rejected", "not_owner")
 	}},
 	{"a booking is shown with its maker for its owner", stateFinal, func(l liar) {
-		b := &l.answer(record.GetBooking, func(c *record.Call) bool { return c.Final && !audited(c) && c.Bookings[0].Owner != c.Bookings[0].By }).Bookings[0]
+		b := &l.answer(record.GetBooking, func(c *record.Call) bool { return c.Final && l.unsettled(c) && c.Bookings[0].Owner != c.Bookings[0].By }).Bookings[0]
 		b.Owner = b.By
 	}},
 	{"a crew gets 403 for its own booking", neverRefused, func(l liar) {
@@ -99,7 +120,7 @@ var liesOfRules = []lie{
 		}).sends[0].Call, 403)
 	}},
 	{"a resource is unknown in another spelling", sameNames, func(l liar) {
-		l.result(l.single(func(r *request) bool { return r.respelt && wasBooked(r) }), "rejected", "unknown_resource")
+		l.result(l.ruled(sameNames, wasBooked), "rejected", "unknown_resource")
 	}},
 	{"an archive does not spare the holds", spared, func(l liar) {
 		e := place(l, l.log, func(e *entry) bool { return e.Write != nil && e.Write.Archive != nil && e.Result.Cause == "on_hold" })
@@ -114,32 +135,18 @@ var liesOfRules = []lie{
 	{"a lost office never counts again", rejoins, func(l liar) {
 		l.afterDrill(time.Hour, func(s *record.Status, _ int) { s.Outlives = "no further loss" })
 	}},
-	{"a tentative answer lacks its ticket", tickets, func(l liar) { l.single(func(r *request) bool { return r.Release != nil }).sends[0].result.Ticket = "" }},
+	{"a tentative answer lacks its ticket", tickets, func(l liar) {
+		l.single(func(r *request) bool { return r.Release != nil && !r.sends[0].Wait }).sends[0].result.Ticket = ""
+	}},
 	{"a retry with a ticket is decided by its own answer", tickets, func(l liar) {
-		r := place(l, l.requests, func(r *request) bool {
-			return r.Book != nil && len(r.entries) > 1 && len(r.sends) > 1 && r.firstAnswer() != nil && r.firstAnswer().Outcome == "booked" && r.sends[1].ticketed
-		})
-		l.rewrite(r.first(), func(e *record.Entry) {
-			if e.Shown != nil {
-				e.Shown.Slots = unbooked
-			}
-		})
+		l.misrecord(0)
 	}},
 	{"a later copy records other slots than its ticket", tickets, func(l liar) {
-		r := place(l, l.requests, func(r *request) bool {
-			return r.Book != nil && len(r.entries) > 1 && len(r.sends) > 1 && r.firstAnswer() != nil && r.firstAnswer().Outcome == "booked" && r.sends[1].ticketed &&
-				r.entries[1].Shown != nil && !r.entries[1].Shown.Pending()
-		})
-		l.rewrite(r.entries[1], func(e *record.Entry) {
-			if e.Shown != nil {
-				e.Shown.Slots = unbooked
-			}
-		})
+		l.misrecord(1)
 	}},
 	{"keep loses a free slot to a retry at another replica", kept, func(l liar) {
 		place(l, l.requests, func(r *request) bool {
-			return r.Book != nil && r.Keeps() && len(r.Needs()) == 1 && len(r.sends) > 1 && r.sends[1].Replica != r.sends[0].Replica &&
-				r.firstAnswer() != nil && r.firstAnswer().Outcome == "booked" && r.first() != nil && r.first().tookEffect()
+			return len(r.sends) > 1 && r.sends[1].Replica != r.sends[0].Replica && r.firstAnswer() != nil && l.logged(r) && wasKept(r)
 		}).sends[0].result.Slots = unbooked
 	}},
 	{"an earlier edit without a counter undoes a later one", acrossClients, func(l liar) {
@@ -154,30 +161,5 @@ var liesOfRules = []lie{
 		l.rewrite(r.first(), func(e *record.Entry) {
 			e.Result = record.Result{State: "committed", Commit: e.Commit, Outcome: "declined"}
 		})
-	}},
-	{"an edit that was answered pending is not listed", openAnswers, func(l liar) {
-		l.dropFromLists(func(c record.Change) bool { return c.Cause == "was_pending" && record.SameSlots(c.Was, c.Now) })
-	}},
-	{"a write that was answered twice is not listed", twoAnswers, func(l liar) {
-		l.dropFromLists(func(c record.Change) bool { return c.Cause == "retried" })
-	}},
-	{"a new label is not listed", assigned, func(l liar) {
-		l.dropFromLists(func(c record.Change) bool { return c.Cause == "edited" && record.SameSlots(c.Was, c.Now) })
-	}},
-	{"what dispatch has booked for a crew is not listed", told, func(l liar) {
-		l.dropFromLists(func(c record.Change) bool { return c.Cause == "assigned" })
-	}},
-	{"a booking that has gone to another crew is not listed", told, func(l liar) {
-		l.dropFromLists(func(c record.Change) bool { return c.Cause == "reassigned" })
-	}},
-	{"a crew's own amend is listed", onlyChanges, func(l liar) {
-		for _, c := range l.Calls {
-			for _, b := range l.world.byOwner[c.ID] {
-				if r := b.now().by.request; c.Route == record.GetChanges && audited(c) && strings.HasPrefix(c.ID, "crew-") && r.Amend != nil && len(l.about[r.Booking()]) == 2 &&
-					!slices.ContainsFunc(c.Changes, func(change record.Change) bool { return change.Booking == r.Booking() }) {
-					c.Changes = append(c.Changes, record.Change{Booking: r.Booking(), Kind: "amended", State: "committed", Now: b.now().slots})
-				}
-			}
-		}
 	}},
 }

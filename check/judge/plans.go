@@ -120,6 +120,7 @@ func (j *judge) judgeChoice(e *entry) {
 		}
 	}
 	wrong := func(why string) {
+		e.fixedBy = []*promise{planRules}
 		j.expect(planRules, why == "", "%s is %v, but %s. It was shown %v at %s, and is %v", r.ID, e.Result, why, e.Shown, e.Site, e.Write)
 	}
 	for _, n := range order {

@@ -192,15 +192,21 @@ func (j *judge) judgeCouriers() {
 	}
 }
 
-// judgeCamps compares the last tentative views that were read in each camp, while it was cut off and nobody wrote.
-// They may differ in what they have forgotten, and a replica that refuses reads is left out.
-func (j *judge) judgeCamps() {
+// surveys gives the last of them at each replica of a camp.
+func (j *judge) surveys() map[string]*record.Call {
 	latest := map[string]*record.Call{}
 	for _, call := range j.Calls {
 		if strings.HasPrefix(call.Client, "surveyor-") {
 			latest[call.Replica] = call
 		}
 	}
+	return latest
+}
+
+// judgeCamps compares the last tentative views that were read in each camp, while it was cut off and nobody wrote.
+// They may differ in what they have forgotten, and a replica that refuses reads is left out.
+func (j *judge) judgeCamps() {
+	latest := j.surveys()
 	lines := func(call *record.Call) (lines []string) {
 		for _, row := range call.Rows {
 			for _, b := range row.Bookings {

@@ -183,11 +183,15 @@ func (x *want) compare(o *want) int {
 	return 1
 }
 
+func listedWant(u record.Unfilled) *want {
+	return &want{key: keyOf(u.Incident, u.Request), booking: u.Booking, owner: u.Owner, needs: firstChoices(u.Needs), cause: u.Cause, urgent: u.Urgent}
+}
+
 // timesOfUnfilled gives the heads at which a list of unfilled requests is just as shown.
 func (v view) timesOfUnfilled() spans {
 	shown, previous := map[requestKey]*want{}, (*want)(nil)
 	for _, u := range v.Unfilled {
-		x := &want{key: keyOf(u.Incident, u.Request), booking: u.Booking, owner: u.Owner, needs: firstChoices(u.Needs), cause: u.Cause, urgent: u.Urgent}
+		x := listedWant(u)
 		if !v.expect(unfilled, shown[x.key] == nil && len(x.needs) > 0 && (previous == nil || previous.compare(x) <= 0), "%v has %+v twice, out of order or without needs", v.Call, u) {
 			return always
 		}

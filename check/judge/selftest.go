@@ -22,43 +22,42 @@ type lie struct {
 }
 
 // liar alters a record. It finds its way by what the judge has made of the true one.
+// A place suits a lie only if the record proves that the lie breaks its own promise there, whatever faults were near.
 type liar struct {
-	*judge
-	quarter int   // How far into the places that suit a lie it is planted.
-	placed  *bool // The lie has picked a place, and does not alter all of a kind.
+	changes
+	streams map[int]connection
+	share   float64      // How far into the places that suit a lie it is planted.
+	tried   map[int]bool // The places that this lie has had.
 }
 
-// The verdicts on a lie.
-const (
-	caught    = "caught"
-	elsewhere = "2 of 3"
-	missed    = "MISSED"
-	noPlace   = "NO PLACE"
+// These end a trial early, as panics.
+var (
+	errNoPlace = errors.New("the record has no place for this lie")
+	errTried   = errors.New("the lie has been tried in this place")
+	errCaught  = errors.New("the lie has been caught")
 )
 
-// fewCases is how many cases of a promise a short record must have, for a lie that alters all of a kind to be sure to meet one.
-const fewCases = 100
-
-var errNoPlace = errors.New("the record has no place for this lie")
-
-// SelfTest says whether the judge catches each lie in a record under the right promise, and has a lie for every promise.
-// An error means that some lies could not be tried.
-//
-// A short record reaches fewer rare situations, and has a fault near more of them. So a tenth of the lies may lack a place in it,
-// and one that is missed in its place is tried in two others, in both of which it must be caught.
-func SelfTest(recorded []byte, truth *Report, short bool, out io.Writer) (passed bool, err error) {
-	verdicts := make([]string, len(lies))
+// SelfTest says whether the judge catches each lie under the right promise, in so many places of a record, and has a lie for every promise.
+// An error means that some lies could not be tried. A short record reaches fewer rare situations, so a tenth of the lies may lack a place in it.
+func SelfTest(recorded []byte, truth *Report, places int, short bool, out io.Writer) (passed bool, err error) {
+	verdicts := make([]error, len(lies))
 	var all sync.WaitGroup
 	var next atomic.Int64
 	var spoilt atomic.Bool
-	for range min(max(runtime.GOMAXPROCS(0)/2, 1), 12) { // Each holds a whole record.
+	for range min(max(runtime.GOMAXPROCS(0)/2, 1), 8) { // Each holds a whole record.
 		all.Go(func() {
 			r, _ := record.Read(bytes.NewReader(recorded)) // It has been read once.
-			t := trial{judged(r), r.Save(), short}
+			by := liar{changes: judged(r).gatherChanges(), streams: map[int]connection{}}
+			for _, e := range r.Events {
+				by.streams[e.Stream] = append(by.streams[e.Stream], e)
+			}
+			restore := r.Save()
 			for i := int(next.Add(1)) - 1; i < len(lies); i = int(next.Add(1)) - 1 {
-				verdicts[i] = t.try(lies[i], 2)
-				if short && verdicts[i] == missed && t.try(lies[i], 1) == caught && t.try(lies[i], 3) == caught {
-					verdicts[i] = elsewhere
+				by.tried = map[int]bool{}
+				for n := 0; n < places && verdicts[i] == nil && (n == 0 || len(by.tried) > 0); n++ {
+					by.share = (float64(n) + 0.5) / float64(places)
+					verdicts[i] = by.try(lies[i])
+					restore()
 				}
 			}
 			if Judge(r).Violations() != truth.Violations() {
@@ -67,75 +66,103 @@ func SelfTest(recorded []byte, truth *Report, short bool, out io.Writer) (passed
 		})
 	}
 	all.Wait()
-	counts := map[string]int{}
+	caught, missed, unplaced := 0, 0, 0
 	for i, lie := range lies {
-		if counts[verdicts[i]]++; verdicts[i] != caught {
-			fmt.Fprintf(out, "%-8s  %-10s %s\n", verdicts[i], lie.breaks.number, lie.title)
+		switch verdicts[i] {
+		case nil:
+			caught++
+		case errNoPlace:
+			unplaced++
+			fmt.Fprintf(out, "NO PLACE  %-10s %s\n", lie.breaks.number, lie.title)
+		default:
+			missed++
+			fmt.Fprintf(out, "MISSED    %-10s %s: %v\n", lie.breaks.number, lie.title, verdicts[i])
 		}
 	}
 	for _, p := range promises {
 		if !slices.ContainsFunc(lies, func(l lie) bool { return l.breaks == p }) {
-			fmt.Fprintf(out, "%-8s  %-10s no lie breaks %q\n", missed, p.number, p.title)
-			counts[missed]++
+			missed++
+			fmt.Fprintf(out, "MISSED    %-10s no lie breaks %q\n", p.number, p.title)
 		}
 	}
-	fmt.Fprintf(out, "Of %d lies, %d were caught and %d missed.\n", len(lies), counts[caught]+counts[elsewhere], counts[missed])
-	if counts[noPlace] > 0 && !short || counts[noPlace] > len(lies)/10 {
-		err = fmt.Errorf("the record has no place for %d of the lies; try a longer run", counts[noPlace])
+	fmt.Fprintf(out, "Of %d lies, %d were caught and %d missed.\n", len(lies), caught, missed)
+	if unplaced > 0 && !short || unplaced > len(lies)/10 {
+		err = fmt.Errorf("the record has no place for %d of the lies; try a longer run", unplaced)
 	}
 	if spoilt.Load() {
 		err = errors.New("a lie was not taken back; see Record.Save")
 	}
-	return counts[missed] == 0, err
+	return missed == 0, err
 }
 
-// trial plants one lie after another in the same record.
-type trial struct {
-	truth   *judge
-	restore func()
-	short   bool
-}
-
-func (t trial) try(l lie, quarter int) (verdict string) {
-	defer t.restore()
-	by := liar{t.truth, quarter, new(false)}
-	if !l.plantIn(by) {
-		return noPlace
-	}
-	catches := func(report *Report) bool { return len(report.violated[l.breaks]) > len(t.truth.violated[l.breaks]) }
-	j := replayed(t.truth.Record)
-	for _, n := range t.truth.passesOf[l.breaks] {
-		if !catches(j.Report) {
-			passes[n](j)
-		}
-	}
-	switch {
-	case catches(j.Report) || catches(Judge(t.truth.Record)):
-		return caught
-	case t.short && !*by.placed && t.truth.judged[l.breaks] < fewCases:
-		return noPlace
-	}
-	return missed
-}
-
-func (l lie) plantIn(by liar) (planted bool) {
+// try plants a lie, and judges the record only until that is caught. It gives nil if it is.
+func (l liar) try(lie lie) (verdict error) {
 	defer func() {
-		if p := recover(); p != nil && p != errNoPlace {
+		switch p := recover(); p {
+		case nil, errCaught, errTried:
+		case errNoPlace:
+			verdict = errNoPlace
+		default:
 			panic(p)
 		}
 	}()
-	l.plant(by)
-	return true
+	lie.plant(l)
+	violations := map[*promise]int{}
+	var others []string
+	j := replayed(l.Record, func(p *promise) {
+		if violations[p]++; violations[p] != len(l.violated[p])+1 {
+			return
+		}
+		if p == lie.breaks {
+			panic(errCaught)
+		}
+		others = append(others, p.title)
+	})
+	for _, concerned := range []bool{true, false} {
+		for n, pass := range passes {
+			if slices.Contains(l.passesOf[lie.breaks], n) == concerned {
+				pass(j)
+			}
+		}
+	}
+	return fmt.Errorf("at %.3f of its places, the judge objects only under %q", l.share, others)
 }
 
-// place gives one of those that suit, as a rule the middle one.
+// place gives one of those that suit, as a rule the middle one. A lie calls it once at most.
 func place[T any](l liar, all []T, suits func(T) bool) T {
 	found := slices.DeleteFunc(slices.Clone(all), func(x T) bool { return !suits(x) })
-	if *l.placed = true; len(found) == 0 {
+	needs(len(found) > 0)
+	n := int(float64(len(found)) * l.share)
+	if l.tried[n] {
+		panic(errTried)
+	}
+	l.tried[n] = true
+	return found[n]
+}
+
+// needs gives a lie up unless the record has what makes it one.
+func needs(reached bool) {
+	if !reached {
 		panic(errNoPlace)
 	}
-	return found[len(found)*l.quarter/4]
 }
+
+// placeIn gives a call that suits, and the index of an item in its answer that does.
+func placeIn[T any](l liar, route record.Route, items func(*record.Call) []T, suits func(*record.Call, T) bool) (*record.Call, int) {
+	index := func(c *record.Call) int { return slices.IndexFunc(items(c), func(x T) bool { return suits(c, x) }) }
+	c := l.answer(route, func(c *record.Call) bool { return index(c) >= 0 })
+	return c, index(c)
+}
+
+// unsettled says that a call was answered before the replicas had settled. After that, a false state breaks another promise.
+func (l liar) unsettled(c *record.Call) bool { return c.End+2 < l.faults.stage(record.Settled) }
+
+// settled says that a call is one of the audit's, has no further page, and must show every booking as it ends up.
+func (l liar) settled(c *record.Call) bool {
+	return audited(c) && c.Next == nil && l.bounds[c].from >= last(l.world.versions).from
+}
+
+func (l liar) atVoter(c *record.Call) bool { return l.replicas[c.Replica].Voter() }
 
 // answer gives a call that was answered with 200, in a session and not stale.
 func (l liar) answer(route record.Route, suits func(*record.Call) bool) *record.Call {
@@ -146,8 +173,18 @@ func (l liar) answer(route record.Route, suits func(*record.Call) bool) *record.
 func (l liar) single(suits func(*request) bool) *request {
 	return place(l, l.requests, func(r *request) bool {
 		s := r.sends[0]
-		return len(r.sends) == 1 && s.Route == record.PostWrite && s.result != nil && !s.result.Committed() && !s.Urgent && r.first() != nil && l.only(r.ID) != nil && suits(r)
+		return len(r.sends) == 1 && s.Route == record.PostWrite && s.result != nil && !s.result.Committed() && !s.Urgent && l.logged(r) && suits(r)
 	})
+}
+
+// logged says that a request has its id to itself, and that the log has its body.
+func (l liar) logged(r *request) bool {
+	return r.first() != nil && r.first().Write != nil && l.only(r.ID) != nil
+}
+
+// ruled gives a single request for which the rules allow only one result, with that of p among them.
+func (l liar) ruled(p *promise, suits func(*request) bool) *request {
+	return l.single(func(r *request) bool { return slices.Contains(r.first().fixedBy, p) && suits(r) })
 }
 
 // after adds a copy of a call that its client makes straight afterwards.
@@ -178,11 +215,6 @@ func (l liar) rewrite(e *entry, alter func(*record.Entry)) {
 			}
 		}
 	}
-}
-
-// forget takes one sending of a write out of the record.
-func (l liar) forget(s send) {
-	l.Calls = slices.DeleteFunc(l.Calls, func(c *record.Call) bool { return c == s.Call })
 }
 
 // invent has a replica acknowledge a write, at about time t, which is in no log.

@@ -102,10 +102,9 @@ type spell []*record.Call
 
 func (s spell) period() period { return period{s[0].Begin, last(s).End} }
 
-// judgeLookout holds a stream of changes to the list that its replica showed meanwhile. It goes only by lists that stood for a while.
-func (j *judge) judgeLookout(c connection) {
+// spells gives the lists that stood for a while beside a stream of changes.
+func (j *judge) spells(c connection) (spells []spell) {
 	opened := c.opened()
-	var spells []spell
 	for _, call := range j.Calls {
 		if call.Client != opened.Client || call.Replica != opened.Replica || call.ID != opened.Owner || call.Begin < opened.Time || call.End > last(c).Time {
 			continue
@@ -116,15 +115,25 @@ func (j *judge) judgeLookout(c connection) {
 			spells = append(spells, spell{call})
 		}
 	}
+	return slices.DeleteFunc(spells, func(s spell) bool {
+		return !complete(s[0], record.GetChanges) || j.faults.running(opened.Replica, period{s[0].End, last(s).Begin}) < grace
+	})
+}
+
+func (s spell) counts() map[string]int {
+	counts := map[string]int{}
+	for _, change := range s[0].Changes {
+		counts[change.Kind]++
+	}
+	return counts
+}
+
+// judgeLookout holds a stream of changes to the lists that its replica showed meanwhile.
+func (j *judge) judgeLookout(c connection) {
+	opened := c.opened()
 	var before spell
-	for _, s := range spells {
-		if !complete(s[0], record.GetChanges) || j.faults.running(opened.Replica, period{s[0].End, last(s).Begin}) < grace {
-			continue
-		}
-		counts := map[string]int{}
-		for _, change := range s[0].Changes {
-			counts[change.Kind]++
-		}
+	for _, s := range j.spells(c) {
+		counts := s.counts()
 		var said *record.Event
 		agreed := false
 		for _, e := range c {
