@@ -34,6 +34,8 @@ type rebaser struct {
 const (
 	rebaseRest   = 7 // so replay takes an eighth of a core
 	rebaseGapMin = 250 * time.Millisecond
+	// Commits pay for the replays of a short tail. When none has come for this long, the last ones are shown all the same.
+	commitLull = 80 * time.Millisecond
 	// A return is waited out for so many times the cost of a rebase, but at most for this long.
 	returnRest, returnMax = 256, time.Minute
 	// A backlog counts as committing while it loses each eighth within so many times its cost, but at most this time.
@@ -72,7 +74,8 @@ func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats 
 			onlyLate: shown == head, catchingUp: catchingUp, ready: ready, ownOnly: view.OwnOnly(), led: hubAt != 0,
 		}
 		p.watch(now, s.tentative)
-		if inStep := shown < hubAt && hubAt <= head && p.db.log.Stopped() == nil; inStep || p.due(now, s) {
+		lullAt, awaitsLull := p.lullAt()
+		if inStep := shown < hubAt && hubAt <= head && p.db.log.Stopped() == nil; inStep || awaitsLull && now >= lullAt || p.due(now, s) {
 			p.at, p.builtAt, p.wanted = head, now, false
 			if s.ownOnly && !p.read {
 				view.ShowHead()
@@ -95,6 +98,12 @@ func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats 
 			return nil
 		}})
 	}
+}
+
+// lullAt returns when a view with a short tail is to show the head, unless another commit comes first.
+func (p *rebaser) lullAt() (at time.Duration, awaited bool) {
+	view := p.db.view
+	return p.db.committedAt + commitLull, max(p.at, view.Point().Commit) < p.db.log.Applied().Commit && !view.Long() && view.Stale()
 }
 
 func (p *rebaser) watch(now time.Duration, tentative int) {

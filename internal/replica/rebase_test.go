@@ -234,14 +234,25 @@ func TestTheLastCommitsAreShownThoughNoOtherFollowsToPayForThem(t *testing.T) {
 	for i := range 100 {
 		g.db.log.Accept(fmt.Sprint("own:", i), cancelBody, g.cfg.Wall())
 	}
+	var tickAt time.Duration
+	g.observe = func(out Output) {
+		if out.NextTick > 0 {
+			tickAt = g.now + out.NextTick
+		}
+	}
 	for i := 0; view.Point().Commit == g.db.head(); i++ {
 		if i == len(someLog.blocks) {
 			t.Fatal("setup: every commit paid for its replay")
 		}
 		g.must(g.read(Session{}, Tentative))
+		g.step(Tick{})
 		g.say(l, wire.Commits{Block: someLog.blocks[i]})
 	}
-	if g.pass(300*time.Millisecond, g.work); view.Point().Commit != g.db.head() {
+	for end := g.now + 100*time.Millisecond; tickAt < end; g.work() { // it gets only the ticks that it asks for
+		g.now = tickAt
+		g.step(Tick{})
+	}
+	if view.Point().Commit != g.db.head() {
 		t.Errorf("the view stays at commit %d of %d", view.Point().Commit, g.db.head())
 	}
 }
