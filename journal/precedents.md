@@ -57,4 +57,7 @@ Two tests and the simulation compare views with a whole replay.
 A short tail is rebased by counts alone: commits and new writes earn the work. A tail of more than about 3,000 writes keeps no footprints, and its rebase still [rests for seven times its cost](a-return-without-a-rebase.md#what-is-left-of-the-clock).
 A footprint would more than double a waiting write's memory. The last row of the table also shows that little stands after many commits.
 
+Counts alone left the last commits of a burst unpaid. They were shown after the 250 ms that a long tail waits and the next tick, which is up to half a second. Now a short tail shows the head once no commit has come for 80 ms, and the replica asks for a tick at that moment.
+A flood has no such lull, and so costs no more. At worst a camp whose blocks come every 140 ms replays 15 ms after each one, where it did so after every second one.
+
 So camps that stay while many others return gain less than we had hoped. With ten camps returning, a staying laptop took 10.5 processor seconds in 28 s. Replay was 30% of its profile and commits 12%, and most of the rest was its 300 requests a second.
