@@ -243,3 +243,55 @@ func TestAnEditOfAnothersBookingDoesNotProlongOnesOwnChange(t *testing.T) {
 	}
 	equal(t, "its changes, in all and after the time that it had", []int{count(0), count(1000)}, []int{1, 0})
 }
+
+// The view in which a mark is read has more open answers than the log will have, or fewer.
+func TestOneSeenEndsAChangeOfManyAnswers(t *testing.T) {
+	pend := func(d *desk, n int) {
+		for i := range n {
+			d.send(fmt.Sprint("tablet:", i), wants("Z60-120").of("a:1").with(func(r *Request) { r.Ticketed, r.Shown.Pending = true, true }), "pending")
+		}
+	}
+	commit := func(d *desk) {
+		for _, w := range d.waiting {
+			d.pass(w)
+		}
+	}
+	for waiting := 1; waiting < state.AnswersMax-1; waiting++ {
+		fireStories(t, map[string]func(f *fire){
+			fmt.Sprint("beside a repeated seen, ", waiting): func(f *fire) {
+				f.do("a:1", wants("A60-120"), "booked A60-120")
+				f.do("d:1", wants("B60-120").of("a:1").from(dispatcher), "booked B60-120")
+				seen := seenAt(f.leave("office"), ana)
+				f.do("a:2", seen, "applied")
+				camp := f.leave("camp")
+				camp.results["a:2"] = (&state.Result{Outcome: state.Applied, By: ana.Name}).Encode()
+				pend(camp, waiting)
+				camp.send("a:2", seen, "applied")
+				camp.send("a:3", seenAt(camp, ana), "applied")
+				commit(camp)
+				f.tells(ana)
+			},
+			fmt.Sprint("after more committed ones than have names, ", waiting): func(f *fire) {
+				f.do("a:1", wants("A60-120"), "booked A60-120")
+				for i := range 2 * state.AnswersMax {
+					f.do(fmt.Sprint("d:", i+1), noting("a:1", fmt.Sprint("gate ", i)).from(dispatcher), "booked A60-120")
+				}
+				camp := f.leave("camp")
+				camp.send("e:1", noting("a:1", "no gate").from(dispatcher).with(func(r *Request) { r.By.Token = stolenToken }), "booked A60-120")
+				pend(camp, waiting)
+				camp.send("a:2", seenAt(camp, ana), "applied")
+				revokeStolen(f.telling)
+				commit(camp)
+				f.tells(ana)
+			},
+			fmt.Sprint("that commits before them, ", waiting): func(f *fire) {
+				f.do("a:1", wants("A60-120"), "booked A60-120")
+				camp := f.leave("camp")
+				pend(camp, waiting)
+				f.do("a:2", seenAt(camp, ana), "applied")
+				commit(camp)
+				f.tells(ana)
+			},
+		})
+	}
+}

@@ -86,3 +86,21 @@ func FuzzMark(f *testing.F) {
 		}
 	})
 }
+
+func TestAnswersThatAreTooLargeKeepTheirNames(t *testing.T) {
+	slots := slices.Repeat([]state.Slot{{Resource: "OR-DEF Prineville Tender 14", Window: state.Window{Start: 60, End: 120}}}, state.SlotsMax)
+	var n state.Notice
+	var all []uint64
+	for stream := uint64(1); stream <= state.AnswersMax; stream++ {
+		w := word(stream)
+		w.Slots, all = slots, append(all, stream)
+		Record(&n, w, w.Position, log{})
+	}
+	if size := len(n.Append(nil)); size > 3<<10 || !n.Differs(state.StatusActive, slots) || !state.SameSlots(n.Was(nil), slots) {
+		t.Errorf("the notice has %d bytes: %+v", size, n)
+	}
+	mark := word(99, all...)
+	if Record(&n, mark, mark.Position, log{}); len(n.Answers) != 1 {
+		t.Errorf("a mark that names them all leaves %+v", n.Answers)
+	}
+}

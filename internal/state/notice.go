@@ -63,8 +63,8 @@ const (
 
 // Limits on a notice.
 const (
-	AnswersMax = 8
-	AwaitedMax = 16
+	AnswersMax = 32
+	AwaitedMax = AnswersMax
 )
 
 // Was returns the slots that a change shows as the old ones: those of the latest answer that has others than now.
@@ -281,24 +281,41 @@ func (n *Notice) Differs(status Status, now []Slot) bool {
 // noticeBytesMax leaves a result room for a row and the notices of three names: an author and two owners.
 const noticeBytesMax = 3 << 10
 
-// Condense makes one answer of too many, which says "unknown". Its name stands for all of theirs, so only a view
-// that had the same ones can replace it before it has committed.
+// Condense keeps a notice within its limits, by letting its earliest answers say "unknown". A view and the log meet other
+// answers, or in another order, and a mark must still replace in one what it names in the other. So each answer keeps its name
+// for as long as there is room.
 func (n *Notice) Condense() {
 	n.Awaited = n.Awaited[max(len(n.Awaited)-AwaitedMax, 0):] // to forget one can only list more
-	if len(n.Answers) <= 1 || len(n.Answers) <= AnswersMax && len(n.Append(make([]byte, 0, 256))) <= noticeBytesMax {
-		return
+	for len(n.Answers) > AnswersMax {
+		n.Answers[1].absorb(&n.Answers[0])
+		n.Answers = slices.Delete(n.Answers, 0, 1)
 	}
-	var names []Position
-	all := Answer{Says: SaysUnknown, Slots: n.Was(nil)}
-	for _, a := range n.Answers {
-		names, all.Until = append(names, a.Position), max(all.Until, a.Until, EndOf(a.Slots))
+	for i := 0; i < len(n.Answers)-1 && len(n.Append(make([]byte, 0, 256))) > noticeBytesMax; i++ {
+		a := &n.Answers[i]
+		if a.blur(); slices.ContainsFunc(n.Answers[i+1:], func(later Answer) bool { return len(later.Slots) > 0 && (a.Aside || !later.Aside) }) {
+			a.Slots = nil
+		}
 	}
-	if slices.ContainsFunc(n.Answers, func(a Answer) bool { return a.Says == SaysRelabelled }) {
-		all.Says = SaysRelabelled
+}
+
+// blur makes an answer say "unknown".
+func (a *Answer) blur() {
+	a.Says, a.Until, a.To = max(a.Says, SaysUnknown), max(a.Until, EndOf(a.Slots)), Credentials{}
+}
+
+// absorb makes one answer of two. A view can replace that if it had both as committed, or has made the same one of them.
+func (a *Answer) absorb(earlier *Answer) {
+	a.blur()
+	earlier.blur()
+	both := Answer{
+		Position: Position{Stream: xxhash.Sum64(AppendPositions(nil, []Position{earlier.Position, a.Position}))},
+		Says:     max(earlier.Says, a.Says), Until: max(earlier.Until, a.Until), Slots: (&Notice{Answers: []Answer{*earlier, *a}}).Was(nil),
 	}
-	if !slices.ContainsFunc(n.Answers, func(a Answer) bool { return !a.Aside }) {
-		all.Aside, all.Request = true, n.Answers[0].Request
+	if earlier.Commit != 0 && a.Commit != 0 {
+		both.Commit = max(earlier.Commit, a.Commit)
 	}
-	all.Stream = xxhash.Sum64(AppendPositions(nil, names))
-	n.Answers = append(n.Answers[:0], all)
+	if earlier.Aside && a.Aside {
+		both.Aside, both.Request = true, earlier.Request
+	}
+	*a = both
 }

@@ -18,8 +18,8 @@ const (
 	possibly certainty = false
 )
 
-// openMax is how many open answers are kept apart. More become one that says "unknown".
-const openMax = 8
+// openMax is how many open answers are kept apart. Of more, the earliest become one that says "unknown".
+const openMax = 32
 
 type saying uint8
 
@@ -235,13 +235,6 @@ func (f *file) couldName(s *Sight, a *answer) bool {
 	for _, o := range f.answers {
 		if s.had(o.entry) && !o.idle {
 			had, hidden = had+1, hidden || o.disarmed && o != a && o.entry.Commit > s.Commit
-		}
-	}
-	if s.Waiting != nil && a.entry.Commit > s.Commit {
-		for _, at := range s.Waiting(f.booking) { // one may have left an answer there, and none in the log
-			if !slices.ContainsFunc(f.answers, func(o *answer) bool { return o.entry.Position == at }) {
-				had++
-			}
 		}
 	}
 	return !hidden && (a.entry.Commit <= s.Commit || had <= openMax)

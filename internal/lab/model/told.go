@@ -36,8 +36,6 @@ type Sight struct {
 	Anothers bool                       // it had that booking as somebody else's, so that the author's waiting edits have left no answers
 	// HasCopy reports whether it had any copy of a request, even one that was lost afterwards.
 	HasCopy func(id, author string) bool
-	// Waiting names the writes about a booking that it had uncommitted, even those that were lost afterwards.
-	Waiting func(booking string) []client.Position
 	// Ahead is its last receipt, if any. That may have shown it what any commit up to there had left.
 	Ahead uint64
 	Steps []StepSight // of a plan

@@ -48,7 +48,6 @@ type ledger struct {
 	plainRules, viewRules booking.Rules // for the replays of views, on tables and on overlays
 	clock                 int
 	trueTime              func() time.Time
-	about                 map[string][]bayou.Name // by booking
 	copies                map[string][]bayou.Name // by id and author, in the order of their acceptance
 }
 
@@ -94,7 +93,7 @@ func newLedger(r *requests, tally Tally, trueTime func() time.Time) *ledger {
 		requests: r, tally: tally, busySites: map[string]bool{}, needySites: map[string]bool{}, writes: map[bayou.Name]*accepted{}, committed: bayou.Vector{},
 		stolen: map[bayou.Stream]bool{}, twins: map[bayou.Name][]*accepted{},
 		tables: state.New(), model: model.NewTelling(), seasons: map[bayou.CSN]season{}, covers: map[coveredRequest]sight{},
-		trueTime: trueTime, copies: map[string][]bayou.Name{}, about: map[string][]bayou.Name{},
+		trueTime: trueTime, copies: map[string][]bayou.Name{},
 		lostSteps: map[string]bool{}, first: map[string]bayou.CSN{}, foreign: map[string][]bayou.CSN{}, digests: map[bayou.CSN]bayou.Digest{},
 	}
 }
@@ -127,15 +126,6 @@ func (l *ledger) accept(w *bayou.Write, after []bayou.Name) error {
 }
 
 func (l *ledger) noteCopy(w *bayou.Write) {
-	for _, part := range partsAsAccepted(w) {
-		ids := []string{cmp.Or(part.Booking, part.ID)}
-		for _, m := range part.Marks {
-			ids = append(ids, m.Booking)
-		}
-		for _, id := range ids {
-			l.about[id] = append(l.about[id], w.Name)
-		}
-	}
 	of := w.ID + " " + booking.AuthorOf(w.Body).Name
 	l.copies[of] = append(l.copies[of], w.Name)
 }

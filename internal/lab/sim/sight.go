@@ -62,15 +62,7 @@ func (s sight) forModel(l *ledger) model.Sight {
 			return slices.ContainsFunc(append([]*accepted{l.writes[n]}, l.twins[n]...), func(w *accepted) bool { return w.ID == id && s.has(w.Write) })
 		})
 	}
-	waiting := func(booking string) (writes []client.Position) {
-		for _, n := range l.about[booking] {
-			if w := l.writes[n]; (w.commit == 0 || w.commit > s.commit) && n.Seq <= s.tips[n.Stream] {
-				writes = append(writes, positionOf(n))
-			}
-		}
-		return slices.Compact(writes)
-	}
-	return model.Sight{Waiting: waiting, HasCopy: hasCopy, Commit: uint64(s.commit), Ahead: uint64(s.early), Lost: s.lost, Forgot: func(id string) bool { return l.mayLack(s.floor, id) }, Anothers: s.anothers, Steps: s.steps, Has: func(at client.Position) bool {
+	return model.Sight{HasCopy: hasCopy, Commit: uint64(s.commit), Ahead: uint64(s.early), Lost: s.lost, Forgot: func(id string) bool { return l.mayLack(s.floor, id) }, Anothers: s.anothers, Steps: s.steps, Has: func(at client.Position) bool {
 		w := l.writes[bayou.Name{Stream: bayou.Stream(must(strconv.ParseUint(at.Stream, 16, 64))), Seq: at.Seq}]
 		if w == nil {
 			return false
