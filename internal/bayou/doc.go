@@ -22,11 +22,14 @@ type Rules interface {
 	// Tick gives the commit time of the writes that are decided next. Only a draft calls it.
 	Tick(now time.Time)
 
+	// Recall gives the rules a way to fetch the result of an earlier commit. Only a draft calls it.
+	Recall(result func(CSN) string)
+
 	// Expect names the next few writes, at most state.ComingMax, so that deciding them is quicker. It changes no result.
 	Expect(t *state.Tables, writes []*Write)
 
 	// Decide runs the dependency check and the merge procedure of a write whose id is new to r.
-	// The result depends only on r, the write and the last Tick. Work is in units of about 100 ns.
+	// The result depends only on r, the write, the last Tick and earlier results. Work is in units of about 100 ns.
 	Decide(r state.Reader, w *Write) (result string, work int)
 
 	// Repeat returns the result of a write whose id is taken, by the same request or by another.

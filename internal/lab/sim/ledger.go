@@ -89,13 +89,15 @@ type entry struct {
 }
 
 func newLedger(r *requests, tally Tally, trueTime func() time.Time) *ledger {
-	return &ledger{
+	l := &ledger{
 		requests: r, tally: tally, busySites: map[string]bool{}, needySites: map[string]bool{}, writes: map[bayou.Name]*accepted{}, committed: bayou.Vector{},
 		stolen: map[bayou.Stream]bool{}, twins: map[bayou.Name][]*accepted{},
 		tables: state.New(), model: model.NewTelling(), seasons: map[bayou.CSN]season{}, covers: map[coveredRequest]sight{},
 		trueTime: trueTime, copies: map[string][]bayou.Name{},
 		lostSteps: map[string]bool{}, first: map[string]bayou.CSN{}, foreign: map[string][]bayou.CSN{}, digests: map[bayou.CSN]bayou.Digest{},
 	}
+	l.rules.Recall(func(c bayou.CSN) string { return l.at(c).result })
+	return l
 }
 
 // tick numbers the moments at which answers and marks are given.
