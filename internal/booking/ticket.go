@@ -24,6 +24,7 @@ const (
 	ticketPlain
 	ticketCovered
 	ticketPending // and its request has keep
+	ticketCoveredPending
 )
 
 const (
@@ -36,10 +37,16 @@ const (
 var shownTags = [...]uint8{tagShown, tagRest, tagRefusal, tagCode, tagSpelt, tagStepsShown, tagPending}
 
 // Covered reports whether the ticket is that of a covered answer.
-func (t Ticket) Covered() bool { return t != "" && (t[0] == ticketCovered || t[0] == ticketVoucher) }
+func (t Ticket) Covered() bool { return t != "" && t[0] != ticketPlain && t[0] != ticketPending }
 
 // KeepsPending reports whether the ticket is that of the answer "pending" to a request with keep.
-func (t Ticket) KeepsPending() bool { return t != "" && t[0] == ticketPending }
+func (t Ticket) KeepsPending() bool { return t != "" && t[0] >= ticketPending }
+
+// AsPending returns the ticket for a client that has heard only "pending" to a request with keep. It still has what
+// the first copy was shown, if that answer was lost.
+func (t Ticket) AsPending() Ticket {
+	return Ticket(rune(ticketPending+flagIf(t.Covered(), 1))) + t[1:]
+}
 
 // Ticket returns the ticket of a request that has been answered, or nothing if its operation has none.
 func (r *Request) Ticket(t state.Reader, id string) Ticket { return r.TicketOf(t, id, r.Encode()) }
@@ -104,7 +111,7 @@ func (r *Request) UseTicket(t state.Reader, id string, ticket Ticket) bool {
 }
 
 func (r *Request) readTicket(id string, ticket Ticket) bool {
-	if len(ticket) <= 1+ticketCheckBytes || ticket[0] > ticketPending || string(ticket[1:1+ticketCheckBytes]) != ticketCheck(id, r.Hash()) {
+	if len(ticket) <= 1+ticketCheckBytes || ticket[0] > ticketCoveredPending || string(ticket[1:1+ticketCheckBytes]) != ticketCheck(id, r.Hash()) {
 		return false
 	}
 	in := state.ReadRow(string(ticket[1+ticketCheckBytes:]))

@@ -48,8 +48,15 @@ type decision struct {
 	answer  Result          // without an ID if it is "pending"
 	result  string          // the row of the answer
 	first   bool            // the write takes its id in the view, with that result
+	heard   booking.Ticket  // of an answer that the client has had, if any
 
 	work int
+}
+
+// staysPending reports whether the write has keep, and its first copy or its client's first answer was "pending". No
+// answer could be kept now, since that copy may decide the id.
+func (d *decision) staysPending() bool {
+	return d.request.Keep && (d.request.Shown.Pending || d.heard.KeepsPending())
 }
 
 func (sv *Service) offersFor(c *WriteCall, out *copier) *offers {
@@ -109,18 +116,18 @@ func (o *offers) decide(w *accepted, prior *priorCopy) *decision {
 	*d = decision{request: *w.request, isNew: true}
 	held := o.termsOf(prior.waiting)
 	final := prior.commit != 0 || prior.waiting != nil && o.sv.finalOf(w.id) != 0
-	heard := o.place(&d.request, w, held, final)
+	d.heard = o.place(&d.request, w, held, final)
 
 	reader := o.next()
 	if o.open = reader != nil; o.open {
 		if _, taken := reader.Lookup(w.id); taken {
-			o.repeat(reader, w, prior, heard)
-		} else if !final && !o.turnedAway(w, prior) { // the view may lag behind the log
+			o.repeat(reader, w, prior)
+		} else if !final && !d.staysPending() && !o.turnedAway(w, prior) { // the view may lag behind the log
 			d.result, d.work = o.sv.db.rules.Offer(reader, o.out.next, w.id, &d.request, o.setting)
 			o.spare -= d.work
 			// The first copy of a declared retry may record other slots, and would decide the id. If the crew has heard those,
 			// a pending copy is more likely to keep them than one that is answered.
-			if d.first = d.result != "" && !(o.unheard && !heard && d.request.RestsOnKeep(reader)); !d.first {
+			if d.first = d.result != "" && !(o.unheard && d.heard == "" && d.request.RestsOnKeep(reader)); !d.first {
 				d.result = ""
 			}
 		}
@@ -206,8 +213,8 @@ func (o *offers) isStillPending(write string, r *booking.Request) bool {
 }
 
 // place gives a request what this replica adds to it, and the terms of its first copy if those are known.
-// It reports whether they come from the client, which has then heard that copy's answer.
-func (o *offers) place(r *booking.Request, w *accepted, held *booking.Request, final bool) (heard bool) {
+// It returns their ticket if that comes from the client.
+func (o *offers) place(r *booking.Request, w *accepted, held *booking.Request, final bool) (heard booking.Ticket) {
 	sv, tables := o.sv, o.sv.db.log.Tables()
 	r.Site, r.Accepted = sv.Self.Site, o.accepted
 	r.Follows(o.follows)
@@ -216,20 +223,20 @@ func (o *offers) place(r *booking.Request, w *accepted, held *booking.Request, f
 		r.Lines = o.call.Session.Place(r.OrderID(w.id), o.first, sv.newLine)
 	}
 	if final { // so this copy decides nothing, and must not claim a cover that may be broken
-		return false
+		return ""
 	}
-	if w.ticket != "" {
-		return r.UseTicket(tables, w.id, w.ticket)
+	if r.UseTicket(tables, w.id, w.ticket) {
+		return w.ticket
 	}
 	for ticket := range o.call.Session.TicketsFor(w.id) {
 		if r.UseTicket(tables, w.id, ticket) {
-			return true
+			return ticket
 		}
 	}
 	if held != nil {
 		r.UseTicket(tables, w.id, held.Ticket(tables, w.id))
 	}
-	return false
+	return ""
 }
 
 // newLine names a line that no session has had.
@@ -239,7 +246,7 @@ func (sv *Service) newLine() uint64 {
 }
 
 // repeat answers a write whose id is taken in the view with the result of its first copy.
-func (o *offers) repeat(view state.Reader, w *accepted, prior *priorCopy, heard bool) {
+func (o *offers) repeat(view state.Reader, w *accepted, prior *priorCopy) {
 	d := &o.decision
 	first, err := o.firstCopy(view, w.id, prior)
 	setting := o.setting
@@ -248,8 +255,8 @@ func (o *offers) repeat(view state.Reader, w *accepted, prior *priorCopy, heard 
 	case err != nil || !same || first.Pending: // its answer will have the error or the conflict
 	case first.Commit != 0: // a final result needs no record
 		d.answer, d.isNew = first.Result, false
-	case o.call.Retry && !heard && first.Request != nil && first.Request.Outgrew(view, first.result):
-	case d.request.Keep && d.request.Shown.Pending: // the first copy may decide the id, and would keep no answer
+	case o.call.Retry && d.heard == "" && first.Request != nil && first.Request.Outgrew(view, first.result):
+	case d.staysPending():
 	case prior.own && booking.HasAnswered(view, w.id, &d.request, setting):
 		d.answer, d.result, d.isNew = first.Result, first.result, false
 	default:
@@ -320,6 +327,9 @@ func (o *offers) record(w *accepted, prior *priorCopy, d *decision) {
 	}
 	if d.answer.Commit == 0 {
 		w.ticket = r.TicketOf(db.log.Tables(), w.id, body)
+		if r.Keep && d.result == "" && w.ticket != "" && (d.heard == "" || d.heard.KeepsPending()) {
+			w.ticket = w.ticket.AsPending()
+		}
 		if o.call.Session.Edited(r.OrderID(w.id), r.Lines); o.first != nil {
 			o.first.Edited(r.OrderID(w.id), r.Lines)
 		}

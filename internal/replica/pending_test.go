@@ -202,3 +202,28 @@ func TestAStaleRetryIsPendingThoughItsSessionHasNothingWaiting(t *testing.T) {
 		t.Errorf("after many later answers the token still has %v", old.Tickets)
 	}
 }
+
+// The first copy records T-14, and will get it. So a refusal elsewhere could not stand, and the crew has heard nothing else.
+func TestARetryStaysPendingThoughItsLostFirstAnswerWasNot(t *testing.T) {
+	hold := holdOfT14
+	hold.Secret = "sixteen bytes..."
+	for _, committed := range [][]booking.Request{nil, {hold}} {
+		g, s := laptopAfter(t, committed...), &Session{Commit: 900}
+		g.send(new(Session), keeping(1, bookingT14))
+		heard := g.send(s, keeping(1, bookingT14))
+		if !heard.Pending || booking.Ticket(heard.Ticket).Covered() != (committed != nil) {
+			t.Fatalf("setup: the answer is %+v", heard)
+		}
+		for _, withTicket := range []bool{true, true, false} {
+			retry, carried := keeping(2, bookingT14), s.Clone()
+			if retry.StaleOK = true; withTicket {
+				retry.Ticket, carried = heard.Ticket, Session{}
+			}
+			camp := laptopAfter(t, bookingT14)
+			heard = camp.send(&carried, retry)
+			if shown := readable(camp.db.log.FindTentative(retry.ID).Body).Shown; !heard.Pending || len(shown.Slots) != 1 {
+				t.Errorf("if it is %t that it has its ticket, the answer is %+v, and the record %+v", withTicket, heard, shown)
+			}
+		}
+	}
+}
