@@ -94,3 +94,17 @@ func TestAnUrgentWriteOfAnEarlierReleaseIsNeverDeclined(t *testing.T) {
 		t.Errorf("it commits as %+v", r)
 	}
 }
+
+func TestAnExpressCopyStandsForNoOtherWriteUnderItsID(t *testing.T) {
+	h := newHurried(t, "old")
+	other := newSite(4, 1).accept("new", putT14, noon)
+	for _, writes := range [][]*bayou.Write{{h.express, other}, {other, h.express}} {
+		s := newSite(5, 1)
+		for _, w := range writes {
+			s.receive(t, bayou.NewPeer(), []*bayou.Write{w})
+		}
+		if s.FindTentative("new").Name != other.Name || s.SentAhead("new") {
+			t.Errorf("with %v first, an urgent retry of the other write would get no express copy", writes[0].Name)
+		}
+	}
+}

@@ -58,10 +58,15 @@ func (t *tail) index(h *held) {
 	case first == nil:
 		t.byID[h.idSum] = h
 	case t.rules.IsUrgent(h.write()):
-		h.express, first.sentAhead = true, true
+		h.express, first.sentAhead = true, first.sentAhead || t.askTheSame(h, first)
 	case t.rules.IsUrgent(first.write()):
-		first.express, h.sentAhead, t.byID[h.idSum] = true, true, h
+		first.express, h.sentAhead, t.byID[h.idSum] = true, t.askTheSame(h, first), h
 	}
+}
+
+// askTheSame tells two copies of a request from two writes that only share an ID.
+func (t *tail) askTheSame(a, b *held) bool {
+	return t.rules.Hash(a.write().Body) == t.rules.Hash(b.write().Body)
 }
 
 // last returns a stream's newest write, or nil.
