@@ -68,6 +68,7 @@ type file struct {
 	booking    string
 	answers    []*answer
 	copies     []client.Position
+	lost       []LostWrite
 	booked     bool // the name's book has come, with whatever result
 	turnedAway bool // a write by or for the name has lost the id
 }
@@ -228,10 +229,26 @@ func (a *answer) replacesAnswer(o *answer, c certainty) bool {
 	return a.replaces.had(o.entry) || a.replaces.Has != nil && a.replaces.Has(o.name) || c == possibly && a.entry.Write.Seen == nil && o.name.Stream == a.name.Stream && o.name.Seq < a.name.Seq
 }
 
+// A LostWrite is a successful edit or a mark that some views had, and that was lost with their disks.
+// There it replaced the answers up to a commit, some by name, and the earlier ones of its stream.
+type LostWrite struct {
+	client.Position
+	Through uint64
+	Named   []client.Position
+}
+
+// NoteLost is for when all has settled.
+func (t *Telling) NoteLost(p Party, w LostWrite) { t.file(p).lost = append(t.file(p).lost, w) }
+
+func (w LostWrite) replaced(a *answer) bool {
+	return a.entry.Commit <= w.Through || slices.Contains(w.Named, a.name) || a.name.Stream == w.Stream && a.name.Seq < w.Seq
+}
+
 // couldName reports whether a view that had an answer surely had it open, and either committed or under its own name.
 // A waiting write may have replaced it there and not in the log, and many answers may have become one.
 func (f *file) couldName(s *Sight, a *answer) bool {
-	had, hidden := 0, false
+	had := 0
+	hidden := s.Has != nil && slices.ContainsFunc(f.lost, func(w LostWrite) bool { return s.Has(w.Position) && w.replaced(a) })
 	for _, o := range f.answers {
 		if s.had(o.entry) && !o.idle {
 			had, hidden = had+1, hidden || o.disarmed && o != a && o.entry.Commit > s.Commit

@@ -10,6 +10,7 @@ import (
 	"emberline/internal/api"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/changes"
 	"emberline/internal/fold"
 	"emberline/internal/lab/model"
 	"emberline/internal/replica"
@@ -259,6 +260,7 @@ func lapsesEarly(reader state.Reader, filter state.Filter, id string, end state.
 // checkOwners runs once all has settled, on the committed state. It returns everybody's changes.
 func (p *process) checkOwners(reader state.Reader) (listed []client.Change) {
 	w := p.world
+	w.ledger.noteLostWrites()
 	p.checkChanges(reader, w.ledger.tables)
 	for _, c := range allChanges(reader, state.Filter{Window: allTime}) {
 		listed = append(listed, p.asListed(&c, replica.Committed))
@@ -274,6 +276,30 @@ func (p *process) checkOwners(reader state.Reader) (listed []client.Change) {
 	}
 	w.checkList(listed)
 	return listed
+}
+
+// noteLostWrites tells the model of the writes that have replaced answers in some view, and have never committed.
+func (l *ledger) noteLostWrites() {
+	for name, w := range l.writes {
+		if w.commit != 0 {
+			continue
+		}
+		note := func(id string, s changes.Scope) {
+			lost := model.LostWrite{Position: positionOf(name), Through: s.Through}
+			for _, at := range s.Named {
+				lost.Named = append(lost.Named, positionOf(bayou.Name{Stream: bayou.Stream(at.Stream), Seq: at.Seq}))
+			}
+			l.model.NoteLost(model.Party{Booking: id, Name: booking.AuthorOf(w.Body).Name}, lost)
+		}
+		for _, part := range partsAsAccepted(w.Write) {
+			if a := part.Answer(); part.Booking != "" && !a.Pending && (!a.Known || len(a.Slots) > 0) {
+				note(part.Booking, part.Replaces)
+			}
+			for _, m := range part.Marks {
+				note(m.Booking, m.Replaces)
+			}
+		}
+	}
 }
 
 func (w *world) checkList(listed []client.Change) {
