@@ -46,3 +46,44 @@ func TestACampCannotDescribeTheChangeOfAFormerOwner(t *testing.T) {
 		equal(t, "the crew's changes of the kind "+want.String(), view.Changes(ofCrew, 0, state.Cursor{}, 0).Counts[want], 1)
 	}
 }
+
+// The camp answers that the cancel is applied. A voter rejects it, and has a change that names no time.
+func TestACampListsACancelOfAForgottenBookingAsLongAsAVoterDoes(t *testing.T) {
+	f := newFire(t)
+	f.do("d:1", wants("A60-120").from(dispatcher).with(func(r *Request) { r.For = ana.Name }), "booked A60-120")
+	stale := changesOf(f.Tables, ana)[0].Mark
+	f.do("a:1", cancelOf("d:1").from(irrevocable), "applied")
+	camp := f.leave("camp")
+	camp.view = f.forgetful(1000).Overlay()
+	camp.send("a:2", Request{Op: Seen, By: irrevocable, Marks: []aMark{stale}}, "applied")
+	camp.send("a:3", Request{Op: Seen, By: irrevocable, Marks: []aMark{changesOf(camp.view, ana)[0].Mark}}, "applied")
+	camp.send("a:4", cancelOf("d:1").from(irrevocable).with(func(r *Request) { r.IfVersion = "d:1" }), "applied")
+	atCamp := changesFrom(camp.view, 2000)
+	camp.returns("applied", "applied", "rejected changed")
+	equal(t, "the changes in open time at the camp and at a voter", []int{len(atCamp), len(changesFrom(f.Tables, 2000))}, []int{1, 1})
+}
+
+func TestABookForAnotherUnderAForgottenIDIsListedForTheBookingsCrew(t *testing.T) {
+	f := newFire(t)
+	forCrew := func(crew, need string) Request {
+		return wants(need).from(dispatcher).with(func(r *Request) { r.For, r.Crew = ana.Name, crew })
+	}
+	f.do("d:1", forCrew("Engine 41", "A60-120"), "booked A60-120")
+	camp := f.leave("camp")
+	camp.view = f.forgetful(1000).Overlay()
+	camp.send("d:1", forCrew("Hotshots 7", "A2000-2060"), "pending")
+	ofCrew := state.Filter{Labels: state.Labels{Crew: "Engine 41"}, Window: state.Window{Start: 1000, End: state.MinuteMax}}
+	equal(t, "the crew's changes at the camp", len(listOf(camp.view, ofCrew, 0)), 1)
+}
+
+// A retry that waits is given the book's own result, and that has a slot in open time.
+func TestAPendingRetryOfABookThatWasMovedIntoArchivedTimeIsListed(t *testing.T) {
+	f := newFire(t)
+	book := wants("A2000-2060")
+	f.do("a:1", book, "booked A2000-2060")
+	f.do("a:2", wants("A60-120").of("a:1"), "booked A60-120")
+	f.forgetful(1000)
+	book.Pend(f.Overlay())
+	equal(t, "the retry", f.pass(f.accept("a:1", book)).Outcome, state.Duplicate)
+	equal(t, "the changes in open time", len(changesFrom(f.Tables, 2000)), 1)
+}
