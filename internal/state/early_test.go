@@ -377,3 +377,11 @@ func TestATentativeEditOfALaterRowGivesWayToAnEarlyResult(t *testing.T) {
 	o.ApplyEarly(80, 2, 1, "e:1", resultOf(book(slotOf("T", 600))))
 	expectBooking(t, o, "e:1", false, slotOf("T", 600))
 }
+
+func TestATraceThatWasLeftOpenEndsAfterAFrozenReceipt(t *testing.T) {
+	o := withOneBooking(t)
+	o.BeginTrace()
+	equal(t, "shown", o.ApplyEarly(90, 2, 1, "e:1", resultOf(book(slotOf("U", 100)))), true)
+	o.Freeze(1)
+	equal(t, "it can be redone", o.EndTrace().redo.whole, false)
+}

@@ -46,7 +46,7 @@ func (o *Overlay) logChange(c rowChange, released, granted []grant) {
 // redoLogOfStep returns a copy of the last step's log, unless that step has also changed one of the rarer rows.
 func (o *Overlay) redoLogOfStep() redoLog {
 	log, u := &o.tracing.redo, &o.undo
-	if u.len() != o.tracing.step+1 {
+	if u.len() != o.tracing.step+1 || len(u.steps) == 0 { // a trace that was left open may have met a receipt, whose step is frozen
 		return redoLog{}
 	}
 	last := u.steps[len(u.steps)-1]
