@@ -258,6 +258,7 @@ func (c *crew) answered(p *process, s *submission, results []replica.Result, off
 	c.own = c.own[max(0, len(c.own)-ownWritesMax):]
 	switch {
 	case s.final && results[0].Commit > p.shown: // from a receipt, and so from no view
+	case s.final && c.session.Commit >= c.seen && slices.EqualFunc(results, s.copies, c.world.ledger.isCommitOf): // a receipt could have given the same
 	case offered && s.call.Sketch() != nil && !s.final: // checkSketch has judged the state that it is from
 	case offered || s.final:
 		c.checkSession(p, replica.Committed)
@@ -268,6 +269,11 @@ func (c *crew) answered(p *process, s *submission, results []replica.Result, off
 	for _, r := range results {
 		c.given(p, r)
 	}
+}
+
+// isCommitOf reports whether a result is the final one of this very copy.
+func (l *ledger) isCommitOf(r replica.Result, copy bayou.Name) bool {
+	return r.Commit != 0 && r.Commit == l.writes[copy].commit
 }
 
 func (c *crew) read(p *process) {
