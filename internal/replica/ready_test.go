@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/state"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -174,5 +175,22 @@ func TestAcknowledgementAwaitsTheFirstReplayOfAShortBacklogOnly(t *testing.T) {
 		if g.must(err); !results[0].Pending || soon != want {
 			t.Errorf("behind %d writes: the result is %+v, and soon is %v", writes, results[0], soon)
 		}
+	}
+}
+
+// With a long tail such a view would stay behind the rest of the history, and be served as if it were current.
+func TestNoClientHasAViewBuiltWhileTheHistoryIsRead(t *testing.T) {
+	g, cancel := newLaptop(t), cancelOfOld
+	g.write("waiting")
+	must(g.Tail.Flush())
+	g.must(g.boot())
+	cancel.By = state.Author{Name: "e41", Rights: state.Crew}
+	g.call(func() {
+		must(g.service.Advance(callOf(new(Session), Submission{ID: "e41:1", Body: cancel.Encode()}), 0))
+		_, _, err := g.service.Changes(new(Session), new(g.service.Cursor()), "")
+		g.must(err)
+	})
+	if n := g.db.view.Len(); n > 0 {
+		t.Errorf("it has executed %d writes", n)
 	}
 }
