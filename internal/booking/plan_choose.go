@@ -145,7 +145,7 @@ func (*trial) Rival(*state.Row) (booking string, fills bool) { return "", false 
 func (t *trial) firstFilled(steps []Step) int {
 	fillers := map[string]int{}
 	for _, row := range t.rows {
-		if row.Status == state.StatusActive {
+		if row.Status == state.StatusActive && !t.Season().Archives(row.Slots) {
 			fillers[row.RequestKey()]++
 		}
 	}

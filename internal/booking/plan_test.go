@@ -462,3 +462,11 @@ func TestAPendingRetryOfAForgottenPlanIsListedAsAtAVoter(t *testing.T) {
 	voter.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(voter, w, true, nil))
 	equal(t, "what the change asks for", spell(anasChanges(camp)[0].Asked), spell(anasChanges(voter)[0].Asked))
 }
+
+func TestAStepFillsTheRequestOfABookingThatAnotherLeavesOnlyArchivedTime(t *testing.T) {
+	f := newFire(t)
+	f.do("a:1", wants("A900-1100"), "booked A900-1100")
+	f.forgetful(1000)
+	again := wants("B1000-1100").with(func(r *Request) { r.Number = "a:1" })
+	f.do("p", planning("s:", anyway(again, Request{Op: Release, By: ana, Booking: "a:1", At: 1000})), "0: [B1000-1100] [A900-1000]")
+}
