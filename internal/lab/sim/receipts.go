@@ -148,7 +148,7 @@ func (r *plainReplay) takeReceipt(step int, w *bayou.Write, result string) {
 		}
 		return
 	case l.first[e.ID] == c && !overtaken:
-		p.violate("view", "can't show the receipt of %s", e.ID)
+		p.violate("view", "can't show the receipt of %s%s", e.ID, p.storyOf(append(targetsOf(l.requests.writes[submissionOf(e.Write)].Write), e.ID)...))
 	case !had && new(state.Result).Decode(result) == nil: // it is a later copy, which the view has executed in the place of the first
 		r.calendars = nil
 		r.overlay.Undo(step)
