@@ -16,6 +16,8 @@ type Setting struct {
 	Reach    Reach
 	MayCover bool // nothing suggests an earlier copy that the view lacks
 	Waits    bool // the client waits for the final result, so a refusal is not its last word
+	// Heard names the session's earlier answers about a booking. It is nil unless the view may lack some.
+	Heard func(author, booking string) []bayou.Name
 
 	// These are set if the view has the id: its result there, and the copy that has got it if that is at hand.
 	First     string
@@ -166,7 +168,7 @@ func (r *Request) record(view state.Reader, name bayou.Name, res *state.Result, 
 		answer.Stands, answer.Cause, answer.Need = true, res.Cause, max(res.Need, res.FailedStep())
 	}
 	if r.setAnswer(answer); r.Op == Plan {
-		return r.recordSteps(view, name, res)
+		return r.recordSteps(view, name, res, Setting{Waits: true, Heard: s.Heard}) // only the plan's refusal stands
 	}
 	if r.Replaces = (changes.Scope{}); r.Op != Book && answer.granted(r.Op) {
 		open := view.Notice(r.Booking, r.By.Name).Answers
@@ -176,6 +178,13 @@ func (r *Request) record(view state.Reader, name bayou.Name, res *state.Result, 
 		// The head is higher than need be, but is the same for a whole backlog and so costs the link nothing.
 		if r.Replaces = changes.ScopeOf(open, view.Head(), uint64(name.Stream)); r.Replaces.Through != 0 {
 			r.Replaces.Through = view.Head()
+		}
+		if s.Heard != nil {
+			for _, earlier := range s.Heard(r.By.Name, r.Booking) {
+				if p := positionOf(earlier); p.Seq > view.Passed(p.Stream) {
+					r.Replaces.Add(p)
+				}
+			}
 		}
 	}
 	return true

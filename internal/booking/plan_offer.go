@@ -30,10 +30,10 @@ func (r *Request) isAnsweredWith(res *state.Result) bool {
 }
 
 // recordSteps is the rest of record for a plan. It reports false if the answers would make the copy or its ticket too large.
-func (r *Request) recordSteps(view state.Reader, name bayou.Name, res *state.Result) bool {
+func (r *Request) recordSteps(view state.Reader, name bayou.Name, res *state.Result, setting Setting) bool {
 	recorded := r.withResults(res, func(i int, step *state.Result) bool {
 		s := &r.Steps[i]
-		return !MayRepeatArchived(view, s.ID, step.Cause) && s.record(view, name, step, Setting{Waits: true}) // only the plan's refusal stands
+		return !MayRepeatArchived(view, s.ID, step.Cause) && s.record(view, name, step, setting)
 	})
 	return recorded && len(r.appendOfSteps(nil, isShown)) <= planShownMax && len(r.Encode())+answerOfBytesMax*len(r.Steps) <= r.acceptedMax()
 }

@@ -49,6 +49,13 @@ func (s *Scope) Has(a *state.Answer) bool {
 	return a.Commit != 0 && a.Commit <= s.Through || slices.Contains(s.Named, a.Position)
 }
 
+// Add names one more answer, if there is room.
+func (s *Scope) Add(name state.Position) {
+	if len(s.Named) < state.AnswersMax && !slices.Contains(s.Named, name) {
+		s.Named = append(s.Named, name)
+	}
+}
+
 // IsZero reports whether the scope names nothing.
 func (s *Scope) IsZero() bool { return s.Through == 0 && len(s.Named) == 0 }
 

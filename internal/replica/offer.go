@@ -69,6 +69,9 @@ func (sv *Service) offersFor(c *WriteCall, out *copier) *offers {
 	waiting := slices.Concat(s.GivenUp, s.Writes)
 	o.unheard = c.Retry || c.First != nil && len(c.Writes) == 1 && !slices.ContainsFunc(waiting, sv.lacks)
 	o.follows = slices.DeleteFunc(waiting, func(n bayou.Name) bool { return n.Stream == out.next.Stream || sv.db.log.IsCommitted(n) })
+	if c.stale {
+		o.setting.Heard = s.AnswersAbout
+	}
 	if c.First != nil {
 		o.first = new(c.First.Clone())
 	}
@@ -341,11 +344,22 @@ func (o *offers) record(w *accepted, prior *priorCopy, d *decision) {
 		return
 	}
 	added := o.out.add(w.id, body, r.By)
+	o.noteAnswer(r, r.By.Name, added.Name)
 	if w.copy = added.Name; d.first {
 		rec, _ := o.sv.describeTentative(o.extend(added, d), added, d.result, r, &o.sv.decoded) // the rules' own result is never damaged
 		w.answer, w.answer.Slots = rec.Result, slices.Clone(rec.Slots)
 	} else if o.open && o.sketch == nil {
 		db.view.Look()
+	}
+}
+
+// noteAnswer tells the session which copy has the answer to an edit of a booking.
+func (o *offers) noteAnswer(r *booking.Request, author string, name bayou.Name) {
+	if r.Booking != "" && r.AnswerOf.Seq == 0 {
+		o.call.Session.Answered(author, r.Booking, name)
+	}
+	for i := range r.Steps {
+		o.noteAnswer(&r.Steps[i].Request, author, name)
 	}
 }
 

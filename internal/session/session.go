@@ -1,9 +1,9 @@
 // Package session is what a client has seen and done, and the token in which it carries that from replica to replica.
 //
-// A session has three parts. The commits and writes that it names let any replica give the client its own writes, and
+// A session has four parts. The commits and writes that it names let any replica give the client its own writes, and
 // never older commits than it has seen. Its lines order its edits (line.go). Its tickets let a retry be decided as its
-// first copy is, for programs that don't keep tickets themselves (ticket.go). All three join by union, so a client whose
-// requests overlap sends all its tokens, and gets one back.
+// first copy is, for programs that don't keep tickets themselves (ticket.go). Its edits let a stale answer replace earlier ones (edit.go).
+// All join by union, so a client whose requests overlap sends all its tokens, and gets one back.
 package session
 
 import (
@@ -27,6 +27,7 @@ type Session struct {
 	GivenUp []bayou.Name
 
 	Lines   []Line
+	Edits   []Edit   // the latest last
 	Tickets []Ticket // in the order of their stamps
 	Clock   uint64   // the highest stamp that a ticket has had
 }
@@ -44,7 +45,7 @@ const givenUpMax = 32
 // Clone returns a session that shares no memory with s.
 func (s Session) Clone() Session {
 	s.Writes, s.Early.Writes, s.GivenUp = slices.Clone(s.Writes), slices.Clone(s.Early.Writes), slices.Clone(s.GivenUp)
-	s.Lines, s.Tickets = slices.Clone(s.Lines), slices.Clone(s.Tickets)
+	s.Lines, s.Edits, s.Tickets = slices.Clone(s.Lines), slices.Clone(s.Edits), slices.Clone(s.Tickets)
 	return s
 }
 
@@ -67,6 +68,9 @@ func (s *Session) Join(others ...Session) {
 	for _, o := range others {
 		writes, givenUp = append(writes, o.Writes...), append(givenUp, o.GivenUp...)
 		lines = append(lines, o.Lines...)
+		for _, e := range o.Edits {
+			s.joinEdit(e)
+		}
 		s.Overflowed, s.Clock = s.Overflowed || o.Overflowed, max(s.Clock, o.Clock)
 		s.Saw(o.Commit)
 	}
@@ -131,7 +135,7 @@ func (s *Session) Shorten(at bayou.CSN, committed func(bayou.Name) bool) {
 				kept = append(kept, t)
 			}
 		}
-		s.Lines, s.Tickets = nil, kept
+		s.Lines, s.Edits, s.Tickets = nil, nil, kept
 	}
 }
 

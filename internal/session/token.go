@@ -62,7 +62,8 @@ type body struct {
 	GivenUp     []byte    `cbor:"6,keyasint,omitempty"`
 	Lines       []line    `cbor:"7,keyasint,omitempty"`
 	Clock       uint64    `cbor:"8,keyasint,omitempty"`
-	Tickets     []byte    `cbor:"9,keyasint,omitempty"` // for each: its tag (2), how far its stamp is behind the clock (varint), its length (varint) and itself
+	Tickets     []byte    `cbor:"9,keyasint,omitempty"`  // for each: its tag (2), how far its stamp is behind the clock (varint), its length (varint) and itself
+	Edits       []byte    `cbor:"10,keyasint,omitempty"` // see packEdits
 }
 
 type line struct {
@@ -101,6 +102,8 @@ func (c Codec) Encode(s Session) string {
 // shed takes out what the session can best do without, to save about so many bytes. It changes no slice in place.
 func (s *Session) shed(excess int) {
 	switch {
+	case len(s.Edits) > 0:
+		s.Edits = nil
 	case len(s.Writes) > namesMax:
 		s.Writes, s.Overflowed = s.Writes[len(s.Writes)-namesMax:], true
 	case len(s.Early.Writes) > earlyKept:
@@ -122,7 +125,7 @@ const earlyKept, linesKept = 64, 8
 func (s *Session) encode() []byte {
 	b := body{
 		Commit: s.Commit, Writes: packNames(s.Writes), EarlyCommit: s.Early.Commit, EarlyWrites: packNames(s.Early.Writes),
-		Overflowed: s.Overflowed, GivenUp: packNames(s.GivenUp), Clock: s.Clock,
+		Overflowed: s.Overflowed, GivenUp: packNames(s.GivenUp), Clock: s.Clock, Edits: s.packEdits(),
 	}
 	for _, l := range s.Lines {
 		b.Lines = append(b.Lines, line{ID: l.ID, Epoch: l.Epoch, Client: l.Client})
@@ -224,7 +227,7 @@ func decodeBody(encoded []byte) (Session, error) {
 		in.Require(age <= b.Clock && ticket != "")
 		s.Tickets = append(s.Tickets, Ticket{booking.Ticket(ticket), tag, b.Clock - age})
 	}
-	if !in.Done() {
+	if !in.Done() || !s.unpackEdits(b.Edits) {
 		return Session{}, ErrGarbled
 	}
 	return s, nil

@@ -55,6 +55,7 @@ func TestATokenCarriesAllOfASession(t *testing.T) {
 		Commit: 9, Writes: []bayou.Name{at(1, 5)}, Early: Early{900, []bayou.Name{at(1, 4)}}, Overflowed: true, GivenUp: []bayou.Name{at(2, 1)},
 		Lines: []Line{{state.Line{ID: 1 << 63, Epoch: 3}, 77}},
 	}
+	s.Answered("ana", "a:1", at(1, 3))
 	give(&s, covered, 1, 2)
 	give(&s, plain, 3, 4)
 	same(t, joined(t, s), s)
@@ -163,7 +164,7 @@ func TestALongSessionAsksNoLessThanItNeeds(t *testing.T) {
 }
 
 func FuzzToken(f *testing.F) {
-	for _, token := range []string{savedPlain, savedFull, codec.Encode(Session{Commit: 1, Writes: streams(2)})} {
+	for _, token := range []string{savedPlain, savedFull, codec.Encode(Session{Commit: 1, Writes: streams(2), Edits: []Edit{{7, streams(1)[0]}}})} {
 		b, _ := encoding.DecodeString(token)
 		f.Add(b[0], b[1+tagBytes:len(b)-checksumBytes])
 	}
