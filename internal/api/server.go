@@ -158,9 +158,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	failed := make(chan error, 1)
 	l = newLobby(netutil.LimitListener(l, connectionsMax))
 	attend(server)
-	if s.Identity.Role != trust.Laptop { // which would pay in memory for a list that it may never be asked for
-		go s.reads.keepIndexed(requests, s.Identity.Role == trust.Voter)
-	}
+	go s.reads.keepIndexed(requests, s.Identity.Role)
 	go func() {
 		if s.TLS == nil {
 			failed <- server.Serve(l)
