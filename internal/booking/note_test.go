@@ -35,3 +35,28 @@ func TestANoteThatIsGivenAgainIsNoChange(t *testing.T) {
 		}
 	}
 }
+
+func TestLabelsThatWereAcknowledgedAndThenUndoneAreTold(t *testing.T) {
+	for _, amend := range []Request{noting("a:1", "north gate"), {Op: Amend, Booking: "a:1", Sets: IncidentPart, Incident: "Pine Gulch"}} {
+		acknowledged := func(f *fire) *desk {
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			camp := f.leave("camp")
+			camp.send("d:1", amend.from(dispatcher).with(func(r *Request) { r.By.Token = stolenToken }), "booked A60-120")
+			camp.send("a:2", seenAt(camp, ana), "applied")
+			equal(f.T, "the camp's list", changesOf(camp.view, ana), nil)
+			return camp
+		}
+		fireStories(t, map[string]func(f *fire){
+			"they stand": func(f *fire) {
+				acknowledged(f).returns("booked A60-120", "applied")
+				f.tells(ana)
+			},
+			"they are undone": func(f *fire) {
+				camp := acknowledged(f)
+				revokeStolen(f.telling)
+				camp.returns("rejected token_revoked", "applied")
+				f.tells(ana, "a:1 amended A60-120>A60-120 undone")
+			},
+		})
+	}
+}

@@ -97,6 +97,9 @@ func acknowledge(r state.Reader, w *bayou.Write, req *Request, res *state.Result
 			if word.Doubtful = row.ID == "" && r.Forgot(m.Booking) != state.No; counts {
 				word.Replaces, word.ReplacesBook = m.Replaces, m.IsOld()
 			}
+			if m.Labelled != 0 && row.Owner == res.By && len(row.Slots) > 0 && m.Labelled != row.LabelSum() {
+				word.Says = state.SaysRelabelled
+			}
 			changes.Record(&n, word, word.Position, r)
 			n.GivesUp = n.GivesUp || counts && len(m.Slots) == 0
 		}

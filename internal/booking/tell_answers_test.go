@@ -277,8 +277,12 @@ func TestOneSeenEndsAChangeOfManyAnswers(t *testing.T) {
 					f.do(fmt.Sprint("d:", i+1), noting("a:1", fmt.Sprint("gate ", i)).from(dispatcher), "booked A60-120")
 				}
 				camp := f.leave("camp")
-				camp.send("e:1", noting("a:1", "no gate").from(dispatcher).with(func(r *Request) { r.By.Token = stolenToken }), "booked A60-120")
-				pend(camp, waiting)
+				for i, crew := range []string{"E7", ""} { // the log has no answer for these
+					amend := Request{Op: Amend, By: dispatcher, Booking: "a:1", Sets: CrewPart, Crew: crew}
+					amend.By.Token = stolenToken
+					camp.send(fmt.Sprint("e:", i+1), amend, "booked A60-120")
+				}
+				pend(camp, waiting-1)
 				camp.send("a:2", seenAt(camp, ana), "applied")
 				revokeStolen(f.telling)
 				commit(camp)

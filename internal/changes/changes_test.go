@@ -74,7 +74,7 @@ func TestAMarkNamesAsManyOutagesAsFit(t *testing.T) {
 // Any row is refused, or is the one row of its mark.
 func FuzzMark(f *testing.F) {
 	slots := []state.Slot{{Resource: "A", Window: state.Window{Start: 60, End: 120}}}
-	m := Mark{Booking: "a:1", Owner: 7, Slots: slots, Replaces: Scope{9, []state.Position{{Stream: 2, Seq: 3}}}, Outages: []uint32{4}, ReadAt: 2, Forgotten: true}
+	m := Mark{Booking: "a:1", Owner: 7, Slots: slots, Replaces: Scope{9, []state.Position{{Stream: 2, Seq: 3}}}, Outages: []uint32{4}, ReadAt: 2, Forgotten: true, Labelled: 1<<31 | 1}
 	if read, ok := ReadMark(string(m.Append(nil))); !ok || !reflect.DeepEqual(read, m) {
 		f.Fatalf("%+v is read as %+v", m, read)
 	}

@@ -19,6 +19,8 @@ type Mark struct {
 	ReadAt uint64
 	// Forgotten is set if that replica lacked the booking, and so could not show slots in archived time.
 	Forgotten bool
+	// Labelled is the booking's LabelSum, if somebody else's waiting amend had changed its labels. That may yet be undone.
+	Labelled uint32
 
 	old string // the row, if an earlier release gave it
 }
@@ -30,7 +32,7 @@ const markBytesMax = 7800
 func MarkOf(c *state.Change, readAt uint64) Mark {
 	m := Mark{
 		Booking: c.Booking, Owner: state.NameHash(c.Owner), Slots: c.Now, Replaces: ScopeOf(c.Answers, c.Head, 0),
-		ReadAt: readAt, Forgotten: c.Kind == state.Archived,
+		ReadAt: readAt, Forgotten: c.Kind == state.Archived, Labelled: c.Labelled,
 	}
 	m.Outages = c.Outages[:min(len(c.Outages), (markBytesMax-len(m.Append(nil)))/4)]
 	return m
@@ -52,11 +54,11 @@ func (m *Mark) Append(b []byte) []byte {
 	if m.IsOld() {
 		return append(b, m.old...)
 	}
-	forgotten := byte(0)
+	rare := uint64(m.Labelled) << 1
 	if m.Forgotten {
-		forgotten = 1
+		rare++
 	}
-	b = binary.AppendUvarint(state.AppendText(append(b, 0, forgotten), m.Booking), uint64(m.Owner))
+	b = binary.AppendUvarint(state.AppendText(binary.AppendUvarint(append(b, 0), rare), m.Booking), uint64(m.Owner))
 	b = m.Replaces.Append(state.AppendSlots(b, m.Slots))
 	return state.AppendOutages(binary.AppendUvarint(b, m.ReadAt), m.Outages)
 }
@@ -69,7 +71,9 @@ func (m *Mark) Read(in *state.RowReader) {
 		return
 	}
 	in.Byte()
-	*m = Mark{Forgotten: in.Count(1) == 1, Booking: in.Text(), Owner: in.Uint32(), Slots: in.Slots(nil)}
+	rare := in.Uint64()
+	in.Require(rare>>33 == 0)
+	*m = Mark{Forgotten: rare&1 == 1, Labelled: uint32(rare >> 1), Booking: in.Text(), Owner: in.Uint32(), Slots: in.Slots(nil)}
 	m.Replaces, m.ReadAt, m.Outages = ReadScope(in), in.Uint64(), in.Outages()
 }
 

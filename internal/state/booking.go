@@ -43,6 +43,11 @@ type Row struct {
 // a missing commit or a new replay can say what it holds now, so no result may state such a row.
 func (r *Row) IsDisplaced() bool { return r.Status == StatusActive && len(r.Slots) == 0 }
 
+// LabelSum returns a hash of the crew, the incident and which write gave the note. It is never zero.
+func (r *Row) LabelSum() uint32 {
+	return NameHash(string(AppendText(AppendText(AppendText(nil, r.Crew), r.Incident), r.Noted))) | 1
+}
+
 // PutBooking states a row. It uses Booking, Owner, Crew, Incident, Maker, Noted, Status, Version, Slots, Made and Request,
 // which SetRow fills in, and also Changed, Known and Note.
 const PutBooking EffectKind = 22

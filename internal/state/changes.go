@@ -25,9 +25,10 @@ type Change struct {
 	Past         bool // all its slots have ended: the new, the old, and any others that its owner may count on
 
 	// These are for its mark.
-	Answers []Answer
-	Head    uint64   // of the view's tables
-	Outages []uint32 // those that are yet to be acknowledged come first
+	Answers  []Answer
+	Head     uint64   // of the view's tables
+	Outages  []uint32 // those that are yet to be acknowledged come first
+	Labelled uint32   // the row's LabelSum, if the news of its labels is tentative
 }
 
 // A ChangeList is one page of changes, with figures for the whole list.
@@ -240,6 +241,9 @@ func (v *view) spell(found finding) Change {
 		slots := v.slotsOf(k, r)
 		if status != StatusActive || len(slots) == 0 {
 			c.Request = strings.Clone(v.numberOf(k))
+		}
+		if len(now) > 0 && slices.ContainsFunc(n.Answers, func(a Answer) bool { return a.Says == SaysRelabelled && a.Commit == 0 }) {
+			c.Labelled = new(v.rowOf(c.Booking, k, r)).LabelSum()
 		}
 		news, seen := v.outagesOf(k, labels.Owner, slots)
 		out, c.Now, c.Outages = v.outageOf(slots), now, append(news, seen...)

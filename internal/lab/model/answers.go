@@ -188,6 +188,12 @@ func (t *Telling) fileMarks(e *client.Entry) {
 		}
 		a.doubtful = slices.Contains(t.outdated, c.Mark)
 		t.add(p, a)
+		// The labels that it showed may not have stood. A change doesn't show the note, so that can't be compared.
+		if b := t.record(c.Booking); seen.Relabels != nil && len(a.slots) > 0 && len(t.holds(p)) > 0 {
+			if waited, noted := seen.Relabels(c.Booking); waited && (noted || c.Crew != b.crew || c.Incident != b.incident) {
+				t.add(p, &answer{name: a.name, entry: e, saying: saysUnknown, slots: a.slots, doubtful: true, byResult: true, ofLabels: true})
+			}
+		}
 	}
 }
 

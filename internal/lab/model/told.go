@@ -36,6 +36,9 @@ type Sight struct {
 	Anothers bool                       // it had that booking as somebody else's, so that the author's waiting edits have left no answers
 	// HasCopy reports whether it had any copy of a request, even one that was lost afterwards.
 	HasCopy func(id, author string) bool
+	// Relabels reports whether it had a write waiting that gave news of a booking's labels, even one that was lost afterwards.
+	// It also reports whether any write that it did not have as committed gives a note.
+	Relabels func(booking string) (waited, noted bool)
 	// Ahead is its last receipt, if any. That may have shown it what any commit up to there had left.
 	Ahead uint64
 	Steps []StepSight // of a plan

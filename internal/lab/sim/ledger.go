@@ -48,6 +48,7 @@ type ledger struct {
 	plainRules, viewRules booking.Rules // for the replays of views, on tables and on overlays
 	clock                 int
 	trueTime              func() time.Time
+	relabels              map[string][]relabel    // by booking
 	copies                map[string][]bayou.Name // by id and author, in the order of their acceptance
 }
 
@@ -96,7 +97,7 @@ func newLedger(r *requests, tally Tally, trueTime func() time.Time) *ledger {
 		requests: r, tally: tally, busySites: map[string]bool{}, needySites: map[string]bool{}, writes: map[bayou.Name]*accepted{}, committed: bayou.Vector{},
 		stolen: map[bayou.Stream]bool{}, twins: map[bayou.Name][]*accepted{},
 		tables: state.New(), model: model.NewTelling(), seasons: map[bayou.CSN]season{}, covers: map[coveredRequest]sight{},
-		trueTime: trueTime, copies: map[string][]bayou.Name{},
+		trueTime: trueTime, copies: map[string][]bayou.Name{}, relabels: map[string][]relabel{},
 		lostSteps: map[string]bool{}, first: map[string]bayou.CSN{}, foreign: map[string][]bayou.CSN{}, digests: map[bayou.CSN]bayou.Digest{},
 	}
 	l.rules.Recall(func(c bayou.CSN) string { return l.at(c).result })
@@ -131,6 +132,7 @@ func (l *ledger) accept(w *bayou.Write, after []bayou.Name) error {
 }
 
 func (l *ledger) noteCopy(w *bayou.Write) {
+	l.noteRelabels(w)
 	of := w.ID + " " + booking.AuthorOf(w.Body).Name
 	l.copies[of] = append(l.copies[of], w.Name)
 }

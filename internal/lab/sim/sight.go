@@ -7,6 +7,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/lab/model"
 	"emberline/internal/replica"
 	"emberline/internal/state"
@@ -56,13 +57,40 @@ func positionOf(n bayou.Name) client.Position {
 	return client.Position{Stream: fmt.Sprintf("%016x", n.Stream), Seq: n.Seq}
 }
 
+// A relabel is a write that gives a booking labels, or acknowledges some that were tentative.
+type relabel struct {
+	bayou.Name
+	note bool
+}
+
+func (l *ledger) noteRelabels(w *bayou.Write) {
+	for _, part := range partsAsAccepted(w) {
+		if part.Sets != 0 {
+			l.relabels[part.Booking] = append(l.relabels[part.Booking], relabel{w.Name, part.Sets&booking.NotePart != 0})
+		}
+		for _, m := range part.Marks {
+			if m.Labelled != 0 {
+				l.relabels[m.Booking] = append(l.relabels[m.Booking], relabel{w.Name, false})
+			}
+		}
+	}
+}
+
 func (s sight) forModel(l *ledger) model.Sight {
 	hasCopy := func(id, author string) bool {
 		return slices.ContainsFunc(l.copies[id+" "+author], func(n bayou.Name) bool {
 			return slices.ContainsFunc(append([]*accepted{l.writes[n]}, l.twins[n]...), func(w *accepted) bool { return w.ID == id && s.has(w.Write) })
 		})
 	}
-	return model.Sight{HasCopy: hasCopy, Commit: uint64(s.commit), Ahead: uint64(s.early), Lost: s.lost, Forgot: func(id string) bool { return l.mayLack(s.floor, id) }, Anothers: s.anothers, Steps: s.steps, Has: func(at client.Position) bool {
+	relabels := func(booking string) (waited, noted bool) {
+		for _, r := range l.relabels[booking] {
+			if c := l.writes[r.Name].commit; c == 0 || c > s.commit {
+				waited, noted = waited || r.Seq <= s.tips[r.Stream], noted || r.note
+			}
+		}
+		return waited, noted
+	}
+	return model.Sight{Relabels: relabels, HasCopy: hasCopy, Commit: uint64(s.commit), Ahead: uint64(s.early), Lost: s.lost, Forgot: func(id string) bool { return l.mayLack(s.floor, id) }, Anothers: s.anothers, Steps: s.steps, Has: func(at client.Position) bool {
 		w := l.writes[bayou.Name{Stream: bayou.Stream(must(strconv.ParseUint(at.Stream, 16, 64))), Seq: at.Seq}]
 		if w == nil {
 			return false

@@ -62,15 +62,15 @@ func (m *writeModel) added(h addedHead, from *sender) {
 
 // A markHead is the outline of a mark.
 type markHead struct {
-	own, readHere, readElsewhere, forgotten, outages bool
-	slots                                            uint8
-	replaces                                         scopeHead
+	own, readHere, readElsewhere, forgotten, outages, labelled bool
+	slots                                                      uint8
+	replaces                                                   scopeHead
 }
 
 func spellMarkHead(m *model, h markHead) markHead {
 	return markHead{
 		own: m.bit(h.own), readHere: m.bit(h.readHere), readElsewhere: m.bit(h.readElsewhere), forgotten: m.bit(h.forgotten), outages: m.bit(h.outages),
-		slots: small(m, h.slots, state.SlotsMax), replaces: spellScopeHead(m, h.replaces),
+		labelled: m.bit(h.labelled), slots: small(m, h.slots, state.SlotsMax), replaces: spellScopeHead(m, h.replaces),
 	}
 }
 
@@ -81,11 +81,14 @@ func (m *writeModel) marks(from *sender) {
 	for i, given := range r.Marks {
 		h := m.markHeads.code(m.model, colMark, markHead{
 			given.Owner == author, given.ReadAt == here, given.ReadAt != here && given.ReadAt != 0, given.Forgotten, len(given.Outages) > 0,
-			uint8(len(given.Slots)), scopeHeadOf(&given.Replaces),
+			given.Labelled != 0, uint8(len(given.Slots)), scopeHeadOf(&given.Replaces),
 		}, nil, spellMarkHead).key
 		mark := changes.Mark{Booking: m.reference(given.Booking, from), Owner: author, Forgotten: h.forgotten}
 		if !h.own {
 			mark.Owner = uint32(m.bits(uint64(given.Owner), 32))
+		}
+		if h.labelled {
+			mark.Labelled = uint32(m.bits(uint64(given.Labelled), 32))
 		}
 		if h.readHere {
 			mark.ReadAt = here
