@@ -146,6 +146,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [unanswered-copies](unanswered-copies.md): why an amend whose answer was lost no longer undoes a later one.
 - [telling-a-crew](telling-a-crew.md): event streams that miss nothing, and that tell what others do to a booking.
 - [order-belongs-to-requests](order-belongs-to-requests.md): counters and lines in place of fences, and how a row remembers every edit.
+- [names-of-answers](names-of-answers.md): acknowledging many answers, roaming with `stale=ok`, notes that are given again, and labels that are undone.
 - [open-answers](open-answers.md): a list of changes that no order of commits can fool, and how much more it lists.
 - [changes](changes.md): keeping what each owner knows in the replicated state, so that any device can be told.
 - [lists](lists.md): a page among two million bookings, and 2,000 open pages on one server.

@@ -5,7 +5,7 @@
 
 **Figure.** In 40,000 random orders of a crew's writes that share no session, the old list left 887 changes untold, and this one none. On the benchmark's traffic it lists about 14% more, nearly all of it cancels that were answered `pending`.
 
-**We would undo it** if roaming crews came to ignore a list that tells them what they know. The first remedy would be the one under [what is left](#what-is-left).
+**We would undo it** if roaming crews came to ignore a list that tells them what they know. [A later entry](names-of-answers.md) has the remedy for `stale=ok`.
 
 ## The problem
 
@@ -56,7 +56,7 @@ The design named an answer by a four-byte hash, and had each edit list the hashe
 - **A name is the copy's stream and number.** A follower knows those from the commit, so the usual answer costs no byte. A thief can guess a later name, but only one that he then races for, and his revocation lists it again.
 - **What an edit replaces is a commit and a few names.** It replaces every answer that had committed in its view, the tentative ones that it names, and the earlier ones of its own stream. A camp's whole backlog has the same commit, which costs the link almost nothing.
 - **A replaced answer that has yet to come is awaited.** The name goes when its stream passes it, so nothing grows for good.
-- **A result states the notice whole,** as it does the row. So a receipt and a replica with a base need nothing else. The price is paid by a booking with many open answers, so more than 8 become one "unknown".
+- **A result states the notice whole,** as it does the row. So a receipt and a replica with a base need nothing else. The price is paid by a booking with many open answers, so more than 8 became one "unknown". That is [now 32](names-of-answers.md).
 - **Most bookings have no notice.** Their one answer came out as it was shown, and two columns of the record name it. With those, `BenchmarkApply`'s two million bookings take 147 MB where they took 125, though every write there leaves a notice.
 
 A mark is never split over a batch, as the design had it. One write has room for about 1,900 outages, and a mark names the new ones first, so a second `seen` takes the rest.
@@ -102,7 +102,7 @@ It need not know. A thief can hide open time only where a booking's slots or ans
 
 Our first form kept that minute in a table of its own, and a dead write then took 7.1 bytes of memory where 4 are allowed. A dead record has no use for its first slot's start, so it holds the minute there, on the shelf.
 
-## What is left
+## Stale edits
 
 With `stale=ok`, each edit at a camp that lacks the device's previous edit leaves both answers open. We tried letting it replace the answers of the waiting writes that its token names (3d4abbbc, six lines), in one run of the roaming crews above:
 
@@ -114,4 +114,4 @@ With `stale=ok`, each edit at a camp that lacks the device's previous edit leave
 
 We took it back, for three reasons. A token doesn't say whose writes it names, so where a dispatcher and a crew share a session, the crew's amend would replace the news of the dispatcher's label before that has come.
 The independent check takes an edit to replace only what commits before it, and would have to allow more. And a token names only the last write of each stream, so the run flatters the trial: its crews have one booking each.
-To replace all earlier answers of those streams would let a made-up token hide later ones. The trial is worth finishing if crews complain. An awaited name then needs a flag that spares labels.
+To replace all earlier answers of those streams would let a made-up token hide later ones. [Exact names in the token](names-of-answers.md) have since mended this.

@@ -1,6 +1,6 @@
 # Unfilled requests
 
-**Decision.** The result of a book that got nothing repeats the first choice of each need, as a *want*. The tables append wants to a file on the shelf and do nothing else with them. Servers index that file in the background, and laptops when a list asks.
+**Decision.** The result of a book that got nothing repeats the first choice of each need, as a *want*. The tables append wants to a file on the shelf and do nothing else with them. Every replica indexes that file in the background.
 
 **Figure.** On the usual mix a commit takes 7.05 bytes on a far link, where it took 7.15. **On a bad day it takes 16.28, where it took 15.32.** The aim was to send no more, so that is a miss.
 
@@ -49,7 +49,7 @@ All these are single runs on a busy machine.
 
 - **A withdrawal marks the wants that it ends** as it is indexed, with its batch, since an older fork may share the index.
 - **A want remembers the booking that was last seen to fill it.** Each list asks its own view whether that is still active, so the hint can't go stale. We timed this and the last only together.
-- **Servers index ahead,** in slices, for at most a tenth of the lock's time. A laptop would pay 56 bytes a want for a list that it may never be asked, so it indexes when asked, and lets go of the lock between slices.
+- **Servers index ahead,** in slices, for at most a tenth of the lock's time. A laptop would pay 56 bytes a want for a list that it may never be asked, so at first it indexed only when asked.
 - **The wants of the same labels form a chain.** A crew's own list had scanned them all: 17.5 ms at 20 million bookings, and now 0.03 ms.
 
 That benchmark did not load 20 million in 28 minutes. `booking.BenchmarkGrowingRecord` has the same traffic without HTTP, and with the shelf in memory:
@@ -62,7 +62,11 @@ That benchmark did not load 20 million in 28 minutes. `booking.BenchmarkGrowingR
 | Both indexes from nothing, in two runs | 0.3 and 0.7 s | 3.3 and 4.3 s |
 | The longest slice of that | 12 and 77 ms | 160 and 181 ms |
 
-So a laptop's first list after a start misses the aim of 20 ms by far. To keep the index in the checkpoint would mend that. We take the longest slices to be those in which the index doubles.
+We take the longest slices to be those in which the index doubles.
+
+**Laptops now index ahead too,** but not while they apply more than 10,000 commits a second. With 200,000 refused books, the first page of 100 took 402, 414 and 416 ms at three laptops, and now takes 3, 3 and 5 ms. That was 20 s after they had caught up, at a load of 100.
+It costs each laptop about 60 bytes for a want that is not over, or 12 MB there, by our count. A list in the first seconds after a start or a return still waits for the rest of the index.
+An index in the checkpoint would mend that after a start, but would take the same memory. A scan without an index would take none, but each commit of a refusal would have to hash its request, and it could not meet the aim at 20 million bookings.
 
 ## One request, one booking
 
