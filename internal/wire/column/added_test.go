@@ -45,7 +45,7 @@ func addedWrites() (ws []*bayou.Write) {
 		{Op: booking.Move, Resource: state.Resource{ID: "T-1", At: state.Point{Lat: 44e7, Lon: -121e7}}, Copy: booking.Copy{Accepted: 1, Lines: ticketed.Lines}},
 		{Op: booking.Seen, Copy: booking.Copy{Outdated: []int{1}}, Marks: []changes.Mark{
 			{Booking: "a:1", Owner: state.NameHash(""), Slots: slots, Replaces: ticketed.Replaces, ReadAt: 1, Outages: []uint32{0, math.MaxUint32}},
-			{Booking: "x1y2", Owner: 7, ReadAt: 2, Forgotten: true},
+			{Booking: "x1y2", Owner: 7, ReadAt: 2, Forgotten: true, Labelled: 1<<31 | 1},
 		}},
 		{Op: booking.PutHold, Hold: &state.HoldTerms{ID: "ridge", Resources: []string{"T-1"}}},
 	} {
