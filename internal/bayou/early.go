@@ -105,6 +105,7 @@ func (v *View) applyReceipt(r *replay, next *Receipt) (work int) {
 			result, work = v.execute(o, h.write())
 		}
 		o.MarkUnshown(next.ID, uint64(next.Commit))
+		o.MarkStepsUnshown(next.Result, uint64(next.Commit))
 	}
 	r.mixed = r.mixed || r.writes > 0 || at < len(r.early)
 	r.early, r.earlyWork, r.final[next.Stream] = slices.Insert(r.early, at, earlyStep{next, len(r.done)}), r.earlyWork+work, next.Seq

@@ -385,3 +385,18 @@ func TestATraceThatWasLeftOpenEndsAfterAFrozenReceipt(t *testing.T) {
 	o.Freeze(1)
 	equal(t, "it can be redone", o.EndTrace().redo.whole, false)
 }
+
+func TestAResultIsShownOverAnEditThatLiesOnTheStepOfADuplicatePlan(t *testing.T) {
+	planOf := func(outcome Outcome, step string) string {
+		plan := Result{Outcome: outcome, By: "ana"}
+		plan.AddStep("step", step)
+		return plan.Encode()
+	}
+	o := withOneBooking(t)
+	o.Apply(3, 1, "plan", planOf(Applied, resultOf(edit("w:3", slotOf("T", 900)))))
+	o.MarkStepsUnshown(planOf(Duplicate, (&Result{Outcome: Duplicate, By: "ana"}).Encode()), 88)
+	o.Apply(3, 2, "again", resultOf(edit("w:3", slotOf("T", 1200))))
+	o.MarkUnshown("again", 89)
+	equal(t, "shown", o.ApplyEarly(90, 2, 1, "d:1", resultOf(edit("w:3", slotOf("T", 600)))), true)
+	expectBooking(t, o, "w:3", false, slotOf("T", 600))
+}

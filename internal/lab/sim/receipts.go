@@ -159,6 +159,7 @@ func (r *plainReplay) takeReceipt(step int, w *bayou.Write, result string) {
 		}
 	}
 	r.overlay.MarkUnshown(e.id, uint64(c))
+	r.overlay.MarkStepsUnshown(e.result, uint64(c))
 }
 
 // checkCalendars runs once, when the first receipts have been applied in their order.
