@@ -87,3 +87,29 @@ func TestAReceiptThatStatesAnArchivedBookingTakesNothingFromItsRequest(t *testin
 		equal(t, id, spell(b.Slots), want)
 	}
 }
+
+// A diverted booking keeps the time that it has worked, and its request.
+func TestADivertedBookingDoesNotHideTheOneThatFillsItsRequest(t *testing.T) {
+	e7 := func(r *Request) { r.Number = "E-7" }
+	divert := wants("A100-300").from(dispatcher).with(func(r *Request) { r.Divert = []string{"a:1"} })
+	begin := func(f *fire) {
+		f.do("a:1", wants("A60-300").with(e7), "booked A60-300")
+		f.now = 100
+	}
+	fireStories(t, map[string]func(f *fire){
+		"a plan sends the replacement first": func(f *fire) {
+			begin(f)
+			f.do("p", planning("s:", anyway(wants("B100-300").with(e7), divert)).from(dispatcher), "0: [B100-300] [A100-300]")
+			f.do("a:2", wants("C100-300").with(e7), "rejected filled")
+		},
+		"a receipt states its row again": func(f *fire) {
+			begin(f)
+			f.do("d:1", divert, "booked A100-300")
+			f.do("a:2", wants("B100-300").with(e7), "booked B100-300")
+			camp := f.leave("camp")
+			receipt := f.at(laptop+100, "a:3", cancelOf("a:1"))
+			equal(f.T, "it is shown", camp.view.ApplyEarly(90, uint64(laptop+100), 1, "a:3", receipt.Encode()), true)
+			camp.send("a:4", wants("C100-300").with(e7), "rejected filled")
+		},
+	})
+}

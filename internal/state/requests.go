@@ -28,7 +28,7 @@ func (v *view) setRequest(c *change, e *Effect) {
 	if v.rows.extra(requests, c.booking) != e.Request {
 		v.rows.setExtra(requests, c.booking, []byte(e.Request))
 	}
-	if e.Request != "" && len(c.grants) > 0 && !v.season.Archives(e.Slots) {
+	if e.Request != "" && e.Status == StatusActive && len(c.grants) > 0 && !v.season.Archives(e.Slots) {
 		request := v.names.ids.intern(string(appendRequestName(nil, e.Incident, e.Request)))
 		v.names.numbered = true
 		v.rows.setExtra(requests, request, []byte(cmp.Or(e.Booking, c.id)))

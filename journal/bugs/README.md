@@ -10,6 +10,7 @@ Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with
 
 | id | what goes wrong |
 |-|-|
+| request-1 | [A diverted booking hid the one that fills its request](a-diverted-booking-hid-its-replacement.md) |
 | base-1 | [A camp forgets a lost book that an amend revives](a-camp-forgets-a-lost-book-that-an-amend-revives.md) |
 | twins-1 | [A view took two different writes under one id for copies of one](two-writes-under-one-id.md) |
 | plans-1 | [A base with a plan was taken for damaged](a-base-with-a-plan-was-taken-for-damaged.md) |
