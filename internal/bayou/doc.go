@@ -23,7 +23,7 @@ type Rules interface {
 	Tick(now time.Time)
 
 	// Expect names the next few writes, at most state.ComingMax, so that deciding them is quicker. It changes no result.
-	Expect(t *state.Tables, writes []*Write)
+	Expect(r state.Expecter, writes []*Write)
 
 	// Decide runs the dependency check and the merge procedure of a write whose id is new to r.
 	// The result depends only on r, the write and the last Tick. Work is in units of about 100 ns.

@@ -35,7 +35,7 @@ func (priced) Declines(state.Reader, *bayou.Write, string) string { return "" }
 func (priced) Presumes(state.Reader, *bayou.Write) *state.Hold { return nil }
 func (priced) StepIDs(string) []string                         { return nil }
 func (priced) Squats(*bayou.Write) bool                        { return false }
-func (priced) Expect(*state.Tables, []*bayou.Write)            {}
+func (priced) Expect(state.Expecter, []*bayou.Write)           {}
 func (priced) Tick(time.Time)                                  {}
 
 func (priced) Alters(state.Reader, *bayou.Write, bool) []bayou.Row { return nil }

@@ -224,11 +224,11 @@ func (v *View) executeLacking(r *replay, budget *int) bool {
 	}
 	*budget += v.makeRoom(r)
 	began := v.now()
-	for h := range v.following(r).inOrder() {
+	for h, w := range v.expected(r, v.following(r)) {
 		if *budget < 0 {
 			return false
 		}
-		w, had := h.write(), r.work+r.earlyWork
+		had := r.work + r.earlyWork
 		if r.presume(v.rules, h, w) {
 			v.counters.Rollbacks++
 			v.precedents.clear()

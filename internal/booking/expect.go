@@ -6,8 +6,8 @@ import (
 	"emberline/internal/state"
 )
 
-// Most of the time that a write takes is spent waiting for memory. So the primary has a few requests
-// decoded ahead, and the tables fetch what they name together.
+// Most of the time that a write takes is spent waiting for memory. So the primary and a long replay have a few
+// requests decoded ahead, and the tables fetch what they name together.
 
 // expected are requests that have been decoded ahead.
 type expected struct {
@@ -20,7 +20,7 @@ type expected struct {
 }
 
 // Expect implements bayou.Rules.
-func (rs *Rules) Expect(t *state.Tables, writes []*bayou.Write) {
+func (rs *Rules) Expect(t state.Expecter, writes []*bayou.Write) {
 	e := rs.expecting()
 	e.level, e.next, e.n = min(rs.Level(t), release.LevelMax), 0, copy(e.writes[:], writes)
 	for i, w := range e.writes[:e.n] {

@@ -20,8 +20,21 @@ type comingSlot struct {
 	start    Minute
 }
 
-// Expect fetches what deciding some writes is likely to touch. Each pass takes one link for all of them. It changes nothing.
-func (t *Tables) Expect(writes []Coming) {
+// An Expecter is a state that can be told which writes are coming.
+type Expecter interface {
+	Reader
+	// Expect fetches what deciding some writes is likely to touch. It changes nothing.
+	Expect(writes []Coming)
+}
+
+// Expect implements Expecter.
+func (t *Tables) Expect(writes []Coming) { t.expect(writes, nil) }
+
+// Expect implements Expecter.
+func (o *Overlay) Expect(writes []Coming) { o.base.expect(writes, o.calendars) }
+
+// expect also takes the calendars of an overlay. Each pass takes one link for all the writes.
+func (t *Tables) expect(writes []Coming, above []*ownCalendar) {
 	q, ids, resources := &t.follower().ahead, t.names.ids, &t.fleet.numbers
 	own, edits, slots := make([]idLookup, 0, ComingMax), make([]comingID, 0, ComingMax), make([]comingSlot, 0, 4*ComingMax)
 	for i := range writes {
@@ -69,6 +82,7 @@ func (t *Tables) Expect(writes []Coming) {
 		}
 	}
 	t.fetchCalendars(q, known)
+	fetchOwnCalendars(q, above, known)
 	q.send()
 	for _, k := range keys {
 		t.ledger.fetchRow(q, k)
@@ -125,5 +139,24 @@ func (t *Tables) fetchCalendars(q *fetcher, slots []comingSlot) {
 	for _, s := range slots {
 		t.calendars[s.resource].fetchLeaf(q, s.start)
 		fetchText(q, t.fleet.members[s.resource].ID)
+	}
+}
+
+// fetchOwnCalendars uses the slots up.
+func fetchOwnCalendars(q *fetcher, calendars []*ownCalendar, slots []comingSlot) {
+	used := slots[:0]
+	for _, s := range slots {
+		if int(s.resource) < len(calendars) && calendars[s.resource] != nil {
+			fetchAll(q, calendars[s.resource])
+			used = append(used, s)
+		}
+	}
+	q.send()
+	for _, s := range used {
+		calendars[s.resource].fetchBounds(q)
+	}
+	q.send()
+	for _, s := range used {
+		calendars[s.resource].fetchLeaf(q, s.start)
 	}
 }
