@@ -32,6 +32,7 @@ type held struct {
 	squats    bool // its ID is another name's, so it is no copy of that request
 	express   bool // it is an express copy, and another copy stands for it in byID
 	sentAhead bool // it is that other copy
+	hasSteps  bool
 }
 
 // sumSeed is secret, so nobody can choose texts with one sum.
@@ -50,6 +51,7 @@ func (t *tail) hold(w *Write) *held {
 	}
 	h := &t.slab[0]
 	*h = held{Name: w.Name, Stamp: w.Stamp, idSum: sumOf(w.ID), young: w, weight: uint16(min(w.Weight(), math.MaxUint16)), squats: t.rules.Squats(w)}
+	h.hasSteps = len(t.rules.StepIDs(w.Body)) > 0
 	t.slab, t.holding = t.slab[1:], t.holding+1
 	return h
 }

@@ -41,6 +41,8 @@ func (p *parking) find(n Name) (at int, known bool) {
 	s := p.streams[n.Stream]
 	if s == nil {
 		return 0, false
+	} else if end := len(s.writes); s.writes[end-1].Seq < n.Seq { // as for every write at a start
+		return end, false
 	}
 	return slices.BinarySearchFunc(s.writes, n.Seq, func(h *held, seq uint64) int { return cmp.Compare(h.Seq, seq) })
 }
@@ -163,6 +165,9 @@ func (p *parking) unsent(to *Peer, quota Quota) (next runs) {
 
 // Unpark moves into the tail the parked writes that now follow on from what is held.
 func (l *Log) Unpark() {
+	if l.tail.added == 0 && len(l.parked.stirred) > 0 { // at a start the whole backlog comes at once
+		l.tail.byID = make(map[uint64]*held, l.unparkable())
+	}
 	l.parked.release(func(h *held) bool {
 		have := l.Held(h.Stream)
 		if h.Seq != have+1 {
@@ -172,6 +177,15 @@ func (l *Log) Unpark() {
 		}
 		return true
 	})
+}
+
+// unparkable estimates how many writes Unpark will move.
+func (l *Log) unparkable() int {
+	var rs runs
+	for s := range l.parked.stirred {
+		rs = rs.with(l.parked.streams[s].writes, l.Held(s))
+	}
+	return rs.writes()
 }
 
 // Parked returns the parked writes of a stream.

@@ -43,7 +43,9 @@ func (t *tail) add(h *held) {
 	if t.streams[h.Stream] = run; !h.squats {
 		t.index(h)
 	}
-	t.indexSteps(h)
+	if h.hasSteps { // or else its page need not be read
+		t.indexSteps(h)
+	}
 	t.len, t.weight = t.len+1, t.weight+int(h.weight)
 	t.added++
 	t.pageOut(run)
