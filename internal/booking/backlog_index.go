@@ -80,7 +80,7 @@ func (s *streamIndex) add(w *bayou.Write, req *Request) {
 	if frees {
 		put(authorKeys, sumOf(split(w.Body).name))
 	}
-	if req.Decode(w.Body) != nil {
+	if namesNothing := !frees && OpOf(w.Body) == Book; namesNothing || req.Decode(w.Body) != nil {
 		return
 	}
 	for _, name := range req.madeOrNamed() {

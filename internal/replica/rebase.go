@@ -160,9 +160,10 @@ const (
 // replay does a few milliseconds of it.
 func (p *rebaser) replay(heartbeats bool) {
 	view, began := p.db.view, p.Now()
-	rebasing := view.Rebasing()
+	rebasing, executed := view.Rebasing(), view.Counters().Executions
 	p.out.Moved = view.Work() || p.out.Moved
-	p.db.indexWaiting() // so that it is ready no later than the view
+	// The index keeps pace, so it reads the pages that are at hand, and is ready no later than the view.
+	p.db.indexWaiting(int(view.Counters().Executions - executed))
 	if rebasing && !view.Rebasing() {
 		p.builtAt = p.Now()
 	}

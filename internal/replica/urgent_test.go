@@ -409,7 +409,7 @@ func TestTheIndexOfABacklogCostsAnIdleTickNothing(t *testing.T) {
 		if !g.db.waiting.Update(g.db.log, 0) {
 			t.Errorf("the ticks have not indexed write %d of each stream", seq+1)
 		}
-		if n := testing.AllocsPerRun(20, g.db.indexWaiting); n > 10 {
+		if n := testing.AllocsPerRun(20, func() { g.db.indexWaiting(indexedPerTick) }); n > 10 {
 			t.Errorf("with nothing new, it makes %v allocations", n)
 		}
 	}

@@ -73,9 +73,6 @@ func (s *Shelf) Put(data []byte) (place uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	place = uint64(s.written+int64(len(s.unwritten)))<<shelfLengthBits | uint64(length)
-	if s.writing && cap(s.unwritten)-len(s.unwritten) < length { // a burst, which append would copy again at every quarter
-		s.unwritten = append(make([]byte, 0, 2*len(s.unwritten)+length), s.unwritten...)
-	}
 	s.unwritten = binary.LittleEndian.AppendUint32(append(s.unwritten, data...), shelfSum(place, data))
 	if !s.writing && !s.closed && len(s.unwritten) >= s.writeAt {
 		s.writing = true
