@@ -48,7 +48,6 @@ type ledger struct {
 	plainRules, viewRules booking.Rules // for the replays of views, on tables and on overlays
 	clock                 int
 	trueTime              func() time.Time
-	about                 map[string][]bayou.Name // by booking
 	copies                map[string][]bayou.Name // by id and author, in the order of their acceptance
 }
 
@@ -71,6 +70,9 @@ type accepted struct {
 	inOrder  bool // see wishes
 	relayed  bool // the thief has passed it on, perhaps without those
 	planted  bool // the thief has had it parked, so that to hold it is not to have seen it
+
+	// alike is for a thief's write whose commit was first seen without its body. It has the bodies that fit, until a voter shows one.
+	alike []string
 }
 
 type entry struct {
@@ -90,13 +92,15 @@ type entry struct {
 }
 
 func newLedger(r *requests, tally Tally, trueTime func() time.Time) *ledger {
-	return &ledger{
+	l := &ledger{
 		requests: r, tally: tally, busySites: map[string]bool{}, needySites: map[string]bool{}, writes: map[bayou.Name]*accepted{}, committed: bayou.Vector{},
 		stolen: map[bayou.Stream]bool{}, twins: map[bayou.Name][]*accepted{},
 		tables: state.New(), model: model.NewTelling(), seasons: map[bayou.CSN]season{}, covers: map[coveredRequest]sight{},
-		trueTime: trueTime, copies: map[string][]bayou.Name{}, about: map[string][]bayou.Name{},
+		trueTime: trueTime, copies: map[string][]bayou.Name{},
 		lostSteps: map[string]bool{}, first: map[string]bayou.CSN{}, foreign: map[string][]bayou.CSN{}, digests: map[bayou.CSN]bayou.Digest{},
 	}
+	l.rules.Recall(func(c bayou.CSN) string { return l.at(c).result })
+	return l
 }
 
 // tick numbers the moments at which answers and marks are given.
@@ -127,15 +131,6 @@ func (l *ledger) accept(w *bayou.Write, after []bayou.Name) error {
 }
 
 func (l *ledger) noteCopy(w *bayou.Write) {
-	for _, part := range partsAsAccepted(w) {
-		ids := []string{cmp.Or(part.Booking, part.ID)}
-		for _, m := range part.Marks {
-			ids = append(ids, m.Booking)
-		}
-		for _, id := range ids {
-			l.about[id] = append(l.about[id], w.Name)
-		}
-	}
 	of := w.ID + " " + booking.AuthorOf(w.Body).Name
 	l.copies[of] = append(l.copies[of], w.Name)
 }
@@ -302,6 +297,35 @@ func (l *ledger) chooseTwin(got *bayou.Entry, request bayou.Request, at time.Tim
 	}
 }
 
+// bodiesThatGive lists those of the thief's twins that have a hash, and would be decided just as an entry was.
+func (l *ledger) bodiesThatGive(got *bayou.Entry, hash bayou.BodyHash) (bodies []string) {
+	for _, twin := range l.twins[got.Name] {
+		if twin.ID != got.ID || l.rules.Hash(twin.Body) != hash {
+			continue
+		}
+		var result string
+		if first := l.first[twin.ID]; first != 0 {
+			result = l.repeat(twin, first)
+		} else {
+			result, _ = l.rules.Decide(l.tables, twin.Write)
+		}
+		if result == got.Result {
+			bodies = append(bodies, twin.Body)
+		}
+	}
+	return bodies
+}
+
+// mayHaveBody reports whether a body can be the one that has committed.
+func (a *accepted) mayHaveBody(body string) bool {
+	return a.alike == nil && body == a.Body || slices.Contains(a.alike, body)
+}
+
+func (l *ledger) repeat(w *accepted, first bayou.CSN) string {
+	same := l.requests.repeats(submissionOf(w.Write), l.at(first).Write)
+	return l.rules.Repeat(l.tables, w.Write, same, func() string { return l.at(first).result })
+}
+
 // commit gives the next CSN to the write that an entry names.
 func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 	var logged state.Result
@@ -311,6 +335,9 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 	name, at := got.Name, time.Unix(int64(logged.At), 0)
 	l.chooseTwin(got, request, at)
 	c, w := l.head()+1, l.writes[name]
+	if w != nil && request.Body == "" {
+		w.alike = l.bodiesThatGive(got, request.Hash)
+	}
 	switch {
 	case w == nil:
 		return fmt.Errorf("commits %v at %d, which nobody accepted", name, c)
@@ -338,8 +365,7 @@ func (l *ledger) decide(w *accepted, at time.Time) entry {
 	e := entry{accepted: w, id: w.ID, at: at}
 	l.rules.Tick(at)
 	if first := l.first[w.ID]; first != 0 {
-		same := l.requests.repeats(submissionOf(w.Write), l.at(first).Write)
-		e.result = l.rules.Repeat(l.tables, w.Write, same, func() string { return l.at(first).result })
+		e.result = l.repeat(w, first)
 		return e
 	}
 	e.result, _ = l.rules.Decide(l.tables, w.Write)
