@@ -227,10 +227,15 @@ func (o *owner) checkBeliefs(p *process, reader state.Reader) {
 	}
 }
 
-// retriedWhenArchived reports whether the view has the receipt of the crew's last copy about a booking, and that is a
+// retriedWhenArchived reports whether the view has the receipt of the crew's last pending copy about a booking, and that is a
 // duplicate which committed after the booking was archived. It then records no answer, though the view may lack that archive.
 func (p *process) retriedWhenArchived(copies []bayou.Name, id string) bool {
 	l, last := p.world.ledger, copies[len(copies)-1]
+	for _, n := range copies {
+		if slices.ContainsFunc(partsAsAccepted(l.writes[n].Write), func(s booking.Step) bool { return s.Op.IsStep() && s.Answer().Pending }) {
+			last = n
+		}
+	}
 	c := l.writes[last].commit
 	if !p.log().View().IsFinal(last) || l.at(c).outcome != state.Duplicate {
 		return false
