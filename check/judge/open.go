@@ -41,9 +41,10 @@ func (c changes) judgeOpenAnswers(book *request, list *record.Call, listed *reco
 }
 
 // firstGiven gives the time from which an answer dates. A retry that leaves no copy may only repeat an earlier answer which says the same.
+// So may any retry of an edit that is rejected again, which says nothing about the booking.
 func (r *request) firstGiven(s send) record.Time {
 	acks := r.acknowledged()
-	if len(r.entries) >= len(acks) {
+	if len(r.entries) >= len(acks) && (r.Book != nil || s.result.Outcome != "rejected") {
 		return s.Begin
 	}
 	return acks[slices.IndexFunc(acks, func(earlier send) bool { return sameOutcome(*earlier.result, *s.result) })].Begin
