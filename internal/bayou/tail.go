@@ -43,7 +43,9 @@ func (t *tail) add(h *held) {
 	if t.streams[h.Stream] = run; !h.squats {
 		t.index(h)
 	}
-	t.indexSteps(h)
+	if h.hasSteps { // or else its page need not be read
+		t.indexSteps(h)
+	}
 	t.len, t.weight = t.len+1, t.weight+int(h.weight)
 	t.added++
 	t.pageOut(run)
@@ -58,10 +60,15 @@ func (t *tail) index(h *held) {
 	case first == nil:
 		t.byID[h.idSum] = h
 	case t.rules.IsUrgent(h.write()):
-		h.express, first.sentAhead = true, true
+		h.express, first.sentAhead = true, first.sentAhead || t.askTheSame(h, first)
 	case t.rules.IsUrgent(first.write()):
-		first.express, h.sentAhead, t.byID[h.idSum] = true, true, h
+		first.express, h.sentAhead, t.byID[h.idSum] = true, t.askTheSame(h, first), h
 	}
+}
+
+// askTheSame tells two copies of a request from two writes that only share an ID.
+func (t *tail) askTheSame(a, b *held) bool {
+	return t.rules.Hash(a.write().Body) == t.rules.Hash(b.write().Body)
 }
 
 // last returns a stream's newest write, or nil.
