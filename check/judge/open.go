@@ -26,7 +26,7 @@ func (c changes) judgeOpenAnswers(book *request, list *record.Call, listed *reco
 			continue // The replica that answered may have taken it for another's booking.
 		}
 		for _, s := range r.acknowledged() {
-			if s.End > list.Begin || !c.misleads(r, s, list, now) || c.mayBeReplaced(r, r.firstGiven(s), list) || c.closed(book, list, c.countsOn(book, s, list), now) {
+			if s.End > list.Begin || !c.misleads(r, s, list, now) || c.mayBeReplaced(r, r.firstGiven(s), list) || c.closed(book, list, c.countsOn(book, r, s, list), now) {
 				continue
 			}
 			p := openAnswers
@@ -50,8 +50,8 @@ func (r *request) firstGiven(s send) record.Time {
 	return acks[slices.IndexFunc(acks, func(earlier send) bool { return sameOutcome(*earlier.result, *s.result) })].Begin
 }
 
-// countsOn gives the slots by which an answer's change lies in archived time or not. If it has none, those are what the owner knew before.
-func (c changes) countsOn(book *request, s send, list *record.Call) [][]record.Slot {
+// countsOn gives the slots by which an answer's change lies in archived time or not. If it has none, those are what the owner knew before, or was answered to a retry.
+func (c changes) countsOn(book, answered *request, s send, list *record.Call) [][]record.Slot {
 	if len(s.result.Slots) > 0 {
 		return [][]record.Slot{s.result.Slots}
 	}
@@ -61,7 +61,7 @@ func (c changes) countsOn(book *request, s send, list *record.Call) [][]record.S
 	}
 	for _, r := range slices.Backward(c.history(book.ID, list)) { // A cancel that is pending has not ended those.
 		for _, earlier := range r.acknowledged() {
-			if r.author == list.ID && earlier.End < s.Begin && len(earlier.result.Slots) > 0 {
+			if r.author == list.ID && (earlier.End < s.Begin || r == answered && earlier.End < list.Begin) && len(earlier.result.Slots) > 0 {
 				return [][]record.Slot{earlier.result.Slots}
 			}
 		}
@@ -102,12 +102,13 @@ func (c changes) informs(r *request, name string) bool {
 }
 
 // mayBeReplaced says whether the list's owner has had an edit answered, or has read a mark, in a view that may have had the answer which r got at t.
-// What a replica had seen commits first, unless the later write is urgent.
+// What a replica had seen commits first, unless the later write is urgent. A stale answer also replaces those to the edits that its session names.
 func (c changes) mayBeReplaced(r *request, t record.Time, list *record.Call) bool {
 	relabels := r.author != list.ID && r.For() == "" // An answer with slots says nothing of that.
 	replaces := func(edit *request) bool {
 		return edit != r && (r.plan == nil || edit.plan != r.plan) && !(relabels && edit.Amend != nil) && edit.author == list.ID && edit.Book == nil && edit.Seen == nil && slices.ContainsFunc(edit.sends, func(s send) bool {
-			return s.maySucceed() && s.End > t && s.Begin < list.End && (s.Urgent || last(edit.entries).Commit > r.first().Commit)
+			named := s.StaleOK && (s.Stale || s.result == nil) && !s.NoSession && r.author == list.ID && r.Book == nil
+			return s.maySucceed() && s.End > t && s.Begin < list.End && (s.Urgent || named || last(edit.entries).Commit > r.first().Commit)
 		})
 	}
 	return slices.ContainsFunc(c.history(r.Booking(), list), replaces) || slices.ContainsFunc(c.acks[r.Booking()], func(a ack) bool {

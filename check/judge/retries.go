@@ -144,9 +144,7 @@ func (j *judge) judgePendingRetries() {
 		}
 		for _, s := range acks[1:] {
 			if s.ticketed || s.continues(acks[0]) && after[s.Call]-before[acks[0].Call] <= pendingInToken {
-				// After an answer that was lost, the ticket is that copy's, and its answer is kept.
-				kept := acks[0].Call != r.sends[0].Call && r.first() != nil && r.first().Shown != nil && sameOutcome(*r.first().Shown, *s.result)
-				j.expect(pendingAgain, kept || s.result.Pending() || s.result.Committed() || s.result.Outcome == "conflict",
+				j.expect(pendingAgain, s.result.Pending() || s.result.Committed() || s.result.Outcome == "conflict",
 					"%v has keep and was answered pending, and its retry at %s was answered %v", acks[0].Call, s.Replica, *s.result)
 			}
 		}

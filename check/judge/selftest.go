@@ -37,6 +37,9 @@ var (
 	errCaught  = errors.New("the lie has been caught")
 )
 
+// recordBytesAtOnce bounds the memory of the trials that run side by side. Each holds a whole record, at about 70 times the size of its file.
+const recordBytesAtOnce = 300 << 20
+
 // SelfTest says whether the judge catches each lie under the right promise, in so many places of a record, and has a lie for every promise.
 // An error means that some lies could not be tried. A short record reaches fewer rare situations, so a tenth of the lies may lack a place in it.
 func SelfTest(recorded []byte, truth *Report, places int, short bool, out io.Writer) (passed bool, err error) {
@@ -44,7 +47,7 @@ func SelfTest(recorded []byte, truth *Report, places int, short bool, out io.Wri
 	var all sync.WaitGroup
 	var next atomic.Int64
 	var spoilt atomic.Bool
-	for range min(max(runtime.GOMAXPROCS(0)/2, 1), 8) { // Each holds a whole record.
+	for range max(min(runtime.GOMAXPROCS(0)/2, 8, recordBytesAtOnce/len(recorded)), 1) {
 		all.Go(func() {
 			r, _ := record.Read(bytes.NewReader(recorded)) // It has been read once.
 			by := liar{changes: judged(r).gatherChanges(), streams: map[int]connection{}}
