@@ -3,7 +3,7 @@
 // It has no slow start. Like the IETF's Careful Resume, it sends one round trip's worth at a rate that is
 // remembered or guessed, and retreats to what has arrived if the link can't carry that. From then on it is
 // like BBR: it keeps to the rate at which packets arrive, tries a higher one every few round trips, and
-// drains the queue that this has made. A satellite's random loss doesn't slow it.
+// drains the queue that this has made. A satellite's random loss doesn't slow it, but loss from a full queue does.
 //
 // The package has no clock of its own, and no time that it is given may be zero. Sizes are in
 // bytes, and rates in bytes a second.
@@ -75,6 +75,9 @@ type Controller struct {
 	probe        probe
 	queues       bool // the last drain began with a queue, and not only with loss
 	emptying     bool // the last drain was to leave no queue, so the next sample has the path's round trip
+
+	fullTrip   time.Duration // the round trip as the last drain began
+	yieldUntil time.Duration // a cruise that has overflowed the queue drains its share of that
 
 	next    time.Duration // when the packets so far have had their time
 	blocked bool          // the window has been full since the last packet
@@ -160,16 +163,16 @@ func (c *Controller) Sent(number, size int64, now time.Duration) {
 	} else if late > max(lateMax, min(queueAim, c.roundTrip/6)) {
 		p.unused, c.next = late, now
 	}
-	c.next, c.blocked = c.next+time.Duration(float64(size)/c.pace()*float64(time.Second)), false
+	c.next, c.blocked = c.next+time.Duration(float64(size)/c.pace(now)*float64(time.Second)), false
 	c.unheardSince, c.knocks = cmp.Or(c.unheardSince, now), false
 	c.sampler.add(p)
 }
 
-func (c *Controller) pace() float64 {
-	switch c.phase {
-	case probing:
+func (c *Controller) pace(now time.Duration) float64 {
+	switch {
+	case c.phase == probing:
 		return c.rate * c.probe.gain
-	case draining:
+	case c.phase == draining, now < c.yieldUntil:
 		return c.rate * drainGain
 	}
 	return c.rate
@@ -263,7 +266,16 @@ func (c *Controller) follow(s sample, now time.Duration) {
 		c.followProbe(both, now)
 	case both.busy() && !c.emptying && (c.phase == opening || c.phase == cruising && (now >= c.until || c.hasSlack(both))):
 		c.startProbe(now)
+	case c.phase == cruising && both.sentFrom >= c.since && c.overflows(both, now):
+		c.rate = max(c.rate*float64(both.arrived)/float64(both.sent), rateMin)
+		c.since, c.yieldUntil = now, now+c.roundTrip/2
 	}
+}
+
+// overflows reports whether a steady sender loses packets to a queue that is about as long as it gets. Many senders on one link
+// each lose too little to lag, and would do so for ever. A satellite's own loss leaves the queue short.
+func (c *Controller) overflows(s sample, now time.Duration) bool {
+	return s.unused == 0 && s.lossy() && s.roundTrip-c.queueBack(now)-c.roundTrip > max(burst/2, (c.fullTrip-c.roundTrip)*3/4)
 }
 
 // hasSlack reports whether a cruise has left the link with no queue, on a link that has shown that it keeps one.
@@ -283,7 +295,7 @@ func (c *Controller) startProbe(now time.Duration) {
 
 func (c *Controller) followProbe(s sample, now time.Duration) {
 	switch {
-	case c.rate >= growthMin*c.probe.reached:
+	case c.rate >= growthMin*c.probe.reached && !c.overflows(s, now): // or else it has only taken from others
 		c.probe.reached, c.since, c.measured = c.rate, now, false
 		c.probe.gain = min(max(c.rate/(c.probe.from+1), probeGain), probeGainMax) // the more it has found, the more there may be
 		if c.queues && s.roundTrip < c.roundTrip+burst {
@@ -309,6 +321,7 @@ func (c *Controller) empty(now time.Duration) {
 
 func (c *Controller) enter(p phase, lasting, now time.Duration) {
 	if p == draining {
+		c.fullTrip = c.last.roundTrip
 		c.queues = c.latestTrip > c.roundTrip+min(queueAim, c.roundTrip/2)
 	}
 	c.phase, c.since, c.until = p, now, now+lasting

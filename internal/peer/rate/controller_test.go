@@ -284,7 +284,7 @@ func TestManyCampsShareAnOfficesLink(t *testing.T) {
 		b.run(10 * ms)
 	}
 	b.run(2 * time.Second)
-	b.run(30*time.Second).check(t, "after 2 s", outcome{0.85, 0.08, 50 * ms})
+	b.run(30*time.Second).check(t, "after 2 s", outcome{0.85, 0.05, 50 * ms})
 	for i, f := range b.flows {
 		if got := f.arrived * packetSize / 30; got < b.rate/20/3 {
 			t.Errorf("camp %d gets only %.0f", i, got)
