@@ -92,7 +92,7 @@ func (m *writeModel) marks(from *sender) {
 		} else if h.readElsewhere {
 			mark.ReadAt = m.stream(given.ReadAt)
 		}
-		mark.Slots = m.slotsLike(nil, resize(given.Slots, int(h.slots)), mark.Booking, true)
+		mark.Slots = m.slotsLike(nil, resize(given.Slots, int(h.slots)), mark.Booking, true, 2)
 		mark.Replaces, mark.Outages = m.scope(h.replaces, given.Replaces), m.outages(h.outages, given.Outages)
 		r.Marks[i] = mark
 	}

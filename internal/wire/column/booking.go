@@ -1,6 +1,7 @@
 package column
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -27,7 +28,19 @@ func (m *model) booked(form idForm, id string, from *sender) {
 }
 
 func (m *model) incident(incident string) *name {
-	return m.lastStream.memo.incidents.code(m, colIncident, incident, nil, (*model).label)
+	known := &m.lastStream.memo.incidents
+	if X[13] == 0 && m.lastCrew != nil {
+		if m.homes == nil {
+			m.homes = map[string]*stream{}
+		}
+		h := m.homes[m.lastCrew.key]
+		if h == nil || 2*len(m.lastStream.memo.crews.ranked) < len(h.memo.crews.ranked) {
+			h = m.lastStream
+			m.homes[m.lastCrew.key] = h
+		}
+		known = &h.memo.incidents
+	}
+	return known.code(m, colIncident.by(oneIf(X[7] == 0)*int(bucketOf(uint64(len(known.ranked))))/2), incident, nil, (*model).label)
 }
 
 // note codes a note word by word.
@@ -41,7 +54,7 @@ func (m *model) note(noted bool, note string) string {
 		if !m.decoding {
 			word, note, _ = strings.Cut(note, " ")
 		}
-		if word = m.repeat(m.words.code(m, colWord, word, nil, (*model).spell).key); m.decoding {
+		if word = m.repeat(m.words.code(m, colWord, word, nil, (*model).spellWord).key); m.decoding {
 			m.row = append(append(m.row, word...), ' ')
 		}
 	}
@@ -59,6 +72,7 @@ type claim struct {
 	resource *resource
 	length   *length
 	start    state.Minute
+	choice   uint8 // of a row's slot
 }
 
 func (c claim) window() state.Window {
@@ -73,6 +87,10 @@ func (m *model) slot(c claim, choice int) state.Slot {
 // claimColumns keeps apart the windows that are predicted in different ways.
 type claimColumns struct{ hour, minute, length column }
 
+func (c claimColumns) by(circumstance int) claimColumns {
+	return claimColumns{c.hour.by(circumstance), c.minute.by(circumstance), c.length.by(circumstance)}
+}
+
 var (
 	freshColumns   = claimColumns{colHour, colMinute, colLength}
 	amendedColumns = claimColumns{colAmendedHour, colAmendedMinute, colAmendedLength}
@@ -80,26 +98,54 @@ var (
 )
 
 // firstClaim predicts a booking's first claim from the one that it had before, if that is remembered.
-func (m *model) firstClaim(booking uint64, amends bool, resource string, w state.Window) (c claim) {
-	const inertia = 32 // of usualStart, in bookings
+func (m *model) firstClaim(booking uint64, amends bool, role int, resource string, w state.Window) (c claim) {
+	if X[3] != 0 {
+		role = 0
+	}
 	if amends {
 		c = m.bookings.claim(m.bookings.find(booking))
 	}
 	if c.resource != nil {
-		c = m.claim(m.resource(colAmendedResource, resource, c.resource), w, c, amendedColumns)
+		c = m.claim(m.resource(colAmendedResource.by(role), resource, c.resource), w, c, amendedColumns.by(role))
 	} else {
 		usual := claim{start: state.Minute(m.usualStart / 60 * 60)}
-		c = m.claim(m.resource(colResource, resource, nil), w, usual, freshColumns)
-		m.usualStart += (int64(c.start) - m.usualStart) / min(int64(m.bookings.count)+1, inertia)
+		c = m.claim(m.resource(colResource.by(role), resource, nil), w, usual, claimColumns{colHour.by(X[36] * role), colMinute, colLength.by(oneIf(X[33] == 0) * role)})
+		m.noteStart(c.start)
 	}
 	s := m.bookings.remember(booking, amends)
 	s.resource, s.length, s.start = m.bookings.resources.number(c.resource), narrow(m.bookings.lengths.number(c.length)), c.start
 	return c
 }
 
+// noteStart moves the usual start toward one. When most bookings are for tomorrow, one for next month must not drag it along.
+func (m *model) noteStart(start state.Minute) {
+	const inertia, quickInertia = 256, 32 // in bookings
+	off, count := int64(start)-m.usualStart, int64(m.bookings.count)+1
+	if X[1] != 0 || m.isOldFile() {
+		m.usualStart += off / min(count, quickInertia)
+		return
+	}
+	side := int64(cmp.Compare(off, 0))
+	if m.startRun*side <= 0 {
+		m.startRun = 0
+	}
+	if m.startRun += side; m.startRun*side > 16 || m.starts == 0 {
+		m.usualStart, m.starts, m.startRun, m.startSpread = int64(start), 1, 0, 0
+		return
+	}
+	m.starts++
+	far := 2*m.startSpread + 60
+	off = min(max(off, -far), far)
+	m.startSpread += (max(off, -off) - m.startSpread) / min(m.starts, quickInertia)
+	m.usualStart += off / min(m.starts, inertia>>X[23])
+}
+
 // furtherClaim predicts any other claim from the first.
-func (m *model) furtherClaim(first claim, resource string, w state.Window) claim {
-	return m.claim(m.alternative(first.resource, resource), w, first, furtherColumns)
+func (m *model) furtherClaim(first claim, role int, resource string, w state.Window) claim {
+	if X[3] != 0 {
+		role = 0
+	}
+	return m.claim(m.alternative(first.resource, resource), w, first, furtherColumns.by(role))
 }
 
 // claim codes a window beside that of like.
@@ -151,7 +197,7 @@ func (b *bookings) claim(s *bookingSlot) claim {
 	if s == nil || s.resource == 0 {
 		return claim{}
 	}
-	return claim{b.resources.term(s.resource), b.lengths.term(uint32(s.length)), s.start}
+	return claim{b.resources.term(s.resource), b.lengths.term(uint32(s.length)), s.start, 0}
 }
 
 // end returns that of a slot's claim, or zero if there is none.

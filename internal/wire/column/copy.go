@@ -169,6 +169,7 @@ func (m *model) pick(n *booking.Need, choice int, slot state.Slot, wanted *resou
 	}
 	p.Choice = choice
 	f := n.Fallback(choice)
+	m.near_ = f.Near != nil
 	if f.Until != 0 {
 		p.Step = m.count(colRare, p.Step, booking.StepsMax)
 	}
@@ -216,7 +217,7 @@ func (m *writeModel) answerSlots(slots []state.Slot, id string) []state.Slot {
 	if m.request.Op != booking.Book {
 		id = m.request.Booking
 	}
-	return m.slotsLike(m.wanted, resize(slots, m.count(colRare, len(slots), state.SlotsMax)), id, true)
+	return m.slotsLike(m.wanted, resize(slots, m.count(colRare, len(slots), state.SlotsMax)), id, true, 3)
 }
 
 // moment codes a minute that is likely to be that of the last stamp.

@@ -76,7 +76,9 @@ func (d *dictionary[K, M]) code(m *model, col column, key K, guess *term[K, M], 
 			}
 		}
 	}
-	if bucket := m.symbol(col, bucketOf(code)); bucket < bucketsOfOne { // as in number, which is too long to be inlined
+	if X[9] == 0 && !m.isOldFile() {
+		code = m.fine(col, code)
+	} else if bucket := m.symbol(col, bucketOf(code)); bucket < bucketsOfOne { // as in number, which is too long to be inlined
 		code = uint64(bucket)
 	} else {
 		code = m.inBucket(bucket, code)
@@ -88,8 +90,12 @@ func (d *dictionary[K, M]) code(m *model, col column, key K, guess *term[K, M], 
 	case code == codeGuess && guess != nil:
 		return guess
 	case code == codeNew:
+		m.uncounting = false
 		return d.add(m, spell(m, key))
 	case code >= codeRank && code-codeRank < uint64(len(d.ranked)):
+		if c := col % 128; m.uncounting || X[18] == 0 && (c == colEffect || c == colNotice || c == colReplyHead) || X[19] == 0 && c == colHead || X[31] == 0 && (c == colLength || c == colAmendedLength || c == colFurtherLength || c == colLikeLength) || X[35] == 0 && c == colLetter {
+			return d.ranked[code-codeRank].term
+		}
 		return d.use(int(code - codeRank))
 	}
 	m.require(false, "no such term")
@@ -175,7 +181,7 @@ func (d *dictionary[K, M]) use(rank int) *term[K, M] {
 	other := ranked[first].term
 	ranked[rank].term, other.rank = other, int32(rank)
 	ranked[first], t.rank = tallied[K, M]{t, count + 1}, int32(first)
-	if d.uses++; int(d.uses) > usesPerTermMax*len(ranked) {
+	if d.uses++; int(d.uses) > (usesPerTermMax<<X[46])*len(ranked) {
 		d.halve()
 	}
 	return t

@@ -32,20 +32,31 @@ type model struct {
 	people    names
 
 	papersParts names
+	speller     *speller
 
 	dictionaries []interface{ warm() byte } // all that have any term
 	touched      byte                       // by warm, so that the compiler keeps its reads
 
-	lastStream   *stream
-	lastAuthor   *author
-	lastPlace    state.Point
-	lastUUIDTime uint64
-	usualStart   int64    // a slow average, in minutes
-	noKind       kindMemo // for resources whose kind is not known
-	recentIDs    recentIDs
-	bookings     bookings
+	lastStream                    *stream
+	lastAuthor                    *author
+	lastPlace                     state.Point
+	lastUUIDTime                  uint64
+	usualStart                    int64    // a slow average, in minutes
+	starts, startRun, startSpread int64    // about how far starts lie from that
+	noKind                        kindMemo // for resources whose kind is not known
+	recentIDs                     recentIDs
+	bookings                      bookings
 
-	edit int // what the head at hand says that bears on whose booking it names
+	isCounted, uncounting bool
+	near_                 bool
+	stemGuess             *name
+	run                   int
+	frac                  float64
+	lastCrew              *name
+	homes                 map[string]*stream
+	stemSeen              map[string][]uint64
+	told                  []claim
+	edit                  int // what the head at hand says that bears on whose booking it names
 
 	// Room to build the row of the write or entry at hand.
 	repeated int // bytes of its tags and words, which a few symbols can multiply
@@ -79,7 +90,7 @@ func (m *model) spell(v string) string {
 
 // label codes a string that is new to some small dictionary, but perhaps not to the model.
 func (m *model) label(v string) string {
-	return m.labels.code(m, colRare, v, nil, (*model).spell).key
+	return m.labels.code(m, colRare.by(oneIf(X[16] == 0)), v, nil, (*model).spellWord).key
 }
 
 // small codes a field of a head.

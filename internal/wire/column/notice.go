@@ -103,7 +103,7 @@ func (m *entryModel) notice(e *state.Effect, id string, from *sender) {
 		}
 		m.answer(&n.Answers[i], h.first, id, n.Booking)
 	}
-	n.Asked = m.slotsLike(m.granted, m.someSlots(n.Asked, int(h.asked)), cmp.Or(n.Booking, id), n.Booking != "")
+	n.Asked = m.slotsLike(m.granted, m.someSlots(n.Asked, int(h.asked)), cmp.Or(n.Booking, id), n.Booking != "", 1)
 	n.Awaited, e.Outages = m.answerNames(resize(n.Awaited, int(h.awaited))), m.outages(h.acked, e.Outages)
 }
 
@@ -113,7 +113,7 @@ func (m *entryModel) answer(a *state.Answer, h answerHead, id, booking string) {
 	*a = state.Answer{Says: h.says, Doubtful: h.doubtful, OfBook: h.ofBook, Aside: h.aside, Own: h.own, Stands: h.stands}
 	m.expand(answerBytes)
 	if h.source == slotsSpelled {
-		a.Slots = m.slotsLike(m.granted, resize(given.Slots, int(h.slots)), cmp.Or(booking, id), booking != "")
+		a.Slots = m.slotsLike(m.granted, resize(given.Slots, int(h.slots)), cmp.Or(booking, id), booking != "", 2+oneIf(h.own))
 	} else {
 		a.Slots = m.askedSlots(h.source, given.Slots)
 	}
@@ -223,7 +223,7 @@ var likeColumns = claimColumns{colLikeHour, colLikeMinute, colLikeLength}
 
 // slotsLike codes the slots of an answer about a booking, each beside the claim in its place, as far as there are any.
 // Without those it looks for what the booking had last, if the booking may be known.
-func (m *model) slotsLike(like []claim, slots []state.Slot, booking string, known bool) []state.Slot {
+func (m *model) slotsLike(like []claim, slots []state.Slot, booking string, known bool, sort int) []state.Slot {
 	const sameResource, sameWindow, choiceShift = 1, 2, 2
 	var c claim
 	for i := range slots {
@@ -235,20 +235,35 @@ func (m *model) slotsLike(like []claim, slots []state.Slot, booking string, know
 		if i < len(like) && s.Window == like[i].window() {
 			likeness |= sameWindow
 		}
-		switch likeness = m.symbol(colLikeness, likeness); {
+		circumstance := 0
+		if i < len(like) {
+			circumstance = 1 + min(int(like[i].choice), 3)
+		}
+		place := oneIf(len(slots) > 1)
+		if i > 0 {
+			place = 2
+		}
+		circumstance = 1 + circumstance + 5*place + 15*sort
+		if X[4] != 0 {
+			circumstance = 0
+		}
+		switch likeness = m.symbol(colLikeness.by(circumstance), likeness); {
 		case i < len(like):
 			if c = like[i]; likeness&sameResource == 0 {
 				c.resource = m.seated(colLikeSeat, c.resource, s.Resource)
 			}
 			if likeness&sameWindow == 0 {
-				c = m.claim(c.resource, s.Window, c, likeColumns)
+				c = m.claim(c.resource, s.Window, c, likeColumns.by(oneIf(X[4] == 0)*(2*sort+oneIf(int(likeness>>choiceShift) > int(like[i].choice)))))
 			}
 		case i == 0:
-			c = m.firstClaim(m.hashOf(booking), known, s.Resource, s.Window)
+			c = m.firstClaim(m.hashOf(booking), known, 1+oneIf(sort != 0)+oneIf(likeness>>choiceShift > 0), s.Resource, s.Window)
 		default:
-			c = m.furtherClaim(c, s.Resource, s.Window)
+			c = m.furtherClaim(c, 4+oneIf(likeness>>choiceShift > 0)+2*oneIf(slots[i-1].Choice > 0), s.Resource, s.Window)
 		}
 		*s = m.slot(c, int(likeness>>choiceShift))
+		if c.choice = likeness >> choiceShift; sort == 3 {
+			m.told = append(m.told[:i], c)
+		}
 	}
 	return slots
 }

@@ -183,7 +183,7 @@ func (m *entryModel) entry(e bayou.Entry) bayou.Entry {
 	if m.crossed != nil && m.flag(colReply.when(replied), m.reply.asked != nil) {
 		from = m.beginReply(&e, &p)
 	} else {
-		p.head = m.heads.code(m.model, colHead, p.head, nil, spellResultHead).key
+		p.head = m.heads.code(m.model, colHead.by(0), p.head, nil, spellResultHead).key
 		if from = m.sender(e.Stream, p.head.id == idCounted, &p.id, &p.by); !m.isOldFile() {
 			e.Name = m.name(e.Name)
 		}
@@ -235,6 +235,7 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 		further = colRare
 	}
 	m.granted, m.rowID, m.rowCrew, m.rowIncident, m.rowEnd = m.granted[:0], "", "", "", 0
+	m.told = m.told[:0]
 	m.lastEnd, m.former, m.room = 0, bookingSlot{}, m.room[:0]
 	for i := range int(p.head.effects) {
 		if i > 0 {
@@ -251,6 +252,13 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 		if h.kind == state.PutNotice && r.Outcome == state.Rejected {
 			circumstance = variantMax - oneIf(m.reply.asked != nil) // a want follows
 		}
+		if r.Outcome == state.Rejected && m.reply.asked == nil && X[6] == 0 {
+			if h.kind == state.PutNotice {
+				circumstance = 58 + min(len(m.told), 3)
+			} else if h.kind == state.PutBooking && r.Need > 0 {
+				circumstance = 55 + min(int(r.Need), 2)
+			}
+		}
 		switch e := &r.Effects[i]; h.kind {
 		case state.PutBooking:
 			if q := m.reply.asked; q != nil && h.target == idAsked {
@@ -258,7 +266,10 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 			} else if h.row.booking {
 				m.edit = 5 + oneIf(p.head.id == idCounted) + 2*oneIf(h.row.known) + 4*oneIf(p.head.given)
 				e.Booking, m.edit = m.repeat(m.target(h.target, target, from, h.row.changed && h.row.status == state.StatusCancelled)), 0
-			} else if h.row.status != state.StatusRefused && q == nil {
+			} else if (X[40] > 0 || h.row.status != state.StatusRefused) && q == nil {
+				m.booked(p.head.id, id, from)
+			}
+			if X[41] > 0 && m.reply.asked == nil && h.row.booking && h.row.changed && h.row.status == state.StatusActive && p.head.id != idCounted {
 				m.booked(p.head.id, id, from)
 			}
 			m.wholeRow(e, h, id, from)
@@ -362,12 +373,20 @@ func (m *entryModel) slots(e *state.Effect, h *effectHead, booking uint64, amend
 	e.Slots, m.granted = resize(e.Slots, int(h.slots)), m.granted[:0]
 	for i := range e.Slots {
 		if s := &e.Slots[i]; i == 0 {
-			m.granted = append(m.granted, m.firstClaim(booking, amends, s.Resource, s.Window))
+			m.granted = append(m.granted, m.firstClaim(booking, amends, 4+oneIf(h.choice > 0)+2*oneIf(amends)+4*oneIf(h.row.status != state.StatusActive)+8*oneIf(h.row.changed), s.Resource, s.Window))
 			*s = m.slot(m.granted[0], int(h.choice))
 		} else {
-			m.granted = append(m.granted, m.furtherClaim(m.granted[0], s.Resource, s.Window))
-			*s = m.slot(m.granted[i], m.count(colChoice, s.Choice, state.ChoiceMax))
+			choice := s.Choice
+			if !m.isOldFile() {
+				choice = m.count(colChoice.by(1+oneIf(h.choice > 0)+2*(1+cmp.Compare(i, int(m.result.Need)))+6*oneIf(m.result.Cause == 0)), choice, state.ChoiceMax)
+			}
+			m.granted = append(m.granted, m.furtherClaim(m.granted[0], 4+oneIf(choice > 0)+2*oneIf(h.choice > 0), s.Resource, s.Window))
+			if m.isOldFile() {
+				choice = m.count(colChoice, choice, state.ChoiceMax)
+			}
+			*s = m.slot(m.granted[i], choice)
 		}
+		m.granted[i].choice = uint8(e.Slots[i].Choice)
 	}
 }
 

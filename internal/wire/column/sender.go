@@ -56,13 +56,18 @@ func (m *model) stream(s uint64) uint64 {
 
 // sender codes who made the entry at hand, and sets m.lastStream.
 func (m *model) sender(name bayou.Stream, counted bool, id *parsedID, by *byline) *sender {
-	m.lastStream = m.streams.code(m, colStream, name, m.lastStream, (*model).spellStream)
+	previous := m.lastStream
+	m.lastStream = m.streams.code(m, colStream.by(2+oneIf(X[34] == 0)*m.run), name, m.lastStream, (*model).spellStream)
+	if m.run++; m.lastStream != previous {
+		m.run = 0
+	}
 	s := &m.lastStream.memo
+	m.isCounted = counted
 	var key senderKey
 	if !m.decoding {
 		key = m.senderOf(s.lastSender, id, by)
 	}
-	from := s.senders.code(m, colSender.by(2*len(s.senders.ranked)+oneIf(counted)), key, s.lastSender, func(m *model, key senderKey) senderKey {
+	from := s.senders.code(m, colSender.by(4*int(bucketOf(uint64(len(s.senders.ranked))))+oneIf(counted)+2*oneIf(X[12] == 0 && previous == m.lastStream)), key, s.lastSender, func(m *model, key senderKey) senderKey {
 		return senderKey{
 			client: m.clients.code(m, colRare, id.client, nil, (*model).spell),
 			author: m.author(key.author, by.authorKey),
@@ -100,9 +105,11 @@ func (m *model) position(name bayou.Name) bayou.Name {
 }
 
 func (m *model) crew(from *sender, crew string) *name {
+	sure := m.isCounted
 	const votesMax = 8
 	memo := &from.memo
-	t := m.lastStream.memo.crews.code(m, colCrew, crew, memo.crew, (*model).label)
+	t := m.lastStream.memo.crews.code(m, colCrew.by(oneIf(X[7] == 0)*(int(bucketOf(uint64(len(m.lastStream.memo.crews.ranked))))/4*4+2*oneIf(memo.votes > 4)+oneIf(sure))), crew, memo.crew, (*model).label)
+	m.lastCrew = t
 	switch {
 	case t == memo.crew:
 		memo.votes = min(memo.votes+2, votesMax)

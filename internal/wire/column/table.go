@@ -30,6 +30,7 @@ type table struct {
 	cells []cell // up to the highest symbol so far, and one more for the end of that
 	index []byte // the first symbol in each part of the shares; only a decoder has it
 
+	age      uint32
 	rest     uint32 // the share of each symbol that has no cell
 	fewCells [fewSymbols + 1]cell
 	fewIndex [1 << fewIndexBits]byte
@@ -58,6 +59,9 @@ func (t *table) widen(symbol int) {
 		t.cells = append(t.cells, cell{start: t.cells[len(t.cells)-1].start + t.rest})
 	}
 	t.closeShares()
+	if X[10] == 0 {
+		t.due = min(t.due, uint16(1+X[28]))
+	}
 }
 
 // closeShares gives the last symbol what rounding has left over.
@@ -77,10 +81,31 @@ func (t *table) review(indexed bool) {
 	for _, c := range cells {
 		counted += c.count
 	}
-	scale := (1<<shareBits - 256) << 32 / uint64(counted*countWeight+leastWeights)
+	var extra uint32
+	for symbol := range cells {
+		if X[27] > 0 && cells[symbol].count == 0 {
+			var near uint32
+			for _, c := range cells[max(symbol-2, 0):min(symbol+3, len(cells))] {
+				near += min(c.count, 1)
+			}
+			extra += near * near * uint32(X[27])
+		} else if X[29] > 0 && len(cells) > fewSymbols {
+			extra += uint32(X[29])
+		}
+	}
+	scale := (1<<shareBits - 256) << 32 / uint64(counted*countWeight+leastWeights+extra)
 	t.sureCount, t.sureShare, t.rest = 0, 0, 1+uint32(scale>>32)
 	for symbol := range cells {
 		weight := cells[symbol].count*countWeight + 1
+		if X[27] > 0 && cells[symbol].count == 0 {
+			var near uint32
+			for _, c := range cells[max(symbol-2, 0):min(symbol+3, len(cells))] {
+				near += min(c.count, 1)
+			}
+			weight += near * near * uint32(X[27])
+		} else if X[29] > 0 && len(cells) > fewSymbols {
+			weight += uint32(X[29])
+		}
 		if symbol < fewSymbols {
 			weight += smallWeight >> (symbol / 2)
 		}
@@ -94,7 +119,9 @@ func (t *table) review(indexed bool) {
 	if t.closeShares(); indexed {
 		t.makeIndex()
 	}
-	if t.due = uint16(min(2+counted/2, reviewSymbolsMax)); counted > countedMax {
+	t.due = uint16(min(2+counted/uint32(2+X[25]), reviewSymbolsMax))
+	t.age += uint32(t.due)
+	if counted > countedMax || X[24] > 0 && counted > uint32(X[26]*len(cells))+t.age/uint32(X[24]) {
 		for symbol := range cells {
 			cells[symbol].count = (cells[symbol].count + 1) / 2
 		}

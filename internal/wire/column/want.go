@@ -75,13 +75,16 @@ func (m *entryModel) wantedNeeds(w *state.Want, count int, id string) (needs []b
 	if last := m.bookings.claim(m.bookings.find(m.hashOf(id))); last.resource != nil {
 		like = append(like, last)
 	}
+	if len(m.told) > 0 && X[5] == 0 {
+		like = m.told
+	}
 	if !isPlain(w) {
 		needs = booking.NeedsOf(w)
 	}
 	for i, n := range needs {
 		w.Asked[i] = state.Slot{Resource: n.Resource, Window: n.Window}
 	}
-	if w.Asked = m.slotsLike(like, m.someSlots(w.Asked, count), id, false); isPlain(w) {
+	if w.Asked = m.slotsLike(like, m.someSlots(w.Asked, count), id, false, 0); isPlain(w) {
 		return nil
 	}
 	needs = resize(needs, count)
