@@ -3,6 +3,7 @@ package column
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -25,22 +26,6 @@ func (m *model) booked(form idForm, id string, from *sender) {
 	} else {
 		m.recentIDs.add(id, !m.decoding)
 	}
-}
-
-func (m *model) incident(incident string) *name {
-	known := &m.lastStream.memo.incidents
-	if X[13] == 0 && m.lastCrew != nil {
-		if m.homes == nil {
-			m.homes = map[string]*stream{}
-		}
-		h := m.homes[m.lastCrew.key]
-		if h == nil || 2*len(m.lastStream.memo.crews.ranked) < len(h.memo.crews.ranked) {
-			h = m.lastStream
-			m.homes[m.lastCrew.key] = h
-		}
-		known = &h.memo.incidents
-	}
-	return known.code(m, colIncident.by(oneIf(X[7] == 0)*int(bucketOf(uint64(len(known.ranked))))/2), incident, nil, (*model).label)
 }
 
 // note codes a note word by word.
@@ -72,7 +57,7 @@ type claim struct {
 	resource *resource
 	length   *length
 	start    state.Minute
-	choice   uint8 // of a row's slot
+	choice   uint8 // of a slot
 }
 
 func (c claim) window() state.Window {
@@ -87,9 +72,24 @@ func (m *model) slot(c claim, choice int) state.Slot {
 // claimColumns keeps apart the windows that are predicted in different ways.
 type claimColumns struct{ hour, minute, length column }
 
-func (c claimColumns) by(circumstance int) claimColumns {
-	return claimColumns{c.hour.by(circumstance), c.minute.by(circumstance), c.length.by(circumstance)}
+func (c claimColumns) by(as role) claimColumns {
+	return claimColumns{c.hour.by(int(as)), c.minute.by(int(as)), c.length.by(int(as))}
 }
+
+// A role says why a claim is named. Each has its own tables, since it is the busiest resources and the longest windows that are wanted in vain.
+type role uint8
+
+const (
+	asNeed role = 2 * iota
+	asWant
+	asAmend // what one that failed had asked for
+	asAnswer
+	asOwnAnswer
+	asSlot // of a row; the roles from here on say what sort of row
+)
+
+// orFallback returns the role of a claim that may not be the first choice.
+func (r role) orFallback(is bool) role { return r | role(oneIf(is)) }
 
 var (
 	freshColumns   = claimColumns{colHour, colMinute, colLength}
@@ -98,54 +98,52 @@ var (
 )
 
 // firstClaim predicts a booking's first claim from the one that it had before, if that is remembered.
-func (m *model) firstClaim(booking uint64, amends bool, role int, resource string, w state.Window) (c claim) {
-	if X[3] != 0 {
-		role = 0
-	}
+func (m *model) firstClaim(booking uint64, amends bool, as role, resource string, w state.Window) (c claim) {
 	if amends {
 		c = m.bookings.claim(m.bookings.find(booking))
 	}
 	if c.resource != nil {
-		c = m.claim(m.resource(colAmendedResource.by(role), resource, c.resource), w, c, amendedColumns.by(role))
+		c = m.claim(m.resource(colAmendedResource.by(int(as)), resource, c.resource), w, c, amendedColumns.by(as))
 	} else {
-		usual := claim{start: state.Minute(m.usualStart / 60 * 60)}
-		c = m.claim(m.resource(colResource.by(role), resource, nil), w, usual, claimColumns{colHour.by(X[36] * role), colMinute, colLength.by(oneIf(X[33] == 0) * role)})
-		m.noteStart(c.start)
+		usual := claim{start: state.Minute(m.usualStart.hour())}
+		c = m.claim(m.resource(colResource.by(int(as)), resource, nil), w, usual, freshColumns.by(as))
+		if u := &m.usualStart; m.isOldFile() {
+			u.at += (int64(c.start) - u.at) / min(int64(m.bookings.count)+1, 32)
+		} else {
+			u.note(int64(c.start))
+		}
 	}
 	s := m.bookings.remember(booking, amends)
 	s.resource, s.length, s.start = m.bookings.resources.number(c.resource), narrow(m.bookings.lengths.number(c.length)), c.start
 	return c
 }
 
-// noteStart moves the usual start toward one. When most bookings are for tomorrow, one for next month must not drag it along.
-func (m *model) noteStart(start state.Minute) {
-	const inertia, quickInertia = 256, 32 // in bookings
-	off, count := int64(start)-m.usualStart, int64(m.bookings.count)+1
-	if X[1] != 0 || m.isOldFile() {
-		m.usualStart += off / min(count, quickInertia)
+// A usualStart is a slow average of when bookings start, in minutes. If most are for tomorrow, one for next month hardly moves it.
+type usualStart struct {
+	at, spread int64
+	count      int64
+	run        int64 // of starts on one side of it, with that side's sign
+}
+
+func (u *usualStart) hour() int64 { return u.at / 60 * 60 }
+
+func (u *usualStart) note(start int64) {
+	const inertiaBits, spreadInertiaBits, runMax = 8, 5, 16
+	side := int64(cmp.Compare(start, u.at))
+	if u.run = side * (max(u.run*side, 0) + 1); u.run*side > runMax || u.count == 0 {
+		*u = usualStart{at: start, count: 1}
 		return
 	}
-	side := int64(cmp.Compare(off, 0))
-	if m.startRun*side <= 0 {
-		m.startRun = 0
-	}
-	if m.startRun += side; m.startRun*side > 16 || m.starts == 0 {
-		m.usualStart, m.starts, m.startRun, m.startSpread = int64(start), 1, 0, 0
-		return
-	}
-	m.starts++
-	far := 2*m.startSpread + 60
-	off = min(max(off, -far), far)
-	m.startSpread += (max(off, -off) - m.startSpread) / min(m.starts, quickInertia)
-	m.usualStart += off / min(m.starts, inertia>>X[23])
+	u.count++
+	far, young := 2*u.spread+60, bits.Len64(uint64(u.count))-1
+	off := min(max(start-u.at, -far), far)
+	u.spread += (max(off, -off) - u.spread) >> min(young, spreadInertiaBits)
+	u.at += side * (side * off >> min(young, inertiaBits))
 }
 
 // furtherClaim predicts any other claim from the first.
-func (m *model) furtherClaim(first claim, role int, resource string, w state.Window) claim {
-	if X[3] != 0 {
-		role = 0
-	}
-	return m.claim(m.alternative(first.resource, resource), w, first, furtherColumns.by(role))
+func (m *model) furtherClaim(first claim, as role, resource string, w state.Window) claim {
+	return m.claim(m.alternative(first.resource, resource), w, first, furtherColumns.by(as))
 }
 
 // claim codes a window beside that of like.
@@ -171,7 +169,7 @@ type bookings struct {
 	count uint64
 
 	resources roll[string, resourceMemo]
-	labels    roll[string, struct{}]
+	labels    roll[string, *home]
 	lengths   roll[state.Minute, struct{}]
 	streams   roll[bayou.Stream, streamMemo]
 }
@@ -197,7 +195,7 @@ func (b *bookings) claim(s *bookingSlot) claim {
 	if s == nil || s.resource == 0 {
 		return claim{}
 	}
-	return claim{b.resources.term(s.resource), b.lengths.term(uint32(s.length)), s.start, 0}
+	return claim{resource: b.resources.term(s.resource), length: b.lengths.term(uint32(s.length)), start: s.start}
 }
 
 // end returns that of a slot's claim, or zero if there is none.

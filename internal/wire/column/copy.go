@@ -169,11 +169,12 @@ func (m *model) pick(n *booking.Need, choice int, slot state.Slot, wanted *resou
 	}
 	p.Choice = choice
 	f := n.Fallback(choice)
-	m.near_ = f.Near != nil
 	if f.Until != 0 {
 		p.Step = m.count(colRare, p.Step, booking.StepsMax)
 	}
-	if f.Searches() && wanted != nil {
+	if f.Searches() && wanted != nil && f.Near == nil {
+		p.Resource = m.nearest(wanted, p.Resource).key
+	} else if f.Searches() && wanted != nil {
 		p.Resource = m.seated(colShownSeat, wanted, p.Resource).key
 	} else if f.Searches() {
 		p.Resource = m.resource(colFoundResource, p.Resource, nil).key
@@ -217,7 +218,7 @@ func (m *writeModel) answerSlots(slots []state.Slot, id string) []state.Slot {
 	if m.request.Op != booking.Book {
 		id = m.request.Booking
 	}
-	return m.slotsLike(m.wanted, resize(slots, m.count(colRare, len(slots), state.SlotsMax)), id, true, 3)
+	return m.slotsLike(m.wanted, resize(slots, m.count(colRare, len(slots), state.SlotsMax)), id, true, asOwnAnswer)
 }
 
 // moment codes a minute that is likely to be that of the last stamp.

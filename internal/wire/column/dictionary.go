@@ -18,6 +18,8 @@ const (
 	manyTerms, tiedCountMax = 128, 512
 	// Terms are made in batches, which double up to this size.
 	batchMax = 64
+	// So many codes have a symbol each. The symbols of the buckets above them follow, and are therefore higher by bucketsShift.
+	exactCodes, bucketsShift = 32, 16
 )
 
 // A dictionary ranks the keys that have been seen, most used first, and keeps a memo
@@ -25,6 +27,7 @@ const (
 type dictionary[K comparable, M any] struct {
 	ranked  []tallied[K, M]
 	uses    int32                // since the counts were last halved
+	steady  bool                 // see useSteadily
 	ahead   *[tiedCountMax]int32 // how many terms have more than each count, if there are manyTerms
 	byHash  []hashed[K, M]       // an open table, at most half full; a search makes it when it is too small
 	spare   []term[K, M]
@@ -76,12 +79,16 @@ func (d *dictionary[K, M]) code(m *model, col column, key K, guess *term[K, M], 
 			}
 		}
 	}
-	if X[9] == 0 && !m.isOldFile() {
-		code = m.fine(col, code)
-	} else if bucket := m.symbol(col, bucketOf(code)); bucket < bucketsOfOne { // as in number, which is too long to be inlined
-		code = uint64(bucket)
+	symbol := byte(code)
+	if code >= exactCodes {
+		symbol = bucketOf(code) + bucketsShift
+	}
+	if m.isOldFile() {
+		code = m.number(col, code)
+	} else if symbol = m.symbol(col, symbol); symbol < exactCodes {
+		code = uint64(symbol)
 	} else {
-		code = m.inBucket(bucket, code)
+		code = m.inBucket(symbol-bucketsShift, code)
 	}
 	if guess != nil && code >= codeRank+uint64(guess.rank) {
 		code++ // the guess has its own code, and leaves no gap among the ranks
@@ -90,12 +97,8 @@ func (d *dictionary[K, M]) code(m *model, col column, key K, guess *term[K, M], 
 	case code == codeGuess && guess != nil:
 		return guess
 	case code == codeNew:
-		m.uncounting = false
 		return d.add(m, spell(m, key))
 	case code >= codeRank && code-codeRank < uint64(len(d.ranked)):
-		if c := col % 128; m.uncounting || X[18] == 0 && (c == colEffect || c == colNotice || c == colReplyHead) || X[19] == 0 && c == colHead || X[31] == 0 && (c == colLength || c == colAmendedLength || c == colFurtherLength || c == colLikeLength) || X[35] == 0 && c == colLetter {
-			return d.ranked[code-codeRank].term
-		}
 		return d.use(int(code - codeRank))
 	}
 	m.require(false, "no such term")
@@ -166,6 +169,9 @@ func (d *dictionary[K, M]) index(t *term[K, M]) {
 
 // use counts a use of a term, after moving it ahead of the others with its count.
 func (d *dictionary[K, M]) use(rank int) *term[K, M] {
+	if d.steady {
+		return d.useSteadily(rank)
+	}
 	ranked := d.ranked
 	t, count, first := ranked[rank].term, ranked[rank].count, rank
 	if d.ahead != nil && count < tiedCountMax {
@@ -181,11 +187,32 @@ func (d *dictionary[K, M]) use(rank int) *term[K, M] {
 	other := ranked[first].term
 	ranked[rank].term, other.rank = other, int32(rank)
 	ranked[first], t.rank = tallied[K, M]{t, count + 1}, int32(first)
-	if d.uses++; int(d.uses) > (usesPerTermMax<<X[46])*len(ranked) {
+	if d.uses++; int(d.uses) > usesPerTermMax*len(ranked) {
 		d.halve()
 	}
 	return t
 }
+
+// useSteadily is for terms whose chances depend on the circumstance. Two that kept swapping ranks would undo what the
+// tables have learned of each. So a term moves only to get a symbol of its own, from one that is used far less.
+func (d *dictionary[K, M]) useSteadily(rank int) *term[K, M] {
+	const exactRanks = exactCodes - codeRank
+	used := &d.ranked[rank]
+	t := used.term
+	if used.count++; rank >= exactRanks {
+		if other := &d.ranked[d.uses%exactRanks]; used.count > 2*other.count+2 {
+			t.rank, other.term.rank = other.term.rank, t.rank
+			*used, *other = *other, *used
+		}
+	}
+	if d.uses++; int(d.uses) > usesPerTermMax*len(d.ranked) {
+		d.halve()
+	}
+	return t
+}
+
+// size grows as the logarithm of the count of terms.
+func (d *dictionary[K, M]) size() int { return int(bucketOf(uint64(len(d.ranked)))) }
 
 func (d *dictionary[K, M]) halve() {
 	for i := range d.ranked {

@@ -2,9 +2,7 @@ package column
 
 import (
 	"cmp"
-	"math"
 	"slices"
-	"strconv"
 
 	"emberline/internal/state"
 )
@@ -16,9 +14,9 @@ type (
 		at     state.Point // likewise; zero if it never was
 		kind   *kind       // as last put, or else as last searched for in its stead
 		circle *circle
-		found  [4]*term[string, resourceMemo]
-		seat   int32 // in the circle
-		ties   int32 // how firmly it sits there
+		found  *term[string, resourceMemo] // by the last search from its place
+		seat   int32                       // in the circle
+		ties   int32                       // how firmly it sits there
 	}
 
 	kind     = term[string, kindMemo]
@@ -42,9 +40,10 @@ type circle struct {
 	at      state.Point // about the middle of the places given for them
 	places  int32       // on how many that rests
 
-	rival *circle
-	pull  int32
-	few   [3]*term[string, resourceMemo] // room for the first members
+	rival *circle // the one that it meets most
+	pull  int32   // by how far those meetings outweigh its own
+
+	few [3]*term[string, resourceMemo] // room for the first members
 }
 
 func circleOf(r *resource) *circle {
@@ -63,12 +62,13 @@ func (c *circle) merge(other *circle) {
 	if c == other || len(c.members)+len(other.members) > circleMax {
 		return
 	}
-	if X[17] == 0 && other.places > c.places {
+	if other.places > c.places {
 		c.at, c.places = other.at, other.places
 	}
 	for _, r := range other.members {
 		c.add(r)
 	}
+	other.members, other.rival = nil, nil // it may still be some circle's rival
 }
 
 func (c *circle) add(r *resource) {
@@ -84,11 +84,7 @@ func (c *circle) remove(r *resource) {
 // acquaint takes note that resources of two circles have stood in for each other. One that has been driven
 // to another fire must not make the two fires' circles one, so it changes circles by itself.
 func (m *model) acquaint(a, b *resource) {
-	if ca, cb := circleOf(a), circleOf(b); min(len(ca.members), len(cb.members)) <= looseMax+X[45] || m.isOldFile() {
-		ca.merge(cb)
-		return
-	}
-	if ca, cb := a.memo.circle, b.memo.circle; X[8] == 0 && (ca.meet(cb) || cb.meet(ca)) {
+	if ca, cb := circleOf(a), circleOf(b); min(len(ca.members), len(cb.members)) <= looseMax || m.isOldFile() || ca.meet(cb) || cb.meet(ca) {
 		ca.merge(cb)
 		return
 	}
@@ -103,15 +99,17 @@ func (m *model) acquaint(a, b *resource) {
 	}
 }
 
+// meet reports whether a circle meets another so often that they are parts of one.
 func (c *circle) meet(other *circle) bool {
+	const weight, enough = 8, 42 // in meetings among its own members
 	if c.rival != other {
-		if c.pull -= int32(2 + X[22]); c.pull > 0 {
+		if c.pull -= 2; c.pull > 0 {
 			return false
 		}
 		c.rival, c.pull = other, 0
 	}
-	c.pull += int32(8 + X[20])
-	return c.pull > int32(42+X[21])
+	c.pull = min(c.pull+weight, 2*enough)
+	return c.pull > enough
 }
 
 // notePlace moves the circle's middle toward a place. Far ones count only when they keep coming.
@@ -130,42 +128,7 @@ func (c *circle) notePlace(p state.Point) {
 }
 
 func (m *model) resource(col column, id string, guess *resource) *resource {
-	defer func() { m.uncounting = false }()
-	role := col >> columnBits
-	m.uncounting = X[11] == 0 && !m.isOldFile() && (col == colFoundResource || role >= 3 && role&1 == 1)
 	return m.resources.code(m, col, id, guess, (*model).spellResource)
-}
-
-// spellResource sets apart the number that ends most names in a fleet.
-func (m *model) spellResource(name string) string {
-	stem, number := name, uint64(0) // counted from 1
-	if id := parseID(name); id.form == idCounted && id.number+1 != 0 {
-		stem, number = id.client, id.number+1
-	}
-	name = m.stems.code(m, colStem.by(oneIf(m.stemGuess != nil)), stem, m.stemGuess, (*model).spell).key
-	if X[14] == 0 { // estimate only
-		if m.stemSeen == nil {
-			m.stemSeen = map[string][]uint64{}
-		}
-		seen := m.stemSeen[name]
-		at, _ := slices.BinarySearch(seen, number)
-		free := uint64(0)
-		if len(seen) > 0 {
-			free = seen[len(seen)-1] - uint64(len(seen))
-		}
-		m.stemSeen[name] = slices.Insert(seen, at, number)
-		if m.flag(colResourceNumber.by(1), at < len(seen)) {
-			for m.frac += math.Log2(float64(free + 1)); m.frac >= 1; m.frac-- {
-				m.bits(0, 1)
-			}
-			return name + strconv.FormatUint(number-1, 10)
-		}
-	}
-	if number = m.number(colResourceNumber, number); number > 0 {
-		name += strconv.FormatUint(number-1, 10)
-	}
-	m.learned += len(name)
-	return name
 }
 
 // alternative codes a resource that is named beside wanted.
@@ -173,50 +136,25 @@ func (m *model) alternative(wanted *resource, id string) *resource {
 	return m.seated(colSeat, wanted, id)
 }
 
-func (m *model) seated(col column, wanted *resource, id string) (r *resource) {
-	if col != colShownSeat || X[37] == 0 {
-		return m.seated2(col, wanted, id)
+// nearest codes what a search from the place of wanted has found, which is mostly what the last one did.
+func (m *model) nearest(wanted *resource, id string) *resource {
+	if last := wanted.memo.found; last == nil || !m.flag(colShownSeat.by(variantMax), last.key == id) {
+		wanted.memo.found = m.seated(colShownSeat, wanted, id)
 	}
-	f := wanted.memo.found[:X[37]]
-	n, at := 0, 0
-	for i, x := range f {
-		if x != nil {
-			n++
-			if x.key == id {
-				at = i + 1
-			}
-		}
-	}
-	if n > 0 {
-		at = m.count(colAskedSlot.by(n+8*oneIf(m.near_)), at, n)
-	}
-	if at > 0 {
-		r = f[at-1]
-	} else {
-		r = m.seated2(col, wanted, id)
-		at = len(f)
-	}
-	if !m.near_ {
-		copy(f[1:at], f)
-		f[0] = r
-	}
-	return r
+	return wanted.memo.found
 }
-func (m *model) seated2(col column, wanted *resource, id string) *resource {
+
+func (m *model) seated(col column, wanted *resource, id string) *resource {
 	c, seat := circleOf(wanted), 0 // counted from 1
 	if !m.decoding {
 		if r := m.resources.find(id); r != nil && r.memo.circle == c {
 			seat = int(r.memo.seat) + 1
 		}
 	}
-	if X[38] == 0 {
-		if m.flag(col.by(int(bucketOf(uint64(len(c.members))))/2*3+int(wanted.memo.ties)), seat > 0) {
-			for m.frac += math.Log2(float64(len(c.members))); m.frac >= 1; m.frac-- {
-				m.bits(0, 1)
-			}
-		}
-	} else {
-		m.count(col.by(int(bucketOf(uint64(len(c.members))))), seat, len(c.members))
+	if m.isOldFile() {
+		seat = m.count(col, seat, len(c.members))
+	} else if m.flag(col.by(int(bucketOf(uint64(len(c.members))))/2*(tiesMax+1)+int(wanted.memo.ties)), seat > 0) {
+		seat = 1 + m.uniform(seat-1, len(c.members))
 	}
 	if seat > 0 {
 		r := c.members[seat-1]
@@ -224,11 +162,7 @@ func (m *model) seated2(col column, wanted *resource, id string) *resource {
 		r.memo.ties, wanted.memo.ties = min(r.memo.ties+1, tiesMax), min(wanted.memo.ties+1, tiesMax)
 		return r
 	}
-	if X[47] > 0 {
-		m.stemGuess = m.stems.find(parseID(wanted.key).client)
-	}
 	r := m.resource(colFoundResource, id, nil)
-	m.stemGuess = nil
 	if !m.full() { // or else circles would keep what the dictionary has turned away
 		m.acquaint(wanted, r)
 	}
@@ -242,9 +176,7 @@ func (m *model) kindOf(r *resource) *kindMemo {
 	return &r.memo.kind.memo
 }
 
-func (m *model) kind(v string) *kind {
-	return m.kinds.code(m, colRare.by(2*oneIf(X[16] == 0)), v, nil, (*model).label)
-}
+func (m *model) kind(v string) *kind { return m.kinds.code(m, colRare.by(2), v, nil, (*model).label) }
 
 func (m *model) tags(r *resource, tags []string) {
 	known := &m.kindOf(r).tags
@@ -271,7 +203,7 @@ func (m *model) put(p *state.Resource) {
 	if flags = m.symbol(colPut, flags); flags&putAltered != 0 || r.memo.kind == nil {
 		const stringBytes = 16
 		r.memo.kind = m.kind(p.Kind)
-		p.Tags = resize(p.Tags, m.count(colRare.by(3*oneIf(X[16] == 0)), len(p.Tags), state.TagsMax))
+		p.Tags = resize(p.Tags, m.count(colRare.by(3), len(p.Tags), state.TagsMax))
 		m.tags(r, p.Tags)
 		r.memo.tags = slices.Clone(p.Tags)
 		m.learned += stringBytes * len(p.Tags)
@@ -288,7 +220,7 @@ func (m *model) put(p *state.Resource) {
 func (m *model) place(r *resource, like, p state.Point) state.Point {
 	c := circleOf(r)
 	from := cmp.Or(like, c.at, m.lastPlace)
-	col := colDegrees.by(oneIf(X[17] == 0) * (oneIf(like == from) + 2*oneIf(c.at == from)))
+	col := colDegrees.by(oneIf(from == like) + 2*oneIf(from == c.at))
 	p.Lat = from.Lat + int32(m.split(col, colLastDigit, 10, int64(p.Lat)-int64(from.Lat)))
 	p.Lon = from.Lon + int32(m.split(col, colLastDigit, 10, int64(p.Lon)-int64(from.Lon)))
 	if m.lastPlace = p; m.isOldFile() {

@@ -12,7 +12,7 @@ type (
 		senders    dictionary[senderKey, senderMemo]
 		lastSender *term[senderKey, senderMemo]
 		// A replica stands in one camp, and so hears of few crews and incidents.
-		crews, incidents names
+		crews, incidents dictionary[string, *home]
 		answered         uint64
 		second           uint32 // of its last stamp
 		trail            trail
@@ -39,7 +39,7 @@ type (
 		author *author
 	}
 	senderMemo struct {
-		crew    *name // the one it books for most, by a running vote
+		crew    *term[string, *home] // the one it books for most, by a running vote
 		votes   int
 		after   []bayou.Name // of its last write that had any
 		follows *name
@@ -57,17 +57,16 @@ func (m *model) stream(s uint64) uint64 {
 // sender codes who made the entry at hand, and sets m.lastStream.
 func (m *model) sender(name bayou.Stream, counted bool, id *parsedID, by *byline) *sender {
 	previous := m.lastStream
-	m.lastStream = m.streams.code(m, colStream.by(2+oneIf(X[34] == 0)*m.run), name, m.lastStream, (*model).spellStream)
+	m.lastStream = m.streams.code(m, colStream.by(2+m.run), name, previous, (*model).spellStream)
 	if m.run++; m.lastStream != previous {
 		m.run = 0
 	}
 	s := &m.lastStream.memo
-	m.isCounted = counted
 	var key senderKey
 	if !m.decoding {
 		key = m.senderOf(s.lastSender, id, by)
 	}
-	from := s.senders.code(m, colSender.by(4*int(bucketOf(uint64(len(s.senders.ranked))))+oneIf(counted)+2*oneIf(X[12] == 0 && previous == m.lastStream)), key, s.lastSender, func(m *model, key senderKey) senderKey {
+	from := s.senders.code(m, colSender.by(4*min(s.senders.size(), 15)+2*oneIf(m.run > 0)+oneIf(counted)), key, s.lastSender, func(m *model, key senderKey) senderKey {
 		return senderKey{
 			client: m.clients.code(m, colRare, id.client, nil, (*model).spell),
 			author: m.author(key.author, by.authorKey),
@@ -102,21 +101,4 @@ func (m *model) senderOf(last *sender, id *parsedID, by *byline) (key senderKey)
 func (m *model) position(name bayou.Name) bayou.Name {
 	s := m.streams.code(m, colRare, name.Stream, nil, (*model).spellStream)
 	return bayou.Name{Stream: s.key, Seq: m.near(colRare, s.memo.seq, name.Seq)}
-}
-
-func (m *model) crew(from *sender, crew string) *name {
-	sure := m.isCounted
-	const votesMax = 8
-	memo := &from.memo
-	t := m.lastStream.memo.crews.code(m, colCrew.by(oneIf(X[7] == 0)*(int(bucketOf(uint64(len(m.lastStream.memo.crews.ranked))))/4*4+2*oneIf(memo.votes > 4)+oneIf(sure))), crew, memo.crew, (*model).label)
-	m.lastCrew = t
-	switch {
-	case t == memo.crew:
-		memo.votes = min(memo.votes+2, votesMax)
-	case memo.votes == 0:
-		memo.crew = t
-	default:
-		memo.votes--
-	}
-	return t
 }

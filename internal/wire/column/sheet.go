@@ -284,18 +284,6 @@ func (s *sheet) number(col column, v uint64) uint64 {
 	return s.inBucket(bucket, v)
 }
 
-func (s *sheet) fine(col column, v uint64) uint64 {
-	exact, skipped := byte(32<<X[32]), byte(16+4*X[32])
-	bucket := byte(v)
-	if v >= uint64(exact) {
-		bucket = bucketOf(v) + exact - skipped
-	}
-	if bucket = s.symbol(col, bucket); bucket < exact {
-		return uint64(bucket)
-	}
-	return s.inBucket(bucket-exact+skipped, v)
-}
-
 // signed keeps the sign with the bucket, where it is free if it never varies.
 func (s *sheet) signed(col column, v int64) int64 {
 	var symbol byte
@@ -325,11 +313,7 @@ func (s *sheet) split(wholes, rests column, unit, v int64) int64 {
 		whole, rest = v/unit, v%unit
 		whole, rest = whole+rest>>63, rest+unit&(rest>>63) // rounded down
 	}
-	whole = s.signed(wholes, whole)
-	if X[42] > 0 && whole == 0 {
-		rests += 64 << columnBits
-	}
-	return whole*unit + int64(s.symbol(rests, byte(rest)))
+	return s.signed(wholes, whole)*unit + int64(s.symbol(rests, byte(rest)))
 }
 
 func (s *sheet) count(col column, n, limit int) int {

@@ -14,6 +14,7 @@ const (
 	// Shares are worked out again after this many symbols, and sooner while a table is young.
 	reviewSymbolsMax = 1024
 	// Counts are halved past this many symbols, so that tables follow a change of habits.
+	// A young one forgets sooner, since a model that is still learning changes its own habits.
 	countedMax = 1 << 14
 )
 
@@ -30,7 +31,7 @@ type table struct {
 	cells []cell // up to the highest symbol so far, and one more for the end of that
 	index []byte // the first symbol in each part of the shares; only a decoder has it
 
-	age      uint32
+	age      uint32 // about the symbols so far, until that no longer matters
 	rest     uint32 // the share of each symbol that has no cell
 	fewCells [fewSymbols + 1]cell
 	fewIndex [1 << fewIndexBits]byte
@@ -52,16 +53,14 @@ func (t *table) snapshot() table {
 	return before
 }
 
-// widen gives cells to the symbols up to one. It changes no share.
+// widen gives cells to the symbols up to one. It changes no share, but has them reviewed after this symbol.
 func (t *table) widen(symbol int) {
 	t.cells = slices.Grow(t.cells, symbol+2-len(t.cells))
 	for len(t.cells) < symbol+2 {
 		t.cells = append(t.cells, cell{start: t.cells[len(t.cells)-1].start + t.rest})
 	}
 	t.closeShares()
-	if X[10] == 0 {
-		t.due = min(t.due, uint16(1+X[28]))
-	}
+	t.due = 1
 }
 
 // closeShares gives the last symbol what rounding has left over.
@@ -71,45 +70,23 @@ func (t *table) closeShares() {
 	}
 }
 
-// review shares out by the counts. Every symbol keeps a little, and the few small ones somewhat more.
+// review shares out by the counts. Every symbol keeps a little. The few small ones keep somewhat more, and so do those beside one that has occurred.
 func (t *table) review(indexed bool) {
-	const countWeight, smallWeight = 256, 64
-	const leastWeights = 256 + 2*(2*smallWeight-1) // of all symbols together
+	const countWeight, smallWeight, besideWeight = 256, 64, 64
 	cells := t.cells[:len(t.cells)-1]
 	cells[t.sure].count += uint32(t.sureCount)
-	var counted, start uint32
-	for _, c := range cells {
-		counted += c.count
-	}
-	var extra uint32
-	for symbol := range cells {
-		if X[27] > 0 && cells[symbol].count == 0 {
-			var near uint32
-			for _, c := range cells[max(symbol-2, 0):min(symbol+3, len(cells))] {
-				near += min(c.count, 1)
-			}
-			extra += near * near * uint32(X[27])
-		} else if X[29] > 0 && len(cells) > fewSymbols {
-			extra += uint32(X[29])
+	var counted, weights, start, before uint32
+	for symbol, c := range cells {
+		weight := c.count*countWeight + 1 + smallWeight>>(symbol/2)
+		if c.count == 0 {
+			weight += besideWeight * (min(before, 1) + min(t.cells[symbol+1].count, 1))
 		}
+		cells[symbol].start, counted, weights, before = weight, counted+c.count, weights+weight, c.count
 	}
-	scale := (1<<shareBits - 256) << 32 / uint64(counted*countWeight+leastWeights+extra)
+	scale := (1<<shareBits - 256) << 32 / uint64(weights+256-uint32(len(cells)))
 	t.sureCount, t.sureShare, t.rest = 0, 0, 1+uint32(scale>>32)
 	for symbol := range cells {
-		weight := cells[symbol].count*countWeight + 1
-		if X[27] > 0 && cells[symbol].count == 0 {
-			var near uint32
-			for _, c := range cells[max(symbol-2, 0):min(symbol+3, len(cells))] {
-				near += min(c.count, 1)
-			}
-			weight += near * near * uint32(X[27])
-		} else if X[29] > 0 && len(cells) > fewSymbols {
-			weight += uint32(X[29])
-		}
-		if symbol < fewSymbols {
-			weight += smallWeight >> (symbol / 2)
-		}
-		share := 1 + uint32(uint64(weight)*scale>>32)
+		share := 1 + uint32(uint64(cells[symbol].start)*scale>>32)
 		if share > 7<<shareBits/8 && symbol < 255 {
 			t.sure, t.sureStart, t.sureShare = byte(symbol), start, share
 		}
@@ -119,9 +96,9 @@ func (t *table) review(indexed bool) {
 	if t.closeShares(); indexed {
 		t.makeIndex()
 	}
-	t.due = uint16(min(2+counted/uint32(2+X[25]), reviewSymbolsMax))
-	t.age += uint32(t.due)
-	if counted > countedMax || X[24] > 0 && counted > uint32(X[26]*len(cells))+t.age/uint32(X[24]) {
+	t.due = uint16(min(2+counted/4, reviewSymbolsMax))
+	t.age = min(t.age+uint32(t.due), 8*countedMax)
+	if counted > min(16*uint32(len(cells))+t.age/8, countedMax) {
 		for symbol := range cells {
 			cells[symbol].count = (cells[symbol].count + 1) / 2
 		}

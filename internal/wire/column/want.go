@@ -71,12 +71,8 @@ func (m *entryModel) want(w *state.Want, h wantHead, id string, from *sender) {
 
 // wantedNeeds returns nil for a plain want, which is then complete.
 func (m *entryModel) wantedNeeds(w *state.Want, count int, id string) (needs []booking.Need) {
-	like := make([]claim, 0, 1)
-	if last := m.bookings.claim(m.bookings.find(m.hashOf(id))); last.resource != nil {
-		like = append(like, last)
-	}
-	if len(m.told) > 0 && X[5] == 0 {
-		like = m.told
+	if last := m.bookings.claim(m.bookings.find(m.hashOf(id))); len(m.told) == 0 && last.resource != nil {
+		m.told = append(m.told, last)
 	}
 	if !isPlain(w) {
 		needs = booking.NeedsOf(w)
@@ -84,7 +80,7 @@ func (m *entryModel) wantedNeeds(w *state.Want, count int, id string) (needs []b
 	for i, n := range needs {
 		w.Asked[i] = state.Slot{Resource: n.Resource, Window: n.Window}
 	}
-	if w.Asked = m.slotsLike(like, m.someSlots(w.Asked, count), id, false, 0); isPlain(w) {
+	if w.Asked = m.slotsLike(m.told, m.someSlots(w.Asked, count), id, false, asWant); isPlain(w) {
 		return nil
 	}
 	needs = resize(needs, count)
