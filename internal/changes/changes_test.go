@@ -74,7 +74,7 @@ func TestAMarkNamesAsManyOutagesAsFit(t *testing.T) {
 // Any row is refused, or is the one row of its mark.
 func FuzzMark(f *testing.F) {
 	slots := []state.Slot{{Resource: "A", Window: state.Window{Start: 60, End: 120}}}
-	m := Mark{Booking: "a:1", Owner: 7, Slots: slots, Replaces: Scope{9, []state.Position{{Stream: 2, Seq: 3}}}, Outages: []uint32{4}, ReadAt: 2, Forgotten: true}
+	m := Mark{Booking: "a:1", Owner: 7, Slots: slots, Replaces: Scope{9, []state.Position{{Stream: 2, Seq: 3}}}, Outages: []uint32{4}, ReadAt: 2, Forgotten: true, Labelled: 1<<31 | 1}
 	if read, ok := ReadMark(string(m.Append(nil))); !ok || !reflect.DeepEqual(read, m) {
 		f.Fatalf("%+v is read as %+v", m, read)
 	}
@@ -85,4 +85,22 @@ func FuzzMark(f *testing.F) {
 			t.Errorf("%q is written back as %q", row, m.Append(nil))
 		}
 	})
+}
+
+func TestAnswersThatAreTooLargeKeepTheirNames(t *testing.T) {
+	slots := slices.Repeat([]state.Slot{{Resource: "OR-DEF Prineville Tender 14", Window: state.Window{Start: 60, End: 120}}}, state.SlotsMax)
+	var n state.Notice
+	var all []uint64
+	for stream := uint64(1); stream <= state.AnswersMax; stream++ {
+		w := word(stream)
+		w.Slots, all = slots, append(all, stream)
+		Record(&n, w, w.Position, log{})
+	}
+	if size := len(n.Append(nil)); size > 3<<10 || !n.Differs(state.StatusActive, slots) || !state.SameSlots(n.Was(nil), slots) {
+		t.Errorf("the notice has %d bytes: %+v", size, n)
+	}
+	mark := word(99, all...)
+	if Record(&n, mark, mark.Position, log{}); len(n.Answers) != 1 {
+		t.Errorf("a mark that names them all leaves %+v", n.Answers)
+	}
 }

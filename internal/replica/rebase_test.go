@@ -202,6 +202,48 @@ func TestAWaitingClientIsGivenItsCommitWithoutARebase(t *testing.T) {
 	}
 }
 
+// laggingVoter has committed the write that it returns. Its view has not, for a long tail of its own.
+func laggingVoter(t *testing.T) (*rig, Submission) {
+	g := newVoterAmong(t)
+	g.run()
+	g.db.view.SetStepCost(20 * time.Microsecond)
+	g.held[Drafting] = true
+	sub := sending("first", bookingAt(nextYear(g)))
+	sub.Ticket = g.send(new(Session), sub).Ticket
+	g.accepts(batchOf("busy", 4000), 0)
+	g.doOne(Drafting)
+	if g.work(); g.db.head() != 1 || g.db.view.Point().Commit != 0 {
+		t.Fatalf("the view is at commit %d of %d", g.db.view.Point().Commit, g.db.head())
+	}
+	return g, sub
+}
+
+func TestAVoterShowsNoResultAheadOfItsLog(t *testing.T) {
+	g, sub := laggingVoter(t)
+	cursor := g.service.Cursor()
+	for _, view := range []View{Earliest, Tentative, Tentative} {
+		if rec := must(g.service.Record(new(Session), view, sub.ID)); rec.Commit > g.report().Commit() {
+			t.Errorf("a read gives %+v", rec.Result)
+		}
+	}
+	if news, _, err := g.service.Changes(new(Session), &cursor, sub.ID); err != nil || len(news) > 0 {
+		t.Errorf("a stream tells %+v: %v", news, err)
+	}
+	var s Session
+	sub.StaleOK = true
+	if r := g.send(&s, sub); r.Commit != 1 || s.Commit != 1 {
+		t.Errorf("a retry is given %+v, in the session %+v", r, s)
+	}
+}
+
+func TestAVoterRebasesAtOnceForAWaitingClient(t *testing.T) {
+	g, sub := laggingVoter(t)
+	g.step(Tick{Awaited: true})
+	if g.work(); g.report().CommitOf(sub.ID) != 1 || g.report().Commit() != 1 {
+		t.Errorf("readers see commit %d", g.report().Commit())
+	}
+}
+
 func TestARetryIsNotDecidedAnewWhileTheViewLacksItsCommit(t *testing.T) {
 	g, _ := pinnedLaptop(t)
 	primary, retry := newTestPrimary(), Submission{ID: "sent", Body: byAdmin(bookingT14), StaleOK: true}
@@ -234,14 +276,25 @@ func TestTheLastCommitsAreShownThoughNoOtherFollowsToPayForThem(t *testing.T) {
 	for i := range 100 {
 		g.db.log.Accept(fmt.Sprint("own:", i), cancelBody, g.cfg.Wall())
 	}
+	var tickAt time.Duration
+	g.observe = func(out Output) {
+		if out.NextTick > 0 {
+			tickAt = g.now + out.NextTick
+		}
+	}
 	for i := 0; view.Point().Commit == g.db.head(); i++ {
 		if i == len(someLog.blocks) {
 			t.Fatal("setup: every commit paid for its replay")
 		}
 		g.must(g.read(Session{}, Tentative))
+		g.step(Tick{})
 		g.say(l, wire.Commits{Block: someLog.blocks[i]})
 	}
-	if g.pass(300*time.Millisecond, g.work); view.Point().Commit != g.db.head() {
+	for end := g.now + 100*time.Millisecond; tickAt < end; g.work() { // it gets only the ticks that it asks for
+		g.now = tickAt
+		g.step(Tick{})
+	}
+	if view.Point().Commit != g.db.head() {
 		t.Errorf("the view stays at commit %d of %d", view.Point().Commit, g.db.head())
 	}
 }

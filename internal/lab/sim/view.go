@@ -142,9 +142,10 @@ func (r *plainReplay) isCommitted(n bayou.Name) bool {
 
 // decide gives a write the result that it has next in a state. Its moment is that of its acceptance.
 func (p *process) decide(r state.Reader, w *bayou.Write) (result string) {
-	rules := &p.world.ledger.plainRules
-	if rules.Tick(time.Unix(int64(requestOf(w).Accepted), 0)); r.IsTentative() {
-		rules = &p.world.ledger.viewRules
+	rules := &p.world.ledger.viewRules
+	if !r.IsTentative() {
+		rules = &p.world.ledger.plainRules
+		rules.Tick(time.Unix(int64(requestOf(w).Accepted), 0))
 	}
 	if _, taken := r.Lookup(w.ID); taken && r.IsTentative() {
 		return rules.Repeat(r, w, true, nil)
@@ -278,6 +279,6 @@ func (p *process) compareChanges(view, plain state.Reader, compared int) {
 
 // described leaves out what is only for a change's mark, and whether it is final.
 func described(c state.Change) state.Change {
-	c.Answers, c.Head, c.Outages, c.Tentative = nil, 0, nil, false
+	c.Answers, c.Head, c.Outages, c.Labelled, c.Tentative = nil, 0, nil, 0, false
 	return c
 }
