@@ -102,6 +102,7 @@ const (
 	colAskedGiven
 	colAskedLines
 	colAskedResource
+	colLetter
 	columnCount
 
 	oldColumnCount = colPick
