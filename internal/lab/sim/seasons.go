@@ -169,7 +169,7 @@ func (p *process) checkAgainstWholeLog() {
 			}
 		}
 		decided := p.decide(voter, w)
-		if choiceOf(decided) != choiceOf(result) && p.stepsOnForgotten(voter, w) || p.forgotThatAStepLostItsID(w, result) {
+		if choiceOf(decided) != choiceOf(result) && p.stepsOnForgotten(voter, w) || p.forgotAClashOfIDs(w, result) {
 			decided = result // which the plain replay has judged
 			p.world.tally["plans that only a voter can decide"]++
 		}
@@ -213,12 +213,12 @@ func (p *process) stepsOnForgotten(voter state.Reader, w *bayou.Write) bool {
 	})
 }
 
-// forgotThatAStepLostItsID reports whether the replica takes a step of a forgotten plan for a duplicate, though a different
-// write had its id. No base says which commit took a forgotten id. Neither outcome changes a booking.
-func (p *process) forgotThatAStepLostItsID(w *bayou.Write, result string) bool {
+// forgotAClashOfIDs reports whether the replica takes a step of a forgotten plan for a duplicate, though their ids were taken by
+// different commits. No base says which commit took a forgotten id. A voter calls the step a conflict, and neither changes a booking.
+func (p *process) forgotAClashOfIDs(w *bayou.Write, result string) bool {
 	l := p.world.ledger
 	return p.mayLack(w.ID) && slices.ContainsFunc(state.StepsOf(result), func(s state.StepResult) bool {
-		return state.OutcomeOf(s.Result) == state.Duplicate && l.lostSteps[s.ID] && l.first[s.ID] < l.first[w.ID]
+		return state.OutcomeOf(s.Result) == state.Duplicate && l.first[s.ID] != 0 && l.first[s.ID] != l.first[w.ID]
 	})
 }
 
