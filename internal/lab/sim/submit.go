@@ -187,8 +187,11 @@ func (p *process) acknowledge(s *submission) {
 	results := must(s.call.End(nil))
 	s.final = s.waits && p.world.now-s.came < s.call.Wait
 	promised := p.machine.disk.promised
-	for _, name := range s.copies {
+	for i, name := range s.copies {
 		if l := p.world.ledger; l.stolen[name.Stream] && l.committed[name.Stream] < name.Seq {
+			if c := results[i].Commit; c != 0 && c == l.first[s.subs[i].ID] && l.requests.repeats(s.subs[i], l.at(c).Write) {
+				continue // it goes by the receipt of another copy
+			}
 			p.violate("P1", "acknowledges a write on the strength of the thief's copy, %v", name)
 		}
 		promised[name.Stream] = max(promised[name.Stream], name.Seq)
