@@ -11,9 +11,7 @@ import (
 type precedents struct {
 	steps []precedent // in the tentative order
 	next  int
-	// fetched is how far the overlay has been told to expect them.
-	fetched int
-	drift   state.Drift
+	drift state.Drift
 }
 
 type precedent struct {
@@ -27,7 +25,7 @@ func (p *precedents) remain() bool { return p.next < len(p.steps) }
 
 func (p *precedents) clear() {
 	clear(p.steps)
-	p.steps, p.next, p.fetched = p.steps[:0], 0, 0
+	p.steps, p.next = p.steps[:0], 0
 	p.drift.Clear()
 }
 
@@ -37,24 +35,11 @@ func (p *precedents) keep(r *replay, n int) {
 		p.clear()
 	}
 	p.steps = slices.Delete(p.steps, 0, p.next)
-	p.steps, p.next, p.fetched = append(p.steps, make([]precedent, n)...), 0, 0
+	p.steps, p.next = append(p.steps, make([]precedent, n)...), 0
 	copy(p.steps[n:], p.steps)
 	for i, s := range r.recent[len(r.recent)-n:] {
 		p.steps[i] = precedent{r.done[s.step], r.results.at(s.step), s.work, s.footprint}
 	}
-}
-
-// fetch tells the overlay of the next few steps. Between two blocks, the caches have usually lost them.
-func (p *precedents) fetch(o *state.Overlay) {
-	if p.next < p.fetched || !p.remain() {
-		return
-	}
-	p.fetched = min(p.next+state.ComingMax, len(p.steps))
-	footprints := make([]*state.Footprint, 0, state.ComingMax)
-	for _, s := range p.steps[p.next:p.fetched] {
-		footprints = append(footprints, s.Footprint)
-	}
-	o.ExpectSteps(footprints)
 }
 
 // find returns the precedent of the write that is to be executed next, or nil. It passes those whose writes have left.
