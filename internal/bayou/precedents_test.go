@@ -142,3 +142,25 @@ func TestALongStretchOfCommitsIsLeftToARebaseOnceThatIsCheaper(t *testing.T) {
 		t.Error("the rebase has not shown the commit")
 	}
 }
+
+// Its requests are decoded ahead, and each slice ends in the middle of such a group.
+func TestALongReplayAfterAStartIsThatOfOneWriteAtATime(t *testing.T) {
+	const writes = 9000
+	s := seasonOf(traffic.Config{Seed: 1, Camps: 2, Aircraft: 60, Tenders: 300, Days: 10}, 300)
+	neighbour, laptop := s.replica(2, stopped), s.replica(3, stopped)
+	own, view := s.answeredCrews(0, 4), laptop.View()
+	for turn := range time.Duration(writes) {
+		own(neighbour, turn*time.Second)
+	}
+	laptop.Park(neighbour.AcceptedAfter(0))
+	if laptop.Unpark(); view.Look() {
+		t.Fatal("setup: one reader has replayed the whole tail")
+	}
+	for view.Busy() {
+		view.Work()
+	}
+	if !view.Look() || view.Len() != writes {
+		t.Fatalf("the view has %d of %d writes", view.Len(), writes)
+	}
+	checkAgainstWholeReplay(t, view)
+}

@@ -223,8 +223,14 @@ func (v *View) executeLacking(r *replay, budget *int) bool {
 		return false
 	}
 	*budget += v.makeRoom(r)
-	began := v.now()
-	for h, w := range v.expected(r, v.following(r)) {
+	began, following := v.now(), v.following(r)
+	if n := following.writes(); !r.filled && n > keptStepsMax { // append would copy these lists again and again
+		n += n / 16 // for those that come next
+		if r.done = slices.Grow(r.done, n); r == v.shown {
+			v.changes.items = slices.Grow(v.changes.items, n)
+		}
+	}
+	for h, w := range v.expected(r, following) {
 		if *budget < 0 {
 			return false
 		}
