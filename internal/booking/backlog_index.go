@@ -31,6 +31,7 @@ type keyKind int
 
 const (
 	markKeys   keyKind = iota // each mark of a write that may free a slot
+	groupKeys                 // its marks in a summary
 	authorKeys                // the author of such a write
 	nameKeys                  // the id of any write, and all that it names
 	keyKinds
@@ -89,6 +90,9 @@ func (s *streamIndex) add(w *bayou.Write, req *Request) {
 	if frees {
 		for _, name := range req.actsOn() {
 			put(markKeys, uint32(markOf(name)))
+		}
+		for _, name := range req.actsOnGroups() {
+			put(groupKeys, uint32(markOf(name)))
 		}
 	}
 }

@@ -16,7 +16,7 @@ import (
 // a slot: the last such write in each stream, and marks for what they act on. If one of those could help, the primary
 // declines the copy. It can't wait instead, since it can't tell a camp that is cut off from one that is gone.
 
-// marksMax bounds the hint. One without marks stands for writes that may free anything.
+// marksMax bounds the hint. One without marks stands for writes that may free anything, unless it has a summary.
 const marksMax = 128
 
 // A mark stands for a name or an id. Two may have the same one, which only has a copy declined for nothing.
@@ -89,8 +89,9 @@ func (rs *Rules) Declines(r state.Reader, w *bayou.Write, result string) string 
 		return "" // it has its first choice or what it was shown, or fails for something else than a slot
 	}
 	hint, _ := req.Field(tagPassed, rs.Level(r))
+	long, hint := cutSummary(hint)
 	waiting, marks := readPassed(r, hint)
-	if !waiting {
+	if !waiting || long != nil && !long.mayHelp(r, req, &res) {
 		return ""
 	} else if inWay := inWayOf(r, w.ID, req, &res); len(inWay) > 0 && !marksFit(marks, inWay) {
 		return ""

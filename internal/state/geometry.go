@@ -126,6 +126,11 @@ func reach(metres uint32) Distance {
 	return distanceOfArc(uint64(metres)*100 + roundingCm)
 }
 
+// IsWithin reports whether a search from a centre would reach p.
+func (p Point) IsWithin(metres uint32, centre Point) bool {
+	return p.vector().distanceTo(centre.vector()) <= reach(metres)
+}
+
 // Metres returns the length along the sphere, rounded. Floating point only says where to start
 // looking, so the answer is the same on every machine.
 func (d Distance) Metres() uint32 {
