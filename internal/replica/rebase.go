@@ -19,6 +19,7 @@ type rebaser struct {
 
 	replaying bool          // a job is due to replay the next slice
 	rest      time.Duration // before that
+	executed  uint64        // the view's executions after the last slice; readers add to them too
 
 	at      bayou.CSN     // the head when the last rebase began
 	builtAt time.Duration // when that ended
@@ -160,10 +161,12 @@ const (
 // replay does a few milliseconds of it.
 func (p *rebaser) replay(heartbeats bool) {
 	view, began := p.db.view, p.Now()
-	rebasing, executed := view.Rebasing(), view.Counters().Executions
+	rebasing := view.Rebasing()
 	p.out.Moved = view.Work() || p.out.Moved
 	// The index keeps pace, so it reads the pages that are at hand, and is ready no later than the view.
-	p.db.indexWaiting(int(view.Counters().Executions - executed))
+	executed := view.Counters().Executions
+	p.db.indexWaiting(int(min(executed-p.executed, indexedPerTick)))
+	p.executed = executed
 	if rebasing && !view.Rebasing() {
 		p.builtAt = p.Now()
 	}
