@@ -111,6 +111,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [merging-answers](merging-answers.md): the list of changes in a view with receipts, and making the simulation reach such views.
 - [a-return-without-a-rebase](a-return-without-a-rebase.md): deciding only clashes again, adopting the hub's replay, or waiting for the final results.
 - [paging-the-tail](paging-the-tail.md): keeping a long backlog's bodies and results outside the heap.
+- [restart-with-a-backlog](restart-with-a-backlog.md): each stage of a start with 2 million waiting writes, and why it still replays them.
 - [receipts-and-rebases](receipts-and-rebases.md): why receipts on top made a return slower, and what applying a whole row costs.
 - [declining-an-express-copy](declining-an-express-copy.md): an urgent write is two copies, so the primary waits for nothing.
 - [uneven-traffic](uneven-traffic.md): long notes on thin links, scattered retries, and the shapes that broke nothing.

@@ -91,3 +91,19 @@ Large batches now wait while a voter that is in touch rebases, so the rebase alw
 
 The rate follows the processor time that the lock gets, which other work on that machine decided. So these runs don't say what the waiting costs; in a profile, replay was a fifth of the lock.
 Below about 52,000 a second a million writes can't be taken in a minute, and some clients give up. None is refused, and in every run a camp's own writes were final within 2.1 s.
+
+### Why that case passed only now and then
+
+We later measured how long the voters' threads waited for a core, at a load of about 100. These are runs of 14 s, of which we timed the last 10.
+
+| commits a second | as one program among many | with priority over the others |
+|-|-|-|
+| waiting for a core, for each second of running | 3.3 to 4.1 s | 1.2 to 1.6 s |
+| **as built** | 33,900, 35,100, 40,000 | 62,200, 64,500 |
+| batches wait for a rebase only if the view lags by 16,384 own writes | 38,500, 39,000 | 64,800, 66,400 |
+| a rebase rests for seven times its real length, up to 1 s | 34,100, 34,500 | 57,900 |
+
+The whole case failed without priority, at 33,300 a second and with 672 batches that outwaited their clients. With priority it passed at 61,300, and the slowest batch took 52 s of its 60. Neither run lost a write or passed 800 MB.
+
+We had guessed that rebases were to blame, since a starved voter keeps batches out for one about half of the time. But letting them in gained only 3% with priority, so we kept the simpler rule.
+The voters' locks then took 5.3 to 5.8 processor seconds in 10, besides their waits for a core. Over half of that is [the tentative answers](the-ceiling.md#the-lock), and replay a fifth.

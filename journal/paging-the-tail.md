@@ -58,4 +58,4 @@ With 2 million plain books the peak came in the return, at 1,145 MB in two runs.
 | Leave a long stretch of commits to a rebase, once that is cheaper (18988431) | 530 to 401 at 800,000 | At 2 million it gained nothing, and is the second of those runs. So the smaller one may have been luck. |
 | Put at most 262,144 results on top of one view unasked (81f671c0) | 847 at 2 million | The slowest read fell from 880 ms to 123. Beyond that number, lists show results as tentative until the next rebase. |
 
-After a restart with 2 million, a laptop serves no reads for 23 to 26 s on a crowded machine. Two thirds of a start's profile is the replay, which is serial. Only a saved overlay would spare that, and we did not build one.
+After a restart with 2 million, a laptop served no reads for 23 to 26 s on a crowded machine. [That has since been shortened](restart-with-a-backlog.md).
