@@ -2,14 +2,14 @@
 
 **Decision.** `emberlab sim --mixed` picks among all the flags, plans included, and any 10,080 seeds in a row have every combination. We trace each failing seed to its cause, and do not thin the judges to make seeds cheaper.
 
-**Figure.** No sweep of that length has passed yet. Of 7,146 new seeds on nine commits, 22 failed. Three of those are still open: 700575, 701676 and 701719.
-A seed takes about 5 s of a core on a busy machine, so 10,080 take about half an hour of 32 cores. The aim was 15 minutes.
+**Figure.** No sweep of that length has passed yet. Of 8,241 new seeds on twelve commits, 26 failed. Every one is traced and mended.
+A seed takes about 6 s of a core on a busy machine, so 10,080 take about half an hour of 32 cores. The aim was 15 minutes.
 
 **We would undo** the second half if the judges came to cost more than the replicas. They are 35 to 50% of a seed.
 
 ## The sweeps
 
-Each was stopped when the product had changed, but for the last, which ran for 16 minutes.
+Each was stopped when the product had changed, or its time had run out.
 
 | commit | from seed | seeds | failed |
 |-|-|-|-|
@@ -22,8 +22,31 @@ Each was stopped when the product had changed, but for the last, which ran for 1
 | a9b48c27 | 607000 | 414 | 1 |
 | 528c6bde | 608000 | 588 | 2 |
 | 635c2dc4 | 700000 | 1,742 | 4 |
+| 2e3cc854 | 800000 | 496 | 3 |
+| 7d0fb28a | 801000 | 217 | 0 |
+| e4dd7809 | 802000 | 382 | 1 |
 
 At 635c2dc4, `emberlab sim --offices --from 720000 --seeds 400` passed every seed.
+
+## Denser runs
+
+Most failures needed two of these: an archive, a retry, an id that two writes share, a receipt, or a lost disk. Hardly any needed a large cluster, and two of the last three came within the first second of their seeds.
+So we patched a copy of the simulation, with the same judges. A *dense* run has one or three voters, up to three camps with at most one laptop, owners, and 8 to 14 s of faults. Seven in eight have up to five archives, and three in four have plans.
+Cuts and wiped disks are added to half of them. Retries, lost answers and shared ids are each 1, 2, 4 or 6 times as likely, and every view with a base is compared with a voter's.
+A *calm* run is for the protocol: it has the flags of `--mixed`, with slow clients, fewer holds and no bulk of writes.
+
+| near commit | dense runs | failed | calm runs | failed |
+|-|-|-|-|-|
+| 2e3cc854 to a69857db, with retries only twice as likely, and no added faults | 1,994 | 2 | | |
+| a288cd00 | 792 | 3 | | |
+| caa1d19e | 523 | 2 | | |
+| 73b893f4 | 2,067 | 1 | | |
+| 7d0fb28a | 2,430 | 1 | 589 | 0 |
+| e4dd7809, from here with more urgent writes, waits and handovers | 2,443 | 1 | 407 | 0 |
+
+A dense run takes 0.7 s. They found a failure every 11 minutes of a core, where `--mixed` takes about 30.
+**We had guessed that they would find nearly all that `--mixed` does.** But none met any of the four failures of the mixed seeds from 800000 on, although three of those were there for the first 2,000 dense runs. No cause has come up more than twice, so there are probably many more, each of them rare.
+We kept no option for them, since it would take a special case in each place that draws a write.
 
 ## Faults in the product
 
@@ -42,31 +65,19 @@ These are mended, and each has a test that fails without its mend.
 | 608317 | A pending retry of a forgotten plan recorded another step's answer at a camp than at a voter. |
 | 608365 | A dispatcher's withdrawal brought a forgotten row back to a camp without its owner's change. |
 | 602337, 603471 | The step of a plan was unknown in a view with the plan's receipt, if a missing commit had taken its id. It now reads as `pending`. |
+| 700575 | [An acknowledged change came back](names-of-answers.md), since the view had condensed nine answers and the log had only eight. |
+| 701676 | The receipt of a write under another's `CLIENT` undid a different waiting edit with that id, though it leaves the id free. **We had guessed that the judge was wrong.** Nothing false was shown in this seed, but the owner's own edit would have vanished too. |
+| 701719 | A result brings a forgotten row back with its owner's notice, but not with a former owner's. That one's tentative change had no crew, and so was in no crew's list. It now has the kind `archived`. To restate every notice would leave a result without a bound. |
+| 800279 | An urgent write got no express copy, and was not told so, if a different write under its id had one. |
+| 800372 | A dispatcher's book under a forgotten id was listed for the crew that it named, and not for the booking's. |
+| 800388 | **A laptop crashed.** A write that was answered `pending` left its trace open. If exactly one receipt followed, the next read looked for a step that was frozen. |
+| dense | A crew's edit had a view built while the replica still read its history. With a long tail that view stayed behind, and answered from an older commit than before the restart. |
+| dense | A `pending` retry of a book recorded no answer once the booking had been moved into archived time. Its crew was given the book's result, with slots in open time, and was never told. |
+| dense | A plan failed as `filled`, because of a booking that one of its own steps had left only archived time. |
+| dense | A camp took the change from a cancel of a forgotten booking for past, and a voter did not. |
+| dense | A receipt could not be shown even after a rebase, since the step of a duplicate plan did not count as committed. |
 
 The timed failover used to end at the election, in a cluster that was otherwise well. It now ends at the commit of a write that is made after the loss, and may meet dark camps or a return. That showed [one more fault](bugs/camps-hung-up-on-the-surviving-office.md) at once.
-
-## Seed 700575 is not mended
-
-`emberlab sim --mixed --from 700575 --seeds 1` fails P9 at 635c2dc4. A crew acknowledged a cancelled booking at a cut-off camp. After the return the change was listed again, and `was` had the slots of an older acknowledgement. The booking was right, and nothing went untold.
-
-We printed the open answers at each step. The camp's view had nine: a committed mark, seven `pending` edits, and a waiting retry of that mark's `seen`. It condensed them into one, whose name is a hash of theirs, and the crew's mark named only that.
-The log records no answer for a duplicate `seen`, which only the primary can tell from a conflict. So it had eight and condensed none, and the mark replaced nothing. `Notice.Condense` accepts this, but the spec says that one `seen` ends a change.
-
-| option | why we did not take it |
-|-|-|
-| Let the judge keep a committed answer open if the mark's view may have had more than eight | We tried it, and the seed passes. But the judge would accept what the spec forbids. It already does so for answers that were waiting in that view (604434, below), which a whole mend should take back. |
-| Record no answer in a view for a repeated `seen` | A `seen` that has lost its id would go untold while it waits, and any other difference between the view and the log would still do the same. |
-| Let such a mark replace all that had committed in its view | That would mend `was` here, but the waiting answers would still list the booking again. |
-| Keep the scope of all its parts in a tentative condensed answer, and put that in the mark | We think that this mends the whole kind. A scope holds eight names at most, so it changes the formats of marks, edits and notices, which we would not do just before a release. |
-
-## Two seeds that are not traced
-
-We have read only their reports, at 635c2dc4.
-
-| seed | what is known |
-|-|-|
-| 701676, P4 | A laptop shows a booking as final, though a waiting cancel has changed it in that view. The cancel is under another's id, and the view has the receipt of its other copy, which is a conflict. The row is just as its commit left it, and both copies commit as conflicts. We guess that the receipt restates the row, and that the judge doesn't know this. |
-| 701719, P9 | A laptop's tentative view lacks the `lost` change of a booking that was given to another owner before the laptop's base. The former owner's `pending` retry of a rejected cancel is waiting there. The change's old slots are all archived, the last ending just where open time begins. We don't know whether the product or the judge is wrong. |
 
 ## False alarms
 
@@ -75,9 +86,14 @@ We have read only their reports, at 635c2dc4.
 | 600426 | A receipt that fills a request takes the slots of that request's earlier booking. | Exactly that. |
 | 602419 | A cancel can commit ahead of a book that is still tentative in the view. | The booking is final only if the commit states its row. |
 | 603103, 604110 | A voter rejects the cancel or release of an archived booking, and applies that of a cancelled one. A camp has forgotten both alike, so a waiting plan may take another alternative there. | Only for such a plan, the comparison with a voter goes on from the camp's result. The plain replay still judges that. |
-| 604434 | A view made one of nine answers, the ninth being another's edit that the log then rejected. | Waiting writes that left no answer in the log count toward the eight. |
+| 604434 | A view made one of nine answers, the ninth being another's edit that the log then rejected. | The rule itself, since the mend of 700575 took this excuse back. |
 | 605829 | A view had only the receipt of a retry that had committed after its booking was archived. | The existing rule for such retries goes by the archive, and not by the view's row. |
-| 701187 | Two of a thief's twins differed only in when they were accepted. The ledger first saw their commit without its body, and guessed the one that the primary had not decided. | Nothing new yet, so the seed still fails. b774f73f and 008ae118 mend the judge, and were taken out again until the long tests have run with them. |
+| 701187 | Two of a thief's twins differed only in when they were accepted. The ledger first saw their commit without its body, and guessed the one that the primary had not decided. | The first voter that shows a body picks among the twins with that hash and result, and all others must have the same. |
+| 802151 | A retry was answered from the receipt of one copy while the thief's still waited. | That commit has the id, and is the same request. |
+| dense | A waiting edit had replaced an answer where a mark was read, and was then lost with its disk. | Only the answers in that edit's scope may stay open. |
+| dense | A retry that waits gets its own copy's final result from a replica that is behind its session, as it could from a receipt. | The result is that copy's, and the token does not go back. |
+| dense, twice | A camp can't know that a forgotten plan and its step got their ids at different commits. It calls a retry's step a duplicate, and so lists the change for longer than a voter. | As for 603103. |
+| dense | An old mark followed a retry like that of 605829. | That rule goes by the last `pending` copy. |
 
 ## What a seed costs
 
@@ -96,5 +112,9 @@ A seed of 10 s passes its replicas 250,000 to 600,000 inputs. No function has mo
 | Letting a plain replay go on from the last one, and passing over a view that has not changed (3796085a), with the next row | 5% for 18 seeds. **We had guessed a quarter.** But nine views in ten have changed since the last look, mostly by a commit, so we took it out again. |
 | Parsing the stand-in's papers once in a run, reading a commit's rows once, and listing changes once for two checks | About 3% by the profile. Kept. |
 | No ballast, `GOGC=150`, or 400 MiB of ballast | 9, 31 and 27% slower, in one run each of four seeds. |
+| At 2e3cc854: huge pages for the heap, 30 MiB of ballast with `GOGC=200`, or no signals for preemption | None beyond the noise. Six seeds took 8.3 to 11.6 s in these ways, and 9.7 and 9.9 s as they are. The best setting of one round was among the worst of the next. |
+| Reading a base's results in the order of their commits, and not decoding a write for a replay that ignores its time | By the profile, 13% of one seed with a bulk of writes and an archive, and up to 1.5% of the others. Kept. |
+
+Of 48 mixed seeds at 2e3cc854, the two with a bulk of writes took 107 s, and the other 46 about 200 s. The profile of those two is flat as well.
 
 To halve the cost we would have to judge fewer views or simulate less time. Fewer seeds would be the same thing, and more honest.
