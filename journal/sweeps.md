@@ -30,7 +30,7 @@ At 635c2dc4, `emberlab sim --offices --from 720000 --seeds 400` passed every see
 
 ## Denser runs
 
-Most failures needed two of these: an archive, a retry, an id that two writes share, a receipt, or a lost disk. Hardly any needed a large cluster, and two of the last three came within the first second of their seeds.
+Most failures needed two of these: an archive, a retry, an id that two writes share, a receipt, or a lost disk. We guessed that few need a large cluster, and 701676 and 701719 each failed after 0.6 s of a core.
 So we patched a copy of the simulation, with the same judges. A *dense* run has one or three voters, up to three camps with at most one laptop, owners, and 8 to 14 s of faults. Seven in eight have up to five archives, and three in four have plans.
 Cuts and wiped disks are added to half of them. Retries, lost answers and shared ids are each 1, 2, 4 or 6 times as likely, and every view with a base is compared with a voter's.
 A *calm* run is for the protocol: it has the flags of `--mixed`, with slow clients, fewer holds and no bulk of writes.
@@ -45,7 +45,7 @@ A *calm* run is for the protocol: it has the flags of `--mixed`, with slow clien
 | e4dd7809, from here with more urgent writes, waits and handovers | 2,443 | 1 | 407 | 0 |
 
 A dense run takes 0.7 s. They found a failure every 11 minutes of a core, where `--mixed` takes about 30.
-**We had guessed that they would find nearly all that `--mixed` does.** But none met any of the four failures of the mixed seeds from 800000 on, although three of those were there for the first 2,000 dense runs. No cause has come up more than twice, so there are probably many more, each of them rare.
+**We had guessed that they would find nearly all that `--mixed` does.** But none met any of the four failures of the mixed seeds from 800000 on, although three of those were there for the first 2,000 dense runs. No cause has come up more than three times, so there are probably many more, each of them rare.
 We kept no option for them, since it would take a special case in each place that draws a write.
 
 ## Faults in the product
@@ -92,7 +92,7 @@ The timed failover used to end at the election, in a cluster that was otherwise 
 | 802151 | A retry was answered from the receipt of one copy while the thief's still waited. | That commit has the id, and is the same request. |
 | dense | A waiting edit had replaced an answer where a mark was read, and was then lost with its disk. | Only the answers in that edit's scope may stay open. |
 | dense | A retry that waits gets its own copy's final result from a replica that is behind its session, as it could from a receipt. | The result is that copy's, and the token does not go back. |
-| dense, twice | A camp can't know that a forgotten plan and its step got their ids at different commits. It calls a retry's step a duplicate, and so lists the change for longer than a voter. | As for 603103. |
+| dense, three times | A camp can't know which write took a forgotten id. It takes a step for a retry where a voter sees a conflict, and so lists the change for longer. | As for 603103. |
 | dense | An old mark followed a retry like that of 605829. | That rule goes by the last `pending` copy. |
 
 ## What a seed costs

@@ -169,7 +169,7 @@ func (p *process) checkAgainstWholeLog() {
 			}
 		}
 		decided := p.decide(voter, w)
-		if choiceOf(decided) != choiceOf(result) && p.stepsOnForgotten(voter, w) || p.forgotAClashOfIDs(w, result) {
+		if choiceOf(decided) != choiceOf(result) && p.stepsOnForgotten(voter, w) || p.forgotAClashOfIDs(w, result, decided) {
 			decided = result // which the plain replay has judged
 			p.world.tally["plans that only a voter can decide"]++
 		}
@@ -213,12 +213,14 @@ func (p *process) stepsOnForgotten(voter state.Reader, w *bayou.Write) bool {
 	})
 }
 
-// forgotAClashOfIDs reports whether the replica takes a step of a forgotten plan for a duplicate, though their ids were taken by
-// different commits. No base says which commit took a forgotten id. A voter calls the step a conflict, and neither changes a booking.
-func (p *process) forgotAClashOfIDs(w *bayou.Write, result string) bool {
-	l := p.world.ledger
-	return p.mayLack(w.ID) && slices.ContainsFunc(state.StepsOf(result), func(s state.StepResult) bool {
-		return state.OutcomeOf(s.Result) == state.Duplicate && l.first[s.ID] != 0 && l.first[s.ID] != l.first[w.ID]
+// forgotAClashOfIDs reports whether the replica takes for a retry a step that a voter calls a conflict, since it has forgotten the id
+// of the step or of its plan. No base says which commit took a forgotten id. Neither result changes a booking.
+func (p *process) forgotAClashOfIDs(w *bayou.Write, result, atVoter string) bool {
+	here, there := &entry{result: result}, &entry{result: atVoter}
+	return choiceOf(result) < 0 && choiceOf(atVoter) < 0 && slices.ContainsFunc(state.StepsOf(result), func(s state.StepResult) bool {
+		step := here.of(s.ID)
+		return there.of(s.ID).outcome == state.Conflict &&
+			(step.outcome == state.Duplicate && p.mayLack(w.ID) || step.cause == state.CauseArchived && p.mayLack(s.ID))
 	})
 }
 
