@@ -90,10 +90,19 @@ func (j *judge) judgeStep(s *record.Step) {
 		j.met["backups restored"]++
 		j.expect(backups, s.Error == "", "%s", what)
 	case s.Kind == record.Backup:
-		j.expect(backups, s.Error == "" || !j.statusAt(s.Target, s.Begin).Ready || !j.statusAt(s.Target, s.End+time.Second).Ready, "%s", what)
+		j.expect(backups, s.Error == "" || !j.statusAt(s.Target, s.Begin).Ready || !j.statusAt(s.Target, s.End+time.Second).Ready || j.yetToFollow(s), "%s", what)
 	case s.Error != "":
 		j.troubles = append(j.troubles, fmt.Errorf("%s", what))
 	}
+}
+
+// yetToFollow says that a step's target is a voter which has lost its disk, and has said ever since that it is stalled.
+func (j *judge) yetToFollow(s *record.Step) bool {
+	return j.replicas[s.Target].Voter() && slices.ContainsFunc(j.faults.losses[s.Target], func(loss *record.Step) bool {
+		return loss.End < s.Begin && !slices.ContainsFunc(j.polls[s.Target], func(c *record.Call) bool {
+			return loss.End < c.Begin && c.End < s.End-time.Second && c.Status.Ready && c.Status.Stalled == nil
+		})
+	})
 }
 
 // judgeServed sees that a replica is never ready with fewer commits than it has served, but for the last moments before a crash.
