@@ -131,21 +131,36 @@ func (s *Session) nextWrites(messages []wire.Message, now time.Duration, t Terms
 		}
 	}
 	messages = u.poll(messages, now, pace)
-	next := slices.IndexFunc(u.ranges, func(r *writeRange) bool { return r.step == wanted })
-	regardless := -1
-	if len(u.ranges) > 0 && now >= u.deadline {
-		regardless = 0
-	} else if t.Kind == Far && u.underWay() == 0 {
-		regardless = u.lastSkipped() // which its sender would come to last
-	}
-	if regardless >= 0 {
-		next = regardless
-		clear(u.ranges[next].skip)
+	next := u.overdue(now, pace)
+	if next < 0 {
+		if next = slices.IndexFunc(u.ranges, func(r *writeRange) bool { return r.step == wanted }); next >= 0 {
+			return s.sendRange(messages, next, now)
+		} else if t.Kind == Far {
+			next = u.forIdleLink(now, pace)
+		}
 	}
 	if next < 0 {
 		return messages, nil
 	}
+	clear(u.ranges[next].skip)
 	return s.sendRange(messages, next, now)
+}
+
+// overdue returns the range to send whole because the sender's patience is up, or -1. Those that went early have most
+// likely just been waiting for the others, so they go again only if the receiver has had time to say that it holds them.
+func (u *upload) overdue(now time.Duration, pace Pace) int {
+	if now < u.deadline {
+		return -1
+	}
+	return slices.IndexFunc(u.ranges, func(r *writeRange) bool { return r.step != sentEarly || now >= u.deadline+pace.patience/2 })
+}
+
+// forIdleLink does the same for a link that is asked for nothing. An answer may be many seconds behind the commits that a returning camp lacks.
+func (u *upload) forIdleLink(now time.Duration, pace Pace) int {
+	if u.underWay() == 0 {
+		return u.lastSkipped() // which its sender would come to last
+	}
+	return slices.IndexFunc(u.ranges, func(r *writeRange) bool { return r.step == offered && now-r.stepAt >= pace.lead })
 }
 
 func (u *upload) lastSkipped() int {
