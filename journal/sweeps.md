@@ -92,7 +92,7 @@ The timed failover used to end at the election, in a cluster that was otherwise 
 | 802151 | A retry was answered from the receipt of one copy while the thief's still waited. | That commit has the id, and is the same request. |
 | dense | A waiting edit had replaced an answer where a mark was read, and was then lost with its disk. | Only the answers in that edit's scope may stay open. |
 | dense | A retry that waits gets its own copy's final result from a replica that is behind its session, as it could from a receipt. | The result is that copy's, and the token does not go back. |
-| dense, three times | A camp can't know which write took a forgotten id. It takes a step for a retry where a voter sees a conflict, and so lists the change for longer. | As for 603103. |
+| dense, three times | A camp can't know which write took a forgotten id. It takes a step for a retry where a voter sees a conflict, and so lists the change for longer. | The change is the voter's in all but `past`. We first went on from the camp's result, which is laxer and can't always be applied at a voter. |
 | dense | An old mark followed a retry like that of 605829. | That rule goes by the last `pending` copy. |
 
 ## What a seed costs

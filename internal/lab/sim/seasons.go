@@ -151,6 +151,7 @@ func (p *process) checkAgainstWholeLog() {
 
 	lacks := func(id string) bool { return p.mayLack(id) || p.turnedAwayBeforeFloor(id) }
 	voter, forgotten := p.whole.Overlay(), map[string]bool{}
+	var lasting []string
 	p.presumeAsView(voter.Presume)
 	for i := range view.Len() {
 		w, result := view.Execution(i)
@@ -169,7 +170,8 @@ func (p *process) checkAgainstWholeLog() {
 			}
 		}
 		decided := p.decide(voter, w)
-		if choiceOf(decided) != choiceOf(result) && p.stepsOnForgotten(voter, w) || p.forgotAClashOfIDs(w, result, decided) {
+		lasting = append(lasting, p.takenForRetries(w, decided)...)
+		if choiceOf(decided) != choiceOf(result) && p.stepsOnForgotten(voter, w) {
 			decided = result // which the plain replay has judged
 			p.world.tally["plans that only a voter can decide"]++
 		}
@@ -192,6 +194,11 @@ func (p *process) checkAgainstWholeLog() {
 	// A change is just as at the voter, or says that it is not. That takes a waiting write about a forgotten one.
 	for _, key := range slices.Sorted(maps.Keys(listed)) {
 		c := listed[key]
+		if slices.Contains(lasting, c.Booking) {
+			same := changesOf(voter, state.Filter{Window: allTime}, before)[key]
+			same.Past = false
+			wanted[key] = same
+		}
 		if b, _ := voter.Booking(c.Booking); c.Kind == state.Archived && forgotten[c.Booking] {
 			if b.Owner == c.Owner && state.EndOf(b.Slots) > before && !state.SameSlots(b.Slots, c.Now) {
 				p.violate("P9", "has the change %+v in its tentative view, but the booking holds %v", c, b.Slots)
@@ -213,15 +220,15 @@ func (p *process) stepsOnForgotten(voter state.Reader, w *bayou.Write) bool {
 	})
 }
 
-// forgotAClashOfIDs reports whether the replica takes for a retry a step that a voter calls a conflict, since it has forgotten the id
-// of the step or of its plan. No base says which commit took a forgotten id. Neither result changes a booking.
-func (p *process) forgotAClashOfIDs(w *bayou.Write, result, atVoter string) bool {
-	here, there := &entry{result: result}, &entry{result: atVoter}
-	return choiceOf(result) < 0 && choiceOf(atVoter) < 0 && slices.ContainsFunc(state.StepsOf(result), func(s state.StepResult) bool {
-		step := here.of(s.ID)
-		return there.of(s.ID).outcome == state.Conflict &&
-			(step.outcome == state.Duplicate && p.mayLack(w.ID) || step.cause == state.CauseArchived && p.mayLack(s.ID))
-	})
+// takenForRetries returns the bookings of the steps that a voter calls conflicts, if the replica has forgotten the id of the step or
+// of its plan. No base says which write took that, so it may take such a step for a retry, whose change is never past.
+func (p *process) takenForRetries(w *bayou.Write, atVoter string) (ids []string) {
+	for i, s := range state.StepsOf(atVoter) {
+		if state.OutcomeOf(s.Result) == state.Conflict && (p.mayLack(w.ID) || p.mayLack(s.ID)) {
+			ids = append(ids, requestOf(w).Steps[i].Booking)
+		}
+	}
+	return ids
 }
 
 // choiceOf returns the alternative that a plan has taken, or -1.
