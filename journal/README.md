@@ -127,6 +127,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [tables-that-never-travel](tables-that-never-travel.md): a range coder for the columns, closer predictions, longer messages, and why decoding is no faster.
 - [replies](replies.md): a camp's own results, coded against its requests.
 - [closer-predictions](closer-predictions.md): 3% fewer bytes from earlier answers and circles, and where the rest go.
+- [paying-for-wants](paying-for-wants.md): 2% fewer bytes, and 5 to 8% where many books are rejected; what each prediction gains.
 - [cheaper-columns](cheaper-columns.md): the same bytes for a quarter less processor time, and what voters still code twice.
 - [what-could-follow-later](what-could-follow-later.md): an annex of notes, which is designed but not built, and a net delta, which doesn't pay.
 - [columns-for-whole-rows](columns-for-whole-rows.md): what the new rules' fields cost on a far link, and why a line has a counter for its name.
@@ -186,8 +187,9 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [first-round-trips](first-round-trips.md): the seconds of a return in which the link stood idle.
 - [pacing](pacing.md): learning a link's rate, keeping its sockets nearly empty, and sharing a backlog among connections.
 - [quic](quic.md): QUIC beside TCP, with no slow start, and what misled its congestion control.
+- [a-queue-that-overflows](a-queue-that-overflows.md): telling a shared link's loss from a satellite's.
 - [one-camp-at-its-floor](one-camp-at-its-floor.md): five ways in which a link stood idle, and why 9 s and 150 s lie below what it carries.
-- [where-an-urgent-write-waits](where-an-urgent-write-waits.md): on `geo` it is the declined express copy, and not the link.
+- [where-an-urgent-write-waits](where-an-urgent-write-waits.md): on `geo` it is the declined express copy, and not the link; a summary spares two in three of those.
 - [end-of-a-return](end-of-a-return.md): why receipts stop when the log is near, where a returning laptop spends its time, and the aims for scale that are missed.
 - [staying-camps](staying-camps.md): why the other camps waited seconds while one returned; learning a link's rate.
 - [short-spells](short-spells.md): links that come and go or work one way, a server that keeps restarting, a laptop that drives.

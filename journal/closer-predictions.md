@@ -51,4 +51,4 @@ The times are of two runs side by side on a crowded machine, in which each messa
 
 The traffic draws all but the last row at random. Where we worked out its entropy, for windows and the fallbacks' forms, the coder is within a few per cent of it.
 
-Three bounds of `TestBytesOfAReturnDoNotRise` stay above those from before [unfilled requests](unfilled-requests.md), by 1 to 6%. A rejected book's result now names the slot that it wanted, and nothing predicts that.
+Three bounds of `TestBytesOfAReturnDoNotRise` stayed above those from before [unfilled requests](unfilled-requests.md), by 1 to 6%. A rejected book's result now names the slot that it wanted, and we saw nothing to predict that by. [They are met again](paying-for-wants.md).

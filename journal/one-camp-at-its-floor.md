@@ -71,5 +71,5 @@ A camp got [receipts](receipts.md) only if it lacked 8,192 commits. On `thin`, 8
 | Acknowledging every 125 ms in place of 40 there (the same commit) | Nothing, in bytes or in time. |
 | Receipts until the log is half a second away, and not 6 s; one number in `pursuit.fed` | The camp's own results came after 9.2 s in place of 10.6, but it had caught up after 11.9 in place of 10.6. |
 | Calling a reader slow only after 2 s of unread bytes | It cured the fourth row too. But a camp that really is slow then had 7 s queued, where its test allows 2.5. |
-| Lowering the rate after a lossy probe, in three forms | Twenty senders on a short queue lost 7.3 to 8.4%, against 7.1. The aim of 5% stays missed. |
+| Lowering the rate after a lossy probe, in three forms | Twenty senders on a short queue lost 7.3 to 8.4%, against 7.1. [Going by the queue as well](a-queue-that-overflows.md) has since met the aim of 5%. |
 | Sending the backlog blindly while the link is down | Not built. It would save 0.7 s and so meet the aim. But with the offices down and the link up, it would send 32 GB in 36 hours. |

@@ -73,7 +73,7 @@ In the last two the returning camp caught up and some other replica did not. A r
 - **A second handshake,** of about 5 KB each way. On a starved uplink that is over a second, and in the lab's short queue it also pushes TLS's first packet out.
 - **A wrong guess on a thin link** loses most of the first 190 KB and fills the modem's queue for some seconds. That happens once after each start of the hub, since rates are kept only in memory.
 - **Processor time.** For 58 camps we estimate 6 CPU-s more, over all voters. The profile is flat: a third is the library's loop, and a fifth system calls.
-- **Fairness.** In the controller's simulation it takes 73% of a link that it shares with one Reno flow. Twenty senders on a queue of 50 ms lose 8% of their packets for as long as they last.
+- **Fairness.** In the controller's simulation it takes 73% of a link that it shares with one Reno flow. Twenty senders on a queue of 50 ms lost 8% of their packets for as long as they lasted, and [now 4.4%](a-queue-that-overflows.md).
   So when more than four camps return within 3 s, a voter guesses less for the later ones. That is why 12 camps took 14.5 s † even at 1 Gbit/s.
 - **About 1,000 lines, and a dependency** without tagged releases, which brings uTLS along. The TCP design stays whole, as networks that block UDP need it.
 

@@ -1,9 +1,10 @@
 # Where an urgent write waits
 
-**Decision.** We changed no rule, and the target of 3 s for every urgent write is missed. On `geo` the link is not the cause. A write whose express copy is [declined](declining-an-express-copy.md) waits for its backlog, and so does one that is `queued`.
+**Decision.** Behind a long backlog, an express copy has [a summary](#a-summary-of-a-long-backlog) of what that may free, and is [declined](declining-an-express-copy.md) only if waiting might help it.
+The target of 3 s for every urgent write is still missed. On `geo` the link is not the cause. A write whose express copy is declined waits for its backlog, and so does one that is `queued`.
 `settle` now reports the declined ones apart, as well as in `urgent_final_s`.
 
-**Figure.** On emulated `geo`, express copies that were decided took 0.7 to 1.1 s, and 2.2 for the one that was made as the link returned. All the others were final at the same moment, when the backlog ended.
+**Figure.** Of the urgent books that don't queue, 6% are declined, where it was 17%. On emulated `geo`, express copies that were decided took 0.7 to 1.1 s, and 2.2 for the one that was made as the link returned. All the others were final at the same moment, when the backlog ended.
 
 **We would undo it** if crews would rather have a fallback at once than their first choice some seconds later.
 
@@ -58,7 +59,37 @@ No rule that keeps the answers can promise 3 s to all.
 
 | | |
 |-|-|
-| A finer hint, or asking the camp after a decline | Not built, since exact knowledge would still decline over half of them. The usual backlog changes 2,774 resources, and 89% of new books name one of those. It also amends or cancels 46% of its own books. |
+| A finer hint, or asking the camp after a decline | Not built at first, since we thought that exact knowledge would still decline over half of them. The usual backlog changes 2,774 resources, and 89% of new books name one of those. It also amends or cancels 46% of its own books. |
 | Behind a long backlog, decline only a copy that would be rejected (3d1914ec) | Its one run was stopped for [another reason](quic.md#whole-returns). It would have spared all three declines above. It gives a fallback where the camp's waiting cancel would have freed the first choice. That changes an answer for speed, so it lost. |
 | Send ahead the writes that it depends on | Not built. It is the only way that keeps the answers, and would also serve the `queued` third. But a cancel needs its book to go first, and that book would then win clashes out of turn. |
 | Streams with priorities | Not built. They could save only the link's queue, of about 0.3 s, and the standby link passes part of that already. |
+
+## A summary of a long backlog
+
+We had counted another unit of the same rank as a reason to wait. But an express copy wins any clash with its backlog, so it may get another unit behind a short one too.
+
+A hint that would have more than 128 marks now marks whole clients (`booking/passed_summary.go`, 7c969adb). It excepts the bookings that the camp has seen in the way and no waiting write names, and says where the backlog moves the wanted unit. The whole hint takes about 150 bytes.
+The primary still declines if a search has found nothing, a unit is out of service, or a hold is on a slot.
+
+These are shares of 9,145 urgent books, decided offline at ten points of a backlog of 200,000 after a million missed commits. Another 1,853 queued.
+
+| the primary declines | declined | not, though waiting would give a better choice | not, and waiting would give another unit |
+|-|-|-|-|
+| every copy that loses a slot, as before | 20.3% | 0 | 0 |
+| with exact marks, or if the wanted unit is moved at all | 9.4% | 0 | 1.4% |
+| that, with a summary | 10.2% | 0 | 1.3% |
+| **with a summary, or if the unit found is out of reach of the new place** | 6.7% | 0 | 4.6% |
+| with a summary, whatever is moved | 3.8% | 0.01% | 7.5% |
+| that, without the excepted bookings | 5.9% | 0.01% | 6.7% |
+
+The last two could send a unit to the fire that the wanted one has left. The table counts refusals that stand, which are never declined. The code as built gives these counts, and no book in them lost a better choice.
+
+| | books | declined before | now | of those, gained by waiting |
+|-|-|-|-|-|
+| usual | 9,145 | 1,540 | 558 | 86 |
+| only UUIDs, at a fifth of the size | 10,377 | 770 | **770** | 55 |
+| a bad day with one full day, behind 20,000 writes | 16,643 | 11,237 | **9,786** | 30 |
+
+So at 6%, four returns in ten still have a declined book among nine. Ids without a client are all one group, and on a full day most searches find nothing. To ask the camp about the very bookings in the way would mend the first, for a round trip more.
+
+In some runs with seed 11, books that were not counted as declined took 3.7 to 4.4 s. We could not reproduce that: in two runs with `--quick --rate 1000` on a busy machine, the slowest took 0.95 and 2.3 s.

@@ -23,7 +23,7 @@
 // model.link, as next.go does, and add new columns at the end of the list. The first message of a
 // model names its version, so a decoder needs no telling. Version 1 is still read, since the
 // carried files of earlier releases have it.
-// journal/bytes-on-the-link.md says what each prediction saves.
+// journal/bytes-on-the-link.md and journal/paying-for-wants.md say what each prediction saves.
 package column
 
 import (
