@@ -3,7 +3,7 @@
 **Decision.** The column coder has tables for why a slot is named, keeps the ranks of small dictionaries still, and learns sooner (3ceb474b). No field left the log.
 
 **Figure.** A missed commit takes 7.62 bytes in place of 7.80, and a waiting write 9.03 in place of 9.21. Every bound of `TestBytesOfAReturnDoNotRise` is again at or below that from before [unfilled requests](unfilled-requests.md).
-**The aims of 9 s on `geo` and 150 s on `thin` stay missed,** since 2% are 0.15 s and 4 s.
+**The aims of 9 s on `geo` and 150 s on `thin` stay missed,** since 2% are 0.15 s and 4 s. In turns on a quiet machine with seed 31, a camp settled in 9.69, 9.75 and 10.07 s at 2e3cc854, and in 9.53, 9.61 and 9.69 at 389a546f.
 
 **We would undo** the smallest of these predictions if real traffic showed no gain from them, and the early reviews if processors bounded a return.
 

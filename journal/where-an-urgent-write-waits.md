@@ -90,6 +90,6 @@ The last two could send a unit to the fire that the wanted one has left. The tab
 | only UUIDs, at a fifth of the size | 10,377 | 770 | **770** | 55 |
 | a bad day with one full day, behind 20,000 writes | 16,643 | 11,237 | **9,786** | 30 |
 
-So at 6%, four returns in ten still have a declined book among nine. Ids without a client are all one group, and on a full day most searches find nothing. To ask the camp about the very bookings in the way would mend the first, for a round trip more.
+So at 6%, four returns in ten still have a declined book among nine. With seed 31 on a quiet machine, the slowest took 8.5 to 9.0 s in all three runs, with the summary and without it. Ids without a client are all one group, and on a full day most searches find nothing. To ask the camp about the very bookings in the way would mend the first, for a round trip more.
 
 In some runs with seed 11, books that were not counted as declined took 3.7 to 4.4 s. We could not reproduce that: in two runs with `--quick --rate 1000` on a busy machine, the slowest took 0.95 and 2.3 s.
