@@ -2,7 +2,7 @@
 
 **Decision.** `emberlab sim --mixed` picks among all the flags, plans included, and any 10,080 seeds in a row have every combination. We trace each failing seed to its cause, and do not thin the judges to make seeds cheaper.
 
-**Figure.** No sweep of that length has passed yet. Of 8,241 new seeds on twelve commits, 26 failed. Every one is traced and mended.
+**Figure.** No sweep of that length has passed yet. Of 8,609 new seeds on thirteen commits, 26 failed. Every one is traced and mended.
 A seed takes about 6 s of a core on a busy machine, so 10,080 take about half an hour of 32 cores. The aim was 15 minutes.
 
 **We would undo** the second half if the judges came to cost more than the replicas. They are 35 to 50% of a seed.
@@ -25,6 +25,7 @@ Each was stopped when the product had changed, or its time had run out.
 | 2e3cc854 | 800000 | 496 | 3 |
 | 7d0fb28a | 801000 | 217 | 0 |
 | e4dd7809 | 802000 | 382 | 1 |
+| fe85ed96 | 803000 | 368 | 0 |
 
 At 635c2dc4, `emberlab sim --offices --from 720000 --seeds 400` passed every seed.
 
@@ -43,8 +44,9 @@ A *calm* run is for the protocol: it has the flags of `--mixed`, with slow clien
 | 73b893f4 | 2,067 | 1 | | |
 | 7d0fb28a | 2,430 | 1 | 589 | 0 |
 | e4dd7809, from here with more urgent writes, waits and handovers | 2,443 | 1 | 407 | 0 |
+| fe85ed96 | 2,215 | 1 | 678 | 0 |
 
-A dense run takes 0.7 s. They found a failure every 11 minutes of a core, where `--mixed` takes about 30.
+A dense run takes 0.7 s. They found a failure every 12 minutes of a core, where `--mixed` takes about 30.
 **We had guessed that they would find nearly all that `--mixed` does.** But none met any of the four failures of the mixed seeds from 800000 on, although three of those were there for the first 2,000 dense runs. No cause has come up more than three times, so there are probably many more, each of them rare.
 We kept no option for them, since it would take a special case in each place that draws a write.
 
