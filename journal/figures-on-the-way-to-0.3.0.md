@@ -52,4 +52,10 @@ A trace showed that QUIC then gives up packets for 1.5 s which are only late. Th
 
 ## What only more machines can answer
 
-With 4 cores for a camp of 17, these costs come to about 145 processor seconds a camp, or 36 s. We don't know how much less a commit costs where 17 processes share the caches in place of 113. That run is still to be made.
+With 4 cores for a camp of 17, these costs come to about 145 processor seconds a camp, or 36 s. We don't know how much less a commit costs where 17 processes share the caches in place of 113.
+
+One machine can't hold these runs, so we ask of separate ones:
+
+1. How long do twenty camps among 600 replicas take with 4 cores a camp and real packets, and what bounds that? It takes 41 machines: one for each camp, each voter and the generator. 172bb3d7 runs on the same ones.
+2. Does a real loss of power on all of those at once, under load, lose an acknowledged write?
+3. Do all 58 camps of 991 replicas settle when the primary's office is lost meanwhile, and how soon? It takes 64 machines.

@@ -22,24 +22,26 @@ const (
 type SettleOptions struct {
 	Options
 
-	Missed        *int     `placeholder:"N" help:"Commits that the camp misses, instead of the size's."`
-	Backlog       []int    `placeholder:"N" help:"Writes that each cut-off camp accepts, instead of the size's. The last of a list holds for the remaining camps."`
-	Returning     int      `placeholder:"N" help:"Camps that are cut off and return together (default 1)."`
-	ReturningLink []string `placeholder:"NAME" help:"The returning camps' links, if not that of the others. The last of a list holds for the remaining camps."`
-	Drops         int      `placeholder:"N" help:"Drop the link this often during the return."`
-	CrashServer   bool     `help:"Crash and restart the camp server halfway through the return."`
-	KillPrimary   bool     `help:"Kill the primary halfway through the return."`
-	LoseOffice    bool     `help:"The primary's office loses power halfway through the return."`
-	Office        string   `placeholder:"SITE" help:"With --lose-office, that office in place of the primary's."`
-	Once          bool     `help:"Leave out resent_percent, which takes a second run without the faults."`
-	Phones        int      `placeholder:"N" help:"Phones with the page open, spread over the returning camps' servers."`
-	StopWrites    bool     `help:"Stop all writes when the link returns."`
-	Starve        string   `placeholder:"CPUS" help:"Confine the returning camps to these processors, such as 0-2, when the link returns. Needs taskset."`
-	Thrash        bool     `help:"Starve the camp's uplink for a while, as commits keep landing ahead of its tail."`
-	Join          bool     `help:"Afterwards, add an empty laptop to the camp."`
-	KeepShown     bool     `help:"Send every book and amend with keep."`
-	Holds         bool     `help:"That, and give every camp a hold for when it is cut off."`
-	Record        string   `placeholder:"DIR" help:"Keep the folders of three replicas from before and after the return, and all writes. Voters then truncate nothing."`
+	Missed        *int          `placeholder:"N" help:"Commits that the camp misses, instead of the size's."`
+	Backlog       []int         `placeholder:"N" help:"Writes that each cut-off camp accepts, instead of the size's. The last of a list holds for the remaining camps."`
+	Returning     int           `placeholder:"N" help:"Camps that are cut off and return together (default 1)."`
+	ReturningLink []string      `placeholder:"NAME" help:"The returning camps' links, if not that of the others. The last of a list holds for the remaining camps."`
+	Drops         int           `placeholder:"N" help:"Drop the link this often during the return."`
+	CrashServer   bool          `help:"Crash and restart the camp server halfway through the return."`
+	KillPrimary   bool          `help:"Kill the primary halfway through the return."`
+	LoseOffice    bool          `help:"The primary's office loses power halfway through the return."`
+	Office        string        `placeholder:"SITE" help:"With --lose-office, that office in place of the primary's."`
+	KillAfter     time.Duration `placeholder:"T" help:"Kill the primary or lose the office this long into the return, in place of halfway."`
+	ReadyCmd      string        `placeholder:"CMD" help:"With --cluster, a command to wait for just before the clock starts."`
+	Once          bool          `help:"Leave out resent_percent, which takes a second run without the faults."`
+	Phones        int           `placeholder:"N" help:"Phones with the page open, spread over the returning camps' servers."`
+	StopWrites    bool          `help:"Stop all writes when the link returns."`
+	Starve        string        `placeholder:"CPUS" help:"Confine the returning camps to these processors, such as 0-2, when the link returns. Needs taskset."`
+	Thrash        bool          `help:"Starve the camp's uplink for a while, as commits keep landing ahead of its tail."`
+	Join          bool          `help:"Afterwards, add an empty laptop to the camp."`
+	KeepShown     bool          `help:"Send every book and amend with keep."`
+	Holds         bool          `help:"That, and give every camp a hold for when it is cut off."`
+	Record        string        `placeholder:"DIR" help:"Keep the folders of three replicas from before and after the return, and all writes. Voters then truncate nothing."`
 }
 
 // An absenceRun is one run of Settle.
@@ -83,6 +85,9 @@ func settleOnce(ctx context.Context, opts SettleOptions, overstay time.Duration)
 	}
 	if opts.KillPrimary && opts.LoseOffice {
 		return nil, errors.New("--lose-office kills the primary too, so leave out --kill-primary")
+	}
+	if opts.KillAfter != 0 && !opts.KillPrimary && !opts.LoseOffice || opts.ReadyCmd != "" && opts.Cluster == "" {
+		return nil, errors.New("--kill-after needs --kill-primary or --lose-office, and --ready-cmd needs --cluster")
 	}
 	if s.returners, err = opts.planCamps(size); err != nil {
 		return nil, err

@@ -90,6 +90,11 @@ func (s *absenceRun) heal(ctx context.Context) (err error) {
 	if err := s.starve(ctx); err != nil {
 		return err
 	}
+	if remote, ok := s.lab.(*remoteLab); ok && s.variant.ReadyCmd != "" {
+		if _, err := remote.run("--ready-cmd", s.variant.ReadyCmd); err != nil {
+			return err
+		}
+	}
 	rate := returningRate
 	if s.variant.StopWrites {
 		s.others.halt()

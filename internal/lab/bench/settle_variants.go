@@ -72,7 +72,7 @@ func (s *absenceRun) disturb(ctx context.Context) error {
 	if !s.variant.CrashServer && !s.variant.KillPrimary && !s.variant.LoseOffice {
 		return nil
 	}
-	if err := s.awaitShare(ctx, 0.5); err != nil {
+	if err := s.awaitFault(ctx); err != nil {
 		return err
 	}
 	if s.variant.CrashServer {
@@ -98,6 +98,14 @@ func (s *absenceRun) disturb(ctx context.Context) error {
 
 func (s *absenceRun) returningServers() []*replica {
 	return filter(s.at(s.away...), func(r *replica) bool { return r.Role == "camp" })
+}
+
+// awaitFault waits until a kill is due.
+func (s *absenceRun) awaitFault(ctx context.Context) error {
+	if after := s.variant.KillAfter; after != 0 {
+		return sleep(ctx, s.healed+after-s.now())
+	}
+	return s.awaitShare(ctx, 0.5)
 }
 
 // awaitShare waits until the returning camps have received, on average, a share of the
