@@ -169,7 +169,7 @@ func (p *process) checkAgainstWholeLog() {
 			}
 		}
 		decided := p.decide(voter, w)
-		if choiceOf(decided) != choiceOf(result) && p.stepsOnForgotten(voter, w) {
+		if choiceOf(decided) != choiceOf(result) && p.stepsOnForgotten(voter, w) || p.forgotAClashOfIDs(w, result) {
 			decided = result // which the plain replay has judged
 			p.world.tally["plans that only a voter can decide"]++
 		}
@@ -210,6 +210,15 @@ func (p *process) stepsOnForgotten(voter state.Reader, w *bayou.Write) bool {
 		_, isBook := voter.Row(s.Booking)
 		_, kept := p.log().View().Committed().Row(s.Booking)
 		return (s.Op == booking.Cancel || s.Op == booking.Release) && isBook && !kept && p.mayLack(s.Booking)
+	})
+}
+
+// forgotAClashOfIDs reports whether the replica takes a step of a forgotten plan for a duplicate, though their ids were taken by
+// different commits. No base says which commit took a forgotten id. A voter calls the step a conflict, and neither changes a booking.
+func (p *process) forgotAClashOfIDs(w *bayou.Write, result string) bool {
+	l := p.world.ledger
+	return p.mayLack(w.ID) && slices.ContainsFunc(state.StepsOf(result), func(s state.StepResult) bool {
+		return state.OutcomeOf(s.Result) == state.Duplicate && l.first[s.ID] != 0 && l.first[s.ID] != l.first[w.ID]
 	})
 }
 
