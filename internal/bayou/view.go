@@ -23,6 +23,7 @@ type View struct {
 	awaited bool    // shown needs more replay than a reader could wait for, so Work must do it
 	ownOnly bool
 	inTurn  bool
+	lagging bool
 
 	precedents precedents
 	touched    state.Touches // by the commits since the base of shown
@@ -177,6 +178,13 @@ func (v *View) SetOwnOnly(ownOnly bool) {
 // KeepInTurn has the view show a commit only together with all before it, as a voter must. Hasten then does nothing.
 func (v *View) KeepInTurn() { v.inTurn = true }
 
+// SetLagging says whether the log is far behind. The tail then grows with the lag, and to replay it would add to
+// that, so the view follows the log by itself only while that takes no more than a slice.
+func (v *View) SetLagging(lagging bool) { v.lagging = lagging }
+
+// Lagging reports what SetLagging has said.
+func (v *View) Lagging() bool { return v.lagging }
+
 // SetStepCost makes each step count as at least so long. A simulation can then slice a short tail like a long one.
 func (v *View) SetStepCost(least time.Duration) { v.leastWork = int(least / workUnit) }
 
@@ -296,7 +304,9 @@ func (v *View) Replayed() int {
 // cost estimates the work of replaying the tail on the head.
 func (v *View) cost() int { return v.Replayed() * v.meanWork }
 
-func (v *View) affordable() bool { return v.cost() <= v.credit }
+func (v *View) affordable() bool {
+	return v.cost() <= v.credit && (!v.lagging || v.cost() <= sliceWork)
+}
 
 func (v *View) earn(credit int) { v.credit = min(v.credit+credit, lookWorkMax) }
 

@@ -64,6 +64,7 @@ func (p *rebaser) noteReader() { p.read = true }
 // conclude starts a rebase if one is due, and the next slice of replay if there is any to do.
 func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats bool) {
 	view, head, now := p.db.view, p.db.head(), p.Now()
+	view.SetLagging(catchingUp && !view.OwnOnly())
 	if p.out.Moved = view.CatchUp() || p.out.Moved; view.Stale() {
 		var hubAt bayou.CSN
 		if source != nil && !source.Far() {
@@ -104,7 +105,7 @@ func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats 
 // lullAt returns when a view with a short tail is to show the head, unless another commit comes first.
 func (p *rebaser) lullAt() (at time.Duration, awaited bool) {
 	view := p.db.view
-	return p.db.committedAt + commitLull, max(p.at, view.Point().Commit) < p.db.log.Applied().Commit && !view.Long() && view.Stale()
+	return p.db.committedAt + commitLull, !view.Lagging() && max(p.at, view.Point().Commit) < p.db.log.Applied().Commit && !view.Long() && view.Stale()
 }
 
 func (p *rebaser) watch(now time.Duration, tentative int) {
@@ -131,12 +132,13 @@ func (p *rebaser) due(now time.Duration, s staleness) bool {
 	if !s.onlyLate {
 		rested = stale // the first commits after an absence may be followed by the backlog's
 	}
-	// While the log catches up behind a backlog, or that commits, a new view would be out of date at once.
+	// While the log catches up, or a backlog commits, a new view would be out of date at once. A camp that has only
+	// fallen behind must wait too: its tail grows with its lag, and to replay that would add to the lag.
 	waiting := s.tentative + s.settled
 	whole := s.each * time.Duration(waiting)
 	behind := s.catchingUp && s.settled < s.tentative && stale < min(returnRest*whole, returnMax)
 	committing := p.shrankAt != 0 && steady < max(min(shrinkRest*whole, shrinkMax), rebaseRest*cost)
-	if backlog := s.arrived < waiting/8; backlog && (behind || committing) {
+	if backlog := s.arrived < waiting/8; behind || backlog && committing {
 		return false
 	}
 	return stale >= rebaseGapMin && rested >= rebaseRest*cost

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
 	"emberline/internal/wire"
 )
@@ -296,5 +297,36 @@ func TestTheLastCommitsAreShownThoughNoOtherFollowsToPayForThem(t *testing.T) {
 	}
 	if view.Point().Commit != g.db.head() {
 		t.Errorf("the view stays at commit %d of %d", view.Point().Commit, g.db.head())
+	}
+}
+
+func TestACampThatFallsBehindDoesNotReplayItsTailForEveryBlock(t *testing.T) {
+	const blocks, writesPerBlock, gap = 40, 25, 150 * time.Millisecond
+	g, primary := newLaptop(t), newTestPrimary()
+	l, view := g.greeted(server), g.db.view
+	g.start.ready = true
+	view.SetStepCost(10 * time.Microsecond)
+	rebases := 0
+	for i := range blocks {
+		shown := view.Point().Commit
+		g.say(l, wire.Status{Hops: 2, Ready: true, Horizon: 2 * antientropy.CatchingUpLag})
+		for j := range writesPerBlock {
+			g.db.log.Accept(fmt.Sprint("own:", i*writesPerBlock+j), cancelBody, g.cfg.Wall())
+		}
+		g.must(g.read(Session{}, Tentative))
+		primary.Accept(fmt.Sprint("other:", i), cancelBody, g.cfg.Wall())
+		g.commit(primary.commitAll()[0])
+		g.now += gap
+		g.step(Tick{})
+		if g.work(); view.Point().Commit != shown {
+			rebases++
+		}
+	}
+	if rebases < 2 || rebases > blocks/3 {
+		t.Errorf("the view moved on %d times in %d blocks", rebases, blocks)
+	}
+	g.say(l, wire.Status{Hops: 2, Ready: true})
+	if g.work(); view.Point().Commit != blocks {
+		t.Errorf("once the log has caught up, the view stays at commit %d", view.Point().Commit)
 	}
 }
