@@ -23,7 +23,7 @@ func sharingSide(t *testing.T) *side {
 func TestAnUplinkDoesNotStandIdleForLateAnswers(t *testing.T) {
 	s := sharingSide(t)
 	s.now += Far.Pace().lead
-	s.expect("without an answer", "Writes(2049-4096) Writes(4097-6144) Writes(6145-8192)")
+	s.expect("without an answer", "Offer Offer Offer Writes(2049-4096) Writes(4097-6144) Writes(6145-8192)")
 }
 
 func TestRangesThatWentEarlyAreNotRepeatedWithTheOneThatHeldThemUp(t *testing.T) {
