@@ -30,9 +30,9 @@ func (l liar) dropNews(suits func(news) bool) {
 			return false
 		}
 		own := slices.DeleteFunc(l.history(book.ID, list), func(r *request) bool { return r.author != list.ID })
-		b, slots := l.world.bookings[book.ID], slices.Concat(change.Was, change.Now)
+		b := l.world.bookings[book.ID]
 		retriedLate := slices.ContainsFunc(l.history(book.ID, list), func(r *request) bool { // In archived time that need change no list.
-			return len(r.sends) > 1 && len(r.entries) > 1 && endedBy(slots, l.world.archived(last(r.entries).Commit))
+			return len(r.sends) > 1 && len(r.entries) > 1 && l.world.archived(last(r.entries).Commit) > 0
 		})
 		return !retriedLate && (b == nil || b.now().status != "diverted") &&
 			!slices.ContainsFunc(own, func(r *request) bool { return r.Seen != nil || r.rights != "crew" }) && suits(news{change, book, own, l.handedOver(book, list)})
