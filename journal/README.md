@@ -202,6 +202,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [sweeps](sweeps.md): what the latest sweeps of the simulation found, and why a seed is no cheaper.
 - [judges](judges.md): the model and the simulation under the new rules; what they found; how much more is listed.
 - [fault-runs](fault-runs.md): long fault runs, and real power loss.
+- [a-machine-for-each-camp](a-machine-for-each-camp.md): mass returns of 600 and 991 replicas in 0.3.0, a camp that falls behind, and a loss of power everywhere.
 - [separate-machines](separate-machines.md): `settle` and `surge` with real packets, up to 1,008 replicas; the mass return; cost against replicas and history.
 - [verdicts-before-0.3.0](verdicts-before-0.3.0.md): how each promise fared in earlier releases.
 - [planted-bugs](planted-bugs.md): whether the checks can fail, in the first core and in the rebuilt one.

@@ -59,3 +59,5 @@ One machine can't hold these runs, so we ask of separate ones:
 1. How long do twenty camps among 600 replicas take with 4 cores a camp and real packets, and what bounds that? It takes 41 machines: one for each camp, each voter and the generator. 172bb3d7 runs on the same ones.
 2. Does a real loss of power on all of those at once, under load, lose an acknowledged write?
 3. Do all 58 camps of 991 replicas settle when the primary's office is lost meanwhile, and how soon? It takes 64 machines.
+
+[The answers](a-machine-for-each-camp.md) have an entry of their own.
