@@ -215,6 +215,21 @@ var changePlants = []plant{
 		s.commit("first", Booked, slot(5))
 		s.commit("second", Booked, slot(9))
 	}},
+	{"a cancel names a failed amend, whose id a book had taken", Rules, "meets version a", func(s *script, wrong bool) {
+		bookA(s)
+		s.log[len(s.log)-1].Stream = "of x"
+		s.submit(1, either(wrong, "x", "y"), amend("vain", 5, ""), tentative("vain", Pending))
+		s.submit(1, either(wrong, "y", "x"), booking("vain", 5), tentative("vain", Pending))
+		w := cancel("c", "a")
+		w.Cancel.IfVersion = "vain"
+		s.submit(1, "x", w, tentative("c", Pending))
+		s.book(2, "y", "rival", 5)
+		s.commit("rival", Booked, slot(5))
+		s.commit("vain", Rejected)
+		s.log[len(s.log)-1].Stream = "of x"
+		s.commit("c", Applied)
+		s.commit("vain", Conflict)
+	}},
 	{"a cancel of the present version is rejected", Rules, "meets version a", func(s *script, wrong bool) {
 		bookA(s)
 		w := cancel("c", "a")

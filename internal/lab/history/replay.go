@@ -133,7 +133,7 @@ func (c *checker) replayLater(sent *Event, r *request, commit uint64, result Res
 // findWinner works out from a result which of the writes sent under its id it belongs to, because the log
 // drops the writes themselves. Workloads must give the writes under one id different windows or outcomes, or
 // else read the booking, which has an author and a note. Then only a rejection can fit several, and that
-// changes nothing whichever it was. If the booking could not be read, the replica that accepted the entry
+// changes no row whichever it was. If the booking could not be read, the replica that accepted the entry
 // tells whose it is, and so from which site. It returns the write to replay, if any.
 func (c *checker) findWinner(sent *Event, r *request, result Result, acceptor string) *body {
 	var fitting []*body
@@ -151,6 +151,10 @@ func (c *checker) findWinner(sent *Event, r *request, result Result, acceptor st
 		if result.Outcome != Rejected {
 			// Where even that doesn't tell, the first will do, since they all ask for these slots.
 			return fitting[max(0, slices.IndexFunc(fitting, func(b *body) bool { return r.mayHaveSent(b, acceptor) }))]
+		}
+		fitting = slices.DeleteFunc(fitting, func(b *body) bool { return !r.mayHaveSent(b, acceptor) })
+		if acceptor != "" && len(fitting) == 1 && fitting[0].write.Amend != nil { // its id may serve as a version
+			r.winner = fitting[0]
 		}
 	}
 	return r.winner
