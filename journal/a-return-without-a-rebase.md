@@ -39,7 +39,7 @@ Both designs buy a better guess for a few seconds, while the final results are a
 
 | | gain by itself |
 |-|-|
-| **A waited-for commit counts as a receipt** (`View.Hasten`). A waiting client used to shorten the rest between rebases. | It is answered at once, and no rebase is needed. This holds at a busy voter too. |
+| **A waited-for commit counts as a receipt** (`View.Hasten`). A waiting client used to shorten the rest between rebases. | It is answered at once, and no rebase is needed. At a voter that [broke a promise](fault-runs.md#a-voter-showed-results-ahead-of-its-log), and is undone. |
 | **Receipts are never rolled back.** A write that belongs before one runs above it. | Lifting goes, with its three special cases. Its rollbacks were 0.19 s of that profile, before the writes were redone. |
 | **An overlay changes its rows in place** (0d88d50c), and finds them by pages of keys. A row that keeps its slots leaves the calendar alone. | Alone it was no faster, and its log for undoing took 17 MB more. |
 | **Old steps are frozen,** which drops that log. | With the row above, 202,000 recorded receipts took 0.92, 1.06 and 1.18 s in place of 1.51, 1.59 and 1.97. On the bad-day mix it was 1.31 to 1.73 s in place of 1.86 to 2.57. |

@@ -419,3 +419,52 @@ That is 41 bytes from each camp for every write, so we again infer [backlog-3](b
 
 Both ran once, on a busy machine, and **neither had a violation.** `torture --fenced --duration 3m --seed 1404` had 104 faults, and excused only 290 of 396,873 acknowledged writes, so it does speak for P1.
 `torture --from` 0.1.0 with `--duration 3m --rate 200 --backlog 4000 --seed 7` had 178 faults. That is no mend of replay-2, which turns on timing and can still fail such a run.
+
+## Runs of 0.3.0
+
+**No run of 30 minutes has yet been clean.** The one that was judged failed P7, and showed no wrong answer.
+The long runs and the fenced one had 14 of the machine's 32 cores, and the long ones kept those 72% to 86% busy. The other 18 were full with other work, at a load of 80 to 225, and shared the disk.
+
+| commit | run, at `--rate 3000` | operations | faults | acknowledged | excused | settled in | the links needed | violations |
+|-|-|-|-|-|-|-|-|-|
+| 27bdb42e | 30 min, seed 1402, the seventh | | | | | | | void |
+| 27bdb42e | 45 s, seed 5001, among the other work | 205,821 | 29 | 232,749 | 565 | 22.9 s | 7.7 s | **18** of "no needless wait" |
+| 032f6d23 | 200 s, seed 1402, no drills, on 8 shared cores | | | | | 40 s | 27 s | not judged: our time limit ended it |
+| 032f6d23 | 30 min, seed 1402, the eighth | 8,885,217 | 1,053 | 6,761,750 | 2,637,562 | 147.2 s | 102.3 s | **1 of P7**, and 2 of the booking rules that were the judge's mistake |
+| 35ba6d65 | `--fenced`, 3 min, seed 48113 | 937,819 | 100 | 860,181 | 81 | 31.3 s | 22.1 s | 0 |
+
+The eighth excused 39%, so only the fenced run speaks for P1.
+
+### A voter showed results ahead of its log
+
+`TestRolloutKeepsThePromises` failed P9 once at 2e3cc854, and so had a fenced run of seed 843117. [A waited-for commit counted as a receipt](a-return-without-a-rebase.md) at voters too.
+So a voter whose view lagged showed a commit without those before it, in reads as well as streams. The specification allows that only in a camp, and 0.2.0 never did it.
+Since 27bdb42e a voter keeps its commits in turn, and rebases for a waiting client (`TestAVoterShowsNoResultAheadOfItsLog`). We did not time what that costs a saturated voter.
+The three torture tests of CI then passed in each of 24 rounds, at loads of 70 to 190.
+
+### We spoiled the seventh run
+
+In its 15th minute we started a second lab from a copy of its folders, to study the return. The copied voters dialed the addresses that they remembered, and claimed the running voters' keys. Those stood down, as a replaced machine should, and we stopped the run.
+**Start such a copy only in a network namespace of its own.** Even there, two of three copies elected nobody. In the one that we asked, all three voters counted as moved, and waited for `voters force`.
+
+The run of 45 s had only a share of cores at a load of over 100. The five objections that it printed are to writes sent in its first second, when the server gave none of the answers that we looked at for 1.1 s. We put that down to starvation, and did not read the other 13.
+
+### The eighth run of 30 minutes
+
+It was allowed 114 s to settle, and took 147. The voters lacked 1,450,655 writes, and the camps sent 25.6 and 23.7 MB, which is 34 bytes a write in all. So [ranges](uploads-in-ranges.md) have mended backlog-3.
+**But the uplinks stood idle for about half of the first minute,** while the downlinks were full. We read every status each 2 s during that time, and took 8 s of profiles. A trace of a copy from the 20th minute showed three causes.
+
+| cause | what we did |
+|-|-|
+| The answers to a hub's offers came up to 9 s late, behind the commits that it lacked. It sent nothing meanwhile. | An idle link now sends a range whose answer is 2.5 s late. |
+| Once its patience was up, a hub sent again over 60 ranges that had only been waiting for the oldest. | Those now get 5 s more. |
+| One partly skipped range held those up for the whole 10 s. We infer that each camp's range waited for a part of the other's. | Nothing yet. |
+
+Each mend has a unit test, but **their gain with real processes is not measured, and the run has not been repeated.** The copy on which we tried them elected nobody.
+The better mend for the first is to let answers pass the flood, as beacons do. The hubs also spent 70% of their time on a first replay of 1.4 million writes, under the lock, and served no reads for two minutes.
+
+Neither mend changed `sim.TestCampsShareABacklogWhateverTheirLinksDo` by more than 0.2 s in the three cases that we compared. Its four camps had come to take 35.3 s against a bound of 35, and repeated ranges that had already arrived.
+Asking after those every 2 s in place of 3 gave 34.1 s, and 1.37 times the backlog in place of 1.44.
+
+**The two objections to the rules** are to one cancel, whose `if_version` named its author's amend that had found no slots. That is allowed. The load had reused the amend's id for a book, the rejection fitted both, and the judge then knew of no amend.
+It now goes by the replica in whose stream the entry is. It can still object wrongly if that replica may have taken both. We did not judge the record again, so the model checked the rules only up to commit 1,366,519 of 4,998,170.

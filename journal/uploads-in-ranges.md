@@ -42,7 +42,7 @@ When that voter became the primary, it was sent later writes without them. It wa
 A `thin` link beside a `geo` one adds nothing, where it could add a fifth. Four camps take 35 s where 22 is the floor, since each spends about 5 s on its handshake and on repeats before it knows of the others.
 
 With real processes, two camps shared 200,000 writes of 10.7 MB, in single runs on a busy machine. On `leo` they took 6.7 s and sent 13.9 MB, against 9.4 s and 21.5 MB without ranges.
-On `geo` they took 27.2 s and sent 12.3 MB, where one link needs 43 s. No 30-minute fault run has been made with ranges yet.
+On `geo` they took 27.2 s and sent 12.3 MB, where one link needs 43 s. [A 30-minute fault run](fault-runs.md#the-eighth-run-of-30-minutes) then found uplinks that stood idle.
 
 Within a site, sixteen laptops now send a returning server exactly 24,000 writes for a backlog of 24,000, all at once. In turns they were allowed a quarter more.
 
