@@ -1,9 +1,9 @@
 # A machine for each camp
 
 **Decision.** A replica whose log is 32,768 commits behind waits that out on its old view, also if it has no backlog, once its tail takes over 2 ms to replay (`replica/rebase.go`, 847887ca).
-That was the one small change which the runs below called for. It does not bring the mass return near its target.
+It does not bring the mass return near its target.
 
-**Figure.** With 4 cores a camp, twenty camps among 600 replicas settled in 70 s where 172bb3d7 took 191 on the same machines. **That misses the promised 60 s and the target of 20, and one later run did not settle at all.**
+**Figure.** With 4 cores a camp, twenty camps among 600 replicas settled in 70 s where 172bb3d7 took 191 on the same machines. **That misses the promised 60 s and the target of 20, and three later runs on other machines did not settle at all,** because [one staying camp never showed the new commits](#a-camp-that-collapsed).
 All 58 camps of 991 replicas took 144 s, against 30. The median camp took 40 s and 63 s, so the slowest machine decides the figure. A loss of power everywhere lost none of 38,439 acknowledged writes.
 By itself the change takes a starved camp's return from 93 s to 78.
 
@@ -36,6 +36,8 @@ Every run is here, in its order. Runs 1 to 4 had the same machines (Zen 4), and 
 | 3 | 2e3cc854 | none | | | The kill came before the harness had found the primary. It now looks 1.8 s ahead, and not 0.3. |
 | 4 | that, with our first mend | 84.8 | 24, 37, 73 | 19; 22 | A staying camp was last. The generator's host withheld 68%, and it fell 13 s behind. |
 | 5 | 847887ca | **over 600** | all within about 50 | | [One staying camp collapsed](#a-camp-that-collapsed). We stopped the run, so its answers were not checked. |
+| 6 | 847887ca | **over 460** | about 28 at the median, and 52 at worst | | The same camp, and likewise stopped. |
+| 7 | cca1e545, which lacks only the mend | **over 120** | about 32 at the median, and 48 at worst | | The same again. |
 
 **The camps' processors are the limit.** These stages are of run 1.
 
@@ -73,7 +75,17 @@ In run 5 the busiest camp, with 510 writes a second, was 98% busy before the ret
 By then each replica held 290,000 tentative writes, the machine's memory was nearly full, and about 8,000 links within the camp had ended, many on timeouts. Half of the processor time went to the collector, largely while frames were encoded.
 About 45 s after we stopped the load, it began to take 10,000 commits a second. We did not wait for its end. The other 34 camps kept up throughout.
 
-**This is not mended.** A camp takes every write, however far behind it is, and [its server decodes at a lower priority](who-waits-in-a-mass-return.md#a-flood-gives-way) than the laptops on its machine. We suspect both, and that laptops which time out then seek each other. We have tested none of the three, and have no such run without the mend.
+Runs 6 and 7 show that the host was not the only cause, and that the mend was none. That camp's machine now lost only 4% of its time, and was about 80% busy before the return.
+
+| its server | commits received after 50 s, of 1,770,000 | after 110 s | served from second 10 to the end |
+|-|-|-|-|
+| run 6, with the mend | 1,660,000 | 1,880,000 | 1,281,451 |
+| run 7, without | 1,380,000 | 1,560,000 | 1,277,182 |
+
+**With the mend the server had the backlogs' commits within a minute, but its view never moved,** though that of the laptop which we watched did. It kept 231,000 writes by the end, nearly all of them committed.
+It executed about 550 writes a second while 510 came, so we take it that its rebase never reached the end of the tail. `View.Work` grants each slice the new writes' counted work, but spends that by the clock, which was several times as much here. A slice that always makes more steps than have come since the last would end that. We have not tested this.
+
+**This is not mended.** In run 5 the log was starved as well. A camp takes every write, however far behind it is, and [its server decodes at a lower priority](who-waits-in-a-mass-return.md#a-flood-gives-way) than the laptops on its machine. We suspect both, and that laptops which time out then seek each other. We have tested none of the three.
 
 ## All 58 camps of 991 replicas
 
