@@ -223,7 +223,7 @@ var changePlants = []plant{
 		w := cancel("c", "a")
 		w.Cancel.IfVersion = "vain"
 		s.submit(1, "x", w, tentative("c", Pending))
-		s.book(2, "y", "rival", 5)
+		s.book(2, "z", "rival", 5)
 		s.commit("rival", Booked, slot(5))
 		s.commit("vain", Rejected)
 		s.log[len(s.log)-1].Stream = "of x"
