@@ -24,9 +24,12 @@ func (s *site) begin(text string) net.Conn {
 	return conn
 }
 
-func stillOpen(conns []net.Conn) (open int) {
+func stillOpen(conns []net.Conn) int { return openFor(time.Millisecond, conns) }
+
+// A read whose deadline passes before it begins doesn't look, so a short patience may count a closed connection.
+func openFor(patience time.Duration, conns []net.Conn) (open int) {
 	for _, conn := range conns {
-		_ = conn.SetReadDeadline(time.Now().Add(time.Millisecond))
+		_ = conn.SetReadDeadline(time.Now().Add(patience))
 		if _, err := conn.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
 			open++
 		}
@@ -83,7 +86,7 @@ func TestSilentStrangersGiveWayAndKnownClientsDoNot(t *testing.T) {
 		flood = append(flood, s.begin(""))
 	}
 	s.finish(s.begin(requestStart))
-	if open := stillOpen(flood[:100]); open > 0 {
+	if open := openFor(headerTimeout/10, flood[:100]); open > 0 {
 		t.Errorf("%d of the oldest strangers are left", open)
 	}
 	fmt.Fprint(known, requestStart)
