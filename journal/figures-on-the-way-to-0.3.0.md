@@ -50,6 +50,22 @@ To settle in 20 s they would have to take 350. [Tuning what they do](doing-less-
 **A single run had hidden a regression.** In turns with cd3665fb, two of three runs at 635c2dc4 were slower than it, and the camps that stayed waited 1.8 to 2.0 s for a final result in place of 1.0. Emulated links had begun to carry QUIC, and the set-up lengthens their round trip from 1 ms to 600.
 A trace showed that QUIC then gives up packets for 1.5 s which are only late. The controller took that for loss, and fell to 34 KB a second. It now keeps a light sender's rate for four round trips of a new path (c467c019), and that wait is 0.9 to 1.0 s again. Our first guess, that the round trip grows in two steps, hardly ever did it in the controller's test.
 
+## Other traffic, in turns with 172bb3d7
+
+These are `settle --size small --history 200000 --seed 23`, three runs each, in seconds. Each cell has 172bb3d7 and then 2e3cc854.
+
+| | to settle | own results | slowest urgent booking |
+|-|-|-|-|
+| `--notes` | 16.58, 16.53, 16.53; 14.48, 14.47, 14.81 | 16.5; 14.4 to 14.8 | 2.1 to 2.4; **11.4 to 11.8** |
+| `--uuids` | 30.64, 30.34, 30.50; 24.94, 24.98, 25.02 | 25.9; 25.0 | 24.5; 24.0 |
+| `--drops 2` | 34.13, 34.06, 34.11; 31.15, 31.18, 30.92 | 34.1; 31.1 | 31.8; 29.1 |
+| `--link leo` | 9.51, 9.86, 9.08; 6.20, 6.05, 5.64 | 5.7 to 9.5; 5.6 to 6.2 | 3.1 to 4.3; 3.6 to 4.2 |
+
+The urgent booking with `--notes` was slower than in 172bb3d7 in every run. We take it for a declined express copy, and have not traced it.
+
+With seed 31 and the usual traffic, 389a546f took 9.69, 9.53 and 9.61 s, in turns with 10.07, 9.75 and 9.69 s of 2e3cc854. Its coder sends 2% less. One urgent booking took 8.5 to 9.0 s in all six.
+On `thin`, b77a342f took 193.1, 185.5 and 193.1 s with seed 7, and its own results 44.3, 44.7 and 45.0 s. The quickest run had a crowded host, and 4% fewer bytes.
+
 ## What only more machines can answer
 
 With 4 cores for a camp of 17, these costs come to about 145 processor seconds a camp, or 36 s. We don't know how much less a commit costs where 17 processes share the caches in place of 113.
