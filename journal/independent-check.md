@@ -2,6 +2,8 @@
 
 Two earlier checks were written from the documents alone, run, and never saved. The third is in [`check`](../check/README.md), with [its list of promises](../check/PROMISES.md).
 
+[The last section](#before-030-up-to-e10d7a35) has the latest runs, and what is open.
+
 **At 74392d7 it failed all of its 19 runs,** of 3 to 5 minutes each, with three voters and with five. Six lines failed in most of them, for the bugs history-1 to history-6. In two runs history-6 also ended a wait early, which fails line "46, 47". All else that it judges held, and the replicas settled within seconds.
 Random histories are not enough, though: aimed tests broke many of the promises that held here.
 
@@ -370,7 +372,7 @@ The four new lies were caught, each in one of these records. The whole self-test
 ## With plans, requests and changes of voters, up to 635c2dc4
 
 **The judge makes each step of a plan a request of its own, so that every older rule holds it too.** Only the choice of an alternative needed new rules. A model that had read none of the product's rules wrote them from the documents.
-**Three of the last five runs failed,** each on one small case that is [still open](#open). None of the runs lost a write beyond what the judge allows, changed a final result or booked a unit twice.
+**Three of the last five runs failed,** each on one small case that was [mended later](#mended-later). None of the runs lost a write beyond what the judge allows, changed a final result or booked a unit twice.
 
 Each seed was drawn at random and run once, at a load of about 20 to 400. The violations are those that the judge gave at the time. "Two offices" is `--offices 2 --laptops 1` with three or four camps.
 
@@ -410,11 +412,11 @@ These are mended.
 - **D.** A `pending` cancel of a service window that was then rejected was listed as a lost booking.
 - Trials by hand found four more. A step's event had an id that did not cover it. Results came ahead of the log by its count of commits, so long notes held them back for 15 s. One file that was imported at two sites left every shift unfilled, ready for a second unit. A dry run called archived and held time free.
 
-### Open
+### Mended later
 
 - **E.** When a waiting book is sent again as urgent, the log's entry for its express copy lacks `urgent`. The list of unfilled requests is right.
 - **F.** Another's amend that erases an empty note counts as a change of the labels, so the booking is listed needlessly.
-- **G.** A write's first answer was lost in a kill, and its retry was `pending`. A stale retry with that ticket was then answered `rejected` at a camp, and the write committed as `booked`. The judge allows only the recorded result there. The documents don't say whether the `pending` counts as the first answer, so we changed nothing.
+- **G.** A write's first answer was lost in a kill, and its retry was `pending`. A stale retry with that ticket was then answered `rejected` at a camp, and the write committed as `booked`. The judge allows only the recorded result there. The `pending` now counts as the first answer, and the judge allows no other.
 
 ### Where the judge was wrong
 
@@ -438,5 +440,70 @@ With a fault every second, two offices committed nothing for half of the time, a
 The self-test read and judged the record twice for each lie, which took 23 processor-minutes for a small one. It now takes each lie back, and first runs only the passes that its promise concerns. That takes 6.5.
 A whole short run took 212 s in CI, and 4 to 6 minutes at a load of 120 to 190. It has not been timed on a quiet machine.
 
-Its self-test is looser than the full one, as [the README](../check/README.md#changing-it) says. Three lies were missed in the first five short runs. One showed that the judge ignored a repeated step, and two had been planted where they broke no promise or another one, so their places were narrowed.
+Its self-test was then looser than the full one, since a missed lie got a second chance. Three lies were missed in the first five short runs. One showed that the judge ignored a repeated step, and two had been planted where they broke no promise or another one, so their places were narrowed.
 The last two runs caught 147 and 144 of 149 and missed none. The full self-test has not been repeated.
+
+## Before 0.3.0, up to e10d7a35
+
+**A lie is now planted only where the record proves it false, and must then be caught, in a short run too.** A lie that is missed where the judge is right would undo that.
+**Six of 10 full runs had no violation, and 16 of 19 short ones passed.** One failure is a fault of the product (I), one was a gap in the specification (H), and five were the judge's own. So the check still fails at random when the product is right, and a failure must be traced before it is believed.
+
+A model that wrote no product code, but read some to explain failures, drew each seed at random and ran it once, at a load of 25 to 225 on a machine of 32 cores, of which it could use 18. There are three voters unless the flags say otherwise. The violations are those that the judge gave at the time.
+
+| seed | flags | code | commits | lies caught, of 149 | violations |
+|-|-|-|-|-|-|
+| 1038535654 | `--wide --offices 2 --camps 4 --laptops 1` | 2e3cc854 | 160,635 |  | **8 of "81" (H)** |
+| 853084508 | `--wide --voters 5` | 28caab3b | 125,976 |  | none |
+| 35871153 | `--short` | 28caab3b | 15,347 | 146 | none |
+| 738533604 | `--short` | a288cd00 | 14,873 | 146 | none |
+| 868376418 | `--offices 2 --voters 5 --camps 3 --laptops 1` | a288cd00 | 151,533 |  | 5 of "95", which were false |
+| 328235361 | `--short` | f9b5d688 | 15,499 | 144 | none |
+| 663884834 | `--short` | cbdc88ee | 15,322 | 144 | 270 of "81" and "95", from a rule that had just been changed |
+| 572536803 | `--wide` | 8f06743b | 106,454 |  | none |
+| 299308124 | `--short` | 7d0fb28a | 16,065 | 147 | none |
+| 1007397423 | `--wide --offices 2 --voters 5 --camps 4 --laptops 1` | 032f6d23 | 168,559 |  | none |
+| 572483392 | `--short` | 032f6d23 | 15,736 | 146 | none |
+| 376417684 | `--short` | 032f6d23 | 16,155 | 145 | none |
+| 670412389 | `--wide --link thin --archives 3` | e4dd7809 | 87,480 |  | none |
+| 173487895 | `--short` | 389a546f | 16,755 | 149 | none |
+| 42725614 | `--wide --offices 2 --camps 3 --laptops 1` | 389a546f | 149,957 |  | 1 of "55", which was false |
+| 643244656 | `--short` | 389a546f | 15,420 | 146 | none |
+| 123872694 | `--short` | 1a768209 | 16,699 | 148 | none |
+| 12629388 | `--short` | b77a342f | 16,047 | 147 | none |
+| 804337923 | `--wide --offices 2 --voters 5 --camps 3 --laptops 1` | f9907748 | 155,052 |  | none |
+| 476004859 | `--short` | 36d75221 | 16,718 | 146 | none |
+| 45440532 | `--short` | 5ed3da0c | 16,771 | 146 | none, but a lie was missed |
+| 322189824 | `--wide --offices 2 --camps 4 --laptops 1` | 85e2b643 | 155,137 |  | **11 of "99" (I)** |
+| 389316051 | `--short` | 85e2b643 | 16,402 | 145 | none |
+| 772759865 | `--short` | 207375cb | 15,698 | 145 | none |
+| 106467173 | `--short` | 4a190cae | 16,816 | 146 | none |
+| 922606566 | `--short` | 4a190cae | 16,702 | 145 | none |
+| 622177366 | `--short` | 4a190cae | 17,182 | 145 | 1 of "26", which was false; a lie was missed |
+| 1021728370 | `--short` | e10d7a35 | 15,177 | 148 | none |
+| 17011595 | `--self-test --link thin --flood 500 --camps 3 --laptops 1 --crews 30 --duration 2m` | e10d7a35 | 33,968 | 143 | none |
+
+In all, a whole office lost power 43 times, was cut off 42 times, and came back with old or empty disks 13 times. The runs replaced 47 voters, and had 8,599 answers ahead of the log.
+Each timed failover took at most 8 s, and all settled within 25 s. None lost a write beyond what the judge allows, changed a final result or booked a unit twice.
+
+- **H.** An amend was rejected, its booking cancelled, and a retry of the amend rejected again. The amend then took effect before the cancel. The specification listed that, and the product did not. The crew rightly believed the booking gone, so the specification was changed.
+- **I.** A book that was refused as `filled` is never listed as unfilled if its request is the id of a cancelled booking. The specification has that only if the booking was still active at the refusal. Book A and cancel it, book B and C for the request A, and move B to another incident: the request is not listed.
+
+### Where the judge was wrong
+
+Each record passes the corrected judge.
+
+- 868376418: a camp left out a change whose slots lay in archived time. The judge knew no slots, since only the retry of a `pending` plan had been answered with them.
+- 42725614: a wiped voter that had yet to follow a primary refused a backup, as the guide says.
+- 622177366: an urgent cancel passed an amend of its booking that a later, committed amend had wholly superseded. It did not depend on that one.
+- 663884834: a stale answer now replaces those to its session's waiting edits. The judge had yet to follow that rule.
+- 45440532: **the judge was blind.** Anybody's `seen` after an archive excused a missing change under promise 20, where only the owner's may. It still objected under 77.
+
+### The self-test
+
+At 2e3cc854, seed 776855916 missed the lie "a divert takes the hours that were worked". The judge was not blind, and the lie was a lie. The calendar had only that booking, so without it it was the calendar of an earlier commit, and the judge objected under promise 8 where the self-test wanted 10. An older state after settling now breaks both.
+
+Reading all the lies showed many more that could meet such a place. Each now states what makes it false. Most of those that altered all of a kind, such as every moved booking, now alter one case, which is how the blind spot above was found. Two lies about streams still lean on the judge's own account of what it compared.
+One record was tried in six places for each lie. The lies about missing and needless changes were tried in about 3,200 places in 18 records, after that mend. None was missed.
+
+The self-test of a full record, with 160,635 commits, was stopped without a verdict after about an hour and more than 150 processor-minutes. Each lie replays the whole log, and a limit of 11 GB kept the collector busy. That of 17011595 took 14 processor-minutes with its run, and missed no lie, but six had no place, so it ended with 2. Only the short record of 173487895 had a place for all 149.
+A short run takes 3 minutes at a load of 25, and about 5 processor-minutes.
