@@ -153,7 +153,7 @@ func (p *pacer) hear(arrived int64, then, now time.Duration) {
 	if p.began == 0 || s.sentAt < p.began-p.roundTrip/2 {
 		return
 	}
-	if now-p.began > stale {
+	if p.queued && now-p.began > stale { // a link that has not lagged has no queue to drain
 		p.spell = spell{began: now, queued: true}
 		return
 	}
