@@ -53,7 +53,7 @@ func (m *writeModel) added(h addedHead, from *sender) {
 		r.Crew = m.crew(from, r.Crew).key
 	}
 	if h.sets&booking.IncidentPart != 0 {
-		r.Incident = m.incident(nil, r.Incident).key
+		r.Incident = m.incident(r.Incident).key
 	}
 	if h.sets&booking.NotePart != 0 {
 		r.Note = m.note(m.flag(colRare, r.Note != ""), r.Note)
@@ -95,7 +95,7 @@ func (m *writeModel) marks(from *sender) {
 		} else if h.readElsewhere {
 			mark.ReadAt = m.stream(given.ReadAt)
 		}
-		mark.Slots = m.slotsLike(nil, resize(given.Slots, int(h.slots)), mark.Booking, true, asAnswer)
+		mark.Slots = m.slotsLike(nil, resize(given.Slots, int(h.slots)), mark.Booking, true)
 		mark.Replaces, mark.Outages = m.scope(h.replaces, given.Replaces), m.outages(h.outages, given.Outages)
 		r.Marks[i] = mark
 	}

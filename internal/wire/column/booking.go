@@ -1,9 +1,7 @@
 package column
 
 import (
-	"cmp"
 	"math"
-	"math/bits"
 	"slices"
 	"strings"
 
@@ -28,6 +26,10 @@ func (m *model) booked(form idForm, id string, from *sender) {
 	}
 }
 
+func (m *model) incident(incident string) *name {
+	return m.lastStream.memo.incidents.code(m, colIncident, incident, nil, (*model).label)
+}
+
 // note codes a note word by word.
 func (m *model) note(noted bool, note string) string {
 	if !noted {
@@ -39,7 +41,7 @@ func (m *model) note(noted bool, note string) string {
 		if !m.decoding {
 			word, note, _ = strings.Cut(note, " ")
 		}
-		if word = m.repeat(m.words.code(m, colWord, word, nil, (*model).spellWord).key); m.decoding {
+		if word = m.repeat(m.words.code(m, colWord, word, nil, (*model).spell).key); m.decoding {
 			m.row = append(append(m.row, word...), ' ')
 		}
 	}
@@ -57,7 +59,6 @@ type claim struct {
 	resource *resource
 	length   *length
 	start    state.Minute
-	choice   uint8 // of a slot
 }
 
 func (c claim) window() state.Window {
@@ -72,25 +73,6 @@ func (m *model) slot(c claim, choice int) state.Slot {
 // claimColumns keeps apart the windows that are predicted in different ways.
 type claimColumns struct{ hour, minute, length column }
 
-func (c claimColumns) by(as role) claimColumns {
-	return claimColumns{c.hour.by(int(as)), c.minute.by(int(as)), c.length.by(int(as))}
-}
-
-// A role says why a claim is named. Each has its own tables, since it is the busiest resources and the longest windows that are wanted in vain.
-type role uint8
-
-const (
-	asNeed role = 2 * iota
-	asWant
-	asAmend // what one that failed had asked for
-	asAnswer
-	asOwnAnswer
-	asSlot // of a row; the roles from here on say what sort of row
-)
-
-// orFallback returns the role of a claim that may not be the first choice.
-func (r role) orFallback(is bool) role { return r | role(oneIf(is)) }
-
 var (
 	freshColumns   = claimColumns{colHour, colMinute, colLength}
 	amendedColumns = claimColumns{colAmendedHour, colAmendedMinute, colAmendedLength}
@@ -98,52 +80,26 @@ var (
 )
 
 // firstClaim predicts a booking's first claim from the one that it had before, if that is remembered.
-func (m *model) firstClaim(booking uint64, amends bool, as role, resource string, w state.Window) (c claim) {
+func (m *model) firstClaim(booking uint64, amends bool, resource string, w state.Window) (c claim) {
+	const inertia = 32 // of usualStart, in bookings
 	if amends {
 		c = m.bookings.claim(m.bookings.find(booking))
 	}
 	if c.resource != nil {
-		c = m.claim(m.resource(colAmendedResource.by(int(as)), resource, c.resource), w, c, amendedColumns.by(as))
+		c = m.claim(m.resource(colAmendedResource, resource, c.resource), w, c, amendedColumns)
 	} else {
-		usual := claim{start: state.Minute(m.usualStart.hour())}
-		c = m.claim(m.resource(colResource.by(int(as)), resource, nil), w, usual, freshColumns.by(as))
-		if u := &m.usualStart; m.isOldFile() {
-			u.at += (int64(c.start) - u.at) / min(int64(m.bookings.count)+1, 32)
-		} else {
-			u.note(int64(c.start))
-		}
+		usual := claim{start: state.Minute(m.usualStart / 60 * 60)}
+		c = m.claim(m.resource(colResource, resource, nil), w, usual, freshColumns)
+		m.usualStart += (int64(c.start) - m.usualStart) / min(int64(m.bookings.count)+1, inertia)
 	}
 	s := m.bookings.remember(booking, amends)
 	s.resource, s.length, s.start = m.bookings.resources.number(c.resource), narrow(m.bookings.lengths.number(c.length)), c.start
 	return c
 }
 
-// A usualStart is a slow average of when bookings start, in minutes. If most are for tomorrow, one for next month hardly moves it.
-type usualStart struct {
-	at, spread int64
-	count      int64
-	run        int64 // of starts on one side of it, with that side's sign
-}
-
-func (u *usualStart) hour() int64 { return u.at / 60 * 60 }
-
-func (u *usualStart) note(start int64) {
-	const inertiaBits, spreadInertiaBits, runMax = 8, 5, 16
-	side := int64(cmp.Compare(start, u.at))
-	if u.run = side * (max(u.run*side, 0) + 1); u.run*side > runMax || u.count == 0 {
-		*u = usualStart{at: start, count: 1}
-		return
-	}
-	u.count++
-	far, young := 2*u.spread+60, bits.Len64(uint64(u.count))-1
-	off := min(max(start-u.at, -far), far)
-	u.spread += (max(off, -off) - u.spread) >> min(young, spreadInertiaBits)
-	u.at += side * (side * off >> min(young, inertiaBits))
-}
-
 // furtherClaim predicts any other claim from the first.
-func (m *model) furtherClaim(first claim, as role, resource string, w state.Window) claim {
-	return m.claim(m.alternative(first.resource, resource), w, first, furtherColumns.by(as))
+func (m *model) furtherClaim(first claim, resource string, w state.Window) claim {
+	return m.claim(m.alternative(first.resource, resource), w, first, furtherColumns)
 }
 
 // claim codes a window beside that of like.
@@ -169,7 +125,7 @@ type bookings struct {
 	count uint64
 
 	resources roll[string, resourceMemo]
-	labels    roll[string, *home]
+	labels    roll[string, struct{}]
 	lengths   roll[state.Minute, struct{}]
 	streams   roll[bayou.Stream, streamMemo]
 }
@@ -195,7 +151,7 @@ func (b *bookings) claim(s *bookingSlot) claim {
 	if s == nil || s.resource == 0 {
 		return claim{}
 	}
-	return claim{resource: b.resources.term(s.resource), length: b.lengths.term(uint32(s.length)), start: s.start}
+	return claim{b.resources.term(s.resource), b.lengths.term(uint32(s.length)), s.start}
 }
 
 // end returns that of a slot's claim, or zero if there is none.

@@ -277,20 +277,6 @@ func TestTargetsOfABusyClientArriveUnchanged(t *testing.T) {
 	new(link).carry(t, asWrites(ws, 2048)...)
 }
 
-func TestWordsAndNamesOfAnySpellingArriveUnchanged(t *testing.T) {
-	rng := season(0).rng
-	var ws []*bayou.Write
-	for i, number := range rng.Perm(20_000) {
-		word := make([]rune, i%30)
-		for j := range word {
-			word[j] = rng.Int32N(1 << rng.IntN(12))
-		}
-		r := booking.Request{Needs: []booking.Need{{Resource: fmt.Sprint("T-", number)}}, Note: string(word)}
-		ws = append(ws, &bayou.Write{ID: fmt.Sprint("a:", i), Body: r.Encode()})
-	}
-	new(link).carry(t, asWrites(ws, 2048)...)
-}
-
 func TestAConnectionOutlivesAMessageThatIsTooLarge(t *testing.T) {
 	w := season(0)
 	large := &bayou.Write{Body: (&booking.Request{Note: strings.Repeat("x ", booking.NoteMax/2), Crew: strings.Repeat("x", 200)}).Encode()}

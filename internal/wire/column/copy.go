@@ -172,9 +172,7 @@ func (m *model) pick(n *booking.Need, choice int, slot state.Slot, wanted *resou
 	if f.Until != 0 {
 		p.Step = m.count(colRare, p.Step, booking.StepsMax)
 	}
-	if f.Searches() && wanted != nil && f.Near == nil {
-		p.Resource = m.nearest(wanted, p.Resource).key
-	} else if f.Searches() && wanted != nil {
+	if f.Searches() && wanted != nil {
 		p.Resource = m.seated(colShownSeat, wanted, p.Resource).key
 	} else if f.Searches() {
 		p.Resource = m.resource(colFoundResource, p.Resource, nil).key
@@ -218,7 +216,7 @@ func (m *writeModel) answerSlots(slots []state.Slot, id string) []state.Slot {
 	if m.request.Op != booking.Book {
 		id = m.request.Booking
 	}
-	return m.slotsLike(m.wanted, resize(slots, m.count(colRare, len(slots), state.SlotsMax)), id, true, asOwnAnswer)
+	return m.slotsLike(m.wanted, resize(slots, m.count(colRare, len(slots), state.SlotsMax)), id, true)
 }
 
 // moment codes a minute that is likely to be that of the last stamp.

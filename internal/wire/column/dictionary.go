@@ -18,8 +18,6 @@ const (
 	manyTerms, tiedCountMax = 128, 512
 	// Terms are made in batches, which double up to this size.
 	batchMax = 64
-	// So many codes have a symbol each. The symbols of the buckets above them follow, and are therefore higher by bucketsShift.
-	exactCodes, bucketsShift = 32, 16
 )
 
 // A dictionary ranks the keys that have been seen, most used first, and keeps a memo
@@ -27,7 +25,6 @@ const (
 type dictionary[K comparable, M any] struct {
 	ranked  []tallied[K, M]
 	uses    int32                // since the counts were last halved
-	steady  bool                 // see useSteadily
 	ahead   *[tiedCountMax]int32 // how many terms have more than each count, if there are manyTerms
 	byHash  []hashed[K, M]       // an open table, at most half full; a search makes it when it is too small
 	spare   []term[K, M]
@@ -79,16 +76,10 @@ func (d *dictionary[K, M]) code(m *model, col column, key K, guess *term[K, M], 
 			}
 		}
 	}
-	symbol := byte(code)
-	if code >= exactCodes {
-		symbol = bucketOf(code) + bucketsShift
-	}
-	if m.isOldFile() {
-		code = m.number(col, code)
-	} else if symbol = m.symbol(col, symbol); symbol < exactCodes {
-		code = uint64(symbol)
+	if bucket := m.symbol(col, bucketOf(code)); bucket < bucketsOfOne { // as in number, which is too long to be inlined
+		code = uint64(bucket)
 	} else {
-		code = m.inBucket(symbol-bucketsShift, code)
+		code = m.inBucket(bucket, code)
 	}
 	if guess != nil && code >= codeRank+uint64(guess.rank) {
 		code++ // the guess has its own code, and leaves no gap among the ranks
@@ -169,9 +160,6 @@ func (d *dictionary[K, M]) index(t *term[K, M]) {
 
 // use counts a use of a term, after moving it ahead of the others with its count.
 func (d *dictionary[K, M]) use(rank int) *term[K, M] {
-	if d.steady {
-		return d.useSteadily(rank)
-	}
 	ranked := d.ranked
 	t, count, first := ranked[rank].term, ranked[rank].count, rank
 	if d.ahead != nil && count < tiedCountMax {
@@ -192,27 +180,6 @@ func (d *dictionary[K, M]) use(rank int) *term[K, M] {
 	}
 	return t
 }
-
-// useSteadily is for terms whose chances depend on the circumstance. Two that kept swapping ranks would undo what the
-// tables have learned of each. So a term moves only to get a symbol of its own, from one that is used far less.
-func (d *dictionary[K, M]) useSteadily(rank int) *term[K, M] {
-	const exactRanks = exactCodes - codeRank
-	used := &d.ranked[rank]
-	t := used.term
-	if used.count++; rank >= exactRanks {
-		if other := &d.ranked[d.uses%exactRanks]; used.count > 2*other.count+2 {
-			t.rank, other.term.rank = other.term.rank, t.rank
-			*used, *other = *other, *used
-		}
-	}
-	if d.uses++; int(d.uses) > usesPerTermMax*len(d.ranked) {
-		d.halve()
-	}
-	return t
-}
-
-// size grows as the logarithm of the count of terms.
-func (d *dictionary[K, M]) size() int { return int(bucketOf(uint64(len(d.ranked)))) }
 
 func (d *dictionary[K, M]) halve() {
 	for i := range d.ranked {

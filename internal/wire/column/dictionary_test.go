@@ -7,23 +7,6 @@ import (
 	"testing"
 )
 
-func TestALateFavouriteGetsASymbolOfItsOwn(t *testing.T) {
-	d, m := names{steady: true}, new(model)
-	var late *name
-	for n := range 2 * manyTerms {
-		late = d.add(m, strconv.Itoa(n))
-	}
-	for range 2 * usesPerTermMax * len(d.ranked) {
-		d.use(int(late.rank))
-		if early := d.use(7); early.key != "7" {
-			t.Fatalf("%q has taken the rank of a term that is used as often", early.key)
-		}
-	}
-	if codeRank+late.rank >= exactCodes || d.ranked[late.rank].term != late {
-		t.Errorf("its rank is %d", late.rank)
-	}
-}
-
 func TestTermsStayFoundAndInOrderOfUse(t *testing.T) {
 	r := rand.New(rand.NewPCG(3, 4))
 	for _, keys := range []int{scannedMax, manyTerms / 2, 3 * manyTerms} {

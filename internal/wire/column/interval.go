@@ -63,30 +63,14 @@ func (s *sheet) symbol(col column, v byte) byte {
 
 // afterSymbol does what is due only now and then, and returns v.
 func (s *sheet) afterSymbol(t *table, v byte) byte {
-	if s.shift(); t.due == 0 {
-		t.review(s.decoding)
-	}
-	return v
-}
-
-func (s *sheet) shift() {
 	if iv := &s.symbols; iv.width < widthMin && s.decoding {
 		iv.shiftIn()
 	} else if iv.width < widthMin {
 		iv.shiftOut()
 	}
-}
-
-// uniform codes one of n numbers that are equally likely. There may be up to 1 << shareBits.
-func (s *sheet) uniform(v, n int) int {
-	iv := &s.symbols
-	if iv.width /= uint64(n); s.decoding {
-		v = int(min(iv.low/iv.width, uint64(n-1)))
-		iv.low -= iv.width * uint64(v)
-	} else {
-		iv.raise(iv.width * uint64(v))
+	if t.due == 0 {
+		t.review(s.decoding)
 	}
-	s.shift()
 	return v
 }
 

@@ -26,30 +26,26 @@ type model struct {
 	resources dictionary[string, resourceMemo]
 	kinds     dictionary[string, kindMemo]
 	lengths   dictionary[state.Minute, struct{}]
-	labels    names                         // names, sites, crews, incidents, kinds and tags
-	stems     dictionary[string, numbering] // resources' names, less the numbers that end them
+	labels    names // names, sites, crews, incidents, kinds and tags
+	stems     names // resources' names, less the numbers that end them
 	words     names
 	people    names
 
 	papersParts names
-	speller     speller
-	homes       map[string]*home // by crew
 
 	dictionaries []interface{ warm() byte } // all that have any term
 	touched      byte                       // by warm, so that the compiler keeps its reads
 
 	lastStream   *stream
-	run          int // how often that has followed itself
 	lastAuthor   *author
 	lastPlace    state.Point
 	lastUUIDTime uint64
-	usualStart   usualStart
+	usualStart   int64    // a slow average, in minutes
 	noKind       kindMemo // for resources whose kind is not known
 	recentIDs    recentIDs
 	bookings     bookings
 
-	claims []claim // of the slots that slotsLike coded last
-	edit   int     // what the head at hand says that bears on whose booking it names
+	edit int // what the head at hand says that bears on whose booking it names
 
 	// Room to build the row of the write or entry at hand.
 	repeated int // bytes of its tags and words, which a few symbols can multiply
@@ -57,14 +53,11 @@ type model struct {
 }
 
 func newModel(link uint16) *model {
-	m := &model{link: link, homes: map[string]*home{}}
+	m := &model{link: link}
 	m.writes.model, m.entries.model = m, m
 	if m.bookings.limit = bookingsMax; m.isOldFile() {
 		m.old, m.bookings.limit = new(oldColumns), oldBookingsMax
-		return m
 	}
-	e := &m.entries
-	m.lengths.steady, e.effectHeads.steady, e.noticeHeads.steady, e.reply.heads.steady = true, true, true, true
 	return m
 }
 
@@ -86,7 +79,7 @@ func (m *model) spell(v string) string {
 
 // label codes a string that is new to some small dictionary, but perhaps not to the model.
 func (m *model) label(v string) string {
-	return m.labels.code(m, colRare.by(1), v, nil, (*model).spellWord).key
+	return m.labels.code(m, colRare, v, nil, (*model).spell).key
 }
 
 // small codes a field of a head.

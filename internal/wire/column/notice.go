@@ -94,7 +94,7 @@ func (m *entryModel) notice(e *state.Effect, id string, from *sender) {
 	if h.labelled && m.flag(colLikeness, n.Crew == m.rowCrew && n.Incident == m.rowIncident) {
 		n.Crew, n.Incident = m.repeat(m.rowCrew), m.repeat(m.rowIncident)
 	} else if h.labelled {
-		n.Crew, n.Incident = m.crewAt(from, n.Crew, n.Incident)
+		n.Crew, n.Incident = m.repeat(m.crew(from, n.Crew).key), m.repeat(m.incident(n.Incident).key)
 	}
 	n.Answers = resize(n.Answers, int(h.answers))
 	for i := range n.Answers {
@@ -103,7 +103,7 @@ func (m *entryModel) notice(e *state.Effect, id string, from *sender) {
 		}
 		m.answer(&n.Answers[i], h.first, id, n.Booking)
 	}
-	n.Asked = m.slotsLike(m.granted, m.someSlots(n.Asked, int(h.asked)), cmp.Or(n.Booking, id), n.Booking != "", asAmend)
+	n.Asked = m.slotsLike(m.granted, m.someSlots(n.Asked, int(h.asked)), cmp.Or(n.Booking, id), n.Booking != "")
 	n.Awaited, e.Outages = m.answerNames(resize(n.Awaited, int(h.awaited))), m.outages(h.acked, e.Outages)
 }
 
@@ -113,13 +113,7 @@ func (m *entryModel) answer(a *state.Answer, h answerHead, id, booking string) {
 	*a = state.Answer{Says: h.says, Doubtful: h.doubtful, OfBook: h.ofBook, Aside: h.aside, Own: h.own, Stands: h.stands}
 	m.expand(answerBytes)
 	if h.source == slotsSpelled {
-		as := asAnswer
-		if h.own {
-			as = asOwnAnswer
-		}
-		if a.Slots = m.slotsLike(m.granted, resize(given.Slots, int(h.slots)), cmp.Or(booking, id), booking != "", as); h.own {
-			m.told = append(m.told[:0], m.claims...)
-		}
+		a.Slots = m.slotsLike(m.granted, resize(given.Slots, int(h.slots)), cmp.Or(booking, id), booking != "")
 	} else {
 		a.Slots = m.askedSlots(h.source, given.Slots)
 	}
@@ -154,7 +148,7 @@ func (m *entryModel) until(at state.Minute, says state.Saying) state.Minute {
 	if i := m.count(colMoment.by(circumstance), 1+slices.Index(ends[:], at), len(ends)); i > 0 {
 		return ends[i-1]
 	}
-	from := cmp.Or(int64(ends[0]), m.usualStart.hour())
+	from := cmp.Or(int64(ends[0]), m.usualStart/60*60)
 	return state.Minute(from + m.split(colMoment.by(16+circumstance), colMoment.by(2), 60, int64(at)-from))
 }
 
@@ -229,10 +223,9 @@ var likeColumns = claimColumns{colLikeHour, colLikeMinute, colLikeLength}
 
 // slotsLike codes the slots of an answer about a booking, each beside the claim in its place, as far as there are any.
 // Without those it looks for what the booking had last, if the booking may be known.
-func (m *model) slotsLike(like []claim, slots []state.Slot, booking string, known bool, as role) []state.Slot {
+func (m *model) slotsLike(like []claim, slots []state.Slot, booking string, known bool) []state.Slot {
 	const sameResource, sameWindow, choiceShift = 1, 2, 2
 	var c claim
-	m.claims = m.claims[:0]
 	for i := range slots {
 		s := &slots[i]
 		likeness := byte(s.Choice << choiceShift)
@@ -242,27 +235,20 @@ func (m *model) slotsLike(like []claim, slots []state.Slot, booking string, know
 		if i < len(like) && s.Window == like[i].window() {
 			likeness |= sameWindow
 		}
-		circumstance := 1 + 15*int(as-asWant)/2 + 5*(oneIf(len(slots) > 1)+oneIf(i > 0))
-		if i < len(like) {
-			circumstance += 1 + min(int(like[i].choice), 3)
-		}
-		likeness = m.symbol(colLikeness.by(circumstance), likeness)
-		choice := int(likeness >> choiceShift)
-		switch {
+		switch likeness = m.symbol(colLikeness, likeness); {
 		case i < len(like):
 			if c = like[i]; likeness&sameResource == 0 {
 				c.resource = m.seated(colLikeSeat, c.resource, s.Resource)
 			}
 			if likeness&sameWindow == 0 {
-				c = m.claim(c.resource, s.Window, c, likeColumns.by(as.orFallback(choice > int(c.choice))))
+				c = m.claim(c.resource, s.Window, c, likeColumns)
 			}
 		case i == 0:
-			c = m.firstClaim(m.hashOf(booking), known, as.orFallback(choice > 0), s.Resource, s.Window)
+			c = m.firstClaim(m.hashOf(booking), known, s.Resource, s.Window)
 		default:
-			c = m.furtherClaim(c, besideSlot(c, choice), s.Resource, s.Window)
+			c = m.furtherClaim(c, s.Resource, s.Window)
 		}
-		c.choice = uint8(choice)
-		*s, m.claims = m.slot(c, choice), append(m.claims, c)
+		*s = m.slot(c, int(likeness>>choiceShift))
 	}
 	return slots
 }

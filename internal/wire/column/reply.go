@@ -21,7 +21,7 @@ type replyModel struct {
 	heads    dictionary[resultHead, struct{}]
 	streams  map[bayou.Stream]*replied
 	next     bayou.Stream
-	labelled map[string]*label // the crews and incidents of requests
+	labelled map[string]*name // the crews and incidents of requests
 }
 
 // A replied is a stream that has had a reply.
@@ -65,7 +65,7 @@ func (m *entryModel) readRequest(w crossedWrite) bool {
 func (m *entryModel) beginReply(e *bayou.Entry, p *parsedEntry) *sender {
 	r := &m.reply
 	if r.streams == nil {
-		r.streams, r.labelled = map[bayou.Stream]*replied{}, map[string]*label{}
+		r.streams, r.labelled = map[bayou.Stream]*replied{}, map[string]*name{}
 	}
 	var guess *stream
 	if next := r.streams[r.next]; next != nil {
@@ -158,7 +158,7 @@ func (m *model) knownResource(id string) *resource {
 }
 
 // askedLabels codes whether a row has the request's crew and incident, and if so returns them.
-func (m *entryModel) askedLabels(e *state.Effect) (crew, incident *label) {
+func (m *entryModel) askedLabels(e *state.Effect) (crew, incident *name) {
 	q := m.reply.asked
 	if q == nil || q.Op != booking.Book || !m.flag(colAskedLabels, e.Crew == q.Crew && e.Incident == q.Incident) {
 		return nil, nil
@@ -166,10 +166,10 @@ func (m *entryModel) askedLabels(e *state.Effect) (crew, incident *label) {
 	return m.askedLabel(q.Crew), m.askedLabel(q.Incident)
 }
 
-func (m *entryModel) askedLabel(text string) *label {
+func (m *entryModel) askedLabel(text string) *name {
 	t := m.reply.labelled[text]
 	if t == nil {
-		t = &label{key: strings.Clone(text)}
+		t = &name{key: strings.Clone(text)}
 		m.reply.labelled[t.key], m.learned = t, m.learned+termBytes+len(text)
 	}
 	return t

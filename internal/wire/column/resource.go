@@ -3,6 +3,7 @@ package column
 import (
 	"cmp"
 	"slices"
+	"strconv"
 
 	"emberline/internal/state"
 )
@@ -14,9 +15,8 @@ type (
 		at     state.Point // likewise; zero if it never was
 		kind   *kind       // as last put, or else as last searched for in its stead
 		circle *circle
-		found  *term[string, resourceMemo] // by the last search from its place
-		seat   int32                       // in the circle
-		ties   int32                       // how firmly it sits there
+		seat   int32 // in the circle
+		ties   int32 // how firmly it sits there
 	}
 
 	kind     = term[string, kindMemo]
@@ -40,9 +40,6 @@ type circle struct {
 	at      state.Point // about the middle of the places given for them
 	places  int32       // on how many that rests
 
-	rival *circle // the one that it meets most
-	pull  int32   // by how far those meetings outweigh its own
-
 	few [3]*term[string, resourceMemo] // room for the first members
 }
 
@@ -62,13 +59,9 @@ func (c *circle) merge(other *circle) {
 	if c == other || len(c.members)+len(other.members) > circleMax {
 		return
 	}
-	if other.places > c.places {
-		c.at, c.places = other.at, other.places
-	}
 	for _, r := range other.members {
 		c.add(r)
 	}
-	other.members, other.rival = nil, nil // it may still be some circle's rival
 }
 
 func (c *circle) add(r *resource) {
@@ -84,7 +77,7 @@ func (c *circle) remove(r *resource) {
 // acquaint takes note that resources of two circles have stood in for each other. One that has been driven
 // to another fire must not make the two fires' circles one, so it changes circles by itself.
 func (m *model) acquaint(a, b *resource) {
-	if ca, cb := circleOf(a), circleOf(b); min(len(ca.members), len(cb.members)) <= looseMax || m.isOldFile() || ca.meet(cb) || cb.meet(ca) {
+	if ca, cb := circleOf(a), circleOf(b); min(len(ca.members), len(cb.members)) <= looseMax || m.isOldFile() {
 		ca.merge(cb)
 		return
 	}
@@ -97,19 +90,6 @@ func (m *model) acquaint(a, b *resource) {
 		b.memo.circle.remove(b)
 		to.add(b)
 	}
-}
-
-// meet reports whether a circle meets another so often that they are parts of one.
-func (c *circle) meet(other *circle) bool {
-	const weight, enough = 8, 42 // in meetings among its own members
-	if c.rival != other {
-		if c.pull -= 2; c.pull > 0 {
-			return false
-		}
-		c.rival, c.pull = other, 0
-	}
-	c.pull = min(c.pull+weight, 2*enough)
-	return c.pull > enough
 }
 
 // notePlace moves the circle's middle toward a place. Far ones count only when they keep coming.
@@ -131,17 +111,23 @@ func (m *model) resource(col column, id string, guess *resource) *resource {
 	return m.resources.code(m, col, id, guess, (*model).spellResource)
 }
 
+// spellResource sets apart the number that ends most names in a fleet.
+func (m *model) spellResource(name string) string {
+	stem, number := name, uint64(0) // counted from 1
+	if id := parseID(name); id.form == idCounted && id.number+1 != 0 {
+		stem, number = id.client, id.number+1
+	}
+	name = m.stems.code(m, colStem, stem, nil, (*model).spell).key
+	if number = m.number(colResourceNumber, number); number > 0 {
+		name += strconv.FormatUint(number-1, 10)
+	}
+	m.learned += len(name)
+	return name
+}
+
 // alternative codes a resource that is named beside wanted.
 func (m *model) alternative(wanted *resource, id string) *resource {
 	return m.seated(colSeat, wanted, id)
-}
-
-// nearest codes what a search from the place of wanted has found, which is mostly what the last one did.
-func (m *model) nearest(wanted *resource, id string) *resource {
-	if last := wanted.memo.found; last == nil || !m.flag(colShownSeat.by(variantMax), last.key == id) {
-		wanted.memo.found = m.seated(colShownSeat, wanted, id)
-	}
-	return wanted.memo.found
 }
 
 func (m *model) seated(col column, wanted *resource, id string) *resource {
@@ -151,14 +137,8 @@ func (m *model) seated(col column, wanted *resource, id string) *resource {
 			seat = int(r.memo.seat) + 1
 		}
 	}
-	if m.isOldFile() {
-		seat = m.count(col, seat, len(c.members))
-	} else if m.flag(col.by(int(bucketOf(uint64(len(c.members))))/2*(tiesMax+1)+int(wanted.memo.ties)), seat > 0) {
-		seat = 1 + m.uniform(seat-1, len(c.members))
-	}
-	if seat > 0 {
+	if seat = m.count(col.by(int(bucketOf(uint64(len(c.members))))), seat, len(c.members)); seat > 0 {
 		r := c.members[seat-1]
-		c.pull = max(c.pull-1, 0)
 		r.memo.ties, wanted.memo.ties = min(r.memo.ties+1, tiesMax), min(wanted.memo.ties+1, tiesMax)
 		return r
 	}
@@ -176,7 +156,7 @@ func (m *model) kindOf(r *resource) *kindMemo {
 	return &r.memo.kind.memo
 }
 
-func (m *model) kind(v string) *kind { return m.kinds.code(m, colRare.by(2), v, nil, (*model).label) }
+func (m *model) kind(v string) *kind { return m.kinds.code(m, colRare, v, nil, (*model).label) }
 
 func (m *model) tags(r *resource, tags []string) {
 	known := &m.kindOf(r).tags
@@ -203,7 +183,7 @@ func (m *model) put(p *state.Resource) {
 	if flags = m.symbol(colPut, flags); flags&putAltered != 0 || r.memo.kind == nil {
 		const stringBytes = 16
 		r.memo.kind = m.kind(p.Kind)
-		p.Tags = resize(p.Tags, m.count(colRare.by(3), len(p.Tags), state.TagsMax))
+		p.Tags = resize(p.Tags, m.count(colRare, len(p.Tags), state.TagsMax))
 		m.tags(r, p.Tags)
 		r.memo.tags = slices.Clone(p.Tags)
 		m.learned += stringBytes * len(p.Tags)
@@ -220,9 +200,8 @@ func (m *model) put(p *state.Resource) {
 func (m *model) place(r *resource, like, p state.Point) state.Point {
 	c := circleOf(r)
 	from := cmp.Or(like, c.at, m.lastPlace)
-	col := colDegrees.by(oneIf(from == like) + 2*oneIf(from == c.at))
-	p.Lat = from.Lat + int32(m.split(col, colLastDigit, 10, int64(p.Lat)-int64(from.Lat)))
-	p.Lon = from.Lon + int32(m.split(col, colLastDigit, 10, int64(p.Lon)-int64(from.Lon)))
+	p.Lat = from.Lat + int32(m.split(colDegrees, colLastDigit, 10, int64(p.Lat)-int64(from.Lat)))
+	p.Lon = from.Lon + int32(m.split(colDegrees, colLastDigit, 10, int64(p.Lon)-int64(from.Lon)))
 	if m.lastPlace = p; m.isOldFile() {
 		c.at = p
 	} else {

@@ -27,7 +27,7 @@ type entryModel struct {
 	result                      state.Result
 	fenced                      []bayou.Name
 	room                        []state.Slot // for those that result has none for
-	granted, told               []claim      // the latter are those of its own answer
+	granted                     []claim
 	rowID, rowCrew, rowIncident string
 	rowEnd, lastEnd             state.Minute // the latter is that of the last answer
 	former                      bookingSlot  // as it was before that row
@@ -235,7 +235,7 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 		further = colRare
 	}
 	m.granted, m.rowID, m.rowCrew, m.rowIncident, m.rowEnd = m.granted[:0], "", "", "", 0
-	m.lastEnd, m.former, m.room, m.told = 0, bookingSlot{}, m.room[:0], m.told[:0]
+	m.lastEnd, m.former, m.room = 0, bookingSlot{}, m.room[:0]
 	for i := range int(p.head.effects) {
 		if i > 0 {
 			var given effectHead
@@ -248,6 +248,9 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 			r.Add(h.kind)
 		}
 		circumstance = int(h.row.status)<<3 | oneIf(h.row.known)<<2 | oneIf(h.row.booking)<<1 | oneIf(h.kind == state.PutNotice)
+		if h.kind == state.PutNotice && r.Outcome == state.Rejected {
+			circumstance = variantMax - oneIf(m.reply.asked != nil) // a want follows
+		}
 		switch e := &r.Effects[i]; h.kind {
 		case state.PutBooking:
 			if q := m.reply.asked; q != nil && h.target == idAsked {
@@ -255,7 +258,7 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 			} else if h.row.booking {
 				m.edit = 5 + oneIf(p.head.id == idCounted) + 2*oneIf(h.row.known) + 4*oneIf(p.head.given)
 				e.Booking, m.edit = m.repeat(m.target(h.target, target, from, h.row.changed && h.row.status == state.StatusCancelled)), 0
-			} else if q == nil {
+			} else if h.row.status != state.StatusRefused && q == nil {
 				m.booked(p.head.id, id, from)
 			}
 			m.wholeRow(e, h, id, from)
@@ -281,8 +284,7 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 		case state.MakeBooking:
 			m.slots(e, h, m.hashOf(id), false)
 			m.booked(p.head.id, id, from)
-			e.Crew, e.Incident = m.crewAt(from, e.Crew, e.Incident)
-			e.Note = m.note(h.noted, e.Note)
+			e.Crew, e.Incident, e.Note = m.repeat(m.crew(from, e.Crew).key), m.repeat(m.incident(e.Incident).key), m.note(h.noted, e.Note)
 		case state.SetSlots:
 			e.Booking = m.repeat(m.target(h.target, target, from, false))
 			m.slots(e, h, m.hashOf(e.Booking), true)
@@ -291,9 +293,6 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 			m.fence(&e.Fence, changed, trailOf(from, p.head.id))
 		default:
 			e.Note = m.repeat(m.text(e.Note, parsedBytesMax))
-		}
-		if r.Outcome == state.Rejected && (h.kind == state.PutNotice || h.row.status == state.StatusRefused) { // a want follows, with at least so many needs
-			circumstance = variantMax - 4*oneIf(m.reply.asked != nil) - min(max(int(r.Need), len(m.told)), 3) - 8*oneIf(h.kind == state.PutNotice)
 		}
 	}
 }
@@ -341,14 +340,13 @@ func (m *entryModel) wholeRow(e *state.Effect, h *effectHead, id string, from *s
 // rowLabels codes a row's crew and incident, which the row of an edit mostly repeats.
 func (m *entryModel) rowLabels(e *state.Effect, last *bookingSlot, from *sender) {
 	labels := &m.bookings.labels
-	var crew, incident *label
+	var crew, incident *name
 	if last.crew != 0 {
 		crew, incident = labels.term(last.crew), labels.term(last.incident)
 	}
 	if crew == nil || !m.flag(colSameLabels, !m.decoding && crew.key == e.Crew && incident.key == e.Incident) {
 		if crew, incident = m.askedLabels(e); crew == nil {
-			crew = m.crew(from, e.Crew)
-			incident = m.incident(crew, e.Incident)
+			crew, incident = m.crew(from, e.Crew), m.incident(e.Incident)
 		}
 		last.crew, last.incident = labels.number(crew), labels.number(incident)
 	}
@@ -363,33 +361,14 @@ func (m *entryModel) slots(e *state.Effect, h *effectHead, booking uint64, amend
 	}
 	e.Slots, m.granted = resize(e.Slots, int(h.slots)), m.granted[:0]
 	for i := range e.Slots {
-		var c claim
-		s, choice := &e.Slots[i], int(h.choice)
-		if i == 0 {
-			as := asSlot + role(2*oneIf(amends)+4*oneIf(h.row.status != state.StatusActive)+8*oneIf(h.row.changed))
-			c = m.firstClaim(booking, amends, as.orFallback(choice > 0), s.Resource, s.Window)
+		if s := &e.Slots[i]; i == 0 {
+			m.granted = append(m.granted, m.firstClaim(booking, amends, s.Resource, s.Window))
+			*s = m.slot(m.granted[0], int(h.choice))
 		} else {
-			c, choice = m.furtherSlot(s, i)
+			m.granted = append(m.granted, m.furtherClaim(m.granted[0], s.Resource, s.Window))
+			*s = m.slot(m.granted[i], m.count(colChoice, s.Choice, state.ChoiceMax))
 		}
-		c.choice = uint8(choice)
-		*s, m.granted = m.slot(c, choice), append(m.granted, c)
 	}
-}
-
-// furtherSlot codes the choice first, since only a fallback has another window. A result's cause is that of the first need with one.
-func (m *entryModel) furtherSlot(s *state.Slot, need int) (_ claim, choice int) {
-	first := m.granted[0]
-	if m.isOldFile() {
-		return m.furtherClaim(first, asSlot, s.Resource, s.Window), m.count(colChoice, s.Choice, state.ChoiceMax)
-	}
-	circumstance := 2 + cmp.Compare(need, int(m.result.Need)) + 3*oneIf(first.choice > 0) + 6*oneIf(m.result.Cause == state.CauseNone)
-	choice = m.count(colChoice.by(circumstance), s.Choice, state.ChoiceMax)
-	return m.furtherClaim(first, besideSlot(first, choice), s.Resource, s.Window), choice
-}
-
-// besideSlot returns the role of a further slot with some choice.
-func besideSlot(other claim, choice int) role {
-	return (asSlot + role(2*oneIf(other.choice > 0))).orFallback(choice > 0)
 }
 
 func (m *entryModel) fence(f *state.Fence, likely state.Target, t *trail) {

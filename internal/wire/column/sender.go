@@ -12,7 +12,7 @@ type (
 		senders    dictionary[senderKey, senderMemo]
 		lastSender *term[senderKey, senderMemo]
 		// A replica stands in one camp, and so hears of few crews and incidents.
-		crews, incidents dictionary[string, *home]
+		crews, incidents names
 		answered         uint64
 		second           uint32 // of its last stamp
 		trail            trail
@@ -39,7 +39,7 @@ type (
 		author *author
 	}
 	senderMemo struct {
-		crew    *term[string, *home] // the one it books for most, by a running vote
+		crew    *name // the one it books for most, by a running vote
 		votes   int
 		after   []bayou.Name // of its last write that had any
 		follows *name
@@ -56,17 +56,13 @@ func (m *model) stream(s uint64) uint64 {
 
 // sender codes who made the entry at hand, and sets m.lastStream.
 func (m *model) sender(name bayou.Stream, counted bool, id *parsedID, by *byline) *sender {
-	previous := m.lastStream
-	m.lastStream = m.streams.code(m, colStream.by(2+m.run), name, previous, (*model).spellStream)
-	if m.run++; m.lastStream != previous {
-		m.run = 0
-	}
+	m.lastStream = m.streams.code(m, colStream, name, m.lastStream, (*model).spellStream)
 	s := &m.lastStream.memo
 	var key senderKey
 	if !m.decoding {
 		key = m.senderOf(s.lastSender, id, by)
 	}
-	from := s.senders.code(m, colSender.by(4*min(s.senders.size(), 15)+2*oneIf(m.run > 0)+oneIf(counted)), key, s.lastSender, func(m *model, key senderKey) senderKey {
+	from := s.senders.code(m, colSender.by(2*len(s.senders.ranked)+oneIf(counted)), key, s.lastSender, func(m *model, key senderKey) senderKey {
 		return senderKey{
 			client: m.clients.code(m, colRare, id.client, nil, (*model).spell),
 			author: m.author(key.author, by.authorKey),
@@ -101,4 +97,19 @@ func (m *model) senderOf(last *sender, id *parsedID, by *byline) (key senderKey)
 func (m *model) position(name bayou.Name) bayou.Name {
 	s := m.streams.code(m, colRare, name.Stream, nil, (*model).spellStream)
 	return bayou.Name{Stream: s.key, Seq: m.near(colRare, s.memo.seq, name.Seq)}
+}
+
+func (m *model) crew(from *sender, crew string) *name {
+	const votesMax = 8
+	memo := &from.memo
+	t := m.lastStream.memo.crews.code(m, colCrew, crew, memo.crew, (*model).label)
+	switch {
+	case t == memo.crew:
+		memo.votes = min(memo.votes+2, votesMax)
+	case memo.votes == 0:
+		memo.crew = t
+	default:
+		memo.votes--
+	}
+	return t
 }

@@ -102,7 +102,6 @@ const (
 	colAskedGiven
 	colAskedLines
 	colAskedResource
-	colLetter
 	columnCount
 
 	oldColumnCount = colPick

@@ -14,7 +14,6 @@ const (
 	// Shares are worked out again after this many symbols, and sooner while a table is young.
 	reviewSymbolsMax = 1024
 	// Counts are halved past this many symbols, so that tables follow a change of habits.
-	// A young one forgets sooner, since a model that is still learning changes its own habits.
 	countedMax = 1 << 14
 )
 
@@ -31,7 +30,6 @@ type table struct {
 	cells []cell // up to the highest symbol so far, and one more for the end of that
 	index []byte // the first symbol in each part of the shares; only a decoder has it
 
-	age      uint32 // about the symbols so far, until that no longer matters
 	rest     uint32 // the share of each symbol that has no cell
 	fewCells [fewSymbols + 1]cell
 	fewIndex [1 << fewIndexBits]byte
@@ -53,14 +51,13 @@ func (t *table) snapshot() table {
 	return before
 }
 
-// widen gives cells to the symbols up to one. It changes no share, but has them reviewed after this symbol.
+// widen gives cells to the symbols up to one. It changes no share.
 func (t *table) widen(symbol int) {
 	t.cells = slices.Grow(t.cells, symbol+2-len(t.cells))
 	for len(t.cells) < symbol+2 {
 		t.cells = append(t.cells, cell{start: t.cells[len(t.cells)-1].start + t.rest})
 	}
 	t.closeShares()
-	t.due = 1
 }
 
 // closeShares gives the last symbol what rounding has left over.
@@ -70,23 +67,24 @@ func (t *table) closeShares() {
 	}
 }
 
-// review shares out by the counts. Every symbol keeps a little. The few small ones keep somewhat more, and so do those beside one that has occurred.
+// review shares out by the counts. Every symbol keeps a little, and the few small ones somewhat more.
 func (t *table) review(indexed bool) {
-	const countWeight, smallWeight, besideWeight = 256, 64, 64
+	const countWeight, smallWeight = 256, 64
+	const leastWeights = 256 + 2*(2*smallWeight-1) // of all symbols together
 	cells := t.cells[:len(t.cells)-1]
 	cells[t.sure].count += uint32(t.sureCount)
-	var counted, weights, start, before uint32
-	for symbol, c := range cells {
-		weight := c.count*countWeight + 1 + smallWeight>>(symbol/2)
-		if c.count == 0 {
-			weight += besideWeight * (min(before, 1) + min(t.cells[symbol+1].count, 1))
-		}
-		cells[symbol].start, counted, weights, before = weight, counted+c.count, weights+weight, c.count
+	var counted, start uint32
+	for _, c := range cells {
+		counted += c.count
 	}
-	scale := (1<<shareBits - 256) << 32 / uint64(weights+256-uint32(len(cells)))
+	scale := (1<<shareBits - 256) << 32 / uint64(counted*countWeight+leastWeights)
 	t.sureCount, t.sureShare, t.rest = 0, 0, 1+uint32(scale>>32)
 	for symbol := range cells {
-		share := 1 + uint32(uint64(cells[symbol].start)*scale>>32)
+		weight := cells[symbol].count*countWeight + 1
+		if symbol < fewSymbols {
+			weight += smallWeight >> (symbol / 2)
+		}
+		share := 1 + uint32(uint64(weight)*scale>>32)
 		if share > 7<<shareBits/8 && symbol < 255 {
 			t.sure, t.sureStart, t.sureShare = byte(symbol), start, share
 		}
@@ -96,9 +94,7 @@ func (t *table) review(indexed bool) {
 	if t.closeShares(); indexed {
 		t.makeIndex()
 	}
-	t.due = uint16(min(2+counted/4, reviewSymbolsMax))
-	t.age = min(t.age+uint32(t.due), 8*countedMax)
-	if counted > min(16*uint32(len(cells))+t.age/8, countedMax) {
+	if t.due = uint16(min(2+counted/2, reviewSymbolsMax)); counted > countedMax {
 		for symbol := range cells {
 			cells[symbol].count = (cells[symbol].count + 1) / 2
 		}

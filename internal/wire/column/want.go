@@ -71,8 +71,9 @@ func (m *entryModel) want(w *state.Want, h wantHead, id string, from *sender) {
 
 // wantedNeeds returns nil for a plain want, which is then complete.
 func (m *entryModel) wantedNeeds(w *state.Want, count int, id string) (needs []booking.Need) {
-	if last := m.bookings.claim(m.bookings.find(m.hashOf(id))); len(m.told) == 0 && last.resource != nil {
-		m.told = append(m.told, last)
+	like := make([]claim, 0, 1)
+	if last := m.bookings.claim(m.bookings.find(m.hashOf(id))); last.resource != nil {
+		like = append(like, last)
 	}
 	if !isPlain(w) {
 		needs = booking.NeedsOf(w)
@@ -80,7 +81,7 @@ func (m *entryModel) wantedNeeds(w *state.Want, count int, id string) (needs []b
 	for i, n := range needs {
 		w.Asked[i] = state.Slot{Resource: n.Resource, Window: n.Window}
 	}
-	if w.Asked = m.slotsLike(m.told, m.someSlots(w.Asked, count), id, false, asWant); isPlain(w) {
+	if w.Asked = m.slotsLike(like, m.someSlots(w.Asked, count), id, false); isPlain(w) {
 		return nil
 	}
 	needs = resize(needs, count)
