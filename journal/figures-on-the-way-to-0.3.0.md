@@ -66,6 +66,11 @@ The urgent booking with `--notes` was slower than in 172bb3d7 in every run. We t
 With seed 31 and the usual traffic, 389a546f took 9.69, 9.53 and 9.61 s, in turns with 10.07, 9.75 and 9.69 s of 2e3cc854. Its coder sends 2% less. One urgent booking took 8.5 to 9.0 s in all six.
 On `thin`, b77a342f took 193.1, 185.5 and 193.1 s with seed 7, and its own results 44.3, 44.7 and 45.0 s. The quickest run had a crowded host, and 4% fewer bytes.
 
+## The closer predictions were taken back
+
+The coder of 0afb2d2e and 3ceb474b is not in the release. It saved 2% of the bytes and cost 5% more decoding, and decoding bounds a mass return. Its other message sizes also took an urgent write in `TestAnUrgentWriteIsQuickAfterTheHubHasChangedVoters` from 3.76 s to 4.33, where 4 are allowed. Five shorter aims for the pacer's queue changed nothing there.
+That time turns on when the write is sent: at six moments it is 3.2 to 5.0 s with the present coder too. The write waits 3 s on the way up, and that should be mended before the predictions come back. Until then a bad day takes up to 6% more bytes than before results named their wants.
+
 ## What only more machines can answer
 
 With 4 cores for a camp of 17, these costs come to about 145 processor seconds a camp, or 36 s. We don't know how much less a commit costs where 17 processes share the caches in place of 113.

@@ -109,3 +109,7 @@ Only the kernel's pacing by a given rate is gone.
 - **A path that grew longer looked like a queue.** The benchmark's set-up runs on fast links, and the camps that stay keep their connections. Their pacers throttled themselves to 30 KB/s for up to 25 s,
   and `settle` took 13 to 19 s. Runs with one camp could not show it. A chunk that is sent with next to nothing ahead of it now measures the path afresh, and light traffic counts as a lull. In the package's test the lag fell from 12 s to under 1.
 - **Expecting growth before any was seen** overfilled a link that was already full. In the package's own test, a message on `geo` then took up to 1.4 s, and now takes 1.0.
+
+## A link that has never lagged
+
+The pacer forgot what it had measured every 30 s, and began again from a small window, to drain the queue. It did so too where a slow reader was the limit and there was no queue. That reader then starved for 1.6 s, and `TestASlowCampIsSentLittleAheadAndNeverWaits` failed in 8 of 60 runs. We first blamed the rate controller, but 4 of 60 failed without its change. Now only a link that has lagged starts over, and 300 of 300 pass.

@@ -1,5 +1,7 @@
 # Paying for wants with closer predictions
 
+**The predictions of 3ceb474b [were taken back](figures-on-the-way-to-0.3.0.md#the-closer-predictions-were-taken-back).**
+
 **Decision.** The column coder has tables for why a slot is named, keeps the ranks of small dictionaries still, and learns sooner (3ceb474b). No field left the log.
 
 **Figure.** A missed commit takes 7.62 bytes in place of 7.80, and a waiting write 9.03 in place of 9.21. Every bound of `TestBytesOfAReturnDoNotRise` is again at or below that from before [unfilled requests](unfilled-requests.md).
