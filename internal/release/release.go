@@ -20,7 +20,7 @@ type Level uint8
 
 const (
 	// Name is the release that this source is, or will become.
-	Name = "0.3.0" + nextSuffix
+	Name = "0.3.1" + nextSuffix
 
 	// LinkMin and LinkMax are the range of link versions.
 	LinkMin, LinkMax = 3, 3 + nextStep
@@ -31,7 +31,7 @@ const (
 	FolderMin = 6
 
 	// LevelMax is the highest rules level that this build knows. A new cluster starts at it.
-	LevelMax Level = 3 + nextStep
+	LevelMax Level = 4 + nextStep
 	// LevelMin is the lowest at which this build decides writes. A cluster that was at a lower one is at this from its first start.
 	LevelMin Level = 3
 )
