@@ -16,14 +16,23 @@ const lookupTimeout = 500 * time.Millisecond
 
 // advertised returns the address to give to others, as seen from the first of the peers.
 func (a peerAddress) advertised(peers []string) string {
+	addr, _ := a.locate(peers)
+	return addr
+}
+
+// locate also reports whether the machine has an address at all. If not, loopback is all there is.
+func (a peerAddress) locate(peers []string) (addr string, found bool) {
 	if a.Advertise != "" {
-		return a.Advertise
+		return a.Advertise, true
 	}
 	host, port, err := net.SplitHostPort(a.Listen)
 	if err != nil || !isEverywhere(host) {
-		return a.Listen
+		return a.Listen, true
 	}
-	return net.JoinHostPort(ownIP(peers).String(), port)
+	if ip := ownIP(peers); ip != nil {
+		return net.JoinHostPort(ip.String(), port), true
+	}
+	return net.JoinHostPort("127.0.0.1", port), false
 }
 
 // isEverywhere reports whether listening at this host means at all of the machine's addresses.
@@ -37,11 +46,11 @@ func ownIP(peers []string) net.IP {
 			return conn.LocalAddr().(*net.UDPAddr).IP
 		}
 	}
-	addrs, _ := net.InterfaceAddrs() // without any, loopback is all there is
+	addrs, _ := net.InterfaceAddrs() // an error is as good as none
 	for _, addr := range addrs {
 		if network, ok := addr.(*net.IPNet); ok && network.IP.IsGlobalUnicast() {
 			return network.IP
 		}
 	}
-	return net.IPv4(127, 0, 0, 1)
+	return nil
 }

@@ -43,7 +43,7 @@ func (c *replicaFlags) config(log *slog.Logger) (node.Config, error) {
 	log = log.With("replica", identity.Name)
 	return node.Config{
 		Dir: c.Data, Identity: identity, KeyDir: c.Identity, Site: c.Site,
-		Listen: c.Listen, Advertise: c.advertised(c.Join), Join: c.Join,
+		Listen: c.Listen, Locate: func() (string, bool) { return c.locate(c.Join) }, Join: c.Join,
 		Network: peer.Options{Proxy: c.Proxy, Congestion: c.Congestion, TCPOnly: c.TCPOnly},
 		KeepLog: int(c.KeepLog), Reserve: c.Reserve, Log: log,
 	}, nil

@@ -58,20 +58,14 @@ type succession struct {
 func loadSuccession(e *env) (*succession, error) {
 	s := &succession{env: e, claims: auth.NewClaims(e.Claims)}
 	var noted Succession
-	var members []wire.Member
-	err := errors.Join(loadNote(e.Tail, noteSuccession, &noted), loadNote(e.Tail, noteClaiming, &s.claiming), loadNote(e.Tail, noteMembers, &members))
-	if err != nil {
+	if err := errors.Join(loadNote(e.Tail, noteSuccession, &noted), loadNote(e.Tail, noteClaiming, &s.claiming)); err != nil {
 		return nil, err
 	}
 	if _, err := s.claims.Learn(slices.Concat(e.Succession.Claims, noted.Claims)); err != nil || !e.isVoter() {
 		return s, err
 	}
-	if s.own = e.Succession; s.own.Addr == "" || s.own.Generation.Before(noted.Generation) {
-		s.own = noted
-	}
-	if i := slices.IndexFunc(members, func(m wire.Member) bool { return m.Name == e.Self.Name }); s.own.Addr == "" && i >= 0 {
-		s.own.Addr = members[i].Addr // the folder is from before folder format 7
-	}
+	s.own = later(e.Succession, noted)
+	s.own.Addr = LastAddr(e.Tail, e.Succession, e.Self.Name)
 	restored := s.claiming
 	if e.Tail.Note(noteSuccession) == nil && e.History.Synced() == 0 {
 		group, err := e.History.LoadGroup()
@@ -82,6 +76,26 @@ func loadSuccession(e *env) (*succession, error) {
 	}
 	s.own.Unproven = s.own.Unproven || restored || s.own.Addr != e.Self.Addr && (s.own.Addr != "" || s.claiming)
 	return s, s.takePlace()
+}
+
+// later chooses between the copy beside a voter's key and that in its data folder.
+func later(kept, noted Succession) Succession {
+	if kept.Addr == "" || kept.Generation.Before(noted.Generation) {
+		return noted
+	}
+	return kept
+}
+
+// LastAddr returns the address that the named replica last advertised, or "" if its files name none.
+func LastAddr(tail *store.Tail, kept Succession, name string) string {
+	var noted Succession
+	var members []wire.Member
+	_ = errors.Join(loadNote(tail, noteSuccession, &noted), loadNote(tail, noteMembers, &members)) // New reports it
+	addr := later(kept, noted).Addr
+	if i := slices.IndexFunc(members, func(m wire.Member) bool { return m.Name == name }); addr == "" && i >= 0 {
+		return members[i].Addr
+	}
+	return addr
 }
 
 // takePlace gives a machine that is new to the key its generation. No peer hears of that before it is saved.
