@@ -34,6 +34,9 @@ func configWith(window uint64, streams int64) *quic.Config {
 		MaxStreamReceiveWindow: downWindow, MaxConnectionReceiveWindow: downWindow,
 		MaxIncomingStreams: streams, MaxIncomingUniStreams: -1, EnableDatagrams: true,
 		DisablePathMTUDiscovery: true, // the largest packets would save half a percent
+		// A voter answers to wherever the site's last authentic packet came from. The library would first challenge a new
+		// port, and never repeats either the challenge or its answer, so one lost packet would silence the voter for good.
+		DisablePathManager: true,
 	}
 }
 
@@ -108,13 +111,9 @@ func (c *Conn) Write(p []byte) (n int, err error) {
 func (c *Conn) keepSending() {
 	defer c.Close()
 	var piece []byte
-	for peer := c.quic.RemoteAddr(); c.ended.Err() == nil; {
+	for c.ended.Err() == nil {
 		c.change(func() { c.unsent = c.unsent[len(piece):] })
 		piece = c.awaitPiece()
-		if now := c.quic.RemoteAddr(); now != peer { // a router has given the site a new port, and the library has taken over again
-			peer = now
-			c.quic.SetCongestionControl(c.control)
-		}
 		c.knocker.Reset(knockEvery)
 		if _, err := c.stream.Write(piece); err != nil {
 			return

@@ -34,6 +34,8 @@ type rig struct {
 	drops func(up bool) bool
 	mu    sync.Mutex
 	ports map[netip.AddrPort]net.Conn
+
+	onlyAcks atomic.Bool // longer packets are lost on the way up
 }
 
 func newRig(t *testing.T, drops func(up bool) bool) *rig {
@@ -60,7 +62,7 @@ func (r *rig) route() {
 			r.ports[from] = must(net.Dial("udp", r.listener.Addr().String()))
 			go r.routeBack(r.ports[from], from)
 		}
-		if !r.drops(true) {
+		if (n < 60 || !r.onlyAcks.Load()) && !r.drops(true) {
 			r.ports[from].Write(packet[:n])
 		}
 		r.mu.Unlock()
@@ -125,6 +127,26 @@ func TestBytesArriveThroughLossAndANewPort(t *testing.T) {
 	if _, err := site.Write([]byte{1}); err == nil {
 		t.Error("a closed connection takes bytes")
 	}
+}
+
+// A site whose window is full acknowledges the challenge of its new port at once, and answers it later. The library
+// repeats neither, so a voter that waited for that answer would never speak again.
+func TestANewPortIsFollowedThoughOnlyAcknowledgementsGetThroughAtFirst(t *testing.T) {
+	t.Parallel()
+	var moved atomic.Bool
+	var r *rig
+	r = newRig(t, func(up bool) bool {
+		if up && moved.Swap(false) {
+			r.onlyAcks.Store(true)
+			time.AfterFunc(2*time.Second, func() { r.onlyAcks.Store(false) })
+		}
+		return false
+	})
+	site := must(r.dial(t, new(Rates)).Await())
+	voter := r.echo(t, site, nil, 10_000)
+	r.forgetPorts()
+	moved.Store(true)
+	r.echo(t, site, voter, 500_000)
 }
 
 func TestAConnectionOpensAtTheRememberedRate(t *testing.T) {
