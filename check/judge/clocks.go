@@ -53,6 +53,20 @@ func (j *judge) clockAt(replica string, p period) record.Window {
 	return record.Window{Start: record.MinuteOf(j.began.Add(p.begin - clockSlack)), End: record.MinuteOf(j.began.Add(p.end + clockSlack))}
 }
 
+// mayDoubtClock reports whether a replica's own clock had been set wrong by some time, or two others, which can outvote it.
+func (j *judge) mayDoubtClock(replica string, by time.Duration) bool {
+	others := 0
+	for name, periods := range j.wrongClock {
+		if periods[0].begin > by {
+			continue
+		}
+		if others++; name == replica {
+			return true
+		}
+	}
+	return others >= 2
+}
+
 // wrongClocks gives, by replica, the time from each setting of its clock until others have heard of its next start.
 func (j *judge) wrongClocks() map[string][]period {
 	const heardWithin = 30 * time.Second

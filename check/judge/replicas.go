@@ -53,7 +53,8 @@ func (j *judge) judgeReplicas() {
 			if status.Commit > j.reach(call.End) {
 				j.expect(oneOrder, false, "%v is at commit %d, but the final log could have had only %d by then", call, status.Commit, j.reach(call.End))
 			}
-			alarmed = alarmed || !j.expect(staysUp, status.Alarm == nil, "%v raises an alarm: %s", call, status.Alarm)
+			ofClock := strings.HasPrefix(string(status.Alarm), `"this machine's clock is`) && j.mayDoubtClock(replica.Name, call.End)
+			alarmed = alarmed || !j.expect(staysUp, status.Alarm == nil || ofClock, "%v raises an alarm: %s", call, status.Alarm)
 		}
 		j.judgeServed(replica.Name)
 		j.judgeSettling(replica.Name)

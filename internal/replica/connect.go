@@ -50,6 +50,7 @@ func (r *Replica) sayHello(l *Link) {
 	r.router.Add(l.peer, r.Now())
 	l.comparison.shown = r.db.head()
 	l.session.Send(r.hello(l))
+	r.median.open(l)
 }
 
 func (r *Replica) hello(l *Link) wire.Hello {

@@ -76,6 +76,9 @@ func FuzzReceive(f *testing.F) {
 			g = newVoterAmong(t, s.voters[1:]...)
 		}
 		bystander := g.greeted(wire.Member{Name: "bystander", Role: wire.Laptop, Site: "here"})
+		if len(s.voters) == 1 { // or it would wait for the peer's clock
+			g.greeted(wire.Member{Name: "witness", Role: wire.Camp, Site: "creek"})
+		}
 		hostile, decoder := g.connect(wire.Member{Name: "peer", Role: s.role}, nil), wire.NewDecoder()
 		for i, frame := range [][]byte{a, b, c, d} {
 			m, err := decoder.Decode(frame)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -29,25 +30,11 @@ type medianClock struct {
 	agreed, ownAgreed time.Time
 }
 
-// A clockLink is what a link was last told of the time, and what it has said. A wall clock is kept as the time that it
-// would have shown when this replica's monotonic clock was at zero.
-type clockLink struct {
-	told   time.Time
-	toldAt time.Duration
-	heard  map[string]time.Time // by the name of the clock's replica
-}
-
 const (
-	// clockJumpMin is the least change of a wall clock that is told at once.
-	clockJumpMin = 2 * time.Second
-	// clockToldEveryFar is for a camp's uplink. Voters tell each other every reportEvery.
-	clockToldEveryFar = 10 * time.Minute
 	// drainMax is how long a replica that wakes may take to read what has waited in its connections.
 	drainMax = 2 * time.Second
 	// agreementMax is how far apart two clocks may be that bear each other out.
 	agreementMax = time.Minute
-	// agreedName stands for the agreed time among the clocks that a voter tells. No replica can have it.
-	agreedName = "="
 )
 
 func (c *medianClock) own() time.Time { return c.Wall().Round(0).Add(-c.Now()) }
@@ -73,65 +60,41 @@ func (c *medianClock) doubts(l *Link) bool {
 	return c.leaptAt != 0 && l.clock.heard != nil && l.peer.HeardAt() < c.leaptAt+drainMax
 }
 
-// unsure reports whether commits must wait, until the links that outvote this replica's clock have been heard again or lost.
+// unsure reports whether commits must wait: for a dispute to end, or until the links that outvote this replica's clock have been heard again or lost.
 func (c *medianClock) unsure() bool {
 	c.look()
-	return slices.ContainsFunc(c.links.open, c.doubts) && c.Wall().Sub(c.read()) >= clockJumpMin
+	if c.agreed.IsZero() {
+		c.read()
+	}
+	return c.disputer() != nil || slices.ContainsFunc(c.links.open, c.doubts) && c.Wall().Sub(c.read()) >= clockJumpMin
 }
 
-// tick tells the voters in reach the time, if that is due.
-func (c *medianClock) tick() {
-	if c.Self.Role == wire.Laptop {
-		return
-	}
-	c.look()
-	now, own, every := c.lookedAt, c.ownThen, clockToldEveryFar
-	if c.isVoter() {
-		every = reportEvery
-		c.read() // a voter that follows must know the agreed time too
+// disputer returns a voter or server whose clock differs from this one or has yet to be heard, while no two have agreed. Either could be the wrong one.
+func (c *medianClock) disputer() (found *Link) {
+	if !c.agreed.IsZero() {
+		return nil
 	}
 	for _, l := range c.links.open {
-		if !l.toVoter() || !l.session.Answered() || own.Sub(l.clock.told).Abs() < clockJumpMin && now-l.clock.toldAt < every {
-			continue
+		if _, passedOn := l.clock.heard[agreedName]; passedOn {
+			return nil
+		} else if l.key.Role != wire.Laptop && !agree(l.clock.heard[l.key.Name], c.own()) && !agree(l.clock.vouched, c.own()) {
+			found = l
 		}
-		l.clock.told, l.clock.toldAt = own, now
-		clocks := wire.Clocks{{Milli: own.Add(now).UnixMilli()}}
-		if !c.agreed.IsZero() {
-			clocks = append(clocks, wire.Clock{Name: agreedName, Milli: c.agreed.Add(now).UnixMilli()})
-		}
-		for _, server := range c.links.open {
-			if zero, heard := server.clock.heard[server.key.Name]; heard && !server.toVoter() && !c.doubts(server) {
-				clocks = append(clocks, wire.Clock{Name: server.key.Name, Milli: zero.Add(now).UnixMilli()})
-			}
-		}
-		l.session.Send(clocks)
 	}
+	return found
 }
 
-// hear takes a peer's word for its own clock, and a voter's for those of the servers too.
-func (c *medianClock) hear(l *Link, clocks wire.Clocks) {
-	if !c.isVoter() || l.key.Role == wire.Laptop {
-		return
+// ClocksDiffer begins the reason why a primary waits for a time to be agreed.
+const ClocksDiffer = "commits wait until two clocks agree"
+
+// explain says why commits wait for the time, if they do.
+func (c *medianClock) explain() string {
+	l := c.disputer()
+	if l == nil || l.clock.heard == nil {
+		return ""
 	}
-	c.look()
-	now, before := c.lookedAt, l.clock.heard
-	var lateMax time.Duration
-	if now-c.wokeAt < drainMax {
-		lateMax = now - c.pausedAt
-	}
-	l.clock.heard = map[string]time.Time{}
-	for _, clock := range clocks[:min(len(clocks), sitesMax)] {
-		if clock.Name != "" && !l.toVoter() {
-			continue
-		}
-		name, zero := cmp.Or(clock.Name, l.key.Name), time.UnixMilli(clock.Milli).Add(-now)
-		// As far as a wait in the connection can explain that it is behind, it has not changed.
-		behind := max(cmp.Or(before[name], c.agreed, c.ownThen).Sub(zero), 0)
-		if behind > l.kind.Pace().Silence {
-			behind = min(behind, lateMax)
-		}
-		l.clock.heard[name] = zero.Add(behind)
-	}
+	return fmt.Sprintf("%s: those of %s and %s are %v apart; set the wrong one", ClocksDiffer, c.Self.Name, l.key.Name,
+		l.clock.heard[l.key.Name].Sub(c.own()).Abs().Round(time.Second))
 }
 
 // read returns the median. Of two clocks in the middle it takes the nearer to the agreed time. A voter that has just started
@@ -151,15 +114,21 @@ func (c *medianClock) read() time.Time {
 	if len(byName) == 1 && own.Sub(c.ownAgreed).Abs() < clockJumpMin {
 		return agreed.Add(c.Now()) // until somebody sets the clock
 	}
-	zeros := slices.SortedFunc(maps.Values(byName), time.Time.Compare)
-	middle := (len(zeros) - 1) / 2
-	if upper := len(zeros) / 2; zeros[upper].Sub(agreed).Abs() < zeros[middle].Sub(agreed).Abs() {
-		middle = upper
-	}
-	median := zeros[middle]
-	bearsOut := func(zero time.Time) bool { return zero.Sub(median).Abs() <= agreementMax }
-	if slices.ContainsFunc(slices.Delete(zeros, middle, middle+1), bearsOut) && !slices.ContainsFunc(c.links.open, c.doubts) {
+	median, borneOut := medianOf(slices.SortedFunc(maps.Values(byName), time.Time.Compare), agreed)
+	if borneOut && !slices.ContainsFunc(c.links.open, c.doubts) {
 		c.agreed, c.ownAgreed = median, own
 	}
 	return median.Add(c.Now())
 }
+
+// medianOf returns the middle of some sorted clocks, or of two in the middle the nearer to a time. It reports whether another agrees with it.
+func medianOf(zeros []time.Time, near time.Time) (median time.Time, borneOut bool) {
+	middle := (len(zeros) - 1) / 2
+	if upper := len(zeros) / 2; zeros[upper].Sub(near).Abs() < zeros[middle].Sub(near).Abs() {
+		middle = upper
+	}
+	median = zeros[middle]
+	return median, middle > 0 && agree(zeros[middle-1], median) || middle+1 < len(zeros) && agree(zeros[middle+1], median)
+}
+
+func agree(a, b time.Time) bool { return a.Sub(b).Abs() <= agreementMax }

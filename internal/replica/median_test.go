@@ -14,6 +14,7 @@ func TestOneWrongClockDoesNotChangeTheTimeOfACommit(t *testing.T) {
 	g := install(t, wire.Member{Name: self.Name, Site: self.Site, Role: wire.Voter}, self.Name, office.Name)
 	truth := g.cfg.Wall
 	g.cfg.Wall = func() time.Time { return truth().Add(wrongBy) }
+	g.tellsClocks = true
 	g.switchOn()
 	says := func(name string, off time.Duration) wire.Clock {
 		return wire.Clock{Name: name, Milli: truth().Add(off).UnixMilli()}
@@ -61,6 +62,7 @@ func TestAVoterThatStartsWithAWrongClockLearnsTheAgreedTime(t *testing.T) {
 	told := only[wire.Clocks](stayed.sent(voter))
 
 	started := install(t, me, self.Name, office.Name)
+	started.tellsClocks = true
 	started.cfg.Wall = func() time.Time { return stayed.Wall().AddDate(1, 0, 0) }
 	started.switchOn().say(started.greeted(office), told[len(told)-1])
 	if off := started.median.read().Sub(stayed.Wall()); off.Abs() > time.Second {
@@ -76,12 +78,14 @@ func TestAServerTellsTheTimeOnlyWhenItsClockIsSet(t *testing.T) {
 	voter := g.switchOn().reach(office, wire.Status{Hops: 1, Primary: office.Name})
 	for _, wrongBy = range []time.Duration{0, time.Hour, 0} {
 		var told []time.Duration
-		g.pass(time.Minute, func() {
+		listen := func() {
 			g.say(voter, wire.Status{Hops: 1, Primary: office.Name, Beacon: g.beacon(0)})
 			for _, clocks := range only[wire.Clocks](g.sent(voter)) {
 				told = append(told, time.UnixMilli(clocks[0].Milli).Sub(truth()))
 			}
-		})
+		}
+		listen()
+		g.pass(time.Minute, listen)
 		if len(told) != 1 || told[0] != wrongBy {
 			t.Errorf("a clock that is out by %v is told as out by %v", wrongBy, told)
 		}

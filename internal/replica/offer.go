@@ -64,7 +64,7 @@ func (sv *Service) offersFor(c *WriteCall, out *copier) *offers {
 	o := &offers{
 		sv: sv, call: c, out: out, sketch: c.sketch, open: c.sketch != nil || sv.canOffer(s, c.StaleOK), spare: offerWorkBase + offerWorkEach*len(c.Writes),
 		setting:  booking.Setting{Reach: sv.steward.reach(), MayCover: sv.mayCover(c), Waits: c.Wait > 0},
-		accepted: uint32(min(max(sv.Wall().Unix(), 1), math.MaxUint32)),
+		accepted: uint32(min(max(sv.moment.now().Unix(), 1), math.MaxUint32)),
 	}
 	waiting := slices.Concat(s.GivenUp, s.Writes)
 	o.unheard = c.Retry || c.First != nil && len(c.Writes) == 1 && !slices.ContainsFunc(waiting, sv.lacks)

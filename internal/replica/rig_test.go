@@ -28,6 +28,8 @@ import (
 // A rig is the least shell that a replica can run in: a disk in memory, a clock that the test
 // moves, and a list of jobs. A Go test plays the peers of one rig. A transcript joins several.
 type rig struct {
+	tellsClocks bool // the test does, and so a server says nothing of the time as its link opens
+
 	*Replica
 	t   testing.TB
 	cfg Config
@@ -335,7 +337,11 @@ func (g *rig) drop(l *Link) { g.step(Closed{l}) }
 
 // opened links a peer that has dialed.
 func (g *rig) opened(hello wire.Hello, rest ...wire.Message) *Link {
-	return g.say(g.say(g.connect(hello.Self, nil), hello), rest...)
+	l := g.say(g.connect(hello.Self, nil), hello)
+	if g.isVoter() && hello.Self.Role != wire.Laptop && !l.closed && !g.tellsClocks {
+		g.say(l, wire.Clocks{{Milli: g.Wall().UnixMilli()}})
+	}
+	return g.say(l, rest...)
 }
 
 // helloAt is that of a peer with this replica's log.

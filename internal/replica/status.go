@@ -101,6 +101,7 @@ func (r Reporter) Status() Status {
 	if s.UpgradeNeeded || db.log.Stopped() != nil {
 		s.Alarm = cmp.Or(s.Alarm, explainStop(db))
 	}
+	s.Alarm = cmp.Or(s.Alarm, r.moment.alarm())
 	if why := r.reception.explain(db.revocations.Barred().Revoked(r.members.ownKey()), s.Stalled != "", now); why != "" {
 		s.Revoked, s.Stalled = true, why
 	}
@@ -137,7 +138,7 @@ func (r Reporter) stalled() string {
 	case r.db.space != Plenty:
 		return "this replica's disk is nearly full, so it stores only its own writes"
 	case r.voter.seated(), r.voter != nil && r.router.Lost():
-		return r.voter.explain()
+		return cmp.Or(r.voter.explain(), r.median.explain())
 	case len(r.links.open) == 0:
 		return "no other replica is in reach"
 	case r.router.Lost():

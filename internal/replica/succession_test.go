@@ -260,10 +260,12 @@ func TestTheLatestRestoreWinsWhateverItsClock(t *testing.T) {
 	early := n.machine("n1").copied()
 	old, first := n.loseNorth(fromBackup, fromBackup)
 	second := n.rebuilt(early, "c", fromBackup)
-	second.cfg.Wall = func() time.Time { return time.Unix(1e6, 0) }
+	right, wall := second.cfg.Wall, func() time.Time { return time.Unix(1e6, 0) }
+	second.cfg.Wall = func() time.Time { return wall() }
 	n.start(second)
 	n.runRestarting(20 * time.Second)
 	n.mustCommit(second, "new:2")
+	wall = right // which ends the alarm about it
 	second.mustBeWell()
 	first[0].mustBeShutOut()
 

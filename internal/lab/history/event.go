@@ -134,7 +134,9 @@ const (
 	Unwatched Action = "unwatched"
 	// Calm says that every fault is over and no more writes will be sent until the replicas have settled.
 	Calm Action = "calm"
-	// Remark is for people: cuts, clocks and slow links excuse nothing, so the judge need not know of them.
+	// Skew says that a wall clock is set wrong. That excuses nothing but the alarm about clocks.
+	Skew Action = "skew"
+	// Remark is for people: cuts and slow links excuse nothing, so the judge need not know of them.
 	Remark Action = "remark"
 )
 

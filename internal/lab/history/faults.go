@@ -12,6 +12,7 @@ const exitNoticed = time.Second
 // faults knows when each replica was out of action, and what became of its disk.
 type faults struct {
 	unwatched bool
+	skewed    bool // some clock has been set wrong
 	replicas  map[string]*life
 	copies    map[string][]stretch
 }
@@ -50,6 +51,8 @@ func (f *faults) learn(at time.Duration, fault *Fault) {
 	switch fault.Action {
 	case Unwatched:
 		f.unwatched = true
+	case Skew:
+		f.skewed = true
 	case Kill:
 		l.deaths = append(l.deaths, at)
 		l.outages = append(l.outages, fromNow)

@@ -321,7 +321,7 @@ func (e *end) next() (wire.Message, error) {
 // refuse ends the link, as production does. But only a lie should lead to that.
 func (e *end) refuse(err error) {
 	p := e.process
-	alarm := p.reporter().Status().Alarm
+	alarm := p.alarmIn(p.reporter().Status())
 	hung := p.machine.slowUntil > 0 && strings.Contains(alarm, "disk has stopped answering") // which no message can cause
 	replaced := slices.Contains(p.world.replaced, p.machine) && strings.Contains(alarm, "has been restored or moved")
 	alarmed := alarm != "" && !hung && !replaced

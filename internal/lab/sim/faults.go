@@ -239,6 +239,10 @@ func (w *world) fillDisk(m *machine) bool {
 
 func (w *world) setClock(m *machine) bool {
 	const century = 100 * 365 * 24 * time.Hour // back to before 1970
+	if w.skewed == nil {
+		w.skewed = map[*machine]bool{}
+	}
+	w.skewed[m] = true
 	w.medianInDoubt = w.medianInDoubt || m.role != wire.Laptop
 	m.wallError = pick(w.chance, -1, time.Duration(1)) * pick(w.chance, 0, w.spell(), time.Hour, 48*time.Hour, century)
 	return true

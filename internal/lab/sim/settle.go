@@ -159,8 +159,9 @@ func (w *world) converged() error {
 		if w.thief != nil { // what he has parked, or twins of his, may stay
 			s.Tentative = len(w.ledger.honest(m.process.log().Tips()))
 		}
+		w.settleClocks(s)
 		switch {
-		case s.Alarm != "":
+		case m.process.alarmIn(s) != "":
 			return fmt.Errorf("%s has raised an alarm: %q", m.label, s.Alarm)
 		case len(m.process.waiting) > 0:
 			return fmt.Errorf("%s still owes a client an answer", m.label)

@@ -109,7 +109,8 @@ type world struct {
 	thief    *thief                                  // usually nil
 	overhear func(from, to *machine, m wire.Message) // if set, is told of every delivery
 
-	medianInDoubt bool // a voter or a camp server has had a wrong clock
+	medianInDoubt bool              // a voter or a camp server has had a wrong clock
+	skewed        map[*machine]bool // all that have
 
 	calm     bool // no more faults
 	quiet    bool // no more writes

@@ -294,7 +294,7 @@ func (a *attack) skewClock() {
 	rates := []float64{0, 0.5, 1, 1, 1000}
 	r := a.targets[0]
 	skew := map[string]any{"offset_ms": offsets[a.rng.IntN(len(offsets))].Milliseconds(), "rate": rates[a.rng.IntN(len(rates))]}
-	a.record(history.Remark, r.Name, fmt.Sprint("clock ", skew))
+	a.record(history.Skew, r.Name, fmt.Sprint(skew))
 	// A replica that doesn't answer is for the checker to judge, from the crews' requests.
 	answer, err := a.line.exchange(a.ctx, http.MethodPut, r.URL+"/lab/clock", "", skew)
 	if err == nil && answer.code/100 != 2 {

@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	"emberline/internal/wire"
+)
+
+// This file has what replicas tell each other of the time.
+
+// A clockLink is what a link was last told of the time, and what it has said. A wall clock is kept as the time that it
+// would have shown when this replica's monotonic clock was at zero.
+type clockLink struct {
+	told, toldAgreed time.Time
+	toldAt           time.Duration
+
+	heard   map[string]time.Time // by the name of the clock's replica
+	heardAt time.Duration
+	vouched time.Time // at a voter, the time on which a server says that its camp agrees
+}
+
+const (
+	// clockJumpMin is the least change of a wall clock that is told at once.
+	clockJumpMin = 2 * time.Second
+	// clockToldEvery is against drift. Voters tell each other every reportEvery.
+	clockToldEvery = 10 * time.Minute
+	// agreedName stands for the agreed time among the clocks that are told. No replica can have it.
+	agreedName = "="
+)
+
+// tellAll tells the time to each link that is due. The agreed time is zero if there is none.
+func (c *medianClock) tellAll(agreed time.Time) {
+	if c.isVoter() {
+		c.read() // a voter that follows must know the agreed time too
+	}
+	for _, l := range c.links.open {
+		every, agreed := clockToldEvery, agreed
+		switch {
+		case c.Self.Role == wire.Laptop:
+			agreed = time.Time{}
+		case c.isVoter() && l.toVoter():
+			every, agreed = reportEvery, c.agreed
+		}
+		// A far laptop's clock counts for nothing, so it speaks only to be told the time again.
+		if c.Self.Role == wire.Laptop && l.toVoter() && (c.leaptAt <= l.clock.heardAt || l.clock.toldAt > l.clock.heardAt) {
+			continue
+		}
+		changed := c.ownThen.Sub(l.clock.told).Abs() >= clockJumpMin || agreed.Sub(l.clock.toldAgreed).Abs() > agreementMax/2
+		if l.session.Answered() && (changed || c.lookedAt-l.clock.toldAt >= every) {
+			c.tell(l, agreed)
+		}
+	}
+}
+
+// open tells a voter the time ahead of any write, since those may have to wait for it.
+func (c *medianClock) open(l *Link) {
+	if c.Self.Role == wire.Camp && l.toVoter() {
+		c.tell(l, time.Time{})
+	}
+}
+
+func (c *medianClock) tell(l *Link, agreed time.Time) {
+	c.look()
+	now := c.lookedAt
+	l.clock.told, l.clock.toldAgreed, l.clock.toldAt = c.ownThen, agreed, now
+	clocks := wire.Clocks{{Milli: c.ownThen.Add(now).UnixMilli()}}
+	if !agreed.IsZero() {
+		clocks = append(clocks, wire.Clock{Name: agreedName, Milli: agreed.Add(now).UnixMilli()})
+	}
+	if c.isVoter() && l.toVoter() {
+		for _, server := range c.links.open {
+			if zero, heard := server.clock.heard[server.key.Name]; heard && !server.toVoter() && !c.doubts(server) {
+				clocks = append(clocks, wire.Clock{Name: server.key.Name, Milli: zero.Add(now).UnixMilli()})
+			}
+		}
+	}
+	l.session.Send(clocks)
+}
+
+// hear takes a peer's word for its own clock, and a voter's for all that it tells. A laptop also takes the agreed
+// time from its site's server. A voter takes nothing from a laptop, since there are many and any may be stolen.
+func (c *medianClock) hear(l *Link, clocks wire.Clocks) {
+	if c.isVoter() && l.key.Role == wire.Laptop {
+		l.clock.told = time.Time{}
+		return
+	}
+	c.look()
+	now, before := c.lookedAt, l.clock.heard
+	var lateMax time.Duration
+	if now-c.wokeAt < drainMax {
+		lateMax = now - c.pausedAt
+	}
+	ownServer := c.Self.Role == wire.Laptop && l.key.Role == wire.Camp && !l.peer.Far() && !l.posing()
+	l.clock.heard, l.clock.heardAt, l.clock.vouched = map[string]time.Time{}, now, time.Time{}
+	for _, clock := range clocks[:min(len(clocks), sitesMax)] {
+		name, zero := cmp.Or(clock.Name, l.key.Name), time.UnixMilli(clock.Milli).Add(-now)
+		if name == agreedName {
+			l.clock.vouched = zero
+		}
+		if clock.Name != "" && !l.toVoter() && !(ownServer && name == agreedName) {
+			continue
+		}
+		// As far as a wait in the connection can explain that it is behind, it has not changed.
+		behind := max(cmp.Or(before[name], c.agreed, c.ownThen).Sub(zero), 0)
+		if behind > l.kind.Pace().Silence {
+			behind = min(behind, lateMax)
+		}
+		l.clock.heard[name] = zero.Add(behind)
+	}
+	// A peer whose clock has leapt can't tell that from a suspend, and so needs the time again.
+	if was, known := before[l.key.Name]; known && !l.toVoter() && l.clock.heard[l.key.Name].Sub(was) >= clockJumpMin/2 {
+		l.clock.told = time.Time{}
+	}
+}

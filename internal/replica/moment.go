@@ -1,0 +1,122 @@
+package replica
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+// A momentClock gives the time at which a replica accepts a write. That decides which hours an edit leaves as
+// worked, so it must not rest on the replica's own wall clock alone. It goes by the first of these that it has:
+//
+//  1. The agreed time that a voter or the site's server tells.
+//  2. The median of the clocks in reach, if a second one bears it out.
+//  3. The last time that it had from 1 or 2, carried forward, while it has neither slept nor restarted.
+//  4. Its own clock, or else another, that is not behind that last time.
+//
+// All its times are those of the moment at which the monotonic clock was at zero, as in a clockLink.
+type momentClock struct {
+	*medianClock
+
+	// known is the last time from 1 or 2. It misses sleep and time switched off, so it is never ahead of the truth.
+	known   time.Time
+	knownAt time.Duration // zero if it was in an earlier run
+	noted   int64         // seconds since 1970
+}
+
+// alarmingError is how far off a wall clock must be for an alarm.
+const alarmingError = 5 * time.Minute
+
+// ClockAlarm begins the alarm about a wall clock that is far off.
+const ClockAlarm = "this machine's clock is"
+
+func (c *momentClock) load() error {
+	err := loadNote(c.Tail, noteMoment, &c.noted)
+	if c.noted != 0 {
+		c.known = time.Unix(c.noted, 0).Add(-c.Now())
+	}
+	return err
+}
+
+// now returns the time. A wall clock that is nearly right is the most exact, since what links tell comes late.
+func (c *momentClock) now() time.Time {
+	wall := c.Wall()
+	zero, _ := c.reckon()
+	if best := zero.Add(c.Now()); best.Sub(wall).Abs() > agreementMax {
+		return best
+	}
+	return wall
+}
+
+// reckon returns the time, and whether it has it from 1, 2 or 3.
+func (c *momentClock) reckon() (zero time.Time, sure bool) {
+	c.look()
+	own := c.ownThen
+	byName := map[string]time.Time{c.Self.Name: own}
+	var told time.Time
+	for _, l := range c.links.open {
+		// What was heard before a leap may have been carried through a suspend. Only a server doesn't tell a voter again.
+		if c.isVoter() && c.doubts(l) || !c.isVoter() && l.clock.heardAt < c.leaptAt {
+			continue
+		}
+		maps.Copy(byName, l.clock.heard)
+		if agreed, ok := l.clock.heard[agreedName]; ok && !c.isVoter() && (told.IsZero() || l.toVoter()) {
+			told = agreed
+		}
+	}
+	delete(byName, agreedName)
+	zeros := slices.SortedFunc(maps.Values(byName), time.Time.Compare)
+	zero, sure = c.fallBack(zeros)
+	if !told.IsZero() {
+		return c.learn(told), true
+	} else if median, borneOut := medianOf(zeros, zero); borneOut {
+		return c.learn(median), true
+	}
+	return zero, sure
+}
+
+func (c *momentClock) learn(zero time.Time) time.Time {
+	c.known, c.knownAt = zero, max(c.lookedAt, 1)
+	return zero
+}
+
+// fallBack returns the time by 3 or 4, given the clocks in reach from the earliest on.
+func (c *momentClock) fallBack(zeros []time.Time) (zero time.Time, sure bool) {
+	if c.knownAt != 0 && c.knownAt >= c.leaptAt {
+		return c.known, true
+	}
+	for _, zero := range slices.Concat([]time.Time{c.ownThen}, zeros) {
+		if c.known.IsZero() || c.known.Sub(zero) <= agreementMax {
+			return zero, false
+		}
+	}
+	return c.known, false
+}
+
+// tick keeps the known time on disk, and tells the time to the links that are due.
+func (c *momentClock) tick(space Space) {
+	agreed, sure := c.reckon()
+	if now := c.known.Add(c.Now()); !c.known.IsZero() && now.Sub(time.Unix(c.noted, 0)).Abs() >= clockNotedEvery && space != Full {
+		c.noted = now.Unix()
+		saveNote(c.Tail, noteMoment, c.noted)
+	}
+	if !sure {
+		agreed = time.Time{}
+	}
+	c.tellAll(agreed)
+}
+
+// alarm says how wrong this machine's wall clock is, if it is far off.
+func (c *momentClock) alarm() string {
+	looking := *c // a Reporter changes nothing
+	looking.medianClock = new(*c.medianClock)
+	zero, _ := looking.reckon()
+	off, way := looking.ownThen.Sub(zero), "ahead of"
+	if off.Abs() < alarmingError {
+		return ""
+	} else if off < 0 {
+		way = "behind"
+	}
+	return fmt.Sprintf("%s %v %s the other machines'; set its date, time and zone", ClockAlarm, off.Abs().Round(time.Minute), way)
+}

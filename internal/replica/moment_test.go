@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"emberline/internal/booking"
+	"emberline/internal/wire"
+)
+
+// A skewed rig has a wall clock that a test can set, and a true time that runs on while it sleeps.
+type skewed struct {
+	*rig
+	wrongBy, slept time.Duration
+	running        func() time.Time
+}
+
+func skew(g *rig, wrongBy time.Duration) *skewed {
+	s := &skewed{rig: g, wrongBy: wrongBy, running: g.cfg.Wall}
+	g.cfg.Wall = func() time.Time { return s.truth().Add(s.wrongBy) }
+	g.tellsClocks = true
+	g.switchOn()
+	return s
+}
+
+func (s *skewed) truth() time.Time { return s.running().Add(s.slept) }
+
+func (s *skewed) clock(name string, off time.Duration) wire.Clock {
+	return wire.Clock{Name: name, Milli: s.truth().Add(off).UnixMilli()}
+}
+
+func (s *skewed) expectOff(when string, want time.Duration) {
+	s.t.Helper()
+	s.pass(time.Second, nil)
+	var accepted booking.Request
+	s.submit(new(Session), Submission{ID: when, Body: cancelBody})
+	s.must(accepted.Decode(s.db.log.FindTentative(when).Body))
+	if off := time.Unix(int64(accepted.Accepted), 0).Sub(s.truth()); (off - want).Abs() > 10*time.Second {
+		s.t.Errorf("%s, writes are dated %v from the true time; want %v", when, off, want)
+	}
+}
+
+func TestALaptopsWrongClockDatesNoWrite(t *testing.T) {
+	for _, wrongBy := range []time.Duration{-8 * time.Hour, 2 * time.Hour} {
+		g := skew(install(t, self), wrongBy)
+		up := g.say(g.greeted(server), wire.Clocks{g.clock("", 0), g.clock(agreedName, 0)})
+		g.expectOff("beside its server", 0)
+		if alarm := (Reporter{g.Replica}).Status().Alarm; !strings.HasPrefix(alarm, ClockAlarm) {
+			t.Errorf("a clock that is out by %v raises the alarm %q", wrongBy, alarm)
+		}
+		g.drop(up)
+		g.expectOff("alone", 0)
+		g.wrongBy = 0
+		g.expectOff("once its clock is set right", 0)
+		if alarm := (Reporter{g.Replica}).Status().Alarm; alarm != "" {
+			t.Errorf("the alarm stays: %s", alarm)
+		}
+	}
+}
+
+func TestTheLastAgreedTimeIsOnlyALowerBound(t *testing.T) {
+	g := skew(install(t, self), 0)
+	up := g.say(g.greeted(server), wire.Clocks{g.clock("", 0), g.clock(agreedName, 0)})
+	g.expectOff("at first", 0)
+	g.slept = 5 * time.Hour
+	g.expectOff("after a sleep, beside a link that has yet to be found dead", 0)
+	g.drop(up)
+	g.expectOff("after a sleep, alone", 0)
+
+	g.wrongBy = -20 * 365 * 24 * time.Hour
+	g.restart()
+	g.expectOff("after a start with a dead battery", -g.slept)
+	g.say(g.greeted(neighbour), wire.Clocks{g.clock("", 0)})
+	g.expectOff("with a dead battery, beside another laptop", 0)
+}
+
+func TestOneNeighbourCannotDateAnothersWrites(t *testing.T) {
+	for _, off := range []time.Duration{-time.Hour, time.Hour} {
+		g := skew(install(t, self), 0)
+		g.say(g.greeted(neighbour), wire.Clocks{g.clock("", off), g.clock(agreedName, off), g.clock("invented", off)})
+		g.expectOff("beside a laptop that speaks for others too", 0)
+	}
+}
+
+func TestAPeerWhoseClockLeapsIsToldTheTimeAgain(t *testing.T) {
+	g := skew(install(t, server), 0)
+	laptop := g.say(g.greeted(neighbour), wire.Clocks{g.clock("", 0)})
+	g.pass(time.Second, nil)
+	g.sent(laptop)
+	g.say(laptop, wire.Clocks{g.clock("", time.Hour)})
+	g.pass(500*time.Millisecond, nil)
+	told := only[wire.Clocks](g.sent(laptop))
+	if len(told) != 1 || len(told[0]) != 2 || !agree(time.UnixMilli(told[0][1].Milli), g.truth()) {
+		t.Errorf("it is told %v", told)
+	}
+}
+
+func TestALoneVoterCommitsNothingWhileItsClockIsDisputed(t *testing.T) {
+	g := skew(install(t, wire.Member{Name: self.Name, Site: self.Site, Role: wire.Voter}, self.Name), 7*24*time.Hour)
+	g.pass(5*time.Second, nil)
+	ridge, before := g.greeted(wire.Member{Name: "ridge", Site: "ridge", Role: wire.Camp}), g.db.head()
+	g.submit(new(Session), Submission{ID: "e41:2", Body: cancelBody})
+	g.pass(500*time.Millisecond, nil)
+	g.say(ridge, wire.Clocks{g.clock("", 0)})
+	g.pass(500*time.Millisecond, nil)
+	if why := (Reporter{g.Replica}).Status().Stalled; g.db.head() != before || !strings.HasPrefix(why, ClocksDiffer) {
+		t.Fatalf("it is at commit %d after %d, and says %q", g.db.head(), before, why)
+	}
+	g.wrongBy = 0
+	g.pass(500*time.Millisecond, nil)
+	if at := g.lastCommitTime("e41:2"); !agree(at, g.truth()) {
+		t.Errorf("the commit is dated %v", at)
+	}
+}
