@@ -7,17 +7,18 @@ import (
 	"os"
 
 	"emberline/internal/node"
+	"emberline/internal/parcel"
 	"emberline/internal/trust"
 )
 
 type backupCmd struct {
 	clientFlags
-	File string `arg:"" type:"path" predictor:"file" help:"The file to write. It holds every booking, but no key."`
+	File string `arg:"" type:"path" predictor:"file" help:"The file to write, or - for standard output. It holds every booking, but no key."`
 }
 
 func (c *backupCmd) Run(ctx context.Context, h home) error {
 	return c.at(h, func(d *desk) error {
-		return saveFile(c.File, func(w io.Writer) error { return d.Backup(ctx, w) })
+		return saveParcel(c.File, parcel.Backup, func(w io.Writer) error { return d.Backup(ctx, w) })
 	})
 }
 

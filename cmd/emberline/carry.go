@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"emberline/client"
+	"emberline/internal/parcel"
 )
 
 type carryCmd struct {
@@ -27,7 +28,7 @@ func (c *carryWriteCmd) Run(ctx context.Context, h home) error {
 		from = client.AfterCommit(*c.After)
 	}
 	return c.at(h, func(d *desk) error {
-		return saveFile(c.File, func(w io.Writer) error { return d.WriteCarried(ctx, w, from) })
+		return saveParcel(c.File, parcel.Carry, func(w io.Writer) error { return d.WriteCarried(ctx, w, from) })
 	})
 }
 

@@ -16,12 +16,19 @@ import (
 
 // Replace gives a file its name only once all of it is on disk, so a failure spares the last
 // good file of that name. Only its owner can read it.
-func Replace(path string, write func(io.Writer) error) error {
+func Replace(path string, write func(io.Writer) error) error { return replace(path, ownerOnly, write) }
+
+const ownerOnly os.FileMode = 0o600
+
+func replace(path string, mode os.FileMode, write func(io.Writer) error) error {
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".partial-*")
 	if err != nil {
 		return err
 	}
 	defer os.Remove(file.Name())
+	if mode != ownerOnly {
+		_ = file.Chmod(mode) // a stick's file system may have no permissions
+	}
 	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
 		return err
 	}

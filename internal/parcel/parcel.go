@@ -43,6 +43,13 @@ func refusef(format string, args ...any) error {
 	return fmt.Errorf("%w: %w", ErrRefused, fmt.Errorf(format, args...))
 }
 
+func refuseIfShort(err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return refusef("it is cut short or damaged")
+	}
+	return err
+}
+
 // A Writer makes a parcel in one pass. It is worth nothing until Close has succeeded.
 type Writer struct {
 	id  *trust.Identity
@@ -96,12 +103,9 @@ type Reader struct {
 // Open reads the whole file once, in constant memory, to check it. So no frame of a damaged
 // or foreign file is ever seen.
 func Open(file io.ReadSeeker, kind Kind, id *trust.Identity) (*Reader, error) {
-	signer, start, err := check(bufio.NewReader(file), kind, id)
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return nil, refusef("it is cut short or damaged")
-	}
+	signer, start, err := check(bufio.NewReader(file), kind, id.HolderOf)
 	if err != nil {
-		return nil, err
+		return nil, refuseIfShort(err)
 	}
 	if _, err := file.Seek(start, io.SeekStart); err != nil {
 		return nil, err
@@ -122,7 +126,7 @@ func (r *Reader) Next() ([]byte, error) {
 }
 
 // check returns who signed the file, and where the frame after the certificate starts.
-func check(file *bufio.Reader, kind Kind, id *trust.Identity) (signer trust.Holder, start int64, err error) {
+func check(file *bufio.Reader, kind Kind, holderOf func([]byte) (trust.Holder, error)) (signer trust.Holder, start int64, err error) {
 	title, err := file.ReadSlice('\n')
 	if err != nil && err != io.EOF && err != bufio.ErrBufferFull {
 		return signer, 0, err
@@ -137,7 +141,7 @@ func check(file *bufio.Reader, kind Kind, id *trust.Identity) (signer trust.Hold
 	if err != nil {
 		return signer, 0, err
 	}
-	if signer, err = id.HolderOf(certificate); err != nil {
+	if signer, err = holderOf(certificate); err != nil {
 		return signer, 0, refusef("it is from another cluster, or damaged: %w", err)
 	}
 	if err := skipFrames(in); err != nil {
