@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"emberline/client"
@@ -72,7 +73,10 @@ func ShownAsSent(r *booking.Request, s *booking.Shown) *client.Shown {
 		CoveredBy: s.Cover.Hold, HoldOpened: s.Cover.Opened,
 	}
 	if s.At != 0 {
-		shown.At = s.At.Time()
+		shown.At = min(s.At, state.MinuteMax).Time() // a logged ticket may have a later one, which means the same
+	}
+	for i := range shown.Slots {
+		shown.Slots[i].Resource = strings.ToValidUTF8(shown.Slots[i].Resource, "?")
 	}
 	switch {
 	case s.Pending:

@@ -282,10 +282,15 @@ func (s *Server) respond(c *call, answer any, err error) {
 		return
 	}
 
+	// The answer is encoded before its status is sent, so that a failure to encode it is an error like any other.
+	var body []byte
+	if err == nil {
+		body, err = json.Marshal(answer, options)
+	}
 	header.Set("Content-Type", "application/json")
 	if err != nil {
 		p := s.problemOf(c.r, err)
-		answer = p
+		body, _ = json.Marshal(p, options) // text and integers can always be encoded
 		header.Set("Content-Type", problemJSON)
 		switch p.Status {
 		case http.StatusUnauthorized:
@@ -295,7 +300,7 @@ func (s *Server) respond(c *call, answer any, err error) {
 		}
 		c.w.WriteHeader(p.Status)
 	}
-	if err := json.MarshalWrite(c.w, answer, options); err != nil {
+	if _, err := c.w.Write(body); err != nil {
 		s.Log.Debug("answer not delivered", "path", c.r.URL.Path, "error", err)
 	}
 }

@@ -122,7 +122,17 @@ func (r *Request) readTicket(id string, ticket Ticket) bool {
 		tag, value := fields.Byte(), fields.Text()
 		in.Require(slices.Contains(shownTags[:], tag) && len(value) <= planShownMax && r.readField(tag, value))
 	}
-	return in.Done()
+	return in.Done() && r.shownIsValid()
+}
+
+// shownIsValid holds the times and names in a ticket to the limits of a request's own fields, since a client can alter them.
+// The decoder of bodies is laxer and must stay so, because logs have writes that were accepted without this check.
+func (r *Request) shownIsValid() bool {
+	return r.Shown.At <= state.MinuteMax &&
+		!slices.ContainsFunc(r.Shown.Slots, func(s state.Slot) bool {
+			return first(checkName("", s.Resource, NameMax), checkWindow(s.Window)) != nil
+		}) &&
+		!slices.ContainsFunc(r.Steps, func(s Step) bool { return !s.shownIsValid() })
 }
 
 func ticketCheck(id string, request bayou.BodyHash) string {
