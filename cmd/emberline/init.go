@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"time"
 
 	"emberline/internal/commit/quorum"
 	"emberline/internal/enrol"
@@ -23,15 +22,7 @@ func (c *initCmd) Run(h home) error {
 	if _, err := trust.LoadAuthority(c.Identity); err == nil {
 		return fmt.Errorf("%s holds a cluster's authority, which a new cluster would replace; move it away first", c.Identity)
 	}
-	authority, err := trust.NewAuthority()
-	if err != nil {
-		return err
-	}
-	id, err := authority.EnrolAt(trust.Subject{Name: c.Name, Role: trust.Voter, Site: c.Site})
-	if err != nil {
-		return err
-	}
-	token, err := authority.Token("admin", trust.Admin, time.Time{})
+	authority, id, token, err := trust.Found(trust.Subject{Name: c.Name, Role: trust.Voter, Site: c.Site})
 	if err != nil {
 		return err
 	}

@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"emberline/client"
 	"emberline/internal/phrase"
 	"emberline/internal/profile"
 	"emberline/internal/state"
+	"emberline/internal/trust"
 )
 
 type revokeCmd struct {
@@ -26,20 +26,31 @@ type revokeCmd struct {
 
 // revokeFlags are shared by the commands that revoke. They take no --id: to revoke twice is harmless.
 type revokeFlags struct {
-	Note string `env:"-" help:"Why, for the list."`
+	Note     string `env:"-" help:"Why, for the list."`
+	Force    bool   `env:"-" help:"Take the target exactly as it is typed, even if this replica doesn't know it or your own token goes with it."`
+	Identity string `type:"path" placeholder:"DIR" help:"This replica's keys, to read tokens with. Default: identity in the home."`
 	waitFlags
 	jsonFlag
 	clientFlags
 }
 
-// submit sends revocations, all or none, and reports their results.
+// submit sends revocations, all or none, and reports their results. The note of each says whose key or token it names, if that is known.
 func (f *revokeFlags) submit(ctx context.Context, d *desk, revokes ...client.Revoke) error {
+	var opts []client.Option
+	if slices.ContainsFunc(revokes, d.losesTokenTo) {
+		if !f.Force {
+			return exitError{exitInvalid, errors.New("nothing was revoked, since that would shut out the token that you are using; " +
+				"first issue one under another name with `emberline token NAME --rights admin`, or give --force")}
+		} else if f.Wait { // it can't ask for the result afterwards
+			opts = append(opts, client.WaitCommitted(f.Timeout))
+		}
+	}
 	writes := make([]client.Write, len(revokes))
 	for i := range revokes {
-		revokes[i].Note = f.Note
-		writes[i].Revoke = &revokes[i]
+		writes[i].Revoke = new(revokes[i])
+		writes[i].Revoke.Note = cmp.Or(f.Note, revokes[i].Note)
 	}
-	results, err := d.SubmitBatch(ctx, writes)
+	results, err := d.SubmitBatch(ctx, writes, opts...)
 	if err != nil {
 		return unsure(err)
 	}
@@ -53,7 +64,11 @@ func (f *revokeFlags) submit(ctx context.Context, d *desk, revokes ...client.Rev
 		if r, err = f.follow(ctx, d, writes[i], r); err != nil {
 			return err
 		}
-		if err := f.print(d, r, []string{phrase.Result(r, time.Local), phrase.Revoke(revokes[i], time.Local)}); err != nil {
+		what := phrase.Revoke(revokes[i], time.Local)
+		if revokes[i].Name == "" && revokes[i].Note != "" {
+			what += " (" + revokes[i].Note + ")"
+		}
+		if err := f.print(d, r, []string{phrase.Result(r, time.Local), what}); err != nil {
 			return err
 		}
 		if r.Outcome == client.Conflict {
@@ -65,6 +80,12 @@ func (f *revokeFlags) submit(ctx context.Context, d *desk, revokes ...client.Rev
 		fmt.Fprintln(os.Stderr, "It holds wherever it has spread, and everywhere once it is final. `emberline revoke list` tells you when.")
 	}
 	return failure
+}
+
+// losesTokenTo reports whether a revocation shuts out the desk's own token.
+func (d *desk) losesTokenTo(r client.Revoke) bool {
+	own := trust.Claimed(d.file.Bearer)
+	return r.Token != "" && r.Token == own.Token.ID.String() || r.Name != "" && r.Name == own.Name && int64(own.Issued) < r.IssuedBefore.Unix()
 }
 
 // tokensSoFar waits for the next whole second. No token is then on the wrong side of it, by
@@ -83,51 +104,56 @@ type revokeReplicaCmd struct {
 
 func (c *revokeReplicaCmd) Run(ctx context.Context, h home) error {
 	return c.at(h, func(d *desk) error {
-		keys, err := d.Keys(ctx)
+		known, err := knownAt(ctx, d, c.Identity)
 		if err != nil {
 			return err
 		}
-		key, err := chooseKey(keys, c.Replica)
+		key, err := known.key(c.Replica, c.Force)
 		if err != nil {
 			return err
 		}
 		if err := checkNotVoting(ctx, d, key.Key); err != nil {
 			return err
 		}
-		c.Note = cmp.Or(c.Note, key.Name)
-		revokes := []client.Revoke{{Replica: key.Key, Issued: c.Issued}}
+		revokes := []client.Revoke{{Replica: key.Key, Issued: c.Issued, Note: key.Name}}
 		successor := func(k client.Key) bool { return k.Name == key.Name && k.Key != key.Key && !k.Revoked }
-		if key.Name == "" || slices.ContainsFunc(keys, successor) {
+		if key.Name == "" || slices.ContainsFunc(known.keys, successor) {
 			fmt.Fprintln(os.Stderr, "This leaves the token that it got when it joined. See `emberline revoke find NAME`.")
 		} else {
-			revokes = append(revokes, tokensSoFar(key.Name))
+			joined := tokensSoFar(key.Name)
+			joined.Note = key.Name
+			revokes = append(revokes, joined)
 		}
-		return c.submit(ctx, d, revokes...)
+		return c.submit(ctx, d, append(revokes, c.firstToken(d, key)...)...)
 	})
 }
 
-// chooseKey takes a key as it is, and a name only if that can mean just one key. A revoked
-// one counts, or repeating a command would shut out the replacement.
-func chooseKey(keys []client.Key, wanted string) (client.Key, error) {
-	var named []client.Key
-	for _, k := range keys {
-		if k.Key == wanted {
-			return k, nil
-		}
-		if isCalled(k.Name, wanted) && k.Key != "" {
-			named = append(named, k)
+// firstToken returns the revocation of the administrator's token that init made, if that is on the machine with this key.
+//
+// An older cluster has no record of which voter that is. There a stolen voter is taken to have it, and so is any
+// voter if the caller has a later token of that name. The caller's own is spared.
+func (c *revokeReplicaCmd) firstToken(d *desk, key client.Key) []client.Revoke {
+	const name = trust.FirstTokenName
+	if id, err := trust.LoadIdentity(c.Identity); err == nil {
+		founder, token, known := id.Founder()
+		if _, otherCluster := id.Verify(d.file.Bearer); known && otherCluster == nil {
+			if founder.String() != key.Key {
+				return nil
+			}
+			return []client.Revoke{{Token: token.String(), Note: name}}
 		}
 	}
-	switch _, isKey := state.ParseKeyID(wanted); {
-	case len(named) == 1:
-		return named[0], nil
-	case len(named) > 1:
-		return client.Key{}, exitError{exitInvalid, fmt.Errorf("%s has %d keys; give one that `emberline revoke find %[1]s` lists", wanted, len(named))}
-	case isKey:
-		return client.Key{Key: wanted}, nil
+	switch own := trust.Claimed(d.file.Bearer); {
+	case key.Role != trust.Voter:
+	case own.Name == name:
+		fmt.Fprintf(os.Stderr, "This spares the token that you are using. If that was on %s too, issue one under another name, and with it run `emberline revoke name %s`.\n", key.Name, name)
+		return []client.Revoke{{Name: name, IssuedBefore: time.Unix(int64(own.Issued), 0).UTC()}}
+	case c.Issued:
+		return []client.Revoke{tokensSoFar(name)}
+	default:
+		fmt.Fprintf(os.Stderr, "If `emberline init` ran on %s, this leaves the administrator's token in its home. Then also run `emberline revoke name %s`.\n", key.Name, name)
 	}
-	return client.Key{}, exitError{exitNotFound, fmt.Errorf(
-		"this replica has never met %s; ask at its camp server, or give a key that `emberline revoke find %[1]s` lists", wanted)}
+	return nil
 }
 
 // checkNotVoting keeps to the order that works: a member of the commit group is not shut out.
@@ -141,12 +167,8 @@ func checkNotVoting(ctx context.Context, d *desk, key string) error {
 	return err
 }
 
-// isCalled lets a name be given without its site.
-func isCalled(name, given string) bool { return name == given || strings.HasPrefix(name, given+"@") }
-
 type revokeTokenCmd struct {
-	Target   string `arg:"" name:"id" help:"The token's id, or the token itself."`
-	Identity string `type:"path" placeholder:"DIR" help:"This replica's keys, to read a token with. Default: identity in the home."`
+	Target string `arg:"" name:"id" help:"The token's id, or the token itself."`
 	revokeFlags
 }
 
@@ -160,9 +182,21 @@ func (c *revokeTokenCmd) Run(ctx context.Context, h home) error {
 		if err != nil {
 			return exitError{exitInvalid, errors.Join(errors.New("give a token's id or a valid token"), err)}
 		}
-		c.Target, c.Note = caller.Token.ID.String(), cmp.Or(c.Note, caller.Name)
+		return c.at(h, func(d *desk) error {
+			return c.submit(ctx, d, client.Revoke{Token: caller.Token.ID.String(), Note: caller.Name})
+		})
 	}
-	return c.at(h, func(d *desk) error { return c.submit(ctx, d, client.Revoke{Token: c.Target}) })
+	return c.at(h, func(d *desk) error {
+		known, err := knownAt(ctx, d, c.Identity)
+		if err != nil {
+			return err
+		}
+		holder, err := known.holderOf(c.Target, c.Force)
+		if err != nil {
+			return err
+		}
+		return c.submit(ctx, d, client.Revoke{Token: c.Target, Note: holder})
+	})
 }
 
 type revokeNameCmd struct {
@@ -171,5 +205,19 @@ type revokeNameCmd struct {
 }
 
 func (c *revokeNameCmd) Run(ctx context.Context, h home) error {
-	return c.at(h, func(d *desk) error { return c.submit(ctx, d, tokensSoFar(c.Holder)) })
+	return c.at(h, func(d *desk) error {
+		if !c.Force {
+			known, err := knownAt(ctx, d, c.Identity)
+			if err != nil {
+				return err
+			}
+			if err := known.addOwners(ctx, d, c.Holder); err != nil {
+				return err
+			}
+			if err := known.checkName(c.Holder); err != nil {
+				return err
+			}
+		}
+		return c.submit(ctx, d, tokensSoFar(c.Holder))
+	})
 }

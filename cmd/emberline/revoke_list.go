@@ -80,6 +80,8 @@ func (c *revokeFindCmd) search(ctx context.Context, d *desk, keys []client.Key) 
 	for entry, err := range d.Log(ctx, status.Truncated, client.PageSize(pageSize)) {
 		if err != nil {
 			return nil, err
+		} else if entry.By == nil { // its body is lost
+			continue
 		}
 		a := *entry.By
 		there := a.Replica == c.Wanted || slices.ContainsFunc(keys, func(k client.Key) bool { return k.Key == a.Replica })

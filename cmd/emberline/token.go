@@ -50,6 +50,7 @@ func (c *tokenCmd) Run(ctx context.Context, h home) error {
 	if err != nil {
 		return err
 	}
+	noteIssued(c.Identity, caller)
 	fmt.Fprintf(os.Stderr, "A token for %s, with %s rights. If it is lost: emberline revoke token %s\n", caller.Name, rights, caller.Token.ID)
 	if c.CodeAt == "" {
 		fmt.Println(token)

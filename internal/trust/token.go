@@ -174,26 +174,42 @@ func (i *Identity) parseGrant(text string) (grant, error) {
 	if err != nil {
 		return grant{}, err
 	}
-	rights, err := ParseRights(c.Rights)
-	if err != nil {
+	if _, err := ParseRights(c.Rights); err != nil {
 		return grant{}, err
 	}
 	if len(c.Key) != ed25519.PublicKeySize {
 		return grant{}, errors.New("it names no key")
 	}
-	g := grant{text: text, caller: Caller{Name: c.Subject, Rights: rights}, key: c.Key}
-	// The id covers all that was signed, so that no issuer can give a token another's.
-	g.caller.Token.ID = KeyIDOf([]byte(text[:strings.LastIndexByte(text, '.')]))
+	g := grant{text: text, caller: c.caller(text), key: c.Key}
 	if !i.authorityKey.Equal(signer) {
 		g.caller.Token.Issuer = KeyIDOf(signer)
-	}
-	if c.IssuedAt != nil {
-		g.caller.Issued = uint32(min(max(c.IssuedAt.Unix(), 0), math.MaxUint32-1))
 	}
 	if c.ExpiresAt != nil {
 		g.expires = c.ExpiresAt.Time
 	}
 	return g, nil
+}
+
+// caller returns the bearer of the grant that has these claims, without its issuer.
+func (c *claims) caller(grant string) Caller {
+	caller := Caller{Name: c.Subject}
+	caller.Rights, _ = ParseRights(c.Rights) // unknown ones are none
+	// The id covers all that was signed, so that no issuer can give a token another's.
+	caller.Token.ID = KeyIDOf([]byte(grant[:strings.LastIndexByte(grant, '.')]))
+	if c.IssuedAt != nil {
+		caller.Issued = uint32(min(max(c.IssuedAt.Unix(), 0), math.MaxUint32-1))
+	}
+	return caller
+}
+
+// Claimed returns what a token says of its bearer, or nothing if it is none. It checks no signature, so it is only for one's own token.
+func Claimed(token string) Caller {
+	var c claims
+	grant, _, _ := strings.Cut(token, seedMark)
+	if _, _, err := jwt.NewParser().ParseUnverified(grant, &c); err != nil {
+		return Caller{}
+	}
+	return c.caller(grant)
 }
 
 // signerOf returns the key that must have signed a token with these claims.

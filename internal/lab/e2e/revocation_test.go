@@ -306,6 +306,32 @@ func TestLostLaptopTurnsUpAgain(t *testing.T) {
 	office.refuses("has 2 keys", "revoke", "replica", "h7")
 }
 
+func TestTheFirstVotersTokenGoesWithIt(t *testing.T) {
+	// A command that has no record of the first voter is in the same place as one in a cluster from before 0.3.1.
+	for name, flags := range map[string][]string{"recorded": nil, "unrecorded": {"--issued", "--identity", t.TempDir()}} {
+		t.Run(name, func(t *testing.T) {
+			first := foundCluster(t, "--name", "first")
+			second := first.enrols("second", "--role", "voter", "--site", "office-2")
+			first.enrols("third", "--role", "voter", "--site", "office-3")
+			chief := first.run("token", "chief", "--rights", "admin")
+			eventually(t, func() error {
+				_, err := second.try("", "voters", "remove", "first", "--token", chief)
+				return err
+			})
+			first.switchOff()
+			if flags == nil {
+				second.refuses("the token that you are using", "revoke", "name", "admin", "--token", first.token())
+			}
+			eventually(t, func() error {
+				_, err := second.try("", append([]string{"revoke", "replica", "first", "--wait", "--token", chief}, flags...)...)
+				return err
+			})
+			second.refuses("revoked", "list", "--token", first.token())
+			second.run("list", "--token", chief)
+		})
+	}
+}
+
 func TestStolenCampServerTakesWhatItSigned(t *testing.T) {
 	office := foundCluster(t)
 	office.commits(fleet()...)
@@ -341,7 +367,7 @@ func TestRevokeSaysWhenAnotherWriteHasTakenItsID(t *testing.T) {
 	l.must(l.Cut("camp-1"))
 
 	var output bytes.Buffer
-	revoke := l.user(server).command("revoke name thief --wait --client " + strings.Repeat("x", 102)) // which leaves no room for its name
+	revoke := l.user(server).command("revoke name thief --force --wait --client " + strings.Repeat("x", 102)) // which leaves no room for its name
 	revoke.Stdout, revoke.Stderr = &output, &output
 	l.must(revoke.Start())
 	var seen []client.Revocation

@@ -1,0 +1,196 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"emberline/client"
+	"emberline/internal/fold"
+	"emberline/internal/state"
+	"emberline/internal/trust"
+)
+
+// targets are the machines, tokens and names that one replica knows of. A revocation can't be undone, and the rules apply
+// one that names nothing, so what the user typed is checked against these first.
+type targets struct {
+	site    string       // the replica's own
+	sites   []string     // all that it has heard of
+	keys    []client.Key // without a key for a machine that it has only heard of
+	authors map[client.Author]bool
+	owners  []string
+}
+
+// authorCommitsMax is how far back a voter's log is read, so that a revocation never waits long. `revoke find` reads all of it.
+const authorCommitsMax = 20_000
+
+// issuedFile lies beside a machine's key. It has a line for each token that was issued there: the id, a space and the name.
+const issuedFile = "issued"
+
+// noteIssued lets a token be found before it has written anything. If that fails, its name takes --force to revoke.
+func noteIssued(keyDir string, c trust.Caller) {
+	if f, err := os.OpenFile(filepath.Join(keyDir, issuedFile), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600); err == nil {
+		fmt.Fprintln(f, c.Token.ID, c.Name)
+		f.Close()
+	}
+}
+
+func knownAt(ctx context.Context, d *desk, keyDir string) (*targets, error) {
+	status, err := d.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	t := &targets{site: status.Site, sites: []string{status.Site}, authors: map[client.Author]bool{}}
+	issued, _ := os.ReadFile(filepath.Join(keyDir, issuedFile)) // most machines have none
+	for line := range strings.Lines(string(issued)) {
+		id, name, _ := strings.Cut(strings.TrimSpace(line), " ")
+		t.authors[client.Author{Token: id, Name: name}] = true
+	}
+	if t.keys, err = d.Keys(ctx); err != nil {
+		return nil, err
+	}
+	census, err := d.Replicas(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, r := range census.Replicas {
+		t.sites = append(t.sites, r.Site)
+		if !slices.ContainsFunc(t.keys, func(k client.Key) bool { return k.Name == r.Name }) {
+			t.keys = append(t.keys, client.Key{Name: r.Name, Role: r.Role})
+		}
+	}
+	if status.Role == trust.Voter {
+		after := max(status.Truncated, status.Commit-min(status.Commit, authorCommitsMax))
+		for entry, err := range d.AllowStale(func() {}).Log(ctx, after, client.PageSize(authorCommitsMax/2)) {
+			if err != nil { // a log that can't be read must not keep a thief in
+				fmt.Fprintln(os.Stderr, "emberline: warning: the log was not searched:", err)
+				break
+			} else if entry.By != nil {
+				t.authors[*entry.By] = true
+			}
+		}
+	}
+	return t, nil
+}
+
+// addOwners adds those who own a booking under the wanted name, at any site or none. Away from the voters nothing else names a phone's user.
+func (t *targets) addOwners(ctx context.Context, d *desk, wanted string) error {
+	short, _, _ := strings.Cut(wanted, "@")
+	names := []string{wanted, short}
+	for _, site := range t.sites {
+		names = append(names, trust.NameAt(short, site))
+	}
+	for _, name := range sortedSet(names) {
+		for b, err := range d.AllowStale(func() {}).Bookings(ctx, client.Filter{Owner: name}, client.PageSize(1)) {
+			if err != nil {
+				return fmt.Errorf("can't check the name, which --force leaves out: %w", err)
+			}
+			t.owners = append(t.owners, b.Owner)
+			break
+		}
+	}
+	return nil
+}
+
+// key takes a key as it is, and a name only if that can mean just one key. A revoked one counts, or repeating a command
+// would shut out the replacement. A name needs its site unless that is the replica's own, since a dark camp may have a namesake.
+func (t *targets) key(wanted string, force bool) (client.Key, error) {
+	var named []client.Key
+	var candidates []string
+	for _, k := range t.keys {
+		if k.Key == wanted && wanted != "" {
+			return k, nil
+		} else if k.Name == wanted || !force && resembles(k.Name, wanted) {
+			if isCalled(k.Name, wanted) {
+				named = append(named, k)
+			}
+			candidates = append(candidates, strings.TrimSuffix(k.Name+" with key "+k.Key, " with key "))
+		}
+	}
+	if _, isKey := state.ParseKeyID(wanted); isKey && wanted != "" && len(named) == 0 {
+		return client.Key{Key: wanted}, t.checkUnmetKey(wanted, force)
+	}
+	switch {
+	case len(named) > 1:
+		return client.Key{}, refuseTarget(exitInvalid, candidates, "%s has %d keys; give the name in full, or a key that `emberline revoke find %[1]s` lists", wanted, len(named))
+	case len(named) == 0 || named[0].Key == "":
+		return client.Key{}, refuseTarget(exitNotFound, candidates, "this replica has never met %s; ask at its camp server, or give a key that `emberline revoke find %[1]s` lists", wanted)
+	case named[0].Name != wanted && named[0].Name != trust.NameAt(wanted, t.site):
+		return client.Key{}, refuseTarget(exitInvalid, candidates, "%s is no machine of this site; give its name in full", wanted)
+	}
+	return named[0], nil
+}
+
+func (t *targets) checkUnmetKey(key string, force bool) error {
+	for a := range t.authors {
+		if a.Replica == key {
+			return nil
+		} else if a.Token == key && !force {
+			return refuseTarget(exitInvalid, nil, "%s is a token of %s, and no machine's key; use `emberline revoke token`", key, a.Name)
+		}
+	}
+	warnUnseen("key", key)
+	return nil
+}
+
+// holderOf returns the name in the token with an id, if that is known.
+func (t *targets) holderOf(token string, force bool) (string, error) {
+	isKey := slices.ContainsFunc(t.keys, func(k client.Key) bool { return k.Key == token })
+	for a := range t.authors {
+		if a.Token == token {
+			return a.Name, nil
+		}
+		isKey = isKey || a.Replica == token
+	}
+	if isKey && token != "" && !force {
+		return "", refuseTarget(exitInvalid, nil, "%s is a machine's key, and no token's id; use `emberline revoke replica`", token)
+	}
+	warnUnseen("token", token)
+	return "", nil
+}
+
+// warnUnseen is for an id that may well be right: no replica hears of a token until it writes, nor of most laptops' keys.
+func warnUnseen(kind, id string) {
+	fmt.Fprintf(os.Stderr, "emberline: warning: this replica can't tell whose %s %s is. If it is mistyped, nobody is shut out.\n", kind, id)
+}
+
+// checkName refuses a name that nobody is known to have, or that is also short for another.
+func (t *targets) checkName(wanted string) error {
+	names := append(slices.Clone(t.owners), trust.FirstTokenName)
+	for _, k := range t.keys {
+		names = append(names, k.Name)
+	}
+	for a := range t.authors {
+		names = append(names, a.Name)
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !resembles(name, wanted) })
+	if !slices.Contains(names, wanted) {
+		return refuseTarget(exitNotFound, names, "this replica knows no machine, booking or recent write of %s; give the name in full, or --force if it is right", wanted)
+	} else if slices.ContainsFunc(names, func(name string) bool { return name != wanted && isCalled(name, wanted) }) {
+		return refuseTarget(exitInvalid, names, "%s could mean several names; give one with its site, or --force for the one without", wanted)
+	}
+	return nil
+}
+
+func refuseTarget(code int, candidates []string, format string, args ...any) error {
+	err := fmt.Errorf("nothing was revoked: "+format, args...)
+	if len(candidates) > 0 {
+		err = fmt.Errorf("%w. It knows %s", err, strings.Join(sortedSet(candidates), ", "))
+	}
+	return exitError{code, err}
+}
+
+// isCalled lets a name be given without its site.
+func isCalled(name, given string) bool { return name == given || strings.HasPrefix(name, given+"@") }
+
+// resembles reports whether two names are the same but for their sites and spelling.
+func resembles(a, b string) bool {
+	a, _, _ = strings.Cut(a, "@")
+	b, _, _ = strings.Cut(b, "@")
+	return fold.Same(a, b)
+}
+
+func sortedSet(texts []string) []string { return slices.Compact(slices.Sorted(slices.Values(texts))) }
