@@ -40,6 +40,13 @@ That is one place, and covers fields that are added later. We first meant to ref
 
 We first ignored all blocks from a peer whose digest differed. The test of a thief who lies about his log and then brings a true block failed, rightly: a seal that continues the log is good from anybody.
 
+## Passing the proof on
+
+A camp's server or a laptop keeps the other log's block, and sends it to its peers, marked as not its own. Whoever has the sender's log then has the same proof. Voters pass nothing on, or one stray laptop would stop the whole fleet from calling anything final.
+A replica that is in touch tells only its site, and only what it has met itself. Otherwise new links could keep a proof going round after the other log had gone.
+
+A replica that no primary bears out also sets aside its link to a peer that lacks the disputed commits. We first meant only to withhold the commits. But that peer would then grow another log over an open link, and the disputed replica would take its way to the primary for its own.
+
 ## What is left
 
-A dispute doesn't spread. A laptop behind a server that has met the other log calls its own results final until it meets that log itself, which it does when it next checks with a voter.
+A dispute that rests on a voter's bare word, as from a carried file, has no proof to pass on until a link brings one. A laptop behind a server that is merely ahead of the primary raises the alarm, but calls its results final until it reaches a voter, since a stolen server could hoard beacons.

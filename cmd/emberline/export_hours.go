@@ -28,6 +28,9 @@ func (c *exportCmd) writeHours(ctx context.Context, d *desk, w io.Writer) error 
 		} else if err != nil {
 			return err
 		}
+		if e.Write == nil && (e.Result.Outcome == client.Booked || e.Result.Outcome == client.Applied) {
+			return fmt.Errorf("hours need every request, and commit %d has come back from a camp without its own: %w", e.Commit, client.ErrTruncated)
+		}
 		relabelled = append(relabelled, sheet.Follow(&e)...)
 		_ = progress.Add(1) // it only draws
 	}

@@ -83,6 +83,9 @@ func (c *revokeFindCmd) search(ctx context.Context, d *desk, keys []client.Key) 
 		} else if entry.By == nil { // its body is lost
 			continue
 		}
+		if entry.By == nil { // the commit has come back from a camp, without its request
+			continue
+		}
 		a := *entry.By
 		there := a.Replica == c.Wanted || slices.ContainsFunc(keys, func(k client.Key) bool { return k.Key == a.Replica })
 		if (there || isCalled(a.Name, c.Wanted)) && !slices.Contains(authors, a) {

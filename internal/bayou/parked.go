@@ -196,6 +196,26 @@ func (l *Log) Parked(stream Stream) []*Write {
 	return nil
 }
 
+// HasParked reports whether a stream has any.
+func (l *Log) HasParked(stream Stream) bool { return l.parked.streams[stream] != nil }
+
+// FirstParked returns the first parked write of each stream, by stream.
+func (l *Log) FirstParked() (first []*Write) {
+	for _, stream := range slices.Sorted(maps.Keys(l.parked.streams)) {
+		first = append(first, l.parked.streams[stream].writes[0].write())
+	}
+	return first
+}
+
+// DropParked forgets the parked writes of a stream.
+func (l *Log) DropParked(stream Stream) {
+	if s := l.parked.streams[stream]; s != nil && !s.setAside() {
+		l.parked.active--
+	}
+	delete(l.parked.streams, stream)
+	delete(l.parked.stirred, stream)
+}
+
 // Sweep is to be called at long intervals, each time when the log is known to have had every
 // commit a moment ago. A gap that outlasts two sweeps is no commit.
 func (l *Log) Sweep() { l.parked.sweep() }
@@ -240,8 +260,7 @@ func (l *Log) DropSetAside(keep func(*Write) bool) Vector {
 	for stream, s := range l.parked.streams {
 		if s.setAside() && l.tail.last(stream) == nil && !keep(s.writes[0].write()) {
 			dropped[stream] = s.writes[len(s.writes)-1].Seq
-			delete(l.parked.streams, stream)
-			delete(l.parked.stirred, stream)
+			l.DropParked(stream)
 		}
 	}
 	return dropped

@@ -22,6 +22,7 @@ type Receipt struct {
 type receipts struct {
 	list   []*Receipt // by Commit
 	upTo   Vector     // each stream's receipts follow its commits without a gap
+	first  Vector     // the lowest Seq in list, for each stream that has any there
 	latest []*Receipt // the last of those that were added, in the order in which they came
 	added  uint64     // ever
 }
@@ -65,7 +66,10 @@ func (l *Log) TakeReceipts(list []Receipt) (fresh Size) {
 			continue
 		}
 		if len(rs.list) == 0 {
-			rs.upTo = Vector{}
+			rs.upTo, rs.first = Vector{}, Vector{}
+		}
+		if rs.first[r.Stream] == 0 {
+			rs.first[r.Stream] = r.Seq
 		}
 		rs.list, rs.upTo[r.Stream], fresh = append(rs.list, r), r.Seq, fresh.Plus(r.Entry)
 		if h := l.writeOf(r); h != nil {
@@ -159,17 +163,36 @@ func (l *Log) Contradicted() error { return l.contradicted }
 // redeem drops the receipts that a new block makes good. If it contradicts one, none is believed.
 func (l *Log) redeem(b Block) {
 	rs := &l.receipts
-	for ; len(rs.list) > 0 && rs.list[0].Commit <= b.Last(); rs.list = rs.list[1:] {
-		if r := rs.list[0]; r.Entry != b.Entries[r.Commit-b.First] {
-			l.contradicted = fmt.Errorf("commit %d is not what a voter's receipt for write %q said", r.Commit, r.ID)
-			rs.list, rs.added = nil, rs.added+1
-			for r := range l.view.replays {
-				r.lacking = true
-			}
-			break
+	if len(rs.list) == 0 {
+		return
+	}
+	if err := rs.redeem(b); err != nil {
+		l.contradicted, rs.list, rs.added = err, nil, rs.added+1
+		for r := range l.view.replays {
+			r.lacking = true
 		}
 	}
 	if len(rs.list) == 0 {
-		rs.list, rs.upTo, rs.latest = nil, nil, nil
+		rs.list, rs.upTo, rs.first, rs.latest = nil, nil, nil, nil
 	}
+}
+
+// redeem fails if the block has another entry under a receipt's number, or a receipt's write under another number.
+func (rs *receipts) redeem(b Block) error {
+	for ; len(rs.list) > 0 && rs.list[0].Commit <= b.Last(); rs.list = rs.list[1:] {
+		r := rs.list[0]
+		if r.Entry != b.Entries[r.Commit-b.First] {
+			return fmt.Errorf("commit %d is not what a voter's receipt for write %q said", r.Commit, r.ID)
+		}
+		rs.first[r.Stream] = r.Seq + 1
+		if r.Seq == rs.upTo[r.Stream] {
+			delete(rs.first, r.Stream)
+		}
+	}
+	for _, tip := range b.tips {
+		if seq, waits := rs.first[tip.Stream]; waits && seq <= tip.Seq {
+			return fmt.Errorf("commits %d to %d have a write for which a voter's receipt gave a later number", b.First, b.Last())
+		}
+	}
+	return nil
 }

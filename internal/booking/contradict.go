@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"emberline/internal/fold"
 	"emberline/internal/state"
 )
 
@@ -25,6 +26,8 @@ func (r *Request) contradicts(res *state.Result) bool {
 		return true
 	case r.Op == Plan || res.HasSteps():
 		return r.contradictsSteps(res)
+	case res.Outcome == state.Rejected && !res.Old:
+		return slices.ContainsFunc(res.Effects, r.couldNotLeave)
 	case res.Outcome != state.Booked && res.Outcome != state.Applied:
 		return false
 	case r.Op.books() != (res.Outcome == state.Booked):
@@ -34,6 +37,19 @@ func (r *Request) contradicts(res *state.Result) bool {
 		return edit && cmp.Or(res.Booking(), r.Booking) != r.Booking || !edit && r.Op != Upgrade && r.Op != Seen && r.Op != Archive
 	}
 	return !slices.ContainsFunc(res.Effects, func(e state.Effect) bool { return operations[r.Op].couldGive(r, &e) })
+}
+
+// couldNotLeave reports whether an effect of a rejection is that of another request. A rejected book leaves a row with its
+// labels, and a write that found no slots leaves its first choices.
+func (r *Request) couldNotLeave(e state.Effect) bool {
+	switch {
+	case editsRow(&e) && e.Booking == "":
+		return r.Op != Book || e.Crew != r.Crew || e.Incident != r.Incident || e.Request != r.Number
+	case e.Kind == state.PutWant && len(e.Want.Asked) > 0:
+		same := func(a, b state.Slot) bool { return a.Window == b.Window && fold.Same(a.Resource, b.Resource) }
+		return !slices.EqualFunc(e.Want.Asked, r.asked(), same)
+	}
+	return false
 }
 
 // isMain reports whether an effect is what its write was for. A write that finds nothing to do has none.

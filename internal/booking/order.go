@@ -42,6 +42,9 @@ func superseded(r state.Reader, w *bayou.Write, req *Request) Parts {
 	} else if slices.ContainsFunc(lines, IsAfterOld) {
 		lines = slices.DeleteFunc(slices.Clone(lines), IsAfterOld)
 	}
+	if req.placedInStream { // see Resent
+		lines = append(slices.Clip(lines), state.Line{ID: uint64(w.Stream), Epoch: w.Seq})
+	}
 	parts, looked := r.Superseded(req.target(), req.By.Name, w.ID, lines)
 	req.looked += looked
 	return parts
@@ -72,6 +75,21 @@ const afterOld = 1 << 61
 // stream too, so the edit has no place of its own there, and nothing supersedes it by that line.
 func AfterOld(n bayou.Name) state.Line {
 	return state.Line{ID: uint64(n.Stream), Epoch: afterOld | (n.Seq+1)%afterOld}
+}
+
+// Resent returns the body with which a write is sent again in another stream. An edit then supersedes those that
+// came before it in its first stream, since one of those may yet turn up.
+func Resent(w *bayou.Write) string {
+	var r Request
+	if r.Decode(w.Body) != nil || !r.Op.IsEdit() || r.IsOld() || len(r.Lines) == LinesMax {
+		return w.Body
+	}
+	r.Lines = append(r.Lines, AfterOld(bayou.Name{Stream: w.Stream, Seq: w.Seq - 1}))
+	body := r.Encode()
+	if !r.hasRoomFor(body) {
+		return w.Body
+	}
+	return body
 }
 
 // IsAfterOld reports whether a line is such a one.

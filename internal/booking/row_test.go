@@ -121,6 +121,27 @@ func TestWhatAReplicaAddsIsNotCountedAgainstTheClient(t *testing.T) {
 	equal(t, "there is room for as many slots that were shown first", len(body)+len(state.AppendSlots(nil, r.Again.Slots)) <= AcceptedBodyMax, true)
 }
 
+func TestRejectionContradictsAnotherRequest(t *testing.T) {
+	request := func(change func(*Request)) Request {
+		r := bookElse()
+		r.By = ana
+		change(&r)
+		return r
+	}
+	first := request(func(*Request) {})
+	res := newPrimary().write(t, "a:1", first)
+	equal(t, "outcome", res.Outcome, state.Rejected)
+	equal(t, "it contradicts its own request", Contradicts(first.Encode(), res.Encode()), false)
+	for name, change := range map[string]func(*Request){
+		"operation": func(r *Request) { r.Op, r.Booking = Amend, "a:0" },
+		"crew":      func(r *Request) { r.Crew = "Hotshots 7" },
+		"window":    func(r *Request) { r.Needs[0].End += 60 },
+		"resource":  func(r *Request) { r.Needs[0].Resource = "T-22" },
+	} {
+		equal(t, "another "+name+" contradicts", Contradicts(new(request(change)).Encode(), res.Encode()), true)
+	}
+}
+
 func TestContradicts(t *testing.T) {
 	p := newPrimary()
 	p.write(t, "put", putAt("T-15", 44, -121))

@@ -158,7 +158,7 @@ func (sh *shell) prefetch(which func(replica.Reporter) bayou.CSN) {
 // Changes returns the next results that are news since the cursor and not yet in the log, of writes whose ID has
 // the prefix. It moves the cursor, and reports whether more may follow at once.
 func (n *Node) Changes(s *session.Session, cursor *bayou.Cursor, prefix string) (changed []replica.Result, more bool, err error) {
-	err = n.shell.Load().call(func(sv *replica.Service) (err error) {
+	err = n.shell.Load().show(func(sv *replica.Service) (err error) {
 		changed, more, err = sv.Changes(s, cursor, prefix)
 		return err
 	})
@@ -167,7 +167,7 @@ func (n *Node) Changes(s *session.Session, cursor *bayou.Cursor, prefix string) 
 
 // Receipted returns the next final results that have come ahead of the view; see replica.Service.Receipted.
 func (n *Node) Receipted(s *session.Session, cursor *uint64, prefix string, limit int) (results []replica.Result, more bool, err error) {
-	err = n.shell.Load().call(func(sv *replica.Service) error {
+	err = n.shell.Load().show(func(sv *replica.Service) error {
 		results, more = sv.Receipted(s, cursor, prefix, min(limit, recordsPerCall))
 		return nil
 	})

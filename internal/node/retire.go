@@ -20,6 +20,7 @@ const retireCheckEvery = 200 * time.Millisecond
 // a thief's parked writes, which can never commit, are not waited for.
 //
 // It refuses a folder that its mark shows to be old or empty, since the real one may hold more.
+// It also fails unless the voters have the commits in the folder.
 //
 // A voter then has itself removed from the commit group, and fails if that is refused.
 func Retire(ctx context.Context, cfg Config) (left int, err error) {
@@ -33,7 +34,7 @@ func Retire(ctx context.Context, cfg Config) (left int, err error) {
 		return 0, err
 	case last < mark.Commit:
 		return 0, notTheFolder(cfg, fmt.Sprint("commits that it once had, up to number ", mark.Commit))
-	case len(names) == 0 && mark.Write.Seq == 0 && !cfg.isVoter():
+	case len(names) == 0 && last == 0 && mark.Write.Seq == 0 && !cfg.isVoter():
 		return 0, nil
 	}
 	n, err := Start(cfg)
@@ -59,7 +60,23 @@ func Retire(ctx context.Context, cfg Config) (left int, err error) {
 	if cfg.isVoter() {
 		return 0, n.shell.Load().leaveGroup(ctx)
 	}
-	return 0, nil
+	return 0, n.shell.Load().expectPrimaryAt(ctx, last)
+}
+
+// expectPrimaryAt fails unless the primary is seen to have this replica's commits.
+func (sh *shell) expectPrimaryAt(ctx context.Context, last bayou.CSN) error {
+	var disputed string
+	err := sh.poll(ctx, func(r replica.Reporter) (bool, error) {
+		disputed = r.Disputed()
+		return last == 0 || r.PrimaryHas(last), nil
+	})
+	switch {
+	case !errors.Is(err, context.DeadlineExceeded):
+		return err
+	case disputed != "":
+		return errors.New(disputed)
+	}
+	return fmt.Errorf("the voters were not seen to have the %d commits here, which a restore may have lost; keep the folder, and try again with a link to the primary", last)
 }
 
 func notTheFolder(cfg Config, lacks string) error {
@@ -87,6 +104,9 @@ func (sh *shell) leaveGroup(ctx context.Context) error {
 	self, removed := VoterOf(sh.cfg.Identity), false
 	err := sh.poll(ctx, func(r replica.Reporter) (bool, error) {
 		_, group := r.Inspect()
+		if why := r.Disputed(); why != "" {
+			return false, errors.New(why)
+		}
 		removed = r.Roster().HasRemoved(self.Key)
 		return removed || group != nil && group.Current(), nil
 	})

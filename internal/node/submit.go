@@ -31,18 +31,24 @@ func (n *Node) Submit(ctx context.Context, c *replica.WriteCall) ([]replica.Resu
 func (sh *shell) advance(ctx context.Context, c *replica.WriteCall, came time.Time, pass *Pass) (answered bool, err error) {
 	var wait replica.Wait
 	var event <-chan struct{}
+	var answer unsent
 	err = sh.call(func(sv *replica.Service) (err error) {
 		switch wait, err = sv.Advance(c, time.Since(came)); wait.For {
 		case replica.Saved: // the channel is taken during the step, whose own output may close it
 			event = sh.saved.next()
 		case replica.Moved:
 			event = sh.moved.next()
+		case replica.Answered:
+			if c.HasFinal() {
+				answer = sh.holdAnswer(sv)
+			}
 		}
 		return err
 	})
 	if c.Accepted() {
 		pass.End()
 	}
+	_ = sh.awaitKept(answer) // the writes are saved and their results are true, so the client gets them in any case
 	if err != nil || wait.For == replica.Answered || wait.For == replica.Turn {
 		return wait.For == replica.Answered, err
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -82,17 +83,19 @@ func (sh *shell) callUntil(ctx context.Context, b *broadcast, call func(*replica
 // returns the last of those, which says what is missing.
 func (sh *shell) whenCaughtUp(ctx context.Context, call replica.Call) error {
 	var last error
+	var answer unsent
 	err := sh.callUntil(ctx, &sh.moved, func(sv *replica.Service) (bool, error) {
 		last = call(sv)
 		if _, behind := errors.AsType[*replica.BehindError](last); behind {
 			return false, nil
 		}
+		answer = sh.holdAnswer(sv)
 		return true, last
 	})
 	if err != nil && err == ctx.Err() {
 		return last
 	}
-	return err
+	return cmp.Or(sh.awaitKept(answer), err)
 }
 
 const lookEvery = 5 * time.Millisecond

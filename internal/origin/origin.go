@@ -30,6 +30,8 @@ type Notary interface {
 	Stream(nonce uint64) bayou.Stream
 	// Warrant returns the papers by which its stream may hold writes of the token's bearer.
 	Warrant(own Own, bearer state.Author, token string) (*bayou.Papers, error)
+	// Transfer returns the same, given the sound papers that Warrant or Transfer has made for another of its streams.
+	Transfer(own Own, from *bayou.Papers) *bayou.Papers
 	// Vouch returns the papers by which this replica, a voter, signs for any stream.
 	Vouch(s bayou.Stream, sources ...state.KeyID) *bayou.Papers
 	// Sign signs a chain.

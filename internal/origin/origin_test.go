@@ -145,6 +145,19 @@ func TestWritesPassAnyLineOfHonestRelays(t *testing.T) {
 	}
 }
 
+func TestOnlyItsOriginTransfersAWarrantToAnotherStream(t *testing.T) {
+	p, thief, voter := enrol("a", wire.Laptop), enrol("thief", wire.Laptop), enrol("v", wire.Voter)
+	w := p.submit(token("e41", trust.Crew), 1, 1)[0]
+	stolen := thief.sign(w.Body, must(thief.signer.Inherit(w)), 1, 1)
+	expect(t, "under another key", connect(thief, voter).send(stolen))
+	for nonce := range uint64(2) {
+		p.signer, p.seq = origin.NewSigner(p.keys, 2+nonce, false), 0
+		again := p.sign(w.Body, must(p.signer.Inherit(w)), 1, 1)
+		expect(t, "under the same key", connect(p, enrol("c", wire.Camp)).send(again), again)
+		w = again[0]
+	}
+}
+
 func TestThiefLosesOnlyTheStreamThatItMeddlesWith(t *testing.T) {
 	crew, desk := token("e41", trust.Crew), token("desk", trust.Dispatcher)
 	type scene struct {

@@ -1,6 +1,8 @@
 package origin
 
 import (
+	"errors"
+
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/state"
@@ -51,6 +53,25 @@ func (s *Signer) PapersOf(author state.Author, op booking.Op, token string) (*ba
 	}
 	s.papers[author] = p
 	return p, nil
+}
+
+// Inherit is Papers for the copy of a write that this replica has accepted in another stream. It needs no token.
+func (s *Signer) Inherit(w *bayou.Write) (*bayou.Papers, error) {
+	author := booking.AuthorOf(w.Body)
+	if p := s.papers[author]; p != nil {
+		return p, nil
+	}
+	if w.Proof != nil {
+		m, err := s.notary.Examine(w.Proof.Papers)
+		if err == nil && !m.Voter && m.Author == author {
+			s.papers[author] = s.notary.Transfer(s.own, w.Proof.Papers)
+			return s.papers[author], nil
+		}
+	}
+	if !s.voter {
+		return nil, errors.New("the write has come back without its author's warrant")
+	}
+	return nil, nil
 }
 
 // InRun reports whether the next write must have the stamp of the last.

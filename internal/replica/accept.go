@@ -185,7 +185,8 @@ func (sv *Service) showsUnsaved() bool {
 // resume takes over writes from before the replica started again, so that they are not stored twice.
 // Unless they were known to be saved, it reports false if any is missing, and they must be accepted again.
 func (sv *Service) resume(a *acceptance, saved bool) bool {
-	if !saved && slices.ContainsFunc(a.writes, func(w accepted) bool { return !sv.db.log.Keeps(w.copy) }) {
+	missing := func(w accepted) bool { return !sv.db.log.Keeps(w.copy) && !sv.db.log.IsCommitted(w.copy) }
+	if !saved && slices.ContainsFunc(a.writes, missing) {
 		return false
 	}
 	a.resumed, a.conflicts, a.answeredAt = true, sv.db.conflicts, bayou.Cursor{}

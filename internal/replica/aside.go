@@ -59,7 +59,7 @@ func (r *Replica) greetAside(l *Link, hello wire.Hello) {
 	if r.setAside(l); l.dialed == nil {
 		l.session.Send(r.hello(l))
 	}
-	l.kind = r.kindOf(l, hello)
+	l.kind, l.build, l.wasCurrent = r.kindOf(l, hello), hello.Build, r.voter.fed()
 	l.peer.Greet(hello, l.kind == antientropy.Far, r.Now())
 	l.session.Send(wire.Config{Sealers: r.members.sealers.Certificates(), Claims: r.succession.claims.All()})
 	if r.succession.replaced() == r.isReplaced(l) && r.isOwnKey(l) && hello.Self.Addr == r.Self.Addr && l.dialed != nil {
@@ -102,15 +102,25 @@ func (r *Replica) dispatchAside(l *Link, m wire.Message) error {
 
 func (r *Replica) termsAside(l *Link) antientropy.Terms {
 	return antientropy.Terms{
-		Kind: l.kind, ToVoter: l.toVoter(), NoCommits: true, Status: wire.Status{Hops: topology.NoRoute, Full: r.db.space != Plenty},
-		Writes: r.succession.replaced() && r.handsOver(l) && l.session.Answered() && !l.peer.Status().Full,
+		Kind: l.kind, ToVoter: l.toVoter(), NoCommits: true,
+		Status: wire.Status{Hops: topology.NoRoute, Full: r.db.space != Plenty, Ready: l.wasCurrent && r.handsOver(l)},
+		Writes: r.succession.replaced() && r.handsOver(l) && !l.peer.Status().Full && !r.db.holdsStranded && r.resender.mayHandOver(l),
 	}
 }
 
-func (r *Replica) expireAside(now time.Duration) {
+func (r *Replica) tickAside(now time.Duration) {
 	for _, l := range slices.Clone(r.links.aside) {
-		if now-l.asideAt >= asideFor && !r.handsOver(l) {
+		switch {
+		case !r.handsOver(l):
+			if now-l.asideAt >= asideFor {
+				r.hangUp(l)
+			}
+		case r.succession.replaced() && r.resender.mustAskAgain(l):
 			r.hangUp(l)
+		case r.succession.replaced():
+			r.resender.recallFor(l)
+		case !l.wasCurrent && r.voter.fed():
+			r.hangUp(l) // on the next link, the old machine can tell which of its commits are lost
 		}
 	}
 }

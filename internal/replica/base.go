@@ -31,9 +31,10 @@ var ErrArchived = store.ErrArchived
 // An archivist makes bases at a voter, and gathers them at any other replica.
 type archivist struct {
 	*env
-	db      *database
-	members *membership
-	wholeAt time.Duration // when a base was first found ready to be adopted, or zero
+	db       *database
+	members  *membership
+	wholeAt  time.Duration // when a base was first found ready to be adopted, or zero
+	saveUpTo *store.Mark   // of the tail, before the replica starts again. The shell saves the rest as it stops
 }
 
 // adoptAfter lets clients and neighbours that follow the log get past the archive, before the
@@ -60,9 +61,11 @@ func (a *archivist) conclude() {
 		a.wholeAt = a.Now()
 	}
 	if a.Now()-a.wholeAt >= adoptAfter || a.db.head() < a.History.Bases().Newest().Commit {
-		tail := &a.db.flush.tail
-		tail.want(a.Tail.Mark()) // so that the start drops no write, whoever made it
-		a.out.StartAgain = tail.saved >= tail.wanted
+		if a.saveUpTo == nil { // it is fixed now, since a busy replica always has newer writes
+			a.saveUpTo = new(a.Tail.Mark())
+			a.db.flush.tail.want(*a.saveUpTo)
+		}
+		a.out.StartAgain = a.out.StartAgain || a.db.flush.tail.saved >= *a.saveUpTo
 	}
 }
 

@@ -233,3 +233,22 @@ func TestAReceiptRecallsOnlyWhatWasForgotten(t *testing.T) {
 		}
 	})
 }
+
+func TestANewSeasonDoesNotWaitForWritesThatKeepComing(t *testing.T) {
+	g, again := newLaptop(t), false
+	g.observe = func(out Output) { again = again || out.StartAgain }
+	g.submit(new(Session), Submission{ID: "e41:1", Body: cancelBody})
+	g.call(func() { g.archivist.keep(wire.Part{PartHeader: wire.PartHeader{Base: someBase}}) })
+	g.doOne(SavingHistory)
+	for i := range 3 {
+		for _, job := range g.takeJobs() {
+			g.must(job.Run(func(synced Input) bool {
+				g.submit(new(Session), Submission{ID: fmt.Sprint("h7:", i), Body: cancelBody})
+				return g.step(synced).Err == nil
+			}))
+		}
+	}
+	if !again {
+		t.Error("it doesn't start again while a write arrives during each sync")
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"emberline/internal/antientropy"
 	"emberline/internal/auth"
@@ -48,6 +49,9 @@ func (c Courier) Ship(site string, after *bayou.CSN) (*Shipment, error) {
 	if err != nil {
 		return nil, err
 	}
+	if c.db.holdsStranded {
+		return nil, fmt.Errorf("%w: this replica is asking its neighbours for writes that its disk has lost; try again in a few seconds", ErrCarry)
+	}
 	head := c.db.log.Head()
 	from, known := positions[site]
 	switch {
@@ -58,6 +62,9 @@ func (c Courier) Ship(site string, after *bayou.CSN) (*Shipment, error) {
 	case !known:
 		return nil, fmt.Errorf("%w: no file from %q has been read at this replica; read one first, "+
 			"or give that site's commit as --after (0 for all)", ErrCarry, site)
+	}
+	if from < head.Commit && c.doubtsOwnLog() {
+		return nil, fmt.Errorf("%w: %s. Leave out --for and --after, and the file will have only the tentative writes", ErrCarry, Reporter(c).Disputed())
 	}
 	if floor := c.History.Bases().Floor().Commit; from < floor {
 		return nil, fmt.Errorf("%w: the commits up to %d have been archived here, and that site has only %d; write the file at a voter", ErrCarry, floor, from)
@@ -108,8 +115,8 @@ type Delivery struct {
 	Writes, NewWrites, NewCommits int
 
 	signer  auth.Key
-	session *antientropy.Session // nothing is ever sent on it
-	tips    bayou.Vector
+	session *antientropy.Session      // nothing is ever sent on it
+	seqs    map[bayou.Stream][]uint64 // of the file's writes, in order
 }
 
 // BeginDelivery takes the first message of a file, and the key that has signed it.
@@ -141,7 +148,7 @@ func (c Courier) BeginDelivery(signer auth.Key, first wire.Message) (*Delivery, 
 	c.census.note(signer.Name, wire.Report{
 		Name: signer.Name, Site: hello.Self.Site, Role: signer.Role, Release: hello.Build.Name, Level: hello.Build.Level, Commit: hello.Commit,
 	})
-	return &Delivery{From: hello.Self, Stated: hello.Commit, signer: signer, session: antientropy.NewSession(c.db.log, c.feed), tips: bayou.Vector{}}, nil
+	return &Delivery{From: hello.Self, Stated: hello.Commit, signer: signer, session: antientropy.NewSession(c.db.log, c.feed), seqs: map[bayou.Stream][]uint64{}}, nil
 }
 
 // Deliver takes a file's next message, with the checks that a link has. If it is not taken,
@@ -185,7 +192,7 @@ func (c Courier) deliver(d *Delivery, m wire.Message) error {
 		}
 		err := c.receiveWrites(d.signer, d.session, m, false)
 		for _, w := range m {
-			d.tips[w.Stream] = min(w.Seq, c.db.log.Held(w.Stream)) // a parked write is not waited for
+			d.seqs[w.Stream] = append(d.seqs[w.Stream], w.Seq)
 		}
 		d.Writes += len(m)
 		return err
@@ -212,12 +219,14 @@ func (c Courier) EndDelivery(d *Delivery) (SyncPoint, error) {
 	return point, nil
 }
 
-// Awaiting counts the file's writes that are not yet committed here, and reports whether
-// the primary is in reach to see to them.
-func (c Courier) Awaiting(d *Delivery) (writes int, inReach bool) {
+// Awaiting counts the file's writes that are not yet committed here, and reports whether some are
+// about to be. That takes a primary in reach, and a write that is not parked.
+func (c Courier) Awaiting(d *Delivery) (writes int, soon bool) {
 	committed := c.db.log.HeadVector()
-	for stream, seq := range d.tips {
-		writes += int(seq - min(seq, committed[stream]))
+	for stream, seqs := range d.seqs {
+		done, _ := slices.BinarySearch(seqs, committed[stream]+1)
+		writes += len(seqs) - done
+		soon = soon || done < len(seqs) && seqs[done] <= c.db.log.Held(stream)
 	}
-	return min(writes, d.Writes), !c.router.Lost()
+	return writes, soon && !c.router.Lost()
 }

@@ -102,3 +102,14 @@ func TestCarriedWriteDoesNotOvertakeAParkedOne(t *testing.T) {
 		t.Errorf("another voter is offered %v", ids)
 	}
 }
+
+func TestParkedWritesOfAFileAreNotCountedAsCommitted(t *testing.T) {
+	g := newLaptop(t)
+	g.inTouch()
+	c := Courier{g.Replica}
+	d := must(c.BeginDelivery(certified(carrier), wire.Hello{Self: carrier}))
+	must(c.Deliver(d, wire.Writes{honestWrite(7, 5), honestWrite(7, 6)}))
+	if writes, soon := c.Awaiting(d); writes != 2 || soon {
+		t.Errorf("%d of 2 are awaited, and they are about to commit: %t", writes, soon)
+	}
+}

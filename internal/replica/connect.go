@@ -90,6 +90,12 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 		}
 		return nil
 	}
+	if r.wouldMislead(l, hello.Commit) {
+		r.greetAside(l, hello)
+		r.members.tell(l, wire.Config{Members: r.members.dir.All()}) // so that it can turn to the voters
+		r.relayProof(l)
+		return nil
+	}
 	r.watchForClones(l, hello.Stream, hello.Cloned)
 	r.members.anchor([]wire.Member{hello.Self}, l.toVoter())
 	r.members.learn(hello.Self)

@@ -16,13 +16,19 @@ import (
 // nothing final, until it has been in touch with a primary for a while and has met the other no more.
 //
 // That takes a voter's word or a seal, so no thief can bring it about. Nor does a voter stop voting for it.
+//
+// A camp server or a laptop passes the seal on, so that the others with its log stop too. And unless a primary
+// bears its log out, it gives that log to nobody who lacks the disputed commits.
 
 // A dispute is a replica's last meeting with another log. It is saved, and zero if there is none.
 type dispute struct {
 	With   string
 	Commit bayou.CSN // the logs differ at or before it
 
+	Proof *wire.Evidence // of the other log, if one has been shown
+
 	calmSince time.Duration // on the awake clock
+	meetings  int           // counts the proofs that have come from a holder of the other log itself
 }
 
 const (
@@ -30,6 +36,8 @@ const (
 	disputeLasts = 3 * asideFor
 	// evidenceGap bounds how often a link makes a replica read its history.
 	evidenceGap = time.Second
+	// A release below relayLevel would take a relayed proof for its sender's own log.
+	relayLevel = 4
 )
 
 // A comparison is what a link has done about the two ends' logs.
@@ -38,6 +46,14 @@ type comparison struct {
 	shownAt, weighedAt time.Duration
 	answered           bool // it has been shown that the logs differ
 	wasAhead           bool
+
+	relayed        int // one more than the dispute's meetings, when its proof was last passed on
+	relayWeighedAt time.Duration
+
+	// See surplus.go.
+	surplusShown bool
+	beyond       bayou.CSN     // the peer has shown a seal for this commit, which this voter lacked
+	beyondSince  time.Duration // on the awake clock
 }
 
 // Disputed says why the replica calls nothing final, or is empty.
@@ -52,32 +68,86 @@ func (r Reporter) Disputed() string {
 
 // meetOtherLog begins or renews the dispute. It heeds no key that has been revoked, even
 // tentatively, since a stolen voter can seal what it likes.
-func (r *Replica) meetOtherLog(peer string, vouchedBy state.Credential, at bayou.CSN) {
+func (r *Replica) meetOtherLog(peer string, vouchedBy state.Credential, at bayou.CSN) (heeded bool) {
 	if r.db.revocations.Barred().Revoked(auth.Key{Credential: vouchedBy}) {
-		return
+		return false
 	}
 	if r.dispute.With != peer {
 		r.Log.Error("met another log, so nothing is called final here", "peer", peer, "commit", at)
-		r.dispute = dispute{With: peer, Commit: at}
-		saveNote(r.Tail, noteDispute, r.dispute)
-		r.db.flush.tail.want(r.Tail.Mark())
+		r.dispute.With, r.dispute.Commit = peer, min(at, cmp.Or(r.dispute.Commit, at))
+		r.saveDispute()
 	}
 	r.dispute.calmSince = r.awake
+	return true
 }
 
-// tickDispute ends a dispute in time. No link lasts between two logs, so one that stays in touch has the primary's.
+func (r *Replica) saveDispute() {
+	saveNote(r.Tail, noteDispute, r.dispute)
+	r.db.flush.tail.want(r.Tail.Mark())
+}
+
+// borneOut reports whether the replica's log is that of a primary. No link lasts between two logs, so it is enough to be in touch.
+func (r *Replica) borneOut() bool {
+	forked := r.voter != nil && r.voter.group.Err() != nil
+	return !r.router.Lost() && r.router.Unproven(r.Now()) == 0 && !forked && !r.surplus.lasts()
+}
+
+// PrimaryHas reports whether a primary in reach has signed for a log that has this replica's up to some commit.
+func (r Reporter) PrimaryHas(c bayou.CSN) bool {
+	b := r.router.Beacon()
+	return b != nil && b.Commit >= c && r.borneOut() && r.Disputed() == ""
+}
+
+// doubtsOwnLog reports whether a camp server or a laptop may have the log that is to be given up.
+func (r *Replica) doubtsOwnLog() bool { return r.dispute.With != "" && !r.isVoter() && !r.borneOut() }
+
+// wouldMislead reports whether a peer at some commit would get the disputed ones from here. A voter decides for itself what it fetches.
+func (r *Replica) wouldMislead(l *Link, at bayou.CSN) bool {
+	return !l.toVoter() && at < min(r.dispute.Commit, r.db.head()) && r.doubtsOwnLog()
+}
+
+// relayProof shows a peer the other log. A replica that is in touch tells only its site, and only what it has met itself,
+// or the proof could go round the fleet long after that log is gone.
+func (r *Replica) relayProof(l *Link) {
+	d, c := &r.dispute, &l.comparison
+	if d.Proof == nil || c.relayed > d.meetings || r.isVoter() || l.toVoter() || l.build.Level < relayLevel {
+		return
+	}
+	if r.doubtsOwnLog() && (c.relayed == 0 || !l.peer.Far()) || d.meetings > 0 && !l.peer.Far() {
+		c.relayed = d.meetings + 1
+		l.session.Send(wire.Evidence{Before: d.Proof.Before, Block: d.Proof.Block, Relayed: true})
+	}
+}
+
+// tickDispute looks for another log, and ends a dispute in time.
 func (r *Replica) tickDispute(now time.Duration) {
+	r.watchSurplus()
 	switch d := &r.dispute; {
 	case d.With == "":
-	case r.router.Lost() || r.router.Unproven(now) > 0 || r.voter != nil && r.voter.group.Err() != nil:
+	case !r.borneOut():
 		d.calmSince = r.awake
 	case r.awake-d.calmSince >= disputeLasts:
 		r.Log.Info("the other log is gone, and results are called final again", "peer", d.With)
 		*d = dispute{}
 		r.Tail.DropNote(noteDispute)
 	}
-	for _, l := range r.links.open {
+	for _, l := range r.links.greeted() {
+		if r.dispute.With == "" {
+			l.comparison.relayed = 0
+		}
 		r.watchAhead(l, now)
+		r.relayProof(l)
+		if r.wouldMislead(l, l.session.Commit()) {
+			r.setAside(l)
+		}
+	}
+}
+
+// heedContradiction begins a dispute when the log first belies a result that had come ahead of it.
+func (r *Replica) heedContradiction() {
+	if !r.contradicted && r.db.log.Contradicted() != nil {
+		r.contradicted = true
+		r.meetOtherLog("the voter that signed a receipt", state.Credential{}, r.db.head())
 	}
 }
 
@@ -108,10 +178,14 @@ func (r *Replica) showLog(l *Link, at bayou.CSN) {
 // weigh holds a peer's evidence against the log. If they differ, the peer gets this replica's in return.
 func (r *Replica) weigh(l *Link, m wire.Evidence) error {
 	c := &l.comparison
-	if r.isShutOut(l) || c.weighedAt != 0 && r.Now()-c.weighedAt < evidenceGap {
+	last := &c.weighedAt
+	if m.Relayed {
+		last = &c.relayWeighedAt
+	}
+	if r.isShutOut(l) || *last != 0 && r.Now()-*last < evidenceGap {
 		return nil
 	}
-	c.weighedAt = r.Now()
+	*last = r.Now()
 	b, err := wire.UnpackBlock(m.Block)
 	if err == nil {
 		err = r.members.sealers.CheckBlockAfter(bayou.Point{Commit: b.First - 1, Digest: m.Before}, b)
@@ -121,12 +195,34 @@ func (r *Replica) weigh(l *Link, m wire.Evidence) error {
 	}
 	at := min(b.Last(), r.db.head())
 	if at < b.First-1 || r.db.compare(at, b.DigestAt(at, m.Before)) == nil {
+		if !m.Relayed && b.Last() > r.db.head() {
+			c.beyond, c.beyondSince = b.Last(), r.awake
+		}
 		return nil
 	}
-	r.meetOtherLog(l.key.Name, state.Credential{ID: b.Seal.Sealer}, at)
-	r.setAside(l)
-	r.answerOtherLog(l, at)
+	holder := l.key.Name
+	if m.Relayed {
+		holder = cmp.Or(r.dispute.With, "a replica that "+holder+" has met")
+	}
+	if r.meetOtherLog(holder, state.Credential{ID: b.Seal.Sealer}, at) {
+		r.keepProof(m)
+	}
+	if !m.Relayed {
+		r.setAside(l)
+		r.answerOtherLog(l, at)
+	}
 	return nil
+}
+
+// keepProof saves the first proof of a dispute.
+func (r *Replica) keepProof(m wire.Evidence) {
+	if !m.Relayed {
+		r.dispute.meetings++
+	}
+	if r.dispute.Proof == nil {
+		r.dispute.Proof = &m
+		r.saveDispute()
+	}
 }
 
 func (r *Replica) answerOtherLog(l *Link, at bayou.CSN) {

@@ -1,10 +1,16 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/store/storetest"
+	"emberline/internal/wire"
 )
 
 func (m *machine) mustDispute() {
@@ -16,8 +22,8 @@ func (m *machine) mustDispute() {
 
 // forkValley lets that camp take some commits from the north, and then has the voters restored without them.
 // It takes three sites, since one of two offices commits nothing by itself.
-func forkValley(t *testing.T, lost int) (n *network, valley *machine) {
-	n = founded(t, "n1 voter north\nn2 voter east\ns1 voter south\nserver camp ridge\nvalley camp valley\n")
+func forkValley(t *testing.T, lost int, more ...string) (n *network, valley *machine) {
+	n = founded(t, "n1 voter north\nn2 voter east\ns1 voter south\nserver camp ridge\nvalley camp valley\n"+strings.Join(more, ""))
 	valley, old := n.machine("valley"), n.hosts[:2]
 	copies := []voterCopy{old[0].copied(), old[1].copied()}
 	n.cut(true, "north", "south", "ridge")
@@ -103,5 +109,67 @@ func TestDigestOfACommitInsideABlock(t *testing.T) {
 				t.Errorf("commit %d has the digest %v, and not %v", b.Last(), got, b.Digest)
 			}
 		}
+	}
+}
+
+func TestLaptopBehindADisputedServerCallsNothingFinal(t *testing.T) {
+	n, valley := forkValley(t, 1, "e41 laptop valley\n")
+	laptop := n.machine("e41")
+	laptop.withheld = []string{"dials"}
+	n.mustCommit(n.machine("server"), "new:1")
+	n.cut(false, "valley", "south")
+	n.run(10 * time.Second)
+	valley.mustDispute()
+	laptop.mustDispute()
+}
+
+func TestEmptiedLaptopGetsNoDisputedLog(t *testing.T) {
+	n, valley := forkValley(t, 1, "e41 laptop valley\n")
+	laptop := n.machine("e41")
+	n.mustCommit(n.machine("server"), "new:1")
+	n.cut(false, "valley", "south")
+	n.run(10 * time.Second)
+
+	n.cut(true, "valley", "south")
+	n.crash(laptop)
+	copyOnto(&laptop.tailDisk, new(storetest.Memory))
+	copyOnto(&laptop.historyDisk, new(storetest.Memory))
+	laptop.cfg.Seeds = []string{valley.name}
+	n.start(laptop)
+	if n.run(30 * time.Second); laptop.db.head() > 0 || laptop.start.ready {
+		t.Fatalf("it has %d commits, and serves reads: %t", laptop.db.head(), laptop.start.ready)
+	}
+	if _, err := (Courier{valley.Replica}).Ship("", new(bayou.CSN)); !errors.Is(err, ErrCarry) {
+		t.Errorf("a file with the disputed commits: %v", err)
+	}
+	n.cut(false, "valley", "south")
+	if n.run(30 * time.Second); laptop.report().CommitOf("new:1") == 0 {
+		t.Errorf("it has not got the voters' log: %+v", laptop.report().Status())
+	}
+}
+
+func TestCommitsThatThePrimaryLacksRaiseTheAlarm(t *testing.T) {
+	n, valley := forkValley(t, 2, "e41 laptop valley\n")
+	n.cut(false, "valley", "south")
+	n.run(45 * time.Second)
+	for range 90 {
+		n.run(time.Second)
+		valley.mustDispute()
+	}
+	alarmed := func(m *machine) bool { return strings.Contains(m.report().Status().Alarm, "two logs") }
+	if !slices.ContainsFunc(n.in("south"), alarmed) || !alarmed(n.machine("e41")) {
+		t.Error("the voters or the laptop raise no alarm")
+	}
+	if camp := n.machine("server"); valley.report().PrimaryHas(valley.db.head()) || !camp.report().PrimaryHas(camp.db.head()) {
+		t.Error("retire would pass the valley's server, or refuse the ridge's")
+	}
+}
+
+func TestWriteThatCommitsUnderAnotherNumberThanItsReceiptsBeginsADispute(t *testing.T) {
+	g, r := newLaptop(t), firstReceipt()
+	r.Commit = 60_000
+	g.say(g.greeted(neighbour), signedReceipts(somePrimary, r), wire.Commits{Block: someLog.span(0, 0)})
+	if why := g.report().Disputed(); !strings.Contains(why, "receipt") || g.db.log.Ahead() > 0 {
+		t.Errorf("it says %q, and has %d receipts left", why, g.db.log.Ahead())
 	}
 }

@@ -4,13 +4,14 @@ import (
 	"fmt"
 	"time"
 
+	"emberline/internal/bayou"
 	"emberline/internal/store"
 )
 
 // A flusher decides when to sync the two stores.
 //
 // A client's write is synced at once. So is a commit, since the link may now be gone for days,
-// unless it comes in a steady flow: a crash then loses nothing that the flow won't bring again.
+// unless it comes in a steady flow and no client is shown it: a crash then loses nothing that anybody misses.
 type flusher struct {
 	tail, history syncing
 
@@ -101,4 +102,27 @@ func (f *flusher) want(p SyncPoint) {
 // Durable reports whether all up to a point would survive a crash.
 func (sv *Service) Durable(p SyncPoint) bool {
 	return sv.db.flush.tail.saved >= p.tail && sv.db.flush.history.saved >= p.history
+}
+
+// A Shown is the final results that a call may have given. The shell holds the answer back until the replica Keeps them, or
+// a crash could make a final booking unknown again, at a replica that may then be cut off for days.
+type Shown struct {
+	commit   bayou.CSN
+	receipts store.Mark // of the tail
+}
+
+// Shown covers the calls so far, and asks for the syncs that they need.
+func (sv *Service) Shown() Shown {
+	db := sv.db
+	highest := max(db.view.Point().Commit, db.view.Early(), sv.toldUpTo)
+	s := Shown{min(highest, db.head()), db.receipts.saved}
+	if s.commit > sv.History.Synced() {
+		db.flush.history.want(sv.History.Mark())
+	}
+	return s
+}
+
+// Keeps reports whether those results would survive a crash.
+func (sv *Service) Keeps(s Shown) bool {
+	return sv.History.Synced() >= s.commit && sv.db.flush.tail.saved >= s.receipts
 }

@@ -48,6 +48,7 @@ type Link struct {
 	comparison comparison
 	aside      bool // see aside.go
 	asideAt    time.Duration
+	wasCurrent bool // this voter had every commit when it told a peer that it has set aside which writes it holds
 	arbitrates bool // the commit group knows it as a link to an arbiter
 
 	build  release.Build // as its Hello said
@@ -55,6 +56,7 @@ type Link struct {
 	clock  clockLink
 
 	receiptsFrom uint64    // the number of the first filed receipts that have not been passed on
+	delivered    bool      // it has brought new commits
 	horizon      bayou.CSN // the commits that a replica which has just started waits for; see startup
 
 	fetchAt time.Duration // no Fetch is sent or answered on it before then

@@ -15,6 +15,7 @@ const (
 	noteRoster   = "roster"    // except at a voter, which keeps it beside its key
 	noteRelayed  = "relayed"   // the roster by the word of a laptop's server
 	noteInStep   = "in-step"   // see startup.inStepAtZero
+	noteRefill   = "refill"    // while an old or empty folder catches up
 	noteCarried  = "carried"   // by site, the commit that the last file from there stated
 	noteTouch    = "touch"     // when the primary was last in reach
 	noteCensus   = "census"    // at a voter

@@ -93,7 +93,7 @@ func (p *primary) hasRoom() bool {
 }
 
 func (p *primary) batchDue() bool {
-	if !p.hasRoom() || p.draft.Ahead() >= draftedMax || p.db.holdsDisowned {
+	if !p.hasRoom() || p.draft.Ahead() >= draftedMax || p.db.holdsDisowned || p.db.holdsStranded {
 		return false
 	}
 	n, gap := p.draft.Untaken(), proposeGap

@@ -11,6 +11,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/session"
 	"emberline/internal/state"
+	"emberline/internal/store"
 	"emberline/internal/wire"
 )
 
@@ -22,6 +23,7 @@ type receiptFile struct {
 	log    *bayou.Log
 	filed  []filedReceipts // in the order in which they came
 	next   uint64          // the number of the next
+	saved  store.Mark      // of the tail, once that has them all
 	pruned bayou.CSN       // the rest may build on any commit up to here
 }
 
@@ -58,7 +60,7 @@ func (rf *receiptFile) take(m wire.Receipts, from *Link) bayou.Size {
 	fresh := rf.log.TakeReceipts(m.List)
 	if fresh.Entries > 0 {
 		rf.Tail.SetNote(rf.file(m, from).note(), m.Packed)
-		rf.out.Moved = true
+		rf.saved, rf.out.Moved = rf.Tail.Mark(), true
 	}
 	return fresh
 }

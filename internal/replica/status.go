@@ -5,12 +5,14 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
 	"emberline/internal/release"
 	"emberline/internal/state"
+	"emberline/internal/wire"
 )
 
 // Status is a replica's account of itself.
@@ -89,7 +91,7 @@ func (r Reporter) Status() Status {
 	if err := db.log.Contradicted(); err != nil {
 		s.Alarm = err.Error() + "; clients may have been given a false final result"
 	}
-	s.Alarm = cmp.Or(r.Disputed(), s.Alarm)
+	s.Alarm = cmp.Or(r.Disputed(), r.surplusAlarm(), s.Alarm)
 	if db.space == Full {
 		s.Refusing = diskFull
 	} else if db.flush.hangs() {
@@ -129,6 +131,8 @@ func (r Reporter) stalled() string {
 		return "this replica is still reading its disk"
 	case r.Disputed() != "" && r.router.Lost():
 		return r.Disputed()
+	case r.surplus.lasts():
+		return r.surplusAlarm()
 	case r.db.log.Stopped() != nil, r.isVoter() && !r.db.knowsRules():
 		return explainStop(r.db)
 	case r.db.space == Full:
@@ -199,6 +203,24 @@ func (r Reporter) Retried(writes []Write) (commits []bayou.CSN) {
 		}
 	}
 	return commits
+}
+
+// ServerAddrs returns those of the servers in this replica's camp and then of the voters, or nil if it knows of no voter.
+func (r Reporter) ServerAddrs() []string {
+	var near, voters []string
+	for _, m := range r.members.dir.All() {
+		switch {
+		case m.Name == r.Self.Name || m.Addr == "":
+		case m.Role == wire.Voter && (r.members.roster.Epoch == 0 || slices.Contains(r.members.roster.Names(), m.Name)):
+			voters = append(voters, m.Addr)
+		case m.Role == wire.Camp && m.Site == r.Self.Site:
+			near = append(near, m.Addr)
+		}
+	}
+	if voters == nil {
+		return nil
+	}
+	return append(near, voters...)
 }
 
 // Roster returns the newest that the replica has heard of.

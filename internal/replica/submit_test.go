@@ -46,3 +46,14 @@ func TestWriteUnderAnIDWithoutItsBodyIsNotGivenThatIDsResult(t *testing.T) {
 		t.Errorf("got %+v and %v, where only the primary can tell", results, err)
 	}
 }
+
+func TestWriteWithoutAnIDKeepsItsFirstAcrossAStart(t *testing.T) {
+	g, c := newLaptop(t), callOf(new(Session), Submission{Body: cancelBody})
+	must(g.service.Advance(c, time.Second))
+	first := c.accepted.writes[0].id // which may have left, and committed
+	g.switchOn()
+	must(g.service.Advance(c, time.Second))
+	if second := c.accepted.writes[0].id; second != first {
+		t.Errorf("it was accepted as %s, and again as %s", first, second)
+	}
+}

@@ -47,6 +47,7 @@ type WriteCall struct {
 	stale    bool
 	sketch   *state.Overlay // takes the place of the view, unless it is nil
 	before   []bayou.Name   // the session's writes when the call came
+	ids      []string       // under which the writes were first accepted
 	accepted *acceptance    // nil until then
 	run      bayou.Stream   // names the start of the replica that the acceptance is good for
 	patience time.Duration  // what is left for a replay once the writes are saved
@@ -176,6 +177,11 @@ func (c *WriteCall) End(err error) ([]Result, error) {
 // Accepted reports whether the call's writes are in the log.
 func (c *WriteCall) Accepted() bool { return c.accepted != nil }
 
+// HasFinal reports whether the call's answer has a final result.
+func (c *WriteCall) HasFinal() bool {
+	return slices.ContainsFunc(c.results, func(r Result) bool { return r.Commit != 0 })
+}
+
 // Stale reports whether the call is answered by a replica that is behind its session, as StaleOK allows.
 func (c *WriteCall) Stale() bool { return c.stale }
 
@@ -240,6 +246,19 @@ func (sv *Service) admit(c *WriteCall) (err error) {
 		c.stale = behind != nil
 	}
 	c.before, c.run = slices.Clone(c.Session.Writes), sv.run()
+	if c.ids != nil { // an earlier copy may have left the replica before it started again
+		c.accepted, err = sv.accept(c, c.ids)
+	} else {
+		err = sv.acceptFirst(c)
+	}
+	if err == nil && c.stale {
+		c.accepted.needs, c.accepted.blind = sv.WithinReach(c.accepted.needs), false
+	}
+	return err
+}
+
+// acceptFirst gives ids to the writes that have none. Once they have been accepted, they keep those.
+func (sv *Service) acceptFirst(c *WriteCall) (err error) {
 	ids := make([]string, len(c.Writes))
 	// A thief who has seen one id of a series can take the next for a while. The writes then start a new series, which nobody has seen.
 	for author := c.Writes[0].Request.By.Name; ; sv.ids.drop(author) {
@@ -255,8 +274,8 @@ func (sv *Service) admit(c *WriteCall) (err error) {
 			break
 		}
 	}
-	if err == nil && c.stale {
-		c.accepted.needs, c.accepted.blind = sv.WithinReach(c.accepted.needs), false
+	if err == nil {
+		c.ids = ids
 	}
 	return err
 }

@@ -370,3 +370,17 @@ func FuzzStoredPair(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyTheFirstCommitsWithoutBodiesCountAsDropped(t *testing.T) {
+	h := must(store.OpenHistory(new(storetest.Memory), 100))
+	for c := bayou.CSN(1); c <= 5; c++ {
+		b := blockOf(c, c)
+		if c != 3 {
+			b.Requests, b.PackedRequests = []bayou.Request{{Hash: bayou.BodyHash{1}}}, nil
+		}
+		h.Append(b)
+	}
+	if h.Dropped() != 2 || must(h.Request(3)).Body == "" {
+		t.Errorf("the bodies up to commit %d count as dropped, though commit 3 came with its own", h.Dropped())
+	}
+}

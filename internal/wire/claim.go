@@ -41,6 +41,8 @@ func (c Claim) Statement() []byte {
 type Evidence struct {
 	Before bayou.Digest `cbor:"1,keyasint"` // of the log before the block
 	Block  []byte       `cbor:"2,keyasint"` // packed
+	// Relayed is set if the block is not of the sender's log, but of another that the sender has met.
+	Relayed bool `cbor:"3,keyasint,omitempty"`
 }
 
 func checkClaims(claims []Claim) error {

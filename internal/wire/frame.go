@@ -16,7 +16,7 @@ import (
 const Version = 5
 
 // FrameMax is the size of the largest frame.
-const FrameMax = blockRowsMax + requestRowsMax + 64
+const FrameMax = blockRowsMax + requestRowsMax + 1<<10
 
 // ErrVersion marks input from a build with another Version.
 var ErrVersion = errors.New("format version mismatch")
@@ -156,7 +156,7 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 	case kindFetch:
 		return decodeBounded[Fetch](body)
 	case kindFetched:
-		return decodeBounded[Fetched](body)
+		return decodeFetched(body)
 	case kindConfig:
 		return decodeConfig(body)
 	case kindSites:

@@ -105,6 +105,14 @@ func decodeBounded[M interface{ inBounds() bool }](body []byte) (m M, err error)
 	return m, err
 }
 
+// decodeFetched has no limit but the frame's, since a block can't be cut short of its seal, however long its requests are.
+func decodeFetched(body []byte) (m Fetched, err error) {
+	if err = controlDecoder.Unmarshal(body, &m); err == nil && !m.inBounds() {
+		err = errors.New("its path is too long")
+	}
+	return m, err
+}
+
 func (Offer) kind() kind   { return kindOffer }
 func (Want) kind() kind    { return kindWant }
 func (After) kind() kind   { return kindAfter }

@@ -33,6 +33,9 @@ type watch struct {
 
 // checkStep runs after every call into a replica.
 func (p *process) checkStep() {
+	if t := p.world.thief; t != nil {
+		t.noteResent(p)
+	}
 	log := p.log()
 	head, shown := log.Head(), log.View().Point()
 	if p.recordSwitches(); head.Commit != p.head {

@@ -123,6 +123,23 @@ func (t *thief) notePlanted(at *process, m wire.Message) {
 	}
 }
 
+// noteResent adds to the ledger the streams that a replica with his key has begun by itself. His own tricks
+// leave gaps in its streams, and it sends the writes behind those again.
+func (t *thief) noteResent(p *process) {
+	if p.machine.key != t.key {
+		return
+	}
+	l := t.world.ledger
+	for _, tip := range p.log().Tips() {
+		if l.writes[tip] != nil || tip.Stream == p.log().Own().Stream || tip.Stream == p.log().Urgent().Stream {
+			continue
+		}
+		for _, w := range p.log().WritesAfter(bayou.Name{Stream: tip.Stream}) {
+			l.acceptStolen(w)
+		}
+	}
+}
+
 // beCopied passes on what he holds, with the gaps that his lies have left in it.
 func (t *thief) beCopied() {
 	for _, name := range t.holds {
@@ -197,7 +214,10 @@ func (w *world) servingDespiteThief(members []*machine) error {
 		// It must also wait for the marked write, unless it can catch up with a neighbour that serves reads.
 		mark := m.mark.current
 		awaitsWrite := m.mark.lostData && m.process.log().Held(mark.Write.Stream) < mark.Write.Seq && !anyServes
-		if s := m.process.reporter().Status(); s.Received > 0 && s.Received >= mark.Commit && !awaitsWrite && !s.Ready {
+		// Likewise for the commits that it was told of while it was empty. If those exist, no neighbour can stand in for them.
+		goal := m.process.reporter().RefillsTo()
+		refills := goal > m.process.head && (goal <= w.ledger.head() || !anyServes)
+		if s := m.process.reporter().Status(); s.Received > 0 && s.Received >= mark.Commit && !awaitsWrite && !refills && !s.Ready {
 			return fmt.Errorf("%s serves no reads", m.label)
 		}
 		for _, o := range members {

@@ -43,6 +43,12 @@ func (n Notary) Warrant(own origin.Own, bearer state.Author, _ string) (*bayou.P
 	return papers{Notary: n, Nonce: own.Nonce, Author: bearer}.about(own.Stream), nil
 }
 
+func (n Notary) Transfer(own origin.Own, from *bayou.Papers) *bayou.Papers {
+	m, _ := n.Examine(from) // they are sound
+	p, _ := n.Warrant(own, m.Author, "")
+	return p
+}
+
 func (n Notary) Vouch(s bayou.Stream, sources ...state.KeyID) *bayou.Papers {
 	return papers{Notary: n, Sources: sources}.about(s)
 }

@@ -1,0 +1,107 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"emberline/internal/commit/quorum"
+	"emberline/internal/replica"
+	"emberline/internal/session"
+	"emberline/internal/trust"
+)
+
+// startCamp returns a running voter, and the settings of a camp's server that joins through it.
+func startCamp(t *testing.T) (voter *Node, camp Config) {
+	t.Parallel()
+	authority, err := trust.NewAuthority()
+	if err != nil {
+		t.Fatal(err)
+	}
+	settings := func(name, role string) Config {
+		id, err := authority.Enrol(name, role)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return Config{Dir: t.TempDir(), KeyDir: t.TempDir(), Identity: id, Site: name, Listen: "127.0.0.1:0", Log: slog.New(slog.DiscardHandler)}
+	}
+	office, camp := settings("office", trust.Voter), settings("ridge", trust.Camp)
+	if err := Found(office.Dir, office.KeyDir, office.Identity, quorum.FirstRoster(VoterOf(office.Identity))); err != nil {
+		t.Fatal(err)
+	}
+	voter = startForTest(t, office)
+	camp.Join = []string{voter.shell.Load().self.Addr}
+	return voter, camp
+}
+
+func startForTest(t *testing.T, cfg Config) *Node {
+	n, err := Start(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { n.Close() })
+	return n
+}
+
+// commitTo makes a write at one node, and returns its final result at another.
+func commitTo(t *testing.T, from, to *Node, id string) replica.Record {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	if err := errors.Join(submit(ctx, from, id), to.AwaitCommit(ctx, id, "")); err != nil {
+		t.Fatal(err)
+	}
+	rec, err := to.Result(ctx, new(session.Session), replica.Committed, id)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return rec
+}
+
+// In a steady flow, commits that nobody reads are synced only now and then.
+func TestNoCommitIsShownBeforeItIsSynced(t *testing.T) {
+	voter, cfg := startCamp(t)
+	camp := startForTest(t, cfg)
+	for i := range 25 {
+		shown := commitTo(t, voter, camp, fmt.Sprint("e41:", i+1)).Commit
+		if synced := camp.shell.Load().folder.History.Synced(); synced < shown {
+			t.Fatalf("it has shown commit %d, and a crash would leave it with %d", shown, synced)
+		}
+	}
+}
+
+func TestWipedReplicaFindsTheVotersWithoutItsJoin(t *testing.T) {
+	voter, cfg := startCamp(t)
+	camp := startForTest(t, cfg)
+	for deadline := time.Now().Add(2 * time.Minute); !slices.Equal(cfg.keptServers(), cfg.Join); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("it has saved %q", cfg.keptServers())
+		}
+	}
+	camp.Close()
+	cfg.Dir, cfg.Join = t.TempDir(), nil
+	commitTo(t, voter, startForTest(t, cfg), "e41:1")
+}
+
+func TestRetireNeedsThePrimarysWordForItsCommits(t *testing.T) {
+	voter, cfg := startCamp(t)
+	camp := startForTest(t, cfg)
+	commitTo(t, voter, camp, "e41:1")
+	camp.Close()
+	retire := func(patience time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		_, err := Retire(ctx, cfg)
+		return err
+	}
+	if err := retire(2 * time.Minute); err != nil {
+		t.Errorf("with the voter in reach: %v", err)
+	}
+	voter.Close()
+	if retire(time.Second) == nil {
+		t.Error("it passes, though a restore may have lost its commit")
+	}
+}

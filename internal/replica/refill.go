@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"fmt"
+
+	"emberline/internal/bayou"
+	"emberline/internal/topology"
+)
+
+// A refill is the catching up of a replica that has started on an old or empty folder. That replica may once have shown
+// any commit that there is. So it serves no reads short of those that it has been told of, even if the link drops or it restarts.
+type refill struct {
+	*env
+	db *database
+
+	underWay bool
+	goal     refillGoal // saved, and zero unless it is under way
+	noted    bool       // the tail has its note
+	endedAt  bayou.CSN
+}
+
+// A refillGoal has the highest commits that peers expected when their links opened.
+type refillGoal struct {
+	// Proven has a voter's word or the primary's signature. Only a primary can lower it, after commits were given up.
+	Proven bayou.CSN
+	// Claimed may be a thief's word. It lapses once the replica has caught up with a peer that serves reads.
+	Claimed bayou.CSN
+}
+
+func (g refillGoal) highest() bayou.CSN { return max(g.Proven, g.Claimed) }
+
+// load ignores the note if there is no mark, since an operator deletes that to have the folder served as it is.
+func (f *refill) load() error {
+	f.noted = f.Tail.Note(noteRefill) != nil
+	f.underWay = f.noted
+	if f.Mark == (FolderMark{}) {
+		return nil
+	}
+	return loadNote(f.Tail, noteRefill, &f.goal)
+}
+
+func (f *refill) begin() { f.underWay = true }
+
+// hear raises the goal.
+func (f *refill) hear(open []*Link, router *topology.Router) {
+	if !f.underWay {
+		return
+	}
+	goal := f.goal
+	for _, l := range open {
+		if b := router.Beacon(); b != nil {
+			goal.Proven = max(goal.Proven, min(l.horizon, b.Commit))
+		}
+		has := min(l.horizon, l.peer.Status().Commit) // what it only expects may be a thief's word
+		switch {
+		case l.toVoter():
+			goal.Proven = max(goal.Proven, has)
+		case !f.isVoter() && (!l.peer.IsLaptop() || l.delivered):
+			goal.Claimed = max(goal.Claimed, has)
+		}
+	}
+	if goal != f.goal && f.db.space == Plenty {
+		f.goal, f.noted = goal, true
+		saveNote(f.Tail, noteRefill, goal)
+		f.db.flush.tail.want(f.Tail.Mark())
+	}
+}
+
+// caughtUp is told that the replica has all that a peer which serves reads offers, and whether that is its way to a primary.
+func (f *refill) caughtUp(withPrimary bool) {
+	if withPrimary || f.db.view.Point().Commit >= f.goal.Proven {
+		f.end()
+	}
+}
+
+// short reports whether readers would see less than the goal. A release that can apply no more commits shows what it has.
+func (f *refill) short() bool {
+	return f.db.view.Point().Commit < f.goal.highest() && f.db.log.Stopped() == nil
+}
+
+func (f *refill) explain() string {
+	return fmt.Sprintf("a current state: it has started with an old or empty data folder, and is catching up to commit %d", f.goal.highest())
+}
+
+func (f *refill) end() {
+	if f.underWay {
+		f.underWay, f.goal, f.endedAt = false, refillGoal{}, f.db.head()
+	}
+}
+
+// conclude drops the note of a refill that has ended, once a crash could not undo that.
+func (f *refill) conclude() {
+	if !f.underWay && f.noted && f.History.Synced() >= f.endedAt {
+		f.noted = false
+		f.Tail.DropNote(noteRefill)
+	}
+}
+
+// RefillsTo returns the commit short of which a replica that started old or empty serves no reads, or zero.
+func (r Reporter) RefillsTo() bayou.CSN { return r.start.refill.goal.highest() }

@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"emberline/internal/wire"
+)
+
+// halfRefilled returns a laptop that started empty, and has got the first of a peer's two blocks before their link dropped.
+func halfRefilled(t *testing.T, from wire.Member) *rig {
+	g := newLaptop(t)
+	l := g.hear(from, wire.Status{Commit: someLog.blocks[1].Last(), Ready: true})
+	g.drop(g.say(l, wire.Commits{Block: someLog.span(0, 0)}))
+	for range 2 {
+		if g.pass(time.Minute, nil); g.start.ready {
+			t.Fatalf("it serves half of what %s has", from.Name)
+		}
+		g.cfg.Mark = g.db.mark.mark
+		g.switchOn()
+	}
+	return g
+}
+
+func TestEmptyFolderServesNothingShortOfWhatItWasToldOf(t *testing.T) {
+	for _, from := range []wire.Member{office, server, neighbour} {
+		g := halfRefilled(t, from)
+		g.commit(someLog.span(1, 1))
+		if g.pass(2*aloneAfterLaptop, nil); !g.start.ready || g.Tail.Note(noteRefill) != nil {
+			t.Errorf("it has all that %s had, and still waits", from.Name)
+		}
+	}
+}
+
+func TestRefillEndsWithoutCommitsThatWereGivenUp(t *testing.T) {
+	for name, giveUp := range map[string]func(g *rig){
+		"the primary has no more": func(g *rig) {
+			g.passWithBeacons(time.Second, g.reach(office, wire.Status{Commit: g.db.head(), Hops: 1, Primary: office.Name, Ready: true}), g.db.head())
+		},
+		"the mark is deleted": func(g *rig) { g.cfg.Mark = FolderMark{}; g.switchOn() },
+	} {
+		g := halfRefilled(t, office)
+		giveUp(g)
+		if g.pass(2*aloneAfterLaptop, nil); !g.start.ready {
+			t.Errorf("%s, and it still waits", name)
+		}
+	}
+}

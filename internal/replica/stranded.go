@@ -1,0 +1,186 @@
+package replica
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/origin"
+	"emberline/internal/state"
+	"emberline/internal/store"
+)
+
+// A resender sends stranded writes again. A stream commits only in order, so a write is stranded if an earlier one
+// of its stream is gone for good: its record was damaged, or it committed only in a log that was given up.
+//
+// Only the replica that accepted a write can sign it again. It copies the write into a new stream, with the same id and stamp.
+// So the copy keeps its place among all other writes, and the write takes effect once even if the original arrives too.
+// The old stream stays open, so a missing write that turns up later still commits.
+//
+// No write leaves the replica while some may be stranded, or later ones would pass them. See journal/stranded-writes.md.
+type resender struct {
+	*env
+	db *database
+
+	gapped []bayou.Stream // in which this replica's own writes were parked when it started
+
+	// These are for a voter's machine that has been replaced.
+	recalling bool       // it has begun to copy what its successor lacks
+	copied    store.Mark // of the tail, once that has the copies
+}
+
+// findGaps is called once the history has been read.
+func (s *resender) findGaps() {
+	for _, first := range s.db.log.FirstParked() {
+		if s.db.acceptedHere(first) {
+			s.gapped = append(s.gapped, first.Stream)
+		}
+	}
+}
+
+// hasGaps reports whether any of those gaps is still open.
+func (s *resender) hasGaps() bool {
+	s.gapped = slices.DeleteFunc(s.gapped, func(stream bayou.Stream) bool { return !s.db.log.HasParked(stream) })
+	return len(s.gapped) > 0
+}
+
+// bridgeGaps gives up waiting for the writes that are missing there.
+func (s *resender) bridgeGaps() {
+	for _, stream := range s.gapped {
+		if s.db.space != Full && s.resend(s.db.log.Parked(stream)) { // or else the next start will try again
+			s.db.log.DropParked(stream)
+			s.Tail.Add(s.db.log.WritesAfter(bayou.Name{Stream: stream})) // those before the gap stay as they are
+		}
+	}
+	s.gapped = nil
+}
+
+// resend copies some writes of one stream into a new one. In the same flush it takes the old stream off the disk, up to the
+// last of them. It reports false, and changes nothing, if it can't prove all their authors.
+func (s *resender) resend(writes []*bayou.Write) bool {
+	signer, last := origin.NewSigner(s.Proofs, s.Rand.Uint64(), s.isVoter()), writes[len(writes)-1]
+	var copies []*bayou.Write
+	var stamp bayou.Stamp
+	for _, w := range writes {
+		if booking.IsUrgent(w) {
+			continue // its ordinary copy stands for it
+		}
+		papers, err := signer.Inherit(w)
+		if err != nil {
+			s.Log.Error("can't send again the writes that wait behind a missing one", "id", w.ID, "err", err)
+			return false
+		}
+		if w.Stamp > stamp {
+			signer.EndRun()
+			stamp = w.Stamp
+		}
+		name := bayou.Name{Stream: signer.Stream(), Seq: uint64(len(copies) + 1)}
+		again := &bayou.Write{Name: name, Stamp: stamp, ID: w.ID, Body: booking.Resent(w)}
+		signer.Add(again, papers)
+		copies = append(copies, again)
+	}
+	signer.EndRun()
+
+	s.db.forget(bayou.Vector{last.Stream: last.Seq})
+	s.db.log.Park(copies)
+	s.db.log.Unpark()
+	s.db.keep(copies)
+	s.db.flush.tail.want(s.Tail.Mark())
+	s.Log.Warn("sending writes again under their ids, since an earlier write of their stream is lost", "writes", len(copies))
+	return true
+}
+
+// gapsAt returns how far a successor is in those of this machine's streams in which it lacks commits. It says that only as a
+// link opens, and only of streams with tentative writes. So known is false if another has got one since.
+func (s *resender) gapsAt(successor *Link) (gaps bayou.Vector, known bool) {
+	held, gaps, committed := bayou.Vector{}, bayou.Vector{}, s.db.log.IsCommitted
+	for _, n := range successor.session.Confirmed() {
+		held[n.Stream] = max(held[n.Stream], n.Seq)
+	}
+	for _, tip := range s.db.log.Tips() {
+		seq, said := held[tip.Stream]
+		if !committed(bayou.Name{Stream: tip.Stream, Seq: seq + 1}) || !s.db.acceptedHere(s.db.log.Find(tip)) {
+			continue
+		}
+		if !said {
+			return nil, false
+		}
+		gaps[tip.Stream] = seq
+	}
+	return gaps, true
+}
+
+// mayHandOver reports whether a replaced machine's writes would follow on from what a successor has.
+func (s *resender) mayHandOver(successor *Link) bool {
+	gaps, known := s.gapsAt(successor)
+	return successor.session.Answered() && !s.recalling && known && len(gaps) == 0
+}
+
+// mustAskAgain reports whether only a new link can show that.
+func (s *resender) mustAskAgain(successor *Link) bool {
+	_, known := s.gapsAt(successor)
+	return successor.session.Answered() && !known
+}
+
+// recallFor has a replaced machine copy the writes that would be stranded at a successor. The lost commits before them go
+// first, since an amend is of no use without its book. A successor that is not Ready may only be behind.
+func (s *resender) recallFor(successor *Link) {
+	if s.recalling || !successor.session.Answered() || !successor.peer.Status().Ready || s.db.space == Full {
+		return
+	}
+	head := s.db.head()
+	gaps, _ := s.gapsAt(successor)
+	if len(gaps) == 0 {
+		return
+	}
+	s.recalling = true
+	s.out.start(Job{Lane: Loading, Run: func(emit func(Input) bool) error {
+		lost, err := lostCommits(s.History, head, gaps)
+		if err != nil {
+			s.Log.Warn("can't read all the commits that the restore has lost", "err", err)
+		}
+		emit(then(func(*Replica) {
+			oldest, _ := s.db.log.Oldest()
+			committed := s.db.log.HeadVector()
+			for _, stream := range slices.Sorted(maps.Keys(gaps)) {
+				for _, w := range lost[stream] {
+					w.Stamp = cmp.Or(oldest, 1) - 1
+				}
+				s.resend(append(lost[stream], s.db.log.WritesAfter(bayou.Name{Stream: stream, Seq: committed[stream]})...))
+			}
+			s.copied = s.Tail.Mark()
+		}))
+		return nil
+	}})
+}
+
+// lostCommits returns, in order, the committed writes of some streams that lie beyond a vector and have taken effect.
+// One that was rejected is left out: its crew has been told so, and has gone on to something else.
+func lostCommits(history *store.History, head bayou.CSN, beyond bayou.Vector) (lost map[bayou.Stream][]*bayou.Write, err error) {
+	lost, beyond = map[bayou.Stream][]*bayou.Write{}, maps.Clone(beyond)
+	for c := head; c > 0 && len(beyond) > 0 && err == nil; c-- {
+		var e bayou.Entry
+		var kept bayou.Request
+		e, kept, err = history.Commit(c)
+		held, wanted := beyond[e.Stream]
+		if wanted && kept.Body != "" && state.OutcomeOf(e.Result) <= state.Applied {
+			lost[e.Stream] = append(lost[e.Stream], &bayou.Write{Name: e.Name, ID: e.ID, Body: kept.Body})
+		}
+		if e.Seq == held+1 {
+			delete(beyond, e.Stream)
+		}
+	}
+	for _, writes := range lost {
+		slices.Reverse(writes)
+	}
+	return lost, err
+}
+
+// conclude starts a replaced machine again once its copies are saved, since the originals are still in its log.
+func (s *resender) conclude() {
+	if s.copied != 0 && s.db.flush.tail.saved >= s.copied {
+		s.out.StartAgain = true
+	}
+}

@@ -1,0 +1,133 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+	"testing"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/state"
+	"emberline/internal/store"
+)
+
+// loseWrite takes one write off the disk of a stopped machine, as damage to its record does.
+func (m *machine) loseWrite(n bayou.Name) {
+	key := string(must(binary.Append([]byte("w"), binary.BigEndian, [3]uint64{uint64(n.Stream), n.Seq, n.Seq})))
+	if len(must(m.tailDisk.Scan(key, key+"\x00", 1))) != 1 {
+		m.t.Fatalf("write %v has no record of its own", n)
+	}
+	m.must(m.tailDisk.Commit([]store.Edit{{Key: key}}))
+}
+
+// accepts has a machine save one write, in a session of its own.
+func (n *network) accepts(m *machine, id string, r booking.Request) bayou.Name {
+	r.By = state.Author{Name: "dispatcher", Rights: state.Dispatcher, Via: m.Credential}
+	name := m.submit(new(Session), Submission{ID: id, Body: r.Encode()}).writes[0].copy
+	n.run(100 * time.Millisecond)
+	return name
+}
+
+func hourOfT14(hour state.Minute) []booking.Need {
+	start := 30_000_000 + 60*hour
+	return []booking.Need{{Resource: "T-14", Window: state.Window{Start: start, End: start + 60}}}
+}
+
+// outcomes lists those of all the commits under an id.
+func (m *machine) outcomes(id string) (list []state.Outcome) {
+	for c := range m.db.head() {
+		if e, _, err := m.History.Commit(c + 1); must(e, err).ID == id {
+			list = append(list, state.OutcomeOf(e.Result))
+		}
+	}
+	return list
+}
+
+func (m *machine) mustHaveOutcomes(id string, want ...state.Outcome) {
+	m.t.Helper()
+	if got := m.outcomes(id); fmt.Sprint(got) != fmt.Sprint(want) {
+		m.t.Errorf("%s has the outcomes %v, want %v", id, got, want)
+	}
+}
+
+func TestWritesBehindADamagedOneCommitInOrder(t *testing.T) {
+	for _, holder := range []string{"is gone", "is in reach", "returns late"} {
+		t.Run("its other holder "+holder, func(t *testing.T) {
+			t.Parallel()
+			n := founded(t, "hq voter office\nserver camp ridge\nlaptop laptop ridge\n")
+			hq, server, laptop := n.machine("hq"), n.machine("server"), n.machine("laptop")
+			n.accepts(server, "fleet:9", booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T-14", Kind: "tender", InService: true}})
+			n.run(5 * time.Second)
+			n.cut(true, "ridge", "office")
+			n.run(15 * time.Second)
+			n.accepts(server, "first", booking.Request{Op: booking.Book, Needs: hourOfT14(1)})
+			older := n.accepts(server, "older", booking.Request{Op: booking.Amend, Booking: "first", Needs: hourOfT14(2)})
+			n.accepts(server, "newer", booking.Request{Op: booking.Amend, Booking: "first", Needs: hourOfT14(3)})
+			second := n.accepts(server, "second", booking.Request{Op: booking.Book, Needs: hourOfT14(4)})
+			n.accepts(server, "cancel", booking.Request{Op: booking.Cancel, Booking: "second"})
+			n.accepts(server, "third", booking.Request{Op: booking.Book, Needs: hourOfT14(5)})
+			n.run(3 * time.Second)
+
+			n.crash(server)
+			n.crash(laptop)
+			server.loseWrite(older)
+			server.loseWrite(second)
+			n.cut(false, "ridge", "office")
+			if n.start(server); holder == "is in reach" {
+				n.start(laptop)
+			}
+			n.run(100 * time.Millisecond)
+			n.accepts(server, "after", booking.Request{Op: booking.Amend, Booking: "third", Needs: hourOfT14(6)})
+			if n.run(20 * time.Second); holder == "returns late" {
+				n.start(laptop)
+			}
+			n.crash(server)
+			n.start(server)
+			n.run(20 * time.Second)
+
+			tables := hq.db.log.Tables()
+			for id, hour := range map[string]state.Minute{"first": 3, "third": 6} {
+				if row, _ := tables.Row(id); len(row.Slots) != 1 || row.Slots[0].Window != hourOfT14(hour)[0].Window {
+					t.Errorf("%s has the slots %v, and not those of its last amend", id, row.Slots)
+				}
+			}
+			if row, _ := tables.Row("second"); len(row.Slots) > 0 {
+				t.Error("the booking that was cancelled has a slot")
+			}
+			switch holder {
+			case "is gone":
+				hq.mustHaveOutcomes("third", state.Booked)
+			case "is in reach":
+				hq.mustHaveOutcomes("third", state.Booked)
+				hq.mustHaveOutcomes("older", state.Booked)
+			default:
+				hq.mustHaveOutcomes("third", state.Booked, state.Duplicate)
+				hq.mustHaveOutcomes("older", state.Rejected)
+			}
+			if s := server.report().Status(); s.Tentative > 0 || !s.Ready {
+				t.Errorf("the server has not settled: %+v", s)
+			}
+		})
+	}
+}
+
+func TestWriteBehindALostCommitIsHandedOver(t *testing.T) {
+	n := founded(t, "n1 voter north\nserver camp ridge\n")
+	old, successors := n.loseNorth(fromBackup)
+	m, successor := old[0], successors[0]
+	n.start(m)
+	n.run(10 * time.Second)
+	n.accepts(m, "book:1", booking.Request{Op: booking.Book, Needs: hourOfT14(1)})
+	if n.run(time.Second); m.report().CommitOf("book:1") == 0 {
+		t.Fatal("the old machine has not gone on by itself")
+	}
+
+	n.cut(false, "north", "south")
+	n.runRestarting(10 * time.Second)
+	m.mustBeShutOut()
+	n.accepts(m, "amend:1", booking.Request{Op: booking.Amend, Booking: "book:1", Needs: hourOfT14(2)})
+	n.runRestarting(30 * time.Second)
+	successor.mustHaveOutcomes("book:1", state.Booked)
+	successor.mustHaveOutcomes("amend:1", state.Booked)
+}
