@@ -1,14 +1,10 @@
 package exchange
 
 import (
-	"encoding/csv"
 	"io"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
-
-	"golang.org/x/text/unicode/norm"
 
 	"emberline/client"
 )
@@ -25,13 +21,5 @@ func WriteCSV(w io.Writer, bookings []client.Booking) error {
 			})
 		}
 	}
-	return csv.NewWriter(w).WriteAll(rows)
-}
-
-// inert keeps a spreadsheet from running a user's text as a formula. Some trim a cell first, and some take full-width signs.
-func inert(cell string) string {
-	if strings.IndexAny(cell, "\t\r\n") == 0 || strings.IndexAny(strings.TrimSpace(norm.NFKC.String(cell)), "=+-@") == 0 {
-		return "'" + cell
-	}
-	return cell
+	return writeSheet(w, rows)
 }

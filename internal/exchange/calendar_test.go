@@ -108,7 +108,7 @@ func TestACalendarsLinesAreShortAndKeepTheirText(t *testing.T) {
 }
 
 func TestNoCellIsAFormula(t *testing.T) {
-	for cell, want := range map[string]string{"=1+1": "'=1+1", " @A1": "' @A1", "＝1": "'＝1", "\n-1": "'\n-1", "T-14": "T-14", "": ""} {
+	for cell, want := range map[string]string{"=1+1": "'=1+1", " @A1": "' @A1", "＝1": "'＝1", "\n-1": "\n'-1", "T-14": "T-14", "": ""} {
 		if got := inert(cell); got != want {
 			t.Errorf("%q becomes %q", cell, got)
 		}

@@ -2,7 +2,6 @@ package exchange
 
 import (
 	"cmp"
-	"encoding/csv"
 	"io"
 	"slices"
 	"strconv"
@@ -64,7 +63,7 @@ func (t *Timesheet) WriteHours(w io.Writer, now time.Time, clip func(client.Book
 			held, lost = 0, 0
 		}
 	}
-	return csv.NewWriter(w).WriteAll(rows)
+	return writeSheet(w, rows)
 }
 
 func hoursOf(d time.Duration) string { return strconv.FormatFloat(d.Hours(), 'f', 2, 64) }

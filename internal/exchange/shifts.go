@@ -95,14 +95,6 @@ func (s *shiftReader) readRow(h header, r record) (err error) {
 	return s.add(shift)
 }
 
-// typed undoes inert.
-func typed(cell string) string {
-	if rest, marked := strings.CutPrefix(cell, "'"); marked && inert(rest) == cell {
-		return rest
-	}
-	return cell
-}
-
 func (s *shiftReader) need(h header, cells []string) (n client.Need, err error) {
 	if h.cell(cells, fieldResource) == "" || h.cell(cells, fieldStart) == "" && h.cell(cells, fieldEnd) == "" {
 		return n, fmt.Errorf("the row %.80q lacks a resource or its times; delete it if it is no booking, as a total or a note is not", strings.Join(cells, string(h.separator)))

@@ -1,10 +1,12 @@
 """These script the answers that a real cluster seldom gives. internal/lab/clients runs the client against one."""
 
 import contextlib
+import http.server
 import json
 import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import httpx
 
@@ -25,6 +27,21 @@ def scripted(answer, **config):
 
 
 class ClientTest(unittest.TestCase):
+    def test_calls_to_this_machine_pass_no_proxy(self) -> None:
+        targets: list[str] = []
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                targets.append(self.path)  # a proxy is sent the whole URL
+                self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Type: application/json\r\nEmberline-Session: s\r\n\r\n{}")
+
+        with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
+            threading.Thread(target=server.handle_request, daemon=True).start()
+            url = f"http://127.0.0.1:{server.server_port}"
+            with mock.patch.dict("os.environ", {"HTTP_PROXY": url}, clear=True), Client([url], "t", patience=120) as client:
+                client.status()
+        self.assertEqual([target.partition("?")[0] for target in targets], ["/v1/status"])
+
     def test_a_retry_keeps_its_id_and_moves_on(self):
         def answer(request, n):
             if n == 1:

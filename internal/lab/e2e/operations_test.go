@@ -47,6 +47,11 @@ func TestOperationsGuide(t *testing.T) {
 		a := newAgency(t)
 		a.follow(strings.NewReplacer(repairOf("solo history"), "", blockAfter("started empty"), "").Replace(guide))
 		a.expectAllFinal("north3")
+		for _, keys := range []string{"east.tar", "hq.tar"} {
+			if info, err := os.Stat(filepath.Join(a.dir, keys)); err != nil || info.Mode().Perm() != 0o600 {
+				t.Errorf("others can read %s: %v", keys, err)
+			}
+		}
 	})
 	t.Run("a voter that was started empty", func(t *testing.T) {
 		a := newAgency(t)

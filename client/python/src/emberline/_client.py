@@ -1,4 +1,5 @@
 import base64
+import ipaddress
 import itertools
 import json
 import secrets
@@ -113,6 +114,21 @@ def _owned_by(client: str, token: str) -> str:
     return owned if len(owned) <= ID_CLIENT_MAX else client
 
 
+def _default_http(urls: Sequence[str]) -> httpx.Client:
+    """Follows the environment's proxy settings, except that calls to this machine never leave it."""
+    hosts = [httpx.URL(url).host for url in urls]
+    direct = {f"all://[{host}]" if ":" in host else f"all://{host}": None for host in hosts if _is_loopback(host)}
+    return httpx.Client(limits=httpx.Limits(max_connections=None, max_keepalive_connections=256), mounts=direct)
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        address = ipaddress.ip_address(host.removeprefix("::ffff:"))
+    except ValueError:
+        return f".{host}".rstrip(".").endswith(".localhost")
+    return address.is_loopback or address.is_unspecified
+
+
 class Client:
     """One session with a cluster. Threads may share it.
 
@@ -147,7 +163,7 @@ class Client:
         self._keep = keep
         self._answers = Answers()
         self._session = Session(session)
-        self._http = http or httpx.Client(limits=httpx.Limits(max_connections=None, max_keepalive_connections=256))
+        self._http = http or _default_http(urls)
         self._transport = Transport(self._http, urls, token, self._session, attempts or ATTEMPTS_PER_REPLICA * len(urls), patience)
 
     def __enter__(self) -> Self:
