@@ -45,7 +45,7 @@ func (rd *reader) listRoutes() []route {
 func (c *call) filter() state.Filter {
 	q := &c.query
 	f := state.Filter{
-		Labels: state.Labels{Owner: q.text(ownerParam), Crew: q.text(crewParam), Incident: q.text(incidentParam)},
+		Labels: state.Labels{Owner: q.text(ownerParam), Crew: q.name(crewParam), Incident: q.name(incidentParam)},
 		Window: q.window(fromParam, toParam),
 	}
 	if q.flag(mineParam) && f.Owner == "" {
@@ -90,7 +90,7 @@ func (rd *reader) listBookings(c *call) (any, error) {
 		return rd.listChanged(c)
 	}
 	filter, after, limit := c.filter(), c.query.cursor(), c.query.limit()
-	filter.Resources, filter.Steady = c.query.ids(onParam), c.query.flag(steadyParam)
+	filter.Resources, filter.Steady = c.query.names(onParam), c.query.flag(steadyParam)
 	var page client.BookingsPage
 	now := rd.now()
 	err := rd.readDuring(c, filter.Window, func(view state.Reader) {

@@ -16,6 +16,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"emberline/client"
+	"emberline/internal/fold"
 	"emberline/internal/replica"
 	"emberline/internal/state"
 )
@@ -222,8 +223,36 @@ func (q *query) ids(p param) []string {
 	return ids
 }
 
+// nameBytesMax bounds a name in a query, which may have megabytes. It is more than any stored name has.
+const nameBytesMax = 256
+
+// name reads a parameter that is compared in any spelling.
+func (q *query) name(p param) string { return q.folded(p, q.text(p)) }
+
+// names is name for a list.
+func (q *query) names(p param) []string {
+	names := q.ids(p)
+	for i := 0; i < len(names) && q.err == nil; i++ {
+		q.folded(p, names[i])
+	}
+	return names
+}
+
+// folded returns a name whose key package fold now remembers, so that it is not made under the node's lock.
+func (q *query) folded(p param, name string) string {
+	if len(name) > nameBytesMax {
+		q.fail(invalid(p.name, fmt.Sprintf("has a name of over %d bytes", nameBytesMax), cmp.Or(p.doc, "shorten it")))
+		return ""
+	}
+	fold.Key(name)
+	return name
+}
+
 // resource returns the stored id of the resource that a parameter names, in whatever spelling.
 func (q *query) resource(view state.Reader, p param, name string) string {
+	if len(name) > nameBytesMax {
+		return name // no resource has it
+	}
 	id, twins := view.Spelling(name)
 	if twins != nil {
 		q.fail(invalid(p.name, fmt.Sprintf("%s is ambiguous, since the fleet has %+q", quote(name), twins), "spell it exactly as the fleet does"))

@@ -191,7 +191,7 @@ func (rd *reader) listClaims(c *call) (any, error) {
 
 func (rd *reader) listFree(c *call) (any, error) {
 	q := &c.query
-	kind, tags := q.text(kindParam), q.ids(tagsParam)
+	kind, tags := q.name(kindParam), q.names(tagsParam)
 	at, p := pointOf(q.number(latParam), q.number(lonParam))
 	q.fail(p)
 	metres, p := metresOf(q.number(withinParam))

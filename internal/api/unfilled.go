@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 
 	"emberline/client"
@@ -20,18 +21,20 @@ func (rd *reader) unfilledRoutes() []route {
 }
 
 func (rd *reader) listUnfilled(c *call) (any, error) {
-	filter := state.UnfilledFilter{Labels: c.filter().Labels, Kind: c.query.text(anyKindParam)}
+	filter := state.UnfilledFilter{Labels: c.filter().Labels, Kind: c.query.name(anyKindParam)}
 	after, limit := c.query.cursor(), c.query.limit()
 	var found []state.Unfilled
-	var next *state.Cursor
-	for indexed := false; !indexed; {
+	// Each read does a bounded part of the work, and others get the lock in between.
+	next := &after
+	for next != nil && len(found) < limit {
 		err := rd.read(c, func(view state.Reader) {
-			now := rd.now()
-			if indexed = view.IndexWants(now); indexed {
-				found, next = view.Unfilled(filter, now, after, limit)
+			if now := rd.now(); view.IndexWants(now) {
+				var more []state.Unfilled
+				more, next = view.Unfilled(filter, now, *next, limit-len(found))
+				found = append(found, more...)
 			}
 		})
-		if err != nil {
+		if err = cmp.Or(err, c.r.Context().Err()); err != nil {
 			return nil, err
 		}
 	}

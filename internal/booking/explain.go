@@ -158,7 +158,10 @@ func asked(req *Request) string {
 	if req == nil {
 		return "this operation"
 	}
-	_, field := req.LeastRights()
+	least, field := req.LeastRights()
+	if least == state.Crew && (req.Op == Book || req.Op == Plan) {
+		return "a request that is another name's id, before any write has that id; ask a dispatcher"
+	}
 	return field
 }
 

@@ -52,6 +52,22 @@ func (r *Request) resolve(view state.Reader) {
 	}
 }
 
+// foldingWork is what it costs to fold the request's names. It counts toward its site's share of the primary's time.
+func (r *Request) foldingWork() int {
+	work := fold.Work(r.Crew, r.Incident, r.Number)
+	for i := range r.Needs {
+		n := &r.Needs[i]
+		work += fold.Work(n.Resource)
+		for j := range n.Else {
+			work += fold.Work(n.Else[j].Resource, n.Else[j].Kind) + fold.Work(n.Else[j].Tags...)
+		}
+	}
+	for i := range r.Steps {
+		work += r.Steps[i].foldingWork()
+	}
+	return work
+}
+
 // distinct returns the first of the names that have each key.
 func distinct(names []string, key func(string) string) []string {
 	seen := make(map[string]bool, len(names))

@@ -34,7 +34,22 @@ func Key(name string) string {
 	if isTidy(name) {
 		return strings.ToLower(name)
 	}
+	return recent.key(name)
+}
+
+func foldUntidy(name string) string {
 	return cmp.Or(strings.Join(strings.FieldsFunc(foldAssigned(name), isSpace), " "), name)
+}
+
+// Work estimates what folding some names costs beyond the usual, in units of 100 ns. The time goes with the
+// length of the key, which Unicode can make eleven times that of the name.
+func Work(names ...string) (work int) {
+	for _, name := range names {
+		if !isTidy(name) {
+			work += max(len(Key(name))-len(name), 0)
+		}
+	}
+	return work
 }
 
 // isTidy recognizes the usual names: printable ASCII, with only single spaces between words.

@@ -38,6 +38,7 @@ func LoadCheckpoint(in *io.LimitedReader, shelving Shelving) (*Tables, error) {
 	if t.state(s); t.failed || t.left() > 0 {
 		return nil, errCheckpoint
 	}
+	s.names.owners.foldNew()
 	s.ledger.beginSweep() // in case it was taken in a flood
 	return s, nil
 }

@@ -6,8 +6,6 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
-
-	"emberline/internal/fold"
 )
 
 // A listIndex tells a list where to look. It says which keys have ever had a booking or a notice with some label,
@@ -34,9 +32,9 @@ const (
 func (l Labels) key(kind labelKind) string {
 	switch kind {
 	case byCrew:
-		return fold.Key(l.Crew)
+		return labelKey(l.Crew)
 	case byIncident:
-		return fold.Key(l.Incident)
+		return labelKey(l.Incident)
 	}
 	return l.Owner
 }
@@ -57,7 +55,7 @@ type group struct {
 
 func (x *labelIndex) groupOf(o owner) *group {
 	for int(o) >= len(x.byOwner) {
-		label := x.owners.labels(owner(len(x.byOwner))).key(x.kind)
+		label := x.owners.key(owner(len(x.byOwner)), x.kind)
 		if x.byKey[label] == nil {
 			x.byKey[strings.Clone(label)] = &group{number: len(x.byKey)}
 		}

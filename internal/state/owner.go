@@ -36,12 +36,15 @@ const (
 // An ownerTable gives numbers to names, for good. A write adds at most two.
 type ownerTable struct {
 	names dictionary[owner] // by owner, less one
+	keys  ownerKeys
 	index listIndex
 }
 
 func newOwnerTable() *ownerTable { return &ownerTable{} }
 
-func (t *ownerTable) clone() *ownerTable { return &ownerTable{names: t.names.clone()} }
+func (t *ownerTable) clone() *ownerTable {
+	return &ownerTable{names: t.names.clone(), keys: ownerKeys{t.keys.upTo, slices.Clip(t.keys.slow)}}
+}
 
 func (t *ownerTable) intern(name string) owner { return t.label(labelRow{Labels: Labels{Owner: name}}) }
 
@@ -51,7 +54,9 @@ func (t *ownerTable) label(l labelRow) owner {
 }
 
 func (t *ownerTable) internRow(row string, hash textHash) owner {
-	return t.names.internHashed(row, hash) + 1
+	o := t.names.internHashed(row, hash) + 1
+	t.foldNew()
+	return o
 }
 
 func (l *labelRow) append(b []byte) []byte {

@@ -14,13 +14,17 @@ import (
 // requestPrefix starts the name of such a key. No id has a slash.
 const requestPrefix = "request/"
 
-// appendRequestName appends what all spellings of a request have in common. A number with a colon
-// is taken for the id of a write, and so is exact.
+// appendRequestName appends what all spellings of a request have in common.
 func appendRequestName(b []byte, incident, number string) []byte {
-	if !strings.Contains(number, ":") {
-		number = fold.Key(number)
+	return append(AppendText(append(b, requestPrefix...), fold.Key(incident)), NumberKey(number)...)
+}
+
+// NumberKey is the form in which a request's number is compared. One with a colon is taken for the id of a write, and so is exact.
+func NumberKey(number string) string {
+	if strings.Contains(number, ":") {
+		return number
 	}
-	return append(AppendText(append(b, requestPrefix...), fold.Key(incident)), number...)
+	return fold.Key(number)
 }
 
 // setRequest follows the row of an effect, which has given its booking c.grants.

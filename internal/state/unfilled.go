@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"strings"
@@ -27,16 +28,17 @@ type UnfilledFilter struct {
 // An unfilledSearch finds one page of them.
 type unfilledSearch struct {
 	*view
-	UnfilledFilter
-	tables *Tables
-	index  *wantIndex
-	now    Minute
-	kinds  kindSet
-	owners []int8 // by owner: 1 if the filter selects it, -1 if not, and 0 if that is yet to be seen
+	UnfilledFilter // with keys in place of its names
+	tables         *Tables
+	index          *wantIndex
+	now            Minute
+	kinds          kindSet
+	owners         []int8 // by owner: 1 if the filter selects it, -1 if not, and 0 if that is yet to be seen
 
 	loose   []*looseWant
 	byHash  map[uint64][]*looseWant // those of the owners that the filter selects
 	batches map[int32]string        // that have been read
+	work    int
 }
 
 // An openWant is one that has been read, and is neither over, replaced nor withdrawn.
@@ -45,32 +47,68 @@ type openWant struct {
 	Want
 }
 
+// A search stops after unfilledWorkMax, in units of 100 ns, since any number of wants may turn out to be closed or of another kind.
+const (
+	unfilledWorkMax = 1_500_000
+	workPerWant     = 10
+)
+
 // Unfilled implements Reader.
 func (v *view) Unfilled(f UnfilledFilter, now Minute, after Cursor, limit int) (page []Unfilled, next *Cursor) {
-	s, list := v.searchUnfilled(f, now), newShortlist(after, limit, func(u *Unfilled) string { return u.Booking })
-	done := map[uint64]bool{}
-	for w := range s.candidates(after.Rank) {
-		if len(list.items) > limit && w.rank > list.items[len(list.items)-1].Rank {
-			break
-		} else if done[w.request] || s.isFilled(w) {
+	s := v.searchUnfilled(f, now)
+	described := map[uint64]*openWant{} // by request; nil if there is nothing more to list
+	var listed, passed Cursor           // the places of the last want on the page, and of the last that was looked at
+	for w := range s.inOrder(after) {
+		if s.work > unfilledWorkMax && w.Cursor != passed {
+			return page, &passed
+		}
+		passed = w.Cursor
+		first, known := described[w.item.request]
+		if !known {
+			s.work += 1 + fold.Work(s.names.owners.labels(w.item.owner).Incident, s.rows.extra(requests, w.item.book))
+			if s.isFilled(w.item) {
+				continue
+			}
+			first = s.describing(w.item.request)
+			described[w.item.request] = first
+		}
+		if first == nil || first.booking != w.item.book || first.rank() != w.Rank {
 			continue
 		}
-		first := s.describing(w.request)
-		if done[w.request] = first == nil || first.rank() <= w.rank; first == nil || first.rank() != w.rank {
-			continue
-		}
-		if u, filled := s.spell(first); !filled {
-			list.add(w.rank, u)
+		described[w.item.request] = nil
+		if u, filled := s.spell(first); !filled && len(page) == limit {
+			return page, &listed
+		} else if !filled {
+			page, listed = append(page, *u), passed
 		}
 	}
-	found, next := list.page()
-	for _, u := range found {
-		page = append(page, *u)
+	return page, nil
+}
+
+// inOrder yields the candidates after a cursor, in the order of the list.
+func (s *unfilledSearch) inOrder(after Cursor) iter.Seq[ranked[*wantSummary]] {
+	return func(yield func(ranked[*wantSummary]) bool) {
+		var tied []ranked[*wantSummary]
+		flush := func() bool {
+			slices.SortFunc(tied, func(a, b ranked[*wantSummary]) int { return strings.Compare(a.Tie, b.Tie) })
+			stopped := slices.ContainsFunc(tied, func(w ranked[*wantSummary]) bool { return !yield(w) })
+			tied = tied[:0]
+			return !stopped
+		}
+		for w := range s.candidates(after.Rank) {
+			if len(tied) > 0 && tied[0].Rank != w.rank && !flush() {
+				return
+			}
+			if id := s.names.ids.id(w.book); w.rank > after.Rank || id > after.Tie {
+				tied = append(tied, ranked[*wantSummary]{Cursor{w.rank, id}, w})
+			}
+		}
+		flush()
 	}
-	return page, next
 }
 
 func (v *view) searchUnfilled(f UnfilledFilter, now Minute) *unfilledSearch {
+	f.Crew, f.Incident = labelKey(f.Crew), labelKey(f.Incident)
 	f.Kind, now = fold.Key(f.Kind), max(now, v.season.Before)
 	s := &unfilledSearch{view: v, UnfilledFilter: f, now: now, kinds: math.MaxUint32, byHash: map[uint64][]*looseWant{}, batches: map[int32]string{}}
 	var overlaid []looseWant
@@ -171,9 +209,9 @@ func (s *unfilledSearch) selects(o owner) bool {
 	if s.owners == nil {
 		return true
 	} else if s.owners[o] == 0 {
-		l := s.names.owners.labels(o)
+		has := func(kind labelKind, key string) bool { return key == "" || s.names.owners.key(o, kind) == key }
 		s.owners[o] = -1
-		if (s.Owner == "" || s.Owner == l.Owner) && (s.Crew == "" || fold.Same(s.Crew, l.Crew)) && (s.Incident == "" || fold.Same(s.Incident, l.Incident)) {
+		if has(byOwner, s.Owner) && has(byCrew, s.Crew) && has(byIncident, s.Incident) {
 			s.owners[o] = 1
 		}
 	}
@@ -231,6 +269,7 @@ func (s *unfilledSearch) open(request uint64) (open []openWant) {
 			open = append(open, w)
 		}
 		replaced[w.booking] = true
+		s.work += workPerWant
 	}
 	return open
 }
@@ -251,6 +290,7 @@ func (s *unfilledSearch) stands(w *openWant) bool {
 func (s *unfilledSearch) describing(request uint64) (first *openWant) {
 	ofKind := func(slot Slot) bool {
 		kind, _ := s.kindAsked(slot)
+		s.work += 1 + fold.Work(slot.Resource)
 		return kind == s.Kind
 	}
 	open := s.open(request)

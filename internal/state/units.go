@@ -5,7 +5,7 @@ import "emberline/internal/fold"
 // Units implements Reader. It goes by the calendars, so its cost does not grow with the bookings of other times.
 func (v *view) Units(incident, kind string, w Window, limit int) (units, looked int) {
 	v.reads.all()
-	incident, kind = fold.Key(incident), fold.Key(kind)
+	incident, kind = labelKey(incident), fold.Key(kind)
 	matches := map[owner]bool{}
 	var claims []claim
 	looked = len(v.fleet.members) / membersPerLook
@@ -21,7 +21,7 @@ func (v *view) Units(incident, kind string, w Window, limit int) (units, looked 
 			o := v.rows.record(c.booking).owner
 			match, known := matches[o]
 			if !known {
-				match = v.names.owners.labels(o).key(byIncident) == incident
+				match = v.names.owners.key(o, byIncident) == incident
 				matches[o] = match
 			}
 			if match {

@@ -31,6 +31,7 @@ type wantSummary struct {
 	end     Minute // zero for a withdrawal
 	kinds   kindSet
 	owner   owner
+	book    key
 	// sibling is a committed booking of the request: at first the want's own, and then the last that was seen to fill it.
 	sibling key
 	// withdrawnIn is not zero if it is withdrawn in tables that have so many batches.
@@ -59,7 +60,7 @@ func (o *Overlay) IndexWants(now Minute) bool { return o.base.IndexWants(now) }
 
 // IndexWants implements Reader.
 func (t *Tables) IndexWants(now Minute) bool {
-	const batchesAtOnce = 16
+	const batchesAtOnce = 4
 	return len(t.wantIndex(max(now, t.season.Before), batchesAtOnce).batches) >= len(t.wants.batches)
 }
 
@@ -109,7 +110,7 @@ func (x *wantIndex) kindSet(kindKey string) kindSet {
 func (v *view) summarize(x *wantIndex, row *wantRow, w *Want) wantSummary {
 	in := ReadRow(row.fields)
 	in.want(w)
-	s := wantSummary{rank: w.rank(), request: v.requestOf(row), end: EndOf(w.Asked), owner: row.owner, sibling: row.booking}
+	s := wantSummary{rank: w.rank(), request: v.requestOf(row), end: EndOf(w.Asked), owner: row.owner, book: row.booking, sibling: row.booking}
 	for _, slot := range w.Asked {
 		if kind, known := v.kindAsked(slot); known {
 			s.kinds |= x.kindSet(kind)

@@ -2,8 +2,10 @@ package model
 
 import (
 	"slices"
+	"strings"
 
 	"emberline/client"
+	"emberline/internal/fold"
 )
 
 const crewRights = "crew"
@@ -18,10 +20,19 @@ func (m *Model) hasRights(by client.Author, w *client.Write) bool {
 		return by.Rights == "admin"
 	case w.PutResource != nil, w.Move != nil, w.OutOfService != nil, w.PutHold != nil,
 		w.Book != nil && (len(w.Book.Divert) > 0 || w.Book.For != ""), w.Amend != nil && w.Amend.For != "",
+		w.Book != nil && m.isAnothersNextID(by, w.Book.Request),
 		w.Cancel != nil && m.record(w.Cancel.Booking).down != "":
 		return by.Rights != crewRights
 	}
 	return true
+}
+
+func (m *Model) isAnothersNextID(by client.Author, number string) bool {
+	if !strings.Contains(number, ":") {
+		number = fold.Key(number)
+	}
+	owner := namedClient.FindStringSubmatch(number)
+	return owner != nil && owner[1] != by.Name && m.record(number).write == nil
 }
 
 func (m *Model) isRevoked(by client.Author) bool {
