@@ -22,6 +22,7 @@ const (
 	noteSites    = "sites"     // at a voter; see contacts
 	noteClock    = "clock"     // see clusterClock
 	noteMoment   = "moment"    // see momentClock
+	noteReliance = "reliance"  // see keptReliance
 	noteReceipts = "receipts/" // and a number; see receiptFile
 	noteSealers  = "sealers/"  // and a hash; a voter's certificate, without which saved receipts are no good
 	noteRestored = "restored"  // at a voter; see commit.Config.Restored

@@ -86,7 +86,7 @@ func (sv *Service) offersFor(c *WriteCall, out *copier) *offers {
 func (sv *Service) mayCover(c *WriteCall) bool {
 	unseen := func(n bayou.Name) bool { return !sv.db.view.Has(n) }
 	declared := c.Retry || c.First != nil || c.Garbled || c.stale
-	return !declared && (!c.StaleOK || sv.canOffer(c.Session, false)) && !slices.ContainsFunc(c.Session.GivenUp, unseen)
+	return !declared && sv.steward.current() && (!c.StaleOK || sv.canOffer(c.Session, false)) && !slices.ContainsFunc(c.Session.GivenUp, unseen)
 }
 
 func (sv *Service) canOffer(s *session.Session, staleOK bool) bool {

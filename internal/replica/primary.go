@@ -26,6 +26,7 @@ type primary struct {
 	over     atomic.Bool
 	backedUp atomic.Bool // more than backedUpBytes are in flight
 
+	heldBack bool // by the steward
 	takenAt  time.Duration
 	ownTaken bayou.Name             // the last write that had been accepted here by then
 	waiting  map[bayou.CSN]proposal // for their turn, and for room in the commit group; by their first commits
@@ -102,7 +103,7 @@ func (p *primary) batchDue() bool {
 	}
 	gap = max(gap, proposeGapEach*time.Duration(len(p.inFlight.list)+len(p.waiting)))
 	due := n >= proposeBacklog || n > 0 && p.Now()-p.takenAt >= gap || p.draft.TurnWanted()
-	return due && !p.median.unsure()
+	return due && !p.heldBack && !p.median.unsure()
 }
 
 // execute runs alongside Step.

@@ -142,7 +142,7 @@ func (r Reporter) stalled() string {
 	case r.db.space != Plenty:
 		return "this replica's disk is nearly full, so it stores only its own writes"
 	case r.voter.seated(), r.voter != nil && r.router.Lost():
-		return cmp.Or(r.voter.explain(), r.median.explain())
+		return cmp.Or(r.voter.explain(), r.median.explain(), r.steward.explain(r.voter))
 	case len(r.links.open) == 0:
 		return "no other replica is in reach"
 	case r.router.Lost():

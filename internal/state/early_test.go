@@ -44,6 +44,15 @@ func TestAnEarlyResultIsFinalAndOlderRowsGiveWay(t *testing.T) {
 	expectBooking(t, o, "w:3", false, slotOf("T", 0), slotOf("U", 0))
 }
 
+// The missing commit may only have shortened the booking that gives way.
+func TestASlotThatGivesWayToAnEarlyResultIsInDoubt(t *testing.T) {
+	o := withOneBooking(t)
+	o.ApplyEarly(90, 2, 1, "e:1", resultOf(book(slotOf("T", 30))))
+	equal(t, "in doubt", o.InDoubt(Slot{Resource: "T", Window: Window{0, 30}}), true)
+	o.Undo(0)
+	equal(t, "in doubt once that is undone", o.InDoubt(slotOf("T", 0)), false)
+}
+
 func TestAnEarlyCopyOfAnUnknownWriteSaysNothing(t *testing.T) {
 	o := withOneBooking(t)
 	for _, result := range []string{(&Result{Outcome: Duplicate}).Encode(), "damaged"} {

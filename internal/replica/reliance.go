@@ -1,0 +1,114 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/state"
+	"emberline/internal/topology"
+	"emberline/internal/wire"
+)
+
+// A reliance says how far a replica may rely on its site's holds. A cover needs proof of two things: that the
+// hold is in force, and that this replica lacks nothing which it could have known of.
+type reliance struct {
+	*env
+	db     *database
+	links  *links
+	router *topology.Router
+	touch  *lastTouch
+
+	kept, noted keptReliance
+	due         bayou.CSN // the horizon at dueSince
+	dueSince    time.Duration
+	missed      bool // writes of its site, for want of room
+}
+
+// keptReliance is what a restart in the dark must not forget.
+type keptReliance struct {
+	Dark bool      // it has been out of touch for cutOffAfter, and not in touch since
+	Owed bayou.CSN // a commit that it had heard of, and was too far behind to get
+}
+
+// lagMax is how long a commit may be on its way. What commits in the last moments of a link belongs to the start of the outage.
+const lagMax = 5 * time.Second
+
+func (r *reliance) load() error {
+	err := loadNote(r.Tail, noteReliance, &r.noted)
+	r.kept = r.noted
+	return err
+}
+
+// outOfTouch counts from the last word, as the primary does, and not from when its loss was noticed.
+func (r *reliance) outOfTouch() time.Duration {
+	noticed := r.router.OutOfTouch(r.Now())
+	return max(noticed+time.Duration(r.touch.unheardFor(r.Now(), noticed))*time.Second, r.router.Unproven(r.Now()))
+}
+
+// dark reports whether the primary has been out of reach for cutOffAfter, in this run or since an earlier one.
+func (r *reliance) dark() bool {
+	return r.outOfTouch() >= cutOffAfter || r.kept.Dark && r.router.Lost()
+}
+
+// tick takes the highest commit that is known to be on its way.
+func (r *reliance) tick(horizon bayou.CSN) {
+	head, parent := r.db.head(), r.router.Parent()
+	switch {
+	case r.router.Lost():
+		r.due = 0
+	case head >= min(r.due, horizon):
+		if r.due, r.dueSince = horizon, r.Now(); head >= horizon { // so a false claim, or a lost log, is not owed for ever
+			r.kept.Owed = 0
+		}
+	case parent != nil && parent.HeardAt()-r.dueSince >= lagMax && head >= r.kept.Owed:
+		r.kept.Owed = horizon
+	}
+	if r.kept.Owed != 0 && !r.router.Lost() {
+		r.kept.Owed = max(r.kept.Owed, r.due)
+	}
+	r.kept.Dark = r.dark()
+	r.missed = r.db.space != Plenty || r.missed && slices.ContainsFunc(r.links.open, r.hasMore)
+
+	if head >= r.kept.Owed {
+		r.kept.Owed = 0
+	}
+	if r.kept != r.noted && r.db.space != Full && (r.hasHold() || r.noted.Dark) {
+		r.noted = r.kept
+		saveNote(r.Tail, noteReliance, r.kept)
+		r.db.flush.tail.want(r.Tail.Mark())
+	}
+}
+
+// hasMore reports whether a peer in the site holds a write or a commit that this replica lacks.
+func (r *reliance) hasMore(l *Link) bool {
+	lacks := func(n bayou.Name) bool { return r.db.log.Held(n.Stream) < n.Seq }
+	return !l.peer.Far() && (l.peer.Status().Commit > r.db.head() || slices.ContainsFunc(l.session.Confirmed(), lacks))
+}
+
+// current reports whether the replica has all that it knows of. Otherwise a slot that looks free may be taken.
+func (r *reliance) current() bool {
+	return r.db.space == Plenty && !r.missed && r.db.head() >= r.kept.Owed && r.db.knowsRules()
+}
+
+func (r *reliance) hasHold() bool {
+	return slices.ContainsFunc(r.db.log.Tables().Holds(), func(h *state.Hold) bool { return h.Site == r.Self.Site })
+}
+
+// reach says how the replica stands to the primary, in answering a write. A server that is low on disk
+// passes nothing on between its laptops, so its word is no ground for a cover.
+func (r *reliance) reach() booking.Reach {
+	server := r.links.find(func(l *Link) bool {
+		p := l.peer
+		return l.key.Role == wire.Camp && !l.posing() && p.Site == r.Self.Site && !p.Far() && p.Status().Absence == wire.CutOff && !p.Status().Full
+	})
+	cutOff := r.Self.Role == wire.Camp && r.dark() || server != nil && (r.router.Lost() || r.router.Unproven(r.Now()) > 0)
+	switch {
+	case !cutOff && !r.dark(), !r.hasHold(): // which spares each write a search for one
+		return booking.InTouch
+	case cutOff:
+		return booking.CutOff
+	}
+	return booking.Apart
+}

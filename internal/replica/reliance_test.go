@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/state"
+	"emberline/internal/topology"
+	"emberline/internal/wire"
+)
+
+// heldFrom is a minute that is still to come by the rig's clock.
+const heldFrom = 40_000_000
+
+// serverWithAHold knows of a dormant hold of T-14 for its camp.
+func serverWithAHold(t *testing.T) *rig {
+	g, log := install(t, server).switchOn(), newTestPrimary()
+	terms := state.HoldTerms{ID: "ridge", Site: "here", Resources: []string{"T-14"}, Window: state.Window{Start: heldFrom, End: heldFrom + 1000}}
+	log.Accept("put", byAdmin(putOfT14), time.Unix(1e9, 0))
+	log.Accept("hold", byAdmin(booking.Request{Op: booking.PutHold, Hold: &terms}), time.Unix(1e9, 0))
+	g.commit(log.commitAll()[0])
+	return g
+}
+
+// expectCover books a new slot of T-14.
+func (g *rig) expectCover(want bool, when string) {
+	g.t.Helper()
+	n := int(g.now / time.Second)
+	start := heldFrom + state.Minute(n)
+	book := booking.Request{Op: booking.Book, By: state.Author{Name: "e41", Rights: state.Dispatcher}, Needs: []booking.Need{{Resource: "T-14", Window: state.Window{Start: start, End: start + 1}}}}
+	if r := g.send(new(Session), Submission{ID: fmt.Sprint("app.by=e41:", n), Body: book.Encode()}); r.Outcome != state.Booked || (r.CoveredBy != "") != want {
+		g.t.Errorf("%s, the answer is %+v", when, r)
+	}
+}
+
+func TestARestartInTheDarkKeepsACampsCovers(t *testing.T) {
+	g := serverWithAHold(t)
+	g.pass(cutOffAfter+time.Second, nil)
+	g.restart()
+	g.pass(20*time.Second, nil)
+	g.expectCover(true, "20 s after a restart in the dark")
+
+	g.passWithBeacons(2*time.Second, g.inTouch(), g.db.head())
+	g.restart()
+	g.pass(20*time.Second, nil)
+	g.expectCover(false, "20 s after a restart in touch")
+}
+
+func TestAReplicaThatWasLowOnDiskCoversNothingUntilItHasCaughtUp(t *testing.T) {
+	g := serverWithAHold(t)
+	g.pass(cutOffAfter+time.Second, nil)
+	g.db.space = Low
+	g.expectCover(false, "low on disk")
+	missed := honestWrite(8, 1)
+	laptop := g.say(g.hear(neighbour, wire.Status{Hops: topology.NoRoute}), wire.Have{Names: []bayou.Name{missed.Name}})
+	g.pass(time.Second, nil)
+	g.db.space = Plenty
+	g.pass(time.Second, nil)
+	g.expectCover(false, "with room again, and without a laptop's write")
+	g.say(laptop, wire.Writes{missed})
+	g.pass(time.Second, nil)
+	g.expectCover(true, "once it has that write")
+}
+
+func TestACampThatWasBehindWhenItsLinkWentCoversNothing(t *testing.T) {
+	for lag, covers := range map[time.Duration]bool{time.Second: true, 2 * lagMax: false} {
+		g := serverWithAHold(t)
+		ahead := wire.Status{Hops: 1, Primary: office.Name, Commit: g.db.head(), Horizon: 30_000}
+		up := g.reach(office, ahead)
+		g.pass(lag, func() {
+			ahead.Beacon = g.beacon(g.db.head())
+			g.say(up, ahead)
+		})
+		g.drop(up)
+		g.pass(cutOffAfter+5*time.Second, nil)
+		g.expectCover(covers, fmt.Sprint("behind by ", lag))
+		g.restart()
+		g.pass(20*time.Second, nil)
+		g.expectCover(covers, fmt.Sprint("after a restart, behind by ", lag))
+	}
+}
