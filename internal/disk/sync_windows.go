@@ -3,6 +3,8 @@ package disk
 import (
 	"errors"
 	"os"
+	"path/filepath"
+	"syscall"
 
 	"golang.org/x/sys/windows"
 )
@@ -28,3 +30,15 @@ func SyncDir(dir string) error {
 func IsBadSector(err error) bool {
 	return errors.Is(err, windows.ERROR_CRC) || errors.Is(err, windows.ERROR_SECTOR_NOT_FOUND) || errors.Is(err, windows.ERROR_FILE_CORRUPT)
 }
+
+// IsNoRoom reports whether an operation has failed for lack of bytes, quota or handles.
+func IsNoRoom(err error) bool {
+	switch errno, _ := errors.AsType[syscall.Errno](err); errno {
+	case syscall.ENOSPC, windows.ERROR_DISK_FULL, windows.ERROR_HANDLE_DISK_FULL, windows.ERROR_DISK_QUOTA_EXCEEDED, windows.ERROR_TOO_MANY_OPEN_FILES:
+		return true
+	}
+	return false
+}
+
+// onOneDevice tells only drives apart. A folder on one that is missing can't be made anyway.
+func onOneDevice(a, b string) bool { return filepath.VolumeName(a) == filepath.VolumeName(b) }

@@ -47,6 +47,7 @@ type story struct {
 	resume  func(*powerRig) // what an operator does first after the cut, if anything
 	after   func(*powerRig) // checks more, once all has settled
 	strace  []string        // further options
+	alarm   string          // words of an alarm that the story is meant to raise
 	lossy   bool            // the laptop's folder has gone back by no fault of its own
 }
 
@@ -173,10 +174,17 @@ var stories = []story{{
 		}
 	},
 }, {
-	name: "tentative writes given up", homes: voterAndLaptop,
+	name: "damaged tentative writes", homes: voterAndLaptop, alarm: "tentative writes was damaged",
 	prepare: func(r *powerRig) {
 		r.useAll()
-		mustDo(r.t, os.Rename(r.path("voter-a/data/writes"), r.path("voter-a/data/writes.damaged")))
+		r.start("laptop")
+		r.book("laptop", 2)
+		r.stop("laptop")
+		manifests, _ := filepath.Glob(r.path("laptop/data/writes/MANIFEST-*"))
+		for _, path := range manifests {
+			mustDo(r.t, os.Truncate(path, 10))
+		}
+		mustDo(r.t, os.RemoveAll(r.path("voter-a/data/writes")))
 	},
 	act: (*powerRig).goOn,
 }, {
@@ -484,6 +492,7 @@ type powerRig struct {
 	ctx        context.Context
 	homes      []string
 	root, host string
+	alarm      string
 	reserve    uint64
 	nodes      map[string]*Node
 	told       transcript
@@ -493,7 +502,7 @@ type powerRig struct {
 func newPowerRig(t *testing.T, s story, root, host string) *powerRig {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
-	return &powerRig{t: t, ctx: ctx, homes: s.homes, root: root, host: host, nodes: map[string]*Node{}}
+	return &powerRig{t: t, ctx: ctx, homes: s.homes, alarm: s.alarm, root: root, host: host, nodes: map[string]*Node{}}
 }
 
 func (r *powerRig) path(name string) string { return filepath.Join(r.root, name) }
@@ -656,7 +665,7 @@ func (r *powerRig) settle() {
 		agreed = want.Commit
 		for home, n := range r.nodes {
 			s, base := n.Status(), n.shell.Load().folder.History.Bases().Newest().Commit
-			if s.Alarm != "" {
+			if s.Alarm != "" && (r.alarm == "" || !strings.Contains(s.Alarm, r.alarm)) {
 				r.t.Fatalf("%s: %s", home, s.Alarm)
 			}
 			if home == "laptop" {

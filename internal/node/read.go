@@ -196,7 +196,11 @@ func (n *Node) Moved() <-chan struct{} {
 
 // Status returns the replica's account of itself.
 func (n *Node) Status() (status replica.Status) {
-	n.shell.Load().look(func(r replica.Reporter) { status = r.Status() })
+	sh := n.shell.Load()
+	sh.look(func(r replica.Reporter) {
+		status = r.Status()
+		status.Alarm = joinAlarms(status.Alarm, sh.lossAlarm(r))
+	})
 	return status
 }
 

@@ -2,11 +2,15 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/replica"
 )
+
+// errFilledUp is no refusal: the write is in the log, and is saved once there is room.
+var errFilledUp = errors.New("its disk has filled up under this write, which may yet be stored")
 
 // Submit carries a call out, and returns its results once its writes are on disk.
 func (n *Node) Submit(ctx context.Context, c *replica.WriteCall) ([]replica.Result, error) {
@@ -35,7 +39,9 @@ func (sh *shell) advance(ctx context.Context, c *replica.WriteCall, came time.Ti
 	err = sh.call(func(sv *replica.Service) (err error) {
 		switch wait, err = sv.Advance(c, time.Since(came)); wait.For {
 		case replica.Saved: // the channel is taken during the step, whose own output may close it
-			event = sh.saved.next()
+			if event = sh.saved.next(); sh.folder.LacksRoom() {
+				return errFilledUp
+			}
 		case replica.Moved:
 			event = sh.moved.next()
 		case replica.Answered:

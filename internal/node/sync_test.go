@@ -48,7 +48,7 @@ func TestAChangeOfTheGroupWaitsForTheDiskToBeRead(t *testing.T) {
 	n.Close()
 	cfg := n.cfg
 	cfg.open = func(string, *trust.Identity, int) (_ *store.Folder, err error) {
-		folder := *n.shell.Load().folder
+		folder := store.Folder{Tail: n.shell.Load().folder.Tail}
 		folder.History, err = store.OpenHistory(history, keepAll)
 		history.onRead.Store(new(func() { time.Sleep(loadPatience + 100*time.Millisecond) }))
 		return &folder, err

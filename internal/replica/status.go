@@ -82,7 +82,7 @@ func (r Reporter) Status() Status {
 		Horizon:   r.horizon(),
 		Tentative: db.view.Waiting(),
 		Twins:     db.view.Committed().Twins(),
-		Ready:     r.start.ready, DiskLow: db.space != Plenty, Stalled: r.stalled(), OldFolder: r.start.oldFolder(), Alarm: cmp.Or(db.alarm, r.voter.damageAlarm()),
+		Ready:     r.start.ready, DiskLow: db.space != Plenty, Stalled: r.stalled(), OldFolder: r.start.oldFolder(), Alarm: cmp.Or(db.alarm, r.voter.damageAlarm(), r.voter.rosterAlarm()),
 		OutOfTouch: max(r.touch.age(r.Wall(), r.router.OutOfTouch(now)), r.router.Unproven(now)),
 		Counters:   Counters{Counters: db.view.Counters(), TentativeSeen: db.log.Seen()},
 	}

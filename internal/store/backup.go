@@ -30,7 +30,7 @@ func (f *Folder) Backup(add func(frame []byte) error) error {
 	// first, every acknowledged write is in at least one of the two.
 	writes, err := f.stores[writesStore].freeze()
 	if err != nil {
-		return err
+		return asWritesDamage(err)
 	}
 	defer writes.release()
 	history, err := f.stores[historyStore].freeze()
@@ -44,18 +44,20 @@ func (f *Folder) Backup(add func(frame []byte) error) error {
 		return err
 	}
 	if err := writes.emit(writesStore, add); err != nil {
-		return err
+		return asWritesDamage(err)
 	}
 	return asDamage(history.emit(historyStore, add))
 }
 
 // frozen is a store as it was at one moment. The store can't close until it is released.
 type frozen struct {
-	kv *pebbleKV
+	*folderStore
 	it *pebble.Iterator
 }
 
-func (kv *pebbleKV) freeze() (frozen, error) {
+func (s *folderStore) freeze() (frozen, error) {
+	s.reading.RLock()
+	kv := s.kv
 	kv.closing.RLock()
 	db := kv.db
 	it, err := guarded(kv.guard, func() (*pebble.Iterator, error) {
@@ -66,14 +68,16 @@ func (kv *pebbleKV) freeze() (frozen, error) {
 	})
 	if err != nil {
 		kv.closing.RUnlock()
+		s.reading.RUnlock()
 	}
-	return frozen{kv, it}, err
+	return frozen{s, it}, err
 }
 
 // release ignores the iterator's error, which emit has reported.
 func (z frozen) release() {
 	_, _ = unlessHalted(z.kv.guard, func() (struct{}, error) { return struct{}{}, z.it.Close() })
 	z.kv.closing.RUnlock()
+	z.reading.RUnlock()
 }
 
 func (z frozen) emit(store storeKind, add func([]byte) error) error {
@@ -124,7 +128,7 @@ func Restore(dir, cluster, replica string, next func() ([]byte, error), vetter V
 	if err != nil {
 		return fmt.Errorf("%w; empty %s before you try again", err, dir)
 	}
-	if err := inspect(dir); err != nil {
+	if err := errors.Join(inspectWrites(dir), inspectHistory(dir)); err != nil {
 		return err
 	}
 	history := historyStore.in(dir)

@@ -78,3 +78,11 @@ func (kv *pebbleKV) TakeFloods() { kv.kind = historyStore }
 
 // NumberAny is Number for a segment that will not be appended.
 func (h *History) NumberAny(b bayou.Block) bayou.Block { return h.glossaries.number(b) }
+
+// Carve reads a file both as a log and as a table.
+func Carve(file []byte) (pairs []Pair) {
+	found := func(r carved) { pairs = append(pairs, r.Pair) }
+	carveLog(file, found)
+	carveTable(file, found)
+	return pairs
+}

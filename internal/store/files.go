@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io"
+	"runtime"
 	"strings"
 
 	"emberline/internal/disk"
@@ -17,8 +18,10 @@ type patientFS struct{ vfs.FS }
 func (patientFS) Rename(from, to string) error { return disk.Rename(from, to) }
 
 func (p patientFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := p.Rename(from, to); err != nil {
-		return nil, err
+	if !exists(to) { // or else this is a second try, after the opening has failed
+		if err := p.Rename(from, to); err != nil {
+			return nil, err
+		}
 	}
 	return p.OpenReadWrite(to, category)
 }
@@ -37,14 +40,28 @@ type syncedDir struct {
 	path string
 }
 
-func (d syncedDir) Sync() error { return disk.SyncDir(d.path) }
+func (d syncedDir) Sync() error {
+	if runtime.GOOS == "windows" {
+		return disk.SyncDir(d.path)
+	}
+	return d.File.Sync() // which needs no further descriptor
+}
 
-// guardedFS is the file system as Pebble sees it. A failure to write halts the store and
-// never returns, because some of Pebble's reactions to one cannot be recovered from: when
+// guardedFS is the file system as Pebble sees it. An operation that lacks room waits for it. Any other
+// failure to write, and any failed sync, halts the store and never returns,
+// because some of Pebble's reactions to one cannot be recovered from: when
 // it fails to close a log, it panics with a mutex in a state that aborts the process.
 type guardedFS struct {
 	vfs.FS
 	guard *guard
+}
+
+func (g guardedFS) whenRoom(open func() (vfs.File, error)) (file vfs.File, err error) {
+	err = g.guard.room.Load().await(func() error {
+		file, err = open()
+		return err
+	})
+	return file, err
 }
 
 // Lock leaves locking to the Folder. Pebble's own lock rewrites its file even to read.
@@ -54,7 +71,7 @@ func (guardedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil
 // a manifest and the marker that names it, so a power cut could keep the marker alone.
 func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	g.syncDirIfMarker(name)
-	file, err := g.FS.Create(name, category)
+	file, err := g.whenRoom(func() (vfs.File, error) { return g.FS.Create(name, category) })
 	return guardedFile{file, g.guard}, g.guard.haltOn(err)
 }
 
@@ -67,7 +84,7 @@ func (g guardedFS) Remove(name string) error {
 
 func (g guardedFS) syncDirIfMarker(name string) {
 	if strings.HasPrefix(g.PathBase(name), "marker.") {
-		dir, err := g.FS.OpenDir(g.PathDir(name))
+		dir, err := g.OpenDir(g.PathDir(name))
 		if err == nil {
 			err = errors.Join(dir.Sync(), dir.Close())
 		}
@@ -76,13 +93,13 @@ func (g guardedFS) syncDirIfMarker(name string) {
 }
 
 func (g guardedFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := g.FS.ReuseForWrite(from, to, category)
+	file, err := g.whenRoom(func() (vfs.File, error) { return g.FS.ReuseForWrite(from, to, category) })
 	return guardedFile{file, g.guard}, g.guard.haltOn(err)
 }
 
 // OpenDir does return its error: Pebble uses it to find out if a directory exists.
 func (g guardedFS) OpenDir(name string) (vfs.File, error) {
-	dir, err := g.FS.OpenDir(name)
+	dir, err := g.whenRoom(func() (vfs.File, error) { return g.FS.OpenDir(name) })
 	if err != nil {
 		return nil, err
 	}
@@ -94,9 +111,13 @@ type guardedFile struct {
 	guard *guard
 }
 
-func (f guardedFile) Write(p []byte) (int, error) {
-	n, err := f.File.Write(p)
-	return n, f.guard.haltOn(err)
+func (f guardedFile) Write(p []byte) (written int, err error) {
+	err = f.guard.room.Load().await(func() error {
+		n, err := f.File.Write(p[written:])
+		written += max(n, 0)
+		return err
+	})
+	return written, f.guard.haltOn(err)
 }
 
 func (f guardedFile) SyncTo(length int64) (bool, error) {

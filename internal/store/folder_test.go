@@ -111,9 +111,7 @@ func TestARefusedFolderIsLeftUntouched(t *testing.T) {
 			writeFile(dir, "thesis.txt", "mine")
 		}},
 		{"no emberline.json", func(_ *testing.T, dir string) { check(os.Remove(filepath.Join(dir, "emberline.json"))) }},
-		{"tentative writes are damaged", func(_ *testing.T, dir string) { damageLog(dir, "writes") }},
-		{"tentative writes are damaged", func(_ *testing.T, dir string) { check(os.RemoveAll(filepath.Join(dir, "writes"))) }},
-		{"tentative writes are damaged", func(_ *testing.T, dir string) {
+		{"history is damaged", func(_ *testing.T, dir string) {
 			damageLog(dir, "writes")
 			damageLog(dir, "history")
 		}},
@@ -222,35 +220,10 @@ func FuzzLabelAndWitness(f *testing.F) {
 		check(os.WriteFile(filepath.Join(dir, store.LabelName), label, 0o600))
 		check(os.WriteFile(filepath.Join(dir, store.WitnessName), witness, 0o600))
 		_, _ = store.ReadWitness(vfs.Default, dir) // must not panic
-		if _, err := store.Open(dir, "c", "r", 10); err == nil {
-			t.Fatal("a labelled folder opened without its tentative writes")
+		if f, err := store.Open(dir, "c", "r", 10); err == nil && (f.Close() != nil || f.Tail.Loss() == nil) {
+			t.Fatal("a labelled folder opened without its tentative writes, and without a word")
 		}
 	})
-}
-
-func TestGivingTentativeWritesUpSavesTheHistory(t *testing.T) {
-	dir := usedFolder(t)
-	writes := filepath.Join(dir, "writes")
-	for range 2 {
-		damageLog(dir, "writes")
-		if _, err := open(dir); err == nil || !strings.Contains(err.Error(), `move only "writes" to "writes.damaged"`) {
-			t.Fatalf("got %v", err)
-		}
-		check(os.Rename(writes, writes+".damaged"))
-		checkFolder(t, dir, 0, 10)
-
-		f := must(open(dir))
-		f.Tail.Add(writesOf(1, 4, 6))
-		must(f.Tail.Flush())
-		check(f.Close())
-	}
-	if kept := must(filepath.Glob(writes + ".damaged*")); len(kept) != 2 {
-		t.Errorf("kept %v", kept)
-	}
-	check(os.RemoveAll(writes))
-	if _, err := open(dir); err == nil {
-		t.Error("an earlier repair has excused a later loss")
-	}
 }
 
 func TestTheRemedyForADamagedLabelKeepsEverything(t *testing.T) {

@@ -3,8 +3,10 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -24,6 +26,8 @@ type guard struct {
 	err     error // the first failure; no call starts after it
 	haltErr error
 	halted  chan struct{} // closed once haltErr is set
+
+	room atomic.Pointer[room] // nil until the store is open, and unless it is a Folder's
 }
 
 func newGuard() *guard { return &guard{halted: make(chan struct{})} }
@@ -108,10 +112,11 @@ func unlessHalted[T any](g *guard, call func() (T, error)) (zero T, err error) {
 }
 
 // isCorruption counts a read that the disk has failed too. That is how a bad sector shows, and
-// any wrong checksum on a file system that keeps its own.
+// any wrong checksum on a file system that keeps its own. A read that ends early has met a file that was cut short.
 func isCorruption(err error) bool {
 	failed, ok := errors.AsType[*fs.PathError](err)
-	return ok && failed.Op == "read" && disk.IsBadSector(failed.Err) || pebble.IsCorruptionError(err)
+	return ok && failed.Op == "read" && disk.IsBadSector(failed.Err) || pebble.IsCorruptionError(err) ||
+		errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
 // backgroundError hears of failed flushes and compactions. Corruption fails the store

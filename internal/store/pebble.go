@@ -178,7 +178,7 @@ func (kv *pebbleKV) Commit(edits []Edit) error {
 	err := kv.guard.do(func() error { return kv.commitBatch(db, number, edits) })
 	if err == nil {
 		kv.batches = number
-		err = kv.witness.record(number)
+		err = kv.guard.room.Load().await(func() error { return kv.witness.record(number) })
 	}
 	if err != nil {
 		kv.guard.fail(err)

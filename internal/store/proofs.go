@@ -14,7 +14,8 @@ import (
 //
 //	proof = chain before, hash of the papers, 1 and the signature or else 0
 //
-// Papers are stored once, and deleted with the last piece of their stream.
+// Papers are deleted with the last piece of their stream. They are stored twice, on either side of the
+// pieces, since all of an author's writes are useless without them.
 
 const proofBytesMin = len(bayou.Digest{}) + 8 + 1
 
@@ -68,48 +69,64 @@ func unpackPiece(b []byte, papers map[bayou.PapersID]*bayou.Papers) ([]*bayou.Wr
 	return ws, nil
 }
 
-func papersKey(id bayou.PapersID) string { return key(papersPrefix, uint64(id.Stream), id.Hash) }
+func papersKey(prefix byte, id bayou.PapersID) string { return key(prefix, uint64(id.Stream), id.Hash) }
+
+func putPapers(prefix byte, p *bayou.Papers) Edit {
+	return put(papersKey(prefix, p.ID), []byte(p.Text))
+}
+
+func parsePapers(p Pair) (*bayou.Papers, error) {
+	var id bayou.PapersID
+	err := readNumbers([]byte(p.Key[1:]), (*uint64)(&id.Stream), &id.Hash)
+	return &bayou.Papers{ID: id, Text: string(p.Value)}, err
+}
 
 func loadPapers(kv KV) (map[bayou.PapersID]*bayou.Papers, error) {
-	papers := map[bayou.PapersID]*bayou.Papers{}
+	all := map[bayou.PapersID]*bayou.Papers{}
 	for p, err := range scan(kv, key(papersPrefix), key(papersPrefix+1)) {
-		var id bayou.PapersID
-		if err == nil {
-			err = readNumbers([]byte(p.Key[1:]), (*uint64)(&id.Stream), &id.Hash)
-		}
 		if err != nil {
 			return nil, err
 		}
-		papers[id] = &bayou.Papers{ID: id, Text: string(p.Value)}
+		papers, err := parsePapers(p)
+		if err != nil {
+			return nil, err
+		}
+		all[papers.ID] = papers
 	}
-	return papers, nil
+	return all, nil
 }
 
-// storedPapers are those on disk or on their way there.
-type storedPapers map[bayou.Stream]map[bayou.PapersID]bool
+// storedPapers are those on disk or on their way there, each with the number of writes that have used it.
+type storedPapers map[bayou.Stream]map[bayou.PapersID]int
 
-func (s storedPapers) add(id bayou.PapersID) {
+func (s storedPapers) add(id bayou.PapersID) (uses int) {
 	if s[id.Stream] == nil {
-		s[id.Stream] = map[bayou.PapersID]bool{}
+		s[id.Stream] = map[bayou.PapersID]int{}
 	}
-	s[id.Stream][id] = true
+	s[id.Stream][id]++
+	return s[id.Stream][id]
 }
 
-// addThoseOf adds the papers of some writes, and returns the new ones.
-func (s storedPapers) addThoseOf(ws []*bayou.Write) (fresh []*bayou.Papers) {
+// papersAgainAt is the use at which papers are written once more. The first two copies may share a sector of the log.
+const papersAgainAt = 64
+
+// addThoseOf adds the papers of some writes, and returns those that are to be written.
+func (s storedPapers) addThoseOf(ws []*bayou.Write) (due []*bayou.Papers) {
 	for _, w := range ws {
-		if w.Proof != nil && !s[w.Stream][w.Proof.Papers.ID] {
-			s.add(w.Proof.Papers.ID)
-			fresh = append(fresh, w.Proof.Papers)
+		if w.Proof == nil {
+			continue
+		}
+		if uses := s.add(w.Proof.Papers.ID); uses == 1 || uses == papersAgainAt {
+			due = append(due, w.Proof.Papers)
 		}
 	}
-	return fresh
+	return due
 }
 
 // remove takes a stream's papers out, and returns their keys in no order.
 func (s storedPapers) remove(stream bayou.Stream) (keys []string) {
 	for id := range s[stream] {
-		keys = append(keys, papersKey(id))
+		keys = append(keys, papersKey(papersPrefix, id), papersKey(sparePapersPrefix, id))
 	}
 	delete(s, stream)
 	return keys

@@ -21,7 +21,7 @@ const searchedBlockMax = 16 << 10
 
 // Open implements vfs.FS.
 func (g guardedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
-	file, err := g.FS.Open(name, opts...)
+	file, err := g.whenRoom(func() (vfs.File, error) { return g.FS.Open(name, opts...) })
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return file, err
 	}

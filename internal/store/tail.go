@@ -18,6 +18,8 @@ const (
 	notePrefix   = 'n' // and the note's name
 	papersPrefix = 'p' // and their stream and ID: the text of papers
 	piecePrefix  = 'w' // and a piece's stream, last seq and first seq: its proofs and packed writes
+
+	sparePapersPrefix = 'x' // a second copy of papers, which only a salvage reads
 )
 
 // A piece is consecutive writes of one stream that were flushed together. It is stored
@@ -98,7 +100,9 @@ func (t *Tail) Load() (all []*bayou.Write, err error) {
 }
 
 // Read is Load that passes the writes on as it reads them, since a long backlog need not fit into memory.
-func (t *Tail) Read(take func([]*bayou.Write)) error {
+func (t *Tail) Read(take func([]*bayou.Write)) error { return asWritesDamage(t.read(take)) }
+
+func (t *Tail) read(take func([]*bayou.Write)) error {
 	t.flushing.Lock()
 	defer t.flushing.Unlock()
 	papers, err := loadPapers(t.kv)
@@ -249,7 +253,7 @@ func (t *Tail) Flush() (Mark, error) {
 	}
 	batch := t.takeBatch()
 	if edits := batch.edits(); len(edits) > 0 {
-		if t.err = t.kv.Commit(edits); t.err != nil {
+		if t.err = asWritesDamage(t.kv.Commit(edits)); t.err != nil {
 			return 0, t.err
 		}
 	}
@@ -299,12 +303,20 @@ func (t *Tail) takeBatch() tailBatch {
 }
 
 // pieceLength returns how many of the leading writes can be packed as one piece.
+// A full one ends where a run does, so that it has its signature even if the next is lost.
 func pieceLength(ws []*bayou.Write) int {
-	size := 0
+	size, signed := 0, 0
 	for i, w := range ws {
 		size += len(w.ID) + len(w.Body)
-		if i > 0 && (w.Seq != ws[i-1].Seq+1 || (w.Proof == nil) != (ws[0].Proof == nil) || i == bayou.BlockEntriesMax || size > wire.BatchBytesMax) {
+		switch {
+		case i == 0:
+		case w.Seq != ws[i-1].Seq+1 || (w.Proof == nil) != (ws[0].Proof == nil):
 			return i
+		case i == bayou.BlockEntriesMax || size > wire.BatchBytesMax:
+			return cmp.Or(signed, i)
+		}
+		if w.EndsRun() {
+			signed = i + 1
 		}
 	}
 	return len(ws)
@@ -330,10 +342,13 @@ func (b tailBatch) edits() []Edit {
 		edits = append(edits, Edit{Key: key})
 	}
 	for _, p := range b.newPapers {
-		edits = append(edits, put(papersKey(p.ID), []byte(p.Text)))
+		edits = append(edits, putPapers(papersPrefix, p))
 	}
 	for _, ws := range b.pieces {
 		edits = append(edits, put(pieceOf(ws).key(), packPiece(ws)))
+	}
+	for _, p := range b.newPapers {
+		edits = append(edits, putPapers(sparePapersPrefix, p))
 	}
 	for _, name := range slices.Sorted(maps.Keys(b.notes)) {
 		if value := b.notes[name]; value == nil {

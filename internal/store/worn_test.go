@@ -61,8 +61,11 @@ func (f wornFile) ReadAt(p []byte, at int64) (int, error) {
 
 func TestABadSectorIsDamageToItsOwnStore(t *testing.T) {
 	var bad atomic.Value
-	bad.Store("")
-	useDisk(t, wornDisk{vfs.Default, func(name string) bool { return name == bad.Load() }})
+	useDisk(t, wornDisk{vfs.Default, func(name string) bool {
+		worn, _ := bad.Load().(fs.FileInfo)
+		info, _ := os.Stat(name)
+		return os.SameFile(info, worn)
+	}})
 	sound := usedFolder(t)
 	check(must(open(sound)).Close()) // which turns its logs into tables
 	for _, pattern := range []string{"MANIFEST-*", "*.sst", "*.log", "OPTIONS-*", store.WitnessName} {
@@ -70,9 +73,11 @@ func TestABadSectorIsDamageToItsOwnStore(t *testing.T) {
 			dir := t.TempDir()
 			check(os.CopyFS(dir, os.DirFS(sound)))
 			files := must(filepath.Glob(filepath.Join(dir, kind, pattern)))
-			bad.Store(files[len(files)-1])
+			bad.Store(must(os.Stat(files[len(files)-1])))
 			f, err := open(dir)
-			if err == nil { // that table has yet to be read
+			if err == nil && f.Tail.Loss() != nil {
+				err = errors.Join(store.ErrWritesDamaged, f.Close())
+			} else if err == nil { // that table has yet to be read
 				_, err = replay(t, f.History)
 				check(f.Close())
 			}

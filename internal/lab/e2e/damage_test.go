@@ -11,8 +11,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/google/go-cmp/cmp"
-
 	"emberline/client"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/long"
@@ -154,19 +152,26 @@ func (l *lab) expectRightResultsUntilDamageIsFound(r cluster.Replica, sound []st
 	})
 }
 
-func TestFolderWithDamagedTentativeWritesIsLeftUntouched(t *testing.T) {
+func TestDamagedTentativeWritesAreSalvaged(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	server := l.replica("camp-1-server")
 	l.must(l.Cut("camp-1"))
-	l.submitAll(l.at(server.Name), bulkyFlights("helitack", 200))
+	writes := bulkyFlights("helitack", 200)
+	l.submitAll(l.at(server.Name), writes)
 	l.must(l.Kill(server.Name))
-	l.flipBits(filepath.Join(server.Dir, "writes", "*.log"))
-
-	before := l.fileSums(server.Dir)
-	l.expectRefusal(server.Dir, l.identityDir(server.Name), "tentative writes are damaged")
-	if diff := cmp.Diff(before, l.fileSums(server.Dir)); diff != "" {
-		t.Errorf("the folder changed:\n%s", diff)
+	manifests, _ := filepath.Glob(filepath.Join(server.Dir, "writes", "MANIFEST-*"))
+	for _, path := range manifests {
+		l.must(os.Truncate(path, 10))
 	}
+
+	l.start(server.Name)
+	l.awaitStatus(server.Name, "alarmed", func(s client.Status) bool {
+		return strings.Contains(s.Alarm, "writes were salvaged, and 0 are known to be missing")
+	})
+	l.must(l.Heal("camp-1"))
+	l.must(os.RemoveAll(filepath.Join(server.Dir, "writes.damaged.1")))
+	l.awaitStatus(server.Name, "calm", func(s client.Status) bool { return s.Alarm == "" })
+	l.expectCommittedOnce(writes...)
 }
 
 func TestFailedSyncIsNeverAcknowledged(t *testing.T) {

@@ -1,0 +1,78 @@
+package node
+
+import (
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/replica"
+	"emberline/internal/store"
+)
+
+const diskCheckEvery = time.Second
+
+// checkDisk ends the shell if its folder has gone, and otherwise tells the replica how much room there is.
+func (sh *shell) checkDisk() {
+	if !sh.checkingDisk.TryLock() {
+		return // the last check still waits for the disk
+	}
+	defer sh.checkingDisk.Unlock()
+	if err := sh.folder.Tend(); err != nil {
+		sh.fail(err)
+		return
+	}
+	space := sh.space()
+	sh.mu.do(func() {
+		if sh.stepLocked(space); sh.folder.LacksRoom() {
+			sh.saved.send() // so that writes stop waiting for their sync
+		}
+	})
+}
+
+// space keeps the last of the disk for this replica's own writes, and the very last for the store's housekeeping.
+func (sh *shell) space() replica.Space {
+	switch free, err := store.FreeBytes(sh.cfg.Dir); {
+	case sh.folder.LacksRoom(), err == nil && free < sh.cfg.Reserve/8:
+		return replica.Full
+	case err == nil && free < sh.cfg.Reserve:
+		return replica.Low
+	}
+	return replica.Plenty // a disk that doesn't tell its free space still shows when it has none
+}
+
+// loadMark returns the folder's mark, less a write that a salvage has found to be lost: a camp that is cut
+// off would wait for that in vain. A voter does wait until it has caught up, and so does a replica that has kept nothing.
+func (sh *shell) loadMark() replica.FolderMark {
+	mark := sh.mark.load()
+	sh.folder.NoteStored(mark.Write)
+	loss := sh.folder.Tail.Loss()
+	if loss == nil {
+		return mark
+	}
+	sh.cfg.Log.Error("the tentative writes were damaged, and the sound ones have been salvaged", "kept", loss.Kept, "old_store", loss.Aside, "err", loss.Cause)
+	if loss.Includes(mark.Write) && loss.Kept > 0 && !sh.cfg.isVoter() {
+		mark.Write = bayou.Name{}
+	}
+	return mark
+}
+
+// lossAlarm is empty unless the tentative writes have been salvaged.
+func (sh *shell) lossAlarm(r replica.Reporter) string {
+	loss := sh.folder.Tail.Loss()
+	if loss == nil {
+		return ""
+	}
+	log, _ := r.Inspect()
+	return fmt.Sprintf("this replica's store of tentative writes was damaged: %d writes were salvaged, and %d are known to be missing, unless another replica has them. "+
+		"The last writes before a restart may be missing too. Have the crews check their bookings, check the disk, and then delete %s to end this alarm",
+		loss.Kept, loss.Missing(log.Held), filepath.Join(sh.cfg.Dir, loss.Aside))
+}
+
+// joinAlarms leaves out the empty ones.
+func joinAlarms(first, second string) string {
+	if first == "" || second == "" {
+		return first + second
+	}
+	return first + "; also, " + second
+}

@@ -1,0 +1,140 @@
+//go:build unix
+
+package store_test
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"emberline/internal/store"
+)
+
+// A fillingDisk has no free space while full is set.
+type fillingDisk struct {
+	vfs.FS
+	full *atomic.Bool
+}
+
+func (d fillingDisk) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
+	if d.full.Load() {
+		return vfs.DiskUsage{}, nil
+	}
+	return d.FS.GetDiskUsage(dir)
+}
+
+// useFillingDisk returns the switch that fills it, and has some kinds of operation fail.
+func useFillingDisk(t *testing.T, err error, kinds ...errorfs.OpKind) *atomic.Bool {
+	full := new(atomic.Bool)
+	useDisk(t, fillingDisk{errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full.Load() && slices.Contains(kinds, op.Kind) {
+			return err
+		}
+		return nil
+	})), full})
+	return full
+}
+
+func TestAFlushWaitsOutAnyLackOfRoom(t *testing.T) {
+	for lack, kinds := range map[syscall.Errno][]errorfs.OpKind{
+		syscall.ENOSPC: {errorfs.OpFileWrite},
+		syscall.EDQUOT: {errorfs.OpFileWriteAt},
+		syscall.EMFILE: {errorfs.OpCreate, errorfs.OpReuseForWrite, errorfs.OpOpen, errorfs.OpOpenDir},
+	} {
+		t.Run(lack.Error(), func(t *testing.T) {
+			dir, full := usedFolder(t), useFillingDisk(t, lack, kinds...)
+			f := must(open(dir))
+			f.WaitForRoom(t.Context())
+			full.Store(true)
+			go func() {
+				for !f.LacksRoom() && t.Context().Err() == nil {
+					time.Sleep(time.Millisecond)
+				}
+				full.Store(false)
+			}()
+			writes := 3
+			for full.Load() {
+				writes++
+				f.Tail.Add(writesOf(1, uint64(writes), uint64(writes)))
+				f.Tail.SetNote("bulk", make([]byte, 200<<10)) // so that it soon needs another file
+				must(f.Tail.Flush())
+			}
+			check(f.Close())
+			checkFolder(t, dir, writes, 10)
+		})
+	}
+}
+
+func TestAFolderOnAFullDiskIsReadAtOnceAndWrittenWhenThereIsRoom(t *testing.T) {
+	for name, harm := range map[string]func(string){"sound": func(string) {}, "damaged": spoilManifest} {
+		t.Run(name, func(t *testing.T) {
+			dir, full := usedFolder(t), useFillingDisk(t, syscall.ENOSPC, errorfs.OpCreate, errorfs.OpFileWrite)
+			harm(dir)
+			before := fingerprints(filepath.Join(dir, "writes"))
+			full.Store(true)
+			checkFolder(t, dir, 3, 10)
+
+			f := must(open(dir))
+			stopping, stop := context.WithCancel(t.Context())
+			stop()
+			f.WaitForRoom(stopping)
+			f.Tail.Add(writesOf(1, 4, 4))
+			if _, err := f.Tail.Flush(); !errors.Is(err, syscall.ENOSPC) || f.Tend() != nil || !f.LacksRoom() {
+				t.Errorf("a flush that may wait no longer gives %v", err)
+			}
+			if check(f.Close()); !maps.Equal(before, fingerprints(filepath.Join(dir, "writes"))) {
+				t.Error("the writes have changed")
+			}
+
+			f = must(open(dir))
+			full.Store(false)
+			if check(f.Tend()); f.LacksRoom() {
+				t.Error("it has not resumed")
+			}
+			f.Tail.Add(writesOf(1, 4, 4))
+			must(f.Tail.Flush())
+			check(f.Close())
+			checkFolder(t, dir, 4, 10)
+		})
+	}
+}
+
+func TestNothingIsFlushedIntoAFolderThatHasGone(t *testing.T) {
+	remove := func(pattern string) func(string) {
+		return func(dir string) {
+			for _, path := range must(filepath.Glob(filepath.Join(dir, pattern))) {
+				check(os.RemoveAll(path))
+			}
+		}
+	}
+	for name, harm := range map[string]func(string){
+		"all": remove("."), "the log": remove("writes/*.log"), "the lock": remove("LOCK"), "the label": remove(store.LabelName),
+		"a table": remove("writes/*.sst"),
+		"a copy in its place": func(dir string) {
+			check(os.Rename(dir, dir+".unmounted"))
+			check(os.CopyFS(dir, os.DirFS(dir+".unmounted")))
+		},
+	} {
+		dir := usedFolder(t)
+		f := must(open(dir))
+		harm(dir)
+		f.Tail.Add(writesOf(1, 4, 4))
+		if _, err := f.Tail.Flush(); !errors.Is(err, store.ErrGone) && name != "a table" { // which a new write does not need
+			t.Errorf("%s: a flush gives %v", name, err)
+		}
+		if err := f.Tend(); !errors.Is(err, store.ErrGone) {
+			t.Errorf("%s: tending gives %v", name, err)
+		}
+		check(f.Close())
+	}
+}

@@ -1,0 +1,179 @@
+package store
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"emberline/internal/bayou"
+	"emberline/internal/disk"
+)
+
+// Tentative writes may exist nowhere else, so a damaged store of them is salvaged: every record whose
+// own checksum holds goes into a new store, and the old one is kept beside it. See journal/salvage.md.
+
+// ErrWritesDamaged reports damage that was met in the tentative writes of an open folder. Close the
+// folder, call CondemnWrites, and open it again.
+var ErrWritesDamaged = errors.New("the tentative writes are damaged")
+
+func asWritesDamage(err error) error {
+	if errors.Is(err, errCorrupt) {
+		return fmt.Errorf("%w: %w", ErrWritesDamaged, err)
+	}
+	return err
+}
+
+// condemnedName is an empty file in a store of writes that is to be salvaged, even if it looks sound.
+// A start doesn't read what has been deleted, whereas a compaction does.
+const condemnedName = "DAMAGED"
+
+// CondemnWrites has the next Open salvage the tentative writes.
+func CondemnWrites(dir string) error {
+	return os.WriteFile(filepath.Join(writesStore.in(dir), condemnedName), nil, 0o600)
+}
+
+// salvageWrites returns the content of a store to take the damaged one's place. It changes no file.
+func salvageWrites(dir string, cause error) ([]Edit, error) {
+	source := writesStore.in(dir)
+	if !exists(source) {
+		source = filepath.Join(dir, writesAsideName) // where a salvage that was cut short has left it
+	}
+	records, err := carveStore(vfs.Default, source)
+	if err != nil {
+		return nil, fmt.Errorf("salvaging its tentative writes: %w", err)
+	}
+	edits, pieces := usable(records)
+	loss := lossAmong(pieces)
+	loss.Cause, loss.Aside = cause.Error(), nextAsideName(dir)
+	note, _ := json.Marshal(loss) // strings and numbers always encode
+	return append(edits, put(key(notePrefix)+lossNote, note)), nil
+}
+
+// carveStore returns the last sound value of each key, without its checksum.
+//
+// It heeds no deletion of writes or papers. A deletion has no checksum, and a write that comes
+// back does no harm, just as when a crash undoes a Forget.
+func carveStore(files vfs.FS, dir string) (map[string][]byte, error) {
+	names, err := files.List(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	values, seqs := map[string][]byte{}, map[string]uint64{}
+	found := func(r carved) {
+		if r.Key == "" || r.Key[0] == notePrefix && r.seq < seqs[r.Key] {
+			return
+		}
+		if p, err := verify(r.Pair); err == nil {
+			values[r.Key], seqs[r.Key] = p.Value, r.seq
+		} else if r.Key[0] == notePrefix {
+			seqs[r.Key] = r.seq
+			delete(values, r.Key)
+		}
+	}
+	carvers := map[string]func([]byte, func(carved)){".log": carveLog, ".sst": carveTable}
+	for _, name := range names {
+		if carve := carvers[filepath.Ext(name)]; carve != nil {
+			data, err := readAroundBadSectors(files, files.PathJoin(dir, name))
+			if err != nil {
+				return nil, err
+			}
+			carve(data, found)
+		}
+	}
+	return values, nil
+}
+
+// readAroundBadSectors leaves zeros where the disk has lost a part of the file.
+func readAroundBadSectors(files vfs.FS, path string) ([]byte, error) {
+	const sectorSize = 4 << 10
+	file, err := files.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, info.Size())
+	for at := 0; at < len(data); at += sectorSize {
+		_, err := file.ReadAt(data[at:min(at+sectorSize, len(data))], int64(at))
+		if err != nil && err != io.EOF && !isCorruption(err) {
+			return nil, err
+		}
+	}
+	return data, nil
+}
+
+// usable returns the edits that store all records but the writes which can't be passed on, for
+// lack of their papers or of the signature that ends their run. It also returns the pieces among them.
+func usable(records map[string][]byte) (edits []Edit, pieces []piece) {
+	keys := slices.Sorted(maps.Keys(records))
+	papers, starts := map[bayou.PapersID]*bayou.Papers{}, map[bayou.Name]bool{}
+	for _, k := range keys {
+		switch k[0] {
+		case notePrefix:
+			edits = append(edits, put(k, records[k]))
+		case papersPrefix, sparePapersPrefix:
+			if p, err := parsePapers(Pair{k, records[k]}); err == nil && papers[p.ID] == nil {
+				papers[p.ID] = p
+				edits = append(edits, putPapers(papersPrefix, p), putPapers(sparePapersPrefix, p))
+			}
+		}
+	}
+	for _, k := range slices.Backward(keys) {
+		if k[0] != piecePrefix {
+			continue
+		}
+		ws, _ := unpackPiece(records[k], papers) // what fails is a gap, and is counted as that
+		for len(ws) > 0 {
+			if last := ws[len(ws)-1]; last.EndsRun() || starts[bayou.Name{Stream: last.Stream, Seq: last.Seq + 1}] {
+				edits, pieces = append(edits, put(pieceOf(ws).key(), packPiece(ws))), append(pieces, pieceOf(ws))
+				starts[ws[0].Name] = true
+				break
+			}
+			ws = ws[:len(ws)-1]
+		}
+	}
+	slices.SortFunc(pieces, func(a, b piece) int { return cmp.Or(cmp.Compare(a.stream, b.stream), cmp.Compare(a.first, b.first)) })
+	return edits, pieces
+}
+
+// setWritesAside makes way for a salvaged store. Even if nothing is left of the old one, a folder
+// stands for it, since deleting that is how an operator ends the alarm.
+func setWritesAside(dir string) error {
+	aside := filepath.Join(dir, writesAsideName)
+	if !exists(writesStore.in(dir)) {
+		return errors.Join(os.MkdirAll(aside, 0o700), disk.SyncDir(dir))
+	}
+	return errors.Join(disk.Rename(writesStore.in(dir), aside), disk.SyncDir(dir))
+}
+
+func nextAsideName(dir string) string {
+	for n := 1; ; n++ {
+		if name := fmt.Sprint(writesAsideName, ".", n); !exists(filepath.Join(dir, name)) {
+			return name
+		}
+	}
+}
+
+// numberWritesAside renames a damaged store once another has taken its place, so that it is not salvaged again.
+func numberWritesAside(dir string) error {
+	aside := filepath.Join(dir, writesAsideName)
+	if !exists(aside) || !exists(writesStore.in(dir)) {
+		return nil
+	}
+	if err := disk.SyncDir(dir); err != nil { // the new store must be there first
+		return err
+	}
+	return errors.Join(disk.Rename(aside, filepath.Join(dir, nextAsideName(dir))), disk.SyncDir(dir))
+}

@@ -1,0 +1,113 @@
+package store
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A folderStore is one of the two stores of an open folder.
+//
+// Opening a store for writing takes room, and salvaging one takes more. On a disk without it the
+// store stands by: it can be read, its commits wait, and it is opened for writing once there is room.
+type folderStore struct {
+	folder *Folder
+	kind   storeKind
+	files  inventory
+
+	anew    bool   // what is on the disk is missing or damaged, and must be replaced
+	content []Edit // of the replacement
+
+	writable atomic.Bool  // once it is set, kv never changes
+	leaving  sync.Mutex   // held by whoever tries to end the standby
+	reading  sync.RWMutex // read-locked by readers of kv
+	kv       *pebbleKV
+}
+
+func (s *folderStore) open() (err error) {
+	switch {
+	case s.lackOfRoom() == nil:
+		return s.openForWriting()
+	case s.anew:
+		s.kv, err = s.kind.fill(vfs.NewMem(), storeNames[s.kind], s.content)
+	default:
+		s.kv, err = openPebble(vfs.Default, s.kind.in(s.folder.dir), s.kind, readOnly)
+	}
+	return err
+}
+
+func (s *folderStore) lackOfRoom() error {
+	var size uint64
+	for _, e := range s.content {
+		size += uint64(len(e.Key) + len(e.Value) + editOverheadMax)
+	}
+	return lackOfRoom(s.folder.dir, 2*size) // a compaction may copy it all
+}
+
+func (s *folderStore) openForWriting() error {
+	if s.anew {
+		if err := s.kind.makeAnew(s.folder.dir, s.content); err != nil {
+			return err
+		}
+	}
+	dir := s.kind.in(s.folder.dir)
+	kv, err := openPebble(s.files.track(patientFS{vfs.Default}, dir), dir, s.kind, readWrite)
+	if err != nil {
+		return err
+	}
+	kv.guard.room.Store(&s.folder.room)
+	s.kv, s.content = kv, nil
+	s.writable.Store(true)
+	return nil
+}
+
+// leaveStandby returns nil once the store is open for writing. A lack of room means to try again.
+func (s *folderStore) leaveStandby() error {
+	if s.writable.Load() {
+		return nil
+	}
+	s.leaving.Lock()
+	defer s.leaving.Unlock()
+	if s.writable.Load() {
+		return nil
+	}
+	if err := s.lackOfRoom(); err != nil {
+		return err
+	}
+	if !s.reading.TryLock() { // to wait for a backup would hold up every other reader
+		return fmt.Errorf("a read has yet to end that began with %w", syscall.ENOSPC)
+	}
+	defer s.reading.Unlock()
+	err := s.kv.guard.do(s.kv.Close)
+	if err == nil {
+		err = s.openForWriting()
+	}
+	if err != nil {
+		err = fmt.Errorf("opening a store for writing: %v", err) // it may be half open, so this is final
+		s.kv.guard.fail(err)
+	}
+	return err
+}
+
+func (s *folderStore) Scan(from, to string, limit int) ([]Pair, error) {
+	s.reading.RLock()
+	defer s.reading.RUnlock()
+	return s.kv.Scan(from, to, limit)
+}
+
+// Commit looks for its files after the sync, which succeeds even if they have been deleted.
+func (s *folderStore) Commit(edits []Edit) error {
+	if err := s.folder.room.await(s.leaveStandby); err != nil {
+		return err
+	}
+	if err := s.kv.Commit(edits); err != nil {
+		return err
+	}
+	if err := s.files.checkLog(); err != nil {
+		return err
+	}
+	return s.folder.checkAnchors()
+}
