@@ -4,11 +4,13 @@ package main
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"os"
 	"os/signal"
 	"runtime/debug"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 	"github.com/willabides/kongplete"
@@ -97,7 +99,13 @@ func main() {
 	if err != nil {
 		parser.FatalIfErrorf(exitError{exitInvalid, err})
 	}
-	command.FatalIfErrorf(command.Run(args.logger()))
+	direct := args.logger(os.Stderr)
+	queue := &logQueue{out: os.Stderr, report: func(n int) { direct.Warn("lines of this log were dropped, since nobody was reading it", "lines", n) }}
+	err = command.Run(args.logger(queue))
+	if !queue.flush(logPatience) && err != nil {
+		time.AfterFunc(logPatience, func() { os.Exit(1) }) // nobody may ever read the error either
+	}
+	command.FatalIfErrorf(err)
 }
 
 // builtFrom is what go build found in the repository: a tag, or the time and hash of a commit.
@@ -108,10 +116,10 @@ func builtFrom() string {
 	return "unknown"
 }
 
-func (c *cli) logger() *slog.Logger {
+func (c *cli) logger(w io.Writer) *slog.Logger {
 	options := &slog.HandlerOptions{Level: c.LogLevel}
 	if c.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		return slog.New(slog.NewJSONHandler(w, options))
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	return slog.New(slog.NewTextHandler(w, options))
 }

@@ -66,7 +66,8 @@ type serveCmd struct {
 }
 
 func (c *serveCmd) Run(ctx context.Context, log *slog.Logger) error {
-	signal.Ignore(syscall.SIGHUP) // tools that renew certificates send it, and there is nothing to reload
+	signal.Ignore(syscall.SIGHUP)  // tools that renew certificates send it, and there is nothing to reload
+	signal.Ignore(syscall.SIGPIPE) // the reader of the log may go away
 	cfg, err := c.config(log)
 	if err != nil {
 		return err

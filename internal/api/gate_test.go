@@ -62,8 +62,7 @@ func TestAnEventStreamEndsWhenItsTokenExpires(t *testing.T) {
 	}
 }
 
-// It may have left a lock held, in the store or in the API.
-func TestAPanicInARouteStopsTheNode(t *testing.T) {
+func TestAPanicInARouteEndsOnlyItsRequest(t *testing.T) {
 	c := newCluster(t)
 	id := must(c.authority.Enrol("laptop", "laptop"))
 	n := must(node.Start(node.Config{Dir: t.TempDir(), Site: "camp", Listen: "127.0.0.1:0", Identity: id, Log: quiet}))
@@ -84,8 +83,8 @@ func TestAPanicInARouteStopsTheNode(t *testing.T) {
 	ask("/open")
 	same(t, ask("/healthz"), http.StatusOK)
 	ask("/fault")
-	same(t, []int{ask("/healthz"), ask("/v1/status")}, []int{http.StatusServiceUnavailable, http.StatusServiceUnavailable})
-	if n.Close() == nil {
-		t.Error("the node has stopped as if all were well")
+	same(t, []int{ask("/healthz"), ask("/v1/status")}, []int{http.StatusOK, http.StatusOK})
+	if err := n.Close(); err != nil {
+		t.Error(err)
 	}
 }

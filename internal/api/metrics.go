@@ -24,7 +24,7 @@ func (o *operator) newMetrics() http.Handler {
 	if o.identity.Role == trust.Voter {
 		registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { collectFleet(o.replicas(), out) }))
 	}
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError})
 }
 
 // collect derives every metric from one Status, so a scrape is consistent and the node
@@ -46,7 +46,7 @@ func collect(st replica.Status, out chan<- prometheus.Metric) {
 	gauge("oldest_tentative_age_seconds", "Age of the oldest write that awaits its commit; 0 if none does.", st.OldestTentative.Seconds())
 	gauge("disk_low", "1 if the disk is so full that only this replica's own writes are stored.", oneIf(st.DiskLow))
 	gauge("ready", "1 if reads are served.", oneIf(st.Ready))
-	gauge("primary", "1 if this replica is the primary.", oneIf(st.Primary == st.Replica))
+	gauge("primary", "1 if this replica is the primary.", oneIf(st.Leads))
 	gauge("stalled", "1 if commits are stalled; /v1/status says why.", oneIf(st.Stalled != ""))
 	gauge("alarm", "1 if an operator is needed; /v1/status says why.", oneIf(st.Alarm != ""))
 	gauge("out_of_touch_seconds", "Time since the primary was last in reach.", st.OutOfTouch.Seconds())
@@ -56,8 +56,12 @@ func collect(st replica.Status, out chan<- prometheus.Metric) {
 	counter("rollbacks_total", "Rollbacks of tentative writes.", float64(st.Rollbacks))
 	counter("replay_seconds_total", "Time spent in rollback and replay.", st.ReplayTime.Seconds())
 	counter("primary_changes_total", "Changes of primary seen.", float64(st.PrimaryChanges))
+	byName := map[string]replica.LinkStatus{} // a machine and the one that has replaced it may share a name
 	for _, l := range st.Links {
-		peer := prometheus.Labels{"peer": l.Peer}
+		byName[l.Peer] = replica.LinkStatus{Sent: byName[l.Peer].Sent + l.Sent, Received: byName[l.Peer].Received + l.Received}
+	}
+	for name, l := range byName {
+		peer := prometheus.Labels{"peer": name}
 		emit(prometheus.CounterValue, "link_sent_bytes_total", "Bytes sent over a live link.", float64(l.Sent), peer)
 		emit(prometheus.CounterValue, "link_received_bytes_total", "Bytes received over a live link.", float64(l.Received), peer)
 	}

@@ -29,6 +29,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/bayou"
+	"emberline/internal/disk"
 	"emberline/internal/node"
 	"emberline/internal/release"
 	"emberline/internal/session"
@@ -156,7 +157,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	}
 	defer server.Close()
 	failed := make(chan error, 1)
-	l = newLobby(netutil.LimitListener(l, connectionsMax))
+	l = newLobby(netutil.LimitListener(disk.SpareDescriptors(l), connectionsMax))
 	attend(server)
 	go s.reads.keepIndexed(requests, s.Identity.Role)
 	go func() {
@@ -205,11 +206,13 @@ type routeHandler struct{ http.HandlerFunc }
 func (s *Server) handler(rt route) routeHandler {
 	return routeHandler{func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(client.ReleaseHeader, release.Name)
-		c := &call{w: w, r: r}
+		r = r.WithContext(r.Context()) // a copy, since net/http looks at the type of its own body
+		c, fingerprint := &call{w: w, r: r}, takeFingerprint(r)
+		defer s.containPanic(c, fingerprint)
 		var answer any
 		err := s.admit(c, rt)
-		if rt.rights != anybody && err == nil { // no stranger may stop the node, and the open routes leave nothing locked
-			defer s.stopIfPanicking()
+		if err == nil {
+			err = s.refuseIfShunned(c, fingerprint)
 		}
 		if err == nil {
 			answer, err = rt.serve(c)
@@ -222,18 +225,6 @@ func (s *Server) handler(rt route) routeHandler {
 		}
 		s.respond(c, answer, err)
 	}}
-}
-
-// stopIfPanicking keeps net/http from serving on after a panic, which may have left a lock held.
-func (s *Server) stopIfPanicking() {
-	cause := recover()
-	if cause == nil {
-		return
-	}
-	if cause != http.ErrAbortHandler {
-		s.Node.StopFor(cause)
-	}
-	panic(http.ErrAbortHandler)
 }
 
 // admit reads what all routes have in common. Even a refusal hands the session back.

@@ -23,7 +23,7 @@ type health struct {
 }
 
 func (o *operator) getHealth(*call) (any, error) {
-	return &health{Status: "ok"}, o.node.Err()
+	return &health{Status: "ok"}, o.node.Health()
 }
 
 func (o *operator) getStatus(*call) (any, error) { return o.status(), nil }

@@ -3,6 +3,8 @@ package node
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"emberline/internal/bayou"
@@ -70,9 +72,6 @@ func (sh *shell) lossAlarm(r replica.Reporter) string {
 }
 
 // joinAlarms leaves out the empty ones.
-func joinAlarms(first, second string) string {
-	if first == "" || second == "" {
-		return first + second
-	}
-	return first + "; also, " + second
+func joinAlarms(alarms ...string) string {
+	return strings.Join(slices.DeleteFunc(alarms, func(a string) bool { return a == "" }), "; also, ")
 }

@@ -47,7 +47,6 @@ func TestAPanicStopsTheNode(t *testing.T) {
 			_ = sh.whenCaughtUp(t.Context(), func(*replica.Service) error { panic(fault) })
 		},
 		"a call": func(sh *shell) { _ = sh.call(func(*replica.Service) error { panic(fault) }) },
-		"a look": func(sh *shell) { sh.look(func(replica.Reporter) { panic(fault) }) },
 	} {
 		t.Run(place, func(t *testing.T) {
 			n := startLaptop(t, must(trust.NewAuthority()))
@@ -69,6 +68,78 @@ func TestAPanicStopsTheNode(t *testing.T) {
 			sh.look(func(replica.Reporter) { t.Error("the half-changed replica is still shown") })
 		})
 	}
+}
+
+func TestAPanicOutsideAStepEndsOnlyWhatItServes(t *testing.T) {
+	n, _, _ := startLoneVoter(t)
+	sh := n.shell.Load()
+	func() {
+		defer func() {
+			if recover() == nil {
+				t.Error("a look that has panicked returns as if it had seen something")
+			}
+		}()
+		sh.look(func(replica.Reporter) { panic("a fault") })
+	}()
+	if sh.writeParcel(io.Discard, parcel.Backup, func(func([]byte) error) error { panic("a fault") }) == nil {
+		t.Error("a file is whole after a panic")
+	}
+	if sh.read(t.Context(), new(link)) == nil { // it has no connection
+		t.Error("a link goes on after a panic")
+	}
+	mustDo(t, submit(t.Context(), n, "e41:9"))
+}
+
+func TestTheNextStartShunsAPeerWhoseStepHasPanicked(t *testing.T) {
+	authority := must(trust.NewAuthority())
+	n, other := startLaptop(t, authority), must(authority.Enrol("other", "laptop"))
+	sh := n.shell.Load()
+	<-sh.loaded
+	sh.step(replica.Opened{Link: nil}) // a crash that nobody is blamed for
+	<-n.Done()
+	sh.tasks.Wait()
+	mustDo(t, sh.folder.Close())
+
+	n = must(Start(n.cfg))
+	sh = n.shell.Load()
+	sh.mu.do(func() {
+		defer sh.blameIfPanicking(replica.Received{Link: replica.NewLink(keyOf(other.Self()), nil)})
+		panic("a fault")
+	})
+	<-n.Done()
+	sh.tasks.Wait()
+	mustDo(t, sh.folder.Close())
+
+	suspects := loadSuspects(n.cfg.Dir)
+	if len(suspects) != 1 || suspects[0].Name != suspectPeer("other") {
+		t.Fatalf("the suspects are %+v", suspects)
+	}
+	suspects[0].Crashes, n.cfg.suspects = shunDoublingsMax, suspects // so that it outlasts a slow test
+	n.Shun(suspectPeer("other"))
+	n = must(Start(n.cfg))
+	defer n.Close()
+	if conn, err := peer.NewTransport(other, peer.Options{}).Dial(t.Context(), n.shell.Load().self.Addr, true); err == nil {
+		defer conn.Close()
+		conn.SetSilence(hung)
+		if m, _, err := conn.Receive(); err == nil {
+			t.Errorf("the peer is sent %T", m)
+		}
+	}
+	if alarm := n.Status().Alarm; !strings.Contains(alarm, "refuses links with other") {
+		t.Errorf("the alarm is %q", alarm)
+	}
+}
+
+func TestHealthFailsWhileTheReplicaStandsStill(t *testing.T) {
+	n, sh := new(Node), &shell{began: time.Now().Add(-time.Hour)}
+	n.shell.Store(sh)
+	mustDo(t, n.Health()) // it is still reading its history
+	sh.tickedAt.Store(int64(time.Minute))
+	sh.mu.do(func() {
+		if n.Health() == nil {
+			t.Error("all is said to be well")
+		}
+	})
 }
 
 // A faultyNotary stands for any slip in the code that reads what a peer has sent.

@@ -199,7 +199,7 @@ func (n *Node) Status() (status replica.Status) {
 	sh := n.shell.Load()
 	sh.look(func(r replica.Reporter) {
 		status = r.Status()
-		status.Alarm = joinAlarms(status.Alarm, sh.lossAlarm(r))
+		status.Alarm = joinAlarms(status.Alarm, sh.lossAlarm(r), sh.cfg.shunAlarm())
 	})
 	return status
 }

@@ -67,6 +67,9 @@ type Link struct {
 	askedForHashes string      // the name of the primary under which the peer was last asked
 }
 
+// Peer returns the name of the other end.
+func (l *Link) Peer() string { return l.key.Name }
+
 // NewLink returns the link for a connection whose peer has proved its key. The target is the one
 // that led to it, or nil if the peer dialed.
 func NewLink(key auth.Key, dialed *topology.Target) *Link {

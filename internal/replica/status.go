@@ -35,6 +35,7 @@ type Status struct {
 	UpgradeNeeded bool          // Alarm says why
 
 	Primary    string
+	Leads      bool // this machine is the primary, and not just of its name
 	Ready      bool
 	DiskLow    bool
 	Stalled    string // why nothing commits here, if so
@@ -99,6 +100,7 @@ func (r Reporter) Status() Status {
 	}
 	s.Alarm = cmp.Or(s.Alarm, r.clones.alarm(now))
 	s.Primary, s.PrimaryChanges = r.router.Primary()
+	s.Leads = r.voter.voting() && r.voter.group.LeadTerm() != 0
 	s.Level, s.UpgradeNeeded = db.level(), db.upgradeNeeded() != ""
 	if s.UpgradeNeeded || db.log.Stopped() != nil {
 		s.Alarm = cmp.Or(s.Alarm, explainStop(db))
