@@ -92,7 +92,7 @@ func (v *View) Look() bool {
 	if r.overlay != nil {
 		r.overlay.EndTrace() // Next may have had no Extend
 	}
-	if !v.awaited {
+	if !v.awaited && !v.overdue() {
 		v.awaited = !v.advance(r, lookWorkMax, len(r.due) <= lookReceiptsMax) && !v.hasWrites(r)
 	}
 	return r.filled
@@ -104,7 +104,7 @@ const lookReceiptsMax = 64
 
 // Complete reports whether the last Look got to the end of the writes, and left out none that was accepted here.
 func (v *View) Complete() bool {
-	return v.hasWrites(v.shown) && v.Has(v.log.own) && v.Has(v.log.urgent)
+	return !v.overdue() && v.hasWrites(v.shown) && v.Has(v.log.own) && v.Has(v.log.urgent)
 }
 
 // Admits reports whether a write accepted now could join the view at once. It usually comes last. But a
@@ -380,6 +380,7 @@ func (v *View) Rebase() {
 	if v.Long() {
 		v.next = v.log.newReplay()
 		v.next.offered = v.log.tail.added + uint64(len(v.next.due))
+		v.next.allowed = 2 * (v.Replayed() + len(v.next.due))
 	} else {
 		v.showHead()
 	}
@@ -390,6 +391,22 @@ func (v *View) ShowHead() { v.showHead() }
 
 // Rebasing reports whether a Rebase is under way.
 func (v *View) Rebasing() bool { return v.next != nil }
+
+// overdue reports whether a Rebase has taken twice the steps that it began with, so that writes may be coming faster than this
+// machine executes them. The shown replay then stands still, and the new one takes its place as soon as it has as much.
+func (v *View) overdue() bool { return v.next != nil && len(v.next.done) > v.next.allowed }
+
+// fillIfOverdue does the same for a shown replay that readers wait for. It is fit to be shown once it has the writes that it began with.
+func (v *View) fillIfOverdue() {
+	switch r := v.shown; {
+	case r.filled:
+	case r.goal == nil:
+		lacking := v.lacking(r)
+		r.goal, r.allowed = lacking.tips(), 2*(len(r.done)+len(r.due)+lacking.writes())
+	case len(r.done) > r.allowed && len(r.due) == 0:
+		r.filled = len(v.following(r).upTo(r.goal)) == 0
+	}
+}
 
 // Busy reports whether Work has something to do. A long tail is replayed before anybody looks, but for a
 // last slice: neighbours' writes come out of order, and are then executed only once. New receipts don't wait
@@ -408,9 +425,16 @@ func (v *View) Work() (moved bool) {
 	if !v.Busy() {
 		return false
 	}
-	moved = v.awaited || !v.complete(v.shown)
-	done := v.advance(v.shown, sliceWork, true)
-	v.awaited, v.newReceipts = !v.hasWrites(v.shown), v.newReceipts && !done
+	overdue := v.overdue()
+	if !overdue {
+		moved = v.awaited || !v.complete(v.shown)
+		done := v.advance(v.shown, sliceWork, true)
+		v.fillIfOverdue()
+		v.awaited, v.newReceipts = !v.hasWrites(v.shown), v.newReceipts && !done
+	} else if v.next.allowed >= 0 && v.shown.within(func(s Stream) uint64 { return v.log.applied.Vector[s] }) {
+		v.next = v.log.newReplay() // all that is shown has committed, so this needs no write
+		v.next.allowed = -1
+	}
 	r := v.next
 	if r == nil {
 		return moved
@@ -418,11 +442,14 @@ func (v *View) Work() (moved bool) {
 	// A slice also pays for what has come since the last, or a busy replica would never get to the end.
 	steps := v.log.tail.added + uint64(len(r.due)+len(r.early))
 	budget := sliceWork + min(int(steps-min(r.offered, steps))*v.meanWork, lookWorkMax)
-	if r.offered = steps; !v.advance(r, budget, true) {
+	r.offered = steps
+	if !v.advance(r, budget, true) && !(overdue && len(r.due) == 0 && v.shown.within(r.cursor)) {
 		return moved
 	}
+	r.filled = true
 	v.precedents.clear()
 	v.show(r)
+	v.awaited = !v.hasWrites(r)
 	for _, s := range r.early {
 		v.changes.tell(r.done[s.step], r.results.at(r.decidingStep(s)))
 	}

@@ -126,3 +126,37 @@ func TestARebaseEndsThoughWritesComeFasterThanItsSlices(t *testing.T) {
 		view.Work()
 	}
 }
+
+func TestARebaseEndsThoughNewWritesCostMoreThanAReaderMayWait(t *testing.T) {
+	camp := newPricedPrimary(t)
+	view := camp.View()
+	camp.arrive(2, 500, "camp 1ms")
+	for view.Look(); view.Busy(); {
+		view.Work()
+	}
+	view.Rebase()
+	for slice := 0; view.Rebasing(); slice++ {
+		if slice == 100 {
+			t.Fatal("it has not ended")
+		}
+		camp.arrive(2, 40, "camp 1ms")
+		view.Look()
+		view.Work()
+	}
+}
+
+func TestReadersGetAViewThoughWritesComeFasterThanItsFirstReplay(t *testing.T) {
+	camp := newPricedPrimary(t)
+	view := camp.View()
+	camp.arrive(2, 50, "camp 1ms")
+	for slice := 0; !view.Look(); slice++ {
+		if slice == 100 {
+			t.Fatal("they are still waiting")
+		}
+		camp.arrive(2, 10, "camp 1ms")
+		view.Work()
+	}
+	if view.Len() < 50 {
+		t.Errorf("it has %d of the 50 writes that it began with", view.Len())
+	}
+}

@@ -17,6 +17,8 @@ import (
 const (
 	// connectMax is short because fresh attempts keep coming, and beat an old one's back-off.
 	connectMax = 3500 * time.Millisecond
+	// One attempt at a time waits for patientMax, in case the path is only slow. That outlasts any round trip at which a link works.
+	patientMax = 15 * time.Second
 	// Linux starts a connection whose SYN went three times with a window of one packet, not ten. Over a satellite
 	// that costs over a second, so such an attempt gives way to the next fresh one. So does an eager one whose SYN
 	// went twice, since its greeting by QUIC was lost with the first.
@@ -36,9 +38,9 @@ func (t *Transport) Dial(ctx context.Context, addr string, local bool) (*Conn, e
 }
 
 // DialEagerly is Dial for a far voter, but greets it by QUIC at once while the uplink seems to be cut. That saves a
-// round trip when the link returns. It takes 2.6 KB, which cost nothing if they go nowhere.
+// round trip when the link returns. It takes 2.6 KB, which cross the uplink if the cut lies beyond that.
 func (t *Transport) DialEagerly(ctx context.Context, addr string) (*Conn, error) {
-	if !t.quic.seemsCut(time.Now()) {
+	if !t.quic.mayGreet(time.Now()) {
 		return t.Dial(ctx, addr, false)
 	}
 	return t.dial(ctx, addr, false, t.tryQUIC(ctx, addr, 0))
@@ -74,7 +76,7 @@ func (t *Transport) dial(ctx context.Context, addr string, local bool, attempt *
 	if local {
 		config = t.client
 	} else if far && attempt == nil {
-		attempt = t.tryQUIC(ctx, addr, connecting)
+		attempt = t.tryQUIC(ctx, addr, min(connecting, connectMax))
 	}
 	return t.shakeHands(ctx, addr, t.secure(raw, tls.Client, config), attempt, connecting)
 }
@@ -134,7 +136,12 @@ func (t *Transport) withoutStream(tcp *secured, handshake error) (*Conn, error) 
 }
 
 func (t *Transport) connect(ctx context.Context, addr string, local bool) (conn net.Conn, err error) {
-	ctx, cancel := context.WithTimeout(ctx, connectMax)
+	patience := connectMax
+	if _, taken := t.patient.LoadOrStore(addr, true); !taken {
+		defer t.patient.Delete(addr)
+		patience = patientMax
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if local {
 		return t.dialer.DialContext(ctx, "tcp", addr)
@@ -169,7 +176,7 @@ func (t *Transport) endHandshake(addr string, well bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	delete(t.shaking, addr)
-	maps.DeleteFunc(t.shaken, func(_ string, at time.Time) bool { return time.Since(at) > connectMax })
+	maps.DeleteFunc(t.shaken, func(_ string, at time.Time) bool { return time.Since(at) > patientMax })
 	if well {
 		t.shaken[addr] = time.Now()
 	}

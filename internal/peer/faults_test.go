@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -161,5 +162,34 @@ func TestADatagramNamesItsAddressToAProxy(t *testing.T) {
 		if got := must(socksHeader(addr)); string(got) != "\x00\x00\x00"+want || socksAddrEnd(append(got, "data"...)) != len(got) {
 			t.Errorf("%s: got %q", addr, got)
 		}
+	}
+}
+
+func TestADialOutlastsASlowPath(t *testing.T) {
+	t.Parallel()
+	camp, voter := farApart(Options{TCPOnly: true})
+	addr, conns, _ := answering(t, voter)
+	camp.dialer.Control = func(string, string, syscall.RawConn) error {
+		time.Sleep(connectMax + 100*time.Millisecond)
+		return nil
+	}
+	dialed, err := camp.Dial(t.Context(), addr, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	exchange(t, dialed, <-conns)
+}
+
+func TestUnansweredGreetingsLeaveASlowUplinkRoom(t *testing.T) {
+	const greetingBits, uplinkBits, seconds = 2600 * 8, 32_000, 120
+	var q quicUse
+	sent, began := 0, time.Now()
+	for dial := range 5 * seconds {
+		if q.mayGreet(began.Add(time.Duration(dial) * time.Second / 5)) {
+			sent += greetingBits
+		}
+	}
+	if sent == 0 || sent > uplinkBits*seconds/2 {
+		t.Errorf("they take %d bit/s", sent/seconds)
 	}
 }

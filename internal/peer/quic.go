@@ -35,6 +35,8 @@ type quicUse struct {
 	silentEnds int
 	silentAt   time.Time // the last of them
 	reachedAt  time.Time // when a dial was last answered
+
+	greetedUntil time.Time // each greeting moves it on by greetingGap
 }
 
 func (q *quicUse) paused(now time.Time) bool {
@@ -65,11 +67,20 @@ func (q *quicUse) reached(now time.Time) {
 	q.reachedAt = now
 }
 
-// seemsCut reports whether no dial has been answered lately.
-func (q *quicUse) seemsCut(now time.Time) bool {
+// After the first greetingsBurst, which cover a short drop, one greeting goes every greetingGap. That takes 10 kbit/s,
+// which leaves the slowest terminal room for the dials themselves.
+const greetingsBurst, greetingGap = 20, 2 * time.Second
+
+// mayGreet reports whether no dial has been answered lately, and the uplink can afford one more greeting. It counts that.
+func (q *quicUse) mayGreet(now time.Time) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return now.Sub(q.reachedAt) > silentFor
+	owed := max(q.greetedUntil.Sub(now), 0)
+	if now.Sub(q.reachedAt) <= silentFor || owed >= greetingsBurst*greetingGap {
+		return false
+	}
+	q.greetedUntil = now.Add(owed + greetingGap)
+	return true
 }
 
 // tryQUIC begins a handshake, or returns nil. The round trip is zero if no answer has shown it.

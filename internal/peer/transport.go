@@ -25,6 +25,7 @@ type Transport struct {
 	client, server *tls.Config
 	outward        *tls.Config // for dials that may leave the site
 	streams        sync.Map    // those that a voter has answered, by streamKey, while they last
+	patient        sync.Map    // the addresses for which an attempt is waiting for patientMax
 	guests         *Guests
 	congestion     string
 	dialer         *net.Dialer
