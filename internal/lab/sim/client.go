@@ -377,7 +377,11 @@ func (c *crew) readLog(p *process, sv *replica.Service) error {
 		return err
 	}
 	for i, rec := range records {
-		if rec.Commit != after+bayou.CSN(i)+1 || bodies && !w.ledger.at(rec.Commit).mayHaveBody(rec.Request.Encode()) {
+		rightBody := rec.Commit <= p.history.Truncated() // it may have come without any
+		if rec.Request != nil {
+			rightBody = w.ledger.at(rec.Commit).mayHaveBody(rec.Request.Encode())
+		}
+		if rec.Commit != after+bayou.CSN(i)+1 || bodies && !rightBody {
 			p.violate("P3", "gives %+v as entry %d of its log after commit %d", rec, i, after)
 		}
 		p.checkFinal(rec.Result)
