@@ -161,6 +161,7 @@ type Entry struct {
 	Position
 	Site        string      `json:"site,omitzero" doc:"Where the write was accepted. Absent from /v1/results."`
 	AcceptedAt  time.Time   `json:"accepted_at,omitzero" doc:"When the write was accepted, by that replica's clock. Absent from /v1/results."`
+	MadeAt      time.Time   `json:"made_at,omitzero" doc:"The minute in which an edit was made, if this copy was accepted in another. Absent from /v1/results."`
 	CommittedAt time.Time   `json:"committed_at,omitzero" doc:"When it was committed. Absent from commits that an earlier release made."`
 	Urgent      bool        `json:"urgent,omitzero" doc:"This copy of a book or an amend was sent as urgent. Absent from /v1/results."`
 	After       []Position  `json:"after,omitempty" doc:"Only in a write that an earlier release accepted: the session's writes that were on their way."`
@@ -172,7 +173,21 @@ type Entry struct {
 	Shown       *Shown      `json:"shown,omitzero" doc:"The answer that the write is decided by: this copy's own, or the first copy's if it came with a ticket. Absent from /v1/results."`
 	Answered    *Shown      `json:"answered,omitzero" doc:"This copy's own answer, if that differs from shown."`
 	Result      Result      `json:"result"`
+	Bookings    []Stated    `json:"bookings,omitempty" doc:"The bookings that the write has made or changed, as it leaves them. /v1/results has only those that have ended and keep some time."`
 	Row         string      `json:"row,omitzero" doc:"With rows=true, in a commit that a release before 0.3.0 made: its effects, in a form that only an audit reads."`
+}
+
+// A Stated is a booking as one commit leaves it.
+type Stated struct {
+	ID         string        `json:"id"`
+	Version    string        `json:"version" doc:"The write, or the step of its plan, that has left it so."`
+	Status     BookingStatus `json:"status" enum:"active,cancelled,diverted"`
+	Slots      []Slot        `json:"slots"`
+	Owner      string        `json:"owner,omitzero" doc:"Absent, with crew and incident, from an edit that a release before 0.3.0 committed. They then stay as they were."`
+	Crew       string        `json:"crew,omitzero"`
+	Incident   string        `json:"incident,omitzero"`
+	Request    string        `json:"request,omitzero"`
+	LabelsFrom time.Time     `json:"labels_from,omitzero" doc:"If the write has changed the owner, the crew or the incident: the time before this stays under the former ones."`
 }
 
 // A Line orders the edits of one session. Of two with different CLIENTs, that with the lower epoch on a common line is the earlier.
@@ -187,6 +202,7 @@ type Shown struct {
 	Slots      []Slot    `json:"slots"`
 	Cause      Cause     `json:"cause,omitzero" doc:"Why those slots were not the first choice, or why a refusal stands."`
 	At         time.Time `json:"at,omitzero" doc:"The moment of the answer, if its slots depend on that."`
+	Unsettled  []Slot    `json:"unsettled,omitempty" doc:"The worked time that the booking had only by writes which were still waiting."`
 	Stands     bool      `json:"stands,omitzero" doc:"The answer was a refusal, and the write commits as that."`
 	CoveredBy  string    `json:"covered_by,omitzero" doc:"The hold that the answer named."`
 	HoldOpened uint64    `json:"hold_opened,omitzero" doc:"That hold's opened, as the replica knew it."`

@@ -60,13 +60,15 @@ type Amend struct {
 	Keep      *bool   `json:"keep,omitzero" doc:"As in a book."`
 	HoldFirst *bool   `json:"hold_first,omitzero" doc:"As in a book."`
 	IfVersion string  `json:"if_version,omitzero" doc:"The booking's version as the caller saw it. If it has another, the write is rejected."`
+	Rewrite   bool    `json:"rewrite,omitzero" doc:"Also change the time that is over, to correct the record. Otherwise that stays as it was worked, under the labels that it had."`
 }
 
-// Cancel frees a booking's slots. It is applied, unless its author may not make it or the
+// Cancel ends a booking, which keeps the time that is over. It is applied, unless its author may not make it or the
 // booking has another version than it names.
 type Cancel struct {
 	Booking   string `json:"booking"`
 	IfVersion string `json:"if_version,omitzero" doc:"The booking's version as the caller saw it. If it has another, the write is rejected."`
+	Rewrite   bool   `json:"rewrite,omitzero" doc:"Also erase the time that is over, because it was not worked."`
 }
 
 // Release gives back all of a booking's time from At on, and keeps what lies before.

@@ -49,9 +49,9 @@ func (c *client) nightWindow() record.Window {
 	return record.Window{Start: start, End: start + record.Minute(10+c.IntN(80))}
 }
 
-// makeRoom cancels the oldest bookings of the night.
+// makeRoom erases the oldest bookings of the night.
 func (p *person) makeRoom() {
 	for ; p.tonight() && len(p.bookings)-p.cleared > nightHeld; p.cleared++ {
-		p.submit(record.Write{ID: p.newID(), Cancel: &record.Cancel{Booking: p.bookings[p.cleared]}})
+		p.submit(record.Write{ID: p.newID(), Cancel: &record.Cancel{Booking: p.bookings[p.cleared], Rewrite: true}})
 	}
 }

@@ -73,7 +73,7 @@ func (w *world) overwritten(e *entry, suits func(*entry) bool) (lost parts) {
 	for _, other := range w.edits[subject] {
 		if _, all := other.request.edits(); suits(other) && other.request.PutResource != nil {
 			lost |= all
-		} else if suits(other) {
+		} else if suits(other) && !other.idle {
 			lost |= other.sets.overwrites()
 		}
 	}
@@ -113,7 +113,7 @@ func (r *request) resent(t record.Time, placed func(send) bool) bool {
 func (j *judge) judgeLastWord(d *ruling) {
 	e, r := d.entry, d.request
 	subject, asked := r.edits()
-	superseded := e.Result.Cause == "superseded"
+	superseded := e.Result.Cause == "superseded" && !e.tookEffect()
 	if asked == 0 {
 		j.expect(contract, !superseded, "%v can't be superseded, and is", r.Write)
 		return

@@ -11,13 +11,11 @@ import (
 // fill tries what was shown, if that is to be kept, then what the booking holds, and then each need with its fallbacks.
 func (d *ruling) fill() []record.Result {
 	var results []record.Result
-	needs := d.request.Needs()
-	if shown := d.Shown; shown != nil && shown.Outcome == "booked" && d.canKeep(d.forNeeds(shown.Slots)) {
-		slots := d.forNeeds(shown.Slots)
+	needs := d.needs
+	if shown, slots := d.Shown, d.shown; len(needs) == 0 {
+		return []record.Result{d.booked(nil)}
+	} else if shown != nil && shown.Outcome == "booked" && d.canKeep(slots) {
 		if d.request.Keeps() || slices.ContainsFunc(slots, d.meetsOwnHold) {
-			if cutShort(slots, needs) {
-				d.moment = shown.At
-			}
 			return []record.Result{d.booked(slots)}
 		}
 		if shown.CoveredBy != "" { // Its hold has been ended since.
@@ -25,9 +23,9 @@ func (d *ruling) fill() []record.Result {
 		}
 	}
 	var slots []record.Slot
-	wanted := firstChoices(needs)
+	wanted := from(firstChoices(needs), d.floor)
 	held := d.givesBack(wanted)
-	if held && len(without(d.held, wanted)) > 0 {
+	if held && len(without(from(d.held, d.floor), wanted)) > 0 {
 		return append(results, d.booked(wanted))
 	}
 	for _, need := range needs {
@@ -49,14 +47,6 @@ func (d *ruling) meetsOwnHold(slot record.Slot) bool {
 // forNeeds leaves out the past time that follows the needs' slots.
 func (e *entry) forNeeds(slots []record.Slot) []record.Slot {
 	return slots[:min(len(slots), len(e.request.Needs()))]
-}
-
-// booked gives the result with these slots. If one was cut short, the booking keeps the time that has passed.
-func (d *ruling) booked(slots []record.Slot) record.Result {
-	if d.uses(timeToCome, cutShort(slots, d.request.Needs())) {
-		slots = slices.Concat(slots, without(before(d.held, d.moment), slots))
-	}
-	return record.Result{Outcome: "booked", Slots: slots}
 }
 
 func cutShort(slots []record.Slot, needs []record.Need) bool {
@@ -119,7 +109,7 @@ func (d *ruling) givesBack(slots []record.Slot) bool {
 
 // canKeep says whether the write can be given these slots as the ones that it was shown.
 func (d *ruling) canKeep(slots []record.Slot) bool {
-	if len(slots) != len(d.request.Needs()) {
+	if len(slots) != len(d.needs) || slices.ContainsFunc(slots, func(s record.Slot) bool { return d.divertsBefore(s, d.believed(d.made())) }) {
 		return false
 	}
 	for i, slot := range slots {
@@ -137,9 +127,15 @@ func (d *ruling) passes(slot record.Slot, taken []record.Slot, asShown bool) boo
 	if (asShown || slot.Choice == 0) && slot.End <= d.moment && len(without([]record.Slot{slot}, d.held)) == 0 {
 		return true // That time has been worked.
 	}
+	if slot.Choice == 0 && slot.Start == d.floor && len(d.blockers(slot)) == 0 &&
+		slices.ContainsFunc(d.held, func(h record.Slot) bool {
+			return h.Resource == slot.Resource && h.Start < slot.Start && slot.End < h.End
+		}) {
+		return true // It only ends a running slot earlier.
+	}
 	sheltered := false
 	for _, h := range d.holdsOn(slot) {
-		own := h.Site == d.Site && d.Shown != nil && slices.ContainsFunc(d.Shown.Slots, slot.Same)
+		own := h.Site == d.Site && slices.ContainsFunc(d.shown, slot.Same)
 		if h.InForce && !own && !slices.Contains(d.passing, h.ID) {
 			return false
 		}
@@ -164,8 +160,9 @@ func (d *ruling) choose(need record.Need, taken []record.Slot) (record.Slot, boo
 		for shift := f.Shift; ; shift += f.Shift {
 			slot := record.Slot{Resource: cmp.Or(f.Resource, need.Resource), Choice: choice,
 				Window: record.Window{Start: need.Start + record.Minute(shift), End: need.End + record.Minute(shift)}}
-			another := f.Kind != "" || slot.Resource != need.Resource
-			if d.uses(timeToCome, slot.Start < d.moment && (another || d.divertsPastTime(slot))) {
+			another := choice > 0
+			slot.Start = max(slot.Start, d.floor)
+			if d.uses(timeToCome, slot.Start < d.moment && (another || d.divertsBefore(slot, d.moment))) {
 				slot.Start = d.moment
 			}
 			if slot.Start >= slot.End {
@@ -186,9 +183,9 @@ func (d *ruling) choose(need record.Need, taken []record.Slot) (record.Slot, boo
 	return record.Slot{}, false
 }
 
-// divertsPastTime says whether bookings that the write names, and no others, have a part of the slot that is over.
-func (d *ruling) divertsPastTime(slot record.Slot) bool {
-	slot.End = min(slot.End, d.moment)
+// divertsBefore says whether bookings that the write names, and no others, have a part of the slot before t.
+func (d *ruling) divertsBefore(slot record.Slot, t record.Minute) bool {
+	slot.End = min(slot.End, t)
 	return d.request.Book != nil && slices.ContainsFunc(d.inTheWay(slot), func(l *line) bool { return slices.Contains(d.passing, l.booking) }) && len(d.blockers(slot)) == 0
 }
 

@@ -34,7 +34,7 @@ func (l liar) dropNews(suits func(news) bool) {
 		retriedLate := slices.ContainsFunc(l.history(book.ID, list), func(r *request) bool { // In archived time that need change no list.
 			return len(r.sends) > 1 && len(r.entries) > 1 && l.world.archived(last(r.entries).Commit) > 0
 		})
-		return !retriedLate && (b == nil || b.now().status != "diverted") &&
+		return !retriedLate && (b == nil || b.now().status == "active" || b.now().status == "cancelled" && b.now().slots == nil) &&
 			!slices.ContainsFunc(own, func(r *request) bool { return r.Seen != nil || r.rights != "crew" }) && suits(news{change, book, own, l.handedOver(book, list)})
 	}))
 }

@@ -132,5 +132,5 @@ func (c changes) holds(book *request, list *record.Call) []record.Slot {
 // fits says whether a belief is true. A diverted booking has only time that is over, so it is also true that it is gone.
 func (c changes) fits(belief []record.Slot, id string, list *record.Call, now []record.Slot) bool {
 	v := c.world.bookings[id].at(c.bounds[list].from)
-	return record.SameSlots(belief, now) || len(belief) == 0 && v != nil && v.status == "diverted"
+	return record.SameSlots(belief, now) || len(belief) == 0 && v != nil && v.status != "active"
 }

@@ -81,6 +81,10 @@ func (e *entry) stepsOf(alternative int) []*entry {
 
 // replayPlan judges the first copy of a plan on the state before it, and applies its steps.
 func (j *judge) replayPlan(e *entry) {
+	for _, step := range e.steps {
+		step.delayed = slices.ContainsFunc(e.stepsOf(step.request.alternative), j.world.isDelayed)
+		step.leaves = before(j.ruling(step).withRegained(), j.world.cut(step))
+	}
 	if e.Write != nil {
 		j.judgeRefusal(j.ruling(e))
 		j.judgeChoice(e)
@@ -178,10 +182,14 @@ func (j *judge) try(steps []*entry, chosen bool) (failure string, unsure bool) {
 		if !chosen {
 			d.Result = allowed[0]
 		}
-		if clash(d.Result.Slots, taken) {
+		holds := d.Result.Slots
+		if d.request.Cancel != nil {
+			holds = d.notGivenUp()
+		}
+		if clash(holds, taken) {
 			return "another step has taken what " + d.request.ID + " keeps", false
 		}
-		left[d.request.Booking()], taken = d.Result.Slots, append(taken, d.Result.Slots...)
+		left[d.request.Booking()], taken = holds, append(taken, holds...)
 	}
 	filled := map[requestKey]bool{}
 	for _, d := range rulings {
@@ -200,12 +208,11 @@ func (j *judge) try(steps []*entry, chosen bool) (failure string, unsure bool) {
 // notGivenUp gives what a step's booking holds against the steps before it.
 func (d *ruling) notGivenUp() []record.Slot {
 	switch r := d.request; {
-	case r.Cancel != nil:
-		return nil
-	case r.Release != nil:
-		return before(d.held, d.releaseTime())
+	case r.Cancel != nil, r.Release != nil:
+		return before(d.held, d.cut(d.entry))
 	case r.Needs() != nil:
-		return without(d.held, without(d.held, firstChoices(r.Needs())))
+		goes := without(from(d.held, d.floor), before(d.expected(), d.moment))
+		return without(d.held, without(goes, firstChoices(r.Needs())))
 	}
 	return d.held
 }

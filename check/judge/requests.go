@@ -95,7 +95,13 @@ func (j *judge) noteRequests(e *entry) {
 			}
 			w.endWant(w.wantOf[v.booking], e)
 		case "diverted":
-			w.addWant(&want{span: since(e.Commit), key: key, booking: v.booking, owner: v.owner, needs: without(b.slotsAt(e.Commit-1), v.slots), cause: "diverted"})
+			lost := b.slotsAt(e.Commit - 1)
+			for _, s := range v.slots {
+				lost = from(lost, s.End)
+			}
+			if e.request.Book != nil && len(lost) > 0 {
+				w.addWant(&want{span: since(e.Commit), key: key, booking: v.booking, owner: v.owner, needs: lost, cause: "diverted"})
+			}
 		}
 	}
 }

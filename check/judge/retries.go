@@ -87,14 +87,18 @@ func (j *judge) judgeKeep(d *ruling) {
 	if answer == nil || answer.Pending() {
 		answer = j.answerOfOneDisk(r)
 	}
-	if answer == nil || answer.Outcome != "booked" || !d.canKeep(d.forNeeds(answer.Slots)) {
+	if answer == nil || answer.Outcome != "booked" || !d.canKeep(d.choicesIn(answer.Slots)) {
 		return
 	}
 	p := kept
 	if r.sends[0].result.Pending() || d.Shown != nil && d.Shown.Pending() {
 		p = keptRetry
 	}
-	j.expect(p, record.SameSlots(d.forNeeds(answer.Slots), d.forNeeds(d.Result.Slots)),
+	same := record.SameSlots(answer.Slots, d.Result.Slots)
+	if r.Amend != nil {
+		same = d.among(d.bounded([]record.Result{d.booked(d.choicesIn(answer.Slots))}))
+	}
+	j.expect(p, same,
 		"%v has keep and was answered %v, which was still free, but it is %v", r.sends[0].Call, *answer, d.Result)
 }
 

@@ -58,7 +58,7 @@ func (c *exportCmd) writeCalendar(ctx context.Context, d *desk, h home, cluster 
 	}
 	for i, b := range others {
 		if holdsTime(b) && (c.ofAnotherIncident(b) || c.Mine && b.Owner != owner || len(c.Resource) > 0 && !slices.ContainsFunc(b.Slots, onResource)) {
-			others[i].Status = client.Cancelled // as far as this selection goes
+			others[i].Status, others[i].Slots = client.Cancelled, nil // as far as this selection goes
 		}
 	}
 	export, keep := earlier.Revise(slices.DeleteFunc(listed, unknown), slices.DeleteFunc(others, unknown), time.Now())

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 
 	"emberline/client"
@@ -21,28 +22,22 @@ func (c *exportCmd) writeHours(ctx context.Context, d *desk, w io.Writer) error 
 	}
 	sheet, progress := exchange.Timesheet{Marked: bookingMarked}, newSpinner("Reading the log")
 	defer progress.Close()
-	var relabelled []string
+	var bare []uint64 // the commits that have lost their requests
 	for e, err := range d.Log(ctx, 0, client.PageSize(steadyPage)) {
 		if errors.Is(err, client.ErrTruncated) {
 			return fmt.Errorf("hours need every request since the first, so export them at an office server that keeps its whole log: %w", client.ErrTruncated)
 		} else if err != nil {
 			return err
+		} else if e.Result.Outcome == client.Booked && e.Bookings == nil {
+			return errors.New("this server runs a release before 0.3.1, whose log does not state what bookings hold; export the hours at one that is upgraded")
 		}
-		if e.Write == nil && (e.Result.Outcome == client.Booked || e.Result.Outcome == client.Applied) {
-			return fmt.Errorf("hours need every request, and commit %d has come back from a camp without its own: %w", e.Commit, client.ErrTruncated)
+		if sheet.Follow(&e); e.Write == nil && e.Result.Cause != client.Malformed && e.Result.Cause != client.AboveLevel {
+			bare = append(bare, e.Commit)
 		}
-		relabelled = append(relabelled, sheet.Follow(&e)...)
 		_ = progress.Add(1) // it only draws
 	}
-	slices.Sort(relabelled)
-	bookings, err := readEach(ctx, "Reading bookings", slices.Compact(relabelled), func(ctx context.Context, id string) (client.Booking, error) {
-		return d.Booking(ctx, id, client.View(client.Committed))
-	})
-	if err != nil {
-		return err
-	}
-	for _, b := range bookings {
-		sheet.Relabel(b)
+	if bare != nil {
+		fmt.Fprintf(os.Stderr, "emberline: warning: the log lacks the requests of %d commits from %d to %d, as after a restore. The hours are right, but lost_hours may be too few.\n", len(bare), bare[0], bare[len(bare)-1])
 	}
 	name := client.NameIn(d.file.Bearer)
 	return sheet.WriteHours(w, d.reading.Now, func(b client.Booking, s client.Slot) client.Slot {
@@ -59,8 +54,11 @@ func (c *exportCmd) writeHours(ctx context.Context, d *desk, w io.Writer) error 
 	})
 }
 
-func bookingMarked(mark string) string {
+func bookingMarked(mark string) (booking string, shown []client.Slot) {
 	row, _ := base64.RawURLEncoding.DecodeString(mark) // the log has only sound ones
 	m, _ := changes.ReadMark(string(row))
-	return m.Booking
+	for _, s := range m.Slots {
+		shown = append(shown, client.Slot{Resource: s.Resource, Start: s.Start.Time(), End: s.End.Time()})
+	}
+	return m.Booking, shown
 }

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/text/transform"
 
 	"emberline/client"
-	"emberline/internal/phrase"
 )
 
 type planCmd struct {
@@ -71,7 +70,7 @@ func (c *swapCmd) Run(ctx context.Context, h home) error {
 		if units[0] == units[1] {
 			return invalidIf(fmt.Errorf("nothing was swapped: both have %s", units[0]))
 		}
-		return c.submit(ctx, d, client.AllOrNone(takeOver(bookings[0], units[1], d.reading.Now), takeOver(bookings[1], units[0], d.reading.Now)))
+		return c.submit(ctx, d, client.AllOrNone(takeOver(ctx, d, bookings[0], units[1]), takeOver(ctx, d, bookings[1], units[0])))
 	})
 }
 
@@ -92,15 +91,16 @@ func unitToCome(b client.Booking, now time.Time) (unit string, err error) {
 }
 
 // takeOver returns the amend by which a resource works all that a booking has left.
-func takeOver(b client.Booking, unit string, now time.Time) client.Step {
-	amend, from := &client.Amend{Booking: b.ID, IfVersion: b.Version}, now.Truncate(time.Minute).UTC()
-	for _, s := range phrase.Worked(b.Slots, now) {
+func takeOver(ctx context.Context, d *desk, b client.Booking, unit string) client.Step {
+	amend := &client.Amend{Booking: b.ID, IfVersion: b.Version}
+	for _, s := range b.Slots {
+		if s.End.After(d.reading.Now) {
+			s.Resource = unit
+		}
 		amend.Needs = append(amend.Needs, client.Need{Resource: s.Resource, Start: s.Start, End: s.End})
 	}
-	for _, s := range b.Slots {
-		if s.End.After(from) {
-			amend.Needs = append(amend.Needs, client.Need{Resource: unit, Start: slices.MaxFunc([]time.Time{s.Start, from}, time.Time.Compare), End: s.End})
-		}
+	if d.replacesPast(ctx) {
+		amend.Needs, _ = d.restating(amend.Needs, d.over(b.Slots)) // some are still to come
 	}
 	return client.Step{Amend: amend}
 }
@@ -125,7 +125,7 @@ func insteadOf(ctx context.Context, d *desk, id string, book *client.Book) (clie
 	if !slices.ContainsFunc(old.Slots, func(s client.Slot) bool { return s.Start.Before(at) }) { // or else it goes on filling its request
 		book.Request = cmp.Or(book.Request, old.Request)
 	}
-	w := client.AllOrNone(client.Step{Book: book}, client.Step{Release: &client.Release{Booking: id, IfVersion: old.Version, At: at}})
+	w := client.AllOrNone(client.Step{Book: book}, client.Step{Release: &client.Release{Booking: id, IfVersion: old.Version}})
 	w.Keep = book.Keep
 	return w, nil
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"os"
 	"time"
 
 	"emberline/client"
@@ -55,20 +54,4 @@ func (c *releaseCmd) releaseIncident(ctx context.Context, d *desk) error {
 		}
 	}
 	return c.end(ctx, d, e, &c.notedFlags)
-}
-
-// offerRelease reports whether the user takes a release in place of a cancel, which would also erase the time that has been worked.
-// Only a user at a terminal can. A script's cancel is sent as it is.
-func offerRelease(ctx context.Context, d *desk, booking string, ask bool) bool {
-	slots, _, err := d.lastSlots(ctx, booking)
-	held := phrase.Span(slots)
-	if err != nil || !held.Start.Before(d.reading.Now.Truncate(time.Minute)) {
-		return false
-	}
-	begun := fmt.Sprintf("%s has begun (%s), and a cancel also erases the time that is over.", booking, held.In(time.Local))
-	if ask {
-		return !confirm(begun + " Erase it? Otherwise only the rest is released.")
-	}
-	fmt.Fprintf(os.Stderr, "emberline: warning: %s `emberline release` keeps that, and gives back the rest.\n", begun)
-	return false
 }

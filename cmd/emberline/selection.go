@@ -108,9 +108,9 @@ func (d *desk) spell(ctx context.Context, typed []string) []string {
 	return ids
 }
 
-// holdsTime reports whether a booking is in calendars. One that was diverted keeps the time before that.
+// holdsTime reports whether a booking is in calendars. One that was cancelled or diverted keeps the time before that.
 func holdsTime(b client.Booking) bool {
-	return b.Status == client.Active || b.Status == client.Diverted && len(b.Slots) > 0
+	return b.Status == client.Active || len(b.Slots) > 0
 }
 
 func fleetIDs(ctx context.Context, d *desk, opts ...client.Option) (ids []string, err error) {

@@ -138,7 +138,7 @@ func writeOf(id string, r *booking.Request) *client.Write {
 		w.Book = &client.Book{Needs: needsAsSent(r.Needs), Crew: r.Crew, Incident: r.Incident, Request: r.Number, Note: r.Note, Divert: r.Divert, For: r.For}
 		w.Book.Keep, w.Book.HoldFirst = flagIf(r.Keep, true), flagIf(r.SkipHold, false)
 	case booking.Amend:
-		w.Amend = &client.Amend{Booking: r.Booking, Needs: needsAsSent(r.Needs), IfVersion: r.IfVersion, For: r.For}
+		w.Amend = &client.Amend{Booking: r.Booking, Needs: needsAsSent(r.Needs), IfVersion: r.IfVersion, For: r.For, Rewrite: r.Rewrite}
 		for _, l := range amendedLabels(w.Amend, r) {
 			if r.Sets&l.part != 0 {
 				*l.given = new(*l.value)
@@ -146,7 +146,7 @@ func writeOf(id string, r *booking.Request) *client.Write {
 		}
 		w.Amend.Keep, w.Amend.HoldFirst = flagIf(r.Keep, true), flagIf(r.SkipHold, false)
 	case booking.Cancel:
-		w.Cancel = &client.Cancel{Booking: r.Booking, IfVersion: r.IfVersion}
+		w.Cancel = &client.Cancel{Booking: r.Booking, IfVersion: r.IfVersion, Rewrite: r.Rewrite}
 	case booking.Release:
 		if w.Release = (&client.Release{Booking: r.Booking, IfVersion: r.IfVersion}); r.At != 0 {
 			w.Release.At = r.At.Time()

@@ -19,6 +19,9 @@ import (
 // EntryOf spells out a committed write. A body that is malformed, or that this release can't read, is left out.
 func EntryOf(r *replica.Record, withBody bool) client.Entry {
 	e := client.Entry{Commit: uint64(r.Commit), Position: positionOf(r.Name), CommittedAt: timeOf(r.At), Result: resultOf(&r.Result)}
+	if e.Bookings = statedBy(r.ID, r.Row()); !withBody {
+		e.Bookings = slices.DeleteFunc(e.Bookings, func(b client.Stated) bool { return b.Status == client.Active || len(b.Slots) == 0 })
+	}
 	request := r.Request
 	if !withBody || request == nil {
 		e.Lines = linesAsSent(r.Lines)
@@ -32,6 +35,9 @@ func EntryOf(r *replica.Record, withBody bool) client.Entry {
 	e.Write, e.By, e.Site = writeOf(r.ID, request), authorAsSent(request.By), cmp.Or(r.Site, request.Site)
 	e.Urgent = request.Pressing || request.Urgent && len(request.Needs) > 0
 	e.AcceptedAt, e.Lines, e.Shown = timeOf(request.Accepted), linesAsSent(request.Lines), ShownAsSent(request, &request.Shown)
+	if request.Made != 0 {
+		e.MadeAt = request.Made.Time()
+	}
 	if answeredOtherwise(request) {
 		e.Answered = ShownAsSent(request, request.Answer())
 	}
@@ -78,6 +84,9 @@ func ShownAsSent(r *booking.Request, s *booking.Shown) *client.Shown {
 	for i := range shown.Slots {
 		shown.Slots[i].Resource = strings.ToValidUTF8(shown.Slots[i].Resource, "?")
 	}
+	if len(s.Unsettled) > 0 {
+		shown.Unsettled = slotsOf(s.Unsettled)
+	}
 	switch {
 	case s.Pending:
 		shown.Outcome = client.Pending
@@ -100,11 +109,16 @@ func shownOf(s *client.Shown) booking.Shown {
 	if !s.At.IsZero() {
 		shown.At = state.MinuteOf(s.At)
 	}
-	for _, slot := range s.Slots {
-		w := state.Window{Start: state.MinuteOf(slot.Start), End: state.MinuteOf(slot.End)}
-		shown.Slots = append(shown.Slots, state.Slot{Resource: slot.Resource, Window: w, Choice: slot.Choice})
-	}
+	shown.Slots, shown.Unsettled = slotsAsStored(s.Slots), slotsAsStored(s.Unsettled)
 	return shown
+}
+
+func slotsAsStored(sent []client.Slot) (slots []state.Slot) {
+	for _, slot := range sent {
+		w := state.Window{Start: state.MinuteOf(slot.Start), End: state.MinuteOf(slot.End)}
+		slots = append(slots, state.Slot{Resource: slot.Resource, Window: w, Choice: slot.Choice})
+	}
+	return slots
 }
 
 func positionOf(name bayou.Name) client.Position {
@@ -139,6 +153,9 @@ func RequestOf(e client.Entry) (booking.Request, error) {
 	}
 	if !e.AcceptedAt.IsZero() {
 		r.Accepted = uint32(e.AcceptedAt.Unix())
+	}
+	if !e.MadeAt.IsZero() {
+		r.Made = state.MinuteOf(e.MadeAt)
 	}
 	for _, l := range e.Lines {
 		id, err := strconv.ParseUint(l.Line, 16, 64)

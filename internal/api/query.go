@@ -61,6 +61,7 @@ var (
 	firstSessionParam = param{name: client.FirstSessionHeader, in: "header", schema: text, doc: "for a write that is sent again: the session token that it first had, or 0 for none"}
 	retryParam        = param{name: "retry", schema: huma.Schema{Type: huma.TypeBoolean}, doc: "give true if another replica may have stored the request without answering, or leave it out"}
 	urgentParam       = param{name: "urgent", schema: huma.Schema{Type: huma.TypeBoolean}, doc: "give true to let the write pass its site's backlog, or leave it out"}
+	waitedParam       = param{name: "waited", schema: duration, doc: "give how long ago the user made the write, as in 90s, if it could not be sent then; or leave it out"}
 	timeoutParam      = param{name: "timeout", schema: duration, doc: "give the longest wait with its unit, as in 500ms or 30s; the default is 2s"}
 
 	afterParam       = param{name: "after", schema: text, doc: "give the next of the previous page, or leave it out for the first"}
@@ -124,14 +125,20 @@ func (q *query) parse(raw string, rt route) error {
 	if !q.staleOK && stale != "" {
 		q.refuse(staleParam)
 	}
-	if given := q.text(timeoutParam); given != "" {
-		timeout, err := time.ParseDuration(given)
-		if err != nil || timeout < 0 {
-			q.refuse(timeoutParam)
-		}
-		q.timeout = min(timeout, timeoutMax)
-	}
+	q.timeout = min(q.duration(timeoutParam, timeoutDefault), timeoutMax)
 	return q.err
+}
+
+func (q *query) duration(p param, ifAbsent time.Duration) time.Duration {
+	given := q.text(p)
+	if given == "" {
+		return ifAbsent
+	}
+	d, err := time.ParseDuration(given)
+	if err != nil || d < 0 {
+		q.refuse(p)
+	}
+	return d
 }
 
 // refuseUnknown fails on a parameter that the route would ignore, since the answer would be to another question.

@@ -56,7 +56,7 @@ func translate(w *client.Write, by state.Author) (*booking.Request, *client.Prob
 	}
 	if op := w.Amend; op != nil {
 		operations++
-		r = booking.Request{Op: booking.Amend, Booking: op.Booking, IfVersion: op.IfVersion, For: op.For}
+		r = booking.Request{Op: booking.Amend, Booking: op.Booking, IfVersion: op.IfVersion, For: op.For, Rewrite: op.Rewrite}
 		for _, l := range amendedLabels(op, &r) {
 			if *l.given != nil {
 				*l.value, r.Sets = **l.given, r.Sets|l.part
@@ -69,7 +69,7 @@ func translate(w *client.Write, by state.Author) (*booking.Request, *client.Prob
 	}
 	if op := w.Cancel; op != nil {
 		operations++
-		r = booking.Request{Op: booking.Cancel, Booking: op.Booking, IfVersion: op.IfVersion}
+		r = booking.Request{Op: booking.Cancel, Booking: op.Booking, IfVersion: op.IfVersion, Rewrite: op.Rewrite}
 	}
 	if op := w.Release; op != nil {
 		operations++

@@ -33,7 +33,7 @@ func (s *Server) routes() []route {
 	return []route{{
 		method: http.MethodPost, path: "/v1/writes", rights: trust.Crew, writes: true, serve: s.writes.postWrite,
 		name: "submit", summary: "Accept one write, and answer once it is on disk",
-		params: append(slices.Clip(waiting), urgentParam, retryParam, firstSessionParam), body: client.Write{}, answer: client.Result{}, problems: refusals,
+		params: append(slices.Clip(waiting), urgentParam, waitedParam, retryParam, firstSessionParam), body: client.Write{}, answer: client.Result{}, problems: refusals,
 	}, {
 		method: http.MethodPost, path: "/v1/writes/batch", rights: trust.Crew, writes: true, serve: s.writes.postBatch,
 		name: "submit-batch", summary: "Accept up to 10,000 writes in order, all or none",

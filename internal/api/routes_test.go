@@ -120,6 +120,7 @@ func TestLogHoldsWritesAsSent(t *testing.T) {
 	entries := must(client.Collect(s.Log(ctx, 3)))
 	caller, self := must(s.server.Identity.Verify(s.token)), s.server.Identity
 	by := &client.Author{Name: "tester", Rights: "admin", Token: caller.Token.ID.String(), Issued: secondOf(caller.Issued), Replica: self.KeyID().String()}
+	var stated client.Stated
 	for i := range writes {
 		position := client.Position{Stream: entries[0].Stream, Seq: uint64(4 + i)}
 		want := client.Entry{Commit: uint64(4 + i), Position: position, Site: "office", Write: &writes[i], By: by, Result: results[i]}
@@ -132,6 +133,15 @@ func TestLogHoldsWritesAsSent(t *testing.T) {
 		}
 		if w := writes[i]; w.PutResource != nil || w.Amend != nil || w.Release != nil {
 			want.Lines = []client.Line{{Line: entries[1].Lines[0].Line, Epoch: 1}}
+		}
+		if r := results[i]; len(r.Slots) > 0 {
+			if w := writes[i].Book; w != nil {
+				stated = client.Stated{ID: r.ID, Status: client.Active, Owner: by.Name, Crew: w.Crew, Incident: w.Incident}
+			} else if w := writes[i].Amend; w != nil && w.For != "" {
+				stated.Owner, stated.Crew = w.For, *w.Crew
+			}
+			stated.Version, stated.Slots = r.ID, r.Slots
+			want.Bookings = []client.Stated{stated}
 		}
 		same(t, entries[i], want)
 	}

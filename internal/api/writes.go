@@ -33,7 +33,7 @@ func (wr *writer) postWrite(c *call) (any, error) {
 		return nil, p
 	}
 	call := wr.callOf(c, []replica.Write{w})
-	call.Urgent = c.query.flag(urgentParam)
+	call.Urgent, call.Waited = c.query.flag(urgentParam), c.query.duration(waitedParam, 0)
 	results, err := wr.submit(c, call, func(_ int, p *client.Problem) *client.Problem { return p })
 	if err != nil {
 		return nil, err

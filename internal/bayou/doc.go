@@ -22,8 +22,8 @@ type Rules interface {
 	// Tick gives the commit time of the writes that are decided next. Only a draft calls it.
 	Tick(now time.Time)
 
-	// Recall gives the rules a way to fetch the result of an earlier commit. Only a draft calls it.
-	Recall(result func(CSN) string)
+	// Recall gives the rules a way to fetch an earlier commit, whose body is empty if that is lost. Only a draft calls it.
+	Recall(commit func(CSN) (body, result string))
 
 	// Expect names the next few writes, at most state.ComingMax, so that deciding them is quicker. It changes no result.
 	Expect(r state.Expecter, writes []*Write)

@@ -60,9 +60,9 @@ func (s *site) Repeats(c bayou.CSN, r bayou.Request) (bool, error) {
 	return b.Requests[c-b.First].Hash == r.Hash, nil
 }
 
-func (s *site) Result(c bayou.CSN) (string, error) {
+func (s *site) Recall(c bayou.CSN) (body, result string, err error) {
 	b := s.blockWith(c)
-	return b.Entries[c-b.First].Result, nil
+	return b.Requests[c-b.First].Body, b.Entries[c-b.First].Result, nil
 }
 
 // execute returns the blocks of a draft's next batch.
@@ -329,7 +329,7 @@ func TestAnyDeliveryOrderEqualsPlainReplay(t *testing.T) {
 }
 
 var (
-	noon   = time.Date(2027, 8, 3, 12, 0, 0, 0, time.UTC)
+	noon   = time.Unix(12, 0) // the time of these tests, which is before their slots, since time that is over can't be changed
 	putT14 = booking.Request{Op: booking.Put, By: dispatcher, Resource: state.Resource{ID: "T-14", Kind: "tender", InService: true}}
 	getT14 = booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: state.Window{Start: 600, End: 660}}}}
 )

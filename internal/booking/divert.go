@@ -1,6 +1,7 @@
 package booking
 
 import (
+	"cmp"
 	"slices"
 
 	"emberline/internal/bayou"
@@ -10,25 +11,35 @@ import (
 // A book may name bookings and holds to divert. The merge then takes no notice of them, and only
 // those that are in the way of the slots that it grants are displaced.
 
-// displace adds the rows of the named bookings that are in the way of some slots, and returns them. Each keeps the time that is over.
-func displace(r state.Reader, w *bayou.Write, req *Request, res *state.Result, slots []state.Slot, moment state.Minute) (displaced []state.Row) {
+// displace returns the rows of the named bookings that are in the way of some slots, as the book leaves them.
+func (rs *Rules) displace(r state.Reader, w *bayou.Write, req *Request, slots []state.Slot) (displaced []state.Row) {
 	for _, id := range req.Divert {
 		row, _ := r.Row(id)
-		cut, inTheWay := moment, false
-		for _, held := range row.Slots {
-			for _, s := range slots {
-				if s.Resource == held.Resource && s.Overlaps(held.Window) {
-					cut, inTheWay = min(cut, max(s.Start, held.Start)), true
-				}
-			}
+		taken := without(row.Slots, without(row.Slots, slots))
+		if len(taken) == 0 {
+			continue
 		}
-		if inTheWay {
-			row.Status, row.Version, row.Slots = state.StatusDiverted, w.ID, before(row.Slots, cut)
-			putRow(res, w, &row)
-			displaced = append(displaced, row)
+		if req.keepsPast {
+			row.Slots = without(before(row.Slots, rs.divertsFrom(r, req, &row, slots)), slots)
+		} else {
+			first := slices.MinFunc(taken, func(a, b state.Slot) int { return cmp.Compare(a.Start, b.Start) })
+			row.Slots = before(row.Slots, min(rs.merge.moment, first.Start))
 		}
+		if row.Version = w.ID; row.Status != state.StatusCancelled {
+			row.Status = state.StatusDiverted
+		}
+		displaced = append(displaced, row)
 	}
 	return displaced
+}
+
+// divertsFrom returns the minute at which a book that is granted some slots ends a booking.
+func (rs *Rules) divertsFrom(r state.Reader, req *Request, row *state.Row, granted []state.Slot) state.Minute {
+	made := req.countsFrom()
+	if !state.SameSlots(granted, req.Shown.Slots) && req.final || rs.isLate(r, req, row, since(row.Slots, made)) {
+		made = req.moment
+	}
+	return max(made, r.Season().Before)
 }
 
 // finishDivert adds to the result of a book what it does to the holds that it names, and tells the owners of what it has displaced.

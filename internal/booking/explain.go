@@ -53,7 +53,7 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 		if release.Next && res.Attributes != "" {
 			return "probed"
 		}
-		return ""
+		return explainWorked(r, res)
 	case state.CauseUnknownBooking:
 		return "the write to edit was rejected, or is not a booking"
 	case state.CauseCancelled:
@@ -68,6 +68,9 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 	case state.CauseSuperseded:
 		if req != nil && req.Sighted != 0 {
 			return "a later report of where the unit is stands, or you changed the same thing later" // the result does not say which
+		}
+		if res.Outcome == state.Booked {
+			return "you released the booking later, so it ends there"
 		}
 		return "you changed the same thing later, and that change stands"
 	case state.CauseTooMany:
@@ -123,6 +126,20 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 	return "the cause is " + res.Cause.String() + ", which this release doesn't know"
 }
 
+// explainWorked says what an edit has left as it was because it is over, where the result's slots don't show that.
+func explainWorked(r state.Reader, res *state.Result) string {
+	const remedy = "; to correct the record, use rewrite"
+	if from := res.LabelsFrom(); from > max(r.Season().Before, 1) {
+		return "the hours before " + from.Time().Format(time.RFC3339) + " stay with the former owner, crew and incident" + remedy
+	}
+	if len(res.Effects) > 0 && res.Outcome == state.Applied {
+		if e := &res.Effects[0]; editsRow(e) && e.Status == state.StatusCancelled && len(e.Slots) > 0 {
+			return "the booking keeps the hours before " + state.EndOf(e.Slots).Time().Format(time.RFC3339) + ", which are over" + remedy
+		}
+	}
+	return ""
+}
+
 // explainPlan is for a plan that was rejected. It names the first step that failed, if the cause is a step's.
 func explainPlan(r state.Reader, req *Request, res *state.Result) string {
 	failure := &state.Result{Outcome: state.Rejected, Cause: res.Cause}
@@ -150,6 +167,7 @@ var breachWords = map[state.Cause]string{
 	state.CauseUnfounded:      "it counted on a waiting write that has not taken effect",
 	state.CauseFilled:         "its request was filled elsewhere first",
 	state.CauseArchived:       "its time had been archived",
+	state.CausePast:           "the clock of its replica was wrong, or the booking had changed hands",
 	state.CauseTokenRevoked:   "its token was revoked",
 	state.CauseReplicaRevoked: "its replica was revoked",
 }
@@ -207,6 +225,12 @@ func explainNeed(r state.Reader, id string, req *Request, res *state.Result) str
 	case state.CauseOwnHold:
 		reason = "this site is cut off, so a choice inside its hold came before " + wanted
 	case state.CausePast:
+		if res.Outcome == state.Booked && res.Booking() != "" {
+			reason = "the time that is over stays as it was worked; to correct the record, use rewrite"
+			break
+		} else if req != nil && req.Op == Amend && len(need.Else) == 0 {
+			return "that time is over, and stays as it was worked; to correct the record, use rewrite"
+		}
 		return "the wanted resource could not be had, and no other can be booked for time that is over"
 	case state.CauseTooCostly:
 		reason = "a search ran out of work before it had tried every resource (use a smaller radius or a simpler condition)"

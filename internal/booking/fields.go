@@ -35,6 +35,10 @@ const (
 	tagView       = 140 // one byte of flags
 	tagOutdated   = 141 // the indexes, in rising order
 	tagStreams    = 142 // see Follows
+	tagMade       = 143 // the minute
+	tagRewrite    = 144 // see appendRewrite
+	tagInFull     = 145 // the code as a text, and then see appendInFull; it takes the place of tagShown, tagRest, tagCode and tagSpelt
+	tagUnsettled  = 146 // the slots
 	tagStepsShown = 150 // for each step of a plan, a text with those of its attributes that say what it was shown
 	tagStepHints  = 151 // the same with its other hints
 	tagPending    = 253 // the byte 1
@@ -65,7 +69,8 @@ const (
 
 var addedTags = [...]uint8{
 	tagNote, tagUntil, tagDivert, tagFor, tagLabels, tagNumber, tagSighted, tagWishes, tagShown, tagSecret, tagAccepted, tagRest, tagRefusal,
-	tagCode, tagSpelt, tagAgain, tagLines, tagReplaces, tagAnswerOf, tagView, tagOutdated, tagStreams, tagStepsShown, tagStepHints, tagPending,
+	tagCode, tagSpelt, tagAgain, tagLines, tagReplaces, tagAnswerOf, tagView, tagOutdated, tagStreams, tagMade, tagRewrite, tagInFull, tagUnsettled,
+	tagStepsShown, tagStepHints, tagPending,
 }
 
 // appendAttributes appends the added fields of r among its other attributes, in the order of their tags.
@@ -82,6 +87,9 @@ func (r *Request) appendAttributes(b []byte) []byte {
 
 // appendAttribute appends one of those, if r has it.
 func (r *Request) appendAttribute(b []byte, tag uint8) []byte {
+	if (tag == tagShown || tag == tagRest || tag == tagCode || tag == tagSpelt) && r.isShownInFull() {
+		return b
+	}
 	row, start := state.BeginText(append(b, tag))
 	if row = r.appendField(row, tag); len(row) > start || tag == tagShown && r.Shown.Known {
 		return state.EndText(row, start)
@@ -161,6 +169,14 @@ func (r *Request) appendHint(b []byte, tag uint8) []byte {
 		}
 	case tag == tagStreams:
 		return append(b, r.Streams...)
+	case tag == tagMade && r.Made != 0 && r.Made != r.acceptedMinute():
+		return binary.AppendUvarint(b, uint64(r.Made))
+	case tag == tagRewrite:
+		return r.appendRewrite(b)
+	case tag == tagInFull && r.isShownInFull():
+		return r.appendInFull(state.AppendText(b, r.Shown.Code))
+	case tag == tagUnsettled && len(r.Shown.Unsettled) > 0:
+		return state.AppendSlots(b, r.Shown.Unsettled)
 	case tag == tagStepsShown:
 		return r.appendOfSteps(b, isShown)
 	case tag == tagStepHints:
@@ -301,6 +317,15 @@ func (r *Request) readHint(tag uint8, value string) bool {
 		return setIf(&r.Outdated, marks, in.Done())
 	case tagStreams:
 		return setIf(&r.Streams, value, len(value) <= 2*sessionStreamsMax)
+	case tagMade:
+		made := state.Minute(in.Uint32())
+		return setIf(&r.Made, made, in.Done() && made != 0 && made <= state.MinuteMax && r.Op.shows())
+	case tagRewrite:
+		return r.readRewrite(value)
+	case tagInFull:
+		return r.readInFull(&in)
+	case tagUnsettled:
+		return r.readUnsettled(&in)
 	case tagStepsShown:
 		return r.readOfSteps(&in, isShown)
 	case tagStepHints:

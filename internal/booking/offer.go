@@ -18,6 +18,8 @@ type Setting struct {
 	Waits    bool // the client waits for the final result, so a refusal is not its last word
 	// Heard names the session's earlier answers about a booking. It is nil unless the view may lack some.
 	Heard func(author, booking string) []bayou.Name
+	// Committed is the state under the view, if that is known.
+	Committed state.Reader
 
 	// These are set if the view has the id: its result there, and the copy that has got it if that is at hand.
 	First     string
@@ -32,6 +34,7 @@ func (rs *Rules) Offer(view state.Reader, name bayou.Name, id string, req *Reque
 	req.Replaces, req.AnswerOf = changes.Scope{}, state.Position{}
 	req.situate(view, uint64(name.Stream))
 	req.addNextHint(rs.Level(view))
+	req.keepsPast = rs.Level(view) >= PastLevel
 	if req.Ticketed && req.Shown.Pending && req.Keep { // the first copy may decide the id, and would keep no answer
 		req.Pend(view)
 		return "", 0
@@ -167,8 +170,11 @@ func (r *Request) record(view state.Reader, name bayou.Name, res *state.Result, 
 	if (r.Op.books() || r.Op == Plan) && res.Outcome == state.Rejected && r.Keep && !s.Waits && mayStand(res.Cause) {
 		answer.Stands, answer.Cause, answer.Need = true, res.Cause, max(res.Need, res.FailedStep())
 	}
+	if r.keepsPast && r.Booking != "" && s.Committed != nil {
+		answer.Unsettled = r.unsettled(view, s.Committed)
+	}
 	if r.setAnswer(answer); r.Op == Plan {
-		return r.recordSteps(view, name, res, Setting{Waits: true, Heard: s.Heard}) // only the plan's refusal stands
+		return r.recordSteps(view, name, res, Setting{Waits: true, Heard: s.Heard, Committed: s.Committed}) // only the plan's refusal stands
 	}
 	if r.Replaces = (changes.Scope{}); r.Op != Book && answer.granted(r.Op) {
 		open := view.Notice(r.Booking, r.By.Name).Answers

@@ -21,6 +21,8 @@ const (
 	CrewPart
 	IncidentPart
 	NotePart
+	// boundPart is that of a release which found nothing to give back. It doesn't supersede an earlier amend, but ends what that gets.
+	boundPart
 
 	labelParts = CrewPart | IncidentPart | NotePart
 )

@@ -60,7 +60,8 @@ func (r *Request) editSteps(edit func(*Step)) {
 }
 
 func (r *Request) share(s *Step) {
-	s.By, s.Site, s.Accepted, s.Lines = r.By, r.Site, r.Accepted, r.Lines
+	s.By, s.Site, s.Accepted, s.Made, s.Lines = r.By, r.Site, r.Accepted, r.Made, r.Lines
+	s.keepsPast = r.keepsPast
 }
 
 // WithStepIDs returns a request in which every step has an id. One that had none gets the plan's, a dot and its index.
@@ -131,7 +132,7 @@ func isShown(tag uint8) bool { return slices.Contains(shownTags[:], tag) }
 
 // isStepHint leaves out what a step shares with its plan.
 func isStepHint(tag uint8) bool {
-	return !isSent(tag) && !isShown(tag) && tag != tagAccepted && tag != tagLines
+	return !isSent(tag) && !isShown(tag) && tag != tagAccepted && tag != tagLines && tag != tagMade && tag != tagRewrite
 }
 
 // appendSome appends some of a step's attributes as one text.

@@ -109,7 +109,9 @@ type trialSlot struct {
 
 // run decides the steps in order, and returns the results of those before the first that fails.
 func (t *trial) run(rs *Rules, w *bayou.Write, steps []Step) (results []state.Result, cause state.Cause) {
+	late := slices.ContainsFunc(steps, func(s Step) bool { return s.late })
 	for i := range steps {
+		steps[i].late = late && steps[i].Op != Book && !steps[i].corrects() // its edits all take effect at one moment
 		if row, _ := t.Row(steps[i].Booking); row.Status == state.StatusActive {
 			t.hide(row.ID)
 			t.grant(row.ID, steps[i].retains(row.Slots, t.Season().Before))
@@ -164,17 +166,12 @@ func stepWrite(plan *bayou.Write, s *Step) *bayou.Write {
 	return &bayou.Write{Name: plan.Name, Stamp: plan.Stamp, ID: s.ID}
 }
 
-// retains returns what an edit does not give up of its booking's slots. An amend gives up all that it does not ask for again.
+// retains returns what an edit does not give up of its booking's slots. That is its worked time, and what an amend asks for again.
 func (r *Request) retains(held []state.Slot, archived state.Minute) []state.Slot {
-	switch {
-	case r.Op == Cancel:
-		return nil
-	case r.Op == Release:
-		return before(held, max(r.releasesAt(), archived))
-	case len(r.Needs) == 0:
+	if r.Op == Amend && len(r.Needs) == 0 {
 		return held
 	}
-	var kept []state.Slot
+	kept := r.worked(held, r.changesFrom(archived))
 	for _, h := range held {
 		for i := range r.Needs {
 			if n := &r.Needs[i]; n.Resource == h.Resource && n.Overlaps(h.Window) {

@@ -73,6 +73,7 @@ type Request struct {
 	SkipHold bool // Book, Amend: a site that is cut off is not to try its hold first
 	Pressing bool // Book, Amend: it was sent as urgent, whether or not it has an express copy
 	Urgent   bool // Book, Amend, Cancel, Release: this is an express copy
+	Rewrite  bool // Amend, Cancel: it also changes time that is over. It is recorded at any level, since the write may commit at a higher one
 
 	Copy
 
@@ -80,12 +81,12 @@ type Request struct {
 	Attributes string
 
 	// Rules.Decide sets these.
-	stated  string       // a book's own id, if a receipt has stated its row before the book has come
-	moment  state.Minute // before which time is over
-	twins   []string     // of which it names one ambiguously; see resolve
-	looked  int          // earlier edits of its row
-	failed  uint8        // Plan: the step that its cause is about
-	instead *Request     // the step that has taken effect on the booking in its place; see speakers
+	timing
+	stated  string   // a book's own id, if a receipt has stated its row before the book has come
+	twins   []string // of which it names one ambiguously; see resolve
+	looked  int      // earlier edits of its row
+	failed  uint8    // Plan: the step that its cause is about
+	instead *Request // the step that has taken effect on the booking in its place; see speakers
 
 	placedInStream bool // its stream and number act as one more line, as for an old write
 }
@@ -97,6 +98,11 @@ type Copy struct {
 	Lines    []state.Line // only if the Op is an edit
 	Streams  string       // see Follows
 	Secret   string       // PutHold: see Ticket
+
+	// Made is when the request was made, if that was before this copy was accepted.
+	Made state.Minute
+	// DatesTicket has the ticket say when that was. An earlier release would refuse such a ticket, so it is set only at PastLevel. It is not encoded.
+	DatesTicket bool
 
 	// Rules.Offer sets the rest.
 	Shown    Shown // the request's first answer, which the rules go by

@@ -20,6 +20,8 @@ type Shown struct {
 	Cover   Cover
 	At      state.Minute // from which some were cut short, or a release gives time back
 	Code    string       // see Ticket
+	// Unsettled is the worked time that the booking had only by writes which were still waiting; see regain.
+	Unsettled []state.Slot
 
 	// Stands is set if it was a rejection that the crew has taken for final. It then has a Cause, which is about this need or step.
 	Stands bool
@@ -105,6 +107,11 @@ func (n *Need) Pick(slot state.Slot) (p Pick, ok bool) {
 
 // CouldFill reports whether the request's needs could get these slots in some state. An amend may keep more.
 func (r *Request) CouldFill(slots []state.Slot) bool {
+	return r.couldPick(slots) || r.Op == Amend && len(r.Needs) > 0 && r.couldRefill(slots)
+}
+
+// couldPick reports whether the slots are a pick for each need, some of them cut short at one minute, and then any that an amend keeps.
+func (r *Request) couldPick(slots []state.Slot) bool {
 	cut := r.cutOf(slots)
 	if len(slots) > len(r.Needs) && r.Op == Amend && (cut != 0 || len(r.Needs) == 0) {
 		slots = slots[:len(r.Needs)]
@@ -124,10 +131,7 @@ var needCauses = [256]bool{
 
 // appendShown appends the picks, and the cover if there is one. That is two bytes for most writes. A rejection has none.
 func (r *Request) appendShown(b []byte) []byte {
-	if b = r.appendPicks(b); r.Shown.Cover.Hold != "" {
-		b = binary.AppendUvarint(state.AppendText(b, r.Shown.Cover.Hold), r.Shown.Cover.Opened)
-	}
-	return b
+	return r.Shown.Cover.append(r.appendPicks(b))
 }
 
 // appendPicks appends the cause, and the pick of each need.
@@ -175,8 +179,8 @@ func (r *Request) readRest(in *state.RowReader) bool {
 		}
 	}
 	slots = append(slots, further...)
-	in.Require(len(further) == 0 || r.Shown.Known && len(slots) <= state.SlotsMax && (r.Op == Release || r.CouldFill(slots) && len(r.Shown.Slots) == len(r.Needs)))
-	in.Require(!slices.ContainsFunc(further, func(s state.Slot) bool { return checkName("", s.Resource, NameMax) != nil }))
+	in.Require(len(further) == 0 || r.Shown.Known && len(slots) <= state.SlotsMax && (r.Op == Release || r.couldPick(slots) && len(r.Shown.Slots) == len(r.Needs)))
+	in.Require(haveNames(further))
 	if in.Done() {
 		r.Shown.At, r.Shown.Slots = at, slots
 	}
@@ -205,7 +209,7 @@ func (r *Request) readAgain(in *state.RowReader) bool {
 	case 2:
 		a.Known, a.Slots = true, in.Slots(nil)
 		in.Require(len(a.Slots) == 0 || r.Op != Cancel && r.Op != Plan && !slices.Equal(a.Slots, r.Shown.Slots))
-		in.Require(!slices.ContainsFunc(a.Slots, func(s state.Slot) bool { return checkName("", s.Resource, NameMax) != nil }))
+		in.Require(haveNames(a.Slots))
 	case 2 | 4:
 		a.Known, a.Slots = true, r.Shown.Slots
 		in.Require(len(a.Slots) > 0)
@@ -239,11 +243,7 @@ func (r *Request) readShown(in *state.RowReader) bool {
 		in.Require(ok)
 		shown.Slots = append(shown.Slots, slot)
 	}
-	if in.Rest() != "" {
-		shown.Cover = Cover{in.Text(), in.Uint64()}
-		in.Require(checkID("", shown.Cover.Hold) == nil)
-	}
-	if in.Done() {
+	if shown.Cover = readCover(in); in.Done() {
 		r.Shown = shown
 	}
 	return in.Done()

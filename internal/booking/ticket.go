@@ -1,6 +1,7 @@
 package booking
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -34,7 +35,10 @@ const (
 )
 
 // shownTags are the attributes that make up what was shown, in order.
-var shownTags = [...]uint8{tagShown, tagRest, tagRefusal, tagCode, tagSpelt, tagStepsShown, tagPending}
+var shownTags = [...]uint8{tagShown, tagRest, tagRefusal, tagCode, tagSpelt, tagInFull, tagUnsettled, tagStepsShown, tagPending}
+
+// ticketTags add when the request was made.
+var ticketTags = slices.Sorted(slices.Values(append(shownTags[:], tagMade)))
 
 // Covered reports whether the ticket is that of a covered answer.
 func (t Ticket) Covered() bool { return t != "" && t[0] != ticketPlain && t[0] != ticketPending }
@@ -67,7 +71,10 @@ func (r *Request) TicketOf(t state.Reader, id, body string) Ticket {
 		b[0] = ticketPending
 	}
 	b = state.AppendLines(append(b, ticketCheck(id, hash)...), r.Lines)
-	for _, tag := range shownTags {
+	if first.Made, first.Accepted = 0, 0; r.DatesTicket && r.isTimed() {
+		first.Made = cmp.Or(r.Made, r.acceptedMinute())
+	}
+	for _, tag := range ticketTags {
 		b = first.appendAttribute(b, tag)
 	}
 	return Ticket(b)
@@ -75,6 +82,11 @@ func (r *Request) TicketOf(t state.Reader, id, body string) Ticket {
 
 // fixMoment makes a release that gives no time mean the same in a later copy.
 func (r *Request) fixMoment() { setIf(&r.Shown.At, r.releasesAt(), r.Op == Release && r.At == 0) }
+
+// isTimed reports whether the request's result may depend on when it was made. A release has that in Shown.At.
+func (r *Request) isTimed() bool {
+	return r.Op.mayRewrite() || len(r.Divert) > 0 || slices.ContainsFunc(r.Steps, func(s Step) bool { return s.isTimed() })
+}
 
 // holdOfShown returns a hold of the request's site that has some of the slots which it was shown.
 func (r *Request) holdOfShown(t state.Reader) *state.Hold {
@@ -106,7 +118,7 @@ func (r *Request) UseTicket(t state.Reader, id string, ticket Ticket) bool {
 	} else if !retry.readTicket(id, ticket) {
 		return false
 	}
-	r.Shown, r.Steps, r.Lines, r.Ticketed = retry.Shown, retry.Steps, retry.Lines, r.Op.shows()
+	r.Shown, r.Steps, r.Lines, r.Made, r.Ticketed = retry.Shown, retry.Steps, retry.Lines, retry.Made, r.Op.shows()
 	return true
 }
 
@@ -120,7 +132,7 @@ func (r *Request) readTicket(id string, ticket Ticket) bool {
 	in.Require(r.Op.IsEdit() || len(r.Lines) == 0)
 	for fields := state.ReadRow(attributes); in.Done() && fields.Rest() != ""; {
 		tag, value := fields.Byte(), fields.Text()
-		in.Require(slices.Contains(shownTags[:], tag) && len(value) <= planShownMax && r.readField(tag, value))
+		in.Require(slices.Contains(ticketTags, tag) && len(value) <= planShownMax && r.readField(tag, value))
 	}
 	return in.Done() && r.shownIsValid()
 }
@@ -129,7 +141,7 @@ func (r *Request) readTicket(id string, ticket Ticket) bool {
 // The decoder of bodies is laxer and must stay so, because logs have writes that were accepted without this check.
 func (r *Request) shownIsValid() bool {
 	return r.Shown.At <= state.MinuteMax &&
-		!slices.ContainsFunc(r.Shown.Slots, func(s state.Slot) bool {
+		!slices.ContainsFunc(slices.Concat(r.Shown.Slots, r.Shown.Unsettled), func(s state.Slot) bool {
 			return first(checkName("", s.Resource, NameMax), checkWindow(s.Window)) != nil
 		}) &&
 		!slices.ContainsFunc(r.Steps, func(s Step) bool { return !s.shownIsValid() })
@@ -142,6 +154,9 @@ func ticketCheck(id string, request bayou.BodyHash) string {
 
 // terms returns what a code vouches for.
 func (r *Request) terms() string {
+	if r.isShownInFull() {
+		return string(r.appendInFull(nil))
+	}
 	return string(r.appendOfSteps(r.appendRest(r.appendPicks(binary.AppendUvarint(nil, r.Shown.Cover.Opened))), isShown))
 }
 

@@ -26,6 +26,26 @@ func before(slots []state.Slot, m state.Minute) (parts []state.Slot) {
 	return parts
 }
 
+// since returns the parts of some slots from a minute on.
+func since(slots []state.Slot, m state.Minute) (parts []state.Slot) {
+	for _, s := range slots {
+		if s, ok := from(s, m); ok {
+			parts = append(parts, s)
+		}
+	}
+	return parts
+}
+
+// joined adds a slot to some others. It lengthens one that ends where the new one begins.
+func joined(slots []state.Slot, s state.Slot) []state.Slot {
+	i := slices.IndexFunc(slots, func(o state.Slot) bool { return o.Resource == s.Resource && o.End == s.Start })
+	if i < 0 {
+		return append(slots, s)
+	}
+	slots[i].End = s.End
+	return slots
+}
+
 // without returns the parts of some slots that no other has.
 func without(slots, others []state.Slot) []state.Slot {
 	for _, o := range others {
@@ -61,8 +81,17 @@ func (r *Request) cutOf(slots []state.Slot) state.Minute {
 	return 0
 }
 
+// firstChoices appends the wanted slot of each need, from a minute on.
+func (r *Request) firstChoices(slots []state.Slot, m state.Minute) []state.Slot {
+	for i := range r.Needs {
+		s, _ := from(state.Slot{Resource: r.Needs[i].Resource, Window: r.Needs[i].Window}, m)
+		slots = append(slots, s)
+	}
+	return slots
+}
+
 // acceptedMinute is the moment for a tentative result.
 func (r *Request) acceptedMinute() state.Minute { return state.Minute(r.Accepted / 60) }
 
 // releasesAt returns the minute from which a release gives time back. All copies that share a ticket agree on it.
-func (r *Request) releasesAt() state.Minute { return cmp.Or(r.At, r.Shown.At, r.acceptedMinute()) }
+func (r *Request) releasesAt() state.Minute { return cmp.Or(r.At, r.firstMade()) }

@@ -95,12 +95,13 @@ func (r *Request) withdraws(view state.Reader) bool {
 // wantDiverted adds the time that a booking no longer has in its new row.
 func wantDiverted(r state.Reader, res *state.Result, now state.Row) {
 	was, _ := r.Row(now.ID)
-	e := &res.Add(state.PutWant).Want
-	e.Booking, e.Cause = now.ID, state.CauseDiverted
-	for _, s := range was.Slots {
-		if s.Start, s.Choice = max(s.Start, state.EndOf(now.Slots)), 0; s.Start < s.End {
-			e.Asked = append(e.Asked, s)
-		}
+	lost := since(was.Slots, state.EndOf(now.Slots))
+	for i := range lost {
+		lost[i].Choice = 0
+	}
+	if len(lost) > 0 {
+		e := &res.Add(state.PutWant).Want
+		e.Booking, e.Cause, e.Asked = now.ID, state.CauseDiverted, lost
 	}
 }
 

@@ -78,7 +78,7 @@ func (c Calendar) Revise(listed, others []client.Booking, now time.Time) (export
 		}
 	}
 	for i, b := range slices.Concat(listed, others) {
-		if known[b.ID] = true; b.Status == client.Active || b.Status == client.Diverted { // which keeps the time before that
+		if known[b.ID] = true; b.Status == client.Active || b.Status == client.Diverted || b.Status == client.Cancelled { // which keep the time before that
 			for slot := range b.Slots {
 				add(eventOf(b, slot), i < len(listed))
 			}

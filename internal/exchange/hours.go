@@ -26,13 +26,16 @@ func (t *Timesheet) WriteHours(w io.Writer, now time.Time, clip func(client.Book
 	var lines []timesheetLine
 	for _, b := range t.bookings {
 		add := func(slots []client.Slot, mark string) {
-			for _, s := range slots {
-				if s = clip(b.Booking, s); s.Start.Before(s.End) {
-					lines = append(lines, timesheetLine{b.Booking, s, mark, fold.Key(b.Incident)})
+			for _, l := range slices.Backward(b.labels) {
+				for _, s := range since(slots, l.from) {
+					if s = clip(l.Booking, s); s.Start.Before(s.End) {
+						lines = append(lines, timesheetLine{l.Booking, s, mark, fold.Key(l.Incident)})
+					}
 				}
+				slots = until(slots, l.from)
 			}
 		}
-		counted := b.Slots
+		counted := b.slots
 		add(counted, "")
 		for _, l := range b.losses {
 			slots := without(until(l.slots, cmp.Or(l.heard, now)), counted)

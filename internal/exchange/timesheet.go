@@ -8,16 +8,25 @@ import (
 	"emberline/client"
 )
 
-// A Timesheet follows a voter's log. It knows what each booking holds, and what time it has lost that its crew may have worked all the same.
+// A Timesheet follows a voter's log. It takes what each booking holds as the log states it, and works out only
+// what time a booking has lost that its crew may have worked all the same.
 type Timesheet struct {
-	// Marked returns the booking that the mark of a change is about.
-	Marked   func(mark string) (booking string)
+	// Marked returns the booking that the mark of a change is about, and the slots that the change showed it to have.
+	Marked   func(mark string) (booking string, slots []client.Slot)
 	bookings map[string]*timedBooking
 }
 
 type timedBooking struct {
-	client.Booking
+	slots  []client.Slot
+	labels []labelled // by time, and never empty; the first has no start
 	losses []loss
+	given  []client.Slot // all that it has ever held or been answered with
+}
+
+// A labelled has a booking's id, request, owner, crew and incident from some time on.
+type labelled struct {
+	client.Booking
+	from time.Time
 }
 
 // The marks of lost time.
@@ -30,103 +39,133 @@ const (
 type loss struct {
 	slots    []client.Slot
 	mark, by string    // by was given the answer
+	made     time.Time // when the write that took them was
 	heard    time.Time // zero if that is yet to come
 }
 
-// Follow takes the next entry of the log, which must have its write. It returns the bookings that need Relabel,
-// since a result doesn't say whether some of an amend's labels were superseded.
-func (t *Timesheet) Follow(entry *client.Entry) (relabelled []string) {
+// Follow takes the next entry of the log. One without its write can show no loss.
+func (t *Timesheet) Follow(entry *client.Entry) {
 	for _, e := range entry.Parts() {
-		switch w := e.Write; {
-		case w == nil || e.Result.Outcome == client.Declined || e.Result.Outcome == client.Conflict || e.Result.Denied != "":
-		case w.Seen != nil:
+		for _, stated := range entry.Bookings {
+			if e.Write == nil || stated.Version == e.Write.ID {
+				t.take(&e, stated)
+			}
+		}
+		switch w, r := e.Write, e.Result; {
+		case w == nil || r.Outcome == client.Declined || r.Denied == client.DeniedRights || r.Denied == client.DeniedOwner:
+		case w.Seen != nil && r.Outcome == client.Applied:
 			for _, mark := range w.Seen.Marks {
-				if b := t.bookings[t.Marked(mark)]; b != nil {
-					b.hear(&e)
+				if id, shown := t.Marked(mark); t.bookings[id] != nil {
+					t.bookings[id].hear(&e, shown)
 				}
 			}
 		case w.Book != nil:
-			t.book(&e)
-		case t.bookings[e.Result.Booking] != nil:
-			t.bookings[e.Result.Booking].edit(&e)
-			if op := w.Amend; op != nil && e.Result.Outcome == client.Booked && (op.For != "" || op.Crew != nil || op.Incident != nil) {
-				relabelled = append(relabelled, op.Booking)
+			key := w.ID
+			if r.Outcome == client.Conflict {
+				key += " " + e.By.Name // the id is another write's
 			}
+			t.booking(key, client.Booking{ID: w.ID, Request: w.Book.Request, Owner: cmp.Or(w.Book.For, e.By.Name), Crew: w.Book.Crew, Incident: w.Book.Incident}).answer(&e)
+		case t.bookings[r.Booking] != nil:
+			t.bookings[r.Booking].answer(&e)
 		}
 	}
-	return relabelled
 }
 
-func (t *Timesheet) book(e *client.Entry) {
-	op, id := e.Write.Book, e.Write.ID
+// booking returns the one under a key. If it is new, it has these labels.
+func (t *Timesheet) booking(key string, labels client.Booking) *timedBooking {
 	if t.bookings == nil {
 		t.bookings = map[string]*timedBooking{}
 	}
-	if t.bookings[id] == nil {
-		t.bookings[id] = &timedBooking{Booking: client.Booking{ID: id, Request: op.Request, Owner: cmp.Or(op.For, e.By.Name), Crew: op.Crew, Incident: op.Incident}}
+	if t.bookings[key] == nil {
+		t.bookings[key] = &timedBooking{labels: []labelled{{Booking: labels}}}
 	}
-	t.bookings[id].edit(e)
-	for _, other := range op.Divert {
-		if b := t.bookings[other]; b != nil {
-			b.divert(e)
-		}
+	return t.bookings[key]
+}
+
+func (b *timedBooking) now() client.Booking { return b.labels[len(b.labels)-1].Booking }
+
+// take gives a booking the slots and the labels that a write has left it.
+func (t *Timesheet) take(e *client.Entry, s client.Stated) {
+	labels := client.Booking{ID: s.ID, Request: s.Request, Owner: s.Owner, Crew: s.Crew, Incident: s.Incident}
+	if s.Owner == "" && t.bookings[s.ID] == nil {
+		return // an old cancel that has come ahead of its booking
+	}
+	b := t.booking(s.ID, labels)
+	was := b.now()
+	if taken := since(without(b.slots, s.Slots), madeAt(e)); len(taken) > 0 && e.By != nil && e.By.Name != was.Owner && !e.CommittedAt.IsZero() {
+		b.losses = append(b.losses, loss{slots: taken, mark: takenUnseen, by: was.Owner, made: madeAt(e)})
+	}
+	b.slots, b.given = s.Slots, append(b.given, without(s.Slots, b.given)...)
+	if s.Owner != "" && (!s.LabelsFrom.IsZero() || s.Owner != was.Owner || s.Crew != was.Crew || s.Incident != was.Incident) {
+		b.labels = slices.DeleteFunc(b.labels, func(l labelled) bool { return !l.from.Before(s.LabelsFrom) })
+		b.labels = append(b.labels, labelled{labels, s.LabelsFrom})
 	}
 }
 
-// divert leaves a booking only the time that has passed, if it is in the way of a book.
-func (b *timedBooking) divert(e *client.Entry) {
-	taken := without(b.Slots, without(b.Slots, e.Result.Slots))
-	if len(taken) > 0 {
-		first := slices.MinFunc(taken, func(a, b client.Slot) int { return a.Start.Compare(b.Start) })
-		b.set(e, until(until(b.Slots, first.Start), e.CommittedAt))
+// madeAt returns the minute in which a write was made.
+func madeAt(e *client.Entry) time.Time {
+	made := cmp.Or(e.MadeAt, e.AcceptedAt, e.CommittedAt)
+	if made.After(e.CommittedAt) {
+		made = e.CommittedAt
 	}
+	return made.Truncate(time.Minute)
 }
 
-// edit takes a write about the booking, which may be its book.
-func (b *timedBooking) edit(e *client.Entry) {
-	if e.Result.Outcome == client.Booked || e.Result.Outcome == client.Applied && b.Status == client.Active {
-		b.set(e, e.Result.Slots)
-		if op := e.Write.Amend; op != nil {
-			b.Owner = cmp.Or(op.For, b.Owner)
-		}
-	}
+// answer takes what a write about the booking was first answered. The crew went by that until the commit.
+func (b *timedBooking) answer(e *client.Entry) {
 	answer := cmp.Or(e.Answered, e.Shown)
 	if answer == nil || answer.Outcome != client.Booked && answer.Outcome != client.Applied {
 		return
 	}
-	// Its author has said what it wants now, and could not know of those losses.
-	b.losses = slices.DeleteFunc(b.losses, func(l loss) bool {
-		return l.mark == shownThenLost && l.by == e.By.Name && !e.AcceptedAt.After(l.heard) && e.Result.Outcome != client.Duplicate
-	})
-	if lost := until(without(answer.Slots, b.Slots), e.CommittedAt); len(lost) > 0 {
-		b.losses = append(b.losses, loss{lost, shownThenLost, e.By.Name, e.CommittedAt})
+	from := speaksFrom(e)
+	shown := since(answer.Slots, from)
+	if e.Result.Outcome == client.Duplicate {
+		shown = without(shown, b.given) // the first copy, and the edits since, have settled the rest
+	} else {
+		for i := range b.losses {
+			if l := &b.losses[i]; l.mark == shownThenLost && (e.By.Name == l.by || e.By.Name == b.now().Owner) && !e.AcceptedAt.After(l.heard) {
+				l.slots = until(l.slots, from)
+			}
+		}
 	}
+	if lost := until(without(shown, b.slots), e.CommittedAt); len(lost) > 0 {
+		b.losses = append(b.losses, loss{slots: lost, mark: shownThenLost, by: e.By.Name, heard: e.CommittedAt})
+	}
+	b.given = append(b.given, without(shown, b.given)...)
 }
 
-// set gives the booking the slots that a write has left it.
-func (b *timedBooking) set(e *client.Entry, slots []client.Slot) {
-	if ahead := without(without(b.Slots, slots), until(b.Slots, e.CommittedAt)); e.By.Name != b.Owner && len(ahead) > 0 && !e.CommittedAt.IsZero() {
-		b.losses = append(b.losses, loss{slots: ahead, mark: takenUnseen, by: b.Owner})
+// speaksFrom returns the time from which a write's answer takes the place of earlier ones. That is zero if it is about all time.
+func speaksFrom(e *client.Entry) time.Time {
+	switch w := e.Write; {
+	case w.Book != nil:
+	case e.Result.Denied != "": // a thief's must hide nothing that was worked
+		return madeAt(e)
+	case w.Amend != nil && w.Amend.Rewrite, w.Cancel != nil && w.Cancel.Rewrite:
+	case w.Release != nil && !w.Release.At.IsZero():
+		return w.Release.At
+	default:
+		return madeAt(e)
 	}
-	if b.Slots, b.Status = slots, client.Active; e.Write.Book != nil && e.Write.ID != b.ID {
-		b.Status = client.Diverted
-	}
+	return time.Time{}
 }
 
-// hear takes an acknowledgement of a change to the booking.
-func (b *timedBooking) hear(e *client.Entry) {
-	for i := range b.losses {
-		if l := &b.losses[i]; l.by == e.By.Name {
-			l.heard = cmp.Or(l.heard, e.AcceptedAt)
+// hear takes an acknowledgement of a change that showed the booking with some slots. It says nothing of the loss of those.
+func (b *timedBooking) hear(e *client.Entry, shown []client.Slot) {
+	for i, l := range b.losses {
+		known := without(l.slots, shown)
+		if l.by != e.By.Name || !l.heard.IsZero() || len(known) == 0 || e.AcceptedAt.Before(l.made) {
+			continue
+		}
+		b.losses[i].slots, b.losses[i].heard = known, e.AcceptedAt
+		if l.slots = without(l.slots, known); len(l.slots) > 0 {
+			b.losses = append(b.losses, l)
 		}
 	}
 }
 
-// Relabel gives a booking the labels that it has now.
-func (t *Timesheet) Relabel(b client.Booking) {
-	if known := t.bookings[b.ID]; known != nil {
-		known.Owner, known.Crew, known.Incident = b.Owner, b.Crew, b.Incident
-	}
+// since returns the part of some slots from a time on.
+func since(slots []client.Slot, start time.Time) []client.Slot {
+	return without(slots, until(slots, start))
 }
 
 // until returns the part of some slots that lies before a minute.

@@ -1,6 +1,9 @@
 package exchange
 
 import (
+	"cmp"
+	"encoding/csv"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -8,26 +11,91 @@ import (
 	"emberline/client"
 )
 
-func TestTimeThatIsTakenCountsAsLostUntilTheCrewHasSeenThat(t *testing.T) {
-	hour := func(h int) time.Time { return time.Date(2027, 8, 3, h, 0, 0, 0, time.UTC) }
-	sheet := Timesheet{Marked: func(mark string) string { return mark }}
-	commit := func(at int, by string, w client.Write, outcome client.Outcome, from, to int) {
-		e := client.Entry{Write: &w, By: &client.Author{Name: by}, AcceptedAt: hour(at), CommittedAt: hour(at), Result: client.Result{ID: w.ID, Outcome: outcome}}
-		if from < to {
-			e.Result.Slots = []client.Slot{{Resource: "T-14", Start: hour(from), End: hour(to)}}
+func oClock(h int) time.Time { return time.Date(2027, 8, 3, h, 0, 0, 0, time.UTC) }
+
+// hours reads slots such as "A6-12 B12-18".
+func hours(text string) (slots []client.Slot) {
+	for word := range strings.FieldsSeq(text) {
+		var from, to int
+		if _, err := fmt.Sscanf(word[1:], "%d-%d", &from, &to); err != nil {
+			panic(err)
 		}
-		sheet.Follow(&e)
+		slots = append(slots, client.Slot{Resource: word[:1], Start: oClock(from), End: oClock(to)})
 	}
-	totals := func(now int, want string) {
-		t.Helper()
+	return slots
+}
+
+// A logged is a write about the booking "b", which is e41's.
+type logged struct {
+	client.Write
+	by              string // if not e41
+	made, committed int
+	shown, holds    string
+	outcome         client.Outcome // unless it has taken effect
+	denied          client.Denial
+	incident        string // if not Cedar
+	labelsFrom      time.Time
+}
+
+func (l logged) entry(n int) *client.Entry {
+	e := &client.Entry{
+		Write: &l.Write, By: &client.Author{Name: cmp.Or(l.by, "e41")}, AcceptedAt: oClock(l.made), CommittedAt: oClock(max(l.made, l.committed)),
+		Shown: &client.Shown{Outcome: client.Applied, Slots: hours(l.shown)}, Result: client.Result{Outcome: cmp.Or(l.outcome, client.Applied), Denied: l.denied},
+	}
+	if l.ID = "b"; l.Book == nil {
+		l.ID, e.Result.Booking = fmt.Sprint("w:", n), "b"
+	}
+	if l.outcome == "" && l.Seen == nil {
+		e.Bookings = []client.Stated{{ID: "b", Version: l.ID, Slots: hours(l.holds), Owner: "e41", Incident: cmp.Or(l.incident, "Cedar"), LabelsFrom: l.labelsFrom}}
+	}
+	return e
+}
+
+func TestTheHoursOfABooking(t *testing.T) {
+	book, amend := client.Write{Book: &client.Book{Incident: "Cedar"}}, client.Write{Amend: &client.Amend{}}
+	cancel, release := client.Write{Cancel: &client.Cancel{}}, client.Write{Release: &client.Release{}}
+	seen := func(slots string) client.Write { return client.Write{Seen: &client.Seen{Marks: []string{slots}}} }
+	booked, lost := logged{Write: book, made: 1, shown: "A6-18", holds: "A6-18"}, logged{Write: book, made: 1, committed: 20, shown: "A6-18", outcome: client.Rejected}
+	taken := logged{Write: release, by: "hq", made: 8, shown: "A6-8", holds: "A6-8"}
+	for name, c := range map[string]struct {
+		log  []logged
+		want string
+	}{
+		"time that is taken is lost until the crew has seen that": {[]logged{booked, taken, {Write: seen("A6-8"), made: 11}}, "Cedar A6-8, Cedar A8-11 taken_unseen"},
+		"a mark from before the loss says nothing of it":          {[]logged{booked, taken, {Write: seen("A6-18"), made: 9, committed: 20}}, "Cedar A6-8, Cedar A8-18 taken_unseen"},
+		"a release revives a lost book":                           {[]logged{lost, {Write: release, made: 11, committed: 20, shown: "A6-11", holds: "A6-11"}}, "Cedar A6-11"},
+		"a cancel of a lost book hides nothing that was worked":   {[]logged{lost, {Write: cancel, made: 11, committed: 20, outcome: client.Applied}}, "Cedar A6-11 shown_then_lost"},
+		"unless it rewrites":                                      {[]logged{lost, {Write: client.Write{Cancel: &client.Cancel{Rewrite: true}}, made: 11, committed: 20, outcome: client.Applied}}, ""},
+		"a revocation":                                            {[]logged{{Write: book, made: 1, committed: 12, shown: "A6-18", outcome: client.Rejected, denied: client.DeniedToken}}, "Cedar A6-12 shown_then_lost"},
+		"a second amend leaves the hours of a lost extension": {[]logged{
+			booked, {Write: amend, made: 17, committed: 23, shown: "A6-22", outcome: client.Rejected}, {Write: amend, made: 20, committed: 23, shown: "B20-22 A6-20", holds: "B20-22 A6-18"},
+		}, "Cedar A6-18, Cedar A18-20 shown_then_lost, Cedar B20-22"},
+		"a late copy of the book undoes no release": {[]logged{
+			booked, {Write: release, made: 8, shown: "A6-8", holds: "A6-8"}, {Write: book, made: 1, committed: 20, shown: "A6-18", outcome: client.Duplicate},
+		}, "Cedar A6-8"},
+		"another incident has only the later hours": {[]logged{booked, {Write: amend, made: 9, shown: "A6-18", holds: "A6-18", incident: "=Pine", labelsFrom: oClock(9)}}, "'=Pine A9-18, Cedar A6-9"},
+		"until the record is corrected": {[]logged{
+			booked, {Write: amend, made: 9, holds: "A6-18", incident: "Pine", labelsFrom: oClock(9)}, {Write: amend, made: 10, holds: "A6-18", incident: "Pine", labelsFrom: oClock(0)},
+		}, "Pine A6-18"},
+	} {
+		sheet := Timesheet{Marked: func(mark string) (string, []client.Slot) { return "b", hours(mark) }}
+		for i, l := range c.log {
+			sheet.Follow(l.entry(i))
+		}
 		var out strings.Builder
-		if err := sheet.WriteHours(&out, hour(now), func(_ client.Booking, s client.Slot) client.Slot { return s }); err != nil || !strings.Contains(out.String(), want) {
-			t.Errorf("at %d o'clock the sheet lacks %q: %v\n%s", now, want, err, &out)
+		if err := sheet.WriteHours(&out, oClock(23), func(_ client.Booking, s client.Slot) client.Slot { return s }); err != nil {
+			t.Fatal(err)
+		}
+		rows, _ := csv.NewReader(strings.NewReader(out.String())).ReadAll()
+		var got []string
+		for _, row := range rows[1:] {
+			start, _ := time.Parse(time.RFC3339, row[6])
+			if end, _ := time.Parse(time.RFC3339, row[7]); row[10] != "total" {
+				got = append(got, strings.TrimSpace(fmt.Sprintf("%s %s%d-%d %s", row[0], row[3], start.Hour(), end.Hour(), row[10])))
+			}
+		}
+		if strings.Join(got, ", ") != c.want {
+			t.Errorf("%s: the sheet has %q, want %q", name, got, c.want)
 		}
 	}
-	commit(1, "e41", client.Write{ID: "e41:1", Book: &client.Book{Incident: "=Cedar"}}, client.Booked, 6, 18)
-	commit(8, "hq", client.Write{ID: "hq:1", Book: &client.Book{Divert: []string{"e41:1"}}}, client.Booked, 9, 10)
-	totals(13, "taken_unseen,,\n'=Cedar,,,,,,,,,,total,2.00,5.00")
-	commit(11, "e41", client.Write{ID: "e41:2", Seen: &client.Seen{Marks: []string{"e41:1"}}}, client.Applied, 0, 0)
-	totals(23, "total,2.00,3.00")
 }

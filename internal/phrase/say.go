@@ -52,6 +52,8 @@ func Booking(b client.Booking, zone *time.Location) string {
 			return "DIVERTED by " + b.Version + ", after " + slots(b.Slots, zone)
 		}
 		return "DIVERTED by " + b.Version
+	case b.Status == client.Cancelled && len(b.Slots) > 0:
+		return "cancelled, after " + slots(b.Slots, zone)
 	case b.Status == client.Cancelled:
 		return "cancelled"
 	case b.OutOfService:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
@@ -71,6 +72,9 @@ func (sv *Service) offersFor(c *WriteCall, out *copier) *offers {
 	o.follows = slices.DeleteFunc(waiting, func(n bayou.Name) bool { return n.Stream == out.next.Stream || sv.db.log.IsCommitted(n) })
 	if c.stale {
 		o.setting.Heard = s.AnswersAbout
+	}
+	if o.open {
+		o.setting.Committed = o.base()
 	}
 	if c.First != nil {
 		o.first = new(c.First.Clone())
@@ -220,6 +224,9 @@ func (o *offers) isStillPending(write string, r *booking.Request) bool {
 func (o *offers) place(r *booking.Request, w *accepted, held *booking.Request, final bool) (heard booking.Ticket) {
 	sv, tables := o.sv, o.sv.db.log.Tables()
 	r.Site, r.Accepted = sv.Self.Site, o.accepted
+	if r.DatesTicket = sv.db.level() >= booking.PastLevel; r.DatesTicket && o.call.Waited > 0 && recordsAnswer(r.Op) {
+		r.Made = state.MinuteOf(time.Unix(int64(o.accepted), 0).Add(-o.call.Waited))
+	}
 	r.Follows(o.follows)
 	r.DrawSecret(tables, sv.Rand)
 	if r.Op.IsEdit() {
@@ -237,6 +244,7 @@ func (o *offers) place(r *booking.Request, w *accepted, held *booking.Request, f
 		}
 	}
 	if held != nil {
+		held.DatesTicket = r.DatesTicket
 		r.UseTicket(tables, w.id, held.Ticket(tables, w.id))
 	}
 	return ""

@@ -119,11 +119,11 @@ func (p past) Repeats(c bayou.CSN, request bayou.Request) (bool, error) {
 	if hash != lostHash {
 		return hash == request.Hash, err
 	}
-	result, err := p.Result(c)
+	_, result, err := p.Recall(c)
 	return !booking.Contradicts(request.Body, result), err
 }
 
-func (p past) Result(c bayou.CSN) (string, error) {
-	e, _, err := p.history.Commit(c)
-	return e.Result, err
+func (p past) Recall(c bayou.CSN) (body, result string, err error) {
+	e, request, err := p.history.Commit(c)
+	return request.Body, e.Result, err
 }

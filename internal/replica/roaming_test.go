@@ -19,8 +19,9 @@ func TestARoamingCrewIsToldJustWhatItHasNotHeard(t *testing.T) {
 	minute := func(n int) []booking.Need {
 		return []booking.Need{{Resource: "T-14", Window: state.Window{Start: state.Minute(60 + n), End: state.Minute(61 + n)}}}
 	}
-	primary, camps := newTestPrimary(), []*rig{newLaptop(t), newLaptop(t)}
+	primary, camps := newTestPrimary(), []*rig{newLaptop(t).early(), newLaptop(t)}
 	camps[1].restart() // for a stream of its own
+	camps[1].early()
 	primary.Accept("T-14", byAdmin(putOfT14), time.Unix(1e9, 0))
 	for crew := range crews {
 		primary.Accept(fmt.Sprint("e", crew, ":1"), byAdmin(booking.Request{Op: booking.Book, Needs: minute(crew), Copy: booking.Copy{

@@ -42,6 +42,9 @@ func laptopAfter(t *testing.T, committed ...booking.Request) *rig {
 		} else if r.Op == booking.Put {
 			id = r.Resource.ID
 		}
+		if r.Op == booking.Cancel {
+			r.Accepted = uint32(beforeAllSlots.Unix())
+		}
 		primary.Accept(id, byAdmin(r), time.Unix(1e9, 0))
 	}
 	for _, b := range primary.commitAll() {
@@ -61,7 +64,7 @@ func TestAnUrgentWriteQueuesForTheWriteThatFreedItsSlot(t *testing.T) {
 		"a booking that also waits":  {nil, []booking.Request{bookingT14, cancelOfOld}, true},
 		"a cancel that is committed": {[]booking.Request{bookingT14, cancelOfOld, holdOfT14}, []booking.Request{cancelOfOld}, false},
 	} {
-		g := laptopAfter(t, c.committed...)
+		g := laptopAfter(t, c.committed...).early()
 		for _, r := range c.waiting {
 			id := "waiting"
 			if r.Op == booking.Book {
@@ -316,7 +319,7 @@ func by(name string, rights state.Rights, r booking.Request) string {
 
 func amendOf(id string, start state.Minute) booking.Request {
 	r := bookingAt(start)
-	r.Op, r.Booking = booking.Amend, id
+	r.Op, r.Booking, r.Accepted = booking.Amend, id, uint32(beforeAllSlots.Unix())
 	return r
 }
 

@@ -41,6 +41,7 @@ type WriteCall struct {
 	StaleOK bool          // a replica that is behind the session may answer
 	Urgent  bool          // the one write is to pass the site's backlog
 	Wait    time.Duration // for final results
+	Waited  time.Duration // since the user made the writes, before the client could send them
 
 	queuedFor time.Duration // until the voter had room for it
 

@@ -13,14 +13,16 @@ type Status uint8
 
 const (
 	StatusActive    Status = 1 + iota
-	StatusCancelled        // it holds no slot
-	StatusDiverted         // it holds only the time that had passed by then
+	StatusCancelled        // it holds only the time that had passed by then
+	StatusDiverted         // likewise
 	StatusLost             // its book was answered booked and lost a clash, so an amend may yet make it
 	StatusRefused          // its book was rejected for good
 
 	// statusUnfilled is for the record of an amend that found no slots, or whose book had found none. It belongs to no row.
 	statusUnfilled
 )
+
+func (s Status) hasEnded() bool { return s == StatusCancelled || s == StatusDiverted }
 
 // A Row is all that the state knows of a booking, or of a book that was rejected. A result about a
 // booking states its row whole. So it can be applied to any state: one that has every earlier commit,
@@ -119,7 +121,7 @@ func (in *RowReader) booking(e *Effect) {
 func rowFits(flags byte, slots int) bool {
 	status := Status(flags % rowChanged)
 	return StatusActive <= status && status <= StatusRefused && flags&(rowChanged|rowKnown) != rowKnown &&
-		(status == StatusDiverted || (status == StatusActive) == (slots > 0))
+		(status.hasEnded() || (status == StatusActive) == (slots > 0))
 }
 
 // checkRow returns an error if a changed row can't be true of this state.
@@ -228,7 +230,7 @@ func (v *view) setRow(c *change, e *Effect, r record) {
 // setRow gives the record of k the labels, the status and the version of a row, and no open answer.
 func (r *record) setRow(labels owner, status Status, k, version key) {
 	r.owner, r.status, r.version, r.source, r.seq = labels, status, 0, 0, 0
-	if r.bits &^= cancelled; status == StatusCancelled || status == StatusDiverted {
+	if r.bits &^= cancelled; status.hasEnded() {
 		r.bits |= cancelled
 	}
 	if version != k {

@@ -264,12 +264,12 @@ func (k EffectKind) OnNotices() bool {
 }
 
 // Differs reports whether an answer makes a change of a booking that has a status and these slots. Another's has neither.
-// A diverted booking holds only time that is over, so a crew that takes it to be gone is right.
+// A booking that has ended holds only time that is over, so a crew that takes it to be gone is right.
 func (a *Answer) Differs(status Status, now []Slot) bool {
 	if a.Aside && status == 0 {
 		return false
 	}
-	agrees := SameSlots(a.Slots, now) || len(a.Slots) == 0 && status == StatusDiverted
+	agrees := SameSlots(a.Slots, now) || len(a.Slots) == 0 && status.hasEnded()
 	return a.Doubtful || a.Says >= SaysUnknown || a.Says == SaysSlots && !agrees
 }
 

@@ -1,6 +1,7 @@
 package demo
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -67,10 +68,11 @@ func (r rig) bookUnderWay(unit string) (id string, start, end time.Time) {
 	return r.write(engine, office, booking("Engine 41", "", unit, start, end))[0].ID, start, end
 }
 
-// expectWorked checks that a booking's first slot is the time from its start until a moment during the test.
+// expectWorked checks that a booking's earliest slot is the time from its start until a moment during the test.
 func (r rig) expectWorked(id, unit string, start time.Time) client.Booking {
 	r.t.Helper()
 	got := must(r.client(dispatcher, office).Booking(r.t.Context(), id))
+	slices.SortFunc(got.Slots, func(a, b client.Slot) int { return a.Start.Compare(b.Start) })
 	if s := got.Slots; len(s) == 0 || s[0].Resource != unit || !s[0].Start.Equal(start) || s[0].End.Before(start.Add(2*time.Hour)) || s[0].End.After(time.Now()) {
 		r.t.Fatalf("the booking has %+v, want %s from %v until now", s, unit, start)
 	}

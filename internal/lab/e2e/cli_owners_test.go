@@ -58,8 +58,11 @@ func TestReleaseKeepsTheTimeThatWasWorked(t *testing.T) {
 	u.expect("release e14:1", 5, "nothing was released")
 	u.expect("list", 0, "e41:1 +final +active +T-14 .*"+at)
 	next, _ := u.watch("")
-	l.user("voter-1").expect("cancel e41:1 --wait", 0, "`emberline release` keeps that")
-	next("^CHANGED  e41:1 .* cancelled; it was holding T-14 .*" + at)
+	l.user("voter-1").expect("cancel e41:1 --wait", 0, "keeps the hours before")
+	u.expect("list", 0, "e41:1 +final +cancelled +T-14 .*"+at)
+	next("^CHANGED  e41:1 .* cancelled, after T-14 .*; it was holding T-14 .*" + at)
+	u.expect("cancel e41:1 --rewrite --wait", 0)
+	u.expect("export --format hours", 0, "total_lost_hours\n,,e41:2,.*\n,+total,")
 }
 
 func TestARefusalStandsUnlessTheCommandWaits(t *testing.T) {
@@ -172,12 +175,12 @@ func TestHoursThatABrokenUnitWorkedStayAndRaiseNoAlarm(t *testing.T) {
 	u.expect("changes", 0, "only for time that is over")
 
 	for range 2 { // the repeat is the same write
-		u.expect("amend e41:1 T-22"+from+"+10h --id e41:2 --wait", 0, "booked T-22 .*, "+worked, "keeps the time that is over")
+		u.expect("amend e41:1 T-22"+from+"+10h --id e41:2 --wait", 0, "booked T-22 .*, "+worked, "the time that is over stays")
 	}
 	u.expect("out-of-service T-22 now+1h --wait", 0)
 	u.expect("show e41:1", 0, "T-22 .*, OUT OF SERVICE\nHolds +T-14 .* UTC\n")
 	u.expect("export", 0, "T-22,.*,true,", "T-14,.*,false,")
-	u.expect("amend e41:1 T-31"+from+"+1h", 2, "was worked by T-14", "--rewrite")
+	u.expect("amend e41:1 T-31"+from+"+1h --wait", 3, "that time is over", "use rewrite")
 	u.expect("amend e41:1 T-31"+from+"+1h --rewrite --wait", 0, "booked T-31 [^,]*;")
 }
 

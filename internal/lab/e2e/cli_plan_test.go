@@ -18,7 +18,7 @@ func TestSwappingAndBookingInsteadOfAnother(t *testing.T) {
 	engine.expect("swap e41:1 hq:1", 6, "does not belong")
 	dispatch.expect("swap e41:1 e41:1", 2, "both have T-14")
 	for range 2 {
-		dispatch.expect("swap e41:1 hq:1 --id hq:2 --wait", 0, "e41:1 holds T-14 .*, T-22 .*; hq:1 holds T-22 .*, T-14 ")
+		dispatch.expect("swap e41:1 hq:1 --id hq:2 --wait", 0, "e41:1 holds T-22 .*, T-14 .*; hq:1 holds T-14 .*, T-22 ")
 	}
 	engine.expect("changes", 0, "e41:1 +final +amended")
 

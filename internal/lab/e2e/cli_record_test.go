@@ -44,7 +44,7 @@ func TestHoursMarkWhatADarkCampMayHaveWorked(t *testing.T) {
 	l.must(l.Cut("camp-1"))
 	engine.expect("book T-14"+start+"+4h --incident Cedar --id e41:1", 0)
 	engine.expect("book T-22"+start+"+2h --incident cedar --id e41:2", 0)
-	engine.expect("cancel e41:2 --force", 0)
+	engine.expect("cancel e41:2 --rewrite", 0)
 	dispatch.expect("book T-14 T-22"+start+"+90m --incident Pine --id hq:1 --wait", 0)
 	l.must(l.Heal("camp-1"))
 	l.settle()

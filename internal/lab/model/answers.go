@@ -333,7 +333,7 @@ func (t *Telling) reason(p Party, c certainty) string {
 		switch {
 		case a.saying == saysUnknown:
 			return fmt.Sprintf("%v is open", a)
-		case a.saying == saysSlots && misleads(a.leaves(), now, b.status == diverted || c == surely && w.Seen != nil && t.isArchived(b)): // a camp shows no archived slots
+		case a.saying == saysSlots && misleads(a.leaves(), now, b.status == diverted || b.status == cancelled || c == surely && w.Seen != nil && t.isArchived(b)): // a camp shows no archived slots
 			return fmt.Sprintf("%v is open, and says other slots", a)
 		case w.Seen == nil && t.differsFromResult(a, c):
 			return fmt.Sprintf("%v is open, and differs from its result", a)

@@ -18,7 +18,8 @@ func (m *Model) isLate(w *client.Write) bool {
 	case w.Book != nil:
 		return slices.ContainsFunc(w.Book.Needs, startsEarlier)
 	case w.Amend != nil:
-		return slices.ContainsFunc(w.Amend.Needs, startsEarlier) || m.isArchived(m.record(w.Amend.Booking))
+		endsLater := func(n client.Need) bool { return minuteOf(n.End) > m.open }
+		return w.Amend.Needs != nil && !slices.ContainsFunc(w.Amend.Needs, endsLater) || m.isArchived(m.record(w.Amend.Booking))
 	case w.Cancel != nil, w.Release != nil:
 		b := m.record(targetOf(w))
 		return m.isArchived(b) && (w.Cancel == nil || b.status != diverted)

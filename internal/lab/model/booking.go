@@ -39,6 +39,8 @@ type booking struct {
 	version string // empty if the book was rejected
 	slots   []slot
 	filled  *record // of the last book or amend that gave it more than it had
+	widened *record // likewise, but a slot that spans two which it had counts as more
+	bound   minute  // of the last release that found nothing to give back
 	moved   *record // of the last that had needs
 }
 
@@ -105,7 +107,7 @@ func (m *Model) book(e *client.Entry, own *record, choose chooser) verdict {
 		return m.unfilled()
 	}
 	m.claim(own, granted)
-	own.filled, own.moved = own, own
+	own.filled, own.widened, own.moved = own, own, own
 	return verdict{outcome: client.Booked, slots: granted}
 }
 
@@ -158,7 +160,16 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 	if sets&slotsPart != 0 {
 		m.ask(e)
 		held := m.release(b)
-		granted := choose(m.ways(e, op.Needs, held))
+		ways := m.amendWays(e, m.withRegained(e, b, held))
+		for i, way := range ways {
+			if m.overtaken(about, e, boundPart) != 0 && since(way, b.bound) != nil {
+				if ways[i] = before(way, max(b.bound, m.changesFrom(e))); ways[i] == nil && e.Result.Cause == client.Superseded {
+					m.claim(b, held)
+					return rejected(client.Superseded)
+				}
+			}
+		}
+		granted := choose(ways)
 		if granted == nil {
 			m.claim(b, held)
 			return m.unfilled()
@@ -167,6 +178,7 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 		if b.moved = m.record(e.Write.ID); !within(granted, held) {
 			b.filled = b.moved
 		}
+		m.noteWidened(e, b, held)
 	}
 	m.touch(b, e.Write.ID, active)
 	if sets&ownerPart != 0 {
@@ -183,6 +195,16 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 	}
 	m.noteEdit(about, e, sets)
 	return verdict{outcome: client.Booked, slots: b.slots}
+}
+
+// noteWidened takes an edit that has left a booking its slots in place of some others.
+func (m *Model) noteWidened(e *client.Entry, b *record, had []slot) {
+	for _, s := range b.slots {
+		if !slices.ContainsFunc(had, func(h slot) bool { return within([]slot{s}, []slot{h}) }) {
+			b.widened = m.record(e.Write.ID)
+		}
+	}
+	b.filled = cmp.Or(b.filled, b.widened)
 }
 
 func partsOf(op *client.Amend) parts {
@@ -213,6 +235,7 @@ func (m *Model) regains(e *client.Entry, by client.Author, b *record) []slot {
 		return nil
 	}
 	m.ask(e)
+	m.asker.shown = before(m.asker.shown, m.changesFrom(e))
 	for i, s := range m.asker.shown {
 		if !m.passes(s, m.asker.shown[:i]) || m.isFilled(&b.booking, b.incident) {
 			return nil
@@ -230,7 +253,7 @@ func (m *Model) releaseTime(e *client.Entry, by client.Author, b *record) verdic
 	case b.status == noBooking:
 		return rejected(unknownBooking)
 	case b.status != active && len(regained) == 0:
-		return m.endAgain(by, b, op.IfVersion)
+		return m.endAgain(e, b, op.IfVersion)
 	case by.Rights == crewRights && b.owner != by.Name:
 		return rejected(notOwner)
 	case m.overtaken(about, e, releasedPart) != 0:
@@ -238,23 +261,17 @@ func (m *Model) releaseTime(e *client.Entry, by client.Author, b *record) verdic
 	case m.changed(cmp.Or(b.version, b.id), op.IfVersion, by):
 		return rejected(client.Changed)
 	}
-	m.claim(b, before(append(m.release(b), regained...), m.releasesAt(e)))
+	had, at, sets := m.release(b), m.changesFrom(e), releasedPart
+	if since(had, at) == nil {
+		b.bound, sets = at, boundPart
+	}
+	m.claim(b, before(m.withRegained(e, b, append(had, before(regained, at)...)), at))
+	m.noteWidened(e, b, had)
 	if m.touch(b, e.Write.ID, active); b.slots == nil {
 		b.status = cancelled
 	}
-	m.noteEdit(about, e, releasedPart)
+	m.noteEdit(about, e, sets)
 	return verdict{outcome: client.Applied, slots: b.slots}
-}
-
-func (m *Model) releasesAt(e *client.Entry) minute {
-	at := e.Write.Release.At
-	if at.IsZero() && e.Shown != nil {
-		at = e.Shown.At
-	}
-	if at.IsZero() {
-		at = e.AcceptedAt
-	}
-	return max(minuteOf(at), m.open)
 }
 
 // cancelsAheadMax is how many crews may cancel one id before its booking comes.
@@ -275,25 +292,29 @@ func (m *Model) cancel(e *client.Entry, by client.Author, b *record) verdict {
 	case b.write == nil:
 		b.cancelledBy = append(b.cancelledBy, by.Name)
 	case b.status != active:
-		return m.endAgain(by, b, ifVersion)
+		return m.endAgain(e, b, ifVersion)
 	case isCrew && b.owner != by.Name:
 		return rejected(notOwner)
 	case m.changed(b.version, ifVersion, by):
 		return rejected(client.Changed)
 	default:
-		m.release(b)
+		m.claim(b, before(m.withRegained(e, b, m.release(b)), m.changesFrom(e)))
 		m.touch(b, e.Write.ID, cancelled)
 	}
 	return verdict{outcome: client.Applied}
 }
 
 // endAgain takes a cancel or a release of what is no active booking.
-func (m *Model) endAgain(by client.Author, b *record, ifVersion string) verdict {
+func (m *Model) endAgain(e *client.Entry, b *record, ifVersion string) verdict {
+	by, at := authorOf(e), m.changesFrom(e)
 	if m.changed(b.version, ifVersion, by) {
 		return rejected(client.Changed)
 	}
 	if by.Rights != crewRights || by.Name == b.owner {
-		b.giveUp()
+		if b.giveUp(); corrects(e.Write) && since(b.slots, at) != nil {
+			m.claim(b, before(m.release(b), at))
+			m.touch(b, e.Write.ID, b.status)
+		}
 	}
 	return verdict{outcome: client.Applied}
 }

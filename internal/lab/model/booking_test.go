@@ -35,7 +35,7 @@ func TestTimeThatIsOver(t *testing.T) {
 	extend := func() *client.Write { return amend("a", "first", need("T-1", 14, 20, other)) }
 	extended := booked(slot("T-2", 16, 20, 1), slot("T-1", 14, 16, 0))
 	kept := at(17, shown(extended, plain(keep(extend()), extended)))
-	kept.Shown.At = hour(16)
+	kept.AcceptedAt = hour(16)
 	divert := func() *client.Write {
 		w := book("d", need("T-1", 14, 18))
 		w.Book.Divert = []string{"first"}

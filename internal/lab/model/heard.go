@@ -20,12 +20,12 @@ type Belief struct {
 
 // Differs reports whether the crew must be told of a booking that stands so.
 func (b Belief) Differs(now Booking, outOfService bool) bool {
-	return !b.Void && (b.Pending || misleads(slotsOf(b.Slots), slotsOf(now.Slots), now.Status == client.Diverted) || outOfService && !b.Outage)
+	return !b.Void && (b.Pending || misleads(slotsOf(b.Slots), slotsOf(now.Slots), now.Status == client.Diverted || now.Status == client.Cancelled) || outOfService && !b.Outage)
 }
 
-// misleads compares what was said of a booking with what it holds. One that is diverted has only time that is over, so it is also true to say that it is gone.
-func misleads(said, now []slot, diverted bool) bool {
-	return !same(said, now) && !(diverted && len(said) == 0)
+// misleads compares what was said of a booking with what it holds. One that has ended has only time that is over, so it is also true to say that it is gone.
+func misleads(said, now []slot, ended bool) bool {
+	return !same(said, now) && !(ended && len(said) == 0)
 }
 
 // NoteBelief says what a crew believes by now.

@@ -113,18 +113,23 @@ func (m *Model) setAside(names []string) map[string][]slot {
 // displace gives those bookings their slots back. One that is in the way gets only the time that is over, and that is not granted.
 func (m *Model) displace(e *client.Entry, aside map[string][]slot, granted []slot) {
 	for _, id := range slices.Sorted(maps.Keys(aside)) {
-		b, slots, cut, inTheWay := m.records[id], aside[id], m.asker.moment, false
-		for _, s := range slots {
-			for _, g := range granted {
-				if s.clashes(g) {
-					cut, inTheWay = min(cut, max(s.start, g.start)), true
-				}
+		b, slots, cut := m.records[id], aside[id], believed(e, madeAt(e))
+		if slices.ContainsFunc(slots, func(s slot) bool { return slices.ContainsFunc(granted, s.clashes) }) {
+			if !same(granted, m.shownTo(e)) || m.takesUnheard(e, b, since(slots, cut)) {
+				cut = minuteOf(e.CommittedAt)
 			}
-		}
-		if inTheWay {
-			m.wantDiverted(b, without(slots, before(slots, cut)))
-			slots = before(slots, cut)
-			m.touch(b, e.Write.ID, diverted)
+			slots = without(before(slots, max(cut, m.open)), granted)
+			var end minute
+			for _, s := range slots {
+				end = max(end, s.end)
+			}
+			if b.status != cancelled {
+				b.status = diverted
+			}
+			if lost := since(aside[id], end); b.status == diverted && lost != nil {
+				m.wantDiverted(b, lost)
+			}
+			m.touch(b, e.Write.ID, b.status)
 		}
 		m.claim(b, slots)
 	}
@@ -159,6 +164,13 @@ func (m *Model) breaches(e *client.Entry) (causes []client.Cause) {
 	edited := booking.cancelled || booking.cancelledBy != nil || booking.status == cancelled || booking.status == diverted
 	edited = edited || e.Write.Amend != nil && by.Rights == crewRights && booking.owner != by.Name
 	add(client.BreachEdited, edited || m.changed(booking.version, ifVersion, by) || m.overtaken(subject{by.Name, ofBooking, booking.id}, e, slotsPart) != 0)
+	if e.Write.Amend != nil {
+		m.late = m.isLateEdit(e)
+		cut := m.changesFrom(e)
+		add(client.Past, cut != madeAt(e))
+		add(client.BreachEdited, same(since(m.shownTo(e), cut), since(slotsOf(e.Result.Slots), cut))) // it has other worked time
+		add(client.BreachEdited, m.overtaken(subject{by.Name, ofBooking, booking.id}, e, boundPart) != 0)
+	}
 	add(client.Filled, e.Result.Cause == client.Filled) // which is judged by itself
 	add(client.BreachRetried, own.write != nil || m.isForeign(e))
 

@@ -18,6 +18,7 @@ type asker struct {
 	aside  []slot // of the bookings that it may divert
 	held   []slot // by the booking that it amends
 	moment minute
+	cut    minute // an amend's needs are filled from here on
 
 	// Why its needs may stay unfilled.
 	taken, tooLate bool
@@ -53,14 +54,13 @@ func (m *Model) unfilled() verdict {
 // ways lists all that a write may end up with, given what its booking held. A nil in the list allows a rejection.
 func (m *Model) ways(e *client.Entry, needs []client.Need, held []slot) (ways [][]slot) {
 	m.asker.held = held
-	wanted := m.wanted(needs)
+	wanted := since(m.wanted(needs), m.asker.cut)
 	has := func(slots []slot) bool { return within(slots, held) && m.unclaimed(slots) } // another step of its plan may have taken some
 	shown := m.asker.shown[:min(len(needs), len(m.asker.shown))]                        // any more are past time that was kept
-	if (keeps(e.Write) || slices.ContainsFunc(m.asker.shown, m.meetsOwnHold)) && len(shown) == len(needs) && (has(shown) || m.canKeep(shown)) {
-		if ways = [][]slot{slices.Clone(shown)}; cutShort(shown, needs) {
-			m.asker.moment = minuteOf(e.Shown.At)
-		}
-	} else if has(wanted) && without(held, wanted) != nil {
+	if (keeps(e.Write) || slices.ContainsFunc(m.asker.shown, m.meetsOwnHold)) && len(shown) == len(needs) && (has(shown) || m.canKeep(shown)) &&
+		!slices.ContainsFunc(shown, func(s slot) bool { return m.divertsBefore(s, believed(e, madeAt(e))) }) {
+		ways = [][]slot{slices.Clone(shown)}
+	} else if has(wanted) && without(since(held, m.asker.cut), wanted) != nil {
 		ways = [][]slot{wanted}
 	} else {
 		ways = m.fill(needs, nil)
@@ -68,8 +68,6 @@ func (m *Model) ways(e *client.Entry, needs []client.Need, held []slot) (ways []
 	for i, way := range ways {
 		if way == nil && has(wanted) { // it has asked again for just what it holds, and no fallback is better
 			ways[i] = wanted
-		} else if cutShort(way, needs) {
-			ways[i] = slices.Concat(way, without(before(held, m.asker.moment), way))
 		}
 	}
 	return ways
@@ -80,15 +78,6 @@ func (m *Model) wanted(needs []client.Need) (slots []slot) {
 		slots = append(slots, slot{resource: m.fleet.spelling(n.Resource), window: windowOf(n.Start, n.End)})
 	}
 	return slots
-}
-
-func cutShort(slots []slot, needs []client.Need) bool {
-	for i, s := range slots {
-		if s.end-s.start < minuteOf(needs[i].End)-minuteOf(needs[i].Start) {
-			return true
-		}
-	}
-	return false
 }
 
 // wouldGetItsWay reports whether a plain book or amend would get its first choices as the next commit.
@@ -144,11 +133,11 @@ func (m *Model) options(need client.Need, taken []slot) (options []slot, mayFail
 	for choice, f := range append([]client.Fallback{{}}, need.Else...) {
 		for _, shift := range shifts(f) {
 			s := slot{m.fleet.spelling(cmp.Or(f.Resource, need.Resource)), window{minuteOf(need.Start) + shift, minuteOf(need.End) + shift}, choice}
-			if other := f.Kind != "" || s.resource != wanted; other || m.divertsPastTime(s) {
+			if other := f.Kind != "" || s.resource != wanted; choice > 0 || other || m.divertsBefore(s, m.asker.moment) {
 				m.asker.taken = m.asker.taken || !other && !m.passes(s, taken) // a hold or an outage is as good a cause
 				s.start = max(s.start, m.asker.moment)
 			}
-			switch {
+			switch s.start = max(s.start, m.asker.cut); {
 			case s.start >= s.end:
 				tooLate = true
 			case f.Kind != "":
@@ -165,9 +154,9 @@ func (m *Model) options(need client.Need, taken []slot) (options []slot, mayFail
 	return options, true
 }
 
-// divertsPastTime reports whether only bookings that the write may divert have a part of the slot that is over.
-func (m *Model) divertsPastTime(s slot) bool {
-	s.end = min(s.end, m.asker.moment)
+// divertsBefore reports whether only bookings that the write may divert have a part of the slot before some minute.
+func (m *Model) divertsBefore(s slot, end minute) bool {
+	s.end = min(s.end, end)
 	return s.start < s.end && slices.ContainsFunc(m.asker.aside, s.clashes) && m.calendars[s.resource].free(s.window)
 }
 
@@ -181,9 +170,11 @@ func shifts(f client.Fallback) []minute {
 	return all
 }
 
-// passes is the dependency check. Time that the booking has had, and that is over, needs none.
+// passes is the dependency check. Time that the booking has had, and that is over, needs none. Nor does an earlier end of a running slot.
 func (m *Model) passes(s slot, taken []slot) bool {
-	if s.end <= m.asker.moment && within([]slot{s}, m.asker.held) && !slices.ContainsFunc(taken, s.clashes) {
+	endsEarly := s.choice == 0 && s.start == m.asker.cut && m.unclaimed([]slot{s}) &&
+		slices.ContainsFunc(m.asker.held, func(h slot) bool { return h.resource == s.resource && h.start < s.start && s.end < h.end })
+	if (endsEarly || s.end <= m.asker.moment && within([]slot{s}, m.asker.held)) && !slices.ContainsFunc(taken, s.clashes) {
 		return true
 	}
 	r, ok := m.fleet.get(s.resource)

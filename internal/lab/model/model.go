@@ -22,6 +22,8 @@ import (
 type Model struct {
 	// FromResults is for entries from /v1/results. One that is superseded doesn't give its lines, so they may be any.
 	FromResults bool
+	// Lacked, unless it is nil, reports whether the primary lacked the request of an earlier commit, and so its site.
+	Lacked func(commit uint64) bool
 
 	fleet     fleet
 	calendars map[string]*calendar
@@ -48,6 +50,7 @@ type Model struct {
 	// These are of the write at hand.
 	commit   uint64
 	asker    asker
+	late     bool // its edits count from their commit
 	touched  []touch
 	outdated []string // the marks that may count for nothing
 	steps    []client.Entry
@@ -196,6 +199,7 @@ func (m *Model) execute(e *client.Entry, choose chooser) verdict {
 	m.commit, m.touched = m.commit+1, m.touched[:0]
 	v, free := m.takeID(e)
 	if free {
+		m.late = m.isLateEdit(e)
 		v = m.try(e, authorOf(e), m.record(e.Write.ID), choose)
 		m.finish(e, v)
 	}
@@ -242,7 +246,10 @@ func Asked(w *client.Write) client.Write {
 	}
 	if w.Amend != nil {
 		bare.Amend = new(*w.Amend)
-		bare.Amend.Keep, bare.Amend.HoldFirst = nil, nil
+		bare.Amend.Keep, bare.Amend.HoldFirst, bare.Amend.Rewrite = nil, nil, false
+	}
+	if w.Cancel != nil {
+		bare.Cancel = &client.Cancel{Booking: w.Cancel.Booking, IfVersion: w.Cancel.IfVersion}
 	}
 	bare.Keep, bare.Plan = nil, nil
 	for _, a := range w.Plan {

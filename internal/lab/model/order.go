@@ -36,6 +36,7 @@ const (
 	tagsPart
 	servicePart
 	termsPart
+	boundPart // of a release that found nothing to give back
 )
 
 func (p parts) when(given bool) parts {

@@ -49,6 +49,16 @@ func before(slots []slot, cut minute) (part []slot) {
 	return part
 }
 
+// since returns the part of some slots from a minute on.
+func since(slots []slot, cut minute) (part []slot) {
+	for _, s := range slots {
+		if s.start = max(s.start, cut); s.start < s.end {
+			part = append(part, s)
+		}
+	}
+	return part
+}
+
 // without returns the part of some slots that others don't have.
 func without(slots, others []slot) []slot {
 	for _, o := range others {

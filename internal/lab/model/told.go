@@ -170,8 +170,10 @@ func (t *Telling) kinds(c client.Change, b *record) []client.ChangeKind {
 	switch {
 	case b.owner != c.Owner || b.version == "":
 		return []client.ChangeKind{client.ChangeLost, client.ChangeCancelled}
-	case b.status == cancelled:
+	case b.status == cancelled && !c.OutOfService:
 		return []client.ChangeKind{client.ChangeCancelled}
+	case b.status == cancelled:
+		return []client.ChangeKind{client.ChangeCancelled, client.ChangeOutOfService}
 	case b.status == diverted && !c.OutOfService:
 		return []client.ChangeKind{client.ChangeDiverted}
 	case b.status == diverted:

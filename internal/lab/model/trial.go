@@ -22,6 +22,7 @@ type failure struct {
 // run decides some steps in order, until one fails. It asks for a chooser just before each.
 func (m *Model) run(steps []client.Entry, chooserOf func(step *client.Entry) chooser) *failure {
 	m.trial = &trial{lifted: map[*record]bool{}}
+	m.late = slices.ContainsFunc(steps, func(s client.Entry) bool { return m.isLateEdit(&s) })
 	held := map[*record][]slot{}
 	for i := range steps {
 		if b := m.record(targetOf(steps[i].Write)); b.status == active {
@@ -58,15 +59,17 @@ func (m *Model) run(steps []client.Entry, chooserOf func(step *client.Entry) cho
 
 // retained returns what an edit does not give up for the other steps.
 func (m *Model) retained(e *client.Entry, held []slot) []slot {
-	switch w := e.Write; {
-	case w.Cancel != nil:
-		return nil
-	case w.Release != nil:
-		return before(held, m.releasesAt(e))
-	case w.Amend.Needs == nil:
+	op, cut := e.Write.Amend, m.changesFrom(e)
+	if op == nil {
+		return before(held, cut)
+	} else if op.Needs == nil {
 		return held
 	}
-	return without(held, without(held, m.wanted(e.Write.Amend.Needs)))
+	goes := since(held, cut)
+	if !op.Rewrite {
+		goes = without(goes, before(m.goesOnWith(e), minuteOf(e.CommittedAt)))
+	}
+	return without(held, without(goes, m.wanted(op.Needs)))
 }
 
 // carryOut runs the alternative that has taken effect, and holds its steps to their recorded results.
@@ -90,7 +93,7 @@ func (m *Model) carryOut(steps []client.Entry) error {
 			outcome = client.Booked
 		}
 		var slots []slot
-		if b := m.record(targetOf(s.Write)); b.version == s.Write.ID {
+		if b := m.record(targetOf(s.Write)); b.version == s.Write.ID && b.status == active {
 			slots = b.slots
 		}
 		if s.Result.Outcome != outcome || !slices.Equal(slotsOf(s.Result.Slots), slots) {

@@ -210,6 +210,8 @@ func (o *owner) checkBeliefs(p *process, reader state.Reader) {
 		stands := model.Booking{Slots: w.ledger.spelt(slotsAsSent(now.Slots))}
 		if now.Diverted {
 			stands.Status = client.Diverted
+		} else if now.Cancelled {
+			stands.Status = client.Cancelled
 		}
 		differs := b.Differs(stands, now.OutOfService)
 		switch i := slices.IndexFunc(listed, func(c state.Change) bool { return c.Booking == id }); {

@@ -108,6 +108,9 @@ var lostHash = bayou.BodyHash{0: 1}
 // Anybody else may have nothing, or a twin of a write of the thief's.
 func (p *process) checkRequest(e *entry, got bayou.Request) {
 	l, voter := p.world.ledger, p.machine.role == wire.Voter
+	if voter && got.Body == "" {
+		l.bodiless[e.commit] = true
+	}
 	switch {
 	case voter && got.Hash == lostHash && (e.salvaged || p.group() != nil && p.group().Salvaging()):
 		e.salvaged = true

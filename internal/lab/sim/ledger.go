@@ -43,7 +43,10 @@ type ledger struct {
 
 	tables *state.Tables
 	rules  booking.Rules
-	model  *model.Telling
+	// withoutBodies is set if the primary of the commit at hand lacked the bodies that some voter has lacked.
+	withoutBodies bool
+	bodiless      map[bayou.CSN]bool
+	model         *model.Telling
 
 	plainRules, viewRules booking.Rules // for the replays of views, on tables and on overlays
 	clock                 int
@@ -98,9 +101,15 @@ func newLedger(r *requests, tally Tally, trueTime func() time.Time) *ledger {
 		stolen: map[bayou.Stream]bool{}, twins: map[bayou.Name][]*accepted{},
 		tables: state.New(), model: model.NewTelling(), seasons: map[bayou.CSN]season{}, covers: map[coveredRequest]sight{},
 		trueTime: trueTime, copies: map[string][]bayou.Name{}, relabels: map[string][]relabel{},
-		lostSteps: map[string]bool{}, first: map[string]bayou.CSN{}, foreign: map[string][]bayou.CSN{}, digests: map[bayou.CSN]bayou.Digest{},
+		bodiless: map[bayou.CSN]bool{}, lostSteps: map[string]bool{}, first: map[string]bayou.CSN{}, foreign: map[string][]bayou.CSN{}, digests: map[bayou.CSN]bayou.Digest{},
 	}
-	l.rules.Recall(func(c bayou.CSN) string { return l.at(c).result })
+	l.model.Lacked = func(c uint64) bool { return l.withoutBodies && l.bodiless[bayou.CSN(c)] }
+	l.rules.Recall(func(c bayou.CSN) (body, result string) {
+		if !l.model.Lacked(uint64(c)) {
+			body = l.at(c).Body
+		}
+		return body, l.at(c).result
+	})
 	return l
 }
 
@@ -358,6 +367,10 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 	}
 	if w.costly || w.passed {
 		l.busyAt = c
+	}
+	if l.withoutBodies = false; len(l.bodiless) > 0 && l.first[w.ID] == 0 {
+		result, _ := l.rules.Decide(l.tables, w.Write)
+		l.withoutBodies = got.ID != "" && result != got.Result
 	}
 	return l.enter(l.decide(w, at))
 }

@@ -11,6 +11,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/lab/model"
+	"emberline/internal/state"
 )
 
 const (
@@ -78,7 +79,7 @@ func (r *requests) invent(id string, hours int) *client.Write {
 		}
 	case n < 5:
 		w.Cancel = &client.Cancel{Booking: r.recentID()}
-		w.Cancel.IfVersion = pick(r.chance, "", "", w.Cancel.Booking)
+		w.Cancel.IfVersion, w.Cancel.Rewrite = pick(r.chance, "", "", w.Cancel.Booking), rewrites(id)
 	case n < 10:
 		id := r.recentID()
 		r.edit(w, id, pick(r.chance, "", "", id), hours)
@@ -106,7 +107,7 @@ func (r *requests) edit(w *client.Write, id, ifVersion string, hours int) {
 		}
 		return
 	}
-	w.Amend = &client.Amend{Booking: id, IfVersion: ifVersion}
+	w.Amend = &client.Amend{Booking: id, IfVersion: ifVersion, Rewrite: rewrites(w.ID)}
 	switch r.IntN(12) {
 	case 0:
 		w.Amend.For = pick(r.chance, r.crews...)
@@ -119,6 +120,9 @@ func (r *requests) edit(w *client.Write, id, ifVersion string, hours int) {
 		w.Amend.Needs, w.Amend.Keep = r.needs(hours), pick(r.chance, nil, new(true))
 	}
 }
+
+// rewrites picks some edits by their ids, so that two under one id don't differ in that alone.
+func rewrites(id string) bool { return state.NameHash(id)%8 == 0 }
 
 func (r *requests) label() string { return pick(r.chance, "", "E-41", "e-41", "H-7") }
 

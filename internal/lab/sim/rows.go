@@ -26,6 +26,9 @@ func (e *entry) forModel(sent authored, result *state.Result) client.Entry {
 			out.Result.Alternative, out.Result.Steps = new(int(result.Need)), append(out.Result.Steps, step.asSent())
 		}
 	}
+	if request.Made != 0 {
+		out.MadeAt = request.Made.Time()
+	}
 	if result.Site() != "" {
 		out.Site = result.Site()
 	}

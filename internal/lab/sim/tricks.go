@@ -313,4 +313,4 @@ func writesIn(m wire.Message) []*bayou.Write {
 type noPast struct{}
 
 func (noPast) Repeats(bayou.CSN, bayou.Request) (bool, error) { return false, nil }
-func (noPast) Result(bayou.CSN) (string, error)               { return "", nil }
+func (noPast) Recall(bayou.CSN) (string, string, error)       { return "", "", nil }

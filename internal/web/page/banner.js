@@ -10,6 +10,7 @@ const BEHIND = 2000;
 const LITTLE = 10;
 
 // status is the replica's last answer.
+/** @type {import('api').Status} */
 export let status = null;
 
 let wasCutOff = false;

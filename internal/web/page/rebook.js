@@ -3,6 +3,7 @@ import { find } from './api.js';
 import { demanding, freeUnits } from './capable.js';
 import { lostTime } from './difference.js';
 import { fleet } from './fleet.js';
+import { restating } from './level3.js';
 import { perform } from './notices.js';
 import { replacedMarks } from './outbox.js';
 import { needWords, sortOf } from './story.js';
@@ -48,8 +49,9 @@ export async function rebook(change, offer) {
   if (!stillStands(change)) return perform({ book: { needs, keep: true, crew: change.crew, incident: change.incident, request: requestOf(change), note: booking?.note } }, details);
   const essence = (some) => some.map(({ resource, start, end }) => [resource, start, end]).join();
   if (essence(booking?.slots ?? []) !== essence(change.now)) throw new Error('That booking has just changed again. Look at it once more.');
-  const staying = change.now.map((slot) => ({ ...bare(slot), end: slots.find((rest) => rest.resource === slot.resource && overlap(rest, slot))?.start ?? slot.end }))
-    .filter(({ start, end }) => Date.parse(start) < Date.parse(end));
-  const all = [...staying, ...needs].sort((a, b) => Date.parse(a.start) - Date.parse(b.start));
+  const all = restating(change.now.map((slot) => {
+    const relief = needs[slots.findIndex((rest) => rest.resource === slot.resource && overlap(rest, slot))];
+    return relief ? { ...relief, start: slot.start } : bare(slot);
+  }), change.now);
   return perform({ amend: { booking: change.booking, if_version: booking.version, needs: all, keep: true } }, details);
 }

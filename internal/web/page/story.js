@@ -74,7 +74,7 @@ export function sortOf(change) {
   const { kind, now, was, out_of_service: broken } = change;
   if (kind === 'cancelled') return 'cancelled';
   if (kind === 'archived' && !broken) return 'in doubt';
-  if (!now.length || kind === 'diverted' || lostTime(change).length) return 'lost';
+  if (!now.length || hasEnded(kind) || lostTime(change).length) return 'lost';
   if (broken) return 'out of service';
   if (!was.length) return kind === 'gained' ? 'gained' : 'to check';
   return without(was, now).length || without(now, was).length ? 'moved' : 'to check';
@@ -114,6 +114,8 @@ export function summary(changes) {
 }
 
 const FORGOTTEN = 'Part of its history has been archived, so this machine can’t say what has changed. Ask the office.';
+const hasEnded = (kind) => kind === 'cancelled' || kind === 'diverted';
+
 const WORKED_OUTAGE = 'A unit was taken out of service, but that concerns none of the time that you have left.';
 
 // A change that has no slots says what was asked for.
@@ -123,7 +125,7 @@ export function storyOf(change) {
   const { kind, was, now, by, asked, broken = [] } = change;
   const gone = without(was, now);
   const onlyWorked = !change.past && now.length > 0 && now.every(isOver);
-  const gained = kind === 'diverted' || onlyWorked ? '' : replacements(now, was);
+  const gained = hasEnded(kind) || onlyWorked ? '' : replacements(now, was);
   const doer = by || 'a dispatcher';
   const causes = { cancelled: `It was cancelled by ${doer}.`, diverted: `It was diverted by ${doer}.`, out_of_service: broken.length ? '' : WORKED_OUTAGE, archived: FORGOTTEN };
   return told(
@@ -148,7 +150,7 @@ export function inBrief({ was, now, asked, kind, out_of_service: isBroken, broke
   if (kind === 'archived') return `${slots(now)}${broke}; part of its history is archived, so ask the office what has changed`;
   if (!was.length) return `gained ${slots(now)}${broke}`;
   const [gone, come] = [without(was, now), replacements(now, was)];
-  if (kind === 'diverted') return `diverted: ${slots(lostTime({ was, now })) || slots(gone)}`;
+  if (hasEnded(kind)) return `${kind}: ${slots(lostTime({ was, now })) || slots(gone)}`;
   if (gone.length) return `${slots(gone)} is now ${come || 'gone'}${broke}`;
   if (come) return `gained ${come}${broke}`;
   if (kind === 'out_of_service' && !isBroken) return `${slots(now)}; an outage concerns only time that is over`;
@@ -162,7 +164,7 @@ const isFirstChoice = (slot, need) => (need.resource ? slot.choice === 0 && slot
 export const refusalStands = (write, { cause }) => Boolean(write.plan || (write.book ?? write.amend)?.keep) && cause !== 'past';
 
 // newsOf returns what the user must be told of a result, or '' if it is what they asked for.
-export function newsOf({ write, about }, result) {
+export function newsOf({ write, about, replaces }, result) {
   const needs = (write.book ?? write.amend)?.needs;
   const queued = result.queued && `It is saved, but can’t go ahead of the others: ${result.queued}.`;
   if (result.outcome === 'rejected' || result.outcome === 'conflict') {
@@ -174,8 +176,11 @@ export function newsOf({ write, about }, result) {
   }
   if (result.steps) return told(...result.steps.map((step, i) => newsOf({ write: write.plan[result.alternative].do[i] }, step)), queued);
   if (result.outcome !== 'booked' || !needs) return told(queued);
-  const got = result.slots.filter((slot) => !needs.some((need) => sameTime(slot, need) && isFirstChoice(slot, need)));
-  const missed = needs.filter((need) => !result.slots.some((slot) => sameTime(slot, need) && isFirstChoice(slot, need)));
+  // Where an amended slot starts depends on what has been worked.
+  const fills = (slot, need) => sameTime(write.amend ? { ...slot, start: need.start } : slot, need) && isFirstChoice(slot, need);
+  const got = result.slots.filter((slot) => !needs.some((need) => fills(slot, need)));
+  const missed = needs.filter((need) => !result.slots.some((slot) => fills(slot, need)));
+  if (result.cause === 'past' && write.amend) return told(about && !replaces && `The time that is over stays as it was worked, so the booking has ${slotsWords(result.slots)}.`, queued);
   if (!missed.length) return told(queued);
   const instead = replacements([...without(result.slots, got), ...got], [...without(result.slots, got), ...missed]) || slotsWords(got);
   return told(`You asked for ${named(missed.map(asSlot), needs)}.`, why(result), `You got ${instead}.`, queued);

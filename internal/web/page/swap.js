@@ -5,6 +5,7 @@ import { find, timeline } from './api.js';
 import { versionAfterOwn } from './asked.js';
 import { ask, showForm } from './dialog.js';
 import { field, h } from './dom.js';
+import { releaseTime, restating } from './level3.js';
 import { perform } from './notices.js';
 import { newID } from './outbox.js';
 import { crewOf, isOver, slotsWords, span, thisMinute } from './words.js';
@@ -17,18 +18,11 @@ import { crewOf, isOver, slotsWords, span, thisMinute } from './words.js';
  */
 export const restOf = ({ resource, start, end }) => ({ resource, start: Date.parse(start) < Date.parse(thisMinute()) ? thisMinute() : start, end });
 
-/**
- * relieved returns a booking's slots with one unit in the place of another. The time that has been worked stays as it was.
- * @type {(booking: Booking, unit: string, relief: string) => Slot[]}
- */
-const relieved = ({ slots }, unit, relief) => slots.flatMap(({ resource, start, end }) => {
-  if (resource !== unit || isOver({ end })) return [{ resource, start, end }];
-  const rest = restOf({ resource: relief, start, end });
-  return rest.start === start ? [rest] : [{ resource, start, end: rest.start }, rest];
-});
+/** @type {(booking: Booking, unit: string, other: string) => Slot[]} */
+const withUnit = ({ slots }, unit, other) => slots.map(({ resource, start, end }) => ({ resource: resource === unit && !isOver({ end }) ? other : resource, start, end }));
 
 /** @type {(booking: Booking, needs: Need[]) => Step} */
-const amending = ({ id, version }, needs) => ({ id: newID(), amend: { booking: id, if_version: versionAfterOwn(id, version), needs } });
+const amending = ({ id, version, slots }, needs) => ({ id: newID(), amend: { booking: id, if_version: versionAfterOwn(id, version), needs: restating(needs, slots) } });
 
 /**
  * bookingOn returns the one booking that has a unit during a slot, and the unit's own spelling.
@@ -53,7 +47,7 @@ export function swap(booking, unit, { start, end }) {
   showForm(`Swap ${unit}`, field('With the crew that has this unit then', { name: 'other', list: 'units', autocomplete: 'off', required: true }), 'Go on', async (/** @type {{ other: HTMLInputElement }} */ fields) => {
     const [other, otherUnit] = await bookingOn(restOf({ resource: fields.other.value.trim(), start, end }), booking.id);
     /** @type {[Booking, Slot[]][]} */
-    const sides = [[booking, relieved(booking, unit, otherUnit)], [other, relieved(other, otherUnit, unit)]];
+    const sides = [[booking, withUnit(booking, unit, otherUnit)], [other, withUnit(other, otherUnit, unit)]];
     const content = [sides.map(([each, slots]) => h('p', {}, h('strong', {}, crewOf(each)), ` will have ${slotsWords(slots.filter((slot) => !isOver(slot)))}.`)),
       h('p', { class: 'quiet' }, 'If either can’t, both stay as they are.')];
     if (!await ask('Swap these units?', content, 'Swap them')) return false;
@@ -67,8 +61,7 @@ export function swap(booking, unit, { start, end }) {
  * @type {(booking: Booking, book: Book) => object}
  */
 export function inPlaceOf({ id, version, slots, request }, book) {
-  const at = thisMinute();
-  const filled = book.request === request && slots.some(({ start }) => Date.parse(start) < Date.parse(at));
-  const release = { booking: id, if_version: versionAfterOwn(id, version), at };
+  const filled = book.request === request && slots.some(({ start }) => Date.parse(start) < Date.parse(thisMinute()));
+  const release = { booking: id, if_version: versionAfterOwn(id, version), at: releaseTime() };
   return { keep: true, plan: [{ do: [{ id: newID(), release }, { id: newID(), book: filled ? { ...book, request: undefined } : book }] }] };
 }

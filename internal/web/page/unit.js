@@ -63,15 +63,16 @@ export async function showBooking(unit, claim, view) {
   const booking = await find('bookings', claim.id, { view });
   if (!booking?.slots.length) throw new Error('That booking has just gone.');
   const active = booking.status === 'active';
-  const may = active && (user.dispatches || booking.owner === user.name);
+  const owns = user.dispatches || booking.owner === user.name;
+  const may = active && owns;
   choose(crewOf(booking),
-    [h('p', { class: 'row' }, badge(booking), dotted(booking.incident, booking.note, booking.owner !== booking.by && `for ${booking.owner}`, `booked by ${booking.by}`, !active && 'the rest was diverted')),
+    [h('p', { class: 'row' }, badge(booking), dotted(booking.incident, booking.note, booking.owner !== booking.by && `for ${booking.owner}`, `booked by ${booking.by}`, !active && `the rest was ${booking.status}`)),
       booking.slots.map((slot) => h('p', {}, slotWords(slot))),
       booking.out_of_service && h('p', { class: 'problem' }, 'A unit in this booking is out of service.')],
     may && ['Change', () => amend({ note: '', ...booking })],
     may && !isOver(claim) && ['Swap', () => swap(booking, unit.id, claim)],
     may && !booking.slots.every(isOver) && ['Replace', () => replace(booking)],
-    may && [endLabel(booking), () => end(booking, booking.version)],
+    owns && (active || booking.slots.every(isOver)) && [endLabel(booking), () => end(booking, booking.version)],
     ['History', () => showHistory(booking)],
     active && user.dispatches && [`Divert ${unit.id}`, () => divert({ resource: unit.id, start: claim.start, end: claim.end })]);
 }
