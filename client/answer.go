@@ -75,6 +75,7 @@ type Result struct {
 	Reason    string   `json:"reason,omitzero" doc:"Wording for people, which may change."`
 	Queued    string   `json:"queued,omitzero" doc:"Why a write that was sent as urgent must wait behind its site's backlog all the same."`
 	Denied    Denial   `json:"denied,omitzero" enum:"rights,owner,revoked_token,revoked_replica" doc:"Present if it was rejected because of who made it."`
+	IDFree    bool     `json:"id_free,omitzero" doc:"It was rejected because its replica is revoked, and has not taken its id. A copy from another replica may still take effect."`
 	Conflicts []uint64 `json:"conflicts,omitempty" doc:"Commit numbers of different writes under this id."`
 
 	Alternative *int     `json:"alternative,omitzero" doc:"Which alternative of a plan has taken effect, counted from 0."`

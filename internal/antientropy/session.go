@@ -103,6 +103,11 @@ func (s *Session) noteLast(writes wire.Writes) {
 	}
 }
 
+// Offer returns the next writes that the peer lacks in some streams, for a link on which Next is not used.
+func (s *Session) Offer(pick func(*bayou.Write) bool) wire.Writes {
+	return s.log.OfferFirst(s.peer, bayou.Quota{Writes: relayWritesMax, Bytes: urgentQuota.Bytes}, pick)
+}
+
 // Reached records that the peer has the commits up to c, or that they are on their way.
 func (s *Session) Reached(c bayou.CSN) { s.peer.Reached(c) }
 

@@ -40,6 +40,9 @@ func resultOf(r *replica.Result) client.Result {
 		Queued:    r.Queued,
 		Denied:    denials[r.Cause],
 	}
+	if result.IDFree = state.IsShutOut(r.Outcome, r.Cause); result.IDFree {
+		result.Outcome = client.Rejected
+	}
 	for i := range r.Steps {
 		result.Alternative, result.Steps = new(r.Alternative), append(result.Steps, resultOf(&r.Steps[i]))
 	}

@@ -19,7 +19,19 @@ const (
 func (s Stamp) Time() time.Time { return time.Unix(int64(s>>StampCounterBits), 0) }
 
 // clock is a hybrid logical clock. A wrong wall clock costs fairness, never safety.
-type clock struct{ last, observed Stamp }
+type clock struct {
+	last, observed Stamp
+	ignores        func(*Write) bool // or nil
+}
+
+// IgnoreStamps names the writes that later ones needn't follow, so that their stamps don't spread.
+func (l *Log) IgnoreStamps(void func(*Write) bool) { l.clock.ignores = void }
+
+func (l *Log) observe(w *Write) {
+	if c := &l.clock; w.Stamp > c.observed && (c.ignores == nil || !c.ignores(w)) {
+		c.observe(w.Stamp)
+	}
+}
 
 func (c *clock) observe(s Stamp) { c.observed = max(c.observed, s) }
 

@@ -199,7 +199,7 @@ func (l *Log) Receive(from *Peer, writes []*Write) (fresh []*Write, err error) {
 				break
 			}
 			w = h.write()
-			l.clock.observe(w.Stamp)
+			l.observe(w)
 			l.tail.add(h)
 			l.parked.stir(w.Stream)
 			l.noteSent(from, w.Name)
@@ -215,7 +215,7 @@ func (l *Log) Receive(from *Peer, writes []*Write) (fresh []*Write, err error) {
 func (l *Log) Park(writes []*Write) (fresh []*Write) {
 	fresh = l.parked.add(&l.tail, writes)
 	for _, w := range fresh {
-		l.clock.observe(w.Stamp)
+		l.observe(w)
 		l.offerable++
 	}
 	return fresh

@@ -20,7 +20,9 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 	case state.Declined:
 		return "this express copy has left its request to the ordinary one"
 	case state.Conflict:
-		if res.Cause == state.CauseForeignID {
+		if state.IsShutOut(res.Outcome, res.Cause) {
+			return "the replica that accepted it has been revoked; send it again at another replica"
+		} else if res.Cause == state.CauseForeignID {
 			return "the CLIENT of this id is another name's; make it anew under a CLIENT of your own"
 		}
 		return "a different write came first under this id"

@@ -14,8 +14,8 @@ import (
 // Decide returns the encoded result of a write whose id is new to r. It also returns the work
 // that it really did, in units of about 100 ns, which is counted and never timed.
 func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int) {
-	if rs.IsForeign(r, w.ID, w.Body) {
-		return rs.withoutID(r, w, state.Result{Outcome: state.Conflict, Cause: state.CauseForeignID, By: nameOf(w.Body)}, nil), workPerWrite
+	if cause := rs.withholdsID(r, w.ID, w.Body); cause != state.CauseNone {
+		return rs.withoutID(r, w, state.Result{Outcome: state.Conflict, Cause: cause, By: nameOf(w.Body)}, nil), workPerWrite
 	}
 	fault := rs.guard(&result, func() { result, work = rs.judge(r, w, state.CauseNone) })
 	if fault == state.CauseNone {
@@ -30,6 +30,18 @@ func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int
 		result = rs.result.Encode()
 	}
 	return result, work
+}
+
+// withholdsID returns why a write, or a step of it, may not have an id that is free. A revoked replica can go on
+// handing in writes, so if those took their ids it could spoil anybody's, and an honest retry elsewhere would fail.
+func (rs *Rules) withholdsID(r state.Reader, id, body string) state.Cause {
+	if rs.IsForeign(r, id, body) {
+		return state.CauseForeignID
+	}
+	if len(r.Revoked()) > 0 && rs.Level(r) >= 4 && r.ShutsOut(AuthorOf(body).Via) {
+		return state.CauseReplicaRevoked
+	}
+	return state.CauseNone
 }
 
 // Repeat returns the result of a write whose id is taken, by the same request or by another.

@@ -85,10 +85,10 @@ func (rs *Rules) outcomesOfSteps(r state.Reader, w *bayou.Write, req *Request, r
 		case taken && again && (known.Place() == plan.Place() || r.Forgot(w.ID) != state.No && known.Commit <= r.Base()):
 			step.Outcome = state.Duplicate
 		case taken:
-		case r.IsForeign(id, res.By):
-			step.Cause = state.CauseForeignID
 		default:
-			step.Outcome, step.Cause = state.Rejected, cause
+			if step.Cause = rs.withholdsID(r, id, w.Body); step.Cause == state.CauseNone {
+				step.Outcome, step.Cause = state.Rejected, cause
+			}
 		}
 	}
 	if res.Outcome == state.Applied {

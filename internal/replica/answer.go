@@ -165,7 +165,11 @@ func (sv *Service) resultOf(reader state.Reader, a *acceptance, w *accepted) (Re
 		rec.Result = w.pending()
 	}
 	committed := sv.db.view.IsCommitted(w.copy)
-	if first := sv.turnedAway(w.id, w.request.By.Name); first != 0 && committed {
+	first := sv.turnedAway(w.id, w.request.By.Name)
+	if first == 0 && err == ErrUnknown {
+		first = sv.turnedAway(w.id, state.ShutOut)
+	}
+	if first != 0 && committed {
 		if rec, err = sv.committedRecord(cmp.Or(a.conflicts.find(w.copy), first), w.id); err != ErrArchived {
 			return rec.Result, err
 		}

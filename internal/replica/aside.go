@@ -128,7 +128,7 @@ func (r *Replica) tickAside(now time.Duration) {
 // asideForPolicy keeps those peers from being dialed again and again, unless their names are other machines' now.
 func (r *Replica) asideForPolicy() (list []topology.Link) {
 	for _, l := range r.links.aside {
-		if !r.isReplaced(l) {
+		if !r.isReplaced(l) && (l.handIn == nil || !l.handIn.taking) {
 			list = append(list, topology.Link{Peer: l.peer.Member, Opened: l.peer.Opened, Known: true, Hops: topology.NoRoute, Full: true})
 		}
 	}

@@ -15,7 +15,7 @@ import (
 
 func (r *Replica) open(l *Link) error {
 	if r.db.revocations.Barred().Replica(l.key) {
-		return ErrRevoked
+		return r.openHandIn(l)
 	}
 	r.members.meet(l.key)
 	if !r.db.loaded || r.members.isSelf(l.key) || r.links.refuses(l.key.ID) {
@@ -166,7 +166,7 @@ func (r *Replica) hangUp(l *Link) {
 // dropBarred ends the links to replicas that have been revoked.
 func (r *Replica) dropBarred() {
 	for _, l := range slices.Concat(r.links.open, r.links.arriving, r.links.aside) {
-		if r.db.revocations.Barred().Replica(l.key) {
+		if r.db.revocations.Barred().Replica(l.key) && l.handIn == nil {
 			r.Log.Warn("dropping a link to a revoked replica", "peer", l.key.Name, "key", l.key.ID)
 			r.hangUp(l)
 		}

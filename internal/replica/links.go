@@ -46,7 +46,8 @@ type Link struct {
 
 	generation wire.Generation // of a voter's machine, as its Hello said
 	comparison comparison
-	aside      bool // see aside.go
+	aside      bool    // see aside.go
+	handIn     *handIn // nil unless one end is revoked
 	asideAt    time.Duration
 	wasCurrent bool // this voter had every commit when it told a peer that it has set aside which writes it holds
 	arbitrates bool // the commit group knows it as a link to an arbiter

@@ -34,7 +34,8 @@ const (
 
 	// noteRevoked has the committed revocations. A replica so knows them from the moment that
 	// it starts, and while it fetches a history that it has lost.
-	noteRevoked = "revoked"
+	noteRevoked    = "revoked"
+	noteTurnedAway = "turned-away" // see reception
 )
 
 // loadNote decodes a note into value, which stays as it is if there is none.

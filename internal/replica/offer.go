@@ -67,6 +67,7 @@ func (sv *Service) offersFor(c *WriteCall, out *copier) *offers {
 		setting:  booking.Setting{Reach: sv.steward.reach(), MayCover: sv.mayCover(c), Waits: c.Wait > 0},
 		accepted: uint32(min(max(sv.moment.now().Unix(), 1), math.MaxUint32)),
 	}
+	o.open = o.open && !sv.db.reception.isSure() // whatever the view says, the write will be rejected
 	waiting := slices.Concat(s.GivenUp, s.Writes)
 	o.unheard = c.Retry || c.First != nil && len(c.Writes) == 1 && !slices.ContainsFunc(waiting, sv.lacks)
 	o.follows = slices.DeleteFunc(waiting, func(n bayou.Name) bool { return n.Stream == out.next.Stream || sv.db.log.IsCommitted(n) })

@@ -87,7 +87,8 @@ func (sv *Service) priorCopy(w *accepted) (prior priorCopy, differs bool, err er
 		}
 		return prior, differs, nil
 	}
-	if prior.waiting = sv.db.log.FindTentative(w.id); prior.waiting != nil {
+	if waiting := sv.db.log.FindTentative(w.id); waiting != nil && (!sv.db.isVoid(waiting) || sv.db.acceptedHere(waiting)) {
+		prior.waiting = waiting
 		_, differs = sv.matches(w.request, bayou.Request{Body: prior.waiting.Body}, "")
 		prior.own = booking.AuthorOf(prior.waiting.Body).Via == w.request.By.Via
 	}

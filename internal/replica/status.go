@@ -106,7 +106,7 @@ func (r Reporter) Status() Status {
 		s.Alarm = cmp.Or(s.Alarm, explainStop(db))
 	}
 	s.Alarm = cmp.Or(s.Alarm, r.moment.alarm())
-	if why := r.reception.explain(db.revocations.Barred().Revoked(r.members.ownKey()), s.Stalled != "", now); why != "" {
+	if why := db.reception.explain(db.revocations.Barred().Revoked(r.members.ownKey()), s.Stalled != "", now); why != "" {
 		s.Revoked, s.Stalled = true, why
 	}
 	if stamp, ok := db.log.Oldest(); ok {
@@ -187,7 +187,9 @@ func (r Reporter) Markable() bayou.Point {
 }
 
 // TurnedAway reports whether readers see that a name's write has lost an ID, and left it free.
-func (r Reporter) TurnedAway(id, by string) bool { return r.service.turnedAway(id, by) != 0 }
+func (r Reporter) TurnedAway(id, by string) bool {
+	return r.service.turnedAway(id, by) != 0 || r.service.shutOut(id) != 0
+}
 
 // CommitOf returns the CSN at which readers see an ID committed, or zero.
 func (r Reporter) CommitOf(id string) bayou.CSN { return r.service.finalOf(id) }

@@ -66,8 +66,30 @@ func (t *Tables) IsForeign(id, by string) bool {
 // IsForeign implements Reader.
 func (o *Overlay) IsForeign(id, by string) bool { return NamesAnother(id, by) }
 
+// ShutsOut implements Reader.
+func (t *Tables) ShutsOut(via Credential) bool { return t.Bars(&Author{Via: via}) != CauseNone }
+
+// ShutsOut implements Reader.
+func (o *Overlay) ShutsOut(Credential) bool { return false }
+
 // isForeign reports whether the write has lost an id that no write has, and that stays free.
-func (r *Result) isForeign() bool { return r.Outcome == Conflict && r.Cause == CauseForeignID }
+func (r *Result) isForeign() bool {
+	return r.Outcome == Conflict && r.Cause == CauseForeignID || IsShutOut(r.Outcome, r.Cause)
+}
+
+// IsShutOut reports whether a result is that of a revoked replica's write which has left its id free, as from rules level 4.
+// It is stored as a conflict, like every write that doesn't get its id. Users are told that it was rejected.
+func IsShutOut(o Outcome, c Cause) bool { return o == Conflict && c == CauseReplicaRevoked }
+
+// ShutOut stands in for the author's name when such a write is looked up with TurnedAway. It binds no name, since a retry may yet get the id.
+const ShutOut = "\x00"
+
+func (r *Result) turnedAwayAs() string {
+	if IsShutOut(r.Outcome, r.Cause) {
+		return ShutOut
+	}
+	return r.By
+}
 
 // turnedAway has the commit of a name's first such write under an id, by a hash of both, so that its author can read it.
 // A base keeps it, since no sketch has an id that was left free.
@@ -99,13 +121,13 @@ func (o *Overlay) TurnedAway(id, by string) uint64 {
 }
 
 func (o *Overlay) noteTurnedAway(c *change, at Known) {
-	if !c.isForeign() || o.TurnedAway(c.id, c.By) != 0 {
+	if !c.isForeign() || o.TurnedAway(c.id, c.turnedAwayAs()) != 0 {
 		return
 	}
 	if o.turnedAway == nil {
 		o.turnedAway = map[uint64]uint64{}
 	}
-	k := authoredID(c.id, c.By)
+	k := authoredID(c.id, c.turnedAwayAs())
 	o.writes.key(c.key)
 	o.turnedAway[k] = at.Place()
 	o.onUndo(func() { delete(o.turnedAway, k) })

@@ -7,8 +7,8 @@ package state
 func WithoutEffects(result string) string {
 	in := ReadRow(result)
 	r := Result{Outcome: Outcome(in.Byte())}
-	if Cause(in.Byte()) == CauseForeignID { // without which it would not fit a free id
-		r.Cause = CauseForeignID
+	if r.Cause = Cause(in.Byte()); !r.isForeign() { // which without its cause would not fit a free id
+		r.Cause = CauseNone
 	}
 	timed := in.Byte()&resultTimed != 0
 	if r.By = in.Text(); len(r.By) > ResultMax/2 {

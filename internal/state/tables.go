@@ -125,7 +125,7 @@ func (t *Tables) applyOne(c *change) error {
 	if client, _, _ := splitID(id); c.Outcome < Duplicate {
 		t.clients.note(id, client, c.By, c.Cause)
 	} else if c.isForeign() {
-		t.turnedAway.note(id, c.By, commit)
+		t.turnedAway.note(id, c.turnedAwayAs(), commit)
 	} else if c.Outcome == Conflict {
 		t.ledger.addConflict(c.key, commit)
 	}

@@ -281,6 +281,31 @@ func TestRevokedPeerIsToldNothing(t *testing.T) {
 	}
 }
 
+func TestARevokedLaptopHandsInItsWrites(t *testing.T) {
+	office := foundCluster(t)
+	office.commits(fleet()...)
+	laptop, token := office.enrols("h7"), office.run("token", "e41")
+	laptop.commits(bookTender("h7:1"))
+	office.run("revoke", "replica", "h7", "--wait")
+	laptop.await("turned away", func(s client.Status) bool { return s.Revoked })
+
+	write := bookTender("e41:1")
+	laptop.expect(laptop.submit(laptop.as(token), write), "tentative pending")
+	eventually(t, func() error {
+		if r, err := office.user().Result(t.Context(), write.ID); err != nil || !r.IDFree {
+			return fmt.Errorf("the office has %+v, %v", r, err)
+		}
+		return nil
+	})
+	office.expectDenied(office.final(office.as(token), write.ID), client.DeniedReplica)
+
+	office.submit(office.as(token), write)
+	if r := office.final(office.as(token), write.ID); r.Outcome != client.Booked {
+		t.Errorf("the retry at the office gets %+v", r)
+	}
+	office.run("audit")
+}
+
 func TestLostLaptopTurnsUpAgain(t *testing.T) {
 	office := foundCluster(t)
 	office.commits(fleet()...)

@@ -213,6 +213,8 @@ func (m *Model) takeID(e *client.Entry) (v verdict, free bool) {
 		return verdict{outcome: client.Duplicate}, false
 	case own.write != nil || m.isForeign(e):
 		return verdict{outcome: client.Conflict}, false
+	case !keptIDThoughRevoked(e.Result) && m.isRevoked(client.Author{Replica: authorOf(e).Replica, ReplicaIssuer: authorOf(e).ReplicaIssuer}):
+		return rejected("replica_revoked"), false
 	}
 	m.noteClient(e)
 	return v, true

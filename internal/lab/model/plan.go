@@ -124,6 +124,9 @@ func (m *Model) passOver(plan, s *client.Entry) {
 		cause = c
 	}
 	s.Result = client.Result{ID: own.id, Commit: s.Commit, Outcome: client.Conflict}
+	if keptIDThoughRevoked(plan.Result) {
+		s.Result.Cause = cause
+	}
 	if _, free := m.takeID(s); free {
 		s.Result.Outcome, s.Result.Cause = client.Rejected, cause
 		m.finishStep(s, rejected(cause))

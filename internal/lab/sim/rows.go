@@ -39,10 +39,14 @@ func (e *entry) forModel(sent authored, result *state.Result) client.Entry {
 }
 
 func (e *entry) asSent() client.Result {
-	return client.Result{
+	r := client.Result{
 		ID: e.id, Commit: uint64(e.commit), Outcome: client.Outcome(e.outcome.String()), Slots: slotsAsSent(e.slots),
 		Cause: client.Cause(e.cause.String()), Breach: client.Cause(e.breach.String()),
 	}
+	if r.IDFree = state.IsShutOut(e.outcome, e.cause); r.IDFree {
+		r.Outcome = client.Rejected
+	}
+	return r
 }
 
 func answerOf(r *booking.Request) *client.Position {

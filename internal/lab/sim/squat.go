@@ -67,6 +67,8 @@ type tentatively struct{ *state.Tables }
 
 func (tentatively) IsForeign(id, by string) bool { return state.NamesAnother(id, by) }
 
+func (tentatively) ShutsOut(state.Credential) bool { return false }
+
 // turnedAwayAt returns the first commit at which a name's write has lost an id and left it free, if a replica shows that.
 func (p *process) turnedAwayAt(id, by string) bayou.CSN {
 	for _, c := range p.world.ledger.foreign[id] {
