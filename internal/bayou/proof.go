@@ -15,6 +15,7 @@ type Proof struct {
 	Signature Signature // of the chain after this write; zero unless it ends a run
 	Papers    *Papers
 	Checked   bool // the signature is known to be sound, and not only covered by a later one; this is not stored
+	Spare     bool // a voter has kept it, and could vouch for the write without it; this is not stored either
 }
 
 // Hearsay returns what stands for a proof at a voter that has a write only on other voters' word.

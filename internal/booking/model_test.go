@@ -103,6 +103,9 @@ func (m *model) repeat(id string, same bool, at state.Known) state.Outcome {
 }
 
 func (m *model) execute(id string, name bayou.Name, r *Request, at state.Known) (outcome state.Outcome, _ []state.Slot) {
+	if at.Commit != 0 && m.bars(state.Author{Via: r.By.Via}) {
+		return state.Conflict, nil // and its id stays free
+	}
 	version := id
 	defer func() {
 		if outcome != state.Rejected && (r.Op == Amend || r.Op == Put) {

@@ -207,7 +207,7 @@ func (b *branch) execute(t *testing.T, c *crowd, id string, r Request, at state.
 		outcome, e.result = m.repeat(id, same, at), b.rules.Repeat(b.reader(), e.Write, same, nil)
 	} else {
 		outcome, slots = m.execute(id, e.Name, &accepted, at)
-		e.result, _ = b.rules.Decide(b.reader(), e.Write)
+		e.result, _ = b.rules.Decide(deciding{b.reader(), at.Commit != 0}, e.Write)
 	}
 	if res := decoded(t, e.result); res.Outcome != outcome || !slices.Equal(res.Slots(), slots) || res.By != r.By.Name {
 		t.Fatalf("%s %+v: got %+v, want %v %v", id, accepted, res, outcome, slots)
@@ -311,6 +311,16 @@ func withoutNotices(t *testing.T, result string) string {
 	return res.Encode()
 }
 
+// deciding is a state on which a final or a tentative result is decided, whether it is tables or an overlay.
+type deciding struct {
+	state.Reader
+	final bool
+}
+
+func (d deciding) ShutsOut(via state.Credential) bool {
+	return d.final && d.Bars(&state.Author{Via: via}) != state.CauseNone
+}
+
 // replay decides all the committed writes again in one overlay, where ids get other keys.
 func (b *branch) replay(t *testing.T) {
 	t.Helper()
@@ -318,7 +328,7 @@ func (b *branch) replay(t *testing.T) {
 	fresh := state.New().Overlay()
 	for _, e := range b.commits {
 		if _, taken := fresh.Lookup(e.ID); !taken {
-			result, _ := rules.Decide(fresh, e.Write)
+			result, _ := rules.Decide(deciding{fresh, true}, e.Write)
 			equal(t, "replayed result of "+e.ID, withoutNotices(t, result), withoutNotices(t, e.result))
 		}
 		fresh.Apply(uint64(e.Stream), e.Seq, e.ID, e.result)

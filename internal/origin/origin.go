@@ -6,8 +6,8 @@
 // send a voter only the last of each stream in a message (sender.go), and whoever gets
 // writes checks them before its replica sees them (checker.go, unchecked.go).
 //
-// Voters are trusted. They keep no proofs, need none from each other, and sign in the
-// origin's stead what they pass to others. But a voter may have missed
+// Voters are trusted. They need no proofs from each other. What they pass to others has its origin's
+// proof if they have that (spare.go), and otherwise they sign in the origin's stead. But a voter may have missed
 // another's revocation. So if it has a write only on other voters' word, it names those *sources*
 // in its papers and signs the write for everybody, and whoever knows better can refuse it. It signs its own
 // clients' writes as any origin does, so those rest on nobody's word.

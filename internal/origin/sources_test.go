@@ -62,7 +62,7 @@ func TestARevokedVotersOwnWritesNeedTheirWarrantsAndNotItsWord(t *testing.T) {
 	own := stolen.submit(token("e41", trust.Crew), 2, 1)
 	expect(t, "through a relay", connect(relay, wary).send(connect(stolen, relay).send(own)), own)
 	got := connect(stolen, wary).send(own)
-	if expect(t, "from the voter", got, own); got[0].Proof != origin.Proven {
+	if expect(t, "from the voter", got, own); got[0].Proof == nil || !got[0].Proof.Spare {
 		t.Error("it passes for the voter's bare word")
 	}
 

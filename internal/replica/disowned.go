@@ -17,7 +17,7 @@ import (
 // does only to a peer that lacks it. So a replica drops such writes. It does that at a start, when no
 // view and no link counts on them, and starts again for the purpose.
 //
-// Voters keep no signatures, so they note on whose word they have a write, and pass that on with it.
+// A voter that lacks the origin's signature notes on whose word it has a write, and passes that on with it.
 
 // A hearing is how some writes have come to a voter: under another's papers, or else on its bare word.
 type hearing struct {
@@ -38,6 +38,10 @@ func (r *Replica) noteHearsay(from auth.Key, writes []*bayou.Write) {
 	routine := r.voter != nil && r.voter.primary != nil && r.members.roster.Has(commit.Voter{Name: from.Name, Key: from.ID})
 	for _, w := range writes {
 		switch {
+		case w.Proof != nil && w.Proof.Spare:
+			if routine {
+				w.Proof = nil
+			}
 		case exempt, w.Proof == origin.Proven:
 			w.Proof = nil
 		case w.Proof != nil:

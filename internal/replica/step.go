@@ -126,9 +126,10 @@ type Output struct {
 // Sending is what to send on a link, and how to treat its connection.
 type Sending struct {
 	antientropy.Outgoing
-	Silence time.Duration // for which the peer may send nothing before the link counts as dead
-	Far     bool          // bytes are scarcer than time to encode
-	Near    bool          // it stays within a site, and is not the commit group's
+	Silence   time.Duration // for which the peer may send nothing before the link counts as dead
+	Far       bool          // bytes are scarcer than time to encode
+	Unthinned bool          // see origin.Sender
+	Near      bool          // it stays within a site, and is not the commit group's
 }
 
 // A Job is slow work, which runs alongside Step. The jobs of one lane run one after another.

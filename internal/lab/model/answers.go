@@ -111,7 +111,7 @@ func (t *Telling) tellOthers(e *client.Entry) {
 			t.add(Party{id, name}, &answer{name: *cmp.Or(e.AnswerOf, &e.Position), entry: e, saying: saysUnknown, slots: guess, byResult: true, doubtful: doubtful, ofLabels: ofLabels})
 		}
 	}
-	if e.Result.Outcome == client.Conflict {
+	if lostID(e.Result) {
 		t.file(Party{e.Write.ID, ownerNamedIn(e)}).turnedAway = true
 	}
 	for _, b := range t.touched {
@@ -132,7 +132,7 @@ func (t *Telling) tellOthers(e *client.Entry) {
 	}
 	if op, outcome := e.Write.Book, e.Result.Outcome; op != nil && ownerNamedIn(e) == op.For {
 		if said := cmp.Or(e.Answered, e.Shown); outcome != client.Rejected || said == nil || said.Outcome != client.Rejected {
-			tell(e.Write.ID, op.For, outcome != client.Booked && !t.record(e.Write.ID).noSlots || outcome == client.Duplicate || outcome == client.Conflict, false)
+			tell(e.Write.ID, op.For, outcome != client.Booked && !t.record(e.Write.ID).noSlots || outcome == client.Duplicate || lostID(e.Result), false)
 		}
 	}
 }
@@ -163,7 +163,7 @@ func (t *Telling) fileCopy(e *client.Entry, b *record, mislabelled bool) {
 		}
 	case isEdit:
 		first := t.record(e.Write.ID).commit
-		a.saying, a.idle = saysNoEffect, e.Result.Outcome != client.Conflict && t.results[e.Write.ID].outcome == client.Rejected
+		a.saying, a.idle = saysNoEffect, !lostID(e.Result) && t.results[e.Write.ID].outcome == client.Rejected
 		if a.idle && first <= t.archived && first != e.Commit { // a camp may have forgotten how the first copy came out
 			a.saying, a.idle, a.doubtful, a.byResult = saysUnknown, false, true, true
 		}
@@ -327,7 +327,7 @@ func (t *Telling) reason(p Party, c certainty) string {
 	for _, a := range t.openAnswers(f, c) {
 		w, by := a.entry.Write, authorOf(a.entry)
 		another := func(o *answer) bool {
-			twoWrites := o.entry.Result.Outcome == client.Conflict || a.entry.Result.Outcome == client.Conflict
+			twoWrites := lostID(o.entry.Result) || lostID(a.entry.Result)
 			return o.entry.Write.ID == w.ID && o.name != a.name && !o.byResult && !(c == surely && (o.doubtful || o.idle || twoWrites))
 		}
 		switch {
@@ -372,7 +372,7 @@ func (t *Telling) sayingSo(commit uint64) (entries []*client.Entry) {
 func (t *Telling) differsFromResult(a *answer, c certainty) bool {
 	e := a.entry
 	result := t.results[e.Write.ID]
-	if e.Result.Outcome == client.Conflict {
+	if lostID(e.Result) {
 		return c == possibly || e.Write.Book == nil && a.saying == saysSlots
 	}
 	if a.mislabelled || e.Write.Book == nil && (result.outcome == client.Rejected) != (a.saying == saysNoEffect) {

@@ -27,7 +27,7 @@ func (t *Telling) fileSteps(plan *client.Entry) {
 		}
 		wasShown := func(e *client.Entry) bool { return succeeds(cmp.Or(e.Answered, e.Shown, &client.Shown{}).Outcome) }
 		done := find(find(i, wasShown), func(e *client.Entry) bool {
-			return e.Result.Outcome != client.Conflict && succeeds(t.results[e.Write.ID].outcome)
+			return !lostID(e.Result) && succeeds(t.results[e.Write.ID].outcome)
 		})
 		shown := find(done, wasShown)
 

@@ -88,7 +88,7 @@ func (t *Telling) Commit(e client.Entry) error {
 }
 
 func (t *Telling) noteResult(r client.Result) {
-	if r.Outcome != client.Duplicate && r.Outcome != client.Conflict {
+	if r.Outcome != client.Duplicate && !lostID(r) {
 		t.results[r.ID] = verdict{outcome: r.Outcome, slots: slotsOf(r.Slots)}
 	}
 }

@@ -171,6 +171,8 @@ func (p *process) checkResult(r replica.Result) {
 	case r.Pending:
 	case r.Commit == 0 && first != 0 && first <= p.shown:
 		p.violate("P4", "calls %s tentative at commit %d, though it committed at %d", r.ID, p.shown, first)
+	case r.Commit != 0 && state.IsShutOut(r.Outcome, r.Cause) && (first == 0 || first > p.shown):
+		p.checkFinal(r)
 	case r.Commit != 0 && r.Commit != first:
 		p.violate("P4", "says that %s committed at %d, not at %d", r.ID, r.Commit, first)
 	case r.Commit != 0:

@@ -131,7 +131,7 @@ func (e *end) write() {
 		e.writer.stop()
 	}
 	e.setSilence(out.Silence)
-	e.encoder.Far = out.Far
+	e.encoder.Far, e.sender.Unthinned = out.Far, out.Unthinned
 	if out.Commits != nil && e.starved(out.Commits) {
 		out.Commits = nil
 		e.writer.soon(starvedRetry)

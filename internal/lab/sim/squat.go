@@ -72,7 +72,8 @@ func (tentatively) ShutsOut(state.Credential) bool { return false }
 // turnedAwayAt returns the first commit at which a name's write has lost an id and left it free, if a replica shows that.
 func (p *process) turnedAwayAt(id, by string) bayou.CSN {
 	for _, c := range p.world.ledger.foreign[id] {
-		if c <= p.shown && requestOf(p.world.ledger.at(c).Write).By.Name == by {
+		e := p.world.ledger.at(c)
+		if c <= p.shown && requestOf(e.Write).By.Name == by && e.of(id).cause == state.CauseForeignID {
 			return c
 		}
 	}

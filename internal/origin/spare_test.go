@@ -1,0 +1,29 @@
+package origin_test
+
+import (
+	"testing"
+
+	"emberline/internal/bayou"
+	"emberline/internal/origin"
+	"emberline/internal/state"
+	"emberline/internal/trust"
+	"emberline/internal/wire"
+)
+
+func TestACampsWritesOutlastTheVotersThatPassedThemOn(t *testing.T) {
+	ridge, north, south, valley := enrol("ridge", wire.Camp), enrol("north", wire.Voter), enrol("south", wire.Voter), enrol("valley", wire.Camp)
+	e41 := token("e41", trust.Crew)
+	runs := [][]*bayou.Write{ridge.submit(e41, 3, 1), ridge.submit(e41, 1, 2), ridge.submit(token("h7", trust.Crew), 2, 3)}
+	up, across := connect(ridge, north), connect(north, south)
+	up.Unthinned, across.Unthinned = true, true
+	valley.keys = origin.Distrusting(valley.keys, func(state.KeyID) bool { return true })
+	expect(t, "the valley", connect(south, valley).send(across.send(up.send(runs...))), runs...)
+}
+
+func TestAVoterVouchesForWhatCameWithoutItsSignature(t *testing.T) {
+	ridge, north, valley := enrol("ridge", wire.Camp), enrol("north", wire.Voter), enrol("valley", wire.Camp)
+	e41, up := token("e41", trust.Crew), connect(ridge, north)
+	runs := [][]*bayou.Write{ridge.submit(e41, 2, 1), ridge.submit(e41, 2, 2), ridge.submit(e41, 2, 3), ridge.submit(e41, 2, 4)}
+	there := connect(north, valley).send(up.send(runs[:2]...), up.send(runs[2:]...))
+	expect(t, "another voter", connect(valley, enrol("hq", wire.Voter)).send(there), runs...)
+}
