@@ -129,6 +129,9 @@ func (wr *writer) submit(c *call, call *replica.WriteCall, blame func(int, *clie
 	if wrong, ok := errors.AsType[*replica.TicketError](err); ok {
 		return nil, blame(wrong.Index, wrongTicket())
 	}
+	if large, ok := errors.AsType[*replica.TooLargeError](err); ok {
+		return nil, blame(large.Index, invalid("plan", "is too large, with the ids that its steps are given", "give it a short id, or send it in smaller parts"))
+	}
 	if foreign, ok := errors.AsType[*replica.NotOwnerError](err); ok {
 		return nil, blame(foreign.Index, problem(http.StatusForbidden, foreign.Field,
 			quote(foreign.Booking)+" does not belong to "+c.caller.Name, "ask its owner, or a dispatcher"))

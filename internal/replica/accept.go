@@ -14,6 +14,13 @@ import (
 // ErrDiskFull is the only refusal that a valid new write can meet.
 var ErrDiskFull = errors.New("the disk is full")
 
+// A TooLargeError refuses a plan without an id that has outgrown its limit now that its steps have theirs. No peer would take it.
+type TooLargeError struct{ Index int } // in the batch
+
+func (*TooLargeError) Error() string {
+	return "the plan is too large, with the ids that its steps are given"
+}
+
 // An acceptance is the writes of one call, from when they are accepted until they are answered.
 type acceptance struct {
 	writes     []accepted
@@ -50,6 +57,9 @@ func (sv *Service) accept(c *WriteCall, ids []string) (*acceptance, error) {
 	for i, w := range c.Writes {
 		w.Request.Pressing = c.Urgent && len(w.Request.Needs) > 0
 		a.writes[i] = accepted{id: ids[i], request: w.Request.WithStepIDs(ids[i]), ticket: booking.Ticket(w.Ticket)}
+		if r := a.writes[i].request; w.ID == "" && r != w.Request && booking.Check(r.Encode()) != nil {
+			return nil, &TooLargeError{Index: i}
+		}
 	}
 	known, err := sv.priorCopies(a.writes)
 	if err != nil {

@@ -31,6 +31,16 @@ type resender struct {
 	copied    store.Mark // of the tail, once that has the copies
 }
 
+// isUnsendable reports whether every peer would end its link at a saved write. Release 0.3.0 stored such plans.
+// One is left out of the log like a damaged write, so that those behind it are sent again.
+func (db *database) isUnsendable(w *bayou.Write) bool {
+	if len(w.Body) <= booking.BodyMax || booking.Check(w.Body) == nil {
+		return false
+	}
+	db.Log.Error("leaving out a saved write that is too large to take effect", "id", w.ID)
+	return true
+}
+
 // findGaps is called once the history has been read.
 func (s *resender) findGaps() {
 	for _, first := range s.db.log.FirstParked() {

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -130,4 +132,43 @@ func TestWriteBehindALostCommitIsHandedOver(t *testing.T) {
 	n.runRestarting(30 * time.Second)
 	successor.mustHaveOutcomes("book:1", state.Booked)
 	successor.mustHaveOutcomes("amend:1", state.Booked)
+}
+
+// largestPlan returns one that just fits while its id is short.
+func largestPlan() *booking.Request {
+	r := &booking.Request{Op: booking.Plan, Conditions: []string{""}, By: state.Author{Name: "e41", Via: certified(self).Credential}}
+	for i := range state.Minute(64) {
+		r.Steps = append(r.Steps, booking.Step{Request: booking.Request{Op: booking.Book, Needs: hourOfT14(i)}})
+	}
+	for size := 1100; ; size-- {
+		for i := range r.Steps {
+			r.Steps[i].Note = strings.Repeat("n", size)
+		}
+		if booking.Check(r.WithStepIDs("auto").Encode()) == nil {
+			return r
+		}
+	}
+}
+
+func TestPlanThatItsIDsMakeTooLargeIsRefused(t *testing.T) {
+	g := newLaptop(t)
+	err := g.service.admit(&WriteCall{Writes: []Write{{Request: largestPlan()}}, Session: new(Session)})
+	if _, refused := errors.AsType[*TooLargeError](err); !refused || g.db.log.Uncommitted() > 0 {
+		t.Errorf("it has taken %d writes: %v", g.db.log.Uncommitted(), err)
+	}
+}
+
+func TestWritesBehindASavedPlanThatIsTooLargeAreSent(t *testing.T) {
+	g, plan := newLaptop(t), largestPlan()
+	g.commit(someLog.blocks[0])
+	out := must(g.service.newCopier(&WriteCall{Writes: []Write{{Request: plan}}}, false))
+	out.add("auto.abcdef.ghijkl:1", plan.WithStepIDs("auto.abcdef.ghijkl:1").Encode(), plan.By)
+	out.finish()
+	g.submit(new(Session), Submission{ID: "e41:2", Body: cancelVia(self.Name)})
+	g.work()
+	g.restart()
+	g.pass(2*aloneAfterServer, nil)
+	if ids := g.offeredOn(g.greeted(server)); fmt.Sprint(ids) != "[e41:2]" || len(g.db.log.FirstParked()) > 0 {
+		t.Errorf("it sends %v, or that still follows a gap", ids)
+	}
 }
