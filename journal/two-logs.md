@@ -49,4 +49,4 @@ A replica that no primary bears out also sets aside its link to a peer that lack
 
 ## What is left
 
-A dispute that rests on a voter's bare word, as from a carried file, has no proof to pass on until a link brings one. A laptop behind a server that is merely ahead of the primary raises the alarm, but calls its results final until it reaches a voter, since a stolen server could hoard beacons.
+A dispute that rests on a voter's bare word, as from a carried file, has no proof to pass on until a link brings one. A stolen server that hoards beacons can make its laptops believe that they are ahead of the primary, and call nothing final until they reach a voter. It could already keep all new results from them.

@@ -15,7 +15,7 @@ import (
 // run on while cut off. A replica that meets a second log can't tell which will be kept. So it calls
 // nothing final, until it has been in touch with a primary for a while and has met the other no more.
 //
-// That takes a voter's word or a seal, so no thief can bring it about. Nor does a voter stop voting for it.
+// That takes a voter's word or signature, so no stolen laptop can bring it about. Nor does a voter stop voting for it.
 //
 // A camp server or a laptop passes the seal on, so that the others with its log stop too. And unless a primary
 // bears its log out, it gives that log to nobody who lacks the disputed commits.

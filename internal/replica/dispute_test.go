@@ -150,11 +150,13 @@ func TestEmptiedLaptopGetsNoDisputedLog(t *testing.T) {
 
 func TestCommitsThatThePrimaryLacksRaiseTheAlarm(t *testing.T) {
 	n, valley := forkValley(t, 2, "e41 laptop valley\n")
+	n.machine("e41").withheld = []string{"dials"}
 	n.cut(false, "valley", "south")
 	n.run(45 * time.Second)
 	for range 90 {
 		n.run(time.Second)
 		valley.mustDispute()
+		n.machine("e41").mustDispute()
 	}
 	alarmed := func(m *machine) bool { return strings.Contains(m.report().Status().Alarm, "two logs") }
 	if !slices.ContainsFunc(n.in("south"), alarmed) || !alarmed(n.machine("e41")) {

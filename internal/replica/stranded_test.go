@@ -10,6 +10,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
+	"emberline/internal/knownbug"
 	"emberline/internal/state"
 	"emberline/internal/store"
 )
@@ -171,4 +172,28 @@ func TestWritesBehindASavedPlanThatIsTooLargeAreSent(t *testing.T) {
 	if ids := g.offeredOn(g.greeted(server)); fmt.Sprint(ids) != "[e41:2]" || len(g.db.log.FirstParked()) > 0 {
 		t.Errorf("it sends %v, or that still follows a gap", ids)
 	}
+}
+
+func TestWritesOfADestroyedLaptopBehindADamagedOne(t *testing.T) {
+	n := founded(t, "hq voter office\nserver camp ridge\nlaptop laptop ridge\n")
+	server, laptop := n.machine("server"), n.machine("laptop")
+	n.cut(true, "ridge", "office")
+	n.run(15 * time.Second)
+	damaged := n.accepts(laptop, "e41:1", booking.Request{Op: booking.Book, Needs: hourOfT14(1)})
+	n.run(3 * time.Second)
+	sound := n.accepts(laptop, "e41:2", booking.Request{Op: booking.Book, Needs: hourOfT14(2)})
+	n.run(3 * time.Second)
+	n.crash(laptop)
+	n.crash(server)
+	server.loseWrite(damaged)
+	if n.start(server); !server.db.log.Keeps(sound) {
+		t.Fatal("the server has no copy")
+	}
+	n.cut(false, "ridge", "office")
+	n.run(time.Minute)
+	var symptom error
+	if n.machine("hq").report().CommitOf("e41:2") == 0 {
+		symptom = errors.New("the sound write has not committed, since only the laptop could sign it again")
+	}
+	knownbug.Stands(t, "LOGS-1", symptom)
 }

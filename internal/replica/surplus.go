@@ -39,7 +39,8 @@ func (s *surplus) watch(b *wire.Beacon, head bayou.CSN, awake time.Duration) {
 	}
 }
 
-// watchSurplus begins a dispute if a voter bears a surplus out. Anybody else may be a thief who has hoarded beacons.
+// watchSurplus begins a dispute if a voter bears a surplus out, or a server that is the way to the primary.
+// A laptop may be a thief who has hoarded beacons.
 func (r *Replica) watchSurplus() {
 	head := r.db.head()
 	r.surplus.watch(r.router.Beacon(), head, r.awake)
@@ -50,12 +51,13 @@ func (r *Replica) watchSurplus() {
 		return
 	}
 	for _, l := range r.links.open {
-		if l.toVoter() && l.session.Answered() {
+		voter := l.toVoter() && l.session.Answered()
+		if voter || l.key.Role == wire.Camp && l.peer == r.router.Parent() && !r.router.Lost() {
 			r.meetOtherLog("the voters", state.Credential{ID: r.surplus.last.Sealer}, r.surplus.last.Commit+1)
-			if !l.comparison.surplusShown {
-				l.comparison.surplusShown = true
-				r.showLog(l, head)
-			}
+		}
+		if voter && !l.comparison.surplusShown {
+			l.comparison.surplusShown = true
+			r.showLog(l, head)
 		}
 	}
 }
