@@ -1,38 +1,71 @@
 package api
 
 import (
+	"cmp"
+	"fmt"
+	"math"
 	"slices"
+	"strconv"
+	"strings"
 
 	"emberline/client"
 	"emberline/internal/state"
 )
 
+// outagesCursor names the last resource of a page, and the minute from which its slots are still to be read.
+func outagesCursor(resource string, rest state.Minute) string {
+	return fmt.Sprintf("%d~%s", rest, resource)
+}
+
 // listOutages pages by resource: the limit bounds how many it looks at, and a page ends with the one that fills it.
+// It also ends after limitMax slots of one resource.
 func (rd *reader) listOutages(c *call) (any, error) {
-	window, after, limit := c.query.window(fromParam, toParam), c.query.text(afterParam), c.query.limit()
+	window, limit := c.query.window(fromParam, toParam), c.query.limit()
+	minute, after, _ := strings.Cut(cmp.Or(c.query.text(afterParam), "0"), "~")
+	from, err := strconv.ParseUint(minute, 10, 32)
+	if err != nil {
+		return nil, invalid("after", "is no cursor of this list", "give the next of the last page")
+	}
 	page := client.OutagesPage{Outages: []client.Outage{}}
-	err := rd.readDuring(c, window, func(view state.Reader) {
+	err = rd.readDuring(c, window, func(view state.Reader) {
 		resources := view.Resources(after, limit+1)
+		if begun, _, known := view.Resource(after); known && state.Minute(from) < window.End {
+			resources = slices.Insert(resources, 0, begun)
+		}
 		for i, r := range resources {
 			if i == limit || len(page.Outages) >= limit {
-				page.Next = resources[i-1].ID
+				page.Next = outagesCursor(resources[i-1].ID, math.MaxUint32)
 				return
 			}
-			for _, claim := range namedClaimsOf(view, claimsHit(view, r, window)) {
+			unread := window
+			if r.ID == after {
+				unread.Start = max(window.Start, state.Minute(from))
+			}
+			hit, rest := claimsHit(view, r, window, unread)
+			for _, claim := range namedClaimsOf(view, hit) {
 				page.Outages = append(page.Outages, client.Outage{Claim: claim, Resource: r.ID})
+			}
+			if rest < window.End {
+				page.Next = outagesCursor(r.ID, rest)
+				return
 			}
 		}
 	})
 	return &page, err
 }
 
-// claimsHit returns the claims that a resource can't serve at some time within a window.
-func claimsHit(view state.Reader, r state.Resource, during state.Window) []state.Claim {
+// claimsHit returns the claims that a resource can't serve at some time within a window. It looks at the
+// first of those in the unread part of that, and returns the minute from which it has not.
+func claimsHit(view state.Reader, r state.Resource, during, unread state.Window) (hit []state.Claim, rest state.Minute) {
 	outages := view.ServiceWindows(r.ID)
 	if r.InService && len(outages) == 0 {
-		return nil
+		return nil, during.End
 	}
-	return slices.DeleteFunc(slices.Clone(view.Claims(r.ID, during, limitMax)), func(claim state.Claim) bool {
+	claims, rest := slices.Clone(view.Claims(r.ID, unread, limitMax)), during.End
+	if len(claims) == limitMax {
+		rest = claims[limitMax-1].End
+	}
+	return slices.DeleteFunc(claims, func(claim state.Claim) bool {
 		return r.InService && !slices.ContainsFunc(outages, func(w *state.ServiceWindow) bool { return w.Overlaps(during) && w.Overlaps(claim.Window) })
-	})
+	}), rest
 }

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"fmt"
+	"net/url"
 	"testing"
 
 	"github.com/go-json-experiment/json"
@@ -34,4 +36,29 @@ func TestOutagesAreTheSlotsThatAreHit(t *testing.T) {
 		}
 		same(t, got, []string{"T-14 hit", "T-16 whole"})
 	}
+}
+
+func TestOutagesGoOnInsideABusyUnit(t *testing.T) {
+	const count = limitMax + 5
+	s, writes := newVoter(t), []client.Write{put("T-14", 44)}
+	for hour := range count {
+		if writes = append(writes, book(fmt.Sprint("b", hour), "T-14", hour, hour+1)); len(writes) == 1000 {
+			must(s.SubmitBatch(t.Context(), writes, final))
+			writes = nil
+		}
+	}
+	broken := put("T-14", 44)
+	broken.ID, broken.PutResource.InService = "broken", false
+	must(s.SubmitBatch(t.Context(), append(writes, broken), final))
+
+	var got []client.Outage
+	for after, more := "", true; more; {
+		var page client.OutagesPage
+		if text := s.raw("GET /v1/outages?after="+url.QueryEscape(after), "").text; json.Unmarshal([]byte(text), &page) != nil {
+			t.Fatal(text)
+		}
+		got, after, more = append(got, page.Outages...), page.Next, page.Next != ""
+	}
+	same(t, len(got), count)
+	same(t, got[len(got)-1].ID, fmt.Sprint("b", count-1))
 }

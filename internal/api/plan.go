@@ -45,7 +45,14 @@ func planAsSent(r *booking.Request) []client.Alternative {
 	for i := range r.Steps {
 		s := &r.Steps[i]
 		plan[s.Alternative].If = r.Conditions[s.Alternative]
-		plan[s.Alternative].Do = append(plan[s.Alternative].Do, writeOf(s.ID, &s.Request).Step())
+		step := writeOf(s.ID, &s.Request).Step()
+		switch { // a step without keep would take the plan's
+		case step.Book != nil && r.Keep:
+			step.Book.Keep = new(s.Keep)
+		case step.Amend != nil && r.Keep:
+			step.Amend.Keep = new(s.Keep)
+		}
+		plan[s.Alternative].Do = append(plan[s.Alternative].Do, step)
 	}
 	return plan
 }

@@ -99,3 +99,20 @@ func TestAThiefsWriteDoesNotEndTheAudit(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteThatLostItsIDToAStepIsNoAlarm(t *testing.T) {
+	for _, truncated := range []bool{false, true} {
+		log, check := clash()[:4], newChecker()
+		log[2].Write = &client.Write{ID: "plan:1", Plan: []client.Alternative{{Do: []client.Step{log[3].Write.Step()}}}}
+		log[2].Result = client.Result{ID: "plan:1", Commit: 3, Outcome: client.Applied}
+		log[3].Result = client.Result{ID: "b:1", Commit: 4, Outcome: client.Conflict}
+		if truncated {
+			log[0].Write = nil
+		}
+		for _, e := range log {
+			if err := check.next(e, new(Report)); err != nil {
+				t.Errorf("truncated %t: commit %d %v", truncated, e.Commit, err)
+			}
+		}
+	}
+}
