@@ -120,11 +120,17 @@ func TestNoFlippedBitChangesTheRoster(t *testing.T) {
 			mustDo(t, err)
 			got, err := KeptRoster(cfg.KeyDir, cfg.Identity)
 			expect(roster, got, err)
+			if _, noCopy := os.Stat(filepath.Join(cfg.KeyDir, rosterCopyFile)); noCopy == nil {
+				mustDo(t, err)
+			}
 		}
 		_, err = file.WriteAt(sound, 0)
 		mustDo(t, errors.Join(err, file.Close()))
 	}
 	mustDo(t, saveRoster(cfg.KeyDir, cfg.Identity, roster))
+	flipEachBit(rosterFile)
+	flipEachBit(rosterCopyFile)
+	mustDo(t, os.Remove(filepath.Join(cfg.KeyDir, rosterCopyFile)))
 	flipEachBit(rosterFile)
 
 	// An old home has two files, and the plain one may be the later.

@@ -405,9 +405,13 @@ func (c cut) shapes() map[string]string {
 // hosts gives each recovery an address of its own, since all of a story have the same keys.
 var hosts atomic.Uint32
 
-func (s story) recoverFrom(t *testing.T, c cut) {
+func nextHost() string {
 	host := hosts.Add(1)
-	r := newPowerRig(t, s, c.files.write(t), fmt.Sprintf("127.77.%d.%d", host/250%250, 1+host%250))
+	return fmt.Sprintf("127.77.%d.%d", host/250%250, 1+host%250)
+}
+
+func (s story) recoverFrom(t *testing.T, c cut) {
+	r := newPowerRig(t, s, c.files.write(t), nextHost())
 	defer r.stopAll()
 	if r.told = c.told; s.resume != nil {
 		s.resume(r)

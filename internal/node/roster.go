@@ -25,11 +25,18 @@ import (
 // A data folder may be wiped or come from a backup. This tells the voter whom to ask then.
 const rosterFile = "roster"
 
+// rosterCopyFile stands in for a rosterFile that is damaged. It is written first, and so is never the older.
+const rosterCopyFile = "roster.copy"
+
 // formerRosterFile had the checksum in homes from before folder format 7, whose rosterFile has none.
 const formerRosterFile = "roster.checked"
 
 func saveRoster(keyDir string, id *trust.Identity, r commit.Roster) error {
-	err := trust.WriteSecret(filepath.Join(keyDir, rosterFile), withChecksum(append([]byte(id.Cluster), r.Encode()...)))
+	file := withChecksum(append([]byte(id.Cluster), r.Encode()...))
+	err := trust.WriteSecret(filepath.Join(keyDir, rosterCopyFile), file)
+	if err == nil {
+		err = trust.WriteSecret(filepath.Join(keyDir, rosterFile), file)
+	}
 	if err == nil {
 		_ = os.Remove(filepath.Join(keyDir, formerRosterFile)) // if it stays, it is not read again
 	}
@@ -52,6 +59,11 @@ func withoutChecksum(file []byte) []byte {
 func KeptRoster(keyDir string, id *trust.Identity) (commit.Roster, error) {
 	path := filepath.Join(keyDir, rosterFile)
 	file, err := disk.ReadFile(path)
+	if (err == nil || disk.IsBadSector(err)) && withoutChecksum(file) == nil {
+		if spare, _ := disk.ReadFile(filepath.Join(keyDir, rosterCopyFile)); withoutChecksum(spare) != nil {
+			file, err = spare, nil
+		}
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return commit.Roster{}, err
 	}
@@ -81,13 +93,15 @@ func KeptRoster(keyDir string, id *trust.Identity) (commit.Roster, error) {
 	return plain, nil
 }
 
-// keptRoster also gives the file of an old home its checksum.
+// keptRoster also mends the file and its copy, and gives that of an old home its checksum.
 func (c *Config) keptRoster() (commit.Roster, error) {
 	if !c.isVoter() {
 		return commit.Roster{}, nil
 	}
 	r, err := KeptRoster(c.KeyDir, c.Identity)
-	if file, _ := disk.ReadFile(filepath.Join(c.KeyDir, rosterFile)); r.Epoch != 0 && withoutChecksum(file) == nil {
+	file, _ := disk.ReadFile(filepath.Join(c.KeyDir, rosterFile))
+	spare, _ := disk.ReadFile(filepath.Join(c.KeyDir, rosterCopyFile))
+	if r.Epoch != 0 && (withoutChecksum(file) == nil || !bytes.Equal(file, spare)) {
 		if err := saveRoster(c.KeyDir, c.Identity, r); err != nil {
 			c.Log.Warn("can't write the roster", "err", err) // the next start will choose as this one has
 		}

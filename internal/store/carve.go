@@ -18,6 +18,9 @@ type carved struct {
 	seq uint64 // Pebble's sequence number, by which a later record of a key wins; zero if unknown
 }
 
+// carvers are by the ending of a file's name.
+var carvers = map[string]func(file []byte, found func(carved)){".log": carveLog, ".sst": carveTable}
+
 func isSound(p Pair) bool {
 	_, err := verify(p)
 	return err == nil

@@ -105,7 +105,10 @@ func TestARefusedFolderIsLeftUntouched(t *testing.T) {
 		{"another replica", label(`{"format": 6, "cluster": "cascades", "replica": "voter-2"}`)},
 		{"format 99, from a later release", label(`{"format": 99, "cluster": {}}`)},
 		{"format 5, from before release 0.1.0", label(`{"format": 5, "cluster": "cascades", "replica": "voter-1"}`)},
-		{"emberline.json is damaged", label(`{"form`)},
+		{"emberline.json is damaged", func(_ *testing.T, dir string) {
+			writeFile(dir, "emberline.json", `{"form`)
+			writeFile(dir, "emberline.copy", `{"form`)
+		}},
 		{"not an Emberline folder", func(_ *testing.T, dir string) {
 			check(errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700)))
 			writeFile(dir, "thesis.txt", "mine")
@@ -226,6 +229,17 @@ func FuzzLabelAndWitness(f *testing.F) {
 	})
 }
 
+func TestADamagedLabelIsMendedFromItsCopy(t *testing.T) {
+	dir := usedFolder(t)
+	sound := string(must(os.ReadFile(filepath.Join(dir, store.LabelName))))
+	for _, damaged := range []string{"", sound[:20], strings.Replace(sound, "voter-1", "voter-3", 1)} {
+		writeFile(dir, store.LabelName, damaged)
+		if checkFolder(t, dir, 3, 10); string(must(os.ReadFile(filepath.Join(dir, store.LabelName)))) != sound {
+			t.Errorf("%q was not mended", damaged)
+		}
+	}
+}
+
 func TestTheRemedyForADamagedLabelKeepsEverything(t *testing.T) {
 	dir := usedFolder(t)
 	sound := string(must(os.ReadFile(filepath.Join(dir, store.LabelName))))
@@ -233,6 +247,7 @@ func TestTheRemedyForADamagedLabelKeepsEverything(t *testing.T) {
 		damaged := []byte(sound)
 		damaged[i] ^= 1
 		writeFile(dir, store.LabelName, string(damaged))
+		check(os.RemoveAll(filepath.Join(dir, "emberline.copy"))) // as in a folder of release 0.3.0
 		f, err := open(dir)
 		if err == nil && strings.Contains(string(damaged), `"format":6`) { // it passes for an earlier release's, and is replaced
 			if check(f.Close()); string(must(os.ReadFile(filepath.Join(dir, store.LabelName)))) != sound {

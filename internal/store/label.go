@@ -57,6 +57,9 @@ func checkLabel(dir string, want label) (format int, err error) {
 		format, err = want.check(data)
 	}
 	if err != nil {
+		format = want.formatByCopy(dir, data)
+	}
+	if format == 0 {
 		return 0, want.withRemedy(err)
 	}
 	return format, nil

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -136,5 +137,44 @@ func TestNothingIsFlushedIntoAFolderThatHasGone(t *testing.T) {
 			t.Errorf("%s: tending gives %v", name, err)
 		}
 		check(f.Close())
+	}
+}
+
+func TestAnyFileOperationMayFailWithoutLosingAFlush(t *testing.T) {
+	sound, real, rng := usedFolder(t), vfs.Default, rand.New(rand.NewPCG(1, 0))
+	t.Cleanup(func() { vfs.Default = real })
+	for kind := errorfs.OpCreate; kind <= errorfs.OpFileFlush; kind++ {
+		for _, nth := range []int64{1 + rng.Int64N(4), 5 + rng.Int64N(20)} {
+			var count atomic.Int64
+			var ended atomic.Bool
+			dir, acknowledged := copyOf(t, sound), 3
+			vfs.Default = errorfs.Wrap(real, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if ended.Load() {
+					select {} // as if the process had
+				}
+				if op.Kind == kind && count.Add(1) == nth {
+					return syscall.EIO
+				}
+				return nil
+			}))
+			if f, err := open(dir); err == nil {
+				for seq := 4; seq < 12 && err == nil; seq++ {
+					f.Tail.Add(writesOf(1, uint64(seq), uint64(seq)))
+					f.Tail.SetNote("bulk", make([]byte, 200<<10))
+					if _, err = f.Tail.Flush(); err == nil {
+						acknowledged = seq
+					}
+				}
+				_ = f.Close() // a store that has halted says so
+			}
+			ended.Store(true)
+			vfs.Default = real
+			check(errors.Join(os.Rename(dir, dir+".after"), os.Remove(dir+".after/LOCK"))) // which the halted store still holds
+			f := must(open(dir + ".after"))
+			if kept := len(must(f.Tail.Load())); kept < acknowledged || must(replay(t, f.History)) != 10 {
+				t.Errorf("after operation %d of kind %d has failed, %d of %d writes are left", nth, kind, kept, acknowledged)
+			}
+			check(f.Close())
+		}
 	}
 }

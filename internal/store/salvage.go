@@ -79,7 +79,6 @@ func carveStore(files vfs.FS, dir string) (map[string][]byte, error) {
 			delete(values, r.Key)
 		}
 	}
-	carvers := map[string]func([]byte, func(carved)){".log": carveLog, ".sst": carveTable}
 	for _, name := range names {
 		if carve := carvers[filepath.Ext(name)]; carve != nil {
 			data, err := readAroundBadSectors(files, files.PathJoin(dir, name))

@@ -152,3 +152,15 @@ func TestAFolderOpensOnADiskThatIsFullToTheLastByte(t *testing.T) {
 	}
 	checkFolder(t, dir, 3, 10)
 }
+
+func TestATableThatIsCutShortWhileOpenIsDamage(t *testing.T) {
+	dir := t.TempDir()
+	kv := must(store.OpenPebble(vfs.Default, dir))
+	defer kv.Close()
+	check(errors.Join(kv.Commit([]store.Edit{store.Put("a", make([]byte, 8<<10)), store.Put("b", make([]byte, 8<<10))}), kv.FlushMemtable()))
+	must(kv.Scan("a", "b", 1)) // which opens the table
+	check(os.Truncate(must(filepath.Glob(filepath.Join(dir, "*.sst")))[0], 10<<10))
+	if _, err := kv.Scan("b", "c", 1); !errors.Is(err, store.ErrCorrupt) {
+		t.Errorf("got %v", err)
+	}
+}
