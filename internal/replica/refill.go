@@ -98,3 +98,33 @@ func (f *refill) conclude() {
 
 // RefillsTo returns the commit short of which a replica that started old or empty serves no reads, or zero.
 func (r Reporter) RefillsTo() bayou.CSN { return r.start.refill.goal.highest() }
+
+// shortOfBodies returns the voters that a voter's refill must pass over, because they may have dropped the bodies of its next
+// commits, while another has those or has yet to be heard. Nothing would fetch them later.
+func (r *Replica) shortOfBodies() (short []*topology.Peer) {
+	if !r.isVoter() || !r.start.refill.underWay {
+		return nil
+	}
+	head, heard, better := r.db.head(), 0, false
+	for _, l := range r.links.open {
+		if !l.toVoter() {
+			continue
+		}
+		if l.session.Answered() {
+			heard++
+		}
+		if s := l.peer.Status(); !l.session.Answered() || s.Dropped > head {
+			short = append(short, l.peer)
+		} else if s.Commit > head && !l.peer.BackedOff() {
+			better = true
+		}
+	}
+	others := len(r.members.roster.Members())
+	if r.members.roster.Has(r.members.asVoter()) {
+		others--
+	}
+	if better || (others == 0 || heard < others) && r.awake < aloneAfterServer {
+		return short
+	}
+	return nil
+}

@@ -46,3 +46,20 @@ func TestRefillEndsWithoutCommitsThatWereGivenUp(t *testing.T) {
 		}
 	}
 }
+
+func TestEmptyVoterRefillsFromOneThatHasTheBodies(t *testing.T) {
+	g := newVoterAmong(t, "short", "whole")
+	voter := func(name string) wire.Member { return wire.Member{Name: name, Site: name, Role: wire.Voter} }
+	g.hear(voter("short"), wire.Status{Commit: 900, Dropped: 800, Hops: 1, Primary: "short"})
+	if g.pass(time.Second, nil); g.router.Source() != nil {
+		t.Error("it takes commits without bodies before it has heard the other voter")
+	}
+	whole := g.hear(voter("whole"), wire.Status{Commit: 900, Hops: 2, Primary: "short"})
+	if g.pass(time.Second, nil); g.router.Source() != whole.peer {
+		t.Errorf("its source is %s", nameOf(g.router.Source()))
+	}
+	g.drop(whole)
+	if g.pass(aloneAfterServer, nil); g.router.Source() == nil {
+		t.Error("it does without commits rather than without their bodies")
+	}
+}

@@ -64,11 +64,12 @@ func (s *Seat) linked() bool { return s != nil && s.Link != nil }
 
 // Needs is what a replica asks of its upstream just now.
 type Needs struct {
-	Seat       *Seat // nil if it has none
-	VotersOnly bool  // it can take commits from no others
-	NoCommits  bool  // it has no room for any
-	Saving     bool  // it takes none until its disk has caught up
-	Starved    bool  // its own machine hardly runs it, so it would do no better than a peer in that state
+	Seat       *Seat   // nil if it has none
+	VotersOnly bool    // it can take commits from no others
+	Shunned    []*Peer // it wants none from these for now
+	NoCommits  bool    // it has no room for any
+	Saving     bool    // it takes none until its disk has caught up
+	Starved    bool    // its own machine hardly runs it, so it would do no better than a peer in that state
 }
 
 const (
@@ -186,7 +187,7 @@ func (r *Router) Choose(now time.Duration, needs Needs) (changed bool) {
 		p.outdated = p.used && needs.Seat == nil && slices.ContainsFunc(r.peers, p.outdatedBy)
 	}
 	for _, p := range r.peers {
-		if (!needs.VotersOnly || p.Role == wire.Voter) && !r.HeldDown(p, now) {
+		if (!needs.VotersOnly || p.Role == wire.Voter) && !r.HeldDown(p, now) && !slices.Contains(needs.Shunned, p) {
 			usable = append(usable, p)
 		}
 	}

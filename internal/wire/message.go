@@ -82,11 +82,12 @@ type Hello struct {
 // Status tells a peer where the sender stands. It is also the heartbeat, so it is tiny.
 type Status struct {
 	Commit    bayou.CSN `cbor:"1,keyasint,omitempty"`
-	Horizon   bayou.CSN `cbor:"2,keyasint,omitempty"` // the highest commit on its way to the sender, if that is higher
-	Hops      uint8     `cbor:"3,keyasint,omitempty"` // to the primary
-	Follow    bool      `cbor:"4,keyasint,omitempty"` // send commits: the receiver is its source
-	Ready     bool      `cbor:"5,keyasint,omitempty"` // it serves reads
-	Full      bool      `cbor:"6,keyasint,omitempty"` // its disk takes nothing from others
+	Horizon   bayou.CSN `cbor:"2,keyasint,omitempty"`  // the highest commit on its way to the sender, if that is higher
+	Hops      uint8     `cbor:"3,keyasint,omitempty"`  // to the primary
+	Follow    bool      `cbor:"4,keyasint,omitempty"`  // send commits: the receiver is its source
+	Ready     bool      `cbor:"5,keyasint,omitempty"`  // it serves reads
+	Full      bool      `cbor:"6,keyasint,omitempty"`  // its disk takes nothing from others
+	Dropped   bayou.CSN `cbor:"36,keyasint,omitempty"` // between voters: the commits up to here would come without their bodies
 	Primary   string    `cbor:"8,keyasint,omitempty"`
 	RebasedAt bayou.CSN `cbor:"9,keyasint,omitempty"`  // the commit that the camp is to rebase at
 	Waiting   uint32    `cbor:"10,keyasint,omitempty"` // tentative writes; told to voters and in its own site
