@@ -17,37 +17,45 @@ type fire struct {
 	now     state.Minute
 	office  *desk
 	streams bayou.Stream
+	log     map[bayou.CSN]entry // of the writes that desks have sent
 }
 
 // A desk is a replica. It hears of nothing after it has left, until it returns.
 type desk struct {
 	*fire
-	stream  bayou.Stream
-	site    string
-	setting Setting
-	view    *state.Overlay
-	waiting []*bayou.Write
-	results map[string]string
-	ticket  Ticket // of the last answer
+	stream    bayou.Stream
+	site      string
+	setting   Setting
+	view      *state.Overlay
+	committed state.Reader // under that
+	waiting   []*bayou.Write
+	results   map[string]string
+	ticket    Ticket // of the last answer
 }
 
 var ben = state.Author{Name: "ben", Rights: state.Crew, Token: state.Credential{ID: state.KeyID{0xb1}}}
 
 func newFire(t *testing.T) *fire {
-	f := &fire{telling: newTelling(t), now: 1, streams: office}
+	f := &fire{telling: newTelling(t), now: 1, streams: office, log: map[bayou.CSN]entry{}}
+	f.rules.Recall(func(c bayou.CSN) (body, result string) {
+		if e, ok := f.log[c]; ok {
+			return e.Body, e.result
+		}
+		return "", ""
+	})
 	f.office = f.leave("office")
 	return f
 }
 
 func (f *fire) leave(site string) *desk {
 	f.streams++
-	return &desk{fire: f, stream: f.streams, site: site, view: f.Fork().Overlay(), results: map[string]string{}}
+	return &desk{fire: f, stream: f.streams, site: site, committed: f.Fork(), view: f.Fork().Overlay(), results: map[string]string{}}
 }
 
 // do has the office accept a write and commit it at once.
 func (f *fire) do(id string, r Request, want string) {
 	f.Helper()
-	f.office.view = f.Fork().Overlay()
+	f.office.committed, f.office.view = f.Fork(), f.Fork().Overlay()
 	f.office.answer(id, r)
 	f.office.returns(want)
 }
@@ -55,10 +63,10 @@ func (f *fire) do(id string, r Request, want string) {
 func (d *desk) answer(id string, r Request) string {
 	d.Helper()
 	must(d, r.Validate())
-	r.Site, r.Accepted = d.site, uint32(d.now)*60
+	r.Site, r.Accepted, r.DatesTicket = d.site, uint32(d.now)*60, true
 	name, setting := next(d.view, d.stream), d.setting
-	setting.First = d.results[id]
-	var rules Rules
+	setting.First, setting.Committed = d.results[id], d.committed
+	rules := Rules{FirstLevel: d.rules.FirstLevel}
 	result, _ := rules.Offer(d.view, name, id, &r, setting)
 	w := &bayou.Write{Name: name, ID: id, Body: r.Encode()}
 	must(d, Check(w.Body))
@@ -100,10 +108,11 @@ func (d *desk) returns(want ...string) {
 	d.rules.Tick(d.now.Time().Add(time.Second))
 	var got []string
 	for _, w := range d.waiting {
-		got = append(got, outline(d.pass(w)))
+		result := d.pass(w)
+		got, d.log[bayou.CSN(d.commits)] = append(got, outline(result)), entry{w, result.Encode()}
 	}
 	equal(d.T, "the results", got, want)
-	d.waiting, d.view, d.results = nil, d.Fork().Overlay(), map[string]string{}
+	d.waiting, d.committed, d.view, d.results = nil, d.Fork(), d.Fork().Overlay(), map[string]string{}
 }
 
 func spell(slots []state.Slot) string {
