@@ -61,10 +61,19 @@ func (c *Client) RemoveLostVoters(ctx context.Context, names []string, opts ...O
 	return callOnce[Voters](ctx, c, r)
 }
 
-// ForceElection has the voters in reach elect a primary without the camps' consent. The caller
-// vouches that no other voter is running. If one has gone on alone, final results can be lost.
+// ForceElection has the voters in reach elect a primary after a restore, or without the camps' consent.
+// The caller vouches that no other voter is running. It is refused until GiveUp names every site that is not heard.
 func (c *Client) ForceElection(ctx context.Context, opts ...Option) (Voters, error) {
 	return callOnce[Voters](ctx, c, newRequest(http.MethodPost, "/v1/force-election", opts))
+}
+
+// GiveUp lets ForceElection lose the final results that only these sites hold.
+func GiveUp(sites ...string) Option {
+	return func(r *request) {
+		if len(sites) > 0 {
+			r.query.Set("give_up", strings.Join(sites, ","))
+		}
+	}
 }
 
 // HandOver makes the named voter the primary, or with no name any other than the present one.

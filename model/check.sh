@@ -43,6 +43,13 @@ cases() {
 		fork     LATER_TERM     3      5     -       -        -DRESTORED
 		fork     CATCHING_UP    3      5     -       -        -DRESTORED
 		fork     WITHHOLDING    3      5     -       -        -DRESTORED
+		safe     NOTHING        3      -     3       3        -DSITES=2
+		safe     NOTHING        3      -     3       3        -DSITES=3
+		fork     VOUCHED        3      -     3       2        -DSITES=3
+		fork     MOVE_DOUBT     3      -     3       1        -DSITES=2
+		fork     CAMPS_FIRST    3      -     3       1        -DSITES=2
+		fork     MEMORY         3      -     3       1        -DSITES=3
+		fork     NAMING         3      -     3       2        -DSITES=3
 		safe     NOTHING        3      2     2       2        -DPASSED_OVER
 		fork     LINEAGE        3      2     2       1        -DPASSED_OVER
 		fork     ASTRAY         3      2     2       1        -DPASSED_OVER
@@ -104,6 +111,8 @@ check() {
 	local expect=$1 found states file=recovery.pml storage=()
 	if [[ " $* " == *' -DRESTORED '* ]]; then
 		file=restored.pml
+	elif [[ " $* " == *' -DSITES='* ]]; then
+		file=standing.pml
 	elif [[ " $* " == *' -DPASSED_OVER '* ]]; then
 		file=passed.pml
 	elif [[ " $* " == *' -DREPLACING '* ]]; then

@@ -1,6 +1,6 @@
 /*
  * The rules for logs that a restore has passed over: the leap and the dropping of a log in
- * internal/commit/restored.go, and lineage.go. README.md explains the abstractions; check.sh runs it.
+ * internal/commit/force.go, and lineage.go. README.md explains the abstractions; check.sh runs it.
  *
  * The voters have been restored to the founding entry. A log from before that may be at a learner, and may
  * come back to voter 0 with a snapshot. It has no leap, or one from a clock that was behind or ahead.

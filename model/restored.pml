@@ -1,5 +1,5 @@
 /*
- * The rules of internal/commit/restored.go. README.md explains the abstractions; check.sh runs it.
+ * The fetching and the election of internal/commit/force.go. README.md explains the abstractions; check.sh runs it.
  *
  * A majority of the voters has been restored, and knows it. One commit was made that no voter's
  * history or Raft log has any more. A primary that commits without having fetched it gives its

@@ -40,7 +40,7 @@ func (c *restoreCmd) Run() error {
 	}
 	fmt.Printf("Restored the backup of %s into %s. Start the replica. It serves reads once it has caught up with what it had before.\n", from, c.Data)
 	if identity.Role == trust.Voter {
-		fmt.Println("A restored voter elects no primary until it has fetched the later commits, if need be from the camps in reach. \"emberline status\" says what it waits for.")
+		fmt.Println("A restored voter counts again once it has caught up with the others. If most voters were restored, only \"emberline voters force\" starts them. \"emberline status\" says what it waits for.")
 	}
 	return nil
 }

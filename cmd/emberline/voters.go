@@ -13,7 +13,7 @@ type votersCmd struct {
 	List   votersListCmd   `cmd:"" default:"withargs" help:"List the commit group."`
 	Add    votersAddCmd    `cmd:"" help:"Give a learner its vote now. Otherwise it gets it when that makes the number of voters odd."`
 	Remove votersRemoveCmd `cmd:"" help:"Take a voter or learner out for good. Its machine can never vote again."`
-	Force  votersForceCmd  `cmd:"" help:"End a wait for the camps. You give your word that no voter out of reach is running. If one has gone on alone, final results can be lost."`
+	Force  votersForceCmd  `cmd:"" help:"Elect a primary after a restore, or without the camps. You give your word that no voter out of reach is running."`
 }
 
 // groupFlags are those of the commands that end by listing the commit group.
@@ -85,8 +85,13 @@ func (c *votersRemoveCmd) Run(ctx context.Context, h home) error {
 	})
 }
 
-type votersForceCmd struct{ changeFlags }
+type votersForceCmd struct {
+	GiveUp []string `placeholder:"SITE" help:"Lose the final results that only these sites hold. Every site that is not heard must be named; the refusal lists them."`
+	changeFlags
+}
 
 func (c *votersForceCmd) Run(ctx context.Context, h home) error {
-	return c.show(h, func(d *desk) (client.Voters, error) { return d.ForceElection(ctx, client.Timeout(c.Timeout)) })
+	return c.show(h, func(d *desk) (client.Voters, error) {
+		return d.ForceElection(ctx, client.GiveUp(c.GiveUp...), client.Timeout(c.Timeout))
+	})
 }

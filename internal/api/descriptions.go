@@ -54,7 +54,8 @@ var descriptions = map[string]string{
 		"All remaining voters must answer, none may have a data folder that is empty or known to be old, and they must be a majority of the present voters. " +
 		"They first fetch any later commits from the replicas in reach, which can take longer than the default `timeout`. " +
 		"The answer's `at_risk` says what may be lost.",
-	"POST /v1/force-election": "Gives an administrator's word that no voter out of reach is running, so that those in reach go on without the camps' consent. " +
+	"POST /v1/force-election": "Gives an administrator's word that no voter out of reach is running, so that those in reach elect a primary after a restore, or without the camps' consent. " +
+		"It is refused with 409, which lists each known site as heard or not, until `give_up` names every site that may hold final results which the voters can't fetch. " +
 		"The answer has `at_risk`. Give a `timeout` of 30 s.",
 	"POST /v1/handover": "Makes that voter the primary; without `to`, any other.",
 	"GET /v1/status": "- `progress`: What is left of a return: `to_send` tentative writes have no final result yet, and `to_fetch` commits are on their way. " +

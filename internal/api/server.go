@@ -87,7 +87,7 @@ func New(cfg Config) *Server {
 	s.events = streamer{node: cfg.Node, log: cfg.Log, gate: &s.gate, reads: &s.reads, tokens: s.tokens}
 	s.events.watcher.node, s.events.status.read = cfg.Node, s.operator.status
 	s.signIns = signIns{log: cfg.Log, gate: &s.gate}
-	s.operator = operator{node: cfg.Node, identity: cfg.Identity, log: cfg.Log, metrics: sync.OnceValue(s.operator.newMetrics)}
+	s.operator = operator{node: cfg.Node, gate: &s.gate, identity: cfg.Identity, log: cfg.Log, metrics: sync.OnceValue(s.operator.newMetrics)}
 	if cfg.Lab != nil {
 		s.mount(s.labRoutes())
 	}

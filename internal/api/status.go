@@ -14,6 +14,7 @@ import (
 type operator struct {
 	node     *node.Node
 	identity *trust.Identity
+	gate     *gate
 	log      *slog.Logger
 	metrics  func() http.Handler // built on first use: most laptops are never scraped
 }

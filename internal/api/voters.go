@@ -17,9 +17,10 @@ import (
 )
 
 var (
-	voterParam = param{name: "name", in: "path", required: true, schema: text, doc: "give the name of a member of the commit group"}
-	lostParam  = param{name: "lost", schema: huma.Schema{Type: huma.TypeBoolean}, doc: "give true if the voter will never come back; the name may then be several, with commas between them"}
-	heirParam  = param{name: "to", schema: text, doc: "give the name of a voter, or leave it out for the one that is most up to date"}
+	voterParam  = param{name: "name", in: "path", required: true, schema: text, doc: "give the name of a member of the commit group"}
+	lostParam   = param{name: "lost", schema: huma.Schema{Type: huma.TypeBoolean}, doc: "give true if the voter will never come back; the name may then be several, with commas between them"}
+	giveUpParam = param{name: "give_up", schema: text, doc: "give the sites whose final results may be lost, with commas between them"}
+	heirParam   = param{name: "to", schema: text, doc: "give the name of a voter, or leave it out for the one that is most up to date"}
 )
 
 // voterRoutes may be asked of any voter. A change is answered, with the list, once it has taken effect.
@@ -38,8 +39,8 @@ func (o *operator) voterRoutes() []route {
 		params: []param{voterParam, lostParam, timeoutParam}, answer: client.Voters{}, problems: refusals,
 	}, {
 		method: http.MethodPost, path: "/v1/force-election", rights: trust.Admin, sessionless: true, serve: o.forceElection,
-		name: "force-election", summary: "Have the voters in reach go on without the others, and without the camps' consent",
-		params: []param{timeoutParam}, answer: client.Voters{}, problems: refusals,
+		name: "force-election", summary: "Have the voters in reach elect a primary on an administrator's word",
+		params: []param{giveUpParam, timeoutParam}, answer: client.Voters{}, problems: refusals,
 	}, {
 		method: http.MethodPost, path: "/v1/handover", rights: trust.Admin, sessionless: true, serve: o.handOver,
 		name: "hand-over", summary: "Make another voter the primary",
@@ -82,13 +83,13 @@ func (o *operator) removeLost(c *call, names string) (any, error) {
 }
 
 func (o *operator) forceElection(c *call) (any, error) {
-	group, err := o.changeGroup(c, commit.Force, "")
+	group, err := o.changeGroup(c, commit.Force, c.query.text(giveUpParam))
 	if err != nil {
 		return nil, err
 	}
 	group.AtRisk = "If a voter that is out of reach had gone on without these, or if these have old data folders, then commits that no replica in reach had are gone: " +
 		"their numbers are given out again, and a replica that holds them will raise an alarm."
-	o.log.Warn("an election was forced", "by", c.caller.Name)
+	o.log.Warn("an election was forced", "by", c.caller.Name, "given_up", clip(c.query.text(giveUpParam)))
 	return group, nil
 }
 
@@ -100,7 +101,7 @@ func (o *operator) changeGroup(c *call, op commit.Op, name string) (*client.Vote
 	ctx, cancel := c.patience()
 	defer cancel()
 	o.log.Info("a change of the commit group was asked for", "by", c.caller.Name, "method", c.r.Method, "url", clip(c.r.URL.RequestURI()))
-	err := o.node.ChangeGroup(ctx, op, name)
+	err := o.node.ChangeGroup(ctx, op, name, func() error { return o.gate.refuseRevoked(c.caller) })
 	_, refused := errors.AsType[commit.Refusal](err)
 	_, unfinished := errors.AsType[node.Unfinished](err)
 	switch {

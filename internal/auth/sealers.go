@@ -95,6 +95,11 @@ func (s *Sealers) CheckBlock(b bayou.Block) error {
 	return nil
 }
 
+// CheckHead verifies the seal on the end of a block.
+func (s *Sealers) CheckHead(h wire.SealedHead) error {
+	return s.check(h.Seal.Sealer, h.Seal.Statement(bayou.Point{Commit: h.Commit, Digest: h.Digest}), h.Seal.Signature)
+}
+
 // CheckReceipts verifies the signature on receipts.
 func (s *Sealers) CheckReceipts(m wire.Receipts) error {
 	if err := s.check(m.Sealer, m.Statement(), m.Signature); err != nil {

@@ -227,8 +227,11 @@ func (s Seal) flags() byte {
 }
 
 // Statement returns what the block's seal signs.
-func (b Block) Statement() []byte {
-	return slices.Concat(binary.BigEndian.AppendUint64(nil, uint64(b.Last())), b.Digest[:], []byte{b.Seal.flags()})
+func (b Block) Statement() []byte { return b.Seal.Statement(Point{Commit: b.Last(), Digest: b.Digest}) }
+
+// Statement is that of the block which ends at a point.
+func (s Seal) Statement(end Point) []byte {
+	return slices.Concat(binary.BigEndian.AppendUint64(nil, uint64(end.Commit)), end.Digest[:], []byte{s.flags()})
 }
 
 // A Digest is a link in the hash chain over the committed log.

@@ -32,6 +32,14 @@ func inCommitOrder(a, b *Receipt) int { return cmp.Compare(a.Commit, b.Commit) }
 // Final returns the highest Seq of a stream whose result is here, as a commit or as a receipt.
 func (l *Log) Final(s Stream) uint64 { return max(l.committed[s], l.receipts.upTo[s]) }
 
+// LastReceipt returns the highest commit that a receipt here names, or zero.
+func (l *Log) LastReceipt() CSN {
+	if list := l.receipts.list; len(list) > 0 {
+		return list[len(list)-1].Commit
+	}
+	return 0
+}
+
 // Unanswered counts the tentative writes that have no receipt.
 func (l *Log) Unanswered() int {
 	if len(l.receipts.list) == 0 {

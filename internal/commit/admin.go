@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-
-	"emberline/internal/commit/quorum"
 )
 
 // An Op is something that an administrator may ask of the group.
@@ -22,7 +20,7 @@ const (
 	HandOver               // make a voter the primary; with no name, any other voter
 	// RemoveLost takes out members that will never come back, and needs no primary to begin with.
 	RemoveLost
-	// Force has the voters in reach elect a primary without the arbiters; see loss.go.
+	// Force has the voters in reach elect a primary on an administrator's word; see force.go.
 	Force
 )
 
@@ -53,10 +51,19 @@ type AdminRequest struct {
 	refusedAt time.Duration // first
 	refusal   error         // once it has stood
 
-	// Of RemoveLost and Force.
-	lost      []Voter
+	// Allowed may be set to what says whether the administrator still has the right. A RemoveLost or a Force asks
+	// again and again, since the commits that it fetches may revoke that. It must not call the Group.
+	Allowed   func() error
 	declareAt time.Duration
-	cleared   bool // the remaining voters have met the conditions, and there is a primary
+	cleared   bool // the voters have met the conditions, and have had a primary
+
+	// Of RemoveLost.
+	lost []Voter
+
+	// Of Force.
+	order     order
+	awaited   string
+	fetchedAt time.Duration // when the last commit came
 }
 
 func (req *AdminRequest) noteRefusal(why Refusal, now time.Duration) {
@@ -87,15 +94,16 @@ type Admin struct {
 }
 
 // Begin starts a request. The caller watches its Outcome, and must End it. RemoveLost takes
-// several names, with commas between them.
+// several names, with commas between them, and Force so takes the sites that are given up.
 func (a *Admin) Begin(op Op, name string) (*AdminRequest, error) {
 	v, found := a.roster.Named(name)
 	var lost []Voter
 	if op == RemoveLost {
 		lost, found = a.roster.AllNamed(strings.Split(name, ","))
 	}
+	var giveUp []string
 	if op == Force {
-		lost, found = a.unlinked(), true
+		giveUp, found = strings.FieldsFunc(name, func(r rune) bool { return r == ',' }), true
 	}
 	anybody := op == HandOver && name == ""
 	switch {
@@ -107,8 +115,10 @@ func (a *Admin) Begin(op Op, name string) (*AdminRequest, error) {
 		return nil, onlyVoter(a.roster.Voters[0]) // no waiting would change that
 	case slices.Contains(lost, a.self):
 		return nil, Refusal(a.self.Name + " is answering this request, so it is not lost")
-	case op == Force && a.refusalToForce() != "":
-		return nil, a.refusalToForce()
+	case op == Force && !a.roster.Votes(a.self):
+		return nil, Refusal(a.self.Name + " is a learner; ask at a voter")
+	case op == Force && a.primaryElsewhere(giveUp) != "":
+		return nil, a.primaryElsewhere(giveUp)
 	case op == RemoveLost && tooFewRemain(a.roster, lost) != "":
 		return nil, tooFewRemain(a.roster, lost)
 	case anybody && a.group.Leader() == "":
@@ -117,23 +127,9 @@ func (a *Admin) Begin(op Op, name string) (*AdminRequest, error) {
 		return nil, Refusal("too many changes are under way")
 	}
 	req := &AdminRequest{request: request{ID: a.rand.Uint64(), Op: op, Voter: v}, from: a.leader, lost: lost}
+	req.order, req.fetchedAt = order{ID: req.ID, GiveUp: giveUp}, a.clock.now
 	a.requests = append(a.requests, req)
 	return req, nil
-}
-
-func (a *Admin) refusalToForce() Refusal {
-	inReach := quorum.SetOf(a.unlinked()...).Not()
-	switch _, enough := a.roster.Failover(inReach); {
-	case a.leader != raft.None:
-		return Refusal(a.group.Leader() + " is the primary, so there is nothing to force")
-	case a.group.inquiry.campsHavePrimary():
-		return "the camps are in touch with a primary, so commits go on elsewhere; mend the link to the other voters"
-	case !a.arbitrated():
-		return "only a wait for the camps can be ended by force, and these voters don't ask the camps"
-	case !enough && !a.roster.Suffices(inReach):
-		return Refusal("the voters in reach may lack commits that " + listed(a.unlinked()) + " made without them; bring one of those back, or restore it")
-	}
-	return ""
 }
 
 // Outcome reports whether the request is over, and its Refusal if there was one.
@@ -143,7 +139,7 @@ func (a *Admin) Outcome(req *AdminRequest) (over bool, err error) {
 		return a.rosterKept(), nil // the removed machine may be destroyed at once
 	case req.Op == RemoveLost && len(a.stillMembers(req)) == 0:
 		return a.group.loss.keptBy(a.roster.Voters, req.lost), nil
-	case req.Op == HandOver && a.handedOver(req) && a.group.Current(), req.Op == Force && a.group.Current():
+	case req.Op == HandOver && a.handedOver(req) && a.group.Current(), req.Op == Force && a.carried(req):
 		return true, nil
 	case !a.Seated():
 		return true, Refusal(a.self.Name + " has been removed meanwhile")
@@ -155,7 +151,7 @@ func (a *Admin) Outcome(req *AdminRequest) (over bool, err error) {
 func (a *Admin) Awaited(req *AdminRequest) string {
 	switch {
 	case req.Op == Force:
-		return cmp.Or(a.group.loss.gatheringDelay(), "the voters in reach are electing a primary")
+		return cmp.Or(req.awaited, "the voters in reach are electing a primary")
 	case len(a.stillMembers(req)) == 0:
 		return "the removal is committed, but not every remaining voter has confirmed it"
 	case req.cleared:
@@ -166,6 +162,11 @@ func (a *Admin) Awaited(req *AdminRequest) string {
 
 // End stops the asking. A change that the primary has already begun may still come about.
 func (a *Admin) End(req *AdminRequest) {
+	if req.order.Roster != nil && !a.elected(req) {
+		req.order.Roster = nil
+		a.group.obey(req.order)
+		a.group.publish()
+	}
 	a.requests = slices.DeleteFunc(a.requests, func(o *AdminRequest) bool { return o == req })
 }
 
@@ -185,12 +186,16 @@ func (a *Admin) stillMembers(req *AdminRequest) []Voter {
 func (a *Admin) tickDeclarations() {
 	now := a.clock.now
 	for _, req := range a.requests {
-		if req.Op != RemoveLost && (req.Op != Force || a.group.Current()) || req.refusal != nil || now < req.declareAt {
+		if req.Op != RemoveLost && req.Op != Force || req.refusal != nil || !a.clock.due(&req.declareAt, askEvery) {
 			continue
 		}
-		if req.declareAt = now + askEvery; req.Op == Force {
-			a.group.force(req.lost)
-			a.broadcast(encodeMessage(kindForce, req.lost))
+		if req.Allowed != nil && !req.cleared && !a.elected(req) {
+			req.refusal = req.Allowed()
+		}
+		if req.Op == Force {
+			a.direct(req)
+		}
+		if req.Op == Force || req.refusal != nil {
 			continue
 		}
 		a.group.loss.declare(req.lost)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"emberline/internal/commit/arbiter"
+	"emberline/internal/commit/quorum"
 	"emberline/internal/commit/raftlog"
 	"emberline/internal/trust"
 )
@@ -59,20 +60,24 @@ func (g *Group) Camps() *arbiter.Panel { return g.panel }
 // Inquiring reports whether some voter is waiting for the camps' replies, so that the host must read what they send.
 func (g *Group) Inquiring() bool { return g.clock.now < g.inquiry.busyUntil }
 
-func (in *inquiry) campsHavePrimary() bool {
-	return in.panel.TwoSay(in.roster.Arbiters, func(r arbiter.Reply) bool { return r.View.InTouch })
+// campsInTouch names the camps that say that they have a primary.
+func (in *inquiry) campsInTouch() []string {
+	return in.camps(in.panel.Any(func(r arbiter.Reply) bool { return r.View.InTouch }))
 }
 
 // darkCamps names the camps whose arbiters have not replied.
 func (in *inquiry) darkCamps() string {
-	var sites []string
+	return strings.Join(in.camps(quorum.Set(in.panel.Replied).Not()), ", ")
+}
+
+func (in *inquiry) camps(servers quorum.Set) (sites []string) {
 	for _, a := range in.roster.Arbiters {
-		if !in.panel.Replied(a.Key) {
+		if servers(a.Key) {
 			sites = append(sites, a.Site)
 		}
 	}
 	slices.Sort(sites)
-	return strings.Join(sites, ", ")
+	return sites
 }
 
 // StepCamp takes a message from a camp server. After an error the host ends that link.
@@ -160,7 +165,7 @@ func (g *Group) tickCamps() {
 	if own, due := g.panel.Tick(g.clock.now, len(g.roster.Arbiters) > 0); due {
 		g.broadcast(encodeMessage(kindCamps, own))
 	}
-	g.inquiry.repeat(g.failover.question(g.raft.matches))
+	g.inquiry.repeat(g.failover.question(g.raft.matches, g.forcing()))
 	if g.CanPropose() && g.inquiry.brief() {
 		g.inquiry.noteBriefing(g.raft.appendEntry(nil))
 		g.drain()

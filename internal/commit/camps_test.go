@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/bayou"
 	"emberline/internal/commit/arbiter"
 	"emberline/internal/commit/quorum"
 	"emberline/internal/commit/raftlog"
@@ -19,6 +20,7 @@ type server struct {
 	quorum.Place
 	arbiter *arbiter.Arbiter
 	view    arbiter.View
+	ahead   bayou.CSN // see Site
 	links   []*uplink
 	cutFrom []string      // sites
 	queue   time.Duration // that questions wait in, behind commits
@@ -93,7 +95,10 @@ func (c *cluster) stepServer(s *server) {
 	s.view.InTouch = false
 	for _, l := range s.links {
 		if s.view.InTouch = s.view.InTouch || l.group.Leader() != ""; c.rand.IntN(50) == 0 {
-			s.view.Epoch, s.view.Commit = max(s.view.Epoch, l.group.roster.Epoch), max(s.view.Commit, l.to.Commit())
+			s.view.Epoch, s.view.Commit = max(s.view.Epoch, l.group.Roster().Epoch), max(s.view.Commit, l.to.Commit())
+			if !l.to.paused && l.group.Leader() == "" {
+				l.group.HearOf(s.view.Commit, s.Site)
+			}
 		}
 	}
 	for _, l := range s.links {

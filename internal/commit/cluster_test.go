@@ -48,7 +48,8 @@ type cluster struct {
 	terms   map[uint64]uint64 // of applied entries, by index
 	leaders map[uint64]string // by term
 
-	unbroken bool // no majority is ever restored, so no log may be dropped as forgotten
+	operator *operator // nil unless the test has one
+	unbroken bool      // no majority is ever restored, so no log may be dropped as forgotten
 }
 
 type disk struct {
@@ -117,8 +118,8 @@ type voter struct {
 
 	marked       bayou.CSN    // what its host knows it to have had
 	markedDigest bayou.Digest // zero in an old mark
-	restored     bool         // its host knows that its disk is from a backup
-	successor    bool
+	record       Record       // for the next start; its host keeps each change at once
+	lastRecord   Record       // as the group last had it
 
 	kept     Roster // apart from the disk
 	disk     disk   // durable
@@ -172,6 +173,7 @@ func (c *cluster) run(d time.Duration) {
 		for _, s := range c.servers {
 			c.stepServer(s)
 		}
+		c.stepOperator()
 	}
 }
 
@@ -183,7 +185,7 @@ func (c *cluster) await(what string, done func() bool) time.Duration {
 		if c.now-start > time.Minute {
 			for _, v := range c.voters {
 				if v.group != nil {
-					c.t.Logf("%s: term %d, commit %d: %s", v.name, v.group.term, v.Commit(), v.group.Explain())
+					c.t.Logf("%s: term %d, commit %d, %+v: %s", v.name, v.group.term, v.Commit(), v.record, v.group.Explain())
 				}
 			}
 			c.t.Fatalf("gave up waiting for %s", what)
@@ -218,7 +220,7 @@ func (c *cluster) settle() (primary *voter, followers []*voter) {
 }
 
 func (v *voter) config() Config {
-	return Config{Self: v.Voter, Roster: v.kept, Mark: bayou.Point{Commit: v.marked, Digest: v.markedDigest}, Restored: v.restored, Successor: v.successor, Started: v.wall(v.now), Rand: rand.New(rand.NewPCG(v.rand.Uint64(), 0))}
+	return Config{Self: v.Voter, Roster: v.kept, Mark: bayou.Point{Commit: v.marked, Digest: v.markedDigest}, Record: v.record, Started: v.wall(v.now), Rand: rand.New(rand.NewPCG(v.rand.Uint64(), 0))}
 }
 
 func (v *voter) start() {
@@ -231,7 +233,7 @@ func (v *voter) start() {
 	if err != nil {
 		v.t.Fatal(err)
 	}
-	v.group = group
+	v.group, v.lastRecord = group, v.record
 	for _, peer := range v.voters {
 		v.connect(peer)
 	}
@@ -318,6 +320,23 @@ func (v *voter) Offered() (bayou.CSN, string) {
 		}
 	}
 	return highest, by
+}
+
+// campSite is where a voter's own camp stands.
+const campSite = "ridge"
+
+func (v *voter) Sites() (sites []Site) {
+	if len(v.camp) > 0 {
+		sites = append(sites, Site{Name: campSite, Heard: true, Commit: bayou.CSN(len(v.camp))})
+	}
+	for _, s := range v.servers {
+		sites = append(sites, Site{Name: s.Site, Ahead: s.ahead, Heard: slices.ContainsFunc(s.links, func(l *uplink) bool { return l.to == v })})
+	}
+	return sites
+}
+
+func (v *voter) TakesPart(of Voter) bool {
+	return v.PrimaryOf(of) != "" && !slices.ContainsFunc(v.voters, func(o *voter) bool { return o.Voter == of && o.witnessing })
 }
 
 func (v *voter) CommitAt(of Voter) bayou.CSN {
@@ -481,7 +500,10 @@ func (v *voter) check() {
 	if g.Err() != nil {
 		v.t.Fatal(g.Err())
 	}
-	if v.unbroken && g.restoration.doubting() {
+	if !g.Record().Equal(v.lastRecord) {
+		v.record, v.lastRecord = g.Record(), g.Record()
+	}
+	if v.unbroken && g.lineage.doubting() {
 		v.t.Fatalf("%s at %v: %s", v.name, v.now, g.Explain())
 	}
 	if term, ok := v.terms[g.applier.applied.Index]; ok && term != g.applier.applied.Term {

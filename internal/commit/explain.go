@@ -21,12 +21,16 @@ func (g *Group) Explain() string {
 		return fmt.Sprintf("This voter has stopped: %v.", g.applier.err)
 	case !g.Seated():
 		return g.explainUnseated()
+	case g.provisional():
+		return "An administrator is forcing an election."
 	case g.recovering():
 		return g.explainRecovery()
-	case g.restoration.doubting():
+	case g.lineage.doubting():
 		return g.explainDoubt()
 	case g.unsaved.stalled(g.clock.now):
 		return "This voter's disk is not completing writes."
+	case g.leader == raft.None && g.standing(false) == follows:
+		return "This voter was restored or started empty, and is fetching the other voters' commits before it votes."
 	case g.Behind():
 		return fmt.Sprintf("This voter is fetching commits up to %d before it can follow the primary.", g.applier.wanted)
 	case g.leader != raft.None && (!g.Whole() || !g.recovery.held || g.durable < g.recovery.heldMark):
@@ -34,18 +38,17 @@ func (g *Group) Explain() string {
 	case g.leader != raft.None:
 		return ""
 	case !g.roster.Counts(g.self) && g.roster.Votes(g.self):
-		return fmt.Sprintf("There is no primary in reach. This voter has been absent, and counts again once it has caught up with one among %s.", listed(g.roster.Present()))
-	case (g.restoration.mayBeTwin() || g.restoration.pending && g.roster.Alone()) && !g.loss.forced():
-		return "This voter was restored, moved or started empty, and can't tell what has been committed without it, so it waits for the other voters and the camps to elect a primary. " +
-			"If they can't, and no machine out of reach is running as a voter, " + adviceToForce
-	case !g.restoration.mayElect(g.self.ID()):
-		return g.explainAbstention()
+		return fmt.Sprintf("There is no primary in reach. This voter has been absent, and counts again once it has caught up with one among %s.", listed(g.roster.Present())) + g.advise()
+	case g.roster.Suffices(quorum.SetOf(g.loss.doubtful()...)):
+		return g.explainDoubtful(g.loss.doubtful())
+	case g.memory.outrun():
+		return "There is no primary." + g.explainHeard() + g.advise()
 	case !g.recovery.held:
-		return "There is no primary, and this voter may vote only for one whose log is newer than its own." + g.adviseOnLoss(g.unlinked())
+		return "There is no primary, and this voter may vote only for one whose log is newer than its own." + g.advise()
 	case g.arbitrated():
-		return fmt.Sprintf("There is no primary; electing one takes %s.", g.log.InForce(g.roster).Needs()) + g.adviseOnLoss(g.unlinked())
+		return fmt.Sprintf("There is no primary; electing one takes %s.", g.log.InForce(g.roster).Needs()) + g.advise()
 	default:
-		return fmt.Sprintf("There is no primary; electing one takes %d of the %d voters.", g.roster.Majority(), len(g.roster.Voters)) + g.adviseOnLoss(g.unlinked())
+		return fmt.Sprintf("There is no primary; electing one takes %d of the %d voters.", g.roster.Majority(), len(g.roster.Voters)) + g.advise()
 	}
 }
 
@@ -57,21 +60,53 @@ func (g *Group) explainUnseated() string {
 }
 
 func (g *Group) explainRecovery() string {
-	if g.recovery.tooEmpty && g.roster.Alone() || g.recovery.forgotten {
-		return "The only voters that held the latest commits have old or empty data folders. If their own disks can't be brought back, get every camp in reach, and " + adviceToForce
+	found := g.recovery.found
+	// Between two rounds all are silent, so those that are out of reach come first.
+	silent := among(g.recovery.silentWitnesses(), quorum.SetOf(g.unlinked()...))
+	switch standing := g.standing(true); {
+	case len(silent) > 0:
+	case standing == contradicted:
+		return explainContradiction(found.latest.Name, "that of "+listed(found.objectors))
+	case standing == awaitsForce && found.epoch < g.memory.Heard.Epoch:
+		return forgotten + g.explainHeard() + g.adviseForce()
+	case standing == awaitsForce && len(found.inDoubt) > 0:
+		return g.explainDoubtful(found.inDoubt)
+	case standing == awaitsForce && found.campsAgree:
+		return "An administrator is forcing an election."
+	case standing == awaitsForce, standing == awaitsCamps:
+		why := fmt.Sprintf("This voter has started without a primary, so it waits until %d of the %d camp servers say that they know of nothing later than the voters do.",
+			g.roster.ArbitersFor(nobody), len(g.roster.Arbiters))
+		if dark := g.inquiry.darkCamps(); dark != "" {
+			why += " It is safe to bring back the links to " + dark + "."
+		}
+		return why + g.explainHeard() + g.adviseForce()
+	default:
+		silent = g.recovery.silentWitnesses()
 	}
-	if g.recovery.tooEmpty {
-		return "Most voters have empty data folders, and a cluster is never inferred from those: restore them, or create a new cluster."
+	return fmt.Sprintf("This voter has just started, and must hear from a primary or else from %s before it may vote.", listed(silent)) + g.advise()
+}
+
+const forgotten = "The only voters that held the latest commits have old or empty data folders. It is safe to bring their own disks back."
+
+// explainDoubtful is for voters in doubt that suffice by themselves.
+func (g *Group) explainDoubtful(voters []Voter) string {
+	voters = among(voters, quorum.SetOf(g.roster.Present()...))
+	why := fmt.Sprintf("Too many voters were restored, moved or started empty (%s) for the rest to tell what has been committed.", listed(voters))
+	if g.memory.inDoubt() {
+		why = fmt.Sprintf("This voter was restored, moved or started empty, and the voters in that state (%s) may have made commits that no other voter has.", listed(voters))
 	}
-	if r := g.recovery; len(r.objectors) > 0 {
-		return explainContradiction(r.latest.Name, "that of "+listed(r.objectors))
+	return why + g.explainHeard() + g.adviseForce()
+}
+
+func (g *Group) explainHeard() string {
+	if h := g.memory.Heard; h.Commit > g.host.Commit() {
+		return fmt.Sprintf(" This voter has the commits up to %d, and knows that %s has had those up to %d.", g.host.Commit(), h.Site, h.Commit)
 	}
-	return fmt.Sprintf("This voter has just started, and must hear from a primary or else from %s before it may vote.", listed(g.recovery.silentWitnesses())) +
-		g.adviseOnLoss(g.unlinked())
+	return ""
 }
 
 func (g *Group) explainDoubt() string {
-	v, _ := g.roster.WithID(g.restoration.doubted)
+	v, _ := g.roster.WithID(g.lineage.doubted)
 	return explainContradiction(v.Name, "this voter's")
 }
 
@@ -80,50 +115,72 @@ func explainContradiction(name, others string) string {
 		"stop that one, move its data folder aside, and start it again.", name, others)
 }
 
-func (g *Group) explainAbstention() string {
-	if g.restoration.shortOfMark() {
-		return fmt.Sprintf("This voter's data folder is old: it once had the commits up to %d, and has those up to %d. "+
-			"It elects no primary until it has fetched the rest, so bring a voter or any other replica that has them in reach. "+
-			"If none has them any more, stop this voter and delete identity/mark: unless a voter still has them as proposals, those commits are then lost, and their numbers are given out again.",
-			g.restoration.mark.Commit, g.host.Commit())
-	}
-	delay := cmp.Or(g.loss.gatheringDelay(), "they are about to ask")
-	if !g.loss.majorityLacksPrimary() {
-		delay = "they ask once a majority of them is in reach and has no primary"
-	}
-	return fmt.Sprintf("This voter was restored or started empty, so it elects no primary until the voters have every commit that a replica in reach has: %s.", delay)
-}
-
-// adviseOnLoss names the command that ends a wait for the given voters, if it could succeed.
+// advise names the command that ends a wait for the voters out of reach, if it could succeed.
 // While another voter follows a primary, it is this one's links that are at fault.
-func (g *Group) adviseOnLoss(missing []Voter) string {
-	for _, v := range g.roster.VotersBut(missing) {
+func (g *Group) advise() string {
+	missing := g.unlinked()
+	remaining := g.roster.VotersBut(missing)
+	for _, v := range remaining {
 		if primary := g.host.PrimaryOf(v); slices.Contains(quorum.Names(missing), primary) {
 			return fmt.Sprintf(" But %s follows %s as the primary, so commits go on. Mend the link between this voter and %[2]s.", v.Name, primary)
 		} else if primary != "" {
 			return ""
 		}
 	}
-	if len(missing) == 0 || tooFewRemain(g.roster, missing) != "" || !g.recovering() && g.roster.Arbitrated() || !slices.ContainsFunc(missing, g.roster.Counts) {
-		return g.explainArbitration()
+	campsSuffice := !g.roster.TwoOffices() || g.roster.Consents(nobody, g.panel.Any(g.knowsNoMore))
+	switch {
+	case !slices.ContainsFunc(missing, g.roster.Counts) && !g.roster.Arbitrated():
+		return ""
+	case !slices.ContainsFunc(missing, g.roster.Counts), !g.recovering() && g.roster.Arbitrated():
+	case g.loss.refusal(missing) == "" && !g.memory.outrun() && campsSuffice && g.couldElect(quorum.SetOf(remaining...), g.panel.Who(g.knowsNoMore)):
+		return fmt.Sprintf(" If %s will never come back, an administrator can end the wait with `emberline voters remove --lost %s`.",
+			listed(missing), strings.Join(quorum.Names(missing), " "))
 	}
-	return fmt.Sprintf(" If %s will never come back, an administrator can end the wait with `emberline voters remove --lost %s`.",
-		listed(missing), strings.Join(quorum.Names(missing), " "))
+	return g.explainArbitration() + g.adviseForce()
 }
 
-const adviceToForce = "an administrator can end the wait with `emberline voters force`, which loses the commits that no replica in reach has."
+func (g *Group) knowsNoMore(r arbiter.Reply) bool {
+	return r.View.Epoch <= g.LoggedRoster().Epoch && r.Record.Term <= g.log.Last().Term
+}
+
+// couldElect is the test that an election is counted by.
+func (g *Group) couldElect(voters, camps quorum.Set) bool {
+	joint := g.log.InForce(g.roster)
+	return joint.Suffices(voters) || joint.FailsOver(voters, camps)
+}
+
+// adviseForce names that command, with the sites that it would have to give up, unless it would be refused.
+func (g *Group) adviseForce() string {
+	inReach := g.loss.inReach()
+	unheard := func(v Voter) bool { _, heard := g.loss.reports[v.ID()]; return !heard && g.roster.Votes(v) }
+	if g.clock.now < reconnectTime || slices.ContainsFunc(g.linked, unheard) {
+		return "" // it is too early to tell
+	}
+	if !g.roster.Votes(g.self) || tooFewToForce(g.roster, inReach) != "" || g.admin.primaryElsewhere(nil) != "" {
+		return ""
+	}
+	sites, fetchable := g.admin.sites(inReach), g.host.Commit()
+	for _, s := range sites {
+		fetchable = max(fetchable, s.Commit)
+	}
+	command := "emberline voters force"
+	if lost := toGiveUp(sites, fetchable); len(lost) > 0 {
+		command += " --give-up " + strings.Join(lost, ",")
+	}
+	return " Only if no machine out of reach is running as a voter, an administrator can end the wait with `" + command + "`, which loses the commits that no replica in reach has."
+}
 
 // explainArbitration says why the voters in reach don't go on without the others, if the camps could let them. Otherwise it returns "".
 func (g *Group) explainArbitration() string {
 	missing := g.unlinked()
 	inReach := quorum.SetOf(missing...).Not()
-	if _, may := g.roster.Failover(inReach); !g.roster.Arbitrated() || !may && !g.roster.Suffices(inReach) {
-		return ""
-	}
 	whom := cmp.Or(listed(missing), "the voters that take no part")
-	knowMore := g.panel.TwoSay(g.roster.Arbiters, func(r arbiter.Reply) bool { return r.View.Epoch > g.roster.Epoch || g.log.Last().Term < r.Record.Term })
-	if knowMore && g.inquiry.campsHavePrimary() {
+	knowMore := g.panel.TwoSay(g.roster.Arbiters, func(r arbiter.Reply) bool { return !g.knowsNoMore(r) })
+	if (knowMore || !g.roster.Counts(g.self)) && len(g.inquiry.campsInTouch()) > 1 {
 		return fmt.Sprintf(" The camps say that commits go on without this voter. It rejoins by itself once it reaches %s, so mend that link, and restore nothing.", whom)
+	}
+	if !g.roster.Arbitrated() || !g.couldElect(inReach, nobody.Not()) {
+		return ""
 	}
 	if g.recovering() {
 		inReach = quorum.SetOf()
@@ -144,7 +201,7 @@ func (g *Group) explainArbitration() string {
 	case have < need:
 		why += fmt.Sprintf(" It is safe to bring back either those voters or the links to %s. Don't restart the camps' servers.", g.inquiry.darkCamps())
 	}
-	return why + " Only if no machine out of reach is running as a voter, " + adviceToForce
+	return why
 }
 
 // Outlives says which further losses commits would go on after, with nobody's help. It is empty until this voter follows a primary.
@@ -154,9 +211,14 @@ func (g *Group) Outlives() string {
 		return ""
 	}
 	outlives := func(lost func(Voter) bool) bool {
-		rest := quorum.SetOf(slices.DeleteFunc(r.Present(), func(v Voter) bool { return lost(v) || slices.Contains(g.unlinked(), v) })...)
-		_, may := r.Failover(rest)
-		return r.Suffices(rest) || may && r.Prevails(rest, ready)
+		rest := slices.DeleteFunc(r.Present(), func(v Voter) bool {
+			return lost(v) || v != g.self && !g.host.TakesPart(v) || slices.Contains(g.loss.doubtful(), v)
+		})
+		// A camp that loses its voter turns to another of the same office.
+		near := slices.DeleteFunc(slices.Clone(r.Voters), func(v Voter) bool {
+			return !slices.ContainsFunc(rest, func(o Voter) bool { return g.siteOf(o) == g.siteOf(v) })
+		})
+		return g.couldElect(quorum.SetOf(rest...), g.panel.ReadyAt(near, g.self))
 	}
 	verdicts := map[bool][]string{}
 	anyOne := !slices.ContainsFunc(r.Present(), func(v Voter) bool { return !outlives(func(o Voter) bool { return o == v }) })

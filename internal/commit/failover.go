@@ -39,7 +39,6 @@ type failover struct {
 	*seat
 	panel *arbiter.Panel
 	tally *tally
-	loss  *loss
 
 	ledAt      time.Duration // when it last had a leader
 	flowedAt   time.Duration // and one that could commit
@@ -61,11 +60,7 @@ func (f *failover) underWay() bool {
 // absent asks no arbiters, since polls leave it out, and would not find the votes that it holds.
 func (f *failover) possible(voters, camps quorum.Set) bool {
 	joint := f.tally.inForce()
-	forced := f.loss.forces(voters)
-	_, may := joint.Last().Failover(voters)
-	return may && joint.All(func(r Roster) bool {
-		return r.Counts(f.self) && (r.Prevails(voters, camps) || forced && r.Blocks(voters))
-	})
+	return !f.provisional() && joint.All(func(r Roster) bool { return r.Counts(f.self) }) && joint.FailsOver(voters, camps)
 }
 
 func (f *failover) due(voters quorum.Set) bool {
@@ -125,7 +120,7 @@ func (f *failover) arbitersTerm() uint64 {
 }
 
 // question returns what this voter has to ask the arbiters just now, if anything.
-func (f *failover) question(held func() matches) (q arbiter.Question, asking bool) {
+func (f *failover) question(held func() matches, forcing bool) (q arbiter.Question, asking bool) {
 	q.Asker = f.incarnation
 	switch {
 	case f.underWay():
@@ -136,7 +131,7 @@ func (f *failover) question(held func() matches) (q arbiter.Question, asking boo
 		q.Kind, q.Term, q.Last = arbiter.Vote, f.term, f.log.Last()
 		return q, true
 	}
-	return q, f.leader == raft.None && f.clock.now-f.ledAt >= lookAfter && f.arbitrated()
+	return q, f.leader == raft.None && f.clock.now-f.ledAt >= lookAfter && (f.arbitrated() || forcing)
 }
 
 // yield gives another voter's attempt its time.
@@ -180,10 +175,12 @@ func (g *Group) failOver(voters quorum.Set) {
 
 // countFailover takes the second step at a leader that the arbiters have elected.
 func (g *Group) countFailover() {
-	if votes := g.tally.voters(); g.log.Last().Index == g.leadership.termStart && !g.tally.inForce().Suffices(votes) {
+	if votes, first := g.tally.voters(), g.log.Last().Index == g.leadership.termStart; first && g.provisional() {
+		g.ratify()
+	} else if first && !g.tally.inForce().Suffices(votes) {
 		g.failOver(votes)
 	}
-	if f := g.failover; f.underWay() && g.tally.decided.Epoch < f.next.Epoch && f.carried(g.raft.matches()) {
+	if f := g.failover; f.underWay() && g.tally.settled.Epoch < f.next.Epoch && f.carried(g.raft.matches()) {
 		g.learn(f.next)
 		g.tally.noteDecided(f.next)
 	}

@@ -351,7 +351,7 @@ func TestOfficeThatForgetsWhatItDidAloneWaitsForAPerson(t *testing.T) {
 			c.mustWait(this[0], "voters force")
 			each(this, func(v *voter) { v.camp = slices.Clone(c.commits) })
 			clear(c.terms) // the commits come back, but not the entries
-			this[0].mustAsk(Force, "")
+			this[0].forceAsAdvised()
 			c.heal()
 			c.awaitEverybody()
 		})
@@ -383,7 +383,7 @@ func TestPersonForcesAnOfficeToGoOnWithoutTheCamps(t *testing.T) {
 				each(left, (*voter).restart)
 			}
 			c.mustWait(left[0], lost[0].Name)
-			left[0].mustAsk(Force, "")
+			left[0].forceAsAdvised()
 			c.mustGoOn(left[0])
 			c.heal()
 			c.awaitEverybody()
@@ -404,6 +404,10 @@ func TestVoterThatLosesItsDiskAsItReturnsStillHelpsToElect(t *testing.T) {
 		s.dark = true
 	}
 	c.mustWait(v, returning.Name)
+	for _, s := range c.servers {
+		s.dark = false
+		c.restartServer(s) // so it answers, and gives no consent
+	}
 	returning.restore(disk{})
 	c.voters[1].start()
 	c.settle()
@@ -440,10 +444,14 @@ func TestSuccessorsElectAfterTheirFirstPrimaryIsRemovedAtOnce(t *testing.T) {
 	primary.group.proposeRoster(primary.group.roster.Removing(primary.Voter))
 	c.run(2 * time.Second)
 	each(others, func(v *voter) {
-		v.successor, v.restored = true, true
+		v.record.Moved, v.record.Restored = true, true
 		v.start()
 	})
-	c.await("the removal", func() bool { return !c.roster.Has(primary.Voter) })
+	c.attend()
+	c.await("the election", others[0].group.Current)
+	if c.roster.Has(primary.Voter) {
+		others[0].mustAsk(Remove, primary.Name)
+	}
 	c.proposing = true
 	c.settle()
 }
@@ -455,7 +463,7 @@ func TestSuccessorDoesNotSpeakForItsOffice(t *testing.T) {
 			s.dark = true
 		}
 		each(replaced, func(v *voter) {
-			v.successor = true
+			v.record.Moved = true
 			v.restart()
 		})
 		c.mustWait(other[0], "camp servers")
@@ -555,7 +563,7 @@ func (c *cluster) mayForget(victims []*voter) bool {
 	var forgetful []Voter
 	oneOffice := c.roster.TwoOffices()
 	for _, v := range c.voters {
-		if v.forgetful || slices.Contains(victims, v) || v.group != nil && v.group.Restored() {
+		if v.forgetful || slices.Contains(victims, v) || v.group != nil && v.group.Record().Restored {
 			forgetful, oneOffice = append(forgetful, v.Voter), oneOffice && v.site == victims[0].site
 		}
 	}

@@ -18,11 +18,14 @@ type leadership struct {
 	termStart uint64    // index of its first entry
 	proposed  uint64    // of its last proposal
 	changed   uint64    // of its last roster
-	unlogged  bayou.CSN // what a member must have before it is sent entries; see restored.go
+	unlogged  bayou.CSN // what a member must have before it is sent entries; see force.go
 
 	markers map[uint64]*marker       // by polling voter
 	heardAt map[uint64]time.Duration // by member, in this term and in its present incarnation
 	tendAt  time.Duration
+
+	applied  [2]uint64 // the index that it had applied at the last two samples, the older first
+	sampleAt time.Duration
 
 	heir      uint64 // to whom it is handing over, until heirUntil
 	heirUntil time.Duration
@@ -94,18 +97,26 @@ func (l *leadership) takeHeir(held matches) (heir uint64) {
 	return heir
 }
 
-// A member is fit if the leader has just heard from it, and it lacks few of the commits.
+// A member is fit if the leader has just heard from it, and it lacks only a few of the commits, or only
+// recent ones: a busy primary makes many in one round trip to a far office.
 const (
 	fitSilenceMax = electionTimeoutMin
 	fitLagMax     = 32
+	fitLagTime    = time.Second
 )
+
+func (l *leadership) sample(applied uint64) {
+	if l.clock.due(&l.sampleAt, fitLagTime) {
+		l.applied = [2]uint64{l.applied[1], applied}
+	}
+}
 
 // fit returns the members that the leader can count on just now.
 func (l *leadership) fit(held matches, applied uint64) quorum.Set {
 	return func(key trust.KeyID) bool {
 		heardAt, heard := l.heardAt[idOf(key)]
 		match := held.of(idOf(key))
-		return key == l.self.Key || heard && l.clock.now-heardAt <= fitSilenceMax && match != 0 && match+fitLagMax >= applied
+		return key == l.self.Key || heard && l.clock.now-heardAt <= fitSilenceMax && match != 0 && (match+fitLagMax >= applied || match > max(l.applied[0], l.termStart))
 	}
 }
 

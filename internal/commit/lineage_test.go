@@ -73,12 +73,6 @@ func TestSnapshotWithLaterTermsThatARestoreHasPassedOverLosesNoCommit(t *testing
 			c.heal()
 			c.proposing = false
 			c.runBesideAPassedOverLog(4 * reconnectTime)
-			for _, v := range c.voters {
-				if why := v.group.Explain(); !strings.Contains(why, old.Name+" contradicts") {
-					t.Errorf("%s says %q", v.name, why)
-				}
-			}
-			old.restore(disk{}) // as it advises
 			c.proposing = true
 			c.settle()
 		}
@@ -91,15 +85,16 @@ func TestPassedOverSnapshotOfThePrimaryUndoesNoCommitThatOnlyItKnewToBeFinal(t *
 	for _, lagging := range []bool{false, true} {
 		c, late := restoredTwice(t, 3, 1, 20, 30*time.Second)
 		c.proposing = false
-		c.await("the floors", c.recovered)
+		c.run(time.Second)
 		third := slices.MinFunc(c.voters, func(a, b *voter) int { return a.group.log.Last().Compare(b.group.log.Last()) })
 		third.cut(lagging, c.voters...) // it then has nothing to hold against the snapshot
+		c.attend(third)
 		c.run(4 * reconnectTime)
 		old, before := c.primary(), c.primary().Commit()
 		old.propose(1)
 		c.await("the commit", func() bool { return old.Commit() > before })
 		for _, v := range c.voters {
-			v.restored = v.group.Restored()
+			v.record.Restored = v.group.Record().Restored
 			v.crash()
 		}
 		old.putBack(late[old.index])
@@ -116,7 +111,7 @@ func TestVoterCountsAsRestoredUntilItsDiskVouchesForTheLeap(t *testing.T) {
 	c.proposing, c.syncTime = false, 100*time.Millisecond
 	var first *voter
 	c.await("a voter to catch up", func() bool {
-		if i := slices.IndexFunc(c.voters, func(v *voter) bool { return !v.group.Restored() }); i >= 0 {
+		if i := slices.IndexFunc(c.voters, func(v *voter) bool { return !v.group.Record().Restored }); i >= 0 {
 			first = c.voters[i]
 		}
 		return first != nil
@@ -135,7 +130,7 @@ func TestPassedOverSnapshotYieldsToAPrimary(t *testing.T) {
 			primary, others := c.settle()
 			old, term := others[0], primary.group.term
 			old.putBack(late[old.index])
-			old.restored = noticed
+			old.record.Restored = noticed
 			old.start()
 			c.runBesideAPassedOverLog(2 * reconnectTime)
 			if primary, _ = c.settle(); primary.group.term >= term+raftlog.LeapMin {
@@ -197,13 +192,13 @@ func TestFaultsBesideSnapshotsThatARestoreHasPassedOver(t *testing.T) {
 			for range 30 {
 				v := c.voters[c.rand.IntN(len(c.voters))]
 				if v.group != nil {
-					v.restored = v.group.Restored()
+					v.record.Restored = v.group.Record().Restored
 				}
 				switch c.rand.IntN(7) {
 				case 0:
 					v = olds[c.rand.IntN(len(olds))]
 					v.putBack(late[v.index])
-					v.restored = c.rand.IntN(2) == 0
+					v.record.Restored = c.rand.IntN(2) == 0
 					v.start()
 				case 1:
 					v.restart()
@@ -263,11 +258,14 @@ func TestPassedOverLogThatHasFoundAFloorMisleadsNoVoter(t *testing.T) {
 	c.await("the floors", c.recovered)
 	old.putBack(late[old.index])
 	old.start()
-	old.noFetching, old.camp = true, nil
-	for !c.recovered() {
-		c.runBesideAPassedOverLog(simStep)
-	}
+	c.await("its floor", func() bool {
+		clear(c.terms)
+		return c.recovered()
+	})
+	old.group.recovery.forced, old.group.force.until = false, 0 // as if it had found that by an ordinary poll
 	old.cut(true, others...)
+	c.attend(old)
+	c.await("a primary", func() bool { clear(c.terms); return c.primary() != nil })
 	c.runBesideAPassedOverLog(4 * reconnectTime)
 	c.primary().cut(true, others...)
 	c.runBesideAPassedOverLog(time.Second)
@@ -284,11 +282,12 @@ func TestPassedOverLogThatHasFoundAFloorMisleadsNoVoter(t *testing.T) {
 func (c *cluster) electWithout(absent int) (primary *voter, others, away []*voter) {
 	c.t.Helper()
 	c.proposing = false
-	c.await("the floors", c.recovered)
+	c.run(time.Second)
 	away = slices.SortedFunc(slices.Values(c.voters), func(a, b *voter) int { return a.group.log.Last().Compare(b.group.log.Last()) })[:absent]
 	for _, v := range away {
 		v.cut(true, c.voters...)
 	}
+	c.attend(away...)
 	c.await("a primary", func() bool { return c.primary() != nil && c.primary().group.CanPropose() })
 	primary = c.primary()
 	return primary, slices.DeleteFunc(slices.Clone(c.voters), func(v *voter) bool { return v == primary || slices.Contains(away, v) }), away
@@ -303,7 +302,7 @@ func TestPassedOverSnapshotUndoesNoCommitOfVotersThatStillCountAsRestored(t *tes
 	old.propose(1)
 	c.await("the commit", func() bool { return old.Commit() > before })
 	for _, v := range c.voters {
-		v.restored = true
+		v.record.Restored = true
 		v.crash()
 	}
 	old.putBack(late[old.index])
@@ -337,7 +336,7 @@ func TestPassedOverSnapshotUndoesNoCommitThatCameWithTheLeap(t *testing.T) {
 	c.proposing = false
 	c.await("the commit", func() bool { return old.Commit() > before })
 	for _, v := range c.voters {
-		v.restored = v.group.Restored()
+		v.record.Restored = v.group.Record().Restored
 		v.crash()
 	}
 	old.putBack(passedOver)
@@ -368,7 +367,7 @@ func TestNothingIsFinalAfterARestoreUntilMostDisksVouchForTheLeap(t *testing.T) 
 		c.proposing, c.syncTime = false, 200*time.Millisecond
 		c.await("a primary", func() bool { return c.primary() != nil })
 		if seed%2 == 0 {
-			others[0].restored = true
+			others[0].record.Restored = true
 			others[0].restart()
 		}
 		c.await("the commit", func() bool { return len(c.commits) > before })
@@ -392,7 +391,7 @@ func TestRestoredVoterKeepsALogWithACommittedLeap(t *testing.T) {
 	primary, others := c.settle()
 	g := others[0].group
 	had := g.log.Last()
-	g.restoration.pending = true
+	g.memory.Restored = true
 	if g.doubt(primary.ID(), g.term+raftlog.LeapMin); g.log.Last() != had {
 		t.Errorf("its log goes from %v to %v on a leader's word alone", had, g.log.Last())
 	}
@@ -417,13 +416,12 @@ func TestIdleGroupGoesOnAfterFaultsBetweenTheFirstEntriesOfARestore(t *testing.T
 						c.await("a primary", func() bool { return c.primary() != nil })
 						v := []*voter{c.primary(), c.voters[c.rand.IntN(len(c.voters))]}[c.rand.IntN(2)]
 						c.run(c.upTo(200 * time.Millisecond))
-						if v.restored = v.group.Restored(); c.rand.IntN(2) == 0 {
+						if v.record.Restored = v.group.Record().Restored; c.rand.IntN(2) == 0 {
 							v.crash()
 						}
 						v.cut(true, c.voters...)
 						c.run(c.upTo(time.Second))
 						v.mend()
-						v.restored = false
 					}
 					c.await("all to be current and name no stall", func() bool {
 						return !slices.ContainsFunc(c.voters, func(v *voter) bool { return !v.group.Current() || v.group.Explain() != "" })

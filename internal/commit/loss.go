@@ -10,7 +10,6 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/commit/quorum"
 	"emberline/internal/commit/raftlog"
-	"emberline/internal/store"
 )
 
 // A voter that has just started needs a primary or an answer from every other voter
@@ -23,10 +22,6 @@ import (
 // lost voters are alive, unless a remaining voter has an old disk that nobody has noticed.
 // To limit the harm in that case, all remaining voters first fetch every commit that any
 // replica in reach has.
-//
-// Where an election needs the arbiters, they may be dark, or unbriefed, or know of commits that are lost. An
-// administrator may then force it, by vouching that the voters out of reach are not running. That word
-// takes the place of the arbiters' consent, and the remaining voters count as restored.
 
 const (
 	// A declaration or a report counts for this long. Both are repeated every askEvery.
@@ -35,74 +30,24 @@ const (
 	reconnectTime = 5 * time.Second
 )
 
-// A report is what a voter tells the others while a declaration is in force.
-type report struct {
-	Incarnation uint64
-	Voters      []Voter // of the roster that it has kept; none while that is not durable
-	Empty, Old  bool    // its data folder
-	Settled     bool    // it has been running for reconnectTime, and Commit is durable
-	Led         bool    // it has a primary, or may soon
-	Commit      bayou.CSN
-	Offered     bayou.CSN // the highest commit of any replica that it has a link to
-	OfferedBy   string
-	Mark        bayou.Point
-}
-
-type heardReport struct {
-	report
-	at time.Duration
-}
-
 // A loss is the declaration in force at this voter, if any, and what the voters have reported.
 type loss struct {
 	*seat
-	reporter    reporter
-	lost        []Voter
-	until       time.Duration
-	forcedUntil time.Duration
-	reports     map[uint64]heardReport // by voter, this one included
+	reporter reporter
+	lost     []Voter
+	until    time.Duration
+	reports  map[uint64]heardReport // by voter, this one included
 }
 
 // declare renews the declaration in force, or takes another once that has lapsed. One that
-// names nobody (restored.go) gives way to an administrator's.
+// names nobody, as a restored voter of release 0.3.0 makes, gives way to an administrator's.
 func (l *loss) declare(lost []Voter) {
-	if !l.inForce() || len(l.lost) == 0 && !l.forced() || slices.Equal(lost, l.lost) {
+	if !l.inForce() || len(l.lost) == 0 || slices.Equal(lost, l.lost) {
 		l.lost, l.until = lost, l.clock.now+declarationLasts
 	}
 }
 
 func (l *loss) inForce() bool { return l.clock.now < l.until }
-
-func (l *loss) forced() bool { return l.clock.now < l.forcedUntil }
-
-// forces reports whether some voters need no arbiters. They must be all that remain, so there are no others.
-func (l *loss) forces(voters quorum.Set) bool {
-	return l.forced() && !slices.ContainsFunc(l.roster.VotersBut(l.lost), func(v Voter) bool { return l.roster.Counts(v) && !voters(v.Key) })
-}
-
-// force renews an administrator's word that the voters out of reach are not running.
-func (l *loss) force(lost []Voter) {
-	l.lost, l.until, l.forcedUntil = lost, l.clock.now+declarationLasts, l.clock.now+declarationLasts
-}
-
-func (g *Group) force(lost []Voter) {
-	if !g.loss.forced() {
-		if g.leader != raft.None {
-			return
-		}
-		g.restoration.begin()
-	}
-	g.loss.force(lost)
-}
-
-func (l *loss) note(from uint64, r report) {
-	l.reports[from] = heardReport{r, l.clock.now}
-}
-
-func (l *loss) reportOf(v Voter) (report, bool) {
-	r, heard := l.reports[v.ID()]
-	return r.report, heard && l.clock.now-r.at < declarationLasts
-}
 
 // refusal says why the given voters can't be removed as lost, or returns "".
 func (l *loss) refusal(lost []Voter) Refusal {
@@ -119,7 +64,15 @@ func (l *loss) refusal(lost []Voter) Refusal {
 			return Refusal(v.Name + " was started on an old data folder, so it may have forgotten commits that only the lost voters hold")
 		}
 	}
+	if doubtful := l.doubtful(); len(doubtful) > 0 && l.roster.Suffices(quorum.SetOf(slices.Concat(doubtful, lost)...)) {
+		return Refusal("after the restore or move of " + listed(doubtful) + ", too few voters remain that can vouch for the log")
+	}
 	return ""
+}
+
+// doubtful lists the voters that count, and report that they are in doubt.
+func (l *loss) doubtful() []Voter {
+	return slices.DeleteFunc(l.roster.Present(), func(v Voter) bool { r, heard := l.reportOf(v); return !heard || r.Doubt != doubted })
 }
 
 func tooFewRemain(roster Roster, lost []Voter) Refusal {
@@ -155,6 +108,9 @@ func (l *loss) delay(remaining []Voter) string {
 			return v.Name + " is giving the camps time to reach it, or is saving their commits"
 		}
 	}
+	if h := l.reports[l.self.ID()].Lacks; !slices.ContainsFunc(remaining, func(v Voter) bool { return l.reports[v.ID()].Lacks.Commit == 0 }) {
+		return fmt.Sprintf("the remaining voters lack the commits up to %d, which %s has had", h.Commit, h.Site)
+	}
 	return ""
 }
 
@@ -169,16 +125,14 @@ func (l *loss) keptBy(remaining, lost []Voter) bool {
 
 // Salvaging reports whether the host should take commits from any replica that has more,
 // and not only from voters.
-func (g *Group) Salvaging() bool { return g.loss.salvaging() }
-
-func (l *loss) salvaging() bool {
-	return l.inForce() && l.leader == raft.None && (len(l.lost) > 0 || l.majorityLacksPrimary())
+func (g *Group) Salvaging() bool {
+	return g.leader == raft.None && !g.provisional() && (g.forcing() || g.loss.inForce() && len(g.loss.lost) > 0)
 }
 
 // excused lists the voters that a poll may leave out just now, given its answers so far.
 func (l *loss) excused(answers map[uint64]testimony) []Voter {
 	remaining := l.roster.VotersBut(l.lost)
-	if !l.inForce() || !slices.Contains(remaining, l.self) || !l.forced() && l.refusal(l.lost) != "" || l.delay(remaining) != "" {
+	if !l.inForce() || !slices.Contains(remaining, l.self) || l.refusal(l.lost) != "" || l.delay(remaining) != "" {
 		return nil
 	}
 	for _, v := range remaining {
@@ -187,46 +141,6 @@ func (l *loss) excused(answers map[uint64]testimony) []Voter {
 		}
 	}
 	return l.lost
-}
-
-// A reporter paces this voter's reports, and knows how much of its history is durable.
-type reporter struct {
-	dueAt  time.Duration
-	saving bool // a change has been saved since the history reached commit
-	commit bayou.CSN
-	mark   store.Mark
-}
-
-func (g *Group) tickReport() {
-	if !g.loss.reportDue() {
-		return
-	}
-	if g.loss.salvaging() && !g.loss.savingHistory() {
-		g.dropOverruled()
-		g.loss.saveHistory()
-	}
-	r := report{Old: g.recovery.folderIsOld(), Led: g.restoration.expectsPrimary(), Mark: g.restoration.mark}
-	r.Offered, r.OfferedBy = g.restoration.offered()
-	g.loss.publish(r)
-}
-
-func (l *loss) reportDue() bool { return l.inForce() && l.clock.due(&l.reporter.dueAt, askEvery) }
-
-func (l *loss) savingHistory() bool { return l.reporter.saving && l.reporter.commit == l.host.Commit() }
-
-func (l *loss) saveHistory() {
-	l.reporter.saving, l.reporter.commit, l.reporter.mark = true, l.host.Commit(), l.host.Save(l.log.SaveHard())
-}
-
-// publish completes this voter's report, and sends it.
-func (l *loss) publish(r report) {
-	r.Incarnation, r.Empty, r.Commit = l.incarnation, l.log.Empty(), l.host.Commit()
-	r.Settled = l.clock.now >= reconnectTime && l.savingHistory() && l.durable >= l.reporter.mark
-	if l.rosterKept() {
-		r.Voters = l.roster.Voters
-	}
-	l.note(l.self.ID(), r)
-	l.broadcast(encodeMessage(kindReport, r))
 }
 
 // dropOverruled cuts the log back to before the first proposal whose commit numbers went to
@@ -244,23 +158,4 @@ func (g *Group) dropOverruled() {
 		g.recoverAnew(g.recovery.folderIsOld())
 		return
 	}
-}
-
-// majorityLacksPrimary reports whether enough voters for an election say that they need one. Otherwise
-// the camps' commits may well be a primary's, which has their hashes too.
-func (l *loss) majorityLacksPrimary() bool {
-	leaderless := slices.DeleteFunc(slices.Clone(l.roster.Voters), func(v Voter) bool {
-		r, heard := l.reportOf(v)
-		return !heard || r.Led
-	})
-	_, enough := l.roster.Failover(quorum.SetOf(leaderless...))
-	return enough || l.roster.Suffices(quorum.SetOf(leaderless...))
-}
-
-// gatheringDelay says what the voters that report still have to fetch, or returns "".
-func (l *loss) gatheringDelay() string {
-	return l.delay(slices.DeleteFunc(l.roster.Members(), func(v Voter) bool {
-		_, heard := l.reportOf(v)
-		return !heard
-	}))
 }

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"emberline/internal/commit/quorum"
 	"emberline/internal/commit/raftlog"
 )
 
@@ -21,27 +22,30 @@ import (
 //
 // The host must keep it apart from the data that may go back in time, before it reports a
 // later change as Saved, and pass it to New at the next start.
-func (g *Group) Roster() Roster { return g.roster }
+func (g *Group) Roster() Roster { return g.decided }
 
 // LoggedRoster returns the newest in this voter's log, if that is later than Roster. It may never be decided.
-func (g *Group) LoggedRoster() Roster { return g.log.InForce(g.roster).Last() }
+func (g *Group) LoggedRoster() Roster { return g.log.InForce(g.decided).Last() }
 
 // Learn takes a decided roster from another voter. No poll asks a learner, so the voters
 // may have gone on without a roster that only a learner remembers.
 func (g *Group) Learn(from Voter, r Roster) {
-	if r.Epoch > g.roster.Epoch && (r.Votes(from) || !slices.Contains(g.roster.Learners, from)) {
+	if r.Epoch > g.decided.Epoch && (r.Votes(from) || !slices.Contains(g.roster.Learners, from)) {
 		g.learn(r)
 		g.drain()
 	}
 }
 
 func (g *Group) learn(r Roster) {
-	if r.Epoch <= g.roster.Epoch {
+	if r.Epoch <= g.decided.Epoch {
 		return
 	}
+	if g.provisional() && r.Epoch > g.roster.Epoch {
+		g.memory.giveUp(g.force.GiveUp)
+	}
 	g.adopt(r)
-	g.recovery.pollAnew()
-	if leader, stays := r.WithID(g.leader); (!stays || slices.Contains(r.Absent, leader.Key)) && g.leader != raft.None && !g.leading() {
+	g.recovery.forgetPoll()
+	if leader, stays := g.roster.WithID(g.leader); (!stays || slices.Contains(g.roster.Absent, leader.Key)) && g.leader != raft.None && !g.leading() {
 		g.suspectLeader()
 	}
 }
@@ -67,13 +71,17 @@ func (g *Group) proposeRoster(r Roster) Roster {
 	return r
 }
 
-// epochForgotten returns the highest epoch that may have been used. After a forced election, nobody
-// in reach need know, and so the term stands for it, which has just leapt.
-func (g *Group) epochForgotten() uint64 {
-	if g.loss.forced() {
-		return g.term
+// epochForgotten returns the highest epoch that the camps know to have been used.
+func (g *Group) epochForgotten() uint64 { return min(g.panel.Epoch(), raftlog.CounterMax/2) }
+
+// ratify has a leader that was elected under a provisional roster log one like it. Changes of the members that its log holds stand.
+func (g *Group) ratify() {
+	next := g.LoggedRoster()
+	if !next.Votes(g.self) {
+		next = g.roster
 	}
-	return min(g.panel.Epoch(), raftlog.CounterMax/2)
+	next.Epoch = max(next.Epoch, g.roster.Epoch)
+	g.proposeRoster(next.Keeping(quorum.SetOf(g.roster.Present()...)))
 }
 
 func (g *Group) callRoll() roll {
@@ -83,7 +91,7 @@ func (g *Group) callRoll() roll {
 
 // tendRoster makes the changes that need no administrator.
 func (g *Group) tendRoster() {
-	if !g.mayChange() || !g.leadership.tendingDue() {
+	if g.leadership.sample(g.applier.applied.Index); !g.mayChange() || !g.leadership.tendingDue() {
 		return
 	}
 	r := g.callRoll()

@@ -26,7 +26,7 @@ const (
 	kindCamps
 	kindQuestion
 	kindReply
-	kindForce
+	kindForce // of release 0.3.0, which names no sites; it is not obeyed
 )
 
 const messageBytesMax = 16 << 20
@@ -152,11 +152,10 @@ func (g *Group) dispatch(from uint64, msg []byte) error {
 	case kindDeclaration:
 		return decoded(body, func(lost []Voter) { g.loss.declare(lost) })
 	case kindForce:
-		return decoded(body, g.force)
 	case kindReport:
-		return decoded(body, func(r report) { g.loss.note(from, r) })
+		return decoded(body, func(r report) { g.stepReport(from, r) })
 	case kindCamps:
-		return decoded(body, func(camps []arbiter.Contact) { g.panel.Report(from, camps) })
+		return decoded(body, func(camps []arbiter.Contact) { g.panel.Report(from, camps, g.clock.now) })
 	case kindQuestion:
 		return decoded(body, func(q arbiter.Question) { g.inquiry.stepQuestion(from, q, g.Current()) })
 	case kindReply:

@@ -26,7 +26,7 @@ func (g *Group) stepRaft(m *pb.Message, epoch uint64) error {
 	if err := g.checkInPlace(m); err != nil {
 		return err
 	}
-	if g.restoration.isAstray(m) {
+	if g.lineage.isAstray(m) {
 		g.doubt(m.GetFrom(), m.GetTerm())
 		return nil
 	}
@@ -90,7 +90,7 @@ func (g *Group) drain() {
 	}
 	g.completeHandOver()
 	g.recovery.noteFloorHeld()
-	g.restoration.noteSuccession(g.recovery.held)
+	g.endDoubt()
 	g.confirmMarkers()
 	g.applier.apply()
 }
@@ -134,7 +134,7 @@ func (g *Group) persist(m *pb.Message) {
 	}
 	if g.log.TermAt(g.log.Hard().GetCommit())-committedTerm >= raftlog.LeapMin {
 		g.save(g.log.SaveHard()) // it must vouch for the leap after a crash too
-		g.restoration.awaitDisk()
+		g.memory.awaitDisk()
 	}
 	g.commitRosters(committed) // before the responses, so that they wait until the host has kept it
 	if m.GetSnapshot() != nil {

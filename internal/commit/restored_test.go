@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
 	"emberline/internal/bayou"
 	"emberline/internal/long"
 )
@@ -30,7 +28,7 @@ func restoredCluster(t *testing.T, size int, seed uint64, marks bool) *cluster {
 		if v.crash(); marks {
 			v.marked = mark
 		}
-		v.restored = !marks
+		v.record.Restored = !marks
 	}
 	// Terms and places in the Raft log are forgotten and used again. Commits must not be.
 	clear(c.terms)
@@ -38,6 +36,7 @@ func restoredCluster(t *testing.T, size int, seed uint64, marks bool) *cluster {
 	for i, v := range c.voters {
 		v.restore(backups[i])
 	}
+	c.attend()
 	return c
 }
 
@@ -46,7 +45,7 @@ func TestVotersThatKnowTheirFoldersAreOldGiveNoCommitNumberOutAgain(t *testing.T
 		c := restoredCluster(t, size, 1, true)
 		c.run(time.Minute)
 		for _, v := range c.voters {
-			if why := v.group.Explain(); c.primary() != nil || !strings.Contains(why, "once had the commits") || !strings.Contains(why, "identity/mark") {
+			if why := v.group.Explain(); c.primary() != nil || !strings.Contains(why, "has had those up to") || !strings.Contains(why, "--give-up voter-") {
 				t.Fatalf("of %d voters, %s says %q", size, v.name, why)
 			}
 		}
@@ -74,11 +73,12 @@ func lostMajority(t *testing.T) (c *cluster, survivor *voter, others []*voter) {
 	c.run(time.Second)
 	primary.crash()
 	followers[1].restore(disk{})
-	primary.restored = true
+	primary.record.Restored = true
 	primary.restore(backup)
 	clear(c.terms)
 	clear(c.leaders)
 	survivor.cut(false, primary, followers[1])
+	c.attend()
 	return c, survivor, []*voter{primary, followers[1]}
 }
 
@@ -91,7 +91,7 @@ func TestLostMajorityKeepsTheCommitsOfACampInReach(t *testing.T) {
 // The survivor has the newest log, so the others can elect nobody else.
 func TestVoterThatMissedTheGatheringIsNotElectedUntilItHasCaughtUp(t *testing.T) {
 	c, survivor, others := lostMajority(t)
-	c.await("the floors", func() bool { return !others[0].group.recovering() && !others[1].group.recovering() })
+	c.run(time.Second)
 	survivor.cut(true, others...)
 	others[0].camp = slices.Clone(c.commits)
 	c.run(4 * reconnectTime)
@@ -107,7 +107,7 @@ func TestRandomFaultsWithMarks(t *testing.T) {
 	keepMarks := func(suffered *voter) {
 		for _, v := range suffered.voters {
 			if v.marked = max(v.marked, bayou.CSN(len(v.disk.history))); v.group != nil {
-				v.restored = v.group.Restored()
+				v.record.Restored = v.group.Record().Restored
 			}
 		}
 	}
@@ -136,7 +136,7 @@ func TestFaultsWhileRestoredVotersGather(t *testing.T) {
 				c.run(c.upTo(4 * time.Second))
 				switch v := c.voters[c.rand.IntN(len(c.voters))]; c.rand.IntN(6) {
 				case 0:
-					v.restored = v.group.Restored()
+					v.record.Restored = v.group.Record().Restored
 					v.restart()
 				case 1:
 					v.cut(true, c.voters...)
@@ -168,7 +168,7 @@ func TestOneVotersMarkHoldsAllTheRestoredOnesBack(t *testing.T) {
 	c.voters[0].marked = bayou.CSN(len(c.commits))
 	c.voters[0].restart()
 	c.mustNotCommit()
-	if why := c.voters[1].group.Explain(); !strings.Contains(why, "the mark of voter-1") {
+	if why := c.voters[1].group.Explain(); !strings.Contains(why, "voter-1 has had those up to") {
 		t.Errorf("voter-2 says %q", why)
 	}
 	c.voters[1].camp = slices.Clone(c.commits)
@@ -180,17 +180,16 @@ func TestSecondPrimaryAfterARestoreHasTheCampsCommitsToo(t *testing.T) {
 	for seed := range uint64(6) {
 		c := restoredCluster(t, 3, seed, false)
 		c.proposing = false
-		c.await("the floors", func() bool {
-			return !slices.ContainsFunc(c.voters, func(v *voter) bool { return v.group.recovering() })
-		})
+		c.run(time.Second)
 		late, others := c.voters[0], c.voters[1:] // it has the oldest backup
 		late.cut(true, others...)
+		c.attend(late)
 		others[0].camp = slices.Clone(c.commits)
 		c.await("a primary", func() bool { return c.primary() != nil })
 		late.noFetching = true
 		late.cut(false, others...)
-		if c.run(time.Second); late.group.Leader() == "" || !late.group.Restored() {
-			t.Errorf("it follows %q without the camp's commits, and counts as restored: %t", late.group.Leader(), late.group.Restored())
+		if c.run(time.Second); late.group.Leader() == "" || !late.group.Record().Restored {
+			t.Errorf("it follows %q without the camp's commits, and counts as restored: %t", late.group.Leader(), late.group.Record().Restored)
 		}
 		c.primary().crash()
 		c.proposing = true
@@ -224,6 +223,7 @@ func TestRestoredVotersDoNotFollowAPrimaryOfThePast(t *testing.T) {
 	}
 	c.run(time.Second)
 	c.mustNotCommit()
+	c.attend()
 	sleeper.noFetching, others[0].camp = false, slices.Clone(c.commits)
 	c.settle()
 }
@@ -252,6 +252,7 @@ func TestLearnerFollowsVotersThatWereRestored(t *testing.T) {
 		clear(c.terms)
 		clear(c.leaders)
 		learner := c.voters[size]
+		c.attend()
 		c.heal()
 		c.settle()
 		learner.restart()
@@ -294,6 +295,7 @@ func restoreBehindLearner(t *testing.T, elections int) (c *cluster, learner *vot
 	for _, v := range voters {
 		v.start()
 	}
+	c.attend()
 	c.await("a longer log", func() bool {
 		return c.primary() != nil && c.primary().group.applier.applied.Index > learner.group.log.Last().Index+2*inFlightMax
 	})
@@ -411,13 +413,11 @@ func (c *cluster) backups() (disks []disk) {
 func (c *cluster) restoreAll(backups []disk) {
 	for i, v := range c.voters {
 		v.crash()
-		v.restored, v.disk, v.camp, v.leadTerm = true, backups[i], slices.Clone(c.commits), 0
+		v.record.Restored, v.disk, v.camp, v.leadTerm = true, backups[i], slices.Clone(c.commits), 0
 	}
 	clear(c.terms)
 	c.heal()
-	for _, v := range c.voters {
-		v.restored = false
-	}
+	c.attend()
 }
 
 // Its backup is newer than those that all the voters were once restored from, so it has committed
@@ -438,7 +438,7 @@ func TestVoterFromABackupThatARestoreHasPassedOverCatchesUp(t *testing.T) {
 				c.proposing = false
 				c.run(time.Second)
 				old := c.voters[(c.primary().index+1)%3]
-				old.restored = noticed
+				old.record.Restored = noticed
 				old.restore(late[old.index])
 				for end := c.now + 10*time.Second; c.now < end; c.run(simStep) {
 					clear(c.terms) // it has applied other entries in these places
@@ -467,7 +467,7 @@ func TestMostVotersFromBackupsThatARestoreHasPassedOverCatchUp(t *testing.T) {
 		v.crash()
 	}
 	for _, v := range others {
-		v.restored = true
+		v.record.Restored = true
 		v.restore(late[v.index])
 	}
 	for end := c.now + 6*reconnectTime; c.now < end; c.run(simStep) {
@@ -496,9 +496,10 @@ func TestVoterThatMissedARestoreAppliesNoProposalOfThePast(t *testing.T) {
 		}
 		clear(c.terms)
 		for _, v := range others {
-			v.restored, v.camp, v.leadTerm = true, slices.Clone(c.commits), 0
+			v.record.Restored, v.camp, v.leadTerm = true, slices.Clone(c.commits), 0
 			v.restore(backups[v.index])
 		}
+		c.attend()
 		c.mustNotCommit()
 		c.heal()
 		c.settle()
@@ -524,6 +525,7 @@ func TestFaultsAfterRestoredVotersHaveElected(t *testing.T) {
 			late := c.voters[0] // it has the oldest backup, so the others can do without it
 			late.campDelay, late.noFetching = c.now+time.Hour, true
 			late.cut(true, c.voters...)
+			c.attend(late)
 			c.await("a primary", func() bool { return c.primary() != nil })
 			late.mend()
 			for range 20 {
@@ -534,7 +536,7 @@ func TestFaultsAfterRestoredVotersHaveElected(t *testing.T) {
 				}
 				switch c.rand.IntN(5) {
 				case 0:
-					v.restored = v.group.Restored()
+					v.record.Restored = v.group.Record().Restored
 					v.restart()
 				case 1:
 					v.cut(true, c.voters...)
@@ -558,7 +560,7 @@ func TestRestoredVoterThatIsCutOffTakesNothingFromACamp(t *testing.T) {
 		c := newCluster(t, 3, 1)
 		primary, followers := c.settle()
 		cutOff := followers[0]
-		cutOff.restored, cutOff.noFetching = true, true
+		cutOff.record.Restored, cutOff.noFetching = true, true
 		cutOff.restore(disk{})
 		c.await("its floor", func() bool { return !cutOff.group.recovering() })
 		cutOff.cut(true, primary)
@@ -571,23 +573,20 @@ func TestRestoredVoterThatIsCutOffTakesNothingFromACamp(t *testing.T) {
 	}
 }
 
-// The voter that has the newest commit in its log, hash and all, may be about to win an election.
-func TestVotersGiveAnElectionItsTimeBeforeTheyAskTheCamps(t *testing.T) {
+// Commits from a camp lack their hashes, and the voters that are not in doubt have them all.
+func TestRestoredMinorityHelpsToElectWithoutAskingTheCamps(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	primary, followers := c.settle()
 	restored, whole := followers[0], followers[1]
-	restored.restored, restored.noFetching = true, true
 	restored.restore(disk{})
 	c.await("its floor", func() bool { return !restored.group.recovering() })
-	restored.cut(true, primary)
-	c.run(2 * gatherAfter)
-	whole.cut(true, primary)
-	c.await("the loss of the primary", func() bool { return whole.group.leader == raft.None })
-	lostAt := c.now
-	c.await("a call on the camps", func() bool { return whole.group.Salvaging() || restored.group.Salvaging() })
-	if waited := c.now - lostAt; waited < gatherAfter-askEvery {
-		t.Errorf("they ask the camps after %v without a primary", waited)
-	}
+	primary.crash()
+	c.await("a primary", func() bool {
+		if whole.group.Salvaging() || restored.group.Salvaging() {
+			t.Fatal("they ask the camps")
+		}
+		return restored.group.Current()
+	})
 }
 
 // That a remaining log proposes a camp's commit numbers is no reason to stop waiting for the camp. A voter
@@ -608,7 +607,7 @@ func TestRestoredVoterWaitsForACampThoughItsCommitsAreProposed(t *testing.T) {
 		lost.crash()
 		clear(c.terms)
 		clear(c.leaders)
-		restored.restored, restored.unnoticed = knows, true // it has no mark
+		restored.record.Restored, restored.unnoticed = knows, true // it has no mark
 		restored.restore(backup)
 		restored.camp, restored.campDelay = slices.Clone(c.commits), c.now+time.Hour
 		deposed.cut(false, restored)
@@ -617,7 +616,9 @@ func TestRestoredVoterWaitsForACampThoughItsCommitsAreProposed(t *testing.T) {
 		}
 		c.run(time.Minute)
 		c.mustNotCommit()
-		restored.campDelay = 0
+		if restored.campDelay = 0; knows { // and so the removal was refused
+			c.attend(lost)
+		}
 		c.settle()
 	}
 }

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"emberline/internal/bayou"
 	"emberline/internal/commit/quorum"
 	"emberline/internal/store"
 )
@@ -27,7 +29,8 @@ type seat struct {
 	written store.Mark // of the last change that responses have to wait for
 	durable store.Mark
 
-	roster     Roster
+	decided    Roster     // the newest that it has heard of
+	roster     Roster     // that it goes by: the same, or a provisional one (force.go)
 	rosterMark store.Mark // once this is durable, the host has kept the roster
 	linked     []Voter    // members or not, in the order that their links came up
 
@@ -78,8 +81,24 @@ func (s *seat) save(change store.GroupChange) store.Mark {
 
 func (s *seat) saved(m store.Mark) { s.durable = max(s.durable, m) }
 
+func (s *seat) assume(r Roster) { s.roster = r }
+
+func (s *seat) provisional() bool { return s.roster.Epoch != s.decided.Epoch }
+
+// lacks reports whether this voter has a commit neither in its history nor as a proposal.
+func (s *seat) lacks(commit bayou.CSN) bool {
+	return commit > s.host.Commit() && commit > s.log.LastCSN(s.log.Last().Index)
+}
+
+// siteOf returns where a voter stands, or else its name.
+func (s *seat) siteOf(v Voter) string {
+	return cmp.Or(s.host.SiteOf(v), s.roster.SiteOf(v.Key), v.Name)
+}
+
 func (s *seat) adopt(r Roster) {
-	s.roster = r
+	if s.decided = r; r.Epoch >= s.roster.Epoch {
+		s.roster = r
+	}
 	s.rosterMark = s.save(s.log.SaveHard())
 	s.logger.Info("the roster changed", "epoch", r.Epoch, "voters", quorum.Names(r.Voters), "learners", quorum.Names(r.Learners),
 		"absent", quorum.Names(r.VotersBut(r.Present())), "arbiters", len(r.Arbiters))

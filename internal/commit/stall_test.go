@@ -19,7 +19,7 @@ func TestRestoredVoterSaysSoUntilItHasCaughtUpWithTheLog(t *testing.T) {
 		c.distance = 50 * time.Millisecond
 		c.run(3 * time.Second)
 		had := v.group.log.Last()
-		v.restored = noticed
+		v.record.Restored = noticed
 		v.restore(backup)
 		c.await("the voter to name no stall", func() bool { return v.group.Explain() == "" })
 		if now := v.group.log.Last(); !v.group.Whole() || now.Before(had) {
@@ -55,7 +55,7 @@ func TestRestoredMemberOfAnIdleGroupStopsNamingAStall(t *testing.T) {
 	c.proposing = false
 	for _, v := range c.voters {
 		for _, d := range []disk{v.disk, {}} {
-			v.restored = true
+			v.record.Restored = true
 			v.restore(d)
 			c.await("all to name no stall", func() bool {
 				return !slices.ContainsFunc(c.voters, func(o *voter) bool { return o.group.Explain() != "" })
@@ -73,17 +73,17 @@ func TestTwoRestoredVotersLetTheThirdCommitWhatAMarkNames(t *testing.T) {
 		primary, others := c.commitOneMore()
 		slices.SortFunc(others, func(a, b *voter) int { return len(a.disk.group.Entries) - len(b.disk.group.Entries) })
 		for _, v := range []*voter{primary, others[0]} {
-			v.disk, v.forgetful, v.restored = backups[v.index], true, true
+			v.disk, v.forgetful, v.record.Restored = backups[v.index], true, true
 		}
 		primary.marked = bayou.CSN(len(c.commits))
 		primary.markedDigest = map[string]bayou.Digest{"the commit's": digestOf(c.commits), "another's": {1}}[digest]
 		c.heal()
+		c.attend()
 		c.run(time.Minute)
 		if elected := c.primary() != nil; elected != (digest == "the commit's") {
 			t.Fatalf("with %s digest there is a primary: %t; %s", digest, elected, primary.group.Explain())
 		} else if !elected {
-			primary.marked = 0 // which is the remedy that it names
-			primary.restart()
+			c.attend(c.voters...) // which gives the mark up
 		}
 		c.proposing = true
 		c.settle() // fails if the number goes to another write

@@ -20,7 +20,7 @@ const teller = 1<<63 + 1 // beyond every Voter.ID
 // A tally counts votes and acknowledgements for a candidate or a leader.
 type tally struct {
 	*seat
-	decided Roster // the last in this log that is known to be
+	settled Roster // the last in this log that is known to be
 	ballot
 }
 
@@ -61,7 +61,7 @@ func (t *tally) noteRival(m *pb.Message) {
 	t.split = t.split || m.GetType() == pb.MsgVote && m.GetTerm() == t.term
 }
 
-func (t *tally) noteDecided(r Roster) { t.decided = r }
+func (t *tally) noteDecided(r Roster) { t.settled = r }
 
 func (t *tally) noteAnswered() { t.answeredAt = t.clock.now }
 
@@ -72,9 +72,9 @@ func (t *tally) silence(member trust.KeyID) time.Duration {
 
 // advance reports whether a quorum holds more than the teller has acknowledged.
 func (t *tally) advance(held matches) bool {
-	keepers := func(key trust.KeyID) bool { return key == t.self.Key || t.kept[idOf(key)] >= t.decided.Epoch }
-	if t.decided.Epoch > t.from.Epoch && t.rosterKept() && t.decided.Suffices(keepers) {
-		t.from = t.decided
+	keepers := func(key trust.KeyID) bool { return key == t.self.Key || t.kept[idOf(key)] >= t.settled.Epoch }
+	if t.settled.Epoch > t.from.Epoch && t.rosterKept() && t.settled.Suffices(keepers) {
+		t.from = t.settled
 	}
 	joint, before := t.inForce(), t.acked
 	for _, m := range held {

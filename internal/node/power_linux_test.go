@@ -209,7 +209,7 @@ var stories = []story{{
 		r.startAll()
 		for _, name := range []string{"voter-b", "voter-c"} {
 			r.book("laptop", 1)
-			r.await("a promotion", func() bool { return r.nodes["voter-a"].ChangeGroup(r.ctx, commit.Promote, name) == nil })
+			r.await("a promotion", func() bool { return r.nodes["voter-a"].ChangeGroup(r.ctx, commit.Promote, name, nil) == nil })
 			r.book(name, 1)
 			r.settle()
 		}

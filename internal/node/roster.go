@@ -114,22 +114,26 @@ func VoterOf(id *trust.Identity) commit.Voter { return commit.Voter{Name: id.Nam
 
 // ChangeGroup has the commit group promote or remove the named member, or hand the primary
 // over. A commit.Refusal means that nothing has changed. If ctx ends first, it still may.
-func (n *Node) ChangeGroup(ctx context.Context, op commit.Op, name string) error {
+// allowed may be nil; see commit.AdminRequest. It must take no lock.
+func (n *Node) ChangeGroup(ctx context.Context, op commit.Op, name string, allowed func() error) error {
 	sh := n.shell.Load()
 	select { // a replica answers clients before it has read its disk, and knows no group until then
 	case <-sh.loaded:
 	case <-sh.ctx.Done():
 	case <-ctx.Done():
 	}
-	return sh.changeGroup(ctx, op, name)
+	return sh.changeGroup(ctx, op, name, allowed)
 }
 
-func (sh *shell) changeGroup(ctx context.Context, op commit.Op, name string) error {
+func (sh *shell) changeGroup(ctx context.Context, op commit.Op, name string, allowed func() error) error {
 	var group *commit.Group
 	var request *commit.AdminRequest
 	if err := sh.call(func(*replica.Service) (err error) {
 		if group, err = (replica.Reporter{Replica: sh.replica}).Group(); err == nil {
 			request, err = group.Admin().Begin(op, name)
+		}
+		if err == nil {
+			request.Allowed = allowed
 		}
 		return err
 	}); err != nil {
@@ -166,7 +170,7 @@ func (sh *shell) handOverIfPrimary() {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), leavePatience)
 	defer cancel()
-	err := sh.changeGroup(ctx, commit.HandOver, "")
+	err := sh.changeGroup(ctx, commit.HandOver, "", nil)
 	if err == nil {
 		err = sh.poll(ctx, func(r replica.Reporter) (bool, error) { return uncommitted(r, waiting) == 0, nil })
 	}

@@ -58,7 +58,7 @@ func TestAChangeOfTheGroupWaitsForTheDiskToBeRead(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer n.Close()
-	if err := n.ChangeGroup(t.Context(), commit.Promote, "nobody"); !errors.Is(err, commit.ErrNoMember) {
+	if err := n.ChangeGroup(t.Context(), commit.Promote, "nobody", nil); !errors.Is(err, commit.ErrNoMember) {
 		t.Fatalf("the group was not asked: %v", err)
 	}
 }

@@ -131,6 +131,7 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 		r.voter.group.LinkUp(l.voter(), r.Now())
 	}
 	r.voter.linkArbiter(l)
+	r.showLead(l, hello.Commit)
 	return nil
 }
 

@@ -95,6 +95,16 @@ func (v *voter) admitDamage(l *Link, s *wire.Status) (withhold bool) {
 	return false
 }
 
+// deniedByDamage reports whether the primary withholds the commits that this voter needs, and no other voter in reach has them.
+func (v *voter) deniedByDamage() bool {
+	if !v.group.Behind() {
+		return false
+	}
+	leader, _ := v.members.roster.Named(v.group.Leader())
+	l, head := v.links.toVoter(leader), v.db.head()
+	return l != nil && l.peer.Status().Horizon > head && v.links.find(func(o *Link) bool { return o.toVoter() && o.peer.Status().Commit > head }) == nil
+}
+
 // damageAlarm is empty unless there is damage.
 func (v *voter) damageAlarm() string {
 	if v == nil || v.damage.cause == nil {

@@ -37,6 +37,7 @@ func forkValley(t *testing.T, lost int, more ...string) (n *network, valley *mac
 		n.start(n.rebuilt(copies[i], "b", fromBackup))
 	}
 	n.run(20 * time.Second)
+	n.forceIfAdvised(n.machine("s1"))
 	return n, valley
 }
 

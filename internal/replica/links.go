@@ -45,6 +45,7 @@ type Link struct {
 	cloned  bool // the peer's key is in use on another machine too
 
 	generation wire.Generation // of a voter's machine, as its Hello said
+	lead       lead
 	comparison comparison
 	aside      bool    // see aside.go
 	handIn     *handIn // nil unless one end is revoked

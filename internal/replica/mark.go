@@ -99,6 +99,9 @@ func (k *markKeeper) seekCommits(shown bayou.CSN) {
 	k.lacksCommits = k.lacksCommits && min(shown, k.folder.Commit) < k.mark.Commit
 }
 
+// giveUpCommits ends the wait for commits that a forced election has gone on without.
+func (k *markKeeper) giveUpCommits() { k.lacksCommits = false }
+
 // seekWrite ends the wait for the marked write if the log holds it. Unlike a commit, it may have
 // existed nowhere else, so the wait also ends when there is nobody better left to ask.
 func (k *markKeeper) seekWrite(held func(bayou.Stream) uint64, askedAround bool) {

@@ -25,7 +25,7 @@ const (
 	noteReliance = "reliance"  // see keptReliance
 	noteReceipts = "receipts/" // and a number; see receiptFile
 	noteSealers  = "sealers/"  // and a hash; a voter's certificate, without which saved receipts are no good
-	noteRestored = "restored"  // at a voter; see commit.Config.Restored
+	noteRestored = "restored"  // from a restore, until the next start
 	noteUnhashed = "unhashed"  // at a voter; see seekHashes
 
 	noteDispute    = "dispute" // while it calls nothing final

@@ -32,6 +32,7 @@ func (r *Replica) receiveProof(from *Link, p wire.Part) {
 	}
 	if from.proof = (proof{base: p.BaseID}); r.members.sealers.CheckPart(p) == nil && !auth.Disowned(p.Sealer, r.db.log.Tables(), r.members.roster) {
 		from.proof.committed = bayou.Point{Commit: p.Commit, Digest: p.Digest}
+		r.voter.hearSealed(from, p.Commit, p.Sealer)
 	}
 }
 

@@ -111,9 +111,9 @@ func TestABaseThatARevokedVoterHasSignedIsNoProof(t *testing.T) {
 		g, log := install(t, office, office.Name), newTestPrimary()
 		g.cfg.Roster = commit.Roster{Epoch: 5, Voters: []commit.Voter{{Name: office.Name, Key: keyOf(office.Name)}}, Removed: []trust.KeyID{somePrimaryKey}}
 		g.cfg.Mark.Commit = someBase.Commit
-		for g.switchOn(); !g.voter.salvaging() && g.now < time.Minute; {
-			g.pass(time.Second, nil)
-		}
+		g.switchOn()
+		g.beginForce("")
+		g.pass(time.Second, nil)
 		body := cancelBody
 		if revoked {
 			body = byAdmin(booking.Request{Op: booking.Revoke, Revocation: state.Revocation{Replica: somePrimaryKey}})
@@ -133,9 +133,9 @@ func doneFetching(t *testing.T, from wire.Member) (*rig, *Link, func(id string) 
 	g, log := install(t, office, office.Name), newTestPrimary()
 	g.cfg.Roster = commit.Roster{Epoch: 5, Voters: []commit.Voter{{Name: office.Name, Key: keyOf(office.Name)}}, Removed: []trust.KeyID{somePrimaryKey}}
 	g.cfg.Mark.Commit = 1
-	for g.switchOn(); !g.voter.salvaging() && g.now < time.Minute; {
-		g.pass(time.Second, nil)
-	}
+	g.switchOn()
+	g.beginForce(from.Site)
+	g.pass(time.Second, nil)
 	next := func(id string) wire.Commits {
 		log.Accept(id, cancelBody, time.Unix(1e9, 0))
 		return wire.Commits{Block: log.commitAll()[0]}
@@ -144,7 +144,7 @@ func doneFetching(t *testing.T, from wire.Member) (*rig, *Link, func(id string) 
 	for g.voter.salvaging() && g.now < 2*time.Minute {
 		g.pass(100*time.Millisecond, nil)
 	}
-	if g.voter.salvaging() || l.closed {
+	if g.pass(2*time.Second, nil); g.voter.salvaging() || l.closed {
 		t.Fatalf("setup: it is %t that the voter still fetches, and %t that the link is closed", g.voter.salvaging(), l.closed)
 	}
 	return g, l, next
@@ -258,6 +258,8 @@ func TestAProposalThatLeadsToAMarkCountsAsItsCommit(t *testing.T) {
 	n.putBack(primary, backups[0])
 	n.putBack(second, backups[1])
 	n.start(third)
+	n.run(time.Second)
+	second.must(n.force(second, ""))
 	n.mustCommit(second, "e41:2")
 	if got, _ := second.db.digestAt(want.Commit); got != want.Digest {
 		t.Errorf("commit %d has gone to another write", want.Commit)

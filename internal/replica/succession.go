@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
 	"emberline/internal/auth"
+	"emberline/internal/commit"
 	"emberline/internal/store"
 	"emberline/internal/topology"
 	"emberline/internal/trust"
@@ -30,7 +33,12 @@ type Succession struct {
 	Generation wire.Generation
 	Addr       string
 	Former     []string // the addresses of the last machines that it has replaced
-	Unproven   bool     // it may have replaced one that still runs, and has yet to follow a primary; see commit.Config.Successor
+	MovedFrom  string   // while Record.Moved: the address at which it last counted
+	Record     commit.Record
+	Serial     uint64 // counts the changes of Record, and so tells the later of the two copies
+
+	// Unproven is release 0.3.0's word for a voter in doubt. It is only read.
+	Unproven bool `json:",omitempty"`
 }
 
 const (
@@ -48,17 +56,20 @@ type succession struct {
 
 	// A machine that has claimed the key at this start outbids any other until it has followed a primary,
 	// since its clock may be behind. After a restart it no longer does: it may have been replaced meanwhile.
-	claiming bool
-	outbids  store.Mark // of the tail, once that says to claim the key at the next start
+	claiming  bool
+	hasOutbid bool       // it does so only once, or two that wait for a force would take turns for ever
+	outbids   store.Mark // of the tail, once that says to claim the key at the next start
 
 	changes, saving, saved int // of a voter's file
+	awaited                int // the last of those changes that the commit group waits for
 	dialedAt               time.Duration
 }
 
 func loadSuccession(e *env) (*succession, error) {
 	s := &succession{env: e, claims: auth.NewClaims(e.Claims)}
 	var noted Succession
-	if err := errors.Join(loadNote(e.Tail, noteSuccession, &noted), loadNote(e.Tail, noteClaiming, &s.claiming)); err != nil {
+	var restored bool
+	if err := errors.Join(loadNote(e.Tail, noteRestored, &restored), loadNote(e.Tail, noteSuccession, &noted), loadNote(e.Tail, noteClaiming, &s.claiming)); err != nil {
 		return nil, err
 	}
 	if _, err := s.claims.Learn(slices.Concat(e.Succession.Claims, noted.Claims)); err != nil || !e.isVoter() {
@@ -66,7 +77,7 @@ func loadSuccession(e *env) (*succession, error) {
 	}
 	s.own = later(e.Succession, noted)
 	s.own.Addr = LastAddr(e.Tail, e.Succession, e.Self.Name)
-	restored := s.claiming
+	s.hasOutbid = s.claiming && !restored
 	if e.Tail.Note(noteSuccession) == nil && e.History.Synced() == 0 {
 		group, err := e.History.LoadGroup()
 		if err != nil {
@@ -74,13 +85,44 @@ func loadSuccession(e *env) (*succession, error) {
 		}
 		s.claiming = s.claiming || group.Snapshot == nil
 	}
-	s.own.Unproven = s.own.Unproven || restored || s.own.Addr != e.Self.Addr && (s.own.Addr != "" || s.claiming)
+	record := s.own.Record
+	record.Restored, s.own.Unproven = record.Restored || restored || s.claiming || s.own.Unproven, false
+	if s.own.MovedFrom = cmp.Or(s.own.MovedFrom, s.own.Addr); !isMove(s.own.MovedFrom, e.Self.Addr) {
+		s.own.MovedFrom = ""
+	}
+	record.Moved = s.own.MovedFrom != ""
+	if s.keep(record); restored {
+		e.Tail.DropNote(noteRestored)
+	}
 	return s, s.takePlace()
+}
+
+// isMove reports whether a voter at one address may be another machine than it was at the last. One
+// that leaves loopback has only been given its first network.
+func isMove(from, to string) bool {
+	isLoopback := func(addr string) bool { a, _ := netip.ParseAddrPort(addr); return a.Addr().IsLoopback() }
+	return from != "" && from != to && (!isLoopback(from) || isLoopback(to))
+}
+
+// keep saves a voter's record if it has changed. What it has heard need not hold up an election meanwhile.
+func (s *succession) keep(record commit.Record) {
+	before := s.own.Record
+	if record.Equal(before) {
+		return
+	}
+	s.own.Record, s.own.Serial, s.changes = record, s.own.Serial+1, s.changes+1
+	if !record.Moved {
+		s.own.MovedFrom = ""
+	}
+	if record.Restored != before.Restored || record.Moved != before.Moved {
+		s.awaited = s.changes
+	}
+	s.note()
 }
 
 // later chooses between the copy beside a voter's key and that in its data folder.
 func later(kept, noted Succession) Succession {
-	if kept.Addr == "" || kept.Generation.Before(noted.Generation) {
+	if kept.Addr == "" || kept.Generation.Before(noted.Generation) || kept.Generation == noted.Generation && kept.Serial < noted.Serial {
 		return noted
 	}
 	return kept
@@ -120,8 +162,9 @@ func (s *succession) takePlace() error {
 		}
 	}
 	s.note()
-	if kept := s.Succession; kept.Addr != s.own.Addr || kept.Generation != s.own.Generation || len(kept.Claims) != len(s.claims.All()) {
+	if kept := s.Succession; kept.Serial != s.own.Serial || kept.Addr != s.own.Addr || kept.Generation != s.own.Generation || len(kept.Claims) != len(s.claims.All()) {
 		s.changes++
+		s.awaited = s.changes
 		s.saveFile(Loading)
 	}
 	return nil
@@ -164,8 +207,8 @@ func (s *succession) saveFile(lane Lane) {
 	}})
 }
 
-// unsaved reports whether a voter has heard of a claim that a crash would make it forget.
-func (s *succession) unsaved() bool { return s.saved < s.changes }
+// unsaved reports whether a voter has heard of a claim, or ended or begun its doubt, and a crash would make it forget that.
+func (s *succession) unsaved() bool { return s.saved < s.awaited }
 
 // outranked reports whether a later machine is known to hold a voter's key.
 func (s *succession) outranked(key trust.KeyID, g wire.Generation) bool {
@@ -197,6 +240,7 @@ func (r *Replica) hearClaims(from *Link, claims []wire.Claim) error {
 	r.db.flush.tail.want(r.Tail.Mark())
 	if r.isVoter() {
 		s.changes++
+		s.awaited = s.changes
 	}
 	for _, l := range slices.Concat(r.links.open, r.links.aside) {
 		if !l.peer.Greeted() {
@@ -219,22 +263,22 @@ func (r *Replica) hearClaims(from *Link, claims []wire.Claim) error {
 // concludeSuccession saves a voter's file if that is due, and ends or renews its claiming.
 func (r *Replica) concludeSuccession() {
 	s := r.succession
-	if s.own.Unproven && r.voter != nil && !r.voter.group.Successor() {
-		s.own.Unproven, s.changes = false, s.changes+1
-		s.note()
+	if r.voter != nil {
+		s.keep(r.voter.group.Record())
 	}
-	if s.saving == s.saved && s.unsaved() {
+	if s.saving == s.saved && s.saved < s.changes {
+		r.db.flush.tail.want(r.Tail.Mark())
 		s.saveFile(SavingTail)
 	}
 	switch {
-	case !s.claiming || r.voter == nil:
+	case !s.claiming || s.hasOutbid || r.voter == nil:
 	case s.replaced() && s.outbids == 0:
 		saveNote(r.Tail, noteClaiming, true)
 		s.outbids = r.Tail.Mark()
 		r.db.flush.tail.want(s.outbids)
 	case s.replaced():
 		r.out.StartAgain = r.out.StartAgain || r.db.flush.tail.saved >= s.outbids // since it must poll the voters anew
-	case r.voter.voting() && !r.voter.group.Restored():
+	case r.voter.voting() && r.voter.group.Current() && !s.own.Record.Restored:
 		s.claiming = false
 	}
 }

@@ -127,6 +127,7 @@ func (n *network) loseNorth(how ...rebuild) (old, successors []*machine) {
 		n.start(camp)
 	}
 	n.runRestarting(20 * time.Second)
+	n.forceIfAdvised(successors[0])
 	n.mustCommit(n.machine("server"), "new:1")
 	return old, successors
 }
@@ -240,6 +241,8 @@ func TestACampThatKnowsOfARestoreStopsAMachineThatRanOn(t *testing.T) {
 		n.start(n.rebuilt(m.copied(), "b", fromBackup))
 	}
 	camp := n.machine("server")
+	n.run(20 * time.Second)
+	n.forceIfAdvised(n.machine("s1"))
 	n.mustCommit(camp, "new:1")
 	n.mustCommit(old[0], "old:1")
 	n.cut(false, "north", "ridge")

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -56,6 +57,32 @@ func (n *network) mustCommit(m *machine, id string) {
 	}
 }
 
+// beginForce asks a voter for a forced election, as its shell would.
+func (g *rig) beginForce(giveUp string) (request *commit.AdminRequest) {
+	g.call(func() { request = must(g.voter.group.Admin().Begin(commit.Force, giveUp)) })
+	return request
+}
+
+// force waits for the outcome.
+func (n *network) force(m *machine, giveUp string) error {
+	request, admin := m.beginForce(giveUp), m.voter.group.Admin()
+	defer m.call(func() { admin.End(request) })
+	for end := n.now + time.Minute; n.now < end; n.run(beat) {
+		if over, err := admin.Outcome(request); over {
+			return err
+		}
+	}
+	return errors.New(admin.Awaited(request))
+}
+
+// forceIfAdvised runs the force that a voter's status names, if any.
+func (n *network) forceIfAdvised(m *machine) {
+	n.t.Helper()
+	if advice := regexp.MustCompile("voters force(?: --give-up ([^`]*))?`").FindStringSubmatch(m.report().Status().Stalled); advice != nil {
+		m.must(n.force(m, advice[1]))
+	}
+}
+
 // putBack restarts a voter on another history, with the mark and the roster that it had.
 func (n *network) putBack(m *machine, history *storetest.Memory) {
 	n.crash(m)
@@ -85,10 +112,12 @@ func TestRestoredVotersTakeTheirCommitsBackFromACamp(t *testing.T) {
 		if n.commits(first, "hq:1", 20*time.Second) {
 			t.Fatalf("%d restored voters gave commit %d out again", len(group), first.report().CommitOf("hq:1"))
 		}
-		if why := first.report().Status().Stalled; !strings.Contains(why, "once had the commits up to 2") {
+		if why := first.report().Status().Stalled; !strings.Contains(why, "has had those up to 2") {
 			t.Errorf("the status says %q", why)
 		}
 		n.start(camp)
+		n.run(10 * time.Second)
+		first.must(n.force(first, ""))
 		n.mustCommit(camp, "e41:2")
 		if got := fmt.Sprint(first.report().CommitOf("e41:1"), camp.report().CommitOf("e41:1")); got != "2 2" || first.report().CommitOf("hq:1") <= 2 {
 			t.Errorf("e41:1 was commit 2, and is now %s", got)
@@ -120,6 +149,7 @@ func TestRestoredVoterThatMissedTheElectionCatchesUp(t *testing.T) {
 	}
 	n.start(camp)
 	n.run(20 * time.Second)
+	late.must(n.force(n.hosts[0], late.name))
 	primary, _, _ := n.roles()
 	clear(n.cuts)
 	n.run(20 * time.Second)
@@ -149,6 +179,8 @@ func TestLaptopBelievesTheBeaconsOfRestoredVoters(t *testing.T) {
 		for i, m := range n.hosts[:3] {
 			n.putBack(m, backups[i])
 		}
+		n.run(20 * time.Second)
+		laptop.must(n.force(n.hosts[0], ""))
 		for end := n.now + 90*time.Second; n.now < end; n.run(time.Second) {
 			if laptop.links.find(func(l *Link) bool { return l.peer.BackedOff() }) != nil {
 				t.Fatalf("after restore %d, the laptop backs off from its server", round+1)
@@ -166,6 +198,8 @@ func TestStolenLaptopDoesNotHoldRestoredVotersUp(t *testing.T) {
 	n.restoreVoters(camp)
 	n.start(camp)
 	n.submit(first, "hq:1 book T-14")
+	n.run(5 * time.Second)
+	first.beginForce("")
 	for round := 0; first.report().CommitOf("hq:1") == 0; round++ { // with a new link each time
 		if round == 15 {
 			t.Fatal(first.report().Status().Stalled)
@@ -186,9 +220,9 @@ func TestRestoredVoterTakesNoSealsThatAVoterMadeAfterItsRevocation(t *testing.T)
 	g := install(t, office, office.Name)
 	g.cfg.Roster = commit.Roster{Epoch: 5, Voters: []commit.Voter{{Name: office.Name, Key: keyOf(office.Name)}}, Removed: []trust.KeyID{somePrimaryKey}}
 	g.cfg.Mark.Commit = 2
-	for g.switchOn(); !g.voter.salvaging() && g.now < time.Minute; {
-		g.pass(time.Second, nil)
-	}
+	g.switchOn()
+	g.beginForce("")
+	g.pass(time.Second, nil)
 	l := g.say(g.greeted(server), sealed("ada:1", booking.Request{
 		Op: booking.Revoke, By: state.Author{Name: "ada", Rights: state.Admin}, Revocation: state.Revocation{Replica: somePrimaryKey},
 	}))

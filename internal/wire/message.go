@@ -100,6 +100,18 @@ type Status struct {
 	Laden     bool      `cbor:"27,keyasint,omitempty"` // its tail is too long to trade writes with another site
 	Relayed   bool      `cbor:"29,keyasint,omitempty"` // the receiver is a camp that is its way to the primary
 	Starved   bool      `cbor:"30,keyasint,omitempty"` // its machine hardly runs it, so any other way is better
+
+	// To a voter that the sender is ahead of.
+	Head  *SealedHead `cbor:"33,keyasint,omitempty"`
+	Ahead bayou.CSN   `cbor:"34,keyasint,omitempty"` // the last commit that it has called final, if it lacks the log up to there
+}
+
+// A SealedHead is the end of a block without its entries. It proves that a commit was made.
+type SealedHead struct {
+	_      struct{} `cbor:",toarray"`
+	Commit bayou.CSN
+	Digest bayou.Digest
+	Seal   bayou.Seal
 }
 
 // An Absence is what a camp's server says for the sake of its site's holds.

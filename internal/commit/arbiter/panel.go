@@ -15,6 +15,7 @@ const (
 	replyLasts = 5 * time.Second
 	// Voters tell each other of their camps at this pace, and sooner after a change.
 	reportEvery = 2 * time.Second
+	reportLasts = 4 * reportEvery // a voter that takes no part keeps its links, but sends no more
 	reportGap   = 100 * time.Millisecond
 
 	// An arbiter keeps its seat through twice the longest outage that is planned for, since a failover may have
@@ -50,14 +51,15 @@ type Panel struct {
 	changed    bool
 	reportedAt time.Duration
 
-	reports map[uint64][]Contact // by the voter that has those links
+	reports map[uint64][]Contact     // by the voter that has those links
+	heardAt map[uint64]time.Duration // each of those
 	seenAt  map[trust.KeyID]time.Duration
 	replies map[trust.KeyID]heardReply // to this voter's own questions
 }
 
 // NewPanel returns a panel that asks its own camps by send.
 func NewPanel(send func(camp trust.KeyID, q Question)) *Panel {
-	return &Panel{send: send, reports: map[uint64][]Contact{}, seenAt: map[trust.KeyID]time.Duration{}, replies: map[trust.KeyID]heardReply{}}
+	return &Panel{send: send, reports: map[uint64][]Contact{}, heardAt: map[uint64]time.Duration{}, seenAt: map[trust.KeyID]time.Duration{}, replies: map[trust.KeyID]heardReply{}}
 }
 
 // LinkUp takes a new link to a camp server.
@@ -114,6 +116,11 @@ func (p *Panel) Who(holds func(Reply) bool) quorum.Set {
 	}
 }
 
+// Any is like Who, but takes in those that have yet to be briefed.
+func (p *Panel) Any(holds func(Reply) bool) quorum.Set {
+	return func(camp trust.KeyID) bool { return p.Replied(camp) && holds(p.replies[camp].Reply) }
+}
+
 // Replied reports whether a camp server has, briefed or not.
 func (p *Panel) Replied(camp trust.KeyID) bool { return p.replies[camp].Asker != 0 }
 
@@ -140,6 +147,7 @@ func (p *Panel) Tick(now time.Duration, inUse bool) (own []Contact, due bool) {
 		return nil, false
 	}
 	maps.DeleteFunc(p.replies, func(_ trust.KeyID, r heardReply) bool { return now-r.at >= replyLasts })
+	maps.DeleteFunc(p.reports, func(voter uint64, _ []Contact) bool { return now-p.heardAt[voter] >= reportLasts })
 	for _, c := range p.Contacts() {
 		p.seenAt[c.Place.Key] = now
 	}
@@ -153,7 +161,9 @@ func (p *Panel) Tick(now time.Duration, inUse bool) (own []Contact, due bool) {
 }
 
 // Report takes the camps that another voter has links to. They are none once that voter is out of reach.
-func (p *Panel) Report(voter uint64, camps []Contact) { p.reports[voter] = camps }
+func (p *Panel) Report(voter uint64, camps []Contact, now time.Duration) {
+	p.reports[voter], p.heardAt[voter] = camps, now
+}
 
 // Contacts lists the camp servers that are in touch, each once for every link, by their keys.
 func (p *Panel) Contacts() (all []Contact) {
@@ -170,8 +180,23 @@ func (p *Panel) Contacts() (all []Contact) {
 }
 
 // Ready returns the camp servers that are in touch and briefed.
-func (p *Panel) Ready() quorum.Set {
-	all := p.Contacts()
+func (p *Panel) Ready() quorum.Set { return briefedAmong(p.Contacts()) }
+
+// ReadyAt returns those of them that some voters have links to. self is the voter that has this panel.
+func (p *Panel) ReadyAt(voters []quorum.Voter, self quorum.Voter) quorum.Set {
+	var all []Contact
+	for _, v := range voters {
+		all = append(all, p.reports[v.ID()]...)
+	}
+	for _, l := range p.links {
+		if slices.Contains(voters, self) {
+			all = append(all, l.Contact)
+		}
+	}
+	return briefedAmong(all)
+}
+
+func briefedAmong(all []Contact) quorum.Set {
 	return func(camp trust.KeyID) bool {
 		return slices.ContainsFunc(all, func(c Contact) bool { return c.Place.Key == camp && c.Briefed })
 	}

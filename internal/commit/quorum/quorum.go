@@ -196,6 +196,20 @@ func (j Joint) All(holds func(Roster) bool) bool {
 // Suffices is that of each roster.
 func (j Joint) Suffices(s Set) bool { return j.All(func(r Roster) bool { return r.Suffices(s) }) }
 
+// FailsOver reports whether some voters could go on without the others, if some camp servers agreed.
+func (j Joint) FailsOver(voters, camps Set) bool {
+	_, may := j.Last().Failover(voters)
+	return may && j.All(func(r Roster) bool { return r.Prevails(voters, camps) })
+}
+
+// Epoch returns the highest.
+func (j Joint) Epoch() (epoch uint64) {
+	for _, r := range j {
+		epoch = max(epoch, r.Epoch)
+	}
+	return epoch
+}
+
 // Needs is that of each roster.
 func (j Joint) Needs() string {
 	var needs []string

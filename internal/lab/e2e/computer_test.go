@@ -62,6 +62,17 @@ func (c *computer) run(args ...string) string {
 	return stdout
 }
 
+// forces has restored voters elect a primary, once their status names the command that gives up just these sites.
+func (c *computer) forces(giveUp ...string) {
+	c.t.Helper()
+	command := "voters force"
+	if len(giveUp) > 0 {
+		command += " --give-up " + strings.Join(giveUp, ",")
+	}
+	c.await("advised to run "+command, func(s client.Status) bool { return strings.Contains(s.Stalled, command+"`") })
+	c.run(append(strings.Fields(command), "--timeout", patience.String())...)
+}
+
 func (c *computer) refuses(why string, args ...string) {
 	c.t.Helper()
 	if _, err := c.try("", args...); err == nil || !strings.Contains(err.Error(), why) {

@@ -322,6 +322,7 @@ func TestKeptBackupsRestore(t *testing.T) {
 			v.run("restore", filepath.Join(v.home, "backup"))
 		}
 		k.startVoters()
+		k.homes["a"].forces()
 		want := k.Before[k.Voters[len(k.Voters)-1]] // which holds no tentative write
 		k.expectToShow("a", want, true)
 		k.homes["a"].commits(cancelOf("restored:1", "nothing"))

@@ -63,7 +63,7 @@ func TestOperationsGuide(t *testing.T) {
 			"east2$ systemctl stop emberline",
 			"east2$ rm -r $EMBERLINE_HOME/data $EMBERLINE_HOME/identity/mark",
 			"east2$ systemctl start emberline",
-			"east2$ emberline status\nMost voters have empty data folders",
+			"east2$ emberline status\nThis voter was restored, moved or started empty",
 			`east2$ emberline book T-14 "tomorrow 06:00-07:00"`, // which no other replica has
 		))
 		a.follow(strings.TrimPrefix(blockAfter("started empty"), "<!-- started empty -->"))

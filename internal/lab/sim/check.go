@@ -47,7 +47,7 @@ func (p *process) checkStep() {
 	p.shown = shown.Commit
 	p.checkRoster()
 
-	if m := p.machine; m.forgetful && p.group() != nil && p.group().Current() {
+	if m := p.machine; m.forgetful && p.group() != nil && p.group().Current() && !m.succession.Record.Restored {
 		m.forgetful = false
 	}
 	unsaved := func(s *submission) bool { return p.reporter().AwaitsDisk(s.call) }

@@ -182,26 +182,3 @@ func (w *world) wouldForgetAll(more ...*machine) bool {
 		return !over && !r.Blocks(isIntact)
 	})
 }
-
-// forceIfAdvised does what the operations guide says after voters have been restored on new machines. Those need the
-// camps' consent, which a camp's server can't give if it has restarted since there last was a primary.
-func (w *world) forceIfAdvised() {
-	if !w.roster().TwoOffices() || len(w.replaced) == 0 {
-		return
-	}
-	w.after(2*failoverMax, func() {
-		for _, m := range w.members() {
-			if p := m.process; p != nil && p.group() != nil && strings.Contains(p.group().Explain(), "voters force") {
-				err := p.call(func(*replica.Service) error {
-					request, err := p.group().Admin().Begin(commit.Force, "")
-					p.after(2*failoverMax, func() { p.group().Admin().End(request) })
-					return err
-				})
-				if err == nil {
-					w.note(m.label, "a forced election")
-					return
-				}
-			}
-		}
-	})
-}

@@ -2,14 +2,17 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
+	"emberline/internal/commit"
 	"emberline/internal/replica"
 	"emberline/internal/store"
 )
 
-// Once in a run, any of the voters but one lose power, and are restored on new machines under their old keys.
-// The backups are up to date, so no commit may be lost. Once a voter that was left has heard of that, the
+// Once in a run, any of the voters but one lose power, and are restored or moved to new machines under their old keys.
+// The copies are up to date, so no commit may be lost. If they are most of the voters, an administrator forces an election.
+// Once a voter that was left has heard of that, the
 // old machines start, again and again. They are held to the same log as all others, but needn't settle.
 
 func (w *world) startRebuild() {
@@ -40,16 +43,52 @@ func (w *world) rebuild() bool {
 		former.label, former.disk, former.doom = m.label+"-old", m.disk.clone(), ""
 		old, m.addr = append(old, &former), m.addr+"-new"
 
-		tail := must(store.OpenTail(m.disk.tail))
-		replica.NoteRestored(tail)
-		must(tail.Flush())
-		m.disk.tail.sync()
-		w.note(m.label, "restored on a new machine")
+		if w.oneIn(3) {
+			w.note(m.label, "moved to a new machine")
+		} else {
+			tail := must(store.OpenTail(m.disk.tail))
+			replica.NoteRestored(tail)
+			must(tail.Flush())
+			m.disk.tail.sync()
+			w.note(m.label, "restored on a new machine")
+		}
 		w.after(w.spell()/4, m.start)
 	}
 	w.replaced = old
 	w.returnOnceKnown(left, lost)
+	w.forceWhenAdvised()
 	return true
+}
+
+// forceWhenAdvised does what the status of restored voters says, once that gives no site up. While faults go on,
+// the administrator often breaks the command off.
+func (w *world) forceWhenAdvised() {
+	patience := time.Second
+	for _, m := range w.members() {
+		p := m.process
+		if p == nil || p.group() == nil {
+			continue
+		}
+		if why := p.group().Explain(); !strings.Contains(why, "This voter was restored") || !strings.Contains(why, "`emberline voters force`") {
+			continue
+		}
+		if patience = failoverMax; !w.settling && w.oneIn(2) {
+			patience = w.between(10*ms, time.Second)
+		}
+		err := p.call(func(*replica.Service) error {
+			admin := p.group().Admin()
+			request, err := admin.Begin(commit.Force, "")
+			if err == nil {
+				p.after(patience, func() { _ = p.call(func(*replica.Service) error { admin.End(request); return nil }) })
+			}
+			return err
+		})
+		if err == nil {
+			w.note(m.label, "a forced election")
+		}
+		break
+	}
+	w.after(patience+time.Second, w.forceWhenAdvised)
 }
 
 func (w *world) returnOnceKnown(left *machine, successors []*machine) {

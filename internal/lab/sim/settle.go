@@ -123,7 +123,6 @@ func (w *world) settle() time.Duration {
 	}
 	w.trace.printf("world", "all is mended, and writes stop")
 	w.mend()
-	w.forceIfAdvised()
 	w.quiet, w.settling = true, true
 	var held []bayou.Name
 	for _, m := range w.honest() {

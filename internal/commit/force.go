@@ -1,0 +1,266 @@
+package commit
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"emberline/internal/bayou"
+	"emberline/internal/commit/quorum"
+)
+
+// Where the voters can't rule out that commits were made without them, an administrator may force an
+// election. That is a word that no voter out of reach is running, and names the sites whose commits are
+// given up. The voter that was asked directs the others, in two stages:
+//
+//  1. They fetch every commit that a replica in reach has, and list the sites that they know.
+//  2. They go by a provisional roster, in which only they count. Under that they poll each other, leap to
+//     an unused term (lineage.go) and elect a leader, whose first act is to log a roster like it.
+//
+// The provisional roster is only in memory, and no host hears of it. So a force that ends before the
+// election leaves nothing behind but the commits that were fetched. After the election it runs to its end.
+//
+// Fetched commits are in no Raft log, so Raft would not see that a later candidate lacks them. A primary
+// therefore gives its entries only to members that have those commits. model/restored.pml checks that.
+
+// giveUpAfter is how long a site that is given up may deliver nothing, before the voters go on without the rest.
+const giveUpAfter = 10 * time.Second
+
+// A Site is what a voter knows of a camp or an office.
+type Site struct {
+	Name   string
+	Heard  bool      // a replica that can speak for it has told how far it has come, on a link that is still up
+	Commit bayou.CSN // the last that it claims to have
+	Ahead  bayou.CSN // the last that it has shown without having the log up to there
+}
+
+// An order is the force that a voter directs. It goes out with each of that voter's reports.
+type order struct {
+	ID     uint64
+	GiveUp []string
+	// In the second stage:
+	Roster *Roster
+	Commit bayou.CSN // that every voter has
+}
+
+// A force is this voter's part in one.
+type force struct {
+	order
+	until time.Duration
+	leapt bool // under the provisional roster
+}
+
+func (g *Group) forcing() bool { return g.clock.now < g.force.until }
+
+// obey renews the force in hand, or takes another. Of two at once, the higher ID wins.
+func (g *Group) obey(o order) {
+	f := &g.force
+	switch same := g.forcing() && o.ID == f.ID; {
+	case !same && (g.leader != raft.None || g.provisional() || g.forcing() && o.ID < f.ID):
+		return
+	case g.leader != raft.None:
+		f.until = g.clock.now + declarationLasts
+		return
+	}
+	f.order, f.until = o, g.clock.now+declarationLasts
+	if g.provisional() && (o.Roster == nil || o.Roster.Epoch != g.roster.Epoch) {
+		g.dropProvisional()
+	}
+	if r := o.Roster; r != nil && r.Epoch > g.roster.Epoch && r.Check() == nil && r.Counts(g.self) && o.Commit == g.host.Commit() {
+		f.leapt = false
+		g.assume(*r)
+		g.recovery.forgetPoll()
+	}
+}
+
+func (g *Group) dropProvisional() {
+	g.assume(g.decided)
+	if g.recovery.forgetPoll(); g.recovery.forced {
+		g.recoverAnew(g.recovery.oldFolder)
+	} else if !g.recovering() && g.role != raft.StateFollower {
+		g.raft.enterTerm(g.term + 1) // which ends its campaign
+		g.drain()
+	}
+}
+
+func (g *Group) tickForce() {
+	lags := func(v Voter) bool { r, heard := g.loss.reportOf(v); return !heard || r.Joined != g.roster.Epoch }
+	switch {
+	case !g.provisional():
+	case g.leader != raft.None:
+		g.force.until = g.clock.now + declarationLasts
+	case !g.forcing():
+		g.dropProvisional()
+	case !g.force.leapt && !g.recovering() && !slices.ContainsFunc(g.roster.Present(), lags):
+		g.force.leapt = true
+		g.leap()
+	}
+}
+
+// direct takes a Force as far as the voters' reports allow. It judges them anew each time, up to the election.
+func (a *Admin) direct(req *AdminRequest) {
+	g, now := a.group, a.clock.now
+	if commit := a.host.Commit(); commit != req.order.Commit {
+		req.order.Commit, req.fetchedAt = commit, now
+	}
+	if r := req.order.Roster; r != nil && a.decided.Epoch > r.Epoch {
+		req.cleared, req.order.Roster = true, nil // should its primary fail at once, it begins again
+	}
+	if !a.elected(req) {
+		inReach := g.loss.inReach()
+		var why Refusal
+		if req.awaited, why = a.judgeForce(req, inReach); why == "" {
+			req.refused = false
+		} else {
+			req.awaited = string(why)
+			req.noteRefusal(why, now)
+		}
+		if why := a.primaryElsewhere(req.order.GiveUp); why != "" {
+			req.refusal = why
+		}
+		if req.awaited != "" || req.refusal != nil {
+			req.order.Roster = nil
+		} else if req.order.Roster == nil || !slices.Equal(req.order.Roster.Present(), inReach) {
+			req.order.Roster = a.rosterOf(inReach)
+		}
+	}
+	g.obey(req.order)
+}
+
+// elected reports whether a Force can no longer be taken back.
+func (a *Admin) elected(req *AdminRequest) bool {
+	return a.leader != raft.None && (a.provisional() || req.cleared)
+}
+
+// rosterOf returns a provisional roster. Its epoch passes all that voters out of reach may have used.
+func (a *Admin) rosterOf(inReach []Voter) *Roster {
+	r := a.decided.Keeping(quorum.SetOf(inReach...))
+	for _, v := range inReach {
+		r.Epoch = max(r.Epoch, a.group.loss.reports[v.ID()].Epoch)
+	}
+	r.Epoch = a.group.lineage.beyond(r.Epoch)
+	return &r
+}
+
+// primaryElsewhere refuses a force while commits go on. One camp's word is enough for that, unless the
+// camp is given up: it may be stolen.
+func (a *Admin) primaryElsewhere(givenUp []string) Refusal {
+	if a.leader != raft.None {
+		return Refusal(a.group.Leader() + " is the primary, so there is nothing to force")
+	}
+	for _, v := range a.decided.Voters {
+		if r, heard := a.group.loss.reportOf(v); heard && v != a.self && r.Led && !a.provisional() {
+			return Refusal(v.Name + " follows a primary, so commits go on; mend this voter's links")
+		}
+	}
+	if camps := a.group.inquiry.campsInTouch(); len(camps) > 1 || len(camps) == 1 && !slices.Contains(givenUp, camps[0]) {
+		return Refusal("the camps are in touch with a primary, so commits go on elsewhere; mend the link to the other voters. That is the word of " + strings.Join(camps, ", "))
+	}
+	return ""
+}
+
+// tooFewToForce refuses voters that are neither a whole office nor a majority. Absent ones count, since they fetch what they lack.
+func tooFewToForce(roster Roster, inReach []Voter) Refusal {
+	for _, r := range []Roster{roster, roster.Keeping(quorum.SetOf().Not())} {
+		if _, may := r.Failover(quorum.SetOf(inReach...)); may || r.Suffices(quorum.SetOf(inReach...)) {
+			return ""
+		}
+	}
+	return Refusal("the voters in reach may lack commits that " + listed(roster.VotersBut(inReach)) + " made without them; bring one of those back, or restore it")
+}
+
+// judgeForce says what the first stage of a Force waits for, or why it can't end. Both are empty once it may.
+func (a *Admin) judgeForce(req *AdminRequest, inReach []Voter) (awaited string, why Refusal) {
+	if a.clock.now < reconnectTime {
+		return a.self.Name + " is giving the other replicas time to reach it", ""
+	}
+	if why := tooFewToForce(a.decided, inReach); why != "" {
+		return "", why
+	}
+	commit := a.host.Commit()
+	for _, v := range inReach {
+		switch r := a.group.loss.reports[v.ID()]; {
+		case r.Doubt == doubtUnknown:
+			return "", Refusal(v.Name + " runs a release that can't list the sites that it has heard; upgrade it first")
+		case r.Obeys != req.ID:
+			return v.Name + " has yet to take this request up", ""
+		case r.Commit != commit || !r.Settled:
+			awaited = v.Name + " is giving the camps time to reach it, or is fetching or saving commits"
+		}
+	}
+	var list []string
+	sites, fetchable := a.sites(inReach), commit
+	for _, s := range sites {
+		givenUp, state := slices.Contains(req.order.GiveUp, s.Name), "heard"
+		if !s.Heard {
+			state = "not heard"
+		}
+		if s.Ahead > commit {
+			state += fmt.Sprintf(", and has shown results up to commit %d as final, where the voters have %d", s.Ahead, commit)
+		}
+		if s.Commit > commit && (!givenUp || a.clock.now-req.fetchedAt < giveUpAfter) {
+			awaited = fmt.Sprintf("%s has the commits up to %d, and is fetching those up to %d, which %s has; if they never come, add that site to --give-up", a.self.Name, commit, s.Commit, s.Name)
+		}
+		list = append(list, s.Name+": "+state)
+	}
+	if awaited != "" {
+		fetchable = math.MaxUint64 // nobody knows yet
+	}
+	missing := toGiveUp(sites, fetchable)
+	if slices.ContainsFunc(missing, func(site string) bool { return !slices.Contains(req.order.GiveUp, site) }) {
+		return "", Refusal(fmt.Sprintf("some sites may hold final results that the voters lack (%s). Bring them in reach, or lose those results with --give-up %s",
+			strings.Join(list, "; "), strings.Join(missing, ",")))
+	}
+	return awaited, ""
+}
+
+// toGiveUp names the sites that may have shown commits beyond the last that can be fetched.
+func toGiveUp(sites []Site, fetchable bayou.CSN) (names []string) {
+	for _, s := range sites {
+		if !s.Heard || s.Ahead > fetchable {
+			names = append(names, s.Name)
+		}
+	}
+	return names
+}
+
+// sites merges what some voters know of each site, by name. An office is heard only if all its voters are among them.
+func (a *Admin) sites(inReach []Voter) []Site {
+	all := map[string]Site{}
+	add := func(s Site) {
+		o := all[s.Name]
+		all[s.Name] = Site{s.Name, s.Heard || o.Heard, max(s.Commit, o.Commit), max(s.Ahead, o.Ahead)}
+	}
+	for _, seat := range a.decided.Arbiters {
+		add(Site{Name: seat.Site})
+	}
+	for _, v := range inReach {
+		r := a.group.loss.reports[v.ID()]
+		if add(Site{Name: a.siteOf(v), Heard: true}); r.Heard.Commit > r.Commit {
+			add(Site{Name: r.Heard.Site, Ahead: r.Heard.Commit})
+		}
+		for _, s := range r.Sites {
+			add(s)
+		}
+	}
+	for _, v := range a.decided.VotersBut(inReach) {
+		s := all[a.siteOf(v)]
+		s.Name, s.Heard = a.siteOf(v), false
+		all[s.Name] = s
+	}
+	return slices.SortedFunc(maps.Values(all), func(a, b Site) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+// carried reports whether a Force has given a primary, and no voter that took part would need another after a restart.
+func (a *Admin) carried(req *AdminRequest) bool {
+	return a.elected(req) && a.group.Current() && !slices.ContainsFunc(a.roster.Present(), func(v Voter) bool {
+		r, heard := a.group.loss.reportOf(v)
+		return heard && r.Doubt == doubted
+	})
+}

@@ -1,0 +1,140 @@
+package commit
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"emberline/internal/bayou"
+	"emberline/internal/store"
+)
+
+// A report is what a voter tells the others of itself: before each answer to a poll, and again and
+// again while it has no primary or an administrator's declaration is in force. Unknown fields are skipped.
+type report struct {
+	Incarnation uint64
+	Voters      []Voter // of the roster that it has kept; none while that is not durable
+	Empty, Old  bool    // its data folder
+	Settled     bool    // it has been running for reconnectTime, and Commit is durable
+	Led         bool    // it has a primary
+	Commit      bayou.CSN
+	Offered     bayou.CSN // the highest commit that a linked replica may yet deliver
+	OfferedBy   string
+	Mark        bayou.Point
+
+	// Release 0.3.0 sends none of the rest.
+	Doubt      doubt
+	Heard      Heard
+	Lacks      Heard  // the same, if its log does not have that commit even as a proposal
+	Epoch      uint64 // the highest that it knows to have been used
+	Joined     uint64 // the epoch of the roster that it goes by, once it has recovered
+	Announced  bool   // a quorum of the camps has replied to this machine, and so shuts out any that it replaces
+	Witnessing bool   // it only answers polls
+
+	Order *order // the force that it directs
+	Obeys uint64 // the ID of the one that it takes part in
+	Sites []Site // while it has no primary
+}
+
+// A doubt says whether a voter's Record puts it in doubt.
+type doubt uint8
+
+const (
+	doubtUnknown doubt = iota
+	doubted
+	undoubted
+)
+
+type heardReport struct {
+	report
+	at time.Duration
+}
+
+// A reporter paces this voter's reports, and knows how much of its history is durable.
+type reporter struct {
+	dueAt  time.Duration
+	saving bool // a change has been saved since the history reached commit
+	commit bayou.CSN
+	mark   store.Mark
+}
+
+func (g *Group) tickReport() {
+	l := g.loss
+	asked := l.inForce() || g.forcing()
+	if !asked && g.leader != raft.None && !g.memory.outrun() && !g.memory.inDoubt() || !g.clock.due(&l.reporter.dueAt, askEvery) {
+		return
+	}
+	if asked && g.leader == raft.None && !l.savingHistory() {
+		g.dropOverruled()
+		l.saveHistory()
+	}
+	g.publish()
+}
+
+func (g *Group) publish() {
+	r := g.report()
+	g.loss.note(g.self.ID(), r)
+	g.broadcast(encodeMessage(kindReport, r))
+}
+
+func (g *Group) report() report {
+	m := g.memory
+	r := report{
+		Incarnation: g.incarnation, Empty: g.log.Empty(), Old: g.recovery.folderIsOld(), Led: g.leader != raft.None, Commit: g.host.Commit(), Mark: m.mark,
+		Settled: g.clock.now >= reconnectTime && g.loss.savingHistory() && g.durable >= g.loss.reporter.mark,
+		Doubt:   undoubted, Heard: m.Heard, Epoch: max(g.LoggedRoster().Epoch, m.Heard.Epoch), Announced: g.roster.Consents(nobody, g.panel.Replied),
+	}
+	r.Offered, r.OfferedBy = g.host.Offered()
+	if g.rosterKept() {
+		r.Voters = g.decided.Voters
+	}
+	if m.inDoubt() {
+		r.Doubt = doubted
+	}
+	if m.outrun() {
+		r.Lacks = m.Heard
+	}
+	if !g.recovering() {
+		r.Joined = g.roster.Epoch
+	}
+	if g.forcing() {
+		r.Obeys = g.force.ID
+	}
+	if !r.Led {
+		r.Sites = g.host.Sites()
+	}
+	for _, req := range g.admin.requests {
+		if req.ID == r.Obeys {
+			r.Order = &req.order
+		}
+	}
+	return r
+}
+
+func (g *Group) stepReport(from uint64, r report) {
+	v, _ := g.roster.WithID(from)
+	g.loss.note(from, r)
+	if g.memory.hearFrom(v, r.Lacks); r.Order != nil {
+		g.obey(*r.Order)
+	}
+}
+
+func (l *loss) note(from uint64, r report) { l.reports[from] = heardReport{r, l.clock.now} }
+
+// reportOf returns a voter's last report, and whether that voter still takes part.
+func (l *loss) reportOf(v Voter) (report, bool) {
+	r, heard := l.reports[v.ID()]
+	return r.report, heard && !r.Witnessing && l.clock.now-r.at < declarationLasts
+}
+
+// inReach lists the voters that report.
+func (l *loss) inReach() []Voter {
+	return slices.DeleteFunc(slices.Clone(l.decided.Voters), func(v Voter) bool { _, heard := l.reportOf(v); return !heard })
+}
+
+func (l *loss) savingHistory() bool { return l.reporter.saving && l.reporter.commit == l.host.Commit() }
+
+func (l *loss) saveHistory() {
+	l.reporter.saving, l.reporter.commit, l.reporter.mark = true, l.host.Commit(), l.host.Save(l.log.SaveHard())
+}

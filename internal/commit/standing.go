@@ -1,0 +1,223 @@
+package commit
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"emberline/internal/bayou"
+	"emberline/internal/commit/arbiter"
+	"emberline/internal/commit/raftlog"
+	"emberline/internal/store"
+)
+
+// A Record is what a voter must not forget about its own fitness to vote. The host keeps it beside
+// the voter's key, and passes it to New at the next start. Only catching up or a forced election
+// lowers it: no timer does, and no link that ends.
+type Record struct {
+	// Restored says that the data folder has been found old or empty, and Moved that this machine may be
+	// a copy of one that still runs. Either puts the voter in doubt.
+	Restored, Moved bool
+	Heard           Heard
+	// GivenUp has the sites that a forced election went on without, until they follow this log again.
+	// The commits that they hold count for nothing.
+	GivenUp []string
+}
+
+// Heard is the furthest that a voter has known the cluster to be ahead of it.
+type Heard struct {
+	Commit bayou.CSN // by a voter's seal, word or mark
+	Site   string    // that had it
+	Epoch  uint64    // of a roster, by the word of two camps, and so of an honest one
+	Term   uint64    // in which the voter's log ended then
+}
+
+func (r Record) inDoubt() bool { return r.Restored || r.Moved }
+
+// Equal reports whether two records say the same.
+func (r Record) Equal(o Record) bool {
+	return r.Restored == o.Restored && r.Moved == o.Moved && r.Heard == o.Heard && slices.Equal(r.GivenUp, o.GivenUp)
+}
+
+// A standing says how far a voter takes part. Each allows all that the ones before it do.
+type standing uint8
+
+const (
+	awaitsVoters standing = iota
+	contradicted
+	awaitsForce
+	awaitsCamps
+	follows
+	votes
+	leads
+)
+
+// standing decides whether this voter takes part. polling says that it is to be judged by its last poll
+// (recovery.go), as after every start until a primary has vouched for it.
+//
+//	standing      when                                          until
+//	awaitsVoters  some voter has not answered its poll          that one does, or is declared lost
+//	contradicted  two logs have come through different restores one of them is dropped (lineage.go)
+//	awaitsForce   the voters in doubt suffice by themselves,    a force elects
+//	              it has heard of a roster that no log has,
+//	              or a force is fetching commits
+//	awaitsCamps   there are two offices, and no quorum of       a quorum does, or a force
+//	              camps says that it knows nothing later
+//	follows       it is restored, and another voter has more    it has fetched them
+//	              commits; or a force has yet to leap
+//	votes         its log is below its floor, or lacks a        it has caught up, or a force
+//	              commit or roster that it has heard of
+//	leads         otherwise
+//
+// A primary's marker ends each of the first four too. model/standing.pml checks these rules.
+func (g *Group) standing(polling bool) standing {
+	found, forced := g.recovery.found, g.provisional()
+	switch {
+	case polling && !found.complete:
+		return awaitsVoters
+	case polling && len(found.objectors) > 0:
+		return contradicted
+	case polling && !forced && (len(found.inDoubt) > 0 || found.epoch < g.memory.Heard.Epoch || g.forcing()):
+		return awaitsForce
+	case polling && !forced && !found.campsAgree:
+		return awaitsCamps
+	case forced && !g.force.leapt, !forced && g.memory.fetching():
+		return follows
+	case !g.recovery.held, !forced && (g.memory.outrun() || g.LoggedRoster().Epoch < g.memory.Heard.Epoch):
+		return votes
+	}
+	return leads
+}
+
+// A memory keeps a voter's Record.
+type memory struct {
+	*seat
+	Record
+	mark   bayou.Point // it once had the commits up to here
+	needed store.Mark  // it stays in doubt until this is durable
+}
+
+func newMemory(s *seat, cfg Config) *memory {
+	m := &memory{seat: s, Record: cfg.Record, mark: cfg.Mark}
+	m.Restored = m.Restored || s.log.Empty()
+	if s.host.Commit() < cfg.Mark.Commit {
+		// One that has made up for this mark may have stopped before it applied the proposals.
+		m.Restored = m.Restored || m.Heard.Commit < cfg.Mark.Commit || s.lacks(cfg.Mark.Commit)
+		m.raise(cfg.Mark.Commit, s.siteOf(s.self))
+	}
+	return m
+}
+
+// Record returns what the host must keep.
+func (g *Group) Record() Record { return g.memory.Record }
+
+// Whole reports whether this voter's folder is as good as any other voter's, as far as it knows.
+func (g *Group) Whole() bool {
+	return !g.memory.inDoubt() && g.host.Commit() >= min(g.memory.mark.Commit, g.memory.Heard.Commit)
+}
+
+// HearOf takes a commit that a replica of some site has shown a voter's seal on.
+func (g *Group) HearOf(commit bayou.CSN, site string) { g.memory.hear(commit, site) }
+
+// Rejoined reports that a site's server holds no commit beyond this voter's.
+func (g *Group) Rejoined(site string) {
+	if i := slices.Index(g.memory.GivenUp, site); i >= 0 && g.Current() {
+		g.memory.GivenUp = slices.Delete(slices.Clone(g.memory.GivenUp), i, i+1)
+	}
+}
+
+func (m *memory) hear(commit bayou.CSN, site string) {
+	if commit > m.Heard.Commit && !slices.Contains(m.GivenUp, site) && m.lacks(commit) {
+		m.raise(commit, site)
+	}
+}
+
+func (m *memory) raise(commit bayou.CSN, site string) {
+	if commit > m.Heard.Commit {
+		m.Heard.Commit, m.Heard.Site, m.Heard.Term = commit, site, m.log.Last().Term
+	}
+}
+
+// hearFrom takes what another voter has heard of. Beside a primary that may be what a force has given up.
+func (m *memory) hearFrom(v Voter, h Heard) {
+	if m.roster.Counts(v) && (m.leader == raft.None || !m.leaptSince(h)) {
+		m.hear(h.Commit, h.Site)
+	}
+}
+
+// leaptSince reports whether this log has come through a forced election that the hearer's had not.
+func (m *memory) leaptSince(h Heard) bool {
+	term := m.log.Last().Term
+	return max(term, h.Term)-min(term, h.Term) >= raftlog.LeapMin
+}
+
+// outrun reports whether this voter has heard of a commit that it could not go on from.
+func (m *memory) outrun() bool { return m.lacks(m.Heard.Commit) }
+
+// fetching reports whether this voter is restored, and has yet to catch up with the others.
+func (m *memory) fetching() bool {
+	return m.Restored && slices.ContainsFunc(m.roster.Present(), func(v Voter) bool { return m.host.CommitAt(v) > m.host.Commit() })
+}
+
+// awaitDisk keeps the voter in doubt at least until the changes so far are durable.
+func (m *memory) awaitDisk() { m.needed = m.written }
+
+func (m *memory) noteRestored() { m.Restored = true }
+
+// giveUp follows a forced election that this voter took part in.
+func (m *memory) giveUp(sites []string) {
+	m.Heard, m.GivenUp = Heard{}, sites
+}
+
+// endDoubt does so once the voter's disk has all that it may have promised, by the word of voters that are not in doubt.
+func (g *Group) endDoubt() {
+	m, r := g.memory, g.recovery
+	if m.inDoubt() && r.held && g.durable >= max(r.heldMark, m.needed) && (!r.forced || g.Current()) {
+		m.Restored, m.Moved = false, false
+	}
+}
+
+func (g *Group) tickMemory() {
+	m := g.memory
+	if g.Current() && m.leaptSince(m.Heard) {
+		m.Heard = Heard{}
+	}
+	for _, v := range g.roster.Voters {
+		if len(m.GivenUp) > 0 && g.host.TakesPart(v) && g.host.CommitAt(v) <= g.host.Commit() {
+			g.Rejoined(g.siteOf(v))
+		}
+	}
+	if g.leading() && m.outrun() && !g.provisional() {
+		g.logger.Warn("giving up the lead, since there are commits that this voter lacks", "commit", m.Heard.Commit, "site", m.Heard.Site)
+		g.raft.enterTerm(g.term + 1)
+		g.drain()
+	}
+	if g.leader != raft.None || g.provisional() || !g.Seated() {
+		return
+	}
+	for _, v := range g.roster.Voters {
+		m.hear(g.host.CommitAt(v), g.siteOf(v))
+	}
+	_, epoch := g.panel.Highest(g.roster.Arbiters, func(r arbiter.Reply) uint64 { return min(r.View.Epoch, raftlog.CounterMax/2) })
+	if epoch > max(m.Heard.Epoch, g.LoggedRoster().Epoch) {
+		m.Heard.Epoch, m.Heard.Term = epoch, g.log.Last().Term
+	}
+	// If no voter that counts has a commit, then those that made it have all gone back in time.
+	hasIt := func(v Voter) bool { r, heard := g.loss.reportOf(v); return !heard || r.Lacks.Commit != m.Heard.Commit }
+	if m.outrun() && !slices.ContainsFunc(g.roster.Present(), hasIt) {
+		if m.noteRestored(); !g.recovering() {
+			g.recoverAnew(true)
+		}
+	}
+}
+
+// Marks lists the commits that the reporting voters once had, and that this one lacks. A proposal that leads
+// to the digest of one is that commit, whichever primary made it, and the host may take it for that.
+func (g *Group) Marks() (marks []bayou.Point) {
+	for _, v := range g.roster.Members() {
+		if r, heard := g.loss.reportOf(v); heard && r.Mark.Commit > g.host.Commit() {
+			marks = append(marks, r.Mark)
+		}
+	}
+	return marks
+}

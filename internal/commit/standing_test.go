@@ -1,0 +1,215 @@
+package commit
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/knownbug"
+)
+
+func TestSnapshotOfAnOfficeThatWentOnAloneWaitsHoweverLateTheCampsAre(t *testing.T) {
+	eachOffice(t, func(t *testing.T, c *cluster, this, other []*voter) {
+		old := snapshots(this)
+		each(other, (*voter).crash)
+		c.mustGoOn(this[0])
+		c.quiesce()
+		c.darken(c.servers[1:]...)
+		putBack(old...)
+		each(other, (*voter).start)
+		c.mustNotCommit()
+		c.heal()
+		c.mustNotCommit()
+
+		// The voters have learnt of the later roster, and don't need the camps to remember it.
+		for _, s := range c.servers {
+			c.restartServer(s)
+		}
+		each(c.voters, (*voter).restart)
+		c.mustNotCommit()
+		this[0].camp = slices.Clone(c.commits)
+		clear(c.terms)
+		other[0].forceAsAdvised()
+		c.awaitEverybody()
+	})
+}
+
+// eachLayout runs a test where no camp has a say.
+func eachLayout(t *testing.T, test func(t *testing.T, c *cluster, most []*voter)) {
+	for _, sizes := range [][]int{{1}, {3}, {1, 1, 1}, {2, 2, 1}} {
+		t.Run(fmt.Sprint(sizes), func(t *testing.T) {
+			t.Parallel()
+			c := newOffices(t, sizes, 2, 1)
+			test(t, c, c.voters[:c.roster.Majority()])
+		})
+	}
+}
+
+func TestOnlyAForceStartsMostVotersAfterARestoreOrAMove(t *testing.T) {
+	for _, record := range []Record{{Restored: true}, {Moved: true}} {
+		eachLayout(t, func(t *testing.T, c *cluster, most []*voter) {
+			c.quiesce()
+			each(most, (*voter).crash)
+			each(most, func(v *voter) { v.record = record })
+			c.heal()
+			c.mustNotCommit()
+			c.voters[len(c.voters)-1].forceAsAdvised()
+			each(c.voters, (*voter).restart)
+			c.settle()
+		})
+	}
+}
+
+func TestMovedOfficeThatWasGoingOnAloneWaitsForAForce(t *testing.T) {
+	eachOffice(t, func(t *testing.T, c *cluster, this, other []*voter) {
+		each(other, (*voter).crash)
+		c.mustGoOn(this[0])
+		each(this, (*voter).crash)
+		each(this, func(v *voter) { v.record.Moved = true; v.start() })
+		c.mustNotCommit()
+		this[0].forceAsAdvised()
+		c.mustGoOn(this[0])
+	})
+}
+
+func TestSnapshotsOfAllVotersNeverForgetASealedCommit(t *testing.T) {
+	for _, late := range []time.Duration{3 * time.Second, 4 * reconnectTime} {
+		eachLayout(t, func(t *testing.T, c *cluster, _ []*voter) {
+			old := snapshots(c.voters)
+			c.run(time.Second)
+			c.darken(c.servers...)
+			putBack(old...)
+			clear(c.terms)
+			c.proposing = late < reconnectTime // later, only an idle primary has given no number out again
+			c.run(late)
+			c.voters[len(c.voters)-1].group.HearOf(bayou.CSN(len(c.commits)), "camp-1")
+			c.run(time.Second)
+			c.mustNotCommit()
+			each(c.voters, (*voter).restart)
+			c.heal()
+			c.mustNotCommit()
+			wantRefusal(t, c.voters[0].ask(Force, ""), "--give-up camp-1")
+			c.voters[0].camp = slices.Clone(c.commits)
+			c.voters[0].forceAsAdvised()
+			c.settle()
+		})
+	}
+}
+
+func TestCommitsOfASiteThatWasGivenUpStopNobody(t *testing.T) {
+	eachLayout(t, func(t *testing.T, c *cluster, _ []*voter) {
+		c.darken(c.servers[0])
+		c.voters[0].group.HearOf(1e6, "camp-1")
+		c.mustWait(c.voters[0], "--give-up camp-1`")
+		c.voters[0].forceAsAdvised()
+		each(c.voters, (*voter).restart)
+		each(c.voters, func(v *voter) { v.group.HearOf(1e6, "camp-1") })
+		c.settle()
+	})
+}
+
+func TestRestoredOfficeCountsAgainThoughTheCampsHaveRestarted(t *testing.T) {
+	eachOffice(t, func(t *testing.T, c *cluster, lost, _ []*voter) {
+		old := snapshots(lost)
+		c.run(time.Second)
+		each(lost, func(v *voter) { v.crash(); v.record = Record{Restored: true, Moved: true} })
+		for _, s := range c.servers {
+			c.restartServer(s)
+		}
+		c.run(3 * time.Second)
+		putBack(old...)
+		c.awaitEverybody()
+	})
+}
+
+func TestLoneVoterLeadsAgainIfTheCampsKnowARosterThatOnlyItsLogHas(t *testing.T) {
+	t.Parallel()
+	c := newOffices(t, []int{2, 1}, 3, 1)
+	v := c.office(2)[0]
+	each(c.office(1), (*voter).crash)
+	c.mustGoOn(v)
+	c.proposing = false
+	c.run(time.Second)
+	next := v.group.roster
+	next.Epoch++
+	v.group.proposeRoster(next)
+	v.group.drain()
+	proposed := snapshot{v, v.cache, v.kept}
+	c.quiesce()
+	putBack(proposed)
+	c.mustGoOn(v)
+}
+
+func TestFarOfficeCountsAgainUnderSteadyWrites(t *testing.T) {
+	t.Parallel()
+	c := newOffices(t, []int{2, 1}, 3, 1)
+	each(c.office(1), (*voter).crash)
+	c.mustGoOn(c.voters[2])
+	c.distance = 120 * time.Millisecond
+	c.heal()
+	c.await("their return", func() bool { return len(c.roster.Absent) == 0 })
+}
+
+func TestOutlivesCountsOnlyWhatAnElectionCouldUse(t *testing.T) {
+	for want, harm := range map[string]func(c *cluster){
+		"but not of office-1": func(c *cluster) { c.cutCamps(c.voters[2], c.servers...) },
+		"no further loss; 0 of the 3": func(c *cluster) {
+			c.voters[2].witnessing = true
+			c.run(2 * absentAfter)
+			c.darken(c.servers...)
+		},
+	} {
+		t.Run(want, func(t *testing.T) {
+			t.Parallel()
+			c := newOffices(t, []int{2, 1}, 3, 1)
+			c.voters[0].mustAsk(HandOver, c.voters[0].Name)
+			harm(c)
+			if c.run(15 * time.Second); !strings.Contains(c.voters[0].group.Outlives(), want) {
+				t.Errorf("it outlives %q", c.voters[0].group.Outlives())
+			}
+		})
+	}
+	c := newCluster(t, 3, 1)
+	primary, others := c.settle()
+	if others[0].witnessing = true; primary.group.Outlives() != "no further loss" {
+		t.Errorf("beside a voter that takes no part it outlives %q", primary.group.Outlives())
+	}
+}
+
+func TestStatusAdvisesNoRemovalThatWouldWaitForDarkCamps(t *testing.T) {
+	t.Parallel()
+	c := newOffices(t, []int{2, 1}, 3, 1)
+	v := c.voters[0]
+	c.darken(c.servers...)
+	c.voters[2].crash()
+	v.restart()
+	if c.run(2 * reconnectTime); strings.Contains(v.group.Explain(), "--lost") {
+		t.Errorf("it says %q", v.group.Explain())
+	}
+	for _, s := range c.servers {
+		s.dark = false
+	}
+	c.mustWait(v, "--lost "+c.voters[2].Name)
+	v.mustAsk(RemoveLost, c.voters[2].Name)
+}
+
+// A camp server that has restarted can't know that it has not let the other office go on.
+func TestOfficeGoesOnThoughMostCampsRestartAsTheOtherIsLost(t *testing.T) {
+	t.Parallel()
+	c := newOffices(t, []int{2, 1}, 4, 1)
+	c.voters[2].crash()
+	for _, s := range c.servers[:2] {
+		c.restartServer(s)
+	}
+	var symptom error
+	if c.run(30 * time.Second); !c.voters[0].group.Current() {
+		symptom = errors.New(c.voters[0].group.Explain())
+		c.voters[0].forceAsAdvised()
+	}
+	c.mustGoOn(c.voters[0])
+	knownbug.Stands(t, "vote-1", symptom)
+}

@@ -1,0 +1,151 @@
+package replica
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"emberline/internal/auth"
+	"emberline/internal/bayou"
+	"emberline/internal/commit"
+	"emberline/internal/state"
+	"emberline/internal/wire"
+)
+
+// This file tells the commit group which replicas are ahead of its voters.
+//
+// A replica that finds itself ahead of a voter shows it the seal of its last commit. The voter never
+// forgets that (commit.Record). A claim without a seal may be a thief's, and counts only while its link lasts.
+
+// A lead is what a link has shown of one end being ahead of the other, which is a voter.
+type lead struct {
+	shown *wire.SealedHead // to the voter, until it has caught up
+
+	// At the voter:
+	heard   bayou.CSN     // the last commit whose seal has been found good
+	camps   []string      // that the peer has named; the voter's own list may be from a backup
+	owedFor time.Duration // for which it has claimed more than the voter, which was fetching and got nothing
+}
+
+const (
+	// claimPatience is how long a claim without a seal holds up the removal of lost voters.
+	claimPatience = 20 * time.Second
+	namedCampsMax = 128
+)
+
+// tickLeads lets some time pass.
+func (r *Replica) tickLeads(passed time.Duration) {
+	for _, l := range r.links.open {
+		switch {
+		case !l.peer.Greeted() || l.toVoter() == r.isVoter():
+		case r.isVoter():
+			r.voter.watchLead(l, passed)
+		case l.lead.shown != nil && l.peer.Status().Commit >= l.lead.shown.Commit:
+			l.lead.shown = nil
+		case l.session.Answered() && !l.hasPrimary():
+			r.showLead(l, l.peer.Status().Commit)
+		}
+	}
+}
+
+// hasPrimary reports whether the peer is the primary, or linked to it.
+func (l *Link) hasPrimary() bool { return l.peer.Hops() <= 1 && l.peer.Status().Primary != "" }
+
+// showLead shows a voter the seal of the last commit, if the voter has come less far.
+func (r *Replica) showLead(l *Link, theirs bayou.CSN) {
+	if head := r.db.head(); l.toVoter() && !r.isVoter() && head > theirs && (l.lead.shown == nil || head > l.lead.shown.Commit) {
+		if b, err := r.History.Read(head); err == nil { // after a base there may be no block, and the base is the proof
+			l.lead.shown = &wire.SealedHead{Commit: b.Last(), Digest: b.Digest, Seal: b.Seal}
+		}
+	}
+}
+
+// shownAhead returns the last commit that the replica has called final without having the log up to there, or zero.
+func (db *database) shownAhead() bayou.CSN {
+	if last := max(db.log.LastReceipt(), db.mark.mark.Commit); last > db.head() {
+		return last
+	}
+	return 0
+}
+
+func (l *Link) site() string { return cmp.Or(l.CertifiedSite, l.peer.Site) }
+
+func (v *voter) watchLead(l *Link, passed time.Duration) {
+	status, head := l.peer.Status(), v.db.head()
+	if h := status.Head; h != nil && h.Commit > max(head, l.lead.heard) && v.members.sealers.CheckHead(*h) == nil {
+		v.hearSealed(l, h.Commit, h.Seal.Sealer)
+	}
+	switch {
+	case l.session.Answered() && l.key.Role == wire.Camp && max(status.Commit, status.Ahead) <= head:
+		v.group.Rejoined(l.site())
+	case status.Commit > head && v.salvaging() && !v.db.commitsFlow():
+		l.lead.owedFor += passed
+	}
+}
+
+// hearSealed heeds no voter that has been removed or revoked, since its key may be a thief's.
+func (v *voter) hearSealed(from *Link, c bayou.CSN, sealer state.KeyID) {
+	if !v.members.roster.HasRemoved(sealer) && !v.db.revocations.Barred().Revoked(auth.Key{Credential: state.Credential{ID: sealer}}) {
+		from.lead.heard = max(from.lead.heard, c)
+		v.group.HearOf(c, from.site())
+	}
+}
+
+// noteCamps keeps the camps that a camp's server names.
+func (l *Link) noteCamps(members []wire.Member) {
+	for _, m := range members {
+		if l.key.Role == wire.Camp && m.Role == wire.Camp && len(l.lead.camps) < namedCampsMax && !slices.Contains(l.lead.camps, m.Site) {
+			l.lead.camps = append(l.lead.camps, m.Site)
+		}
+	}
+}
+
+// mayDeliver is false for a laptop that has failed to, or a thief could hold the voters up.
+func (l *Link) mayDeliver() bool { return !l.peer.BackedOff() || !l.peer.IsLaptop() }
+
+func (h host) Offered() (highest bayou.CSN, by string) {
+	for _, l := range h.links.greeted() {
+		if claimed := l.peer.Status().Commit; claimed > highest && l.mayDeliver() && (l.lead.owedFor < claimPatience || l.lead.heard > h.db.head()) {
+			highest, by = claimed, l.key.Name
+		}
+	}
+	return highest, by
+}
+
+// Sites takes a laptop's word for its site only where no server is known.
+func (h host) Sites() []commit.Site {
+	sites, served := map[string]commit.Site{}, map[string]bool{}
+	for name := range h.contacts.sites {
+		sites[name] = commit.Site{}
+	}
+	for _, m := range h.members.dir.All() {
+		if _, seated := h.members.roster.Named(m.Name); seated || m.Role == wire.Camp {
+			sites[m.Site], served[m.Site] = commit.Site{}, true
+		}
+	}
+	for _, l := range h.links.open {
+		for _, name := range l.lead.camps {
+			sites[name], served[name] = commit.Site{}, true
+		}
+	}
+	for _, l := range h.links.greeted() {
+		s, status := sites[l.peer.Site], l.peer.Status()
+		if s.Heard = s.Heard || l.session.Answered() && !l.posing() && !(l.peer.IsLaptop() && served[l.peer.Site]); l.mayDeliver() {
+			s.Commit, s.Ahead = max(s.Commit, status.Commit), max(s.Ahead, status.Ahead)
+		}
+		sites[l.peer.Site] = s
+	}
+	var list []commit.Site
+	for _, name := range slices.Sorted(maps.Keys(sites)) {
+		s := sites[name]
+		s.Name = name
+		list = append(list, s)
+	}
+	return list
+}
+
+func (h host) TakesPart(v commit.Voter) bool {
+	l := h.links.toVoter(v)
+	return l != nil && l.peer.Greeted() && l.build.Level >= h.db.level() && !l.peer.Status().Full && l.peer.Status().Primary != ""
+}
