@@ -72,6 +72,7 @@ inline goBack(m) {
 
 inline poll(m) {
 	meet(set);
+	replaced = (SITES == 2 -> replaced | camp.replaced : replaced); /* a camp tells of claims before it replies */
 	if
 	:: !(set & replaced) && (!SUFFICE(KEYS(set & doubt), present) || WITHOUT == VOUCHED) &&
 		(SITES == 3 || camp.log <= log || WITHOUT == CAMPS_FIRST) ->

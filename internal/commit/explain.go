@@ -61,10 +61,9 @@ func (g *Group) explainUnseated() string {
 
 func (g *Group) explainRecovery() string {
 	found := g.recovery.found
-	// Between two rounds all are silent, so those that are out of reach come first.
-	silent := among(g.recovery.silentWitnesses(), quorum.SetOf(g.unlinked()...))
+	silent := g.recovery.silentWitnesses()
 	switch standing := g.standing(true); {
-	case len(silent) > 0:
+	case len(among(silent, quorum.SetOf(g.unlinked()...))) > 0: // the findings are out of date
 	case standing == contradicted:
 		return explainContradiction(found.latest.Name, "that of "+listed(found.objectors))
 	case standing == awaitsForce && found.epoch < g.memory.Heard.Epoch:
@@ -80,8 +79,6 @@ func (g *Group) explainRecovery() string {
 			why += " It is safe to bring back the links to " + dark + "."
 		}
 		return why + g.explainHeard() + g.adviseForce()
-	default:
-		silent = g.recovery.silentWitnesses()
 	}
 	return fmt.Sprintf("This voter has just started, and must hear from a primary or else from %s before it may vote.", listed(silent)) + g.advise()
 }

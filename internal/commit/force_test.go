@@ -40,7 +40,7 @@ func (c *cluster) stepOperator() {
 		}
 		return
 	}
-	if v := c.voters[int(c.now/askEvery)%len(c.voters)]; v.group != nil && !v.paused && v.group.recovering() && v.group.Record().inDoubt() && advisedForce.MatchString(v.group.Explain()) {
+	if v := c.voters[int(c.now/askEvery)%len(c.voters)]; v.group != nil && !v.paused && v.group.recovering() && v.group.Record().inDoubt() && (o.givesUp != "" || advisedForce.MatchString(v.group.Explain())) {
 		o.at, o.group = v, v.group
 		o.request, _ = v.group.admin.Begin(Force, o.givesUp) // it may well be refused
 	}
