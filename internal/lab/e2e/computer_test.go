@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -62,15 +63,17 @@ func (c *computer) run(args ...string) string {
 	return stdout
 }
 
-// forces has restored voters elect a primary, once their status names the command that gives up just these sites.
-func (c *computer) forces(giveUp ...string) {
+var advisedForce = regexp.MustCompile("`emberline (voters force[^`]*)`")
+
+// forces starts voters that were restored or moved, with the command that their status names once they all reach each other.
+func (c *computer) forces() {
 	c.t.Helper()
-	command := "voters force"
-	if len(giveUp) > 0 {
-		command += " --give-up " + strings.Join(giveUp, ",")
-	}
-	c.await("advised to run "+command, func(s client.Status) bool { return strings.Contains(s.Stalled, command+"`") })
-	c.run(append(strings.Fields(command), "--timeout", patience.String())...)
+	var advice []string
+	c.await("advised to force an election", func(s client.Status) bool {
+		advice = advisedForce.FindStringSubmatch(s.Stalled)
+		return advice != nil && strings.Contains(s.Stalled, "restored, moved or started empty")
+	})
+	c.run(append(strings.Fields(advice[1]), "--timeout", patience.String(), "--url", "http://"+c.api)...)
 }
 
 func (c *computer) refuses(why string, args ...string) {

@@ -273,6 +273,7 @@ func TestKeptCampsShowWhatTheyDidWhileStillDark(t *testing.T) {
 func TestKeptClustersSettleAsTheyWouldHave(t *testing.T) {
 	forEachKept(t, func(k *keptCluster) {
 		k.startVoters()
+		k.homes["a"].forces() // since they all have new addresses
 		for _, voter := range k.Voters {
 			k.expectToShow(voter, k.Before[voter], true)
 		}
@@ -322,7 +323,7 @@ func TestKeptBackupsRestore(t *testing.T) {
 			v.run("restore", filepath.Join(v.home, "backup"))
 		}
 		k.startVoters()
-		k.homes["a"].forces()
+		k.homes["a"].forces()                       // since they all have new addresses
 		want := k.Before[k.Voters[len(k.Voters)-1]] // which holds no tentative write
 		k.expectToShow("a", want, true)
 		k.homes["a"].commits(cancelOf("restored:1", "nothing"))
@@ -344,6 +345,7 @@ func TestKeptHomesOfTheFirstReleaseOpen(t *testing.T) {
 	laptop.switchOff()
 
 	office.switchOnBeside(office)
+	office.forces() // since it has a new address
 	file, err := os.ReadFile(filepath.Join(server.home, "carried"))
 	office.must(err)
 	eventually(t, func() error { _, err := office.user().ReadCarried(t.Context(), bytes.NewReader(file)); return err })

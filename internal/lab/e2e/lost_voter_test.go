@@ -114,10 +114,13 @@ func TestLostVoterIsNotRemovedBesideAnOldOne(t *testing.T) {
 	l.settle() // it has the commits again, and still not its votes
 	l.expectConflict(l.removeLost("voter-1", "voter-3"), "voter-2 was started on an old data folder")
 
-	// A restart is how an administrator accepts that.
+	// A restart does not make it forget that. It takes a force.
 	l.must(l.Kill("voter-2"))
 	l.start("voter-2")
 	l.awaitLinked("voter-1", "voter-2", true)
+	l.expectConflict(l.removeLost("voter-1", "voter-3"), "the restore or move of voter-2")
+	_, err := l.at("voter-1").ForceElection(t.Context(), client.GiveUp("office-3"), client.Timeout(patience))
+	l.must(err)
 	l.must(l.removeLost("voter-1", "voter-3"))
 	l.submit(l.at("voter-2"), bookTender("e41:1"))
 	l.expectCommittedOnce(append(later, bookTender("e41:1"))...)

@@ -72,7 +72,7 @@ func TestTheOnlyVoterAndItsCampReturnAfterARestore(t *testing.T) {
 	old.switchOff()
 	successor.switchOn()
 	successor.refuses("ridge: not heard", "voters", "force")
-	successor.forces("ridge")
+	successor.forces()
 	successor.commits(bookTender("new:1"))
 
 	old.switchOn()

@@ -223,7 +223,9 @@ func TestEmptyVotersMakeNoMajority(t *testing.T) {
 		each.must(os.RemoveAll(filepath.Join(each.home, "data")))
 		each.switchOn()
 	}
-	a.await("refusing to go on", func(s client.Status) bool { return strings.Contains(s.Stalled, "empty data folders") })
+	a.await("refusing to go on", func(s client.Status) bool {
+		return strings.Contains(s.Stalled, "started empty (b and c)") && s.Primary == ""
+	})
 }
 
 func TestRevokedVoterCountsUntilItIsRemoved(t *testing.T) {
