@@ -93,6 +93,12 @@ inline force(fetches, named) {
 	history = (camp.log > log -> camp.log : log); /* what nobody holds, or only a site that is given up, is lost */
 	heard = 0; present = KEYS(set);
 	share(set);
+	for (i : 0 .. 5) { /* by the administrator's word, the others have stopped */
+		if
+		:: !IN(set, i) -> goBack(i); machine[i].heard = 0; machine[i].replaced = 0
+		:: else
+		fi
+	}
 	running = set; joined = set; doubt = 0; unaware = 0
 }
 

@@ -213,3 +213,20 @@ func TestOfficeGoesOnThoughMostCampsRestartAsTheOtherIsLost(t *testing.T) {
 	c.mustGoOn(c.voters[0])
 	knownbug.Stands(t, "vote-1", symptom)
 }
+
+func TestLearnerWithTheLongerLogLeadsOnceItsPromotionIsProposed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	only, _ := c.settle()
+	learner := c.join("learner")
+	c.settle()
+	learner.diskFrozen, c.proposing = true, false
+	only.group.proposeRoster(c.roster.Promoting(learner.Voter))
+	c.run(100 * time.Millisecond)
+	only.diskFrozen = true
+	only.propose(1)
+	c.run(100 * time.Millisecond)
+	only.crash()
+	c.heal()
+	c.settle()
+}

@@ -199,6 +199,9 @@ func (k *keptCluster) startVoters() {
 	for _, v := range k.pick(k.Voters...) {
 		v.switchOnBeside(k.pick(k.Voters...)...)
 	}
+	if a := k.homes["a"]; *keepCommit == "" { // earlier releases did not wait
+		a.forces() // since all have new addresses
+	}
 	expectAgreement(k.pick(k.Voters...), nil)
 }
 
@@ -273,7 +276,6 @@ func TestKeptCampsShowWhatTheyDidWhileStillDark(t *testing.T) {
 func TestKeptClustersSettleAsTheyWouldHave(t *testing.T) {
 	forEachKept(t, func(k *keptCluster) {
 		k.startVoters()
-		k.homes["a"].forces() // since they all have new addresses
 		for _, voter := range k.Voters {
 			k.expectToShow(voter, k.Before[voter], true)
 		}
@@ -323,7 +325,6 @@ func TestKeptBackupsRestore(t *testing.T) {
 			v.run("restore", filepath.Join(v.home, "backup"))
 		}
 		k.startVoters()
-		k.homes["a"].forces()                       // since they all have new addresses
 		want := k.Before[k.Voters[len(k.Voters)-1]] // which holds no tentative write
 		k.expectToShow("a", want, true)
 		k.homes["a"].commits(cancelOf("restored:1", "nothing"))
