@@ -137,7 +137,10 @@ func (v *voter) Ask(camp trust.KeyID, msg []byte) {
 }
 
 func (v *voter) SiteOf(of Voter) string {
-	return v.voters[slices.IndexFunc(v.voters, func(o *voter) bool { return o.Voter == of })].site
+	if i := slices.IndexFunc(v.voters, func(o *voter) bool { return o.Voter == of }); i >= 0 {
+		return v.voters[i].site
+	}
+	return ""
 }
 
 func (v *voter) Revoked(camp trust.KeyID) bool {

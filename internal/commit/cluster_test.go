@@ -292,7 +292,11 @@ func (v *voter) cut(lost bool, others ...*voter) {
 func (v *voter) Send(to Voter, msg []byte) {
 	fmt.Fprint(v.trace, v.now, v.name, to.Name)
 	v.trace.Write(msg)
-	peer := v.voters[slices.IndexFunc(v.voters, func(o *voter) bool { return o.Voter == to })]
+	i := slices.IndexFunc(v.voters, func(o *voter) bool { return o.Voter == to })
+	if i < 0 {
+		return // a fuzzer has made it up
+	}
+	peer := v.voters[i]
 	near, far := &v.links[peer.index], &peer.links[v.index]
 	if near.live != 0 && near.epoch == near.live && !far.deaf {
 		far.inbox = append(far.inbox, event{at: v.now + v.distance + v.upTo(v.latency), msg: msg})

@@ -79,7 +79,7 @@ func (v *voter) watchLead(l *Link, passed time.Duration) {
 	switch {
 	case l.session.Answered() && l.key.Role == wire.Camp && max(status.Commit, status.Ahead) <= head:
 		v.group.Rejoined(l.site())
-	case status.Commit > head && v.salvaging() && !v.db.commitsFlow():
+	case status.Commit > head && v.salvaging() && v.Now()-v.db.committedAt >= time.Second:
 		l.lead.owedFor += passed
 	}
 }

@@ -132,9 +132,8 @@ func TestVoterTakesFromACampWhatADamagedPrimaryCannotSend(t *testing.T) {
 	n.run(5 * time.Second)
 	damaged.badUpTo = 100
 	n.cuts[sitesOf(behind.name, sound.name)] = true
+	n.cuts[sitesOf("ridge", sound.name)] = true // so the camp turns to the other two
 	n.start(behind)
-	n.run(time.Second)
-	behind.dials = append(behind.dials, topology.Target{Addr: "server"})
 	if n.run(time.Minute); behind.db.head() != damaged.db.head() {
 		t.Errorf("it has %d commits of %d", behind.db.head(), damaged.db.head())
 	}
