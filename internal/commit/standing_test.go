@@ -219,6 +219,7 @@ func TestLearnerWithTheLongerLogLeadsOnceItsPromotionIsProposed(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	only, _ := c.settle()
 	learner := c.join("learner")
+	c.await("its admission", learner.group.Current)
 	c.settle()
 	learner.diskFrozen, c.proposing = true, false
 	only.group.proposeRoster(c.roster.Promoting(learner.Voter))

@@ -157,7 +157,7 @@ func TestAVoterKeepsTheWritesThatOnlyItsDamagedHistoryHad(t *testing.T) {
 		defer r.stopAll()
 		r.startAll()
 		for _, home := range r.homes[1:] {
-			r.await("a promotion", func() bool { return r.nodes["voter-a"].ChangeGroup(r.ctx, commit.Promote, home) == nil })
+			r.await("a promotion", func() bool { return r.nodes["voter-a"].ChangeGroup(r.ctx, commit.Promote, home, nil) == nil })
 		}
 		r.book("voter-c", 20)
 		r.settle()
