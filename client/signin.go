@@ -7,7 +7,7 @@ import (
 
 // A SignInCode stands in for a token, once and for a few minutes, at the replica that made it.
 type SignInCode struct {
-	Code     string   `json:"code" doc:"Eight letters and digits, with a dash in the middle."`
+	Code     string   `json:"code" doc:"Eight letters and digits, with a dash in the middle. While somebody is guessing codes it has four such groups of four."`
 	ExpiresS float64  `json:"expires_s" doc:"How long it lasts."`
 	Link     string   `json:"link" doc:"Opens the page and signs in. It has the address given as page, or else the one at which the replica was asked."`
 	QR       []string `json:"qr" doc:"The link as a QR code without its margin: a string for each row, with 1 for a dark square."`

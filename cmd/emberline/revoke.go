@@ -121,6 +121,10 @@ func (c *revokeReplicaCmd) Run(ctx context.Context, h home) error {
 			fmt.Fprintln(os.Stderr, "This leaves the token that it got when it joined. See `emberline revoke find NAME`.")
 		} else {
 			joined := tokensSoFar(key.Name)
+			if last := known.lastTokenAt(key); !last.IsZero() {
+				joined.IssuedBefore = last.Add(time.Second)
+				fmt.Fprintf(os.Stderr, "This leaves any later tokens of %s, since its camp may have enrolled a replacement. If not, also run `emberline revoke name %[1]s`.\n", key.Name)
+			}
 			joined.Note = key.Name
 			revokes = append(revokes, joined)
 		}

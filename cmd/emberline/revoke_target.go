@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"emberline/client"
 	"emberline/internal/fold"
@@ -134,6 +135,18 @@ func (t *targets) checkUnmetKey(key string, force bool) error {
 	}
 	warnUnseen("key", key)
 	return nil
+}
+
+// lastTokenAt returns when the latest token was issued with which another site's laptop has written in its own name, or zero.
+func (t *targets) lastTokenAt(k client.Key) (last time.Time) {
+	if _, site, isLaptop := strings.Cut(k.Name, "@"); isLaptop && site != t.site {
+		for a := range t.authors {
+			if a.Replica == k.Key && a.Name == k.Name && a.Issued.After(last) {
+				last = a.Issued
+			}
+		}
+	}
+	return last
 }
 
 // holderOf returns the name in the token with an id, if that is known.

@@ -124,6 +124,10 @@ func (c *serveCmd) guests(cfg node.Config, running func() *node.Node) *peer.Gues
 		n := running()
 		return n != nil && n.Knows(name)
 	}
+	inviter.Revoked = func(key trust.KeyID) bool {
+		n := running()
+		return n != nil && n.IsRevoked(key)
+	}
 	inviter.Enrolled = func(h trust.Holder) {
 		if n := running(); n != nil {
 			n.Enrolled(h)

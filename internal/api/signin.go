@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"image/color"
@@ -10,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -25,8 +27,10 @@ const (
 	// Crockford's base 32, which has no letters that pass for digits. Eight of them are 40 bits.
 	codeAlphabet = "0123456789ABCDEFGHJKMNPQRSTVWXYZ"
 	codeLength   = 8
-	codeLife     = 5 * time.Minute
-	codesMax     = 256
+	// A code of this length has 80 bits, and needs no limit on guesses.
+	longCodeLength = 16
+	codeLife       = 5 * time.Minute
+	codesMax       = 256
 
 	// So many wrong codes are tried in a minute: from one address, and from all together.
 	guessesEachMax = 10
@@ -137,6 +141,8 @@ type codeBook struct {
 	since   time.Time // when the count of wrong guesses began
 	guesses map[string]int
 	total   int
+	// Until this time new codes are long, since the guesses have lately been used up.
+	longUntil time.Time
 }
 
 type waitingToken struct {
@@ -151,9 +157,9 @@ func (w waitingToken) lapsed(now time.Time) bool {
 
 var misread = strings.NewReplacer("O", "0", "I", "1", "L", "1", "-", "", " ", "")
 
-func codeKey(code string) [sha256.Size]byte {
-	return sha256.Sum256([]byte(misread.Replace(strings.ToUpper(code))))
-}
+func lettersOf(code string) string { return misread.Replace(strings.ToUpper(code)) }
+
+func codeKey(code string) [sha256.Size]byte { return sha256.Sum256([]byte(lettersOf(code))) }
 
 func noSuchCode() *client.Problem {
 	return problem(http.StatusNotFound, "code", "is wrong, used or too old", "get a new one from this same machine")
@@ -171,16 +177,19 @@ func (b *codeBook) issue(token string, now time.Time) (string, error) {
 		return "", problem(http.StatusTooManyRequests, "", "too many codes are waiting to be used", "try again in a few minutes")
 	}
 	letters := make([]byte, codeLength)
+	if now.Before(b.longUntil) {
+		letters = make([]byte, longCodeLength)
+	}
 	rand.Read(letters)
 	for i := range letters {
 		letters[i] = codeAlphabet[int(letters[i])%len(codeAlphabet)]
 	}
-	code := string(letters[:codeLength/2]) + "-" + string(letters[codeLength/2:])
+	code := string(bytes.Join(slices.Collect(slices.Chunk(letters, 4)), []byte("-")))
 	b.waiting[codeKey(code)] = waitingToken{token, now}
 	return code, nil
 }
 
-// redeem refuses even a right code once the guesses are used up, or guessing could go on.
+// redeem refuses even a right short code once the guesses are used up, or guessing could go on.
 func (b *codeBook) redeem(code, address string, now time.Time) (token string, err error) {
 	key := codeKey(code)
 	b.mu.Lock()
@@ -188,10 +197,12 @@ func (b *codeBook) redeem(code, address string, now time.Time) (token string, er
 	if now.Sub(b.since) >= time.Minute {
 		b.since, b.guesses, b.total = now, map[string]int{}, 0
 	}
-	if b.guesses[address] >= guessesEachMax || b.total >= guessesMax {
-		return "", problem(http.StatusTooManyRequests, "", "too many wrong codes have been tried", "wait a minute")
-	}
 	w, found := b.waiting[key]
+	if b.guesses[address] >= guessesEachMax || b.total >= guessesMax {
+		if b.longUntil = now.Add(codeLife); !found || len(lettersOf(code)) < longCodeLength {
+			return "", problem(http.StatusTooManyRequests, "", "too many wrong codes have been tried", "wait a minute, or get a new code, which will be longer and work at once")
+		}
+	}
 	delete(b.waiting, key)
 	if !found || w.lapsed(now) {
 		b.guesses[address]++

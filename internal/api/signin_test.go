@@ -71,11 +71,14 @@ func TestSignInCodesLapseAndCannotBeGuessedAt(t *testing.T) {
 	same(t, status(code, "thief"), http.StatusTooManyRequests)
 	same(t, status(code, "phone"), http.StatusOK)
 
+	now = now.Add(codeLife) // so that codes are short again
 	code = must(book.issue("token", now))
 	for i := range guessesMax {
 		status("wrong", fmt.Sprint(i))
 	}
 	same(t, status(code, "yet another"), http.StatusTooManyRequests)
+	long := must(book.issue("another token", now))
+	same(t, []int{len(long), status(long, "yet another")}, []int{19, http.StatusOK})
 	now = now.Add(time.Minute)
 	same(t, status(code, "phone"), http.StatusOK)
 

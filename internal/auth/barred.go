@@ -36,7 +36,7 @@ func (b *Barred) Token(a state.Author) bool {
 	return b.all.Bars(&a) != state.CauseNone
 }
 
-// Replica reports whether a peer's links and files are to be refused. A voter's are only
+// Replica reports whether a peer's links are to be refused. A voter's are only
 // once that is final, or a revocation could close the way to the group that must judge it;
 // and only once it is out of the group, so that no write can take the majority away.
 func (b *Barred) Replica(k Key) bool {
@@ -46,6 +46,10 @@ func (b *Barred) Replica(k Key) bool {
 	v := commit.Voter{Name: k.Name, Key: k.ID}
 	return b.finally(k.Credential) && !b.roster.Has(v) && !b.mayBeTheOnlyWay(v)
 }
+
+// File reports whether a peer's carried files are to be refused. No commit depends on those, so a voter's
+// are as soon as its revocation is final: the roster here may be from before its removal.
+func (b *Barred) File(k Key) bool { return b.Replica(k) || b.finally(k.Credential) }
 
 // mayBeTheOnlyWay reports whether a revoked voter is one of enough to commit with all others down.
 // The relayed roster may be from before a stolen voter's removal, so it opens the door no wider.
@@ -159,7 +163,7 @@ func (w *Watch) Update(head *state.Tables, roster commit.Roster) (final []state.
 	w.inHead = len(committed.All())
 	w.pending = slices.DeleteFunc(w.pending, func(p pendingRevocation) bool {
 		_, decided := head.Lookup(p.ID)
-		return decided
+		return decided || head.TurnedAway(p.ID, p.by.Name) != 0
 	})
 	if changed = len(final) > 0 || w.fresh || len(w.pending) < pending || roster.Epoch != w.barred.roster.Epoch; changed {
 		w.publish(roster)

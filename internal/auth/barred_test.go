@@ -3,6 +3,8 @@ package auth
 import (
 	"testing"
 
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/commit"
 	"emberline/internal/state"
 	"emberline/internal/trust"
@@ -33,5 +35,26 @@ func TestRelayedRosterLetsRevokedVotersInOnlyIfTheyAreAMajority(t *testing.T) {
 	}
 	if b.roster.Epoch = 3; !barred("a") {
 		t.Error("the server's word counts for more than a voter's later one")
+	}
+}
+
+func TestARevokedVotersFilesAreRefusedWhateverTheRoster(t *testing.T) {
+	key := Key{Name: "a", Role: wire.Voter, Credential: state.Credential{ID: keyOf("a")}}
+	b := Barred{roster: commit.Roster{Epoch: 1, Voters: []commit.Voter{{Name: "a", Key: key.ID}}}}
+	if b.final.Add(state.Revoked{Revocation: state.Revocation{Replica: key.ID}}); !b.File(key) {
+		t.Error("its file is taken")
+	}
+}
+
+func TestARevocationThatLosesItsClientLapses(t *testing.T) {
+	victim := state.Author{Token: state.Credential{ID: keyOf("token")}}
+	revoke := booking.Request{Op: booking.Revoke, By: state.Author{Name: "chief", Rights: state.Admin}, Revocation: state.Revocation{Token: victim.Token.ID}}
+	w, head := NewWatch(nil, commit.Roster{}, []*bayou.Write{{ID: "ops.script:2", Body: revoke.Encode()}}), state.New()
+	lost := state.Result{Outcome: state.Conflict, Cause: state.CauseForeignID, By: "chief", At: 1}
+	if err := head.Apply(1, 1, 1, "ops.script:2", lost.Encode()); err != nil || !w.Barred().Token(victim) {
+		t.Fatal("the revocation is not in force while it waits: ", err)
+	}
+	if w.Update(head, commit.Roster{}); w.Barred().Token(victim) {
+		t.Error("it is still in force")
 	}
 }

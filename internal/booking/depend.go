@@ -75,8 +75,10 @@ func (r *Request) givenUp(yield func(booking string) bool) {
 }
 
 // addOrigin adds the replica that accepted a write. Unlike the site, a thief can't choose that.
-func (l *rowList) addOrigin(w *bayou.Write) {
-	if via := AuthorOf(w.Body).Via; via != (state.Credential{}) {
+func (l *rowList) addOrigin(w *bayou.Write) { l.addCredential(AuthorOf(w.Body).Via) }
+
+func (l *rowList) addCredential(via state.Credential) {
+	if via != (state.Credential{}) {
 		l.add(originRow, string(via.Issuer[:])+string(via.ID[:]))
 	}
 }
@@ -151,11 +153,18 @@ func (l *rowList) addAltered(r state.Reader, write string, req *Request) {
 	}
 }
 
-// DependsOn implements bayou.Rules. The primary's own switch of a hold waits for nothing, and nor does a revocation.
+// DependsOn implements bayou.Rules. The primary's own switch of a hold waits for nothing.
 func (rs *Rules) DependsOn(r state.Reader, w *bayou.Write) []bayou.Row {
 	var rows rowList
-	if op := OpOf(w.Body); op == SwitchHold || op == Revoke {
+	switch OpOf(w.Body) {
+	case SwitchHold:
 		return nil
+	case Revoke:
+		// One that is made in a laptop's own camp spares what the camp had seen, at whichever site that was written.
+		if req := rs.loadIfAllowed(r, w); req != nil {
+			rows.addCredential(state.Credential{ID: req.Revocation.Replica, Issuer: cmp.Or(req.By.Via.Issuer, req.By.Via.ID)})
+		}
+		return rows
 	}
 	if !IsUrgent(w) {
 		rows.addOrigin(w)

@@ -1,8 +1,10 @@
 package booking
 
 import (
+	"slices"
 	"testing"
 
+	"emberline/internal/bayou"
 	"emberline/internal/state"
 )
 
@@ -14,4 +16,16 @@ func TestARevokedReplicasWriteLeavesItsIDFree(t *testing.T) {
 	f.do("b.x:1", wants("C60-120").from(stolen), "conflict")
 	f.do("a:1", wants("A60-120"), "booked A60-120")
 	f.do("b.x:1", wants("B60-120").from(ben), "booked B60-120")
+}
+
+func TestARevocationInTheCampWaitsForTheLaptopsBacklog(t *testing.T) {
+	f, rules, laptop := newFire(t), new(Rules), ana
+	server, office := state.KeyID{1}, state.KeyID{2}
+	laptop.Via = state.Credential{ID: state.KeyID{7}, Issuer: server}
+	backlog := rules.Alters(f.Tables, &bayou.Write{ID: "a:1", Body: new(wants("A60-120").from(laptop)).Encode()}, false)
+	for at, waits := range map[state.Credential]bool{{ID: server}: true, {ID: state.KeyID{8}, Issuer: server}: true, {ID: office}: false} {
+		revoke := Request{Op: Revoke, By: state.Author{Name: "root", Rights: state.Admin, Via: at}, Revocation: state.Revocation{Replica: laptop.Via.ID}}
+		needs := rules.DependsOn(f.Tables, &bayou.Write{ID: "r:1", Body: revoke.Encode()})
+		equal(t, "it waits", slices.ContainsFunc(needs, func(r bayou.Row) bool { return slices.Contains(backlog, r) }), waits)
+	}
 }

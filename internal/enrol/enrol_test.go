@@ -100,6 +100,17 @@ func TestCodeWorksOnceHoweverManyRace(t *testing.T) {
 	wantRefusal(t, code, "has been used")
 }
 
+func TestANameStaysTakenWhenTheDataFolderIsLost(t *testing.T) {
+	o := newOffice(t) // whose replica knows of nobody
+	o.Revoked = func(trust.KeyID) bool { return false }
+	offer := Offer{Subject: trust.Subject{Name: "e@office", Role: trust.Laptop, Site: "office"}, Count: 2}
+	for _, want := range []string{"e-1@office", "e-2@office"} {
+		if id, _, err := Join(t.Context(), must(o.Invite(offer, o.addr, time.Hour))); err != nil || id.Name != want {
+			t.Fatalf("the laptop is not %s: %v", want, err)
+		}
+	}
+}
+
 func TestCodeEnrolsItsCountHoweverManyRace(t *testing.T) {
 	o := newOffice(t)
 	o.Live = func(name string) bool { return name == "e-2@office" }

@@ -36,6 +36,7 @@ type Inviter struct {
 	Live func(name string) bool
 
 	// The rest is for Serve.
+	Revoked  func(trust.KeyID) bool
 	Enrolled func(trust.Holder)
 	Peers    []string // addresses to pass on, for when this replica is away
 	Log      *slog.Logger
@@ -121,7 +122,7 @@ func (in *Inviter) authorityFor(s trust.Subject) (*trust.Authority, error) {
 
 // checkVacant is asked again when a code is used, since the name may have been taken meanwhile.
 func (in *Inviter) checkVacant(name string, replaces bool) error {
-	if !replaces && in.Live(name) {
+	if !replaces && in.isTaken(name) {
 		return fmt.Errorf("%s is enrolled already; choose another name, or revoke that replica, or invite with --replace if it is destroyed", name)
 	}
 	return nil
@@ -192,6 +193,9 @@ func (in *Inviter) redeem(req *request) (welcome, error) {
 	if err != nil {
 		return welcome{}, err
 	}
+	if err := in.noteGiven(newcomer); err != nil {
+		return welcome{}, err
+	}
 	in.Enrolled(newcomer)
 	in.Log.Info("enrolled a replica", "name", subject.Name, "key", newcomer.KeyID(), "role", subject.Role, "site", subject.Site)
 	return w, nil
@@ -218,7 +222,7 @@ func (in *Inviter) takeInvitation(s secret) (inv invitation, err error) {
 		return inv, errors.Join(err, take(in.pathOf(s)))
 	}
 	inv.Used++
-	for inv.Number++; inv.Count > 1 && in.Live(inv.numbered(inv.Number).Name); {
+	for inv.Number++; inv.Count > 1 && in.isTaken(inv.numbered(inv.Number).Name); {
 		inv.Number++
 	}
 	if inv.Used < inv.Count {

@@ -23,6 +23,13 @@ func (n *Node) Knows(name string) bool {
 	return slices.ContainsFunc(n.Keys(), func(k replica.KeyStatus) bool { return k.Name == name && !k.Revoked })
 }
 
+// IsRevoked reports whether any revocation names a key.
+func (n *Node) IsRevoked(key trust.KeyID) bool {
+	var k auth.Key
+	k.ID = key
+	return n.Barred().Revoked(k)
+}
+
 // Enrolled notes a key that has just been certified here.
 func (n *Node) Enrolled(h trust.Holder) { n.shell.Load().step(replica.Enrolled(keyOf(h))) }
 

@@ -1,9 +1,11 @@
 package origin_test
 
 import (
+	"errors"
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/knownbug"
 	"emberline/internal/origin"
 	"emberline/internal/state"
 	"emberline/internal/trust"
@@ -26,4 +28,15 @@ func TestAVoterVouchesForWhatCameWithoutItsSignature(t *testing.T) {
 	runs := [][]*bayou.Write{ridge.submit(e41, 2, 1), ridge.submit(e41, 2, 2), ridge.submit(e41, 2, 3), ridge.submit(e41, 2, 4)}
 	there := connect(north, valley).send(up.send(runs[:2]...), up.send(runs[2:]...))
 	expect(t, "another voter", connect(valley, enrol("hq", wire.Voter)).send(there), runs...)
+}
+
+func TestAThinnedBacklogOutlastsTheVoterThatPassedItOn(t *testing.T) {
+	ridge, north, valley := enrol("ridge", wire.Camp), enrol("north", wire.Voter), enrol("valley", wire.Camp)
+	e41 := token("e41", trust.Crew)
+	valley.keys = origin.Distrusting(valley.keys, func(state.KeyID) bool { return true })
+	var symptom error
+	if got := connect(north, valley).send(connect(ridge, north).send(ridge.submit(e41, 1, 1), ridge.submit(e41, 1, 2))); len(got) < 2 {
+		symptom = errors.New("it rests on the voter's signature")
+	}
+	knownbug.Stands(t, "access-6", symptom)
 }

@@ -121,7 +121,7 @@ type Delivery struct {
 
 // BeginDelivery takes the first message of a file, and the key that has signed it.
 func (c Courier) BeginDelivery(signer auth.Key, first wire.Message) (*Delivery, error) {
-	if c.db.revocations.Barred().Replica(signer) {
+	if c.db.revocations.Barred().File(signer) {
 		return nil, fmt.Errorf("%w: %s, which wrote it, has been revoked (key %s)", ErrCarry, signer.Name, signer.ID)
 	}
 	hello, ok := first.(wire.Hello)

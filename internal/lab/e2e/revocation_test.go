@@ -357,6 +357,26 @@ func TestTheFirstVotersTokenGoesWithIt(t *testing.T) {
 	}
 }
 
+func TestRevokingAnOldKeyAtTheOfficeSparesTheSuccessorsToken(t *testing.T) {
+	office := foundCluster(t)
+	office.commits(fleet()...)
+	camp := office.enrols("server", "--role", "camp", "--site", "ridge")
+	lost := camp.enrols("e41")
+	lost.commits(bookTender("e41:1"))
+	camp.switchOff() // so that the office meets the laptop
+	lost.commits(bookTender("e41:2"))
+	var later string
+	eventually(t, func() error {
+		if later = camp.run("token", "e41"); trust.Claimed(later).Issued == trust.Claimed(lost.token()).Issued {
+			return errors.New("both tokens are of one second")
+		}
+		return nil
+	})
+	office.run("revoke", "replica", "e41@ridge", "--wait")
+	office.refuses("revoked", "list", "--token", lost.token())
+	office.run("list", "--token", later)
+}
+
 func TestStolenCampServerTakesWhatItSigned(t *testing.T) {
 	office := foundCluster(t)
 	office.commits(fleet()...)
