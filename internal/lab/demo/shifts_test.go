@@ -90,7 +90,7 @@ func TestAnOutageIsShownUntilItIsMended(t *testing.T) {
 func TestNotSeenKeepsALossWhoseTimeIsOver(t *testing.T) {
 	r := newRig(t, oneOffice)
 	id := r.write(engine, office, booking("Engine 41", "", "T-14", hour(-130), hour(-126)))[0].ID
-	r.write(dispatcher, office, client.Write{Cancel: &client.Cancel{Booking: id}})
+	r.write(dispatcher, office, client.Write{Cancel: &client.Cancel{Booking: id, Rewrite: true}})
 	dispatch := r.open(dispatcher, office)
 	dispatch.press("Not seen")
 	dispatch.sees("#unseen-list", "1 crew has yet to see 1 change[^]*Engine 41: 1 already over")

@@ -192,7 +192,7 @@ func TestChangesOnTheCommandLine(t *testing.T) {
 	laptop.expect("changes"+crew, 0, "No changes")
 
 	next, kill := laptop.watch(crew)
-	desk.expect("cancel e41:2 --wait", 0)
+	desk.expect("cancel e41:2 --rewrite --wait", 0)
 	desk.expect("amend e41:1 T-22"+window+"--wait", 0)
 	next(`^CHANGED  e41:1  \w+  amended: holding T-22 .*\(by .*it was holding T-14`)
 	kill()
