@@ -22,7 +22,7 @@ func (rs *Rules) settle(r state.Reader, w *bayou.Write, req *Request, res *state
 		// A pending retry is compared with no result, so it needn't know what a replica with a base may have forgotten.
 		return tookEffect(r, req.Steps[i].ID, &results[i]) && !(results[i].Outcome.Repeats() && req.Steps[i].Answer().Pending)
 	})
-	wanted := req.wantedAlternative(res)
+	wanted, siblings := req.wantedAlternative(res), sync.OnceValue(req.stepHashes)
 	for i := range req.Steps {
 		s, step := &req.Steps[i], &results[i]
 		if !step.Outcome.Repeats() {
@@ -38,6 +38,10 @@ func (rs *Rules) settle(r state.Reader, w *bayou.Write, req *Request, res *state
 		var firstOfStep func() string
 		if first != nil {
 			firstOfStep = func() string { return resultOfStep(firsts(), s.ID) }
+		}
+		if speakers[i] != nil && speakers[i].Answer().Pending && rs.Level(r) >= 4 {
+			speakers[i] = new(*speakers[i])
+			speakers[i].siblings = siblings()
 		}
 		concludeRepeat(r, stepWrite(w, s), &s.Request, speakers[i], step, firstOfStep)
 	}
@@ -96,6 +100,13 @@ func (rs *Rules) outcomesOfSteps(r state.Reader, w *bayou.Write, req *Request, r
 		copy(results[from:], rs.chosen)
 	}
 	return results
+}
+
+func (r *Request) stepHashes() (hashes []uint32) {
+	for i := range r.Steps {
+		hashes = append(hashes, state.NameHash(r.Steps[i].ID))
+	}
+	return hashes
 }
 
 // tookEffect reports whether a step has, in this copy of its plan or in the first. The state keeps the author of a rejected edit alone.

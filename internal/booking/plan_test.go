@@ -470,3 +470,17 @@ func TestAStepFillsTheRequestOfABookingThatAnotherLeavesOnlyArchivedTime(t *test
 	again := wants("B1000-1100").with(func(r *Request) { r.Number = "a:1" })
 	f.do("p", planning("s:", anyway(again, Request{Op: Release, By: ana, Booking: "a:1", At: 1000})), "0: [B1000-1100] [A900-1000]")
 }
+
+func TestAPendingRetryOfAPlanPutsTheFirstAnswerInDoubt(t *testing.T) {
+	s := newTelling(t)
+	s.write(s, "a:1", asking("", "X", "pending"))
+	plan := planning("s:", when("stands('none')", wants("X2000-2060").of("a:1")), anyway(cancelOf("a:1")))
+	plan.Accepted = 1
+	plan.editSteps(func(s *Step) { s.Shown.Known = s.Op == Amend })
+	s.write(s, "p:1", plan)
+	plan.Pend(s.Tables)
+	view, w := s.Overlay(), s.accept("p:1", plan)
+	view.Apply(uint64(w.Stream), w.Seq, w.ID, s.rules.Repeat(view, w, true, nil))
+	answers := view.Notice("a:1", ana.Name).Answers
+	equal(t, "the answers that are in doubt", len(slices.DeleteFunc(answers, func(a state.Answer) bool { return !a.Doubtful })), 2)
+}

@@ -88,7 +88,8 @@ type Request struct {
 	failed  uint8    // Plan: the step that its cause is about
 	instead *Request // the step that has taken effect on the booking in its place; see speakers
 
-	placedInStream bool // its stream and number act as one more line, as for an old write
+	siblings       []uint32 // for a step of a pending retry, the NameHash of each step's id
+	placedInStream bool     // its stream and number act as one more line, as for an old write
 }
 
 // A Copy is what the accepting replica adds to a request.

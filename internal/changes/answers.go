@@ -81,6 +81,8 @@ type Word struct {
 	SparesLabels bool
 	// Repeats is set if the write is a later copy of an edit.
 	Repeats bool
+	// Steps has the other Requests under which an earlier copy of its plan may have answered.
+	Steps []uint32
 }
 
 // IsOfLabels reports whether an answer stands for labels that its owner has not been shown.
@@ -119,7 +121,7 @@ func Record(n *state.Notice, w Word, at state.Position, log Log) {
 	if w.Repeats {
 		w.Doubtful, w.Until = true, state.MinuteMax // the crew may go by an answer that this one has replaced
 		for i := range n.Answers {
-			if a := &n.Answers[i]; a.Request == w.Request && a.Position != w.Position && (a.Aside || !w.Aside) {
+			if a := &n.Answers[i]; (a.Request == w.Request || slices.Contains(w.Steps, a.Request)) && a.Position != w.Position && (a.Aside || !w.Aside) {
 				a.Doubtful, a.Until = true, state.MinuteMax
 			}
 		}
