@@ -66,12 +66,13 @@ func (s send) refusalStands(r *request) bool {
 // judgeRefusal sees that a refusal stands if the crew was given one, and only if it may have been.
 func (j *judge) judgeRefusal(d *ruling) {
 	r := d.request
+	outdated := d.Result.Cause == "changed" && r.Amend != nil && d.active(r.Booking()) && d.changed(d.bookings[r.Booking()].now().by)
 	if answer := r.firstAnswer(); answer != nil && r.sends[0].refusalStands(r) && j.only(r.ID) != nil {
-		j.expect(refusals, d.Result.Outcome == "rejected" && (d.Result.Cause == answer.Cause || d.late()), "%v has keep and was answered %v, but it is %v", r.sends[0].Call, *answer, d.Result)
+		j.expect(refusals, d.Result.Outcome == "rejected" && (d.Result.Cause == answer.Cause || d.late() || outdated), "%v has keep and was answered %v, but it is %v", r.sends[0].Call, *answer, d.Result)
 	}
 	if d.stands() {
 		given := slices.ContainsFunc(r.sends, func(s send) bool { return s.refusalStands(r) || r.Keeps() && !s.Wait && s.result == nil })
-		j.expect(refusals, given && d.Shown.Cause != "past" && (d.Result.Cause == d.Shown.Cause || d.late()),
+		j.expect(refusals, given && d.Shown.Cause != "past" && (d.Result.Cause == d.Shown.Cause || d.late() || outdated),
 			"%v is %v, by the refusal %v, which no client that went on to something else was given", r.sends[0].Call, d.Result, d.Shown)
 	}
 }

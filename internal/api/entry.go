@@ -38,7 +38,7 @@ func EntryOf(r *replica.Record, withBody bool) client.Entry {
 	if request.Made != 0 {
 		e.MadeAt = request.Made.Time()
 	}
-	if answeredOtherwise(request) {
+	if e.Outdated = request.Outdated; answeredOtherwise(request) {
 		e.Answered = ShownAsSent(request, request.Answer())
 	}
 	if of := request.AnswerOf; of.Seq != 0 {
@@ -154,7 +154,7 @@ func RequestOf(e client.Entry) (booking.Request, error) {
 	if !e.AcceptedAt.IsZero() {
 		r.Accepted = uint32(e.AcceptedAt.Unix())
 	}
-	if !e.MadeAt.IsZero() {
+	if r.Outdated = e.Outdated; !e.MadeAt.IsZero() {
 		r.Made = state.MinuteOf(e.MadeAt)
 	}
 	for _, l := range e.Lines {

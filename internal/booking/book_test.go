@@ -201,12 +201,12 @@ func TestAnAmendOutlivesItsLostBook(t *testing.T) {
 			f.tells(ana, "a:1 gained A60-90>A60-90 revived")
 			f.do("b:2", wants("A60-70").from(ben), "rejected held")
 		},
-		"a release whose time is taken gives the book up": func(f *fire) {
+		"a release whose time is taken leaves the book lost": func(f *fire) {
 			camp := lose(f)
 			camp.send("a:2", releaseOf("a:1", 90), "applied A60-90")
 			camp.returns("rejected held", "applied")
 			f.holds("a:1", "")
-			f.do("a:3", wants("B60-120").of("a:1"), "rejected unknown_booking")
+			f.do("a:3", wants("B60-120").of("a:1"), "booked B60-120")
 		},
 		"only with keep": func(f *fire) {
 			camp := lose(f)
@@ -252,4 +252,16 @@ func TestAVersionGuardsAgainstOthersAndNotAgainstOnesOwnFailure(t *testing.T) {
 		}
 		equal(t, "the second amend", outline(f.pass(last)), want)
 	}
+}
+
+func TestARefusalThatStandsOpensNoGuard(t *testing.T) {
+	after := func(version string) func(*Request) { return func(r *Request) { r.IfVersion = version } }
+	f := newFire(t)
+	f.do("a:1", wants("A60-120"), "booked A60-120")
+	f.do("b:1", wants("B60-120").from(ben), "booked B60-120")
+	camp := f.leave("camp")
+	camp.send("a:2", wants("B60-120").of("a:1").with(after("a:1")), "rejected held")
+	camp.send("a:3", wants("A60-180").of("a:1").with(after("a:2")), "booked A60-180")
+	f.do("d:1", wants("C60-120").of("a:1").from(dispatcher), "booked C60-120")
+	camp.returns("rejected changed", "rejected changed")
 }

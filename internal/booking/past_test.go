@@ -217,3 +217,13 @@ func TestEditsAcrossTheRaisingOfTheLevel(t *testing.T) {
 	f.holds("a:2", "B60-100")
 	f.holds("a:3", "")
 }
+
+func TestASecondReleaseRevivesWhatTheFirstCouldNot(t *testing.T) {
+	f := newFire(t)
+	camp := f.leave("camp")
+	camp.send("a:1", wants("A80-200"), "booked A80-200")
+	camp.send("a:2", releaseOf("a:1", 180), "applied A80-180")
+	camp.send("a:3", releaseOf("a:1", 120), "applied A80-120")
+	f.do("b:1", wants("A160-220").from(ben), "booked A160-220")
+	camp.returns("rejected held", "applied", "applied A80-120")
+}

@@ -311,7 +311,10 @@ func (m *Model) endAgain(e *client.Entry, b *record, ifVersion string) verdict {
 		return rejected(client.Changed)
 	}
 	if by.Rights != crewRights || by.Name == b.owner {
-		if b.giveUp(); corrects(e.Write) && since(b.slots, at) != nil {
+		if e.Shown == nil || len(e.Shown.Slots) == 0 {
+			b.giveUp()
+		}
+		if corrects(e.Write) && since(b.slots, at) != nil {
 			m.claim(b, before(m.release(b), at))
 			m.touch(b, e.Write.ID, b.status)
 		}

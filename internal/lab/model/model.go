@@ -275,6 +275,9 @@ func (m *Model) try(e *client.Entry, by client.Author, own *record, choose choos
 	case m.isLate(w):
 		return rejected(client.Archived)
 	case e.Shown != nil && e.Shown.Stands:
+		if op := w.Amend; op != nil && m.record(op.Booking).status == active && m.changed(m.record(op.Booking).version, op.IfVersion, by) {
+			return rejected(client.Changed)
+		}
 		return rejected(e.Shown.Cause)
 	case (w.Book != nil || w.OutOfService != nil) && (own.cancelled || slices.Contains(own.cancelledBy, ownerNamedIn(e))):
 		return rejected(cancelledCause)

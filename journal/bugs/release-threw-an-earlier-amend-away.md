@@ -1,0 +1,9 @@
+# A release that gave nothing back threw an earlier amend away
+
+**Found by** the second review of the core at 28fc2a94. A crew extended a booking in its dark camp, and released the last two hours at the office. It ended with the booking as it first was.
+
+**Cause.** Any release superseded all the slots of an earlier amend.
+
+**Fix.** One that finds nothing to give back records its minute, and the amend ends there. One that does give time back still supersedes the amend.
+
+**Test.** `booking.TestWorkedTimeOutlivesEveryEdit`.
