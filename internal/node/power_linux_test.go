@@ -522,10 +522,12 @@ func (r *powerRig) config(home string) Config {
 	cfg := Config{
 		Dir: r.path(home + "/data"), KeyDir: r.path(home + "/identity"), Site: home, Listen: r.host + ":0",
 		Reserve: cmp.Or(r.reserve, 1<<20), Log: slog.New(slog.DiscardHandler),
+		// A voter at a new address would count as moved. Nobody can dial this one, so all links come from Join.
+		Locate: func() (string, bool) { return home, true },
 	}
 	for _, other := range r.homes {
 		if n := r.nodes[other]; n != nil && other != "laptop" {
-			cfg.Join = append(cfg.Join, n.shell.Load().self.Addr)
+			cfg.Join = append(cfg.Join, n.shell.Load().listener.Addr().String())
 		}
 	}
 	var err error

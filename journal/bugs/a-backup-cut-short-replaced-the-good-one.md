@@ -8,4 +8,6 @@
 
 **Fix.** `parcel.Copy` checks the frames and the signature as they pass, with the code that `restore` uses, and the file gets its name only then. `carry write` does the same. The command may have no identity, so it takes the key from the file: that proves the file whole, and `restore` proves whose it is.
 
-**Test.** `TestOnlyAWholeBackupReplacesTheLast` in cmd/emberline.
+An export has no signature. A proxy's JSON passed for an empty list, so `export` now checks that a replica has answered.
+
+**Tests.** `TestOnlyAWholeBackupReplacesTheLast` in cmd/emberline, and `TestAProxysOwnAnswerReplacesNoFile`.

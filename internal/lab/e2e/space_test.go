@@ -186,10 +186,12 @@ func TestDiskThatFillsUnnoticedNeverYieldsAFalseAcknowledgement(t *testing.T) {
 	if err == nil || len(acknowledged) == 0 {
 		t.Fatalf("%d writes were acknowledged, and then: %v", len(acknowledged), err)
 	}
-	l.expectExit(server, "no space left on device")
+	l.awaitStatus(server, "refusing writes", func(s client.Status) bool { return s.Refusing != "" })
+	// It has had no room since, so all that it has acknowledged must be on the disk already.
+	l.must(l.Kill(server))
+	l.start(server)
 
 	d.leave(plenty)
-	l.start(server)
 	l.must(l.Heal("camp-1"))
 	l.expectCommittedOnce(acknowledged...)
 }
