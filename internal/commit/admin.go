@@ -51,9 +51,10 @@ type AdminRequest struct {
 	refusedAt time.Duration // first
 	refusal   error         // once it has stood
 
-	// Allowed may be set to what says whether the administrator still has the right. A RemoveLost or a Force asks
-	// again and again, since the commits that it fetches may revoke that. It must not call the Group.
+	// Allowed may be set to what says whether the administrator still has the right. It is asked
+	// again and again, since the commits that this voter fetches may revoke that. It must not call the Group.
 	Allowed   func() error
+	caughtUp  bool
 	declareAt time.Duration
 	cleared   bool // the voters have met the conditions, and have had a primary
 
@@ -224,6 +225,8 @@ func (a *Admin) tickRequests() {
 			if req.Voter != left[0] {
 				req.Voter, req.refused = left[0], false // a roster changes by one voter at a time
 			}
+		} else if !a.mayAsk(req) {
+			continue
 		}
 		if req.askAt = a.clock.now + askEvery; req.term != a.term {
 			req.term, req.refused = a.term, false // a new primary has yet to hear from everybody
@@ -235,6 +238,19 @@ func (a *Admin) tickRequests() {
 		}
 		a.group.drain()
 	}
+}
+
+// mayAsk holds an administrator's request back until this voter has caught up, since an old disk may lack a revocation.
+// It waits one tick more, by when Allowed has heard of the last commit.
+func (a *Admin) mayAsk(req *AdminRequest) bool {
+	if req.Allowed == nil {
+		return true
+	} else if !req.caughtUp {
+		req.caughtUp = a.group.Current()
+		return false
+	}
+	req.refusal = req.Allowed()
+	return req.refusal == nil
 }
 
 func (a *Admin) stepRequest(from uint64, q request) {

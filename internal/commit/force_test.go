@@ -186,6 +186,22 @@ func TestForceEndsIfTheFetchedCommitsRevokeItsAdministrator(t *testing.T) {
 	}
 }
 
+func TestAnEmptiedVoterRemovesNobodyForARevokedAdministrator(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	_, others := c.settle()
+	v, victim := others[0], others[1].group.admin.self
+	v.restore(disk{})
+	req, err := v.group.admin.Begin(Remove, victim.Name)
+	must(err)
+	revoked := errors.New("revoked")
+	req.Allowed = func() error { return map[bool]error{true: revoked}[v.Commit() > 0] }
+	c.run(time.Minute)
+	if _, err := v.group.admin.Outcome(req); err != revoked || !v.group.Roster().Votes(victim) {
+		t.Errorf("the outcome is %v", err)
+	}
+}
+
 func TestTwoForcesAtOnceGiveOnePrimary(t *testing.T) {
 	t.Parallel()
 	c := restoredCluster(t, 3, 1, false)
