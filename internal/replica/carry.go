@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -70,7 +71,7 @@ func (c Courier) Ship(site string, after *bayou.CSN) (*Shipment, error) {
 		return nil, fmt.Errorf("%w: the commits up to %d have been archived here, and that site has only %d; write the file at a voter", ErrCarry, floor, from)
 	}
 	s := &Shipment{
-		hello:   wire.Hello{Self: c.members.dir.Self(), Commit: head.Commit, Digest: head.Digest, Build: release.This()},
+		hello:   wire.Hello{Self: c.members.dir.Self(), Commit: head.Commit, Digest: head.Digest, Build: release.This(), Written: c.Wall().UnixMilli()},
 		sealers: wire.Config{Sealers: c.members.sealers.Certificates(), Claims: c.succession.claims.All()},
 		commits: antientropy.Commits{History: c.History, After: from, UpTo: head.Commit, Kind: antientropy.Far},
 	}
@@ -114,6 +115,8 @@ type Delivery struct {
 	// Writes counts the tentative writes in the file. The others count what was new here.
 	Writes, NewWrites, NewCommits int
 
+	hello   wire.Hello
+	oldest  int64 // the first of its writes, as wire.Report has that
 	signer  auth.Key
 	session *antientropy.Session      // nothing is ever sent on it
 	seqs    map[bayou.Stream][]uint64 // of the file's writes, in order
@@ -145,10 +148,7 @@ func (c Courier) BeginDelivery(signer auth.Key, first wire.Message) (*Delivery, 
 	}
 	positions[hello.Self.Site] = hello.Commit
 	saveNote(c.Tail, noteCarried, positions)
-	c.census.note(signer.Name, wire.Report{
-		Name: signer.Name, Site: hello.Self.Site, Role: signer.Role, Release: hello.Build.Name, Level: hello.Build.Level, Commit: hello.Commit,
-	})
-	return &Delivery{From: hello.Self, Stated: hello.Commit, signer: signer, session: antientropy.NewSession(c.db.log, c.feed), seqs: map[bayou.Stream][]uint64{}}, nil
+	return &Delivery{From: hello.Self, Stated: hello.Commit, hello: hello, signer: signer, session: antientropy.NewSession(c.db.log, c.feed), seqs: map[bayou.Stream][]uint64{}}, nil
 }
 
 // Deliver takes a file's next message, with the checks that a link has. If it is not taken,
@@ -192,6 +192,7 @@ func (c Courier) deliver(d *Delivery, m wire.Message) error {
 		}
 		err := c.receiveWrites(d.signer, d.session, m, false)
 		for _, w := range m {
+			d.oldest = cmp.Or(d.oldest, w.Stamp.Time().Unix())
 			d.seqs[w.Stream] = append(d.seqs[w.Stream], w.Seq)
 		}
 		d.Writes += len(m)
@@ -213,6 +214,10 @@ func (c Courier) lacking(upTo bayou.CSN) error {
 func (c Courier) EndDelivery(d *Delivery) (SyncPoint, error) {
 	if c.db.head() < d.Stated {
 		return SyncPoint{}, fmt.Errorf("%w: %w", ErrCarry, c.lacking(d.Stated))
+	}
+	c.census.noteFile(d.hello, uint32(d.Writes), d.oldest)
+	if d.From.Role == wire.Voter && !c.isVoter() { // that is how a camp without a link catches up
+		c.start.refill.caughtUp(false)
 	}
 	point := SyncPoint{tail: c.Tail.Mark(), history: c.History.Mark()}
 	c.db.flush.want(point)

@@ -9,6 +9,7 @@ import (
 	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
 	"emberline/internal/release"
+	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
@@ -103,8 +104,8 @@ func (c *census) overlooks(name string, level release.Level) bool {
 	return !known || level < saved
 }
 
-// tick notes what the links show, and tells the voters in reach if that is due.
-func (c *census) tick() {
+// tick notes what the links show, and tells the voters in reach, or a camp that is its way to them, if that is due.
+func (c *census) tick(parent *topology.Peer) {
 	now := c.Now()
 	if now-c.takenAt < reportEvery {
 		return
@@ -113,7 +114,7 @@ func (c *census) tick() {
 	c.prune()
 	c.look()
 	for _, l := range c.links.open {
-		if l.toVoter() && l.session.Answered() {
+		if (l.toVoter() || l.peer == parent && parent.Far() && !c.isVoter()) && l.session.Answered() {
 			c.tell(l, now)
 		}
 	}
@@ -158,7 +159,7 @@ func (c *census) look() {
 	linked := map[string]bool{}
 	for _, l := range c.links.open {
 		p := l.peer
-		if !p.Greeted() || !c.isVoter() && (p.Far() || l.toVoter()) {
+		if !p.Greeted() || !c.isVoter() && (p.Far() || l.toVoter()) && !c.relays(l) {
 			continue
 		}
 		s, ago := p.Status(), c.Now()-p.HeardAt()
@@ -168,7 +169,7 @@ func (c *census) look() {
 			Commit: s.Commit, Tentative: s.Waiting, Oldest: s.Oldest, Ago: ago, Linked: true,
 		})
 		for _, r := range l.census.linked {
-			r.Ago = ago
+			r.Ago, linked[r.Name] = ago, true
 			c.note(l.key.Name, r)
 		}
 	}
@@ -181,19 +182,29 @@ func (c *census) look() {
 	}
 }
 
-// hear takes a peer's reports. Only a voter's may be about voters, or about other sites.
+// relays reports whether this camp's server is the way to the primary for the peer's camp.
+func (c *census) relays(l *Link) bool {
+	return c.Self.Role == wire.Camp && !l.toVoter() && l.peer.Far() && l.peer.Status().Relayed
+}
+
+// hear takes a peer's reports. Only a voter's may be about voters. A server's may be about a camp that it relays, but adds
+// nobody there and raises no level, or a stolen one could hide who would stop after an upgrade.
 func (c *census) hear(from *Link, reports wire.Census) {
-	if !c.isVoter() {
+	if !c.isVoter() && !c.relays(from) {
 		return
 	}
 	if !from.toVoter() {
 		for i := range reports {
 			r := &reports[i]
 			r.Site, r.Release = cmp.Or(r.Site, from.peer.Site), cmp.Or(r.Release, from.build.Name)
+			if old := c.entries[r.Name]; r.Site != from.peer.Site && old.Level < r.Level {
+				r.Release, r.Level = old.Release, old.Level
+			}
 		}
 		reports = slices.DeleteFunc(reports[:min(len(reports), censusShareMax)], func(r wire.Report) bool {
 			old, known := c.entries[r.Name]
-			return r.Site != from.peer.Site || r.Role == wire.Voter || known && old.Role == wire.Voter
+			relayed := from.key.Role == wire.Camp && known && old.Site == r.Site
+			return r.Site != from.peer.Site && !relayed || r.Role == wire.Voter || known && old.Role == wire.Voter
 		})
 	}
 	was := from.census.linked
@@ -206,6 +217,21 @@ func (c *census) hear(from *Link, reports wire.Census) {
 			c.entries[r.Name] = e
 		}
 		c.note(from.key.Name, r)
+	}
+}
+
+// noteFile notes how the writer of a carried file was when it wrote that, unless later news has come. A file of release 0.3.0
+// has no date, and counts as no newer than this replica's start.
+func (c *census) noteFile(h wire.Hello, waiting uint32, oldest int64) {
+	ago := c.Now()
+	if h.Written != 0 {
+		ago = c.Wall().Sub(time.UnixMilli(h.Written))
+	}
+	if old, known := c.entries[h.Self.Name]; !known || c.Wall().Sub(old.Heard) > ago {
+		c.note(h.Self.Name, wire.Report{
+			Name: h.Self.Name, Site: h.Self.Site, Role: h.Self.Role, Release: h.Build.Name, Level: h.Build.Level,
+			Commit: h.Commit, Tentative: waiting, Oldest: oldest, Ago: ago,
+		})
 	}
 }
 

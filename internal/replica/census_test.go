@@ -88,3 +88,40 @@ func TestAVoterThatCrashesAtOnceKnowsWhomItHadHeardOf(t *testing.T) {
 	g.say(g.greeted(camp), wire.Census{{Name: "e41", Role: wire.Laptop, Level: 2, Linked: true}})
 	expectAfterCrash("e41", 2)
 }
+
+func (g *rig) listed(name string) FleetEntry {
+	list := g.report().Replicas()
+	return list[slices.IndexFunc(list, func(e FleetEntry) bool { return e.Name == name })]
+}
+
+func TestACarriedFileIsListedWithItsAgeAndItsWrites(t *testing.T) {
+	g := newVoterAmong(t, "second", "third")
+	written := func(ago time.Duration) wire.Hello {
+		return wire.Hello{Self: carrier, Written: g.Wall().Add(-ago).UnixMilli()}
+	}
+	g.must(g.carry(written(time.Hour), wire.Writes{honestWrite(7, 1)}))
+	g.must(g.carry(written(2 * time.Hour)))
+	if e := g.listed(carrier.Name); e.Ago != time.Hour || e.Tentative != 1 {
+		t.Errorf("got %+v", e)
+	}
+}
+
+func TestACampThatIsRelayedIsNotListedAsSilent(t *testing.T) {
+	n := founded(t, "hq voter office\nserver camp ridge\ne41 laptop ridge\nvalley camp valley\n")
+	n.run(5 * time.Second)
+	n.cut(true, "ridge", "office")
+	n.run(time.Minute)
+	n.mustCommit(n.machine("e41"), "e41:1")
+	expect := func(silent bool) {
+		t.Helper()
+		n.run(time.Minute)
+		for _, name := range []string{"server", "e41"} {
+			if e := n.machine("hq").listed(name); e.Ago > 20*time.Second != silent {
+				t.Errorf("got %+v, want silent: %t", e, silent)
+			}
+		}
+	}
+	expect(false)
+	n.cut(true, "ridge", "valley")
+	expect(true)
+}

@@ -25,6 +25,8 @@ type refillGoal struct {
 	Proven bayou.CSN
 	// Claimed may be a thief's word. It lapses once the replica has caught up with a peer that serves reads.
 	Claimed bayou.CSN
+	// Restored is set if the folder has come from a backup, whose mark may be an old copy too. It lapses as Claimed does.
+	Restored bool
 }
 
 func (g refillGoal) highest() bayou.CSN { return max(g.Proven, g.Claimed) }
@@ -75,10 +77,13 @@ func (f *refill) caughtUp(withPrimary bool) {
 
 // short reports whether readers would see less than the goal. A release that can apply no more commits shows what it has.
 func (f *refill) short() bool {
-	return f.db.view.Point().Commit < f.goal.highest() && f.db.log.Stopped() == nil
+	return (f.goal.Restored || f.db.view.Point().Commit < f.goal.highest()) && f.db.log.Stopped() == nil
 }
 
 func (f *refill) explain() string {
+	if f.goal.Restored {
+		return "a current state: it was restored from a backup, and has yet to catch up with a replica that serves reads"
+	}
 	return fmt.Sprintf("a current state: it has started with an old or empty data folder, and is catching up to commit %d", f.goal.highest())
 }
 

@@ -63,3 +63,20 @@ func TestEmptyVoterRefillsFromOneThatHasTheBodies(t *testing.T) {
 		t.Error("it does without commits rather than without their bodies")
 	}
 }
+
+func TestRestoredFolderServesNothingBeforeItHasCaughtUp(t *testing.T) {
+	g := newLaptop(t)
+	g.commit(someLog.blocks[0])
+	g.pass(2*aloneAfterLaptop, nil)
+	g.cfg.Mark = g.db.mark.mark // a copy that is as old as the backup
+	g.reclaim()
+	for range 2 {
+		if g.switchOn().pass(time.Minute, nil); g.start.ready {
+			t.Fatal("it serves the backup")
+		}
+	}
+	g.hear(server, wire.Status{Commit: g.db.head(), Ready: true})
+	if g.pass(time.Second, nil); !g.start.ready {
+		t.Error("it has caught up, and still waits")
+	}
+}

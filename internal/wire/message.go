@@ -77,6 +77,8 @@ type Hello struct {
 
 	Stream bayou.Stream `cbor:"20,keyasint,omitempty"` // the sender's own, which is new at each start
 	Cloned bool         `cbor:"21,keyasint,omitempty"` // the sender has met the receiver's key on two running machines
+
+	Written int64 `cbor:"25,keyasint,omitempty"` // when a carried file was, in milliseconds since 1970
 }
 
 // Status tells a peer where the sender stands. It is also the heartbeat, so it is tiny.
