@@ -111,3 +111,11 @@ func (s *folderStore) Commit(edits []Edit) error {
 	}
 	return s.folder.checkAnchors()
 }
+
+// compact does nothing in a standby. The next start tries again.
+func (s *folderStore) compact(from, to string) error {
+	if !s.writable.Load() {
+		return nil
+	}
+	return s.kv.compact(from, to)
+}
