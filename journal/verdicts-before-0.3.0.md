@@ -9,12 +9,12 @@ This is the record that the page on guarantees used to carry. "Held" means that 
 | **P1** An acknowledged write is on disk there | Held at d1ded3e9, with kills. Power cuts were tried at 61c4a82, and are simulated today |
 | **P2** It commits exactly once | Held at d1ded3e9. An id that doesn't say whose it is [can be taken](../spec/limits.md#writes-and-their-results). |
 | **P3** One order everywhere | Held at d1ded3e9 |
-| **P4** Committed results are final | Held at d1ded3e9. The simulation once showed [a tentative revocation as committed](../docs/known-issues.md) |
+| **P4** Committed results are final | Held at d1ded3e9. The simulation once showed [a tentative revocation as committed](../README.md#known-issues) |
 | **P5** Own writes; never backward | Held at d1ded3e9 |
 | **P6** Always writable | Held at d1ded3e9 |
 | **P7** Settles within 60 s | Held at 251f05bb on small clusters. [Twenty camps that return at once](figures-of-0.2.0.md#twenty-camps-at-once) among 113 replicas took up to 50 s, but **up to 176 s with writes going on**, on one full machine. Of six 30-minute runs of `torture` only [the fourth](fault-runs.md#the-fourth-run-of-30-minutes) kept it, with a backlog far too large to test the 60 s. Among 600 replicas those camps took 88 s before the fixes, and that has not been repeated |
 | **P8** No double booking | Held at d1ded3e9 |
-| **P9** No change to a live booking goes untold, on any device | Held at d1ded3e9. **The simulation breaks it** in [rare cases](../docs/known-issues.md) |
+| **P9** No change to a live booking goes untold, on any device | Held at d1ded3e9. **The simulation breaks it** in [rare cases](../README.md#known-issues) |
 | A [covered](../spec/writes.md#holds) result commits as it was shown, or names its cause | Held at 251f05bb |
 | With `keep`, a crew gets what it was shown if that is still free | Held at 251f05bb. A retry needs [its ticket](../spec/writes.md#tickets) |
 | A divert displaces nothing that it doesn't name, and changes no committed result | Held at 251f05bb |
@@ -130,7 +130,7 @@ The second version was checked in two parts, by people who had not written it. N
   The judge catches all 35 lies that are planted in a record.
 - **Aimed scripts.** Their author read the code and the limits, and built 139 checks on real processes that try for a wrong answer. They include release 0.1.0, a changed laptop that signs damaged writes, and archives.
 
-Their first runs found 26 faults, nearly all in the new features. After the last mend somebody else repeated both. [Three aimed checks](fault-runs.md#the-second-version-checked) still failed then. What is left of them is among the [known issues](../docs/known-issues.md).
+Their first runs found 26 faults, nearly all in the new features. After the last mend somebody else repeated both. [Three aimed checks](fault-runs.md#the-second-version-checked) still failed then. What is left of them is among the [known issues](../README.md#known-issues).
 P1 to P9 held in both records, but the judge raised 35 alarms of two kinds, where these documents had promised more than the product is meant to do. We corrected the documents.
 Eighteen covered bookings were lost to their own retry at another site, which the design had not allowed for.
 

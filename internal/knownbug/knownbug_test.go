@@ -10,31 +10,38 @@ import (
 	"testing"
 )
 
-func TestTheKnownIssuesListTheBugsThatTestsShowToBeOpen(t *testing.T) {
-	project := os.DirFS("../..")
-	// idsIn returns what a pattern's group matches in the files under a folder whose names end so.
-	idsIn := func(folder, ending, pattern string) []string {
-		ids, re := map[string]bool{}, regexp.MustCompile(pattern)
-		err := fs.WalkDir(project, folder, func(path string, _ fs.DirEntry, err error) error {
-			if err != nil || !strings.HasSuffix(path, ending) {
-				return err
-			}
-			text, err := fs.ReadFile(project, path)
-			for _, match := range re.FindAllSubmatch(text, -1) {
-				ids[string(match[1])] = true
-			}
+var project = os.DirFS("../..")
+
+// matchesIn returns what a pattern's group matches in the files under a folder whose names end so.
+func matchesIn(t *testing.T, folder, ending, pattern string) []string {
+	found, re := map[string]bool{}, regexp.MustCompile(pattern)
+	err := fs.WalkDir(project, folder, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, ending) {
 			return err
-		})
-		if err != nil {
-			t.Fatal(err)
 		}
-		return slices.Sorted(maps.Keys(ids))
+		text, err := fs.ReadFile(project, path)
+		for _, match := range re.FindAllSubmatch(text, -1) {
+			found[string(match[1])] = true
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
-	tested := idsIn("internal", "_test.go", `knownbug\.Stands\([\w.]+, "([a-z]+-\d+)"`)
-	if listed := idsIn("docs/known-issues.md", ".md", `\*\* \(([a-z]+-\d+)\)`); !slices.Equal(listed, tested) {
+	return slices.Sorted(maps.Keys(found))
+}
+
+func TestTheKnownIssuesListTheBugsThatTestsShowToBeOpen(t *testing.T) {
+	tested := matchesIn(t, ".", "_test.go", `knownbug\.Stands\([\w.]+, "([A-Za-z]+-\d+)"`)
+	if listed := matchesIn(t, "README.md", ".md", ` \(([A-Za-z]+-\d+)\)`); !slices.Equal(listed, tested) {
 		t.Errorf("the known issues list %v, and the tests show %v", listed, tested)
 	}
-	if open := idsIn("journal", ".md", `(?m)^([a-z]+-\d+)[a-z\d, -]*\. \*\*Open`); !slices.Equal(open, tested) {
-		t.Errorf("the journal has %v as open, and the tests show %v", open, tested)
+}
+
+func TestTheKnownIssuesLinkEveryScriptThatShowsABug(t *testing.T) {
+	scripts, err := fs.Glob(project, "known-bugs/*/*.py")
+	scripts = slices.DeleteFunc(scripts, func(path string) bool { return strings.HasPrefix(path, "known-bugs/lib/") })
+	if linked := matchesIn(t, "README.md", ".md", `\]\((known-bugs/[^)]*\.py)\)`); err != nil || !slices.Equal(linked, scripts) {
+		t.Errorf("the known issues link %v, and there are %v (%v)", linked, scripts, err)
 	}
 }
