@@ -169,9 +169,11 @@ func TestWritesThatArriveAfterTheirRevocationAreRecorded(t *testing.T) {
 	l.user(voter).expect("audit", 0)
 }
 
-func (l *lab) backdate(name string) {
+func (l *lab) backdate(name string) { l.moveClock(name, -24*time.Hour) }
+
+func (l *lab) moveClock(name string, by time.Duration) {
 	l.t.Helper()
-	request, err := http.NewRequest(http.MethodPut, l.replica(name).URL+"/lab/clock", strings.NewReader(`{"offset_ms": -86400000, "rate": 1}`))
+	request, err := http.NewRequest(http.MethodPut, l.replica(name).URL+"/lab/clock", strings.NewReader(fmt.Sprintf(`{"offset_ms": %d, "rate": 1}`, by.Milliseconds())))
 	l.must(err)
 	request.Header.Set("Authorization", "Bearer "+l.Token)
 	response, err := http.DefaultClient.Do(request)
@@ -207,6 +209,7 @@ func TestThiefWithAnAdministratorsTokenComesTooLate(t *testing.T) {
 	ada.awaitAdmitted(laptop, true)
 	thief.awaitAdmitted(laptop, false)
 	l.awaitLinked(laptop, server, true)
+	l.moveClock(laptop, 24*time.Hour) // which ends the alarm about it
 	l.settle()
 }
 

@@ -68,9 +68,9 @@ func (t *trace) received(to, from string, m wire.Message) {
 	case wire.Receipts:
 		t.printf(to, "< %s: %d receipts, of commits %d to %d", from, len(m.List), m.List[0].Commit, m.Last())
 	case wire.Status:
-		beacon := m.Beacon
-		m.Beacon = nil // or its address would be printed
-		t.printf(to, "< %s: %T%+v, beacon %v", from, m, m, beacon)
+		beacon, head := m.Beacon, m.Head
+		m.Beacon, m.Head = nil, nil // or their addresses would be printed
+		t.printf(to, "< %s: %T%+v, beacon %v, head %v", from, m, m, beacon, head)
 	default:
 		t.printf(to, "< %s: %T%+v", from, m, m)
 	}
