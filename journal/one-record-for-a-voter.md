@@ -29,6 +29,10 @@ With one or three sites, the first election after all voters have started comes 
 - **Save the forced roster as the force begins.** An earlier attempt did, and a force that was broken off left it behind. The roster is now only in memory until a leader logs it.
 - **Keep the arbiters' consent on disk,** so that an office can go on after the same power cut has restarted half the camps. A restart can't be told from a snapshot, and `model/offices.pml` forks with such arbiters even if all must consent. It would take the assumption that few camps are ever put back, so commits wait instead.
 
+## Few camps
+
+With two or three camps a poll needs them all. The simulation showed the price: after a camp's server has died for good, a restart of a whole office waits for a force until that seat is gone. Without a primary nobody can take a seat away, so one revoked seat counts as having replied. A thief could have given that reply anyway.
+
 ## What the model found
 
 Its first version forked with copies of all three voters, because its camps did not pass on the claims that they knew. The real ones do, before they reply. So that order matters for safety.

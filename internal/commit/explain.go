@@ -124,7 +124,7 @@ func (g *Group) advise() string {
 			return ""
 		}
 	}
-	campsSuffice := !g.roster.TwoOffices() || g.roster.Consents(nobody, g.panel.Any(g.knowsNoMore))
+	campsSuffice := !g.roster.TwoOffices() || g.recovery.enoughReply(g.panel.Any(g.knowsNoMore))
 	switch {
 	case !slices.ContainsFunc(missing, g.roster.Counts) && !g.roster.Arbitrated():
 		return ""

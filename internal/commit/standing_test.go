@@ -231,3 +231,26 @@ func TestLearnerWithTheLongerLogLeadsOnceItsPromotionIsProposed(t *testing.T) {
 	c.heal()
 	c.settle()
 }
+
+func TestPollDoesWithoutOneRevokedCampAndNoMore(t *testing.T) {
+	t.Parallel()
+	c := newOffices(t, []int{2, 1}, 3, 1)
+	each(c.voters, (*voter).restart)
+	for _, s := range c.servers[:2] {
+		s.dark, s.revoked = true, true
+	}
+	c.mustNotCommit()
+	c.servers[0].dark, c.servers[0].revoked = false, false
+	c.settle()
+}
+
+func TestRemovalOfALostVoterIsRefusedBesideARestoredOneWithoutAMark(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	lost, others := c.settle()
+	lost.crash()
+	others[0].record.Restored = true
+	others[0].restart()
+	c.mustWait(others[1], "voters force")
+	wantRefusal(t, others[1].ask(RemoveLost, lost.Name), "the restore or move of "+others[0].Name)
+}

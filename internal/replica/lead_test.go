@@ -167,3 +167,21 @@ func TestAnEarlierRestoreByAFastClockShutsNobodyOut(t *testing.T) {
 	}
 	knownbug.Stands(t, "vote-2", symptom)
 }
+
+func TestRestoredVoterServesNothingUntilItHasCaughtUpWithAnother(t *testing.T) {
+	t.Parallel()
+	n := founded(t, threeVoters)
+	m := n.hosts[0]
+	must(m.Tail.Flush())
+	n.crash(m)
+	m.reclaim()
+	n.cut(true, "a", "b", "c")
+	n.start(m)
+	if n.run(20 * time.Second); m.start.ready {
+		t.Error("it serves its backup")
+	}
+	clear(n.cuts)
+	if n.run(20 * time.Second); !m.start.ready {
+		t.Error("it serves nothing beside the others")
+	}
+}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -56,20 +57,24 @@ func (w *world) rebuild() bool {
 	}
 	w.replaced = old
 	w.returnOnceKnown(left, lost)
-	w.forceWhenAdvised()
+	w.forceWhenAdvised("This voter was restored")
 	return true
 }
 
-// forceWhenAdvised does what the status of restored voters says, once that gives no site up. While faults go on,
+var advisedForce = regexp.MustCompile("`emberline voters force(?: --give-up ([^`]*))?`")
+
+// forceWhenAdvised does what a status with that reason says, once that gives no office up. While faults go on,
 // the administrator often breaks the command off.
-func (w *world) forceWhenAdvised() {
+func (w *world) forceWhenAdvised(reason string) {
 	patience := time.Second
 	for _, m := range w.members() {
 		p := m.process
 		if p == nil || p.group() == nil {
 			continue
 		}
-		if why := p.group().Explain(); !strings.Contains(why, "This voter was restored") || !strings.Contains(why, "`emberline voters force`") {
+		why := p.group().Explain()
+		advice := advisedForce.FindStringSubmatch(why)
+		if advice == nil || !strings.Contains(why, reason) || strings.Contains(advice[1], "office") || strings.Contains(advice[1], "voter") {
 			continue
 		}
 		if patience = failoverMax; !w.settling && w.oneIn(2) {
@@ -77,7 +82,7 @@ func (w *world) forceWhenAdvised() {
 		}
 		err := p.call(func(*replica.Service) error {
 			admin := p.group().Admin()
-			request, err := admin.Begin(commit.Force, "")
+			request, err := admin.Begin(commit.Force, advice[1])
 			if err == nil {
 				p.after(patience, func() { _ = p.call(func(*replica.Service) error { admin.End(request); return nil }) })
 			}
@@ -88,7 +93,7 @@ func (w *world) forceWhenAdvised() {
 		}
 		break
 	}
-	w.after(patience+time.Second, w.forceWhenAdvised)
+	w.after(patience+time.Second, func() { w.forceWhenAdvised(reason) })
 }
 
 func (w *world) returnOnceKnown(left *machine, successors []*machine) {

@@ -123,6 +123,9 @@ func (w *world) settle() time.Duration {
 	}
 	w.trace.printf("world", "all is mended, and writes stop")
 	w.mend()
+	if t := w.thief; t != nil && t.deadServer != nil { // two offices that start without a primary may need its reply
+		w.forceWhenAdvised("than the voters do. It is safe to bring back the links to " + t.deadServer.site.name + ".")
+	}
 	w.quiet, w.settling = true, true
 	var held []bayou.Name
 	for _, m := range w.honest() {
