@@ -101,7 +101,7 @@ func (c *Client) Events(ctx context.Context, follow Follow, opts ...Option) iter
 			if err == nil {
 				return
 			}
-			if err == errNoReplica || refused(err) {
+			if err == errNoReplica || Refused(err) {
 				yield(Event{}, err)
 				return
 			}

@@ -86,9 +86,9 @@ func following(earlier, err error) error {
 	return err
 }
 
-// refused reports whether err faults the request itself, so that no replica would
+// Refused reports whether err faults the request itself, so that no replica would
 // answer it differently.
-func refused(err error) bool {
+func Refused(err error) bool {
 	p, ok := errors.AsType[*Problem](err)
 	if !ok || p.Status == http.StatusRequestTimeout || p.Status == http.StatusTooManyRequests {
 		return false

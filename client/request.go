@@ -68,6 +68,16 @@ func SentBefore() Option {
 	return func(r *request) { r.query.Set("retry", "true") }
 }
 
+// Waited says how long ago the user made the write of a Submit. An edit then counts from that time.
+func Waited(d time.Duration) Option {
+	return func(r *request) { r.query.Set("waited", d.String()) }
+}
+
+// NotingRetry has the client set declared if it declares a retry. A tentative rejection then doesn't stand, since the other copy may succeed.
+func NotingRetry(declared *bool) Option {
+	return func(r *request) { r.declared = declared }
+}
+
 // BookedBefore is for a write that is sent again after a tentative answer of Booked. The client then doesn't declare a retry,
 // since a copy that is Pending would not keep those slots. It knows this itself of the answers that it has lately had.
 func BookedBefore() Option {
@@ -93,6 +103,7 @@ type request struct {
 	lastEvent    string
 	firstSession string
 	booked       bool         // one of its writes has been answered so
+	declared     *bool        // see NotingRetry
 	unconnected  *atomic.Bool // the latest attempt asked for a connection and got none, so it sent nothing
 	stale        bool         // the latest answer was
 
@@ -137,7 +148,9 @@ func call[T any](ctx context.Context, c *Client, r *request) (T, error) {
 	attempt := func() (answer T, err error) {
 		err = c.atReplica(func(url string) error {
 			if !r.booked && slices.ContainsFunc(silent, func(other string) bool { return other != url }) {
-				SentBefore()(r)
+				if SentBefore()(r); r.declared != nil {
+					*r.declared = true
+				}
 			}
 			err := c.exchange(ctx, url, r, &answer)
 			if r.body != nil && MayBeStored(err) && !r.unconnected.Load() {
@@ -148,7 +161,7 @@ func call[T any](ctx context.Context, c *Client, r *request) (T, error) {
 		if r.body != nil {
 			earlier = following(earlier, err)
 		}
-		if err == errNoReplica || refused(err) {
+		if err == errNoReplica || Refused(err) {
 			err = backoff.Permanent(err)
 		}
 		return answer, err
@@ -188,7 +201,7 @@ func (c *Client) atReplica(try func(url string) error) error {
 	}
 	failed := c.failed.Load()
 	err := try(c.urls[failed%uint64(len(c.urls))])
-	if err != nil && !refused(err) {
+	if err != nil && !Refused(err) {
 		c.failed.CompareAndSwap(failed, failed+1) // concurrent failures move on only once
 	}
 	return err

@@ -32,7 +32,7 @@ func (c *amendCmd) Run(ctx context.Context, h home) error {
 		amend := &client.Amend{Booking: c.Booking, For: c.For, Crew: c.Crew, Incident: c.Incident, Note: c.BookingNote, IfVersion: c.IfVersion, Rewrite: c.Rewrite}
 		switch {
 		case len(c.Words) > 0 || len(c.Else) > 0:
-			amend.Needs, err = c.needs(ctx, d, c.Words, func(text string) (phrase.Window, error) { return d.windowFor(ctx, c.Booking, text) })
+			amend.Needs, err = c.needs(ctx, d, c.Words, func(text string) (phrase.Window, error) { return d.windowFor(ctx, c.Booking, text, c.Rewrite) })
 			if err == nil && !c.Rewrite {
 				amend.Needs, err = d.restating(amend.Needs, d.overAtLevel3(ctx, c.ID, c.Booking))
 			}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/alecthomas/kong"
+
 	"emberline/client"
 	"emberline/internal/booking"
 	"emberline/internal/phrase"
@@ -37,9 +39,22 @@ func (*bookCmd) Help() string {
 With --repeat, the hours are those of the local clocks, also when these change. The ids count on from --id.`
 }
 
-func (c *bookCmd) Run(ctx context.Context, h home) error {
+func (c *bookCmd) Run(ctx context.Context, h home, line *kong.Context) error {
+	if c.Repeat != nil && c.ID != "" {
+		c.ID = countFrom(c.ID)() // under which the profile keeps the first attempt
+	}
+	for name, label := range map[string]*string{"crew": &c.Crew, "incident": &c.Incident} {
+		typed := func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == name && !p.Resolved }
+		if c.InsteadOf != "" && !slices.ContainsFunc(line.Path, typed) { // a setting of the machine must not relabel a booking
+			*label = ""
+		}
+	}
 	return c.at(h, func(d *desk) error {
-		needs, err := c.needs(ctx, d, c.Words, d.window)
+		var typed phrase.Typed
+		needs, err := c.needs(ctx, d, c.Words, func(text string) (phrase.Window, error) {
+			typed, _ = phrase.ParseWindow(text) // which fails again below
+			return d.window(text)
+		})
 		if err != nil {
 			return err
 		}
@@ -52,7 +67,7 @@ func (c *bookCmd) Run(ctx context.Context, h home) error {
 		defer warnOfUnknownOwner(ctx, d, c.For)
 		defer warnOfUnknownFallbacks(ctx, d, needs)
 		if c.Repeat != nil {
-			return c.repeat(ctx, d, *book)
+			return c.repeat(ctx, d, *book, typed)
 		}
 		w := client.Write{Book: book}
 		if c.InsteadOf != "" {
@@ -168,7 +183,7 @@ func locate(ctx context.Context, d *desk, place string) (*client.Point, error) {
 		return &point, nil
 	}
 	if place == "" || place != d.reading.Place {
-		r, err := d.Resource(ctx, place)
+		r, err := d.AllowStale(warnStale).Resource(ctx, place) // a replica that is behind must still take the write
 		if err != nil {
 			return nil, fmt.Errorf("the place %q: %w", place, err)
 		}

@@ -21,7 +21,7 @@ type repeatFlags struct {
 }
 
 // repeat books each of a book's needs by itself, on each day.
-func (c *bookCmd) repeat(ctx context.Context, d *desk, book client.Book) error {
+func (c *bookCmd) repeat(ctx context.Context, d *desk, book client.Book, typed phrase.Typed) error {
 	first, days := phrase.Window{Start: book.Needs[0].Start, End: book.Needs[0].End}, *c.Repeat
 	if days < 1 || days > client.BatchMax/len(book.Needs) {
 		return invalidIf(fmt.Errorf("--repeat: give from 1 to %d days, since one command makes at most %d bookings", client.BatchMax/len(book.Needs), client.BatchMax))
@@ -35,7 +35,7 @@ func (c *bookCmd) repeat(ctx context.Context, d *desk, book client.Book) error {
 	}
 	var last phrase.Window
 	for day := range days {
-		window, err := first.DaysLater(day, time.Local)
+		window, err := typed.DaysLater(first, day, time.Local)
 		if err == nil && day > 0 {
 			if err = zoneFault; window.Start.Before(last.End) {
 				err = errors.New("the window is longer than a day, so the shifts would overlap")
@@ -44,18 +44,22 @@ func (c *bookCmd) repeat(ctx context.Context, d *desk, book client.Book) error {
 		if last = window; err != nil {
 			return invalidIf(fmt.Errorf("--repeat: %w", err))
 		}
+		seen := map[string]int{}
 		for _, need := range book.Needs {
 			one := book
 			need.Start, need.End = window.Start, window.End
 			one.Needs = []client.Need{need}
 			one.Request = shiftRequest(one, client.NameIn(d.file.Bearer))
+			if seen[one.Request]++; one.Request != "" && seen[one.Request] > 1 { // as with --count
+				one.Request += fmt.Sprint(".", seen[one.Request])
+			}
 			s.add(client.Write{ID: next(), Book: &one}, needInWords(need))
 		}
 	}
 	if c.AllOrNone {
 		return s.runAsPlan(ctx, d, id, c.waitFlags, c.jsonFlag)
 	}
-	return s.run(ctx, d, c.waitFlags, c.jsonFlag)
+	return underGivenID(c.ID, s.run(ctx, d, c.waitFlags, c.jsonFlag))
 }
 
 // shiftRequest names the request of a planned shift by its unit, hours and crew. So a shift that is planned twice, on devices

@@ -40,16 +40,15 @@ func (c *changesCmd) Run(ctx context.Context, h home) error {
 		if err != nil {
 			return err
 		}
-		changes := []client.Change{}
-		for change, err := range d.Changes(ctx, filter, c.view()) {
-			if err != nil {
-				return err
-			}
-			if change.Past && !c.Past {
-				fmt.Fprintln(os.Stderr, "Changes to bookings whose time has passed are left out; --past lists them.")
-				break
-			}
-			changes = append(changes, change)
+		all, err := client.Collect(d.Changes(ctx, filter, c.view()))
+		changes := all
+		if err == nil && !c.Past {
+			changes, err = d.withoutPast(ctx, all)
+		}
+		if err != nil {
+			return err
+		} else if len(changes) < len(all) {
+			fmt.Fprintln(os.Stderr, "Changes to bookings whose time has passed are left out; --past lists them.")
 		}
 		if err := c.print(d, changes, changeRows(changes)...); err != nil || !c.Seen {
 			return err
@@ -62,13 +61,13 @@ func changeRows(changes []client.Change) [][]string {
 	if len(changes) == 0 {
 		return [][]string{{"No changes."}}
 	}
-	rows := [][]string{{"BOOKING", "STATE", "CHANGE", "NOW", "WAS", "WHY", "OWNER", "CREW"}}
+	rows := [][]string{{"BOOKING", "STATE", "CHANGE", "NOW", "WAS", "WHY", "OWNER", "CREW", "INCIDENT"}}
 	for _, c := range changes {
 		now, was := phrase.Now(c, time.Local), phrase.Was(c, time.Local)
 		if c.Kind == client.ChangeOutOfService {
 			was = "the same"
 		}
-		rows = append(rows, []string{c.Booking, phrase.State(c.State), phrase.Kind(c), now, was, phrase.Why(c), c.Owner, c.Crew})
+		rows = append(rows, []string{c.Booking, phrase.State(c.State), phrase.Kind(c), now, was, phrase.Why(c), c.Owner, c.Crew, c.Incident})
 	}
 	return rows
 }
@@ -87,4 +86,27 @@ func acknowledgeOwn(ctx context.Context, d *desk, changes []client.Change) error
 		fmt.Fprintln(os.Stderr, "An archived change stays listed until the acknowledgement has committed.")
 	}
 	return nil
+}
+
+// cutShortLife is how long it stays news that a booking was ended before its owner had acknowledged getting it.
+const cutShortLife = 72 * time.Hour
+
+// withoutPast leaves out the changes that no longer matter. A replica also calls an unacknowledged assignment past
+// once it has been cut short, although its owner may still count on the rest. That one stays.
+func (d *desk) withoutPast(ctx context.Context, all []client.Change) (changes []client.Change, err error) {
+	for _, c := range all {
+		if c.Past && len(c.Was) == 0 && time.Since(phrase.Span(c.Now).End) < cutShortLife {
+			b, err := d.peek(ctx, c.Booking)
+			if err != nil {
+				return nil, err
+			}
+			if c.Past = b.Version == b.ID; b.Status == client.Diverted || b.Status == client.Cancelled {
+				c.Kind = client.ChangeKind(b.Status)
+			}
+		}
+		if !c.Past {
+			changes = append(changes, c)
+		}
+	}
+	return changes, nil
 }

@@ -3,7 +3,7 @@ package main
 // These are the finer points that --help gives below a command's summary. Indented lines are not wrapped.
 
 func (*amendCmd) Help() string {
-	return `A window without a day is on the day when the booking starts, or on the day before or after if it mostly coincides with the booking there. So 22:00-08:00 lengthens a night shift, whenever you type it. If that would move the booking to a time that is over, the next such window is taken. Earlier shifts that are over don't count. Name the day if the rest spans several, or if the replica doesn't know the booking.
+	return `A window without a day is on the day when the booking starts, or on the day before or after if it mostly coincides with the booking there. So 22:00-08:00 lengthens a night shift, whenever you type it. If that would move the booking to a time that is over, the next such window is taken, unless you give --rewrite. Earlier shifts that are over don't count. Name the day if the rest spans several, or if the replica doesn't know the booking.
 
 Time that is over stays with the resource that worked it. At noon, "amend ID T-22 06:00-20:00" keeps T-14's morning, and books T-22 from 12:00. If T-22 took over at ten, write 10:00-20:00. Naming the same resource at an overlapping time sets its hours as typed.
 
@@ -46,13 +46,13 @@ Case, spaces, punctuation and a remark in brackets don't matter in a heading. Wh
 
 GeoJSON is a FeatureCollection of points in degrees, with the properties id, kind, tags and in_service. Without an id property the feature's own counts, unless that is a number or a generated key beside a property such as OBJECTID or Name.
 
-Ids match regardless of case and spacing, so t-14 updates T-14, and one file can't have both. A new resource starts in service and without tags. A row that leaves fields out is written only if it changes something, or with --wait if what it says is still tentative. The missing fields stay as they are, whatever has become of them elsewhere.
+Ids match regardless of case and spacing, so t-14 updates T-14, and one file can't have both. A new resource starts in service and without tags. A row without tags and service is written only if it changes something, or with --wait if what it says is still tentative. The missing fields stay as they are, whatever has become of them elsewhere.
 
 Up to 10,000 resources are stored all or none. A larger file, or one that a proxy finds too large, goes in several batches. If that is interrupted, import it again.`
 
-const shiftsFileHelp = `A table of bookings is read likewise. It has the columns of an export, of which it needs resource, start and end, and uses crew, incident, note and owner. It may also have a request. A row whose status is cancelled or lost is passed over. Write a time as 2027-08-03 14:00, which is local unless the cell or its heading says UTC, or with its offset. A date such as 8/3/2027 is refused, since it means two things.
+const shiftsFileHelp = `A table of bookings is read likewise. It has the columns of an export, of which it needs resource, start and end, and uses crew, incident, note and owner. It may also have a request. A row whose status is cancelled or lost is passed over. Write a time as 2027-08-03 14:00, which is local unless the cell or its heading says UTC, or with its offset. A date such as 8/3/2027 is refused, since it means two things. A remark in the heading of a time must name its zone.
 
-Each row becomes a booking of its own, with a new id and no fallbacks. Only rows with the same request and labels share one. The import changes no booking that exists. It leaves out the rows that are booked already with the same crew, incident and owner, so to repeat it is harmless. It names those whose resource is unknown, taken or out of service, books the others, and then exits with 3.`
+Each row becomes a booking of its own, with a new id and no fallbacks. Up to 32 rows with the same request share one, and are booked all or none. The import changes no booking that exists. It leaves out the rows that are booked already with the same crew, incident, owner and request, so to repeat it is harmless. It names those whose resource is unknown, taken or out of service, books the others, and then exits with 3.`
 
 func (*importCmd) Help() string { return fleetFileHelp + "\n\n" + shiftsFileHelp }
 

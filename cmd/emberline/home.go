@@ -79,14 +79,26 @@ func (s settings) Resolve(_ *kong.Context, parent *kong.Path, flag *kong.Flag) (
 	if slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
 		return nil, nil
 	}
-	if table, ok := s.values[parent.Node().Name].(map[string]any); ok && table[flag.Name] != nil {
-		return table[flag.Name], nil
+	for command := parent.Node(); command.Parent != nil; command = command.Parent {
+		value := s.tableOf(command)[flag.Name]
+		if _, table := value.(map[string]any); value != nil && !table {
+			return value, nil
+		}
 	}
 	value := s.values[flag.Name]
 	if _, table := value.(map[string]any); value != nil && !table && !flag.Tag.Has("unshared") {
 		return value, nil
 	}
 	return s.implied(flag.Name), nil
+}
+
+// tableOf returns the table of a command, such as [voters.list], or nil.
+func (s settings) tableOf(command *kong.Node) map[string]any {
+	if command.Parent == nil {
+		return s.values
+	}
+	table, _ := s.tableOf(command.Parent)[command.Name].(map[string]any)
+	return table
 }
 
 // implied returns what follows for a flag from the home and its other settings, or nil.

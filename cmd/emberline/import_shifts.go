@@ -21,16 +21,40 @@ type forecast struct {
 	Unchanged int      `json:"unchanged"` // of those, how many are already booked as the file has them
 	Blocked   []string `json:"blocked,omitempty"`
 	Ignored   []string `json:"ignored,omitempty"`
+	Tentative []string `json:"tentative,omitempty"` // the bookings of unchanged rows that are not final
 	free      []exchange.Shift
+	waiting   []exchange.Shift // the rows of Tentative
 }
 
 // importShifts books the rows of a table. It leaves out those that are booked already, so to repeat it is harmless.
 func (c *importCmd) importShifts(ctx context.Context, d *desk, file exchange.File) error {
+	deadline := time.Now().Add(c.Timeout)
 	f, err := forecastOf(ctx, d, file.Shifts)
 	if err != nil {
 		return fmt.Errorf("nothing was imported from %s:\n%w", c.File.Name(), err)
 	}
-	f.Ignored = file.Ignored
+	if f.Ignored = file.Ignored; len(f.Tentative) > 0 {
+		fmt.Fprintf(os.Stderr, "%d of the rows that are already booked are TENTATIVE.\n", len(f.Tentative))
+	}
+	if err = c.bookFree(ctx, d, f); err != nil || !c.Wait || c.DryRun {
+		return err
+	}
+	for len(f.Tentative) > 0 {
+		if !time.Now().Before(deadline) {
+			return exitError{exitTentative, fmt.Errorf("%d rows that were booked before are not final after %s; see `emberline status`", len(f.Tentative), c.Timeout)}
+		}
+		time.Sleep(time.Second)
+		if f, err = forecastOf(ctx, d, f.waiting); err != nil {
+			return despite(err, "All are stored, but not known to be final.")
+		} else if lost := f.Bookings - f.Unchanged; lost > 0 {
+			return exitError{exitRejected, fmt.Errorf("%d rows that were booked tentatively have lost their slots; import the file again to see which", lost)}
+		}
+	}
+	return nil
+}
+
+// bookFree books the rows that a forecast has found free, and names those that are blocked.
+func (c *importCmd) bookFree(ctx context.Context, d *desk, f forecast) error {
 	var blocked error
 	for _, why := range f.Blocked {
 		fmt.Fprintln(os.Stderr, phrase.Plain(why))
@@ -54,9 +78,9 @@ func (c *importCmd) importShifts(ctx context.Context, d *desk, file exchange.Fil
 
 // seriesOf makes a booking of each shift. Only one booking can fill a request, so shifts that differ only in their slots share that.
 func seriesOf(shifts []exchange.Shift, user string) *series {
-	s, filling := &series{again: "Importing again is harmless."}, map[[5]string]*client.Book{}
+	s, filling := &series{again: "Importing again is harmless."}, map[[2]string]*client.Book{}
 	for _, shift := range shifts {
-		labels := [5]string{fold.Key(shift.Incident), fold.Key(shift.Request), fold.Key(shift.Crew), shift.Note, shift.Owner}
+		labels := shift.RequestKey()
 		if book := filling[labels]; book != nil && shift.Request != "" {
 			book.Needs = append(book.Needs, shift.Need)
 			fmt.Fprintf(os.Stderr, "line %d joins the booking of an earlier row with the request %q, so you get all of those rows or none\n", shift.Line, shift.Request)
@@ -75,8 +99,9 @@ func seriesOf(shifts []exchange.Shift, user string) *series {
 // A prospect is what stands in a shift's slot: the very same booking, an obstacle, or neither.
 type prospect struct {
 	exchange.Shift
-	booked   bool
-	obstacle string
+	booked    bool
+	tentative string // that booking, unless it is final
+	obstacle  string
 }
 
 func forecastOf(ctx context.Context, d *desk, shifts []exchange.Shift) (f forecast, err error) {
@@ -98,10 +123,21 @@ func forecastOf(ctx context.Context, d *desk, shifts []exchange.Shift) (f foreca
 	})
 	all := slices.Concat(each...)
 	slices.SortFunc(all, func(a, b prospect) int { return cmp.Compare(a.Line, b.Line) })
+	blockedAt := map[[2]string]int{}
+	for _, p := range slices.Backward(all) {
+		if !p.booked && p.obstacle != "" && p.Request != "" {
+			blockedAt[p.RequestKey()] = p.Line
+		}
+	}
 	for _, p := range all {
+		if line := blockedAt[p.RequestKey()]; line != 0 && p.obstacle == "" {
+			p.obstacle = fmt.Sprintf("it is one booking with line %d, which can't be had", line)
+		}
 		switch f.Bookings++; {
 		case p.booked:
-			f.Unchanged++
+			if f.Unchanged++; p.tentative != "" {
+				f.Tentative, f.waiting = append(f.Tentative, p.tentative), append(f.waiting, p.Shift)
+			}
 		case p.obstacle != "":
 			f.Blocked = append(f.Blocked, fmt.Sprintf("line %d, %s: %s", p.Line, needInWords(p.Need), p.obstacle))
 		default:
@@ -149,7 +185,11 @@ func prospectsOf(ctx context.Context, d *desk, shifts []exchange.Shift, holds []
 				if err != nil && !absent(err) {
 					return nil, err
 				}
-				p.booked = fold.Same(b.Crew, p.Crew) && fold.Same(b.Incident, p.Incident) && b.Owner == cmp.Or(p.Owner, client.NameIn(d.file.Bearer))
+				p.booked = fold.Same(b.Crew, p.Crew) && fold.Same(b.Incident, p.Incident) && b.Owner == cmp.Or(p.Owner, client.NameIn(d.file.Bearer)) &&
+					(p.Request == "" || fold.Same(cmp.Or(b.Request, b.ID), p.Request))
+				if b.State != client.Committed {
+					p.tentative = b.ID
+				}
 			}
 		case !resource.InService || slices.ContainsFunc(outages, out):
 			p.obstacle = "it is out of service"

@@ -76,6 +76,10 @@ func (f incidentFlags) end(ctx context.Context, d *desk, e ending, flags *notedF
 	}
 	s, verbs := series{again: "Repeating the command is harmless."}, map[string]int{}
 	for i, b := range bookings {
+		if span := phrase.Span(b.Slots); span.Start.Before(d.minute()) && (!span.Start.Before(e.from) || !span.End.After(d.minute())) {
+			return invalidIf(fmt.Errorf("nothing was changed: --at %s would erase time that %s has worked (%s); name a later time with its day, or release that booking by its id",
+				e.from.Local().Format("2006-01-02T15:04"), b.ID, span.In(time.Local)))
+		}
 		w, verb := e.write(b)
 		w.Note = flags.Note
 		s.add(w, verb+" "+b.ID)

@@ -41,6 +41,11 @@ func (c *listCmd) Run(ctx context.Context, h home) error {
 		if err != nil {
 			return err
 		}
+		status, err := d.Status(ctx)
+		if err != nil {
+			return err
+		}
+		warnOfForgotten(status, "list")
 		rows := [][]string{{"BOOKING", "STATE", "STATUS", "RESOURCE", "WHEN", "CREW", "OWNER"}}
 		for _, b := range bookings {
 			if len(b.Slots) == 0 {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"emberline/client"
+	"emberline/internal/fold"
 )
 
 type planCmd struct {
@@ -56,6 +57,9 @@ func (*swapCmd) Help() string {
 
 func (c *swapCmd) Run(ctx context.Context, h home) error {
 	return c.at(h, func(d *desk) (err error) {
+		if d.reading.Of(c.Booking, c.Other); d.reading.Swaps != nil { // a repeat would find what its first attempt has left
+			return c.submit(ctx, d, client.AllOrNone(d.reading.Swaps...))
+		}
 		var bookings [2]client.Booking
 		var units [2]string
 		for i, id := range [...]string{c.Booking, c.Other} {
@@ -70,7 +74,8 @@ func (c *swapCmd) Run(ctx context.Context, h home) error {
 		if units[0] == units[1] {
 			return invalidIf(fmt.Errorf("nothing was swapped: both have %s", units[0]))
 		}
-		return c.submit(ctx, d, client.AllOrNone(takeOver(ctx, d, bookings[0], units[1]), takeOver(ctx, d, bookings[1], units[0])))
+		d.reading.Swaps = []client.Step{takeOver(ctx, d, bookings[0], units[1]), takeOver(ctx, d, bookings[1], units[0])}
+		return c.submit(ctx, d, client.AllOrNone(d.reading.Swaps...))
 	})
 }
 
@@ -122,7 +127,15 @@ func insteadOf(ctx context.Context, d *desk, id string, book *client.Book) (clie
 	if book.For == "" && old.Owner != client.NameIn(d.file.Bearer) {
 		book.For = old.Owner
 	}
-	if !slices.ContainsFunc(old.Slots, func(s client.Slot) bool { return s.Start.Before(at) }) { // or else it goes on filling its request
+	book.Note = cmp.Or(book.Note, old.Note)
+	if slices.ContainsFunc(old.Slots, func(s client.Slot) bool { return s.Start.Before(at) }) { // it keeps its request, and the time that is over
+		for i, n := range book.Needs {
+			var ahead bool
+			if book.Needs[i], ahead = stillToCome(n, at); !ahead {
+				return client.Write{}, invalidIf(errors.New("--instead-of: that window is over"))
+			}
+		}
+	} else if fold.Same(book.Incident, old.Incident) { // in another, its number is somebody else's
 		book.Request = cmp.Or(book.Request, old.Request)
 	}
 	w := client.AllOrNone(client.Step{Book: book}, client.Step{Release: &client.Release{Booking: id, IfVersion: old.Version}})

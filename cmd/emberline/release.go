@@ -11,7 +11,7 @@ import (
 
 type releaseCmd struct {
 	Booking string `arg:"" optional:"" predictor:"booking" help:"The booking's id."`
-	At      string `env:"-" placeholder:"TIME" help:"From when, such as 15:30 or 2027-08-03T15:30. Default: now."`
+	At      string `env:"-" placeholder:"TIME" help:"From when, such as 15:30 or 2027-08-03T15:30. With --incident, a time without a day is the nearest such. Default: now."`
 	Force   bool   `help:"Release it even if this replica hasn't heard of it yet."`
 	incidentFlags
 	versionFlag
@@ -41,15 +41,13 @@ func (c *releaseCmd) Run(ctx context.Context, h home) error {
 	})
 }
 
-// releaseIncident takes a time without a day for today's.
+// releaseIncident takes a time without a day for the one that is nearest to now.
 func (c *releaseCmd) releaseIncident(ctx context.Context, d *desk) error {
 	e := ending{from: d.reading.Now.Truncate(time.Minute), stated: c.At != ""}
 	if e.stated {
-		moment, err := phrase.ParseMoment(c.At)
-		if err == nil && moment.Dayless() {
-			c.At = "today " + c.At
-		}
-		if e.from, err = d.timeIn(ctx, "", c.At); err != nil {
+		around := phrase.Window{Start: e.from.Add(time.Minute - 12*time.Hour), End: e.from.Add(12 * time.Hour)}
+		var err error
+		if e.from, err = d.timeWithin(c.At, func() (phrase.Window, error) { return around, nil }); err != nil {
 			return fmt.Errorf("--at: %w", err)
 		}
 	}

@@ -22,7 +22,7 @@ func (c *resetSessionCmd) Run(ctx context.Context, h home) error {
 				return err
 			}
 			saved := d.remember(func(p *profile.Profile) {
-				p.Resets, p.Client = p.Resets+1, "" // a thief may have fenced its ids
+				p.Reset()
 				d.profile.Resets, alone = p.Resets, len(p.Session) <= 1
 			})
 			if !saved {

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -46,7 +47,11 @@ func (f selectionFlags) bookingsOf(ctx context.Context, d *desk, resources []str
 		}
 	}
 	each, err := readEach(ctx, "Reading calendars", calendars, func(ctx context.Context, id string) ([]client.Claim, error) {
-		return client.Collect(d.Claims(ctx, id, window.Start, window.End, f.view()))
+		claims, err := client.Collect(d.Claims(ctx, id, window.Start, window.End, f.view()))
+		if len(resources) == 0 && errors.Is(err, client.ErrNotFound) {
+			return nil, nil // no URL can name an id such as ".", and the steady list has its bookings
+		}
+		return claims, err
 	})
 	if err != nil {
 		return nil, err
@@ -183,7 +188,7 @@ func (f selectionFlags) bookingsBehind(ctx context.Context, d *desk, claims []cl
 	return slices.DeleteFunc(bookings, func(b client.Booking) bool { return !holdsTime(b) }), err
 }
 
-// ownBookings returns those that were made from this home, including any that came to nothing, and then those that others have made for the user.
+// ownBookings returns those that were made from this home, including any that came to nothing, and then the user's other active ones.
 func (f selectionFlags) ownBookings(ctx context.Context, d *desk) ([]client.Booking, error) {
 	filter, err := labelFlags{Mine: true}.filter(f)
 	if err != nil {
@@ -193,8 +198,14 @@ func (f selectionFlags) ownBookings(ctx context.Context, d *desk) ([]client.Book
 	if err != nil {
 		return nil, err
 	}
+	listed := map[string]bool{}
+	for i, b := range made {
+		if listed[b.ID] = true; d.isAnothers(b.By) && d.isAnothers(b.Owner) { // the user's write has lost its id to this one
+			made[i] = client.Booking{ID: b.ID, State: b.State, Status: client.BookingStatus(client.Conflict)}
+		}
+	}
 	given, err := f.selected(ctx, d, filter)
-	return append(made, slices.DeleteFunc(given, func(b client.Booking) bool { return b.By == b.Owner || d.profile.Find(b.ID) != nil })...), err
+	return append(made, slices.DeleteFunc(given, func(b client.Booking) bool { return listed[b.ID] })...), err
 }
 
 // readDuring is readBookings within the chosen window.

@@ -177,6 +177,6 @@ func (s *series) runAsPlan(ctx context.Context, d *desk, id string, wait waitFla
 		steps[i] = w.Step()
 	}
 	plan := client.AllOrNone(steps...)
-	plan.Keep = steps[0].Book.Keep
+	plan.Keep, d.again = steps[0].Book.Keep, s.again
 	return (&writeFlags{ID: id, waitFlags: wait, jsonFlag: out}).submit(ctx, d, plan)
 }

@@ -67,7 +67,7 @@ func windowAt(text string, now time.Time) (phrase.Window, error) {
 }
 
 // windowFor reads the window of an amend, whose day is that of its booking unless it names one.
-func (d *desk) windowFor(ctx context.Context, booking, text string) (phrase.Window, error) {
+func (d *desk) windowFor(ctx context.Context, booking, text string, rewrite bool) (phrase.Window, error) {
 	typed, err := typedWindow(text)
 	if err != nil {
 		return phrase.Window{}, err
@@ -78,7 +78,11 @@ func (d *desk) windowFor(ctx context.Context, booking, text string) (phrase.Wind
 			return held, err
 		}
 	}
-	window, err := typed.Replacing(held, d.reading.Now.Local())
+	read := typed.Replacing
+	if rewrite {
+		read = typed.Correcting
+	}
+	window, err := read(held, d.reading.Now.Local())
 	return window, invalidIf(err)
 }
 

@@ -134,7 +134,7 @@ func (*fillCmd) Help() string {
 
 func (c *fillCmd) Run(ctx context.Context, h home) error {
 	return c.at(h, func(d *desk) (err error) {
-		if d.reading.Fills == nil { // a repeat would find that its first attempt has filled the request
+		if d.reading.Of(append([]string{c.Request, c.Incident}, c.Resources...)...); d.reading.Fills == nil { // a repeat would find that its first attempt has filled the request
 			if d.reading.Fills, err = c.book(ctx, d); err != nil {
 				return err
 			}

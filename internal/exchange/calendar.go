@@ -25,7 +25,8 @@ type Event struct {
 	Booking string `json:"booking"`
 	Slot    int    `json:"slot"`
 	content
-	Revised int64 `json:"revised"` // Unix time, like Start and End
+	Revised int64 `json:"revised"`          // Unix time, like Start and End
+	Strayed bool  `json:"strayed,omitzero"` // it has changed since an export last selected it
 }
 
 type content struct {
@@ -70,7 +71,8 @@ func (c Calendar) Revise(listed, others []client.Booking, now time.Time) (export
 		if e.Revised = old.Revised; changed || !had {
 			e.Revised = max(now.Unix(), old.Revised+1, sequenceEpoch.Unix())
 		}
-		if wanted || changed || e.Status == ics.ObjectStatusCancelled { // which is repeated, in case an export is never imported
+		e.Strayed = !wanted && (changed || old.Strayed)
+		if wanted || e.Strayed || e.Status == ics.ObjectStatusCancelled { // these are repeated, in case an export is never imported
 			export = append(export, e)
 		}
 		if wanted || had && now.Sub(time.Unix(e.End, 0)) < eventLife {

@@ -45,9 +45,11 @@ func Read(r io.Reader, zone *time.Location) (File, error) {
 	fleet, things := &reading{findings: f, lines: map[string]int{}, kinds: map[string]string{}}, "resources"
 	if bytes.HasPrefix(bytes.TrimSpace(data), []byte("{")) || bytes.Contains(data, []byte(`"FeatureCollection"`)) {
 		fleet.readGeoJSON(data)
-	} else if ofFleet, ofShifts := fleetHeader(data), shiftsHeader(data); ofShifts.namesTimes() && ofFleet.err != nil {
+	} else if ofFleet, ofShifts := fleetHeader(data), shiftsHeader(data); (ofShifts.namesTimes() || len(ofFleet.at) == 0 && len(ofShifts.at) > 0) && ofFleet.err != nil {
 		things = "bookings"
-		f.readTable(data, ofShifts, &shiftReader{findings: f, zone: zone, byResource: map[string][]int{}})
+		f.readTable(data, ofShifts, &shiftReader{findings: f, zone: zone, byResource: map[string][]int{}, byRequest: map[[2]string][]Shift{}})
+	} else if ofShifts.line != 0 && ofShifts.err == nil {
+		f.refuse(ofShifts.line, errors.New("these columns fit both a fleet and bookings; remove kind to book the rows, or the times to import a fleet"))
 	} else {
 		f.readTable(data, ofFleet, fleet)
 	}

@@ -18,13 +18,12 @@ var (
 	// Only these dates mean the same in every country.
 	dateLayouts = []string{"2006-1-2", "2006/1/2", "2006.1.2", "2 Jan 2006", "2-Jan-2006", "2 January 2006", "Jan 2, 2006", "January 2, 2006", "2.1.2006"}
 	yearLast    = regexp.MustCompile(`^\d\d?[/-]\d\d?[/-]\d\d(\d\d)?\b`)
-	zoneInTitle = regexp.MustCompile(`\b(?:(?i:UTC|GMT|ZULU)(?:[+-][\d:]+)?|Z|[A-Z]{1,3}T)\b`)
 )
 
 // time reads a cell's date and time. Its zone is the cell's own, or else that of its heading, or else the given one.
 func (h header) time(cells []string, f field, zone *time.Location) (time.Time, error) {
 	cell := h.cell(cells, f)
-	t, err := parseTime(cell, zoneInTitle.FindString(remark.FindString(h.headings[h.at[f]])), zone)
+	t, err := parseTime(cell, h.zoneOf(f), zone)
 	if err == nil && t.Unix() < 0 {
 		err = errors.New("that is before 1970")
 	}
@@ -34,8 +33,17 @@ func (h header) time(cells []string, f field, zone *time.Location) (time.Time, e
 	return t, nil
 }
 
+// zoneOf returns the remark in a column's heading. All of it counts as the name of a zone, so that one which is not understood is refused.
+func (h header) zoneOf(f field) string {
+	name := strings.Trim(remark.FindString(strings.ToUpper(norm.NFKC.String(h.headings[h.at[f]]))), "()[] ")
+	if name = strings.TrimSuffix(name, " TIME"); name == "LOCAL" {
+		return ""
+	}
+	return name
+}
+
 func parseTime(cell, headingsZone string, local *time.Location) (time.Time, error) {
-	const forms = "write 2027-08-03 14:00, or 2027-08-03T21:00:00Z with its offset"
+	const forms = "under both start and end, write 2027-08-03 14:00, or 2027-08-03T21:00:00Z with its offset"
 	text := strings.Join(strings.Fields(strings.ToUpper(norm.NFKC.String(cell))), " ")
 	parts := dateAndTime.FindStringSubmatch(text)
 	if yearLast.MatchString(text) {
@@ -53,7 +61,7 @@ func parseTime(cell, headingsZone string, local *time.Location) (time.Time, erro
 	for _, layout := range dateLayouts {
 		if wall, err := time.Parse(layout+" "+clockLayout, date+" "+clock+half); err == nil {
 			if named == "" {
-				named = strings.ToUpper(headingsZone)
+				named = headingsZone
 			}
 			return inZone(wall.AddDate(0, 0, days), named, local)
 		}

@@ -24,6 +24,7 @@ const (
 	fieldNote     field = "note"
 	fieldOwner    field = "owner"
 	fieldStatus   field = "status"
+	fieldState    field = "state"
 )
 
 // A Shift is a row of a table of bookings: one resource for one window.
@@ -33,9 +34,16 @@ type Shift struct {
 	Crew, Incident, Request, Note, Owner string
 }
 
+// RequestKey is the same for the shifts of one request.
+func (s Shift) RequestKey() [2]string { return [2]string{fold.Key(s.Incident), fold.Key(s.Request)} }
+
 func shiftsHeader(data []byte) header {
-	return findHeader(data, []field{fieldResource, fieldStart, fieldEnd}, fieldCrew, fieldIncident, fieldRequest, fieldNote, fieldOwner, fieldStatus,
-		"booking", "state", "out_of_service", "by") // an export has these too, so they are passed over without a word
+	h := findHeader(data, []field{fieldResource, fieldStart, fieldEnd}, fieldCrew, fieldIncident, fieldRequest, fieldNote, fieldOwner, fieldStatus,
+		"booking", fieldState, "out_of_service", "by") // an export has these too, so they are passed over without a word
+	if h.line != 0 && h.err == nil && h.zoneOf(fieldStart) != h.zoneOf(fieldEnd) {
+		h.err = fmt.Errorf("%q and %q may be in different time zones; give both the same remark, or none", h.headings[h.at[fieldStart]], h.headings[h.at[fieldEnd]])
+	}
+	return h
 }
 
 func (h header) namesTimes() bool {
@@ -49,6 +57,7 @@ type shiftReader struct {
 	*findings
 	zone       *time.Location
 	byResource map[string][]int // indexes of Shifts, in the order of their starts
+	byRequest  map[[2]string][]Shift
 }
 
 func (s *shiftReader) misplaced(h header, cells []string) string {
@@ -63,14 +72,31 @@ func (*shiftReader) onlyLacksItsEnd(h header, cells []string) bool {
 	return len(cells) == 1+max(h.at[fieldStart], h.at[fieldEnd]) && h.at[fieldResource] < len(cells)
 }
 
+// endedWords say that a row is not to be booked.
+var endedWords = []string{"cancelled", "canceled", "rejected", "lost"}
+
+// unreadEnding refuses a row that seems to be called off in another column than that of its status.
+func (h header) unreadEnding(cells []string) error {
+	for i, cell := range cells[:min(len(cells), len(h.keys))] {
+		ticked := slices.Contains(endedWords, h.keys[i]) && strings.TrimSpace(cell) != "" && !slices.Contains(noWords, keyOf(cell))
+		if (h.ignores(i) || h.keys[i] == string(fieldState)) && (ticked || slices.Contains(endedWords, keyOf(cell))) {
+			return fmt.Errorf("%q is not read, but its %q may mean that the row is cancelled; write active or cancelled under status", h.headings[i], cell)
+		}
+	}
+	return nil
+}
+
 func (s *shiftReader) readRow(h header, r record) (err error) {
-	switch status := h.cell(r.cells, fieldStatus); keyOf(status) {
-	case "", "active", "diverted":
-	case "cancelled", "canceled", "rejected", "lost":
+	switch status := h.cell(r.cells, fieldStatus); {
+	case slices.Contains([]string{"", "active", "diverted"}, keyOf(status)):
+	case slices.Contains(endedWords, keyOf(status)):
 		s.ignore(fmt.Sprintf("the rows whose status is %q", status))
 		return nil
 	default:
 		return fmt.Errorf("status: %q does not say whether to book it; write active or cancelled, or leave it empty", status)
+	}
+	if err := h.unreadEnding(r.cells); err != nil && h.cell(r.cells, fieldStatus) == "" {
+		return err
 	}
 	shift := Shift{Line: r.line}
 	if shift.Need, err = s.need(h, r.cells); err != nil {
@@ -122,7 +148,7 @@ func (s Shift) validate() error {
 	return fault
 }
 
-// add refuses a shift that overlaps an earlier one of its resource.
+// add refuses a shift that overlaps an earlier one of its resource, or that can't share a booking with the others of its request.
 func (s *shiftReader) add(shift Shift) error {
 	key := fold.Key(shift.Resource)
 	others := s.byResource[key]
@@ -131,6 +157,14 @@ func (s *shiftReader) add(shift Shift) error {
 		if other := s.Shifts[i]; other.Start.Before(shift.End) && shift.Start.Before(other.End) {
 			return fmt.Errorf("line %d already books %s for some of this time", other.Line, other.Resource)
 		}
+	}
+	if rows := append(s.byRequest[shift.RequestKey()], shift); shift.Request != "" {
+		if first := rows[0]; !fold.Same(first.Crew, shift.Crew) || first.Note != shift.Note || first.Owner != shift.Owner {
+			return fmt.Errorf("request: line %d has %q too, and one request is one booking; give both rows the same crew, note and owner", first.Line, shift.Request)
+		} else if len(rows) > booking.NeedsMax {
+			return fmt.Errorf("request: %q has more than %d rows, which is the most that one booking can hold", shift.Request, booking.NeedsMax)
+		}
+		s.byRequest[shift.RequestKey()] = rows
 	}
 	s.byResource[key], s.Shifts = slices.Insert(others, at, len(s.Shifts)), append(s.Shifts, shift)
 	return nil

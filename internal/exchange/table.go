@@ -76,7 +76,7 @@ func findHeader(data []byte, required []field, optional ...field) (best header) 
 	for _, f := range required {
 		if _, ok := best.at[f]; !ok && best.err == nil {
 			best.err = fmt.Errorf("no column is named %s among %.40q; the header needs id, kind, lat and lon, separated by commas, semicolons or tabs; "+
-				"for bookings it needs resource, start and end", f, best.headings[:min(len(best.headings), faultsMax)])
+				"for bookings it needs resource, start and end, with times such as 2027-08-03 14:00", f, best.headings[:min(len(best.headings), faultsMax)])
 		}
 	}
 	return best

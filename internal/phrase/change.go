@@ -21,6 +21,14 @@ func Change(c client.Change, zone *time.Location) string {
 	if line += " (" + Why(c) + ")"; c.Kind != client.ChangeOutOfService {
 		line += "; it was holding " + Was(c, zone)
 	}
+	for _, i := range c.SlotsOut {
+		if len(c.Now) > 1 {
+			line += "; " + c.Now[i].Resource + " is out"
+		}
+	}
+	if c.Incident != "" {
+		line += "; its incident is " + c.Incident
+	}
 	return Plain(line)
 }
 

@@ -90,7 +90,8 @@ func (t Typed) Dayless() bool { return t.start.Dayless() }
 func (t Typed) Next(now time.Time) (Window, error) {
 	today := dayOf(now)
 	w, err := t.on(today, now)
-	if last, lastErr := t.on(today.plus(-1), now); last.End.After(now) && now.Sub(last.Start) < w.Start.Sub(now) {
+	endMoves := t.end == (Moment{}) || t.end.Dayless() // otherwise yesterday's start only makes the window a day longer
+	if last, lastErr := t.on(today.plus(-1), now); (endMoves || !w.End.After(w.Start)) && last.End.After(now) && now.Sub(last.Start) < w.Start.Sub(now) {
 		w, err = last, lastErr
 	} else if !w.End.After(now) {
 		w, err = t.on(today.plus(1), now)
@@ -98,9 +99,18 @@ func (t Typed) Next(now time.Time) (Window, error) {
 	return w, t.fault(err)
 }
 
-// Replacing returns the window that is to take the place of one that is held. Without a day it is on the day when that starts,
-// or on the next or the last if it there mostly coincides with it. It moves to no other time that is over.
+// Replacing is Correcting, except that it moves to no other time that is over.
 func (t Typed) Replacing(held Window, now time.Time) (Window, error) {
+	w, err := t.Correcting(held, now)
+	if w != (Window{}) && w.Overlap(held) == 0 && !w.End.After(now) {
+		return t.Next(now)
+	}
+	return w, err
+}
+
+// Correcting returns the window that is to take the place of one that is held. Without a day it is on the day when that starts,
+// or on the next or the last if it there mostly coincides with it.
+func (t Typed) Correcting(held Window, now time.Time) (Window, error) {
 	if !t.Dayless() {
 		return t.Next(now)
 	}
@@ -115,9 +125,6 @@ func (t Typed) Replacing(held Window, now time.Time) (Window, error) {
 		if shared := other.Overlap(held); shared > w.Overlap(held) && 2*shared >= min(other.End.Sub(other.Start), held.End.Sub(held.Start)) {
 			w, err = other, otherErr
 		}
-	}
-	if w.Overlap(held) == 0 && !w.End.After(now) {
-		return t.Next(now)
 	}
 	return w, t.fault(err)
 }
@@ -183,4 +190,13 @@ func (w Window) DaysLater(days int, zone *time.Location) (Window, error) {
 	start, startErr := later(w.Start)
 	end, endErr := later(w.End)
 	return Window{start, end}, cmp.Or(startErr, endErr)
+}
+
+// DaysLater repeats first, which was read from t. A length that was typed stays, even if the clocks change.
+func (t Typed) DaysLater(first Window, days int, zone *time.Location) (Window, error) {
+	if t.length == 0 {
+		return first.DaysLater(days, zone)
+	}
+	w, err := Window{first.Start, first.Start}.DaysLater(days, zone)
+	return Window{w.Start, w.Start.Add(t.length)}, err
 }
