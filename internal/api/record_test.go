@@ -70,3 +70,7 @@ func TestAHistoryHasEveryAttemptAndNoAcknowledgement(t *testing.T) {
 	same(t, got, []string{"a:2 booked", "a:3 rejected", "a:4 applied"})
 	s.raw("GET /v1/bookings/a:3/history", "").want(t, 404, "id")
 }
+
+func TestTheUnfilledListRefusesABadLimit(t *testing.T) {
+	newVoter(t).raw("GET /v1/unfilled?limit=many", "").want(t, 400, "limit")
+}

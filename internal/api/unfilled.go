@@ -23,6 +23,9 @@ func (rd *reader) unfilledRoutes() []route {
 func (rd *reader) listUnfilled(c *call) (any, error) {
 	filter := state.UnfilledFilter{Labels: c.filter().Labels, Kind: c.query.name(anyKindParam)}
 	after, limit := c.query.cursor(), c.query.limit()
+	if c.query.err != nil {
+		return nil, c.query.err
+	}
 	var found []state.Unfilled
 	// Each read does a bounded part of the work, and others get the lock in between.
 	next := &after
