@@ -73,7 +73,7 @@ func (w *world) overwritten(e *entry, suits func(*entry) bool) (lost parts) {
 	for _, other := range w.edits[subject] {
 		if _, all := other.request.edits(); suits(other) && other.request.PutResource != nil {
 			lost |= all
-		} else if suits(other) && !other.idle {
+		} else if end, fits := w.end(e); suits(other) && !other.idle && (other.request.Release == nil || end == forever || !fits) {
 			lost |= other.sets.overwrites()
 		}
 	}

@@ -21,6 +21,7 @@ type timing struct {
 	keepsPast bool         // PastLevel is in force
 	final     bool         // the request is being committed
 	moment    state.Minute // before which time is over: the minute of the commit, or else of the acceptance
+	until     state.Minute // Amend: its slots will be cut short here, so no later time is checked; see endBefore
 	late      bool         // it counts from its commit, and not from when it was made; see isLate
 }
 
@@ -120,6 +121,18 @@ func (rs *Rules) isLate(r state.Reader, req *Request, row *state.Row, taken []st
 	}
 	req.looked += workPerRecall * latestPerWork
 	return !rs.log.acceptedAt(r, row.ID, req.Site) || !rs.log.acceptedAt(r, r.TakenBy(row.ID), req.Site)
+}
+
+// endBefore returns where an amend's slots must end, given the parts that its author's later edits have set. A later release
+// that has given time back supersedes it, unless all that is left is over and the amend was made before that ended. It then only says who worked those hours.
+func (r *Request) endBefore(view state.Reader, row *state.Row, later Parts) (end state.Minute, fits bool) {
+	switch end = state.EndOf(row.Slots); {
+	case later&releasedPart != 0:
+		return end, r.keepsPast && r.changesFrom(view.Season().Before) < end && end <= r.moment+1
+	case later&boundPart != 0:
+		return max(end, view.Bound(row.ID)), true
+	}
+	return state.MinuteMax, true
 }
 
 // regain adds to a booking's slots the worked time that an edit was shown, but that the booking lacks

@@ -136,6 +136,14 @@ func TestWorkedTimeOutlivesEveryEdit(t *testing.T) {
 			f.do("a:3", releaseOf("a:1", 0), "applied A60-180")
 			camp.returns("booked A60-250")
 		},
+		"a release that overtakes a change of units leaves each its hours": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:2", wants("B100-300").of("a:1"), "booked B100-300+A60-100")
+			f.now = 150
+			f.do("a:3", releaseOf("a:1", 0), "applied A60-150")
+			f.do("b:1", wants("B200-300").from(ben), "booked B200-300")
+			camp.returns("booked B100-150+A60-100")
+		},
 		"a clash over past time does not take the new unit": func(f *fire) {
 			camp := f.leave("camp")
 			camp.send("a:2", wants("B10-200"), "booked B10-200")

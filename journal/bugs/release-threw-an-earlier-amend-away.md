@@ -4,6 +4,6 @@
 
 **Cause.** Any release superseded all the slots of an earlier amend.
 
-**Fix.** One that finds nothing to give back records its minute, and the amend ends there. One that does give time back still supersedes the amend.
+**Fix.** One that finds nothing to give back records its minute, and the amend ends there. The same goes for one that has given time back, if all that is left is over. The amend then says which unit worked those hours.
 
 **Test.** `booking.TestWorkedTimeOutlivesEveryEdit`.

@@ -2,6 +2,7 @@ package model
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"emberline/client"
@@ -141,6 +142,14 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 	op, about := e.Write.Amend, subject{by.Name, ofBooking, b.id}
 	asked := partsOf(op)
 	sets := asked &^ m.overtaken(about, e, asked)
+	end := minute(math.MaxInt64)
+	if m.overtaken(about, e, shortenedPart) != 0 {
+		if end = endOf(b.slots); m.changesFrom(e) >= end || end > minuteOf(e.CommittedAt)+1 {
+			sets &^= slotsPart
+		}
+	} else if m.overtaken(about, e, boundPart) != 0 {
+		end = max(b.bound, endOf(b.slots))
+	}
 	switch {
 	case b.write == nil && b.id != e.Write.ID:
 		return rejected(client.NotArrived)
@@ -160,10 +169,12 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 	if sets&slotsPart != 0 {
 		m.ask(e)
 		held := m.release(b)
+		m.until = end
 		ways := m.amendWays(e, m.withRegained(e, b, held))
+		m.until = 0
 		for i, way := range ways {
-			if m.overtaken(about, e, boundPart) != 0 && since(way, b.bound) != nil {
-				if ways[i] = before(way, max(b.bound, m.changesFrom(e))); ways[i] == nil && e.Result.Cause == client.Superseded {
+			if since(way, end) != nil {
+				if ways[i] = before(way, end); ways[i] == nil && e.Result.Cause == client.Superseded {
 					m.claim(b, held)
 					return rejected(client.Superseded)
 				}

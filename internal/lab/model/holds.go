@@ -119,14 +119,10 @@ func (m *Model) displace(e *client.Entry, aside map[string][]slot, granted []slo
 				cut = minuteOf(e.CommittedAt)
 			}
 			slots = without(before(slots, max(cut, m.open)), granted)
-			var end minute
-			for _, s := range slots {
-				end = max(end, s.end)
-			}
 			if b.status != cancelled {
 				b.status = diverted
 			}
-			if lost := since(aside[id], end); b.status == diverted && lost != nil {
+			if lost := since(aside[id], endOf(slots)); b.status == diverted && lost != nil {
 				m.wantDiverted(b, lost)
 			}
 			m.touch(b, e.Write.ID, b.status)
@@ -169,7 +165,7 @@ func (m *Model) breaches(e *client.Entry) (causes []client.Cause) {
 		cut := m.changesFrom(e)
 		add(client.Past, cut != madeAt(e))
 		add(client.BreachEdited, same(since(m.shownTo(e), cut), since(slotsOf(e.Result.Slots), cut))) // it has other worked time
-		add(client.BreachEdited, m.overtaken(subject{by.Name, ofBooking, booking.id}, e, boundPart) != 0)
+		add(client.BreachEdited, m.overtaken(subject{by.Name, ofBooking, booking.id}, e, boundPart|shortenedPart) != 0)
 	}
 	add(client.Filled, e.Result.Cause == client.Filled) // which is judged by itself
 	add(client.BreachRetried, own.write != nil || m.isForeign(e))

@@ -50,7 +50,8 @@ type Model struct {
 	// These are of the write at hand.
 	commit   uint64
 	asker    asker
-	late     bool // its edits count from their commit
+	until    minute // where a later release ends the amend, or zero
+	late     bool   // its edits count from their commit
 	touched  []touch
 	outdated []string // the marks that may count for nothing
 	steps    []client.Entry

@@ -36,7 +36,8 @@ const (
 	tagsPart
 	servicePart
 	termsPart
-	boundPart // of a release that found nothing to give back
+	shortenedPart // what an amend loses to a release that has given time back
+	boundPart     // of a release that found nothing to give back
 )
 
 func (p parts) when(given bool) parts {
@@ -83,7 +84,7 @@ func (m *Model) overtaken(about subject, e *client.Entry, asked parts) (lost par
 	anyLine := m.FromResults && e.Lines == nil && e.Result.Cause == client.Superseded
 	for i := range later {
 		if y := &later[i]; x.precedes(y) || anyLine && y.client != x.client && y.lines != nil {
-			lost |= y.set&^releasedPart | releasedPart.when(y.set&slotsPart != 0) | slotsPart.when(y.set&releasedPart != 0)
+			lost |= y.set&^releasedPart | releasedPart.when(y.set&slotsPart != 0) | shortenedPart.when(y.set&releasedPart != 0)
 		}
 	}
 	return lost & asked

@@ -86,3 +86,10 @@ func within(slots, held []slot) bool {
 	}
 	return len(held) > 0 && len(without(slots, held)) == 0
 }
+
+func endOf(slots []slot) (end minute) {
+	for _, s := range slots {
+		end = max(end, s.end)
+	}
+	return end
+}

@@ -60,7 +60,11 @@ func partsOf(w *client.Write, before, after snapshot) (subject string, parts []p
 	}
 	was, now := before.booking, after.booking
 	if op := w.Amend; op != nil {
-		add(op.Needs != nil, part{"slots", "released", !state.SameSlots(was.Slots, now.Slots)})
+		yields := "released"
+		if end := state.EndOf(now.Slots); end <= max(before.bound, state.EndOf(was.Slots)) {
+			yields = "" // it has taken back nothing that a release gave up; the model says whether it may do that much
+		}
+		add(op.Needs != nil, part{"slots", yields, !state.SameSlots(was.Slots, now.Slots)})
 		add(op.For != "", part{"owner", "", was.Owner != now.Owner})
 		add(op.Crew != nil, part{"crew", "", was.Crew != now.Crew})
 		add(op.Incident != nil, part{"incident", "", was.Incident != now.Incident})
