@@ -189,7 +189,7 @@ func (d *ruling) choose(need record.Need, taken []record.Slot) (record.Slot, boo
 // divertsBefore says whether bookings that the write names, and no others, have a part of the slot before t.
 func (d *ruling) divertsBefore(slot record.Slot, t record.Minute) bool {
 	slot.End = min(slot.End, t)
-	return d.request.Book != nil && slices.ContainsFunc(d.inTheWay(slot), func(l *line) bool { return slices.Contains(d.passing, l.booking) }) && len(d.blockers(slot)) == 0
+	return slot.Start < slot.End && d.request.Book != nil && slices.ContainsFunc(d.inTheWay(slot), func(l *line) bool { return slices.Contains(d.passing, l.booking) }) && len(d.blockers(slot)) == 0
 }
 
 // search gives the nearest resource that suits a fallback, or "".
