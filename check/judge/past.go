@@ -34,8 +34,8 @@ func (w *world) cut(e *entry) record.Minute {
 		t = r.At
 	} else if e.request.rewrites() {
 		t = 0
-	} else if e.delayed {
-		t = record.MinuteOf(e.CommittedAt)
+	} else {
+		t = max(t, e.delayed)
 	}
 	return max(t, w.archived(forever))
 }
@@ -61,20 +61,25 @@ func (e *entry) expected() []record.Slot {
 	return firstChoices(e.request.Needs())
 }
 
-// isDelayed says whether an edit counts only from its commit.
-func (w *world) isDelayed(e *entry) bool {
+// delay gives the moment of an edit that is late, or else zero.
+func (w *world) delay(e *entry) (until record.Minute) {
 	r, b := e.request, w.bookings[e.request.Booking()]
 	if r.Book != nil || b == nil || r.rights == "crew" || r.corrects() {
-		return false
+		return 0
 	}
 	now := b.now()
 	taken := now.slots
 	if a := r.Amend; a != nil && cmp.Or(a.For, now.owner) == now.owner && *cmp.Or(a.Crew, &now.crew) == now.crew && *cmp.Or(a.Incident, &now.incident) == now.incident {
 		if taken = without(taken, e.expected()); a.Needs == nil {
-			return false
+			return 0
 		}
 	}
-	return b.unheard(e, from(taken, e.made()))
+	if taken = from(taken, e.made()); b.unheard(e, taken) {
+		for _, s := range before(taken, record.MinuteOf(e.CommittedAt)) {
+			until = max(until, s.End)
+		}
+	}
+	return until
 }
 
 // unheard says whether some time that a write would take has passed, at a crew that can't have heard of the write.
@@ -108,7 +113,7 @@ func (d *ruling) withRegained() []record.Slot {
 	bare := *d
 	bare.held, bare.shown = nil, shown
 	for _, s := range shown {
-		if !bare.passes(s, held, false) {
+		if !bare.passes(s, held, false) || slices.ContainsFunc(without(d.held, d.Shown.Slots), func(o record.Slot) bool { return o.Overlaps(s.Window) }) {
 			continue
 		} else if i := slices.IndexFunc(held, leadsTo(s)); i >= 0 {
 			held[i].End = s.End

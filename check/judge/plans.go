@@ -82,7 +82,9 @@ func (e *entry) stepsOf(alternative int) []*entry {
 // replayPlan judges the first copy of a plan on the state before it, and applies its steps.
 func (j *judge) replayPlan(e *entry) {
 	for _, step := range e.steps {
-		step.delayed = slices.ContainsFunc(e.stepsOf(step.request.alternative), j.world.isDelayed)
+		for _, other := range e.stepsOf(step.request.alternative) {
+			step.delayed = max(step.delayed, j.world.delay(other))
+		}
 		step.leaves = before(j.ruling(step).withRegained(), j.world.cut(step))
 	}
 	if e.Write != nil {

@@ -135,7 +135,7 @@ func explainWorked(r state.Reader, res *state.Result) string {
 		return "the hours before " + from.Time().Format(time.RFC3339) + " stay with the former owner, crew and incident" + remedy
 	}
 	if len(res.Effects) > 0 && res.Outcome == state.Applied {
-		if e := &res.Effects[0]; editsRow(e) && e.Status == state.StatusCancelled && len(e.Slots) > 0 {
+		if e := &res.Effects[0]; editsRow(e) && e.Status != state.StatusActive && len(e.Slots) > 0 {
 			return "the booking keeps the hours before " + state.EndOf(e.Slots).Time().Format(time.RFC3339) + ", which are over" + remedy
 		}
 	}

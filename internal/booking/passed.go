@@ -88,6 +88,9 @@ func (rs *Rules) Declines(r state.Reader, w *bayou.Write, result string) string 
 	if res.Decode(result) != nil || !needCauses[res.Cause] && res.Cause != state.CauseFilled || res.Outcome == state.Booked && state.SameSlots(req.Shown.Slots, res.Slots()) {
 		return "" // it has its first choice or what it was shown, or fails for something else than a slot
 	}
+	if req.Op == Amend && res.Outcome == state.Booked && res.Cause == state.CausePast {
+		return "" // it has its first choices from its moment on
+	}
 	hint, _ := req.Field(tagPassed, rs.Level(r))
 	long, hint := cutSummary(hint)
 	waiting, marks := readPassed(r, hint)

@@ -22,7 +22,7 @@ type timing struct {
 	final     bool         // the request is being committed
 	moment    state.Minute // before which time is over: the minute of the commit, or else of the acceptance
 	until     state.Minute // Amend: its slots will be cut short here, so no later time is checked; see endBefore
-	late      bool         // it counts from its commit, and not from when it was made; see isLate
+	late      state.Minute // unless it is zero, the request counts from then, and not from when it was made; see isLate
 }
 
 // place sets the timing of a request whose names have been resolved. Stamp stands in for the time of an old write.
@@ -34,7 +34,9 @@ func (rs *Rules) place(r state.Reader, req *Request, stamp state.Minute) {
 	req.timing = timing{keepsPast: rs.Level(r) >= PastLevel, final: rs.now != 0, moment: moment}
 	if req.final && req.keepsPast && req.By.Rights >= state.Dispatcher && req.Op.IsStep() && req.Op != Book && !req.corrects() {
 		row, _ := r.Row(req.Booking)
-		req.late = rs.isLate(r, req, &row, req.takes(&row))
+		if taken := req.takes(&row); rs.isLate(r, req, &row, taken) {
+			req.late = state.EndOf(before(taken, moment))
+		}
 	}
 }
 
@@ -60,10 +62,7 @@ func (r *Request) believed(m state.Minute) state.Minute {
 
 // countsFrom returns the minute at which the request takes effect.
 func (r *Request) countsFrom() state.Minute {
-	if r.late {
-		return r.moment
-	}
-	return r.believed(r.firstMade())
+	return max(r.late, r.believed(r.firstMade()))
 }
 
 // changesFrom returns the first minute that an edit may change. Time before closed has been archived.
@@ -136,7 +135,8 @@ func (r *Request) endBefore(view state.Reader, row *state.Row, later Parts) (end
 }
 
 // regain adds to a booking's slots the worked time that an edit was shown, but that the booking lacks
-// because an earlier write has lost. It leaves out any stretch that is not free.
+// because an earlier write has lost. It leaves out any stretch that is not free, or in which the booking has a unit that the edit
+// was not shown, since the crew would be paid twice.
 func (m *merge) regain(r state.Reader, req *Request, row *state.Row, cut state.Minute) []state.Slot {
 	shown := req.Shown.Unsettled
 	if row.Status == state.StatusLost {
@@ -148,7 +148,8 @@ func (m *merge) regain(r state.Reader, req *Request, row *state.Row, cut state.M
 	held, claim := slices.Clone(row.Slots), *req
 	claim.Shown.Slots = without(before(shown, min(cut, req.believed(req.firstMade()))), held)
 	for _, s := range claim.Shown.Slots {
-		if !slices.ContainsFunc(held, s.Clashes) && m.allFree(r, &claim, []state.Slot{s}) {
+		relieved := slices.ContainsFunc(without(row.Slots, req.Shown.Slots), func(o state.Slot) bool { return o.Overlaps(s.Window) })
+		if !relieved && !slices.ContainsFunc(held, s.Clashes) && m.allFree(r, &claim, []state.Slot{s}) {
 			held = joined(held, s)
 		}
 	}

@@ -172,6 +172,20 @@ func TestAnothersEditTakesNoTimeFromACrewThatCantHaveHeard(t *testing.T) {
 		"another unit":        fromTheCamp(wants("B60-180").of("a:1"), "booked B100-180+A60-100", "booked B150-180+A60-150", "B150-180+A60-150"),
 		"a second unit":       fromTheCamp(wants("A60-180", "B100-180").of("a:1"), "booked A60-180+B100-180", "booked A60-180+B100-180", "A60-180+B100-180"),
 		"a divert":            fromTheCamp(diverting("a:1", wants("A100-120")), "booked A100-120", "booked A100-120", "A60-100+A120-150"),
+		"the crew's next edit does not get both units": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("d:1", wants("B100-180").of("a:1").from(dispatcher), "booked B100-180+A60-100")
+			f.now = 150
+			camp.send("a:2", releaseOf("a:1", 0), "applied B100-150+A60-100")
+			f.now = 160
+			camp.returns("booked B160-180+A60-160", "applied A60-150")
+		},
+		"time beyond what it takes is granted": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("d:1", wants("A60-400").of("a:1").from(dispatcher).with(func(r *Request) { r.Sets, r.Crew = CrewPart, "relief" }), "booked A60-400")
+			f.now = 500
+			camp.returns("booked A60-400")
+		},
 		"a slip is undone where it was made": func(f *fire) {
 			camp := f.leave("camp")
 			camp.send("d:1", wants("B100-180").with(forAna), "booked B100-180")

@@ -109,9 +109,12 @@ type trialSlot struct {
 
 // run decides the steps in order, and returns the results of those before the first that fails.
 func (t *trial) run(rs *Rules, w *bayou.Write, steps []Step) (results []state.Result, cause state.Cause) {
-	late := slices.ContainsFunc(steps, func(s Step) bool { return s.late })
+	var late state.Minute
 	for i := range steps {
-		steps[i].late = late && steps[i].Op != Book && !steps[i].corrects() // its edits all take effect at one moment
+		late = max(late, steps[i].late)
+	}
+	for i := range steps {
+		setIf(&steps[i].late, late, steps[i].Op != Book && !steps[i].corrects()) // its edits all take effect at one moment
 		if row, _ := t.Row(steps[i].Booking); row.Status == state.StatusActive {
 			t.hide(row.ID)
 			t.grant(row.ID, steps[i].retains(row.Slots, t.Season().Before))

@@ -14,6 +14,7 @@ type Timesheet struct {
 	// Marked returns the booking that the mark of a change is about, and the slots that the change showed it to have.
 	Marked   func(mark string) (booking string, slots []client.Slot)
 	bookings map[string]*timedBooking
+	ahead    map[string][]client.Entry // the cancels that have come before their bookings
 }
 
 type timedBooking struct {
@@ -45,6 +46,9 @@ type loss struct {
 
 // Follow takes the next entry of the log. One without its write can show no loss.
 func (t *Timesheet) Follow(entry *client.Entry) {
+	if t.bookings == nil {
+		t.bookings, t.ahead = map[string]*timedBooking{}, map[string][]client.Entry{}
+	}
 	for _, e := range entry.Parts() {
 		for _, stated := range entry.Bookings {
 			if e.Write == nil || stated.Version == e.Write.ID {
@@ -65,17 +69,19 @@ func (t *Timesheet) Follow(entry *client.Entry) {
 				key += " " + e.By.Name // the id is another write's
 			}
 			t.booking(key, client.Booking{ID: w.ID, Request: w.Book.Request, Owner: cmp.Or(w.Book.For, e.By.Name), Crew: w.Book.Crew, Incident: w.Book.Incident}).answer(&e)
+			for i := range t.ahead[key] {
+				t.bookings[key].answer(&t.ahead[key][i])
+			}
 		case t.bookings[r.Booking] != nil:
 			t.bookings[r.Booking].answer(&e)
+		case w.Cancel != nil:
+			t.ahead[r.Booking] = append(t.ahead[r.Booking], e)
 		}
 	}
 }
 
 // booking returns the one under a key. If it is new, it has these labels.
 func (t *Timesheet) booking(key string, labels client.Booking) *timedBooking {
-	if t.bookings == nil {
-		t.bookings = map[string]*timedBooking{}
-	}
 	if t.bookings[key] == nil {
 		t.bookings[key] = &timedBooking{labels: []labelled{{Booking: labels}}}
 	}
@@ -96,10 +102,31 @@ func (t *Timesheet) take(e *client.Entry, s client.Stated) {
 		b.losses = append(b.losses, loss{slots: taken, mark: takenUnseen, by: was.Owner, made: madeAt(e)})
 	}
 	b.slots, b.given = s.Slots, append(b.given, without(s.Slots, b.given)...)
-	if s.Owner != "" && (!s.LabelsFrom.IsZero() || s.Owner != was.Owner || s.Crew != was.Crew || s.Incident != was.Incident) {
-		b.labels = slices.DeleteFunc(b.labels, func(l labelled) bool { return !l.from.Before(s.LabelsFrom) })
-		b.labels = append(b.labels, labelled{labels, s.LabelsFrom})
+	if s.Owner == "" {
+		return
 	}
+	var named client.Amend // by a rewrite, which also corrects a label that the later hours have already
+	if w := e.Write; w != nil && w.Amend != nil && w.Amend.Rewrite {
+		named = *w.Amend
+	}
+	b.relabel(s.Owner != was.Owner || named.For == s.Owner, s.LabelsFrom, func(l *labelled) { l.Owner = s.Owner })
+	b.relabel(s.Crew != was.Crew || named.Crew != nil && *named.Crew == s.Crew, s.LabelsFrom, func(l *labelled) { l.Crew = s.Crew })
+	b.relabel(s.Incident != was.Incident || named.Incident != nil && *named.Incident == s.Incident, s.LabelsFrom, func(l *labelled) { l.Incident = s.Incident })
+}
+
+// relabel sets one label from some time on, if a write has given it. The others stay as they were at each time.
+func (b *timedBooking) relabel(given bool, from time.Time, set func(*labelled)) {
+	if !given {
+		return
+	}
+	i, found := slices.BinarySearchFunc(b.labels, from, func(l labelled, t time.Time) int { return l.from.Compare(t) })
+	if !found {
+		b.labels = slices.Insert(b.labels, i, labelled{b.labels[i-1].Booking, from})
+	}
+	for ; i < len(b.labels); i++ {
+		set(&b.labels[i])
+	}
+	b.labels = slices.CompactFunc(b.labels, func(x, y labelled) bool { return x.Owner == y.Owner && x.Crew == y.Crew && x.Incident == y.Incident })
 }
 
 // madeAt returns the minute in which a write was made.

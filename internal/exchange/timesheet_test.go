@@ -34,6 +34,7 @@ type logged struct {
 	outcome         client.Outcome // unless it has taken effect
 	denied          client.Denial
 	incident        string // if not Cedar
+	crew            string
 	labelsFrom      time.Time
 }
 
@@ -46,7 +47,7 @@ func (l logged) entry(n int) *client.Entry {
 		l.ID, e.Result.Booking = fmt.Sprint("w:", n), "b"
 	}
 	if l.outcome == "" && l.Seen == nil {
-		e.Bookings = []client.Stated{{ID: "b", Version: l.ID, Slots: hours(l.holds), Owner: "e41", Incident: cmp.Or(l.incident, "Cedar"), LabelsFrom: l.labelsFrom}}
+		e.Bookings = []client.Stated{{ID: "b", Version: l.ID, Slots: hours(l.holds), Owner: "e41", Crew: l.crew, Incident: cmp.Or(l.incident, "Cedar"), LabelsFrom: l.labelsFrom}}
 	}
 	return e
 }
@@ -74,8 +75,12 @@ func TestTheHoursOfABooking(t *testing.T) {
 			booked, {Write: release, made: 8, shown: "A6-8", holds: "A6-8"}, {Write: book, made: 1, committed: 20, shown: "A6-18", outcome: client.Duplicate},
 		}, "Cedar A6-8"},
 		"another incident has only the later hours": {[]logged{booked, {Write: amend, made: 9, shown: "A6-18", holds: "A6-18", incident: "=Pine", labelsFrom: oClock(9)}}, "'=Pine A9-18, Cedar A6-9"},
+		"a late change of the crew moves no hours to a later incident": {[]logged{
+			booked, {Write: amend, made: 12, holds: "A6-18", incident: "Pine", labelsFrom: oClock(12)}, {Write: amend, made: 9, committed: 13, holds: "A6-18", crew: "relief", incident: "Pine", labelsFrom: oClock(9)},
+		}, "Cedar A6-9, Cedar A9-12, Pine A12-18"},
+		"a cancel that overtakes its book ends the lost hours": {[]logged{{Write: cancel, made: 11, outcome: client.Applied}, lost}, "Cedar A6-11 shown_then_lost"},
 		"until the record is corrected": {[]logged{
-			booked, {Write: amend, made: 9, holds: "A6-18", incident: "Pine", labelsFrom: oClock(9)}, {Write: amend, made: 10, holds: "A6-18", incident: "Pine", labelsFrom: oClock(0)},
+			booked, {Write: amend, made: 9, holds: "A6-18", incident: "Pine", labelsFrom: oClock(9)}, {Write: client.Write{Amend: &client.Amend{Incident: new("Pine"), Rewrite: true}}, made: 10, holds: "A6-18", incident: "Pine", labelsFrom: oClock(0)},
 		}, "Pine A6-18"},
 	} {
 		sheet := Timesheet{Marked: func(mark string) (string, []client.Slot) { return "b", hours(mark) }}

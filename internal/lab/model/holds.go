@@ -161,7 +161,7 @@ func (m *Model) breaches(e *client.Entry) (causes []client.Cause) {
 	edited = edited || e.Write.Amend != nil && by.Rights == crewRights && booking.owner != by.Name
 	add(client.BreachEdited, edited || m.changed(booking.version, ifVersion, by) || m.overtaken(subject{by.Name, ofBooking, booking.id}, e, slotsPart) != 0)
 	if e.Write.Amend != nil {
-		m.late = m.isLateEdit(e)
+		m.late = m.lateUntil(e)
 		cut := m.changesFrom(e)
 		add(client.Past, cut != madeAt(e))
 		add(client.BreachEdited, same(since(m.shownTo(e), cut), since(slotsOf(e.Result.Slots), cut))) // it has other worked time

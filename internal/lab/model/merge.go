@@ -83,6 +83,7 @@ func (m *Model) wanted(needs []client.Need) (slots []slot) {
 // wouldGetItsWay reports whether a plain book or amend would get its first choices as the next commit.
 func (m *Model) wouldGetItsWay(e *client.Entry) bool {
 	m.ask(e)
+	m.late = m.lateUntil(e)
 	b, needs := m.record(targetOf(e.Write)), []client.Need(nil)
 	switch op := e.Write; {
 	case op.Book != nil && !m.isFilled(&booking{id: op.ID, request: op.Book.Request}, op.Book.Incident):
@@ -92,6 +93,9 @@ func (m *Model) wouldGetItsWay(e *client.Entry) bool {
 		defer m.claim(b, m.release(b))
 	}
 	wanted := m.wanted(needs)
+	if e.Write.Amend != nil {
+		wanted = since(wanted, m.changesFrom(e))
+	}
 	for i, s := range wanted {
 		if !m.passes(s, wanted[:i]) {
 			return false

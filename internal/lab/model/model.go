@@ -51,7 +51,7 @@ type Model struct {
 	commit   uint64
 	asker    asker
 	until    minute // where a later release ends the amend, or zero
-	late     bool   // its edits count from their commit
+	late     minute // from which its edits count, if they are late
 	touched  []touch
 	outdated []string // the marks that may count for nothing
 	steps    []client.Entry
@@ -200,7 +200,7 @@ func (m *Model) execute(e *client.Entry, choose chooser) verdict {
 	m.commit, m.touched = m.commit+1, m.touched[:0]
 	v, free := m.takeID(e)
 	if free {
-		m.late = m.isLateEdit(e)
+		m.late = m.lateUntil(e)
 		v = m.try(e, authorOf(e), m.record(e.Write.ID), choose)
 		m.finish(e, v)
 	}

@@ -43,10 +43,8 @@ func (m *Model) changesFrom(e *client.Entry) minute {
 		return m.open
 	case corrects(w):
 		return max(minuteOf(w.Release.At), m.open)
-	case m.late:
-		return max(minuteOf(e.CommittedAt), m.open)
 	}
-	return max(believed(e, madeAt(e)), m.open)
+	return max(believed(e, madeAt(e)), m.late, m.open)
 }
 
 // goesOnWith returns what the crew of an amended booking expects to have.
@@ -57,11 +55,11 @@ func (m *Model) goesOnWith(e *client.Entry) []slot {
 	return m.wanted(e.Write.Amend.Needs)
 }
 
-// isLateEdit reports whether an edit counts only from its commit.
-func (m *Model) isLateEdit(e *client.Entry) bool {
+// lateUntil returns the moment of an edit that is late, or else zero.
+func (m *Model) lateUntil(e *client.Entry) minute {
 	w := e.Write
 	if w.Book != nil || targetOf(w) == "" || corrects(w) || authorOf(e).Rights == crewRights {
-		return false
+		return 0
 	}
 	b := m.record(targetOf(w))
 	taken := b.slots
@@ -74,7 +72,10 @@ func (m *Model) isLateEdit(e *client.Entry) bool {
 			taken = without(taken, m.goesOnWith(e))
 		}
 	}
-	return m.takesUnheard(e, b, since(taken, madeAt(e)))
+	if taken = since(taken, madeAt(e)); !m.takesUnheard(e, b, taken) {
+		return 0
+	}
+	return endOf(before(taken, minuteOf(e.CommittedAt)))
 }
 
 // takesUnheard reports whether some time that a write would take has passed, at a crew that can't have heard of the write.
@@ -99,9 +100,9 @@ func (m *Model) withRegained(e *client.Entry, b *record, held []slot) []slot {
 	m.ask(e)
 	defer m.ask(e)
 	m.asker.shown = without(before(shown, min(m.changesFrom(e), believed(e, madeAt(e)))), held)
-	held = slices.Clone(held)
+	unshown, held := without(held, m.shownTo(e)), slices.Clone(held)
 	for _, s := range m.asker.shown {
-		if !m.passes(s, held) {
+		if !m.passes(s, held) || slices.ContainsFunc(unshown, func(o slot) bool { return o.overlaps(s.window) }) {
 			continue
 		} else if i := slices.IndexFunc(held, s.continues); i >= 0 {
 			held[i].end = s.end

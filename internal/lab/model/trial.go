@@ -22,7 +22,10 @@ type failure struct {
 // run decides some steps in order, until one fails. It asks for a chooser just before each.
 func (m *Model) run(steps []client.Entry, chooserOf func(step *client.Entry) chooser) *failure {
 	m.trial = &trial{lifted: map[*record]bool{}}
-	m.late = slices.ContainsFunc(steps, func(s client.Entry) bool { return m.isLateEdit(&s) })
+	m.late = 0
+	for i := range steps {
+		m.late = max(m.late, m.lateUntil(&steps[i]))
+	}
 	held := map[*record][]slot{}
 	for i := range steps {
 		if b := m.record(targetOf(steps[i].Write)); b.status == active {
