@@ -36,10 +36,7 @@ func (c *medianClock) tellAll(agreed time.Time) {
 	}
 	for _, l := range c.links.open {
 		every, agreed := clockToldEvery, agreed
-		switch {
-		case c.Self.Role == wire.Laptop:
-			agreed = time.Time{}
-		case c.isVoter() && l.toVoter():
+		if c.isVoter() && l.toVoter() {
 			every, agreed = reportEvery, c.agreed
 		}
 		// A far laptop's clock counts for nothing, so it speaks only to be told the time again.

@@ -13,7 +13,7 @@ import (
 //  1. The agreed time that a voter or the site's server tells.
 //  2. The median of the clocks in reach, if a second one bears it out.
 //  3. The last time that it had from 1 or 2, carried forward, while it has neither slept nor restarted.
-//  4. Its own clock, or else another, that is not behind that last time.
+//  4. What a neighbour has by 1 to 3, or else its own clock, or else another, if that is not behind that last time.
 //
 // All its times are those of the moment at which the monotonic clock was at zero, as in a clockLink.
 type momentClock struct {
@@ -55,19 +55,23 @@ func (c *momentClock) reckon() (zero time.Time, sure bool) {
 	own := c.ownThen
 	byName := map[string]time.Time{c.Self.Name: own}
 	var told time.Time
+	var vouched []time.Time
 	for _, l := range c.links.open {
 		// What was heard before a leap may have been carried through a suspend. Only a server doesn't tell a voter again.
 		if c.isVoter() && c.doubts(l) || !c.isVoter() && l.clock.heardAt < c.leaptAt {
 			continue
 		}
 		maps.Copy(byName, l.clock.heard)
+		if !l.clock.vouched.IsZero() && !c.known.IsZero() && !c.isVoter() {
+			vouched = append(vouched, l.clock.vouched)
+		}
 		if agreed, ok := l.clock.heard[agreedName]; ok && !c.isVoter() && (told.IsZero() || l.toVoter()) {
 			told = agreed
 		}
 	}
 	delete(byName, agreedName)
 	zeros := slices.SortedFunc(maps.Values(byName), time.Time.Compare)
-	zero, sure = c.fallBack(zeros)
+	zero, sure = c.fallBack(slices.Concat(vouched, []time.Time{own}, zeros))
 	if !told.IsZero() {
 		return c.learn(told), true
 	} else if median, borneOut := medianOf(zeros, zero); borneOut {
@@ -81,12 +85,12 @@ func (c *momentClock) learn(zero time.Time) time.Time {
 	return zero
 }
 
-// fallBack returns the time by 3 or 4, given the clocks in reach from the earliest on.
+// fallBack returns the time by 3 or 4, given the times for 4 in their order.
 func (c *momentClock) fallBack(zeros []time.Time) (zero time.Time, sure bool) {
 	if c.knownAt != 0 && c.knownAt >= c.leaptAt {
 		return c.known, true
 	}
-	for _, zero := range slices.Concat([]time.Time{c.ownThen}, zeros) {
+	for _, zero := range zeros {
 		if c.known.IsZero() || c.known.Sub(zero) <= agreementMax {
 			return zero, false
 		}

@@ -75,6 +75,16 @@ func TestTheLastAgreedTimeIsOnlyALowerBound(t *testing.T) {
 	g.expectOff("with a dead battery, beside another laptop", 0)
 }
 
+func TestAClockThatStoodStillWhileSwitchedOffYieldsToALaptopThatRanOn(t *testing.T) {
+	g := skew(install(t, server), 0)
+	g.say(g.greeted(neighbour), wire.Clocks{g.clock("", 0)})
+	g.expectOff("at first", 0)
+	g.slept, g.wrongBy = 6*time.Hour, -6*time.Hour
+	g.restart()
+	g.say(g.greeted(neighbour), wire.Clocks{g.clock("", 0), g.clock(agreedName, 0)})
+	g.expectOff("after the start", 0)
+}
+
 func TestOneNeighbourCannotDateAnothersWrites(t *testing.T) {
 	for _, off := range []time.Duration{-time.Hour, time.Hour} {
 		g := skew(install(t, self), 0)
