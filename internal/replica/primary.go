@@ -47,6 +47,8 @@ const (
 	// writes come that small blocks would cost throughput.
 	proposeGapOwn = 3 * time.Millisecond
 	proposeOwnMax = 64
+	// While fewer than proposeFew blocks are under way, two such writes don't wait at all.
+	proposeFew = 4
 	// The gap is at least this long for each block that is under way. Each costs every voter a sync, and once
 	// commits are slow, small blocks would take all the room in the commit group and make them slower still.
 	proposeGapEach = 4 * time.Millisecond
@@ -97,11 +99,14 @@ func (p *primary) batchDue() bool {
 	if !p.hasRoom() || p.draft.Ahead() >= draftedMax || p.db.holdsDisowned || p.db.holdsStranded {
 		return false
 	}
-	n, gap := p.draft.Untaken(), proposeGap
+	n, gap, underWay := p.draft.Untaken(), proposeGap, len(p.inFlight.list)+len(p.waiting)
 	if p.db.log.Own().Seq > p.ownTaken.Seq && n <= proposeOwnMax {
 		gap = proposeGapOwn
+		if p.db.log.Own().Seq > p.ownTaken.Seq+1 && underWay < proposeFew { // or a crash would strand a second client
+			gap, underWay = 0, 0
+		}
 	}
-	gap = max(gap, proposeGapEach*time.Duration(len(p.inFlight.list)+len(p.waiting)))
+	gap = max(gap, proposeGapEach*time.Duration(underWay))
 	due := n >= proposeBacklog || n > 0 && p.Now()-p.takenAt >= gap || p.draft.TurnWanted()
 	return due && !p.heldBack && !p.median.unsure()
 }
