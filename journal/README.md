@@ -61,6 +61,11 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [four-rules](four-rules.md): one overlay, verified progress, sending at once, and gaps; turns at the primary.
 - [one-write-path](one-write-path.md): one function takes a write from its arrival to its answer, for the node and the simulation alike.
 - [time-of-a-commit](time-of-a-commit.md): a median of clocks, for a few bytes in ten minutes.
+- [time-of-a-write](time-of-a-write.md): agreed time flows down, and raw clocks flow up.
+- [worked-time](worked-time.md): the rules own the past.
+- [disk-errors](disk-errors.md): no room, damage or unknown.
+- [salvage](salvage.md): keeping every sound waiting write.
+- [sync-before-showing](sync-before-showing.md): a final result is on disk first.
 - [deterministic-core](deterministic-core.md): one state machine under one lock.
 - [state-in-memory](state-in-memory.md): two million reservations in a laptop's memory.
 - [memory-follows-live-bookings](memory-follows-live-bookings.md): dead writes leave memory for a shelf on disk.
@@ -95,6 +100,8 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [parts-of-the-group](parts-of-the-group.md): how `commit.Group` was split.
 - [replaced-machines](replaced-machines.md): a restored voter shuts out the machine that had its key.
 - [two-logs](two-logs.md): how a replica proves that there is another log, and what it then stops doing.
+- [one-record-for-a-voter](one-record-for-a-voter.md): what a voter never forgets, and which recoveries need an operator.
+- [stranded-writes](stranded-writes.md): sending again what lies behind a gap.
 - [raft-assumptions](raft-assumptions.md): where we use the Raft library otherwise than it is documented.
 - [voter-restart](voter-restart.md): why voters were the first to start from a checkpoint.
 
@@ -200,6 +207,9 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 
 - [simulation](simulation.md): the production code on a simulated clock, network and disk.
 - [sweeps](sweeps.md): what the latest sweeps of the simulation found, and why a seed is no cheaper.
+- [the-hunt-after-0.3.0](the-hunt-after-0.3.0.md): the searches, a lost set of fixes, and the leads.
+- [writes-of-revoked-replicas](writes-of-revoked-replicas.md): logging them without taking their ids.
+- [what-a-member-can-still-do](what-a-member-can-still-do.md): the open threats, and the fixes that were weighed.
 - [judges](judges.md): the model and the simulation under the new rules; what they found; how much more is listed.
 - [fault-runs](fault-runs.md): long fault runs, and real power loss.
 - [a-machine-for-each-camp](a-machine-for-each-camp.md): mass returns of 600 and 991 replicas in 0.3.0, a camp that falls behind, and a loss of power everywhere.

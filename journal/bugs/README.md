@@ -2,6 +2,131 @@
 
 P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). Bugs that we put in on purpose are in [planted bugs](../planted-bugs.md).
 
+## Since 28fc2a94
+
+[The hunt after 0.3.0](../the-hunt-after-0.3.0.md) says how these were found.
+
+- [A backup that was cut short replaced the last good one](a-backup-cut-short-replaced-the-good-one.md)
+- [A backup to a symbolic link left the real file old](a-backup-to-a-link-left-the-real-file-old.md)
+- [A book that lost its id was shown as booked](a-book-that-lost-its-id-was-shown-as-booked.md)
+- [A force that was broken off stopped a lone office for good](a-broken-off-force-stopped-an-office.md)
+- [A busy camp never took the base](a-busy-camp-never-took-the-base.md)
+- [A busy camp served one commit for as long as its load lasted](a-busy-camp-served-one-commit.md)
+- [A calendar was told of a move only once](a-calendar-was-told-of-a-move-only-once.md)
+- [A camp that was ahead of a restored primary was stuck in silence](a-camp-ahead-of-the-primary-was-stuck-in-silence.md)
+- [A camp never linked while the round trip was 3.5 s](a-camp-never-linked-over-a-slow-path.md)
+- [A server whose clock had stood still erased hours, beside a laptop that was right](a-clock-that-stood-still-won-a-tie.md)
+- [A damaged lone voter kept the other office out](a-damaged-lone-voter-kept-an-office-out.md)
+- [A damaged label or roster stopped the start](a-damaged-small-file-stopped-the-start.md)
+- [A far office never counted again under steady writes](a-far-office-never-counted-again.md)
+- [A returning camp covered a unit that had been taken all along](a-hidden-slot-was-covered.md)
+- [A home's token and settings were misread](a-homes-token-and-settings-were-misread.md)
+- [A lack of bytes, inodes or descriptors ended a replica](a-lack-of-room-ended-a-replica.md)
+- [A laptop behind a disputed server called a lost booking final](a-laptop-behind-a-disputed-server-called-results-final.md)
+- [One laptop's wrong clock erased worked hours](a-laptops-clock-erased-worked-hours.md)
+- [A large plan without an id cut its replica off for good](a-large-plan-without-an-id-cut-its-replica-off.md)
+- [A carried file that was read late hid waiting writes](a-late-carried-file-hid-waiting-writes.md)
+- [A list hid a closed season](a-list-hid-a-closed-season.md)
+- [A lone voter took its own roster for news](a-lone-voter-took-its-own-roster-for-news.md)
+- [A voter that started with a wrong date rejected a fallback for good](a-lone-voters-date-rejected-a-fallback.md)
+- [A replica with a new disk served reads half way through catching up](a-new-disk-served-reads-half-way.md)
+- [One lost packet after a change of port silenced a voter's link](a-new-port-silenced-a-voter.md)
+- [After an outage of the voters, the office took a slot that a camp had covered](a-new-primary-gave-a-covered-slot-away.md)
+- [A panic in any request ended the process](a-panic-in-a-request-ended-the-process.md)
+- [A paused terminal froze a replica, and a closed pipe ended it](a-paused-terminal-froze-a-replica.md)
+- [A pending retry of a plan left the first copy's answer unlisted](a-pending-plan-named-another-step.md)
+- [A rejected move exited 0](a-rejected-move-exited-0.md)
+- [A camp that committed through another was listed as silent](a-relayed-camp-was-listed-as-silent.md)
+- [A repeated command was not the first one](a-repeated-command-was-not-the-first-one.md)
+- [A replacement took the wrong labels and hours](a-replacement-took-the-wrong-labels-and-hours.md)
+- [A replica started before its disk was mounted](a-replica-started-before-its-disk-was-mounted.md)
+- [A replica that was behind, or low on disk, covered units that were taken](a-replica-that-was-behind-gave-covers.md)
+- [A reset or a new token let an old edit win](a-reset-or-a-new-token-let-an-old-edit-win.md)
+- [A restarted camp showed fewer commits than before](a-restarted-camp-showed-fewer-commits.md)
+- [For a minute after a dark server's restart, its camp booked past its hold](a-restarted-server-forgot-the-dark.md)
+- [A restore with a mark as old as its backup went unheeded](a-restore-with-an-old-mark-went-unheeded.md)
+- [A restored office and restarted camps waited for each other](a-restored-office-and-restarted-camps-waited.md)
+- [A restored replica served its backup as current](a-restored-replica-served-its-backup.md)
+- [A result that came ahead of the log changed without an alarm](a-result-ahead-of-the-log-changed-without-an-alarm.md)
+- [A retry's refusal was said to stand](a-retrys-refusal-was-said-to-stand.md)
+- [A history table that was cut short was never mended](a-shortened-table-was-never-mended.md)
+- [A suspended watch blocked every booking](a-suspended-watch-blocked-every-booking.md)
+- [A timer let the snapshot of a lone office vote](a-timer-let-a-snapshot-vote.md)
+- [An emptied voter refilled from a short log, beside a whole one](a-voter-refilled-from-a-short-log.md)
+- [A wiped camp server never found the voters](a-wiped-server-never-found-the-voters.md)
+- [A write behind a lost commit never committed](a-write-behind-a-lost-commit-never-committed.md)
+- [A write without an id was booked twice at an archive](a-write-without-an-id-was-booked-twice.md)
+- [An altered ticket made the log unreadable](altered-ticket-broke-the-log.md)
+- [An amend erased hours that had been worked](amend-erased-worked-hours.md)
+- [An office that knew itself absent could not be forced](an-absent-office-could-not-be-forced.md)
+- [An emptied laptop fetched the discarded log again](an-emptied-laptop-fetched-the-discarded-log.md)
+- [An import guessed at what a table meant](an-import-guessed-at-what-a-table-meant.md)
+- [An import took one row for another](an-import-took-one-row-for-another.md)
+- [An only voter and its learner elected nobody](an-only-voter-and-its-learner-elected-nobody.md)
+- [A roster that could not be saved ended a voter](an-unsaved-roster-ended-a-voter.md)
+- [After a restore, any write passed for the retry of a rejected one](any-write-passed-for-the-retry-of-a-rejected-one.md)
+- [An audit called a true log false after a late acknowledgement](audit-alarmed-after-a-late-acknowledgement.md)
+- [`audit` raised a false alarm at a write that had lost its id to a step](audit-knew-no-steps-ids.md)
+- [A camp's revocation passed bookings that the camp had seen](camps-revocation-passed-what-it-had-seen.md)
+- [A cancel erased a shift that had been worked](cancel-erased-worked-hours.md)
+- [`carry read` called waiting writes committed](carry-read-called-parked-writes-committed.md)
+- [A booking across an archive could be changed only by erasing its closed hours](closed-season-lost-worked-hours.md)
+- [Commands went by a dark camp's old view](commands-went-by-a-dark-camps-old-view.md)
+- [A crew filled the requests of another's next ids](crew-filled-anothers-next-ids.md)
+- [Damage cost the only whole log](damage-cost-the-only-whole-log.md)
+- [An emptied server gave two crews one name](emptied-server-gave-a-name-twice.md)
+- [An emptied voter removed another for a revoked token](emptied-voter-obeyed-a-revoked-token.md)
+- [The export of hours gave nothing for a booking that a release had revived](export-of-hours-dropped-a-revived-booking.md)
+- [The export of hours had no trace of work that was lost to a revocation](export-of-hours-omitted-revoked-work.md)
+- [The export of hours took an old acknowledgement for one of a later loss](export-of-hours-took-an-old-mark-for-hearing.md)
+- [A failed revocation stayed in force](failed-revocation-stayed-in-force.md)
+- [A fallback in time moved the hours that had been worked](fallback-in-time-moved-worked-hours.md)
+- [The first voter's token outlived its revocation](first-voters-token-outlived-it.md)
+- [One plan with odd names stalled the primary](folding-names-was-free.md)
+- [A force was judged only as it began](force-was-judged-only-as-it-began.md)
+- [A camp jammed its own uplink with greetings](greetings-jammed-a-slow-uplink.md)
+- [The guide's copy of a voter's keys was readable by all](guides-copy-of-the-keys-was-readable.md)
+- [A late amend lost the free time that it added](late-amend-lost-the-time-that-it-added.md)
+- [A late change of units was paid twice](late-change-of-unit-was-paid-twice.md)
+- [A late divert erased hours that it never took](late-divert-erased-hours-that-it-never-took.md)
+- [Long notes stranded a voter behind a camp](long-notes-stranded-a-voter-behind-a-camp.md)
+- [Metrics failed while two machines had one name](metrics-failed-for-two-machines-of-one-name.md)
+- [One flipped bit lost every waiting booking](one-bit-lost-every-waiting-booking.md)
+- [One commit without a body hid the whole log](one-commit-without-a-body-hid-the-log.md)
+- [A change of one label moved past hours under the others](one-label-moved-the-others-hours.md)
+- [One odd id broke every export](one-odd-id-broke-every-export.md)
+- [The list of outages missed a busy unit's bookings](outages-missed-a-busy-unit.md)
+- [Time that was over cost a crew its new unit](past-time-cost-a-crew-its-new-unit.md)
+- [Planned shifts were refused or left out of the list](planned-shifts-were-refused-or-left-out-of-the-list.md)
+- [The Python client sent local calls to the web proxy](python-sent-local-calls-to-the-proxy.md)
+- [A refusal that stood let the next edit pass its guard](refusal-that-stood-opened-a-guard.md)
+- [A release that gave nothing back threw an earlier amend away](release-threw-an-earlier-amend-away.md)
+- [Releasing an incident erased the day's work](releasing-an-incident-erased-the-days-work.md)
+- [Restored or moved voters elected by themselves](restored-voters-elected-by-themselves.md)
+- [`retire` passed a replica whose commits the voters lacked](retire-passed-commits-that-the-voters-lacked.md)
+- [A revocation named nobody, or the wrong laptop](revocations-missed-their-target.md)
+- [A revoked laptop's writes reached no log](revoked-laptops-writes-reached-no-log.md)
+- [A dark camp took a revoked voter's carried files](revoked-voters-files-were-taken.md)
+- [Revoking a voter dropped a camp's write](revoking-a-voter-dropped-a-camps-write.md)
+- [Revoking a lost laptop's key shut out its replacement](revoking-an-old-key-hit-its-successor.md)
+- [A booking that was shortened twice was lost whole](second-release-lost-free-hours.md)
+- [Sound writes waited for ever behind a damaged one](sound-writes-waited-behind-a-damaged-one.md)
+- [Status counted on voters and camps that no election could use](status-counted-on-what-no-election-could-use.md)
+- [Strangers could keep sign-in and new links shut](strangers-kept-sign-in-and-links-shut.md)
+- [A crew's text became a formula after a semicolon](text-became-a-formula-after-a-semicolon.md)
+- [The divert of an assignment counted as past](the-divert-of-an-assignment-counted-as-past.md)
+- [The log changed a step's `keep`, and `audit` called a true log false](the-log-changed-a-steps-keep.md)
+- [The list of unfilled requests froze a replica](unfilled-list-froze-a-replica.md)
+- [An urgent amend was declined though it had its first choice](urgent-amend-was-declined-for-past-time.md)
+- [Voters that booted before their network never committed again](voter-that-booted-before-its-network.md)
+- [Voters forgot that there were later commits](voters-forgot-later-commits.md)
+- [A passed-over snapshot, a false claim or two empty voters stopped commits until a repair](waits-that-only-a-repair-could-end.md)
+- [Watch gave a handed-over booking back](watch-gave-a-handed-over-booking-back.md)
+- [Watch missed a second outage or label](watch-missed-a-second-outage-or-label.md)
+- [Watch took a bad gateway for a refusal](watch-took-a-bad-gateway-for-a-refusal.md)
+- [Windows landed on the wrong day or hour](windows-landed-on-the-wrong-day-or-hour.md)
+- [Writes were acknowledged into a deleted folder](writes-were-acknowledged-into-a-deleted-folder.md)
+
 ## Since 74392d7
 
 Commit 74392d7 was read for bugs, area by area. Each has a file of its own, with its cause, its fix, its test and any cost that we know of. Most fixes were not timed singly, but [all of them were together](../what-the-fixes-cost.md). An id names the area or the review that found it.

@@ -1,0 +1,41 @@
+# The hunt after 0.3.0
+
+Release 0.3.0 could make one tender final for two crews, erase worked hours, and replace a good backup with a broken one. This entry says how the bugs were looked for, what went wrong in mending them, and which leads are left. [Each mended bug](bugs/README.md#since-28fc2a94) has a file, and [the README](../README.md#known-issues) lists the open ones. All reviews and labels are a model's.
+
+## A first set of fixes was lost
+
+The fixes were made twice. The first set failed CI near the end of its run, and neither its commits nor that run's output were kept. So the cause is unknown. Three were possible, and each has been dealt with:
+
+- **A test hung in one run of 75.** That was [a real bug](bugs/a-new-port-silenced-a-voter.md).
+- **Tests on the wall clock ran beside the simulation,** which takes every core. On 0.3.0's code and a shared machine, `TestShortRunKeepsThePromises` failed when a laptop was not run for a second, by its own log. The two sorts of package now run in turn. No test's limits changed, but those on the wall clock meet less load.
+- **Any change to a message reshuffles the simulation's 1,400 fixed seeds,** and some new seed then meets an old, rare bug. So the last change of behaviour must come a whole sweep and a repair before the end.
+
+The first set was also tested, and 24 of the 49 faults found in it were regressions. Those were given to the second attempt as things to design for.
+
+## The searches at 28fc2a94
+
+Each took an hour, on real processes, and knew the bugs that had been listed before.
+
+| part | new bugs | random load |
+|-|-|-|
+| The core | 12 | Ten runs, with about 537,000 commits and 1,800 fault steps. All settled within 14 s. |
+| The operator's tools | 12 | Twenty runs of operators' actions. Three stopped in documented waits, and were not judged. |
+| Clients and connectors | 34 | |
+
+Only one of the core's twelve came from the random load. The rest came from reading the code behind a promise. That load had no wrong clocks, full or damaged disks, forced elections or upgrades, so about half of the promises were not checked against the record.
+
+## Standing a hold down by the camp's own write
+
+This is weighed, and not built. The write could be today's `switch_hold`, signed by the camp's server, so the rules and their judges would hardly change. What is hard:
+
+- A replica of 0.3.0 takes a write without a token only from a voter.
+- A server that is low on disk has no commits, and so can't name the switch that it answers.
+- To wait for every machine of the site would keep most holds in force for good, since some laptop is always off. The server can note who was linked while it said `CutOff`. But a laptop may also have heard "in force" over the uplink while the server was down, and a wiped or spare server has no notes.
+
+## Leads
+
+- Seeds 9100524 and 9102891 of `sim --mixed` at 28fc2a94 are both views with results ahead of the log. In the first, a camp lists no change for a plan whose retry it answered `pending`. In the second, a row is called final though a waiting release of the camp has changed it. Seed 9103840 had no primary 10 s after an office was lost in a return. None is mended, and later commits run those seeds otherwise.
+- A dispatcher's newer sighting that waits in a camp is superseded by an older one that the same client enters later.
+- An urgent cancel passes its author's waiting plan with `stands()` of that booking, which is then `unmet`.
+- By reading, a plan near the largest size may get 413 when it is retried with its ticket, and holds that are over count toward the 1,024 for good.
+- `/v1/results` once differed between voters. It did not repeat.
