@@ -19,7 +19,7 @@ The requirement's reason is that an edit can't take hours that were worked befor
 
 Each part alone was too wide. By the book's site alone, an office that is cut from the primary would take hours from a camp's crew. By the owner's name alone, a camp would take them from its crew that had driven off and booked elsewhere. "The book was still waiting at the edit's replica" is narrower, but misses a swap of bookings from before the outage. A dispatcher who owns the booking counts as its owner.
 
-The sites are not in the state. Putting one into every row would have changed the commonest effect, and stopped every 0.3.0 replica at the first book. The primary reads them from its log instead, and only if the edit would take time that has passed. A primary that lacks one of those requests, as after a restore, takes the edit for late, and so keeps the hours.
+The sites are not in the state. Putting one into every row would have changed the commonest effect, and stopped every 0.3.0 replica at the first book. The primary reads them from its log instead, and only if the edit would take time that has passed. A primary that lacks one of those requests, as after a restore or with `--keep-log`, takes the edit for late, and so keeps the hours.
 
 Whatever another takes, the export marks it as `taken_unseen` until the owner has acknowledged the change.
 

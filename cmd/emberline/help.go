@@ -5,13 +5,13 @@ package main
 func (*amendCmd) Help() string {
 	return `A window without a day is on the day when the booking starts, or on the day before or after if it mostly coincides with the booking there. So 22:00-08:00 lengthens a night shift, whenever you type it. If that would move the booking to a time that is over, the next such window is taken, unless you give --rewrite. Earlier shifts that are over don't count. Name the day if the rest spans several, or if the replica doesn't know the booking.
 
-Time that is over stays with the resource that worked it. At noon, "amend ID T-22 06:00-20:00" keeps T-14's morning, and books T-22 from 12:00. If T-22 took over at ten, write 10:00-20:00. Naming the same resource at an overlapping time sets its hours as typed.
+Time that is over stays with the resource that worked it. At noon, "amend ID T-22 06:00-20:00" keeps T-14's morning, and books T-22 from 12:00. If T-22 took over at ten, release T-14 with --at 10:00 and book T-22 from then. With --rewrite the booking holds just what you type, also in the past.
 
-The owner and the labels can be changed with or without a resource and a window, and an empty label is erased. As --if-version, the id of your own last amend will do, even if that amend gets no slots.`
+The owner and the labels can be changed with or without a resource and a window, and an empty label is erased. The hours that are over keep the old ones, unless you give --rewrite. As --if-version, the id of your own last amend will do, even if that amend gets no slots.`
 }
 
 func (*cancelCmd) Help() string {
-	return `A cancel erases all of a booking. If that has begun, the command offers a release at a terminal, and elsewhere it warns.
+	return `A cancelled booking keeps the time that is over. With --rewrite that is erased too.
 
 It refuses an id that the replica doesn't know, or that is not a booking's or a service window's. A replica that is behind you can't check, and takes it with a warning. "release" and "hold end" check in the same way.
 

@@ -63,6 +63,9 @@ func (p *process) checkCommits(head bayou.Point) {
 		p.violate("P4", "has gone back from commit %d to %d", p.head, head.Commit)
 		return
 	}
+	if p.machine.role == wire.Voter {
+		l.truncated = max(l.truncated, p.history.Truncated())
+	}
 	for p.passFloor(); p.head < head.Commit; {
 		b := must(p.history.Read(p.head + 1))
 		for ; p.head < min(b.Last(), head.Commit); p.head++ {
@@ -108,9 +111,6 @@ var lostHash = bayou.BodyHash{0: 1}
 // Anybody else may have nothing, or a twin of a write of the thief's.
 func (p *process) checkRequest(e *entry, got bayou.Request) {
 	l, voter := p.world.ledger, p.machine.role == wire.Voter
-	if voter && got.Body == "" {
-		l.bodiless[e.commit] = true
-	}
 	switch {
 	case voter && got.Hash == lostHash && (e.salvaged || p.group() != nil && p.group().Salvaging()):
 		e.salvaged = true

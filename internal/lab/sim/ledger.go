@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -43,10 +44,10 @@ type ledger struct {
 
 	tables *state.Tables
 	rules  booking.Rules
-	// withoutBodies is set if the primary of the commit at hand lacked the bodies that some voter has lacked.
-	withoutBodies bool
-	bodiless      map[bayou.CSN]bool
-	model         *model.Telling
+	// truncated is the last commit whose body some voter has lacked. Of those, the primary of the commit at hand has lacked the bodiless ones.
+	truncated bayou.CSN
+	bodiless  map[bayou.CSN]bool
+	model     *model.Telling
 
 	plainRules, viewRules booking.Rules // for the replays of views, on tables and on overlays
 	clock                 int
@@ -103,10 +104,10 @@ func newLedger(r *requests, tally Tally, trueTime func() time.Time) *ledger {
 		trueTime: trueTime, copies: map[string][]bayou.Name{}, relabels: map[string][]relabel{},
 		bodiless: map[bayou.CSN]bool{}, lostSteps: map[string]bool{}, first: map[string]bayou.CSN{}, foreign: map[string][]bayou.CSN{}, digests: map[bayou.CSN]bayou.Digest{},
 	}
-	l.model.Lacked = func(c uint64) bool { return l.withoutBodies && l.bodiless[bayou.CSN(c)] }
+	l.model.Lacked = func(c uint64) bool { return l.bodiless[bayou.CSN(c)] }
 	l.rules.Recall(func(c bayou.CSN) (body, result string) {
-		if !l.model.Lacked(uint64(c)) {
-			body = l.at(c).Body
+		if !l.bodiless[c] {
+			body, l.bodiless[c] = l.at(c).Body, false // see findBodiless
 		}
 		return body, l.at(c).result
 	})
@@ -368,11 +369,30 @@ func (l *ledger) commit(got *bayou.Entry, request bayou.Request) error {
 	if w.costly || w.passed {
 		l.busyAt = c
 	}
-	if l.withoutBodies = false; len(l.bodiless) > 0 && l.first[w.ID] == 0 {
-		result, _ := l.rules.Decide(l.tables, w.Write)
-		l.withoutBodies = got.ID != "" && result != got.Result
-	}
+	l.findBodiless(w, got)
 	return l.enter(l.decide(w, at))
+}
+
+// findBodiless finds which bodies the primary must have lacked to give a write its result. It tries only those
+// that the rules ask for, and that some voter has lacked.
+func (l *ledger) findBodiless(w *accepted, got *bayou.Entry) {
+	gives := func() bool {
+		result, _ := l.rules.Decide(l.tables, w.Write)
+		return result == got.Result || got.ID == "" && l.rules.Declines(l.tables, w.Write, result) != ""
+	}
+	if clear(l.bodiless); l.truncated == 0 || l.first[w.ID] != 0 || booking.AuthorOf(w.Body).Rights < state.Dispatcher || gives() {
+		return
+	}
+	asked := slices.DeleteFunc(slices.Sorted(maps.Keys(l.bodiless)), func(c bayou.CSN) bool { return c > l.truncated })
+	for set := 1; set < 1<<min(len(asked), 10); set++ {
+		for i, c := range asked {
+			l.bodiless[c] = set>>i&1 != 0
+		}
+		if gives() {
+			return
+		}
+	}
+	clear(l.bodiless)
 }
 
 // decide works out the result of the next commit. Only its time is taken from the primary.
