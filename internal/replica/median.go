@@ -28,6 +28,8 @@ type medianClock struct {
 	// agreed is the last median that a second clock bore out, and ownAgreed is this replica's clock then.
 	// It outlasts the links, so that a clock which was outvoted doesn't win when the others are out of touch.
 	agreed, ownAgreed time.Time
+	// known is the last time that momentClock had from other clocks. It misses sleep and time switched off, so it is never ahead of the truth.
+	known time.Time
 }
 
 const (
@@ -111,6 +113,9 @@ func (c *medianClock) read() time.Time {
 	}
 	agreed := cmp.Or(c.agreed, byName[agreedName], own)
 	delete(byName, agreedName)
+	if len(byName) == 1 && !c.known.IsZero() && c.known.Sub(own) > agreementMax {
+		return c.known.Add(c.Now())
+	}
 	if len(byName) == 1 && own.Sub(c.ownAgreed).Abs() < clockJumpMin {
 		return agreed.Add(c.Now()) // until somebody sets the clock
 	}

@@ -19,9 +19,7 @@ import (
 type momentClock struct {
 	*medianClock
 
-	// known is the last time from 1 or 2. It misses sleep and time switched off, so it is never ahead of the truth.
-	known   time.Time
-	knownAt time.Duration // zero if it was in an earlier run
+	knownAt time.Duration // when it last had the time from 1 or 2; zero if that was in an earlier run
 	noted   int64         // seconds since 1970
 }
 

@@ -85,6 +85,19 @@ func TestAClockThatStoodStillWhileSwitchedOffYieldsToALaptopThatRanOn(t *testing
 	g.expectOff("after the start", 0)
 }
 
+func TestALoneVotersClockThatIsSetBackDatesNoCommit(t *testing.T) {
+	g := skew(install(t, wire.Member{Name: self.Name, Site: self.Site, Role: wire.Voter}, self.Name), 0)
+	ridge := g.say(g.greeted(wire.Member{Name: "ridge", Site: "ridge", Role: wire.Camp}), wire.Clocks{g.clock("", 0)})
+	g.pass(6*time.Second, nil)
+	g.drop(ridge)
+	g.wrongBy = -5 * time.Hour
+	g.submit(new(Session), Submission{ID: "e41:2", Body: cancelBody})
+	g.pass(time.Second, nil)
+	if at := g.lastCommitTime("e41:2"); !agree(at, g.truth()) {
+		t.Errorf("the commit is dated %v", at)
+	}
+}
+
 func TestOneNeighbourCannotDateAnothersWrites(t *testing.T) {
 	for _, off := range []time.Duration{-time.Hour, time.Hour} {
 		g := skew(install(t, self), 0)
