@@ -181,7 +181,7 @@ func Run(seed uint64, opts Options) (report Report) {
 		w.stealLaptop()
 	}
 	if opts.Holds {
-		w.startAbsence()
+		w.startAbsence(opts.Rebuild)
 	}
 	if opts.Receipts {
 		w.startReturns()
