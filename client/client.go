@@ -64,11 +64,20 @@ type caller struct {
 	inFlight chan struct{}
 }
 
-var defaultHTTP = &http.Client{Transport: &http.Transport{
-	Proxy:               http.ProxyFromEnvironment,
-	MaxIdleConnsPerHost: idleConnectionsMax,
-	IdleConnTimeout:     time.Minute, // less than a replica's, so that it is we who close
-}}
+var defaultHTTP = &http.Client{Transport: NewTransport()}
+
+// NewTransport returns a transport like the default one, for a Config.HTTP that needs other TLS settings. It speaks only HTTP/1.1.
+// With HTTP/2 all requests share a connection, so batches hold each other up, and retries go on using one that has died silently.
+func NewTransport() *http.Transport {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	return &http.Transport{
+		Protocols:           &protocols,
+		Proxy:               http.ProxyFromEnvironment,
+		MaxIdleConnsPerHost: idleConnectionsMax,
+		IdleConnTimeout:     time.Minute, // less than a replica's, so that it is we who close
+	}
+}
 
 var errNoReplica = errors.New("client has no replica URL")
 

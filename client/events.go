@@ -95,9 +95,9 @@ func (c *Client) Events(ctx context.Context, follow Follow, opts ...Option) iter
 		if follow.Status {
 			r.query.Set("status", "true")
 		}
-		pause := newBackOff()
+		pause, atReplica := newBackOff(), c.walk()
 		for {
-			err := c.atReplica(func(url string) error { return c.listen(ctx, url, r, yield) })
+			err := atReplica(func(url string) error { return c.listen(ctx, url, r, yield) })
 			if err == nil {
 				return
 			}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptrace"
@@ -22,6 +21,7 @@ import (
 const (
 	answerBytesMax  = 1 << 30
 	problemBytesMax = 64 << 10
+	smallBodyBytes  = 16 << 10 // not worth watching, which would send it apart from its headers
 	retryFirst      = 50 * time.Millisecond
 	retryMax        = time.Second
 )
@@ -101,6 +101,7 @@ type request struct {
 	file         io.Reader     // sent in place of body
 	wait         time.Duration // how long the replica was asked to hold its answer
 	lastEvent    string
+	moved        func() // if set, it is called as the body is sent
 	firstSession string
 	booked       bool         // one of its writes has been answered so
 	declared     *bool        // see NotingRetry
@@ -145,14 +146,19 @@ func call[T any](ctx context.Context, c *Client, r *request) (T, error) {
 	}
 	var earlier error
 	var silent []string // the replicas that may have stored the write
+	atReplica := c.walk()
 	attempt := func() (answer T, err error) {
-		err = c.atReplica(func(url string) error {
+		err = atReplica(func(url string) (err error) {
 			if !r.booked && slices.ContainsFunc(silent, func(other string) bool { return other != url }) {
 				if SentBefore()(r); r.declared != nil {
 					*r.declared = true
 				}
 			}
-			err := c.exchange(ctx, url, r, &answer)
+			answer, err = exchange[T](ctx, c, url, r, func() {
+				if r.body != nil {
+					silent, earlier = append(silent, url), context.DeadlineExceeded
+				}
+			})
 			if r.body != nil && MayBeStored(err) && !r.unconnected.Load() {
 				silent = append(silent, url)
 			}
@@ -184,7 +190,7 @@ func callOnce[T any](ctx context.Context, c *Client, r *request) (answer T, err 
 }
 
 func (c *Client) once(ctx context.Context, r *request, read func(body io.Reader) error) error {
-	return c.atReplica(func(url string) error {
+	return c.walk()(func(url string) error {
 		body, err := c.send(ctx, url, r)
 		if err != nil {
 			return err
@@ -192,33 +198,6 @@ func (c *Client) once(ctx context.Context, r *request, read func(body io.Reader)
 		defer body.Close()
 		return read(body)
 	})
-}
-
-// atReplica runs try at the current replica, and moves on to the next if that one fails.
-func (c *Client) atReplica(try func(url string) error) error {
-	if len(c.urls) == 0 {
-		return errNoReplica
-	}
-	failed := c.failed.Load()
-	err := try(c.urls[failed%uint64(len(c.urls))])
-	if err != nil && !Refused(err) {
-		c.failed.CompareAndSwap(failed, failed+1) // concurrent failures move on only once
-	}
-	return err
-}
-
-func (c *Client) exchange(ctx context.Context, url string, r *request, answer any) error {
-	ctx, cancel := context.WithTimeout(ctx, r.wait+c.patience)
-	defer cancel()
-	body, err := c.send(ctx, url, r)
-	if err != nil {
-		return err
-	}
-	defer body.Close()
-	if err := json.UnmarshalRead(io.LimitReader(body, answerBytesMax), answer); err != nil {
-		return fmt.Errorf("answer from %s%s: %w", url, r.path, err)
-	}
-	return nil
 }
 
 // send makes one request within the session, and returns the body of a good answer.
@@ -236,6 +215,9 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 	req.Header.Set("Authorization", c.bearer)
 	if r.body != nil {
 		req.Header.Set("Content-Type", "application/json")
+		if r.moved != nil && len(r.body) > smallBodyBytes {
+			req.Body = watched{req.Body, r.moved}
+		}
 	}
 	if r.firstSession != "" {
 		req.Header.Set(FirstSessionHeader, r.firstSession)
@@ -269,6 +251,9 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 	if resp.StatusCode == http.StatusOK {
 		if r.method != http.MethodGet || !slices.Contains(sessionless, r.path) {
 			c.session.advance(sent, token)
+		}
+		if r.body != nil && token != "" {
+			r.tokens = []string{token} // which has the write's ticket
 		}
 		return resp.Body, nil
 	}

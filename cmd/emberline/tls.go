@@ -13,6 +13,8 @@ import (
 	"net/http"
 	"os"
 	"sync"
+
+	"emberline/client"
 )
 
 // apiSecurity is the flags that keep bearer tokens off open networks.
@@ -74,7 +76,7 @@ func (f *certificateFiles) current(*tls.ClientHelloInfo) (*tls.Certificate, erro
 // trustingOwn returns an HTTP client that also trusts the very certificate in this file. That of
 // the machine's own replica is seldom made out to a loopback address, and may be signed by nobody.
 func trustingOwn(file string) *http.Client {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport := client.NewTransport()
 	transport.DialTLSContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
 		host, _, _ := net.SplitHostPort(addr) // the transport made it
 		verify := func(s tls.ConnectionState) error { return verifyServer(s.PeerCertificates, host, file) }

@@ -291,7 +291,7 @@ func (s *Server) respond(c *call, answer any, err error) {
 		}
 		c.w.WriteHeader(p.Status)
 	}
-	if _, err := c.w.Write(body); err != nil {
+	if _, err := (&pacedWriter{w: c.w}).Write(body); err != nil {
 		s.Log.Debug("answer not delivered", "path", c.r.URL.Path, "error", err)
 	}
 }

@@ -3,6 +3,7 @@
 import contextlib
 import http.server
 import json
+import os
 import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -41,6 +42,35 @@ class ClientTest(unittest.TestCase):
             with mock.patch.dict("os.environ", {"HTTP_PROXY": url}, clear=True), Client([url], "t", patience=120) as client:
                 client.status()
         self.assertEqual([target.partition("?")[0] for target in targets], ["/v1/status"])
+
+    def test_another_process_gets_its_own_ids_and_keeps_the_session(self) -> None:
+        client, _ = scripted(None, session="s\n")
+        with mock.patch("os.getpid", return_value=os.getpid() + 1):
+            id, session = client.new_id(), client.session
+        self.assertFalse(id.startswith(client.id_prefix))
+        self.assertEqual(session, "s")
+
+    def test_a_write_takes_the_replicas_in_turn_whatever_a_read_finds(self) -> None:
+        def answer(request: httpx.Request, n: int) -> httpx.Response:
+            if n == 1:
+                self.assertRaises(Failure, client.status)
+            if n > 1 and request.method == "POST":
+                return httpx.Response(200, json={})
+            raise httpx.ReadTimeout("silent")
+
+        client, seen = scripted(answer, attempts=2)
+        client.submit(CANCEL)
+        self.assertEqual([r.url.host for r in seen if r.method == "POST"], ["a", "b"])
+
+    def test_a_long_wait_is_asked_for_in_parts(self) -> None:
+        client, seen = scripted(lambda *_: httpx.Response(200, json={"state": "tentative"}))
+        client.submit(CANCEL, wait="committed", timeout=120)
+        self.assertEqual([r.url.params["timeout"] for r in seen], ["50.000s", "50.000s", "20.000s"])
+
+    def test_one_tag_is_not_taken_for_its_letters(self) -> None:
+        client, seen = scripted(lambda *_: httpx.Response(200, json={"resources": []}))
+        list(client.available("tender", lat=0, lon=0, within_km=1, start="", end="", tags="4x4"))
+        self.assertEqual(seen[0].url.params["tags"], "4x4")
 
     def test_a_retry_keeps_its_id_and_moves_on(self):
         def answer(request, n):

@@ -1,4 +1,4 @@
-/** The most requests that a session has open, and thereby the most tokens that it holds. */
+/** The most requests of one sort that a session has open. That bounds the tokens that it holds. */
 const IN_FLIGHT_MAX = 256;
 
 /**
@@ -8,8 +8,6 @@ const IN_FLIGHT_MAX = 256;
  */
 export class Session {
   #tokens: Set<string>;
-  #inFlight = 0;
-  #waiting: (() => void)[] = [];
 
   constructor(saved = "") {
     this.#tokens = new Set(saved.split(",").filter(Boolean));
@@ -25,6 +23,12 @@ export class Session {
     for (const token of sent) this.#tokens.delete(token);
     this.#tokens.add(answer);
   }
+}
+
+/** Bounds the requests of one sort that are open. */
+export class Turns {
+  #inFlight = 0;
+  #waiting: (() => void)[] = [];
 
   /** Runs a request once fewer than IN_FLIGHT_MAX others are open. */
   async inTurn<T>(request: () => Promise<T>): Promise<T> {

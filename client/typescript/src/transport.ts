@@ -1,5 +1,5 @@
-import type { Joined, Problem, Write } from "./schema.js";
-import { Session } from "./session.js";
+import type { Joined, Problem, Result, Results, Write } from "./schema.js";
+import { Session, Turns } from "./session.js";
 
 const SESSION_HEADER = "Emberline-Session";
 const JOIN_PATH = "/v1/session";
@@ -7,6 +7,9 @@ const LINE_BYTES_MAX = 6000; // the longest query or header that is sent as one,
 const ATTEMPTS_PER_REPLICA = 3;
 const PATIENCE_MS = 15_000;
 const KEEP_ALIVE_MS = 10_000; // the longest that a healthy event stream stays silent
+const WAIT_PART_MS = 50_000; // the longest wait for a commit that one request asks for, since proxies commonly end a silence of a minute
+const WAIT_MAX_MS = 600_000; // as at a replica
+const UPLOAD_BYTES_PER_MS = 16; // fetch doesn't say how an upload is going, so each is given the time that a slow link needs
 const RETRY_FIRST_MS = 50;
 const RETRY_MAX_MS = 1000;
 
@@ -85,6 +88,8 @@ export type Message = { id?: string; event?: string; data?: string };
 export class Transport {
   readonly session: Session;
   #config: Config;
+  #turns = new Turns();
+  #waits = new Turns(); // apart, since in a cut-off camp they would keep every turn from new bookings
   #failed = 0; // counts moves to the next replica
   #lastJoin: Promise<unknown> = Promise.resolve();
   #nextJoin?: Promise<string[]>; // it has yet to begin, and so will cover all that the session has by now
@@ -97,9 +102,10 @@ export class Transport {
 
   /** Sends a request until a replica answers or refuses it. That is safe, because every write has an id. */
   call<T>(request: Request): Promise<T> {
-    if (!request.body) return this.#repeat(request, (attempt) => this.session.inTurn(attempt));
+    const turns = request.query.wait ? this.#waits : this.#turns;
+    if (!request.body) return this.#repeat(request, (attempt) => turns.inTurn(attempt));
     // A write keeps its turn between attempts, since each may add a token.
-    return this.session.inTurn(async () => this.#repeat({ ...request, tokens: await this.#shortSession() }, (attempt) => attempt()));
+    return turns.inTurn(async () => this.#repeat({ ...request, tokens: await this.#shortSession() }, (attempt) => attempt()));
   }
 
   /** Returns tokens that fit a header, and cover the session as it is now. Calls that find too many at one time share one join. */
@@ -122,21 +128,27 @@ export class Transport {
     const attempts = this.#config.attempts ?? ATTEMPTS_PER_REPLICA * this.#config.urls.length;
     const silent: number[] = []; // the replicas that may have stored the write
     let earlier: Failure | undefined;
+    let first: number | undefined; // from there the call takes the replicas in turn, whatever other calls find meanwhile
     for (let attempt = 1; ; attempt++) {
       const outcome = await inTurn(async () => {
-        const replica = this.#failed;
+        const replica = (first ??= this.#failed) + attempt - 1;
         const at = replica % this.#config.urls.length;
         if (request.query.retry !== false && silent.some((other) => other !== at)) request.query = { ...request.query, retry: true };
-        const connection = this.#connect(request);
         try {
-          const response = await this.#send(replica, request, connection.signal);
-          return { answer: (await response.json()) as T };
+          for (;;) {
+            const answer = await this.#exchange<T>(replica, request);
+            const left = Math.min(request.timeoutMs ?? 0, WAIT_MAX_MS) - (partOf(request) ?? 0);
+            if (left <= 0 || ((answer as Results).results ?? [answer as Result]).every(({ state }) => state === "committed")) return { answer };
+            request.timeoutMs = left;
+            if (request.body) {
+              silent.push(at);
+              earlier = new Failure(undefined, "the write is stored");
+            }
+          }
         } catch (error) {
           const failure = this.#blame(replica, request, error);
           if (request.body && failure.mayBeStored && !isUnreached(error)) silent.push(at);
           return failure;
-        } finally {
-          connection.close();
         }
       });
       if (!(outcome instanceof Failure)) return outcome.answer;
@@ -146,10 +158,27 @@ export class Transport {
     }
   }
 
+  /** Gets one answer. It gives up only on silence, so a slow download costs only time. */
+  async #exchange<T>(replica: number, request: Request): Promise<T> {
+    const connection = this.#connect(request);
+    try {
+      const response = await this.#send(replica, request, connection.signal);
+      const reader = response.body!.getReader();
+      const decoder = new TextDecoder();
+      for (let text = ""; ; ) {
+        connection.allow(0);
+        const { done, value } = await reader.read();
+        if (done) return JSON.parse(text) as T;
+        text += decoder.decode(value, { stream: true });
+      }
+    } finally {
+      connection.close();
+    }
+  }
+
   /** Yields a stream's messages for ever. When it breaks, it resumes after the last one at the next replica. */
   async *stream(request: Request, onInterrupted?: (failure: Failure) => void): AsyncGenerator<Message, void> {
-    for (let attempt = 1; ; attempt++) {
-      const replica = this.#failed;
+    for (let attempt = 1, replica = this.#failed; ; attempt++, replica++) {
       const connection = this.#connect(request);
       try {
         const response = await this.#send(replica, request, connection.signal);
@@ -181,7 +210,8 @@ export class Transport {
   }
 
   /** Returns a signal that ends one attempt, when the caller aborts or the replica is silent for too long. */
-  #connect({ signal, timeoutMs = 0 }: Request) {
+  #connect(request: Request) {
+    const { signal, body = "" } = request;
     const controller = new AbortController();
     const abort = () => controller.abort();
     let timer: ReturnType<typeof setTimeout> | undefined;
@@ -196,7 +226,7 @@ export class Transport {
       signal?.removeEventListener("abort", abort);
     };
     signal?.addEventListener("abort", abort);
-    allow(timeoutMs);
+    allow((partOf(request) ?? 0) + body.length / UPLOAD_BYTES_PER_MS);
     return { signal: controller.signal, allow, hold, close };
   }
 
@@ -211,7 +241,8 @@ export class Transport {
   async #send(replica: number, request: Request, signal: AbortSignal): Promise<Response> {
     request.signal?.throwIfAborted();
     const { urls, token, fetch = globalThis.fetch } = this.#config;
-    const { body, lastEvent, timeoutMs, onStale } = request;
+    const { body, lastEvent, onStale } = request;
+    const timeoutMs = partOf(request);
     const sent = request.tokens ?? (await this.#shortSession());
     const fields = present({ ...request.query, timeout: timeoutMs === undefined ? undefined : `${timeoutMs}ms`, stale: onStale && "ok" });
     const query = String(new URLSearchParams(fields));
@@ -236,6 +267,11 @@ export class Transport {
     if (problem) throw new Failure(problem);
     return response;
   }
+}
+
+/** Returns how much of a call's wait its next request asks for. */
+function partOf({ query, timeoutMs }: Request): number | undefined {
+  return query.wait && timeoutMs ? Math.min(timeoutMs, WAIT_PART_MS) : timeoutMs;
 }
 
 /** Whether an attempt failed before it had a connection. Node says so, but a browser doesn't. */

@@ -188,3 +188,42 @@ test("tokens that would not fit a header are joined first, once for all who wait
   assert.deepEqual([seen[0].url.pathname, new URLSearchParams(seen[0].body).get("tokens")], ["/v1/session", session]);
   assert.deepEqual([seen.map((r) => r.headers["Emberline-Session"]), client.session], [[undefined, "joined", "joined"], "s2,s3"]);
 });
+
+test("a write takes the replicas in turn, whatever a read finds meanwhile", async () => {
+  const { client, seen } = scripted(async ({ body }, n) => {
+    if (n === 1) await client.status().catch(() => {});
+    return body && n > 1 ? json({}) : Promise.reject(new TypeError("fetch failed"));
+  }, { attempts: 2 });
+  await client.submit(cancel);
+  assert.deepEqual(seen.filter((r) => r.body).map((r) => r.url.host), ["a", "b"]);
+});
+
+test("a long wait is asked for in parts", async () => {
+  const { client, seen } = scripted(() => json({ state: "tentative" }));
+  assert.equal((await client.submit(cancel, { wait: "committed", timeoutMs: 120_000 })).state, "tentative");
+  assert.deepEqual(seen.map((r) => r.url.searchParams.get("timeout")), ["50000ms", "50000ms", "20000ms"]);
+});
+
+test("open waits hold up no write", async () => {
+  let commit;
+  const committed = new Promise((resume) => (commit = resume));
+  const { client } = scripted(({ body }) => (body ? json({}) : committed.then(() => json({}))));
+  const waits = Array.from({ length: 300 }, () => client.result("a:1", { wait: "committed" }));
+  await client.submit(cancel);
+  commit();
+  await Promise.all(waits);
+});
+
+test("an answer may take long if it keeps coming", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const { client } = scripted(({ signal }) => {
+    const bytes = [...new TextEncoder().encode('{"id":"é"}')];
+    const pull = (stream) => {
+      t.mock.timers.tick(10_000);
+      signal.throwIfAborted();
+      return bytes.length > 0 ? stream.enqueue(Uint8Array.of(bytes.shift())) : stream.close();
+    };
+    return new Response(new ReadableStream({ pull }, { highWaterMark: 0 }));
+  }, { attempts: 1 });
+  assert.equal((await client.resource("é")).id, "é");
+});

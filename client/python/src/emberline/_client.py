@@ -2,6 +2,7 @@ import base64
 import ipaddress
 import itertools
 import json
+import os
 import secrets
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -129,8 +130,20 @@ def _is_loopback(host: str) -> bool:
     return address.is_loopback or address.is_unspecified
 
 
+@dataclass(frozen=True)
+class _Run:
+    """What no two processes may share of a client. Each would give out the same ids, and read the other's answers."""
+
+    id_prefix: str
+    counter: Iterator[int]
+    answers: Answers
+    session: Session
+    http: httpx.Client
+    transport: Transport
+
+
 class Client:
-    """One session with a cluster. Threads may share it.
+    """One session with a cluster. Threads may share it, and a forked process gets ids and connections of its own.
 
     It sees its own writes and never sees committed state go backward, whichever replica answers.
     It gives every write an id before sending it, which makes it safe to send again, at any
@@ -157,14 +170,26 @@ class Client:
     ):
         if not urls or isinstance(urls, str):
             raise ValueError("give a list of at least one replica's URL")
-        # A counter that restarts would reuse ids. A random name needs neither a disk nor a true clock to prevent that.
-        self.id_prefix = _owned_by(f"{name}.{secrets.token_hex(7)}", token) + ":"
-        self._counter = itertools.count(1)
         self._keep = keep
-        self._answers = Answers()
-        self._session = Session(session)
-        self._http = http or _default_http(urls)
-        self._transport = Transport(self._http, urls, token, self._session, attempts or ATTEMPTS_PER_REPLICA * len(urls), patience)
+
+        def start(saved: str) -> _Run:
+            # A counter that restarts would reuse ids. A random name needs neither a disk nor a true clock to prevent that.
+            prefix, tokens, pool = _owned_by(f"{name}.{secrets.token_hex(7)}", token) + ":", Session(saved), http or _default_http(urls)
+            transport = Transport(pool, urls, token, tokens, attempts or ATTEMPTS_PER_REPLICA * len(urls), patience)
+            return _Run(prefix, itertools.count(1), Answers(), tokens, pool, transport)
+
+        self._start, self._runs = start, {os.getpid(): start(session)}
+
+    @property
+    def _run(self) -> _Run:
+        """This process's part of the client. After a fork that is made anew, and goes on from the parent's session."""
+        pid = os.getpid()
+        return self._runs.get(pid) or self._runs.setdefault(pid, self._start(",".join([*self._runs.values()][-1].session.tokens)))
+
+    @property
+    def id_prefix(self) -> str:
+        """Starts every id that the client makes in this process."""
+        return self._run.id_prefix
 
     def __enter__(self) -> Self:
         return self
@@ -174,16 +199,16 @@ class Client:
 
     def close(self) -> None:
         """Closes the connections, also those of a given `http`."""
-        self._http.close()
+        self._run.http.close()
 
     @property
     def session(self) -> str:
         """The session so far, to be saved and given to a later client."""
-        return ",".join(self._session.tokens)
+        return ",".join(self._run.session.tokens)
 
     def new_id(self) -> str:
         """Returns an id of the form CLIENT:COUNTER that no other client will use."""
-        return f"{self.id_prefix}{next(self._counter)}"
+        return f"{self.id_prefix}{next(self._run.counter)}"
 
     def submit(self, write: Write, *, urgent: bool = False, **options: Unpack[Writing]) -> Result:
         """Sends one write, and returns its result once a replica has it on disk. An urgent one may pass its site's backlog."""
@@ -210,14 +235,14 @@ class Client:
 
     def result(self, id: str, **options: Unpack[Awaiting]) -> Result:
         """Returns the present result of a write."""
-        return cast(Result, self._transport.call(f"/v1/writes/{quote(id, safe='')}", options))
+        return cast(Result, self._run.transport.call(f"/v1/writes/{quote(id, safe='')}", options))
 
     def booking(self, id: str, **options: Unpack[Reading]) -> Booking:
         """Returns the booking that the write with this id made."""
-        return cast(Booking, self._transport.call(f"/v1/bookings/{quote(id, safe='')}", options))
+        return cast(Booking, self._run.transport.call(f"/v1/bookings/{quote(id, safe='')}", options))
 
     def resource(self, id: str, **options: Unpack[Reading]) -> Listing:
-        return cast(Listing, self._transport.call(f"/v1/resources/{quote(id, safe='')}", options))
+        return cast(Listing, self._run.transport.call(f"/v1/resources/{quote(id, safe='')}", options))
 
     def resources(self, **options: Unpack[Paging]) -> Iterator[Listing]:
         """Yields the fleet by id."""
@@ -247,12 +272,12 @@ class Client:
 
     def bookings_since(self, commit: int, **options: Unpack[Paging]) -> Feed:
         """Returns a page of the bookings that have changed after a commit, whole and whatever their status."""
-        page = self._transport.call("/v1/bookings", {"since": str(commit), **options})
+        page = self._run.transport.call("/v1/bookings", {"since": str(commit), **options})
         return {"bookings": page["bookings"], "commit": page["commit"], "more": "next" in page}
 
     def count_changes(self, **options: Unpack[Selecting]) -> Tally:
         """Counts what `changes` would yield."""
-        page = self._transport.call("/v1/changes", selecting(options) | {"limit": 1})
+        page = self._run.transport.call("/v1/changes", selecting(options) | {"limit": 1})
         return {"counts": page["counts"], "past": page["past"]}
 
     def holds(self, site: str = "", **options: Unpack[Paging]) -> Iterator[Hold]:
@@ -281,11 +306,11 @@ class Client:
 
     def status(self) -> Status:
         """Returns a replica's account of itself, however far behind the session it is."""
-        return cast(Status, self._transport.call("/v1/status", {}))
+        return cast(Status, self._run.transport.call("/v1/status", {}))
 
     def reset_session(self, **options: Unpack[Options]) -> None:
         """Gives up on the session's writes that the replica lacks, as after a lost laptop. Call it while nothing else is under way."""
-        self._transport.call("/v1/session/reset", options, {})
+        self._run.transport.call("/v1/session/reset", options, {})
 
     def events(
         self,
@@ -309,11 +334,11 @@ class Client:
         if changes is not None:
             query |= selecting(changes) | {"changes": "true"}
         shown = ""
-        for message in self._transport.stream("/v1/events", query, after, on_interrupted):
+        for message in self._run.transport.stream("/v1/events", query, after, on_interrupted):
             if message.event not in ("committed", "changed", "booking", "changes"):
                 continue
             # The id joins the session, so that no later read goes back on the event. It covers the one before.
-            self._session.advance([shown], message.id)
+            self._run.session.advance([shown], message.id)
             shown = message.id
             if message.event == "booking":
                 yield BookingEvent("booking", message.id, message.json())
@@ -325,29 +350,29 @@ class Client:
     def _write(self, path: str, given: Iterable[Write], body: Callable[[list[Write]], object], options: Mapping[str, Any]) -> Any:
         """Sends writes with ids, tickets and keep. The caller's dicts stay as they are, so they can serve as templates."""
         writes = [cast(Write, {**write, "id": write.get("id") or self.new_id()}) for write in given]
-        if any(self._answers.of(write["id"] or "").booked for write in writes):
+        if any(self._run.answers.of(write["id"] or "").booked for write in writes):
             # A declared retry may be pending, and that copy would not keep the slots that the crew has been answered.
             options = {"retry": False, **options}
         plain = [keeping(write) if self._keep else write for write in writes]
-        ticketed = [self._answers.ticketed(write) for write in plain]
+        ticketed = [self._run.answers.ticketed(write) for write in plain]
         try:
             try:
-                answer = self._transport.call(path, options, body(ticketed))
+                answer = self._run.transport.call(path, options, body(ticketed))
             except Failure as failure:
                 if not (failure.problem and failure.problem.get("field", "").endswith("ticket")) or ticketed == plain:
                     raise
                 # The id has been given to another request. The caller should hear of that conflict, and not of a field that it never set.
-                answer = self._transport.call(path, options, body(plain))
+                answer = self._run.transport.call(path, options, body(plain))
         except Failure as failure:
             failure.writes = writes
             raise
-        self._answers.note(answer.get("results", [answer]))
+        self._run.answers.note(answer.get("results", [answer]))
         return answer
 
     def _pages(self, path: str, field: str, options: Mapping[str, Any]) -> Iterator[Any]:
         """Yields the items of a list, and fetches each page when it is reached."""
         while True:
-            page = self._transport.call(path, options)
+            page = self._run.transport.call(path, options)
             yield from page[field]
             if not page.get("next"):
                 return

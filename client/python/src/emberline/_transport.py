@@ -15,6 +15,8 @@ SESSION_HEADER = "Emberline-Session"
 KEEP_ALIVE_S = 10  # the longest that a healthy event stream stays silent
 JOIN_PATH = "/v1/session"
 LINE_BYTES_MAX = 6000  # the longest query or header that is sent as one, since proxies commonly allow 8 KiB
+WAIT_PART_S = 50  # the longest wait for a commit that one request asks for, since proxies commonly end a silence of a minute
+WAIT_MAX_S = 600  # as at a replica
 RETRY_FIRST_S = 0.05
 RETRY_MAX_S = 1.0
 
@@ -53,7 +55,7 @@ class Session:
 
     def __init__(self, saved: str):
         self._lock = threading.Lock()
-        self.tokens = tuple(filter(None, saved.split(",")))
+        self.tokens = tuple(filter(None, saved.strip().split(",")))
 
     def advance(self, sent: Sequence[str], answer: str | None) -> None:
         """Replaces the tokens that a request carried with the one that answered it."""
@@ -101,12 +103,20 @@ class Transport:
         tokens = list(self._short_session()) if body else [] if path == JOIN_PATH else None
         earlier: Failure | None = None
         silent: set[int] = set()  # the replicas that may have stored the write
-        for attempt in itertools.count(1):
-            replica = self._failed
+        # The call takes the replicas in turn, whatever other calls find meanwhile.
+        for attempt, replica in enumerate(itertools.count(self._failed), 1):
             at = replica % len(self._urls)
             if silent - {at} and options.get("retry") is not False:
                 options = {**options, "retry": True}
             try:
+                while options.get("wait") and (options.get("timeout") or 0) > WAIT_PART_S:
+                    answer = self._exchange(replica, path, {**options, "timeout": WAIT_PART_S}, body, tokens)
+                    if all(result.get("state") == "committed" for result in answer.get("results", [answer])):
+                        return answer
+                    options = {**options, "timeout": min(options["timeout"], WAIT_MAX_S) - WAIT_PART_S}
+                    if body:
+                        silent.add(at)
+                        earlier = Failure("the write is stored")
                 return self._exchange(replica, path, options, body, tokens)
             except Failure as failure:
                 if body:
@@ -208,6 +218,7 @@ class Transport:
 
 def join_list(items: Iterable[str]) -> str:
     """Spells a list as a query parameter. A comma or a backslash inside an item gets a backslash in front."""
+    items = [items] if isinstance(items, str) else items  # which would otherwise be a list of its letters
     return ",".join(item.replace("\\", "\\\\").replace(",", "\\,") for item in items)
 
 

@@ -1,0 +1,90 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+)
+
+const (
+	// waitPart is the longest wait for a commit that one request asks for. Proxies commonly end a silence of a minute.
+	waitPart = 50 * time.Second
+	waitMax  = 10 * time.Minute // as at a replica
+)
+
+// walk returns what makes the attempts of one call. They start at the replica that is current, and then take the others in turn,
+// whatever other calls have found meanwhile.
+func (c *Client) walk() func(try func(url string) error) error {
+	at := c.failed.Load()
+	return func(try func(url string) error) error {
+		if len(c.urls) == 0 {
+			return errNoReplica
+		}
+		err := try(c.urls[at%uint64(len(c.urls))])
+		if err != nil && !Refused(err) {
+			c.failed.CompareAndSwap(at, at+1) // concurrent failures move later calls on only once
+			at++
+		}
+		return err
+	}
+}
+
+// exchange gets one replica's answer. It asks for a long wait in parts, and calls stored after each that ends without a final result.
+func exchange[T any](ctx context.Context, c *Client, url string, r *request, stored func()) (T, error) {
+	for {
+		var answer T
+		part := r.wait
+		if r.query.Has("wait") {
+			part = min(part, waitPart)
+			r.query.Set("timeout", part.String())
+		}
+		if err := c.fetch(ctx, url, r, part, &answer); err != nil || part == r.wait || isFinal(answer) {
+			return answer, err
+		}
+		r.wait = min(r.wait, waitMax) - part
+		stored()
+	}
+}
+
+func isFinal(answer any) bool {
+	switch a := answer.(type) {
+	case Result:
+		return a.State == Committed
+	case Results:
+		return !slices.ContainsFunc(a.Results, func(r Result) bool { return r.State != Committed })
+	}
+	return true
+}
+
+// fetch makes one request. It gives up only when no bytes have moved for the wait and the client's patience, so a slow link costs only time.
+func (c *Client) fetch(ctx context.Context, url string, r *request, wait time.Duration, answer any) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(wait+c.patience, func() { cancel(context.DeadlineExceeded) })
+	defer silence.Stop()
+	r.moved = func() { silence.Reset(wait + c.patience) }
+	body, err := c.send(ctx, url, r)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if err := json.UnmarshalRead(io.LimitReader(watched{body, r.moved}, answerBytesMax), answer); err != nil {
+		return fmt.Errorf("answer from %s%s: %w", url, r.path, err)
+	}
+	return nil
+}
+
+// A watched body reports each read.
+type watched struct {
+	io.ReadCloser
+	moved func()
+}
+
+func (w watched) Read(p []byte) (int, error) {
+	w.moved()
+	return w.ReadCloser.Read(p)
+}
