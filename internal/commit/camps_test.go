@@ -97,7 +97,7 @@ func (c *cluster) stepServer(s *server) {
 		if s.view.InTouch = s.view.InTouch || l.group.Leader() != ""; c.rand.IntN(50) == 0 {
 			s.view.Epoch, s.view.Commit = max(s.view.Epoch, l.group.Roster().Epoch), max(s.view.Commit, l.to.Commit())
 			if !l.to.paused && l.group.Leader() == "" {
-				l.group.HearOf(s.view.Commit, s.Site)
+				l.group.HearOf(s.view.Commit, s.Site, l.to.Commit())
 			}
 		}
 	}

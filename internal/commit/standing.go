@@ -116,8 +116,13 @@ func (g *Group) Whole() bool {
 	return !g.memory.inDoubt() && g.host.Commit() >= min(g.memory.mark.Commit, g.memory.Heard.Commit)
 }
 
-// HearOf takes a commit that a replica of some site has shown a voter's seal on.
-func (g *Group) HearOf(commit bayou.CSN, site string) { g.memory.hear(commit, site) }
+// HearOf takes a commit that a replica of some site has shown a voter's seal on. That replica's log agrees with this
+// one up to agreed. If a force came after that, the rest may be what the force gave up, and is not heeded.
+func (g *Group) HearOf(commit bayou.CSN, site string, agreed bayou.CSN) {
+	if commit > max(g.host.Commit(), g.memory.Heard.Commit) && g.log.MadeSinceLeap(agreed) {
+		g.memory.hear(commit, site)
+	}
+}
 
 // Rejoined reports that a site's server holds no commit beyond this voter's.
 func (g *Group) Rejoined(site string) {
@@ -138,9 +143,9 @@ func (m *memory) raise(commit bayou.CSN, site string) {
 	}
 }
 
-// hearFrom takes what another voter has heard of. Beside a primary that may be what a force has given up.
+// hearFrom takes what another voter has heard of, unless a force may have given that up.
 func (m *memory) hearFrom(v Voter, h Heard) {
-	if m.roster.Counts(v) && (m.leader == raft.None || !m.leaptSince(h)) {
+	if m.roster.Counts(v) && !m.leaptSince(h) {
 		m.hear(h.Commit, h.Site)
 	}
 }
@@ -196,7 +201,7 @@ func (g *Group) tickMemory() {
 		return
 	}
 	for _, v := range g.roster.Voters {
-		m.hear(g.host.CommitAt(v), g.siteOf(v))
+		g.HearOf(g.host.CommitAt(v), g.siteOf(v), g.host.Commit())
 	}
 	_, epoch := g.panel.Highest(g.roster.Arbiters, func(r arbiter.Reply) uint64 { return min(r.View.Epoch, raftlog.CounterMax/2) })
 	if epoch > max(m.Heard.Epoch, g.LoggedRoster().Epoch) {

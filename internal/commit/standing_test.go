@@ -86,7 +86,7 @@ func TestSnapshotsOfAllVotersNeverForgetASealedCommit(t *testing.T) {
 			clear(c.terms)
 			c.proposing = late < reconnectTime // later, only an idle primary has given no number out again
 			c.run(late)
-			c.voters[len(c.voters)-1].group.HearOf(bayou.CSN(len(c.commits)), "camp-1")
+			c.voters[len(c.voters)-1].group.HearOf(bayou.CSN(len(c.commits)), "camp-1", 0)
 			c.run(time.Second)
 			c.mustNotCommit()
 			each(c.voters, (*voter).restart)
@@ -103,11 +103,21 @@ func TestSnapshotsOfAllVotersNeverForgetASealedCommit(t *testing.T) {
 func TestCommitsOfASiteThatWasGivenUpStopNobody(t *testing.T) {
 	eachLayout(t, func(t *testing.T, c *cluster, _ []*voter) {
 		c.darken(c.servers[0])
-		c.voters[0].group.HearOf(1e6, "camp-1")
+		c.voters[0].group.HearOf(1e6, "camp-1", 0)
 		c.mustWait(c.voters[0], "--give-up camp-1`")
+		forcedAt := c.voters[0].Commit()
 		c.voters[0].forceAsAdvised()
+		c.settle()
 		each(c.voters, (*voter).restart)
-		each(c.voters, func(v *voter) { v.group.HearOf(1e6, "camp-1") })
+		each(c.voters, func(v *voter) { v.group.HearOf(1e6, "camp-1", v.Commit()) })
+		c.settle()
+
+		// Its server is emptied, and a laptop that was shut meanwhile still has the commits.
+		each(c.voters, func(v *voter) {
+			v.group.Rejoined("camp-1")
+			v.group.HearOf(1e6, "camp-1", forcedAt)
+		})
+		c.run(time.Second)
 		c.settle()
 	})
 }

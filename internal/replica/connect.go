@@ -48,6 +48,7 @@ func (r *Replica) open(l *Link) error {
 func (r *Replica) sayHello(l *Link) {
 	r.links.add(l)
 	r.router.Add(l.peer, r.Now())
+	l.lead.agreed = r.db.head()
 	l.comparison.shown = r.db.head()
 	l.session.Send(r.hello(l))
 	r.median.open(l)

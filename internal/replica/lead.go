@@ -23,6 +23,7 @@ type lead struct {
 	shown *wire.SealedHead // to the voter, until it has caught up
 
 	// At the voter:
+	agreed  bayou.CSN     // its last commit as the link opened; a peer with another log up to there hangs up
 	heard   bayou.CSN     // the last commit whose seal has been found good
 	camps   []string      // that the peer has named; the voter's own list may be from a backup
 	owedFor time.Duration // for which it has claimed more than the voter, which was fetching and got nothing
@@ -88,7 +89,7 @@ func (v *voter) watchLead(l *Link, passed time.Duration) {
 func (v *voter) hearSealed(from *Link, c bayou.CSN, sealer state.KeyID) {
 	if !v.members.roster.HasRemoved(sealer) && !v.db.revocations.Barred().Revoked(auth.Key{Credential: state.Credential{ID: sealer}}) {
 		from.lead.heard = max(from.lead.heard, c)
-		v.group.HearOf(c, from.site())
+		v.group.HearOf(c, from.site(), from.lead.agreed)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"emberline/internal/bayou"
 )
 
 const (
@@ -62,4 +64,15 @@ func (l *Log) LeapIsNews(commit uint64) bool {
 		}
 	}
 	return false
+}
+
+// MadeSinceLeap reports whether a commit is known to have been made after the log's last leap. That holds for all if there is none.
+func (l *Log) MadeSinceLeap(commit bayou.CSN) bool {
+	for i := l.Last().Index; i > l.base.Index; i-- {
+		first, _, _ := ProposalIn(l.Entry(i))
+		if made := first != 0 && first <= commit; made || l.TermAt(i)-l.TermAt(i-1) >= LeapMin {
+			return made
+		}
+	}
+	return l.base.Term < LeapMin || commit >= l.baseCSN
 }
