@@ -215,7 +215,8 @@ func (u *upload) poll(messages []wire.Message, now time.Duration, pace Pace) []w
 	}
 	polled := 0
 	for i, r := range u.ranges {
-		waits := r.step == offered || r.step == skipped || r.step == sentEarly && i == 0
+		queuedLong := r.step == wanted && pace.lead > 0 && now-r.stepAt >= 2*pace.lead // an idle link may have brought it since
+		waits := r.step == offered || r.step == skipped || queuedLong || r.step == sentEarly && i == 0
 		if waits && now-r.stepAt >= pace.pollEvery && polled < polledMax {
 			messages, polled, u.polledAt = append(messages, wire.Offer{Range: r.id, Spans: r.spans}), polled+1, now
 		}
