@@ -42,7 +42,7 @@ func (g *Group) Explain() string {
 	case g.roster.Suffices(quorum.SetOf(g.loss.doubtful()...)):
 		return g.explainDoubtful(g.loss.doubtful())
 	case g.memory.outrun():
-		return "There is no primary." + g.explainHeard() + g.advise()
+		return fmt.Sprintf("There is no primary; electing one takes %s.", g.log.InForce(g.roster).Needs()) + g.explainHeard() + g.advise()
 	case !g.recovery.held:
 		return "There is no primary, and this voter may vote only for one whose log is newer than its own." + g.advise()
 	case g.arbitrated():

@@ -63,7 +63,14 @@ func (a *address) isAt(addr string) bool {
 	return a.choose("") == addr
 }
 
-// watchAddress starts the replica again if it is to advertise another address.
+// addressIsStale reports whether the replica has started on a guess that no longer holds.
+func (sh *shell) addressIsStale() bool {
+	same := sh.cfg.address.isAt(sh.self.Addr)
+	missing, _ := sh.cfg.address.state()
+	return !same || sh.awaitsAddress && !missing
+}
+
+// watchAddress then starts it again.
 func (sh *shell) watchAddress() {
 	for unsettled := true; unsettled; {
 		select {
@@ -74,8 +81,8 @@ func (sh *shell) watchAddress() {
 		if _, unsettled = sh.cfg.address.state(); unsettled {
 			sh.cfg.address.look()
 		}
-		if !sh.cfg.address.isAt(sh.self.Addr) {
-			sh.cfg.Log.Info("the network has come up, with another address", "was", sh.self.Addr)
+		if sh.addressIsStale() {
+			sh.cfg.Log.Info("the network has come up", "was", sh.self.Addr)
 			sh.fail(errNewSeason)
 			return
 		}

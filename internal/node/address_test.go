@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"emberline/internal/commit/quorum"
+	"emberline/internal/replica"
 	"emberline/internal/trust"
 )
 
@@ -71,5 +72,30 @@ func TestAStartBeforeTheNetworkIsNoMove(t *testing.T) {
 				t.Errorf("with a network it advertises %s, want %s", got, other)
 			}
 		})
+	}
+}
+
+// A copy of its home may be booting on another machine.
+func TestTheOnlyVoterLeadsOnlyOnceItHasItsAddress(t *testing.T) {
+	t.Parallel()
+	cfg := newHome(t, trust.Voter)
+	locate, move := machineAt("usual")
+	cfg.Locate = locate
+	mustDo(t, Found(cfg.Dir, cfg.KeyDir, cfg.Identity, quorum.FirstRoster(VoterOf(cfg.Identity))))
+	mustDo(t, must(Start(cfg)).Close())
+	move(noNetwork)
+	n := must(Start(cfg))
+	defer n.Close()
+	first := n.shell.Load()
+	<-first.loaded
+	first.look(func(r replica.Reporter) {
+		if _, group := r.Inspect(); !group.Record().Moved {
+			t.Error("without an address it has no doubt")
+		}
+	})
+	if move("usual"); !t.Failed() {
+		<-first.replaced
+		mustDo(t, submit(t.Context(), n, "e41:1"))
+		n.AwaitCommit(t.Context(), "e41:1", "")
 	}
 }

@@ -20,7 +20,8 @@ import (
 
 // A lead is what a link has shown of one end being ahead of the other, which is a voter.
 type lead struct {
-	shown *wire.SealedHead // to the voter, until it has caught up
+	shown   *wire.SealedHead // to the voter, until it has caught up
+	shownAt time.Duration
 
 	// At the voter:
 	agreed  bayou.CSN     // its last commit as the link opened; a peer with another log up to there hangs up
@@ -32,6 +33,8 @@ type lead struct {
 const (
 	// claimPatience is how long a claim without a seal holds up the removal of lost voters.
 	claimPatience = 20 * time.Second
+	// showLeadEvery paces the seals for a voter that follows by way of a camp, since it saves each.
+	showLeadEvery = 2 * time.Second
 	namedCampsMax = 128
 )
 
@@ -44,7 +47,7 @@ func (r *Replica) tickLeads(passed time.Duration) {
 			r.voter.watchLead(l, passed)
 		case l.lead.shown != nil && l.peer.Status().Commit >= l.lead.shown.Commit:
 			l.lead.shown = nil
-		case l.session.Answered() && !l.hasPrimary():
+		case l.session.Answered() && !l.hasPrimary() && r.Now()-l.lead.shownAt >= showLeadEvery:
 			r.showLead(l, l.peer.Status().Commit)
 		}
 	}
@@ -57,6 +60,7 @@ func (l *Link) hasPrimary() bool { return l.peer.Hops() <= 1 && l.peer.Status().
 func (r *Replica) showLead(l *Link, theirs bayou.CSN) {
 	if head := r.db.head(); l.toVoter() && !r.isVoter() && head > theirs && (l.lead.shown == nil || head > l.lead.shown.Commit) {
 		if b, err := r.History.Read(head); err == nil { // after a base there may be no block, and the base is the proof
+			l.lead.shownAt = r.Now()
 			l.lead.shown = &wire.SealedHead{Commit: b.Last(), Digest: b.Digest, Seal: b.Seal}
 		}
 	}

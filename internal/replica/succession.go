@@ -90,7 +90,7 @@ func loadSuccession(e *env) (*succession, error) {
 	if s.own.MovedFrom = cmp.Or(s.own.MovedFrom, s.own.Addr); !isMove(s.own.MovedFrom, e.Self.Addr) {
 		s.own.MovedFrom = ""
 	}
-	record.Moved = s.own.MovedFrom != ""
+	record.Moved = s.own.MovedFrom != "" || e.NoAddress && !isLoopback(e.Self.Addr) // it can't tell yet
 	if s.keep(record); restored {
 		e.Tail.DropNote(noteRestored)
 	}
@@ -100,8 +100,12 @@ func loadSuccession(e *env) (*succession, error) {
 // isMove reports whether a voter at one address may be another machine than it was at the last. One
 // that leaves loopback has only been given its first network.
 func isMove(from, to string) bool {
-	isLoopback := func(addr string) bool { a, _ := netip.ParseAddrPort(addr); return a.Addr().IsLoopback() }
 	return from != "" && from != to && (!isLoopback(from) || isLoopback(to))
+}
+
+func isLoopback(addr string) bool {
+	a, _ := netip.ParseAddrPort(addr) // a name is not
+	return a.Addr().IsLoopback()
 }
 
 // keep saves a voter's record if it has changed. What it has heard need not hold up an election meanwhile.
