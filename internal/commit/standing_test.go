@@ -18,7 +18,7 @@ func TestSnapshotOfAnOfficeThatWentOnAloneWaitsHoweverLateTheCampsAre(t *testing
 		each(other, (*voter).crash)
 		c.mustGoOn(this[0])
 		c.quiesce()
-		c.darken(c.servers[1:]...)
+		c.darken(c.servers...)
 		putBack(old...)
 		each(other, (*voter).start)
 		c.mustNotCommit()
