@@ -69,7 +69,7 @@ func (w *world) delay(e *entry) (until record.Minute) {
 	}
 	now := b.now()
 	taken := now.slots
-	if a := r.Amend; a != nil && cmp.Or(a.For, now.owner) == now.owner && *cmp.Or(a.Crew, &now.crew) == now.crew && *cmp.Or(a.Incident, &now.incident) == now.incident {
+	if a := r.Amend; a != nil {
 		if taken = without(taken, e.expected()); a.Needs == nil {
 			return 0
 		}

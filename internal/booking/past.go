@@ -18,11 +18,12 @@ const PastLevel release.Level = 4
 
 // A timing says where a request stands in time. Rules.place fills it in.
 type timing struct {
-	keepsPast bool         // PastLevel is in force
-	final     bool         // the request is being committed
-	moment    state.Minute // before which time is over: the minute of the commit, or else of the acceptance
-	until     state.Minute // Amend: its slots will be cut short here, so no later time is checked; see endBefore
-	late      state.Minute // unless it is zero, the request counts from then, and not from when it was made; see isLate
+	keepsPast  bool         // PastLevel is in force
+	final      bool         // the request is being committed
+	moment     state.Minute // before which time is over: the minute of the commit, or else of the acceptance
+	until      state.Minute // Amend: its slots will be cut short here, so no later time is checked; see endBefore
+	late       state.Minute // unless it is zero, the request counts from then, and not from when it was made; see isLate
+	lateLabels state.Minute // likewise for a new owner, crew or incident
 }
 
 // place sets the timing of a request whose names have been resolved. Stamp stands in for the time of an old write.
@@ -36,6 +37,9 @@ func (rs *Rules) place(r state.Reader, req *Request, stamp state.Minute) {
 		row, _ := r.Row(req.Booking)
 		if taken := req.takes(&row); rs.isLate(r, req, &row, taken) {
 			req.late = state.EndOf(before(taken, moment))
+		}
+		if req.Op == Amend && req.labelled(row.Labels, req.amends()) != row.Labels && rs.isLate(r, req, &row, since(row.Slots, req.firstMade())) {
+			req.lateLabels = state.EndOf(before(row.Slots, moment))
 		}
 	}
 }
@@ -101,9 +105,7 @@ func (r *Request) givesUp(held []state.Slot, cut state.Minute) []state.Slot {
 
 // takes returns the time that an edit would take from a booking's crew, if it counted from when it was made.
 func (r *Request) takes(row *state.Row) []state.Slot {
-	if r.Op == Amend && r.labelled(row.Labels, r.amends()) != row.Labels {
-		return since(row.Slots, r.firstMade())
-	} else if r.Op == Amend && len(r.Needs) == 0 {
+	if r.Op == Amend && len(r.Needs) == 0 {
 		return nil
 	}
 	return r.givesUp(row.Slots, r.firstMade())

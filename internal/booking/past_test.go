@@ -182,9 +182,9 @@ func TestAnothersEditTakesNoTimeFromACrewThatCantHaveHeard(t *testing.T) {
 		},
 		"time beyond what it takes is granted": func(f *fire) {
 			camp := f.leave("camp")
-			camp.send("d:1", wants("A60-400").of("a:1").from(dispatcher).with(func(r *Request) { r.Sets, r.Crew = CrewPart, "relief" }), "booked A60-400")
+			camp.send("d:1", wants("A60-400", "B100-170").of("a:1").from(dispatcher).with(func(r *Request) { r.Sets, r.Crew = CrewPart, "relief" }), "booked A60-400+B100-170")
 			f.now = 500
-			camp.returns("booked A60-400")
+			camp.returns("booked A60-400+B100-170")
 		},
 		"a slip is undone where it was made": func(f *fire) {
 			camp := f.leave("camp")

@@ -22,6 +22,10 @@ type timedBooking struct {
 	labels []labelled // by time, and never empty; the first has no start
 	losses []loss
 	given  []client.Slot // all that it has ever held or been answered with
+
+	// The time that somebody else than its owner last gave it, and when.
+	fromOthers   []client.Slot
+	fromOthersAt time.Time
 }
 
 // A labelled has a booking's id, request, owner, crew and incident from some time on.
@@ -100,6 +104,11 @@ func (t *Timesheet) take(e *client.Entry, s client.Stated) {
 	was := b.now()
 	if taken := since(without(b.slots, s.Slots), madeAt(e)); len(taken) > 0 && e.By != nil && e.By.Name != was.Owner && !e.CommittedAt.IsZero() {
 		b.losses = append(b.losses, loss{slots: taken, mark: takenUnseen, by: was.Owner, made: madeAt(e)})
+	}
+	if gained := without(s.Slots, b.slots); e.By != nil && e.By.Name != was.Owner && len(gained) > 0 {
+		b.fromOthers, b.fromOthersAt = gained, madeAt(e)
+	} else if e.By != nil && e.By.Name == was.Owner && madeAt(e).Before(b.fromOthersAt) { // the owner had not heard of that time when it made this edit
+		b.losses = append(b.losses, loss{slots: without(without(b.slots, without(b.slots, b.fromOthers)), s.Slots), mark: takenUnseen, heard: e.CommittedAt})
 	}
 	b.slots, b.given = s.Slots, append(b.given, without(s.Slots, b.given)...)
 	if s.Owner == "" {

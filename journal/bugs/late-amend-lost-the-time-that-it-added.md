@@ -4,6 +4,6 @@
 
 **Cause.** Any late edit counted from its commit.
 
-**Fix.** It counts from the end of the time that it would have taken, if that is earlier.
+**Fix.** It counts from the end of the time that it would have taken, if that is earlier. New labels have a moment of their own, and make no slot late.
 
 **Test.** `booking.TestAnothersEditTakesNoTimeFromACrewThatCantHaveHeard`.

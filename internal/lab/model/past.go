@@ -65,7 +65,6 @@ func (m *Model) lateUntil(e *client.Entry) minute {
 	taken := b.slots
 	if op := w.Amend; op != nil {
 		switch {
-		case cmp.Or(op.For, b.owner) != b.owner || *cmp.Or(op.Crew, &b.crew) != b.crew || *cmp.Or(op.Incident, &b.incident) != b.incident:
 		case op.Needs == nil:
 			taken = nil
 		default:
