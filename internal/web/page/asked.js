@@ -6,7 +6,7 @@ import { timeline } from './api.js';
 import { isAnswering } from './banner.js';
 import { entries, isUnsent } from './outbox.js';
 import { cache, user } from './user.js';
-import { fold, overlap } from './words.js';
+import { fold, isOver, overlap } from './words.js';
 
 const KEPT_MAX = 200;
 
@@ -44,6 +44,13 @@ const unsent = (outbox = entries()) => outbox.filter(isUnsent).flatMap((entry) =
 export const unsentNeeds = (booking, outbox) => unsent(outbox).filter((write) => bookingOf(write) === booking).map(needsOf).findLast(Boolean);
 
 /**
+ * unshownEdits returns the edits of a booking that the replica can't show yet, in order.
+ * @type {(booking: string, outbox?: ReturnType<typeof entries>) => Write[]}
+ */
+export const unshownEdits = (booking, outbox = entries()) => outbox.filter((entry) => isUnsent(entry) || entry.result?.outcome === 'pending')
+  .flatMap((entry) => stepsOf(entry.write)).filter((write) => !write.book && bookingOf(write) === booking);
+
+/**
  * versionAfterOwn follows this browser's edits on from a version that was read. An edit that names the result is
  * rejected if somebody else's has come between, and not if one of these has failed for want of a unit.
  * @type {(booking: string, version: string) => string}
@@ -77,6 +84,13 @@ async function held(needs) {
     (await timeline([resource], { from: ends(resource, 'start')[0], to: ends(resource, 'end').at(-1), timeout: '1ms' })).flatMap((/** @type {TimelineRow} */ row) => row.bookings.map((claim) => ({ ...claim, resource }))));
   return Promise.all(read).then((lists) => lists.flat(), fromCache);
 }
+
+/**
+ * othersClashes returns what other bookings have of some needs.
+ * @type {(needs: Slot[], booking: string) => Promise<Slot[]>}
+ */
+export const othersClashes = async (needs, booking) =>
+  (await held(needs)).filter((other) => other.id !== booking && !isOver(other) && needs.some((need) => need.resource === other.resource && overlap(need, other)));
 
 /**
  * ownClashes returns what a crew already has, or has asked for, on the units and at the times of a new booking.

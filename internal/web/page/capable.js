@@ -27,6 +27,13 @@ export function demanding(wanted) {
   };
 }
 
+// wishesOf is the inverse of demanding. Of any other condition it knows nothing.
+export function wishesOf({ tags = [], where = '' }) {
+  const types = where.split(' && ').filter((part) => /^\("[^"]+" in tags( \|\| "[^"]+" in tags)*\)$/.test(part))
+    .map((part) => Math.max(...[...part.matchAll(/"([^"]+)" in/g)].map(([, tag]) => typeOf(tag))));
+  return [...tags, ...types.filter(Boolean).map((type) => `type${type}`)];
+}
+
 // freeUnits returns up to so many of the nearest free units that lack nothing. A query can't leave out lesser types.
 export async function freeUnits(params, wanted, most) {
   const [free, tags] = [[], listOf(demanding(wanted).tags)];

@@ -47,13 +47,36 @@ export function forgetDrawn() {
   drawn = new WeakMap();
 }
 
+// A card that has just slid under a finger has not been read. So its buttons take no tap for a moment, and
+// nor does any other that a double tap's second half would hit. The keyboard needs no such care, since its focus moves with the card.
+const GLANCE_MS = 600;
+const FINGER_PX = 20;
+const movedAt = new WeakMap(); // by card
+let lastTap = {};
+
+const cardsIn = (element) => [...element.querySelectorAll('.card')];
+
+// The key of a card's button begins with the id of what the card is about.
+const subjectOf = (card) => card && $('[data-key]', card)?.dataset.key.split(' ')[0];
+
+addEventListener('click', (event) => {
+  const { target, detail, timeStamp: at, x, y } = event;
+  const pressed = detail > 0 && target.closest('.card button[data-key]');
+  if (!pressed) return;
+  const bounced = at - lastTap.at < GLANCE_MS && Math.hypot(x - lastTap.x, y - lastTap.y) < FINGER_PX;
+  if (bounced || at - movedAt.get(pressed.closest('.card')) < GLANCE_MS) event.stopPropagation();
+  else lastTap = { at, x, y };
+}, true);
+
 // fill replaces an element's children unless it already shows this version, so that
 // polling disturbs neither a click nor a screen reader. Focus stays with its data-key.
 export function fill(element, version, ...children) {
   if (drawn.get(element) === version) return;
   drawn.set(element, version);
   const key = element.contains(document.activeElement) && document.activeElement.dataset.key;
+  const before = cardsIn(element);
   element.replaceChildren(...present(children));
+  if (before.length) cardsIn(element).forEach((card, i) => movedAt.set(card, subjectOf(before[i]) === subjectOf(card) ? movedAt.get(before[i]) : performance.now()));
   if (key) $(`[data-key="${CSS.escape(key)}"]`, element)?.focus();
 }
 

@@ -5,6 +5,7 @@ import { ask, showForm } from './dialog.js';
 import { $, busy, button, excuse, field, fill, h, latest } from './dom.js';
 import { fleet, namesIn, unitNamed } from './fleet.js';
 import { attempt, perform } from './notices.js';
+import { entries, isUnsent } from './outbox.js';
 import { meant, readWindow, windowFields } from './window.js';
 import { count, daysLater, dotted, isOver, list, overlap, span, thisMinute } from './words.js';
 
@@ -29,16 +30,38 @@ const clashes = (hold, others) => others.filter((other) => other.id !== hold.id 
   .map((other) => ({ ...other, units: hold.resources.filter((unit) => other.resources.includes(unit)) })).filter(({ units }) => units.length)
   .map((other) => `The hold “${other.id}” for ${other.site} has ${list(other.units)} for ${span(other)}.`);
 
-// put is given the name that the hold had, if it is not new. Under another name, the old one is ended once the new one stands.
-async function put(fields, formerID) {
-  const resources = [...new Set(namesIn(fields.resources.value, [...fleet.keys()]).map((name) => unitNamed(name).id))];
+// withUnsent returns a hold as this browser's unsent writes will leave it.
+const withUnsent = (hold) => Object.assign({ ...hold }, ...entries().filter((entry) => isUnsent(entry) && entry.write.put_hold?.id === hold.id).map(({ write }) => write.put_hold));
+
+const termsOf = ({ site, resources, start, end, when }) => ({ site, resources, start: new Date(start).toISOString(), end: new Date(end).toISOString(), when });
+
+// merged makes the user's own changes to a hold as it is now, since a put replaces all of it.
+function merged(opened, typed, now) {
+  const changed = Object.entries(typed).filter(([name, value]) => value !== opened[name]);
+  const isWanted = (unit) => !opened.resources.includes(unit) || (typed.resources.includes(unit) && now.resources.includes(unit));
+  return { ...now, ...Object.fromEntries(changed), resources: [...new Set([...typed.resources, ...now.resources])].filter(isWanted) };
+}
+
+function othersChange(former, current, hold) {
+  if (!current) return former && `The hold “${former.id}” has been ended since you opened it. This sets it again.`;
+  return JSON.stringify(termsOf(former)) !== JSON.stringify(termsOf(current)) &&
+    `${current.by} has changed this hold since you opened it. With both changes it has ${list(hold.resources)} for ${span(hold)}.`;
+}
+
+// put is given the hold as the form first showed it, if it is not new. Under another name, the old one is ended once the new one stands.
+async function put(fields, former) {
+  const units = [...new Set(namesIn(fields.resources.value, [...fleet.keys()]).map((name) => unitNamed(name).id))];
+  const typed = { id: fields.hold.value.trim(), site: fields.site.value.trim(), resources: units, ...readWindow(fields), when: fields.when.value };
+  const holds = (await getAll('/v1/holds', 'holds')).map(withUnsent);
+  const formerID = former?.id;
+  const current = holds.find(({ id }) => id === formerID);
+  const hold = current ? merged(termsOf(former), typed, termsOf(current)) : typed;
+  const { resources } = hold;
   if (!resources.length) throw new Error('Name at least one unit.');
-  const hold = { id: fields.hold.value.trim(), site: fields.site.value.trim(), resources, ...readWindow(fields), when: fields.when.value };
-  const holds = await getAll('/v1/holds', 'holds');
   if (!await meant([hold])) return false;
-  const warnings = doubts(hold, holds.filter(({ id }) => id === hold.id || id === formerID));
+  const warnings = [othersChange(former, current, hold), ...doubts(hold, holds.filter(({ id }) => id === hold.id || id === formerID))].filter(Boolean);
   if (warnings.length && !await ask('Before you go on', warnings.map((text) => h('p', {}, text)), 'Set it all the same')) return false;
-  const result = await attempt({ put_hold: hold }, { about: `holding ${count(resources.length, 'unit')} for ${hold.site}` });
+  const result = await attempt({ put_hold: hold, note: current?.note }, { about: `holding ${count(resources.length, 'unit')} for ${hold.site}` });
   if (result?.outcome === 'rejected') throw new Error(clashes(hold, holds).join(' ') || `That did not work: ${result.reason}.`);
   if (!formerID || formerID === hold.id) return true;
   if (result?.outcome !== 'applied') throw new Error(`The new hold has no answer yet, so “${formerID}” has not been ended. End it once “${hold.id}” is listed.`);
@@ -55,7 +78,7 @@ export function editHold({ id, site, resources = [], when, start = thisMinute(),
     windowFields({ start, end }),
     h('label', {}, 'Other sites are kept out', h('select', { name: 'when' },
       h('option', { value: 'cut_off' }, 'only while that site is cut off'), h('option', { value: 'always', selected: when === 'always' }, 'all the time'))),
-  ], 'Set the hold', (fields) => put(fields, id));
+  ], 'Set the hold', (fields) => put(fields, id && { id, site, resources, start, end, when }));
 }
 
 async function end({ id, site }) {
@@ -73,7 +96,7 @@ function card(hold) {
       hold.state !== 'committed' && h('span', { class: 'badge tentative' }, '? Not final: the site can’t rely on it yet')),
     h('p', {}, resources.slice(0, NAMED_MAX).join(resources.some((name) => name.includes(',')) ? '; ' : ', '), others > 0 && ` and ${others} more`),
     h('p', { class: 'quiet' }, dotted(span(hold), hold.when === 'always' ? 'all the time' : 'while the site is cut off', `set by ${hold.by}`, hold.note)),
-    h('div', { class: 'row' }, button('Change the hold', () => editHold(hold), { 'data-key': `${id} edit` }),
+    h('div', { class: 'row' }, button('Change the hold', () => editHold(withUnsent(hold)), { 'data-key': `${id} edit` }),
       button('End the hold', busy(() => end(hold)), { 'data-key': `${id} end` })));
 }
 

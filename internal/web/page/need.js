@@ -1,5 +1,5 @@
 // One unit of the booking form, with its fallbacks: from a need to fields, and back.
-import { demanding, tagWords } from './capable.js';
+import { demanding, tagWords, wishesOf } from './capable.js';
 import { $, button, fill, h } from './dom.js';
 import { lookUp, matching, offerKinds, placeNamed, unitNamed } from './fleet.js';
 import { settings } from './user.js';
@@ -55,15 +55,19 @@ function commonTags(kind) {
   return [...counts.keys()].sort((a, b) => counts.get(b) - counts.get(a)).slice(0, TAGS_OFFERED_MAX).sort();
 }
 
+const wished = new WeakMap(); // by fieldset: the unit that it was opened with, if any, and the tags that were asked for then
+
 // offerTags ticks all that the unit has, so that a substitute is as capable unless the crew says otherwise.
 function offerTags(fieldset, kind, unit) {
-  const own = unit?.tags ?? [];
+  const first = wished.get(fieldset);
+  const ticked = (first && first.resource === unit?.id ? first.tags : unit?.tags) ?? [];
+  const own = [...ticked, ...unit?.tags ?? []];
   const tags = (kind ? [...own, ...commonTags(kind)] : []).filter((tag, i, all) => all.findIndex((other) => fold(other) === fold(tag)) === i);
   const group = $('.tags', fieldset);
   const searches = !unit || [...fieldset.querySelectorAll('.fallbacks select')].some((select) => select.value === 'nearby');
   group.hidden = !tags.length || !searches;
   fill(group, JSON.stringify([kind, own]), h('legend', {}, unit ? 'A substitute must have' : 'It must have'),
-    tags.map((tag) => h('label', { class: 'tick' }, h('input', { type: 'checkbox', value: tag, checked: own.includes(tag) }), tagWords(tag))));
+    tags.map((tag) => h('label', { class: 'tick' }, h('input', { type: 'checkbox', value: tag, checked: ticked.includes(tag) }), tagWords(tag))));
 }
 
 export function showFields(fieldset) {
@@ -82,15 +86,22 @@ function rowFor({ resource, kind, within_km: km, shift_minutes: minutes }) {
   return kind ? fallbackRow('nearby', km) : fallbackRow('unit', resource);
 }
 
-// needFields starts with the given fallbacks, or else with the usual one.
+// needFields starts with the given fallbacks, or else with the usual one. A slot may have a search in place of its unit.
 export function needFields(slot, fallbacks) {
   const fieldset = document.importNode($('#need').content.firstElementChild, true);
   const fields = fieldset.elements;
   offerKinds(fieldset);
   fields.resource.value = slot.resource ?? '';
   fields.place.value = settings.get('place', '');
+  const { search } = slot;
+  if (search) {
+    fields.kind.value = [...fields.kind.options].find(({ value }) => fold(value) === fold(search.kind))?.value ?? '';
+    [fields.km.value, fields.place.value] = [search.within_km, `${search.near.lat}, ${search.near.lon}`];
+  }
+  const demands = search ?? fallbacks?.find(({ kind }) => kind);
+  if (demands) wished.set(fieldset, { resource: slot.resource, tags: wishesOf(demands) });
   $('.window', fieldset).append(windowFields(slot));
-  $('.fallbacks', fieldset).append(...fallbacks?.map(rowFor) ?? [fallbackRow('nearby')]);
+  $('.fallbacks', fieldset).append(...fallbacks?.map(rowFor) ?? (search ? [] : [fallbackRow('nearby')]));
 
   fields.add.onclick = () => {
     $('select', $('.fallbacks', fieldset).appendChild(fallbackRow('nearby'))).focus();

@@ -2,17 +2,29 @@
 import { allowStale, behind, post } from './api.js';
 import { ask } from './dialog.js';
 import { $, busy, button, fill, h, say } from './dom.js';
-import { abandon, dismiss, entries, submit } from './outbox.js';
+import { abandon, dismiss, entries, isUnsent, submit } from './outbox.js';
 import { settings } from './user.js';
 import { count } from './words.js';
 
 const ANSWERS_SHOWN = 2;
 
+const someOf = (abouts) => (abouts.length > 1 ? `${abouts[0]}, and ${abouts.length - 1} more` : abouts[0]);
+
+const sayUnsaved = (about) => say($('#done'), `Not saved yet, as far as this page knows: ${about}. It may have arrived, so don’t make it again. This page will keep trying while it is open.`);
+
+// recallUnsent is for a page that was closed or reloaded during a save. Its user would otherwise enter the same again.
+export function recallUnsent() {
+  const unsent = entries().filter((entry) => isUnsent(entry) && !entry.write.seen);
+  if (unsent.length) sayUnsaved(someOf(unsent.map(({ about }) => about)));
+}
+
+addEventListener('saved', ({ detail }) => say($('#done'), `Saved: ${someOf(detail)}.`));
+
 // perform submits a write, and says in passing if it was done. Any other answer stays until it is dismissed.
 export async function perform(write, details) {
   say($('#done'), '');
   const result = await submit(write, details);
-  if (!result) say($('#done'), `Not saved yet, as far as this page knows: ${details.about}. It may have arrived, so don’t make it again. This page will keep trying while it is open.`);
+  if (!result) sayUnsaved(details.about);
   else if (result.outcome === 'pending') say($('#done'), `Saved, with no answer yet: ${details.about}.`);
   else if (result.outcome !== 'rejected' && !entries().some((entry) => entry.write.id === result.id && entry.news)) {
     say($('#done'), `Saved${details.urgent ? ' as urgent' : ''}: ${details.about}.`);

@@ -2,7 +2,6 @@
 // Planning shifts: the same hours on several days, with each day and unit a booking of its own.
 /** @import { Book, Need, Result } from 'api' */
 import { $, say } from './dom.js';
-import { attempt } from './notices.js';
 import { newID, submitSeries } from './outbox.js';
 import { needWords } from './story.js';
 import { user } from './user.js';
@@ -38,18 +37,24 @@ function requestOf({ resource, start, end }, book) {
 }
 
 /**
- * bookShifts makes a booking of each of a book's needs. Like attempt, it resolves to a rejection if nothing was booked.
- * @type {(book: Book, allOrNone: boolean) => Promise<Result | null>}
+ * shiftWrites returns the writes that make a booking of each of a book's needs, each as [write, details].
+ * @type {(book: Book, allOrNone: boolean) => [object, object][]}
  */
-export async function bookShifts(book, allOrNone) {
-  const books = book.needs.map((need) => ({ book: { ...book, needs: [need], request: requestOf(need, book) } }));
+export function shiftWrites(book, allOrNone) {
+  if (allOrNone && book.needs.length > PLAN_STEPS_MAX) throw new Error(`At most ${PLAN_STEPS_MAX} shifts can be booked all or none, and these are ${book.needs.length}.`);
+  const books = book.needs.map((need) => ({ id: newID(), book: { ...book, needs: [need], request: requestOf(need, book) } }));
+  if (allOrNone) return [[{ id: newID(), plan: [{ do: books }] }, { about: `booking ${count(books.length, 'shift')}, all or none` }]];
+  return books.map((write) => [write, { about: `booking ${needWords(write.book.needs)}` }]);
+}
+
+/**
+ * bookShifts submits several such books. Like attempt, it resolves to a rejection if nothing was booked.
+ * @type {(books: [object, object][]) => Promise<Result | null>}
+ */
+export async function bookShifts(books) {
   const all = `booking ${count(books.length, 'shift')}`;
-  if (allOrNone) {
-    if (books.length > PLAN_STEPS_MAX) throw new Error(`At most ${PLAN_STEPS_MAX} shifts can be booked all or none, and these are ${books.length}.`);
-    return attempt({ plan: [{ do: books.map((step) => ({ id: newID(), ...step })) }] }, { about: `${all}, all or none` });
-  }
   /** @type {(Result | null)[]} */
-  const results = await submitSeries(books.map((write) => [write, { about: `booking ${needWords(write.book.needs)}` }]));
+  const results = await submitSeries(books);
   const share = (/** @type {string | undefined} */ outcome) => results.filter((result) => result?.outcome === outcome).length;
   const parts = [['booked', 'booked'], ['pending', 'with no answer yet'], ['rejected', 'refused']].filter(([outcome]) => share(outcome));
   say($('#done'), share(undefined) ? `Not saved yet, as far as this page knows: ${all}. They may have arrived, so don’t make them again. This page will keep trying while it is open.`
