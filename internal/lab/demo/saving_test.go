@@ -43,7 +43,7 @@ func (b tab) submitAnd(script string) {
 func (b tab) allSent() {
 	b.t.Helper()
 	b.sees("#me", "")
-	b.patient().MustWait(`async () => { const { entries, isUnsent } = await import('/page/outbox.js'); return !entries().some(isUnsent); }`)
+	b.patient().MustWait(`() => Object.keys(localStorage).every((key) => !key.startsWith('outbox/') || JSON.parse(localStorage[key]).result)`)
 }
 
 const leaveForm = `history.pushState(null, '', '#bookings'); dispatchEvent(new Event('hashchange'));`
@@ -255,7 +255,9 @@ func TestEveryFormSavesWhatWasEnteredOnce(t *testing.T) {
 
 		r.write(dispatcher, office, client.Write{Cancel: &client.Cancel{Booking: "nothing"}}) // which commits after all that the page has sent
 		entries := must(client.Collect(r.at[office].Log(t.Context(), logged)))
-		if logged += uint64(len(entries)); len(entries) != 2 || entries[0].Result.Outcome == client.Rejected {
+		logged += uint64(len(entries))
+		entries = slices.DeleteFunc(entries, func(e client.Entry) bool { return e.Result.Outcome == client.Duplicate })
+		if len(entries) != 2 || entries[0].Result.Outcome == client.Rejected {
 			t.Fatalf("%q has made %d writes, and the first is %+v", form.button, len(entries)-1, entries[0].Result)
 		}
 		saved := string(must(json.Marshal(entries[0].Write)))

@@ -58,7 +58,7 @@ function describe() {
   if (status.stalled) return { state: 'Nothing is becoming final.', detail: `The reason: ${status.stalled}. ${waiting(status)}` };
   const writes = status.progress.to_send;
   const twins = (status.twins ?? []).map((ids) => `${list(ids)} may be one unit, so take all but one out of service`);
-  const warnings = user.dispatches ? [darkSites(status), ...twins].filter(Boolean) : [];
+  const warnings = user.dispatches ? twins : [];
   const detail = writes ? `${count(writes, 'write')} not final yet.` : 'Nothing is waiting to be sent.';
   return { state: 'Connected.', calm: !warnings.length, detail: [detail, ...warnings.map((words) => `${words}.`)].join(' ') };
 }
@@ -72,8 +72,9 @@ export function drawBanner(answer) {
     detail: 'What you see may be old. What you book is kept in this browser, and you can’t count on it until it has been answered. This page keeps trying.',
   };
   say($('#link-state'), state);
-  say($('#link-detail'), detail);
-  $('#banner').classList.toggle('warning', !calm);
+  const dark = answer && user.dispatches && darkSites(status);
+  say($('#link-detail'), dark ? `${detail} ${dark}.` : detail);
+  $('#banner').classList.toggle('warning', !calm || Boolean(dark));
   Object.assign($('#banner progress'), { hidden: progress === undefined, value: progress ?? 0 });
   $('#faults').hidden = !answer; // the banner speaks for them all
 }

@@ -4,10 +4,10 @@ import { LOOKS, lookOf } from './badge.js';
 import { $, busy, button, excuse, fill, h, latest, say } from './dom.js';
 import { fleet, matching, offset, placeNamed } from './fleet.js';
 import { editHold, standingOf } from './holds.js';
-import { meet, namesLike } from './names.js';
+import { hasPart, meet } from './names.js';
 import { showBooking, showServiceWindow, showUnit } from './unit.js';
 import { settings } from './user.js';
-import { HOUR_MS, atHour, clock, crewOf, day, daysLater, distance, dotted, fold, isOver, nextShift, overlap, span, toInput } from './words.js';
+import { HOUR_MS, atHour, clock, crewOf, day, daysLater, distance, dotted, isOver, nextShift, overlap, span, toInput } from './words.js';
 
 const ROWS = 25;
 const TICKS_IN_A_DAY = 8;
@@ -20,6 +20,8 @@ const form = $('#board-form');
 const fields = form.elements;
 let first = 0;
 
+const fits = (booking, labels) => labels.every(([field, text]) => hasPart(booking[field], text));
+
 // chosen returns the units that the filters leave: nearest first if there is a place, else by name.
 async function chosen(window) {
   let units = matching(fields.search.value, fields.kind.value);
@@ -28,10 +30,9 @@ async function chosen(window) {
     units = units.map((unit) => ({ ...unit, km: offset(centre, unit).km }))
       .filter((unit) => unit.km <= (fields.km.value || Infinity)).sort((a, b) => a.km - b.km);
   }
-  const labels = { incident: await namesLike('incident', fields.incident.value, window), crew: await namesLike('crew', fields.crew.value, window) };
-  if (!labels.incident[0] && !labels.crew[0]) return { units, labels };
-  const lists = labels.incident.flatMap((incident) => labels.crew.map((crew) => getAll('/v1/bookings', 'bookings', { incident, crew, ...window })));
-  const bookings = (await Promise.all(lists)).flat();
+  const labels = ['incident', 'crew'].map((field) => [field, fields[field].value.trim()]).filter(([, text]) => text);
+  if (!labels.length) return { units, labels };
+  const bookings = (await getAll('/v1/bookings', 'bookings', { ...window, steady: true })).filter((booking) => fits(booking, labels));
   const booked = new Set(bookings.flatMap((booking) => booking.slots.map((slot) => slot.resource)));
   return { units: units.filter((unit) => booked.has(unit.id)), labels };
 }
@@ -68,6 +69,17 @@ function scrollToDaytime(from, to) {
   $('#rows').scrollLeft = $('#rows .track').offsetWidth * (time - from) / (to - from);
 }
 
+// inLanes spreads some windows out, so that none hides another.
+function inLanes(windows) {
+  const lanes = [];
+  for (const window of windows) {
+    const free = lanes.find((lane) => !lane.some((other) => overlap(other, window)));
+    if (free) free.push(window);
+    else lanes.push([window]);
+  }
+  return lanes;
+}
+
 function draw(answer) {
   const { rows, holds, km, labels, view, from, to, days, total } = answer;
   const ticks = days === 1 ? Array.from({ length: TICKS_IN_A_DAY }, (_, i) => atHour(from, i * 24 / TICKS_IN_A_DAY)) : Array.from({ length: days }, (_, i) => daysLater(from, i));
@@ -78,7 +90,7 @@ function draw(answer) {
   const hours = (claim) => (day(claim.start) === day(Date.parse(claim.end) - 1) ? `${clock(claim.start)}–${clock(claim.end)}` : span(claim));
   const bar = (unit, claim, broken) => {
     const look = lookOf(claim);
-    const other = Object.entries(labels).some(([field, names]) => names[0] && !names.map(fold).includes(fold(claim[field])));
+    const other = !fits(claim, labels);
     const words = `${crewOf(claim)}, ${dotted(claim.incident, unit.id)}, ${look}, ${span(claim)}${broken ? ', out of service' : ''}`;
     return button([h('b', {}, `${broken ? '!' : LOOKS[look].sign} ${crewOf(claim)}`), h('span', {}, dotted(broken && 'Out of service', hours(claim), claim.incident))],
       busy(() => showBooking(unit, claim, view)),
@@ -91,10 +103,10 @@ function draw(answer) {
     lane(button([h('b', {}, unit.id), h('span', {}, dotted(km[unit.id] !== undefined && distance(km[unit.id]), unit.kind))],
       () => showUnit(unit, shiftOn(from)), { 'data-key': unit.id }),
     !unit.in_service && h('span', { class: 'problem' }, 'Out of service'),
-    bookings.map((claim) => bar(unit, claim, (!unit.in_service && !isOver(claim)) || outages.some((window) => overlap(window, claim)))),
+    bookings.map((claim) => bar(unit, claim, !isOver(claim) && (!unit.in_service || outages.some((window) => !isOver(window) && overlap(window, claim))))),
     more && h('span', { class: 'cut-short' }, 'More: show fewer days')),
-    [outages.map((window) => outage(unit, window)), holds.filter((hold) => ids.includes(hold.id)).map(held)]
-      .filter((strips) => strips.length).map((strips) => h('div', { class: 'under' }, lane(h('span', {}), strips))),
+    [...inLanes(outages).map((some) => some.map((window) => outage(unit, window))), ...inLanes(holds.filter((hold) => ids.includes(hold.id))).map((some) => some.map(held))]
+      .map((strips) => h('div', { class: 'under' }, lane(h('span', {}), strips))),
   ];
   meet(rows.flatMap((row) => row.bookings));
   fill($('#rows'), JSON.stringify(answer), lane(h('span', {}, day(from)), ticks.map(tick)), rows.map(unitLane));

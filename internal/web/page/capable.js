@@ -28,6 +28,7 @@ export function demanding(wanted) {
 }
 
 // wishesOf is the inverse of demanding. Of any other condition it knows nothing.
+/** @type {(search: { tags?: string[] | null, where?: string | null }) => string[]} */
 export function wishesOf({ tags = [], where = '' }) {
   const types = where.split(' && ').filter((part) => /^\("[^"]+" in tags( \|\| "[^"]+" in tags)*\)$/.test(part))
     .map((part) => Math.max(...[...part.matchAll(/"([^"]+)" in/g)].map(([, tag]) => typeOf(tag))));

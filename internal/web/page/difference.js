@@ -20,12 +20,21 @@ export const without = (slots, others) => slots.filter((slot) => !others.some((o
 export const atOneTime = (slots) => slots.every((slot) => sameTime(slot, slots[0]));
 
 /**
+ * cutFrom returns the end that a slot has lost, if the rest of it is among some others. Otherwise it returns the slot.
+ * @type {(slot: Slot, others: Slot[]) => Slot}
+ */
+function cutFrom(slot, others) {
+  const left = others.find((other) => other.resource === slot.resource && other.start === slot.start && Date.parse(other.end) < Date.parse(slot.end));
+  return left ? { ...slot, start: left.end } : slot;
+}
+
+/**
  * concerned returns the slots that have gone or broken down, or else those that have come, soonest first.
  * It leaves out what is over, unless that is all.
  * @param {Change} change
  */
 export function concerned({ was, now, broken = [] }) {
-  const choices = [[...without(was, now), ...broken], without(now, was), now];
+  const choices = [[...without(was, now).map((slot) => cutFrom(slot, now)), ...broken], without(now, was), now];
   const slots = [...choices.slice(0, 2).map((some) => some.filter((slot) => !isOver(slot))), ...choices].find((some) => some.length) ?? [];
   return slots.toSorted((a, b) => Date.parse(a.start) - Date.parse(b.start));
 }

@@ -5,13 +5,15 @@ import { status } from './banner.js';
 import { ask } from './dialog.js';
 import { h } from './dom.js';
 import { unreached } from './reach.js';
+import { restOf } from './swap.js';
 import { user } from './user.js';
-import { crewOf, dotted, list, overlap, slotWords } from './words.js';
+import { crewOf, dotted, isOver, list, overlap, slotWords } from './words.js';
 
 const LOSERS_MAX = 16;
 
+// A divert takes only time that is still to come.
 async function bookingsInTheWay(needs) {
-  const rows = (await Promise.all(needs.map(({ resource, start, end }) => timeline([resource], { from: start, to: end })))).flat();
+  const rows = (await Promise.all(needs.filter((need) => !isOver(need)).map(restOf).map(({ resource, start, end }) => timeline([resource], { from: start, to: end })))).flat();
   const broken = rows.find((row) => !row.resource.in_service || row.service_windows);
   if (broken) throw new Error(`${broken.resource.id} is out of service then, and diverting does not change that.`);
   return [...new Set(rows.flatMap((row) => row.bookings.map((claim) => claim.id)))];

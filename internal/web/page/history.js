@@ -1,9 +1,9 @@
 // @ts-check
 // A booking's history: who asked for what, when, and what came of it. Only an office server has that.
 /** @import { Entry, LoggedWrite, Result, Shown } from 'api' */
-import { getAll } from './api.js';
+import { find, getAll } from './api.js';
 import { show } from './dialog.js';
-import { button, h } from './dom.js';
+import { busy, button, h } from './dom.js';
 import { needWords, why } from './story.js';
 import { dotted, moment, slotsWords } from './words.js';
 
@@ -23,31 +23,38 @@ function asked(write) {
   return cancel ? 'Cancel' : release ? 'Release' : 'A request that is no longer kept';
 }
 
-/** @param {{ write?: LoggedWrite, result: Result, shown?: Shown }} part */
-function partLines({ write, result, shown }) {
+/** @typedef {{ write?: LoggedWrite, result: Result, shown?: Shown }} Part */
+
+/** @type {(part: Part, id: string) => boolean} */
+const isAbout = ({ write }, id) => !write || [write.id, (write.amend ?? write.cancel ?? write.release)?.booking, ...write.book?.divert ?? []].includes(id);
+
+/** @type {(part: Part, id: string) => unknown} */
+function partLines({ write, result, shown }, id) {
+  if (!isAbout({ write, result }, id)) return h('p', { class: 'quiet' }, `Together with another booking’s: ${asked(write)}`);
   const [got, told] = [slotsWords(result.slots, Infinity), slotsWords(shown?.slots ?? [], Infinity)];
+  const gain = write?.book?.divert?.includes(id) ? `This booking lost ${got} to ${write.book.crew || write.book.for || 'another booking'}.` : `It got ${got}.`;
   return [
     h('p', {}, asked(write)),
-    h('p', { class: result.outcome === 'rejected' && 'problem' }, result.outcome === 'rejected' ? `It did not work. ${why(result) ?? ''}` : got ? `It got ${got}.` : 'It went through.'),
+    h('p', { class: result.outcome === 'rejected' && 'problem' }, result.outcome === 'rejected' ? `It did not work. ${why(result) ?? ''}` : got ? gain : 'It went through.'),
     told && told !== got && h('p', {}, `The first answer was ${told}.`),
   ];
 }
 
 /**
- * partsOf returns an entry itself, or those steps of its plan that are about a booking.
- * @type {(entry: Entry, id: string) => Parameters<typeof partLines>[0][]}
+ * partsOf returns an entry itself, or the steps of its plan that are about a booking. Of a swap or a replacement it returns both.
+ * @type {(entry: Entry, id: string) => Part[]}
  */
 const partsOf = (entry, id) => entry.write?.plan?.flatMap((alternative) => alternative.do).map((step, i) => ({
   write: /** @type {LoggedWrite} */ (step),
   shown: entry.shown?.steps?.[i],
   result: entry.result.steps?.find((result) => result.id === step.id) ?? { reason: 'its plan went another way', ...entry.result, outcome: /** @type {const} */ ('rejected') },
-})).filter(({ write }) => [write.id, (write.amend ?? write.cancel ?? write.release)?.booking, ...write.book?.divert ?? []].includes(id)) ?? [entry];
+})).filter((part, _, all) => all.length === 2 || isAbout(part, id)) ?? [entry];
 
 /** @type {(entry: Entry, id: string) => HTMLElement} */
 const card = (entry, id) => h('li', { class: 'card' },
   h('p', {}, h('strong', {}, dotted(entry.by?.name, entry.site)), ' ',
     h('span', { class: 'quiet' }, dotted(entry.accepted_at && `sent ${moment(entry.accepted_at)}`, entry.committed_at && `final ${moment(entry.committed_at)}`))),
-  partsOf(entry, id).map(partLines),
+  partsOf(entry, id).map((part) => partLines(part, id)),
   entry.write?.note && h('p', {}, `“${entry.write.note}”`));
 
 /** @param {{ id: string }} booking */
@@ -56,5 +63,9 @@ export async function showHistory({ id }) {
     if (!EXCUSES[error.status]) throw error;
     return h('p', {}, EXCUSES[error.status]);
   });
-  show('History', (/** @type {() => void} */ close) => [content, button('Close', close, {})]);
+  const waiting = (await find('bookings', id, {}))?.state === 'tentative' && h('p', { class: 'problem' }, 'Its latest change is not final yet, and so is not listed.');
+  show('History', (/** @type {() => void} */ close) => [content, waiting, button('Close', close, {})]);
 }
+
+/** @param {string} id of a booking, which need not hold anything any more */
+export const historyButton = (id) => button('History', busy(() => showHistory({ id })), { 'data-key': `${id} history` });

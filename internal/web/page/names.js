@@ -1,4 +1,4 @@
-// The crews and incidents that the page has met, as suggestions and for a search by part of a name.
+// The crews and incidents that the page has met, as suggestions, and the search by part of a name.
 import { get } from './api.js';
 import { $, fill, h } from './dom.js';
 import { meetOwners } from './owners.js';
@@ -6,7 +6,6 @@ import { fold, thisMinute } from './words.js';
 
 const SAMPLE = 1000;
 const NAMES_MAX = 500;
-const ALIKE_MAX = 10;
 
 const met = { crew: new Map(), incident: new Map() }; // by the folded name
 
@@ -18,23 +17,13 @@ export function meet(things) {
   }
 }
 
-let sampled = {};
+let sampled = null;
 
-// The bookings of some time name most of what is going on then, so they are read when a name is first wanted.
-export function sample(window = {}) {
-  if (!sampled.done || sampled.from !== window.from) {
-    const done = get('/v1/bookings', { from: thisMinute(), ...window, limit: SAMPLE }).then(({ bookings }) => meet(bookings), () => { sampled = {}; });
-    sampled = { from: window.from, done };
-  }
-  return sampled.done;
-}
+// The coming bookings name most of what is going on, so they are read when a suggestion is first wanted.
+export const sample = () => (sampled ??= get('/v1/bookings', { from: thisMinute(), limit: SAMPLE }).then(({ bookings }) => meet(bookings), () => { sampled = null; }));
 
-// namesLike returns the name that was typed. Unless that is a whole name, it adds those that contain it.
-export async function namesLike(field, text, window) {
-  const [names, part] = [met[field], fold(text)];
-  if (part && !names.has(part)) await sample(window);
-  if (!part || names.has(part)) return [names.get(part) ?? ''];
-  return [text.trim(), ...[...names].filter(([folded]) => folded.includes(part)).map(([, name]) => name).slice(0, ALIKE_MAX)];
-}
+// hasPart reports whether a filter's text selects a name. A replica matches only whole names, and no list of the names
+// is complete. So a view that is given such a text reads everybody's rows, and selects among them itself.
+export const hasPart = (name, text) => fold(name).includes(fold(text));
 
-addEventListener('focusin', ({ target }) => ['crews', 'incidents'].includes(target.list?.id) && !sampled.done && sample());
+addEventListener('focusin', ({ target }) => ['crews', 'incidents'].includes(target.list?.id) && sample());

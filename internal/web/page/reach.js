@@ -28,6 +28,7 @@ export function darkSites({ sites }) {
  * @param {Status} status
  */
 export function unreached(status) {
-  if (status.out_of_touch_s > 0) return 'Every other site is out of this machine’s reach';
-  return status.role === 'voter' ? darkSites(status) : 'Other camps may be out of touch, which only an office server can tell';
+  const cutOff = status.out_of_touch_s > 0;
+  if (status.role === 'voter') return [cutOff && 'No primary is in reach', darkSites(status)].filter(Boolean).join('. ');
+  return cutOff ? 'Every other site is out of this machine’s reach' : 'Other camps may be out of touch, which only an office server can tell';
 }

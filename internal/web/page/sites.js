@@ -41,9 +41,10 @@ function camp({ links }) {
 }
 
 // machines lists first those that need looking after.
-function machines(replicas, { level }) {
-  const troubles = ({ silent_s: silent, waited_s: waited, tentative, version, level_max: most }) =>
-    ({ silent: silent > SILENT_S, waited: tentative > 0 && waited > WAITED_S, old: Boolean(version) && most < level });
+function machines(replicas, { level, sites = [] }) {
+  const dark = new Set(sites.filter(isDark).map(({ site }) => site));
+  const troubles = ({ site, silent_s: silent, waited_s: waited, tentative, version, level_max: most }) =>
+    ({ silent: silent > SILENT_S || dark.has(site), waited: tentative > 0 && waited > WAITED_S, old: Boolean(version) && most < level });
   const troubled = (replica) => Object.values(troubles(replica)).includes(true);
   const line = (replica) => {
     const { silent, waited, old } = troubles(replica);
@@ -67,7 +68,7 @@ async function load() {
 function draw({ status, replicas }) {
   const content = h('div', {},
     h('h3', {}, status.primary ? `The primary is ${status.primary}` : 'No primary is in reach'),
-    h('p', { class: 'quiet' }, status.stalled ? `Nothing becomes final here: ${status.stalled}.` : 'It is the server that makes bookings final.'),
+    h('p', { class: 'quiet' }, status.stalled ? `Nothing becomes final here: ${status.stalled.replace(/\.$/, '')}.` : 'It is the server that makes bookings final.'),
     replicas ? office(status) : camp(status),
     group(status),
     replicas && machines(replicas, status));

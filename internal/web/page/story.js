@@ -164,20 +164,21 @@ const isFirstChoice = (slot, need) => (need.resource ? slot.choice === 0 && slot
 export const refusalStands = (write, { cause }) => Boolean(write.plan || (write.book ?? write.amend)?.keep) && cause !== 'past';
 
 // newsOf returns what the user must be told of a result, or '' if it is what they asked for.
-export function newsOf({ write, about, replaces }, result) {
+export function newsOf({ write, about, replaces, untold }, result) {
   const needs = (write.book ?? write.amend)?.needs;
-  const queued = result.queued && `It is saved, but can’t go ahead of the others: ${result.queued}.`;
+  const queued = result.queued && `It is saved, but can’t go ahead of the others: ${result.queued.replace(/booking \S+,/, 'a booking')}.`;
   if (result.outcome === 'rejected' || result.outcome === 'conflict') {
     const perhaps = result.state !== 'committed' && !refusalStands(write, result);
     return told(`That did not work: ${about}.`, write.move && result.cause === 'superseded' ? 'A later report of where it is stands.' : why(result),
       (needs?.length > 1 || write.plan) && 'It was all or none.',
       write.plan && 'Everything stays as it was.',
-      perhaps && 'If it goes through after all, you will be told.');
+      perhaps && 'If it goes through after all, you will be told.',
+      untold && `Before that: ${untold}`);
   }
   if (result.steps) return told(...result.steps.map((step, i) => newsOf({ write: write.plan[result.alternative].do[i] }, step)), queued);
   if (result.outcome !== 'booked' || !needs) return told(queued);
-  // Where an amended slot starts depends on what has been worked.
-  const fills = (slot, need) => sameTime(write.amend ? { ...slot, start: need.start } : slot, need) && isFirstChoice(slot, need);
+  // Where an amended or diverted slot starts depends on what has been worked.
+  const fills = (slot, need) => sameTime(write.amend || write.book.divert ? { ...slot, start: need.start } : slot, need) && isFirstChoice(slot, need);
   const got = result.slots.filter((slot) => !needs.some((need) => fills(slot, need)));
   const missed = needs.filter((need) => !result.slots.some((slot) => fills(slot, need)));
   if (result.cause === 'past' && write.amend) return told(about && !replaces && `The time that is over stays as it was worked, so the booking has ${slotsWords(result.slots)}.`, queued);

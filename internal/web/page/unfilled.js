@@ -1,14 +1,15 @@
 // @ts-check
 // The requests that got no unit. A dispatcher sees everybody's and a crew its own, each with what is free for it.
 /** @import { Nearby, Need, Unfilled } from 'api' */
-import { get } from './api.js';
+import { get, getAll } from './api.js';
 import { badge } from './badge.js';
-import { demanding, freeUnits } from './capable.js';
+import { demanding, freeUnits, wishesOf } from './capable.js';
 import { ask } from './dialog.js';
 import { $, busy, button, excuse, fill, h, laterFocus, latest } from './dom.js';
 import { lookUp } from './fleet.js';
 import { book } from './form.js';
-import { meet } from './names.js';
+import { historyButton } from './history.js';
+import { hasPart, meet } from './names.js';
 import { perform } from './notices.js';
 import { needWords, why } from './story.js';
 import { user } from './user.js';
@@ -35,7 +36,7 @@ async function offerFor(asked, most) {
   const { kind, lat, lon, where, tags = [] } = like;
   const within_km = Math.max(like.within_km ?? 0, REACH_KM);
   const search = { kind, near: { lat, lon }, within_km, ...(where ? { tags, where } : demanding(tags)) };
-  return { need, search, free: await freeUnits({ kind, lat, lon, within_km, start: need.start, end: need.end }, tags, most) };
+  return { need, search, free: await freeUnits({ kind, lat, lon, within_km, start: need.start, end: need.end }, wishesOf({ tags, where }), most) };
 }
 
 /** @type {(request: Unfilled) => Promise<Offer[]>} */
@@ -46,10 +47,12 @@ async function offersFor({ needs }) {
 }
 
 async function load() {
-  const { incident, kind } = form.elements;
+  const [incident, params] = [form.elements.incident.value.trim(), { mine: !user.dispatches, kind: form.elements.kind.value }];
   /** @type {{ requests: Unfilled[], next?: string }} */
-  const { requests, next } = await get('/v1/unfilled', { mine: !user.dispatches, incident: incident.value.trim(), kind: kind.value, limit });
-  return { requests, more: Boolean(next), offers: await Promise.all(requests.map(offersFor)) };
+  const { requests: all, next } = incident ? { requests: await getAll('/v1/unfilled', 'requests', params) } : await get('/v1/unfilled', { ...params, limit });
+  const selected = all.filter((request) => hasPart(request.incident, incident));
+  const requests = selected.slice(0, limit);
+  return { requests, incident, more: Boolean(next) || selected.length > limit, offers: await Promise.all(requests.map(offersFor)) };
 }
 
 /** @type {(request: Unfilled) => { request: string, crew: string, incident: string, for?: string }} */
@@ -72,12 +75,15 @@ async function withdraw(request) {
   await perform({ cancel: { booking: request.booking } }, { about: `withdrawing the request for ${what}` });
 }
 
+/** @type {(need: Need) => boolean} */
+const isUnjudged = (need) => !need.resource && need.else?.[0].where !== demanding(wishesOf(need.else?.[0] ?? {})).where;
+
 /** @param {Offer} offer */
 function needLines({ need, search, free }) {
   const units = free.slice(0, FREE_SHOWN).map((unit) => `${unit.id} (${distance(unit.distance_km)})`);
   return [
     h('p', {}, h('strong', { class: 'unit' }, need.resource ?? `Any ${need.else?.[0].kind}`), ' ', span(need)),
-    units.length ? h('p', {}, `Free: ${list(units)}.`) : search && h('p', { class: 'problem' }, `Nothing as capable is free within ${REACH_KM} km.`),
+    units.length ? h('p', {}, `Free${isUnjudged(need) ? ', but perhaps not meeting its condition' : ''}: ${list(units)}.`) : search && h('p', { class: 'problem' }, `Nothing as capable is free within ${REACH_KM} km.`),
   ];
 }
 
@@ -90,7 +96,7 @@ function card(request, offers) {
     focus('#unfilled-title');
   }), { class: look, 'data-key': `${request.booking} ${name}` });
   const units = list([...new Set(offers.map((offer) => (hasCondition(offer) ? 'the nearest that suits' : offer.unit?.id)))].filter(Boolean));
-  const slots = offers.map(({ need, unit }) => ({ resource: unit?.id ?? need.resource, start: need.start, end: need.end }));
+  const slots = offers.map(({ need: { resource, start, end, else: searches }, unit }) => (resource ? { resource: unit?.id ?? resource, start, end } : { search: searches?.[0], start, end }));
   return h('li', { class: `card ${request.urgent ? 'alarm' : ''}` },
     h('p', { class: 'row' }, request.urgent && h('strong', { class: 'problem' }, 'Urgent'),
       h('strong', {}, dotted(crewOf(request), request.incident, !request.request.includes(':') && request.request)), request.state !== 'committed' && badge(request)),
@@ -99,15 +105,16 @@ function card(request, offers) {
     h('div', { class: 'row' },
       offers.length > 0 && offers.every(({ unit }) => unit) && action('fill', () => fillRequest(request, offers), 'primary')(`Fill with ${units}`),
       button('Choose…', () => book(slots, labelsOf(request)), { 'data-key': `${request.booking} choose` }),
-      action('withdraw', () => withdraw(request))('Withdraw')));
+      action('withdraw', () => withdraw(request))('Withdraw'),
+      user.dispatches && historyButton(request.booking)));
 }
 
 /** @param {Awaited<ReturnType<typeof load>>} answer */
-function draw({ requests, more, offers }) {
+function draw({ requests, incident, more, offers }) {
   const total = `${more ? 'More than ' : ''}${count(requests.length, 'request')} ${requests.length === 1 ? 'has' : 'have'} no unit.`;
   meet(requests);
-  fill($('#unfilled-list'), JSON.stringify([requests, offers, more]),
-    h('p', { class: 'story' }, requests.length ? total : 'No request is waiting for a unit, as far as this machine knows.'),
+  fill($('#unfilled-list'), JSON.stringify([requests, incident, offers, more]),
+    h('p', { class: 'story' }, requests.length ? total : `No request is waiting for a unit${incident && ` in incidents with “${incident}” in their name`}, as far as this machine knows.`),
     h('ul', { class: 'cards' }, requests.map((request, i) => card(request, offers[i]))),
     more && h('p', {}, button('Show later ones', showMore, { 'data-key': 'more' })));
 }

@@ -9,7 +9,7 @@ import { showHistory } from './history.js';
 import { editHold } from './holds.js';
 import { end, endLabel } from './mine.js';
 import { perform } from './notices.js';
-import { swap } from './swap.js';
+import { restOf, swap } from './swap.js';
 import { user } from './user.js';
 import { meant, readWindow, windowFields } from './window.js';
 import { crewOf, dotted, isOver, slotWords, span } from './words.js';
@@ -74,9 +74,9 @@ export async function showBooking(unit, claim, view) {
     may && !booking.slots.every(isOver) && ['Replace', () => replace(booking)],
     owns && (active || booking.slots.every(isOver)) && [endLabel(booking), () => end(booking, booking.version)],
     ['History', () => showHistory(booking)],
-    active && user.dispatches && [`Divert ${unit.id}`, () => divert({ resource: unit.id, start: claim.start, end: claim.end })]);
+    active && user.dispatches && !isOver(claim) && [`Divert ${unit.id}`, () => divert(restOf({ ...claim, resource: unit.id }))]);
 }
 
 export const showServiceWindow = (unit, window) => choose(`${unit.id} is out of service`,
   h('p', { class: 'row' }, badge(window), dotted(span(window), window.note, `said by ${window.by}`)),
-  user.dispatches && ['Put it back in service', () => perform({ cancel: { booking: window.id } }, { about: `putting ${unit.id} back in service` })]);
+  user.dispatches && ['Put it back in service', () => perform({ cancel: { booking: window.id } }, { about: `ending the outage of ${unit.id} for ${span(window)}` })]);
