@@ -169,7 +169,7 @@ func TestCrewIsToldExactlyWhatItGotAndLost(t *testing.T) {
 	crew.enter("#needs [name=resource]", "T-41")
 	crew.press("✕")
 	crew.send()
-	crew.sees("#waiting", "changing a booking to T-41")
+	crew.sees("#waiting", "Changing a booking to T-41")
 	f.meddle(nil)
 	crew.sees("#answers", "That did not work[^]*You asked for T-14[^]*You got T-22")
 
