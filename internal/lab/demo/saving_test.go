@@ -266,3 +266,21 @@ func TestEveryFormSavesWhatWasEnteredOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestNightShiftsKeepTheirHoursAcrossAClockChange(t *testing.T) {
+	r := newRig(t, oneOffice)
+	crew := r.openAt(engine, pacific, "2099-10-30T23:59:00-07:00")
+	crew.fillIn("T-14", "Engine 41")
+	crew.pick("#needs [name=start]", "2099-10-31T22:00")
+	crew.pick("#needs [name=end]", "2099-11-01T06:00")
+	crew.enter("#booking [name=days]", "2")
+	crew.send()
+	crew.sees("#mine .card.final + .card.final", "")
+	var hours []float64
+	for _, b := range r.bookingsOf(engine) {
+		hours = append(hours, b.Slots[0].End.Sub(b.Slots[0].Start).Hours())
+	}
+	if !slices.Equal(hours, []float64{9, 8}) {
+		t.Errorf("the two nights last %v hours, want 9 and 8", hours)
+	}
+}

@@ -181,3 +181,17 @@ func TestCrewIsToldExactlyWhatItGotAndLost(t *testing.T) {
 		t.Error("on a phone a link of the header is under 44 px high, or has a row to itself")
 	}
 }
+
+func TestQueuedChangeIsExplainedWithoutAnID(t *testing.T) {
+	r := newRig(t, oneCamp)
+	crew := r.open(engine, engineLaptop)
+	crew.fillIn("T-14", "Engine 41")
+	r.ok(r.lab.Kill(office))
+	crew.send()
+	crew.sees("#mine .card", "T-14")
+	crew.press("Change")
+	crew.pickWindow("#needs", hour(14), hour(20))
+	crew.tick("#booking [name=urgent]")
+	crew.send()
+	crew.sees("#answers", "it depends on a booking which has writes that are still waiting")
+}
