@@ -79,6 +79,7 @@ func (r *Replica) dispatchAside(l *Link, m wire.Message) error {
 	switch m := m.(type) {
 	case wire.Status:
 		l.session.HearStatus(m)
+		r.hearOfOtherPrimary(l, m)
 	case wire.Have:
 		return l.session.HearHave(m)
 	case wire.Config:
@@ -101,9 +102,13 @@ func (r *Replica) dispatchAside(l *Link, m wire.Message) error {
 }
 
 func (r *Replica) termsAside(l *Link) antientropy.Terms {
+	var primary string // see hearOfOtherPrimary
+	if l.toVoter() && l.comparison.answered && r.voter.fed() {
+		primary, _ = r.router.Primary()
+	}
 	return antientropy.Terms{
 		Kind: l.kind, ToVoter: l.toVoter(), NoCommits: true,
-		Status: wire.Status{Hops: topology.NoRoute, Full: r.db.space != Plenty, Ready: l.wasCurrent && r.handsOver(l)},
+		Status: wire.Status{Hops: topology.NoRoute, Full: r.db.space != Plenty, Ready: l.wasCurrent && r.handsOver(l), Primary: primary},
 		Writes: r.succession.replaced() && r.handsOver(l) && !l.peer.Status().Full && !r.db.holdsStranded && r.resender.mayHandOver(l),
 	}
 }

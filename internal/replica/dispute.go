@@ -26,6 +26,8 @@ type dispute struct {
 	Commit bayou.CSN // the logs differ at or before it
 
 	Proof *wire.Evidence // of the other log, if one has been shown
+	// Led is set at a voter once it has seen that the other log has a primary.
+	Led bool
 
 	calmSince time.Duration // on the awake clock
 	meetings  int           // counts the proofs that have come from a holder of the other log itself
@@ -98,12 +100,23 @@ func (r Reporter) PrimaryHas(c bayou.CSN) bool {
 	return b != nil && b.Commit >= c && r.borneOut() && r.Disputed() == ""
 }
 
-// doubtsOwnLog reports whether a camp server or a laptop may have the log that is to be given up.
-func (r *Replica) doubtsOwnLog() bool { return r.dispute.With != "" && !r.isVoter() && !r.borneOut() }
+// doubtsOwnLog reports whether the replica may have the log that is to be given up. It is not enough that a voter has met
+// another, or a stray laptop could keep the voters from refilling one without which they can't elect a primary.
+func (r *Replica) doubtsOwnLog() bool {
+	return r.dispute.With != "" && (!r.isVoter() || r.dispute.Led) && !r.borneOut()
+}
 
-// wouldMislead reports whether a peer at some commit would get the disputed ones from here. A voter decides for itself what it fetches.
+// hearOfOtherPrimary takes a Status on a link that is set aside.
+func (r *Replica) hearOfOtherPrimary(l *Link, s wire.Status) {
+	if d := &r.dispute; s.Primary != "" && r.isVoter() && l.toVoter() && l.comparison.answered && d.With != "" && !d.Led {
+		d.Led = true
+		r.saveDispute()
+	}
+}
+
+// wouldMislead reports whether a peer at some commit would get the disputed ones from here. A voter decides for itself what it fetches from a camp.
 func (r *Replica) wouldMislead(l *Link, at bayou.CSN) bool {
-	return !l.toVoter() && at < min(r.dispute.Commit, r.db.head()) && r.doubtsOwnLog()
+	return (!l.toVoter() || r.isVoter()) && at < min(r.dispute.Commit, r.db.head()) && r.doubtsOwnLog()
 }
 
 // relayProof shows a peer the other log. A replica that is in touch tells only its site, and only what it has met itself,

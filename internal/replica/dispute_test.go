@@ -10,6 +10,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/store/storetest"
+	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
@@ -174,5 +175,20 @@ func TestWriteThatCommitsUnderAnotherNumberThanItsReceiptsBeginsADispute(t *test
 	g.say(g.greeted(neighbour), signedReceipts(somePrimary, r), wire.Commits{Block: someLog.span(0, 0)})
 	if why := g.report().Disputed(); !strings.Contains(why, "receipt") || g.db.log.Ahead() > 0 {
 		t.Errorf("it says %q, and has %d receipts left", why, g.db.log.Ahead())
+	}
+}
+
+func TestVoterGivesNoDisputedLogOnceTheOtherHasAPrimary(t *testing.T) {
+	voter := func(name string) wire.Member { return wire.Member{Name: name, Site: name, Role: wire.Voter} }
+	for _, primary := range []string{"", "forced"} {
+		g := newVoterAmong(t, "forced", "emptied")
+		g.commit(someLog.blocks[0])
+		other := wire.Hello{Self: voter("forced"), Commit: g.db.head(), Digest: bayou.Digest{1}}
+		g.opened(other, wire.Status{Hops: topology.NoRoute, Primary: primary})
+		g.work()
+		g.restart()
+		if l := g.opened(wire.Hello{Self: voter("emptied")}); l.aside != (primary != "") {
+			t.Errorf("the other log has the primary %q, and the emptied voter is set aside: %t", primary, l.aside)
+		}
 	}
 }
