@@ -13,7 +13,8 @@ import (
 //  1. The agreed time that a voter or the site's server tells.
 //  2. The median of the clocks in reach, if a second one bears it out.
 //  3. The last time that it had from 1 or 2, carried forward, while it has neither slept nor restarted.
-//  4. What a neighbour has by 1 to 3, or else its own clock, or else another, if that is not behind that last time.
+//  4. What a neighbour has by 1 to 3, or else the latest clock in reach, which keeps the most hours. A voter,
+//     and a replica that never had such a time, take their own. None counts that is behind that last time.
 //
 // All its times are those of the moment at which the monotonic clock was at zero, as in a clockLink.
 type momentClock struct {
@@ -60,7 +61,7 @@ func (c *momentClock) reckon() (zero time.Time, sure bool) {
 			continue
 		}
 		maps.Copy(byName, l.clock.heard)
-		if !l.clock.vouched.IsZero() && !c.known.IsZero() && !c.isVoter() {
+		if !l.clock.vouched.IsZero() {
 			vouched = append(vouched, l.clock.vouched)
 		}
 		if agreed, ok := l.clock.heard[agreedName]; ok && !c.isVoter() && (told.IsZero() || l.toVoter()) {
@@ -69,7 +70,11 @@ func (c *momentClock) reckon() (zero time.Time, sure bool) {
 	}
 	delete(byName, agreedName)
 	zeros := slices.SortedFunc(maps.Values(byName), time.Time.Compare)
-	zero, sure = c.fallBack(slices.Concat(vouched, []time.Time{own}, zeros))
+	if c.known.IsZero() || c.isVoter() {
+		zero, sure = c.fallBack(own)
+	} else {
+		zero, sure = c.fallBack(append(vouched, zeros[len(zeros)-1])...)
+	}
 	if !told.IsZero() {
 		return c.learn(told), true
 	} else if median, borneOut := medianOf(zeros, zero); borneOut {
@@ -84,7 +89,7 @@ func (c *momentClock) learn(zero time.Time) time.Time {
 }
 
 // fallBack returns the time by 3 or 4, given the times for 4 in their order.
-func (c *momentClock) fallBack(zeros []time.Time) (zero time.Time, sure bool) {
+func (c *momentClock) fallBack(zeros ...time.Time) (zero time.Time, sure bool) {
 	if c.knownAt != 0 && c.knownAt >= c.leaptAt {
 		return c.known, true
 	}
@@ -113,7 +118,10 @@ func (c *momentClock) tick(space Space) {
 func (c *momentClock) alarm() string {
 	looking := *c // a Reporter changes nothing
 	looking.medianClock = new(*c.medianClock)
-	zero, _ := looking.reckon()
+	zero, sure := looking.reckon()
+	if !sure && (looking.known.IsZero() || looking.known.Sub(looking.ownThen) < alarmingError) {
+		return "" // the other clock may be the wrong one
+	}
 	off, way := looking.ownThen.Sub(zero), "ahead of"
 	if off.Abs() < alarmingError {
 		return ""

@@ -83,6 +83,9 @@ func TestAClockThatStoodStillWhileSwitchedOffYieldsToALaptopThatRanOn(t *testing
 	g.restart()
 	g.say(g.greeted(neighbour), wire.Clocks{g.clock("", 0), g.clock(agreedName, 0)})
 	g.expectOff("after the start", 0)
+	g.restart()
+	g.say(g.greeted(neighbour), wire.Clocks{g.clock("", 0)})
+	g.expectOff("beside a laptop that has slept", 0)
 }
 
 func TestALoneVotersClockThatIsSetBackDatesNoCommit(t *testing.T) {

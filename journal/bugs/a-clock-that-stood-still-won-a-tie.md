@@ -4,6 +4,6 @@
 
 **Cause.** Of two clocks that differ, a replica that had restarted took its own. Laptops did not pass on the time that they had carried forward.
 
-**Fix.** They do, and a replica that has slept or restarted prefers that to its own clock. Taking the later of the two would let any fast clock win. If both have restarted, each still goes by its own.
+**Fix.** They do, and a replica that has slept or restarted prefers that to its own clock. That alone left the ordinary night, when both are off. Then the later clock wins, which keeps hours. The cost is that one fast clock dates both machines' writes, until a third is in reach.
 
 **Test.** `replica.TestAClockThatStoodStillWhileSwitchedOffYieldsToALaptopThatRanOn`.
