@@ -32,7 +32,7 @@ const ClockAlarm = "this machine's clock is"
 
 func (c *momentClock) load() error {
 	err := loadNote(c.Tail, noteMoment, &c.noted)
-	if c.noted != 0 {
+	if c.noted != 0 && !c.isVoter() { // a restart is how a lone voter is rid of a time on which two wrong clocks agreed
 		c.known = time.Unix(c.noted, 0).Add(-c.Now())
 	}
 	return err

@@ -99,6 +99,9 @@ func TestALoneVotersClockThatIsSetBackDatesNoCommit(t *testing.T) {
 	if at := g.lastCommitTime("e41:2"); !agree(at, g.truth()) {
 		t.Errorf("the commit is dated %v", at)
 	}
+	if g.restart(); !agree(g.moment.now(), g.Wall()) || !agree(g.median.read(), g.Wall()) {
+		t.Error("not even a restart makes it believe its clock")
+	}
 }
 
 func TestOneNeighbourCannotDateAnothersWrites(t *testing.T) {

@@ -77,6 +77,9 @@ func TestACampThatWasBehindWhenItsLinkWentCoversNothing(t *testing.T) {
 		g.drop(up)
 		g.pass(cutOffAfter+5*time.Second, nil)
 		g.expectCover(covers, fmt.Sprint("behind by ", lag))
+		if (g.steward.absence() == wire.CutOff) != covers {
+			t.Errorf("behind by %v, it tells its laptops %v", lag, g.steward.absence())
+		}
 		g.restart()
 		g.pass(20*time.Second, nil)
 		g.expectCover(covers, fmt.Sprint("after a restart, behind by ", lag))
