@@ -16,6 +16,7 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A camp that was ahead of a restored primary was stuck in silence](a-camp-ahead-of-the-primary-was-stuck-in-silence.md)
 - [A camp never linked while the round trip was 3.5 s](a-camp-never-linked-over-a-slow-path.md)
 - [A server whose clock had stood still erased hours, beside a laptop that was right](a-clock-that-stood-still-won-a-tie.md)
+- [A copy of the only voter committed before its network came up](a-copy-of-the-only-voter-committed-before-its-network.md)
 - [A damaged lone voter kept the other office out](a-damaged-lone-voter-kept-an-office-out.md)
 - [A damaged label or roster stopped the start](a-damaged-small-file-stopped-the-start.md)
 - [A far office never counted again under steady writes](a-far-office-never-counted-again.md)
@@ -29,12 +30,15 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A list hid a closed season](a-list-hid-a-closed-season.md)
 - [A lone voter took its own roster for news](a-lone-voter-took-its-own-roster-for-news.md)
 - [A voter that started with a wrong date rejected a fallback for good](a-lone-voters-date-rejected-a-fallback.md)
+- [A lone voter's clock that was set back erased hours](a-lone-voters-slow-clock-backdated-a-release.md)
+- [A long wait failed behind a proxy](a-long-wait-failed-behind-a-proxy.md)
 - [A replica with a new disk served reads half way through catching up](a-new-disk-served-reads-half-way.md)
 - [One lost packet after a change of port silenced a voter's link](a-new-port-silenced-a-voter.md)
 - [After an outage of the voters, the office took a slot that a camp had covered](a-new-primary-gave-a-covered-slot-away.md)
 - [A panic in any request ended the process](a-panic-in-a-request-ended-the-process.md)
 - [A paused terminal froze a replica, and a closed pipe ended it](a-paused-terminal-froze-a-replica.md)
 - [A pending retry of a plan left the first copy's answer unlisted](a-pending-plan-named-another-step.md)
+- [A primary could die with two acknowledged writes that it had not proposed](a-primary-died-with-two-writes-of-its-own.md)
 - [A rejected move exited 0](a-rejected-move-exited-0.md)
 - [A camp that committed through another was listed as silent](a-relayed-camp-was-listed-as-silent.md)
 - [A repeated command was not the first one](a-repeated-command-was-not-the-first-one.md)
@@ -49,17 +53,21 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A restored replica served its backup as current](a-restored-replica-served-its-backup.md)
 - [A result that came ahead of the log changed without an alarm](a-result-ahead-of-the-log-changed-without-an-alarm.md)
 - [A retry's refusal was said to stand](a-retrys-refusal-was-said-to-stand.md)
+- [A camp sent ranges that others had already sent for it](a-sender-repeated-what-others-had-sent-for-it.md)
 - [A history table that was cut short was never mended](a-shortened-table-was-never-mended.md)
+- [A slow link failed every long answer](a-slow-link-failed-every-long-answer.md)
 - [A suspended watch blocked every booking](a-suspended-watch-blocked-every-booking.md)
 - [A timer let the snapshot of a lone office vote](a-timer-let-a-snapshot-vote.md)
 - [An emptied voter refilled from a short log, beside a whole one](a-voter-refilled-from-a-short-log.md)
 - [A wiped camp server never found the voters](a-wiped-server-never-found-the-voters.md)
 - [A write behind a lost commit never committed](a-write-behind-a-lost-commit-never-committed.md)
+- [A write never tried the replica that was up](a-write-never-tried-the-replica-that-was-up.md)
 - [A write without an id was booked twice at an archive](a-write-without-an-id-was-booked-twice.md)
 - [An altered ticket made the log unreadable](altered-ticket-broke-the-log.md)
 - [An amend erased hours that had been worked](amend-erased-worked-hours.md)
 - [An office that knew itself absent could not be forced](an-absent-office-could-not-be-forced.md)
 - [An emptied laptop fetched the discarded log again](an-emptied-laptop-fetched-the-discarded-log.md)
+- [An emptied voter fetched the discarded log again](an-emptied-voter-fetched-the-discarded-log.md)
 - [An import guessed at what a table meant](an-import-guessed-at-what-a-table-meant.md)
 - [An import took one row for another](an-import-took-one-row-for-another.md)
 - [An only voter and its learner elected nobody](an-only-voter-and-its-learner-elected-nobody.md)
@@ -72,6 +80,7 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [`carry read` called waiting writes committed](carry-read-called-parked-writes-committed.md)
 - [A booking across an archive could be changed only by erasing its closed hours](closed-season-lost-worked-hours.md)
 - [Commands went by a dark camp's old view](commands-went-by-a-dark-camps-old-view.md)
+- [Commits that a force had given up stopped the voters](commits-that-were-given-up-stopped-the-voters.md)
 - [A crew filled the requests of another's next ids](crew-filled-anothers-next-ids.md)
 - [Damage cost the only whole log](damage-cost-the-only-whole-log.md)
 - [An emptied server gave two crews one name](emptied-server-gave-a-name-twice.md)
@@ -84,6 +93,8 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [The first voter's token outlived its revocation](first-voters-token-outlived-it.md)
 - [One plan with odd names stalled the primary](folding-names-was-free.md)
 - [A force was judged only as it began](force-was-judged-only-as-it-began.md)
+- [Forked Python workers shared their ids](forked-python-workers-shared-their-ids.md)
+- [Go clients hung on one shared connection](go-clients-hung-on-one-shared-connection.md)
 - [A camp jammed its own uplink with greetings](greetings-jammed-a-slow-uplink.md)
 - [The guide's copy of a voter's keys was readable by all](guides-copy-of-the-keys-was-readable.md)
 - [A late amend lost the free time that it added](late-amend-lost-the-time-that-it-added.md)
@@ -91,11 +102,26 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A late divert erased hours that it never took](late-divert-erased-hours-that-it-never-took.md)
 - [Long notes stranded a voter behind a camp](long-notes-stranded-a-voter-behind-a-camp.md)
 - [Metrics failed while two machines had one name](metrics-failed-for-two-machines-of-one-name.md)
+- [An owner's old edit erased hours that were given since, without a trace](old-edit-erased-hours-given-since.md)
 - [One flipped bit lost every waiting booking](one-bit-lost-every-waiting-booking.md)
 - [One commit without a body hid the whole log](one-commit-without-a-body-hid-the-log.md)
 - [A change of one label moved past hours under the others](one-label-moved-the-others-hours.md)
 - [One odd id broke every export](one-odd-id-broke-every-export.md)
+- [Open waits held up a TypeScript client's bookings](open-waits-held-up-a-typescript-clients-bookings.md)
 - [The list of outages missed a busy unit's bookings](outages-missed-a-busy-unit.md)
+- [Change dropped edits](page-change-dropped-edits.md)
+- [A booking left no trace if the page closed while the server hung](page-closed-before-the-outbox.md)
+- [Without a primary the page did not name a dark camp](page-dark-camp-unnamed-without-a-primary.md)
+- [The page gave up a working unit, and booked 140 days, without asking](page-did-not-ask.md)
+- [A double tap acknowledged two changes, or filled two requests](page-double-tap-hit-the-next-card.md)
+- [A fallback went untold, and a lost end read as a lost shift](page-fallback-went-untold.md)
+- [Part of a name left bookings out, or gave a false all-clear](page-filters-left-things-out.md)
+- [Leaving the form during a slow save changed what was saved](page-form-was-read-after-a-wait.md)
+- [A booking's history misled, or could not be reached](page-history-misled.md)
+- [Changing a hold undid another dispatcher's change](page-hold-undid-anothers-change.md)
+- [An outage that was over marked its booking, and blocked Divert](page-past-outage-blocked-a-divert.md)
+- [The sheet hid changes since the print](page-sheet-hid-changes-since-the-print.md)
+- [Unfilled offered a unit that did not suit](page-unfilled-offered-a-lesser-type.md)
 - [Time that was over cost a crew its new unit](past-time-cost-a-crew-its-new-unit.md)
 - [Planned shifts were refused or left out of the list](planned-shifts-were-refused-or-left-out-of-the-list.md)
 - [The Python client sent local calls to the web proxy](python-sent-local-calls-to-the-proxy.md)
@@ -116,6 +142,7 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A crew's text became a formula after a semicolon](text-became-a-formula-after-a-semicolon.md)
 - [The divert of an assignment counted as past](the-divert-of-an-assignment-counted-as-past.md)
 - [The log changed a step's `keep`, and `audit` called a true log false](the-log-changed-a-steps-keep.md)
+- [The Python client misread a session and a tag](the-python-client-misread-a-session-and-a-tag.md)
 - [The list of unfilled requests froze a replica](unfilled-list-froze-a-replica.md)
 - [An urgent amend was declined though it had its first choice](urgent-amend-was-declined-for-past-time.md)
 - [Voters that booted before their network never committed again](voter-that-booted-before-its-network.md)
