@@ -3,6 +3,7 @@ package demo
 // These tests hold the page to saving what was entered, once.
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"emberline/client"
+	"emberline/internal/knownbug"
 )
 
 // holdBack keeps a route's replies from the browser, until the function that it returns is called.
@@ -192,12 +194,41 @@ func TestChangingAHoldKeepsAnothersChange(t *testing.T) {
 	put("T-14", "T-22", "T-31")
 	dispatch.press("Set the hold")
 	dispatch.sees("dialog", "has changed this hold since you opened it. With both changes it has T-14 and T-31")
+	put("T-14", "T-22", "T-31", "T-41") // while the question is open
+	dispatch.press("Set it all the same")
+	dispatch.sees("dialog", "With both changes it has T-14, T-31, and T-41")
 	dispatch.press("Set it all the same")
 	dispatch.seesNo("dialog", "")
 	dispatch.allSent()
-	if got := r.holds()[0]; !slices.Equal(got.Resources, []string{"T-14", "T-31"}) || !got.End.Equal(hour(30)) || got.Note != "for the ridge" {
+	if got := r.holds()[0]; !slices.Equal(got.Resources, []string{"T-14", "T-31", "T-41"}) || !got.End.Equal(hour(30)) || got.Note != "for the ridge" {
 		t.Errorf("the hold is %+v", got)
 	}
+}
+
+func TestHoldChangeThatWaitsKeepsAnothersChange(t *testing.T) {
+	r := newRig(t, oneOffice)
+	put := func(units ...string) {
+		r.write(dispatcher, office, client.Write{PutHold: &client.PutHold{ID: "ridge", Site: "camp-1", Resources: units, Start: hour(0), End: hour(24), When: client.Always}})
+	}
+	put("T-14")
+	f := r.newFront(dispatcher, office)
+	f.meddle(meddling{"/v1/writes": broken})
+	dispatch := openTab(t, r.browser, f.link)
+	dispatch.sees("#rows", "T-14")
+	dispatch.press("Holds")
+	dispatch.press("Change the hold")
+	dispatch.enter("dialog [name=resources]", "T-14 T-22")
+	dispatch.press("Set the hold")
+	dispatch.press("Set it all the same")
+	dispatch.sees("#done", "^Not saved yet")
+	put("T-14", "T-31")
+	f.meddle(nil)
+
+	var symptom error
+	if text := dispatch.sees("#hold-list", "T-22").MustText(); !strings.Contains(text, "T-31") {
+		symptom = errors.New("the unit that another dispatcher added meanwhile is no longer held")
+	}
+	knownbug.Stands(t, "page-1", symptom)
 }
 
 // Each form is sent with a double tap. Its reply is slow while the user goes back, and is then lost in a reload.

@@ -61,6 +61,9 @@ async function put(fields, former) {
   if (!await meant([hold])) return false;
   const warnings = [othersChange(former, current, hold), ...doubts(hold, holds.filter(({ id }) => id === hold.id || id === formerID))].filter(Boolean);
   if (warnings.length && !await ask('Before you go on', warnings.map((text) => h('p', {}, text)), 'Set it all the same')) return false;
+  // The question may have been open for long. If the replica no longer answers, the write must still reach the outbox.
+  const latest = current && (await getAll('/v1/holds', 'holds').catch(() => holds)).map(withUnsent);
+  if (latest && othersChange(current, latest.find(({ id }) => id === formerID), hold)) return put(fields, former);
   const result = await attempt({ put_hold: hold, note: current?.note }, { about: `holding ${count(resources.length, 'unit')} for ${hold.site}` });
   if (result?.outcome === 'rejected') throw new Error(clashes(hold, holds).join(' ') || `That did not work: ${result.reason}.`);
   if (!formerID || formerID === hold.id) return true;
