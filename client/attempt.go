@@ -27,8 +27,8 @@ func (c *Client) walk() func(try func(url string) error) error {
 		err := try(c.urls[at%uint64(len(c.urls))])
 		if err != nil && !Refused(err) {
 			c.failed.CompareAndSwap(at, at+1) // concurrent failures move later calls on only once
-			at++
 		}
+		at++
 		return err
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptrace"
@@ -122,6 +123,11 @@ func newRequest(method, path string, opts []Option) *request {
 	return r
 }
 
+// ofVoters reports whether only a voter can answer, so that another replica's 410 is no reason to give up.
+func (r *request) ofVoters() bool {
+	return r.path == "/v1/log" || strings.HasSuffix(r.path, "/history")
+}
+
 func newBackOff() *backoff.ExponentialBackOff {
 	b := backoff.NewExponentialBackOff()
 	b.InitialInterval, b.MaxInterval = retryFirst, retryMax
@@ -146,7 +152,7 @@ func call[T any](ctx context.Context, c *Client, r *request) (T, error) {
 	}
 	var earlier error
 	var silent []string // the replicas that may have stored the write
-	atReplica := c.walk()
+	atReplica, tried := c.walk(), 0
 	attempt := func() (answer T, err error) {
 		err = atReplica(func(url string) (err error) {
 			if !r.booked && slices.ContainsFunc(silent, func(other string) bool { return other != url }) {
@@ -166,6 +172,9 @@ func call[T any](ctx context.Context, c *Client, r *request) (T, error) {
 		})
 		if r.body != nil {
 			earlier = following(earlier, err)
+		}
+		if tried++; r.ofVoters() && errors.Is(err, ErrTruncated) && tried < len(c.urls) {
+			return answer, err
 		}
 		if err == errNoReplica || Refused(err) {
 			err = backoff.Permanent(err)

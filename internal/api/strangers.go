@@ -44,6 +44,7 @@ type visitor struct {
 	since time.Time
 
 	admitted atomic.Bool                  // a request with a good token is under way
+	shared   atomic.Bool                  // it speaks HTTP/2, where a body is read before its token can be checked, so one admission lasts
 	cost     atomic.Int64                 // since the connection was last idle
 	place    atomic.Pointer[list.Element] // among the strangers, if it is one
 }
@@ -164,7 +165,7 @@ func attend(server *http.Server) {
 		return context.WithValue(ctx, visitorKey{}, visitorOf(conn))
 	}
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		if v := visitorOf(conn); state == http.StateIdle {
+		if v := visitorOf(conn); state == http.StateIdle && !(v.shared.Load() && v.admitted.Load()) {
 			v.admitted.Store(false)
 			v.forgive()
 		}
@@ -182,6 +183,7 @@ func attend(server *http.Server) {
 				cost += int64(2*len(value) + 32)
 			}
 		}
+		v.shared.Store(true)
 		v.charge(cost)
 		next.ServeHTTP(w, r)
 		if !v.admitted.Load() {

@@ -120,3 +120,15 @@ func TestTLSOffersHTTP2(t *testing.T) {
 		t.Errorf("the result is %+v", r)
 	}
 }
+
+func TestAnAdmittedHTTP2ConnectionIsNoStrangerWhenIdle(t *testing.T) {
+	v := &visitor{lobby: newLobby(nil)}
+	server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { admitSender(r) })}
+	attend(server)
+	r := httptest.NewRequestWithContext(server.ConnContext(t.Context(), v), "GET", "/", nil)
+	r.ProtoMajor = 2
+	server.Handler.ServeHTTP(httptest.NewRecorder(), r)
+	if server.ConnState(v, http.StateIdle); !v.admitted.Load() {
+		t.Error("its next batch would be charged as a stranger's headers")
+	}
+}

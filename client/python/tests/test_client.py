@@ -67,6 +67,11 @@ class ClientTest(unittest.TestCase):
         client.submit(CANCEL, wait="committed", timeout=120)
         self.assertEqual([r.url.params["timeout"] for r in seen], ["50.000s", "50.000s", "20.000s"])
 
+    def test_a_history_is_asked_of_each_replica(self) -> None:
+        client, seen = scripted(lambda *_: httpx.Response(410, json={}))
+        self.assertRaises(Failure, next, client.history("a:1"))
+        self.assertEqual([r.url.host for r in seen], ["a", "b"])
+
     def test_one_tag_is_not_taken_for_its_letters(self) -> None:
         client, seen = scripted(lambda *_: httpx.Response(200, json={"resources": []}))
         list(client.available("tender", lat=0, lon=0, within_km=1, start="", end="", tags="4x4"))

@@ -3,6 +3,7 @@ import { Session, Turns } from "./session.js";
 
 const SESSION_HEADER = "Emberline-Session";
 const JOIN_PATH = "/v1/session";
+const VOTERS_PATH = /^\/v1\/log$|\/history$/; // where another replica's 410 is no reason to give up
 const LINE_BYTES_MAX = 6000; // the longest query or header that is sent as one, since proxies commonly allow 8 KiB
 const ATTEMPTS_PER_REPLICA = 3;
 const PATIENCE_MS = 15_000;
@@ -153,7 +154,8 @@ export class Transport {
       });
       if (!(outcome instanceof Failure)) return outcome.answer;
       if (request.body) earlier = outcome.follow(earlier);
-      if (outcome.refused || attempt >= attempts) throw outcome;
+      const forAVoter = outcome.problem?.status === 410 && VOTERS_PATH.test(request.path) && attempt < this.#config.urls.length;
+      if ((outcome.refused && !forAVoter) || attempt >= attempts) throw outcome;
       await backOff(attempt);
     }
   }

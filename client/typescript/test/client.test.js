@@ -227,3 +227,9 @@ test("an answer may take long if it keeps coming", async (t) => {
   }, { attempts: 1 });
   assert.equal((await client.resource("é")).id, "é");
 });
+
+test("a history is asked of each replica, since only a voter has it", async () => {
+  const { client, seen } = scripted(() => json({}, undefined, 410));
+  await assert.rejects(client.history("a:1").next(), Failure);
+  assert.deepEqual(seen.map((r) => r.url.host), ["a", "b"]);
+});

@@ -232,3 +232,18 @@ func TestAHomesFilesAreReadAsTheyWereMeant(t *testing.T) {
 	u.save("emberline.toml", "[hold.list]\njson = true\n")
 	u.expect("hold list", 0, `^\[\]`)
 }
+
+func TestHistoryFindsTheVoterAmongItsURLs(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	u := l.user("voter-1")
+	u.expect("book T-14"+thatDay+"--id a --wait", 0)
+	l.settle()
+	u.expect("history a --url "+l.replica(campServer).URL+","+l.replica("voter-1").URL, 0, "booked T-14")
+}
+
+func TestACrewIsToldThatItCannotWithdrawAnothersRequest(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	l.as("h7", trust.Crew, "voter-1").expect("book T-14 T-14"+thatDay+"--id h7:1 --wait", 3)
+	l.as("e41", trust.Crew, "voter-1").expect("cancel h7:1 --wait", 3, "still unfilled")
+	l.user("voter-1").expect("cancel h7:1 --wait", 0)
+}

@@ -14,6 +14,7 @@ from .models import Problem, Write
 SESSION_HEADER = "Emberline-Session"
 KEEP_ALIVE_S = 10  # the longest that a healthy event stream stays silent
 JOIN_PATH = "/v1/session"
+VOTERS_PATHS = "/v1/log", "/history"  # where another replica's 410 is no reason to give up
 LINE_BYTES_MAX = 6000  # the longest query or header that is sent as one, since proxies commonly allow 8 KiB
 WAIT_PART_S = 50  # the longest wait for a commit that one request asks for, since proxies commonly end a silence of a minute
 WAIT_MAX_S = 600  # as at a replica
@@ -124,7 +125,8 @@ class Transport:
                         silent.add(at)
                     failure.follow(earlier)
                     earlier = failure
-                if failure.refused or attempt >= self._attempts:
+                for_a_voter = failure.problem and failure.problem["status"] == 410 and path.endswith(VOTERS_PATHS) and attempt < len(self._urls)
+                if (failure.refused and not for_a_voter) or attempt >= self._attempts:
                     raise
             back_off(attempt)
 
