@@ -87,12 +87,20 @@ func (sv *Service) priorCopy(w *accepted) (prior priorCopy, differs bool, err er
 		}
 		return prior, differs, nil
 	}
-	if waiting := sv.db.log.FindTentative(w.id); waiting != nil && (!sv.db.isVoid(waiting) || sv.db.acceptedHere(waiting)) {
-		prior.waiting = waiting
+	if prior.waiting = sv.waitingUnder(w.id); prior.waiting != nil {
 		_, differs = sv.matches(w.request, bayou.Request{Body: prior.waiting.Body}, "")
 		prior.own = booking.AuthorOf(prior.waiting.Body).Via == w.request.By.Via
 	}
 	return prior, differs, nil
+}
+
+// waitingUnder returns the tentative write that has an id, or a step with it. Another replica's doesn't count if it will leave its ids free.
+func (sv *Service) waitingUnder(id string) *bayou.Write {
+	w := sv.db.log.FindTentative(id)
+	if w != nil && sv.db.isVoid(w) && !sv.db.acceptedHere(w) {
+		return nil
+	}
+	return w
 }
 
 // matches compares a request with what is kept of another. With nothing kept, it can tell only

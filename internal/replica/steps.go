@@ -107,7 +107,7 @@ func (sv *Service) checkStepIDs(index int, w *accepted, inBatch map[string]int) 
 	for i := range w.request.Steps {
 		id := w.request.Steps[i].ID
 		_, repeated := inBatch[id]
-		taken := repeated || tables.Standing(id).Taken || sv.db.log.FindTentative(id) != nil
+		taken := repeated || tables.Standing(id).Taken || sv.waitingUnder(id) != nil
 		if inBatch[id] = index; taken || sv.isForeign(id, w.request) {
 			return &ConflictError{Index: index, ID: id, Foreign: !taken, Step: w.request.StepField(i) + "."}
 		}
