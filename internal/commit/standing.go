@@ -22,6 +22,8 @@ type Record struct {
 	// GivenUp has the sites that a forced election went on without, until they follow this log again.
 	// The commits that they hold count for nothing.
 	GivenUp []string
+	// ForcedIn is the term of that election. A voter that has missed a later one doesn't know what was given up.
+	ForcedIn uint64
 }
 
 // Heard is the furthest that a voter has known the cluster to be ahead of it.
@@ -36,7 +38,7 @@ func (r Record) inDoubt() bool { return r.Restored || r.Moved }
 
 // Equal reports whether two records say the same.
 func (r Record) Equal(o Record) bool {
-	return r.Restored == o.Restored && r.Moved == o.Moved && r.Heard == o.Heard && slices.Equal(r.GivenUp, o.GivenUp)
+	return r.Restored == o.Restored && r.Moved == o.Moved && r.Heard == o.Heard && r.ForcedIn == o.ForcedIn && slices.Equal(r.GivenUp, o.GivenUp)
 }
 
 // A standing says how far a voter takes part. Each allows all that the ones before it do.
@@ -117,16 +119,17 @@ func (g *Group) Whole() bool {
 }
 
 // HearOf takes a commit that a replica of some site has shown a voter's seal on. That replica's log agrees with this
-// one up to agreed. If a force came after that, the rest may be what the force gave up, and is not heeded.
+// one up to agreed. If this voter has missed a force after that, the rest may be what the force gave up, and is not heeded.
 func (g *Group) HearOf(commit bayou.CSN, site string, agreed bayou.CSN) {
-	if commit > max(g.host.Commit(), g.memory.Heard.Commit) && g.log.MadeSinceLeap(agreed) {
+	if commit > max(g.host.Commit(), g.memory.Heard.Commit) && (!g.memory.leaptSince(g.memory.ForcedIn) || g.log.MadeSinceLeap(agreed)) {
 		g.memory.hear(commit, site)
 	}
 }
 
-// Rejoined reports that a site's server holds no commit beyond this voter's.
+// Rejoined reports that a site's server holds no commit beyond this voter's. Its laptops may,
+// but once a commit has been made since the force, they find that they have another log.
 func (g *Group) Rejoined(site string) {
-	if i := slices.Index(g.memory.GivenUp, site); i >= 0 && g.Current() {
+	if i := slices.Index(g.memory.GivenUp, site); i >= 0 && g.Current() && g.log.MadeSinceLeap(g.host.Commit()) {
 		g.memory.GivenUp = slices.Delete(slices.Clone(g.memory.GivenUp), i, i+1)
 	}
 }
@@ -145,15 +148,15 @@ func (m *memory) raise(commit bayou.CSN, site string) {
 
 // hearFrom takes what another voter has heard of, unless a force may have given that up.
 func (m *memory) hearFrom(v Voter, h Heard) {
-	if m.roster.Counts(v) && !m.leaptSince(h) {
+	if m.roster.Counts(v) && !m.leaptSince(h.Term) {
 		m.hear(h.Commit, h.Site)
 	}
 }
 
-// leaptSince reports whether this log has come through a forced election that the hearer's had not.
-func (m *memory) leaptSince(h Heard) bool {
+// leaptSince reports whether this log has come through a forced election since a term.
+func (m *memory) leaptSince(then uint64) bool {
 	term := m.log.Last().Term
-	return max(term, h.Term)-min(term, h.Term) >= raftlog.LeapMin
+	return max(term, then)-min(term, then) >= raftlog.LeapMin
 }
 
 // outrun reports whether this voter has heard of a commit that it could not go on from.
@@ -171,7 +174,7 @@ func (m *memory) noteRestored() { m.Restored = true }
 
 // giveUp follows a forced election that this voter took part in.
 func (m *memory) giveUp(sites []string) {
-	m.Heard, m.GivenUp = Heard{}, sites
+	m.Heard, m.GivenUp, m.ForcedIn = Heard{}, sites, m.term
 }
 
 // endDoubt does so once the voter's disk has all that it may have promised, by the word of voters that are not in doubt.
@@ -184,7 +187,7 @@ func (g *Group) endDoubt() {
 
 func (g *Group) tickMemory() {
 	m := g.memory
-	if g.Current() && m.leaptSince(m.Heard) {
+	if g.Current() && m.leaptSince(m.Heard.Term) {
 		m.Heard = Heard{}
 	}
 	for _, v := range g.roster.Voters {

@@ -112,9 +112,10 @@ func TestCommitsOfASiteThatWasGivenUpStopNobody(t *testing.T) {
 		each(c.voters, func(v *voter) { v.group.HearOf(1e6, "camp-1", v.Commit()) })
 		c.settle()
 
-		// Its server is emptied, and a laptop that was shut meanwhile still has the commits.
+		// A voter that has missed the force has no list of sites.
 		each(c.voters, func(v *voter) {
-			v.group.Rejoined("camp-1")
+			v.record = Record{}
+			v.restart()
 			v.group.HearOf(1e6, "camp-1", forcedAt)
 		})
 		c.run(time.Second)
@@ -263,4 +264,19 @@ func TestRemovalOfALostVoterIsRefusedBesideARestoredOneWithoutAMark(t *testing.T
 	others[0].restart()
 	c.mustWait(others[1], "voters force")
 	wantRefusal(t, others[1].ask(RemoveLost, lost.Name), "the restore or move of "+others[0].Name)
+}
+
+func TestVoterHeedsTheSitesThatItsForceKeptEvenBeforeTheNextCommit(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	v, _ := c.settle()
+	c.quiesce()
+	c.proposing, v.record.Moved = false, true
+	v.restart()
+	v.mustAsk(Force, "camp-1")
+	v.group.Rejoined("camp-1") // its server has, but not its laptops
+	v.group.HearOf(2e6, "camp-1", v.Commit())
+	if v.group.HearOf(1e6, "camp-2", v.Commit()); v.group.Record().Heard.Commit != 1e6 {
+		t.Errorf("its record is %+v", v.group.Record())
+	}
 }
