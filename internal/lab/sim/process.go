@@ -19,6 +19,8 @@ import (
 // A process is a replica from one start to the crash that ends it. Where package node has
 // a goroutine, it has a chain of events.
 type process struct {
+	hasServed bool // see thief.noteResent
+
 	world           *world
 	machine         *machine
 	replica         *replica.Replica

@@ -123,19 +123,25 @@ func (t *thief) notePlanted(at *process, m wire.Message) {
 	}
 }
 
-// noteResent adds to the ledger the streams that a replica with his key has begun by itself. His own tricks
-// leave gaps in its streams, and it sends the writes behind those again.
+// noteResent adds to the ledger the streams that a starting replica has begun by itself, for writes behind gaps that he has made. That is his own
+// replica, or one that has lost its disk and got only some of its writes back from him. Any other such write is a violation.
 func (t *thief) noteResent(p *process) {
-	if p.machine.key != t.key {
+	if p.hasServed {
 		return
 	}
+	p.hasServed = p.reporter().Reach().Ready
 	l := t.world.ledger
+	relayed := func(n bayou.Name) bool {
+		return l.writes[n].relayed && requestOf(l.writes[n].Write).By.Via.ID == p.machine.key
+	}
 	for _, tip := range p.log().Tips() {
 		if l.writes[tip] != nil || tip.Stream == p.log().Own().Stream || tip.Stream == p.log().Urgent().Stream {
 			continue
 		}
 		for _, w := range p.log().WritesAfter(bayou.Name{Stream: tip.Stream}) {
-			l.acceptStolen(w)
+			if p.machine.key == t.key || slices.ContainsFunc(l.copies[w.ID+" "+requestOf(w).By.Name], relayed) {
+				l.acceptStolen(w)
+			}
 		}
 	}
 }
