@@ -17,7 +17,7 @@ func TestAPlanIsTakenAgainWhileARevokedReplicasCopyWaits(t *testing.T) {
 		Op: booking.Plan, Conditions: []string{""}, By: state.Author{Name: "e41", Via: certified(thief).Credential},
 		Steps: []booking.Step{{ID: "e41:2", Request: booking.Request{Op: booking.Book, Needs: hourOfT14(1)}}},
 	}
-	void := &bayou.Write{Name: bayou.Name{Stream: 7, Seq: 1}, ID: "e41:1", Body: plan.Encode()}
+	void := &bayou.Write{Name: bayou.Name{Stream: 8, Seq: 1}, ID: "e41:1", Body: plan.Encode()}
 	if must(g.db.log.Receive(bayou.NewPeer(), []*bayou.Write{void})); !g.db.isVoid(void) {
 		t.Fatal("the first copy would take its ids")
 	}
