@@ -22,10 +22,13 @@ type timedBooking struct {
 	labels []labelled // by time, and never empty; the first has no start
 	losses []loss
 	given  []client.Slot // all that it has ever held or been answered with
+	gains  []gain
+}
 
-	// The time that somebody else than its owner last gave it, and when.
-	fromOthers   []client.Slot
-	fromOthersAt time.Time
+// A gain is the time that an edit has added to a booking.
+type gain struct {
+	slots []client.Slot
+	made  time.Time
 }
 
 // A labelled has a booking's id, request, owner, crew and incident from some time on.
@@ -105,10 +108,11 @@ func (t *Timesheet) take(e *client.Entry, s client.Stated) {
 	if taken := since(without(b.slots, s.Slots), madeAt(e)); len(taken) > 0 && e.By != nil && e.By.Name != was.Owner && !e.CommittedAt.IsZero() {
 		b.losses = append(b.losses, loss{slots: taken, mark: takenUnseen, by: was.Owner, made: madeAt(e)})
 	}
-	if gained := without(s.Slots, b.slots); e.By != nil && e.By.Name != was.Owner && len(gained) > 0 {
-		b.fromOthers, b.fromOthersAt = gained, madeAt(e)
-	} else if e.By != nil && e.By.Name == was.Owner && madeAt(e).Before(b.fromOthersAt) { // the owner had not heard of that time when it made this edit
-		b.losses = append(b.losses, loss{slots: without(without(b.slots, without(b.slots, b.fromOthers)), s.Slots), mark: takenUnseen, heard: e.CommittedAt})
+	if e.By != nil && e.By.Name == was.Owner && !speaksFrom(e).IsZero() {
+		b.loseGainsSince(e, without(b.slots, s.Slots))
+	}
+	if gained := without(s.Slots, b.slots); len(gained) > 0 && s.Version != s.ID {
+		b.gains = append(b.gains, gain{gained, madeAt(e)})
 	}
 	b.slots, b.given = s.Slots, append(b.given, without(s.Slots, b.given)...)
 	if s.Owner == "" {
@@ -121,6 +125,15 @@ func (t *Timesheet) take(e *client.Entry, s client.Stated) {
 	b.relabel(s.Owner != was.Owner || named.For == s.Owner, s.LabelsFrom, func(l *labelled) { l.Owner = s.Owner })
 	b.relabel(s.Crew != was.Crew || named.Crew != nil && *named.Crew == s.Crew, s.LabelsFrom, func(l *labelled) { l.Crew = s.Crew })
 	b.relabel(s.Incident != was.Incident || named.Incident != nil && *named.Incident == s.Incident, s.LabelsFrom, func(l *labelled) { l.Incident = s.Incident })
+}
+
+// loseGainsSince marks what an owner's edit has taken of the time that the booking gained after the edit was made.
+func (b *timedBooking) loseGainsSince(e *client.Entry, taken []client.Slot) {
+	for _, g := range b.gains {
+		if g.made.After(madeAt(e)) {
+			b.losses = append(b.losses, loss{slots: without(taken, without(taken, g.slots)), mark: takenUnseen, heard: e.CommittedAt})
+		}
+	}
 }
 
 // relabel sets one label from some time on, if a write has given it. The others stay as they were at each time.

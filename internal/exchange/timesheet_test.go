@@ -81,6 +81,9 @@ func TestTheHoursOfABooking(t *testing.T) {
 		"an old release takes time that was given since": {[]logged{
 			booked, {Write: amend, by: "hq", made: 10, holds: "B10-18 A6-10"}, {Write: release, made: 8, committed: 15, shown: "A6-8", holds: "A6-8"},
 		}, "Cedar A6-8, Cedar A10-18 taken_unseen, Cedar B10-15 taken_unseen"},
+		"or that the owner's other device has added twice": {[]logged{
+			booked, {Write: amend, made: 10, holds: "A6-18 B10-12"}, {Write: amend, made: 11, holds: "A6-18 B10-12 C12-14"}, {Write: release, made: 8, committed: 15, shown: "A6-8", holds: "A6-8"},
+		}, "Cedar A6-8, Cedar B10-12 taken_unseen, Cedar C12-14 taken_unseen"},
 		"a cancel that overtakes its book ends the lost hours": {[]logged{{Write: cancel, made: 11, outcome: client.Applied}, lost}, "Cedar A6-11 shown_then_lost"},
 		"until the record is corrected": {[]logged{
 			booked, {Write: amend, made: 9, holds: "A6-18", incident: "Pine", labelsFrom: oClock(9)}, {Write: client.Write{Amend: &client.Amend{Incident: new("Pine"), Rewrite: true}}, made: 10, holds: "A6-18", incident: "Pine", labelsFrom: oClock(0)},
