@@ -32,7 +32,7 @@ const ClockAlarm = "this machine's clock is"
 
 func (c *momentClock) load() error {
 	err := loadNote(c.Tail, noteMoment, &c.noted)
-	if c.noted != 0 && !c.isVoter() { // a restart is how a lone voter is rid of a time on which two wrong clocks agreed
+	if c.noted != 0 {
 		c.known = time.Unix(c.noted, 0).Add(-c.Now())
 	}
 	return err
@@ -104,7 +104,9 @@ func (c *momentClock) fallBack(zeros ...time.Time) (zero time.Time, sure bool) {
 // tick keeps the known time on disk, and tells the time to the links that are due.
 func (c *momentClock) tick(space Space) {
 	agreed, sure := c.reckon()
-	if now := c.known.Add(c.Now()); !c.known.IsZero() && now.Sub(time.Unix(c.noted, 0)).Abs() >= clockNotedEvery && space != Full {
+	// A voter doesn't renew a time from an earlier run, so that one on which two wrong clocks agreed is overtaken in the end.
+	keeps := c.knownAt != 0 || !c.known.IsZero() && !c.isVoter()
+	if now := c.known.Add(c.Now()); keeps && now.Sub(time.Unix(c.noted, 0)).Abs() >= clockNotedEvery && space != Full {
 		c.noted = now.Unix()
 		saveNote(c.Tail, noteMoment, c.noted)
 	}

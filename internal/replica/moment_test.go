@@ -99,8 +99,8 @@ func TestALoneVotersClockThatIsSetBackDatesNoCommit(t *testing.T) {
 	if at := g.lastCommitTime("e41:2"); !agree(at, g.truth()) {
 		t.Errorf("the commit is dated %v", at)
 	}
-	if g.restart(); !agree(g.moment.now(), g.Wall()) || !agree(g.median.read(), g.Wall()) {
-		t.Error("not even a restart makes it believe its clock")
+	if g.restart(); !agree(g.moment.now(), g.truth()) || !agree(g.median.read(), g.truth()) {
+		t.Error("after a restart it believes its clock")
 	}
 }
 

@@ -59,7 +59,7 @@ func (r *reliance) tick(horizon bayou.CSN) {
 	case r.router.Lost():
 		r.due = 0
 	case head >= min(r.due, horizon):
-		if r.due, r.dueSince = horizon, r.Now(); head >= horizon { // so a false claim, or a lost log, is not owed for ever
+		if r.due, r.dueSince = horizon, r.Now(); head >= horizon && parent != nil && !parent.BackedOff() { // so a false claim, or a lost log, is not owed for ever
 			r.kept.Owed = 0
 		}
 	case parent != nil && parent.HeardAt()-r.dueSince >= lagMax && head >= r.kept.Owed:
