@@ -78,6 +78,9 @@ func (l *Link) site() string { return cmp.Or(l.CertifiedSite, l.peer.Site) }
 
 func (v *voter) watchLead(l *Link, passed time.Duration) {
 	status, head := l.peer.Status(), v.db.head()
+	if l.key.Role == wire.Camp && !l.posing() {
+		v.members.succession.keepCamp(l.peer.Site)
+	}
 	if h := status.Head; h != nil && h.Commit > max(head, l.lead.heard) && v.members.sealers.CheckHead(*h) == nil {
 		v.hearSealed(l, h.Commit, h.Seal.Sealer)
 	}
@@ -129,10 +132,12 @@ func (h host) Sites() []commit.Site {
 			sites[m.Site], served[m.Site] = commit.Site{}, true
 		}
 	}
+	camps := slices.Clone(h.members.succession.own.Camps)
 	for _, l := range h.links.open {
-		for _, name := range l.lead.camps {
-			sites[name], served[name] = commit.Site{}, true
-		}
+		camps = append(camps, l.lead.camps...)
+	}
+	for _, name := range camps {
+		sites[name], served[name] = commit.Site{}, true
 	}
 	for _, l := range h.links.greeted() {
 		s, status := sites[l.peer.Site], l.peer.Status()

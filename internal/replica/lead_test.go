@@ -185,3 +185,38 @@ func TestRestoredVoterServesNothingUntilItHasCaughtUpWithAnother(t *testing.T) {
 		t.Error("it serves nothing beside the others")
 	}
 }
+
+func TestAForceListsACampThatOnlyTheLostDataFolderNamed(t *testing.T) {
+	t.Parallel()
+	n := founded(t, "a voter a\nserver camp ridge\n")
+	m := n.hosts[0]
+	n.mustCommit(n.machine("server"), "e41:1")
+	n.crash(n.machine("server"))
+	copyOnto(&m.tailDisk, new(storetest.Memory))
+	n.putBack(m, new(storetest.Memory))
+	n.run(time.Second)
+	if err := n.force(m, "a"); err == nil || !strings.Contains(err.Error(), "ridge: not heard") {
+		t.Errorf("the force gives %v", err)
+	}
+}
+
+// A camp's server of release 0.3.0 shows no seal.
+func TestSnapshotOfTheOnlyVoterHeedsAnOldCampThatIsAhead(t *testing.T) {
+	t.Parallel()
+	n := founded(t, "a voter a\nserver camp ridge\n")
+	m, camp := n.hosts[0], n.machine("server")
+	camp.withheld = []string{"seals"}
+	must(m.Tail.Flush())
+	snapshot := m.copied()
+	n.mustCommit(camp, "e41:1")
+	n.crash(m)
+	copyOnto(&m.historyDisk, snapshot.history)
+	copyOnto(&m.tailDisk, snapshot.tail)
+	n.start(m)
+	n.run(time.Minute)
+	var symptom error
+	if n.commits(m, "hq:1", time.Second) {
+		symptom = fmt.Errorf("commit %d is given out again", m.report().CommitOf("hq:1"))
+	}
+	knownbug.Stands(t, "vote-3", symptom)
+}

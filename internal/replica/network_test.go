@@ -263,6 +263,9 @@ func withhold(m wire.Message, what []string) wire.Message {
 		if slices.Contains(what, "beacons") {
 			m.Beacon = nil
 		}
+		if slices.Contains(what, "seals") {
+			m.Head = nil
+		}
 		if slices.Contains(what, "commits") {
 			m.Commit, m.Horizon = 0, 0 // he doesn't own up to them either
 		}

@@ -35,7 +35,8 @@ type Succession struct {
 	Former     []string // the addresses of the last machines that it has replaced
 	MovedFrom  string   // while Record.Moved: the address at which it last counted
 	Record     commit.Record
-	Serial     uint64 // counts the changes of Record, and so tells the later of the two copies
+	Camps      []string // that it has had links to; a force must list them, whatever befalls the data folder
+	Serial     uint64   // counts the changes of Record and Camps, and so tells the later of the two copies
 
 	// Unproven is release 0.3.0's word for a voter in doubt. It is only read.
 	Unproven bool `json:",omitempty"`
@@ -122,6 +123,13 @@ func (s *succession) keep(record commit.Record) {
 		s.awaited = s.changes
 	}
 	s.note()
+}
+
+func (s *succession) keepCamp(site string) {
+	if len(s.own.Camps) < namedCampsMax && !slices.Contains(s.own.Camps, site) {
+		s.own.Camps, s.own.Serial, s.changes = append(slices.Clip(s.own.Camps), site), s.own.Serial+1, s.changes+1
+		s.note()
+	}
 }
 
 // later chooses between the copy beside a voter's key and that in its data folder.
