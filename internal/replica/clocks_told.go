@@ -85,7 +85,7 @@ func (c *medianClock) hear(l *Link, clocks wire.Clocks) {
 	c.look()
 	now, before := c.lookedAt, l.clock.heard
 	var lateMax time.Duration
-	if now-c.wokeAt < drainMax {
+	if now-c.wokeAt < drainMax && l.peer.Opened < c.wokeAt {
 		lateMax = now - c.pausedAt
 	}
 	ownServer := c.Self.Role == wire.Laptop && l.key.Role == wire.Camp && !l.peer.Far() && !l.posing()

@@ -104,6 +104,14 @@ func TestALoneVotersClockThatIsSetBackDatesNoCommit(t *testing.T) {
 	}
 }
 
+func TestALinkThatOpensAfterAPauseTellsNoOldTime(t *testing.T) {
+	g := skew(install(t, self), 48*time.Hour)
+	g.pass(5*time.Second, nil)
+	g.now += time.Hour
+	g.say(g.greeted(server), wire.Clocks{g.clock("", 0), g.clock(agreedName, 0)})
+	g.expectOff("after the pause", 0)
+}
+
 func TestOneNeighbourCannotDateAnothersWrites(t *testing.T) {
 	for _, off := range []time.Duration{-time.Hour, time.Hour} {
 		g := skew(install(t, self), 0)
