@@ -24,6 +24,10 @@ Each took an hour, on real processes, and knew the bugs that had been listed bef
 
 Only one of the core's twelve came from the random load. The rest came from reading the code behind a promise. That load had no wrong clocks, full or damaged disks, forced elections or upgrades, so about half of the promises were not checked against the record.
 
+## The reviews of the fixes
+
+Four reviews of half an hour each read the fixes, and tried them on real processes beside 0.3.0. Most of what they found was in worked time: a rule that protects the past from one edit denies it to another, which had been carrying it along. Two mends of a regression each brought a new one within minutes, so a mend needs a review as much as a fix does.
+
 ## Standing a hold down by the camp's own write
 
 This is weighed, and not built. The write could be today's `switch_hold`, signed by the camp's server, so the rules and their judges would hardly change. What is hard:

@@ -15,6 +15,7 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A calendar was told of a move only once](a-calendar-was-told-of-a-move-only-once.md)
 - [A camp that was ahead of a restored primary was stuck in silence](a-camp-ahead-of-the-primary-was-stuck-in-silence.md)
 - [A camp never linked while the round trip was 3.5 s](a-camp-never-linked-over-a-slow-path.md)
+- [A cancel that withdrew nothing exited 0](a-cancel-that-withdrew-nothing-exited-0.md)
 - [A server whose clock had stood still erased hours, beside a laptop that was right](a-clock-that-stood-still-won-a-tie.md)
 - [A copy of the only voter committed before its network came up](a-copy-of-the-only-voter-committed-before-its-network.md)
 - [A damaged lone voter kept the other office out](a-damaged-lone-voter-kept-an-office-out.md)
@@ -33,11 +34,13 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A lone voter's clock that was set back erased hours](a-lone-voters-slow-clock-backdated-a-release.md)
 - [A long wait failed behind a proxy](a-long-wait-failed-behind-a-proxy.md)
 - [A replica with a new disk served reads half way through catching up](a-new-disk-served-reads-half-way.md)
+- [After a pause, one fast clock moved a whole camp's time](a-new-link-was-taken-for-a-late-one.md)
 - [One lost packet after a change of port silenced a voter's link](a-new-port-silenced-a-voter.md)
 - [After an outage of the voters, the office took a slot that a camp had covered](a-new-primary-gave-a-covered-slot-away.md)
 - [A panic in any request ended the process](a-panic-in-a-request-ended-the-process.md)
 - [A paused terminal froze a replica, and a closed pipe ended it](a-paused-terminal-froze-a-replica.md)
 - [A pending retry of a plan left the first copy's answer unlisted](a-pending-plan-named-another-step.md)
+- [A plan clashed with its own copy from a revoked replica](a-plan-clashed-with-its-own-void-copy.md)
 - [A primary could die with two acknowledged writes that it had not proposed](a-primary-died-with-two-writes-of-its-own.md)
 - [A rejected move exited 0](a-rejected-move-exited-0.md)
 - [A camp that committed through another was listed as silent](a-relayed-camp-was-listed-as-silent.md)
@@ -53,6 +56,7 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A restored replica served its backup as current](a-restored-replica-served-its-backup.md)
 - [A result that came ahead of the log changed without an alarm](a-result-ahead-of-the-log-changed-without-an-alarm.md)
 - [A retry's refusal was said to stand](a-retrys-refusal-was-said-to-stand.md)
+- [A voter that lost its tentative store forgot its camps](a-salvaged-voter-forgot-its-camps.md)
 - [A camp sent ranges that others had already sent for it](a-sender-repeated-what-others-had-sent-for-it.md)
 - [A history table that was cut short was never mended](a-shortened-table-was-never-mended.md)
 - [A slow link failed every long answer](a-slow-link-failed-every-long-answer.md)
@@ -97,6 +101,7 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [Go clients hung on one shared connection](go-clients-hung-on-one-shared-connection.md)
 - [A camp jammed its own uplink with greetings](greetings-jammed-a-slow-uplink.md)
 - [The guide's copy of a voter's keys was readable by all](guides-copy-of-the-keys-was-readable.md)
+- [History stopped at a camp's 410](history-stopped-at-a-camps-410.md)
 - [A late amend lost the free time that it added](late-amend-lost-the-time-that-it-added.md)
 - [A late change of units was paid twice](late-change-of-unit-was-paid-twice.md)
 - [A late divert erased hours that it never took](late-divert-erased-hours-that-it-never-took.md)
