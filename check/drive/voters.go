@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"check/record"
@@ -95,7 +96,10 @@ func (s scene) insist(step record.Step, act func() error) bool {
 	return s.step(step, func() error {
 		began, err := time.Now(), act()
 		for err != nil && time.Since(began) < changeLimit && sleep(s.alive, 300*time.Millisecond) {
-			err = act()
+			tried := time.Now()
+			if err = act(); s.votersAwaitACutCamp() {
+				began = began.Add(time.Since(tried))
+			}
 		}
 		return err
 	})
@@ -114,4 +118,19 @@ func (l *lab) enrol(voter, inviter *replica) error {
 		_, err = l.command("emberline", "join", code, "--home", home, "--identity", identity, "--listen", voter.Peer)
 	}
 	return err
+}
+
+// votersAwaitACutCamp reports whether a voter of two offices has started without a primary, and waits for a camp that is
+// truly cut off. Commits may stall for that long.
+func (s scene) votersAwaitACutCamp() bool {
+	return s.Offices == 2 && slices.ContainsFunc(s.voters(), func(voter *replica) bool {
+		status := voter.status.Load()
+		if status == nil || status.Stalled == nil || !strings.Contains(string(status.Stalled), "has started without a primary") {
+			return false
+		}
+		return slices.ContainsFunc(s.servers(), func(server *replica) bool {
+			_, cut := s.cutOff.Load(server.Site)
+			return cut && strings.Contains(string(status.Stalled), server.Site)
+		})
+	})
 }
