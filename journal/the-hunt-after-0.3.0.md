@@ -28,6 +28,17 @@ Only one of the core's twelve came from the random load. The rest came from read
 
 Four reviews of half an hour each read the fixes, and tried them on real processes beside 0.3.0. Most of what they found was in worked time: a rule that protects the past from one edit denies it to another, which had been carrying it along. Two mends of a regression each brought a new one within minutes, so a mend needs a review as much as a fix does.
 
+## Judges that are still looser than they need be
+
+A second reader went through the changed judges and tests. These tightenings are left:
+
+- The audit lets a superseded amend have any slots, and past a missing body it passes any first `conflict`.
+- The model decides by the result, and not by the level, whether a revoked replica's write kept its id.
+- The simulation allows any entry up to `Truncated` to lack its body, and a cancelled change to have any slots.
+- The independent check accepts the breach `past` without one of its two reasons, and has no planted lie that drops the news of a cancelled booking with hours.
+- Both judges of worked time were written beside the rules, and take `made_at` from the log on trust.
+- `FuzzReceive` has no lone voter without an honest server. No test asserts the advice that a voter "contradicts" another. Every kept home is opened on new ports, and so is forced.
+
 ## Standing a hold down by the camp's own write
 
 This is weighed, and not built. The write could be today's `switch_hold`, signed by the camp's server, so the rules and their judges would hardly change. What is hard:

@@ -209,7 +209,7 @@ func (c *checker) served(e *Event) bool {
 func (c *checker) judgeStatus(e *Event, s Status) {
 	if s.Level > s.LevelMax && strings.HasPrefix(s.Alarm, "upgrade needed") {
 		c.report.Met["upgrade needed"]++
-	} else if c.faults.skewed && strings.HasPrefix(s.Alarm, "this machine's clock is") {
+	} else if c.faults.mayDoubtClock(s.Replica, e.At) && strings.HasPrefix(s.Alarm, "this machine's clock is") {
 		c.report.Met["clock alarm"]++
 	} else if s.Alarm != "" {
 		c.fail(OneOrder, e, nil, "%s raised an alarm: %s", s.Replica, s.Alarm)

@@ -12,7 +12,7 @@ const exitNoticed = time.Second
 // faults knows when each replica was out of action, and what became of its disk.
 type faults struct {
 	unwatched bool
-	skewed    bool // some clock has been set wrong
+	skewed    map[string]time.Duration // when each clock was first set wrong
 	replicas  map[string]*life
 	copies    map[string][]stretch
 }
@@ -33,7 +33,7 @@ type stretch struct {
 }
 
 func newFaults() *faults {
-	return &faults{replicas: map[string]*life{}, copies: map[string][]stretch{}}
+	return &faults{skewed: map[string]time.Duration{}, replicas: map[string]*life{}, copies: map[string][]stretch{}}
 }
 
 func (f *faults) life(replica string) *life {
@@ -52,7 +52,9 @@ func (f *faults) learn(at time.Duration, fault *Fault) {
 	case Unwatched:
 		f.unwatched = true
 	case Skew:
-		f.skewed = true
+		if _, before := f.skewed[fault.Replica]; !before {
+			f.skewed[fault.Replica] = at
+		}
 	case Kill:
 		l.deaths = append(l.deaths, at)
 		l.outages = append(l.outages, fromNow)
@@ -80,6 +82,19 @@ func endAt(stretches []stretch, at time.Duration) []stretch {
 		ended[i].until = min(ended[i].until, at)
 	}
 	return ended
+}
+
+// mayDoubtClock reports whether a replica's own clock had been set wrong by some time, or two others, which can outvote it.
+func (f *faults) mayDoubtClock(replica string, by time.Duration) bool {
+	others := 0
+	for name, at := range f.skewed {
+		if at <= by && name == replica {
+			return true
+		} else if at <= by {
+			others++
+		}
+	}
+	return others >= 2
 }
 
 // mayBeSilent reports whether the replica had a reason not to answer at some time between from and until.
