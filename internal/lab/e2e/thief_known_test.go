@@ -16,6 +16,8 @@ func TestALaptopGetsNoHoldByNamingItsSite(t *testing.T) {
 	laptop := office.enrols("h7")
 	laptop.switchOff()
 	laptop.switchOn("--site", "valley")
+
+	laptop.await("caught up, or it would answer pending", func(s client.Status) bool { return s.Ready && s.Commit > uint64(len(fleet())) })
 	laptop.commits(bookTender("h7:1"))
 	var symptom error
 	if r := laptop.final(laptop.user(), "h7:1"); len(r.Slots) == 1 && r.Slots[0].Resource == "T-14" {
