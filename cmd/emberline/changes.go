@@ -100,8 +100,15 @@ func (d *desk) withoutPast(ctx context.Context, all []client.Change) (changes []
 			if err != nil {
 				return nil, err
 			}
-			if c.Past = b.Version == b.ID; b.Status == client.Diverted || b.Status == client.Cancelled {
-				c.Kind = client.ChangeKind(b.Status)
+			if b.Status == client.Diverted || b.Status == client.Cancelled {
+				c.Past, c.Kind = false, client.ChangeKind(b.Status)
+			} else if b.Version != b.ID {
+				booked, err := d.AllowStale(func() {}).Result(ctx, b.ID)
+				if err != nil && !absent(err) {
+					return nil, err
+				} else if phrase.Span(booked.Slots).End.After(phrase.Span(c.Now).End) {
+					c.Past, c.Kind = false, client.ChangeAmended
+				}
 			}
 		}
 		if !c.Past {

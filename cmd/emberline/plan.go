@@ -15,6 +15,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/fold"
+	"emberline/internal/phrase"
 )
 
 type planCmd struct {
@@ -130,6 +131,9 @@ func insteadOf(ctx context.Context, d *desk, id string, book *client.Book) (clie
 	book.Note = cmp.Or(book.Note, old.Note)
 	if slices.ContainsFunc(old.Slots, func(s client.Slot) bool { return s.Start.Before(at) }) { // it keeps its request, and the time that is over
 		for i, n := range book.Needs {
+			if n.Start.Before(at) && n.Start.After(phrase.Span(old.Slots).Start) {
+				return client.Write{}, invalidIf(fmt.Errorf("--instead-of: %s keeps its time until now, so start the window with now; if the new unit took over earlier, use `amend --rewrite`", id))
+			}
 			var ahead bool
 			if book.Needs[i], ahead = stillToCome(n, at); !ahead {
 				return client.Write{}, invalidIf(errors.New("--instead-of: that window is over"))

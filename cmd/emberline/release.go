@@ -11,7 +11,7 @@ import (
 
 type releaseCmd struct {
 	Booking string `arg:"" optional:"" predictor:"booking" help:"The booking's id."`
-	At      string `env:"-" placeholder:"TIME" help:"From when, such as 15:30 or 2027-08-03T15:30. With --incident, a time without a day is the nearest such. Default: now."`
+	At      string `env:"-" placeholder:"TIME" help:"From when, such as 15:30 or 2027-08-03T15:30. With --incident, a time without a day is the nearest such, unless that was yesterday. Default: now."`
 	Force   bool   `help:"Release it even if this replica hasn't heard of it yet."`
 	incidentFlags
 	versionFlag
@@ -49,6 +49,9 @@ func (c *releaseCmd) releaseIncident(ctx context.Context, d *desk) error {
 		var err error
 		if e.from, err = d.timeWithin(c.At, func() (phrase.Window, error) { return around, nil }); err != nil {
 			return fmt.Errorf("--at: %w", err)
+		}
+		if moment, _ := phrase.ParseMoment(c.At); moment.Dayless() && e.from.Before(d.reading.Now) && e.from.Local().Day() != d.reading.Now.Local().Day() {
+			return invalidIf(fmt.Errorf("--at: name the day, as in \"today %s\" or \"yesterday %[1]s\"", c.At))
 		}
 	}
 	return c.end(ctx, d, e, &c.notedFlags)

@@ -6,6 +6,6 @@
 
 **Cause.** Settings passed for typed flags, the request was always copied, and the needs were not cut.
 
-**Fix.** Only typed flags relabel, a request stays within its incident, and the new unit starts when the old one is released.
+**Fix.** Only typed flags relabel, a request stays within its incident, and the new unit starts when the old one is released. A start inside the worked time may mean an earlier relief, and is refused.
 
 **Test.** `TestAReplacementKeepsItsLabelsAndTakesNothingElse`.

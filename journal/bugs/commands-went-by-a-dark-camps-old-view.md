@@ -6,6 +6,6 @@
 
 **Cause.** Each made its write, or its success, depend on a read of the camp.
 
-**Fix.** A row that states service or tags is always written, tentative rows are awaited, and a place may be read stale.
+**Fix.** A row that states service or tags is always written, tentative rows are awaited, and a place may be read stale. Behind the session every row is written, which the first fix had missed.
 
 **Test.** `TestADarkCampClaimsNoMoreThanItKnows`.

@@ -6,6 +6,6 @@
 
 **Cause.** A time without a day was today's.
 
-**Fix.** It is the nearest such time. A time that would erase all of a booking that has begun, or any of one that is over, is refused.
+**Fix.** It is the nearest such time, and is refused if that was yesterday. The first fix lacked that refusal, so a morning's `--at 20:00` cancelled the day. A time that would erase all of a booking that has begun, or any of one that is over, is refused.
 
 **Test.** `TestReleasingAnIncidentFromAnHourErasesNoShift`.

@@ -6,6 +6,6 @@
 
 **Cause.** Such a change has no `was`, and what is left of the booking is over, so the replica marks it `past`.
 
-**Fix.** The commands keep such a change for 72 hours if the booking has been edited.
+**Fix.** The commands keep such a change for 72 hours if the booking has been cut short. The first fix took any edit for that, even of the note.
 
 **Test.** `TestTheDivertOfAnUnacknowledgedAssignmentIsTold`.

@@ -48,6 +48,7 @@ func TestTheDivertOfAnUnacknowledgedAssignmentIsTold(t *testing.T) {
 	dispatch, crew := l.user("voter-1"), l.as("e41", trust.Crew, "voter-1")
 	dispatch.expect("book T-14 "+hoursFromNow(-6)+"+12h --for e41 --id hq:1 --wait", 0)
 	dispatch.expect("book T-22 "+hoursFromNow(-6)+"+2h --for e41 --id hq:2 --wait", 0)
+	dispatch.expect("amend hq:2 --booking-note paid --wait", 0)
 	await := crew.screen("watch")
 	await("hq:1  final  gained")
 	dispatch.expect("book T-14 now+4h --divert hq:1 --wait", 0)
@@ -133,6 +134,12 @@ func TestReleasingAnIncidentFromAnHourErasesNoShift(t *testing.T) {
 	release := u.command("release --incident Cedar --yes --wait --at " + hoursFromNow(offset + 6)[len("2006-01-02T"):])
 	release.Env = append(release.Env, fmt.Sprintf("TZ=Etc/GMT%+d", -offset))
 	u.must(release.Run())
+	// In this one it is about 06:00, and the nearest 20:00 was yesterday's.
+	early := u.command("release --incident Oak --yes --at 20:00")
+	early.Env = append(early.Env, fmt.Sprintf("TZ=Etc/GMT%+d", 12-(6-time.Now().UTC().Hour()+36)%24))
+	if output, _ := early.CombinedOutput(); !strings.Contains(string(output), "name the day") {
+		t.Errorf("it says %s", output)
+	}
 	u.expect("export --format hours", 0, `day,T-14,.*,4\.00`, `night,T-22,.*,10\.`)
 }
 
@@ -147,6 +154,7 @@ func TestAReplacementKeepsItsLabelsAndTakesNothingElse(t *testing.T) {
 
 	began := hoursFromNow(-6)
 	u.expect("book T-14 "+began+"+12h --id d --wait", 0)
+	u.expect("book T-22 "+hoursFromNow(-2)+"+8h --instead-of d", 2, "took over earlier")
 	u.expect("book T-22 "+began+"+12h --instead-of d --id e --wait", 0)
 	u.lacks("show e.0 --json", began)
 }
@@ -246,4 +254,13 @@ func TestACrewIsToldThatItCannotWithdrawAnothersRequest(t *testing.T) {
 	l.as("h7", trust.Crew, "voter-1").expect("book T-14 T-14"+thatDay+"--id h7:1 --wait", 3)
 	l.as("e41", trust.Crew, "voter-1").expect("cancel h7:1 --wait", 3, "still unfilled")
 	l.user("voter-1").expect("cancel h7:1 --wait", 0)
+}
+
+func TestAnImportBehindTheSessionDropsNoRow(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	u := l.user("voter-1")
+	u.importDozers()
+	l.must(l.Cut("camp-1"))
+	u.expect("move D-1 45,-120 --wait", 0)
+	u.expect("import fleet.csv --url "+l.replica(campServer).URL, 0, "Imported 3")
 }
