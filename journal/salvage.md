@@ -15,7 +15,7 @@ One flipped bit used to cost a dark camp all 2,000 of its bookings.
 ## What follows from it
 
 - **Deletions of writes are ignored,** since they have no checksum. A write that comes back is dropped again, as after a crash. Notes go by Pebble's sequence numbers, because an old log lies behind the end of a reused one.
-- **Papers are stored twice,** on either side of the pieces, and written again at their 64th use. One bad record would otherwise cost all of an author's writes. Release 0.3.0 ignores the second copy. Papers that it wrote have none.
+- **Papers are stored twice,** on either side of the pieces, and written again whenever their uses have doubled. One bad record would otherwise cost all of an author's writes. Release 0.3.0 ignores the second copy. Papers that it wrote have none.
 - **The count is a lower bound.** Gaps in a stream show what is missing, and the mark shows the end of the last stream. The end of any other can't be known.
 - **The alarm ends when the old store is deleted.** That needs no new command, and outlasts restarts.
 - **A voter's votes are in its history,** so a salvage takes none. It counts as an old folder if its marked write is gone.

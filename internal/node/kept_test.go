@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -103,5 +106,21 @@ func TestRetireNeedsThePrimarysWordForItsCommits(t *testing.T) {
 	voter.Close()
 	if retire(time.Second) == nil {
 		t.Error("it passes, though a restore may have lost its commit")
+	}
+}
+
+func TestRetireRefusesAFolderWithASalvagesLoss(t *testing.T) {
+	voter, cfg := startCamp(t)
+	camp := startForTest(t, cfg)
+	commitTo(t, voter, camp, "e41:1")
+	camp.Close()
+	manifests, _ := filepath.Glob(filepath.Join(cfg.Dir, "writes", "MANIFEST*"))
+	for _, path := range manifests {
+		mustDo(t, os.Remove(path))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := Retire(ctx, cfg); err == nil || !strings.Contains(err.Error(), "some may be missing") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -55,7 +57,7 @@ func Retire(ctx context.Context, cfg Config) (left int, err error) {
 		case <-n.Done():
 			return left, nil
 		}
-		n.shell.Load().look(func(r replica.Reporter) { left = uncommitted(r, names) })
+		n.shell.Load().look(func(r replica.Reporter) { left = max(uncommitted(r, names), r.Resending()) })
 	}
 	if cfg.isVoter() {
 		return 0, n.shell.Load().leaveGroup(ctx)
@@ -120,11 +122,18 @@ func (sh *shell) leaveGroup(ctx context.Context) error {
 }
 
 // savedNames asks the disk, which has the parked writes too, and none that a peer has just sent.
-// It also returns the last commit there.
+// It also returns the last commit there. It fails while the loss from a salvage has yet to be dealt with.
 func savedNames(cfg Config) (names []bayou.Name, last bayou.CSN, err error) {
 	folder, err := openFolder(cfg.Dir, cfg.Identity, keepAll)
 	if err != nil {
 		return nil, 0, err
+	}
+	if loss := folder.Tail.Loss(); loss != nil {
+		aside := filepath.Join(cfg.Dir, loss.Aside)
+		if _, err := os.Stat(aside); !errors.Is(err, fs.ErrNotExist) {
+			return nil, 0, errors.Join(fmt.Errorf("its tentative writes were damaged, and some may be missing. "+
+				"Start the replica, do as its status says, and delete %s first", aside), folder.Close())
+		}
 	}
 	writes, err := folder.Tail.Load()
 	for _, w := range writes {

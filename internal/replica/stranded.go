@@ -25,6 +25,7 @@ type resender struct {
 	db *database
 
 	gapped []bayou.Stream // in which this replica's own writes were parked when it started
+	resent []bayou.Name   // the last copy in each new stream
 
 	// These are for a voter's machine that has been replaced.
 	recalling bool       // it has begun to copy what its successor lacks
@@ -97,6 +98,7 @@ func (s *resender) resend(writes []*bayou.Write) bool {
 	s.db.log.Park(copies)
 	s.db.log.Unpark()
 	s.db.keep(copies)
+	s.resent = append(s.resent, bayou.Name{Stream: signer.Stream(), Seq: uint64(len(copies))})
 	s.db.flush.tail.want(s.Tail.Mark())
 	s.Log.Warn("sending writes again under their ids, since an earlier write of their stream is lost", "writes", len(copies))
 	return true
@@ -193,4 +195,13 @@ func (s *resender) conclude() {
 	if s.copied != 0 && s.db.flush.tail.saved >= s.copied {
 		s.out.StartAgain = true
 	}
+}
+
+// Resending counts the writes that the replica has sent again since it started, and that have yet to commit.
+func (r Reporter) Resending() (n int) {
+	committed := r.db.log.HeadVector()
+	for _, last := range r.resender.resent {
+		n += int(last.Seq - min(last.Seq, committed[last.Stream]))
+	}
+	return n
 }

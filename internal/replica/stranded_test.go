@@ -169,6 +169,9 @@ func TestWritesBehindASavedPlanThatIsTooLargeAreSent(t *testing.T) {
 	g.work()
 	g.restart()
 	g.pass(2*aloneAfterServer, nil)
+	if n := g.report().Resending(); n != 1 {
+		t.Errorf("retire would wait for %d copies", n)
+	}
 	if ids := g.offeredOn(g.greeted(server)); fmt.Sprint(ids) != "[e41:2]" || len(g.db.log.FirstParked()) > 0 {
 		t.Errorf("it sends %v, or that still follows a gap", ids)
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"emberline/internal/bayou"
 	"emberline/internal/wire"
@@ -107,16 +108,14 @@ func (s storedPapers) add(id bayou.PapersID) (uses int) {
 	return s[id.Stream][id]
 }
 
-// papersAgainAt is the use at which papers are written once more. The first two copies may share a sector of the log.
-const papersAgainAt = 64
-
-// addThoseOf adds the papers of some writes, and returns those that are to be written.
+// addThoseOf adds the papers of some writes, and returns those that are to be written. That is whenever their
+// uses have doubled, since copies that are written together may share a sector of the log.
 func (s storedPapers) addThoseOf(ws []*bayou.Write) (due []*bayou.Papers) {
 	for _, w := range ws {
 		if w.Proof == nil {
 			continue
 		}
-		if uses := s.add(w.Proof.Papers.ID); uses == 1 || uses == papersAgainAt {
+		if uses := s.add(w.Proof.Papers.ID); uses&(uses-1) == 0 && !slices.Contains(due, w.Proof.Papers) {
 			due = append(due, w.Proof.Papers)
 		}
 	}

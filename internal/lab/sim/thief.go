@@ -131,16 +131,20 @@ func (t *thief) noteResent(p *process) {
 	}
 	p.hasServed = p.reporter().Reach().Ready
 	l := t.world.ledger
-	relayed := func(n bayou.Name) bool {
-		return l.writes[n].relayed && requestOf(l.writes[n].Write).By.Via.ID == p.machine.key
-	}
 	for _, tip := range p.log().Tips() {
 		if l.writes[tip] != nil || tip.Stream == p.log().Own().Stream || tip.Stream == p.log().Urgent().Stream {
 			continue
 		}
 		for _, w := range p.log().WritesAfter(bayou.Name{Stream: tip.Stream}) {
-			if p.machine.key == t.key || slices.ContainsFunc(l.copies[w.ID+" "+requestOf(w).By.Name], relayed) {
+			original := func(n bayou.Name) bool {
+				o := l.writes[n]
+				return o.relayed && requestOf(o.Write).By.Via.ID == p.machine.key && l.rules.Hash(o.Body) == l.rules.Hash(w.Body)
+			}
+			if p.machine.key == t.key {
 				l.acceptStolen(w)
+			} else if slices.ContainsFunc(l.copies[w.ID+" "+requestOf(w).By.Name], original) {
+				l.acceptStolen(w)
+				delete(l.stolen, w.Stream) // an honest replica's copies must commit
 			}
 		}
 	}
