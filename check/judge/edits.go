@@ -118,6 +118,9 @@ func (j *judge) judgeLastWord(d *ruling) {
 		j.expect(contract, !superseded, "%v can't be superseded, and is", r.Write)
 		return
 	}
+	if e.sets == 0 && e.tookEffect() && e.Result.Cause == "superseded" && (e.Write == nil || d.withGapFilled() != nil) {
+		return // It has only added hours that were worked.
+	}
 	if superseded && d.outdated() {
 		j.met["moves superseded by a later sighting"]++
 		return

@@ -124,6 +124,40 @@ func (d *ruling) withRegained() []record.Slot {
 	return held
 }
 
+// withGapFilled gives the slots of a booking whose owner has worked more by a superseded amend, up to the edit that found it over. Otherwise it gives nil.
+func (d *ruling) withGapFilled() []record.Slot {
+	r := d.request
+	subject, _ := r.edits()
+	released := func(o *entry) bool { return o.request.Release != nil && !o.idle && d.precedes(o) }
+	if r.Amend == nil || r.Needs() == nil || d.sets != 0 || r.plan != nil || d.Shown == nil || !d.active(r.Booking()) ||
+		d.bookings[r.Booking()].now().owner != r.author || d.late() || slices.ContainsFunc(d.edits[subject], released) {
+		return nil
+	}
+	start, end := d.floor, min(d.bounds[r.Booking()], record.MinuteOf(d.CommittedAt))
+	for _, s := range d.held {
+		if s.Start > d.floor {
+			end = min(end, s.Start)
+		} else {
+			start = max(start, s.End)
+		}
+	}
+	bare, held := *d, slices.Clone(d.held)
+	bare.held, bare.until, bare.shown = nil, forever, before(from(d.Shown.Slots, start), end)
+	for _, s := range bare.shown {
+		if !bare.passes(s, held, false) {
+			continue
+		} else if i := slices.IndexFunc(held, leadsTo(s)); i >= 0 {
+			held[i].End = s.End
+		} else {
+			held = append(held, s)
+		}
+	}
+	if slices.Equal(held, d.held) {
+		return nil
+	}
+	return held
+}
+
 func leadsTo(s record.Slot) func(record.Slot) bool {
 	return func(o record.Slot) bool { return o.Resource == s.Resource && o.End == s.Start }
 }

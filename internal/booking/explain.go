@@ -72,7 +72,7 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 			return "a later report of where the unit is stands, or you changed the same thing later" // the result does not say which
 		}
 		if res.Outcome == state.Booked {
-			return "you released the booking later, so it ends there"
+			return "you changed the booking later, so this has only the time before that"
 		}
 		return "you changed the same thing later, and that change stands"
 	case state.CauseTooMany:

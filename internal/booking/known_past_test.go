@@ -48,13 +48,13 @@ func TestEditsThatStillGoWrong(t *testing.T) {
 			camp.send("a:3", cancelOf("a:1"), "applied")
 			knownbug.Stands(t, "WORKED-3", camp.fallsShort("a:1", "A60-150+B100-150"))
 		},
-		"a second extension overtakes the first": func(f *fire) {
+		"a cancel overtakes an extension": func(f *fire) {
 			t := f.T
 			camp := f.leave("camp")
 			camp.send("a:2", wants("A60-300").of("a:1"), "booked A60-300")
 			f.now = 250
-			f.do("a:3", wants("A60-400").of("a:1"), "booked A250-400+A60-180")
-			knownbug.Stands(t, "WORKED-6", camp.fallsShort("a:1", "A60-400"))
+			f.do("a:3", cancelOf("a:1"), "applied")
+			knownbug.Stands(t, "WORKED-6", camp.fallsShort("a:1", "A60-250"))
 		},
 		"a guard names a failed amend of another booking": func(f *fire) {
 			t := f.T

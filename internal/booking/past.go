@@ -161,6 +161,31 @@ func (m *merge) regain(r state.Reader, req *Request, row *state.Row, cut state.M
 	return held
 }
 
+// fillGap is for an owner's amend that a later one has superseded. If that one found all the booking's time over, it has left a gap
+// until its own moment, which the crew has worked by this amend's answer. It gives the row what is free of that, and reports whether there was any.
+func (m *merge) fillGap(r state.Reader, req *Request, row *state.Row) (filled bool) {
+	if !req.keepsPast || !req.final || req.Rewrite || len(req.Needs) == 0 || m.trial != nil || row.Owner != req.By.Name || row.Status != state.StatusActive {
+		return false
+	}
+	gap := state.Window{Start: req.changesFrom(r.Season().Before), End: min(r.Bound(row.ID), req.moment)}
+	made := gap.Start
+	for _, s := range row.Slots {
+		if s.Start > made {
+			gap.End = min(gap.End, s.Start)
+		} else {
+			gap.Start = max(gap.Start, s.End)
+		}
+	}
+	claim := *req
+	claim.until, claim.Shown.Slots = 0, before(since(req.Shown.Slots, gap.Start), gap.End)
+	for _, s := range claim.Shown.Slots {
+		if len(row.Slots) < state.SlotsMax && !slices.ContainsFunc(row.Slots, s.Clashes) && m.allFree(r, &claim, []state.Slot{s}) {
+			row.Slots, filled = joined(row.Slots, s), true
+		}
+	}
+	return filled
+}
+
 // unsettled returns the worked time of an edit's booking that a view shows only because of writes that are still waiting.
 func (r *Request) unsettled(view, committed state.Reader) []state.Slot {
 	row, _ := view.Row(r.Booking)

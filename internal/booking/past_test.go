@@ -144,6 +144,14 @@ func TestWorkedTimeOutlivesEveryEdit(t *testing.T) {
 			f.do("b:1", wants("B200-300").from(ben), "booked B200-300")
 			camp.returns("booked B100-150+A60-100")
 		},
+		"an extension that a second overtakes keeps the hours between": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:2", wants("A60-300").of("a:1"), "booked A60-300")
+			f.now = 250
+			f.do("a:3", wants("A280-400").of("a:1"), "booked A280-400+A60-180")
+			f.now = 500
+			camp.returns("booked A280-400+A60-250")
+		},
 		"a clash over past time does not take the new unit": func(f *fire) {
 			camp := f.leave("camp")
 			camp.send("a:2", wants("B10-200"), "booked B10-200")

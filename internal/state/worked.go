@@ -10,7 +10,7 @@ func (r *Result) SetLabelsFrom(m Minute) { r.setMinute(tagLabels, m) }
 // LabelsFrom returns what SetLabelsFrom has recorded. Zero means that any new labels are for all the booking's time.
 func (r *Result) LabelsFrom() Minute { return minuteIn(r.attribute(tagLabels)) }
 
-// SetBound records the minute of a release that found nothing to give back. An earlier amend may yet come, and must end there.
+// SetBound records the minute of a release that found nothing to give back, or of an amend that found all the booking's time over. An earlier amend may yet come, and must end there.
 func (r *Result) SetBound(m Minute) { r.setMinute(tagBound, m) }
 
 // boundPrefix starts the name of the key that has a booking's bound. It is kept as a sighting is. No id has a slash.

@@ -160,6 +160,9 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 	case by.Rights == crewRights && b.owner != by.Name:
 		return rejected(notOwner)
 	case sets == 0 || b.version == "" && sets&slotsPart == 0:
+		if m.overtaken(about, e, shortenedPart) == 0 && m.fillGap(e, b) {
+			return verdict{outcome: client.Booked, slots: b.slots}
+		}
 		return rejected(client.Superseded)
 	case m.changed(cmp.Or(b.version, b.id), op.IfVersion, by):
 		return rejected(client.Changed)
@@ -189,7 +192,9 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 		if b.moved = m.record(e.Write.ID); !within(granted, held) {
 			b.filled = b.moved
 		}
-		m.noteWidened(e, b, held)
+		if m.noteWidened(e, b, held); held != nil && endOf(held) < m.changesFrom(e) && end == math.MaxInt64 {
+			b.bound = m.changesFrom(e)
+		}
 	}
 	m.touch(b, e.Write.ID, active)
 	if sets&ownerPart != 0 {

@@ -112,6 +112,42 @@ func (m *Model) withRegained(e *client.Entry, b *record, held []slot) []slot {
 	return held
 }
 
+// fillGap gives a booking the hours that its owner has worked by a superseded amend, up to the edit that found it over.
+func (m *Model) fillGap(e *client.Entry, b *record) bool {
+	if b.status != active || b.owner != authorOf(e).Name || rewrites(e.Write) || e.Write.Amend.Needs == nil || m.trial != nil {
+		return false
+	}
+	made := m.changesFrom(e)
+	start, end := made, min(b.bound, minuteOf(e.CommittedAt))
+	for _, s := range b.slots {
+		if s.start > made {
+			end = min(end, s.start)
+		} else {
+			start = max(start, s.end)
+		}
+	}
+	m.ask(e)
+	m.asker.shown = before(since(m.asker.shown, start), end)
+	had := m.release(b)
+	held := slices.Clone(had)
+	for _, s := range m.asker.shown {
+		if !m.passes(s, held) {
+			continue
+		} else if i := slices.IndexFunc(held, s.continues); i >= 0 {
+			held[i].end = s.end
+		} else {
+			held = append(held, s)
+		}
+	}
+	if m.claim(b, held); same(held, had) {
+		return false
+	}
+	m.touch(b, e.Write.ID, active)
+	b.moved = m.record(e.Write.ID)
+	b.filled, b.widened = b.moved, b.moved
+	return true
+}
+
 // continues reports whether s begins where another slot of its resource ends.
 func (s slot) continues(o slot) bool { return s.resource == o.resource && s.start == o.end }
 

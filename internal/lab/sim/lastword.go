@@ -64,7 +64,7 @@ func partsOf(w *client.Write, before, after snapshot) (subject string, parts []p
 		if end := state.EndOf(now.Slots); end <= max(before.bound, state.EndOf(was.Slots)) {
 			yields = "" // it has taken back nothing that a release gave up; the model says whether it may do that much
 		}
-		add(op.Needs != nil, part{"slots", yields, !state.SameSlots(was.Slots, now.Slots)})
+		add(op.Needs != nil && !onlyFillsGap(was.Slots, now.Slots, before.bound), part{"slots", yields, !state.SameSlots(was.Slots, now.Slots)})
 		add(op.For != "", part{"owner", "", was.Owner != now.Owner})
 		add(op.Crew != nil, part{"crew", "", was.Crew != now.Crew})
 		add(op.Incident != nil, part{"incident", "", was.Incident != now.Incident})
@@ -77,6 +77,16 @@ func partsOf(w *client.Write, before, after snapshot) (subject string, parts []p
 		return "hold " + w.PutHold.ID, []part{{name: "terms"}}
 	}
 	return targetOf(w) + " " + after.resource.ID, parts
+}
+
+// onlyFillsGap reports whether a booking has got more time, all of it before the edit that found the booking over, and has lost none.
+func onlyFillsGap(was, now []state.Slot, bound state.Minute) bool {
+	for i, s := range now {
+		if i < len(was) && (s.Resource != was[i].Resource || !s.Contains(was[i].Window)) || (i >= len(was) || s != was[i]) && s.End > bound {
+			return false
+		}
+	}
+	return len(now) >= len(was) && !state.SameSlots(was, now)
 }
 
 // take is given each write that commits first under its id and is not rejected.
