@@ -237,7 +237,7 @@ func (r *plainReplay) rivalsOf(row *state.Row) (ids []string) {
 			other, _ = r.p.reference.Row(c.booking)
 			r.stated[c.booking] = other
 		}
-		if (row.Request != "" || other.Request != "") && m.RequestOf(other.ID, other.Incident, other.Request) == m.RequestOf(row.ID, row.Incident, row.Request) {
+		if other.Status == state.StatusActive && (row.Request != "" || other.Request != "") && m.RequestOf(other.ID, other.Incident, other.Request) == m.RequestOf(row.ID, row.Incident, row.Request) {
 			ids = append(ids, c.booking)
 		}
 	}
