@@ -79,6 +79,21 @@ func TestBookingOutlastsAPageThatClosesBeforeAnyReply(t *testing.T) {
 	r.expectUnits(engine, "T-14")
 }
 
+func TestChangeWaitsForABookingWhoseCheckWasCutShort(t *testing.T) {
+	r := newRig(t, oneOffice)
+	f := r.newFront(engine, office)
+	crew := openTab(t, r.browser, f.link)
+	crew.fillIn("T-14", "Engine 41")
+	crew.page.MustEval(`() => { window.fetch = () => new Promise(() => {}); }`) // the server hangs
+	crew.submitAnd("")
+	crew.page.MustNavigate("about:blank").MustWaitLoad()
+	crew.page.MustNavigate(f.link)
+	crew.press("Change")
+	crew.enter("#words [name=crew]", "Engine 42")
+	crew.send()
+	crew.sees("#mine .card.final", "Engine 42")
+}
+
 // doubleTap taps the first button with some action, and then the one that takes its place, as if 200 ms had passed.
 func (b tab) doubleTap(action string) {
 	b.t.Helper()
