@@ -123,12 +123,16 @@ func TestARefusedFolderIsLeftUntouched(t *testing.T) {
 		t.Run(c.says, func(t *testing.T) {
 			dir := usedFolder(t)
 			c.spoil(t, dir)
-			before := fingerprints(dir)
+			read := fingerprints
+			if c.says == "in use" { // its user may write and delete files meanwhile
+				read = func(string) (none map[string]string) { return none }
+			}
+			before := read(dir)
 			_, err := open(dir)
 			if err == nil || !strings.Contains(err.Error(), c.says) || errors.Is(err, store.ErrDamaged) != (c.says == "history is damaged") {
 				t.Errorf("got %v", err)
 			}
-			if after := fingerprints(dir); c.says != "in use" && !maps.Equal(before, after) { // its user may write
+			if after := read(dir); !maps.Equal(before, after) {
 				t.Errorf("the folder changed from %v to %v", before, after)
 			}
 		})

@@ -112,9 +112,12 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [One commit without a body hid the whole log](one-commit-without-a-body-hid-the-log.md)
 - [A change of one label moved past hours under the others](one-label-moved-the-others-hours.md)
 - [One odd id broke every export](one-odd-id-broke-every-export.md)
+- [One bad sector cost all the writes of an author who had few](one-sector-held-both-copies-of-papers.md)
 - [Open waits held up a TypeScript client's bookings](open-waits-held-up-a-typescript-clients-bookings.md)
 - [The list of outages missed a busy unit's bookings](outages-missed-a-busy-unit.md)
+- [An extension that a second one overtook lost its hours](overtaken-extension-lost-its-hours.md)
 - [Change dropped edits](page-change-dropped-edits.md)
+- [A change overtook a booking whose check had been cut short](page-change-passed-its-unchecked-booking.md)
 - [A booking left no trace if the page closed while the server hung](page-closed-before-the-outbox.md)
 - [Without a primary the page did not name a dark camp](page-dark-camp-unnamed-without-a-primary.md)
 - [The page gave up a working unit, and booked 140 days, without asking](page-did-not-ask.md)
@@ -134,6 +137,7 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A release that gave nothing back threw an earlier amend away](release-threw-an-earlier-amend-away.md)
 - [Releasing an incident erased the day's work](releasing-an-incident-erased-the-days-work.md)
 - [Restored or moved voters elected by themselves](restored-voters-elected-by-themselves.md)
+- [`retire` passed after a salvage that had lost writes](retire-passed-after-a-salvage.md)
 - [`retire` passed a replica whose commits the voters lacked](retire-passed-commits-that-the-voters-lacked.md)
 - [A revocation named nobody, or the wrong laptop](revocations-missed-their-target.md)
 - [A revoked laptop's writes reached no log](revoked-laptops-writes-reached-no-log.md)
