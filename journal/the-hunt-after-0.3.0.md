@@ -28,6 +28,8 @@ Only one of the core's twelve came from the random load. The rest came from read
 
 Four reviews of half an hour each read the fixes, and tried them on real processes beside 0.3.0. Most of what they found was in worked time: a rule that protects the past from one edit denies it to another, which had been carrying it along. Two mends of a regression each brought a new one within minutes, so a mend needs a review as much as a fix does.
 
+Seventeen reproductions of 0.3.0's bugs needed another set-up, and passed with it. Those that let restored voters elect by themselves, or gave a bare `voters force`, now force with `--give-up` for the sites that are out of reach. Those that erased past time give `rewrite`, and one gives `revoke name --force`.
+
 ## Judges that are still looser than they need be
 
 A second reader went through the changed judges and tests. These tightenings are left:

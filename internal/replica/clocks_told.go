@@ -85,7 +85,8 @@ func (c *medianClock) hear(l *Link, clocks wire.Clocks) {
 	c.look()
 	now, before := c.lookedAt, l.clock.heard
 	var lateMax time.Duration
-	if now-c.wokeAt < drainMax && l.peer.Opened < c.wokeAt {
+	// A server's first reading leaves with its Hello, and so may be older than its link is at the voter.
+	if now-c.wokeAt < drainMax && (l.peer.Opened < c.wokeAt || c.isVoter()) {
 		lateMax = now - c.pausedAt
 	}
 	ownServer := c.Self.Role == wire.Laptop && l.key.Role == wire.Camp && !l.peer.Far() && !l.posing()

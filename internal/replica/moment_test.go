@@ -112,6 +112,20 @@ func TestALinkThatOpensAfterAPauseTellsNoOldTime(t *testing.T) {
 	g.expectOff("after the pause", 0)
 }
 
+func TestGreetingsThatWaitedThroughAPauseDateNoCommitBack(t *testing.T) {
+	g, servers, _ := primaryWithTwoServers(t)
+	stale := wire.Clocks{{Milli: g.Wall().UnixMilli()}}
+	g.drop(servers[0])
+	g.drop(servers[1])
+	g.now, g.tellsClocks = g.now+time.Hour, true
+	for _, name := range []string{"ridge", "creek"} {
+		g.say(g.greeted(wire.Member{Name: name, Site: name, Role: wire.Camp}), stale)
+	}
+	if at := g.median.read(); !agree(at, g.Wall()) {
+		t.Errorf("the time is back by %v", g.Wall().Sub(at))
+	}
+}
+
 func TestOneNeighbourCannotDateAnothersWrites(t *testing.T) {
 	for _, off := range []time.Duration{-time.Hour, time.Hour} {
 		g := skew(install(t, self), 0)
