@@ -161,7 +161,7 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 		return rejected(notOwner)
 	case sets == 0 || b.version == "" && sets&slotsPart == 0:
 		if m.overtaken(about, e, shortenedPart) == 0 && m.fillGap(e, b) {
-			return verdict{outcome: client.Booked, slots: b.slots}
+			return verdict{client.Booked, []client.Cause{client.Superseded}, b.slots}
 		}
 		return rejected(client.Superseded)
 	case m.changed(cmp.Or(b.version, b.id), op.IfVersion, by):
@@ -169,6 +169,7 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 	case sets&incidentPart != 0 && m.isFilled(&b.booking, *op.Incident), sets&incidentPart == 0 && m.isFilled(&b.booking, b.incident):
 		return rejected(client.Filled)
 	}
+	var causes []client.Cause // has superseded only if a later release has cut the slots short
 	if sets&slotsPart != 0 {
 		m.ask(e)
 		held := m.release(b)
@@ -177,6 +178,9 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 		m.until = 0
 		for i, way := range ways {
 			if since(way, end) != nil {
+				if e.Result.Cause == client.Superseded {
+					causes = []client.Cause{client.Superseded}
+				}
 				if ways[i] = before(way, end); ways[i] == nil && e.Result.Cause == client.Superseded {
 					m.claim(b, held)
 					return rejected(client.Superseded)
@@ -210,7 +214,7 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 		b.note = *op.Note
 	}
 	m.noteEdit(about, e, sets)
-	return verdict{outcome: client.Booked, slots: b.slots}
+	return verdict{client.Booked, causes, b.slots}
 }
 
 // noteWidened takes an edit that has left a booking its slots in place of some others.
