@@ -55,4 +55,5 @@ This is weighed, and not built. The write could be today's `switch_hold`, signed
 - A dispatcher's newer sighting that waits in a camp is superseded by an older one that the same client enters later.
 - An urgent cancel passes its author's waiting plan with `stands()` of that booking, which is then `unmet`.
 - By reading, a plan near the largest size may get 413 when it is retried with its ticket, and holds that are over count toward the 1,024 for good.
+- `sim --mixed --restless --from 2009` once ended with a protocol error about receipts, shortly before 22edd640. It is untraced.
 - `/v1/results` once differed between voters. It did not repeat.
