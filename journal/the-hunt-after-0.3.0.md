@@ -56,4 +56,5 @@ This is weighed, and not built. The write could be today's `switch_hold`, signed
 - An urgent cancel passes its author's waiting plan with `stands()` of that booking, which is then `unmet`.
 - By reading, a plan near the largest size may get 413 when it is retried with its ticket, and holds that are over count toward the 1,024 for good.
 - `sim --mixed --restless --from 2009` once ended with a protocol error about receipts, shortly before 22edd640. It is untraced.
+- On a crowded machine, one short run of the independent check had a failover of 10.3 s, and another broke promise 44. Neither is traced.
 - `/v1/results` once differed between voters. It did not repeat.

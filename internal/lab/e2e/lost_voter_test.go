@@ -88,12 +88,20 @@ func (l *lab) copyFolders(folders ...string) (putBack func()) {
 	}
 }
 
+// awaitDeposed waits until a voter has noticed that no majority is left. Until then it may still propose a
+// removal as the primary, and can then only say that it has not committed.
+func (l *lab) awaitDeposed(name string) {
+	l.t.Helper()
+	l.awaitStatus(name, "without a primary", func(s client.Status) bool { return s.Primary == "" })
+}
+
 func TestLostVoterIsNotRemovedBesideAnEmptyOne(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 3})
 	l.must(l.Kill("voter-3"))
 	l.must(l.Wipe("voter-2"))
 	l.start("voter-2")
 	l.awaitLinked("voter-1", "voter-2", true)
+	l.awaitDeposed("voter-1")
 	l.expectConflict(l.removeLost("voter-1", "voter-3"), "voter-2 has an empty data folder")
 }
 
@@ -112,6 +120,7 @@ func TestLostVoterIsNotRemovedBesideAnOldOne(t *testing.T) {
 	putBack()
 	l.start("voter-2")
 	l.settle() // it has the commits again, and still not its votes
+	l.awaitDeposed("voter-1")
 	l.expectConflict(l.removeLost("voter-1", "voter-3"), "voter-2 was started on an old data folder")
 
 	// A restart does not make it forget that. It takes a force.
