@@ -124,7 +124,11 @@ func TestRandomFaultsWithMarks(t *testing.T) {
 // Restarts and cuts must not let a voter be elected that has yet to fetch what the camp has brought.
 func TestFaultsWhileRestoredVotersGather(t *testing.T) {
 	long.Only(t)
-	for seed := range *seeds {
+	count := *seeds
+	if !long.Sweeps() {
+		count = 2 // a run has one goroutine, so the race detector is slow and finds nothing
+	}
+	for seed := range count {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			c := restoredCluster(t, 3+2*int(seed%2), seed, seed%4 < 2)
