@@ -18,6 +18,7 @@ type clockLink struct {
 	heard   map[string]time.Time // by the name of the clock's replica
 	heardAt time.Duration
 	vouched time.Time // at a voter, the time on which a server says that its camp agrees
+	laptop  time.Time // at a voter, the clock of a laptop of its site
 }
 
 const (
@@ -40,7 +41,7 @@ func (c *medianClock) tellAll(agreed time.Time) {
 			every, agreed = reportEvery, c.agreed
 		}
 		// A far laptop's clock counts for nothing, so it speaks only to be told the time again.
-		if c.Self.Role == wire.Laptop && l.toVoter() && (c.leaptAt <= l.clock.heardAt || l.clock.toldAt > l.clock.heardAt) {
+		if c.Self.Role == wire.Laptop && l.toVoter() && l.peer.Far() && (c.leaptAt <= l.clock.heardAt || l.clock.toldAt > l.clock.heardAt) {
 			continue
 		}
 		changed := c.ownThen.Sub(l.clock.told).Abs() >= clockJumpMin || agreed.Sub(l.clock.toldAgreed).Abs() > agreementMax/2
@@ -76,10 +77,13 @@ func (c *medianClock) tell(l *Link, agreed time.Time) {
 }
 
 // hear takes a peer's word for its own clock, and a voter's for all that it tells. A laptop also takes the agreed
-// time from its site's server. A voter takes nothing from a laptop, since there are many and any may be stolen.
+// time from its site's server. A voter takes no time from a laptop, since there are many and any may be stolen; see laptopsAt.
 func (c *medianClock) hear(l *Link, clocks wire.Clocks) {
 	if c.isVoter() && l.key.Role == wire.Laptop {
 		l.clock.told = time.Time{}
+		if len(clocks) > 0 && !l.peer.Far() {
+			l.clock.laptop = time.UnixMilli(clocks[0].Milli).Add(-c.Now())
+		}
 		return
 	}
 	c.look()
@@ -106,6 +110,7 @@ func (c *medianClock) hear(l *Link, clocks wire.Clocks) {
 		}
 		l.clock.heard[name] = zero.Add(behind)
 	}
+	c.noteRival()
 	// A peer whose clock has leapt can't tell that from a suspend, and so needs the time again.
 	if was, known := before[l.key.Name]; known && !l.toVoter() && l.clock.heard[l.key.Name].Sub(was) >= clockJumpMin/2 {
 		l.clock.told = time.Time{}

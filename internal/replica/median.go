@@ -2,12 +2,11 @@ package replica
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
 
-	"emberline/internal/wire"
+	"emberline/internal/auth"
 )
 
 // A medianClock gives the primary the time of a commit. That is the median of the wall clocks of the voters and camp servers
@@ -18,7 +17,8 @@ import (
 // the servers, since those need not be linked to the primary itself.
 type medianClock struct {
 	*env
-	links *links
+	links       *links
+	revocations *auth.Watch
 
 	lookedAt         time.Duration
 	ownThen          time.Time
@@ -28,8 +28,9 @@ type medianClock struct {
 	// agreed is the last median that a second clock bore out, and ownAgreed is this replica's clock then.
 	// It outlasts the links, so that a clock which was outvoted doesn't win when the others are out of touch.
 	agreed, ownAgreed time.Time
-	// known is the last time that momentClock had from other clocks. It misses sleep and time switched off, so it is never ahead of the truth.
+	// known is the last time that momentClock had from other clocks. It misses sleep and time switched off, so it is ahead of the truth only if those were.
 	known time.Time
+	rival *rivalClock // counts only while no time is agreed
 }
 
 const (
@@ -62,43 +63,6 @@ func (c *medianClock) doubts(l *Link) bool {
 	return c.leaptAt != 0 && l.clock.heard != nil && l.peer.HeardAt() < c.leaptAt+drainMax
 }
 
-// unsure reports whether commits must wait: for a dispute to end, or until the links that outvote this replica's clock have been heard again or lost.
-func (c *medianClock) unsure() bool {
-	c.look()
-	if c.agreed.IsZero() {
-		c.read()
-	}
-	return c.disputer() != nil || slices.ContainsFunc(c.links.open, c.doubts) && c.Wall().Sub(c.read()) >= clockJumpMin
-}
-
-// disputer returns a voter or server whose clock differs from this one or has yet to be heard, while no two have agreed. Either could be the wrong one.
-func (c *medianClock) disputer() (found *Link) {
-	if !c.agreed.IsZero() {
-		return nil
-	}
-	for _, l := range c.links.open {
-		if _, passedOn := l.clock.heard[agreedName]; passedOn {
-			return nil
-		} else if l.key.Role != wire.Laptop && !agree(l.clock.heard[l.key.Name], c.own()) && !agree(l.clock.vouched, c.own()) {
-			found = l
-		}
-	}
-	return found
-}
-
-// ClocksDiffer begins the reason why a primary waits for a time to be agreed.
-const ClocksDiffer = "commits wait until two clocks agree"
-
-// explain says why commits wait for the time, if they do.
-func (c *medianClock) explain() string {
-	l := c.disputer()
-	if l == nil || l.clock.heard == nil {
-		return ""
-	}
-	return fmt.Sprintf("%s: those of %s and %s are %v apart; set the wrong one", ClocksDiffer, c.Self.Name, l.key.Name,
-		l.clock.heard[l.key.Name].Sub(c.own()).Abs().Round(time.Second))
-}
-
 // read returns the median. Of two clocks in the middle it takes the nearer to the agreed time. A voter that has just started
 // has that from another, or else goes by its own clock, so that a lone server can't overrule a lone voter.
 func (c *medianClock) read() time.Time {
@@ -113,9 +77,6 @@ func (c *medianClock) read() time.Time {
 	}
 	agreed := cmp.Or(c.agreed, byName[agreedName], own)
 	delete(byName, agreedName)
-	if len(byName) == 1 && !c.known.IsZero() && c.known.Sub(own) > agreementMax {
-		return c.known.Add(c.Now())
-	}
 	if len(byName) == 1 && own.Sub(c.ownAgreed).Abs() < clockJumpMin {
 		return agreed.Add(c.Now()) // until somebody sets the clock
 	}

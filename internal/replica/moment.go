@@ -103,6 +103,12 @@ func (c *momentClock) fallBack(zeros ...time.Time) (zero time.Time, sure bool) {
 
 // tick keeps the known time on disk, and tells the time to the links that are due.
 func (c *momentClock) tick(space Space) {
+	// Two clocks that agree now outweigh two that once did.
+	if c.isVoter() && c.alone() {
+		if zero := c.read().Add(-c.Now()); c.known.Sub(zero) > agreementMax && c.laptopsAt(zero) != nil {
+			c.learn(zero)
+		}
+	}
 	agreed, sure := c.reckon()
 	// A voter doesn't renew a time from an earlier run, so that one on which two wrong clocks agreed is overtaken in the end.
 	keeps := c.knownAt != 0 || !c.known.IsZero() && !c.isVoter()

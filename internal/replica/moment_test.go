@@ -94,14 +94,13 @@ func TestALoneVotersClockThatIsSetBackDatesNoCommit(t *testing.T) {
 	g.pass(6*time.Second, nil)
 	g.drop(ridge)
 	g.wrongBy = -5 * time.Hour
-	g.submit(new(Session), Submission{ID: "e41:2", Body: cancelBody})
-	g.pass(time.Second, nil)
-	if at := g.lastCommitTime("e41:2"); !agree(at, g.truth()) {
-		t.Errorf("the commit is dated %v", at)
-	}
-	if g.restart(); !agree(g.moment.now(), g.truth()) || !agree(g.median.read(), g.truth()) {
+	g.expectWait("e41:2")
+	if g.restart(); !agree(g.moment.now(), g.truth()) {
 		t.Error("after a restart it believes its clock")
 	}
+	g.expectWait("e41:3")
+	g.wrongBy = 0
+	g.expectCommit("e41:3")
 }
 
 func TestALinkThatOpensAfterAPauseTellsNoOldTime(t *testing.T) {

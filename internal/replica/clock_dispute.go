@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"emberline/internal/auth"
+	"emberline/internal/wire"
+)
+
+// This file decides when a primary waits, because its clock is contradicted and no other bears it out.
+
+// A rivalClock is that of a voter or server, as it was last heard while it disputed this replica's.
+type rivalClock struct {
+	key  auth.Key
+	zero time.Time
+}
+
+// ClocksDiffer begins the reason why a primary waits for a time to be agreed.
+const ClocksDiffer = "commits wait until two clocks agree"
+
+// unsure reports whether commits must wait: for a dispute to end, or until the links that outvote this replica's clock have been heard again or lost.
+func (c *medianClock) unsure() bool {
+	c.look()
+	if c.agreed.IsZero() {
+		c.read()
+	}
+	witness, _ := c.witnessAgainst()
+	return witness != "" || c.disputer() != nil || slices.ContainsFunc(c.links.open, c.doubts) && c.Wall().Sub(c.read()) >= clockJumpMin
+}
+
+// disputer returns a linked voter or server whose clock differs from this one or has yet to be heard, while no two have agreed. Either could be the wrong one.
+func (c *medianClock) disputer() (found *Link) {
+	if !c.agreed.IsZero() {
+		return nil
+	}
+	for _, l := range c.links.open {
+		if _, passedOn := l.clock.heard[agreedName]; passedOn {
+			return nil
+		} else if l.key.Role != wire.Laptop && !agree(l.clock.heard[l.key.Name], c.own()) && !agree(l.clock.vouched, c.own()) {
+			found = l
+		}
+	}
+	return found
+}
+
+// noteRival keeps a dispute beyond the link over which it was heard.
+func (c *medianClock) noteRival() {
+	if l := c.disputer(); l == nil {
+		c.rival = nil
+	} else if zero, heard := l.clock.heard[l.key.Name]; heard {
+		c.rival = &rivalClock{l.key, zero}
+	}
+}
+
+// alone reports whether no other voter's or server's clock is in reach of this voter.
+func (c *medianClock) alone() bool {
+	return c.links.find(func(l *Link) bool { return l.clock.heard != nil }) == nil
+}
+
+// laptopsAt returns the names of the site's laptops whose clocks agree with a time. A laptop may be stolen,
+// so it can only bear a voter's time out or help to make it wait, and never gives it another.
+func (c *medianClock) laptopsAt(zero time.Time) (names []string) {
+	for _, l := range c.links.open {
+		if !l.clock.laptop.IsZero() && agree(l.clock.laptop, zero) {
+			names = append(names, l.key.Name)
+		}
+	}
+	return names
+}
+
+// witnessAgainst names what contradicts the time of a voter that is alone, and says by how much. It names nothing if a laptop bears that time out.
+func (c *medianClock) witnessAgainst() (witness string, apart time.Duration) {
+	if !c.alone() {
+		return "", 0
+	}
+	zero := c.read().Add(-c.Now())
+	switch {
+	case c.laptopsAt(zero) != nil:
+		return "", 0
+	case c.known.Sub(zero) > agreementMax:
+		return "the last two that agreed", c.known.Sub(zero)
+	case c.agreed.IsZero() && c.rival != nil && !agree(c.rival.zero, zero) && !c.revocations.Barred().Replica(c.rival.key):
+		return c.rival.key.Name, c.rival.zero.Sub(zero)
+	}
+	for _, l := range c.links.open {
+		if names := c.laptopsAt(l.clock.laptop); len(names) > 1 || names != nil && agree(l.clock.laptop, c.agreed) {
+			return l.key.Name, l.clock.laptop.Sub(zero)
+		}
+	}
+	return "", 0
+}
+
+// explain says why commits wait for the time, if they do.
+func (c *medianClock) explain() string {
+	witness, apart := c.witnessAgainst()
+	advice := "set this one, or if it is right, link a server or a laptop of its site"
+	if l := c.disputer(); l != nil && l.clock.heard != nil {
+		witness, apart, advice = l.key.Name, l.clock.heard[l.key.Name].Sub(c.own()), "set the wrong one"
+	}
+	if witness == "" {
+		return ""
+	}
+	return fmt.Sprintf("%s: those of %s and %s are %v apart; %s", ClocksDiffer, c.Self.Name, witness, apart.Abs().Round(time.Second), advice)
+}
