@@ -23,7 +23,7 @@ type Rules interface {
 	Tick(now time.Time)
 
 	// Recall gives the rules a way to fetch an earlier commit, whose body is empty if that is lost. Only a draft calls it.
-	Recall(commit func(CSN) (body, result string))
+	Recall(commit func(CSN) (id, body, result string))
 
 	// Expect names the next few writes, at most state.ComingMax, so that deciding them is quicker. It changes no result.
 	Expect(r state.Expecter, writes []*Write)

@@ -60,9 +60,9 @@ func (s *site) Repeats(c bayou.CSN, r bayou.Request) (bool, error) {
 	return b.Requests[c-b.First].Hash == r.Hash, nil
 }
 
-func (s *site) Recall(c bayou.CSN) (body, result string, err error) {
+func (s *site) Recall(c bayou.CSN) (id, body, result string, err error) {
 	b := s.blockWith(c)
-	return b.Requests[c-b.First].Body, b.Entries[c-b.First].Result, nil
+	return b.Entries[c-b.First].ID, b.Requests[c-b.First].Body, b.Entries[c-b.First].Result, nil
 }
 
 // execute returns the blocks of a draft's next batch.

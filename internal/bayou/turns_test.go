@@ -36,7 +36,7 @@ func (priced) Presumes(state.Reader, *bayou.Write) *state.Hold { return nil }
 func (priced) StepIDs(string) []string                         { return nil }
 func (priced) Squats(*bayou.Write) bool                        { return false }
 func (priced) Expect(state.Expecter, []*bayou.Write)           {}
-func (priced) Recall(func(bayou.CSN) (string, string))         {}
+func (priced) Recall(func(bayou.CSN) (string, string, string)) {}
 func (priced) Tick(time.Time)                                  {}
 
 func (priced) Alters(state.Reader, *bayou.Write, bool) []bayou.Row { return nil }

@@ -37,11 +37,11 @@ var ben = state.Author{Name: "ben", Rights: state.Crew, Token: state.Credential{
 
 func newFire(t *testing.T) *fire {
 	f := &fire{telling: newTelling(t), now: 1, streams: office, log: map[bayou.CSN]entry{}}
-	f.rules.Recall(func(c bayou.CSN) (body, result string) {
+	f.rules.Recall(func(c bayou.CSN) (id, body, result string) {
 		if e, ok := f.log[c]; ok {
-			return e.Body, e.result
+			return e.ID, e.Body, e.result
 		}
-		return "", ""
+		return "", "", ""
 	})
 	f.office = f.leave("office")
 	return f

@@ -11,7 +11,7 @@ func TestANoteThatIsGivenAgainIsNoChange(t *testing.T) {
 	for _, first := range []string{"", "north gate"} {
 		for _, inPlan := range []bool{false, true} {
 			f, log := newFire(t), map[bayou.CSN]string{}
-			f.rules.Recall(func(c bayou.CSN) (string, string) { return "", log[c] })
+			f.rules.Recall(func(c bayou.CSN) (string, string, string) { return "", "", log[c] })
 			commit := func(client string, r Request) {
 				id := client + "1"
 				if inPlan {

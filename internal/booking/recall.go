@@ -18,12 +18,12 @@ const workPerRecall = 200
 
 // A pastLog fetches earlier commits. The zero value knows none.
 type pastLog struct {
-	commit    func(bayou.CSN) (body, result string)
+	commit    func(bayou.CSN) (id, body, result string)
 	notesLeft int // for the write at hand
 }
 
 // Recall implements bayou.Rules.
-func (rs *Rules) Recall(commit func(bayou.CSN) (body, result string)) { rs.log.commit = commit }
+func (rs *Rules) Recall(commit func(bayou.CSN) (id, body, result string)) { rs.log.commit = commit }
 
 // fetch returns what is known of the commit that has an id.
 func (l *pastLog) fetch(r state.Reader, id string) (body, result string, ok bool) {
@@ -31,7 +31,7 @@ func (l *pastLog) fetch(r state.Reader, id string) (body, result string, ok bool
 	if known.Commit == 0 || known.Commit > r.Head() {
 		return "", "", false
 	}
-	body, result = l.commit(bayou.CSN(known.Commit))
+	_, body, result = l.commit(bayou.CSN(known.Commit))
 	return body, result, true
 }
 

@@ -128,11 +128,11 @@ func (p past) Repeats(c bayou.CSN, request bayou.Request) (bool, error) {
 	if hash != lostHash {
 		return hash == request.Hash, err
 	}
-	_, result, err := p.Recall(c)
+	_, _, result, err := p.Recall(c)
 	return !booking.Contradicts(request.Body, result), err
 }
 
-func (p past) Recall(c bayou.CSN) (body, result string, err error) {
+func (p past) Recall(c bayou.CSN) (id, body, result string, err error) {
 	e, request, err := p.history.Commit(c)
-	return request.Body, e.Result, err
+	return e.ID, request.Body, e.Result, err
 }

@@ -42,7 +42,9 @@ func (p *testPrimary) Repeats(c bayou.CSN, r bayou.Request) (bool, error) {
 	return p.hashes[c-1] == r.Hash, nil
 }
 
-func (p *testPrimary) Recall(c bayou.CSN) (string, string, error) { return "", p.results[c-1], nil }
+func (p *testPrimary) Recall(c bayou.CSN) (string, string, string, error) {
+	return "", "", p.results[c-1], nil
+}
 
 var somePrimaryKey = must(somePrimary.Voter(somePrimary.Certificates())).ID
 

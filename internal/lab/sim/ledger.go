@@ -105,11 +105,11 @@ func newLedger(r *requests, tally Tally, trueTime func() time.Time) *ledger {
 		bodiless: map[bayou.CSN]bool{}, lostSteps: map[string]bool{}, first: map[string]bayou.CSN{}, foreign: map[string][]bayou.CSN{}, digests: map[bayou.CSN]bayou.Digest{},
 	}
 	l.model.Lacked = func(c uint64) bool { return l.bodiless[bayou.CSN(c)] }
-	l.rules.Recall(func(c bayou.CSN) (body, result string) {
+	l.rules.Recall(func(c bayou.CSN) (id, body, result string) {
 		if !l.bodiless[c] {
 			body, l.bodiless[c] = l.at(c).Body, false // see findBodiless
 		}
-		return body, l.at(c).result
+		return l.at(c).id, body, l.at(c).result
 	})
 	return l
 }

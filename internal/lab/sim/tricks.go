@@ -312,5 +312,5 @@ func writesIn(m wire.Message) []*bayou.Write {
 // noPast takes every write under a committed id for a different one.
 type noPast struct{}
 
-func (noPast) Repeats(bayou.CSN, bayou.Request) (bool, error) { return false, nil }
-func (noPast) Recall(bayou.CSN) (string, string, error)       { return "", "", nil }
+func (noPast) Repeats(bayou.CSN, bayou.Request) (bool, error)   { return false, nil }
+func (noPast) Recall(bayou.CSN) (string, string, string, error) { return "", "", "", nil }
