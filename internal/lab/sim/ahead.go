@@ -169,9 +169,12 @@ func (p *process) tentativeEdits(view *bayou.View) map[string]editedRow {
 					continue
 				}
 				left := e.Row(part.ID, res.By)
+				confirms := func(row state.Row) bool {
+					return row.ID == left.ID && row.Version == left.Version && row.Labels == left.Labels && row.Noted == left.Noted && sameHours(row.Slots, left.Slots)
+				}
 				if row, _ := view.Tentative().Row(e.Booking); known.Commit == 0 && !view.IsFinal(w.Name) {
 					edits[e.Booking] = editedRow{left, part.ID}
-				} else if row.Version == left.Version && row.Labels == left.Labels && row.Noted == left.Noted && sameHours(row.Slots, left.Slots) {
+				} else if confirms(row) || known.Commit != 0 && slices.ContainsFunc(p.world.ledger.at(bayou.CSN(known.Commit)).rows(), confirms) {
 					delete(edits, e.Booking) // it was overwritten in the view, and the receipt has only confirmed that row
 				}
 			}

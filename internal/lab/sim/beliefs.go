@@ -205,7 +205,9 @@ func (o *owner) checkBeliefs(p *process, reader state.Reader) {
 			continue // neither the booking nor the belief is in open time
 		}
 		if b.Pending && p.retriedWhenArchived(o.beliefs[id].copies, id) {
-			b.Pending = false
+			if b.Pending = false; o.beliefs[id].given == 0 {
+				continue // the crew has heard no other answer, and so believes nothing
+			}
 		}
 		stands := model.Booking{Slots: w.ledger.spelt(slotsAsSent(now.Slots))}
 		if now.Diverted {
