@@ -423,7 +423,7 @@ func (s *planning) worth(l Link) int {
 	switch {
 	case l.InUse:
 		return 0
-	case l.Hops == NoRoute:
+	case l.Hops == NoRoute && !s.mayBeFailingOver(l):
 		return 3
 	case slices.ContainsFunc(s.links, func(o Link) bool { return o.InUse && o.Peer.Site == l.Peer.Site }):
 		return 2 // it would be lost along with the link that it stands by for

@@ -86,6 +86,14 @@ func TestPlan(t *testing.T) {
 			links: []Link{{Peer: cast["v3"], Dialed: true, Known: true, Hops: NoRoute, Used: true, Quiet: time.Second}, linkTo("b-server", 2, true)},
 		},
 		{
+			name: "nor for a second voter of the quiet office", self: "a-server", drops: []string{"v2"},
+			links: []Link{
+				{Peer: cast["v1"], Dialed: true, Known: true, Hops: 1, InUse: true, Quiet: 3 * time.Second},
+				{Peer: cast["v2"], Dialed: true, Known: true, Hops: 0, Quiet: 3 * time.Second},
+				linkTo("v3", NoRoute, false),
+			},
+		},
+		{
 			name: "a hub dials the neighbours that have not come, and keeps those links", self: "a-server", alone: true,
 			links: []Link{linkTo("v1", 1, true), linkTo("v3", 1, false), linkTo("a1", 3, false)}, dials: []string{"a2"},
 		},
