@@ -324,7 +324,8 @@ func (e *end) refuse(err error) {
 	alarm := p.alarmIn(p.reporter().Status())
 	hung := p.machine.slowUntil > 0 && strings.Contains(alarm, "disk has stopped answering") // which no message can cause
 	replaced := slices.Contains(p.world.replaced, p.machine) && strings.Contains(alarm, "has been restored or moved")
-	alarmed := alarm != "" && !hung && !replaced
+	twins := slices.ContainsFunc(p.world.replaced, func(m *machine) bool { return strings.HasPrefix(alarm, "two running machines are both "+m.name+",") })
+	alarmed := alarm != "" && !hung && !replaced && !twins
 	if !e.touchesThief() || alarmed {
 		p.violate("protocol", "refuses a message from %s: %v; its alarm is %q", e.peer.name, err, alarm)
 	}
