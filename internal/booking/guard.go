@@ -14,6 +14,9 @@ import (
 // Decide returns the encoded result of a write whose id is new to r. It also returns the work
 // that it really did, in units of about 100 ns, which is counted and never timed.
 func (rs *Rules) Decide(r state.Reader, w *bayou.Write) (result string, work int) {
+	if awaitsOrdinaryCopy(r, w) {
+		return (&state.Result{Outcome: state.Declined, By: nameOf(w.Body)}).Encode(), workPerWrite
+	}
 	if cause := rs.withholdsID(r, w.ID, w.Body); cause != state.CauseNone {
 		return rs.withoutID(r, w, state.Result{Outcome: state.Conflict, Cause: cause, By: nameOf(w.Body)}, nil), workPerWrite
 	}

@@ -102,6 +102,16 @@ func (rs *Rules) Declines(r state.Reader, w *bayou.Write, result string) string 
 	return (&state.Result{Outcome: state.Declined, By: res.By, At: res.At}).Encode()
 }
 
+// awaitsOrdinaryCopy reports whether a view has only the express copy of a write. That has no effect there: the primary may
+// decline it, and a write that had seen its result would then commit before the ordinary copy.
+func awaitsOrdinaryCopy(r state.Reader, w *bayou.Write) bool {
+	if !r.IsTentative() || !IsUrgent(w) {
+		return false
+	}
+	var req Request
+	return req.Decode(w.Body) == nil && req.AnswerOf.Seq > r.Passed(req.AnswerOf.Stream)
+}
+
 // readPassed reports whether some write of the hint has yet to commit, and returns the marks.
 func readPassed(r state.Reader, hint string) (waiting bool, marks string) {
 	in := state.ReadRow(hint)

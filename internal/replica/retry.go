@@ -32,7 +32,7 @@ type priorCopy struct {
 	waiting *bayou.Write // a copy of the same request, unless the ID has committed
 
 	// A replica can acknowledge a write on the strength of a commit, or of a copy that it has accepted itself. Another replica's is not
-	// enough: a thief can take his back, by having another write committed under its name.
+	// enough: a thief can take his back, by having another write committed under its name. Nor is an express copy, which the primary may decline.
 	committed, own bool
 
 	first int // where its ID first comes in the batch
@@ -89,7 +89,7 @@ func (sv *Service) priorCopy(w *accepted) (prior priorCopy, differs bool, err er
 	}
 	if prior.waiting = sv.waitingUnder(w.id); prior.waiting != nil {
 		_, differs = sv.matches(w.request, bayou.Request{Body: prior.waiting.Body}, "")
-		prior.own = booking.AuthorOf(prior.waiting.Body).Via == w.request.By.Via
+		prior.own = booking.AuthorOf(prior.waiting.Body).Via == w.request.By.Via && !booking.IsUrgent(prior.waiting)
 	}
 	return prior, differs, nil
 }

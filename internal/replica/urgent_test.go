@@ -438,3 +438,35 @@ func TestARetryUnderAClientThatAnotherHasTakenIsNotAnsweredCovered(t *testing.T)
 		}
 	}
 }
+
+// The primary may decline that copy. An edit of the booking would then commit before it.
+func TestAReplicaWithOnlyTheExpressCopyShowsNoBooking(t *testing.T) {
+	g := newReturning(t)
+	ordinary, express := urgentCopies(t)
+	for _, w := range []*bayou.Write{express, ordinary} {
+		g.call(func() { must(g.db.log.Receive(bayou.NewPeer(), []*bayou.Write{w})) })
+		rec := must(g.service.Record(new(Session), Tentative, w.ID))
+		if _, shown := g.db.view.Tentative().Booking(w.ID); rec.Pending != (w == express) || shown == rec.Pending {
+			t.Errorf("with copy %v, the result is %+v, and it is %t that the booking is shown", w.Name, rec.Result, shown)
+		}
+	}
+}
+
+// A replica that has lost its disk may get back only that copy of its own write.
+func TestNoRetryIsAcknowledgedOnTheStrengthOfAnExpressCopy(t *testing.T) {
+	g := newReturning(t)
+	_, express := urgentCopies(t)
+	g.call(func() { must(g.db.log.Receive(bayou.NewPeer(), []*bayou.Write{express})) })
+	if a := g.submit(&Session{Commit: 900}, sending(express.ID, bookingT14)); a.writes[0].copy != g.db.log.Own() {
+		t.Errorf("the retry rests on copy %v, and the express copy is %v", a.writes[0].copy, express.Name)
+	}
+}
+
+// urgentCopies returns those of a pending book, in other streams than a new rig has.
+func urgentCopies(t *testing.T) (ordinary, express *bayou.Write) {
+	camp := newReturning(t)
+	camp.restart()
+	camp.pass(time.Minute, nil)
+	a := camp.submit(&Session{Commit: 900}, urgently("e41:1", bookingT14))
+	return camp.db.log.Find(a.writes[0].copy), camp.db.log.Find(a.express)
+}
