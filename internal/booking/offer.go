@@ -147,7 +147,7 @@ func (r *Request) situate(view state.Reader, stream uint64) {
 	}
 	r.Outdated = nil
 	for i := range r.Marks {
-		if m := &r.Marks[i]; stream != 0 && m.IsOutdated(stream, view.Notice(m.Booking, r.By.Name).Answers) {
+		if m := &r.Marks[i]; stream != 0 && m.IsOutdated(view, stream, view.Notice(m.Booking, r.By.Name)) {
 			r.Outdated = append(r.Outdated, i)
 		}
 	}
@@ -220,7 +220,11 @@ func (r *Request) setAnswer(answer Shown) {
 
 // RestsOnKeep reports whether a request asks to keep slots that another copy might pass over though they are free, and needs its
 // record of them for nothing else. A need without fallbacks has one slot in any copy, and only a record opens the site's hold.
+// It is also true of a refusal, which can stand only if this copy decides the id.
 func (r *Request) RestsOnKeep(view state.Reader) bool {
+	if r.Shown.Known && len(r.Shown.Slots) == 0 && (r.Op.books() || r.Op == Plan) {
+		return r.Keep && !r.Ticketed
+	}
 	if r.Op == Plan {
 		return r.planRestsOnKeep(view)
 	}

@@ -299,3 +299,16 @@ func TestOneSeenEndsAChangeOfManyAnswers(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOldMarkIsOutdatedAtAnyReplicaThatHasTheLaterEdit(t *testing.T) {
+	f := newFire(t)
+	f.do("a:1", wants("A60-120"), "booked A60-120")
+	f.do("d:1", wants("B60-120").of("a:1").from(dispatcher), "booked B60-120")
+	camp := f.leave("camp")
+	old := changesOf(camp.view, ana)[0]
+	old.Mark.ReadAt = uint64(camp.stream)
+	camp.send("a:2", wants("C60-120").of("a:1"), "booked C60-120")
+	camp.returns("booked C60-120")
+	f.do("a:3", acknowledging(old), "applied")
+	f.tells(ana)
+}

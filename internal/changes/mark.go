@@ -41,12 +41,23 @@ func MarkOf(c *state.Change, readAt uint64) Mark {
 // IsOld reports whether an earlier release gave the mark. It then names no answers.
 func (m *Mark) IsOld() bool { return m.old != "" }
 
-// IsOutdated reports whether the replica that gave the mark, whose stream this is, has since answered an edit of the
-// booking successfully. The crew then goes by that answer, although it acknowledges the mark afterwards.
-func (m *Mark) IsOutdated(stream uint64, open []state.Answer) bool {
-	return m.ReadAt == stream && slices.ContainsFunc(open, func(a state.Answer) bool {
-		return a.Stream == stream && a.Request != 0 && a.Says == state.SaysSlots && !m.Replaces.Has(&a)
-	})
+// A View is the state at the replica that accepts a mark.
+type View interface {
+	Log
+	Head() uint64
+}
+
+// IsOutdated reports whether the replica that gave the mark has since answered an edit of the booking successfully. The crew
+// then goes by that answer, although it acknowledges the mark afterwards. The stream is that of the view's own replica.
+func (m *Mark) IsOutdated(view View, stream uint64, n state.Notice) bool {
+	isLater := func(a state.Answer) bool {
+		return a.Stream == m.ReadAt && a.Request != 0 && a.Says == state.SaysSlots && !m.Replaces.Has(&a)
+	}
+	// Another replica must have all that the mark names, and all that those have replaced. Otherwise
+	// an edit that is open here may be an earlier one, which had been replaced where the mark was read.
+	lacks := func(p state.Position) bool { return p.Seq == 0 || p.Seq > view.Passed(p.Stream) }
+	hasAll := view.Head() >= m.Replaces.Through && !slices.ContainsFunc(m.Replaces.Named, lacks) && len(n.Awaited) == 0 && !m.Forgotten
+	return (m.ReadAt == stream || hasAll) && slices.ContainsFunc(n.Answers, isLater)
 }
 
 // Append appends the row of m. It starts with a zero, where that of an earlier release has the length of an id.

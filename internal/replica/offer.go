@@ -133,8 +133,8 @@ func (o *offers) decide(w *accepted, prior *priorCopy) *decision {
 		} else if !final && !d.staysPending() && !o.turnedAway(w, prior) { // the view may lag behind the log
 			d.result, d.work = o.sv.db.rules.Offer(reader, o.out.next, w.id, &d.request, o.setting)
 			o.spare -= d.work
-			// The first copy of a declared retry may record other slots, and would decide the id. If the crew has heard those,
-			// a pending copy is more likely to keep them than one that is answered.
+			// The first copy of a declared retry may record other slots, and would decide the id. So no refusal could stand.
+			// If the crew has heard those slots, a pending copy is more likely to keep them than one that is answered.
 			if d.first = d.result != "" && !(o.unheard && d.heard == "" && d.request.RestsOnKeep(reader)); !d.first {
 				d.result = ""
 			}

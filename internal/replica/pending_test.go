@@ -105,6 +105,7 @@ func TestADeclaredRetryIsPendingOnlyWhereThatProtectsKeep(t *testing.T) {
 		{how: "behind the session", session: Session{Writes: elsewhere}, sub: lost(keeping(1, flexible)), pending: true},
 		{how: "without keep", sub: lost(through(1, flexible))},
 		{how: "without a fallback", sub: lost(keeping(1, bookingT14))},
+		{how: "if its slot is taken here", committed: []booking.Request{bookingT14}, sub: lost(keeping(1, bookingT14)), pending: true},
 		{how: "in the site's hold", committed: []booking.Request{holdOfT14}, sub: lost(keeping(1, flexible))},
 		{how: "with its first token", sub: again, pending: true},
 		{how: "if the crew may have had the first answer", session: Session{Writes: elsewhere}, sub: again},
