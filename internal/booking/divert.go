@@ -53,6 +53,9 @@ func finishDivert(r state.Reader, w *bayou.Write, req *Request, res *state.Resul
 	}
 	for i := range displaced {
 		n := r.Notice(displaced[i].ID, displaced[i].Owner)
+		if had, _ := r.Row(displaced[i].ID); len(res.Encode()) < state.ResultMax/2 { // the old slots must not make the divert too large
+			nameLoss(r, w, req, &n, &had, &displaced[i])
+		}
 		n.Cause, n.By = state.CauseEdited, res.By
 		addNotice(res, w, n, &displaced[i], false)
 	}

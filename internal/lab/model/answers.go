@@ -129,11 +129,38 @@ func (t *Telling) tellOthers(e *client.Entry) {
 		} else if op := e.Write.Amend; op != nil && op.Note != nil { // a note that is written again may count as new
 			tell(b.id, b.owner, true, true)
 		}
+		t.fileLoss(e, Party{b.id, b.before.owner})
+		t.held[Party{b.id, b.owner}] = b.slots
+	}
+	if b := t.record(e.Write.ID); e.Write.Book != nil && e.Result.Outcome == client.Booked {
+		t.held[Party{b.id, b.owner}] = b.slots
 	}
 	if op, outcome := e.Write.Book, e.Result.Outcome; op != nil && ownerNamedIn(e) == op.For {
 		if said := cmp.Or(e.Answered, e.Shown); outcome != client.Rejected || said == nil || said.Outcome != client.Rejected {
 			tell(e.Write.ID, op.For, outcome != client.Booked && !t.record(e.Write.ID).noSlots || outcome == client.Duplicate || lostID(e.Result), false)
 		}
+	}
+}
+
+// fileLoss is for a write that has changed a booking. If it has taken time that the name may have read of, the
+// change may show the slots that the name had, in the place of "unknown".
+func (t *Telling) fileLoss(e *client.Entry, p Party) {
+	had, now, b := t.held[p], t.holds(p), t.record(p.Booking)
+	t.held[p] = now
+	gone := func(h slot) bool {
+		return !slices.ContainsFunc(now, func(s slot) bool { return s.resource == h.resource && s.start <= h.start && h.end <= s.end })
+	}
+	if !slices.ContainsFunc(had, gone) || p.Name == authorOf(e).Name && e.Write.Book == nil {
+		return
+	}
+	f, lost := t.file(p), &answer{name: *cmp.Or(e.AnswerOf, &e.Position), entry: e, saying: saysUnknown, slots: had, doubtful: true, byResult: true}
+	for _, a := range f.answers {
+		if a.saying == saysUnknown || a.inherits != nil {
+			a.inherits = append(slices.Clip(a.inherits), lost)
+		}
+	}
+	if (b.status != active || b.owner != p.Name) && t.reason(p, possibly) != "" {
+		t.add(p, lost)
 	}
 }
 
@@ -205,7 +232,7 @@ func (t *Telling) outdatedMarks(e *client.Entry) (marks []string) {
 	}
 	seen := t.seens[seenID{e.Write.ID, authorOf(e).Name}]
 	since := func(o *answer) bool {
-		return o.entry.Write.Seen == nil && o.entry.Write.Book == nil && o.saying == saysSlots && o.name.Stream == e.Stream && !seen.had(o.entry)
+		return o.entry.Write.Seen == nil && o.entry.Write.Book == nil && o.saying == saysSlots && (o.name.Stream == e.Stream || o.name.Stream == seen.Stream) && !seen.had(o.entry)
 	}
 	for _, c := range seen.changes {
 		if slices.ContainsFunc(t.file(Party{c.Booking, authorOf(e).Name}).answers, since) {

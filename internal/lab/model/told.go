@@ -22,6 +22,7 @@ type Telling struct {
 	results map[string]verdict // by id
 	files   map[Party]*file
 	heard   map[Party]Belief
+	held    map[Party][]slot // as of the last commit that changed the booking
 }
 
 // A Party is a name that has to do with a booking.
@@ -29,6 +30,7 @@ type Party struct{ Booking, Name string }
 
 // A Sight is what a view had when it gave an answer or a mark.
 type Sight struct {
+	Stream   string                     // of its replica, if that is known
 	Commit   uint64                     // the log up to here
 	Has      func(client.Position) bool // and these writes besides
 	Lost     bool                       // it had the book that the write edits as rejected
@@ -61,7 +63,7 @@ type seenList struct {
 func NewTelling() *Telling {
 	return &Telling{
 		Model: New(), sights: map[client.Position]Sight{}, seens: map[seenID]seenList{},
-		results: map[string]verdict{}, files: map[Party]*file{}, heard: map[Party]Belief{},
+		results: map[string]verdict{}, files: map[Party]*file{}, heard: map[Party]Belief{}, held: map[Party][]slot{},
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 
 // A sight is what a replica's view had when it accepted a write, or gave a mark.
 type sight struct {
+	stream   bayou.Stream
 	floor    bayou.CSN
 	commit   bayou.CSN
 	lost     bool // it had the book that the write edits as rejected
@@ -33,7 +34,7 @@ func (s sight) has(w *bayou.Write) bool {
 
 func (p *process) sightIn(which replica.View) sight {
 	view := p.log().View()
-	s := sight{floor: p.floor(), commit: view.Point().Commit, tips: bayou.Vector{}, twins: map[bayou.Name]sent{}}
+	s := sight{stream: p.log().Own().Stream, floor: p.floor(), commit: view.Point().Commit, tips: bayou.Vector{}, twins: map[bayou.Name]sent{}}
 	if which == replica.Committed {
 		return s
 	}
@@ -90,7 +91,7 @@ func (s sight) forModel(l *ledger) model.Sight {
 		}
 		return waited, noted
 	}
-	return model.Sight{Relabels: relabels, HasCopy: hasCopy, Commit: uint64(s.commit), Ahead: uint64(s.early), Lost: s.lost, Forgot: func(id string) bool { return l.mayLack(s.floor, id) }, Anothers: s.anothers, Steps: s.steps, Has: func(at client.Position) bool {
+	return model.Sight{Stream: positionOf(bayou.Name{Stream: s.stream}).Stream, Relabels: relabels, HasCopy: hasCopy, Commit: uint64(s.commit), Ahead: uint64(s.early), Lost: s.lost, Forgot: func(id string) bool { return l.mayLack(s.floor, id) }, Anothers: s.anothers, Steps: s.steps, Has: func(at client.Position) bool {
 		w := l.writes[bayou.Name{Stream: bayou.Stream(must(strconv.ParseUint(at.Stream, 16, 64))), Seq: at.Seq}]
 		if w == nil {
 			return false

@@ -1,0 +1,43 @@
+package booking
+
+import (
+	"cmp"
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/changes"
+	"emberline/internal/state"
+)
+
+// nameLoss is for a write that may have taken time from somebody else's booking. An owner can read its booking without
+// acknowledging it, and so may count on slots that no open answer says. The change then shows those as the old ones.
+func nameLoss(r state.Reader, w *bayou.Write, req *Request, n *state.Notice, before, after *state.Row) {
+	_, had := standingFor(before, n.Owner)
+	status, now := standingFor(after, n.Owner)
+	if !req.keepsPast || len(without(had, now)) == 0 || !n.Differs(status, now) {
+		return
+	}
+	last := lastAboutSlots(n)
+	if last != nil {
+		last.Until = max(last.Until, state.EndOf(last.Slots), state.EndOf(had))
+	}
+	namesLoss := func(slots []state.Slot) bool { return state.EndOf(without(slots, now)) > req.countsFrom() }
+	switch {
+	case last != nil && last.Says == state.SaysUnknown:
+		last.Slots = slices.Clone(had)
+	case status != state.StatusActive && namesLoss(had) && !namesLoss(n.Was(now)):
+		// A booking that is still active may be put back as its owner knows it, and is then no change. So only one that has ended gets a new answer.
+		unheard := state.Answer{Position: cmp.Or(req.AnswerOf, positionOf(w.Name)), Says: state.SaysUnknown, Slots: slices.Clone(had)}
+		changes.Record(n, changes.Word{Answer: unheard}, positionOf(w.Name), r)
+	}
+}
+
+// lastAboutSlots returns the latest open answer that says what the name holds, or that this is unknown. It may be nil.
+func lastAboutSlots(n *state.Notice) *state.Answer {
+	for i, a := range slices.Backward(n.Answers) {
+		if !a.Aside && (a.Says == state.SaysSlots || a.Says == state.SaysUnknown) {
+			return &n.Answers[i]
+		}
+	}
+	return nil
+}
