@@ -42,8 +42,8 @@ func (c *changesCmd) Run(ctx context.Context, h home) error {
 		}
 		all, err := client.Collect(d.Changes(ctx, filter, c.view()))
 		changes := all
-		if err == nil && !c.Past {
-			changes, err = d.withoutPast(ctx, all)
+		if !c.Past {
+			changes = withoutPast(all)
 		}
 		if err != nil {
 			return err
@@ -88,32 +88,6 @@ func acknowledgeOwn(ctx context.Context, d *desk, changes []client.Change) error
 	return nil
 }
 
-// cutShortLife is how long it stays news that a booking was ended before its owner had acknowledged getting it.
-const cutShortLife = 72 * time.Hour
-
-// withoutPast leaves out the changes that no longer matter. A replica also calls an unacknowledged assignment past
-// once it has been cut short, although its owner may still count on the rest. That one stays.
-func (d *desk) withoutPast(ctx context.Context, all []client.Change) (changes []client.Change, err error) {
-	for _, c := range all {
-		if c.Past && len(c.Was) == 0 && time.Since(phrase.Span(c.Now).End) < cutShortLife {
-			b, err := d.peek(ctx, c.Booking)
-			if err != nil {
-				return nil, err
-			}
-			if b.Status == client.Diverted || b.Status == client.Cancelled {
-				c.Past, c.Kind = false, client.ChangeKind(b.Status)
-			} else if b.Version != b.ID {
-				booked, err := d.AllowStale(func() {}).Result(ctx, b.ID)
-				if err != nil && !absent(err) {
-					return nil, err
-				} else if phrase.Span(booked.Slots).End.After(phrase.Span(c.Now).End) {
-					c.Past, c.Kind = false, client.ChangeAmended
-				}
-			}
-		}
-		if !c.Past {
-			changes = append(changes, c)
-		}
-	}
-	return changes, nil
+func withoutPast(all []client.Change) []client.Change {
+	return slices.DeleteFunc(slices.Clone(all), func(c client.Change) bool { return c.Past })
 }

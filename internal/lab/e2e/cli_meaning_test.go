@@ -66,6 +66,8 @@ func TestWatchTellsOfEachFurtherOutageAndLabel(t *testing.T) {
 	await("CHANGED .*Cedar")
 	dispatch.expect("amend e41:1 --incident Pine --wait", 0)
 	await("CHANGED .*Pine")
+	dispatch.expect("amend e41:1 --booking-note Gulch --wait", 0)
+	await("CHANGED .*its note is now .Gulch")
 	dispatch.expect("out-of-service T-14"+thatDay+"--wait", 0)
 	await("final .*OUT OF SERVICE")
 	dispatch.expect("out-of-service T-22"+thatDay+"--wait", 0)
