@@ -114,7 +114,7 @@ func TestADarkCampClaimsNoMoreThanItKnows(t *testing.T) {
 	camp.expect("import fleet.csv --wait --timeout 1s", 4)
 
 	atCamp := " --url " + l.replica(campServer).URL
-	camp.expect("book T-14"+thatDay+l.through("voter-1", losingAnswersToWrites)+atCamp, 3, "could yet succeed")
+	camp.expect("book T-14"+thatDay+l.through("voter-1", losingAnswersToWrites)+atCamp, 0, "pending")
 	office.expect("book tender:20km 2041-08-03T14:00+1h --near T-14"+atCamp, 0, "pending")
 
 	camp.save("shifts.csv", "resource,start,end\nT-22,2040-08-03 06:00,2040-08-03 18:00\n")

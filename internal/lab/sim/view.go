@@ -113,6 +113,9 @@ func (p *process) newPlainReplay() *plainReplay {
 // needsOverlay reports whether a step would list other changes if it were taken for the next commit. Only a commit tells of
 // a revocation, of a breach, or of what a later write under an id has lost. And a write may replace the answers of commits that are still to come.
 func (p *process) needsOverlay(w *bayou.Write, result string) bool {
+	if state.OutcomeOf(result) == state.Declined {
+		return true // only a view leaves out an express copy
+	}
 	parts := partsAsAccepted(w)
 	for i, part := range partsOfResult(w.ID, result) {
 		if p.partNeedsOverlay(&parts[i], part.Result) {
