@@ -30,7 +30,7 @@ Whatever another takes, the export marks it as `taken_unseen` until the owner ha
 | A second amend dropped the worked part of an extension that had lost a clash. | The accepting replica records which worked time rests on waiting writes, and the edit regains what is free of that. Regaining all that it was shown would let a stale view undo a dispatcher's correction. |
 | A cancel of a lost book hid its hours from the export. | An answer takes the place of an earlier one only from its own moment. |
 | An amend of the crew or the incident moved all hours. | The result records from when the labels count, and the export divides there. |
-| A release that changed nothing superseded an earlier extension. | It ends that extension at its own minute. Simply not superseding would have billed the hours after the release. A release that overtakes a change of units does the same, once all that it has left is over. |
+| A release that changed nothing superseded an earlier extension. | It ends that extension at its own minute. Simply not superseding would have billed the hours after the release. That is now one case of [a rule for all overtaken edits](overtaken-edits.md). |
 | `rewrite` was dropped from a write that was made before the level was raised. | It is a hint that is recorded at any level. Level 3 ignores it, and rewrites anyway. |
 
 ## Level 3

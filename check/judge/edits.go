@@ -73,7 +73,7 @@ func (w *world) overwritten(e *entry, suits func(*entry) bool) (lost parts) {
 	for _, other := range w.edits[subject] {
 		if _, all := other.request.edits(); suits(other) && other.request.PutResource != nil {
 			lost |= all
-		} else if end, fits := w.end(e); suits(other) && !other.idle && (other.request.Release == nil || end == forever || !fits) {
+		} else if suits(other) {
 			lost |= other.sets.overwrites()
 		}
 	}
@@ -118,8 +118,14 @@ func (j *judge) judgeLastWord(d *ruling) {
 		j.expect(contract, !superseded, "%v can't be superseded, and is", r.Write)
 		return
 	}
-	if e.sets == 0 && e.tookEffect() && e.Result.Cause == "superseded" && (e.Write == nil || d.withGapFilled() != nil) {
-		return // It has only added hours that were worked.
+	if e.caughtUp() && d.cancelOfNewOwner(e) == nil {
+		j.met["edits that counted until a later one"]++
+		for _, o := range j.world.edits[subject] {
+			was, now := from(d.held, o.ownMoment()), from(e.Result.Slots, o.ownMoment())
+			j.expect(lastWord, o.sets&(slotsPart|releasedPart) == 0 || !r.surelyLater(o) || without(was, now) == nil && without(now, was) == nil,
+				"%v changed time at commit %d that a later change of its session had set: %v", r.sends[0].Call, e.Commit, o)
+		}
+		return
 	}
 	if superseded && d.outdated() {
 		j.met["moves superseded by a later sighting"]++

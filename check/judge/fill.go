@@ -121,9 +121,6 @@ func (d *ruling) canKeep(slots []record.Slot) bool {
 }
 
 func (d *ruling) passes(slot record.Slot, taken []record.Slot, asShown bool) bool {
-	if slot.Choice == 0 && slot.Start < d.until && !d.meetsOwnHold(slot) {
-		slot.End = min(slot.End, d.until)
-	}
 	if d.resources[slot.Resource] == nil || slot.Start < d.archived(forever) || slices.ContainsFunc(taken, slot.Clashes) {
 		return false
 	}

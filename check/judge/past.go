@@ -48,8 +48,15 @@ func (r *request) corrects() bool { return r.rewrites() || r.Release != nil && r
 // correctEnded takes a cancel or a release of a booking that is not active.
 func (w *world) correctEnded(e *entry) {
 	r, b := e.request, w.bookings[e.request.Booking()]
-	if b != nil && r.corrects() && !endedBy(b.now().slots, w.cut(e)) && (r.rights != "crew" || r.author == b.now().owner) {
-		w.edit(r.Booking(), e, b.now().status, before(b.now().slots, w.cut(e)))
+	if b == nil || r.rights == "crew" && r.author != b.now().owner {
+		return
+	}
+	changes := without(b.now().slots, e.leaves) != nil
+	if e.Write == nil {
+		changes = e.stated(r.Booking(), nil) != nil || changes && r.corrects()
+	}
+	if changes {
+		w.edit(r.Booking(), e, b.now().status, e.stated(r.Booking(), e.leaves))
 	}
 }
 
@@ -113,47 +120,13 @@ func (d *ruling) withRegained() []record.Slot {
 	bare := *d
 	bare.held, bare.shown = nil, shown
 	for _, s := range shown {
-		if !bare.passes(s, held, false) || slices.ContainsFunc(without(d.held, d.Shown.Slots), func(o record.Slot) bool { return o.Overlaps(s.Window) }) {
+		if !bare.passes(s, held, false) || slices.ContainsFunc(without(d.held, slices.Concat(d.Shown.Slots, d.Shown.Unsettled)), func(o record.Slot) bool { return o.Overlaps(s.Window) }) {
 			continue
 		} else if i := slices.IndexFunc(held, leadsTo(s)); i >= 0 {
 			held[i].End = s.End
 		} else {
 			held = append(held, s)
 		}
-	}
-	return held
-}
-
-// withGapFilled gives the slots of a booking whose owner has worked more by a superseded amend, up to the edit that found it over. Otherwise it gives nil.
-func (d *ruling) withGapFilled() []record.Slot {
-	r := d.request
-	subject, _ := r.edits()
-	released := func(o *entry) bool { return o.request.Release != nil && !o.idle && d.precedes(o) }
-	if r.Amend == nil || r.Needs() == nil || d.sets != 0 || r.plan != nil || d.Shown == nil || !d.active(r.Booking()) ||
-		d.bookings[r.Booking()].now().owner != r.author || d.late() || slices.ContainsFunc(d.edits[subject], released) {
-		return nil
-	}
-	start, end := d.floor, min(d.bounds[r.Booking()], record.MinuteOf(d.CommittedAt))
-	for _, s := range d.held {
-		if s.Start > d.floor {
-			end = min(end, s.Start)
-		} else {
-			start = max(start, s.End)
-		}
-	}
-	bare, held := *d, slices.Clone(d.held)
-	bare.held, bare.until, bare.shown = nil, forever, before(from(d.Shown.Slots, start), end)
-	for _, s := range bare.shown {
-		if !bare.passes(s, held, false) {
-			continue
-		} else if i := slices.IndexFunc(held, leadsTo(s)); i >= 0 {
-			held[i].End = s.End
-		} else {
-			held = append(held, s)
-		}
-	}
-	if slices.Equal(held, d.held) {
-		return nil
 	}
 	return held
 }

@@ -85,7 +85,12 @@ func (j *judge) replayPlan(e *entry) {
 		for _, other := range e.stepsOf(step.request.alternative) {
 			step.delayed = max(step.delayed, j.world.delay(other))
 		}
-		step.leaves = before(j.ruling(step).withRegained(), j.world.cut(step))
+		d := j.ruling(step)
+		step.leaves = d.remains()
+		if b, lost := d.bookings[step.request.Booking()], d.earlier(step.request.Booking()); step.Result.Cause == "not_chosen" &&
+			(b != nil && d.changed(b.now().by) || b == nil && lost != nil && lost.request.Book != nil && d.changed(lost)) {
+			step.Result.Cause = "changed"
+		}
 	}
 	if e.Write != nil {
 		j.judgeRefusal(j.ruling(e))
@@ -134,7 +139,11 @@ func (j *judge) judgeChoice(e *entry) {
 		if chosen && r.Plan[n].If != "" {
 			j.expect(conditions, met, "%s is %v, though %s is false", r.ID, e.Result, r.Plan[n].If)
 		}
-		if !chosen && !met {
+		superseded := !chosen && slices.ContainsFunc(e.stepsOf(n), j.isSuperseded)
+		if superseded && !met {
+			j.judgeSuperseded(e)
+			return
+		} else if !chosen && !met {
 			continue
 		}
 		switch failure, unsure := j.try(e.stepsOf(n), chosen); {
@@ -148,6 +157,9 @@ func (j *judge) judgeChoice(e *entry) {
 		case failure == "":
 			wrong(fmt.Sprint("alternative ", n, " could have taken effect"))
 			return
+		case superseded:
+			j.judgeSuperseded(e)
+			return
 		case e.failed == nil:
 			e.failed = e.stepsOf(n)
 		}
@@ -157,6 +169,21 @@ func (j *judge) judgeChoice(e *entry) {
 	} else if wrong(""); !e.stands() {
 		j.expect(conditions, (e.Result.Cause == "unmet") == (e.failed == nil), "%s is %v; a condition was true: %v. It is %v", r.ID, e.Result, e.failed != nil, e.Write)
 	}
+}
+
+// isSuperseded says whether a step's author has since changed some part of what it edits.
+func (j *judge) isSuperseded(step *entry) bool {
+	_, asked := step.request.edits()
+	if b := j.world.bookings[step.request.Booking()]; b != nil && b.now().status != "active" {
+		return asked != 0 && b.now().status == "cancelled" && countedBefore(step.request, b.now().by.request)
+	}
+	return j.world.notSuperseded(step) != asked
+}
+
+// judgeSuperseded takes a plan in which an alternative with such a step has failed.
+func (j *judge) judgeSuperseded(e *entry) {
+	e.failed, e.fixedBy = nil, []*promise{planRules}
+	j.expect(planRules, !e.tookEffect() && e.Result.Cause == "superseded", "%s is %v, though a later edit supersedes a step. It is %v", e.request.ID, e.Result, e.Write)
 }
 
 // try says why an alternative may fail, or if it was chosen, why its steps can't have their results.
@@ -211,7 +238,7 @@ func (j *judge) try(steps []*entry, chosen bool) (failure string, unsure bool) {
 func (d *ruling) notGivenUp() []record.Slot {
 	switch r := d.request; {
 	case r.Cancel != nil, r.Release != nil:
-		return before(d.held, d.cut(d.entry))
+		return d.notTaken(d.held)
 	case r.Needs() != nil:
 		goes := without(from(d.held, d.floor), before(d.expected(), d.moment))
 		return without(d.held, without(goes, firstChoices(r.Needs())))

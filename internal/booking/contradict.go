@@ -32,8 +32,8 @@ func (r *Request) contradicts(res *state.Result) bool {
 		return false
 	case r.Op.books() != (res.Outcome == state.Booked):
 		return true
-	case res.Cause == state.CauseSuperseded: // a later release has cut its slots short
-		return r.Op != Amend || res.Booking() != r.Booking
+	case res.Cause == state.CauseSuperseded: // a later write has cut its slots short
+		return !r.Op.IsStep() || res.Booking() != r.Booking
 	case !slices.ContainsFunc(res.Effects, isMain):
 		edit := r.Op == Cancel || r.Op == Release
 		return edit && cmp.Or(res.Booking(), r.Booking) != r.Booking || !edit && r.Op != Upgrade && r.Op != Seen && r.Op != Archive

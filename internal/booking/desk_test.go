@@ -108,11 +108,18 @@ func (d *desk) returns(want ...string) {
 	d.rules.Tick(d.now.Time().Add(time.Second))
 	var got []string
 	for _, w := range d.waiting {
-		result := d.pass(w)
-		got, d.log[bayou.CSN(d.commits)] = append(got, outline(result)), entry{w, result.Encode()}
+		got = append(got, outline(d.pass(w)))
 	}
 	equal(d.T, "the results", got, want)
 	d.waiting, d.committed, d.view, d.results = nil, d.Fork(), d.Fork().Overlay(), map[string]string{}
+}
+
+// pass commits a write, and keeps it for the rules to recall.
+func (f *fire) pass(w *bayou.Write) *state.Result {
+	f.Helper()
+	result := f.telling.pass(w)
+	f.log[bayou.CSN(f.commits)] = entry{w, result.Encode()}
+	return result
 }
 
 func spell(slots []state.Slot) string {

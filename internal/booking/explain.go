@@ -71,8 +71,8 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 		if req != nil && req.Sighted != 0 {
 			return "a later report of where the unit is stands, or you changed the same thing later" // the result does not say which
 		}
-		if res.Outcome == state.Booked {
-			return "you changed the booking later, so this has only the time before that"
+		if res.Outcome != state.Rejected {
+			return "the booking was changed or ended after this was made, so this counts only for the time before that"
 		}
 		return "you changed the same thing later, and that change stands"
 	case state.CauseTooMany:

@@ -121,7 +121,7 @@ func (m *model) execute(id string, name bayou.Name, r *Request, at state.Known) 
 	switch {
 	case m.bars(r.By), r.Op == Put && crew != "", r.Op == Revoke && r.By.Rights != state.Admin,
 		crew != "" && exists && !target.Cancelled && m.owners[r.Booking] != crew,
-		m.superseded(r, id, name), exists && !m.hasVersion(r, target):
+		m.superseded(r, id, name), exists && !m.hasVersion(id, r, target):
 		return state.Rejected, nil
 	case r.Op == Revoke:
 		m.revoked = append(m.revoked, r.Revocation)
@@ -233,9 +233,11 @@ func (m *model) claims(resource string, w state.Window) (claims []state.Claim) {
 	return claims
 }
 
-func (m *model) hasVersion(r *Request, b state.Booking) bool {
+func (m *model) hasVersion(id string, r *Request, b state.Booking) bool {
 	failed := m.unfilled[r.IfVersion] == r.By.Name && m.writes[b.Version].Place() < m.writes[r.IfVersion].Place()
-	return r.IfVersion == "" || r.IfVersion == b.Version || failed
+	_, arrived := m.writes[r.IfVersion]
+	onItsWay := !arrived && state.CountedBefore(r.IfVersion, id) && (b.Version == b.ID || state.CountedBefore(b.Version, r.IfVersion))
+	return r.IfVersion == "" || r.IfVersion == b.Version || failed || onItsWay
 }
 
 // givenBack returns the wanted slots if a booking holds each of their minutes, and none is wanted twice.

@@ -2,6 +2,7 @@ package booking
 
 import (
 	"slices"
+	"strings"
 
 	"emberline/internal/bayou"
 	"emberline/internal/state"
@@ -21,8 +22,6 @@ const (
 	CrewPart
 	IncidentPart
 	NotePart
-	// boundPart is that of a release which found nothing to give back. It doesn't supersede an earlier amend, but ends what that gets.
-	boundPart
 
 	labelParts = CrewPart | IncidentPart | NotePart
 )
@@ -36,6 +35,26 @@ const LinesMax = state.LinesMax
 // latestPerWork is for the earlier edits of a row that a write looks through, and that its own is then added to.
 const latestPerWork = 4
 
+// orderID returns the id by which a step is ordered. One that was given none has its plan's counter.
+func orderID(plan, step string) string {
+	if dot := strings.LastIndexByte(step, '.'); plan != "" && dot >= 0 && step[:dot] == plan && state.IsCounted(plan) && !state.IsCounted(step) {
+		return plan
+	}
+	return step
+}
+
+// precedes reports whether one session has made the request before another.
+func (r *Request) precedes(o *Request) bool {
+	if r.By.Name != o.By.Name {
+		return false
+	} else if state.IsCounted(r.orderID) && state.IsCounted(o.orderID) && state.ClientOf(r.orderID) == state.ClientOf(o.orderID) {
+		return state.CountedBefore(r.orderID, o.orderID)
+	}
+	return slices.ContainsFunc(r.Lines, func(own state.Line) bool {
+		return !IsAfterOld(own) && slices.ContainsFunc(o.Lines, func(l state.Line) bool { return l.ID == own.ID && own.Epoch < l.Epoch&^afterOld })
+	})
+}
+
 // superseded returns the parts of its row that later edits of the write's author have set.
 func superseded(r state.Reader, w *bayou.Write, req *Request) Parts {
 	lines := req.Lines
@@ -47,7 +66,7 @@ func superseded(r state.Reader, w *bayou.Write, req *Request) Parts {
 	if req.placedInStream { // see Resent
 		lines = append(slices.Clip(lines), state.Line{ID: uint64(w.Stream), Epoch: w.Seq})
 	}
-	parts, looked := r.Superseded(req.target(), req.By.Name, w.ID, lines)
+	parts, looked := r.Superseded(req.target(), req.By.Name, req.orderID, lines)
 	req.looked += looked
 	return parts
 }
@@ -59,11 +78,13 @@ func addOrder(w *bayou.Write, req *Request, res *state.Result, parts Parts) {
 		lines = req.oldLines()
 	}
 	follows := func(l state.Line) bool { return l.Epoch > 0 }
-	if !state.IsCounted(w.ID) && !slices.ContainsFunc(lines, follows) {
+	if !state.IsCounted(req.orderID) && !slices.ContainsFunc(lines, follows) {
 		return
 	}
 	e := res.Add(state.Order)
-	e.Parts = parts
+	if e.Parts = parts; req.orderID != w.ID {
+		e.Parts |= state.ByPlan
+	}
 	for _, l := range lines {
 		if follows(l) {
 			e.Lines = append(e.Lines, state.Line{ID: l.ID, Epoch: l.Epoch &^ afterOld})

@@ -21,26 +21,34 @@ type timing struct {
 	keepsPast  bool         // PastLevel is in force
 	final      bool         // the request is being committed
 	moment     state.Minute // before which time is over: the minute of the commit, or else of the acceptance
-	until      state.Minute // Amend: its slots will be cut short here, so no later time is checked; see endBefore
 	late       state.Minute // unless it is zero, the request counts from then, and not from when it was made; see isLate
 	lateLabels state.Minute // likewise for a new owner, crew or incident
+	spared     []state.Slot // time that it must leave its booking; see givenSince
+
+	plan    string // the id of the plan, if the request is a step
+	orderID string // the id by which it is ordered among its author's edits
 }
 
 // place sets the timing of a request whose names have been resolved. Stamp stands in for the time of an old write.
-func (rs *Rules) place(r state.Reader, req *Request, stamp state.Minute) {
+func (rs *Rules) place(r state.Reader, req *Request, id string, stamp state.Minute) {
 	moment := state.Minute(cmp.Or(rs.now, req.Accepted) / 60)
 	if req.IsOld() {
 		moment = cmp.Or(moment, stamp)
 	}
-	req.timing = timing{keepsPast: rs.Level(r) >= PastLevel, final: rs.now != 0, moment: moment}
-	if req.final && req.keepsPast && req.By.Rights >= state.Dispatcher && req.Op.IsStep() && req.Op != Book && !req.corrects() {
-		row, _ := r.Row(req.Booking)
-		if taken := req.takes(&row); rs.isLate(r, req, &row, taken) {
-			req.late = state.EndOf(before(taken, moment))
-		}
-		if req.Op == Amend && req.labelled(row.Labels, req.amends()) != row.Labels && rs.isLate(r, req, &row, since(row.Slots, req.firstMade())) {
-			req.lateLabels = state.EndOf(before(row.Slots, moment))
-		}
+	req.timing = timing{keepsPast: rs.Level(r) >= PastLevel, final: rs.now != 0, moment: moment, plan: req.plan, orderID: id}
+	setIf(&req.orderID, orderID(req.plan, id), req.keepsPast)
+	if !req.final || !req.keepsPast || !req.Op.IsStep() || req.Op == Book || req.firstMade() >= moment {
+		return
+	}
+	row, _ := r.Row(req.Booking)
+	if req.spared = rs.givenSince(r, req, &row); req.By.Rights < state.Dispatcher || req.corrects() {
+		return
+	}
+	if taken := req.takes(&row); rs.isLate(r, req, &row, taken) {
+		req.late = state.EndOf(before(taken, moment))
+	}
+	if req.Op == Amend && req.labelled(row.Labels, req.amends()) != row.Labels && rs.isLate(r, req, &row, since(row.Slots, req.firstMade())) {
+		req.lateLabels = state.EndOf(before(row.Slots, moment))
 	}
 }
 
@@ -82,25 +90,31 @@ func (r *Request) changesFrom(closed state.Minute) state.Minute {
 	return max(r.countsFrom(), closed)
 }
 
-// worked returns the part of a booking's slots that an edit which changes time from some minute must leave it. That is all
-// before that minute. A crew also goes on with what its amend has not given up, until it hears of the commit.
+// worked returns the part of a booking's slots that an edit which changes time from some minute must leave it. That is all before
+// that minute, and what the edit spares. A crew also goes on with what its amend has not given up, until it hears of the commit.
 func (r *Request) worked(held []state.Slot, cut state.Minute) []state.Slot {
-	if r.Op != Amend || r.Rewrite || !r.keepsPast || r.moment <= cut {
-		return before(held, cut)
+	if r.Op == Amend && !r.Rewrite && r.keepsPast && r.moment > cut {
+		return without(before(held, r.moment), without(r.givesUp(held, cut), r.spared))
+	} else if len(r.spared) > 0 {
+		return slices.Clone(without(held, without(since(held, cut), r.spared)))
 	}
-	return without(before(held, r.moment), r.givesUp(held, cut))
+	return before(held, cut)
 }
 
-// givesUp returns the part of a booking's slots that its crew leaves from some minute on, going by the edit's first answer.
-func (r *Request) givesUp(held []state.Slot, cut state.Minute) []state.Slot {
-	switch rest := since(held, cut); {
-	case r.Op != Amend:
-		return rest
+// goesOnWith returns the slots that the request's author expects from its moment on, going by the first answer.
+func (r *Request) goesOnWith() []state.Slot {
+	switch {
+	case !r.Op.books():
+		return nil
 	case len(r.Shown.Slots) > 0:
-		return without(rest, r.Shown.Slots)
-	default:
-		return without(rest, r.firstChoices(nil, 0))
+		return r.Shown.Slots
 	}
+	return r.firstChoices(nil, 0)
+}
+
+// givesUp returns the part of a booking's slots that its crew leaves from some minute on.
+func (r *Request) givesUp(held []state.Slot, cut state.Minute) []state.Slot {
+	return without(since(held, cut), r.goesOnWith())
 }
 
 // takes returns the time that an edit would take from a booking's crew, if it counted from when it was made.
@@ -124,18 +138,6 @@ func (rs *Rules) isLate(r state.Reader, req *Request, row *state.Row, taken []st
 	return !rs.log.acceptedAt(r, row.ID, req.Site) || !rs.log.acceptedAt(r, r.TakenBy(row.ID), req.Site)
 }
 
-// endBefore returns where an amend's slots must end, given the parts that its author's later edits have set. A later release
-// that has given time back supersedes it, unless all that is left is over and the amend was made before that ended. It then only says who worked those hours.
-func (r *Request) endBefore(view state.Reader, row *state.Row, later Parts) (end state.Minute, fits bool) {
-	switch end = state.EndOf(row.Slots); {
-	case later&releasedPart != 0:
-		return end, r.keepsPast && r.changesFrom(view.Season().Before) < end && end <= r.moment+1
-	case later&boundPart != 0:
-		return max(end, view.Bound(row.ID)), true
-	}
-	return state.MinuteMax, true
-}
-
 // regain adds to a booking's slots the worked time that an edit was shown, but that the booking lacks
 // because an earlier write has lost. It leaves out any stretch that is not free, or in which the booking has a unit that the edit
 // was not shown, since the crew would be paid twice.
@@ -150,7 +152,7 @@ func (m *merge) regain(r state.Reader, req *Request, row *state.Row, cut state.M
 	held, claim := slices.Clone(row.Slots), *req
 	claim.Shown.Slots = without(before(shown, min(cut, req.believed(req.firstMade()))), held)
 	for _, s := range claim.Shown.Slots {
-		relieved := slices.ContainsFunc(without(row.Slots, req.Shown.Slots), func(o state.Slot) bool { return o.Overlaps(s.Window) })
+		relieved := slices.ContainsFunc(without(without(row.Slots, req.Shown.Slots), shown), func(o state.Slot) bool { return o.Overlaps(s.Window) })
 		if !relieved && !slices.ContainsFunc(held, s.Clashes) && m.allFree(r, &claim, []state.Slot{s}) {
 			held = joined(held, s)
 		}
@@ -161,32 +163,8 @@ func (m *merge) regain(r state.Reader, req *Request, row *state.Row, cut state.M
 	return held
 }
 
-// fillGap is for an owner's amend that a later one has superseded. If that one found all the booking's time over, it has left a gap
-// until its own moment, which the crew has worked by this amend's answer. It gives the row what is free of that, and reports whether there was any.
-func (m *merge) fillGap(r state.Reader, req *Request, row *state.Row) (filled bool) {
-	if !req.keepsPast || !req.final || req.Rewrite || len(req.Needs) == 0 || m.trial != nil || row.Owner != req.By.Name || row.Status != state.StatusActive {
-		return false
-	}
-	gap := state.Window{Start: req.changesFrom(r.Season().Before), End: min(r.Bound(row.ID), req.moment)}
-	made := gap.Start
-	for _, s := range row.Slots {
-		if s.Start > made {
-			gap.End = min(gap.End, s.Start)
-		} else {
-			gap.Start = max(gap.Start, s.End)
-		}
-	}
-	claim := *req
-	claim.until, claim.Shown.Slots = 0, before(since(req.Shown.Slots, gap.Start), gap.End)
-	for _, s := range claim.Shown.Slots {
-		if len(row.Slots) < state.SlotsMax && !slices.ContainsFunc(row.Slots, s.Clashes) && m.allFree(r, &claim, []state.Slot{s}) {
-			row.Slots, filled = joined(row.Slots, s), true
-		}
-	}
-	return filled
-}
-
 // unsettled returns the worked time of an edit's booking that a view shows only because of writes that are still waiting.
+// A cancel's answer has no slots, so it adds the other units that the crew had at those times; see regain.
 func (r *Request) unsettled(view, committed state.Reader) []state.Slot {
 	row, _ := view.Row(r.Booking)
 	if row.Version == row.ID || row.Status != state.StatusActive || r.Rewrite || r.Op == Amend && len(r.Needs) == 0 {
@@ -194,6 +172,11 @@ func (r *Request) unsettled(view, committed state.Reader) []state.Slot {
 	}
 	final, _ := committed.Row(r.Booking)
 	slots := without(before(row.Slots, r.firstMade()), final.Slots)
+	if r.Op == Cancel {
+		for _, s := range slices.Clone(slots) {
+			slots = append(slots, without(inWindow(row.Slots, s.Window), slots)...)
+		}
+	}
 	return slots[:min(len(slots), unsettledMax)]
 }
 

@@ -58,11 +58,31 @@ func (rs *Rules) choose(r state.Reader, w *bayou.Write, req *Request, res *state
 		if work, left = work+t.work, left-share+max(m.budget.left, 0); cause == state.CauseNone {
 			res.Outcome, res.Cause, res.Need = state.Applied, state.CauseNone, uint8(n)
 			return results, work
+		} else if i := firstSuperseded(r, w, steps); i >= 0 {
+			res.Cause, req.failed = state.CauseSuperseded, uint8(from+i)
+			break
 		} else if res.Cause == state.CauseUnmet && cause != state.CauseUnmet {
 			res.Cause, req.failed = cause, uint8(from+failed)
 		}
 	}
 	return nil, work
+}
+
+// firstSuperseded returns the first step whose booking its author has changed again, or -1. An alternative
+// that fails with such a step rejects its plan, since the next one could undo that later change.
+func firstSuperseded(r state.Reader, w *bayou.Write, steps []Step) int {
+	for i := range steps {
+		s := &steps[i]
+		if !s.keepsPast || !s.Op.IsEdit() {
+			continue
+		}
+		lostTo := s.amends() | Parts(flagIf(s.Op == Release, byte(slotsPart))|flagIf(len(s.Needs) > 0, byte(releasedPart)))
+		row, _ := r.Row(s.Booking)
+		if superseded(r, stepWrite(w, s), &s.Request)&lostTo != 0 || row.Status == state.StatusCancelled && state.CountedBefore(s.orderID, row.Version) {
+			return i
+		}
+	}
+	return -1
 }
 
 // inOrderOfTrial returns the numbers of the alternatives. With keep, the one that was shown comes first.

@@ -93,6 +93,10 @@ func (rs *Rules) outcomesOfSteps(r state.Reader, w *bayou.Write, req *Request, r
 			if step.Cause = rs.withholdsID(r, id, w.Body); step.Cause == state.CauseNone {
 				step.Outcome, step.Cause = state.Rejected, cause
 			}
+			if s := &req.Steps[i].Request; step.Cause == state.CauseNotChosen && s.keepsPast && s.IfVersion != "" {
+				row, known := r.Row(s.Booking)
+				setIf(&step.Cause, state.CauseChanged, known && rs.changed(r, &row, s)) // or else an edit that names this step would pass its guard
+			}
 		}
 	}
 	if res.Outcome == state.Applied {

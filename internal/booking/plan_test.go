@@ -98,7 +98,7 @@ func TestAPlanTakesEffectAllOrNone(t *testing.T) {
 			camp := f.leave("camp")
 			camp.send("p", planning("s:", anyway(wants("A60-120"), wants("B60-120").of("a:1").with(func(r *Request) { r.Sets = NotePart }))), "0: [A60-120] [B60-120]")
 			f.do("s:9", wants("A60-130").of("a:1"), "booked A60-130")
-			camp.returns("rejected held")
+			camp.returns("rejected superseded")
 		},
 		"two steps divert one booking": func(f *fire) {
 			f.do("b:1", wants("A60-180").from(ben), "booked A60-180")

@@ -18,9 +18,14 @@ const workPerRecall = 200
 
 // A pastLog fetches earlier commits. The zero value knows none.
 type pastLog struct {
-	commit    func(bayou.CSN) (id, body, result string)
-	notesLeft int // for the write at hand
+	commit func(bayou.CSN) (id, body, result string)
+
+	// These are for the write at hand.
+	notesLeft int
+	read      map[uint64][]pastWrite // by commit; see history.go
 }
+
+func (l *pastLog) startWrite() { l.notesLeft, l.read = recallsMax, nil }
 
 // Recall implements bayou.Rules.
 func (rs *Rules) Recall(commit func(bayou.CSN) (id, body, result string)) { rs.log.commit = commit }

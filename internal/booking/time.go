@@ -36,6 +36,11 @@ func since(slots []state.Slot, m state.Minute) (parts []state.Slot) {
 	return parts
 }
 
+// inWindow returns the parts of some slots within a window.
+func inWindow(slots []state.Slot, w state.Window) []state.Slot {
+	return before(since(slots, w.Start), w.End)
+}
+
 // joined adds a slot to some others. It lengthens one that ends where the new one begins.
 func joined(slots []state.Slot, s state.Slot) []state.Slot {
 	i := slices.IndexFunc(slots, func(o state.Slot) bool { return o.Resource == s.Resource && o.End == s.Start })
@@ -64,6 +69,9 @@ func without(slots, others []state.Slot) []state.Slot {
 	}
 	return slots
 }
+
+// sameTime reports whether two lists of slots have the same minutes of the same resources.
+func sameTime(a, b []state.Slot) bool { return len(without(a, b))+len(without(b, a)) == 0 }
 
 // liesWithin reports whether some slots have all of one.
 func liesWithin(s state.Slot, held []state.Slot) bool {

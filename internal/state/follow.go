@@ -281,7 +281,7 @@ func (f *follower) postBesideRow(s *followStep, e *entry, commit uint64) {
 
 // edits returns what a commit's order adds to its row's.
 func (f *follower) edits(s *followStep) []latest {
-	edit := latest{parts: s.parts}
+	edit := latest{parts: s.parts &^ ByPlan} // only a step has that, and no plan comes this way
 	if s.has(formCounted) {
 		m := f.client(s)
 		if m.ordered == 0 {

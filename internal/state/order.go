@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -62,6 +63,9 @@ func CountedBefore(first, second string) bool {
 
 // Parts is a set of the parts of a row, which are superseded one by one. Only the rules know what they stand for.
 type Parts uint8
+
+// ByPlan is no part. In an Order it says that the write is a step, and has the CLIENT and the counter of its id up to the last dot.
+const ByPlan Parts = 1 << 7
 
 // A Target names a row: a booking, a resource or a hold.
 type Target struct {
@@ -138,7 +142,10 @@ func hashLine(by string, line uint64) uint32 {
 // recordOrder notes an edit that has taken effect.
 func (v *view) recordOrder(t Target, by, id string, parts Parts, lines []Line) {
 	v.settleOrder(t)
-	edit := latest{parts: parts}
+	if dot := strings.LastIndexByte(id, '.'); parts&ByPlan != 0 && dot >= 0 && !IsCounted(id) {
+		id = id[:dot]
+	}
+	edit := latest{parts: parts &^ ByPlan}
 	edit.client, edit.counter = hashClient(by, id)
 	v.addToOrder(t, v.inLines(edit, by, lines))
 }

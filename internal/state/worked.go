@@ -2,7 +2,7 @@ package state
 
 import "encoding/binary"
 
-// These attributes of a result say at which minute an edit has divided a booking's time, where its slots don't.
+// These attributes of a result say what its row doesn't about a booking's worked time.
 
 // SetLabelsFrom records that the booking's time before a minute stays under the labels that it had.
 func (r *Result) SetLabelsFrom(m Minute) { r.setMinute(tagLabels, m) }
@@ -10,22 +10,8 @@ func (r *Result) SetLabelsFrom(m Minute) { r.setMinute(tagLabels, m) }
 // LabelsFrom returns what SetLabelsFrom has recorded. Zero means that any new labels are for all the booking's time.
 func (r *Result) LabelsFrom() Minute { return minuteIn(r.attribute(tagLabels)) }
 
-// SetBound records the minute of a release that found nothing to give back, or of an amend that found all the booking's time over. An earlier amend may yet come, and must end there.
-func (r *Result) SetBound(m Minute) { r.setMinute(tagBound, m) }
-
-// boundPrefix starts the name of the key that has a booking's bound. It is kept as a sighting is. No id has a slash.
-const boundPrefix = "bound/"
-
-// Bound implements Reader.
-func (v *view) Bound(booking string) Minute {
-	return minuteIn(v.rows.extra(sightings, v.keyOf(boundPrefix+booking)))
-}
-
-func (v *view) noteBound(c *change, booking string) {
-	if at := c.attribute(tagBound); at != "" {
-		v.rows.setExtra(sightings, v.names.ids.intern(boundPrefix+booking), []byte(at))
-	}
-}
+// SetKeepsSlots records that the result has the slots of its booking, though that has ended. A cancel's has none.
+func (r *Result) SetKeepsSlots() { r.Attributes = WithAttribute(r.Attributes, tagKeepsSlots, "\x01") }
 
 func (r *Result) setMinute(tag uint8, m Minute) {
 	r.Attributes = WithAttribute(r.Attributes, tag, string(binary.AppendUvarint(nil, uint64(m))))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"emberline/client"
+	"emberline/internal/lab/model"
 )
 
 // changes follows, along the log, each author's amends of a booking, puts and moves of a resource, and puts of a hold.
@@ -89,6 +90,8 @@ func (c *checker) judgeVersion(sent *Event, r *request, b *body, result Result) 
 	switch now := versions[len(versions)-1].id; {
 	case now != named && c.foundNoSlots(c.request(named), b.author, versions[len(versions)-1].from, r.commit):
 		c.report.Met["version of an amend that failed"]++
+	case now != named && result.Outcome != Rejected && c.isOnItsWay(named, r) && (now == target(w) || model.CountedBefore(now, named)):
+		c.report.Met["version of an amend that was overtaken"]++
 	case now != named && result.Outcome != Rejected, now == named && result.Cause == client.Changed:
 		c.fail(Rules, sent, ids(r.id, target(w)), "%s names version %s and meets version %s, yet the log has %s", r.id, named, now, show(result))
 	case now != named:
@@ -96,6 +99,12 @@ func (c *checker) judgeVersion(sent *Event, r *request, b *body, result Result) 
 	default:
 		c.report.Met["same version"]++
 	}
+}
+
+// isOnItsWay reports whether an id is an earlier one of r's CLIENT, and has not committed before r.
+func (c *checker) isOnItsWay(id string, r *request) bool {
+	commit := c.request(id).commit
+	return model.CountedBefore(id, r.id) && (commit == 0 || commit > r.commit)
 }
 
 // foundNoSlots reports whether r is the author's, and was rejected for want of slots between two commits.

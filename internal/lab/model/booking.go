@@ -2,7 +2,6 @@ package model
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"emberline/client"
@@ -41,7 +40,6 @@ type booking struct {
 	slots   []slot
 	filled  *record // of the last book or amend that gave it more than it had
 	widened *record // likewise, but a slot that spans two which it had counts as more
-	bound   minute  // of the last release that found nothing to give back
 	moved   *record // of the last that had needs
 }
 
@@ -117,6 +115,8 @@ func (b *record) conclude(e *client.Entry, v verdict) {
 	op := e.Write.Book
 	b.labels, b.request = labels{ownerNamedIn(e), op.Crew, op.Incident, op.Note}, op.Request
 	switch {
+	case v.outcome == client.Booked && slices.Contains(v.causes, client.Superseded):
+		b.status, b.version = cancelled, b.id
 	case v.outcome == client.Booked:
 		b.status, b.version = active, b.id
 	case !b.noSlots || e.Shown == nil:
@@ -142,52 +142,43 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 	op, about := e.Write.Amend, subject{by.Name, ofBooking, b.id}
 	asked := partsOf(op)
 	sets := asked &^ m.overtaken(about, e, asked)
-	end := minute(math.MaxInt64)
-	if m.overtaken(about, e, shortenedPart) != 0 {
-		if end = endOf(b.slots); m.changesFrom(e) >= end || end > minuteOf(e.CommittedAt)+1 {
-			sets &^= slotsPart
-		}
-	} else if m.overtaken(about, e, boundPart) != 0 {
-		end = max(b.bound, endOf(b.slots))
-	}
+	released := m.overtaken(about, e, shortenedPart) != 0
+	sets &^= slotsPart.when(released)
+	ended, mayEdit := b.status == cancelled || b.status == diverted, by.Rights != crewRights || b.owner == by.Name
+	had, moved := b.booking, false
 	switch {
 	case b.write == nil && b.id != e.Write.ID:
 		return rejected(client.NotArrived)
 	case b.version == "" && !m.revives(e, by, b):
 		return rejected(unknownBooking)
-	case b.status == cancelled || b.status == diverted:
+	case ended && !mayEdit:
 		return rejected(cancelledCause)
-	case by.Rights == crewRights && b.owner != by.Name:
+	case !mayEdit:
 		return rejected(notOwner)
-	case sets == 0 || b.version == "" && sets&slotsPart == 0:
-		if m.overtaken(about, e, shortenedPart) == 0 && m.fillGap(e, b) {
-			return verdict{client.Booked, []client.Cause{client.Superseded}, b.slots}
+	case ended:
+		if moved, sets = m.catchUp(e, b, b.owner, op.IfVersion, false); !moved && sets == 0 {
+			return rejected(cancelledCause)
 		}
+	case asked&^sets&slotsPart != 0 && b.version != "":
+		moved, _ = m.catchUp(e, b, b.owner, op.IfVersion, released)
+	}
+	switch {
+	case ended:
+	case !moved && (sets == 0 || b.version == "" && sets&slotsPart == 0):
 		return rejected(client.Superseded)
-	case m.changed(cmp.Or(b.version, b.id), op.IfVersion, by):
+	case !moved && m.changed(e, b, cmp.Or(b.version, b.id)):
 		return rejected(client.Changed)
 	case sets&incidentPart != 0 && m.isFilled(&b.booking, *op.Incident), sets&incidentPart == 0 && m.isFilled(&b.booking, b.incident):
+		if moved {
+			m.release(b)
+			b.booking = had
+			m.claim(b, had.slots)
+		}
 		return rejected(client.Filled)
-	}
-	var causes []client.Cause // has superseded only if a later release has cut the slots short
-	if sets&slotsPart != 0 {
+	case sets&slotsPart != 0:
 		m.ask(e)
 		held := m.release(b)
-		m.until = end
-		ways := m.amendWays(e, m.withRegained(e, b, held))
-		m.until = 0
-		for i, way := range ways {
-			if since(way, end) != nil {
-				if e.Result.Cause == client.Superseded {
-					causes = []client.Cause{client.Superseded}
-				}
-				if ways[i] = before(way, end); ways[i] == nil && e.Result.Cause == client.Superseded {
-					m.claim(b, held)
-					return rejected(client.Superseded)
-				}
-			}
-		}
-		granted := choose(ways)
+		granted := choose(m.amendWays(e, m.withRegained(e, b, held)))
 		if granted == nil {
 			m.claim(b, held)
 			return m.unfilled()
@@ -196,11 +187,17 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 		if b.moved = m.record(e.Write.ID); !within(granted, held) {
 			b.filled = b.moved
 		}
-		if m.noteWidened(e, b, held); held != nil && endOf(held) < m.changesFrom(e) && end == math.MaxInt64 {
-			b.bound = m.changesFrom(e)
+		m.noteWidened(e, b, held)
+		b.status = active
+	}
+	for _, d := range b.history { // the cancel of its new owner may have come ahead of the book
+		if !ended && sets&ownerPart != 0 && d.Write.Cancel != nil && d.outcome == client.Applied && d.commit < b.commit && !m.lacked(d) &&
+			d.author() == op.For && authorOf(d.Entry).Rights == crewRights && believed(d.Entry, madeAt(d.Entry))+1 >= believed(e, madeAt(e)) {
+			m.claim(b, before(m.release(b), max(ownMoment(d.Entry), m.open)))
+			b.status, moved = cancelled, true
 		}
 	}
-	m.touch(b, e.Write.ID, active)
+	m.touch(b, e.Write.ID, b.status)
 	if sets&ownerPart != 0 {
 		b.owner = op.For
 	}
@@ -213,8 +210,10 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 	if sets&notePart != 0 {
 		b.note = *op.Note
 	}
-	m.noteEdit(about, e, sets)
-	return verdict{client.Booked, causes, b.slots}
+	if m.noteEdit(about, e, sets|slotsPart.when(moved)); moved || ended {
+		return caughtUp(client.Booked, b)
+	}
+	return verdict{outcome: client.Booked, slots: b.slots}
 }
 
 // noteWidened takes an edit that has left a booking its slots in place of some others.
@@ -236,16 +235,6 @@ func partsOf(op *client.Amend) parts {
 func (m *Model) touch(b *record, version string, s status) {
 	m.touched = append(m.touched, touch{b, b.labels, b.version == ""})
 	b.version, b.status = version, s
-}
-
-// changed reports whether a write names another version than a booking has. It may name the author's
-// own edit that got no slots, if nothing has changed the booking since.
-func (m *Model) changed(version, named string, by client.Author) bool {
-	if named == "" || version == "" || named == version {
-		return false
-	}
-	v := m.record(named)
-	return !v.noSlots || v.author != by.Name || v.write.Book != nil || m.record(version).commit > v.commit
 }
 
 // regains returns what a release was shown to leave of a lost book, if it can have all of that.
@@ -273,24 +262,26 @@ func (m *Model) releaseTime(e *client.Entry, by client.Author, b *record) verdic
 	case b.status == noBooking:
 		return rejected(unknownBooking)
 	case b.status != active && len(regained) == 0:
-		return m.endAgain(e, b, op.IfVersion)
+		return m.endAgain(e, b)
 	case by.Rights == crewRights && b.owner != by.Name:
 		return rejected(notOwner)
 	case m.overtaken(about, e, releasedPart) != 0:
+		if moved, _ := m.catchUp(e, b, b.owner, op.IfVersion, false); moved {
+			m.touch(b, e.Write.ID, active)
+			m.noteEdit(about, e, releasedPart)
+			return caughtUp(client.Applied, b)
+		}
 		return rejected(client.Superseded)
-	case m.changed(cmp.Or(b.version, b.id), op.IfVersion, by):
+	case m.changed(e, b, cmp.Or(b.version, b.id)):
 		return rejected(client.Changed)
 	}
-	had, at, sets := m.release(b), m.changesFrom(e), releasedPart
-	if since(had, at) == nil {
-		b.bound, sets = at, boundPart
-	}
-	m.claim(b, before(m.withRegained(e, b, append(had, before(regained, at)...)), at))
+	had := m.release(b)
+	m.claim(b, m.left(e, m.withRegained(e, b, slices.Concat(had, before(regained, m.changesFrom(e))))))
 	m.noteWidened(e, b, had)
 	if m.touch(b, e.Write.ID, active); b.slots == nil {
 		b.status = cancelled
 	}
-	m.noteEdit(about, e, sets)
+	m.noteEdit(about, e, releasedPart)
 	return verdict{outcome: client.Applied, slots: b.slots}
 }
 
@@ -298,7 +289,7 @@ func (m *Model) releaseTime(e *client.Entry, by client.Author, b *record) verdic
 const cancelsAheadMax = 8
 
 func (m *Model) cancel(e *client.Entry, by client.Author, b *record) verdict {
-	ifVersion, isCrew := e.Write.Cancel.IfVersion, by.Rights == crewRights
+	isCrew := by.Rights == crewRights
 	switch {
 	case b.down != "" && m.trial != nil:
 		m.trial.windows = append(m.trial.windows, b)
@@ -312,31 +303,39 @@ func (m *Model) cancel(e *client.Entry, by client.Author, b *record) verdict {
 	case b.write == nil:
 		b.cancelledBy = append(b.cancelledBy, by.Name)
 	case b.status != active:
-		return m.endAgain(e, b, ifVersion)
+		return m.endAgain(e, b)
 	case isCrew && b.owner != by.Name:
 		return rejected(notOwner)
-	case m.changed(b.version, ifVersion, by):
+	case m.changed(e, b, b.version):
 		return rejected(client.Changed)
 	default:
-		m.claim(b, before(m.withRegained(e, b, m.release(b)), m.changesFrom(e)))
+		m.claim(b, m.left(e, m.withRegained(e, b, m.release(b))))
 		m.touch(b, e.Write.ID, cancelled)
 	}
 	return verdict{outcome: client.Applied}
 }
 
 // endAgain takes a cancel or a release of what is no active booking.
-func (m *Model) endAgain(e *client.Entry, b *record, ifVersion string) verdict {
-	by, at := authorOf(e), m.changesFrom(e)
-	if m.changed(b.version, ifVersion, by) {
+func (m *Model) endAgain(e *client.Entry, b *record) verdict {
+	by := authorOf(e)
+	if m.changed(e, b, b.version) {
 		return rejected(client.Changed)
 	}
 	if by.Rights != crewRights || by.Name == b.owner {
 		if e.Shown == nil || len(e.Shown.Slots) == 0 {
 			b.giveUp()
 		}
-		if corrects(e.Write) && since(b.slots, at) != nil {
-			m.claim(b, before(m.release(b), at))
-			m.touch(b, e.Write.ID, b.status)
+		taken := without(b.slots, m.left(e, b.slots))
+		for _, d := range b.history {
+			if op := d.Write.Amend; e.Write.Release != nil && op != nil && op.Needs != nil && m.bounds(d, e) {
+				taken = before(taken, ownMoment(d.Entry))
+			}
+		}
+		if taken != nil {
+			m.claim(b, without(m.release(b), taken))
+			if m.touch(b, e.Write.ID, b.status); e.Write.Release != nil {
+				return verdict{outcome: client.Applied, slots: b.slots}
+			}
 		}
 	}
 	return verdict{outcome: client.Applied}

@@ -153,19 +153,19 @@ func (m *Model) breaches(e *client.Entry) (causes []client.Cause) {
 	add(client.Archived, m.isLate(e.Write) || slices.ContainsFunc(m.shownTo(e), func(s slot) bool { return s.start < m.open }))
 
 	own := m.record(e.Write.ID)
-	booking, ifVersion := own, ""
+	booking := own
 	if op := e.Write.Amend; op != nil {
-		booking, ifVersion = m.record(op.Booking), op.IfVersion
+		booking = m.record(op.Booking)
 	}
 	edited := booking.cancelled || booking.cancelledBy != nil || booking.status == cancelled || booking.status == diverted
 	edited = edited || e.Write.Amend != nil && by.Rights == crewRights && booking.owner != by.Name
-	add(client.BreachEdited, edited || m.changed(booking.version, ifVersion, by) || m.overtaken(subject{by.Name, ofBooking, booking.id}, e, slotsPart) != 0)
+	add(client.BreachEdited, edited || m.changed(e, booking, booking.version) || m.overtaken(subject{by.Name, ofBooking, booking.id}, e, slotsPart) != 0)
 	if e.Write.Amend != nil {
 		m.late = m.lateUntil(e)
 		cut := m.changesFrom(e)
 		add(client.Past, cut != madeAt(e))
 		add(client.BreachEdited, same(since(m.shownTo(e), cut), since(slotsOf(e.Result.Slots), cut))) // it has other worked time
-		add(client.BreachEdited, m.overtaken(subject{by.Name, ofBooking, booking.id}, e, boundPart|shortenedPart) != 0)
+		add(client.BreachEdited, m.overtaken(subject{by.Name, ofBooking, booking.id}, e, shortenedPart) != 0)
 	}
 	add(client.Filled, e.Result.Cause == client.Filled) // which is judged by itself
 	add(client.BreachRetried, own.write != nil || m.isForeign(e))

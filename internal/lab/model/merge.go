@@ -176,9 +176,6 @@ func shifts(f client.Fallback) []minute {
 
 // passes is the dependency check. Time that the booking has had, and that is over, needs none. Nor does an earlier end of a running slot.
 func (m *Model) passes(s slot, taken []slot) bool {
-	if s.choice == 0 && s.start < m.until && !m.meetsOwnHold(s) {
-		s.end = min(s.end, m.until)
-	}
 	endsEarly := s.choice == 0 && s.start == m.asker.cut && m.unclaimed([]slot{s}) &&
 		slices.ContainsFunc(m.asker.held, func(h slot) bool { return h.resource == s.resource && h.start < s.start && s.end < h.end })
 	if (endsEarly || s.end <= m.asker.moment && within([]slot{s}, m.asker.held)) && !slices.ContainsFunc(taken, s.clashes) {

@@ -48,15 +48,16 @@ type Model struct {
 	queries *cel.Env // for the conditions of plans
 
 	// These are of the write at hand.
-	commit   uint64
-	asker    asker
-	until    minute // where a later release ends the amend, or zero
-	late     minute // from which its edits count, if they are late
-	touched  []touch
-	outdated []string // the marks that may count for nothing
-	steps    []client.Entry
-	failed   int
-	trial    *trial
+	commit        uint64
+	asker         asker
+	spared        map[string][]slot // by the id of each of its edits; see givenSince
+	late          minute            // from which its edits count, if they are late
+	touched       []touch
+	outdated      []string // the marks that may count for nothing
+	steps         []client.Entry
+	outdatedSteps map[string]bool // those whose if_version fails on the state before their plan
+	failed        int
+	trial         *trial
 }
 
 // A record is what is known under an id.
@@ -73,6 +74,9 @@ type record struct {
 	cancelledBy []string // the crews that did so
 
 	booking
+	booked  []slot  // by its book
+	history []*deed // the other writes about the booking
+	plan    string  // the first that has had the id for a step
 }
 
 // New returns the state before the first commit.
@@ -102,6 +106,10 @@ type verdict struct {
 }
 
 func rejected(causes ...client.Cause) verdict { return verdict{client.Rejected, causes, nil} }
+
+func caughtUp(outcome client.Outcome, b *record) verdict {
+	return verdict{outcome, []client.Cause{client.Superseded}, b.slots}
+}
 
 // Commit applies the next entry of the committed order and returns an error if the rules
 // don't allow its recorded result. An entry without an author is an administrator's, and a
@@ -200,7 +208,7 @@ func (m *Model) execute(e *client.Entry, choose chooser) verdict {
 	m.commit, m.touched = m.commit+1, m.touched[:0]
 	v, free := m.takeID(e)
 	if free {
-		m.late = m.lateUntil(e)
+		m.late, m.spared = m.lateUntil(e), map[string][]slot{e.Write.ID: m.givenSince(e)}
 		v = m.try(e, authorOf(e), m.record(e.Write.ID), choose)
 		m.finish(e, v)
 	}
@@ -237,6 +245,7 @@ func (m *Model) finish(e *client.Entry, v verdict) {
 			m.numbered[m.numberOf(&own.booking)] = append(m.numbered[m.numberOf(&own.booking)], own)
 		}
 	}
+	m.noteDeed(e, v)
 	m.noteWant(e, v)
 }
 
@@ -276,11 +285,16 @@ func (m *Model) try(e *client.Entry, by client.Author, own *record, choose choos
 	case m.isLate(w):
 		return rejected(client.Archived)
 	case e.Shown != nil && e.Shown.Stands:
-		if op := w.Amend; op != nil && m.record(op.Booking).status == active && m.changed(m.record(op.Booking).version, op.IfVersion, by) {
+		if op := w.Amend; op != nil && m.record(op.Booking).status == active && m.changed(e, m.record(op.Booking), m.record(op.Booking).version) {
 			return rejected(client.Changed)
 		}
 		return rejected(e.Shown.Cause)
 	case (w.Book != nil || w.OutOfService != nil) && (own.cancelled || slices.Contains(own.cancelledBy, ownerNamedIn(e))):
+		if w.Book != nil {
+			if worked, _ := m.catchUp(e, own, ownerNamedIn(e), "", false); worked {
+				return caughtUp(client.Booked, own)
+			}
+		}
 		return rejected(cancelledCause)
 	}
 	applied := true

@@ -2,6 +2,7 @@ package model
 
 import (
 	"slices"
+	"strings"
 
 	"emberline/client"
 )
@@ -36,8 +37,7 @@ const (
 	tagsPart
 	servicePart
 	termsPart
-	shortenedPart // what an amend loses to a release that has given time back
-	boundPart     // of a release that found nothing to give back
+	shortenedPart // what an amend loses to a release
 )
 
 func (p parts) when(given bool) parts {
@@ -55,8 +55,34 @@ type edit struct {
 	set     parts
 }
 
-func editOf(e *client.Entry) edit {
+// orderID returns the plan's id for a step that was given none.
+func (m *Model) orderID(e *client.Entry) string {
 	id := e.Write.ID
+	if plan := m.record(id).plan; isCounted(plan) && !isCounted(id) && plan+"." == id[:strings.LastIndex(id, ".")+1] {
+		return plan
+	}
+	return id
+}
+
+func isCounted(id string) bool {
+	_, counted := counterOf(id, clientOf(id))
+	return counted
+}
+
+// CountedBefore reports whether two ids have one CLIENT, and the first has the lower COUNTER.
+func CountedBefore(first, second string) bool {
+	a, ok := counterOf(first, clientOf(first))
+	b, alike := counterOf(second, clientOf(first))
+	return ok && alike && a < b
+}
+
+// madeBefore reports whether two writes are of one author, and the first is the earlier in its order.
+func (m *Model) madeBefore(first, second *client.Entry) bool {
+	return authorOf(first).Name == authorOf(second).Name && new(m.editOf(first)).precedes(new(m.editOf(second)))
+}
+
+func (m *Model) editOf(e *client.Entry) edit {
+	id := m.orderID(e)
 	if n, counted := counterOf(id, clientOf(id)); counted {
 		return edit{client: clientOf(id), counter: n, lines: e.Lines}
 	}
@@ -73,14 +99,14 @@ func (x *edit) precedes(y *edit) bool {
 }
 
 func (m *Model) noteEdit(about subject, e *client.Entry, set parts) {
-	y := editOf(e)
+	y := m.editOf(e)
 	y.set = set
 	m.edits[about] = append(m.edits[about], y)
 }
 
 // overtaken returns those of the parts that a write asks for in which an edit that it precedes has taken effect.
 func (m *Model) overtaken(about subject, e *client.Entry, asked parts) (lost parts) {
-	x, later := editOf(e), m.edits[about]
+	x, later := m.editOf(e), m.edits[about]
 	anyLine := m.FromResults && e.Lines == nil && e.Result.Cause == client.Superseded
 	for i := range later {
 		if y := &later[i]; x.precedes(y) || anyLine && y.client != x.client && y.lines != nil {

@@ -99,7 +99,7 @@ func (m *Model) withRegained(e *client.Entry, b *record, held []slot) []slot {
 	m.ask(e)
 	defer m.ask(e)
 	m.asker.shown = without(before(shown, min(m.changesFrom(e), believed(e, madeAt(e)))), held)
-	unshown, held := without(held, m.shownTo(e)), slices.Clone(held)
+	unshown, held := without(held, slices.Concat(m.shownTo(e), shown)), slices.Clone(held)
 	for _, s := range m.asker.shown {
 		if !m.passes(s, held) || slices.ContainsFunc(unshown, func(o slot) bool { return o.overlaps(s.window) }) {
 			continue
@@ -110,42 +110,6 @@ func (m *Model) withRegained(e *client.Entry, b *record, held []slot) []slot {
 		}
 	}
 	return held
-}
-
-// fillGap gives a booking the hours that its owner has worked by a superseded amend, up to the edit that found it over.
-func (m *Model) fillGap(e *client.Entry, b *record) bool {
-	if b.status != active || b.owner != authorOf(e).Name || rewrites(e.Write) || e.Write.Amend.Needs == nil || m.trial != nil {
-		return false
-	}
-	made := m.changesFrom(e)
-	start, end := made, min(b.bound, minuteOf(e.CommittedAt))
-	for _, s := range b.slots {
-		if s.start > made {
-			end = min(end, s.start)
-		} else {
-			start = max(start, s.end)
-		}
-	}
-	m.ask(e)
-	m.asker.shown = before(since(m.asker.shown, start), end)
-	had := m.release(b)
-	held := slices.Clone(had)
-	for _, s := range m.asker.shown {
-		if !m.passes(s, held) {
-			continue
-		} else if i := slices.IndexFunc(held, s.continues); i >= 0 {
-			held[i].end = s.end
-		} else {
-			held = append(held, s)
-		}
-	}
-	if m.claim(b, held); same(held, had) {
-		return false
-	}
-	m.touch(b, e.Write.ID, active)
-	b.moved = m.record(e.Write.ID)
-	b.filled, b.widened = b.moved, b.moved
-	return true
 }
 
 // continues reports whether s begins where another slot of its resource ends.
@@ -164,9 +128,9 @@ func (m *Model) amendWays(e *client.Entry, held []slot) [][]slot {
 		if way == nil {
 			continue
 		}
-		worked := before(held, cut)
+		worked := m.left(e, held)
 		if !rewrites(e.Write) {
-			worked = without(before(held, m.asker.moment), without(since(held, cut), m.goesOnWith(e)))
+			worked = without(before(held, m.asker.moment), without(since(held, cut), slices.Concat(m.goesOnWith(e), m.spared[e.Write.ID])))
 		} else if slices.ContainsFunc(way, func(s slot) bool { return s.choice != 0 }) {
 			worked = without(before(held, max(cut, believed(e, madeAt(e)))), way)
 		}

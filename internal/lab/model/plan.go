@@ -53,6 +53,15 @@ func (m *Model) commitPlan(e *client.Entry) (err error) {
 	steps, alternatives := stepsOf(e)
 	var chosen []client.Entry
 	m.commit, m.touched, m.steps = m.commit+1, m.touched[:0], steps
+	m.outdatedSteps = map[string]bool{}
+	for i := range steps {
+		if own := m.record(steps[i].Write.ID); own.write == nil {
+			own.plan = e.Write.ID
+		}
+		if b := m.record(targetOf(steps[i].Write)); b.status != noBooking {
+			m.outdatedSteps[steps[i].Write.ID] = m.changed(&steps[i], b, cmp.Or(b.version, b.id))
+		}
+	}
 	v, free := m.takeID(e)
 	if free {
 		if v, chosen, err = m.choose(e, alternatives); err != nil {
@@ -89,20 +98,37 @@ func (m *Model) choose(e *client.Entry, alternatives [][]client.Entry) (v verdic
 	}
 	var failed *failure // the first
 	for _, n := range orderOfTrial(e) {
-		if !m.isTrue(e.Write.Plan[n].If, e.Site) {
+		superseded := slices.ContainsFunc(alternatives[n], m.isSuperseded)
+		if met := m.isTrue(e.Write.Plan[n].If, e.Site); !met && superseded {
+			return rejected(client.Superseded), nil, nil
+		} else if !met {
 			continue
 		} else if a := e.Result.Alternative; a != nil && *a == n {
 			return verdict{outcome: client.Applied}, alternatives[n], m.carryOut(alternatives[n])
 		}
 		f := m.findFailure(alternatives[n], func(f *failure) bool {
-			return failed != nil || e.Result.Outcome != client.Rejected || f.explains(e.Result.Cause) && f.step == &m.steps[m.failed]
+			return failed != nil || e.Result.Outcome != client.Rejected || e.Result.Cause == client.Superseded || f.explains(e.Result.Cause) && f.step == &m.steps[m.failed]
 		})
 		if f == nil {
 			return v, nil, fmt.Errorf("is %s (%s, in step %d), but the rules don't let alternative %d fail so", e.Result.Outcome, e.Result.Cause, m.failed, n)
 		}
-		failed = cmp.Or(failed, f)
+		if failed = cmp.Or(failed, f); superseded {
+			return rejected(client.Superseded), nil, nil
+		}
 	}
 	return cmp.Or(failed, &failure{verdict: rejected(client.Unmet)}).verdict, nil, nil
+}
+
+// isSuperseded reports whether a step's author has since changed some part of what it edits.
+func (m *Model) isSuperseded(s client.Entry) bool {
+	b, asked := m.record(targetOf(s.Write)), releasedPart.when(s.Write.Release != nil)
+	if op := s.Write.Amend; op != nil {
+		asked = partsOf(op) | shortenedPart.when(op.Needs != nil)
+	}
+	if b.status != active {
+		return asked != 0 && b.status == cancelled && CountedBefore(m.orderID(&s), b.version)
+	}
+	return m.overtaken(subject{authorOf(&s).Name, ofBooking, b.id}, &s, asked) != 0
 }
 
 func orderOfTrial(e *client.Entry) (order []int) {
@@ -128,6 +154,9 @@ func (m *Model) passOver(plan, s *client.Entry) {
 		s.Result.Cause = cause
 	}
 	if _, free := m.takeID(s); free {
+		if cause == client.NotChosen && m.outdatedSteps[s.Write.ID] {
+			cause = client.Changed
+		}
 		s.Result.Outcome, s.Result.Cause = client.Rejected, cause
 		m.finishStep(s, rejected(cause))
 		own.noSlots = cause == client.NotChosen && s.Write.Book == nil

@@ -22,9 +22,10 @@ type failure struct {
 // run decides some steps in order, until one fails. It asks for a chooser just before each.
 func (m *Model) run(steps []client.Entry, chooserOf func(step *client.Entry) chooser) *failure {
 	m.trial = &trial{lifted: map[*record]bool{}}
-	m.late = 0
+	m.late, m.spared = 0, map[string][]slot{}
 	for i := range steps {
 		m.late = max(m.late, m.lateUntil(&steps[i]))
+		m.spared[steps[i].Write.ID] = m.givenSince(&steps[i])
 	}
 	held := map[*record][]slot{}
 	for i := range steps {
@@ -64,11 +65,11 @@ func (m *Model) run(steps []client.Entry, chooserOf func(step *client.Entry) cho
 func (m *Model) retained(e *client.Entry, held []slot) []slot {
 	op, cut := e.Write.Amend, m.changesFrom(e)
 	if op == nil {
-		return before(held, cut)
+		return m.left(e, held)
 	} else if op.Needs == nil {
 		return held
 	}
-	goes := since(held, cut)
+	goes := without(since(held, cut), m.spared[e.Write.ID])
 	if !op.Rewrite {
 		goes = without(goes, before(m.goesOnWith(e), minuteOf(e.CommittedAt)))
 	}
@@ -96,7 +97,7 @@ func (m *Model) carryOut(steps []client.Entry) error {
 			outcome = client.Booked
 		}
 		var slots []slot
-		if b := m.record(targetOf(s.Write)); b.version == s.Write.ID && b.status == active {
+		if b := m.record(targetOf(s.Write)); b.version == s.Write.ID && s.Write.Cancel == nil {
 			slots = b.slots
 		}
 		if s.Result.Outcome != outcome || !slices.Equal(slotsOf(s.Result.Slots), slots) {

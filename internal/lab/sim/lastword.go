@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -60,11 +61,7 @@ func partsOf(w *client.Write, before, after snapshot) (subject string, parts []p
 	}
 	was, now := before.booking, after.booking
 	if op := w.Amend; op != nil {
-		yields := "released"
-		if end := state.EndOf(now.Slots); end <= max(before.bound, state.EndOf(was.Slots)) {
-			yields = "" // it has taken back nothing that a release gave up; the model says whether it may do that much
-		}
-		add(op.Needs != nil && !onlyFillsGap(was.Slots, now.Slots, before.bound), part{"slots", yields, !state.SameSlots(was.Slots, now.Slots)})
+		add(op.Needs != nil, part{"slots", "released", !state.SameSlots(was.Slots, now.Slots)})
 		add(op.For != "", part{"owner", "", was.Owner != now.Owner})
 		add(op.Crew != nil, part{"crew", "", was.Crew != now.Crew})
 		add(op.Incident != nil, part{"incident", "", was.Incident != now.Incident})
@@ -79,14 +76,33 @@ func partsOf(w *client.Write, before, after snapshot) (subject string, parts []p
 	return targetOf(w) + " " + after.resource.ID, parts
 }
 
-// onlyFillsGap reports whether a booking has got more time, all of it before the edit that found the booking over, and has lost none.
-func onlyFillsGap(was, now []state.Slot, bound state.Minute) bool {
-	for i, s := range now {
-		if i < len(was) && (s.Resource != was[i].Resource || !s.Contains(was[i].Window)) || (i >= len(was) || s != was[i]) && s.End > bound {
-			return false
+// moment returns the first minute that an amend or a release may change.
+func (y word) moment() state.Minute {
+	r := requestOf(y.Write)
+	made, accepted := r.Made, state.Minute(r.Accepted/60)
+	if i := slices.IndexFunc(r.Steps, func(s booking.Step) bool { return s.ID == y.ID }); i >= 0 {
+		r = &r.Steps[i].Request
+	}
+	if r.Rewrite {
+		return 0
+	} else if r.Op == booking.Release {
+		return cmp.Or(r.At, made, r.Shown.At, accepted)
+	}
+	return cmp.Or(made, accepted)
+}
+
+// holdsFrom reports whether some slots have every minute of some others, from a time on.
+func holdsFrom(slots, others []state.Slot, from state.Minute) bool {
+	for _, o := range others {
+		for at := max(o.Start, from); at < o.End; {
+			i := slices.IndexFunc(slots, func(s state.Slot) bool { return s.Resource == o.Resource && s.Start <= at && at < s.End })
+			if i < 0 {
+				return false
+			}
+			at = slots[i].End
 		}
 	}
-	return len(now) >= len(was) && !state.SameSlots(was, now)
+	return true
 }
 
 // take is given each write that commits first under its id and is not rejected.
@@ -98,7 +114,11 @@ func (lw lastWords) take(w authored, x word, before, after snapshot) error {
 		if p.name != "released" { // releases don't undo each other
 			later = append(later, lw.effect[of]...)
 		}
-		undone := slices.IndexFunc(later, func(y word) bool { return lw.precedes(x, y) })
+		undone := slices.IndexFunc(later, func(y word) bool {
+			was, now := before.booking.Slots, after.booking.Slots
+			onlyEarlier := p.yields != "" && !state.SameSlots(was, now) && holdsFrom(was, now, y.moment()) && holdsFrom(now, was, y.moment())
+			return lw.precedes(x, y) && !onlyEarlier
+		})
 		if undone >= 0 && (p.changed || len(parts) == 1) {
 			return fmt.Errorf("commits %s, which undoes the %s of %s, though its client made that later", w.ID, p.name, later[undone].ID)
 		} else if p.changed || len(parts) == 1 {

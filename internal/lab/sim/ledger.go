@@ -380,7 +380,7 @@ func (l *ledger) findBodiless(w *accepted, got *bayou.Entry) {
 		result, _ := l.rules.Decide(l.tables, w.Write)
 		return result == got.Result || got.ID == "" && l.rules.Declines(l.tables, w.Write, result) != ""
 	}
-	if clear(l.bodiless); l.truncated == 0 || l.first[w.ID] != 0 || booking.AuthorOf(w.Body).Rights < state.Dispatcher || gives() {
+	if clear(l.bodiless); l.truncated == 0 || l.first[w.ID] != 0 || gives() {
 		return
 	}
 	asked := slices.DeleteFunc(slices.Sorted(maps.Keys(l.bodiless)), func(c bayou.CSN) bool { return c > l.truncated })

@@ -82,13 +82,12 @@ func (e *entry) readRows() (rows []state.Row) {
 // A snapshot has the booking and the resource that a write is about.
 type snapshot struct {
 	booking  state.Booking
-	bound    state.Minute
 	resource state.Resource
 }
 
 func (l *ledger) snapshot(w authored) (s snapshot) {
 	s.booking, _ = l.tables.Booking(targetOf(w.Write))
-	s.booking.Slots, s.bound = slices.Clone(s.booking.Slots), l.tables.Bound(s.booking.ID)
+	s.booking.Slots = slices.Clone(s.booking.Slots)
 	if r, known := l.model.Resource(w.resource()); known {
 		s.resource, _, _ = l.tables.Resource(r.ID)
 	}

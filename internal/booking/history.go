@@ -1,0 +1,99 @@
+package booking
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+// The state has a booking as it is now. What became of it when is in the log, so only the primary can ask that.
+
+// historyReadsMax is how many commits one write may read from the histories of its bookings.
+const historyReadsMax = 1024
+
+// A pastWrite is a committed write or step that has got its id.
+type pastWrite struct {
+	id  string
+	req *Request // nil if the primary lacks its body
+	res state.Result
+}
+
+// left returns the row that the write has given a booking, if it has made or changed that.
+func (p *pastWrite) left(booking string) (row state.Row, changed bool) {
+	for i := range p.res.Effects {
+		if e := &p.res.Effects[i]; editsRow(e) && e.Status <= state.StatusDiverted && cmp.Or(e.Booking, p.id) == booking {
+			return e.Row(p.id, p.res.By), true
+		}
+	}
+	for id := range p.res.Changed { // the results of levels 1 and 2 state no rows
+		changed = changed || cmp.Or(id, p.id) == booking
+	}
+	return row, changed
+}
+
+// recalls reports whether the rules can read the log while they decide a request.
+func (rs *Rules) recalls(req *Request) bool {
+	return req.final && req.keepsPast && rs.log.commit != nil
+}
+
+// history yields the writes about a booking, the newest first. It ends with nil if the write at hand may read no more of them.
+func (rs *Rules) history(r state.Reader, req *Request, booking string) iter.Seq[*pastWrite] {
+	return func(yield func(*pastWrite) bool) {
+		for _, commit := range slices.Backward(r.History(booking)) {
+			writes, known := rs.log.read[commit]
+			if !known {
+				if len(rs.log.read) == historyReadsMax {
+					yield(nil)
+					return
+				}
+				writes = rs.log.readCommit(commit)
+				req.looked += workPerRecall * latestPerWork
+			}
+			req.looked += len(writes)
+			for i := range writes {
+				p := &writes[i]
+				if _, changed := p.left(booking); (changed || p.id == booking || p.res.Booking() == booking) && !yield(p) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// readCommit decodes the write of a commit, or else its steps, and keeps them for the rest of the write at hand.
+func (l *pastLog) readCommit(commit uint64) (writes []pastWrite) {
+	id, body, result := l.commit(bayou.CSN(commit))
+	whole := new(Request)
+	hasBody := body != "" && whole.Decode(body) == nil
+	add := func(part, result string, req *Request) {
+		p := pastWrite{id: part}
+		if p.res.Decode(result) != nil || p.res.Outcome.Repeats() {
+			return
+		}
+		if hasBody && req != nil {
+			p.req, req.Site = req, cmp.Or(p.res.Site(), req.Site)
+			req.timing = timing{keepsPast: true, final: p.res.At != 0, moment: state.Minute(p.res.At / 60), orderID: orderID(id, part)}
+		}
+		writes = append(writes, p)
+	}
+	steps := state.StepsOf(result)
+	for i, s := range steps {
+		var req *Request
+		if i < len(whole.Steps) {
+			whole.share(&whole.Steps[i])
+			req = &whole.Steps[i].Request
+		}
+		add(s.ID, s.Result, req)
+	}
+	if steps == nil {
+		add(id, result, whole)
+	}
+	if l.read == nil {
+		l.read = map[uint64][]pastWrite{}
+	}
+	l.read[commit] = writes
+	return writes
+}

@@ -1,0 +1,214 @@
+package booking
+
+import (
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+// Writes about a booking can commit in another order than they were made in. One rule gives the booking the same hours
+// in any order: a write that has been overtaken still counts from its own moment until that of the first write which has overtaken it.
+// A write is overtaken by its session's later amends and releases, and by anything that has ended the booking after the write was made.
+//
+// Only the primary knows those moments. A view takes an overtaken write to have no time at all. See journal/overtaken-edits.md.
+
+// overtakenAt returns the minute until which an overtaken request counts, or zero if it doesn't or that can't be known. It
+// also returns the labels that its session has set since, which the state forgets when a booking ends.
+func (rs *Rules) overtakenAt(r state.Reader, req *Request, row *state.Row) (until state.Minute, later Parts) {
+	until = state.MinuteMax
+	for p := range rs.history(r, req, row.ID) {
+		if p == nil {
+			return 0, 0
+		}
+		left, changed := p.left(row.ID)
+		ends := changed && left.Status > state.StatusActive && p.res.Cause != state.CauseSuperseded
+		switch o := p.req; {
+		case p.id == row.ID:
+		case ends && p.res.Outcome == state.Booked: // a divert
+			until = min(until, req.ifMadeBefore(state.EndOf(left.Slots)))
+		case o == nil:
+			if p.res.Outcome != state.Rejected && (ends || p.res.By == req.By.Name) && p.res.At/60+1 >= uint32(req.firstMade()) {
+				return 0, 0
+			}
+		case o.Op == Release && o.precedes(req): // it may have shortened the booking after that had ended
+		case ends, o.Op == Cancel && p.res.Outcome == state.Applied && mayEdit(row, o):
+			until = min(until, req.ifMadeBefore(max(o.changesFrom(0), state.EndOf(left.Slots))))
+		case p.overtakes(req):
+			if later |= o.amends(); o.Op == Release || len(o.Needs) > 0 {
+				until = min(until, o.changesFrom(0))
+			}
+		}
+	}
+	return until % state.MinuteMax, later
+}
+
+// overtakes reports whether an edit bounds an earlier one of its session. It does even if it was overtaken itself, and found nothing to change.
+func (p *pastWrite) overtakes(req *Request) bool {
+	return p.req != nil && req.precedes(p.req) && (p.res.Outcome != state.Rejected || p.wasOvertaken() && !p.req.Rewrite)
+}
+
+// wasOvertaken reports whether an edit has had no effect only because others came first.
+func (p *pastWrite) wasOvertaken() bool {
+	return p.res.Outcome == state.Rejected && (p.res.Cause == state.CauseSuperseded || p.res.Cause == state.CauseCancelled)
+}
+
+// ifMadeBefore returns the minute at which a booking has ended, or zero if the request was made only then or later.
+func (r *Request) ifMadeBefore(end state.Minute) state.Minute {
+	if r.believed(r.firstMade()) < end {
+		return end
+	}
+	return 0
+}
+
+// catchUp gives a row the hours that an overtaken request has left it. It reports whether that has changed the row, and returns
+// the labels that the request may still set if the booking has ended. The log is read only if the request could matter.
+func (rs *Rules) catchUp(r state.Reader, req *Request, row *state.Row, later Parts) (changed bool, labels Parts) {
+	span := state.Window{Start: req.changesFrom(r.Season().Before), End: req.moment + 1}
+	if !rs.recalls(req) {
+		return false, 0
+	} else if req.Op == Book {
+		span.Start = r.Season().Before
+	} else if !req.corrects() {
+		span.Start = max(req.believed(req.firstMade()), r.Season().Before) // it is late only by what it takes within its span
+	}
+	if later&releasedPart != 0 {
+		span.End = state.MinuteMax // only a release can have a moment that is yet to come
+	}
+	shown, held := inWindow(req.goesOnWith(), span), inWindow(row.Slots, span)
+	relabels := row.Status != state.StatusActive && req.amends()&^slotsPart != 0 && len(held) > 0
+	moves := (req.Op != Amend || len(req.Needs) > 0) && (!sameTime(shown, held) || len(without(req.Shown.Unsettled, row.Slots)) > 0)
+	if !relabels && !moves {
+		return false, 0
+	}
+	until, set := rs.overtakenAt(r, req, row)
+	span.End = min(span.End, until)
+	if taken := inWindow(without(held, shown), span); moves && req.By.Rights >= state.Dispatcher && !req.corrects() && rs.isLate(r, req, row, taken) {
+		span.Start = state.EndOf(before(taken, req.moment))
+	}
+	if span.End <= span.Start || req.IfVersion != "" && !rs.isUndisturbed(r, req, true) {
+		return false, 0
+	}
+	if moves {
+		slots := rs.merge.splice(r, req, rs.merge.regain(r, req, row, span.Start), span)
+		if changed = len(slots) > 0 && len(slots) <= state.SlotsMax && !sameTime(slots, row.Slots); changed {
+			row.Slots = slots
+		}
+	}
+	setIf(&labels, req.amends()&^slotsPart&^set, changed || relabels)
+	return changed, labels
+}
+
+// splice returns a booking's slots with those that a request was shown in their place, within a span. Where a stretch
+// of the new ones is not free, the booking keeps what it held.
+func (m *merge) splice(r state.Reader, req *Request, held []state.Slot, span state.Window) []state.Slot {
+	shown := inWindow(req.goesOnWith(), span)
+	wanted, leaves := without(shown, held), without(without(inWindow(held, span), shown), req.spared)
+	claim := *req
+	if claim.Divert = nil; len(req.Shown.Slots) > 0 {
+		claim.Shown.Slots = wanted // which opens its site's hold
+	}
+	var granted []state.Slot
+	for _, s := range wanted {
+		if !slices.ContainsFunc(granted, s.Clashes) && m.allFree(r, &claim, []state.Slot{s}) {
+			granted = append(granted, s)
+		} else {
+			leaves = append(before(leaves, s.Start), since(leaves, s.End)...)
+		}
+	}
+	held = slices.Clone(without(held, leaves))
+	for _, s := range granted {
+		held = joined(held, s)
+	}
+	// The slots of the later edit stay first. The rest are in the order of the answer, which is compared with them.
+	answer := req.goesOnWith()
+	rank := func(s state.Slot) int {
+		i := slices.IndexFunc(answer, s.Clashes)
+		setIf(&i, len(answer), i < 0)
+		setIf(&i, -1, s.End > span.End)
+		return i
+	}
+	slices.SortStableFunc(held, func(a, b state.Slot) int { return rank(a) - rank(b) })
+	return held
+}
+
+// bookUntilCancelled is for a book whose cancel has come ahead. The booking is made, and cancelled, if its crew has worked any of it.
+func (rs *Rules) bookUntilCancelled(r state.Reader, w *bayou.Write, req *Request, res *state.Result) {
+	row := req.newRow(w.ID, state.StatusCancelled)
+	if worked, _ := rs.catchUp(r, req, &row, 0); worked {
+		res.Outcome, res.Cause = state.Booked, state.CauseSuperseded
+		putRow(res, w, &row).Note = req.Note
+		res.SetKeepsSlots()
+	}
+}
+
+// amendEnded is for an amend of a booking that has been cancelled or diverted.
+func (rs *Rules) amendEnded(r state.Reader, w *bayou.Write, req *Request, res *state.Result, row *state.Row) {
+	if res.Cause = state.CauseCancelled; !mayEdit(row, req) {
+		return
+	}
+	if moved, parts := rs.catchUp(r, req, row, 0); moved || parts != 0 {
+		res.Outcome, res.Cause = state.Booked, state.CauseSuperseded
+		putAmended(r, w, req, res, row, parts)
+	}
+}
+
+// shortensEnded is for a cancel or a release of a booking that has ended. It takes from the row the hours that
+// were not worked after all, and reports whether there were any.
+func (rs *Rules) shortensEnded(r state.Reader, req *Request, row *state.Row, at state.Minute) bool {
+	if !req.keepsPast || !mayEdit(row, req) {
+		return false
+	}
+	taken := without(since(row.Slots, at), req.spared)
+	if len(taken) > 0 && req.Op == Release && rs.recalls(req) {
+		for p := range rs.history(r, req, row.ID) {
+			if p != nil && p.overtakes(req) && len(p.req.Needs) > 0 {
+				taken = before(taken, p.req.changesFrom(0))
+			}
+		}
+	}
+	row.Slots = without(row.Slots, taken)
+	return len(taken) > 0
+}
+
+// endIfCancelledAhead is for an amend that hands a booking over. If the new owner has cancelled it since, but before
+// the book had arrived, that cancel now ends it.
+func (rs *Rules) endIfCancelledAhead(r state.Reader, req *Request, res *state.Result, row *state.Row) {
+	if !rs.recalls(req) {
+		return
+	}
+	for p := range rs.history(r, req, row.ID) {
+		if p != nil && p.req != nil && p.res.Cause == state.CauseIfOwn && p.res.By == req.For && p.req.countsFrom()+1 >= req.believed(req.firstMade()) {
+			res.Cause, res.Need = state.CauseSuperseded, 0
+			row.Status, row.Slots = state.StatusCancelled, before(row.Slots, p.req.changesFrom(r.Season().Before))
+		}
+	}
+}
+
+// givenSince returns the time that has passed, of all that other sites have given a booking after an edit was made.
+// The edit's author can't have meant that. Two right clocks can be in neighbouring minutes, so those count as one.
+func (rs *Rules) givenSince(r state.Reader, req *Request, row *state.Row) (given []state.Slot) {
+	made := req.firstMade() + 1
+	if !rs.recalls(req) || made >= req.moment || row.Version == row.ID || row.Version == req.IfVersion {
+		return nil
+	} else if req.Op == Amend && len(req.Needs) == 0 || len(before(req.givesUp(row.Slots, req.changesFrom(0)), req.moment)) == 0 {
+		return nil
+	}
+	var next []state.Slot // as the write after p has left them, if that is such a one
+	for p := range rs.history(r, req, row.ID) {
+		if p == nil {
+			break
+		}
+		left, changed := p.left(row.ID)
+		if !changed {
+			continue
+		}
+		given, next = append(given, without(next, left.Slots)...), nil
+		if o := p.req; state.Minute(p.res.At/60) < made {
+			break
+		} else if o != nil && o.Op == Amend && o.countsFrom() > made && o.Site != req.Site && !o.precedes(req) {
+			next = left.Slots
+		}
+	}
+	return before(given, req.moment)
+}

@@ -1,0 +1,219 @@
+package booking
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"emberline/internal/state"
+)
+
+func guarded(version string) func(*Request) { return func(r *Request) { r.IfVersion = version } }
+
+func naming(crew string) func(*Request) {
+	return func(r *Request) { r.Sets, r.Crew = r.Sets|CrewPart, crew }
+}
+
+func TestASessionsEditsLeaveTheSameHoursInAnyOrder(t *testing.T) {
+	for seed := range uint64(500) {
+		rng, f := rand.New(rand.NewPCG(seed, 0)), newFire(t)
+		f.do("a:1", wants("A60-180"), "booked A60-180")
+		want := []state.Slot{{Resource: "A", Window: state.Window{Start: 60, End: 180}}}
+		var desks []*desk
+		var story []string
+		count := 2 + rng.IntN(4)
+		for f.now = 61; len(desks) < count; f.now += state.Minute(40 * rng.IntN(3)) {
+			id, edit := fmt.Sprint("a:", 2+len(desks)), releaseOf("a:1", 0)
+			switch start := f.now + state.Minute(20*rng.IntN(2)); rng.IntN(6) {
+			case 0:
+				setIf(&edit, cancelOf("a:1"), len(desks) == count-1)
+				want = before(want, f.now)
+			case 1:
+				edit.At = f.now + state.Minute(rng.IntN(200))
+				want = before(want, edit.At)
+			default:
+				edit = wants(fmt.Sprintf("%c%d-%d", 'A'+rng.IntN(3), start, int(start)+1+rng.IntN(200))).of("a:1")
+				if want = append(before(want, f.now), edit.firstChoices(nil, 0)...); rng.IntN(3) == 0 {
+					edit = edit.with(naming(id))
+				}
+			}
+			story = append(story, fmt.Sprint(f.now, " ", edit.Op, " ", edit.At, " ", spell(edit.firstChoices(nil, 0))))
+			if edit.Op != Cancel && rng.IntN(3) == 0 {
+				edit = planning("", anyway(edit))
+				edit.Steps[0].ID = id + ".0"
+			}
+			desks = append(desks, f.leave(id))
+			desks[len(desks)-1].answer(id, edit)
+		}
+		f.rules.Tick(f.now.Time().Add(time.Second))
+		order := rng.Perm(count)
+		for _, i := range order {
+			f.pass(desks[i].waiting[0])
+		}
+		if got, _ := f.Booking("a:1"); !sameTime(got.Slots, want) {
+			t.Fatalf("seed %d: %q in the order %v leave %s, want %s", seed, story, order, spell(got.Slots), spell(want))
+		}
+	}
+}
+
+func TestAnOvertakenWriteCountsUntilTheNext(t *testing.T) {
+	extension := wants("A60-300").of("a:1")
+	extended := func(f *fire, r Request) *desk {
+		camp := f.leave("camp")
+		camp.answer("a:2", r)
+		f.now = 250
+		return camp
+	}
+	shiftStories(t, map[string]func(f *fire){
+		"a cancel overtakes its book": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:2", wants("B100-300"), "booked B100-300")
+			camp.send("a:3", wants("C250-300"), "booked C250-300")
+			f.now = 200
+			f.do("a:4", cancelOf("a:2"), "applied")
+			f.do("a:5", cancelOf("a:3"), "applied")
+			f.now = 400
+			camp.returns("booked B100-200", "rejected cancelled")
+			equal(f.T, "it is cancelled", f.Standing("a:2").Cancelled, true)
+		},
+		"a crew's cancel overtakes the book and the handover that made it the owner": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("d:1", wants("B100-300").from(dispatcher), "booked B100-300")
+			camp.send("d:2", Request{Op: Amend, Booking: "d:1"}.with(forAna), "booked B100-300")
+			f.now = 200
+			f.do("b:1", cancelOf("d:1").from(ben).with(rewriting), "applied")
+			f.do("a:2", cancelOf("d:1"), "applied")
+			camp.returns("booked B100-300", "booked B100-200")
+			equal(f.T, "it is cancelled", f.Standing("d:1").Cancelled, true)
+		},
+		"a cancel overtakes an extension and its label": func(f *fire) {
+			camp := extended(f, extension.with(naming("relief")))
+			f.do("a:3", cancelOf("a:1"), "applied")
+			camp.returns("booked A60-250")
+			b, _ := f.Booking("a:1")
+			equal(f.T, "the booking", fmt.Sprint(b.Cancelled, " ", b.Crew), "true relief")
+		},
+		"so does a dispatcher's": func(f *fire) {
+			camp := extended(f, extension)
+			f.do("d:1", cancelOf("a:1").from(dispatcher), "applied")
+			camp.returns("booked A60-250")
+		},
+		"a correction leaves it nothing": func(f *fire) {
+			camp := extended(f, extension)
+			f.do("a:3", cancelOf("a:1").with(rewriting), "applied")
+			camp.returns("rejected cancelled")
+		},
+		"a rewrite that is made after the cancel is not overtaken": func(f *fire) {
+			f.do("a:2", cancelOf("a:1"), "applied")
+			f.do("a:3", wants("B60-90").of("a:1").with(rewriting).with(func(r *Request) { r.Keep = false }), "rejected cancelled")
+		},
+		"it takes no other crew's time": func(f *fire) {
+			camp := extended(f, wants("B100-300").of("a:1"))
+			f.do("b:1", wants("B170-190").from(ben), "booked B170-190")
+			f.do("a:3", cancelOf("a:1"), "applied")
+			camp.returns("rejected cancelled")
+			f.holds("a:1", "A60-180")
+		},
+		"a chain of guards holds": func(f *fire) {
+			camp := extended(f, extension.with(guarded("a:1")))
+			camp.send("a:3", wants("B250-400").of("a:1").with(guarded("a:2")), "booked B250-400+A60-250")
+			f.now = 280
+			f.do("a:4", wants("C280-400").of("a:1").with(guarded("a:3")), "booked C280-400+A60-180")
+			camp.returns("booked C280-400+A60-280", "booked C280-400+B250-280+A60-250")
+			f.do("a:5", cancelOf("a:1").with(guarded("a:4")), "applied")
+		},
+		"but not past another's change": func(f *fire) {
+			camp := extended(f, extension.with(guarded("a:1")))
+			f.do("d:1", wants("B60-180").of("a:1").from(dispatcher).with(rewriting), "booked B60-180")
+			f.do("a:3", cancelOf("a:1").with(guarded("a:2")), "rejected changed")
+			f.do("a:4", cancelOf("a:1"), "applied")
+			camp.returns("rejected cancelled")
+		},
+		"nor does an overtaken edit hide one": func(f *fire) {
+			camp := extended(f, extension)
+			f.do("a:3", wants("C280-400").of("a:1"), "booked C280-400+A60-180")
+			f.do("d:1", wants("B280-400").of("a:1").from(dispatcher), "booked B280-400+A60-180")
+			camp.returns("booked B280-400+A60-250")
+			f.do("a:4", cancelOf("a:1").with(guarded("a:3")), "rejected changed")
+		},
+		"a primary that lacks the later edit lets it stand whole": func(f *fire) {
+			camp := extended(f, extension)
+			f.do("a:3", wants("B60-70").of("a:1").with(rewriting), "booked B60-70")
+			for _, e := range f.log {
+				e.Body = ""
+			}
+			camp.returns("rejected superseded")
+		},
+	})
+}
+
+func TestAnEditTakesOnlyHoursThatItCouldHaveMeant(t *testing.T) {
+	releasedThenGiven := func(site string, given, committed state.Minute, want string) func(*fire) {
+		return func(f *fire) {
+			camp, other := f.leave("camp"), f.leave(site)
+			camp.send("a:2", releaseOf("a:1", 0), "applied A60-100")
+			f.now = given
+			other.answer("d:1", wants("B120-180").of("a:1").from(dispatcher))
+			other.returns(fmt.Sprint("booked B120-180+A60-", given))
+			f.now = committed
+			camp.returns(want)
+		}
+	}
+	shiftStories(t, map[string]func(f *fire){
+		"time that was given since stays": releasedThenGiven("office", 120, 200, "applied B120-180+A60-100"),
+		"as far as it has passed":         releasedThenGiven("office", 120, 150, "applied B120-150+A60-100"),
+		"a minute's difference is none":   releasedThenGiven("office", 101, 200, "applied A60-100"),
+		"one site's commits are in order": releasedThenGiven("camp", 100, 200, "applied A60-100"),
+		"a cancel follows the lost addition of a unit": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:2", wants("A60-180", "B100-180").of("a:1"), "booked A60-180+B100-180")
+			f.do("b:1", wants("B170-180").from(ben), "booked B170-180")
+			f.now = 150
+			camp.send("a:3", cancelOf("a:1"), "applied")
+			camp.returns("rejected held", "applied")
+			f.holds("a:1", "A60-150+B100-150")
+		},
+		"a release says what it leaves of a diverted booking": func(f *fire) {
+			f.do("d:1", diverting("a:1", wants("A100-180")), "booked A100-180")
+			f.do("a:2", releaseOf("a:1", 80), "applied A60-80")
+		},
+	})
+}
+
+func TestAGuardNamesOnlyAVersionOfItsOwnBooking(t *testing.T) {
+	shiftStories(t, map[string]func(f *fire){
+		"not a failed amend of another": func(f *fire) {
+			f.do("a:2", wants("B200-300"), "booked B200-300")
+			f.do("a:3", wants("A120-180").of("a:2"), "rejected held")
+			f.do("a:4", wants("A60-190").of("a:1").with(guarded("a:3")), "rejected changed")
+		},
+		"nor a step that its own guard has stopped": func(f *fire) {
+			camp := f.leave("camp")
+			f.do("d:1", wants("C100-180").of("a:1").from(dispatcher), "booked C100-180+A60-100")
+			plan := planning("s:", anyway(wants("B100-180").of("a:1").with(guarded("a:1"))))
+			camp.answer("p", plan)
+			camp.send("a:2", wants("B100-200").of("a:1").with(guarded(plan.Steps[0].ID)), "booked B100-200+A60-100")
+			camp.returns("rejected changed", "rejected changed")
+		},
+	})
+}
+
+func TestAnEarlierPlanUndoesNoLaterEdit(t *testing.T) {
+	for name, later := range map[string]Request{"an amend": wants("B200-320").of("a:2"), "a cancel": cancelOf("a:2")} {
+		for _, ids := range [][]string{{"a:3", "a:4", "a:5"}, {"a:6.0", "a:6.1", "a:6.2"}} {
+			shiftStories(t, map[string]func(f *fire){name + " after " + ids[0]: func(f *fire) {
+				f.do("a:2", wants("A200-300"), "booked A200-300")
+				plan := planning("", anyway(wants("B200-300").of("a:2")), anyway(cancelOf("a:2"), wants("C200-300")))
+				for i, id := range ids {
+					plan.Steps[i].ID = id
+				}
+				camp, office := f.leave("camp"), f.leave("office")
+				camp.send("a:6", plan, "0: [B200-300]")
+				office.answer("a:7", later)
+				f.pass(office.waiting[0])
+				camp.returns("rejected superseded")
+			}})
+		}
+	}
+}
