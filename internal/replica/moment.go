@@ -11,7 +11,7 @@ import (
 // worked, so it must not rest on the replica's own wall clock alone. It goes by the first of these that it has:
 //
 //  1. The agreed time that a voter or the site's server tells.
-//  2. The median of the clocks in reach, if a second one bears it out.
+//  2. The median of the clocks in reach, if a second one bears it out, and it is not behind the last time from 1.
 //  3. The last time that it had from 1 or 2, carried forward, while it has neither slept nor restarted.
 //  4. What a neighbour has by 1 to 3, or else the latest clock in reach, which keeps the most hours. A voter,
 //     and a replica that never had such a time, take their own. None counts that is behind that last time.
@@ -20,8 +20,9 @@ import (
 type momentClock struct {
 	*medianClock
 
-	knownAt time.Duration // when it last had the time from 1 or 2; zero if that was in an earlier run
-	noted   int64         // seconds since 1970
+	knownAt time.Duration               // when it last had the time from 1 or 2; zero if that was in an earlier run
+	told    time.Time                   // the last time from 1
+	noted   struct{ Known, Told int64 } // seconds since 1970
 }
 
 // alarmingError is how far off a wall clock must be for an alarm.
@@ -32,8 +33,8 @@ const ClockAlarm = "this machine's clock is"
 
 func (c *momentClock) load() error {
 	err := loadNote(c.Tail, noteMoment, &c.noted)
-	if c.noted != 0 {
-		c.known = time.Unix(c.noted, 0).Add(-c.Now())
+	if c.noted.Known != 0 {
+		c.known, c.told = time.Unix(c.noted.Known, 0).Add(-c.Now()), time.Unix(c.noted.Told, 0).Add(-c.Now())
 	}
 	return err
 }
@@ -76,8 +77,9 @@ func (c *momentClock) reckon() (zero time.Time, sure bool) {
 		zero, sure = c.fallBack(append(vouched, zeros[len(zeros)-1])...)
 	}
 	if !told.IsZero() {
+		c.told = told
 		return c.learn(told), true
-	} else if median, borneOut := medianOf(zeros, zero); borneOut {
+	} else if median, borneOut := medianOf(zeros, zero); borneOut && c.told.Sub(median) <= agreementMax {
 		return c.learn(median), true
 	}
 	return zero, sure
@@ -112,8 +114,9 @@ func (c *momentClock) tick(space Space) {
 	agreed, sure := c.reckon()
 	// A voter doesn't renew a time from an earlier run, so that one on which two wrong clocks agreed is overtaken in the end.
 	keeps := c.knownAt != 0 || !c.known.IsZero() && !c.isVoter()
-	if now := c.known.Add(c.Now()); keeps && now.Sub(time.Unix(c.noted, 0)).Abs() >= clockNotedEvery && space != Full {
-		c.noted = now.Unix()
+	known, told := c.known.Add(c.Now()), c.told.Add(c.Now())
+	if keeps && max(known.Sub(time.Unix(c.noted.Known, 0)).Abs(), told.Sub(time.Unix(c.noted.Told, 0))) >= clockNotedEvery && space != Full {
+		c.noted.Known, c.noted.Told = known.Unix(), told.Unix()
 		saveNote(c.Tail, noteMoment, c.noted)
 	}
 	if !sure {
@@ -127,14 +130,14 @@ func (c *momentClock) alarm() string {
 	looking := *c // a Reporter changes nothing
 	looking.medianClock = new(*c.medianClock)
 	zero, sure := looking.reckon()
-	if !sure && (looking.known.IsZero() || looking.known.Sub(looking.ownThen) < alarmingError) {
-		return "" // the other clock may be the wrong one
-	}
 	off, way := looking.ownThen.Sub(zero), "ahead of"
 	if off.Abs() < alarmingError {
 		return ""
 	} else if off < 0 {
 		way = "behind"
+	}
+	if !sure && looking.known.Sub(looking.ownThen) < alarmingError {
+		return fmt.Sprintf("%s %v %s another machine's, by which it dates writes; set the wrong one", ClockAlarm, off.Abs().Round(time.Minute), way)
 	}
 	return fmt.Sprintf("%s %v %s the other machines'; set its date, time and zone", ClockAlarm, off.Abs().Round(time.Minute), way)
 }

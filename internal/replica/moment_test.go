@@ -163,3 +163,28 @@ func TestALoneVoterCommitsNothingWhileItsClockIsDisputed(t *testing.T) {
 		t.Errorf("the commit is dated %v", at)
 	}
 }
+
+func TestSlowLaptopsTakeNoServerBehindTheVotersTime(t *testing.T) {
+	g := skew(install(t, server), 0)
+	up := g.say(g.greeted(wire.Member{Name: "hq", Site: "office", Role: wire.Voter}), wire.Clocks{g.clock("", 0), g.clock(agreedName, 0)})
+	g.pass(time.Second, nil)
+	g.drop(up)
+	for _, when := range []string{"in the dark", "after a restart"} {
+		for _, name := range []string{"one", "two"} {
+			g.say(g.greeted(wire.Member{Name: name, Site: server.Site, Role: wire.Laptop}), wire.Clocks{g.clock("", -7*time.Hour)})
+		}
+		g.expectOff(when, 0)
+		g.restart()
+	}
+}
+
+func TestAServerThatGoesByOneOtherClockSaysSo(t *testing.T) {
+	g := skew(install(t, server), 0)
+	g.say(g.greeted(neighbour), wire.Clocks{g.clock("", 0)})
+	g.expectOff("at first", 0)
+	g.restart()
+	g.say(g.greeted(neighbour), wire.Clocks{g.clock("", 24*time.Hour)})
+	if alarm := (Reporter{g.Replica}).Status().Alarm; !strings.Contains(alarm, "set the wrong one") {
+		t.Errorf("the alarm is %q", alarm)
+	}
+}
