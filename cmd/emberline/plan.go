@@ -1,12 +1,10 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -14,8 +12,6 @@ import (
 	"golang.org/x/text/transform"
 
 	"emberline/client"
-	"emberline/internal/fold"
-	"emberline/internal/phrase"
 )
 
 type planCmd struct {
@@ -109,40 +105,4 @@ func takeOver(ctx context.Context, d *desk, b client.Booking, unit string) clien
 		amend.Needs, _ = d.restating(amend.Needs, d.over(b.Slots)) // some are still to come
 	}
 	return client.Step{Amend: amend}
-}
-
-// insteadOf returns the plan that ends a booking only if a book succeeds. A release leaves the time that has been worked, and cancels
-// a booking that has not begun. Its version keeps two people who replace one booking from getting two units.
-func insteadOf(ctx context.Context, d *desk, id string, book *client.Book) (client.Write, error) {
-	if d.reading.Replaced == nil { // a repeat would find what its first attempt has left
-		old, err := d.AllowStale(func() {}).Booking(ctx, id, client.Timeout(0))
-		if err != nil {
-			return client.Write{}, fmt.Errorf("--instead-of: %w", err)
-		} else if !slices.ContainsFunc(old.Slots, func(s client.Slot) bool { return s.End.After(d.reading.Now) }) {
-			return client.Write{}, invalidIf(fmt.Errorf("--instead-of: %s holds nothing that is still to come; it may have been replaced already", id))
-		}
-		d.reading.Replaced = &old
-	}
-	old, at := d.reading.Replaced, d.reading.Now.Truncate(time.Minute).UTC()
-	book.Crew, book.Incident = cmp.Or(book.Crew, old.Crew), cmp.Or(book.Incident, old.Incident)
-	if book.For == "" && old.Owner != client.NameIn(d.file.Bearer) {
-		book.For = old.Owner
-	}
-	book.Note = cmp.Or(book.Note, old.Note)
-	if slices.ContainsFunc(old.Slots, func(s client.Slot) bool { return s.Start.Before(at) }) { // it keeps its request, and the time that is over
-		for i, n := range book.Needs {
-			if n.Start.Before(at) && n.Start.After(phrase.Span(old.Slots).Start) {
-				return client.Write{}, invalidIf(fmt.Errorf("--instead-of: %s keeps its time until now, so start the window with now; if the new unit took over earlier, use `amend --rewrite`", id))
-			}
-			var ahead bool
-			if book.Needs[i], ahead = stillToCome(n, at); !ahead {
-				return client.Write{}, invalidIf(errors.New("--instead-of: that window is over"))
-			}
-		}
-	} else if fold.Same(book.Incident, old.Incident) { // in another, its number is somebody else's
-		book.Request = cmp.Or(book.Request, old.Request)
-	}
-	w := client.AllOrNone(client.Step{Book: book}, client.Step{Release: &client.Release{Booking: id, IfVersion: old.Version}})
-	w.Keep = book.Keep
-	return w, nil
 }

@@ -150,15 +150,17 @@ func TestAReplacementKeepsItsLabelsAndTakesNothingElse(t *testing.T) {
 	u.save("emberline.toml", "crew = \"Dispatch\"\nincident = \"Oak\"\n")
 	u.expect("book T-14"+thatDay+"--crew Engine --incident Cedar --request E-7 --note gate --id a --wait", 0)
 	u.expect("book T-22"+thatDay+"--instead-of a --id b --wait", 0)
-	u.expect("show b.0", 0, "Engine", "Cedar", "E-7", "gate")
-	u.expect("book T-31"+thatDay+"--instead-of b.0 --incident Pine --id c --wait", 0)
-	u.lacks("show c.0", "E-7|Cedar")
+	u.expect("show a", 0, "T-22", "Engine", "Cedar", "E-7", "gate")
+	u.expect("book T-31"+thatDay+"--instead-of a --incident Pine --id c --wait", 0)
+	u.expect("show a", 0, "Holds +T-31", "Incident +Pine", "E-7")
+	u.expect("book T-22"+thatDay+"--instead-of a --request E-8 --id f --wait", 0)
+	u.expect("show f.0", 0, "Engine", "Pine", "E-8", "gate")
 
 	began := hoursFromNow(-6)
 	u.expect("book T-14 "+began+"+12h --id d --wait", 0)
 	u.expect("book T-22 "+hoursFromNow(-2)+"+8h --instead-of d", 2, "took over earlier")
 	u.expect("book T-22 "+began+"+12h --instead-of d --id e --wait", 0)
-	u.lacks("show e.0 --json", began)
+	u.expect("export --format hours", 0, `d,T-14,.*,6\.0`)
 }
 
 func TestARepeatIsTheFirstCommandOrIsRefused(t *testing.T) {

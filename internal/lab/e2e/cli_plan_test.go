@@ -25,10 +25,12 @@ func TestSwappingAndBookingInsteadOfAnother(t *testing.T) {
 	engine.expect("book T-14 now+1h --instead-of e41:1 --wait", 3, "T-14 is held by hq:1")
 	engine.expect("show e41:1", 0, "Holds +T-22")
 	for range 2 {
-		dispatch.expect("book T-22"+thatDay+"--instead-of e41:1 --id hq:3 --wait", 0, "hq:3.0 booked T-22 .*; e41:1 holds T-14")
+		dispatch.expect("book T-22"+thatDay+"--instead-of e41:1 --id hq:3 --wait", 0, "booked T-22 .*, T-14 .*the booking is still e41:1")
 	}
-	engine.expect("show hq:3.0", 0, `Incident +Cedar\nOwner +e41`)
-	engine.expect("book T-14"+thatDay+"--instead-of e41:1 --wait", 2, "replaced already")
+	engine.expect("show e41:1", 0, `Incident +Cedar\nOwner +e41`)
+	for _, unit := range []string{"T-14", "T-22"} { // each frees the one before
+		engine.expect("book "+unit+thatDay+"--instead-of e41:1 --wait", 0)
+	}
 
 	engine.expect("book T-22"+thatDay+"--request E-7 --wait", 3, "held")
 	dispatch.expect("fill E-7 T-14 --id hq:4 --wait", 0)
