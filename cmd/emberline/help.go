@@ -32,7 +32,7 @@ A write that is malformed or of a later release must have been rejected, and is 
 Of a log that --keep-log has truncated, it checks only that commits have no gaps, that each id took effect once, and that each remaining write got slots that it asked for. That wouldn't catch a double booking, so it exits with 9.`
 }
 
-const fleetFileHelp = `A fleet may be a table as spreadsheets save it: UTF-8, or UTF-16 with its byte-order mark, with commas, semicolons, tabs or | between the cells. Blank rows, and titles above the header, are passed over. A total or a note below the table is refused. A row may leave out empty cells after its position. Other columns are named, and ignored.
+const fleetFileHelp = `A fleet may be a table as spreadsheets save it: UTF-8, or UTF-16 with its byte-order mark, with commas, semicolons, tabs or | between the cells. Blank rows, and titles above the header, are passed over. A total or a note below the table is refused. A row may leave out empty cells after its position. Other columns are ignored in a row that has in_service. Elsewhere they must be empty, or named with --ignore.
 
 Case, spaces, punctuation and a remark in brackets don't matter in a heading. Where the usual one is absent, these will do: unit id, resource id, latitude, longitude, long, lng, tag, status, out of service.
 
@@ -41,8 +41,7 @@ Case, spaces, punctuation and a remark in brackets don't matter in a heading. Wh
   tags        Separated by semicolons or commas, or a JSON list. An empty cell
               removes a resource's tags. Without the column it keeps them.
   in_service  yes or no, true or false, 1 or 0, or words such as "available"
-              and "out of service". An empty cell changes nothing, and is
-              refused if an ignored column seems to call the resource broken.
+              and "out of service". An empty cell changes nothing.
 
 GeoJSON is a FeatureCollection of points in degrees, with the properties id, kind, tags and in_service. Without an id property the feature's own counts, unless that is a number or a generated key beside a property such as OBJECTID or Name.
 
@@ -50,7 +49,7 @@ Ids match regardless of case and spacing, so t-14 updates T-14, and one file can
 
 Up to 10,000 resources are stored all or none. A larger file, or one that a proxy finds too large, goes in several batches. If that is interrupted, import it again.`
 
-const shiftsFileHelp = `A table of bookings is read likewise. It has the columns of an export, of which it needs resource, start and end, and uses crew, incident, note and owner. It may also have a request. A row whose status is cancelled or lost is passed over. Write a time as 2027-08-03 14:00, which is local unless the cell or its heading says UTC, or with its offset. A date such as 8/3/2027 is refused, since it means two things. A remark in the heading of a time must name its zone.
+const shiftsFileHelp = `A table of bookings is read likewise. It has the columns of an export, of which it needs resource, start and end, and uses crew, incident, note and owner. It may also have a request. A row whose status is cancelled or lost is passed over. In a row without a status, other columns must be empty, or named with --ignore. Write a time as 2027-08-03 14:00, which is local unless the cell or its heading says UTC, or with its offset. A date such as 8/3/2027 or 8.3.2027 is refused, since it means two things. A remark in the heading of a time must name its zone.
 
 Each row becomes a booking of its own, with a new id and no fallbacks. Up to 32 rows with the same request share one, and are booked all or none. The import changes no booking that exists. It leaves out the rows that are booked already with the same crew, incident, owner and request, so to repeat it is harmless. It names those whose resource is unknown, taken or out of service, books the others, and then exits with 3.`
 

@@ -133,8 +133,7 @@ func (t *targets) checkUnmetKey(key string, force bool) error {
 			return refuseTarget(exitInvalid, nil, "%s is a token of %s, and no machine's key; use `emberline revoke token`", key, a.Name)
 		}
 	}
-	warnUnseen("key", key)
-	return nil
+	return checkUnseen("key", key, force)
 }
 
 // lastTokenAt returns when the latest token was issued with which another site's laptop has written in its own name, or zero.
@@ -161,13 +160,16 @@ func (t *targets) holderOf(token string, force bool) (string, error) {
 	if isKey && token != "" && !force {
 		return "", refuseTarget(exitInvalid, nil, "%s is a machine's key, and no token's id; use `emberline revoke replica`", token)
 	}
-	warnUnseen("token", token)
-	return "", nil
+	return "", checkUnseen("token", token, force)
 }
 
-// warnUnseen is for an id that may well be right: no replica hears of a token until it writes, nor of most laptops' keys.
-func warnUnseen(kind, id string) {
+// checkUnseen is for an id that may well be right: no replica hears of a token until it writes, nor of most laptops' keys.
+func checkUnseen(kind, id string, force bool) error {
+	if !force {
+		return refuseTarget(exitNotFound, nil, "this replica can't tell whose %s %s is; ask at a voter, or check each character and give --force", kind, id)
+	}
 	fmt.Fprintf(os.Stderr, "emberline: warning: this replica can't tell whose %s %s is. If it is mistyped, nobody is shut out.\n", kind, id)
+	return nil
 }
 
 // checkName refuses a name that nobody is known to have, or that is also short for another.

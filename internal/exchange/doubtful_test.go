@@ -20,13 +20,14 @@ func TestAnIgnoredColumnThatCallsAUnitBrokenRefusesItsRow(t *testing.T) {
 		{"In maintenance", "yes", "no"},
 		{"Maintenance", "TRUE", "2027-03-01"},
 		{"Serviceable", "✗", "✓"},
+		{"Remarks", "kaputt", "new pump"},
 		{"Notes", "OOS", "new pump"},
 	} {
 		table := "id,kind,lat,lon," + c.heading + "\nT-1,tender,44,-121,"
 		if _, err := Read(strings.NewReader(table+c.broken), nil); err == nil || !strings.Contains(err.Error(), "line 2: \""+c.heading) {
 			t.Errorf("%s: %s gives %v, want a refusal that names the column", c.heading, c.broken, err)
 		}
-		if fleet, err := Read(strings.NewReader(table+c.sound), nil); err != nil || fleet.Rows[0].HasService {
+		if fleet, err := Read(strings.NewReader(table+c.sound), nil, strings.ToUpper(c.heading)); err != nil || fleet.Rows[0].HasService {
 			t.Errorf("%s: %s gives %+v and %v, want a row that says nothing of service", c.heading, c.sound, fleet.Rows, err)
 		}
 	}

@@ -26,7 +26,7 @@ func TestReadFleet(t *testing.T) {
 		{ID: "7", Kind: "dozer"},
 	}
 	for _, file := range []string{goodCSV, goodGeoJSON} {
-		rows, err := Read(strings.NewReader(file), nil)
+		rows, err := Read(strings.NewReader(file), nil, "Owner")
 		var got []client.Resource
 		for _, row := range rows.Rows {
 			got = append(got, row.Resource)

@@ -118,21 +118,12 @@ var (
 	yesWords = []string{"yes", "y", "true", "t", "1", "✓", "✔", "☑", "✅"}
 	noWords  = []string{"no", "n", "false", "f", "0", "✗", "✘", "☐", "❌"}
 	inWords  = []string{"inservice", "in", "available", "active", "operational", "ready", "ok"}
-	outWords = append([]string{"out", "unavailable", "notavailable", "inactive", "down"}, brokenWords...)
-	// These say so under any heading.
-	brokenWords = []string{"outofservice", "outofsvc", "notinservice", "oos", "broken", "damaged", "inshop", "inrepair", "inoperable"}
-	// And these do so within a remark.
-	brokenPhrase = regexp.MustCompile(`(outof|notin)(service|svc)|outoforder|brokendown|(needs|under|for)repair|(under|downfor)maint|inservice(false|no|0)`)
-
-	aboutService = regexp.MustCompile(`^inse|servic|svc|status|avail|activ|operat|condition|^(is)?(state|ready|working|enabled|usable|online)`)
-	aboutRepair  = regexp.MustCompile(`^(is)?(in|under|needs)?(maint|repair)`)
-	// asking matches what makes a question of a heading, as in "Is broken" and "Out of service Y/N".
-	asking = regexp.MustCompile(`^is|(yn|yesno|flag)$`)
+	outWords = []string{"out", "unavailable", "notavailable", "inactive", "down", "outofservice", "outofsvc", "notinservice", "oos", "broken", "damaged", "inshop", "inrepair", "inoperable"}
 )
 
 // serviceWord reads what a cell under a heading, given as its key, says of service.
 func serviceWord(key, cell string) (inService, understood bool) {
-	word, negated := cmp.Or(keyOf(wholeNumber(cell)), strings.Trim(cell, " \ufe0f")), asksIfOut(key) || aboutRepair.MatchString(key)
+	word, negated := cmp.Or(keyOf(wholeNumber(cell)), strings.Trim(cell, " \ufe0f")), slices.Contains(outWords, key)
 	switch {
 	case strings.ContainsAny(cell, "?([") && !slices.Contains(outWords, word): // as in "ready (from Monday)"
 		return false, false
@@ -150,21 +141,7 @@ var zeroDecimals = regexp.MustCompile(`^(\d+)[.,]0+$`)
 // wholeNumber undoes the 1.0 that data tools make of a 1 in a column with gaps.
 func wholeNumber(text string) string { return zeroDecimals.ReplaceAllString(text, "$1") }
 
-// asksIfOut reports whether a yes under a heading means out of service.
-func asksIfOut(key string) bool { return slices.Contains(outWords, asking.ReplaceAllString(key, "")) }
-
-// seemsBroken reports whether a cell under a heading that is not read may call its resource out of service.
-func seemsBroken(key, cell string) bool {
-	in, understood := serviceWord(key, cell)
-	if asksIfOut(key) {
-		return !in && strings.TrimSpace(cell) != "" // as with a cross, or the date since when
-	}
-	return understood && !in && (aboutService.MatchString(key) || aboutRepair.MatchString(key)) ||
-		slices.Contains(brokenWords, keyOf(cell)) || brokenPhrase.MatchString(keyOf(cell))
-}
-
-// service reads whether a resource is in service, and whether the file says so at all. Where it doesn't,
-// an ignored column that seems to call the resource broken is an error, since the default would send a crew to it.
+// service reads whether a resource is in service, and whether the file says so at all.
 func (l layout) service(cells []string) (inService, given bool, err error) {
 	if cell := l.cell(cells, fieldService); cell != "" {
 		i := l.at[fieldService]
@@ -172,11 +149,6 @@ func (l layout) service(cells []string) (inService, given bool, err error) {
 			err = fmt.Errorf("%s: %q does not say whether it is in service; write yes or no", l.headings[i], cell)
 		}
 		return inService, given, err
-	}
-	for i, cell := range cells[:min(len(cells), len(l.keys))] {
-		if l.ignores(i) && seemsBroken(l.keys[i], cell) {
-			return false, false, fmt.Errorf("%q is ignored, but its %q may mean out of service; say yes or no under in_service", l.headings[i], cell)
-		}
 	}
 	return true, false, nil
 }

@@ -4,6 +4,7 @@ package exchange
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,8 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"emberline/internal/fold"
 )
 
 const (
@@ -30,8 +33,8 @@ type File struct {
 var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
 // Read reads a whole fleet, or a table of bookings whose local times are in a zone. With a nil zone it refuses those.
-// If any row is bad it returns no rows, and an error with a line for each such row.
-func Read(r io.Reader, zone *time.Location) (File, error) {
+// If any row is bad it returns no rows, and an error with a line for each such row. The user has said that the harmless columns call no row off.
+func Read(r io.Reader, zone *time.Location, harmless ...string) (File, error) {
 	data, err := io.ReadAll(io.LimitReader(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), fileBytesMax+1))
 	if err != nil {
 		return File{}, err
@@ -41,7 +44,10 @@ func Read(r io.Reader, zone *time.Location) (File, error) {
 	}
 	data = []byte(lineEnds.Replace(string(data)))
 
-	f := &findings{ignored: map[string]bool{}}
+	f := &findings{ignored: map[string]bool{}, settled: map[string]bool{}}
+	for _, heading := range harmless {
+		f.settled[fold.Key(heading)] = true
+	}
 	fleet, things := &reading{findings: f, lines: map[string]int{}, kinds: map[string]string{}}, "resources"
 	if bytes.HasPrefix(bytes.TrimSpace(data), []byte("{")) || bytes.Contains(data, []byte(`"FeatureCollection"`)) {
 		fleet.readGeoJSON(data)
@@ -71,6 +77,7 @@ func Read(r io.Reader, zone *time.Location) (File, error) {
 type findings struct {
 	File
 	ignored    map[string]bool
+	settled    map[string]bool // the unread columns that are harmless or have been refused, by fold.Key
 	faults     []error
 	faultCount int
 }
@@ -84,6 +91,21 @@ func (f *findings) ignore(what string) {
 func (f *findings) refuse(line int, err error) {
 	if f.faultCount++; f.faultCount <= faultsMax {
 		f.faults = append(f.faults, fmt.Errorf("line %d: %w", line, err))
+	}
+}
+
+// refuseUnread is for a row that has nothing under the field which would call it off. Any other column may do that instead,
+// in words that can't be foreseen. So each is refused, once, unless the user has named it.
+func (f *findings) refuseUnread(line int, l layout, cells []string, decisive field) {
+	if l.cell(cells, decisive) != "" {
+		return
+	}
+	for i, cell := range cells[:min(len(cells), len(l.headings))] {
+		name := cmp.Or(strings.TrimSpace(l.headings[i]), fmt.Sprint("column ", i+1))
+		if l.ignores(i) && strings.TrimSpace(cell) != "" && !f.settled[fold.Key(name)] {
+			f.settled[fold.Key(name)] = true
+			f.refuse(line, fmt.Errorf("%q is not read, but has %.40q; if it can call a row off, say that under %s, and otherwise give --ignore %[1]q", name, cell, decisive))
+		}
 	}
 }
 

@@ -43,6 +43,7 @@ func (f *reading) readRow(h header, r record) error {
 		row.Lat, row.Lon, err = h.position(r.cells)
 	}
 	if err == nil {
+		f.refuseUnread(r.line, h.layout, r.cells, fieldService)
 		f.add(r.line, row)
 	}
 	return err

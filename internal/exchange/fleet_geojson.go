@@ -49,7 +49,7 @@ func (f *reading) readGeoJSON(data []byte) {
 			return err
 		}
 		line := lineAt(d.InputOffset() - int64(len(value)))
-		if r, err := f.resourceOf(value); err != nil {
+		if r, err := f.resourceOf(line, value); err != nil {
 			f.refuse(line, fmt.Errorf("%s: %w", d.StackPointer(), err))
 		} else {
 			f.add(line, r)
@@ -77,7 +77,7 @@ func (f *reading) readGeoJSON(data []byte) {
 	}
 }
 
-func (f *reading) resourceOf(value jsontext.Value) (Row, error) {
+func (f *reading) resourceOf(line int, value jsontext.Value) (Row, error) {
 	var given feature
 	if wrong, ok := errors.AsType[*json.SemanticError](json.Unmarshal(value, &given)); ok {
 		return Row{}, fmt.Errorf("%s has the wrong type", cmp.Or(wrong.JSONPointer.LastToken(), "the feature"))
@@ -119,6 +119,9 @@ func (f *reading) resourceOf(value jsontext.Value) (Row, error) {
 	}
 	if err == nil {
 		r.Lat, r.Lon, err = given.position()
+	}
+	if err == nil {
+		f.refuseUnread(line, l, cells, fieldService)
 	}
 	return r, err
 }

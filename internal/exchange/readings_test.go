@@ -20,6 +20,8 @@ func TestATableWithTwoReadingsIsRefused(t *testing.T) {
 		"resource,start (Mountain),end (Mountain)" + row:         "it is in MOUNTAIN",
 		"resource,start (UTC),end" + row:                         "different time zones",
 		"resource,start,end,State" + row + ",Cancelled":          `line 2: "State"`,
+		"resource,start,end,On" + row + ",✗":                     `line 2: "On"`,
+		"resource,start,end," + row + ",✗":                       `--ignore "column 4"`,
 		"resource,start,end,Cancelled" + row + ",yes":            `line 2: "Cancelled"`,
 		"Unit ID,start,end,kind,lat,lon" + row + ",tender,44,-1": "both a fleet and bookings",
 		"resource,Shift Start,Shift End" + row:                   "no column is named start",

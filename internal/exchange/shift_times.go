@@ -12,11 +12,14 @@ import (
 	"emberline/internal/phrase"
 )
 
+// dottedLayout means one thing only if its day can be no other month.
+const dottedLayout = "2.1.2006"
+
 var (
 	// dateAndTime takes a cell apart into its date, its time of day, a half of the day and a zone.
 	dateAndTime = regexp.MustCompile(`^(.+?)(?:T|,? )(\d\d?:\d\d)(?::00(?:[.,]0+)?)? ?([AP]M)? ?([A-Z]{1,5}|[+-]\d\d(?::?\d\d)?)?$`)
 	// Only these dates mean the same in every country.
-	dateLayouts = []string{"2006-1-2", "2006/1/2", "2006.1.2", "2 Jan 2006", "2-Jan-2006", "2 January 2006", "Jan 2, 2006", "January 2, 2006", "2.1.2006"}
+	dateLayouts = []string{"2006-1-2", "2006/1/2", "2006.1.2", "2 Jan 2006", "2-Jan-2006", "2 January 2006", "Jan 2, 2006", "January 2, 2006", dottedLayout}
 	yearLast    = regexp.MustCompile(`^\d\d?[/-]\d\d?[/-]\d\d(\d\d)?\b`)
 )
 
@@ -46,8 +49,9 @@ func parseTime(cell, headingsZone string, local *time.Location) (time.Time, erro
 	const forms = "under both start and end, write 2027-08-03 14:00, or 2027-08-03T21:00:00Z with its offset"
 	text := strings.Join(strings.Fields(strings.ToUpper(norm.NFKC.String(cell))), " ")
 	parts := dateAndTime.FindStringSubmatch(text)
+	twoReadings := errors.New("dates in this form put the day first in some countries, and the month in others; " + forms)
 	if yearLast.MatchString(text) {
-		return time.Time{}, errors.New("dates in this form put the day first in some countries, and the month in others; " + forms)
+		return time.Time{}, twoReadings
 	} else if parts == nil {
 		return time.Time{}, errors.New("this is not a date and a time in whole minutes; " + forms)
 	}
@@ -60,7 +64,9 @@ func parseTime(cell, headingsZone string, local *time.Location) (time.Time, erro
 	}
 	for _, layout := range dateLayouts {
 		if wall, err := time.Parse(layout+" "+clockLayout, date+" "+clock+half); err == nil {
-			if named == "" {
+			if layout == dottedLayout && wall.Day() <= 12 && wall.Day() != int(wall.Month()) {
+				return time.Time{}, twoReadings
+			} else if named == "" {
 				named = headingsZone
 			}
 			return inZone(wall.AddDate(0, 0, days), named, local)

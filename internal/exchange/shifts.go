@@ -75,17 +75,6 @@ func (*shiftReader) onlyLacksItsEnd(h header, cells []string) bool {
 // endedWords say that a row is not to be booked.
 var endedWords = []string{"cancelled", "canceled", "rejected", "lost"}
 
-// unreadEnding refuses a row that seems to be called off in another column than that of its status.
-func (h header) unreadEnding(cells []string) error {
-	for i, cell := range cells[:min(len(cells), len(h.keys))] {
-		ticked := slices.Contains(endedWords, h.keys[i]) && strings.TrimSpace(cell) != "" && !slices.Contains(noWords, keyOf(cell))
-		if (h.ignores(i) || h.keys[i] == string(fieldState)) && (ticked || slices.Contains(endedWords, keyOf(cell))) {
-			return fmt.Errorf("%q is not read, but its %q may mean that the row is cancelled; write active or cancelled under status", h.headings[i], cell)
-		}
-	}
-	return nil
-}
-
 func (s *shiftReader) readRow(h header, r record) (err error) {
 	switch status := h.cell(r.cells, fieldStatus); {
 	case slices.Contains([]string{"", "active", "diverted"}, keyOf(status)):
@@ -95,8 +84,8 @@ func (s *shiftReader) readRow(h header, r record) (err error) {
 	default:
 		return fmt.Errorf("status: %q does not say whether to book it; write active or cancelled, or leave it empty", status)
 	}
-	if err := h.unreadEnding(r.cells); err != nil && h.cell(r.cells, fieldStatus) == "" {
-		return err
+	if state := h.cell(r.cells, fieldState); h.cell(r.cells, fieldStatus) == "" && !slices.Contains([]string{"", "committed", "tentative"}, strings.ToLower(state)) {
+		return fmt.Errorf("%q: an export has no state %q; write active or cancelled under status", h.headings[h.at[fieldState]], state)
 	}
 	shift := Shift{Line: r.line}
 	if shift.Need, err = s.need(h, r.cells); err != nil {
@@ -118,6 +107,7 @@ func (s *shiftReader) readRow(h header, r record) (err error) {
 	if err := shift.validate(); err != nil {
 		return err
 	}
+	s.refuseUnread(r.line, h.layout, r.cells, fieldStatus)
 	return s.add(shift)
 }
 

@@ -29,7 +29,7 @@ func TestAnExportIsReadBackAsItWas(t *testing.T) {
 func TestEverySpellingOfAShiftMeansTheSame(t *testing.T) {
 	for _, file := range []string{
 		"resource,start,end\nT-14,2027-08-03 14:00,2027-08-03 24:00\n",
-		"\ufeffPlan for Cedar\r\n\r\nUnit;From;Until;Crew\r\n T-14 ;3.8.2027 14:00:00;04.08.2027 0:00\r\n",
+		"\ufeffPlan for Cedar\r\n\r\nUnit;From;Until;Crew\r\n T-14 ;2027.8.3 14:00:00;2027.08.04 0:00\r\n",
 		"end\tstart\tresource\n2027/8/4 12:00 am\t\"Aug 3, 2027, 2:00\u202fPM PDT\"\tT-14\n",
 		"Resource,Start (UTC),End (UTC)\nT-14,2027-08-03 21:00,2027-08-04T00:00:00.000-0700\n",
 		"resource,start,end,status\nT-14,2027-08-03T21:00Z,4-Aug-2027 07:00 UTC,Active\nT-14,2027-08-03T21:00Z,2027-08-04T07:00Z,cancelled\n",
@@ -45,6 +45,7 @@ func TestADoubtfulShiftIsRefusedWithItsLine(t *testing.T) {
 	const good = "resource,start,end,crew\nT-14,2027-08-03 14:00,2027-08-03 18:00,\n"
 	for file, cause := range map[string]string{
 		good + "T-22,8/3/2027 14:00,8/3/2027 18:00,\n":                             `line 3: start: "8/3/2027 14:00": dates in this form put the day first`,
+		good + "T-22,13.8.2027 14:00,9.8.2027 18:00,\n":                            `line 3: end: "9.8.2027 18:00": dates in this form`,
 		good + "T-22,14:00,18:00,\n":                                               "line 3: start: \"14:00\": this is not a date",
 		good + "T-22,2027-08-03 14:00:30,2027-08-03 18:00,\n":                      "whole minutes",
 		good + "T-22,2027-02-30 14:00,2027-08-03 18:00,\n":                         "no such day",

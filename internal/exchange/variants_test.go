@@ -75,8 +75,8 @@ func TestAFileThatIsNotUnderstoodIsRefusedForItsTrueCause(t *testing.T) {
 	named := `"id": "T-14", "kind": "tender"`
 	for file, cause := range map[string]string{
 		with("in_service", "Status", "no", "Assigned"):       `line 3: Status: "Assigned" does not say`,
-		with("in_service", "in_sevrice"):                     `line 3: "in_sevrice" is ignored, but its "no" may mean out of service`,
-		with("in_service", "Remark", "no", "OUT OF SERVICE"): `line 3: "Remark" is ignored`,
+		with("in_service", "in_sevrice"):                     `line 2: "in_sevrice" is not read, but has "yes"`,
+		with("in_service", "Remark", "no", "OUT OF SERVICE"): `line 2: "Remark" is not read`,
 		with("tags", "IN_SERVICE"):                           `line 1: both "IN_SERVICE" and "in_service"`,
 		with("ó", "\xf3"):                                    "line 3: \"Cami\\xf3n 2\" is in another encoding",
 		with("type1;4x4", "type1,4x4"):                       "line 2: wrong number of cells: 7",
@@ -87,8 +87,8 @@ func TestAFileThatIsNotUnderstoodIsRefusedForItsTrueCause(t *testing.T) {
 		"ID,Unit ID,kind,lat,lon\n1,T-14,tender,44,-121":     `line 2: id: 1 seems to be a row number, beside "T-14"`,
 		features(`"UNIT_NO": "T-14", "kind": "t"`):           "seems to be a row number",
 		strings.Replace(features(`"name": "T-14", "kind": "t"`), "1", `"a3f9c2d1e8b74c6f9a0b1c2d3e4f5a6b"`, 1): "seems to be a row number",
-		strings.Replace(features(named), `"id": 1`, `"in_service": false`, 1):                                  `"in_service" is ignored`,
-		features(named + `, "more": {"in_service": false}`):                                                    `"more" is ignored`,
+		strings.Replace(features(named), `"id": 1`, `"in_service": false`, 1):                                  `"in_service" is not read`,
+		features(named + `, "more": {"in_service": false}`):                                                    `"more" is not read`,
 		with("2,tender", "2,tender."):                                                                          `line 3: kind: "tender." and an earlier`,
 		with("-120", "120 W"):                                                                                  `line 3: lon: "120 W" is not a number`,
 		with("lat,", "y,"):                                                                                     `line 1: no column is named lat among ["id" "kind" "y"`,
@@ -98,7 +98,7 @@ func TestAFileThatIsNotUnderstoodIsRefusedForItsTrueCause(t *testing.T) {
 		"// fleet\n" + features(named):                                                                         "line 1: malformed JSON",
 		features(`"OBJECTID": 1, "Name": "T-14", "kind": "t"`):                                                 "seems to be a row number",
 		features(named, `"id": null, "kind": "tender"`):                                                        "line 2: /features/1: id: the feature's own, 2,",
-		features(named + `, "Serviceable": false`):                                                             `"Serviceable" is ignored`,
+		features(named + `, "Serviceable": false`):                                                             `"Serviceable" is not read`,
 		`{"crs": {"properties": {"name": "EPSG:3857"}},` + features(named)[1:]:                                 "crs: the coordinates are in EPSG:3857",
 	} {
 		if got, err := Read(strings.NewReader(file), nil); got.Rows != nil || err == nil || !strings.Contains(err.Error(), cause) {
