@@ -27,6 +27,7 @@ func TestARevocationNeedsOneKnownTarget(t *testing.T) {
 		{replica, "e41", "", "e41@ridge, e41@valley with key"}, {replica, "h8", "", "h8@valley"},
 		{replica, "e41@ridge", "", "never met"}, {replica, "", "", "never met"}, {replica, token, "", "a token of dana"},
 		{holder, token, "dana", ""}, {holder, valley, "", "a machine's key"}, {holder, unmet, "", "a machine's key"},
+		{holder, "00000000000000ff", "", "--force"}, {replica, "00000000000000ff", "", "--force"},
 		{name, "dana", "dana", ""}, {name, "e41@ridge", "e41@ridge", ""}, {name, "admin", "admin", ""},
 		{name, "phone", "", "phone@ridge"}, {name, "Dana", "", "It knows dana"}, {name, "nobody", "", "--force"}, {name, "h7", "", "h7, h7@office"},
 	} {

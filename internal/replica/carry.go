@@ -218,6 +218,7 @@ func (c Courier) EndDelivery(d *Delivery) (SyncPoint, error) {
 	c.census.noteFile(d.hello, uint32(d.Writes), d.oldest)
 	if d.From.Role == wire.Voter && !c.isVoter() { // that is how a camp without a link catches up
 		c.start.refill.caughtUp(false)
+		c.db.mark.seekWrite(c.db.log.Held, true)
 	}
 	point := SyncPoint{tail: c.Tail.Mark(), history: c.History.Mark()}
 	c.db.flush.want(point)

@@ -56,5 +56,5 @@ func saveNote(tail *store.Tail, name string, value any) {
 func NoteRestored(tail *store.Tail) {
 	saveNote(tail, noteRestored, true)
 	saveNote(tail, noteClaiming, true)
-	saveNote(tail, noteRefill, refillGoal{Restored: true})
+	saveNote(tail, noteRefill, refillGoal{Restored: true, Unmarked: true})
 }

@@ -27,18 +27,21 @@ type refillGoal struct {
 	Claimed bayou.CSN
 	// Restored is set if the folder has come from a backup, whose mark may be an old copy too. It lapses as Claimed does.
 	Restored bool
+	// Unmarked is set from the restore until the machine has had a mark. One that has never run has none to delete.
+	Unmarked bool
 }
 
 func (g refillGoal) highest() bayou.CSN { return max(g.Proven, g.Claimed) }
 
-// load ignores the note if there is no mark, since an operator deletes that to have the folder served as it is.
+// load ignores the note if the mark has gone, since an operator deletes that to have the folder served as it is.
 func (f *refill) load() error {
 	f.noted = f.Tail.Note(noteRefill) != nil
 	f.underWay = f.noted
-	if f.Mark == (FolderMark{}) {
-		return nil
+	err := loadNote(f.Tail, noteRefill, &f.goal)
+	if f.Mark == (FolderMark{}) && !f.goal.Unmarked {
+		f.goal = refillGoal{}
 	}
-	return loadNote(f.Tail, noteRefill, &f.goal)
+	return err
 }
 
 func (f *refill) begin() { f.underWay = true }
@@ -49,6 +52,7 @@ func (f *refill) hear(open []*Link, router *topology.Router) {
 		return
 	}
 	goal := f.goal
+	goal.Unmarked = goal.Unmarked && f.db.mark.mark == FolderMark{}
 	for _, l := range open {
 		if b := router.Beacon(); b != nil {
 			goal.Proven = max(goal.Proven, min(l.horizon, b.Commit))
@@ -61,7 +65,7 @@ func (f *refill) hear(open []*Link, router *topology.Router) {
 			goal.Claimed = max(goal.Claimed, has)
 		}
 	}
-	if goal != f.goal && f.db.space == Plenty {
+	if goal != f.goal && f.db.space != Full {
 		f.goal, f.noted = goal, true
 		saveNote(f.Tail, noteRefill, goal)
 		f.db.flush.tail.want(f.Tail.Mark())

@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"emberline/internal/auth"
+	"emberline/internal/bayou"
 	"emberline/internal/wire"
 )
 
@@ -78,5 +81,45 @@ func TestRestoredFolderServesNothingBeforeItHasCaughtUp(t *testing.T) {
 	g.hear(server, wire.Status{Commit: g.db.head(), Ready: true})
 	if g.pass(time.Second, nil); !g.start.ready {
 		t.Error("it has caught up, and still waits")
+	}
+}
+
+func TestBackupAtAMachineThatHasNeverRunIsNotServed(t *testing.T) {
+	g := newLaptop(t)
+	g.commit(someLog.blocks[0])
+	g.pass(2*aloneAfterLaptop, nil)
+	g.reclaim()
+	g.cfg.Mark = FolderMark{}
+	if g.switchOn().pass(time.Minute, nil); g.start.ready {
+		t.Fatal("it serves the backup")
+	}
+	if g.switchOn().pass(time.Minute, nil); !g.start.ready {
+		t.Error("the mark of that run is deleted, and it still waits")
+	}
+}
+
+func TestEmptyReplicaThatIsLowOnDiskServesNothing(t *testing.T) {
+	g := newLaptop(t)
+	g.db.setSpace(Low)
+	g.passWithBeacons(5*time.Second, g.reach(server, wire.Status{Commit: 21, Hops: 1, Primary: office.Name, Ready: true}), 21)
+	if err := g.start.check(); err == nil || !strings.Contains(err.Error(), "free some space") {
+		t.Errorf("a read gets %v", err)
+	}
+}
+
+func TestAVotersFileEndsTheSearchForALostWrite(t *testing.T) {
+	g := newLaptop(t)
+	g.commit(someLog.blocks[0])
+	g.pass(2*aloneAfterLaptop, nil)
+	g.cfg.Mark = g.db.mark.mark
+	g.cfg.Mark.Write = bayou.Name{Stream: 0xabcdef, Seq: 1}
+	if g.switchOn().pass(time.Minute, nil); g.start.ready {
+		t.Fatal("it serves an old folder")
+	}
+	head, c := g.db.log.Head(), Courier{g.Replica}
+	d := must(c.BeginDelivery(auth.Key{Name: office.Name, Role: office.Role}, wire.Hello{Self: office, Commit: head.Commit, Digest: head.Digest}))
+	must(c.EndDelivery(d))
+	if g.pass(time.Second, nil); !g.start.ready {
+		t.Errorf("it still says: %v", g.start.check())
 	}
 }

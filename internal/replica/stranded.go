@@ -60,7 +60,7 @@ func (s *resender) hasGaps() bool {
 // bridgeGaps gives up waiting for the writes that are missing there.
 func (s *resender) bridgeGaps() {
 	for _, stream := range s.gapped {
-		if s.db.space != Full && s.resend(s.db.log.Parked(stream)) { // or else the next start will try again
+		if s.resend(s.db.log.Parked(stream)) { // or else the next start will try again
 			s.db.log.DropParked(stream)
 			s.Tail.Add(s.db.log.WritesAfter(bayou.Name{Stream: stream})) // those before the gap stay as they are
 		}

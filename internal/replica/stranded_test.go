@@ -200,3 +200,24 @@ func TestWritesOfADestroyedLaptopBehindADamagedOne(t *testing.T) {
 	}
 	knownbug.Stands(t, "LOGS-1", symptom)
 }
+
+func TestStrandedWritesWaitForRoomAndThenCommit(t *testing.T) {
+	n := founded(t, "hq voter office\nserver camp ridge\n")
+	server := n.machine("server")
+	n.cut(true, "ridge", "office")
+	n.run(15 * time.Second)
+	damaged := n.accepts(server, "e41:1", booking.Request{Op: booking.Book, Needs: hourOfT14(1)})
+	n.accepts(server, "e41:2", booking.Request{Op: booking.Book, Needs: hourOfT14(2)})
+	n.crash(server)
+	server.loseWrite(damaged)
+	n.start(server)
+	server.db.setSpace(Full)
+	if n.run(20 * time.Second); server.start.ready {
+		t.Error("it serves reads without the sound write")
+	}
+	server.db.setSpace(Plenty)
+	n.cut(false, "ridge", "office")
+	if n.run(time.Minute); n.machine("hq").report().CommitOf("e41:2") == 0 {
+		t.Error("the sound write has not committed")
+	}
+}

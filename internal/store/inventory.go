@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -44,6 +45,8 @@ type inventory struct {
 	mu    sync.Mutex
 	names map[string]bool // a name enters after its file is made, and leaves before that is removed
 	log   anchor          // the one that takes the commits
+
+	logFile, manifest *appended
 }
 
 func (v *inventory) track(files vfs.FS, dir string) vfs.FS {
@@ -71,6 +74,23 @@ func (v *inventory) made(path string, err error) error {
 	return err
 }
 
+// watch takes a file that has just been made, or nil.
+func (v *inventory) watch(path string, file vfs.File) vfs.File {
+	name := filepath.Base(path)
+	if file == nil || !holdsData(name) || strings.HasSuffix(name, ".sst") {
+		return file
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	watched := &appended{File: file, path: path}
+	if strings.HasSuffix(name, ".log") {
+		v.logFile = watched
+	} else {
+		v.manifest = watched
+	}
+	return watched
+}
+
 func (v *inventory) drop(path string) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -79,13 +99,13 @@ func (v *inventory) drop(path string) {
 
 func (v *inventory) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := v.FS.Create(name, category)
-	return file, v.made(name, err)
+	return v.watch(name, file), v.made(name, err)
 }
 
 func (v *inventory) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	v.drop(from)
 	file, err := v.FS.ReuseForWrite(from, to, category)
-	return file, v.made(to, err)
+	return v.watch(to, file), v.made(to, err)
 }
 
 func (v *inventory) Link(from, to string) error { return v.made(to, v.FS.Link(from, to)) }
@@ -99,7 +119,7 @@ func (v *inventory) Remove(name string) error {
 func (v *inventory) checkLog() error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.log.check()
+	return cmp.Or(v.log.check(), v.logFile.check(), v.manifest.check())
 }
 
 func (v *inventory) checkAll() error {
@@ -114,5 +134,5 @@ func (v *inventory) checkAll() error {
 			}
 		}
 	}
-	return v.log.check()
+	return cmp.Or(v.log.check(), v.logFile.check(), v.manifest.check())
 }

@@ -140,6 +140,25 @@ func TestNothingIsFlushedIntoAFolderThatHasGone(t *testing.T) {
 	}
 }
 
+func TestNothingIsFlushedIntoALogThatWasWrittenOver(t *testing.T) {
+	dir := usedFolder(t)
+	f := must(open(dir))
+	older := map[string][]byte{}
+	for _, path := range must(filepath.Glob(filepath.Join(dir, "writes/*.log"))) {
+		older[path] = must(os.ReadFile(path))
+	}
+	f.Tail.Add(writesOf(1, 4, 4))
+	must(f.Tail.Flush())
+	for path, content := range older {
+		check(os.WriteFile(path, content, 0o600))
+	}
+	f.Tail.Add(writesOf(1, 5, 5))
+	if _, err := f.Tail.Flush(); !errors.Is(err, store.ErrGone) {
+		t.Errorf("a flush gives %v", err)
+	}
+	check(f.Close())
+}
+
 func TestAnyFileOperationMayFailWithoutLosingAFlush(t *testing.T) {
 	sound, real, rng := usedFolder(t), vfs.Default, rand.New(rand.NewPCG(1, 0))
 	t.Cleanup(func() { vfs.Default = real })
