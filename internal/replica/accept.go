@@ -95,7 +95,7 @@ func (sv *Service) accept(c *WriteCall, ids []string) (*acceptance, error) {
 		}
 	}
 	if last, added := out.finish(); added {
-		if s.Wrote(last); sv.isVoter() && len(ids) > smallBatchMax {
+		if s.WroteAfter(last, sv.lacks); sv.isVoter() && len(ids) > smallBatchMax {
 			sv.admission.took(c.Writes[0].Request.By.Name, last, len(out.added))
 		}
 	}

@@ -103,6 +103,23 @@ func (s *Session) SawEarly(e Early) {
 // Wrote adds writes.
 func (s *Session) Wrote(names ...bayou.Name) { s.Writes = joinNames(s.Writes, names) }
 
+// streamsKept is how many streams a session names before its new writes stand for its oldest. That is about 400 bytes.
+const streamsKept = 32
+
+// WroteAfter adds a write that a replica has just accepted. A write travels and commits behind all that its replica held,
+// so it can stand for those of the session's writes. The latest stay, in case the new one is lost with its replica.
+func (s *Session) WroteAfter(name bayou.Name, lacked func(bayou.Name) bool) {
+	s.Wrote(name)
+	excess := len(s.Writes) - streamsKept
+	s.Writes = slices.DeleteFunc(s.Writes, func(n bayou.Name) bool {
+		if excess <= 0 || n.Stream == name.Stream || lacked(n) {
+			return false
+		}
+		excess--
+		return true
+	})
+}
+
 // GiveUp notes writes that may be lost. The caller takes them out of Writes.
 func (s *Session) GiveUp(names []bayou.Name) {
 	s.GivenUp = joinNames(s.GivenUp, names)

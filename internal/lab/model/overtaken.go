@@ -243,7 +243,9 @@ func (m *Model) changed(e *client.Entry, b *record, version string) bool {
 func (m *Model) undisturbed(e *client.Entry, b *record, named string, overtaken bool) bool {
 	for _, d := range slices.Backward(b.history) {
 		id, own := d.Write.ID, d.author() == authorOf(e).Name
-		if id != named {
+		if d.commit < b.commit && b.booked != nil && (b.author != authorOf(e).Name || !CountedBefore(b.id, named)) {
+			break // the book has come since
+		} else if id != named {
 			later := overtaken && (d.status != active || !m.lacked(d) && m.madeBefore(e, d.Entry))
 			if d.changed && !(own && (later || CountedBefore(id, named) || d.commit == m.record(named).commit)) {
 				return false
