@@ -160,10 +160,12 @@ func (d *ruling) givenSince() (given []record.Slot) {
 	if b == nil || d.made()+1 >= committed || b.now().by.Result.ID == d.request.ifVersion() {
 		return nil
 	}
-	for i, v := range b.versions[1:] {
+	var had []record.Slot
+	for _, v := range b.versions {
 		if o := v.by; o.request.Amend != nil && o.believed(o.made()) > d.made()+1 && o.Site != d.Site && !o.madeBefore(d.entry) {
-			given = append(given, without(v.slots, b.versions[i].slots)...)
+			given = append(given, without(from(v.slots, o.ownMoment()), had)...)
 		}
+		had = v.slots
 	}
 	return before(given, committed)
 }

@@ -207,8 +207,8 @@ func (rs *Rules) givenSince(r state.Reader, req *Request, row *state.Row) (given
 		if o := p.req; state.Minute(p.res.At/60) < made {
 			break
 		} else if o != nil && o.Op == Amend && o.countsFrom() > made && o.Site != req.Site && !o.precedes(req) {
-			next = left.Slots
+			next = since(left.Slots, o.changesFrom(0))
 		}
 	}
-	return before(given, req.moment)
+	return before(append(given, next...), req.moment)
 }

@@ -198,7 +198,7 @@ func (m *Model) givenSince(e *client.Entry) (given []slot) {
 			continue
 		}
 		if d.Write.Amend != nil && !m.lacked(d) && believed(d.Entry, madeAt(d.Entry)) > madeAt(e)+1 && d.Site != e.Site && !m.madeBefore(d.Entry, e) {
-			given = append(given, without(d.left, had)...)
+			given = append(given, without(since(d.left, ownMoment(d.Entry)), had)...)
 		}
 		had = d.left
 	}
