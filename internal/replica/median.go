@@ -30,7 +30,9 @@ type medianClock struct {
 	agreed, ownAgreed time.Time
 	// known is the last time that momentClock had from other clocks. It misses sleep and time switched off, so it is ahead of the truth only if those were.
 	known time.Time
-	rival *rivalClock // counts only while no time is agreed
+	// slowBy is how far this replica's clock was behind that, if a wrong zone can explain it.
+	slowBy time.Duration
+	rival  *rivalClock // counts only while no time is agreed
 }
 
 const (
@@ -53,6 +55,9 @@ func (c *medianClock) look() {
 	}
 	if !c.ownThen.IsZero() && own.Sub(c.ownThen) >= clockJumpMin {
 		c.leaptAt = now
+		if agree(own, c.ownThen.Add(c.slowBy)) {
+			c.slowBy = 0 // somebody has set it right
+		}
 	}
 	c.lookedAt, c.ownThen = now, own
 }

@@ -15,18 +15,22 @@ import (
 //  3. The last time that it had from 1 or 2, carried forward, while it has neither slept nor restarted.
 //  4. What a neighbour has by 1 to 3, or else the latest clock in reach, which keeps the most hours. A voter,
 //     and a replica that never had such a time, take their own. None counts that is behind that last time.
+//     Its own is taken to be as slow as it last was, unless it has been seen to be set right.
 //
 // All its times are those of the moment at which the monotonic clock was at zero, as in a clockLink.
 type momentClock struct {
 	*medianClock
 
-	knownAt time.Duration               // when it last had the time from 1 or 2; zero if that was in an earlier run
-	told    time.Time                   // the last time from 1
-	noted   struct{ Known, Told int64 } // seconds since 1970
+	knownAt time.Duration                       // when it last had the time from 1 or 2; zero if that was in an earlier run
+	told    time.Time                           // the last time from 1
+	noted   struct{ Known, Told, SlowBy int64 } // in seconds
 }
 
 // alarmingError is how far off a wall clock must be for an alarm.
 const alarmingError = 5 * time.Minute
+
+// zonesApartMax is the most that a wrong zone can make a clock slow. One that is slower has lost its time, and won't stay as slow.
+const zonesApartMax = 26 * time.Hour
 
 // ClockAlarm begins the alarm about a wall clock that is far off.
 const ClockAlarm = "this machine's clock is"
@@ -34,6 +38,7 @@ const ClockAlarm = "this machine's clock is"
 func (c *momentClock) load() error {
 	err := loadNote(c.Tail, noteMoment, &c.noted)
 	if c.noted.Known != 0 {
+		c.slowBy = time.Duration(c.noted.SlowBy) * time.Second
 		c.known, c.told = time.Unix(c.noted.Known, 0).Add(-c.Now()), time.Unix(c.noted.Told, 0).Add(-c.Now())
 	}
 	return err
@@ -74,7 +79,7 @@ func (c *momentClock) reckon() (zero time.Time, sure bool) {
 	if c.known.IsZero() || c.isVoter() {
 		zero, sure = c.fallBack(own)
 	} else {
-		zero, sure = c.fallBack(append(vouched, zeros[len(zeros)-1])...)
+		zero, sure = c.fallBack(append(vouched, c.latest(zeros))...)
 	}
 	if !told.IsZero() {
 		c.told = told
@@ -87,7 +92,18 @@ func (c *momentClock) reckon() (zero time.Time, sure bool) {
 
 func (c *momentClock) learn(zero time.Time) time.Time {
 	c.known, c.knownAt = zero, max(c.lookedAt, 1)
+	if c.slowBy = zero.Sub(c.ownThen); c.slowBy < alarmingError || c.slowBy > zonesApartMax {
+		c.slowBy = 0
+	}
 	return zero
+}
+
+// latest returns the last of some sorted clocks. Beside another, this replica's own needs no correcting.
+func (c *momentClock) latest(zeros []time.Time) time.Time {
+	if len(zeros) == 1 {
+		return zeros[0].Add(c.slowBy)
+	}
+	return zeros[len(zeros)-1]
 }
 
 // fallBack returns the time by 3 or 4, given the times for 4 in their order.
@@ -115,8 +131,10 @@ func (c *momentClock) tick(space Space) {
 	// A voter doesn't renew a time from an earlier run, so that one on which two wrong clocks agreed is overtaken in the end.
 	keeps := c.knownAt != 0 || !c.known.IsZero() && !c.isVoter()
 	known, told := c.known.Add(c.Now()), c.told.Add(c.Now())
-	if keeps && max(known.Sub(time.Unix(c.noted.Known, 0)).Abs(), told.Sub(time.Unix(c.noted.Told, 0))) >= clockNotedEvery && space != Full {
-		c.noted.Known, c.noted.Told = known.Unix(), told.Unix()
+	moved := max(known.Sub(time.Unix(c.noted.Known, 0)).Abs(), told.Sub(time.Unix(c.noted.Told, 0))) >= clockNotedEvery
+	reset := (c.slowBy - time.Duration(c.noted.SlowBy)*time.Second).Abs() > agreementMax
+	if keeps && (moved || reset) && space != Full {
+		c.noted.Known, c.noted.Told, c.noted.SlowBy = known.Unix(), told.Unix(), int64(c.slowBy.Seconds())
 		saveNote(c.Tail, noteMoment, c.noted)
 	}
 	if !sure {
@@ -136,7 +154,7 @@ func (c *momentClock) alarm() string {
 	} else if off < 0 {
 		way = "behind"
 	}
-	if !sure && looking.known.Sub(looking.ownThen) < alarmingError {
+	if !sure && looking.slowBy == 0 && looking.known.Sub(looking.ownThen) < alarmingError {
 		return fmt.Sprintf("%s %v %s another machine's, by which it dates writes; set the wrong one", ClockAlarm, off.Abs().Round(time.Minute), way)
 	}
 	return fmt.Sprintf("%s %v %s the other machines'; set its date, time and zone", ClockAlarm, off.Abs().Round(time.Minute), way)

@@ -188,3 +188,16 @@ func TestAServerThatGoesByOneOtherClockSaysSo(t *testing.T) {
 		t.Errorf("the alarm is %q", alarm)
 	}
 }
+
+func TestALaptopRemembersThatItsClockIsSlow(t *testing.T) {
+	g := skew(install(t, self), -7*time.Hour)
+	up := g.say(g.greeted(server), wire.Clocks{g.clock("", 0), g.clock(agreedName, 0)})
+	g.expectOff("beside its server", 0)
+	g.drop(up)
+	g.slept = 8 * time.Hour
+	g.expectOff("after a sleep", 0)
+	g.restart()
+	g.expectOff("after a restart", 0)
+	g.wrongBy = 0
+	g.expectOff("once it is set right", 0)
+}
