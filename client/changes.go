@@ -23,13 +23,16 @@ const (
 	// ChangeArchived says that the replica can't tell what has changed, since it has forgotten the booking or a write
 	// about it. Now has all that the booking holds in open time. A voter has the rest.
 	ChangeArchived ChangeKind = "archived"
+	// ChangePending says that the booking may have changed, and that the replica has yet to catch up with the commits which
+	// say how. Count on neither Was nor Now. It stays listed even if it is acknowledged.
+	ChangePending ChangeKind = "pending"
 )
 
 // A Change is the difference between what the owner of a booking was last shown or has
 // acknowledged, and what the booking is now.
 type Change struct {
 	Booking      string     `json:"booking"`
-	Kind         ChangeKind `json:"kind" enum:"moved,lost,gained,amended,cancelled,diverted,out_of_service,archived" doc:"With archived, this replica has forgotten too much to say. Then now has only open time, and was, crew and incident may be missing. Ask a voter."`
+	Kind         ChangeKind `json:"kind" enum:"moved,lost,gained,amended,cancelled,diverted,out_of_service,archived,pending" doc:"With pending, this replica is catching up and can't say yet, so look again. With archived, this replica has forgotten too much to say. Then now has only open time, and was, crew and incident may be missing. Ask a voter."`
 	Was          []Slot     `json:"was" doc:"What the owner was last shown or has acknowledged."`
 	Now          []Slot     `json:"now"`
 	Asked        []Asked    `json:"asked,omitempty" doc:"What the owner had asked for. It is given only if was and now are both empty."`

@@ -74,6 +74,10 @@ func changeRows(changes []client.Change) [][]string {
 
 // acknowledgeOwn says how many of the changes were the user's to acknowledge.
 func acknowledgeOwn(ctx context.Context, d *desk, changes []client.Change) error {
+	if slices.ContainsFunc(changes, isPending) {
+		fmt.Fprintln(os.Stderr, "A pending change can be acknowledged once this replica has its outcome.")
+		changes = slices.DeleteFunc(changes, isPending)
+	}
 	name, listed := client.NameIn(d.file.Bearer), len(changes)
 	changes = slices.DeleteFunc(changes, func(c client.Change) bool { return c.Owner != name })
 	if err := d.Acknowledge(ctx, changes); err != nil {
@@ -91,3 +95,5 @@ func acknowledgeOwn(ctx context.Context, d *desk, changes []client.Change) error
 func withoutPast(all []client.Change) []client.Change {
 	return slices.DeleteFunc(slices.Clone(all), func(c client.Change) bool { return c.Past })
 }
+
+func isPending(c client.Change) bool { return c.Kind == client.ChangePending }

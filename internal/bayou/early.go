@@ -13,6 +13,9 @@ import (
 // toldFinal stands for the result of a step that a receipt has made final.
 const toldFinal = "final"
 
+// toldPending stands for the result of a step whose slot a receipt has taken.
+const toldPending = "pending"
+
 // replays yields the shown replay, and the one that is being built.
 func (v *View) replays(yield func(*replay) bool) {
 	if yield(v.shown) && v.next != nil {
@@ -107,11 +110,35 @@ func (v *View) applyReceipt(r *replay, next *Receipt) (work int) {
 		o.MarkUnshown(next.ID, uint64(next.Commit))
 		o.MarkStepsUnshown(next.Result, uint64(next.Commit))
 	}
+	v.displace(r, o.DisplacedSteps())
 	r.mixed = r.mixed || r.writes > 0 || at < len(r.early)
 	r.early, r.earlyWork, r.final[next.Stream] = slices.Insert(r.early, at, earlyStep{next, len(r.done)}), r.earlyWork+work, next.Seq
 	v.addStep(r, h, result, work)
 	r.fix(&v.log.tail, len(r.done))
 	return timed(work, v.now()-began)
+}
+
+// displace withdraws the results of some steps.
+func (v *View) displace(r *replay, steps []int) {
+	for _, step := range steps {
+		if r.displaced == nil {
+			r.displaced = map[int]bool{}
+		}
+		if r.displaced[step] = true; r == v.shown {
+			v.changes.tell(r.done[step], toldPending)
+		}
+	}
+}
+
+// IsDisplaced reports whether a receipt has taken a slot that a step's result may name. The write has no other result before the next rebase.
+func (v *View) IsDisplaced(step int) bool { return v.shown.displaced[step] }
+
+// told returns what readers are given of a step.
+func (r *replay) told(step int) string {
+	if r.displaced[step] {
+		return toldPending
+	}
+	return r.results.at(step)
 }
 
 // decidingStep returns the step whose result readers get for a receipt's write. A later copy's receipt leaves that to its execution.
@@ -176,7 +203,7 @@ func (v *View) Receipts() int {
 func (v *View) ReceiptStep(n int) int { return v.shown.early[n].step }
 
 // Mixed reports whether receipts have gone on top of tentative writes, or are about to. Such a write may
-// then have lost a slot that its result still names.
+// then be displaced.
 func (v *View) Mixed() bool { return v.shown.mixed || len(v.shown.due) > 0 && v.shown.writes > 0 }
 
 // Early returns the last commit among the receipts in the view, or zero.

@@ -451,11 +451,11 @@ func (v *View) Work() (moved bool) {
 	v.show(r)
 	v.awaited = !v.hasWrites(r)
 	for _, s := range r.early {
-		v.changes.tell(r.done[s.step], r.results.at(r.decidingStep(s)))
+		v.changes.tell(r.done[s.step], r.told(r.decidingStep(s)))
 	}
 	for step, h := range r.done {
 		if r.final[h.Stream] < h.Seq {
-			v.changes.tell(h, r.results.at(step))
+			v.changes.tell(h, r.told(step))
 		}
 	}
 	return true

@@ -96,7 +96,7 @@ func TestARetryOfAForgottenCancelIsTold(t *testing.T) {
 	view, w := s.forgetful(10).Overlay(), s.accept("a:3", cancelling(state.Applied))
 	result, _ := s.rules.Decide(view, w)
 	view.Apply(uint64(w.Stream), w.Seq, w.ID, result)
-	if changes := anasChanges(view); len(changes) != 1 || changes[0].Kind != state.Gained || len(changes[0].Mark.Slots) != 1 {
+	if changes := anasChanges(view); len(changes) != 1 || changes[0].Kind != state.Archived || len(changes[0].Mark.Slots) != 1 {
 		t.Errorf("ana takes a:1 to be gone, the view has it booked, and the changes are %+v", changes)
 	}
 }

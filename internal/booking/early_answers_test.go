@@ -83,7 +83,7 @@ func TestNoAnswerIsLostBetweenAReceiptAndTheView(t *testing.T) {
 			laptop.answer("b:2", wants("C60-120").of("a:1").from(ben))
 			camp.takes(laptop.commitNext())
 			camp.hears(book)
-			camp.lists(ana, "a:1 moved A60-120>B60-120")
+			camp.lists(ana, "a:1 pending A60-120>B60-120")
 		},
 		"a book for another whose row has come first": func(f *fire) {
 			camp, far := f.leave("camp"), f.leave("far")
@@ -93,7 +93,7 @@ func TestNoAnswerIsLostBetweenAReceiptAndTheView(t *testing.T) {
 			laptop := f.leave("camp")
 			laptop.answer("b:1", wants("C60-120").of("d:1").from(ben))
 			camp.takes(laptop.commitNext())
-			camp.lists(ana, "d:1 gained >A60-120")
+			camp.lists(ana, "d:1 pending >A60-120")
 			camp.hears(book)
 			camp.lists(ana, "d:1 gained >A60-120")
 		},
@@ -131,7 +131,7 @@ func TestNoAnswerIsLostBetweenAReceiptAndTheView(t *testing.T) {
 			camp.send("b:1", wants("A60-120").from(ben), "booked A60-120")
 			camp.send("a:1", wants("AB60-120"), "booked B60-120")
 			camp.takes(laptop.commitNext())
-			camp.lists(ana, "a:1 moved B60-120>A60-120")
+			camp.lists(ana, "a:1 pending B60-120>A60-120")
 		},
 		"the receipt of a pending copy, where no copy has come": func(f *fire) {
 			camp, laptop := f.leave("camp"), f.leave("camp")
@@ -165,10 +165,10 @@ func TestWritesAboutADisplacedBookingAreNotFaulty(t *testing.T) {
 	laptop := f.leave("camp")
 	laptop.send("b:1", wants("A60-120").from(ben), "booked A60-120")
 	camp.takes(laptop.commitNext())
-	camp.lists(ana, "a:1 lost A60-120>")
+	camp.lists(ana, "a:1 pending A60-120>")
 
 	camp.send("a:2", acknowledging(changesOf(camp.view, ana)[0]), "applied")
-	camp.lists(ana)
+	camp.lists(ana, "a:1 pending A60-120>") // or else she would never hear the outcome
 	camp.send("a:3", Request{Op: Amend, By: ana, Booking: "a:1", Keep: true, Sets: CrewPart, Crew: "H7"}, "pending")
 	camp.send("a:4", Request{Op: Release, By: ana, Booking: "a:1", At: 90}, "pending")
 	camp.returns("applied", "booked B60-120", "applied B60-90")

@@ -47,7 +47,7 @@ func TestACampCannotDescribeTheChangeOfAFormerOwner(t *testing.T) {
 	}
 }
 
-// The camp answers that the cancel is applied. A voter rejects it, and has a change that names no time.
+// A voter rejects the cancel, and has a change that names no time.
 func TestACampListsACancelOfAForgottenBookingAsLongAsAVoterDoes(t *testing.T) {
 	f := newFire(t)
 	f.do("d:1", wants("A60-120").from(dispatcher).with(func(r *Request) { r.For = ana.Name }), "booked A60-120")
@@ -57,7 +57,7 @@ func TestACampListsACancelOfAForgottenBookingAsLongAsAVoterDoes(t *testing.T) {
 	camp.view = f.forgetful(1000).Overlay()
 	camp.send("a:2", Request{Op: Seen, By: irrevocable, Marks: []aMark{stale}}, "applied")
 	camp.send("a:3", Request{Op: Seen, By: irrevocable, Marks: []aMark{changesOf(camp.view, ana)[0].Mark}}, "applied")
-	camp.send("a:4", cancelOf("d:1").from(irrevocable).with(func(r *Request) { r.IfVersion = "d:1" }), "applied")
+	camp.send("a:4", cancelOf("d:1").from(irrevocable).with(func(r *Request) { r.IfVersion = "d:1" }), "pending")
 	atCamp := changesFrom(camp.view, 2000)
 	camp.returns("applied", "applied", "rejected changed")
 	equal(t, "the changes in open time at the camp and at a voter", []int{len(atCamp), len(changesFrom(f.Tables, 2000))}, []int{1, 1})
@@ -86,4 +86,37 @@ func TestAPendingRetryOfABookThatWasMovedIntoArchivedTimeIsListed(t *testing.T) 
 	book.Pend(f.Overlay())
 	equal(t, "the retry", f.pass(f.accept("a:1", book)).Outcome, state.Duplicate)
 	equal(t, "the changes in open time", len(changesFrom(f.Tables, 2000)), 1)
+}
+
+func TestACampLeavesToThePrimaryWhatTurnsOnAForgottenWrite(t *testing.T) {
+	forgetful := func(f *fire) *desk {
+		base := f.forgetful(1000)
+		camp := f.leave("camp")
+		camp.committed, camp.view = base, base.Overlay()
+		return camp
+	}
+	fireStories(t, map[string]func(f *fire){
+		"a plan that cancels an archived booking": func(f *fire) {
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			camp := forgetful(f)
+			plan := Request{Op: Plan, By: ana, Keep: true, Conditions: []string{"", ""}, Steps: []Step{
+				{ID: "a:3", Request: cancelOf("a:1")}, {ID: "a:4", Request: wants("A2000-2060")},
+				{ID: "a:5", Alternative: 1, Request: wants("B2000-2060")},
+			}}
+			camp.send("a:2", plan, "pending")
+			_, guessed := camp.view.Booking("a:4")
+			equal(f.T, "whether the camp shows an alternative", guessed, false)
+			camp.lists(ana, "a:1 archived >", "a:4 archived >", "a:5 archived >")
+			camp.commitNext()
+			f.holds("a:5", "B2000-2060")
+		},
+		"a version that was a failed amend": func(f *fire) {
+			f.do("a:1", wants("A2000-2060"), "booked A2000-2060")
+			f.do("b:1", wants("B2000-2060").from(ben), "booked B2000-2060")
+			f.do("a:2", wants("B2000-2060").of("a:1"), "rejected held")
+			camp := forgetful(f)
+			camp.send("a:3", wants("C2000-2060").of("a:1").with(func(r *Request) { r.IfVersion = "a:2" }), "pending")
+			camp.returns("booked C2000-2060")
+		},
+	})
 }

@@ -54,7 +54,7 @@ func (rs *Rules) Offer(view state.Reader, name bayou.Name, id string, req *Reque
 	}
 	result, work = rs.Decide(view, w)
 	rs.merge.offer = offer{}
-	if res.Decode(result) != nil || res.Outcome.Repeats() || res.Cause == state.CauseAboveLevel ||
+	if res.Decode(result) != nil || res.Outcome.Repeats() || res.Cause == state.CauseAboveLevel || res.Cause == state.CauseForgotten ||
 		MayRepeatArchived(view, id, res.Cause) || !req.record(view, name, res, s) {
 		req.Pend(view)
 		return "", work

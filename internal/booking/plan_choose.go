@@ -61,6 +61,9 @@ func (rs *Rules) choose(r state.Reader, w *bayou.Write, req *Request, res *state
 		} else if i := firstSuperseded(r, w, steps); i >= 0 {
 			res.Cause, req.failed = state.CauseSuperseded, uint8(from+i)
 			break
+		} else if cause == state.CauseForgotten { // so the view can't tell whether a later alternative gets its turn
+			res.Cause, req.failed = cause, uint8(from+failed)
+			return nil, work
 		} else if res.Cause == state.CauseUnmet && cause != state.CauseUnmet {
 			res.Cause, req.failed = cause, uint8(from+failed)
 		}

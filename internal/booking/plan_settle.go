@@ -76,7 +76,7 @@ func resultOfStep(steps []state.StepResult, id string) string {
 // outcomesOfSteps returns a result for each step. Only those of the chosen ones have any effects yet.
 func (rs *Rules) outcomesOfSteps(r state.Reader, w *bayou.Write, req *Request, res *state.Result) []state.Result {
 	cause := state.CauseNotChosen
-	if c := res.Cause; c == state.CauseTokenRevoked || c == state.CauseReplicaRevoked || c == state.CauseNoRights {
+	if c := res.Cause; c == state.CauseTokenRevoked || c == state.CauseReplicaRevoked || c == state.CauseNoRights || c == state.CauseForgotten {
 		cause = c
 	}
 	plan, _ := r.Lookup(w.ID)
@@ -86,7 +86,9 @@ func (rs *Rules) outcomesOfSteps(r state.Reader, w *bayou.Write, req *Request, r
 		step, id := &results[i], req.Steps[i].ID
 		*step = state.Result{Outcome: state.Conflict, By: res.By, At: res.At}
 		switch known, taken := r.Lookup(id); {
-		case taken && again && (known.Place() == plan.Place() || r.Forgot(w.ID) != state.No && known.Commit <= r.Base()):
+		case taken && again && r.Forgot(w.ID) != state.No && known.Commit <= r.Base(): // or else another write has taken the id
+			step.Outcome, step.Cause = state.Duplicate, state.CauseForgotten
+		case taken && again && known.Place() == plan.Place():
 			step.Outcome = state.Duplicate
 		case taken:
 		default:

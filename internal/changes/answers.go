@@ -119,10 +119,10 @@ func Record(n *state.Notice, w Word, at state.Position, log Log) {
 		return replaced
 	})
 	if w.Repeats {
-		w.Doubtful, w.Until = true, state.MinuteMax // the crew may go by an answer that this one has replaced
+		w.Repeat()
 		for i := range n.Answers {
 			if a := &n.Answers[i]; (a.Request == w.Request || slices.Contains(w.Steps, a.Request)) && a.Position != w.Position && (a.Aside || !w.Aside) {
-				a.Doubtful, a.Until = true, state.MinuteMax
+				a.Repeat()
 			}
 		}
 	}

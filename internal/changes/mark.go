@@ -30,6 +30,9 @@ const markBytesMax = 7800
 
 // MarkOf returns the mark of a change. It names as many of the outages as one write can take.
 func MarkOf(c *state.Change, readAt uint64) Mark {
+	if c.Kind == state.Pending {
+		return Mark{Booking: c.Booking} // it is nobody's and ends no change, or the owner would never hear the outcome
+	}
 	m := Mark{
 		Booking: c.Booking, Owner: state.NameHash(c.Owner), Slots: c.Now, Replaces: ScopeOf(c.Answers, c.Head, 0),
 		ReadAt: readAt, Forgotten: c.Kind == state.Archived, Labelled: c.Labelled,

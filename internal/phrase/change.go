@@ -36,6 +36,8 @@ func Change(c client.Change, zone *time.Location) string {
 func Now(c client.Change, zone *time.Location) string {
 	if len(c.Now) == 0 && c.Kind == client.ChangeArchived {
 		return "nothing in open time"
+	} else if len(c.Now) == 0 && c.Kind == client.ChangePending {
+		return "not known yet"
 	}
 	return Slots(c.Now, zone)
 }
@@ -43,7 +45,7 @@ func Now(c client.Change, zone *time.Location) string {
 // Was words what its owner took it to hold, and what the owner had asked for if there is nothing else to name it by.
 func Was(c client.Change, zone *time.Location) string {
 	was := Slots(c.Was, zone)
-	if len(c.Was) == 0 && c.Kind == client.ChangeArchived {
+	if len(c.Was) == 0 && (c.Kind == client.ChangeArchived || c.Kind == client.ChangePending) {
 		was = "something or nothing"
 	}
 	var asked []client.Slot

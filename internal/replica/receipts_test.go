@@ -310,3 +310,29 @@ func TestNoResultOfLevel1IsShownAheadOfTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaitingWriteIsPendingOnceAReceiptHasTakenItsSlot(t *testing.T) {
+	g := newReturning(t)
+	g.db.view.SetStepCost(10 * time.Millisecond) // so that a rebase is a job
+	relabel := booking.Request{Op: booking.Amend, Booking: "b:1", Sets: booking.CrewPart, Crew: "Hotshots 7"}
+	g.send(new(Session), sending("b:1", bookingT14))
+	g.send(new(Session), sending("b:2", relabel))
+	g.held[Replaying] = true
+	cursor := g.service.Cursor()
+	g.atOffice("a:1", bookingT14)
+	won := g.missed[0]
+	g.say(g.greeted(server), signedReceipts(somePrimary, bayou.Receipt{Commit: won.First, Entry: won.Entries[0]}))
+	for _, id := range []string{"b:1", "b:2"} {
+		if rec := must(g.service.Record(new(Session), Tentative, id)); !rec.Pending {
+			t.Errorf("%s is %+v", id, rec.Result)
+		}
+	}
+	if told, _, _ := g.service.Changes(new(Session), &cursor, "b:"); len(told) != 2 || !told[0].Pending {
+		t.Errorf("a stream is told %+v", told)
+	}
+	g.held[Replaying] = false
+	g.pass(time.Minute, nil)
+	if rec := must(g.service.Record(new(Session), Tentative, "b:1")); rec.Pending || rec.Outcome != state.Rejected {
+		t.Errorf("after a rebase, b:1 is %+v", rec.Result)
+	}
+}

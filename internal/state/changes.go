@@ -77,8 +77,9 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 			}
 			touched := p.touched != 0 && p.touched&ownerBit(v.names.owners.name(h.owner)) != 0
 			if c := (finding{key: p.key, owner: h.owner, tentative: touched}); owners.has(h.owner) || v.mayMatch(f.Labels, c) {
-				note(c, xxhash.Sum64String(p.notices))
-				add(c, v.fitting(c, h.kind), h.span)
+				kind := v.listedKind(c, h.kind, h.cause())
+				note(c, xxhash.Sum64String(p.notices)+uint64(kind)<<1)
+				add(c, kind, h.span)
 			}
 		}
 	}
@@ -113,26 +114,6 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 func (v *view) hasNewOutage(k key, name string, slots []grant) bool {
 	news, _ := v.outagesOf(k, name, slots)
 	return len(news) > 0
-}
-
-// fitting returns the kind to list for a notice's. A notice that has come ahead of the log without its row may be about
-// slots which only the missing commits have. To leave the change out could hide a loss.
-func (v *view) fitting(c finding, kind ChangeKind) ChangeKind {
-	if v.cannotDescribe(c) {
-		return Archived
-	} else if !c.tentative {
-		return kind
-	}
-	status, now := v.standingFor(c.key, v.names.owners.name(c.owner))
-	switch belied := kind.holdsNothing() && status == StatusActive && len(now) > 0; { // the row and the notice are of different steps
-	case belied && v.Base() != 0:
-		return Archived
-	case belied:
-		return Gained
-	case !kind.holdsNothing() && len(now) == 0:
-		return Lost
-	}
-	return kind
 }
 
 // cannotDescribe reports whether the replica may have forgotten what a change rests on. That is its booking, or else
@@ -254,12 +235,12 @@ func (v *view) spell(found finding) Change {
 	if c.Was = n.Was(c.Now); len(c.Was)+len(c.Now) == 0 {
 		c.Asked = n.Asked
 	}
-	switch kind := v.fitting(found, c.Kind); {
+	switch kind := v.listedKind(found, c.Kind, c.Cause); {
 	case !c.Kind.IsChange():
 		c.Kind, c.Was, c.Cause, c.By = OutOfService, slices.Clone(c.Now), CauseOutOfService, v.names.owners.name(out.by)
 	case kind == Archived:
 		c.Kind, c.Cause, c.By = kind, CauseArchived, ""
-	case kind != c.Kind:
+	case kind == Pending:
 		c.Kind, c.Cause, c.By = kind, CauseCatchingUp, ""
 	}
 	c.By = cmp.Or(c.By, v.blame(k, &c))

@@ -20,11 +20,10 @@ type party struct {
 
 	row   *Effect // the result's row of the booking, if it has one
 	exact bool    // the view shows that row as it is stated
-	cause Cause   // of a change that neither notice explains
 }
 
 func (o *Overlay) partyOf(k key, name string) party {
-	p := party{key: k, had: o.notice(k, name), cause: CauseCatchingUp}
+	p := party{key: k, had: o.notice(k, name)}
 	p.status, p.slots = o.standingFor(k, name)
 	return p
 }
@@ -106,9 +105,13 @@ func (p *party) isStatedBy(c *change) bool {
 // mayLack reports whether an answer in the view is of a copy that may not have committed before c. That one may also
 // be a second copy of c's own edit, which has put c's answer in doubt.
 func (c *change) mayLack(a Answer) bool {
-	repeated := a.Doubtful && a.Until == MinuteMax
-	return a.Commit == 0 && !a.isBlank() && (a.Stream != c.Stream || a.Seq > c.Seq || repeated)
+	return a.Commit == 0 && !a.isBlank() && (a.Stream != c.Stream || a.Seq > c.Seq || a.isRepeated())
 }
+
+// Repeat notes that the answer's edit has been answered more than once. Its name may go by any answer that those have replaced.
+func (a *Answer) Repeat() { a.Doubtful, a.Until = true, MinuteMax }
+
+func (a *Answer) isRepeated() bool { return a.Doubtful && a.Until == MinuteMax }
 
 // isBlank reports whether an answer only stands in for those of missing commits.
 func (a Answer) isBlank() bool { return a.Commit == 0 && a.Position == Position{} }
@@ -122,15 +125,17 @@ func (o *Overlay) merge(c *change, p *party, n Notice) Notice {
 	for _, a := range p.had.Answers {
 		if c.mayLack(a) && !has(n.Answers, a.Position) && !slices.Contains(n.Awaited, a.Position) {
 			kept = append(kept, a)
-		} else if i := slices.IndexFunc(n.Answers, func(s Answer) bool { return s.Position == a.Position }); i >= 0 && a.Doubtful && a.Until == MinuteMax {
-			n.Answers[i].Doubtful, n.Answers[i].Until, n.Answers[i].Commit = true, MinuteMax, a.Commit
+		} else if i := slices.IndexFunc(n.Answers, func(s Answer) bool { return s.Position == a.Position }); i >= 0 && a.isRepeated() {
+			n.Answers[i].Repeat()
+			n.Answers[i].Commit = a.Commit
 		}
 	}
 	for i := range kept { // two copies of one edit have met
 		if k := &kept[i]; k.Request != 0 {
 			for j := range n.Answers {
 				if a := &n.Answers[j]; a.Request == k.Request && !has(p.had.Answers, a.Position) {
-					a.Doubtful, a.Until, k.Doubtful, k.Until = true, MinuteMax, true, MinuteMax
+					a.Repeat()
+					k.Repeat()
 				}
 			}
 		}
@@ -174,7 +179,7 @@ func (o *Overlay) list(p *party, n Notice) {
 			n.Kind, n.Cause, n.By, n.Asked = p.had.Kind, p.had.Cause, p.had.By, p.had.Asked
 		}
 		if !n.Kind.IsChange() || len(now) == 0 && !n.Kind.holdsNothing() {
-			n.Cause, n.By = p.cause, ""
+			n.Cause, n.By = CauseCatchingUp, ""
 		}
 		n.Kind = KindOf(status, n.Was(now), now, n.Cause == CauseEdited)
 	}

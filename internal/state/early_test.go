@@ -133,7 +133,7 @@ func TestAnEarlyResultTakesASlotFromATentativeBookingAndLeavesItInDoubt(t *testi
 	o.ApplyEarly(90, 2, 1, "e:1", resultOf(book(slotOf("T", 630))))
 	expectBooking(t, o, "e:1", false, slotOf("T", 630))
 	expectBooking(t, o, "waits", true)
-	equal(t, "the change, and the rest of its slot", []any{changesIn(o)[0].Kind, o.InDoubt(slotOf("T", 570))}, []any{Lost, true})
+	equal(t, "the change, and the rest of its slot", []any{changesIn(o)[0].Kind, o.InDoubt(slotOf("T", 570))}, []any{Pending, true})
 	o.Undo(1)
 	expectBooking(t, o, "waits", true, slotOf("T", 600))
 	equal(t, "after an undo", []any{len(changesIn(o)), o.InDoubt(slotOf("T", 570))}, []any{0, false})
@@ -270,7 +270,7 @@ func TestABookingIsNotFinalWithTheOwnerOfATentativeBook(t *testing.T) {
 	b, _ := o.Booking("new")
 	equal(t, "the labels, the slots, and tentative", []any{b.By, b.Crew, b.Incident, b.Slots, b.Tentative}, []any{"owner", "E41", "Cedar", []Slot{slotOf("T", 600)}, false})
 	gained, lost := changesIn(o)[0], changesIn(o)[1]
-	equal(t, "what the owner is told", []any{gained.Owner, gained.Kind, gained.Cause}, []any{"owner", Gained, CauseCatchingUp})
+	equal(t, "what the owner is told", []any{gained.Owner, gained.Kind, gained.Cause}, []any{"owner", Pending, CauseCatchingUp})
 	equal(t, "what the rival is told", []any{lost.Owner, lost.Kind, lost.Was}, []any{"rival", Lost, []Slot{slotOf("T", 900)}})
 }
 
@@ -282,8 +282,8 @@ func TestTheKindOfAnEarlyChangeFitsWhatItsBookingHolds(t *testing.T) {
 	}{
 		"a write that found it cancelled":            {nil, found("w:3", StatusCancelled, "d:1"), Cancelled},
 		"one that found it diverted":                 {nil, found("w:3", StatusDiverted, "d:1"), Diverted},
-		"a book that has all the slots of a change":  {[]Effect{noticeOf("w:3", Moved)}, book(slotOf("T", 0), slotOf("U", 0)), Lost},
-		"a notice of a booking that has yet to come": {nil, noticeOf("missing", Moved), Lost},
+		"a book that has all the slots of a change":  {[]Effect{noticeOf("w:3", Moved)}, book(slotOf("T", 0), slotOf("U", 0)), Pending},
+		"a notice of a booking that has yet to come": {nil, noticeOf("missing", Moved), Pending},
 	} {
 		s := withOneBooking(t).base
 		for _, e := range c.committed {

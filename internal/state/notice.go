@@ -101,10 +101,11 @@ const (
 	Diverted
 	OutOfService // never in a notice: outages are found when somebody asks
 	Archived     // never in a notice: it stands for any kind, where the replica has forgotten the booking
+	Pending      // likewise, where the replica has yet to get the commits that decide
 	ChangeKinds  = iota
 )
 
-var changeNames = [ChangeKinds]string{"", "", "moved", "lost", "gained", "amended", "cancelled", "diverted", "out_of_service", "archived"}
+var changeNames = [ChangeKinds]string{"", "", "moved", "lost", "gained", "amended", "cancelled", "diverted", "out_of_service", "archived", "pending"}
 
 // KindOf returns the kind of a change. The status is zero if the booking is not that owner's.
 func KindOf(status Status, was, now []Slot, byOther bool) ChangeKind {
@@ -149,6 +150,7 @@ const (
 	CauseReassigned                      // or another's
 	CauseConcurrent                      // the owner has edited it at two replicas that had not met
 	CauseRevived                         // its book was rejected, and an amend has made it all the same
+	CauseForgotten                       // of a tentative result only: an archive has taken from the view what decides
 )
 
 // PutNotice replaces one name's notice of a booking, and acknowledges some outages for that name. It always fits

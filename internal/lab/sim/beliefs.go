@@ -174,7 +174,9 @@ func (o *owner) look(p *process, reader state.Reader, view replica.View) {
 		listed := allChanges(reader, state.Filter{Labels: state.Labels{Owner: o.by.Name}, Window: allTime})
 		o.unseen, o.readIn, o.readAt = nil, p.sightIn(view).forModel(w.ledger), w.ledger.tick()
 		for _, i := range w.Perm(len(listed)) {
-			o.unseen = append(o.unseen, p.asListed(&listed[i], view))
+			if listed[i].Kind != state.Pending { // there is nothing to acknowledge yet
+				o.unseen = append(o.unseen, p.asListed(&listed[i], view))
+			}
 		}
 	}
 	o.checkBeliefs(p, reader)

@@ -82,7 +82,7 @@ func (p *process) checkFinalRows(view *bayou.View) {
 func (p *process) checkDescribed(changes []state.Change) {
 	for _, c := range changes {
 		empty := c.Kind == state.Lost
-		if c.Cause == state.CauseNone || c.Kind != state.Archived && c.Kind != state.Diverted && c.Kind != state.Cancelled && empty != (len(c.Now) == 0) {
+		if c.Cause == state.CauseNone || c.Kind != state.Archived && c.Kind != state.Pending && c.Kind != state.Diverted && c.Kind != state.Cancelled && empty != (len(c.Now) == 0) {
 			p.violate("P9", "lists %+v, which lacks a cause or has a kind that doesn't fit its slots%s%s", c, p.world.ledger.storyOf(c.Booking), p.tailOf(c.Booking))
 		} else if c.Cause == state.CauseCatchingUp {
 			p.world.tally["changes ahead of their causes"]++

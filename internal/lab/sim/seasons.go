@@ -75,7 +75,7 @@ func (l *ledger) checkOpenTime(got, whole state.Reader, before state.Minute) err
 	// It may leave out a change that lies wholly in closed time. What it lists of any time must be true.
 	all, wanted := changesOf(got, state.Filter{Window: allTime}, before), changesOf(whole, state.Filter{Window: allTime}, before)
 	for _, key := range slices.Sorted(maps.Keys(all)) {
-		if c := all[key]; !reflect.DeepEqual(c, wanted[key]) && !isForgottenNothing(c, whole) {
+		if c := all[key]; !reflect.DeepEqual(c, wanted[key]) {
 			return fmt.Errorf("has the change %+v, but the whole log gives %+v%s", c, wanted[key], l.storyOf(c.Booking))
 		}
 	}
@@ -87,14 +87,6 @@ func (l *ledger) checkOpenTime(got, whole state.Reader, before state.Minute) err
 		}
 	}
 	return nil
-}
-
-// isForgottenNothing reports whether a change says "archived" of an id that another sort of write has. A result
-// brings a forgotten booking back, but there is nothing to bring back of that.
-func isForgottenNothing(c state.Change, whole state.Reader) bool {
-	_, isBook := whole.Row(c.Booking)
-	first, taken := whole.Lookup(c.Booking)
-	return c.Kind == state.Archived && len(c.Now) == 0 && !isBook && taken && first.Commit != 0 && first.Commit <= whole.Season().Commit
 }
 
 func openTime(before state.Minute) state.Filter {
@@ -151,29 +143,26 @@ func (p *process) checkAgainstWholeLog() {
 
 	lacks := func(id string) bool { return p.mayLack(id) || p.turnedAwayBeforeFloor(id) }
 	voter, forgotten := p.whole.Overlay(), map[string]bool{}
-	var lasting []string
 	p.presumeAsView(voter.Presume)
 	for i := range view.Len() {
 		w, result := view.Execution(i)
-		for j, r := range partsAsAccepted(w) {
-			// Only a voter still knows whether a version is an edit that got no slots. The result of a plan doesn't say why each step failed.
-			if p.mayLack(r.IfVersion) && l.entryOf(r.IfVersion).outcome == state.Rejected &&
-				(r.ID == w.ID && strings.HasPrefix(visible(result), "rejected changed") || r.ID != w.ID && !view.Committed().Standing(r.IfVersion).Unfilled) {
-				w = withUnknownVersion(w, j)
-			}
+		undecided := causeOf(result) == state.CauseForgotten
+		if undecided && !slices.ContainsFunc(partsAsAccepted(w), p.namesForgotten) {
+			p.violate("P6", "leaves %s to the primary, though it names nothing that is forgotten%s", w.ID, p.storyOf(w.ID))
+		}
+		for _, r := range partsAsAccepted(w) {
 			ids := []string{cmp.Or(r.Booking, r.ID)}
 			for _, m := range r.Marks {
 				ids = append(ids, m.Booking)
 			}
 			for _, id := range ids {
-				forgotten[id] = forgotten[id] || lacks(id) || lacks(w.ID) || lacks(r.ID) || lacks(r.IfVersion)
+				forgotten[id] = forgotten[id] || undecided || lacks(id) || lacks(w.ID) || lacks(r.ID) || lacks(r.IfVersion)
 			}
 		}
 		decided := p.decide(voter, w)
-		lasting = append(lasting, p.takenForRetries(w, decided)...)
-		if choiceOf(decided) != choiceOf(result) && p.stepsOnForgotten(voter, w) {
-			decided = result // which the plain replay has judged
-			p.world.tally["plans that only a voter can decide"]++
+		if undecided {
+			decided = result // it is pending, and must change no booking
+			p.world.tally["writes that only a voter can decide"]++
 		}
 		voter.Apply(uint64(w.Stream), w.Seq, w.ID, decided)
 	}
@@ -194,59 +183,27 @@ func (p *process) checkAgainstWholeLog() {
 	// A change is just as at the voter, or says that it is not. That takes a waiting write about a forgotten one.
 	for _, key := range slices.Sorted(maps.Keys(listed)) {
 		c := listed[key]
-		if slices.Contains(lasting, c.Booking) {
-			same := changesOf(voter, state.Filter{Window: allTime}, before)[key]
-			same.Past = false
-			wanted[key] = same
-		}
 		if b, _ := voter.Booking(c.Booking); c.Kind == state.Archived && forgotten[c.Booking] {
 			if b.Owner == c.Owner && state.EndOf(b.Slots) > before && !state.SameSlots(b.Slots, c.Now) {
 				p.violate("P9", "has the change %+v in its tentative view, but the booking holds %v", c, b.Slots)
 			}
 			p.world.tally["changes that a camp can't describe"]++
-		} else if !reflect.DeepEqual(c, wanted[key]) && !isForgottenNothing(c, voter) {
+		} else if !reflect.DeepEqual(c, wanted[key]) {
 			p.violate("P9", "has the change %+v in its tentative view, but the whole log gives %+v%s%s", c, wanted[key], l.storyOf(c.Booking), p.tailOf(c.Booking))
 		}
 	}
 }
 
-// stepsOnForgotten reports whether a plan cancels or releases a booking that the replica has forgotten. A voter rejects that
-// step if the booking holds archived time, and applies it if that had ended otherwise. No base tells those apart.
-func (p *process) stepsOnForgotten(voter state.Reader, w *bayou.Write) bool {
-	return slices.ContainsFunc(requestOf(w).Steps, func(s booking.Step) bool {
-		_, isBook := voter.Row(s.Booking)
-		_, kept := p.log().View().Committed().Row(s.Booking)
-		return (s.Op == booking.Cancel || s.Op == booking.Release) && isBook && !kept && p.mayLack(s.Booking)
-	})
+// namesForgotten reports whether an edit names a booking or a version that the replica can't tell from one that it has forgotten.
+func (p *process) namesForgotten(s booking.Step) bool {
+	base := p.log().View().Committed()
+	return s.Booking != "" && (base.Forgot(s.Booking) != state.No || s.IfVersion != "" && base.Forgot(s.IfVersion) != state.No)
 }
 
-// takenForRetries returns the bookings of the steps that a voter calls conflicts, if the replica has forgotten the id of the step or
-// of its plan. No base says which write took that, so it may take such a step for a retry, whose change is never past.
-func (p *process) takenForRetries(w *bayou.Write, atVoter string) (ids []string) {
-	for i, s := range state.StepsOf(atVoter) {
-		if state.OutcomeOf(s.Result) == state.Conflict && (p.mayLack(w.ID) || p.mayLack(s.ID)) {
-			ids = append(ids, requestOf(w).Steps[i].Booking)
-		}
-	}
-	return ids
-}
-
-// choiceOf returns the alternative that a plan has taken, or -1.
-func choiceOf(result string) int {
+func causeOf(result string) state.Cause {
 	var r state.Result
-	if must(result, r.Decode(result)); r.Outcome != state.Applied {
-		return -1
-	}
-	return int(r.Need)
-}
-
-func withUnknownVersion(w *bayou.Write, part int) *bayou.Write {
-	other, r := *w, requestOf(w)
-	if r.IfVersion = "unknown"; r.Op == booking.Plan {
-		r.Steps[part].IfVersion = "unknown"
-	}
-	other.Body = r.Encode()
-	return &other
+	must(result, r.Decode(result))
+	return r.Cause
 }
 
 func (p *process) floor() bayou.CSN { return p.history.Bases().Floor().Commit }

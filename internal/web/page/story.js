@@ -73,7 +73,7 @@ export const SORTS = ['lost', 'out of service', 'cancelled', 'in doubt', 'moved'
 export function sortOf(change) {
   const { kind, now, was, out_of_service: broken } = change;
   if (kind === 'cancelled') return 'cancelled';
-  if (kind === 'archived' && !broken) return 'in doubt';
+  if (kind === 'pending' || (kind === 'archived' && !broken)) return 'in doubt';
   if (!now.length || hasEnded(kind) || lostTime(change).length) return 'lost';
   if (broken) return 'out of service';
   if (!was.length) return kind === 'gained' ? 'gained' : 'to check';
@@ -114,6 +114,7 @@ export function summary(changes) {
 }
 
 const FORGOTTEN = 'Part of its history has been archived, so this machine can’t say what has changed. Ask the office.';
+const UNDECIDED = 'This machine is catching up, and can’t say yet what has become of it. Don’t count on it until this says more.';
 const hasEnded = (kind) => kind === 'cancelled' || kind === 'diverted';
 
 const WORKED_OUTAGE = 'A unit was taken out of service, but that concerns none of the time that you have left.';
@@ -123,6 +124,7 @@ const askedWords = (asked) => list(asked.map((need) => `${need.resource || `any 
 
 export function storyOf(change) {
   const { kind, was, now, by, asked, broken = [] } = change;
+  if (kind === 'pending') return told(was.length ? `You had ${slotsWords(was)}.` : now.length && `You may have ${slotsWords(now)}.`, UNDECIDED);
   const gone = without(was, now);
   const onlyWorked = !change.past && now.length > 0 && now.every(isOver);
   const gained = hasEnded(kind) || onlyWorked ? '' : replacements(now, was);
@@ -145,6 +147,7 @@ export function storyOf(change) {
 export function inBrief({ was, now, asked, kind, out_of_service: isBroken, broken = [] }) {
   const slots = (some) => list(some.map((slot) => `${slot.resource} (${span(slot)})`));
   const what = slots(was) || (asked ? `a request for ${askedWords(asked)}` : 'a request that had no answer');
+  if (kind === 'pending') return `in doubt: ${slots(was) || slots(now) || what}; this machine is catching up`;
   if (!now.length) return kind === 'archived' ? `not held: ${what}; the booking is archived, so ask the office whose it is and what it had` : `${kind}: ${what}`;
   const broke = !isBroken ? '' : now.length > 1 && broken.length ? `; ${slots(broken)}, out of service` : ', out of service';
   if (kind === 'archived') return `${slots(now)}${broke}; part of its history is archived, so ask the office what has changed`;

@@ -1,0 +1,73 @@
+package state
+
+// A view can lack what decides how a booking stands. Either a result ahead of the log has taken a slot from it, and only a
+// missing commit or a new replay says what it has instead, or a waiting write about it turns on something that an archive has
+// taken from this replica. The view then notes the booking as undecided, and readers are given no guess.
+
+// leaveUndecided adds to the step at hand that the view can't tell how k stands. The cause is CauseCatchingUp or CauseForgotten.
+func (o *Overlay) leaveUndecided(k key, cause Cause) {
+	if cause == CauseCatchingUp || o.undecided[k] == CauseNone {
+		setUndoably(o, &o.undecided, k, cause)
+	}
+}
+
+// noteStated is for a booking that is now shown just as a commit has left it.
+func (o *Overlay) noteStated(k key) {
+	if o.undecided[k] == CauseCatchingUp {
+		setUndoably(o, &o.undecided, k, CauseNone)
+	}
+}
+
+// noteForgotten is for a tentative result. If that turns on what the replica has forgotten, so do its notices.
+func (o *Overlay) noteForgotten(c *change) {
+	if c.Cause != CauseForgotten && (c.Cause != CauseArchived || o.Forgot(c.id) == No) {
+		return
+	}
+	for i := range c.Effects {
+		if e := &c.Effects[i]; e.Kind == PutNotice {
+			o.leaveUndecided(o.keyIn(c, e.Notice.Booking), CauseForgotten)
+		}
+	}
+}
+
+// noteDisplaced lists the tentative steps that have made or edited k, which has just lost a slot.
+func (o *Overlay) noteDisplaced(k key) {
+	note := func(r record) {
+		if r.is(tentative) {
+			o.displaced = append(o.displaced, int(r.order))
+		}
+	}
+	r := o.record(k)
+	note(r)
+	for edit, left := r.version, o.versions.len; edit != 0 && left > 0; left-- {
+		v := o.version(key(edit - 1))
+		if v == nil {
+			return
+		}
+		note(v.record)
+		edit = v.over
+	}
+}
+
+// DisplacedSteps lists the tentative steps whose results no longer hold, since the last ApplyEarly has taken a slot from their booking.
+func (o *Overlay) DisplacedSteps() []int { return o.displaced }
+
+// listedKind returns the kind under which a notice is listed. To leave out one that the view can't describe could hide a loss.
+func (v *view) listedKind(c finding, kind ChangeKind, cause Cause) ChangeKind {
+	if (kind != Lost || c.tentative) && v.cannotDescribe(c) { // a final loss needs no row, since its notice says all
+		return Archived
+	} else if !c.tentative {
+		return kind
+	}
+	status, now := v.standingFor(c.key, v.names.owners.name(c.owner))
+	lacks, mayStand := v.undecided[c.key], status == StatusActive || !v.rows.record(c.key).hasRow()
+	// The row and the notice may be of different steps.
+	belied, unfounded := kind.holdsNothing() && status == StatusActive && len(now) > 0, !kind.holdsNothing() && len(now) == 0
+	switch {
+	case lacks == CauseForgotten, belied && v.Base() != 0:
+		return Archived
+	case belied, unfounded, mayStand && (lacks == CauseCatchingUp || cause == CauseCatchingUp):
+		return Pending
+	}
+	return kind
+}
