@@ -279,7 +279,9 @@ func (l *ledger) isCommitOf(r replica.Result, copy bayou.Name) bool {
 func (c *crew) read(p *process) {
 	w := c.world
 	view := pick(w.chance, replica.Tentative, replica.Tentative, replica.Committed)
+	var shown bayou.CSN // as the read ends; the rest of that step may move the view on
 	err := p.call(func(sv *replica.Service) error {
+		defer func() { shown = p.log().View().Point().Commit }()
 		p.checkTold(sv)
 		switch w.IntN(4) {
 		case 0:
@@ -304,7 +306,7 @@ func (c *crew) read(p *process) {
 		p.violate("read", "fails %s: %v", c.name, err)
 	}
 	w.tally["reads answered"]++
-	c.refusals, c.seen = 0, max(c.seen, p.shown)
+	c.refusals, c.seen = 0, max(c.seen, shown)
 }
 
 func (c *crew) readState(p *process, sv *replica.Service, view replica.View) error {
