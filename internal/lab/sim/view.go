@@ -133,6 +133,8 @@ func (p *process) partNeedsOverlay(r *booking.Step, result string) bool {
 		return true // only a commit compares its answer with the first copy's result
 	} else if r.Op == booking.Seen && state.OutcomeOf(result).Repeats() {
 		return true // only a commit knows that it is no different write, and so leaves its marks out
+	} else if r.Made > state.Minute(r.Accepted/60) {
+		return true // only a commit finds that the clock in its ticket was fast
 	}
 	return breached || r.Op == booking.Revoke || (r.For != "" || p.world.requests.reused[r.ID]) && state.OutcomeOf(result).Repeats() ||
 		ahead(r.Replaces) || slices.ContainsFunc(r.Marks, func(m changes.Mark) bool { return ahead(m.Replaces) })
