@@ -110,6 +110,15 @@ func TestACampLeavesToThePrimaryWhatTurnsOnAForgottenWrite(t *testing.T) {
 			camp.commitNext()
 			f.holds("a:5", "B2000-2060")
 		},
+		"a version that was a failed amend of a lost book": func(f *fire) {
+			far := f.leave("far")
+			far.send("a:1", wants("A2000-2060"), "booked A2000-2060")
+			far.send("a:2", wants("A2000-2030").of("a:1"), "booked A2000-2030")
+			f.do("b:1", wants("A2000-2060").from(ben), "booked A2000-2060")
+			far.commitNext()
+			far.commitNext()
+			forgetful(f).send("a:3", wants("C2000-2060").of("a:1").with(func(r *Request) { r.IfVersion = "a:2" }), "pending")
+		},
 		"a version that was a failed amend": func(f *fire) {
 			f.do("a:1", wants("A2000-2060"), "booked A2000-2060")
 			f.do("b:1", wants("B2000-2060").from(ben), "booked B2000-2060")

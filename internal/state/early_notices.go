@@ -175,9 +175,6 @@ func (o *Overlay) list(p *party, n Notice) {
 	case !n.Differs(status, now):
 		n.Kind, n.Cause, n.By, n.Asked = Unchanged, CauseNone, "", nil
 	default:
-		if !n.Kind.IsChange() {
-			n.Kind, n.Cause, n.By, n.Asked = p.had.Kind, p.had.Cause, p.had.By, p.had.Asked
-		}
 		if !n.Kind.IsChange() || len(now) == 0 && !n.Kind.holdsNothing() {
 			n.Cause, n.By = CauseCatchingUp, ""
 		}

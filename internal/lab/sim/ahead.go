@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -135,6 +136,23 @@ func (p *process) checkRowsThatStand(view *bayou.View) {
 		}
 		if fault != "" {
 			p.violate("P4", "shows %+v (tentative: %t), which %s; commit %d left %+v%s%s", row, b.Tentative, fault, stated.commit, stated.Row, l.storyOf(id), p.tailOf(id))
+		}
+	}
+}
+
+// checkResultsThatStand demands that a waiting write is pending once a receipt has taken a slot of the row that it has left.
+func (p *process) checkResultsThatStand(view *bayou.View) {
+	var res state.Result
+	for i := range view.Len() {
+		w, result := view.Execution(i)
+		for _, part := range partsOfResult(w.ID, result) {
+			known, _ := view.Tentative().Lookup(part.ID)
+			if known.Commit != 0 || known.Depth != i || view.IsDisplaced(i) || res.Decode(part.Result) != nil || res.Outcome != state.Booked {
+				continue
+			}
+			if b, _ := view.Tentative().Booking(cmp.Or(res.Booking(), part.ID)); b.Version == part.ID && b.Tentative && len(b.Slots) < len(res.Slots()) {
+				p.violate("P8", "gives %s the result %s, though its booking is %+v%s", part.ID, visible(part.Result), b, p.storyOf(b.ID))
+			}
 		}
 	}
 }

@@ -58,6 +58,7 @@ func (p *process) checkTentative() {
 		p.checkClaims(view.Tentative())
 		p.checkFinalRows(view)
 		p.checkRowsThatStand(view)
+		p.checkResultsThatStand(view)
 	} else if p.floor() != 0 {
 		p.checkAgainstWholeLog()
 	}
