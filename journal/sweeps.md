@@ -97,6 +97,24 @@ The timed failover used to end at the election, in a cluster that was otherwise 
 | dense, three times | A camp can't know which write took a forgotten id. It takes a step for a retry where a voter sees a conflict, and so lists the change for longer. | The change is the voter's in all but `past`. We first went on from the camp's result, which is laxer and can't always be applied at a voter. |
 | dense | An old mark followed a retry like that of 605829. | That rule goes by the last `pending` copy. |
 
+## Since 0.3.0
+
+Each seed was run again on the code that failed, with only its mend, unless the table says otherwise.
+
+| seed | commit | |
+|-|-|-|
+| 9103840 | 28fc2a94 | [A camp hung up on the surviving office](bugs/a-camp-kept-two-links-to-a-lost-office.md). |
+| 9100524 | 28fc2a94 | A false alarm. The retry of an archived book records no answer, at a voter too. The judge dropped that `pending`, and then took a crew that had heard nothing else to believe in no slots. **We had guessed that the merge of answers lost one.** |
+| 9102891 | 28fc2a94 | A false alarm. An amend had overwritten a waiting release, and a receipt confirmed the amend. The judge knew that case, but only until a later receipt changed the row again. |
+| 2009, with `--restless` | d36d1d48 | A false alarm. The thief asked for receipts twice, and was rightly refused. The judge blamed him for an alarm about a replaced voter that was still running. **We had taken it for a fault in the protocol.** |
+| 7100338 | 53f83f69 | [A retry rested on an express copy](bugs/a-retry-rested-on-an-express-copy.md). A unit test shows it; the seed was not run again. |
+| 7110066 | near bd5e4f84 | A draft of [the rule for partial views](views-that-lack-what-decides.md) told streams too little. A unit test has that case. |
+| 7110125 | near bd5e4f84 | A false alarm. The view moved on in the same step as a read, and the judge took the crew to have seen the later one. |
+| 7120205 | near 8d47622b | A camp guessed at a forgotten version of a lost book. |
+| 7120218 | near 8d47622b | A false alarm. A ticket had the time of a fast clock, which only a commit disbelieves. The judge compared the view with committed tables. |
+
+The allowances above for seeds 603103 and 604110, and for a step under a forgotten id, [have been taken back](views-that-lack-what-decides.md).
+
 ## What a seed costs
 
 We profiled 80 seeds without plans at 74cfb311, which took 407 s and allocated 62 GB. The cheapest took 0.1 s and the dearest 32 s. About one in a hundred has a bulk of writes, and two of those took 39 and 147 s.

@@ -51,10 +51,9 @@ This is weighed, and not built. The write could be today's `switch_hold`, signed
 
 ## Leads
 
-- Seeds 9100524 and 9102891 of `sim --mixed` at 28fc2a94 are both views with results ahead of the log. In the first, a camp lists no change for a plan whose retry it answered `pending`. In the second, a row is called final though a waiting release of the camp has changed it. Seed 9103840 had no primary 10 s after an office was lost in a return. None is mended, and later commits run those seeds otherwise.
+- Seeds 9100524, 9102891 and 9103840 of `sim --mixed` at 28fc2a94, and a protocol error about receipts, [have since been traced](sweeps.md#since-030).
 - A dispatcher's newer sighting that waits in a camp is superseded by an older one that the same client enters later.
 - An urgent cancel passes its author's waiting plan with `stands()` of that booking, which is then `unmet`.
 - By reading, a plan near the largest size may get 413 when it is retried with its ticket, and holds that are over count toward the 1,024 for good.
-- `sim --mixed --restless --from 2009` once ended with a protocol error about receipts, shortly before 22edd640. It is untraced.
 - On a crowded machine, one short run of the independent check had a failover of 10.3 s, and another broke promise 44. Neither is traced.
 - `/v1/results` once differed between voters. It did not repeat.
