@@ -19,7 +19,7 @@ groups:
         expr: emberline_alarm == 1
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} has met a history that differs from its own. /v1/status says whose."
+          summary: "{{ $labels.instance }} has raised an alarm. `emberline status` there says which."
 
       - alert: EmberlineDiskLow
         expr: emberline_disk_low == 1
@@ -32,7 +32,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} is down. Restart no other voter until it is back, or removed with `emberline voters remove NAME`."
+          summary: "{{ $labels.instance }} is down. Before you restart another voter, see in `emberline status` what the cluster still outlives."
 
       - alert: EmberlinePrimaryFlapping
         expr: increase(emberline_primary_changes_total[15m]) > 5 and on (instance) emberline_info{role="voter"}

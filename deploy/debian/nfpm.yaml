@@ -12,9 +12,7 @@ contents:
   - {src: "${FILES}/emberline", dst: /usr/bin/emberline, expand: true}
   - {src: "${FILES}/NOTICES.txt", dst: /usr/share/doc/emberline/NOTICES.txt, expand: true}
   - {src: deploy/emberline.service, dst: /usr/lib/systemd/system/emberline.service, file_info: {mode: 0644}}
-  - {src: deploy/alerts.yml, dst: /usr/share/doc/emberline/deploy/alerts.yml}
-  - {src: docs, dst: /usr/share/doc/emberline/docs}
-  - {src: spec, dst: /usr/share/doc/emberline/spec}
+  - {src: "${MANUAL}/", dst: /usr/share/doc/emberline, expand: true}
 scripts:
   postinstall: deploy/debian/postinst
   preremove: deploy/debian/prerm

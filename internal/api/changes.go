@@ -22,8 +22,8 @@ import (
 var (
 	ownerParam    = param{name: "owner", schema: text, doc: "give the name that owns the bookings"}
 	mineParam     = param{name: "mine", schema: yes, doc: "give true for the owner to be the caller, or leave it out"}
-	crewParam     = param{name: "crew", schema: text, doc: "give a crew, exactly as the bookings have it"}
-	incidentParam = param{name: "incident", schema: text, doc: "give an incident, exactly as the bookings have it"}
+	crewParam     = param{name: "crew", schema: text, doc: "give a crew, in any case or spacing"}
+	incidentParam = param{name: "incident", schema: text, doc: "give an incident, in any case or spacing"}
 	onParam       = param{name: "resources", schema: text, doc: "leave it out for all, or give the ids of up to 1000 resources" + listRemedy}
 	steadyParam   = param{name: "steady", schema: yes, doc: "give true for an order that no amend changes, or leave it out for the order by start"}
 	cursorParam   = param{name: "after", schema: huma.Schema{Type: huma.TypeString, Pattern: `^([0-9]{1,18}\..*)?$`}, doc: afterParam.doc}
@@ -34,11 +34,11 @@ func (rd *reader) listRoutes() []route {
 	return []route{{
 		method: http.MethodGet, path: "/v1/bookings", rights: trust.Crew, serve: rd.listBookings,
 		name: "list-bookings", summary: "Active bookings by owner, crew, incident and time, by start; or all that have changed since a commit",
-		params: slices.Concat(params, []param{onParam, steadyParam, sinceParam}), answer: client.BookingsPage{},
+		params: slices.Concat(params, []param{onParam, steadyParam, sinceParam}), answer: client.BookingsPage{}, problems: []int{http.StatusGone},
 	}, {
 		method: http.MethodGet, path: "/v1/changes", rights: trust.Crew, serve: rd.listChanges,
 		name: "list-changes", summary: "What the owners of bookings have yet to acknowledge, soonest first",
-		params: params, answer: client.ChangesPage{},
+		params: params, answer: client.ChangesPage{}, problems: []int{http.StatusGone},
 	}}
 }
 

@@ -57,15 +57,15 @@ func (s *Server) routes() []route {
 	}, {
 		method: http.MethodGet, path: "/v1/resources/{id}/bookings", rights: trust.Crew, serve: s.reads.listClaims,
 		name: "list-claims", summary: "A resource's active bookings that overlap a window, by start",
-		params: reading(idParam, fromParam, toParam, afterNumberParam, limitParam), answer: client.ClaimsPage{}, problems: notFound,
+		params: reading(idParam, fromParam, toParam, afterNumberParam, limitParam), answer: client.ClaimsPage{}, problems: unknown,
 	}, {
 		method: http.MethodGet, path: "/v1/timeline", rights: trust.Crew, serve: s.reads.getTimeline,
 		name: "get-timeline", summary: "The calendars of up to 50 resources, at one moment",
-		params: reading(resourcesParam, fromParam, toParam), answer: client.Timeline{},
+		params: reading(resourcesParam, fromParam, toParam), answer: client.Timeline{}, problems: []int{http.StatusGone},
 	}, {
 		method: http.MethodGet, path: "/v1/outages", rights: trust.Crew, serve: s.reads.listOutages,
 		name: "list-outages", summary: "The booked slots whose resource is out of service within a window, acknowledged or not",
-		params: reading(fromParam, toParam, afterParam, limitParam), answer: client.OutagesPage{},
+		params: reading(fromParam, toParam, afterParam, limitParam), answer: client.OutagesPage{}, problems: []int{http.StatusGone},
 	}, {
 		method: http.MethodGet, path: "/v1/availability", rights: trust.Crew, serve: s.reads.listFree,
 		name: "list-available", summary: "Free resources of a kind, nearest first",

@@ -415,6 +415,16 @@ func TestAWaitThatSpansAResetDoesNotUndoIt(t *testing.T) {
 	u.expect("list --final --url "+l.replica(campServer).URL, 7) // what the wait has shown is in the session
 }
 
+func TestACancelThatMetNoReplicaIsStillACancel(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	u := l.user("voter-1")
+	down := l.through("voter-1", func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) })
+	u.expect("book T-14 "+hoursFromNow(-4)+"+8h --id a:1 --wait", 0)
+	u.expect("cancel a:1 --id a:2"+down, 7)
+	u.expect("cancel a:1 --id a:2 --wait", 0)
+	u.expect("show a:1", 0, "cancelled")
+}
+
 func TestACancelThatCannotBeCheckedSaysSo(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	u, camp := l.user("voter-1"), " --url "+l.replica(campServer).URL
