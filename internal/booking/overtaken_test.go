@@ -217,3 +217,15 @@ func TestAnEarlierPlanUndoesNoLaterEdit(t *testing.T) {
 		}
 	}
 }
+
+func TestALostBookTakesTheLabelsThatFollowedIt(t *testing.T) {
+	f := newFire(t)
+	camp := f.leave("camp")
+	camp.send("d:1", wants("A60-120").from(dispatcher), "booked A60-120")
+	camp.send("d:2", Request{Op: Amend, Booking: "d:1"}.with(forAna).with(naming("relief")), "booked A60-120")
+	camp.send("a:1", wants("B60-120").of("d:1"), "booked B60-120")
+	f.do("b:1", wants("A60-120").from(ben), "booked A60-120")
+	camp.returns("rejected held", "rejected unknown_booking", "booked B60-120")
+	b, _ := f.Booking("d:1")
+	equal(t, "the labels", b.Owner+" "+b.Crew, "ana relief")
+}

@@ -115,7 +115,7 @@ func (t *Telling) tellOthers(e *client.Entry) {
 		t.file(Party{e.Write.ID, ownerNamedIn(e)}).turnedAway = true
 	}
 	for _, b := range t.touched {
-		if b.version != e.Write.ID { // another step has changed it
+		if b.version != e.Write.ID && b.status != lost { // another step has changed it
 			continue
 		}
 		// The result of its book says for ever that it was rejected, and its owner may have heard that since the amend was answered.

@@ -150,6 +150,12 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 	case b.write == nil && b.id != e.Write.ID:
 		return rejected(client.NotArrived)
 	case b.version == "" && !m.revives(e, by, b):
+		wasRefused := e.Shown != nil && e.Shown.Outcome == client.Rejected
+		if b.status == lost && op.Needs == nil && !wasRefused && mayEdit && sets != 0 && !m.changed(e, b, b.id) {
+			m.touched = append(m.touched, touch{b, b.labels, false})
+			b.relabel(op, sets)
+			m.noteEdit(about, e, sets)
+		}
 		return rejected(unknownBooking)
 	case ended && !mayEdit:
 		return rejected(cancelledCause)
@@ -198,6 +204,14 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 		}
 	}
 	m.touch(b, e.Write.ID, b.status)
+	b.relabel(op, sets)
+	if m.noteEdit(about, e, sets|slotsPart.when(moved)); moved || ended {
+		return caughtUp(client.Booked, b)
+	}
+	return verdict{outcome: client.Booked, slots: b.slots}
+}
+
+func (b *booking) relabel(op *client.Amend, sets parts) {
 	if sets&ownerPart != 0 {
 		b.owner = op.For
 	}
@@ -210,10 +224,6 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 	if sets&notePart != 0 {
 		b.note = *op.Note
 	}
-	if m.noteEdit(about, e, sets|slotsPart.when(moved)); moved || ended {
-		return caughtUp(client.Booked, b)
-	}
-	return verdict{outcome: client.Booked, slots: b.slots}
 }
 
 // noteWidened takes an edit that has left a booking its slots in place of some others.
