@@ -14,6 +14,8 @@ func (e *entry) ownMoment() record.Minute {
 		return r.At
 	} else if e.request.rewrites() {
 		return 0
+	} else if e.wasRefused() {
+		return max(e.believed(e.made()), record.MinuteOf(e.CommittedAt))
 	}
 	return e.believed(e.made())
 }
@@ -66,7 +68,9 @@ func (d *ruling) spanEnd(owner string) record.Minute {
 			continue
 		}
 		var end record.Minute
-		if r.Book == nil {
+		if r.Book == nil && r.author != owner && o.Site != d.Site && !r.corrects() {
+			end = record.MinuteOf(o.CommittedAt)
+		} else if r.Book == nil {
 			end = o.ownMoment()
 		}
 		for i := 0; v != nil && i < len(v.slots); i++ {
@@ -113,7 +117,7 @@ func (d *ruling) catchUp() []record.Slot {
 	if end <= start || r.rights == "crew" && r.author != owner || r.ifVersion() != "" && !d.undisturbed(true) {
 		return nil
 	}
-	leaves = without(from(leaves, start), d.givenSince())
+	leaves = without(from(leaves, start), d.spared())
 	bare, held := *d, d.held
 	if b != nil {
 		held = d.withRegained()
@@ -172,7 +176,7 @@ func (d *ruling) givenSince() (given []record.Slot) {
 
 // notTaken gives what a cancel or a release leaves of some slots.
 func (d *ruling) notTaken(held []record.Slot) []record.Slot {
-	taken := without(from(held, d.cut(d.entry)), d.givenSince())
+	taken := without(from(held, d.cut(d.entry)), d.spared())
 	for _, o := range d.laterEdits() {
 		if d.request.Release != nil && !d.active(d.request.Booking()) && o.request.Needs() != nil {
 			taken = before(taken, o.ownMoment())

@@ -68,10 +68,30 @@ func (e *entry) expected() []record.Slot {
 	return firstChoices(e.request.Needs())
 }
 
+// wasRefused says whether the first answer to an edit, or to its plan, left the booking as it was.
+func (e *entry) wasRefused() bool {
+	return e.request.Book == nil && e.Shown != nil && e.Shown.Outcome == "rejected" && e.instead == nil
+}
+
+// spared gives the passed time that an edit leaves its booking, whatever its moment.
+func (d *ruling) spared() []record.Slot {
+	var kept []record.Slot
+	if d.wasRefused() {
+		kept = d.held
+	} else if d.instead != nil && d.instead != d.Shown {
+		kept = d.instead.Slots
+	}
+	return append(d.givenSince(), before(from(kept, d.made()), record.MinuteOf(d.CommittedAt))...)
+}
+
 // delay gives the moment of an edit that is late, or else zero.
 func (w *world) delay(e *entry) (until record.Minute) {
 	r, b := e.request, w.bookings[e.request.Booking()]
-	if r.Book != nil || b == nil || r.rights == "crew" || r.corrects() {
+	if r.Book != nil || r.Booking() == "" {
+		return 0
+	} else if committed := record.MinuteOf(e.CommittedAt); e.wasRefused() && e.made() < committed {
+		return committed
+	} else if b == nil || r.rights == "crew" || r.corrects() || b.now().owner == r.author {
 		return 0
 	}
 	now := b.now()
@@ -81,10 +101,12 @@ func (w *world) delay(e *entry) (until record.Minute) {
 			return 0
 		}
 	}
+	heard := min(record.MinuteOf(e.AcceptedAt), record.MinuteOf(e.CommittedAt))
 	if taken = from(taken, e.made()); b.unheard(e, taken) {
-		for _, s := range before(taken, record.MinuteOf(e.CommittedAt)) {
-			until = max(until, s.End)
-		}
+		heard = record.MinuteOf(e.CommittedAt)
+	}
+	for _, s := range before(taken, heard) {
+		until = max(until, s.End)
 	}
 	return until
 }
@@ -176,7 +198,7 @@ func (d *ruling) booked(granted []record.Slot) record.Result {
 		return record.Result{Outcome: "booked", Slots: granted}
 	}
 	wanted := firstChoices(d.request.Needs())
-	worked := without(before(d.held, d.moment), without(from(d.held, d.floor), d.expected()))
+	worked := without(before(d.held, d.moment), without(from(d.held, d.floor), slices.Concat(d.expected(), d.spared())))
 	if d.uses(timeToCome, len(worked) > 0); len(granted) == 0 && without(wanted, worked) != nil {
 		d.tooLate, d.mayBeTooLate = true, true
 		return rejected

@@ -56,6 +56,13 @@ func (j *judge) identifySteps(e *entry) {
 		}
 		e.steps, r.entries = append(e.steps, step), append(r.entries, step)
 	}
+	for _, step := range e.steps {
+		for _, other := range e.steps {
+			if s := other.Shown; other.request.Booking() == step.request.Booking() && s != nil && (s.Outcome == "booked" || s.Outcome == "applied") {
+				step.instead = s
+			}
+		}
+	}
 	if e.steps != nil && e.Shown != nil {
 		e.Shown = new(*e.Shown)
 		e.Shown.Steps = shown

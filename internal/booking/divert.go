@@ -35,7 +35,7 @@ func (rs *Rules) displace(r state.Reader, w *bayou.Write, req *Request, slots []
 
 // divertsFrom returns the minute at which a book that is granted some slots ends a booking.
 func (rs *Rules) divertsFrom(r state.Reader, req *Request, row *state.Row, granted []state.Slot) state.Minute {
-	made := req.countsFrom()
+	made := max(req.countsFrom(), min(req.acceptedMinute(), req.moment)) // nobody hears of it while it waits at its client
 	if !state.SameSlots(granted, req.Shown.Slots) && req.final || rs.isLate(r, req, row, since(row.Slots, made)) {
 		made = req.moment
 	}

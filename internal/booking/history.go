@@ -76,6 +76,7 @@ func (l *pastLog) readCommit(commit uint64) (writes []pastWrite) {
 		if hasBody && req != nil {
 			p.req, req.Site = req, cmp.Or(p.res.Site(), req.Site)
 			req.timing = timing{keepsPast: true, final: p.res.At != 0, moment: state.Minute(p.res.At / 60), orderID: orderID(id, part)}
+			setIf(&req.late, req.moment, req.wasRefused())
 		}
 		writes = append(writes, p)
 	}
@@ -85,6 +86,7 @@ func (l *pastLog) readCommit(commit uint64) (writes []pastWrite) {
 		if i < len(whole.Steps) {
 			whole.share(&whole.Steps[i])
 			req = &whole.Steps[i].Request
+			req.inPlan = inPlan{id, whole.shownStep(req.Booking)}
 		}
 		add(s.ID, s.Result, req)
 	}

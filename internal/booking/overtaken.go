@@ -33,7 +33,9 @@ func (rs *Rules) overtakenAt(r state.Reader, req *Request, row *state.Row) (unti
 			}
 		case o.Op == Release && o.precedes(req): // it may have shortened the booking after that had ended
 		case ends, o.Op == Cancel && p.res.Outcome == state.Applied && mayEdit(row, o):
-			until = min(until, req.ifMadeBefore(max(o.changesFrom(0), state.EndOf(left.Slots))))
+			end := o.changesFrom(0)
+			setIf(&end, o.moment, o.By.Name != row.Owner && o.Site != req.Site && !o.corrects()) // the crew can't have heard of it sooner
+			until = min(until, req.ifMadeBefore(max(end, state.EndOf(left.Slots))))
 		case p.overtakes(req):
 			if later |= o.amends(); o.Op == Release || len(o.Needs) > 0 {
 				until = min(until, o.changesFrom(0))
@@ -69,7 +71,7 @@ func (rs *Rules) catchUp(r state.Reader, req *Request, row *state.Row, later Par
 		return false, 0
 	} else if req.Op == Book {
 		span.Start = r.Season().Before
-	} else if !req.corrects() {
+	} else if !req.corrects() && !req.wasRefused() {
 		span.Start = max(req.believed(req.firstMade()), r.Season().Before) // it is late only by what it takes within its span
 	}
 	if later&releasedPart != 0 {

@@ -165,6 +165,52 @@ func TestAnEditTakesOnlyHoursThatItCouldHaveMeant(t *testing.T) {
 		"as far as it has passed":         releasedThenGiven("office", 120, 150, "applied B120-150+A60-100"),
 		"a minute's difference is none":   releasedThenGiven("office", 101, 200, "applied A60-100"),
 		"one site's commits are in order": releasedThenGiven("camp", 100, 200, "applied A60-100"),
+		"an amend that was refused counts from its commit": func(f *fire) {
+			f.do("b:1", wants("B500-600").from(ben), "booked B500-600")
+			camp := f.leave("camp")
+			camp.send("a:2", wants("B500-600").of("a:1").with(func(r *Request) { r.Keep = false }), "rejected held")
+			f.do("b:2", cancelOf("b:1").from(ben), "applied")
+			f.now = 170
+			camp.returns("booked B500-600+A60-170")
+		},
+		"so does a step that was not chosen": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("p", planning("s:", anyway(wants("B500-600")), anyway(cancelOf("a:1"))), "0: [B500-600]")
+			f.do("b:1", wants("B500-600").from(ben), "booked B500-600")
+			f.now = 170
+			camp.returns("1: []")
+			f.holds("a:1", "A60-170")
+		},
+		"unless the chosen one did the same": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("p", planning("s:", anyway(cancelOf("a:1"), wants("B500-600")), anyway(cancelOf("a:1"))), "0: [] [B500-600]")
+			f.do("b:1", wants("B500-600").from(ben), "booked B500-600")
+			f.now = 170
+			camp.returns("1: []")
+			f.holds("a:1", "A60-100")
+		},
+		"a dispatcher's edit takes nothing while it waits at its client": func(f *fire) {
+			f.now = 150
+			f.do("d:1", releaseOf("a:1", 0).from(dispatcher).with(func(r *Request) { r.Made = 100 }), "applied A60-150")
+		},
+		"a release regains what a book has lost to its fallback": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:2", wants("BC100-300"), "booked B100-300")
+			f.do("b:1", wants("B290-300").from(ben), "booked B290-300")
+			f.now = 150
+			camp.send("a:3", releaseOf("a:2", 0), "applied B100-150")
+			f.now = 200
+			camp.returns("booked C200-300", "applied B100-150")
+		},
+		"a cancel regains the hours of a lost book": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:2", wants("B100-300"), "booked B100-300")
+			f.do("b:1", wants("B290-300").from(ben), "booked B290-300")
+			f.now = 150
+			camp.send("a:3", cancelOf("a:2"), "applied")
+			camp.returns("rejected held", "applied")
+			f.holds("a:2", "B100-150")
+		},
 		"a cancel follows the lost addition of a unit": func(f *fire) {
 			camp := f.leave("camp")
 			camp.send("a:2", wants("A60-180", "B100-180").of("a:1"), "booked A60-180+B100-180")

@@ -25,8 +25,13 @@ type timing struct {
 	lateLabels state.Minute // likewise for a new owner, crew or incident
 	spared     []state.Slot // time that it must leave its booking; see givenSince
 
-	plan    string // the id of the plan, if the request is a step
 	orderID string // the id by which it is ordered among its author's edits
+}
+
+// inPlan is what a step knows of its plan.
+type inPlan struct {
+	id    string
+	shown *Request // the step that the plan was answered to carry out on the same booking, if any
 }
 
 // place sets the timing of a request whose names have been resolved. Stamp stands in for the time of an old write.
@@ -35,21 +40,40 @@ func (rs *Rules) place(r state.Reader, req *Request, id string, stamp state.Minu
 	if req.IsOld() {
 		moment = cmp.Or(moment, stamp)
 	}
-	req.timing = timing{keepsPast: rs.Level(r) >= PastLevel, final: rs.now != 0, moment: moment, plan: req.plan, orderID: id}
-	setIf(&req.orderID, orderID(req.plan, id), req.keepsPast)
-	if !req.final || !req.keepsPast || !req.Op.IsStep() || req.Op == Book || req.firstMade() >= moment {
+	req.timing = timing{keepsPast: rs.Level(r) >= PastLevel, final: rs.now != 0, moment: moment, orderID: id}
+	setIf(&req.orderID, orderID(req.inPlan.id, id), req.keepsPast)
+	if !req.keepsPast || !req.Op.IsStep() || req.Op == Book || req.firstMade() >= moment {
 		return
 	}
 	row, _ := r.Row(req.Booking)
-	if req.spared = rs.givenSince(r, req, &row); req.By.Rights < state.Dispatcher || req.corrects() {
+	req.spared = append(rs.givenSince(r, req, &row), req.toldToKeep(row.Slots)...)
+	if req.final && req.wasRefused() {
+		req.late = moment
+		return
+	} else if req.By.Rights < state.Dispatcher || req.corrects() || row.Owner == req.By.Name {
 		return
 	}
-	if taken := req.takes(&row); rs.isLate(r, req, &row, taken) {
-		req.late = state.EndOf(before(taken, moment))
-	}
+	taken, heard := req.takes(&row), min(req.acceptedMinute(), moment) // nobody hears of an edit while it waits at its client
+	setIf(&heard, moment, rs.isLate(r, req, &row, taken))
+	req.late = state.EndOf(before(taken, heard))
 	if req.Op == Amend && req.labelled(row.Labels, req.amends()) != row.Labels && rs.isLate(r, req, &row, since(row.Slots, req.firstMade())) {
 		req.lateLabels = state.EndOf(before(row.Slots, moment))
 	}
+}
+
+// wasRefused reports whether an edit's author was first told that the booking stays as it is.
+func (r *Request) wasRefused() bool {
+	return r.Shown.Known && len(r.Shown.Slots) == 0 && r.inPlan.shown == nil
+}
+
+// toldToKeep returns the time that a crew has worked since an edit was made, because its answer was that the edit had no effect.
+func (r *Request) toldToKeep(held []state.Slot) []state.Slot {
+	if !r.final || !r.Shown.Known || len(r.Shown.Slots) > 0 {
+		return nil
+	} else if other := r.inPlan.shown; other != nil {
+		held = other.Shown.Slots
+	}
+	return inWindow(held, state.Window{Start: r.firstMade(), End: r.moment})
 }
 
 // corrects reports whether the author has asked in so many words to change time that may be over.
@@ -143,7 +167,7 @@ func (rs *Rules) isLate(r state.Reader, req *Request, row *state.Row, taken []st
 // was not shown, since the crew would be paid twice.
 func (m *merge) regain(r state.Reader, req *Request, row *state.Row, cut state.Minute) []state.Slot {
 	shown := req.Shown.Unsettled
-	if row.Status == state.StatusLost {
+	if row.Status == state.StatusLost && req.Op != Cancel {
 		shown = req.Shown.Slots
 	}
 	if !req.keepsPast || req.Rewrite || len(shown) == 0 {
@@ -167,7 +191,7 @@ func (m *merge) regain(r state.Reader, req *Request, row *state.Row, cut state.M
 // A cancel's answer has no slots, so it adds the other units that the crew had at those times; see regain.
 func (r *Request) unsettled(view, committed state.Reader) []state.Slot {
 	row, _ := view.Row(r.Booking)
-	if row.Version == row.ID || row.Status != state.StatusActive || r.Rewrite || r.Op == Amend && len(r.Needs) == 0 {
+	if row.Status != state.StatusActive || r.Rewrite || r.Op == Amend && len(r.Needs) == 0 {
 		return nil
 	}
 	final, _ := committed.Row(r.Booking)

@@ -43,6 +43,16 @@ func (r *Request) alternative(n int) (steps []Step, from int) {
 	return r.Steps[starts(n):starts(n+1)], starts(n)
 }
 
+// shownStep returns the edit of a booking that has taken effect by the plan's first answer, or nil.
+func (r *Request) shownStep(booking string) *Request {
+	for i := 0; i < len(r.Steps) && booking != ""; i++ {
+		if s := &r.Steps[i]; s.Booking == booking && s.Shown.granted(s.Op) {
+			return &s.Request
+		}
+	}
+	return nil
+}
+
 // StepField returns the JSON path of a plan's ith step.
 func (r *Request) StepField(i int) string {
 	_, from := r.alternative(r.Steps[i].Alternative)

@@ -82,6 +82,7 @@ type Request struct {
 
 	// Rules.Decide sets these.
 	timing
+	inPlan  inPlan
 	stated  string   // a book's own id, if a receipt has stated its row before the book has come
 	twins   []string // of which it names one ambiguously; see resolve
 	looked  int      // earlier edits of its row

@@ -199,7 +199,7 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 	for _, d := range b.history { // the cancel of its new owner may have come ahead of the book
 		if !ended && sets&ownerPart != 0 && d.Write.Cancel != nil && d.outcome == client.Applied && d.commit < b.commit && !m.lacked(d) &&
 			d.author() == op.For && authorOf(d.Entry).Rights == crewRights && believed(d.Entry, madeAt(d.Entry))+1 >= believed(e, madeAt(e)) {
-			m.claim(b, before(m.release(b), max(ownMoment(d.Entry), m.open)))
+			m.claim(b, before(m.release(b), max(m.ownMoment(d.Entry), m.open)))
 			b.status, moved = cancelled, true
 		}
 	}
@@ -312,6 +312,9 @@ func (m *Model) cancel(e *client.Entry, by client.Author, b *record) verdict {
 		return rejected("cancels_ahead")
 	case b.write == nil:
 		b.cancelledBy = append(b.cancelledBy, by.Name)
+	case b.status == lost && (!isCrew || b.owner == by.Name) && m.withRegained(e, b, nil) != nil:
+		m.claim(b, m.withRegained(e, b, nil))
+		m.touch(b, e.Write.ID, cancelled)
 	case b.status != active:
 		return m.endAgain(e, b)
 	case isCrew && b.owner != by.Name:
@@ -338,7 +341,7 @@ func (m *Model) endAgain(e *client.Entry, b *record) verdict {
 		taken := without(b.slots, m.left(e, b.slots))
 		for _, d := range b.history {
 			if op := d.Write.Amend; e.Write.Release != nil && op != nil && op.Needs != nil && m.bounds(d, e) {
-				taken = before(taken, ownMoment(d.Entry))
+				taken = before(taken, m.ownMoment(d.Entry))
 			}
 		}
 		if taken != nil {

@@ -113,7 +113,7 @@ func (m *Model) setAside(names []string) map[string][]slot {
 // displace gives those bookings their slots back. One that is in the way gets only the time that is over, and that is not granted.
 func (m *Model) displace(e *client.Entry, aside map[string][]slot, granted []slot) {
 	for _, id := range slices.Sorted(maps.Keys(aside)) {
-		b, slots, cut := m.records[id], aside[id], believed(e, madeAt(e))
+		b, slots, cut := m.records[id], aside[id], max(believed(e, madeAt(e)), min(minuteOf(e.AcceptedAt), minuteOf(e.CommittedAt)))
 		if slices.ContainsFunc(slots, func(s slot) bool { return slices.ContainsFunc(granted, s.clashes) }) {
 			if !same(granted, m.shownTo(e)) || m.takesUnheard(e, b, since(slots, cut)) {
 				cut = minuteOf(e.CommittedAt)

@@ -50,7 +50,7 @@ type Model struct {
 	// These are of the write at hand.
 	commit        uint64
 	asker         asker
-	spared        map[string][]slot // by the id of each of its edits; see givenSince
+	spared        map[string][]slot // by the id of each of its edits; see spares
 	late          minute            // from which its edits count, if they are late
 	touched       []touch
 	outdated      []string // the marks that may count for nothing
@@ -74,9 +74,10 @@ type record struct {
 	cancelledBy []string // the crews that did so
 
 	booking
-	booked  []slot  // by its book
-	history []*deed // the other writes about the booking
-	plan    string  // the first that has had the id for a step
+	booked  []slot        // by its book
+	history []*deed       // the other writes about the booking
+	plan    string        // the first that has had the id for a step
+	instead *client.Shown // the answer of the step that this plan was shown to carry out on the same booking
 }
 
 // New returns the state before the first commit.
@@ -208,7 +209,7 @@ func (m *Model) execute(e *client.Entry, choose chooser) verdict {
 	m.commit, m.touched = m.commit+1, m.touched[:0]
 	v, free := m.takeID(e)
 	if free {
-		m.late, m.spared = m.lateUntil(e), map[string][]slot{e.Write.ID: m.givenSince(e)}
+		m.late, m.spared = m.lateUntil(e), map[string][]slot{e.Write.ID: m.spares(e)}
 		v = m.try(e, authorOf(e), m.record(e.Write.ID), choose)
 		m.finish(e, v)
 	}

@@ -51,12 +51,14 @@ func (m *Model) bounds(d *deed, e *client.Entry) bool {
 func (m *Model) lacked(d *deed) bool { return m.Lacked != nil && m.Lacked(d.commit) }
 
 // ownMoment returns the moment of an edit, unless it is late.
-func ownMoment(e *client.Entry) minute {
+func (m *Model) ownMoment(e *client.Entry) minute {
 	switch w := e.Write; {
 	case rewrites(w):
 		return 0
 	case corrects(w):
 		return minuteOf(w.Release.At)
+	case m.wasRefused(e):
+		return max(believed(e, madeAt(e)), minuteOf(e.CommittedAt))
 	}
 	return believed(e, madeAt(e))
 }
@@ -72,6 +74,10 @@ func (m *Model) spanEnd(e *client.Entry, b *record, owner string) (end minute, s
 	}
 	for _, d := range b.history {
 		w, ended := d.Write, d.changed && d.status != active && !d.hasCause(client.Superseded)
+		heard := m.ownMoment(d.Entry)
+		if d.author() != owner && d.Site != e.Site && !corrects(w) {
+			heard = minuteOf(d.CommittedAt)
+		}
 		switch {
 		case w.Book != nil:
 			endedAt(endOf(d.left))
@@ -81,16 +87,16 @@ func (m *Model) spanEnd(e *client.Entry, b *record, owner string) (end minute, s
 			}
 		case w.Release != nil && m.madeBefore(d.Entry, e):
 		case ended:
-			endedAt(max(ownMoment(d.Entry), endOf(d.left)))
+			endedAt(max(heard, endOf(d.left)))
 		case w.Cancel != nil:
 			if d.outcome == client.Applied && (authorOf(d.Entry).Rights != crewRights || d.author() == owner) {
-				endedAt(ownMoment(d.Entry))
+				endedAt(heard)
 			}
 		case !m.bounds(d, e):
 		case w.Amend != nil && w.Amend.Needs == nil:
 			set |= partsOf(w.Amend)
 		default:
-			if ends = append(ends, ownMoment(d.Entry)); w.Amend != nil {
+			if ends = append(ends, m.ownMoment(d.Entry)); w.Amend != nil {
 				set |= partsOf(w.Amend)
 			}
 		}
@@ -108,7 +114,7 @@ func (m *Model) catchUp(e *client.Entry, b *record, owner, ifVersion string, rel
 	if !released {
 		end = min(end, committed+1)
 	}
-	start := max(ownMoment(e), m.open)
+	start := max(m.ownMoment(e), m.open)
 	var shown []slot
 	switch {
 	case w.Book != nil:
@@ -198,7 +204,7 @@ func (m *Model) givenSince(e *client.Entry) (given []slot) {
 			continue
 		}
 		if d.Write.Amend != nil && !m.lacked(d) && believed(d.Entry, madeAt(d.Entry)) > madeAt(e)+1 && d.Site != e.Site && !m.madeBefore(d.Entry, e) {
-			given = append(given, without(since(d.left, ownMoment(d.Entry)), had)...)
+			given = append(given, without(since(d.left, m.ownMoment(d.Entry)), had)...)
 		}
 		had = d.left
 	}

@@ -55,10 +55,30 @@ func (m *Model) goesOnWith(e *client.Entry) []slot {
 	return m.wanted(e.Write.Amend.Needs)
 }
 
+// wasRefused reports whether the first answer to an edit, or to its plan, left the booking as it was.
+func (m *Model) wasRefused(e *client.Entry) bool {
+	return e.Write.Book == nil && e.Shown != nil && e.Shown.Outcome == client.Rejected && m.record(e.Write.ID).instead == nil
+}
+
+// spares returns the passed time that an edit leaves its booking, whatever its moment.
+func (m *Model) spares(e *client.Entry) []slot {
+	var kept []slot
+	if m.wasRefused(e) && m.records[targetOf(e.Write)] != nil {
+		kept = m.record(targetOf(e.Write)).slots
+	} else if other := m.record(e.Write.ID).instead; other != nil && e.Shown != nil && e.Shown.Outcome == client.Rejected {
+		kept = m.shownTo(&client.Entry{Shown: other})
+	}
+	return append(m.givenSince(e), before(since(kept, madeAt(e)), minuteOf(e.CommittedAt))...)
+}
+
 // lateUntil returns the moment of an edit that is late, or else zero.
 func (m *Model) lateUntil(e *client.Entry) minute {
 	w := e.Write
-	if w.Book != nil || targetOf(w) == "" || corrects(w) || authorOf(e).Rights == crewRights {
+	if w.Book != nil || targetOf(w) == "" {
+		return 0
+	} else if m.wasRefused(e) && madeAt(e) < minuteOf(e.CommittedAt) {
+		return minuteOf(e.CommittedAt)
+	} else if corrects(w) || m.record(targetOf(w)).owner == authorOf(e).Name || authorOf(e).Rights == crewRights {
 		return 0
 	}
 	b := m.record(targetOf(w))
@@ -72,7 +92,7 @@ func (m *Model) lateUntil(e *client.Entry) minute {
 		}
 	}
 	if taken = since(taken, madeAt(e)); !m.takesUnheard(e, b, taken) {
-		return 0
+		return endOf(before(taken, min(minuteOf(e.AcceptedAt), minuteOf(e.CommittedAt))))
 	}
 	return endOf(before(taken, minuteOf(e.CommittedAt)))
 }
@@ -132,7 +152,11 @@ func (m *Model) amendWays(e *client.Entry, held []slot) [][]slot {
 		if !rewrites(e.Write) {
 			worked = without(before(held, m.asker.moment), without(since(held, cut), slices.Concat(m.goesOnWith(e), m.spared[e.Write.ID])))
 		} else if slices.ContainsFunc(way, func(s slot) bool { return s.choice != 0 }) {
-			worked = without(before(held, max(cut, believed(e, madeAt(e)))), way)
+			from := believed(e, madeAt(e))
+			if m.wasRefused(e) {
+				from = max(from, minuteOf(e.CommittedAt))
+			}
+			worked = without(before(held, max(cut, from)), way)
 		}
 		if len(open) == 0 && without(m.wanted(needs), worked) != nil {
 			ways[i], m.asker.tooLate = nil, true

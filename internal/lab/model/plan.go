@@ -56,7 +56,12 @@ func (m *Model) commitPlan(e *client.Entry) (err error) {
 	m.outdatedSteps = map[string]bool{}
 	for i := range steps {
 		if own := m.record(steps[i].Write.ID); own.write == nil {
-			own.plan = e.Write.ID
+			own.plan, own.instead = e.Write.ID, nil
+			for _, s := range steps {
+				if targetOf(s.Write) == targetOf(steps[i].Write) && s.Shown != nil && (s.Shown.Outcome == client.Booked || s.Shown.Outcome == client.Applied) {
+					own.instead = s.Shown
+				}
+			}
 		}
 		if b := m.record(targetOf(steps[i].Write)); b.status != noBooking {
 			m.outdatedSteps[steps[i].Write.ID] = m.changed(&steps[i], b, cmp.Or(b.version, b.id))

@@ -25,7 +25,7 @@ func (m *Model) run(steps []client.Entry, chooserOf func(step *client.Entry) cho
 	m.late, m.spared = 0, map[string][]slot{}
 	for i := range steps {
 		m.late = max(m.late, m.lateUntil(&steps[i]))
-		m.spared[steps[i].Write.ID] = m.givenSince(&steps[i])
+		m.spared[steps[i].Write.ID] = m.spares(&steps[i])
 	}
 	held := map[*record][]slot{}
 	for i := range steps {

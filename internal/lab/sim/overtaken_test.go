@@ -123,7 +123,7 @@ func (d *workday) commit(w *bayou.Write) error {
 	sent := api.EntryOf(&replica.Record{Result: replica.Result{ID: w.ID}, Request: requestOf(w)}, true)
 	d.log = append(d.log, e)
 	for _, p := range partsAsAccepted(w) {
-		d.story = append(d.story, fmt.Sprintln(w.ID, sent.Site, "made", requestOf(w).Accepted/60, p.Op, p.Booking, p.Needs, p.At, p.For, p.Crew, p.Divert, p.Rewrite,
+		d.story = append(d.story, fmt.Sprintln(w.ID, sent.Site, "made", requestOf(w).Made, requestOf(w).Accepted/60, p.Op, p.Booking, p.Needs, p.At, p.For, p.Crew, p.Divert, p.Rewrite,
 			"if", p.IfVersion, "shown", p.Shown.Slots, p.Shown.Unsettled, "at", d.now, e.outcome, e.cause, e.slots))
 	}
 	d.model.NoteFailedStep(int(res.FailedStep()))
@@ -158,6 +158,16 @@ func (d *workday) run() error {
 		r := d.draw(id, by)
 		if d.IntN(5) == 0 {
 			id, r = d.id(by), booking.Request{Op: booking.Plan, By: by, Keep: r.Keep, Conditions: []string{""}, Steps: []booking.Step{{ID: id, Request: r}}}
+			if d.IntN(2) == 0 {
+				other := d.id(by)
+				r.Conditions, r.Steps = []string{"", ""}, append(r.Steps, booking.Step{ID: other, Alternative: 1, Request: d.draw(other, by)})
+			}
+			if r.Validate() != nil { // one step names the other
+				continue
+			}
+		}
+		if d.IntN(8) == 0 {
+			r.Made = d.now - 20
 		}
 		if d.accept(site, id, r); site == 0 || d.IntN(4) == 0 {
 			err = d.connect(site)
