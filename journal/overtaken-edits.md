@@ -38,6 +38,12 @@ Between authors the order is that of commits, and no clock overrules that for ti
 
 That rests on two clocks. An extension and its cancel, seconds apart at two laptops, could look reversed, and the extension would be paid until the link returned. So it takes another site, and more than a minute.
 
+## What the crew was told
+
+A crew's edit counts from its making because the crew acts on the answer. A tester found the case in which that reason fails: the answer was `rejected`, the crew worked on, and the edit took effect hours later. Such an edit now counts from its commit. We weighed the same for `pending`, and left it, since an extension would then lose its hours until the commit.
+
+The simulation made only one overtaken edit count in 120 seeds, since little time passes between its edits. `sim.TestTheModelAgreesOnEditsThatOvertakeEachOther` therefore holds the rules alone to the model, over 5,000 working days with clashes, guards, plans and diverts. Both were written by one hand, so it finds slips and not misreadings.
+
 ## Guards
 
 The page names each edit's id as the next one's `if_version`, so overtaking broke the chain in both directions. `internal/booking/version.go` now lets through what only the author's own order has caused. One case stays strict: the named edit is on its way, and the present version is somebody else's. Only the missing edit could say whether its author had seen that.

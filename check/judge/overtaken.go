@@ -187,7 +187,10 @@ func (d *ruling) notTaken(held []record.Slot) []record.Slot {
 
 // remains gives what a cancel or a release leaves its booking.
 func (d *ruling) remains() []record.Slot {
-	if d.active(d.request.Booking()) {
+	r, l := d.request, d.lost[d.request.Booking()]
+	regains := r.Cancel != nil && l != nil && d.bookings[r.Booking()] == nil && !l.givenUp && (!l.maybeGivenUp || d.Bookings != nil) &&
+		(r.rights != "crew" || r.author == l.labels.owner)
+	if regains || d.active(r.Booking()) {
 		return d.notTaken(d.withRegained())
 	}
 	return d.notTaken(d.held)

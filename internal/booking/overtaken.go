@@ -180,7 +180,7 @@ func (rs *Rules) endIfCancelledAhead(r state.Reader, req *Request, res *state.Re
 		return
 	}
 	for p := range rs.history(r, req, row.ID) {
-		if p != nil && p.req != nil && p.res.Cause == state.CauseIfOwn && p.res.By == req.For && p.req.countsFrom()+1 >= req.believed(req.firstMade()) {
+		if p != nil && p.req != nil && p.res.Cause == state.CauseIfOwn && p.res.By == req.For && p.req.believed(p.req.firstMade())+1 >= req.believed(req.firstMade()) {
 			res.Cause, res.Need = state.CauseSuperseded, 0
 			row.Status, row.Slots = state.StatusCancelled, before(row.Slots, p.req.changesFrom(r.Season().Before))
 		}
@@ -208,7 +208,7 @@ func (rs *Rules) givenSince(r state.Reader, req *Request, row *state.Row) (given
 		given, next = append(given, without(next, left.Slots)...), nil
 		if o := p.req; state.Minute(p.res.At/60) < made {
 			break
-		} else if o != nil && o.Op == Amend && o.countsFrom() > made && o.Site != req.Site && !o.precedes(req) {
+		} else if o != nil && o.Op == Amend && o.believed(o.firstMade()) > made && o.Site != req.Site && !o.precedes(req) {
 			next = since(left.Slots, o.changesFrom(0))
 		}
 	}
