@@ -136,6 +136,10 @@ func (d *ruling) catchUp() []record.Slot {
 	}
 	held = slices.Clone(without(held, leaves))
 	for _, s := range granted {
+		if i := slices.IndexFunc(held, func(h record.Slot) bool { return leadsTo(h)(s) }); i >= 0 {
+			s.End, s.Choice = held[i].End, held[i].Choice
+			held = slices.Delete(held, i, i+1)
+		}
 		if i := slices.IndexFunc(held, leadsTo(s)); i >= 0 {
 			held[i].End = s.End
 		} else {

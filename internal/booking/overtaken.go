@@ -120,6 +120,10 @@ func (m *merge) splice(r state.Reader, req *Request, held []state.Slot, span sta
 	}
 	held = slices.Clone(without(held, leaves))
 	for _, s := range granted {
+		if i := slices.IndexFunc(held, func(h state.Slot) bool { return h.Resource == s.Resource && h.Start == s.End }); i >= 0 {
+			s.End, s.Choice = held[i].End, held[i].Choice // a unit that goes on has one slot
+			held = slices.Delete(held, i, i+1)
+		}
 		held = joined(held, s)
 	}
 	// The slots of the later edit stay first. The rest are in the order of the answer, which is compared with them.

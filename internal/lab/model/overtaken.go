@@ -174,6 +174,10 @@ func (m *Model) spliced(e *client.Entry, held, shown []slot, span window) []slot
 	}
 	held = slices.Clone(without(held, leaves))
 	for _, s := range granted {
+		if i := slices.IndexFunc(held, func(h slot) bool { return h.continues(s) }); i >= 0 {
+			s.end, s.choice = held[i].end, held[i].choice
+			held = slices.Delete(held, i, i+1)
+		}
 		if i := slices.IndexFunc(held, s.continues); i >= 0 {
 			held[i].end = s.end
 		} else {
