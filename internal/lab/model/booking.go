@@ -168,6 +168,12 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 	case asked&^sets&slotsPart != 0 && b.version != "":
 		moved, _ = m.catchUp(e, b, b.owner, op.IfVersion, released)
 	}
+	end, cancelledAhead := m.cancelOfNewOwner(e, b)
+	if cancelledAhead = cancelledAhead && !ended && sets&ownerPart != 0; cancelledAhead && e.Result.Outcome == client.Booked {
+		choose = func(ways [][]slot) []slot { // the result has only what that cancel leaves
+			return ways[max(0, slices.IndexFunc(ways, func(way []slot) bool { return way != nil && slices.Equal(before(way, end), slotsOf(e.Result.Slots)) }))]
+		}
+	}
 	switch {
 	case ended:
 	case !moved && (sets == 0 || b.version == "" && sets&slotsPart == 0):
@@ -196,12 +202,9 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 		m.noteWidened(e, b, held)
 		b.status = active
 	}
-	for _, d := range b.history { // the cancel of its new owner may have come ahead of the book
-		if !ended && sets&ownerPart != 0 && d.Write.Cancel != nil && d.outcome == client.Applied && d.commit < b.commit && !m.lacked(d) &&
-			d.author() == op.For && authorOf(d.Entry).Rights == crewRights && believed(d.Entry, madeAt(d.Entry))+1 >= believed(e, madeAt(e)) {
-			m.claim(b, before(m.release(b), max(m.ownMoment(d.Entry), m.open)))
-			b.status, moved = cancelled, true
-		}
+	if cancelledAhead {
+		m.claim(b, before(m.release(b), end))
+		b.status, moved = cancelled, true
 	}
 	m.touch(b, e.Write.ID, b.status)
 	b.relabel(op, sets)

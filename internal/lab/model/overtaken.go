@@ -196,6 +196,18 @@ func (m *Model) spliced(e *client.Entry, held, shown []slot, span window) []slot
 	return held
 }
 
+// cancelOfNewOwner returns the moment of a cancel that has come ahead of the book, by the crew that an amend hands the booking to.
+func (m *Model) cancelOfNewOwner(e *client.Entry, b *record) (end minute, found bool) {
+	end = math.MaxInt64
+	for _, d := range b.history {
+		if d.Write.Cancel != nil && d.outcome == client.Applied && d.commit < b.commit && !m.lacked(d) && d.author() == e.Write.Amend.For &&
+			authorOf(d.Entry).Rights == crewRights && believed(d.Entry, madeAt(d.Entry))+1 >= believed(e, madeAt(e)) {
+			end, found = min(end, max(m.ownMoment(d.Entry), m.open)), true
+		}
+	}
+	return end, found
+}
+
 // givenSince returns the passed time that other sites have given a booking after an edit of it was made.
 func (m *Model) givenSince(e *client.Entry) (given []slot) {
 	b := m.records[targetOf(e.Write)]

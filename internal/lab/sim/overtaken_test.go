@@ -74,7 +74,7 @@ func (d *workday) draw(id string, by state.Author) booking.Request {
 	case roll < 3:
 		r.Op, r.Needs, r.Keep, r.At = booking.Release, nil, false, state.Minute(d.IntN(2))*(d.now-60+state.Minute(d.IntN(200)))
 	case roll < 5 && by.Rights == state.Dispatcher:
-		r.For, r.Needs = "e41", nil
+		r.For, r.Needs = "e41", r.Needs[:d.IntN(2)]
 	case roll < 7:
 		r.Sets, r.Crew, r.Needs = booking.CrewPart, id, r.Needs[:d.IntN(2)]
 	}
