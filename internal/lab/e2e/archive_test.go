@@ -204,11 +204,11 @@ func TestLateWritesAndRetriesAfterAnArchive(t *testing.T) {
 	other, err := camp.Submit(t.Context(), flightAt("e41:7", seasonEnd.Add(200*time.Hour)), client.WaitCommitted(patience))
 	l.must(err)
 	l.expect(other, "committed conflict")
-	// Besides the live booking, the camp has only the two whose changes have recalled them, and as they were.
+	// Besides the live booking, the camp has only the three whose changes have recalled them, and as they were.
 	claims, err := client.Collect(camp.Claims(t.Context(), "H-1", time.Time{}, time.Time{}))
 	l.must(err)
 	all, err := client.Collect(office.Claims(t.Context(), "H-1", time.Time{}, time.Time{}))
-	if l.must(err); !slices.Equal(claims, []client.Claim{all[0], all[6], all[len(all)-1]}) {
+	if l.must(err); !slices.Equal(claims, []client.Claim{all[0], all[1], all[6], all[len(all)-1]}) {
 		t.Fatalf("the helicopter has the bookings %+v", claims)
 	}
 

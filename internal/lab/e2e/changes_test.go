@@ -95,7 +95,7 @@ func TestACrewThatWaitedForItsBookingIsToldOfACancel(t *testing.T) {
 	l.must(l.Heal("camp-1"))
 	l.expect(<-answer, "committed booked T-14/0")
 	l.submit(desk, cancelOf("desk:2", "e41:1"))
-	l.awaitChanges(crew, "e41:1 committed cancelled ->- edited desk")
+	l.awaitChanges(crew, "e41:1 committed cancelled T-14>- edited desk")
 }
 
 func TestAnAcknowledgedChangeThatIsUndoneIsToldAgain(t *testing.T) {
