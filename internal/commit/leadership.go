@@ -22,6 +22,7 @@ type leadership struct {
 
 	markers map[uint64]*marker       // by polling voter
 	heardAt map[uint64]time.Duration // by member, in this term and in its present incarnation
+	busyAt  map[uint64]time.Duration // by member; see Group.Busy
 	tendAt  time.Duration
 
 	applied  [2]uint64 // the index that it had applied at the last two samples, the older first
@@ -32,7 +33,7 @@ type leadership struct {
 }
 
 func newLeadership(s *seat) *leadership {
-	return &leadership{seat: s, markers: make(map[uint64]*marker), heardAt: make(map[uint64]time.Duration)}
+	return &leadership{seat: s, markers: make(map[uint64]*marker), heardAt: make(map[uint64]time.Duration), busyAt: make(map[uint64]time.Duration)}
 }
 
 // reset follows a change of term or leader.
@@ -40,6 +41,7 @@ func (l *leadership) reset() {
 	l.proposed, l.changed, l.heirUntil = 0, 0, 0
 	clear(l.markers)
 	clear(l.heardAt)
+	clear(l.busyAt)
 	if l.leading() {
 		l.termStart = l.log.Last().Index
 	}
@@ -52,6 +54,8 @@ func (l *leadership) noteProposal(index uint64) { l.proposed = index }
 func (l *leadership) noteChange(index uint64) { l.changed = index }
 
 func (l *leadership) hear(member uint64) { l.heardAt[member] = l.clock.now }
+
+func (l *leadership) noteBusy(member uint64) { l.busyAt[member] = l.clock.now }
 
 func (l *leadership) forget(member uint64) { delete(l.heardAt, member) }
 

@@ -22,6 +22,7 @@ type seat struct {
 	rand   *rand.Rand
 	logger *slog.Logger
 	clock  clock
+	slack  time.Duration // see Group.SetSlack
 	log    *storage
 
 	incarnation uint64 // random: tells this start of the voter from all others
@@ -62,6 +63,12 @@ func (c *clock) due(at *time.Duration, every time.Duration) bool {
 	*at = c.now + every
 	return true
 }
+
+// SetSlack says by how much this machine's load may delay messages just now. The voter waits so much longer before it gives another up.
+func (s *seat) SetSlack(d time.Duration) { s.slack = d }
+
+// lenientNow is the time by which others are judged late.
+func (s *seat) lenientNow() time.Duration { return s.clock.now - s.slack }
 
 func (s *seat) stand(term, leader uint64, role raft.StateType) {
 	s.term, s.leader, s.role = term, leader, role
@@ -152,5 +159,5 @@ func (s *seat) turnAfter(leader uint64) time.Duration {
 	if !s.roster.Counts(s.self) {
 		return electionTimeoutMax // it has no turn, unless it is promoted meanwhile
 	}
-	return takeoverDelay + time.Duration(s.roster.RankAfter(leader, s.self))*takeoverStagger
+	return takeoverDelay + time.Duration(s.roster.RankAfter(leader, s.self))*(takeoverStagger+s.slack/8)
 }

@@ -67,7 +67,7 @@ func (t *tally) noteAnswered() { t.answeredAt = t.clock.now }
 
 // silence returns how long this leader has not heard from a member.
 func (t *tally) silence(member trust.KeyID) time.Duration {
-	return t.clock.now - max(t.heardAt[idOf(member)], t.askedAt)
+	return t.lenientNow() - max(t.heardAt[idOf(member)], t.askedAt)
 }
 
 // advance reports whether a quorum holds more than the teller has acknowledged.
@@ -90,7 +90,7 @@ func (t *tally) stuck(held matches, termStart uint64) (holders quorum.Set, stuck
 	if holders = held.holding(max(t.acked+1, termStart)); !holders(t.self.Key) {
 		t.ackedAt = t.clock.now
 	}
-	return holders, t.clock.now-t.ackedAt >= stuckAfter
+	return holders, t.lenientNow()-t.ackedAt >= stuckAfter
 }
 
 // tell takes the library's message to the teller.
@@ -100,7 +100,8 @@ func (g *Group) tell(m *pb.Message) {
 		g.tally.askForVotes(m)
 	case pb.MsgHeartbeat:
 		heard := func(key trust.KeyID) bool {
-			return key == g.self.Key || g.leadership.heardAt[idOf(key)] > g.tally.answeredAt
+			at, answered := g.leadership.heardAt[idOf(key)]
+			return key == g.self.Key || answered && max(at, g.leadership.busyAt[idOf(key)])+g.slack > g.tally.answeredAt
 		}
 		if g.roster.Counts(g.self) && (g.tally.inForce().Suffices(heard) || g.failover.awaitsArbiters(heard)) {
 			g.tally.noteAnswered()

@@ -26,7 +26,7 @@ func newInbox() *inbox {
 func placesOf(m wire.Message) int64 {
 	bytes := 0
 	switch m := m.(type) {
-	case wire.Status:
+	case wire.Status, wire.Optional:
 	case wire.Group:
 		bytes = len(m)
 	case wire.Writes:

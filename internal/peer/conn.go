@@ -13,6 +13,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,6 +46,10 @@ type Conn struct {
 	sent    []byte // memory that Encode may use again
 	encoder *wire.Encoder
 	decoder *wire.Decoder
+	busy    busySignal
+
+	writing sync.Mutex // held for whole frames
+	broken  error      // of a write, after which the stream may end within a frame
 }
 
 // A stream is one TLS connection, or between a site and a voter an uplink.Stream on several.
@@ -65,7 +70,12 @@ func (c *Conn) Encode(messages []wire.Message) (buf []byte) {
 
 // Send writes what Encode returned, and uses it up. Between a site and a voter it returns only when the link is about to carry the last of it.
 func (c *Conn) Send(buf []byte) error {
-	_, err := c.stream.Write(buf)
+	c.writing.Lock()
+	if c.broken == nil {
+		_, c.broken = c.stream.Write(buf)
+	}
+	err := c.broken
+	c.writing.Unlock()
 	if c.sent = nil; cap(buf) <= min(64<<10, 8*len(buf)) { // a link that falls idle lets it go
 		c.sent = buf
 	}
@@ -129,7 +139,7 @@ func readFrame(r *bufio.Reader) ([]byte, error) {
 }
 
 // SetSilence makes Receive fail once no byte has come for this long. It counts bytes, not
-// frames, so that a long frame on a thin link is not taken for silence.
+// frames, so that a long frame on a thin link is not taken for silence. A new limit doesn't start the wait afresh.
 func (c *Conn) SetSilence(d time.Duration) { c.stream.SetSilence(d) }
 
 // Close ends the connection at once, without waiting to say goodbye.
@@ -170,9 +180,13 @@ func (c *secured) Close() error { return c.socket.Close() }
 type socket struct {
 	net.Conn
 	silence atomic.Int64 // a time.Duration
+	readAt  atomic.Int64 // when the last Read began, as a time.Duration since epoch
 }
 
+var epoch = time.Now()
+
 func (s *socket) Read(p []byte) (int, error) {
+	s.readAt.Store(int64(time.Since(epoch)))
 	s.renewDeadline()
 	return s.Conn.Read(p)
 }
@@ -187,6 +201,6 @@ func (s *socket) Write(p []byte) (int, error) {
 
 func (s *socket) renewDeadline() {
 	if d := time.Duration(s.silence.Load()); d > 0 {
-		_ = s.SetReadDeadline(time.Now().Add(d)) // fails only if closed, and then so does Read
+		_ = s.SetReadDeadline(epoch.Add(time.Duration(s.readAt.Load()) + d)) // fails only if closed, and then so does Read
 	}
 }

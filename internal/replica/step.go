@@ -127,6 +127,7 @@ type Output struct {
 type Sending struct {
 	antientropy.Outgoing
 	Silence   time.Duration // for which the peer may send nothing before the link counts as dead
+	BusyEvery time.Duration // how often the shell says that the replica is busy, while it waits for what to send next; or zero
 	Far       bool          // bytes are scarcer than time to encode
 	Unthinned bool          // see origin.Sender
 	Near      bool          // it stays within a site, and is not the commit group's

@@ -88,7 +88,7 @@ func (p *Peer) BackedOff() bool { return p.backedOff }
 // Link describes the peer to the Policy. It is known once it has said what it holds.
 func (r *Router) Link(p *Peer, known bool, now time.Duration) Link {
 	return Link{
-		Peer: p.Member, Dialed: p.Dialed != nil, Opened: p.Opened, Known: known, Quiet: now - p.heardAt,
+		Peer: p.Member, Dialed: p.Dialed != nil, Opened: p.Opened, Known: known, Quiet: r.quiet(p, now),
 		Hops: p.Hops(), Full: p.status.Full || p.lastChoice(), InUse: p == r.parent || p == r.source,
 		Doubted: p.doubted, Overdue: p.overdue, Used: p.used, Follows: p.status.Follow, Relayed: p.status.Relayed,
 	}

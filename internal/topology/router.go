@@ -24,6 +24,7 @@ type Router struct {
 
 	peers          []*Peer // in the order that their links opened
 	parent, source *Peer
+	slack          time.Duration // as of the last Needs
 	fedAt          time.Duration // when a commit last came, or no peer claimed to have one
 
 	hops           uint8
@@ -70,6 +71,8 @@ type Needs struct {
 	NoCommits  bool    // it has no room for any
 	Saving     bool    // it takes none until its disk has caught up
 	Starved    bool    // its own machine hardly runs it, so it would do no better than a peer in that state
+
+	Slack time.Duration // by which its machine's load may delay what it hears
 }
 
 const (
@@ -182,8 +185,9 @@ func (r *Router) Horizon(commitsFlow bool) bayou.CSN {
 // Choose picks the parent and the source. It reports whether the primary came in reach, or went.
 func (r *Router) Choose(now time.Duration, needs Needs) (changed bool) {
 	usable := make([]*Peer, 0, 8)
+	r.slack = needs.Slack
 	for _, p := range r.peers {
-		p.starved = p.status.Starved && !needs.Starved
+		p.starved = p.status.Starved && !needs.Starved && r.slack < patience
 		p.outdated = p.used && needs.Seat == nil && slices.ContainsFunc(r.peers, p.outdatedBy)
 	}
 	for _, p := range r.peers {
@@ -228,10 +232,15 @@ func (r *Router) Choose(now time.Duration, needs Needs) (changed bool) {
 	return changed
 }
 
+// quiet returns for how long a peer has said nothing, less what this machine's load explains.
+func (r *Router) quiet(p *Peer, now time.Duration) time.Duration {
+	return max(now-p.heardAt-r.slack, 0)
+}
+
 // HeldDown reports whether a link that this replica has dialed out of its site must stay idle.
 func (r *Router) HeldDown(p *Peer, now time.Duration) bool {
 	isHub := func(o *Peer) bool {
-		return (o.Dialed != nil || o.overdue) && !o.far && o.greeted && !o.lastChoice() && now-o.heardAt < doubtAfter && r.dir.outranks(o.Member)
+		return (o.Dialed != nil || o.overdue) && !o.far && o.greeted && !o.lastChoice() && r.quiet(o, now) < doubtAfter && r.dir.outranks(o.Member)
 	}
 	if p.Dialed == nil || !p.far || p == r.source || p == r.parent {
 		return false
@@ -240,7 +249,7 @@ func (r *Router) HeldDown(p *Peer, now time.Duration) bool {
 	works := p.upFor >= holdDown && now-p.heardAt < steadyGapMax
 	return slices.ContainsFunc(r.peers, func(o *Peer) bool {
 		onTrial := o.overdue && (o.routed() || now-o.routedAt < holdDown+p.roundTrip || !works) // see progress.go
-		return isHub(o) && (now-returnedAt < holdDown+p.roundTrip || onTrial)
+		return isHub(o) && (now-returnedAt < holdDown+p.roundTrip+r.slack || onTrial)
 	})
 }
 
@@ -274,7 +283,7 @@ func (r *Router) routeInGroup(now time.Duration, seat *Seat) (primary string) {
 	case seat.Voting && now-r.ledAt > 2*ElectionGrace:
 		return r.routeByHops(now, slices.DeleteFunc(slices.Clone(r.peers), func(p *Peer) bool {
 			return p.status.Primary == "" || p.status.Primary == r.dir.self.Name || p.status.Hops == 0 || p.IsLaptop() ||
-				!p.far && now-p.heardAt >= doubtAfter
+				!p.far && r.quiet(p, now) >= doubtAfter
 		}))
 	default:
 		if r.parent = nil; r.primaryChanges == 0 || now-r.ledAt > ElectionGrace {

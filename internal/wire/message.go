@@ -214,7 +214,8 @@ type Hashes struct {
 // HashesMax bounds the commits in one such message.
 const HashesMax = 256
 
-// Optional stands for a message of a later release that its receiver may ignore.
+// Optional stands for a message of a later release that its receiver may ignore. Like any message it
+// shows that its sender runs, so a replica that is too busy for its heartbeats sends an empty one.
 type Optional struct{}
 
 // Revoked takes the place of a Hello, to tell a peer why it gets no link.

@@ -297,7 +297,7 @@ func (s *Stream) SetSilence(d time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if d != s.silence {
-		s.silence, s.renewedAt = d, s.now()
+		s.silence = d
 		s.readable.raise()
 	}
 }
