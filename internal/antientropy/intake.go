@@ -14,9 +14,10 @@ import (
 // An Intake is the receiving end of all the uploads to one replica: see upload.go. It knows senders
 // by their keys, so what they have sent outlasts their links.
 type Intake struct {
-	log      *bayou.Log
-	promises map[[8]byte]*promise
-	early    []*Range
+	log         *bayou.Log
+	promises    map[[8]byte]*promise
+	early       []*Range
+	untangledAt time.Duration
 }
 
 // A promise is the spans that a sender has been asked for. It lapses when that falls silent.
@@ -79,7 +80,12 @@ func (in *Intake) Answer(sender [8]byte, offer wire.Offer, kind Kind, now time.D
 
 	own := cmp.Or(in.promises[sender], new(promise))
 	in.promises[sender], own.heardAt, own.lasts = own, now, kind.Pace().patience/2
-	own.spans = slices.DeleteFunc(own.spans, func(span wire.Span) bool { return in.holds(span.Last()) })
+	// This answer replaces the last about the same writes. Two senders that have both been asked would otherwise each skip them for the other.
+	again := map[bayou.Name]bool{}
+	for _, span := range offer.Spans {
+		again[span.Last()] = true
+	}
+	own.spans = slices.DeleteFunc(own.spans, func(span wire.Span) bool { return in.holds(span.Last()) || again[span.Last()] })
 	want := wire.Want{Path: offer.Path, Range: offer.Range, Skip: make([]uint64, len(offer.Spans))}
 	for i, span := range offer.Spans {
 		if want.Skip[i] = covered(span, coming[span.Stream]); want.Skip[i] < span.Count && len(own.spans) < promisedSpansMax {
@@ -131,10 +137,13 @@ func (in *Intake) Early(sender [8]byte, from *Session, writes wire.Writes, now t
 		return nil
 	}
 	if from.noteLast(writes); len(after.Path) > 0 {
-		from = &Session{log: in.log, peer: bayou.NewPeer()} // a voter that has only passed a range on must not be taken to hold it
+		from = in.nobody() // a voter that has only passed a range on must not be taken to hold it
 	}
 	return &Range{Writes: writes, From: from, After: after, sender: sender, bytes: bytes + memoryOf(writes), cameAt: now}
 }
+
+// nobody returns a session for writes that no linked peer is known to hold.
+func (in *Intake) nobody() *Session { return &Session{log: in.log, peer: bayou.NewPeer()} }
 
 // Keep holds a range until its turn. It may drop one at any time, since the sender then sends it again.
 func (in *Intake) Keep(r *Range) {
@@ -167,10 +176,14 @@ func (in *Intake) Next() *Range {
 // Release stops counting on a sender whose link has ended. The ranges that it has sent stay.
 func (in *Intake) Release(sender [8]byte) { delete(in.promises, sender) }
 
-// Tick forgets what has waited too long.
+// Tick forgets what has waited too long, and frees ranges that wait for each other.
 func (in *Intake) Tick(now time.Duration) {
 	maps.DeleteFunc(in.promises, func(_ [8]byte, p *promise) bool { return p.lapsed(now) })
 	in.early = slices.DeleteFunc(in.early, func(r *Range) bool { return now-r.cameAt >= earlyKeptFor })
+	if len(in.early) > 1 && now-in.untangledAt >= untangleEvery {
+		in.untangledAt = now
+		in.untangle()
+	}
 }
 
 // receiving is a session's part in its peer's upload.

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"slices"
+	"time"
 
 	"emberline/internal/replica"
 )
@@ -52,7 +53,52 @@ func (sh *shell) releaseAwaited() {
 	if sh.awaitedAt == r.Finals() {
 		return
 	}
-	sh.awaitedAt = r.Finals()
+	sh.scans.run(func() {
+		sh.awaitedAt = r.Finals()
+		sh.scanAwaited(r)
+	}, sh.releaseAwaitedLater)
+}
+
+func (sh *shell) releaseAwaitedLater() {
+	sh.mu.do(func() {
+		defer sh.stopIfPanicking()
+		if sh.ctx.Err() == nil {
+			sh.releaseAwaited()
+		}
+	})
+}
+
+// A ration gives some work under the lock at most a fifth of the time. Without one, thousands of
+// waiting clients would be looked at after every block, and hold up the commits that they wait for.
+type ration struct {
+	restUntil time.Time
+	owed      bool // work has been left out in this rest, and a timer is set for its end
+}
+
+const (
+	rationFree    = 500 * time.Microsecond // shorter work needs no rest
+	rationRest    = 4
+	rationRestMax = time.Second
+)
+
+// run does the work, unless it is too soon. Then later is called at the end of the rest, without the lock.
+func (r *ration) run(work, later func()) {
+	began := time.Now()
+	if began.Before(r.restUntil) {
+		if !r.owed {
+			time.AfterFunc(r.restUntil.Sub(began), later)
+		}
+		r.owed = true
+		return
+	}
+	work()
+	r.owed = false
+	if took := time.Since(began); took > rationFree {
+		r.restUntil = time.Now().Add(min(rationRest*took, rationRestMax))
+	}
+}
+
+func (sh *shell) scanAwaited(r replica.Reporter) {
 	for id, waiters := range sh.awaited {
 		taken := r.CommitOf(id) != 0
 		sh.awaited[id] = slices.DeleteFunc(waiters, func(w waiter) bool {

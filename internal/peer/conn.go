@@ -38,7 +38,8 @@ type Conn struct {
 	Site       string // empty unless it is a deputy
 	Credential state.Credential
 
-	Version uint16 // of the link: the highest that both ends speak
+	Version   uint16        // of the link: the highest that both ends speak
+	RoundTrip time.Duration // as it opened, unless it is an uplink.Stream
 
 	stream  stream
 	buffers *net.TCPConn // until their size has been set
@@ -151,12 +152,29 @@ type secured struct {
 	raw     net.Conn
 	socket  *socket
 	starter starter
+	shookIn time.Duration
+}
+
+// roundTrip prefers the system's own measure, to which a busy machine adds nothing.
+func (c *secured) roundTrip() time.Duration {
+	var least time.Duration
+	if tcp, ok := c.raw.(*net.TCPConn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { least = pathOf(fd).least }) // fails only if closed
+		}
+	}
+	if least > 0 {
+		return min(least, c.shookIn)
+	}
+	return c.shookIn
 }
 
 func (c *secured) handshake(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeMax)
 	defer cancel()
+	began := time.Now()
 	err := c.HandshakeContext(ctx)
+	c.shookIn = time.Since(began)
 	if err != nil {
 		c.Close()
 	}

@@ -105,6 +105,7 @@ func (t *Transport) plainConn(conn *secured) (*Conn, error) {
 	c, err := t.newConn(conn, conn)
 	if err == nil {
 		c.buffers, _ = conn.raw.(*net.TCPConn)
+		c.RoundTrip = conn.roundTrip()
 	}
 	return c, err
 }

@@ -14,7 +14,8 @@ import (
 //
 // A voter takes in only as much of its camps' backlogs and its clients' batches as it expects to see
 // committed within queueTarget, going by what has just been. The rest stays with its senders, who are
-// served in the order in which they came. None is refused. journal/admission.md has the reasons.
+// served in the order in which they came. None is refused. A camp does the same with the backlogs that it relays.
+// journal/admission.md has the reasons.
 type admission struct {
 	*env
 	db *database
@@ -61,6 +62,8 @@ const (
 	queueMin = 1024
 	// queueBurst takes its place while no camp waits, so that clients who all start at once aren't slowed.
 	queueBurst = 8192
+	// queueRelayed takes its place at a camp. It keeps a geo uplink busy for the round trip of a commit.
+	queueRelayed = 16384
 	// A source passes the line while it has no more than trickleMax writes here. That is some 5,000 a second.
 	trickleMax = 1000
 	// A site that keeps up sends short messages, and would get only one of them in for each round of backlogs.
@@ -92,11 +95,14 @@ func sizeOf(writes []*bayou.Write) int {
 // admitsMessage reports whether a camp's writes are to be taken now.
 func (a *admission) admitsMessage(from *antientropy.Session, writes []*bayou.Write) bool {
 	source, size := a.sources[from], sizeOf(writes)
-	if size <= shortMax && source != nil && source.writes < liveMax && !a.isOverdue(source) {
+	least := queueMin
+	if !a.isVoter() {
+		least = queueRelayed
+	} else if size <= shortMax && source != nil && source.writes < liveMax && !a.isOverdue(source) {
 		a.leave(from)
 		return true
 	}
-	return a.admits(waiter{who: from, writes: size, pressed: a.isPressed(writes)}, source, queueMin, !from.Drained())
+	return a.admits(waiter{who: from, writes: size, pressed: a.isPressed(writes)}, source, least, !from.Drained())
 }
 
 // isPressed reports whether somebody may be waiting for some writes: they have just been made, or hold up an urgent one.
@@ -197,9 +203,6 @@ func (a *admission) justPassed() (writes int) {
 }
 
 func (a *admission) tookMessage(from *antientropy.Session, fresh []*bayou.Write) {
-	if !a.isVoter() {
-		return
-	}
 	for part := range slices.Chunk(fresh, shortMax) { // counted whole, each message that commits would let two in
 		a.took(from, part[len(part)-1].Name, sizeOf(part))
 	}
@@ -225,11 +228,12 @@ func (a *admission) conclude() {
 
 // tick lets lots and waiters grow old.
 func (a *admission) tick() {
+	held := len(a.sources) > 0 // the review may forget the last
 	a.review()
 	a.justPassed()
 	maps.DeleteFunc(a.pressed, func(_ string, urgent bayou.Name) bool { return a.db.log.IsCommitted(urgent) })
 	a.line = slices.DeleteFunc(a.line, func(w waiter) bool { return a.Now()-w.askedAt > waiterMemory })
-	a.out.Moved = a.out.Moved || len(a.line) > 0 || a.isVoter() && a.db.log.Uncommitted() >= queueBurst
+	a.out.Moved = a.out.Moved || len(a.line) > 0 || (a.isVoter() || held) && a.db.log.Uncommitted() >= queueBurst
 }
 
 func (a *admission) review() {

@@ -154,7 +154,7 @@ func (c Courier) BeginDelivery(signer auth.Key, first wire.Message) (*Delivery, 
 // Deliver takes a file's next message, with the checks that a link has. If it is not taken,
 // the shell waits until something has moved and calls again.
 func (c Courier) Deliver(d *Delivery, m wire.Message) (taken bool, err error) {
-	if !c.hasRoomFor(m, d.session) {
+	if !c.hasRoomFor(m, d.session, c.isVoter()) {
 		return false, nil
 	}
 	head, seen := c.db.head(), c.db.log.Seen()

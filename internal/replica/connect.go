@@ -117,6 +117,10 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 	}
 	l.kind, l.build = r.kindOf(l, hello), hello.Build
 	l.peer.Greet(hello, l.kind == antientropy.Far, r.Now())
+	if l.distant() {
+		l.peer.SetDistant()
+		r.Log.Info("a peer names this site but is far away, so one of the two may need another --site", "peer", l.key.Name, "round_trip", l.RoundTrip)
+	}
 	if l.posing() {
 		r.Log.Warn("a camp's server counts for no holds until it is enrolled at its site", "peer", l.key.Name, "site", hello.Self.Site, "enrolled_at", l.CertifiedSite)
 	}

@@ -27,6 +27,8 @@ type Link struct {
 	Sent, Received atomic.Uint64
 	// Version is the link version that the shell has agreed on. Send nothing that is later.
 	Version uint16
+	// RoundTrip is that of the connection as it opened, if the shell knows it.
+	RoundTrip time.Duration
 	// WaitingSince is when the message at hand began to wait for the replica, if the shell knows. Its reader keeps it.
 	WaitingSince time.Duration
 	// CertifiedSite is the one in the peer's certificate, if that has any. The shell sets it.
@@ -63,10 +65,11 @@ type Link struct {
 
 	fetchAt time.Duration // no Fetch is sent or answered on it before then
 
-	disownedBase   wire.BaseID // the peer's, if a revoked voter has signed it
-	proof          proof       // at a voter
-	late           []lateBlock // at a voter; see putsAside
-	askedForHashes string      // the name of the primary under which the peer was last asked
+	disownedBase   wire.BaseID    // the peer's, if a revoked voter has signed it
+	proof          proof          // at a voter
+	late           []lateBlock    // at a voter; see putsAside
+	deferred       deferredUpload // at a voter
+	askedForHashes string         // the name of the primary under which the peer was last asked
 }
 
 // Peer returns the name of the other end.
@@ -86,6 +89,9 @@ func (l *Link) toVoter() bool { return l.key.Role == wire.Voter }
 func (l *Link) posing() bool {
 	return l.key.Role == wire.Camp && l.CertifiedSite != "" && l.CertifiedSite != l.peer.Site
 }
+
+// distant reports whether the peer names this replica's site, though one of the two is elsewhere.
+func (l *Link) distant() bool { return l.kind == antientropy.Near && topology.IsDistant(l.RoundTrip) }
 
 // inGroup reports whether the link joins two voters, seated or not.
 func (l *Link) inGroup() bool { return l.kind == antientropy.Group && !l.aside }

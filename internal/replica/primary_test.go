@@ -61,7 +61,7 @@ func TestABusyVoterHoldsOffBacklogsOfManyWritesOrOfLongOnes(t *testing.T) {
 		{wire.BatchBytesMax / 8000, 8000, false},
 	} {
 		m := slices.Repeat(wire.Writes{&bayou.Write{Body: strings.Repeat("x", c.size)}}, c.writes)
-		if g.hasRoomFor(m, l.session) != c.admitted {
+		if g.hasRoomFor(m, l.session, true) != c.admitted {
 			t.Errorf("%d writes of %d bytes: admitted should be %v", c.writes, c.size, c.admitted)
 		}
 	}

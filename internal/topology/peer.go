@@ -29,6 +29,8 @@ type Peer struct {
 	overdue   bool
 	starved   bool // it says so, and this replica is not
 	outdated  bool // it has fallen silent, and another voter has named a new primary since
+	outrun    bool // see outrunBy
+	distant   bool // it names this replica's site, but a satellite lies between them
 	used      bool
 }
 
@@ -45,6 +47,15 @@ func (p *Peer) Greet(hello wire.Hello, far bool, now time.Duration) {
 	p.Member, p.greeted, p.far, p.status.Commit = hello.Self, true, far, hello.Commit
 	p.roundTrip = min(now-p.Opened, greetingPatience)
 }
+
+// localTripMax is more than a local network takes, and half of a geostationary satellite's round trip.
+const localTripMax = 300 * time.Millisecond
+
+// IsDistant reports whether a link within a site has such a round trip that one of its ends must be elsewhere.
+func IsDistant(roundTrip time.Duration) bool { return roundTrip >= localTripMax }
+
+// SetDistant makes the peer of such a link the last choice.
+func (p *Peer) SetDistant() { p.distant = true }
 
 // steadyGapMax is a little more than the heartbeat of a link between sites.
 const steadyGapMax = 3500 * time.Millisecond
@@ -90,19 +101,33 @@ func (r *Router) Link(p *Peer, known bool, now time.Duration) Link {
 	return Link{
 		Peer: p.Member, Dialed: p.Dialed != nil, Opened: p.Opened, Known: known, Quiet: r.quiet(p, now),
 		Hops: p.Hops(), Full: p.status.Full || p.lastChoice(), InUse: p == r.parent || p == r.source,
-		Doubted: p.doubted, Overdue: p.overdue, Used: p.used, Follows: p.status.Follow, Relayed: p.status.Relayed,
+		Doubted: p.doubted, Overdue: p.overdue, Used: p.used, Follows: p.status.Follow, Relayed: p.status.Relayed, Distant: p.distant,
 	}
 }
 
 // Used reports whether it has ever been the parent or the source on this link.
 func (p *Peer) Used() bool { return p.used }
 
-func (p *Peer) lastChoice() bool { return p.backedOff || p.starved || p.outdated }
+func (p *Peer) lastChoice() bool {
+	return p.backedOff || p.starved || p.outdated || p.outrun || p.distant
+}
 
 // outdatedBy tells a camp that its voter's office is lost, some seconds before the link's silence would.
 func (p *Peer) outdatedBy(o *Peer) bool {
 	return p.far && isVoter(p.Member) && isVoter(o.Member) && o.status.Primary != "" && p.answered &&
 		o.status.Primary != p.status.Primary && o.heardAt-p.heardAt >= doubtAfter+p.roundTrip
+}
+
+// behind reports whether it is a voter in another site which says that it is catching up.
+func (p *Peer) behind() bool {
+	return p.far && isVoter(p.Member) && p.status.Horizon > p.status.Commit+laggingCommits
+}
+
+// outrunBy reports whether a camp would wait for this voter to catch up, though another has done so. A change of
+// voter sends some of a backlog twice, so it is not worth making while this one still has much that the camp lacks.
+func (p *Peer) outrunBy(o *Peer, head bayou.CSN) bool {
+	return p.status.Commit < head+laggingCommits &&
+		isVoter(o.Member) && o.hasWay() && !o.behind() && o.status.Commit > p.status.Commit+laggingCommits
 }
 
 // IsLaptop reports whether the peer is of the kind that is easily stolen.

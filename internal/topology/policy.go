@@ -4,7 +4,7 @@
 // crosses a satellite link once:
 //
 //   - Voters link to all members of the commit group. Nobody relies on a voter that is none.
-//   - Everybody else links to the best-ranked replica of its own site that answers.
+//   - Everybody else links to the best-ranked replica of its own site that answers as quickly as a neighbour would.
 //   - Whoever finds none is the site's hub, and links to two voters: one to use and one
 //     standing by. It also dials those of its site that have not come to it, since they may
 //     not know where it is. So a site finds itself as long as one address still holds.
@@ -33,6 +33,8 @@ const (
 	// redialSpare is for a link that would be good to have, while another does the job.
 	redialSpare = 3 * time.Second
 	redialSeed  = 30 * time.Second
+	// redialDistant is how long a neighbour that was only slow to answer is taken to be elsewhere.
+	redialDistant = 30 * time.Second
 	// patience is how long the first choice gets before the next are tried as well.
 	patience       = 400 * time.Millisecond
 	seedPatience   = time.Second
@@ -74,6 +76,7 @@ type Link struct {
 	Used    bool          // that has been so at some time
 	Follows bool          // it gets its commits from this replica
 	Relayed bool          // it is in another site, and this replica is its way to the primary
+	Distant bool          // it names this site, but one of the two is elsewhere
 }
 
 // A Target is an address to dial.
@@ -95,6 +98,7 @@ type Policy struct {
 	started time.Duration
 
 	dialed     map[string]time.Duration // the last attempt, by address
+	distant    map[string]time.Duration // when a Distant link was dropped, by address
 	lastUpper  time.Duration            // when there last was a link to a better rank in this site
 	nextUplink time.Duration
 	nextVisit  time.Duration
@@ -117,7 +121,7 @@ type Policy struct {
 func NewPolicy(dir *Directory, seeds []string, rand *rand.Rand, now time.Duration) *Policy {
 	return &Policy{
 		dir: dir, seeds: seeds, rand: rand, started: now, lastUpper: now, checkedAt: now, lostAt: now, stillLostAt: now,
-		dialed: map[string]time.Duration{}, voterTurn: rand.IntN(1 << 16),
+		dialed: map[string]time.Duration{}, distant: map[string]time.Duration{}, voterTurn: rand.IntN(1 << 16),
 	}
 }
 
@@ -141,6 +145,10 @@ type planning struct {
 func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 	s := &planning{Policy: p, now: now, links: links}
 	maps.DeleteFunc(p.dialed, func(_ string, at time.Duration) bool { return now-at >= redialSeed }) // the longest wait
+	maps.DeleteFunc(p.distant, func(_ string, at time.Duration) bool { return now-at >= redialDistant })
+	if outOfTouch > 0 && !slices.ContainsFunc(links, func(l Link) bool { return l.Distant }) {
+		clear(p.distant) // any way is better than none
+	}
 	if slices.ContainsFunc(links, func(l Link) bool { return isVoter(l.Peer) && l.Known }) {
 		p.checkedAt = now
 		if slices.ContainsFunc(links, func(l Link) bool { return l.Doubted }) {
@@ -199,9 +207,25 @@ func (s *planning) dropTheRest(outOfTouch time.Duration) Plan {
 		visiting := (outOfTouch > 0 || s.stuck() || isVoter(s.dir.self)) && s.now-l.Opened < visitLasts && !s.isUpper(l.Peer) && !s.dir.isSeated(l.Peer)
 		if l.Dialed && l.Known && !visiting && !l.Relayed && !slices.Contains(s.keep, l.Peer.Name) {
 			s.Drop = append(s.Drop, l.Peer.Name)
+		} else if l.Distant && s.canSpare(l) {
+			s.Drop, s.distant[l.Peer.Addr] = append(s.Drop, l.Peer.Name), s.now
 		}
 	}
 	return s.Plan
+}
+
+// canSpare reports whether a Distant link is of no use, since both ends have other ways, or one such link upward is enough.
+// It would only carry all the site's tentative writes over its uplink again.
+func (s *planning) canSpare(l Link) bool {
+	if !l.Known || l.InUse || l.Follows {
+		return false
+	}
+	return slices.ContainsFunc(s.links, func(o Link) bool {
+		if o.Distant {
+			return l.Dialed && s.isUpper(l.Peer) && byRank(o.Peer, l.Peer) < 0 && o.Hops <= l.Hops && !o.Overdue
+		}
+		return o.InUse && o.Hops != NoRoute && l.Hops != NoRoute
+	})
 }
 
 // outage is outOfTouch, except that a way which is gone again within checkAfter does not start it
@@ -446,6 +470,9 @@ func (s *planning) dial(m wire.Member, every time.Duration) {
 }
 
 func (s *planning) dialAddr(t Target, every time.Duration) {
+	if _, elsewhere := s.distant[t.Addr]; elsewhere {
+		return
+	}
 	if last, ok := s.dialed[t.Addr]; !ok || s.now-last >= every {
 		s.dialed[t.Addr] = s.now
 		s.Dial = append(s.Dial, t)

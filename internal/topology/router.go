@@ -82,6 +82,8 @@ const (
 	ElectionGrace = 1500 * time.Millisecond
 	// backlogCommits is more than a link has in flight while it keeps up.
 	backlogCommits = 4096
+	// laggingCommits is more than a voter lacks while it follows the primary.
+	laggingCommits = 32 << 10
 	// quietSource, and a round trip, is how long a parent may bring nothing while another peer has more.
 	quietSource = 400 * time.Millisecond
 	// greetingPatience is how long a peer that has been asked for commits may take to answer.
@@ -189,6 +191,7 @@ func (r *Router) Choose(now time.Duration, needs Needs) (changed bool) {
 	for _, p := range r.peers {
 		p.starved = p.status.Starved && !needs.Starved && r.slack < patience
 		p.outdated = p.used && needs.Seat == nil && slices.ContainsFunc(r.peers, p.outdatedBy)
+		p.outrun = p.behind() && slices.ContainsFunc(r.peers, func(o *Peer) bool { return p.outrunBy(o, r.log.Head().Commit) })
 	}
 	for _, p := range r.peers {
 		if (!needs.VotersOnly || p.Role == wire.Voter) && !r.HeldDown(p, now) && !slices.Contains(needs.Shunned, p) {
