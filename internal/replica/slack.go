@@ -19,7 +19,7 @@ const (
 	// slackMax leaves time to go on within 10 s of the loss of an office.
 	slackMax = 4 * time.Second
 	// slownessFades is the time in which it falls to about a third.
-	slownessFades = 3 * time.Second
+	slownessFades = 5 * time.Second
 )
 
 func (s *slowness) note(late, now time.Duration) {

@@ -59,6 +59,8 @@ const (
 	lookPastFor = 30 * time.Second
 
 	uplinksWanted = 2
+	// ranksInTurn bounds the wait for a turn to be dialed, since a thief can make members up.
+	ranksInTurn = 8
 )
 
 // A Link is a connection as the policy sees it.
@@ -91,6 +93,8 @@ type Target struct {
 // A Policy is one replica's choice of whom to dial.
 type Policy struct {
 	Laden bool // the replica has a long backlog
+	// Slack is as in Needs. Each dial costs both ends a handshake, so a crowded machine makes them more slowly.
+	Slack time.Duration
 
 	dir     *Directory
 	seeds   []string
@@ -182,7 +186,7 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 
 	outage := p.outage(now, outOfTouch)
 	upper, found := s.joinSite()
-	hub := !found && (now-p.lastUpper >= patience || len(p.dir.where(p.isUpper)) == 0)
+	hub := !found && (now-p.lastUpper >= patience+p.Slack || len(p.dir.where(p.isUpper)) == 0)
 	if hub {
 		s.dialVoters(outOfTouch)
 		s.gatherSite()
@@ -281,7 +285,7 @@ func (s *planning) doubtRecords(outOfTouch time.Duration) {
 // joinSite keeps the best link upward in this site, and tries for a better one.
 func (s *planning) joinSite() (upper Link, found bool) {
 	first := true // of the facts: a rumour must not take the server's turn
-	for _, m := range s.dir.where(s.isUpper) {
+	for rank, m := range s.dir.where(s.isUpper) {
 		rumour := slices.Contains(s.dir.rumours, m)
 		// A peer in reach has spoken for itself, and no rumour can give it a better rank.
 		if l, linked := s.linkTo(m.Name); linked && !rumour {
@@ -292,8 +296,8 @@ func (s *planning) joinSite() (upper Link, found bool) {
 			}
 		}
 		switch {
-		case first && !rumour, s.now-s.lastUpper >= patience/2:
-			s.dial(m, redial)
+		case first && !rumour, s.now-s.lastUpper >= patience/2+time.Duration(min(rank, ranksInTurn))*s.Slack/2:
+			s.dial(m, redial+s.Slack)
 		case rumour:
 			s.dial(m, redialSpare)
 		}

@@ -44,6 +44,7 @@ type pacer struct {
 	sent, arrived int64
 	flight        []departure // the chunks that have not been reported
 	busyAt        time.Duration
+	reportedAt    time.Duration
 	waiting       bool
 	spell
 }
@@ -96,6 +97,16 @@ func (p *pacer) wait(now time.Duration) (wait time.Duration) {
 	return wait
 }
 
+// waitIfCut takes the place of wait for a connection that paces itself. QUIC goes on taking bytes all through
+// a cut, since it probes with new ones, and an urgent write would come behind them all.
+func (p *pacer) waitIfCut(now time.Duration) time.Duration {
+	i := slices.IndexFunc(p.flight, func(d departure) bool { return d.end-p.arrived >= windowMin }) // these earn a report
+	if p.upward && i >= 0 && now-max(p.flight[i].at, p.reportedAt) > tripsMax*p.roundTrip+2*selfPacedReportEvery {
+		return never
+	}
+	return 0
+}
+
 // aim is shorter upward, where the download's acknowledgements share the queue.
 func (p *pacer) aim() time.Duration {
 	if p.upward {
@@ -143,7 +154,7 @@ func (p *pacer) hear(arrived int64, then, now time.Duration) {
 	for n < len(p.flight) && p.flight[n].end <= arrived {
 		n++
 	}
-	if p.arrived = arrived; n == 0 {
+	if p.arrived, p.reportedAt = arrived, now; n == 0 {
 		return
 	}
 	s, alone := sample{arrived: arrived, sentAt: p.flight[n-1].at, arrivedAt: then, heard: now}, p.flight[n-1].alone

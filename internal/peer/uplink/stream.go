@@ -197,7 +197,7 @@ func (s *Stream) awaitTurn(p []byte) (chunk, *conn, error) {
 		if s.pacer.sent+c.weight() > s.heard.taken+s.appetite.ahead(now) {
 			wait = never
 		} else if s.conns[SelfPacedConn] != nil {
-			wait = 0
+			wait = s.pacer.waitIfCut(now)
 		}
 		switch {
 		case wait == 0:
