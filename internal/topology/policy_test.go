@@ -26,6 +26,11 @@ func linkTo(name string, hops uint8, inUse bool) Link {
 	return Link{Peer: cast[name], Dialed: true, Known: true, Hops: hops, InUse: inUse}
 }
 
+func distant(l Link) Link {
+	l.Distant, l.Full = true, true
+	return l
+}
+
 // run plans for a minute over fixed links, and returns whom it dialed and dropped.
 func run(p *Policy, lost bool, links []Link) (dialed, dropped []string) {
 	for now := time.Duration(0); now < time.Minute; now += 100 * time.Millisecond {
@@ -61,6 +66,18 @@ func TestPlan(t *testing.T) {
 		{
 			name: "a laptop looks further as soon as its server falls quiet", self: "a1",
 			links: []Link{{Peer: cast["a-server"], Dialed: true, Known: true, Hops: 2, Quiet: doubtAfter}}, dials: []string{"a2", "v1", "v2", "v3"},
+		},
+		{
+			name: "a laptop that is away keeps its voters, and drops its server", self: "a1", dials: []string{"a2"}, drops: []string{"a-server"},
+			links: []Link{linkTo("v1", 1, true), linkTo("v3", 1, false), distant(linkTo("a-server", 2, false))},
+		},
+		{
+			name: "without a voter it keeps one link to its camp", self: "a2", dials: []string{"b-server", "v1", "v2", "v3"}, drops: []string{"a1"},
+			links: []Link{distant(linkTo("a-server", 2, true)), distant(linkTo("a1", 3, false))},
+		},
+		{
+			name: "a server keeps a laptop that is away and has no other way", self: "a-server", alone: true, dials: []string{"a2"},
+			links: []Link{linkTo("v1", 1, true), linkTo("v3", 1, false), distant(linkTo("a1", NoRoute, false))},
 		},
 		{
 			name: "a laptop that took the uplink gives it back", self: "a1",

@@ -333,3 +333,34 @@ func TestABacklogPassesAHubWithNoWayOnlyAfterItHasMissedASpell(t *testing.T) {
 		d.pass(time.Second, nil)
 	}
 }
+
+func TestACampLeavesAVoterThatIsCatchingUpOnceItWouldWaitForIt(t *testing.T) {
+	d := newDesk(t, "a-server")
+	lagging := d.link("v3", 1, 100_000)
+	lagging.Hear(wire.Status{Hops: 1, Commit: 100_000, Horizon: 600_000, Primary: "v1"}, d.now)
+	d.link("v1", 0, 600_000)
+	d.expect("while it has much to give", "v3", "v3")
+	d.head = 90_000
+	d.pass(tick, nil)
+	d.expect("then", "v1", "v1")
+}
+
+func TestALaptopThatIsAwayPrefersAVoterToItsServer(t *testing.T) {
+	d := newDesk(t, "a1")
+	d.link("a-server", 2, 600_000).SetDistant()
+	d.pass(tick, nil)
+	d.expect("with no other way", "a-server", "a-server")
+	d.link("v1", 0, 600_000)
+	d.expect("with a voter", "v1", "v1")
+}
+
+func TestACrowdedLaptopDoesNotDoubtItsHubForItsOwnDelays(t *testing.T) {
+	d := newDesk(t, "a1")
+	d.needs.Slack = 2 * time.Second
+	hub := d.link("a-server", 2, 0)
+	for silence, doubted := range map[time.Duration]bool{3 * time.Second: false, 4 * time.Second: true} {
+		if quiet := d.Link(hub, true, d.now+silence).Quiet; quiet >= doubtAfter != doubted {
+			t.Errorf("after %v it counts as quiet for %v", silence, quiet)
+		}
+	}
+}

@@ -351,3 +351,41 @@ func TestACampThatHasWaitedForALostPacketIsNotSlow(t *testing.T) {
 		}
 	}
 }
+
+// QUIC takes a little more with each probe, however long a cut lasts.
+func TestASelfPacedLinkTakesNoMoreOnceItsReportsAreOverdue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLink(t, 50*time.Millisecond, 10_000, 10_000)
+		l.conns = SelfPacedConn
+		l.widen(0)
+		go io.Copy(io.Discard, l.voter)
+		trickle := func() (taken int) {
+			for ; taken < 50; taken++ {
+				if _, err := l.camp.Write(make([]byte, windowMin)); err != nil {
+					break
+				}
+				time.Sleep(200 * time.Millisecond)
+			}
+			return taken
+		}
+		if taken := trickle(); taken != 50 {
+			t.Fatalf("the sound link took %d messages", taken)
+		}
+		l.up.set(func() { l.up.cut = true })
+		if taken := trickle(); taken > 5 {
+			t.Errorf("the cut link took %d messages", taken)
+		}
+	})
+}
+
+func TestALinkThatHasNeverLaggedKeepsItsPace(t *testing.T) {
+	const trip = 100 * time.Millisecond
+	p := pacer{upward: true, roundTrip: trip}
+	for now := time.Second; now < 2*stale; now += trip {
+		p.send(2*windowMin, now)
+		p.wait(now)
+		if p.hear(p.sent, now+trip/2, now+trip); now > 2*time.Second && (p.queued || p.rate == 0) {
+			t.Fatalf("after %v it has a rate of %v, and queued is %v", now, p.rate, p.queued)
+		}
+	}
+}

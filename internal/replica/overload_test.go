@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"emberline/internal/antientropy"
+	"emberline/internal/bayou"
+	"emberline/internal/wire"
+)
+
+func TestAVoterReadsPastABacklogForTheCampsRepliesWithoutTakingIt(t *testing.T) {
+	const messages = 8
+	n, full := withArbiters(t, twoOffices), antientropy.OfferQuota.Writes
+	left := n.machine("s1")
+	head := left.db.head()
+	for _, m := range n.in("north") {
+		n.crash(m)
+	}
+	for !left.voter.inquiring() {
+		n.run(beat)
+	}
+	camp := campsAt(left.rig, 1)[0]
+	for range messages {
+		if !camp.offer(full) {
+			t.Fatal("a reply would lie unread behind the backlog")
+		}
+	}
+	if taken := left.db.log.Uncommitted(); taken > full {
+		t.Errorf("it has taken %d writes", taken)
+	}
+	if n.run(15 * time.Second); left.db.head() != head+bayou.CSN(messages*full) {
+		t.Errorf("%d writes have committed in the end", left.db.head()-head)
+	}
+}
+
+func TestACampRelaysABacklogOnlyAsFastAsItCommits(t *testing.T) {
+	g := install(t, server).switchOn()
+	up := g.reach(wire.Member{Name: "hq", Site: "office", Role: wire.Voter}, wire.Status{Primary: "hq", Ready: true})
+	camp := campsAt(g, 1)[0]
+	for camp.last.Seq < 2*queueRelayed && camp.offer(shortMax) {
+	}
+	if camp.last.Seq != queueRelayed {
+		t.Fatalf("its own next write would wait behind %d", camp.last.Seq)
+	}
+	g.drop(up)
+	if g.pass(spreadAfter+planEvery, nil); !camp.offer(shortMax) {
+		t.Error("it takes no writes once it is cut off itself")
+	}
+}
+
+func TestLinksGetSlackWhileTheMachineIsCrowded(t *testing.T) {
+	g := newLaptop(t)
+	l, usual := g.greeted(server), antientropy.Near.Pace().Silence
+	silence := func() time.Duration { return g.step(Writable{Link: l}).Send.Silence }
+	for range 10 {
+		g.now += 3 * planEvery
+		g.step(Tick{Late: 2 * planEvery})
+	}
+	if got := silence(); got < usual+2*time.Second {
+		t.Errorf("a link may be silent for %v", got)
+	}
+	if g.pass(20*time.Second, nil); silence() != usual {
+		t.Errorf("afterwards it may be for %v", silence())
+	}
+}
+
+func TestAStartWithALongTailWaitsForNoCommitsThatCameAfterIt(t *testing.T) {
+	g := newLaptop(t)
+	for i := range 5 * bayou.BlockEntriesMax {
+		g.db.log.Accept(fmt.Sprint("own:", i), cancelBody, g.cfg.Wall())
+	}
+	status := wire.Status{Commit: someLog.blocks[0].Last(), Hops: 2, Primary: "hq", Ready: true}
+	l := g.reach(server, status)
+	g.work()
+	for range 3 { // other camps' backlogs commit faster than the link brings them
+		status.Horizon = max(status.Horizon, status.Commit) + antientropy.CatchingUpLag/2
+		g.say(l, status)
+	}
+	if g.pass(time.Second, nil); g.start.ready {
+		t.Fatal("it serves reads without the commits that there were at its start")
+	}
+	g.say(l, wire.Commits{Block: someLog.blocks[0]})
+	if g.pass(time.Second, nil); !g.start.ready {
+		t.Error("it has those, and serves no reads")
+	}
+}
