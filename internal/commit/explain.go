@@ -27,7 +27,7 @@ func (g *Group) Explain() string {
 		return g.explainRecovery()
 	case g.lineage.doubting():
 		return g.explainDoubt()
-	case g.unsaved.stalled(g.lenientNow()):
+	case g.unsaved.stalled(g.diskNow()):
 		return "This voter's disk is not completing writes."
 	case g.leader == raft.None && g.standing(false) == follows:
 		return "This voter was restored or started empty, and is fetching the other voters' commits before it votes."

@@ -63,3 +63,20 @@ func TestVotersElectThoughAVoteOutlastsTheTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestStorageThatIsSlowForAllUnseatsNobody(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	primary, _ := c.settle()
+	term := primary.group.term
+	for _, stall := range []time.Duration{2, 8, 12, 20} {
+		for _, frozen := range []bool{true, false} {
+			for _, v := range c.voters {
+				v.diskFrozen = frozen
+			}
+			c.run(stall * time.Second)
+		}
+	}
+	if primary, _ = c.settle(); primary.group.term != term {
+		t.Errorf("term %d has followed %d", primary.group.term, term)
+	}
+}

@@ -12,7 +12,7 @@ import (
 // stepRaft passes a well-formed message from another voter to the library. epoch is that
 // of the roster under which the sender campaigns, or else of the last that it has kept.
 func (g *Group) stepRaft(m *pb.Message, epoch uint64) error {
-	if g.recovering() || g.unsaved.full() || g.unsaved.stalled(g.lenientNow()) && !g.leading() {
+	if g.recovering() || g.unsaved.full() || g.unsaved.stalled(g.diskNow()) && !g.leading() {
 		return nil // a leader whose disk has stalled must still hear of its successor
 	}
 	from, _ := g.roster.WithID(m.GetFrom())

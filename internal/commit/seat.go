@@ -29,6 +29,7 @@ type seat struct {
 
 	written store.Mark // of the last change that responses have to wait for
 	durable store.Mark
+	syncs   syncPace
 
 	decided    Roster     // the newest that it has heard of
 	roster     Roster     // that it goes by: the same, or a provisional one (force.go)
@@ -70,6 +71,9 @@ func (s *seat) SetSlack(d time.Duration) { s.slack = d }
 // lenientNow is the time by which others are judged late.
 func (s *seat) lenientNow() time.Duration { return s.clock.now - s.slack }
 
+// diskNow is the same for disks, whether its own or another's. Voters may share their storage.
+func (s *seat) diskNow() time.Duration { return s.lenientNow() - s.syncs.slack(s.clock.now) }
+
 func (s *seat) stand(term, leader uint64, role raft.StateType) {
 	s.term, s.leader, s.role = term, leader, role
 }
@@ -86,7 +90,10 @@ func (s *seat) save(change store.GroupChange) store.Mark {
 	return s.written
 }
 
-func (s *seat) saved(m store.Mark) { s.durable = max(s.durable, m) }
+func (s *seat) saved(m store.Mark, waited time.Duration) {
+	s.durable = max(s.durable, m)
+	s.syncs.note(waited, s.clock.now)
+}
 
 func (s *seat) assume(r Roster) { s.roster = r }
 

@@ -90,7 +90,7 @@ func (t *tally) stuck(held matches, termStart uint64) (holders quorum.Set, stuck
 	if holders = held.holding(max(t.acked+1, termStart)); !holders(t.self.Key) {
 		t.ackedAt = t.clock.now
 	}
-	return holders, t.lenientNow()-t.ackedAt >= stuckAfter
+	return holders, t.diskNow()-t.ackedAt >= stuckAfter
 }
 
 // tell takes the library's message to the teller.

@@ -44,6 +44,29 @@ func (u *unsaved) release(durable store.Mark, route func(*pb.Message)) {
 func (u *unsaved) full() bool { return len(*u) >= unsavedMax }
 
 // stalled reports whether the disk has stopped completing writes.
-func (u *unsaved) stalled(now time.Duration) bool {
-	return len(*u) > 0 && now-(*u)[0].since > diskPatience
+func (u *unsaved) stalled(now time.Duration) bool { return u.waited(now) > diskPatience }
+
+// waited returns how long the oldest response has.
+func (u *unsaved) waited(now time.Duration) time.Duration {
+	if len(*u) == 0 {
+		return 0
+	}
+	return now - (*u)[0].since
+}
+
+// A syncPace tells a disk that is slow from one that hangs: the slow one has lately completed syncs that took long.
+type syncPace struct{ earned, earnedAt time.Duration }
+
+const (
+	syncUsual = 250 * time.Millisecond
+	// A longer sync earns the disk so many times the excess, up to a limit. That fades at a fraction of the clock's pace.
+	syncSlackPerExcess, syncSlackMax, syncSlackFade = 8, 40 * time.Second, 4
+)
+
+func (p *syncPace) note(took, now time.Duration) {
+	p.earned, p.earnedAt = max(p.slack(now), min(syncSlackPerExcess*(took-syncUsual), syncSlackMax)), now
+}
+
+func (p *syncPace) slack(now time.Duration) time.Duration {
+	return max(p.earned-(now-p.earnedAt)/syncSlackFade, 0)
 }

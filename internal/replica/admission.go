@@ -24,6 +24,7 @@ type admission struct {
 	queued  int             // writes that are neither committed nor overdue
 	passed  []lot           // those that have committed within queueTarget, and when
 	line    []waiter
+	unsent  int // writes that a camp has taken since it last had none left to send to its parent
 
 	// pressed has the sites whose backlogs hold up an urgent write, each with the name of that.
 	pressed map[string]bayou.Name
@@ -64,6 +65,8 @@ const (
 	queueBurst = 8192
 	// queueRelayed takes its place at a camp. It keeps a geo uplink busy for the round trip of a commit.
 	queueRelayed = 16384
+	// A camp sends writes in the order of their stamps, so its own go only once it has sent all that it has taken of an older backlog.
+	unsentRelayedMax = 1536
 	// A source passes the line while it has no more than trickleMax writes here. That is some 5,000 a second.
 	trickleMax = 1000
 	// A site that keeps up sends short messages, and would get only one of them in for each round of backlogs.
@@ -96,7 +99,9 @@ func sizeOf(writes []*bayou.Write) int {
 func (a *admission) admitsMessage(from *antientropy.Session, writes []*bayou.Write) bool {
 	source, size := a.sources[from], sizeOf(writes)
 	least := queueMin
-	if !a.isVoter() {
+	if a.unsent >= unsentRelayedMax {
+		return false
+	} else if !a.isVoter() {
 		least = queueRelayed
 	} else if size <= shortMax && source != nil && source.writes < liveMax && !a.isOverdue(source) {
 		a.leave(from)
@@ -164,11 +169,12 @@ func (a *admission) isOverdue(s *source) bool { return s != nil && s.lots[0].at 
 // overdueBefore returns the time before which a lot that has not committed is taken to be stuck. Age alone doesn't show that,
 // or a slow primary would be sent ever more. A newer lot must have passed it, or all commits have stopped.
 func (a *admission) overdueBefore() time.Duration {
-	old := a.Now() - lotOverdue + 1
+	now := a.Now() - a.slowness.slack()
+	old := now - lotOverdue + 1
 	if a.db.committedAt < old {
 		return old
 	}
-	return max(min(old, a.newest), a.Now()-lotPatience)
+	return max(min(old, a.newest), now-lotPatience)
 }
 
 // queueUp keeps a waiter's place in the line, and returns the writes that are ahead of it.
@@ -194,7 +200,7 @@ func (a *admission) leave(who any) {
 }
 
 func (a *admission) justPassed() (writes int) {
-	since := a.Now() - queueTarget
+	since := a.Now() - queueTarget - a.slowness.slack()
 	a.passed = slices.DeleteFunc(a.passed, func(l lot) bool { return l.at < since })
 	for _, l := range a.passed {
 		writes += l.writes
@@ -203,9 +209,18 @@ func (a *admission) justPassed() (writes int) {
 }
 
 func (a *admission) tookMessage(from *antientropy.Session, fresh []*bayou.Write) {
+	if !a.isVoter() {
+		a.unsent += sizeOf(fresh)
+	}
 	for part := range slices.Chunk(fresh, shortMax) { // counted whole, each message that commits would let two in
 		a.took(from, part[len(part)-1].Name, sizeOf(part))
 	}
+}
+
+// sentAll says that the parent has been sent all the writes here.
+func (a *admission) sentAll() {
+	a.out.Moved = a.out.Moved || a.unsent >= unsentRelayedMax
+	a.unsent = 0
 }
 
 // took records writes that have been added to the log.
@@ -233,7 +248,7 @@ func (a *admission) tick() {
 	a.justPassed()
 	maps.DeleteFunc(a.pressed, func(_ string, urgent bayou.Name) bool { return a.db.log.IsCommitted(urgent) })
 	a.line = slices.DeleteFunc(a.line, func(w waiter) bool { return a.Now()-w.askedAt > waiterMemory })
-	a.out.Moved = a.out.Moved || len(a.line) > 0 || (a.isVoter() || held) && a.db.log.Uncommitted() >= queueBurst
+	a.out.Moved = a.out.Moved || len(a.line) > 0 || a.unsent >= unsentRelayedMax || (a.isVoter() || held) && a.db.log.Uncommitted() >= queueBurst
 }
 
 func (a *admission) review() {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -39,7 +40,20 @@ func TestACampRelaysABacklogOnlyAsFastAsItCommits(t *testing.T) {
 	g := install(t, server).switchOn()
 	up := g.reach(wire.Member{Name: "hq", Site: "office", Role: wire.Voter}, wire.Status{Primary: "hq", Ready: true})
 	camp := campsAt(g, 1)[0]
-	for camp.last.Seq < 2*queueRelayed && camp.offer(shortMax) {
+	fill := func() {
+		for camp.last.Seq < 2*queueRelayed && camp.offer(shortMax) {
+		}
+	}
+	fill()
+	g.write("crew:1")
+	g.work()
+	if ids := g.offeredOn(up); slices.Index(ids, "crew:1") != unsentRelayedMax {
+		t.Fatalf("its own write goes up after %d others", slices.Index(ids, "crew:1"))
+	}
+	for range 2 * queueRelayed / unsentRelayedMax {
+		fill()
+		g.now += 30 * time.Millisecond
+		g.sent(up)
 	}
 	if camp.last.Seq != queueRelayed {
 		t.Fatalf("its own next write would wait behind %d", camp.last.Seq)
@@ -84,5 +98,17 @@ func TestAStartWithALongTailWaitsForNoCommitsThatCameAfterIt(t *testing.T) {
 	g.say(l, wire.Commits{Block: someLog.blocks[0]})
 	if g.pass(time.Second, nil); !g.start.ready {
 		t.Error("it has those, and serves no reads")
+	}
+}
+
+func TestABacklogIsRebasedLessOftenOnACrowdedMachine(t *testing.T) {
+	const each, backlog = 5 * time.Microsecond, 20_000
+	for _, c := range []struct{ slowed, took, rest time.Duration }{
+		{rest: 700 * time.Millisecond}, {slowed: 10 * each, rest: 7 * time.Second}, {took: time.Second, rest: 7 * time.Second}, {took: time.Hour, rest: 21 * time.Second},
+	} {
+		p, s := rebaser{took: c.took}, staleness{each: each, slowed: c.slowed, tentative: backlog, ready: true}
+		if p.due(c.rest-1, s) || !p.due(c.rest, s) {
+			t.Errorf("%+v: it rests for another time", c)
+		}
 	}
 }

@@ -23,6 +23,7 @@ type rebaser struct {
 
 	at      bayou.CSN     // the head when the last rebase began
 	builtAt time.Duration // when that ended
+	took    time.Duration // how long it took, by the clock
 	freshAt time.Duration // when the view was last built, or last up to date
 	seen    uint64        // the writes that the log had seen by then
 	wanted  bool          // a reader is waiting for what a rebase would show
@@ -41,11 +42,14 @@ const (
 	returnRest, returnMax = 256, time.Minute
 	// A backlog counts as committing while it loses each eighth within so many times its cost, but at most this time.
 	shrinkRest, shrinkMax = 32, 3 * time.Second
+	// slowedCostMax bounds how stale a view gets for the machine's load alone.
+	slowedCostMax = 3 * time.Second
 )
 
 // staleness is how a view falls short.
 type staleness struct {
 	each      time.Duration // that a write takes to replay
+	slowed    time.Duration // the same while the machine is as crowded as now, if that is more
 	tentative int           // writes that a rebase would replay
 	settled   int           // writes that it shows as tentative, though they have committed
 	arrived   int           // writes that have come since it was up to date
@@ -72,13 +76,14 @@ func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats 
 		}
 		shown := view.Point().Commit
 		s := staleness{
-			each: view.Cost(), tentative: view.Replayed(), settled: view.Settled(), arrived: int(p.db.log.Seen() - p.seen),
+			each: view.Cost(), slowed: p.slowness.stretch(view.Cost()),
+			tentative: view.Replayed(), settled: view.Settled(), arrived: int(p.db.log.Seen() - p.seen),
 			onlyLate: shown == head, catchingUp: catchingUp, ready: ready, ownOnly: view.OwnOnly(), led: hubAt != 0,
 		}
 		p.watch(now, s.tentative)
 		lullAt, awaitsLull := p.lullAt()
 		if inStep := shown < hubAt && hubAt <= head && p.db.log.Stopped() == nil; inStep || awaitsLull && now >= lullAt || p.due(now, s) {
-			p.at, p.builtAt, p.wanted = head, now, false
+			p.at, p.builtAt, p.took, p.wanted = head, now, 0, false
 			if s.ownOnly && !p.read {
 				view.ShowHead()
 			} else {
@@ -135,10 +140,15 @@ func (p *rebaser) due(now time.Duration, s staleness) bool {
 	// While the log catches up, or a backlog commits, a new view would be out of date at once. A camp that has only
 	// fallen behind must wait too: its tail grows with its lag, and to replay that would add to the lag.
 	waiting := s.tentative + s.settled
+	backlog := s.arrived < waiting/8
+	if backlog { // on a crowded machine an eighth of a core may be all that the replica gets
+		s.each = max(s.each, s.slowed)
+		cost = max(cost, min(max(s.each*time.Duration(s.tentative), p.took), slowedCostMax))
+	}
 	whole := s.each * time.Duration(waiting)
 	behind := s.catchingUp && s.settled < s.tentative && stale < min(returnRest*whole, returnMax)
 	committing := p.shrankAt != 0 && steady < max(min(shrinkRest*whole, shrinkMax), rebaseRest*cost)
-	if backlog := s.arrived < waiting/8; behind || backlog && committing {
+	if behind || backlog && committing {
 		return false
 	}
 	return stale >= rebaseGapMin && rested >= rebaseRest*cost
@@ -170,7 +180,7 @@ func (p *rebaser) replay(heartbeats bool) {
 	p.db.indexWaiting(int(min(executed-p.executed, indexedPerTick)))
 	p.executed = executed
 	if rebasing && !view.Rebasing() {
-		p.builtAt = p.Now()
+		p.builtAt, p.took = p.Now(), p.Now()-p.builtAt
 	}
 	p.replaying, p.rest = false, 0
 	if took := p.Now() - began; took >= sliceLong && heartbeats {

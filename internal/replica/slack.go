@@ -28,6 +28,12 @@ func (s *slowness) note(late, now time.Duration) {
 	s.late += max(min(late, latePause)-s.late, 0) / 4
 }
 
+// stretch estimates how long some work takes, from how long it would with a core to itself.
+func (s *slowness) stretch(work time.Duration) time.Duration {
+	const turn = 2 * time.Millisecond // that each thread which is ahead of a late timer has at the core
+	return work * (1 + s.slack()/slackPerLate/turn)
+}
+
 func (s *slowness) slack() time.Duration {
 	return min(slackPerLate*max(s.late-lateUsual, 0), slackMax)
 }
