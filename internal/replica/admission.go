@@ -63,8 +63,8 @@ const (
 	queueMin = 1024
 	// queueBurst takes its place while no camp waits, so that clients who all start at once aren't slowed.
 	queueBurst = 8192
-	// queueRelayed takes its place at a camp. It keeps a geo uplink busy for the round trip of a commit.
-	queueRelayed = 16384
+	// These take the places of queueMin and queueTarget at a camp, where a commit takes a satellite's round trip.
+	queueRelayed, relayedTarget = 4096, 2 * time.Second
 	// A camp sends writes in the order of their stamps, so its own go only once it has sent all that it has taken of an older backlog.
 	unsentRelayedMax = 1536
 	// A source passes the line while it has no more than trickleMax writes here. That is some 5,000 a second.
@@ -201,6 +201,9 @@ func (a *admission) leave(who any) {
 
 func (a *admission) justPassed() (writes int) {
 	since := a.Now() - queueTarget - a.slowness.slack()
+	if !a.isVoter() {
+		since = a.Now() - relayedTarget
+	}
 	a.passed = slices.DeleteFunc(a.passed, func(l lot) bool { return l.at < since })
 	for _, l := range a.passed {
 		writes += l.writes

@@ -41,22 +41,22 @@ func TestACampRelaysABacklogOnlyAsFastAsItCommits(t *testing.T) {
 	up := g.reach(wire.Member{Name: "hq", Site: "office", Role: wire.Voter}, wire.Status{Primary: "hq", Ready: true})
 	camp := campsAt(g, 1)[0]
 	fill := func() {
-		for camp.last.Seq < 2*queueRelayed && camp.offer(shortMax) {
+		for camp.last.Seq < 2*queueBurst && camp.offer(shortMax) {
 		}
 	}
 	fill()
-	g.write("crew:1")
+	g.submit(new(Session), Submission{ID: "crew:1", Body: cancelBody})
 	g.work()
 	if ids := g.offeredOn(up); slices.Index(ids, "crew:1") != unsentRelayedMax {
 		t.Fatalf("its own write goes up after %d others", slices.Index(ids, "crew:1"))
 	}
-	for range 2 * queueRelayed / unsentRelayedMax {
+	for range 2 * queueBurst / unsentRelayedMax {
 		fill()
 		g.now += 30 * time.Millisecond
 		g.sent(up)
 	}
-	if camp.last.Seq != queueRelayed {
-		t.Fatalf("its own next write would wait behind %d", camp.last.Seq)
+	if camp.last.Seq < queueRelayed || camp.last.Seq > queueBurst {
+		t.Fatalf("it has taken %d writes, though none has committed", camp.last.Seq)
 	}
 	g.drop(up)
 	if g.pass(spreadAfter+planEvery, nil); !camp.offer(shortMax) {
