@@ -189,8 +189,8 @@ func TestARepeatIsTheFirstCommandOrIsRefused(t *testing.T) {
 		dated.CompareAndSwap(false, r.URL.Query().Has("waited"))
 		replica.ServeHTTP(w, r)
 	}), 0)
-	if !dated.Load() {
-		t.Error("the repeat of a release does not say when that was first made")
+	if dated.Load() {
+		t.Error("the repeat of a release is dated back by this machine's clock alone")
 	}
 }
 
