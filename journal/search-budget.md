@@ -34,6 +34,12 @@ The last case evaluates nothing after the first write either. Its time goes to o
   It would only just fit 16 different loops over 5,000 different lists of tags into the budget. As it is, 16 such loops fit for 2,000 lists, and 16 conditions like `"foam" in tags` fit for 5,000.
 - **Charging what was really done** would let a batch do far more. But a new primary, whose memory is empty, would decide otherwise than the replica that had predicted the result.
 
+## What still runs out
+
+The limits allow a write 32 needs with 16 searches of 100 steps each. Over 5,000 resources that is 256 million looks, or 77 s at the budget's rate, at the primary and in every replay. So no budget can serve every write that the limits allow. The budget pays for about 100 passes over such a fleet, and `booking.TestLongSeriesOfSearchesInAFullFleet` shows two needs of 80 steps each running out.
+
+A search could skip the steps before the first minute at which any taken resource becomes free. That would mend this case, but not one in which a condition refuses the free resources. It is not built.
+
 ## What the budget doesn't bound
 
 A search is charged for the resources that it has passed only when it ends. So a write can exceed the budget by one pass over its kind, which took about 1 ms for 4,000 resources. A fleet of several hundred thousand would need a check within the pass.

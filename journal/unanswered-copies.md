@@ -41,6 +41,14 @@ The first copy is accepted before anybody knows that its answer will be lost, so
 and the author's other device has the same name. That leaves the id, unless every change carries a session's id too, which every uplink would pay for. The replica that takes the second copy can't know that it is one.
 So the later change would have to list the ids of all the session's waiting changes of that row, and the token those of every row, which has no bound in a cut of 36 hours.
 
+## No server can place a bare resend
+
+Take two crews whose sessions have booked under `a:11`. The first sends the amend `a:12` to a dark camp, loses the answer, makes `b:13` at the office, and sends `a:12` there again. The second makes `b:13`, and then makes `a:12` for the first time. The office gets the same bytes from both, and must answer finally while the camp is dark. The first crew's last word is `b:13`, and the second's is `a:12`. Whatever the office does is wrong for one of them.
+
+So only the client can give the order. The command line keeps one `CLIENT` across runs, now for cancels too, and a plan's steps share it. The page names a version. A library is safe while one client lasts, and **not across a restart**. To go on with the saved `CLIENT` would give two programs that start from one saved session the same ids. To rank every id of the old `CLIENT` before the new would supersede the old program for good, if it still ran.
+
+What could work is untried: the saved session lists its unanswered ids, and later edits say that they follow those. That changes the saved form in three libraries, and needs a new field in a write.
+
 ## Options that we weighed, and did not build
 
 - **Ids in the token.** That would serve any form of id, and so the command line too. But a token of 1 KB can name only some dozens, and the token, the request and the fence would each need a new field.

@@ -23,6 +23,7 @@ type timedBooking struct {
 	losses []loss
 	given  []client.Slot // all that it has ever held or been answered with
 	gains  []gain
+	edits  []edit // that have taken effect, or been overtaken
 }
 
 // A gain is the time that an edit has added to a booking.
@@ -81,6 +82,7 @@ func (t *Timesheet) Follow(entry *client.Entry) {
 			}
 		case t.bookings[r.Booking] != nil:
 			t.bookings[r.Booking].answer(&e)
+			t.bookings[r.Booking].noteEdit(&e)
 		case w.Cancel != nil:
 			t.ahead[r.Booking] = append(t.ahead[r.Booking], e)
 		}
@@ -141,13 +143,22 @@ func (b *timedBooking) relabel(given bool, from time.Time, set func(*labelled)) 
 	if !given {
 		return
 	}
+	for i := b.divideAt(from); i < len(b.labels); i++ {
+		set(&b.labels[i])
+	}
+	b.joinLabels()
+}
+
+// divideAt returns the index of the labels that begin at some time, which it adds if need be.
+func (b *timedBooking) divideAt(from time.Time) int {
 	i, found := slices.BinarySearchFunc(b.labels, from, func(l labelled, t time.Time) int { return l.from.Compare(t) })
 	if !found {
 		b.labels = slices.Insert(b.labels, i, labelled{b.labels[i-1].Booking, from})
 	}
-	for ; i < len(b.labels); i++ {
-		set(&b.labels[i])
-	}
+	return i
+}
+
+func (b *timedBooking) joinLabels() {
 	b.labels = slices.CompactFunc(b.labels, func(x, y labelled) bool { return x.Owner == y.Owner && x.Crew == y.Crew && x.Incident == y.Incident })
 }
 
@@ -168,6 +179,9 @@ func (b *timedBooking) answer(e *client.Entry) {
 	}
 	from := speaksFrom(e)
 	shown := since(answer.Slots, from)
+	if end, overtaken := b.overtakenAt(e, func(o *edit) bool { return o.ofSlots && (o.by == e.By.Name || o.by == b.now().Owner) }); overtaken {
+		shown = until(shown, end)
+	}
 	if e.Result.Outcome == client.Duplicate {
 		shown = without(shown, b.given) // the first copy, and the edits since, have settled the rest
 	} else {

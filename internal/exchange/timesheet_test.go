@@ -71,6 +71,13 @@ func TestTheHoursOfABooking(t *testing.T) {
 		"a second amend leaves the hours of a lost extension": {[]logged{
 			booked, {Write: amend, made: 17, committed: 23, shown: "A6-22", outcome: client.Rejected}, {Write: amend, made: 20, committed: 23, shown: "B20-22 A6-20", holds: "B20-22 A6-18"},
 		}, "Cedar A6-18, Cedar A18-20 shown_then_lost, Cedar B20-22"},
+		"an overtaken extension loses nothing that its crew had given up": {[]logged{
+			booked, {Write: cancel, made: 20, holds: "A6-18"}, {Write: amend, made: 17, committed: 23, shown: "A6-22", holds: "A6-20"},
+		}, "Cedar A6-20"},
+		"an overtaken label counts until the next": {[]logged{
+			booked, {Write: client.Write{Amend: &client.Amend{Incident: new("Pine")}}, made: 14, shown: "A6-18", holds: "A6-18", incident: "Pine", labelsFrom: oClock(14)},
+			{Write: client.Write{Amend: &client.Amend{Incident: new("Oak"), Note: new("north gate")}}, made: 10, committed: 20, shown: "A6-18", holds: "A6-18", incident: "Pine"},
+		}, "Cedar A6-10, Oak A10-14, Pine A14-18"},
 		"a late copy of the book undoes no release": {[]logged{
 			booked, {Write: release, made: 8, shown: "A6-8", holds: "A6-8"}, {Write: book, made: 1, committed: 20, shown: "A6-18", outcome: client.Duplicate},
 		}, "Cedar A6-8"},
