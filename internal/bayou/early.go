@@ -102,7 +102,7 @@ func (v *View) applyReceipt(r *replay, next *Receipt) (work int) {
 		case r.cursor(h.Stream) >= h.Seq: // an earlier step has executed the write
 		case h.write().Body == "":
 			o.ShowCopy()
-			r.concealed = append(r.concealed, next)
+			r.concealed, h.owed = append(r.concealed, next), true // its id now reads as pending
 		default:
 			o.Undo(len(r.done))
 			result, work = v.execute(o, h.write())

@@ -64,6 +64,7 @@ func TestAWriteIsNotDeniedOnTheStrengthOfAReceiptThatSaysNothing(t *testing.T) {
 	l := g.say(g.greeted(neighbour), wire.Commits{Block: someLog.span(0, 0)})
 	g.pass(time.Minute, func() { g.say(l, wire.Status{Follow: true, Hops: 3}) })
 	copy := bayou.Entry{Name: bayou.Name{Stream: 99, Seq: 1}, ID: "e41:1", Result: (&state.Result{Outcome: state.Duplicate}).Encode()}
+	cursor := g.service.Cursor()
 	g.say(l, signedReceipts(somePrimary, bayou.Receipt{Commit: 900, Entry: copy}))
 	g.run()
 	g.must(g.read(Session{}, Tentative))
@@ -72,6 +73,9 @@ func TestAWriteIsNotDeniedOnTheStrengthOfAReceiptThatSaysNothing(t *testing.T) {
 	}
 	if err := g.read(Session{Writes: []bayou.Name{copy.Name}}, Tentative); err == nil {
 		t.Error("the writer is served from a view that doesn't know its id")
+	}
+	if told, _, _ := g.service.Changes(new(Session), &cursor, "e41:"); len(told) != 1 || !told[0].Pending {
+		t.Errorf("the id reads as pending, and a stream is told %+v", told)
 	}
 }
 

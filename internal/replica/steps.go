@@ -71,7 +71,7 @@ func (sv *Service) tentativeRecords(w *bayou.Write, prefix string) (records []Re
 		if !strings.HasPrefix(id, prefix) || sv.commitOf(id) != 0 { // the last for a later copy of a committed request
 			continue
 		} else if !ok {
-			if rec, err := missingRecord(view, id); err == nil && id != w.ID {
+			if rec, err := missingRecord(view, id); err == nil {
 				records = append(records, rec)
 			}
 			continue

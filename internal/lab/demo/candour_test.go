@@ -242,6 +242,20 @@ func TestPageSaysThatItCannotDescribeAnArchivedChange(t *testing.T) {
 	crew.sees("#mine .card", "T-")
 }
 
+func TestPageDoesNotCallAPendingChangeALoss(t *testing.T) {
+	r := newRig(t, cluster.Spec{Voters: 1})
+	change := client.Change{
+		Booking: "e41:1", Kind: client.ChangePending, Cause: "catching_up", State: client.Tentative, Owner: engine, Mark: "mark",
+		Was: []client.Slot{{Resource: "T-14", Start: hour(14), End: hour(18)}},
+	}
+	list := client.ChangesPage{Changes: []client.Change{change}, Tally: client.Tally{Counts: map[client.ChangeKind]int{change.Kind: 1}}}
+	f := r.newFront(engine, office)
+	f.meddle(meddling{"/v1/changes": answering(http.StatusOK, string(must(json.Marshal(list))))})
+	crew := openTab(t, r.browser, f.link)
+	crew.sees("#summary.alarm", "1 in doubt")
+	crew.sees("#change-list li", "^IN DOUBT[^]*You had T-14.*is catching up.*until this says more.\\s*Choose…$")
+}
+
 func TestRefusalDoesNotSpeakForAnUnansweredAttempt(t *testing.T) {
 	r := newRig(t, oneCamp)
 	f := r.newFront(engine, engineLaptop)

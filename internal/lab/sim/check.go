@@ -36,6 +36,7 @@ func (p *process) checkStep() {
 	if t := p.world.thief; t != nil {
 		t.noteResent(p)
 	}
+	p.recordResent()
 	log := p.log()
 	head, shown := log.Head(), log.View().Point()
 	if p.recordSwitches(); head.Commit != p.head {
@@ -137,7 +138,7 @@ func (p *process) checkHashes() {
 // checkPromised runs once a replica has read its disk.
 func (p *process) checkPromised() {
 	for _, name := range namesIn(p.machine.disk.promised) {
-		if max(p.log().Held(name.Stream), p.saved[name.Stream]) < name.Seq {
+		if !p.world.ledger.survives(name, func(n bayou.Name) bool { return max(p.log().Held(n.Stream), p.saved[n.Stream]) >= n.Seq }) {
 			p.violate("P1", "has lost %s %v, which it acknowledged", p.world.ledger.writes[name].ID, name)
 		}
 	}

@@ -61,6 +61,7 @@ type accepted struct {
 	after    []bayou.Name // the tentative writes that its origin held
 	session  []bayou.Name // and those of its session
 	sharers  []*accepted  // the later copies that have no answer of their own
+	resentAs []bayou.Name // see recordResent
 	saw      sight        // when it was answered
 	cover    sight        // when its cover was first given
 	key      trust.KeyID  // of its replica

@@ -137,7 +137,7 @@ func (w *world) settle() time.Duration {
 		held = append(held, namesIn(m.disk.promised)...)
 	}
 	for _, name := range held {
-		if w.ledger.committed[name.Stream] < name.Seq {
+		if !w.ledger.survives(name, func(n bayou.Name) bool { return w.ledger.committed[n.Stream] >= n.Seq }) {
 			w.violate("P2", "%s %v was on a surviving replica, but never committed", w.ledger.writes[name].ID, name)
 		}
 	}

@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+)
+
+// An honest replica sends its writes again in a new stream if an earlier one of their stream is gone: with its
+// history, or with the log of a voter that has been restored. The copies are promised what their originals were.
+
+// recordResent enters such copies in the ledger. Any other write that no client has made stays unknown, and so is a violation.
+func (p *process) recordResent() {
+	l, log := p.world.ledger, p.log()
+	if !p.loaded || p.reporter().Resending() == 0 {
+		return
+	}
+	for _, tip := range log.Tips() {
+		for _, w := range log.WritesAfter(bayou.Name{Stream: tip.Stream}) {
+			if l.writes[w.Name] != nil || w.Stream == log.Own().Stream || w.Stream == log.Urgent().Stream {
+				continue
+			}
+			if original := p.originalOf(w); original != nil {
+				again := *original
+				again.Write, again.after, again.commit, again.resentAs = w, nil, 0, nil
+				l.writes[w.Name], original.resentAs = &again, append(original.resentAs, w.Name)
+				l.noteCopy(w)
+				p.world.tally["writes sent again"]++
+			}
+		}
+	}
+}
+
+// originalOf returns the write of this replica that w repeats, or nil.
+func (p *process) originalOf(w *bayou.Write) *accepted {
+	l := p.world.ledger
+	for _, name := range l.honest(l.copies[w.ID+" "+booking.AuthorOf(w.Body).Name]) {
+		a := l.writes[name]
+		taken := slices.ContainsFunc(a.resentAs, func(n bayou.Name) bool { return n.Stream == w.Stream })
+		if a.key == p.machine.key && !taken && booking.Resent(a.Write) == w.Body {
+			return a
+		}
+	}
+	return nil
+}
+
+// survives reports whether a place has a write, or a copy of it that was sent again.
+func (l *ledger) survives(n bayou.Name, has func(bayou.Name) bool) bool {
+	return has(n) || slices.ContainsFunc(l.writes[n].resentAs, func(again bayou.Name) bool { return l.survives(again, has) })
+}
