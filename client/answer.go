@@ -171,6 +171,7 @@ type Entry struct {
 	Write       *Write      `json:"write,omitzero" doc:"Absent from /v1/results."`
 	By          *Author     `json:"by,omitzero" doc:"Absent from /v1/results."`
 	Switched    *SwitchHold `json:"switched,omitzero" doc:"In /v1/results: the hold that this write has put in force or stood down."`
+	Keepers     []Keeper    `json:"keepers,omitempty" doc:"The keepers of a hold that this write has added or changed."`
 	Shown       *Shown      `json:"shown,omitzero" doc:"The answer that the write is decided by: this copy's own, or the first copy's if it came with a ticket. Absent from /v1/results."`
 	Answered    *Shown      `json:"answered,omitzero" doc:"This copy's own answer, if that differs from shown."`
 	Result      Result      `json:"result"`
@@ -282,6 +283,8 @@ type Status struct {
 	Mismatches    []string `json:"mismatches,omitempty" doc:"Explains each peer with which there is no link version in common."`
 
 	Twins [][]string `json:"twins,omitempty" doc:"Groups of resources in service whose ids differ only in spelling, so that one unit may be booked twice. Take all but one of each out of service."`
+
+	Holds []AwaitedHold `json:"holds,omitempty" doc:"The holds that stay in force until some replicas have answered."`
 
 	Cluster  string  `json:"cluster"`
 	Uncopied int     `json:"uncopied" doc:"Tentative writes that no peer in reach has confirmed receiving."`

@@ -29,11 +29,28 @@ type PutHold struct {
 // EndHold returns the operation that ends a hold.
 func EndHold(id string) *PutHold { return &PutHold{ID: id, Resources: []string{}} }
 
-// SwitchHold is how the primary puts a hold in force or stands it down.
+// SwitchHold is how the primary puts a hold in force, and how its keepers stand it down.
 type SwitchHold struct {
 	ID        string `json:"id"`
 	IfVersion string `json:"if_version,omitzero"`
-	InForce   bool   `json:"in_force"`
+	InForce   bool   `json:"in_force" doc:"What the hold is after this write, if that was applied."`
+	Act       string `json:"act,omitzero" enum:"join,call,answer" doc:"What a keeper has done. Absent in a voter's switch."`
+}
+
+// A Keeper is a replica that may give covers under a hold, and so must answer before that is stood down.
+type Keeper struct {
+	Name          string `json:"name"`
+	Replica       string `json:"replica,omitzero" doc:"The id of its key, if that is known."`
+	ReplicaIssuer string `json:"replica_issuer,omitzero"`
+	Server        bool   `json:"server,omitzero"`
+	Answered      bool   `json:"answered,omitzero"`
+}
+
+// An AwaitedHold stays in force until some replicas have answered, or a dispatcher ends or replaces it.
+type AwaitedHold struct {
+	ID       string   `json:"id"`
+	Site     string   `json:"site"`
+	WaitsFor []string `json:"waits_for" doc:"The names of those replicas."`
 }
 
 // A Hold is a hold as it stands.

@@ -28,7 +28,7 @@ type Write struct {
 	Move         *Move         `json:"move,omitzero"`
 	OutOfService *Downtime     `json:"out_of_service,omitzero"`
 	PutHold      *PutHold      `json:"put_hold,omitzero"`
-	SwitchHold   *SwitchHold   `json:"switch_hold,omitzero" readOnly:"true" doc:"Only in the log. The primary makes it."`
+	SwitchHold   *SwitchHold   `json:"switch_hold,omitzero" readOnly:"true" doc:"Only in the log. Replicas make it."`
 	Revoke       *Revoke       `json:"revoke,omitzero"`
 	Archive      *Archive      `json:"archive,omitzero"`
 	Upgrade      *Upgrade      `json:"upgrade,omitzero" readOnly:"true" doc:"Only in the log. POST /v1/upgrade makes it."`

@@ -69,6 +69,9 @@ func statusRows(s client.Status) [][]string {
 	for _, why := range s.Mismatches {
 		rows = append(rows, []string{"Mismatch", why})
 	}
+	for _, h := range s.Holds {
+		rows = append(rows, []string{"Hold", fmt.Sprintf("%s is in force for %s, and waits for %s; if one is gone for good, end the hold or put it again", h.ID, h.Site, strings.Join(h.WaitsFor, ", "))})
+	}
 	for _, ids := range s.Twins {
 		rows = append(rows, []string{"Twins", fmt.Sprintf("%+q may be one unit, which can then be booked twice; take all but one out of service", ids)})
 	}

@@ -172,6 +172,9 @@ func writeOf(id string, r *booking.Request) *client.Write {
 		w.PutHold = holdAsSent(r.Hold)
 	case booking.SwitchHold:
 		w.SwitchHold = &client.SwitchHold{ID: r.Hold.ID, IfVersion: r.IfVersion, InForce: r.InForce}
+		if r.Keeping != nil {
+			w.SwitchHold.Act = r.Keeping.Act.String()
+		}
 	case booking.Revoke:
 		w.Revoke = new(revokeOf(r.Revocation, r.Note))
 	case booking.Archive:

@@ -23,16 +23,16 @@ func EntryOf(r *replica.Record, withBody bool) client.Entry {
 		e.Bookings = slices.DeleteFunc(e.Bookings, func(b client.Stated) bool { return b.Status == client.Active || len(b.Slots) == 0 })
 	}
 	request := r.Request
+	switched, keepers := holdEffectsAsSent(r.Effects)
+	e.Keepers = keepers
 	if !withBody || request == nil {
-		e.Lines = linesAsSent(r.Lines)
-		for i := range r.Effects {
-			if effect := &r.Effects[i]; effect.Kind == state.SwitchHold {
-				e.Switched = &client.SwitchHold{ID: effect.Of, InForce: effect.InForce}
-			}
-		}
+		e.Lines, e.Switched = linesAsSent(r.Lines), switched
 		return e
 	}
 	e.Write, e.By, e.Site = writeOf(r.ID, request), authorAsSent(request.By), cmp.Or(r.Site, request.Site)
+	if op := e.Write.SwitchHold; op != nil && op.Act == booking.Answer.String() && e.Result.Outcome == client.Applied {
+		op.InForce = switched == nil // only the last answer stands the hold down
+	}
 	e.Urgent = request.Pressing || request.Urgent && len(request.Needs) > 0
 	e.AcceptedAt, e.Lines, e.Shown = timeOf(request.Accepted), linesAsSent(request.Lines), ShownAsSent(request, &request.Shown)
 	if request.Made != 0 {

@@ -128,3 +128,19 @@ func available(view state.Reader, site string, w state.Window) func(*state.Resou
 		return w.Start >= view.Season().Before && !booking.KeptFrom(view, site, state.Slot{Resource: r.ID, Window: w})
 	}
 }
+
+func holdEffectsAsSent(effects []state.Effect) (switched *client.SwitchHold, keepers []client.Keeper) {
+	for i := range effects {
+		switch e := &effects[i]; e.Kind {
+		case state.SwitchHold:
+			switched = &client.SwitchHold{ID: e.Of, InForce: e.InForce}
+		case state.KeepHold:
+			in := state.ReadRow(e.Note)
+			for _, k := range in.Keepers(state.KeepersMax) {
+				by := authorAsSent(state.Author{Via: k.Key})
+				keepers = append(keepers, client.Keeper{Name: k.Name, Replica: by.Replica, ReplicaIssuer: by.ReplicaIssuer, Server: k.Server, Answered: k.Duty == state.HasAnswered})
+			}
+		}
+	}
+	return switched, keepers
+}

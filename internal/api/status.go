@@ -45,6 +45,9 @@ func (o *operator) status() *client.Status {
 		TentativeSeen: st.TentativeSeen, Executions: st.Executions, Rollbacks: st.Rollbacks,
 		PrimaryChanges: st.PrimaryChanges, ReplayS: st.ReplayTime.Seconds(),
 	}
+	for _, h := range st.Holds {
+		answer.Holds = append(answer.Holds, client.AwaitedHold{ID: h.ID, Site: h.Site, WaitsFor: h.Replicas})
+	}
 	if answer.Floor = uint64(st.Floor); st.Season.Commit != 0 {
 		answer.ArchivedBefore = st.Season.Before.Time()
 	}

@@ -18,7 +18,9 @@ type Point struct {
 type Log struct {
 	clock  clock
 	own    Name // the last write accepted here
-	urgent Name // the same for its second stream, which has the express copies, or a voter's that have no warrant
+	urgent Name // the same for its second stream, which has the express copies, or a voter's raise of the level
+
+	tokenless Name // and for its third
 	// withheld is the Seq from which the writes accepted here must not leave yet, or zero.
 	withheld uint64
 
@@ -130,9 +132,22 @@ func (l *Log) Accept(id, body string, wall time.Time) *Write {
 // one that is to pass the others needs another.
 func (l *Log) OpenUrgent(s Stream) { l.urgent = Name{Stream: s} }
 
-func (l *Log) isOwn(s Stream) bool { return s == l.own.Stream || s == l.urgent.Stream && s != 0 }
+func (l *Log) isOwn(s Stream) bool {
+	return s == l.own.Stream || s != 0 && (s == l.urgent.Stream || s == l.tokenless.Stream)
+}
 
-// Urgent is Own for that stream.
+// OpenTokenless gives the log a third one, for what the replica writes in its own name.
+func (l *Log) OpenTokenless(s Stream) { l.tokenless = Name{Stream: s} }
+
+// Tokenless is Own for that stream.
+func (l *Log) Tokenless() Name { return l.tokenless }
+
+// AcceptTokenless is Accept for that stream.
+func (l *Log) AcceptTokenless(id, body string, wall time.Time) *Write {
+	return l.accept(&l.tokenless, id, body, l.clock.next(wall, l.tail.len < preciseBelow))
+}
+
+// Urgent is Own for the second stream.
 func (l *Log) Urgent() Name { return l.urgent }
 
 // IsUrgent asks the rules whether a write is urgent.

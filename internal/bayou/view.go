@@ -104,7 +104,7 @@ const lookReceiptsMax = 64
 
 // Complete reports whether the last Look got to the end of the writes, and left out none that was accepted here.
 func (v *View) Complete() bool {
-	return !v.overdue() && v.hasWrites(v.shown) && v.Has(v.log.own) && v.Has(v.log.urgent)
+	return !v.overdue() && v.hasWrites(v.shown) && v.Has(v.log.own) && v.Has(v.log.urgent) && v.Has(v.log.tokenless)
 }
 
 // Admits reports whether a write accepted now could join the view at once. It usually comes last. But a
@@ -202,8 +202,11 @@ func (v *View) lacking(r *replay) runs {
 			rs = rs.with(v.log.tail.streams[s], r.cursor(s))
 		}
 	}
-	own, second := v.log.own.Stream, v.log.urgent.Stream
-	return rs.upTo(r.undone).with(v.log.tail.streams[own], r.cursor(own)).with(v.log.tail.streams[second], r.cursor(second))
+	rs = rs.upTo(r.undone)
+	for _, s := range [...]Stream{v.log.own.Stream, v.log.urgent.Stream, v.log.tokenless.Stream} {
+		rs = rs.with(v.log.tail.streams[s], r.cursor(s))
+	}
+	return rs
 }
 
 func (v *View) hasWrites(r *replay) bool { return r.filled && r.seen == v.log.tail.added }

@@ -79,7 +79,7 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 		return fmt.Sprintf("there can be only %d holds, and %d service windows of one resource; end some", HoldsMax, ServiceWindowsMax)
 	case state.CauseChanged:
 		if req != nil && req.Op == SwitchHold {
-			return "the hold had changed since the primary looked at it"
+			return "the hold had changed since its replica looked at it"
 		}
 		return "the booking has changed since the version that this write names; look at it again"
 	case state.CauseAmbiguous:

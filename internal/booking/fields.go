@@ -41,6 +41,7 @@ const (
 	tagUnsettled  = 146 // the slots
 	tagStepsShown = 150 // for each step of a plan, a text with those of its attributes that say what it was shown
 	tagStepHints  = 151 // the same with its other hints
+	tagKeeping    = 152 // see Keeping
 	tagPending    = 253 // the byte 1
 
 	// These stay among the Attributes.
@@ -70,7 +71,7 @@ const (
 var addedTags = [...]uint8{
 	tagNote, tagUntil, tagDivert, tagFor, tagLabels, tagNumber, tagSighted, tagWishes, tagShown, tagSecret, tagAccepted, tagRest, tagRefusal,
 	tagCode, tagSpelt, tagAgain, tagLines, tagReplaces, tagAnswerOf, tagView, tagOutdated, tagStreams, tagMade, tagRewrite, tagInFull, tagUnsettled,
-	tagStepsShown, tagStepHints, tagPending,
+	tagStepsShown, tagStepHints, tagKeeping, tagPending,
 }
 
 // appendAttributes appends the added fields of r among its other attributes, in the order of their tags.
@@ -181,6 +182,8 @@ func (r *Request) appendHint(b []byte, tag uint8) []byte {
 		return r.appendOfSteps(b, isShown)
 	case tag == tagStepHints:
 		return r.appendOfSteps(b, isStepHint)
+	case tag == tagKeeping && r.Keeping != nil:
+		return r.Keeping.append(b)
 	case tag == tagPending:
 		return appendUnlessZero(b, flagIf(r.Shown.Pending, 1))
 	}
@@ -330,6 +333,8 @@ func (r *Request) readHint(tag uint8, value string) bool {
 		return r.readOfSteps(&in, isShown)
 	case tagStepHints:
 		return r.readOfSteps(&in, isStepHint)
+	case tagKeeping:
+		return r.readKeeping(&in)
 	case tagPending:
 		return setIf(&r.Shown.Pending, true, value == "\x01" && r.Op.shows() && !r.Shown.Known)
 	}

@@ -54,7 +54,11 @@ func (putHoldOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, 
 			e.InForce, e.Secret = e.InForce || old.InForce, cmp.Or(old.Secret, e.Secret)
 		}
 		res.Outcome = state.Applied
+		inForce := e.InForce
 		addOrder(w, req, res, wholeHold)
+		if len(h.Resources) > 0 && !h.Always {
+			nameKeepers(req, res, true, state.Duty(flagIf(inForce, byte(state.MustAnswer))))
+		}
 	}
 	return 4 * workPerCheck * len(h.Resources)
 }
@@ -72,8 +76,8 @@ func obstacleToHold(r state.Reader, h *state.HoldTerms) (resource string, cause 
 	return "", state.CauseNone
 }
 
-// A switchHoldOp is the primary's own write. It names the version that it judged, since it may be
-// long on its way if that primary is deposed.
+// A switchHoldOp is a voter's own write, or a keeper's (keepers.go). It names the version that it judged, since it
+// may be long on its way.
 type switchHoldOp struct{}
 
 func (switchHoldOp) append(b []byte, r *Request) []byte {
@@ -90,17 +94,26 @@ func (switchHoldOp) check(r *Request) *FieldError {
 }
 
 func (switchHoldOp) couldGive(r *Request, e *state.Effect) bool {
-	return e.Kind == state.SwitchHold && e.Of == r.Hold.ID && e.InForce == r.InForce
+	return e.Of == r.Hold.ID && (e.Kind == state.SwitchHold && e.InForce == r.InForce || e.Kind == state.KeepHold)
 }
 
-func (switchHoldOp) decide(_ *Rules, r state.Reader, _ *bayou.Write, req *Request, res *state.Result) (work int) {
+func (switchHoldOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
 	h := r.Hold(req.Hold.ID)
-	if h == nil || h.Version != req.IfVersion || h.Always || h.InForce == req.InForce {
+	switch {
+	case h == nil || h.Version != req.IfVersion || h.Always:
 		res.Cause = state.CauseChanged
-		return 0
+	case req.Keeping == nil && attributeOf(w.Body, tagKeeping) != "": // it must not pass for a voter's
+		res.Cause = state.CauseNoRights
+	case req.Keeping != nil && req.Keeping.Act != 0:
+		decideAct(r, h, req, res)
+	case h.InForce == req.InForce:
+		res.Cause = state.CauseChanged
+	default:
+		e := res.Add(state.SwitchHold)
+		if e.Of, e.InForce, res.Outcome = h.ID, req.InForce, state.Applied; req.InForce {
+			nameKeepers(req, res, false, state.Keeps)
+		}
 	}
-	e := res.Add(state.SwitchHold)
-	e.Of, e.InForce, res.Outcome = h.ID, req.InForce, state.Applied
 	return 0
 }
 

@@ -16,6 +16,8 @@ type Setting struct {
 	Reach    Reach
 	MayCover bool // nothing suggests an earlier copy that the view lacks
 	Waits    bool // the client waits for the final result, so a refusal is not its last word
+	// Entitled reports whether a hold will wait for a cover that this replica gives. If it is nil, any will.
+	Entitled func(*state.Hold) bool
 	// Heard names the session's earlier answers about a booking. It is nil unless the view may lack some.
 	Heard func(author, booking string) []bayou.Name
 	// Committed is the state under the view, if that is known.
@@ -61,7 +63,7 @@ func (rs *Rules) Offer(view state.Reader, name bayou.Name, id string, req *Reque
 	}
 	holds := len(req.Needs) > 0 && view.HoldCount() > 0
 	if holds && s.MayCover && !req.Ticketed {
-		req.Shown.Cover = setting.coverFor(view, req, req.Shown.Slots)
+		req.Shown.Cover = setting.coverFor(view, req, s.Entitled)
 	}
 
 	// The rules fill the needs otherwise only if they now go by what was shown. If not, that work is done.

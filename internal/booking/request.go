@@ -100,6 +100,7 @@ type Copy struct {
 	Lines    []state.Line // only if the Op is an edit
 	Streams  string       // see Follows
 	Secret   string       // PutHold: see Ticket
+	Keeping  *Keeping     // PutHold, SwitchHold
 
 	// Made is when the request was made, if that was before this copy was accepted.
 	Made state.Minute

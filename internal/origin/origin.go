@@ -18,6 +18,7 @@ package origin
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"emberline/internal/bayou"
@@ -28,7 +29,7 @@ import (
 type Notary interface {
 	// Stream returns the stream that a nonce gives this replica.
 	Stream(nonce uint64) bayou.Stream
-	// Warrant returns the papers by which its stream may hold writes of the token's bearer.
+	// Warrant returns the papers by which its stream may hold writes of the token's bearer. Its own AuthorOf needs no token.
 	Warrant(own Own, bearer state.Author, token string) (*bayou.Papers, error)
 	// Transfer returns the same, given the sound papers that Warrant or Transfer has made for another of its streams.
 	Transfer(own Own, from *bayou.Papers) *bayou.Papers
@@ -55,8 +56,17 @@ type Mandate struct {
 	Voter   bool          // the key is a voter's that vouches, and may sign for any author
 	Author  state.Author  // otherwise it is the origin's, and may sign for this one
 	Sources []state.KeyID // the voters on whose word a voter has the writes, the nearest first
+	// Tokenless is set if the author is the replica itself, which may then write only as a keeper of holds.
+	Tokenless bool
+	Server    bool   // it is a camp's server
+	Site      string // in its certificate, if any
 	// Signed reports whether the key made a signature.
 	Signed func(chain bayou.Digest, signature bayou.Signature) bool
+}
+
+// AuthorOf returns the author of what a replica writes in its own name. It has no token, so no revocation of a name is later.
+func AuthorOf(name string, key state.Credential) state.Author {
+	return state.Author{Name: name, Rights: state.Admin, Issued: math.MaxUint32, Via: key}
 }
 
 // SourcesMax is more voters than a write honestly passes. The nearest are kept, so a thief can't

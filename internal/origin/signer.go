@@ -41,6 +41,13 @@ func (s *Signer) PapersOf(author state.Author, op booking.Op, token string) (*ba
 	if s.voter && (token == "" || op == booking.Upgrade) {
 		return nil, nil
 	}
+	return s.warranted(author, token)
+}
+
+// OwnPapers returns those that show the replica's key and need no token, given its AuthorOf.
+func (s *Signer) OwnPapers(self state.Author) (*bayou.Papers, error) { return s.warranted(self, "") }
+
+func (s *Signer) warranted(author state.Author, token string) (*bayou.Papers, error) {
 	if p := s.papers[author]; p != nil {
 		return p, nil
 	}

@@ -111,8 +111,7 @@ func (sv *Service) accept(c *WriteCall, ids []string) (*acceptance, error) {
 // restsOnItsWord reports whether a voter's one write can have no warrant. That goes into its second stream,
 // since it is dropped if the voter is revoked, and no client's write must then be left behind the gap.
 func (sv *Service) restsOnItsWord(c *WriteCall) bool {
-	op := c.Writes[0].Request.Op
-	return sv.isVoter() && len(c.Writes) == 1 && (op == booking.SwitchHold || op == booking.Upgrade)
+	return sv.isVoter() && len(c.Writes) == 1 && c.Writes[0].Request.Op == booking.Upgrade
 }
 
 // sendAhead adds an urgent write's express copy. Failing that, the ordinary one commits in its turn.

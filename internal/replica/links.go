@@ -59,6 +59,8 @@ type Link struct {
 	census censusLink
 	clock  clockLink
 
+	presences presenceCount
+
 	receiptsFrom uint64    // the number of the first filed receipts that have not been passed on
 	delivered    bool      // it has brought new commits
 	horizon      bayou.CSN // the commits that a replica which has just started waits for; see startup

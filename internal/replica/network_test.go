@@ -12,6 +12,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/origin"
+	"emberline/internal/release"
 	"emberline/internal/store"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
@@ -23,6 +24,7 @@ type network struct {
 	t          *testing.T
 	now, epoch time.Duration // a transcript's times count from the epoch
 	hosts      []*machine
+	level      release.Level      // at which the cluster begins
 	cuts       map[[2]string]bool // between sites
 	streams    map[bayou.Stream]string
 

@@ -23,6 +23,7 @@ const (
 	noteClock    = "clock"     // see clusterClock
 	noteMoment   = "moment"    // see momentClock
 	noteReliance = "reliance"  // see keptReliance
+	noteKeeper   = "keeper"    // see keeperBook
 	noteReceipts = "receipts/" // and a number; see receiptFile
 	noteSealers  = "sealers/"  // and a hash; a voter's certificate, without which saved receipts are no good
 	noteRestored = "restored"  // from a restore, until the next start

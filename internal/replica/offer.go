@@ -64,7 +64,7 @@ func (sv *Service) offersFor(c *WriteCall, out *copier) *offers {
 	s := c.Session
 	o := &offers{
 		sv: sv, call: c, out: out, sketch: c.sketch, open: c.sketch != nil || sv.canOffer(s, c.StaleOK), spare: offerWorkBase + offerWorkEach*len(c.Writes),
-		setting:  booking.Setting{Reach: sv.steward.reach(), MayCover: sv.mayCover(c), Waits: c.Wait > 0},
+		setting:  booking.Setting{Reach: sv.steward.reach(), MayCover: sv.mayCover(c), Entitled: sv.steward.entitled, Waits: c.Wait > 0},
 		accepted: uint32(min(max(sv.moment.now().Unix(), 1), math.MaxUint32)),
 	}
 	o.open = o.open && !sv.db.reception.isSure() // whatever the view says, the write will be rejected
@@ -230,6 +230,7 @@ func (o *offers) place(r *booking.Request, w *accepted, held *booking.Request, f
 	}
 	r.Follows(o.follows)
 	r.DrawSecret(tables, sv.Rand)
+	sv.steward.nameServer(r)
 	if r.Op.IsEdit() {
 		r.Lines = o.call.Session.Place(r.OrderID(w.id), o.first, sv.newLine)
 	}

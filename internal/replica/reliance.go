@@ -96,13 +96,15 @@ func (r *reliance) hasHold() bool {
 	return slices.ContainsFunc(r.db.log.Tables().Holds(), func(h *state.Hold) bool { return h.Site == r.Self.Site })
 }
 
-// reach says how the replica stands to the primary, in answering a write. A server that is low on disk
-// passes nothing on between its laptops, so its word is no ground for a cover.
+// isOwnServer reports whether the peer's word is ground for a cover. A server that is low on disk passes nothing on between its laptops.
+func (r *reliance) isOwnServer(l *Link) bool {
+	p := l.peer
+	return l.key.Role == wire.Camp && !l.posing() && p.Site == r.Self.Site && !p.Far() && !p.Status().Full
+}
+
+// reach says how the replica stands to the primary, in answering a write.
 func (r *reliance) reach() booking.Reach {
-	server := r.links.find(func(l *Link) bool {
-		p := l.peer
-		return l.key.Role == wire.Camp && !l.posing() && p.Site == r.Self.Site && !p.Far() && p.Status().Absence == wire.CutOff && !p.Status().Full
-	})
+	server := r.links.find(func(l *Link) bool { return r.isOwnServer(l) && l.peer.Status().Absence == wire.CutOff })
 	cutOff := r.Self.Role == wire.Camp && r.dark() || server != nil && (r.router.Lost() || r.router.Unproven(r.Now()) > 0)
 	switch {
 	case !cutOff && !r.dark(), !r.hasHold(): // which spares each write a search for one

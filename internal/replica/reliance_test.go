@@ -19,9 +19,14 @@ const heldFrom = 40_000_000
 func serverWithAHold(t *testing.T) *rig {
 	g, log := install(t, server).switchOn(), newTestPrimary()
 	terms := state.HoldTerms{ID: "ridge", Site: "here", Resources: []string{"T-14"}, Window: state.Window{Start: heldFrom, End: heldFrom + 1000}}
+	put := booking.Request{Op: booking.PutHold, Hold: &terms}
+	put.Keeping = &booking.Keeping{Named: []state.Keeper{{Name: server.Name, Key: g.Credential}}}
 	log.Accept("put", byAdmin(putOfT14), time.Unix(1e9, 0))
-	log.Accept("hold", byAdmin(booking.Request{Op: booking.PutHold, Hold: &terms}), time.Unix(1e9, 0))
+	log.Accept("hold", byAdmin(put), time.Unix(1e9, 0))
 	g.commit(log.commitAll()[0])
+	up := g.inTouch()
+	g.pass(planEvery, nil)
+	g.drop(up)
 	return g
 }
 
@@ -77,8 +82,8 @@ func TestACampThatWasBehindWhenItsLinkWentCoversNothing(t *testing.T) {
 		g.drop(up)
 		g.pass(cutOffAfter+5*time.Second, nil)
 		g.expectCover(covers, fmt.Sprint("behind by ", lag))
-		if (g.steward.absence() == wire.CutOff) != covers {
-			t.Errorf("behind by %v, it tells its laptops %v", lag, g.steward.absence())
+		if (g.steward.loan != "") != covers {
+			t.Errorf("behind by %v, it lends its laptops %q", lag, g.steward.loan)
 		}
 		g.restart()
 		g.pass(20*time.Second, nil)

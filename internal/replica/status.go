@@ -43,7 +43,8 @@ type Status struct {
 	Revoked    bool   // that is the reason
 	OldFolder  string // what the data folder lacks, if it is known to be old; no reads are served then
 	Alarm      string
-	Twins      [][]string    // resources in service whose ids people take for the same
+	Twins      [][]string // resources in service whose ids people take for the same
+	Holds      []AwaitedHold
 	OutOfTouch time.Duration // how long the primary has been out of reach
 	Links      []LinkStatus
 	Counters
@@ -88,6 +89,7 @@ func (r Reporter) Status() Status {
 		Counters:   Counters{Counters: db.view.Counters(), TentativeSeen: db.log.Seen()},
 	}
 	s.Progress.ToSend, s.Progress.ToFetch = r.backlogs()
+	s.Holds = r.steward.awaited()
 	s.Progress.Left = r.gauge.left()
 	if err := db.log.Contradicted(); err != nil {
 		s.Alarm = err.Error() + "; clients may have been given a false final result"

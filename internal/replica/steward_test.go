@@ -44,9 +44,9 @@ func TestARestartOfEveryVoterDoesNotPutAHoldOff(t *testing.T) {
 
 func TestAVoterThatRestartsCountsASilenceFromAnothersLastWord(t *testing.T) {
 	g := voterThatLostItsCamp(t)
-	g.steward.servers = map[string]serverNews{}
-	g.steward.hear(wire.Sites{{Name: "camp", Ago: g.now + 25*time.Second, Server: true}}) // its clock begins at zero
-	if h := g.db.log.Tables().Hold("ridge"); g.steward.wantsSwitching(h, 4*time.Second) || !g.steward.wantsSwitching(h, 5*time.Second) {
+	g.steward.servers = map[serverID]serverNews{}
+	g.steward.hear(wire.Sites{{Name: "camp", Key: keyOf("camp-server"), Ago: g.now + 25*time.Second, Server: true}}) // its clock begins at zero
+	if h := g.db.log.Tables().Hold("ridge"); g.steward.isDue(h, 4*time.Second) || !g.steward.isDue(h, 5*time.Second) {
 		t.Error("the hold is not due 30 s after the last word")
 	}
 }
@@ -71,7 +71,7 @@ func TestACampThatIsHeardButHasNoWayGetsItsHold(t *testing.T) {
 		l := g.greeted(wire.Member{Name: "camp-server", Site: "camp", Role: wire.Camp})
 		g.pass(35*time.Second, func() { g.say(l, wire.Status{Hops: topology.NoRoute, Absence: c.absence}) })
 		// A voter that is low on disk writes nothing, but the primary goes by what it has heard.
-		if h := g.db.log.Tables().Hold("ridge"); (h.InForce || g.steward.wantsSwitching(h, g.now)) != c.inForce {
+		if h := g.db.log.Tables().Hold("ridge"); (h.InForce || g.steward.isDue(h, g.now)) != c.inForce {
 			t.Errorf("when %s, the hold should have in_force %t", name, c.inForce)
 		}
 	}
@@ -126,7 +126,7 @@ func TestALaptopsFalseWayDoesNotHideThatItsCampIsCutOff(t *testing.T) {
 	}
 }
 
-// A server that said Behind for good would keep its camp's holds in force.
+// A server that waited for it would keep its camp's holds in force.
 func TestAWriteThatFollowsNothingDoesNotKeepAServerBehind(t *testing.T) {
 	g, log := install(t, server).switchOn(), newTestPrimary()
 	hold := booking.Request{Op: booking.PutHold, Hold: &state.HoldTerms{ID: "ridge", Site: "here", Resources: []string{"T-14"}, Window: state.Window{End: 1000}}}
@@ -134,10 +134,10 @@ func TestAWriteThatFollowsNothingDoesNotKeepAServerBehind(t *testing.T) {
 	log.Accept("hold", byAdmin(hold), time.Unix(1e9, 0))
 	g.commit(log.commitAll()[0])
 	g.say(g.greeted(thief), wire.Writes{honestWrite(7, 2)})
-	if g.pass(2*cutOffAfter, nil); g.steward.absence() != wire.CutOff {
+	if g.pass(2*cutOffAfter, nil); !g.steward.dark() {
 		t.Fatal("it is not cut off")
 	}
-	if g.passWithBeacons(setAsideWithin, g.inTouch(), g.db.head()); g.steward.absence() != wire.Present {
+	if g.passWithBeacons(setAsideWithin, g.inTouch(), g.db.head()); !g.steward.isIn() {
 		t.Errorf("it still waits for %v", g.steward.backlog)
 	}
 }

@@ -241,18 +241,24 @@ func laptopThatHearsOfTheTheft(t *testing.T, voter *rig, ids ...string) *rig {
 
 // Those two have no warrant, and are dropped. A write that followed one in its stream could then never commit.
 func TestNoClientsWriteWaitsBehindARevokedVotersSwitchOrRaise(t *testing.T) {
-	for _, unwarranted := range []booking.Request{{Op: booking.SwitchHold, Hold: &state.HoldTerms{ID: "ridge"}, InForce: true}, {Op: booking.Upgrade, Level: 2}} {
+	for _, unwarranted := range []booking.Request{switchOf("ridge", "put", true), {Op: booking.Upgrade, Level: 2}} {
 		voter := install(t, wire.Member{Name: "stolen", Site: "afar", Role: wire.Voter}, "stolen", "b", "c")
 		voter.switchOn()
 		var session Session
-		voter.submit(new(Session), Submission{ID: "own", Body: byAdmin(unwarranted)})
+		own := "own"
+		if unwarranted.Op == booking.Upgrade {
+			voter.submit(new(Session), Submission{ID: own, Body: byAdmin(unwarranted)})
+		} else {
+			voter.call(func() { voter.steward.make([]booking.Request{unwarranted}, voter.Wall()) })
+			own = voter.db.log.Find(voter.db.log.Tokenless()).ID
+		}
 		ticket := voter.submit(&session, Submission{ID: "e41:1", Body: cancelVia("stolen"), Token: "e41's"})
 		if voter.work(); !voter.service.Durable(ticket.SyncPoint) {
 			t.Fatal("the write is not acknowledged")
 		}
 
-		g := laptopThatHearsOfTheTheft(t, voter, "own", "e41:1")
-		if g.db.log.FindTentative("own") != nil || g.db.log.FindTentative("e41:1") == nil {
+		g := laptopThatHearsOfTheTheft(t, voter, own, "e41:1")
+		if g.db.log.FindTentative(own) != nil || g.db.log.FindTentative("e41:1") == nil {
 			t.Errorf("the %s should be dropped, and the client's write be ready to go on", unwarranted.Op)
 		}
 	}

@@ -95,7 +95,7 @@ func (n *network) found(lines string, receiptLag bayou.CSN) {
 	}
 	for i, m := range members {
 		g := install(n.t, m, voters...)
-		g.cfg.Seeds, g.cfg.ReceiptLag = slices.Clone(voters), receiptLag
+		g.cfg.Seeds, g.cfg.ReceiptLag, g.cfg.FirstLevel = slices.Clone(voters), receiptLag, n.level
 		if first := slices.IndexFunc(members, func(o wire.Member) bool { return o.Site == m.Site }); first < i {
 			g.cfg.Seeds = []string{members[first].Name}
 		}

@@ -32,6 +32,8 @@ type Hold struct {
 	Opened, Engaged uint64
 	// Yields lists the latest bookings that have diverted slots from it since it was opened.
 	Yields []string
+	// Keepers must answer before it is stood down.
+	Keepers []Keeper
 }
 
 // Binds reports whether the hold keeps others out.
@@ -117,6 +119,11 @@ func (v *view) changeHold(c *change, e *Effect) {
 		return
 	}
 	here := v.known(c.key, v.rows.record(c.key)).Place()
+	if e.Kind == KeepHold {
+		h.setKeepers(e, here)
+		v.rows.onUndo(v.holds.set(h.ID, &h))
+		return
+	}
 	if e.Kind == PutHold || !e.InForce {
 		h.Opened, h.Yields, h.Presumed = here, nil, false
 		if t, committed := v.rows.(*Tables); committed {
@@ -126,6 +133,7 @@ func (v *view) changeHold(c *change, e *Effect) {
 	if h.InForce, h.Engaged = e.InForce, 0; h.InForce {
 		h.Engaged = here
 	}
+	h.switchKeepers(here)
 	_, overlaid := v.rows.(*Overlay)
 	h.Version, h.Tentative, h.Early = strings.Clone(c.id), v.tentative, overlaid && !v.tentative
 	v.setHold(&h, e.Kind == PutHold)
@@ -212,7 +220,14 @@ func (t *tape) holds(s *Tables) {
 		if !t.loading {
 			h = **row
 		}
-		in := ReadRow(string(appendFlag(AppendHoldTerms(nil, &h.HoldTerms), h.InForce)))
+		terms := appendFlag(AppendHoldTerms(nil, &h.HoldTerms), h.InForce)
+		if len(h.Keepers) > 0 { // a base from before level 4 has none
+			terms = AppendKeepers(terms, h.Keepers)
+			for _, k := range h.Keepers {
+				terms = binary.AppendUvarint(terms, k.Since)
+			}
+		}
+		in := ReadRow(string(terms))
 		for _, text := range [...]*string{&in.row, &h.Version, &h.By, &h.Note, &h.Secret} {
 			t.text(text)
 		}
@@ -221,7 +236,13 @@ func (t *tape) holds(s *Tables) {
 		if list(t, &h.Yields, t.text); !t.loading {
 			return
 		}
-		if h.HoldTerms, h.InForce = *in.HoldTerms(), in.Count(1) == 1; in.Done() && s.hasAll(h.Resources) {
+		if h.HoldTerms, h.InForce = *in.HoldTerms(), in.Count(1) == 1; in.Rest() != "" {
+			h.Keepers = in.Keepers(KeepersMax + KeepersNamedMax)
+			for i := range h.Keepers {
+				h.Keepers[i].Since = in.Uint64()
+			}
+		}
+		if in.Done() && s.hasAll(h.Resources) {
 			s.setHold(&h, true)
 		} else {
 			t.fail()

@@ -63,7 +63,7 @@ func (e *Encoder) Encode(m Message) []byte {
 		return appendControl(head, helloBody{m, pairsOf(m.Tips)})
 	case Status, Config, Sites, Census, Clocks, Hashes, Evidence:
 		return appendControl(head, m)
-	case Offer, Want, After, Fetch, Fetched:
+	case Offer, Want, After, Fetch, Fetched, Presence:
 		return appendControl(head, m)
 	case Have:
 		return appendControl(head, pairsOf(m.Names))
@@ -167,6 +167,10 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 		return decodeCensus(body)
 	case kindHashes:
 		return decodeHashes(body)
+	case kindPresence:
+		var m Presence
+		err := decodeControl(body, &m)
+		return m, err
 	case kindEvidence:
 		var m Evidence
 		err := decodeControl(body, &m)

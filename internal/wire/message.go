@@ -103,6 +103,10 @@ type Status struct {
 	Relayed   bool      `cbor:"29,keyasint,omitempty"` // the receiver is a camp that is its way to the primary
 	Starved   bool      `cbor:"30,keyasint,omitempty"` // its machine hardly runs it, so any other way is better
 
+	// About holds.
+	Loan  string `cbor:"50,keyasint,omitempty"` // a server's: for each hold that the receiver may cover under, its Opened in decimal and a space
+	Asked Asked  `cbor:"51,keyasint,omitempty"` // of a receiver that is Full
+
 	// To a voter that the sender is ahead of.
 	Head  *SealedHead `cbor:"33,keyasint,omitempty"`
 	Ahead bayou.CSN   `cbor:"34,keyasint,omitempty"` // the last commit that it has called final, if it lacks the log up to there
@@ -121,7 +125,7 @@ type Absence uint8
 
 const (
 	Present Absence = iota
-	Behind          // it is out of touch, or has writes from that time that have yet to commit
+	Behind          // below rules level 4: it is not ready for its holds to be stood down
 	CutOff          // it has been out of touch for so long that those holds must be in force
 )
 
@@ -173,8 +177,10 @@ type Site struct {
 	Waiting uint32        `cbor:"3,keyasint,omitempty"`
 	Ago     time.Duration `cbor:"4,keyasint,omitempty"`
 	// These are sent only while there are holds.
-	Server bool `cbor:"5,keyasint,omitempty"` // it is news of the site's server alone, without Commit and Waiting
-	Behind bool `cbor:"6,keyasint,omitempty"` // that server's Absence was not Present
+	Server bool      `cbor:"5,keyasint,omitempty"`  // it is news of the site's server alone, without Commit and Waiting
+	Behind bool      `cbor:"6,keyasint,omitempty"`  // that server's Absence was not Present
+	Key    [8]byte   `cbor:"10,keyasint,omitzero"`  // of that server; zero stands for any
+	Relied bayou.CSN `cbor:"11,keyasint,omitempty"` // the site may have covers under the holds that were dormant at this commit
 }
 
 // Clocks tells a voter the time by the sender's wall clock. A voter adds those of the camp servers that it is linked to.

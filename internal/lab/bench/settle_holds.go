@@ -146,8 +146,8 @@ func switchOf(e *client.Entry) *client.Write {
 		return nil
 	}
 	w := &client.Write{ID: e.Result.ID, SwitchHold: e.Switched}
-	if w.SwitchHold == nil { // it was rejected
-		w.SwitchHold = new(client.SwitchHold)
+	if w.SwitchHold == nil { // it was rejected, or has changed only the hold's keepers
+		w.SwitchHold, e.Result.Outcome, e.Result.Cause = new(client.SwitchHold), client.Rejected, client.Changed
 	}
 	return w
 }

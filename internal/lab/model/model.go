@@ -315,7 +315,7 @@ func (m *Model) try(e *client.Entry, by client.Author, own *record, choose choos
 	case w.PutHold != nil:
 		return m.putHold(e)
 	case w.SwitchHold != nil:
-		return m.switchHold(w.ID, w.SwitchHold)
+		return m.switchHold(e)
 	case w.Archive != nil:
 		return m.archive(minuteOf(w.Archive.Before))
 	case w.OutOfService != nil:

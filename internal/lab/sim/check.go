@@ -17,6 +17,7 @@ type watch struct {
 	saved        bayou.Vector // of the tentative writes that it started with, parked or not
 	ownSeq       uint64       // of the last write that it accepted
 	urgentSeq    uint64       // the same for its urgent writes
+	tokenlessSeq uint64       // and for those in its own name
 	receipts     uint64       // how many it has taken
 	epoch        uint64       // of its roster
 	viewed       bayou.CSN

@@ -39,6 +39,7 @@ type ledger struct {
 	digests    map[bayou.CSN]bayou.Digest
 
 	covers    map[coveredRequest]sight
+	holdsPut  map[string]bayou.CSN   // when each was last put or ended
 	lostSteps map[string]bool        // the ids that the step of a plan has lost
 	foreign   map[string][]bayou.CSN // by ID, the conflicts that have left it free
 
@@ -101,7 +102,7 @@ func newLedger(r *requests, tally Tally, trueTime func() time.Time) *ledger {
 	l := &ledger{
 		requests: r, tally: tally, busySites: map[string]bool{}, needySites: map[string]bool{}, writes: map[bayou.Name]*accepted{}, committed: bayou.Vector{},
 		stolen: map[bayou.Stream]bool{}, twins: map[bayou.Name][]*accepted{},
-		tables: state.New(), model: model.NewTelling(), seasons: map[bayou.CSN]season{}, covers: map[coveredRequest]sight{},
+		tables: state.New(), model: model.NewTelling(), seasons: map[bayou.CSN]season{}, covers: map[coveredRequest]sight{}, holdsPut: map[string]bayou.CSN{},
 		trueTime: trueTime, copies: map[string][]bayou.Name{}, relabels: map[string][]relabel{},
 		bodiless: map[bayou.CSN]bool{}, lostSteps: map[string]bool{}, first: map[string]bayou.CSN{}, foreign: map[string][]bayou.CSN{}, digests: map[bayou.CSN]bayou.Digest{},
 	}

@@ -132,7 +132,7 @@ func (t *thief) noteResent(p *process) {
 	p.hasServed = p.reporter().Reach().Ready
 	l := t.world.ledger
 	for _, tip := range p.log().Tips() {
-		if l.writes[tip] != nil || tip.Stream == p.log().Own().Stream || tip.Stream == p.log().Urgent().Stream {
+		if l.writes[tip] != nil || tip.Stream == p.log().Own().Stream || tip.Stream == p.log().Urgent().Stream || tip.Stream == p.log().Tokenless().Stream {
 			continue
 		}
 		for _, w := range p.log().WritesAfter(bayou.Name{Stream: tip.Stream}) {

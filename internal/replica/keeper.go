@@ -1,0 +1,229 @@
+package replica
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/state"
+	"emberline/internal/store"
+	"emberline/internal/wire"
+)
+
+// A keeper is a replica's part in the holds of its camp that are in force only while that is cut off. It keeps one
+// invariant: such a hold is not stood down before every write that was covered under it has committed.
+//
+//   - A replica covers only while the log lists it as a keeper that has not answered, or while such a server lends it the hold.
+//   - A server saves a laptop's name before it lends, and calls on it by a write before it answers itself.
+//   - A replica answers by a write, once it has stopped covering and all that it then held has committed.
+//
+// standdown.go makes those writes. Package booking has their rules.
+type keeper struct {
+	*reliance
+	members *membership
+
+	book    keeperBook
+	savedAt store.Mark     // of the tail, once that has the book
+	saved   []state.Keeper // the borrowers that are on disk
+	loan    string         // as in wire.Status
+
+	backlog  []bayou.Name  // what must commit before the next step of a return
+	backAt   time.Duration // since when it has been in touch
+	closing  bool          // it has been asked to answer, and covers and lends nothing unless it is cut off again
+	closedAt uint64        // the last commit then
+	round    uint64        // the latest ask that the backlog follows
+}
+
+// A keeperBook is what a keeper must not forget in a restart.
+type keeperBook struct {
+	// From is the commit from which the rest is complete. It is zero until a new, wiped or old folder has been in touch.
+	From      uint64
+	Answered  uint64         // the latest ask that it may have answered
+	Relied    uint64         // its last commit when it last took a dormant hold to be in force
+	Borrowers []state.Keeper // whom it has lent holds, and has yet to call on
+}
+
+func (k *keeper) load() error {
+	if k.Tail.Note(noteTouch) != nil {
+		k.book.From = 1 // unless the note says otherwise, an earlier release has been in touch with this folder
+	}
+	if err := loadNote(k.Tail, noteKeeper, &k.book); err != nil {
+		return err
+	}
+	return k.reliance.load()
+}
+
+func (k *keeper) save() {
+	saveNote(k.Tail, noteKeeper, k.book)
+	k.savedAt = k.Tail.Mark()
+	k.db.flush.tail.want(k.savedAt)
+}
+
+func (k *keeper) isSaved() bool { return k.db.flush.tail.saved >= k.savedAt }
+
+func (k *keeper) isServer() bool { return k.Self.Role == wire.Camp }
+
+func (k *keeper) hasKeepers() bool { return k.db.level() >= booking.KeepersLevel }
+
+func (k *keeper) inTouch() bool { return !k.router.Lost() && k.router.Unproven(k.Now()) == 0 }
+
+// entry returns this replica as a keeper of a committed hold, or nil. The log lists no voters, and below
+// KeepersLevel nobody. There a site's servers take themselves to be asked by the switch.
+func (k *keeper) entry(h *state.Hold) *state.Keeper {
+	switch {
+	case k.hasKeepers() && !k.isVoter():
+		return h.Keeper(k.Self.Name, k.Credential)
+	case h.Always || h.Site != k.Self.Site || k.Self.Role == wire.Laptop:
+		return nil
+	case h.InForce:
+		return &state.Keeper{Server: true, Duty: state.MustAnswer, Since: h.Engaged}
+	}
+	return &state.Keeper{Server: true}
+}
+
+// keeps reports whether a committed hold can't be stood down without an answer that this replica has yet to give.
+func (k *keeper) keeps(h *state.Hold) bool {
+	e := k.entry(h)
+	if e == nil || k.isVoter() || k.closing || k.book.From == 0 || uint64(k.db.head()) < k.book.Answered {
+		return false
+	}
+	return e.Duty == state.Keeps || e.Duty == state.MustAnswer && e.Since > k.book.Answered
+}
+
+// entitled reports whether the replica may give a cover under a hold, as its view has that.
+func (k *keeper) entitled(shown *state.Hold) bool {
+	h := k.db.log.Tables().Hold(shown.ID)
+	if h == nil || h.Opened != shown.Opened {
+		return false
+	}
+	return h.Always || k.keeps(h) || !k.closing && k.links.find(func(l *Link) bool { return k.borrows(l, h) }) != nil
+}
+
+// borrows reports whether the peer lends a hold. What it said before this replica's last answer no longer counts.
+func (k *keeper) borrows(l *Link, h *state.Hold) bool {
+	status := l.peer.Status()
+	if !k.isOwnServer(l) || uint64(status.Commit) < k.book.Answered || !h.InForce && status.Commit > k.db.head() {
+		return false
+	}
+	return slices.Contains(strings.Fields(status.Loan), strconv.FormatUint(h.Opened, 10)) || !l.knowsKeepers()
+}
+
+func (l *Link) knowsKeepers() bool { return l.build.Level >= booking.KeepersLevel }
+
+func (l *Link) mayBorrow() bool {
+	return l.peer.Greeted() && !l.peer.Far() && !l.toVoter() && l.knowsKeepers()
+}
+
+func (l *Link) isAmong(keepers []state.Keeper) bool {
+	return slices.ContainsFunc(keepers, func(k state.Keeper) bool { return k.Is(l.key.Name, l.key.Credential) })
+}
+
+// tick keeps the book. An old folder may lack answers and borrowers, and so counts as a new one.
+func (k *keeper) tick(horizon bayou.CSN, oldFolder bool) {
+	k.reliance.tick(horizon)
+	switch k.loan = ""; {
+	case k.db.space == Full:
+		return
+	case oldFolder && k.book.From != 0:
+		k.book.From = 0
+		k.save()
+	case !oldFolder && k.book.From == 0 && !k.router.Lost():
+		k.book.From, k.book.Answered = max(uint64(horizon), 1), uint64(horizon)
+		k.save()
+	case k.inTouch() && uint64(horizon) < k.book.Answered && k.db.head() == horizon && k.Now()-k.backAt >= cutOffAfter:
+		k.book.From, k.book.Answered = max(uint64(horizon), 1), uint64(horizon) // those commits were given up
+		k.save()
+	}
+	if k.isServer() && k.current() {
+		k.lend()
+	}
+}
+
+// lend finds the holds that a server relies on just now, and notes who may hear of that.
+func (k *keeper) lend() {
+	var loan []byte
+	dark, news := k.dark(), false
+	for _, h := range k.db.log.Tables().Holds() {
+		if (h.InForce || dark) && k.keeps(h) {
+			loan = append(strconv.AppendUint(loan, h.Opened, 10), ' ')
+			if !h.InForce && k.book.Relied < h.Opened {
+				k.book.Relied, news = uint64(k.db.head()), true
+			}
+		}
+	}
+	for _, l := range k.links.open {
+		if loan != nil && l.mayBorrow() && !l.isAmong(k.book.Borrowers) {
+			k.book.Borrowers, news = append(k.book.Borrowers, state.Keeper{Name: l.key.Name, Key: l.key.Credential}), true
+		}
+	}
+	if k.loan = string(loan); news {
+		k.save()
+	} else if k.isSaved() {
+		k.saved = k.book.Borrowers
+	}
+}
+
+// reliesUnheard reports whether the camp may have covers under a hold that it has yet to see in force.
+func (k *keeper) reliesUnheard() bool {
+	return k.book.Relied != 0 && slices.ContainsFunc(k.db.log.Tables().Holds(), func(h *state.Hold) bool {
+		return !h.InForce && h.Opened <= k.book.Relied && h.Site == k.Self.Site
+	})
+}
+
+// describe fills in what a peer is told about holds.
+func (k *keeper) describe(s *wire.Status, l *Link) {
+	if l.peer.Status().Full && !l.toVoter() {
+		s.Asked = k.askFor(l)
+	}
+	if !k.isServer() {
+		return
+	}
+	if k.loan != "" && l.mayBorrow() && l.isAmong(k.saved) && !k.isFellowServer(l) {
+		s.Loan = k.loan
+	}
+	unanswered := func(a wire.Asked) bool { return a.Since > k.book.Answered || !k.isSaved() }
+	switch {
+	case k.db.log.Tables().HoldCount() == 0:
+	case l.toVoter() && k.reliesUnheard(), k.dark() && k.current() && (k.loan != "" || l.knowsKeepers()):
+		s.Absence = wire.CutOff
+	case l.toVoter() && !k.hasKeepers() && (k.router.Lost() || len(k.backlog) > 0 || slices.ContainsFunc(k.asks(), unanswered)):
+		s.Absence = wire.Behind
+	}
+}
+
+// isFellowServer reports whether the peer is a keeper as a server itself. No call would reach it, so it can borrow nothing.
+func (k *keeper) isFellowServer(l *Link) bool {
+	return l.key.Role == wire.Camp && slices.ContainsFunc(k.db.log.Tables().Holds(), func(h *state.Hold) bool {
+		e := h.Keeper(l.key.Name, l.key.Credential)
+		return e != nil && e.Server
+	})
+}
+
+// askFor tells a peer that has no room for commits what it must answer, once the writes that it has sent are in.
+func (k *keeper) askFor(l *Link) wire.Asked {
+	for _, h := range k.db.log.Tables().Holds() {
+		if e := h.Keeper(l.key.Name, l.key.Credential); e != nil && e.Duty == state.MustAnswer && l.session.Drained() {
+			return wire.Asked{Hold: h.ID, Version: h.Version, Since: e.Since}
+		}
+	}
+	return wire.Asked{}
+}
+
+// nameServer has a new hold start with its site's server as a keeper, if there is just one. Any other joins by a write of its own.
+func (k *keeper) nameServer(r *booking.Request) {
+	if r.Op != booking.PutHold || r.Hold.Always || len(r.Hold.Resources) == 0 || !k.hasKeepers() {
+		return
+	}
+	var servers []state.Keeper
+	for _, key := range k.members.keys {
+		if key.Role == wire.Camp && k.members.dir.SiteOf(key.Name) == r.Hold.Site && !k.db.revocations.Barred().Revoked(key) {
+			servers = append(servers, state.Keeper{Name: key.Name, Key: key.Credential})
+		}
+	}
+	if len(servers) == 1 {
+		r.Keeping = &booking.Keeping{Named: servers}
+	}
+}

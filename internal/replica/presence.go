@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"emberline/internal/bayou"
+	"emberline/internal/topology"
+	"emberline/internal/wire"
+)
+
+// A server that is in touch only through others signs each new beacon, and they pass that up to a voter. Otherwise
+// it would seem silent, and its holds would come into force again as soon as it had stood them down. A relay can't
+// forge that word, and can't keep it for longer than two beacons.
+
+// presencesMax bounds the signatures that one link can have checked or passed on for each beacon.
+const presencesMax = 64
+
+// A presenceCount is how many a link has brought since a beacon came.
+type presenceCount struct {
+	beacon *wire.Beacon
+	count  int
+}
+
+func (r *Replica) sendPresenceIfDue() {
+	b, s := r.router.Beacon(), r.steward
+	if b == nil || b == s.signedBeacon || r.Self.Role == wire.Laptop || !s.hasKeepers() || !s.hasHold() && r.db.space == Plenty {
+		return
+	}
+	up := r.parentLink()
+	if up == nil || up.toVoter() || !up.session.Answered() {
+		return
+	}
+	s.signedBeacon = b
+	if papers, err := s.signer.OwnPapers(s.author()); err == nil {
+		m := wire.Presence{Stream: s.signer.Stream(), Papers: []byte(papers.Text), Term: b.Term, Count: b.Count}
+		if s.reliesUnheard() {
+			m.Relied = r.db.head()
+		}
+		m.Signature = r.Proofs.Sign(m.Statement())
+		up.session.Send(m)
+	}
+}
+
+func (r *Replica) receivePresence(l *Link, m wire.Presence) {
+	b := r.router.Beacon()
+	if l.presences.beacon != b {
+		l.presences = presenceCount{beacon: b}
+	}
+	if l.presences.count++; l.presences.count > presencesMax || b == nil || m.Term != b.Term || m.Count+1 < b.Count {
+		return
+	}
+	if !r.isVoter() {
+		if up, _ := r.pathUp(l, nil); up != nil && m.Hops < topology.HopsMax {
+			m.Hops++
+			up.session.Send(m)
+		}
+		return
+	}
+	signer, err := r.Proofs.Examine(bayou.NewPapers(m.Stream, string(m.Papers)))
+	if err == nil && r.db.space == Plenty && signer.Signed(m.Statement(), m.Signature) {
+		r.steward.hearFrom(signer.Author.Name, signer.Key, m.Relied)
+	}
+}

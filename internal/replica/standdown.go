@@ -1,0 +1,214 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"emberline/internal/booking"
+	"emberline/internal/state"
+	"emberline/internal/wire"
+)
+
+// This file has the writes by which a keeper joins a hold and gives it up.
+
+// steadyAfter keeps a server from giving up its covers for a short spell of its link. No promise rests on it.
+const steadyAfter = 10 * time.Second
+
+// asks returns what this replica has been asked to answer. One that has no room for commits is told by its parent.
+func (k *keeper) asks() (asks []wire.Asked) {
+	if k.db.space != Plenty {
+		if p := k.router.Parent(); p != nil && p.Status().Asked.Hold != "" {
+			asks = append(asks, p.Status().Asked)
+		}
+		return asks
+	}
+	tables := k.db.log.Tables()
+	for _, h := range tables.Holds() {
+		e := k.entry(h)
+		// It answers again if the last that was awaited has been revoked since.
+		if e != nil && (e.Duty == state.MustAnswer || e.Server && h.InForce && len(booking.Awaited(tables, h)) == 0) {
+			asks = append(asks, wire.Asked{Hold: h.ID, Version: h.Version, Since: e.Since})
+		}
+	}
+	return asks
+}
+
+// writes returns those that are due.
+func (k *keeper) writes() []booking.Request {
+	log, asks := k.db.log, k.asks()
+	k.backlog = slices.DeleteFunc(k.backlog, log.IsCommitted)
+	if len(asks) == 0 || k.dark() {
+		k.closing, k.round = false, 0
+	}
+	if !k.inTouch() {
+		k.backAt, k.backlog = k.Now(), owedLog{log, k.Self.Site}.Tips()
+		return nil
+	}
+	if k.db.space == Full || k.book.From == 0 || !k.db.knowsRules() {
+		return nil
+	}
+	k.forgetBorrowers(asks)
+	writes := k.joins()
+	if len(asks) > 0 && k.close(asks) {
+		for _, ask := range asks {
+			if r, due := k.respond(ask); due {
+				writes = append(writes, r)
+			}
+		}
+	}
+	return writes
+}
+
+// isIn reports whether the backlog has committed. A replica that gets no commits leaves that to the rules.
+func (k *keeper) isIn() bool { return len(k.backlog) == 0 || k.db.space != Plenty }
+
+// close stops covering, and reports whether it has. A server goes on until the writes from the outage are in,
+// since its link may fail again. What is covered meanwhile makes a second, short backlog.
+func (k *keeper) close(asks []wire.Asked) bool {
+	if !k.closing {
+		if k.Self.Role != wire.Laptop && (!k.isIn() || k.Now()-k.backAt < steadyAfter) {
+			return false
+		}
+		k.closing, k.closedAt, k.loan = true, uint64(k.db.head()), ""
+		k.presumeBorrowers(asks)
+	}
+	for _, ask := range asks {
+		if ask.Since > k.round {
+			k.round, k.backlog = ask.Since, owedLog{k.db.log, k.Self.Site}.Tips()
+		}
+	}
+	return true
+}
+
+// presumeBorrowers is for a server whose book begins after a hold came into force. Any laptop of the site may have borrowed that.
+func (k *keeper) presumeBorrowers(asks []wire.Asked) {
+	older := func(ask wire.Asked) bool {
+		h := k.db.log.Tables().Hold(ask.Hold)
+		return ask.Since <= k.book.From || h != nil && h.InForce && h.Engaged <= k.book.From
+	}
+	if !k.isServer() || !slices.ContainsFunc(asks, older) {
+		return
+	}
+	for _, m := range k.members.dir.All() {
+		noted := slices.ContainsFunc(k.book.Borrowers, func(b state.Keeper) bool { return b.Name == m.Name })
+		if l := k.links.named(m.Name, k.members.roster); m.Site == k.Self.Site && m.Role == wire.Laptop && !noted && (l == nil || l.knowsKeepers()) {
+			k.book.Borrowers = append(k.book.Borrowers, state.Keeper{Name: m.Name})
+		}
+	}
+}
+
+// uncalled returns the borrowers that have not been asked since this server stopped lending. The hold may be nil.
+func (k *keeper) uncalled(h *state.Hold) []state.Keeper {
+	return slices.DeleteFunc(slices.Clone(k.book.Borrowers), func(b state.Keeper) bool {
+		if h == nil {
+			return false
+		}
+		e := h.Keeper(b.Name, b.Key)
+		return e != nil && (e.Server || e.Duty != state.Keeps && e.Since > k.closedAt)
+	})
+}
+
+// forgetBorrowers leaves them to the log, once that has them for every hold that they may have borrowed.
+func (k *keeper) forgetBorrowers(asks []wire.Asked) {
+	open := func(ask wire.Asked) bool { return !k.closing || len(k.uncalled(k.db.log.Tables().Hold(ask.Hold))) > 0 }
+	if len(k.book.Borrowers) > 0 && k.loan == "" && k.db.space == Plenty && !k.reliesUnheard() && !slices.ContainsFunc(asks, open) {
+		k.book.Borrowers, k.saved = nil, nil
+		k.save()
+	}
+}
+
+// respond returns the next write toward standing a hold down, if one is due. A server answers last of its camp,
+// so that it can go on covering in later outages while a laptop is missing.
+func (k *keeper) respond(ask wire.Asked) (r booking.Request, due bool) {
+	tables := k.db.log.Tables()
+	r = k.act(booking.Answer, ask.Hold, ask.Version)
+	if k.db.space != Plenty {
+		r.Keeping.Named = k.uncalled(nil)
+		for _, n := range k.backlog {
+			r.Keeping.After = append(r.Keeping.After, state.Position{Stream: uint64(n.Stream), Seq: n.Seq})
+		}
+	} else if h := tables.Hold(ask.Hold); k.isServer() && k.hasKeepers() && k.entry(h).Server {
+		laptops := slices.DeleteFunc(booking.Awaited(tables, h), func(o state.Keeper) bool { return o.Server })
+		if uncalled := k.uncalled(h); len(uncalled) > 0 || slices.ContainsFunc(laptops, func(o state.Keeper) bool { return o.Duty == state.Keeps }) {
+			r = k.act(booking.Call, h.ID, h.Version)
+			r.Keeping.Named = uncalled[:min(len(uncalled), state.KeepersNamedMax)]
+			return r, true
+		} else if len(laptops) > 0 {
+			return r, false
+		}
+	}
+	if !k.isIn() || len(r.Keeping.Named) > state.KeepersNamedMax || len(r.Keeping.After) > booking.BacklogTipsMax {
+		return r, false
+	}
+	if ask.Since > k.book.Answered {
+		if k.book.Answered = ask.Since; k.db.space != Plenty {
+			k.book.Relied = 0 // it will not see the switch
+		}
+		k.save()
+	}
+	if r.Keeping.Asked = ask.Since; k.isVoter() {
+		r.Keeping = nil // an office's hold gives no covers, and waits for nobody else
+		return r, len(booking.Awaited(tables, tables.Hold(ask.Hold))) == 0
+	}
+	return r, k.isSaved() && k.hasKeepers()
+}
+
+func (k *keeper) act(act booking.Act, hold, version string) booking.Request {
+	r := switchOf(hold, version, act != booking.Answer)
+	r.Keeping = &booking.Keeping{Act: act, Server: k.isServer()}
+	return r
+}
+
+func switchOf(hold, version string, inForce bool) booking.Request {
+	return booking.Request{Op: booking.SwitchHold, Hold: &state.HoldTerms{ID: hold}, IfVersion: version, InForce: inForce}
+}
+
+// joins returns a write for each hold of the site that this replica should keep, and doesn't.
+func (k *keeper) joins() (writes []booking.Request) {
+	if k.isVoter() || !k.hasKeepers() || !k.current() || uint64(k.db.head()) < k.book.From {
+		return nil
+	}
+	for _, h := range k.db.log.Tables().Holds() {
+		if h.Site == k.Self.Site && !h.Always && k.entry(h) == nil && k.shouldKeep(h) {
+			r := k.act(booking.Join, h.ID, h.Version)
+			r.InForce = h.InForce
+			writes = append(writes, r)
+		}
+	}
+	return writes
+}
+
+// shouldKeep keeps a spare out that is only being set up, since the hold would wait for it once it is on its shelf.
+// A laptop joins only in a camp that has no server to borrow from.
+func (k *keeper) shouldKeep(h *state.Hold) bool {
+	unkept := len(booking.Servers(k.db.log.Tables(), h)) == 0
+	if !k.isServer() {
+		return unkept && h.InForce && !k.hasMember(h.Site, wire.Camp) && !k.hasMember(h.Site, wire.Voter)
+	}
+	serves := func(l *Link) bool { return l.mayBorrow() && l.peer.IsLaptop() }
+	return unkept || !h.InForce && (k.book.From < h.Opened || k.links.find(serves) != nil)
+}
+
+func (k *keeper) hasMember(site string, role wire.Role) bool {
+	return slices.ContainsFunc(k.members.dir.All(), func(m wire.Member) bool { return m.Site == site && m.Role == role })
+}
+
+// An AwaitedHold is a hold that stays in force until some replicas have answered.
+type AwaitedHold struct {
+	ID, Site string
+	Replicas []string
+}
+
+func (k *keeper) awaited() (list []AwaitedHold) {
+	tables := k.db.log.Tables()
+	for _, h := range tables.Holds() {
+		awaited, waits := booking.Awaited(tables, h), AwaitedHold{ID: h.ID, Site: h.Site}
+		for _, e := range awaited {
+			waits.Replicas = append(waits.Replicas, e.Name)
+		}
+		if len(awaited) > 0 {
+			list = append(list, waits)
+		}
+	}
+	return list
+}
