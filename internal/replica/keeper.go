@@ -29,6 +29,7 @@ type keeper struct {
 	savedAt store.Mark     // of the tail, once that has the book
 	saved   []state.Keeper // the borrowers that are on disk
 	loan    string         // as in wire.Status
+	laptops wire.Census    // of its site, as a voter has named them
 
 	backlog  []bayou.Name  // what must commit before the next step of a return
 	backAt   time.Duration // since when it has been in touch
@@ -47,8 +48,11 @@ type keeperBook struct {
 }
 
 func (k *keeper) load() error {
-	if k.Tail.Note(noteTouch) != nil {
-		k.book.From = 1 // unless the note says otherwise, an earlier release has been in touch with this folder
+	if k.Tail.Note(noteKeeper) == nil {
+		if k.Tail.Note(noteTouch) != nil {
+			k.book.From = 1 // an earlier release has been in touch with this folder
+		}
+		saveNote(k.Tail, noteKeeper, k.book)
 	}
 	if err := loadNote(k.Tail, noteKeeper, &k.book); err != nil {
 		return err
@@ -130,16 +134,29 @@ func (k *keeper) tick(horizon bayou.CSN, oldFolder bool) {
 	case oldFolder && k.book.From != 0:
 		k.book.From = 0
 		k.save()
-	case !oldFolder && k.book.From == 0 && !k.router.Lost():
-		k.book.From, k.book.Answered = max(uint64(horizon), 1), uint64(horizon)
-		k.save()
+	case !oldFolder && k.book.From == 0 && k.knowsHorizon():
+		k.beginBook(horizon)
 	case k.inTouch() && uint64(horizon) < k.book.Answered && k.db.head() == horizon && k.Now()-k.backAt >= cutOffAfter:
-		k.book.From, k.book.Answered = max(uint64(horizon), 1), uint64(horizon) // those commits were given up
-		k.save()
+		k.beginBook(horizon) // those commits were given up
 	}
 	if k.isServer() && k.current() {
 		k.lend()
 	}
+}
+
+// knowsHorizon reports whether it has fresh word of how far the log has come. Through a laptop that takes a new beacon.
+func (k *keeper) knowsHorizon() bool {
+	parent := k.router.Parent()
+	return !k.router.Lost() && (parent == nil || !parent.IsLaptop() || k.Now()-k.backAt >= steadyAfter)
+}
+
+// beginBook takes every ask so far to have been answered.
+func (k *keeper) beginBook(horizon bayou.CSN) {
+	if b := k.router.Beacon(); b != nil {
+		horizon = max(horizon, b.Commit)
+	}
+	k.book.From, k.book.Answered = max(uint64(horizon), 1), uint64(horizon)
+	k.save()
 }
 
 // lend finds the holds that a server relies on just now, and notes who may hear of that.

@@ -89,9 +89,15 @@ func (k *keeper) presumeBorrowers(asks []wire.Asked) {
 	if !k.isServer() || !slices.ContainsFunc(asks, older) {
 		return
 	}
-	for _, m := range k.members.dir.All() {
+	laptops := k.laptops
+	for _, m := range append(k.members.dir.All(), k.members.dir.Rumours()...) {
+		if m.Site == k.Self.Site && m.Role == wire.Laptop {
+			laptops = append(laptops, wire.Report{Name: m.Name})
+		}
+	}
+	for _, m := range laptops {
 		noted := slices.ContainsFunc(k.book.Borrowers, func(b state.Keeper) bool { return b.Name == m.Name })
-		if l := k.links.named(m.Name, k.members.roster); m.Site == k.Self.Site && m.Role == wire.Laptop && !noted && (l == nil || l.knowsKeepers()) {
+		if l := k.links.named(m.Name, k.members.roster); !noted && (l == nil || l.knowsKeepers()) {
 			k.book.Borrowers = append(k.book.Borrowers, state.Keeper{Name: m.Name})
 		}
 	}
