@@ -23,7 +23,7 @@ func EntryOf(r *replica.Record, withBody bool) client.Entry {
 		e.Bookings = slices.DeleteFunc(e.Bookings, func(b client.Stated) bool { return b.Status == client.Active || len(b.Slots) == 0 })
 	}
 	request := r.Request
-	switched, keepers := holdEffectsAsSent(r.Effects)
+	switched, keepers := HoldEffectsAsSent(r.Effects)
 	e.Keepers = keepers
 	if !withBody || request == nil {
 		e.Lines, e.Switched = linesAsSent(r.Lines), switched

@@ -129,7 +129,8 @@ func available(view state.Reader, site string, w state.Window) func(*state.Resou
 	}
 }
 
-func holdEffectsAsSent(effects []state.Effect) (switched *client.SwitchHold, keepers []client.Keeper) {
+// HoldEffectsAsSent returns the switch of a hold that is among some effects, and the keepers that they change.
+func HoldEffectsAsSent(effects []state.Effect) (switched *client.SwitchHold, keepers []client.Keeper) {
 	for i := range effects {
 		switch e := &effects[i]; e.Kind {
 		case state.SwitchHold:

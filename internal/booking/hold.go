@@ -10,7 +10,7 @@ import (
 
 // A hold sets resources aside for a site, by one rule: inside a hold that is in force, a slot goes
 // only to a write of that site which was shown that very slot. The site's own fallbacks stay out
-// too, so the order in which its writes commit can't matter.
+// too, so the order in which its writes commit can't matter. hold_pending.go has the one exception.
 //
 // This file has that rule and the operations on holds. cover.go has what a hold lets a replica promise.
 
@@ -147,9 +147,9 @@ func (m *merge) binds(h *state.Hold) bool {
 	return h.InForce || h.Presumed && !m.doubting
 }
 
-// isShown is true of any slot while the answer is still being chosen.
+// isShown is true of any slot while the answer is still being chosen, and if there was none.
 func (m *merge) isShown(slot state.Slot) bool {
-	return m.offer.choosing || slices.ContainsFunc(m.req.Shown.Slots, func(s state.Slot) bool {
+	return m.offer.choosing || m.req.roams() || slices.ContainsFunc(m.req.Shown.Slots, func(s state.Slot) bool {
 		return s.Resource == slot.Resource && s.Window == slot.Window
 	})
 }

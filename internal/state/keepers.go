@@ -36,7 +36,10 @@ const (
 
 // Is reports whether the keeper stands for the replica with this name and key.
 func (k *Keeper) Is(name string, key Credential) bool {
-	return k.Name == name && (k.Key == key || k.Key == Credential{} || key == Credential{})
+	if k.Key == (Credential{}) || key == (Credential{}) {
+		return k.Name == name
+	}
+	return k.Key == key
 }
 
 // Keeper returns the one that stands for a replica, or nil.

@@ -37,10 +37,10 @@ func (m *Model) anyHold(test func(id string, h *hold) bool) bool {
 }
 
 // onHold is the one rule: inside a hold that is in force, a slot goes only to a write of that site
-// which was shown that very slot, or to one that diverts the hold.
+// which was shown that very slot or was pending, or to one that diverts the hold.
 func (m *Model) onHold(s slot) bool {
 	return m.anyHold(func(id string, h *hold) bool {
-		insider := h.site == m.asker.site && slices.ContainsFunc(m.asker.shown, s.same)
+		insider := h.site == m.asker.site && (m.asker.pending || slices.ContainsFunc(m.asker.shown, s.same))
 		return h.inForce && h.meets(s) && !insider && !slices.Contains(m.asker.divert, id)
 	})
 }
@@ -93,7 +93,7 @@ func (h *hold) noteKeepers(changed []client.Keeper) {
 }
 
 func standsFor(k client.Keeper, name, key string) bool {
-	return k.Name == name && (k.Replica == key || k.Replica == "" || key == "")
+	return k.Replica == key && key != "" || k.Name == name && (k.Replica == "" || key == "")
 }
 
 // mayAct reports whether a keeper's write may be applied. The hold is stood down by the last answer that it waits for, and by no other write.

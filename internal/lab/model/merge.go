@@ -12,13 +12,14 @@ const toleranceM = 2
 
 // An asker is the book or amend at hand.
 type asker struct {
-	site   string
-	shown  []slot
-	divert []string
-	aside  []slot // of the bookings that it may divert
-	held   []slot // by the booking that it amends
-	moment minute
-	cut    minute // an amend's needs are filled from here on
+	site    string
+	shown   []slot
+	pending bool // it was shown nothing
+	divert  []string
+	aside   []slot // of the bookings that it may divert
+	held    []slot // by the booking that it amends
+	moment  minute
+	cut     minute // an amend's needs are filled from here on
 
 	// Why its needs may stay unfilled.
 	taken, tooLate bool
@@ -28,6 +29,7 @@ func (m *Model) ask(e *client.Entry) {
 	if m.asker = (asker{site: e.Site, shown: m.shownTo(e), moment: minuteOf(e.CommittedAt)}); e.Write.Book != nil {
 		m.asker.divert = e.Write.Book.Divert
 	}
+	m.asker.pending = e.Shown != nil && e.Shown.Outcome == client.Pending
 }
 
 func (m *Model) shownTo(e *client.Entry) []slot {

@@ -26,6 +26,10 @@ func (e *entry) forModel(sent authored, result *state.Result) client.Entry {
 			out.Result.Alternative, out.Result.Steps = new(int(result.Need)), append(out.Result.Steps, step.asSent())
 		}
 	}
+	switched, keepers := api.HoldEffectsAsSent(result.Effects)
+	if out.Keepers = keepers; request.Keeping != nil && request.Keeping.Act == booking.Answer {
+		out.Write.SwitchHold.InForce = switched == nil
+	}
 	if request.Made != 0 {
 		out.MadeAt = request.Made.Time()
 	}

@@ -1,0 +1,96 @@
+package booking
+
+import (
+	"cmp"
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+// This file has the writes of a hold's own site that were shown none of its slots: those answered "pending", and refusals.
+
+// roams reports whether a request may take any slot of its site's holds, since it was answered "pending".
+// All that it could take is in doubt while it waits, so no cover that has seen it can be lost to it.
+func (r *Request) roams() bool { return r.Shown.Pending && r.keepsPast }
+
+// mayTake returns the slots of its site's holds that a request could get at its commit, whatever a view gives it.
+// For a search that is one slot with the choice state.AnyUnit.
+func (r *Request) mayTake(view state.Reader) (slots []state.Slot) {
+	m := merge{reader: view, req: r}
+	if !r.roams() {
+		return slices.DeleteFunc(slices.Clone(r.Shown.Slots), func(s state.Slot) bool { return !m.meetsOwnHold(s) })
+	}
+	for i := range r.Needs {
+		n := &r.Needs[i]
+		for choice := range len(n.Else) + 1 {
+			f := n.Fallback(choice)
+			s := state.Slot{Resource: cmp.Or(f.Resource, n.Resource), Window: n.span(f)}
+			if !f.Searches() {
+				if m.meetsOwnHold(s) {
+					slots = append(slots, s)
+				}
+			} else if holds := ownHolds(view, r.Site, s.Window); len(holds) > 0 {
+				s.Resource, s.Choice = holds[0].Resources[0], state.AnyUnit
+				slots = append(slots, s)
+			}
+		}
+	}
+	return slots
+}
+
+// span returns a window that has all those which a fallback tries.
+func (n *Need) span(f *Fallback) state.Window {
+	first, last := int64(f.Shift), int64(f.Shift)*int64(f.steps())
+	shifted := func(m state.Minute, by int64) state.Minute {
+		return state.Minute(min(max(int64(m)+by, 0), int64(state.MinuteMax)))
+	}
+	return state.Window{Start: shifted(n.Start, min(first, last)), End: shifted(n.End, max(first, last))}
+}
+
+func ownHolds(r state.Reader, site string, w state.Window) []*state.Hold {
+	return slices.DeleteFunc(r.Holds(), func(h *state.Hold) bool { return h.Site != site || !h.Overlaps(w) })
+}
+
+// coveredInTheWay returns a waiting covered booking whose slot an express copy could take by passing it. Its ticket
+// may have been shown that slot at another replica.
+func coveredInTheWay(view state.Reader, id string, req *Request) string {
+	for _, s := range req.mayTake(view) {
+		units := []string{s.Resource}
+		if s.Choice == state.AnyUnit {
+			for _, h := range ownHolds(view, req.Site, s.Window) {
+				units = append(units, h.Resources...)
+			}
+		}
+		for _, unit := range units {
+			for _, c := range view.Claims(unit, s.Window, claimsJudgedMax) {
+				if b, _ := view.Booking(c.Booking); b.Tentative && b.Version != id && view.Sure(b.Version) {
+					return c.Booking
+				}
+			}
+		}
+	}
+	return ""
+}
+
+// decideRefused decides a write that was shown a refusal. It can't enter its site's hold, but that is not the cause
+// to report if it would fail there too: its crew would give up the one unit that it can have.
+func (rs *Rules) decideRefused(r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
+	if work = rs.decide(r, w, req, res); res.Outcome != state.Rejected || res.Cause != state.CauseOnHold {
+		return work
+	}
+	open, failed := state.Result{Outcome: state.Rejected, By: res.By, At: res.At}, req.failed
+	rs.merge.offer.choosing = true
+	work += rs.decide(r, w, req, &open)
+	if rs.merge.offer.choosing = false; open.Outcome == state.Rejected && mayStand(open.Cause) {
+		res.Cause, res.Need = open.Cause, open.Need
+	} else {
+		req.failed = failed
+	}
+	return work
+}
+
+// hadNeedsRefused reports whether the request's first answer was a refusal of its needs.
+func (r *Request) hadNeedsRefused() bool {
+	return r.keepsPast && r.Shown.Known && len(r.Shown.Slots) == 0 && (r.Op.books() || r.Op == Plan)
+}

@@ -1,0 +1,61 @@
+package booking
+
+import (
+	"testing"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+// pend has the camp accept a write without an answer.
+func (a *absence) pend(id string, r Request) {
+	r.Site, r.Accepted = "camp", 1
+	r.Pend(a.Tables)
+	w := &bayou.Write{Name: next(a.view, 7), ID: id, Body: r.Encode()}
+	result, _ := a.rules.Decide(a.view, w)
+	a.view.Apply(7, w.Seq, id, result)
+	a.backlog = append(a.backlog, w)
+}
+
+func TestAPendingWriteUsesItsSitesHoldAndTakesNoCoveredSlot(t *testing.T) {
+	a := newAbsence(t)
+	searching := wanting("C", 300)
+	searching.Needs[0].Else = []Fallback{{Kind: "tender", WithinM: 1000}}
+	a.pend("plain", wanting("A", 100))
+	a.pend("fallback", wanting("C", 200, "B"))
+	a.pend("search", searching)
+	a.blind("beside", wanting("A", 200), "booked A, covered")
+	a.blind("behind", wanting("B", 200), "booked B")
+	a.blind("sought", wanting("A", 300), "booked A")
+	a.engage(true)
+	a.atOffice("hq:1", wanting("C", 200), "booked C")
+	a.atOffice("hq:2", wanting("C", 300), "booked C")
+	a.returns("booked A", "booked B", "booked A", "booked A", "rejected", "rejected")
+}
+
+func TestARefusalNamesTheUnitThatIsTaken(t *testing.T) {
+	a := newAbsence(t)
+	a.engage(true)
+	a.atOffice("hq:1", wanting("C", 100), "booked C")
+	a.view = a.Fork().Overlay()
+	both := wanting("A", 100)
+	both.Needs = append(both.Needs, wanting("C", 100).Needs...)
+	a.blind("both", both, "rejected")
+	e, _ := a.commit(t, a.backlog[0])
+	res := decoded(t, e.result)
+	equal(t, "the cause and the need", []any{res.Cause, res.Need}, []any{state.CauseHeld, uint8(1)})
+}
+
+func TestAnUrgentWriteDoesNotPassACoverOfTheSlotThatItsTicketShows(t *testing.T) {
+	a := newAbsence(t)
+	a.blind("covered", wanting("A", 100), "booked A, covered")
+	for start, queues := range map[state.Minute]bool{100: true, 200: false} {
+		r := wanting("A", start)
+		r.Site, r.Accepted, r.Ticketed = "camp", 1, true
+		r.Shown = Shown{Known: true, Slots: []state.Slot{{Resource: "A", Window: r.Needs[0].Window}}}
+		b := Backlog{Committed: a.Tables, Tentative: a.view, Writes: newPlainBacklog(), Index: new(BacklogIndex)}
+		if _, why := a.rules.AsUrgent(&b, "h7:1", &r, ""); (why != "") != queues {
+			t.Errorf("for minute %d it queues because %q", start, why)
+		}
+	}
+}
