@@ -43,5 +43,6 @@ A cluster stays at level 3 until an administrator raises it. Refusing to amend a
 - A 0.3.0 replica stops at the first cancelled booking that keeps hours, and says "upgrade needed". It refuses the ticket of an amend or a cancel from level 4.
 - A dispatcher's amend that gives up another's time is never covered, since it may turn out late. The hold keeps other sites out all the same.
 - A late cancel keeps the unit until its commit, so a booking that the dark camp has made in its place loses.
+- Worked stretches count toward a booking's 32 slots. That number is also in the links' coding, in what 0.3.0 reads of a base, and in the room that a write leaves for its answers. So raising it takes new versions of those, and is not done.
 - The command line asks for the status before an amend, a cancel or a swap.
 - A script that corrected the past with a plain amend or cancel must now say `rewrite`.

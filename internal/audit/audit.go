@@ -54,7 +54,7 @@ func Run(ctx context.Context, c *client.Client, upTo uint64, step func()) (Repor
 	if status.Level > uint8(release.LevelMax) {
 		return report, fmt.Errorf("upgrade needed: the cluster is at rules level %d, and release %s can audit only level %d", status.Level, release.Name, release.LevelMax)
 	}
-	check.rules.FirstLevel = release.Level(status.FirstLevel)
+	check.rules.FirstLevel, check.archived = release.Level(status.FirstLevel), status.ArchivedBefore
 	for entry, err := range entries(ctx, c, upTo) {
 		if err != nil {
 			return report, err

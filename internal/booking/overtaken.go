@@ -173,8 +173,8 @@ func (rs *Rules) shortensEnded(r state.Reader, req *Request, row *state.Row, at 
 			}
 		}
 	}
-	row.Slots = without(row.Slots, taken)
-	return len(taken) > 0
+	left := without(row.Slots, taken)
+	return setIf(&row.Slots, left, len(taken) > 0 && len(left) <= state.SlotsMax)
 }
 
 // endIfCancelledAhead is for an amend that hands a booking over. If the new owner has cancelled it since, but before

@@ -120,7 +120,9 @@ func (r *Request) worked(held []state.Slot, cut state.Minute) []state.Slot {
 	if r.Op == Amend && !r.Rewrite && r.keepsPast && r.moment > cut {
 		return without(before(held, r.moment), without(r.givesUp(held, cut), r.spared))
 	} else if len(r.spared) > 0 {
-		return slices.Clone(without(held, without(since(held, cut), r.spared)))
+		if kept := without(held, without(since(held, cut), r.spared)); len(kept) <= state.SlotsMax {
+			return slices.Clone(kept)
+		}
 	}
 	return before(held, cut)
 }
