@@ -173,6 +173,7 @@ func (t *Telling) fileCopy(e *client.Entry, b *record, mislabelled bool) {
 	// Only the owner is answered, and a crew that has heard "pending". But the view that answered may have had another owner than the log has now.
 	awaits := said != nil && said.Outcome == client.Pending && by.Rights == crewRights && b.version != ""
 	a.doubtful = said == nil || isEdit && (b.owner != by.Name && !awaits || b.id == e.Write.ID) || !isEdit && !t.hasRights(by, e.Write)
+	a.doubtful = a.doubtful || t.sharesWithdrawnAnswer(e)
 	// A later copy need say nothing of a booking that is archived.
 	if a.doubtful = a.doubtful || t.isArchived(b) && t.record(e.Write.ID).commit < e.Commit; !isEdit && ownerNamedIn(e) != by.Name {
 		return
@@ -196,6 +197,13 @@ func (t *Telling) fileCopy(e *client.Entry, b *record, mislabelled bool) {
 		}
 	}
 	t.add(p, a)
+}
+
+// sharesWithdrawnAnswer reports whether a copy shares the answer of one under whose name a different write has committed.
+// Only a thief who was shown the author's token can sign both, and he could as well acknowledge that answer.
+func (t *Telling) sharesWithdrawnAnswer(e *client.Entry) bool {
+	id := t.entries[e.Commit-1].Write.ID // for a step, that of its plan
+	return e.AnswerOf != nil && slices.ContainsFunc(t.entries, func(o *client.Entry) bool { return o.Position == *e.AnswerOf && o.Write.ID != id })
 }
 
 func (t *Telling) fileMarks(e *client.Entry) {
