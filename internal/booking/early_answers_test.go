@@ -247,3 +247,17 @@ func TestARetryWhoseFirstAnswerHasComeInAReceiptIsNeverPast(t *testing.T) {
 	list := listOf(camp.view, state.Filter{Window: state.Window{End: state.MinuteMax}}, 150)
 	equal(t, "a change that is not past", len(list) == 1 && !list[0].Past, true)
 }
+
+func TestTheReceiptOfALostBookUndoesNoWaitingHandover(t *testing.T) {
+	f := newFire(t)
+	far := f.leave("camp")
+	far.send("d:1", wants("A60-120").from(dispatcher), "booked A60-120")
+	far.send("d:2", Request{Op: Amend, By: dispatcher, Booking: "d:1", For: ana.Name}, "booked A60-120")
+	f.do("b:1", wants("A60-120").from(ben), "booked A60-120")
+	camp := f.leave("camp")
+	camp.hears(far.waiting[0])
+	camp.hears(far.waiting[1])
+	equal(t, "it is shown without a new replay", camp.takes(far.commitNext()), false)
+	row, _ := camp.view.Row("d:1")
+	equal(t, "the owner", row.Owner, ana.Name)
+}
