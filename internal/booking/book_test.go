@@ -204,7 +204,7 @@ func TestAnAmendOutlivesItsLostBook(t *testing.T) {
 		"a release whose time is taken leaves the book lost": func(f *fire) {
 			camp := lose(f)
 			camp.send("a:2", releaseOf("a:1", 90), "applied A60-90")
-			camp.returns("rejected held", "applied")
+			camp.returns("rejected held", "rejected unknown_booking")
 			f.holds("a:1", "")
 			f.do("a:3", wants("B60-120").of("a:1"), "booked B60-120")
 		},

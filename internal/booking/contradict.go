@@ -46,7 +46,7 @@ func (r *Request) contradicts(res *state.Result) bool {
 func (r *Request) couldNotLeave(e state.Effect) bool {
 	switch {
 	case editsRow(&e) && e.Booking == "":
-		return r.Op != Book || e.Crew != r.Crew || e.Incident != r.Incident || e.Request != r.Number
+		return r.Op != Book || e.Crew != r.Crew || e.Incident != r.Incident || !r.couldNumber(e.Request)
 	case e.Kind == state.PutWant && len(e.Want.Asked) > 0:
 		same := func(a, b state.Slot) bool { return a.Window == b.Window && fold.Same(a.Resource, b.Resource) }
 		return !slices.EqualFunc(e.Want.Asked, r.asked(), same)

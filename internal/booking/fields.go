@@ -299,7 +299,7 @@ func (r *Request) readHint(tag uint8, value string) bool {
 		return setIf(&r.Shown.Code, value, len(value) == codeBytes && (len(r.Shown.Slots) > 0 || r.Op == Plan))
 	case tagLines:
 		lines := in.Lines(r.Lines)
-		return setIf(&r.Lines, lines, in.Done() && len(lines) > 0 && r.Op.IsEdit())
+		return setIf(&r.Lines, lines, in.Done() && len(lines) > 0 && r.HasLines(PastLevel))
 	case tagReplaces:
 		scope := changes.ReadScope(&in)
 		return setIf(&r.Replaces, scope, in.Done() && !scope.IsZero() && r.Op.shows())

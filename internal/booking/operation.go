@@ -93,7 +93,7 @@ func (o Op) shows() bool { return o.IsStep() || o == Plan }
 // IsStep reports whether the operation makes or edits one booking, and so can be a step of a plan.
 func (o Op) IsStep() bool { return o.books() || o == Cancel || o == Release }
 
-// IsEdit reports whether the operation can be superseded, and so has lines. A cancel never is.
+// IsEdit reports whether the operation can be superseded. A cancel never is.
 func (o Op) IsEdit() bool {
 	_, ok := operations[o].operation.(overwriter)
 	return ok || o == Plan

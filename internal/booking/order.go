@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"emberline/internal/bayou"
+	"emberline/internal/release"
 	"emberline/internal/state"
 )
 
@@ -41,6 +42,12 @@ func orderID(plan, step string) string {
 		return plan
 	}
 	return step
+}
+
+// HasLines reports whether a request takes a place on its session's lines. Besides the edits that can be superseded,
+// those are the writes that can speak of a request after another has.
+func (r *Request) HasLines(level release.Level) bool {
+	return r.Op.IsEdit() || level >= PastLevel && (r.Op == Cancel || r.Op == Book && r.Number != "")
 }
 
 // precedes reports whether one session has made the request before another.

@@ -255,5 +255,5 @@ func TestASecondReleaseRevivesWhatTheFirstCouldNot(t *testing.T) {
 	camp.send("a:2", releaseOf("a:1", 180), "applied A80-180")
 	camp.send("a:3", releaseOf("a:1", 120), "applied A80-120")
 	f.do("b:1", wants("A160-220").from(ben), "booked A160-220")
-	camp.returns("rejected held", "applied", "applied A80-120")
+	camp.returns("rejected held", "rejected unknown_booking", "applied A80-120")
 }

@@ -92,7 +92,7 @@ func (r *Request) WithStepIDs(id string) *Request {
 func (r *Request) OrderID(id string) string {
 	found := ""
 	for i := range r.Steps {
-		if s := &r.Steps[i]; !s.Op.IsEdit() {
+		if s := &r.Steps[i]; !s.HasLines(PastLevel) {
 			continue
 		} else if found != "" && state.ClientOf(found) != state.ClientOf(s.ID) {
 			return id + "/"

@@ -167,7 +167,7 @@ func (t *trial) run(rs *Rules, w *bayou.Write, steps []Step) (results []state.Re
 }
 
 // Rival implements state.Reader. A later step may yet end the rival, so firstFilled looks for those once all have run.
-func (*trial) Rival(*state.Row) (booking string, fills bool) { return "", false }
+func (*trial) Rival(*state.Row, bool) (booking string, fills bool) { return "", false }
 
 // firstFilled returns the first step that has given its booking a request which another fills, or -1.
 func (t *trial) firstFilled(steps []Step) int {
@@ -182,7 +182,10 @@ func (t *trial) firstFilled(steps []Step) int {
 		if was, _ := t.Reader.Row(s.Booking); row.Status != state.StatusActive || was.Status == state.StatusActive && was.Incident == row.Incident {
 			return false
 		}
-		rival, fills := t.Reader.Rival(&row)
+		rival, fills := t.Reader.Rival(&row, s.storesRequests())
+		if !fills && s.Op == Book && s.storesRequests() && row.Incident == s.Incident {
+			rival, fills = s.rival(t.Reader, s.ID) // its request may be in another incident
+		}
 		_, changed := t.rows[rival]
 		return fills && !changed || fillers[row.RequestKey()] > 1
 	})

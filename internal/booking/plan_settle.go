@@ -28,7 +28,7 @@ func (rs *Rules) settle(r state.Reader, w *bayou.Write, req *Request, res *state
 		if !step.Outcome.Repeats() {
 			work += rs.conclude(r, stepWrite(w, s), &s.Request, speakers[i], step)
 			if s.Alternative == wanted && s.Op == Book {
-				addWant(step, &s.Request, res.Cause)
+				rs.editRequests(r, stepWrite(w, s), &s.Request, step, res.Cause)
 			}
 			if slots := contested[s.ID]; len(slots) > 0 && !state.SameSlots(slots, step.Slots()) {
 				step.Add(state.Contest).Slots = slots

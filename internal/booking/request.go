@@ -83,11 +83,12 @@ type Request struct {
 	// Rules.Decide sets these.
 	timing
 	inPlan  inPlan
-	stated  string   // a book's own id, if a receipt has stated its row before the book has come
-	twins   []string // of which it names one ambiguously; see resolve
-	looked  int      // earlier edits of its row
-	failed  uint8    // Plan: the step that its cause is about
-	instead *Request // the step that has taken effect on the booking in its place; see speakers
+	stated  string            // a book's own id, if a receipt has stated its row before the book has come
+	meant   *state.RequestRow // Book: its meantRequest, if it gives a number
+	twins   []string          // of which it names one ambiguously; see resolve
+	looked  int               // earlier edits of its row
+	failed  uint8             // Plan: the step that its cause is about
+	instead *Request          // the step that has taken effect on the booking in its place; see speakers
 
 	siblings       []uint32 // for a step of a pending retry, the NameHash of each step's id
 	placedInStream bool     // its stream and number act as one more line, as for an old write

@@ -129,7 +129,7 @@ func (r *Request) readTicket(id string, ticket Ticket) bool {
 	in := state.ReadRow(string(ticket[1+ticketCheckBytes:]))
 	r.Lines = in.Lines(nil)
 	attributes := in.Attributes()
-	in.Require(r.Op.IsEdit() || len(r.Lines) == 0)
+	in.Require(r.HasLines(PastLevel) || len(r.Lines) == 0)
 	for fields := state.ReadRow(attributes); in.Done() && fields.Rest() != ""; {
 		tag, value := fields.Byte(), fields.Text()
 		in.Require(slices.Contains(ticketTags, tag) && len(value) <= planShownMax && r.readField(tag, value))

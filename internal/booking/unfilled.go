@@ -1,62 +1,307 @@
 package booking
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
 	"emberline/internal/bayou"
+	"emberline/internal/fold"
 	"emberline/internal/state"
 )
 
-// One request gets one booking. This file has that rule, and says when a result records what a request still needs.
+// A request's need is the last word of its owner or a dispatcher. This file says which writes are such words, and
+// adds the request's new row to their results. spec/requests.md has the rules, and journal/stored-requests.md the reasons.
 
-// isFilled reports whether another booking fills the request of a row.
-func isFilled(r state.Reader, row *state.Row) bool {
-	_, fills := r.Rival(row)
-	return fills
-}
-
-// rival is Reader.Rival for the booking that the write with some id would leave.
-func (r *Request) rival(view state.Reader, id string) (booking string, fills bool) {
-	row := state.Row{ID: id, Request: r.Number}
-	if r.Op != Book {
-		if row, _ = view.Row(r.Booking); r.Op == Cancel || row.Status != state.StatusLost && r.Sets&IncidentPart == 0 {
-			return "", false
-		}
-	}
-	setIf(&row.Incident, r.Incident, r.Op == Book || r.Sets&IncidentPart != 0)
-	return view.Rival(&row)
-}
+// storesRequests reports whether the rules level is one at which the rules read and state the rows of requests.
+func (r *Request) storesRequests() bool { return r.keepsPast }
 
 // leavesWant reports whether a book that is rejected for a cause still needs a unit.
 func leavesWant(c state.Cause) bool {
 	return c.AboutSlots() || c == state.CauseAmbiguous || c == state.CauseFilled
 }
 
-// want adds to a result the requests that its write has left unfilled or withdrawn.
-func want(r state.Reader, w *bayou.Write, req *Request, res *state.Result) {
-	failed := res.Outcome == state.Rejected && leavesWant(res.Cause) && len(req.Needs) > 0
-	switch {
-	case failed && (req.Op == Book || req.mayRevive(r)):
-		addWant(res, req, res.Cause)
-	case res.Outcome == state.Booked && len(req.Divert) > 0:
-		for i := range len(res.Effects) {
-			if e := &res.Effects[i]; e.Kind == state.PutBooking && e.Status == state.StatusDiverted {
-				wantDiverted(r, res, e.Row(w.ID, res.By))
-			}
+// A requestEdit is a book or an edit of a booking whose result is known, with the request of that booking.
+type requestEdit struct {
+	r   *editedRows
+	w   *bayou.Write
+	req *Request
+	res *state.Result
+
+	before, after state.Row        // of the booking
+	was, now      state.RequestRow // under the labels that the write leaves the request
+	spoke         bool             // now has to be stated
+}
+
+// editedRows is a state with the rows that the write at hand has left so far, since several steps of a plan may be about one request.
+type editedRows struct {
+	state.Reader
+	bookings []state.Row
+	requests []state.RequestRow
+}
+
+func (x *editedRows) clear() { *x = editedRows{bookings: x.bookings[:0], requests: x.requests[:0]} }
+
+// Row implements state.Reader.
+func (x *editedRows) Row(id string) (state.Row, bool) {
+	for _, row := range slices.Backward(x.bookings) {
+		if row.ID == id {
+			return row, true
 		}
-	case res.Outcome == state.Applied && (req.Op == Cancel || req.Op == Release) && req.withdraws(r):
-		if row, _ := r.Row(req.Booking); len(res.Effects) == 1 && !res.Effects[0].Changed {
-			restateNotice(r, res, &row, "") // the withdrawal brings the row back too
+	}
+	return x.Reader.Row(id)
+}
+
+// Request implements state.Reader.
+func (x *editedRows) Request(number string, l state.Labels) state.RequestRow {
+	for _, q := range slices.Backward(x.requests) {
+		if q.Owner == l.Owner && state.NumberKey(q.Number) == state.NumberKey(number) && fold.Same(q.Incident, l.Incident) {
+			return q
 		}
-		res.Add(state.PutWant)
+	}
+	return x.Reader.Request(number, l)
+}
+
+// editRequests adds to a result what its write has done to requests. The cause is the result's own, or for a step that of its plan.
+func (rs *Rules) editRequests(r state.Reader, w *bayou.Write, req *Request, res *state.Result, cause state.Cause) {
+	if !req.Op.IsStep() {
+		return
+	} else if !req.storesRequests() {
+		wantAtLevel3(r, w, req, res, cause)
+		return
+	}
+	rs.edited.Reader = r
+	e := requestEdit{r: &rs.edited, w: w, req: req, res: res}
+	if req.Op != Book {
+		e.before, _ = e.r.Row(req.Booking)
+	}
+	e.after = e.before
+	for i := range len(res.Effects) {
+		if effect := &res.Effects[i]; effect.Kind != state.PutBooking || !effect.Changed {
+			continue
+		} else if row := effect.Row(w.ID, res.By); row.ID == cmp.Or(req.Booking, w.ID) {
+			e.after = row
+		} else if slices.Contains(req.Divert, row.ID) {
+			e.divert(row)
+		}
+	}
+	if e.after.ID == "" || req.Op == Book && req.Number == "" && e.after.Status == state.StatusActive {
+		return
+	}
+	e.r.bookings = append(e.r.bookings, e.after)
+	if req.Op == Book {
+		e.book(cause)
+	} else {
+		e.edit(cause)
+	}
+	e.state()
+}
+
+// divert gives the request of a diverted booking the time that it has lost.
+func (e requestEdit) divert(row state.Row) {
+	if lost, ok := lostTo(e.r, &row); ok {
+		e.after = row
+		e.find(e.r.Request(numberOf(&row), row.Labels))
+		e.need(lost)
+		e.state()
 	}
 }
 
-func addWant(res *state.Result, req *Request, cause state.Cause) {
-	w := &res.Add(state.PutWant).Want
-	w.Cause, w.Urgent = cause, req.Pressing || req.Urgent
-	SetNeeds(w, req.Needs)
+// lostTo returns the time that a diverted booking no longer has in its new row.
+func lostTo(r state.Reader, now *state.Row) (w state.Want, ok bool) {
+	was, _ := r.Row(now.ID)
+	lost := since(was.Slots, state.EndOf(now.Slots))
+	for i := range lost {
+		lost[i].Choice = 0
+	}
+	return state.Want{Booking: now.ID, Cause: state.CauseDiverted, Asked: lost}, len(lost) > 0 && now.Status == state.StatusDiverted
+}
+
+func (e *requestEdit) book(cause state.Cause) {
+	r, req := e.r, e.req
+	e.find(r.Request(numberOf(&e.after), e.after.Labels))
+	meant, standing := e.was, r.Standing(e.w.ID)
+	if req.meant != nil {
+		meant = r.Request(req.meant.Number, req.meant.Labels)
+	}
+	elsewhere := !fold.Same(meant.Incident, e.after.Incident)
+	cancelled := standing.IsCancelledFor(req.By.Name) || standing.IsCancelledFor(e.after.Owner)
+	switch {
+	case cancelled:
+		if leavesWant(cause) || cause == state.CauseCancelled || e.after.Status == state.StatusCancelled {
+			e.cut(0)
+		}
+	case e.after.Status == state.StatusActive:
+		if elsewhere {
+			e.move(meant, state.Labels{Owner: meant.Owner, Crew: meant.Crew, Incident: e.after.Incident})
+		} else if e.now.MovedTo != nil { // this is a new request under the old one's number
+			e.now.MovedTo, e.spoke = nil, true
+		}
+	case !leavesWant(cause), cause == state.CauseFilled && (elsewhere || e.isRadioedIn()):
+	default:
+		if elsewhere && meant.Owner == e.after.Owner {
+			e.move(meant, e.after.Labels)
+		}
+		e.ask(cause)
+	}
+}
+
+// isRadioedIn reports whether a dispatcher's book only repeats another's, which it names by its id, and which has been made.
+func (e *requestEdit) isRadioedIn() bool {
+	named, _ := e.r.Row(e.after.Request)
+	by := e.req.By
+	return (named.Status == state.StatusActive || named.Status == state.StatusCancelled) && by.Rights >= state.Dispatcher &&
+		by.Name != named.Owner && (e.after.Owner == by.Name || e.after.Owner == named.Owner)
+}
+
+func (e *requestEdit) edit(cause state.Cause) {
+	req, before, after := e.req, &e.before, &e.after
+	e.find(requestOf(e.r, before))
+	if !mayEdit(before, req) {
+		return
+	}
+	if !fold.Same(before.Incident, after.Incident) || after.Owner != before.Owner && before.Status == state.StatusLost {
+		to := after.Labels
+		if before.Status != state.StatusLost { // a crew whose unit is handed to another keeps its need
+			to.Owner, to.Crew = e.was.Owner, e.was.Crew
+		}
+		if e.was.IsStored() || before.Request != "" {
+			e.move(e.was, to)
+		}
+	}
+	made := before.Status == state.StatusActive || before.Status == state.StatusCancelled
+	if made && before.Request == "" && !e.now.IsStored() && !(req.Op == Cancel && slices.ContainsFunc(req.Lines, state.Line.FollowsAnother)) {
+		return // as with most bookings, nothing else is known of its request; see limit
+	}
+	applied := e.res.Outcome == state.Applied
+	switch {
+	case req.Op == Amend:
+		e.amend(cause)
+	case req.Op == Release && (applied || cause == state.CauseCancelled || cause == state.CauseUnknownBooking):
+		e.cut(max(req.changesFrom(e.r.Season().Before), 1))
+	case req.Op == Cancel && applied:
+		// If somebody else takes a booking away, its owner needs a unit all the same. That may be withdrawn like any listed request.
+		if !made || before.Owner == req.By.Name || before.Status == state.StatusCancelled && e.now.Booking == before.ID {
+			e.cut(0)
+		}
+	}
+}
+
+// amend lets an amend replace a need that is open, if its crew goes by it. One that was refused has changed nothing.
+func (e *requestEdit) amend(cause state.Cause) {
+	req, status := e.req, e.after.Status
+	shown := len(req.Shown.Slots) > 0
+	switch open := e.now.IsOpen(e.r.Season().Before); {
+	case len(req.Needs) == 0:
+	case shown && status == state.StatusLost && leavesWant(cause):
+		e.ask(cause)
+	case open && e.res.Outcome == state.Booked && status == state.StatusActive && cause != state.CauseSuperseded,
+		open && shown && status == state.StatusLost && cause == state.CauseUnknownBooking,
+		open && shown && status == state.StatusDiverted && cause == state.CauseCancelled:
+		booking, labels := e.now.Booking, e.now.Labels
+		e.ask(e.now.Cause)
+		e.now.Booking, e.now.Labels = booking, labels
+	}
+}
+
+func (e *requestEdit) find(q state.RequestRow) { e.was, e.now = q, q }
+
+// move takes a request to other labels. A need that is open there already stays.
+func (e *requestEdit) move(from state.RequestRow, to state.Labels) {
+	if from.Owner == to.Owner && fold.Same(from.Incident, to.Incident) {
+		return
+	}
+	closed := e.r.Season().Before
+	e.find(e.r.Request(from.Number, to))
+	if e.now.MovedTo, e.spoke = nil, true; !e.now.IsOpen(closed) && from.IsOpen(closed) {
+		e.now.Want, e.now.Labels = from.Want, to
+	}
+	from.Want, from.MovedTo = state.Want{}, &to
+	e.res.Add(state.PutRequest).RequestRow, e.r.requests = &from, append(e.r.requests, from)
+}
+
+func (e *requestEdit) word(until state.Minute) state.Word {
+	return state.Word{By: e.req.By.Name, ID: e.req.orderID, Lines: slices.DeleteFunc(slices.Clone(e.req.Lines), IsAfterOld), Until: until}
+}
+
+// limit returns RequestRow.Limit for the write. The cancel of a booking without a number mostly leaves no row, but is that booking's version.
+func (e *requestEdit) limit() state.Minute {
+	word := e.word(0)
+	if named, _ := e.r.Row(e.after.Request); named.Status == state.StatusCancelled && named.Owner == word.By && e.after.Owner == word.By &&
+		state.CountedBefore(word.ID, named.Version) {
+		return 0
+	}
+	return e.now.Limit(word)
+}
+
+// ask makes the write's needs those of the request, as far as its author's later words leave them.
+func (e *requestEdit) ask(cause state.Cause) {
+	limit := e.limit()
+	if limit == 0 {
+		return
+	}
+	want := state.Want{Booking: e.after.ID, Cause: cause, Urgent: e.req.Pressing || e.req.Urgent}
+	SetNeeds(&want, needsBefore(e.req.Needs, limit))
+	e.need(want)
+	if e.req.Op != Book || e.req.Number != "" { // or else nothing can precede it
+		e.now.Record(e.word(0))
+	}
+}
+
+// need replaces the request's need. An urgent request stays so until it is withdrawn.
+func (e *requestEdit) need(want state.Want) {
+	want.Urgent = len(want.Asked) > 0 && (want.Urgent || e.now.Urgent && e.now.IsOpen(e.r.Season().Before))
+	e.now.Want, e.now.Labels, e.now.MovedTo, e.spoke = want, e.after.Labels, nil, true
+}
+
+// cut ends the request's need at a minute, unless a later word of the author has replaced it. Zero withdraws it.
+func (e *requestEdit) cut(at state.Minute) {
+	if e.limit() == 0 {
+		return
+	}
+	if SetNeeds(&e.now.Want, needsBefore(NeedsOf(&e.now.Want), at)); !e.now.IsOpen(e.r.Season().Before) {
+		e.now.Want = state.Want{Booking: e.after.ID}
+	}
+	e.now.Record(e.word(at))
+	e.spoke = true
+}
+
+func needsBefore(needs []Need, end state.Minute) (rest []Need) {
+	for _, n := range needs {
+		if n.End = min(n.End, end); n.Start < n.End {
+			rest = append(rest, n)
+		}
+	}
+	return rest
+}
+
+// state adds the request's row to the result, as a PutWant if that says the same to every replica, since it costs a far link much less.
+func (e *requestEdit) state() {
+	res, closed := e.res, e.r.Season().Before
+	// Such a row withdraws its request by itself.
+	ends := e.after.Request == "" && e.after.Status == state.StatusCancelled && e.after.Version == e.w.ID && e.was.IsStored()
+	if !e.spoke && !ends {
+		return
+	}
+	if len(res.Effects) == 1 && !res.Effects[0].Changed {
+		restateNotice(e.r, res, &e.after, "") // a second effect brings a forgotten row back
+	}
+	e.r.requests = append(e.r.requests, e.now)
+	short, want := e.was, e.now.Want
+	word, ordered := state.Word{By: res.By, ID: e.w.ID, Lines: res.Lines()}, slices.ContainsFunc(res.Effects, func(e state.Effect) bool { return e.Kind == state.Order })
+	if !ordered {
+		word.Lines = slices.DeleteFunc(e.word(0).Lines, func(l state.Line) bool { return !l.FollowsAnother() })
+	}
+	short.Hear(want, &e.after, word)
+	if ends || !short.Equal(&e.now) || e.was.IsOpen(0) && !e.was.IsOpen(closed) {
+		res.Add(state.PutRequest).RequestRow = new(e.now)
+		return
+	}
+	if !ordered && len(word.Lines) > 0 {
+		res.Add(state.Order).Lines = word.Lines
+	}
+	setIf(&want.Booking, "", want.Booking == cmp.Or(e.req.Booking, e.w.ID))
+	res.Add(state.PutWant).Want = want
 }
 
 // wantedAlternative returns the one whose books a rejected plan leaves unfilled, or -1. A crew that would have given
@@ -72,36 +317,35 @@ func (r *Request) wantedAlternative(res *state.Result) int {
 	return n
 }
 
-// mayRevive reports whether an amend is tried although its book was lost.
-func (r *Request) mayRevive(view state.Reader) bool {
-	row, _ := view.Row(r.Booking)
-	return r.revives(&row)
-}
-
 func (r *Request) revives(row *state.Row) bool {
 	return row.Status == state.StatusLost && r.Keep && len(r.Needs) > 0 && (r.By.Name == row.Owner || r.By.Name == row.By)
 }
 
-// withdraws reports whether a cancel or a release says that a request is no longer needed. If somebody else
-// takes an active booking away, its owner may need it all the same.
-func (r *Request) withdraws(view state.Reader) bool {
-	row, _ := view.Row(r.Booking)
+// wantAtLevel3 is editRequests for the levels at which the rules don't read a request's row.
+func wantAtLevel3(r state.Reader, w *bayou.Write, req *Request, res *state.Result, cause state.Cause) {
+	row, _ := r.Row(req.Booking)
+	withdraws := row.Status != 0 && mayEdit(&row, req)
 	if row.Status == state.StatusActive || row.Status == state.StatusCancelled {
-		return row.Request != "" && row.Owner == r.By.Name
+		withdraws = row.Request != "" && row.Owner == req.By.Name
 	}
-	return row.Status != 0 && mayEdit(&row, r)
-}
-
-// wantDiverted adds the time that a booking no longer has in its new row.
-func wantDiverted(r state.Reader, res *state.Result, now state.Row) {
-	was, _ := r.Row(now.ID)
-	lost := since(was.Slots, state.EndOf(now.Slots))
-	for i := range lost {
-		lost[i].Choice = 0
-	}
-	if len(lost) > 0 {
-		e := &res.Add(state.PutWant).Want
-		e.Booking, e.Cause, e.Asked = now.ID, state.CauseDiverted, lost
+	switch {
+	case res.Outcome == state.Rejected && leavesWant(cause) && (req.Op == Book || req.revives(&row)):
+		want := &res.Add(state.PutWant).Want
+		want.Cause, want.Urgent = cause, req.Pressing || req.Urgent
+		SetNeeds(want, req.Needs)
+	case res.Outcome == state.Booked && len(req.Divert) > 0:
+		for i := range len(res.Effects) {
+			if e := &res.Effects[i]; e.Kind != state.PutBooking {
+				continue
+			} else if lost, ok := lostTo(r, new(e.Row(w.ID, res.By))); ok {
+				res.Add(state.PutWant).Want = lost
+			}
+		}
+	case res.Outcome == state.Applied && withdraws:
+		if len(res.Effects) == 1 && !res.Effects[0].Changed {
+			restateNotice(r, res, &row, "") // the withdrawal brings the row back too
+		}
+		res.Add(state.PutWant)
 	}
 }
 

@@ -86,7 +86,7 @@ func TestOneRequestGetsOneUnit(t *testing.T) {
 			camp.returns("rejected held")
 			f.do("hq:1", wants("C60-120").numbered("E-7").byDispatchFor(ana), "booked C60-120")
 			camp.waiting = edits
-			camp.returns("rejected filled", "applied")
+			camp.returns("rejected filled", "rejected unknown_booking")
 		},
 		"after an archive, unless the booking lies in it": func(f *fire) {
 			f.do("a:1", wants("A60-120").numbered("E-7"), "booked A60-120")
@@ -130,7 +130,7 @@ func TestUnfilledRequestsAreListed(t *testing.T) {
 			f.do("b:2", wants("A80-120").numbered("E-7").from(ben), "rejected held")
 			f.do("b:3", ending("b:2", ben), "applied")
 			f.do("b:4", ending("a:1", ben), "applied")
-			f.unfilled("E-7 ana A60-120 held")
+			f.unfilled("e-7 ana A70-120 held")
 			f.do("hq:2", ending("a:1", dispatcher), "applied")
 			f.unfilled()
 			f.do("a:2", wants("A90-120").numbered("E-7"), "rejected held")

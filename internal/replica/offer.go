@@ -231,7 +231,7 @@ func (o *offers) place(r *booking.Request, w *accepted, held *booking.Request, f
 	r.Follows(o.follows)
 	r.DrawSecret(tables, sv.Rand)
 	sv.steward.nameServer(r)
-	if r.Op.IsEdit() {
+	if r.HasLines(sv.db.level()) {
 		r.Lines = o.call.Session.Place(r.OrderID(w.id), o.first, sv.newLine)
 	}
 	if final { // so this copy decides nothing, and must not claim a cover that may be broken

@@ -11,7 +11,12 @@ const (
 	reaches                       // see reach.go
 	requests                      // see requests.go
 	sightings                     // see sighting.go
+	needs                         // see request_row.go
+	origins                       // see requests.go
 	extraKinds
+
+	// extrasInBase is how many kinds a base has among its records. Earlier releases read those.
+	extrasInBase = needs
 )
 
 func (kind extraKind) part() partKind { return firstExtra + partKind(kind) }

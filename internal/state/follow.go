@@ -175,8 +175,8 @@ func (f *follower) applyUsual(s *followStep, commit uint64) bool {
 		f.fillIn(s.key, &f.later.notice, new(f.stamp(s, commit)))
 		f.post(s.key, &f.later.notice)
 	}
-	if f.later.wanted != "" {
-		f.addWant(wantRow{commit, s.key, f.record(s.key).owner, f.later.wanted})
+	if f.later.hasWant {
+		f.hearWant(nil, s.key, &f.later.want, Word{By: f.by(s), ID: f.id(s)})
 	}
 	if s.has(formTarget) && s.outcome != Duplicate {
 		f.noteEdit(s.key, commit)
@@ -205,11 +205,11 @@ func (f *follower) stamp(s *followStep, commit uint64) stamp {
 func (f *follower) changeRow(s *followStep, own *record) bool {
 	e, status := entry{record: *own}, Status(s.row%rowChanged)
 	if s.key != s.own {
-		if f.ledger.load(s.key, &e); !e.hasRow() || e.parts[requests.part()] != "" {
+		if f.ledger.load(s.key, &e); !e.hasRow() || e.parts[requests.part()] != "" || e.parts[needs.part()] != "" && status == StatusCancelled {
 			return false
 		}
 	}
-	if !f.exchangeClaims(s, &e) {
+	if (s.key != s.own || !s.has(formCounted)) && hasMixedCase(f.booking(s)) || !f.exchangeClaims(s, &e) {
 		return false
 	}
 	if e.status == StatusActive && status == StatusActive && isWithin(f.granted, f.released) {

@@ -7,7 +7,7 @@ type laterEffects struct {
 	resource  Resource
 	hasNotice bool // and it is yet to be posted
 	notice    Notice
-	wanted    string // the fields of its PutWant, if it has one
+	hasWant   bool
 	want      Want
 
 	answers     [AnswersMax]Answer
@@ -18,7 +18,7 @@ type laterEffects struct {
 // readLaterEffects reports whether the texts of a commit are well-formed, and say nothing unusual.
 func (f *follower) readLaterEffects(s *followStep) bool {
 	effects := s.effects - s.numberedEffects()
-	if f.later.hasNotice, f.later.wanted = false, ""; !s.has(formTail | formRest | formPut) {
+	if f.later.hasNotice, f.later.hasWant = false, false; !s.has(formTail | formRest | formPut) {
 		return effects == 0 && s.row < rowRare
 	}
 	if !f.readTail(s) {
@@ -29,11 +29,11 @@ func (f *follower) readLaterEffects(s *followStep) bool {
 		switch kind, fields := EffectKind(in.Byte()), in.Text(); {
 		case kind == PutNotice && !f.later.hasNotice && !s.has(formPut) && f.readNotice(s, fields):
 			f.later.hasNotice = true
-		case kind == PutWant && effects == 1 && !s.has(formPut) && s.outcome != Duplicate:
+		case kind == PutWant && effects == 1 && !s.has(formPut|formOrder) && s.outcome != Duplicate:
 			want := ReadRow(fields)
 			want.want(&f.later.want)
 			in.Require(want.Done() && f.later.want.Booking == "")
-			f.later.wanted = fields
+			f.later.hasWant = true
 		default:
 			return false
 		}

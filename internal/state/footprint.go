@@ -110,7 +110,7 @@ func (ts *Touches) service(n resourceNumber) {
 // effect counts any effect as a change to everything, unless its rows are known to be told apart.
 func (ts *Touches) effect(kind EffectKind) {
 	switch kind {
-	case PutBooking, PutNotice, PutWant, Order, CancelBooking, PutResource, Step, Cover, Doubt, Unsettle, Contest:
+	case PutBooking, PutNotice, PutWant, PutRequest, Order, CancelBooking, PutResource, Step, Cover, Doubt, Unsettle, Contest:
 	default:
 		ts.all()
 	}

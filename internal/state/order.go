@@ -88,6 +88,7 @@ func (t Target) spelling() string { return orderPrefixes[t.Table] + t.ID }
 var orderPrefixes = [...]string{BookingTable: "", ResourceTable: "resource/", HoldTable: "hold/"}
 
 // Order records that the write has set some parts of the row of its first effect. It uses Parts and Lines.
+// One without parts only gives its lines to a PutWant.
 const Order EffectKind = 24
 
 // orderTarget returns the row that an Order in c is about.

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"strings"
+	"unicode"
 
 	"emberline/internal/fold"
 )
@@ -32,33 +33,87 @@ func (v *view) setRequest(c *change, e *Effect) {
 	if v.rows.extra(requests, c.booking) != e.Request {
 		v.rows.setExtra(requests, c.booking, []byte(e.Request))
 	}
-	if e.Request != "" && e.Status == StatusActive && len(c.grants) > 0 && !v.season.Archives(e.Slots) {
-		request := v.names.ids.intern(string(appendRequestName(nil, e.Incident, e.Request)))
+	id := cmp.Or(e.Booking, c.id)
+	if (e.Request != "" || hasMixedCase(id)) && e.Status == StatusActive && len(c.grants) > 0 && !v.season.Archives(e.Slots) {
+		name := appendRequestName(nil, e.Incident, e.Request)
+		if e.Request == "" {
+			name = appendRequestName([]byte(mixedCasePrefix), e.Incident, id)
+		}
 		v.names.numbered = true
-		v.rows.setExtra(requests, request, []byte(cmp.Or(e.Booking, c.id)))
+		v.rows.setExtra(requests, v.names.ids.intern(string(name)), []byte(id))
+	}
+	if origin := c.attribute(tagOrigin); origin != "" && e.Changed && e.Status == StatusActive {
+		v.rows.setExtra(origins, c.booking, []byte{origin[0] | byte(v.Origin(id))})
+	}
+	// A cancel of a booking without a number says nothing else of its request, unless that is to stay open.
+	if e.Changed && e.Status == StatusCancelled && v.rows.extra(needs, c.booking) != "" {
+		v.hearWant(c, c.booking, &Want{}, Word{By: c.By, ID: c.id})
 	}
 }
 
+// mixedCasePrefix starts the name of a key like that of a number, for a booking whose id serves as its number and has mixed case.
+// Any other such id is found in lower or in upper case.
+const mixedCasePrefix = "id/"
+
+func hasMixedCase(id string) bool {
+	return !strings.Contains(id, ":") && strings.ContainsFunc(id, unicode.IsUpper) && strings.ContainsFunc(id, unicode.IsLower)
+}
+
+// An Origin says how a booking came about, as far as that decides between two bookings for one request. The numbers are stored.
+type Origin uint8
+
+const (
+	ByDispatch Origin = 1 << iota // a dispatcher has made it under a number
+	WasCovered                    // its book, or an amend of it, was covered and has committed so
+)
+
+// tagOrigin is the attribute of a result that has one.
+const tagOrigin = 10
+
+// SetOrigin adds to the Origin of the booking that the write has made or amended.
+func (r *Result) SetOrigin(o Origin) {
+	r.Attributes = WithAttribute(r.Attributes, tagOrigin, string([]byte{byte(o)}))
+}
+
+// Origin implements Reader.
+func (v *view) Origin(booking string) Origin {
+	return Origin(new(ReadRow(v.rows.extra(origins, v.keyOf(booking)))).Byte())
+}
+
 // Rival implements Reader.
-func (v *view) Rival(row *Row) (booking string, fills bool) {
-	k, fills := v.rival(row)
+func (v *view) Rival(row *Row, anyCase bool) (booking string, fills bool) {
+	k, fills := v.rival(row, anyCase)
 	if k == noKey {
 		return "", false
 	}
 	return v.names.ids.id(k), fills
 }
 
-func (v *view) rival(row *Row) (rival key, fills bool) {
-	numbered, named := noKey, v.keyOf(row.Request)
-	if v.names.numbered {
-		name := appendRequestName(make([]byte, 0, 128), row.Incident, cmp.Or(row.Request, row.ID))
-		numbered = v.keyOf(v.rows.extra(requests, v.keyOf(frozen(name))))
+// mayFill returns the bookings that may fill the request of a row, some of which are noKey.
+func (v *view) mayFill(row *Row, anyCase bool) [5]key {
+	last := func(prefix string) key {
+		if !v.names.numbered {
+			return noKey
+		}
+		name := appendRequestName(append(make([]byte, 0, 128), prefix...), row.Incident, cmp.Or(row.Request, row.ID))
+		return v.keyOf(v.rows.extra(requests, v.keyOf(frozen(name))))
 	}
-	if v.rows.extra(requests, named) != "" {
-		named = noKey // that booking fills another request
+	named := func(id string) key {
+		if k := v.keyOf(id); v.rows.extra(requests, k) == "" { // or else that booking fills another request
+			return k
+		}
+		return noKey
 	}
+	if !anyCase || row.Request == "" || strings.Contains(row.Request, ":") {
+		return [...]key{last(""), named(row.Request), noKey, noKey, noKey}
+	}
+	folded := NumberKey(row.Request)
+	return [...]key{last(""), named(row.Request), named(folded), named(strings.ToUpper(folded)), last(mixedCasePrefix)}
+}
+
+func (v *view) rival(row *Row, anyCase bool) (rival key, fills bool) {
 	rival = noKey
-	for _, k := range [...]key{numbered, named} {
+	for _, k := range v.mayFill(row, anyCase) {
 		switch {
 		case k == noKey || k == v.keyOf(row.ID):
 		case v.serves(k, row.Incident):
@@ -81,7 +136,7 @@ func (v *view) serves(k key, incident string) bool {
 // with the earlier word is shown without slots, as if the other had taken them.
 func (o *Overlay) clearRequest(c *change, e *Effect) {
 	row := e.Row(c.id, c.By)
-	if other, fills := o.rival(&row); !fills || e.Status != StatusActive || o.season.Archives(e.Slots) {
+	if other, fills := o.rival(&row, true); !fills || e.Status != StatusActive || o.season.Archives(e.Slots) {
 		return
 	} else if o.statedAt(other) > c.commit {
 		c.grants = nil

@@ -10,8 +10,8 @@ import (
 	"emberline/internal/fold"
 )
 
-// An Unfilled is a request that no active booking fills. If several of its books got nothing,
-// it is described by the one that comes first in the list, and of those by the earliest.
+// An Unfilled is a request that no active booking fills. If several owners need a unit under one number,
+// it is described by the row that comes first in the list.
 type Unfilled struct {
 	Request string
 	Labels
@@ -35,16 +35,16 @@ type unfilledSearch struct {
 	kinds          kindSet
 	owners         []int8 // by owner: 1 if the filter selects it, -1 if not, and 0 if that is yet to be seen
 
-	loose   []*looseWant
-	byHash  map[uint64][]*looseWant // those of the owners that the filter selects
-	batches map[int32]string        // that have been read
-	work    int
+	loose  []*looseWant
+	byHash map[uint64][]*looseWant // those of the owners that the filter selects
+	work   int
 }
 
-// An openWant is one that has been read, and is neither over, replaced nor withdrawn.
-type openWant struct {
-	wantRow
-	Want
+// An openRow is the row of a request that needs time which is still to come, with the keys of its book and its labels.
+type openRow struct {
+	RequestRow
+	book   key
+	labels owner
 }
 
 // A search stops after unfilledWorkMax, in units of 100 ns, since any number of wants may turn out to be closed or of another kind.
@@ -56,8 +56,8 @@ const (
 // Unfilled implements Reader.
 func (v *view) Unfilled(f UnfilledFilter, now Minute, after Cursor, limit int) (page []Unfilled, next *Cursor) {
 	s := v.searchUnfilled(f, now)
-	described := map[uint64]*openWant{} // by request; nil if there is nothing more to list
-	var listed, passed Cursor           // the places of the last want on the page, and of the last that was looked at
+	described := map[uint64]*openRow{} // by request; nil if there is nothing more to list
+	var listed, passed Cursor          // the places of the last want on the page, and of the last that was looked at
 	for w := range s.inOrder(after) {
 		if s.work > unfilledWorkMax && w.Cursor != passed {
 			return page, &passed
@@ -72,7 +72,7 @@ func (v *view) Unfilled(f UnfilledFilter, now Minute, after Cursor, limit int) (
 			first = s.describing(w.item.request)
 			described[w.item.request] = first
 		}
-		if first == nil || first.booking != w.item.book || first.rank() != w.Rank {
+		if first == nil || first.book != w.item.book || first.rank() != w.Rank {
 			continue
 		}
 		described[w.item.request] = nil
@@ -110,7 +110,7 @@ func (s *unfilledSearch) inOrder(after Cursor) iter.Seq[ranked[*wantSummary]] {
 func (v *view) searchUnfilled(f UnfilledFilter, now Minute) *unfilledSearch {
 	f.Crew, f.Incident = labelKey(f.Crew), labelKey(f.Incident)
 	f.Kind, now = fold.Key(f.Kind), max(now, v.season.Before)
-	s := &unfilledSearch{view: v, UnfilledFilter: f, now: now, kinds: math.MaxUint32, byHash: map[uint64][]*looseWant{}, batches: map[int32]string{}}
+	s := &unfilledSearch{view: v, UnfilledFilter: f, now: now, kinds: math.MaxUint32, byHash: map[uint64][]*looseWant{}}
 	var overlaid []looseWant
 	switch rows := v.rows.(type) {
 	case *Tables:
@@ -124,8 +124,8 @@ func (v *view) searchUnfilled(f UnfilledFilter, now Minute) *unfilledSearch {
 	if f.Labels != (Labels{}) {
 		s.owners = make([]int8, v.names.owners.names.len()+1)
 	}
-	for _, row := range wantRows(string(s.tables.wants.open)) {
-		s.addLoose(&looseWant{wantRow: row, write: noKey})
+	for row := range wantRows(string(s.tables.wants.open)) {
+		s.addLoose(&looseWant{wantRow: row})
 	}
 	for i := range overlaid {
 		s.addLoose(&overlaid[i])
@@ -150,7 +150,7 @@ func (s *unfilledSearch) candidates(from uint64) func(yield func(*wantSummary) b
 	x := s.index
 	var unranked []*wantSummary
 	mayList := func(w *wantSummary) bool {
-		return w.end > s.now && w.kinds&s.kinds != 0 && w.rank >= from && s.selects(w.owner) && (w.withdrawnIn == 0 || int(w.withdrawnIn) > len(s.tables.wants.batches))
+		return w.end > s.now && w.kinds&s.kinds != 0 && w.rank >= from && s.selects(w.owner) && (w.replacedIn == 0 || int(w.replacedIn) > len(s.tables.wants.batches))
 	}
 	for _, w := range s.loose {
 		if mayList(&w.wantSummary) {
@@ -230,86 +230,66 @@ func (s *unfilledSearch) isFilled(w *wantSummary) bool {
 		return false
 	}
 	row.ID, row.Request = s.names.ids.id(w.sibling), s.rows.extra(requests, w.sibling)
-	filler, filled := s.rival(&row)
+	filler, filled := s.rival(&row, true)
 	if filled && s.tables.holder(filler).is(active) {
 		w.sibling = filler
 	}
 	return filled
 }
 
-// rowsOf returns the view's wants and withdrawals of a request, the latest first.
-func (s *unfilledSearch) rowsOf(request uint64) (rows []wantRow) {
-	for _, w := range slices.Backward(s.byHash[request]) {
-		if w.write == noKey || s.known(w.write, s.rows.record(w.write)).Place() == w.place { // or else its receipt has come
-			rows = append(rows, w.wantRow)
+// open returns the open rows that the owners whom the filter may select have under one number, in the order of the list.
+func (s *unfilledSearch) open(request uint64) (open []openRow) {
+	read := map[string]bool{}
+	add := func(w *wantSummary) {
+		name := s.names.owners.name(w.owner)
+		if read[name] {
+			return
 		}
-	}
-	x := s.index
-	for i := x.latest(request); i >= 0; i = x.previous(i) {
-		if w := &x.wants[i]; int(w.batch) < len(s.tables.wants.batches) {
-			if s.batches[w.batch] == "" {
-				s.batches[w.batch] = s.tables.ledger.Shelf.Get(x.batches[w.batch])
-			}
-			in := ReadRow(s.batches[w.batch][w.offset:])
-			rows = append(rows, in.wantRow())
-		}
-	}
-	slices.SortStableFunc(rows, func(a, b wantRow) int { return cmp.Compare(b.place, a.place) })
-	return rows
-}
-
-// open returns the open wants of a request, the latest first.
-func (s *unfilledSearch) open(request uint64) (open []openWant) {
-	replaced, withdrawn := map[key]bool{}, map[string]bool{}
-	for _, row := range s.rowsOf(request) {
-		w, in, name := openWant{wantRow: row}, ReadRow(row.fields), s.names.owners.name(row.owner)
-		if in.want(&w.Want); len(w.Asked) == 0 {
-			withdrawn[name] = true
-		} else if !withdrawn[name] && !replaced[w.booking] && EndOf(w.Asked) > s.now && s.stands(&w) {
-			open = append(open, w)
-		}
-		replaced[w.booking] = true
 		s.work += workPerWant
+		q := s.Request(strings.Clone(s.numberOf(w.book)), s.names.owners.labels(w.owner))
+		book, r := s.find(q.Booking)
+		// Ahead of the log, a row may name a book that is missing, or whose id a different book has won.
+		if read[name] = q.IsStored(); q.IsOpen(s.now) && r.hasRow() && s.requestOf(&wantRow{booking: book, owner: w.owner}) == request {
+			open = append(open, openRow{q, book, s.names.owners.label(labelRow{Labels: q.Labels})})
+		}
 	}
+	for _, w := range s.byHash[request] {
+		add(&w.wantSummary)
+	}
+	for x, i := s.index, s.index.latest(request); i >= 0; i = x.previous(i) {
+		if w := &x.wants[i]; int(w.batch) < len(s.tables.wants.batches) {
+			add(&w.wantSummary)
+		}
+	}
+	slices.SortFunc(open, func(a, b openRow) int {
+		return cmp.Or(cmp.Compare(a.rank(), b.rank()), strings.Compare(a.Booking, b.Booking))
+	})
 	return open
 }
 
-// stands reports whether a want's booking has not been made after all. A book that only repeated another, by naming
-// its id, is withdrawn with that one.
-func (s *unfilledSearch) stands(w *openWant) bool {
-	if w.Cause == CauseFilled {
-		if _, repeated := s.find(s.numberOf(w.booking)); repeated.status == StatusCancelled {
-			return false
-		}
-	}
-	r := s.rows.record(w.booking)
-	return r.hasRow() && r.status >= StatusDiverted && (r.status == StatusDiverted) == (w.Cause == CauseDiverted)
-}
-
-// describing returns the open want that stands for a request among those that the filter selects, or nil.
-func (s *unfilledSearch) describing(request uint64) (first *openWant) {
+// describing returns the first of those that the filter selects, or nil.
+func (s *unfilledSearch) describing(request uint64) *openRow {
 	ofKind := func(slot Slot) bool {
 		kind, _ := s.kindAsked(slot)
 		s.work += 1 + fold.Work(slot.Resource)
 		return kind == s.Kind
 	}
-	open := s.open(request)
-	for i := range open {
-		if w := &open[i]; s.selects(w.owner) && (s.Kind == "" || slices.ContainsFunc(w.Asked, ofKind)) && (first == nil || w.rank() <= first.rank()) {
-			first = w
+	for _, q := range s.open(request) {
+		// A book that has been revived has its unit, whatever its labels are by now.
+		if s.selects(q.labels) && s.rows.record(q.book).status != StatusActive && (s.Kind == "" || slices.ContainsFunc(q.Asked, ofKind)) {
+			return &q
 		}
 	}
-	return first
+	return nil
 }
 
-func (s *unfilledSearch) spell(w *openWant) (u *Unfilled, filled bool) {
-	row := Row{ID: s.names.ids.id(w.booking), Labels: s.names.owners.labels(w.owner), Request: strings.Clone(s.rows.extra(requests, w.booking))}
-	rival, filled := s.rival(&row)
-	w.Booking = row.ID
-	return &Unfilled{cmp.Or(row.Request, row.ID), row.Labels, w.Want, w.place > s.head || rival != noKey}, filled
+func (s *unfilledSearch) spell(q *openRow) (u *Unfilled, filled bool) {
+	number := strings.Clone(s.numberOf(q.book))
+	rival, filled := s.rival(&Row{Labels: q.Labels, Request: number}, true)
+	return &Unfilled{number, q.Labels, q.Want, q.setter != "" || rival != noKey}, filled
 }
 
-// openWants returns all the wants that reach into open time and are not withdrawn, filled or not. Every replica gives the same order.
+// openWants returns the needs of all requests that reach into open time, filled or not. Every replica gives the same order.
 func (t *Tables) openWants() (rows []wantRow) {
 	s, requests := t.searchUnfilled(UnfilledFilter{}, 0), []uint64(nil)
 	for w := range s.candidates(0) {
@@ -317,8 +297,9 @@ func (t *Tables) openWants() (rows []wantRow) {
 	}
 	slices.Sort(requests)
 	for _, request := range slices.Compact(requests) {
-		for _, w := range slices.Backward(s.open(request)) {
-			rows = append(rows, w.wantRow)
+		for _, q := range s.open(request) {
+			q.Booking = ""
+			rows = append(rows, wantRow{q.book, q.labels, string(q.Want.append(nil))})
 		}
 	}
 	return rows

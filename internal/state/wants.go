@@ -1,22 +1,22 @@
 package state
 
 import (
-	"cmp"
 	"encoding/binary"
 	"iter"
+	"strings"
 )
 
-// PutWant says what a request still needs, or that its owner has withdrawn it. It uses Want.
+// PutWant says what the request of a booking needs, or that it is withdrawn; see RequestRow.Hear. It uses Want.
+// From rules level 4 it is the short form of a PutRequest, for the usual cases.
 const PutWant EffectKind = 25
 
 // A Want has the needs of a book that got nothing, or the slots that a divert has taken from a booking.
-// Most replicas never see a write's body, so the result repeats them. No rule reads a want.
+// Most replicas never see a write's body, so the result repeats them.
 type Want struct {
 	Booking string // empty for the one that the result is about
 	Cause   Cause
 	Urgent  bool
-	// Asked has the first choice of each need, as in a Notice. If it is empty, the booking's owner
-	// has withdrawn all its earlier wants for that request.
+	// Asked has the first choice of each need, as in a Notice. If it is empty, nothing is needed.
 	Asked    []Slot
 	Searches string // the rest of those choices that are searches, which only package booking can read
 }
@@ -45,66 +45,63 @@ func (w *Want) rank() uint64 {
 	return routine + uint64(start)
 }
 
-// A wantRow is a PutWant that has been carried out.
+// A wantRow notes that a request has been given a need, or has lost it, so that the list can find its row.
 type wantRow struct {
-	place   uint64 // of its write; see Known.Place
 	booking key
 	owner   owner
-	fields  string // of the effect
+	fields  string // of the Want
 }
 
-func (t *Tables) addWant(w wantRow) {
-	b := binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(t.wants.open, w.place), uint64(w.booking)), uint64(w.owner))
-	t.wants.open = AppendText(b, w.fields)
-	t.wants.endRow(t.ledger.Shelving)
+// spoolWant adds one.
+func (v *view) spoolWant(booking string, labels owner, want *Want) {
+	w := wantRow{v.names.ids.intern(booking), labels, string(want.append(make([]byte, 0, 128)))}
+	switch rows := v.rows.(type) {
+	case *Tables:
+		b := binary.AppendUvarint(binary.AppendUvarint(rows.wants.open, uint64(w.booking)), uint64(w.owner))
+		rows.wants.open = AppendText(b, w.fields)
+		rows.wants.endRow(rows.ledger.Shelving)
+	case *Overlay:
+		before := len(rows.wants)
+		// Its request is named now, since a receipt may give the booking the row of a different book.
+		rows.wants = append(rows.wants, looseWant{w, wantSummary{request: v.requestOf(&w)}})
+		rows.onUndo(func() { rows.wants = rows.wants[:before] })
+	}
 }
 
-// wantRows yields the rows of a batch, each with its offset.
-func wantRows(batch string) iter.Seq2[int, wantRow] {
-	return func(yield func(int, wantRow) bool) {
-		for in := ReadRow(batch); in.Rest() != ""; {
-			if at := in.at; !yield(at, in.wantRow()) {
-				return
-			}
+// wantRows yields the rows of a batch.
+func wantRows(batch string) iter.Seq[wantRow] {
+	return func(yield func(wantRow) bool) {
+		for in := ReadRow(batch); in.Rest() != "" && yield(in.wantRow()); {
 		}
 	}
 }
 
 func (in *RowReader) wantRow() wantRow {
-	return wantRow{in.Uint64(), key(in.Uint32()), owner(in.Uint32()), in.Text()}
+	return wantRow{key(in.Uint32()), owner(in.Uint32()), in.Text()}
 }
 
 // A looseWant is one that no index has, since it is an overlay's or is not in a batch yet.
 type looseWant struct {
 	wantRow
-	write key // in an overlay, the one whose result had it
 	wantSummary
 }
 
-// putWant carries out a PutWant. The booking has its row by now.
-func (v *view) putWant(c *change, e *Effect) {
-	k := v.keyIn(c, cmp.Or(e.Want.Booking, c.Booking()))
-	w := wantRow{c.commit, k, v.rows.record(k).owner, string(e.Want.append(make([]byte, 0, 128)))}
-	switch rows := v.rows.(type) {
-	case *Tables:
-		rows.addWant(w)
-	case *Overlay:
-		w.place = Known{Commit: c.commit, Depth: rows.undo.len() - 1}.Place()
-		before := len(rows.wants)
-		// Its request is named now, since a receipt may give the booking the row of a different book.
-		rows.wants = append(rows.wants, looseWant{w, c.key, wantSummary{request: v.requestOf(&w)}})
-		rows.onUndo(func() { rows.wants = rows.wants[:before] })
-	}
-}
-
-// appendWant appends a want for a base.
+// appendWant appends a want for a base. It begins with the commit of its book, which only earlier releases read.
 func (t *Tables) appendWant(b []byte, w *wantRow) []byte {
-	b = AppendText(binary.AppendUvarint(b, w.place), t.names.ids.id(w.booking))
+	b = AppendText(binary.AppendUvarint(b, uint64(t.record(w.booking).order)), t.names.ids.id(w.booking))
 	return AppendText(AppendText(b, t.names.owners.spelling(w.owner)), w.fields)
 }
 
 // restoreWant is the inverse of appendWant.
 func (t *Tables) restoreWant(in RowReader) bool {
-	t.addWant(wantRow{in.Uint64(), t.names.ids.intern(in.Text()), t.names.owners.spelled(in.Text()), in.Text()})
-	return in.Done()
+	var w Want
+	in.Uint64()
+	about := Row{ID: in.Text(), Labels: t.names.owners.labels(t.names.owners.spelled(in.Text()))}
+	fields := ReadRow(in.Text())
+	fields.want(&w)
+	was := t.Request(strings.Clone(t.numberOf(t.names.ids.intern(about.ID))), about.Labels)
+	q := was
+	q.Hear(w, &about, Word{})
+	t.putRequest(nil, &was, &q)
+	return in.Done() && fields.Done()
 }

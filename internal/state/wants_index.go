@@ -34,8 +34,8 @@ type wantSummary struct {
 	book    key
 	// sibling is a committed booking of the request: at first the want's own, and then the last that was seen to fill it.
 	sibling key
-	// withdrawnIn is not zero if it is withdrawn in tables that have so many batches.
-	withdrawnIn int32
+	// replacedIn is not zero if it is replaced or withdrawn in tables that have so many batches.
+	replacedIn int32
 }
 
 // A kindSet has a bit for each kind that a want may be for. Kinds share bits if there are many.
@@ -43,9 +43,9 @@ type kindSet uint32
 
 type indexedWant struct {
 	wantSummary
-	batch, offset int32
-	earlier       int32 // one more than the previous want in its bucket
-	ownersLast    int32 // the same among those with its labels
+	batch      int32
+	earlier    int32 // one more than the previous want in its bucket
+	ownersLast int32 // the same among those with its labels
 }
 
 const (
@@ -78,13 +78,11 @@ func (t *Tables) wantIndex(now Minute, more int) *wantIndex {
 	var scratch Want
 	for n := len(x.batches); n < len(t.wants.batches) && more > 0; n, more = n+1, more-1 {
 		x.batches = append(x.batches, t.wants.batches[n])
-		for offset, w := range wantRows(t.ledger.Shelf.Get(x.batches[n])) {
+		for w := range wantRows(t.ledger.Shelf.Get(x.batches[n])) {
 			// One that is over or withdrawn matters only for what it says of earlier ones.
 			if s := t.summarize(x, &w, &scratch); s.end > x.from || x.latest(s.request) >= 0 {
-				if len(scratch.Asked) == 0 {
-					x.withdraw(s.request, func(o owner) bool { return t.names.owners.name(o) == t.names.owners.name(w.owner) })
-				}
-				x.add(indexedWant{wantSummary: s, batch: int32(n), offset: int32(offset)})
+				x.replace(s.request, func(o owner) bool { return t.names.owners.name(o) == t.names.owners.name(w.owner) })
+				x.add(indexedWant{wantSummary: s, batch: int32(n)})
 			}
 		}
 	}
@@ -162,13 +160,12 @@ func (x *wantIndex) add(w indexedWant) {
 	}
 }
 
-// withdraw marks one owner's wants of a request, back to that owner's last withdrawal.
-func (x *wantIndex) withdraw(request uint64, owns func(owner) bool) {
+// replace marks one owner's last want of a request.
+func (x *wantIndex) replace(request uint64, owns func(owner) bool) {
 	for i := x.latest(request); i >= 0; i = x.previous(i) {
-		if w := &x.wants[i]; owns(w.owner) && w.withdrawnIn != 0 {
+		if w := &x.wants[i]; owns(w.owner) {
+			w.replacedIn = int32(len(x.batches))
 			return
-		} else if owns(w.owner) {
-			w.withdrawnIn = int32(len(x.batches))
 		}
 	}
 }

@@ -96,10 +96,13 @@ func ownerNamedIn(e *client.Entry) string {
 }
 
 func (m *Model) book(e *client.Entry, own *record, choose chooser) verdict {
-	if op := e.Write.Book; m.isFilled(&booking{id: own.id, request: op.Request}, op.Incident) {
-		return rejected(client.Filled)
-	}
 	m.ask(e)
+	if rival := m.rivalOfBook(e); rival != nil && m.trial == nil {
+		if !outranks(e, rival) || !m.isStillCovered(e) || !same(m.ways(e, e.Write.Book.Needs, nil)[0], m.shownTo(e)) {
+			return rejected(client.Filled)
+		}
+		defer m.yieldRequest(e, rival)
+	}
 	aside := m.setAside(e.Write.Book.Divert)
 	granted := choose(m.ways(e, e.Write.Book.Needs, nil))
 	if m.displace(e, aside, granted); granted == nil {
@@ -113,7 +116,7 @@ func (m *Model) book(e *client.Entry, own *record, choose chooser) verdict {
 // conclude takes the verdict on a record's book.
 func (b *record) conclude(e *client.Entry, v verdict) {
 	op := e.Write.Book
-	b.labels, b.request = labels{ownerNamedIn(e), op.Crew, op.Incident, op.Note}, op.Request
+	b.labels, b.request = labels{ownerNamedIn(e), op.Crew, op.Incident, op.Note}, b.meant.request
 	switch {
 	case v.outcome == client.Booked && slices.Contains(v.causes, client.Superseded):
 		b.status, b.version = cancelled, b.id
@@ -338,9 +341,6 @@ func (m *Model) endAgain(e *client.Entry, b *record) verdict {
 		return rejected(client.Changed)
 	}
 	if by.Rights != crewRights || by.Name == b.owner {
-		if e.Shown == nil || len(e.Shown.Slots) == 0 {
-			b.giveUp()
-		}
 		taken := without(b.slots, m.left(e, b.slots))
 		for _, d := range b.history {
 			if op := d.Write.Amend; e.Write.Release != nil && op != nil && op.Needs != nil && m.bounds(d, e) {
@@ -352,9 +352,28 @@ func (m *Model) endAgain(e *client.Entry, b *record) verdict {
 			if m.touch(b, e.Write.ID, b.status); e.Write.Release != nil {
 				return verdict{outcome: client.Applied, slots: b.slots}
 			}
+		} else if cause := m.whyNothingIsKept(e, b); cause != "" {
+			return rejected(cause)
+		}
+		if e.Shown == nil || len(e.Shown.Slots) == 0 {
+			b.giveUp()
 		}
 	}
 	return verdict{outcome: client.Applied}
+}
+
+// whyNothingIsKept returns the cause for a release whose author counts on a unit until its time, if the booking has none.
+func (m *Model) whyNothingIsKept(e *client.Entry, b *record) client.Cause {
+	unknown := e.Shown == nil || e.Shown.Outcome == ""
+	switch op := e.Write.Release; {
+	case op == nil || op.At.IsZero() || minuteOf(op.At) <= minuteOf(e.AcceptedAt):
+	case b.version != "":
+		return cancelledCause
+	case b.status == refused || !unknown && e.Shown.Outcome == client.Applied && len(e.Shown.Slots) == 0:
+	case b.status == lost && !m.unread[b.owner] && !unknown, e.Result.Cause == unknownBooking:
+		return unknownBooking
+	}
+	return ""
 }
 
 // giveUp sees to it that no amend brings a lost booking back.

@@ -203,7 +203,9 @@ func (m *Model) breaches(e *client.Entry) (causes []client.Cause) {
 		add(client.BreachEdited, same(since(m.shownTo(e), cut), since(slotsOf(e.Result.Slots), cut))) // it has other worked time
 		add(client.BreachEdited, m.overtaken(subject{by.Name, ofBooking, booking.id}, e, shortenedPart) != 0)
 	}
-	add(client.Filled, e.Result.Cause == client.Filled) // which is judged by itself
+	if m.noteMeant(e); e.Result.Cause == client.Filled { // which is judged by itself
+		add(client.Filled, e.Write.Book == nil || m.rivalOfBook(e) != nil && !outranks(e, m.rivalOfBook(e)))
+	}
 	add(client.BreachRetried, own.write != nil || m.isForeign(e))
 
 	h := m.holds[e.Shown.CoveredBy]

@@ -84,11 +84,12 @@ func (m *Model) wanted(needs []client.Need) (slots []slot) {
 
 // wouldGetItsWay reports whether a plain book or amend would get its first choices as the next commit.
 func (m *Model) wouldGetItsWay(e *client.Entry) bool {
+	m.noteMeant(e)
 	m.ask(e)
 	m.late = m.lateUntil(e)
 	b, needs := m.record(targetOf(e.Write)), []client.Need(nil)
 	switch op := e.Write; {
-	case op.Book != nil && !m.isFilled(&booking{id: op.ID, request: op.Book.Request}, op.Book.Incident):
+	case op.Book != nil && m.rivalOfBook(e) == nil:
 		needs = op.Book.Needs
 	case op.Amend != nil && b.status == active && op.Amend.IfVersion == "" && (op.Amend.Incident == nil || !m.isFilled(&b.booking, *op.Amend.Incident)):
 		needs = op.Amend.Needs

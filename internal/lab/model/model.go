@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 
 	"cel.dev/cel-go/cel"
 
@@ -39,8 +40,8 @@ type Model struct {
 	sighted   map[string]int64      // by resource: the latest at of a move
 
 	numbered  map[string][]*record // the books that have given each request number
-	wants     map[request][]want
-	wantCount int
+	wants     map[ownedRequest]want
+	undoWants []func()
 
 	open     minute // the time before has been archived
 	archived uint64 // by this commit
@@ -58,6 +59,8 @@ type Model struct {
 	outdatedSteps map[string]bool // those whose if_version fails on the state before their plan
 	failed        int
 	trial         *trial
+	tried         *client.Write // the write or the step that was tried last
+	found         booking       // as that has found its booking
 }
 
 // A record is what is known under an id.
@@ -72,6 +75,10 @@ type record struct {
 
 	cancelled   bool     // by a dispatcher, before that write committed
 	cancelledBy []string // the crews that did so
+
+	meant      booking // the number and the labels of the request that its book is for
+	byDispatch bool    // a dispatcher has made that book
+	covered    bool    // that book, or an amend of it, was covered and has committed so
 
 	booking
 	booked  []slot        // by its book
@@ -95,7 +102,7 @@ func New() *Model {
 		withdrawn: map[string]uint64{},
 		sighted:   map[string]int64{},
 		numbered:  map[string][]*record{},
-		wants:     map[request][]want{},
+		wants:     map[ownedRequest]want{},
 	}
 }
 
@@ -210,6 +217,7 @@ func (m *Model) execute(e *client.Entry, choose chooser) verdict {
 	v, free := m.takeID(e)
 	if free {
 		m.late, m.spared = m.lateUntil(e), map[string][]slot{e.Write.ID: m.spares(e)}
+		m.noteMeant(e)
 		v = m.try(e, authorOf(e), m.record(e.Write.ID), choose)
 		m.finish(e, v)
 	}
@@ -242,12 +250,19 @@ func (m *Model) finish(e *client.Entry, v verdict) {
 	own.write, own.author, own.commit, own.site = w, by.Name, m.commit, e.Site
 	own.noSlots = v.outcome == client.Rejected && len(v.causes) > 0 && (slices.Contains(slotCauses, v.causes[0]) || v.causes[0] == unknownBooking)
 	if w.Book != nil {
-		if own.conclude(e, v); own.request != "" {
+		if own.conclude(e, v); own.request != "" || !strings.Contains(own.id, ":") {
 			m.numbered[m.numberOf(&own.booking)] = append(m.numbered[m.numberOf(&own.booking)], own)
 		}
 	}
 	m.noteDeed(e, v)
-	m.noteWant(e, v)
+	own.byDispatch = by.Rights != crewRights
+	if v.outcome == client.Booked && e.Shown != nil && e.Shown.CoveredBy != "" && same(m.shownTo(e), v.slots) {
+		m.record(targetOf(w)).covered = true
+	}
+	if b := m.records[targetOf(w)]; b != nil && m.tried != w {
+		m.found = b.booking
+	}
+	m.noteWant(e, m.found, v.outcome, e.Result.Cause)
 }
 
 // Asked returns a write without the wishes that don't tell it from a retry.
@@ -278,6 +293,7 @@ func Asked(w *client.Write) client.Write {
 // try takes the first write under an id.
 func (m *Model) try(e *client.Entry, by client.Author, own *record, choose chooser) verdict {
 	w := e.Write
+	m.tried, m.found = w, m.record(targetOf(w)).booking
 	switch {
 	case m.isRevoked(by):
 		return rejected("token_revoked", "replica_revoked")

@@ -66,6 +66,7 @@ func (m *Model) commitPlan(e *client.Entry) (err error) {
 		if b := m.record(targetOf(steps[i].Write)); b.status != noBooking {
 			m.outdatedSteps[steps[i].Write.ID] = m.changed(&steps[i], b, cmp.Or(b.version, b.id))
 		}
+		m.noteMeant(&steps[i])
 	}
 	v, free := m.takeID(e)
 	if free {
@@ -188,7 +189,8 @@ func (m *Model) wantBooks(e *client.Entry, alternatives [][]client.Entry) {
 	}
 	for _, s := range alternatives[n] {
 		if s.Write.Book != nil && s.Result.Outcome == client.Rejected {
-			m.addWant(m.record(s.Write.ID), s.Write.Book.Needs, e.Result.Cause, false)
+			s.Urgent = false
+			m.noteBook(&s, m.record(s.Write.ID), e.Result.Cause)
 		}
 	}
 }

@@ -54,7 +54,7 @@ func (m *Model) run(steps []client.Entry, chooserOf func(step *client.Entry) cho
 		}
 	}
 	for _, s := range filling {
-		if b := m.record(targetOf(s.Write)); m.hasRival(&b.booking, b.incident) {
+		if b := m.record(targetOf(s.Write)); m.hasRival(&b.booking, b.incident) || s.Write.Book != nil && b.incident == s.Write.Book.Incident && m.rivalOfBook(s) != nil {
 			return &failure{rejected(client.Filled), s}
 		}
 	}
@@ -142,16 +142,17 @@ func (m *Model) findFailure(steps []client.Entry, fits func(*failure) bool) *fai
 func (m *Model) checkpoint(steps []client.Entry) (restore func()) {
 	records, touched := map[*record]record{}, len(m.touched)
 	var undo []func()
+	m.undoWants = nil
 	for i := range steps {
 		w := steps[i].Write
 		ids := []string{w.ID, targetOf(w)}
 		if w.Book != nil {
-			ids, undo = append(ids, w.Book.Divert...), append(undo, keepEntry(m.numbered, m.numberOf(&booking{id: w.ID, request: w.Book.Request})))
+			ids, undo = append(ids, w.Book.Divert...), append(undo, keepEntry(m.numbered, m.numberOf(&m.record(w.ID).meant)))
 		}
 		for _, id := range ids {
 			b := m.record(id)
 			records[b] = *b
-			undo = append(undo, keepEntry(m.edits, subject{authorOf(&steps[i]).Name, ofBooking, id}), keepEntry(m.wants, m.requestOf(b)))
+			undo = append(undo, keepEntry(m.edits, subject{authorOf(&steps[i]).Name, ofBooking, id}))
 			if h := m.holds[id]; h != nil {
 				yields := h.yields
 				undo = append(undo, func() { h.yields = yields })
@@ -167,6 +168,8 @@ func (m *Model) checkpoint(steps []client.Entry) (restore func()) {
 			*b = was
 			m.claim(b, was.slots)
 		}
+		slices.Reverse(m.undoWants)
+		undo, m.undoWants, m.tried = append(undo, m.undoWants...), nil, nil
 		for _, f := range undo {
 			f()
 		}

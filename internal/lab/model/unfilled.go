@@ -3,6 +3,7 @@ package model
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -10,102 +11,220 @@ import (
 	"emberline/client"
 )
 
-// A request is a number within an incident, in the form that all its spellings have in common.
-type request struct{ incident, number string }
-
-func (m *Model) numberOf(b *booking) string {
-	if number := cmp.Or(b.request, b.id); strings.Contains(number, ":") || b.request == "" {
-		return number // ids are exact
-	}
-	return m.fleet.fold(b.request)
-}
-
-// isFilled is hasRival, except that the steps of a plan are asked only after the last.
-func (m *Model) isFilled(b *booking, incident string) bool {
-	return m.trial == nil && m.hasRival(b, incident)
-}
-
-// hasRival reports whether another booking than b is active under its request's number in an incident.
-func (m *Model) hasRival(b *booking, incident string) bool {
-	others := m.numbered[m.numberOf(b)]
-	if named := m.records[b.request]; named != nil && named.request == "" {
-		others = append(slices.Clip(others), named)
-	}
-	return slices.ContainsFunc(others, func(o *record) bool {
-		return o.id != b.id && o.status == active && !m.isArchived(o) && m.fleet.fold(o.incident) == m.fleet.fold(incident)
-	})
-}
-
-// A want is what one book of a request still needs.
+// A want is what one owner needs under a request's number.
 type want struct {
-	client.Unfilled
-	of    *record
-	order int
+	client.Unfilled          // it has no needs once it is withdrawn
+	movedTo         *labels  // if it has been given another incident or owner
+	words           []spoken // that have counted
 }
 
-func (m *Model) requestOf(b *record) request {
-	return request{m.fleet.fold(b.incident), m.numberOf(&b.booking)}
+// An ownedRequest names a want.
+type ownedRequest struct {
+	request
+	owner string
 }
 
-func (m *Model) addWant(b *record, needs []client.Need, cause client.Cause, urgent bool) {
-	needs = slices.Clone(needs)
-	for i, n := range needs { // each keeps only its first choice
-		if needs[i].Resource, needs[i].Else = m.fleet.spelling(n.Resource), nil; n.Resource == "" {
-			needs[i].Else = n.Else[:1]
-		}
+// spoken is a write that has said what a request needs. A release has cut that at some minute, and any other has replaced it.
+type spoken struct {
+	edit
+	author string
+	until  minute
+}
+
+const always = minute(math.MaxInt64)
+
+func (m *Model) keyOf(b *booking, l labels) ownedRequest {
+	return ownedRequest{request{m.fleet.fold(l.incident), m.numberOf(b)}, l.owner}
+}
+
+// setWant is how wants change, so that a plan's trial can be undone.
+func (m *Model) setWant(key ownedRequest, w want) {
+	if was, had := m.wants[key]; m.trial != nil && had {
+		m.undoWants = append(m.undoWants, func() { m.wants[key] = was })
+	} else if m.trial != nil {
+		m.undoWants = append(m.undoWants, func() { delete(m.wants, key) })
 	}
-	m.wantCount++
-	w := want{of: b, order: m.wantCount, Unfilled: client.Unfilled{
-		Request: cmp.Or(b.request, b.id), Incident: b.incident, Owner: b.owner, Crew: b.crew, Needs: needs, Urgent: urgent, Cause: cause, Booking: b.id, State: client.Committed,
-	}}
-	m.wants[m.requestOf(b)] = append(slices.DeleteFunc(m.wants[m.requestOf(b)], func(w want) bool { return w.of == b }), w)
+	m.wants[key] = w
+}
+
+// labelsOfRequest returns the labels under which the request of a booking now is.
+func (m *Model) labelsOfRequest(b *booking) labels {
+	l := b.labels
+	for moves := 0; moves < 8 && b.status != active && m.wants[m.keyOf(b, l)].movedTo != nil; moves++ {
+		l = *m.wants[m.keyOf(b, l)].movedTo
+	}
+	return l
+}
+
+func (w want) reaches(now minute) bool {
+	return slices.ContainsFunc(w.Needs, func(n client.Need) bool { return minuteOf(n.End) > now })
 }
 
 func leavesWant(cause client.Cause) bool {
 	return slices.Contains(slotCauses, cause) || cause == client.Ambiguous || cause == client.Filled
 }
 
-// noteWant follows the first write under an id.
-func (m *Model) noteWant(e *client.Entry, v verdict) {
-	w, by, cause := e.Write, authorOf(e), e.Result.Cause
-	b := m.records[targetOf(w)]
-	needy := v.outcome == client.Rejected && leavesWant(cause)
-	switch {
-	case b == nil || b.status == noBooking:
-	case needy && w.Book != nil:
-		m.addWant(b, w.Book.Needs, cause, e.Urgent)
-	case needy && w.Amend != nil && m.revives(e, by, b):
-		m.addWant(b, w.Amend.Needs, cause, e.Urgent)
-	case v.outcome != client.Applied:
-	case b.status == active || b.status == cancelled:
-		if b.request != "" && by.Name == b.owner {
-			m.withdraw(b)
-		}
-	case by.Rights != crewRights || by.Name == b.owner:
-		m.withdraw(b)
+// noteWant follows the first write under an id, which has found its booking as it was. A step of a rejected plan has that one's cause.
+func (m *Model) noteWant(e *client.Entry, was booking, outcome client.Outcome, cause client.Cause) {
+	if b := m.records[targetOf(e.Write)]; b == nil || b.status == noBooking {
+		return
+	} else if e.Write.Book != nil {
+		m.noteBook(e, b, cause)
+	} else if by := authorOf(e); by.Rights != crewRights || by.Name == was.owner {
+		m.noteEditOfRequest(e, &was, b, outcome, cause)
 	}
 }
 
-func (m *Model) withdraw(b *record) {
-	if r := m.requestOf(b); m.wants[r] != nil {
-		m.wants[r] = slices.DeleteFunc(m.wants[r], func(w want) bool { return w.Owner == b.owner })
+func (m *Model) noteBook(e *client.Entry, b *record, cause client.Cause) {
+	by, key, meant := authorOf(e), m.keyOf(&b.booking, b.labels), b.meant.labels
+	elsewhere := m.fleet.fold(meant.incident) != key.incident
+	named := cmp.Or(m.records[b.request], new(record))
+	repeats := (named.status == active || named.status == cancelled) && by.Rights != crewRights && by.Name != named.owner && (b.owner == by.Name || b.owner == named.owner)
+	switch w := m.wants[key]; {
+	case b.cancelled || slices.Contains(b.cancelledBy, b.owner) || slices.Contains(b.cancelledBy, by.Name):
+		if leavesWant(cause) || cause == cancelledCause || b.status == cancelled {
+			m.cutWant(e, b, key, 0)
+		}
+	case b.status == active && elsewhere:
+		m.moveWant(&b.booking, meant, labels{owner: meant.owner, crew: m.wants[m.keyOf(&b.booking, meant)].Crew, incident: b.incident})
+	case b.status == active && w.movedTo != nil && b.request != "":
+		w.movedTo = nil
+		m.setWant(key, w)
+	case b.status == active, !leavesWant(cause), cause == client.Filled && (elsewhere || repeats):
+	default:
+		if elsewhere && meant.owner == b.owner {
+			m.moveWant(&b.booking, meant, b.labels)
+		}
+		m.askFor(e, b, key, listedAs(b, cause), e.Write.Book.Needs)
 	}
+}
+
+func (m *Model) noteEditOfRequest(e *client.Entry, was *booking, b *record, outcome client.Outcome, cause client.Cause) {
+	w, at := e.Write, m.labelsOfRequest(was)
+	if old, stored := m.wants[m.keyOf(was, at)]; (stored || was.request != "") &&
+		(m.fleet.fold(was.incident) != m.fleet.fold(b.incident) || was.status == lost && was.owner != b.owner) {
+		to := b.labels
+		if was.status != lost {
+			to.owner, to.crew = at.owner, old.Crew
+		}
+		m.moveWant(was, at, to)
+		at = to
+	}
+	key := m.keyOf(was, at)
+	old, stored := m.wants[key]
+	made := was.status == active || was.status == cancelled
+	shown := e.Shown != nil && len(e.Shown.Slots) > 0
+	switch open := old.reaches(m.open); {
+	case made && was.request == "" && !stored && !(w.Cancel != nil && followingLines(e) != nil):
+	case w.Release != nil && (outcome == client.Applied || cause == cancelledCause || cause == unknownBooking):
+		m.cutWant(e, b, key, max(m.changesFrom(e), 1))
+	case w.Cancel != nil && outcome == client.Applied && (!made || was.owner == authorOf(e).Name || was.status == cancelled && old.Booking == b.id):
+		m.cutWant(e, b, key, 0)
+	case w.Amend == nil || w.Amend.Needs == nil:
+	case shown && b.status == lost && leavesWant(cause):
+		m.askFor(e, b, key, listedAs(b, cause), w.Amend.Needs)
+	case open && outcome == client.Booked && b.status == active && cause != client.Superseded,
+		open && shown && b.status == lost && cause == unknownBooking, open && shown && b.status == diverted && cause == cancelledCause:
+		m.askFor(e, b, key, old.Unfilled, w.Amend.Needs)
+	}
+}
+
+func listedAs(b *record, cause client.Cause) client.Unfilled {
+	return client.Unfilled{Request: cmp.Or(b.request, b.id), Incident: b.incident, Owner: b.owner, Crew: b.crew, Cause: cause, Booking: b.id, State: client.Committed}
+}
+
+// followingLines returns the lines on which a write comes after one of another CLIENT.
+func followingLines(e *client.Entry) (lines []client.Line) {
+	for _, l := range e.Lines {
+		if l.Epoch > 1 {
+			lines = append(lines, l)
+		}
+	}
+	return lines
+}
+
+// speak adds a word to a want, and returns the minute at which its author's later words end it. With zero it doesn't count.
+func (m *Model) speak(e *client.Entry, b *record, w *want, until minute) (limit minute) {
+	word := spoken{m.editOf(e), authorOf(e).Name, until}
+	if named := m.records[b.request]; named != nil && named.status == cancelled && named.owner == word.author && b.owner == word.author {
+		if n, counted := counterOf(named.version, clientOf(named.version)); counted && word.precedes(&edit{client: clientOf(named.version), counter: n}) {
+			return 0
+		}
+	}
+	limit = always
+	for _, later := range w.words {
+		if later.author == word.author && word.precedes(&later.edit) {
+			limit = min(limit, later.until)
+		}
+	}
+	if word.lines = followingLines(e); e.Write.ID != cmp.Or(b.request, b.id) {
+		w.words = append(slices.Clip(w.words), word)
+	}
+	return limit
+}
+
+func (m *Model) askFor(e *client.Entry, b *record, key ownedRequest, as client.Unfilled, needs []client.Need) {
+	w := m.wants[key]
+	limit := m.speak(e, b, &w, 0)
+	if limit == 0 {
+		return
+	}
+	as.Needs, as.Urgent = needsBefore(needs, limit), e.Urgent
+	for i, n := range as.Needs { // each keeps only its first choice
+		if as.Needs[i].Resource, as.Needs[i].Else = m.fleet.spelling(n.Resource), nil; n.Resource == "" {
+			as.Needs[i].Else = n.Else[:1]
+		}
+	}
+	m.replaceNeeds(key, w, as)
+}
+
+func (m *Model) replaceNeeds(key ownedRequest, w want, as client.Unfilled) {
+	as.Urgent = as.Urgent || w.Urgent && w.reaches(m.open)
+	w.Unfilled, w.movedTo = as, nil
+	m.setWant(key, w)
+}
+
+func (m *Model) cutWant(e *client.Entry, b *record, key ownedRequest, at minute) {
+	if w := m.wants[key]; m.speak(e, b, &w, at) != 0 {
+		if w.Needs = needsBefore(w.Needs, at); !w.reaches(m.open) {
+			w.Needs, w.Booking = nil, b.id
+		}
+		m.setWant(key, w)
+	}
+}
+
+func needsBefore(needs []client.Need, end minute) (rest []client.Need) {
+	for _, n := range needs {
+		if minuteOf(n.Start) < end {
+			n.End = min(minuteOf(n.End), end).time()
+			rest = append(rest, n)
+		}
+	}
+	return rest
+}
+
+// moveWant takes the request of a booking from some labels to others. A need that is open there stays.
+func (m *Model) moveWant(b *booking, from, to labels) {
+	source, target := m.keyOf(b, from), m.keyOf(b, to)
+	if source == target {
+		return
+	}
+	old, w := m.wants[source], m.wants[target]
+	if w.movedTo = nil; old.reaches(m.open) && !w.reaches(m.open) {
+		w.Unfilled = old.Unfilled
+		w.Owner, w.Crew, w.Incident = to.owner, to.crew, to.incident
+	}
+	m.setWant(target, w)
+	m.setWant(source, want{movedTo: &to, words: old.words})
 }
 
 // wantDiverted takes the slots that a booking has lost to a divert.
 func (m *Model) wantDiverted(b *record, lost []slot) {
-	var needs []client.Need
+	key, as := m.keyOf(&b.booking, b.labels), listedAs(b, client.BreachDiverted)
 	for _, s := range lost {
-		needs = append(needs, client.Need{Resource: s.resource, Start: s.start.time(), End: s.end.time()})
+		as.Needs = append(as.Needs, client.Need{Resource: s.resource, Start: s.start.time(), End: s.end.time()})
 	}
-	m.addWant(b, needs, client.BreachDiverted, false)
-}
-
-func (m *Model) isOpen(w *want, now minute) bool {
-	repeated := m.records[w.Request]
-	return slices.ContainsFunc(w.Needs, func(n client.Need) bool { return minuteOf(n.End) > max(now, m.open) }) &&
-		(w.of.version == "" || w.Cause == client.BreachDiverted) && !m.isFilled(&w.of.booking, w.Incident) &&
-		(w.Cause != client.Filled || repeated == nil || repeated.status != cancelled)
+	m.replaceNeeds(key, m.wants[key], as)
 }
 
 func (w *want) compare(o *want) int {
@@ -114,7 +233,7 @@ func (w *want) compare(o *want) int {
 	}
 	switch {
 	case w.Urgent == o.Urgent:
-		return start(w).Compare(start(o))
+		return cmp.Or(start(w).Compare(start(o)), strings.Compare(w.Booking, o.Booking))
 	case w.Urgent:
 		return -1
 	}
@@ -123,20 +242,18 @@ func (w *want) compare(o *want) int {
 
 // Unfilled returns the list of unfilled requests. It needs entries that have their causes and what they were shown.
 func (m *Model) Unfilled(now time.Time) (list []client.Unfilled) {
-	var firsts []want
-	for wants := range maps.Values(m.wants) {
-		if open := slices.DeleteFunc(slices.Clone(wants), func(w want) bool { return !m.isOpen(&w, minuteOf(now)) }); len(open) > 0 {
-			firsts = append(firsts, slices.MinFunc(open, func(a, b want) int { return cmp.Or(a.compare(&b), a.order-b.order) }))
+	firsts := map[request]*want{}
+	for key, w := range m.wants {
+		b := m.records[w.Booking]
+		if !w.reaches(max(minuteOf(now), m.open)) || b.status == active || m.hasRival(&booking{request: w.Request}, w.Incident) {
+			continue
+		}
+		if first := firsts[key.request]; first == nil || w.compare(first) < 0 {
+			firsts[key.request] = &w
 		}
 	}
-	slices.SortFunc(firsts, func(a, b want) int { return cmp.Or(a.compare(&b), strings.Compare(a.Booking, b.Booking)) })
-	for _, w := range firsts {
+	for _, w := range slices.SortedFunc(maps.Values(firsts), (*want).compare) {
 		list = append(list, w.Unfilled)
 	}
 	return list
-}
-
-// RequestOf returns the same for all the bookings that are for one request.
-func (m *Model) RequestOf(id, incident, number string) [2]string {
-	return [...]string{m.fleet.fold(incident), m.numberOf(&booking{id: id, request: number})}
 }

@@ -78,7 +78,7 @@ func TestNoFieldOfAResultIsDropped(t *testing.T) {
 	slots := []state.Slot{{Resource: "T-1", Window: state.Window{Start: 600, End: 660}}}
 	for kind := range state.EffectKind(kindsTried) {
 		r := state.Result{Old: kind == state.MakeBooking || kind == state.SetSlots || kind == state.AddFence || kind.IsInNote(), Effects: []state.Effect{{
-			Kind: kind, Status: state.StatusActive, Changed: true, Slots: slots, Hold: &state.HoldTerms{ID: "ridge"},
+			Kind: kind, Status: state.StatusActive, Changed: true, Slots: slots, Hold: &state.HoldTerms{ID: "ridge"}, RequestRow: &state.RequestRow{},
 			Notice: state.Notice{Asked: slots, Answers: []state.Answer{{Slots: slots}}},
 		}}}
 		variants(reflect.ValueOf(&r).Elem(), fmt.Sprint("effect ", uint8(kind)), func(path string) {

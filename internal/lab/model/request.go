@@ -1,0 +1,90 @@
+package model
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"emberline/client"
+)
+
+// A request is a number within an incident, in the form that all its spellings have in common.
+type request struct{ incident, number string }
+
+func (m *Model) numberOf(b *booking) string {
+	number := cmp.Or(b.request, b.id)
+	if strings.Contains(number, ":") {
+		return number // it is an id, and so is exact
+	}
+	return m.fleet.fold(number)
+}
+
+// RequestOf returns the same for all the bookings that are for one request.
+func (m *Model) RequestOf(id, incident, number string) [2]string {
+	return [...]string{m.fleet.fold(incident), m.numberOf(&booking{id: id, request: number})}
+}
+
+// noteMeant finds the request that a book is for, before any part of its write has taken effect.
+func (m *Model) noteMeant(e *client.Entry) {
+	op, by, own := e.Write.Book, authorOf(e), m.record(e.Write.ID)
+	if op == nil || own.write != nil {
+		return
+	}
+	typed := booking{id: own.id, request: op.Request, labels: labels{owner: cmp.Or(op.For, by.Name), incident: op.Incident}}
+	if own.meant = typed; op.Request == "" || m.wants[m.keyOf(&typed, typed.labels)].reaches(m.open) {
+		return
+	}
+	if named := m.records[op.Request]; named != nil && named.status != noBooking && strings.Contains(op.Request, ":") {
+		if at := m.labelsOfRequest(&named.booking); at.owner == by.Name || by.Rights != crewRights {
+			own.meant.request, own.meant.labels = cmp.Or(named.request, named.id), at
+			return
+		}
+	}
+	if typed.incident = ""; m.wants[m.keyOf(&typed, typed.labels)].reaches(max(m.open, minuteOf(e.CommittedAt))) && !m.hasRival(&typed, "") {
+		own.meant = typed
+	}
+}
+
+// rivalOfBook returns the booking that has the request of a book, where that is or in the incident which the book gives.
+func (m *Model) rivalOfBook(e *client.Entry) *record {
+	meant := &m.record(e.Write.ID).meant
+	return cmp.Or(m.rival(meant, meant.incident), m.rival(meant, e.Write.Book.Incident))
+}
+
+// outranks reports whether a covered book may displace the booking that has its request.
+func outranks(e *client.Entry, rival *record) bool {
+	return e.Shown != nil && e.Shown.CoveredBy != "" && !rival.covered && (rival.byDispatch && rival.request != "" || rival.owner == ownerNamedIn(e))
+}
+
+// isStillCovered reports whether the hold that has covered a write stands as it did then.
+func (m *Model) isStillCovered(e *client.Entry) bool {
+	h := m.holds[e.Shown.CoveredBy]
+	return h != nil && h.site == e.Site && (h.opened == e.Shown.HoldOpened || e.Shown.HoldOpened == 0 && e.Result.Outcome == client.Booked)
+}
+
+// yieldRequest ends a booking whose request a covered book has won.
+func (m *Model) yieldRequest(e *client.Entry, rival *record) {
+	m.claim(rival, before(m.release(rival), max(minuteOf(e.CommittedAt), m.open)))
+	m.touch(rival, e.Write.ID, diverted)
+}
+
+// isFilled reports whether an edit would give a booking a request that another has. The steps of a plan are asked only after the last.
+func (m *Model) isFilled(b *booking, incident string) bool {
+	return m.trial == nil && (m.hasRival(b, incident) || b.status != active && m.hasRival(b, m.labelsOfRequest(b).incident))
+}
+
+func (m *Model) hasRival(b *booking, incident string) bool { return m.rival(b, incident) != nil }
+
+// rival returns another booking than b that is active under its request's number in an incident. Two ids are never one number.
+func (m *Model) rival(b *booking, incident string) *record {
+	others := m.numbered[m.numberOf(b)]
+	if named := m.records[b.request]; named != nil && named.request == "" {
+		others = append(slices.Clip(others), named)
+	}
+	for _, o := range others {
+		if o.id != b.id && o.request+b.request != "" && o.status == active && !m.isArchived(o) && m.fleet.fold(o.incident) == m.fleet.fold(incident) {
+			return o
+		}
+	}
+	return nil
+}

@@ -1,0 +1,243 @@
+package state
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"emberline/internal/fold"
+)
+
+// A RequestRow is all that the state knows of one owner's request: what it needs, and the order of the writes that have said so.
+// The owner, the incident and the number are its key. Its booking is the one that Rival finds, which is the same for all owners.
+//
+// A request that has never lacked a unit has no need, and mostly no row.
+type RequestRow struct {
+	Number string
+	Labels
+	Want // its Booking is the book under which it is listed
+	// MovedTo is set if the request has been given another incident or owner. It then has no need here.
+	MovedTo *Labels
+
+	words  []lastWord // oldest first, at most wordsMax
+	setter string     // in an overlay, the write that has set the row
+}
+
+// A Word is a write that says what a request needs.
+type Word struct {
+	By, ID string
+	Lines  []Line
+	// Until is the minute of a release, which only cuts what earlier words say. It is zero for a word that replaces them.
+	Until Minute
+}
+
+// A lastWord is what a row remembers of the latest Word of one CLIENT, on one line.
+type lastWord struct {
+	latest
+	until Minute
+}
+
+const wordsMax = 32
+
+// IsOpen reports whether the request needs a unit after some minute.
+func (q *RequestRow) IsOpen(after Minute) bool { return EndOf(q.Asked) > after }
+
+// IsStored reports whether any write has spoken of the request.
+func (q *RequestRow) IsStored() bool { return q.Booking != "" || q.MovedTo != nil || len(q.words) > 0 }
+
+// Limit returns the minute at which the author's later words end what an earlier one asks for. That is zero if one of them
+// replaces it, and MinuteMax if there are none. Words are ordered as edits are; see order.go.
+func (q *RequestRow) Limit(w Word) Minute {
+	limit := MinuteMax
+	client, counter := hashClient(w.By, w.ID)
+	for _, later := range q.words {
+		follows := later.counter > counter
+		if later.client != client || client == 0 {
+			follows = slices.ContainsFunc(w.Lines, func(l Line) bool { return hashLine(w.By, l.ID) == later.line && l.Epoch < later.epoch })
+		}
+		if follows {
+			limit = min(limit, later.until)
+		}
+	}
+	return limit
+}
+
+// Record lets a word limit those that precede it. The book whose id is the request's number has none before it.
+func (q *RequestRow) Record(w Word) {
+	if w.ID == q.Number {
+		return
+	}
+	next := lastWord{until: w.Until}
+	next.client, next.counter = hashClient(w.By, w.ID)
+	for _, l := range w.Lines {
+		if l.FollowsAnother() {
+			next.line, next.epoch = hashLine(w.By, l.ID), l.Epoch
+			q.remember(next)
+		}
+	}
+	if next.epoch == 0 && next.client != 0 {
+		q.remember(next)
+	}
+}
+
+// FollowsAnother reports whether the line has had an earlier write under another CLIENT.
+func (l Line) FollowsAnother() bool { return l.Epoch > 1 }
+
+func (q *RequestRow) remember(next lastWord) {
+	implies := func(a, b lastWord) bool {
+		return a.client == b.client && a.line == b.line && a.counter >= b.counter && a.epoch >= b.epoch && a.until <= b.until
+	}
+	if slices.ContainsFunc(q.words, func(w lastWord) bool { return implies(w, next) }) {
+		return
+	}
+	q.words = append(slices.DeleteFunc(slices.Clone(q.words), func(w lastWord) bool { return implies(next, w) }), next)
+	q.words = q.words[max(len(q.words)-wordsMax, 0):]
+}
+
+// PutRequest states a RequestRow whole. It uses RequestRow, and belongs to rules level 4.
+const PutRequest EffectKind = 30
+
+// Equal reports whether two rows of one request say the same.
+func (q *RequestRow) Equal(o *RequestRow) bool { return string(q.append(nil)) == string(o.append(nil)) }
+
+func (q *RequestRow) append(b []byte) []byte {
+	return q.appendValue(appendLabels(AppendText(b, q.Number), q.Labels))
+}
+
+func (in *RowReader) requestRow() *RequestRow {
+	q := &RequestRow{Number: in.Text(), Labels: in.labels()}
+	in.requestValue(q)
+	return q
+}
+
+func appendLabels(b []byte, l Labels) []byte {
+	return AppendText(AppendText(AppendText(b, l.Owner), l.Crew), l.Incident)
+}
+
+func (in *RowReader) labels() Labels { return Labels{in.Text(), in.Text(), in.Text()} }
+
+// appendValue appends what an effect and the tables both have of a row besides its key.
+func (q *RequestRow) appendValue(b []byte) []byte {
+	if b = appendFlag(b, q.MovedTo != nil); q.MovedTo != nil {
+		b = appendLabels(b, *q.MovedTo)
+	}
+	b = append(b, byte(len(q.words)))
+	for _, w := range q.words {
+		b = binary.AppendUvarint(w.append(b), uint64(w.until))
+	}
+	return q.Want.append(b)
+}
+
+func (in *RowReader) requestValue(q *RequestRow) {
+	if in.Count(1) == 1 {
+		q.MovedTo = new(in.labels())
+	}
+	for range in.Count(wordsMax) {
+		q.words = append(q.words, lastWord{in.latest(), Minute(in.Uint32())})
+	}
+	in.want(&q.Want)
+}
+
+// rowPrefix starts the name of the key that a request's row may have to itself. No id has a slash.
+const rowPrefix = "need/"
+
+func rowName(number string, l Labels) string {
+	return string(appendRequestName(AppendText([]byte(rowPrefix), l.Owner), l.Incident, number))
+}
+
+// homeOf returns the key among whose extras a request's row is, or could be put, or else noKey. Most requests have the id of
+// their only book for a number, and their row lies with that book's record, so that it goes to the shelf with it.
+func (v *view) homeOf(number string, l Labels) key {
+	if v.names.numbered {
+		if k := v.names.ids.find(rowName(number, l)); v.rows.extra(needs, k) != "" {
+			return k
+		}
+		v.touchNewRows(v.reads)
+	}
+	k, r := v.find(NumberKey(number))
+	if !r.hasRow() || v.rows.extra(requests, k) != "" {
+		return noKey
+	}
+	if stored := v.rows.extra(needs, k); stored != "" {
+		r.owner = owner(new(ReadRow(stored)).Uint32())
+	}
+	if has := v.names.owners.labels(r.owner); has.Owner != l.Owner || !fold.Same(has.Incident, l.Incident) {
+		return noKey
+	}
+	return k
+}
+
+// touchNewRows notes one key that stands for all the rows which have none yet. A footprint can't name those, and would have to name everything.
+func (v *view) touchNewRows(ts *Touches) {
+	if ts != nil {
+		ts.key(v.names.ids.intern(rowPrefix))
+	}
+}
+
+// Request implements Reader.
+func (v *view) Request(number string, l Labels) RequestRow {
+	q := RequestRow{Number: number, Labels: l}
+	if stored := v.rows.extra(needs, v.homeOf(number, l)); stored != "" {
+		in := ReadRow(strings.Clone(stored))
+		q.Labels, q.setter = v.names.owners.labels(owner(in.Uint32())), in.Text()
+		booking := in.Uint32()
+		if in.requestValue(&q); booking != 0 {
+			q.Booking = v.names.ids.id(key(booking - 1))
+		}
+	}
+	return q
+}
+
+// putRequest stores the row that a write has left in the place of another. The write is nil unless the view is an overlay.
+func (v *view) putRequest(c *change, was, q *RequestRow) {
+	value := *q
+	value.setter, value.Booking = "", ""
+	if o, overlaid := v.rows.(*Overlay); overlaid {
+		if c.commit != 0 && was.setter != "" && o.follows(was.setter, c) {
+			return // this result has come ahead of the log, and a later write has set the row
+		}
+		value.setter = c.id
+	}
+	k := v.homeOf(q.Number, q.Labels)
+	if k == noKey {
+		k, v.names.numbered = v.names.ids.intern(rowName(q.Number, q.Labels)), true
+		v.touchNewRows(v.writes)
+	}
+	labels, booking := v.names.owners.label(labelRow{Labels: q.Labels}), uint64(0)
+	if q.Booking != "" {
+		booking = uint64(v.names.ids.intern(q.Booking)) + 1
+	}
+	b := AppendText(binary.AppendUvarint(make([]byte, 0, 128), uint64(labels)), value.setter)
+	v.rows.setExtra(needs, k, value.appendValue(binary.AppendUvarint(b, booking)))
+	if q.IsOpen(0) {
+		v.spoolWant(q.Booking, labels, &value.Want)
+	} else if was.IsOpen(0) {
+		v.spoolWant(was.Booking, labels, &Want{})
+	}
+}
+
+// Hear changes the row as a PutWant does, given the booking that it is about. Up to rules level 3 each book of a
+// request had a want of its own, so of two books the one whose need lasts longer counts.
+func (q *RequestRow) Hear(w Want, about *Row, word Word) {
+	if len(w.Asked) == 0 || about.ID == q.Booking || EndOf(w.Asked) >= EndOf(q.Asked) {
+		w.Booking, w.Urgent = about.ID, w.Urgent || q.Urgent && len(w.Asked) > 0
+		q.Want, q.Labels, q.MovedTo = w, about.Labels, nil
+	}
+	if w.Cause != CauseDiverted {
+		q.Record(word)
+	}
+}
+
+// hearWant carries out a PutWant about a booking, which has its row by now.
+func (v *view) hearWant(c *change, k key, w *Want, word Word) {
+	r := v.rows.record(k)
+	if !r.hasRow() {
+		return // it is forgotten, and so was its need
+	}
+	about := Row{ID: v.names.ids.id(k), Labels: v.names.owners.labels(r.owner), Request: strings.Clone(v.rows.extra(requests, k))}
+	was := v.Request(cmp.Or(about.Request, about.ID), about.Labels)
+	q := was
+	q.Hear(*w, &about, word)
+	v.putRequest(c, &was, &q)
+}
