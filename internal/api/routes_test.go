@@ -131,7 +131,7 @@ func TestLogHoldsWritesAsSent(t *testing.T) {
 		if w := writes[i]; w.Book != nil || results[i].Booking != "" {
 			want.Shown = &client.Shown{Outcome: results[i].Outcome, Slots: results[i].Slots}
 		}
-		if w := writes[i]; w.PutResource != nil || w.Amend != nil || w.Release != nil {
+		if w := writes[i]; w.PutResource != nil || w.Amend != nil || w.Release != nil || w.Cancel != nil {
 			want.Lines = []client.Line{{Line: entries[1].Lines[0].Line, Epoch: 1}}
 		}
 		if r := results[i]; len(r.Slots) > 0 {

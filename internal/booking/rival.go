@@ -18,6 +18,11 @@ const movesMax = 8
 
 // requestOf returns the row of a booking's request. That of one which is not active may have moved on with another booking.
 func requestOf(view state.Reader, row *state.Row) state.RequestRow {
+	if to := view.Request(row.ID, state.Labels{}).MovedTo; to != nil && row.Status != state.StatusActive {
+		if q := view.Request(numberOf(row), *to); q.Booking == row.ID && q.IsOpen(view.Season().Before) {
+			return q // even if a new request has its old incident and number by now
+		}
+	}
 	q := view.Request(numberOf(row), row.Labels)
 	for moves := 0; q.MovedTo != nil && row.Status != state.StatusActive && moves < movesMax; moves++ {
 		q = view.Request(q.Number, *q.MovedTo)

@@ -55,7 +55,7 @@ func (x *editedRows) Row(id string) (state.Row, bool) {
 // Request implements state.Reader.
 func (x *editedRows) Request(number string, l state.Labels) state.RequestRow {
 	for _, q := range slices.Backward(x.requests) {
-		if q.Owner == l.Owner && state.NumberKey(q.Number) == state.NumberKey(number) && fold.Same(q.Incident, l.Incident) {
+		if q.SameRequester(l) && state.NumberKey(q.Number) == state.NumberKey(number) {
 			return q
 		}
 	}
@@ -208,7 +208,7 @@ func (e *requestEdit) find(q state.RequestRow) { e.was, e.now = q, q }
 
 // move takes a request to other labels. A need that is open there already stays.
 func (e *requestEdit) move(from state.RequestRow, to state.Labels) {
-	if from.Owner == to.Owner && fold.Same(from.Incident, to.Incident) {
+	if from.SameRequester(to) {
 		return
 	}
 	closed := e.r.Season().Before
@@ -216,6 +216,7 @@ func (e *requestEdit) move(from state.RequestRow, to state.Labels) {
 	if e.now.MovedTo, e.spoke = nil, true; !e.now.IsOpen(closed) && from.IsOpen(closed) {
 		e.now.Want, e.now.Labels = from.Want, to
 	}
+	e.now.TakeWords(&from)
 	from.Want, from.MovedTo = state.Want{}, &to
 	e.res.Add(state.PutRequest).RequestRow, e.r.requests = &from, append(e.r.requests, from)
 }
@@ -251,7 +252,8 @@ func (e *requestEdit) ask(cause state.Cause) {
 // need replaces the request's need. An urgent request stays so until it is withdrawn.
 func (e *requestEdit) need(want state.Want) {
 	want.Urgent = len(want.Asked) > 0 && (want.Urgent || e.now.Urgent && e.now.IsOpen(e.r.Season().Before))
-	e.now.Want, e.now.Labels, e.now.MovedTo, e.spoke = want, e.after.Labels, nil, true
+	e.now.Want, e.now.MovedTo, e.spoke = want, nil, true
+	setIf(&e.now.Labels, e.after.Labels, e.now.SameRequester(e.after.Labels))
 }
 
 // cut ends the request's need at a minute, unless a later word of the author has replaced it. Zero withdraws it.
@@ -293,7 +295,9 @@ func (e *requestEdit) state() {
 		word.Lines = slices.DeleteFunc(e.word(0).Lines, func(l state.Line) bool { return !l.FollowsAnother() })
 	}
 	short.Hear(want, &e.after, word)
-	if ends || !short.Equal(&e.now) || e.was.IsOpen(0) && !e.was.IsOpen(closed) {
+	// A rejection's PutWant also tells a retry from another write, so it must have the write's own needs.
+	misleads := res.Outcome == state.Rejected && e.req.couldNotLeave(state.Effect{Kind: state.PutWant, Want: want})
+	if ends || misleads || !e.now.SameRequester(e.after.Labels) || !short.Equal(&e.now) || e.was.IsOpen(0) && !e.was.IsOpen(closed) {
 		res.Add(state.PutRequest).RequestRow = new(e.now)
 		return
 	}

@@ -36,15 +36,18 @@ func (f *fire) unfilled(want ...string) {
 }
 
 // forget archives the time before a minute, and goes on from the base.
-func (f *fire) forget(before state.Minute) {
+func (f *fire) forget(before state.Minute) { f.Tables = f.baseAt(before) }
+
+// baseAt archives the time before a minute, and returns the base.
+func (f *fire) baseAt(before state.Minute) *state.Tables {
 	f.do(fmt.Sprint("archive:", before), Request{Op: Archive, Before: before, By: state.Author{Name: "root", Rights: state.Admin}}, "applied")
 	var rows []string
 	for _, row := range f.Detach().Condense() {
 		rows = append(rows, string(row))
 	}
-	var err error
-	f.Tables, err = state.LoadBase(slices.Values(rows), state.Shelving{})
+	base, err := state.LoadBase(slices.Values(rows), state.Shelving{})
 	must(f, err)
+	return base
 }
 
 func TestOneRequestGetsOneUnit(t *testing.T) {

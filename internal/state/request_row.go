@@ -12,6 +12,8 @@ import (
 // A RequestRow is all that the state knows of one owner's request: what it needs, and the order of the writes that have said so.
 // The owner, the incident and the number are its key. Its booking is the one that Rival finds, which is the same for all owners.
 //
+// If a request is listed under a book that has other labels, a row under that book's id and no labels says where it has moved to.
+//
 // A request that has never lacked a unit has no need, and mostly no row.
 type RequestRow struct {
 	Number string
@@ -39,6 +41,11 @@ type lastWord struct {
 }
 
 const wordsMax = 32
+
+// SameRequester reports whether a number names one row under both labels.
+func (l Labels) SameRequester(o Labels) bool {
+	return l.Owner == o.Owner && fold.Same(l.Incident, o.Incident)
+}
 
 // IsOpen reports whether the request needs a unit after some minute.
 func (q *RequestRow) IsOpen(after Minute) bool { return EndOf(q.Asked) > after }
@@ -78,6 +85,13 @@ func (q *RequestRow) Record(w Word) {
 	}
 	if next.epoch == 0 && next.client != 0 {
 		q.remember(next)
+	}
+}
+
+// TakeWords adds the words of a request that has moved here.
+func (q *RequestRow) TakeWords(from *RequestRow) {
+	for _, w := range from.words {
+		q.remember(w)
 	}
 }
 
@@ -150,10 +164,9 @@ func rowName(number string, l Labels) string {
 // their only book for a number, and their row lies with that book's record, so that it goes to the shelf with it.
 func (v *view) homeOf(number string, l Labels) key {
 	if v.names.numbered {
-		if k := v.names.ids.find(rowName(number, l)); v.rows.extra(needs, k) != "" {
+		if k := v.findNamed(rowName(number, l)); v.rows.extra(needs, k) != "" {
 			return k
 		}
-		v.touchNewRows(v.reads)
 	}
 	k, r := v.find(NumberKey(number))
 	if !r.hasRow() || v.rows.extra(requests, k) != "" {
@@ -162,17 +175,10 @@ func (v *view) homeOf(number string, l Labels) key {
 	if stored := v.rows.extra(needs, k); stored != "" {
 		r.owner = owner(new(ReadRow(stored)).Uint32())
 	}
-	if has := v.names.owners.labels(r.owner); has.Owner != l.Owner || !fold.Same(has.Incident, l.Incident) {
+	if !v.names.owners.labels(r.owner).SameRequester(l) {
 		return noKey
 	}
 	return k
-}
-
-// touchNewRows notes one key that stands for all the rows which have none yet. A footprint can't name those, and would have to name everything.
-func (v *view) touchNewRows(ts *Touches) {
-	if ts != nil {
-		ts.key(v.names.ids.intern(rowPrefix))
-	}
 }
 
 // Request implements Reader.
@@ -201,8 +207,7 @@ func (v *view) putRequest(c *change, was, q *RequestRow) {
 	}
 	k := v.homeOf(q.Number, q.Labels)
 	if k == noKey {
-		k, v.names.numbered = v.names.ids.intern(rowName(q.Number, q.Labels)), true
-		v.touchNewRows(v.writes)
+		k = v.addNamed(rowName(q.Number, q.Labels))
 	}
 	labels, booking := v.names.owners.label(labelRow{Labels: q.Labels}), uint64(0)
 	if q.Booking != "" {
@@ -212,6 +217,9 @@ func (v *view) putRequest(c *change, was, q *RequestRow) {
 	v.rows.setExtra(needs, k, value.appendValue(binary.AppendUvarint(b, booking)))
 	if q.IsOpen(0) {
 		v.spoolWant(q.Booking, labels, &value.Want)
+		if r := v.rows.record(key(booking - 1)); r.hasRow() && !v.names.owners.labels(r.owner).SameRequester(q.Labels) {
+			v.putRequest(c, new(v.Request(q.Booking, Labels{})), &RequestRow{Number: q.Booking, MovedTo: &q.Labels})
+		}
 	} else if was.IsOpen(0) {
 		v.spoolWant(was.Booking, labels, &Want{})
 	}

@@ -28,6 +28,24 @@ func NumberKey(number string) string {
 	return fold.Key(number)
 }
 
+// findNamed returns a key that only requests have, or noKey. A footprint can't name a key that doesn't exist, and would
+// have to name everything. So one key stands for all those, and addNamed touches it.
+func (v *view) findNamed(name string) key {
+	k := v.names.ids.find(name)
+	if k == noKey && v.reads != nil {
+		v.reads.key(v.names.ids.intern(requestPrefix))
+	}
+	return k
+}
+
+// addNamed returns such a key, which is about to be given an extra.
+func (v *view) addNamed(name string) key {
+	if v.names.numbered = true; v.writes != nil {
+		v.writes.key(v.names.ids.intern(requestPrefix))
+	}
+	return v.names.ids.intern(name)
+}
+
 // setRequest follows the row of an effect, which has given its booking c.grants.
 func (v *view) setRequest(c *change, e *Effect) {
 	if v.rows.extra(requests, c.booking) != e.Request {
@@ -39,8 +57,7 @@ func (v *view) setRequest(c *change, e *Effect) {
 		if e.Request == "" {
 			name = appendRequestName([]byte(mixedCasePrefix), e.Incident, id)
 		}
-		v.names.numbered = true
-		v.rows.setExtra(requests, v.names.ids.intern(string(name)), []byte(id))
+		v.rows.setExtra(requests, v.addNamed(string(name)), []byte(id))
 	}
 	if origin := c.attribute(tagOrigin); origin != "" && e.Changed && e.Status == StatusActive {
 		v.rows.setExtra(origins, c.booking, []byte{origin[0] | byte(v.Origin(id))})
@@ -96,7 +113,7 @@ func (v *view) mayFill(row *Row, anyCase bool) [5]key {
 			return noKey
 		}
 		name := appendRequestName(append(make([]byte, 0, 128), prefix...), row.Incident, cmp.Or(row.Request, row.ID))
-		return v.keyOf(v.rows.extra(requests, v.keyOf(frozen(name))))
+		return v.keyOf(v.rows.extra(requests, v.findNamed(frozen(name))))
 	}
 	named := func(id string) key {
 		if k := v.keyOf(id); v.rows.extra(requests, k) == "" { // or else that booking fills another request

@@ -369,8 +369,8 @@ func (m *Model) whyNothingIsKept(e *client.Entry, b *record) client.Cause {
 	case op == nil || op.At.IsZero() || minuteOf(op.At) <= minuteOf(e.AcceptedAt):
 	case b.version != "":
 		return cancelledCause
-	case b.status == refused || !unknown && e.Shown.Outcome == client.Applied && len(e.Shown.Slots) == 0:
-	case b.status == lost && !m.unread[b.owner] && !unknown, e.Result.Cause == unknownBooking:
+	case !unknown && e.Shown.Outcome == client.Applied && len(e.Shown.Slots) == 0:
+	case !unknown, e.Result.Cause == unknownBooking:
 		return unknownBooking
 	}
 	return ""

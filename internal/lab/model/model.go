@@ -76,9 +76,10 @@ type record struct {
 	cancelled   bool     // by a dispatcher, before that write committed
 	cancelledBy []string // the crews that did so
 
-	meant      booking // the number and the labels of the request that its book is for
-	byDispatch bool    // a dispatcher has made that book
-	covered    bool    // that book, or an amend of it, was covered and has committed so
+	meant       booking      // the number and the labels of the request that its book is for
+	listedUnder ownedRequest // the want that its book has last stood for
+	byDispatch  bool         // a dispatcher has made that book
+	covered     bool         // that book, or an amend of it, was covered and has committed so
 
 	booking
 	booked  []slot        // by its book

@@ -44,11 +44,20 @@ func (m *Model) setWant(key ownedRequest, w want) {
 	} else if m.trial != nil {
 		m.undoWants = append(m.undoWants, func() { delete(m.wants, key) })
 	}
-	m.wants[key] = w
+	if m.wants[key] = w; w.Needs != nil {
+		b := m.record(w.Booking)
+		if was := b.listedUnder; m.trial != nil {
+			m.undoWants = append(m.undoWants, func() { b.listedUnder = was })
+		}
+		b.listedUnder = key
+	}
 }
 
 // labelsOfRequest returns the labels under which the request of a booking now is.
 func (m *Model) labelsOfRequest(b *booking) labels {
+	if w := m.wants[m.record(b.id).listedUnder]; w.Booking == b.id && w.reaches(m.open) && b.status != active {
+		return labels{owner: w.Owner, crew: w.Crew, incident: w.Incident}
+	}
 	l := b.labels
 	for moves := 0; moves < 8 && b.status != active && m.wants[m.keyOf(b, l)].movedTo != nil; moves++ {
 		l = *m.wants[m.keyOf(b, l)].movedTo
@@ -180,6 +189,9 @@ func (m *Model) askFor(e *client.Entry, b *record, key ownedRequest, as client.U
 
 func (m *Model) replaceNeeds(key ownedRequest, w want, as client.Unfilled) {
 	as.Urgent = as.Urgent || w.Urgent && w.reaches(m.open)
+	if as.Owner != key.owner || m.fleet.fold(as.Incident) != key.incident { // its request has moved
+		as.Owner, as.Crew, as.Incident = w.Owner, w.Crew, w.Incident
+	}
 	w.Unfilled, w.movedTo = as, nil
 	m.setWant(key, w)
 }
@@ -210,10 +222,14 @@ func (m *Model) moveWant(b *booking, from, to labels) {
 		return
 	}
 	old, w := m.wants[source], m.wants[target]
+	if w.Owner == "" {
+		w.Owner, w.Crew, w.Incident = to.owner, to.crew, to.incident
+	}
 	if w.movedTo = nil; old.reaches(m.open) && !w.reaches(m.open) {
 		w.Unfilled = old.Unfilled
 		w.Owner, w.Crew, w.Incident = to.owner, to.crew, to.incident
 	}
+	w.words = slices.Concat(w.words, old.words)
 	m.setWant(target, w)
 	m.setWant(source, want{movedTo: &to, words: old.words})
 }

@@ -1,0 +1,153 @@
+package booking
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+)
+
+// This file is a small model of spec/requests.md. It uses nothing of the product's. It is told which writes got their
+// slots, and works out which are refused as filled, what is listed as unfilled, and of what a crew must be told.
+
+type hours struct{ start, end int }
+
+// A saying is one book, amend, release or cancel, with its place in its session.
+type saying struct {
+	verb, id, by    string
+	session, place  int
+	booking         string // for a book, its own id
+	owner, incident string
+	number, diverts string
+	hours
+	shown bool // it was answered with slots
+}
+
+type askedFor struct{ owner, incident, number string }
+
+type modelNeed struct {
+	hours
+	booking string
+	movedTo string
+	heard   []saying
+}
+
+type modelBooking struct {
+	askedFor
+	hours
+	status string // active, cancelled, diverted, lost or refused
+}
+
+type requestModel struct {
+	needs    map[askedFor]*modelNeed
+	bookings map[string]*modelBooking
+	closed   int // the time before has been archived
+}
+
+func (m *requestModel) need(k askedFor) *modelNeed {
+	m.needs[k] = cmp.Or(m.needs[k], &modelNeed{})
+	return m.needs[k]
+}
+
+func (m *requestModel) isOpen(n *modelNeed) bool { return n.end > max(n.start, m.closed) }
+
+// requestOf follows a booking's request to where it now is.
+func (m *requestModel) requestOf(b *modelBooking) askedFor {
+	for k, n := range m.needs {
+		if m.bookings[n.booking] == b && m.isOpen(n) && b.status != "active" {
+			return k
+		}
+	}
+	k := b.askedFor
+	for b.status != "active" && m.need(k).movedTo != "" {
+		k.incident = m.need(k).movedTo
+	}
+	return k
+}
+
+// fillers returns the active bookings of a request, whoever owns them.
+func (m *requestModel) fillers(k askedFor) (ids []string) {
+	for id, b := range m.bookings {
+		if b.status == "active" && b.end > m.closed && b.incident == k.incident && b.number == k.number {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// hear lets a word count, unless its session has had a later one. A later release only shortens what it asks for.
+func (m *requestModel) hear(k askedFor, s saying) {
+	n, until := m.need(k), math.MaxInt
+	for _, later := range n.heard {
+		if later.session != s.session || later.place <= s.place {
+			continue
+		} else if later.verb != "release" {
+			return
+		}
+		until = min(until, later.end)
+	}
+	switch n.heard = append(n.heard, s); s.verb {
+	case "cancel", "release":
+		n.end = min(n.end, s.end)
+	default:
+		n.hours, n.booking, n.movedTo = hours{s.start, min(s.end, until)}, s.booking, ""
+	}
+}
+
+func (m *requestModel) book(s saying, booked bool, cancelledAhead bool) {
+	b := &modelBooking{askedFor{s.owner, s.incident, s.number}, s.hours, "refused"}
+	switch {
+	case booked:
+		b.status = "active"
+	case cancelledAhead:
+		s.verb, s.end = "cancel", 0
+		m.hear(b.askedFor, s)
+	default:
+		if m.hear(b.askedFor, s); s.shown && len(m.fillers(b.askedFor)) == 0 {
+			b.status = "lost"
+		}
+	}
+	m.bookings[s.id] = b
+	if victim := m.bookings[s.diverts]; booked && victim != nil && victim.status == "active" {
+		victim.status = "diverted"
+		n := m.need(victim.askedFor)
+		n.hours, n.booking, n.movedTo = victim.hours, s.diverts, ""
+	}
+}
+
+func (m *requestModel) edit(s saying, tookEffect bool) {
+	b := m.bookings[s.booking]
+	k := m.requestOf(b)
+	n, made := m.need(k), b.status == "active" || b.status == "cancelled"
+	switch {
+	case s.verb == "cancel" && tookEffect:
+		if !made || s.by == b.owner || b.status == "cancelled" && n.booking == s.booking {
+			m.hear(k, s)
+		}
+		b.status = cmp.Or(map[string]string{"active": "cancelled", "lost": "refused"}[b.status], b.status)
+	case s.verb == "release" && (tookEffect || b.status != "active"):
+		m.hear(k, s)
+	case s.verb == "amend" && s.incident != "" && tookEffect:
+		b.incident = s.incident
+		*m.need(b.askedFor) = modelNeed{hours: n.hours, booking: n.booking, heard: slices.Clone(n.heard)}
+		n.hours, n.movedTo = hours{}, s.incident
+	case s.verb != "amend" || s.incident != "":
+	case s.shown && b.status == "lost" && !tookEffect:
+		m.hear(k, s)
+	case m.isOpen(n) && (tookEffect || s.shown && b.status == "diverted"):
+		s.booking = n.booking
+		m.hear(k, s)
+	}
+}
+
+// unfilled lists one owner's requests.
+func (m *requestModel) unfilled(owner string) (list []string) {
+	for k, n := range maps.All(m.needs) {
+		if k.owner == owner && m.isOpen(n) && len(m.fillers(k)) == 0 && m.bookings[n.booking].status != "active" {
+			list = append(list, fmt.Sprint(k, n.hours, n.booking))
+		}
+	}
+	slices.Sort(list)
+	return list
+}

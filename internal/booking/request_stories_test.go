@@ -1,0 +1,181 @@
+package booking
+
+import (
+	"testing"
+
+	"emberline/internal/state"
+)
+
+func (r Request) in(incident string) Request { r.Incident = incident; return r }
+
+func (r Request) inEpoch(epoch uint64) Request {
+	r.Lines = []state.Line{{ID: 7, Epoch: epoch}}
+	return r
+}
+
+func correcting(id, incident string) Request {
+	return Request{Op: Amend, Booking: id, By: dispatcher, Sets: IncidentPart, Incident: incident}
+}
+
+func takingFrom(id, need string) Request {
+	return wants(need).from(dispatcher).with(func(r *Request) { r.Divert = []string{id} })
+}
+
+func TestANeedIsTheLastWord(t *testing.T) {
+	fireStories(t, map[string]func(f *fire){
+		"an earlier cancel spares a later request": func(f *fire) {
+			f.do("a:1", wants("A60-120").numbered("E-7"), "booked A60-120")
+			camp := f.leave("camp")
+			camp.send("a:2", ending("a:1", ana), "applied")
+			f.do("a:3", wants("B200-300").numbered("E-7"), "rejected filled")
+			camp.returns("applied")
+			f.unfilled("E-7 ana B200-300 filled")
+		},
+		"also under another CLIENT, and without a number": func(f *fire) {
+			f.do("a:1", wants("A60-120").numbered(""), "booked A60-120")
+			camp := f.leave("camp")
+			camp.send("a:2", ending("a:1", ana).inEpoch(1), "applied")
+			f.do("b:1", wants("B200-300").numbered("a:1").inEpoch(2), "rejected filled")
+			camp.returns("applied")
+			f.unfilled("a:1 ana B200-300 filled")
+		},
+		"a later cancel withdraws an earlier request": func(f *fire) {
+			f.do("a:1", wants("A60-120").numbered(""), "booked A60-120")
+			camp := f.leave("camp")
+			camp.send("a:2", wants("B60-120").numbered("a:1"), "rejected filled")
+			camp.send("a:3", wants("A60-120").numbered("E-7"), "rejected held")
+			f.do("a:4", ending("a:1", ana), "applied")
+			f.do("a:5", ending("a:3", ana), "applied")
+			camp.returns("rejected filled", "rejected held")
+			f.unfilled()
+		},
+		"a refused amend changes nothing": func(f *fire) {
+			f.do("b:1", wants("B10-20").from(ben), "booked B10-20")
+			camp := f.leave("camp")
+			camp.send("a:1", wants("A60-120"), "booked A60-120")
+			camp.send("a:2", wants("B10-20").of("a:1"), "rejected held")
+			f.do("b:2", wants("A60-120").from(ben), "booked A60-120")
+			camp.returns("rejected held", "rejected held")
+			f.unfilled("a:1 ana A60-120 held")
+		},
+		"an amend that its crew goes by counts after a divert": func(f *fire) {
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			camp := f.leave("camp")
+			camp.send("a:2", wants("A200-300").of("a:1"), "booked A200-300")
+			f.do("hq:1", takingFrom("a:1", "A60-120"), "booked A60-120")
+			camp.returns("rejected cancelled")
+			f.unfilled("a:1 ana A200-300 diverted")
+		},
+		"a release cuts the need, and hides no loss": func(f *fire) {
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			f.do("hq:1", takingFrom("a:1", "A60-120"), "booked A60-120")
+			f.do("a:2", releaseOf("a:1", 100), "rejected cancelled")
+			f.unfilled("a:1 ana A60-100 diverted")
+			f.tells(ana, "a:1 diverted A60-120> edited")
+			f.do("a:3", releaseOf("a:1", 0), "applied")
+			f.unfilled()
+		},
+	})
+}
+
+func TestAFillFindsItsRow(t *testing.T) {
+	fireStories(t, map[string]func(f *fire){
+		"whatever incident is typed": func(f *fire) {
+			f.do("a:1", wants("X60-120").numbered("E-9"), "rejected unknown_resource")
+			f.do("hq:1", wants("A60-120").numbered("a:1").in("Oak").byDispatchFor(ana), "booked A60-120")
+			f.unfilled()
+			f.do("a:2", wants("B60-120").numbered("a:1"), "rejected filled")
+			f.do("a:3", wants("B60-120").numbered("E-9").in("Pine"), "booked B60-120")
+			f.do("hq:2", ending("hq:1", dispatcher), "applied")
+			f.unfilled("E-9 ana X60-120 unknown_resource")
+			f.do("a:4", ending("a:1", ana), "applied")
+			f.unfilled()
+		},
+		"by its number, if it has no incident": func(f *fire) {
+			f.do("a:1", wants("X60-120").numbered("E-9").in(""), "rejected unknown_resource")
+			f.do("hq:1", wants("A60-120").numbered("E-9").byDispatchFor(ana), "booked A60-120")
+			f.unfilled()
+		},
+		"a corrected incident takes only its own request along": func(f *fire) {
+			f.do("a:1", wants("A60-120").numbered(""), "booked A60-120")
+			f.do("a:2", ending("a:1", ana), "applied")
+			f.do("a:3", wants("X60-120").numbered("a:1"), "rejected unknown_resource")
+			f.do("a:4", wants("B60-120").numbered("a:1"), "booked B60-120")
+			f.do("b:1", wants("C60-120").numbered("a:1").from(ben), "rejected filled")
+			f.do("hq:1", correcting("a:4", "Oak"), "booked B60-120")
+			f.unfilled("a:1 ben C60-120 filled")
+		},
+		"in any case of an id without a colon": func(f *fire) {
+			for i, id := range []string{"req-a", "REQ-B", "Req-c"} {
+				unit := string(rune('A' + i))
+				f.do(id, wants(unit+"60-120").numbered(""), "booked "+unit+"60-120")
+				f.do("again-"+id, wants("A200-300").numbered("rEQ-"+unit), "rejected filled")
+			}
+		},
+	})
+}
+
+func TestRequestsOfLevel3StayListed(t *testing.T) {
+	f := newFire(t)
+	f.rules.FirstLevel = 3
+	f.do("a:1", wants("X200-300").numbered("E-7"), "rejected unknown_resource")
+	f.do("a:2", wants("X10-20").numbered("E-7"), "rejected unknown_resource")
+	f.do("a:3", wants("X60-120").numbered("E-8"), "rejected unknown_resource")
+	f.do("a:4", releaseOf("a:3", 100), "applied")
+	f.do("e-9", wants("A60-120").numbered(""), "booked A60-120")
+	f.do("a:5", wants("B60-120").numbered("E-9"), "booked B60-120")
+	f.do("a:6", wants("C60-120"), "booked C60-120")
+	f.do("hq:1", takingFrom("a:6", "C60-120"), "booked C60-120")
+	f.do("up", Request{Op: Upgrade, Level: 4, By: state.Author{Name: "root", Rights: state.Admin}}, "applied")
+	f.now = 30
+	f.unfilled("a:6 ana C60-120 diverted", "E-7 ana X200-300 unknown_resource")
+	f.forget(30)
+	f.do("a:7", releaseOf("a:1", 250), "rejected unknown_booking")
+	f.unfilled("a:6 ana C60-120 diverted", "E-7 ana X200-250 unknown_resource")
+}
+
+func TestACoveredBookWinsItsRequest(t *testing.T) {
+	covered := func(f *fire, site, id, unit string, by state.Author) *desk {
+		terms := &state.HoldTerms{ID: site, Site: site, Resources: []string{unit}, Window: state.Window{Start: 1, End: 900}, Always: true}
+		f.do("hold-"+site, Request{Op: PutHold, Hold: terms, By: dispatcher}, "applied")
+		camp := f.leave(site)
+		camp.setting = Setting{Reach: CutOff, MayCover: true}
+		equal(f.T, "it is covered", camp.send(id, wants(unit+"60-120").numbered("E-7").from(by), "booked "+unit+"60-120").Covered(), true)
+		return camp
+	}
+	stories := map[string]func(f *fire){
+		"but not from another crew": func(f *fire) {
+			camp := covered(f, "camp", "a.by=ana:1", "A", ana)
+			f.do("b:1", wants("B60-120").numbered("E-7").from(ben), "booked B60-120")
+			camp.returns("rejected filled")
+		},
+		"nor from an earlier cover": func(f *fire) {
+			first, second := covered(f, "camp", "a.by=ana:1", "A", ana), covered(f, "gulch", "b.by=ana:1", "B", ana)
+			first.returns("booked A60-120")
+			second.returns("rejected filled")
+		},
+	}
+	rival := wants("B60-120").numbered("E-7")
+	for name, c := range map[string]struct {
+		book  Request
+		owner state.Author
+	}{"its owner": {rival, ana}, "dispatch": {rival.from(dispatcher), dispatcher}, "dispatch for another": {rival.byDispatchFor(ben), ben}} {
+		stories["from "+name] = func(f *fire) {
+			camp := covered(f, "camp", "a.by=ana:1", "A", ana)
+			f.do("x:1", c.book, "booked B60-120")
+			f.acknowledgesAny(c.owner)
+			f.now = 80
+			camp.returns("booked A60-120")
+			f.tells(c.owner, "x:1 diverted B60-120>B60-80 edited")
+			f.do("hq:9", ending("a.by=ana:1", dispatcher), "applied")
+			f.unfilled()
+		}
+	}
+	fireStories(t, stories)
+}
+
+func (f *fire) acknowledgesAny(who state.Author) {
+	if len(changesOf(f.Tables, who)) > 0 {
+		f.acknowledges(who)
+	}
+}
