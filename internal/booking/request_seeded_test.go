@@ -182,7 +182,7 @@ func (r *requestRun) follow(id string, sent *Request, res *state.Result, cause s
 		if filled := len(m.fillers(k)) > 0; filled && done || !filled && res.Cause == state.CauseFilled && !sent.Shown.Stands {
 			r.Fatalf("%s is %s, and its request has the bookings %v", id, outline(res), m.fillers(k))
 		} else if !done && !leavesWant(cause) && res.Cause != state.CauseCancelled {
-			m.bookings[id] = &modelBooking{askedFor: k}
+			m.bookings[id] = &modelBooking{askedFor: k, hours: s.hours}
 		} else {
 			m.book(s, done, r.ahead[id])
 		}
