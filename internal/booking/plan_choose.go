@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"emberline/internal/bayou"
+	"emberline/internal/fold"
 	"emberline/internal/state"
 )
 
@@ -182,12 +183,16 @@ func (t *trial) firstFilled(steps []Step) int {
 		if was, _ := t.Reader.Row(s.Booking); row.Status != state.StatusActive || was.Status == state.StatusActive && was.Incident == row.Incident {
 			return false
 		}
-		rival, fills := t.Reader.Rival(&row, s.storesRequests())
-		if !fills && s.Op == Book && s.storesRequests() && row.Incident == s.Incident {
-			rival, fills = s.rival(t.Reader, s.ID) // its request may be in another incident
+		isFilled := func(own int) bool {
+			rival, fills := t.Reader.Rival(&row, s.storesRequests())
+			_, changed := t.rows[rival]
+			return fills && !changed || fillers[row.RequestKey()] > own
 		}
-		_, changed := t.rows[rival]
-		return fills && !changed || fillers[row.RequestKey()] > 1
+		if filled := isFilled(1); filled || s.meant == nil || fold.Same(s.meant.Incident, row.Incident) {
+			return filled
+		}
+		row.Incident = s.meant.Incident // where its request has been so far
+		return isFilled(0)
 	})
 }
 

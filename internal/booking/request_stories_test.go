@@ -91,6 +91,10 @@ func TestAFillFindsItsRow(t *testing.T) {
 			f.do("a:4", ending("a:1", ana), "applied")
 			f.unfilled()
 		},
+		"also in a plan that amends its booking": func(f *fire) {
+			f.do("a:1", wants("A60-120").numbered(""), "booked A60-120")
+			f.do("p", planning("s:", anyway(wants("B60-120").of("a:1"), wants("C60-120").numbered("a:1").in("Oak"))), "rejected filled")
+		},
 		"by its number, if it has no incident": func(f *fire) {
 			f.do("a:1", wants("X60-120").numbered("E-9").in(""), "rejected unknown_resource")
 			f.do("hq:1", wants("A60-120").numbered("E-9").byDispatchFor(ana), "booked A60-120")

@@ -54,7 +54,7 @@ func (m *Model) run(steps []client.Entry, chooserOf func(step *client.Entry) cho
 		}
 	}
 	for _, s := range filling {
-		if b := m.record(targetOf(s.Write)); m.hasRival(&b.booking, b.incident) || s.Write.Book != nil && b.incident == s.Write.Book.Incident && m.rivalOfBook(s) != nil {
+		if b := m.record(targetOf(s.Write)); m.hasRival(&b.booking, b.incident) || s.Write.Book != nil && m.hasRival(&b.booking, b.meant.incident) {
 			return &failure{rejected(client.Filled), s}
 		}
 	}
