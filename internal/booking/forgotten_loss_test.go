@@ -119,6 +119,16 @@ func TestACampLeavesToThePrimaryWhatTurnsOnAForgottenWrite(t *testing.T) {
 			far.commitNext()
 			forgetful(f).send("a:3", wants("C2000-2060").of("a:1").with(func(r *Request) { r.IfVersion = "a:2" }), "pending")
 		},
+		"the version in a step that is not chosen": func(f *fire) {
+			f.do("a:1", wants("A2000-2060"), "booked A2000-2060")
+			f.do("a:2", wants("X2000-2060").of("a:1"), "rejected unknown_resource")
+			camp := forgetful(f)
+			camp.pends("a:3", Request{Op: Plan, By: ana, Conditions: []string{"", ""}, Steps: []Step{
+				{ID: "a:4", Request: wants("B2000-2060")},
+				{ID: "a:5", Alternative: 1, Request: wants("C2000-2060").of("a:1").with(func(r *Request) { r.IfVersion = "a:2" })},
+			}})
+			equal(f.T, "the kind of the change of a:1", changesOf(camp.view, ana)[0].Kind, state.Archived)
+		},
 		"a version that was a failed amend": func(f *fire) {
 			f.do("a:1", wants("A2000-2060"), "booked A2000-2060")
 			f.do("b:1", wants("B2000-2060").from(ben), "booked B2000-2060")

@@ -26,6 +26,9 @@ func (r *Record) steps(reader state.Reader, wanted func(state.StepResult) bool) 
 		// Its result was decoded with the plan's. What it keeps of that shows any other write with its id to be a different one.
 		step, _ := describeRequest(reader, r.Commit, bayou.Entry{Name: r.Name, ID: s.ID, Result: s.Result}, r.kept, request, new(state.Result))
 		step.result, step.forgotten = r.result, r.forgotten || r.Commit == 0 && booking.MayRepeatArchived(reader, s.ID, step.Cause)
+		if step.Cause == state.CauseForgotten {
+			step.Result = Result{ID: s.ID, Pending: true, Booking: step.Booking, Reason: forgottenReason}
+		}
 		steps = append(steps, step)
 	}
 	return steps

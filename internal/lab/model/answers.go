@@ -119,7 +119,7 @@ func (t *Telling) tellOthers(e *client.Entry) {
 			continue
 		}
 		// The result of its book says for ever that it was rejected, and its owner may have heard that since the amend was answered.
-		if s, noted := t.sights[e.Position]; b.revived && noted && !s.Lost {
+		if s, noted := t.sights[e.Position]; b.revived && b.status == active && noted && !s.Lost {
 			t.add(Party{b.id, b.before.owner}, &answer{name: e.Position, entry: e, saying: saysUnknown, byResult: true})
 		}
 		if b.labels != b.before {
