@@ -36,6 +36,7 @@ const giveUpAfter = 10 * time.Second
 type Site struct {
 	Name   string
 	Heard  bool      // a replica that can speak for it has told how far it has come, on a link that is still up
+	Old    bool      // the release of that replica leaves out Ahead
 	Commit bayou.CSN // the last that it claims to have
 	Ahead  bayou.CSN // the last that it has shown without having the log up to there
 }
@@ -198,7 +199,9 @@ func (a *Admin) judgeForce(req *AdminRequest, inReach []Voter) (awaited string, 
 	sites, fetchable := a.sites(inReach), commit
 	for _, s := range sites {
 		givenUp, state := slices.Contains(req.order.GiveUp, s.Name), "heard"
-		if !s.Heard {
+		if s.Old {
+			state = "runs release 0.3.0, which can't say what it has shown as final, so upgrade it if you can"
+		} else if !s.Heard {
 			state = "not heard"
 		}
 		if s.Ahead > commit {
@@ -223,19 +226,20 @@ func (a *Admin) judgeForce(req *AdminRequest, inReach []Voter) (awaited string, 
 // toGiveUp names the sites that may have shown commits beyond the last that can be fetched.
 func toGiveUp(sites []Site, fetchable bayou.CSN) (names []string) {
 	for _, s := range sites {
-		if !s.Heard || s.Ahead > fetchable {
+		if !s.Heard || s.Old || s.Ahead > fetchable {
 			names = append(names, s.Name)
 		}
 	}
 	return names
 }
 
-// sites merges what some voters know of each site, by name. An office is heard only if all its voters are among them.
+// sites merges what some voters know of each site, by name. An office is heard only if all its voters are among them,
+// and its learners are linked.
 func (a *Admin) sites(inReach []Voter) []Site {
 	all := map[string]Site{}
 	add := func(s Site) {
 		o := all[s.Name]
-		all[s.Name] = Site{s.Name, s.Heard || o.Heard, max(s.Commit, o.Commit), max(s.Ahead, o.Ahead)}
+		all[s.Name] = Site{s.Name, s.Heard || o.Heard, s.Old || o.Old, max(s.Commit, o.Commit), max(s.Ahead, o.Ahead)}
 	}
 	for _, seat := range a.decided.Arbiters {
 		add(Site{Name: seat.Site})
@@ -249,7 +253,8 @@ func (a *Admin) sites(inReach []Voter) []Site {
 			add(s)
 		}
 	}
-	for _, v := range a.decided.VotersBut(inReach) {
+	unlinked := slices.DeleteFunc(slices.Clone(a.decided.Learners), func(v Voter) bool { return slices.Contains(a.linked, v) })
+	for _, v := range slices.Concat(a.decided.VotersBut(inReach), unlinked) {
 		s := all[a.siteOf(v)]
 		s.Name, s.Heard = a.siteOf(v), false
 		all[s.Name] = s

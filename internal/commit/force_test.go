@@ -212,3 +212,17 @@ func TestTwoForcesAtOnceGiveOnePrimary(t *testing.T) {
 	}
 	c.settle()
 }
+
+func TestForceMustNameTheOfficeOfALearnerThatIsOutOfReach(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	v, learner := c.voters[0], c.join("learner")
+	c.awaitRoster(1, 1)
+	c.quiesce()
+	learner.crash()
+	c.run(time.Minute)
+	sites := v.group.admin.sites([]Voter{v.group.self})
+	if got := toGiveUp(sites, bayou.CSN(len(c.commits))); len(got) != 1 || got[0] != v.group.siteOf(c.roster.Learners[0]) {
+		t.Errorf("of %+v, a force must name %q", sites, got)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -19,7 +20,9 @@ import (
 )
 
 // startCamp returns a running voter, and the settings of a camp's server that joins through it.
-func startCamp(t *testing.T) (voter *Node, camp Config) {
+func startCamp(t *testing.T) (voter *Node, camp Config) { return startWithJoiner(t, trust.Camp) }
+
+func startWithJoiner(t *testing.T, role string) (voter *Node, camp Config) {
 	t.Parallel()
 	authority, err := trust.NewAuthority()
 	if err != nil {
@@ -32,7 +35,7 @@ func startCamp(t *testing.T) (voter *Node, camp Config) {
 		}
 		return Config{Dir: t.TempDir(), KeyDir: t.TempDir(), Identity: id, Site: name, Listen: "127.0.0.1:0", Log: slog.New(slog.DiscardHandler)}
 	}
-	office, camp := settings("office", trust.Voter), settings("ridge", trust.Camp)
+	office, camp := settings("office", trust.Voter), settings("ridge", role)
 	if err := Found(office.Dir, office.KeyDir, office.Identity, quorum.FirstRoster(VoterOf(office.Identity))); err != nil {
 		t.Fatal(err)
 	}
@@ -122,5 +125,41 @@ func TestRetireRefusesAFolderWithASalvagesLoss(t *testing.T) {
 	defer cancel()
 	if _, err := Retire(ctx, cfg); err == nil || !strings.Contains(err.Error(), "some may be missing") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestNoBackupUntilASalvagesAlarmIsEnded(t *testing.T) {
+	voter, cfg := startCamp(t)
+	camp := startForTest(t, cfg)
+	commitTo(t, voter, camp, "e41:1")
+	mustDo(t, errors.Join(camp.Close(), os.RemoveAll(filepath.Join(cfg.Dir, "writes"))))
+	camp = startForTest(t, cfg)
+	commitTo(t, voter, camp, "e41:2")
+	if err := camp.Backup(t.Context(), io.Discard); err == nil || !strings.Contains(err.Error(), "keep that file") {
+		t.Errorf("got %v", err)
+	}
+	mustDo(t, os.RemoveAll(filepath.Join(cfg.Dir, "writes.damaged.1")))
+	for deadline := time.Now().Add(2 * time.Minute); camp.Backup(t.Context(), io.Discard) != nil; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("it still makes no backup")
+		}
+	}
+}
+
+func TestARemovedVoterAlsoNeedsThePrimarysWordToRetire(t *testing.T) {
+	voter, cfg := startWithJoiner(t, trust.Voter)
+	learner := startForTest(t, cfg)
+	commitTo(t, voter, learner, "e41:1")
+	learner.Close()
+	retire := func(patience time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		_, err := Retire(ctx, cfg)
+		return err
+	}
+	mustDo(t, retire(2*time.Minute))
+	voter.Close()
+	if retire(3*time.Second) == nil {
+		t.Error("it passes, though a restore may have lost its commit")
 	}
 }

@@ -59,10 +59,10 @@ func Retire(ctx context.Context, cfg Config) (left int, err error) {
 		}
 		n.shell.Load().look(func(r replica.Reporter) { left = max(uncommitted(r, names), r.Resending()) })
 	}
-	if cfg.isVoter() {
-		return 0, n.shell.Load().leaveGroup(ctx)
+	if err := n.shell.Load().expectPrimaryAt(ctx, last); err != nil || !cfg.isVoter() {
+		return 0, err
 	}
-	return 0, n.shell.Load().expectPrimaryAt(ctx, last)
+	return 0, n.shell.Load().leaveGroup(ctx)
 }
 
 // expectPrimaryAt fails unless the primary is seen to have this replica's commits.

@@ -50,7 +50,9 @@ func (c Courier) Ship(site string, after *bayou.CSN) (*Shipment, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.db.holdsStranded {
+	if c.db.holdsStranded && !c.start.hasCommits() {
+		return nil, fmt.Errorf("%w: this replica needs its commits back to put its salvaged writes in order; first read a voter's file written with --after %d", ErrCarry, c.db.head())
+	} else if c.db.holdsStranded {
 		return nil, fmt.Errorf("%w: this replica is asking its neighbours for writes that its disk has lost; try again in a few seconds", ErrCarry)
 	}
 	head := c.db.log.Head()

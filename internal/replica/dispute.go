@@ -94,10 +94,11 @@ func (r *Replica) borneOut() bool {
 	return !r.router.Lost() && r.router.Unproven(r.Now()) == 0 && !forked && !r.surplus.lasts()
 }
 
-// PrimaryHas reports whether a primary in reach has signed for a log that has this replica's up to some commit.
+// PrimaryHas reports whether a primary in reach has this replica's log up to some commit, by its signature or on its own link.
 func (r Reporter) PrimaryHas(c bayou.CSN) bool {
 	b := r.router.Beacon()
-	return b != nil && b.Commit >= c && r.borneOut() && r.Disputed() == ""
+	direct := r.links.find(func(l *Link) bool { return l.toVoter() && l.hasPrimary() && l.peer.Hops() == 0 })
+	return (b != nil && b.Commit >= c || direct != nil && direct.peer.Status().Commit >= c) && r.borneOut() && r.Disputed() == ""
 }
 
 // doubtsOwnLog reports whether the replica may have the log that is to be given up. It is not enough that a voter has met

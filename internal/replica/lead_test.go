@@ -205,7 +205,7 @@ func TestSnapshotOfTheOnlyVoterHeedsAnOldCampThatIsAhead(t *testing.T) {
 	t.Parallel()
 	n := founded(t, "a voter a\nserver camp ridge\n")
 	m, camp := n.hosts[0], n.machine("server")
-	camp.withheld = []string{"seals"}
+	camp.withheld = []string{"seals", "level 4"}
 	must(m.Tail.Flush())
 	snapshot := m.copied()
 	n.mustCommit(camp, "e41:1")
@@ -214,9 +214,53 @@ func TestSnapshotOfTheOnlyVoterHeedsAnOldCampThatIsAhead(t *testing.T) {
 	copyOnto(&m.tailDisk, snapshot.tail)
 	n.start(m)
 	n.run(time.Minute)
-	var symptom error
 	if n.commits(m, "hq:1", time.Second) {
-		symptom = fmt.Errorf("commit %d is given out again", m.report().CommitOf("hq:1"))
+		t.Fatalf("commit %d is given out again", m.report().CommitOf("hq:1"))
 	}
-	knownbug.Stands(t, "vote-3", symptom)
+	m.must(n.force(m, "ridge"))
+	if n.mustCommit(m, "hq:2"); m.report().CommitOf("e41:1") != 2 {
+		t.Errorf("e41:1 is now commit %d", m.report().CommitOf("e41:1"))
+	}
+}
+
+func TestAForceMustNameACampThatCannotSayWhatItHasShown(t *testing.T) {
+	t.Parallel()
+	n := founded(t, "a voter a\nserver camp ridge\n")
+	m := n.hosts[0]
+	n.machine("server").withheld = []string{"level 4"}
+	must(m.Tail.Flush())
+	n.crash(m)
+	m.reclaim()
+	n.start(m)
+	n.run(20 * time.Second)
+	if err := n.force(m, ""); err == nil || !strings.Contains(err.Error(), "ridge: runs release 0.3.0") {
+		t.Fatalf("the force gives %v", err)
+	}
+	n.forceIfAdvised(m)
+	n.mustCommit(m, "hq:1")
+}
+
+func TestAVoterThatWasGivenUpAndReturnsAheadRaisesTheAlarm(t *testing.T) {
+	t.Parallel()
+	n := founded(t, threeVoters)
+	restored, ahead := n.hosts[:2], n.hosts[2]
+	backups := []voterCopy{restored[0].copied(), restored[1].copied()}
+	n.mustCommit(ahead, "e41:1")
+	n.run(3 * time.Second)
+	n.crash(ahead)
+	for i, m := range restored {
+		n.crash(m)
+		copyOnto(&m.historyDisk, backups[i].history)
+		copyOnto(&m.tailDisk, backups[i].tail)
+		m.reclaim()
+		n.start(m)
+	}
+	n.run(10 * time.Second)
+	restored[0].must(n.force(restored[0], "c"))
+	n.start(ahead)
+	if n.run(10 * time.Second); ahead.report().PrimaryHas(ahead.db.head()) {
+		t.Error("it could be retired")
+	}
+	n.run(time.Minute)
+	ahead.mustDispute()
 }

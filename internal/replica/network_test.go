@@ -261,6 +261,11 @@ func (n *network) write(e *end) {
 // withhold returns what a thief leaves of a message, or nil.
 func withhold(m wire.Message, what []string) wire.Message {
 	switch m := m.(type) {
+	case wire.Hello:
+		if slices.Contains(what, "level 4") { // so it passes for release 0.3.0
+			m.Build.Level = 3
+		}
+		return m
 	case wire.Status:
 		if slices.Contains(what, "beacons") {
 			m.Beacon = nil

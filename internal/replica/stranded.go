@@ -25,7 +25,9 @@ type resender struct {
 	db *database
 
 	gapped []bayou.Stream // in which this replica's own writes were parked when it started
-	resent []bayou.Name   // the last copy in each new stream
+	resent []bayou.Name   // the last copy in each new stream; saved, and dropped at a start once it has committed
+
+	salvaged bool // the tail is known to have been damaged
 
 	// These are for a voter's machine that has been replaced.
 	recalling bool       // it has begun to copy what its successor lacks
@@ -49,6 +51,25 @@ func (s *resender) findGaps() {
 			s.gapped = append(s.gapped, first.Stream)
 		}
 	}
+	s.salvaged = s.Tail.Loss() != nil
+	var noted []bayou.Name
+	_ = loadNote(s.Tail, noteResent, &noted) // it has passed its checksum
+	for _, last := range noted {
+		if last.Seq = s.db.log.Held(last.Stream); !s.db.log.IsCommitted(last) { // the copies may have been damaged too
+			s.resent = append(s.resent, last)
+		}
+	}
+}
+
+// holdsBackFrom reports whether a peer must get no writes until the copies have committed. Release 0.3.0
+// refuses their papers, and would take later writes without them.
+func (s *resender) holdsBackFrom(l *Link) bool {
+	return (l.runs030() || !l.peer.Greeted()) && slices.ContainsFunc(s.resent, func(last bayou.Name) bool { return !s.db.log.IsCommitted(last) })
+}
+
+// waitsForUpgrade reports whether the way to the primary is such a peer.
+func (r Reporter) waitsForUpgrade() bool {
+	return r.links.find(func(l *Link) bool { return l.peer == r.router.Parent() && r.resender.holdsBackFrom(l) }) != nil
 }
 
 // hasGaps reports whether any of those gaps is still open.
@@ -99,6 +120,7 @@ func (s *resender) resend(writes []*bayou.Write) bool {
 	s.db.log.Unpark()
 	s.db.keep(copies)
 	s.resent = append(s.resent, bayou.Name{Stream: signer.Stream(), Seq: uint64(len(copies))})
+	saveNote(s.Tail, noteResent, s.resent)
 	s.db.flush.tail.want(s.Tail.Mark())
 	s.Log.Warn("sending writes again under their ids, since an earlier write of their stream is lost", "writes", len(copies))
 	return true
@@ -197,7 +219,7 @@ func (s *resender) conclude() {
 	}
 }
 
-// Resending counts the writes that the replica has sent again since it started, and that have yet to commit.
+// Resending counts the writes that the replica has sent again, and that have yet to commit.
 func (r Reporter) Resending() (n int) {
 	committed := r.db.log.HeadVector()
 	for _, last := range r.resender.resent {

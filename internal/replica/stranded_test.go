@@ -13,6 +13,7 @@ import (
 	"emberline/internal/knownbug"
 	"emberline/internal/state"
 	"emberline/internal/store"
+	"emberline/internal/store/storetest"
 )
 
 // loseWrite takes one write off the disk of a stopped machine, as damage to its record does.
@@ -220,4 +221,55 @@ func TestStrandedWritesWaitForRoomAndThenCommit(t *testing.T) {
 	if n.run(time.Minute); n.machine("hq").report().CommitOf("e41:2") == 0 {
 		t.Error("the sound write has not committed")
 	}
+}
+
+// strandsABook leaves a stopped server with a sound book behind a damaged write.
+func strandsABook(t *testing.T) (n *network, hq, server *machine) {
+	n = founded(t, "hq voter office\nserver camp ridge\n")
+	hq, server = n.machine("hq"), n.machine("server")
+	n.accepts(hq, "fleet:9", booking.Request{Op: booking.Put, Resource: state.Resource{ID: "T-14", Kind: "tender", InService: true}})
+	n.run(5 * time.Second)
+	n.cut(true, "ridge", "office")
+	n.run(15 * time.Second)
+	damaged := n.accepts(server, "e41:1", booking.Request{Op: booking.Book, Needs: hourOfT14(1)})
+	n.accepts(server, "e41:2", booking.Request{Op: booking.Book, Needs: hourOfT14(2)})
+	n.crash(server)
+	server.loseWrite(damaged)
+	return n, hq, server
+}
+
+func TestNoWritePassesCopiesThatAnOldReleaseWouldRefuse(t *testing.T) {
+	n, hq, server := strandsABook(t)
+	n.start(server)
+	n.run(10 * time.Second)
+	n.accepts(server, "e41:3", booking.Request{Op: booking.Amend, Booking: "e41:2", Needs: hourOfT14(3)})
+	n.crash(server)
+	n.start(server)
+	hq.withheld = []string{"level 4"}
+	n.cut(false, "ridge", "office")
+	n.run(time.Minute)
+	hq.mustHaveOutcomes("e41:3")
+	if why := server.report().Status().Stalled; !strings.Contains(why, "upgrade") {
+		t.Errorf("its status says %q", why)
+	}
+	hq.withheld = nil
+	n.crash(hq)
+	n.start(hq)
+	n.run(time.Minute)
+	hq.mustHaveOutcomes("e41:3", state.Booked)
+}
+
+func TestNoWritePassesAStrandedOneWhileTheHistoryIsFetchedAgain(t *testing.T) {
+	n, hq, server := strandsABook(t)
+	tail := must(store.OpenTail(&server.tailDisk))
+	tail.SetNote("salvaged", []byte("{}"))
+	must(tail.Flush())
+	copyOnto(&server.historyDisk, new(storetest.Memory))
+	server.cfg.Mark = server.db.mark.mark
+	n.start(server)
+	n.run(10 * time.Second)
+	n.accepts(server, "e41:3", booking.Request{Op: booking.Amend, Booking: "e41:2", Needs: hourOfT14(3)})
+	n.cut(false, "ridge", "office")
+	n.run(time.Minute)
+	hq.mustHaveOutcomes("e41:3", state.Booked)
 }

@@ -44,7 +44,11 @@ func (s *surplus) watch(b *wire.Beacon, head bayou.CSN, awake time.Duration) {
 func (r *Replica) watchSurplus() {
 	head := r.db.head()
 	r.surplus.watch(r.router.Beacon(), head, r.awake)
-	if r.isVoter() || r.links.find(func(l *Link) bool { return l.toVoter() && l.peer.Status().Commit >= head }) != nil {
+	// A force gives up whole sites, so a voter's neighbour may have the same surplus.
+	hasThem := func(l *Link) bool {
+		return l.toVoter() && l.peer.Status().Commit >= head && (!r.isVoter() || l.site() != r.Self.Site || l.peer.Hops() == 0)
+	}
+	if r.links.find(hasThem) != nil {
 		r.surplus = surplus{}
 	}
 	if !r.surplus.lasts() {
