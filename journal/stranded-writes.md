@@ -35,6 +35,6 @@ Its own log has no gap, so it goes by what the successor says that it holds, and
 ## Costs
 
 - A session that names the old stream gets 503 until it is reset. It may name the lost write, and a token doesn't say.
-- Release 0.3.0 refuses the new papers, so the copies wait until their way is upgraded.
+- Release 0.3.0 refuses the new papers, so the copies wait until their way is upgraded. [All other writes of that replica wait with them](bugs/an-amend-passed-its-salvaged-book.md).
 - Signing takes about as long as it first did, in one step at the start.
 - Every edit looks through one more line.
