@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 
 	"emberline/internal/lab/link"
 	"emberline/internal/peer"
+	"emberline/internal/release"
 	"emberline/internal/trust"
 )
 
@@ -61,7 +63,7 @@ func startLab(ctx context.Context, spec Spec) (*lab, error) {
 	if err != nil {
 		return nil, err
 	}
-	authority, err := trust.NewAuthority()
+	authority, err := trust.NewAuthorityAt(cmp.Or(spec.Level, release.LevelMax))
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"emberline/internal/lab/link"
+	"emberline/internal/release"
 )
 
 const (
@@ -23,10 +24,11 @@ type Spec struct {
 	Voters  int
 	Offices int // that the voters are spread over; 0: three, or one for each if they are fewer
 	Camps   int
-	Laptops int      // per camp
-	Link    string   // the camps' profile; empty: geo
-	KeepLog int      // 0: the replicas' default
-	Flags   []string // added to every replica's serve command
+	Laptops int           // per camp
+	Link    string        // the camps' profile; empty: geo
+	KeepLog int           // 0: the replicas' default
+	Flags   []string      // added to every replica's serve command
+	Level   release.Level // at which the cluster is founded; 0: the highest of this build
 
 	// Packets gives each site a network namespace in place of a proxy; see link.Network.AddHost.
 	Packets bool

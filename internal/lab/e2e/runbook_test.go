@@ -23,14 +23,35 @@ var (
 	placeholder   = regexp.MustCompile(`\b(OLD|NEW|N\+1|N)\b`)
 )
 
-// TestUpgradeRunbook types the commands of docs/upgrades.md, while crews write at every replica.
-// The page's comments say when a camp is dark, and when somebody uses the new level.
+// An upgrade leads from one program to another, whose rules level is one higher.
+type upgrade struct {
+	from, to         string
+	fromName, toName string
+	level            release.Level
+	use              []client.Write // the last has an effect that only the new level knows
+}
+
 func TestUpgradeRunbook(t *testing.T) {
 	long.Only(t)
-	l := up(t, cluster.Spec{Voters: 3, Camps: 2, Laptops: 1})
+	t.Parallel()
+	upgrade{emberline, nextRelease(t), release.Name, release.Name + "+next", nextLevel, []client.Write{probe("use:1")}}.follow(t)
+}
+
+func TestUpgradeRunbookFromTheLastRelease(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	now := time.Now().Truncate(time.Minute)
+	running := client.Write{ID: "use:1", Book: &client.Book{Needs: []client.Need{{Resource: "T-31", Start: now.Add(-time.Hour), End: now.Add(4 * time.Hour)}}}}
+	upgrade{buildCommit(t, "28fc2a94"), emberline, "0.3.0", release.Name, release.LevelMax, []client.Write{running, cancelOf("use:2", "use:1")}}.follow(t)
+}
+
+// follow types the commands of docs/upgrades.md, while crews write at every replica.
+// The page's comments say when a camp is dark, and when somebody uses the new level.
+func (u upgrade) follow(t *testing.T) {
+	l := startLab(t, cluster.Spec{Binary: u.from, Level: u.level - 1, Voters: 3, Camps: 2, Laptops: 1})
 	page, err := os.ReadFile("../../../docs/upgrades.md")
 	l.must(err)
-	r := runbook{lab: l, folder: t.TempDir(), installed: map[string]string{}}
+	r := runbook{lab: l, upgrade: u, folder: t.TempDir(), installed: map[string]string{}}
 	l.awaitCensus("voter-1", len(l.Replicas()))
 	stop := l.writeEverywhere()
 	for _, block := range consoleBlock.FindAllStringSubmatch(string(page), -1) {
@@ -40,8 +61,8 @@ func TestUpgradeRunbook(t *testing.T) {
 		case "heal":
 			l.must(l.Heal(where))
 		case "use":
-			l.submit(l.at(where), probe("use:1"))
-			l.expect(l.final(l.at(where), "use:1"), "committed applied")
+			l.submitAll(l.at(where), u.use)
+			l.expect(l.final(l.at(where), u.use[len(u.use)-1].ID), "committed applied")
 		}
 		for _, step := range replicaPrompt.FindAllStringSubmatch(block[1], -1) {
 			t.Logf("%s$ %s", step[1], step[2])
@@ -52,7 +73,7 @@ func TestUpgradeRunbook(t *testing.T) {
 	l.expectCommittedOnce(writes...)
 	t.Logf("%d writes were acknowledged meanwhile", len(writes))
 	for _, name := range l.running() {
-		if s := l.status(name); s.Level != uint8(nextLevel) || s.LevelMax != s.Level {
+		if s := l.status(name); s.Level != uint8(u.level) || s.LevelMax != s.Level {
 			t.Errorf("%s ends as %+v", name, s)
 		}
 	}
@@ -60,6 +81,7 @@ func TestUpgradeRunbook(t *testing.T) {
 
 type runbook struct {
 	*lab
+	upgrade
 	folder    string
 	installed map[string]string // by replica: its program, unless that is the lab's
 }
@@ -68,7 +90,7 @@ func (r runbook) enter(name, line, want string) {
 	r.t.Helper()
 	switch words := strings.Fields(line); {
 	case words[0] == "install":
-		r.installed[name] = map[string]string{"emberline-OLD": emberline, "emberline-NEW": nextRelease(r.t)}[words[1]]
+		r.installed[name] = map[string]string{"emberline-OLD": r.from, "emberline-NEW": r.to}[words[1]]
 		r.must(r.SetBinary(name, r.installed[name]))
 	case line == "systemctl restart emberline":
 		r.shutDown(name)
@@ -90,7 +112,7 @@ func (r runbook) run(name, line, want string) error {
 	if (err != nil) != fails {
 		return fmt.Errorf("%s: %v\n%s", line, err, output)
 	}
-	values := map[string]any{"OLD": release.Name, "NEW": release.Name + "+next", "N": release.LevelMax, "N+1": nextLevel}
+	values := map[string]any{"OLD": r.fromName, "NEW": r.toName, "N": r.level - 1, "N+1": r.level}
 	want = placeholder.ReplaceAllStringFunc(want, func(word string) string { return fmt.Sprint(values[word]) })
 	told := strings.Join(strings.Fields(string(output)), " ")
 	for words := range strings.Lines(want) {
