@@ -63,6 +63,10 @@ func TestBackupHoldsEveryAcknowledgedWrite(t *testing.T) {
 			t.Fatalf("%v\n%s", err, output)
 		}
 		l.start(camp)
+		eventually(t, func() error { _, err := os.Stat(l.markPath(camp)); return err })
+		l.must(l.Kill(camp))
+		l.must(os.Remove(l.markPath(camp))) // only a mark that goes after the restore is the operator's word
+		l.start(camp)
 		l.result(l.at(camp), flights[before[i]-1].ID)
 		if s := l.status(camp); int64(s.Commit)+int64(s.Tentative) < before[i]+int64(len(fleet())) {
 			t.Fatalf("backup %d followed %d writes, but gives %+v", i, before[i], s)
