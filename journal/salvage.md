@@ -22,4 +22,4 @@ One flipped bit used to cost a dark camp all 2,000 of its bookings.
 
 ## What it still costs
 
-A record is all the writes of one stream that one sync saved. In a table its key lies in the header of a block of about 4 KiB, so damage there takes the whole block.
+A record is all the writes of one stream that one sync saved. In a table its key lies in the header of a block of about 4 KiB, so damage there takes the whole block, unless it is [a single bit](bugs/one-bit-cost-a-whole-block.md).

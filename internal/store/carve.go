@@ -129,6 +129,13 @@ func carveTable(file []byte, found func(carved)) {
 	for at := range occurrences(file, blockSignature) {
 		carveBlock(file[max(0, at-blockSignatureAt):], found)
 	}
+	for block := range mendedBlocks(file) {
+		carveBlock(block, func(r carved) {
+			if r.Value != nil { // a deletion has no checksum
+				found(r)
+			}
+		})
+	}
 }
 
 func carveBlock(block []byte, found func(carved)) {

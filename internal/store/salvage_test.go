@@ -161,3 +161,23 @@ func FuzzCarving(f *testing.F) {
 		}
 	})
 }
+
+func TestOneFlippedBitInATableLosesNoWrite(t *testing.T) {
+	sound, rng := darkCampsFolder(t), rand.New(rand.NewPCG(1, 0))
+	name := "writes/" + filepath.Base(must(filepath.Glob(filepath.Join(sound, "writes", "*.sst")))[0])
+	whole := must(os.ReadFile(filepath.Join(sound, name)))
+	for i := range 40 {
+		at := 3 * i // in the first block's header
+		if i >= 20 {
+			at = rng.IntN(len(whole))
+		}
+		dir, data := copyOf(t, sound), bytes.Clone(whole)
+		data[at] ^= 1 << (i % 8)
+		writeFile(dir, name, string(data))
+		f := must(open(dir))
+		if kept := len(must(f.Tail.Load())); kept != waitingWrites {
+			t.Errorf("a bit in byte %d costs %d writes", at, waitingWrites-kept)
+		}
+		check(f.Close())
+	}
+}
