@@ -120,6 +120,7 @@ func TestSubstituteIsAtLeastAsCapable(t *testing.T) {
 	crew.press("OK")
 	crew.tick(".tags [value=type2]")
 	crew.send()
+	crew.press("Yes, in its place")
 	crew.sees("#answers", `You got H-30 \(1 km from H-20, but NOT type2\)`)
 	crew.press("OK")
 

@@ -110,7 +110,11 @@ func TestNoticesOfFailureDoNotPileUp(t *testing.T) {
 	crew.sees("#answers", "That did not work")
 	crew.enter("#needs [name=resource]", "T-14")
 	crew.send()
+	crew.press("Yes, in its place")
 	crew.sees("#mine .card.final", "T-14")
+	if open := must(client.Collect(r.at[office].Unfilled(t.Context(), client.UnfilledFilter{}))); len(open) > 0 {
+		t.Errorf("dispatch still sees %+v", open)
+	}
 	crew.seesNo("#answers .card", "")
 
 	f.meddle(meddling{"/v1/writes": broken})

@@ -103,6 +103,7 @@ func TestClashInBrowser(t *testing.T) {
 	rivals.press("OK")
 	rivals.enter("#needs [name=resource]", "T-32")
 	rivals.send()
+	rivals.press("Yes, in its place")
 	rivals.sees("#mine .card", "<img src=x>[^]*T-32")
 	rivals.press("Nearby")
 	rivals.sees("#free tr", "T-31")

@@ -264,7 +264,7 @@ func TestEveryFormSavesWhatWasEnteredOnce(t *testing.T) {
 	}{
 		{func() { b.fillIn("T-14", "Engine 3") }, "Book", []string{`"book"`, `"T-14"`, `"Engine 3"`, "T14:00", "T18:00"}},
 		{func() { choose("Engine 3", "Change"); b.pickWindow("#needs", hour(15), hour(19)) }, "Save the change", []string{`"amend"`, "T15:00", "T19:00"}},
-		{func() { choose("Engine 3", "Replace"); b.enter("#needs [name=resource]", "T-41") }, "Book this instead", []string{`"release"`, `"T-41"`, "T15:00"}},
+		{func() { choose("Engine 3", "Replace"); b.enter("#needs [name=resource]", "T-41") }, "Book this instead", []string{`"amend"`, `"T-41"`, "T15:00"}},
 		{func() { choose("Engine 1", "Swap"); b.enter("dialog [name=other]", "T-31"); b.press("Go on") }, "Swap them", []string{`"plan"`, `"T-22"`, `"T-31"`}},
 		{func() { choose("Engine 3", "Divert T-41"); b.enter("#words [name=crew]", "Engine 4"); b.send() }, "Divert", []string{`"divert"`, `"Engine 4"`}},
 		{func() { choose("Engine 4", "Cancel booking") }, "Yes, cancel it", []string{`"cancel"`}},

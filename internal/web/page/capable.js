@@ -35,6 +35,10 @@ export function wishesOf({ tags = [], where = '' }) {
   return [...tags, ...types.filter(Boolean).map((type) => `type${type}`)];
 }
 
+// conditionOf returns a search's condition, unless its wishes say all of that.
+/** @type {(search: { tags?: string[] | null, where?: string | null }) => string | null | undefined} */
+export const conditionOf = (search) => (search.where === demanding(wishesOf(search)).where ? undefined : search.where);
+
 // freeUnits returns up to so many of the nearest free units that lack nothing. A query can't leave out lesser types.
 export async function freeUnits(params, wanted, most) {
   const [free, tags] = [[], listOf(demanding(wanted).tags)];

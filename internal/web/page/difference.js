@@ -1,11 +1,11 @@
 // @ts-check
 // Which slots of a booking a change concerns. A booking may have a slot for each of many shifts, and most of them stay.
-/** @import { Outage } from 'api' */
+/** @import { Booking, Outage } from 'api' */
 import { getAll } from './api.js';
-import { isOver, overlap, thisMinute } from './words.js';
+import { fold, isOver, overlap, thisMinute } from './words.js';
 
 /** @typedef {{ resource: string, start: string, end: string }} Slot */
-/** @typedef {{ booking: string, was: Slot[], now: Slot[], out_of_service?: boolean, slots_out_of_service?: number[], broken?: Slot[] }} Change */
+/** @typedef {{ booking: string, was: Slot[], now: Slot[], out_of_service?: boolean, slots_out_of_service?: number[], broken?: Slot[], request?: string, incident?: string, filledWith?: Slot[] }} Change */
 
 /** @type {(a: Slot, b: Slot) => boolean} */
 export const sameTime = (a, b) => Date.parse(a.start) === Date.parse(b.start) && Date.parse(a.end) === Date.parse(b.end);
@@ -67,3 +67,17 @@ export const withBroken = (changes) => changes.map((change) => {
   const broken = change.now.filter((_, i) => change.slots_out_of_service?.includes(i));
   return { ...change, broken, out_of_service: broken.length > 0 };
 });
+
+/**
+ * withFills adds to each of the user's changes the slots of another booking of theirs that now fills its request.
+ * @type {(changes: Change[]) => Promise<Change[]>}
+ */
+export async function withFills(changes) {
+  if (!changes.some((change) => change.request)) return changes;
+  /** @type {(request?: string, incident?: string) => string} */
+  const key = (request = '', incident = '') => JSON.stringify([fold(request), fold(incident)]);
+  /** @type {Booking[]} */
+  const own = await getAll('/v1/bookings', 'bookings', { mine: true, from: thisMinute() }).catch(() => []); // a loss must be told even so
+  const fills = new Map(own.filter(({ status }) => status === 'active').map((booking) => [key(booking.request ?? booking.id, booking.incident), booking.slots]));
+  return changes.map((change) => ({ ...change, filledWith: fills.get(key(change.request, change.incident)) }));
+}

@@ -1,5 +1,5 @@
 // One unit of the booking form, with its fallbacks: from a need to fields, and back.
-import { demanding, tagWords, wishesOf } from './capable.js';
+import { conditionOf, demanding, tagWords, wishesOf } from './capable.js';
 import { $, button, fill, h } from './dom.js';
 import { lookUp, matching, offerKinds, placeNamed, unitNamed } from './fleet.js';
 import { settings } from './user.js';
@@ -55,7 +55,7 @@ function commonTags(kind) {
   return [...counts.keys()].sort((a, b) => counts.get(b) - counts.get(a)).slice(0, TAGS_OFFERED_MAX).sort();
 }
 
-const wished = new WeakMap(); // by fieldset: the unit that it was opened with, if any, and the tags that were asked for then
+const wished = new WeakMap(); // by fieldset: the unit that it was opened with, if any, and the tags and the condition that were asked for then
 
 // offerTags ticks all that the unit has, so that a substitute is as capable unless the crew says otherwise.
 function offerTags(fieldset, kind, unit) {
@@ -99,7 +99,9 @@ export function needFields(slot, fallbacks) {
     [fields.km.value, fields.place.value] = [search.within_km, `${search.near.lat}, ${search.near.lon}`];
   }
   const demands = search ?? fallbacks?.find(({ kind }) => kind);
-  if (demands) wished.set(fieldset, { resource: slot.resource, tags: wishesOf(demands) });
+  const condition = search && conditionOf(search);
+  if (demands) wished.set(fieldset, { resource: slot.resource, tags: wishesOf(demands), condition });
+  if (condition) $('.tags', fieldset).after(h('p', { class: 'quiet' }, `A search keeps the request’s condition: ${condition}`));
   $('.window', fieldset).append(windowFields(slot));
   $('.fallbacks', fieldset).append(...fallbacks?.map(rowFor) ?? (search ? [] : [fallbackRow('nearby')]));
 
@@ -123,6 +125,8 @@ export function readNeed(fieldset) {
   const unit = kind.value ? null : unitNamed(resource.value);
   showFields(fieldset); // the fleet may have come since the unit was typed
   const demands = demanding([...fieldset.querySelectorAll('.tags :checked')].map((box) => box.value));
+  const { condition } = wished.get(fieldset) ?? {};
+  if (condition) demands.where = demands.where ? `(${condition}) && ${demands.where}` : condition;
   const like = unit ? { kind: unit.kind, ...demands } : { kind: kind.value, near: placeNamed(place.value), ...demands };
   const search = unit ? null : { ...like, within_km: Number(km.value) };
   const fallbacks = [...$('.fallbacks', fieldset).children].map((row) =>

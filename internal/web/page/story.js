@@ -72,6 +72,7 @@ export const SORTS = ['lost', 'out of service', 'cancelled', 'in doubt', 'moved'
 
 export function sortOf(change) {
   const { kind, now, was, out_of_service: broken } = change;
+  if (change.filledWith) return 'to check';
   if (kind === 'cancelled') return 'cancelled';
   if (kind === 'pending' || (kind === 'archived' && !broken)) return 'in doubt';
   if (!now.length || hasEnded(kind) || lostTime(change).length) return 'lost';
@@ -80,7 +81,7 @@ export function sortOf(change) {
   return without(was, now).length || without(now, was).length ? 'moved' : 'to check';
 }
 
-export const isDire = (change) => !change.past && (!change.now.length || SORTS.indexOf(sortOf(change)) < 3);
+export const isDire = (change) => !change.past && !change.filledWith && (!change.now.length || SORTS.indexOf(sortOf(change)) < 3);
 
 // A change that moves a booking to another time concerns both.
 export function startOf(change) {
@@ -135,10 +136,11 @@ export function storyOf(change) {
     gone.length && `You had ${named(gone, was)}.`,
     causes[kind] ?? why(change),
     gained && `You now have ${gained}.`,
-    onlyWorked && 'You have nothing from now on. The hours that you have worked stay on the record.',
+    change.filledWith && `In its place you have ${slotsWords(change.filledWith)}.`,
+    onlyWorked && !change.filledWith && 'You have nothing from now on. The hours that you have worked stay on the record.',
     !gained && !onlyWorked && now.length && !change.out_of_service && `You still have ${was.length && !gone.length ? named(now, was) : slotsWords(now)}.`,
     gained && gone.length < was.length && 'The rest stays as it was.',
-    !now.length && change.cause !== 'filled' && (kind === 'archived' ? 'It holds nothing since the archived time.' : 'You have nothing in its place.'),
+    !now.length && change.cause !== 'filled' && !change.filledWith && (kind === 'archived' ? 'It holds nothing since the archived time.' : 'You have nothing in its place.'),
     change.out_of_service && `${broken.length ? named(broken, now) : 'A unit of this booking'} ${broken.length > 1 ? 'are' : 'is'} out of service.`,
     kind === 'archived' && 'Once acknowledged, this stays listed until the office has heard of that.');
 }

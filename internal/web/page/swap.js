@@ -1,11 +1,11 @@
 // @ts-check
 // Changes to two bookings that must happen together or not at all. Each is a plan with one alternative.
-/** @import { Book, Booking, Claim, Need, Step, TimelineRow } from 'api' */
+/** @import { Booking, Claim, Need, Step, TimelineRow } from 'api' */
 import { find, timeline } from './api.js';
 import { versionAfterOwn } from './asked.js';
 import { ask, showForm } from './dialog.js';
 import { field, h } from './dom.js';
-import { releaseTime, restating } from './level3.js';
+import { restating } from './level3.js';
 import { perform } from './notices.js';
 import { newID } from './outbox.js';
 import { crewOf, isOver, slotsWords, span, thisMinute } from './words.js';
@@ -53,15 +53,4 @@ export function swap(booking, unit, { start, end }) {
     if (!await ask('Swap these units?', content, 'Swap them')) return false;
     return perform({ plan: [{ do: sides.map(([each, slots]) => amending(each, slots)) }], keep: true }, { about: `swapping ${unit} and ${otherUnit}` });
   });
-}
-
-/**
- * inPlaceOf returns the write that ends a booking only if a book succeeds. A release cancels a booking that has not begun.
- * One that has stays active, and so goes on filling its request.
- * @type {(booking: Booking, book: Book) => object}
- */
-export function inPlaceOf({ id, version, slots, request }, book) {
-  const filled = book.request === request && slots.some(({ start }) => Date.parse(start) < Date.parse(thisMinute()));
-  const release = { booking: id, if_version: versionAfterOwn(id, version), at: releaseTime() };
-  return { keep: true, plan: [{ do: [{ id: newID(), release }, { id: newID(), book: filled ? { ...book, request: undefined } : book }] }] };
 }

@@ -1,9 +1,9 @@
 // @ts-check
 // The requests that got no unit. A dispatcher sees everybody's and a crew its own, each with what is free for it.
 /** @import { Nearby, Need, Unfilled } from 'api' */
-import { get, getAll } from './api.js';
+import { find, get, getAll } from './api.js';
 import { badge } from './badge.js';
-import { demanding, freeUnits, wishesOf } from './capable.js';
+import { conditionOf, demanding, freeUnits, wishesOf } from './capable.js';
 import { ask } from './dialog.js';
 import { $, busy, button, excuse, fill, h, laterFocus, latest } from './dom.js';
 import { lookUp } from './fleet.js';
@@ -46,17 +46,23 @@ async function offersFor({ needs }) {
   return offers;
 }
 
+/**
+ * withNote adds that of a diverted booking. A replica gives none for a book that it has refused.
+ * @type {(request: Unfilled) => Promise<Unfilled & { note?: string }>}
+ */
+const withNote = async (request) => (request.cause === 'diverted' ? { ...request, note: (await find('bookings', request.booking).catch(() => null))?.note } : request);
+
 async function load() {
   const [incident, params] = [form.elements.incident.value.trim(), { mine: !user.dispatches, kind: form.elements.kind.value }];
   /** @type {{ requests: Unfilled[], next?: string }} */
   const { requests: all, next } = incident ? { requests: await getAll('/v1/unfilled', 'requests', params) } : await get('/v1/unfilled', { ...params, limit });
   const selected = all.filter((request) => hasPart(request.incident, incident));
-  const requests = selected.slice(0, limit);
+  const requests = await Promise.all(selected.slice(0, limit).map(withNote));
   return { requests, incident, more: Boolean(next) || selected.length > limit, offers: await Promise.all(requests.map(offersFor)) };
 }
 
-/** @type {(request: Unfilled) => { request: string, crew: string, incident: string, for?: string }} */
-const labelsOf = ({ request, crew, incident, owner }) => ({ request, crew, incident, for: owner === user.name ? undefined : owner });
+/** @type {(request: Unfilled & { note?: string }) => { request: string, crew: string, incident: string, note?: string, for?: string }} */
+const labelsOf = ({ request, crew, incident, note, owner }) => ({ request, crew, incident, note, for: owner === user.name ? undefined : owner });
 
 // Only the replica can judge a condition, so it chooses the unit for a need that has one.
 /** @type {(offer: Offer) => boolean} */
@@ -76,7 +82,7 @@ async function withdraw(request) {
 }
 
 /** @type {(need: Need) => boolean} */
-const isUnjudged = (need) => !need.resource && need.else?.[0].where !== demanding(wishesOf(need.else?.[0] ?? {})).where;
+const isUnjudged = (need) => !need.resource && Boolean(conditionOf(need.else?.[0] ?? {}));
 
 /** @param {Offer} offer */
 function needLines({ need, search, free }) {
@@ -96,7 +102,7 @@ function card(request, offers) {
     focus('#unfilled-title');
   }), { class: look, 'data-key': `${request.booking} ${name}` });
   const units = list([...new Set(offers.map((offer) => (hasCondition(offer) ? 'the nearest that suits' : offer.unit?.id)))].filter(Boolean));
-  const slots = offers.map(({ need: { resource, start, end, else: searches }, unit }) => (resource ? { resource: unit?.id ?? resource, start, end } : { search: searches?.[0], start, end }));
+  const slots = offers.map(({ need: { resource, start, end }, search, unit }) => (resource ? { resource: unit?.id ?? resource, start, end } : { search, start, end }));
   return h('li', { class: `card ${request.urgent ? 'alarm' : ''}` },
     h('p', { class: 'row' }, request.urgent && h('strong', { class: 'problem' }, 'Urgent'),
       h('strong', {}, dotted(crewOf(request), request.incident, !request.request.includes(':') && request.request)), request.state !== 'committed' && badge(request)),
