@@ -53,5 +53,5 @@ The page names each edit's id as the next one's `if_version`, so overtaking brok
 - An overtaken amend tries no fallback. It gets what it was shown, or the booking keeps what it has.
 - A replica that has the later commit shows the earlier edit as `superseded` until that commits. It can then turn out `booked`.
 - `booked` no longer implies an active booking, if its cause is `superseded`.
-- The primary reads a booking's history for each handover, and for each delayed edit that takes passed time from an edited booking. We have not measured that.
-- A label still has one moment. If a later change of the crew overtakes an earlier one, the hours between them stay with the crew before both.
+- Reading a commit that is in no cache takes about 0.3 ms. At first the primary read the history for each delayed edit of an edited booking. A return of 20,000 extensions and 20,000 releases then took 13.5 s in one run, against 0.7 and 0.8 s before. It now remembers when each booking's latest amend was made, and takes 1.1 to 1.2 s. A new primary still reads for bookings that were edited before its term. All runs were on a shared machine.
+- The log gives a label one moment. The export of hours works out an owner's overtaken change of crew or incident from the writes. An overtaken handover, a dispatcher's change or a plan's step leaves the hours in between under the labels before both.

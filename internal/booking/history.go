@@ -14,6 +14,10 @@ import (
 // historyReadsMax is how many commits one write may read from the histories of its bookings.
 const historyReadsMax = 1024
 
+// workPerHistoryRead is about what it takes to fetch a commit that is in no cache. It counts toward a site's turn, but
+// not toward a plan's budget, since how many are read depends on what the primary remembers.
+const workPerHistoryRead = 2000
+
 // A pastWrite is a committed write or step that has got its id.
 type pastWrite struct {
 	id  string
@@ -40,7 +44,7 @@ func (rs *Rules) recalls(req *Request) bool {
 }
 
 // history yields the writes about a booking, the newest first. It ends with nil if the write at hand may read no more of them.
-func (rs *Rules) history(r state.Reader, req *Request, booking string) iter.Seq[*pastWrite] {
+func (rs *Rules) history(r state.Reader, booking string) iter.Seq[*pastWrite] {
 	return func(yield func(*pastWrite) bool) {
 		for _, commit := range slices.Backward(r.History(booking)) {
 			writes, known := rs.log.read[commit]
@@ -50,9 +54,7 @@ func (rs *Rules) history(r state.Reader, req *Request, booking string) iter.Seq[
 					return
 				}
 				writes = rs.log.readCommit(commit)
-				req.looked += workPerRecall * latestPerWork
 			}
-			req.looked += len(writes)
 			for i := range writes {
 				p := &writes[i]
 				if _, changed := p.left(booking); (changed || p.id == booking || p.res.Booking() == booking) && !yield(p) {
@@ -61,6 +63,25 @@ func (rs *Rules) history(r state.Reader, req *Request, booking string) iter.Seq[
 			}
 		}
 	}
+}
+
+// amendedHashes bounds pastLog.amended at some 20 MB.
+const amendedHashes = 1 << 20
+
+// noteAmend is told of every amend with needs that is about to be committed.
+func (l *pastLog) noteAmend(r state.Reader, req *Request) {
+	if l.amended == nil {
+		l.amended, l.amendedSince = map[uint32]state.Minute{}, r.Head()+1
+	}
+	hash := state.NameHash(req.Booking) % amendedHashes
+	l.amended[hash] = max(l.amended[hash], req.firstMade())
+}
+
+// mayBeAmendedAfter reports false only if no amend of a booking was made after some minute. That spares a backlog nearly all reading.
+func (l *pastLog) mayBeAmendedAfter(r state.Reader, booking string, made state.Minute) bool {
+	book, _ := r.Lookup(booking)
+	unnoted := func(commit uint64) bool { return book.Commit < commit && commit < l.amendedSince }
+	return l.amended == nil || l.amended[state.NameHash(booking)%amendedHashes] > made || slices.ContainsFunc(r.History(booking), unnoted)
 }
 
 // readCommit decodes the write of a commit, or else its steps, and keeps them for the rest of the write at hand.

@@ -17,7 +17,7 @@ import (
 // also returns the labels that its session has set since, which the state forgets when a booking ends.
 func (rs *Rules) overtakenAt(r state.Reader, req *Request, row *state.Row) (until state.Minute, later Parts) {
 	until = state.MinuteMax
-	for p := range rs.history(r, req, row.ID) {
+	for p := range rs.history(r, row.ID) {
 		if p == nil {
 			return 0, 0
 		}
@@ -167,7 +167,7 @@ func (rs *Rules) shortensEnded(r state.Reader, req *Request, row *state.Row, at 
 	}
 	taken := without(since(row.Slots, at), req.spared)
 	if len(taken) > 0 && req.Op == Release && rs.recalls(req) {
-		for p := range rs.history(r, req, row.ID) {
+		for p := range rs.history(r, row.ID) {
 			if p != nil && p.overtakes(req) && len(p.req.Needs) > 0 {
 				taken = before(taken, p.req.changesFrom(0))
 			}
@@ -180,10 +180,11 @@ func (rs *Rules) shortensEnded(r state.Reader, req *Request, row *state.Row, at 
 // endIfCancelledAhead is for an amend that hands a booking over. If the new owner has cancelled it since, but before
 // the book had arrived, that cancel now ends it.
 func (rs *Rules) endIfCancelledAhead(r state.Reader, req *Request, res *state.Result, row *state.Row) {
-	if !rs.recalls(req) {
+	book, _ := r.Lookup(row.ID)
+	if !rs.recalls(req) || !slices.ContainsFunc(r.History(row.ID), func(commit uint64) bool { return commit < book.Commit }) {
 		return
 	}
-	for p := range rs.history(r, req, row.ID) {
+	for p := range rs.history(r, row.ID) {
 		if p != nil && p.req != nil && p.res.Cause == state.CauseIfOwn && p.res.By == req.For && p.req.believed(p.req.firstMade())+1 >= req.believed(req.firstMade()) {
 			res.Cause, res.Need = state.CauseSuperseded, 0
 			row.Status, row.Slots = state.StatusCancelled, before(row.Slots, p.req.changesFrom(r.Season().Before))
@@ -200,8 +201,11 @@ func (rs *Rules) givenSince(r state.Reader, req *Request, row *state.Row) (given
 	} else if req.Op == Amend && len(req.Needs) == 0 || len(before(req.givesUp(row.Slots, req.changesFrom(0)), req.moment)) == 0 {
 		return nil
 	}
+	if !rs.log.mayBeAmendedAfter(r, row.ID, made) {
+		return nil
+	}
 	var next []state.Slot // as the write after p has left them, if that is such a one
-	for p := range rs.history(r, req, row.ID) {
+	for p := range rs.history(r, row.ID) {
 		if p == nil {
 			break
 		}

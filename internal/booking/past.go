@@ -42,6 +42,9 @@ func (rs *Rules) place(r state.Reader, req *Request, id string, stamp state.Minu
 	}
 	req.timing = timing{keepsPast: rs.Level(r) >= PastLevel, final: rs.now != 0, moment: moment, orderID: id}
 	setIf(&req.orderID, orderID(req.inPlan.id, id), req.keepsPast)
+	if req.final && req.Op == Amend && len(req.Needs) > 0 && rs.log.commit != nil {
+		rs.log.noteAmend(r, req)
+	}
 	if !req.keepsPast || !req.Op.IsStep() || req.Op == Book || req.firstMade() >= moment {
 		return
 	}

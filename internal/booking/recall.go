@@ -20,6 +20,10 @@ const workPerRecall = 200
 type pastLog struct {
 	commit func(bayou.CSN) (id, body, result string)
 
+	// The minute in which the latest amend was made, by a hash of its booking, of those from some commit on; see mayBeAmendedAfter.
+	amended      map[uint32]state.Minute
+	amendedSince uint64
+
 	// These are for the write at hand.
 	notesLeft int
 	read      map[uint64][]pastWrite // by commit; see history.go
@@ -28,7 +32,9 @@ type pastLog struct {
 func (l *pastLog) startWrite() { l.notesLeft, l.read = recallsMax, nil }
 
 // Recall implements bayou.Rules.
-func (rs *Rules) Recall(commit func(bayou.CSN) (id, body, result string)) { rs.log.commit = commit }
+func (rs *Rules) Recall(commit func(bayou.CSN) (id, body, result string)) {
+	rs.log = pastLog{commit: commit}
+}
 
 // fetch returns what is known of the commit that has an id.
 func (l *pastLog) fetch(r state.Reader, id string) (body, result string, ok bool) {

@@ -28,7 +28,7 @@ func (rs *Rules) changed(r state.Reader, row *state.Row, req *Request) bool {
 // earlier edits have changed the booking since. If the request has been overtaken, the author's later edits may have too.
 func (rs *Rules) isUndisturbed(r state.Reader, req *Request, overtaken bool) bool {
 	named := req.IfVersion
-	for p := range rs.history(r, req, req.Booking) {
+	for p := range rs.history(r, req.Booking) {
 		if p == nil {
 			break
 		}
