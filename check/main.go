@@ -39,6 +39,7 @@ func main() {
 	flag.DurationVar(&o.Gap, "gap", 2*time.Second, "the mean time between faults")
 	flag.IntVar(&o.Flood, "flood", 8000, "the backlog on each side of the long outage, and of the last cut")
 	flag.BoolVar(&o.Wide, "wide", false, "add more kinds of request and fault to the usual ones")
+	flag.BoolVar(&o.Aimed, "aimed", false, "first play restores of all voters, forces, snapshots, damaged disks, wrong clocks and a revocation")
 	flag.StringVar(&o.Dir, "dir", "", "where to keep the record and the replicas' logs (default: a temporary folder, kept only after a failure)")
 	recorded := flag.String("judge", "", "only judge this record")
 	examples := flag.Int("examples", 2, "counterexamples to print for each promise")
@@ -51,7 +52,7 @@ func main() {
 		o.Duration, o.Camps, o.Laptops, o.Link, o.Archives, o.Crews, o.Flood = 35*time.Second, 3, 1, "thin", 1, 18, 500
 	}
 	if *selfTest {
-		o.Wide, o.Offices = true, 2
+		o.Wide, o.Offices, o.Aimed = true, 2, o.Aimed || !o.Short
 	}
 
 	examine := func(path string) int { return verdict(path, *examples, max(int(*places), 1), *selfTest, o.Short) }

@@ -45,15 +45,11 @@ func (r *run) drills() {
 
 // massReturn ends when the camps are back in touch, and their backlogs are on the way.
 func (s scene) massReturn() {
-	for _, server := range s.servers() {
-		s.do("cut", server.Site)
-	}
+	s.toCamps("cut")
 	for _, server := range s.servers() {
 		s.flood(server, s.Flood, 1000)
 	}
-	for _, server := range s.servers() {
-		s.do("heal", server.Site)
-	}
+	s.toCamps("heal")
 	s.rest(0.5, 1.5)
 }
 

@@ -31,11 +31,18 @@ func (j *judge) judgeClocks() {
 			j.expect(trueTimes, within(e.CommittedAt, possible), "commit %d has the time %v, which is not within %v of the run", e.Commit, e.CommittedAt.Sub(began), possible)
 		}
 		if r := e.request; e.Write != nil && r != nil && len(r.sends) == 1 && r.sends[0].OK() {
-			if call := r.sends[0].Call; !slices.ContainsFunc(wrong[call.Replica], during(call).overlaps) {
+			if call := r.sends[0].Call; !slices.ContainsFunc(wrong[call.Replica], during(call).overlaps) || j.inTouch(call) {
 				j.expect(trueTimes, within(e.AcceptedAt, during(call)), "%v is said to have been accepted at %v", call, e.AcceptedAt.Sub(began))
 			}
 		}
 	}
+}
+
+// inTouch says that a call's replica is known to have had right clocks in reach, whatever its own said.
+func (j *judge) inTouch(call *record.Call) bool {
+	return slices.ContainsFunc(j.Steps, func(s *record.Step) bool {
+		return s.Kind == record.InTouch && s.Target == call.Replica && s.Begin <= call.Begin && call.End <= s.End
+	})
 }
 
 func (j *judge) gatherClocks() {

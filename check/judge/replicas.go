@@ -54,7 +54,7 @@ func (j *judge) judgeReplicas() {
 				j.expect(oneOrder, false, "%v is at commit %d, but the final log could have had only %d by then", call, status.Commit, j.reach(call.End))
 			}
 			ofClock := strings.HasPrefix(string(status.Alarm), `"this machine's clock is`) && j.mayDoubtClock(replica.Name, call.End)
-			alarmed = alarmed || !j.expect(staysUp, status.Alarm == nil || ofClock, "%v raises an alarm: %s", call, status.Alarm)
+			alarmed = alarmed || !j.expect(staysUp, status.Alarm == nil || ofClock || j.rightlyTellsOfSalvage(call), "%v raises an alarm: %s", call, status.Alarm)
 		}
 		j.judgeServed(replica.Name)
 		j.judgeSettling(replica.Name)
@@ -85,6 +85,12 @@ func (j *judge) judgeStep(s *record.Step) {
 	case s.Kind == record.Scene:
 		j.scenes[s.Target]++
 	case s.Kind == record.Remove, s.Kind == record.Enrol: // See judgeVoters.
+	case s.Kind == record.Force && s.Error == "":
+		j.met["elections forced"]++
+	case s.Kind == record.Force:
+		j.met["forces refused"]++
+	case s.Kind == record.Recovered:
+		j.expect(recovers, s.Error == "", "at %.3f s, over a minute after an aimed scene, %s", s.End.Seconds(), s.Error)
 	case s.Kind == "start", s.Kind == record.Stop:
 		j.expect(staysUp, s.Error == "", "%s", what)
 	case s.Kind == record.Restore && j.faults.copies[s.Copy].Kind == record.Backup:
@@ -122,6 +128,9 @@ func (j *judge) judgeServed(replica string) {
 		}
 		previous = call
 		best := last(served)
+		if best != nil && call.Status.Commit < best.Status.Commit && j.unmarked(replica, call.End).overlaps(during(best)) {
+			continue
+		}
 		if best != nil {
 			j.expect(oldFolder, call.Status.Commit >= best.Status.Commit, "%v is ready at commit %d, after %v had %d", call, call.Status.Commit, best, best.Status.Commit)
 		}

@@ -1,0 +1,95 @@
+package drive
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"check/record"
+)
+
+// This file alters the files of replicas, for the scenes of aimed.go.
+
+// storeFiles gives the content of each file that has data of one of a replica's two stores.
+func storeFiles(r *replica, store string) (map[string][]byte, error) {
+	entries, err := os.ReadDir(filepath.Join(r.Dir, store))
+	files := map[string][]byte{}
+	for _, entry := range entries {
+		if extension := filepath.Ext(entry.Name()); err == nil && (extension == ".log" || extension == ".sst") {
+			path := filepath.Join(r.Dir, store, entry.Name())
+			files[path], err = os.ReadFile(path)
+		}
+	}
+	return files, err
+}
+
+// flipBitIn damages the note of a tentative book. It looks for several parts of that, since a block may end inside one.
+func (l *lab) flipBitIn(r *replica, w record.Write) {
+	l.step(record.Step{Kind: record.Damage, Target: r.Name, Write: w.ID}, func() error {
+		files, err := storeFiles(r, "writes")
+		for path, content := range files {
+			for _, part := range []string{w.Book.Note[:20], w.Book.Note[20:40]} {
+				if at := bytes.Index(content, []byte(part)); at >= 0 {
+					content[at] ^= 1
+					return os.WriteFile(path, content, 0o600)
+				}
+			}
+		}
+		return errors.Join(err, fmt.Errorf("no file has the note of %s", w.ID))
+	})
+}
+
+// flipBitInHistory damages the largest file, at some share of its length.
+func (l *lab) flipBitInHistory(r *replica, share float64) {
+	l.step(record.Step{Kind: record.DamageHistory, Target: r.Name}, func() error {
+		files, err := storeFiles(r, "history")
+		largest, size := "", 0
+		for path, content := range files {
+			if used := len(bytes.TrimRight(content, "\x00")); used > size {
+				largest, size = path, used
+			}
+		}
+		if size == 0 {
+			return errors.Join(err, errors.New("it has no history"))
+		}
+		files[largest][int(share*float64(size))] ^= 1
+		return os.WriteFile(largest, files[largest], 0o600)
+	})
+}
+
+// endSalvageAlarm deletes the damaged store, as the guide for operators says.
+func (l *lab) endSalvageAlarm(r *replica) {
+	l.step(record.Step{Kind: record.Tidy, Target: r.Name}, func() error {
+		kept, err := filepath.Glob(filepath.Join(r.Dir, "writes.damaged.*"))
+		for _, folder := range kept {
+			err = errors.Join(err, os.RemoveAll(folder))
+		}
+		return err
+	})
+}
+
+// saveMachines copies the data and the identity of replicas that are down. It returns nil if that fails.
+func (l *lab) saveMachines(replicas []*replica) (saved []*snapshot) {
+	for _, r := range replicas {
+		s := l.save(r, record.Copy)
+		if s == nil || !l.step(record.Step{Kind: record.CopyIdentity, Target: r.Name}, func() error {
+			return os.CopyFS(l.path(s.name+"-identity"), os.DirFS(l.path("identities", r.Name)))
+		}) {
+			return nil
+		}
+		saved = append(saved, s)
+	}
+	return saved
+}
+
+func (l *lab) restoreMachines(replicas []*replica, saved []*snapshot) {
+	for n, r := range replicas {
+		l.restore(r, saved[n])
+		l.step(record.Step{Kind: record.RestoreIdentity, Target: r.Name, Copy: saved[n].name}, func() error {
+			identity := l.path("identities", r.Name)
+			return errors.Join(os.RemoveAll(identity), os.Rename(l.path(saved[n].name+"-identity"), identity))
+		})
+	}
+}
