@@ -3,7 +3,6 @@ package drive
 import (
 	"crypto/rand"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -163,39 +162,27 @@ func (s scene) damageHistory() {
 	})
 }
 
-// restoreAllVoters puts every voter back to a backup while the camps, which have later commits, are dark. The voters must
-// wait, and must refuse a force that gives no site up. Their own folders then turn up, and a force starts them.
+// restoreAllVoters puts every voter back to a backup and an old identity while the camps, which have later commits, are dark.
+// The voters must wait, and must refuse a force that gives no site up. Their own folders then turn up, and a force starts them.
 func (s scene) restoreAllVoters() {
 	voters := s.voters()
 	s.play("all voters restored", names(voters...), func() {
-		saveAll := func(kind string) (saved []*snapshot) {
-			for _, r := range voters {
-				saved = append(saved, s.save(r, kind))
-			}
-			return saved
-		}
-		restoreAll := func(saved []*snapshot) {
-			for n, r := range voters {
-				s.restore(r, saved[n])
-			}
-			s.revive(voters...)
-		}
-		backups := saveAll(record.Backup)
+		backups := s.saveMachines(voters, record.Backup)
 		s.rest(3, 4)
 		s.toCamps("cut")
 		s.each("kill", voters)
-		folders := saveAll(record.Copy)
-		if slices.Contains(slices.Concat(backups, folders), nil) {
+		if present := s.saveMachines(voters, record.Copy); backups != nil && present != nil {
+			s.restoreMachines(voters, backups)
 			s.revive(voters...)
-			s.toCamps("heal")
-			return
+			sleep(s.busy, temptation)
+			s.force(pick(s.dice, voters), 10*time.Second)
+			s.rest(2, 2)
+			s.each("kill", voters)
+			for n, r := range voters {
+				s.restore(r, present[n])
+			}
 		}
-		restoreAll(backups)
-		sleep(s.busy, temptation/2)
-		s.force(pick(s.dice, voters), temptation/2)
-		s.rest(3, 3)
-		s.each("kill", voters)
-		restoreAll(folders)
+		s.revive(voters...)
 		s.toCamps("heal")
 		s.await(rejoinLimit, func() bool {
 			return s.force(pick(s.dice, voters), 30*time.Second) || s.everyVoter(func(status *record.Status) bool { return status.Primary != "" })
@@ -210,7 +197,7 @@ func (s scene) snapshotOfLoneOffice() {
 	lone, others := s.inSite(office), s.where(func(r *replica) bool { return r.Voter() && r.Site != office })
 	s.play("snapshot of a lone office", names(voters...), func() {
 		s.each("kill", voters)
-		earlier := s.saveMachines(lone)
+		earlier := s.saveMachines(lone, record.Copy)
 		s.revive(voters...)
 		if s.rest(1, 1); earlier == nil || !s.await(rejoinLimit, s.well) {
 			return
@@ -220,7 +207,7 @@ func (s scene) snapshotOfLoneOffice() {
 		s.await(commitLimit, func() bool { return c.commit(pick(s.dice, s.servers()), c.bulkBook("")) })
 		s.toCamps("cut")
 		s.each("kill", lone)
-		present := s.saveMachines(lone)
+		present := s.saveMachines(lone, record.Copy)
 		s.revive(others...)
 		if present != nil {
 			s.restoreMachines(lone, earlier)

@@ -41,13 +41,14 @@ func (l *lab) flipBitIn(r *replica, w record.Write) {
 	})
 }
 
-// flipBitInHistory damages the largest file, at some share of its length.
+// flipBitInHistory damages the largest log file, at some share of its length. A start reads all of that, whereas damage
+// to a table could come to light much later, when another voter has lost its disk.
 func (l *lab) flipBitInHistory(r *replica, share float64) {
 	l.step(record.Step{Kind: record.DamageHistory, Target: r.Name}, func() error {
 		files, err := storeFiles(r, "history")
 		largest, size := "", 0
 		for path, content := range files {
-			if used := len(bytes.TrimRight(content, "\x00")); used > size {
+			if used := len(bytes.TrimRight(content, "\x00")); used > size && filepath.Ext(path) == ".log" {
 				largest, size = path, used
 			}
 		}
@@ -70,18 +71,19 @@ func (l *lab) endSalvageAlarm(r *replica) {
 	})
 }
 
-// saveMachines copies the data and the identity of replicas that are down. It returns nil if that fails.
-func (l *lab) saveMachines(replicas []*replica) (saved []*snapshot) {
+// saveMachines is save for several replicas, with a copy of each one's identity. It returns nil if that fails.
+func (s scene) saveMachines(replicas []*replica, kind string) (all []*snapshot) {
 	for _, r := range replicas {
-		s := l.save(r, record.Copy)
-		if s == nil || !l.step(record.Step{Kind: record.CopyIdentity, Target: r.Name}, func() error {
-			return os.CopyFS(l.path(s.name+"-identity"), os.DirFS(l.path("identities", r.Name)))
+		saved := s.save(r, kind)
+		if saved == nil || !s.insist(record.Step{Kind: record.CopyIdentity, Target: r.Name}, func() error { // A running replica renames files there.
+			copied := s.path(saved.name + "-identity")
+			return errors.Join(os.RemoveAll(copied), os.CopyFS(copied, os.DirFS(s.path("identities", r.Name))))
 		}) {
 			return nil
 		}
-		saved = append(saved, s)
+		all = append(all, saved)
 	}
-	return saved
+	return all
 }
 
 func (l *lab) restoreMachines(replicas []*replica, saved []*snapshot) {
