@@ -102,6 +102,9 @@ func (d *ruling) catchUp() []record.Slot {
 		return nil
 	}
 	shown, end, committed := d.held, d.spanEnd(owner), record.MinuteOf(d.CommittedAt)
+	if ended || r.Book != nil { // A booking that has ended gets no time that is still to come.
+		end = min(end, committed+1)
+	}
 	if r.Needs() != nil {
 		shown = d.expected()
 	} else if r.Release != nil {

@@ -38,7 +38,7 @@ func (j *judge) judgeTickets(r *request) {
 		shown := r.Booking() == "" && r.Plan == nil || e.Shown != nil && (sameOutcome(*e.Shown, *answer) && e.Shown.CoveredBy == answer.CoveredBy || answer.Pending() && r.sends[0].Wait)
 		alike := shown && (e.Site == site || !inHold) && (r.first().Write == nil || slices.Equal(e.Lines, r.first().Lines))
 		if i := slices.IndexFunc(late, func(s send) bool { return e.Site == j.replicas[s.Replica].Site && s.mayIgnoreTicket(e) }); !alike && i >= 0 && e != r.first() {
-			late = slices.Delete(late, i, i+1) // A retry of what has committed decides nothing, and leaves one copy.
+			late = slices.Delete(late, i, i+1) // A retry of what has committed decides nothing.
 			continue
 		}
 		j.expect(tickets, alike,
@@ -47,9 +47,18 @@ func (j *judge) judgeTickets(r *request) {
 	}
 }
 
-// lateRetries gives those that a replica may have taken after the request's commit.
-func (r *request) lateRetries() []send {
-	return slices.DeleteFunc(slices.Clone(r.sends[1:]), func(s send) bool { return r.first() == nil || s.End <= r.first().sent || !s.stored() })
+// lateRetries gives those that a replica may have taken after the request's commit, once for each copy that they can have left.
+func (r *request) lateRetries() (late []send) {
+	for _, s := range r.sends[1:] {
+		if r.first() == nil || s.End <= r.first().sent || !s.stored() {
+			continue
+		}
+		late = append(late, s)
+		if s.express() {
+			late = append(late, s)
+		}
+	}
+	return late
 }
 
 // mayIgnoreTicket says whether such a retry can have left this entry. A replica that knows of the commit gives no tentative result.
