@@ -1,13 +1,11 @@
 # Who waits in a mass return
 
 **Decision.** Writes that somebody is waiting for go first at a voter: those that have just been made, and a backlog that holds up an urgent write. A hub that is slower than its link is sent only two seconds ahead.
-On Linux a hub decodes a flood on a thread of lower priority. [The turns at the lock](the-commit-path.md) belong with these.
+The thread of lower priority that is described below [is gone](overload.md#the-lower-priority); 53f83f69 has it. [The turns at the lock](the-commit-path.md) belong with these.
 
 **Figure.** With ten camps returning on 16 crowded cores, a staying camp's p99 to a final result fell from 13.0 s to between 2.0 and 3.7 in four runs, where the aim is 3.
 **The offices' was 1.3 to 2.3 s, and misses its 0.5. An urgent write that is declined took 5 to 13 s, and misses its 3.**
 Twenty camps on slower cores wait longer; [docs/performance.md](../docs/performance.md) has the present figures.
-
-**We would undo** the lower priority if camp servers shared their machines with programs that never rest, since a return would then crawl. It gains nothing where each replica has cores to spare.
 
 ## The runs
 

@@ -98,7 +98,7 @@ func (p *pacer) wait(now time.Duration) (wait time.Duration) {
 }
 
 // waitIfCut takes the place of wait for a connection that paces itself. QUIC goes on taking bytes all through
-// a cut, since it probes with new ones, and an urgent write would come behind them all.
+// a cut, and an urgent write would come behind them all.
 func (p *pacer) waitIfCut(now time.Duration) time.Duration {
 	i := slices.IndexFunc(p.flight, func(d departure) bool { return d.end-p.arrived >= windowMin }) // these earn a report
 	if p.upward && i >= 0 && now-max(p.flight[i].at, p.reportedAt) > tripsMax*p.roundTrip+2*selfPacedReportEvery {
