@@ -1,5 +1,7 @@
 # Unfilled requests
 
+[A request is now a row](stored-requests.md), and the file below only serves to find the rows.
+
 **Decision.** The result of a book that got nothing repeats the first choice of each need, as a *want*. The tables append wants to a file on the shelf and do nothing else with them. Every replica indexes that file in the background.
 
 **Figure.** On the usual mix a commit takes 7.05 bytes on a far link, where it took 7.15. **On a bad day it takes 16.28, where it took 15.32.** The aim was to send no more, so that was a miss. [Closer predictions](paying-for-wants.md) have since brought it to 15.49.
