@@ -49,9 +49,47 @@ func (d *ruling) fills() requestKey {
 	return keyOf(incident, book.number())
 }
 
+// rivals gives the other bookings of the write's request, both where that is and where the write would take it.
+func (d *ruling) rivals() []string {
+	ids, id := d.fillersOf(d.fills()), d.request.Booking()
+	if d.request.Book != nil {
+		ids = append(d.fillersOf(d.meant().requestKey), ids...)
+	} else if !d.active(id) {
+		ids = append(ids, d.fillersOf(d.requestOf(id, d.Commit-1).requestKey)...)
+	}
+	return slices.DeleteFunc(ids, func(other string) bool { return other == id })
+}
+
+// outranks says whether the write is a covered book, and its rival was made without a cover by the same owner or by a dispatcher.
+func (d *ruling) outranks() bool {
+	if d.request.Book == nil || d.Shown == nil || d.Shown.CoveredBy == "" || len(d.rivals()) == 0 {
+		return false
+	}
+	b := d.bookings[d.rivals()[0]]
+	wasCovered := slices.ContainsFunc(b.versions, func(v *version) bool {
+		return v.by.Shown != nil && v.by.Shown.CoveredBy != "" && record.SameSlots(v.by.Shown.Slots, v.by.Result.Slots) || v.by.Write == nil && d.Result.Breach == "filled"
+	})
+	return !wasCovered && (b.now().owner == d.request.owner() || b.made.request.rights != "crew" && b.made.request.Book.Request != "")
+}
+
+// displaces says whether such a book still has its cover, and so takes the request.
+func (d *ruling) displaces() bool {
+	return d.outranks() && !slices.ContainsFunc(d.holds[d.Shown.CoveredBy], func(h *holdState) bool { return h.released && h.from > d.Shown.HoldOpened }) &&
+		slices.ContainsFunc(d.fill(), func(r record.Result) bool { return record.SameSlots(r.Slots, d.Shown.Slots) })
+}
+
+// yieldRequest diverts the booking whose request a book has taken. It comes before the book is applied.
+func (d *ruling) yieldRequest() {
+	if d.request.Book == nil || !d.tookEffect() || d.caughtUp() || len(d.rivals()) == 0 || d.Write != nil && !d.displaces() {
+		return
+	}
+	id := d.rivals()[0]
+	d.edit(id, d.entry, "diverted", before(d.bookings[id].now().slots, max(d.moment, d.archived(forever))))
+}
+
 // filled says whether the write would give its request a second booking. The steps of a plan are compared after the last.
 func (d *ruling) filled() bool {
-	return d.left == nil && d.uses(oneBooking, slices.ContainsFunc(d.fillersOf(d.fills()), func(id string) bool { return id != d.request.Booking() }))
+	return d.left == nil && d.uses(oneBooking, len(d.rivals()) > 0) && !d.displaces()
 }
 
 func (w *world) fillersOf(key requestKey) (ids []string) {
@@ -76,102 +114,40 @@ func (w *world) unarchived(s span, slots []record.Slot) span {
 // noteRequests follows a write or a plan that has just been applied or rejected.
 func (j *judge) noteRequests(e *entry) {
 	w := j.world
-	if e.Result.Outcome == "rejected" && (slices.Contains(wantOfSlots, e.Result.Cause) || e.Result.Cause == "filled") {
-		j.noteRefusal(e)
-	}
-	for _, step := range e.withSteps() {
-		if r := step.request; step.tookEffect() && (r.Cancel != nil || r.Release != nil) {
-			j.withdraw(step)
-		}
-	}
 	for _, v := range w.changedAfter(e.Commit - 1) {
 		b := w.bookings[v.booking]
 		key := keyOf(v.incident, b.made.request.number())
-		switch v.status {
-		case "active":
+		if v.status == "active" {
 			w.fillers[key] = append(w.fillers[key], v)
 			if ids := w.fillersOf(key); b.made.request.Book.Request != "" || len(ids) > 1 {
 				j.expect(oneBooking, len(ids) <= 1, "after commit %d, %v all fill the request %v", e.Commit, ids, key)
 			}
-			w.endWant(w.wantOf[v.booking], e)
-		case "diverted":
-			lost := b.slotsAt(e.Commit - 1)
-			for _, s := range v.slots {
-				lost = from(lost, s.End)
-			}
-			if e.request.Book != nil && len(lost) > 0 {
-				w.addWant(&want{span: since(e.Commit), key: key, booking: v.booking, owner: v.owner, needs: lost, cause: "diverted"})
-			}
+		}
+	}
+	if e.request.Plan != nil && e.Result.Outcome == "rejected" && leavesNeed(e.Result.Cause) {
+		j.noteRefusedPlan(e)
+	}
+	for _, part := range e.withSteps() {
+		if part.request.Plan == nil && part.request.Booking() != "" && (part == e || part.tookEffect()) {
+			j.hear(part, part.Result.Cause, false)
 		}
 	}
 }
 
-func (j *judge) noteRefusal(e *entry) {
-	add := func(book *request, needs []record.Need, unsure bool) {
-		j.world.addWant(&want{since(e.Commit), keyOf(book.Book.Incident, book.number()), book.ID, book.owner(), firstChoices(needs), e.Result.Cause, e.Urgent, unsure || e.Write == nil})
-	}
-	switch r := e.request; {
-	case r.Book != nil:
-		add(r, r.Needs(), false)
-	case r.Amend != nil && j.world.bookings[r.Booking()] == nil && j.ruling(e).revives():
-		add(j.world.lost[r.Booking()].request, r.Needs(), false)
-	case r.Plan != nil:
-		steps := e.failed
-		if e.Shown != nil && e.Shown.Outcome == "applied" {
-			steps = e.stepsOf(e.Shown.Alternative)
-		}
-		if slices.ContainsFunc(steps, func(step *entry) bool { return step.request.Wish() == nil }) {
-			return
-		}
-		for _, step := range e.steps {
-			if step.request.Book != nil && (steps == nil || slices.Contains(steps, step)) {
-				add(step.request, step.request.Needs(), steps == nil)
-			}
-		}
-	}
-}
+func leavesNeed(cause string) bool { return slices.Contains(wantOfSlots, cause) || cause == "filled" }
 
-func (w *world) addWant(x *want) {
-	if old := w.wantOf[x.booking]; old != nil {
-		old.to = min(old.to, x.from)
+func (j *judge) noteRefusedPlan(e *entry) {
+	steps := e.failed
+	if e.Shown != nil && e.Shown.Outcome == "applied" {
+		steps = e.stepsOf(e.Shown.Alternative)
 	}
-	w.wantOf[x.booking], w.wants[x.key] = x, append(w.wants[x.key], x)
-	for _, filter := range []string{"owner " + x.owner, "incident " + x.key.incident} {
-		w.wantsBy[filter] = append(w.wantsBy[filter], x)
-	}
-}
-
-func (w *world) endWant(x *want, by *entry) {
-	if x != nil {
-		x.to = min(x.to, by.Commit)
-	}
-}
-
-// withdraw takes a cancel or a release.
-func (j *judge) withdraw(e *entry) {
-	w, r := j.world, e.request
-	end := func(key requestKey, suits func(*want) bool) {
-		for _, x := range w.wants[key] {
-			if x.live() && suits(x) {
-				j.met["wants withdrawn"]++
-				w.endWant(x, e)
-			}
-		}
-	}
-	b := w.bookings[r.Booking()]
-	was := b.at(e.Commit - 1)
-	if was == nil {
-		refused := j.owners[r.Booking()]
-		if refused != nil && refused.Commit < e.Commit && refused.request.Book != nil && (r.author == refused.request.owner() || r.rights != "crew") {
-			end(keyOf(refused.request.Book.Incident, refused.request.number()), func(x *want) bool { return x.owner == refused.request.owner() })
-		}
+	if slices.ContainsFunc(steps, func(step *entry) bool { return step.request.Wish() == nil }) {
 		return
 	}
-	key := keyOf(was.incident, b.made.request.number())
-	if b.made.request.Book.Request != "" && r.author == was.owner || was.status == "diverted" && (r.author == was.owner || r.rights != "crew") {
-		end(key, func(x *want) bool { return x.owner == was.owner })
-	} else if key.number == r.Booking() && was.status == "active" && b.now().status == "cancelled" {
-		end(key, func(x *want) bool { return x.cause == "filled" })
+	for _, step := range e.steps {
+		if step.request.Book != nil && (steps == nil || slices.Contains(steps, step)) {
+			j.hear(step, e.Result.Cause, steps == nil || e.Write == nil)
+		}
 	}
 }
 
