@@ -27,6 +27,12 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 		}
 		return "a different write came first under this id"
 	}
+	if req != nil && req.Uncoverable {
+		plain := *req
+		plain.Uncoverable = false
+		why := "it is not covered, since anybody could take its id: use ids like CLIENT" + state.OwnerMark + req.By.Name + ":1"
+		return strings.TrimPrefix(Explain(r, id, &plain, res)+"; "+why, "; ")
+	}
 	if why := breachWords[res.Breach()]; why != "" {
 		plain := *res
 		plain.Attributes = ""

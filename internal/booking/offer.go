@@ -15,6 +15,7 @@ import (
 type Setting struct {
 	Reach    Reach
 	MayCover bool // nothing suggests an earlier copy that the view lacks
+	SharedID bool // another name could take the id, and with it a covered write's place
 	Waits    bool // the client waits for the final result, so a refusal is not its last word
 	// Entitled reports whether a hold will wait for a cover that this replica gives. If it is nil, any will.
 	Entitled func(*state.Hold) bool
@@ -63,7 +64,10 @@ func (rs *Rules) Offer(view state.Reader, name bayou.Name, id string, req *Reque
 	}
 	holds := len(req.Needs) > 0 && view.HoldCount() > 0
 	if holds && s.MayCover && !req.Ticketed {
-		req.Shown.Cover = setting.coverFor(view, req, s.Entitled)
+		cover := setting.coverFor(view, req, s.Entitled)
+		if req.Uncoverable = cover.Hold != "" && s.SharedID; !req.Uncoverable {
+			req.Shown.Cover = cover
+		}
 	}
 
 	// The rules fill the needs otherwise only if they now go by what was shown. If not, that work is done.

@@ -119,6 +119,9 @@ type Copy struct {
 	Revives   bool  // it had the book as lost
 	Outdated  []int // Seen: the marks that record no answer
 
+	// Uncoverable says that only its id has kept it from being covered. It is not encoded.
+	Uncoverable bool
+
 	// After is only in an old write, where it lists the session's latest write in each other stream.
 	After []bayou.Name
 }

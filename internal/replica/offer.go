@@ -131,6 +131,7 @@ func (o *offers) decide(w *accepted, prior *priorCopy) *decision {
 		if _, taken := reader.Lookup(w.id); taken {
 			o.repeat(reader, w, prior)
 		} else if !final && !d.staysPending() && !o.turnedAway(w, prior) { // the view may lag behind the log
+			o.setting.SharedID = state.NamedOwner(w.id) != w.request.By.Name
 			d.result, d.work = o.sv.db.rules.Offer(reader, o.out.next, w.id, &d.request, o.setting)
 			o.spare -= d.work
 			// The first copy of a declared retry may record other slots, and would decide the id. So no refusal could stand.

@@ -42,12 +42,14 @@ func (k *Keeper) Is(name string, key Credential) bool {
 	return k.Key == key
 }
 
-// Keeper returns the one that stands for a replica, or nil.
-func (h *Hold) Keeper(name string, key Credential) *Keeper {
-	if i := slices.IndexFunc(h.Keepers, func(k Keeper) bool { return k.Is(name, key) }); i >= 0 {
-		return &h.Keepers[i]
+// Keeper returns the one that stands for a replica, or nil. If it is listed by its name and by its key, one that has yet to answer comes first.
+func (h *Hold) Keeper(name string, key Credential) (found *Keeper) {
+	for i := range h.Keepers {
+		if k := &h.Keepers[i]; k.Is(name, key) && (found == nil || found.Duty == HasAnswered) {
+			found = k
+		}
 	}
-	return nil
+	return found
 }
 
 // AppendKeepers appends all their fields but Since.

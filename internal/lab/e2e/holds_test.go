@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -218,37 +219,37 @@ func TestDispatchersCommandsInCarriedFiles(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	camp, office := l.user(campServer), l.user("voter-1")
 	const day, window = " 2040-08-03T00:00+24h ", " 2040-08-03T14:00-18:00 "
-	camp.expect("book T-22"+window+"--id e41:1 --wait", 0)
+	camp.expect("book T-22"+window+"--id e41.by=lab:1 --wait", 0)
 	office.expect("hold suggest camp-1", 0, `T-22 +1 +0`)
 	office.expect("hold put ridge camp-1"+day+"T-14 --always --wait", 0, "final  applied")
 	office.expect("hold put typo camp-9"+day+"T-14 --wait", 3, `no site "camp-9"`, "T-14 is in another site's hold")
 	l.settle()
 	l.must(l.Cut("camp-1"))
 
-	camp.expect("book T-14 2040-08-03T06:00-08:00 --id e41:2", 0, "TENTATIVE  booked T-14 .*, covered by ridge")
-	camp.expect("book T-14 2040-08-03T09:00-10:00 --id e41:3", 0, "covered by ridge")
+	camp.expect("book T-14 2040-08-03T06:00-08:00 --id e41.by=lab:2", 0, "TENTATIVE  booked T-14 .*, covered by ridge")
+	camp.expect("book T-14 2040-08-03T09:00-10:00 --id e41.by=lab:3", 0, "covered by ridge")
 	camp.expect("out-of-service T-31"+window+"--note brakes --id shop:1", 0)
 	camp.expect("show T-31", 0, "Out of service Fri 2040-08-03 14:00-18:00 UTC  shop:1  TENTATIVE  brakes")
-	camp.expect("book T-31 2040-08-03T17:00-19:00 --else +30m..2h --id e41:4", 0, "booked T-31 Fri 2040-08-03 18:00-20:00")
+	camp.expect("book T-31 2040-08-03T17:00-19:00 --else +30m..2h --id e41.by=lab:4", 0, "booked T-31 Fri 2040-08-03 18:00-20:00")
 	camp.expect("free tender:90km,4x4"+window+"--near T-14", 0, "0 free")
 	office.expect("book T-14 2040-08-03T06:00-07:00 --wait", 3, "T-14 is on hold for camp-1, by ridge")
 	office.expect("out-of-service T-14 2040-08-03T06:00-07:00 --wait", 0)
 	office.expect("book T-14 2040-08-03T09:00-10:00 --divert ridge --wait", 0, "final  booked T-14")
-	office.expect("book T-22"+window+"--divert e41:1 --id desk:1 --wait", 0, "final  booked T-22")
+	office.expect("book T-22"+window+"--divert e41.by=lab:1 --id desk:1 --wait", 0, "final  booked T-22")
 
 	l.readCarried("voter-1", l.writeCarried(campServer))
 	l.readCarried(campServer, l.writeCarried("voter-1", client.ForSite("camp-1")))
-	camp.expect("show e41:1", 0, "final  booked T-22", "diverted, final", "Version +desk:1")
-	camp.expect("show e41:2 --wait", 0, "final  booked T-14", "OUT OF SERVICE")
-	camp.expect("show e41:3 --wait", 3, "it was covered, but a dispatcher diverted the slot")
-	camp.expect("show e41:4 --wait", 0, "final  booked T-31 Fri 2040-08-03 18:00-20:00")
+	camp.expect("show e41.by=lab:1", 0, "final  booked T-22", "diverted, final", "Version +desk:1")
+	camp.expect("show e41.by=lab:2 --wait", 0, "final  booked T-14", "OUT OF SERVICE")
+	camp.expect("show e41.by=lab:3 --wait", 3, "it was covered, but a dispatcher diverted the slot")
+	camp.expect("show e41.by=lab:4 --wait", 0, "final  booked T-31 Fri 2040-08-03 18:00-20:00")
 	changes, err := client.Collect(l.at(campServer).Changes(t.Context(), client.Filter{}))
 	l.must(err)
 	var told []string
 	for _, c := range changes {
 		told = append(told, fmt.Sprint(c.Booking, " ", c.Kind, " ", c.Cause, " ", c.By != ""))
 	}
-	if want := []string{"e41:2 out_of_service out_of_service true", "e41:3 lost diverted true", "e41:1 diverted edited true"}; !slices.Equal(told, want) {
+	if want := []string{"e41.by=lab:2 out_of_service out_of_service true", "e41.by=lab:3 lost diverted true", "e41.by=lab:1 diverted edited true"}; !slices.Equal(told, want) {
 		t.Errorf("the changes are %q, want %q", told, want)
 	}
 
@@ -277,11 +278,11 @@ func TestHoldComesIntoForceWhileItsSiteIsCutOff(t *testing.T) {
 	l.awaitStatus(campServer, "long out of touch", func(s client.Status) bool { return s.OutOfTouchS > 40 })
 	crew.expect("book T-31 2040-08-04T14:00-18:00 --else T-22", 0, "booked T-31") // it is too soon to rely on the hold
 	l.awaitStatus(campServer, "cut off", func(s client.Status) bool { return s.OutOfTouchS > (75 * time.Second).Seconds() })
-	crew.expect("book T-14"+window+"--else T-22 --id e41:1", 0, "booked T-22 .*, covered by ridge", "this site is cut off")
+	crew.expect("book T-14"+window+"--else T-22 --id e41.by=lab:1", 0, "booked T-22 .*, covered by ridge", "this site is cut off")
 	crew.expect("book T-14 2040-08-04T14:00-18:00 --else T-22 --no-hold-first", 0, "booked T-14", "This may still change")
 
 	l.must(l.Heal("camp-1"))
-	crew.expect("show e41:1 --wait", 0, "final  booked T-22")
+	crew.expect("show e41.by=lab:1 --wait", 0, "final  booked T-22")
 	l.awaitHold("voter-1", false)
 	office.expect("book T-22 2040-08-03T19:00-20:00 --wait", 0, "booked T-22")
 	office.expect("audit", 0)
@@ -300,7 +301,7 @@ func cutOffWithAHold(t *testing.T) *lab {
 func (l *lab) bookCovered(c *client.Client, n int) client.Write {
 	l.t.Helper()
 	start := time.Date(2040, 8, 1, n, 0, 0, 0, time.UTC)
-	w := client.Write{ID: fmt.Sprint("e41:", n+1), Book: &client.Book{Needs: []client.Need{{Resource: "T-22", Start: start, End: start.Add(time.Hour)}}}}
+	w := client.Write{ID: fmt.Sprint("e41.by=lab:", n+1), Book: &client.Book{Needs: []client.Need{{Resource: "T-22", Start: start, End: start.Add(time.Hour)}}}}
 	if r := l.submit(c, w); r.CoveredBy != "ridge" {
 		l.t.Fatalf("%s is not covered: %+v", w.ID, r)
 	}
@@ -340,7 +341,7 @@ func TestACampGivesNoCoverToWhatItsCrewMayHaveSentElsewhere(t *testing.T) {
 	camp, office := l.replica(campServer).URL, l.replica("voter-1").URL
 	hour := func(n int) client.Write {
 		start := time.Date(2040, 8, 1, n, 0, 0, 0, time.UTC)
-		return client.Write{ID: fmt.Sprint("e41:", n+1), Book: &client.Book{Needs: []client.Need{{Resource: "T-22", Start: start, End: start.Add(time.Hour)}}}}
+		return client.Write{ID: fmt.Sprint("e41.by=lab:", n+1), Book: &client.Book{Needs: []client.Need{{Resource: "T-22", Start: start, End: start.Add(time.Hour)}}}}
 	}
 	uncovered := func(how string, r client.Result) {
 		t.Helper()
@@ -352,7 +353,7 @@ func TestACampGivesNoCoverToWhatItsCrewMayHaveSentElsewhere(t *testing.T) {
 	ticketless := func(w client.Write) *client.Client {
 		crew := l.at("camp-2-server")
 		l.submit(crew, w)
-		l.submitAll(crew, bookFlights("after-"+w.ID[len("e41:"):], 100))
+		l.submitAll(crew, bookFlights("after-"+w.ID[len("e41.by=lab:"):], 100))
 		return client.New(withSession(configFor(camp, l.Token), crew.Session()))
 	}
 	for n, c := range []struct {
@@ -477,7 +478,7 @@ func TestTicketsThatArePassedOnOutlastARestartAndAFailover(t *testing.T) {
 	l.must(l.Heal("camp-1"))
 	l.settle()
 	// The crew's last word on each was "pending".
-	l.awaitChanges(crew, "e41:1 committed amended T-22>T-22 was_pending; e41:2 committed amended T-22>T-22 was_pending; e41:3 committed amended T-22>T-22 was_pending")
+	l.awaitChanges(crew, "e41.by=lab:1 committed amended T-22>T-22 was_pending; e41.by=lab:2 committed amended T-22>T-22 was_pending; e41.by=lab:3 committed amended T-22>T-22 was_pending")
 	l.user(deposed).expect("audit", 0)
 }
 
@@ -588,13 +589,13 @@ func TestACoverThatIsLostToItsOwnRetryNamesItsBreachAfterAnEdit(t *testing.T) {
 	l := cutOffWithAHold(t)
 	office, start := l.at("voter-1"), time.Date(2040, 8, 1, 0, 0, 0, 0, time.UTC)
 	need := client.Need{Resource: "T-22", Start: start, End: start.Add(time.Hour), Else: []client.Fallback{{Resource: "T-14"}}}
-	w := client.Write{ID: "e41:1", Book: &client.Book{Needs: []client.Need{need}}}
+	w := client.Write{ID: "e41.by=lab:1", Book: &client.Book{Needs: []client.Need{need}}}
 	if r := l.submit(l.at(campServer), w); r.CoveredBy != "ridge" {
 		t.Fatalf("it is not covered: %+v", r)
 	}
 	l.submit(office, w) // by a client without the session
-	l.submit(office, client.Write{ID: "e41:2", Cancel: &client.Cancel{Booking: w.ID}})
-	l.final(office, "e41:2")
+	l.submit(office, client.Write{ID: "e41.by=lab:2", Cancel: &client.Cancel{Booking: w.ID}})
+	l.final(office, "e41.by=lab:2")
 	l.must(l.Heal("camp-1"))
 	l.settle()
 	entries, err := client.Collect(office.Log(t.Context(), 0))
@@ -611,15 +612,15 @@ func TestAnAmendIsCoveredUnlessItMayHaveACopyElsewhere(t *testing.T) {
 	l.user("voter-1").expect(putRidge, 0)
 	crew := l.user(campServer)
 	for n := 1; n <= 3; n++ {
-		crew.expect(fmt.Sprintf("book T-22 2040-08-0%dT06:00-08:00 --id e41:%[1]d --wait", n), 0)
+		crew.expect(fmt.Sprintf("book T-22 2040-08-0%dT06:00-08:00 --id e41.by=lab:%[1]d --wait", n), 0)
 	}
 	l.settle()
 	l.must(l.Cut("camp-1"))
 	l.must(l.Cut("camp-2"))
-	crew.expect("amend e41:1 T-22 2040-08-01T09:00-10:00", 0, "covered by ridge")
-	crew.expect("amend e41:2 T-22 2040-08-02T09:00-10:00 --stale", 0, "covered by ridge")
+	crew.expect("amend e41.by=lab:1 T-22 2040-08-01T09:00-10:00", 0, "covered by ridge")
+	crew.expect("amend e41.by=lab:2 T-22 2040-08-02T09:00-10:00 --stale", 0, "covered by ridge")
 
-	const amend = "amend e41:3 T-22 2040-08-03T09:00-10:00 --id e41:4"
+	const amend = "amend e41.by=lab:3 T-22 2040-08-03T09:00-10:00 --id e41.by=lab:4"
 	away := crew
 	away.replica = "camp-2-server"
 	away.expect(amend+" --stale", 3, "rejected")
@@ -629,4 +630,16 @@ func TestAnAmendIsCoveredUnlessItMayHaveACopyElsewhere(t *testing.T) {
 	crew.expect("book T-22 2040-08-04T06:00-08:00", 0, "booked T-22", "This may still change")
 	l.must(os.Remove(filepath.Join(crew.home, "session")))
 	crew.expect("book T-22 2040-08-05T06:00-08:00", 0, "covered by ridge")
+}
+
+func TestAnIDThatAnybodyCanTakeGetsTheHeldUnitButNoCover(t *testing.T) {
+	l := cutOffWithAHold(t)
+	crew, start := l.at(campServer), time.Date(2040, 8, 1, 0, 0, 0, 0, time.UTC)
+	w := client.Write{ID: "tablet:1", Book: &client.Book{Needs: []client.Need{{Resource: "T-22", Start: start, End: start.Add(time.Hour)}}}}
+	if r := l.submit(crew, w); r.Outcome != client.Booked || r.CoveredBy != "" || !strings.Contains(r.Reason, "CLIENT.by=lab:1") {
+		t.Errorf("the answer is %+v", r)
+	}
+	if r := l.retryAtOffice(crew, w); r.Outcome != client.Booked {
+		t.Errorf("after its retry the booking is %+v", r)
+	}
 }

@@ -64,6 +64,9 @@ func (r *requests) recentID() string {
 
 // draw returns a new request, whose windows lie within so many hours.
 func (r *requests) draw(id string, hours int) sent {
+	if r.sites != nil { // only such an id is covered
+		id = strings.Replace(id, ":", state.OwnerMark+authorOf(id).Name+":", 1)
+	}
 	w := r.invent(id, hours)
 	r.remember(id)
 	return r.submissionBy(authorOf(id), w)

@@ -120,6 +120,7 @@ func (d *drill) crewsFirst() {
 func (d *drill) holdStands() {
 	const hold = "drill"
 	dispatcher, crew, outsider, laptop := d.load.newCaller(), d.load.newCaller(), d.load.newCaller(), d.laptops[0]
+	crew.ownIDs()
 	need := apart(crew, crew.number, 0).Book.Needs[0]
 	book := func(c *caller) []client.Write { return []client.Write{apart(c, crew.number, 0)} }
 	put := func(op *client.PutHold) {

@@ -108,6 +108,14 @@ type caller struct {
 	listener *listener // nil unless it follows the events of its writes
 }
 
+// ownIDs has the caller's ids say whose they are, since no others are covered. It returns their CLIENT.
+func (c *caller) ownIDs() string {
+	if c.author != "" {
+		c.name += ".by=" + c.author
+	}
+	return c.name
+}
+
 // newID returns an id that no other write has.
 func (c *caller) newID() string {
 	c.counter++

@@ -80,7 +80,7 @@ func newLoad(cfg Config, replicas []cluster.Replica, l *line, authority *trust.A
 		}
 		c.name = c.writes.Name
 		if i%residentEvery == 1 {
-			c.home = &residence{site: replicas[0].Site}
+			c.home, c.writes.Name = &residence{site: replicas[0].Site}, c.ownIDs()
 			if len(ld.holds) > 0 {
 				c.home.site = ld.holds[c.rng.IntN(len(ld.holds))].Site
 			}
