@@ -30,6 +30,9 @@ func EntryOf(r *replica.Record, withBody bool) client.Entry {
 		return e
 	}
 	e.Write, e.By, e.Site = writeOf(r.ID, request), authorAsSent(request.By), cmp.Or(r.Site, request.Site)
+	if request.Keeping != nil {
+		e.Keeping = opaque.EncodeToString(request.Keeping.Encode())
+	}
 	if op := e.Write.SwitchHold; op != nil && op.Act == booking.Answer.String() && e.Result.Outcome == client.Applied {
 		op.InForce = switched == nil // only the last answer stands the hold down
 	}
@@ -150,6 +153,12 @@ func RequestOf(e client.Entry) (booking.Request, error) {
 		} else if err := takeStepsShown(r, e.Shown); err != nil {
 			return *r, err
 		}
+	}
+	if e.Keeping != "" {
+		if encoded, err := opaque.DecodeString(e.Keeping); err != nil || !r.SetKeeping(encoded) {
+			return *r, errors.New("says something unreadable of keepers")
+		}
+		r.InForce = r.InForce && r.Keeping.Act != booking.Answer
 	}
 	if !e.AcceptedAt.IsZero() {
 		r.Accepted = uint32(e.AcceptedAt.Unix())

@@ -57,6 +57,15 @@ func (r *Request) readKeeping(in *state.RowReader) bool {
 	return setIf(&r.Keeping, &k, in.Done() && fits && (k.Act != 0 || len(k.Named) > 0))
 }
 
+// Encode returns what SetKeeping takes.
+func (k *Keeping) Encode() []byte { return k.append(nil) }
+
+// SetKeeping gives a request an encoded Keeping, and reports whether that is sound.
+func (r *Request) SetKeeping(encoded []byte) bool {
+	in := state.ReadRow(string(encoded))
+	return r.readKeeping(&in)
+}
+
 // IsKeepersWrite reports whether a replica may sign a body without a token. A server's certificate may name a site.
 func IsKeepersWrite(body string, server bool, site string) bool {
 	var r Request

@@ -41,7 +41,7 @@ func (h *harness) makeSenders() {
 		homes := homesOf(r, neighbours)
 		for range sendersPerReplica {
 			s := &sender{replica: r, requests: h.world.NewClient(camp), share: share / float64(sendersPerReplica*len(neighbours))}
-			if h.variant.Holds {
+			if h.ledger.keepShown {
 				s.requests.Name += ".by=lab" // no other ids are covered
 			}
 			session := h.newSession(r.URL)
