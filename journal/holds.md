@@ -32,7 +32,8 @@ a wait that ran out gave a fresh tentative answer, and not the one that the writ
 | The rule, and `put_hold` | `booking/hold.go` |
 | When a result is covered, and why a cover broke | `booking/cover.go` |
 | Which tentative writes are sure, and which slots are in doubt | `state/forecast.go` |
-| Putting a hold in force and standing it down | `replica/steward.go` |
+| Putting a hold in force | `replica/steward.go` |
+| [Standing it down](standing-a-hold-down.md) | `booking/keepers.go`, `replica/keeper.go`, `replica/standdown.go` |
 
 Each resource lists the holds and service windows that have it. A state without holds costs a write one comparison, and a search one look at a list that is empty.
 

@@ -41,14 +41,6 @@ A second reader went through the changed judges and tests. These tightenings are
 - Both judges of worked time were written beside the rules, and take `made_at` from the log on trust.
 - `FuzzReceive` has no lone voter without an honest server. No test asserts the advice that a voter "contradicts" another. Every kept home is opened on new ports, and so is forced.
 
-## Standing a hold down by the camp's own write
-
-This is weighed, and not built. The write could be today's `switch_hold`, signed by the camp's server, so the rules and their judges would hardly change. What is hard:
-
-- A replica of 0.3.0 takes a write without a token only from a voter.
-- A server that is low on disk has no commits, and so can't name the switch that it answers.
-- To wait for every machine of the site would keep most holds in force for good, since some laptop is always off. The server can note who was linked while it said `CutOff`. But a laptop may also have heard "in force" over the uplink while the server was down, and a wiped or spare server has no notes.
-
 ## Leads
 
 - Seeds 9100524, 9102891 and 9103840 of `sim --mixed` at 28fc2a94, and a protocol error about receipts, [have since been traced](sweeps.md#since-030).

@@ -242,3 +242,14 @@ func TestBelowTheLevelOfKeepersAVoterAnswersForTheServer(t *testing.T) {
 	c.link(true, longLight)
 	c.expectAwaited()
 }
+
+func TestAHoldThatIsMadeInTheOutageWaitsForTheBacklog(t *testing.T) {
+	c := &heldCamp{network: &network{t: t, cuts: map[[2]string]bool{}, streams: map[bayou.Stream]string{}}}
+	c.found("hq voter office\npost camp ridge\n", 0)
+	c.link(false, longDark)
+	c.machine("post").withheld = []string{"app.by=e41:1"}
+	c.book("post", false)
+	c.putHold()
+	c.link(true, 2*longLight)
+	c.expectAwaited("post")
+}

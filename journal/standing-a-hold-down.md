@@ -1,0 +1,39 @@
+# Standing a hold down
+
+**Decision.** The log lists the replicas that may cover under a hold, and the last of their answers stands it down. [The specification](../spec/writes.md#keepers) has the rules.
+
+**Cost.** A return takes two commits for each hold, and one more for each laptop that was on in the outage. The hold stays in force until each of those laptops has been in touch, or a dispatcher puts it again. A replica of 0.3.0 stops at the first commit that names a keeper, which needs rules level 4.
+
+**We would undo** the wait for laptops if dispatchers came to put holds again as a habit. A laptop would then have to get its server's receipt before it says "covered".
+
+## The problem
+
+The primary stood a hold down when a server of the site had been heard for 15 s and had not said that it was behind. A late, wiped, spare or uninformed server says nothing, so covers were lost. A relayed server, or one that was low on disk, kept the hold in force for good.
+
+## Options
+
+| option | |
+|-|-|
+| Mend each timer | Five faults had five local fixes, and none helped a camp that lost its link just after the switch. |
+| One write by any server of the site | A spare makes it too. |
+| Wait for every server in the directory | A dead server, or a spare on its shelf, would block every later hold as well. |
+| One keeper for each hold | A spare at the office would win the race to join, and the real camp would get no covers. |
+| The server collects its laptops' word on their links | A laptop that has moved to another camp never links to it again, and the office can't see who is missing. |
+| Every keeper answers by a write | Chosen. Relays and carried files need nothing new, and every `status` can name the missing ones. |
+
+## What we got wrong on the way
+
+- **The server first answered together with its call.** With one laptop shut, the camp would then have given no covers in any later outage. So it answers last. A camp with two servers still has that cost while one is missing.
+- **A server can't stop covering as soon as it hears of the switch.** A spell of five seconds would cost it all covers for the next outage. It goes on until its backlog is in, then pauses, waits for a second short backlog, and only then saves that it has answered.
+- **A write is not enough for a relayed camp.** Its silence puts the hold in force again a second later. The census already reports such a server, but a stolen relay could forge that and keep a dark camp's hold dormant. So the server signs beacons.
+- **A wiped server's directory doesn't have its laptops.** Voters keep only their own site's there. A test showed it, and a voter now names them from its census.
+- **Keepers were matched by name and key.** The simulation's cloned laptops change names, and were waited for in vain. The key now decides where it is known.
+- **The log showed what a write did to the keepers, and not what it said.** `audit` runs the rules again, and failed. An entry now has both.
+
+## Other choices
+
+These writes have a stream of their own. Release 0.3.0 refuses a stream that has a write without a token, and no client's write may wait behind that.
+
+`put_hold` names a lone server itself. If every server had to join, a link that went within a round trip of the put would leave a camp with a final hold and no covers.
+
+Below level 4 a voter answers for a server that has seen the switch. That mends the hold made in the outage, but not the spare, the relay or the low disk.
