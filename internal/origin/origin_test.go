@@ -525,3 +525,32 @@ func TestAThiefWhoGoesOnFromAVotersChainLeavesNothingThatVotersRefuse(t *testing
 	held = append(held, connect(thief, relay).send([]*bayou.Write{next})...)
 	expect(t, "from the relay to a voter", connect(relay, voter).send(held), held)
 }
+
+func TestWithoutATokenAReplicaWritesOnlyAsAKeeper(t *testing.T) {
+	act := func(act booking.Act, server bool) booking.Request {
+		r := booking.Request{Op: booking.SwitchHold, Hold: &state.HoldTerms{ID: "ridge"}, IfVersion: "put"}
+		if act != 0 {
+			r.Keeping = &booking.Keeping{Act: act, Server: server}
+		}
+		return r
+	}
+	for name, c := range map[string]struct {
+		role   wire.Role
+		r      booking.Request
+		passes bool
+	}{
+		"a laptop's answer":               {wire.Laptop, act(booking.Answer, false), true},
+		"a server that joins":             {wire.Camp, act(booking.Join, true), true},
+		"a laptop that joins as a server": {wire.Laptop, act(booking.Join, true), false},
+		"a voter's switch by a server":    {wire.Camp, act(0, false), false},
+		"a cancel":                        {wire.Camp, booking.Request{Op: booking.Cancel, Booking: "e41:1"}, false},
+	} {
+		p := enrol("post", c.role)
+		c.r.By = origin.AuthorOf(p.Name, p.id.Credential())
+		body := c.r.Encode()
+		got := connect(p, enrol("hq", wire.Voter)).send(p.sign(body, must(p.signer.Papers(body, "")), 1, 1))
+		if (len(got) == 1) != c.passes {
+			t.Errorf("of %s, %d writes pass", name, len(got))
+		}
+	}
+}
