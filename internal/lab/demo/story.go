@@ -32,7 +32,7 @@ const (
 	planner    = "div-c"
 	dispatcher = "dispatch"
 
-	engineTender, engineHelicopter, engineAirtanker    = "e41-tablet.by=lab:207", "e41-tablet.by=lab:208", "e41-tablet.by=lab:209"
+	engineTender, engineHelicopter, engineAirtanker    = "e41-tablet.by=e41:207", "e41-tablet.by=e41:208", "e41-tablet.by=e41:209"
 	hotshotTender, hotshotHelicopter, hotshotAirtanker = "h7-laptop:88", "h7-laptop:89", "h7-laptop:90"
 	plannersPlan                                       = "div-c:12"
 )

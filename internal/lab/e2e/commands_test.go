@@ -95,12 +95,12 @@ func TestDemo(t *testing.T) {
 		told += strings.Join(strings.Fields(lines.Text()), " ") + "\n"
 	}
 	for _, want := range []string{
-		"e41-tablet.by=lab:207 tentative booked T-14",
+		"e41-tablet.by=e41:207 tentative booked T-14",
 		"h7-laptop:88 committed booked T-14",
-		"e41-tablet.by=lab:207 committed booked T-22",
-		"e41-tablet.by=lab:208 tentative booked H-1 14:00-18:00, covered by the hold",
+		"e41-tablet.by=e41:207 committed booked T-22",
+		"e41-tablet.by=e41:208 tentative booked H-1 14:00-18:00, covered by the hold",
 		"h7-laptop:89 committed booked H-2",
-		"e41-tablet.by=lab:208 committed booked H-1",
+		"e41-tablet.by=e41:208 committed booked H-1",
 		"div-c:12 tentative applied, alternative 0",
 		"div-c:12 committed applied, alternative 1",
 		"div-c:12.3 committed booked T-62",
