@@ -74,8 +74,11 @@ func (p *process) checkTold(sv *replica.Service) {
 	if p.log().View().Busy() {
 		return
 	}
+	heard := p.log().View().Cursor()
 	for _, id := range slices.Sorted(maps.Keys(l.told)) {
 		switch now, err := sv.Record(new(session.Session), replica.Tentative, id); {
+		case p.log().View().Cursor() != heard: // a read has hastened commits into the view, and the stream has yet to be read again
+			return
 		case err != nil:
 		case now.Commit != 0: // the log tells of that
 			delete(l.told, id)
