@@ -112,6 +112,13 @@ Each seed was run again on the code that failed, with only its mend, unless the 
 | 7110125 | near bd5e4f84 | A false alarm. The view moved on in the same step as a read, and the judge took the crew to have seen the later one. |
 | 7120205 | near 8d47622b | A camp guessed at a forgotten version of a lost book. |
 | 7120218 | near 8d47622b | A false alarm. A ticket had the time of a fast clock, which only a commit disbelieves. The judge compared the view with committed tables. |
+| 7130277 | near 8f173e10 | [An id turned `pending`, and streams were not told](bugs/an-id-turned-pending-untold.md). |
+| 7130333, 7130337 | near 8f173e10 | False alarms. The ledger did not know that an honest replica [sends stranded writes again](stranded-writes.md). It now holds the copies to their originals' promises. |
+| 7130657 | near 8f173e10 | A retry shared the answer of a thief's copy, and he had another write committed under that name. The answer goes unrecorded. The model now allows that, since he has the token and could as well acknowledge it. |
+| 7140174, 7140270, 7140591, 7140669 | 134c5cee | [A lost book's receipt undid a waiting amend's labels](bugs/a-receipt-undid-a-lost-books-labels.md). |
+| 7140445, 7140508 | 134c5cee | A camp guessed at the forgotten version in a step that was not chosen. That step is now `pending`. |
+| 7140479 | 134c5cee | A false alarm. The model took a cancel that regains a lost book's worked hours for a revival. |
+| 657 | near 1d4e325c | A false alarm. The judge's own reads hastened commits into the view after it had read the stream. |
 
 The allowances above for seeds 603103 and 604110, and for a step under a forgotten id, [have been taken back](views-that-lack-what-decides.md).
 
