@@ -3,7 +3,6 @@ package demo
 // These tests hold the page to saving what was entered, once.
 
 import (
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"emberline/client"
-	"emberline/internal/knownbug"
 )
 
 // holdBack keeps a route's replies from the browser, until the function that it returns is called.
@@ -231,19 +229,22 @@ func TestHoldChangeThatWaitsKeepsAnothersChange(t *testing.T) {
 	dispatch := openTab(t, r.browser, f.link)
 	dispatch.sees("#rows", "T-14")
 	dispatch.press("Holds")
-	dispatch.press("Change the hold")
-	dispatch.enter("dialog [name=resources]", "T-14 T-22")
-	dispatch.press("Set the hold")
-	dispatch.press("Set it all the same")
-	dispatch.sees("#done", "^Not saved yet")
+	for _, units := range []string{"T-14 T-22", "T-14 T-22 T-41"} {
+		dispatch.press("Change the hold")
+		dispatch.enter("dialog [name=resources]", units)
+		dispatch.press("Set the hold")
+		dispatch.press("Set it all the same")
+		dispatch.seesNo("dialog", "")
+		dispatch.sees("#done", "^Not saved yet")
+	}
 	put("T-14", "T-31")
 	f.meddle(nil)
 
-	var symptom error
-	if text := dispatch.sees("#hold-list", "T-22").MustText(); !strings.Contains(text, "T-31") {
-		symptom = errors.New("the unit that another dispatcher added meanwhile is no longer held")
+	dispatch.sees("#hold-list", "T-22")
+	dispatch.awaitEmptyOutbox()
+	if got := r.holds()[0].Resources; !slices.Equal(slices.Sorted(slices.Values(got)), []string{"T-14", "T-22", "T-31", "T-41"}) {
+		t.Errorf("the hold has %v", got)
 	}
-	knownbug.Stands(t, "page-1", symptom)
 }
 
 // Each form is sent with a double tap. Its reply is slow while the user goes back, and is then lost in a reload.

@@ -41,22 +41,37 @@ function noteBehind(missing, stale) {
 
 const proxyProblem = ({ status }) => (status < 500 ? { detail: `A proxy before Emberline has answered ${status}` } : {});
 
+const reach = (url, options) => fetch(url, { signal: AbortSignal.timeout(ANSWER_MS), ...options }).catch(() => {
+  throw new Problem(0);
+});
+
+// shortSession returns tokens that fit a header. Those of overlapping requests may not, and a proxy would then refuse every request for good.
+async function shortSession() {
+  const all = tokens();
+  if (all.join().length <= QUERY_BYTES_MAX) return all;
+  const headers = { Authorization: `Bearer ${token}`, 'X-HTTP-Method-Override': 'GET' };
+  const response = await reach(`${HOME}v1/session`, { method: 'POST', headers, body: new URLSearchParams({ tokens: all.join() }) });
+  if (!response.ok) throw new Problem(response.status === 401 ? 401 : 0); // no other refusal of this speaks for the request that needs it
+  const { session } = await response.json();
+  if (!session) throw new Problem(0);
+  advance(all, session);
+  return [session];
+}
+
 async function send(path, params, options) {
-  const query = new URLSearchParams(Object.entries({ ...params, stale: settings.get('staleOK') && 'ok' }).filter(([, value]) => value || value === 0));
-  const sent = tokens();
+  const query = new URLSearchParams(Object.entries({ stale: settings.get('staleOK') && 'ok', ...params }).filter(([, value]) => value || value === 0));
+  const sent = await shortSession();
   const headers = { Authorization: `Bearer ${token}`, 'Emberline-Session': sent.join(','), ...options?.headers };
   const asBody = query.toString().length > QUERY_BYTES_MAX && !options?.method && { method: 'POST', body: query, headers: { ...headers, 'X-HTTP-Method-Override': 'GET' } };
   const url = `${HOME}${path.slice(1)}?${asBody ? '' : query}`;
-  const response = await fetch(url, { signal: AbortSignal.timeout(ANSWER_MS), ...options, headers, ...asBody }).catch(() => {
-    throw new Problem(0);
-  });
+  const response = await reach(url, { ...options, headers, ...asBody });
   // The answer's token covers those that were sent, but not those of overlapping requests.
   const session = response.headers.get('Emberline-Session');
   const problem = !response.ok && new Problem(response.status, await response.json().catch(() => proxyProblem(response)));
   const showsNothing = !options?.method && (SESSIONLESS.includes(path) || response.status === 503);
   if (session && !showsNothing) advance(sent, session);
   // Only a read of the tentative view needs the whole session, and so shows whether the replica has it.
-  const telling = !options?.method && path.startsWith('/v1/') && !SESSIONLESS.includes(path) && params.view !== 'committed';
+  const telling = !options?.method && path.startsWith('/v1/') && !SESSIONLESS.includes(path) && params.view !== 'committed' && !params.stale;
   if (telling && (response.ok || response.status === 404 || problem.missing)) {
     noteBehind(problem.missing ?? null, response.headers.has('Emberline-Stale'));
   }

@@ -95,12 +95,11 @@ export const othersClashes = async (needs, booking) =>
 /**
  * ownClashes returns what a crew already has, or has asked for, on the units and at the times of a new booking.
  * A dispatcher books for many crews, so its own name does not count.
- * @type {(needs: Need[], crew: string, owner?: string) => Promise<Slot[]>}
+ * @type {(needs: Need[], crew: string, owner: string | undefined, outbox: ReturnType<typeof entries>) => Promise<Slot[]>}
  */
-export async function ownClashes(needs, crew, owner) {
+export async function ownClashes(needs, crew, owner, outbox) {
   const name = user.dispatches ? owner : user.name;
   const named = /** @type {Slot[]} */ (needs.filter((need) => need.resource));
-  const outbox = entries();
   const writes = unsent(outbox);
   const edited = new Set(writes.filter((write) => !write.amend || write.amend.needs).map(bookingOf));
   const asked = [...edited].filter((id) => !writes.some((write) => (write.cancel ?? write.release)?.booking === id)).flatMap((id) =>

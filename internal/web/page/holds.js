@@ -5,7 +5,8 @@ import { ask, showForm } from './dialog.js';
 import { $, busy, button, excuse, field, fill, h, latest } from './dom.js';
 import { fleet, namesIn, unitNamed } from './fleet.js';
 import { attempt, perform } from './notices.js';
-import { entries, isUnsent } from './outbox.js';
+import { entries, isUnsent, readFor } from './outbox.js';
+import { merged, sameTerms, termsOf } from './terms.js';
 import { meant, readWindow, windowFields } from './window.js';
 import { count, daysLater, dotted, isOver, list, overlap, span, thisMinute } from './words.js';
 
@@ -33,18 +34,9 @@ const clashes = (hold, others) => others.filter((other) => other.id !== hold.id 
 // withUnsent returns a hold as this browser's unsent writes will leave it.
 const withUnsent = (hold) => Object.assign({ ...hold }, ...entries().filter((entry) => isUnsent(entry) && entry.write.put_hold?.id === hold.id).map(({ write }) => write.put_hold));
 
-const termsOf = ({ site, resources, start, end, when }) => ({ site, resources, start: new Date(start).toISOString(), end: new Date(end).toISOString(), when });
-
-// merged makes the user's own changes to a hold as it is now, since a put replaces all of it.
-function merged(opened, typed, now) {
-  const changed = Object.entries(typed).filter(([name, value]) => value !== opened[name]);
-  const isWanted = (unit) => !opened.resources.includes(unit) || (typed.resources.includes(unit) && now.resources.includes(unit));
-  return { ...now, ...Object.fromEntries(changed), resources: [...new Set([...typed.resources, ...now.resources])].filter(isWanted) };
-}
-
 function othersChange(former, current, hold) {
   if (!current) return former && `The hold “${former.id}” has been ended since you opened it. This sets it again.`;
-  return JSON.stringify(termsOf(former)) !== JSON.stringify(termsOf(current)) &&
+  return !sameTerms(former, current) &&
     `${current.by} has changed this hold since you opened it. With both changes it has ${list(hold.resources)} for ${span(hold)}.`;
 }
 
@@ -52,7 +44,8 @@ function othersChange(former, current, hold) {
 async function put(fields, former) {
   const units = [...new Set(namesIn(fields.resources.value, [...fleet.keys()]).map((name) => unitNamed(name).id))];
   const typed = { id: fields.hold.value.trim(), site: fields.site.value.trim(), resources: units, ...readWindow(fields), when: fields.when.value };
-  const holds = (await getAll('/v1/holds', 'holds')).map(withUnsent);
+  const read = () => readFor(`setting the hold “${typed.id}” of ${list(units)} for ${typed.site}`, () => getAll('/v1/holds', 'holds'));
+  const holds = (await read()).map(withUnsent);
   const formerID = former?.id;
   const current = holds.find(({ id }) => id === formerID);
   const hold = current ? merged(termsOf(former), typed, termsOf(current)) : typed;
@@ -62,9 +55,10 @@ async function put(fields, former) {
   const warnings = [othersChange(former, current, hold), ...doubts(hold, holds.filter(({ id }) => id === hold.id || id === formerID))].filter(Boolean);
   if (warnings.length && !await ask('Before you go on', warnings.map((text) => h('p', {}, text)), 'Set it all the same')) return false;
   // The question may have been open for long. If the replica no longer answers, the write must still reach the outbox.
-  const latest = current && (await getAll('/v1/holds', 'holds').catch(() => holds)).map(withUnsent);
+  const latest = current && (await read().catch(() => holds)).map(withUnsent);
   if (latest && othersChange(current, latest.find(({ id }) => id === formerID), hold)) return put(fields, former);
-  const result = await attempt({ put_hold: hold, note: current?.note }, { about: `holding ${count(resources.length, 'unit')} for ${hold.site}` });
+  const terms = current?.id === hold.id ? termsOf(current) : undefined;
+  const result = await attempt({ put_hold: hold, note: current?.note }, { terms, about: `holding ${count(resources.length, 'unit')} for ${hold.site}` });
   if (result?.outcome === 'rejected') throw new Error(clashes(hold, holds).join(' ') || `That did not work: ${result.reason}.`);
   if (!formerID || formerID === hold.id) return true;
   if (result?.outcome !== 'applied') throw new Error(`The new hold has no answer yet, so “${formerID}” has not been ended. End it once “${hold.id}” is listed.`);

@@ -7,6 +7,8 @@ import { thisMinute } from './words.js';
 
 const PAST_LEVEL = 4;
 
+export const keepsPast = () => status?.level >= PAST_LEVEL;
+
 /**
  * restating cuts some needs to the present minute, and adds one for each held slot that has begun. Level 4 ignores those,
  * so they are also sent if the level is unknown.
@@ -16,7 +18,7 @@ export function restating(needs, held) {
   const now = thisMinute();
   const isPast = (/** @type {string} */ time) => Date.parse(time) < Date.parse(now);
   const over = held.filter(({ start }) => isPast(start)).map(({ resource, start, end }) => ({ resource, start, end: isPast(end) ? end : now }));
-  if (status?.level >= PAST_LEVEL || !over.length) return needs;
+  if (keepsPast() || !over.length) return needs;
   const toCome = needs.filter(({ end }) => Date.parse(end) > Date.parse(now)).map((need) => ({ ...need, start: isPast(need.start) ? now : need.start }));
   if (!toCome.length) throw new Error('That time is over. To change it, tick “Correct the record”.');
   return [...over.filter((slot) => {

@@ -5,7 +5,7 @@ import { lostTime } from './difference.js';
 import { fleet } from './fleet.js';
 import { restating } from './level3.js';
 import { perform } from './notices.js';
-import { replacedMarks } from './outbox.js';
+import { readFor, replacedMarks } from './outbox.js';
 import { needWords, sortOf } from './story.js';
 import { overlap, thisMinute } from './words.js';
 
@@ -49,7 +49,7 @@ export async function rebook(change, offer) {
   const slots = slotsToReplace(change);
   const needs = slots.map((slot) => ({ ...slot, resource: offer?.id ?? (stillStands(change) ? undefined : slot.resource), else: [searchLike(slot.resource)] }));
   const details = { about: `booking ${needWords(needs)}`, replaces: change.mark };
-  const booking = change.kind === 'lost' || (change.kind === 'archived' && !change.now.length) ? null : await find('bookings', change.booking);
+  const booking = change.kind === 'lost' || (change.kind === 'archived' && !change.now.length) ? null : await readFor(details.about, () => find('bookings', change.booking));
   if (replacedMarks().has(change.mark)) return null; // by another press meanwhile
   const anew = { book: { needs, keep: true, crew: change.crew, incident: change.incident, request: requestOf(change), note: booking?.note } };
   if (isRevivable(change)) return perform({ amend: { booking: change.booking, needs, keep: true } }, { ...details, otherwise: anew });

@@ -7,7 +7,7 @@ import { ask, showForm } from './dialog.js';
 import { field, h } from './dom.js';
 import { restating } from './level3.js';
 import { perform } from './notices.js';
-import { newID } from './outbox.js';
+import { newID, readFor } from './outbox.js';
 import { crewOf, isOver, slotsWords, span, thisMinute } from './words.js';
 
 /** @typedef {{ resource: string, start: string, end: string }} Slot */
@@ -45,7 +45,8 @@ async function bookingOn(slot, except) {
  */
 export function swap(booking, unit, { start, end }) {
   showForm(`Swap ${unit}`, field('With the crew that has this unit then', { name: 'other', list: 'units', autocomplete: 'off', required: true }), 'Go on', async (/** @type {{ other: HTMLInputElement }} */ fields) => {
-    const [other, otherUnit] = await bookingOn(restOf({ resource: fields.other.value.trim(), start, end }), booking.id);
+    const resource = fields.other.value.trim();
+    const [other, otherUnit] = await readFor(`swapping ${unit} and ${resource}`, () => bookingOn(restOf({ resource, start, end }), booking.id));
     /** @type {[Booking, Slot[]][]} */
     const sides = [[booking, withUnit(booking, unit, otherUnit)], [other, withUnit(other, otherUnit, unit)]];
     const content = [sides.map(([each, slots]) => h('p', {}, h('strong', {}, crewOf(each)), ` will have ${slotsWords(slots.filter((slot) => !isOver(slot)))}.`)),

@@ -9,6 +9,7 @@ import { showHistory } from './history.js';
 import { editHold } from './holds.js';
 import { end, endLabel } from './mine.js';
 import { perform } from './notices.js';
+import { readFor } from './outbox.js';
 import { restOf, swap } from './swap.js';
 import { user } from './user.js';
 import { meant, readWindow, windowFields } from './window.js';
@@ -45,8 +46,9 @@ const takeOut = (unit, shift) => showForm(`Take ${unit.id} out of service`,
   });
 
 async function putBack({ id }) {
-  const { kind, lat, lon } = await find('resources', id); // the write replaces these, so they must be the latest
-  await perform({ put_resource: { id, kind, lat, lon, in_service: true }, leave: ['tags'] }, { about: `putting ${id} back in service` });
+  const about = `putting ${id} back in service`;
+  const { kind, lat, lon } = await readFor(about, () => find('resources', id)); // the write replaces these, so they must be the latest
+  await perform({ put_resource: { id, kind, lat, lon, in_service: true }, leave: ['tags'] }, { about });
   loadFleet().catch(console.warn);
 }
 

@@ -1,0 +1,158 @@
+package demo
+
+// These tests are about what happens to a write while it waits in the browser.
+
+import (
+	"net/url"
+	"testing"
+	"time"
+
+	"emberline/client"
+)
+
+// hang leaves the page's further requests unanswered, until its script calls resume.
+func (b tab) hang() {
+	b.page.MustEval(`() => {
+		const [real, resumed] = [fetch, new Promise((resolve) => { window.resume = resolve; })];
+		window.fetch = (...request) => resumed.then(() => real(...request));
+	}`)
+}
+
+func (b tab) reopen() {
+	address := b.page.MustInfo().URL
+	b.page.MustNavigate("about:blank").MustWaitLoad()
+	b.page.MustNavigate(address)
+}
+
+func TestReopenedPageAsksAboutADouble(t *testing.T) {
+	r := newRig(t, oneOffice)
+	r.write(engine, office, booking("Engine 41", "", "T-14", hour(14), hour(18)))
+	crew := r.open(engine, office)
+	bookAgain := func(answer string) {
+		crew.fillIn("T-14", "Engine 41")
+		crew.hang()
+		crew.submitAnd("")
+		crew.reopen()
+		crew.sees("dialog", "That is booked already")
+		crew.press(answer)
+	}
+	bookAgain("Go back")
+	crew.awaitEmptyOutbox()
+	r.expectUnits(engine, "T-14")
+	bookAgain("Book another as well")
+	crew.sees("#answers", "You got T-22")
+	crew.press("Bookings")
+	crew.sees("#mine .card.final", "T-22")
+	r.expectUnits(engine, "T-14", "T-22")
+}
+
+func TestReopenedPageTakesUpADivertAndNamesWhatItCouldNotSave(t *testing.T) {
+	r := newRig(t, oneOffice)
+	r.loseBooking("T-14")
+	r.write(hotshots, office, booking("Engine 2", "", "T-31", hour(14), hour(18)))
+	b := r.open(dispatcher, office)
+	choose := func(what, action string) {
+		b.press("Board")
+		b.pick("#board-form [name=day]", theDay.Format(time.DateOnly))
+		b.sees(".bar", "Engine 2")
+		b.pressLike(what)
+		b.press(action)
+	}
+	closeAfter := func(b tab, button, about string) {
+		b.sees("button", button)
+		b.hang()
+		b.pressLike(button)
+		b.reopen()
+		b.sees("#answers", "That was not saved.*"+about)
+		b.press("OK")
+	}
+	choose("Engine 2", "Swap")
+	b.enter("dialog [name=other]", "T-14")
+	closeAfter(b, "^Go on$", "swapping T-31 and T-14")
+	choose(`^T-14\s`, "Hold for a camp")
+	b.enter("dialog [name=hold]", "ridge")
+	b.enter("dialog [name=site]", "camp-9")
+	closeAfter(b, "^Set the hold$", "ridge")
+
+	choose("Engine 2", "Divert T-31")
+	b.enter("#words [name=crew]", "Engine 4")
+	b.hang()
+	b.submitAnd("")
+	b.reopen()
+	b.sees("dialog", "Who loses[^]*Engine 2")
+	b.press("Divert")
+	b.awaitEmptyOutbox()
+	r.expectUnits(dispatcher, "T-14", "T-31")
+
+	closeAfter(openTab(t, r.browser, r.newFront(engine, office).link), "^Rebook with", "booking T-")
+}
+
+func TestReleaseDuringTheCheckFollowsItsBooking(t *testing.T) {
+	r, now := newRig(t, oneOffice), time.Now().UTC().Truncate(time.Hour)
+	crew := r.open(engine, office)
+	crew.fillIn("T-14", "Engine 41")
+	crew.pickWindow("#needs", now.Add(-2*time.Hour), now.Add(6*time.Hour))
+	crew.hang()
+	crew.submitAnd(leaveForm)
+	crew.press("Release")
+	crew.press("Yes, release it")
+	crew.sees("#waiting", "Releasing")
+	crew.page.MustEval(`() => resume()`)
+	crew.awaitEmptyOutbox()
+	if got := r.bookingsOf(engine)[0].Slots; got[0].End.After(time.Now()) {
+		t.Errorf("after its release the booking has %+v", got)
+	}
+}
+
+func TestSettingTheDevicesClockErasesNoHours(t *testing.T) {
+	r, now := newRig(t, oneOffice), time.Now().UTC().Truncate(time.Minute)
+	r.write(engine, office, booking("Engine 41", "", "T-14", now.Add(-8*time.Hour), now.Add(6*time.Hour)))
+	f := r.newFront(engine, office)
+	f.meddle(meddling{"/v1/writes": broken})
+	crew := openTab(t, r.browser, f.link)
+	crew.press("Release")
+	crew.press("Yes, release it")
+	crew.sees("#done", "^Not saved yet")
+	crew.sees("#banner", "Connected")
+	// To the page, an hour passes, and its clock is also set on by three.
+	crew.page.MustEval(`() => {
+		const [wall, steady] = [Date.now, performance.now.bind(performance)];
+		Date.now = () => wall() + 4 * 3600_000;
+		performance.now = () => steady() + 3600_000;
+	}`)
+	crew.flushed()
+	f.meddle(nil)
+	crew.awaitEmptyOutbox()
+	if end := r.bookingsOf(engine)[0].Slots[0].End; end.Before(now.Add(-61*time.Minute)) || end.After(time.Now().Add(-time.Hour)) {
+		t.Errorf("a release that had waited for an hour at %v has ended the booking at %v", now, end)
+	}
+}
+
+func TestTokensOfOverlappingRequestsPassNginx(t *testing.T) {
+	r := newRig(t, oneCamp)
+	address, _ := r.behindNginx(map[string]string{"/": engineLaptop})
+	crew := openTab(t, r.browser, address+"/#token="+url.QueryEscape(r.tokens[engine]))
+	crew.fillIn("T-14", "Engine 41")
+	r.ok(r.lab.Cut(cutCamp))
+	var tokens []string // each lacks the others' writes
+	for size := 0; size < 9000; {
+		c := r.client(engine, engineLaptop)
+		must(c.Submit(t.Context(), client.Write{Cancel: &client.Cancel{Booking: "nothing"}}))
+		tokens, size = append(tokens, c.Session()), size+len(c.Session())
+	}
+	crew.page.MustEval(`async (tokens) => (await import('/page/user.js')).settings.set('session', tokens)`, tokens)
+	crew.send()
+	crew.sees("#mine .card", "T-14")
+}
+
+func TestErasingFromAnOldCardSparesAnExtension(t *testing.T) {
+	r, now := newRig(t, oneOffice), time.Now().UTC().Truncate(time.Hour)
+	id := r.write(engine, office, booking("Engine 41", "", "T-14", now.Add(-8*time.Hour), now.Add(-time.Hour)))[0].ID
+	shown := must(r.at[office].Booking(t.Context(), id))
+	r.write(dispatcher, office, client.Write{Amend: &client.Amend{Booking: id, Needs: []client.Need{{Resource: "T-14", Start: now, End: now.Add(4 * time.Hour)}}}})
+	crew := r.open(engine, office)
+	crew.sees("#mine .card", "T-14")
+	crew.page.MustEval(`(b) => { import('/page/mine.js').then((m) => m.end(b)) }`, shown) // as its card does
+	crew.press("Yes, erase it")
+	crew.sees("#answers", "did not work.*no longer as you saw it")
+}

@@ -1,0 +1,67 @@
+// What the page asks before it sends the booking form's writes. They wait in the outbox meanwhile, so if the page
+// is closed, the next one that is opened asks in its place. An entry's `checking` has what the write doesn't say:
+//
+//   windows   those whose dates may be mistyped
+//   before    the slots of the booking that it amends
+//   refused   the last book that the same form was refused
+//   diverts   true if it is to displace whatever is in its way
+import { othersClashes, ownClashes, stepsOf } from './asked.js';
+import { isAnswering, status } from './banner.js';
+import { ask } from './dialog.js';
+import { agreeOnLosers } from './divert.js';
+import { addAll, entries, flush, orphans, tell, vet } from './outbox.js';
+import { needWords } from './story.js';
+import { meant } from './window.js';
+import { isOver, slotsWords, unitsOf } from './words.js';
+
+// With a fallback, asking again for a unit that the crew has would get it a second one.
+async function wantsAnother(books, place) {
+  const [{ crew, for: owner }] = books;
+  const needs = books.flatMap((book) => book.needs);
+  const own = await ownClashes(needs, crew, owner, entries().filter((entry) => entry.place < place));
+  const words = `${crew} already has ${slotsWords(own)}. To alter that booking, choose “Change” on it. A new one can only get another unit or time, by a fallback.`;
+  return !own.length || ask('That is booked already', words, 'Book another as well');
+}
+
+// A fallback is for a whole need. So to ask a working unit for hours that are taken gives it up at once.
+async function mayGiveUp({ booking, needs = [] }, before) {
+  const isWorking = (need) => before.some((slot) => slot.resource === need.resource && Date.parse(slot.start) < Date.now() && !isOver(slot));
+  const atRisk = needs.filter((need) => need.else?.length && isWorking(need));
+  const taken = atRisk.length ? await othersClashes(atRisk, booking) : [];
+  const words = `Another booking has ${slotsWords(taken)}. So this change would take its fallback, and give up ${unitsOf(taken)} now. To keep it, make a new booking for the extra hours.`;
+  return !taken.length || ask('Give up a unit that is working?', words, 'Give it up');
+}
+
+// Only the user knows whether a booking is another try at what was just refused. If it is, dispatch must not send a second unit.
+const isAnotherTry = ({ needs }) =>
+  ask('Is this in its place?', `You were refused ${needWords(needs)}. Dispatch sees that request, and may still fill it.`, 'Yes, in its place', 'No, I need both');
+
+// agreed returns the writes of one press as they are to be sent, or null if the user thinks again.
+async function agreed(made) {
+  const [{ write, place, checking: { windows, before, refused, diverts } }] = made;
+  const writes = made.map((entry) => entry.write);
+  if (!await meant(windows)) return null;
+  if (write.amend) return await mayGiveUp(write.amend, before) ? writes : null;
+  if (refused && await isAnotherTry(refused)) write.book.request = refused.request;
+  if (!diverts) return await wantsAnother(writes.flatMap(stepsOf).map((step) => step.book), place) ? writes : null;
+  const losers = await agreeOnLosers(write.book.needs);
+  if (losers?.length) write.book.divert = losers;
+  return losers && writes;
+}
+
+// confirm takes writes that have their ids, each as [write, details]. It returns them for the caller to submit, or null.
+export async function confirm(writes, checking) {
+  const final = await vet(addAll(writes, { checking }), agreed);
+  return final?.map((write, i) => [write, writes[i][1]]);
+}
+
+// askLate takes up what a page that has gone was doing. Until the replica answers, nothing can be checked or sent.
+export async function askLate() {
+  if (document.hidden) return;
+  for (const { write, about } of orphans().filter((entry) => entry.reading)) tell(`That was not saved, since the page was closed too soon: ${about}. Do it again if you still want it.`, write.id);
+  const [first, ...rest] = orphans().filter((entry) => entry.checking);
+  if (!first || !status || !isAnswering()) return;
+  await vet([first, ...rest.filter(({ series }) => series && series === first.series)], agreed)
+    .catch((error) => tell(`That was not saved: ${first.about}. ${error.message.replace(/\.$/, '')}.`));
+  await flush();
+}
