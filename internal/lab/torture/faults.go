@@ -1,6 +1,7 @@
 package torture
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -40,6 +41,8 @@ var faults = []fault{
 	{name: "kill voter", choose: some(1, "voter"), do: (*attack).crash},
 	{name: "wipe voter", choose: some(1, "voter"), do: (*attack).wipe, onDisk: true},
 	{name: "restore voter", choose: some(1, "voter"), do: (*attack).restore, onDisk: true},
+	{name: "damage voter's history", choose: some(1, "voter"), do: (*attack).damageHistory, onDisk: true},
+	{name: "damage history in camp", choose: some(1, "camp", "laptop"), do: (*attack).damageHistory, onDisk: true},
 	{name: "kill in camp", choose: some(1, "camp", "laptop"), do: (*attack).crash},
 	{name: "kill camp server", choose: some(1, "camp"), do: (*attack).crash},
 	{name: "wipe in camp", choose: some(1, "camp", "laptop"), do: (*attack).wipe, onDisk: true},
@@ -225,6 +228,24 @@ func (a *attack) wipe() {
 	a.record(history.Wipe, name, "")
 	a.linger()
 	a.start(a.ctx, name)
+}
+
+// damageHistory flips a bit in each log file of a replica's history, which its start then reads. The record doesn't
+// call that a lost disk, so it excuses no write.
+func (a *attack) damageHistory() {
+	r := a.targets[0]
+	a.kill(r.Name)
+	paths, err := filepath.Glob(filepath.Join(r.Dir, "history", "*.log"))
+	a.must(err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		a.must(err)
+		if used := len(bytes.TrimRight(content, "\x00")); used > 0 {
+			content[a.rng.IntN(used)] ^= 1
+			a.must(os.WriteFile(path, content, 0o600))
+		}
+	}
+	a.start(a.ctx, r.Name)
 }
 
 // restore takes a replica back to a copy of its folder, seconds old or from an earlier fault.
