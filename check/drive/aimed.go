@@ -21,7 +21,7 @@ const (
 
 func (r *run) aim() {
 	s := scene{r, r.diceFor("aimed")}
-	acts := []func(){s.checkedClocks, s.revokeInTheDark, s.damageWrites, s.damageHistory, s.restoreAllVoters}
+	acts := []func(){s.checkedClocks, s.revokeInTheDark, s.damageWrites, s.damageHistory, s.lowDisks, s.restoreAllVoters}
 	if r.Offices == 2 {
 		acts = append(acts, s.snapshotOfLoneOffice)
 	}
@@ -31,6 +31,7 @@ func (r *run) aim() {
 			break
 		}
 		act()
+		s.rest(1, 1) // For the statuses to be later than the last fault.
 	}
 	s.step(record.Step{Kind: record.Recovered}, func() error {
 		if !s.await(rejoinLimit, s.well) && s.busy.Err() == nil {
@@ -158,7 +159,21 @@ func (s scene) damageHistory() {
 			s.flipBitInHistory(r, s.Float64())
 		}
 		s.revive(damaged...)
-		s.rest(2, 2)
+	})
+}
+
+// lowDisks leaves a voter and a camp's server with room only for their own writes, so they answer from a state that falls behind.
+func (s scene) lowDisks() {
+	low := []*replica{pick(s.dice, s.voters()), pick(s.dice, s.servers())}
+	s.play("low disks", names(low...), func() {
+		s.each("kill", low)
+		s.withLowDisks(func() { s.revive(low...) })
+		s.rest(12, 15)
+		for _, r := range low {
+			s.confirmLowDisk(r)
+		}
+		s.each("kill", low)
+		s.revive(low...)
 	})
 }
 
@@ -185,6 +200,7 @@ func (s scene) restoreAllVoters() {
 		s.revive(voters...)
 		s.toCamps("heal")
 		s.await(rejoinLimit, func() bool {
+			s.rest(1, 1)
 			return s.force(pick(s.dice, voters), 30*time.Second) || s.everyVoter(func(status *record.Status) bool { return status.Primary != "" })
 		})
 	})

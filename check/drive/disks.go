@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"check/record"
 )
@@ -68,6 +71,35 @@ func (l *lab) endSalvageAlarm(r *replica) {
 			err = errors.Join(err, os.RemoveAll(folder))
 		}
 		return err
+	})
+}
+
+// withLowDisks has the replicas that start meanwhile keep twice the free space in reserve. They all read one file of settings.
+func (l *lab) withLowDisks(start func()) {
+	settings := l.path("home", "emberline.toml")
+	l.step(record.Step{Kind: record.Reserve}, func() error {
+		var disk syscall.Statfs_t
+		if err := errors.Join(syscall.Statfs(l.dir, &disk), os.MkdirAll(l.path("home"), 0o700)); err != nil {
+			return err
+		}
+		return os.WriteFile(settings, fmt.Appendf(nil, "reserve = %d\n", 2*disk.Bavail*uint64(disk.Bsize)), 0o600)
+	})
+	start()
+	l.step(record.Step{Kind: record.Reserve}, func() error { return os.Remove(settings) })
+}
+
+// confirmLowDisk spoils the run unless that has worked.
+func (l *lab) confirmLowDisk(r *replica) {
+	l.step(record.Step{Kind: record.LowDisk, Target: r.Name}, func() error {
+		answer, err := (&http.Client{Timeout: patience}).Get(r.URL + "/metrics")
+		if err != nil {
+			return err
+		}
+		defer answer.Body.Close()
+		if metrics, err := io.ReadAll(answer.Body); !bytes.Contains(metrics, []byte("\nemberline_disk_low 1")) {
+			return errors.Join(err, errors.New("it is not low on disk"))
+		}
+		return nil
 	})
 }
 
