@@ -89,6 +89,8 @@ func (c changes) judgeFilters() {
 func (c changes) crewOf(book *request, change record.Change) string {
 	b := c.world.bookings[book.ID]
 	switch {
+	case b == nil && c.world.lost[book.ID] != nil: // It takes the labels of the amends that follow it.
+		return c.world.lost[book.ID].labels.crew
 	case b == nil:
 		return book.Book.Crew
 	case b.now().owner != change.Owner:
