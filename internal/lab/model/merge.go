@@ -29,7 +29,7 @@ func (m *Model) ask(e *client.Entry) {
 	if m.asker = (asker{site: e.Site, shown: m.shownTo(e), moment: minuteOf(e.CommittedAt)}); e.Write.Book != nil {
 		m.asker.divert = e.Write.Book.Divert
 	}
-	m.asker.pending = e.Shown != nil && e.Shown.Outcome == client.Pending
+	m.asker.pending = m.inOwnHold || e.Shown != nil && e.Shown.Outcome == client.Pending
 }
 
 func (m *Model) shownTo(e *client.Entry) []slot {

@@ -112,9 +112,13 @@ func (m *Model) choose(e *client.Entry, alternatives [][]client.Entry) (v verdic
 		} else if a := e.Result.Alternative; a != nil && *a == n {
 			return verdict{outcome: client.Applied}, alternatives[n], m.carryOut(alternatives[n])
 		}
-		f := m.findFailure(alternatives[n], func(f *failure) bool {
+		fits := func(f *failure) bool {
 			return failed != nil || e.Result.Outcome != client.Rejected || e.Result.Cause == client.Superseded || f.explains(e.Result.Cause) && f.step == &m.steps[m.failed]
-		})
+		}
+		f := m.findFailure(alternatives[n], fits)
+		if f == nil && failed == nil {
+			f = m.failureInOwnHold(e, alternatives[n], fits)
+		}
 		if f == nil {
 			return v, nil, fmt.Errorf("is %s (%s, in step %d), but the rules don't let alternative %d fail so", e.Result.Outcome, e.Result.Cause, m.failed, n)
 		}
@@ -123,6 +127,17 @@ func (m *Model) choose(e *client.Entry, alternatives [][]client.Entry) (v verdic
 		}
 	}
 	return cmp.Or(failed, &failure{verdict: rejected(client.Unmet)}).verdict, nil, nil
+}
+
+// failureInOwnHold is for a plan that was shown a refusal, and so is kept out of its site's holds.
+// If a hold stops it, and it would fail inside too, it has the cause of that failure.
+func (m *Model) failureInOwnHold(e *client.Entry, steps []client.Entry, fits func(*failure) bool) *failure {
+	if e.Shown == nil || e.Shown.Outcome != client.Rejected || m.findFailure(steps, func(f *failure) bool { return f.explains("on_hold") }) == nil {
+		return nil
+	}
+	m.inOwnHold = true
+	defer func() { m.inOwnHold = false }()
+	return m.findFailure(steps, fits)
 }
 
 // isSuperseded reports whether a step's author has since changed some part of what it edits.

@@ -148,7 +148,7 @@ func (c *crew) draw(hours int) (sub sent) {
 	} else if hours == hoursContested && c.last.Write != nil && r.oneIn(4) {
 		sub = r.changeAgain(id, c.last)
 	} else {
-		sub = r.draw(id, hours)
+		sub = r.draw(r.coverable(id), hours)
 	}
 	if w := r.writes[sub]; hours == hoursContested && (w.PutResource != nil || w.Move != nil && r.movers || w.Cancel == nil && targetOf(w.Write) != "") {
 		c.last, r.lastWords.made[sub.ID] = w, &madeBy{crew: c, number: c.counter}

@@ -62,11 +62,16 @@ func (r *requests) recentID() string {
 	return pick(r.chance, r.recent...)
 }
 
+// coverable makes a new id say whose it is, if there are holds. Only such an id is covered.
+func (r *requests) coverable(id string) string {
+	if r.sites == nil {
+		return id
+	}
+	return strings.Replace(id, ":", state.OwnerMark+authorOf(id).Name+":", 1)
+}
+
 // draw returns a new request, whose windows lie within so many hours.
 func (r *requests) draw(id string, hours int) sent {
-	if r.sites != nil { // only such an id is covered
-		id = strings.Replace(id, ":", state.OwnerMark+authorOf(id).Name+":", 1)
-	}
 	w := r.invent(id, hours)
 	r.remember(id)
 	return r.submissionBy(authorOf(id), w)
