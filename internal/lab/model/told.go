@@ -161,10 +161,21 @@ func (t *Telling) checkChange(c client.Change, p Party) error {
 	case !slices.Contains(t.kinds(c, b), c.Kind):
 		return fmt.Errorf("its kind can only be one of %v", t.kinds(c, b))
 	case c.Cause == "edited" && c.By != "" && b.owner == p.Name && b.version != "" && c.By != t.record(b.version).author &&
-		!(b.status == active && c.By == b.moved.author) && !slices.ContainsFunc(t.openAnswers(t.files[p], possibly), relabelled):
+		!(b.status == active && c.By == b.moved.author) && !t.hasCancelled(c.By, b) && !slices.ContainsFunc(t.openAnswers(t.files[p], possibly), relabelled):
 		return fmt.Errorf("it was last changed by %s", t.record(b.version).author)
 	}
 	return nil
+}
+
+// hasCancelled reports whether a name's cancel or release has taken effect on a booking that is cancelled. A superseded
+// amend may have given that its worked hours since.
+func (t *Telling) hasCancelled(name string, b *record) bool {
+	return b.status == cancelled && t.entries[t.record(b.version).commit-1].Result.Cause == client.Superseded &&
+		slices.ContainsFunc(t.entries, func(e *client.Entry) bool {
+			return authorOf(e).Name == name && slices.ContainsFunc(e.Parts(), func(part client.Entry) bool {
+				return targetOf(part.Write) == b.id && part.Result.Outcome == client.Applied
+			})
+		})
 }
 
 // kinds lists those that fit a change's slots and its booking's status.

@@ -151,25 +151,31 @@ func TestABacklogGetsUpInShortSpells(t *testing.T) {
 	}
 }
 
+// One run's p99 is its eighth slowest write, and varies by over a tenth even without a return. So five runs are added up.
 func TestThinReturnHoldsNobodyUp(t *testing.T) {
 	if light() {
 		t.Skip("a backlog takes too long")
 	}
 	t.Parallel()
-	f := newField(t, 1, 2, 1).begin()
-	thin, other := f.camps()[0], f.camps()[1]
-	thin.Profile = must(link.Named("thin"))
-	thin.cut(forever)
-	f.writeMany(thin.server, 0, 20_000)
-	f.run(10 * time.Second)
-	before := f.finalP99(f.membersOf(other), 8*time.Second)
-	thin.cut(0)
-	during := f.finalP99(f.membersOf(other), 8*time.Second)
-	t.Logf("p99 to final: %v before, %v during", before, during)
-	if f.bodies[&thin.up] < 10_000 || during > before+before/10 {
-		t.Errorf("with %d writes sent up, that is more than jitter explains", f.bodies[&thin.up])
+	var before, during time.Duration
+	for seed := range uint64(5) {
+		f := newField(t, seed+1, 2, 1).begin()
+		thin, other := f.camps()[0], f.camps()[1]
+		thin.Profile = must(link.Named("thin"))
+		thin.cut(forever)
+		f.writeMany(thin.server, 0, 20_000)
+		f.run(10 * time.Second)
+		before += f.finalP99(f.membersOf(other), 8*time.Second)
+		thin.cut(0)
+		during += f.finalP99(f.membersOf(other), 8*time.Second)
+		if sent := f.bodies[&thin.up]; sent < 10_000 {
+			t.Errorf("with seed %d, only %d writes were sent up", seed+1, sent)
+		}
+		f.drain()
 	}
-	f.drain()
+	if t.Logf("the mean p99 to final is %v before, and %v during", before/5, during/5); during > before+before/10 {
+		t.Error("that is more than jitter explains")
+	}
 }
 
 // Its clients can read nowhere while one of their writes is on the dead primary alone.
