@@ -34,6 +34,6 @@ The primary stood a hold down when a server of the site had been heard for 15 s 
 
 These writes have a stream of their own. Release 0.3.0 refuses a stream that has a write without a token, and no client's write may wait behind that.
 
-`put_hold` names a lone server itself. If every server had to join, a link that went within a round trip of the put would leave a camp with a final hold and no covers.
+`put_hold` names a lone server itself. If every server had to join, a link that went within a round trip of the put would leave a camp with a final hold and no covers. That still happens if the replica that accepts the put has never met the server. It could name the server without its key, and leave the key to the join. That is not built.
 
 Below level 4 a voter answers for a server that has seen the switch. That mends the hold made in the outage, but not the spare, the relay or the low disk.

@@ -71,13 +71,14 @@ func TestAnUrgentRetryThatIsPendingDoesNotPassACopyThatWasAnswered(t *testing.T)
 	}
 }
 
-// A copy that is shown nothing can't enter the hold. It gets its fallback, which a waiting cancel has freed.
+// Below rules level 4, a copy that is shown nothing can't enter the hold. It gets its fallback, which a waiting cancel has freed.
 func TestAnUrgentRetryThatIsPendingIsJudgedByWhatItWillGet(t *testing.T) {
 	putOfT15, old, r := putOfT14, bookingT14, bookingT14
 	putOfT15.Resource.ID = "T-15"
 	old.Needs = []booking.Need{{Resource: "T-15", Window: state.Window{Start: 60, End: 120}}}
 	r.Needs = []booking.Need{{Resource: "T-14", Window: state.Window{Start: 60, End: 120}, Else: []booking.Fallback{{Resource: "T-15"}}}}
 	g, sub := laptopAfter(t, putOfT15, old, holdOfT14).early(), keeping(1, r)
+	g.db.rules.FirstLevel = 3
 	g.submit(new(Session), sending("cancel", cancelOfOld))
 	sub.Urgent = true
 	ticket := g.submit(pendingElsewhere(t, sub), sub)

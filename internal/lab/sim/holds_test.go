@@ -25,6 +25,10 @@ func TestPartsOfACampTakeTheSameCoveredSlot(t *testing.T) {
 				f.requests.sites = []string{camp.name}
 				f.submit(f.voters()[0], client.Write{ID: "office:1", PutResource: f.requests.place(resource, true)}, client.Write{ID: "office:2", PutHold: &hold})
 				f.drain()
+				f.until("the camp to be able to rely on its hold", 5*time.Second, func() bool {
+					h := camp.server.process.log().Tables().Hold(hold.ID)
+					return h.Always || len(h.Keepers) > 0
+				})
 
 				camp.cut(forever)
 				f.run(2 * time.Minute)
@@ -34,7 +38,7 @@ func TestPartsOfACampTakeTheSameCoveredSlot(t *testing.T) {
 				}
 				need := client.Need{Resource: resource, Start: epoch.Add(10 * time.Hour), End: epoch.Add(11 * time.Hour)}
 				for i, m := range []*machine{camp.server, laptop} {
-					if r := f.answerTo(m, client.Write{ID: fmt.Sprint("crew:", i), Book: &client.Book{Needs: []client.Need{need}}}); r.CoveredBy != hold.ID {
+					if r := f.answerTo(m, client.Write{ID: fmt.Sprint("crew.by=", administrator.Name, ":", i), Book: &client.Book{Needs: []client.Need{need}}}); r.CoveredBy != hold.ID {
 						t.Fatalf("%s answers %+v, want it covered", m.name, r)
 					}
 				}
