@@ -9,7 +9,7 @@ import (
 	"check/record"
 )
 
-var lies = slices.Concat(liesOfTheLog, liesOfResults, liesOfRules, liesOfReads, liesOfChanges, liesOfStreams, liesOfReplicas, liesOfWideRuns, liesOfPlans, liesOfRequests, liesOfAimedRuns)
+var lies = slices.Concat(liesOfTheLog, liesOfResults, liesOfRules, liesOfReads, liesOfChanges, liesOfStreams, liesOfReplicas, liesOfWideRuns, liesOfPlans, liesOfRequests)
 
 var liesOfTheLog = []lie{
 	{"an acknowledged write never commits", exactlyOnce, func(l liar) {
@@ -416,6 +416,9 @@ var liesOfReplicas = []lie{
 		end := l.after(last(polls))
 		end.Begin, end.End, end.Status = l.faults.stage(record.Healed)+61*time.Second, l.faults.stage(record.Healed)+61*time.Second, new(*end.Status)
 		end.Status.Tentative = 0
+	}},
+	{"a name that nobody has revoked gets 401", neverRefused, func(l liar) {
+		refuse(l.single(func(r *request) bool { return l.revocations[r.author] == nil }).sends[0].Call, 401)
 	}},
 	{"a replica raises an alarm", staysUp, func(l liar) { last(l.polls[l.Replicas[0].Name]).Status.Alarm = json.RawMessage(`"fork"`) }},
 	{"a replica ends by itself", staysUp, func(l liar) { refuse(last(l.polls[l.Replicas[0].Name]), 0) }},

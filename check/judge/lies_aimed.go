@@ -30,9 +30,6 @@ var liesOfAimedRuns = []lie{
 			e.Result.Slots = []record.Slot{{Resource: r.Needs()[0].Resource, Window: r.Needs()[0].Window}}
 		})
 	}},
-	{"a name that nobody has revoked gets 401", neverRefused, func(l liar) {
-		refuse(l.single(func(r *request) bool { return l.revocations[r.author] == nil }).sends[0].Call, 401)
-	}},
 	{"a replica that is in touch dates a write by its own wrong clock", trueTimes, func(l liar) {
 		r := place(l, l.requests, func(r *request) bool {
 			return len(r.sends) == 1 && r.sends[0].OK() && l.logged(r) && l.inTouch(r.sends[0].Call)

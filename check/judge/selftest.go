@@ -43,6 +43,10 @@ const recordBytesAtOnce = 300 << 20
 // SelfTest says whether the judge catches each lie under the right promise, in so many places of a record, and has a lie for every promise.
 // An error means that some lies could not be tried. A short record reaches fewer rare situations, so a tenth of the lies may lack a place in it.
 func SelfTest(recorded []byte, truth *Report, places int, short bool, out io.Writer) (passed bool, err error) {
+	every, lies := slices.Concat(lies, liesOfAimedRuns), lies
+	if !short || truth.judged[recovers] > 0 { // A short run has the aimed scenes only if it is asked to.
+		lies = every
+	}
 	verdicts := make([]error, len(lies))
 	var all sync.WaitGroup
 	var next atomic.Int64
@@ -83,7 +87,7 @@ func SelfTest(recorded []byte, truth *Report, places int, short bool, out io.Wri
 		}
 	}
 	for _, p := range promises {
-		if !slices.ContainsFunc(lies, func(l lie) bool { return l.breaks == p }) {
+		if !slices.ContainsFunc(every, func(l lie) bool { return l.breaks == p }) {
 			missed++
 			fmt.Fprintf(out, "MISSED    %-10s no lie breaks %q\n", p.number, p.title)
 		}
