@@ -2,7 +2,7 @@
 
 Two earlier checks were written from the documents alone, run, and never saved. The third is in [`check`](../check/README.md), with [its list of promises](../check/PROMISES.md).
 
-[The last section](#before-030-up-to-e10d7a35) has the latest runs, and what is open.
+[Aimed scenes](aimed-scenes.md) has the latest runs, and what is open.
 
 **At 74392d7 it failed all of its 19 runs,** of 3 to 5 minutes each, with three voters and with five. Six lines failed in most of them, for the bugs history-1 to history-6. In two runs history-6 also ended a wait early, which fails line "46, 47". All else that it judges held, and the replicas settled within seconds.
 Random histories are not enough, though: aimed tests broke many of the promises that held here.

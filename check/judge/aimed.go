@@ -53,6 +53,19 @@ func (j *judge) rightlyTellsOfSalvage(call *record.Call) (damaged bool) {
 	return damaged
 }
 
+// ownLines gives an entry's lines, without the one that a replica adds when it sends a write again after damage.
+// That is the last, and is named after the stream which the write has left.
+func (j *judge) ownLines(e *entry) []record.Epoch {
+	const addedFrom = 1 << 61 // No session's epoch comes near it.
+	damaged := func(s *record.Step) bool {
+		return s.Kind == record.Damage && slices.ContainsFunc(e.request.sends, func(o send) bool { return o.Replica == s.Target && o.Begin < s.Begin })
+	}
+	if n := len(e.Lines); n > 0 && e.Lines[n-1].Epoch >= addedFrom && slices.ContainsFunc(j.Steps, damaged) {
+		return e.Lines[:n-1]
+	}
+	return e.Lines
+}
+
 // unmarked gives the time of which a replica's mark knows nothing at t, because the whole machine has been put back.
 func (j *judge) unmarked(replica string, t record.Time) (p period) {
 	for _, s := range j.faults.identities[replica] {

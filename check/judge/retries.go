@@ -36,7 +36,7 @@ func (j *judge) judgeTickets(r *request) {
 			return j.world.heldFor(site, s, e.Commit) && j.world.heldFor(site, s, j.statusAt(r.sends[0].Replica, r.sent()).Commit)
 		})
 		shown := r.Booking() == "" && r.Plan == nil || e.Shown != nil && (sameOutcome(*e.Shown, *answer) && e.Shown.CoveredBy == answer.CoveredBy || answer.Pending() && r.sends[0].Wait)
-		alike := shown && (e.Site == site || !inHold) && (r.first().Write == nil || slices.Equal(e.Lines, r.first().Lines))
+		alike := shown && (e.Site == site || !inHold) && (r.first().Write == nil || slices.Equal(j.ownLines(e), j.ownLines(r.first())))
 		if i := slices.IndexFunc(late, func(s send) bool { return e.Site == j.replicas[s.Replica].Site && s.mayIgnoreTicket(e) }); !alike && i >= 0 && e != r.first() {
 			late = slices.Delete(late, i, i+1) // A retry of what has committed decides nothing.
 			continue

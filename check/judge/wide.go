@@ -32,6 +32,8 @@ func (j *judge) judgeFreedSlots() {
 				passed = append(passed, j.at(l.to))
 			case inTheWay, l.from > e.Commit && l.by.request.sent() < s.End:
 				hopeless = true // It might not have had the slot in its turn either.
+			case !frees && e.stands() && l.from < e.Commit && l.to > j.statusAt(s.Replica, s.Begin).Commit && l.by.request.sent() < s.End:
+				hopeless = true // Its replica may have refused it for this booking, of whose end it had yet to hear.
 			}
 		}
 		if freed && !hopeless {
