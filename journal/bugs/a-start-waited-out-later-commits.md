@@ -6,4 +6,6 @@
 
 **Fix.** The start asks for a rebase as soon as the log has those commits. It still waits for the link to bring them, [as it must](../restart-during-a-return.md).
 
+**Still open.** With `settle --backlog 1400000 --missed 300000 --crash-server` on a busy machine, the restarted server refused reads for 40 s before the fix and for 35 s after it, in single runs. Both times that was until the whole backlog had committed. We have not traced why.
+
 **Test.** `replica.TestAStartWithALongTailWaitsForNoCommitsThatCameAfterIt`.

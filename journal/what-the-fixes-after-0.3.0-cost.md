@@ -1,0 +1,40 @@
+# What the fixes after 0.3.0 cost
+
+**One camp's return settles 12% later than at 0.3.0, and its laptops take about 40% more processor time. Twenty camps among 320 replicas settle 15 to 19% later.** Among 600 they [now settle at all](overload.md).
+
+[The fixes](bugs/README.md#since-28fc2a94) were timed together. The two commits ran in turns, on the same new seeds, on a virtual machine of 32 threads that ran nothing else. Every run is here, and every answer was right.
+
+## One camp
+
+`emberlab bench settle --size small --history 200000`, with the seeds 6101 to 6103:
+
+| | before, 28fc2a94 | after, fa506a69 |
+|-|-|-|
+| Time to settle | 9.60, 9.84, 9.58 s | 10.74, 10.86, 10.80 |
+| The link's floor | 8.19, 8.21, 8.14 s | 8.41, 8.38, 8.38 |
+| Bytes a write, up | 10.19, 10.22, 10.13 | 10.45, 10.42, 10.42 |
+| Bytes a write, down | 9.04, 9.07, 8.99 | 9.31, 9.26, 9.24 |
+| The slowest urgent booking that did not queue | 1.43, 1.51, 1.48 s | 2.81, 2.12, 2.19 |
+| The slowest that did | 8.6, 8.8, 3.6 s | 9.8, 9.9, 4.8 |
+| p99 of acknowledgements in that camp | 20, 20, 41 ms | 27, 35, 35 |
+| p99 of reads there | 24, 55, 28 ms | 80, 89, 110 |
+| p99 to a final result at other camps | 953, 964, 959 ms | 982, 1,013, 1,026 |
+| A returning laptop's processor time for a million commits | 5.05, 4.54, 5.07 s | 7.06, 6.93, 7.13 |
+| Its peak memory | 334, 318, 321 MB | 348, 343, 347 |
+
+## Twenty camps among 320 replicas
+
+`emberlab bench settle --size full --laptops 8 --returning 20 --backlog 20000 --history 200000 --once --quick --stop-writes`. The first figure is with `--kill-primary --seed 6201`, and the second with `--offices 2 --lose-office --seed 6202`.
+
+| | before, 28fc2a94 | after, fa506a69 | between, 900deb88, on another machine and other seeds |
+|-|-|-|-|
+| Time to settle | 85.5; 78.2 s | 101.8; 90.2 | 75.7; 72.8 |
+| The camps' own results | 74.5; 46.9 s | 101.1; 90.3 | 76.4; 72.6 |
+| All replicas' processor time, over 32 threads | 76; 67 s | 93; 80 | 65; 62 |
+| The median returning laptop's | 9.4; 8.2 s | 11.8; 10.2 | 7.5; 7.4 |
+| Its peak memory | 269; 261 MB | 326; 339 | 238; 267 |
+| Changes of primary | 2; 1 | 1; 1 | 1; 1 |
+
+0.3.0 misses the 60 s on this machine too, though it took 55 and 68 s on another. The processors are the limit in every run.
+
+We have not traced the cost to single fixes. 900deb88 has all the rules for overload, and its laptops took no more memory or processor time than those of 0.3.0. So we suspect the changes between it and fa506a69, though the machines differ. The camps' own results come last because [the lower priority is gone](overload.md#the-lower-priority).
