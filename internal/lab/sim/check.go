@@ -211,7 +211,7 @@ func (p *process) checkTentativeConflict(sub sent, own bayou.Name) {
 }
 
 func (p *process) checkFinal(r replica.Result) {
-	if r.Commit > p.shown && !p.hasReceipt(r.Commit) {
+	if r.Commit > max(p.shown, p.sessionAt) && !p.hasReceipt(r.Commit) {
 		p.violate("P5", "gives a result from commit %d while it shows %d", r.Commit, p.shown)
 	} else if e := p.world.ledger.at(r.Commit).of(r.ID); r.ID != e.id || r.Outcome != e.outcome || !slices.Equal(r.Slots, e.slots) {
 		p.violate("P4", "gives %+v, but that commit is %s, %v with %v", r, e.ID, e.outcome, e.slots)

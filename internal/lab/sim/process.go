@@ -43,6 +43,10 @@ type process struct {
 	tickDue      time.Duration
 
 	watch
+
+	// sessionAt is the commit that a writer's session names, while its answer is judged. A retry may be answered from the
+	// log beyond the view up to there, since that session's reads then wait for the view.
+	sessionAt bayou.CSN
 }
 
 func startProcess(m *machine) {

@@ -70,7 +70,9 @@ func (p *process) advance(s *submission) error {
 			}
 		}
 		if err == nil && wait.For == replica.Answered {
+			p.sessionAt = min(s.call.Session.Commit, p.head)
 			p.acknowledge(s)
+			p.sessionAt = 0
 		}
 		return err
 	})
