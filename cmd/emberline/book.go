@@ -24,7 +24,7 @@ type bookCmd struct {
 	Request   string   `env:"-" unshared:"" placeholder:"NUMBER" help:"Its number within the incident, such as E-7. One request gets only one booking."`
 	Note      string   `help:"Anything else."`
 	Divert    []string `env:"-" placeholder:"ID" help:"For dispatchers: a booking or a hold that this one may displace."`
-	InsteadOf string   `env:"-" xor:"series" placeholder:"ID" predictor:"booking" help:"A booking that is to hold this from now on, if it can be had. It keeps its id, owner, labels and request. With --divert or another --request, a new booking takes its place."`
+	InsteadOf string   `env:"-" xor:"series" placeholder:"ID" predictor:"booking" help:"A booking that is to hold this from now on, if it can be had. It keeps its id, owner, labels and request. With --divert, or for another request or incident, a new booking takes its place."`
 	repeatFlags
 	writeFlags
 }

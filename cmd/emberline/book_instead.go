@@ -37,7 +37,8 @@ func insteadOf(ctx context.Context, d *desk, id string, book *client.Book) (clie
 			return refuse("keeps its time until now, so start the window with now; if the new unit took over earlier, use `amend --rewrite`")
 		}
 	}
-	if len(book.Divert) > 0 || book.Request != "" && !fold.Same(book.Request, old.Request) {
+	otherRequest := book.Request != "" && !fold.Same(book.Request, old.Request) || old.Request != "" && book.Incident != "" && !fold.Same(book.Incident, old.Incident)
+	if len(book.Divert) > 0 || otherRequest {
 		return bookAnew(d, old, book), nil
 	}
 	needs, err := d.restating(book.Needs, d.reading.Worked)

@@ -152,8 +152,8 @@ func TestAReplacementKeepsItsLabelsAndTakesNothingElse(t *testing.T) {
 	u.expect("book T-22"+thatDay+"--instead-of a --id b --wait", 0)
 	u.expect("show a", 0, "T-22", "Engine", "Cedar", "E-7", "gate")
 	u.expect("book T-31"+thatDay+"--instead-of a --incident Pine --id c --wait", 0)
-	u.expect("show a", 0, "Holds +T-31", "Incident +Pine", "E-7")
-	u.expect("book T-22"+thatDay+"--instead-of a --request E-8 --id f --wait", 0)
+	u.lacks("show c.0", "E-7|Cedar")
+	u.expect("book T-22"+thatDay+"--instead-of c.0 --request E-8 --id f --wait", 0)
 	u.expect("show f.0", 0, "Engine", "Pine", "E-8", "gate")
 
 	began := hoursFromNow(-6)
