@@ -120,6 +120,8 @@ Each seed was run again on the code that failed, with only its mend, unless the 
 | 7140479 | 134c5cee | A false alarm. The model took a cancel that regains a lost book's worked hours for a revival. |
 | 657 | near 1d4e325c | A false alarm. The judge's own reads hastened commits into the view after it had read the stream. |
 
+`TestThinReturnHoldsNobodyUp` compared two p99s of one run, with a tenth to spare, and failed at 867 and 954 ms. But over five seeds on each of two commits, the p99 without any return ranged from 862 to 974 ms. It now holds the sum of five runs to the same tenth.
+
 The allowances above for seeds 603103 and 604110, and for a step under a forgotten id, [have been taken back](views-that-lack-what-decides.md).
 
 ## What a seed costs

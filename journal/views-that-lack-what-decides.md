@@ -3,7 +3,7 @@
 **Decision.** A view gives no result that rests on commits which it has skipped or forgotten. The write is `pending`. The change has the kind `pending` during a return, and `archived` after an archive (`state/undecided.go`, `booking.turnsOnForgotten`).
 A dark camp still answers from what it has, since its view is a state that the log once had.
 
-**Figure.** The simulation's comparison of a camp with a voter had four allowances for guesses, and the independent check had one. All five are gone. [The sweeps](sweeps.md#since-030) then found one case that the rule had missed.
+**Figure.** The simulation's comparison of a camp with a voter had four allowances for guesses, and the independent check had one. All five are gone. [The sweeps](sweeps.md#since-030) then found three cases that the rule had missed.
 
 **We would undo** the kind `pending` if a receipt could be put in its place below the waiting writes cheaply, and came with the rows that it displaces.
 
@@ -27,6 +27,7 @@ So a slot was [booked twice](bugs/a-returning-camp-showed-one-slot-as-booked-twi
 - **We first marked the booking, and not its writes.** A read found a write displaced through its booking, but streams were told only of the last edit. Seed 7110066 showed a crew `pending` that no event had announced. The replay now has the displaced steps, and both go by those.
 - **A pending change can't have an ordinary mark.** The crew would acknowledge "no slots", and a true loss would then never be listed. So its mark is nobody's.
 - **We left a forgotten version to the primary only for an active booking.** Seed 7120205 had one for a lost book.
+- **Each new rule that reads an old row needs its case.** A book now follows the id in its `request` to that book's request, and a camp that had forgotten it booked what a voter rejects. Two fixed seeds showed that, and such a book is `pending` too.
 
 ## What stays
 

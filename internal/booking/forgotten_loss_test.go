@@ -129,6 +129,10 @@ func TestACampLeavesToThePrimaryWhatTurnsOnAForgottenWrite(t *testing.T) {
 			}})
 			equal(f.T, "the kind of the change of a:1", changesOf(camp.view, ana)[0].Kind, state.Archived)
 		},
+		"a request that is a forgotten book's id": func(f *fire) {
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			forgetful(f).send("a:2", wants("B2000-2060").with(func(r *Request) { r.Number = "a:1" }), "pending")
+		},
 		"a version that was a failed amend": func(f *fire) {
 			f.do("a:1", wants("A2000-2060"), "booked A2000-2060")
 			f.do("b:1", wants("B2000-2060").from(ben), "booked B2000-2060")

@@ -25,6 +25,7 @@ func nameLoss(r state.Reader, w *bayou.Write, req *Request, n *state.Notice, bef
 	switch {
 	case last != nil && last.Says == state.SaysUnknown:
 		last.Slots = slices.Clone(had)
+	case last != nil && !last.Differs(status, now): // the owner has heard of this very loss, while it was tentative
 	case status != state.StatusActive && namesLoss(had) && !namesLoss(n.Was(now)):
 		// A booking that is still active may be put back as its owner knows it, and is then no change. So only one that has ended gets a new answer.
 		unheard := state.Answer{Position: cmp.Or(req.AnswerOf, positionOf(w.Name)), Says: state.SaysUnknown, Slots: slices.Clone(had)}

@@ -47,6 +47,20 @@ func TestAChangeNamesWhatWasLostThoughItsOwnerHadNotAcknowledgedThat(t *testing.
 			f.do("d:2", wants("A60-240").of("d:1").from(dispatcher), "booked A60-240")
 			f.tells(ana, "d:1 gained >A60-240 edited")
 		},
+		"a cancel whose acknowledgement has committed first": func(f *fire) {
+			assign(f)
+			camp, laptop := f.leave("camp"), f.leave("camp")
+			camp.send("a:1", acknowledging(changesOf(camp.view, ana)[0]), "applied")
+			laptop.hears(camp.waiting[0])
+			office := f.leave("office")
+			office.send("d:2", cancelOf("d:1").from(dispatcher), "applied")
+			laptop.hears(office.waiting[0])
+			laptop.send("a:2", acknowledging(changesOf(laptop.view, ana)[0]), "applied")
+			laptop.returns("applied")
+			office.returns("applied")
+			camp.returns("applied")
+			f.tells(ana)
+		},
 		"a divert of an extension": func(f *fire) {
 			f.do("a:1", wants("A60-120"), "booked A60-120")
 			f.do("d:1", wants("A60-240").of("a:1").from(dispatcher), "booked A60-240")

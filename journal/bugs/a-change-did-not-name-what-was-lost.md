@@ -10,6 +10,6 @@
 
 We did not put the slots into the assignment's own answer. Every assignment would grow, and after a move the change would name a unit that the crew no longer had.
 
-**Cost.** The first version made a divert of many long bookings `too_large`. A divert now stops naming slots once its result takes half of the limit.
+**Cost.** The first version made a divert of many long bookings `too_large`. A divert now stops naming slots once its result takes half of the limit. It also listed again a loss that the crew had acknowledged while it was tentative, which the simulation found.
 
 **Test.** `booking.TestAChangeNamesWhatWasLostThoughItsOwnerHadNotAcknowledgedThat`.

@@ -194,10 +194,10 @@ func (p *process) checkAgainstWholeLog() {
 	}
 }
 
-// namesForgotten reports whether an edit names a booking or a version that the replica can't tell from one that it has forgotten.
+// namesForgotten reports whether a write names a booking, a request or a version that the replica can't tell from one that it has forgotten.
 func (p *process) namesForgotten(s booking.Step) bool {
 	base := p.log().View().Committed()
-	return s.Booking != "" && (base.Forgot(s.Booking) != state.No || s.IfVersion != "" && base.Forgot(s.IfVersion) != state.No)
+	return s.Number != "" && base.Forgot(s.Number) != state.No || s.Booking != "" && (base.Forgot(s.Booking) != state.No || s.IfVersion != "" && base.Forgot(s.IfVersion) != state.No)
 }
 
 func causeOf(result string) state.Cause {
