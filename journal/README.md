@@ -63,6 +63,10 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [time-of-a-commit](time-of-a-commit.md): a median of clocks, for a few bytes in ten minutes.
 - [time-of-a-write](time-of-a-write.md): agreed time flows down, and raw clocks flow up.
 - [worked-time](worked-time.md): the rules own the past.
+- [overtaken-edits](overtaken-edits.md): a write counts until the next one's moment.
+- [stored-requests](stored-requests.md): one row for each need.
+- [standing-a-hold-down](standing-a-hold-down.md): the camp's own writes are the proof.
+- [views-that-lack-what-decides](views-that-lack-what-decides.md): `pending` in place of a guess.
 - [disk-errors](disk-errors.md): no room, damage or unknown.
 - [salvage](salvage.md): keeping every sound waiting write.
 - [sync-before-showing](sync-before-showing.md): a final result is on disk first.
@@ -102,6 +106,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [two-logs](two-logs.md): how a replica proves that there is another log, and what it then stops doing.
 - [one-record-for-a-voter](one-record-for-a-voter.md): what a voter never forgets, and which recoveries need an operator.
 - [stranded-writes](stranded-writes.md): sending again what lies behind a gap.
+- [overload](overload.md): load must not pass for failure.
 - [raft-assumptions](raft-assumptions.md): where we use the Raft library otherwise than it is documented.
 - [voter-restart](voter-restart.md): why voters were the first to start from a checkpoint.
 
@@ -210,6 +215,8 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [simulation](simulation.md): the production code on a simulated clock, network and disk.
 - [sweeps](sweeps.md): what the latest sweeps of the simulation found, and why a seed is no cheaper.
 - [the-hunt-after-0.3.0](the-hunt-after-0.3.0.md): the searches, a lost set of fixes, and the leads.
+- [aimed-scenes](aimed-scenes.md): restores, forces and snapshots in the independent check.
+- [what-the-fixes-after-0.3.0-cost](what-the-fixes-after-0.3.0-cost.md): the timings beside 0.3.0.
 - [writes-of-revoked-replicas](writes-of-revoked-replicas.md): logging them without taking their ids.
 - [what-a-member-can-still-do](what-a-member-can-still-do.md): the open threats, and the fixes that were weighed.
 - [judges](judges.md): the model and the simulation under the new rules; what they found; how much more is listed.

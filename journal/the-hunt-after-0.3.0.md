@@ -20,7 +20,7 @@ Each took an hour, on real processes, and knew the bugs that had been listed bef
 |-|-|-|
 | The core | 12 | Ten runs, with about 537,000 commits and 1,800 fault steps. All settled within 14 s. |
 | The operator's tools | 12 | Twenty runs of operators' actions. Three stopped in documented waits, and were not judged. |
-| Clients and connectors | 34 | |
+| Clients and connectors | 32 | |
 
 Only one of the core's twelve came from the random load. The rest came from reading the code behind a promise. That load had no wrong clocks, full or damaged disks, forced elections or upgrades, so about half of the promises were not checked against the record.
 
@@ -29,6 +29,18 @@ Only one of the core's twelve came from the random load. The rest came from read
 Four reviews of half an hour each read the fixes, and tried them on real processes beside 0.3.0. Most of what they found was in worked time: a rule that protects the past from one edit denies it to another, which had been carrying it along. Two mends of a regression each brought a new one within minutes, so a mend needs a review as much as a fix does.
 
 Seventeen reproductions of 0.3.0's bugs needed another set-up, and passed with it. Those that let restored voters elect by themselves, or gave a bare `voters force`, now force with `--give-up` for the sites that are out of reach. Those that erased past time give `rewrite`, and one gives `revoke name --force`.
+
+## The searches at 53f83f69
+
+| part | new bugs | of those, not in 0.3.0 | random load |
+|-|-|-|-|
+| The core | 10 | 7 | Seven runs, with 265,000 commits and 1,359 fault steps. No fork, and no lost commit. |
+| The operator's tools | 12 | several | Three runs, of which one stopped at a force that was rightly refused. |
+| Clients and connectors | 12 | 4 | The three libraries made 703,590 calls in 58 runs under faults, half over TLS and half behind default nginx. None was lost or doubled, and no read went back. |
+
+Again nearly all came from reading. The tool that found most compared a crew's edits in a dark camp with the same edits at a connected twin: 200 of 1,000 sequences differed.
+
+Half-hour reviews of the next fixes, for requests and for covers, found ten more bugs, and six of those are worse than 0.3.0. They came too late to be mended before a sweep. Three sets of rules had been merged within a few minutes of each other. Each had passed its own seeds, and together they failed over twenty of the fixed ones, mostly because one's judge didn't know another's rule.
 
 ## Judges that are still looser than they need be
 

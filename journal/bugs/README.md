@@ -6,6 +6,8 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 
 [The hunt after 0.3.0](../the-hunt-after-0.3.0.md) says how these were found.
 
+- [A backup after a salvage replaced the last copy of a lost write](a-backup-after-a-salvage-replaced-the-last-copy.md)
+- [A backup that was restored at a new machine was served as current](a-backup-at-a-new-machine-was-served-as-current.md)
 - [A backup that was cut short replaced the last good one](a-backup-cut-short-replaced-the-good-one.md)
 - [A backup to a symbolic link left the real file old](a-backup-to-a-link-left-the-real-file-old.md)
 - [A book that lost its id was shown as booked](a-book-that-lost-its-id-was-shown-as-booked.md)
@@ -14,25 +16,44 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A busy camp served one commit for as long as its load lasted](a-busy-camp-served-one-commit.md)
 - [A calendar was told of a move only once](a-calendar-was-told-of-a-move-only-once.md)
 - [A camp that was ahead of a restored primary was stuck in silence](a-camp-ahead-of-the-primary-was-stuck-in-silence.md)
+- [A camp went on covering under a hold that had just been stood down](a-camp-covered-under-a-hold-that-was-stood-down.md)
+- [After an archive, a camp guessed at what it had forgotten](a-camp-guessed-at-what-it-had-forgotten.md)
+- [A camp kept two links to a lost office, and hung up on the other](a-camp-kept-two-links-to-a-lost-office.md)
 - [A camp never linked while the round trip was 3.5 s](a-camp-never-linked-over-a-slow-path.md)
+- [A returning camp waited for a voter that was itself catching up](a-camp-waited-for-a-voter-that-was-catching-up.md)
+- [A cancel dropped the hours of a second unit whose amend was lost](a-cancel-dropped-a-second-units-hours.md)
+- [A cancel that overtook an amend or a handover freed nothing](a-cancel-failed-for-overtaking.md)
 - [A cancel that withdrew nothing exited 0](a-cancel-that-withdrew-nothing-exited-0.md)
+- [A change did not name the unit and the hours that were lost](a-change-did-not-name-what-was-lost.md)
 - [A server whose clock had stood still erased hours, beside a laptop that was right](a-clock-that-stood-still-won-a-tie.md)
 - [A copy of the only voter committed before its network came up](a-copy-of-the-only-voter-committed-before-its-network.md)
+- [A cut link went on taking a backlog, ahead of an urgent booking](a-cut-link-went-on-taking-a-backlog.md)
 - [A damaged lone voter kept the other office out](a-damaged-lone-voter-kept-an-office-out.md)
 - [A damaged label or roster stopped the start](a-damaged-small-file-stopped-the-start.md)
+- [A declared retry was answered `rejected`, though its first copy was booked](a-declared-retry-was-refused-and-booked.md)
+- [A failover let every backlog in, and the voters stopped answering](a-failover-let-every-backlog-in.md)
 - [A far office never counted again under steady writes](a-far-office-never-counted-again.md)
+- [A force lost the final results of a site that it called heard](a-force-lost-results-of-a-site-that-it-called-heard.md)
 - [A returning camp covered a unit that had been taken all along](a-hidden-slot-was-covered.md)
+- [A hold that was made in the outage was stood down before the backlog was in](a-hold-made-in-the-outage-was-stood-down-early.md)
+- [A hold that a camp had relied on stayed dormant when the voters came back](a-hold-stayed-dormant-after-a-time-without-a-primary.md)
 - [A home's token and settings were misread](a-homes-token-and-settings-were-misread.md)
 - [A lack of bytes, inodes or descriptors ended a replica](a-lack-of-room-ended-a-replica.md)
 - [A laptop behind a disputed server called a lost booking final](a-laptop-behind-a-disputed-server-called-results-final.md)
+- [A laptop forgot in its sleep that its clock was slow](a-laptop-forgot-that-its-clock-was-slow.md)
 - [One laptop's wrong clock erased worked hours](a-laptops-clock-erased-worked-hours.md)
 - [A large plan without an id cut its replica off for good](a-large-plan-without-an-id-cut-its-replica-off.md)
 - [A carried file that was read late hid waiting writes](a-late-carried-file-hid-waiting-writes.md)
+- [A server that started late had its hold stood down in the middle of the upload](a-late-server-stood-its-hold-down-early.md)
 - [A list hid a closed season](a-list-hid-a-closed-season.md)
 - [A lone voter took its own roster for news](a-lone-voter-took-its-own-roster-for-news.md)
+- [A lone voter committed by a time that it had reason to doubt](a-lone-voter-went-by-a-contradicted-clock.md)
 - [A voter that started with a wrong date rejected a fallback for good](a-lone-voters-date-rejected-a-fallback.md)
 - [A lone voter's clock that was set back erased hours](a-lone-voters-slow-clock-backdated-a-release.md)
 - [A long wait failed behind a proxy](a-long-wait-failed-behind-a-proxy.md)
+- [A book that lost its slot forgot the handovers and labels that followed it](a-lost-book-forgot-its-handover.md)
+- [A server that was low on disk kept its hold in force](a-low-disk-kept-a-hold-in-force.md)
+- [A mistyped key or token id was revoked, with exit 0](a-mistyped-id-was-revoked-with-a-warning.md)
 - [A replica with a new disk served reads half way through catching up](a-new-disk-served-reads-half-way.md)
 - [After a pause, one fast clock moved a whole camp's time](a-new-link-was-taken-for-a-late-one.md)
 - [One lost packet after a change of port silenced a voter's link](a-new-port-silenced-a-voter.md)
@@ -40,10 +61,19 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A panic in any request ended the process](a-panic-in-a-request-ended-the-process.md)
 - [A paused terminal froze a replica, and a closed pipe ended it](a-paused-terminal-froze-a-replica.md)
 - [A pending retry of a plan left the first copy's answer unlisted](a-pending-plan-named-another-step.md)
+- [A write that was answered `pending` was kept out of its own camp's hold](a-pending-write-was-kept-out-of-its-own-hold.md)
 - [A plan clashed with its own copy from a revoked replica](a-plan-clashed-with-its-own-void-copy.md)
 - [A primary could die with two acknowledged writes that it had not proposed](a-primary-died-with-two-writes-of-its-own.md)
+- [A lost book's receipt undid a waiting amend's labels](a-receipt-undid-a-lost-books-labels.md)
+- [A refusal blamed the camp's own hold](a-refusal-blamed-the-camps-own-hold.md)
+- [An edit that nobody had heard of erased worked hours](a-refused-edit-erased-worked-hours.md)
 - [A rejected move exited 0](a-rejected-move-exited-0.md)
+- [A relayed backlog stalled the relay's own crews](a-relayed-backlog-stalled-the-relays-crews.md)
 - [A camp that committed through another was listed as silent](a-relayed-camp-was-listed-as-silent.md)
+- [The hold of a camp that came back through another stayed in force](a-relayed-camps-hold-stayed-in-force.md)
+- [A release of an ended booking said that nothing was left](a-release-of-an-ended-booking-showed-no-slots.md)
+- [A cancel that first met a stopped replica was repeated as a release](a-repeated-cancel-became-a-release.md)
+- [A repeated command was dated back, and could erase worked hours](a-repeated-command-was-dated-back.md)
 - [A repeated command was not the first one](a-repeated-command-was-not-the-first-one.md)
 - [A replacement took the wrong labels and hours](a-replacement-took-the-wrong-labels-and-hours.md)
 - [A replica started before its disk was mounted](a-replica-started-before-its-disk-was-mounted.md)
@@ -55,14 +85,21 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A restored office and restarted camps waited for each other](a-restored-office-and-restarted-camps-waited.md)
 - [A restored replica served its backup as current](a-restored-replica-served-its-backup.md)
 - [A result that came ahead of the log changed without an alarm](a-result-ahead-of-the-log-changed-without-an-alarm.md)
+- [A retry was acknowledged on the strength of an express copy](a-retry-rested-on-an-express-copy.md)
 - [A retry's refusal was said to stand](a-retrys-refusal-was-said-to-stand.md)
+- [A returning camp showed one slot as booked twice](a-returning-camp-showed-one-slot-as-booked-twice.md)
+- [A salvage on a full disk left sound writes stranded](a-salvage-on-a-full-disk-stranded-sound-writes.md)
 - [A voter that lost its tentative store forgot its camps](a-salvaged-voter-forgot-its-camps.md)
 - [A camp sent ranges that others had already sent for it](a-sender-repeated-what-others-had-sent-for-it.md)
 - [A history table that was cut short was never mended](a-shortened-table-was-never-mended.md)
 - [A slow link failed every long answer](a-slow-link-failed-every-long-answer.md)
+- [A spare server at the office stood a dark camp's hold down](a-spare-server-stood-a-dark-camps-hold-down.md)
+- [A start with a long tail waited out commits that it did not need](a-start-waited-out-later-commits.md)
 - [A suspended watch blocked every booking](a-suspended-watch-blocked-every-booking.md)
 - [A timer let the snapshot of a lone office vote](a-timer-let-a-snapshot-vote.md)
 - [An emptied voter refilled from a short log, beside a whole one](a-voter-refilled-from-a-short-log.md)
+- [A voter's carried file left a restored camp refusing reads](a-voters-file-left-a-restored-camp-refusing-reads.md)
+- [The hours of a book that fell back, or was lost and cancelled, were not regained](a-waiting-books-hours-were-not-regained.md)
 - [A wiped camp server never found the voters](a-wiped-server-never-found-the-voters.md)
 - [A write behind a lost commit never committed](a-write-behind-a-lost-commit-never-committed.md)
 - [A write never tried the replica that was up](a-write-never-tried-the-replica-that-was-up.md)
@@ -70,14 +107,26 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [An altered ticket made the log unreadable](altered-ticket-broke-the-log.md)
 - [An amend erased hours that had been worked](amend-erased-worked-hours.md)
 - [An office that knew itself absent could not be forced](an-absent-office-could-not-be-forced.md)
+- [An amend passed its salvaged book](an-amend-passed-its-salvaged-book.md)
+- [An amend passed the urgent booking that it had seen](an-amend-passed-the-urgent-booking-that-it-saw.md)
+- [A laptop in another camp caught up through its old camp's uplink](an-away-laptop-caught-up-over-two-satellites.md)
+- [An earlier plan undid a later amend](an-earlier-plan-undid-a-later-amend.md)
 - [An emptied laptop fetched the discarded log again](an-emptied-laptop-fetched-the-discarded-log.md)
 - [An emptied voter fetched the discarded log again](an-emptied-voter-fetched-the-discarded-log.md)
+- [A new replica that was low on disk served an empty database](an-empty-replica-low-on-disk-served-nothing-as-all.md)
+- [An id turned `pending`, and streams were not told](an-id-turned-pending-untold.md)
 - [An import guessed at what a table meant](an-import-guessed-at-what-a-table-meant.md)
 - [An import took one row for another](an-import-took-one-row-for-another.md)
+- [A crew's old edit took the hours of a unit that was sent later](an-old-edit-took-hours-that-were-given-since.md)
+- [An old mark that went to another replica listed its booking again](an-old-mark-listed-a-booking-again.md)
 - [An only voter and its learner elected nobody](an-only-voter-and-its-learner-elected-nobody.md)
 - [A roster that could not be saved ended a voter](an-unsaved-roster-ended-a-voter.md)
+- [Another camp's request, sent again as urgent, took a covered slot](an-urgent-resend-took-a-covered-slot.md)
+- [An urgent write passed an outage, or the amend that it named](an-urgent-write-passed-an-outage-or-its-version.md)
+- [Another crew's id broke a cover](another-crews-id-broke-a-cover.md)
 - [After a restore, any write passed for the retry of a rejected one](any-write-passed-for-the-retry-of-a-rejected-one.md)
 - [An audit called a true log false after a late acknowledgement](audit-alarmed-after-a-late-acknowledgement.md)
+- [`audit` called a true log false after an archive with a later date](audit-forgot-an-early-archive.md)
 - [`audit` raised a false alarm at a write that had lost its id to a step](audit-knew-no-steps-ids.md)
 - [A camp's revocation passed bookings that the camp had seen](camps-revocation-passed-what-it-had-seen.md)
 - [A cancel erased a shift that had been worked](cancel-erased-worked-hours.md)
@@ -85,15 +134,19 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A booking across an archive could be changed only by erasing its closed hours](closed-season-lost-worked-hours.md)
 - [Commands went by a dark camp's old view](commands-went-by-a-dark-camps-old-view.md)
 - [Commits that a force had given up stopped the voters](commits-that-were-given-up-stopped-the-voters.md)
+- [A covered booking was lost to its own request](cover-was-lost-to-its-request.md)
 - [A crew filled the requests of another's next ids](crew-filled-anothers-next-ids.md)
 - [Damage cost the only whole log](damage-cost-the-only-whole-log.md)
+- [An earlier cancel withdrew a later request](earlier-cancel-withdrew-a-later-request.md)
 - [An emptied server gave two crews one name](emptied-server-gave-a-name-twice.md)
 - [An emptied voter removed another for a revoked token](emptied-voter-obeyed-a-revoked-token.md)
+- [`export` and `list` can miss a booking that moves twice while they run](export-misses-a-booking-that-moves-twice.md)
 - [The export of hours gave nothing for a booking that a release had revived](export-of-hours-dropped-a-revived-booking.md)
 - [The export of hours had no trace of work that was lost to a revocation](export-of-hours-omitted-revoked-work.md)
 - [The export of hours took an old acknowledgement for one of a later loss](export-of-hours-took-an-old-mark-for-hearing.md)
 - [A failed revocation stayed in force](failed-revocation-stayed-in-force.md)
 - [A fallback in time moved the hours that had been worked](fallback-in-time-moved-worked-hours.md)
+- [A request that was refused as `filled` was never listed](filled-request-was-not-listed.md)
 - [The first voter's token outlived its revocation](first-voters-token-outlived-it.md)
 - [One plan with odd names stalled the primary](folding-names-was-free.md)
 - [A force was judged only as it began](force-was-judged-only-as-it-began.md)
@@ -102,12 +155,18 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A camp jammed its own uplink with greetings](greetings-jammed-a-slow-uplink.md)
 - [The guide's copy of a voter's keys was readable by all](guides-copy-of-the-keys-was-readable.md)
 - [History stopped at a camp's 410](history-stopped-at-a-camps-410.md)
+- [`if_version` passed for an edit that was no version of the booking](if-version-passed-for-the-wrong-failure.md)
+- [`import` guessed what the columns that it doesn't read might mean](import-guessed-at-columns-that-it-does-not-read.md)
+- [`book --instead-of` left the request with the old booking](instead-of-made-a-new-booking.md)
 - [A late amend lost the free time that it added](late-amend-lost-the-time-that-it-added.md)
 - [A late change of units was paid twice](late-change-of-unit-was-paid-twice.md)
 - [A late divert erased hours that it never took](late-divert-erased-hours-that-it-never-took.md)
 - [Long notes stranded a voter behind a camp](long-notes-stranded-a-voter-behind-a-camp.md)
+- [A session was refused for good after 200 restarts of its camp's server](many-restarts-refused-a-session-for-good.md)
 - [Metrics failed while two machines had one name](metrics-failed-for-two-machines-of-one-name.md)
 - [An owner's old edit erased hours that were given since, without a trace](old-edit-erased-hours-given-since.md)
+- [A write at a laptop of 0.1.0 makes a session wait for the log](old-laptop-makes-a-session-wait.md)
+- [One flipped bit cost a whole block of waiting writes](one-bit-cost-a-whole-block.md)
 - [One flipped bit lost every waiting booking](one-bit-lost-every-waiting-booking.md)
 - [One commit without a body hid the whole log](one-commit-without-a-body-hid-the-log.md)
 - [A change of one label moved past hours under the others](one-label-moved-the-others-hours.md)
@@ -115,28 +174,46 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [One bad sector cost all the writes of an author who had few](one-sector-held-both-copies-of-papers.md)
 - [Open waits held up a TypeScript client's bookings](open-waits-held-up-a-typescript-clients-bookings.md)
 - [The list of outages missed a busy unit's bookings](outages-missed-a-busy-unit.md)
+- [Overload passed for failure, and a mass return collapsed](overload-passed-for-failure.md)
+- [An edit that was overtaken lost the hours that were worked by it](overtaken-edits-lost-worked-hours.md)
 - [An extension that a second one overtook lost its hours](overtaken-extension-lost-its-hours.md)
+- [A crew was told that it had nothing, beside the unit that filled its request](page-called-a-filled-request-lost.md)
 - [Change dropped edits](page-change-dropped-edits.md)
 - [A change overtook a booking whose check had been cut short](page-change-passed-its-unchecked-booking.md)
+- [Choose… opened with the search that had just failed](page-choose-repeated-the-failed-search.md)
+- [Setting a phone's clock erased worked hours](page-clock-erased-worked-hours.md)
 - [A booking left no trace if the page closed while the server hung](page-closed-before-the-outbox.md)
 - [Without a primary the page did not name a dark camp](page-dark-camp-unnamed-without-a-primary.md)
 - [The page gave up a working unit, and booked 140 days, without asking](page-did-not-ask.md)
 - [A double tap acknowledged two changes, or filled two requests](page-double-tap-hit-the-next-card.md)
+- [Erase from the record could erase an extension that the card did not show](page-erased-hours-that-it-had-not-shown.md)
 - [A fallback went untold, and a lost end read as a lost shift](page-fallback-went-untold.md)
+- [The form filled a request that was not meant, or missed the one that was](page-filled-the-wrong-request.md)
 - [Part of a name left bookings out, or gave a false all-clear](page-filters-left-things-out.md)
 - [Leaving the form during a slow save changed what was saved](page-form-was-read-after-a-wait.md)
 - [A booking's history misled, or could not be reached](page-history-misled.md)
 - [Changing a hold undid another dispatcher's change](page-hold-undid-anothers-change.md)
 - [An outage that was over marked its booking, and blocked Divert](page-past-outage-blocked-a-divert.md)
+- [Replace on the page made a new booking](page-replace-made-a-new-booking.md)
+- [A page that was closed during a check sent its booking unasked, or dropped the write](page-sent-an-unchecked-booking.md)
 - [The sheet hid changes since the print](page-sheet-hid-changes-since-the-print.md)
+- [Behind nginx, the page's session tokens shut it out for good](page-shut-itself-out-behind-nginx.md)
 - [Unfilled offered a unit that did not suit](page-unfilled-offered-a-lesser-type.md)
+- [A waiting change of a hold overwrote another dispatcher's](page-waiting-hold-undid-anothers-change.md)
 - [Time that was over cost a crew its new unit](past-time-cost-a-crew-its-new-unit.md)
 - [Planned shifts were refused or left out of the list](planned-shifts-were-refused-or-left-out-of-the-list.md)
 - [The Python client sent local calls to the web proxy](python-sent-local-calls-to-the-proxy.md)
+- [Two camps' ranges waited for each other](ranges-waited-for-each-other.md)
 - [A refusal that stood let the next edit pass its guard](refusal-that-stood-opened-a-guard.md)
+- [A refused amend replaced the need of a lost booking](refused-amend-replaced-a-need.md)
+- [A release of the last hours hid the loss of the whole booking](release-hid-the-loss-of-a-unit.md)
 - [A release that gave nothing back threw an earlier amend away](release-threw-an-earlier-amend-away.md)
+- [A release of the last hours withdrew the whole request](release-withdrew-the-whole-request.md)
 - [Releasing an incident erased the day's work](releasing-an-incident-erased-the-days-work.md)
+- [A request did not follow its incident](request-stayed-behind-its-incident.md)
+- [A request was filled twice under two spellings of an id](request-was-filled-twice-in-two-cases.md)
 - [Restored or moved voters elected by themselves](restored-voters-elected-by-themselves.md)
+- [`retire` passed a voter that had the only copy of a final booking](retire-passed-a-voter-that-was-ahead.md)
 - [`retire` passed after a salvage that had lost writes](retire-passed-after-a-salvage.md)
 - [`retire` passed a replica whose commits the voters lacked](retire-passed-commits-that-the-voters-lacked.md)
 - [A revocation named nobody, or the wrong laptop](revocations-missed-their-target.md)
@@ -145,6 +222,7 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [Revoking a voter dropped a camp's write](revoking-a-voter-dropped-a-camps-write.md)
 - [Revoking a lost laptop's key shut out its replacement](revoking-an-old-key-hit-its-successor.md)
 - [A booking that was shortened twice was lost whole](second-release-lost-free-hours.md)
+- [Snapshots of voters ignored a camp on 0.3.0 that was ahead](snapshots-of-voters-ignored-an-old-camp.md)
 - [Sound writes waited for ever behind a damaged one](sound-writes-waited-behind-a-damaged-one.md)
 - [Status counted on voters and camps that no election could use](status-counted-on-what-no-election-could-use.md)
 - [Strangers could keep sign-in and new links shut](strangers-kept-sign-in-and-links-shut.md)
@@ -152,6 +230,7 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [The divert of an assignment counted as past](the-divert-of-an-assignment-counted-as-past.md)
 - [The log changed a step's `keep`, and `audit` called a true log false](the-log-changed-a-steps-keep.md)
 - [The Python client misread a session and a tag](the-python-client-misread-a-session-and-a-tag.md)
+- [Two slow laptops made a dark camp's server erase worked hours](two-slow-laptops-erased-worked-hours.md)
 - [The list of unfilled requests froze a replica](unfilled-list-froze-a-replica.md)
 - [An urgent amend was declined though it had its first choice](urgent-amend-was-declined-for-past-time.md)
 - [Voters that booted before their network never committed again](voter-that-booted-before-its-network.md)
@@ -160,8 +239,11 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [Watch gave a handed-over booking back](watch-gave-a-handed-over-booking-back.md)
 - [Watch missed a second outage or label](watch-missed-a-second-outage-or-label.md)
 - [Watch took a bad gateway for a refusal](watch-took-a-bad-gateway-for-a-refusal.md)
+- [`watch` said nothing of a new note on a booking that was listed](watch-was-silent-on-a-new-note.md)
 - [Windows landed on the wrong day or hour](windows-landed-on-the-wrong-day-or-hour.md)
+- [A withdrawn request was listed once its refusal arrived](withdrawn-request-came-back.md)
 - [Writes were acknowledged into a deleted folder](writes-were-acknowledged-into-a-deleted-folder.md)
+- [Writes were acknowledged into a log that had been written over](writes-were-acknowledged-into-an-overwritten-log.md)
 
 ## Since 74392d7
 
