@@ -40,7 +40,7 @@ Seventeen reproductions of 0.3.0's bugs needed another set-up, and passed with i
 
 Again nearly all came from reading. The tool that found most compared a crew's edits in a dark camp with the same edits at a connected twin: 200 of 1,000 sequences differed.
 
-Half-hour reviews of the next fixes, for requests and for covers, found ten more bugs, and six of those are worse than 0.3.0. They came too late to be mended before a sweep. Three sets of rules had been merged within a few minutes of each other. Each had passed its own seeds, and together they failed over twenty of the fixed ones, mostly because one's judge didn't know another's rule.
+Half-hour reviews of the next fixes, for requests and for covers, found twelve more bugs, and eight of those are worse than 0.3.0. They came too late to be mended before a sweep. Three sets of rules had been merged within a few minutes of each other. Each had passed its own seeds, and together they failed over twenty of the fixed ones, mostly because one's judge didn't know another's rule.
 
 ## Judges that are still looser than they need be
 
@@ -53,9 +53,22 @@ A second reader went through the changed judges and tests. These tightenings are
 - Both judges of worked time were written beside the rules, and take `made_at` from the log on trust.
 - `FuzzReceive` has no lone voter without an honest server. No test asserts the advice that a voter "contradicts" another. Every kept home is opened on new ports, and so is forced.
 
+A reader of the changes after 53f83f69 found these, and did not read the new judges, which the rules' authors wrote:
+
+- The simulation excuses a hold that waits for the stolen laptop even after its revocation. That hides an open bug, and should end with the revocation.
+- `TestPartsOfACampTakeTheSameCoveredSlot` now waits for a keeper before its cut. That steps round an open bug, and the wait should go with its fix.
+- `TestThinReturnHoldsNobodyUp` sums five seeds, so one run may be much slower. It failed on its one seed, and no run with the old bug shows that it still bites.
+- The model accepts any rejection of a keeper's write. The audit passes any slots for a book that is `superseded`.
+- `TestAnUrgentRetryThatIsPendingIsJudgedByWhatItWillGet` runs only at level 3. Two limits of `TestBytesOfAReturnDoNotRise` rose by 4% and 2.5%, for a cost of about 1%.
+
 ## Leads
 
-- Seeds 9100524, 9102891 and 9103840 of `sim --mixed` at 28fc2a94, and a protocol error about receipts, [have since been traced](sweeps.md#since-030).
+- Untraced seeds of `sim --mixed`: 1265 at 297f81b0 (a superseded release), 1251 and 1278 a little later ("a different write already has the id"), and 7140549 at 134c5cee, which waited for two clocks to agree. [Sweeps](sweeps.md) has more.
+- Seed 5401 of `torture`, in three minutes near fa506a69, had eight needless waits.
+- To bound what each write can add to the clock would not end a thief's reordering by stamps. A replica that has seen many of his writes is still further ahead than one that has seen none can follow.
+- By reading, a book without worked time whose cancel came ahead is refused, so a later amend that moved it earlier keeps no hours.
+- Fixes proposed for the open bugs of requests: `outranks` should spare a rival that the same session made later; a booking that yields its request should leave a need; `revives` should allow a dispatcher's amend that was shown slots; and a request should not move with the incident if the owner changes too.
+- For those of holds: a keeper that is named without its key should be dropped when that name is revoked, and only names with a proven key should be named at all.
 - A dispatcher's newer sighting that waits in a camp is superseded by an older one that the same client enters later.
 - An urgent cancel passes its author's waiting plan with `stands()` of that booking, which is then `unmet`.
 - By reading, a plan near the largest size may get 413 when it is retried with its ticket, and holds that are over count toward the 1,024 for good.

@@ -47,10 +47,10 @@ func TestACoveredAnswerIsGivenAgainAfterARetryWasPending(t *testing.T) {
 	hold := holdOfT14
 	hold.Secret = "sixteen bytes..."
 	g, s := laptopAfter(t, hold), new(Session)
-	g.send(s, keeping(1, bookingT14))
-	s.Join(*pendingElsewhere(t, keeping(1, bookingT14)))
+	g.send(s, coverable(keeping(1, bookingT14)))
+	s.Join(*pendingElsewhere(t, coverable(keeping(1, bookingT14))))
 	for _, via := range []byte{1, 2} {
-		if answer, _ := g.acknowledged(g.submit(s, keeping(via, bookingT14))); answer.CoveredBy != "ridge" {
+		if answer, _ := g.acknowledged(g.submit(s, coverable(keeping(via, bookingT14)))); answer.CoveredBy != "ridge" {
 			t.Errorf("by way of replica %d, the answer is %+v", via, answer)
 		}
 	}
@@ -176,7 +176,7 @@ func TestATokenHasAPendingAnswerAfterManyCoveredOnes(t *testing.T) {
 	for i := range 50 {
 		r := bookingT14
 		r.Needs = []booking.Need{{Resource: "T-14", Window: state.Window{Start: state.Minute(200 + i), End: state.Minute(201 + i)}}}
-		if answer := g.send(s, sending(fmt.Sprint("e41:", i), r)); answer.CoveredBy == "" {
+		if answer := g.send(s, sending(fmt.Sprint("e41.by=ada:", i), r)); answer.CoveredBy == "" {
 			t.Fatalf("setup: the answer is %+v", answer)
 		}
 	}
@@ -211,13 +211,13 @@ func TestARetryStaysPendingThoughItsLostFirstAnswerWasNot(t *testing.T) {
 	hold.Secret = "sixteen bytes..."
 	for _, committed := range [][]booking.Request{nil, {hold}} {
 		g, s := laptopAfter(t, committed...), &Session{Commit: 900}
-		g.send(new(Session), keeping(1, bookingT14))
-		heard := g.send(s, keeping(1, bookingT14))
+		g.send(new(Session), coverable(keeping(1, bookingT14)))
+		heard := g.send(s, coverable(keeping(1, bookingT14)))
 		if !heard.Pending || booking.Ticket(heard.Ticket).Covered() != (committed != nil) {
 			t.Fatalf("setup: the answer is %+v", heard)
 		}
 		for _, withTicket := range []bool{true, true, false} {
-			retry, carried := keeping(2, bookingT14), s.Clone()
+			retry, carried := coverable(keeping(2, bookingT14)), s.Clone()
 			if retry.StaleOK = true; withTicket {
 				retry.Ticket, carried = heard.Ticket, Session{}
 			}

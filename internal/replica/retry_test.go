@@ -18,6 +18,13 @@ func through(via byte, r booking.Request) Submission {
 	return Submission{ID: "new", Body: r.Encode()}
 }
 
+const coverableID = "new.by=ada:1"
+
+func coverable(s Submission) Submission {
+	s.ID = coverableID
+	return s
+}
+
 // acknowledged returns the answer to an accepted write, and the answer that its copy records.
 func (g *rig) acknowledged(ticket *acceptance) (Result, booking.Shown) {
 	var results []Result
@@ -31,9 +38,9 @@ func (g *rig) acknowledged(ticket *acceptance) (Result, booking.Shown) {
 func TestARetryIsGivenTheAnswerThatItsCopyRecords(t *testing.T) {
 	for via := range byte(2) { // at the same replica, and at a second one that has the first copy
 		g := laptopAfter(t, holdOfT14)
-		g.submit(new(Session), through(0, bookingT14))
+		g.submit(new(Session), coverable(through(0, bookingT14)))
 		for range 2 {
-			ticket := g.submit(new(Session), through(via, bookingT14))
+			ticket := g.submit(new(Session), coverable(through(via, bookingT14)))
 			ticket.needs = Session{Commit: 900} // as if the view fell behind while the copy was being saved
 			answer, shown := g.acknowledged(ticket)
 			if answer.Pending || !shown.Known || !slices.Equal(answer.Slots, shown.Slots) || answer.CoveredBy != g.copyOf(ticket).Shown.Cover.Hold {

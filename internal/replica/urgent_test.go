@@ -130,13 +130,13 @@ func TestAnUrgentWriteQueuesIfItWouldFareWorseAhead(t *testing.T) {
 func TestAnExpressCopyHasTheCoverOfTheFirstCopyEvenIfItIsPending(t *testing.T) {
 	hold := holdOfT14
 	hold.Secret = "sixteen bytes..."
-	g, sub := newReturning(t, sending("hold", hold)), sending("new", bookingT14)
+	g, sub := newReturning(t, sending("hold", hold)), sending(coverableID, bookingT14)
 	if answer := g.send(new(Session), sub); answer.CoveredBy == "" {
 		t.Fatalf("the answer is %+v", answer)
 	}
 	sub.Urgent = true
 	again := g.submit(&Session{Commit: 900}, sub)
-	if got := g.deliver(again.express)["new"]; again.writes[0].offered() || got.By == "" || got.Outcome != state.Booked {
+	if got := g.deliver(again.express)[coverableID]; again.writes[0].offered() || got.By == "" || got.Outcome != state.Booked {
 		t.Errorf("the retry is answered %+v, and its express copy gets %+v", again.writes[0].answer, got)
 	}
 }
