@@ -56,7 +56,7 @@ A second reader went through the changed judges and tests. These tightenings are
 A reader of the changes after 53f83f69 found these, and did not read the new judges, which the rules' authors wrote:
 
 - The simulation excuses a hold that waits for the stolen laptop even after its revocation. That hides an open bug, and should end with the revocation.
-- `TestPartsOfACampTakeTheSameCoveredSlot` now waits for a keeper before its cut. That steps round an open bug, and the wait should go with its fix.
+- `TestPartsOfACampTakeTheSameCoveredSlot` now waits for a keeper before its cut, and so does `bench settle --holds`. That steps round an open bug, and the wait should go with its fix.
 - `TestThinReturnHoldsNobodyUp` sums five seeds, so one run may be much slower. It failed on its one seed, and no run with the old bug shows that it still bites.
 - The model accepts any rejection of a keeper's write. The audit passes any slots for a book that is `superseded`.
 - `TestAnUrgentRetryThatIsPendingIsJudgedByWhatItWillGet` runs only at level 3. Two limits of `TestBytesOfAReturnDoNotRise` rose by 4% and 2.5%, for a cost of about 1%.

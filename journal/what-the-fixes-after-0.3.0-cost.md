@@ -38,3 +38,7 @@
 0.3.0 misses the 60 s on this machine too, though it took 55 and 68 s on another. The processors are the limit in every run.
 
 We have not traced the cost to single fixes. 900deb88 has all the rules for overload, and its laptops took no more memory or processor time than those of 0.3.0. So we suspect the changes between it and fa506a69, though the machines differ. The camps' own results come last because [the lower priority is gone](overload.md#the-lower-priority).
+
+## At fc4dc6fd
+
+Twenty camps among 113 replicas took 44 to 47 s, against 29 to 31 at 900deb88 on another machine of the same size. The median returning laptop took 9 to 10 s of processor time and 300 MB, against 5.6 s and 230 MB. Among 600 they took 225 s, against 207. The commits from 900deb88 to fa506a69 are the suspects, and have not been bisected.

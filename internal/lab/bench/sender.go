@@ -41,9 +41,6 @@ func (h *harness) makeSenders() {
 		homes := homesOf(r, neighbours)
 		for range sendersPerReplica {
 			s := &sender{replica: r, requests: h.world.NewClient(camp), share: share / float64(sendersPerReplica*len(neighbours))}
-			if h.ledger.keepShown {
-				s.requests.Name += ".by=lab" // no other ids are covered
-			}
 			session := h.newSession(r.URL)
 			for _, home := range homes {
 				s.homes = append(s.homes, session.At(home.URL))

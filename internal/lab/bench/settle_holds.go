@@ -62,8 +62,19 @@ func (s *absenceRun) planHolds(ctx context.Context) error {
 	if s.ledger.keepShown = s.variant.KeepShown || s.variant.Holds; !s.variant.Holds {
 		return nil
 	}
-	return s.send(ctx, s.voters()[0].senders[0], historyPhase, bundle{writes: puts}, nil, time.Minute)
+	for _, r := range s.replicas {
+		for _, sender := range r.senders {
+			sender.requests.Name += ".by=lab" // no other ids are covered
+		}
+	}
+	if err := s.send(ctx, s.voters()[0].senders[0], historyPhase, bundle{writes: puts}, nil, time.Minute); err != nil {
+		return err
+	}
+	return sleep(ctx, keepersJoinIn)
 }
+
+// keepersJoinIn is the time that a camp's server is given to join a new hold. A camp that is cut off sooner may give no covers.
+const keepersJoinIn = 5 * time.Second
 
 // awaitHolds lets the first minute of the cut pass. It stands for 36 hours, of which that is nothing.
 func (s *absenceRun) awaitHolds(ctx context.Context) error {
