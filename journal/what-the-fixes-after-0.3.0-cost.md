@@ -37,8 +37,20 @@
 
 0.3.0 misses the 60 s on this machine too, though it took 55 and 68 s on another. The processors are the limit in every run.
 
-We have not traced the cost to single fixes. 900deb88 has all the rules for overload, and its laptops took no more memory or processor time than those of 0.3.0. So we suspect the changes between it and fa506a69, though the machines differ. The camps' own results come last because [the lower priority is gone](overload.md#the-lower-priority).
+900deb88 has all the rules for overload, and its laptops took no more memory or processor time than those of 0.3.0. So we suspect the changes between it and fa506a69, though the machines differ. The camps' own results come last because [the lower priority is gone](overload.md#the-lower-priority).
 
 ## At fc4dc6fd
 
-Twenty camps among 113 replicas took 44 to 47 s, against 29 to 31 at 900deb88 on another machine of the same size. The median returning laptop took 9 to 10 s of processor time and 300 MB, against 5.6 s and 230 MB. Among 600 they took 225 s, against 207. The commits from 900deb88 to fa506a69 are the suspects, and have not been bisected.
+Twenty camps among 113 replicas took 44 to 47 s, against 29 to 31 at 900deb88 on another machine of the same size. The median returning laptop took 9 to 10 s of processor time and 300 MB, against 5.6 s and 230 MB. Among 600 they took 225 s, against 207.
+
+## Where the laptops' time goes
+
+A profile of one returning laptop, in one run each of `bench settle --size small --camps 2 --laptops 2 --history 100000 --missed 300000 --backlog 60000 --once --quick --stop-writes --seed 77` on a busy machine:
+
+| seconds in | 28fc2a94 | e9a4f496 |
+|-|-|-|
+| everything | 1.84 | 2.39 |
+| applying commits | 0.49 | 1.08 |
+| of that, in `applyAny` | under 0.10 | 0.49 |
+
+So nearly all of the cost is commits that leave the short cut in `state/follow.go`, and are spelled out. By reading, those are the ones that touch a stored request, which the short cut doesn't know. To teach it would be a second copy of that logic, and is left to work on speed.
