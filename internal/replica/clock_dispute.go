@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"emberline/internal/auth"
@@ -26,7 +27,7 @@ func (c *medianClock) unsure() bool {
 	if c.agreed.IsZero() {
 		c.read()
 	}
-	witness, _ := c.witnessAgainst()
+	witness, _, _ := c.witnessAgainst()
 	return witness != "" || c.disputer() != nil || slices.ContainsFunc(c.links.open, c.doubts) && c.Wall().Sub(c.read()) >= clockJumpMin
 }
 
@@ -63,39 +64,43 @@ func (c *medianClock) alone() bool {
 // so it can only bear a voter's time out or help to make it wait, and never gives it another.
 func (c *medianClock) laptopsAt(zero time.Time) (names []string) {
 	for _, l := range c.links.open {
-		if !l.clock.laptop.IsZero() && agree(l.clock.laptop, zero) {
+		if c.shows(l, zero) {
 			names = append(names, l.key.Name)
 		}
 	}
 	return names
 }
 
-// witnessAgainst names what contradicts the time of a voter that is alone, and says by how much. It names nothing if a laptop bears that time out.
-func (c *medianClock) witnessAgainst() (witness string, apart time.Duration) {
+// witnessAgainst names what contradicts the time of a voter that is alone, and says by how much and what would end that.
+// It names nothing if a laptop bears that time out.
+func (c *medianClock) witnessAgainst() (witness string, apart time.Duration, advice string) {
 	if !c.alone() {
-		return "", 0
+		return "", 0, ""
 	}
+	const setOrLink = "set this one, or if it is right, link a server or a laptop of its site"
 	zero := c.read().Add(-c.Now())
 	switch {
 	case c.laptopsAt(zero) != nil:
-		return "", 0
+		return "", 0, ""
 	case c.known.Sub(zero) > agreementMax:
-		return "the last two that agreed", c.known.Sub(zero)
+		return "the last two that agreed", c.known.Sub(zero), setOrLink
 	case c.agreed.IsZero() && c.rival != nil && !agree(c.rival.zero, zero) && !c.revocations.Barred().Replica(c.rival.key):
-		return c.rival.key.Name, c.rival.zero.Sub(zero)
+		return c.rival.key.Name, c.rival.zero.Sub(zero), setOrLink
 	}
 	for _, l := range c.links.open {
-		if names := c.laptopsAt(l.clock.laptop); len(names) > 1 || names != nil && agree(l.clock.laptop, c.agreed) {
-			return l.key.Name, l.clock.laptop.Sub(zero)
+		if l.clock.laptop.IsZero() || c.known.Sub(l.clock.laptop) > agreementMax {
+			continue
+		}
+		if names := c.laptopsAt(l.clock.laptop); len(names) > 1 || agree(l.clock.laptop, c.agreed) {
+			return l.key.Name, l.clock.laptop.Sub(zero), "set this one, or if it is right, set the date, time and zone of " + strings.Join(names, " or ")
 		}
 	}
-	return "", 0
+	return "", 0, ""
 }
 
 // explain says why commits wait for the time, if they do.
 func (c *medianClock) explain() string {
-	witness, apart := c.witnessAgainst()
-	advice := "set this one, or if it is right, link a server or a laptop of its site"
+	witness, apart, advice := c.witnessAgainst()
 	if l := c.disputer(); l != nil && l.clock.heard != nil {
 		witness, apart, advice = l.key.Name, l.clock.heard[l.key.Name].Sub(c.own()), "set the wrong one"
 	}

@@ -79,14 +79,17 @@ func (c *medianClock) tell(l *Link, agreed time.Time) {
 // hear takes a peer's word for its own clock, and a voter's for all that it tells. A laptop also takes the agreed
 // time from its site's server. A voter takes no time from a laptop, since there are many and any may be stolen; see laptopsAt.
 func (c *medianClock) hear(l *Link, clocks wire.Clocks) {
+	c.look()
+	if c.shows(l, c.ownThen) { // the link has lasted, so any change is at its other end
+		defer c.measure(l)
+	}
 	if c.isVoter() && l.key.Role == wire.Laptop {
 		l.clock.told = time.Time{}
 		if len(clocks) > 0 && !l.peer.Far() {
-			l.clock.laptop = time.UnixMilli(clocks[0].Milli).Add(-c.Now())
+			l.clock.laptop, l.clock.heardAt = time.UnixMilli(clocks[0].Milli).Add(-c.Now()), c.Now()
 		}
 		return
 	}
-	c.look()
 	now, before := c.lookedAt, l.clock.heard
 	var lateMax time.Duration
 	// A server's first reading leaves with its Hello, and so may be older than its link is at the voter.

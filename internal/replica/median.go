@@ -30,9 +30,14 @@ type medianClock struct {
 	agreed, ownAgreed time.Time
 	// known is the last time that momentClock had from other clocks. It misses sleep and time switched off, so it is ahead of the truth only if those were.
 	known time.Time
-	// slowBy is how far this replica's clock was behind that, if a wrong zone can explain it.
+	// told is the last such time that came from a voter.
+	told time.Time
+	// slowBy is how far this replica's clock was behind known, if a wrong zone can explain it.
 	slowBy time.Duration
 	rival  *rivalClock // counts only while no time is agreed
+
+	errors        clockErrors
+	errorsChanged bool // since they were saved
 }
 
 const (

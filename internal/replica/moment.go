@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,18 +13,28 @@ import (
 //
 //  1. The agreed time that a voter or the site's server tells.
 //  2. The median of the clocks in reach, if a second one bears it out, and it is not behind the last time from 1.
-//  3. The last time that it had from 1 or 2, carried forward, while it has neither slept nor restarted.
+//  3. The last time that it had from 1 or 2, carried forward, while the machine has neither slept nor been switched off.
 //  4. What a neighbour has by 1 to 3, or else the latest clock in reach, which keeps the most hours. A voter,
 //     and a replica that never had such a time, take their own. None counts that is behind that last time.
 //     Its own is taken to be as slow as it last was, unless it has been seen to be set right.
 //
+// A neighbour's clock counts as agreeing with its own if it differs by its known error; see clockErrors.
 // All its times are those of the moment at which the monotonic clock was at zero, as in a clockLink.
 type momentClock struct {
 	*medianClock
 
-	knownAt time.Duration                       // when it last had the time from 1 or 2; zero if that was in an earlier run
-	told    time.Time                           // the last time from 1
-	noted   struct{ Known, Told, SlowBy int64 } // in seconds
+	knownAt time.Duration // when it last had the time from 1 or 2; zero if it can't carry that forward from an earlier run
+	noted   struct {
+		Known, Told, SlowBy int64  // in seconds
+		Boot                string `json:",omitempty"` // in which it was sure of the time
+		BootedAt            int64  `json:",omitempty"`
+	}
+}
+
+// A Boot is a span in which the machine was never off, and so kept time. The zero value is unknown.
+type Boot struct {
+	ID  string
+	Ran time.Duration // how long it had lasted when the monotonic clock was at zero
 }
 
 // alarmingError is how far off a wall clock must be for an alarm.
@@ -41,7 +52,13 @@ func (c *momentClock) load() error {
 		c.slowBy = time.Duration(c.noted.SlowBy) * time.Second
 		c.known, c.told = time.Unix(c.noted.Known, 0).Add(-c.Now()), time.Unix(c.noted.Told, 0).Add(-c.Now())
 	}
-	return err
+	carried := time.Unix(c.noted.BootedAt, 0).Add(c.Boot.Ran)
+	if c.Boot.ID != "" && c.Boot.ID == c.noted.Boot && agree(carried, c.own()) {
+		c.look()
+		c.told = c.told.Add(carried.Sub(c.known))
+		c.learn(carried)
+	}
+	return errors.Join(err, loadNote(c.Tail, noteErrors, &c.errors))
 }
 
 // now returns the time. A wall clock that is nearly right is the most exact, since what links tell comes late.
@@ -67,6 +84,9 @@ func (c *momentClock) reckon() (zero time.Time, sure bool) {
 			continue
 		}
 		maps.Copy(byName, l.clock.heard)
+		if !c.isVoter() && c.shows(l, own) && !agree(byName[l.key.Name], own) {
+			byName[l.key.Name] = own
+		}
 		if !l.clock.vouched.IsZero() {
 			vouched = append(vouched, l.clock.vouched)
 		}
@@ -133,9 +153,18 @@ func (c *momentClock) tick(space Space) {
 	known, told := c.known.Add(c.Now()), c.told.Add(c.Now())
 	moved := max(known.Sub(time.Unix(c.noted.Known, 0)).Abs(), told.Sub(time.Unix(c.noted.Told, 0))) >= clockNotedEvery
 	reset := (c.slowBy - time.Duration(c.noted.SlowBy)*time.Second).Abs() > agreementMax
-	if keeps && (moved || reset) && space != Full {
+	boot := ""
+	if sure {
+		boot = c.Boot.ID
+	}
+	if keeps && (moved || reset || boot != c.noted.Boot) && space != Full {
+		c.noted.Boot, c.noted.BootedAt = boot, c.known.Add(-c.Boot.Ran).Unix()
 		c.noted.Known, c.noted.Told, c.noted.SlowBy = known.Unix(), told.Unix(), int64(c.slowBy.Seconds())
 		saveNote(c.Tail, noteMoment, c.noted)
+	}
+	if c.measureAll(); c.errorsChanged && space != Full {
+		c.errorsChanged = false
+		saveNote(c.Tail, noteErrors, c.errors)
 	}
 	if !sure {
 		agreed = time.Time{}

@@ -22,6 +22,7 @@ const (
 	noteSites    = "sites"     // at a voter; see contacts
 	noteClock    = "clock"     // see clusterClock
 	noteMoment   = "moment"    // see momentClock
+	noteErrors   = "errors"    // see clockErrors
 	noteReliance = "reliance"  // see keptReliance
 	noteKeeper   = "keeper"    // see keeperBook
 	noteReceipts = "receipts/" // and a number; see receiptFile

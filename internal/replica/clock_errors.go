@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"maps"
+	"time"
+)
+
+// clockErrors has, by name, how many seconds ahead each wrong neighbour's clock was when this replica last knew the time.
+// A clock that is still wrong by as much has kept time, and so bears a right one out instead of disputing it.
+type clockErrors map[string]int64
+
+// clockErrorsKept is how many are kept before those of replicas that are out of reach are forgotten.
+const clockErrorsKept = 256
+
+// neighbourClock returns the clock at the other end of a link, if it is of a kind whose error is kept. Otherwise it returns zero.
+func (c *medianClock) neighbourClock(l *Link) time.Time {
+	if c.isVoter() || l.toVoter() {
+		return l.clock.laptop
+	}
+	return l.clock.heard[l.key.Name]
+}
+
+// shows reports whether a neighbour's clock agrees with a time, as it is or with its known error.
+func (c *medianClock) shows(l *Link, zero time.Time) bool {
+	clock := c.neighbourClock(l)
+	return !clock.IsZero() && (agree(clock, zero) || agree(clock.Add(-time.Duration(c.errors[l.key.Name])*time.Second), zero))
+}
+
+// mayMeasure reports whether this replica's clock has the voters' time. Laptops must not lose their say against any other.
+func (c *medianClock) mayMeasure() bool {
+	if c.isVoter() {
+		return agree(c.read(), c.Wall())
+	}
+	return agree(c.told, c.ownThen)
+}
+
+// measureAll notes the error of each clock that was heard before a link last bore this replica's out. A later reading
+// could follow a pause of the whole machine, which stops both of its clocks and shows only in that no link outlives it.
+func (c *medianClock) measureAll() {
+	checkedAt := time.Duration(-1)
+	for _, l := range c.links.open {
+		if c.shows(l, c.ownThen) || agree(l.clock.heard[l.key.Name], c.ownThen) || agree(l.clock.vouched, c.ownThen) {
+			checkedAt = max(checkedAt, l.peer.HeardAt())
+		}
+	}
+	for _, l := range c.links.open {
+		if c.leaptAt <= l.clock.heardAt && l.clock.heardAt <= checkedAt {
+			c.measure(l)
+		}
+	}
+}
+
+func (c *medianClock) measure(l *Link) {
+	clock, name := c.neighbourClock(l), l.key.Name
+	_, wasWrong := c.errors[name]
+	switch {
+	case clock.IsZero():
+	case wasWrong && agree(clock, c.ownThen):
+		delete(c.errors, name)
+		c.errorsChanged = true
+	case !c.shows(l, c.ownThen) && c.mayMeasure():
+		if len(c.errors) >= clockErrorsKept {
+			maps.DeleteFunc(c.errors, func(name string, _ int64) bool {
+				return c.links.find(func(l *Link) bool { return l.key.Name == name }) == nil
+			})
+		}
+		if off := clock.Unix() - c.ownThen.Unix(); off != c.errors[name] {
+			c.errors[name], c.errorsChanged = off, true
+		}
+	}
+}
