@@ -21,9 +21,14 @@ type reliance struct {
 	touch  *lastTouch
 
 	kept, noted keptReliance
-	due         bayou.CSN // the horizon at dueSince
-	dueSince    time.Duration
-	missed      bool // writes of its site, for want of room
+	due         []dueCommit // that have yet to come, oldest first
+	missed      bool        // writes of its site, for want of room
+}
+
+// A dueCommit is a horizon, with the time at which the replica first heard of it.
+type dueCommit struct {
+	commit bayou.CSN
+	since  time.Duration
 }
 
 // keptReliance is what a restart in the dark must not forget.
@@ -34,6 +39,12 @@ type keptReliance struct {
 
 // lagMax is how long a commit may be on its way. What commits in the last moments of a link belongs to the start of the outage.
 const lagMax = 5 * time.Second
+
+// The horizon is noted every dueEvery. A full list spans more than lagMax, so what it leaves out is owed anyway.
+const (
+	dueEvery = lagMax / 20
+	dueMax   = 32
+)
 
 func (r *reliance) load() error {
 	err := loadNote(r.Tail, noteReliance, &r.noted)
@@ -54,19 +65,9 @@ func (r *reliance) dark() bool {
 
 // tick takes the highest commit that is known to be on its way.
 func (r *reliance) tick(horizon bayou.CSN) {
-	head, parent := r.db.head(), r.router.Parent()
-	switch {
-	case r.router.Lost():
-		r.due = 0
-	case head >= min(r.due, horizon):
-		if r.due, r.dueSince = horizon, r.Now(); head >= horizon && parent != nil && !parent.BackedOff() { // so a false claim, or a lost log, is not owed for ever
-			r.kept.Owed = 0
-		}
-	case parent != nil && parent.HeardAt()-r.dueSince >= lagMax && head >= r.kept.Owed:
-		r.kept.Owed = horizon
-	}
-	if r.kept.Owed != 0 && !r.router.Lost() {
-		r.kept.Owed = max(r.kept.Owed, r.due)
+	head, lost := r.db.head(), r.router.Lost()
+	if !lost {
+		r.noteLag(head, horizon)
 	}
 	r.kept.Dark = r.dark()
 	r.missed = r.db.space != Plenty || r.missed && slices.ContainsFunc(r.links.open, r.hasMore)
@@ -74,10 +75,25 @@ func (r *reliance) tick(horizon bayou.CSN) {
 	if head >= r.kept.Owed {
 		r.kept.Owed = 0
 	}
-	if r.kept != r.noted && r.db.space != Full && (r.hasHold() || r.noted.Dark) {
+	onlyGrown := !lost && r.kept.Dark == r.noted.Dark && head < r.noted.Owed && r.noted.Owed < r.kept.Owed
+	if r.kept != r.noted && !onlyGrown && r.db.space != Full && (r.hasHold() || r.noted.Dark) {
 		r.noted = r.kept
 		saveNote(r.Tail, noteReliance, r.kept)
 		r.db.flush.tail.want(r.Tail.Mark())
+	}
+}
+
+// noteLag has the replica owe all that is on its way, from when any commit has taken lagMax until it has caught up.
+func (r *reliance) noteLag(head, horizon bayou.CSN) {
+	r.due = slices.DeleteFunc(r.due, func(d dueCommit) bool { return head >= min(d.commit, horizon) })
+	if n := len(r.due); horizon > head && (n == 0 || n < dueMax && horizon > r.due[n-1].commit && r.Now()-r.due[n-1].since >= dueEvery) {
+		r.due = append(r.due, dueCommit{horizon, r.Now()})
+	}
+	switch parent := r.router.Parent(); {
+	case head >= horizon && parent != nil && !parent.BackedOff(): // so a false claim, or a lost log, is not owed for ever
+		r.kept.Owed = 0
+	case r.kept.Owed != 0, len(r.due) > 0 && parent != nil && parent.HeardAt()-r.due[0].since >= lagMax:
+		r.kept.Owed = max(r.kept.Owed, horizon)
 	}
 }
 

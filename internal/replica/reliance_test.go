@@ -17,6 +17,11 @@ const heldFrom = 40_000_000
 
 // serverWithAHold knows of a dormant hold of T-14 for its camp.
 func serverWithAHold(t *testing.T) *rig {
+	g, _ := serverWithAHoldOf(t)
+	return g
+}
+
+func serverWithAHoldOf(t *testing.T) (*rig, *testPrimary) {
 	g, log := install(t, server).switchOn(), newTestPrimary()
 	terms := state.HoldTerms{ID: "ridge", Site: "here", Resources: []string{"T-14"}, Window: state.Window{Start: heldFrom, End: heldFrom + 1000}}
 	put := booking.Request{Op: booking.PutHold, Hold: &terms}
@@ -27,7 +32,7 @@ func serverWithAHold(t *testing.T) *rig {
 	up := g.inTouch()
 	g.pass(planEvery, nil)
 	g.drop(up)
-	return g
+	return g, log
 }
 
 // expectCover books a new slot of T-14.
@@ -89,4 +94,24 @@ func TestACampThatWasBehindWhenItsLinkWentCoversNothing(t *testing.T) {
 		g.pass(20*time.Second, nil)
 		g.expectCover(covers, fmt.Sprint("after a restart, behind by ", lag))
 	}
+}
+
+// The camp gets the commits that it heard of first in time, which says nothing of those that it heard of a moment later.
+func TestLagCountsFromWhenEachCommitWasHeardOf(t *testing.T) {
+	g, log := serverWithAHoldOf(t)
+	ahead := wire.Status{Hops: 1, Primary: office.Name, Commit: g.db.head(), Horizon: g.db.head() + 1}
+	up := g.reach(office, ahead)
+	talk := func() {
+		ahead.Beacon = g.beacon(g.db.head())
+		g.say(up, ahead)
+	}
+	g.pass(time.Second, talk)
+	ahead.Horizon = 30_000
+	g.pass(lagMax-2*time.Second, talk)
+	log.Accept("next", byAdmin(cancelOfOld), time.Unix(1e9, 0))
+	g.say(up, wire.Commits{Block: log.commitAll()[0]})
+	g.pass(lagMax-time.Second, talk)
+	g.drop(up)
+	g.pass(cutOffAfter+5*time.Second, nil)
+	g.expectCover(false, "7 s behind")
 }
