@@ -107,6 +107,12 @@ func (p *pacer) waitIfCut(now time.Duration) time.Duration {
 	return 0
 }
 
+// beginsBacklog reports whether so many bytes are the first of a site's backlog, on a link that has been quiet and may have been cut
+// meanwhile. A cut link takes a whole message, and the writer would then make the next, which no urgent write could pass.
+func (p *pacer) beginsBacklog(size int, now time.Duration) bool {
+	return p.upward && size >= windowMin && p.underWay() < windowMin && now-p.reportedAt > lull
+}
+
 // aim is shorter upward, where the download's acknowledgements share the queue.
 func (p *pacer) aim() time.Duration {
 	if p.upward {

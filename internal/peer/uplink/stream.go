@@ -173,7 +173,12 @@ func (s *Stream) Closed() bool {
 func (s *Stream) now() time.Duration { return time.Since(s.began) + 1 }
 
 // Write returns when the link is about to carry the last of p.
+// If p begins a site's backlog, it also waits for a sign that the link is still there.
 func (s *Stream) Write(p []byte) (n int, err error) {
+	s.mu.Lock()
+	began := s.now()
+	unproven := s.pacer.beginsBacklog(len(p), began)
+	s.mu.Unlock()
 	for n < len(p) {
 		c, via, err := s.awaitTurn(p[n:])
 		if err == nil {
@@ -184,7 +189,23 @@ func (s *Stream) Write(p []byte) (n int, err error) {
 		}
 		n += len(c.data)
 	}
+	if unproven {
+		return n, s.awaitReportAfter(began)
+	}
 	return n, nil
+}
+
+func (s *Stream) awaitReportAfter(since time.Duration) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for giveUp := s.now() + s.patience; s.pacer.reportedAt <= since; s.await(s.writable, giveUp-s.now()) {
+		if s.failure != nil {
+			return s.failure
+		} else if s.now() >= giveUp {
+			return os.ErrDeadlineExceeded
+		}
+	}
+	return nil
 }
 
 // awaitTurn cuts the next chunk from p when it may go.

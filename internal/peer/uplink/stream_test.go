@@ -378,6 +378,27 @@ func TestASelfPacedLinkTakesNoMoreOnceItsReportsAreOverdue(t *testing.T) {
 	})
 }
 
+func TestAQuietLinkThatHasBeenCutIsGivenOnlyOneMessageOfABacklog(t *testing.T) {
+	for cut, want := range map[bool]int{false: 3, true: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			l := newLink(t, 100*time.Millisecond, 10_000, 10_000)
+			l.conns = SelfPacedConn
+			l.widen(0)
+			go io.Copy(io.Discard, l.voter)
+			l.up.set(func() { l.up.cut = cut })
+			returned := 0
+			for ; returned < 3; returned++ {
+				if _, err := l.camp.Write(make([]byte, 2*windowMin)); err != nil {
+					break
+				}
+			}
+			if returned != want {
+				t.Errorf("with cut %v, the writer went on after %d messages", cut, returned)
+			}
+		})
+	}
+}
+
 func TestALinkThatHasNeverLaggedKeepsItsPace(t *testing.T) {
 	const trip = 100 * time.Millisecond
 	p := pacer{upward: true, roundTrip: trip}
