@@ -149,7 +149,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 ## For those who use it
 
 - [checks-before-a-save](checks-before-a-save.md): the page's outbox comes first.
-- [http2-is-for-browsers](http2-is-for-browsers.md): why replicas still serve it.
+- [only-http-1](only-http-1.md): why replicas no longer serve HTTP/2.
 - [http-api](http-api.md): who parses, and who merges sessions.
 - [generated-clients](generated-clients.md): which part of the TypeScript and Python clients is generated, and what the generators needed of the document.
 - [reading-what-users-mean](reading-what-users-mean.md): spreadsheets, headings, times of day and names with commas, without a silent default.

@@ -14,7 +14,7 @@ Before, 200 unfinished requests took a replica from 44 to 723 MB; now they add u
 | One pool, in which the largest gives way | Under a flood of empty connections the honest request is the largest. |
 | Two limits: the oldest gives way by count, and the largest by bytes | Chosen. The first 4 KiB of a request are free and take no lock. A connection has 2 s before it can be ousted, and until then new ones wait in the listen queue, so a burst of honest clients loses none. |
 
-`ServeTLS` brings HTTP/2, where a few bytes can open hundreds of streams or expand to megabytes of headers. So there each stranger's request is also charged 16 KiB and its decoded headers, until its answer has been flushed.
+`ServeTLS` brought HTTP/2, where a few bytes can open hundreds of streams or expand to megabytes of headers. So there each stranger's request was also charged 16 KiB and its decoded headers, until replicas [stopped offering it](only-http-1.md).
 The weights are estimates. Headers of very many tiny fields cost several times more than they are charged, which is still bounded by the count.
 
 ## Pebble

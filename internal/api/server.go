@@ -164,7 +164,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		if s.TLS == nil {
 			failed <- server.Serve(l)
 		} else {
-			failed <- server.ServeTLS(l, "", "") // which also offers HTTP/2
+			failed <- server.ServeTLS(l, "", "")
 		}
 	}()
 	select {

@@ -22,9 +22,8 @@ const (
 	// strangerCostMax bounds the memory that strangers' requests take beyond freeCost each. The dearest connection gives way.
 	strangerCostMax = 32 << 20
 
-	byteCost   = 8        // of a header, as it is parsed and copied
-	streamCost = 16 << 10 // of a request over HTTP/2, where one connection can have hundreds open
-	freeCost   = 4 << 10 * byteCost
+	byteCost = 8 // of a header, as it is parsed and copied
+	freeCost = 4 << 10 * byteCost
 )
 
 // A lobby is a listener that holds strangers to those limits.
@@ -44,7 +43,6 @@ type visitor struct {
 	since time.Time
 
 	admitted atomic.Bool                  // a request with a good token is under way
-	shared   atomic.Bool                  // it speaks HTTP/2, where a body is read before its token can be checked, so one admission lasts
 	cost     atomic.Int64                 // since the connection was last idle
 	place    atomic.Pointer[list.Element] // among the strangers, if it is one
 }
@@ -121,7 +119,7 @@ func (v *visitor) charge(cost int64) {
 	if v.admitted.Load() {
 		return
 	}
-	if now := v.cost.Add(cost); max(now, now-cost) > freeCost {
+	if v.cost.Add(cost) > freeCost {
 		v.lobby.account(v)
 	}
 }
@@ -159,36 +157,18 @@ func admitSender(r *http.Request) {
 	}
 }
 
-// attend prepares a server that is to serve on a lobby.
+// attend prepares a server that is to serve on a lobby. It speaks only HTTP/1.1, since the limits here and on batches
+// assume one request to a connection. See journal/only-http-1.md.
 func attend(server *http.Server) {
+	server.Protocols = new(http.Protocols)
+	server.Protocols.SetHTTP1(true)
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		return context.WithValue(ctx, visitorKey{}, visitorOf(conn))
 	}
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		if v := visitorOf(conn); state == http.StateIdle && !(v.shared.Load() && v.admitted.Load()) {
+		if v := visitorOf(conn); state == http.StateIdle {
 			v.admitted.Store(false)
 			v.forgive()
 		}
 	}
-	next := server.Handler
-	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.ProtoMajor == 1 {
-			next.ServeHTTP(w, r)
-			return
-		}
-		// Compressed headers take far more than their bytes, and an answer that nobody reads keeps them alive.
-		v, cost := r.Context().Value(visitorKey{}).(*visitor), int64(streamCost)
-		for _, values := range r.Header {
-			for _, value := range values {
-				cost += int64(2*len(value) + 32)
-			}
-		}
-		v.shared.Store(true)
-		v.charge(cost)
-		next.ServeHTTP(w, r)
-		if !v.admitted.Load() {
-			_ = http.NewResponseController(w).Flush() // it fails if the stranger has gone
-			v.charge(-cost)
-		}
-	})
 }

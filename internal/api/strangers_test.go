@@ -93,8 +93,8 @@ func TestSilentStrangersGiveWayAndKnownClientsDoNot(t *testing.T) {
 	s.finish(known)
 }
 
-// Over HTTP/1 a browser opens only six connections, and each tab's event stream takes one.
-func TestTLSOffersHTTP2(t *testing.T) {
+// Over HTTP/2 the batches that wait for a pass would fill their connection's window, and hold up all its other requests.
+func TestAClientThatPrefersHTTP2IsServedWithHTTP1(t *testing.T) {
 	s, certified := newVoter(t), httptest.NewUnstartedServer(nil)
 	certified.EnableHTTP2 = true
 	certified.StartTLS()
@@ -109,26 +109,12 @@ func TestTLSOffersHTTP2(t *testing.T) {
 	defer func() { stop(); <-stopped }()
 
 	url := "https://" + listener.Addr().String()
-	for range 2 * strangerCostMax / streamCost { // each is forgiven once it has been answered
-		answer := must(certified.Client().Get(url + "/healthz"))
-		if answer.Body.Close(); answer.ProtoMajor != 2 || answer.StatusCode != http.StatusOK {
-			t.Fatalf("the answer is %s over %s", answer.Status, answer.Proto)
-		}
+	answer := must(certified.Client().Get(url + "/healthz"))
+	if answer.Body.Close(); answer.ProtoMajor != 1 || answer.StatusCode != http.StatusOK {
+		t.Fatalf("the answer is %s over %s", answer.Status, answer.Proto)
 	}
 	crew := client.New(client.Config{URLs: []string{url}, Token: s.token, Attempts: 1, HTTP: certified.Client()})
 	if r := must(crew.Submit(ctx, book("e41:1", "T-1", 8, 9), final)); r.State != client.Committed {
 		t.Errorf("the result is %+v", r)
-	}
-}
-
-func TestAnAdmittedHTTP2ConnectionIsNoStrangerWhenIdle(t *testing.T) {
-	v := &visitor{lobby: newLobby(nil)}
-	server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { admitSender(r) })}
-	attend(server)
-	r := httptest.NewRequestWithContext(server.ConnContext(t.Context(), v), "GET", "/", nil)
-	r.ProtoMajor = 2
-	server.Handler.ServeHTTP(httptest.NewRecorder(), r)
-	if server.ConnState(v, http.StateIdle); !v.admitted.Load() {
-		t.Error("its next batch would be charged as a stranger's headers")
 	}
 }

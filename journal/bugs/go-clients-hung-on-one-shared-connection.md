@@ -6,6 +6,6 @@
 
 **Cause.** The client spoke HTTP/2, and the limits at both ends assume one request to a connection.
 
-**Fix.** It speaks only HTTP/1.1, like the other libraries. Replicas still offer HTTP/2, because a browser would otherwise hang at its sixth tab of the page. Such a connection now stays admitted once it has shown a token. Another program that sends many batches over HTTP/2 can still meet the last two faults.
+**Fix.** It speaks only HTTP/1.1, like the other libraries. [So do replicas](../only-http-1.md).
 
 **Test.** `TestRequestsOverTLSShareNoConnection`.
