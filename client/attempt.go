@@ -19,14 +19,16 @@ const (
 // walk returns what makes the attempts of one call. They start at the replica that is current, and then take the others in turn,
 // whatever other calls have found meanwhile.
 func (c *Client) walk() func(try func(url string) error) error {
-	at := c.failed.Load()
+	at, _ := c.start.current()
 	return func(try func(url string) error) error {
 		if len(c.urls) == 0 {
 			return errNoReplica
 		}
-		err := try(c.urls[at%uint64(len(c.urls))])
-		if err != nil && !Refused(err) {
-			c.failed.CompareAndSwap(at, at+1) // concurrent failures move later calls on only once
+		url := c.urls[at%len(c.urls)]
+		c.lookBack(url)
+		err := try(url)
+		if err != nil && err != errReturned && !Refused(err) {
+			c.start.moveOn(at)
 		}
 		at++
 		return err

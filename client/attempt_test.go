@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -8,6 +9,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -89,5 +91,111 @@ func TestRequestsOverTLSShareNoConnection(t *testing.T) {
 	}
 	if answer.Body.Close(); answer.ProtoMajor != 1 {
 		t.Errorf("it speaks %s", answer.Proto)
+	}
+}
+
+func TestAClientReturnsToItsFirstReplicaOnceThatIsBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var back atomic.Bool
+		var wrote string
+		c := stubbed(func(r *http.Request) io.Reader {
+			if r.Method == http.MethodPost {
+				wrote += r.URL.Host
+			}
+			if r.URL.Host == "a" && !back.Load() {
+				return nil
+			}
+			return strings.NewReader("{}")
+		})
+		for i := range 5 {
+			back.Store(i >= 2)
+			if _, err := c.Submit(t.Context(), cancel); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(time.Minute)
+		}
+		if wrote != "abbbaa" { // no write is the one to find out
+			t.Errorf("the writes went to %q", wrote)
+		}
+	})
+}
+
+func TestAStreamReturnsToTheFirstReplicaAndResumesThere(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		c := stubbed(func(r *http.Request) io.Reader {
+			switch {
+			case r.URL.Host == "b":
+				body, link := io.Pipe()
+				context.AfterFunc(r.Context(), func() { link.Close() })
+				go func() {
+					for err := error(nil); err == nil; time.Sleep(client.KeepAlive) {
+						_, err = io.WriteString(link, "id: 7\n\n")
+					}
+				}()
+				return body
+			case time.Since(began) < time.Minute:
+				return nil
+			}
+			return strings.NewReader("id: 8\nevent: committed\ndata: {\"id\": \"after " + r.Header.Get("Last-Event-ID") + "\"}\n\n")
+		})
+		ctx, stop := context.WithTimeout(t.Context(), 10*time.Minute)
+		var got string
+		for event := range c.Events(ctx, client.Follow{}) {
+			got = event.Result.ID
+			break
+		}
+		stop()
+		if time.Sleep(time.Minute); got != "after 7" {
+			t.Errorf("the first replica's event is %q", got)
+		}
+	})
+}
+
+func TestOpenWaitsHoldUpNoWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		committed := make(chan struct{})
+		defer close(committed)
+		c := stubbed(func(r *http.Request) io.Reader {
+			if r.Method == http.MethodGet {
+				<-committed
+			}
+			return strings.NewReader(`{"state": "committed"}`)
+		})
+		for range client.InFlightMax {
+			go c.Result(t.Context(), "a:1", client.WaitCommitted(time.Minute))
+		}
+		synctest.Wait()
+		ctx, stop := context.WithTimeout(t.Context(), time.Second)
+		defer stop()
+		if _, err := c.Submit(ctx, cancel); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAListSaysThatItLacksAClosedSeason(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(client.ForgottenHeader, "2027-01-01T00:00:00Z")
+		io.WriteString(w, "{}")
+	}))
+	defer server.Close()
+	var before time.Time
+	list := client.New(client.Config{URLs: []string{server.URL}}).Bookings(t.Context(), client.Filter{}, client.OnForgotten(func(at time.Time) { before = at }))
+	if _, err := client.Collect(list); err != nil || before.Year() != 2027 {
+		t.Errorf("it was told of %v: %v", before, err)
+	}
+}
+
+func TestAnEventMayBeOverAMebibyte(t *testing.T) {
+	reason := strings.Repeat("x", 2<<20)
+	c := stubbed(func(*http.Request) io.Reader {
+		return strings.NewReader("id: 1\nevent: committed\ndata: {\"reason\": \"" + reason + "\"}\n\n")
+	})
+	for event := range c.Events(t.Context(), client.Follow{Interrupted: func(err error) { t.Fatal(err) }}) {
+		if event.Result.Reason != reason {
+			t.Errorf("its reason has %d bytes", len(event.Result.Reason))
+		}
+		break
 	}
 }

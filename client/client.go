@@ -45,9 +45,9 @@ type Config struct {
 type Client struct {
 	*caller
 	urls    []string
-	failed  atomic.Uint64 // counts moves to the next of urls
-	onStale func()        // if set, stale answers are allowed
-	joiner  joiner        // not shared, since a join that fails at these replicas may work at others
+	start   start
+	onStale func() // if set, stale answers are allowed
+	joiner  joiner // not shared, since a join that fails at these replicas may work at others
 }
 
 // caller is what a Client shares with those derived from it by At.
@@ -62,12 +62,13 @@ type caller struct {
 	session  session
 	answers  answers
 	inFlight chan struct{}
+	waiting  chan struct{} // the places of calls that wait for a commit, which in a cut-off camp would take all the others
 }
 
 var defaultHTTP = &http.Client{Transport: NewTransport()}
 
 // NewTransport returns a transport like the default one, for a Config.HTTP that needs other TLS settings. It speaks only HTTP/1.1.
-// With HTTP/2 all requests share a connection, so batches hold each other up, and retries go on using one that has died silently.
+// With HTTP/2, which a proxy may offer, all requests share a connection, and retries go on using one that has died silently.
 func NewTransport() *http.Transport {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
@@ -91,6 +92,7 @@ func New(cfg Config) *Client {
 		patience: cmp.Or(cfg.Patience, patienceDefault),
 		idPrefix: DrawClient(cmp.Or(cfg.Name, "client"), cfg.Token) + ":",
 		inFlight: make(chan struct{}, InFlightMax),
+		waiting:  make(chan struct{}, InFlightMax),
 	}
 	if cfg.Session != "" {
 		shared.session.tokens = strings.Split(cfg.Session, ",")
@@ -117,7 +119,7 @@ func (c *Client) AllowStale(onStale func()) *Client {
 }
 
 func (c *caller) at(urls []string) *Client {
-	client := &Client{caller: c, joiner: joiner{turn: make(chan struct{}, 1)}}
+	client := &Client{caller: c, start: start{lookedAt: time.Now()}, joiner: joiner{turn: make(chan struct{}, 1)}}
 	for _, url := range urls {
 		client.urls = append(client.urls, strings.TrimRight(url, "/"))
 	}

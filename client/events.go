@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -18,7 +19,8 @@ const KeepAlive = 10 * time.Second
 // FollowMax is the most writes, and the most bookings, that one stream can name.
 const FollowMax = 1000
 
-const eventBytesMax = 1 << 20
+// errReturned ends a stream at another replica once the first is back.
+var errReturned = errors.New("the first replica is back")
 
 // EventKind says what an event tells of.
 type EventKind string
@@ -101,6 +103,10 @@ func (c *Client) Events(ctx context.Context, follow Follow, opts ...Option) iter
 			if err == nil {
 				return
 			}
+			if err == errReturned {
+				atReplica = c.walk()
+				continue
+			}
 			if err == errNoReplica || Refused(err) {
 				yield(Event{}, err)
 				return
@@ -120,6 +126,7 @@ func (c *Client) Events(ctx context.Context, follow Follow, opts ...Option) iter
 // listen yields the events of one connection and keeps r's position. It returns nil when
 // the caller wants no more.
 func (c *Client) listen(ctx context.Context, url string, r *request, yield func(Event, error) bool) error {
+	_, returns := c.start.current()
 	connection, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	silence := time.AfterFunc(r.wait+c.patience, hangUp)
@@ -131,7 +138,7 @@ func (c *Client) listen(ctx context.Context, url string, r *request, yield func(
 	defer body.Close()
 
 	lines := bufio.NewScanner(body)
-	lines.Buffer(nil, eventBytesMax)
+	lines.Buffer(nil, answerBytesMax)
 	var shown string // the position of the last event, which the next one covers
 	for {
 		silence.Reset(KeepAlive + c.patience)
@@ -146,13 +153,16 @@ func (c *Client) listen(ctx context.Context, url string, r *request, yield func(
 		if event.Position != "" {
 			r.lastEvent = event.Position
 		}
-		if event.Kind == "" {
-			continue
+		if event.Kind != "" {
+			c.session.advance([]string{shown}, event.Position)
+			shown, event.Stale = event.Position, r.stale
+			if !yield(event, nil) {
+				return nil
+			}
 		}
-		c.session.advance([]string{shown}, event.Position)
-		shown, event.Stale = event.Position, r.stale
-		if !yield(event, nil) {
-			return nil
+		c.lookBack(url)
+		if _, now := c.start.current(); now > returns && url != c.urls[0] {
+			return errReturned
 		}
 	}
 }

@@ -90,6 +90,12 @@ func PageSize(n int) Option {
 	return func(r *request) { r.query.Set("limit", strconv.Itoa(n)) }
 }
 
+// OnForgotten has the client call tell before it yields a page of a list that lacks a closed season, with the time
+// before which the replica has forgotten the bookings. Only voters keep those.
+func OnForgotten(tell func(before time.Time)) Option {
+	return func(r *request) { r.onForgotten = tell }
+}
+
 // WithRows gives Entry.Row in the entries of Log and Results that have one.
 func WithRows() Option {
 	return func(r *request) { r.query.Set("rows", "true") }
@@ -108,6 +114,7 @@ type request struct {
 	declared     *bool        // see NotingRetry
 	unconnected  *atomic.Bool // the latest attempt asked for a connection and got none, so it sent nothing
 	stale        bool         // the latest answer was
+	onForgotten  func(before time.Time)
 
 	// A write keeps its place in flight and its tokens from one attempt to the next. With the session as it is
 	// by then, it would supersede changes that were made after its first copy.
@@ -138,7 +145,7 @@ func newBackOff() *backoff.ExponentialBackOff {
 // write in it has an id.
 func call[T any](ctx context.Context, c *Client, r *request) (T, error) {
 	if r.body != nil {
-		leave, err := c.enter(ctx)
+		leave, err := c.enter(ctx, r)
 		if err != nil {
 			return *new(T), err
 		}
@@ -237,7 +244,7 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 
 	sent := r.tokens
 	if !r.placed {
-		leave, err := c.enter(ctx)
+		leave, err := c.enter(ctx, r)
 		if err != nil {
 			return nil, err
 		}
@@ -260,6 +267,9 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 	if resp.StatusCode == http.StatusOK {
 		if r.method != http.MethodGet || !slices.Contains(sessionless, r.path) {
 			c.session.advance(sent, token)
+		}
+		if before, err := time.Parse(time.RFC3339, resp.Header.Get(ForgottenHeader)); err == nil && r.onForgotten != nil {
+			r.onForgotten(before)
 		}
 		if r.body != nil && token != "" {
 			r.tokens = []string{token} // which has the write's ticket
@@ -300,10 +310,14 @@ func (r *request) tracing(ctx context.Context) context.Context {
 }
 
 // enter waits for a place among the requests in flight.
-func (c *Client) enter(ctx context.Context) (leave func(), err error) {
+func (c *Client) enter(ctx context.Context, r *request) (leave func(), err error) {
+	places := c.inFlight
+	if r.query.Has("wait") {
+		places = c.waiting
+	}
 	select {
-	case c.inFlight <- struct{}{}:
-		return func() { <-c.inFlight }, nil
+	case places <- struct{}{}:
+		return func() { <-places }, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

@@ -27,7 +27,7 @@ const ForgottenHeader = "Emberline-Forgotten-Before"
 // ReleaseHeader names the replica's release.
 const ReleaseHeader = "Emberline-Release"
 
-// InFlightMax is the most requests that one session has open; more wait their turn.
+// InFlightMax is the most requests that one session has open, beside as many that wait for a commit; more wait their turn.
 // It thereby also bounds the tokens that a session holds.
 const InFlightMax = 1024
 

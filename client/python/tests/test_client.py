@@ -6,6 +6,7 @@ import json
 import os
 import threading
 import unittest
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
@@ -242,3 +243,45 @@ class ClientTest(unittest.TestCase):
         client.submit(CANCEL)
         self.assertEqual((seen[0].url.path, seen[0].content.decode()), ("/v1/session", "tokens=" + tokens))
         self.assertEqual(([r.headers.get(SESSION) for r in seen], client.session), ([None, "joined"], "s2"))
+
+    def test_a_client_returns_to_its_first_replica_and_no_write_is_the_one_to_find_out(self) -> None:
+        minutes = 0
+
+        def answer(request: httpx.Request, _: int) -> httpx.Response:
+            if request.url.host == "a" and minutes < 2:
+                raise httpx.ReadTimeout("silent")
+            return httpx.Response(200, json={}, headers={SESSION: request.url.host})
+
+        with mock.patch("time.monotonic", lambda: minutes * 60):
+            client, seen = scripted(answer)
+            for minutes in range(5):
+                with mock.patch("threading.Thread") as thread:
+                    client.submit(CANCEL)
+                for call in thread.call_args_list:
+                    call.kwargs["target"]()
+        self.assertEqual("".join(r.url.host for r in seen if r.method == "POST"), "abbbaa")
+        self.assertEqual([r.headers[SESSION] for r in seen if r.method == "GET"], ["b", "b"])
+
+    def test_a_stream_returns_to_the_first_replica_and_resumes_there(self) -> None:
+        ticks = 0
+
+        def quiet() -> Iterator[bytes]:
+            nonlocal ticks
+            for ticks in range(100):
+                yield b"id: 7\n\n"
+            yield b'id: 7\nevent: committed\ndata: {"id": "still at b"}\n\n'
+
+        def answer(request: httpx.Request, _: int) -> httpx.Response:
+            if request.url.host == "a" and ticks < 6:
+                raise httpx.ReadTimeout("silent")
+            event = f'id: 8\nevent: committed\ndata: {{"id": "after {request.headers.get("Last-Event-ID")}"}}\n\n'.encode()
+            return httpx.Response(200, content=event if request.url.host == "a" else quiet(), headers={"Content-Type": "text/event-stream"})
+
+        with mock.patch("time.monotonic", lambda: ticks * 10), mock.patch("threading.Thread.start", threading.Thread.run):
+            self.assertEqual(next(scripted(answer)[0].events()), ResultEvent("committed", "8", {"id": "after 7"}))
+
+    def test_a_list_says_that_it_lacks_a_closed_season(self) -> None:
+        client, seen = scripted(lambda *_: httpx.Response(200, json={"bookings": []}, headers={"Emberline-Forgotten-Before": "2027-01-01T00:00:00Z"}))
+        told: list[str] = []
+        list(client.bookings(on_forgotten=told.append))
+        self.assertEqual((told, seen[0].url.query), (["2027-01-01T00:00:00Z"], b""))

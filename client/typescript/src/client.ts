@@ -258,8 +258,8 @@ export class Client {
   }
 }
 
-function request<Q extends Options>(path: string, { timeoutMs, onStale, signal, ...query }: Q): Request {
-  return { path, query, timeoutMs, onStale, signal };
+function request<Q extends Options>(path: string, { timeoutMs, onStale, onForgotten, signal, ...query }: Q): Request {
+  return { path, query, timeoutMs, onStale, onForgotten, signal };
 }
 
 function keeping(write: Write): Write {

@@ -11,6 +11,9 @@ const KEEP_ALIVE_MS = 10_000; // the longest that a healthy event stream stays s
 const WAIT_PART_MS = 50_000; // the longest wait for a commit that one request asks for, since proxies commonly end a silence of a minute
 const WAIT_MAX_MS = 600_000; // as at a replica
 const UPLOAD_BYTES_PER_MS = 16; // fetch doesn't say how an upload is going, so each is given the time that a slow link needs
+const LOOK_EVERY_MS = 30_000;
+const LOOK_PATIENCE_MS = 5000;
+const LOOK_PATH = "/v1/resources?limit=1"; // a read that a replica serves only if it has all that the session has
 const RETRY_FIRST_MS = 50;
 const RETRY_MAX_MS = 1000;
 
@@ -38,6 +41,8 @@ export interface Options {
   timeoutMs?: number;
   /** Lets a replica that is behind the session answer, and is called when one does. */
   onStale?: () => void;
+  /** Is called for each page of a list that lacks a closed season, with the time before which the replica has forgotten the bookings. */
+  onForgotten?: (before: string) => void;
   signal?: AbortSignal;
 }
 
@@ -85,13 +90,15 @@ export class Failure extends Error {
 /** One block of an event stream. A keep-alive has only an id. */
 export type Message = { id?: string; event?: string; data?: string };
 
-/** Sends requests within one session, and moves on to the next replica when one fails. */
+/** Sends requests within one session, moves on to the next replica when one fails, and returns to the first once that is back. */
 export class Transport {
   readonly session: Session;
   #config: Config;
   #turns = new Turns();
   #waits = new Turns(); // apart, since in a cut-off camp they would keep every turn from new bookings
   #failed = 0; // counts moves to the next replica
+  #returns = 0; // counts the looks that have found the first one back
+  #lookedAt = performance.now(); // or when it last moved on
   #lastJoin: Promise<unknown> = Promise.resolve();
   #nextJoin?: Promise<string[]>; // it has yet to begin, and so will cover all that the session has by now
 
@@ -134,6 +141,7 @@ export class Transport {
       const outcome = await inTurn(async () => {
         const replica = (first ??= this.#failed) + attempt - 1;
         const at = replica % this.#config.urls.length;
+        void this.#lookBack(replica);
         if (request.query.retry !== false && silent.some((other) => other !== at)) request.query = { ...request.query, retry: true };
         try {
           for (;;) {
@@ -181,11 +189,11 @@ export class Transport {
   /** Yields a stream's messages for ever. When it breaks, it resumes after the last one at the next replica. */
   async *stream(request: Request, onInterrupted?: (failure: Failure) => void): AsyncGenerator<Message, void> {
     for (let attempt = 1, replica = this.#failed; ; attempt++, replica++) {
-      const connection = this.#connect(request);
+      const [connection, returns] = [this.#connect(request), this.#returns];
       try {
         const response = await this.#send(replica, request, connection.signal);
         const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
-        for (let rest = ""; ; ) {
+        for (let rest = ""; this.#returns === returns || replica % this.#config.urls.length === 0; void this.#lookBack(replica)) {
           connection.allow(KEEP_ALIVE_MS);
           const { done, value } = await reader.read();
           connection.hold(); // the caller may take its time
@@ -199,6 +207,7 @@ export class Transport {
             yield message;
           }
         }
+        replica = this.#failed - 1; // the first is back, and comes next
       } catch (error) {
         if (request.signal?.aborted) return;
         const failure = this.#blame(replica, request, error);
@@ -235,15 +244,39 @@ export class Transport {
   #blame(replica: number, request: Request, error: unknown): Failure {
     request.signal?.throwIfAborted();
     const failure = error instanceof Failure ? error : new Failure(undefined, error);
-    if (!failure.refused && this.#failed === replica) this.#failed++; // concurrent failures move on only once
+    // Concurrent failures move on only once.
+    if (!failure.refused && this.#failed === replica) [this.#failed, this.#lookedAt] = [replica + 1, performance.now()];
     return failure;
+  }
+
+  /** Asks now and then whether the first replica is back. Nobody awaits that, since a write that met it silent would be in doubt. */
+  async #lookBack(using: number): Promise<void> {
+    const { urls, token, fetch = globalThis.fetch } = this.#config;
+    if (using % urls.length === 0 || performance.now() - this.#lookedAt < LOOK_EVERY_MS) return;
+    this.#lookedAt = performance.now();
+    const headers = present({ Authorization: `Bearer ${token}`, [SESSION_HEADER]: this.session.current().join(",") });
+    try {
+      // The caller sees nothing of the answer, so the session stays as it is.
+      const response = await fetch(this.#urlOf(0) + LOOK_PATH, { headers, signal: AbortSignal.timeout(LOOK_PATIENCE_MS) });
+      await response.arrayBuffer();
+      if (response.status !== 200) return;
+    } catch {
+      return;
+    }
+    this.#failed += urls.length - (this.#failed % urls.length);
+    this.#returns++;
+  }
+
+  #urlOf(replica: number): string {
+    const { urls } = this.#config;
+    return urls[replica % urls.length].replace(/\/+$/, "");
   }
 
   /** Makes one request within the session, and returns a good answer. */
   async #send(replica: number, request: Request, signal: AbortSignal): Promise<Response> {
     request.signal?.throwIfAborted();
-    const { urls, token, fetch = globalThis.fetch } = this.#config;
-    const { body, lastEvent, onStale } = request;
+    const { token, fetch = globalThis.fetch } = this.#config;
+    const { body, lastEvent, onStale, onForgotten } = request;
     const timeoutMs = partOf(request);
     const sent = request.tokens ?? (await this.#shortSession());
     const fields = present({ ...request.query, timeout: timeoutMs === undefined ? undefined : `${timeoutMs}ms`, stale: onStale && "ok" });
@@ -256,7 +289,7 @@ export class Transport {
       "Last-Event-ID": lastEvent,
       [SESSION_HEADER]: sent.join(","),
     });
-    const url = `${urls[replica % urls.length].replace(/\/+$/, "")}${request.path}?${long ? "" : query}`;
+    const url = `${this.#urlOf(replica)}${request.path}?${long ? "" : query}`;
     const response = await fetch(url, { method: body === undefined && !long ? "GET" : "POST", headers, body: long ? query : body, signal });
 
     const problem = response.status === 200 ? undefined : await readProblem(response);
@@ -267,6 +300,8 @@ export class Transport {
     if (answer && request.tokens) request.tokens = [answer];
     if (response.headers.get("Emberline-Stale") === "true") onStale?.();
     if (problem) throw new Failure(problem);
+    const before = response.headers.get("Emberline-Forgotten-Before");
+    if (before) onForgotten?.(before);
     return response;
   }
 }

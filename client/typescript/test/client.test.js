@@ -233,3 +233,38 @@ test("a history is asked of each replica, since only a voter has it", async () =
   await assert.rejects(client.history("a:1").next(), Failure);
   assert.deepEqual(seen.map((r) => r.url.host), ["a", "b"]);
 });
+
+test("a client returns to its first replica once that is back, and no write is the one to find out", async (t) => {
+  let minutes = 0;
+  t.mock.method(performance, "now", () => minutes * 60_000);
+  const { client, seen } = scripted(({ url }) => (url.host === "a" && minutes < 2 ? Promise.reject(new TypeError("fetch failed")) : json({}, url.host)));
+  for (; minutes < 5; minutes++) {
+    await client.submit(cancel);
+    await new Promise(setImmediate);
+  }
+  assert.equal(seen.filter((r) => r.body).map((r) => r.url.host).join(""), "abbbaa");
+  assert.deepEqual(seen.filter((r) => !r.body).map((r) => r.headers["Emberline-Session"]), ["b", "b"]);
+});
+
+test("a stream returns to the first replica, and resumes there", async (t) => {
+  let ticks = 0;
+  t.mock.method(performance, "now", () => ticks * 10_000);
+  const { client } = scripted(({ url, headers }) => {
+    if (url.host === "a") return ticks < 6 ? Promise.reject(new TypeError("fetch failed")) : new Response(`id: 8\nevent: committed\ndata: {"id":"after ${headers["Last-Event-ID"]}"}\n\n`);
+    const pull = async (stream) => {
+      await new Promise(setImmediate);
+      stream.enqueue(new TextEncoder().encode(++ticks < 1000 ? "id: 7\n\n" : 'id: 7\nevent: committed\ndata: {"id":"still at b"}\n\n'));
+    };
+    return new Response(new ReadableStream({ pull }, { highWaterMark: 0 }));
+  });
+  const events = client.events();
+  assert.equal((await events.next()).value.result.id, "after 7");
+  await events.return();
+});
+
+test("a list says that it lacks a closed season", async () => {
+  const { client, seen } = scripted(() => Response.json({ bookings: [] }, { headers: { "Emberline-Forgotten-Before": "2027-01-01T00:00:00Z" } }));
+  const told = [];
+  await client.bookings({ onForgotten: (before) => told.push(before) }).next();
+  assert.deepEqual([told, seen[0].url.search], [["2027-01-01T00:00:00Z"], ""]);
+});

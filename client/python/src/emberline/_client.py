@@ -38,6 +38,8 @@ class Writing(Waiting, total=False):
 
 class Reading(Options, total=False):
     view: Literal["tentative", "committed"]
+    on_forgotten: Callable[[str], object]
+    """Is called for each page of a list that lacks a closed season, with the time before which the replica has forgotten the bookings."""
 
 
 class Paging(Reading, total=False):

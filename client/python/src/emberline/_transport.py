@@ -3,7 +3,7 @@ import random
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import httpx
@@ -18,6 +18,9 @@ VOTERS_PATHS = "/v1/log", "/history"  # where another replica's 410 is no reason
 LINE_BYTES_MAX = 6000  # the longest query or header that is sent as one, since proxies commonly allow 8 KiB
 WAIT_PART_S = 50  # the longest wait for a commit that one request asks for, since proxies commonly end a silence of a minute
 WAIT_MAX_S = 600  # as at a replica
+LOOK_EVERY_S = 30
+LOOK_PATIENCE_S = 5
+LOOK_PATH = "/v1/resources?limit=1"  # a read that a replica serves only if it has all that the session has
 RETRY_FIRST_S = 0.05
 RETRY_MAX_S = 1.0
 
@@ -67,13 +70,15 @@ class Session:
 
 
 class Transport:
-    """Sends requests within one session, and moves on to the next replica when one fails."""
+    """Sends requests within one session, moves on to the next replica when one fails, and returns to the first once that is back."""
 
     def __init__(self, http: httpx.Client, urls: Sequence[str], token: str, session: Session, attempts: int, patience: float):
         self._http, self._urls, self._token = http, [url.rstrip("/") for url in urls], token.strip()
         self._session, self._attempts, self._patience = session, attempts, patience
         self._lock = threading.Lock()
         self._failed = 0  # counts moves to the next replica
+        self._returns = 0  # counts the looks that have found the first one back
+        self._looked_at = time.monotonic()  # or when it last moved on
         self._joining = threading.Lock()
         self._joins = 0  # counts those that have begun
         self._joined: tuple[int, str | Failure] = 0, ""  # the number of the last that has ended, and its outcome
@@ -107,6 +112,7 @@ class Transport:
         # The call takes the replicas in turn, whatever other calls find meanwhile.
         for attempt, replica in enumerate(itertools.count(self._failed), 1):
             at = replica % len(self._urls)
+            self._look_back(replica)
             if silent - {at} and options.get("retry") is not False:
                 options = {**options, "retry": True}
             try:
@@ -144,12 +150,17 @@ class Transport:
         """Yields a stream's messages for ever. When it breaks, it resumes after the last one at the next replica."""
         attempt = 0
         while True:
+            replica, returns = self._failed, self._returns
             try:
-                with self._send(self._failed, path, options, last_event=after, silence=KEEP_ALIVE_S) as response:
+                with self._send(replica, path, options, last_event=after, silence=KEEP_ALIVE_S) as response:
                     for message in EventSource(response).iter_sse():
                         after, attempt = message.id or after, 0
                         yield message
-                    raise Failure("the stream ended")
+                        self._look_back(replica)
+                        if self._returns > returns and replica % len(self._urls):
+                            break
+                    else:
+                        raise Failure("the stream ended")
             except Failure as failure:
                 if failure.refused:
                     raise
@@ -174,7 +185,7 @@ class Transport:
         Any tokens are sent in place of the session's, and are replaced by the one that answers them.
         """
         query = dict(options)
-        timeout, on_stale = query.pop("timeout", None), query.pop("on_stale", None)
+        timeout, on_stale, on_forgotten = query.pop("timeout", None), query.pop("on_stale", None), query.pop("on_forgotten", None)
         query |= {"timeout": None if timeout is None else f"{timeout:.3f}s", "stale": on_stale and "ok"}
         sent = self._short_session() if tokens is None else tuple(tokens)
         headers = {"Authorization": f"Bearer {self._token}", SESSION_HEADER: ",".join(sent), "Last-Event-ID": last_event}
@@ -204,6 +215,8 @@ class Transport:
                 if problem:
                     words = [f"{problem['status']} {problem['detail']}", problem.get("remedy")]
                     raise Failure("; ".join(filter(None, words)), problem)
+                if on_forgotten and (before := response.headers.get("Emberline-Forgotten-Before")):
+                    on_forgotten(before)
                 yield response
         except httpx.RequestError as error:
             self._move_on(replica)
@@ -215,7 +228,26 @@ class Transport:
 
     def _move_on(self, replica: int) -> None:
         with self._lock:
-            self._failed = max(self._failed, replica + 1)  # concurrent failures move on only once
+            if replica >= self._failed:  # concurrent failures move on only once
+                self._failed, self._looked_at = replica + 1, time.monotonic()
+
+    def _look_back(self, using: int) -> None:
+        """Asks now and then whether the first replica is back. It does so aside, since a write that met it silent would be in doubt."""
+        with self._lock:
+            if using % len(self._urls) == 0 or time.monotonic() - self._looked_at < LOOK_EVERY_S:
+                return
+            self._looked_at = time.monotonic()
+        with suppress(RuntimeError):  # no thread can start while the interpreter exits
+            threading.Thread(target=self._look, name="emberline-look", daemon=True).start()
+
+    def _look(self) -> None:
+        """The caller sees nothing of the answer, so the session stays as it is."""
+        headers = {"Authorization": f"Bearer {self._token}", SESSION_HEADER: ",".join(self._session.tokens)}
+        with suppress(httpx.HTTPError, RuntimeError):  # the latter if the client has been closed
+            if self._http.get(self._urls[0] + LOOK_PATH, headers=present(headers), timeout=LOOK_PATIENCE_S).status_code == 200:
+                with self._lock:
+                    self._failed += len(self._urls) - self._failed % len(self._urls)
+                    self._returns += 1
 
 
 def join_list(items: Iterable[str]) -> str:

@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	lookEvery    = 30 * time.Second
+	lookPatience = 5 * time.Second
+	// lookPath is a read that a replica serves only if it has all that the session has.
+	lookPath = "/v1/resources?limit=1"
+)
+
+// A start says at which replica calls begin. A failure moves it on, and a look that succeeds brings it back to the first.
+type start struct {
+	mu       sync.Mutex
+	at       int       // only ever rises, and stands for the replica at%len(urls)
+	returns  int       // counts the looks that have succeeded
+	lookedAt time.Time // or when it last moved on
+}
+
+func (s *start) current() (at, returns int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.at, s.returns
+}
+
+// moveOn takes a failure. Those of concurrent calls move it only once.
+func (s *start) moveOn(failed int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.at == failed {
+		s.at, s.lookedAt = failed+1, time.Now()
+	}
+}
+
+// lookBack is for a call or a stream that is using a replica. If that is not the first, it asks now and then whether the first
+// is back. It does so aside, since the first may be silent, and a write that it had been sent would then be in doubt.
+func (c *Client) lookBack(using string) {
+	s := &c.start
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if using == c.urls[0] || time.Since(s.lookedAt) < lookEvery {
+		return
+	}
+	s.lookedAt = time.Now()
+	go func() {
+		if c.serves(c.urls[0]) {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.at, s.returns = s.at+len(c.urls)-s.at%len(c.urls), s.returns+1
+		}
+	}()
+}
+
+// serves reports whether a replica answers within the session. The caller sees nothing of that, so the session stays as it is.
+func (c *Client) serves(url string) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), lookPatience)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url+lookPath, nil)
+	if err != nil {
+		return false
+	}
+	req.Header.Set("Authorization", c.bearer)
+	req.Header.Set(SessionHeader, c.Session())
+	resp, err := c.http.Do(req)
+	if err != nil {
+		return false
+	}
+	resp.Body.Close()
+	return resp.StatusCode == http.StatusOK
+}
