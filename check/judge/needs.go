@@ -101,8 +101,8 @@ func (j *judge) hear(e *entry, cause string, unsure bool) {
 
 func (s *speech) book(cause string) {
 	r := s.request
-	for _, id := range r.Book.Divert {
-		if b := s.bookings[id]; b != nil && b.now().by == s.entry && b.now().status == "diverted" {
+	for _, v := range s.changedAfter(s.Commit - 1) {
+		if id, b := v.booking, s.bookings[v.booking]; v.by == s.entry && v.status == "diverted" {
 			lost := b.slotsAt(s.Commit - 1)
 			for _, kept := range b.now().slots {
 				lost = from(lost, kept.End)
@@ -118,6 +118,7 @@ func (s *speech) book(cause string) {
 	named, status := s.bookAt(r.Book.Request, s.Commit)
 	radioedIn := (status == "active" || status == "cancelled") && r.rights != "crew" && r.author != named.owner && (r.owner() == r.author || r.owner() == named.owner)
 	switch {
+	case s.isFill() && slices.ContainsFunc(s.ahead[r.ID], func(cancel *request) bool { return cancel.rights != "crew" }):
 	case s.cancelledAhead():
 		if leavesNeed(cause) || cause == "cancelled" || s.tookEffect() {
 			s.cutAt(0)
@@ -144,19 +145,26 @@ func (s *speech) editBooking(cause string) (withdrew bool) {
 	}
 	numbered, made := s.owners[id].request.Book.Request != "", status == "active" || status == "cancelled"
 	s.key = s.requestOf(id, s.Commit-1)
-	if now, _ := s.bookAt(id, s.Commit); (numbered || s.rows[s.key] != nil) && (now.incident != was.incident || status == "refused" && now != was) {
+	now, _ := s.bookAt(id, s.Commit)
+	if open := s.openWants(s.key); len(open) > 0 && s.missedYield(last(open)) ||
+		now.owner != was.owner && (status != "refused" || len(open) > 0 && last(open).booking != id) {
+		return false
+	}
+	if (numbered || s.rows[s.key] != nil) && (now.incident != was.incident || status == "refused" && now != was) {
 		if status != "refused" {
 			now.owner = s.key.owner
 		}
 		s.move(s.key, now)
 	}
 	open, isLost := s.openWants(s.key), s.bookings[id] == nil && s.lost[id] != nil && !s.lost[id].givenUp
+	wasLost := status == "refused" && s.lost[id] != nil && (!s.lost[id].givenUp || s.lost[id].endedBy == r) && !s.lost[id].maybeGivenUp
 	shown := s.Write == nil || s.Shown != nil && len(s.Shown.Slots) > 0
 	switch {
 	case made && !numbered && s.rows[s.key] == nil && !(r.Cancel != nil && slices.ContainsFunc(s.Lines, followsAnother)):
 	case r.Release != nil && (s.tookEffect() || cause == "cancelled" || cause == "unknown_booking"):
 		s.cutAt(max(s.cut(s.entry), 1))
-	case r.Cancel != nil && s.tookEffect() && (!made || r.author == was.owner || status == "cancelled" && len(open) > 0 && last(open).booking == id):
+	case r.Cancel != nil && s.tookEffect() && (!made && !wasLost || r.author == was.owner || status != "active" && len(open) > 0 && last(open).booking == id):
+		s.unsure = s.unsure || r.author != was.owner && s.lost[id] != nil && s.lost[id].maybeGivenUp && len(open) > 0 && last(open).booking != id
 		s.cutAt(0)
 	case r.Amend == nil || r.Needs() == nil:
 	case len(open) > 0 && s.tookEffect() && s.active(id) && cause != "superseded":
@@ -170,6 +178,22 @@ func (s *speech) editBooking(cause string) (withdrew bool) {
 		s.ask(last(open).booking, last(open).cause)
 	}
 	return len(open) > 0 && len(s.openWants(s.key)) == 0
+}
+
+// missedYield says whether a want was left by a booking that has yielded to that of the edit, after the edit was accepted.
+func (s *speech) missedYield(x *want) bool {
+	b := s.bookings[s.request.Booking()]
+	if b == nil || x.cause != "diverted" || s.bookings[x.booking] == nil || s.bookings[x.booking].now().by != b.made {
+		return false
+	}
+	s.unsure = s.unsure || s.Write == nil
+	return s.Write != nil && s.AcceptedAt.Unix() <= b.made.CommittedAt.Unix()
+}
+
+// isFill says whether a dispatcher was shown slots for another's want, whose own book has none.
+func (s *speech) isFill() bool {
+	open := s.openWants(s.key)
+	return s.key.owner != s.request.author && s.Shown != nil && len(s.Shown.Slots) > 0 && len(open) > 0 && !s.active(last(open).booking)
 }
 
 func followsAnother(l record.Epoch) bool { return l.Epoch > 1 }
@@ -196,6 +220,9 @@ func (s *speech) speak(until record.Minute) record.Minute {
 }
 
 func (s *speech) ask(booking, cause string) {
+	if s.isFill() {
+		booking = last(s.openWants(s.key)).booking
+	}
 	if limit := s.speak(0); limit > 0 {
 		s.replace(&want{booking: booking, needs: before(firstChoices(s.request.Needs()), limit), cause: cause, urgent: s.Urgent, unsure: s.Write == nil})
 	}

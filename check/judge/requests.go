@@ -78,6 +78,11 @@ func (d *ruling) displaces() bool {
 		slices.ContainsFunc(d.fill(), func(r record.Result) bool { return record.SameSlots(r.Slots, d.Shown.Slots) })
 }
 
+// replaced says whether such a book's own session has made the rival afterwards. The book then keeps only the time that has passed.
+func (d *ruling) replaced() bool {
+	return d.displaces() && d.madeBefore(d.bookings[d.rivals()[0]].made)
+}
+
 // yieldRequest diverts the booking whose request a book has taken. It comes before the book is applied.
 func (d *ruling) yieldRequest() {
 	if d.request.Book == nil || !d.tookEffect() || d.caughtUp() || len(d.rivals()) == 0 || d.Write != nil && !d.displaces() {

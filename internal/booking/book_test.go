@@ -213,10 +213,10 @@ func TestAnAmendOutlivesItsLostBook(t *testing.T) {
 			camp.send("a:2", wants("B60-120").of("a:1").with(func(r *Request) { r.Keep = false }), "booked B60-120")
 			camp.returns("rejected held", "rejected unknown_booking")
 		},
-		"only its owner's": func(f *fire) {
+		"not another crew's": func(f *fire) {
 			camp := lose(f)
-			camp.send("d:1", wants("B60-120").of("a:1").from(dispatcher), "booked B60-120")
-			camp.returns("rejected held", "rejected unknown_booking")
+			camp.returns("rejected held")
+			f.do("b:9", wants("B60-120").of("a:1").from(ben), "rejected unknown_booking")
 		},
 		"not once it is cancelled": func(f *fire) {
 			lose(f).returns("rejected held")

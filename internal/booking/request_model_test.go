@@ -91,15 +91,25 @@ func (m *requestModel) hear(k askedFor, s saying) {
 	case "cancel", "release":
 		n.end = min(n.end, s.end)
 	default:
-		n.hours, n.booking, n.movedTo = hours{s.start, min(s.end, until)}, s.booking, ""
+		if !m.fills(k, s) {
+			n.booking = s.booking
+		}
+		n.hours, n.movedTo = hours{s.start, min(s.end, until)}, ""
 	}
 }
 
-func (m *requestModel) book(s saying, booked bool, cancelledAhead bool) {
+// fills reports whether a dispatcher was shown a unit for a crew's need. If that comes to nothing, the need stays under its book.
+func (m *requestModel) fills(k askedFor, s saying) bool {
+	n := m.need(k)
+	return s.by != k.owner && s.shown && m.isOpen(n) && m.bookings[n.booking].status != "active"
+}
+
+func (m *requestModel) book(s saying, booked bool, cancelledAhead, byDispatch bool) {
 	b := &modelBooking{askedFor{s.owner, s.incident, s.number}, s.hours, "refused"}
 	switch {
 	case booked:
 		b.status = "active"
+	case byDispatch && m.fills(b.askedFor, s):
 	case cancelledAhead:
 		s.verb, s.end = "cancel", 0
 		m.hear(b.askedFor, s)
@@ -119,10 +129,10 @@ func (m *requestModel) book(s saying, booked bool, cancelledAhead bool) {
 func (m *requestModel) edit(s saying, tookEffect bool) {
 	b := m.bookings[s.booking]
 	k := m.requestOf(b)
-	n, made := m.need(k), b.status == "active" || b.status == "cancelled"
+	n, made := m.need(k), b.status == "active" || b.status == "cancelled" || b.status == "lost"
 	switch {
 	case s.verb == "cancel" && tookEffect:
-		if !made || s.by == b.owner || b.status == "cancelled" && n.booking == s.booking {
+		if !made || s.by == b.owner || b.status != "active" && n.booking == s.booking {
 			m.hear(k, s)
 		}
 		b.status = cmp.Or(map[string]string{"active": "cancelled", "lost": "refused"}[b.status], b.status)

@@ -30,6 +30,8 @@ type requestRun struct {
 	ahead   map[string]bool       // the books that were cancelled before they came
 	answers map[string][]answered // by booking, those of its owner that have committed
 	met     map[string]int
+
+	aheadByDispatch map[string]bool
 }
 
 type answered struct{ id, slots string }
@@ -43,6 +45,7 @@ func TestRequestsFollowTheirModel(t *testing.T) {
 				fire: f, rng: rand.New(rand.NewPCG(seed, 50)), desks: []*desk{f.office, f.leave("ridge"), f.leave("gulch")}, follower: f.Fork(),
 				model: requestModel{needs: map[askedFor]*modelNeed{}, bookings: map[string]*modelBooking{}},
 				said:  map[string]saying{}, ahead: map[string]bool{}, answers: map[string][]answered{}, met: met,
+				aheadByDispatch: map[string]bool{},
 			}
 			r.run()
 		})
@@ -184,10 +187,11 @@ func (r *requestRun) follow(id string, sent *Request, res *state.Result, cause s
 		} else if !done && !leavesWant(cause) && res.Cause != state.CauseCancelled {
 			m.bookings[id] = &modelBooking{askedFor: k, hours: s.hours}
 		} else {
-			m.book(s, done, r.ahead[id])
+			m.book(s, done, r.ahead[id], r.aheadByDispatch[id])
 		}
 	case b == nil:
 		r.ahead[s.booking] = r.ahead[s.booking] || s.verb == "cancel"
+		r.aheadByDispatch[s.booking] = r.aheadByDispatch[s.booking] || s.verb == "cancel" && s.by == dispatcher.Name
 		return
 	case cause != state.CauseArchived && cause != state.CauseSuperseded:
 		row, _ := r.Row(s.booking)

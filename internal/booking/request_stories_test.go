@@ -119,6 +119,83 @@ func TestAFillFindsItsRow(t *testing.T) {
 	})
 }
 
+func TestACrewWhoseUnitIsHandedOverKeepsItsNeed(t *testing.T) {
+	for name, handover := range map[string]Request{"to another incident": correcting("hq:1", "Pine"), "for other hours": wants("A200-300").of("hq:1")} {
+		t.Run(name, func(t *testing.T) {
+			f := newFire(t)
+			f.do("a:1", wants("X60-120").numbered("E-1"), "rejected unknown_resource")
+			f.do("hq:1", wants("A60-120").numbered("E-1").byDispatchFor(ana), "booked A60-120")
+			f.office.answer("hq:2", handover.byDispatchFor(ben))
+			f.pass(f.office.waiting[0])
+			f.office.waiting = nil
+			f.do("b:1", ending("hq:1", ben), "applied")
+			page, _ := f.Unfilled(state.UnfilledFilter{Labels: state.Labels{Incident: "Cedar"}}, f.now, state.Cursor{}, 9)
+			equal(t, "the requests of Cedar", len(page), 1)
+			f.unfilled("E-1 ana X60-120 unknown_resource")
+		})
+	}
+}
+
+func TestADispatchersEditOutlivesACrewsLostBook(t *testing.T) {
+	lose := func(f *fire, edit Request, shown string) *desk {
+		camp := f.leave("camp")
+		camp.send("a:1", wants("A60-120"), "booked A60-120")
+		camp.send("hq:1", edit.from(dispatcher), shown)
+		f.do("b:1", wants("A100-120").from(ben), "booked A100-120")
+		return camp
+	}
+	fireStories(t, map[string]func(f *fire){
+		"an amend": func(f *fire) {
+			lose(f, wants("B60-120").of("a:1"), "booked B60-120").returns("rejected held", "booked B60-120")
+			f.tells(ana, "a:1 gained A60-120>B60-120 revived")
+			f.unfilled()
+		},
+		"a release": func(f *fire) {
+			lose(f, releaseOf("a:1", 90), "applied A60-90").returns("rejected held", "applied A60-90")
+		},
+		"but not one that was shown nothing": func(f *fire) {
+			lose(f, wants("X60-120").of("a:1"), "rejected unknown_resource").returns("rejected held", "rejected unknown_resource")
+			f.do("hq:2", wants("B60-120").of("a:1").from(dispatcher), "rejected unknown_booking")
+		},
+		"nor at level 3": func(f *fire) {
+			f.rules.FirstLevel = 3
+			lose(f, wants("B60-120").of("a:1"), "booked B60-120").returns("rejected held", "rejected unknown_booking")
+		},
+	})
+}
+
+func TestACancelOfALostFillLeavesTheCrewsNeed(t *testing.T) {
+	fill := func(f *fire) *desk {
+		f.do("a:1", wants("X60-120").numbered("E-7"), "rejected unknown_resource")
+		camp := f.leave("camp")
+		camp.send("hq:1", wants("A60-120").numbered("E-7").byDispatchFor(ana), "booked A60-120")
+		f.do("b:1", wants("A60-120").from(ben), "booked A60-120")
+		return camp
+	}
+	fireStories(t, map[string]func(f *fire){
+		"which the listed book's cancel then withdraws": func(f *fire) {
+			camp := fill(f)
+			camp.send("hq:2", ending("hq:1", dispatcher), "applied")
+			camp.returns("rejected held", "applied")
+			f.unfilled("E-7 ana A60-120 held")
+			f.do("hq:3", ending("a:1", dispatcher), "applied")
+			f.unfilled()
+		},
+		"also if it comes ahead": func(f *fire) {
+			camp := fill(f)
+			f.do("hq:2", ending("hq:1", dispatcher), "applied")
+			camp.returns("rejected cancelled")
+			f.unfilled("E-7 ana X60-120 unknown_resource")
+		},
+		"unless it is the crew's": func(f *fire) {
+			camp := fill(f)
+			camp.send("a:2", ending("hq:1", ana), "applied")
+			camp.returns("rejected held", "applied")
+			f.unfilled()
+		},
+	})
+}
+
 func TestRequestsOfLevel3StayListed(t *testing.T) {
 	f := newFire(t)
 	f.rules.FirstLevel = 3
@@ -144,7 +221,7 @@ func TestACoveredBookWinsItsRequest(t *testing.T) {
 		f.do("hold-"+site, Request{Op: PutHold, Hold: terms, By: dispatcher}, "applied")
 		camp := f.leave(site)
 		camp.setting = Setting{Reach: CutOff, MayCover: true}
-		equal(f.T, "it is covered", camp.send(id, wants(unit+"60-120").numbered("E-7").from(by), "booked "+unit+"60-120").Covered(), true)
+		equal(f.T, "it is covered", camp.send(id, wants(unit+"60-120").numbered("E-7").from(by).inEpoch(1), "booked "+unit+"60-120").Covered(), true)
 		return camp
 	}
 	stories := map[string]func(f *fire){
@@ -171,9 +248,48 @@ func TestACoveredBookWinsItsRequest(t *testing.T) {
 			f.now = 80
 			camp.returns("booked A60-120")
 			f.tells(c.owner, "x:1 diverted B60-120>B60-80 edited")
-			f.do("hq:9", ending("a.by=ana:1", dispatcher), "applied")
 			f.unfilled()
+			f.now = 81
+			f.do("hq:9", ending("a.by=ana:1", dispatcher), "applied")
+			f.unfilled("E-7 " + c.owner.Name + " B80-120 diverted")
 		}
+	}
+	for name, edit := range map[string]Request{"cancelled": ending("a.by=ana:1", ana), "moved": correcting("a.by=ana:1", "Pine").from(ana)} {
+		stories["and leaves its need if it has been "+name] = func(f *fire) {
+			camp := covered(f, "camp", "a.by=ana:1", "A", ana)
+			camp.answer("a.by=ana:2", edit)
+			f.do("hq:1", rival.byDispatchFor(ana), "booked B60-120")
+			camp.returns("booked A60-120", map[Op]string{Cancel: "applied", Amend: "booked A60-120"}[edit.Op])
+			f.unfilled("E-7 ana B60-120 diverted")
+		}
+	}
+	stories["which a later cancel withdraws"] = func(f *fire) {
+		camp := covered(f, "camp", "a.by=ana:1", "A", ana)
+		f.do("hq:1", rival.byDispatchFor(ana), "booked B60-120")
+		camp.returns("booked A60-120")
+		f.now++
+		f.do("a.by=ana:2", ending("a.by=ana:1", ana), "applied")
+		f.unfilled()
+	}
+	for name, id := range map[string]string{"CLIENT": "a.by=ana:3", "line": "b.by=ana:1"} {
+		stories["but not from a later book of its "+name] = func(f *fire) {
+			camp := covered(f, "camp", "a.by=ana:1", "A", ana)
+			f.do(id, rival.inEpoch(2), "booked B60-120")
+			camp.returns("rejected superseded")
+			f.holds(id, "B60-120")
+			f.tells(ana, "a.by=ana:1 lost A60-120> edited")
+		}
+	}
+	stories["which leaves it the hours that were worked"] = func(f *fire) {
+		camp := covered(f, "camp", "a.by=ana:1", "A", ana)
+		f.now = 80
+		camp.send("a.by=ana:2", ending("a.by=ana:1", ana), "applied")
+		f.do("a.by=ana:3", wants("B90-120").numbered("E-7"), "booked B90-120")
+		f.now = 100
+		camp.returns("booked A60-100", "applied")
+		f.holds("a.by=ana:1", "A60-80")
+		f.holds("a.by=ana:3", "B90-120")
+		f.unfilled()
 	}
 	fireStories(t, stories)
 }

@@ -104,6 +104,52 @@ func (r *Request) outranks(view state.Reader, rival string) bool {
 	return origin&state.WasCovered == 0 && (origin&state.ByDispatch != 0 || row.Owner == cmp.Or(r.For, r.By.Name))
 }
 
+// replaces reports whether the session of a book has made another booking for its request afterwards.
+// If that has another CLIENT, only the primary can tell.
+func (rs *Rules) replaces(r state.Reader, rival string, req *Request) bool {
+	if row, _ := r.Row(rival); row.By != req.By.Name {
+		return false
+	} else if rs.recalls(req) {
+		for p := range rs.history(r, rival) {
+			if p != nil && p.id == rival && p.req != nil {
+				return req.precedes(p.req)
+			}
+		}
+	}
+	return state.CountedBefore(req.orderID, rival)
+}
+
+// putReplaced concludes a covered book that its own session has replaced. Like a booking that yields, it keeps the time that has passed.
+func putReplaced(w *bayou.Write, req *Request, res *state.Result, row *state.Row) {
+	res.Cause, res.Need = state.CauseSuperseded, 0
+	if row.Status, row.Slots = state.StatusCancelled, before(row.Slots, req.moment); len(row.Slots) == 0 {
+		res.Outcome = state.Rejected
+		return
+	}
+	putRow(res, w, row).Note = req.Note
+	res.SetKeepsSlots()
+}
+
+// missedYield reports whether a request's need is what another booking has yielded to that of an edit, which was accepted before that.
+// The author can't have meant to withdraw, move or change such a need.
+func (rs *Rules) missedYield(r state.Reader, req *Request, q *state.RequestRow) bool {
+	if q.Cause != state.CauseDiverted {
+		return false
+	} else if yielded, _ := r.Row(q.Booking); yielded.Version != req.Booking {
+		return false
+	}
+	book, _ := r.Lookup(req.Booking)
+	if book.Commit == 0 || !rs.recalls(req) {
+		return book.Commit == 0
+	}
+	for p := range rs.history(r, req.Booking) {
+		if p != nil && p.id == req.Booking {
+			return req.Accepted <= p.res.At
+		}
+	}
+	return false
+}
+
 // yieldRequest returns the row of a booking whose request a covered book takes. Its crew has worked it until now.
 func yieldRequest(r state.Reader, w *bayou.Write, req *Request, rival string) state.Row {
 	row, _ := r.Row(rival)

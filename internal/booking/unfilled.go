@@ -81,7 +81,7 @@ func (rs *Rules) editRequests(r state.Reader, w *bayou.Write, req *Request, res 
 			continue
 		} else if row := effect.Row(w.ID, res.By); row.ID == cmp.Or(req.Booking, w.ID) {
 			e.after = row
-		} else if slices.Contains(req.Divert, row.ID) {
+		} else if req.Op == Book {
 			e.divert(row)
 		}
 	}
@@ -91,7 +91,7 @@ func (rs *Rules) editRequests(r state.Reader, w *bayou.Write, req *Request, res 
 	e.r.bookings = append(e.r.bookings, e.after)
 	if req.Op == Book {
 		e.book(cause)
-	} else {
+	} else if e.find(requestOf(e.r, &e.before)); mayEdit(&e.before, req) && !rs.missedYield(e.r, req, &e.was) {
 		e.edit(cause)
 	}
 	e.state()
@@ -127,6 +127,7 @@ func (e *requestEdit) book(cause state.Cause) {
 	elsewhere := !fold.Same(meant.Incident, e.after.Incident)
 	cancelled := standing.IsCancelledFor(req.By.Name) || standing.IsCancelledFor(e.after.Owner)
 	switch {
+	case standing.IsCancelledFor(req.By.Name) && e.isFill(): // as if the cancel had come after it
 	case cancelled:
 		if leavesWant(cause) || cause == state.CauseCancelled || e.after.Status == state.StatusCancelled {
 			e.cut(0)
@@ -146,6 +147,15 @@ func (e *requestEdit) book(cause state.Cause) {
 	}
 }
 
+// isFill reports whether a dispatcher was told that its write gives a unit to another's request, which has a need under a book without one.
+func (e *requestEdit) isFill() bool {
+	if e.after.Owner == e.req.By.Name || len(e.req.Shown.Slots) == 0 || !e.now.IsOpen(e.r.Season().Before) {
+		return false
+	}
+	listed, _ := e.r.Row(e.now.Booking)
+	return listed.Status != state.StatusActive
+}
+
 // isRadioedIn reports whether a dispatcher's book only repeats another's, which it names by its id, and which has been made.
 func (e *requestEdit) isRadioedIn() bool {
 	named, _ := e.r.Row(e.after.Request)
@@ -156,13 +166,12 @@ func (e *requestEdit) isRadioedIn() bool {
 
 func (e *requestEdit) edit(cause state.Cause) {
 	req, before, after := e.req, &e.before, &e.after
-	e.find(requestOf(e.r, before))
-	if !mayEdit(before, req) {
-		return
+	if after.Owner != before.Owner && (before.Status != state.StatusLost || e.was.IsOpen(e.r.Season().Before) && e.was.Booking != before.ID) {
+		return // a crew whose unit is handed to another keeps its need, as and where it was
 	}
-	if !fold.Same(before.Incident, after.Incident) || after.Owner != before.Owner && before.Status == state.StatusLost {
+	if !before.SameRequester(after.Labels) {
 		to := after.Labels
-		if before.Status != state.StatusLost { // a crew whose unit is handed to another keeps its need
+		if before.Status != state.StatusLost {
 			to.Owner, to.Crew = e.was.Owner, e.was.Crew
 		}
 		if e.was.IsStored() || before.Request != "" {
@@ -181,7 +190,8 @@ func (e *requestEdit) edit(cause state.Cause) {
 		e.cut(max(req.changesFrom(e.r.Season().Before), 1))
 	case req.Op == Cancel && applied:
 		// If somebody else takes a booking away, its owner needs a unit all the same. That may be withdrawn like any listed request.
-		if !made || before.Owner == req.By.Name || before.Status == state.StatusCancelled && e.now.Booking == before.ID {
+		had := made || before.Status == state.StatusLost
+		if !had || before.Owner == req.By.Name || before.Status != state.StatusActive && e.now.Booking == before.ID {
 			e.cut(0)
 		}
 	}
@@ -242,6 +252,7 @@ func (e *requestEdit) ask(cause state.Cause) {
 		return
 	}
 	want := state.Want{Booking: e.after.ID, Cause: cause, Urgent: e.req.Pressing || e.req.Urgent}
+	setIf(&want.Booking, e.now.Booking, e.isFill()) // so that to cancel the fill is not to withdraw the request
 	SetNeeds(&want, needsBefore(e.req.Needs, limit))
 	e.need(want)
 	if e.req.Op != Book || e.req.Number != "" { // or else nothing can precede it
@@ -321,9 +332,13 @@ func (r *Request) wantedAlternative(res *state.Result) int {
 	return n
 }
 
-func (r *Request) revives(row *state.Row) bool {
-	return row.Status == state.StatusLost && r.Keep && len(r.Needs) > 0 && (r.By.Name == row.Owner || r.By.Name == row.By)
+// outlives reports whether an amend or a release may make a booking whose book was lost. Another dispatcher's may only if it was shown slots.
+func (r *Request) outlives(row *state.Row) bool {
+	dispatched := r.keepsPast && r.By.Rights >= state.Dispatcher && len(r.Shown.Slots) > 0
+	return row.Status == state.StatusLost && (r.By.Name == row.Owner || r.By.Name == row.By || dispatched)
 }
+
+func (r *Request) revives(row *state.Row) bool { return r.Keep && len(r.Needs) > 0 && r.outlives(row) }
 
 // wantAtLevel3 is editRequests for the levels at which the rules don't read a request's row.
 func wantAtLevel3(r state.Reader, w *bayou.Write, req *Request, res *state.Result, cause state.Cause) {

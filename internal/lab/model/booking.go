@@ -101,6 +101,9 @@ func (m *Model) book(e *client.Entry, own *record, choose chooser) verdict {
 		if !outranks(e, rival) || !m.isStillCovered(e) || !same(m.ways(e, e.Write.Book.Needs, nil)[0], m.shownTo(e)) {
 			return rejected(client.Filled)
 		}
+		if m.replaces(rival, e) {
+			return m.keepPassed(e, own, m.ways(e, e.Write.Book.Needs, nil)[0])
+		}
 		defer m.yieldRequest(e, rival)
 	}
 	aside := m.setAside(e.Write.Book.Divert)
@@ -133,9 +136,23 @@ func (b *record) conclude(e *client.Entry, v verdict) {
 	}
 }
 
+// mayOutlive reports whether an edit is by somebody for whom it can make a booking whose book was lost.
+func mayOutlive(e *client.Entry, b *record) bool {
+	by := authorOf(e)
+	return by.Name == b.owner || by.Name == b.author || by.Rights != crewRights && wasShownSlots(e)
+}
+
+// wasShownSlots goes by the result if the caller doesn't know the answer.
+func wasShownSlots(e *client.Entry) bool {
+	if e.Shown != nil && e.Shown.Outcome == "" {
+		return e.Result.Cause != unknownBooking
+	}
+	return e.Shown != nil && len(e.Shown.Slots) > 0
+}
+
 // revives reports whether an amend is tried although its book was rejected.
-func (m *Model) revives(e *client.Entry, by client.Author, b *record) bool {
-	if b.status != lost && b.status != maybeLost || !keeps(e.Write) || e.Write.Amend.Needs == nil || by.Name != b.owner && by.Name != b.author {
+func (m *Model) revives(e *client.Entry, b *record) bool {
+	if b.status != lost && b.status != maybeLost || !keeps(e.Write) || e.Write.Amend.Needs == nil || !mayOutlive(e, b) {
 		return false
 	}
 	return b.status == lost && !m.unread[b.owner] || e.Result.Cause != unknownBooking
@@ -152,7 +169,7 @@ func (m *Model) amend(e *client.Entry, by client.Author, b *record, choose choos
 	switch {
 	case b.write == nil && b.id != e.Write.ID:
 		return rejected(client.NotArrived)
-	case b.version == "" && !m.revives(e, by, b):
+	case b.version == "" && !m.revives(e, b):
 		wasRefused := e.Shown != nil && e.Shown.Outcome == client.Rejected
 		if b.status == lost && op.Needs == nil && !wasRefused && mayEdit && sets != 0 && !m.changed(e, b, b.id) {
 			m.touched = append(m.touched, touch{b, b.labels, false})
@@ -254,9 +271,9 @@ func (m *Model) touch(b *record, version string, s status) {
 }
 
 // regains returns what a release was shown to leave of a lost book, if it can have all of that.
-func (m *Model) regains(e *client.Entry, by client.Author, b *record) []slot {
+func (m *Model) regains(e *client.Entry, b *record) []slot {
 	unsure := b.status == maybeLost || m.unread[b.owner]
-	if b.status != lost && b.status != maybeLost || by.Name != b.owner && by.Name != b.author || unsure && e.Result.Outcome == client.Applied && len(e.Result.Slots) == 0 {
+	if b.status != lost && b.status != maybeLost || !mayOutlive(e, b) || unsure && e.Result.Outcome == client.Applied && len(e.Result.Slots) == 0 {
 		return nil
 	}
 	m.ask(e)
@@ -271,7 +288,7 @@ func (m *Model) regains(e *client.Entry, by client.Author, b *record) []slot {
 
 func (m *Model) releaseTime(e *client.Entry, by client.Author, b *record) verdict {
 	op, about := e.Write.Release, subject{by.Name, ofBooking, b.id}
-	regained := m.regains(e, by, b)
+	regained := m.regains(e, b)
 	switch {
 	case b.write == nil && b.id != e.Write.ID:
 		return rejected(client.NotArrived)

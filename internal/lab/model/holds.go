@@ -206,6 +206,9 @@ func (m *Model) breaches(e *client.Entry) (causes []client.Cause) {
 	if m.noteMeant(e); e.Result.Cause == client.Filled { // which is judged by itself
 		add(client.Filled, e.Write.Book == nil || m.rivalOfBook(e) != nil && !outranks(e, m.rivalOfBook(e)))
 	}
+	if e.Write.Book != nil && m.rivalOfBook(e) != nil {
+		add(client.BreachEdited, m.replaces(m.rivalOfBook(e), e))
+	}
 	add(client.BreachRetried, own.write != nil || m.isForeign(e))
 
 	h := m.holds[e.Shown.CoveredBy]

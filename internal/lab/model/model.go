@@ -77,10 +77,11 @@ type record struct {
 	cancelled   bool     // by a dispatcher, before that write committed
 	cancelledBy []string // the crews that did so
 
-	meant       booking      // the number and the labels of the request that its book is for
-	listedUnder ownedRequest // the want that its book has last stood for
-	byDispatch  bool         // a dispatcher has made that book
-	covered     bool         // that book, or an amend of it, was covered and has committed so
+	meant       booking       // the number and the labels of the request that its book is for
+	listedUnder ownedRequest  // the want that its book has last stood for
+	byDispatch  bool          // a dispatcher has made that book
+	made        *client.Entry // that book
+	covered     bool          // that book, or an amend of it, was covered and has committed so
 
 	booking
 	booked  []slot        // by its book
@@ -252,6 +253,7 @@ func (m *Model) finish(e *client.Entry, v verdict) {
 	own.write, own.author, own.commit, own.site = w, by.Name, m.commit, e.Site
 	own.noSlots = v.outcome == client.Rejected && len(v.causes) > 0 && (slices.Contains(slotCauses, v.causes[0]) || v.causes[0] == unknownBooking)
 	if w.Book != nil {
+		own.made = new(*e)
 		if own.conclude(e, v); own.request != "" || !strings.Contains(own.id, ":") {
 			m.numbered[m.numberOf(&own.booking)] = append(m.numbered[m.numberOf(&own.booking)], own)
 		}

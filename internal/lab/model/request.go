@@ -64,8 +64,34 @@ func (m *Model) isStillCovered(e *client.Entry) bool {
 
 // yieldRequest ends a booking whose request a covered book has won.
 func (m *Model) yieldRequest(e *client.Entry, rival *record) {
-	m.claim(rival, before(m.release(rival), max(minuteOf(e.CommittedAt), m.open)))
+	had := m.release(rival)
+	m.claim(rival, before(had, max(minuteOf(e.CommittedAt), m.open)))
 	m.touch(rival, e.Write.ID, diverted)
+	if lost := since(had, endOf(rival.slots)); lost != nil {
+		m.wantDiverted(rival, lost)
+	}
+}
+
+// replaces reports whether the session of a book has made its rival afterwards.
+func (m *Model) replaces(rival *record, e *client.Entry) bool {
+	if m.Lacked != nil && m.Lacked(rival.commit) {
+		return rival.author == authorOf(e).Name && CountedBefore(e.Write.ID, rival.id)
+	}
+	return m.madeBefore(e, rival.made)
+}
+
+// keepPassed gives a book that has been replaced the part of its slots that is over.
+func (m *Model) keepPassed(e *client.Entry, own *record, slots []slot) verdict {
+	if m.claim(own, before(slots, minuteOf(e.CommittedAt))); own.slots == nil {
+		return rejected(client.Superseded)
+	}
+	return caughtUp(client.Booked, own)
+}
+
+// missedYield reports whether a want was left by a booking that has yielded to b after an edit of b was accepted.
+func (m *Model) missedYield(e *client.Entry, b *record, w want) bool {
+	return w.Cause == client.BreachDiverted && w.Needs != nil && m.record(w.Booking).version == b.id &&
+		e.AcceptedAt.Unix() <= b.made.CommittedAt.Unix()
 }
 
 // isFilled reports whether an edit would give a booking a request that another has. The steps of a plan are asked only after the last.

@@ -90,6 +90,7 @@ func (m *Model) noteBook(e *client.Entry, b *record, cause client.Cause) {
 	named := cmp.Or(m.records[b.request], new(record))
 	repeats := (named.status == active || named.status == cancelled) && by.Rights != crewRights && by.Name != named.owner && (b.owner == by.Name || b.owner == named.owner)
 	switch w := m.wants[key]; {
+	case b.cancelled && m.isFill(e, b, w):
 	case b.cancelled || slices.Contains(b.cancelledBy, b.owner) || slices.Contains(b.cancelledBy, by.Name):
 		if leavesWant(cause) || cause == cancelledCause || b.status == cancelled {
 			m.cutWant(e, b, key, 0)
@@ -110,8 +111,11 @@ func (m *Model) noteBook(e *client.Entry, b *record, cause client.Cause) {
 
 func (m *Model) noteEditOfRequest(e *client.Entry, was *booking, b *record, outcome client.Outcome, cause client.Cause) {
 	w, at := e.Write, m.labelsOfRequest(was)
-	if old, stored := m.wants[m.keyOf(was, at)]; (stored || was.request != "") &&
-		(m.fleet.fold(was.incident) != m.fleet.fold(b.incident) || was.status == lost && was.owner != b.owner) {
+	old, stored := m.wants[m.keyOf(was, at)]
+	if m.missedYield(e, b, old) || was.owner != b.owner && (was.status != lost || old.reaches(m.open) && old.Booking != b.id) {
+		return
+	}
+	if (stored || was.request != "") && (m.fleet.fold(was.incident) != m.fleet.fold(b.incident) || was.owner != b.owner) {
 		to := b.labels
 		if was.status != lost {
 			to.owner, to.crew = at.owner, old.Crew
@@ -120,14 +124,14 @@ func (m *Model) noteEditOfRequest(e *client.Entry, was *booking, b *record, outc
 		at = to
 	}
 	key := m.keyOf(was, at)
-	old, stored := m.wants[key]
+	old, stored = m.wants[key]
 	made := was.status == active || was.status == cancelled
 	shown := e.Shown != nil && len(e.Shown.Slots) > 0
 	switch open := old.reaches(m.open); {
 	case made && was.request == "" && !stored && !(w.Cancel != nil && followingLines(e) != nil):
 	case w.Release != nil && (outcome == client.Applied || cause == cancelledCause || cause == unknownBooking):
 		m.cutWant(e, b, key, max(m.changesFrom(e), 1))
-	case w.Cancel != nil && outcome == client.Applied && (!made || was.owner == authorOf(e).Name || was.status == cancelled && old.Booking == b.id):
+	case w.Cancel != nil && outcome == client.Applied && (!made && was.status != lost || was.owner == authorOf(e).Name || was.status != active && old.Booking == b.id):
 		m.cutWant(e, b, key, 0)
 	case w.Amend == nil || w.Amend.Needs == nil:
 	case shown && b.status == lost && leavesWant(cause):
@@ -136,6 +140,11 @@ func (m *Model) noteEditOfRequest(e *client.Entry, was *booking, b *record, outc
 		open && shown && b.status == lost && cause == unknownBooking, open && shown && b.status == diverted && cause == cancelledCause:
 		m.askFor(e, b, key, old.Unfilled, w.Amend.Needs)
 	}
+}
+
+// isFill reports whether a dispatcher was shown slots for another's want, whose own book has none.
+func (m *Model) isFill(e *client.Entry, b *record, w want) bool {
+	return b.owner != authorOf(e).Name && e.Shown != nil && len(e.Shown.Slots) > 0 && w.reaches(m.open) && m.record(w.Booking).status != active
 }
 
 func listedAs(b *record, cause client.Cause) client.Unfilled {
@@ -177,6 +186,9 @@ func (m *Model) askFor(e *client.Entry, b *record, key ownedRequest, as client.U
 	limit := m.speak(e, b, &w, 0)
 	if limit == 0 {
 		return
+	}
+	if m.isFill(e, b, w) {
+		as.Booking = w.Booking
 	}
 	as.Needs, as.Urgent = needsBefore(needs, limit), e.Urgent
 	for i, n := range as.Needs { // each keeps only its first choice
