@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"encoding/json"
 	"path/filepath"
+	"slices"
 
 	"emberline/internal/bayou"
 )
@@ -15,7 +17,7 @@ type Loss struct {
 	Cause string       // how the damage showed
 	Aside string       // the name under which the data folder keeps the damaged store
 	Kept  uint64       // the number of writes that were found
-	Gaps  []Gap        // these may also have left the store because they were committed
+	Gaps  []Gap        // these may overlap, and may also have left the store because they were committed
 	Ends  bayou.Vector // of each stream, the last write that is known to have been there
 }
 
@@ -42,10 +44,21 @@ func (l *Loss) lacksUpTo(last bayou.Name) {
 	}
 }
 
+// inherit adds the gaps in an earlier salvage's note, if its alarm still stands. The writes behind them may have
+// been sent again in a new stream, so that the store no longer shows those gaps.
+func (l *Loss) inherit(dir string, note []byte) {
+	var earlier Loss
+	if json.Unmarshal(note, &earlier) == nil && exists(filepath.Join(dir, earlier.Aside)) {
+		l.Gaps = append(l.Gaps, earlier.Gaps...)
+	}
+}
+
 // Missing counts the writes in the gaps, but for those that the replica holds by now, committed or not.
 func (l *Loss) Missing(held func(bayou.Stream) uint64) (n uint64) {
-	for _, g := range l.Gaps {
-		n += g.Last - min(g.Last, max(g.First-1, held(g.Stream)))
+	counted := bayou.Vector{}
+	for _, g := range slices.SortedFunc(slices.Values(l.Gaps), func(a, b Gap) int { return cmp.Compare(a.First, b.First) }) {
+		n += g.Last - min(g.Last, max(g.First-1, held(g.Stream), counted[g.Stream]))
+		counted[g.Stream] = max(counted[g.Stream], g.Last)
 	}
 	return n
 }

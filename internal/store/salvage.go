@@ -53,6 +53,7 @@ func salvageWrites(dir string, cause error) ([]Edit, error) {
 	}
 	edits, pieces := usable(records)
 	loss := lossAmong(pieces)
+	loss.inherit(dir, records[key(notePrefix)+lossNote])
 	loss.Cause, loss.Aside = cause.Error(), nextAsideName(dir)
 	note, _ := json.Marshal(loss) // strings and numbers always encode
 	return append(edits, put(key(notePrefix)+lossNote, note)), nil

@@ -133,6 +133,23 @@ func TestASalvageKeepsTheLatestNotesAndItsReportUntilThatIsSeen(t *testing.T) {
 	}
 }
 
+func TestASecondSalvageStillCountsWhatTheFirstHasLost(t *testing.T) {
+	dir := darkCampsFolder(t)
+	spoilManifest(dir)
+	f := must(open(dir))
+	must(f.Tail.Load())
+	f.Tail.Forget(bayou.Vector{1: 2 * waitingWrites}) // as when they have been sent again
+	must(f.Tail.Flush())
+	check(f.Close())
+	check(must(open(dir)).Close())
+	spoilManifest(dir)
+	f = must(open(dir))
+	defer f.Close()
+	if loss := f.Tail.Loss(); loss.Missing(func(bayou.Stream) uint64 { return 0 }) != waitingWrites-1 {
+		t.Errorf("it has kept %d writes, and knows of %d gaps", loss.Kept, len(loss.Gaps))
+	}
+}
+
 func TestASalvageThatWasCutShortIsMadeAgain(t *testing.T) {
 	dir := usedFolder(t)
 	check(os.Rename(filepath.Join(dir, "writes"), filepath.Join(dir, "writes.damaged")))
