@@ -34,7 +34,7 @@ Its own log has no gap, so it goes by what the successor says that it holds, and
 
 ## Costs
 
-- A session that names the old stream gets 503 until it is reset. It may name the lost write, and a token doesn't say.
+- A session that names the old stream gets 503 until it is reset, and the salvaged replica says why. A token has only a session's last write in each stream, so the lost one may be its own too. To let the copy stand for that name would silently show such a crew a view without its booking. An exact answer needs every waiting write in the token, which all clients would pay for in each request, and would still work only at that replica. We weighed both, and built neither.
 - Release 0.3.0 refuses the new papers, so the copies wait until their way is upgraded. [All other writes of that replica wait with them](bugs/an-amend-passed-its-salvaged-book.md).
 - Signing takes about as long as it first did, in one step at the start.
 - Every edit looks through one more line.

@@ -23,7 +23,7 @@ const (
 
 // behindAdvice takes the place of a replica's remedy, which speaks of HTTP.
 const behindAdvice = "It won't show you less than you have already seen or written, and in a cut-off camp that lasts until the link is back.\n" +
-	"To see what it has now, repeat the command with --stale. Only if your writes were lost with their laptop, run `emberline reset-session`."
+	"To see what it has now, repeat the command with --stale. Only if your writes were lost with their laptop or to a damaged disk, run `emberline reset-session`."
 
 // An exitError ends the program with a code that a script can act on.
 type exitError struct {

@@ -67,7 +67,7 @@ func (s *Server) problemOf(r *http.Request, err error) *client.Problem {
 	}
 	if behind, ok := errors.AsType[*replica.BehindError](err); ok {
 		p := problem(http.StatusServiceUnavailable, "", "this replica lacks "+behind.Missing,
-			"try again, or at another replica, or add stale=ok to see what this one has; if your writes were lost with their laptop, POST /v1/session/reset")
+			"try again, or at another replica, or add stale=ok to see what this one has; if your writes were lost with their laptop or to a damaged disk, POST /v1/session/reset")
 		if _, old := errors.AsType[*replica.OldFolderError](err); old {
 			p.Remedy = "read at another replica, or let this one reach a peer that has what it lacks; if no replica has, " +
 				"stop this one, delete the file `" + node.MarkFile + "` beside its key, and start it again"

@@ -238,6 +238,21 @@ func strandsABook(t *testing.T) (n *network, hq, server *machine) {
 	return n, hq, server
 }
 
+func TestASessionBehindALostWriteIsToldWhyItCannotRead(t *testing.T) {
+	n, _, server := strandsABook(t)
+	sound := server.db.log.Own()
+	tail := must(store.OpenTail(&server.tailDisk))
+	saveNote(tail, "salvaged", store.Loss{Gaps: []store.Gap{{Stream: sound.Stream, First: sound.Seq - 1, Last: sound.Seq - 1}}})
+	must(tail.Flush())
+	n.start(server)
+	n.run(10 * time.Second)
+	for name, lost := range map[bayou.Name]bool{sound: true, {Stream: sound.Stream + 1, Seq: 1}: false} {
+		if err := server.read(Session{Writes: []bayou.Name{name}}, Tentative); err == nil || strings.Contains(err.Error(), "disk has lost") != lost {
+			t.Errorf("a session that has written %v gets %v", name, err)
+		}
+	}
+}
+
 func TestNoWritePassesCopiesThatAnOldReleaseWouldRefuse(t *testing.T) {
 	n, hq, server := strandsABook(t)
 	n.start(server)
