@@ -271,6 +271,7 @@ type Status struct {
 	OldFolder      string    `json:"old_folder,omitzero" doc:"What the replica once had and its data folder lacks. No reads are served meanwhile."`
 	Stalled        string    `json:"stalled,omitzero" doc:"Why commits aren't arriving."`
 	Refusing       string    `json:"refusing,omitzero" doc:"Why this replica can't store a write just now, if so."`
+	DiskLow        bool      `json:"disk_low,omitzero" doc:"The disk is so full that this replica stores only its own writes."`
 	Revoked        bool      `json:"revoked,omitzero" doc:"This replica has been revoked, or is turned away by a peer that says so."`
 	Alarm          string    `json:"alarm,omitzero" doc:"A fault that needs an operator."`
 	OutOfTouchS    float64   `json:"out_of_touch_s" doc:"Since the primary was last in reach; 0 while it is."`

@@ -28,7 +28,14 @@ func (c *carryWriteCmd) Run(ctx context.Context, h home) error {
 		from = client.AfterCommit(*c.After)
 	}
 	return c.at(h, func(d *desk) error {
-		return saveParcel(c.File, parcel.Carry, func(w io.Writer) error { return d.WriteCarried(ctx, w, from) })
+		if err := saveParcel(c.File, parcel.Carry, func(w io.Writer) error { return d.WriteCarried(ctx, w, from) }); err != nil {
+			return err
+		}
+		if status, err := d.Status(ctx); err == nil && status.DiskLow {
+			fmt.Fprintf(os.Stderr, "emberline: warning: %s is low on disk and stores only its own writes, so the file may lack those of the other machines in %s. "+
+				"Free some space and write it again, or write one at a laptop too.\n", status.Replica, status.Site)
+		}
+		return nil
 	})
 }
 

@@ -35,7 +35,7 @@ func (o *operator) status() *client.Status {
 		Replica: st.Replica, Site: st.Site, Role: st.Role,
 		Commit: uint64(st.Commit), Digest: st.Digest, Tentative: st.Tentative,
 		Truncated: uint64(st.Truncated), Received: uint64(st.Received), Horizon: uint64(st.Horizon),
-		Primary: st.Primary, Ready: st.Ready, Stalled: st.Stalled, Refusing: st.Refusing, Revoked: st.Revoked, Alarm: st.Alarm,
+		Primary: st.Primary, Ready: st.Ready, Stalled: st.Stalled, Refusing: st.Refusing, DiskLow: st.DiskLow, Revoked: st.Revoked, Alarm: st.Alarm,
 		OutOfTouchS: st.OutOfTouch.Seconds(), OldFolder: st.OldFolder, Twins: st.Twins,
 		Progress: client.Progress{ToSend: st.Progress.ToSend, ToFetch: st.Progress.ToFetch, LeftS: st.Progress.Left.Round(time.Second / 10).Seconds()},
 

@@ -88,6 +88,15 @@ func (d *disk) runLow() {
 	d.l.awaitStatus(d.replica.Name, "low on space", func(s client.Status) bool { return strings.Contains(s.Stalled, "disk is nearly full") })
 }
 
+func TestACarriedFileThatMayLackLaptopsWritesSaysSo(t *testing.T) {
+	const server = "camp-1-server"
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	d, u := l.smallDisk(server, reserve), l.user(server)
+	u.expect("carry write before.carry", 0, "^$|^Wrote[^\n]*\n$")
+	d.runLow()
+	u.expect("carry write after.carry", 0, "may lack those of the other machines in camp-1")
+}
+
 func TestFullDiskGivesUpOthersDataBeforeItsOwnWrites(t *testing.T) {
 	const laptop = "camp-1-laptop-1"
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
