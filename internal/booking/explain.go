@@ -114,7 +114,7 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 		return "the time before " + r.Season().Before.Time().Format(time.RFC3339) + " has been archived, and nothing changes there any more"
 	case state.CauseTooLarge:
 		if req != nil && req.Op == Amend {
-			return "the booking would have more than 32 slots, counting those that were worked; release its last shifts, and book those separately"
+			return "the booking would have too many slots, counting those that were worked; book its further shifts separately"
 		}
 		return "its result would be too large to store; send it in smaller parts"
 	case state.CauseFaulty:

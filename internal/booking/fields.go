@@ -221,7 +221,9 @@ func (r *Request) readAttributes(level release.Level) error {
 		}
 		others = state.AppendAttribute(others, tag, value)
 	}
-	r.Attributes = string(others)
+	if r.Attributes = string(others); level < PastLevel && r.namesManySlots() {
+		return errBody // an earlier release could read neither its result nor its columns
+	}
 	return nil
 }
 

@@ -93,7 +93,7 @@ func (rs *Rules) catchUp(r state.Reader, req *Request, row *state.Row, later Par
 	}
 	if moves {
 		slots := rs.merge.splice(r, req, rs.merge.regain(r, req, row, span.Start), span)
-		if changed = len(slots) > 0 && len(slots) <= state.SlotsMax && !sameTime(slots, row.Slots); changed {
+		if changed = len(slots) > 0 && req.mayLeave(slots) && !sameTime(slots, row.Slots); changed {
 			row.Slots = slots
 		}
 	}
@@ -174,7 +174,7 @@ func (rs *Rules) shortensEnded(r state.Reader, req *Request, row *state.Row, at 
 		}
 	}
 	left := without(row.Slots, taken)
-	return setIf(&row.Slots, left, len(taken) > 0 && len(left) <= state.SlotsMax)
+	return setIf(&row.Slots, left, len(taken) > 0 && req.mayLeave(left))
 }
 
 // endIfCancelledAhead is for an amend that hands a booking over. If the new owner has cancelled it since, but before

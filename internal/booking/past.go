@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"emberline/internal/changes"
 	"emberline/internal/release"
 	"emberline/internal/state"
 )
@@ -62,6 +63,27 @@ func (rs *Rules) place(r state.Reader, req *Request, id string, stamp state.Minu
 	if req.Op == Amend && req.labelled(row.Labels, req.amends()) != row.Labels && rs.isLate(r, req, &row, since(row.Slots, req.firstMade())) {
 		req.lateLabels = state.EndOf(before(row.Slots, moment))
 	}
+}
+
+// mayLeave reports whether a booking may have some slots. From PastLevel each need may have a worked stretch beside it.
+// Together they take no more bytes than the needs alone could, since the limits of bodies and results rest on that.
+func (r *Request) mayLeave(slots []state.Slot) bool {
+	const numbersBytes = 13 // the most that a slot has besides its resource
+	bytes := numbersBytes * len(slots)
+	for i := range slots {
+		bytes += len(slots[i].Resource)
+	}
+	return len(slots) <= NeedsMax || r.keepsPast && len(slots) <= state.SlotsMax && bytes <= NeedsMax*(NameMax+numbersBytes)
+}
+
+// namesManySlots reports whether an answer or a mark in the request has more slots than a booking can have below PastLevel.
+func (r *Request) namesManySlots() bool {
+	for i := range r.Steps {
+		if r.Steps[i].namesManySlots() {
+			return true
+		}
+	}
+	return max(len(r.Shown.Slots), len(r.Again.Slots)) > NeedsMax || slices.ContainsFunc(r.Marks, func(m changes.Mark) bool { return len(m.Slots) > NeedsMax })
 }
 
 // wasRefused reports whether an edit's author was first told that the booking stays as it is.
@@ -123,7 +145,7 @@ func (r *Request) worked(held []state.Slot, cut state.Minute) []state.Slot {
 	if r.Op == Amend && !r.Rewrite && r.keepsPast && r.moment > cut {
 		return without(before(held, r.moment), without(r.givesUp(held, cut), r.spared))
 	} else if len(r.spared) > 0 {
-		if kept := without(held, without(since(held, cut), r.spared)); len(kept) <= state.SlotsMax {
+		if kept := without(held, without(since(held, cut), r.spared)); r.mayLeave(kept) {
 			return slices.Clone(kept)
 		}
 	}
@@ -186,7 +208,7 @@ func (m *merge) regain(r state.Reader, req *Request, row *state.Row, cut state.M
 			held = joined(held, s)
 		}
 	}
-	if len(held) > state.SlotsMax {
+	if !req.mayLeave(held) {
 		return row.Slots
 	}
 	return held

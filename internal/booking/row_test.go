@@ -114,7 +114,7 @@ func TestWhatAReplicaAddsIsNotCountedAgainstTheClient(t *testing.T) {
 	r.Follows(waiting)
 	r.Replaces.Named = slices.Repeat([]state.Position{{Stream: math.MaxUint64, Seq: math.MaxUint64}}, state.AnswersMax)
 	longest := state.Slot{Resource: strings.Repeat("x", NameMax), Window: state.Window{Start: state.MinuteMax - 1, End: state.MinuteMax}}
-	r.Shown.Pending, r.Ticketed, r.Again = true, true, Shown{Known: true, Slots: slices.Repeat([]state.Slot{longest}, state.SlotsMax)}
+	r.Shown.Pending, r.Ticketed, r.Again = true, true, Shown{Known: true, Slots: slices.Repeat([]state.Slot{longest}, NeedsMax)}
 	body := r.Encode()
 	must(t, Check(body))
 	equal(t, "the request's hash", HashOf(body), sent)

@@ -111,6 +111,7 @@ func (e requestEdit) divert(row state.Row) {
 func lostTo(r state.Reader, now *state.Row) (w state.Want, ok bool) {
 	was, _ := r.Row(now.ID)
 	lost := since(was.Slots, state.EndOf(now.Slots))
+	lost = lost[:min(len(lost), NeedsMax)] // those of its needs come first
 	for i := range lost {
 		lost[i].Choice = 0
 	}

@@ -22,7 +22,7 @@ const (
 	WriteNoteMax = 4000
 	DivertMax    = 16
 	StepsMax     = 100 // of one fallback
-	NeedsMax     = state.SlotsMax
+	NeedsMax     = state.NeedsMax
 	FallbacksMax = 16 // of one need
 	TagsMax      = state.TagsMax
 	TagMax       = 64

@@ -85,7 +85,7 @@ func (s *shape) isSound() bool {
 	switch {
 	case s.has(formWhole):
 		return *s == shape{form: s.form} && s.form&^formCounted == formWhole|formRest
-	case s.outcome > Duplicate || s.flags&resultTimed == 0 || s.flags%resultGiven >= SlotsMax || s.effects >= 0x80 || s.effects < s.numberedEffects():
+	case s.outcome > Duplicate || s.flags&resultTimed == 0 || s.flags%resultGiven >= NeedsMax || s.effects >= 0x80 || s.effects < s.numberedEffects():
 		return false
 	case s.lines > LinesMax || s.lines > 0 && !s.has(formOrder):
 		return false

@@ -2,6 +2,7 @@ package column_test
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"reflect"
@@ -155,7 +156,7 @@ func oddResults(id string) []state.Result {
 		{Outcome: state.Duplicate, Effects: rows[1:2]},
 		{Outcome: state.Declined},
 		{Outcome: state.Conflict, By: id},
-		{Outcome: state.Rejected, Cause: 200, Need: state.SlotsMax - 1, Attributes: oddAttributes},
+		{Outcome: state.Rejected, Cause: 200, Need: state.NeedsMax - 1, Attributes: oddAttributes},
 		{Effects: []state.Effect{{Kind: 99}}},
 		{Old: true, Effects: []state.Effect{{Kind: state.MakeBooking, Slots: slots, Note: strings.Repeat("long ", 2000)}}},
 	}
@@ -423,4 +424,23 @@ func FuzzRoundTrip(f *testing.F) {
 		messages := slices.Concat(asWrites(ws, 32), asCommits(entries, 64))
 		new(link).carry(t, slices.Repeat(messages, 2)...)
 	})
+}
+
+func TestABookingOfManySlotsCrossesALink(t *testing.T) {
+	var slots []state.Slot
+	for i := range state.Minute(state.SlotsMax) {
+		slots = append(slots, state.Slot{Resource: "T-14", Window: state.Window{Start: 60 * i, End: 60*i + 30}})
+	}
+	release := booking.Request{Op: booking.Release, Booking: "a:1", Copy: booking.Copy{Accepted: 1, Shown: booking.Shown{Known: true, Slots: slots}}}
+	result := state.Result{Outcome: state.Applied, Effects: []state.Effect{
+		{Kind: state.PutBooking, Booking: "a:1", Status: state.StatusActive, Changed: true, Slots: slots},
+		{Kind: state.PutNotice, Notice: state.Notice{Booking: "a:1", Answers: []state.Answer{{Slots: slots[1:]}}}},
+	}}
+	if err := errors.Join(new(state.Result).Decode(result.Encode()), new(booking.Request).Decode(release.Encode())); err != nil {
+		t.Fatal(err)
+	}
+	name := bayou.Name{Stream: 1, Seq: 1}
+	new(link).carry(t, slices.Concat(
+		asWrites([]*bayou.Write{{Name: name, ID: "a:2", Body: release.Encode()}}, 1),
+		asCommits([]bayou.Entry{{Name: name, ID: "a:2", Result: result.Encode()}}, 1))...)
 }

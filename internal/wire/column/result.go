@@ -75,7 +75,7 @@ func spellResultHead(m *model, h resultHead) resultHead {
 		opaque:     m.flag(colRare, h.opaque),
 		outcome:    small(m, h.outcome, state.Declined),
 		cause:      small(m, h.cause, math.MaxUint8),
-		need:       small(m, h.need, state.SlotsMax),
+		need:       small(m, h.need, state.NeedsMax),
 		effects:    small(m, h.effects, math.MaxUint8),
 		attributes: m.flag(colRare, h.attributes),
 		first:      spellEffectHead(m, h.first),
