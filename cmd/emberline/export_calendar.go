@@ -49,6 +49,9 @@ func (c *exportCmd) writeCalendar(ctx context.Context, d *desk, h home, cluster 
 	}
 
 	others, err := c.readBookings(ctx, d, earlier.Unlisted(listed))
+	if err == nil {
+		err = c.past.read(ctx, d, others)
+	}
 	if err != nil {
 		return err
 	}
@@ -57,11 +60,11 @@ func (c *exportCmd) writeCalendar(ctx context.Context, d *desk, h home, cluster 
 		return !slices.Contains([]client.BookingStatus{client.Active, client.Cancelled, client.Diverted, client.BookingStatus(client.Rejected)}, b.Status)
 	}
 	for i, b := range others {
-		if holdsTime(b) && (c.ofAnotherIncident(b) || c.Mine && b.Owner != owner || len(c.Resource) > 0 && !slices.ContainsFunc(b.Slots, onResource)) {
+		if holdsTime(b) && len(c.Resource) > 0 && !slices.ContainsFunc(b.Slots, onResource) {
 			others[i].Status, others[i].Slots = client.Cancelled, nil // as far as this selection goes
 		}
 	}
-	export, keep := earlier.Revise(slices.DeleteFunc(listed, unknown), slices.DeleteFunc(others, unknown), time.Now())
+	export, keep := earlier.Revise(slices.DeleteFunc(listed, unknown), slices.DeleteFunc(others, unknown), c.divider(d), time.Now())
 	if data, err = json.Marshal(keep); err == nil {
 		err = disk.WriteFile(path, data)
 	}

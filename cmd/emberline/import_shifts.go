@@ -187,6 +187,9 @@ func prospectsOf(ctx context.Context, d *desk, shifts []exchange.Shift, holds []
 				}
 				p.booked = fold.Same(b.Crew, p.Crew) && fold.Same(b.Incident, p.Incident) && b.Owner == cmp.Or(p.Owner, client.NameIn(d.file.Bearer)) &&
 					(p.Request == "" || fold.Same(cmp.Or(b.Request, b.ID), p.Request))
+				if p.booked && !p.AgreesWithNote(b.Note) {
+					p.booked, p.obstacle = false, fmt.Sprintf("it is booked as %s with another note, which `emberline amend --note` can change", b.ID)
+				}
 				if b.State != client.Committed {
 					p.tentative = b.ID
 				}

@@ -68,23 +68,6 @@ func (f selectionFlags) bookingsOf(ctx context.Context, d *desk, resources []str
 	return f.bookingsBehind(ctx, d, claims)
 }
 
-// ofIncident returns an incident's active bookings, with their notes.
-func (f selectionFlags) ofIncident(ctx context.Context, d *desk, incident string) ([]client.Booking, error) {
-	filter, err := labelFlags{Incident: incident}.filter(f)
-	if err != nil {
-		return nil, err
-	}
-	listed, err := f.selected(ctx, d, filter)
-	if err != nil {
-		return nil, err
-	}
-	claims := make([]client.Claim, len(listed))
-	for i, b := range listed {
-		claims[i].ID = b.ID
-	}
-	return f.bookingsBehind(ctx, d, claims)
-}
-
 // steadyIDs returns the ids of all the bookings that are selected throughout, however often they are amended meanwhile.
 func (f selectionFlags) steadyIDs(ctx context.Context, d *desk, filter client.Filter, resources []string) (ids []string, err error) {
 	all := len(resources) > client.FollowMax // they are too many to name

@@ -20,10 +20,11 @@ const eventLife = 30 * 24 * time.Hour
 // an export from any machine supersedes the earlier ones.
 var sequenceEpoch = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
 
-// An Event is a slot of a booking, as it was last exported.
+// An Event is a stint of a booking, as it was last exported.
 type Event struct {
 	Booking string `json:"booking"`
 	Slot    int    `json:"slot"`
+	Part    int    `json:"part,omitzero"`
 	content
 	Revised int64 `json:"revised"`          // Unix time, like Start and End
 	Strayed bool  `json:"strayed,omitzero"` // it has changed since an export last selected it
@@ -37,7 +38,12 @@ type content struct {
 	Description string           `json:"description"`
 }
 
-func (e Event) uid() string { return fmt.Sprintf("%s/%d@emberline", e.Booking, e.Slot) }
+func (e Event) uid() string {
+	if e.Part > 0 {
+		return fmt.Sprintf("%s/%d.%d@emberline", e.Booking, e.Slot, e.Part)
+	}
+	return fmt.Sprintf("%s/%d@emberline", e.Booking, e.Slot)
+}
 
 // A Calendar is the events that exports of one selection of bookings have had. Programs merge
 // calendars by UID, so an event that has gone must be exported as cancelled, and not just left out.
@@ -59,7 +65,7 @@ func (c Calendar) Unlisted(listed []client.Booking) (ids []string) {
 
 // Revise returns the events to export now, and the calendar to keep for the next time. All of listed is exported, and
 // what has changed of others. A booking that is neither active nor diverted has gone. Of one that is in neither list nothing is known, or said.
-func (c Calendar) Revise(listed, others []client.Booking, now time.Time) (export, keep Calendar) {
+func (c Calendar) Revise(listed, others []client.Booking, divide Divider, now time.Time) (export, keep Calendar) {
 	earlier, known := map[string]Event{}, map[string]bool{}
 	for _, e := range c {
 		earlier[e.uid()] = e
@@ -81,8 +87,8 @@ func (c Calendar) Revise(listed, others []client.Booking, now time.Time) (export
 	}
 	for i, b := range slices.Concat(listed, others) {
 		if known[b.ID] = true; b.Status == client.Active || b.Status == client.Diverted || b.Status == client.Cancelled { // which keep the time before that
-			for slot := range b.Slots {
-				add(eventOf(b, slot), i < len(listed))
+			for _, s := range divide(b) {
+				add(eventOf(s), i < len(listed))
 			}
 		}
 	}
@@ -97,16 +103,15 @@ func (c Calendar) Revise(listed, others []client.Booking, now time.Time) (export
 	return export, keep
 }
 
-func eventOf(b client.Booking, slot int) Event {
-	s := b.Slots[slot]
-	e := Event{Booking: b.ID, Slot: slot, content: content{
+func eventOf(s Stint) Event {
+	e := Event{Booking: s.ID, Slot: s.Slot, Part: s.Part, content: content{
 		Start: s.Start.Unix(), End: s.End.Unix(), Status: ics.ObjectStatusConfirmed,
-		Title: joinText(" for ", s.Resource, b.Crew), Description: joinText("\n", "Booking "+b.ID, b.Incident, b.Note),
+		Title: joinText(" for ", s.resource(), s.Crew), Description: joinText("\n", "Booking "+s.ID, s.Incident, s.Note),
 	}}
-	if slices.Contains(b.SlotsOut, slot) {
+	if s.isOut() {
 		e.Title += " (out of service)"
 	}
-	if b.State == client.Tentative {
+	if s.State == client.Tentative {
 		e.Status = ics.ObjectStatusTentative
 	}
 	return e

@@ -100,10 +100,10 @@ func TestExportsDisarmText(t *testing.T) {
 		Slots: []client.Slot{{Resource: "T-14", Start: start, End: start.Add(time.Hour)}},
 	}}
 	var sheet, calendar strings.Builder
-	if err := WriteCSV(&sheet, bookings); err != nil || !strings.Contains(sheet.String(), ",'=1+1,") {
+	if err := WriteCSV(&sheet, bookings, Whole); err != nil || !strings.Contains(sheet.String(), ",'=1+1,") {
 		t.Errorf("%v\n%s", err, &sheet)
 	}
-	events, _ := Calendar{}.Revise(bookings, nil, start)
+	events, _ := Calendar{}.Revise(bookings, nil, Whole, start)
 	if err := events.Write(&calendar); err != nil {
 		t.Fatal(err)
 	}

@@ -37,10 +37,10 @@ func TestAnEventThatHasLeftTheSelectionIsRepeated(t *testing.T) {
 	at := func(start time.Time) []client.Booking {
 		return []client.Booking{{ID: "a:1", Status: client.Active, Slots: []client.Slot{{Resource: "T-14", Start: start, End: start.Add(time.Hour)}}}}
 	}
-	_, kept := Calendar{}.Revise(at(twoPM), nil, twoPM)
+	_, kept := Calendar{}.Revise(at(twoPM), nil, Whole, twoPM)
 	later := twoPM.AddDate(0, 0, 7)
-	_, kept = kept.Revise(nil, at(later), twoPM)
-	if export, _ := kept.Revise(nil, at(later), twoPM); len(export) != 1 || export[0].Start != later.Unix() {
+	_, kept = kept.Revise(nil, at(later), Whole, twoPM)
+	if export, _ := kept.Revise(nil, at(later), Whole, twoPM); len(export) != 1 || export[0].Start != later.Unix() {
 		t.Errorf("the second export has %+v", export)
 	}
 }

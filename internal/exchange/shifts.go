@@ -37,6 +37,11 @@ type Shift struct {
 // RequestKey is the same for the shifts of one request.
 func (s Shift) RequestKey() [2]string { return [2]string{fold.Key(s.Incident), fold.Key(s.Request)} }
 
+// AgreesWithNote reports whether the shift has no note, or this one as far as a spreadsheet keeps it.
+func (s Shift) AgreesWithNote(note string) bool {
+	return s.Note == "" || slices.Equal(strings.Fields(withoutControls(s.Note)), strings.Fields(withoutControls(note)))
+}
+
 func shiftsHeader(data []byte) header {
 	h := findHeader(data, []field{fieldResource, fieldStart, fieldEnd}, fieldCrew, fieldIncident, fieldRequest, fieldNote, fieldOwner, fieldStatus,
 		"booking", fieldState, "out_of_service", "by") // an export has these too, so they are passed over without a word

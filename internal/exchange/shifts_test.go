@@ -18,7 +18,7 @@ func TestAnExportIsReadBackAsItWas(t *testing.T) {
 	need := client.Need{Resource: "-14", Start: twoPM.UTC(), End: twoPM.Add(time.Hour).UTC()}
 	var file strings.Builder
 	WriteCSV(&file, []client.Booking{{ID: "a:1", Status: client.Active, Crew: "=1+1", Incident: "'Cedar', \"east\"", Note: "two\nlines", Owner: "e41", By: "hq",
-		Slots: []client.Slot{{Resource: need.Resource, Start: need.Start, End: need.End}}}})
+		Slots: []client.Slot{{Resource: need.Resource, Start: need.Start, End: need.End}}}}, Whole)
 	got, err := Read(strings.NewReader(file.String()), nil)
 	want := File{Shifts: []Shift{{Line: 2, Need: need, Crew: "=1+1", Incident: "'Cedar', \"east\"", Note: "two\nlines", Owner: "e41"}}}
 	if err != nil || !reflect.DeepEqual(got, want) {

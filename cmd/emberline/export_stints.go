@@ -1,0 +1,63 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"emberline/client"
+	"emberline/internal/exchange"
+)
+
+// histories are those of the bookings that may have time under other labels than they have now. Only a voter keeps them.
+type histories struct {
+	kept    bool                           // by this replica
+	sheets  map[string]*exchange.Timesheet // by booking
+	missing bool                           // one was needed, and this replica keeps none
+}
+
+// read adds the histories that some bookings need.
+func (h *histories) read(ctx context.Context, d *desk, bookings []client.Booking) error {
+	var ids []string
+	for _, b := range bookings {
+		edited := b.Version != "" && b.Version != b.ID // a write that stands in for a booking has none
+		if edited && h.sheets[b.ID] == nil && slices.ContainsFunc(b.Slots, func(s client.Slot) bool { return s.Start.Before(d.reading.Now) }) {
+			ids = append(ids, b.ID)
+		}
+	}
+	if len(ids) == 0 || !h.kept {
+		h.missing = h.missing || len(ids) > 0
+		return nil
+	}
+	sheets, err := readEach(ctx, "Reading histories", ids, func(ctx context.Context, id string) (*exchange.Timesheet, error) {
+		sheet := &exchange.Timesheet{Marked: bookingMarked}
+		for e, err := range d.History(ctx, id) {
+			if errors.Is(err, client.ErrNotFound) { // it has yet to commit
+				break
+			} else if err != nil {
+				return nil, err
+			}
+			sheet.Follow(&e)
+		}
+		return sheet, nil
+	})
+	for i, id := range ids {
+		h.sheets[id] = sheets[i]
+	}
+	return err
+}
+
+func (h *histories) stints(b client.Booking) []exchange.Stint {
+	if sheet := h.sheets[b.ID]; sheet != nil {
+		return sheet.Stints(b)
+	}
+	return exchange.Whole(b)
+}
+
+func (h *histories) warnOfMissing() {
+	if h.missing {
+		fmt.Fprintln(os.Stderr, "This replica keeps no history, so time that is over goes under each booking's present crew and incident. For the earlier ones, export at a voter.")
+	}
+}
