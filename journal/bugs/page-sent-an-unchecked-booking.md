@@ -4,8 +4,8 @@
 
 **Cause.** The outbox held a write only during the read, and sent it after 15 s. The question lived in the form. After the read the write was taken out, and entered again at the end.
 
-**Fix.** The form's write stays in its place in the outbox until its questions are answered. Those are derived from the entry, so any later page can ask them. A hold, a swap or a rebooking can't be built before its read, so it leaves a note that becomes a notice.
+**Fix.** The form's write stays in its place in the outbox until its questions are answered. Those are derived from the entry, so any later page can ask them. A hold, a swap or a rebooking can't be built before its read, so it [leaves what was entered](page-dropped-a-hold-a-swap-or-a-rebooking.md).
 
-**Cost.** Later writes of that browser wait until somebody answers. An interrupted hold, swap or rebooking must be entered again.
+**Cost.** Later writes of that browser wait until somebody answers.
 
-**Test.** `demo.TestReopenedPageAsksAboutADouble`, `TestReopenedPageTakesUpADivertAndNamesWhatItCouldNotSave` and `TestReleaseDuringTheCheckFollowsItsBooking`.
+**Test.** `demo.TestReopenedPageAsksAboutADouble`, `TestReopenedPageTakesUpASwapAHoldADivertAndARebooking` and `TestReleaseDuringTheCheckFollowsItsBooking`.

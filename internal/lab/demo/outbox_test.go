@@ -46,7 +46,7 @@ func TestReopenedPageAsksAboutADouble(t *testing.T) {
 	r.expectUnits(engine, "T-14", "T-22")
 }
 
-func TestReopenedPageTakesUpADivertAndNamesWhatItCouldNotSave(t *testing.T) {
+func TestReopenedPageTakesUpASwapAHoldADivertAndARebooking(t *testing.T) {
 	r := newRig(t, oneOffice)
 	r.loseBooking("T-14")
 	r.write(hotshots, office, booking("Engine 2", "", "T-31", hour(14), hour(18)))
@@ -58,23 +58,31 @@ func TestReopenedPageTakesUpADivertAndNamesWhatItCouldNotSave(t *testing.T) {
 		b.pressLike(what)
 		b.press(action)
 	}
-	closeAfter := func(b tab, button, about string) {
+	closeAfter := func(b tab, button string) {
 		b.sees("button", button)
 		b.hang()
 		b.pressLike(button)
 		b.reopen()
-		b.sees("#answers", "That was not saved.*"+about)
-		b.press("OK")
 	}
 	choose("Engine 2", "Swap")
 	b.enter("dialog [name=other]", "T-14")
-	closeAfter(b, "^Go on$", "swapping T-31 and T-14")
+	closeAfter(b, "^Go on$")
+	b.sees("dialog", "Engine 2 will have T-14")
+	b.press("Swap them")
+	b.awaitEmptyOutbox()
+	r.expectUnits(hotshots, "T-14")
 	choose(`^T-14\s`, "Hold for a camp")
 	b.enter("dialog [name=hold]", "ridge")
 	b.enter("dialog [name=site]", "camp-9")
-	closeAfter(b, "^Set the hold$", "ridge")
+	closeAfter(b, "^Set the hold$")
+	b.sees("dialog", "has not heard of “camp-9”")
+	b.press("Set it all the same")
+	b.awaitEmptyOutbox()
+	if holds := must(client.Collect(r.at[office].Holds(t.Context(), "camp-9"))); len(holds) != 1 || holds[0].ID != "ridge" {
+		t.Errorf("the holds are %+v", holds)
+	}
 
-	choose("Engine 2", "Divert T-31")
+	choose("Engine 2", "Divert T-14")
 	b.enter("#words [name=crew]", "Engine 4")
 	b.hang()
 	b.submitAnd("")
@@ -84,7 +92,13 @@ func TestReopenedPageTakesUpADivertAndNamesWhatItCouldNotSave(t *testing.T) {
 	b.awaitEmptyOutbox()
 	r.expectUnits(dispatcher, "T-14", "T-31")
 
-	closeAfter(openTab(t, r.browser, r.newFront(engine, office).link), "^Rebook with", "booking T-")
+	crew := openTab(t, r.browser, r.newFront(engine, office).link)
+	closeAfter(crew, "^Rebook with")
+	crew.sees("#mine .card.final", "T-")
+	crew.awaitEmptyOutbox()
+	if got := r.bookingsOf(engine); len(got) != 1 {
+		t.Errorf("the crew has %+v", got)
+	}
 }
 
 func TestReleaseDuringTheCheckFollowsItsBooking(t *testing.T) {

@@ -1,5 +1,5 @@
 // Holds: units that are set aside for a camp, so that what it books while cut off stands.
-import { getAll } from './api.js';
+import { Problem, getAll } from './api.js';
 import { status } from './banner.js';
 import { ask, showForm } from './dialog.js';
 import { $, busy, button, excuse, field, fill, h, latest } from './dom.js';
@@ -40,11 +40,14 @@ function othersChange(former, current, hold) {
     `${current.by} has changed this hold since you opened it. With both changes it has ${list(hold.resources)} for ${span(hold)}.`;
 }
 
-// put is given the hold as the form first showed it, if it is not new. Under another name, the old one is ended once the new one stands.
-async function put(fields, former) {
-  const units = [...new Set(namesIn(fields.resources.value, [...fleet.keys()]).map((name) => unitNamed(name).id))];
-  const typed = { id: fields.hold.value.trim(), site: fields.site.value.trim(), resources: units, ...readWindow(fields), when: fields.when.value };
-  const read = () => readFor(`setting the hold “${typed.id}” of ${list(units)} for ${typed.site}`, () => getAll('/v1/holds', 'holds'));
+function holdIn(fields) {
+  const resources = [...new Set(namesIn(fields.resources.value, [...fleet.keys()]).map((name) => unitNamed(name).id))];
+  return { id: fields.hold.value.trim(), site: fields.site.value.trim(), resources, ...readWindow(fields), when: fields.when.value };
+}
+
+// putHold is given the hold as the form first showed it, if it is not new. Under another name, the old one is ended once the new one stands.
+export async function putHold(typed, former) {
+  const read = () => readFor(`setting the hold “${typed.id}” of ${list(typed.resources)} for ${typed.site}`, ['putHold', typed, former], () => getAll('/v1/holds', 'holds'));
   const holds = (await read()).map(withUnsent);
   const formerID = former?.id;
   const current = holds.find(({ id }) => id === formerID);
@@ -55,8 +58,8 @@ async function put(fields, former) {
   const warnings = [othersChange(former, current, hold), ...doubts(hold, holds.filter(({ id }) => id === hold.id || id === formerID))].filter(Boolean);
   if (warnings.length && !await ask('Before you go on', warnings.map((text) => h('p', {}, text)), 'Set it all the same')) return false;
   // The question may have been open for long. If the replica no longer answers, the write must still reach the outbox.
-  const latest = current && (await read().catch(() => holds)).map(withUnsent);
-  if (latest && othersChange(current, latest.find(({ id }) => id === formerID), hold)) return put(fields, former);
+  const latest = current && (await read().catch((error) => (error instanceof Problem ? holds : Promise.reject(error)))).map(withUnsent);
+  if (latest && othersChange(current, latest.find(({ id }) => id === formerID), hold)) return putHold(typed, former);
   const terms = current?.id === hold.id ? termsOf(current) : undefined;
   const result = await attempt({ put_hold: hold, note: current?.note }, { terms, about: `holding ${count(resources.length, 'unit')} for ${hold.site}` });
   if (result?.outcome === 'rejected') throw new Error(clashes(hold, holds).join(' ') || `That did not work: ${result.reason}.`);
@@ -75,7 +78,7 @@ export function editHold({ id, site, resources = [], when, start = thisMinute(),
     windowFields({ start, end }),
     h('label', {}, 'Other sites are kept out', h('select', { name: 'when' },
       h('option', { value: 'cut_off' }, 'only while that site is cut off'), h('option', { value: 'always', selected: when === 'always' }, 'all the time'))),
-  ], 'Set the hold', (fields) => put(fields, id && { id, site, resources, start, end, when }));
+  ], 'Set the hold', async (fields) => putHold(holdIn(fields), id && { id, site, resources, start, end, when }));
 }
 
 async function end({ id, site }) {

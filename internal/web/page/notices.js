@@ -14,7 +14,7 @@ const sayUnsaved = (about) => say($('#done'), `Not saved yet, as far as this pag
 
 // recallUnsent is for a page that was closed or reloaded during a save. Its user would otherwise enter the same again.
 export function recallUnsent() {
-  const unsent = entries().filter((entry) => isUnsent(entry) && !entry.write.seen);
+  const unsent = entries().filter((entry) => (isUnsent(entry) || entry.reading) && !entry.write.seen);
   if (unsent.length) sayUnsaved(someOf(unsent.map(({ about }) => about)));
 }
 

@@ -9,8 +9,12 @@ import { othersClashes, ownClashes, stepsOf } from './asked.js';
 import { isAnswering, status } from './banner.js';
 import { ask } from './dialog.js';
 import { agreeOnLosers } from './divert.js';
-import { addAll, entries, flush, orphans, tell, vet } from './outbox.js';
+import { fleet } from './fleet.js';
+import { putHold } from './holds.js';
+import { addAll, entries, flush, orphans, redo, tell, vet } from './outbox.js';
+import { rebook } from './rebook.js';
 import { needWords } from './story.js';
+import { swapWith } from './swap.js';
 import { meant } from './window.js';
 import { isOver, slotsWords, unitsOf } from './words.js';
 
@@ -57,11 +61,13 @@ export async function confirm(writes, checking) {
 
 // askLate takes up what a page that has gone was doing. Until the replica answers, nothing can be checked or sent.
 export async function askLate() {
-  if (document.hidden) return;
-  for (const { write, about } of orphans().filter((entry) => entry.reading)) tell(`That was not saved, since the page was closed too soon: ${about}. Do it again if you still want it.`, write.id);
+  if (document.hidden || !status || !isAnswering()) return;
   const [first, ...rest] = orphans().filter((entry) => entry.checking);
-  if (!first || !status || !isAnswering()) return;
-  await vet([first, ...rest.filter(({ series }) => series && series === first.series)], agreed)
-    .catch((error) => tell(`That was not saved: ${first.about}. ${error.message.replace(/\.$/, '')}.`));
-  await flush();
+  if (first) {
+    await vet([first, ...rest.filter(({ series }) => series && series === first.series)], agreed)
+      .catch((error) => tell(`That was not saved: ${first.about}. ${error.message.replace(/\.$/, '')}.`));
+    await flush();
+  }
+  const begun = orphans().find((entry) => entry.reading);
+  if (begun && fleet.size) await redo(begun, { putHold, rebook, swapWith });
 }

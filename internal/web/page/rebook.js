@@ -47,9 +47,10 @@ const isRevivable = ({ kind, cause, now }) => kind === 'lost' && !now.length && 
 // A broken unit is not asked for, since an amend always gets what it holds. The time that it has worked stays.
 export async function rebook(change, offer) {
   const slots = slotsToReplace(change);
+  if (!slots.length) throw new Error('That time is over.');
   const needs = slots.map((slot) => ({ ...slot, resource: offer?.id ?? (stillStands(change) ? undefined : slot.resource), else: [searchLike(slot.resource)] }));
   const details = { about: `booking ${needWords(needs)}`, replaces: change.mark };
-  const booking = change.kind === 'lost' || (change.kind === 'archived' && !change.now.length) ? null : await readFor(details.about, () => find('bookings', change.booking));
+  const booking = change.kind === 'lost' || (change.kind === 'archived' && !change.now.length) ? null : await readFor(details.about, ['rebook', change, offer], () => find('bookings', change.booking));
   if (replacedMarks().has(change.mark)) return null; // by another press meanwhile
   const anew = { book: { needs, keep: true, crew: change.crew, incident: change.incident, request: requestOf(change), note: booking?.note } };
   if (isRevivable(change)) return perform({ amend: { booking: change.booking, needs, keep: true } }, { ...details, otherwise: anew });

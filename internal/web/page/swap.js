@@ -40,18 +40,25 @@ async function bookingOn(slot, except) {
 }
 
 /**
- * swap asks with which unit a booking is to exchange one of its own. Each crew keeps its hours.
+ * swapWith exchanges a unit of a booking for the one of a slot, if the user agrees. Each crew keeps its hours.
+ * @type {(booking: Booking, unit: string, slot: Slot) => Promise<unknown>}
+ */
+export async function swapWith(booking, unit, slot) {
+  if (isOver(slot)) throw new Error('That time is over.');
+  const [other, otherUnit] = await readFor(`swapping ${unit} and ${slot.resource}`, ['swapWith', booking, unit, slot], () => bookingOn(restOf(slot), booking.id));
+  /** @type {[Booking, Slot[]][]} */
+  const sides = [[booking, withUnit(booking, unit, otherUnit)], [other, withUnit(other, otherUnit, unit)]];
+  const content = [sides.map(([each, slots]) => h('p', {}, h('strong', {}, crewOf(each)), ` will have ${slotsWords(slots.filter((one) => !isOver(one)))}.`)),
+    h('p', { class: 'quiet' }, 'If either can’t, both stay as they are.')];
+  if (!await ask('Swap these units?', content, 'Swap them')) return false;
+  return perform({ plan: [{ do: sides.map(([each, slots]) => amending(each, slots)) }], keep: true }, { about: `swapping ${unit} and ${otherUnit}` });
+}
+
+/**
+ * swap asks with which unit a booking is to exchange one of its own.
  * @type {(booking: Booking, unit: string, claim: Claim) => void}
  */
 export function swap(booking, unit, { start, end }) {
-  showForm(`Swap ${unit}`, field('With the crew that has this unit then', { name: 'other', list: 'units', autocomplete: 'off', required: true }), 'Go on', async (/** @type {{ other: HTMLInputElement }} */ fields) => {
-    const resource = fields.other.value.trim();
-    const [other, otherUnit] = await readFor(`swapping ${unit} and ${resource}`, () => bookingOn(restOf({ resource, start, end }), booking.id));
-    /** @type {[Booking, Slot[]][]} */
-    const sides = [[booking, withUnit(booking, unit, otherUnit)], [other, withUnit(other, otherUnit, unit)]];
-    const content = [sides.map(([each, slots]) => h('p', {}, h('strong', {}, crewOf(each)), ` will have ${slotsWords(slots.filter((slot) => !isOver(slot)))}.`)),
-      h('p', { class: 'quiet' }, 'If either can’t, both stay as they are.')];
-    if (!await ask('Swap these units?', content, 'Swap them')) return false;
-    return perform({ plan: [{ do: sides.map(([each, slots]) => amending(each, slots)) }], keep: true }, { about: `swapping ${unit} and ${otherUnit}` });
-  });
+  showForm(`Swap ${unit}`, field('With the crew that has this unit then', { name: 'other', list: 'units', autocomplete: 'off', required: true }), 'Go on',
+    (/** @type {{ other: HTMLInputElement }} */ fields) => swapWith(booking, unit, { resource: fields.other.value.trim(), start, end }));
 }
