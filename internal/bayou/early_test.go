@@ -14,7 +14,6 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/changes"
-	"emberline/internal/knownbug"
 	"emberline/internal/long"
 	"emberline/internal/state"
 )
@@ -189,23 +188,16 @@ func (h *homecoming) portrait(view state.Reader) map[string]any {
 // Mostly the primary decides as the camp has. A receipt must then undo no later write, and leave nothing tentative that is final.
 func TestReceiptsThatConfirmTheViewShowWhatANewReplayWould(t *testing.T) {
 	long.Only(t)
-	var symptom error
 	for seed := range uint64(150) {
 		h := newHomecoming(t, seed, 1, 0)
 		for executed := h.camp.view.Counters().Executions; h.deliver(true); executed++ {
-			want, got := h.portrait(h.afresh()), h.portrait(h.camp.view.Tentative())
-			if change := "w30 crew0"; seed == 30 && !cmp.Equal(want[change], got[change]) {
-				symptom = fmt.Errorf("a change is %v, and after a new replay %v", got[change], want[change])
-				got[change] = want[change]
-			}
-			if diff := cmp.Diff(want, got); diff != "" {
+			if diff := cmp.Diff(h.portrait(h.afresh()), h.portrait(h.camp.view.Tentative())); diff != "" {
 				t.Fatalf("seed %d, after the receipt of %s: %s", seed, h.given[len(h.given)-1].ID, diff)
 			} else if n := h.camp.view.Counters().Executions - executed; n != 1 {
 				t.Fatalf("seed %d: a receipt has taken %d steps", seed, n)
 			}
 		}
 	}
-	knownbug.Stands(t, "change-1", symptom)
 }
 
 // checkFinal holds a view to its receipts: each has its commit, and no booking is final as it was before one of them.

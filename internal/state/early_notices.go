@@ -125,9 +125,8 @@ func (o *Overlay) merge(c *change, p *party, n Notice) Notice {
 	for _, a := range p.had.Answers {
 		if c.mayLack(a) && !has(n.Answers, a.Position) && !slices.Contains(n.Awaited, a.Position) {
 			kept = append(kept, a)
-		} else if i := slices.IndexFunc(n.Answers, func(s Answer) bool { return s.Position == a.Position }); i >= 0 && a.isRepeated() {
-			n.Answers[i].Repeat()
-			n.Answers[i].Commit = a.Commit
+		} else if i := slices.IndexFunc(n.Answers, func(s Answer) bool { return s.Position == a.Position }); i >= 0 {
+			p.addTo(&n.Answers[i], &a)
 		}
 	}
 	for i := range kept { // two copies of one edit have met
@@ -153,6 +152,22 @@ func (o *Overlay) merge(c *change, p *party, n Notice) Notice {
 	}
 	n.Condense()
 	return n
+}
+
+// addTo gives an answer in a result what later writes have added to the same answer in the view.
+func (p *party) addTo(stated, had *Answer) {
+	if had.isRepeated() {
+		stated.Repeat()
+		stated.Commit = had.Commit
+	}
+	if p.exact {
+		return
+	}
+	// A later write's row stands, and that write may have named the slots that it took; see booking.nameLoss.
+	stated.Until = max(stated.Until, had.Until)
+	if stated.Says == SaysUnknown && had.Says == SaysUnknown && len(had.Slots) > 0 {
+		stated.Slots = had.Slots
+	}
 }
 
 // list posts a notice with the kind that its answers and the view's row give it. It is tentative, unless the view has it so already.
