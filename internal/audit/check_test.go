@@ -122,10 +122,10 @@ func TestAnArchiveWithALaterDateMovesAnAmendsMoment(t *testing.T) {
 	open := e.Write.Book.Needs[0]
 	closed := client.Need{Resource: "T-2", Start: open.Start.Add(-2 * time.Hour), End: open.Start.Add(-time.Hour)}
 	e.Write, e.CommittedAt = &client.Write{Amend: &client.Amend{Needs: []client.Need{open, closed}}}, closed.Start
-	if err := fit(e, open.Start); err != nil {
+	if err := (&checker{archived: open.Start}).fit(e); err != nil {
 		t.Errorf("a need in archived time has no slot: %v", err)
 	}
-	if fit(e, time.Time{}) == nil {
+	if new(checker).fit(e) == nil {
 		t.Error("a need in open time has no slot, and that passes")
 	}
 }
