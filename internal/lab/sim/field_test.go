@@ -156,16 +156,22 @@ func (f *field) load(at []*machine, perSecond int, d time.Duration) {
 	f.run(d)
 }
 
-// finalP99 loads some machines for a while, and returns the 99th percentile of the time to
-// final since the last call.
 func (f *field) finalP99(at []*machine, d time.Duration) time.Duration {
+	f.t.Helper()
+	_, p99 := f.finalTail(at, d)
+	return p99
+}
+
+// finalTail loads some machines for a while, and returns the 90th and 99th percentiles of the time to
+// final since the last call.
+func (f *field) finalTail(at []*machine, d time.Duration) (p90, p99 time.Duration) {
 	f.t.Helper()
 	f.load(at, 100, d)
 	f.until("their writes to be final", 2*time.Second, func() bool { return len(f.open) == 0 })
 	finals := f.finals
 	f.finals = nil
 	slices.Sort(finals)
-	return finals[len(finals)*99/100].Round(ms)
+	return finals[len(finals)*9/10].Round(ms), finals[len(finals)*99/100].Round(ms)
 }
 
 func (f *field) inCamps() []*machine { return slices.Clone(f.machines[f.Voters:]) }

@@ -165,9 +165,13 @@ func TestThinReturnHoldsNobodyUp(t *testing.T) {
 		thin.cut(forever)
 		f.writeMany(thin.server, 0, 20_000)
 		f.run(10 * time.Second)
-		before += f.finalP99(f.membersOf(other), 8*time.Second)
+		p90, p99 := f.finalTail(f.membersOf(other), 8*time.Second)
 		thin.cut(0)
-		during += f.finalP99(f.membersOf(other), 8*time.Second)
+		busy90, busy99 := f.finalTail(f.membersOf(other), 8*time.Second)
+		// One run's p99 rests on eight writes, and so only the sum is held to a tenth. See journal/sweeps.md for the spread.
+		if before, during = before+p99, during+busy99; busy90 > p90+p90*3/100 || busy99 > p99+p99/5 {
+			t.Errorf("with seed %d, the p90 to final has risen from %v to %v, and the p99 from %v to %v", seed+1, p90, busy90, p99, busy99)
+		}
 		if sent := f.bodies[&thin.up]; sent < 10_000 {
 			t.Errorf("with seed %d, only %d writes were sent up", seed+1, sent)
 		}
