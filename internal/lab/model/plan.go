@@ -171,9 +171,6 @@ func (m *Model) passOver(plan, s *client.Entry) {
 		cause = c
 	}
 	s.Result = client.Result{ID: own.id, Commit: s.Commit, Outcome: client.Conflict}
-	if keptIDThoughRevoked(plan.Result) {
-		s.Result.Cause = cause
-	}
 	if _, free := m.takeID(s); free {
 		if cause == client.NotChosen && m.outdatedSteps[s.Write.ID] {
 			cause = client.Changed

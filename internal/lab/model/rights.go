@@ -49,8 +49,5 @@ func covers(r *client.Revoke, by client.Author) bool {
 	return by.Replica == r.Replica || r.Issued && (by.ReplicaIssuer == r.Replica || by.TokenIssuer == r.Replica)
 }
 
-// keptIDThoughRevoked reports whether a result is from before rules level 4, when a revoked replica's write took its id.
-func keptIDThoughRevoked(r client.Result) bool { return r.Cause == "replica_revoked" && !r.IDFree }
-
 // lostID reports whether a write has not got its id, although it repeats no other.
 func lostID(r client.Result) bool { return r.Outcome == client.Conflict || r.IDFree }
