@@ -66,7 +66,7 @@ func (p *process) checkCommits(head bayou.Point) {
 		return
 	}
 	if p.machine.role == wire.Voter {
-		l.truncated = max(l.truncated, p.history.Truncated())
+		l.dropped = max(l.dropped, p.history.Dropped())
 	}
 	for p.passFloor(); p.head < head.Commit; {
 		b := must(p.history.Read(p.head + 1))
@@ -113,6 +113,9 @@ var lostHash = bayou.BodyHash{0: 1}
 // Anybody else may have nothing, or a twin of a write of the thief's.
 func (p *process) checkRequest(e *entry, got bayou.Request) {
 	l, voter := p.world.ledger, p.machine.role == wire.Voter
+	if voter && got.Body == "" {
+		l.cameBare[e.commit] = true
+	}
 	switch {
 	case voter && got.Hash == lostHash && (e.salvaged || p.group() != nil && p.group().Salvaging()):
 		e.salvaged = true

@@ -17,16 +17,18 @@ func (p *process) alarmIn(s replica.Status) string {
 }
 
 // settleClocks is the operator, who sets the clocks if a status asks for that. One wrong clock beside two right ones must need nobody.
+// A voter and its replacements have one name, and so count as one.
 func (w *world) settleClocks(s replica.Status) {
 	if !strings.HasPrefix(s.Stalled, replica.ClocksDiffer) {
 		return
 	}
-	var right, wrong []*machine
+	var wrong []*machine
+	right := map[string]bool{}
 	for _, m := range w.machines {
 		if m.role == wire.Laptop {
 			continue
 		} else if m.wallError.Abs() < time.Minute/2 {
-			right = append(right, m)
+			right[m.name] = true
 		} else {
 			wrong = append(wrong, m)
 		}

@@ -84,10 +84,20 @@ func (p *process) checkDescribed(changes []state.Change) {
 		empty := c.Kind == state.Lost
 		if c.Cause == state.CauseNone || c.Kind != state.Archived && c.Kind != state.Pending && c.Kind != state.Diverted && c.Kind != state.Cancelled && empty != (len(c.Now) == 0) {
 			p.violate("P9", "lists %+v, which lacks a cause or has a kind that doesn't fit its slots%s%s", c, p.world.ledger.storyOf(c.Booking), p.tailOf(c.Booking))
+		} else if ended := c.Kind == state.Cancelled || c.Kind == state.Diverted; ended && state.EndOf(c.Now) > p.world.overBy() {
+			p.violate("P9", "lists %+v, which has ended, with time after %d%s%s", c, p.world.overBy(), p.world.ledger.storyOf(c.Booking), p.tailOf(c.Booking))
 		} else if c.Cause == state.CauseCatchingUp {
 			p.world.tally["changes ahead of their causes"]++
 		}
 	}
+}
+
+// overBy returns the latest minute before which any replica may take time to be over, or to be archived.
+func (w *world) overBy() state.Minute {
+	if len(w.skewed) > 0 || w.thief != nil {
+		return state.MinuteMax
+	}
+	return max(state.MinuteOf(w.trueTime())+1, w.ledger.tables.Season().Before)
 }
 
 // checkListed checks that the list of bookings has each one in the calendars just once.

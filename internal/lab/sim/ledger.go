@@ -45,10 +45,12 @@ type ledger struct {
 
 	tables *state.Tables
 	rules  booking.Rules
-	// truncated is the last commit whose body some voter has lacked. Of those, the primary of the commit at hand has lacked the bodiless ones.
-	truncated bayou.CSN
-	bodiless  map[bayou.CSN]bool
-	model     *model.Telling
+	// Some voter has dropped the bodies up to a commit, or has taken a commit without its body.
+	// Of those, the primary of the commit at hand has lacked the bodiless ones.
+	dropped  bayou.CSN
+	cameBare map[bayou.CSN]bool
+	bodiless map[bayou.CSN]bool
+	model    *model.Telling
 
 	plainRules, viewRules booking.Rules // for the replays of views, on tables and on overlays
 	clock                 int
@@ -104,7 +106,7 @@ func newLedger(r *requests, tally Tally, trueTime func() time.Time) *ledger {
 		stolen: map[bayou.Stream]bool{}, twins: map[bayou.Name][]*accepted{},
 		tables: state.New(), model: model.NewTelling(), seasons: map[bayou.CSN]season{}, covers: map[coveredRequest]sight{}, holdsPut: map[string]bayou.CSN{},
 		trueTime: trueTime, copies: map[string][]bayou.Name{}, relabels: map[string][]relabel{},
-		bodiless: map[bayou.CSN]bool{}, lostSteps: map[string]bool{}, first: map[string]bayou.CSN{}, foreign: map[string][]bayou.CSN{}, digests: map[bayou.CSN]bayou.Digest{},
+		cameBare: map[bayou.CSN]bool{}, bodiless: map[bayou.CSN]bool{}, lostSteps: map[string]bool{}, first: map[string]bayou.CSN{}, foreign: map[string][]bayou.CSN{}, digests: map[bayou.CSN]bayou.Digest{},
 	}
 	l.model.Lacked = func(c uint64) bool { return l.bodiless[bayou.CSN(c)] }
 	l.rules.Recall(func(c bayou.CSN) (id, body, result string) {
@@ -382,15 +384,24 @@ func (l *ledger) findBodiless(w *accepted, got *bayou.Entry) {
 		result, _ := l.rules.Decide(l.tables, w.Write)
 		return result == got.Result || got.ID == "" && l.rules.Declines(l.tables, w.Write, result) != ""
 	}
-	if clear(l.bodiless); l.truncated == 0 || l.first[w.ID] != 0 || gives() {
+	if clear(l.bodiless); l.dropped == 0 && len(l.cameBare) == 0 || l.first[w.ID] != 0 || gives() {
 		return
 	}
-	asked := slices.DeleteFunc(slices.Sorted(maps.Keys(l.bodiless)), func(c bayou.CSN) bool { return c > l.truncated })
-	for set := 1; set < 1<<min(len(asked), 10); set++ {
+	asked := slices.DeleteFunc(slices.Sorted(maps.Keys(l.bodiless)), func(c bayou.CSN) bool { return c > l.dropped && !l.cameBare[c] })
+	givesWithout := func(lacks func(i int) bool) bool {
 		for i, c := range asked {
-			l.bodiless[c] = set>>i&1 != 0
+			l.bodiless[c] = lacks(i)
 		}
-		if gives() {
+		return gives()
+	}
+	for n := len(asked); n > 0; n-- { // a voter drops the oldest
+		if givesWithout(func(i int) bool { return i < n }) {
+			return
+		}
+	}
+	asked = asked[max(0, len(asked)-10):]
+	for set := 1; set < 1<<len(asked); set++ {
+		if clear(l.bodiless); givesWithout(func(i int) bool { return set>>i&1 != 0 }) {
 			return
 		}
 	}

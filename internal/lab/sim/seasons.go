@@ -163,6 +163,8 @@ func (p *process) checkAgainstWholeLog() {
 		if undecided {
 			decided = result // it is pending, and must change no booking
 			p.world.tally["writes that only a voter can decide"]++
+		} else if state.OutcomeOf(result) == state.Declined && lacks(w.ID) {
+			decided = result // an express copy that only a voter knows for a retry, and whose ordinary copy will bring its answer
 		}
 		voter.Apply(uint64(w.Stream), w.Seq, w.ID, decided)
 	}
