@@ -172,7 +172,7 @@ type Entry struct {
 	By          *Author     `json:"by,omitzero" doc:"Absent from /v1/results."`
 	Switched    *SwitchHold `json:"switched,omitzero" doc:"In /v1/results: the hold that this write has put in force or stood down."`
 	Keepers     []Keeper    `json:"keepers,omitempty" doc:"The keepers of a hold that this write has added or changed."`
-	Keeping     string      `json:"keeping,omitzero" doc:"What the write says of keepers, which an audit needs. It is opaque, and absent from /v1/results."`
+	Keeping     *Keeping    `json:"keeping,omitzero" doc:"What the write says of keepers. Absent from /v1/results."`
 	Shown       *Shown      `json:"shown,omitzero" doc:"The answer that the write is decided by: this copy's own, or the first copy's if it came with a ticket. Absent from /v1/results."`
 	Answered    *Shown      `json:"answered,omitzero" doc:"This copy's own answer, if that differs from shown."`
 	Result      Result      `json:"result"`

@@ -34,7 +34,7 @@ type SwitchHold struct {
 	ID        string `json:"id"`
 	IfVersion string `json:"if_version,omitzero"`
 	InForce   bool   `json:"in_force" doc:"What the hold is after this write, if that was applied."`
-	Act       string `json:"act,omitzero" enum:"join,call,answer" doc:"What a keeper has done. Absent in a voter's switch."`
+	Act       string `json:"act,omitzero" enum:"join,call,answer,leave" doc:"What a keeper has done. Absent in a voter's switch."`
 }
 
 // A Keeper is a replica that may give covers under a hold, and so must answer before that is stood down.
@@ -43,7 +43,17 @@ type Keeper struct {
 	Replica       string `json:"replica,omitzero" doc:"The id of its key, if that is known."`
 	ReplicaIssuer string `json:"replica_issuer,omitzero"`
 	Server        bool   `json:"server,omitzero"`
+	Back          bool   `json:"back,omitzero" doc:"It is one of several servers, and has called."`
 	Answered      bool   `json:"answered,omitzero"`
+	Left          bool   `json:"left,omitzero"`
+}
+
+// A Keeping is what a write says of the keepers of a hold.
+type Keeping struct {
+	Server bool       `json:"server,omitzero" doc:"Its author is a server."`
+	Named  []Keeper   `json:"named,omitempty" doc:"Others that are to be keepers."`
+	Asked  uint64     `json:"asked,omitzero" doc:"In an answer: the commit that asked for it."`
+	After  []Position `json:"after,omitempty" doc:"In an answer: writes that must have committed."`
 }
 
 // An AwaitedHold stays in force until some replicas have answered, or a dispatcher ends or replaces it.

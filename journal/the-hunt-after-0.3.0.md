@@ -55,10 +55,8 @@ A second reader went through the changed judges and tests. These tightenings are
 
 A reader of the changes after 53f83f69 found these, and did not read the new judges, which the rules' authors wrote:
 
-- The simulation excuses a hold that waits for the stolen laptop even after its revocation. That hides an open bug, and should end with the revocation.
-- `TestPartsOfACampTakeTheSameCoveredSlot` now waits for a keeper before its cut, and so does `bench settle --holds`. That steps round an open bug, and the wait should go with its fix.
 - `TestThinReturnHoldsNobodyUp` sums five seeds, so one run may be much slower. It failed on its one seed, and no run with the old bug shows that it still bites.
-- The model accepts any rejection of a keeper's write. The audit passes any slots for a book that is `superseded`.
+- The audit passes any slots for a book that is `superseded`.
 - `TestAnUrgentRetryThatIsPendingIsJudgedByWhatItWillGet` runs only at level 3. Two limits of `TestBytesOfAReturnDoNotRise` rose by 4% and 2.5%, for a cost of about 1%.
 
 ## Leads
@@ -68,7 +66,6 @@ A reader of the changes after 53f83f69 found these, and did not read the new jud
 - To bound what each write can add to the clock would not end a thief's reordering by stamps. A replica that has seen many of his writes is still further ahead than one that has seen none can follow.
 - By reading, a book without worked time whose cancel came ahead is refused, so a later amend that moved it earlier keeps no hours.
 - Fixes proposed for the open bugs of requests: `outranks` should spare a rival that the same session made later; a booking that yields its request should leave a need; `revives` should allow a dispatcher's amend that was shown slots; and a request should not move with the incident if the owner changes too.
-- For those of holds: a keeper that is named without its key should be dropped when that name is revoked, and only names with a proven key should be named at all.
 - A dispatcher's newer sighting that waits in a camp is superseded by an older one that the same client enters later.
 - An urgent cancel passes its author's waiting plan with `stands()` of that booking, which is then `unmet`.
 - By reading, a plan near the largest size may get 413 when it is retried with its ticket, and holds that are over count toward the 1,024 for good.

@@ -30,9 +30,7 @@ func EntryOf(r *replica.Record, withBody bool) client.Entry {
 		return e
 	}
 	e.Write, e.By, e.Site = writeOf(r.ID, request), authorAsSent(request.By), cmp.Or(r.Site, request.Site)
-	if request.Keeping != nil {
-		e.Keeping = opaque.EncodeToString(request.Keeping.Encode())
-	}
+	e.Keeping = KeepingAsSent(request.Keeping)
 	if op := e.Write.SwitchHold; op != nil && op.Act == booking.Answer.String() && e.Result.Outcome == client.Applied {
 		op.InForce = switched == nil // only the last answer stands the hold down
 	}
@@ -154,9 +152,9 @@ func RequestOf(e client.Entry) (booking.Request, error) {
 			return *r, err
 		}
 	}
-	if e.Keeping != "" {
-		if encoded, err := opaque.DecodeString(e.Keeping); err != nil || !r.SetKeeping(encoded) {
-			return *r, errors.New("says something unreadable of keepers")
+	if e.Keeping != nil {
+		if r.Keeping, err = keepingOf(&e); err != nil {
+			return *r, fmt.Errorf("says something unreadable of keepers: %w", err)
 		}
 		r.InForce = r.InForce && r.Keeping.Act != booking.Answer
 	}

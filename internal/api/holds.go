@@ -9,6 +9,7 @@ import (
 	"unicode"
 
 	"emberline/client"
+	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/state"
 	"emberline/internal/trust"
@@ -138,10 +139,57 @@ func HoldEffectsAsSent(effects []state.Effect) (switched *client.SwitchHold, kee
 		case state.KeepHold:
 			in := state.ReadRow(e.Note)
 			for _, k := range in.Keepers(state.KeepersMax) {
-				by := authorAsSent(state.Author{Via: k.Key})
-				keepers = append(keepers, client.Keeper{Name: k.Name, Replica: by.Replica, ReplicaIssuer: by.ReplicaIssuer, Server: k.Server, Answered: k.Duty == state.HasAnswered})
+				keepers = append(keepers, keeperAsSent(k))
 			}
 		}
 	}
 	return switched, keepers
+}
+
+func keeperAsSent(k state.Keeper) client.Keeper {
+	by := authorAsSent(state.Author{Via: k.Key})
+	return client.Keeper{
+		Name: k.Name, Replica: by.Replica, ReplicaIssuer: by.ReplicaIssuer,
+		Server: k.Server, Back: k.Back, Answered: k.Duty == state.HasAnswered, Left: k.Duty == state.HasLeft,
+	}
+}
+
+// KeepingAsSent spells out what a write says of keepers, if anything.
+func KeepingAsSent(k *booking.Keeping) *client.Keeping {
+	if k == nil {
+		return nil
+	}
+	sent := &client.Keeping{Server: k.Server, Asked: k.Asked}
+	for _, named := range k.Named {
+		sent.Named = append(sent.Named, keeperAsSent(state.Keeper{Name: named.Name, Key: named.Key}))
+	}
+	for _, p := range k.After {
+		sent.After = append(sent.After, positionOf(bayou.Name{Stream: bayou.Stream(p.Stream), Seq: p.Seq}))
+	}
+	return sent
+}
+
+// keepingOf is the inverse of KeepingAsSent.
+func keepingOf(e *client.Entry) (*booking.Keeping, error) {
+	k := &booking.Keeping{Server: e.Keeping.Server, Asked: e.Keeping.Asked}
+	for act := booking.Join; act <= booking.Leave; act++ {
+		if op := e.Write.SwitchHold; op != nil && op.Act == act.String() {
+			k.Act = act
+		}
+	}
+	for _, named := range e.Keeping.Named {
+		by, err := authorOf(client.Author{Rights: trust.Crew.String(), Replica: named.Replica, ReplicaIssuer: named.ReplicaIssuer})
+		if err != nil {
+			return nil, err
+		}
+		k.Named = append(k.Named, state.Keeper{Name: named.Name, Key: by.Via})
+	}
+	for _, p := range e.Keeping.After {
+		name, err := NameOf(p)
+		if err != nil {
+			return nil, err
+		}
+		k.After = append(k.After, state.Position{Stream: uint64(name.Stream), Seq: name.Seq})
+	}
+	return k, nil
 }

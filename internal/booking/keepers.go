@@ -30,15 +30,17 @@ type Keeping struct {
 type Act uint8
 
 const (
-	// Join makes the author a keeper.
+	// Join makes the author a keeper. A server may join again, which gives the log its key and voids any answer on its way.
 	Join Act = iota + 1
 	// Call is a server's. Those whom it names, and all keepers that are no servers, must then answer.
 	Call
 	// Answer gives up the author's right to cover. A server's is also a Call.
 	Answer
+	// Leave takes an author that is being retired off the list.
+	Leave
 )
 
-func (a Act) String() string { return [...]string{"", "join", "call", "answer"}[a] }
+func (a Act) String() string { return [...]string{"", "join", "call", "answer", "leave"}[a] }
 
 // BacklogTipsMax bounds Keeping.After.
 const BacklogTipsMax = 256
@@ -52,18 +54,9 @@ func (k *Keeping) append(b []byte) []byte {
 }
 
 func (r *Request) readKeeping(in *state.RowReader) bool {
-	k := Keeping{Act: Act(in.Count(int(Answer))), Server: in.Count(1) == 1, Named: in.Keepers(state.KeepersNamedMax), Asked: in.Uint64(), After: in.Positions(nil, BacklogTipsMax)}
+	k := Keeping{Act: Act(in.Count(int(Leave))), Server: in.Count(1) == 1, Named: in.Keepers(state.KeepersNamedMax), Asked: in.Uint64(), After: in.Positions(nil, BacklogTipsMax)}
 	fits := r.Op == SwitchHold || r.Op == PutHold && k.Act == 0
 	return setIf(&r.Keeping, &k, in.Done() && fits && (k.Act != 0 || len(k.Named) > 0))
-}
-
-// Encode returns what SetKeeping takes.
-func (k *Keeping) Encode() []byte { return k.append(nil) }
-
-// SetKeeping gives a request an encoded Keeping, and reports whether that is sound.
-func (r *Request) SetKeeping(encoded []byte) bool {
-	in := state.ReadRow(string(encoded))
-	return r.readKeeping(&in)
 }
 
 // IsKeepersWrite reports whether a replica may sign a body without a token. A server's certificate may name a site.
@@ -77,9 +70,7 @@ func IsKeepersWrite(body string, server bool, site string) bool {
 
 // LiveKeepers returns those of a hold that have not been revoked. The others' writes are rejected anyway.
 func LiveKeepers(r state.Reader, h *state.Hold) []state.Keeper {
-	return slices.DeleteFunc(slices.Clone(h.Keepers), func(k state.Keeper) bool {
-		return k.Key != state.Credential{} && r.Bars(&state.Author{Via: k.Key}) != state.CauseNone
-	})
+	return slices.DeleteFunc(slices.Clone(h.Keepers), func(k state.Keeper) bool { return k.IsRevoked(r.Bars) })
 }
 
 // Servers returns the live keepers that are servers.
@@ -102,7 +93,7 @@ func nameKeepers(req *Request, res *state.Result, server bool, duty state.Duty) 
 func withDuty(keepers []state.Keeper, server bool, duty state.Duty) []state.Keeper {
 	keepers = slices.Clone(keepers)
 	for i := range keepers {
-		keepers[i].Server, keepers[i].Duty = server, duty
+		keepers[i].Server, keepers[i].Back, keepers[i].Duty = server, false, duty
 	}
 	return keepers
 }
@@ -119,14 +110,21 @@ func decideAct(r state.Reader, h *state.Hold, req *Request, res *state.Result) {
 	waits := func(p state.Position) bool { return r.Passed(p.Stream) < p.Seq }
 	var changed []state.Keeper
 	switch {
-	case k.Act == Join && own == nil && req.Site == h.Site && (k.Server || h.InForce):
+	case own != nil && own.Server && !k.Server: // it only has the server's name
+		res.Cause = state.CauseChanged
+		return
+	case k.Act == Join && (own == nil || own.Server) && req.Site == h.Site && (k.Server || h.InForce):
 		joined := state.Keeper{Name: req.By.Name, Key: req.By.Via, Server: k.Server}
 		if k.Server && h.InForce {
 			joined.Duty = state.MustAnswer
 		}
 		changed = append(changed, joined)
-	case k.Act == Call && own != nil && own.Server && own.Duty == state.MustAnswer:
-		changed = called(h, k.Named)
+	case k.Act == Call && own != nil && own.Server && own.Duty != state.Keeps:
+		if changed = called(h, k.Named); own.Duty == state.MustAnswer && len(Servers(r, h)) > 1 {
+			changed = append(changed, state.Keeper{Name: own.Name, Key: own.Key, Server: true, Back: true, Duty: own.Duty})
+		}
+	case k.Act == Leave && own != nil:
+		changed = withDuty([]state.Keeper{*own}, own.Server, state.HasLeft)
 	case k.Act == Answer && own != nil && own.Duty != state.Keeps && own.Since == k.Asked && !slices.ContainsFunc(k.After, waits):
 		if own.Server {
 			changed = called(h, k.Named)

@@ -31,7 +31,9 @@ func (n *Node) IsRevoked(key trust.KeyID) bool {
 }
 
 // Enrolled notes a key that has just been certified here.
-func (n *Node) Enrolled(h trust.Holder) { n.shell.Load().step(replica.Enrolled(keyOf(h))) }
+func (n *Node) Enrolled(h trust.Holder) {
+	n.shell.Load().step(replica.Enrolled{Key: keyOf(h), Site: h.Site})
+}
 
 // keyOf takes a holder whose chain has been checked, and whose role is therefore valid.
 func keyOf(h trust.Holder) auth.Key {

@@ -24,7 +24,7 @@ const retireCheckEvery = 200 * time.Millisecond
 // It refuses a folder that its mark shows to be old or empty, since the real one may hold more.
 // It also fails unless the voters have the commits in the folder.
 //
-// A voter then has itself removed from the commit group, and fails if that is refused.
+// A voter then has itself removed from the commit group, and fails if that is refused. Any other replica leaves the keepers of holds.
 func Retire(ctx context.Context, cfg Config) (left int, err error) {
 	if err := cfg.complete(); err != nil {
 		return 0, err
@@ -39,6 +39,7 @@ func Retire(ctx context.Context, cfg Config) (left int, err error) {
 	case len(names) == 0 && last == 0 && mark.Write.Seq == 0 && !cfg.isVoter():
 		return 0, nil
 	}
+	cfg.retiring = true
 	n, err := Start(cfg)
 	if err != nil {
 		return 0, err
@@ -59,10 +60,26 @@ func Retire(ctx context.Context, cfg Config) (left int, err error) {
 		}
 		n.shell.Load().look(func(r replica.Reporter) { left = max(uncommitted(r, names), r.Resending()) })
 	}
-	if err := n.shell.Load().expectPrimaryAt(ctx, last); err != nil || !cfg.isVoter() {
+	if err := n.shell.Load().expectPrimaryAt(ctx, last); err != nil {
 		return 0, err
 	}
+	if !cfg.isVoter() {
+		return 0, n.shell.Load().leaveHolds(ctx)
+	}
 	return 0, n.shell.Load().leaveGroup(ctx)
+}
+
+// leaveHolds fails unless the log is seen to take this replica off the keepers of every hold.
+func (sh *shell) leaveHolds(ctx context.Context) error {
+	var hold string
+	err := sh.poll(ctx, func(r replica.Reporter) (bool, error) {
+		hold = r.HoldToLeave()
+		return hold == "", nil
+	})
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("the hold %s would still wait for this replica; keep the folder, and try again with a link to the primary", hold)
+	}
+	return err
 }
 
 // expectPrimaryAt fails unless the primary is seen to have this replica's commits.

@@ -9,12 +9,13 @@ import (
 	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
 	"emberline/internal/release"
+	"emberline/internal/state"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
 
 // A census is a voter's list of every replica, as last heard of. It tells an administrator how the
-// fleet is, and who would stop after an upgrade. No result rests on it, only how long an urgent write waits.
+// fleet is, and who would stop after an upgrade. No result rests on it, only how long an urgent write waits, and whom a hold waits for.
 //
 // Voters don't link to laptops, so each replica with a link to a voter reports on its own site. It
 // reports only changes, and the voter takes a linked laptop to be heard whenever the reporter is.
@@ -136,7 +137,9 @@ func (c *census) tell(l *Link, now time.Duration) {
 	}
 	if !c.isVoter() {
 		for i := range reports {
-			abridge(&reports[i], c.Self.Site)
+			if abridge(&reports[i], c.Self.Site); !all {
+				reports[i].Key, reports[i].Issuer = state.KeyID{}, state.KeyID{}
+			}
 		}
 	}
 	if len(reports) > 0 {
@@ -166,7 +169,7 @@ func (c *census) look() {
 		linked[p.Name] = true
 		c.note(p.Name, wire.Report{
 			Name: p.Name, Site: p.Site, Role: p.Role, Release: l.build.Name, Level: l.build.Level,
-			Commit: s.Commit, Tentative: s.Waiting, Oldest: s.Oldest, Ago: ago, Linked: true,
+			Commit: s.Commit, Tentative: s.Waiting, Oldest: s.Oldest, Ago: ago, Linked: true, Key: l.key.ID, Issuer: l.key.Issuer,
 		})
 		for _, r := range l.census.linked {
 			r.Ago, linked[r.Name] = ago, true
@@ -197,6 +200,9 @@ func (c *census) hear(from *Link, reports wire.Census) {
 		for i := range reports {
 			r := &reports[i]
 			r.Site, r.Release = cmp.Or(r.Site, from.peer.Site), cmp.Or(r.Release, from.build.Name)
+			if from.key.Role != wire.Camp { // or a thief could have a hold wait for laptops that he has made up
+				r.Key, r.Issuer = state.KeyID{}, state.KeyID{}
+			}
 			if old := c.entries[r.Name]; r.Site != from.peer.Site && old.Level < r.Level {
 				r.Release, r.Level = old.Release, old.Level
 			}
@@ -240,8 +246,15 @@ const censusSlack = time.Second
 
 func (c *census) note(by string, r wire.Report) {
 	r.Linked = r.Linked && !c.isVoter() // voters tell each other everything anyway
-	latest := censusEntry{r, c.Wall().Add(-max(r.Ago, 0)), by, by}
 	old, known := c.entries[r.Name]
+	if r.Key == (state.KeyID{}) {
+		r.Key, r.Issuer = old.Key, old.Issuer
+	} else if known && old.Key == (state.KeyID{}) { // even an older report may have that
+		old.Key, old.Issuer = r.Key, r.Issuer
+		c.entries[r.Name] = old
+		c.news++
+	}
+	latest := censusEntry{r, c.Wall().Add(-max(r.Ago, 0)), by, by}
 	switch {
 	case r.Name == c.Self.Name, len(r.Name)+len(r.Site)+len(r.Release) > censusTextMax:
 		return
@@ -254,7 +267,7 @@ func (c *census) note(by string, r wire.Report) {
 	default:
 		c.shares[by]++
 	}
-	if !known || old.Site != r.Site || old.Release != r.Release || old.Level != r.Level || old.Linked != r.Linked {
+	if !known || old.Site != r.Site || old.Release != r.Release || old.Level != r.Level || old.Linked != r.Linked || old.Key != r.Key {
 		c.news++
 	}
 	if old.Commit != r.Commit || old.Tentative != r.Tentative || old.Oldest != r.Oldest {
@@ -276,6 +289,10 @@ func (c *census) prune() {
 	for _, e := range c.entries {
 		c.shares[e.By]++
 	}
+}
+
+func credentialIn(r wire.Report) state.Credential {
+	return state.Credential{ID: r.Key, Issuer: r.Issuer}
 }
 
 // reports returns the entries by name.

@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/state"
@@ -18,18 +20,26 @@ import (
 //
 //   - A replica covers only while the log lists it as a keeper that has not answered, or while such a server lends it the hold.
 //   - A server saves a laptop's name before it lends, and calls on it by a write before it answers itself.
+//   - A server that can't be sure of those names calls on every laptop that it knows.
 //   - A replica answers by a write, once it has stopped covering and all that it then held has committed.
 //
 // standdown.go makes those writes. Package booking has their rules.
 type keeper struct {
 	*reliance
 	members *membership
+	census  *census
 
 	book    keeperBook
 	savedAt store.Mark     // of the tail, once that has the book
 	saved   []state.Keeper // the borrowers that are on disk
 	loan    string         // as in wire.Status
 	laptops wire.Census    // of its site, as a voter has named them
+
+	// watchedFrom is the commit from which this run has seen all borrowers for itself, or zero. What a book says of
+	// the time before proves nothing, since the whole machine may have been put back to a copy.
+	watchedFrom uint64
+	presumed    map[uint64]int    // by the Since of an ask: how many doubts about the book it has met; see doubts
+	enrolled    map[string]string // by site: the last server that was enrolled here in this run
 
 	backlog  []bayou.Name  // what must commit before the next step of a return
 	backAt   time.Duration // since when it has been in touch
@@ -91,7 +101,7 @@ func (k *keeper) entry(h *state.Hold) *state.Keeper {
 // keeps reports whether a committed hold can't be stood down without an answer that this replica has yet to give.
 func (k *keeper) keeps(h *state.Hold) bool {
 	e := k.entry(h)
-	if e == nil || k.isVoter() || k.closing || k.book.From == 0 || uint64(k.db.head()) < k.book.Answered {
+	if e == nil || k.isVoter() || k.Retiring || k.closing || k.book.From == 0 || uint64(k.db.head()) < k.book.Answered {
 		return false
 	}
 	return e.Duty == state.Keeps || e.Duty == state.MustAnswer && e.Since > k.book.Answered
@@ -139,6 +149,9 @@ func (k *keeper) tick(horizon bayou.CSN, oldFolder bool) {
 	case k.inTouch() && uint64(horizon) < k.book.Answered && k.db.head() == horizon && k.Now()-k.backAt >= cutOffAfter:
 		k.beginBook(horizon) // those commits were given up
 	}
+	if k.watchedFrom == 0 && k.knowsHorizon() && !k.reliesUnheard() {
+		k.watchedFrom = max(k.latest(horizon), 1)
+	}
 	if k.isServer() && k.current() {
 		k.lend()
 	}
@@ -152,11 +165,16 @@ func (k *keeper) knowsHorizon() bool {
 
 // beginBook takes every ask so far to have been answered.
 func (k *keeper) beginBook(horizon bayou.CSN) {
+	k.book.From, k.book.Answered = max(k.latest(horizon), 1), k.latest(horizon)
+	k.save()
+}
+
+// latest returns the highest commit that the replica has word of.
+func (k *keeper) latest(horizon bayou.CSN) uint64 {
 	if b := k.router.Beacon(); b != nil {
 		horizon = max(horizon, b.Commit)
 	}
-	k.book.From, k.book.Answered = max(uint64(horizon), 1), uint64(horizon)
-	k.save()
+	return uint64(horizon)
 }
 
 // lend finds the holds that a server relies on just now, and notes who may hear of that.
@@ -235,12 +253,38 @@ func (k *keeper) nameServer(r *booking.Request) {
 		return
 	}
 	var servers []state.Keeper
-	for _, key := range k.members.keys {
-		if key.Role == wire.Camp && k.members.dir.SiteOf(key.Name) == r.Hold.Site && !k.db.revocations.Barred().Revoked(key) {
-			servers = append(servers, state.Keeper{Name: key.Name, Key: key.Credential})
+	for _, m := range k.members.dir.All() {
+		if m.Role == wire.Camp && m.Site == r.Hold.Site {
+			servers = append(servers, state.Keeper{Name: m.Name, Key: k.keyOf(m.Name, credentialIn(k.census.entries[m.Name].Report))})
 		}
 	}
-	if len(servers) == 1 {
+	revoked := func(s state.Keeper) bool { return k.db.revocations.Barred().Revoked(auth.Key{Credential: s.Key}) }
+	if name := k.enrolled[r.Hold.Site]; name != "" && !slices.ContainsFunc(servers, func(s state.Keeper) bool { return !revoked(s) }) {
+		servers = []state.Keeper{{Name: name, Key: k.keyOf(name, state.Credential{})}}
+	}
+	if servers = slices.DeleteFunc(servers, revoked); len(servers) == 1 {
 		r.Keeping = &booking.Keeping{Named: servers}
 	}
+}
+
+// noteEnrolled is for a server that may not have linked to anybody yet when its site gets a hold.
+func (k *keeper) noteEnrolled(e Enrolled) {
+	if k.enrolled == nil {
+		k.enrolled = map[string]string{}
+	}
+	if e.Key.Role == wire.Camp {
+		k.enrolled[e.Site] = e.Key.Name
+	}
+}
+
+// keyOf returns the latest key of a name, or zero. One that another has told of is the latest, unless this replica has met it too.
+func (k *keeper) keyOf(name string, told state.Credential) (key state.Credential) {
+	for _, met := range k.members.keys {
+		if met.Name == name {
+			if key = met.Credential; key == told {
+				told = state.Credential{}
+			}
+		}
+	}
+	return cmp.Or(told, key)
 }

@@ -35,9 +35,12 @@ func newHeldCampAt(t *testing.T, members string, level release.Level) *heldCamp 
 	return c
 }
 
+var holdForRidge = booking.Request{Op: booking.PutHold, Hold: &state.HoldTerms{
+	ID: "ridge", Site: "ridge", Resources: []string{"T-14"}, Window: state.Window{Start: heldFrom, End: heldFrom + 1000},
+}}
+
 func (c *heldCamp) putHold() {
-	hq, terms := c.machine("hq"), state.HoldTerms{ID: "ridge", Site: "ridge", Resources: []string{"T-14"}, Window: state.Window{Start: heldFrom, End: heldFrom + 1000}}
-	hq.submit(new(Session), Submission{ID: fmt.Sprint("put:", int(c.now)), Body: byAdmin(booking.Request{Op: booking.PutHold, Hold: &terms})})
+	c.atOffice(fmt.Sprint("put:", int(c.now)), holdForRidge)
 	c.run(10 * time.Second)
 }
 
@@ -109,7 +112,7 @@ func TestAHoldWaitsForALaptopThatWasShutWithACoveredBooking(t *testing.T) {
 			c.expectAwaited("post", "e41")
 
 			c.link(false, longDark)
-			c.book("h7", fate != "is wiped") // a wiped server can't know that it has not answered
+			c.book("h7", true)
 			c.machine("e41").withheld = nil
 			c.start(c.machine("e41"))
 			c.link(true, longLight)
@@ -178,10 +181,13 @@ func TestTheSilenceOfEitherServerPutsAHoldInForce(t *testing.T) {
 	c := newHeldCamp(t, ridge+"second camp ridge\n")
 	c.crash(c.machine("second"))
 	c.run(2 * longLight)
-	c.expectAwaited("second")
+	c.expectAwaited("post", "second")
 	c.link(false, longDark)
-	c.book("post", false) // it has answered
-	c.book("e41", false)
+	c.book("post", true)
+	c.book("e41", true)
+	c.start(c.machine("second"))
+	c.link(true, 2*longLight)
+	c.expectAwaited()
 }
 
 func TestAServerThatHasAnsweredCoversNothingEvenAfterARestart(t *testing.T) {

@@ -40,6 +40,9 @@ func (k *keeper) writes() []booking.Request {
 	if len(asks) == 0 || k.dark() {
 		k.closing, k.round = false, 0
 	}
+	if len(asks) == 0 {
+		k.presumed = nil
+	}
 	if !k.inTouch() {
 		k.backAt, k.backlog = k.Now(), owedLog{log, k.Self.Site}.Tips()
 		return nil
@@ -48,7 +51,10 @@ func (k *keeper) writes() []booking.Request {
 		return nil
 	}
 	k.forgetBorrowers(asks)
-	writes := k.joins()
+	writes := k.changesOfList()
+	asks = slices.DeleteFunc(asks, func(ask wire.Asked) bool { // it is about to be asked anew, or no more
+		return slices.ContainsFunc(writes, func(r booking.Request) bool { return r.Hold.ID == ask.Hold })
+	})
 	if len(asks) > 0 && k.close(asks) {
 		for _, ask := range asks {
 			if r, due := k.respond(ask); due {
@@ -66,13 +72,13 @@ func (k *keeper) isIn() bool { return len(k.backlog) == 0 || k.db.space != Plent
 // since its link may fail again. What is covered meanwhile makes a second, short backlog.
 func (k *keeper) close(asks []wire.Asked) bool {
 	if !k.closing {
-		if k.Self.Role != wire.Laptop && (!k.isIn() || k.Now()-k.backAt < steadyAfter) {
+		if k.Self.Role != wire.Laptop && (!k.isIn() || k.Now()-k.backAt < steadyAfter && !k.Retiring) {
 			return false
 		}
 		k.closing, k.closedAt, k.loan = true, uint64(k.db.head()), ""
-		k.presumeBorrowers(asks)
 	}
 	for _, ask := range asks {
+		k.presumeBorrowers(ask)
 		if ask.Since > k.round {
 			k.round, k.backlog = ask.Since, owedLog{k.db.log, k.Self.Site}.Tips()
 		}
@@ -80,27 +86,49 @@ func (k *keeper) close(asks []wire.Asked) bool {
 	return true
 }
 
-// presumeBorrowers is for a server whose book begins after a hold came into force. Any laptop of the site may have borrowed that.
-func (k *keeper) presumeBorrowers(asks []wire.Asked) {
-	older := func(ask wire.Asked) bool {
-		h := k.db.log.Tables().Hold(ask.Hold)
-		return ask.Since <= k.book.From || h != nil && h.InForce && h.Engaged <= k.book.From
+// doubts counts the reasons why the book may lack some who have borrowed a hold: this run began after that came into
+// force, or another server that may have lent it was revoked before it had answered.
+func (k *keeper) doubts(ask wire.Asked) (count int) {
+	tables, began := k.db.log.Tables(), ask.Since
+	if h := tables.Hold(ask.Hold); h != nil && h.InForce && h.Version == ask.Version {
+		began = h.Engaged
+		for _, o := range h.Keepers {
+			if o.Server && o.Duty != state.HasAnswered && o.IsRevoked(tables.Bars) {
+				count++
+			}
+		}
 	}
-	if !k.isServer() || !slices.ContainsFunc(asks, older) {
+	if k.watchedFrom == 0 || began <= max(k.watchedFrom, k.book.From) {
+		count++
+	}
+	return count
+}
+
+// presumeBorrowers has a server take every laptop of its site for one, once for each doubt. It names only proven keys,
+// so a revocation ends the wait for any of them.
+func (k *keeper) presumeBorrowers(ask wire.Asked) {
+	doubts := k.doubts(ask)
+	if !k.isServer() || !k.hasKeepers() || doubts <= k.presumed[ask.Since] {
 		return
 	}
-	laptops := k.laptops
-	for _, m := range append(k.members.dir.All(), k.members.dir.Rumours()...) {
-		if m.Site == k.Self.Site && m.Role == wire.Laptop {
+	if k.presumed == nil {
+		k.presumed = map[uint64]int{}
+	}
+	k.presumed[ask.Since], k.closedAt = doubts, uint64(k.db.head())
+	laptops := slices.Clone(k.laptops)
+	for _, m := range k.members.dir.All() {
+		if m.Site == k.Self.Site && m.Role == wire.Laptop && !slices.ContainsFunc(k.laptops, func(r wire.Report) bool { return r.Name == m.Name }) {
 			laptops = append(laptops, wire.Report{Name: m.Name})
 		}
 	}
 	for _, m := range laptops {
-		noted := slices.ContainsFunc(k.book.Borrowers, func(b state.Keeper) bool { return b.Name == m.Name })
-		if l := k.links.named(m.Name, k.members.roster); !noted && (l == nil || l.knowsKeepers()) {
-			k.book.Borrowers = append(k.book.Borrowers, state.Keeper{Name: m.Name})
+		key, l := k.keyOf(m.Name, credentialIn(m)), k.links.named(m.Name, k.members.roster)
+		noted := slices.ContainsFunc(k.book.Borrowers, func(b state.Keeper) bool { return b.Key == key })
+		if !noted && key != (state.Credential{}) && !k.db.log.Tables().ShutsOut(key) && (l == nil || l.knowsKeepers()) {
+			k.book.Borrowers = append(k.book.Borrowers, state.Keeper{Name: m.Name, Key: key})
 		}
 	}
+	k.save()
 }
 
 // uncalled returns the borrowers that have not been asked since this server stopped lending. The hold may be nil.
@@ -117,14 +145,16 @@ func (k *keeper) uncalled(h *state.Hold) []state.Keeper {
 // forgetBorrowers leaves them to the log, once that has them for every hold that they may have borrowed.
 func (k *keeper) forgetBorrowers(asks []wire.Asked) {
 	open := func(ask wire.Asked) bool { return !k.closing || len(k.uncalled(k.db.log.Tables().Hold(ask.Hold))) > 0 }
-	if len(k.book.Borrowers) > 0 && k.loan == "" && k.db.space == Plenty && !k.reliesUnheard() && !slices.ContainsFunc(asks, open) {
+	unjoined := func(h *state.Hold) bool { return h.Site == k.Self.Site && h.InForce && !h.Always && k.entry(h) == nil } // as when the level has just been raised
+	if len(k.book.Borrowers) > 0 && k.loan == "" && k.db.space == Plenty && !k.reliesUnheard() &&
+		!slices.ContainsFunc(asks, open) && !slices.ContainsFunc(k.db.log.Tables().Holds(), unjoined) {
 		k.book.Borrowers, k.saved = nil, nil
 		k.save()
 	}
 }
 
 // respond returns the next write toward standing a hold down, if one is due. A server answers last of its camp,
-// so that it can go on covering in later outages while a laptop is missing.
+// so that it can go on covering in later outages while a laptop or another server is missing.
 func (k *keeper) respond(ask wire.Asked) (r booking.Request, due bool) {
 	tables := k.db.log.Tables()
 	r = k.act(booking.Answer, ask.Hold, ask.Version)
@@ -134,13 +164,17 @@ func (k *keeper) respond(ask wire.Asked) (r booking.Request, due bool) {
 			r.Keeping.After = append(r.Keeping.After, state.Position{Stream: uint64(n.Stream), Seq: n.Seq})
 		}
 	} else if h := tables.Hold(ask.Hold); k.isServer() && k.hasKeepers() && k.entry(h).Server {
-		laptops := slices.DeleteFunc(booking.Awaited(tables, h), func(o state.Keeper) bool { return o.Server })
-		if uncalled := k.uncalled(h); len(uncalled) > 0 || slices.ContainsFunc(laptops, func(o state.Keeper) bool { return o.Duty == state.Keeps }) {
+		own := k.entry(h)
+		others := slices.DeleteFunc(booking.Awaited(tables, h), func(o state.Keeper) bool { return o == *own })
+		needsCall := func(o state.Keeper) bool {
+			return o.Duty == state.Keeps || o.Server && own.Duty == state.MustAnswer && !own.Back
+		}
+		if uncalled := k.uncalled(h); len(uncalled) > 0 || slices.ContainsFunc(others, needsCall) {
 			r = k.act(booking.Call, h.ID, h.Version)
 			r.Keeping.Named = uncalled[:min(len(uncalled), state.KeepersNamedMax)]
 			return r, true
-		} else if len(laptops) > 0 {
-			return r, false
+		} else if slices.ContainsFunc(others, func(o state.Keeper) bool { return !o.Back }) {
+			return k.act(booking.Leave, h.ID, h.Version), k.Retiring && k.isIn()
 		}
 	}
 	if !k.isIn() || len(r.Keeping.Named) > state.KeepersNamedMax || len(r.Keeping.After) > booking.BacklogTipsMax {
@@ -169,19 +203,42 @@ func switchOf(hold, version string, inForce bool) booking.Request {
 	return booking.Request{Op: booking.SwitchHold, Hold: &state.HoldTerms{ID: hold}, IfVersion: version, InForce: inForce}
 }
 
-// joins returns a write for each hold of the site that this replica should keep, and doesn't.
-func (k *keeper) joins() (writes []booking.Request) {
+// changesOfList returns a write for each hold that this replica should keep and doesn't, or the other way round.
+func (k *keeper) changesOfList() (writes []booking.Request) {
 	if k.isVoter() || !k.hasKeepers() || !k.current() || uint64(k.db.head()) < k.book.From {
 		return nil
 	}
 	for _, h := range k.db.log.Tables().Holds() {
-		if h.Site == k.Self.Site && !h.Always && k.entry(h) == nil && k.shouldKeep(h) {
-			r := k.act(booking.Join, h.ID, h.Version)
-			r.InForce = h.InForce
-			writes = append(writes, r)
+		act := booking.Join
+		switch e := k.entry(h); {
+		case k.Retiring:
+			if act = booking.Leave; e == nil || e.Duty == state.MustAnswer || k.reliesUnheard() {
+				continue
+			}
+		case h.Site != k.Self.Site || h.Always, e == nil && !k.shouldKeep(h), e != nil && !k.shouldRejoin(e):
+			continue
 		}
+		r := k.act(act, h.ID, h.Version)
+		r.InForce = h.InForce
+		writes = append(writes, r)
 	}
 	return writes
+}
+
+// shouldRejoin is for a server whose key the log lacks, or that can't cover since it may have answered before its book began.
+func (k *keeper) shouldRejoin(e *state.Keeper) bool {
+	return e.Server && k.isServer() && (e.Key == state.Credential{} || e.Duty == state.MustAnswer && e.Since <= k.book.From)
+}
+
+// HoldToLeave returns a hold that a replica which is being retired has yet to leave, or "". One that can't follow the log leaves none.
+func (r Reporter) HoldToLeave() string {
+	k := r.steward.keeper
+	for _, h := range k.db.log.Tables().Holds() {
+		if k.hasKeepers() && k.db.space == Plenty && k.db.knowsRules() && k.entry(h) != nil {
+			return h.ID
+		}
+	}
+	return ""
 }
 
 // shouldKeep keeps a spare out that is only being set up, since the hold would wait for it once it is on its shelf.
@@ -192,7 +249,7 @@ func (k *keeper) shouldKeep(h *state.Hold) bool {
 		return unkept && h.InForce && !k.hasMember(h.Site, wire.Camp) && !k.hasMember(h.Site, wire.Voter)
 	}
 	serves := func(l *Link) bool { return l.mayBorrow() && l.peer.IsLaptop() }
-	return unkept || !h.InForce && (k.book.From < h.Opened || k.links.find(serves) != nil)
+	return unkept || !h.InForce && k.book.From < h.Opened || k.links.find(serves) != nil
 }
 
 func (k *keeper) hasMember(site string, role wire.Role) bool {

@@ -28,7 +28,10 @@ type (
 	Space uint8
 
 	// Enrolled is a key that has just been certified at this replica.
-	Enrolled auth.Key
+	Enrolled struct {
+		Key  auth.Key
+		Site string
+	}
 
 	// Opened is a new connection. It fails with ErrRevoked or ErrUnwanted if it is to be no link.
 	Opened struct{ Link *Link }

@@ -133,7 +133,7 @@ func (v *view) changeHold(c *change, e *Effect) {
 	if h.InForce, h.Engaged = e.InForce, 0; h.InForce {
 		h.Engaged = here
 	}
-	h.switchKeepers(here)
+	h.switchKeepers(here, v.Bars)
 	_, overlaid := v.rows.(*Overlay)
 	h.Version, h.Tentative, h.Early = strings.Clone(c.id), v.tentative, overlaid && !v.tentative
 	v.setHold(&h, e.Kind == PutHold)

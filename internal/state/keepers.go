@@ -7,11 +7,12 @@ import (
 )
 
 // A Keeper is a replica that may give covers under a hold, and so must answer before that is stood down.
-// A server stays one until the hold is put again. Any other stays one until it is stood down.
+// A server stays one until it leaves or is revoked, or the hold is put again. Any other stays one until it is stood down.
 type Keeper struct {
 	Name   string
-	Key    Credential // zero if whoever named it knew only its name
+	Key    Credential // zero for a server that was known only by its name, until that joins
 	Server bool       // it speaks for its site, and may rely on the hold while that looks dormant
+	Back   bool       // a server has called since it was asked, so the site's other servers need not hold on
 	Duty   Duty
 	Since  uint64 // the Place of the write that named it, or that asked it last
 }
@@ -23,6 +24,7 @@ const (
 	Keeps Duty = iota
 	MustAnswer
 	HasAnswered
+	HasLeft // only in an effect, which takes the keeper off the list
 )
 
 // KeepHold adds keepers to a hold, or changes their duties. It uses Of, and Note for what AppendKeepers writes.
@@ -42,21 +44,26 @@ func (k *Keeper) Is(name string, key Credential) bool {
 	return k.Key == key
 }
 
-// Keeper returns the one that stands for a replica, or nil. If it is listed by its name and by its key, one that has yet to answer comes first.
-func (h *Hold) Keeper(name string, key Credential) (found *Keeper) {
+// IsRevoked takes a Reader's Bars.
+func (k *Keeper) IsRevoked(bars func(*Author) Cause) bool {
+	return k.Key != Credential{} && bars(&Author{Via: k.Key}) != CauseNone
+}
+
+// Keeper returns the one that stands for a replica, or nil.
+func (h *Hold) Keeper(name string, key Credential) *Keeper {
 	for i := range h.Keepers {
-		if k := &h.Keepers[i]; k.Is(name, key) && (found == nil || found.Duty == HasAnswered) {
-			found = k
+		if k := &h.Keepers[i]; k.Is(name, key) {
+			return k
 		}
 	}
-	return found
+	return nil
 }
 
 // AppendKeepers appends all their fields but Since.
 func AppendKeepers(b []byte, keepers []Keeper) []byte {
 	b = binary.AppendUvarint(b, uint64(len(keepers)))
 	for _, k := range keepers {
-		b = append(appendFlag(AppendAuthor(b, &Author{Name: k.Name, Via: k.Key}), k.Server), byte(k.Duty))
+		b = append(appendFlag(appendFlag(AppendAuthor(b, &Author{Name: k.Name, Via: k.Key}), k.Server), k.Back), byte(k.Duty))
 	}
 	return b
 }
@@ -66,7 +73,7 @@ func (in *RowReader) Keepers(most int) (keepers []Keeper) {
 	for range in.Count(most) {
 		var a Author
 		in.Author(&a)
-		keepers = append(keepers, Keeper{Name: strings.Clone(a.Name), Key: a.Via, Server: in.Count(1) == 1, Duty: Duty(in.Count(int(HasAnswered)))})
+		keepers = append(keepers, Keeper{Name: strings.Clone(a.Name), Key: a.Via, Server: in.Count(1) == 1, Back: in.Count(1) == 1, Duty: Duty(in.Count(int(HasLeft)))})
 	}
 	return keepers
 }
@@ -80,22 +87,23 @@ func (h *Hold) setKeepers(e *Effect, here uint64) {
 		switch old := h.Keeper(k.Name, k.Key); {
 		case old == nil:
 			h.Keepers = append(h.Keepers, k)
-		case k.Duty == HasAnswered:
-			old.Duty = k.Duty
+		case k.Duty == HasAnswered, k.Duty == HasLeft, k.Back:
+			old.Duty, old.Back = k.Duty, k.Back
 		default:
 			*old = k
 		}
 	}
+	h.Keepers = slices.DeleteFunc(h.Keepers, func(k Keeper) bool { return k.Duty == HasLeft })
 }
 
-// switchKeepers leaves a copy of a hold that has just been switched with its servers, which must answer if it is in force.
-func (h *Hold) switchKeepers(here uint64) {
+// switchKeepers leaves a copy of a hold that has just been switched with its unrevoked servers, which must answer if it is in force.
+func (h *Hold) switchKeepers(here uint64, bars func(*Author) Cause) {
 	var servers []Keeper
 	for _, k := range h.Keepers {
-		if !k.Server {
+		if !k.Server || k.IsRevoked(bars) {
 			continue
 		}
-		k.Duty, k.Since = Keeps, here
+		k.Duty, k.Back, k.Since = Keeps, false, here
 		if h.InForce {
 			k.Duty = MustAnswer
 		}

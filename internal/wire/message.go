@@ -209,6 +209,9 @@ type Report struct {
 	Oldest    int64         `cbor:"9,keyasint,omitempty"` // as in Status
 	// Linked says that the sender hears from the replica all the time, and will tell when that ends.
 	Linked bool `cbor:"10,keyasint,omitempty"`
+	// Key and Issuer are the replica's credential, as a server or a voter has seen it proved. Without them the last stand.
+	Key    [8]byte `cbor:"11,keyasint,omitzero"`
+	Issuer [8]byte `cbor:"12,keyasint,omitzero"`
 }
 
 // Hashes asks another voter for the hashes of some commits' requests, or gives them.

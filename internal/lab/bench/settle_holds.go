@@ -67,14 +67,8 @@ func (s *absenceRun) planHolds(ctx context.Context) error {
 			sender.requests.Name += ".by=lab" // no other ids are covered
 		}
 	}
-	if err := s.send(ctx, s.voters()[0].senders[0], historyPhase, bundle{writes: puts}, nil, time.Minute); err != nil {
-		return err
-	}
-	return sleep(ctx, keepersJoinIn)
+	return s.send(ctx, s.voters()[0].senders[0], historyPhase, bundle{writes: puts}, nil, time.Minute)
 }
-
-// keepersJoinIn is the time that a camp's server is given to join a new hold. A camp that is cut off sooner may give no covers.
-const keepersJoinIn = 5 * time.Second
 
 // awaitHolds lets the first minute of the cut pass. It stands for 36 hours, of which that is nothing.
 func (s *absenceRun) awaitHolds(ctx context.Context) error {

@@ -18,7 +18,7 @@ type hold struct {
 	version         string
 	opened, engaged uint64   // commits
 	yields          []string // bookings that have diverted from it
-	keepers         []client.Keeper
+	keepers         []keeper
 }
 
 func (h *hold) meets(s slot) bool { return h.overlaps(s.window) && h.resources[s.resource] }
@@ -80,58 +80,42 @@ func (m *Model) putHold(e *client.Entry) verdict {
 		return rejected()
 	default:
 		m.holds[op.ID] = h
-		h.noteKeepers(e.Keepers)
+		if e.Keeping != nil && !h.always {
+			m.enlist(h, e.Keeping.Named, true, h.inForce)
+		}
 	}
 	m.noteEdit(about, e, termsPart)
 	return verdict{outcome: client.Applied}
 }
 
-func (h *hold) noteKeepers(changed []client.Keeper) {
-	for _, k := range changed {
-		h.keepers = append(slices.DeleteFunc(h.keepers, func(o client.Keeper) bool { return standsFor(o, k.Name, k.Replica) }), k)
-	}
-}
-
-func standsFor(k client.Keeper, name, key string) bool {
-	return k.Replica == key && key != "" || k.Name == name && (k.Replica == "" || key == "")
-}
-
-// mayAct reports whether a keeper's write may be applied. The hold is stood down by the last answer that it waits for, and by no other write.
-func (m *Model) mayAct(h *hold, e *client.Entry) bool {
-	op, by := e.Write.SwitchHold, authorOf(e)
-	own := func(k client.Keeper) bool { return standsFor(k, by.Name, by.Replica) }
-	awaited := func(k client.Keeper) bool {
-		return !own(k) && !k.Answered && !m.isRevoked(client.Author{Replica: k.Replica, ReplicaIssuer: k.ReplicaIssuer})
-	}
-	if slices.ContainsFunc(h.keepers, own) == (op.Act == "join") {
-		return false
-	}
-	return op.InForce == h.inForce || op.Act == "answer" && h.inForce && !slices.ContainsFunc(h.keepers, awaited)
-}
-
-// switchHold doesn't check the version of a write that names none, as in /v1/results. A keeper's write may be
-// rejected for what the log doesn't show, such as the call that it answers.
+// switchHold doesn't check the version of a write that names none, as in /v1/results.
 func (m *Model) switchHold(e *client.Entry) verdict {
-	id, op := e.Write.ID, e.Write.SwitchHold
+	op := e.Write.SwitchHold
 	h := m.holds[op.ID]
-	if h == nil || h.always || op.IfVersion != "" && op.IfVersion != h.version ||
-		op.Act == "" && h.inForce == op.InForce || op.Act != "" && (e.Result.Outcome == client.Rejected || !m.mayAct(h, e)) {
+	switch {
+	case h == nil || h.always || op.IfVersion != "" && op.IfVersion != h.version, op.Act == "" && h.inForce == op.InForce:
 		return rejected(client.Changed)
+	case op.Act != "":
+		return m.act(h, e)
 	}
-	defer h.noteKeepers(e.Keepers)
-	if h.inForce == op.InForce {
-		return verdict{outcome: client.Applied}
+	if m.flip(h, e); h.inForce && e.Keeping != nil {
+		m.enlist(h, e.Keeping.Named, false, false)
 	}
-	h.keepers = slices.DeleteFunc(h.keepers, func(k client.Keeper) bool { return !k.Server })
-	for i := range h.keepers {
-		h.keepers[i].Answered = false
-	}
-	if h.version, h.inForce = id, op.InForce; h.inForce {
+	return verdict{outcome: client.Applied}
+}
+
+// flip puts a dormant hold in force, or stands one down.
+func (m *Model) flip(h *hold, e *client.Entry) {
+	if h.version, h.inForce = e.Write.ID, !h.inForce; h.inForce {
 		h.engaged = m.commit
 	} else {
 		h.opened, h.engaged, h.yields = m.commit, 0, nil
 	}
-	return verdict{outcome: client.Applied}
+	h.keepers = slices.DeleteFunc(h.keepers, func(k keeper) bool { return !k.Server || m.isLost(k) })
+	for i := range h.keepers {
+		k := &h.keepers[i]
+		k.asked, k.since, k.Back, k.Answered = h.inForce, m.commit, false, false
+	}
 }
 
 // setAside releases the bookings that a book may divert, and returns what they had.

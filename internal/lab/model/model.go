@@ -43,25 +43,27 @@ type Model struct {
 	wants     map[ownedRequest]want
 	undoWants []func()
 
-	open     minute // the time before has been archived
-	archived uint64 // by this commit
+	passed   map[string]uint64 // the last seq of each stream
+	open     minute            // the time before has been archived
+	archived uint64            // by this commit
 
 	queries *cel.Env // for the conditions of plans
 
 	// These are of the write at hand.
-	commit        uint64
-	asker         asker
-	spared        map[string][]slot // by the id of each of its edits; see spares
-	late          minute            // from which its edits count, if they are late
-	touched       []touch
-	outdated      []string // the marks that may count for nothing
-	steps         []client.Entry
-	outdatedSteps map[string]bool // those whose if_version fails on the state before their plan
-	failed        int
-	inOwnHold     bool // a failure is being sought as if the plan could enter its site's holds
-	trial         *trial
-	tried         *client.Write // the write or the step that was tried last
-	found         booking       // as that has found its booking
+	commit         uint64
+	asker          asker
+	spared         map[string][]slot // by the id of each of its edits; see spares
+	late           minute            // from which its edits count, if they are late
+	touched        []touch
+	changedKeepers []client.Keeper
+	outdated       []string // the marks that may count for nothing
+	steps          []client.Entry
+	outdatedSteps  map[string]bool // those whose if_version fails on the state before their plan
+	failed         int
+	inOwnHold      bool // a failure is being sought as if the plan could enter its site's holds
+	trial          *trial
+	tried          *client.Write // the write or the step that was tried last
+	found          booking       // as that has found its booking
 }
 
 // A record is what is known under an id.
@@ -94,6 +96,7 @@ type record struct {
 func New() *Model {
 	return &Model{
 		fleet:     newFleet(),
+		passed:    map[string]uint64{},
 		calendars: map[string]*calendar{},
 		records:   map[string]*record{},
 		edits:     map[subject][]edit{},
@@ -131,7 +134,8 @@ func caughtUp(outcome client.Outcome, b *record) verdict {
 // It keeps the write, which must not change.
 func (m *Model) Commit(e client.Entry) error {
 	recorded, granted := e.Result, slotsOf(e.Result.Slots)
-	if m.steps = nil; recorded.Outcome == client.Declined {
+	defer func() { m.passed[e.Stream] = max(m.passed[e.Stream], e.Seq) }()
+	if m.steps, m.changedKeepers = nil, nil; recorded.Outcome == client.Declined {
 		return m.decline(&e)
 	}
 	id := e.Write.ID
@@ -173,7 +177,7 @@ func (m *Model) Commit(e client.Entry) error {
 		return fmt.Errorf("%s at commit %d was shown %+v and has %v with the breach %q, but the log shows only %q",
 			id, recorded.Commit, e.Shown, granted, recorded.Breach, breaches)
 	}
-	return nil
+	return m.checkKeepers(&e)
 }
 
 func (v verdict) explains(cause client.Cause) bool {

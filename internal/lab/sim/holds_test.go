@@ -25,10 +25,6 @@ func TestPartsOfACampTakeTheSameCoveredSlot(t *testing.T) {
 				f.requests.sites = []string{camp.name}
 				f.submit(f.voters()[0], client.Write{ID: "office:1", PutResource: f.requests.place(resource, true)}, client.Write{ID: "office:2", PutHold: &hold})
 				f.drain()
-				f.until("the camp to be able to rely on its hold", 5*time.Second, func() bool {
-					h := camp.server.process.log().Tables().Hold(hold.ID)
-					return h.Always || len(h.Keepers) > 0
-				})
 
 				camp.cut(forever)
 				f.run(2 * time.Minute)

@@ -27,7 +27,7 @@ func (e *entry) forModel(sent authored, result *state.Result) client.Entry {
 		}
 	}
 	switched, keepers := api.HoldEffectsAsSent(result.Effects)
-	if out.Keepers = keepers; request.Keeping != nil && request.Keeping.Act == booking.Answer {
+	if out.Keepers, out.Keeping = keepers, api.KeepingAsSent(request.Keeping); request.Keeping != nil && request.Keeping.Act == booking.Answer {
 		out.Write.SwitchHold.InForce = switched == nil
 	}
 	if request.Made != 0 {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"runtime/debug"
@@ -9,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"emberline/internal/knownbug"
 	"emberline/internal/long"
 	"emberline/internal/state"
 )
@@ -286,28 +284,10 @@ func TestSeedsWithSquattersAndAllOtherOptions(t *testing.T) {
 				failures = append(failures, Sweep(seed, 1, opts).Failures...)
 			}
 		}
-		if failures = append(failures, Sweep(1, count, opts).Failures...); !named && !light() {
-			failures = expectInventedKeepers(t, failures, 3)
-		}
-		for _, r := range failures {
+		for _, r := range append(failures, Sweep(1, count, opts).Failures...) {
 			t.Errorf("%s\nfor a trace: emberlab sim --holds --thief --owners --seasons --squatters --named=%t --from %d --seeds 1", r.Violation, named, r.Seed)
 		}
 	}
-}
-
-// expectInventedKeepers returns the failures other than that of one seed, in which a hold waits for laptops that the thief has made up.
-func expectInventedKeepers(t *testing.T, failures []Failure, seed uint64) (others []Failure) {
-	t.Helper()
-	var symptom error
-	for _, r := range failures {
-		if what := fmt.Sprint(r.Violation); r.Seed == seed && strings.HasPrefix(what, "holds at") && strings.Contains(what, "Name:a-ghost") {
-			symptom = errors.New(what)
-		} else {
-			others = append(others, r)
-		}
-	}
-	knownbug.Stands(t, "cover-1", symptom)
-	return others
 }
 
 // With the tests above, these are all the ways to combine the four options, but for seasons alone.
@@ -326,11 +306,7 @@ func TestSeedsWithOptionsCombined(t *testing.T) {
 		count, combinations = 1, combinations[:1]
 	}
 	for i, opts := range combinations {
-		failures := Sweep(uint64(1+i*count), count, opts).Failures
-		if opts.Holds && !opts.Owners && !opts.Seasons {
-			failures = expectInventedKeepers(t, failures, 57)
-		}
-		for _, r := range failures {
+		for _, r := range Sweep(uint64(1+i*count), count, opts).Failures {
 			t.Errorf("%s\nfor a trace: emberlab sim --holds=%t --thief=%t --owners=%t --seasons=%t --from %d --seeds 1",
 				r.Violation, opts.Holds, opts.Thief, opts.Owners, opts.Seasons, r.Seed)
 		}

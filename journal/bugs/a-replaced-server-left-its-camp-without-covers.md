@@ -1,0 +1,11 @@
+# A replaced server left its camp without covers
+
+**Found by** the review of the fixes for covers at 7def2f91. The hold stayed in force, and the new server gave no covers, until the old one was revoked.
+
+**Cause.** A retired server stayed a keeper. A new one that joined in time answered at once, and so gave up its covers while the hold waited for the other. One that came later did not join at all.
+
+**Fix.** `retire` has a replica leave the keepers by a write. A server that has laptops joins a hold that is in force, and answers only once the other servers have called. A wiped server joins again, which voids any answer that it has forgotten, and can then cover too.
+
+**Cost.** A return takes one more commit for each server of a camp that has several. A dead server must still be revoked, since it may hold covered writes.
+
+**Tests.** `replica.TestARetiredServerIsNotWaitedFor`, `TestAReplacementGivesCoversWhileTheDeadServerIsAwaited` and `TestAHoldWaitsForALaptopThatWasShutWithACoveredBooking`.
