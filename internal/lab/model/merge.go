@@ -140,6 +140,7 @@ func (m *Model) options(need client.Need, taken []slot) (options []slot, mayFail
 	for choice, f := range append([]client.Fallback{{}}, need.Else...) {
 		for _, shift := range shifts(f) {
 			s := slot{m.fleet.spelling(cmp.Or(f.Resource, need.Resource)), window{minuteOf(need.Start) + shift, minuteOf(need.End) + shift}, choice}
+			beginsArchived := max(s.start, m.asker.cut) < m.open
 			if other := f.Kind != "" || s.resource != wanted; choice > 0 || other || m.divertsBefore(s, m.asker.moment) {
 				m.asker.taken = m.asker.taken || !other && !m.passes(s, taken) // a hold or an outage is as good a cause
 				s.start = max(s.start, m.asker.moment)
@@ -147,6 +148,7 @@ func (m *Model) options(need client.Need, taken []slot) (options []slot, mayFail
 			switch s.start = max(s.start, m.asker.cut); {
 			case s.start >= s.end:
 				tooLate = true
+			case beginsArchived: // even if the part that is still to come is open
 			case f.Kind != "":
 				found, certain := m.search(need, f, s, taken)
 				if options = append(options, found...); certain {

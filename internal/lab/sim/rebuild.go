@@ -80,11 +80,18 @@ func (w *world) forceWhenAdvised(reason string) {
 		if patience = failoverMax; !w.settling && w.oneIn(2) {
 			patience = w.between(10*ms, time.Second)
 		}
+		giveUp := advice[1]
+		if t := w.thief; t != nil && t.holdsUpAForce {
+			giveUp, patience = strings.TrimPrefix(giveUp+","+t.site.name, ","), 2*patience // the voters first wait for its commits
+		}
 		err := p.call(func(*replica.Service) error {
 			admin := p.group().Admin()
-			request, err := admin.Begin(commit.Force, advice[1])
+			request, err := admin.Begin(commit.Force, giveUp)
 			if err == nil {
-				p.after(patience, func() { _ = p.call(func(*replica.Service) error { admin.End(request); return nil }) })
+				p.after(patience, func() {
+					w.noteAwaited(admin.Awaited(request))
+					_ = p.call(func(*replica.Service) error { admin.End(request); return nil })
+				})
 			}
 			return err
 		})
@@ -94,6 +101,13 @@ func (w *world) forceWhenAdvised(reason string) {
 		break
 	}
 	w.after(patience+time.Second, func() { w.forceWhenAdvised(reason) })
+}
+
+// noteAwaited reads what a force was waiting for. If that is commits which the thief has claimed, the next one gives his site up, as it advises.
+func (w *world) noteAwaited(awaited string) {
+	if t := w.thief; t != nil && strings.HasSuffix(awaited, t.site.name+" has; if they never come, add that site to --give-up") {
+		t.holdsUpAForce = true
+	}
 }
 
 func (w *world) returnOnceKnown(left *machine, successors []*machine) {

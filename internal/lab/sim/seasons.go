@@ -185,6 +185,9 @@ func (p *process) checkAgainstWholeLog() {
 	// A change is just as at the voter, or says that it is not. That takes a waiting write about a forgotten one.
 	for _, key := range slices.Sorted(maps.Keys(listed)) {
 		c := listed[key]
+		if named, _ := voter.Row(c.Request); lacks(c.Request) && len(c.Now) == 0 && named.Request != "" && named.Request == wanted[key].Request {
+			c.Request = named.Request // a refused book has named its request by a forgotten booking, which only a voter can follow
+		}
 		if b, _ := voter.Booking(c.Booking); c.Kind == state.Archived && forgotten[c.Booking] {
 			if b.Owner == c.Owner && state.EndOf(b.Slots) > before && !state.SameSlots(b.Slots, c.Now) {
 				p.violate("P9", "has the change %+v in its tentative view, but the booking holds %v", c, b.Slots)

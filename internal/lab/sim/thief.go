@@ -28,6 +28,7 @@ type thief struct {
 	ids    int
 
 	passesBeacons bool
+	holdsUpAForce bool     // see noteAwaited
 	deadServer    *machine // if set, his camp must do without it once all else is mended
 }
 
