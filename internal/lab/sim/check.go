@@ -99,8 +99,7 @@ func (p *process) checkCommits(head bayou.Point) {
 
 // checkCommitTime holds the time of a commit to the true one, unless a clock that counts has been set wrong.
 func (p *process) checkCommitTime(e *entry) {
-	const tolerance = 3 * time.Second
-	if w := p.world; !w.medianInDoubt && (e.at.Before(e.trueTime.Add(-tolerance)) || e.at.After(w.trueTime().Add(tolerance))) {
+	if w := p.world; !w.medianInDoubt && (e.at.Before(e.trueTime.Add(-clockTolerance)) || e.at.After(w.trueTime().Add(clockTolerance))) {
 		p.violate("time", "says that %s was committed at %v, though it was accepted at %v and it is now %v", e.ID, e.at, e.trueTime, w.trueTime())
 	}
 }

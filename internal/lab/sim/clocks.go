@@ -1,12 +1,18 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"time"
 
+	"emberline/internal/bayou"
 	"emberline/internal/replica"
+	"emberline/internal/state"
 	"emberline/internal/wire"
 )
+
+// clockTolerance is how far a time in the log may be from the true one.
+const clockTolerance = 3 * time.Second
 
 // alarmIn returns the alarm in a replica's status, unless it is rightly about its clock: that has been wrong, or two others have.
 func (p *process) alarmIn(s replica.Status) string {
@@ -14,6 +20,27 @@ func (p *process) alarmIn(s replica.Status) string {
 		return ""
 	}
 	return s.Alarm
+}
+
+// checkDates holds the times in a new write to the true ones, while no clock has been wrong. The rules and
+// the model both take them from the log. A retry may be dated by an earlier copy's ticket.
+func (p *process) checkDates(a *accepted, came time.Time) {
+	w, r := p.world, requestOf(a.Write)
+	if len(w.skewed) > 0 || p.machine.stolen() {
+		return
+	}
+	if first := w.ledger.answererOf(a.Write); first != nil && r.Urgent && requestOf(first.Write).Accepted == r.Accepted {
+		return // an express copy is dated as its ordinary one
+	}
+	if at := time.Unix(int64(r.Accepted), 0); at.Before(came.Add(-clockTolerance)) || at.After(a.trueTime.Add(clockTolerance)) {
+		p.violate("time", "says that it accepted %s at %v, though that came at %v and it is now %v", a.ID, at, came, a.trueTime)
+	}
+	dates := func(n bayou.Name) bool {
+		return state.Minute(requestOf(w.ledger.writes[n].Write).Accepted/60) == r.Made
+	}
+	if r.Made != 0 && !slices.ContainsFunc(w.ledger.copies[a.ID+" "+r.By.Name], dates) {
+		p.violate("time", "says that %s was made at %d, when no copy of it was accepted", a.ID, r.Made)
+	}
 }
 
 // settleClocks is the operator, who sets the clocks if a status asks for that. One wrong clock beside two right ones must need nobody.

@@ -74,7 +74,12 @@ func (w *world) forceWhenAdvised(reason string) {
 		}
 		why := p.group().Explain()
 		advice := advisedForce.FindStringSubmatch(why)
-		if advice == nil || !strings.Contains(why, reason) || strings.Contains(advice[1], "office") || strings.Contains(advice[1], "voter") {
+		if advice == nil || !strings.Contains(why, reason) || strings.Contains(advice[1], "voter") {
+			continue
+		}
+		// An office that has lost a commit which it had shown is named too, though it is in reach. The others' Raft logs must still have that.
+		longLinked := w.settling && w.now > w.mendedAt+2*failoverMax
+		if strings.Contains(advice[1], "office") && !(longLinked && strings.Contains(why, "knows that "+advice[1]+" has had")) {
 			continue
 		}
 		if patience = failoverMax; !w.settling && w.oneIn(2) {

@@ -21,7 +21,7 @@ const (
 
 // mend ends every fault but wrong clocks, which P7 doesn't ask to be set right.
 func (w *world) mend() {
-	w.calm = true
+	w.calm, w.mendedAt = true, w.now
 	clear(w.cuts)
 	geo := must(link.Named("geo"))
 	for _, s := range w.sites {

@@ -115,6 +115,7 @@ type world struct {
 	calm     bool // no more faults
 	quiet    bool // no more writes
 	settling bool // the last phase has begun
+	mendedAt time.Duration
 }
 
 func newWorld(seed uint64, opts Options) *world {

@@ -19,6 +19,7 @@ type submission struct {
 	call   *replica.WriteCall
 	subs   []sent
 	came   time.Duration
+	cameAt time.Time    // the same, as the true time
 	tick   int          // of the ledger, just before its writes were accepted
 	final  bool         // it was answered with the results that it waited for
 	copies []bayou.Name // of each request: the write that the replica will vouch for
@@ -41,7 +42,7 @@ func (p *process) submit(token session.Session, subs []sent, wishes wishes, repl
 	if wishes.waits {
 		call.Wait = finalPatience
 	}
-	s := &submission{call: call, subs: subs, came: p.world.now, wishes: wishes, reply: reply}
+	s := &submission{call: call, subs: subs, came: p.world.now, cameAt: p.world.trueTime(), wishes: wishes, reply: reply}
 	p.waiting = append(p.waiting, s)
 	return p.advance(s)
 }
@@ -135,6 +136,7 @@ func (p *process) recordAccepted(s *submission, held, session []bayou.Name) (cop
 			p.violate("P2", "%v", err)
 		}
 		a := l.writes[w.Name]
+		p.checkDates(a, s.cameAt)
 		if a.saw, a.session, a.key, a.inOrder = saw, session, p.machine.key, s.inOrder; i < ordinary {
 			fresh[submissionOf(w)] = w.Name
 		}
