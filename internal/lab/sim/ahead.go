@@ -128,6 +128,7 @@ func (p *process) checkRowsThatStand(view *bayou.View) {
 			}
 		case edited && hasEnded(&edit.Row) && row.Status == state.StatusLost && stated.Status == state.StatusLost: // there was nothing to end
 		case edited && edit.Status == state.StatusLost && row.Labels == edit.Labels && row.Noted == edit.Noted: // a lost book's labels are all that it set
+		case edited && edit.Status == state.StatusLost && stated.Status == state.StatusActive: // the edit is shown as rejected, and the book was not lost after all
 		case edited && !hasEnded(&row) && version.Commit != 0 && (hasEnded(&edit.Row) || l.first[edit.by] == 0 || l.first[edit.by] > view.Early()):
 			fault = "the tentative result of " + edit.by + " has changed"
 		case row.Version != stated.Version && l.first[row.Version] < stated.commit && (version.Commit != 0 || !b.Tentative || row.Version == id):
