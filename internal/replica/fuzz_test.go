@@ -53,11 +53,13 @@ func FuzzReceive(f *testing.F) {
 		voters []string
 		role   wire.Role
 		site   string
+		alone  bool // no honest server bears the voter's clock out
 	}{
-		{nil, wire.Camp, "here"},
-		{nil, wire.Voter, "afar"},
-		{[]string{"self"}, wire.Camp, "afar"},
-		{[]string{"self", "peer", "third"}, wire.Voter, "afar"},
+		{nil, wire.Camp, "here", false},
+		{nil, wire.Voter, "afar", false},
+		{[]string{"self"}, wire.Camp, "afar", false},
+		{[]string{"self", "peer", "third"}, wire.Voter, "afar", false},
+		{[]string{"self"}, wire.Camp, "afar", true},
 	}
 	for i, s := range setups {
 		var frames [][]byte
@@ -76,7 +78,7 @@ func FuzzReceive(f *testing.F) {
 			g = newVoterAmong(t, s.voters[1:]...)
 		}
 		bystander := g.greeted(wire.Member{Name: "bystander", Role: wire.Laptop, Site: "here"})
-		if len(s.voters) == 1 { // or it would wait for the peer's clock
+		if len(s.voters) == 1 && !s.alone {
 			g.greeted(wire.Member{Name: "witness", Role: wire.Camp, Site: "creek"})
 		}
 		hostile, decoder := g.connect(wire.Member{Name: "peer", Role: s.role}, nil), wire.NewDecoder()
@@ -90,6 +92,10 @@ func FuzzReceive(f *testing.F) {
 			if _, _, err := g.service.Changes(new(Session), new(bayou.Cursor), ""); err != nil || bystander.closed {
 				t.Fatalf("after %+v: %v; the other link is closed: %v", m, err, bystander.closed)
 			}
+		}
+		if s.alone && !hostile.closed { // it may wait for the peer's clock, but only while that is linked
+			g.drop(hostile)
+			g.pass(time.Second, nil)
 		}
 		if len(s.voters) == 1 && g.db.log.Uncommitted() > 0 {
 			t.Errorf("the primary has left %d writes uncommitted", g.db.log.Uncommitted())
