@@ -29,16 +29,18 @@ func (p *process) checkDates(a *accepted, came time.Time) {
 	if len(w.skewed) > 0 || p.machine.stolen() {
 		return
 	}
-	if first := w.ledger.answererOf(a.Write); first != nil && r.Urgent && requestOf(first.Write).Accepted == r.Accepted {
+	copyHas := func(fits func(accepted uint32) bool) bool {
+		return slices.ContainsFunc(w.ledger.copies[a.ID+" "+r.By.Name], func(n bayou.Name) bool {
+			return n != a.Name && fits(requestOf(w.ledger.writes[n].Write).Accepted)
+		})
+	}
+	if r.Urgent && copyHas(func(at uint32) bool { return at == r.Accepted }) {
 		return // an express copy is dated as its ordinary one
 	}
 	if at := time.Unix(int64(r.Accepted), 0); at.Before(came.Add(-clockTolerance)) || at.After(a.trueTime.Add(clockTolerance)) {
 		p.violate("time", "says that it accepted %s at %v, though that came at %v and it is now %v", a.ID, at, came, a.trueTime)
 	}
-	dates := func(n bayou.Name) bool {
-		return state.Minute(requestOf(w.ledger.writes[n].Write).Accepted/60) == r.Made
-	}
-	if r.Made != 0 && !slices.ContainsFunc(w.ledger.copies[a.ID+" "+r.By.Name], dates) {
+	if r.Made != 0 && !copyHas(func(at uint32) bool { return state.Minute(at/60) == r.Made }) {
 		p.violate("time", "says that %s was made at %d, when no copy of it was accepted", a.ID, r.Made)
 	}
 }
