@@ -31,7 +31,9 @@ func (p *process) checkDates(a *accepted, came time.Time) {
 	}
 	copyHas := func(fits func(accepted uint32) bool) bool {
 		return slices.ContainsFunc(w.ledger.copies[a.ID+" "+r.By.Name], func(n bayou.Name) bool {
-			return n != a.Name && fits(requestOf(w.ledger.writes[n].Write).Accepted)
+			return n != a.Name && slices.ContainsFunc(append([]*accepted{w.ledger.writes[n]}, w.ledger.twins[n]...), func(o *accepted) bool {
+				return o.ID == a.ID && fits(requestOf(o.Write).Accepted)
+			})
 		})
 	}
 	if r.Urgent && copyHas(func(at uint32) bool { return at == r.Accepted }) {
