@@ -25,11 +25,14 @@ func (sh *shell) checkDisk() {
 		return
 	}
 	space := sh.space()
+	var lost bayou.Name
 	sh.mu.do(func() {
+		lost = replica.Reporter{Replica: sh.replica}.LostWrite()
 		if sh.stepLocked(space); sh.folder.LacksRoom() {
 			sh.saved.send() // so that writes stop waiting for their sync
 		}
 	})
+	_ = sh.noteLostWrite(lost) // the next check tries again
 }
 
 // space keeps the last of the disk for this replica's own writes, and the very last for the store's housekeeping.

@@ -32,6 +32,7 @@ type markKeeper struct {
 
 	// What the folder lacks of the mark. Until its commits have been read, lacksWrite may be wrong.
 	lacksCommits, lacksWrite bool
+	lost                     bayou.Name // the marked write, if the search for it was given up
 
 	unsynced []unsyncedWrite // oldest first
 	heads    []bayou.Point   // the ends of the blocks that the mark has yet to pass, oldest first
@@ -105,7 +106,10 @@ func (k *markKeeper) giveUpCommits() { k.lacksCommits = false }
 // seekWrite ends the wait for the marked write if the log holds it. Unlike a commit, it may have
 // existed nowhere else, so the wait also ends when there is nobody better left to ask.
 func (k *markKeeper) seekWrite(held func(bayou.Stream) uint64, askedAround bool) {
-	k.lacksWrite = k.lacksWrite && !askedAround && held(k.mark.Write.Stream) < k.mark.Write.Seq
+	k.lacksWrite = k.lacksWrite && held(k.mark.Write.Stream) < k.mark.Write.Seq
+	if k.lacksWrite && askedAround {
+		k.lacksWrite, k.lost = false, k.mark.Write
+	}
 }
 
 // added notes the last of some writes that have gone into the tail's buffer.
@@ -142,3 +146,6 @@ func (k *markKeeper) advance() *FolderMark {
 // LacksMarkedWrite reports whether the replica is still looking for a tentative write that it once had.
 // The history must have been read.
 func (r Reporter) LacksMarkedWrite() bool { return r.db.mark.lacksWrite }
+
+// LostWrite returns the marked write if the replica has given up looking for it since it started, and otherwise zero.
+func (r Reporter) LostWrite() bayou.Name { return r.db.mark.lost }

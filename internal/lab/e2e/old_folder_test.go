@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -107,6 +108,30 @@ func TestOldFolderThatLacksOnlyTentativeWrites(t *testing.T) {
 	l.must(l.Kill(campLaptop))
 	l.start(campLaptop)
 	l.expect(l.result(l.at(campLaptop), "copied:1"), "tentative booked T-14/0")
+}
+
+func TestNoBackupReplacesTheLastCopyOfAWriteThatWasWiped(t *testing.T) {
+	long.Only(t)
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1, Laptops: 1})
+	l.awaitSaved(campServer)
+	l.must(l.Cut("camp-1"))
+	l.submit(l.at(campServer), bookTender("e41:1"))
+	l.awaitResult(campLaptop, "e41:1", "tentative booked T-14/0")
+	l.shutDown(campLaptop) // whose copy stands for that in a backup
+	l.shutDown(campServer)
+	l.must(l.Wipe(campServer))
+	l.must(l.Heal("camp-1"))
+	for range 2 {
+		l.start(campServer)
+		l.awaitStatus(campServer, "ready", func(s client.Status) bool { return s.Ready })
+		if err := l.at(campServer).Backup(t.Context(), io.Discard); err == nil || !strings.Contains(err.Error(), "writes.lost") {
+			t.Fatalf("a backup gives %v", err)
+		}
+		l.shutDown(campServer)
+	}
+	l.start(campServer, campLaptop)
+	l.awaitResult(campServer, "e41:1", "committed booked T-14/0")
+	l.must(l.at(campServer).Backup(t.Context(), io.Discard))
 }
 
 func TestReplicaServesWithoutAUsableMark(t *testing.T) {
