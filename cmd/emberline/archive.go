@@ -46,6 +46,7 @@ func (c *archiveCmd) Run(ctx context.Context, h home) error {
 		case r.State != client.Committed:
 			return wait.failureOf(r)
 		}
-		return c.print(d, r, []string{fmt.Sprintf("The time before %s is archived, as of commit %d. Each laptop forgets it when it is next in touch.", when, r.Commit)})
+		return c.print(d, r, []string{fmt.Sprintf("The time before %s is archived, as of commit %d. Each laptop forgets it when it is next in touch.", when, r.Commit),
+			"Back up the voters again now. If they were restored from an earlier backup, no camp could bring the later commits back."})
 	})
 }

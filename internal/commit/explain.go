@@ -158,7 +158,9 @@ func (g *Group) adviseForce() string {
 	}
 	sites, fetchable := g.admin.sites(inReach), g.host.Commit()
 	for _, s := range sites {
-		fetchable = max(fetchable, s.Commit)
+		if !s.Based {
+			fetchable = max(fetchable, s.Commit)
+		}
 	}
 	command := "emberline voters force"
 	if lost := toGiveUp(sites, fetchable); len(lost) > 0 {

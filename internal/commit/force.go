@@ -39,6 +39,17 @@ type Site struct {
 	Old    bool      // the release of that replica leaves out Ahead
 	Commit bayou.CSN // the last that it claims to have
 	Ahead  bayou.CSN // the last that it has shown without having the log up to there
+	Based  bool      `cbor:",omitempty"` // it starts from a base beyond the voter's log, and so can't deliver the next commit
+
+	// Servers are those of a camp that are known, and Told those of them that have said how far they have come. A spare
+	// knows nothing of what another has shown. One that is low on disk can't say, since its laptops go round it.
+	Servers, Told []string `cbor:",omitempty"`
+}
+
+// untold names the servers that the voters have yet to hear.
+func (s Site) untold() []string {
+	names := slices.Compact(slices.Sorted(slices.Values(s.Servers)))
+	return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(s.Told, name) })
 }
 
 // An order is the force that a voter directs. It goes out with each of that voter's reports.
@@ -203,6 +214,8 @@ func (a *Admin) judgeForce(req *AdminRequest, inReach []Voter) (awaited string, 
 			state = "runs release 0.3.0, which can't say what it has shown as final, so upgrade it if you can"
 		} else if !s.Heard {
 			state = "not heard"
+		} else if untold := s.untold(); len(untold) > 0 {
+			state = "heard only in part, with " + strings.Join(untold, ", ") + " out of reach or low on disk"
 		}
 		if s.Ahead > commit {
 			state += fmt.Sprintf(", and has shown results up to commit %d as final, where the voters have %d", s.Ahead, commit)
@@ -226,7 +239,7 @@ func (a *Admin) judgeForce(req *AdminRequest, inReach []Voter) (awaited string, 
 // toGiveUp names the sites that may have shown commits beyond the last that can be fetched.
 func toGiveUp(sites []Site, fetchable bayou.CSN) (names []string) {
 	for _, s := range sites {
-		if !s.Heard || s.Old || s.Ahead > fetchable {
+		if !s.Heard || s.Old || len(s.untold()) > 0 || max(s.Commit, s.Ahead) > fetchable {
 			names = append(names, s.Name)
 		}
 	}
@@ -239,7 +252,10 @@ func (a *Admin) sites(inReach []Voter) []Site {
 	all := map[string]Site{}
 	add := func(s Site) {
 		o := all[s.Name]
-		all[s.Name] = Site{s.Name, s.Heard || o.Heard, s.Old || o.Old, max(s.Commit, o.Commit), max(s.Ahead, o.Ahead)}
+		all[s.Name] = Site{
+			s.Name, s.Heard || o.Heard, s.Old || o.Old, max(s.Commit, o.Commit), max(s.Ahead, o.Ahead), s.Based || o.Based,
+			slices.Concat(s.Servers, o.Servers), slices.Concat(s.Told, o.Told),
+		}
 	}
 	for _, seat := range a.decided.Arbiters {
 		add(Site{Name: seat.Site})

@@ -11,6 +11,7 @@ import (
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/release"
+	"emberline/internal/store"
 	"emberline/internal/wire"
 )
 
@@ -30,8 +31,12 @@ func (c Courier) positions() (map[string]bayou.CSN, error) {
 	if !c.db.loaded {
 		return nil, fmt.Errorf("%w: this replica is still reading its disk", ErrCarry)
 	}
+	return carriedPositions(c.Tail)
+}
+
+func carriedPositions(tail *store.Tail) (map[string]bayou.CSN, error) {
 	positions := map[string]bayou.CSN{}
-	err := loadNote(c.Tail, noteCarried, &positions)
+	err := loadNote(tail, noteCarried, &positions)
 	return positions, err
 }
 

@@ -15,7 +15,8 @@ import (
 )
 
 // A census is a voter's list of every replica, as last heard of. It tells an administrator how the
-// fleet is, and who would stop after an upgrade. No result rests on it, only how long an urgent write waits, and whom a hold waits for.
+// fleet is, and who would stop after an upgrade. No result rests on it, only how long an urgent write waits,
+// whom a hold waits for, and which sites a force must name.
 //
 // Voters don't link to laptops, so each replica with a link to a voter reports on its own site. It
 // reports only changes, and the voter takes a linked laptop to be heard whenever the reporter is.

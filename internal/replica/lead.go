@@ -144,6 +144,10 @@ func (h host) Sites() []commit.Site {
 	for name := range h.contacts.sites {
 		sites[name] = commit.Site{}
 	}
+	carried, _ := carriedPositions(h.Tail) // it has passed its checksum
+	for name := range carried {
+		sites[name] = commit.Site{}
+	}
 	for _, m := range h.members.dir.All() {
 		if _, seated := h.members.roster.Named(m.Name); seated || m.Role == wire.Camp {
 			sites[m.Site], served[m.Site] = commit.Site{}, true
@@ -156,12 +160,19 @@ func (h host) Sites() []commit.Site {
 	for _, name := range camps {
 		sites[name], served[name] = commit.Site{}, true
 	}
+	for name, servers := range h.campServers() {
+		sites[name], served[name] = commit.Site{Servers: servers}, true
+	}
 	for _, l := range h.links.greeted() {
 		s, status := sites[l.peer.Site], l.peer.Status()
 		speaks := l.session.Answered() && !l.posing() && !(l.peer.IsLaptop() && served[l.peer.Site])
 		old := l.runs030() && !l.toVoter()
 		if s.Heard, s.Old = s.Heard || speaks, s.Old || speaks && old; l.mayDeliver() {
 			s.Commit, s.Ahead = max(s.Commit, status.Commit), max(s.Ahead, status.Ahead)
+			s.Based = s.Based || !l.toVoter() && l.session.Offered().Commit > h.db.head()
+		}
+		if speaks && !status.Full && slices.Contains(s.Servers, l.key.Name) {
+			s.Told = append(s.Told, l.key.Name)
 		}
 		sites[l.peer.Site] = s
 	}
@@ -172,6 +183,24 @@ func (h host) Sites() []commit.Site {
 		list = append(list, s)
 	}
 	return list
+}
+
+// siteServersMax bounds what a thief's made-up servers add to the voters' reports.
+const siteServersMax = 8
+
+// campServers returns, by site, the camps' servers that the voter has heard of and that are not revoked.
+func (h host) campServers() map[string][]string {
+	sites := map[string][]string{}
+	for name, e := range h.census.entries {
+		if e.Role == wire.Camp && !h.db.revocations.Barred().Revoked(auth.Key{Credential: credentialIn(e.Report)}) {
+			sites[e.Site] = append(sites[e.Site], name)
+		}
+	}
+	for site, names := range sites {
+		slices.Sort(names)
+		sites[site] = names[:min(len(names), siteServersMax)]
+	}
+	return sites
 }
 
 func (h host) TakesPart(v commit.Voter) bool {

@@ -10,6 +10,6 @@
 
 **What failed.** The first attempt called such a camp not heard. Elections count the camps that are heard too, so that would have delayed them beside old camps. The site now has a flag of its own.
 
-**Still open.** A camp counts as heard by one server, though a second server or a laptop that is off may have more.
+**Later.** [A second server](a-force-passed-over-camps-that-it-had-not-heard.md) must be heard too.
 
 **Tests.** `replica.TestAForceMustNameACampThatCannotSayWhatItHasShown` and `commit.TestForceMustNameTheOfficeOfALearnerThatIsOutOfReach`.

@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"emberline/internal/auth"
+	"emberline/internal/knownbug"
+	"emberline/internal/wire"
+)
+
+// restoreInPlace has the only voter count as restored, so that it waits for a force.
+func (n *network) restoreInPlace(m *machine) {
+	must(m.Tail.Flush())
+	n.crash(m)
+	m.reclaim()
+	n.start(m)
+	n.run(20 * time.Second)
+}
+
+func (n *network) mustRefuseForce(m *machine, why string) {
+	m.t.Helper()
+	if err := n.force(m, ""); err == nil || !strings.Contains(err.Error(), why) {
+		m.t.Fatalf("the force gives %v", err)
+	}
+}
+
+func TestASpareDoesNotSpeakForACampsOtherServer(t *testing.T) {
+	t.Parallel()
+	n := founded(t, "a voter a\nserver camp ridge\nspare camp ridge\n")
+	m := n.hosts[0]
+	n.run(10 * time.Second)
+	n.crash(n.machine("server"))
+	n.restoreInPlace(m)
+	n.mustRefuseForce(m, "ridge: heard only in part, with server out of reach")
+	n.start(n.machine("server"))
+	n.run(20 * time.Second)
+	m.must(n.force(m, ""))
+}
+
+func TestAServerThatIsLowOnDiskDoesNotSpeakForItsCamp(t *testing.T) {
+	t.Parallel()
+	n := founded(t, "a voter a\nserver camp ridge\n")
+	m, server := n.hosts[0], n.machine("server")
+	n.run(10 * time.Second)
+	server.db.setSpace(Low)
+	n.restoreInPlace(m)
+	n.mustRefuseForce(m, "ridge: heard only in part")
+	server.db.setSpace(Plenty)
+	n.run(10 * time.Second)
+	m.must(n.force(m, ""))
+}
+
+func TestAForceMustNameASiteThatHasOnlySentFiles(t *testing.T) {
+	t.Parallel()
+	n := founded(t, "a voter a\n")
+	m := n.hosts[0]
+	m.call(func() {
+		must(Courier{m.Replica}.BeginDelivery(auth.Key{Name: server.Name, Role: server.Role}, wire.Hello{Self: server}))
+	})
+	n.restoreInPlace(m)
+	n.mustRefuseForce(m, server.Site+": not heard")
+	n.forceIfAdvised(m)
+	n.mustCommit(m, "hq:1")
+}
+
+func TestStatusNamesACampThatHasArchivedWhatTheVotersLack(t *testing.T) {
+	t.Parallel()
+	n := founded(t, "a voter a\nserver camp ridge\n")
+	m, camp := n.hosts[0], n.machine("server")
+	must(m.Tail.Flush())
+	backup := m.copied()
+	m.submit(new(Session), archiving(1))
+	n.runRestarting(20 * time.Second)
+	if n.mustCommit(camp, "e41:1"); camp.History.Bases().Floor().Commit == 0 {
+		t.Fatal("the camp has taken no base")
+	}
+	n.crash(m)
+	copyOnto(&m.historyDisk, backup.history)
+	copyOnto(&m.tailDisk, backup.tail)
+	m.reclaim()
+	n.start(m)
+	n.run(20 * time.Second)
+	n.forceIfAdvised(m)
+	n.mustCommit(m, "hq:1")
+	var symptom error
+	if m.report().CommitOf("e41:1") == 0 {
+		symptom = errors.New("the commit after the archive is lost, though the camp has it")
+	}
+	knownbug.Stands(t, "archive-1", symptom)
+}
