@@ -3,6 +3,7 @@ package commit
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -306,6 +307,16 @@ func TestPassedOverSnapshotUndoesNoCommitOfVotersThatStillCountAsRestored(t *tes
 	c.heal()
 	c.proposing = false
 	c.runBesideAPassedOverLog(4 * reconnectTime)
+	c.attend() // the administrator breaks the force off, and looks
+	c.operator = nil
+	for _, v := range c.voters {
+		c.await("the advice to empty one of two voters", func() bool {
+			clear(c.terms)
+			why := v.group.Explain()
+			return strings.HasPrefix(why, "The log of "+old.group.self.Name+" contradicts") && strings.Contains(why, "move its data folder aside")
+		})
+	}
+	c.attend()
 	old.restore(disk{})
 	c.proposing = true
 	c.settle()

@@ -79,7 +79,9 @@ func (w *world) forceWhenAdvised(reason string) {
 		}
 		// An office that has lost a commit which it had shown is named too, though it is in reach. The others' Raft logs must still have that.
 		longLinked := w.settling && w.now > w.mendedAt+2*failoverMax
-		if strings.Contains(advice[1], "office") && !(longLinked && strings.Contains(why, "knows that "+advice[1]+" has had")) {
+		if slices.ContainsFunc(strings.Split(advice[1], ","), func(site string) bool {
+			return strings.HasPrefix(site, "office") && !(longLinked && strings.Contains(why, "knows that "+site+" has had"))
+		}) {
 			continue
 		}
 		if patience = failoverMax; !w.settling && w.oneIn(2) {
