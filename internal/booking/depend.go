@@ -188,6 +188,9 @@ func (l *rowList) addNeeded(r state.Reader, write string, req *Request) {
 	case Book, Amend:
 		l.addNamed(r, req)
 		l.addRival(r, write, req)
+		if id := req.anothersID(); id != "" && !r.Standing(id).Taken {
+			l.add(freeRow, id)
+		}
 		for i := range req.Needs {
 			l.addNeed(r, req, i)
 		}

@@ -136,10 +136,15 @@ func (m *merge) holdsObject(slot state.Slot) state.Cause {
 		}
 		inside = inside || h.Contains(slot.Window) && m.offer.reliesOn(h, m.req)
 	}
-	if m.holdOnly && !inside {
+	if m.holdOnly && !inside && !m.goesOn(slot) {
 		return state.CauseOwnHold
 	}
 	return state.CauseNone
+}
+
+// goesOn reports whether a slot is a first choice of a unit that the amended booking has in that time. To prefer the hold would take it from its crew.
+func (m *merge) goesOn(slot state.Slot) bool {
+	return slot.Choice == 0 && slices.ContainsFunc(m.held, func(s state.Slot) bool { return s.Resource == slot.Resource && s.Overlaps(slot.Window) })
 }
 
 func (m *merge) binds(h *state.Hold) bool {
