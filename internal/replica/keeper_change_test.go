@@ -101,6 +101,23 @@ func TestAServerThatIsPutBackToACopyCallsOnEveryLaptop(t *testing.T) {
 	}
 }
 
+func TestARestoredServerCoversNothingUntilItHasBeenInTouch(t *testing.T) {
+	c := newHeldCamp(t, ridge)
+	c.link(false, longDark)
+	post := c.machine("post")
+	c.crash(post)
+	post.reclaim() // which notes what a restore does
+	c.start(post)
+	c.run(longDark)
+	if hold := post.db.log.Tables().Hold("ridge"); post.steward.keeps(hold) {
+		t.Errorf("it relies on the book %+v", post.steward.book)
+	}
+	c.link(true, longLight)
+	c.expectAwaited()
+	c.link(false, longDark)
+	c.book("e41", true)
+}
+
 func TestASpareFromTheShelfCallsOnEveryLaptop(t *testing.T) {
 	c := newHeldCamp(t, ridge+"spare camp ridge off\n")
 	c.crash(c.machine("post"))

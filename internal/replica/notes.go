@@ -59,5 +59,8 @@ func saveNote(tail *store.Tail, name string, value any) {
 func NoteRestored(tail *store.Tail) {
 	saveNote(tail, noteRestored, true)
 	saveNote(tail, noteClaiming, true)
+	var book keeperBook
+	_ = loadNote(tail, noteKeeper, &book)                       // one that can't be read counts as empty
+	saveNote(tail, noteKeeper, keeperBook{Relied: book.Relied}) // it may have answered and lent since, or be another machine's
 	saveNote(tail, noteRefill, refillGoal{Restored: true, Unmarked: true})
 }
