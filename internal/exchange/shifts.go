@@ -81,9 +81,10 @@ func (*shiftReader) onlyLacksItsEnd(h header, cells []string) bool {
 var endedWords = []string{"cancelled", "canceled", "rejected", "lost"}
 
 func (s *shiftReader) readRow(h header, r record) (err error) {
+	// A remark or a symbol may reverse a status, so it is read as it stands.
 	switch status := h.cell(r.cells, fieldStatus); {
-	case slices.Contains([]string{"", "active", "diverted"}, keyOf(status)):
-	case slices.Contains(endedWords, keyOf(status)):
+	case slices.Contains([]string{"", "active", "diverted"}, strings.ToLower(status)):
+	case slices.Contains(endedWords, strings.ToLower(status)):
 		s.ignore(fmt.Sprintf("the rows whose status is %q", status))
 		return nil
 	default:
