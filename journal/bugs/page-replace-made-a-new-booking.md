@@ -4,6 +4,6 @@
 
 **Cause.** Replace was a plan that released one booking and made another. Nothing tied the two together, and each had its own idea of now.
 
-**Fix.** Replace is an amend. It adds a need that keeps a working unit until its relief starts. Rebook after a lost clash is an amend too, and books anew only if that finds nothing to revive.
+**Fix.** Replace is an amend. It adds a need that keeps a working unit until its relief starts. Rebook was made one too, and [that was undone](page-late-rebook-undid-a-later-change.md).
 
-**Test.** `demo.TestReplacingTwiceLeavesOneUnitAndACancelFreesIt`, `TestReplaceKeepsAWorkingUnitUntilItsReliefStarts`, `TestReplaceLeavesTheOtherUnitOfARunningBooking` and `TestRebookRevivesTheLostBooking`.
+**Test.** `demo.TestReplacingTwiceLeavesOneUnitAndACancelFreesIt`, `TestReplaceKeepsAWorkingUnitUntilItsReliefStarts` and `TestReplaceLeavesTheOtherUnitOfARunningBooking`.

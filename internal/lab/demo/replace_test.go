@@ -116,15 +116,21 @@ func (r rig) loseNoted() {
 	r.ok(r.lab.Heal(cutCamp))
 }
 
-func TestRebookRevivesTheLostBooking(t *testing.T) {
+func TestARebookThatHasWaitedUndoesNoLaterChange(t *testing.T) {
 	r := newRig(t, oneCamp)
 	r.loseNoted()
+	f := r.newFront(engine, office)
+	f.meddle(meddling{"/v1/writes": broken})
+	late := openTab(t, r.browser, f.link)
+	late.pressLike("^Rebook with")
+	late.sees("#done", "^Not saved yet")
 	crew := r.open(engine, office)
 	crew.pressLike("^Rebook with")
 	crew.sees("#mine .card.final", "T-")
-	crew.awaitEmptyOutbox()
-	crew.seesNo("#summary", "")
-	r.onlyBooking()
+	r.write(engine, office, client.Write{Amend: &client.Amend{Booking: r.bookingsOf(engine)[0].ID, Needs: []client.Need{{Resource: "T-41", Start: hour(14), End: hour(20)}}}})
+	f.meddle(nil)
+	late.sees("#answers", "filled already")
+	r.expectUnits(engine, "T-41")
 }
 
 func TestRebookGetsAUnitThoughAnotherDeviceHasAcknowledgedTheLoss(t *testing.T) {

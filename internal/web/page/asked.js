@@ -6,7 +6,7 @@ import { timeline } from './api.js';
 import { isAnswering } from './banner.js';
 import { entries, isUnsent } from './outbox.js';
 import { cache, user } from './user.js';
-import { fold, isOver, overlap } from './words.js';
+import { fold, overlap } from './words.js';
 
 const KEPT_MAX = 200;
 
@@ -84,13 +84,6 @@ async function held(needs) {
     (await timeline([resource], { from: ends(resource, 'start')[0], to: ends(resource, 'end').at(-1), timeout: '1ms' })).flatMap((/** @type {TimelineRow} */ row) => row.bookings.map((claim) => ({ ...claim, resource }))));
   return Promise.all(read).then((lists) => lists.flat(), fromCache);
 }
-
-/**
- * othersClashes returns what other bookings have of some needs.
- * @type {(needs: Slot[], booking: string) => Promise<Slot[]>}
- */
-export const othersClashes = async (needs, booking) =>
-  (await held(needs)).filter((other) => other.id !== booking && !isOver(other) && needs.some((need) => need.resource === other.resource && overlap(need, other)));
 
 /**
  * ownClashes returns what a crew already has, or has asked for, on the units and at the times of a new booking.

@@ -2,21 +2,23 @@
 // is closed, the next one that is opened asks in its place. An entry's `checking` has what the write doesn't say:
 //
 //   windows   those whose dates may be mistyped
-//   before    the slots of the booking that it amends
+//   held      what the booking that it amends holds; see holding.js
 //   refused   the last book that the same form was refused
 //   diverts   true if it is to displace whatever is in its way
-import { othersClashes, ownClashes, stepsOf } from './asked.js';
+import { ownClashes, stepsOf } from './asked.js';
 import { isAnswering, status } from './banner.js';
 import { ask } from './dialog.js';
 import { agreeOnLosers } from './divert.js';
 import { fleet } from './fleet.js';
+import { sparingHeld } from './holding.js';
 import { putHold } from './holds.js';
 import { addAll, entries, flush, orphans, redo, tell, vet } from './outbox.js';
 import { rebook } from './rebook.js';
 import { needWords } from './story.js';
 import { swapWith } from './swap.js';
+import { putBack } from './unit.js';
 import { meant } from './window.js';
-import { isOver, slotsWords, unitsOf } from './words.js';
+import { slotsWords } from './words.js';
 
 // With a fallback, asking again for a unit that the crew has would get it a second one.
 async function wantsAnother(books, place) {
@@ -27,25 +29,19 @@ async function wantsAnother(books, place) {
   return !own.length || ask('That is booked already', words, 'Book another as well');
 }
 
-// A fallback is for a whole need. So to ask a working unit for hours that are taken gives it up at once.
-async function mayGiveUp({ booking, needs = [] }, before) {
-  const isWorking = (need) => before.some((slot) => slot.resource === need.resource && Date.parse(slot.start) < Date.now() && !isOver(slot));
-  const atRisk = needs.filter((need) => need.else?.length && isWorking(need));
-  const taken = atRisk.length ? await othersClashes(atRisk, booking) : [];
-  const words = `Another booking has ${slotsWords(taken)}. So this change would take its fallback, and give up ${unitsOf(taken)} now. To keep it, make a new booking for the extra hours.`;
-  return !taken.length || ask('Give up a unit that is working?', words, 'Give it up');
-}
-
 // Only the user knows whether a booking is another try at what was just refused. If it is, dispatch must not send a second unit.
 const isAnotherTry = ({ needs }) =>
   ask('Is this in its place?', `You were refused ${needWords(needs)}. Dispatch sees that request, and may still fill it.`, 'Yes, in its place', 'No, I need both');
 
 // agreed returns the writes of one press as they are to be sent, or null if the user thinks again.
 async function agreed(made) {
-  const [{ write, place, checking: { windows, before, refused, diverts } }] = made;
+  const [{ write, place, checking: { windows, held, refused, diverts } }] = made;
   const writes = made.map((entry) => entry.write);
   if (!await meant(windows)) return null;
-  if (write.amend) return await mayGiveUp(write.amend, before) ? writes : null;
+  if (write.amend) {
+    const amend = await sparingHeld(write.amend, held);
+    return amend && [{ ...write, amend }];
+  }
   if (refused && await isAnotherTry(refused)) write.book.request = refused.request;
   if (!diverts) return await wantsAnother(writes.flatMap(stepsOf).map((step) => step.book), place) ? writes : null;
   const losers = await agreeOnLosers(write.book.needs);
@@ -69,5 +65,5 @@ export async function askLate() {
     await flush();
   }
   const begun = orphans().find((entry) => entry.reading);
-  if (begun && fleet.size) await redo(begun, { putHold, rebook, swapWith });
+  if (begun && fleet.size) await redo(begun, { putBack, putHold, rebook, swapWith });
 }

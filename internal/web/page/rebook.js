@@ -38,11 +38,6 @@ export async function offerFor({ resource, start, end }) {
   return (await freeUnits({ kind, lat, lon, within_km: REBOOK_KM, start, end }, tags, 1))[0] ?? null;
 }
 
-const CLASHES = ['held', 'out_of_service', 'on_hold', 'none_nearby', 'past'];
-
-// An amend brings back a book that has lost a clash, with its note and its history.
-const isRevivable = ({ kind, cause, now }) => kind === 'lost' && !now.length && CLASHES.includes(cause);
-
 // rebook asks for the offer, or else for each lost slot's own unit. Either falls back on the nearest that is as capable.
 // A broken unit is not asked for, since an amend always gets what it holds. The time that it has worked stays.
 export async function rebook(change, offer) {
@@ -53,7 +48,6 @@ export async function rebook(change, offer) {
   const booking = change.kind === 'lost' || (change.kind === 'archived' && !change.now.length) ? null : await readFor(details.about, ['rebook', change, offer], () => find('bookings', change.booking));
   if (replacedMarks().has(change.mark)) return null; // by another press meanwhile
   const anew = { book: { needs, keep: true, crew: change.crew, incident: change.incident, request: requestOf(change), note: booking?.note } };
-  if (isRevivable(change)) return perform({ amend: { booking: change.booking, needs, keep: true } }, { ...details, otherwise: anew });
   if (!stillStands(change)) return perform(anew, details);
   const essence = (some) => some.map(({ resource, start, end }) => [resource, start, end]).join();
   if (essence(booking?.slots ?? []) !== essence(change.now)) throw new Error('That booking has just changed again. Look at it once more.');

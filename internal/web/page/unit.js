@@ -45,9 +45,9 @@ const takeOut = (unit, shift) => showForm(`Take ${unit.id} out of service`,
       { about: `taking ${unit.id} out of service for ${span(window)}` });
   });
 
-async function putBack({ id }) {
+export async function putBack({ id }) {
   const about = `putting ${id} back in service`;
-  const { kind, lat, lon } = await readFor(about, () => find('resources', id)); // the write replaces these, so they must be the latest
+  const { kind, lat, lon } = await readFor(about, ['putBack', { id }], () => find('resources', id)); // the write replaces these, so they must be the latest
   await perform({ put_resource: { id, kind, lat, lon, in_service: true }, leave: ['tags'] }, { about });
   loadFleet().catch(console.warn);
 }
