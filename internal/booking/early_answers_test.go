@@ -261,3 +261,14 @@ func TestTheReceiptOfALostBookUndoesNoWaitingHandover(t *testing.T) {
 	row, _ := camp.view.Row("d:1")
 	equal(t, "the owner", row.Owner, ana.Name)
 }
+
+func TestTheReceiptOfARejectedCorrectionListsNoRequestTwice(t *testing.T) {
+	f := newFire(t)
+	f.do("b:1", wants("A60-120").from(ben), "booked A60-120")
+	f.do("a:1", wants("A60-120").numbered("E-7").in("Cedar"), "rejected held")
+	f.do("a:2", wants("B60-120").numbered("E-7").in("Cedar"), "booked B60-120")
+	camp := f.leave("camp")
+	camp.send("d:1", correcting("a:2", "Pine"), "booked B60-120")
+	f.do("hq:1", takingFrom("a:2", "B60-120"), "booked B60-120")
+	equal(t, "it is shown without a new replay", camp.takes(camp.commitNext()), false)
+}
