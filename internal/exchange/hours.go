@@ -48,9 +48,9 @@ func (t *Timesheet) WriteHours(w io.Writer, now time.Time, clip func(client.Book
 	})
 
 	rows := [][]string{{"incident", "request", "booking", "resource", "crew", "owner", "start", "end", "hours", "lost_hours", "mark", "total_hours", "total_lost_hours"}}
-	var held, lost time.Duration
+	var held, lost int64 // seconds, since a mistyped year would overflow a Duration
 	for i, l := range lines {
-		length := l.End.Sub(l.Start)
+		length := l.End.Unix() - l.Start.Unix()
 		cells := []string{hoursOf(length), ""}
 		if l.mark == "" {
 			held += length
@@ -69,4 +69,4 @@ func (t *Timesheet) WriteHours(w io.Writer, now time.Time, clip func(client.Book
 	return writeSheet(w, rows)
 }
 
-func hoursOf(d time.Duration) string { return strconv.FormatFloat(d.Hours(), 'f', 2, 64) }
+func hoursOf(seconds int64) string { return strconv.FormatFloat(float64(seconds)/3600, 'f', 2, 64) }

@@ -16,19 +16,21 @@ func TestATableWithTwoReadingsIsRefused(t *testing.T) {
 		long += fmt.Sprintf("\nT-%d,2027-08-03 14:00,2027-08-03 18:00,E-7", unit)
 	}
 	for file, cause := range map[string]string{
-		"resource,start (UTC -7),end (UTC -7)" + row:                    "it is in UTC -7",
-		"resource,start (Mountain),end (Mountain)" + row:                "it is in MOUNTAIN",
-		"resource,start (UTC),end" + row:                                "different time zones",
-		"resource,start,end,State" + row + ",Cancelled":                 `line 2: "State"`,
-		"resource,start,end,On" + row + ",✗":                            `line 2: "On"`,
-		"resource,start,end," + row + ",✗":                              `--ignore "column 4"`,
-		"resource,start,end,status" + row + ",(cancelled)":              `line 2: status`,
-		"resource,start,end,status" + row + ",❌":                        `line 2: status`,
-		"resource,start,end,status" + row + ",Active (cancelled 8 Jan)": `line 2: status`,
-		"resource,start,end,Cancelled" + row + ",yes":                   `line 2: "Cancelled"`,
-		"Unit ID,start,end,kind,lat,lon" + row + ",tender,44,-1":        "both a fleet and bookings",
-		"resource,Shift Start,Shift End" + row:                          "no column is named start",
-		long:                                                            "line 34: request",
+		"resource,start (UTC -7),end (UTC -7)" + row:                        "it is in UTC -7",
+		"resource,start (Mountain),end (Mountain)" + row:                    "it is in MOUNTAIN",
+		"resource,start (UTC),end" + row:                                    "different time zones",
+		"resource,start,end,State" + row + ",Cancelled":                     `line 2: "State"`,
+		"resource,start,end,On" + row + ",✗":                                `line 2: "On"`,
+		"resource,start,end," + row + ",✗":                                  `--ignore "column 4"`,
+		"resource,start,end,status" + row + ",(cancelled)":                  `line 2: status`,
+		"resource,start,end,status" + row + ",❌":                            `line 2: status`,
+		"resource,start,end,status" + row + ",Active (cancelled 8 Jan)":     `line 2: status`,
+		"resource,start,end\nT-14,2027-08-03 06:00-08:00,2027-08-04T18:00Z": `line 2: start`,
+		"resource,start,end\nT-14,2027-08-03T06:00-18:00,2027-08-04T18:00Z": `line 2: start`,
+		"resource,start,end,Cancelled" + row + ",yes":                       `line 2: "Cancelled"`,
+		"Unit ID,start,end,kind,lat,lon" + row + ",tender,44,-1":            "both a fleet and bookings",
+		"resource,Shift Start,Shift End" + row:                              "no column is named start",
+		long:                                                                "line 34: request",
 	} {
 		if _, err := Read(strings.NewReader(file), pacific); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%.60q gave %v, and not %q", file, err, cause)

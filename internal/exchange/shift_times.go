@@ -20,7 +20,9 @@ var (
 	dateAndTime = regexp.MustCompile(`^(.+?)(?:T|,? )(\d\d?:\d\d)(?::00(?:[.,]0+)?)? ?([AP]M)? ?([A-Z]{1,5}|[+-]\d\d(?::?\d\d)?)?$`)
 	// Only these dates mean the same in every country.
 	dateLayouts = []string{"2006-1-2", "2006/1/2", "2006.1.2", "2 Jan 2006", "2-Jan-2006", "2 January 2006", "Jan 2, 2006", "January 2, 2006", dottedLayout}
-	yearLast    = regexp.MustCompile(`^\d\d?[/-]\d\d?[/-]\d\d(\d\d)?\b`)
+	// twoClocks ends as a shift's hours are often written, which is also how a time with a western offset can be.
+	twoClocks = regexp.MustCompile(` \d\d?:\d\d ?-\d\d(:?\d\d)?$`)
+	yearLast  = regexp.MustCompile(`^\d\d?[/-]\d\d?[/-]\d\d(\d\d)?\b`)
 )
 
 // time reads a cell's date and time. Its zone is the cell's own, or else that of its heading, or else the given one.
@@ -52,6 +54,8 @@ func parseTime(cell, headingsZone string, local *time.Location) (time.Time, erro
 	twoReadings := errors.New("dates in this form put the day first in some countries, and the month in others; " + forms)
 	if yearLast.MatchString(text) {
 		return time.Time{}, twoReadings
+	} else if twoClocks.MatchString(text) {
+		return time.Time{}, errors.New("this could be a shift's hours, or a time and its offset; " + forms)
 	} else if parts == nil {
 		return time.Time{}, errors.New("this is not a date and a time in whole minutes; " + forms)
 	}
@@ -84,6 +88,9 @@ func inZone(wall time.Time, named string, local *time.Location) (time.Time, erro
 	for _, layout := range []string{"Z07:00", "Z0700", "Z07"} {
 		if offset, err := time.Parse(layout, named); err == nil {
 			_, seconds := offset.Zone()
+			if seconds < -12*3600 || seconds > 14*3600 {
+				return wall, fmt.Errorf("no time zone has the offset %s", named)
+			}
 			return wall.Add(-time.Duration(seconds) * time.Second), nil
 		}
 	}

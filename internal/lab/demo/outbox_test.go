@@ -46,6 +46,21 @@ func TestReopenedPageAsksAboutADouble(t *testing.T) {
 	r.expectUnits(engine, "T-14", "T-22")
 }
 
+func TestABookingWhoseQuestionWasLeftOpenIsNotSentUnasked(t *testing.T) {
+	r := newRig(t, oneOffice)
+	id := r.write(engine, office, booking("Engine 41", "", "T-14", hour(14), hour(18)))[0].ID
+	crew := r.open(engine, office)
+	crew.fillIn("T-14", "Engine 41")
+	crew.submitAnd("")
+	crew.sees("dialog", "That is booked already")
+	r.write(dispatcher, office, client.Write{Cancel: &client.Cancel{Booking: id}})
+	crew.reopen()
+	crew.sees("dialog", "Do you still want this[^]*T-14")
+	crew.press("No, drop it")
+	crew.awaitEmptyOutbox()
+	r.expectUnits(engine)
+}
+
 func TestReopenedPageTakesUpASwapAHoldADivertAndARebooking(t *testing.T) {
 	r := newRig(t, oneOffice)
 	r.loseBooking("T-14")

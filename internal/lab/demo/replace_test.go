@@ -3,11 +3,13 @@ package demo
 // These tests hold the page to one unit for one request, however often that is replaced, lost or filled.
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"emberline/client"
+	"emberline/internal/knownbug"
 )
 
 func (b tab) startReplacing(unit string) {
@@ -201,4 +203,28 @@ func TestBookingAfterARefusalIsARequestOfItsOwn(t *testing.T) {
 	crew.sees("#mine .card.final", "AT-101")
 	crew.press("Unfilled")
 	crew.sees("#unfilled-list", "1 request has no unit[^]*T-14")
+}
+
+func TestAReliefIsNotLostWithTheUnitThatItReplaces(t *testing.T) {
+	r, now := newRig(t, oneCamp), time.Now().UTC().Truncate(time.Hour)
+	crew := r.open(engine, engineLaptop)
+	must(r.client(engine, engineLaptop).Resource(t.Context(), "T-14"))
+	r.ok(r.lab.Cut(cutCamp))
+	r.write(engine, engineLaptop, noted(booking("Engine 41", "", "T-14", now.Add(-2*time.Hour), now.Add(9*time.Hour))))
+	r.write(hotshots, office, booking("Hotshots 7", "", "T-14", now.Add(2*time.Hour), now.Add(3*time.Hour)))
+	crew.startReplacing("T-22")
+	crew.pickWindow("#needs", now.Add(4*time.Hour), now.Add(9*time.Hour))
+	crew.send()
+	crew.sees("#mine .card.tentative", "T-22")
+	r.ok(r.lab.Heal(cutCamp))
+	crew.sees("#mine .card.final", "T-22")
+	b := r.onlyBooking()
+	if got := unitsAt(b, now.Add(4*time.Hour)); !slices.Equal(got, []string{"T-22"}) {
+		t.Errorf("from its relief on the crew has %v", got)
+	}
+	var symptom error
+	if len(unitsAt(b, now.Add(-2*time.Hour))) == 0 {
+		symptom = errors.New("the hours that T-14 has worked are lost, though nobody else wants them")
+	}
+	knownbug.Stands(t, "page-2", symptom)
 }

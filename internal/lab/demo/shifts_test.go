@@ -95,3 +95,14 @@ func TestNotSeenKeepsALossWhoseTimeIsOver(t *testing.T) {
 	dispatch.press("Not seen")
 	dispatch.sees("#unseen-list", "1 crew has yet to see 1 change[^]*Engine 41: 1 already over")
 }
+
+func TestAUnitThatIsPlannedTwiceWithAFallbackGetsTwoADay(t *testing.T) {
+	r := newRig(t, oneOffice)
+	crew := r.open(engine, office)
+	crew.fillIn("T-31", "Engine 41")
+	crew.page.MustEval(`() => document.querySelector('#add-need').click()`)
+	crew.enter("#needs > :last-child [name=resource]", "T-31")
+	crew.enter("#booking [name=days]", "2")
+	crew.send()
+	crew.sees("#done", "Of 4 shifts: 4 booked")
+}

@@ -3,7 +3,9 @@ package e2e
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"emberline/client"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/trust"
 )
@@ -39,4 +41,16 @@ func TestExportsLeaveWorkedHoursWithTheIncidentThatHadThem(t *testing.T) {
 
 	l.settle()
 	l.as("hq", trust.Dispatcher, campServer).expect("export", 0, "keeps no history", start+".*"+end+".*Pine")
+}
+
+func TestAMistypedYearOverflowsNoTotalOfHours(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1})
+	start := time.Date(2040, 1, 1, 0, 0, 0, 0, time.UTC)
+	c := l.at("voter-1")
+	l.final(c, l.submit(c, client.Write{Book: &client.Book{Needs: []client.Need{{Resource: "T-14", Start: start, End: start.AddDate(400, 0, 0)}}}}).ID)
+	l.user("voter-1").expect("export --format hours", 0, `total,3506328\.00,`)
+}
+
+func TestCancelOfAnIncidentRefusesToRewrite(t *testing.T) {
+	up(t, cluster.Spec{Voters: 1}).user("voter-1").expect("cancel --incident Cedar --rewrite --yes", 2, "--rewrite .* one booking")
 }

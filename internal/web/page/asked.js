@@ -17,7 +17,7 @@ const KEPT_MAX = 200;
 export const bookingOf = (write) => (write.book ? write.id : (write.amend ?? write.cancel ?? write.release)?.booking);
 
 /**
- * stepsOf returns those of a plan, or else the write itself. The page's plans have one alternative.
+ * stepsOf returns those of a plan, or else the write itself. Of several alternatives, the first is what the user wants.
  * @type {(write: Write) => Write[]}
  */
 export const stepsOf = (write) => write.plan?.[0]?.do ?? [write];

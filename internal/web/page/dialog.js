@@ -15,6 +15,7 @@ export function show(title, content) {
 
 // ask resolves to whether the user agreed. The focus starts at the answer that does nothing.
 export const ask = (title, content, yes, no = 'Go back') => new Promise((resolve) => {
+  dispatchEvent(new Event('asking'));
   const dialog = show(title, (close) => [
     h('div', {}, content),
     h('div', { class: 'row' }, button(yes, () => dialog.close('yes'), { class: 'primary' }), button(no, close, { autofocus: true })),

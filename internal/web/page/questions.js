@@ -4,15 +4,17 @@
 //   windows   those whose dates may be mistyped
 //   held      what the booking that it amends holds; see holding.js
 //   refused   the last book that the same form was refused
+//   asked     true once a question has been shown
 //   diverts   true if it is to displace whatever is in its way
 import { ownClashes, stepsOf } from './asked.js';
 import { isAnswering, status } from './banner.js';
 import { ask } from './dialog.js';
+import { same } from './difference.js';
 import { agreeOnLosers } from './divert.js';
 import { fleet } from './fleet.js';
 import { sparingHeld } from './holding.js';
 import { putHold } from './holds.js';
-import { addAll, entries, flush, orphans, redo, tell, vet } from './outbox.js';
+import { addAll, entries, flush, noteAsked, orphans, redo, tell, vet } from './outbox.js';
 import { rebook } from './rebook.js';
 import { needWords } from './story.js';
 import { swapWith } from './swap.js';
@@ -33,14 +35,20 @@ async function wantsAnother(books, place) {
 const isAnotherTry = ({ needs }) =>
   ask('Is this in its place?', `You were refused ${needWords(needs)}. Dispatch sees that request, and may still fill it.`, 'Yes, in its place', 'No, I need both');
 
+// inEachAlternative gives a plan's amends the fallbacks and wishes of one that has all their needs.
+function inEachAlternative(write, amend) {
+  const like = (need) => (need.resource && amend.needs.find((other) => same(other, need))) || need;
+  return { ...write, plan: write.plan.map(({ do: [step] }) => ({ do: [{ id: step.id, amend: { ...amend, needs: step.amend.needs.map(like) } }] })) };
+}
+
 // agreed returns the writes of one press as they are to be sent, or null if the user thinks again.
 async function agreed(made) {
   const [{ write, place, checking: { windows, held, refused, diverts } }] = made;
   const writes = made.map((entry) => entry.write);
   if (!await meant(windows)) return null;
-  if (write.amend) {
-    const amend = await sparingHeld(write.amend, held);
-    return amend && [{ ...write, amend }];
+  if (held) {
+    const amend = await sparingHeld(stepsOf(write)[0].amend, held);
+    return amend && [write.plan ? inEachAlternative(write, amend) : { ...write, amend }];
   }
   if (refused && await isAnotherTry(refused)) write.book.request = refused.request;
   if (!diverts) return await wantsAnother(writes.flatMap(stepsOf).map((step) => step.book), place) ? writes : null;
@@ -49,9 +57,19 @@ async function agreed(made) {
   return losers && writes;
 }
 
+// A question that was left open is no consent, even if a later check finds nothing to ask.
+async function agreedAtLast(made) {
+  const [{ write, about, checking: { asked } }] = made;
+  const what = made.length > 1 ? `${about}, and ${made.length - 1} more` : about;
+  if (asked && !await ask('Do you still want this?', `The page was closed on a question about ${what}. Nothing has been sent.`, 'Yes, go on', 'No, drop it')) return null;
+  const note = () => noteAsked(write.id);
+  addEventListener('asking', note);
+  return agreed(made).finally(() => removeEventListener('asking', note));
+}
+
 // confirm takes writes that have their ids, each as [write, details]. It returns them for the caller to submit, or null.
 export async function confirm(writes, checking) {
-  const final = await vet(addAll(writes, { checking }), agreed);
+  const final = await vet(addAll(writes, { checking }), agreedAtLast);
   return final?.map((write, i) => [write, writes[i][1]]);
 }
 
@@ -60,7 +78,7 @@ export async function askLate() {
   if (document.hidden || !status || !isAnswering()) return;
   const [first, ...rest] = orphans().filter((entry) => entry.checking);
   if (first) {
-    await vet([first, ...rest.filter(({ series }) => series && series === first.series)], agreed)
+    await vet([first, ...rest.filter(({ series }) => series && series === first.series)], agreedAtLast)
       .catch((error) => tell(`That was not saved: ${first.about}. ${error.message.replace(/\.$/, '')}.`));
     await flush();
   }

@@ -42,7 +42,12 @@ function requestOf({ resource, start, end }, book) {
  */
 export function shiftWrites(book, allOrNone) {
   if (allOrNone && book.needs.length > PLAN_STEPS_MAX) throw new Error(`At most ${PLAN_STEPS_MAX} shifts can be booked all or none, and these are ${book.needs.length}.`);
-  const books = book.needs.map((need) => ({ id: newID(), book: { ...book, needs: [need], request: requestOf(need, book) } }));
+  const seen = new Map();
+  const books = book.needs.map((need) => {
+    const request = requestOf(need, book);
+    const nth = seen.set(request, (seen.get(request) ?? 0) + 1).get(request); // a unit that is asked for twice stands for two
+    return { id: newID(), book: { ...book, needs: [need], request: request && nth > 1 ? `${request}.${nth}` : request } };
+  });
   if (allOrNone) return [[{ id: newID(), plan: [{ do: books }] }, { about: `booking ${count(books.length, 'shift')}, all or none` }]];
   return books.map((write) => [write, { about: `booking ${needWords(write.book.needs)}` }]);
 }
