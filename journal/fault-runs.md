@@ -468,3 +468,11 @@ Asking after those every 2 s in place of 3 gave 34.1 s, and 1.37 times the backl
 
 **The two objections to the rules** are to one cancel, whose `if_version` named its author's amend that had found no slots. That is allowed. The load had reused the amend's id for a book, the rejection fitted both, and the judge then knew of no amend.
 It now goes by the replica in whose stream the entry is. It can still object wrongly if that replica may have taken both. We did not judge the record again, so the model checked the rules only up to commit 1,366,519 of 4,998,170.
+
+## Runs of 0.3.1
+
+### The ninth run of 30 minutes stood still
+
+`torture --fenced --duration 30m --rate 3000 --seed 5411` at e9a4f496 committed nothing after its 80th second, and we stopped it after six minutes, unjudged. A voter had been removed to be replaced, which left two voters in two offices. Both were then killed.
+So they [waited for both camps](one-record-for-a-voter.md), as two offices must. But the faults kept one camp cut nearly all the time, and restarted the voters every 20 s or so, which begins the wait anew.
+Without further faults the same cluster went on within seconds, also with a wiped camp server, or with the two camps in reach only in turns. This is a cost of the rule: to remove a voter of three before its successor has joined makes commits depend on the camps for that while.
