@@ -121,9 +121,6 @@ type verdict struct {
 
 func rejected(causes ...client.Cause) verdict { return verdict{client.Rejected, causes, nil} }
 
-// shutOut is the cause for a write of a revoked replica. No other rejection leaves its id free.
-var shutOut = []client.Cause{"replica_revoked"}
-
 func caughtUp(outcome client.Outcome, b *record) verdict {
 	return verdict{outcome, []client.Cause{client.Superseded}, b.slots}
 }
@@ -154,6 +151,7 @@ func (m *Model) Commit(e client.Entry) error {
 		breaches = m.breaches(&e)
 	}
 	var instead [][]slot
+	shutOut := m.isShutOut(&e)
 	v := m.execute(&e, func(ways [][]slot) []slot {
 		if slices.ContainsFunc(ways, func(way []slot) bool { return slices.Equal(way, granted) }) {
 			return granted
@@ -168,7 +166,7 @@ func (m *Model) Commit(e client.Entry) error {
 	case v.outcome != recorded.Outcome || !slices.Equal(v.slots, granted):
 		return fmt.Errorf("%s at commit %d is %s (%s) with slots %v, but the rules say %s %v with %v",
 			id, recorded.Commit, recorded.Outcome, recorded.Cause, granted, v.outcome, v.causes, v.slots)
-	case recorded.IDFree != slices.Equal(v.causes, shutOut) && recorded.Cause != "":
+	case recorded.IDFree != (shutOut && v.outcome == client.Rejected) && recorded.Cause != "":
 		return fmt.Errorf("%s at commit %d has id_free %t, with the causes %q", id, recorded.Commit, recorded.IDFree, v.causes)
 	case !v.explains(recorded.Cause):
 		return fmt.Errorf("%s at commit %d has the cause %s, but the rules allow only %q", id, recorded.Commit, recorded.Cause, v.causes)
@@ -243,8 +241,8 @@ func (m *Model) takeID(e *client.Entry) (v verdict, free bool) {
 		return verdict{outcome: client.Duplicate}, false
 	case own.write != nil || m.isForeign(e):
 		return verdict{outcome: client.Conflict}, false
-	case m.isRevoked(client.Author{Replica: authorOf(e).Replica, ReplicaIssuer: authorOf(e).ReplicaIssuer}):
-		return rejected(shutOut...), false
+	case m.isShutOut(e):
+		return rejected("replica_revoked"), false
 	}
 	m.noteClient(e)
 	return v, true

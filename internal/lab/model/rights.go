@@ -49,5 +49,10 @@ func covers(r *client.Revoke, by client.Author) bool {
 	return by.Replica == r.Replica || r.Issued && (by.ReplicaIssuer == r.Replica || by.TokenIssuer == r.Replica)
 }
 
+// isShutOut reports whether a write's replica is revoked. No other rejection leaves an id free.
+func (m *Model) isShutOut(e *client.Entry) bool {
+	return m.isRevoked(client.Author{Replica: authorOf(e).Replica, ReplicaIssuer: authorOf(e).ReplicaIssuer})
+}
+
 // lostID reports whether a write has not got its id, although it repeats no other.
 func lostID(r client.Result) bool { return r.Outcome == client.Conflict || r.IDFree }

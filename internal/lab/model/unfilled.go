@@ -188,7 +188,7 @@ func (m *Model) askFor(e *client.Entry, b *record, key ownedRequest, as client.U
 		return
 	}
 	if m.isFill(e, b, w) {
-		as.Booking = w.Booking
+		as.Booking, as.Request = w.Booking, w.Request
 	}
 	as.Needs, as.Urgent = needsBefore(needs, limit), e.Urgent
 	for i, n := range as.Needs { // each keeps only its first choice
