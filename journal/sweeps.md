@@ -119,10 +119,43 @@ Each seed was run again on the code that failed, with only its mend, unless the 
 | 7140445, 7140508 | 134c5cee | A camp guessed at the forgotten version in a step that was not chosen. That step is now `pending`. |
 | 7140479 | 134c5cee | A false alarm. The model took a cancel that regains a lost book's worked hours for a revival. |
 | 657 | near 1d4e325c | A false alarm. The judge's own reads hastened commits into the view after it had read the stream. |
-
-`TestThinReturnHoldsNobodyUp` compared two p99s of one run, with a tenth to spare, and failed at 867 and 954 ms. But over five seeds on each of two commits, the p99 without any return ranged from 862 to 974 ms. It now holds the sum of five runs to the same tenth.
+| 1251, 1278 | ef685864 | False alarms of the workload. It added `.by=` to an id that was meant to clash, and so two crews made the same new id. e5f7aa03 had mended that. Traced, and not run again. |
+| 1265 | 297f81b0 | A false alarm. The ledger guesses which bodies the primary lacked, and tried only the oldest ten of eleven. It now tries the oldest so many first, as a voter drops them. **We had taken it for a fault in the rules.** |
+| 7140549 | 134c5cee | A false alarm. Five replacements of a lone voter had its name, so their right clocks were one. The simulated operator counted machines, and did not set the server's clock. |
+| 7140287, 7140510, 7140657, 7140690, 7150219, 7150345 | 134c5cee, 49959169 | The list of unfilled requests differed after edits of a lost book. That list was still inferred, and ad9fffae has replaced its code and its judge. Not traced further. |
+| 8000765 | e9a4f496 | A false alarm. A camp had only the express copy of a retry under a forgotten id, and so rightly showed nothing of it. |
+| 8000795, 8010625 | e9a4f496, 49069e73 | The thief claimed commits, and so held a force up. Its message advised giving his site up, and the simulated operator now does. |
+| 8000997 | e9a4f496 | A fallback whose window starts in archived time is passed over, though a minute of it was still to come. Neither the model nor the specification said so. |
+| 8001021, 8010508 | e9a4f496, 49069e73 | A false alarm. A refused book named its request by a forgotten booking, and a camp's change gave that id, where a voter's gave the request's own. Only the first was run again. |
+| 8010204, 8030073 | 49069e73, e34086e2 | Most voters were restored or had lost data, and the last commits were left only in the Raft logs. The force must then give up an office that is in reach, which the simulated operator never did. With that, no commit was lost. **The advice overstates the loss.** |
+| 8010609 | 49069e73 | A false alarm. A waiting amend had relabelled a lost book, and a receipt said that the book had won. The amend was shown as rejected, so nothing false was shown. **We first changed the product,** which did not mend the seed. |
+| 8020027, 8020179, 8020239, 8020275 | 401550e0 | False alarms of our new check of dates. An express copy has the date of an ordinary one, and a retry may have that of a thief's twin. |
+| 8030163 | e34086e2 | [A returning camp listed one request twice](bugs/a-returning-camp-listed-one-request-twice.md). |
+| 8030371 | e34086e2 | A hold never stood down. A laptop waited to answer until some writes had committed which it alone had, probably a revoked thief's. |
+| 8030550 | e34086e2 | A false alarm. The model spelt a request as its lost fill had. |
+| 8040115 | 04780477 | A false alarm of our new check of `id_free`. A refusal can stand with the cause `replica_revoked`. |
 
 The allowances above for seeds 603103 and 604110, and for a step under a forgotten id, [have been taken back](views-that-lack-what-decides.md).
+
+## The judges that were tightened
+
+| judge | what it now demands |
+|-|-|
+| The audit | A `superseded` book or amend has only time that it asked for, or that its booking had. Trying that on true logs showed [a false alarm that was already there](bugs/the-audit-blamed-an-amend-that-only-set-labels.md). |
+| The model | Just the writes of a revoked replica leave their ids free. It used to go by the result. |
+| The simulation | A primary may lack only a body that some voter has dropped or never had. A cancelled or diverted change has no time that is still to come, unless a clock was wrong or there is a thief. While no clock is wrong, `accepted_at` is within 3 s of the truth, and `made_at` is when some copy was accepted. |
+| The independent check | The breach `past` needs a fast clock or a late edit. |
+| `FuzzReceive` | A lone voter with no honest server commits once the hostile peer has gone. |
+
+`TestThinReturnHoldsNobodyUp` once compared two p99s of one run, with a tenth to spare, and failed at 867 and 954 ms. We ran 16 seeds at e9a4f496, and again with [the bug that it guards against](steady-state.md) put back:
+
+| rise during the return | as it is | with the bug | the test's limit |
+|-|-|-|-|
+| p99, summed over five seeds | 1 to 6% | 13 to 15% | 10% |
+| p99 of one run | −8 to 13% | 1 to 20% | 20% |
+| p90 of one run | −1 to 2% | 1 to 3% | 3% |
+
+So the sum catches that bug in each of three sets of five seeds, and no limit on one run's p99 could: it rests on eight writes. The two limits for each run are there for a fault that strikes one seed.
 
 ## What a seed costs
 

@@ -44,24 +44,18 @@ Half-hour reviews of the next fixes, for requests and for covers, found twelve m
 
 ## Judges that are still looser than they need be
 
-A second reader went through the changed judges and tests. These tightenings are left:
+Three second readings have gone through the changed judges and tests, and [most of their tightenings are made](sweeps.md#the-judges-that-were-tightened). These are left:
 
-- The audit lets a superseded amend have any slots, and past a missing body it passes any first `conflict`.
-- The model decides by the result, and not by the level, whether a revoked replica's write kept its id.
-- The simulation allows any entry up to `Truncated` to lack its body, and a cancelled change to have any slots.
-- The independent check accepts the breach `past` without one of its two reasons, and has no planted lie that drops the news of a cancelled booking with hours.
-- Both judges of worked time were written beside the rules, and take `made_at` from the log on trust.
-- `FuzzReceive` has no lone voter without an honest server. No test asserts the advice that a voter "contradicts" another. Every kept home is opened on new ports, and so is forced.
-
-A reader of the changes after 53f83f69 found these, and did not read the new judges, which the rules' authors wrote:
-
-- `TestThinReturnHoldsNobodyUp` sums five seeds, so one run may be much slower. It failed on its one seed, and no run with the old bug shows that it still bites.
-- The audit passes any slots for a book that is `superseded`.
-- `TestAnUrgentRetryThatIsPendingIsJudgedByWhatItWillGet` runs only at level 3. Two limits of `TestBytesOfAReturnDoNotRise` rose by 4% and 2.5%, for a cost of about 1%.
+- Past a missing body the audit passes any first `conflict`. A plan's unchosen step may have the id, and `/v1/results` doesn't list those.
+- The independent check has no planted lie that drops the news of a cancelled booking with hours. We wrote one, but its load makes almost no such change: a short run had one, and that didn't suit.
+- Both judges of worked time, and both of requests, were written beside the rules and follow them case by case. So they catch a slip in the code, but not a wrong rule. The searches by reading found those.
+- Every kept home is opened on new ports, and so is forced.
+- `TestAnUrgentRetryThatIsPendingIsJudgedByWhatItWillGet` runs only at level 3.
 
 ## Leads
 
-- Untraced seeds of `sim --mixed`: 1265 at 297f81b0 (a superseded release), 1251 and 1278 a little later ("a different write already has the id"), and 7140549 at 134c5cee, which waited for two clocks to agree. [Sweeps](sweeps.md) has more.
+- A `seen` is in its booking's history. By reading, a primary that lacks its body takes it for an edit, and drops the hours of an overtaken one.
+- While `voters force` is running, a status says only that. It hides the advice that one voter's log contradicts another's, which shows once the command is stopped.
 - Seed 5401 of `torture`, in three minutes near fa506a69, had eight needless waits.
 - To bound what each write can add to the clock would not end a thief's reordering by stamps. A replica that has seen many of his writes is still further ahead than one that has seen none can follow.
 - By reading, a book without worked time whose cancel came ahead is refused, so a later amend that moved it earlier keeps no hours.
