@@ -213,6 +213,20 @@ func TestTwoForcesAtOnceGiveOnePrimary(t *testing.T) {
 	c.settle()
 }
 
+// The voter that directs a force may hear of the new roster before it hears from the primary, and so begin again.
+func TestAProvisionalRosterEndsAtAPrimaryThatWasElectedWithoutIt(t *testing.T) {
+	t.Parallel()
+	c := restoredCluster(t, 3, 1, false)
+	c.voters[0].camp = slices.Clone(c.commits)
+	_, followers := c.settle()
+	c.run(time.Minute)
+	g := followers[0].group
+	g.assume(*g.admin.rosterOf(g.decided.Voters))
+	if c.run(10 * time.Second); g.provisional() || !g.Current() {
+		t.Errorf("it says: %s", g.Explain())
+	}
+}
+
 func TestForceMustNameTheOfficeOfALearnerThatIsOutOfReach(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 1)

@@ -37,6 +37,10 @@ func (g *Group) stepRaft(m *pb.Message, epoch uint64) error {
 		}
 		return g.stepVoteRequest(m)
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
+		if g.provisional() && epoch != 0 && epoch < g.roster.Epoch && m.GetTerm() >= g.term {
+			g.dropProvisional() // this leader was not elected under it, and so will never log it
+			return nil
+		}
 		return g.stepFromLeader(m)
 	case pb.MsgTimeoutNow:
 		return g.stepHandOver(m)
