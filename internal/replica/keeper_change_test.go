@@ -66,6 +66,19 @@ func TestARevocationEndsTheWaitForALaptop(t *testing.T) {
 	}
 }
 
+func TestAKeeperWaitsForNoWriteOfARevokedReplica(t *testing.T) {
+	c := newHeldCamp(t, ridge)
+	c.link(false, longDark)
+	c.machine("post").withheld = []string{"app.by=e41:1"}
+	c.book("e41", true)
+	c.crash(c.machine("e41"))
+	c.link(true, longLight)
+	c.expectAwaited("post")
+	c.revoke("e41")
+	c.run(longLight)
+	c.expectAwaited()
+}
+
 func TestAHoldWaitsForNoLaptopThatAThiefHasMadeUp(t *testing.T) {
 	c := newHeldCamp(t, "hq voter office\npost camp ridge\n")
 	c.crash(c.machine("post"))

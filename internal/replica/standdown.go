@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/state"
 	"emberline/internal/wire"
@@ -36,7 +37,7 @@ func (k *keeper) asks() (asks []wire.Asked) {
 // writes returns those that are due.
 func (k *keeper) writes() []booking.Request {
 	log, asks := k.db.log, k.asks()
-	k.backlog = slices.DeleteFunc(k.backlog, log.IsCommitted)
+	k.pruneBacklog()
 	if len(asks) == 0 || k.dark() {
 		k.closing, k.round = false, 0
 	}
@@ -63,6 +64,19 @@ func (k *keeper) writes() []booking.Request {
 		}
 	}
 	return writes
+}
+
+// pruneBacklog strikes off what has committed, and a revoked replica's writes. Those can only be rejected, and a thief's may never arrive.
+func (k *keeper) pruneBacklog() {
+	log := k.db.log
+	if k.backlog = slices.DeleteFunc(k.backlog, log.IsCommitted); len(k.backlog) == 0 || len(log.Tables().Revoked()) == 0 {
+		return
+	}
+	for _, tip := range log.Tips() {
+		if log.Tables().ShutsOut(booking.AuthorOf(log.Find(tip).Body).Via) {
+			k.backlog = slices.DeleteFunc(k.backlog, func(n bayou.Name) bool { return n.Stream == tip.Stream })
+		}
+	}
 }
 
 // isIn reports whether the backlog has committed. A replica that gets no commits leaves that to the rules.
