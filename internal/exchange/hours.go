@@ -25,8 +25,8 @@ type timesheetLine struct {
 func (t *Timesheet) WriteHours(w io.Writer, now time.Time, clip func(client.Booking, client.Slot) client.Slot) error {
 	var lines []timesheetLine
 	for _, b := range t.bookings {
-		add := func(slots []client.Slot, mark string) {
-			for _, l := range slices.Backward(b.labels) {
+		add := func(labels []labelled, slots []client.Slot, mark string) {
+			for _, l := range slices.Backward(labels) {
 				for _, s := range since(slots, l.from) {
 					if s = clip(l.Booking, s); s.Start.Before(s.End) {
 						lines = append(lines, timesheetLine{l.Booking, s, mark, fold.Key(l.Incident)})
@@ -36,10 +36,10 @@ func (t *Timesheet) WriteHours(w io.Writer, now time.Time, clip func(client.Book
 			}
 		}
 		counted := b.slots
-		add(counted, "")
+		add(b.labels, counted, "")
 		for _, l := range b.losses {
 			slots := without(until(l.slots, cmp.Or(l.heard, now)), counted)
-			add(slots, l.mark)
+			add(b.labelsOf(l), slots, l.mark)
 			counted = append(slices.Clip(counted), slots...)
 		}
 	}

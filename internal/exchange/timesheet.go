@@ -15,11 +15,13 @@ type Timesheet struct {
 	Marked   func(mark string) (booking string, slots []client.Slot)
 	bookings map[string]*timedBooking
 	ahead    map[string][]client.Entry // the cancels that have come before their bookings
+	closed   time.Time                 // no rewrite reaches before this
 }
 
 type timedBooking struct {
 	slots  []client.Slot
 	labels []labelled // by time, and never empty; the first has no start
+	owners []string   // all that it has ever had
 	losses []loss
 	given  []client.Slot // all that it has ever held or been answered with
 	gains  []gain
@@ -48,7 +50,7 @@ const (
 type loss struct {
 	slots    []client.Slot
 	mark, by string    // by was given the answer
-	made     time.Time // when the write that took them was
+	made     time.Time // when the write that took them was, or the one that was answered with them
 	heard    time.Time // zero if that is yet to come
 }
 
@@ -64,7 +66,13 @@ func (t *Timesheet) Follow(entry *client.Entry) {
 			}
 		}
 		switch w, r := e.Write, e.Result; {
-		case w == nil || r.Outcome == client.Declined || r.Denied == client.DeniedRights || r.Denied == client.DeniedOwner:
+		case w == nil || r.Outcome == client.Declined || r.Denied == client.DeniedRights:
+		case r.Denied == client.DeniedOwner:
+			if b := t.bookings[r.Booking]; b != nil && slices.Contains(b.owners, e.By.Name) { // it may not have heard of the handover
+				b.answer(&e)
+			}
+		case w.Archive != nil && r.Outcome == client.Applied:
+			t.closed = slices.MaxFunc([]time.Time{t.closed, w.Archive.Before}, time.Time.Compare)
 		case w.Seen != nil && r.Outcome == client.Applied:
 			for _, mark := range w.Seen.Marks {
 				if id, shown := t.Marked(mark); t.bookings[id] != nil {
@@ -79,10 +87,11 @@ func (t *Timesheet) Follow(entry *client.Entry) {
 			t.booking(key, client.Booking{ID: w.ID, Request: w.Book.Request, Owner: cmp.Or(w.Book.For, e.By.Name), Crew: w.Book.Crew, Incident: w.Book.Incident}).answer(&e)
 			for i := range t.ahead[key] {
 				t.bookings[key].answer(&t.ahead[key][i])
+				t.bookings[key].noteEdit(&t.ahead[key][i], t.closed)
 			}
 		case t.bookings[r.Booking] != nil:
 			t.bookings[r.Booking].answer(&e)
-			t.bookings[r.Booking].noteEdit(&e)
+			t.bookings[r.Booking].noteEdit(&e, t.closed)
 		case w.Cancel != nil:
 			t.ahead[r.Booking] = append(t.ahead[r.Booking], e)
 		}
@@ -92,7 +101,7 @@ func (t *Timesheet) Follow(entry *client.Entry) {
 // booking returns the one under a key. If it is new, it has these labels.
 func (t *Timesheet) booking(key string, labels client.Booking) *timedBooking {
 	if t.bookings[key] == nil {
-		t.bookings[key] = &timedBooking{labels: []labelled{{Booking: labels}}}
+		t.bookings[key] = &timedBooking{labels: []labelled{{Booking: labels}}, owners: []string{labels.Owner}}
 	}
 	return t.bookings[key]
 }
@@ -119,6 +128,9 @@ func (t *Timesheet) take(e *client.Entry, s client.Stated) {
 	b.slots, b.given = s.Slots, append(b.given, without(s.Slots, b.given)...)
 	if s.Owner == "" {
 		return
+	}
+	if s.Owner != was.Owner {
+		b.owners = append(b.owners, s.Owner)
 	}
 	var named client.Amend // by a rewrite, which also corrects a label that the later hours have already
 	if w := e.Write; w != nil && w.Amend != nil && w.Amend.Rewrite {
@@ -169,61 +181,6 @@ func madeAt(e *client.Entry) time.Time {
 		made = e.CommittedAt
 	}
 	return made.Truncate(time.Minute)
-}
-
-// answer takes what a write about the booking was first answered. The crew went by that until the commit.
-func (b *timedBooking) answer(e *client.Entry) {
-	answer := cmp.Or(e.Answered, e.Shown)
-	if answer == nil || answer.Outcome != client.Booked && answer.Outcome != client.Applied {
-		return
-	}
-	from := speaksFrom(e)
-	shown := since(answer.Slots, from)
-	if end, overtaken := b.overtakenAt(e, func(o *edit) bool { return o.ofSlots && (o.by == e.By.Name || o.by == b.now().Owner) }); overtaken {
-		shown = until(shown, end)
-	}
-	if e.Result.Outcome == client.Duplicate {
-		shown = without(shown, b.given) // the first copy, and the edits since, have settled the rest
-	} else {
-		for i := range b.losses {
-			if l := &b.losses[i]; l.mark == shownThenLost && (e.By.Name == l.by || e.By.Name == b.now().Owner) && !e.AcceptedAt.After(l.heard) {
-				l.slots = until(l.slots, from)
-			}
-		}
-	}
-	if lost := until(without(shown, b.slots), e.CommittedAt); len(lost) > 0 {
-		b.losses = append(b.losses, loss{slots: lost, mark: shownThenLost, by: e.By.Name, heard: e.CommittedAt})
-	}
-	b.given = append(b.given, without(shown, b.given)...)
-}
-
-// speaksFrom returns the time from which a write's answer takes the place of earlier ones. That is zero if it is about all time.
-func speaksFrom(e *client.Entry) time.Time {
-	switch w := e.Write; {
-	case w.Book != nil:
-	case e.Result.Denied != "": // a thief's must hide nothing that was worked
-		return madeAt(e)
-	case w.Amend != nil && w.Amend.Rewrite, w.Cancel != nil && w.Cancel.Rewrite:
-	case w.Release != nil && !w.Release.At.IsZero():
-		return w.Release.At
-	default:
-		return madeAt(e)
-	}
-	return time.Time{}
-}
-
-// hear takes an acknowledgement of a change that showed the booking with some slots. It says nothing of the loss of those.
-func (b *timedBooking) hear(e *client.Entry, shown []client.Slot) {
-	for i, l := range b.losses {
-		known := without(l.slots, shown)
-		if l.by != e.By.Name || !l.heard.IsZero() || len(known) == 0 || e.AcceptedAt.Before(l.made) {
-			continue
-		}
-		b.losses[i].slots, b.losses[i].heard = known, e.AcceptedAt
-		if l.slots = without(l.slots, known); len(l.slots) > 0 {
-			b.losses = append(b.losses, l)
-		}
-	}
 }
 
 // since returns the part of some slots from a time on.

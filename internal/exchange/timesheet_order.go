@@ -28,30 +28,33 @@ func (b *timedBooking) overtakenAt(e *client.Entry, counts func(*edit) bool) (at
 }
 
 // noteEdit takes an amend, a release or a cancel, once the booking is as that has left it.
-func (b *timedBooking) noteEdit(e *client.Entry) {
+func (b *timedBooking) noteEdit(e *client.Entry, closed time.Time) {
 	if r := e.Result; r.Outcome != client.Booked && r.Outcome != client.Applied && r.Cause != client.Superseded {
 		return
 	}
 	this := edit{by: e.By.Name, made: madeAt(e), from: speaksFrom(e), ofSlots: true}
 	if a := e.Write.Amend; a != nil {
 		this.ofSlots, this.ofCrew, this.ofIncident = len(a.Needs) > 0, a.Crew != nil, a.Incident != nil
-		heeded := this.by == b.now().Owner && !a.Rewrite && e.Shown != nil && e.Shown.Outcome != client.Rejected
-		if heeded && this.ofCrew && *a.Crew != b.now().Crew {
-			b.relabelUntilNext(e, func(o *edit) bool { return o.ofCrew }, func(l *labelled) { l.Crew = *a.Crew })
+		heeded := this.by == b.now().Owner && e.Shown != nil && e.Shown.Outcome != client.Rejected
+		start := this.made
+		if a.Rewrite {
+			start = closed
 		}
-		if heeded && this.ofIncident && *a.Incident != b.now().Incident {
-			b.relabelUntilNext(e, func(o *edit) bool { return o.ofIncident }, func(l *labelled) { l.Incident = *a.Incident })
+		if heeded && this.ofCrew {
+			b.relabelUntilNext(e, start, func(o *edit) bool { return o.ofCrew }, func(l *labelled) { l.Crew = *a.Crew })
+		}
+		if heeded && this.ofIncident {
+			b.relabelUntilNext(e, start, func(o *edit) bool { return o.ofIncident }, func(l *labelled) { l.Incident = *a.Incident })
 		}
 	}
 	b.edits = append(b.edits, this)
 }
 
-// relabelUntilNext gives a label that is superseded to the time before the next edit of that label.
+// relabelUntilNext gives a label that is superseded to the time from start until the next edit of that label.
 // It does nothing if another was made in the same minute, since that may be the next.
-func (b *timedBooking) relabelUntilNext(e *client.Entry, sets func(*edit) bool, set func(*labelled)) {
-	start := madeAt(e)
+func (b *timedBooking) relabelUntilNext(e *client.Entry, start time.Time, sets func(*edit) bool, set func(*labelled)) {
 	end, overtaken := b.overtakenAt(e, sets)
-	if !overtaken || !start.Before(end) || slices.ContainsFunc(b.edits, func(o edit) bool { return sets(&o) && o.made.Equal(start) }) {
+	if !overtaken || !start.Before(end) || slices.ContainsFunc(b.edits, func(o edit) bool { return sets(&o) && o.made.Equal(madeAt(e)) }) {
 		return
 	}
 	first := b.divideAt(start)

@@ -34,7 +34,7 @@ type logged struct {
 	outcome         client.Outcome // unless it has taken effect
 	denied          client.Denial
 	incident        string // if not Cedar
-	crew            string
+	crew, owner     string
 	labelsFrom      time.Time
 }
 
@@ -47,16 +47,25 @@ func (l logged) entry(n int) *client.Entry {
 		l.ID, e.Result.Booking = fmt.Sprint("w:", n), "b"
 	}
 	if l.outcome == "" && l.Seen == nil {
-		e.Bookings = []client.Stated{{ID: "b", Version: l.ID, Slots: hours(l.holds), Owner: "e41", Crew: l.crew, Incident: cmp.Or(l.incident, "Cedar"), LabelsFrom: l.labelsFrom}}
+		e.Bookings = []client.Stated{{ID: "b", Version: l.ID, Slots: hours(l.holds), Owner: cmp.Or(l.owner, "e41"), Crew: l.crew, Incident: cmp.Or(l.incident, "Cedar"), LabelsFrom: l.labelsFrom}}
 	}
 	return e
 }
 
 func TestTheHoursOfABooking(t *testing.T) {
-	book, amend := client.Write{Book: &client.Book{Incident: "Cedar"}}, client.Write{Amend: &client.Amend{}}
+	book, amend := client.Write{Book: &client.Book{Incident: "Cedar"}}, client.Write{Amend: &client.Amend{Needs: make([]client.Need, 1)}}
+	note := client.Write{Amend: &client.Amend{Note: new("north gate")}}
 	cancel, release := client.Write{Cancel: &client.Cancel{}}, client.Write{Release: &client.Release{}}
 	seen := func(slots string) client.Write { return client.Write{Seen: &client.Seen{Marks: []string{slots}}} }
 	booked, lost := logged{Write: book, made: 1, shown: "A6-18", holds: "A6-18"}, logged{Write: book, made: 1, committed: 20, shown: "A6-18", outcome: client.Rejected}
+	lostChange := logged{Write: amend, made: 8, committed: 15, shown: "B8-18 A6-8", outcome: client.Rejected}
+	handover := logged{Write: note, by: "hq", made: 10, holds: "A6-18", owner: "h7", incident: "Pine", labelsFrom: oClock(10)}
+	disowned := lostChange
+	disowned.denied = client.DeniedOwner
+	strangers := disowned
+	strangers.by = "e9"
+	toPine := logged{Write: client.Write{Amend: &client.Amend{Incident: new("Pine")}}, made: 14, shown: "A6-18", holds: "A6-18", incident: "Pine", labelsFrom: oClock(14)}
+	correction := logged{Write: client.Write{Amend: &client.Amend{Incident: new("Oak"), Rewrite: true}}, made: 12, committed: 20, shown: "A6-18", holds: "A6-18", incident: "Pine"}
 	taken := logged{Write: release, by: "hq", made: 8, shown: "A6-8", holds: "A6-8"}
 	for name, c := range map[string]struct {
 		log  []logged
@@ -92,6 +101,24 @@ func TestTheHoursOfABooking(t *testing.T) {
 			booked, {Write: amend, made: 10, holds: "A6-18 B10-12"}, {Write: amend, made: 11, holds: "A6-18 B10-12 C12-14"}, {Write: release, made: 8, committed: 15, shown: "A6-8", holds: "A6-8"},
 		}, "Cedar A6-8, Cedar B10-12 taken_unseen, Cedar C12-14 taken_unseen"},
 		"a cancel that overtakes its book ends the lost hours": {[]logged{{Write: cancel, made: 11, outcome: client.Applied}, lost}, "Cedar A6-11 shown_then_lost"},
+		"a former owner keeps what it was shown, whatever the new one does": {[]logged{
+			booked, handover, {Write: amend, by: "h7", made: 11, shown: "A6-18", holds: "A6-18", owner: "h7", incident: "Pine"}, disowned,
+		}, "Cedar A6-10, Cedar B8-15 shown_then_lost, Pine A10-18"},
+		"a stranger has no hours":   {[]logged{booked, strangers, {Write: seen("B6-18"), by: "e9", made: 9}}, "Cedar A6-18"},
+		"a note ends no lost hours": {[]logged{booked, lostChange, {Write: note, made: 9, committed: 16, shown: "A6-18", holds: "A6-18"}}, "Cedar A6-18, Cedar B8-15 shown_then_lost"},
+		"nor does an earlier amend": {[]logged{booked, lostChange, {Write: amend, made: 7, committed: 16, shown: "A6-19", holds: "A6-19"}}, "Cedar A6-19, Cedar B8-15 shown_then_lost"},
+		"a note claims no hours that were released": {[]logged{
+			booked, {Write: release, made: 8, shown: "A6-8", holds: "A6-8"}, {Write: note, made: 9, committed: 15, shown: "A6-18", holds: "A6-8"},
+		}, "Cedar A6-8"},
+		"a cancel that overtakes its book ends those of an amend too": {[]logged{
+			{Write: cancel, made: 11, outcome: client.Applied}, lost, {Write: amend, made: 8, committed: 20, shown: "B8-18 A6-8", outcome: client.Rejected},
+		}, "Cedar A6-8 shown_then_lost, Cedar B8-11 shown_then_lost"},
+		"an acknowledged unit of a pending book":              {[]logged{{Write: book, made: 6, committed: 15, holds: "B15-18"}, {Write: seen("B6-18"), made: 7, committed: 15}}, "Cedar B6-15 shown_then_lost, Cedar B15-18"},
+		"after an answer, it counts from the acknowledgement": {[]logged{lost, {Write: seen("B6-18"), made: 9, committed: 20}}, "Cedar A6-18 shown_then_lost, Cedar B9-18 shown_then_lost"},
+		"an overtaken correction counts from the start":       {[]logged{booked, toPine, correction}, "Oak A6-14, Pine A14-18"},
+		"or from the end of a closed season": {[]logged{
+			booked, toPine, {Write: client.Write{Archive: &client.Archive{Before: oClock(8)}}, by: "hq", made: 15, outcome: client.Applied}, correction,
+		}, "Cedar A6-8, Oak A8-14, Pine A14-18"},
 		"until the record is corrected": {[]logged{
 			booked, {Write: amend, made: 9, holds: "A6-18", incident: "Pine", labelsFrom: oClock(9)}, {Write: client.Write{Amend: &client.Amend{Incident: new("Pine"), Rewrite: true}}, made: 10, holds: "A6-18", incident: "Pine", labelsFrom: oClock(0)},
 		}, "Pine A6-18"},
