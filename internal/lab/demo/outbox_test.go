@@ -185,3 +185,25 @@ func TestErasingFromAnOldCardSparesAnExtension(t *testing.T) {
 	crew.press("Yes, erase it")
 	crew.sees("#answers", "did not work.*no longer as you saw it")
 }
+
+func TestAChangeFollowsTheUsersOwnThoughTheListIsOld(t *testing.T) {
+	r := newRig(t, oneOffice)
+	r.write(engine, office, booking("Engine 41", "", "T-14", hour(14), hour(18)))
+	f := r.newFront(engine, office)
+	crew := openTab(t, r.browser, f.link)
+	crew.sees("#mine .card.final", "T-14")
+	f.meddle(meddling{"/v1/bookings": broken})
+	change := func(edit func()) {
+		crew.press("Change")
+		crew.sees("#needs select", "any tender")
+		edit()
+		crew.send()
+		crew.sees("#done", "^Saved")
+		crew.awaitEmptyOutbox()
+	}
+	change(func() { crew.enter("#needs [name=resource]", "T-22") })
+	change(func() { crew.pickWindow("#needs", hour(14), hour(20)) })
+	if s := r.bookingsOf(engine)[0].Slots[0]; s.Resource != "T-22" || !s.End.Equal(hour(20)) {
+		t.Errorf("the booking has %+v", s)
+	}
+}
