@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"emberline/client"
+	"emberline/internal/knownbug"
 )
 
 // A stub stands for the replicas a and b. It returns the body of a good answer, or nil if that is lost.
@@ -198,4 +199,24 @@ func TestAnEventMayBeOverAMebibyte(t *testing.T) {
 		}
 		break
 	}
+}
+
+func TestAWaitThatAStoppingReplicaEndsGoesOnAtAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, err := stubbed(func(r *http.Request) io.Reader {
+			if r.URL.Host == "b" {
+				return strings.NewReader(`{"state": "committed"}`)
+			}
+			time.Sleep(3 * time.Second)
+			return strings.NewReader(`{"state": "tentative"}`)
+		}).Result(t.Context(), "a:1", client.WaitCommitted(20*time.Second))
+		if err != nil {
+			t.Fatal(err)
+		}
+		var symptom error
+		if r.State != client.Committed {
+			symptom = errors.New("a wait of 20 s has ended after 3")
+		}
+		knownbug.Stands(t, "wait-1", symptom)
+	})
 }
