@@ -66,7 +66,10 @@ func isFinal(answer any) bool {
 func (c *Client) fetch(ctx context.Context, url string, r *request, wait time.Duration, answer any) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silence := time.AfterFunc(wait+c.patience, func() { cancel(context.DeadlineExceeded) })
+	silence := time.AfterFunc(wait+c.patience, func() {
+		c.http.CloseIdleConnections() // a router that has forgotten this connection has forgotten those too
+		cancel(context.DeadlineExceeded)
+	})
 	defer silence.Stop()
 	r.moved = func() { silence.Reset(wait + c.patience) }
 	body, err := c.send(ctx, url, r)

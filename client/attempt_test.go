@@ -220,3 +220,27 @@ func TestAWaitThatAStoppingReplicaEndsGoesOnAtAnother(t *testing.T) {
 		knownbug.Stands(t, "wait-1", symptom)
 	})
 }
+
+// A forgetful transport has idle connections that a router has forgotten. Each swallows one request.
+type forgetful struct{ idle atomic.Int32 }
+
+func (f *forgetful) CloseIdleConnections() { f.idle.Store(0) }
+
+func (f *forgetful) RoundTrip(r *http.Request) (*http.Response, error) {
+	if f.idle.Add(-1) >= 0 {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("{}"))}, nil
+}
+
+func TestACallSpendsOnlyOneTryOnForgottenConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var transport forgetful
+		transport.idle.Store(10)
+		c := client.New(client.Config{URLs: []string{"http://a"}, HTTP: &http.Client{Transport: &transport}})
+		if _, err := c.Submit(t.Context(), cancel); err != nil {
+			t.Error(err)
+		}
+	})
+}
