@@ -131,8 +131,9 @@ Each seed was run again on the code that failed, with only its mend, unless the 
 | 8010609 | 49069e73 | A false alarm. A waiting amend had relabelled a lost book, and a receipt said that the book had won. The amend was shown as rejected, so nothing false was shown. **We first changed the product,** which did not mend the seed. |
 | 8020027, 8020179, 8020239, 8020275 | 401550e0 | False alarms of our new check of dates. An express copy has the date of an ordinary one, and a retry may have that of a thief's twin. |
 | 8030163 | e34086e2 | [A returning camp listed one request twice](bugs/a-returning-camp-listed-one-request-twice.md). |
-| 8030371 | e34086e2 | A hold never stood down. A laptop waited to answer until some writes had committed which it alone had, probably a revoked thief's. |
+| 8030371 | e34086e2 | A hold never stood down. A laptop waited to answer until some writes of a revoked thief had committed, which it alone had. A keeper now leaves those out. |
 | 8030550 | e34086e2 | A false alarm. The model spelt a request as its lost fill had. |
+| 8040865 | 04780477 | A false alarm of our new check of dates. A voter's reading was held up in a link while every clock skipped days, which no real link outlasts. |
 | 8040115 | 04780477 | A false alarm of our new check of `id_free`. A refusal can stand with the cause `replica_revoked`. |
 
 The allowances above for seeds 603103 and 604110, and for a step under a forgotten id, [have been taken back](views-that-lack-what-decides.md).

@@ -39,7 +39,8 @@ func (p *process) checkDates(a *accepted, came time.Time) {
 	if r.Urgent && copyHas(func(at uint32) bool { return at == r.Accepted }) {
 		return // an express copy is dated as its ordinary one
 	}
-	if at := time.Unix(int64(r.Accepted), 0); at.Before(came.Add(-clockTolerance)) || at.After(a.trueTime.Add(clockTolerance)) {
+	// All clocks skip hours at once here, while links last. So a reading that was under way can be that much behind.
+	if at := time.Unix(int64(r.Accepted), 0); at.Before(came.Add(-clockTolerance-w.skipped)) || at.After(a.trueTime.Add(clockTolerance)) {
 		p.violate("time", "says that it accepted %s at %v, though that came at %v and it is now %v", a.ID, at, came, a.trueTime)
 	}
 	if r.Made != 0 && !copyHas(func(at uint32) bool { return state.Minute(at/60) == r.Made }) {
