@@ -81,6 +81,20 @@ func TestRetireVouchesForNoFolderThatIsShortOfItsMark(t *testing.T) {
 	}
 }
 
+func TestRetireBlamesADiskThatIsLow(t *testing.T) {
+	t.Parallel()
+	cfg := newHome(t, trust.Voter)
+	n, err := Start(cfg)
+	mustDo(t, err)
+	mustDo(t, n.Close())
+	cfg.Reserve = 1 << 60
+	ctx, cancel := context.WithTimeout(t.Context(), silence)
+	defer cancel()
+	if _, err := Retire(ctx, cfg); !errors.Is(err, errRetiringOnLowDisk) {
+		t.Errorf("it gives %v", err)
+	}
+}
+
 func TestAMarkFromBeforeFolderFormatSevenStillCounts(t *testing.T) {
 	cfg := newHome(t, trust.Voter)
 	want := replica.FolderMark{Commit: 7, Write: bayou.Name{Stream: 1, Seq: 3}}

@@ -16,6 +16,9 @@ import (
 
 const retireCheckEvery = 200 * time.Millisecond
 
+var errRetiringOnLowDisk = errors.New("this replica is low on disk, so it takes no commits and can't see what has become of its writes; " +
+	"keep the folder, and try again with more free space or a smaller --reserve")
+
 // Retire runs a stopped replica, for no client, until every write in its folder is
 // committed, which means that a majority of voters has it on disk. If ctx ends first, it
 // returns how many are left. Writes that peers send meanwhile are theirs to look after, and
@@ -44,7 +47,12 @@ func Retire(ctx context.Context, cfg Config) (left int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	defer func() { err = errors.Join(err, n.Close()) }()
+	defer func() {
+		if (left > 0 || err != nil) && ctx.Err() != nil && n.Status().DiskLow {
+			err = errors.Join(err, errRetiringOnLowDisk)
+		}
+		err = errors.Join(err, n.Close())
+	}()
 	if err := n.shell.Load().expectMarkedWrite(ctx); err != nil {
 		return 0, err
 	}
