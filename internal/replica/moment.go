@@ -26,6 +26,7 @@ type momentClock struct {
 	knownAt time.Duration // when it last had the time from 1 or 2; zero if it can't carry that forward from an earlier run
 	noted   struct {
 		Known, Told, SlowBy int64  // in seconds
+		Name                string // whose clock was slow, since a folder may be copied to another machine
 		Boot                string `json:",omitempty"` // in which it was sure of the time
 		BootedAt            int64  `json:",omitempty"`
 	}
@@ -48,6 +49,9 @@ const ClockAlarm = "this machine's clock is"
 
 func (c *momentClock) load() error {
 	err := loadNote(c.Tail, noteMoment, &c.noted)
+	if c.noted.Name != c.Self.Name {
+		c.noted.SlowBy = 0
+	}
 	if c.noted.Known != 0 {
 		c.slowBy = time.Duration(c.noted.SlowBy) * time.Second
 		c.known, c.told = time.Unix(c.noted.Known, 0).Add(-c.Now()), time.Unix(c.noted.Told, 0).Add(-c.Now())
@@ -158,7 +162,7 @@ func (c *momentClock) tick(space Space) {
 		boot = c.Boot.ID
 	}
 	if keeps && (moved || reset || boot != c.noted.Boot) && space != Full {
-		c.noted.Boot, c.noted.BootedAt = boot, c.known.Add(-c.Boot.Ran).Unix()
+		c.noted.Name, c.noted.Boot, c.noted.BootedAt = c.Self.Name, boot, c.known.Add(-c.Boot.Ran).Unix()
 		c.noted.Known, c.noted.Told, c.noted.SlowBy = known.Unix(), told.Unix(), int64(c.slowBy.Seconds())
 		saveNote(c.Tail, noteMoment, c.noted)
 	}

@@ -201,3 +201,15 @@ func TestALaptopRemembersThatItsClockIsSlow(t *testing.T) {
 	g.wrongBy = 0
 	g.expectOff("once it is set right", 0)
 }
+
+func TestACopiedFolderBringsNoSlowClockAlong(t *testing.T) {
+	slow := skew(install(t, self), -7*time.Hour)
+	slow.say(slow.greeted(server), wire.Clocks{slow.clock("", 0), slow.clock(agreedName, 0)})
+	slow.expectOff("beside its server", 0)
+	g := skew(install(t, neighbour), 0)
+	g.Tail.SetNote(noteMoment, slow.Tail.Note(noteMoment))
+	g.restart()
+	if off := g.moment.now().Sub(g.truth()); off.Abs() > agreementMax {
+		t.Errorf("its time is out by %v", off)
+	}
+}
