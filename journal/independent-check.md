@@ -507,3 +507,9 @@ One record was tried in six places for each lie. The lies about missing and need
 
 The self-test of a full record, with 160,635 commits, was stopped without a verdict after about an hour and more than 150 processor-minutes. Each lie replays the whole log, and a limit of 11 GB kept the collector busy. That of 17011595 took 14 processor-minutes with its run, and missed no lie, but six had no place, so it ended with 2. Only the short record of 173487895 had a place for all 149.
 A short run takes 3 minutes at a load of 25, and about 5 processor-minutes.
+
+### Nine short runs after the fix for a fast laptop
+
+Seeds 18 and 101 to 105 passed at 4d70c74a, and 201 and 202 at 51041fb6. Each took four minutes at a load of 40 to 110.
+
+Seed 203 at 51041fb6 broke promise 10. A hold was switched off by the store's own write, 27 s after its camp had returned and after the run had been called settled. The voters had committed that write, and the camp's laptop showed it as tentative to the audit. It was final there four seconds later. The check does not wait for such writes, so this looks like a false alarm, and the judge was left as it is. With one alarm in nine runs, the check stays out of CI.
