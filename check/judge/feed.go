@@ -25,7 +25,7 @@ func (v view) judgeFeed() {
 	changed := 0
 	for _, b := range v.Bookings {
 		k, when := key{b.ID, b.Version}, v.world.timesOf(b, false, allTime)
-		whole := len(when) > 0 && b.Owner != "" && b.Note == v.world.bookings[b.ID].at(when[0].from).note
+		whole := len(when) > 0 && b.Owner != "" && v.world.bookings[b.ID].at(when[0].from).hasNote(b.Note)
 		if v.expect(feed, whole && when[0].from >= changed && !shown[k], "%v has a booking twice, out of order or as it never was: %+v", v.Call, b) {
 			changed = when[0].from
 		}

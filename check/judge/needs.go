@@ -89,6 +89,32 @@ func (d *ruling) meant() ownedKey {
 	return typed
 }
 
+// unknownNote stands for the note of a need of which the record is unsure.
+const unknownNote = "\x00"
+
+func (l labels) hasNote(note string) bool { return l.note == note || l.note == unknownNote }
+
+// inheritNotes finds, before a write is applied, the note of the need that each of its books is for.
+func (j *judge) inheritNotes(e *entry) {
+	for _, part := range e.withSteps() {
+		if part.request.Book == nil || part.request.Book.Request == "" {
+			continue
+		}
+		d := &ruling{world: j.world, entry: part, owners: j.owners}
+		switch x := last(d.openWants(d.meant())); {
+		case x == nil:
+		case x.unsure:
+			part.inherited = unknownNote
+		case d.bookings[x.booking] != nil:
+			part.inherited = d.bookings[x.booking].now().note
+		case d.lost[x.booking] != nil:
+			part.inherited = d.lost[x.booking].labels.note
+		default:
+			part.inherited = cmp.Or(j.owners[x.booking].request.Book.Note, j.owners[x.booking].inherited)
+		}
+	}
+}
+
 // hear takes a write or a step, with its own cause or that of its plan.
 func (j *judge) hear(e *entry, cause string, unsure bool) {
 	s := speech{ruling: &ruling{world: j.world, entry: e, owners: j.owners}, unsure: unsure}
@@ -224,7 +250,24 @@ func (s *speech) ask(booking, cause string) {
 		booking = last(s.openWants(s.key)).booking
 	}
 	if limit := s.speak(0); limit > 0 {
-		s.replace(&want{booking: booking, needs: before(firstChoices(s.request.Needs()), limit), cause: cause, urgent: s.Urgent, unsure: s.Write == nil})
+		x := &want{booking: booking, needs: before(firstChoices(s.request.Needs()), limit), cause: cause, urgent: s.Urgent, unsure: s.Write == nil}
+		if old := last(s.openWants(s.key)); s.request.Book != nil && old != nil && old.cause == "diverted" {
+			x.keepRestOf(old)
+		}
+		s.replace(x)
+	}
+}
+
+// keepRestOf is for a book that asks again for part of what a divert has taken.
+func (x *want) keepRestOf(lost *want) {
+	start, end, again := record.Minute(forever), record.Minute(0), false
+	for _, n := range x.needs {
+		start, end = min(start, n.Start), max(end, n.End)
+		again = again || slices.ContainsFunc(lost.needs, func(l record.Slot) bool { return l.Overlaps(n.Window) })
+	}
+	earlier := slices.DeleteFunc(slices.Clone(lost.needs), func(l record.Slot) bool { return l.End > start })
+	if all := slices.Concat(earlier, x.needs, from(lost.needs, end)); again && len(all) > len(x.needs) {
+		x.needs, x.booking, x.cause = all, lost.booking, lost.cause
 	}
 }
 

@@ -60,3 +60,17 @@ func TestLabelsThatWereAcknowledgedAndThenUndoneAreTold(t *testing.T) {
 		})
 	}
 }
+
+func TestAFillTakesOverTheNoteOfItsRequest(t *testing.T) {
+	noted := func(r Request, note string) Request { r.Note = note; return r }
+	for own, want := range map[string]string{"": "bridge is out", "north gate": "north gate"} {
+		f := newFire(t)
+		f.do("a:1", noted(wants("X60-120").numbered("E-7"), "bridge is out"), "rejected unknown_resource")
+		f.do("a:2", wants("Y60-120").numbered("E-7"), "rejected unknown_resource")
+		f.forget(30)
+		f.do("hq:1", noted(wants("A60-120").numbered("E-7").byDispatchFor(ana), own), "booked A60-120")
+		b, _ := f.Booking("hq:1")
+		giver, _ := f.Lookup(b.Noted)
+		equal(t, "the note", decoded(t, f.log[bayou.CSN(giver.Commit)].result).Note(), want)
+	}
+}

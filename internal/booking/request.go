@@ -85,6 +85,7 @@ type Request struct {
 	inPlan  inPlan
 	stated  string            // a book's own id, if a receipt has stated its row before the book has come
 	meant   *state.RequestRow // Book: its meantRequest, if it gives a number
+	noted   string            // Book: the write whose note it takes over; see inheritedNote
 	twins   []string          // of which it names one ambiguously; see resolve
 	looked  int               // earlier edits of its row
 	failed  uint8             // Plan: the step that its cause is about

@@ -30,6 +30,7 @@ type modelNeed struct {
 	hours
 	booking string
 	movedTo string
+	taken   bool // by a divert
 	heard   []saying
 }
 
@@ -90,6 +91,12 @@ func (m *requestModel) hear(k askedFor, s saying) {
 	switch n.heard = append(n.heard, s); s.verb {
 	case "cancel", "release":
 		n.end = min(n.end, s.end)
+	case "book":
+		if n.taken && m.isOpen(n) && n.start == s.start && s.start < min(s.end, until) && min(s.end, until) < n.end {
+			return // it asks again for only the first part
+		}
+		n.taken = false
+		fallthrough
 	default:
 		if !m.fills(k, s) {
 			n.booking = s.booking
@@ -122,7 +129,7 @@ func (m *requestModel) book(s saying, booked bool, cancelledAhead, byDispatch bo
 	if victim := m.bookings[s.diverts]; booked && victim != nil && victim.status == "active" {
 		victim.status = "diverted"
 		n := m.need(victim.askedFor)
-		n.hours, n.booking, n.movedTo = victim.hours, s.diverts, ""
+		n.hours, n.booking, n.movedTo, n.taken = victim.hours, s.diverts, "", true
 	}
 }
 
@@ -140,7 +147,7 @@ func (m *requestModel) edit(s saying, tookEffect bool) {
 		m.hear(k, s)
 	case s.verb == "amend" && s.incident != "" && tookEffect:
 		b.incident = s.incident
-		*m.need(b.askedFor) = modelNeed{hours: n.hours, booking: n.booking, heard: slices.Clone(n.heard)}
+		*m.need(b.askedFor) = modelNeed{hours: n.hours, booking: n.booking, taken: n.taken, heard: slices.Clone(n.heard)}
 		n.hours, n.movedTo = hours{}, s.incident
 	case s.verb != "amend" || s.incident != "":
 	case s.shown && b.status == "lost" && !tookEffect:

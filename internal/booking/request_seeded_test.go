@@ -217,7 +217,7 @@ func (r *requestRun) compare(after string) {
 			var got []string
 			page, _ := tables.Unfilled(state.UnfilledFilter{Labels: state.Labels{Owner: crew.Name}}, r.now, state.Cursor{}, 1000)
 			for _, u := range page {
-				got = append(got, fmt.Sprint(askedFor{u.Owner, u.Incident, u.Request}, hours{int(u.Asked[0].Start), int(u.Asked[0].End)}, u.Booking))
+				got = append(got, fmt.Sprint(askedFor{u.Owner, u.Incident, u.Request}, hours{int(u.Asked[0].Start), int(state.EndOf(u.Asked))}, u.Booking))
 			}
 			if slices.Sort(got); !slices.Equal(got, want) {
 				r.Fatalf("after %+v the unfilled requests are\n     %v,\nwant %v", r.said[after], got, want)

@@ -66,6 +66,16 @@ func TestANeedIsTheLastWord(t *testing.T) {
 			camp.returns("rejected cancelled")
 			f.unfilled("a:1 ana A200-300 diverted")
 		},
+		"a refused rebooking of one day leaves the others": func(f *fire) {
+			f.do("a:1", wants("A60-120", "A200-300", "A400-500").numbered(""), "booked A60-120+A200-300+A400-500")
+			f.do("hq:1", takingFrom("a:1", "A60-120"), "booked A60-120")
+			f.do("a:2", wants("X60-120").numbered("a:1"), "rejected unknown_resource")
+			f.unfilled("a:1 ana X60-120+A200-300+A400-500 diverted")
+			f.do("a:3", wants("Y200-250").numbered("a:1"), "rejected unknown_resource")
+			f.unfilled("a:1 ana X60-120+Y200-250+A250-300+A400-500 diverted")
+			f.do("a:4", wants("X600-700").numbered("a:1"), "rejected unknown_resource")
+			f.unfilled("a:1 ana X600-700 unknown_resource")
+		},
 		"a release cuts the need, and hides no loss": func(f *fire) {
 			f.do("a:1", wants("A60-120"), "booked A60-120")
 			f.do("hq:1", takingFrom("a:1", "A60-120"), "booked A60-120")

@@ -56,6 +56,15 @@ func (r *Request) meantRequest(view state.Reader, id string) state.RequestRow {
 	return typed
 }
 
+// inheritedNote returns the write that has given its note to the need which a book is for, unless the book has a note of its own.
+func (r *Request) inheritedNote(view state.Reader) string {
+	if r.Note != "" || !r.meant.IsOpen(view.Season().Before) {
+		return ""
+	}
+	listed, _ := view.Row(r.meant.Booking)
+	return listed.Noted
+}
+
 // rival is Reader.Rival for the booking that the write with some id would leave. It looks where the request is, and where the write would take it.
 func (r *Request) rival(view state.Reader, id string) (booking string, fills bool) {
 	row := state.Row{ID: id}

@@ -254,7 +254,13 @@ func (e *requestEdit) ask(cause state.Cause) {
 	}
 	want := state.Want{Booking: e.after.ID, Cause: cause, Urgent: e.req.Pressing || e.req.Urgent}
 	setIf(&want.Booking, e.now.Booking, e.isFill()) // so that to cancel the fill is not to withdraw the request
-	SetNeeds(&want, needsBefore(e.req.Needs, limit))
+	needs := needsBefore(e.req.Needs, limit)
+	if e.req.Op == Book && e.now.Cause == state.CauseDiverted && e.now.IsOpen(e.r.Season().Before) {
+		if all := amid(needs, NeedsOf(&e.now.Want)); len(all) > len(needs) && len(all) <= NeedsMax {
+			needs, want.Booking, want.Cause = all, e.now.Booking, e.now.Cause
+		}
+	}
+	SetNeeds(&want, needs)
 	e.need(want)
 	if e.req.Op != Book || e.req.Number != "" { // or else nothing can precede it
 		e.now.Record(e.word(0))
@@ -287,6 +293,27 @@ func needsBefore(needs []Need, end state.Minute) (rest []Need) {
 		}
 	}
 	return rest
+}
+
+// amid adds to some needs the lost time that lies before and after them, if they ask again for part of it.
+func amid(needs, lost []Need) []Need {
+	start, end, again := state.MinuteMax, state.Minute(0), false
+	for _, n := range needs {
+		start, end = min(start, n.Start), max(end, n.End)
+		again = again || slices.ContainsFunc(lost, func(l Need) bool { return l.Overlaps(n.Window) })
+	}
+	if !again {
+		return needs
+	}
+	var earlier, later []Need
+	for _, l := range lost {
+		if l.End <= start {
+			earlier = append(earlier, l)
+		} else if l.Start = max(l.Start, end); l.Start < l.End {
+			later = append(later, l)
+		}
+	}
+	return slices.Concat(earlier, needs, later)
 }
 
 // state adds the request's row to the result, as a PutWant if that says the same to every replica, since it costs a far link much less.

@@ -119,7 +119,7 @@ func (m *Model) book(e *client.Entry, own *record, choose chooser) verdict {
 // conclude takes the verdict on a record's book.
 func (b *record) conclude(e *client.Entry, v verdict) {
 	op := e.Write.Book
-	b.labels, b.request = labels{ownerNamedIn(e), op.Crew, op.Incident, op.Note}, b.meant.request
+	b.labels, b.request = labels{ownerNamedIn(e), op.Crew, op.Incident, cmp.Or(op.Note, b.meant.note)}, b.meant.request
 	switch {
 	case v.outcome == client.Booked && slices.Contains(v.causes, client.Superseded):
 		b.status, b.version = cancelled, b.id

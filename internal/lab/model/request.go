@@ -31,6 +31,7 @@ func (m *Model) noteMeant(e *client.Entry) {
 		return
 	}
 	typed := booking{id: own.id, request: op.Request, labels: labels{owner: cmp.Or(op.For, by.Name), incident: op.Incident}}
+	defer m.inheritNote(own, op)
 	if own.meant = typed; op.Request == "" || m.wants[m.keyOf(&typed, typed.labels)].reaches(m.open) {
 		return
 	}
@@ -42,6 +43,14 @@ func (m *Model) noteMeant(e *client.Entry) {
 	}
 	if typed.incident = ""; m.wants[m.keyOf(&typed, typed.labels)].reaches(max(m.open, minuteOf(e.CommittedAt))) && !m.hasRival(&typed, "") {
 		own.meant = typed
+	}
+}
+
+// inheritNote gives a book's request the note of the book under which that is listed.
+func (m *Model) inheritNote(own *record, op *client.Book) {
+	own.meant.note = ""
+	if w := m.wants[m.keyOf(&own.meant, own.meant.labels)]; op.Request != "" && w.reaches(m.open) {
+		own.meant.note = m.record(w.Booking).note
 	}
 }
 

@@ -196,7 +196,33 @@ func (m *Model) askFor(e *client.Entry, b *record, key ownedRequest, as client.U
 			as.Needs[i].Else = n.Else[:1]
 		}
 	}
+	if e.Write.Book != nil && w.Cause == client.BreachDiverted && w.reaches(m.open) {
+		if all := withRestOf(w.Needs, as.Needs); len(all) > len(as.Needs) && len(all) <= needsMax {
+			as.Needs, as.Booking, as.Cause = all, w.Booking, w.Cause
+		}
+	}
 	m.replaceNeeds(key, w, as)
+}
+
+const needsMax = 32
+
+// withRestOf puts the needs of a rebooking between the lost ones that are over before them and the lost time after them.
+func withRestOf(lost, needs []client.Need) []client.Need {
+	if !slices.ContainsFunc(needs, func(n client.Need) bool {
+		return slices.ContainsFunc(lost, func(l client.Need) bool { return l.Start.Before(n.End) && n.Start.Before(l.End) })
+	}) {
+		return needs
+	}
+	start := slices.MinFunc(needs, func(a, b client.Need) int { return a.Start.Compare(b.Start) }).Start
+	end := slices.MaxFunc(needs, func(a, b client.Need) int { return a.End.Compare(b.End) }).End
+	all := append(slices.DeleteFunc(slices.Clone(lost), func(l client.Need) bool { return l.End.After(start) }), needs...)
+	for _, l := range lost {
+		if l.End.After(end) {
+			l.Start = max(minuteOf(l.Start), minuteOf(end)).time()
+			all = append(all, l)
+		}
+	}
+	return all
 }
 
 func (m *Model) replaceNeeds(key ownedRequest, w want, as client.Unfilled) {
