@@ -165,6 +165,20 @@ func (d *ruling) catchUp() []record.Slot {
 	return held
 }
 
+// forgone gives the write's unsettled time for which the last amend that was shown it has been overtaken.
+func (d *ruling) forgone() (forgone []record.Slot) {
+	for _, o := range d.history() {
+		if o.request.Amend == nil || o.request.Needs() == nil {
+			continue
+		}
+		shown := from(o.expected(), o.ownMoment())
+		if forgone = without(forgone, shown); o.cameTooLate() || o.caughtUp() {
+			forgone = append(forgone, shown...)
+		}
+	}
+	return without(d.Shown.Unsettled, without(d.Shown.Unsettled, forgone))
+}
+
 // givenSince gives the passed time that other sites have given the booking after the edit was made.
 func (d *ruling) givenSince() (given []record.Slot) {
 	b, committed := d.bookings[d.request.Booking()], record.MinuteOf(d.CommittedAt)

@@ -138,7 +138,7 @@ func (d *ruling) withRegained() []record.Slot {
 	if d.bookings[d.request.Booking()] == nil && d.request.Cancel == nil {
 		shown = d.Shown.Slots
 	}
-	shown = without(before(shown, min(d.cut(d.entry), d.believed(d.made()))), held)
+	shown = without(before(shown, min(d.cut(d.entry), d.believed(d.made()))), slices.Concat(held, d.forgone()))
 	bare := *d
 	bare.held, bare.shown = nil, shown
 	for _, s := range shown {

@@ -101,6 +101,51 @@ func (rs *Rules) catchUp(r state.Reader, req *Request, row *state.Row, later Par
 	return changed, labels
 }
 
+// forgone returns the time that an edit's booking lacks because the last amend to be shown it was overtaken, and not because that
+// has lost a clash. Such an amend has had its span, and the rest was given up by what overtook it.
+func (rs *Rules) forgone(r state.Reader, req *Request) (forgone []state.Slot) {
+	if !rs.recalls(req) || len(req.Shown.Unsettled) == 0 {
+		return nil
+	}
+	row, _ := r.Row(req.Booking)
+	open := without(req.Shown.Unsettled, row.Slots)
+	if len(open) == 0 {
+		return nil
+	}
+	for p := range rs.history(r, row.ID) {
+		if p == nil || p.req == nil || p.req.Op != Amend || len(p.req.Needs) == 0 {
+			continue
+		}
+		rest := without(open, since(p.req.goesOnWith(), p.req.changesFrom(0)))
+		if p.res.Cause == state.CauseSuperseded || p.wasOvertaken() {
+			forgone = append(forgone, without(open, rest)...)
+		}
+		if open = rest; len(open) == 0 {
+			break
+		}
+	}
+	return forgone
+}
+
+// nextAmend returns the earliest moment of the amends with needs that bound a release, or MinuteMax.
+func (rs *Rules) nextAmend(r state.Reader, req *Request) state.Minute {
+	next := state.MinuteMax
+	if req.Op == Release && rs.recalls(req) {
+		for p := range rs.history(r, req.Booking) {
+			if p != nil && p.overtakes(req) && len(p.req.Needs) > 0 {
+				next = min(next, p.req.changesFrom(0))
+			}
+		}
+	}
+	return next
+}
+
+// isOvertakenRelease is for one of an active booking. An amend that a still later release has overtaken may have left no trace in the state.
+func (rs *Rules) isOvertakenRelease(r state.Reader, w *bayou.Write, req *Request) bool {
+	later := superseded(r, w, req)
+	return later&slotsPart != 0 || later&releasedPart != 0 && rs.nextAmend(r, req) < state.MinuteMax
+}
+
 // splice returns a booking's slots with those that a request was shown in their place, within a span. Where a stretch
 // of the new ones is not free, the booking keeps what it held.
 func (m *merge) splice(r state.Reader, req *Request, held []state.Slot, span state.Window) []state.Slot {
@@ -166,12 +211,8 @@ func (rs *Rules) shortensEnded(r state.Reader, req *Request, row *state.Row, at 
 		return false
 	}
 	taken := without(since(row.Slots, at), req.spared)
-	if len(taken) > 0 && req.Op == Release && rs.recalls(req) {
-		for p := range rs.history(r, row.ID) {
-			if p != nil && p.overtakes(req) && len(p.req.Needs) > 0 {
-				taken = before(taken, p.req.changesFrom(0))
-			}
-		}
+	if len(taken) > 0 {
+		taken = before(taken, rs.nextAmend(r, req))
 	}
 	left := without(row.Slots, taken)
 	return setIf(&row.Slots, left, len(taken) > 0 && req.mayLeave(left))

@@ -66,6 +66,46 @@ func TestAnOvertakenWriteCountsUntilTheNext(t *testing.T) {
 		return camp
 	}
 	shiftStories(t, map[string]func(f *fire){
+		"a later edit at its camp regains nothing beyond its span": func(f *fire) {
+			camp := extended(f, wants("A60-900").of("a:1"))
+			f.do("a:3", releaseOf("a:1", 0), "applied A60-180")
+			f.now = 800
+			camp.send("a:4", releaseOf("a:1", 0), "applied A60-800")
+			camp.returns("booked A60-250", "applied A60-250")
+		},
+		"an amend that has changed nothing still bounds a release": func(f *fire) {
+			first, second := f.leave("gulch"), f.leave("ridge")
+			first.send("a:2", releaseOf("a:1", 0), "applied A60-100")
+			f.now = 120
+			second.send("a:3", wants("A120-180").of("a:1"), "booked A60-180")
+			f.now = 170
+			f.do("a:4", releaseOf("a:1", 0), "applied A60-170")
+			second.returns("rejected superseded")
+			first.returns("applied A120-170+A60-100")
+		},
+		"a swap takes the hours of a booking that has ended since": func(f *fire) {
+			f.do("b:1", wants("B60-180").from(ben), "booked B60-180")
+			camp := f.leave("office") // where its crews hear of it
+			camp.answer("p:1", planning("d:", anyway(wants("B100-180").of("a:1"), wants("A100-180").of("b:1"))).from(dispatcher))
+			f.now = 150
+			f.do("b:2", cancelOf("b:1").from(ben), "applied")
+			f.rules.Tick(f.now.Time())
+			f.pass(camp.waiting[0])
+			f.holds("a:1", "B100-180+A60-100")
+			f.holds("b:1", "A100-150+B60-100")
+		},
+		"a covered amend that leaves the office's unit its hours is called edited": func(f *fire) {
+			terms := &state.HoldTerms{ID: "ridge", Site: "camp", Resources: []string{"A"}, Window: state.Window{Start: 1, End: 900}, Always: true}
+			f.do("hold", Request{Op: PutHold, Hold: terms, By: dispatcher}, "applied")
+			camp := f.leave("camp")
+			camp.setting = Setting{Reach: CutOff, MayCover: true}
+			equal(f.T, "it is covered", camp.send("a.by=ana:2", wants("A60-170").of("a:1"), "booked A60-170").Covered(), true)
+			f.now = 120
+			f.do("d:1", wants("A60-175", "B120-180").of("a:1").from(dispatcher), "booked A60-175+B120-180")
+			f.now = 150
+			f.rules.Tick(f.now.Time())
+			equal(f.T, "the breach", f.pass(camp.waiting[0]).Breach(), state.CauseEdited)
+		},
 		"a cancel overtakes its book": func(f *fire) {
 			camp := f.leave("camp")
 			camp.send("a:2", wants("B100-300"), "booked B100-300")

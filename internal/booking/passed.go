@@ -85,21 +85,43 @@ func (rs *Rules) Declines(r state.Reader, w *bayou.Write, result string) string 
 		return ""
 	}
 	var res state.Result
-	if res.Decode(result) != nil || !needCauses[res.Cause] && res.Cause != state.CauseFilled || res.Outcome == state.Booked && state.SameSlots(req.Shown.Slots, res.Slots()) {
-		return "" // it has its first choice or what it was shown, or fails for something else than a slot
+	if res.Decode(result) != nil || res.Outcome == state.Booked && state.SameSlots(req.Shown.Slots, res.Slots()) {
+		return ""
 	}
-	if req.Op == Amend && res.Outcome == state.Booked && res.Cause == state.CausePast {
-		return "" // it has its first choices from its moment on
-	}
+	// Otherwise it has its first choices, for an amend from its moment on, or fails for something else than a slot.
+	loses := (needCauses[res.Cause] || res.Cause == state.CauseFilled) && !(req.Op == Amend && res.Outcome == state.Booked && res.Cause == state.CausePast)
 	hint, _ := req.Field(tagPassed, rs.Level(r))
 	long, hint := cutSummary(hint)
 	waiting, marks := readPassed(r, hint)
-	if !waiting || long != nil && !long.mayHelp(r, req, &res) {
+	if !waiting {
 		return ""
-	} else if inWay := inWayOf(r, w.ID, req, &res); len(inWay) > 0 && !marksFit(marks, inWay) {
+	}
+	var declines bool
+	if loses && (long == nil || long.mayHelp(r, req, &res)) {
+		inWay := inWayOf(r, w.ID, req, &res)
+		declines = len(inWay) == 0 || marksFit(marks, inWay)
+	}
+	if units := unitsNotShown(req, &res); len(units) > 0 && (loses || req.Keep && len(req.Shown.Slots) > 0) && rs.Level(r) >= PastLevel {
+		// A write that it has passed may have taken one of those out of service.
+		declines = declines || long == nil && marksFit(marks, units) || long != nil && long.groups != "" && marksFit(long.groups, units)
+	}
+	if !declines {
 		return ""
 	}
 	return (&state.Result{Outcome: state.Declined, By: res.By, At: res.At}).Encode()
+}
+
+// unitsNotShown returns the resources that a request's needs have been granted, and that its answer did not have.
+func unitsNotShown(req *Request, res *state.Result) (rows rowList) {
+	if res.Outcome != state.Booked || res.Cause == state.CauseSuperseded || len(req.Needs) == 0 {
+		return nil
+	}
+	for _, s := range since(res.Slots(), state.Minute(res.At/60)+1) {
+		if !slices.ContainsFunc(req.Shown.Slots, func(shown state.Slot) bool { return shown.Resource == s.Resource }) {
+			rows.add(resourceRow, s.Resource)
+		}
+	}
+	return rows
 }
 
 // awaitsOrdinaryCopy reports whether a view has only the express copy of a write. That has no effect there: the primary may

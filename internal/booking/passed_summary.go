@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"emberline/internal/bayou"
+	"emberline/internal/fold"
 	"emberline/internal/state"
 )
 
@@ -28,10 +29,12 @@ func groupOf(id string) string {
 	return id[:strings.LastIndexByte(id, ':')+1]
 }
 
-// actsOnGroups is like actsOn, but leaves resources out.
+// actsOnGroups is like actsOn, but has a resource only if the request takes it out of service.
 func (r *Request) actsOnGroups() []string {
 	if r.By.Rights < state.Dispatcher {
 		return []string{r.By.Name}
+	} else if r.Op == OutOfService || r.Op == Put && !r.Resource.InService {
+		return []string{fold.Key(r.Resource.ID)}
 	}
 	names := r.named()
 	for i, name := range names {

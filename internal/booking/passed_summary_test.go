@@ -205,6 +205,41 @@ func TestBehindALongBacklogAnUrgentBookWaitsForWhatItsCampCannotForesee(t *testi
 	}
 }
 
+func TestAnUrgentBookThatLosesItsSlotGetsNoUnitThatItsCampHasTakenOut(t *testing.T) {
+	on := func(unit string) []Need { return []Need{{Resource: unit, Window: state.Window{Start: 600, End: 660}}} }
+	for _, others := range []int{0, 2 * marksMax} {
+		for _, c := range []struct {
+			broken, gets string
+			taken        []string // at the office
+			declined     bool
+		}{
+			{"T-1", "T-1", []string{"T-2"}, true},
+			{"T-2", "T-2", []string{"T-1"}, true},
+			{"T-4", "T-2", []string{"T-1"}, false},
+			{"T-1", "T-2", nil, false},
+		} {
+			a := newLongAbsence(0)
+			for i := range int32(4) {
+				unit := state.Resource{ID: fmt.Sprint("T-", i+1), Kind: "tender", InService: true, At: state.Point{Lat: 1e4 * i}}
+				a.atOffice(t, unit.ID, byDispatch(Request{Op: Put, Resource: unit}), a.camp)
+			}
+			for _, unit := range c.taken {
+				a.atOffice(t, "office:"+unit, byDispatch(Request{Op: Book, Needs: on(unit)}))
+			}
+			a.atCamp("camp:0", byDispatch(Request{Op: OutOfService, Resource: state.Resource{ID: c.broken}, Window: state.Window{End: 900}}))
+			for i := range others {
+				a.atCamp(fmt.Sprint("camp:", 1+i), byDispatch(Request{Op: Cancel, Booking: fmt.Sprint("old:", 100+i)}))
+			}
+			needs := on("T-1")
+			needs[0].Else = []Fallback{{Kind: "tender", WithinM: 20_000}}
+			w, _ := a.express(needs, true)
+			if _, got, declined := a.rank(w, nil); got.Resource != c.gets || declined != c.declined {
+				t.Errorf("%+v, behind %d others: it would get %v, and is declined: %t", c, others, got, declined)
+			}
+		}
+	}
+}
+
 func FuzzSummary(f *testing.F) {
 	f.Add("\x00\x07\x02ab\x01\x07\x02\x02\x01\x02\x05")
 	f.Fuzz(func(t *testing.T, hint string) {

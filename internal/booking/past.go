@@ -25,6 +25,7 @@ type timing struct {
 	late       state.Minute // unless it is zero, the request counts from then, and not from when it was made; see isLate
 	lateLabels state.Minute // likewise for a new owner, crew or incident
 	spared     []state.Slot // time that it must leave its booking; see givenSince
+	forgone    []state.Slot // time that it may not regain; see Rules.forgone
 
 	orderID string // the id by which it is ordered among its author's edits
 }
@@ -46,6 +47,7 @@ func (rs *Rules) place(r state.Reader, req *Request, id string, stamp state.Minu
 	if req.final && req.Op == Amend && len(req.Needs) > 0 && rs.log.commit != nil {
 		rs.log.noteAmend(r, req)
 	}
+	req.forgone = rs.forgone(r, req)
 	if !req.keepsPast || !req.Op.IsStep() || req.Op == Book || req.firstMade() >= moment {
 		return
 	}
@@ -201,7 +203,7 @@ func (m *merge) regain(r state.Reader, req *Request, row *state.Row, cut state.M
 		return row.Slots
 	}
 	held, claim := slices.Clone(row.Slots), *req
-	claim.Shown.Slots = without(before(shown, min(cut, req.believed(req.firstMade()))), held)
+	claim.Shown.Slots = without(before(shown, min(cut, req.believed(req.firstMade()))), slices.Concat(held, req.forgone))
 	for _, s := range claim.Shown.Slots {
 		relieved := slices.ContainsFunc(without(without(row.Slots, req.Shown.Slots), shown), func(o state.Slot) bool { return o.Overlaps(s.Window) })
 		if !relieved && !slices.ContainsFunc(held, s.Clashes) && m.allFree(r, &claim, []state.Slot{s}) {

@@ -138,8 +138,8 @@ func (t *trial) run(rs *Rules, w *bayou.Write, steps []Step) (results []state.Re
 		late = max(late, steps[i].late)
 	}
 	for i := range steps {
-		setIf(&steps[i].late, late, steps[i].Op != Book && !steps[i].corrects()) // its edits all take effect at one moment
-		if row, _ := t.Row(steps[i].Booking); row.Status == state.StatusActive {
+		setIf(&steps[i].late, late, steps[i].Op != Book && !steps[i].corrects())                                                  // its edits all take effect at one moment
+		if row, _ := t.Row(steps[i].Booking); row.Status == state.StatusActive || len(row.Slots) > 0 && len(steps[i].Needs) > 0 { // see amendEnded
 			t.hide(row.ID)
 			t.grant(row.ID, steps[i].retains(row.Slots, t.Season().Before))
 		}

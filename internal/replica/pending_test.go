@@ -8,6 +8,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/changes"
+	"emberline/internal/release"
 	"emberline/internal/session"
 	"emberline/internal/state"
 )
@@ -71,19 +72,28 @@ func TestAnUrgentRetryThatIsPendingDoesNotPassACopyThatWasAnswered(t *testing.T)
 	}
 }
 
-// Below rules level 4, a copy that is shown nothing can't enter the hold. It gets its fallback, which a waiting cancel has freed.
+// The retry's fallback has been freed by a waiting cancel. Below rules level 4, a copy that is shown nothing can't enter its site's hold.
 func TestAnUrgentRetryThatIsPendingIsJudgedByWhatItWillGet(t *testing.T) {
-	putOfT15, old, r := putOfT14, bookingT14, bookingT14
+	putOfT15, old, r, othersHold := putOfT14, bookingT14, bookingT14, holdOfT14
 	putOfT15.Resource.ID = "T-15"
 	old.Needs = []booking.Need{{Resource: "T-15", Window: state.Window{Start: 60, End: 120}}}
 	r.Needs = []booking.Need{{Resource: "T-14", Window: state.Window{Start: 60, End: 120}, Else: []booking.Fallback{{Resource: "T-15"}}}}
-	g, sub := laptopAfter(t, putOfT15, old, holdOfT14).early(), keeping(1, r)
-	g.db.rules.FirstLevel = 3
-	g.submit(new(Session), sending("cancel", cancelOfOld))
-	sub.Urgent = true
-	ticket := g.submit(pendingElsewhere(t, sub), sub)
-	if result := must(g.service.record(g.db.view.Tentative(), "new")); ticket.queued == "" {
-		t.Errorf("it passes the cancel, and gets %+v", result.Result)
+	othersHold.Hold = new(*holdOfT14.Hold)
+	othersHold.Hold.Site = "elsewhere"
+	for _, c := range []struct {
+		level release.Level
+		hold  booking.Request
+		gets  string
+	}{{3, holdOfT14, "T-15"}, {4, othersHold, "T-15"}, {4, holdOfT14, "T-14"}} {
+		g, sub := laptopAfter(t, putOfT15, old, c.hold).early(), keeping(1, r)
+		g.db.rules.FirstLevel = c.level
+		g.submit(new(Session), sending("cancel", cancelOfOld))
+		sub.Urgent = true
+		ticket := g.submit(pendingElsewhere(t, sub), sub)
+		result := must(g.service.record(g.db.view.Tentative(), "new"))
+		if len(result.Slots) != 1 || result.Slots[0].Resource != c.gets || (ticket.queued != "") != (c.gets == "T-15") {
+			t.Errorf("at level %d, with a hold for %s, it gets %+v and the reason to queue is %q", c.level, c.hold.Hold.Site, result.Result, ticket.queued)
+		}
 	}
 }
 

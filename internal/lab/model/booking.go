@@ -298,7 +298,7 @@ func (m *Model) releaseTime(e *client.Entry, by client.Author, b *record) verdic
 		return m.endAgain(e, b)
 	case by.Rights == crewRights && b.owner != by.Name:
 		return rejected(notOwner)
-	case m.overtaken(about, e, releasedPart) != 0:
+	case m.overtaken(about, e, releasedPart) != 0, m.overtaken(about, e, shortenedPart) != 0 && m.isFollowedByAmend(e, b):
 		if moved, _ := m.catchUp(e, b, b.owner, op.IfVersion, false); moved {
 			m.touch(b, e.Write.ID, active)
 			m.noteEdit(about, e, releasedPart)

@@ -184,7 +184,7 @@ func (m *Model) breaches(e *client.Entry) (causes []client.Cause) {
 		m.late = m.lateUntil(e)
 		cut := m.changesFrom(e)
 		add(client.Past, cut != madeAt(e))
-		add(client.BreachEdited, same(since(m.shownTo(e), cut), since(slotsOf(e.Result.Slots), cut))) // it has other worked time
+		add(client.BreachEdited, without(since(m.shownTo(e), cut), slotsOf(e.Result.Slots)) == nil) // it has other worked time
 		add(client.BreachEdited, m.overtaken(subject{by.Name, ofBooking, booking.id}, e, shortenedPart) != 0)
 	}
 	if m.noteMeant(e); e.Result.Cause == client.Filled { // which is judged by itself

@@ -95,16 +95,23 @@ func (m *Model) wouldGetItsWay(e *client.Entry) bool {
 		needs = op.Amend.Needs
 		defer m.claim(b, m.release(b))
 	}
-	wanted := m.wanted(needs)
+	wanted, kept := m.wanted(needs), m.shownTo(e)
 	if e.Write.Amend != nil {
-		wanted = since(wanted, m.changesFrom(e))
+		wanted, kept = since(wanted, m.changesFrom(e)), since(kept, m.changesFrom(e))
 	}
-	for i, s := range wanted {
-		if !m.passes(s, wanted[:i]) {
+	if keeps(e.Write) && len(wanted) > 0 && !m.allPass(kept) {
+		return false // it would get its first choices only because it has lost what it was shown
+	}
+	return len(wanted) > 0 && m.allPass(wanted)
+}
+
+func (m *Model) allPass(slots []slot) bool {
+	for i, s := range slots {
+		if !m.passes(s, slots[:i]) {
 			return false
 		}
 	}
-	return len(wanted) > 0
+	return true
 }
 
 // canKeep reports whether the write can have all the slots that it was shown.

@@ -156,6 +156,26 @@ func (m *Model) catchUp(e *client.Entry, b *record, owner, ifVersion string, rel
 	return moved, labels.when(moved || held != nil)
 }
 
+// forgone returns the unsettled time of an edit for which the last amend that was shown it has been overtaken.
+func (m *Model) forgone(e *client.Entry, b *record) (forgone []slot) {
+	for _, d := range b.history {
+		if !amendsSlots(d.Write) || m.lacked(d) || d.commit == m.commit {
+			continue
+		}
+		shown := since(m.goesOnWith(d.Entry), m.ownMoment(d.Entry))
+		if forgone = without(forgone, shown); d.cameTooLate() || d.hasCause(client.Superseded) {
+			forgone = append(forgone, shown...)
+		}
+	}
+	unsettled := slotsOf(e.Shown.Unsettled)
+	return without(unsettled, without(unsettled, forgone))
+}
+
+// isFollowedByAmend reports whether a later amend with needs bounds a release, though it may have changed nothing.
+func (m *Model) isFollowedByAmend(e *client.Entry, b *record) bool {
+	return slices.ContainsFunc(b.history, func(d *deed) bool { return amendsSlots(d.Write) && m.bounds(d, e) })
+}
+
 // spliced returns what a booking holds once it has, within a span, what is free of the slots that a write was shown.
 func (m *Model) spliced(e *client.Entry, held, shown []slot, span window) []slot {
 	inSpan := func(slots []slot) []slot { return before(since(slots, span.start), span.end) }

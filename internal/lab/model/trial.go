@@ -29,7 +29,7 @@ func (m *Model) run(steps []client.Entry, chooserOf func(step *client.Entry) cho
 	}
 	held := map[*record][]slot{}
 	for i := range steps {
-		if b := m.record(targetOf(steps[i].Write)); b.status == active {
+		if b := m.record(targetOf(steps[i].Write)); b.status == active || b.slots != nil && amendsSlots(steps[i].Write) {
 			held[b] = m.release(b)
 			m.claim(b, m.retained(&steps[i], held[b]))
 		}
@@ -60,6 +60,8 @@ func (m *Model) run(steps []client.Entry, chooserOf func(step *client.Entry) cho
 	}
 	return nil
 }
+
+func amendsSlots(w *client.Write) bool { return w.Amend != nil && w.Amend.Needs != nil }
 
 // retained returns what an edit does not give up for the other steps.
 func (m *Model) retained(e *client.Entry, held []slot) []slot {
