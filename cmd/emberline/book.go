@@ -60,7 +60,7 @@ func (c *bookCmd) Run(ctx context.Context, h home, line *kong.Context) error {
 		}
 		book := &client.Book{Needs: needs, For: c.For, Crew: c.Crew, Incident: c.Incident, Request: c.Request, Note: c.Note, Divert: c.Divert}
 		book.Keep, book.HoldFirst = c.wishes()
-		if n := len(d.profile.Writes); n > 0 && c.ID == "" && d.profile.Writes[n-1].Books && d.profile.Writes[n-1].Unanswered {
+		if n := len(d.profile.Writes); n > 0 && c.ID == "" && (d.profile.Writes[n-1].Books || d.profile.Writes[n-1].Plans) && d.profile.Writes[n-1].Unanswered {
 			fmt.Fprintf(os.Stderr, "emberline: warning: your last booking, %s, has had no answer and may be stored. This one is another.\n", d.profile.Writes[n-1].Told.ID)
 		}
 		defer warnOfUnknown(ctx, d, c.Divert) // afterwards, so that it delays no booking

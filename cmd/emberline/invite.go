@@ -63,8 +63,8 @@ func (c *inviteCmd) Run(ctx context.Context, h home) error {
 		fmt.Fprintf(os.Stderr, "It gets no place in the commit group until `emberline voters remove %s` has taken the present one out.\n", c.Name)
 	}
 	fmt.Fprintln(os.Stderr, "On the new machine, run `emberline join` with:")
-	fmt.Println(code.Text())
-	return nil
+	_, err = fmt.Println(code.Text())
+	return err
 }
 
 // isLive asks the running replica. If that can't be asked, it will judge the code when it is used.

@@ -76,10 +76,11 @@ func isTentative(r client.Result) bool { return r.State != client.Committed }
 func (s *series) send(ctx context.Context, d *desk, opts ...client.Option) ([]client.Result, error) {
 	defer d.file.Sending()()
 	kept, earlier := s.writes[:min(len(s.writes), seriesKeptMax)], d.profile.Find(s.writes[0].ID)
-	entries := make([]profile.Write, len(kept))
+	entries, isNew := make([]profile.Write, len(kept)), make([]bool, len(kept))
 	for i, w := range kept {
 		entries[i] = d.entryOf(w, client.Result{ID: w.ID})
-		if first := d.profile.Find(w.ID); first != nil && first.First.Sum == entries[i].First.Sum {
+		first := d.profile.Find(w.ID)
+		if isNew[i] = first == nil; first != nil && first.First.Sum == entries[i].First.Sum {
 			kept[i].Ticket = first.First.Ticket
 		}
 		entries[i].OnlyAt = d.onlyAt
@@ -96,7 +97,7 @@ func (s *series) send(ctx context.Context, d *desk, opts ...client.Option) ([]cl
 			if i < len(results) {
 				entry.Told = results[i]
 				p.Add(entry)
-			} else if earlier == nil && !mayBeStored {
+			} else if isNew[i] && !mayBeStored {
 				p.Drop(entry.Told.ID)
 			}
 		}

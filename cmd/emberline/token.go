@@ -53,8 +53,8 @@ func (c *tokenCmd) Run(ctx context.Context, h home) error {
 	noteIssued(c.Identity, caller)
 	fmt.Fprintf(os.Stderr, "A token for %s, with %s rights. If it is lost: emberline revoke token %s\n", caller.Name, rights, caller.Token.ID)
 	if c.CodeAt == "" {
-		fmt.Println(token)
-		return nil
+		_, err = fmt.Println(token)
+		return err
 	}
 	code, err := client.New(client.Config{URLs: []string{c.CodeAt}, Token: token, HTTP: h.httpClient()}).NewSignInCode(ctx)
 	if err != nil {
@@ -64,8 +64,8 @@ func (c *tokenCmd) Run(ctx context.Context, h home) error {
 		fmt.Fprint(os.Stderr, drawQR(code.QR))
 	}
 	fmt.Fprintf(os.Stderr, "Within %.0f minutes, open %s or type this code into the page at %s\n", code.ExpiresS/60, code.Link, c.CodeAt)
-	fmt.Println(code.Code)
-	return nil
+	_, err = fmt.Println(code.Code)
+	return err
 }
 
 // drawQR draws two rows to a line, black on white whatever the terminal's colours.

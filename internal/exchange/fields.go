@@ -189,7 +189,7 @@ func (l layout) tags(cells []string) (tags []string, err error) {
 }
 
 // spoilt matches what a spreadsheet leaves of a formula that has failed, or of a long number.
-var spoilt = regexp.MustCompile(`^(#N/A|#NAME\?|#[A-Z/0]+!|\d[.,]\d+E\+\d\d)$`)
+var spoilt = regexp.MustCompile(`^(#N/A|#NAME\?|#(DIV/0|REF|VALUE|NUM|NULL|SPILL|CALC|FIELD|BLOCKED|CONNECT|BUSY|UNKNOWN|ERROR|WERT|BEZUG|ZAHL|VALEUR|NOMBRE|VALOR)!|\d[.,]\d+E\+\d\d)$`)
 
 // row reads all of a resource but its position.
 func (l layout) row(cells []string) (r Row, err error) {

@@ -98,3 +98,11 @@ func TestSitesRemembersADarkCampAcrossARestart(t *testing.T) {
 		t.Errorf("after the restart the page says %q", got)
 	}
 }
+
+func TestSheetGivesBothDaysOfASlotThatBeganEarlier(t *testing.T) {
+	r := newRig(t, oneOffice)
+	r.write(engine, office, booking("Engine 41", "Cedar", "T-14", hour(-7), hour(17)))
+	dispatch := r.open(dispatcher, office)
+	dispatch.showSheet("Cedar", hour(6), hour(18))
+	dispatch.sees("#paper tr", "T-14.*17:00 to "+theDay.Format("Mon")+".* 17:00")
+}

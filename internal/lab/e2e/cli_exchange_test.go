@@ -54,3 +54,10 @@ func TestAMistypedYearOverflowsNoTotalOfHours(t *testing.T) {
 func TestCancelOfAnIncidentRefusesToRewrite(t *testing.T) {
 	up(t, cluster.Spec{Voters: 1}).user("voter-1").expect("cancel --incident Cedar --rewrite --yes", 2, "--rewrite .* one booking")
 }
+
+func TestANoteWithAHashIsNoSpreadsheetsError(t *testing.T) {
+	u := up(t, cluster.Spec{Voters: 1}).user("voter-1")
+	u.expect("book T-14"+thatDay+"--note #URGENT! --wait", 0)
+	u.expect("export all.csv", 0)
+	u.expect("import all.csv", 0, "1 are already booked")
+}
