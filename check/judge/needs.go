@@ -148,6 +148,13 @@ func (s *speech) book(cause string) {
 	case s.cancelledAhead():
 		if leavesNeed(cause) || cause == "cancelled" || s.tookEffect() {
 			s.cutAt(0)
+			for _, o := range s.history() {
+				if o.request.Cancel != nil && o.tookEffect() && (o.request.author == r.owner() || o.request.rights != "crew") {
+					cancel := *o // Its word counts from this commit.
+					cancel.Commit = s.Commit
+					(&speech{&ruling{world: s.world, entry: &cancel, owners: s.owners}, s.key, s.unsure || o.Write == nil}).cutAt(0)
+				}
+			}
 		}
 	case s.tookEffect() && elsewhere:
 		s.move(meant, ownedKey{s.key.requestKey, meant.owner})

@@ -135,7 +135,7 @@ func (d *ruling) withRegained() []record.Slot {
 		return d.held
 	}
 	shown, held := d.Shown.Unsettled, slices.Clone(d.held)
-	if d.bookings[d.request.Booking()] == nil && d.request.Cancel == nil {
+	if d.bookings[d.request.Booking()] == nil && d.request.Cancel == nil && len(d.Shown.Slots) > 0 {
 		shown = d.Shown.Slots
 	}
 	shown = without(before(shown, min(d.cut(d.entry), d.believed(d.made()))), slices.Concat(held, d.forgone()))

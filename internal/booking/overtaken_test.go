@@ -315,3 +315,28 @@ func TestALostBookTakesTheLabelsThatFollowedIt(t *testing.T) {
 	b, _ := f.Booking("d:1")
 	equal(t, "the labels", b.Owner+" "+b.Crew, "ana relief")
 }
+
+func TestAnAlternativeThatWasNotShownRegainsWorkedTime(t *testing.T) {
+	f := newFire(t)
+	camp := f.leave("camp")
+	camp.send("a:1", wants("A60-400"), "booked A60-400")
+	f.do("b:1", wants("A200-220").from(ben), "booked A200-220")
+	f.now = 100
+	camp.answer("p:1", planning("s:", anyway(wants("A60-300", "B300-400").of("a:1")), anyway(wants("B300-400").of("a:1"))))
+	f.rules.Tick(f.now.Time())
+	for _, w := range camp.waiting {
+		f.pass(w)
+	}
+	f.holds("a:1", "B300-400+A60-100")
+}
+
+func TestAResentBookCountsFromItsFirstCopy(t *testing.T) {
+	f := newFire(t)
+	ticket := f.leave("camp").send("a:1", wants("A60-400"), "booked A60-400")
+	f.now = 200
+	f.do("a:2", cancelOf("a:1"), "applied")
+	f.now = 210
+	office := f.leave("office")
+	office.resend("a:1", wants("A60-400"), ticket, "rejected cancelled")
+	office.returns("booked A60-200")
+}

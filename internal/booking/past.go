@@ -196,7 +196,7 @@ func (rs *Rules) isLate(r state.Reader, req *Request, row *state.Row, taken []st
 // was not shown, since the crew would be paid twice.
 func (m *merge) regain(r state.Reader, req *Request, row *state.Row, cut state.Minute) []state.Slot {
 	shown := req.Shown.Unsettled
-	if row.Status == state.StatusLost && req.Op != Cancel {
+	if row.Status == state.StatusLost && req.Op != Cancel && len(req.Shown.Slots) > 0 {
 		shown = req.Shown.Slots
 	}
 	if !req.keepsPast || req.Rewrite || len(shown) == 0 {

@@ -111,15 +111,18 @@ func (m *requestModel) fills(k askedFor, s saying) bool {
 	return s.by != k.owner && s.shown && m.isOpen(n) && m.bookings[n.booking].status != "active"
 }
 
-func (m *requestModel) book(s saying, booked bool, cancelledAhead, byDispatch bool) {
+func (m *requestModel) book(s saying, booked bool, ahead []saying) {
+	byDispatch := slices.ContainsFunc(ahead, func(c saying) bool { return c.by == dispatcher.Name })
 	b := &modelBooking{askedFor{s.owner, s.incident, s.number}, s.hours, "refused"}
 	switch {
 	case booked:
 		b.status = "active"
 	case byDispatch && m.fills(b.askedFor, s):
-	case cancelledAhead:
+	case ahead != nil:
 		s.verb, s.end = "cancel", 0
-		m.hear(b.askedFor, s)
+		for _, cancel := range append([]saying{s}, ahead...) {
+			m.hear(b.askedFor, cancel)
+		}
 	default:
 		if m.hear(b.askedFor, s); s.shown && len(m.fillers(b.askedFor)) == 0 {
 			b.status = "lost"

@@ -27,11 +27,9 @@ type requestRun struct {
 
 	books   []saying
 	said    map[string]saying
-	ahead   map[string]bool       // the books that were cancelled before they came
+	ahead   map[string][]saying   // by book, the cancels that came before it
 	answers map[string][]answered // by booking, those of its owner that have committed
 	met     map[string]int
-
-	aheadByDispatch map[string]bool
 }
 
 type answered struct{ id, slots string }
@@ -44,8 +42,7 @@ func TestRequestsFollowTheirModel(t *testing.T) {
 			r := requestRun{
 				fire: f, rng: rand.New(rand.NewPCG(seed, 50)), desks: []*desk{f.office, f.leave("ridge"), f.leave("gulch")}, follower: f.Fork(),
 				model: requestModel{needs: map[askedFor]*modelNeed{}, bookings: map[string]*modelBooking{}},
-				said:  map[string]saying{}, ahead: map[string]bool{}, answers: map[string][]answered{}, met: met,
-				aheadByDispatch: map[string]bool{},
+				said:  map[string]saying{}, ahead: map[string][]saying{}, answers: map[string][]answered{}, met: met,
 			}
 			r.run()
 		})
@@ -187,11 +184,12 @@ func (r *requestRun) follow(id string, sent *Request, res *state.Result, cause s
 		} else if !done && !leavesWant(cause) && res.Cause != state.CauseCancelled {
 			m.bookings[id] = &modelBooking{askedFor: k, hours: s.hours}
 		} else {
-			m.book(s, done, r.ahead[id], r.aheadByDispatch[id])
+			m.book(s, done, r.ahead[id])
 		}
 	case b == nil:
-		r.ahead[s.booking] = r.ahead[s.booking] || s.verb == "cancel"
-		r.aheadByDispatch[s.booking] = r.aheadByDispatch[s.booking] || s.verb == "cancel" && s.by == dispatcher.Name
+		if s.verb == "cancel" {
+			r.ahead[s.booking] = append(r.ahead[s.booking], s)
+		}
 		return
 	case cause != state.CauseArchived && cause != state.CauseSuperseded:
 		row, _ := r.Row(s.booking)
@@ -232,7 +230,7 @@ func (r *requestRun) compareChanges(crew state.Author) {
 	changes := changesOf(r.Tables, crew)
 	for id, answers := range r.answers {
 		b := r.model.bookings[id]
-		if b.owner != crew.Name || b.status == "active" || r.ahead[id] || slices.ContainsFunc(answers, func(a answered) bool { return a.slots == "" }) {
+		if b.owner != crew.Name || b.status == "active" || r.ahead[id] != nil || slices.ContainsFunc(answers, func(a answered) bool { return a.slots == "" }) {
 			continue
 		}
 		if r.met["told"]++; !slices.ContainsFunc(changes, func(c listed) bool { return c.Booking == id && len(c.Now) == 0 }) {

@@ -1,6 +1,7 @@
 package booking
 
 import (
+	"fmt"
 	"testing"
 
 	"emberline/internal/state"
@@ -47,6 +48,15 @@ func TestANeedIsTheLastWord(t *testing.T) {
 			f.do("a:4", ending("a:1", ana), "applied")
 			f.do("a:5", ending("a:3", ana), "applied")
 			camp.returns("rejected filled", "rejected held")
+			f.unfilled()
+		},
+		"a cancel ahead of its book withdraws what was asked in between": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:1", wants("A60-120").numbered("E-7"), "booked A60-120")
+			camp.send("a:2", wants("B60-120").numbered("E-7"), "rejected filled")
+			f.do("a:3", wants("X60-120").numbered("E-7"), "rejected unknown_resource")
+			f.do("a:4", ending("a:1", ana), "applied")
+			camp.returns("rejected cancelled", "rejected filled")
 			f.unfilled()
 		},
 		"a refused amend changes nothing": func(f *fire) {
@@ -204,6 +214,27 @@ func TestACancelOfALostFillLeavesTheCrewsNeed(t *testing.T) {
 			f.unfilled()
 		},
 	})
+}
+
+func TestAtLevel3EachRefusedBookIsListedInItsTurn(t *testing.T) {
+	for _, between := range []int{0, 3000} { // enough for the index to have both
+		f := newFire(t)
+		f.rules.FirstLevel = 3
+		f.do("a:1", wants("X200-300").numbered("E-7"), "rejected unknown_resource")
+		f.do("a:2", wants("X800-900").numbered("E-7"), "rejected unknown_resource")
+		f.do("a:3", wants("X500-600").numbered("E-7"), "rejected unknown_resource")
+		for i := range between {
+			f.write(f, fmt.Sprint("b:", i), wants("X10-20").from(ben))
+		}
+		f.now = 30
+		for _, tables := range []*state.Tables{f.Tables, f.baseAt(30)} {
+			for now, want := range map[state.Minute]string{30: "X200-300", 300: "X500-600", 600: "X800-900"} {
+				equal(t, "the list", unfilledIn(tables, state.UnfilledFilter{}, now, 2), []string{"E-7 ana " + want + " unknown_resource"})
+			}
+		}
+		f.do("a:4", ending("a:1", ana), "applied")
+		f.unfilled()
+	}
 }
 
 func TestRequestsOfLevel3StayListed(t *testing.T) {

@@ -85,7 +85,7 @@ func (r *Request) fixMoment() { setIf(&r.Shown.At, r.releasesAt(), r.Op == Relea
 
 // isTimed reports whether the request's result may depend on when it was made. A release has that in Shown.At.
 func (r *Request) isTimed() bool {
-	return r.Op.mayRewrite() || len(r.Divert) > 0 || slices.ContainsFunc(r.Steps, func(s Step) bool { return s.isTimed() })
+	return r.Op.mayRewrite() || r.Op == Book || slices.ContainsFunc(r.Steps, func(s Step) bool { return s.isTimed() })
 }
 
 // holdOfShown returns a hold of the request's site that has some of the slots which it was shown.

@@ -30,6 +30,7 @@ type requestEdit struct {
 
 	before, after state.Row        // of the booking
 	was, now      state.RequestRow // under the labels that the write leaves the request
+	cancels       []*Request       // that have come ahead of a book
 	spoke         bool             // now has to be stated
 }
 
@@ -90,6 +91,7 @@ func (rs *Rules) editRequests(r state.Reader, w *bayou.Write, req *Request, res 
 	}
 	e.r.bookings = append(e.r.bookings, e.after)
 	if req.Op == Book {
+		e.cancels = rs.cancelsAhead(r, w, req, e.after.Owner)
 		e.book(cause)
 	} else if e.find(requestOf(e.r, &e.before)); mayEdit(&e.before, req) && !rs.missedYield(e.r, req, &e.was) {
 		e.edit(cause)
@@ -132,6 +134,10 @@ func (e *requestEdit) book(cause state.Cause) {
 	case cancelled:
 		if leavesWant(cause) || cause == state.CauseCancelled || e.after.Status == state.StatusCancelled {
 			e.cut(0)
+			for _, e.req = range e.cancels { // they follow words that the book precedes
+				e.cut(0)
+			}
+			e.req = req
 		}
 	case e.after.Status == state.StatusActive:
 		if elsewhere {
@@ -146,6 +152,20 @@ func (e *requestEdit) book(cause state.Cause) {
 		}
 		e.ask(cause)
 	}
+}
+
+// cancelsAhead returns those by a book's owner or a dispatcher, the oldest first. Only the primary knows them.
+func (rs *Rules) cancelsAhead(r state.Reader, w *bayou.Write, req *Request, owner string) (cancels []*Request) {
+	if !rs.recalls(req) || !r.Standing(w.ID).Cancelled {
+		return nil
+	}
+	for p := range rs.history(r, w.ID) {
+		if p != nil && p.req != nil && p.req.Op == Cancel && p.res.Outcome == state.Applied && (p.res.By == owner || p.req.By.Rights >= state.Dispatcher) {
+			cancels = append(cancels, p.req)
+		}
+	}
+	slices.Reverse(cancels)
+	return cancels
 }
 
 // isFill reports whether a dispatcher was told that its write gives a unit to another's request, which has a need under a book without one.
@@ -228,7 +248,7 @@ func (e *requestEdit) move(from state.RequestRow, to state.Labels) {
 		e.now.Want, e.now.Labels = from.Want, to
 	}
 	e.now.TakeWords(&from)
-	from.Want, from.MovedTo = state.Want{}, &to
+	from.Want, from.Others, from.MovedTo = state.Want{}, nil, &to
 	e.res.Add(state.PutRequest).RequestRow, e.r.requests = &from, append(e.r.requests, from)
 }
 
@@ -327,6 +347,7 @@ func (e *requestEdit) state() {
 	if len(res.Effects) == 1 && !res.Effects[0].Changed {
 		restateNotice(e.r, res, &e.after, "") // a second effect brings a forgotten row back
 	}
+	e.now.Others = nil
 	e.r.requests = append(e.r.requests, e.now)
 	short, want := e.was, e.now.Want
 	word, ordered := state.Word{By: res.By, ID: e.w.ID, Lines: res.Lines()}, slices.ContainsFunc(res.Effects, func(e state.Effect) bool { return e.Kind == state.Order })

@@ -19,6 +19,8 @@ type RequestRow struct {
 	Number string
 	Labels
 	Want // its Booking is the book under which it is listed
+	// Others has the wants of its other books, which end no later. Only results below rules level 4 leave any, and the next word drops them.
+	Others []Want
 	// MovedTo is set if the request has been given another incident or owner. It then has no need here.
 	MovedTo *Labels
 
@@ -40,7 +42,10 @@ type lastWord struct {
 	until Minute
 }
 
-const wordsMax = 32
+const (
+	wordsMax  = 32
+	othersMax = 16
+)
 
 // SameRequester reports whether a number names one row under both labels.
 func (l Labels) SameRequester(o Labels) bool {
@@ -140,6 +145,10 @@ func (q *RequestRow) appendValue(b []byte) []byte {
 	for _, w := range q.words {
 		b = binary.AppendUvarint(w.append(b), uint64(w.until))
 	}
+	b = append(b, byte(len(q.Others)))
+	for i := range q.Others {
+		b = AppendText(b, string(q.Others[i].append(nil)))
+	}
 	return q.Want.append(b)
 }
 
@@ -149,6 +158,13 @@ func (in *RowReader) requestValue(q *RequestRow) {
 	}
 	for range in.Count(wordsMax) {
 		q.words = append(q.words, lastWord{in.latest(), Minute(in.Uint32())})
+	}
+	for range in.Count(othersMax) {
+		var other Want
+		fields := ReadRow(in.Text())
+		fields.want(&other)
+		in.Require(fields.Done())
+		q.Others = append(q.Others, other)
 	}
 	in.want(&q.Want)
 }
@@ -217,6 +233,9 @@ func (v *view) putRequest(c *change, was, q *RequestRow) {
 	v.rows.setExtra(needs, k, value.appendValue(binary.AppendUvarint(b, booking)))
 	if q.IsOpen(0) {
 		v.spoolWant(q.Booking, labels, &value.Want)
+		for _, other := range q.Others {
+			v.spoolWant(other.Booking, labels, &other)
+		}
 		if r := v.rows.record(key(booking - 1)); r.hasRow() && !v.names.owners.labels(r.owner).SameRequester(q.Labels) {
 			v.putRequest(c, new(v.Request(q.Booking, Labels{})), &RequestRow{Number: q.Booking, MovedTo: &q.Labels})
 		}
@@ -226,11 +245,17 @@ func (v *view) putRequest(c *change, was, q *RequestRow) {
 }
 
 // Hear changes the row as a PutWant does, given the booking that it is about. Up to rules level 3 each book of a
-// request had a want of its own, so of two books the one whose need lasts longer counts.
+// request has a want of its own. The one that lasts longest is the row's need.
 func (q *RequestRow) Hear(w Want, about *Row, word Word) {
-	if len(w.Asked) == 0 || about.ID == q.Booking || EndOf(w.Asked) >= EndOf(q.Asked) {
-		w.Booking, w.Urgent = about.ID, w.Urgent || q.Urgent && len(w.Asked) > 0
-		q.Want, q.Labels, q.MovedTo = w, about.Labels, nil
+	w.Booking = about.ID
+	wants := slices.DeleteFunc(append(slices.Clone(q.Others), q.Want), func(o Want) bool {
+		return len(w.Asked) == 0 || len(o.Asked) == 0 || o.Booking == w.Booking
+	})
+	wants = append(wants, w)
+	slices.SortStableFunc(wants, func(a, b Want) int { return cmp.Compare(EndOf(a.Asked), EndOf(b.Asked)) })
+	last := len(wants) - 1
+	if q.Want, q.Others, q.MovedTo = wants[last], wants[max(last-othersMax, 0):last], nil; q.Booking == about.ID {
+		q.Labels = about.Labels
 	}
 	if w.Cause != CauseDiverted {
 		q.Record(word)

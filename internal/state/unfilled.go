@@ -247,10 +247,12 @@ func (s *unfilledSearch) open(request uint64) (open []openRow) {
 		}
 		s.work += workPerWant
 		q := s.Request(strings.Clone(s.numberOf(w.book)), s.names.owners.labels(w.owner))
-		book, r := s.find(q.Booking)
-		// Ahead of the log, a row may name a book that is missing, or whose id a different book has won.
-		if read[name] = q.IsStored(); q.IsOpen(s.now) && r.hasRow() && s.requestOf(&wantRow{booking: book, owner: w.owner}) == request {
-			open = append(open, openRow{q, book, s.names.owners.label(labelRow{Labels: q.Labels})})
+		read[name] = q.IsStored()
+		for _, q.Want = range append(q.Others, q.Want) {
+			// Ahead of the log, a row may name a book that is missing, or whose id a different book has won.
+			if book, r := s.find(q.Booking); q.IsOpen(s.now) && r.hasRow() && s.requestOf(&wantRow{booking: book, owner: w.owner}) == request {
+				open = append(open, openRow{q, book, s.names.owners.label(labelRow{Labels: q.Labels})})
+			}
 		}
 	}
 	for _, w := range s.byHash[request] {

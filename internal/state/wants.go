@@ -52,7 +52,7 @@ type wantRow struct {
 	fields  string // of the Want
 }
 
-// spoolWant adds one.
+// spoolWant adds one. Unless the want names its booking, it replaces the owner's last; see RequestRow.Others.
 func (v *view) spoolWant(booking string, labels owner, want *Want) {
 	w := wantRow{v.names.ids.intern(booking), labels, string(want.append(make([]byte, 0, 128)))}
 	switch rows := v.rows.(type) {

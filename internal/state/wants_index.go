@@ -81,7 +81,9 @@ func (t *Tables) wantIndex(now Minute, more int) *wantIndex {
 		for w := range wantRows(t.ledger.Shelf.Get(x.batches[n])) {
 			// One that is over or withdrawn matters only for what it says of earlier ones.
 			if s := t.summarize(x, &w, &scratch); s.end > x.from || x.latest(s.request) >= 0 {
-				x.replace(s.request, func(o owner) bool { return t.names.owners.name(o) == t.names.owners.name(w.owner) })
+				if scratch.Booking == "" {
+					x.replace(s.request, func(o owner) bool { return t.names.owners.name(o) == t.names.owners.name(w.owner) })
+				}
 				x.add(indexedWant{wantSummary: s, batch: int32(n)})
 			}
 		}

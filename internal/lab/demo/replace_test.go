@@ -3,13 +3,11 @@ package demo
 // These tests hold the page to one unit for one request, however often that is replaced, lost or filled.
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"emberline/client"
-	"emberline/internal/knownbug"
 )
 
 func (b tab) startReplacing(unit string) {
@@ -222,9 +220,7 @@ func TestAReliefIsNotLostWithTheUnitThatItReplaces(t *testing.T) {
 	if got := unitsAt(b, now.Add(4*time.Hour)); !slices.Equal(got, []string{"T-22"}) {
 		t.Errorf("from its relief on the crew has %v", got)
 	}
-	var symptom error
 	if len(unitsAt(b, now.Add(-2*time.Hour))) == 0 {
-		symptom = errors.New("the hours that T-14 has worked are lost, though nobody else wants them")
+		t.Error("the hours that T-14 has worked are lost, though nobody else wants them")
 	}
-	knownbug.Stands(t, "page-2", symptom)
 }

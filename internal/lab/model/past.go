@@ -113,7 +113,7 @@ func (m *Model) withRegained(e *client.Entry, b *record, held []slot) []slot {
 		return held
 	}
 	shown := slotsOf(e.Shown.Unsettled)
-	if b.version == "" && e.Write.Amend != nil {
+	if b.version == "" && e.Write.Amend != nil && len(e.Shown.Slots) > 0 {
 		shown = m.shownTo(e)
 	}
 	m.ask(e)

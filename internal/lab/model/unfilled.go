@@ -94,6 +94,11 @@ func (m *Model) noteBook(e *client.Entry, b *record, cause client.Cause) {
 	case b.cancelled || slices.Contains(b.cancelledBy, b.owner) || slices.Contains(b.cancelledBy, by.Name):
 		if leavesWant(cause) || cause == cancelledCause || b.status == cancelled {
 			m.cutWant(e, b, key, 0)
+			for _, d := range b.history {
+				if d.Write.Cancel != nil && d.outcome == client.Applied && !m.lacked(d) && (d.author() == b.owner || authorOf(d.Entry).Rights != crewRights) {
+					m.cutWant(d.Entry, b, key, 0)
+				}
+			}
 		}
 	case b.status == active && elsewhere:
 		m.moveWant(&b.booking, meant, labels{owner: meant.owner, crew: m.wants[m.keyOf(&b.booking, meant)].Crew, incident: b.incident})
