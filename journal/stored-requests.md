@@ -21,7 +21,7 @@ The list was worked out from a file of wants and withdrawals, in commit order. S
 
 The row of a request without a number lies with the record of its book, and is shelved with it. Any other has a key of its own, as a numbered booking already had.
 
-The old effect is also the upgrade: a log or a base of 0.3.0 fills the same rows as it is read. That release kept a want for each book, so of two books we keep the need that ends later. No request leaves the list sooner than it would have. A base still has the old sort of row for each need. It lacks the order of the words, which only changes tentative results, since voters forget nothing.
+The old effect is also the upgrade: a log or a base of 0.3.0 fills the same rows as it is read. That release kept a want for each book. We first kept only the one that ends later, which [hid a sooner need](bugs/level-3-list-hid-the-sooner-need.md), so a row now keeps them all until a word at level 4. A base still has the old sort of row for each need. It lacks the order of the words, which only changes tentative results, since voters forget nothing.
 
 ## What counts as a word
 
@@ -37,6 +37,17 @@ A release with a later `at` was `applied` on a booking that had lost its unit, a
 ## A covered book and its rival
 
 The primary must know whether the rival was covered, and whether a dispatcher made it. It could read the rival's request from the log, but a camp has no requests, and would show its covered booking as lost during a return. So such results carry one byte.
+
+The rival loses a final booking, so four things were weighed for a cover that its crew has since cancelled or moved. That edit comes later in the log, and the rules can't see it.
+
+| | |
+|-|-|
+| Look ahead among the primary's waiting writes | The edit may not have arrived, so the result would depend on the link. |
+| Give the rival its slots back when the edit commits | Not built. A diverted booking would become active again, which the state, the feed and three judges all take to be impossible. |
+| Spare a rival that the same session made later | Chosen. It is the crew's own last word. |
+| Leave the rival's time as a need, which edits made before the yield don't touch | Chosen for any other rival. Its owner is told and the request is listed, but dispatch must fill it again. |
+
+"Before the yield" compares the edit's acceptance with the book's commit, to the second. A slow clock leaves a request listed, and a fast one can withdraw it.
 
 ## What the tests found
 
