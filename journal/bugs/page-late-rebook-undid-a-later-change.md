@@ -8,6 +8,6 @@
 
 **Not chosen.** `if_version` on the amend. It would have left the missing cover, and the acknowledgement.
 
-**Cost.** As in 0.3.0, the page doesn't know the note of a book that lost a clash.
+**Cost.** The note is kept only from rules level 4, where a book takes over that of its request.
 
 **Test.** `demo.TestARebookThatHasWaitedUndoesNoLaterChange`.

@@ -10,6 +10,6 @@
 
 **Cost.** A plan is never urgent.
 
-**Left.** The second alternative was shown nothing, so it regains none of the old unit's worked time. That is lost with the book, as it would be without Replace, and the export marks it. 0.3.0 kept it. Two amends, of which the first has only the relief, would keep it, but would free the working unit between them. The rules could instead give a step what the plan's shown step has recorded of its booking.
+**What failed.** The plan alone kept the relief, but not the old unit's worked time, since its second alternative was shown nothing. From rules level 4 such a step regains what the shown one has recorded. Two amends, the first with only the relief, would have needed no rule, but would free the working unit between them.
 
 **Test.** `demo.TestAReliefIsNotLostWithTheUnitThatItReplaces`.

@@ -127,7 +127,7 @@ func TestARebookThatHasWaitedUndoesNoLaterChange(t *testing.T) {
 	crew := r.open(engine, office)
 	crew.pressLike("^Rebook with")
 	crew.sees("#mine .card.final", "T-")
-	r.write(engine, office, client.Write{Amend: &client.Amend{Booking: r.bookingsOf(engine)[0].ID, Needs: []client.Need{{Resource: "T-41", Start: hour(14), End: hour(20)}}}})
+	r.write(engine, office, client.Write{Amend: &client.Amend{Booking: r.onlyBooking().ID, Needs: []client.Need{{Resource: "T-41", Start: hour(14), End: hour(20)}}}})
 	f.meddle(nil)
 	late.sees("#answers", "filled already")
 	r.expectUnits(engine, "T-41")
