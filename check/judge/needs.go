@@ -274,7 +274,7 @@ func (x *want) keepRestOf(lost *want) {
 	}
 	earlier := slices.DeleteFunc(slices.Clone(lost.needs), func(l record.Slot) bool { return l.End > start })
 	if all := slices.Concat(earlier, x.needs, from(lost.needs, end)); again && len(all) > len(x.needs) {
-		x.needs, x.booking, x.cause = all, lost.booking, lost.cause
+		x.needs, x.cause = all, lost.cause
 	}
 }
 

@@ -74,3 +74,13 @@ func TestAFillTakesOverTheNoteOfItsRequest(t *testing.T) {
 		equal(t, "the note", decoded(t, f.log[bayou.CSN(giver.Commit)].result).Note(), want)
 	}
 }
+
+func TestAFillTakesTheNoteOfARefusedRebooking(t *testing.T) {
+	f := newFire(t)
+	f.do("a:1", wants("A60-120", "A200-300").numbered("E-7").with(func(r *Request) { r.Note = "use the bridge" }), "booked A60-120+A200-300")
+	f.do("hq:1", takingFrom("a:1", "A60-120"), "booked A60-120")
+	f.do("a:2", wants("X60-120").numbered("E-7").with(func(r *Request) { r.Note = "the bridge is out" }), "rejected unknown_resource")
+	f.do("hq:2", wants("B60-120").numbered("E-7").byDispatchFor(ana), "booked B60-120")
+	b, _ := f.Booking("hq:2")
+	equal(t, "the write that has its note", b.Noted, "a:2")
+}

@@ -92,10 +92,10 @@ func (m *requestModel) hear(k askedFor, s saying) {
 	case "cancel", "release":
 		n.end = min(n.end, s.end)
 	case "book":
-		if n.taken && m.isOpen(n) && n.start == s.start && s.start < min(s.end, until) && min(s.end, until) < n.end {
-			return // it asks again for only the first part
+		end := min(s.end, until)
+		if n.taken = n.taken && m.isOpen(n) && n.start == s.start && s.start < end && end < n.end; n.taken {
+			s.end, until = n.end, n.end // it asks again for only the first part
 		}
-		n.taken = false
 		fallthrough
 	default:
 		if !m.fills(k, s) {

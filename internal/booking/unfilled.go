@@ -277,7 +277,7 @@ func (e *requestEdit) ask(cause state.Cause) {
 	needs := needsBefore(e.req.Needs, limit)
 	if e.req.Op == Book && e.now.Cause == state.CauseDiverted && e.now.IsOpen(e.r.Season().Before) {
 		if all := amid(needs, NeedsOf(&e.now.Want)); len(all) > len(needs) && len(all) <= NeedsMax {
-			needs, want.Booking, want.Cause = all, e.now.Booking, e.now.Cause
+			needs, want.Cause = all, e.now.Cause
 		}
 	}
 	SetNeeds(&want, needs)

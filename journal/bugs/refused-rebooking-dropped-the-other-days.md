@@ -4,6 +4,6 @@
 
 **Cause.** A refused book replaced the whole need.
 
-**Fix.** One that overlaps the time which a divert has taken replaces only that part. One for quite another time is still a new wish, and replaces all.
+**Fix.** One that overlaps the time which a divert has taken replaces only that part. One for quite another time is still a new wish, and replaces all. At first the request also stayed listed under the diverted booking, and a review found that a fill then took its outdated note.
 
-**Test.** `booking.TestANeedIsTheLastWord`.
+**Test.** `booking.TestANeedIsTheLastWord`, `booking.TestAFillTakesTheNoteOfARefusedRebooking`.

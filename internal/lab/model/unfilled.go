@@ -203,7 +203,7 @@ func (m *Model) askFor(e *client.Entry, b *record, key ownedRequest, as client.U
 	}
 	if e.Write.Book != nil && w.Cause == client.BreachDiverted && w.reaches(m.open) {
 		if all := withRestOf(w.Needs, as.Needs); len(all) > len(as.Needs) && len(all) <= needsMax {
-			as.Needs, as.Booking, as.Cause = all, w.Booking, w.Cause
+			as.Needs, as.Cause = all, w.Cause
 		}
 	}
 	m.replaceNeeds(key, w, as)
