@@ -9,6 +9,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/exchange"
+	"emberline/internal/trust"
 )
 
 // histories are those of the bookings that may have time under other labels than they have now. Only a voter keeps them.
@@ -18,12 +19,15 @@ type histories struct {
 	missing bool                           // one was needed, and this replica keeps none
 }
 
+func historiesAt(s client.Status) histories {
+	return histories{kept: s.Role == trust.Voter, sheets: map[string]*exchange.Timesheet{}}
+}
+
 // read adds the histories that some bookings need.
 func (h *histories) read(ctx context.Context, d *desk, bookings []client.Booking) error {
 	var ids []string
 	for _, b := range bookings {
-		edited := b.Version != "" && b.Version != b.ID // a write that stands in for a booking has none
-		if edited && h.sheets[b.ID] == nil && slices.ContainsFunc(b.Slots, func(s client.Slot) bool { return s.Start.Before(d.reading.Now) }) {
+		if d.mayBeDivided(b) && h.sheets[b.ID] == nil {
 			ids = append(ids, b.ID)
 		}
 	}
@@ -31,22 +35,30 @@ func (h *histories) read(ctx context.Context, d *desk, bookings []client.Booking
 		h.missing = h.missing || len(ids) > 0
 		return nil
 	}
-	sheets, err := readEach(ctx, "Reading histories", ids, func(ctx context.Context, id string) (*exchange.Timesheet, error) {
-		sheet := &exchange.Timesheet{Marked: bookingMarked}
-		for e, err := range d.History(ctx, id) {
-			if errors.Is(err, client.ErrNotFound) { // it has yet to commit
-				break
-			} else if err != nil {
-				return nil, err
-			}
-			sheet.Follow(&e)
-		}
-		return sheet, nil
-	})
+	sheets, err := readEach(ctx, "Reading histories", ids, d.sheetOf)
 	for i, id := range ids {
 		h.sheets[id] = sheets[i]
 	}
 	return err
+}
+
+// mayBeDivided reports whether a booking has begun, and has been edited. A write that stands in for one has no version.
+func (d *desk) mayBeDivided(b client.Booking) bool {
+	return b.Version != "" && b.Version != b.ID && slices.ContainsFunc(b.Slots, func(s client.Slot) bool { return s.Start.Before(d.reading.Now) })
+}
+
+// sheetOf follows one booking's history.
+func (d *desk) sheetOf(ctx context.Context, id string) (*exchange.Timesheet, error) {
+	sheet := &exchange.Timesheet{Marked: bookingMarked}
+	for e, err := range d.History(ctx, id) {
+		if errors.Is(err, client.ErrNotFound) { // it has yet to commit
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		sheet.Follow(&e)
+	}
+	return sheet, nil
 }
 
 func (h *histories) stints(b client.Booking) []exchange.Stint {

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -180,18 +181,9 @@ func prospectsOf(ctx context.Context, d *desk, shifts []exchange.Shift, holds []
 		case p.Start.Before(archivedBefore):
 			p.obstacle = "that time is archived"
 		case at < len(claims) && claims[at].Start.Before(p.End):
-			if p.obstacle = "it is held by " + claims[at].ID; claims[at].Start.Equal(p.Start) && claims[at].End.Equal(p.End) {
-				b, err := d.Booking(ctx, claims[at].ID)
-				if err != nil && !absent(err) {
+			if p.obstacle = "it is held by " + claims[at].ID; !claims[at].Start.After(p.Start) && !claims[at].End.Before(p.End) {
+				if err := p.compare(ctx, d, claims[at].ID, resource.ID); err != nil {
 					return nil, err
-				}
-				p.booked = fold.Same(b.Crew, p.Crew) && fold.Same(b.Incident, p.Incident) && b.Owner == cmp.Or(p.Owner, client.NameIn(d.file.Bearer)) &&
-					(p.Request == "" || fold.Same(cmp.Or(b.Request, b.ID), p.Request))
-				if p.booked && !p.AgreesWithNote(b.Note) {
-					p.booked, p.obstacle = false, fmt.Sprintf("it is booked as %s with another note, which `emberline amend --note` can change", b.ID)
-				}
-				if b.State != client.Committed {
-					p.tentative = b.ID
 				}
 			}
 		case !resource.InService || slices.ContainsFunc(outages, out):
@@ -201,4 +193,31 @@ func prospectsOf(ctx context.Context, d *desk, shifts []exchange.Shift, holds []
 		}
 	}
 	return prospects, nil
+}
+
+// compare finds out whether the booking that has a shift's slot is the shift's own. An export may have divided that slot.
+func (p *prospect) compare(ctx context.Context, d *desk, booking, resource string) error {
+	b, err := d.Booking(ctx, booking)
+	if err != nil && !absent(err) {
+		return err
+	}
+	matches := func(s exchange.Stint) bool {
+		return s.Slots[s.Slot].Resource == resource && s.Start.Equal(p.Start) && s.End.Equal(p.End) &&
+			fold.Same(s.Crew, p.Crew) && fold.Same(s.Incident, p.Incident) && s.Owner == cmp.Or(p.Owner, client.NameIn(d.file.Bearer)) &&
+			(p.Request == "" || fold.Same(cmp.Or(b.Request, b.ID), p.Request))
+	}
+	if p.booked = slices.ContainsFunc(exchange.Whole(b), matches); !p.booked && d.mayBeDivided(b) {
+		sheet, err := d.sheetOf(ctx, b.ID)
+		if err != nil && !errors.Is(err, client.ErrTruncated) { // only a voter has the history
+			return err
+		}
+		p.booked = err == nil && slices.ContainsFunc(sheet.Stints(b), matches)
+	}
+	if p.booked && !p.AgreesWithNote(b.Note) {
+		p.booked, p.obstacle = false, fmt.Sprintf("it is booked as %s with another note, which `emberline amend --note` can change", b.ID)
+	}
+	if b.State != client.Committed {
+		p.tentative = b.ID
+	}
+	return nil
 }

@@ -21,7 +21,7 @@ var (
 	// Only these dates mean the same in every country.
 	dateLayouts = []string{"2006-1-2", "2006/1/2", "2006.1.2", "2 Jan 2006", "2-Jan-2006", "2 January 2006", "Jan 2, 2006", "January 2, 2006", dottedLayout}
 	// twoClocks ends as a shift's hours are often written, which is also how a time with a western offset can be.
-	twoClocks = regexp.MustCompile(` \d\d?:\d\d ?-\d\d(:?\d\d)?$`)
+	twoClocks = regexp.MustCompile(` \d\d?:\d\d-\d\d(:?\d\d)?$`)
 	yearLast  = regexp.MustCompile(`^\d\d?[/-]\d\d?[/-]\d\d(\d\d)?\b`)
 )
 

@@ -6,7 +6,7 @@
 
 **Fix.** At a voter, `export` reads the history of each booking that has begun and been edited, and divides its slots by the code that the hours use. The first part of a slot keeps its event, which is shortened.
 
-**Cost.** At a voter `--incident` lists every booking, and reads those histories, since any may have begun under that incident. It then takes about as long as an export of everything. A divided row that is imported into the same cluster is named as held by its booking.
+**Cost.** At a voter `--incident` lists every booking, and reads those histories, since any may have begun under that incident. It then takes about as long as an export of everything. Only a voter knows a divided row as booked when it is imported again.
 
 **Left.** Other replicas keep no history. They give the present labels, and say so. To keep the earlier labels in a booking's row would mend that, and would change every result of a relabelling. `--mine` finds a booking that has been handed on only in a calendar that had it.
 

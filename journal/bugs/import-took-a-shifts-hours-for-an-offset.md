@@ -4,6 +4,6 @@
 
 **Cause.** Any sign and digits after a time were its offset.
 
-**Fix.** That form is refused unless it has a `T` or seconds, as programs write it. So is an offset that no zone has.
+**Fix.** That form is refused unless it has a `T`, seconds or a space before the sign, as programs write it. So is an offset that no zone has.
 
 **Test.** Two more files in `internal/exchange/readings_test.go`.

@@ -3,6 +3,7 @@ package demo
 // These tests are about fallbacks that would give up a unit which a booking holds.
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -21,7 +22,7 @@ func (b tab) extendWithAFallback(end time.Time) {
 	b.sees("#needs select", "any tender")
 	b.press("Add a fallback")
 	b.pick("#needs [name=end]", end.Format("2006-01-02T15:04"))
-	b.sees("#banner", "Connected")
+	b.sees("#banner", "Connected|Cut off")
 }
 
 func TestPageAsksBeforeAnOutageOrAHoldTakesAWorkingUnit(t *testing.T) {
@@ -75,4 +76,58 @@ func TestReplaceGivesTheUntouchedUnitNoFallback(t *testing.T) {
 			t.Errorf("the amend has the need %+v", need)
 		}
 	}
+}
+
+func TestTheNextChangeHasTheFallbackThatWasWithheld(t *testing.T) {
+	r, end := workingT14(t)
+	crew := r.open(engine, office)
+	crew.extendWithAFallback(end.Add(2 * time.Hour))
+	crew.send()
+	crew.sees("#done", "^Saved")
+	crew.press("Change")
+	crew.sees("#needs .fallbacks select", "any tender within")
+}
+
+// darkWithT14 returns a crew that works T-14 for good until the end, in a camp that is cut off. The office has taken it from an hour after that.
+func darkWithT14(t *testing.T) (r rig, crew tab, id string, end time.Time) {
+	r, end = newRig(t, oneCamp), time.Now().UTC().Truncate(time.Hour).Add(3*time.Hour)
+	id = r.write(engine, office, booking("Engine 41", "", "T-14", end.Add(-5*time.Hour), end))[0].ID
+	crew = r.open(engine, engineLaptop)
+	crew.sees("#mine .card.final", "T-14")
+	r.ok(r.lab.Cut(cutCamp))
+	r.write(hotshots, office, booking("Hotshots 7", "", "T-14", end.Add(time.Hour), end.Add(2*time.Hour)))
+	return r, crew, id, end
+}
+
+func (r rig) expectAfterTheReturn(crew tab, units map[time.Time]string) {
+	r.t.Helper()
+	crew.sees("#done", "^Saved")
+	r.ok(r.lab.Heal(cutCamp))
+	crew.seesNo("#mine .card.tentative", "")
+	crew.sees("#banner", "Connected. Nothing is waiting")
+	b := r.bookingsOf(engine)[0]
+	for at, want := range units {
+		if got := unitsAt(b, at); !slices.Equal(got, []string{want}) {
+			r.t.Errorf("at %v the crew has %v, want %s", at, got, want)
+		}
+	}
+}
+
+func TestAWaitingNoteLetsNoFallbackTakeAFinalUnit(t *testing.T) {
+	r, crew, id, end := darkWithT14(t)
+	r.write(engine, engineLaptop, client.Write{Amend: &client.Amend{Booking: id, Note: new("gate 4411")}})
+	crew.sees("#mine .card.tentative", "T-14")
+	crew.extendWithAFallback(end.Add(3 * time.Hour))
+	crew.send()
+	r.expectAfterTheReturn(crew, map[time.Time]string{end.Add(-time.Minute): "T-14"})
+}
+
+func TestReplaceKeepsTheFinalHoursOfAUnitWhoseExtensionIsLost(t *testing.T) {
+	r, crew, id, end := darkWithT14(t)
+	r.write(engine, engineLaptop, client.Write{Amend: &client.Amend{Booking: id, Needs: []client.Need{{Resource: "T-14", Start: end.Add(-5 * time.Hour), End: end.Add(6 * time.Hour)}}}})
+	crew.sees("#mine .card.tentative", "T-14")
+	crew.startReplacing("T-22")
+	crew.pickWindow("#needs", end.Add(3*time.Hour), end.Add(6*time.Hour))
+	crew.send()
+	r.expectAfterTheReturn(crew, map[time.Time]string{end.Add(-time.Minute): "T-14", end.Add(3 * time.Hour): "T-22"})
 }

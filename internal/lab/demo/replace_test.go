@@ -214,11 +214,17 @@ func TestAReliefIsNotLostWithTheUnitThatItReplaces(t *testing.T) {
 	crew.pickWindow("#needs", now.Add(4*time.Hour), now.Add(9*time.Hour))
 	crew.send()
 	crew.sees("#mine .card.tentative", "T-22")
+	crew.press("Change") // which restates the old unit
+	crew.pickWindow("#needs > :first-child", now.Add(4*time.Hour), now.Add(11*time.Hour))
+	crew.send()
+	crew.sees("#done", "^Saved")
 	r.ok(r.lab.Heal(cutCamp))
 	crew.sees("#mine .card.final", "T-22")
 	b := r.onlyBooking()
-	if got := unitsAt(b, now.Add(4*time.Hour)); !slices.Equal(got, []string{"T-22"}) {
-		t.Errorf("from its relief on the crew has %v", got)
+	for _, hours := range []time.Duration{4, 10} {
+		if got := unitsAt(b, now.Add(hours*time.Hour)); !slices.Equal(got, []string{"T-22"}) {
+			t.Errorf("in %d hours the crew has %v", hours, got)
+		}
 	}
 	if len(unitsAt(b, now.Add(-2*time.Hour))) == 0 {
 		t.Error("the hours that T-14 has worked are lost, though nobody else wants them")

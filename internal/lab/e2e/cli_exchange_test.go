@@ -35,6 +35,9 @@ func TestExportsLeaveWorkedHoursWithTheIncidentThatHadThem(t *testing.T) {
 	u.expect("export", 0, "^.*\n"+worked+toCome+"$")
 	u.expect("export --incident Cedar", 0, "^.*\n"+worked+"$")
 	u.expect("export --incident Pine", 0, "^.*\n"+toCome+"$")
+	u.expect("export --incident Cedar --during "+hoursFromNow(2)+"+1h", 0, "^.*\n$")
+	u.expect("export all.csv", 0)
+	u.expect("import all.csv", 0, "2 are already booked")
 	const only = "^(?:[^U].*\n)*UID:%s@emberline\r\n(?:[DLS].*\n)*STATUS:CONFIRMED\r\nEND:VEVENT\r\nEND:VCALENDAR"
 	u.expect(ofCedar, 0, fmt.Sprintf(only, "a:1/0"))
 	u.expect("export --format ics --incident Pine", 0, fmt.Sprintf(only, "a:1/0.1"))

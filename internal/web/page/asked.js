@@ -9,6 +9,7 @@ import { cache, user } from './user.js';
 import { fold, overlap } from './words.js';
 
 const KEPT_MAX = 200;
+const WISHED_MAX = 20; // only those of unanswered amends are read
 
 /** @typedef {{ resource: string, start: string, end: string }} Slot */
 /** @typedef {{ id: string, book?: { needs: Need[], crew?: string, for?: string }, amend?: { booking: string, needs?: Need[] }, cancel?: { booking: string }, release?: { booking: string }, plan?: { do: Write[] }[] }} Write */
@@ -25,8 +26,17 @@ export const stepsOf = (write) => write.plan?.[0]?.do ?? [write];
 /** @returns {[string, Need[]][]} */
 const kept = () => cache.get('needs', []);
 
+/** @returns {[string, Need[]][]} */
+const wished = () => cache.get('wished', []);
+
+/**
+ * noteWished keeps the needs of an amend as they were entered, since it may be sent without some fallbacks.
+ * @type {(id: string, needs: Need[]) => void}
+ */
+export const noteWished = (id, needs) => cache.set('wished', [...wished(), [id, needs]].slice(-WISHED_MAX));
+
 /** @type {(write: Write) => Need[] | undefined} */
-const needsOf = (write) => (write.book ?? write.amend)?.needs;
+const needsOf = ({ id, book, amend }) => book?.needs ?? (amend && (wished().find(([other]) => other === id)?.[1] ?? amend.needs));
 
 /** @param {Write[]} writes of different bookings */
 export function noteNeeds(...writes) {

@@ -1,8 +1,10 @@
 // A fallback is for a whole need. So in an amend it can give up a unit that the booking holds, and at once if that is working:
 // when any of the need's time is taken, and in a cut-off camp for any unit of its hold. The page lets it do so only if the user agrees.
-import { getAll, timeline } from './api.js';
+import { find, getAll, timeline } from './api.js';
+import { noteWished, stepsOf } from './asked.js';
 import { isAnswering, status } from './banner.js';
 import { ask } from './dialog.js';
+import { same } from './difference.js';
 import { isOver, overlap, slotsWords, unitsOf } from './words.js';
 
 const hasBegun = (slot) => Date.parse(slot.start) < Date.now();
@@ -18,20 +20,52 @@ async function prospectOf(need, slot, booking) {
   return toCome.length || holds.some(({ id, site, in_force: inForce }) => ids.includes(id) && inForce && site !== status.site) ? 'taken' : 'free';
 }
 
-// sparingHeld returns an amend as it is to be sent, or null if the user thinks again. It is given the booking's slots,
-// whether those are final, and the units of those that are out of service.
-export async function sparingHeld(amend, { slots, final, broken }) {
-  const atRisk = (amend.needs ?? []).map((need) => ({ need, slot: heldFor(need, slots) }))
-    .filter(({ need, slot }) => need.else?.length && slot && (hasBegun(slot) || (final && !addsTime(need, slot))));
+// finalSlots returns what a booking holds for good, whatever edits of it are waiting. It returns null if that can't be read.
+async function finalSlots(booking, { slots, final }) {
+  if (final || !slots.length) return slots;
+  if (!isAnswering()) return null;
+  return find('bookings', booking, { view: 'committed', timeout: '1ms' }).then((found) => (found?.status === 'active' ? found.slots : []), () => null);
+}
+
+async function sparingAmend(amend, { slots, broken }, finals) {
+  const atRisk = amend.needs.map((need) => ({ need, slot: heldFor(need, finals) ?? heldFor(need, slots), final: Boolean(heldFor(need, finals)) }))
+    .filter(({ need, slot, final }) => need.else?.length && slot && (hasBegun(slot) || (final && !addsTime(need, slot))));
   await Promise.all(atRisk.map(async (each) => {
     const unknown = broken.includes(each.need.resource) ? 'broken' : 'unknown';
     each.prospect = isAnswering() ? await prospectOf(each.need, each.slot, amend.booking).catch(() => unknown) : unknown;
   }));
-  const needsThatAre = (...prospects) => atRisk.filter(({ prospect }) => prospects.includes(prospect)).map(({ need }) => need);
-  const losing = atRisk.filter(({ prospect, slot }) => prospect === 'taken' && hasBegun(slot)).map(({ need }) => need);
+  const needsWith = (test) => atRisk.filter(test).map(({ need }) => need);
+  const losing = needsWith(({ prospect, slot }) => prospect === 'taken' && hasBegun(slot));
   const words = `Not all of ${slotsWords(losing)} is free. So this change would take its fallback, and give up ${unitsOf(losing)} now. To keep it, make a new booking for any extra hours.`;
   if (losing.length && !await ask('Give up a unit that is working?', words, 'Give it up')) return null;
-  // A booking that is not final may yet lose its unit, and its amend then needs the fallback.
-  const [bare, guarded] = final ? [needsThatAre('free', 'unknown'), []] : [needsThatAre('unknown'), needsThatAre('free')];
-  return { ...amend, needs: amend.needs?.map((need) => (bare.includes(need) ? { ...need, else: [] } : need)), ...(guarded.length && { hold_first: false }) };
+  // A unit that is not final may yet be lost, and the amend then needs its fallback.
+  const bare = needsWith(({ prospect, final }) => prospect === 'unknown' || (prospect === 'free' && final));
+  const guarded = needsWith(({ prospect, final }) => prospect === 'free' && !final);
+  return { ...amend, needs: amend.needs.map((need) => (bare.includes(need) ? { ...need, else: [] } : need)), ...(guarded.length && { hold_first: false }) };
+}
+
+// withFinalParts returns some of an amend's needs, with as much of its others as the booking holds for good.
+function withFinalParts(all, some, finals) {
+  const isAmong = (need, others) => others.find((other) => same(other, need));
+  const parts = all.filter((need) => !isAmong(need, some) && heldFor(need, finals)).map((need) => {
+    const slot = heldFor(need, finals);
+    const start = some.find((other) => other.resource === need.resource && overlap(other, need))?.end ?? need.start; // at level 3, a need of its own restates the time that is over
+    return { resource: need.resource, start, end: Date.parse(slot.end) < Date.parse(need.end) ? slot.end : need.end, else: [] };
+  });
+  return [...some.map((need) => (need.resource && isAmong(need, all)) || need), ...parts];
+}
+
+// sparingHeld returns a write as it is to be sent, or null if the user thinks again. That is an amend, or a plan of two of which the
+// second has fewer needs. `held` has the booking's slots, whether they are final, and the units of those that are out of service.
+export async function sparingHeld(write, held) {
+  const [first] = stepsOf(write);
+  if (!first.amend.needs) return write;
+  const finals = await finalSlots(first.amend.booking, held);
+  const amend = await sparingAmend(first.amend, held, finals ?? []);
+  if (!amend) return null;
+  noteWished(first.id, first.amend.needs);
+  if (!write.plan) return { ...write, amend };
+  const [second] = write.plan[1].do;
+  const fewer = finals ? [{ id: second.id, amend: { ...amend, needs: withFinalParts(amend.needs, second.amend.needs, finals) } }] : []; // or it might drop final hours
+  return { ...write, plan: [{ id: first.id, amend }, ...fewer].map((step) => ({ do: [step] })) };
 }

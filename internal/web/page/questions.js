@@ -9,7 +9,6 @@
 import { ownClashes, stepsOf } from './asked.js';
 import { isAnswering, status } from './banner.js';
 import { ask } from './dialog.js';
-import { same } from './difference.js';
 import { agreeOnLosers } from './divert.js';
 import { fleet } from './fleet.js';
 import { sparingHeld } from './holding.js';
@@ -35,20 +34,14 @@ async function wantsAnother(books, place) {
 const isAnotherTry = ({ needs }) =>
   ask('Is this in its place?', `You were refused ${needWords(needs)}. Dispatch sees that request, and may still fill it.`, 'Yes, in its place', 'No, I need both');
 
-// inEachAlternative gives a plan's amends the fallbacks and wishes of one that has all their needs.
-function inEachAlternative(write, amend) {
-  const like = (need) => (need.resource && amend.needs.find((other) => same(other, need))) || need;
-  return { ...write, plan: write.plan.map(({ do: [step] }) => ({ do: [{ id: step.id, amend: { ...amend, needs: step.amend.needs.map(like) } }] })) };
-}
-
 // agreed returns the writes of one press as they are to be sent, or null if the user thinks again.
 async function agreed(made) {
   const [{ write, place, checking: { windows, held, refused, diverts } }] = made;
   const writes = made.map((entry) => entry.write);
   if (!await meant(windows)) return null;
   if (held) {
-    const amend = await sparingHeld(stepsOf(write)[0].amend, held);
-    return amend && [write.plan ? inEachAlternative(write, amend) : { ...write, amend }];
+    const spared = await sparingHeld(write, held);
+    return spared && [spared];
   }
   if (refused && await isAnotherTry(refused)) write.book.request = refused.request;
   if (!diverts) return await wantsAnother(writes.flatMap(stepsOf).map((step) => step.book), place) ? writes : null;
