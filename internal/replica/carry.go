@@ -223,6 +223,7 @@ func (c Courier) EndDelivery(d *Delivery) (SyncPoint, error) {
 		return SyncPoint{}, fmt.Errorf("%w: %w", ErrCarry, c.lacking(d.Stated))
 	}
 	c.census.noteFile(d.hello, uint32(d.Writes), d.oldest)
+	c.census.noteServersKey(d.signer)
 	if d.From.Role == wire.Voter && !c.isVoter() { // that is how a camp without a link catches up
 		c.start.refill.caughtUp(false)
 		c.db.mark.seekWrite(c.db.log.Held, true)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"emberline/internal/antientropy"
+	"emberline/internal/auth"
 	"emberline/internal/bayou"
 	"emberline/internal/release"
 	"emberline/internal/state"
@@ -65,11 +66,23 @@ const (
 	censusTextMax  = 256 // bytes in one report, so that a full list fits into a message
 )
 
-func loadCensus(e *env, ls *links) (*census, error) {
+func loadCensus(e *env, ls *links, met auth.Keys) (*census, error) {
 	c := &census{env: e, links: ls, entries: map[string]censusEntry{}, shares: map[string]int{}}
 	err := loadNote(e.Tail, noteCensus, &c.entries)
+	for _, key := range slices.Backward(met) { // release 0.3.0 saved none
+		c.noteServersKey(key)
+	}
 	c.noteSaved()
 	return c, err
+}
+
+// noteServersKey gives a server's entry the key that it lacks, without which no revocation would match it.
+func (c *census) noteServersKey(key auth.Key) {
+	if e := c.entries[key.Name]; e.Role == wire.Camp && key.Role == wire.Camp && e.Key == (state.KeyID{}) {
+		e.Key, e.Issuer = key.ID, key.Issuer
+		c.entries[key.Name] = e
+		c.news++
+	}
 }
 
 func (c *census) save() {

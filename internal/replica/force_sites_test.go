@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"emberline/internal/auth"
+	"emberline/internal/booking"
 	"emberline/internal/knownbug"
+	"emberline/internal/state"
 	"emberline/internal/wire"
 )
 
@@ -37,6 +39,23 @@ func TestASpareDoesNotSpeakForACampsOtherServer(t *testing.T) {
 	n.mustRefuseForce(m, "ridge: heard only in part, with server out of reach")
 	n.start(n.machine("server"))
 	n.run(20 * time.Second)
+	m.must(n.force(m, ""))
+}
+
+func TestAForceWaitsForNoRevokedServerThatWasListedWithoutItsKey(t *testing.T) {
+	t.Parallel()
+	n := founded(t, "a voter a\nserver camp ridge\nspare camp ridge\n")
+	m := n.hosts[0]
+	n.run(10 * time.Second)
+	n.crash(n.machine("server"))
+	m.submit(new(Session), Submission{ID: "ada:1", Body: byAdmin(booking.Request{Op: booking.Revoke, Revocation: state.Revocation{Replica: keyOf("server")}})})
+	n.run(time.Minute)
+	delete(n.machine("spare").census.entries, "server") // as if they had never met
+	e := m.census.entries["server"]
+	e.Key = state.KeyID{} // as release 0.3.0 saved it
+	m.census.entries["server"] = e
+	m.census.save()
+	n.restoreInPlace(m)
 	m.must(n.force(m, ""))
 }
 

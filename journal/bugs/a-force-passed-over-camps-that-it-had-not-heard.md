@@ -8,6 +8,8 @@
 
 **Cost.** A server that was replaced and never revoked puts its camp into every `--give-up`. The camp's commits are fetched all the same.
 
+**What failed.** A server that had been revoked under 0.3.0 counted for ever, since that release listed it without its key. The review of this fix found that. Such an entry now takes the key that the voter has met under its name, or that has signed its file (`TestAForceWaitsForNoRevokedServerThatWasListedWithoutItsKey`).
+
 **What is left.** A laptop that is off may have got commits past a server that was down. To wait for every laptop would put every camp on the list, which would then say nothing. Counting the highest commit that a server has heard of would likewise name each camp that merely lagged.
 
 **Test.** `replica.TestASpareDoesNotSpeakForACampsOtherServer`, `TestAServerThatIsLowOnDiskDoesNotSpeakForItsCamp` and `TestAForceMustNameASiteThatHasOnlySentFiles`.
