@@ -8,4 +8,4 @@
 
 **Left.** These hours are marked as lost, and not held. The rules still give neither a former owner's edit nor a pending book's fallback any time before its commit.
 
-**Test.** Ten stories in `exchange.TestTheHoursOfABooking`. Its `amend` now has a need, as the stories had always meant.
+**Test.** Nine stories in `exchange.TestTheHoursOfABooking` fail without it. Its `amend` now has a need, as the stories had always meant.
