@@ -50,6 +50,7 @@ const (
 type loss struct {
 	slots    []client.Slot
 	mark, by string    // by was given the answer
+	disowned bool      // and its write was rejected, since the booking was another's by then
 	made     time.Time // when the write that took them was, or the one that was answered with them
 	heard    time.Time // zero if that is yet to come
 }

@@ -23,31 +23,33 @@ func (b *timedBooking) answer(e *client.Entry) {
 		b.markLost(e, without(shown, b.given)) // it asks for nothing new, so other writes have settled the rest
 		return
 	}
-	for i := range b.losses {
-		l := &b.losses[i]
-		if l.mark == shownThenLost && b.speaksFor(e.By.Name, l.by) && !madeAt(e).Before(l.made) && !e.AcceptedAt.After(l.heard) {
-			l.slots = until(l.slots, from)
-		}
-	}
+	b.endLosses(e, from, nil)
 	b.markLost(e, shown)
 }
 
-// speaksFor reports whether one name's edit ends what another was shown. A new owner's doesn't reach the former one.
-func (b *timedBooking) speaksFor(author, shownTo string) bool {
-	return author == shownTo || author == b.now().Owner && !b.isFormerOwner(shownTo)
+// endLosses ends at some time what was shown before e was made, but for the slots that e's author still goes by.
+func (b *timedBooking) endLosses(e *client.Entry, at time.Time, kept []client.Slot) {
+	for i := range b.losses {
+		l := &b.losses[i]
+		if l.mark == shownThenLost && b.speaksFor(e.By.Name, l) && !madeAt(e).Before(l.made) && !e.AcceptedAt.After(l.heard) {
+			l.slots = without(l.slots, without(since(l.slots, at), kept))
+		}
+	}
 }
 
-func (b *timedBooking) isFormerOwner(name string) bool {
-	return name != b.now().Owner && slices.Contains(b.owners, name)
+// speaksFor reports whether a name's word ends a loss. A new owner's doesn't reach a crew that had not heard of the handover.
+func (b *timedBooking) speaksFor(name string, l *loss) bool {
+	return name == l.by || name == b.now().Owner && !l.disowned
 }
 
 // markLost takes some slots that the author of e was shown.
 func (b *timedBooking) markLost(e *client.Entry, shown []client.Slot) {
-	if end, overtaken := b.overtakenAt(e, func(o *edit) bool { return o.ofSlots && b.speaksFor(o.by, e.By.Name) }); overtaken {
+	l := loss{mark: shownThenLost, by: e.By.Name, disowned: e.Result.Denied == client.DeniedOwner, made: madeAt(e), heard: e.CommittedAt}
+	if end, overtaken := b.overtakenAt(e, func(o *edit) bool { return o.ofSlots && b.speaksFor(o.by, &l) }); overtaken {
 		shown = until(shown, end)
 	}
-	if lost := until(without(shown, b.slots), e.CommittedAt); len(lost) > 0 {
-		b.losses = append(b.losses, loss{slots: lost, mark: shownThenLost, by: e.By.Name, made: madeAt(e), heard: e.CommittedAt})
+	if l.slots = until(without(shown, b.slots), e.CommittedAt); len(l.slots) > 0 {
+		b.losses = append(b.losses, l)
 	}
 	b.given = append(b.given, without(shown, b.given)...)
 }
@@ -55,7 +57,7 @@ func (b *timedBooking) markLost(e *client.Entry, shown []client.Slot) {
 // labelsOf returns the labels under which a loss counts. What a former owner was shown stays under its last.
 func (b *timedBooking) labelsOf(l loss) []labelled {
 	for i, label := range slices.Backward(b.labels) {
-		if l.mark == shownThenLost && label.Owner == l.by {
+		if l.disowned && label.Owner == l.by {
 			return b.labels[:i+1]
 		}
 	}
@@ -80,10 +82,11 @@ func speaksFrom(e *client.Entry) time.Time {
 // hear takes an acknowledgement of a change that showed the booking with some slots. It says nothing of the loss of those.
 // It may be the only record of a unit, as after a pending answer.
 func (b *timedBooking) hear(e *client.Entry, shown []client.Slot) {
-	if news := without(shown, b.given); slices.Contains(b.owners, e.By.Name) {
+	if news := without(shown, b.given); len(news) > 0 && e.By.Name == b.now().Owner {
 		if slices.ContainsFunc(b.losses, func(l loss) bool { return l.mark == shownThenLost }) {
 			news = since(news, madeAt(e)) // until then the crew went by an answer
 		}
+		b.endLosses(e, madeAt(e), shown)
 		b.markLost(e, news)
 	}
 	for i, l := range b.losses {

@@ -104,6 +104,10 @@ func TestTheHoursOfABooking(t *testing.T) {
 		"a former owner keeps what it was shown, whatever the new one does": {[]logged{
 			booked, handover, {Write: amend, by: "h7", made: 11, shown: "A6-18", holds: "A6-18", owner: "h7", incident: "Pine"}, disowned,
 		}, "Cedar A6-10, Cedar B8-15 shown_then_lost, Pine A10-18"},
+		"a dispatcher's amend is the crew's, though the dispatcher first had the booking": {[]logged{
+			{Write: book, by: "hq", owner: "hq", made: 1, shown: "A6-18", holds: "A6-18"}, {Write: note, by: "hq", made: 7, holds: "A6-18", incident: "Pine", labelsFrom: oClock(7)},
+			{Write: amend, by: "hq", made: 8, committed: 15, shown: "B8-18 A6-8", outcome: client.Rejected}, {Write: release, made: 11, committed: 15, shown: "B8-11 A6-8", holds: "A6-11", incident: "Pine"},
+		}, "Cedar A6-7, Pine A7-11, Pine B8-11 shown_then_lost"},
 		"a stranger has no hours":   {[]logged{booked, strangers, {Write: seen("B6-18"), by: "e9", made: 9}}, "Cedar A6-18"},
 		"a note ends no lost hours": {[]logged{booked, lostChange, {Write: note, made: 9, committed: 16, shown: "A6-18", holds: "A6-18"}}, "Cedar A6-18, Cedar B8-15 shown_then_lost"},
 		"nor does an earlier amend": {[]logged{booked, lostChange, {Write: amend, made: 7, committed: 16, shown: "A6-19", holds: "A6-19"}}, "Cedar A6-19, Cedar B8-15 shown_then_lost"},
@@ -114,7 +118,7 @@ func TestTheHoursOfABooking(t *testing.T) {
 			{Write: cancel, made: 11, outcome: client.Applied}, lost, {Write: amend, made: 8, committed: 20, shown: "B8-18 A6-8", outcome: client.Rejected},
 		}, "Cedar A6-8 shown_then_lost, Cedar B8-11 shown_then_lost"},
 		"an acknowledged unit of a pending book":              {[]logged{{Write: book, made: 6, committed: 15, holds: "B15-18"}, {Write: seen("B6-18"), made: 7, committed: 15}}, "Cedar B6-15 shown_then_lost, Cedar B15-18"},
-		"after an answer, it counts from the acknowledgement": {[]logged{lost, {Write: seen("B6-18"), made: 9, committed: 20}}, "Cedar A6-18 shown_then_lost, Cedar B9-18 shown_then_lost"},
+		"after an answer, it counts from the acknowledgement": {[]logged{lost, {Write: seen("B6-18"), made: 9, committed: 20}}, "Cedar A6-9 shown_then_lost, Cedar B9-18 shown_then_lost"},
 		"an overtaken correction counts from the start":       {[]logged{booked, toPine, correction}, "Oak A6-14, Pine A14-18"},
 		"or from the end of a closed season": {[]logged{
 			booked, toPine, {Write: client.Write{Archive: &client.Archive{Before: oClock(8)}}, by: "hq", made: 15, outcome: client.Applied}, correction,
