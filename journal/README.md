@@ -61,6 +61,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [four-rules](four-rules.md): one overlay, verified progress, sending at once, and gaps; turns at the primary.
 - [one-write-path](one-write-path.md): one function takes a write from its arrival to its answer, for the node and the simulation alike.
 - [time-of-a-commit](time-of-a-commit.md): a median of clocks, for a few bytes in ten minutes.
+- [known-clock-errors](known-clock-errors.md): a neighbour whose clock is wrong as before bears ours out.
 - [time-of-a-write](time-of-a-write.md): agreed time flows down, and raw clocks flow up.
 - [worked-time](worked-time.md): the rules own the past.
 - [overtaken-edits](overtaken-edits.md): a write counts until the next one's moment.
@@ -106,6 +107,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [two-logs](two-logs.md): how a replica proves that there is another log, and what it then stops doing.
 - [one-record-for-a-voter](one-record-for-a-voter.md): what a voter never forgets, and which recoveries need an operator.
 - [stranded-writes](stranded-writes.md): sending again what lies behind a gap.
+- [a-wait-at-a-stopping-replica](a-wait-at-a-stopping-replica.md): why a stop answers its open waits.
 - [overload](overload.md): load must not pass for failure.
 - [raft-assumptions](raft-assumptions.md): where we use the Raft library otherwise than it is documented.
 - [voter-restart](voter-restart.md): why voters were the first to start from a checkpoint.

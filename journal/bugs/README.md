@@ -7,6 +7,7 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 [The hunt after 0.3.0](../the-hunt-after-0.3.0.md) says how these were found.
 
 - [A backup after a salvage replaced the last copy of a lost write](a-backup-after-a-salvage-replaced-the-last-copy.md)
+- [A backup after a wipe replaced the last copy of a write](a-backup-after-a-wipe-replaced-the-last-copy.md)
 - [A backup that was restored at a new machine was served as current](a-backup-at-a-new-machine-was-served-as-current.md)
 - [A backup that was cut short replaced the last good one](a-backup-cut-short-replaced-the-good-one.md)
 - [A backup to a symbolic link left the real file old](a-backup-to-a-link-left-the-real-file-old.md)
@@ -18,30 +19,43 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A camp that was ahead of a restored primary was stuck in silence](a-camp-ahead-of-the-primary-was-stuck-in-silence.md)
 - [A camp went on covering under a hold that had just been stood down](a-camp-covered-under-a-hold-that-was-stood-down.md)
 - [After an archive, a camp guessed at what it had forgotten](a-camp-guessed-at-what-it-had-forgotten.md)
+- [A camp had a final hold and gave no covers](a-camp-had-a-hold-and-no-covers.md)
 - [A camp kept two links to a lost office, and hung up on the other](a-camp-kept-two-links-to-a-lost-office.md)
 - [A camp never linked while the round trip was 3.5 s](a-camp-never-linked-over-a-slow-path.md)
+- [A camp that was ten seconds behind took that for five](a-camp-took-ten-seconds-of-lag-for-five.md)
 - [A returning camp waited for a voter that was itself catching up](a-camp-waited-for-a-voter-that-was-catching-up.md)
 - [A cancel dropped the hours of a second unit whose amend was lost](a-cancel-dropped-a-second-units-hours.md)
 - [A cancel that overtook an amend or a handover freed nothing](a-cancel-failed-for-overtaking.md)
 - [A cancel that withdrew nothing exited 0](a-cancel-that-withdrew-nothing-exited-0.md)
+- [A carried file silently lacked a camp's laptops' writes](a-carried-file-silently-lacked-laptops-writes.md)
 - [A change did not name the unit and the hours that were lost](a-change-did-not-name-what-was-lost.md)
+- [A client never returned to its first replica](a-client-never-returned-to-its-first-replica.md)
 - [A server whose clock had stood still erased hours, beside a laptop that was right](a-clock-that-stood-still-won-a-tie.md)
+- [A copied folder brought a slow clock's error along](a-copied-folder-brought-a-slow-clock-along.md)
 - [A copy of the only voter committed before its network came up](a-copy-of-the-only-voter-committed-before-its-network.md)
+- [A cover rested on another crew's waiting request](a-cover-rested-on-anothers-waiting-request.md)
+- [A cut link was given a second message of a backlog, ahead of an urgent booking](a-cut-link-was-given-a-second-message.md)
 - [A cut link went on taking a backlog, ahead of an urgent booking](a-cut-link-went-on-taking-a-backlog.md)
 - [A damaged lone voter kept the other office out](a-damaged-lone-voter-kept-an-office-out.md)
 - [A damaged label or roster stopped the start](a-damaged-small-file-stopped-the-start.md)
 - [A declared retry was answered `rejected`, though its first copy was booked](a-declared-retry-was-refused-and-booked.md)
 - [A failover let every backlog in, and the voters stopped answering](a-failover-let-every-backlog-in.md)
 - [A far office never counted again under steady writes](a-far-office-never-counted-again.md)
+- [One fast laptop dated the writes of a server that had restarted](a-fast-laptop-dated-a-restarted-servers-writes.md)
 - [A force lost the final results of a site that it called heard](a-force-lost-results-of-a-site-that-it-called-heard.md)
+- [A force passed over camps that it had not really heard](a-force-passed-over-camps-that-it-had-not-heard.md)
+- [A Go call could spend all its tries on forgotten connections](a-go-call-spent-its-tries-on-forgotten-connections.md)
 - [A returning camp covered a unit that had been taken all along](a-hidden-slot-was-covered.md)
 - [A hold that was made in the outage was stood down before the backlog was in](a-hold-made-in-the-outage-was-stood-down-early.md)
 - [A hold that a camp had relied on stayed dormant when the voters came back](a-hold-stayed-dormant-after-a-time-without-a-primary.md)
+- [A hold waited for a laptop that was revoked, or made up](a-hold-waited-for-a-revoked-laptop.md)
 - [A home's token and settings were misread](a-homes-token-and-settings-were-misread.md)
+- [A keeper waited for a revoked thief's writes](a-keeper-waited-for-a-revoked-thiefs-writes.md)
 - [A lack of bytes, inodes or descriptors ended a replica](a-lack-of-room-ended-a-replica.md)
 - [A laptop behind a disputed server called a lost booking final](a-laptop-behind-a-disputed-server-called-results-final.md)
 - [A laptop forgot in its sleep that its clock was slow](a-laptop-forgot-that-its-clock-was-slow.md)
 - [One laptop's wrong clock erased worked hours](a-laptops-clock-erased-worked-hours.md)
+- [An event of over 1 MiB would have stopped a Go stream for good](a-large-event-stopped-a-go-stream.md)
 - [A large plan without an id cut its replica off for good](a-large-plan-without-an-id-cut-its-replica-off.md)
 - [A carried file that was read late hid waiting writes](a-late-carried-file-hid-waiting-writes.md)
 - [A server that started late had its hold stood down in the middle of the upload](a-late-server-stood-its-hold-down-early.md)
@@ -54,6 +68,7 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A book that lost its slot forgot the handovers and labels that followed it](a-lost-book-forgot-its-handover.md)
 - [A server that was low on disk kept its hold in force](a-low-disk-kept-a-hold-in-force.md)
 - [A mistyped key or token id was revoked, with exit 0](a-mistyped-id-was-revoked-with-a-warning.md)
+- [A mistyped year made an incident's total hours negative](a-mistyped-year-made-total-hours-negative.md)
 - [A replica with a new disk served reads half way through catching up](a-new-disk-served-reads-half-way.md)
 - [After a pause, one fast clock moved a whole camp's time](a-new-link-was-taken-for-a-late-one.md)
 - [One lost packet after a change of port silenced a voter's link](a-new-port-silenced-a-voter.md)
@@ -64,6 +79,7 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A write that was answered `pending` was kept out of its own camp's hold](a-pending-write-was-kept-out-of-its-own-hold.md)
 - [A plan clashed with its own copy from a revoked replica](a-plan-clashed-with-its-own-void-copy.md)
 - [A primary could die with two acknowledged writes that it had not proposed](a-primary-died-with-two-writes-of-its-own.md)
+- [A receipt dropped the slots that a change named](a-receipt-dropped-the-slots-that-a-change-named.md)
 - [A lost book's receipt undid a waiting amend's labels](a-receipt-undid-a-lost-books-labels.md)
 - [A refusal blamed the camp's own hold](a-refusal-blamed-the-camps-own-hold.md)
 - [An edit that nobody had heard of erased worked hours](a-refused-edit-erased-worked-hours.md)
@@ -75,6 +91,7 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A cancel that first met a stopped replica was repeated as a release](a-repeated-cancel-became-a-release.md)
 - [A repeated command was dated back, and could erase worked hours](a-repeated-command-was-dated-back.md)
 - [A repeated command was not the first one](a-repeated-command-was-not-the-first-one.md)
+- [A replaced server left its camp without covers](a-replaced-server-left-its-camp-without-covers.md)
 - [A replacement took the wrong labels and hours](a-replacement-took-the-wrong-labels-and-hours.md)
 - [A replica started before its disk was mounted](a-replica-started-before-its-disk-was-mounted.md)
 - [A replica that was behind, or low on disk, covered units that were taken](a-replica-that-was-behind-gave-covers.md)
@@ -87,10 +104,13 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A result that came ahead of the log changed without an alarm](a-result-ahead-of-the-log-changed-without-an-alarm.md)
 - [A retry was acknowledged on the strength of an express copy](a-retry-rested-on-an-express-copy.md)
 - [A retry's refusal was said to stand](a-retrys-refusal-was-said-to-stand.md)
+- [A returning camp listed one request under two incidents](a-returning-camp-listed-one-request-twice.md)
 - [A returning camp showed one slot as booked twice](a-returning-camp-showed-one-slot-as-booked-twice.md)
 - [A salvage on a full disk left sound writes stranded](a-salvage-on-a-full-disk-stranded-sound-writes.md)
 - [A voter that lost its tentative store forgot its camps](a-salvaged-voter-forgot-its-camps.md)
+- [A second salvage forgot what the first had lost](a-second-salvage-forgot-the-firsts-losses.md)
 - [A camp sent ranges that others had already sent for it](a-sender-repeated-what-others-had-sent-for-it.md)
+- [A server forgot who had borrowed its hold](a-server-forgot-who-had-borrowed-its-hold.md)
 - [A history table that was cut short was never mended](a-shortened-table-was-never-mended.md)
 - [A slow link failed every long answer](a-slow-link-failed-every-long-answer.md)
 - [A spare server at the office stood a dark camp's hold down](a-spare-server-stood-a-dark-camps-hold-down.md)
@@ -98,6 +118,7 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A suspended watch blocked every booking](a-suspended-watch-blocked-every-booking.md)
 - [A timer let the snapshot of a lone office vote](a-timer-let-a-snapshot-vote.md)
 - [An emptied voter refilled from a short log, beside a whole one](a-voter-refilled-from-a-short-log.md)
+- [A voter stayed for good in a force that had ended](a-voter-stayed-in-a-force-that-had-ended.md)
 - [A voter's carried file left a restored camp refusing reads](a-voters-file-left-a-restored-camp-refusing-reads.md)
 - [The hours of a book that fell back, or was lost and cancelled, were not regained](a-waiting-books-hours-were-not-regained.md)
 - [A wiped camp server never found the voters](a-wiped-server-never-found-the-voters.md)
@@ -128,39 +149,58 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [An audit called a true log false after a late acknowledgement](audit-alarmed-after-a-late-acknowledgement.md)
 - [`audit` called a true log false after an archive with a later date](audit-forgot-an-early-archive.md)
 - [`audit` raised a false alarm at a write that had lost its id to a step](audit-knew-no-steps-ids.md)
+- [Batches over HTTP/2 held up a client's bookings](batches-over-http2-held-up-bookings.md)
+- [`book` warned of a refused series, and not of an unanswered plan](book-warned-of-the-wrong-unanswered-writes.md)
+- [A release in the camp undid the crew's final release](camps-release-undid-a-final-release.md)
 - [A camp's revocation passed bookings that the camp had seen](camps-revocation-passed-what-it-had-seen.md)
+- [A cancel ahead of its book left the request listed](cancel-ahead-left-the-request-listed.md)
 - [A cancel erased a shift that had been worked](cancel-erased-worked-hours.md)
+- [The cancel of a lost fill withdrew a crew's request](cancel-of-a-lost-fill-withdrew-a-request.md)
+- [`cancel --incident` ignored `--rewrite`](cancel-of-an-incident-ignored-rewrite.md)
+- [A cancelled covered book ended a later, final booking](cancelled-cover-ended-a-later-booking.md)
 - [`carry read` called waiting writes committed](carry-read-called-parked-writes-committed.md)
 - [A booking across an archive could be changed only by erasing its closed hours](closed-season-lost-worked-hours.md)
 - [Commands went by a dark camp's old view](commands-went-by-a-dark-camps-old-view.md)
 - [Commits that a force had given up stopped the voters](commits-that-were-given-up-stopped-the-voters.md)
 - [A covered booking was lost to its own request](cover-was-lost-to-its-request.md)
+- [An honest covered amend was called unfounded](covered-amend-was-called-unfounded.md)
 - [A crew filled the requests of another's next ids](crew-filled-anothers-next-ids.md)
 - [Damage cost the only whole log](damage-cost-the-only-whole-log.md)
+- [A dispatcher's replacement was lost with the book that it replaced](dispatchers-replacement-died-with-its-book.md)
 - [An earlier cancel withdrew a later request](earlier-cancel-withdrew-a-later-request.md)
+- [An earlier release erased a later shift](earlier-release-erased-a-second-shift.md)
 - [An emptied server gave two crews one name](emptied-server-gave-a-name-twice.md)
 - [An emptied voter removed another for a revoked token](emptied-voter-obeyed-a-revoked-token.md)
 - [`export` and `list` can miss a booking that moves twice while they run](export-misses-a-booking-that-moves-twice.md)
 - [The export of hours gave nothing for a booking that a release had revived](export-of-hours-dropped-a-revived-booking.md)
 - [The export of hours had no trace of work that was lost to a revocation](export-of-hours-omitted-revoked-work.md)
 - [The export of hours took an old acknowledgement for one of a later loss](export-of-hours-took-an-old-mark-for-hearing.md)
+- [Calendars and the CSV gave worked hours to the new incident](exports-gave-worked-hours-to-the-new-incident.md)
 - [A failed revocation stayed in force](failed-revocation-stayed-in-force.md)
 - [A fallback in time moved the hours that had been worked](fallback-in-time-moved-worked-hours.md)
+- [A fill dropped its request's note](fill-dropped-the-note.md)
 - [A request that was refused as `filled` was never listed](filled-request-was-not-listed.md)
 - [The first voter's token outlived its revocation](first-voters-token-outlived-it.md)
 - [One plan with odd names stalled the primary](folding-names-was-free.md)
 - [A force was judged only as it began](force-was-judged-only-as-it-began.md)
 - [Forked Python workers shared their ids](forked-python-workers-shared-their-ids.md)
+- [An amend that only gave time back was too large](giving-time-back-was-too-large.md)
 - [Go clients hung on one shared connection](go-clients-hung-on-one-shared-connection.md)
 - [A camp jammed its own uplink with greetings](greetings-jammed-a-slow-uplink.md)
 - [The guide's copy of a voter's keys was readable by all](guides-copy-of-the-keys-was-readable.md)
+- [A handover took its first crew's need along](handover-took-a-need-along.md)
 - [History stopped at a camp's 410](history-stopped-at-a-camps-410.md)
 - [`if_version` passed for an edit that was no version of the booking](if-version-passed-for-the-wrong-failure.md)
+- [`import` booked rows whose status was "(cancelled)"](import-booked-a-status-in-brackets.md)
 - [`import` guessed what the columns that it doesn't read might mean](import-guessed-at-columns-that-it-does-not-read.md)
+- [`import` called a row booked though its note differed](import-overlooked-a-changed-note.md)
+- [`import` took the note `#URGENT!` for a spreadsheet's error](import-took-a-note-for-a-spreadsheets-error.md)
+- [`import` took a shift's hours for an offset](import-took-a-shifts-hours-for-an-offset.md)
 - [`book --instead-of` left the request with the old booking](instead-of-made-a-new-booking.md)
 - [A late amend lost the free time that it added](late-amend-lost-the-time-that-it-added.md)
 - [A late change of units was paid twice](late-change-of-unit-was-paid-twice.md)
 - [A late divert erased hours that it never took](late-divert-erased-hours-that-it-never-took.md)
+- [At level 3 the list hid the sooner of two needs](level-3-list-hid-the-sooner-need.md)
 - [Long notes stranded a voter behind a camp](long-notes-stranded-a-voter-behind-a-camp.md)
 - [A session was refused for good after 200 restarts of its camp's server](many-restarts-refused-a-session-for-good.md)
 - [Metrics failed while two machines had one name](metrics-failed-for-two-machines-of-one-name.md)
@@ -172,6 +212,7 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A change of one label moved past hours under the others](one-label-moved-the-others-hours.md)
 - [One odd id broke every export](one-odd-id-broke-every-export.md)
 - [One bad sector cost all the writes of an author who had few](one-sector-held-both-copies-of-papers.md)
+- [Open waits held up a Go client's bookings](open-waits-held-up-a-go-clients-bookings.md)
 - [Open waits held up a TypeScript client's bookings](open-waits-held-up-a-typescript-clients-bookings.md)
 - [The list of outages missed a busy unit's bookings](outages-missed-a-busy-unit.md)
 - [Overload passed for failure, and a mass return collapsed](overload-passed-for-failure.md)
@@ -186,33 +227,46 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [Without a primary the page did not name a dark camp](page-dark-camp-unnamed-without-a-primary.md)
 - [The page gave up a working unit, and booked 140 days, without asking](page-did-not-ask.md)
 - [A double tap acknowledged two changes, or filled two requests](page-double-tap-hit-the-next-card.md)
+- [A hold, a swap or a rebooking was not saved if the page closed during its read](page-dropped-a-hold-a-swap-or-a-rebooking.md)
 - [Erase from the record could erase an extension that the card did not show](page-erased-hours-that-it-had-not-shown.md)
+- [A fallback gave up a working unit unasked](page-fallback-gave-up-a-held-unit.md)
 - [A fallback went untold, and a lost end read as a lost shift](page-fallback-went-untold.md)
 - [The form filled a request that was not meant, or missed the one that was](page-filled-the-wrong-request.md)
 - [Part of a name left bookings out, or gave a false all-clear](page-filters-left-things-out.md)
 - [Leaving the form during a slow save changed what was saved](page-form-was-read-after-a-wait.md)
 - [A booking's history misled, or could not be reached](page-history-misled.md)
 - [Changing a hold undid another dispatcher's change](page-hold-undid-anothers-change.md)
+- [A Rebook that had waited undid a later change, and erased worked hours](page-late-rebook-undid-a-later-change.md)
+- [A crew's own final change stood in the way of its next](page-own-final-change-stood-in-the-way.md)
 - [An outage that was over marked its booking, and blocked Divert](page-past-outage-blocked-a-divert.md)
+- [Days in a row gave one unit a day for two equal rows](page-planned-one-unit-for-two-rows.md)
+- [A relief that started later was lost with the unit that it replaced](page-relief-was-lost-with-the-old-unit.md)
 - [Replace on the page made a new booking](page-replace-made-a-new-booking.md)
+- [A booking whose question was never answered was sent at the next visit](page-sent-a-booking-whose-question-was-open.md)
 - [A page that was closed during a check sent its booking unasked, or dropped the write](page-sent-an-unchecked-booking.md)
 - [The sheet hid changes since the print](page-sheet-hid-changes-since-the-print.md)
+- [The sheet made a slot of over a day look like 20 minutes](page-sheet-made-a-day-look-like-minutes.md)
 - [Behind nginx, the page's session tokens shut it out for good](page-shut-itself-out-behind-nginx.md)
 - [Unfilled offered a unit that did not suit](page-unfilled-offered-a-lesser-type.md)
 - [A waiting change of a hold overwrote another dispatcher's](page-waiting-hold-undid-anothers-change.md)
 - [Time that was over cost a crew its new unit](past-time-cost-a-crew-its-new-unit.md)
 - [Planned shifts were refused or left out of the list](planned-shifts-were-refused-or-left-out-of-the-list.md)
+- [Preferring the hold took a working unit from its crew](preferring-the-hold-took-a-working-unit.md)
 - [The Python client sent local calls to the web proxy](python-sent-local-calls-to-the-proxy.md)
 - [Two camps' ranges waited for each other](ranges-waited-for-each-other.md)
 - [A refusal that stood let the next edit pass its guard](refusal-that-stood-opened-a-guard.md)
 - [A refused amend replaced the need of a lost booking](refused-amend-replaced-a-need.md)
+- [A refused rebooking dropped the other days of a divert](refused-rebooking-dropped-the-other-days.md)
 - [A release of the last hours hid the loss of the whole booking](release-hid-the-loss-of-a-unit.md)
 - [A release that gave nothing back threw an earlier amend away](release-threw-an-earlier-amend-away.md)
 - [A release of the last hours withdrew the whole request](release-withdrew-the-whole-request.md)
 - [Releasing an incident erased the day's work](releasing-an-incident-erased-the-days-work.md)
+- [A relief lost the hours of the unit that it replaced](relief-lost-the-old-units-hours.md)
 - [A request did not follow its incident](request-stayed-behind-its-incident.md)
 - [A request was filled twice under two spellings of an id](request-was-filled-twice-in-two-cases.md)
+- [A book that was sent again with its ticket lost its worked hours](resent-book-forgot-its-moment.md)
 - [Restored or moved voters elected by themselves](restored-voters-elected-by-themselves.md)
+- [`retire` blamed the link for a disk that was low](retire-blamed-the-link-for-a-low-disk.md)
 - [`retire` passed a voter that had the only copy of a final booking](retire-passed-a-voter-that-was-ahead.md)
 - [`retire` passed after a salvage that had lost writes](retire-passed-after-a-salvage.md)
 - [`retire` passed a replica whose commits the voters lacked](retire-passed-commits-that-the-voters-lacked.md)
@@ -224,15 +278,23 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A booking that was shortened twice was lost whole](second-release-lost-free-hours.md)
 - [Snapshots of voters ignored a camp on 0.3.0 that was ahead](snapshots-of-voters-ignored-an-old-camp.md)
 - [Sound writes waited for ever behind a damaged one](sound-writes-waited-behind-a-damaged-one.md)
+- [After an archive, `status` advised a force that could only time out](status-advised-a-force-that-timed-out-after-an-archive.md)
 - [Status counted on voters and camps that no election could use](status-counted-on-what-no-election-could-use.md)
 - [Strangers could keep sign-in and new links shut](strangers-kept-sign-in-and-links-shut.md)
+- [A swap was void once its second crew had cancelled](swap-was-void-after-a-cancel.md)
 - [A crew's text became a formula after a semicolon](text-became-a-formula-after-a-semicolon.md)
+- [The audit blamed an amend that only set labels](the-audit-blamed-an-amend-that-only-set-labels.md)
 - [The divert of an assignment counted as past](the-divert-of-an-assignment-counted-as-past.md)
+- [The export of hours missed time that a crew was shown](the-export-missed-hours-that-a-crew-was-shown.md)
+- [The libraries hid that a list lacked a closed season](the-libraries-hid-a-closed-season.md)
 - [The log changed a step's `keep`, and `audit` called a true log false](the-log-changed-a-steps-keep.md)
 - [The Python client misread a session and a tag](the-python-client-misread-a-session-and-a-tag.md)
+- [`token` and `invite` exited 0 though their output was lost](token-exited-0-without-its-output.md)
 - [Two slow laptops made a dark camp's server erase worked hours](two-slow-laptops-erased-worked-hours.md)
+- [Two wrong laptops stopped a lone voter whose clock was right](two-wrong-laptops-stopped-a-lone-voter.md)
 - [The list of unfilled requests froze a replica](unfilled-list-froze-a-replica.md)
 - [An urgent amend was declined though it had its first choice](urgent-amend-was-declined-for-past-time.md)
+- [An urgent write got a unit that its camp had taken out of service](urgent-write-got-a-broken-unit.md)
 - [Voters that booted before their network never committed again](voter-that-booted-before-its-network.md)
 - [Voters forgot that there were later commits](voters-forgot-later-commits.md)
 - [A passed-over snapshot, a false claim or two empty voters stopped commits until a repair](waits-that-only-a-repair-could-end.md)
@@ -244,6 +306,7 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A withdrawn request was listed once its refusal arrived](withdrawn-request-came-back.md)
 - [Writes were acknowledged into a deleted folder](writes-were-acknowledged-into-a-deleted-folder.md)
 - [Writes were acknowledged into a log that had been written over](writes-were-acknowledged-into-an-overwritten-log.md)
+- [A booking that yielded its request left no need](yielded-booking-left-no-need.md)
 
 ## Since 74392d7
 
