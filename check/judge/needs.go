@@ -149,7 +149,7 @@ func (s *speech) book(cause string) {
 		if leavesNeed(cause) || cause == "cancelled" || s.tookEffect() {
 			s.cutAt(0)
 			for _, o := range s.history() {
-				if o.request.Cancel != nil && o.tookEffect() && (o.request.author == r.owner() || o.request.rights != "crew") {
+				if o.request.Cancel != nil && o.tookEffect() && o.request.author == r.owner() && s.onlyEarlierThan(o) {
 					cancel := *o // Its word counts from this commit.
 					cancel.Commit = s.Commit
 					(&speech{&ruling{world: s.world, entry: &cancel, owners: s.owners}, s.key, s.unsure || o.Write == nil}).cutAt(0)
@@ -221,6 +221,16 @@ func (s *speech) missedYield(x *want) bool {
 	}
 	s.unsure = s.unsure || s.Write == nil
 	return s.Write != nil && s.AcceptedAt.Unix() <= b.made.CommittedAt.Unix()
+}
+
+// onlyEarlierThan says whether the request has no want, or that of a refused book which a write's CLIENT made before it.
+func (s *speech) onlyEarlierThan(o *entry) bool {
+	x := last(s.openWants(s.key))
+	if x == nil {
+		return true
+	}
+	book, lost := s.owners[x.booking].request, s.lost[x.booking]
+	return s.bookings[x.booking] == nil && (lost == nil || lost.givenUp) && book.author == o.request.author && countedBefore(book, o.request)
 }
 
 // isFill says whether a dispatcher was shown slots for another's want, whose own book has none.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 )
 
 // This file is a small model of spec/requests.md. It uses nothing of the product's. It is told which writes got their
@@ -120,8 +121,11 @@ func (m *requestModel) book(s saying, booked bool, ahead []saying) {
 	case byDispatch && m.fills(b.askedFor, s):
 	case ahead != nil:
 		s.verb, s.end = "cancel", 0
-		for _, cancel := range append([]saying{s}, ahead...) {
-			m.hear(b.askedFor, cancel)
+		m.hear(b.askedFor, s)
+		for _, cancel := range ahead {
+			if n := m.need(b.askedFor); cancel.by == b.owner && (!m.isOpen(n) || m.bookings[n.booking].status == "refused" && isEarlierOfClient(n.booking, cancel.id)) {
+				m.hear(b.askedFor, cancel)
+			}
 		}
 	default:
 		if m.hear(b.askedFor, s); s.shown && len(m.fillers(b.askedFor)) == 0 {
@@ -134,6 +138,12 @@ func (m *requestModel) book(s saying, booked bool, ahead []saying) {
 		n := m.need(victim.askedFor)
 		n.hours, n.booking, n.movedTo, n.taken = victim.hours, s.diverts, "", true
 	}
+}
+
+func isEarlierOfClient(id, other string) bool {
+	client, counter, _ := strings.Cut(id, ":")
+	otherClient, otherCounter, _ := strings.Cut(other, ":")
+	return client == otherClient && cmp.Or(len(counter)-len(otherCounter), cmp.Compare(counter, otherCounter)) < 0
 }
 
 func (m *requestModel) edit(s saying, tookEffect bool) {

@@ -59,6 +59,17 @@ func TestANeedIsTheLastWord(t *testing.T) {
 			camp.returns("rejected cancelled", "rejected filled")
 			f.unfilled()
 		},
+		"but not what its crew has asked since": func(f *fire) {
+			for i, by := range []state.Author{dispatcher, ana} {
+				id, number := fmt.Sprint("a", i, ":"), fmt.Sprint("E-", i)
+				camp := f.leave("camp")
+				camp.send(id+"1", wants("A60-120").numbered(number), "booked A60-120")
+				f.do(fmt.Sprint("other", i, ":1"), ending(id+"1", by), "applied")
+				f.do(id+"2", wants("X60-120").numbered(number), "rejected unknown_resource")
+				camp.returns("rejected cancelled")
+			}
+			f.unfilled("E-0 ana X60-120 unknown_resource", "E-1 ana X60-120 unknown_resource")
+		},
 		"a refused amend changes nothing": func(f *fire) {
 			f.do("b:1", wants("B10-20").from(ben), "booked B10-20")
 			camp := f.leave("camp")

@@ -134,8 +134,12 @@ func (e *requestEdit) book(cause state.Cause) {
 	case cancelled:
 		if leavesWant(cause) || cause == state.CauseCancelled || e.after.Status == state.StatusCancelled {
 			e.cut(0)
-			for _, e.req = range e.cancels { // they follow words that the book precedes
-				e.cut(0)
+			for _, e.req = range e.cancels { // they follow words that the book precedes, but have committed long since
+				listed, _ := e.r.Row(e.now.Booking)
+				earlier := listed.Status == state.StatusRefused && listed.By == e.req.By.Name && state.CountedBefore(listed.ID, e.req.orderID)
+				if earlier || !e.now.IsOpen(r.Season().Before) {
+					e.cut(0)
+				}
 			}
 			e.req = req
 		}
@@ -154,13 +158,13 @@ func (e *requestEdit) book(cause state.Cause) {
 	}
 }
 
-// cancelsAhead returns those by a book's owner or a dispatcher, the oldest first. Only the primary knows them.
+// cancelsAhead returns those by a book's owner, the oldest first. Only the primary knows them.
 func (rs *Rules) cancelsAhead(r state.Reader, w *bayou.Write, req *Request, owner string) (cancels []*Request) {
 	if !rs.recalls(req) || !r.Standing(w.ID).Cancelled {
 		return nil
 	}
 	for p := range rs.history(r, w.ID) {
-		if p != nil && p.req != nil && p.req.Op == Cancel && p.res.Outcome == state.Applied && (p.res.By == owner || p.req.By.Rights >= state.Dispatcher) {
+		if p != nil && p.req != nil && p.req.Op == Cancel && p.res.Outcome == state.Applied && p.res.By == owner {
 			cancels = append(cancels, p.req)
 		}
 	}

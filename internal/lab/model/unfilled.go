@@ -95,7 +95,9 @@ func (m *Model) noteBook(e *client.Entry, b *record, cause client.Cause) {
 		if leavesWant(cause) || cause == cancelledCause || b.status == cancelled {
 			m.cutWant(e, b, key, 0)
 			for _, d := range b.history {
-				if d.Write.Cancel != nil && d.outcome == client.Applied && !m.lacked(d) && (d.author() == b.owner || authorOf(d.Entry).Rights != crewRights) {
+				listed := m.record(m.wants[key].Booking)
+				earlier := listed.status == refused && listed.author == b.owner && CountedBefore(listed.id, m.orderID(d.Entry))
+				if d.Write.Cancel != nil && d.outcome == client.Applied && !m.lacked(d) && d.author() == b.owner && (earlier || !m.wants[key].reaches(m.open)) {
 					m.cutWant(d.Entry, b, key, 0)
 				}
 			}
