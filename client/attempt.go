@@ -24,9 +24,7 @@ func (c *Client) walk() func(try func(url string) error) error {
 		if len(c.urls) == 0 {
 			return errNoReplica
 		}
-		url := c.urls[at%len(c.urls)]
-		c.lookBack(url)
-		err := try(url)
+		err := try(c.urls[at%len(c.urls)])
 		if err != nil && err != errReturned && !Refused(err) {
 			c.start.moveOn(at)
 		}

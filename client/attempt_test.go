@@ -244,3 +244,41 @@ func TestACallSpendsOnlyOneTryOnForgottenConnections(t *testing.T) {
 		}
 	})
 }
+
+// sessions stands for the replicas a and b. Each write at b adds to the session, and a serves only the sessions that it knows.
+type sessions struct {
+	aHas  atomic.Pointer[string] // nil while it is down
+	wrote string
+}
+
+func (s *sessions) RoundTrip(r *http.Request) (*http.Response, error) {
+	token, has := r.Header.Get(client.SessionHeader), s.aHas.Load()
+	if r.Method == http.MethodPost {
+		s.wrote, token = s.wrote+r.URL.Host, token+"w"
+	} else if time.Sleep(time.Second); has != nil && !strings.HasPrefix(*has, token) {
+		return nil, errors.New("it is behind")
+	}
+	if r.URL.Host == "a" && has == nil {
+		return nil, errors.New("it is down")
+	}
+	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{client.SessionHeader: {token}}, Body: io.NopCloser(strings.NewReader("{}"))}, nil
+}
+
+func TestAClientReturnsToNoReplicaThatLacksItsLatestWrite(t *testing.T) {
+	for _, aHas := range []string{"w", "ww"} { // it lacks the write before the look, or the one during it
+		synctest.Test(t, func(t *testing.T) {
+			var replicas sessions
+			c := client.New(client.Config{URLs: []string{"http://a", "http://b"}, HTTP: &http.Client{Transport: &replicas}})
+			for _, pause := range []time.Duration{time.Minute, time.Millisecond, 5 * time.Second, 5 * time.Second} {
+				if _, err := c.Submit(t.Context(), cancel); err != nil {
+					t.Fatal(err)
+				}
+				replicas.aHas.Store(&aHas)
+				time.Sleep(pause)
+			}
+			if replicas.wrote != "abbbb" {
+				t.Errorf("while a has %q, the writes went to %q", aHas, replicas.wrote)
+			}
+		})
+	}
+}

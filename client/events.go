@@ -150,6 +150,9 @@ func (c *Client) listen(ctx context.Context, url string, r *request, yield func(
 		if err != nil {
 			return err
 		}
+		if _, now := c.start.current(); now > returns && url != c.urls[0] {
+			return errReturned // without this event, which could take the session past the first replica
+		}
 		if event.Position != "" {
 			r.lastEvent = event.Position
 		}
@@ -161,9 +164,6 @@ func (c *Client) listen(ctx context.Context, url string, r *request, yield func(
 			}
 		}
 		c.lookBack(url)
-		if _, now := c.start.current(); now > returns && url != c.urls[0] {
-			return errReturned
-		}
 	}
 }
 

@@ -20,6 +20,7 @@ type start struct {
 	at       int       // only ever rises, and stands for the replica at%len(urls)
 	returns  int       // counts the looks that have succeeded
 	lookedAt time.Time // or when it last moved on
+	calls    int       // under way
 }
 
 func (s *start) current() (at, returns int) {
@@ -37,27 +38,49 @@ func (s *start) moveOn(failed int) {
 	}
 }
 
-// lookBack is for a call or a stream that is using a replica. If that is not the first, it asks now and then whether the first
+// begin counts a call as under way until it ends, and then looks back.
+func (c *Client) begin() (end func()) {
+	s := &c.start
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.calls++
+	return func() {
+		s.mu.Lock()
+		s.calls--
+		at := s.at
+		s.mu.Unlock()
+		if len(c.urls) > 0 {
+			c.lookBack(c.urls[at%len(c.urls)])
+		}
+	}
+}
+
+// lookBack is for a call or a stream that has used a replica. If that is not the first, it asks now and then whether the first
 // is back. It does so aside, since the first may be silent, and a write that it had been sent would then be in doubt.
+//
+// The answer counts only while the session can't have grown. Otherwise the two replicas might each lack a part of it, and
+// if one of them is cut off, neither would serve its reads.
 func (c *Client) lookBack(using string) {
 	s := &c.start
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if using == c.urls[0] || time.Since(s.lookedAt) < lookEvery {
+	if using == c.urls[0] || s.calls > 0 || time.Since(s.lookedAt) < lookEvery {
 		return
 	}
 	s.lookedAt = time.Now()
 	go func() {
-		if c.serves(c.urls[0]) {
-			s.mu.Lock()
-			defer s.mu.Unlock()
+		session := c.Session()
+		served := c.serves(c.urls[0], session)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if served && s.calls == 0 && c.Session() == session {
 			s.at, s.returns = s.at+len(c.urls)-s.at%len(c.urls), s.returns+1
 		}
 	}()
 }
 
-// serves reports whether a replica answers within the session. The caller sees nothing of that, so the session stays as it is.
-func (c *Client) serves(url string) bool {
+// serves reports whether a replica answers within a session. The caller sees nothing of that, so its session stays as it is.
+func (c *Client) serves(url, session string) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), lookPatience)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url+lookPath, nil)
@@ -65,7 +88,7 @@ func (c *Client) serves(url string) bool {
 		return false
 	}
 	req.Header.Set("Authorization", c.bearer)
-	req.Header.Set(SessionHeader, c.Session())
+	req.Header.Set(SessionHeader, session)
 	resp, err := c.http.Do(req)
 	if err != nil {
 		return false

@@ -144,6 +144,7 @@ func newBackOff() *backoff.ExponentialBackOff {
 // call sends r until a replica answers or refuses it. It is safe to repeat, because every
 // write in it has an id.
 func call[T any](ctx context.Context, c *Client, r *request) (T, error) {
+	defer c.begin()()
 	if r.body != nil {
 		leave, err := c.enter(ctx, r)
 		if err != nil {
@@ -206,6 +207,7 @@ func callOnce[T any](ctx context.Context, c *Client, r *request) (answer T, err 
 }
 
 func (c *Client) once(ctx context.Context, r *request, read func(body io.Reader) error) error {
+	defer c.begin()()
 	return c.walk()(func(url string) error {
 		body, err := c.send(ctx, url, r)
 		if err != nil {

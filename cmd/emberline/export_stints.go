@@ -37,7 +37,7 @@ func (h *histories) read(ctx context.Context, d *desk, bookings []client.Booking
 	}
 	sheets, err := readEach(ctx, "Reading histories", ids, d.sheetOf)
 	for i, id := range ids {
-		h.sheets[id] = sheets[i]
+		h.sheets[id], h.missing = sheets[i], h.missing || sheets[i] == nil
 	}
 	return err
 }
@@ -47,12 +47,14 @@ func (d *desk) mayBeDivided(b client.Booking) bool {
 	return b.Version != "" && b.Version != b.ID && slices.ContainsFunc(b.Slots, func(s client.Slot) bool { return s.Start.Before(d.reading.Now) })
 }
 
-// sheetOf follows one booking's history.
+// sheetOf follows one booking's history. It returns nil if no replica in reach keeps that, as when the voter has just failed.
 func (d *desk) sheetOf(ctx context.Context, id string) (*exchange.Timesheet, error) {
 	sheet := &exchange.Timesheet{Marked: bookingMarked}
 	for e, err := range d.History(ctx, id) {
 		if errors.Is(err, client.ErrNotFound) { // it has yet to commit
 			break
+		} else if errors.Is(err, client.ErrTruncated) {
+			return nil, nil
 		} else if err != nil {
 			return nil, err
 		}

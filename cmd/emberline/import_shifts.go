@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -208,10 +207,10 @@ func (p *prospect) compare(ctx context.Context, d *desk, booking, resource strin
 	}
 	if p.booked = slices.ContainsFunc(exchange.Whole(b), matches); !p.booked && d.mayBeDivided(b) {
 		sheet, err := d.sheetOf(ctx, b.ID)
-		if err != nil && !errors.Is(err, client.ErrTruncated) { // only a voter has the history
+		if err != nil {
 			return err
 		}
-		p.booked = err == nil && slices.ContainsFunc(sheet.Stints(b), matches)
+		p.booked = sheet != nil && slices.ContainsFunc(sheet.Stints(b), matches)
 	}
 	if p.booked && !p.AgreesWithNote(b.Note) {
 		p.booked, p.obstacle = false, fmt.Sprintf("it is booked as %s with another note, which `emberline amend --note` can change", b.ID)

@@ -8,6 +8,8 @@
 
 **Cost.** At a voter `--incident` lists every booking, and reads those histories, since any may have begun under that incident. It then takes about as long as an export of everything. Only a voter knows a divided row as booked when it is imported again.
 
+**What failed.** At first a camp's 410 for a history, after the voter had died in mid-export, passed for a forgotten season. The file was then empty, with exit 0. A divided export could not be imported again, and `--during` went by the whole booking. A review found all three.
+
 **Left.** Other replicas keep no history. They give the present labels, and say so. To keep the earlier labels in a booking's row would mend that, and would change every result of a relabelling. `--mine` finds a booking that has been handed on only in a calendar that had it.
 
 **Test.** `TestExportsLeaveWorkedHoursWithTheIncidentThatHadThem`.

@@ -285,3 +285,20 @@ class ClientTest(unittest.TestCase):
         told: list[str] = []
         list(client.bookings(on_forgotten=told.append))
         self.assertEqual((told, seen[0].url.query), (["2027-01-01T00:00:00Z"], b""))
+
+    def test_a_client_returns_to_no_replica_that_lacks_its_latest_write(self) -> None:
+        minutes = 0
+
+        def answer(request: httpx.Request, n: int) -> httpx.Response:
+            if n == 1:
+                raise httpx.ReadTimeout("silent")
+            if request.method == "GET":
+                self.assertEqual(request.headers[SESSION], "s3")
+                client.submit(CANCEL)
+            return httpx.Response(200, json={}, headers={SESSION: f"s{n}"})
+
+        with mock.patch("time.monotonic", lambda: minutes * 60), mock.patch("threading.Thread.start", threading.Thread.run):
+            client, seen = scripted(answer)
+            for minutes in 0, 1, 1:
+                client.submit(CANCEL)
+        self.assertEqual("".join(r.url.host for r in seen if r.method == "POST"), "abbbb")

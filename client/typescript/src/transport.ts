@@ -99,6 +99,7 @@ export class Transport {
   #failed = 0; // counts moves to the next replica
   #returns = 0; // counts the looks that have found the first one back
   #lookedAt = performance.now(); // or when it last moved on
+  #calls = 0; // under way
   #lastJoin: Promise<unknown> = Promise.resolve();
   #nextJoin?: Promise<string[]>; // it has yet to begin, and so will cover all that the session has by now
 
@@ -109,7 +110,17 @@ export class Transport {
   }
 
   /** Sends a request until a replica answers or refuses it. That is safe, because every write has an id. */
-  call<T>(request: Request): Promise<T> {
+  async call<T>(request: Request): Promise<T> {
+    this.#calls++;
+    try {
+      return await this.#inTurn<T>(request);
+    } finally {
+      this.#calls--;
+      void this.#lookBack(this.#failed);
+    }
+  }
+
+  #inTurn<T>(request: Request): Promise<T> {
     const turns = request.query.wait ? this.#waits : this.#turns;
     if (!request.body) return this.#repeat(request, (attempt) => turns.inTurn(attempt));
     // A write keeps its turn between attempts, since each may add a token.
@@ -141,7 +152,6 @@ export class Transport {
       const outcome = await inTurn(async () => {
         const replica = (first ??= this.#failed) + attempt - 1;
         const at = replica % this.#config.urls.length;
-        void this.#lookBack(replica);
         if (request.query.retry !== false && silent.some((other) => other !== at)) request.query = { ...request.query, retry: true };
         try {
           for (;;) {
@@ -193,7 +203,8 @@ export class Transport {
       try {
         const response = await this.#send(replica, request, connection.signal);
         const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
-        for (let rest = ""; this.#returns === returns || replica % this.#config.urls.length === 0; void this.#lookBack(replica)) {
+        const stays = () => this.#returns === returns || replica % this.#config.urls.length === 0;
+        for (let rest = ""; stays(); void this.#lookBack(replica)) {
           connection.allow(KEEP_ALIVE_MS);
           const { done, value } = await reader.read();
           connection.hold(); // the caller may take its time
@@ -202,6 +213,7 @@ export class Transport {
           rest = blocks.pop()!;
           for (const message of blocks.map(parseMessage)) {
             request.signal?.throwIfAborted();
+            if (!stays()) break; // without this message, which could take the session past the first replica
             request.lastEvent = message.id ?? request.lastEvent;
             attempt = 1;
             yield message;
@@ -252,9 +264,10 @@ export class Transport {
   /** Asks now and then whether the first replica is back. Nobody awaits that, since a write that met it silent would be in doubt. */
   async #lookBack(using: number): Promise<void> {
     const { urls, token, fetch = globalThis.fetch } = this.#config;
-    if (using % urls.length === 0 || performance.now() - this.#lookedAt < LOOK_EVERY_MS) return;
+    if (using % urls.length === 0 || this.#calls > 0 || performance.now() - this.#lookedAt < LOOK_EVERY_MS) return;
     this.#lookedAt = performance.now();
-    const headers = present({ Authorization: `Bearer ${token}`, [SESSION_HEADER]: this.session.current().join(",") });
+    const session = this.session.current().join(",");
+    const headers = present({ Authorization: `Bearer ${token}`, [SESSION_HEADER]: session });
     try {
       // The caller sees nothing of the answer, so the session stays as it is.
       const response = await fetch(this.#urlOf(0) + LOOK_PATH, { headers, signal: AbortSignal.timeout(LOOK_PATIENCE_MS) });
@@ -263,6 +276,8 @@ export class Transport {
     } catch {
       return;
     }
+    // If the session has grown, or still may, each of two replicas might lack a part of it.
+    if (this.#calls > 0 || this.session.current().join(",") !== session) return;
     this.#failed += urls.length - (this.#failed % urls.length);
     this.#returns++;
   }

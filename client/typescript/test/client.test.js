@@ -268,3 +268,21 @@ test("a list says that it lacks a closed season", async () => {
   await client.bookings({ onForgotten: (before) => told.push(before) }).next();
   assert.deepEqual([told, seen[0].url.search], [["2027-01-01T00:00:00Z"], ""]);
 });
+
+test("a client returns to no replica that lacks its latest write", async (t) => {
+  let [minutes, answerLook] = [0];
+  t.mock.method(performance, "now", () => minutes * 60_000);
+  const { client, seen } = scripted(({ url, body }, n) => {
+    if (!body) return new Promise((resume) => (answerLook = () => resume(json({}))));
+    return url.host === "a" && minutes === 0 ? Promise.reject(new TypeError("fetch failed")) : json({}, `s${n}`);
+  });
+  await client.submit(cancel);
+  minutes++;
+  await client.submit(cancel);
+  assert.equal(seen.at(-1).headers["Emberline-Session"], client.session);
+  await client.submit(cancel);
+  answerLook();
+  await new Promise((resume) => setTimeout(resume, 10));
+  await client.submit(cancel);
+  assert.equal(seen.filter((r) => r.body).map((r) => r.url.host).join(""), "abbbb");
+});

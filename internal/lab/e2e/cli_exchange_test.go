@@ -2,6 +2,9 @@ package e2e
 
 import (
 	"fmt"
+	"net/http/httptest"
+	"net/http/httputil"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,6 +47,17 @@ func TestExportsLeaveWorkedHoursWithTheIncidentThatHadThem(t *testing.T) {
 
 	l.settle()
 	l.as("hq", trust.Dispatcher, campServer).expect("export", 0, "keeps no history", start+".*"+end+".*Pine")
+
+	// The voter fails after it has given the status, so the camp is asked for the history.
+	front := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		to := "voter-1"
+		if strings.HasSuffix(r.In.URL.Path, "/history") {
+			to = campServer
+		}
+		r.Out.URL.Scheme, r.Out.URL.Host = "http", strings.TrimPrefix(l.replica(to).URL, "http://")
+	}})
+	defer front.Close()
+	u.expect("export --url "+front.URL, 0, "keeps no history", start+".*"+end+".*Pine")
 }
 
 func TestAMistypedYearOverflowsNoTotalOfHours(t *testing.T) {

@@ -79,6 +79,7 @@ class Transport:
         self._failed = 0  # counts moves to the next replica
         self._returns = 0  # counts the looks that have found the first one back
         self._looked_at = time.monotonic()  # or when it last moved on
+        self._calls = 0  # under way
         self._joining = threading.Lock()
         self._joins = 0  # counts those that have begun
         self._joined: tuple[int, str | Failure] = 0, ""  # the number of the last that has ended, and its outcome
@@ -105,6 +106,16 @@ class Transport:
 
     def call(self, path: str, options: Mapping[str, Any], body: object = None) -> Any:
         """Sends a request until a replica answers or refuses it. That is safe, because every write has an id."""
+        with self._lock:
+            self._calls += 1
+        try:
+            return self._repeat(path, options, body)
+        finally:
+            with self._lock:
+                self._calls -= 1
+            self._look_back(self._failed)
+
+    def _repeat(self, path: str, options: Mapping[str, Any], body: object) -> Any:
         # With the session as it is by then, a retry would supersede changes that were made after its first copy.
         tokens = list(self._short_session()) if body else [] if path == JOIN_PATH else None
         earlier: Failure | None = None
@@ -112,7 +123,6 @@ class Transport:
         # The call takes the replicas in turn, whatever other calls find meanwhile.
         for attempt, replica in enumerate(itertools.count(self._failed), 1):
             at = replica % len(self._urls)
-            self._look_back(replica)
             if silent - {at} and options.get("retry") is not False:
                 options = {**options, "retry": True}
             try:
@@ -154,11 +164,11 @@ class Transport:
             try:
                 with self._send(replica, path, options, last_event=after, silence=KEEP_ALIVE_S) as response:
                     for message in EventSource(response).iter_sse():
+                        if self._returns > returns and replica % len(self._urls):
+                            break  # without this message, which could take the session past the first replica
                         after, attempt = message.id or after, 0
                         yield message
                         self._look_back(replica)
-                        if self._returns > returns and replica % len(self._urls):
-                            break
                     else:
                         raise Failure("the stream ended")
             except Failure as failure:
@@ -234,20 +244,22 @@ class Transport:
     def _look_back(self, using: int) -> None:
         """Asks now and then whether the first replica is back. It does so aside, since a write that met it silent would be in doubt."""
         with self._lock:
-            if using % len(self._urls) == 0 or time.monotonic() - self._looked_at < LOOK_EVERY_S:
+            if using % len(self._urls) == 0 or self._calls or time.monotonic() - self._looked_at < LOOK_EVERY_S:
                 return
             self._looked_at = time.monotonic()
         with suppress(RuntimeError):  # no thread can start while the interpreter exits
             threading.Thread(target=self._look, name="emberline-look", daemon=True).start()
 
     def _look(self) -> None:
-        """The caller sees nothing of the answer, so the session stays as it is."""
-        headers = {"Authorization": f"Bearer {self._token}", SESSION_HEADER: ",".join(self._session.tokens)}
+        """The answer counts only while the session can't have grown, or each of two replicas might lack a part of it."""
+        tokens = self._session.tokens
+        headers = {"Authorization": f"Bearer {self._token}", SESSION_HEADER: ",".join(tokens)}
         with suppress(httpx.HTTPError, RuntimeError):  # the latter if the client has been closed
             if self._http.get(self._urls[0] + LOOK_PATH, headers=present(headers), timeout=LOOK_PATIENCE_S).status_code == 200:
                 with self._lock:
-                    self._failed += len(self._urls) - self._failed % len(self._urls)
-                    self._returns += 1
+                    if not self._calls and self._session.tokens == tokens:
+                        self._failed += len(self._urls) - self._failed % len(self._urls)
+                        self._returns += 1
 
 
 def join_list(items: Iterable[str]) -> str:
