@@ -30,7 +30,7 @@ type Keeping struct {
 type Act uint8
 
 const (
-	// Join makes the author a keeper. A server may join again, which gives the log its key and voids any answer on its way.
+	// Join makes the author a keeper. A server may join again, which lists it as a server with its key, and voids any answer on its way.
 	Join Act = iota + 1
 	// Call is a server's. Those whom it names, and all keepers that are no servers, must then answer.
 	Call
@@ -113,7 +113,7 @@ func decideAct(r state.Reader, h *state.Hold, req *Request, res *state.Result) {
 	case own != nil && own.Server && !k.Server: // it only has the server's name
 		res.Cause = state.CauseChanged
 		return
-	case k.Act == Join && (own == nil || own.Server) && req.Site == h.Site && (k.Server || h.InForce):
+	case k.Act == Join && (own == nil || k.Server) && req.Site == h.Site && (k.Server || h.InForce):
 		joined := state.Keeper{Name: req.By.Name, Key: req.By.Via, Server: k.Server}
 		if k.Server && h.InForce {
 			joined.Duty = state.MustAnswer

@@ -85,7 +85,7 @@ func (sh *shell) leaveHolds(ctx context.Context) error {
 		return hold == "", nil
 	})
 	if errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("the hold %s would still wait for this replica; keep the folder, and try again with a link to the primary", hold)
+		return fmt.Errorf("the hold %s may still wait for this replica; keep the folder, and try again with a link to the primary", hold)
 	}
 	return err
 }

@@ -195,6 +195,42 @@ func TestARetiredServerIsNotWaitedFor(t *testing.T) {
 	}
 }
 
+func TestALaptopIsNotRetiredBeforeItHasSeenWhetherItIsCalled(t *testing.T) {
+	c := newHeldCamp(t, ridge)
+	post, laptop := c.machine("post"), c.machine("e41")
+	c.crash(laptop)
+	c.crash(post)
+	c.run(longLight)
+	c.start(post)
+	c.run(longLight)
+	c.expectAwaited("post", "e41")
+
+	laptop.cfg.Retiring = true
+	c.start(laptop)
+	if c.run(beat); laptop.report().HoldToLeave() == "" {
+		t.Errorf("at commit %d of %d it has no hold to leave", laptop.db.head(), post.db.head())
+	}
+	c.retire("e41")
+	c.run(10 * time.Second)
+	c.expectAwaited()
+}
+
+func TestASpareThatHasBorrowedTakesOverFromARetiredServer(t *testing.T) {
+	c := newHeldCamp(t, ridge+"spare camp ridge off\n")
+	c.link(false, longDark)
+	c.start(c.machine("spare"))
+	c.run(20 * time.Second)
+	c.crash(c.machine("e41"))
+	c.link(true, longLight)
+	c.retire("post")
+	c.run(longLight)
+	c.link(false, longDark)
+	c.book("spare", true)
+	c.revoke("e41")
+	c.link(true, longLight)
+	c.expectAwaited()
+}
+
 func TestAReplacementGivesCoversWhileTheDeadServerIsAwaited(t *testing.T) {
 	for _, gap := range []time.Duration{time.Second, longLight} {
 		t.Run("after "+gap.String(), func(t *testing.T) {

@@ -229,7 +229,7 @@ func (k *keeper) changesOfList() (writes []booking.Request) {
 			if act = booking.Leave; e == nil || e.Duty == state.MustAnswer || k.reliesUnheard() {
 				continue
 			}
-		case h.Site != k.Self.Site || h.Always, e == nil && !k.shouldKeep(h), e != nil && !k.shouldRejoin(e):
+		case h.Site != k.Self.Site || h.Always, e == nil && !k.shouldKeep(h), e != nil && !k.shouldRejoin(h, e):
 			continue
 		}
 		r := k.act(act, h.ID, h.Version)
@@ -239,16 +239,21 @@ func (k *keeper) changesOfList() (writes []booking.Request) {
 	return writes
 }
 
-// shouldRejoin is for a server whose key the log lacks, or that can't cover since it may have answered before its book began.
-func (k *keeper) shouldRejoin(e *state.Keeper) bool {
-	return e.Server && k.isServer() && (e.Key == state.Credential{} || e.Duty == state.MustAnswer && e.Since <= k.book.From)
+// shouldRejoin is for a server that is listed only as a borrower or without its key, or that can't cover since it may have answered before its book began.
+func (k *keeper) shouldRejoin(h *state.Hold, e *state.Keeper) bool {
+	if !e.Server {
+		return k.isServer() && k.shouldKeep(h)
+	}
+	return k.isServer() && (e.Key == state.Credential{} || e.Duty == state.MustAnswer && e.Since <= k.book.From)
 }
 
-// HoldToLeave returns a hold that a replica which is being retired has yet to leave, or "". One that can't follow the log leaves none.
+// HoldToLeave returns a hold that a replica which is being retired has yet to leave, or "". Until it has caught up, any
+// hold of its site may have called on it. One that can't follow the log leaves none.
 func (r Reporter) HoldToLeave() string {
 	k := r.steward.keeper
+	behind := k.watchedFrom == 0 || uint64(k.db.head()) < k.watchedFrom
 	for _, h := range k.db.log.Tables().Holds() {
-		if k.hasKeepers() && k.db.space == Plenty && k.db.knowsRules() && k.entry(h) != nil {
+		if k.hasKeepers() && k.db.space == Plenty && k.db.knowsRules() && (k.entry(h) != nil || behind && h.Site == k.Self.Site && !h.Always) {
 			return h.ID
 		}
 	}

@@ -98,7 +98,7 @@ func (m *Model) mayAct(h *hold, own *keeper, e *client.Entry, said *client.Keepi
 	case own != nil && own.Server && !said.Server:
 		return false
 	case act == "join":
-		return (own == nil || own.Server) && e.Site == h.site && (said.Server || h.inForce)
+		return (own == nil || said.Server) && e.Site == h.site && (said.Server || h.inForce)
 	case own == nil:
 		return false
 	case act == "call":
