@@ -2,7 +2,7 @@
 
 **Decision.** `emberlab sim --mixed` picks among all the flags, plans included, and any 10,080 seeds in a row have every combination. We trace each failing seed to its cause, and do not thin the judges to make seeds cheaper.
 
-**Figure.** No sweep of that length has passed yet. Of 8,609 new seeds on thirteen commits, 26 failed. Every one is traced and mended.
+**Figure.** No sweep of that length has passed yet. Of 8,609 new seeds on thirteen commits before 0.3.0, 26 failed. Of the last 4,150, on six commits since, 19 failed. Two of those were faults in the product. Every one is traced and mended.
 A seed takes about 6 s of a core on a busy machine, so 10,080 take about half an hour of 32 cores. The aim was 15 minutes.
 
 **We would undo** the second half if the judges came to cost more than the replicas. They are 35 to 50% of a seed.
@@ -98,6 +98,20 @@ The timed failover used to end at the election, in a cluster that was otherwise 
 | dense | An old mark followed a retry like that of 605829. | That rule goes by the last `pending` copy. |
 
 ## Since 0.3.0
+
+Ten cores of a busy machine ran about 80 seeds a minute, and the rules changed every ten minutes. So no sweep came near 10,000 seeds on one commit.
+
+| commit | from seed | seeds | failed |
+|-|-|-|-|
+| e9a4f496, without `--mixed` | 8100000 | 937 | 0 |
+| e9a4f496 | 8000000 | 1,195 | 4 |
+| 49069e73 | 8010000 | 645 | 4 |
+| 401550e0 | 8020000 | 301 | 4 |
+| e34086e2 | 8030000 | 669 | 4 |
+| 04780477 | 8040000 | 1,015 | 2 |
+| 0464285d | 8050000 | 325 | 1 |
+
+Of those 19, two were faults in the product, four needed an operator who follows more of the advice, and one showed a gap in the specification. Twelve were false alarms, and six of them came from checks that we had just added. **A new check needs a thousand seeds of its own before it lands;** ours had 24 or none.
 
 Each seed was run again on the code that failed, with only its mend, unless the table says otherwise.
 

@@ -50,7 +50,7 @@ Three second readings have gone through the changed judges and tests, and [most 
 - The independent check has no planted lie that drops the news of a cancelled booking with hours. We wrote one, but its load makes almost no such change: a short run had one, and that didn't suit.
 - Both judges of worked time, and both of requests, were written beside the rules and follow them case by case. So they catch a slip in the code, but not a wrong rule. The searches by reading found those.
 - Every kept home is opened on new ports, and so is forced.
-- `TestAnUrgentRetryThatIsPendingIsJudgedByWhatItWillGet` runs only at level 3.
+- The independent check lets any express copy with `keep` be declined if it would not get what it was shown. It should also demand that the unit was taken out of service.
 
 ## Leads
 
