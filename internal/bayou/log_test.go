@@ -180,6 +180,10 @@ func (s *site) checkView(t *testing.T, primary *site, wantAll bool) {
 	plain, at, bodies := state.New(), bayou.CSN(0), map[string]string{}
 	results, committing := map[string]string{}, new(booking.Rules)
 	committing.Tick(noon)
+	committing.Recall(func(c bayou.CSN) (id, body, result string) { // as the primary's rules can
+		id, body, result, _ = primary.Recall(c)
+		return id, body, result
+	})
 	for _, b := range s.blocks {
 		for _, e := range b.Entries {
 			if at == s.view.Point().Commit {
