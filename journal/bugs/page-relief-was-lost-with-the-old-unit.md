@@ -4,7 +4,7 @@
 
 **Cause.** [Replace became an amend](page-replace-made-a-new-booking.md), with a need for the old unit until its relief starts. An amend is all or none, so a clash on that tentative unit also cost the new one, and the worked time.
 
-**Fix.** If the booking is neither final nor covered, Replace is a plan whose second alternative has only the final part of that need. So is a later *Change* that restates it. If the final slots can't be read, there is no second alternative.
+**Fix.** If the booking is neither final nor covered, Replace is a plan whose second alternative has only the final part of that need. So is a later *Change* that restates it. If the booking has been edited and its final slots can't be read, there is no second alternative, so the relief can still be lost.
 
 **Not chosen.** A fallback for the old unit. It may find nothing, and would send a third unit for an hour.
 

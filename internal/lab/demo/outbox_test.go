@@ -57,6 +57,7 @@ func TestABookingWhoseQuestionWasLeftOpenIsNotSentUnasked(t *testing.T) {
 	crew.reopen()
 	crew.sees("dialog", "Do you still want this[^]*T-14")
 	crew.press("No, drop it")
+	crew.seesNo("#done", "keep trying")
 	crew.awaitEmptyOutbox()
 	r.expectUnits(engine)
 }

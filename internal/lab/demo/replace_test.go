@@ -205,14 +205,18 @@ func TestBookingAfterARefusalIsARequestOfItsOwn(t *testing.T) {
 
 func TestAReliefIsNotLostWithTheUnitThatItReplaces(t *testing.T) {
 	r, now := newRig(t, oneCamp), time.Now().UTC().Truncate(time.Hour)
-	crew := r.open(engine, engineLaptop)
+	f := r.newFront(engine, engineLaptop)
+	crew := openTab(t, r.browser, f.link)
 	must(r.client(engine, engineLaptop).Resource(t.Context(), "T-14"))
 	r.ok(r.lab.Cut(cutCamp))
 	r.write(engine, engineLaptop, noted(booking("Engine 41", "", "T-14", now.Add(-2*time.Hour), now.Add(9*time.Hour))))
 	r.write(hotshots, office, booking("Hotshots 7", "", "T-14", now.Add(2*time.Hour), now.Add(3*time.Hour)))
 	crew.startReplacing("T-22")
 	crew.pickWindow("#needs", now.Add(4*time.Hour), now.Add(9*time.Hour))
+	f.meddle(meddling{"/v1/bookings": broken, "/v1/writes": broken}) // so it can't read what is final
 	crew.send()
+	crew.sees("#done", "^Not saved yet")
+	f.meddle(nil)
 	crew.sees("#mine .card.tentative", "T-22")
 	crew.press("Change") // which restates the old unit
 	crew.pickWindow("#needs > :first-child", now.Add(4*time.Hour), now.Add(11*time.Hour))

@@ -21,8 +21,9 @@ async function prospectOf(need, slot, booking) {
 }
 
 // finalSlots returns what a booking holds for good, whatever edits of it are waiting. It returns null if that can't be read.
-async function finalSlots(booking, { slots, final }) {
+async function finalSlots(booking, { slots, final, unedited }) {
   if (final || !slots.length) return slots;
+  if (unedited) return []; // so its book is what is not final
   if (!isAnswering()) return null;
   return find('bookings', booking, { view: 'committed', timeout: '1ms' }).then((found) => (found?.status === 'active' ? found.slots : []), () => null);
 }
@@ -56,7 +57,7 @@ function withFinalParts(all, some, finals) {
 }
 
 // sparingHeld returns a write as it is to be sent, or null if the user thinks again. That is an amend, or a plan of two of which the
-// second has fewer needs. `held` has the booking's slots, whether they are final, and the units of those that are out of service.
+// second has fewer needs. `held` has the booking's slots, whether they are final and unedited, and the units of those that are out of service.
 export async function sparingHeld(write, held) {
   const [first] = stepsOf(write);
   if (!first.amend.needs) return write;

@@ -10,7 +10,12 @@ const ANSWERS_SHOWN = 2;
 
 const someOf = (abouts) => (abouts.length > 1 ? `${abouts[0]}, and ${abouts.length - 1} more` : abouts[0]);
 
-const sayUnsaved = (about) => say($('#done'), `Not saved yet, as far as this page knows: ${about}. It may have arrived, so don’t make it again. This page will keep trying while it is open.`);
+const UNSAVED = 'Not saved yet';
+
+// takeBackUnsaved is for when nothing is left to try.
+export const takeBackUnsaved = () => $('#done').textContent.startsWith(UNSAVED) && say($('#done'), '');
+
+const sayUnsaved = (about) => say($('#done'), `${UNSAVED}, as far as this page knows: ${about}. It may have arrived, so don’t make it again. This page will keep trying while it is open.`);
 
 // recallUnsent is for a page that was closed or reloaded during a save. Its user would otherwise enter the same again.
 export function recallUnsent() {

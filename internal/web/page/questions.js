@@ -13,7 +13,8 @@ import { agreeOnLosers } from './divert.js';
 import { fleet } from './fleet.js';
 import { sparingHeld } from './holding.js';
 import { putHold } from './holds.js';
-import { addAll, entries, flush, noteAsked, orphans, redo, tell, vet } from './outbox.js';
+import { takeBackUnsaved } from './notices.js';
+import { addAll, entries, flush, isUnsent, noteAsked, orphans, redo, tell, vet } from './outbox.js';
 import { rebook } from './rebook.js';
 import { needWords } from './story.js';
 import { swapWith } from './swap.js';
@@ -77,4 +78,5 @@ export async function askLate() {
   }
   const begun = orphans().find((entry) => entry.reading);
   if (begun && fleet.size) await redo(begun, { putBack, putHold, rebook, swapWith });
+  if ((first || begun) && !entries().some((entry) => entry.reading || isUnsent(entry))) takeBackUnsaved();
 }
