@@ -41,3 +41,5 @@ A reading counts only if a link that bears the replica out has spoken since. Aft
 ## What is left
 
 A laptop that was never met with its error can still date a server's writes after a true power cut. Two such laptops that agree, and are not behind the last agreed time, still make a lone voter wait. Nothing tells those from the last column above. `status` says which clocks to set.
+
+The rule also has a fault of its own, which its review found. A noted error can be stale. Two laptops that were three hours slow were set right while their server was off, and the server came back three hours fast. They then seemed to bear it out, and writes at all three were dated three hours ahead, where 0.3.0 dated the laptops' rightly. It takes two errors that are equal to within a minute. The review proposed to heed no error once the replica's own clock disagrees with a time that it has carried. That is untried, and would not help after a power cut.
