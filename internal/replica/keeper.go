@@ -190,7 +190,8 @@ func (k *keeper) lend() {
 		}
 	}
 	for _, l := range k.links.open {
-		if loan != nil && l.mayBorrow() && !l.isAmong(k.book.Borrowers) {
+		l.fellow = l.fellow || k.isFellowServer(l)
+		if loan != nil && l.mayBorrow() && !l.isAmong(k.book.Borrowers) && !l.fellow {
 			k.book.Borrowers, news = append(k.book.Borrowers, state.Keeper{Name: l.key.Name, Key: l.key.Credential}), true
 		}
 	}

@@ -231,6 +231,15 @@ func TestASpareThatHasBorrowedTakesOverFromARetiredServer(t *testing.T) {
 	c.expectAwaited()
 }
 
+func TestAServerDoesNotCallOnAnotherThatHasBeenRetired(t *testing.T) {
+	c := newHeldCamp(t, ridge+"second camp ridge\n")
+	c.link(false, longDark)
+	c.link(true, beat)
+	c.retire("post")
+	c.run(2 * longLight)
+	c.expectAwaited()
+}
+
 func TestAReplacementGivesCoversWhileTheDeadServerIsAwaited(t *testing.T) {
 	for _, gap := range []time.Duration{time.Second, longLight} {
 		t.Run("after "+gap.String(), func(t *testing.T) {

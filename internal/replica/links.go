@@ -72,6 +72,8 @@ type Link struct {
 	late           []lateBlock    // at a voter; see putsAside
 	deferred       deferredUpload // at a voter
 	askedForHashes string         // the name of the primary under which the peer was last asked
+
+	fellow bool // the peer has been seen to keep a hold as a server; it borrows none, even as it leaves the keepers
 }
 
 // Peer returns the name of the other end.
