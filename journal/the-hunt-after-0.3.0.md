@@ -42,6 +42,23 @@ Again nearly all came from reading. The tool that found most compared a crew's e
 
 Half-hour reviews of the next fixes, for requests and for covers, found twelve more bugs, and eight of those are worse than 0.3.0. They came too late to be mended before a sweep. Three sets of rules had been merged within a few minutes of each other. Each had passed its own seeds, and together they failed over twenty of the fixed ones, mostly because one's judge didn't know another's rule.
 
+## The searches at e9a4f496
+
+| part | new bugs | of those, not in 0.3.0 | random load |
+|-|-|-|-|
+| The core | 13 | 2 | About 550,000 commits under faults. No final result changed, and nothing committed twice. |
+| The operator's tools | 8 | 1 | Twelve runs, seven of them from 0.3.0. One ended when its harness wiped a voter beside a damaged one. |
+| Clients and connectors | 9 | 5 | 125,998 calls of the libraries, and 984 actions on the page. None was lost or doubled. |
+
+The record was checked, at least in part, against about half of the 174 promises. The rest need scale, a quiet machine, full disks, thieves, upgrades or the page. Its judge had to learn level 4's rules after its alarms, and now checks only the simpler requests.
+Ten of the core's thirteen came from tens of thousands of short stories of one booking or request, compared with a connected twin or with what the crew had been shown. The judge of the long record found none, since it doesn't know which hours a crew worked.
+
+Half-hour reviews of the fixes found 19 more faults, most of them regressions, and all but three are mended. One was a new fix that made `export` write an empty file and exit 0. Another counted a shift twice, and its own test expected that.
+So the rate has not fallen: three searches in a row each found about thirty bugs, and each set of fixes made a dozen or more. What has changed is where. No search since 28fc2a94 has forked the log without a restore or a force, while worked hours and requests yield new cases every time, because an edit's meaning depends on when it was made, what it was shown and what overtook it.
+To make *Rebook* an amend caused three of the page's regressions, so it is a book again.
+
+Nine reproductions of 0.3.0's bugs still need the other set-ups that are described above, and pass with them at e9a4f496.
+
 ## Judges that are still looser than they need be
 
 Three second readings have gone through the changed judges and tests, and [most of their tightenings are made](sweeps.md#the-judges-that-were-tightened). These are left:
@@ -59,9 +76,14 @@ Three second readings have gone through the changed judges and tests, and [most 
 - Seed 5401 of `torture`, in three minutes near fa506a69, had eight needless waits.
 - To bound what each write can add to the clock would not end a thief's reordering by stamps. A replica that has seen many of his writes is still further ahead than one that has seen none can follow.
 - By reading, a book without worked time whose cancel came ahead is refused, so a later amend that moved it earlier keeps no hours.
-- Fixes proposed for the open bugs of requests: `outranks` should spare a rival that the same session made later; a booking that yields its request should leave a need; `revives` should allow a dispatcher's amend that was shown slots; and a request should not move with the incident if the owner changes too.
 - A dispatcher's newer sighting that waits in a camp is superseded by an older one that the same client enters later.
 - An urgent cancel passes its author's waiting plan with `stands()` of that booking, which is then `unmet`.
 - By reading, a plan near the largest size may get 413 when it is retried with its ticket, and holds that are over count toward the 1,024 for good.
 - On a crowded machine, one short run of the independent check had a failover of 10.3 s, and another broke promise 44. Neither is traced.
+- Two covers that broke as `gap` in one run are untraced.
+- A booking is paid for two units at once if a dark crew's amend commits after a dispatcher's later change of unit. By reading, a dispatcher's earlier amend from a dark camp undoes the crew's final release.
+- A crew that books in a dark camp, changes the incident, and radios the request in under the new one gets two units. A lost book's handover or new incident never reaches the export of hours.
+- *Put it back in service* sends the position that its replica has, so from a dark camp it may undo a later move.
+- `retire` with another `--site` passes at a lagging laptop for which a hold waits.
+- By reading, `revoke replica NAME` at a replica that has met only the replacement's key revokes the replacement.
 - `/v1/results` once differed between voters. It did not repeat.
