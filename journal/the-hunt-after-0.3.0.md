@@ -51,10 +51,10 @@ Half-hour reviews of the next fixes, for requests and for covers, found twelve m
 | Clients and connectors | 9 | 5 | 125,998 calls of the libraries, and 984 actions on the page. None was lost or doubled. |
 
 The record was checked, at least in part, against about half of the 174 promises. The rest need scale, a quiet machine, full disks, thieves, upgrades or the page. Its judge had to learn level 4's rules after its alarms, and now checks only the simpler requests.
-Ten of the core's thirteen came from tens of thousands of short stories of one booking or request, compared with a connected twin or with what the crew had been shown. The judge of the long record found none, since it doesn't know which hours a crew worked.
+Eleven of the core's thirteen came from tens of thousands of short stories of one booking or request, compared with a connected twin or with what the crew had been shown. The judge of the long record found none, since it doesn't know which hours a crew worked.
 
-Half-hour reviews of the fixes found 19 more faults, most of them regressions, and all but three are mended. One was a new fix that made `export` write an empty file and exit 0. Another counted a shift twice, and its own test expected that.
-So the rate has not fallen: three searches in a row each found about thirty bugs, and each set of fixes made a dozen or more. What has changed is where. No search since 28fc2a94 has forked the log without a restore or a force, while worked hours and requests yield new cases every time, because an edit's meaning depends on when it was made, what it was shown and what overtook it.
+Half-hour reviews of the fixes found 19 more faults, most of them regressions, and all but four are wholly mended. One was a new fix that made `export` write an empty file and exit 0. Another counted a shift twice, and its own test expected that.
+So the rate has not fallen: three searches in a row each found thirty bugs or more, and each set of fixes made a dozen or more. What has changed is where. No search since 28fc2a94 has forked the log without a restore or a force, while worked hours and requests yield new cases every time, because an edit's meaning depends on when it was made, what it was shown and what overtook it.
 To make *Rebook* an amend caused three of the page's regressions, so it is a book again.
 
 Nine reproductions of 0.3.0's bugs still need the other set-ups that are described above, and pass with them at e9a4f496.
