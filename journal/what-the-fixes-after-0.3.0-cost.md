@@ -22,6 +22,20 @@
 | A returning laptop's processor time for a million commits | 5.05, 4.54, 5.07 s | 7.06, 6.93, 7.13 |
 | Its peak memory | 334, 318, 321 MB | 348, 343, 347 |
 
+The same at the end of the fixes, with the seeds 6301 to 6303. The host was busy during the first pair.
+
+| | before, 28fc2a94 | after, d755d502 |
+|-|-|-|
+| Time to settle | 10.17, 9.74, 9.65 s | 10.93, 11.10, 10.93 |
+| Bytes a write, up | 10.17, 10.21, 10.08 | 10.35, 10.57, 10.41 |
+| Bytes a write, down | 8.92, 9.02, 9.04 | 9.20, 9.37, 9.33 |
+| Urgent bookings that were declined | 3 of 10, 1 of 8, 1 of 8 | 5 of 11, 2 of 8, 6 of 10 |
+| The slowest that did not queue | 1.37, 1.56, 1.47 s | 1.15, 2.24, 2.08 |
+| The slowest that did | 10.1, 8.7, 4.6 s | 10.9, 10.1, 6.0 |
+| A returning laptop's processor time for a million commits | 6.34, 5.17, 4.81 s | 7.63, 7.49, 7.53 |
+
+So urgent bookings wait for their backlog more often, 13 of 29 against 5 of 26. We have not traced that to a rule.
+
 ## Twenty camps among 320 replicas
 
 `emberlab bench settle --size full --laptops 8 --returning 20 --backlog 20000 --history 200000 --once --quick --stop-writes`. The first figure is with `--kill-primary --seed 6201`, and the second with `--offices 2 --lose-office --seed 6202`.
