@@ -147,6 +147,7 @@ Each seed was run again on the code that failed, with only its mend, unless the 
 | 8030163 | e34086e2 | [A returning camp listed one request twice](bugs/a-returning-camp-listed-one-request-twice.md). |
 | 8030371 | e34086e2 | A hold never stood down. A laptop waited to answer until some writes of a revoked thief had committed, which it alone had. A keeper now leaves those out. |
 | 8030550 | e34086e2 | A false alarm. The model spelt a request as its lost fill had. |
+| 574, without `--mixed` | d755d502 | [A revival's new labels went untold](bugs/a-revivals-new-labels-went-untold.md). |
 | 8050182 | 0464285d | A false alarm. The cancel of a covered book leaves the need of a booking that has yielded to it, if that book is still tentative. The replay on plain tables takes every step for a commit, so such a view is now replayed on an overlay. |
 | 8040865 | 04780477 | A false alarm of our new check of dates. A voter's reading was held up in a link while every clock skipped days, which no real link outlasts. |
 | 8040115 | 04780477 | A false alarm of our new check of `id_free`. A refusal can stand with the cause `replica_revoked`. |

@@ -272,3 +272,16 @@ func TestTheReceiptOfARejectedCorrectionListsNoRequestTwice(t *testing.T) {
 	f.do("hq:1", takingFrom("a:2", "B60-120"), "booked B60-120")
 	equal(t, "it is shown without a new replay", camp.takes(camp.commitNext()), false)
 }
+
+func TestAnOwnersEditLeavesTheNewsOfLabelsThatARevivalHasSet(t *testing.T) {
+	f := newFire(t)
+	camp := f.leave("camp")
+	camp.send("a:1", wants("A60-120"), "booked A60-120")
+	camp.send("d:1", wants("B60-120").from(dispatcher).with(func(r *Request) {
+		r.Op, r.Booking, r.Keep, r.Sets, r.Crew = Amend, "a:1", true, CrewPart, "Engine 9"
+	}), "booked B60-120")
+	camp.send("a:2", wants("B60-180").with(func(r *Request) { r.Op, r.Booking = Amend, "a:1" }), "booked B60-180")
+	f.do("b:1", wants("A60-120").from(ben), "booked A60-120")
+	camp.returns("rejected held", "booked B60-120", "booked B60-180")
+	equal(t, "the crew's changes", len(changesOf(f, ana)), 1)
+}
