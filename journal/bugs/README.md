@@ -106,6 +106,7 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A retry's refusal was said to stand](a-retrys-refusal-was-said-to-stand.md)
 - [A returning camp listed one request under two incidents](a-returning-camp-listed-one-request-twice.md)
 - [A returning camp showed one slot as booked twice](a-returning-camp-showed-one-slot-as-booked-twice.md)
+- [A revival's new labels went untold](a-revivals-new-labels-went-untold.md)
 - [A salvage on a full disk left sound writes stranded](a-salvage-on-a-full-disk-stranded-sound-writes.md)
 - [A voter that lost its tentative store forgot its camps](a-salvaged-voter-forgot-its-camps.md)
 - [A second salvage forgot what the first had lost](a-second-salvage-forgot-the-firsts-losses.md)
