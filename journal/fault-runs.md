@@ -476,3 +476,17 @@ It now goes by the replica in whose stream the entry is. It can still object wro
 `torture --fenced --duration 30m --rate 3000 --seed 5411` at e9a4f496 committed nothing after its 80th second, and we stopped it after six minutes, unjudged. A voter had been removed to be replaced, which left two voters in two offices. Both were then killed.
 So they [waited for both camps](one-record-for-a-voter.md), as two offices must. But the faults kept one camp cut nearly all the time, and restarted the voters every 20 s or so, which begins the wait anew.
 Without further faults the same cluster went on within seconds, also with a wiped camp server, or with the two camps in reach only in turns. This is a cost of the rule: to remove a voter of three before its successor has joined makes commits depend on the camps for that while.
+
+### The tenth run of 30 minutes
+
+The same command at 3539d7e5 was judged to its last commit, and **had ten violations.** The machine was not quiet: its load was 60 to 140 on 32 cores.
+
+| operations | faults | commits | acknowledged | excused | settled in | the links needed |
+|-|-|-|-|-|-|-|
+| 6,206,803 | 976 | 6,004,823 | 5,003,037 | 4 | 420 s | 337 s |
+
+No final result changed, nothing committed twice, and all nine replicas ended with one digest. The judge excused four writes by its rule for lost disks; we did not look at them.
+
+- **P6, eight times.** A camp's replica didn't answer a write within the client's limit. Load may explain that, but we have not shown it.
+- **P7.** Nothing committed in the second half of the run. By then the voters had over a million waiting writes, and by their statuses a start took longer than the time between two faults, so we infer that they never all ran at once. Commits resumed unaided when the faults ended. The camps, with 2.3 million waiting writes, served one old commit for over seven minutes.
+- **P9, once, and untraced.** An amend was answered `pending`, and rejected as `not_arrived`. We didn't find its book in the final log. A laptop listed no change for that booking, which may be the judge's mistake.
