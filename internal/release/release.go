@@ -20,7 +20,7 @@ type Level uint8
 
 const (
 	// Name is the release that this source is, or will become.
-	Name = "0.3.1" + nextSuffix
+	Name = "0.4.0" + nextSuffix
 
 	// LinkMin and LinkMax are the range of link versions.
 	LinkMin, LinkMax = 3, 3 + nextStep
