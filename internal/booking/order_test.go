@@ -102,6 +102,20 @@ func TestAPutLeavesWhatItIsToldTo(t *testing.T) {
 	equal(t, "a move that leaves is valid", new(leaving(Tags, moveTo("A", 44))).Validate() == nil, false)
 }
 
+func TestAPutBackInServiceLeavesALaterMove(t *testing.T) {
+	s := newTelling(t)
+	s.at(office, "d:1", brokenAt("A", 44, "pump"))
+	s.at(office, "x:1", moveTo("A", 46))
+	back := leaving(Tags|KindPart|PlacePart, putAt("A", 44, -121))
+	back.Resource.Kind = "stale"
+	s.at(laptop, "d:3", back)
+	s.expectResource(putAt("A", 46, -121, "pump"))
+
+	s.at(neighbour, "d:2", moveTo("A", 47)) // which the put has not superseded
+	s.expectResource(putAt("A", 47, -121, "pump"))
+	equal(t, "a put that leaves everything is valid", new(leaving(allParts, putAt("A", 44, -121))).Validate() == nil, false)
+}
+
 // A session amends three times, with ids that have no counter, and then sends the first again at the office.
 func TestAnEarlierAmendDoesNotHideALaterOneThatARetrySuperseded(t *testing.T) {
 	s, first := newTelling(t), asking("a:1", "B", "B")

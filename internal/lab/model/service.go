@@ -10,7 +10,10 @@ import (
 func (m *Model) put(e *client.Entry) verdict {
 	r := *e.Write.PutResource
 	about := subject{authorOf(e).Name, ofResource, m.fleet.spelling(r.ID)}
-	asked := positionPart | kindPart | tagsPart.when(!slices.Contains(e.Write.Leave, "tags")) | servicePart.when(!slices.Contains(e.Write.Leave, "in_service"))
+	var asked parts
+	for name, part := range map[string]parts{"position": positionPart, "kind": kindPart, "tags": tagsPart, "in_service": servicePart} {
+		asked |= part.when(!slices.Contains(e.Write.Leave, name))
+	}
 	sets := asked &^ m.overtaken(about, e, asked)
 	if sets == 0 {
 		return rejected(client.Superseded)
