@@ -81,6 +81,7 @@ func (o *owner) learn(s *submission, r replica.Result) {
 			said := resultOfPart(r, part.ID)
 			switch b.own, contradicted = b.own || part.Op == booking.Book, contradicted || contradicts(said, part.Answer()); {
 			case r.Pending:
+				l.tally["owners answered pending"]++
 				b.pendingAt = max(b.pendingAt, given)
 			case part.Op == booking.Book || said.Outcome == state.Booked || said.Outcome == state.Applied:
 				b.hear(given, l.spelt(slotsAsSent(said.Slots)))

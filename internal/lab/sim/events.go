@@ -98,8 +98,18 @@ func (t *timer) soon(d time.Duration) {
 	}
 }
 
-// chance is the run's one source of randomness.
+// chance is a source of randomness. All of a run's come from its seed.
 type chance struct{ *rand.Rand }
+
+// split returns a new generator, whose draws don't move this one.
+func (c chance) split() chance { return chance{rand.New(rand.NewPCG(c.Uint64(), c.Uint64()))} }
+
+// drawFrom has the world draw from another generator while do runs.
+func (w *world) drawFrom(c chance, do func()) {
+	defer func(usual chance) { w.chance = usual }(w.chance)
+	w.chance = c
+	do()
+}
 
 func (c chance) oneIn(n int) bool { return c.IntN(n) == 0 }
 

@@ -54,22 +54,23 @@ func (w *world) startFaults() {
 	}
 	var next func()
 	next = func() {
-		saved := pick(w.chance, w.machines...)
+		w.afterFault(w.between(0, w.FaultGap), next) // first, since the number of later draws depends on the cluster
+		f, saved := pick(w.chance, chosen...), pick(w.chance, w.machines...)
 		saved.backup = saved.disk.clone()
-		f, m := pick(w.chance, chosen...), w.victim()
-		if f.strike(w, m) {
+		if m := w.victim(); f.strike(w, m) {
 			w.note(m.label, f.name)
 		}
-		w.afterFault(w.between(0, w.FaultGap), next)
 	}
 	w.afterFault(w.between(0, 4*time.Second), next)
 }
 
-// afterFault schedules a step of a fault, which is void once the world is calm.
+// afterFault schedules a step of a fault, which is void once the world is calm. The step has a generator
+// of its own, so a change to what replicas or clients send doesn't change what it draws.
 func (w *world) afterFault(d time.Duration, do func()) {
+	own := w.split()
 	w.after(d, func() {
 		if !w.calm {
-			do()
+			w.drawFrom(own, do)
 		}
 	})
 }

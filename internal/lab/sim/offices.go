@@ -99,10 +99,10 @@ func (w *world) outlivesBothOffices(m *machine) bool {
 
 func (w *world) strikeOffices() {
 	w.afterFault(w.between(time.Second, 12*time.Second), func() {
+		w.strikeOffices()
 		if f, m := pick(w.chance, officeFaults...), pick(w.chance, w.members()...); f.strike(w, m) {
 			w.note(m.site.name, f.name)
 		}
-		w.strikeOffices()
 	})
 }
 

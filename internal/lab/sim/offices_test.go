@@ -4,16 +4,12 @@ import "testing"
 
 func TestSeedsWithTwoOffices(t *testing.T) {
 	t.Parallel()
-	count := 24
-	if light() {
-		count = 2
-	}
-	s := Sweep(1, count, Options{Offices: true})
+	s := Sweep(1, share(2, 24), Options{Offices: true})
 	for _, f := range s.Failures {
 		t.Errorf("seed %d with --offices: %s", f.Seed, f.Violation)
 	}
 	for _, f := range officeFaults {
-		if !light() && s.Tally["fault: "+f.name] == 0 {
+		if exhaustive() && s.Tally["fault: "+f.name] == 0 {
 			t.Errorf("no seed had the fault %q", f.name)
 		}
 	}

@@ -138,6 +138,7 @@ func Run(seed uint64, opts Options) (report Report) {
 		opts.pick(seed)
 	}
 	w := newWorld(seed, opts)
+	ofFaults := chance{rand.New(rand.NewPCG(seed, ^seed))} // no client or link draws from it
 	defer func() {
 		if p := recover(); p != nil {
 			w.violate("panic", "%v\n%s", p, debug.Stack())
@@ -174,21 +175,21 @@ func Run(seed uint64, opts Options) (report Report) {
 	}
 	if opts.Offices {
 		w.loseAnOffice()
-		w.strikeOffices()
+		w.drawFrom(ofFaults.split(), w.strikeOffices)
 		w.startBulk() // only now, since it cuts a camp off
 	}
-	w.startFaults()
+	w.drawFrom(ofFaults.split(), w.startFaults)
 	if opts.Thief {
 		w.stealLaptop()
 	}
 	if opts.Holds {
-		w.startAbsence(opts.Rebuild)
+		w.drawFrom(ofFaults.split(), func() { w.startAbsence(opts.Rebuild) })
 	}
 	if opts.Receipts {
-		w.startReturns()
+		w.drawFrom(ofFaults.split(), w.startReturns)
 	}
 	if opts.Rebuild {
-		w.startRebuild()
+		w.drawFrom(ofFaults.split(), w.startRebuild)
 	}
 	if opts.Seasons {
 		w.startSeasons(opts.Restless)

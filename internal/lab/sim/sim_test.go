@@ -25,6 +25,17 @@ func light() bool {
 	return !long.Sweeps() || ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
+// exhaustive reports whether all seeds run. Only then must they reach every rare case.
+func exhaustive() bool { return !light() && long.Exhaustive() }
+
+// share returns how many of the first seeds to run with some options, which make a run up to ten times dearer.
+func share(few, all int) int {
+	if light() {
+		return few
+	}
+	return long.Count(few, max(few, (all+7)/8), all)
+}
+
 func TestSeeds(t *testing.T) {
 	t.Parallel()
 	count := *seeds
@@ -37,7 +48,7 @@ func TestSeeds(t *testing.T) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(16 << 30))
 	s := Sweep(1, count, Options{})
 	if count >= seedsInFull {
-		s.reach(t, Options{}, []string{"views with receipts on top", "amends that kept past time"})
+		s.reachFrom(t, 1, Options{}, []string{"views with receipts on top", "amends that kept past time"})
 	}
 	t.Logf("ran %d seeds, of which the slowest settled in %v", s.Seeds, s.Slowest)
 	for _, r := range s.Failures {
@@ -73,17 +84,20 @@ func TestSeeds(t *testing.T) {
 }
 
 // furtherSeedsMax makes it all but certain that something which one seed in a hundred reaches is reached.
-const furtherSeedsMax = 1000
+const furtherSeedsMax, atOnceMax = 1000, 50
 
-// reach runs the seeds that follow those of s, for as long as something that is wanted has not been
+// reach is reachFrom for seeds that begin at 1, if they all run.
+func (s *Summary) reach(t *testing.T, opts Options, wanted []string) {
+	if exhaustive() {
+		s.reachFrom(t, 1, opts, wanted)
+	}
+}
+
+// reachFrom runs the seeds that follow those of s, for as long as something that is wanted has not been
 // reached. Any change to the code makes other runs of the same seeds, so a fixed number of them would
 // miss a rare case now and then. The further seeds must pass like the rest.
-func (s *Summary) reach(t *testing.T, opts Options, wanted []string) {
-	const atOnce = 50
-	if light() {
-		return
-	}
-	for last := s.Seeds + furtherSeedsMax; ; s.Add(Sweep(uint64(s.Seeds)+1, atOnce, opts)) {
+func (s *Summary) reachFrom(t *testing.T, first uint64, opts Options, wanted []string) {
+	for last := s.Seeds + furtherSeedsMax; ; s.Add(Sweep(first+uint64(s.Seeds), min(s.Seeds, atOnceMax), opts)) {
 		wanted = slices.DeleteFunc(wanted, func(what string) bool { return s.Tally[what] > 0 })
 		if len(wanted) == 0 {
 			return
@@ -97,10 +111,7 @@ func (s *Summary) reach(t *testing.T, opts Options, wanted []string) {
 func TestSeedsWithAThief(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
-	count := seedsWithAThief
-	if light() {
-		count = 3
-	}
+	count := share(3, seedsWithAThief)
 	s := Sweep(1, count, Options{Thief: true})
 	wanted := []string{"fault: revoked", "messages refused", "streams refused"}
 	for _, trick := range tricks {
@@ -119,10 +130,7 @@ func TestSeedsWithAThief(t *testing.T) {
 func TestSeedsWithHolds(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
-	count := seedsWithHolds
-	if light() {
-		count = 3
-	}
+	count := share(3, seedsWithHolds)
 	s := Sweep(1, count, Options{Holds: true})
 	wanted := []string{ // TestPartsOfACampTakeTheSameCoveredSlot demands same_site, which is too rare here
 		"holds put in force", "holds stood down", "covered results kept", "covered results broken: diverted", "covered results broken: released",
@@ -143,10 +151,7 @@ func TestSeedsWithHolds(t *testing.T) {
 func TestSeedsWithOwners(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
-	count := seedsWithOwners
-	if light() {
-		count = 3
-	}
+	count := share(3, seedsWithOwners)
 	s := Sweep(1, count, Options{Owners: true})
 	s.Add(Sweep(1, count/3, Options{Owners: true, Holds: true}))
 	for _, r := range s.Failures {
@@ -157,7 +162,7 @@ func TestSeedsWithOwners(t *testing.T) {
 		wanted = append(wanted, "changes told: "+kind.String())
 	}
 	for _, what := range wanted {
-		if s.Tally[what] == 0 && !light() {
+		if s.Tally[what] == 0 && exhaustive() {
 			t.Errorf("no seed got to: %s", what)
 		}
 	}
@@ -167,10 +172,7 @@ func TestSeedsWithOwners(t *testing.T) {
 func TestSeedsWithSeasons(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
-	count := seedsWithSeasons
-	if light() {
-		count = 2
-	}
+	count := share(2, seedsWithSeasons)
 	var all Summary
 	for _, opts := range []Options{{Seasons: true, Owners: true}, {Seasons: true, Thief: true}, {Seasons: true, Holds: true}} {
 		s := Sweep(1, count, opts)
@@ -180,7 +182,7 @@ func TestSeedsWithSeasons(t *testing.T) {
 		all.Add(s)
 	}
 	for _, what := range []string{"starts from a base", "bases in the place of commits", "reads of what may be archived", "views held to the whole log", "changes that a camp can't describe", "thief forges a base"} {
-		if all.Tally[what] == 0 && !light() {
+		if all.Tally[what] == 0 && exhaustive() {
 			t.Errorf("no seed got to: %s", what)
 		}
 	}
@@ -190,10 +192,7 @@ func TestSeedsWithSeasons(t *testing.T) {
 func TestSeedsWithRestlessOwners(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
-	count := seedsWithSeasons
-	if light() {
-		count = 1
-	}
+	count := share(1, seedsWithSeasons)
 	for _, opts := range []Options{{Owners: true, Restless: true, Seasons: true}, {Owners: true, Restless: true, Seasons: true, Holds: true}} {
 		for _, r := range Sweep(1, count, opts).Failures {
 			t.Errorf("%s\nfor a trace: emberlab sim --owners --restless --seasons --holds=%t --from %d --seeds 1", r.Violation, opts.Holds, r.Seed)
@@ -203,10 +202,7 @@ func TestSeedsWithRestlessOwners(t *testing.T) {
 
 func TestSeedsWithPlans(t *testing.T) {
 	t.Parallel()
-	count, opts := combinations, Options{Plans: true, Mixed: true}
-	if light() {
-		count = 2
-	}
+	count, opts := share(2, combinations), Options{Plans: true, Mixed: true}
 	s := Sweep(1, count, opts)
 	s.reach(t, opts, []string{
 		"plans applied", "plans duplicate", "plans conflict", "plans that took another alternative than was shown", "plans that were shown and then lost",
@@ -220,10 +216,7 @@ func TestSeedsWithPlans(t *testing.T) {
 // A put that commits after its session's later move must lose its position, and nothing else.
 func TestSeedsWithMovers(t *testing.T) {
 	t.Parallel()
-	count := 2 * seedsWithSeasons
-	if light() {
-		count = 1
-	}
+	count := share(1, 2*seedsWithSeasons)
 	for _, r := range Sweep(1, count, Options{Movers: true}).Failures {
 		t.Errorf("%s\nfor a trace: emberlab sim --movers --from %d --seeds 1", r.Violation, r.Seed)
 	}
@@ -231,10 +224,7 @@ func TestSeedsWithMovers(t *testing.T) {
 
 func TestSeedsWithReceiptsInSlices(t *testing.T) {
 	t.Parallel()
-	count, opts := 2*seedsWithSeasons, Options{Owners: true, Receipts: true}
-	if light() {
-		count = 1
-	}
+	count, opts := share(1, 2*seedsWithSeasons), Options{Owners: true, Receipts: true}
 	s := Sweep(1, count, opts)
 	s.reach(t, opts, []string{"views with receipts on top", "views with receipts due", "views replayed behind the head", "changes ahead of their causes"})
 	for _, r := range s.Failures {
@@ -244,10 +234,7 @@ func TestSeedsWithReceiptsInSlices(t *testing.T) {
 
 func TestSeedsWithVotersRestoredOnNewMachines(t *testing.T) {
 	t.Parallel()
-	count := seedsWithSeasons
-	if light() {
-		count = 1
-	}
+	count := share(1, seedsWithSeasons)
 	for _, r := range Sweep(1, count, Options{Rebuild: true}).Failures {
 		t.Errorf("%s\nfor a trace: emberlab sim --rebuild --from %d --seeds 1", r.Violation, r.Seed)
 	}
@@ -257,10 +244,7 @@ func TestSeedsWithVotersRestoredOnNewMachines(t *testing.T) {
 func TestSeedsWithSquatters(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
-	count := seedsWithSeasons
-	if light() {
-		count = 1
-	}
+	count := share(1, seedsWithSeasons)
 	for _, opts := range []Options{{Owners: true, Squatters: true}, {Owners: true, Squatters: true, Seasons: true}} {
 		s := Sweep(1, count, opts)
 		s.reach(t, opts, []string{"writes under another's CLIENT", "writes read as turned away"})
@@ -275,25 +259,43 @@ func TestSeedsWithSquattersAndAllOtherOptions(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
 	for _, named := range []bool{false, true} {
-		opts, count := Options{Holds: true, Thief: true, Owners: true, Seasons: true, Squatters: true, Named: named}, seedsOfACombination
-		var failures []Failure
-		if light() {
-			count = 1
-		} else {
-			for _, seed := range []uint64{880011, 880030, 880059} {
-				failures = append(failures, Sweep(seed, 1, opts).Failures...)
-			}
-		}
-		for _, r := range append(failures, Sweep(1, count, opts).Failures...) {
-			t.Errorf("%s\nfor a trace: emberlab sim --holds --thief --owners --seasons --squatters --named=%t --from %d --seeds 1", r.Violation, named, r.Seed)
-		}
+		reportSquatters(t, Sweep(1, share(1, seedsOfACombination), squattersAndAll(named)), named)
+	}
+}
+
+// Each of these seeds once failed. If a change gives it a run without its case, the following seeds run until one has that.
+func TestPinnedSeedsReachTheirCases(t *testing.T) {
+	if light() {
+		t.Skip("it runs with -tags long")
+	}
+	t.Parallel()
+	for seed, what := range map[uint64]string{880011: "owners answered pending", 880030: "covered writes turned away", 880059: "covered writes turned away"} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			s := Sweep(seed, 1, squattersAndAll(false))
+			s.reachFrom(t, seed, squattersAndAll(false), []string{what})
+			t.Logf("%d seeds had %d %s", s.Seeds, s.Tally[what], what)
+			reportSquatters(t, s, false)
+			reportSquatters(t, Sweep(seed, 1, squattersAndAll(true)), true)
+		})
+	}
+}
+
+func squattersAndAll(named bool) Options {
+	return Options{Holds: true, Thief: true, Owners: true, Seasons: true, Squatters: true, Named: named}
+}
+
+func reportSquatters(t *testing.T, s Summary, named bool) {
+	t.Helper()
+	for _, r := range s.Failures {
+		t.Errorf("%s\nfor a trace: emberlab sim --holds --thief --owners --seasons --squatters --named=%t --from %d --seeds 1", r.Violation, named, r.Seed)
 	}
 }
 
 // With the tests above, these are all the ways to combine the four options, but for seasons alone.
 func TestSeedsWithOptionsCombined(t *testing.T) {
 	t.Parallel()
-	count, combinations := seedsOfACombination, []Options{
+	count, combinations := share(1, seedsOfACombination), []Options{
 		{Holds: true, Thief: true, Owners: true, Seasons: true},
 		{Holds: true, Thief: true, Owners: true},
 		{Holds: true, Thief: true, Seasons: true},
@@ -303,10 +305,10 @@ func TestSeedsWithOptionsCombined(t *testing.T) {
 		{Thief: true, Owners: true},
 	}
 	if light() {
-		count, combinations = 1, combinations[:1]
+		combinations = combinations[:1]
 	}
 	for i, opts := range combinations {
-		for _, r := range Sweep(uint64(1+i*count), count, opts).Failures {
+		for _, r := range Sweep(uint64(1+i*seedsOfACombination), count, opts).Failures {
 			t.Errorf("%s\nfor a trace: emberlab sim --holds=%t --thief=%t --owners=%t --seasons=%t --from %d --seeds 1",
 				r.Violation, opts.Holds, opts.Thief, opts.Owners, opts.Seasons, r.Seed)
 		}
@@ -316,11 +318,7 @@ func TestSeedsWithOptionsCombined(t *testing.T) {
 func TestSeedRepeatsItsRun(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
-	count := uint64(40)
-	if light() {
-		count = 3
-	}
-	for seed := range count {
+	for seed := range uint64(share(3, 40)) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			var first, second strings.Builder
