@@ -96,7 +96,7 @@ func OnForgotten(tell func(before time.Time)) Option {
 	return func(r *request) { r.onForgotten = tell }
 }
 
-// WithRows gives Entry.Row in the entries of Log and Results that have one.
+// WithRows gives Entry.Row in the entries of Log and Results.
 func WithRows() Option {
 	return func(r *request) { r.query.Set("rows", "true") }
 }

@@ -29,7 +29,7 @@ func (c *auditCmd) Run(ctx context.Context, h home) error {
 			[]string{fmt.Sprint(report.Commits), "commits at " + status.Replica},
 			[]string{fmt.Sprint(report.Executed), "executed again, and gave the recorded result"},
 			[]string{fmt.Sprint(report.Unreadable), "malformed or of a later release, and rightly changed nothing"},
-			[]string{fmt.Sprint(report.Earlier), "made by an earlier release; their effects were applied, and not decided again"},
+			[]string{fmt.Sprint(report.Earlier), "made by a release with other rules for them; their effects were applied, and not decided again"},
 			[]string{fmt.Sprint(report.Fitted), "not executed; the result is one that the write asked for"},
 			[]string{fmt.Sprint(report.Truncated), "truncated; only the order and the ids were checked"})
 		switch {

@@ -232,7 +232,7 @@ func rankOf(q *query) state.Rank {
 	return state.Rank{Distance: state.Distance(distance), ID: string(id)}
 }
 
-var rowsParam = param{name: "rows", schema: yes, doc: "give true for the effects of the commits that earlier releases made, or leave it out"}
+var rowsParam = param{name: "rows", schema: yes, doc: "give true for the effects of each commit, or leave it out"}
 
 func (rd *reader) listLog(c *call) (any, error)     { return rd.logPage(c, true) }
 func (rd *reader) listResults(c *call) (any, error) { return rd.logPage(c, false) }
@@ -255,7 +255,7 @@ func (rd *reader) logPage(c *call, bodies bool) (*client.LogPage, error) {
 	}
 	page := &client.LogPage{Entries: make([]client.Entry, len(records))}
 	for i := range records {
-		if page.Entries[i] = EntryOf(&records[i], bodies); rows && records[i].At == 0 {
+		if page.Entries[i] = EntryOf(&records[i], bodies); rows {
 			page.Entries[i].Row = opaque.EncodeToString([]byte(records[i].PublicRow()))
 		}
 	}

@@ -3,7 +3,7 @@
 // Replicas apply the results that the primary recorded and never run the rules on them, so a
 // primary with a fault or other rules would go unnoticed. An audit runs this program's rules
 // over the log from its start and compares, first each result and then the bookings that they leave.
-// The commits of earlier releases are not decided again: the log gives their effects, and those are applied.
+// A commit for which another release had other rules is not decided again: the log gives its effects, and those are applied.
 //
 // That takes every write, and only voters keep them. /v1/results doesn't say which resource was put
 // or which booking was amended or cancelled, so no state can be rebuilt across truncated writes.
@@ -31,7 +31,7 @@ type Report struct {
 	Executed uint64 `json:"executed"`
 	// Unreadable writes changed nothing, which is all that the rules allow such a write.
 	Unreadable uint64 `json:"unreadable"`
-	// Earlier commits were made by the rules of an earlier release. Their effects could be applied, and are taken as they are.
+	// Earlier commits were made by a release whose rules for them differ. Their effects could be applied, and are taken as they are.
 	Earlier uint64 `json:"earlier"`
 	// Fitted writes have results that they could have had in some state.
 	Fitted uint64 `json:"fitted"`
@@ -59,7 +59,9 @@ func Run(ctx context.Context, c *client.Client, upTo uint64, step func()) (Repor
 		if err != nil {
 			return report, err
 		}
-		if err := check.next(entry, &report); err != nil {
+		if err := check.next(entry, &report); errors.Is(err, errNoRow) {
+			return report, err
+		} else if err != nil {
 			report.Mismatch = fmt.Sprintf("commit %d, %s: %v", entry.Commit, entry.Result.ID, err)
 			break
 		}

@@ -1,10 +1,13 @@
 package audit
 
 import (
+	"encoding/base64"
 	"testing"
 	"time"
 
 	"emberline/client"
+	"emberline/internal/booking"
+	"emberline/internal/state"
 )
 
 // clash is a true log: two tenders, two bookings of the first, a copy of one of those, and a cancel.
@@ -127,5 +130,35 @@ func TestAnArchiveWithALaterDateMovesAnAmendsMoment(t *testing.T) {
 	}
 	if new(checker).fit(e) == nil {
 		t.Error("a need in open time has no slot, and that passes")
+	}
+}
+
+func TestACommitIsDecidedAgainOnlyByItsOwnRevisionOfTheRules(t *testing.T) {
+	for _, c := range []struct {
+		name     string
+		leave    string // release 0.3.1 takes a put that leaves the position for malformed
+		revision uint8
+		passes   bool
+	}{
+		{"a mended rule, at an earlier primary", "position", 0, true},
+		{"a mended rule, at a primary that has it", "position", booking.Revision, false},
+		{"a rule that is the same in both", "tags", 0, false},
+		{"a later primary", "tags", booking.Revision + 1, true},
+	} {
+		log, check, report := clash(), newChecker(), Report{Commits: 6}
+		recorded := state.Result{Outcome: state.Rejected, Cause: state.CauseMalformed, By: "desk", At: uint32(log[5].CommittedAt.Unix())}
+		if c.revision != 0 {
+			recorded.SetRevision(c.revision)
+		}
+		log[5].Write = &client.Write{ID: "a:2", PutResource: log[0].Write.PutResource, Leave: []string{c.leave}}
+		log[5].Result.Outcome, log[5].Result.Cause = client.Rejected, client.Malformed
+		log[5].Row = base64.RawURLEncoding.EncodeToString([]byte(recorded.Encode()))
+		var err error
+		for i := 0; i < len(log) && err == nil; i++ {
+			err = check.next(log[i], &report)
+		}
+		if (err == nil) != c.passes || c.passes && (report.Earlier != 1 || !report.Complete()) {
+			t.Errorf("%s: got %v and %+v", c.name, err, report)
+		}
 	}
 }

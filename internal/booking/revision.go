@@ -1,0 +1,18 @@
+package booking
+
+import "emberline/internal/state"
+
+// A release may mend a rule without a new level, since replicas only apply effects. The primaries of one log may then
+// differ in that rule, and an audit must know which of them has decided a write. So a committed result names the revision
+// of the rules wherever a mended rule had a say in it, and any other result is the same in every revision. Code that
+// decides otherwise than release 0.3.1 sets merge.revised. journal/rules-revision.md has the reasons.
+
+// Revision is that of this release's rules. Those of release 0.3.1 and before are revision 0.
+const Revision = 1
+
+// stamp completes the result of a write that has been judged.
+func (m *merge) stamp(r state.Reader, res *state.Result) {
+	if m.revised && !r.IsTentative() {
+		res.SetRevision(Revision)
+	}
+}
