@@ -87,6 +87,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [search-budget](search-budget.md): bounding one write's work, and remembering what conditions have answered.
 - [storage](storage.md): what goes on disk, and how we know that it is still there.
 - [old-folder](old-folder.md): how a replica notices that its data folder has gone back in time.
+- [copied-homes](copied-homes.md): how a voter notices that its whole home is a copy.
 - [replay](replay.md): running every tentative write again, or only those that a commit touched.
 - [precedents](precedents.md): deciding a waiting write again only if something that it read has changed.
 - [when-to-rebase](when-to-rebase.md): how often a long tail is worth running again.

@@ -105,6 +105,8 @@ func (files image) write(t *testing.T) (root string) {
 			mustDo(t, os.Mkdir(path, 0o700))
 		} else if mustDo(t, os.WriteFile(path, files[name], 0o600)); filepath.Base(name) == ballast {
 			mustDo(t, os.Truncate(path, ballastBytes))
+		} else if filepath.Base(name) == InstanceFile { // an image stands for the same disk, and not for a copy
+			mustDo(t, os.Truncate(path, 0))
 		}
 	}
 	return root

@@ -11,6 +11,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/node"
 	"emberline/internal/lab/link"
 	"emberline/internal/long"
 )
@@ -70,7 +71,7 @@ func TestTwoLostVotersOfFiveAreRemovedTogether(t *testing.T) {
 	l.expectCommittedOnce(stop()...)
 }
 
-// copyFolders copies a stopped replica's folders, and returns a function that puts them back.
+// copyFolders copies a stopped replica's folders, and returns a function that puts them back as unnoticeably as a disk's snapshot does.
 func (l *lab) copyFolders(folders ...string) (putBack func()) {
 	var copies []string
 	for _, folder := range folders {
@@ -81,6 +82,7 @@ func (l *lab) copyFolders(folders ...string) (putBack func()) {
 		for i, folder := range folders {
 			l.must(os.RemoveAll(folder))
 			l.must(os.CopyFS(folder, os.DirFS(copies[i])))
+			l.must(os.RemoveAll(filepath.Join(folder, node.InstanceFile)))
 			l.must(filepath.WalkDir(folder, func(path string, _ os.DirEntry, err error) error {
 				return errors.Join(err, os.Chmod(path, 0o700))
 			}))
