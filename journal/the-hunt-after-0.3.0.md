@@ -85,5 +85,5 @@ Three second readings have gone through the changed judges and tests, and [most 
 - A crew that books in a dark camp, changes the incident, and radios the request in under the new one gets two units. A lost book's handover or new incident never reaches the export of hours.
 - *Put it back in service* sends the position that its replica has, so from a dark camp it may undo a later move.
 - `retire` with another `--site` passes at a lagging laptop for which a hold waits.
-- By reading, `revoke replica NAME` at a replica that has met only the replacement's key revokes the replacement.
+- By reading, `revoke replica NAME` at a replica that has met only the replacement's key revokes the replacement. (Shown, and mended in 0.4.0: only the machine that gave a name out takes it for a key.)
 - `/v1/results` once differed between voters. It did not repeat.

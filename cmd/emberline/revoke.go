@@ -97,7 +97,7 @@ func tokensSoFar(name string) client.Revoke {
 }
 
 type revokeReplicaCmd struct {
-	Replica string `arg:"" help:"Its name, if the replica asked has met it, or else its key."`
+	Replica string `arg:"" help:"Its key, or its name if this machine enrolled it or it was a voter."`
 	Issued  bool   `env:"-" help:"Also every laptop and token that it has signed. Give this for a stolen server."`
 	revokeFlags
 }
@@ -112,7 +112,7 @@ func (c *revokeReplicaCmd) Run(ctx context.Context, h home) error {
 		if err != nil {
 			return err
 		}
-		if err := checkNotVoting(ctx, d, key.Key); err != nil {
+		if err := known.checkNotVoting(key.Key); err != nil {
 			return err
 		}
 		revokes := []client.Revoke{{Replica: key.Key, Issued: c.Issued, Note: key.Name}}
@@ -161,14 +161,13 @@ func (c *revokeReplicaCmd) firstToken(d *desk, key client.Key) []client.Revoke {
 }
 
 // checkNotVoting keeps to the order that works: a member of the commit group is not shut out.
-func checkNotVoting(ctx context.Context, d *desk, key string) error {
-	list, err := d.Voters(ctx)
-	for _, v := range list.Voters {
+func (t *targets) checkNotVoting(key string) error {
+	for _, v := range t.voters {
 		if v.Key == key && v.Standing != client.StandingWaiting && v.Standing != client.StandingRemoved {
 			return exitError{exitInvalid, fmt.Errorf("%s is in the commit group; first run `emberline voters remove %[1]s` at a voter", v.Name)}
 		}
 	}
-	return err
+	return nil
 }
 
 type revokeTokenCmd struct {

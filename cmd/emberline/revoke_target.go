@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"emberline/client"
+	"emberline/internal/enrol"
 	"emberline/internal/fold"
 	"emberline/internal/state"
 	"emberline/internal/trust"
@@ -21,8 +22,10 @@ type targets struct {
 	site    string       // the replica's own
 	sites   []string     // all that it has heard of
 	keys    []client.Key // without a key for a machine that it has only heard of
+	voters  []client.Voter
 	authors map[client.Author]bool
 	owners  []string
+	given   func(name string) (key trust.KeyID, again bool) // see enrol.Given
 }
 
 // authorCommitsMax is how far back a voter's log is read, so that a revocation never waits long. `revoke find` reads all of it.
@@ -45,6 +48,7 @@ func knownAt(ctx context.Context, d *desk, keyDir string) (*targets, error) {
 		return nil, err
 	}
 	t := &targets{site: status.Site, sites: []string{status.Site}, authors: map[client.Author]bool{}}
+	t.given = func(name string) (trust.KeyID, bool) { return enrol.Given(keyDir, name) }
 	issued, _ := os.ReadFile(filepath.Join(keyDir, issuedFile)) // most machines have none
 	for line := range strings.Lines(string(issued)) {
 		id, name, _ := strings.Cut(strings.TrimSpace(line), " ")
@@ -53,6 +57,17 @@ func knownAt(ctx context.Context, d *desk, keyDir string) (*targets, error) {
 	if t.keys, err = d.Keys(ctx); err != nil {
 		return nil, err
 	}
+	group, err := d.Voters(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, v := range group.Voters { // a voter that joined late has not met those that were lost before
+		if v.Key != "" && !slices.ContainsFunc(t.keys, func(k client.Key) bool { return k.Key == v.Key }) {
+			t.keys = slices.DeleteFunc(t.keys, func(k client.Key) bool { return k.Name == v.Name && k.Key == "" })
+			t.keys = append(t.keys, client.Key{Name: v.Name, Role: trust.Voter, Key: v.Key})
+		}
+	}
+	t.voters = group.Voters
 	census, err := d.Replicas(ctx)
 	if err != nil {
 		return nil, err
@@ -121,8 +136,22 @@ func (t *targets) key(wanted string, force bool) (client.Key, error) {
 		return client.Key{}, refuseTarget(exitNotFound, candidates, "this replica has never met %s; ask at its camp server, or give a key that `emberline revoke find %[1]s` lists", wanted)
 	case named[0].Name != wanted && named[0].Name != trust.NameAt(wanted, t.site):
 		return client.Key{}, refuseTarget(exitInvalid, candidates, "%s is no machine of this site; give its name in full", wanted)
+	case t.mayBeReplacement(named[0]):
+		return client.Key{}, refuseTarget(exitInvalid, candidates, "this machine can't rule out that %s has replaced another of that name; "+
+			"run the command on the server that enrolled the lost one, or give its key, which `emberline revoke find %[1]s` lists", wanted)
 	}
 	return named[0], nil
+}
+
+// mayBeReplacement is for the only key that the replica has met under a name. It need not have met the lost machine, so only
+// the one that gave the name out can tell. But a voter's replacement joins the commit group, and checkNotVoting spares it there.
+func (t *targets) mayBeReplacement(k client.Key) bool {
+	given, again := t.given(k.Name)
+	if given.String() == k.Key {
+		return again
+	}
+	waits := func(v client.Voter) bool { return v.Key == k.Key && v.Standing == client.StandingWaiting }
+	return k.Role != trust.Voter || slices.ContainsFunc(t.voters, waits)
 }
 
 func (t *targets) checkUnmetKey(key string, force bool) error {

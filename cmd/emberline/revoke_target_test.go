@@ -6,15 +6,26 @@ import (
 	"testing"
 
 	"emberline/client"
+	"emberline/internal/state"
+	"emberline/internal/trust"
 )
 
 func TestARevocationNeedsOneKnownTarget(t *testing.T) {
 	const valley, own, token, unmet = "00000000000000a1", "00000000000000a2", "00000000000000b1", "00000000000000a4"
+	const elsewhere, replacement, removed, waiting = "00000000000000a5", "00000000000000a6", "00000000000000a7", "00000000000000a8"
 	known := targets{
 		site:    "office",
 		keys:    []client.Key{{Name: "e41@valley", Key: valley}, {Name: "e41@ridge"}, {Name: "h7@office", Key: own}, {Name: "h8@valley", Key: "00000000000000a3"}},
 		authors: map[client.Author]bool{{Name: "dana", Token: token, Replica: unmet}: true, {Name: "h7"}: true},
 		owners:  []string{"phone@ridge"},
+	}
+	known.keys = append(known.keys, client.Key{Name: "h9@office", Key: elsewhere}, client.Key{Name: "plain", Key: "00000000000000a9"},
+		client.Key{Name: "h10@office", Key: replacement}, client.Key{Name: "server", Role: trust.Camp, Key: "00000000000000aa"},
+		client.Key{Name: "north", Role: trust.Voter, Key: removed}, client.Key{Name: "west", Role: trust.Voter, Key: waiting})
+	known.voters = []client.Voter{{Name: "west", Key: waiting, Standing: client.StandingWaiting}}
+	known.given = func(name string) (trust.KeyID, bool) {
+		key, _ := state.ParseKeyID(map[string]string{"e41@valley": valley, "h7@office": own, "h10@office": replacement}[name])
+		return key, name == "h10@office"
 	}
 	replica := func(name string) (string, error) { k, err := known.key(name, false); return k.Key, err }
 	holder := func(id string) (string, error) { return known.holderOf(id, false) }
@@ -26,6 +37,8 @@ func TestARevocationNeedsOneKnownTarget(t *testing.T) {
 		{replica, "e41@valley", valley, ""}, {replica, "h7", own, ""}, {replica, unmet, unmet, ""},
 		{replica, "e41", "", "e41@ridge, e41@valley with key"}, {replica, "h8", "", "h8@valley"},
 		{replica, "e41@ridge", "", "never met"}, {replica, "", "", "never met"}, {replica, token, "", "a token of dana"},
+		{replica, "h9", "", "can't rule out"}, {replica, "plain", "", "can't rule out"}, {replica, "server", "", "can't rule out"},
+		{replica, "h10", "", "can't rule out"}, {replica, "west", "", "can't rule out"}, {replica, "north", removed, ""}, {replica, elsewhere, elsewhere, ""},
 		{holder, token, "dana", ""}, {holder, valley, "", "a machine's key"}, {holder, unmet, "", "a machine's key"},
 		{holder, "00000000000000ff", "", "--force"}, {replica, "00000000000000ff", "", "--force"},
 		{name, "dana", "dana", ""}, {name, "e41@ridge", "e41@ridge", ""}, {name, "admin", "admin", ""},

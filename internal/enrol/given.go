@@ -9,25 +9,40 @@ import (
 	"emberline/internal/trust"
 )
 
-// givenDir has a file for each laptop's name that was given here, with its latest key. It lies beside the
+// givenDir has a file for each name that was given here, with its latest key. It lies beside the
 // inviter's own key, so that an empty or restored data folder frees no name.
 const givenDir = "enrolled"
 
-func (in *Inviter) givenPath(name string) string {
+// againSuffix marks an empty file beside that one, if an earlier machine has had the name.
+const againSuffix = ".again"
+
+func givenPath(dir, name string) string {
 	sum := sha256.Sum256([]byte(name)) // some file systems ignore case
-	return filepath.Join(in.Dir, givenDir, hex.EncodeToString(sum[:16]))
+	return filepath.Join(dir, givenDir, hex.EncodeToString(sum[:16]))
 }
 
-func (in *Inviter) noteGiven(h trust.Holder) error {
-	if h.Role != trust.Laptop {
-		return nil // every replica hears of the servers again
+// Given returns the latest key that was enrolled under a name by the identity in dir, or zero.
+// It also reports whether that machine took the name over from an earlier one.
+func Given(dir, name string) (key trust.KeyID, again bool) {
+	if data, _ := os.ReadFile(givenPath(dir, name)); len(data) == len(key) { // most names have no file
+		key = trust.KeyID(data)
 	}
-	key := h.KeyID()
-	return trust.WriteSecret(in.givenPath(h.Name), key[:])
+	_, err := os.Stat(givenPath(dir, name) + againSuffix)
+	return key, err == nil
+}
+
+func (in *Inviter) noteGiven(h trust.Holder, replaces bool) error {
+	path, key := givenPath(in.Dir, h.Name), h.KeyID()
+	if earlier, _ := Given(in.Dir, h.Name); replaces || earlier != (trust.KeyID{}) {
+		if err := trust.WriteSecret(path+againSuffix, nil); err != nil {
+			return err
+		}
+	}
+	return trust.WriteSecret(path, key[:])
 }
 
 // isTaken reports whether a replica that is not revoked has a name. Only the running replica can judge those given here.
 func (in *Inviter) isTaken(name string) bool {
-	key, _ := os.ReadFile(in.givenPath(name)) // most names have no file
-	return in.Live(name) || in.Revoked != nil && len(key) == len(trust.KeyID{}) && !in.Revoked(trust.KeyID(key))
+	key, _ := Given(in.Dir, name)
+	return in.Live(name) || in.Revoked != nil && key != (trust.KeyID{}) && !in.Revoked(key)
 }

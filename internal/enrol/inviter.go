@@ -193,7 +193,7 @@ func (in *Inviter) redeem(req *request) (welcome, error) {
 	if err != nil {
 		return welcome{}, err
 	}
-	if err := in.noteGiven(newcomer); err != nil {
+	if err := in.noteGiven(newcomer, inv.Replaces); err != nil {
 		return welcome{}, err
 	}
 	in.Enrolled(newcomer)

@@ -16,6 +16,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/trust"
 )
 
 // A computer is a home folder that is set up by the commands alone, as in the field. Of
@@ -157,4 +158,10 @@ func (c *computer) await(what string, holds func(client.Status) bool) {
 		}
 		return err
 	})
+}
+
+func (c *computer) key() string {
+	id, err := trust.LoadIdentity(filepath.Join(c.home, "identity"))
+	c.must(err)
+	return id.KeyID().String()
 }

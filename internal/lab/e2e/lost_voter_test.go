@@ -11,9 +11,9 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
-	"emberline/internal/node"
 	"emberline/internal/lab/link"
 	"emberline/internal/long"
+	"emberline/internal/node"
 )
 
 func TestLostVoterIsRemovedAfterAnotherRestarts(t *testing.T) {

@@ -87,7 +87,8 @@ func TestCutOffCampRevokesALaptop(t *testing.T) {
 
 	key := l.keyOf(stolen)
 	admin.expect("revoke replica nobody", 5, "never met")
-	admin.expect("revoke replica "+stolen, 0, "TENTATIVE  applied +replica "+key, "the tokens of "+stolen)
+	admin.expect("revoke replica "+stolen, 2, "can't rule out", key) // the lab has enrolled it, and not this server
+	admin.expect("revoke replica "+key, 0, "TENTATIVE  applied +replica "+key, "the tokens of "+stolen)
 	l.awaitTurnedAway(stolen)
 	for _, name := range []string{server, other} {
 		saved.awaitAdmitted(name, false)
@@ -375,9 +376,26 @@ func TestRevokingAnOldKeyAtTheOfficeSparesTheSuccessorsToken(t *testing.T) {
 		}
 		return nil
 	})
-	office.run("revoke", "replica", "e41@ridge", "--wait")
+	office.refuses("can't rule out", "revoke", "replica", "e41@ridge")
+	office.run("revoke", "replica", lost.key(), "--wait")
 	office.refuses("revoked", "list", "--token", lost.token())
 	office.run("list", "--token", later)
+}
+
+func TestRevokingByNameNeverHitsTheReplacement(t *testing.T) {
+	office := foundCluster(t)
+	office.commits(fleet()...)
+	camp := office.enrols("server", "--role", "camp", "--site", "ridge")
+	stolen := camp.enrols("e41")
+	stolen.commits(bookTender("e41:1"))
+	stolen.switchOff()
+	camp.switchOff()
+	replacement := office.enrols("e41", "--site", "ridge", "--replace") // so the office has met only this one
+	replacement.commits(bookTender("e41:2"))
+	office.refuses("nothing was revoked", "revoke", "replica", "e41@ridge")
+	office.refuses("nothing was revoked", "revoke", "replica", "e41@ridge", "--force")
+	office.run("revoke", "replica", stolen.key(), "--wait")
+	replacement.commits(bookTender("e41:3"))
 }
 
 func TestStolenCampServerTakesWhatItSigned(t *testing.T) {
