@@ -18,12 +18,14 @@ import (
 	"emberline/internal/knownbug"
 )
 
+var fromReplica = http.Header{client.ReleaseHeader: {"test"}}
+
 // A stub stands for the replicas a and b. It returns the body of a good answer, or nil if that is lost.
 type stub func(*http.Request) io.Reader
 
 func (s stub) RoundTrip(r *http.Request) (*http.Response, error) {
 	if body := s(r); body != nil {
-		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(body)}, nil
+		return &http.Response{StatusCode: http.StatusOK, Header: fromReplica, Body: io.NopCloser(body)}, nil
 	}
 	return nil, errors.New("the answer is lost")
 }
@@ -176,13 +178,12 @@ func TestOpenWaitsHoldUpNoWrite(t *testing.T) {
 }
 
 func TestAListSaysThatItLacksAClosedSeason(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	url := replica(t, func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set(client.ForgottenHeader, "2027-01-01T00:00:00Z")
 		io.WriteString(w, "{}")
-	}))
-	defer server.Close()
+	})
 	var before time.Time
-	list := client.New(client.Config{URLs: []string{server.URL}}).Bookings(t.Context(), client.Filter{}, client.OnForgotten(func(at time.Time) { before = at }))
+	list := client.New(client.Config{URLs: []string{url}}).Bookings(t.Context(), client.Filter{}, client.OnForgotten(func(at time.Time) { before = at }))
 	if _, err := client.Collect(list); err != nil || before.Year() != 2027 {
 		t.Errorf("it was told of %v: %v", before, err)
 	}
@@ -231,7 +232,7 @@ func (f *forgetful) RoundTrip(r *http.Request) (*http.Response, error) {
 		<-r.Context().Done()
 		return nil, r.Context().Err()
 	}
-	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("{}"))}, nil
+	return &http.Response{StatusCode: http.StatusOK, Header: fromReplica, Body: io.NopCloser(strings.NewReader("{}"))}, nil
 }
 
 func TestACallSpendsOnlyOneTryOnForgottenConnections(t *testing.T) {

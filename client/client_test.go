@@ -25,7 +25,10 @@ import (
 var cancel = client.Write{Cancel: &client.Cancel{Booking: "b:1"}}
 
 func replica(t *testing.T, h http.HandlerFunc) string {
-	server := httptest.NewServer(h)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(client.ReleaseHeader, "test")
+		h(w, r)
+	}))
 	t.Cleanup(server.Close)
 	return server.URL
 }

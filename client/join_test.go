@@ -19,6 +19,7 @@ func TestAJoinAtAReplicaThatHangsHoldsUpNoCallAtAnother(t *testing.T) {
 	defer hung.Close()
 	defer close(over)
 	well := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(ReleaseHeader, "test")
 		if r.URL.Path == joinPath {
 			io.WriteString(w, `{"session": "joined"}`)
 		} else {

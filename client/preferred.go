@@ -89,7 +89,7 @@ func (c *Client) serves(url, session string) bool {
 	}
 	req.Header.Set("Authorization", c.bearer)
 	req.Header.Set(SessionHeader, session)
-	resp, err := c.http.Do(req)
+	resp, err := c.do(req)
 	if err != nil {
 		return false
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptrace"
@@ -258,7 +259,7 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 	if len(sent) > 0 {
 		req.Header.Set(SessionHeader, joinTokens(sent))
 	}
-	resp, err := c.http.Do(req)
+	resp, err := c.do(req)
 	if err != nil {
 		return nil, err
 	}
@@ -285,6 +286,18 @@ func (c *Client) send(ctx context.Context, url string, r *request) (io.ReadClose
 		r.tokens = []string{token}
 	}
 	return nil, problem
+}
+
+// do fails for an answer that is not a replica's, as it does for silence: a proxy's 404 or a sign-in page's 200 says nothing about the request.
+// A replica sends both headers, of which a proxy may drop one. A proxy's 413 is taken at its word, since only a smaller request can pass it.
+func (c *Client) do(req *http.Request) (*http.Response, error) {
+	resp, err := c.http.Do(req)
+	if err != nil || resp.Header.Get(ReleaseHeader) != "" || resp.Header.Get(SessionHeader) != "" || resp.StatusCode == http.StatusRequestEntityTooLarge {
+		return resp, err
+	}
+	resp.Body.Close()
+	return nil, &url.Error{Op: req.Method, URL: req.URL.Redacted(),
+		Err: fmt.Errorf("no replica answered: status %d is not an Emberline answer, but perhaps a proxy's or a sign-in page's", resp.StatusCode)}
 }
 
 // to makes the request for one replica. A query that is too long for a URL goes as the body.

@@ -54,7 +54,7 @@ func (s *script) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, errors.New("the answer is lost")
 	}
 	answer := strings.NewReader(cmp.Or(string(x.Body), "{}"))
-	return &http.Response{StatusCode: x.Status, Header: http.Header{client.SessionHeader: {x.Token}}, Body: io.NopCloser(answer)}, nil
+	return &http.Response{StatusCode: x.Status, Header: http.Header{client.SessionHeader: {x.Token}, client.ReleaseHeader: {"test"}}, Body: io.NopCloser(answer)}, nil
 }
 
 // The libraries in other languages run the same file.

@@ -13,6 +13,7 @@ import (
 // auditOf audits a replica that has the log of clash, and shows these bookings.
 func auditOf(t *testing.T, bookings []client.Booking) Report {
 	replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(client.ReleaseHeader, "test")
 		var active client.BookingsPage
 		answers := map[string]any{"/v1/status": client.Status{}, "/v1/log": client.LogPage{Entries: clash()}, "/v1/bookings": &active}
 		for _, b := range bookings {

@@ -23,9 +23,25 @@ def scripted(answer, **config):
 
     def handle(request):
         seen.append(request)
-        return answer(request, seen.index(request) + 1)
+        response = answer(request, seen.index(request) + 1)
+        response.headers["Emberline-Release"] = "test"
+        return response
 
     return Client(["http://a", "http://b/"], "t", http=httpx.Client(transport=httpx.MockTransport(handle)), **config), seen
+
+
+def behind_gateway(status: int, header: str, attempts: int = 2) -> Client:
+    """Returns a client whose first address answers everything itself, with a body that could pass for a replica's."""
+
+    def handle(request: httpx.Request) -> httpx.Response:
+        if request.url.host == "gateway":
+            return httpx.Response(status, json={"id": "gateway"}, headers={header: "any"})
+        body = json.dumps({"id": "replica" + request.url.params.get("retry", "")})
+        if request.url.path == "/v1/events":
+            return httpx.Response(200, text=f"id: 1\nevent: committed\ndata: {body}\n\n", headers={SESSION: "s", "Content-Type": "text/event-stream"})
+        return httpx.Response(200, text=body, headers={SESSION: "s"})
+
+    return Client(["http://gateway", "http://replica"], "t", http=httpx.Client(transport=httpx.MockTransport(handle)), attempts=attempts)
 
 
 class ClientTest(unittest.TestCase):
@@ -302,3 +318,18 @@ class ClientTest(unittest.TestCase):
             for minutes in 0, 1, 1:
                 client.submit(CANCEL)
         self.assertEqual("".join(r.url.host for r in seen if r.method == "POST"), "abbbb")
+
+    def test_an_answer_that_is_not_a_replicas_is_no_answer(self) -> None:
+        for status in 200, 400, 401, 403, 404, 409, 410, 503, 507:
+            self.assertEqual(behind_gateway(status, "Server").submit(CANCEL)["id"], "replicatrue")
+            self.assertEqual(behind_gateway(status, "Server").booking("a:1")["id"], "replica")
+            self.assertEqual(next(behind_gateway(status, "Server").events()), ResultEvent("committed", "1", {"id": "replica"}))
+            with self.assertRaisesRegex(Failure, f"no answer: status {status}") as caught:
+                behind_gateway(status, "Server", attempts=1).submit(CANCEL)
+            self.assertEqual((caught.exception.problem, caught.exception.may_be_stored), (None, True))
+
+    def test_either_header_makes_a_refusal_and_so_does_a_proxys_limit(self) -> None:
+        for header, status in ("Emberline-Release", 404), (SESSION, 403), ("Server", 413):
+            with self.assertRaises(Failure) as caught:
+                behind_gateway(status, header).submit(CANCEL)
+            self.assertEqual((caught.exception.refused, caught.exception.may_be_stored), (True, False))

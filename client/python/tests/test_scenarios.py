@@ -20,7 +20,7 @@ class ScenarioTest(unittest.TestCase):
         exchange = self.exchanges[len(self.sent) - 1]
         if "status" not in exchange:
             raise httpx.ReadTimeout("the answer is lost")
-        return httpx.Response(exchange["status"], json=exchange.get("body", {}), headers={"Emberline-Session": exchange.get("token", "")})
+        return httpx.Response(exchange["status"], json=exchange.get("body", {}), headers={"Emberline-Session": exchange.get("token", ""), "Emberline-Release": "test"})
 
     def test_scenarios(self):
         for scenario in json.loads(next(path for path in PLACES if path.exists()).read_text())["scenarios"]:

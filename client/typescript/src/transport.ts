@@ -272,7 +272,7 @@ export class Transport {
       // The caller sees nothing of the answer, so the session stays as it is.
       const response = await fetch(this.#urlOf(0) + LOOK_PATH, { headers, signal: AbortSignal.timeout(LOOK_PATIENCE_MS) });
       await response.arrayBuffer();
-      if (response.status !== 200) return;
+      if (response.status !== 200 || isForeign(response)) return;
     } catch {
       return;
     }
@@ -306,6 +306,7 @@ export class Transport {
     });
     const url = `${this.#urlOf(replica)}${request.path}?${long ? "" : query}`;
     const response = await fetch(url, { method: body === undefined && !long ? "GET" : "POST", headers, body: long ? query : body, signal });
+    if (isForeign(response)) throw new Error(`status ${response.status} is not an Emberline answer, but perhaps a proxy's or a sign-in page's`);
 
     const problem = response.status === 200 ? undefined : await readProblem(response);
     // An answer that shows nothing and stores nothing doesn't replace the tokens. A replica of another cluster can't read them.
@@ -324,6 +325,14 @@ export class Transport {
 /** Returns how much of a call's wait its next request asks for. */
 function partOf({ query, timeoutMs }: Request): number | undefined {
   return query.wait && timeoutMs ? Math.min(timeoutMs, WAIT_PART_MS) : timeoutMs;
+}
+
+/**
+ * Whether an answer is not a replica's, and so says nothing about the request. A replica sends both headers, of which a proxy may drop one.
+ * A proxy's 413 is taken at its word, since only a smaller request can pass it.
+ */
+function isForeign({ headers, status }: Response): boolean {
+  return !headers.get("Emberline-Release") && !headers.get(SESSION_HEADER) && status !== 413;
 }
 
 /** Whether an attempt failed before it had a connection. Node says so, but a browser doesn't. */

@@ -9,7 +9,9 @@ function scripted(answer, config) {
   const seen = [];
   const fetch = async (url, { headers, body, signal }) => {
     seen.push({ url: new URL(url), headers: Object.fromEntries(headers), body: body?.startsWith("{") ? JSON.parse(body) : body, signal });
-    return answer(seen.at(-1), seen.length);
+    const response = await answer(seen.at(-1), seen.length);
+    response.headers.set("Emberline-Release", "test");
+    return response;
   };
   return { seen, client: new Client({ urls: ["http://a", "http://b/"], token: "t", fetch, ...config }) };
 }
@@ -285,4 +287,33 @@ test("a client returns to no replica that lacks its latest write", async (t) => 
   await new Promise((resume) => setTimeout(resume, 10));
   await client.submit(cancel);
   assert.equal(seen.filter((r) => r.body).map((r) => r.url.host).join(""), "abbbb");
+});
+
+/** A client whose first address answers everything itself, with a body that could pass for a replica's. */
+function behindGateway(status, header, urls = ["http://gateway", "http://replica"]) {
+  const fetch = async (target) => {
+    const url = new URL(target);
+    if (url.host === "gateway") return Response.json({ id: "gateway" }, { status, headers: { [header]: "any" } });
+    const body = JSON.stringify({ id: "replica" + (url.searchParams.get("retry") ?? "") });
+    return new Response(url.pathname === "/v1/events" ? `id: 1\nevent: committed\ndata: ${body}\n\n` : body, { headers: { "Emberline-Release": "test" } });
+  };
+  return new Client({ urls, token: "t", fetch, attempts: urls.length });
+}
+
+test("an answer that is not a replica's is no answer", async () => {
+  for (const status of [200, 400, 401, 403, 404, 409, 410, 503, 507]) {
+    assert.equal((await behindGateway(status, "Server").submit(cancel)).id, "replicatrue");
+    assert.equal((await behindGateway(status, "Server").booking("a:1")).id, "replica");
+    const events = behindGateway(status, "Server").events();
+    assert.equal((await events.next()).value.result.id, "replica");
+    await events.return();
+    const message = new RegExp(`no answer.*status ${status}`);
+    await assert.rejects(behindGateway(status, "Server", ["http://gateway"]).submit(cancel), { problem: undefined, mayBeStored: true, message });
+  }
+});
+
+test("either header makes a refusal, and so does a proxy's limit", async () => {
+  for (const [header, status] of [["Emberline-Release", 404], ["Emberline-Session", 403], ["Server", 413]]) {
+    await assert.rejects(behindGateway(status, header).submit(cancel), { refused: true, mayBeStored: false });
+  }
 });

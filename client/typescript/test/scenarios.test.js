@@ -17,7 +17,7 @@ for (const scenario of scenarios) {
       sent.push([url.host, `[${session}]`, ...(url.searchParams.has("retry") ? ["retry"] : []), ...writes].join(" "));
       const { status, token = "", body: answer = {} } = exchanges[sent.length - 1];
       if (!status) throw new Error("the answer is lost");
-      return Response.json(answer, { status, headers: { "Emberline-Session": token } });
+      return Response.json(answer, { status, headers: { "Emberline-Session": token, "Emberline-Release": "test" } });
     };
     const client = new Client({ urls: ["http://a", "http://b"], token: "t", session: scenario.session, fetch });
     for (const call of scenario.calls) {

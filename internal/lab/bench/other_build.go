@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 
+	"emberline/client"
 	"emberline/internal/release"
 )
 
@@ -27,5 +28,5 @@ func (t unjoined) RoundTrip(r *http.Request) (*http.Response, error) {
 		return t.Transport.RoundTrip(r)
 	}
 	answer := fmt.Sprintf(`{"session": %q}`, r.Clone(r.Context()).FormValue("tokens"))
-	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(answer))}, nil
+	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{client.ReleaseHeader: {"other"}}, Body: io.NopCloser(strings.NewReader(answer))}, nil
 }

@@ -12,6 +12,7 @@ import (
 func TestALongSessionReachesABuildThatCannotJoinIt(t *testing.T) {
 	session := strings.Repeat("token,", 2000) + "last"
 	replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(client.ReleaseHeader, "test")
 		if r.URL.Path != "/v1/writes/a" || r.Header.Get(client.SessionHeader) != session {
 			w.WriteHeader(http.StatusNotFound)
 		}

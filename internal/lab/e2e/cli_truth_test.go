@@ -51,6 +51,7 @@ func losingAnswersToWrites(w http.ResponseWriter, r *http.Request, replica http.
 }
 
 func withAFullDisk(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+	w.Header().Set(client.ReleaseHeader, "test")
 	http.Error(w, `{"detail": "the disk is full, and nothing was stored"}`, http.StatusInsufficientStorage)
 }
 

@@ -212,6 +212,8 @@ class Transport:
                 json=body,
                 timeout=self._patience + max(timeout or 0, silence),
             ) as response:
+                if is_foreign(response):
+                    raise Failure(f"no answer: status {response.status_code} is not an Emberline answer, but perhaps a proxy's or a sign-in page's")
                 problem = None if response.status_code == 200 else read_problem(response)
                 # An answer that shows nothing and stores nothing doesn't replace the tokens. A replica of another cluster can't read them.
                 refusals = (400, 401, 503) if body is None else (400, 401)
@@ -255,7 +257,8 @@ class Transport:
         tokens = self._session.tokens
         headers = {"Authorization": f"Bearer {self._token}", SESSION_HEADER: ",".join(tokens)}
         with suppress(httpx.HTTPError, RuntimeError):  # the latter if the client has been closed
-            if self._http.get(self._urls[0] + LOOK_PATH, headers=present(headers), timeout=LOOK_PATIENCE_S).status_code == 200:
+            response = self._http.get(self._urls[0] + LOOK_PATH, headers=present(headers), timeout=LOOK_PATIENCE_S)
+            if response.status_code == 200 and not is_foreign(response):
                 with self._lock:
                     if not self._calls and self._session.tokens == tokens:
                         self._failed += len(self._urls) - self._failed % len(self._urls)
@@ -270,6 +273,14 @@ def join_list(items: Iterable[str]) -> str:
 
 def present(fields: Mapping[str, Any]) -> dict[str, Any]:
     return {name: value for name, value in fields.items() if value not in (None, "") and value is not False}
+
+
+def is_foreign(response: httpx.Response) -> bool:
+    """Whether an answer is not a replica's, and so says nothing about the request.
+
+    A replica sends both headers, of which a proxy may drop one. A proxy's 413 is taken at its word, since only a smaller request can pass it.
+    """
+    return not response.headers.get("Emberline-Release") and not response.headers.get(SESSION_HEADER) and response.status_code != 413
 
 
 def read_problem(response: httpx.Response) -> Problem:
