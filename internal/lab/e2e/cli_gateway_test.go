@@ -16,14 +16,14 @@ func TestTheCommandLineOutlastsAProxysOwnAnswers(t *testing.T) {
 	u.expect("book T-14"+thatDay+"--id e41:1 --wait"+gone, 7, "status 404", "may")
 	u.expect("book T-14"+thatDay+"--id e41:1 --wait"+gone+" --url "+l.replica("voter-1").URL, 0, "booked T-14")
 
-	var back atomic.Bool
+	var streams atomic.Int32 // that have been asked for since the restart
 	first, restart := context.WithCancel(t.Context())
 	defer restart()
 	await := u.screen("watch" + l.through("voter-1", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
 		switch {
 		case first.Err() == nil:
 			replica.ServeHTTP(w, r.WithContext(first))
-		case back.Load():
+		case streams.Load() > 2 || r.URL.Path == "/v1/events" && streams.Add(1) > 2:
 			replica.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
@@ -31,8 +31,7 @@ func TestTheCommandLineOutlastsAProxysOwnAnswers(t *testing.T) {
 	}))
 	await("Watching")
 	restart()
-	await("status 404")
-	back.Store(true)
+	await("OUT OF TOUCH")
 	l.user("voter-1").expect("amend e41:1 T-22"+thatDay+"--wait", 0)
 	await("CHANGED  e41:1 .*T-22")
 }

@@ -316,7 +316,7 @@ func TestImportTellsOfAnEarlierRowThatIsRejectedAtCommit(t *testing.T) {
 	var batches atomic.Int32
 	u.expect("import fleet.csv --wait"+l.through("voter-1", func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
 		const tentative, final = `{"id": "a", "state": "tentative", "outcome": "applied"}`, `{"id": "a", "state": "committed", "outcome": "applied"}`
-		if r.Method == http.MethodGet {
+		if w.Header().Set(client.ReleaseHeader, "test"); r.Method == http.MethodGet {
 			fmt.Fprint(w, final)
 		} else if batches.Add(1) == 1 {
 			fmt.Fprintf(w, `{"results": [%s, %[1]s]}`, tentative)
@@ -356,6 +356,7 @@ func TestAListHasABookingThatMovesWhileItIsRead(t *testing.T) {
 					t.Error(err)
 				}
 			})
+			maps.Copy(w.Header(), answer.Header())
 			_, _ = answer.Body.WriteTo(w)
 		})
 	}
