@@ -100,6 +100,27 @@ func TestSnapshotsOfAllVotersNeverForgetASealedCommit(t *testing.T) {
 	}
 }
 
+func TestSnapshotsOfAllVotersWaitForTheLastCamp(t *testing.T) {
+	for _, sizes := range [][]int{{1}, {1, 1, 1}, {2, 1}} {
+		t.Run(fmt.Sprint(sizes), func(t *testing.T) {
+			t.Parallel()
+			c := newOffices(t, sizes, 4, 1)
+			c.quiesce()
+			old := snapshots(c.voters)
+			c.darken(c.servers[1:]...)
+			c.run(time.Second)
+			c.quiesce()
+			c.heal()
+			c.darken(c.servers[0]) // which alone has the later commits
+			putBack(old...)
+			clear(c.terms)
+			c.run(reconnectTime - time.Second)
+			c.voters[0].group.HearOf(bayou.CSN(len(c.commits)), "camp-1", 0)
+			c.mustNotCommit()
+		})
+	}
+}
+
 func TestCommitsOfASiteThatWasGivenUpStopNobody(t *testing.T) {
 	eachLayout(t, func(t *testing.T, c *cluster, _ []*voter) {
 		c.darken(c.servers[0])
