@@ -60,7 +60,7 @@ func askedBy(w *client.Write) (asked, note string) {
 	describe := func(verb string, needs []client.Need, owner string) {
 		words = []string{verb}
 		for _, n := range needs {
-			words = append(words, wantedBy(n), phrase.Window{Start: n.Start, End: n.End}.In(time.Local))
+			words = append(words, wantedBy(n, 1), phrase.Window{Start: n.Start, End: n.End}.In(time.Local))
 		}
 		if owner != "" {
 			words = append(words, "for", owner)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -34,8 +35,9 @@ func (f reachFlag) searchFor(ctx context.Context, d *desk, n client.Need) (clien
 }
 
 type unfilledCmd struct {
-	Kind string `env:"-" help:"Only the requests for this kind of unit."`
-	Most int    `env:"-" default:"50" help:"List no more than this many, or all with 0. Default: ${default}."`
+	Kind    string `env:"-" help:"Only the requests for this kind of unit."`
+	Most    int    `env:"-" default:"50" help:"List no more than this many, or all with 0. Default: ${default}."`
+	Doubles bool   `env:"-" help:"List only the requests that may have more than one unit."`
 	labelFlags
 	reachFlag
 	viewFlag
@@ -46,48 +48,80 @@ type unfilledCmd struct {
 func (*unfilledCmd) Help() string {
 	return `A request is listed if it was refused, lost or diverted, no active booking fills it, and its time is not over. FREE has the nearest units of the same kind and tags.
 
-"emberline fill REQUEST" books one, and "emberline cancel BOOKING" withdraws it.`
+"emberline fill REQUEST" books one, and "emberline cancel BOOKING" withdraws it.
+
+Below those come the doubles: bookings with one owner and number, at the same time. Cancel the one that is spare.`
 }
 
 func (c *unfilledCmd) Run(ctx context.Context, h home) error {
 	return c.at(h, func(d *desk) error {
-		requests, rows := []client.Unfilled{}, [][]string{{"REQUEST", "INCIDENT", "NEEDS", "WHEN", "FREE", "WHY", "STATE", "OWNER", "CREW", "BOOKING"}}
-		for u, err := range d.Unfilled(ctx, client.UnfilledFilter{Owner: c.Owner, Crew: c.Crew, Incident: c.Incident, Kind: c.Kind, Mine: c.Mine}, c.view()) {
-			if err != nil {
-				return err
-			} else if c.Most > 0 && len(requests) == c.Most {
-				fmt.Fprintf(os.Stderr, "Only the first %d are listed; --most 0 lists all.\n", c.Most)
-				break
-			}
-			requests = append(requests, u)
+		filter := client.UnfilledFilter{Owner: c.Owner, Crew: c.Crew, Incident: c.Incident, Kind: c.Kind, Mine: c.Mine}
+		if c.Doubles {
+			return c.listDoubles(ctx, d, filter)
 		}
-		for _, u := range requests {
-			why := strings.ReplaceAll(string(u.Cause), "_", " ")
-			if u.Urgent {
-				why = "URGENT, " + why
-			}
-			for i := 0; i < len(u.Needs) && !c.JSON; i++ {
-				n := u.Needs[i]
-				free, err := c.freeFor(ctx, d, n)
-				if err != nil {
-					return err
-				}
-				when := phrase.Window{Start: n.Start, End: n.End}.In(time.Local)
-				rows = append(rows, []string{u.Request, u.Incident, wantedBy(n), when, free, why, phrase.State(u.State), u.Owner, u.Crew, u.Booking})
-			}
+		if err := c.listRequests(ctx, d, filter); err != nil || c.JSON {
+			return err
 		}
-		if len(requests) == 0 {
-			rows = [][]string{{"No unfilled requests."}}
-		}
-		return c.print(d, requests, rows...)
+		return c.listDoubles(ctx, d, filter)
 	})
 }
 
-func wantedBy(n client.Need) string {
-	if n.Resource == "" {
-		return "any " + n.Else[0].Kind
+func (c *unfilledCmd) listRequests(ctx context.Context, d *desk, filter client.UnfilledFilter) error {
+	requests, rows := []client.Unfilled{}, [][]string{{"REQUEST", "INCIDENT", "NEEDS", "WHEN", "FREE", "WHY", "STATE", "OWNER", "CREW", "BOOKING"}}
+	for u, err := range d.Unfilled(ctx, filter, c.view()) {
+		if err != nil {
+			return err
+		} else if c.Most > 0 && len(requests) == c.Most {
+			fmt.Fprintf(os.Stderr, "Only the first %d are listed; --most 0 lists all.\n", c.Most)
+			break
+		}
+		requests = append(requests, u)
 	}
-	return n.Resource
+	for _, u := range requests {
+		for needs := u.Needs; len(needs) > 0 && !c.JSON; {
+			n, count := needs[0], 1
+			for count < len(needs) && reflect.DeepEqual(needs[count], n) {
+				count++
+			}
+			free, err := c.freeFor(ctx, d, n)
+			if needs = needs[count:]; err != nil {
+				return err
+			}
+			when := phrase.Window{Start: n.Start, End: n.End}.In(time.Local)
+			rows = append(rows, []string{u.Request, u.Incident, wantedBy(n, count), when, free, whyUnfilled(u, count), phrase.State(u.State), u.Owner, u.Crew, u.Booking})
+		}
+	}
+	if len(requests) == 0 {
+		rows = [][]string{{"No unfilled requests."}}
+	}
+	return c.print(d, requests, rows...)
+}
+
+func wantedBy(n client.Need, count int) string {
+	wanted := n.Resource
+	if wanted == "" {
+		if wanted = "any " + n.Else[0].Kind; len(n.Else[0].Tags) > 0 {
+			wanted += " (" + strings.Join(n.Else[0].Tags, ", ") + ")"
+		}
+	}
+	if count > 1 {
+		return fmt.Sprintf("%d x %s", count, wanted)
+	}
+	return wanted
+}
+
+func whyUnfilled(u client.Unfilled, count int) string {
+	why := strings.ReplaceAll(string(u.Cause), "_", " ")
+	if u.Cause == "none_nearby" && count > 1 {
+		why = "too few nearby"
+	}
+	if u.Urgent {
+		why = "URGENT, " + why
+	}
+	if len(u.MayBeFilledBy) > 0 {
+		why += "; " + mayBeFilled(u)
+	}
+	return why
 }
 
 // stillToCome returns the rest of a need that has begun.
@@ -149,6 +183,9 @@ func (c *fillCmd) book(ctx context.Context, d *desk) (*client.Book, error) {
 		return nil, err
 	} else if len(c.Resources) > 0 && len(c.Resources) != len(u.Needs) {
 		return nil, invalidIf(fmt.Errorf("give a unit for each of the %d needs of %s, or none", len(u.Needs), u.Request))
+	}
+	if len(u.MayBeFilledBy) > 0 {
+		fmt.Fprintf(os.Stderr, "%s %s. Cancel one of the two if the crew needs only one unit.\n", phrase.Plain(u.Request), phrase.Plain(mayBeFilled(u)))
 	}
 	book := &client.Book{Request: u.Request, Incident: u.Incident, Crew: u.Crew, Note: c.Note, Divert: c.Divert}
 	if c.Urgent = c.Urgent || u.Urgent; u.Owner != client.NameIn(d.file.Bearer) {

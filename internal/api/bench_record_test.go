@@ -4,6 +4,8 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -67,4 +69,35 @@ func BenchmarkDispatchLists(b *testing.B) {
 			b.ReportMetric(float64(first.Milliseconds()), "first-ms")
 		})
 	}
+	for n := 0; n < fleet; n += 20 {
+		broken := put(fmt.Sprint("T-", n), 44)
+		broken.PutResource.InService = false
+		must(s.Submit(ctx, broken, final))
+	}
+	for _, readers := range []int{0, 1, 16} {
+		b.Run(fmt.Sprint("a write beside ", readers, " readers of all changes"), func(b *testing.B) { writeBesideReaders(b, s, readers) })
+	}
+}
+
+func writeBesideReaders(b *testing.B, s *site, readers int) {
+	var reading sync.WaitGroup
+	var lists atomic.Int64
+	var done atomic.Bool
+	for range readers {
+		reading.Go(func() {
+			for ; !done.Load(); lists.Add(1) {
+				s.raw("GET /v1/changes", "").want(b, 200, "")
+			}
+		})
+	}
+	var slowest time.Duration
+	for b.Loop() {
+		began := time.Now()
+		must(s.Submit(b.Context(), put("spare", 44), client.WaitCommitted(time.Minute)))
+		slowest = max(slowest, time.Since(began))
+	}
+	b.ReportMetric(float64(slowest.Milliseconds()), "slowest-ms")
+	b.ReportMetric(float64(lists.Load())/b.Elapsed().Seconds(), "lists/s")
+	done.Store(true)
+	reading.Wait()
 }

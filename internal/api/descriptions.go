@@ -21,7 +21,8 @@ var descriptions = map[string]string{
 	"GET /v1/bookings/{id}/history": "The entries are as in `/v1/log`. They include rejected writes, the book that diverted it and plans with a step about it, " +
 		"but not acknowledgements or later copies of a write. Any other replica than a voter answers 410.",
 	"GET /v1/unfilled": "The requests that were refused, lost or diverted, that no active booking fills, and whose time is not over by this replica's clock. " +
-		"Each is listed once, however many books it has had. `kind` goes by the first choice of each need.",
+		"Each is listed once, however many books it has had. `kind` goes by the first choice of each need. " +
+		"The first page also has the `doubles`: active bookings with one owner and number, and overlapping time to come.",
 	"GET /v1/log": "The committed log. Only voters serve it.",
 	"GET /v1/results": "The log without the writes and what their replicas added to them. Every replica serves it. " +
 		"Only an archive truncates it, and never at a voter.",

@@ -150,8 +150,10 @@ func (f *namedFeed) sendResult(out *stream, id string) error {
 
 // read returns the named bookings that differ from what was sent, and lets the watch look.
 func (f *namedFeed) read() (changed []client.Booking, err error) {
-	f.watcher.turn.Lock()
-	defer f.watcher.turn.Unlock()
+	if f.owner != nil || !f.watch.changes { // a list of many owners' changes may be long, and the pollBudget spaces those out
+		f.watcher.turn.Lock()
+		defer f.watcher.turn.Unlock()
+	}
 	err = f.node.Read(noWait, &f.session, f.view, func(view state.Reader) {
 		began, now := time.Now(), f.reads.now()
 		for _, id := range f.bookings {

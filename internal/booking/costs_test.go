@@ -48,7 +48,7 @@ func TestTheTriesOfOneRequestAreReadOnce(t *testing.T) {
 	}
 }
 
-func TestAListOfOneKindStopsWhenItsWorkIsDone(t *testing.T) {
+func TestAListOfOneKindReportsTheWorkOfOddNames(t *testing.T) {
 	f, unknown := newFire(t), strings.Repeat("\ufdfa", 42)
 	odd := wants("A60-120").with(func(r *Request) {
 		r.Needs = slices.Repeat([]Need{{Resource: unknown, Window: r.Needs[0].Window}}, NeedsMax)
@@ -59,7 +59,8 @@ func TestAListOfOneKindStopsWhenItsWorkIsDone(t *testing.T) {
 	f.do("b:1", wants("A200-300"), "booked A200-300")
 	f.do("b:2", wants("A200-300"), "rejected held")
 	tenders := state.UnfilledFilter{Kind: "tender"}
-	page, next := f.Unfilled(tenders, f.now, state.Cursor{}, 10)
-	equal(t, "the first call stops early", len(page) == 0 && next != nil, true)
+	total, most := 0, 0
+	f.SetMeter(func(work int) { total, most = total+work, max(most, work) })
 	equal(t, "the list", unfilledIn(f.Tables, tenders, f.now, 10), []string{"b:2 ana A200-300 held"})
+	equal(t, "its reader can make way all along", total > 1_500_000 && most < 10_000, true)
 }

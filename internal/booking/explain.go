@@ -246,7 +246,9 @@ func explainNeed(r state.Reader, id string, req *Request, res *state.Result) str
 	case state.CauseTooCostly:
 		reason = "a search ran out of work before it had tried every resource (use a smaller radius or a simpler condition)"
 	default:
-		reason = "the first search found nothing free"
+		if reason = "the first search found nothing free"; len(need.Else) > 0 && need.Else[0].Kind != "" && !r.HasKind(need.Else[0].Kind) {
+			reason = fmt.Sprintf("the fleet has no unit of the kind %q in service", need.Else[0].Kind)
+		}
 	}
 	if res.Outcome == state.Rejected && len(need.Else) > 0 {
 		reason += ", and no fallback worked"

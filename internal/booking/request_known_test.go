@@ -8,14 +8,16 @@ import (
 )
 
 // Nothing tells a book that was made before a request moved from a new request under its old number.
-func TestALateRefusalFollowsItsRequest(t *testing.T) {
+func TestALateRefusalNamesTheBookingThatHasItsNumber(t *testing.T) {
 	f := newFire(t)
 	camp := f.leave("camp")
 	camp.send("a:1", wants("X60-120").numbered("E-7"), "rejected unknown_resource")
 	f.do("hq:1", wants("A60-120").numbered("E-7").byDispatchFor(ana), "booked A60-120")
 	f.do("hq:2", correcting("hq:1", "Pine"), "booked A60-120")
 	camp.returns("rejected unknown_resource")
-	knownbug.Stands(t, "request-2", symptomIf(unfilledIn(f.Tables, state.UnfilledFilter{}, 0, 9) != nil, "a request that has its unit is listed"))
+	listed, _ := f.Unfilled(state.UnfilledFilter{}, f.now, state.Cursor{}, 9)
+	equal(t, "the requests", len(listed), 1)
+	equal(t, "what may have filled it", f.Doubles("", f.now).MayFill(&listed[0]), []string{"hq:1"})
 }
 
 // To keep those hours in a cancelled booking would shut out a later amend, which can still revive a lost one.

@@ -8,15 +8,16 @@ import (
 	"emberline/internal/booking"
 	"emberline/internal/replica"
 	"emberline/internal/session"
+	"emberline/internal/state"
 )
 
 // History returns the first writes after a commit that made, changed or tried to change a booking.
 // One whose body has been truncated has only its result.
 func (n *Node) History(ctx context.Context, s *session.Session, id string, after bayou.CSN, limit int) (records []replica.Record, err error) {
 	var commits []uint64
-	err = n.whenCaughtUp(ctx, func(sv *replica.Service) (err error) {
-		commits, err = sv.HistoryOf(s, id)
-		return err
+	err = n.read(ctx, func(sv *replica.Service) (state.Reader, func(state.Reader), error) {
+		view, err := sv.ViewWithHistory(s, id)
+		return view, func(view state.Reader) { commits = view.History(id) }, err
 	})
 	for _, c := range commits {
 		if err != nil || bayou.CSN(c) <= after || len(records) == limit {

@@ -17,19 +17,21 @@ func (n *Node) whenCaughtUp(ctx context.Context, read replica.Call) error {
 }
 
 // Read calls read with a view that honours the session, waiting for one until ctx ends.
-// It runs under the node's lock, so it must be short and keep nothing of the state.
+// It runs under the node's lock, so it must keep nothing of the state, and be short but for the lists that it asks for.
+// If one of those is long, read is cut short there and called again; see longread.go.
 func (n *Node) Read(ctx context.Context, s *session.Session, view replica.View, read func(state.Reader)) error {
 	return n.ReadForMarks(ctx, s, view, func(r state.Reader, _ bayou.Stream) { read(r) })
 }
 
 // ReadForMarks is Read that also gives the stream which a mark must name; see replica.Service.OwnStream.
 func (n *Node) ReadForMarks(ctx context.Context, s *session.Session, view replica.View, read func(state.Reader, bayou.Stream)) error {
-	return n.whenCaughtUp(ctx, func(sv *replica.Service) error {
-		state, err := sv.Read(s, view)
-		if err == nil {
-			read(state, sv.OwnStream(view))
+	return n.read(ctx, func(sv *replica.Service) (state.Reader, func(state.Reader), error) {
+		r, err := sv.Read(s, view)
+		if err != nil {
+			return nil, nil, err
 		}
-		return err
+		own := sv.OwnStream(view)
+		return r, func(r state.Reader) { read(r, own) }, nil
 	})
 }
 

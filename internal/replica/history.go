@@ -4,13 +4,14 @@ import (
 	"errors"
 
 	"emberline/internal/session"
+	"emberline/internal/state"
 )
 
 // ErrNoHistory is the answer of a replica that doesn't keep the bodies of writes.
 var ErrNoHistory = errors.New("only a voter keeps the history of a booking")
 
-// HistoryOf returns the commits that name a booking, or a book that was rejected.
-func (sv *Service) HistoryOf(s *session.Session, id string) ([]uint64, error) {
+// ViewWithHistory returns a view that has the history of a booking, or of a book that was rejected.
+func (sv *Service) ViewWithHistory(s *session.Session, id string) (state.Reader, error) {
 	if !sv.isVoter() {
 		return nil, ErrNoHistory
 	}
@@ -20,5 +21,5 @@ func (sv *Service) HistoryOf(s *session.Session, id string) ([]uint64, error) {
 	} else if _, known := view.Row(id); !known {
 		return nil, ErrUnknown
 	}
-	return view.History(id), nil
+	return view, nil
 }

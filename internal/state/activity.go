@@ -90,6 +90,7 @@ func (v *view) concerned(x *labelIndex, now, before map[downtime]outage) map[int
 				continue
 			}
 			for _, c := range v.rows.appendClaims(nil, d.resourceNumber, d.Window, math.MaxInt) {
+				v.spend(1)
 				groups[x.groupOf(v.rows.holder(c.booking).owner).number] = true
 			}
 		}

@@ -66,6 +66,7 @@ func (s *bookingSearch) byCalendars(budget int) bool {
 	for n := resourceNumber(0); int(n) < len(s.fleet.members) && budget >= 0; n++ {
 		for w, batch := rest, 2; s.counts(n) && w.Start < w.End && budget >= 0; batch = min(2*batch, 256) {
 			claims = s.rows.appendClaims(claims[:0], n, w, batch)
+			s.spend(1 + len(claims))
 			for _, c := range claims {
 				if s.Steady || s.list.wants(uint64(c.Start)) {
 					s.considerClaim(n, c)
@@ -106,6 +107,7 @@ func (s *bookingSearch) among(holders iter.Seq2[key, record]) {
 			s.list.add(s.rank(k, r, only.start), k)
 			continue
 		}
+		s.spend(workPerRow)
 		if first, ok := s.firstInWindow(k, r); ok {
 			s.list.add(s.rank(k, r, first.Start), k)
 		}

@@ -157,28 +157,26 @@ func (v *view) eachStranded(owners selection, within Window, f func(k key, r rec
 		return
 	}
 	var claims []claim
-	var grants []grant
-	var order []uint64 // a key, then the index of its grant
+	one, seen := make([]grant, 1), map[key]bool{}
 	for n, w := range v.downtimes() {
 		claims = v.rows.appendClaims(claims[:0], n, w, math.MaxInt)
 		for _, c := range claims {
-			if c.Overlaps(within) {
-				order, grants = append(order, uint64(c.booking)<<32|uint64(len(grants))), append(grants, grant{Window: c.Window, resource: n})
+			if v.spend(workPerRow); !c.Overlaps(within) {
+				continue
 			}
+			// A booking is met more than once if it has several slots, or its slot is in several downtimes.
+			r, m := v.rows.record(c.booking), v.fleet.members[n]
+			if !owners.has(r.owner) || seen[c.booking] {
+				continue
+			} else if r.is(several) || len(m.windows) > 0 {
+				seen[c.booking] = true
+			}
+			slots := append(one[:0], grant{Window: c.Window, resource: n})
+			if r.is(several) {
+				slots = v.slotsOf(c.booking, r)
+			}
+			f(c.booking, r, spanOf(slots), slots)
 		}
-	}
-	slices.Sort(order) // records are several times quicker to read in the order of their keys
-	for i, item := range order {
-		k := key(item >> 32)
-		r := v.rows.record(k)
-		if i > 0 && key(order[i-1]>>32) == k || !owners.has(r.owner) {
-			continue
-		}
-		slots := grants[uint32(item):][:1]
-		if r.is(several) {
-			slots = v.slotsOf(k, r)
-		}
-		f(k, r, spanOf(slots), slots)
 	}
 }
 
@@ -195,15 +193,16 @@ func (v *view) postingsIn(s selection) iter.Seq[posting] {
 	if len(s) == 0 {
 		return v.postings
 	}
-	keys := slices.Collect(s[0].notices.all)
+	own, unlabelled := s[0].notices.clone(), new(sparseKeys)
 	if s[0].kind != byOwner && v.Base() != 0 { // see mayMatch
-		keys = slices.AppendSeq(keys, s[0].find("").notices.all)
-		slices.Sort(keys)
+		unlabelled = s[0].find("").notices.clone()
 	}
 	return func(yield func(posting) bool) {
-		for _, k := range slices.Compact(keys) {
-			if !yield(v.rows.posting(k)) {
-				return
+		for _, keys := range [...]*sparseKeys{own, unlabelled} {
+			for k := range keys.all {
+				if v.spend(workPerRow); (keys == own || !own.has(k)) && !yield(v.rows.posting(k)) {
+					return
+				}
 			}
 		}
 	}

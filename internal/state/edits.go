@@ -86,12 +86,14 @@ func (t *Tables) editIndex(more int) *editIndex {
 	if !t.edits.agrees(x.batches) {
 		*x = editIndex{}
 	}
-	for n := len(x.batches); n < len(t.edits.batches) && more > 0; n, more = n+1, more-1 {
+	for ; len(x.batches) < len(t.edits.batches) && more > 0; more-- {
+		n := len(x.batches)
 		x.batches, x.filters = append(x.batches, t.edits.batches[n]), append(x.filters, [128]uint64{})
 		for in := ReadRow(t.ledger.Shelf.Get(x.batches[n])); in.Rest() != ""; in.word() {
 			word, bits := editProbe(key(in.word()))
 			x.filters[n][word] |= bits
 		}
+		t.spend(workPerBatch / 32)
 	}
 	return x
 }

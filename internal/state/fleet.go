@@ -146,11 +146,15 @@ func (f *fleet) followMove(n resourceNumber) {
 	f.left, f.hasLeft[n] = f.left[:len(f.left)-1], 0
 }
 
-func (f *fleet) add(m *member) {
+func (f *fleet) ownIDs() {
 	if !f.ownsIDs {
 		f.numbers, f.spellings, f.byID, f.ownsIDs = f.numbers.clone(), maps.Clone(f.spellings), slices.Clone(f.byID), true
 		f.idHashes = slices.Clone(f.idHashes)
 	}
+}
+
+func (f *fleet) add(m *member) {
+	f.ownIDs()
 	n := resourceNumber(len(f.members))
 	rank, _ := f.rank(m.ID)
 	f.byID = slices.Insert(f.byID, rank, n)

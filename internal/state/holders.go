@@ -62,6 +62,7 @@ func (t *Tables) ownHolders(orders func() (from, to uint32)) iter.Seq2[key, reco
 			if !t.ledger.chunks[n/pagesPerChunk].mayHave(from, to) {
 				continue
 			}
+			t.spend(workPerPage)
 			for keys := t.ledger.keysWith(n, active, active); keys != 0; keys &= keys - 1 {
 				k := key(n*pageSize + bits.TrailingZeros32(keys))
 				if r := t.ledger.get(k); (r.order-from <= to-from || r.order == 0) && !yield(k, r) {
@@ -89,7 +90,7 @@ func (c *chunk) noteOrder(r *record) {
 func (t *Tables) ownPostings() iter.Seq[posting] {
 	return func(yield func(posting) bool) {
 		for k := range t.ledger.noticed {
-			if !yield(t.posting(k)) {
+			if t.spend(workPerRow); !yield(t.posting(k)) {
 				return
 			}
 		}
@@ -99,6 +100,7 @@ func (t *Tables) ownPostings() iter.Seq[posting] {
 func (t *Tables) ownSlots() iter.Seq2[resourceNumber, Window] {
 	return func(yield func(resourceNumber, Window) bool) {
 		for n := range t.calendars {
+			t.spend(len(t.calendars[n].leaves) * workPerPage)
 			for c := range t.calendars[n].during(Window{End: MinuteMax}) {
 				if !yield(resourceNumber(n), c.Window) {
 					return

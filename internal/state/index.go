@@ -86,13 +86,25 @@ func (s *sparseKeys) add(k key) {
 	i := len(s.pages) - 1
 	if i < 0 || s.pages[i].number != number {
 		var found bool
-		if i, found = slices.BinarySearchFunc(s.pages, number, func(p keyPage, n uint32) int { return cmp.Compare(p.number, n) }); !found {
+		if i, found = s.find(number); !found {
 			s.pages = slices.Insert(s.pages, i, keyPage{number: number})
 		}
 	}
 	if p := &s.pages[i]; p.keys&bit == 0 {
 		p.keys, s.count = p.keys|bit, s.count+1
 	}
+}
+
+// clone is for a list that makes way for writes, which add to the set.
+func (s *sparseKeys) clone() *sparseKeys { return &sparseKeys{slices.Clone(s.pages), s.count} }
+
+func (s *sparseKeys) find(number uint32) (int, bool) {
+	return slices.BinarySearchFunc(s.pages, number, func(p keyPage, n uint32) int { return cmp.Compare(p.number, n) })
+}
+
+func (s *sparseKeys) has(k key) bool {
+	i, found := s.find(uint32(k / pageSize))
+	return found && s.pages[i].keys>>(k%pageSize)&1 != 0
 }
 
 func (s *sparseKeys) all(yield func(key) bool) {
@@ -185,17 +197,28 @@ func (v *view) completeIndex() {
 	if v.indexed.lengths == whole.lengths {
 		lacking.lengths = nil
 	}
-	lacking.addRows(v.rows)
 	switch rows := v.rows.(type) {
 	case *Overlay:
 		rows.base.completeIndex()
-		rows.unindexed = rows.undo.len()
+		lacking.addRows(rows)
+		rows.indexed, rows.unindexed = whole, rows.undo.len()
 	case *Tables:
-		if x := lacking.labels[byOwner]; x != nil { // any owner's rows may differ from those of an older fork
-			rows.changedAt = slices.Repeat([]uint64{rows.head}, x.groups())
+		lacking.addRows(rows)
+		if rows.noteIndexed(whole); rows.source.tables != nil {
+			rows.source.tables.noteIndexed(rows.source.begun)
 		}
 	}
-	v.indexed = whole
+}
+
+// noteIndexed records that some parts of the index have all the rows of the tables.
+func (t *Tables) noteIndexed(parts listIndex) {
+	if x := parts.labels[byOwner]; x != nil && t.indexed.labels[byOwner] == nil { // any owner's rows may differ from those of an older fork
+		t.changedAt = slices.Repeat([]uint64{t.head}, x.groups())
+	}
+	for kind, x := range parts.labels {
+		t.indexed.labels[kind] = cmp.Or(x, t.indexed.labels[kind])
+	}
+	t.indexed.lengths = cmp.Or(parts.lengths, t.indexed.lengths)
 }
 
 func (x *listIndex) addRows(rows listRows) {
@@ -251,7 +274,8 @@ func (s selection) has(o owner) bool {
 // holdersIn yields the active bookings of a selection that is not empty, in the order of their keys.
 func (v *view) holdersIn(s selection) iter.Seq2[key, record] {
 	return func(yield func(key, record) bool) {
-		for k := range s[0].bookings.all {
+		for k := range s[0].bookings.clone().all {
+			v.spend(1)
 			if r := v.rows.holder(k); r.is(active) && s.has(r.owner) && !yield(k, r) {
 				return
 			}

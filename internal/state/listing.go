@@ -50,10 +50,15 @@ func (s *shortlist[T]) add(rank uint64, item T) {
 		return
 	}
 	if s.items = append(s.items, ranked[T]{Cursor{Rank: rank}, item}); len(s.items) >= s.room {
-		s.trim()
+		if s.trim(); len(s.items) > s.limit+tiesMax {
+			s.breakTies()
+		}
 		s.room = 2 * len(s.items)
 	}
 }
+
+// tiesMax is how many items may be kept only because their ties are not known yet.
+const tiesMax = 1024
 
 // trim keeps the first items by rank, and all that tie with the last of those.
 func (s *shortlist[T]) trim() {
@@ -64,13 +69,21 @@ func (s *shortlist[T]) trim() {
 	}
 }
 
+// breakTies puts the items in order, and keeps only the first.
+func (s *shortlist[T]) breakTies() {
+	for i := range s.items {
+		if s.items[i].Tie == "" {
+			s.items[i].Tie = s.tie(s.items[i].item)
+		}
+	}
+	slices.SortFunc(s.items, func(a, b ranked[T]) int { return cmp.Or(cmp.Compare(a.Rank, b.Rank), strings.Compare(a.Tie, b.Tie)) })
+	s.items = s.items[:min(len(s.items), s.limit)]
+}
+
 // page returns the items in order, and the cursor of the last if the list goes on.
 func (s *shortlist[T]) page() (items []T, next *Cursor) {
 	s.trim()
-	for i := range s.items {
-		s.items[i].Tie = s.tie(s.items[i].item)
-	}
-	slices.SortFunc(s.items, func(a, b ranked[T]) int { return cmp.Or(cmp.Compare(a.Rank, b.Rank), strings.Compare(a.Tie, b.Tie)) })
+	s.breakTies()
 	if len(s.items) >= s.limit {
 		s.items = s.items[:s.limit-1]
 		next = &s.items[len(s.items)-1].Cursor

@@ -54,8 +54,10 @@ func (t *namedRows[T]) all() (rows []*T) {
 	return rows
 }
 
-func (t *namedRows[T]) clone() namedRows[T] {
-	return namedRows[T]{own: maps.Clone(t.own), count: t.count}
+func (t *namedRows[T]) clone() namedRows[T] { return t.cloneOver(nil) }
+
+func (t *namedRows[T]) cloneOver(below *namedRows[T]) namedRows[T] {
+	return namedRows[T]{own: maps.Clone(t.own), below: below, count: t.count}
 }
 
 func (t *namedRows[T]) overlay() namedRows[T] { return namedRows[T]{below: t, count: t.count} }

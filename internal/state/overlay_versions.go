@@ -1,5 +1,10 @@
 package state
 
+import (
+	"maps"
+	"slices"
+)
+
 // A version is a record and its slots as an overlay has them. It hides the record in the tables, and any
 // claims that the booking has there.
 type version struct {
@@ -77,6 +82,15 @@ func (t *versionTable) add(k key) int32 {
 func (t *versionTable) all(yield func(*version) bool) {
 	for n := int32(1); n <= t.len && yield(t.at(n)); n++ {
 	}
+}
+
+func (t *versionTable) clone() versionTable {
+	c := *t
+	c.pages, c.pageOf, c.chunks = slices.Clone(t.pages), maps.Clone(t.pageOf), nil
+	for _, chunk := range t.chunks[:(t.len+versionsPerChunk-1)/versionsPerChunk] {
+		c.chunks = append(c.chunks, new(*chunk))
+	}
+	return c
 }
 
 func (t *versionTable) clear() {

@@ -26,6 +26,7 @@ type Tables struct {
 	former     []FormerHold
 	changedAt  []uint64 // by group of owners, the last commit that changed one of its rows; see activity.go
 
+	source snapshotSource // zero unless these are a snapshot
 	change change
 	trial  *Overlay // nil until it is first needed
 }

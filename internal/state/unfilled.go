@@ -37,7 +37,6 @@ type unfilledSearch struct {
 
 	loose  []*looseWant
 	byHash map[uint64][]*looseWant // those of the owners that the filter selects
-	work   int
 }
 
 // An openRow is the row of a request that needs time which is still to come, with the keys of its book and its labels.
@@ -47,25 +46,18 @@ type openRow struct {
 	labels owner
 }
 
-// A search stops after unfilledWorkMax, in units of 100 ns, since any number of wants may turn out to be closed or of another kind.
-const (
-	unfilledWorkMax = 1_500_000
-	workPerWant     = 10
-)
+// workPerWant is what it takes to read a request's row.
+const workPerWant = 10
 
 // Unfilled implements Reader.
 func (v *view) Unfilled(f UnfilledFilter, now Minute, after Cursor, limit int) (page []Unfilled, next *Cursor) {
 	s := v.searchUnfilled(f, now)
 	described := map[uint64]*openRow{} // by request; nil if there is nothing more to list
-	var listed, passed Cursor          // the places of the last want on the page, and of the last that was looked at
+	var listed Cursor                  // the place of the last want on the page
 	for w := range s.inOrder(after) {
-		if s.work > unfilledWorkMax && w.Cursor != passed {
-			return page, &passed
-		}
-		passed = w.Cursor
 		first, known := described[w.item.request]
 		if !known {
-			s.work += 1 + fold.Work(s.names.owners.labels(w.item.owner).Incident, s.rows.extra(requests, w.item.book))
+			s.spend(1 + fold.Work(s.names.owners.labels(w.item.owner).Incident, s.rows.extra(requests, w.item.book)))
 			if s.isFilled(w.item) {
 				continue
 			}
@@ -79,7 +71,7 @@ func (v *view) Unfilled(f UnfilledFilter, now Minute, after Cursor, limit int) (
 		if u, filled := s.spell(first); !filled && len(page) == limit {
 			return page, &listed
 		} else if !filled {
-			page, listed = append(page, *u), passed
+			page, listed = append(page, *u), w.Cursor
 		}
 	}
 	return page, nil
@@ -158,20 +150,24 @@ func (s *unfilledSearch) candidates(from uint64) func(yield func(*wantSummary) b
 		}
 	}
 	// Wants lie at random in the order of rank, so a filter that selects few is quicker without it.
-	ranked, first := x.byRank[x.firstFrom(x.byRank, from):], len(x.byRank)
+	ranked, first, end := x.byRank[x.firstFrom(x.byRank, from):], len(x.byRank), len(x.wants) // other readers may add more
 	if few := s.selectsFew(mayList); few && s.owners == nil {
 		ranked, first = nil, 0
 	} else if few {
-		ranked, first = nil, len(x.wants)
+		ranked, first = nil, end
 		for o, i := range x.byOwner {
 			for ; i > 0 && s.selects(owner(o)); i = x.wants[i-1].ownersLast {
+				s.spend(1)
 				if w := &x.wants[i-1].wantSummary; mayList(w) {
 					unranked = append(unranked, w)
 				}
 			}
 		}
 	}
-	for i := first; i < len(x.wants); i++ {
+	for i := first; i < end; i++ {
+		if i%pageSize == 0 {
+			s.spend(workPerPage)
+		}
 		if w := &x.wants[i]; mayList(&w.wantSummary) {
 			unranked = append(unranked, &w.wantSummary)
 		}
@@ -179,6 +175,7 @@ func (s *unfilledSearch) candidates(from uint64) func(yield func(*wantSummary) b
 	slices.SortFunc(unranked, func(a, b *wantSummary) int { return cmp.Compare(a.rank, b.rank) })
 	return func(yield func(*wantSummary) bool) {
 		for _, i := range ranked {
+			s.spend(1)
 			w := &x.wants[i]
 			for ; len(unranked) > 0 && unranked[0].rank < w.rank; unranked = unranked[1:] {
 				if !yield(unranked[0]) {
@@ -245,7 +242,7 @@ func (s *unfilledSearch) open(request uint64) (open []openRow) {
 		if read[name] {
 			return
 		}
-		s.work += workPerWant
+		s.spend(workPerWant)
 		q := s.Request(strings.Clone(s.numberOf(w.book)), s.names.owners.labels(w.owner))
 		read[name] = q.IsStored()
 		for _, q.Want = range append(q.Others, q.Want) {
@@ -259,6 +256,7 @@ func (s *unfilledSearch) open(request uint64) (open []openRow) {
 		add(&w.wantSummary)
 	}
 	for x, i := s.index, s.index.latest(request); i >= 0; i = x.previous(i) {
+		s.spend(1)
 		if w := &x.wants[i]; int(w.batch) < len(s.tables.wants.batches) {
 			add(&w.wantSummary)
 		}
@@ -273,7 +271,7 @@ func (s *unfilledSearch) open(request uint64) (open []openRow) {
 func (s *unfilledSearch) describing(request uint64) *openRow {
 	ofKind := func(slot Slot) bool {
 		kind, _ := s.kindAsked(slot)
-		s.work += 1 + fold.Work(slot.Resource)
+		s.spend(1 + fold.Work(slot.Resource))
 		return kind == s.Kind
 	}
 	for _, q := range s.open(request) {

@@ -76,7 +76,8 @@ func (t *Tables) wantIndex(now Minute, more int) *wantIndex {
 		x.kindKeys = append(x.kindKeys, t.fleet.members[n].kindKey)
 	}
 	var scratch Want
-	for n := len(x.batches); n < len(t.wants.batches) && more > 0; n, more = n+1, more-1 {
+	for ; len(x.batches) < len(t.wants.batches) && more > 0; more-- {
+		n := len(x.batches)
 		x.batches = append(x.batches, t.wants.batches[n])
 		for w := range wantRows(t.ledger.Shelf.Get(x.batches[n])) {
 			// One that is over or withdrawn matters only for what it says of earlier ones.
@@ -87,6 +88,7 @@ func (t *Tables) wantIndex(now Minute, more int) *wantIndex {
 				x.add(indexedWant{wantSummary: s, batch: int32(n)})
 			}
 		}
+		t.spend(workPerBatch)
 	}
 	if len(x.wants)-len(x.byRank) > unrankedMax || t.ledger.Eager {
 		x.rank()

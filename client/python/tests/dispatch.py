@@ -36,3 +36,7 @@ refused = client.submit({"book": {"request": "E-7", "needs": [{"resource": "T-2"
 print(*(request["request"] for request in client.unfilled(kind="tender")), len(list(client.history("d:2"))))
 feed = client.bookings_since(0)
 print(*(changed["id"] for changed in feed["bookings"]), feed["commit"] - refused.get("commit", 0))
+for incident, unit in ("Cedar", "T-14"), ("Pine", "T-15"):
+    client.submit({"book": {"request": "E-9", "incident": incident, "needs": [{"resource": unit, "start": "2099-01-01T06:00:00Z", "end": "2099-01-01T18:00:00Z"}]}}, wait="committed", timeout=60)
+for double in client.doubles(incident="pine"):
+    print(double["request"], len(double["bookings"]))

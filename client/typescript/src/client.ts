@@ -1,5 +1,5 @@
 import { Answers } from "./answers.js";
-import type { Booking, Change, ChangesPage, Claim, Entry, Hold, Listing, Nearby, paths, Result, Results, ServiceWindow, Status, Unfilled, Write } from "./schema.js";
+import type { Booking, Change, ChangesPage, Claim, Double, Entry, Hold, Listing, Nearby, paths, Result, Results, ServiceWindow, Status, Unfilled, UnfilledPage, Write } from "./schema.js";
 import { type Config, Failure, type Options, type Request, Transport } from "./transport.js";
 
 export type { Config, Options };
@@ -157,6 +157,11 @@ export class Client {
   /** Yields the requests that still need a unit: the urgent ones first, and then the soonest. */
   unfilled(filter: Query<"/v1/unfilled"> = {}): AsyncGenerator<Unfilled, void> {
     return this.#pages("/v1/unfilled", "requests", filter);
+  }
+
+  /** Returns the soonest of the requests that may have more than one unit, up to the size of a page. */
+  async doubles(filter: Query<"/v1/unfilled"> = {}): Promise<Double[]> {
+    return (await this.#transport.call<UnfilledPage>(request("/v1/unfilled", filter))).doubles ?? [];
   }
 
   /** Yields every committed write that made, changed or tried to change a booking. Only a voter has that. */

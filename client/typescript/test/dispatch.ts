@@ -30,3 +30,7 @@ for await (const entry of client.history("d:2")) history.push(entry);
 for await (const { request } of client.unfilled({ kind: "tender" })) console.log(request, history.length);
 const feed = await client.bookingsSince(0);
 console.log(feed.bookings.map(({ id }) => id).join(" "), feed.commit - refused.commit!);
+for (const [incident, resource] of [["Cedar", "T-14"], ["Pine", "T-15"]] as const) {
+  await client.submit({ book: { request: "E-9", incident, needs: [{ ...need, resource }] } }, { wait: "committed", timeoutMs: 60_000 });
+}
+for (const double of await client.doubles({ incident: "pine" })) console.log(double.request, double.bookings.length);

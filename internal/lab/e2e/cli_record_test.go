@@ -36,6 +36,26 @@ func TestDispatchFillsWhatACampCouldNotGet(t *testing.T) {
 	l.user(campServer).expect("move T-14 44,-121 --id late:1 --wait --at "+time.Now().UTC().Add(-time.Hour).Format("15:04"), 3, "a later report")
 }
 
+func TestDispatchIsShownWhatARadioCallMayHaveDoubled(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	dispatch, engine := l.as("hq", trust.Dispatcher, "voter-1"), l.as("e41", trust.Crew, campServer)
+	l.settle()
+	l.must(l.Cut("camp-1"))
+	engine.expect("book T-14"+thatDay+"--id e41:1 --incident Cedar --request E-7", 0)
+	engine.expect("book T-14"+thatDay+"--id e41:2 --incident Birch --request E-7", 3, "ask by radio")
+	dispatch.expect("book T-22"+thatDay+"--id hq:1 --incident Pine --request E-7 --for e41 --wait", 0)
+	dispatch.expect("unfilled --doubles", 0, "No request has more")
+	l.must(l.Heal("camp-1"))
+	l.settle()
+	dispatch.expect("unfilled", 0, `Birch .*may be filled by e41:1 \(T-14, Cedar\) or hq:1 \(T-22, Pine\)`, `more than one unit.*\n.*\nE-7 +Cedar +T-14 .* e41:1\nE-7 +Pine +T-22 .* hq:1\n`)
+	dispatch.expect("cancel hq:1 --wait", 0)
+	dispatch.expect("unfilled --doubles --json", 0, `^\[\]`)
+
+	dispatch.expect("book tendr:30km"+thatDay+"--near T-14 --wait", 3, `no unit of the kind "tendr"`, "Dispatch sees this")
+	dispatch.expect("book tender:30km,4wd"+thatDay+"--near T-14 --count 10 --incident Oak --wait", 3)
+	dispatch.expect("unfilled --incident Oak", 0, `BOOKING\n.* 10 x any tender \(4wd\) .*too few nearby.*\n$`)
+}
+
 func TestHoursMarkWhatADarkCampMayHaveWorked(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
 	dispatch, engine := l.as("hq", trust.Dispatcher, "voter-1"), l.as("e41", trust.Crew, campServer)

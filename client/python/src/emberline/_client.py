@@ -13,7 +13,7 @@ import httpx
 
 from ._answers import Answers
 from ._transport import Failure, Session, Transport, join_list
-from .models import Booking, Change, Claim, Entry, Hold, Listing, Nearby, Result, SeenWrite, ServiceWindow, Status, Unfilled, Write
+from .models import Booking, Change, Claim, Double, Entry, Hold, Listing, Nearby, Result, SeenWrite, ServiceWindow, Status, Unfilled, Write
 
 ATTEMPTS_PER_REPLICA = 3
 SEEN_BYTES_MAX = 8000  # how much of marks always fits in one write
@@ -267,6 +267,13 @@ class Client:
     ) -> Iterator[Unfilled]:
         """Yields the requests that still need a unit: the urgent ones first, and then the soonest."""
         return self._pages("/v1/unfilled", "requests", {"incident": incident, "kind": kind, "owner": owner, "crew": crew, "mine": mine, **options})
+
+    def doubles(
+        self, *, incident: str = "", kind: str = "", owner: str = "", crew: str = "", mine: bool = False, **options: Unpack[Paging]
+    ) -> list[Double]:
+        """Returns the soonest of the requests that may have more than one unit, up to the size of a page."""
+        page = self._run.transport.call("/v1/unfilled", {"incident": incident, "kind": kind, "owner": owner, "crew": crew, "mine": mine, **options})
+        return list(page.get("doubles", []))
 
     def history(self, id: str, **options: Unpack[Paging]) -> Iterator[Entry]:
         """Yields every committed write that made, changed or tried to change a booking. Only a voter has that."""

@@ -1,0 +1,79 @@
+package booking
+
+import (
+	"fmt"
+	"iter"
+	"testing"
+
+	"emberline/internal/state"
+)
+
+// everyList returns what the lists show of a view.
+func everyList(view state.Reader, f state.Filter) []any {
+	bookings, _ := view.Bookings(f, state.Cursor{}, 1000)
+	unfilled, _ := view.Unfilled(state.UnfilledFilter{Labels: f.Labels}, 1, state.Cursor{}, 1000)
+	doubles, _ := view.Doubles(f.Owner, 1).Soonest(state.UnfilledFilter{Labels: f.Labels}, 1000)
+	return []any{bookings, view.Changes(f, 1, state.Cursor{}, 1000), unfilled, doubles, view.Resources("", 1000), view.Holds(), fmt.Sprint(view.Revoked()), view.Sum()}
+}
+
+// pausing reads from a snapshot, and stops at every report to the meter.
+func pausing(snapshot state.Reader, read func()) iter.Seq[bool] {
+	return func(yield func(bool) bool) {
+		defer snapshot.SetMeter(nil)
+		snapshot.SetMeter(func(int) { yield(true) })
+		read()
+	}
+}
+
+func TestAListFromASnapshotIsTheSameWhateverHappensInItsPauses(t *testing.T) {
+	var resume func() (bool, bool)
+	lists, pauses := 0, 0
+	randomViews(t, func(seed uint64, c *crowd, _ *branch, view state.Reader) {
+		if resume == nil {
+			f, snapshot := c.filter(), view.Snapshot()
+			want := everyList(view, f)
+			resume, _ = iter.Pull(pausing(snapshot, func() { equal(t, fmt.Sprintf("seed %d, %+v", seed, f), everyList(snapshot, f), want) }))
+		}
+		for range 1 + c.IntN(30) {
+			if _, paused := resume(); !paused {
+				resume, lists = nil, lists+1
+				return
+			}
+		}
+		pauses++
+	})
+	for paused := resume != nil; paused; {
+		_, paused = resume()
+	}
+	equal(t, fmt.Sprint(lists, " lists and ", pauses, " pauses are many"), lists > 300 && pauses > 2000, true)
+}
+
+func TestAnIndexThatASnapshotHasBuiltServesItsSource(t *testing.T) {
+	f := newFire(t)
+	book := func(n int) {
+		equal(t, "the book", f.write(t, fmt.Sprint("a:", n), wants(fmt.Sprintf("A%d-%d", 100+10*n, 110+10*n))).Outcome, state.Booked)
+	}
+	count := func(view state.Reader) int {
+		page, _ := view.Bookings(state.Filter{Labels: state.Labels{Owner: "ana"}, Window: allTime}, state.Cursor{}, 1000)
+		return len(page)
+	}
+	cutShort := func() (cut bool) {
+		defer func() { cut = recover() != nil }()
+		defer f.SetMeter(nil)
+		f.SetMeter(func(int) { panic("cut short") })
+		f.Activity(nil, state.Activity{}) // which has no work but the index
+		return false
+	}
+	for n := range 100 {
+		book(n)
+	}
+	before := f.Snapshot() // the index has not been begun, and so misses the next booking
+	book(100)
+	equal(t, "the first snapshot", count(before), 100)
+	equal(t, "the source has yet to be indexed", cutShort(), true)
+	during := f.Snapshot()
+	book(101)
+	equal(t, "the second snapshot", count(during), 101)
+	equal(t, "the source needs no more indexing", cutShort(), false)
+	equal(t, "the source", count(f.Tables), 102)
+}

@@ -1,0 +1,207 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"emberline/internal/fold"
+)
+
+// The rules give a request a second unit where both were promised, or where they can't tell that two books mean the same.
+// A dispatcher decides those cases, and one test finds them: the same owner and number, and overlapping time to come.
+// Bookings that the rules have marked as doubles of one request go together whoever owns them.
+
+// A Double is some bookings that pass that test, in the order of their time to come.
+type Double struct {
+	Owner, Request string // of the first
+	Bookings       []string
+}
+
+// DoubleMax is the most bookings that are given for one number.
+const DoubleMax = 32
+
+// Doubles files the bookings that have time to come and were given a number. It is good as long as the view that made it.
+// No index is kept for it, since every commit would pay for that, and only a dispatcher asks for everybody's.
+type Doubles struct {
+	v      *view
+	future Window
+	first  map[uint64]key   // by a hash of the owner and the number
+	others map[uint64][]key // few numbers have any
+	marked map[string][]key // by the name of the request, with the booking that fills it
+}
+
+func ownedNumber(owner, number string) uint64 {
+	return xxhash.Sum64(append(AppendText(make([]byte, 0, 128), owner), NumberKey(number)...))
+}
+
+// Doubles implements Reader.
+func (v *view) Doubles(owner string, now Minute) *Doubles {
+	d := &Doubles{v, Window{max(now, v.season.Before), MinuteMax}, map[uint64]key{}, map[uint64][]key{}, map[string][]key{}}
+	if !v.names.numbered {
+		return d
+	}
+	lengths, holders := v.slotLengths(), v.holders(anyOrder)
+	if owner != "" {
+		holders = v.holdersIn(v.selection(Labels{Owner: owner}))
+	}
+	for k, r := range holders {
+		if r.status != StatusActive || !r.is(several) && !lengths.mayReach(r.firstSlot(), d.future.Start) {
+			continue
+		}
+		if v.spend(1); v.rows.extra(requests, k) != "" {
+			v.spend(workPerRow)
+			d.add(k, v.names.owners.labels(r.owner))
+		}
+	}
+	return d
+}
+
+func (d *Doubles) numberOf(k key) string { return Undoubled(d.v.numberOf(k)) }
+
+func (d *Doubles) ownerOf(k key) string { return d.v.names.owners.name(d.v.rows.holder(k).owner) }
+
+func (d *Doubles) add(k key, l Labels) {
+	number := d.numberOf(k)
+	if number != d.v.numberOf(k) {
+		name := string(appendRequestName(nil, l.Incident, number))
+		if filler, fills := d.v.rival(&Row{Labels: l, Request: number}, true); fills && d.marked[name] == nil {
+			d.marked[name] = []key{filler}
+		}
+		d.marked[name] = append(d.marked[name], k)
+	}
+	n := ownedNumber(l.Owner, number)
+	if _, known := d.first[n]; known {
+		d.others[n] = append(d.others[n], k)
+		return
+	}
+	d.first[n] = k
+	if named := d.named(l.Owner, number); named != noKey {
+		d.others[n] = []key{named}
+	}
+}
+
+// named returns an owner's active booking that was given no number, and whose id is spelt like one, or else noKey.
+func (d *Doubles) named(owner, number string) key {
+	spellings := []string{number}
+	if !strings.Contains(number, ":") {
+		spellings = slices.Compact([]string{NumberKey(number), number, strings.ToUpper(number)})
+	}
+	for _, id := range spellings {
+		k := d.v.keyOf(id)
+		if r := d.v.rows.holder(k); r.is(active) && r.status == StatusActive && d.ownerOf(k) == owner && d.v.rows.extra(requests, k) == "" {
+			return k
+		}
+	}
+	return noKey
+}
+
+// owned returns an owner's bookings under a number.
+func (d *Doubles) owned(owner, number string) (keys []key) {
+	n := ownedNumber(owner, number)
+	first, known := d.first[n]
+	if !known {
+		first = d.named(owner, number)
+	}
+	for _, k := range append([]key{first}, d.others[n]...) {
+		if d.v.spend(workPerRow); k != noKey && d.ownerOf(k) == owner && NumberKey(d.numberOf(k)) == NumberKey(number) {
+			keys = append(keys, k)
+		}
+	}
+	return keys
+}
+
+// A stint is a slot of a booking, from now on.
+type stint struct {
+	Window
+	booking string
+}
+
+// stints returns the time to come of some bookings, by start.
+func (d *Doubles) stints(keys []key) (stints []stint) {
+	for _, k := range keys {
+		d.v.spend(workPerRow)
+		for _, g := range d.v.slotsOf(k, d.v.rows.holder(k)) {
+			if g.Overlaps(d.future) {
+				stints = append(stints, stint{Window{max(g.Start, d.future.Start), g.End}, d.v.names.ids.id(k)})
+			}
+		}
+	}
+	slices.SortFunc(stints, func(a, b stint) int {
+		return cmp.Or(cmp.Compare(a.Start, b.Start), strings.Compare(a.booking, b.booking))
+	})
+	return stints
+}
+
+// Soonest returns the first doubles of which a filter selects any booking, and counts the rest.
+func (d *Doubles) Soonest(f UnfilledFilter, limit int) (page []Double, more int) {
+	list := newShortlist(Cursor{}, limit, func(bookings []string) string { return strings.Join(bookings, " ") })
+	consider := func(keys []key) {
+		bookings, from := overlapping(d.stints(keys))
+		if slices.ContainsFunc(bookings, func(id string) bool { return d.selects(f, d.v.keyOf(id)) }) {
+			list.add(uint64(from), bookings)
+			more++
+		}
+	}
+	for n := range d.others {
+		consider(d.owned(d.ownerOf(d.first[n]), strings.Clone(d.numberOf(d.first[n]))))
+	}
+	for _, keys := range d.marked {
+		if slices.ContainsFunc(keys, func(k key) bool { return d.ownerOf(k) != d.ownerOf(keys[0]) }) {
+			consider(keys)
+		}
+	}
+	soonest, _ := list.page()
+	for _, bookings := range soonest {
+		k := d.v.keyOf(bookings[0])
+		page = append(page, Double{d.ownerOf(k), strings.Clone(d.numberOf(k)), bookings})
+	}
+	return page, more - len(page)
+}
+
+func (d *Doubles) selects(f UnfilledFilter, k key) bool {
+	r := d.v.rows.holder(k)
+	l := d.v.names.owners.labels(r.owner)
+	has := func(kind labelKind) bool { return f.key(kind) == "" || f.key(kind) == l.key(kind) }
+	ofKind := func(g grant) bool { return f.Kind == "" || d.v.fleet.members[g.resource].kindKey == fold.Key(f.Kind) }
+	return has(byOwner) && has(byCrew) && has(byIncident) && slices.ContainsFunc(d.v.slotsOf(k, r), ofKind)
+}
+
+// overlapping returns the bookings that overlap another, among some stints by start, and when the first two do.
+func overlapping(stints []stint) (bookings []string, from Minute) {
+	var running []stint // the one that ends last of each booking
+	for _, s := range stints {
+		for _, other := range running {
+			if other.booking == s.booking {
+				s.End = max(s.End, other.End)
+			} else if other.End > s.Start {
+				bookings, from = withBooking(withBooking(bookings, other.booking), s.booking), cmp.Or(from, s.Start)
+			}
+		}
+		if len(bookings) == DoubleMax {
+			break
+		}
+		running = append(slices.DeleteFunc(running, func(o stint) bool { return o.End <= s.Start || o.booking == s.booking }), s)
+	}
+	return bookings, from
+}
+
+func withBooking(bookings []string, id string) []string {
+	if len(bookings) == DoubleMax || slices.Contains(bookings, id) {
+		return bookings
+	}
+	return append(bookings, id)
+}
+
+// MayFill returns the other bookings that go with a request, and have time that it needs.
+func (d *Doubles) MayFill(u *Unfilled) (bookings []string) {
+	number := Undoubled(u.Request)
+	for _, s := range d.stints(append(d.owned(u.Owner, number), d.marked[string(appendRequestName(nil, u.Incident, number))]...)) {
+		if s.booking != u.Booking && slices.ContainsFunc(u.Asked, func(need Slot) bool { return need.Overlaps(s.Window) }) {
+			bookings = withBooking(bookings, s.booking)
+		}
+	}
+	return bookings
+}
