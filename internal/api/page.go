@@ -10,7 +10,7 @@ import (
 
 // pageRoutes serve the web page. Its files hold no data, so they need no token.
 func pageRoutes() []route {
-	serve := func(*call) (any, error) { return rawAnswer(web.Serve), nil }
+	serve := func(*call) (any, error) { return rawAnswer(compressing(http.HandlerFunc(web.Serve))), nil }
 	return []route{
 		{method: http.MethodGet, path: "/{$}", sessionless: true, serve: serve},
 		{method: http.MethodGet, path: "/page/{file}", sessionless: true, serve: serve},

@@ -291,9 +291,15 @@ func (s *Server) respond(c *call, answer any, err error) {
 		}
 		c.w.WriteHeader(p.Status)
 	}
-	if _, err := (&pacedWriter{w: c.w}).Write(body); err != nil {
-		s.Log.Debug("answer not delivered", "path", c.r.URL.Path, "error", err)
+	deliver := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, err := (&pacedWriter{w: w}).Write(body); err != nil {
+			s.Log.Debug("answer not delivered", "path", r.URL.Path, "error", err)
+		}
+	})
+	if err == nil && len(body) >= compressedBytesMin {
+		deliver = compressing(deliver)
 	}
+	deliver(c.w, c.r)
 }
 
 // allowWrite gives the client answerTimeout from now to take what is written to it.

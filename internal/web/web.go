@@ -1,5 +1,5 @@
 // Package web holds the page that every replica serves: plain ES modules and CSS, with no
-// build step. It is an ordinary client of the HTTP API. page/main.js is the place to start.
+// build step. It is an ordinary client of the HTTP API. page/start.js checks the browser, and page/main.js is the place to start.
 package web
 
 import (

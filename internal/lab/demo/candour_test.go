@@ -68,8 +68,10 @@ func (w statusFilter) Write(data []byte) (int, error) {
 	return len(data), err
 }
 
+// answering stands for the replica.
 func answering(status int, body string) func(http.ResponseWriter, *http.Request, http.Handler) {
 	return func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		w.Header().Set(client.ReleaseHeader, "test")
 		w.WriteHeader(status)
 		io.WriteString(w, body)
 	}

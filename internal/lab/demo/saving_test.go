@@ -3,6 +3,7 @@ package demo
 // These tests hold the page to saving what was entered, once.
 
 import (
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -26,7 +27,7 @@ func (r rig) holdBack(f *front, route string) (asked <-chan struct{}, release fu
 		replica.ServeHTTP(reply, request)
 		note()
 		<-released
-		w.Header().Set(client.SessionHeader, reply.Header().Get(client.SessionHeader))
+		maps.Copy(w.Header(), reply.Header())
 		w.WriteHeader(reply.Code)
 		w.Write(reply.Body.Bytes())
 	}})

@@ -18,6 +18,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/cluster"
+	"emberline/internal/release"
 )
 
 //go:embed switches.js
@@ -126,6 +127,7 @@ func (b *switchboard) forward(w http.ResponseWriter, r *http.Request, name strin
 // handler throws a switch under the lock, and answers with how all of them stand.
 func (b *switchboard) handler(throw func(*http.Request) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(client.ReleaseHeader, release.Name) // the page takes no other answer
 		if !b.admits(r) {
 			http.Error(w, "open a link that the demo printed", http.StatusUnauthorized)
 			return

@@ -1,13 +1,14 @@
 // The replica's HTTP API, with the bearer token and the session kept in the browser.
-import { HOME, settings, token } from './user.js';
+import { HOME, cache, settings, token } from './user.js';
 
-const ANSWER_MS = 10_000;
+const SILENCE_MS = 10_000;
+const SLOWEST_BYTES_PER_MS = 2; // 16 kbit/s
 const EVENTS_SILENCE_MS = 30_000;
 const PAGE_MAX = 10_000;
 const QUERY_BYTES_MAX = 6000; // nginx takes no longer line than 8 KiB
 const SESSIONLESS = ['/v1/status', '/v1/replicas'];
 
-// A Problem is a refusal by the replica. Its status is 0 if there was no answer.
+// A Problem is a refusal by the replica. Its status is 0 if there was no answer, or none of the replica's own.
 export class Problem extends Error {
   constructor(status, { detail = 'Emberline is not answering', remedy, field, missing } = {}) {
     super([detail, remedy].filter(Boolean).join(': '));
@@ -39,11 +40,41 @@ function noteBehind(missing, stale) {
   dispatchEvent(new Event('behind'));
 }
 
-const proxyProblem = ({ status }) => (status < 500 ? { detail: `A proxy before Emberline has answered ${status}` } : {});
+// Every answer of a replica has both of these. A proxy may drop one.
+const isOwnAnswer = ({ headers }) => headers.has('Emberline-Release') || headers.has('Emberline-Session');
 
-const reach = (url, options) => fetch(url, { signal: AbortSignal.timeout(ANSWER_MS), ...options }).catch(() => {
-  throw new Problem(0);
-});
+// lastContact compares the device's clock with that of the last answer; see waited.js.
+export const lastContact = () => cache.get('contact');
+
+// reach returns a replica's answer, with `pieces` to read its text. It gives up only on silence, however long an answer takes.
+// A browser doesn't show how far it has sent a request, so a long one gets more time.
+async function reach(url, { silence = SILENCE_MS, signal, ...options }) {
+  const abort = new AbortController();
+  if (signal?.aborted) abort.abort();
+  signal?.addEventListener('abort', () => abort.abort());
+  const within = (ms, promise) => {
+    const timer = setTimeout(() => abort.abort(), ms);
+    return promise.catch(() => Promise.reject(new Problem(0))).finally(() => clearTimeout(timer));
+  };
+  const response = await within(silence + String(options.body ?? '').length / SLOWEST_BYTES_PER_MS, fetch(url, { ...options, signal: abort.signal }));
+  const { ok, status, headers, body } = response;
+  if (!isOwnAnswer(response)) {
+    abort.abort();
+    throw new Problem(0, status < 500 ? { detail: `${status} came from something other than Emberline, such as a proxy or a network’s sign-in page` } : {});
+  }
+  if (Date.parse(headers.get('Date'))) cache.set('contact', { at: Date.now(), skew: Date.parse(headers.get('Date')) - Date.now() });
+  async function* pieces() {
+    const reader = body.pipeThrough(new TextDecoderStream()).getReader();
+    for (let piece; !(piece = await within(silence, reader.read())).done;) yield piece.value;
+  }
+  return { ok, status, headers, pieces };
+}
+
+async function jsonOf(response) {
+  let text = '';
+  for await (const piece of response.pieces()) text += piece;
+  return JSON.parse(text);
+}
 
 // shortSession returns tokens that fit a header. Those of overlapping requests may not, and a proxy would then refuse every request for good.
 async function shortSession() {
@@ -52,7 +83,7 @@ async function shortSession() {
   const headers = { Authorization: `Bearer ${token}`, 'X-HTTP-Method-Override': 'GET' };
   const response = await reach(`${HOME}v1/session`, { method: 'POST', headers, body: new URLSearchParams({ tokens: all.join() }) });
   if (!response.ok) throw new Problem(response.status === 401 ? 401 : 0); // no other refusal of this speaks for the request that needs it
-  const { session } = await response.json();
+  const { session } = await jsonOf(response);
   if (!session) throw new Problem(0);
   advance(all, session);
   return [session];
@@ -67,7 +98,7 @@ async function send(path, params, options) {
   const response = await reach(url, { ...options, headers, ...asBody });
   // The answer's token covers those that were sent, but not those of overlapping requests.
   const session = response.headers.get('Emberline-Session');
-  const problem = !response.ok && new Problem(response.status, await response.json().catch(() => proxyProblem(response)));
+  const problem = !response.ok && new Problem(response.status, await jsonOf(response).catch(() => ({})));
   const showsNothing = !options?.method && (SESSIONLESS.includes(path) || response.status === 503);
   if (session && !showsNothing) advance(sent, session);
   // Only a read of the tentative view needs the whole session, and so shows whether the replica has it.
@@ -81,10 +112,10 @@ async function send(path, params, options) {
 
 async function request(path, params, options) {
   try {
-    return await (await send(path, params, options)).json();
+    return await jsonOf(await send(path, params, options));
   } catch (error) {
     if (error.field !== 'Emberline-Session') throw error;
-    return (await send(path, params, options)).json(); // the refusal kept what it could read of the session
+    return jsonOf(await send(path, params, options)); // the refusal kept what it could read of the session
   }
 }
 
@@ -118,19 +149,11 @@ export const find = (collection, id, params) =>
 // listen calls back with each event's kind and data, until the stream ends or is stopped.
 // EventSource would not send the bearer token.
 export async function listen(params, stop, onEvent) {
-  const silence = new AbortController();
-  const expect = (promise) => {
-    const timer = setTimeout(() => silence.abort(), EVENTS_SILENCE_MS);
-    return promise.finally(() => clearTimeout(timer));
-  };
-  const response = await expect(send('/v1/events', { ...params, ahead: true }, { signal: AbortSignal.any([silence.signal, stop]) }));
-  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  const response = await send('/v1/events', { ...params, ahead: true }, { signal: stop, silence: EVENTS_SILENCE_MS });
   let rest = '';
   let shown;
-  for (;;) {
-    const { done, value } = await expect(reader.read());
-    if (done) return;
-    const texts = (rest + value).split('\n\n');
+  for await (const piece of response.pieces()) {
+    const texts = (rest + piece).split('\n\n');
     rest = texts.pop();
     for (const [, id, kind, data] of texts.map((text) => text.match(/^id: (.*)\nevent: (.*)\ndata: (.*)$/s)).filter(Boolean)) {
       if (id !== shown) advance([shown], id); // an event's id is a session token, which covers those of the events before it

@@ -5,9 +5,9 @@
 import { status } from './banner.js';
 import { thisMinute } from './words.js';
 
-const PAST_LEVEL = 4;
+export const PAST_LEVEL = 4;
 
-export const keepsPast = () => status?.level >= PAST_LEVEL;
+const keepsPast = () => status?.level >= PAST_LEVEL;
 
 /**
  * restating cuts some needs to the present minute, and adds one for each held slot that has begun. Level 4 ignores those,

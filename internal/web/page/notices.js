@@ -2,6 +2,7 @@
 import { allowStale, behind, post } from './api.js';
 import { ask } from './dialog.js';
 import { $, busy, button, fill, h, say } from './dom.js';
+import { isOnDisk } from './durable.js';
 import { abandon, dismiss, entries, isUnsent, submit } from './outbox.js';
 import { settings } from './user.js';
 import { count } from './words.js';
@@ -15,7 +16,12 @@ const UNSAVED = 'Not saved yet';
 // takeBackUnsaved is for when nothing is left to try.
 export const takeBackUnsaved = () => $('#done').textContent.startsWith(UNSAVED) && say($('#done'), '');
 
-const sayUnsaved = (about) => say($('#done'), `${UNSAVED}, as far as this page knows: ${about}. It may have arrived, so don’t make it again. This page will keep trying while it is open.`);
+export const NOT_ON_DISK = 'This device has not stored it yet, so keep the page open. It would be lost if the battery ran out.';
+
+export function sayUnsaved(about) {
+  const prospect = entries().filter(isUnsent).every(({ write }) => isOnDisk(write.id)) ? 'This page will keep trying while it is open.' : NOT_ON_DISK;
+  say($('#done'), `${UNSAVED}, as far as this page knows: ${about}. It may have arrived, so don’t make it again. ${prospect}`);
+}
 
 // recallUnsent is for a page that was closed or reloaded during a save. Its user would otherwise enter the same again.
 export function recallUnsent() {

@@ -2,6 +2,7 @@
 // Planning shifts: the same hours on several days, with each day and unit a booking of its own.
 /** @import { Book, Need, Result } from 'api' */
 import { $, say } from './dom.js';
+import { sayUnsaved } from './notices.js';
 import { newID, submitSeries } from './outbox.js';
 import { needWords } from './story.js';
 import { user } from './user.js';
@@ -62,8 +63,8 @@ export async function bookShifts(books) {
   const results = await submitSeries(books);
   const share = (/** @type {string | undefined} */ outcome) => results.filter((result) => result?.outcome === outcome).length;
   const parts = [['booked', 'booked'], ['pending', 'with no answer yet'], ['rejected', 'refused']].filter(([outcome]) => share(outcome));
-  say($('#done'), share(undefined) ? `Not saved yet, as far as this page knows: ${all}. They may have arrived, so don’t make them again. This page will keep trying while it is open.`
-    : `Of ${count(books.length, 'shift')}: ${list(parts.map(([outcome, words]) => `${share(outcome)} ${words}`))}.`);
+  if (share(undefined)) sayUnsaved(all);
+  else say($('#done'), `Of ${count(books.length, 'shift')}: ${list(parts.map(([outcome, words]) => `${share(outcome)} ${words}`))}.`);
   scrollTo(0, 0);
   return share('rejected') === results.length ? results[0] : null;
 }
