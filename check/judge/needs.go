@@ -81,7 +81,7 @@ func (d *ruling) requestOf(id string, head int) ownedKey {
 func (d *ruling) meant() ownedKey {
 	r := d.request
 	typed := ownedKey{keyOf(r.Book.Incident, r.number()), r.owner()}
-	if _, status := d.bookAt(r.Book.Request, d.Commit-1); status != "" && strings.Contains(r.Book.Request, ":") && len(d.openWants(typed)) == 0 {
+	if _, status := d.bookAt(r.Book.Request, d.Commit-1); status != "" && r.doubled == "" && strings.Contains(r.Book.Request, ":") && len(d.openWants(typed)) == 0 {
 		if named := d.requestOf(r.Book.Request, d.Commit-1); named.owner == r.author || r.rights != "crew" {
 			return named
 		}
@@ -176,11 +176,10 @@ func (s *speech) editBooking(cause string) (withdrew bool) {
 	if status == "" || r.rights == "crew" && r.author != was.owner {
 		return false
 	}
-	numbered, made := s.owners[id].request.Book.Request != "", status == "active" || status == "cancelled"
+	numbered, made := s.owners[id].request.storedNumber() != "", status == "active" || status == "cancelled"
 	s.key = s.requestOf(id, s.Commit-1)
 	now, _ := s.bookAt(id, s.Commit)
-	if open := s.openWants(s.key); len(open) > 0 && s.missedYield(last(open)) ||
-		now.owner != was.owner && (status != "refused" || len(open) > 0 && last(open).booking != id) {
+	if open := s.openWants(s.key); now.owner != was.owner && (status != "refused" || len(open) > 0 && last(open).booking != id) {
 		return false
 	}
 	if (numbered || s.rows[s.key] != nil) && (now.incident != was.incident || status == "refused" && now != was) {
@@ -211,16 +210,6 @@ func (s *speech) editBooking(cause string) (withdrew bool) {
 		s.ask(last(open).booking, last(open).cause)
 	}
 	return len(open) > 0 && len(s.openWants(s.key)) == 0
-}
-
-// missedYield says whether a want was left by a booking that has yielded to that of the edit, after the edit was accepted.
-func (s *speech) missedYield(x *want) bool {
-	b := s.bookings[s.request.Booking()]
-	if b == nil || x.cause != "diverted" || s.bookings[x.booking] == nil || s.bookings[x.booking].now().by != b.made {
-		return false
-	}
-	s.unsure = s.unsure || s.Write == nil
-	return s.Write != nil && s.AcceptedAt.Unix() <= b.made.CommittedAt.Unix()
 }
 
 // onlyEarlierThan says whether the request has no want, or that of a refused book which a write's CLIENT made before it.

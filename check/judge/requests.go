@@ -21,7 +21,10 @@ func keyOf(incident, number string) requestKey {
 }
 
 // number gives the request of a book.
-func (r *request) number() string { return cmp.Or(r.Book.Request, r.ID) }
+func (r *request) number() string { return cmp.Or(r.storedNumber(), r.ID) }
+
+// storedNumber gives that which its booking shows, if any.
+func (r *request) storedNumber() string { return cmp.Or(r.doubled, r.Book.Request) }
 
 // want is what a refusal or a divert has left to be filled. Its span ends when it is withdrawn, replaced or revived.
 type want struct {
@@ -60,41 +63,32 @@ func (d *ruling) rivals() []string {
 	return slices.DeleteFunc(ids, func(other string) bool { return other == id })
 }
 
-// outranks says whether the write is a covered book, and its rival was made without a cover by the same owner or by a dispatcher.
-func (d *ruling) outranks() bool {
-	if d.request.Book == nil || d.Shown == nil || d.Shown.CoveredBy == "" || len(d.rivals()) == 0 {
-		return false
-	}
-	b := d.bookings[d.rivals()[0]]
-	wasCovered := slices.ContainsFunc(b.versions, func(v *version) bool {
-		return v.by.Shown != nil && v.by.Shown.CoveredBy != "" && record.SameSlots(v.by.Shown.Slots, v.by.Result.Slots) || v.by.Write == nil && d.Result.Breach == "filled"
-	})
-	return !wasCovered && (b.now().owner == d.request.owner() || b.made.request.rights != "crew" && b.made.request.Book.Request != "")
+// isCoveredBook says whether the write is a book that was shown a cover.
+func (d *ruling) isCoveredBook() bool {
+	return d.request.Book != nil && d.Shown != nil && d.Shown.CoveredBy != ""
 }
 
-// displaces says whether such a book still has its cover, and so takes the request.
-func (d *ruling) displaces() bool {
-	return d.outranks() && !slices.ContainsFunc(d.holds[d.Shown.CoveredBy], func(h *holdState) bool { return h.released && h.from > d.Shown.HoldOpened }) &&
+// doubles says whether such a book still has its cover, and so stands beside the booking that has its request.
+func (d *ruling) doubles() bool {
+	return d.isCoveredBook() && !slices.ContainsFunc(d.holds[d.Shown.CoveredBy], func(h *holdState) bool { return h.released && h.from > d.Shown.HoldOpened }) &&
 		slices.ContainsFunc(d.fill(), func(r record.Result) bool { return record.SameSlots(r.Slots, d.Shown.Slots) })
 }
 
-// replaced says whether such a book's own session has made the rival afterwards. The book then keeps only the time that has passed.
-func (d *ruling) replaced() bool {
-	return d.displaces() && d.madeBefore(d.bookings[d.rivals()[0]].made)
-}
-
-// yieldRequest diverts the booking whose request a book has taken. It comes before the book is applied.
-func (d *ruling) yieldRequest() {
-	if d.request.Book == nil || !d.tookEffect() || d.caughtUp() || len(d.rivals()) == 0 || d.Write != nil && !d.displaces() {
+// numberDouble gives a book that has done so the first marked number that is free. It comes before the book is applied.
+func (d *ruling) numberDouble() {
+	r := d.request
+	if r.Book == nil || !d.tookEffect() || d.caughtUp() || len(d.rivals()) == 0 || d.Write != nil && !d.doubles() {
 		return
 	}
-	id := d.rivals()[0]
-	d.edit(id, d.entry, "diverted", before(d.bookings[id].now().slots, max(d.moment, d.archived(forever))))
+	plain, _, _ := strings.Cut(r.number(), " (double ")
+	for n := 1; n == 1 || len(d.fillersOf(keyOf(r.Book.Incident, r.doubled))) > 0; n++ {
+		r.doubled = fmt.Sprintf("%s (double %d)", plain, n)
+	}
 }
 
 // filled says whether the write would give its request a second booking. The steps of a plan are compared after the last.
 func (d *ruling) filled() bool {
-	return d.left == nil && d.uses(oneBooking, len(d.rivals()) > 0) && !d.displaces()
+	return d.left == nil && d.uses(oneBooking, len(d.rivals()) > 0) && !d.doubles()
 }
 
 func (w *world) fillersOf(key requestKey) (ids []string) {
@@ -124,7 +118,7 @@ func (j *judge) noteRequests(e *entry) {
 		key := keyOf(v.incident, b.made.request.number())
 		if v.status == "active" {
 			w.fillers[key] = append(w.fillers[key], v)
-			if ids := w.fillersOf(key); b.made.request.Book.Request != "" || len(ids) > 1 {
+			if ids := w.fillersOf(key); b.made.request.storedNumber() != "" || len(ids) > 1 {
 				j.expect(oneBooking, len(ids) <= 1, "after commit %d, %v all fill the request %v", e.Commit, ids, key)
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"emberline/internal/bayou"
 	"emberline/internal/state"
 )
 
@@ -267,87 +268,81 @@ func TestRequestsOfLevel3StayListed(t *testing.T) {
 	f.unfilled("a:6 ana C60-120 diverted", "E-7 ana X200-250 unknown_resource")
 }
 
-func TestACoveredBookWinsItsRequest(t *testing.T) {
-	covered := func(f *fire, site, id, unit string, by state.Author) *desk {
-		terms := &state.HoldTerms{ID: site, Site: site, Resources: []string{unit}, Window: state.Window{Start: 1, End: 900}, Always: true}
-		f.do("hold-"+site, Request{Op: PutHold, Hold: terms, By: dispatcher}, "applied")
-		camp := f.leave(site)
-		camp.setting = Setting{Reach: CutOff, MayCover: true}
-		equal(f.T, "it is covered", camp.send(id, wants(unit+"60-120").numbered("E-7").from(by).inEpoch(1), "booked "+unit+"60-120").Covered(), true)
-		return camp
-	}
-	stories := map[string]func(f *fire){
-		"but not from another crew": func(f *fire) {
-			camp := covered(f, "camp", "a.by=ana:1", "A", ana)
-			f.do("b:1", wants("B60-120").numbered("E-7").from(ben), "booked B60-120")
-			camp.returns("rejected filled")
-		},
-		"nor from an earlier cover": func(f *fire) {
-			first, second := covered(f, "camp", "a.by=ana:1", "A", ana), covered(f, "gulch", "b.by=ana:1", "B", ana)
-			first.returns("booked A60-120")
-			second.returns("rejected filled")
-		},
-	}
-	rival := wants("B60-120").numbered("E-7")
-	for name, c := range map[string]struct {
-		book  Request
-		owner state.Author
-	}{"its owner": {rival, ana}, "dispatch": {rival.from(dispatcher), dispatcher}, "dispatch for another": {rival.byDispatchFor(ben), ben}} {
-		stories["from "+name] = func(f *fire) {
-			camp := covered(f, "camp", "a.by=ana:1", "A", ana)
-			f.do("x:1", c.book, "booked B60-120")
-			f.acknowledgesAny(c.owner)
-			f.now = 80
-			camp.returns("booked A60-120")
-			f.tells(c.owner, "x:1 diverted B60-120>B60-80 edited")
-			f.unfilled()
-			f.now = 81
-			f.do("hq:9", ending("a.by=ana:1", dispatcher), "applied")
-			f.unfilled("E-7 " + c.owner.Name + " B80-120 diverted")
-		}
-	}
-	for name, edit := range map[string]Request{"cancelled": ending("a.by=ana:1", ana), "moved": correcting("a.by=ana:1", "Pine").from(ana)} {
-		stories["and leaves its need if it has been "+name] = func(f *fire) {
-			camp := covered(f, "camp", "a.by=ana:1", "A", ana)
-			camp.answer("a.by=ana:2", edit)
-			f.do("hq:1", rival.byDispatchFor(ana), "booked B60-120")
-			camp.returns("booked A60-120", map[Op]string{Cancel: "applied", Amend: "booked A60-120"}[edit.Op])
-			f.unfilled("E-7 ana B60-120 diverted")
-		}
-	}
-	stories["which a later cancel withdraws"] = func(f *fire) {
-		camp := covered(f, "camp", "a.by=ana:1", "A", ana)
-		f.do("hq:1", rival.byDispatchFor(ana), "booked B60-120")
-		camp.returns("booked A60-120")
-		f.now++
-		f.do("a.by=ana:2", ending("a.by=ana:1", ana), "applied")
-		f.unfilled()
-	}
-	for name, id := range map[string]string{"CLIENT": "a.by=ana:3", "line": "b.by=ana:1"} {
-		stories["but not from a later book of its "+name] = func(f *fire) {
-			camp := covered(f, "camp", "a.by=ana:1", "A", ana)
-			f.do(id, rival.inEpoch(2), "booked B60-120")
-			camp.returns("rejected superseded")
-			f.holds(id, "B60-120")
-			f.tells(ana, "a.by=ana:1 lost A60-120> edited")
-		}
-	}
-	stories["which leaves it the hours that were worked"] = func(f *fire) {
-		camp := covered(f, "camp", "a.by=ana:1", "A", ana)
-		f.now = 80
-		camp.send("a.by=ana:2", ending("a.by=ana:1", ana), "applied")
-		f.do("a.by=ana:3", wants("B90-120").numbered("E-7"), "booked B90-120")
-		f.now = 100
-		camp.returns("booked A60-100", "applied")
-		f.holds("a.by=ana:1", "A60-80")
-		f.holds("a.by=ana:3", "B90-120")
-		f.unfilled()
-	}
-	fireStories(t, stories)
+// covered has a camp with a hold on a unit book that under a number.
+func (f *fire) covered(site, id, unit, number string) *desk {
+	terms := &state.HoldTerms{ID: site, Site: site, Resources: []string{unit}, Window: state.Window{Start: 1, End: 900}, Always: true}
+	f.do("hold-"+site, Request{Op: PutHold, Hold: terms, By: dispatcher}, "applied")
+	camp := f.leave(site)
+	camp.setting = Setting{Reach: CutOff, MayCover: true}
+	equal(f.T, "it is covered", camp.send(id, wants(unit+"60-120").numbered(number), "booked "+unit+"60-120").Covered(), true)
+	return camp
 }
 
-func (f *fire) acknowledgesAny(who state.Author) {
-	if len(changesOf(f.Tables, who)) > 0 {
-		f.acknowledges(who)
+func (f *fire) stands(id, slots, number string) {
+	f.Helper()
+	b, _ := f.Booking(id)
+	equal(f.T, "the booking "+id, []any{b.Cancelled, spell(b.Slots), b.Request}, []any{false, slots, number})
+}
+
+func TestARequestTakesNoUnitFromAFinalOrACoveredBooking(t *testing.T) {
+	const id = "a.by=ana:1"
+	rival := wants("B60-120").numbered("E-7")
+	stories := map[string]func(f *fire){
+		"earlier covers": func(f *fire) {
+			first, second, third := f.covered("camp", id, "A", "E-7"), f.covered("gulch", "b.by=ana:1", "B", "E-7"), f.covered("ridge", "c.by=ana:1", "C", "e-7")
+			first.returns("booked A60-120")
+			second.returns("booked B60-120")
+			third.returns("booked C60-120")
+			f.stands(id, "A60-120", "E-7")
+			f.stands("b.by=ana:1", "B60-120", "E-7 (double 1)")
+			f.stands("c.by=ana:1", "C60-120", "e-7 (double 2)")
+		},
+		"a request that is radioed in under the book's id": func(f *fire) {
+			camp := f.covered("camp", id, "A", "")
+			f.do("hq:1", rival.numbered(id).byDispatchFor(ana), "booked B60-120")
+			body := camp.waiting[0].Body
+			camp.returns("booked A60-120")
+			f.stands("hq:1", "B60-120", id)
+			f.stands(id, "A60-120", id+" (double 1)")
+			equal(f.T, "its retry is another write", Contradicts(body, f.log[bayou.CSN(f.commits)].result), false)
+		},
+		"a cover that has been cancelled": func(f *fire) {
+			camp := f.covered("camp", id, "A", "E-7")
+			camp.send("a.by=ana:2", ending(id, ana), "applied")
+			f.do("hq:1", rival.byDispatchFor(ana), "booked B60-120")
+			camp.returns("booked A60-120", "applied")
+			f.stands("hq:1", "B60-120", "E-7")
+			f.do("a:3", wants("C60-120").numbered("E-7"), "rejected filled")
+		},
+		"but a cover that is broken is refused": func(f *fire) {
+			camp := f.covered("camp", id, "A", "E-7")
+			f.do("end", Request{Op: PutHold, Hold: &state.HoldTerms{ID: "camp"}, By: dispatcher}, "applied")
+			f.do("x:1", rival, "booked B60-120")
+			camp.returns("rejected filled")
+			f.tells(ana, id+" lost A60-120> released")
+		},
 	}
+	for name, c := range map[string]struct {
+		id   string
+		book Request
+	}{
+		"its owner's": {"x:1", rival}, "its session's later one": {"a.by=ana:3", rival}, "another crew's": {"x:1", rival.from(ben)},
+		"a dispatcher's": {"x:1", rival.from(dispatcher)},
+	} {
+		stories[name] = func(f *fire) {
+			camp := f.covered("camp", id, "A", "E-7")
+			f.do(c.id, c.book, "booked B60-120")
+			f.now = 80
+			camp.returns("booked A60-120")
+			f.stands(c.id, "B60-120", "E-7")
+			f.stands(id, "A60-120", "E-7 (double 1)")
+			equal(f.T, "the revision", decoded(f.T, f.log[bayou.CSN(f.commits)].result).Revision(), Revision)
+			f.tells(ana)
+			f.tells(c.book.By)
+			f.do("hq:9", ending(c.id, dispatcher), "applied")
+			f.stands(id, "A60-120", "E-7 (double 1)")
+			f.unfilled()
+		}
+	}
+	fireStories(t, stories)
 }

@@ -4,12 +4,11 @@ import (
 	"cmp"
 	"strings"
 
-	"emberline/internal/bayou"
 	"emberline/internal/fold"
 	"emberline/internal/state"
 )
 
-// One request gets one booking. This file says which request a write is for, and which of two bookings has it.
+// One request gets one booking. This file says which request a write is for, and which booking has it.
 
 func numberOf(row *state.Row) string { return cmp.Or(row.Request, row.ID) }
 
@@ -102,83 +101,30 @@ func (r *Request) isFilled(view state.Reader, incident string) bool {
 	return fills
 }
 
-// outranks reports whether a book that is covered would displace the booking that fills its request. That is so if its
-// owner or a dispatcher has made that one, and without a cover. A crew can't take another's own by naming its request.
-func (r *Request) outranks(view state.Reader, rival string) bool {
-	if r.Op != Book || r.Shown.Cover.Hold == "" || !r.storesRequests() {
-		return false
-	}
-	row, _ := view.Row(rival)
-	origin := view.Origin(rival)
-	return origin&state.WasCovered == 0 && (origin&state.ByDispatch != 0 || row.Owner == cmp.Or(r.For, r.By.Name))
+// isCoveredBook reports whether the request is a book that is not refused as filled while its cover holds.
+func (r *Request) isCoveredBook() bool {
+	return r.Op == Book && r.Shown.Cover.Hold != "" && r.storesRequests()
 }
 
-// replaces reports whether the session of a book has made another booking for its request afterwards.
-// If that has another CLIENT, only the primary can tell.
-func (rs *Rules) replaces(r state.Reader, rival string, req *Request) bool {
-	if row, _ := r.Row(rival); row.By != req.By.Name {
-		return false
-	} else if rs.recalls(req) {
-		for p := range rs.history(r, rival) {
-			if p != nil && p.id == rival && p.req != nil {
-				return req.precedes(p.req)
-			}
-		}
-	}
-	return state.CountedBefore(req.orderID, rival)
+// mayDouble reports whether a book may stand beside the booking that fills its request. Both have then been promised, and
+// the primary can't know whether a cancel of either is on its way. So it is for a dispatcher to choose.
+func (rs *Rules) mayDouble(r state.Reader, req *Request) bool {
+	rs.merge.revised = rs.merge.revised || req.isCoveredBook()
+	return req.isCoveredBook() && coveringHold(r, req) != nil
 }
 
-// putReplaced concludes a covered book that its own session has replaced. Like a booking that yields, it keeps the time that has passed.
-func putReplaced(w *bayou.Write, req *Request, res *state.Result, row *state.Row) {
-	res.Cause, res.Need = state.CauseSuperseded, 0
-	if row.Status, row.Slots = state.StatusCancelled, before(row.Slots, req.moment); len(row.Slots) == 0 {
-		res.Outcome = state.Rejected
-		return
+// numberAsDouble gives a row the first marked number of its request that is free.
+func numberAsDouble(r state.Reader, row *state.Row) (work int) {
+	number := state.Undoubled(numberOf(row))
+	for n, taken := 1, true; taken; n++ {
+		row.Request, work = state.Doubled(number, n), work+workPerWrite
+		_, taken = r.Rival(row, true)
 	}
-	putRow(res, w, row).Note = req.Note
-	res.SetKeepsSlots()
-}
-
-// missedYield reports whether a request's need is what another booking has yielded to that of an edit, which was accepted before that.
-// The author can't have meant to withdraw, move or change such a need.
-func (rs *Rules) missedYield(r state.Reader, req *Request, q *state.RequestRow) bool {
-	if q.Cause != state.CauseDiverted {
-		return false
-	} else if yielded, _ := r.Row(q.Booking); yielded.Version != req.Booking {
-		return false
-	}
-	book, _ := r.Lookup(req.Booking)
-	if book.Commit == 0 || !rs.recalls(req) {
-		return book.Commit == 0
-	}
-	for p := range rs.history(r, req.Booking) {
-		if p != nil && p.id == req.Booking {
-			return req.Accepted <= p.res.At
-		}
-	}
-	return false
-}
-
-// yieldRequest returns the row of a booking whose request a covered book takes. Its crew has worked it until now.
-func yieldRequest(r state.Reader, w *bayou.Write, req *Request, rival string) state.Row {
-	row, _ := r.Row(rival)
-	row.Status, row.Version, row.Slots = state.StatusDiverted, w.ID, before(row.Slots, max(req.moment, r.Season().Before))
-	return row
-}
-
-// noteOrigin records what outranks will need to know of a booking that a write has made or amended.
-func noteOrigin(req *Request, res *state.Result) {
-	if res.Outcome != state.Booked || !req.storesRequests() {
-		return
-	}
-	covered := req.Shown.Cover.Hold != "" && state.SameSlots(req.Shown.Slots, res.Slots())
-	dispatched := req.Number != "" && req.By.Rights >= state.Dispatcher
-	if origin := flagIf(covered, byte(state.WasCovered)) | flagIf(dispatched, byte(state.ByDispatch)); origin != 0 {
-		res.SetOrigin(state.Origin(origin))
-	}
+	return work
 }
 
 // couldNumber reports whether a book could give its booking a number, in some state.
 func (r *Request) couldNumber(number string) bool {
-	return number == r.Number || number != "" && strings.Contains(r.Number, ":")
+	plain := state.Undoubled(number)
+	return number == r.Number || number != "" && strings.Contains(r.Number, ":") || plain != number && (r.Number == "" || plain == state.Undoubled(r.Number))
 }

@@ -12,7 +12,7 @@ const (
 	requests                      // see requests.go
 	sightings                     // see sighting.go
 	needs                         // see request_row.go
-	origins                       // see requests.go
+	_                             // unused; a checkpoint of release 0.3.1 may have some
 	extraKinds
 
 	// extrasInBase is how many kinds a base has among its records. Earlier releases read those.

@@ -6,4 +6,4 @@
 
 **Fix.** Such a book is superseded. It keeps the time that has passed, as the other booking would have, and its own cancel then cuts that short. We first meant to reject it as `filled`, which would have erased hours that were worked.
 
-**Test.** `booking.TestACoveredBookWinsItsRequest`.
+**Test.** `booking.TestARequestTakesNoUnitFromAFinalOrACoveredBooking`.

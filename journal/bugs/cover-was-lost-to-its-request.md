@@ -8,4 +8,4 @@
 
 **Cost.** A final booking can be diverted without a dispatcher's word. Its owner is told.
 
-**Test.** `booking.TestACoveredBookWinsItsRequest`.
+**Test.** `booking.TestARequestTakesNoUnitFromAFinalOrACoveredBooking`.

@@ -6,4 +6,4 @@
 
 **Fix.** Any booking that a book diverts leaves its lost time as a need. An edit of the covered booking that was accepted before that one's commit doesn't touch the need.
 
-**Test.** `booking.TestACoveredBookWinsItsRequest`.
+**Test.** `booking.TestARequestTakesNoUnitFromAFinalOrACoveredBooking`.

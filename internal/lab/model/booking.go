@@ -97,14 +97,11 @@ func ownerNamedIn(e *client.Entry) string {
 
 func (m *Model) book(e *client.Entry, own *record, choose chooser) verdict {
 	m.ask(e)
-	if rival := m.rivalOfBook(e); rival != nil && m.trial == nil {
-		if !outranks(e, rival) || !m.isStillCovered(e) || !same(m.ways(e, e.Write.Book.Needs, nil)[0], m.shownTo(e)) {
+	if m.rivalOfBook(e) != nil && m.trial == nil {
+		if !isCovered(e) || !m.isStillCovered(e) || !same(m.ways(e, e.Write.Book.Needs, nil)[0], m.shownTo(e)) {
 			return rejected(client.Filled)
 		}
-		if m.replaces(rival, e) {
-			return m.keepPassed(e, own, m.ways(e, e.Write.Book.Needs, nil)[0])
-		}
-		defer m.yieldRequest(e, rival)
+		m.numberAsDouble(&own.meant, e.Write.Book.Incident)
 	}
 	aside := m.setAside(e.Write.Book.Divert)
 	granted := choose(m.ways(e, e.Write.Book.Needs, nil))

@@ -188,10 +188,7 @@ func (m *Model) breaches(e *client.Entry) (causes []client.Cause) {
 		add(client.BreachEdited, m.overtaken(subject{by.Name, ofBooking, booking.id}, e, shortenedPart) != 0)
 	}
 	if m.noteMeant(e); e.Result.Cause == client.Filled { // which is judged by itself
-		add(client.Filled, e.Write.Book == nil || m.rivalOfBook(e) != nil && !outranks(e, m.rivalOfBook(e)))
-	}
-	if e.Write.Book != nil && m.rivalOfBook(e) != nil {
-		add(client.BreachEdited, m.replaces(m.rivalOfBook(e), e))
+		add(client.Filled, e.Write.Book == nil)
 	}
 	add(client.BreachRetried, own.write != nil || m.isForeign(e))
 

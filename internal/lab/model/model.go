@@ -81,9 +81,7 @@ type record struct {
 
 	meant       booking       // the number and the labels of the request that its book is for
 	listedUnder ownedRequest  // the want that its book has last stood for
-	byDispatch  bool          // a dispatcher has made that book
 	made        *client.Entry // that book
-	covered     bool          // that book, or an amend of it, was covered and has committed so
 
 	booking
 	booked  []slot        // by its book
@@ -266,10 +264,6 @@ func (m *Model) finish(e *client.Entry, v verdict) {
 		}
 	}
 	m.noteDeed(e, v)
-	own.byDispatch = by.Rights != crewRights
-	if v.outcome == client.Booked && e.Shown != nil && e.Shown.CoveredBy != "" && same(m.shownTo(e), v.slots) {
-		m.record(targetOf(w)).covered = true
-	}
 	if b := m.records[targetOf(w)]; b != nil && m.tried != w {
 		m.found = b.booking
 	}

@@ -2,6 +2,8 @@ package model
 
 import (
 	"cmp"
+	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -60,10 +62,7 @@ func (m *Model) rivalOfBook(e *client.Entry) *record {
 	return cmp.Or(m.rival(meant, meant.incident), m.rival(meant, e.Write.Book.Incident))
 }
 
-// outranks reports whether a covered book may displace the booking that has its request.
-func outranks(e *client.Entry, rival *record) bool {
-	return e.Shown != nil && e.Shown.CoveredBy != "" && !rival.covered && (rival.byDispatch && rival.request != "" || rival.owner == ownerNamedIn(e))
-}
+func isCovered(e *client.Entry) bool { return e.Shown != nil && e.Shown.CoveredBy != "" }
 
 // isStillCovered reports whether the hold that has covered a write stands as it did then.
 func (m *Model) isStillCovered(e *client.Entry) bool {
@@ -71,36 +70,15 @@ func (m *Model) isStillCovered(e *client.Entry) bool {
 	return h != nil && h.site == e.Site && (h.opened == e.Shown.HoldOpened || e.Shown.HoldOpened == 0 && e.Result.Outcome == client.Booked)
 }
 
-// yieldRequest ends a booking whose request a covered book has won.
-func (m *Model) yieldRequest(e *client.Entry, rival *record) {
-	had := m.release(rival)
-	m.claim(rival, before(had, max(minuteOf(e.CommittedAt), m.open)))
-	m.touch(rival, e.Write.ID, diverted)
-	if lost := since(had, endOf(rival.slots)); lost != nil {
-		m.wantDiverted(rival, lost)
-	}
-}
+var doubleMarks = regexp.MustCompile(`(.)( \(double \d+\))+$`)
 
-// replaces reports whether the session of a book has made its rival afterwards.
-func (m *Model) replaces(rival *record, e *client.Entry) bool {
-	if m.Lacked != nil && m.Lacked(rival.commit) {
-		return rival.author == authorOf(e).Name && CountedBefore(e.Write.ID, rival.id)
+// numberAsDouble makes a request of its own of a covered book whose request another booking has.
+func (m *Model) numberAsDouble(meant *booking, incident string) {
+	plain := doubleMarks.ReplaceAllString(cmp.Or(meant.request, meant.id), "$1")
+	meant.incident = incident
+	for n := 1; n == 1 || m.hasRival(meant, incident); n++ {
+		meant.request = fmt.Sprintf("%s (double %d)", plain, n)
 	}
-	return m.madeBefore(e, rival.made)
-}
-
-// keepPassed gives a book that has been replaced the part of its slots that is over.
-func (m *Model) keepPassed(e *client.Entry, own *record, slots []slot) verdict {
-	if m.claim(own, before(slots, minuteOf(e.CommittedAt))); own.slots == nil {
-		return rejected(client.Superseded)
-	}
-	return caughtUp(client.Booked, own)
-}
-
-// missedYield reports whether a want was left by a booking that has yielded to b after an edit of b was accepted.
-func (m *Model) missedYield(e *client.Entry, b *record, w want) bool {
-	return w.Cause == client.BreachDiverted && w.Needs != nil && m.record(w.Booking).version == b.id &&
-		e.AcceptedAt.Unix() <= b.made.CommittedAt.Unix()
 }
 
 // isFilled reports whether an edit would give a booking a request that another has. The steps of a plan are asked only after the last.

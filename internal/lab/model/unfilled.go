@@ -119,7 +119,7 @@ func (m *Model) noteBook(e *client.Entry, b *record, cause client.Cause) {
 func (m *Model) noteEditOfRequest(e *client.Entry, was *booking, b *record, outcome client.Outcome, cause client.Cause) {
 	w, at := e.Write, m.labelsOfRequest(was)
 	old, stored := m.wants[m.keyOf(was, at)]
-	if m.missedYield(e, b, old) || was.owner != b.owner && (was.status != lost || old.reaches(m.open) && old.Booking != b.id) {
+	if was.owner != b.owner && (was.status != lost || old.reaches(m.open) && old.Booking != b.id) {
 		return
 	}
 	if (stored || was.request != "") && (m.fleet.fold(was.incident) != m.fleet.fold(b.incident) || was.owner != b.owner) {
