@@ -67,11 +67,15 @@ func (e *entry) precedes(later *entry) bool {
 	})
 }
 
+func (e *entry) isSighting() bool { return e.request.Move != nil && !e.request.Move.At.IsZero() }
+
 // overwritten gives the parts of an edit's subject that have been set by those of its author's edits which suit.
 func (w *world) overwritten(e *entry, suits func(*entry) bool) (lost parts) {
 	subject, asked := e.request.edits()
 	for _, other := range w.edits[subject] {
-		if _, all := other.request.edits(); suits(other) && other.request.PutResource != nil {
+		if e.isSighting() && other.isSighting() && e.sighting().After(w.sighted[e.request.Move.Resource]) {
+			continue // The latest sighting stands, in whatever order it was entered.
+		} else if _, all := other.request.edits(); suits(other) && other.request.PutResource != nil {
 			lost |= all
 		} else if suits(other) {
 			lost |= other.sets.overwrites()

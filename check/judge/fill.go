@@ -160,14 +160,14 @@ func (d *ruling) choose(need record.Need, taken []record.Slot) (record.Slot, boo
 		for shift := f.Shift; ; shift += f.Shift {
 			slot := record.Slot{Resource: cmp.Or(f.Resource, need.Resource), Choice: choice,
 				Window: record.Window{Start: need.Start + record.Minute(shift), End: need.End + record.Minute(shift)}}
-			another := choice > 0
+			another, closed := choice > 0, shift != 0 && slot.Start < d.archived(forever)
 			slot.Start = max(slot.Start, d.floor)
 			if d.uses(timeToCome, slot.Start < d.moment && (another || d.divertsBefore(slot, d.moment))) {
 				slot.Start = d.moment
 			}
 			if slot.Start >= slot.End {
 				d.tooLate, d.mayBeTooLate = d.tooLate || another, true
-			} else {
+			} else if !closed {
 				if f.Kind != "" {
 					slot.Resource = d.search(need, f, slot.Window, taken)
 				}

@@ -195,7 +195,7 @@ func (s *speech) editBooking(cause string) (withdrew bool) {
 	case made && !numbered && s.rows[s.key] == nil && !(r.Cancel != nil && slices.ContainsFunc(s.Lines, followsAnother)):
 	case r.Release != nil && (s.tookEffect() || cause == "cancelled" || cause == "unknown_booking"):
 		s.cutAt(max(s.cut(s.entry), 1))
-	case r.Cancel != nil && s.tookEffect() && (!made && !wasLost || r.author == was.owner || status != "active" && len(open) > 0 && last(open).booking == id):
+	case r.Cancel != nil && s.tookEffect() && (!made && !wasLost || r.author == was.owner || len(open) > 0 && last(open).booking == id):
 		s.unsure = s.unsure || r.author != was.owner && s.lost[id] != nil && s.lost[id].maybeGivenUp && len(open) > 0 && last(open).booking != id
 		s.cutAt(0)
 	case r.Amend == nil || r.Needs() == nil:
@@ -205,8 +205,8 @@ func (s *speech) editBooking(cause string) (withdrew bool) {
 	case shown && isLost && leavesNeed(cause):
 		s.unsure = s.Write == nil
 		s.ask(id, cause)
-	case len(open) > 0 && shown && (isLost && cause == "unknown_booking" || status == "diverted" && cause == "cancelled"):
-		s.unsure = s.Write == nil || last(open).unsure || isLost && s.lost[id].maybeGivenUp
+	case len(open) > 0 && shown && (status == "refused" && cause == "unknown_booking" || status == "diverted" && cause == "cancelled"):
+		s.unsure = s.Write == nil || last(open).unsure
 		s.ask(last(open).booking, last(open).cause)
 	}
 	return len(open) > 0 && len(s.openWants(s.key)) == 0
@@ -344,4 +344,11 @@ func (d *ruling) keepsNothing() bool {
 		return r.Release.At != 0 && !d.tookEffect()
 	}
 	return r.Release.At > record.MinuteOf(d.AcceptedAt) && (status != "refused" || d.Shown == nil || d.Shown.Outcome != "applied" || len(d.Shown.Slots) > 0)
+}
+
+// wasRefusedForLackOfTime says whether a release for later was answered with a refusal, and an edit has left its booking no time to come.
+func (d *ruling) wasRefusedForLackOfTime(b *booking) bool {
+	accepted := record.MinuteOf(d.AcceptedAt)
+	return d.Shown != nil && d.Shown.Outcome == "rejected" && d.request.Release.At > accepted &&
+		b.now().status == "active" && b.now().by != b.made && endedBy(d.held, accepted)
 }

@@ -133,3 +133,13 @@ func TestACampAndAVoterNameTheSameHolderOfAnArchivedSlot(t *testing.T) {
 		equal(t, "who has A in open time at "+name, anasChanges(view)[0].By, dispatcher.Name)
 	}
 }
+
+func TestAnAmendPassesOverAFallbackThatIsShiftedIntoArchivedTime(t *testing.T) {
+	f := newFire(t)
+	f.do("b:1", wants("A220-280").from(ben), "booked A220-280")
+	f.do("a:1", wants("B600-660"), "booked B600-660")
+	f.do("close", Request{Op: Archive, Before: 100, By: state.Author{Name: "root", Rights: state.Admin}}, "applied")
+	earlier := wants("A100-280").of("a:1").with(func(r *Request) { r.Needs[0].Else = []Fallback{{Shift: -60}} })
+	f.do("a:2", earlier, "rejected held")
+	f.do("a:3", wants("AC40-280").of("a:1"), "booked C100-280") // a need that reaches back so far is only cut
+}

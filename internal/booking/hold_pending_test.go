@@ -59,3 +59,21 @@ func TestAnUrgentWriteDoesNotPassACoverOfTheSlotThatItsTicketShows(t *testing.T)
 		}
 	}
 }
+
+func TestAnUrgentEditDoesNotPassItsAuthorsPlanThatTestsTheBooking(t *testing.T) {
+	f := newFire(t)
+	f.do("a:1", wants("A60-120"), "booked A60-120")
+	f.do("a:2", wants("C60-120"), "booked C60-120")
+	camp, waiting := f.leave("camp"), newPlainBacklog()
+	camp.answer("p", planning("s:", when("stands('a:1')", wants("B60-120"))))
+	waiting.add(camp.stream, "p", camp.waiting[0].Body)
+	for _, c := range []struct {
+		cancel Request
+		queues bool
+	}{{ending("a:1", ana), true}, {ending("a:2", ana), false}, {ending("a:1", dispatcher), false}} {
+		b := Backlog{Committed: f.Tables, Tentative: camp.view, Writes: waiting, Index: new(BacklogIndex), Waiting: func(string) bool { return false }}
+		if _, why := f.rules.AsUrgent(&b, "u:1", &c.cancel, ""); (why != "") != c.queues {
+			t.Errorf("the cancel of %s by %s queues because %q", c.cancel.Booking, c.cancel.By.Name, why)
+		}
+	}
+}

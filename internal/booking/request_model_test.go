@@ -152,7 +152,7 @@ func (m *requestModel) edit(s saying, tookEffect bool) {
 	n, made := m.need(k), b.status == "active" || b.status == "cancelled" || b.status == "lost"
 	switch {
 	case s.verb == "cancel" && tookEffect:
-		if !made || s.by == b.owner || b.status != "active" && n.booking == s.booking {
+		if !made || s.by == b.owner || n.booking == s.booking {
 			m.hear(k, s)
 		}
 		b.status = cmp.Or(map[string]string{"active": "cancelled", "lost": "refused"}[b.status], b.status)
@@ -165,7 +165,7 @@ func (m *requestModel) edit(s saying, tookEffect bool) {
 	case s.verb != "amend" || s.incident != "":
 	case s.shown && b.status == "lost" && !tookEffect:
 		m.hear(k, s)
-	case m.isOpen(n) && (tookEffect || s.shown && b.status == "diverted"):
+	case m.isOpen(n) && (tookEffect || s.shown && (b.status == "diverted" || b.status == "refused")):
 		s.booking = n.booking
 		m.hear(k, s)
 	}

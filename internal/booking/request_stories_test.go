@@ -88,6 +88,40 @@ func TestANeedIsTheLastWord(t *testing.T) {
 			camp.returns("rejected cancelled")
 			f.unfilled("a:1 ana A200-300 diverted")
 		},
+		"and after its plan has lost": func(f *fire) {
+			camp := f.leave("camp")
+			camp.answer("p", planning("s:", anyway(wants("A60-120").numbered("E-7"))))
+			camp.send("a:2", wants("A200-300").of("s:1"), "booked A200-300")
+			f.do("b:1", wants("A60-300").from(ben), "booked A60-300")
+			camp.returns("rejected held", "rejected unknown_booking")
+			f.unfilled("E-7 ana A200-300 held")
+		},
+		"and after its book has been refused as filled": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:1", wants("A60-120").numbered("E-7"), "booked A60-120")
+			camp.send("a:2", wants("A200-300").of("a:1"), "booked A200-300")
+			f.do("b:1", wants("B60-120").numbered("E-7").from(ben), "booked B60-120")
+			camp.returns("rejected filled", "rejected unknown_booking")
+			f.do("b:2", ending("b:1", ben), "applied")
+			f.unfilled("E-7 ana A200-300 filled")
+		},
+		"a dispatcher's cancel of a revived book lists nothing": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:1", wants("A60-120"), "booked A60-120")
+			camp.send("a:2", wants("B60-120").of("a:1"), "booked B60-120")
+			f.do("b:1", wants("A60-120").from(ben), "booked A60-120")
+			camp.returns("rejected held", "booked B60-120")
+			f.do("hq:1", ending("a:1", dispatcher), "applied")
+			f.unfilled()
+		},
+		"a release for later doesn't hide that dispatch has taken the unit": func(f *fire) {
+			f.do("a:1", wants("A10-120"), "booked A10-120")
+			f.now = 20
+			f.do("hq:1", releaseOf("a:1", 0).from(dispatcher), "applied A10-20")
+			f.now = 30
+			f.do("a:2", releaseOf("a:1", 100), "rejected cancelled")
+			f.tells(ana, "a:1 amended A10-120>A10-20 edited")
+		},
 		"a refused rebooking of one day leaves the others": func(f *fire) {
 			f.do("a:1", wants("A60-120", "A200-300", "A400-500").numbered(""), "booked A60-120+A200-300+A400-500")
 			f.do("hq:1", takingFrom("a:1", "A60-120"), "booked A60-120")

@@ -11,8 +11,8 @@ import "emberline/internal/state"
 const Revision = 1
 
 // stamp completes the result of a write that has been judged.
-func (m *merge) stamp(r state.Reader, res *state.Result) {
-	if m.revised && !r.IsTentative() {
+func (m *merge) stamp(res *state.Result) {
+	if m.revised && res.At != 0 {
 		res.SetRevision(Revision)
 	}
 }

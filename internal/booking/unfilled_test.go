@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"emberline/internal/bayou"
 	"emberline/internal/state"
 )
 
@@ -191,6 +192,58 @@ func TestALaterSightingStands(t *testing.T) {
 	camp.send("camp-2", seen(21), "applied")
 	camp.returns("rejected superseded", "applied")
 	f.do("hq-2", seen(0), "applied")
+}
+
+func TestOfOneClientsSightingsTheLatestStands(t *testing.T) {
+	seen := func(lat int32, minute uint32) Request {
+		return Request{Op: Move, By: dispatcher, Resource: state.Resource{ID: "A", At: state.Point{Lat: lat}}, Sighted: 60 * minute}
+	}
+	for name, c := range map[string]struct {
+		first, second Request // as they were entered; the second commits first
+		want          string
+		lat           int32
+	}{
+		"the first is newer":        {seen(1, 15), seen(2, 10), "applied", 1},
+		"the first is older":        {seen(1, 10), seen(2, 15), "rejected superseded", 2},
+		"the second corrects it":    {seen(1, 15), seen(2, 15), "rejected superseded", 2},
+		"the first gives no time":   {seen(1, 0), seen(2, 10), "rejected superseded", 2},
+		"the second gives no time":  {seen(1, 15), seen(2, 0), "rejected superseded", 2},
+		"the first is a whole unit": {putAt("A", 1, 0).from(dispatcher), seen(2, 10), "applied", 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFire(t)
+			f.now = 20
+			f.do("other:1", seen(9, 5), "applied")
+			camp := f.leave("camp")
+			camp.send("d:1", c.first, "applied")
+			f.do("d:2", c.second, "applied")
+			camp.returns(c.want)
+			unit, _, _ := f.Resource("A")
+			equal(t, "the latitude", unit.At.Lat, c.lat)
+		})
+	}
+}
+
+func TestAResultAloneSaysWhichBookingItsWriteHasEdited(t *testing.T) {
+	f := newFire(t)
+	last := func(want string) {
+		t.Helper()
+		e := f.log[bayou.CSN(f.commits)]
+		equal(t, "the booking of "+e.ID, decoded(t, e.result).Edited(e.ID), want)
+	}
+	f.do("hq:1", wants("A60-120").byDispatchFor(ana), "booked A60-120")
+	last("")
+	f.acknowledges(ana)
+	last("")
+	camp := f.leave("camp")
+	camp.send("a:1", ending("hq:1", ana), "applied")
+	camp.answer("a:1", ending("hq:1", ana)) // a copy that adds nothing
+	for _, w := range camp.waiting {
+		f.pass(w)
+		last("hq:1")
+	}
+	f.do("a:2", ending("hq:1", ana), "applied") // which changes nothing
+	last("hq:1")
 }
 
 func TestEveryEditNamesItsBookingAndIsInItsHistory(t *testing.T) {

@@ -98,6 +98,27 @@ func (t *Tables) editIndex(more int) *editIndex {
 	return x
 }
 
+// Edited returns the booking that the write with an id is about if that is an amend, a release or a cancel, and otherwise "".
+// Only a voter keeps the request, and so every replica goes by this. A result of release 0.3.1 may not say.
+func (r *Result) Edited(id string) string {
+	if booking := r.attribute(tagBooking); booking != "" {
+		return booking
+	}
+	// A seen only restates rows for the sake of notices, and its answers are those of no request.
+	own, onlyTells := NameHash(id), false
+	for i := range r.Effects {
+		e := &r.Effects[i]
+		if e.Changed || e.Kind != PutBooking && !e.Kind.OnNotices() || slices.ContainsFunc(e.Notice.Answers, func(a Answer) bool { return a.Request == own }) {
+			return r.Booking()
+		}
+		onlyTells = onlyTells || e.Kind == PutNotice
+	}
+	if onlyTells {
+		return ""
+	}
+	return r.Booking()
+}
+
 // SetBooking records which booking an edit is about, where no effect says so.
 func (r *Result) SetBooking(id string) { r.Attributes = WithAttribute(r.Attributes, tagBooking, id) }
 

@@ -147,6 +147,14 @@ func wasShownSlots(e *client.Entry) bool {
 	return e.Shown != nil && len(e.Shown.Slots) > 0
 }
 
+// wasShownRefusal does likewise.
+func wasShownRefusal(e *client.Entry) bool {
+	if e.Shown == nil || e.Shown.Outcome == "" {
+		return e.Result.Cause == cancelledCause
+	}
+	return e.Shown.Outcome == client.Rejected
+}
+
 // revives reports whether an amend is tried although its book was rejected.
 func (m *Model) revives(e *client.Entry, b *record) bool {
 	if b.status != lost && b.status != maybeLost || !keeps(e.Write) || e.Write.Amend.Needs == nil || !mayOutlive(e, b) {
@@ -304,6 +312,8 @@ func (m *Model) releaseTime(e *client.Entry, by client.Author, b *record) verdic
 		return rejected(client.Superseded)
 	case m.changed(e, b, cmp.Or(b.version, b.id)):
 		return rejected(client.Changed)
+	case b.status == active && b.version != b.id && op.At.After(e.AcceptedAt) && endOf(b.slots) <= minuteOf(e.AcceptedAt) && wasShownRefusal(e):
+		return rejected(cancelledCause)
 	}
 	had := m.release(b)
 	m.claim(b, m.left(e, m.withRegained(e, b, slices.Concat(had, before(regained, m.changesFrom(e))))))

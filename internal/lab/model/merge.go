@@ -147,7 +147,7 @@ func (m *Model) options(need client.Need, taken []slot) (options []slot, mayFail
 	for choice, f := range append([]client.Fallback{{}}, need.Else...) {
 		for _, shift := range shifts(f) {
 			s := slot{m.fleet.spelling(cmp.Or(f.Resource, need.Resource)), window{minuteOf(need.Start) + shift, minuteOf(need.End) + shift}, choice}
-			beginsArchived := max(s.start, m.asker.cut) < m.open
+			beginsArchived := max(s.start, m.asker.cut) < m.open || shift != 0 && s.start < m.open
 			if other := f.Kind != "" || s.resource != wanted; choice > 0 || other || m.divertsBefore(s, m.asker.moment) {
 				m.asker.taken = m.asker.taken || !other && !m.passes(s, taken) // a hold or an outage is as good a cause
 				s.start = max(s.start, m.asker.moment)

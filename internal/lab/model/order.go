@@ -38,6 +38,7 @@ const (
 	servicePart
 	termsPart
 	shortenedPart // what an amend loses to a release
+	undatedPart   // the position, as a write that doesn't say when has set it
 )
 
 func (p parts) when(given bool) parts {

@@ -37,7 +37,7 @@ func (m *Model) put(e *client.Entry) verdict {
 		m.withdrawn[r.ID] = m.commit
 	}
 	m.fleet.put(r)
-	m.noteEdit(about, e, asked) // what supersedes a part of it is later than all that it supersedes
+	m.noteEdit(about, e, asked|undatedPart.when(asked&positionPart != 0)) // what supersedes a part of it is later than all that it supersedes
 	return verdict{outcome: client.Applied}
 }
 
@@ -49,14 +49,18 @@ func (m *Model) move(e *client.Entry) verdict {
 	}
 	about := subject{authorOf(e).Name, ofResource, r.ID}
 	sighted := min(op.At.Unix(), e.CommittedAt.Unix())
-	if m.overtaken(about, e, positionPart) != 0 || !op.At.IsZero() && sighted < m.sighted[r.ID] {
+	losesTo := positionPart
+	if sighted > m.sighted[r.ID] { // it is the latest sighting
+		losesTo = undatedPart
+	}
+	if m.overtaken(about, e, losesTo) != 0 || !op.At.IsZero() && sighted < m.sighted[r.ID] {
 		return rejected(client.Superseded)
 	}
 	m.sighted[r.ID] = max(m.sighted[r.ID], sighted)
 	moved := *r
 	moved.Lat, moved.Lon = op.Lat, op.Lon
 	m.fleet.put(moved)
-	m.noteEdit(about, e, positionPart)
+	m.noteEdit(about, e, positionPart|undatedPart.when(op.At.IsZero()))
 	return verdict{outcome: client.Applied}
 }
 

@@ -138,13 +138,13 @@ func (m *Model) noteEditOfRequest(e *client.Entry, was *booking, b *record, outc
 	case made && was.request == "" && !stored && !(w.Cancel != nil && followingLines(e) != nil):
 	case w.Release != nil && (outcome == client.Applied || cause == cancelledCause || cause == unknownBooking):
 		m.cutWant(e, b, key, max(m.changesFrom(e), 1))
-	case w.Cancel != nil && outcome == client.Applied && (!made && was.status != lost || was.owner == authorOf(e).Name || was.status != active && old.Booking == b.id):
+	case w.Cancel != nil && outcome == client.Applied && (!made && was.status != lost || was.owner == authorOf(e).Name || old.Booking == b.id):
 		m.cutWant(e, b, key, 0)
 	case w.Amend == nil || w.Amend.Needs == nil:
 	case shown && b.status == lost && leavesWant(cause):
 		m.askFor(e, b, key, listedAs(b, cause), w.Amend.Needs)
 	case open && outcome == client.Booked && b.status == active && cause != client.Superseded,
-		open && shown && b.status == lost && cause == unknownBooking, open && shown && b.status == diverted && cause == cancelledCause:
+		open && shown && (b.status == lost || b.status == refused) && cause == unknownBooking, open && shown && b.status == diverted && cause == cancelledCause:
 		m.askFor(e, b, key, old.Unfilled, w.Amend.Needs)
 	}
 }
