@@ -21,7 +21,7 @@ var layers = [][]string{
 	{"cmd"},
 	{"internal/lab"},
 	{"internal/audit", "internal/demand", "internal/exchange", "internal/profile"},
-	{"internal/phrase"},
+	{"internal/phrase", "internal/timesheet"},
 	{"internal/api", "internal/enrol"},
 	{"internal/node", "internal/web"},
 	{"internal/replica"},

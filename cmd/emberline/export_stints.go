@@ -9,18 +9,19 @@ import (
 
 	"emberline/client"
 	"emberline/internal/exchange"
+	"emberline/internal/timesheet"
 	"emberline/internal/trust"
 )
 
 // histories are those of the bookings that may have time under other labels than they have now. Only a voter keeps them.
 type histories struct {
-	kept    bool                           // by this replica
-	sheets  map[string]*exchange.Timesheet // by booking
-	missing bool                           // one was needed, and this replica keeps none
+	kept    bool                        // by this replica
+	sheets  map[string]*timesheet.Sheet // by booking
+	missing bool                        // one was needed, and this replica keeps none
 }
 
 func historiesAt(s client.Status) histories {
-	return histories{kept: s.Role == trust.Voter, sheets: map[string]*exchange.Timesheet{}}
+	return histories{kept: s.Role == trust.Voter, sheets: map[string]*timesheet.Sheet{}}
 }
 
 // read adds the histories that some bookings need.
@@ -48,8 +49,8 @@ func (d *desk) mayBeDivided(b client.Booking) bool {
 }
 
 // sheetOf follows one booking's history. It returns nil if no replica in reach keeps that, as when the voter has just failed.
-func (d *desk) sheetOf(ctx context.Context, id string) (*exchange.Timesheet, error) {
-	sheet := &exchange.Timesheet{Marked: bookingMarked}
+func (d *desk) sheetOf(ctx context.Context, id string) (*timesheet.Sheet, error) {
+	sheet := new(timesheet.Sheet)
 	for e, err := range d.History(ctx, id) {
 		if errors.Is(err, client.ErrNotFound) { // it has yet to commit
 			break
@@ -65,7 +66,7 @@ func (d *desk) sheetOf(ctx context.Context, id string) (*exchange.Timesheet, err
 
 func (h *histories) stints(b client.Booking) []exchange.Stint {
 	if sheet := h.sheets[b.ID]; sheet != nil {
-		return sheet.Stints(b)
+		return exchange.Stints(b, sheet.Periods(b.ID))
 	}
 	return exchange.Whole(b)
 }

@@ -210,7 +210,7 @@ func (p *prospect) compare(ctx context.Context, d *desk, booking, resource strin
 		if err != nil {
 			return err
 		}
-		p.booked = sheet != nil && slices.ContainsFunc(sheet.Stints(b), matches)
+		p.booked = sheet != nil && slices.ContainsFunc(exchange.Stints(b, sheet.Periods(b.ID)), matches)
 	}
 	if p.booked && !p.AgreesWithNote(b.Note) {
 		p.booked, p.obstacle = false, fmt.Sprintf("it is booked as %s with another note, which `emberline amend --note` can change", b.ID)

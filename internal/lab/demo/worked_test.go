@@ -268,7 +268,8 @@ func (s *longDay) disturb(n int) {
 }
 
 // payroll goes through what the users did. Just after all clocks have jumped, a replica may still hear of the time before. So
-// a deed may also have taken effect when the log says that it was accepted or, if that is earlier, committed. Such bookings are returned.
+// a deed may also have taken effect when the log says that it was accepted or, if that is earlier, committed. Such bookings are returned, and so are
+// those with an edit that was answered as pending, since their crews may have gone on with the former unit.
 func (s *longDay) payroll() (paid payroll, strayed map[string]bool) {
 	entries := map[string][]client.Entry{}
 	for _, e := range must(client.Collect(s.client(dispatcher, office).Log(s.t.Context(), 0, client.Timeout(*patience)))) {
@@ -282,6 +283,9 @@ func (s *longDay) payroll() (paid payroll, strayed map[string]bool) {
 			s.t.Fatalf("the edit of %s at %v has not taken effect", d.id, d.from)
 		}
 		e := entries[d.id][0]
+		if e.Write.Amend != nil && e.Shown.Outcome == client.Pending {
+			strayed[d.id] = true
+		}
 		if entries[d.id] = entries[d.id][1:]; e.Write.Book == nil {
 			from := slices.MinFunc([]time.Time{d.from, e.CommittedAt}, time.Time.Compare)
 			if !d.late && e.AcceptedAt.Before(from) {

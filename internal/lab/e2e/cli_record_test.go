@@ -68,6 +68,23 @@ func TestHoursMarkWhatADarkCampMayHaveWorked(t *testing.T) {
 	dispatch.expect("book T-14 T-22"+start+"+90m --incident Pine --id hq:1 --wait", 0)
 	l.must(l.Heal("camp-1"))
 	l.settle()
-	dispatch.expect("export --format hours", 0, `total_lost_hours\nCedar,,e41:1,T-14,,e41,.*,,4.00,shown_then_lost,,\nCedar,+total,0.00,4.00\n.*,1.50,,,,\n.*\nPine,+total,3.00,0.00\n$`)
+	dispatch.expect("export --format hours", 0, `total_lost_hours\nCedar,,e41:1,T-14,,e41,.*,,1.50,shown_then_lost,,\nCedar,,e41:1,T-14,,e41,.*,2.50,,,,\nCedar,+total,2.50,1.50\n.*,1.50,,,,\n.*\nPine,+total,3.00,0.00\n$`)
 	engine.expect("export --format hours", 5, "office server")
+}
+
+func TestHoursPayALostBookThatWasReleasedForLater(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	dispatch, engine := l.as("hq", trust.Dispatcher, "voter-1"), l.as("e41", trust.Crew, campServer)
+	now := time.Now().UTC()
+	at := func(hours time.Duration) string { return " " + now.Add(hours*time.Hour).Format("2006-01-02T15:04") }
+	l.settle()
+	l.must(l.Cut("camp-1"))
+	engine.expect("book T-14"+at(-4)+"+10h --incident Cedar --id e41:1", 0)
+	engine.expect("release e41:1 --at"+at(4), 0)
+	dispatch.expect("book T-14"+at(2)+"+1h --incident Pine --wait", 0)
+	dispatch.expect("out-of-service T-14"+at(-1)+"+30m --wait", 0)
+	l.must(l.Heal("camp-1"))
+	l.settle()
+	engine.expect("show e41:1", 3, "rejected")
+	dispatch.expect("export --format hours --during"+at(-9)+"+9h", 0, `total_lost_hours\nCedar,,e41:1,T-14,,e41,.*,3.00,,,,\n.*,0.50,,out_of_service,,\n.*,0.50,,,,\nCedar,+total,4.00,0.00\n$`)
 }

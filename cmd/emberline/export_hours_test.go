@@ -1,0 +1,24 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"emberline/client"
+)
+
+func TestTheHoursNameEachSiteWhoseWritesTheyMayLack(t *testing.T) {
+	inTouch := client.Site{Site: "lake", Heard: true, SilentS: 3}
+	for want, status := range map[string]client.Status{
+		"": {Sites: []client.Site{inTouch}},
+		"from ridge (no word for 1h0m0s), pass (no word yet), mesa (7 waiting).": {Sites: []client.Site{
+			{Site: "ridge", Heard: true, SilentS: 3600}, inTouch, {Site: "pass"}, {Site: "mesa", Heard: true, Backlog: 7},
+		}},
+		"from any site (this server has been out of touch for 1m30s).": {OutOfTouchS: 90},
+	} {
+		var said strings.Builder
+		if warnOfWaitingWrites(&said, status); !strings.Contains(said.String(), want) || want == "" && said.Len() > 0 {
+			t.Errorf("the warning is %q, want %q", &said, want)
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package timesheet
+
+import (
+	"cmp"
+	"slices"
+
+	"emberline/client"
+	"emberline/internal/fold"
+)
+
+// outOfService is the mark of paid time in which the unit was out of service.
+const outOfService = "out_of_service"
+
+// A fleet is what the log says of the units: how they are spelt, and when they were out of service.
+type fleet struct {
+	byID, byKey map[string]*unit
+	windows     map[string]*slot // by the id of the write that made each
+}
+
+type unit struct {
+	id      string
+	out     []slot // by put_resource
+	windows []*slot
+}
+
+// named returns the unit that a write means by a name, or nil.
+func (f *fleet) named(name string) *unit { return cmp.Or(f.byID[name], f.byKey[fold.Key(name)]) }
+
+// follow takes a write. An outage lasts until the write that ends it was made.
+func (f *fleet) follow(e *client.Entry) {
+	if e.Write == nil || e.Result.Outcome != client.Applied {
+		return
+	}
+	if f.byID == nil {
+		*f = fleet{map[string]*unit{}, map[string]*unit{}, map[string]*slot{}}
+	}
+	switch w, made := e.Write, minuteOf(madeAt(e)); {
+	case w.PutResource != nil:
+		// Releases before 0.3.0, whose commits have no time, took another spelling for another unit.
+		u := f.named(w.PutResource.ID)
+		if u == nil || made == dawn && u.id != w.PutResource.ID {
+			u = f.add(w.PutResource.ID)
+		} else if slices.Contains(w.Leave, "in_service") {
+			return
+		}
+		for i := range u.out {
+			u.out[i].end = min(u.out[i].end, made)
+		}
+		if !w.PutResource.InService && made != dawn {
+			u.out = append(u.out, slot{u.id, made, never})
+		}
+	case w.OutOfService != nil:
+		u := f.named(w.OutOfService.Resource)
+		if u == nil { // the log lacks the request that added it
+			u = f.add(w.OutOfService.Resource)
+		}
+		f.windows[w.ID] = &slot{u.id, minuteOf(w.OutOfService.Start), minuteOf(w.OutOfService.End)}
+		u.windows = append(u.windows, f.windows[w.ID])
+	case w.Cancel != nil && f.windows[w.Cancel.Booking] != nil:
+		window := f.windows[w.Cancel.Booking]
+		if window.end = min(window.end, made); w.Cancel.Rewrite {
+			window.end = window.start
+		}
+	}
+}
+
+func (f *fleet) add(id string) *unit {
+	u := &unit{id: id}
+	f.byID[id], f.byKey[fold.Key(id)] = u, u
+	return u
+}
+
+// outages returns the times in which a unit was out of service.
+func (f *fleet) outages(name string) []slot {
+	u := f.named(name)
+	if u == nil {
+		return nil
+	}
+	out := slices.Clone(u.out)
+	for _, w := range u.windows {
+		out = append(out, *w)
+	}
+	return slices.DeleteFunc(out, slot.isEmpty)
+}
+
+// firstChoices returns the slots that some needs ask for by name.
+func (f *fleet) firstChoices(needs []client.Need) (slots []client.Slot) {
+	for _, n := range needs {
+		if u := f.named(n.Resource); u != nil {
+			slots = append(slots, client.Slot{Resource: u.id, Start: n.Start, End: n.End})
+		} else if n.Resource != "" {
+			slots = append(slots, client.Slot{Resource: n.Resource, Start: n.Start, End: n.End})
+		}
+	}
+	return slots
+}

@@ -1,0 +1,165 @@
+package timesheet
+
+import (
+	"cmp"
+	"slices"
+)
+
+// The marks of time that is not paid.
+const (
+	shownThenLost = "shown_then_lost" // an answer gave it, but another crew is paid for it, or a commit or a later answer took it back
+	takenUnseen   = "taken_unseen"    // somebody else took it away, and the crew had not acknowledged that
+	heldUnseen    = "held_unseen"     // the booking holds it, but nobody had been told so by then
+)
+
+// units returns what a crew has in a minute. Rule 5: that is its latest word while that holds, and otherwise the committed row.
+func (s *story) units(name string, m minute) []string {
+	if w := s.latestWord(theSlots, name, m); w != nil && s.holds(w, theSlots, m) {
+		return s.unitsBy(w, name, m)
+	} else if r := s.rowAt(m, anybody); r != nil && s.owner(m) == name {
+		return unitsAt(r.slots, m)
+	}
+	return nil
+}
+
+// label returns the owner, crew or incident under which a crew works in a minute. Rule 6: each goes by itself, as the units do.
+func (s *story) label(label aspect, name string, m minute) string {
+	w, r := s.latestWord(label, name, m), s.rowAt(m, name)
+	if w != nil && (r == nil || s.holds(w, label, m)) {
+		return w.labels[label]
+	} else if r = cmp.Or(r, s.rowAt(m, anybody)); r != nil {
+		return r.labels[label]
+	}
+	return s.booked[label]
+}
+
+func (s *story) owner(m minute) string { return s.label(owner, anybody, m) }
+
+func (s *story) labels(name string, m minute) labels {
+	return labels{name, s.label(crew, name, m), s.label(incident, name, m)}
+}
+
+// anybody stands for a name where it doesn't matter whose a word or a row is.
+const anybody = ""
+
+// latestWord returns the last word about an aspect that counts for a crew in a minute, or nil.
+func (s *story) latestWord(a aspect, name string, m minute) *word {
+	for i := len(s.words) - 1; i >= 0; i-- {
+		if w := &s.words[i]; w.speaks(a, name, m) && w.countFrom <= m {
+			return w
+		}
+	}
+	return nil
+}
+
+// speaks reports whether a word tells a crew about an aspect of a minute.
+func (w *word) speaks(a aspect, name string, m minute) bool {
+	return w.gives.has(a) && w.from <= m && (name == anybody || name == w.to || w.correctsForAll(a, m))
+}
+
+// correctsForAll reports whether a word has corrected an aspect of a minute, whoever had the booking then.
+// Only a dispatcher can change the units of another crew.
+func (w *word) correctsForAll(a aspect, m minute) bool {
+	return w.corrects && m < minuteOf(w.made) && (w.dispatcher || a != theSlots)
+}
+
+// unitsBy returns what a word gives a crew in a minute. Corrected time goes to whoever owned the booking then.
+func (s *story) unitsBy(w *word, name string, m minute) []string {
+	if w.correctsForAll(theSlots, m) && s.owner(m) != name {
+		return nil
+	}
+	return unitsAt(w.slots, m)
+}
+
+// holds reports whether a word was still waiting in a minute, and no other author's commit had changed that aspect since it was made.
+// No such commit brings back a crew that has stopped work.
+func (s *story) holds(w *word, a aspect, m minute) bool {
+	return m < w.committed && (w.stops || !slices.ContainsFunc(s.rows, func(r row) bool {
+		return r.changes.has(a) && r.by != w.by && r.by != w.to && r.committed.After(w.made) && minuteOf(r.committed) <= m
+	}))
+}
+
+// rowAt returns the last row of an owner that was committed by a minute, or nil.
+func (s *story) rowAt(m minute, name string) *row {
+	for i := len(s.rows) - 1; i >= 0; i-- {
+		if r := &s.rows[i]; minuteOf(r.committed) <= m && (name == anybody || r.labels[owner] == name) {
+			return r
+		}
+	}
+	return nil
+}
+
+// doubtful returns all that a crew may have gone by in a minute. Rule 8: that is the last word that it has had for certain,
+// and every word and row since. A dispatcher's correction settles whatever had committed when it was made.
+func (s *story) doubtful(name string, m minute) (units []string) {
+	first, since, settled := 0, dawn, minute(-1)
+	for i := range s.words {
+		w := &s.words[i]
+		if !w.speaks(theSlots, name, m) || m < w.countFrom {
+			continue
+		}
+		if w.certain && w.to == name {
+			first, since = i, minuteOf(w.made)
+		}
+		if w.correctsForAll(theSlots, m) {
+			settled = minuteOf(w.made)
+		}
+	}
+	for i := first; i < len(s.words); i++ {
+		if w := &s.words[i]; w.speaks(theSlots, name, m) && w.committed > settled {
+			units = append(units, s.unitsBy(w, name, m)...)
+		}
+	}
+	for i, r := range s.rows {
+		at := minuteOf(r.committed)
+		if at < since || at > m || at <= settled {
+			continue
+		}
+		if stood := i+1 == len(s.rows) || minuteOf(s.rows[i+1].committed) > at; stood && r.labels[owner] == name {
+			units = append(units, unitsAt(r.slots, m)...)
+		}
+	}
+	return units
+}
+
+// markOf says why a crew is not paid for a unit that it may have gone by.
+func (s *story) markOf(name, unit string, m minute) string {
+	has := func(r row) bool { return r.labels[owner] == name && slices.Contains(unitsAt(r.slots, m), unit) }
+	for i := 1; i < len(s.rows); i++ {
+		if has(s.rows[i-1]) && !has(s.rows[i]) && s.rows[i].by != name {
+			return takenUnseen
+		}
+	}
+	return shownThenLost
+}
+
+// turns returns every minute at which the functions above can give another answer than in the minute before, in order.
+func (s *story) turns(more ...minute) []minute {
+	edges := func(slots []slot) {
+		for _, s := range slots {
+			more = append(more, s.start, s.end)
+		}
+	}
+	for _, r := range s.rows {
+		more = append(more, minuteOf(r.committed))
+		edges(r.slots)
+	}
+	for _, w := range s.words {
+		more = append(more, w.from, w.countFrom, minuteOf(w.made), w.committed)
+		edges(w.slots)
+	}
+	slices.Sort(more)
+	return slices.Compact(more)
+}
+
+// names returns everybody who has had the booking, by a row or a word.
+func (s *story) names() (names []string) {
+	for _, r := range s.rows {
+		names = append(names, r.labels[owner])
+	}
+	for _, w := range s.words {
+		names = append(names, w.to)
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name == anybody })
+}

@@ -1,0 +1,308 @@
+// Package timesheet says who had which unit in each minute. That is a pure function of a voter's log, and no booking rule reads it.
+// The comments number its rules as "Hours" in spec/requests.md does.
+//
+//	sheet.go   collects the rows and the words of each booking (rules 2 and 3)
+//	hear.go    puts the words in order, and says whom they reached (rules 3 and 4)
+//	minute.go  says what a crew had, and may have had, in one minute (rules 5, 6 and 8)
+//	lines.go   pays each minute of a unit once (rule 7)
+//	fleet.go   follows the outages of units
+package timesheet
+
+import (
+	"cmp"
+	"encoding/base64"
+	"slices"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/changes"
+	"emberline/internal/state"
+)
+
+// A Sheet follows a log.
+type Sheet struct {
+	// FirstLevel is the rules level at which the cluster began. Zero stands for the newest.
+	FirstLevel uint8
+
+	records map[string]*record
+	fleet   fleet
+	level   uint8  // to which the log has raised the rules
+	closed  minute // an archive has closed the time before this
+	last    minute // of any commit
+}
+
+// keepsPastLevel is the first rules level at which an edit leaves worked time alone unless it says otherwise.
+const keepsPastLevel = 4
+
+// A record is all that the log says about one booking.
+type record struct {
+	id, request string
+	booked      labels // as the book gave them
+	rows        []row  // in commit order
+	said        []word // in commit order
+}
+
+// A row is a booking as one commit has left it.
+type row struct {
+	slots     []slot
+	labels    labels
+	by        string
+	committed time.Time
+	changes   aspects // in which it differs from the row before
+}
+
+// A word is what somebody was told about a booking: the answer to a write, or a change that was acknowledged.
+type word struct {
+	write      string // its id, which all its copies share
+	by, site   string
+	dispatcher bool // it is an edit of somebody who may edit any booking
+	to         string
+	made       time.Time
+	rowsBefore int // how many rows had committed before it
+
+	gives  aspects // what it speaks of
+	slots  []slot
+	labels labels
+
+	from      minute // the first that it speaks of
+	countFrom minute // before this it is only listed, and decides no pay
+	committed minute // it was waiting until then
+
+	certain      bool // the crew has had it for sure, and so goes by nothing earlier
+	stops        bool // it is a release, a cancel or a divert
+	corrects     bool // it has corrected the record of the time before it was made
+	books        bool
+	acknowledges bool
+}
+
+// Follow takes the next entry of the log.
+func (t *Sheet) Follow(entry *client.Entry) {
+	t.last = max(t.last, minuteOf(entry.CommittedAt))
+	for _, e := range entry.Parts() {
+		switch w, r := e.Write, e.Result; {
+		case w == nil || e.By == nil || r.Outcome == client.Declined || r.Denied == client.DeniedRights:
+		case w.Book != nil || w.Amend != nil || w.Release != nil || w.Cancel != nil:
+			t.takeAnswers(&e)
+		case r.Outcome != client.Applied:
+		case w.Seen != nil:
+			t.takeMarks(&e)
+		case w.Archive != nil:
+			t.closed = max(t.closed, minuteOf(w.Archive.Before))
+		case w.Upgrade != nil:
+			t.level = w.Upgrade.Level
+		}
+		t.fleet.follow(&e)
+	}
+	for _, s := range entry.Bookings {
+		t.takeRow(entry, s)
+	}
+}
+
+func (t *Sheet) record(id string) *record {
+	if t.records == nil {
+		t.records = map[string]*record{}
+	}
+	if t.records[id] == nil {
+		t.records[id] = &record{id: id}
+	}
+	return t.records[id]
+}
+
+// wordOf begins a word with when, where and by whom a write was made.
+func (t *Sheet) wordOf(e *client.Entry) word {
+	w := word{site: e.Site, made: madeAt(e), committed: minuteOf(e.CommittedAt), countFrom: t.closed}
+	if w.from = minuteOf(w.made); e.By != nil {
+		w.write, w.by, w.to = e.Write.ID, e.By.Name, e.By.Name
+	}
+	return w
+}
+
+// madeAt is never later than the commit, whatever the accepting replica's clock said.
+func madeAt(e *client.Entry) time.Time {
+	return slices.MinFunc([]time.Time{cmp.Or(e.MadeAt, e.AcceptedAt, e.CommittedAt), e.CommittedAt}, time.Time.Compare)
+}
+
+// add leaves out the words of releases before 0.3.0, whose commits have no time. Their rows count for all time.
+func (b *record) add(w word) {
+	if w.rowsBefore = len(b.rows); w.committed != dawn {
+		b.said = append(b.said, w)
+	}
+}
+
+// takeAnswers records what one copy of a book or an edit was answered.
+func (t *Sheet) takeAnswers(e *client.Entry) {
+	b, w, needs := t.meaningOf(e)
+	result, shown := e.Result, cmp.Or(e.Shown, &client.Shown{Outcome: client.Pending})
+	took := result.Outcome == client.Booked || result.Outcome == client.Applied
+	w.corrects = w.corrects && took
+	if result.Outcome == client.Conflict || result.Denied == client.DeniedToken || result.Denied == client.DeniedReplica {
+		w.countFrom = never // it may be a thief's
+	}
+	tell := func(w word, slots []client.Slot, certain bool) {
+		if w.certain = certain; !w.stops {
+			w.slots = slotsOf(slots)
+		}
+		b.add(w)
+	}
+
+	if shown.Outcome == client.Pending && len(needs) > 0 { // the crew may have gone ahead with what it asked for
+		asked := w
+		asked.countFrom, asked.corrects = never, false
+		tell(asked, t.fleet.firstChoices(needs), false)
+	}
+	switch {
+	case isGranted(shown), shown.Outcome == client.Pending && w.stops && result.Cause != client.NotChosen: // a crew needs no answer to stop work
+		tell(w, shown.Slots, true)
+	case shown.Outcome == client.Pending && !w.gives.has(theSlots) && result.Cause != client.NotChosen: // nor to go to another incident
+		tell(w, nil, true)
+	case took && (shown.Outcome == client.Pending || w.corrects): // the result is the only answer that the log has
+		tell(w, result.Slots, false)
+	default: // it changes nothing, but shows where its author was, and when the write stopped waiting
+		silent := w
+		silent.gives = 0
+		tell(silent, nil, false)
+	}
+	if e.Answered != nil && isGranted(e.Answered) { // a retry had an answer of its own
+		tell(w.retriedAt(minuteOf(e.AcceptedAt)), e.Answered.Slots, false)
+	}
+	if isGranted(shown) && e.Write.Book != nil {
+		for _, id := range e.Write.Book.Divert {
+			if other := t.records[id]; other != nil && other.wasGivenAnyOf(slotsOf(shown.Slots), minuteOf(w.made)) {
+				stop := t.wordOf(e)
+				stop.gives, stop.dispatcher, stop.stops, stop.countFrom = only(theSlots), true, true, w.countFrom
+				other.add(stop)
+			}
+		}
+	}
+	if b.booked[owner] == "" && isGranted(shown) && len(shown.Slots) > 0 && !w.dispatcher {
+		b.booked[owner] = w.by // the log lacks the book, but the replica showed it as this crew's
+	}
+}
+
+// wasGivenAnyOf reports whether the booking's last row or a word that was still waiting is in the way of some slots.
+func (b *record) wasGivenAnyOf(slots []slot, at minute) bool {
+	return len(b.rows) > 0 && overlap(b.rows[len(b.rows)-1].slots, slots) ||
+		slices.ContainsFunc(b.said, func(w word) bool { return at < w.committed && overlap(w.slots, slots) })
+}
+
+func isGranted(s *client.Shown) bool {
+	return s.Outcome == client.Booked || s.Outcome == client.Applied
+}
+
+// retriedAt returns the word as a later copy of its write gives it: that says nothing of the time in between.
+func (w word) retriedAt(m minute) word {
+	w.from, w.certain, w.corrects = max(w.from, min(m, w.committed)), false, false
+	return w
+}
+
+// meaningOf says which booking a book or an edit is about, what it speaks of, and from when.
+func (t *Sheet) meaningOf(e *client.Entry) (b *record, w word, needs []client.Need) {
+	w = t.wordOf(e)
+	w.dispatcher = e.By.Rights != "crew"
+	switch op := e.Write; {
+	case op.Book != nil:
+		if b = t.record(op.ID); e.Result.Outcome == client.Conflict { // the id is another write's
+			b = t.record(op.ID + " " + w.by)
+		}
+		w.to, w.books, w.dispatcher, w.from, w.gives, needs = cmp.Or(op.Book.For, w.by), true, false, dawn, only(theSlots), op.Book.Needs
+		if b.id, b.booked = op.ID, (labels{w.to, op.Book.Crew, op.Book.Incident}); len(b.rows) == 0 {
+			b.request = op.Book.Request
+		}
+	case op.Amend != nil:
+		b, needs, w.corrects = t.record(op.Amend.Booking), op.Amend.Needs, op.Amend.Rewrite
+		if len(needs) > 0 {
+			w.gives = only(theSlots)
+		}
+		if op.Amend.For != "" {
+			w.set(owner, op.Amend.For)
+		}
+		if op.Amend.Crew != nil {
+			w.set(crew, *op.Amend.Crew)
+		}
+		if op.Amend.Incident != nil {
+			w.set(incident, *op.Amend.Incident)
+		}
+	case op.Cancel != nil:
+		b, w.gives, w.stops, w.corrects = t.record(op.Cancel.Booking), only(theSlots), true, op.Cancel.Rewrite
+	default:
+		b, w.gives, w.stops = t.record(op.Release.Booking), only(theSlots), true
+		if at := minuteOf(op.Release.At); at != dawn {
+			w.from, w.corrects = at, at < w.from
+			return b, w, nil
+		}
+	}
+	if w.corrects {
+		w.from = dawn
+	}
+	return b, w, needs
+}
+
+// set has the word give a label. A new owner is also told the slots.
+func (w *word) set(label aspect, to string) {
+	if w.labels[label], w.gives = to, w.gives|only(label); label == owner {
+		w.gives |= only(theSlots)
+	}
+}
+
+// takeMarks records the changes that an owner has acknowledged.
+func (t *Sheet) takeMarks(e *client.Entry) {
+	for i, text := range e.Write.Seen.Marks {
+		encoded, _ := base64.RawURLEncoding.DecodeString(text) // the log has only sound ones
+		mark, _ := changes.ReadMark(string(encoded))
+		if mark.Owner != state.NameHash(e.By.Name) || slices.Contains(e.Outdated, i) {
+			continue
+		}
+		w := t.wordOf(e)
+		w.gives, w.certain, w.acknowledges = only(theSlots), true, true
+		w.from, w.countFrom = dawn, max(w.from, w.countFrom) // the crew may have read it long before
+		for _, s := range mark.Slots {
+			w.slots = append(w.slots, slot{s.Resource, minuteOf(s.Start.Time()), minuteOf(s.End.Time())})
+		}
+		t.record(mark.Booking).add(w)
+	}
+}
+
+// takeRow records how a commit has left a booking.
+func (t *Sheet) takeRow(e *client.Entry, s client.Stated) {
+	b := t.record(s.ID)
+	r := row{slots: slotsOf(s.Slots), labels: labels{s.Owner, s.Crew, s.Incident}, by: t.wordOf(e).by, committed: e.CommittedAt}
+	was := row{labels: r.labels}
+	if len(b.rows) > 0 {
+		was = b.rows[len(b.rows)-1]
+	} else if s.Owner == "" {
+		return // a cancel of a release before 0.3.0, which has come ahead of its booking
+	} else if b.booked[owner] == "" {
+		b.booked = r.labels
+	}
+	if s.Owner == "" {
+		r.labels = was.labels
+	} else {
+		b.request = s.Request
+	}
+	r.changes = r.labels.differences(was.labels)
+	moved := firstDifference(was.slots, r.slots)
+	if moved != never || r.changes.has(owner) {
+		r.changes |= only(theSlots)
+	}
+
+	// A commit without its request doesn't say when it was made, and an edit below keepsPastLevel doesn't say whether it was meant
+	// for the past. Both count as corrections of the time that they have changed.
+	correction := t.wordOf(e)
+	correction.write, correction.dispatcher, correction.corrects, correction.slots = "", true, true, r.slots
+	bare, old := e.Write == nil, t.FirstLevel != 0 && max(t.FirstLevel, t.level) < keepsPastLevel
+	if moved != never && (bare || old && len(b.rows) > 0 && moved < correction.from) {
+		w := correction
+		w.gives, w.from, w.certain = only(theSlots), min(moved, w.from), bare
+		b.add(w)
+	}
+	if w := correction; r.labels != was.labels && (bare || s.LabelsFrom.IsZero()) && firstDifference(nil, r.slots) < w.from {
+		w.from = minuteOf(s.LabelsFrom)
+		for label := range theSlots {
+			if r.changes.has(label) {
+				w.set(label, r.labels[label])
+			}
+		}
+		b.add(w)
+	}
+	b.rows = append(b.rows, r)
+}
