@@ -263,6 +263,8 @@ type Status struct {
 	Tentative      int       `json:"tentative" doc:"How many writes here await their commit."`
 	Truncated      uint64    `json:"truncated" doc:"The highest commit whose write has been dropped."`
 	ArchivedBefore time.Time `json:"archived_before,omitzero" doc:"The time before this is closed."`
+	ArchivedAt     uint64    `json:"archived_at,omitzero" doc:"The commit of the last archive."`
+	AwaitsBackup   bool      `json:"awaits_backup,omitzero" doc:"No backup of this voter has the last archive, so it lets no camp forget that season."`
 	Floor          uint64    `json:"floor,omitzero" doc:"This replica has forgotten the archived bookings, and its results start after this commit. Never at a voter."`
 	Received       uint64    `json:"received" doc:"The highest commit that is here. With a long backlog, it is served later."`
 	Horizon        uint64    `json:"horizon" doc:"The highest commit heard of."`

@@ -45,8 +45,19 @@ func (c *Client) ReadCarried(ctx context.Context, file io.Reader) (Carried, erro
 }
 
 // Backup writes to w a backup of the replica. It takes an administrator's token.
-func (c *Client) Backup(ctx context.Context, w io.Writer) error {
-	return c.download(ctx, newRequest(http.MethodGet, "/v1/backup", nil), w)
+// Once a voter has sent one that has the last archive, it lets its camps forget that season.
+func (c *Client) Backup(ctx context.Context, w io.Writer, opts ...Option) error {
+	return c.download(ctx, newRequest(http.MethodGet, "/v1/backup", opts), w)
+}
+
+// Unconfirmed has a voter wait for ConfirmBackup before it relies on a backup.
+func Unconfirmed() Option {
+	return func(r *request) { r.query.Set("unconfirmed", "true") }
+}
+
+// ConfirmBackup tells a voter that the last Unconfirmed backup is saved.
+func (c *Client) ConfirmBackup(ctx context.Context) (Status, error) {
+	return callOnce[Status](ctx, c, newRequest(http.MethodPost, "/v1/backup", nil))
 }
 
 func (c *Client) download(ctx context.Context, r *request, w io.Writer) error {

@@ -88,6 +88,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [search-budget](search-budget.md): bounding one write's work, and remembering what conditions have answered.
 - [storage](storage.md): what goes on disk, and how we know that it is still there.
 - [old-folder](old-folder.md): how a replica notices that its data folder has gone back in time.
+- [bases-wait-for-a-backup](bases-wait-for-a-backup.md): why camps keep an archived season until a voter has been backed up.
 - [copied-homes](copied-homes.md): how a voter notices that its whole home is a copy.
 - [replay](replay.md): running every tentative write again, or only those that a commit touched.
 - [precedents](precedents.md): deciding a waiting write again only if something that it read has changed.

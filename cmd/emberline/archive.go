@@ -46,7 +46,7 @@ func (c *archiveCmd) Run(ctx context.Context, h home) error {
 		case r.State != client.Committed:
 			return wait.failureOf(r)
 		}
-		return c.print(d, r, []string{fmt.Sprintf("The time before %s is archived, as of commit %d. Each laptop forgets it when it is next in touch.", when, r.Commit),
-			"Back up the voters again now. If they were restored from an earlier backup, no camp could bring the later commits back."})
+		return c.print(d, r, []string{fmt.Sprintf("The time before %s is archived, as of commit %d.", when, r.Commit),
+			"Back up the voters again now. Each waits for that before it lets its camps and their laptops forget the old season."})
 	})
 }

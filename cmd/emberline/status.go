@@ -10,6 +10,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/phrase"
+	"emberline/internal/trust"
 )
 
 type statusCmd struct {
@@ -65,6 +66,11 @@ func statusRows(s client.Status) [][]string {
 	}
 	if s.OldFolder != "" && s.Stalled != "" { // the first line has room for only one of them
 		rows = append(rows, []string{"Stalled", s.Stalled})
+	}
+	if s.AwaitsBackup {
+		rows = append(rows, []string{"Archive", "waits for `emberline backup` of this voter; until then its camps keep the old season"})
+	} else if s.Role != trust.Voter && s.Floor < s.ArchivedAt {
+		rows = append(rows, []string{"Archive", "the old season stays here until its base has come, which a voter hands out once it has been backed up"})
 	}
 	for _, why := range s.Mismatches {
 		rows = append(rows, []string{"Mismatch", why})

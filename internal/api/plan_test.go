@@ -3,6 +3,7 @@ package api
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -78,6 +79,7 @@ func TestACampStartsFromABaseThatKeepsSeveralStepsOfAPlan(t *testing.T) {
 	office := c.voter(node.Config{})
 	result := must(office.Submit(ctx, plan("a:3", steps(book("a:1", "T-1", 5, 6), book("a:2", "T-2", 5, 6))), final))
 	archive := must(c.as(office, "root", trust.Admin).Submit(ctx, client.Write{Archive: &client.Archive{Before: hour(3)}}, final))
+	same(t, c.as(office, "root", trust.Admin).Backup(ctx, io.Discard), nil)
 	camp := c.start("camp", "camp", node.Config{Join: []string{office.peer}})
 	for status, _ := camp.Status(ctx); status.Floor != archive.Commit; status, _ = camp.Status(ctx) {
 		time.Sleep(10 * time.Millisecond)

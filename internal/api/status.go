@@ -49,7 +49,7 @@ func (o *operator) status() *client.Status {
 		answer.Holds = append(answer.Holds, client.AwaitedHold{ID: h.ID, Site: h.Site, WaitsFor: h.Replicas})
 	}
 	if answer.Floor = uint64(st.Floor); st.Season.Commit != 0 {
-		answer.ArchivedBefore = st.Season.Before.Time()
+		answer.ArchivedBefore, answer.ArchivedAt, answer.AwaitsBackup = st.Season.Before.Time(), st.Season.Commit, st.AwaitsBackup
 	}
 	for _, l := range st.Links {
 		answer.Links = append(answer.Links, client.Link{

@@ -88,7 +88,8 @@ func (o *operator) forceElection(c *call) (any, error) {
 		return nil, err
 	}
 	group.AtRisk = "If a voter that is out of reach had gone on without these, or if these have old data folders, then commits that no replica in reach had are gone: " +
-		"their numbers are given out again, and a replica that holds them will raise an alarm."
+		"their numbers are given out again, and a replica that holds them will raise an alarm. " +
+		"The voters can't ask a laptop that is off, so a site counts as heard even if one of its laptops has later commits than its server."
 	o.log.Warn("an election was forced", "by", c.caller.Name, "given_up", clip(c.query.text(giveUpParam)))
 	return group, nil
 }

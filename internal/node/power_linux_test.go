@@ -7,6 +7,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"os"
@@ -667,6 +668,9 @@ func (r *powerRig) settle() {
 				final[f.id] = true
 				r.say("final", r.homes[0], f.id, at)
 			}
+		}
+		if founder := r.nodes[r.homes[0]]; want.AwaitsBackup && founder.Backup(r.ctx, io.Discard) == nil {
+			founder.ConfirmBackup()
 		}
 		agreed = want.Commit
 		for home, n := range r.nodes {

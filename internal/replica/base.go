@@ -24,6 +24,9 @@ import (
 // At an archive each voter condenses its state into a base, and signs it. The base goes down the links
 // behind the commits. A replica that has all of it asks its shell to start it again, and adopts it at
 // that start. It makes no difference whether the replica was up to date, asleep or empty.
+//
+// A camp that has adopted a base can no longer lead a restored voter past the archive. So a voter hands
+// out no base until a backup of it has that archive.
 
 // ErrArchived means that the answer may lie in a season that this replica has forgotten.
 var ErrArchived = store.ErrArchived
@@ -34,12 +37,33 @@ type archivist struct {
 	db       *database
 	members  *membership
 	wholeAt  time.Duration // when a base was first found ready to be adopted, or zero
+	backedUp state.Season  // the last that a backup of this voter has; saved
 	saveUpTo *store.Mark   // of the tail, before the replica starts again. The shell saves the rest as it stops
 }
 
 // adoptAfter lets clients and neighbours that follow the log get past the archive, before the
 // commits up to it are gone from here.
 const adoptAfter = 2 * time.Second
+
+// awaitsBackup returns the last archive if this is a voter of which no backup has that, and otherwise zero.
+// A commit's number alone would not do, since a restore can give it out again.
+func (a *archivist) awaitsBackup() state.Season {
+	if !a.isVoter() || !a.db.loaded || a.db.log.Tables().Season() == a.backedUp {
+		return state.Season{}
+	}
+	return a.db.log.Tables().Season()
+}
+
+// AwaitsBackup returns the archive whose base waits for a backup of this voter, or zero.
+func (r Reporter) AwaitsBackup() state.Season { return r.archivist.awaitsBackup() }
+
+func (a *archivist) noteBackedUp(s state.Season) {
+	if s == a.awaitsBackup() && s.Commit != 0 {
+		a.backedUp = s
+		saveNote(a.Tail, noteBackedUp, s)
+		a.db.flush.tail.want(a.Tail.Mark())
+	}
+}
 
 // lacksBase reports whether a voter has yet to save the base of the last archive in some tables. It must
 // then keep no later checkpoint, since only the tables as they were at the archive can give it.
@@ -154,7 +178,9 @@ func (a *archivist) offerTo(l *Link, t *antientropy.Terms, source *topology.Peer
 		return
 	}
 	if a.isVoter() {
-		base = bases.Newest()
+		if base = bases.Newest(); !a.db.loaded || a.awaitsBackup().Commit != 0 {
+			return
+		}
 	} else if l.peer.Status().Follow && l.peer != source && l.session.Commit() >= base.Commit {
 		if from := links.find(func(o *Link) bool { return o.peer == source }); from != nil && from.session.Offered().Commit > base.Commit {
 			if coming, parts := bases.Durable(from.session.Offered()); parts > 0 && l.takes(coming) {

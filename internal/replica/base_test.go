@@ -252,3 +252,47 @@ func TestANewSeasonDoesNotWaitForWritesThatKeepComing(t *testing.T) {
 		t.Error("it doesn't start again while a write arrives during each sync")
 	}
 }
+
+// backUp tells a voter that a backup of it has its last archive.
+func (g *rig) backUp() { g.step(BackedUp{g.report().AwaitsBackup()}) }
+
+func TestCampsKeepTheOldSeasonUntilAVoterIsBackedUp(t *testing.T) {
+	t.Parallel()
+	n := founded(t, "a voter a\nserver camp ridge\n")
+	m, camp := n.hosts[0], n.machine("server")
+	expectFloor := func(when string, want uint64) {
+		t.Helper()
+		if n.runRestarting(20 * time.Second); camp.History.Bases().Floor().Commit != bayou.CSN(want) {
+			t.Fatalf("%s the camp starts from commit %d, and not from %d", when, camp.History.Bases().Floor().Commit, want)
+		}
+	}
+	must(m.Tail.Flush())
+	backup := m.copied()
+	m.submit(new(Session), archiving(1))
+	expectFloor("before any backup", 0)
+	n.mustCommit(camp, "e41:1")
+	n.crash(m)
+	copyOnto(&m.historyDisk, backup.history)
+	copyOnto(&m.tailDisk, backup.tail)
+	m.reclaim()
+	n.start(m)
+	n.run(20 * time.Second)
+	n.forceIfAdvised(m)
+	if n.mustCommit(m, "hq:1"); m.report().CommitOf("e41:1") == 0 {
+		t.Fatal("the commit after the archive is lost, though the camp has it")
+	}
+
+	first := m.report().AwaitsBackup()
+	m.backUp()
+	n.run(beat)
+	n.crash(m)
+	n.start(m)
+	expectFloor("after a backup and a restart", first.Commit)
+	m.submit(new(Session), archiving(2))
+	n.run(time.Second)
+	second := m.report().AwaitsBackup()
+	m.step(BackedUp{first})
+	expectFloor("after a backup that lacks the second archive", first.Commit)
+	m.backUp()
+	expectFloor("after one that has it", second.Commit)
+}

@@ -1,14 +1,12 @@
 package replica
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"emberline/internal/auth"
 	"emberline/internal/booking"
-	"emberline/internal/knownbug"
 	"emberline/internal/state"
 	"emberline/internal/wire"
 )
@@ -83,30 +81,4 @@ func TestAForceMustNameASiteThatHasOnlySentFiles(t *testing.T) {
 	n.mustRefuseForce(m, server.Site+": not heard")
 	n.forceIfAdvised(m)
 	n.mustCommit(m, "hq:1")
-}
-
-func TestStatusNamesACampThatHasArchivedWhatTheVotersLack(t *testing.T) {
-	t.Parallel()
-	n := founded(t, "a voter a\nserver camp ridge\n")
-	m, camp := n.hosts[0], n.machine("server")
-	must(m.Tail.Flush())
-	backup := m.copied()
-	m.submit(new(Session), archiving(1))
-	n.runRestarting(20 * time.Second)
-	if n.mustCommit(camp, "e41:1"); camp.History.Bases().Floor().Commit == 0 {
-		t.Fatal("the camp has taken no base")
-	}
-	n.crash(m)
-	copyOnto(&m.historyDisk, backup.history)
-	copyOnto(&m.tailDisk, backup.tail)
-	m.reclaim()
-	n.start(m)
-	n.run(20 * time.Second)
-	n.forceIfAdvised(m)
-	n.mustCommit(m, "hq:1")
-	var symptom error
-	if m.report().CommitOf("e41:1") == 0 {
-		symptom = errors.New("the commit after the archive is lost, though the camp has it")
-	}
-	knownbug.Stands(t, "archive-1", symptom)
 }

@@ -28,6 +28,7 @@ const (
 	noteReceipts = "receipts/" // and a number; see receiptFile
 	noteSealers  = "sealers/"  // and a hash; a voter's certificate, without which saved receipts are no good
 	noteRestored = "restored"  // from a restore, until the next start
+	noteBackedUp = "backed-up" // at a voter; see archivist
 	noteResent   = "resent"    // see resender
 	noteUnhashed = "unhashed"  // at a voter; see seekHashes
 

@@ -36,6 +36,7 @@ func TestVotersTakeTheProposalsUpToACampsBaseAndThenItsCommits(t *testing.T) {
 		n.run(beat)
 	}
 	n.crash(follower)
+	lost.backUp()
 	n.run(5 * time.Second)
 	n.crash(lost)
 	n.crash(camp)
@@ -76,6 +77,9 @@ func TestVotersTakeNoOverruledProposalForACampsArchive(t *testing.T) {
 	n.run(20 * time.Second)
 	n.crash(deposed)
 	second.submit(new(Session), archiving(2))
+	n.run(time.Second)
+	second.backUp()
+	third.backUp()
 	n.run(20 * time.Second)
 	for _, m := range []*machine{second, third, camp} {
 		n.crash(m)

@@ -23,6 +23,7 @@ type Status struct {
 	Digest          string // of the committed log and state at Commit
 	Truncated       bayou.CSN
 	Season          state.Season
+	AwaitsBackup    bool      // see Reporter.AwaitsBackup
 	Floor           bayou.CSN // the results up to here are only at the voters, but for those of live bookings
 	Received        bayou.CSN // the highest commit that is here; readers may be shown an older one
 	Unsaved         int       // commits that a crash would lose, and that would then be fetched again
@@ -78,7 +79,7 @@ func (r Reporter) Status() Status {
 		Commit:    shown.Commit,
 		Digest:    bayou.Digest(sha256.Sum256(binary.LittleEndian.AppendUint64(shown.Digest[:], db.view.Committed().Sum()))).String(),
 		Truncated: min(db.truncated(), shown.Commit),
-		Season:    db.view.Committed().Season(), Floor: r.History.Bases().Floor().Commit,
+		Season:    db.view.Committed().Season(), Floor: r.History.Bases().Floor().Commit, AwaitsBackup: r.AwaitsBackup().Commit != 0,
 		Received:  db.head(),
 		Unsaved:   r.History.Backlog(),
 		Horizon:   r.horizon(),

@@ -7,6 +7,7 @@ import (
 	"emberline/internal/antientropy"
 	"emberline/internal/auth"
 	"emberline/internal/bayou"
+	"emberline/internal/state"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
 )
@@ -26,6 +27,9 @@ type (
 
 	// Space is how much room is left on the disk.
 	Space uint8
+
+	// BackedUp says that a backup of this replica has been saved, and has that archive.
+	BackedUp struct{ Season state.Season }
 
 	// Enrolled is a key that has just been certified at this replica.
 	Enrolled struct {
@@ -81,6 +85,7 @@ const (
 func (Call) input()      {}
 func (Tick) input()      {}
 func (Space) input()     {}
+func (BackedUp) input()  {}
 func (Enrolled) input()  {}
 func (Opened) input()    {}
 func (Received) input()  {}

@@ -513,6 +513,7 @@ func TestRemovalOfALostVoterBesideACampThatHasArchivedACommit(t *testing.T) {
 			n.run(beat)
 		}
 		n.crash(follower)
+		lost.backUp()
 		n.run(5 * time.Second)
 		n.crash(lost)
 		n.crash(camp)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -94,11 +95,24 @@ func (h *harness) liveThrough(ctx context.Context, bookings int, later time.Dura
 		return s, err
 	}
 
-	voter, began := h.voters()[0], h.now()
+	voter := h.voters()[0]
 	closed, err := voter.api.Submit(ctx, client.Write{Archive: &client.Archive{Before: before}}, client.WaitCommitted(time.Minute))
 	if err != nil {
 		return s, err
 	}
+	err = h.awaitStatuses(ctx, "the voters to have the archive", h.voters(), func(all []client.Status) error {
+		if i := slices.IndexFunc(all, func(s client.Status) bool { return s.ArchivedAt != closed.Commit }); i >= 0 {
+			return fmt.Errorf("%s is at commit %d", all[i].Replica, all[i].Commit)
+		}
+		return nil
+	})
+	for _, v := range h.voters() {
+		err = errors.Join(err, v.api.Backup(ctx, io.Discard))
+	}
+	if err != nil {
+		return s, err
+	}
+	began := h.now()
 	err = h.awaitStatuses(ctx, "the camp to forget the season", h.at(h.camps...), func(all []client.Status) error {
 		if i := slices.IndexFunc(all, func(s client.Status) bool { return s.Floor != closed.Commit || !s.Ready }); i >= 0 {
 			return fmt.Errorf("%s starts from commit %d", all[i].Replica, all[i].Floor)

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
 	"os"
@@ -27,14 +28,48 @@ const flightsArchived = 3000
 
 var seasonEnd = afternoon.Add(flightsArchived * time.Hour)
 
-// archive returns the commit of its write.
+// archive backs the voters up afterwards, and returns the commit of its write.
 func (l *lab) archive(at string, before time.Time) uint64 {
 	l.t.Helper()
 	output, err := l.user(at).command("archive --json --yes --before " + before.Format(time.RFC3339)).Output()
 	var r client.Result
 	l.must(errors.Join(err, json.Unmarshal(output, &r)))
 	l.expect(r, "committed applied")
+	l.backUp(slices.DeleteFunc(l.running(), func(name string) bool { return l.replica(name).Role != trust.Voter })...)
 	return r.Commit
+}
+
+// backUp has voters hand out the base of the last archive that has committed.
+func (l *lab) backUp(voters ...string) {
+	l.t.Helper()
+	var last uint64
+	for _, name := range voters {
+		last = max(last, l.status(name).Horizon)
+	}
+	for _, name := range voters {
+		l.awaitStatus(name, "at the archive", func(s client.Status) bool { return s.Commit >= last })
+		l.must(l.at(name).Backup(l.t.Context(), io.Discard))
+	}
+}
+
+func TestABaseWaitsForABackupThatIsSaved(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	admin, file := l.user("voter-1"), filepath.Join(t.TempDir(), "backup")
+	admin.expect("backup "+file, 0)
+	admin.expect("archive --before 2020-12-01", 0, "Back up the voters again now")
+	l.settle()
+	admin.expect("backup /dev/full", 1, "was not saved") // though the voter has sent all of it
+	l.must(l.at("voter-1").Backup(t.Context(), io.Discard, client.Unconfirmed()))
+	l.must(l.at(campServer).Backup(t.Context(), io.Discard))
+	admin.expect("status", 0, "Archive +waits for `emberline backup`")
+	l.user(campServer).expect("status", 0, "Archive +the old season stays here")
+
+	admin.expect("backup "+file, 0)
+	if s := l.status("voter-1"); s.AwaitsBackup {
+		t.Fatalf("the voter still waits: %+v", s)
+	} else {
+		l.awaitForgotten(s.ArchivedAt, campServer)
+	}
 }
 
 // awaitForgotten waits until replicas serve reads from the base of an archive.

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"emberline/client"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/trust"
 )
@@ -211,7 +210,7 @@ func TestACorrectionStaysOnItsDayAndALaptopSaysWhatItForgot(t *testing.T) {
 	u := l.user("voter-1")
 	u.expect("book T-14 2020-08-03T06:00-10:00 --id a:1 --wait", 0)
 	u.expect("amend a:1 T-14 14:00-18:00 --rewrite --wait", 0, "2020-08-03 14:00")
-	l.submit(l.at("voter-1"), client.Write{Archive: &client.Archive{Before: time.Date(2021, 1, 1, 0, 0, 0, 0, time.UTC)}})
+	l.archive("voter-1", time.Date(2021, 1, 1, 0, 0, 0, 0, time.UTC))
 	eventually(t, func() error {
 		if output, _ := l.user(campServer).command("list T-14").CombinedOutput(); !strings.Contains(string(output), "list at a voter") {
 			return fmt.Errorf("list says %s", output)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -284,6 +285,10 @@ func (r *recording) afterTheFarCampIsLost() {
 	s.again("far", w)
 	if r.level >= 2 {
 		r.dispatch(client.Write{Archive: &client.Archive{Before: keptSeason}})
+		for _, c := range r.pick(r.Voters...) {
+			c.await("archived", func(s client.Status) bool { return !s.ArchivedBefore.IsZero() })
+			r.must(c.as(r.homes["a"].token()).Backup(r.t.Context(), io.Discard))
+		}
 		for _, c := range r.pick("server", "laptop") {
 			c.await("on a base", func(s client.Status) bool { return s.Floor > 0 })
 		}

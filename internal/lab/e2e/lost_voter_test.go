@@ -205,6 +205,7 @@ func TestLostVoterIsRemovedBesideACampThatHasArchivedACommit(t *testing.T) {
 	archive, err := l.at(lost).Submit(t.Context(), client.Write{ID: "admin:1", Archive: &client.Archive{Before: afternoon}}, client.WaitCommitted(patience))
 	l.must(errors.Join(err, l.Kill(follower)))
 	l.expect(archive, "committed applied")
+	l.backUp(lost)
 	l.awaitForgotten(archive.Commit, camp)
 
 	l.must(l.Kill(lost))

@@ -40,9 +40,25 @@ func (w *world) startSeasons(restless bool) {
 			w.addClient(fmt.Sprint("archivist-", i+1), pick(w.chance, w.honest()...), 2).unsure = []sent{w.requests.submission(archive)}
 		})
 	}
+	w.backUpVoters(0)
 	if w.thief != nil {
 		w.thief.tricks = append(w.thief.tricks, trick{"forges a base", 10, beside((*thief).forgePart)}, trick{"replays a base", 1, beside((*thief).replayPart)})
 	}
+}
+
+// backUpVoters tells one voter after another that it has been backed up, if its last archive waits for that. So for a while
+// some hand out a base, and others don't.
+func (w *world) backUpVoters(turn int) {
+	w.after(time.Second, func() {
+		voters := w.voters()
+		if p := voters[turn%len(voters)].process; p != nil {
+			if at := p.reporter().AwaitsBackup(); at.Commit != 0 && bayou.CSN(at.Commit) <= p.history.Synced() {
+				w.backedUp = max(w.backedUp, bayou.CSN(at.Commit))
+				p.step(replica.BackedUp{Season: at})
+			}
+		}
+		w.backUpVoters(turn + 1)
+	})
 }
 
 // noteSeason runs after each commit.
@@ -243,6 +259,9 @@ func (p *process) passFloor() {
 		if _, ok := p.world.ledger.seasons[floor]; !ok || p.machine.role == wire.Voter {
 			p.violate("P3", "starts from a base at commit %d", floor)
 		}
+		if floor > p.world.backedUp {
+			p.violate("P3", "starts from a base at commit %d, which no backup has", floor)
+		}
 		p.head = floor
 		p.world.tally["starts from a base"]++
 	}
@@ -301,7 +320,7 @@ func (w *world) checkSeasons() {
 // genuinePart is one that any voter would give to the thief.
 func (t *thief) genuinePart() (wire.Part, bool) {
 	voter := pick(t.world.chance, t.world.voters()...).process
-	if voter == nil || voter.history.Bases().Newest().Parts == 0 {
+	if voter == nil || voter.history.Bases().Newest().Parts == 0 || voter.history.Bases().Newest().Commit > t.world.backedUp {
 		return wire.Part{}, false
 	}
 	base := voter.history.Bases().Newest()

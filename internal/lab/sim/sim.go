@@ -18,6 +18,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"emberline/internal/bayou"
 	"emberline/internal/commit"
 	"emberline/internal/wire"
 )
@@ -100,6 +101,7 @@ type world struct {
 	rosters  []commit.Roster               // by epoch
 	alone    []commit.Roster               // under which some voters may have gone on alone
 	ledger   *ledger
+	backedUp bayou.CSN // the last archive that a voter's backup has
 	requests *requests
 	clients  []*crew
 	squatted []*owner // usually nil
