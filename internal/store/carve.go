@@ -12,14 +12,8 @@ import (
 // Pebble's own readers stop at the first fault, need a table's footer and index, and follow a
 // block's offsets through unsafe pointers. The formats are those that pebbleOptions fixes.
 
-// A carved record has a value whose checksum holds, or is a deletion and has none.
-type carved struct {
-	Pair
-	seq uint64 // Pebble's sequence number, by which a later record of a key wins; zero if unknown
-}
-
-// carvers are by the ending of a file's name.
-var carvers = map[string]func(file []byte, found func(carved)){".log": carveLog, ".sst": carveTable}
+// carvers are by the ending of a file's name. They find records whose checksums hold, in no order.
+var carvers = map[string]func(file []byte, found func(Pair)){".log": carveLog, ".sst": carveTable}
 
 func isSound(p Pair) bool {
 	_, err := verify(p)
@@ -70,47 +64,20 @@ func (c *cursor) counted() []byte {
 }
 
 // A log is blocks, each of which starts with a header, even in the middle of a batch.
-const (
-	logBlockSize, logHeaderSize = 32 << 10, 19
-	batchHeaderSize             = 12 // a sequence number and a count
-)
+const logBlockSize, logHeaderSize = 32 << 10, 19
 
-// carveLog may also find records of an earlier log, since Pebble writes new logs over old ones.
-func carveLog(file []byte, found func(carved)) {
+// carveLog looks for writes, papers and a history's bodies, which never change. It may also find records of an earlier log, since Pebble writes new logs over old ones.
+func carveLog(file []byte, found func(Pair)) {
 	var data []byte
 	for at := 0; at+logHeaderSize < len(file); at += logBlockSize {
 		data = append(data, file[at+logHeaderSize:min(at+logBlockSize, len(file))]...)
 	}
-	opening := func(kind pebble.InternalKeyKind, keyLength int, start string) string {
-		return string([]byte{byte(kind), byte(keyLength)}) + start
-	}
-	for at := range occurrences(data, opening(pebble.InternalKeyKindMerge, len(tallyKey), tallyKey)) {
-		carveBatch(&cursor{data: data[max(0, at-batchHeaderSize):]}, found)
-	}
-	// Writes and papers never change, so they are good even without the start of their batch.
-	for _, k := range []string{piece{}.key(), key(papersPrefix, 0, 0), key(sparePapersPrefix, 0, 0)} {
-		for at := range occurrences(data, opening(pebble.InternalKeyKindSet, len(k), k[:1])) {
+	for _, k := range []string{piece{}.key(), key(papersPrefix, 0, 0), key(sparePapersPrefix, 0, 0), key(bodiesPrefix, 0, 0)} {
+		for at := range occurrences(data, string([]byte{byte(pebble.InternalKeyKindSet), byte(len(k)), k[0]})) {
 			c := cursor{data: data[at+1:]}
 			if p := (Pair{string(c.counted()), c.counted()}); isSound(p) {
-				found(carved{Pair: p})
+				found(p)
 			}
-		}
-	}
-}
-
-func carveBatch(c *cursor, found func(carved)) {
-	first, count := c.number(8), c.number(4)
-	for i := uint64(0); i < count && !c.bad; i++ {
-		kind, p := pebble.InternalKeyKind(c.number(1)), Pair{Key: string(c.counted())}
-		switch kind {
-		case pebble.InternalKeyKindDelete:
-			found(carved{p, first + i})
-		case pebble.InternalKeyKindSet, pebble.InternalKeyKindMerge, pebble.InternalKeyKindRangeDelete:
-			if p.Value = c.counted(); isSound(p) {
-				found(carved{p, first + i})
-			}
-		default:
-			return
 		}
 	}
 }
@@ -122,23 +89,19 @@ const (
 	blockColumns     = 7
 	blockRowsMax     = 1 << 16
 
-	keyColumn, trailerColumn, valueColumn = 0, 2, 4
+	keyColumn, valueColumn = 0, 4
 )
 
-func carveTable(file []byte, found func(carved)) {
+func carveTable(file []byte, found func(Pair)) {
 	for at := range occurrences(file, blockSignature) {
 		carveBlock(file[max(0, at-blockSignatureAt):], found)
 	}
 	for block := range mendedBlocks(file) {
-		carveBlock(block, func(r carved) {
-			if r.Value != nil { // a deletion has no checksum
-				found(r)
-			}
-		})
+		carveBlock(block, found)
 	}
 }
 
-func carveBlock(block []byte, found func(carved)) {
+func carveBlock(block []byte, found func(Pair)) {
 	header := cursor{data: block, at: uint64(blockSignatureAt + len(blockSignature))}
 	rows := header.number(4)
 	if rows == 0 || rows > blockRowsMax {
@@ -152,13 +115,10 @@ func carveBlock(block []byte, found func(carved)) {
 	if columns[keyColumn].at != header.at {
 		return
 	}
-	keys, trailers, values := columns[keyColumn].keys(rows), columns[trailerColumn].numbers(rows), columns[valueColumn].strings(rows + 1)[1:]
+	keys, values := columns[keyColumn].keys(rows), columns[valueColumn].strings(rows + 1)[1:]
 	for i, k := range keys {
-		seq, kind := trailers[i]>>8, pebble.InternalKeyKind(trailers[i])
 		if p := (Pair{k, values[i]}); isSound(p) {
-			found(carved{p, seq})
-		} else if kind == pebble.InternalKeyKindDelete {
-			found(carved{Pair{Key: k}, seq})
+			found(p)
 		}
 	}
 }

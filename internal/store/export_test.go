@@ -15,6 +15,7 @@ type PebbleKV = pebbleKV
 const (
 	LabelName     = labelName
 	WitnessName   = witnessName
+	NotesCopyName = notesCopyName
 	SummaryPrefix = summaryPrefix
 )
 
@@ -81,7 +82,7 @@ func (h *History) NumberAny(b bayou.Block) bayou.Block { return h.glossaries.num
 
 // Carve reads a file both as a log and as a table.
 func Carve(file []byte) (pairs []Pair) {
-	found := func(r carved) { pairs = append(pairs, r.Pair) }
+	found := func(p Pair) { pairs = append(pairs, p) }
 	carveLog(file, found)
 	carveTable(file, found)
 	return pairs

@@ -226,7 +226,7 @@ func FuzzLabelAndWitness(f *testing.F) {
 		dir := t.TempDir()
 		check(os.WriteFile(filepath.Join(dir, store.LabelName), label, 0o600))
 		check(os.WriteFile(filepath.Join(dir, store.WitnessName), witness, 0o600))
-		_, _ = store.ReadWitness(vfs.Default, dir) // must not panic
+		_, _, _ = store.ReadWitness(vfs.Default, dir) // must not panic
 		if f, err := store.Open(dir, "c", "r", 10); err == nil && (f.Close() != nil || f.Tail.Loss() == nil) {
 			t.Fatal("a labelled folder opened without its tentative writes, and without a word")
 		}

@@ -37,9 +37,9 @@ func (h *History) FormerBodies() *FormerBodies {
 			continue
 		}
 		data, _ := readAroundBadSectors(vfs.Default, path)
-		carvers[kind](data, func(r carved) {
-			p := formerPlace{Pair: r.Pair, path: path, size: len(r.Value)}
-			if r.Value == nil || r.Key == "" || r.Key[0] != bodiesPrefix || readNumbers([]byte(r.Key[1:]), (*uint64)(&p.last), (*uint64)(&p.first)) != nil {
+		carvers[kind](data, func(r Pair) {
+			p := formerPlace{Pair: r, path: path, size: len(r.Value)}
+			if r.Key == "" || r.Key[0] != bodiesPrefix || readNumbers([]byte(r.Key[1:]), (*uint64)(&p.last), (*uint64)(&p.first)) != nil {
 				return
 			}
 			if kind == ".sst" { // whose values are slices of data

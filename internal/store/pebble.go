@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"sync"
 	"syscall"
 
@@ -25,8 +26,9 @@ type pebbleKV struct {
 	db      *pebble.DB   // nil once closed
 
 	committing sync.Mutex
-	batches    uint64   // committed since the store was created
-	witness    *witness // nil if the store is read-only
+	batches    uint64    // committed since the store was created
+	witness    *witness  // nil if the store is read-only
+	notes      notesCopy // only in a store of writes
 }
 
 type openMode int
@@ -95,7 +97,7 @@ func tuneForHistory(o *pebble.Options) {
 
 // openPebble opens the store in dir, and checks that it has lost no batch.
 func openPebble(files vfs.FS, dir string, kind storeKind, mode openMode) (*pebbleKV, error) {
-	kv := &pebbleKV{guard: newGuard(), dir: dir, kind: kind}
+	kv := &pebbleKV{guard: newGuard(), dir: dir, kind: kind, notes: notesCopy{files: files, dir: dir}}
 	var err error
 	kv.db, err = guarded(kv.guard, func() (*pebble.DB, error) {
 		o := pebbleOptions(files, mode, kv.guard)
@@ -148,6 +150,10 @@ func (kv *pebbleKV) Scan(from, to string, limit int) ([]Pair, error) {
 	if db == nil {
 		return nil, errClosed
 	}
+	return kv.scan(db, from, to, limit)
+}
+
+func (kv *pebbleKV) scan(db *pebble.DB, from, to string, limit int) ([]Pair, error) {
 	return guarded(kv.guard, func() ([]Pair, error) {
 		it, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte(from), UpperBound: []byte(to)})
 		if err != nil {
@@ -176,9 +182,13 @@ func (kv *pebbleKV) Commit(edits []Edit) error {
 	defer kv.committing.Unlock()
 	number := kv.batches + 1
 	err := kv.guard.do(func() error { return kv.commitBatch(db, number, edits) })
+	if err == nil && kv.kind == writesStore {
+		all := func() ([]Pair, error) { return kv.scan(db, key(notePrefix), key(notePrefix+1), math.MaxInt) }
+		err = kv.guard.room.Load().await(func() error { return kv.notes.record(number, edits, all) })
+	}
 	if err == nil {
 		kv.batches = number
-		err = kv.guard.room.Load().await(func() error { return kv.witness.record(number) })
+		err = kv.guard.room.Load().await(func() error { return kv.witness.record(number, kv.notes.batch) })
 	}
 	if err != nil {
 		kv.guard.fail(err)
@@ -242,7 +252,7 @@ func (kv *pebbleKV) Close() error {
 	kv.db = nil
 	_, err := unlessHalted(kv.guard, func() (struct{}, error) { return struct{}{}, db.Close() })
 	if kv.witness != nil {
-		err = errors.Join(err, kv.witness.close())
+		err = errors.Join(err, kv.witness.close(), kv.notes.close())
 	}
 	if err != nil {
 		return fmt.Errorf("closing the store: %w", err)

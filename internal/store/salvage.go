@@ -51,6 +51,13 @@ func salvageWrites(dir string, cause error) ([]Edit, error) {
 	if err != nil {
 		return nil, fmt.Errorf("salvaging its tentative writes: %w", err)
 	}
+	notes, err := readNotesCopy(vfs.Default, source)
+	if err != nil {
+		return nil, fmt.Errorf("salvaging its notes: %w", err)
+	} else if notes == nil {
+		cause = fmt.Errorf("%w; the notes beside the writes are lost too", cause)
+	}
+	maps.Copy(records, notes)
 	edits, pieces := usable(records)
 	loss := lossAmong(pieces)
 	loss.inherit(dir, records[key(notePrefix)+lossNote])
@@ -59,25 +66,19 @@ func salvageWrites(dir string, cause error) ([]Edit, error) {
 	return append(edits, put(key(notePrefix)+lossNote, note)), nil
 }
 
-// carveStore returns the last sound value of each key, without its checksum.
+// carveStore returns the sound writes and papers by their keys, without their checksums.
 //
-// It heeds no deletion of writes or papers. A deletion has no checksum, and a write that comes
-// back does no harm, just as when a crash undoes a Forget.
+// Those never change, so their order doesn't matter. It heeds no deletion: one has no checksum, and a write that
+// comes back does no harm, just as when a crash undoes a Forget.
 func carveStore(files vfs.FS, dir string) (map[string][]byte, error) {
 	names, err := files.List(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	values, seqs := map[string][]byte{}, map[string]uint64{}
-	found := func(r carved) {
-		if r.Key == "" || r.Key[0] == notePrefix && r.seq < seqs[r.Key] {
-			return
-		}
-		if p, err := verify(r.Pair); err == nil {
-			values[r.Key], seqs[r.Key] = p.Value, r.seq
-		} else if r.Key[0] == notePrefix {
-			seqs[r.Key] = r.seq
-			delete(values, r.Key)
+	values := map[string][]byte{}
+	found := func(stored Pair) {
+		if p, err := verify(stored); err == nil && p.Key != "" && !isNote(p.Key) {
+			values[p.Key] = p.Value
 		}
 	}
 	for _, name := range names {

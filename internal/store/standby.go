@@ -1,7 +1,10 @@
 package store
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -103,13 +106,11 @@ func (s *folderStore) Commit(edits []Edit) error {
 	if err := s.folder.room.await(s.leaveStandby); err != nil {
 		return err
 	}
-	if err := s.kv.Commit(edits); err != nil {
-		return err
+	err := s.kv.Commit(edits)
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		err = cmp.Or(s.files.checkLog(), s.folder.checkAnchors(), err)
 	}
-	if err := s.files.checkLog(); err != nil {
-		return err
-	}
-	return s.folder.checkAnchors()
+	return err
 }
 
 // compact does nothing in a standby. The next start tries again.

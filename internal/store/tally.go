@@ -53,7 +53,7 @@ func countBatches(db *pebble.DB, files vfs.FS, dir string) (uint64, error) {
 	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
 		return 0, err
 	}
-	witnessed, err := readWitness(files, dir)
+	witnessed, _, err := readWitness(files, dir)
 	if err != nil {
 		return 0, err
 	}
@@ -66,11 +66,14 @@ func countBatches(db *pebble.DB, files vfs.FS, dir string) (uint64, error) {
 // A witness is a small file with the number of the last durable batch. It is written
 // after each sync but is not synced itself, which would double the cost of a Flush. So
 // after a power cut it may be behind, or torn, and then it proves less; it is never ahead.
+//
+// A second record follows, with that number again and the last batch in the copy of the notes. Release 0.3.1
+// overwrites only the first, so two different numbers show that the copy may be out of date.
 type witness struct{ file vfs.File }
 
 const (
 	witnessName = "WITNESS"
-	witnessSize = 12 // a number and its checksum
+	witnessSize = 12 // of the first record: a number and its checksum
 )
 
 func openWitness(files vfs.FS, dir string) (*witness, error) {
@@ -81,31 +84,37 @@ func openWitness(files vfs.FS, dir string) (*witness, error) {
 	return &witness{file}, nil
 }
 
-func (w *witness) record(batches uint64) error {
-	_, err := w.file.WriteAt(put(witnessName, appendNumbers(nil, batches)).Value, 0)
+func (w *witness) record(batches, notesAt uint64) error {
+	first, second := put(witnessName, appendNumbers(nil, batches)), put(witnessName, appendNumbers(nil, batches, notesAt))
+	_, err := w.file.WriteAt(append(first.Value, second.Value...), 0)
 	return err
 }
 
 func (w *witness) close() error { return errors.Join(w.file.Sync(), w.file.Close()) }
 
-// readWitness returns zero if the witness is missing or torn.
-func readWitness(files vfs.FS, dir string) (batches uint64, err error) {
+// readWitness also returns the last batch that may have changed a note. Both are zero if the witness is missing or torn.
+func readWitness(files vfs.FS, dir string) (batches, notesAt uint64, err error) {
 	file, err := files.Open(files.PathJoin(dir, witnessName))
 	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
+		return 0, 0, nil
 	}
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	defer file.Close()
-	value, err := io.ReadAll(io.LimitReader(file, witnessSize))
+	value, err := io.ReadAll(io.LimitReader(file, 2*witnessSize+8))
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	p, torn := verify(Pair{witnessName, value})
+	split := min(len(value), witnessSize)
+	first, torn := verify(Pair{witnessName, value[:split]})
 	if torn != nil {
-		return 0, nil
+		return 0, 0, nil
 	}
-	err = readNumbers(p.Value, &batches)
-	return batches, err
+	err = readNumbers(first.Value, &batches)
+	var again uint64
+	if second, _ := verify(Pair{witnessName, value[split:]}); readNumbers(second.Value, &again, &notesAt) != nil || again != batches {
+		notesAt = batches
+	}
+	return batches, notesAt, err
 }
