@@ -123,7 +123,8 @@ func (l *lab) restoreMachines(replicas []*replica, saved []*snapshot) {
 		l.restore(r, saved[n])
 		l.step(record.Step{Kind: record.RestoreIdentity, Target: r.Name, Copy: saved[n].name}, func() error {
 			identity := l.path("identities", r.Name)
-			return errors.Join(os.RemoveAll(identity), os.Rename(l.path(saved[n].name+"-identity"), identity))
+			// The file "instance" would tell the replica that it is a copy, which a snapshot of a disk does not.
+			return errors.Join(os.RemoveAll(identity), os.Rename(l.path(saved[n].name+"-identity"), identity), os.RemoveAll(filepath.Join(identity, "instance")))
 		})
 	}
 }
