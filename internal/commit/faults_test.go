@@ -13,8 +13,12 @@ import (
 var seeds = flag.Uint64("seeds", 30, "random fault schedules for each size of group")
 
 func TestRandomFaults(t *testing.T) {
+	count := *seeds
+	if !long.Tagged() {
+		count = min(count, 3)
+	}
 	for _, size := range []int{1, 3, 5} {
-		for seed := range *seeds {
+		for seed := range count {
 			t.Run(fmt.Sprintf("voters=%d/seed=%d", size, seed), func(t *testing.T) {
 				t.Parallel()
 				runFaults(t, size, seed, func(*voter) {})

@@ -2,7 +2,9 @@
 package long
 
 import (
+	"flag"
 	"os"
+	"strings"
 	"testing"
 )
 
@@ -11,6 +13,18 @@ func Only(t testing.TB) {
 	t.Helper()
 	if !tagged {
 		t.Skip("it runs with -tags long")
+	}
+}
+
+// Tagged reports whether the tag is given.
+func Tagged() bool { return tagged }
+
+// OnlyBut has a package whose tests are slow together run just the named ones, unless the tag or -run is given.
+// It is for TestMain.
+func OnlyBut(names ...string) {
+	flag.Parse()
+	if run := flag.Lookup("test.run").Value; !tagged && run.String() == "" {
+		_ = run.Set("^(" + strings.Join(names, "|") + ")$") // any string will do
 	}
 }
 

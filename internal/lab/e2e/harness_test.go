@@ -13,6 +13,7 @@ import (
 	"emberline/client"
 	"emberline/internal/lab/cluster"
 	"emberline/internal/lab/cluster/clustertest"
+	"emberline/internal/long"
 	"emberline/internal/trust"
 )
 
@@ -24,6 +25,12 @@ const campServer, campLaptop = "camp-1-server", "camp-1-laptop-1"
 var emberline string // the binary under test
 
 func TestMain(m *testing.M) {
+	long.OnlyBut(
+		"TestDemo", "TestBlindClashMovesOneBookingToItsFallback", "TestKeepGivesACrewWhatItWasShown", "TestRetryAtAnotherReplicaBooksOnce",
+		"TestSessionHoldsAtAnotherReplica", "TestStreamTellsWhatOthersDoToABooking", "TestLaptopsCarryOnWithoutTheirCampServer",
+		"TestLaptopDrivesItsCampsWritesOut", "TestPrimaryKilledMidStream", "TestPrimaryIsHandedOver", "TestDamagedTentativeWritesAreSalvaged",
+		"TestThiefCanCarryCommitsButNotMakeOrAlterThem", "TestCommandLineMistakes", "TestImportBooksWhatIsFreeAndNothingTwice", "TestAPlanFromAFile",
+	)
 	// Whoever has just tried the demo has its address and token exported, and commands would use them.
 	for _, setting := range os.Environ() {
 		if name, _, _ := strings.Cut(setting, "="); strings.HasPrefix(name, "EMBERLINE_") {
