@@ -235,6 +235,13 @@ func TestPromisesOfLevel2(t *testing.T) {
 			s.commit("a", Booked, slot(1))
 			s.changes(3)
 		}},
+		{"a pending amend of a book that was refused with its batch is not listed", "", func(s *script) { amendsARefusedBook(s); s.changes(3) }},
+		{"nor once that book has come", Informed, func(s *script) {
+			amendsARefusedBook(s)
+			s.submit(1, "camp", booking("a", 1), tentative("a", Pending))
+			s.commit("a", Booked, slot(1))
+			s.changes(4)
+		}},
 		{"a booking out of service is not listed", Informed, func(s *script) {
 			s.book(1, "camp", "a", 1)
 			s.commit("a", Booked, slot(1))
@@ -271,4 +278,14 @@ func TestPromisesOfLevel2(t *testing.T) {
 			}
 		})
 	}
+}
+
+// amendsARefusedBook has a crew amend a book that no replica has, since another write of its batch had lost its id.
+func amendsARefusedBook(s *script) {
+	s.book(2, "office", "taken", 5)
+	s.commit("taken", Booked, slot(5))
+	s.op(1, "office", Op{Kind: Submit, Writes: []client.Write{booking("a", 1), booking("taken", 7)}, Code: http.StatusConflict})
+	s.submit(1, "camp", client.Write{ID: "m", Amend: &client.Amend{Booking: "a", Needs: needs(3)}}, tentative("m", Pending))
+	s.commit("m", Rejected)
+	s.log[2].Result.Cause = client.NotArrived
 }

@@ -168,7 +168,8 @@ func (c *checker) judgeChanges(e *Event) {
 // than its owner believes.
 func (c *checker) judgePicture(e *Event, p *picture, listed bool, floor, reach uint64) {
 	op, r := e.Op, p.booking
-	if p.unknown || len(p.words) == 0 || slices.ContainsFunc(p.words, func(word *request) bool { return word.last() > floor }) {
+	// A book that was refused with its batch is no word, and nothing is listed about an id that no write has.
+	if p.unknown || len(p.words) == 0 || r.commit > floor || slices.ContainsFunc(p.words, func(word *request) bool { return word.last() > floor }) {
 		return
 	}
 	believed := func(v version) bool {
