@@ -65,7 +65,7 @@ var bans = []struct {
 		"a replica deals in messages, and the shell in connections",
 	},
 	{
-		[]string{"internal/lab/model", "internal/lab/history"},
+		[]string{"internal/lab/model", "internal/lab/history", "internal/lab/stories"},
 		[]string{"emberline/internal/state", "emberline/internal/changes", "emberline/internal/booking", "emberline/internal/bayou", "emberline/internal/replica"},
 		"a checker that shares the store's logic shares its bugs",
 	},

@@ -28,6 +28,7 @@ type commands struct {
 	Plot    plotCmd    `cmd:"" help:"Draw what a benchmark measured, as SVG on standard output."`
 	Torture tortureCmd `cmd:"" help:"Hurt a cluster under load, and check what its clients saw against every promise."`
 	Sim     simCmd     `cmd:"" help:"Run clusters on a simulated clock, network and disk, and check every promise."`
+	Stories storiesCmd `cmd:"" help:"Play random stories, and compare the timesheet and the unfilled requests with what the crews were told."`
 	Daemon  daemonCmd  `cmd:"" hidden:"" help:"Run a cluster's links and replicas; started by up."`
 }
 

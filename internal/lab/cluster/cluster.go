@@ -69,6 +69,9 @@ func (c *Cluster) Replicas() []Replica {
 	return c.manifest().Replicas
 }
 
+// Binary returns the emberline of a lab that this process has started.
+func (c *Cluster) Binary() string { return c.lab.spec.Binary }
+
 // Replica finds a replica by name.
 func (c *Cluster) Replica(name string) (Replica, error) {
 	for _, r := range c.Replicas() {

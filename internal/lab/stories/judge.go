@@ -1,0 +1,217 @@
+package stories
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"emberline/client"
+)
+
+// A Kind is a way in which the product can differ from what the people were told.
+type Kind string
+
+const (
+	// Every hour that a crew went by is in one of the two columns, under that crew.
+	Missing   Kind = "an hour is in neither column"
+	OtherCrew Kind = "an hour is only under another crew"
+
+	// If the crew has heard all news, the hour is under its incident. It is paid, and to that crew unless somebody disputes it.
+	OtherIncident Kind = "an hour is only under another incident"
+	Unpaid        Kind = "an hour is only in lost_hours"
+
+	// No hour is paid that neither a crew nor the office was shown, and none is paid twice.
+	Overpaid  Kind = "an hour is paid that nobody was given"
+	PaidTwice Kind = "an hour is paid twice"
+
+	// A crew that still wants a unit has one, or is listed. If it has two, they are listed together.
+	Unlisted       Kind = "a request has no unit and is not listed"
+	UnlistedDouble Kind = "two bookings of a request are not listed together"
+)
+
+// A Difference is one hour in which a property does not hold.
+type Difference struct {
+	Seed  uint64
+	Hour  int
+	Kind  Kind
+	What  string
+	Limit Limit // empty for a fault
+}
+
+func (r *record) judge() (found []Difference) {
+	for t := range r.hours {
+		report := func(kind Kind, l line) {
+			found = append(found, Difference{r.seed, t, kind, r.short(l.String()), r.limit(kind, l.holder, t)})
+		}
+		if t < hours {
+			r.judgeWorked(t, report)
+			r.judgePaid(t, report)
+		}
+		r.judgeRequest(t, report)
+	}
+	return found
+}
+
+// judgeWorked looks for each hour that a crew went by.
+func (r *record) judgeWorked(t int, report func(Kind, line)) {
+	h := &r.hours[t]
+	for _, l := range h.worked {
+		inSheet := func(f func(row) bool) bool {
+			return slices.ContainsFunc(h.sheet, func(s row) bool { return s.unit == l.unit && f(s) })
+		}
+		// A crew that has added an hour afterwards has not said for which incident.
+		exactly := func(s row) bool { return s.holder == l.holder && (s.incident == l.incident || l.incident == "") }
+		switch {
+		case !inSheet(func(s row) bool { return s.booking == l.booking }):
+			report(Missing, l)
+		case !inSheet(func(s row) bool { return s.holder == l.holder }):
+			report(OtherCrew, l)
+		case !r.hasHeard(l.holder, t):
+		case !inSheet(exactly):
+			report(OtherIncident, l)
+		case inSheet(func(s row) bool { return s.paid && exactly(s) }):
+		case inSheet(func(s row) bool { return s.paid && s.holder == l.holder }):
+			report(OtherIncident, l)
+		case !inSheet(func(s row) bool { return s.paid }):
+			report(Unpaid, l)
+		}
+	}
+}
+
+// judgePaid looks for the grounds of each hour that is paid. So an hour that is paid to another than its crew is disputed, or is reported here.
+func (r *record) judgePaid(t int, report func(Kind, line)) {
+	h := &r.hours[t]
+	paid := slices.DeleteFunc(slices.Clone(h.sheet), func(s row) bool { return !s.paid })
+	for i, p := range paid {
+		given, most := false, 1
+		for _, units := range r.shown(p.holder, t) {
+			given, most = given || slices.Contains(units, p.unit), max(most, len(units))
+		}
+		if !given {
+			report(Overpaid, p.line)
+		}
+		if slices.ContainsFunc(paid[:i], func(q row) bool { return q.unit == p.unit }) || count(paid[:i], func(q row) bool { return q.holder == p.holder }) >= most {
+			report(PaidTwice, p.line)
+		}
+	}
+}
+
+// shown returns the units that the crew and the office each took a booking to have in an hour. It adds
+// those that a dispatcher was answered with in a camp that is still dark, since that is the office there.
+func (r *record) shown(who holder, t int) (views [][]string) {
+	for _, lines := range [][]line{r.hours[t].worked, r.hours[t].office} {
+		var units []string
+		for _, l := range lines {
+			if l.holder == who {
+				units = append(units, l.unit)
+			}
+		}
+		views = append(views, units)
+	}
+	for _, e := range r.events {
+		if e.byDispatcher() && e.booking() == who.booking && e.succeeded() && r.waits(e, t) {
+			views = append(views, r.unitsIn(e.answer.Slots, t))
+		}
+	}
+	return views
+}
+
+// hasHeard reports whether a crew has had all news of a booking by an hour. The office has no change that it has not read.
+// And nobody else's write about the booking waits in a dark camp, unless the crew has acknowledged a change there since.
+func (r *record) hasHeard(who holder, t int) bool {
+	for i, e := range r.events {
+		if e.by != who.owner && e.names(who.booking) && r.waits(e, t) && !slices.ContainsFunc(r.events[i:], func(read *event) bool {
+			return read.acknowledged && read.by == who.owner && read.names(who.booking) && read.at.site() == e.at.site() && read.hour <= t
+		}) {
+			return false
+		}
+	}
+	return !slices.Contains(r.hours[t].unheard, who)
+}
+
+// waits reports whether the event is a write that lies in a dark camp in an hour.
+func (r *record) waits(e *event, t int) bool {
+	return e.change == nil && e.answer.Outcome != "" && e.hour <= t && t < r.weather.arrival(e.at, e.hour)
+}
+
+func (e *event) byDispatcher() bool { return strings.HasPrefix(e.by, dispatcherPrefix) }
+
+// settled reports whether the office has all of the story's writes in an hour.
+func (r *record) settled(t int) bool {
+	return !slices.ContainsFunc(r.events, func(e *event) bool { return r.waits(e, t) })
+}
+
+func (r *record) judgeRequest(t int, report func(Kind, line)) {
+	h := &r.hours[t]
+	if h.wanted && r.settled(t) && len(h.active) == 0 && !h.listed {
+		report(Unlisted, line{})
+	}
+	for _, pair := range r.doubles(t) {
+		if !slices.ContainsFunc(h.doubles, func(ids []string) bool { return slices.Contains(ids, pair[0].ID) && slices.Contains(ids, pair[1].ID) }) {
+			report(UnlistedDouble, line{holder: holder{pair[1].ID, pair[1].Owner}})
+		}
+	}
+}
+
+// doubles returns the pairs of the request's bookings that give one crew units at the same time to come.
+func (r *record) doubles(t int) (pairs [][2]client.Booking) {
+	active := r.hours[t].active
+	for i, a := range active {
+		for _, b := range active[:i] {
+			for hour := t; hour < horizon && a.Owner == b.Owner; hour++ {
+				if r.unitsIn(a.Slots, hour) != nil && r.unitsIn(b.Slots, hour) != nil {
+					pairs = append(pairs, [2]client.Booking{a, b})
+					break
+				}
+			}
+		}
+	}
+	return pairs
+}
+
+// tally counts what has happened in the story and what was checked, to show that the judge has had something to do.
+func (r *record) tally(counts map[string]int) {
+	add := func(what string, happened bool) {
+		if happened {
+			counts[what]++
+		}
+	}
+	for _, e := range r.events {
+		add("writes", e.change == nil)
+		add("writes in a dark camp", r.waits(e, e.hour))
+		add("writes at a laptop whose clock is wrong", e.change == nil && e.at == laptop && r.weather[e.hour].ahead != 0)
+		add("retries", e.first != nil)
+		add("answers that are pending", e.answer.Outcome == client.Pending)
+		add("answers that are stale", e.stale)
+		add("answers that are covered", e.answer.CoveredBy != "")
+		add("changes read", e.change != nil)
+	}
+	for t, h := range r.hours[:hours] {
+		for _, l := range h.worked {
+			add("hours worked", true)
+			add("hours worked with all news heard", r.hasHeard(l.holder, t))
+		}
+		for _, s := range h.sheet {
+			worked := slices.ContainsFunc(h.worked, func(l line) bool { return l.holder == s.holder && l.unit == s.unit })
+			add("hours paid", s.paid)
+			add("hours paid that the crew did not work", s.paid && !worked)
+			add("hours listed as lost that the crew worked", !s.paid && worked)
+			add("hours listed as lost that the crew did not work", !s.paid && !worked)
+		}
+		add("hours in which a wanted request has no unit", h.wanted && r.settled(t) && len(h.active) == 0)
+		add("hours in which a request has two bookings", r.doubles(t) != nil)
+	}
+}
+
+func (l line) String() string {
+	return strings.TrimSpace(fmt.Sprintln(l.owner, l.booking, l.unit, l.incident))
+}
+
+func count[T any](items []T, f func(T) bool) (n int) {
+	for _, item := range items {
+		if f(item) {
+			n++
+		}
+	}
+	return n
+}

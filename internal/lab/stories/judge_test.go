@@ -1,0 +1,110 @@
+package stories
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"emberline/client"
+)
+
+var (
+	crew    = holder{"e41:1", "e41"}
+	onA     = line{crew, "a", "F"}
+	onB     = line{crew, "b", "F"}
+	rivalsA = line{holder{"e52:1", "e52"}, "a", "R"}
+)
+
+func paid(l line) row { return row{line: l, paid: true} }
+func lost(l line) row { return row{line: l} }
+
+// workedHour is a story whose crew works unit a in hour 1, while ridge is dark until hour 3.
+func workedHour(sheet ...row) *record {
+	r := &record{calendar: calendar{time.Date(2027, 8, 3, 6, 0, 0, 0, time.UTC)}, weather: &weather{}}
+	r.weather[1].dark[ridge], r.weather[2].dark[ridge] = true, true
+	r.hours[1] = hourRecord{worked: []line{onA}, sheet: sheet}
+	return r
+}
+
+func (r *record) slot(unit string, start, end int) []client.Slot {
+	return []client.Slot{{Resource: unit, Start: r.at(start), End: r.at(end)}}
+}
+
+// amend adds a move of the crew's booking to unit b, in hour 1.
+func (r *record) amend(by string, at place, id string, outcome client.Outcome) *event {
+	e := &event{hour: 1, by: by, at: at, write: client.Write{ID: id, Amend: &client.Amend{Booking: crew.booking}}, answer: client.Result{Outcome: outcome, Slots: r.slot("b", 1, 2)}}
+	r.events = append(r.events, e)
+	return e
+}
+
+func (r *record) read(acknowledged bool) {
+	r.events = append(r.events, &event{hour: 1, by: crew.owner, at: ridge, change: &client.Change{Booking: crew.booking, State: client.Tentative}, acknowledged: acknowledged})
+}
+
+func (r *record) twoBookings(secondStart int) {
+	r.hours[1].active = []client.Booking{{ID: "1", Owner: "e41", Slots: r.slot("a", 1, 3)}, {ID: "2", Owner: "e41", Slots: r.slot("b", secondStart, 5)}}
+}
+
+func TestTheJudge(t *testing.T) {
+	const dispatcher = dispatcherPrefix + "0"
+	right := []row{paid(onA)}
+	for _, c := range []struct {
+		name  string
+		sheet []row
+		also  func(*record)
+		kinds []Kind
+		limit Limit
+	}{
+		{name: "right", sheet: right},
+		{name: "left out", kinds: []Kind{Missing}},
+		{name: "under the relief", sheet: []row{lost(line{holder{crew.booking, "h7"}, "a", "F"})}, kinds: []Kind{OtherCrew}},
+		{name: "under another incident", sheet: []row{paid(line{crew, "a", "G"})}, kinds: []Kind{OtherIncident}},
+		{name: "paid by another incident, and listed under its own", sheet: []row{paid(line{crew, "a", "G"}), lost(onA)}, kinds: []Kind{OtherIncident}},
+		{name: "only listed", sheet: []row{lost(onA)}, kinds: []Kind{Unpaid}},
+		{name: "disputed", sheet: []row{lost(onA), paid(rivalsA)}, also: func(r *record) { r.hours[1].office = []line{rivalsA} }},
+		{name: "paid to a rival who was never given it", sheet: []row{lost(onA), paid(rivalsA)}, kinds: []Kind{Overpaid}},
+		{name: "paid to both", sheet: []row{paid(onA), paid(rivalsA)}, also: func(r *record) { r.hours[1].office = []line{rivalsA} }, kinds: []Kind{PaidTwice}},
+		{name: "paid for the crew's unit and the office's", sheet: []row{paid(onA), paid(onB)}, also: func(r *record) { r.hours[1].office = []line{onB} }, kinds: []Kind{PaidTwice}},
+		{name: "two units", sheet: []row{paid(onA), paid(onB)}, also: func(r *record) { r.hours[1].worked = []line{onA, onB} }},
+
+		{name: "unread news excuses the column", sheet: []row{lost(onA)}, also: func(r *record) { r.hours[1].unheard = []holder{crew} }},
+		{name: "but not the line", also: func(r *record) { r.hours[1].unheard = []holder{crew} }, kinds: []Kind{Missing}},
+		{name: "a dispatcher in the dark may have radioed", sheet: []row{lost(onA), paid(onB)}, also: func(r *record) { r.amend(dispatcher, ridge, "hq:1", client.Booked) }},
+		{name: "the crew has acknowledged that", sheet: []row{lost(onA)}, also: func(r *record) { r.amend(dispatcher, ridge, "hq:1", client.Booked); r.read(true) }, kinds: []Kind{Unpaid}},
+
+		{name: "pending", sheet: []row{lost(onA)}, also: func(r *record) { r.amend("e41", ridge, "e41:2", client.Pending) }, kinds: []Kind{Unpaid}, limit: PendingRead},
+		{name: "pending, and committed since", sheet: []row{lost(onA)}, also: func(r *record) { r.amend("e41", office, "e41:2", client.Pending) }, kinds: []Kind{Unpaid}},
+		{name: "pending excuses no missing line", also: func(r *record) { r.amend("e41", ridge, "e41:2", client.Pending) }, kinds: []Kind{Missing}},
+		{name: "unless the crew has read of it", also: func(r *record) { r.amend("e41", ridge, "e41:2", client.Pending); r.read(false) }, kinds: []Kind{Missing}, limit: PendingRead},
+		{name: "and not said so", also: func(r *record) { r.amend("e41", ridge, "e41:2", client.Pending); r.read(true) }, kinds: []Kind{Missing}},
+		{name: "a fast laptop", also: func(r *record) { r.weather[1].unchecked = true; r.amend("e41", ridge, "e41:2", client.Booked) }, kinds: []Kind{Missing}, limit: FastLaptop},
+		{name: "in another camp", also: func(r *record) { r.weather[1].unchecked = true; r.amend("e41", creek, "e41:2", client.Booked) }, kinds: []Kind{Missing}},
+		{name: "a bare resend after another CLIENT's edit", also: func(r *record) { r.resendAfter("phone:1") }, kinds: []Kind{Missing}, limit: BareResend},
+		{name: "after its own", also: func(r *record) { r.resendAfter("e41:3") }, kinds: []Kind{Missing}},
+
+		{name: "no unit", sheet: right, also: func(r *record) { r.hours[1].wanted = true }, kinds: []Kind{Unlisted}},
+		{name: "listed", sheet: right, also: func(r *record) { r.hours[1].wanted, r.hours[1].listed = true, true }},
+		{name: "the office can't know yet", sheet: right, also: func(r *record) { r.hours[1].wanted = true; r.amend("e41", ridge, "e41:2", client.Booked) }},
+		{name: "a double", sheet: right, also: func(r *record) { r.twoBookings(2) }, kinds: []Kind{UnlistedDouble}},
+		{name: "that is listed", sheet: right, also: func(r *record) { r.twoBookings(2); r.hours[1].doubles = [][]string{{"2", "1"}} }},
+		{name: "one after the other", sheet: right, also: func(r *record) { r.twoBookings(3) }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			r := workedHour(c.sheet...)
+			if c.also != nil {
+				c.also(r)
+			}
+			found := r.judge()
+			if !slices.EqualFunc(found, c.kinds, func(d Difference, k Kind) bool { return d.Kind == k && d.Limit == c.limit }) {
+				t.Errorf("got %+v; want %q with the limit %q", found, c.kinds, c.limit)
+			}
+		})
+	}
+}
+
+func (r *record) resendAfter(id string) {
+	first := r.amend("e41", ridge, "e41:2", client.Booked)
+	r.amend("e41", office, id, client.Booked)
+	again := r.amend("e41", office, "e41:2", client.Booked)
+	again.first, again.bare = first, true
+}

@@ -1,0 +1,64 @@
+package stories
+
+import (
+	"slices"
+	"strings"
+
+	"emberline/client"
+)
+
+// A Limit is a case of spec/limits.md in which two histories leave the same log, so that no program can be right about both.
+// A difference has one only because of what has happened in its story, and never because of what the product made of that.
+type Limit string
+
+const (
+	FastLaptop   Limit = "a fast laptop after a power cut"
+	BareResend   Limit = "a bare resend under another CLIENT"
+	DarkDispatch Limit = "dispatch changes a dark crew's booking"
+	PendingRead  Limit = "a pending answer that is never acknowledged"
+)
+
+// limit returns the limit that explains a difference, if there is one. None explains an hour that is paid twice, or a double.
+func (r *record) limit(kind Kind, who holder, t int) Limit {
+	events := slices.DeleteFunc(slices.Clone(r.events), func(e *event) bool { return kind != Unlisted && !e.names(who.booking) })
+	switch {
+	case kind == PaidTwice || kind == UnlistedDouble:
+		return ""
+	case slices.ContainsFunc(events, func(e *event) bool { return r.weather[e.hour].unchecked && e.at.site() == ridge && e.hour <= t }):
+		return FastLaptop
+	}
+	events = slices.DeleteFunc(events, func(e *event) bool { return e.hour > t })
+	for i, e := range events {
+		if e.bare && slices.ContainsFunc(events[slices.Index(events, e.first):i], func(later *event) bool {
+			return later.by == e.by && later.change == nil && clientOf(later.write.ID) != clientOf(e.write.ID)
+		}) {
+			return BareResend
+		}
+	}
+	if kind == Unlisted {
+		return ""
+	}
+	// The log shows that a crew has read a change only if it has acknowledged that.
+	for i, e := range slices.Backward(events) {
+		if e.by == who.owner && e.acknowledged {
+			events = events[i+1:]
+			break
+		}
+	}
+	for i, e := range events {
+		readInTheDark := slices.ContainsFunc(events[i:], func(read *event) bool {
+			return read.by == who.owner && read.change != nil && read.change.State == client.Tentative
+		})
+		// If the crew has read nothing, both of its histories can be listed, and only what to pay is in doubt.
+		inDoubt := kind != Missing && kind != OtherCrew && (r.waits(e, t) || r.waits(e.original(), t))
+		if e.by == who.owner && e.answer.Outcome == client.Pending && (readInTheDark || inDoubt) {
+			return PendingRead
+		}
+	}
+	return ""
+}
+
+func clientOf(id string) string {
+	name, _, _ := strings.Cut(id, ":")
+	return name
+}

@@ -1,0 +1,228 @@
+package stories
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"emberline/client"
+)
+
+// A habit is what a crew does about its list of changes.
+type habit int
+
+const (
+	acknowledges habit = iota
+	onlyReads
+	neverLooks
+)
+
+// A person is a crew or the dispatcher.
+//
+// A crew goes by the answer to its last write, or by the last change that it has read. It needs no answer to stop work or to change
+// its incident. It takes nothing from a stale read, and from a stale answer only what it had asked for.
+type person struct {
+	name, token, session string
+	run, counter         int // its ids have a CLIENT for each run of its program
+	at                   place
+	habit                habit
+
+	beliefs map[string]belief        // by booking
+	read    map[string]client.Change // the list as it last read it
+	looked  outlook                  // when that was
+
+	// latest is the last write, unless the crew has read a change since. It went by before until it made that.
+	latest *event
+	before belief
+}
+
+// A belief is what a crew takes one booking to be.
+type belief struct {
+	slots    []client.Slot
+	incident string
+}
+
+// An outlook changes whenever a crew may have news.
+type outlook struct {
+	at            place
+	events, heals int
+}
+
+func (p *person) newID() string {
+	p.counter++
+	return fmt.Sprintf("run%d.by=%s:%d", p.run, p.name, p.counter)
+}
+
+// send sends one copy of a write from where the person is, and records it. If the person is strict, a replica that is behind answers pending.
+func (s *story) send(ctx context.Context, p *person, e *event, strict bool, opts ...client.Option) error {
+	e.hour, e.by, e.at = s.hour, p.name, p.at
+	session := p.session
+	if e.bare {
+		session = ""
+	}
+	c := s.client(p.at, p.token, session)
+	if !strict {
+		c = c.AllowStale(func() { e.stale = true })
+	}
+	answer, err := c.Submit(ctx, e.sent, opts...)
+	if err != nil && !errors.Is(err, client.ErrDenied) {
+		return err
+	}
+	if e.answer = answer; len(answer.Steps) > 0 {
+		e.answer = answer.Steps[0]
+		e.answer.Ticket = answer.Ticket
+	}
+	s.events = append(s.events, e)
+	if e.bare {
+		p.session = strings.Trim(p.session+","+c.Session(), ",")
+	} else if !e.lost {
+		p.session = c.Session()
+	}
+	if e.first == nil {
+		p.latest, p.before = e, p.beliefs[e.booking()]
+	}
+	if p != s.dispatcher && !e.lost && e.original() == p.latest {
+		s.heed(p, e)
+	}
+	return nil
+}
+
+// heed has a crew go by the answer to its latest write. A second answer replaces the first, unless it says nothing.
+func (s *story) heed(p *person, e *event) {
+	pending := e.answer.Outcome == client.Pending
+	if e.first != nil && !e.first.lost && (pending || e.answer.Outcome == "") {
+		return
+	}
+	b, w := p.before, e.write
+	if w.Book != nil {
+		b.incident = w.Book.Incident
+	}
+	if e.succeeded() || pending && e.needs() == nil {
+		switch {
+		case w.Cancel != nil:
+			b.slots = until(b.slots, s.at(e.original().hour))
+		case e.needs() != nil || !pending && !e.stale && !e.bare:
+			b.slots = e.answer.Slots
+		case w.Release != nil && w.Release.At.IsZero():
+			b.slots = until(b.slots, s.at(e.original().hour))
+		case w.Release != nil:
+			b.slots = until(b.slots, w.Release.At)
+		}
+		if w.Amend != nil && w.Amend.Incident != nil {
+			b.incident = *w.Amend.Incident
+		}
+		if e.rewrites() {
+			s.correct(holder{e.booking(), p.name}, e.answer.Slots)
+		}
+	}
+	p.beliefs[e.booking()] = b
+}
+
+func until(slots []client.Slot, end time.Time) (left []client.Slot) {
+	for _, s := range slots {
+		if s.End.After(end) {
+			s.End = end
+		}
+		if s.Start.Before(end) {
+			left = append(left, s)
+		}
+	}
+	return left
+}
+
+// correct replaces the hours that a crew has worked, as it has said by a rewrite. It has said nothing of their incidents.
+func (s *story) correct(who holder, slots []client.Slot) {
+	for t := range s.hour {
+		h := &s.hours[t]
+		incident := ""
+		h.worked = slices.DeleteFunc(h.worked, func(l line) bool {
+			if l.holder == who {
+				incident = l.incident
+			}
+			return l.holder == who
+		})
+		for _, unit := range s.unitsIn(slots, t) {
+			h.worked = append(h.worked, line{who, unit, incident})
+		}
+	}
+}
+
+// readChanges has each crew that looks read its list. After the last hour, all crews of every other story acknowledge theirs.
+func (s *story) readChanges(ctx context.Context) error {
+	for _, p := range s.crews() {
+		habit, now := p.habit, outlook{p.at, len(s.events), s.heals}
+		if s.hour == hours && s.seed%2 == 0 {
+			habit = acknowledges
+		} else if habit == neverLooks || p.looked == now || len(s.events) == 0 {
+			continue
+		}
+		if err := s.readChangesOf(ctx, p, habit == acknowledges); err != nil {
+			return err
+		}
+		p.looked = outlook{p.at, len(s.events), s.heals}
+	}
+	return nil
+}
+
+func (s *story) readChangesOf(ctx context.Context, p *person, acknowledge bool) error {
+	stale := false
+	c := s.client(p.at, p.token, p.session).AllowStale(func() { stale = true })
+	changes, err := client.Collect(c.Changes(ctx, client.Filter{Mine: true}, client.Timeout(time.Minute)))
+	if err != nil || stale {
+		return err
+	}
+	listed := map[string]client.Change{}
+	for _, change := range changes {
+		if listed[change.Booking] = change; change.Kind == client.ChangePending {
+			return fmt.Errorf("%v can't tell the change of %s, though it has settled", p.at, change.Booking)
+		}
+	}
+	// A change that has left the list unacknowledged sends the crew to the booking itself.
+	news := slices.Clone(changes)
+	for _, id := range slices.Sorted(maps.Keys(p.read)) {
+		if _, still := listed[id]; !still {
+			b, err := c.Booking(ctx, id, client.Timeout(time.Minute))
+			if err != nil && !errors.Is(err, client.ErrNotFound) {
+				return err
+			}
+			if b.Owner != p.name {
+				b.Slots, b.Incident = nil, p.beliefs[id].incident
+			}
+			news = append(news, client.Change{Booking: id, Kind: "no longer listed", State: b.State, Now: b.Slots, Incident: b.Incident})
+		}
+	}
+	for _, change := range news {
+		if old, ok := p.read[change.Booking]; !ok || old.Mark != change.Mark || acknowledge {
+			s.events = append(s.events, &event{hour: s.hour, by: p.name, at: p.at, change: &change, acknowledged: acknowledge})
+			p.beliefs[change.Booking], p.latest = belief{change.Now, change.Incident}, nil
+		}
+	}
+	if p.read = listed; acknowledge {
+		clear(p.read)
+		for _, seen := range client.SeenWrites(changes) {
+			seen.ID = p.newID()
+			if _, err := c.Submit(ctx, seen); err != nil {
+				return err
+			}
+		}
+	}
+	p.session = c.Session()
+	return nil
+}
+
+// work notes what the crews go by in this hour.
+func (s *story) work() {
+	h := &s.hours[s.hour]
+	for _, p := range s.crews() {
+		for _, id := range slices.Sorted(maps.Keys(p.beliefs)) {
+			for _, unit := range s.unitsIn(p.beliefs[id].slots, s.hour) {
+				h.worked = append(h.worked, line{holder{id, p.name}, unit, p.beliefs[id].incident})
+			}
+		}
+	}
+	h.wanted = max(s.wish.start, s.leave.start, s.hour) < min(s.wish.end, s.leave.end)
+}

@@ -1,0 +1,88 @@
+package stories
+
+import "math/rand/v2"
+
+// hours is the length of a story. In the hour after that, all camps are in touch and nobody acts.
+const hours = 10
+
+// A place is a replica at which people read and write.
+type place int
+
+const (
+	office place = iota
+	ridge        // the server of the first camp
+	creek        // the server of the second, for which one unit of each story is on hold
+	laptop       // at ridge
+	places
+)
+
+var (
+	placeNames = [places]string{"office", "ridge", "creek", "laptop"}
+	siteNames  = [places]string{ridge: "camp-1", creek: "camp-2"}
+)
+
+func (p place) String() string { return placeNames[p] }
+
+// site returns the server of a place's site.
+func (p place) site() place {
+	if p == laptop {
+		return ridge
+	}
+	return p
+}
+
+// conditions are what all stories of a fire have in common in one hour.
+type conditions struct {
+	dark [places]bool // by site
+
+	// The laptop's clock is wrong by woke hours as the hour begins, and is then set wrong by ahead hours.
+	woke, ahead int
+	// unchecked says that the laptop woke fast in the dark, by an error that its server had not met in touch.
+	// To a replica, the leap between two hours looks like a power cut.
+	unchecked bool
+}
+
+type weather [hours + 1]conditions
+
+// uncheckedOneIn is the share of fires in which the laptop may once wake unchecked.
+const uncheckedOneIn = 20
+
+func drawWeather(fire uint64) (w weather) {
+	dice := rand.New(rand.NewPCG(fire, 1))
+	// None is -1, since a clock that is an hour slow and leaps by an hour looks as if it had been set right.
+	drawError := func() int { return []int{0, 1, 3, -2, -3}[dice.IntN(5)] }
+	mayBeUnchecked := dice.IntN(uncheckedOneIn) == 0
+	last, met := conditions{ahead: drawError()}, 0
+	for t := range w {
+		now := &w[t]
+		for _, camp := range []place{ridge, creek} {
+			now.dark[camp] = t < hours && dice.Float64() < map[bool]float64{false: .5, true: .8}[last.dark[camp]]
+		}
+		if now.woke = last.ahead; now.woke > 0 && now.woke != met && now.dark[ridge] {
+			if now.unchecked, mayBeUnchecked = mayBeUnchecked, false; !now.unchecked {
+				now.woke = met
+			}
+		}
+		if now.ahead = now.woke; dice.Float64() < .2 {
+			now.ahead = drawError()
+		}
+		if now.ahead > 0 && now.dark[ridge] && now.woke != 0 && now.woke != met {
+			now.ahead = now.woke // no two clocks have agreed since the leap, so a fast one would be as unchecked
+		}
+		if !now.dark[ridge] {
+			if met = 0; now.ahead == now.woke {
+				met = now.ahead
+			}
+		}
+		last = *now
+	}
+	return w
+}
+
+// arrival returns the hour in which the office gets what a place has accepted in hour t.
+func (w *weather) arrival(at place, t int) int {
+	for w[t].dark[at.site()] {
+		t++
+	}
+	return t
+}
