@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"emberline/internal/long"
 	"emberline/internal/state"
 )
 
@@ -35,6 +36,7 @@ type requestRun struct {
 type answered struct{ id, slots string }
 
 func TestRequestsFollowTheirModel(t *testing.T) {
+	long.Only(t)
 	met := map[string]int{}
 	for seed := range uint64(150) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"emberline/internal/long"
 	"emberline/internal/state"
 )
 
@@ -246,6 +247,7 @@ func TestAnEditOfAnothersBookingDoesNotProlongOnesOwnChange(t *testing.T) {
 
 // The view in which a mark is read has more open answers than the log will have, or fewer.
 func TestOneSeenEndsAChangeOfManyAnswers(t *testing.T) {
+	long.Only(t)
 	pend := func(d *desk, n int) {
 		for i := range n {
 			d.send(fmt.Sprint("tablet:", i), wants("Z60-120").of("a:1").with(func(r *Request) { r.Ticketed, r.Shown.Pending = true, true }), "pending")

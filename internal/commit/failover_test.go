@@ -86,6 +86,7 @@ func putBack(all ...snapshot) {
 }
 
 func TestOfficeGoesOnWithoutTheOtherWhichRejoinsWithAnyDisk(t *testing.T) {
+	long.Only(t)
 	eachOffice(t, func(t *testing.T, c *cluster, lost, left []*voter) {
 		old := snapshots(lost)
 		for _, comeBack := range []func(){
@@ -108,6 +109,7 @@ func TestOfficeGoesOnWithoutTheOtherWhichRejoinsWithAnyDisk(t *testing.T) {
 }
 
 func TestLargerOfficeWinsWhereBothReachTheCamps(t *testing.T) {
+	long.Only(t)
 	eachOffice(t, func(t *testing.T, c *cluster, leading, _ []*voter) {
 		leading[0].mustAsk(HandOver, leading[0].Name)
 		c.part(c.office(1), c.office(2))
@@ -151,6 +153,7 @@ func TestOfficeGoesOnThoughTheCampsOutlastItsFirstPatience(t *testing.T) {
 }
 
 func TestStolenServerBreaksNoTie(t *testing.T) {
+	long.Only(t)
 	eachOffice(t, func(t *testing.T, c *cluster, this, other []*voter) {
 		c.servers[0].stolen = true
 		c.cutCamps(this[0], c.servers[1:3]...)
@@ -161,6 +164,7 @@ func TestStolenServerBreaksNoTie(t *testing.T) {
 }
 
 func TestCampsThatRestartLetNoSecondOfficeGoOn(t *testing.T) {
+	long.Only(t)
 	eachOffice(t, func(t *testing.T, c *cluster, this, other []*voter) {
 		c.part(this, other)
 		c.cutCamps(other[0], c.servers...)
@@ -317,6 +321,7 @@ func TestVoterThatIsPutBackToBeforeAnotherReturnedWaitsForIt(t *testing.T) {
 }
 
 func TestOfficeThatIsPutBackToWhenItWasAloneWaitsForTheOther(t *testing.T) {
+	long.Only(t)
 	eachOffice(t, func(t *testing.T, c *cluster, this, other []*voter) {
 		each(other, (*voter).crash)
 		c.mustGoOn(this[0])
@@ -334,6 +339,7 @@ func TestOfficeThatIsPutBackToWhenItWasAloneWaitsForTheOther(t *testing.T) {
 }
 
 func TestOfficeThatForgetsWhatItDidAloneWaitsForAPerson(t *testing.T) {
+	long.Only(t)
 	for _, empty := range []bool{false, true} {
 		eachOffice(t, func(t *testing.T, c *cluster, this, other []*voter) {
 			each(other, (*voter).crash)
@@ -359,6 +365,7 @@ func TestOfficeThatForgetsWhatItDidAloneWaitsForAPerson(t *testing.T) {
 }
 
 func TestOfficeThatForgetsItsFailoverWaitsThoughAllVotersAnswer(t *testing.T) {
+	long.Only(t)
 	eachOffice(t, func(t *testing.T, c *cluster, this, other []*voter) {
 		old := snapshots(this)
 		each(other, (*voter).crash)
@@ -498,6 +505,7 @@ func TestArbitersFollowTheCamps(t *testing.T) {
 }
 
 func TestRandomOfficeFaults(t *testing.T) {
+	long.Only(t)
 	count := *seeds / 3
 	if !long.Sweeps() {
 		count = 1

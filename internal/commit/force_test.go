@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/long"
 )
 
 // An operator forces an election whenever restored voters wait for one, and gives up only the sites that the test names.
@@ -124,6 +125,7 @@ func TestOfficeThatKnowsItIsAbsentCanBeForced(t *testing.T) {
 }
 
 func TestForceThatIsBrokenOffLeavesNoTrace(t *testing.T) {
+	long.Only(t)
 	for stage, reached := range map[string]func(*Group) bool{
 		"fetching": (*Group).Salvaging, "polling": func(g *Group) bool { return g.provisional() }, "electing": func(g *Group) bool { return g.force.leapt },
 	} {

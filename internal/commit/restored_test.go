@@ -104,6 +104,7 @@ func TestVoterThatMissedTheGatheringIsNotElectedUntilItHasCaughtUp(t *testing.T)
 
 // To abstain must cost no progress while only a minority has forgotten anything.
 func TestRandomFaultsWithMarks(t *testing.T) {
+	long.Only(t)
 	keepMarks := func(suffered *voter) {
 		for _, v := range suffered.voters {
 			if v.marked = max(v.marked, bayou.CSN(len(v.disk.history))); v.group != nil {

@@ -10,9 +10,11 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/knownbug"
+	"emberline/internal/long"
 )
 
 func TestSnapshotOfAnOfficeThatWentOnAloneWaitsHoweverLateTheCampsAre(t *testing.T) {
+	long.Only(t)
 	eachOffice(t, func(t *testing.T, c *cluster, this, other []*voter) {
 		old := snapshots(this)
 		each(other, (*voter).crash)
@@ -77,6 +79,7 @@ func TestMovedOfficeThatWasGoingOnAloneWaitsForAForce(t *testing.T) {
 }
 
 func TestSnapshotsOfAllVotersNeverForgetASealedCommit(t *testing.T) {
+	long.Only(t)
 	for _, late := range []time.Duration{3 * time.Second, 4 * reconnectTime} {
 		eachLayout(t, func(t *testing.T, c *cluster, _ []*voter) {
 			old := snapshots(c.voters)
@@ -122,6 +125,7 @@ func TestSnapshotsOfAllVotersWaitForTheLastCamp(t *testing.T) {
 }
 
 func TestCommitsOfASiteThatWasGivenUpStopNobody(t *testing.T) {
+	long.Only(t)
 	eachLayout(t, func(t *testing.T, c *cluster, _ []*voter) {
 		c.darken(c.servers[0])
 		c.voters[0].group.HearOf(1e6, "camp-1", 0)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/long"
 	"emberline/internal/wire"
 )
 
@@ -67,6 +68,7 @@ func TestVoterRestartsWhileAnotherIsDown(t *testing.T) {
 
 // The south can't see that the north still runs, and its operator restores the north's voters.
 func TestOfficeThatRunsOnAndItsSuccessorsNeverBothCommit(t *testing.T) {
+	long.Only(t)
 	for _, how := range []rebuild{fromBackup, fromFiles, fromNaught} {
 		for _, withoutCamps := range []string{"north", "south"} {
 			n := withArbiters(t, twoOffices)

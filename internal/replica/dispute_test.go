@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
+	"emberline/internal/long"
 	"emberline/internal/store/storetest"
 	"emberline/internal/topology"
 	"emberline/internal/wire"
@@ -43,6 +44,7 @@ func forkValley(t *testing.T, lost int, more ...string) (n *network, valley *mac
 }
 
 func TestBothOfTwoLogsStopCallingAnythingFinal(t *testing.T) {
+	long.Only(t)
 	for _, made := range []int{1, 2, 3} { // fewer commits than were lost, as many, and more
 		for _, linkedFirst := range []bool{false, true} {
 			t.Run(fmt.Sprint(made, linkedFirst), func(t *testing.T) {

@@ -36,6 +36,7 @@ func TestAServerThatReturnsToSixteenLaptopsIsSentTheirBacklogAboutOnce(t *testin
 
 // A thief offers the backlog first, so that it is awaited from him.
 func TestNobodyKeepsANeighboursBacklogOutForMoreThanATurn(t *testing.T) {
+	long.Only(t)
 	const backlog, perMessage = 8192, 2048
 	var writes wire.Writes
 	for n := range uint64(backlog) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"emberline/internal/auth"
+	"emberline/internal/long"
 	"emberline/internal/store"
 	"emberline/internal/store/storetest"
 	"emberline/internal/topology"
@@ -147,6 +148,7 @@ func (m *machine) mustBeWell() {
 }
 
 func TestReplacedMachinesCommitNothingOnceTheyHaveRestarted(t *testing.T) {
+	long.Only(t)
 	const camp = "server camp ridge\n"
 	for _, c := range []struct {
 		machines string

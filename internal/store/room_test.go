@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"emberline/internal/long"
 	"emberline/internal/store"
 )
 
@@ -160,6 +161,7 @@ func TestNothingIsFlushedIntoALogThatWasWrittenOver(t *testing.T) {
 }
 
 func TestAnyFileOperationMayFailWithoutLosingAFlush(t *testing.T) {
+	long.Only(t)
 	sound, real, rng := usedFolder(t), vfs.Default, rand.New(rand.NewPCG(1, 0))
 	t.Cleanup(func() { vfs.Default = real })
 	for kind := errorfs.OpCreate; kind <= errorfs.OpFileFlush; kind++ {

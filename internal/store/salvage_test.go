@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"emberline/internal/bayou"
+	"emberline/internal/long"
 	"emberline/internal/store"
 )
 
@@ -52,6 +53,7 @@ func copyOf(t *testing.T, dir string) string {
 }
 
 func TestASalvageKeepsEveryWriteWhoseRecordIsSound(t *testing.T) {
+	long.Only(t)
 	sound, rng := darkCampsFolder(t), rand.New(rand.NewPCG(1, 0))
 	salvages := 0
 	for _, file := range must(os.ReadDir(filepath.Join(sound, "writes"))) {
@@ -180,6 +182,7 @@ func FuzzCarving(f *testing.F) {
 }
 
 func TestOneFlippedBitInATableLosesNoWrite(t *testing.T) {
+	long.Only(t)
 	sound, rng := darkCampsFolder(t), rand.New(rand.NewPCG(1, 0))
 	name := "writes/" + filepath.Base(must(filepath.Glob(filepath.Join(sound, "writes", "*.sst")))[0])
 	whole := must(os.ReadFile(filepath.Join(sound, name)))

@@ -10,6 +10,7 @@ import (
 	"emberline/client"
 	"emberline/internal/lab/link"
 	"emberline/internal/lab/traffic"
+	"emberline/internal/long"
 	"emberline/internal/replica"
 	"emberline/internal/session"
 )
@@ -31,6 +32,7 @@ func (f *field) writeLongNotes(m *machine) {
 }
 
 func TestLongNotesArriveInShortSpells(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const spell, outage, spellsMax = 15 * time.Second, 20 * time.Second, 30
 	for _, way := range []string{"down", "up"} {
@@ -112,6 +114,7 @@ func TestAnswerAtALaptopWithALongTailDoesNotWaitForAnOfficeWrite(t *testing.T) {
 // A camp sends costly writes by way of a voter, which meanwhile takes writes of its own. The busy primary
 // lets those pass. The seeds of TestSeeds seldom come upon this by themselves.
 func TestWritesPassACostlySite(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	eachSeed(t, 3, func(t *testing.T, seed uint64) {
 		f := newField(t, seed, 1, 1).begin()

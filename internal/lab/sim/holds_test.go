@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"emberline/client"
+	"emberline/internal/long"
 	"emberline/internal/replica"
 	"emberline/internal/session"
 	"emberline/internal/state"
@@ -14,6 +15,7 @@ import (
 // Two parts of a camp that can't hear each other take the same slot, and both are told that it is covered.
 // One must lose, with the breach same_site. The seeds of TestSeedsWithHolds hardly ever come upon this.
 func TestPartsOfACampTakeTheSameCoveredSlot(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for name, putHold := range map[string]client.PutHold{"always": {When: client.Always}, "when cut off": {When: client.CutOff}} {
 		t.Run(name, func(t *testing.T) {

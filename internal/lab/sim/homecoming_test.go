@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"emberline/internal/long"
 )
 
 // restartAt starts a machine again in a site, at a new address. It is told of nobody but joins.
@@ -44,6 +46,7 @@ var newAddresses = map[string]func(f *field, camp *site, one *machine){
 }
 
 func TestCampFindsItselfWhileOneAddressHolds(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	const laptops = 4
 	for name, change := range newAddresses {

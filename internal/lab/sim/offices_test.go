@@ -1,8 +1,13 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"emberline/internal/long"
+)
 
 func TestSeedsWithTwoOffices(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	s := Sweep(1, share(2, 24), Options{Offices: true})
 	for _, f := range s.Failures {

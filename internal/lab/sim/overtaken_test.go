@@ -13,6 +13,7 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/lab/model"
+	"emberline/internal/long"
 	"emberline/internal/replica"
 	"emberline/internal/state"
 )
@@ -180,6 +181,7 @@ func (d *workday) run() error {
 }
 
 func TestTheModelAgreesOnEditsThatOvertakeEachOther(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	count, caughtUp := 5000, 0
 	if light() {

@@ -49,6 +49,7 @@ func (f *field) parentVoterOf(camp *site) *machine {
 }
 
 func TestEachWriteAndEachResultCrossesACampsLinkOnce(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	f := newField(t, 1, 3, fieldLaptops).begin()
 	clear(f.bodies)
@@ -140,6 +141,7 @@ func TestLaptopDeliversWhatItCarries(t *testing.T) {
 }
 
 func TestCampsTradeWithoutAnOffice(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	eachSeed(t, 5, func(t *testing.T, seed uint64) {
 		f := newField(t, seed, 4, 2).begin()
@@ -211,6 +213,7 @@ func (f *field) expectIdle() {
 }
 
 func TestIdleLinkIsQuiet(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for _, camps := range []int{3, 35} {
 		t.Run(fmt.Sprint("camps=", camps), func(t *testing.T) {
@@ -260,6 +263,7 @@ func TestIdleLinkIsQuietAfterTenThousandRestarts(t *testing.T) {
 // The server needs two connections, and the first laptop may begin two to stand in for it. The other
 // laptops need none, however long it is until the next beacon.
 func TestAServersRestartDoesNotSendEveryLaptopToTheVoters(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	eachSeed(t, 5, func(t *testing.T, seed uint64) {
 		f := newField(t, seed, 1, 3).begin()

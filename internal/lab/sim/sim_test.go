@@ -16,7 +16,7 @@ const seedsInFull, seedsWithAThief, seedsWithHolds = 1000, 100, 100
 
 const seedsWithOwners, seedsWithSeasons, seedsOfACombination = 120, 30, 10
 
-var seeds = flag.Int("seeds", 0, "how many seeds TestSeeds runs; by default 25, or 1,000 with -tags long and without -short or -race")
+var seeds = flag.Int("seeds", 0, "how many seeds TestSeeds runs; by default 8; with -tags long 1,000, or 25 with -short or -race")
 
 // light reports whether the tests should do less. A run has one goroutine, so the race
 // detector, which makes it ten times slower, has little to find.
@@ -40,7 +40,9 @@ func TestSeeds(t *testing.T) {
 	t.Parallel()
 	count := *seeds
 	if count == 0 {
-		if count = seedsInFull; light() {
+		if count = seedsInFull; !long.Tagged() {
+			count = 8
+		} else if light() {
 			count = 25
 		}
 	}
@@ -201,6 +203,7 @@ func TestSeedsWithRestlessOwners(t *testing.T) {
 }
 
 func TestSeedsWithPlans(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	count, opts := share(2, combinations), Options{Plans: true, Mixed: true}
 	s := Sweep(1, count, opts)
@@ -223,6 +226,7 @@ func TestSeedsWithMovers(t *testing.T) {
 }
 
 func TestSeedsWithReceiptsInSlices(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	count, opts := share(1, 2*seedsWithSeasons), Options{Owners: true, Receipts: true}
 	s := Sweep(1, count, opts)
@@ -233,6 +237,7 @@ func TestSeedsWithReceiptsInSlices(t *testing.T) {
 }
 
 func TestSeedsWithVotersRestoredOnNewMachines(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	count := share(1, seedsWithSeasons)
 	for _, r := range Sweep(1, count, Options{Rebuild: true}).Failures {
@@ -294,6 +299,7 @@ func reportSquatters(t *testing.T, s Summary, named bool) {
 
 // With the tests above, these are all the ways to combine the four options, but for seasons alone.
 func TestSeedsWithOptionsCombined(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	count, combinations := share(1, seedsOfACombination), []Options{
 		{Holds: true, Thief: true, Owners: true, Seasons: true},

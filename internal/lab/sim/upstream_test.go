@@ -82,6 +82,7 @@ func thinCampIsCutOff(t *testing.T, seed uint64, withServer bool) (*field, *site
 
 // What is left to fetch in the end takes the link up to 36 s.
 func TestACampKeepsItsHubThroughALinkThatFlaps(t *testing.T) {
+	long.Only(t)
 	for _, c := range []struct {
 		spell, outage time.Duration
 		withServer    bool
@@ -106,6 +107,7 @@ func TestACampKeepsItsHubThroughALinkThatFlaps(t *testing.T) {
 
 // The hub reports no outage, and brings a little less than a laptop must.
 func TestACampKeepsItsHubThroughCutsThatAreTooShortToNotice(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	eachSeed(t, 4, func(t *testing.T, seed uint64) {
 		f, camp := thinCampIsCutOff(t, seed, false)
@@ -247,6 +249,7 @@ func TestAServerThatReturnsBehindIsSentItsLaptopsBacklogAboutOnce(t *testing.T) 
 
 // The log is far by its bytes, though it has few commits.
 func TestAResultPassesAShortLogOfLongNotes(t *testing.T) {
+	long.Only(t)
 	for name, away := range map[string]bool{"the camp returns": true, "it stays": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -7,6 +7,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/lab/link"
+	"emberline/internal/long"
 	"emberline/internal/replica"
 	"emberline/internal/session"
 	"emberline/internal/state"
@@ -53,6 +54,7 @@ func TestVotersSettleWithoutTheCampOfAnUrgentBook(t *testing.T) {
 }
 
 func TestAnUrgentBookThatWasDeclinedCommitsAfterItsCancel(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for _, fate := range []string{"late", "late, and a stranger names the book"} {
 		t.Run(fate, func(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/lab/traffic"
+	"emberline/internal/long"
 	"emberline/internal/wire"
 )
 
@@ -82,6 +83,7 @@ func measure(b *testing.B, name string, entries int, messages []wire.Message) {
 
 // A return takes as long as its bytes. Raise a figure here only for a field that is worth the time.
 func TestBytesOfAReturnDoNotRise(t *testing.T) {
+	long.Only(t)
 	for name, c := range map[string]struct {
 		workload                           func() *workload
 		backlog, missed, returned, replies float64
