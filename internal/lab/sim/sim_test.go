@@ -269,12 +269,13 @@ func TestSeedsWithSquattersAndAllOtherOptions(t *testing.T) {
 }
 
 // Each of these seeds once failed. If a change gives it a run without its case, the following seeds run until one has that.
+// The last two had a covered write lose its id to a squatter. Such an id now gets no cover, and the ledger would object.
 func TestPinnedSeedsReachTheirCases(t *testing.T) {
 	if light() {
 		t.Skip("it runs with -tags long")
 	}
 	t.Parallel()
-	for seed, what := range map[uint64]string{880011: "owners answered pending", 880030: "covered writes turned away", 880059: "covered writes turned away"} {
+	for seed, what := range map[uint64]string{880011: "owners answered pending", 880030: "writes under another's CLIENT", 880059: "writes under another's CLIENT"} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			s := Sweep(seed, 1, squattersAndAll(false))

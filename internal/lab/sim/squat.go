@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
@@ -48,18 +47,6 @@ func (l *ledger) isForeign(sub sent) bool {
 // squats reports whether a request's id says that it is another name's.
 func squats(sub sent) bool {
 	return state.NamesAnother(sub.ID, booking.AuthorOf(sub.Body).Name)
-}
-
-// mayLoseClient reports whether a covered write may have been turned away. Its CLIENT must name nobody, and its
-// replica must have had no commit under that, or it would have refused the write.
-func (l *ledger) mayLoseClient(e *entry) bool {
-	client := e.ID[:strings.LastIndexByte(e.ID, ':')+1]
-	for c := e.cover.floor + 1; c <= e.cover.commit; c++ {
-		if id := l.at(c).ID; l.first[id] == c && strings.HasPrefix(id, client) && requestOf(l.at(c).Write).WellFormed() {
-			return false
-		}
-	}
-	return state.NamedOwner(e.ID) == ""
 }
 
 // tentatively are tables in which, as in an overlay, every write takes its id unless that names another.
