@@ -83,14 +83,15 @@ func (r *record) judgePaid(t int, report func(Kind, line)) {
 	h := &r.hours[t]
 	paid := slices.DeleteFunc(slices.Clone(h.sheet), func(s row) bool { return !s.paid })
 	for i, p := range paid {
-		given, most := false, 1
+		given, most := false, 0
 		for _, units := range r.shown(p.holder, t) {
 			given, most = given || slices.Contains(units, p.unit), max(most, len(units))
 		}
 		if !given {
 			report(Overpaid, p.line)
 		}
-		if slices.ContainsFunc(paid[:i], func(q row) bool { return q.unit == p.unit }) || count(paid[:i], func(q row) bool { return q.holder == p.holder }) >= most {
+		paidAlready := count(paid[:i], func(q row) bool { return q.holder == p.holder })
+		if slices.ContainsFunc(paid[:i], func(q row) bool { return q.unit == p.unit }) || most > 0 && paidAlready >= most {
 			report(PaidTwice, p.line)
 		}
 	}
@@ -117,16 +118,26 @@ func (r *record) shown(who holder, t int) (views [][]string) {
 }
 
 // hasHeard reports whether a crew has had all news of a booking by an hour. The office has no change that it has not read.
-// And nobody else's write about the booking waits in a dark camp, unless the crew has acknowledged a change there since.
+// And if the crew has acknowledged a change in a camp that is still dark, that camp had all that others have written about the booking.
+// Otherwise the office has all that.
 func (r *record) hasHeard(who holder, t int) bool {
-	for i, e := range r.events {
-		if e.by != who.owner && e.names(who.booking) && r.waits(e, t) && !slices.ContainsFunc(r.events[i:], func(read *event) bool {
-			return read.acknowledged && read.by == who.owner && read.names(who.booking) && read.at.site() == e.at.site() && read.hour <= t
-		}) {
-			return false
+	var read *event
+	var others []*event
+	for _, e := range r.events {
+		switch {
+		case e.hour > t || !e.names(who.booking):
+		case e.by == who.owner && e.acknowledged && t < r.weather.arrival(e.at, e.hour):
+			read = e
+		case e.by != who.owner && e.change == nil && e.answer.Outcome != "":
+			others = append(others, e)
 		}
 	}
-	return !slices.Contains(r.hours[t].unheard, who)
+	return !slices.Contains(r.hours[t].unheard, who) && !slices.ContainsFunc(others, func(e *event) bool {
+		if read != nil && slices.Index(r.events, e) < slices.Index(r.events, read) {
+			return !r.weather.reaches(e.at, e.hour, read.at, read.hour)
+		}
+		return r.waits(e, t)
+	})
 }
 
 // waits reports whether the event is a write that lies in a dark camp in an hour.

@@ -71,6 +71,7 @@ func TestTheJudge(t *testing.T) {
 		{name: "but not the line", also: func(r *record) { r.hours[1].unheard = []holder{crew} }, kinds: []Kind{Missing}},
 		{name: "a dispatcher in the dark may have radioed", sheet: []row{lost(onA), paid(onB)}, also: func(r *record) { r.amend(dispatcher, ridge, "hq:1", client.Booked) }},
 		{name: "the crew has acknowledged that", sheet: []row{lost(onA)}, also: func(r *record) { r.amend(dispatcher, ridge, "hq:1", client.Booked); r.read(true) }, kinds: []Kind{Unpaid}},
+		{name: "in a camp that lacks another edit", sheet: []row{lost(onA)}, also: func(r *record) { r.amend(dispatcher, office, "hq:1", client.Booked); r.read(true) }},
 
 		{name: "pending", sheet: []row{lost(onA)}, also: func(r *record) { r.amend("e41", ridge, "e41:2", client.Pending) }, kinds: []Kind{Unpaid}, limit: PendingRead},
 		{name: "pending, and committed since", sheet: []row{lost(onA)}, also: func(r *record) { r.amend("e41", office, "e41:2", client.Pending) }, kinds: []Kind{Unpaid}},

@@ -9,13 +9,13 @@ import (
 
 // A Limit is a case of spec/limits.md in which two histories leave the same log, so that no program can be right about both.
 // A difference has one only because of what has happened in its story, and never because of what the product made of that.
+// That dispatch changes a dark crew's booking makes no difference, since the properties allow for news that a crew has not heard.
 type Limit string
 
 const (
-	FastLaptop   Limit = "a fast laptop after a power cut"
-	BareResend   Limit = "a bare resend under another CLIENT"
-	DarkDispatch Limit = "dispatch changes a dark crew's booking"
-	PendingRead  Limit = "a pending answer that is never acknowledged"
+	FastLaptop  Limit = "a fast laptop after a power cut"
+	BareResend  Limit = "a bare resend under another CLIENT"
+	PendingRead Limit = "a pending answer that is never acknowledged"
 )
 
 // limit returns the limit that explains a difference, if there is one. None explains an hour that is paid twice, or a double.

@@ -47,11 +47,16 @@ func (f *fire) readOffice(ctx context.Context) error {
 			}
 		}
 	}
+	changes := map[string][]client.Change{} // by owner
 	for change, err := range c.Changes(ctx, client.Filter{}, opts...) {
 		if err != nil {
 			return err
-		} else if s := f.storyOf(change.Owner); s != nil && !s.hasRead(change) {
-			s.hours[f.hour].unheard = append(s.hours[f.hour].unheard, holder{change.Booking, change.Owner})
+		}
+		changes[change.Owner] = append(changes[change.Owner], change)
+	}
+	for _, s := range f.stories {
+		for _, p := range s.crews() {
+			s.hours[f.hour].unheard = append(s.hours[f.hour].unheard, f.unheard(p, changes[p.name])...)
 		}
 	}
 	for request, err := range c.Unfilled(ctx, client.UnfilledFilter{}, opts...) {
@@ -73,17 +78,22 @@ func (f *fire) readOffice(ctx context.Context) error {
 	return err
 }
 
-// hasRead reports whether the owner has read a change already. One that is listed after an acknowledgement is new.
-func (r *record) hasRead(c client.Change) bool {
-	sameSlot := func(a, b client.Slot) bool {
-		return a.Resource == b.Resource && a.Start.Equal(b.Start) && a.End.Equal(b.End)
-	}
-	for _, e := range slices.Backward(r.events) {
-		if e.by == c.Owner && e.change != nil && e.change.Booking == c.Booking {
-			return !e.acknowledged && e.change.Incident == c.Incident && slices.EqualFunc(e.change.Now, c.Now, sameSlot)
+// unheard returns the bookings that the crew has yet to read, given the office's list of its changes.
+func (f *fire) unheard(p *person, listed []client.Change) (news []holder) {
+	for _, c := range listed {
+		if read, ok := p.read[c.Booking]; !ok || read.Incident != c.Incident || !f.calendar.sameFrom(0, read.Now, c.Now) {
+			news = append(news, holder{c.Booking, p.name})
 		}
 	}
-	return false
+	for _, id := range p.doubts {
+		news = append(news, holder{id, p.name})
+	}
+	for id, read := range p.read {
+		if read.State == client.Committed && !slices.ContainsFunc(listed, func(c client.Change) bool { return c.Booking == id }) {
+			news = append(news, holder{id, p.name})
+		}
+	}
+	return news
 }
 
 // saveLog writes the log as lines of JSON, for whoever has to explain a difference.

@@ -25,6 +25,7 @@ const (
 //
 // A crew goes by the answer to its last write, or by the last change that it has read. It needs no answer to stop work or to change
 // its incident. It takes nothing from a stale read, and from a stale answer only what it had asked for.
+// If such an answer has other slots than it expects, it reads the booking when it next can.
 type person struct {
 	name, token, session string
 	run, counter         int // its ids have a CLIENT for each run of its program
@@ -34,10 +35,7 @@ type person struct {
 	beliefs map[string]belief        // by booking
 	read    map[string]client.Change // the list as it last read it
 	looked  outlook                  // when that was
-
-	// latest is the last write, unless the crew has read a change since. It went by before until it made that.
-	latest *event
-	before belief
+	doubts  []string                 // the bookings that it means to read
 }
 
 // A belief is what a crew takes one booking to be.
@@ -76,19 +74,26 @@ func (s *story) send(ctx context.Context, p *person, e *event, strict bool, opts
 		e.answer = answer.Steps[0]
 		e.answer.Ticket = answer.Ticket
 	}
-	s.events = append(s.events, e)
 	if e.bare {
 		p.session = strings.Trim(p.session+","+c.Session(), ",")
 	} else if !e.lost {
 		p.session = c.Session()
 	}
 	if e.first == nil {
-		p.latest, p.before = e, p.beliefs[e.booking()]
+		e.before = p.beliefs[e.booking()]
 	}
-	if p != s.dispatcher && !e.lost && e.original() == p.latest {
+	if s.events = append(s.events, e); p != s.dispatcher && !e.lost && !s.isOutdated(e) {
 		s.heed(p, e)
 	}
 	return nil
+}
+
+// isOutdated reports whether the author of a write has had other word of its booking since the first copy.
+func (s *story) isOutdated(e *event) bool {
+	return slices.ContainsFunc(s.events[slices.Index(s.events, e.original()):], func(later *event) bool {
+		return later.by == e.by && later.booking() == e.booking() && later.original() != e.original() &&
+			(later.change != nil || later.succeeded() || later.answer.Outcome == client.Pending)
+	})
 }
 
 // heed has a crew go by the answer to its latest write. A second answer replaces the first, unless it says nothing.
@@ -97,7 +102,7 @@ func (s *story) heed(p *person, e *event) {
 	if e.first != nil && !e.first.lost && (pending || e.answer.Outcome == "") {
 		return
 	}
-	b, w := p.before, e.write
+	b, w := e.original().before, e.write
 	if w.Book != nil {
 		b.incident = w.Book.Incident
 	}
@@ -112,12 +117,15 @@ func (s *story) heed(p *person, e *event) {
 		case w.Release != nil:
 			b.slots = until(b.slots, w.Release.At)
 		}
-		if w.Amend != nil && w.Amend.Incident != nil {
-			b.incident = *w.Amend.Incident
-		}
 		if e.rewrites() {
 			s.correct(holder{e.booking(), p.name}, e.answer.Slots)
 		}
+		if !pending && w.Cancel == nil && !s.sameFrom(s.hour, b.slots, e.answer.Slots) {
+			p.doubts = append(p.doubts, e.booking())
+		}
+	}
+	if w.Amend != nil && w.Amend.Incident != nil && (pending || e.succeeded()) {
+		b.incident = *w.Amend.Incident
 	}
 	p.beliefs[e.booking()] = b
 }
@@ -181,9 +189,10 @@ func (s *story) readChangesOf(ctx context.Context, p *person, acknowledge bool) 
 			return fmt.Errorf("%v can't tell the change of %s, though it has settled", p.at, change.Booking)
 		}
 	}
-	// A change that has left the list unacknowledged sends the crew to the booking itself.
-	news := slices.Clone(changes)
-	for _, id := range slices.Sorted(maps.Keys(p.read)) {
+	// A change that has left the list unacknowledged sends the crew to the booking itself too.
+	news, doubts := slices.Clone(changes), slices.AppendSeq(p.doubts, maps.Keys(p.read))
+	slices.Sort(doubts)
+	for _, id := range slices.Compact(doubts) {
 		if _, still := listed[id]; !still {
 			b, err := c.Booking(ctx, id, client.Timeout(time.Minute))
 			if err != nil && !errors.Is(err, client.ErrNotFound) {
@@ -192,16 +201,16 @@ func (s *story) readChangesOf(ctx context.Context, p *person, acknowledge bool) 
 			if b.Owner != p.name {
 				b.Slots, b.Incident = nil, p.beliefs[id].incident
 			}
-			news = append(news, client.Change{Booking: id, Kind: "no longer listed", State: b.State, Now: b.Slots, Incident: b.Incident})
+			news = append(news, client.Change{Booking: id, Kind: "unlisted", State: b.State, Now: b.Slots, Incident: b.Incident})
 		}
 	}
 	for _, change := range news {
-		if old, ok := p.read[change.Booking]; !ok || old.Mark != change.Mark || acknowledge {
-			s.events = append(s.events, &event{hour: s.hour, by: p.name, at: p.at, change: &change, acknowledged: acknowledge})
-			p.beliefs[change.Booking], p.latest = belief{change.Now, change.Incident}, nil
+		if old, ok := p.read[change.Booking]; !ok || old.Mark != change.Mark || p.doubts != nil {
+			s.events = append(s.events, &event{hour: s.hour, by: p.name, at: p.at, change: &change, acknowledged: acknowledge && change.Mark != ""})
+			p.beliefs[change.Booking] = belief{change.Now, change.Incident}
 		}
 	}
-	if p.read = listed; acknowledge {
+	if p.read, p.doubts = listed, nil; acknowledge {
 		clear(p.read)
 		for _, seen := range client.SeenWrites(changes) {
 			seen.ID = p.newID()

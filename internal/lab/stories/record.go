@@ -57,6 +57,7 @@ type event struct {
 	stale  bool
 	lost   bool   // its author never got the answer
 	first  *event // if it is a retry
+	before belief // what its author went by until it made the first copy
 	bare   bool   // it is a retry with neither a ticket nor a session
 
 	change       *client.Change
@@ -118,4 +119,14 @@ func (c calendar) unitsFrom(slots []client.Slot, hour int) (units []string) {
 		units = c.unitsIn(slots, hour)
 	}
 	return units
+}
+
+// sameFrom reports whether two lists of slots have the same units from an hour on.
+func (c calendar) sameFrom(hour int, a, b []client.Slot) bool {
+	for ; hour < horizon; hour++ {
+		if !slices.Equal(slices.Sorted(slices.Values(c.unitsIn(a, hour))), slices.Sorted(slices.Values(c.unitsIn(b, hour)))) {
+			return false
+		}
+	}
+	return true
 }

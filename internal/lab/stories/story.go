@@ -185,9 +185,9 @@ func (s *story) book(ctx context.Context, p *person, incident string) error {
 
 // askAgain books under the request once more. The crew may have lost its unit, may have cancelled it, or may have radioed dispatch as well.
 func (s *story) askAgain(ctx context.Context) error {
-	last := s.first.latest
+	last := s.events[len(s.events)-1]
 	switch {
-	case len(s.bookings) == 1 && last != nil && last.write.Cancel != nil && last.succeeded():
+	case len(s.bookings) == 1 && last.by == s.first.name && last.first == nil && last.write.Cancel != nil && last.succeeded():
 		s.wish = span{s.hour, s.hour + s.between(2, 8)}
 	case max(s.wish.start, s.hour) >= s.wish.end:
 		return nil

@@ -86,3 +86,8 @@ func (w *weather) arrival(at place, t int) int {
 	}
 	return t
 }
+
+// reaches reports whether what one place has accepted in an hour is at another place by a later hour.
+func (w *weather) reaches(from place, t int, to place, by int) bool {
+	return from.site() == to.site() || w.arrival(to, w.arrival(from, t)) <= by
+}
