@@ -108,10 +108,19 @@ func (l layout) ignores(column int) bool {
 // cell returns a field's text, which is empty if the layout lacks the field.
 func (l layout) cell(cells []string, f field) string {
 	if i, ok := l.at[f]; ok && i < len(cells) {
-		return strings.TrimSpace(cells[i])
+		if f == fieldNote {
+			return strings.TrimSpace(cells[i])
+		}
+		return unguarded(strings.TrimSpace(cells[i]))
 	}
 	return ""
 }
+
+// guard matches what keeps a spreadsheet from taking 007 for a number: ="007", '007, or more quotes around it. It also matches
+// the 7.0 that data tools make of a 7.
+var guard = regexp.MustCompile(`^(?:="([^"]*)"|['’‘]([-+]?\d[^'’]*)['’]?|"(\d+)"|(\d+)\.0)$`)
+
+func unguarded(cell string) string { return strings.TrimSpace(guard.ReplaceAllString(cell, "$1$2$3$4")) }
 
 // The words for service, as keys. Yes and no answer the heading, and the others speak for themselves.
 var (
@@ -191,16 +200,29 @@ func (l layout) tags(cells []string) (tags []string, err error) {
 // spoilt matches what a spreadsheet leaves of a formula that has failed, or of a long number.
 var spoilt = regexp.MustCompile(`^(#N/A|#NAME\?|#(DIV/0|REF|VALUE|NUM|NULL|SPILL|CALC|FIELD|BLOCKED|CONNECT|BUSY|UNKNOWN|ERROR|WERT|BEZUG|ZAHL|VALEUR|NOMBRE|VALOR)!|\d[.,]\d+E\+\d\d)$`)
 
+// ditto matches the marks with which a person says "as above".
+var ditto = regexp.MustCompile(`^-? ?(["“”„〃″]|'') ?-?$`)
+
+// checkName refuses a cell that stands where a name was, and is none.
+func checkName(f field, cell string) error {
+	if spoilt.MatchString(cell) {
+		return fmt.Errorf("%s: %q is a spreadsheet's error or rounded number; type it as text", f, cell)
+	} else if f != fieldNote && ditto.MatchString(cell) {
+		return fmt.Errorf("%s: %s is a ditto mark; write out what it stands for", f, cell)
+	}
+	return nil
+}
+
 // row reads all of a resource but its position.
 func (l layout) row(cells []string) (r Row, err error) {
 	for _, f := range []field{fieldID, fieldKind, fieldTags} {
-		if cell := l.cell(cells, f); spoilt.MatchString(cell) {
-			return r, fmt.Errorf("%s: %q is a spreadsheet's error or rounded number; type the name as text", f, cell)
+		if err := checkName(f, l.cell(cells, f)); err != nil {
+			return r, err
 		}
 	}
 	r.ID, r.Kind = l.cell(cells, fieldID), l.cell(cells, fieldKind)
 	for i, cell := range cells[:min(len(cells), len(l.keys))] {
-		if slices.Contains(synonyms[fieldID], l.keys[i]) && rowNumber.MatchString(r.ID) && cell != "" && !rowNumber.MatchString(strings.TrimSpace(cell)) {
+		if slices.Contains(synonyms[fieldID], l.keys[i]) && rowNumber.MatchString(r.ID) && cell != "" && !rowNumber.MatchString(unguarded(strings.TrimSpace(cell))) {
 			return r, fmt.Errorf("id: %s seems to be a row number, beside %q under %q; rename or remove one of the two", r.ID, cell, l.headings[i])
 		}
 	}

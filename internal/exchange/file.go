@@ -59,12 +59,7 @@ func Read(r io.Reader, zone *time.Location, harmless ...string) (File, error) {
 	} else {
 		f.readTable(data, ofFleet, fleet)
 	}
-	switch {
-	case f.faultCount > faultsMax:
-		err = fmt.Errorf("%w\nand %d more", errors.Join(f.faults...), f.faultCount-faultsMax)
-	case f.faultCount > 0:
-		err = errors.Join(f.faults...)
-	case len(f.Rows)+len(f.Shifts) == 0:
+	if err = f.err(); err == nil && len(f.Rows)+len(f.Shifts) == 0 {
 		err = errors.New("the file holds no " + things)
 	}
 	if err != nil {
@@ -92,6 +87,14 @@ func (f *findings) refuse(line int, err error) {
 	if f.faultCount++; f.faultCount <= faultsMax {
 		f.faults = append(f.faults, fmt.Errorf("line %d: %w", line, err))
 	}
+}
+
+// err lists the faults, or is nil.
+func (f *findings) err() error {
+	if f.faultCount > faultsMax {
+		return fmt.Errorf("%w\nand %d more", errors.Join(f.faults...), f.faultCount-faultsMax)
+	}
+	return errors.Join(f.faults...)
 }
 
 // refuseUnread is for a row that has nothing under the field which would call it off. Any other column may do that instead,

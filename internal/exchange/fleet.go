@@ -18,6 +18,7 @@ import (
 type Row struct {
 	client.Resource     // as it would be if it is new: without tags and in service, unless the file says otherwise
 	HasTags, HasService bool
+	Line                int
 }
 
 // Over returns the resource that the row makes of a known one.
@@ -67,6 +68,6 @@ func (f *reading) add(line int, r Row) {
 		f.refuse(line, fmt.Errorf("kind: %q and an earlier row's %q differ by a period, so no search would find both; write them alike", r.Kind, f.kinds[kind]))
 		return
 	}
-	f.lines[fold.Key(r.ID)] = line
+	f.lines[fold.Key(r.ID)], r.Line = line, line
 	f.Rows = append(f.Rows, r)
 }

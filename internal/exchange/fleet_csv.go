@@ -10,7 +10,7 @@ func fleetHeader(data []byte) header {
 	return findHeader(data, []field{fieldID, fieldKind, fieldLat, fieldLon}, fieldTags, fieldService)
 }
 
-func (*reading) misplaced(h header, cells []string) string {
+func (*reading) holds(h header, cells []string) string {
 	if _, _, err := h.position(cells); err != nil {
 		return ""
 	}

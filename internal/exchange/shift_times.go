@@ -17,11 +17,11 @@ const dottedLayout = "2.1.2006"
 
 var (
 	// dateAndTime takes a cell apart into its date, its time of day, a half of the day and a zone.
-	dateAndTime = regexp.MustCompile(`^(.+?)(?:T|,? )(\d\d?:\d\d)(?::00(?:[.,]0+)?)? ?([AP]M)? ?([A-Z]{1,5}|[+-]\d\d(?::?\d\d)?)?$`)
+	dateAndTime = regexp.MustCompile(`^(.+?)(?:T|,? )(\d\d?:\d\d|\d{4})(?::00(?:[.,]0+)?)?(?: ?HRS?)? ?([AP]M)? ?([A-Z]{1,5}|[+-]\d\d(?::?\d\d)?)?$`)
 	// Only these dates mean the same in every country.
 	dateLayouts = []string{"2006-1-2", "2006/1/2", "2006.1.2", "2 Jan 2006", "2-Jan-2006", "2 January 2006", "Jan 2, 2006", "January 2, 2006", dottedLayout}
 	// twoClocks ends as a shift's hours are often written, which is also how a time with a western offset can be.
-	twoClocks = regexp.MustCompile(` \d\d?:\d\d-\d\d(:?\d\d)?$`)
+	twoClocks = regexp.MustCompile(` (\d\d?:|\d\d)\d\d-\d\d(:?\d\d)?$`)
 	yearLast  = regexp.MustCompile(`^\d\d?[/-]\d\d?[/-]\d\d(\d\d)?\b`)
 )
 
@@ -60,6 +60,9 @@ func parseTime(cell, headingsZone string, local *time.Location) (time.Time, erro
 		return time.Time{}, errors.New("this is not a date and a time in whole minutes; " + forms)
 	}
 	date, clock, half, named := parts[1], parts[2], parts[3], parts[4]
+	if !strings.Contains(clock, ":") {
+		clock = clock[:2] + ":" + clock[2:]
+	}
 	clockLayout, days := "15:04", 0
 	if half != "" {
 		clockLayout = "3:04PM"

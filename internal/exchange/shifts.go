@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -65,7 +66,7 @@ type shiftReader struct {
 	byRequest  map[[2]string][]Shift
 }
 
-func (s *shiftReader) misplaced(h header, cells []string) string {
+func (s *shiftReader) holds(h header, cells []string) string {
 	if _, err := s.need(h, cells); err != nil {
 		return ""
 	}
@@ -103,10 +104,8 @@ func (s *shiftReader) readRow(h header, r record) (err error) {
 	}{{fieldResource, &shift.Resource}, {fieldCrew, &shift.Crew}, {fieldIncident, &shift.Incident}, {fieldRequest, &shift.Request}, {fieldNote, &shift.Note}, {fieldOwner, &shift.Owner}}
 	for _, text := range texts {
 		cell := h.cell(r.cells, text.field)
-		if err := checkEncoding(cell); err != nil {
+		if err := cmp.Or(checkEncoding(cell), checkName(text.field, cell)); err != nil {
 			return err
-		} else if spoilt.MatchString(cell) {
-			return fmt.Errorf("%s: %q is a spreadsheet's error or rounded number; type it as text", text.field, cell)
 		}
 		*text.into = typed(cell)
 	}

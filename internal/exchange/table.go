@@ -21,6 +21,7 @@ const (
 type record struct {
 	line  int
 	cells []string
+	text  []byte // as the file has it, from that line on
 	err   error
 }
 
@@ -35,6 +36,7 @@ func records(data []byte, separator rune) iter.Seq[record] {
 		rows.TrimLeadingSpace = separator != '\t' // or it would take an empty cell for space
 		for {
 			var r record
+			start := rows.InputOffset()
 			if r.cells, r.err = rows.Read(); r.err == io.EOF {
 				return
 			}
@@ -44,6 +46,7 @@ func records(data []byte, separator rune) iter.Seq[record] {
 				continue
 			} else {
 				r.line, _ = rows.FieldPos(0)
+				r.text = bytes.Trim(data[start:rows.InputOffset()], "\n")
 			}
 			if !yield(r) {
 				return
@@ -86,8 +89,8 @@ func findHeader(data []byte, required []field, optional ...field) (best header) 
 type rowReader interface {
 	// onlyLacksItsEnd reports whether a short row has lost nothing but its last, empty cells.
 	onlyLacksItsEnd(h header, cells []string) bool
-	// misplaced names what a row above the header holds, unless that is only a title.
-	misplaced(h header, cells []string) (what string)
+	// holds names what some cells would be as a row of the table. It returns nothing for a title or any other text.
+	holds(h header, cells []string) (what string)
 	readRow(h header, r record) error
 }
 
@@ -113,9 +116,11 @@ func (f *findings) readTable(data []byte, h header, rows rowReader) {
 		if r.line <= whole && len(r.cells) < len(h.headings) && rows.onlyLacksItsEnd(h, r.cells) {
 			r.cells = append(r.cells, make([]string, len(h.headings)-len(r.cells))...)
 		}
-		switch {
+		switch line, what := swallowed(h, r, rows); {
+		case what != "":
+			f.refuse(r.line, fmt.Errorf(`a quote opens here and doesn't close, so %s on line %d would be lost in one cell; remove the quote, or put its cell in quotes and write "" for it`, what, line))
 		case r.line < h.line:
-			if what := rows.misplaced(h, r.cells); what != "" { // as after sorting a sheet with its header
+			if what := rows.holds(h, r.cells); what != "" { // as after sorting a sheet with its header
 				f.refuse(r.line, fmt.Errorf("%s stands above the header, which is on line %d", what, h.line))
 			}
 			f.ignore(fmt.Sprintf("line %d, above the header", r.line))
@@ -127,6 +132,26 @@ func (f *findings) readTable(data []byte, h header, rows rowReader) {
 			}
 		}
 	}
+}
+
+// swallowed finds a row that two stray quotes, such as ditto marks, have made part of an earlier row's cell.
+func swallowed(h header, r record, rows rowReader) (line int, what string) {
+	if bytes.IndexByte(r.text, '\n') < 0 {
+		return 0, ""
+	}
+	for i, text := range strings.Split(string(r.text), "\n") {
+		// A line's quotes may be the stray ones, or may be there for a separator in a cell, so it is read both ways.
+		lenient := csv.NewReader(strings.NewReader(text))
+		lenient.Comma, lenient.LazyQuotes = h.separator, true
+		cells, _ := lenient.Read()
+		what = cmp.Or(rows.holds(h, cells), rows.holds(h, strings.Split(text, string(h.separator))))
+		if i > 0 && what != "" {
+			return r.line + i, what
+		} else if i == 0 && what == "" && r.line > h.line { // the row goes on after a cell of several lines
+			break
+		}
+	}
+	return 0, ""
 }
 
 // fits refuses a row whose cells don't line up with the header's.

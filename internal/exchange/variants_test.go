@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
 	"golang.org/x/text/encoding/unicode"
 
 	"emberline/client"
@@ -14,8 +15,8 @@ import (
 const cleanCSV = "id,kind,lat,lon,tags,in_service\nT-14,tender,44.5,-121.25,type1;4x4,yes\nCamión 2,tender,45,-120,,no\n"
 
 var cleanFleet = []Row{
-	{client.Resource{ID: "T-14", Kind: "tender", Lat: 44.5, Lon: -121.25, Tags: []string{"type1", "4x4"}, InService: true}, true, true},
-	{client.Resource{ID: "Camión 2", Kind: "tender", Lat: 45, Lon: -120}, true, true},
+	{client.Resource{ID: "T-14", Kind: "tender", Lat: 44.5, Lon: -121.25, Tags: []string{"type1", "4x4"}, InService: true}, true, true, 0},
+	{client.Resource{ID: "Camión 2", Kind: "tender", Lat: 45, Lon: -120}, true, true, 0},
 }
 
 func with(changes ...string) string { return strings.NewReplacer(changes...).Replace(cleanCSV) }
@@ -65,7 +66,7 @@ func TestFilesAsTheyAreSavedReadLikeTheCleanOne(t *testing.T) {
 		},
 	} {
 		got, err := Read(strings.NewReader(c.file), nil)
-		if diff := cmp.Diff(cleanFleet, got.Rows); err != nil || diff != "" || !slices.Equal(got.Ignored, c.ignored) {
+		if diff := cmp.Diff(cleanFleet, got.Rows, cmpopts.IgnoreFields(Row{}, "Line")); err != nil || diff != "" || !slices.Equal(got.Ignored, c.ignored) {
 			t.Errorf("%s: %v, and %q is ignored\n%s", name, err, got.Ignored, diff)
 		}
 	}

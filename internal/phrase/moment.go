@@ -48,10 +48,10 @@ type Moment struct {
 
 var (
 	relativeDays = map[string]int{"yesterday": -1, "today": 0, "tomorrow": 1}
-	localTime    = regexp.MustCompile(`(?i)^(?:(yesterday|today|tomorrow|\d{4}-\d\d-\d\d)[T ])?([01]?\d|2[0-4]):([0-5]\d)$`)
+	localTime    = regexp.MustCompile(`(?i)^(?:(yesterday|today|tomorrow|\d{4}-\d\d-\d\d)[T ])?(?:([01]?\d|2[0-4]):|([01]\d|2[0-4]))([0-5]\d)(?: ?hrs?)?$`)
 )
 
-// ParseMoment reads now, a time in RFC 3339, or a local time with or without its day.
+// ParseMoment reads now, a time in RFC 3339, or a local time such as 06:00 or 0600, with or without its day.
 func ParseMoment(text string) (Moment, error) {
 	if exact, err := time.Parse(time.RFC3339, text); err == nil || text == "now" {
 		return Moment{text: text, exact: exact}, nil
@@ -60,8 +60,8 @@ func ParseMoment(text string) (Moment, error) {
 	if parts == nil {
 		return Moment{}, fmt.Errorf("%q is not a time", text)
 	}
-	hour, _ := strconv.Atoi(parts[2]) // both are digits, by the pattern
-	minute, _ := strconv.Atoi(parts[3])
+	hour, _ := strconv.Atoi(parts[2] + parts[3]) // with a colon or without; all are digits, by the pattern
+	minute, _ := strconv.Atoi(parts[4])
 	return Moment{text: text, local: true, day: strings.ToLower(parts[1]), clock: time.Duration(60*hour+minute) * time.Minute}, nil
 }
 

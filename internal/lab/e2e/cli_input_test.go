@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -118,4 +119,23 @@ func TestCommandsTakeNoSlipInSilence(t *testing.T) {
 	u.expect("book T-14 2040-08-03 06:00-18:00 --else 1h", 0, "booked T-14 Fri 2040-08-03 06:00-18:00", `--else: .* no resource "1h"`)
 	u.expect("hold put old office-1 2020-08-03T06:00-18:00 T-22 --always --wait", 0)
 	u.expect("hold", 0, "old +final +office-1 +always +over")
+}
+
+func TestAUnitIsSentFarOnlyOnPurpose(t *testing.T) {
+	u := up(t, cluster.Spec{Voters: 1}).user("voter-1")
+	u.save("fleet.csv", "id,kind,lat,lon\nT-14,tender,44,121\nT-22,tender,0,0\n")
+	for _, flag := range []string{"--dry-run", "--wait"} {
+		u.expect("import fleet.csv "+flag, 2, "line 2: T-14: .* slip for 44,-121; give --far", "line 3: T-22: 0,0")
+	}
+	u.expect("move T-14 44,121 --wait", 2, "T-14 was not moved: .* slip for 44,-121")
+	u.expect("move T-14 0,0 --wait", 2, "no fix")
+	u.expect("show T-14", 0, ",-121")
+	u.expect("move T-14 44,121 --far --wait", 0)
+	u.expect("move T-14 44,-121 --wait", 0)
+	u.expect("import fleet.csv --far --wait", 0, "Imported 2")
+
+	gone := httptest.NewServer(http.NotFoundHandler()) // a proxy without its replica
+	defer gone.Close()
+	u.save("fleet.csv", "id,kind,lat,lon\nT-14,tender,44,121\n")
+	u.expect("import fleet.csv --dry-run --url "+gone.URL, 0, "not compared with the fleet", "1 resources are fit")
 }
