@@ -120,7 +120,9 @@ func (l layout) cell(cells []string, f field) string {
 // the 7.0 that data tools make of a 7.
 var guard = regexp.MustCompile(`^(?:="([^"]*)"|['’‘]([-+]?\d[^'’]*)['’]?|"(\d+)"|(\d+)\.0)$`)
 
-func unguarded(cell string) string { return strings.TrimSpace(guard.ReplaceAllString(cell, "$1$2$3$4")) }
+func unguarded(cell string) string {
+	return strings.TrimSpace(guard.ReplaceAllString(cell, "$1$2$3$4"))
+}
 
 // The words for service, as keys. Yes and no answer the heading, and the others speak for themselves.
 var (

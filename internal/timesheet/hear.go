@@ -16,8 +16,11 @@ type story struct {
 }
 
 func (b *record) story() story {
-	s := story{record: b}
-	for _, w := range inOrderOfMaking(withRetriesJoined(b.said)) {
+	s, said := story{record: b}, b.said
+	if len(said) > 1 {
+		said = inOrderOfMaking(withRetriesJoined(said))
+	}
+	for _, w := range said {
 		s.rows = b.rows[:w.rowsBefore] // its author knew of no later one
 		s.hear(w)
 	}
@@ -28,60 +31,58 @@ func (b *record) story() story {
 // withRetriesJoined makes one write of all its copies. That has waited only until the first of them committed, and
 // the answer that was given first counts until the next was given.
 func withRetriesJoined(said []word) []word {
-	words := slices.Clone(said)
-	for i, w := range said {
-		for _, twin := range said {
-			if w.write == "" || twin.write != w.write || twin.countFrom == never {
-				continue
-			}
-			if words[i].committed = min(words[i].committed, twin.committed); twin.gives != 0 && twin.made.Before(w.made) {
-				words[i] = words[i].retriedAt(minuteOf(w.made))
-			}
+	committed, answered := map[string]minute{}, map[string]time.Time{} // first, by write
+	for _, w := range said {
+		if w.write == "" || w.countFrom == never {
+			continue
 		}
+		committed[w.write] = cmp.Or(committed[w.write], w.committed)
+		if first, ok := answered[w.write]; w.gives != 0 && (!ok || w.made.Before(first)) {
+			answered[w.write] = w.made
+		}
+	}
+	words := slices.Clone(said)
+	for i, w := range words {
+		w.committed = min(w.committed, cmp.Or(committed[w.write], never))
+		if first, ok := answered[w.write]; ok && first.Before(w.made) {
+			w = w.retriedAt(minuteOf(w.made))
+		}
+		words[i] = w
 	}
 	return words
 }
 
-// inOrderOfMaking goes by the clocks, except where the order is known without them: a book comes before its edits, and
-// the writes of one client come by their counters.
-func inOrderOfMaking(words []word) []word {
-	if len(words) < 2 {
-		return words
-	}
-	type placed struct {
-		word
-		client  string
+// inOrderOfMaking goes by the clocks, and within a second by the commits. But some of the order is known without clocks:
+// a book comes before its edits, and the writes of one client come by their counters.
+func inOrderOfMaking(said []word) (words []word) {
+	type place struct {
+		*word
+		client  string // empty if its id has no counter
 		counter uint64
 		at      time.Time
 	}
-	places := make([]placed, len(words))
-	for i, w := range words {
-		places[i] = placed{word: w, client: w.write, at: w.made}
-		if colon := strings.LastIndexByte(w.write, ':'); colon >= 0 {
+	places := make([]place, len(said))
+	for i := range said {
+		w := &said[i]
+		if places[i] = (place{word: w, at: w.made.Add(time.Duration(i))}); w.books {
+			places[i].at = places[i].at.AddDate(-1000, 0, 0)
+		} else if colon := strings.LastIndexByte(w.write, ':'); colon >= 0 {
 			if n, err := strconv.ParseUint(w.write[colon+1:], 10, 64); err == nil {
-				places[i].client, places[i].counter = w.write[:colon], n
+				places[i].client, places[i].counter = w.write[:colon]+" "+w.by, n
 			}
 		}
 	}
-	for i := range places {
-		p := &places[i]
-		for j := range places {
-			if q := &places[j]; q.client != "" && q.client == p.client && q.counter >= p.counter && q.by == p.by && q.made.Before(p.at) {
-				p.at = q.made
-			}
-		}
-		if p.books {
-			p.at = time.Time{}
-		}
-	}
-	slices.SortStableFunc(places, func(p, q placed) int {
-		if order := p.at.Compare(q.at); order != 0 || p.client != q.client {
-			return order
-		}
-		return cmp.Or(cmp.Compare(p.counter, q.counter), p.made.Compare(q.made))
+	slices.SortFunc(places, func(p, q place) int {
+		return cmp.Or(strings.Compare(p.client, q.client), cmp.Compare(p.counter, q.counter), p.at.Compare(q.at))
 	})
-	for i, p := range places {
-		words[i] = p.word
+	for i := len(places) - 2; i >= 0; i-- {
+		if p, next := &places[i], places[i+1]; p.client != "" && p.client == next.client && next.at.Before(p.at) {
+			p.at = next.at
+		}
+	}
+	slices.SortStableFunc(places, func(p, q place) int { return p.at.Compare(q.at) })
+	for _, p := range places {
+		words = append(words, *p.word)
 	}
 	return words
 }

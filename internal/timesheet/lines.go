@@ -86,6 +86,7 @@ func (t *Sheet) Lines(now time.Time) (lines []Line) {
 			byUnit[l.unit] = append(byUnit[l.unit], l)
 		}
 	}
+	lines = make([]Line, 0, len(t.records))
 	for _, unit := range slices.Sorted(maps.Keys(byUnit)) {
 		for _, l := range joined(paidOnce(byUnit[unit], t.fleet.outages(unit))) {
 			lines = append(lines, Line{

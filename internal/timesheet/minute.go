@@ -119,7 +119,8 @@ func (s *story) doubtful(name string, m minute) (units []string) {
 			units = append(units, unitsAt(r.slots, m)...)
 		}
 	}
-	return units
+	slices.Sort(units)
+	return slices.Compact(units)
 }
 
 // markOf says why a crew is not paid for a unit that it may have gone by.
