@@ -155,6 +155,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 ## For those who use it
 
 - [durable-outbox](durable-outbox.md): IndexedDB as the redo log of the page's outbox; dating an edit that has waited; slow links.
+- [replace-and-partial-loss](replace-and-partial-loss.md): the page subtracts time, to replace a unit and to tell a loss from a move.
 - [checks-before-a-save](checks-before-a-save.md): the page's outbox comes first.
 - [only-http-1](only-http-1.md): why replicas no longer serve HTTP/2.
 - [http-api](http-api.md): who parses, and who merges sessions.

@@ -1,8 +1,11 @@
 package demo
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"emberline/client"
 )
 
 func TestDispatchFillsARequestAndACrewWithdrawsAnother(t *testing.T) {
@@ -58,4 +61,16 @@ func TestRebookingOnTwoDevicesGetsOneUnit(t *testing.T) {
 	if got := r.bookingsOf(engine); len(got) != 1 {
 		t.Errorf("the crew has %+v", got)
 	}
+}
+
+func TestEqualNeedsOfARequestShareALine(t *testing.T) {
+	r := newRig(t, oneOffice)
+	search := client.Fallback{Kind: "airtanker", Near: &client.Point{Lat: 44, Lon: -121}, WithinKM: 100, Tags: []string{"large"}}
+	w := booking("Engine 41", "", "", hour(6), hour(12), search)
+	w.Book.Needs = slices.Repeat(w.Book.Needs, 10)
+	r.write(engine, office, w)
+	dispatch := r.open(dispatcher, office)
+	dispatch.press("Unfilled")
+	dispatch.sees("#unfilled-list", `10 × Any airtanker \(large\)`)
+	dispatch.seesNo("#unfilled-list", "airtanker[^]*airtanker")
 }

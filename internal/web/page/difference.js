@@ -4,8 +4,8 @@
 import { getAll } from './api.js';
 import { fold, isOver, overlap, thisMinute } from './words.js';
 
-/** @typedef {{ resource: string, start: string, end: string }} Slot */
-/** @typedef {{ booking: string, was: Slot[], now: Slot[], out_of_service?: boolean, slots_out_of_service?: number[], broken?: Slot[], request?: string, incident?: string, filledWith?: Slot[] }} Change */
+/** @typedef {{ resource: string, start: string, end: string, choice?: number }} Slot */
+/** @typedef {{ booking: string, was: Slot[], now: Slot[], cause?: string, out_of_service?: boolean, slots_out_of_service?: number[], broken?: Slot[], request?: string, incident?: string, filledWith?: Slot[] }} Change */
 
 /** @type {(a: Slot, b: Slot) => boolean} */
 export const sameTime = (a, b) => Date.parse(a.start) === Date.parse(b.start) && Date.parse(a.end) === Date.parse(b.end);
@@ -20,13 +20,10 @@ export const without = (slots, others) => slots.filter((slot) => !others.some((o
 export const atOneTime = (slots) => slots.every((slot) => sameTime(slot, slots[0]));
 
 /**
- * cutFrom returns the end that a slot has lost, if the rest of it is among some others. Otherwise it returns the slot.
- * @type {(slot: Slot, others: Slot[]) => Slot}
+ * cutFrom returns the ends that a slot has lost, if the rest of it is among some others. Otherwise it returns the slot.
+ * @type {(slot: Slot, others: Slot[]) => Slot[]}
  */
-function cutFrom(slot, others) {
-  const left = others.find((other) => other.resource === slot.resource && other.start === slot.start && Date.parse(other.end) < Date.parse(slot.end));
-  return left ? { ...slot, start: left.end } : slot;
-}
+const cutFrom = (slot, others) => minus(slot, others.filter((other) => !beyond([other], [slot]).length));
 
 /**
  * concerned returns the slots that have gone or broken down, or else those that have come, soonest first.
@@ -34,23 +31,51 @@ function cutFrom(slot, others) {
  * @param {Change} change
  */
 export function concerned({ was, now, broken = [] }) {
-  const choices = [[...without(was, now).map((slot) => cutFrom(slot, now)), ...broken], without(now, was), now];
+  const choices = [[...without(was, now).flatMap((slot) => cutFrom(slot, now)), ...broken], without(now, was), now];
   const slots = [...choices.slice(0, 2).map((some) => some.filter((slot) => !isOver(slot))), ...choices].find((some) => some.length) ?? [];
   return slots.toSorted((a, b) => Date.parse(a.start) - Date.parse(b.start));
 }
 
 /**
- * lostTime returns the time still to come that a crew has lost, if it has got nothing in its place.
- * @type {(change: Pick<Change, 'was' | 'now'>) => Slot[]}
+ * minus returns the parts of a slot that lie outside some windows.
+ * @type {(slot: Slot, windows: { start: string, end: string }[]) => Slot[]}
  */
-export function lostTime({ was, now }) {
-  const isLeftOf = (/** @type {Slot} */ slot, /** @type {Slot} */ whole) =>
-    slot.resource === whole.resource && slot.start === whole.start && Date.parse(slot.end) <= Date.parse(whole.end);
-  if (now.some((slot) => !isOver(slot) && !was.some((whole) => isLeftOf(slot, whole)))) return [];
-  return without(was, now).map((whole) => {
-    const starts = [thisMinute(), now.find((slot) => isLeftOf(slot, whole))?.end ?? whole.start];
-    return { resource: whole.resource, start: new Date(Math.max(...starts.map(Date.parse))).toISOString(), end: whole.end };
-  }).filter(({ start, end }) => Date.parse(start) < Date.parse(end));
+export const minus = ({ resource, start, end }, windows) => windows.reduce(
+  (parts, window) => parts.flatMap((part) => (overlap(part, window) ? [{ ...part, end: window.start }, { ...part, start: window.end }] : [part]))
+    .filter((part) => Date.parse(part.start) < Date.parse(part.end)),
+  [{ resource, start, end }]);
+
+/**
+ * beyond returns the time in which some slots have a unit that some others don't have then.
+ * @type {(slots: Slot[], others: Slot[]) => Slot[]}
+ */
+export const beyond = (slots, others) => slots.flatMap((slot) => minus(slot, others.filter(({ resource }) => resource === slot.resource)));
+
+/** @type {(slots: Slot[]) => Slot[]} */
+export const toCome = (slots) => slots.flatMap((slot) => minus(slot, [{ start: new Date(0).toISOString(), end: thisMinute() }]));
+
+/**
+ * joined makes one of any slots that follow each other on one unit.
+ * @type {(slots: Slot[]) => Slot[]}
+ */
+export const joined = (slots) => slots.toSorted((a, b) => Date.parse(a.start) - Date.parse(b.start)).reduce((/** @type {Slot[]} */ all, { resource, start, end }) => {
+  const before = all.find((slot) => slot.resource === resource && Date.parse(slot.end) === Date.parse(start));
+  if (before) before.end = end;
+  return before ? all : [...all, { resource, start, end }];
+}, []);
+
+// The causes for which a write that was shown a slot does not get it.
+const CLASHES = ['held', 'out_of_service', 'on_hold', 'gap', 'same_site', 'released', 'diverted', 'unfounded'];
+
+/**
+ * lostTime returns the time still to come that a crew has lost, and in which it has got no other unit. A booking that has gone
+ * to other hours has only moved, unless it has fallen back to its old ones: those stand in for nothing that the crew wanted.
+ * @type {(change: Pick<Change, 'was' | 'now' | 'cause' | 'request'>) => Slot[]}
+ */
+export function lostTime({ was, now, cause = '', request }) {
+  const [gone, come] = [toCome(beyond(was, now)), toCome(beyond(now, was))];
+  const fellBack = request || (CLASHES.includes(cause) && without(now, was).every(({ choice }) => !choice));
+  return come.length && !fellBack ? [] : gone.flatMap((slot) => minus(slot, come));
 }
 
 /** @type {(window?: { from: string, to?: string }) => Promise<Outage[]>} */

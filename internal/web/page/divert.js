@@ -3,6 +3,7 @@ import { find, get, getAll, timeline } from './api.js';
 import { badge } from './badge.js';
 import { status } from './banner.js';
 import { ask } from './dialog.js';
+import { toCome } from './difference.js';
 import { h } from './dom.js';
 import { unreached } from './reach.js';
 import { restOf } from './swap.js';
@@ -25,10 +26,11 @@ async function holdsInTheWay(needs) {
   return holds.filter((hold) => hold.site !== status?.site && needs.some((need) => hold.resources.includes(need.resource) && overlap(hold, need)));
 }
 
+// A diverted booking loses all its time from now on, however little of that the divert needs.
 const bookingLoser = (booking) => h('li', { class: 'card alarm' },
   h('p', { class: 'row' }, h('strong', {}, dotted(crewOf(booking), booking.incident)), badge(booking)),
-  h('p', {}, `Loses ${booking.slots.length > 1 ? 'its whole booking: ' : ''}${list(booking.slots.map(slotWords))}.`,
-    booking.slots.some(({ start }) => Date.parse(start) < Date.now()) && ' The time that has been worked stays.'),
+  h('p', {}, `Loses ${booking.slots.length > 1 ? 'its whole booking: ' : ''}${list(toCome(booking.slots).map(slotWords))}.`,
+    booking.slots.some(({ start }) => Date.parse(start) < Date.now()) && [h('strong', {}, ' It loses that from now on,'), ' whatever hours you divert. The time that has been worked stays.']),
   h('p', { class: booking.owner === user.name ? 'problem' : 'quiet' }, booking.owner === user.name ? 'It is in your own name, so no crew is told.' : `${booking.owner} is told.`),
   booking.note && h('p', { class: 'quiet' }, booking.note));
 

@@ -3,6 +3,7 @@
 /** @import { Entry, LoggedWrite, Result, Shown } from 'api' */
 import { find, getAll } from './api.js';
 import { show } from './dialog.js';
+import { beyond } from './difference.js';
 import { busy, button, h } from './dom.js';
 import { needWords, why } from './story.js';
 import { dotted, moment, slotsWords } from './words.js';
@@ -28,11 +29,11 @@ function asked(write) {
 /** @type {(part: Part, id: string) => boolean} */
 const isAbout = ({ write }, id) => !write || [write.id, (write.amend ?? write.cancel ?? write.release)?.booking, ...write.book?.divert ?? []].includes(id);
 
-/** @type {(part: Part, id: string) => unknown} */
-function partLines({ write, result, shown }, id) {
+/** @type {(part: Part, id: string, lost: string) => unknown} */
+function partLines({ write, result, shown }, id, lost) {
   if (!isAbout({ write, result }, id)) return h('p', { class: 'quiet' }, `Together with another booking’s: ${asked(write)}`);
   const [got, told] = [slotsWords(result.slots, Infinity), slotsWords(shown?.slots ?? [], Infinity)];
-  const gain = write?.book?.divert?.includes(id) ? `This booking lost ${got} to ${write.book.crew || write.book.for || 'another booking'}.` : `It got ${got}.`;
+  const gain = write?.book?.divert?.includes(id) ? `This booking lost ${lost || 'no time'} to ${write.book.crew || write.book.for || 'another booking'}, which got ${got}.` : `It got ${got}.`;
   return [
     h('p', {}, asked(write)),
     h('p', { class: result.outcome === 'rejected' && 'problem' }, result.outcome === 'rejected' ? `It did not work. ${why(result) ?? ''}` : got ? gain : 'It went through.'),
@@ -50,16 +51,26 @@ const partsOf = (entry, id) => entry.write?.plan?.flatMap((alternative) => alter
   result: entry.result.steps?.find((result) => result.id === step.id) ?? { reason: 'its plan went another way', ...entry.result, outcome: /** @type {const} */ ('rejected') },
 })).filter((part, _, all) => all.length === 2 || isAbout(part, id)) ?? [entry];
 
-/** @type {(entry: Entry, id: string) => HTMLElement} */
-const card = (entry, id) => h('li', { class: 'card' },
+/**
+ * lostBy names the time that the last of some entries has taken from a booking.
+ * @type {(entries: Entry[], id: string) => string}
+ */
+function lostBy(entries, id) {
+  const states = entries.map(({ bookings }) => bookings?.find((booking) => booking.id === id)?.slots);
+  const [after, before] = [states.pop(), states.findLast(Boolean)];
+  return after && before ? slotsWords(beyond(before, after), Infinity) : '';
+}
+
+/** @type {(entry: Entry, id: string, lost: string) => HTMLElement} */
+const card = (entry, id, lost) => h('li', { class: 'card' },
   h('p', {}, h('strong', {}, dotted(entry.by?.name, entry.site)), ' ',
     h('span', { class: 'quiet' }, dotted(entry.accepted_at && `sent ${moment(entry.accepted_at)}`, entry.committed_at && `final ${moment(entry.committed_at)}`))),
-  partsOf(entry, id).map((part) => partLines(part, id)),
+  partsOf(entry, id).map((part) => partLines(part, id, lost)),
   entry.write?.note && h('p', {}, `“${entry.write.note}”`));
 
 /** @param {{ id: string }} booking */
 export async function showHistory({ id }) {
-  const content = await getAll(`/v1/bookings/${encodeURIComponent(id)}/history`, 'entries', {}).then((entries) => h('ol', { class: 'cards' }, entries.map((entry) => card(entry, id))), (error) => {
+  const content = await getAll(`/v1/bookings/${encodeURIComponent(id)}/history`, 'entries', {}).then((entries) => h('ol', { class: 'cards' }, entries.map((entry, i) => card(entry, id, lostBy(entries.slice(0, i + 1), id)))), (error) => {
     if (!EXCUSES[error.status]) throw error;
     return h('p', {}, EXCUSES[error.status]);
   });

@@ -4,6 +4,7 @@ import { ask } from './dialog.js';
 import { $, busy, button, fill, h, say } from './dom.js';
 import { isOnDisk } from './durable.js';
 import { abandon, dismiss, entries, isUnsent, submit } from './outbox.js';
+import { savedWords } from './story.js';
 import { settings } from './user.js';
 import { count } from './words.js';
 
@@ -38,8 +39,9 @@ export async function perform(write, details) {
   if (!result) sayUnsaved(details.about);
   else if (result.outcome === 'pending') say($('#done'), `Saved, with no answer yet: ${details.about}.`);
   else if (result.outcome !== 'rejected' && !entries().some((entry) => entry.write.id === result.id && entry.news)) {
-    say($('#done'), `Saved${details.urgent ? ' as urgent' : ''}: ${details.about}.`);
+    say($('#done'), `Saved${details.urgent ? ' as urgent' : ''}: ${savedWords(write, details.about, result)}.`);
   }
+  if (result?.outcome === 'rejected') $('#answers').focus(); // or the caller's next focus would scroll the refusal out of view
   scrollTo(0, 0);
   return result;
 }

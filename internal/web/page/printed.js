@@ -7,7 +7,7 @@ import { fold, overlap } from './words.js';
 const PRINTS_MAX = 20;
 
 /** @typedef {{ start: string, end: string }} Period */
-/** @typedef {{ id: string, crew: string, slot: Period & { resource: string } }} Line */
+/** @typedef {{ id: string, crew: string, slot: Period & { resource: string }, broken?: boolean }} Line */
 /** @typedef {{ title: string, incident: string, shift: Period, at: number, unsure: boolean, lines: Record<string, Line> }} Print */
 
 /** @returns {Print[]} newest first */

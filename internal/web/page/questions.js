@@ -15,6 +15,7 @@ import { sparingHeld } from './holding.js';
 import { putHold } from './holds.js';
 import { takeBackUnsaved } from './notices.js';
 import { addAll, entries, flush, isUnsent, noteAsked, orphans, redo, tell, vet } from './outbox.js';
+import { radioWords } from './reach.js';
 import { rebook } from './rebook.js';
 import { needWords } from './story.js';
 import { swapWith } from './swap.js';
@@ -33,7 +34,7 @@ async function wantsAnother(books, place) {
 
 // Only the user knows whether a booking is another try at what was just refused. If it is, dispatch must not send a second unit.
 const isAnotherTry = ({ needs }) =>
-  ask('Is this in its place?', `You were refused ${needWords(needs)}. Dispatch sees that request, and may still fill it.`, 'Yes, in its place', 'No, I need both');
+  ask('Is this in its place?', `You were refused ${needWords(needs)}. ${radioWords(status) || 'That request is listed for dispatch, which may still fill it.'}`, 'Yes, in its place', 'No, I need both');
 
 // agreed returns the writes of one press as they are to be sent, or null if the user thinks again.
 async function agreed(made) {

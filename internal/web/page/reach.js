@@ -1,6 +1,7 @@
 // @ts-check
 // Whose bookings this machine may not know of, and who may not hear of what is done here.
 /** @import { Site, Status } from 'api' */
+import { user } from './user.js';
 import { duration, list, moment } from './words.js';
 
 // A heartbeat and two rounds of the voters' reports fit in this.
@@ -11,6 +12,12 @@ export const isDark = ({ heard, silent_s: silent }) => !heard || silent > QUIET_
 
 /** @type {(status: Status) => string} */
 export const cutOffSince = (status) => moment(Date.now() - status.out_of_touch_s * 1000);
+
+/**
+ * radioWords is for a crew whose requests can't reach dispatch. It is '' for anybody else.
+ * @type {(status: Status | null) => string}
+ */
+export const radioWords = (status) => (status?.out_of_touch_s && !user.dispatches ? 'Dispatch can’t see what you ask for while this machine is cut off, so use the radio.' : '');
 
 /**
  * darkSites names the sites that are out of touch, or returns ''. Only an office server knows of any.

@@ -7,7 +7,7 @@ import { restating } from './level3.js';
 import { perform } from './notices.js';
 import { readFor, replacedMarks } from './outbox.js';
 import { needWords, sortOf } from './story.js';
-import { overlap, thisMinute } from './words.js';
+import { hashOf, overlap, thisMinute } from './words.js';
 
 export const REBOOK_KM = 100;
 
@@ -24,8 +24,8 @@ export function slotsToReplace(change) {
 }
 
 // requestOf is the same on every device, so two that rebook get one unit. A booking that has lost only part of its time
-// still fills its own request, so that part gets another.
-export const requestOf = (change) => change.request ?? `${change.booking}/${slotsToReplace(change)[0]?.end ?? 'again'}`;
+// still fills its own request, so that part gets another. The change names it, unless a primary of 0.3.1 has decided the loss.
+export const requestOf = (change) => change.request ?? `part:${hashOf(`${change.booking} ${Date.parse(slotsToReplace(change)[0]?.end)}`)}`;
 
 function searchLike(id) {
   const { kind, lat, lon, tags } = fleet.get(id);

@@ -6,7 +6,7 @@ import { sayUnsaved } from './notices.js';
 import { newID, submitSeries } from './outbox.js';
 import { needWords } from './story.js';
 import { user } from './user.js';
-import { DAY_MS, count, fold, fromInput, list, toInput } from './words.js';
+import { DAY_MS, count, fold, fromInput, hashOf, list, toInput } from './words.js';
 
 const SHIFTS_MAX = 1000; // all wait in the browser's storage until they are final
 const PLAN_STEPS_MAX = 256;
@@ -27,14 +27,12 @@ export function repeated(needs, days) {
 }
 
 /**
- * requestOf names a shift's request as the command line does, by an FNV-1a hash. So one that is planned on two devices gets one unit.
+ * requestOf names a shift's request as the command line does. So one that is planned on two devices gets one unit.
  * @type {(need: Need, book: Book) => string | undefined}
  */
 function requestOf({ resource, start, end }, book) {
   if (!resource) return undefined;
-  const text = `${fold(resource)} ${Date.parse(start) / 1000} ${Date.parse(end) / 1000} ${fold(book.crew ?? '') || book.for || user.name}\n`;
-  const sum = new TextEncoder().encode(text).reduce((hash, byte) => BigInt.asUintN(64, (hash ^ BigInt(byte)) * 0x100000001b3n), 0xcbf29ce484222325n);
-  return `shift:${sum.toString(16)}`;
+  return `shift:${hashOf(`${fold(resource)} ${Date.parse(start) / 1000} ${Date.parse(end) / 1000} ${fold(book.crew ?? '') || book.for || user.name}\n`)}`;
 }
 
 /**

@@ -1,6 +1,8 @@
 // Changes and answers, as sentences.
+import { status } from './banner.js';
 import { compared } from './capable.js';
-import { atOneTime, concerned, lostTime, sameTime, without } from './difference.js';
+import { atOneTime, beyond, concerned, joined, lostTime, sameTime, without } from './difference.js';
+import { radioWords } from './reach.js';
 import { user } from './user.js';
 import { HOUR_MS, count, isOver, list, overlap, slotsWords, span, unitsOf } from './words.js';
 
@@ -129,13 +131,14 @@ export function storyOf(change) {
   const gone = without(was, now);
   const onlyWorked = !change.past && now.length > 0 && now.every(isOver);
   const gained = hasEnded(kind) || onlyWorked ? '' : replacements(now, was);
-  const doer = by || 'a dispatcher';
-  const causes = { cancelled: `It was cancelled by ${doer}.`, diverted: `It was diverted by ${doer}.`, out_of_service: broken.length ? '' : WORKED_OUTAGE, archived: FORGOTTEN };
+  const [doer, lost] = [by || 'a dispatcher', lostTime(change)];
+  const causes = { cancelled: was.length ? `It was cancelled by ${doer}.` : `Your request was withdrawn by ${doer}, so no unit will be sent for it.`, diverted: `It was diverted by ${doer}.`, out_of_service: broken.length ? '' : WORKED_OUTAGE, archived: FORGOTTEN };
   return told(
     asked && `You asked for ${askedWords(asked)}.`,
     gone.length && `You had ${named(gone, was)}.`,
     causes[kind] ?? why(change),
     gained && `You now have ${gained}.`,
+    beyond(now, was).length && lost.length && !change.filledWith && `You have nothing for ${list([...new Set(lost.map(span))])}. If you rebook that, give back what you no longer need.`,
     change.filledWith && `In its place you have ${slotsWords(change.filledWith)}.`,
     onlyWorked && !change.filledWith && 'You have nothing from now on. The hours that you have worked stay on the record.',
     !gained && !onlyWorked && now.length && !change.out_of_service && `You still have ${was.length && !gone.length ? named(now, was) : slotsWords(now)}.`,
@@ -178,6 +181,7 @@ export function newsOf({ write, about, replaces, untold }, result) {
       (needs?.length > 1 || write.plan) && 'It was all or none.',
       write.plan && 'Everything stays as it was.',
       perhaps && 'If it goes through after all, you will be told.',
+      write.book && result.cause !== 'filled' && radioWords(status),
       untold && `Before that: ${untold}`);
   }
   if (result.steps) return told(...result.steps.map((step, i) => newsOf({ write: write.plan[result.alternative].do[i] }, step)), queued);
@@ -186,10 +190,22 @@ export function newsOf({ write, about, replaces, untold }, result) {
   const fills = (slot, need) => sameTime(write.amend || write.book.divert ? { ...slot, start: need.start } : slot, need) && isFirstChoice(slot, need);
   const got = result.slots.filter((slot) => !needs.some((need) => fills(slot, need)));
   const missed = needs.filter((need) => !result.slots.some((slot) => fills(slot, need)));
-  if (result.cause === 'past' && write.amend) return told(about && !replaces && `The time that is over stays as it was worked, so the booking has ${slotsWords(result.slots)}.`, queued);
+  const has = joined(result.slots);
+  const overruns = () => beyond(has.filter((slot) => needs.some((need) => need.resource === slot.resource && overlap(need, slot))), needs).some((part) => Date.parse(part.start) < Date.now());
+  if (write.amend && (result.cause === 'past' || (!missed.length && needs.every((need) => need.resource) && overruns()))) {
+    return told(about && !replaces && `The time that is over stays as it was worked, so the booking has ${slotsWords(has)}. To change that, tick “Correct the record”.`, queued);
+  }
   if (!missed.length) return told(queued);
   const instead = replacements([...without(result.slots, got), ...got], [...without(result.slots, got), ...missed]) || slotsWords(got);
   return told(`You asked for ${named(missed.map(asSlot), needs)}.`, why(result), `You got ${instead}.`, queued);
+}
+
+// savedWords says what was asked for, and what the booking holds if that is something else.
+export function savedWords(write, about, result) {
+  const [wanted, step] = [write.plan?.[0].do ?? [write], result.steps?.[0] ?? result];
+  const needs = wanted.length === 1 && (wanted[0].book ?? wanted[0].amend)?.needs;
+  const differs = needs && step.outcome === 'booked' && (beyond(needs, step.slots).length || beyond(step.slots, needs).length);
+  return differs ? `the booking now has ${slotsWords(joined(step.slots))}` : about;
 }
 
 const asSlot = (need) => ({ ...need, resource: need.resource || `any ${need.else[0].kind}` });

@@ -69,6 +69,9 @@ export const dotted = (...parts) => parts.filter(Boolean).join(' · ');
 export const fold = (name = '') => name.normalize('NFKD').replace(/\p{Default_Ignorable_Code_Point}/gu, '').toUpperCase().toLowerCase()
   .replace(/[\u2010-\u2015\u2212]/g, '-').replace(/[‘’ʼ]/g, "'").replace(/[“”]/g, '"').replace(/\s+/g, ' ').trim();
 
+// hashOf is FNV-1a, in hexadecimal.
+export const hashOf = (text) => new TextEncoder().encode(text).reduce((hash, byte) => BigInt.asUintN(64, (hash ^ BigInt(byte)) * 0x100000001b3n), 0xcbf29ce484222325n).toString(16);
+
 export const thisMinute = () => new Date(Math.floor(Date.now() / MINUTE_MS) * MINUTE_MS).toISOString();
 export const isOver = ({ end }) => Date.parse(end) <= Date.now();
 export const overlap = (a, b) => Date.parse(a.start) < Date.parse(b.end) && Date.parse(b.start) < Date.parse(a.end);

@@ -1,0 +1,28 @@
+# Replace, and losing part of a booking
+
+The page reasons about time, and no longer about whole slots. *Replace* asks for the typed hours on another unit, and for the old slot less those hours. A loss is the time that the crew was shown, less the time that it has. One function, `minus`, does both, and the rules needed no change for *Replace*. Five of the ten wrong results that a tester found on the page came from the old way. We would give *Replace* an operation of its own if the command line needed it too.
+
+## The problem
+
+A tester went through a dispatcher's day in Chromium. T-61 broke down at 17:00, so the tester chose *Replace*, set *From* to 17:00 and left the prefilled name with its fallback. The page said "Saved". The crew then had nothing until 17:00, and the broken T-61 after it.
+
+*Replace* was *Change* with one patch, which let a working unit go on until a differently named one began. Each case that the patch didn't name was wrong: the same name, a shift that had not begun, hours after the new unit's. And a search for "any tender nearby" finds the old unit first, because an amend may take its own slots again.
+
+Losses had the same flaw. The page called a change a loss only if every slot that was left began where an old one did. A move to Tuesday that fell back to Monday looked like a move. The one shape that it did know, a lost extension, could not be rebooked: its request number was the booking's id with a date after it, which the rules read as another name's id. No test had pressed that button.
+
+## The options
+
+| | |
+|-|-|
+| A `replace` operation in the rules | It takes a rules level, and more code where every fix has bred others. Not built. |
+| Release the old unit and book a new one, as a plan | The booking would lose its id and its history, and a plan is never covered. Not built. |
+| Leave the form's unit empty, so that one must be named | It doesn't stop a fallback from finding the old unit, and a crew seldom knows what is free. Not built. |
+| **One amend, whose searches have `!(id in [...])`** | A condition could already see a unit's id. |
+
+The search also shuns the booking's other units in those hours. Needs are filled in order, so it would otherwise take the second airtanker of a pair to replace the first.
+
+With several slots the form can't know which one an unaltered row means. We first thought of replacing all, which would send away a sound helicopter with the broken tender. It goes by what was altered, then by what is broken, and else asks.
+
+## Moved, or lost?
+
+"Was Tuesday, is Monday" is a loss if an amend failed, and a move if the crew's own fallback said "a day earlier". We thought of guessing by the size of the shift, and dropped that. A slot's `choice` says it exactly in most cases: a first choice is no fallback. If Monday's unit was itself a fallback, the change's `request` tells, since the rules list the lost time under a request of its own.
