@@ -70,6 +70,8 @@ cases() {
 		safe     NOTHING        3      2     2       0        -DOFFICES=2 -DREPLACE=1 -DSTORY=74
 		safe     NOTHING        3      2     2       0        -DOFFICES=2 -DCAMPS=2 -DSWAP=1 -DSTORY=43
 		safe     NOTHING        3      2     3       1        -DOFFICES=2
+		safe     NOTHING        3      3     3       0        -DOFFICES=0 -DCAMPS=2 -DSTORY=653
+		safe     NOTHING        3      2     3       1        -DOFFICES=0 -DCAMPS=2 -DSTORY=353
 		safe     NOTHING        5      2     2       0        -DOFFICES=3 -DTOGETHER=1
 		fork     BOTH_OFFICES   3      2     2       0        -DOFFICES=2
 		fork     BLOCKING       3      2     2       0        -DOFFICES=2
@@ -87,6 +89,7 @@ cases() {
 		fork     OWN_QUORUM     3      2     3       1        -DOFFICES=0 -DSTORY=556
 		fork     HEEDING        3      2     3       1        -DOFFICES=0 -DSTORY=353
 		fork     ABSENT_ASKS    3      2     3       1        -DOFFICES=0
+		fork     CAMPS_TOO      3      2     3       1        -DOFFICES=0 -DSTORY=353
 		fork     CAMP_COMMIT    3      2     3       1        -DOFFICES=2
 		fork     SUCCESSOR      3      2     2       0        -DOFFICES=2 -DREPLACE=1 -DSTORY=74
 		fork     ASSUMPTION     3      2     2       1        -DOFFICES=2

@@ -36,6 +36,7 @@
 #define CAMP_COMMIT  17 /* camps commit nothing */
 #define CAMP_VOTE    18 /* a camp votes once in a term */
 #define ASSUMPTION   19 /* not a part of the rule: all who go on alone may forget */
+#define CAMPS_TOO    20 /* a majority that takes an absent voter needs the camps too */
 
 #ifndef CAMPS
 #define CAMPS 1
@@ -152,6 +153,9 @@ hidden byte i, j, n, r, ok, mayAsk, size[32];
 #define CONSENT(set, among, voters) \
 	(SIZE((set) & (among)) + STOLEN >= (SIZE(among) + STOLEN + (SIZE(voters) >= MAJORITY || WITHOUT == OVERLAP || WITNESS -> 2 : 3)) / 2)
 
+/* Outside two offices, absent voters count toward that majority. */
+#define TOWARD_MAJORITY(set, present) (OFFICES -> (set) & (present) : (set))
+
 /* Whether roster r may be in force, for one who knows of roster from, and holds a set of entries. */
 #define IN_FORCE(from, held) (r == (from) || entry[r].roster == r && IN(held, r) && entry[r].epoch > entry[from].epoch)
 
@@ -164,7 +168,8 @@ inline count(m, voters, servers, withCamps) {
 	}
 	for (r : 0 .. entries) {
 		ok = ok && (!IN_FORCE(voter[m].counts, (WITHOUT == JOINT -> 0 : entry[voter[m].log].prefix)) || SUFFICE(voters, entry[r].present) ||
-			(withCamps) && mayAsk && BLOCK(voters, entry[r].present) && CONSENT(servers, entry[r].arbiters, (voters) & entry[r].present))
+			(withCamps) && mayAsk && BLOCK(voters, entry[r].present) && CONSENT(servers, entry[r].arbiters, TOWARD_MAJORITY(voters, entry[r].present)) ||
+			WITHOUT == CAMPS_TOO && (withCamps) && SIZE(voters) >= MAJORITY)
 	}
 }
 

@@ -60,7 +60,8 @@ func (f *failover) underWay() bool {
 // absent asks no arbiters, since polls leave it out, and would not find the votes that it holds.
 func (f *failover) possible(voters, camps quorum.Set) bool {
 	joint := f.tally.inForce()
-	return !f.provisional() && joint.All(func(r Roster) bool { return r.Counts(f.self) }) && joint.FailsOver(voters, camps)
+	_, may := joint.Last().Failover(f.tally.withRefusers(voters))
+	return may && !f.provisional() && joint.All(func(r Roster) bool { return r.Counts(f.self) && r.Prevails(voters, camps) })
 }
 
 func (f *failover) due(voters quorum.Set) bool {
@@ -178,8 +179,9 @@ func (g *Group) countFailover() {
 	if votes, first := g.tally.voters(), g.log.Last().Index == g.leadership.termStart; first && g.provisional() {
 		g.ratify()
 	} else if first && !g.tally.inForce().Suffices(votes) {
-		g.failOver(votes)
+		g.failOver(g.tally.withRefusers(votes))
 	}
+	g.tally.forgetRefusers()
 	if f := g.failover; f.underWay() && g.tally.settled.Epoch < f.next.Epoch && f.carried(g.raft.matches()) {
 		g.learn(f.next)
 		g.tally.noteDecided(f.next)

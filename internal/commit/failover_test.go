@@ -259,6 +259,36 @@ func withAnAbsentVoter(t *testing.T) (c *cluster, primary, follower, absent *vot
 	return c, primary, others[0], others[1]
 }
 
+func TestMajorityWithAnAbsentVoterNeedsOnlyMostCamps(t *testing.T) {
+	for _, camps := range []int{3, 5} {
+		c := newOffices(t, []int{1, 1, 1}, camps, 1)
+		primary, others := c.settle()
+		others[1].cut(true, primary, others[0])
+		c.run(absentAfter + 2*time.Second)
+		primary.crash()
+		c.darken(c.servers[:camps/2+1]...)
+		others[1].mend()
+		c.mustWait(others[0], fmt.Sprintf("%d of the %d camp servers, and %d can", camps/2+1, camps, camps/2))
+		c.servers[0].dark = false
+		c.mustGoOn(others[1])
+	}
+}
+
+// Plain Raft would elect the absent one.
+func TestMajorityGoesOnThoughItsAbsentVoterHasTheLongerLog(t *testing.T) {
+	c, primary, follower, absent := withAnAbsentVoter(t)
+	c.darken(c.servers...)
+	primary.cut(true, follower)
+	absent.cut(false, primary, follower)
+	c.proposing = true
+	c.await("the longer log", func() bool { return follower.group.log.Last().Before(absent.group.log.Last()) })
+	primary.crash()
+	for _, s := range c.servers {
+		s.dark = false
+	}
+	c.mustGoOn(absent)
+}
+
 func TestNobodyFollowsAnAbsentVoter(t *testing.T) {
 	c, _, follower, absent := withAnAbsentVoter(t)
 	term := follower.group.term

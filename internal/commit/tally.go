@@ -30,7 +30,8 @@ type ballot struct {
 	request *pb.Message // for the votes
 	askedAt time.Duration
 	votes   []Voter
-	split   bool // another voter campaigns in the same term
+	refused []Voter // absent voters that run, and withhold their votes
+	split   bool    // another voter campaigns in the same term
 
 	kept       map[uint64]uint64        // by member: the epoch of the last roster that it has kept
 	heardAt    map[uint64]time.Duration // by member, on any link and in any incarnation
@@ -56,6 +57,14 @@ func (t *tally) askForVotes(m *pb.Message) {
 }
 
 func (t *tally) voters() quorum.Set { return quorum.SetOf(t.votes...) }
+
+// withRefusers adds the absent voters that have refused this candidate. One whose log is the longer can
+// neither lead nor vote, but it can make up a majority once the arbiters have elected another.
+func (t *tally) withRefusers(voters quorum.Set) quorum.Set {
+	return func(key trust.KeyID) bool { return voters(key) || quorum.SetOf(t.refused...)(key) }
+}
+
+func (t *tally) forgetRefusers() { t.refused = nil }
 
 func (t *tally) noteRival(m *pb.Message) {
 	t.split = t.split || m.GetType() == pb.MsgVote && m.GetTerm() == t.term
@@ -112,7 +121,13 @@ func (g *Group) tell(m *pb.Message) {
 
 // note takes a member's response, and the epoch of the roster that it has kept.
 func (t *tally) note(from Voter, m *pb.Message, epoch uint64) {
-	if t.request == nil || m.GetTerm() != t.request.GetTerm() {
+	if t.request == nil {
+		return
+	}
+	if m.GetType() == t.responseType() && m.GetReject() && !t.leading() && !t.roster.Counts(from) && !slices.Contains(t.refused, from) {
+		t.refused = append(t.refused, from)
+	}
+	if m.GetTerm() != t.request.GetTerm() {
 		return
 	}
 	t.kept[from.ID()], t.heardAt[from.ID()] = epoch, t.clock.now

@@ -133,9 +133,10 @@ func (r Roster) Blocks(s Set) bool { return !r.Suffices(s.Not()) }
 
 // ArbitersFor returns how many arbiters some voters need. Two majorities of the voters overlap anyway,
 // so such a one needs only a majority, which still has two in common with what any others need.
+// That majority is of the voters that would go on, who outside two offices include absent ones.
 func (r Roster) ArbitersFor(voters Set) int {
 	n := max(len(r.Arbiters), ArbitersMin)
-	if r.count(voters) >= r.Majority() {
+	if next, _ := r.Failover(voters); !next.Minority() {
 		return n/2 + 1
 	}
 	return (n + 3) / 2

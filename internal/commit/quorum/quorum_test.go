@@ -35,7 +35,11 @@ func TestAnyTwoQuorumsShareAVoterOrTwoArbiters(t *testing.T) {
 				for voters := range uint(1) << len(sites) {
 					for camps := range uint(1) << arbiters {
 						if r.Prevails(numbered(voters), numbered(camps)) {
-							quorums = append(quorums, [2]uint{voters & present, camps})
+							counted := voters & present
+							if !r.TwoOffices() && !r.Suffices(numbered(voters)) && bits.OnesCount(voters) >= r.Majority() {
+								counted |= voters << len(sites) // two such majorities may meet in an absent voter
+							}
+							quorums = append(quorums, [2]uint{counted, camps})
 						}
 					}
 				}
