@@ -22,6 +22,8 @@ const (
 	RemoveLost
 	// Force has the voters in reach elect a primary on an administrator's word; see force.go.
 	Force
+	// Leave asks that commits can go on without this voter, which must then stop; see roll.leave.
+	Leave
 )
 
 // ErrNoMember marks a name that is not in the roster.
@@ -31,6 +33,8 @@ var ErrNoMember = errors.New("no such member")
 type Refusal string
 
 func (r Refusal) Error() string { return string(r) }
+
+const noPrimary Refusal = "there is no primary in reach"
 
 const (
 	requestsMax = 16
@@ -58,6 +62,9 @@ type AdminRequest struct {
 	declareAt time.Duration
 	cleared   bool // the voters have met the conditions, and have had a primary
 
+	// Of Leave.
+	granted bool
+
 	// Of RemoveLost.
 	lost []Voter
 
@@ -75,7 +82,7 @@ func (req *AdminRequest) noteRefusal(why Refusal, now time.Duration) {
 	}
 }
 
-// A request asks the primary for an AdminRequest's next step. Only a refusal is answered.
+// A request asks the primary for an AdminRequest's next step. Only a refusal is answered, and a Leave that is granted.
 type request struct {
 	ID    uint64
 	Op    Op
@@ -84,7 +91,7 @@ type request struct {
 
 type refusalMessage struct {
 	ID  uint64
-	Why Refusal
+	Why Refusal // empty to grant a Leave
 }
 
 // An Admin pursues the requests that administrators have made at this voter.
@@ -106,6 +113,9 @@ func (a *Admin) Begin(op Op, name string) (*AdminRequest, error) {
 	if op == Force {
 		giveUp, found = strings.FieldsFunc(name, func(r rune) bool { return r == ',' }), true
 	}
+	if op == Leave {
+		v, found = a.self, true
+	}
 	anybody := op == HandOver && name == ""
 	switch {
 	case !a.Seated():
@@ -124,6 +134,8 @@ func (a *Admin) Begin(op Op, name string) (*AdminRequest, error) {
 		return nil, tooFewRemain(a.roster, lost)
 	case anybody && a.group.Leader() == "":
 		return nil, Refusal("there is no primary to hand over")
+	case op == Leave && a.group.recovering():
+		return nil, noPrimary
 	case len(a.requests) >= requestsMax:
 		return nil, Refusal("too many changes are under way")
 	}
@@ -140,7 +152,7 @@ func (a *Admin) Outcome(req *AdminRequest) (over bool, err error) {
 		return a.rosterKept(), nil // the removed machine may be destroyed at once
 	case req.Op == RemoveLost && len(a.stillMembers(req)) == 0:
 		return a.group.loss.keptBy(a.roster.Voters, req.lost), nil
-	case req.Op == HandOver && a.handedOver(req) && a.group.Current(), req.Op == Force && a.carried(req):
+	case req.Op == HandOver && a.handedOver(req) && a.group.Current(), req.Op == Force && a.carried(req), req.granted:
 		return true, nil
 	case !a.Seated():
 		return true, Refusal(a.self.Name + " has been removed meanwhile")
@@ -231,9 +243,11 @@ func (a *Admin) tickRequests() {
 		if req.askAt = a.clock.now + askEvery; req.term != a.term {
 			req.term, req.refused = a.term, false // a new primary has yet to hear from everybody
 		}
-		if !a.leading() {
+		if req.Op == Leave && a.leader == raft.None {
+			req.noteRefusal(noPrimary, a.clock.now)
+		} else if !a.leading() {
 			a.send(a.leader, encodeMessage(kindRequest, req.request))
-		} else if why := a.group.serve(req.request); why != "" {
+		} else if why := a.group.serve(req.request).refusal; why != "" {
 			req.noteRefusal(why, a.clock.now)
 		}
 		a.group.drain()
@@ -254,14 +268,16 @@ func (a *Admin) mayAsk(req *AdminRequest) bool {
 }
 
 func (a *Admin) stepRequest(from uint64, q request) {
-	if why := a.group.serve(q); why != "" {
-		a.send(from, encodeMessage(kindRefusal, refusalMessage{ID: q.ID, Why: why}))
+	if d := a.group.serve(q); d.refusal != "" || d.granted {
+		a.send(from, encodeMessage(kindRefusal, refusalMessage{ID: q.ID, Why: d.refusal}))
 	}
 }
 
 func (a *Admin) stepRefusal(r refusalMessage) {
 	for _, req := range a.requests {
-		if req.ID == r.ID {
+		if req.ID == r.ID && r.Why == "" {
+			req.granted = req.Op == Leave
+		} else if req.ID == r.ID {
 			req.noteRefusal(r.Why, a.clock.now)
 		}
 	}

@@ -33,7 +33,7 @@ type cluster struct {
 	wall    func(now time.Duration) time.Time
 	roster  Roster            // the newest that any voter has heard of
 	rosters map[uint64]string // all of them, by epoch
-	alone   []Roster          // that any failover has proposed
+	alone   []Roster          // that any failover or leave has proposed
 	voters  []*voter
 	servers []*server
 	trace   hash.Hash64 // of every message sent
@@ -49,6 +49,7 @@ type cluster struct {
 	leaders map[uint64]string // by term
 
 	operator *operator // nil unless the test has one
+	watch    func()    // called after each step, if set
 	unbroken bool      // no majority is ever restored, so no log may be dropped as forgotten
 }
 
@@ -173,7 +174,9 @@ func (c *cluster) run(d time.Duration) {
 		for _, s := range c.servers {
 			c.stepServer(s)
 		}
-		c.stepOperator()
+		if c.stepOperator(); c.watch != nil {
+			c.watch()
+		}
 	}
 }
 
@@ -528,7 +531,11 @@ func (v *voter) check() {
 			v.roster = r
 		}
 	}
-	if r := g.failover.next; g.failover.underWay() && !slices.ContainsFunc(v.alone, func(o Roster) bool { return o.Epoch == r.Epoch && slices.Equal(o.Absent, r.Absent) }) {
+	r := g.failover.next
+	if !g.failover.underWay() {
+		r = g.LoggedRoster()
+	}
+	if (g.failover.underWay() || len(g.leadership.leaving) > 0 && r.Alone()) && !slices.ContainsFunc(v.alone, func(o Roster) bool { return o.Epoch == r.Epoch && slices.Equal(o.Absent, r.Absent) }) {
 		v.alone = append(v.alone, r)
 	}
 	if g.recovery.held && g.durable >= g.written {

@@ -240,4 +240,22 @@ func (g *Group) Outlives() string {
 	return said
 }
 
+// CostOfStop says what would become of commits if this voter stopped just now. It is empty if they would go on.
+func (g *Group) CostOfStop() string {
+	r := g.roster
+	others := r.VotersBut([]Voter{g.self})
+	rest := slices.DeleteFunc(slices.Clone(others), func(v Voter) bool { return !g.host.TakesPart(v) })
+	switch {
+	case !r.Counts(g.self) || g.log.InForce(r).Suffices(quorum.SetOf(rest...)):
+		return ""
+	case g.couldElect(quorum.SetOf(rest...), g.panel.Ready()):
+		return "Commits wait for some seconds, until the camps let " + listed(rest) + " go on without this voter."
+	}
+	cost := "Unless there is a primary elsewhere, commits wait until this voter has started again and has heard from " + listed(among(others, quorum.SetOf(r.Present()...)))
+	if r.Arbitrated() {
+		cost += fmt.Sprintf(", and from %d of the %d camp servers, of which %d are ready", r.ArbitersFor(nobody), len(r.Arbiters), r.ArbitersAmong(g.panel.Ready()))
+	}
+	return cost + "."
+}
+
 func listed(voters []Voter) string { return strings.Join(quorum.Names(voters), " and ") }

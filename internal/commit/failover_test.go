@@ -544,13 +544,27 @@ func TestRandomOfficeFaults(t *testing.T) {
 		for seed := range count {
 			t.Run(fmt.Sprintf("voters=%v/seed=%d", sizes, seed), func(t *testing.T) {
 				t.Parallel()
-				runOfficeFaults(newOffices(t, sizes, 2+int(seed%4), seed))
+				runOfficeFaults(newOffices(t, sizes, 2+int(seed%4), seed), 14)
+			})
+			t.Run(fmt.Sprintf("voters=%v/seed=%d/stops", sizes, seed), func(t *testing.T) {
+				t.Parallel()
+				runOfficeFaults(newOffices(t, sizes, 2+int(seed%4), seed), 17)
 			})
 		}
 	}
 }
 
-func runOfficeFaults(c *cluster) {
+// stop gives a voter a moment to leave, which may not be enough.
+func (v *voter) stop() {
+	if v.group != nil {
+		_, _ = v.group.admin.Begin(Leave, "") // it may well be refused
+		v.run(v.upTo(time.Second))
+	}
+	v.crash()
+}
+
+// runOfficeFaults has clean stops among the faults if there are more than 14 kinds.
+func runOfficeFaults(c *cluster, kinds int) {
 	c.unbroken, c.servers[0].stolen = true, c.rand.IntN(2) == 0
 	c.latency, c.syncTime = c.upTo(40*time.Millisecond), c.upTo(80*time.Millisecond)
 	var old [][]snapshot
@@ -562,7 +576,7 @@ func runOfficeFaults(c *cluster) {
 		if c.rand.IntN(3) == 0 {
 			victims = []*voter{v}
 		}
-		switch c.rand.IntN(14) {
+		switch min(c.rand.IntN(kinds), 14) {
 		case 0, 1:
 			each(victims, (*voter).crash)
 		case 2:
@@ -587,6 +601,8 @@ func runOfficeFaults(c *cluster) {
 			v.paused, v.diskFrozen = c.rand.IntN(2) == 0, true
 		case 11:
 			each(victims, (*voter).mend)
+		case 14:
+			each(victims, (*voter).stop)
 		default:
 			c.heal()
 		}

@@ -23,6 +23,7 @@ type leadership struct {
 	markers map[uint64]*marker       // by polling voter
 	heardAt map[uint64]time.Duration // by member, in this term and in its present incarnation
 	busyAt  map[uint64]time.Duration // by member; see Group.Busy
+	leaving map[uint64]bool          // the members that are about to stop
 	tendAt  time.Duration
 
 	applied  [2]uint64 // the index that it had applied at the last two samples, the older first
@@ -33,7 +34,7 @@ type leadership struct {
 }
 
 func newLeadership(s *seat) *leadership {
-	return &leadership{seat: s, markers: make(map[uint64]*marker), heardAt: make(map[uint64]time.Duration), busyAt: make(map[uint64]time.Duration)}
+	return &leadership{seat: s, markers: map[uint64]*marker{}, heardAt: map[uint64]time.Duration{}, busyAt: map[uint64]time.Duration{}, leaving: map[uint64]bool{}}
 }
 
 // reset follows a change of term or leader.
@@ -42,6 +43,7 @@ func (l *leadership) reset() {
 	clear(l.markers)
 	clear(l.heardAt)
 	clear(l.busyAt)
+	clear(l.leaving)
 	if l.leading() {
 		l.termStart = l.log.Last().Index
 	}
@@ -57,7 +59,18 @@ func (l *leadership) hear(member uint64) { l.heardAt[member] = l.clock.now }
 
 func (l *leadership) noteBusy(member uint64) { l.busyAt[member] = l.clock.now }
 
-func (l *leadership) forget(member uint64) { delete(l.heardAt, member) }
+func (l *leadership) noteLeaving(member uint64) { l.leaving[member] = true }
+
+// forget follows the end of a member's link, or its restart.
+func (l *leadership) forget(member uint64) {
+	delete(l.heardAt, member)
+	delete(l.leaving, member)
+}
+
+// stays reports whether a member is in reach, and not about to stop.
+func (l *leadership) stays(key trust.KeyID) bool {
+	return !l.leaving[idOf(key)] && (key == l.self.Key || quorum.SetOf(l.linked...)(key))
+}
 
 // tendingDue paces the changes of the roster that need no administrator.
 func (l *leadership) tendingDue() bool { return l.clock.due(&l.tendAt, tendEvery) }
@@ -120,7 +133,7 @@ func (l *leadership) fit(held matches, applied uint64) quorum.Set {
 	return func(key trust.KeyID) bool {
 		heardAt, heard := l.heardAt[idOf(key)]
 		match := held.of(idOf(key))
-		return key == l.self.Key || heard && l.clock.now-heardAt <= fitSilenceMax && match != 0 && (match+fitLagMax >= applied || match > max(l.applied[0], l.termStart))
+		return key == l.self.Key || heard && !l.leaving[idOf(key)] && l.clock.now-heardAt <= fitSilenceMax && match != 0 && (match+fitLagMax >= applied || match > max(l.applied[0], l.termStart))
 	}
 }
 

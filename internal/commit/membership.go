@@ -86,7 +86,7 @@ func (g *Group) ratify() {
 
 func (g *Group) callRoll() roll {
 	held := g.raft.matches()
-	return roll{Roster: g.roster, primary: g.self, held: held, fit: g.leadership.fit(held, g.applier.applied.Index), siteOf: g.host.SiteOf}
+	return roll{Roster: g.roster, primary: g.self, held: held, fit: g.leadership.fit(held, g.applier.applied.Index), staying: g.leadership.stays, siteOf: g.host.SiteOf}
 }
 
 // tendRoster makes the changes that need no administrator.
@@ -104,13 +104,15 @@ func (g *Group) tendRoster() {
 }
 
 // serve takes the next step toward what an administrator has asked, or says why not.
-func (g *Group) serve(q request) Refusal {
-	if !g.mayChange() {
-		return ""
+func (g *Group) serve(q request) (d decision) {
+	if q.Op == Leave && g.leading() {
+		g.leadership.noteLeaving(q.Voter.ID())
 	}
-	d := g.callRoll().decide(q.Op, q.Voter)
-	g.carryOut(d)
-	return d.refusal
+	if g.mayChange() {
+		d = g.callRoll().decide(q.Op, q.Voter)
+		g.carryOut(d)
+	}
+	return d
 }
 
 func (g *Group) carryOut(d decision) {

@@ -23,6 +23,7 @@ type roll struct {
 	primary Voter
 	held    matches
 	fit     quorum.Set // the members that the primary can count on
+	staying quorum.Set // and those that it soon may
 	siteOf  func(Voter) string
 }
 
@@ -31,6 +32,7 @@ type decision struct {
 	next    Roster // to propose
 	heir    Voter  // to hand over to
 	refusal Refusal
+	granted bool // of a Leave
 }
 
 // placed fills in the sites of a roster's voters.
@@ -98,6 +100,8 @@ func (r roll) decide(op Op, v Voter) decision {
 		return r.remove(v)
 	case HandOver:
 		return r.handOver(v)
+	case Leave:
+		return r.leave(v)
 	}
 	return decision{refusal: "the primary knows no such change"}
 }
@@ -148,6 +152,29 @@ func (r roll) handOver(to Voter) decision {
 	default:
 		return decision{heir: to}
 	}
+}
+
+// leave prepares for a voter's stop. If commits need it, it becomes absent while it can still help to decide that,
+// which takes no arbiters. While they need one that is catching up, it has to wait.
+func (r roll) leave(v Voter) decision {
+	// Only a failover leaves a minority alone, since a whole cluster is often stopped voter by voter. Of two offices
+	// with a voter each, though, neither could then be restarted.
+	mayGoOn := func(rest quorum.Set) bool {
+		next := placed(r.Keeping(rest), r.siteOf)
+		return next.Suffices(rest) && (!next.Minority() || r.Minority() || r.TwoOffices() && len(r.Voters) == 2)
+	}
+	heir := r.handOver(Voter{}).heir
+	switch {
+	case v == r.primary && heir != Voter{}:
+		return decision{heir: heir} // which is asked in turn
+	case v != r.primary && r.Suffices(r.fit):
+		return decision{granted: true}
+	case v != r.primary && mayGoOn(r.fit):
+		return decision{next: r.Keeping(r.fit)}
+	case mayGoOn(r.staying):
+		return decision{}
+	}
+	return decision{refusal: Refusal("too few of the other voters are in reach and staying")}
 }
 
 func onlyVoter(v Voter) Refusal { return Refusal(v.Name + " is the only voter; add another first") }

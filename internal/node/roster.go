@@ -152,29 +152,39 @@ type Unfinished string
 
 func (u Unfinished) Error() string { return string(u) }
 
-// leavePatience bounds what a handover may add to a shutdown.
-const leavePatience = 2 * time.Second
+const (
+	// leavePatience bounds how long a voter puts off its stop while another is catching up.
+	leavePatience = 10 * time.Second
+	// heirPatience bounds how long a primary then waits for its successor to commit the writes that were waiting here.
+	heirPatience = 2 * time.Second
+)
 
-// handOverIfPrimary spares the group an election, and sees the writes that were waiting here
-// committed by the successor. If that fails, stopping is no worse than a crash.
-func (sh *shell) handOverIfPrimary() {
-	var heirs bool
+// prepareStop lets the other voters go on without an election or the camps. If that fails, stopping is no worse than a crash.
+func (sh *shell) prepareStop() {
+	var group *commit.Group
 	var waiting []bayou.Name
 	sh.look(func(r replica.Reporter) {
-		log, group := r.Inspect()
-		heirs = group != nil && group.LeadTerm() != 0 && len(group.Roster().Voters) > 1
-		waiting = log.Tips()
+		if log, g := r.Inspect(); g != nil && g.Roster().Votes(VoterOf(sh.cfg.Identity)) && len(g.Roster().Voters) > 1 {
+			if group = g; g.LeadTerm() != 0 {
+				waiting = log.Tips()
+			}
+		}
 	})
-	if !heirs {
+	if group == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), leavePatience)
 	defer cancel()
-	err := sh.changeGroup(ctx, commit.HandOver, "", nil)
-	if err == nil {
-		err = sh.poll(ctx, func(r replica.Reporter) (bool, error) { return uncommitted(r, waiting) == 0, nil })
+	if err := sh.changeGroup(ctx, commit.Leave, "", nil); err != nil {
+		var cost string
+		if sh.look(func(replica.Reporter) { cost = group.CostOfStop() }); cost != "" {
+			sh.cfg.Log.Warn("stopping, though the other voters need this one", "cost", cost, "err", err)
+			return
+		}
 	}
-	if err != nil {
+	ctx, cancel = context.WithTimeout(context.Background(), heirPatience)
+	defer cancel()
+	if err := sh.poll(ctx, func(r replica.Reporter) (bool, error) { return uncommitted(r, waiting) == 0, nil }); err != nil {
 		sh.cfg.Log.Warn("stopping without a complete handover", "err", err)
 	}
 }
