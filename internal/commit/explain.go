@@ -75,8 +75,8 @@ func (g *Group) explainRecovery() string {
 	case standing == awaitsForce, standing == awaitsCamps:
 		why := fmt.Sprintf("This voter has started without a primary, so it waits until %d of the %d camp servers say that they know of nothing later than the voters do.",
 			g.roster.ArbitersFor(nobody), len(g.roster.Arbiters))
-		if dark := g.inquiry.darkCamps(); dark != "" {
-			why += " It is safe to bring back the links to " + dark + "."
+		if dark := g.inquiry.camps(g.panel.Ever(anyReply).Not()); len(dark) > 0 {
+			why += " It is safe to bring back the links to " + strings.Join(dark, ", ") + "."
 		}
 		return why + g.explainHeard() + g.adviseForce()
 	}
@@ -124,7 +124,7 @@ func (g *Group) advise() string {
 			return ""
 		}
 	}
-	campsSuffice := !g.roster.TwoOffices() || g.recovery.enoughReply(g.panel.Any(g.knowsNoMore))
+	campsSuffice := !g.roster.TwoOffices() || g.recovery.enoughReply(g.panel.Ever(g.knowsNoMore))
 	switch {
 	case !slices.ContainsFunc(missing, g.roster.Counts) && !g.roster.Arbitrated():
 		return ""
@@ -184,7 +184,7 @@ func (g *Group) explainArbitration() string {
 	if g.recovering() {
 		inReach = quorum.SetOf()
 	}
-	have, need := g.roster.ArbitersAmong(g.panel.Who(func(arbiter.Reply) bool { return true })), g.roster.ArbitersFor(inReach)
+	have, need := g.roster.ArbitersAmong(g.panel.Who(anyReply)), g.roster.ArbitersFor(inReach)
 	restarted := g.roster.ArbitersAmong(g.panel.Replied) - have
 	why := fmt.Sprintf(" To go on without %s takes the consent of %d of the %d camp servers, and %d can give it.", whom, need, len(g.roster.Arbiters), have)
 	if restarted > 0 {

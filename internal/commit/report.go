@@ -83,7 +83,7 @@ func (g *Group) report() report {
 	r := report{
 		Incarnation: g.incarnation, Empty: g.log.Empty(), Old: g.recovery.folderIsOld(), Led: g.leader != raft.None, Commit: g.host.Commit(), Mark: m.mark,
 		Settled: g.clock.now >= reconnectTime && g.loss.savingHistory() && g.durable >= g.loss.reporter.mark,
-		Doubt:   undoubted, Heard: m.Heard, Epoch: max(g.LoggedRoster().Epoch, m.Heard.Epoch), Announced: g.recovery.enoughReply(g.panel.Replied),
+		Doubt:   undoubted, Heard: m.Heard, Epoch: max(g.LoggedRoster().Epoch, m.Heard.Epoch), Announced: g.recovery.enoughReply(g.panel.Ever(anyReply)),
 	}
 	r.Offered, r.OfferedBy = g.host.Offered()
 	if g.rosterKept() {

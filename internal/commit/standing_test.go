@@ -305,3 +305,16 @@ func TestVoterHeedsTheSitesThatItsForceKeptEvenBeforeTheNextCommit(t *testing.T)
 		t.Errorf("its record is %+v", v.group.Record())
 	}
 }
+
+// With two camps on flapping links, both may never be in reach at once.
+func TestVotersThatStartHearTheCampsInTurns(t *testing.T) {
+	c := newOffices(t, []int{1, 1}, 2, 1)
+	c.quiesce()
+	c.darken(c.servers[1])
+	each(c.voters, (*voter).restart)
+	c.run(3 * time.Second)
+	c.darken(c.servers[0])
+	c.mustWait(c.voters[0], "bring back the links to camp-2. Only if no machine out of reach is running as a voter, an administrator can end the wait with `emberline voters force")
+	c.servers[1].dark = false
+	c.mustGoOn(c.voters[0])
+}

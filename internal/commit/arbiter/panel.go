@@ -55,11 +55,15 @@ type Panel struct {
 	heardAt map[uint64]time.Duration // each of those
 	seenAt  map[trust.KeyID]time.Duration
 	replies map[trust.KeyID]heardReply // to this voter's own questions
+	last    map[trust.KeyID]Reply      // the same, however old
 }
 
 // NewPanel returns a panel that asks its own camps by send.
 func NewPanel(send func(camp trust.KeyID, q Question)) *Panel {
-	return &Panel{send: send, reports: map[uint64][]Contact{}, heardAt: map[uint64]time.Duration{}, seenAt: map[trust.KeyID]time.Duration{}, replies: map[trust.KeyID]heardReply{}}
+	return &Panel{
+		send: send, reports: map[uint64][]Contact{}, heardAt: map[uint64]time.Duration{}, seenAt: map[trust.KeyID]time.Duration{},
+		replies: map[trust.KeyID]heardReply{}, last: map[trust.KeyID]Reply{},
+	}
 }
 
 // LinkUp takes a new link to a camp server.
@@ -102,11 +106,14 @@ func (p *Panel) Hear(camp trust.KeyID, r Reply) bool {
 
 // Note keeps a reply to this voter's own question.
 func (p *Panel) Note(camp trust.KeyID, r Reply, now time.Duration) {
-	p.replies[camp] = heardReply{r, now}
+	p.replies[camp], p.last[camp] = heardReply{r, now}, r
 }
 
 // Forget drops those replies.
-func (p *Panel) Forget() { clear(p.replies) }
+func (p *Panel) Forget() {
+	clear(p.replies)
+	clear(p.last)
+}
 
 // Who returns the briefed arbiters whose last reply meets a condition.
 func (p *Panel) Who(holds func(Reply) bool) quorum.Set {
@@ -119,6 +126,11 @@ func (p *Panel) Who(holds func(Reply) bool) quorum.Set {
 // Any is like Who, but takes in those that have yet to be briefed.
 func (p *Panel) Any(holds func(Reply) bool) quorum.Set {
 	return func(camp trust.KeyID) bool { return p.Replied(camp) && holds(p.replies[camp].Reply) }
+}
+
+// Ever is like Any, but takes in those that have gone dark since their last reply.
+func (p *Panel) Ever(holds func(Reply) bool) quorum.Set {
+	return func(camp trust.KeyID) bool { r, replied := p.last[camp]; return replied && holds(r) }
 }
 
 // Replied reports whether a camp server has, briefed or not.
