@@ -60,6 +60,11 @@ func statusRows(s client.Status) [][]string {
 	if s.Outlives != "" {
 		rows = append(rows, []string{"Outlives", s.Outlives})
 	}
+	for _, v := range s.Voters {
+		if v.SlowDiskS > 0 {
+			rows = append(rows, []string{"Slow disk", fmt.Sprintf("%s waits %.1f s for its disk; have that disk looked at", v.Name, v.SlowDiskS)})
+		}
+	}
 	if p := s.Progress; p.LeftS > 0 {
 		left := time.Duration(math.Ceil(p.LeftS)) * time.Second
 		rows = append(rows, []string{"Settling", fmt.Sprintf("%d writes to send and %d to fetch, in about %s", p.ToSend, p.ToFetch, left)})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -126,6 +127,7 @@ func votersOf(statuses []replica.VoterStatus) (voters []client.Voter) {
 	for _, v := range statuses {
 		voters = append(voters, client.Voter{
 			Name: v.Name, Key: v.Key.String(), Site: v.Site, Standing: string(v.Standing), Absent: v.Absent, Why: v.Obstacle, Linked: v.Linked, Commit: v.Commit,
+			SlowDiskS: v.SlowDisk.Round(time.Millisecond).Seconds(),
 		})
 	}
 	return voters

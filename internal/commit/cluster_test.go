@@ -106,10 +106,11 @@ type voter struct {
 	witnessing bool // it only answers polls
 	noFetching bool // anti-entropy is not getting through
 	diskFrozen bool
-	leaving    bool // its removal has been asked for
-	forgetful  bool // has lost durable state, and not yet made up for it
-	unnoticed  bool // its host can't tell that it is forgetful
-	gone       bool // never starts again
+	diskDelay  time.Duration // added to each sync
+	leaving    bool          // its removal has been asked for
+	forgetful  bool          // has lost durable state, and not yet made up for it
+	unnoticed  bool          // its host can't tell that it is forgetful
+	gone       bool          // never starts again
 
 	camp      []uint64      // the commits of a camp that only this voter can reach
 	campDelay time.Duration // until then the camp only tells of them
@@ -481,7 +482,7 @@ func (v *voter) sync() {
 		v.group.Saved(v.syncMark)
 	}
 	if v.syncing == nil && v.mark > v.syncMark {
-		v.syncing, v.syncMark, v.syncAt = new(v.cache), v.mark, v.now+v.upTo(v.syncTime)
+		v.syncing, v.syncMark, v.syncAt = new(v.cache), v.mark, v.now+v.diskDelay+v.upTo(v.syncTime)
 	}
 }
 

@@ -29,6 +29,8 @@ type leadership struct {
 	applied  [2]uint64 // the index that it had applied at the last two samples, the older first
 	sampleAt time.Duration
 
+	disks diskTrial
+
 	heir      uint64 // to whom it is handing over, until heirUntil
 	heirUntil time.Duration
 }
@@ -39,7 +41,7 @@ func newLeadership(s *seat) *leadership {
 
 // reset follows a change of term or leader.
 func (l *leadership) reset() {
-	l.proposed, l.changed, l.heirUntil = 0, 0, 0
+	l.proposed, l.changed, l.heirUntil, l.disks = 0, 0, 0, diskTrial{}
 	clear(l.markers)
 	clear(l.heardAt)
 	clear(l.busyAt)

@@ -11,7 +11,7 @@ import (
 )
 
 // A report is what a voter tells the others of itself: before each answer to a poll, and again and
-// again while it has no primary or an administrator's declaration is in force. Unknown fields are skipped.
+// again while it has no primary, its disk is slow or an administrator's declaration is in force. Unknown fields are skipped.
 type report struct {
 	Incarnation uint64
 	Voters      []Voter // of the roster that it has kept; none while that is not durable
@@ -35,6 +35,8 @@ type report struct {
 	Order *order // the force that it directs
 	Obeys uint64 // the ID of the one that it takes part in
 	Sites []Site // while it has no primary
+
+	SlowDisk time.Duration `cbor:",omitempty"` // see Group.SlowDisk; release 0.3.1 doesn't send it
 }
 
 // A doubt says whether a voter's Record puts it in doubt.
@@ -62,7 +64,7 @@ type reporter struct {
 func (g *Group) tickReport() {
 	l := g.loss
 	asked := l.inForce() || g.forcing()
-	if !asked && g.leader != raft.None && !g.memory.outrun() && !g.memory.inDoubt() || !g.clock.due(&l.reporter.dueAt, askEvery) {
+	if !asked && g.leader != raft.None && !g.memory.outrun() && !g.memory.inDoubt() && g.syncs.slow() == 0 || !g.clock.due(&l.reporter.dueAt, askEvery) {
 		return
 	}
 	if asked && g.leader == raft.None && !l.savingHistory() {
@@ -86,6 +88,7 @@ func (g *Group) report() report {
 		Doubt:   undoubted, Heard: m.Heard, Epoch: max(g.LoggedRoster().Epoch, m.Heard.Epoch), Announced: g.recovery.enoughReply(g.panel.Ever(anyReply)),
 	}
 	r.Offered, r.OfferedBy = g.host.Offered()
+	r.SlowDisk = g.syncs.slow()
 	if g.rosterKept() {
 		r.Voters = g.decided.Voters
 	}

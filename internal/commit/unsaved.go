@@ -55,7 +55,12 @@ func (u *unsaved) waited(now time.Duration) time.Duration {
 }
 
 // A syncPace tells a disk that is slow from one that hangs: the slow one has lately completed syncs that took long.
-type syncPace struct{ earned, earnedAt time.Duration }
+type syncPace struct {
+	earned, earnedAt time.Duration
+
+	last time.Duration
+	run  int // of slow ones, up to the last
+}
 
 const (
 	syncUsual = 250 * time.Millisecond
@@ -65,6 +70,19 @@ const (
 
 func (p *syncPace) note(took, now time.Duration) {
 	p.earned, p.earnedAt = max(p.slack(now), min(syncSlackPerExcess*(took-syncUsual), syncSlackMax)), now
+	if took >= slowSync {
+		p.last, p.run = took, p.run+1
+	} else if took > 0 { // else nothing waited for it
+		p.run = 0
+	}
+}
+
+// slow returns the last wait if the disk is slow, and otherwise zero.
+func (p *syncPace) slow() time.Duration {
+	if p.run < slowRun {
+		return 0
+	}
+	return p.last
 }
 
 func (p *syncPace) slack(now time.Duration) time.Duration {

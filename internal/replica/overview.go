@@ -49,6 +49,8 @@ type VoterStatus struct {
 	Obstacle string // why it is no member
 	Linked   bool   // to this replica, or it is this one
 	Commit   uint64 // if linked
+
+	SlowDisk time.Duration // at a voter; see commit.Group.SlowDisk
 }
 
 // Overview costs time for each stream and member, so it is kept apart from Status.
@@ -105,6 +107,9 @@ func (r Reporter) voters() (list []VoterStatus) {
 		s := VoterStatus{Voter: v, Standing: standingOf(v, roster, primary), Site: r.members.dir.SiteOf(v.Name), Absent: slices.Contains(roster.Absent, v.Key)}
 		if !roster.Has(v) {
 			s.Obstacle = roster.Obstacle(v)
+		}
+		if r.voter.voting() {
+			s.SlowDisk = r.voter.group.SlowDisk(v)
 		}
 		if l := r.links.toVoter(v); l != nil && l.peer.Greeted() {
 			s.Linked, s.Site, s.Commit = true, l.peer.Site, uint64(l.peer.Status().Commit)

@@ -257,6 +257,36 @@ func TestPrimaryIsHandedOver(t *testing.T) {
 	l.expectKept(a, b, l.at)
 }
 
+// The simulation holds the gaps to their limit, and this only logs them.
+func TestVotersRestartInTurnWhileEveryCampIsDark(t *testing.T) {
+	long.Only(t)
+	for _, sites := range [][]string{{"office-1", "office-1", "office-2"}, {"office-1", "office-2", "office-3"}} {
+		t.Run("last in "+sites[2], func(t *testing.T) {
+			a := foundCluster(t, "--name", "a", "--site", sites[0])
+			a.commits(fleet()...)
+			voters := []*computer{a, a.enrols("b", "--role", "voter", "--site", sites[1]), a.enrols("c", "--role", "voter", "--site", sites[2])}
+			a.awaitGroup("a b c")
+			camps := []*computer{a.enrols("ridge", "--role", "camp", "--site", "ridge"), a.enrols("valley", "--role", "camp", "--site", "valley")}
+			l := a.enrols("desk", "--site", sites[0]).startLoad()
+			if sites[0] == sites[1] {
+				a.await("ready to break a tie", func(s client.Status) bool { return strings.Contains(s.Outlives, "2 of the 2 camp") })
+			}
+			for _, camp := range camps {
+				camp.switchOff()
+			}
+			for i := range 2 * len(voters) {
+				v := voters[i%len(voters)]
+				l.through(fmt.Sprint("stopping voter ", i%len(voters)+1), v.shutDown)
+				l.through("starting it", func() {
+					v.switchOn()
+					v.await("following a primary", func(s client.Status) bool { return s.Primary != "" })
+				})
+			}
+			l.expectKept(voters...)
+		})
+	}
+}
+
 func TestFirstVoterRestoredFromItsDaysAloneCommitsNothingAlone(t *testing.T) {
 	a := foundCluster(t, "--name", "a")
 	a.commits(fleet()...)
