@@ -58,6 +58,9 @@ func (c *tortureCmd) runIn(ctx context.Context, dir string) (err error) {
 	for _, v := range report.Examples {
 		fmt.Printf("%s, at %.3fs: %s\n", v.Promise, v.At.Seconds(), v.What)
 	}
+	if s := report.Stalls; s != nil {
+		fmt.Printf("Nothing was committed for %.0f%% of the time of the faults, and for %.0f%% while a sound majority of the voters was linked.\n", 100*s.Share, 100*s.AtMajority)
+	}
 	if report.Inconclusive != "" {
 		fmt.Println(report.Inconclusive)
 	}

@@ -121,6 +121,7 @@ func (a *attack) begin(f fault) bool {
 	if amnesiac {
 		select {
 		case a.amnesiacs <- struct{}{}:
+			a.noteForgetful(a.targets[0].Name, true)
 		default:
 			a.release(names...)
 			return false
@@ -132,6 +133,7 @@ func (a *attack) begin(f fault) bool {
 		f.do(a)
 		a.release(names...)
 		if amnesiac && a.awaitRecovery() {
+			a.noteForgetful(a.targets[0].Name, false)
 			<-a.amnesiacs
 		}
 	})

@@ -52,6 +52,8 @@ type Report struct {
 	// In a fenced run, Fenced counts the disks that faults could go on to destroy, and Spared those that they had to leave.
 	Fenced int64 `json:"fenced,omitempty"`
 	Spared int64 `json:"spared,omitempty"`
+	// Stalls is nil for a cluster that somebody else hurts.
+	Stalls *Stalls `json:"stalls,omitempty"`
 	// Drills gives the seconds that each drill took.
 	Drills map[string]float64 `json:"drills,omitempty"`
 	// Unsent counts writes that were due while every client was waiting for an answer.
@@ -168,6 +170,7 @@ func (t *trial) storm(ctx context.Context, load *load, vandal *vandal) (err erro
 	var crews sync.WaitGroup
 	crews.Go(func() { t.report.Unsent = load.run(ctx, timer.Done()) })
 	if vandal != nil {
+		crews.Go(func() { t.report.Stalls = vandal.meterStalls(ctx, timer.Done()) })
 		var upgrades map[string]int
 		var rollout sync.WaitGroup
 		if t.Next != "" {

@@ -44,6 +44,7 @@ type vandal struct {
 	// amnesiacs holds a token for each voter that has lost disk contents and not yet recovered.
 	// Its capacity is the largest minority.
 	amnesiacs chan struct{}
+	forgetful map[string]bool   // those voters
 	copies    map[string]string // by replica: the name of its latest copy
 	errs      []error
 }
@@ -54,6 +55,7 @@ func newVandal(cfg Config, lab *cluster.Cluster, l *load, o *lookout) *vandal {
 		copyDir:   filepath.Join(cfg.Lab.Dir, "copies"),
 		claimed:   map[string]bool{},
 		amnesiacs: make(chan struct{}, (cfg.Lab.Voters-1)/2),
+		forgetful: map[string]bool{},
 		copies:    map[string]string{},
 	}
 	if cfg.Fenced {
@@ -120,6 +122,12 @@ func (v *vandal) release(names ...string) {
 	for _, name := range names {
 		delete(v.claimed, name)
 	}
+}
+
+func (v *vandal) noteForgetful(voter string, forgetful bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.forgetful[voter] = forgetful
 }
 
 // must notes a failure of the lab itself, which spoils the run.
