@@ -45,6 +45,7 @@ var faults = []fault{
 	{"promoted learner", (*world).promoteLearner},
 	{"removed voter", (*world).removeVoter},
 	{"replaced voter", (*world).replaceVoter},
+	{"clean stop", (*world).stopVoter},
 }
 
 func (w *world) startFaults() {
@@ -225,7 +226,10 @@ func (w *world) stallConnection(m *machine) bool {
 }
 
 func (w *world) slowDisk(m *machine) bool {
-	m.slowUntil = w.now + w.spell()
+	m.slowUntil, m.slowSync = w.now+w.spell(), 0
+	if m.role == wire.Voter && w.oneIn(3) { // for long enough that a primary hands over
+		m.slowUntil, m.slowSync = w.now+w.between(6*time.Second, 15*time.Second), w.between(300*ms, time.Second)
+	}
 	return true
 }
 

@@ -34,12 +34,17 @@ type booked struct {
 
 // newField lays a cluster out. Nothing runs until begin.
 func newField(t *testing.T, seed uint64, camps, laptops int) *field {
+	return newFieldWith(t, seed, scenario{Voters: fieldVoters, Camps: camps, Laptops: laptops})
+}
+
+// newFieldWith takes only the layout from a scenario.
+func newFieldWith(t *testing.T, seed uint64, layout scenario) *field {
 	f := &field{
 		world: newWorld(seed, Options{}), t: t, devices: map[*machine]*traffic.Client{}, bodies: map[*pipe]int{},
-		traffic: traffic.NewWorld(traffic.Config{Seed: seed, Camps: camps, Aircraft: 90, Tenders: 400, Days: 15}),
+		traffic: traffic.NewWorld(traffic.Config{Seed: seed, Camps: layout.Camps, Aircraft: 90, Tenders: 400, Days: 15}),
 	}
 	f.scenario = scenario{
-		Voters: fieldVoters, Camps: camps, Laptops: laptops,
+		Voters: layout.Voters, Camps: layout.Camps, Laptops: layout.Laptops, TwoOffices: layout.TwoOffices,
 		KeepLog: 200_000, Sync: 5 * ms, Lag: ms, SendBuffer: 16 << 10,
 	}
 	f.build()

@@ -25,6 +25,7 @@ type machine struct {
 	succession   replica.Succession // likewise
 	mark         markFile           // beside the key too
 	slowUntil    time.Duration
+	slowSync     time.Duration // until then; zero if the disk is erratic
 	space        replica.Space
 	wallError    time.Duration
 
@@ -70,6 +71,35 @@ func (m *machine) bounce(meddle func()) {
 		meddle()
 	}
 	m.world.after(m.world.roughly(20*ms, 6*time.Second), m.start)
+}
+
+// stop does as package node does with a voter that is asked to stop, and then calls stopped. A crash meanwhile ends that.
+func (m *machine) stop(patience time.Duration, stopped func()) {
+	p, until := m.process, m.world.now+patience
+	var request *commit.AdminRequest
+	group, err := p.reporter().Group()
+	if err == nil {
+		err = p.call(func(*replica.Service) (err error) { request, err = group.Admin().Begin(commit.Leave, ""); return err })
+	}
+	var look func()
+	look = func() {
+		over := err != nil
+		if !over {
+			over, err = group.Admin().Outcome(request)
+		}
+		if !over && m.world.now < until && !m.world.calm {
+			p.after(10*ms, look)
+			return
+		}
+		if over && err == nil {
+			m.world.tally["voters that left before a stop"]++
+		}
+		m.world.after(0, func() {
+			m.crash()
+			stopped()
+		})
+	}
+	look()
 }
 
 // crash is either a kill, which closes the connections, or a power cut, which doesn't.
@@ -133,7 +163,9 @@ func (m *machine) wall() time.Time { return m.world.trueTime().Add(m.wallError) 
 
 func (m *machine) syncTime() time.Duration {
 	w := m.world
-	if w.now < m.slowUntil {
+	if w.now < m.slowUntil && m.slowSync != 0 {
+		return m.slowSync
+	} else if w.now < m.slowUntil {
 		return w.between(0, m.slowUntil-w.now) + w.Sync
 	}
 	return w.between(w.Sync/10, w.Sync)

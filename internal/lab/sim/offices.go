@@ -27,6 +27,7 @@ var officeFaults = []fault{
 	{"dead office", (*world).killOffice},
 	{"cut-off office", (*world).cutOffice},
 	{"parted offices", (*world).partOffices},
+	{"cleanly stopped office", (*world).stopOffice},
 	{"office with old disks", (*world).restoreOffice},
 }
 
@@ -118,6 +119,13 @@ func (w *world) officeSpell() time.Duration { return w.between(500*ms, 12*time.S
 func (w *world) killOffice(m *machine) bool {
 	w.downFor(m.site, w.officeSpell())
 	return true
+}
+
+func (w *world) stopOffice(m *machine) (stopped bool) {
+	for _, o := range w.membersOf(m.site) {
+		stopped = w.stopVoter(o) || stopped
+	}
+	return stopped
 }
 
 func (w *world) cutOffice(m *machine) bool {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"emberline/internal/commit"
 	"emberline/internal/replica"
@@ -98,6 +99,19 @@ func (w *world) promoteLearner(*machine) bool {
 
 func (w *world) handOver(*machine) bool {
 	return w.askGroup(commit.HandOver, pick(w.chance, commit.Voter{}, pick(w.chance, w.roster().Members()...)))
+}
+
+// stopVoter is a clean stop, which a service manager may cut short.
+func (w *world) stopVoter(m *machine) bool {
+	if m = w.memberFor(m); m.process == nil || m.process.paused {
+		return false
+	}
+	m.stop(w.roughly(20*ms, 5*time.Second), func() {
+		if w.after(w.spell(), m.start); w.calm {
+			m.start()
+		}
+	})
+	return true
 }
 
 func (w *world) removeVoter(m *machine) bool { return w.remove(w.memberFor(m)) }
