@@ -107,6 +107,9 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [two-offices](two-offices.md): camp servers break the tie when an office is lost.
 - [limits-of-two-offices](limits-of-two-offices.md): why commits still wait in some cases, and why a camp server trusts no disk.
 - [parts-of-the-group](parts-of-the-group.md): how `commit.Group` was split.
+- [majorities-and-absent-voters](majorities-and-absent-voters.md): why a majority at three sites can't always elect as plain Raft would.
+- [clean-stops](clean-stops.md): restarting the voters while every camp is dark, and why replacing one stopped commits under torture.
+- [slow-primaries](slow-primaries.md): when a primary with a slow disk hands over.
 - [replaced-machines](replaced-machines.md): a restored voter shuts out the machine that had its key.
 - [two-logs](two-logs.md): how a replica proves that there is another log, and what it then stops doing.
 - [one-record-for-a-voter](one-record-for-a-voter.md): what a voter never forgets, and which recoveries need an operator.

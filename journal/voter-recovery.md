@@ -58,3 +58,8 @@ We then broke the code in ten ways, one at a time. The default 30 seeds caught t
 and refusing silently. Each now has a scenario that catches it. Random faults seldom line up as these forks need, which is why there is a model.
 
 Fuzzing found one bug: an answer with a match index above 2^63 made the library's storage index out of range. Such answers are now refused.
+
+## Waiting for every camp
+
+If most voters are put back to snapshots, only a camp can tell them. So the first campaign after a start waits up to 5 s for the camps. That wait used to end once half of them had spoken. With two camps, the near one spoke first, and a tender became final twice while the camp with the later commit was 600 ms away.
+It now lasts until all have. A first patch went by each voter's own links, and since a camp links to only two voters, most starts took the whole 5 s. The voters already tell each other of the sites that they have heard, so any voter's word counts.
