@@ -167,6 +167,7 @@ type Entry struct {
 	Urgent      bool        `json:"urgent,omitzero" doc:"This copy of a book or an amend was sent as urgent. Absent from /v1/results."`
 	After       []Position  `json:"after,omitempty" doc:"Only in a write that an earlier release accepted: the session's writes that were on their way."`
 	Lines       []Line      `json:"lines,omitempty" doc:"An edit's place among those of its session. In /v1/results only if the write took effect."`
+	Places      []Place     `json:"places,omitempty" doc:"Where the accepting replica had the units that the write wants. A search without near measures from there. Absent from /v1/results."`
 	AnswerOf    *Position   `json:"answer_of,omitzero" doc:"The copy whose answer this one shares. Absent from /v1/results."`
 	Write       *Write      `json:"write,omitzero" doc:"Absent from /v1/results."`
 	By          *Author     `json:"by,omitzero" doc:"Absent from /v1/results."`

@@ -193,10 +193,10 @@ func (d *ruling) divertsBefore(slot record.Slot, t record.Minute) bool {
 func (d *ruling) search(need record.Need, f record.Fallback, window record.Window, taken []record.Slot) (best string) {
 	const errorKM = 0.004
 	from := f.Near
-	if wanted := last(d.resources[need.Resource]); from == nil && wanted != nil {
-		from = &wanted.Place
-	} else if from == nil {
-		return ""
+	if from == nil {
+		if from = d.askedAt(need.Resource); from == nil {
+			return ""
+		}
 	}
 	nearest, second := math.Inf(1), math.Inf(1)
 	for id, states := range d.resources {
@@ -215,6 +215,22 @@ func (d *ruling) search(need record.Need, f record.Fallback, window record.Windo
 	}
 	d.unsure = d.unsure || best != "" && (second-nearest < errorKM || nearest > f.WithinKM-errorKM)
 	return best
+}
+
+// askedAt gives where the write's replica had a unit. That is rounded, so a unit that still rounds to it counts as where it is.
+func (d *ruling) askedAt(resource string) (at *record.Place) {
+	cell := func(p record.Place) [2]float64 {
+		return [...]float64{math.Round(math.Round(p.Lat*1e7) / 4000), math.Round(math.Round(p.Lon*1e7) / 4000)}
+	}
+	if wanted := last(d.resources[resource]); wanted != nil {
+		at = &wanted.Place
+	}
+	for _, p := range d.Places {
+		if sameName(p.Resource, resource) && (at == nil || cell(*at) != cell(p.Place)) {
+			return &p.Place
+		}
+	}
+	return at
 }
 
 func distance(a, b record.Place) float64 {

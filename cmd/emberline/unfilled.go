@@ -20,8 +20,8 @@ type reachFlag struct {
 	Within float64 `default:"100" env:"-" placeholder:"KM" help:"How far to look for a unit like the one that was wanted. Default: ${default}."`
 }
 
-// searchFor returns a search for what is like a need's first choice. It has no kind if that is a resource which the fleet lacks.
-func (f reachFlag) searchFor(ctx context.Context, d *desk, n client.Need) (client.Fallback, error) {
+// searchFor returns a search for what is like a need's first choice, from where the crew asked. It has no kind if that is a resource which the fleet lacks.
+func (f reachFlag) searchFor(ctx context.Context, d *desk, u *client.Unfilled, n client.Need) (client.Fallback, error) {
 	if n.Resource == "" {
 		search := n.Else[0]
 		search.WithinKM = max(search.WithinKM, f.Within)
@@ -31,7 +31,11 @@ func (f reachFlag) searchFor(ctx context.Context, d *desk, n client.Need) (clien
 	if absent(err) {
 		return client.Fallback{}, nil
 	}
-	return client.Fallback{Kind: r.Kind, Tags: r.Tags, Near: &client.Point{Lat: r.Lat, Lon: r.Lon}, WithinKM: f.Within}, err
+	near := &client.Point{Lat: r.Lat, Lon: r.Lon}
+	if i := slices.IndexFunc(u.Places, func(p client.Place) bool { return p.Resource == n.Resource }); i >= 0 {
+		near = &u.Places[i].Point
+	}
+	return client.Fallback{Kind: r.Kind, Tags: r.Tags, Near: near, WithinKM: f.Within}, err
 }
 
 type unfilledCmd struct {
@@ -83,7 +87,7 @@ func (c *unfilledCmd) listRequests(ctx context.Context, d *desk, filter client.U
 			for count < len(needs) && reflect.DeepEqual(needs[count], n) {
 				count++
 			}
-			free, err := c.freeFor(ctx, d, n)
+			free, err := c.freeFor(ctx, d, &u, n)
 			if needs = needs[count:]; err != nil {
 				return err
 			}
@@ -133,9 +137,9 @@ func stillToCome(n client.Need, now time.Time) (rest client.Need, ok bool) {
 }
 
 // freeFor names the nearest units that could fill a need.
-func (c *unfilledCmd) freeFor(ctx context.Context, d *desk, n client.Need) (string, error) {
+func (c *unfilledCmd) freeFor(ctx context.Context, d *desk, u *client.Unfilled, n client.Need) (string, error) {
 	const shown = 3
-	like, err := c.searchFor(ctx, d, n)
+	like, err := c.searchFor(ctx, d, u, n)
 	n, ahead := stillToCome(n, d.reading.Now)
 	if err != nil || like.Kind == "" || !ahead {
 		return "-", err
@@ -194,7 +198,7 @@ func (c *fillCmd) book(ctx context.Context, d *desk) (*client.Book, error) {
 	for i, n := range u.Needs {
 		if len(c.Resources) > 0 {
 			n.Resource, n.Else = c.Resources[i], nil
-		} else if like, err := c.searchFor(ctx, d, n); err != nil {
+		} else if like, err := c.searchFor(ctx, d, &u, n); err != nil {
 			return nil, err
 		} else if like.Kind != "" {
 			n.Else = append(n.Else, like)

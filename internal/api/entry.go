@@ -30,7 +30,7 @@ func EntryOf(r *replica.Record, withBody bool) client.Entry {
 		return e
 	}
 	e.Write, e.By, e.Site = writeOf(r.ID, request), authorAsSent(request.By), cmp.Or(r.Site, request.Site)
-	e.Keeping = KeepingAsSent(request.Keeping)
+	e.Keeping, e.Places = KeepingAsSent(request.Keeping), PlacesAsSent(request)
 	if op := e.Write.SwitchHold; op != nil && op.Act == booking.Answer.String() && e.Result.Outcome == client.Applied {
 		op.InForce = switched == nil // only the last answer stands the hold down
 	}
@@ -64,6 +64,16 @@ func timeOf(seconds uint32) (t time.Time) {
 		t = time.Unix(int64(seconds), 0).UTC()
 	}
 	return t
+}
+
+// PlacesAsSent returns those that a request knows.
+func PlacesAsSent(r *booking.Request) (sent []client.Place) {
+	for _, p := range r.Places() {
+		if lat, lon := p.At.Degrees(); p.At != (state.Point{}) {
+			sent = append(sent, client.Place{Resource: p.Resource, Point: client.Point{Lat: lat, Lon: lon}})
+		}
+	}
+	return sent
 }
 
 func linesAsSent(lines []state.Line) (sent []client.Line) {
@@ -152,7 +162,11 @@ func RequestOf(e client.Entry) (booking.Request, error) {
 			return *r, err
 		}
 	}
-	if e.Keeping != nil {
+	var places []booking.Place
+	for _, p := range e.Places {
+		places = append(places, booking.Place{Resource: p.Resource, At: state.PointAt(p.Lat, p.Lon)})
+	}
+	if r.SetPlaces(places); e.Keeping != nil {
 		if r.Keeping, err = keepingOf(&e); err != nil {
 			return *r, fmt.Errorf("says something unreadable of keepers: %w", err)
 		}

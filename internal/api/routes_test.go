@@ -134,6 +134,9 @@ func TestLogHoldsWritesAsSent(t *testing.T) {
 		if w := writes[i]; w.PutResource != nil || w.Amend != nil || w.Release != nil || w.Cancel != nil {
 			want.Lines = []client.Line{{Line: entries[1].Lines[0].Line, Epoch: 1}}
 		}
+		if w := writes[i]; w.Book != nil || w.Amend != nil && w.Amend.Needs != nil {
+			want.Places = []client.Place{{Resource: "T-1", Point: client.Point{Lat: 44.01, Lon: -121.31}}}
+		}
 		if r := results[i]; len(r.Slots) > 0 {
 			if w := writes[i].Book; w != nil {
 				stated = client.Stated{ID: r.ID, Status: client.Active, Owner: by.Name, Crew: w.Crew, Incident: w.Incident}

@@ -97,7 +97,7 @@ func (s *season) needs() []Need {
 		start := state.Minute(seasonStart + 15*s.IntN(seasonQuarters))
 		fallbacks := []Fallback{{Kind: r.Kind, WithinM: 20_000}, {Shift: 60}, {Resource: oneOf(s.Rand, s.fleet...).ID}}
 		s.Shuffle(len(fallbacks), func(i, j int) { fallbacks[i], fallbacks[j] = fallbacks[j], fallbacks[i] })
-		needs[i] = Need{r.ID, state.Window{Start: start, End: start + state.Minute(15*(2+s.IntN(23)))}, fallbacks[:1+s.IntN(3)]}
+		needs[i] = Need{Resource: r.ID, Window: state.Window{Start: start, End: start + state.Minute(15*(2+s.IntN(23)))}, Else: fallbacks[:1+s.IntN(3)]}
 	}
 	return needs
 }
@@ -251,7 +251,7 @@ func BenchmarkFullFleet(b *testing.B) {
 			p := newPrimary()
 			book := func(n, start, length int, fallbacks ...Fallback) Request {
 				w := state.Window{Start: state.Minute(seasonStart + start), End: state.Minute(seasonStart + start + length)}
-				return Request{Op: Book, By: ana, Needs: []Need{{fmt.Sprint("T-", n), w, fallbacks}}}
+				return Request{Op: Book, By: ana, Needs: []Need{{Resource: fmt.Sprint("T-", n), Window: w, Else: fallbacks}}}
 			}
 			for n := range fleet {
 				p.write(b, fmt.Sprint("put:", n), putAt(fmt.Sprint("T-", n), 42+4*rng.Float64(), -124+7*rng.Float64()))

@@ -39,6 +39,7 @@ const (
 	tagRewrite    = 144 // see appendRewrite
 	tagInFull     = 145 // the code as a text, and then see appendInFull; it takes the place of tagShown, tagRest, tagCode and tagSpelt
 	tagUnsettled  = 146 // the slots
+	tagPlaces     = 147 // see appendPlaces; a plan has those of its steps
 	tagStepsShown = 150 // for each step of a plan, a text with those of its attributes that say what it was shown
 	tagStepHints  = 151 // the same with its other hints
 	tagKeeping    = 152 // see Keeping
@@ -71,7 +72,7 @@ const (
 var addedTags = [...]uint8{
 	tagNote, tagUntil, tagDivert, tagFor, tagLabels, tagNumber, tagSighted, tagWishes, tagShown, tagSecret, tagAccepted, tagRest, tagRefusal,
 	tagCode, tagSpelt, tagAgain, tagLines, tagReplaces, tagAnswerOf, tagView, tagOutdated, tagStreams, tagMade, tagRewrite, tagInFull, tagUnsettled,
-	tagStepsShown, tagStepHints, tagKeeping, tagPending,
+	tagPlaces, tagStepsShown, tagStepHints, tagKeeping, tagPending,
 }
 
 // appendAttributes appends the added fields of r among its other attributes, in the order of their tags.
@@ -178,6 +179,8 @@ func (r *Request) appendHint(b []byte, tag uint8) []byte {
 		return r.appendInFull(state.AppendText(b, r.Shown.Code))
 	case tag == tagUnsettled && len(r.Shown.Unsettled) > 0:
 		return state.AppendSlots(b, r.Shown.Unsettled)
+	case tag == tagPlaces:
+		return r.appendPlaces(b)
 	case tag == tagStepsShown:
 		return r.appendOfSteps(b, isShown)
 	case tag == tagStepHints:
@@ -331,6 +334,8 @@ func (r *Request) readHint(tag uint8, value string) bool {
 		return r.readInFull(&in)
 	case tagUnsettled:
 		return r.readUnsettled(&in)
+	case tagPlaces:
+		return r.readPlaces(value)
 	case tagStepsShown:
 		return r.readOfSteps(&in, isShown)
 	case tagStepHints:

@@ -36,6 +36,7 @@ func (rs *Rules) Offer(view state.Reader, name bayou.Name, id string, req *Reque
 	req.setAnswer(Shown{})
 	req.Replaces, req.AnswerOf = changes.Scope{}, state.Position{}
 	req.situate(view, uint64(name.Stream))
+	req.locate(view)
 	req.addNextHint(rs.Level(view))
 	req.keepsPast = rs.Level(view) >= PastLevel
 	if req.Ticketed && req.Shown.Pending && req.Keep { // the first copy may decide the id, and would keep no answer
@@ -204,6 +205,7 @@ func (r *Request) record(view state.Reader, name bayou.Name, res *state.Result, 
 
 // Pend records that the request is answered as pending. It may follow an Offer that is taken back.
 func (r *Request) Pend(committed state.Reader) {
+	r.locate(committed)
 	if r.situate(committed, 0); r.Op.shows() {
 		r.setAnswer(Shown{Pending: true})
 	}

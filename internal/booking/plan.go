@@ -142,7 +142,7 @@ func isShown(tag uint8) bool { return slices.Contains(shownTags[:], tag) }
 
 // isStepHint leaves out what a step shares with its plan.
 func isStepHint(tag uint8) bool {
-	return !isSent(tag) && !isShown(tag) && tag != tagAccepted && tag != tagLines && tag != tagMade && tag != tagRewrite
+	return !isSent(tag) && !isShown(tag) && tag != tagAccepted && tag != tagLines && tag != tagMade && tag != tagRewrite && tag != tagPlaces
 }
 
 // appendSome appends some of a step's attributes as one text.

@@ -390,7 +390,7 @@ func costlyPlans(t testing.TB) (*primary, map[string]Request) {
 	needing := func(start state.Minute, f Fallback, times int) (steps []Request) {
 		for i := range PlanStepsMax/AlternativesMax - 1 {
 			last := Fallback{Shift: 10_000 + 100*int32(i)}
-			steps = append(steps, Request{Op: Book, Needs: []Need{{"T-14", state.Window{Start: start, End: start + 60}, append(slices.Repeat([]Fallback{f}, times), last)}}})
+			steps = append(steps, Request{Op: Book, Needs: []Need{{Resource: "T-14", Window: state.Window{Start: start, End: start + 60}, Else: append(slices.Repeat([]Fallback{f}, times), last)}}})
 		}
 		return append(steps[1:], cancelOf("a:1"), wants("X60-120"))
 	}

@@ -14,7 +14,7 @@ type Fallback struct {
 
 	Kind    string
 	WithinM uint32       // inclusive
-	Near    *state.Point // nil: the wanted resource's position
+	Near    *state.Point // nil: the need's Place
 	Tags    []string     // all must be present
 	Where   string       // a CEL condition on the candidate
 
@@ -39,6 +39,8 @@ type Need struct {
 	Resource string
 	state.Window
 	Else []Fallback
+	// Place is where Resource was when the request was accepted, or zero. It is a hint; see place.go.
+	Place state.Point
 }
 
 // A Request is the body of a write. Fields that its Op doesn't use are not encoded.

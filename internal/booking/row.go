@@ -287,7 +287,7 @@ func (in *reader) needs(needs []Need) []Need {
 	needs = resize(needs, in.Count(NeedsMax))
 	for i := range needs {
 		n := &needs[i]
-		n.Resource = in.Text()
+		n.Resource, n.Place = in.Text(), state.Point{}
 		n.Start = state.Minute(in.Uint32())
 		n.End = n.Start + state.Minute(in.Uint32())
 		n.Else = resize(n.Else, in.Count(FallbacksMax))

@@ -12,7 +12,7 @@ import (
 )
 
 func bookElse(fallbacks ...Fallback) Request {
-	return Request{Op: Book, Needs: []Need{{"T-14", state.Window{Start: 60, End: 120}, fallbacks}}}
+	return Request{Op: Book, Needs: []Need{{Resource: "T-14", Window: state.Window{Start: 60, End: 120}, Else: fallbacks}}}
 }
 
 func searchWhere(where string) Fallback {
@@ -33,12 +33,12 @@ func TestValidateNamesTheField(t *testing.T) {
 		{"book", Request{Needs: slices.Repeat(long.Needs, 4)}},
 		{"book.note", Request{Needs: needs, Note: strings.Repeat("x", NoteMax+1)}},
 		{"book.crew", Request{Needs: needs, Crew: "\xff"}},
-		{"book.needs[1].end", Request{Needs: []Need{needs[0], {"T-14", state.Window{Start: 60, End: 60}, nil}}}},
-		{"book.needs[0].end", Request{Needs: []Need{{"T-14", state.Window{Start: 60, End: state.MinuteMax + 1}, nil}}}},
-		{"book.needs[0].resource", Request{Needs: []Need{{"", state.Window{Start: 0, End: 60}, nil}}}},
-		{"book.needs[0].resource", Request{Needs: []Need{{"T\n14", state.Window{Start: 0, End: 60}, nil}}}},
-		{"book.needs[0].else[1].shift_minutes", Request{Needs: []Need{{"", state.Window{Start: 0, End: 60}, []Fallback{here, {Shift: 5}}}}}},
-		{"book.needs[0].else[1].near", Request{Needs: []Need{{"", state.Window{Start: 0, End: 60}, []Fallback{here, searchWhere("")}}}}},
+		{"book.needs[1].end", Request{Needs: []Need{needs[0], {Resource: "T-14", Window: state.Window{Start: 60, End: 60}, Else: nil}}}},
+		{"book.needs[0].end", Request{Needs: []Need{{Resource: "T-14", Window: state.Window{Start: 60, End: state.MinuteMax + 1}, Else: nil}}}},
+		{"book.needs[0].resource", Request{Needs: []Need{{Resource: "", Window: state.Window{Start: 0, End: 60}, Else: nil}}}},
+		{"book.needs[0].resource", Request{Needs: []Need{{Resource: "T\n14", Window: state.Window{Start: 0, End: 60}, Else: nil}}}},
+		{"book.needs[0].else[1].shift_minutes", Request{Needs: []Need{{Resource: "", Window: state.Window{Start: 0, End: 60}, Else: []Fallback{here, {Shift: 5}}}}}},
+		{"book.needs[0].else[1].near", Request{Needs: []Need{{Resource: "", Window: state.Window{Start: 0, End: 60}, Else: []Fallback{here, searchWhere("")}}}}},
 		{"book.needs[0].else", bookElse(slices.Repeat([]Fallback{here}, FallbacksMax+1)...)},
 		{"book.needs[0].else[0]", bookElse(Fallback{})},
 		{"book.needs[0].else[0].kind", bookElse(Fallback{WithinM: 5})},

@@ -238,6 +238,9 @@ func (o *offers) place(r *booking.Request, w *accepted, held *booking.Request, f
 	if final { // so this copy decides nothing, and must not claim a cover that may be broken
 		return ""
 	}
+	if held != nil {
+		r.SetPlaces(held.Places())
+	}
 	if r.UseTicket(tables, w.id, w.ticket) {
 		return w.ticket
 	}

@@ -270,7 +270,12 @@ func (v *view) hearWant(c *change, k key, w *Want, word Word) {
 	}
 	about := Row{ID: v.names.ids.id(k), Labels: v.names.owners.labels(r.owner), Request: strings.Clone(v.rows.extra(requests, k))}
 	was := v.Request(cmp.Or(about.Request, about.ID), about.Labels)
-	q := was
-	q.Hear(*w, &about, word)
+	q, located := was, *w
+	if c != nil && len(w.Asked) > 0 && c.attribute(tagPlaces) != "" {
+		located.Searches += c.attribute(tagPlaces)
+	} else {
+		located.Searches += PresentPlaces(v, w.Asked)
+	}
+	q.Hear(located, &about, word)
 	v.putRequest(c, &was, &q)
 }

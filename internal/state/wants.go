@@ -18,7 +18,29 @@ type Want struct {
 	Urgent  bool
 	// Asked has the first choice of each need, as in a Notice. If it is empty, nothing is needed.
 	Asked    []Slot
-	Searches string // the rest of those choices that are searches, which only package booking can read
+	Searches string // the rest of those choices that are searches, and then the place of each other one; package booking reads them
+}
+
+// A PutWant has no places, since a far link has no columns for them. Mostly they are where its units are at that commit, and
+// otherwise its result has them as an attribute.
+
+// SetPlaces records those of the result's PutWant.
+func (r *Result) SetPlaces(places string) {
+	r.Attributes = WithAttribute(r.Attributes, tagPlaces, places)
+}
+
+// PresentPlaces returns the positions of the units that some first choices name.
+func PresentPlaces(fleet interface {
+	Resource(id string) (r Resource, tentative, ok bool)
+}, asked []Slot) string {
+	var places []byte
+	for _, s := range asked {
+		if s.Choice == 0 {
+			unit, _, _ := fleet.Resource(s.Resource)
+			places = AppendPoint(places, unit.At)
+		}
+	}
+	return string(places)
 }
 
 func (w *Want) append(b []byte) []byte {

@@ -21,14 +21,15 @@ const (
 type fleet struct {
 	resources  []client.Resource
 	bands      map[band][]place
-	byID       map[string]int    // folded
-	folded     map[string]string // by name as it was typed
+	byID       map[string]int            // folded
+	folded     map[string]string         // by name as it was typed
+	left       map[string][]client.Point // by resource: where it has been, as a write would record that
 	conditions conditions
 	scratch    []candidate
 }
 
 func newFleet() fleet {
-	return fleet{byID: map[string]int{}, folded: map[string]string{}, bands: map[band][]place{}, conditions: conditions{}}
+	return fleet{byID: map[string]int{}, folded: map[string]string{}, bands: map[band][]place{}, left: map[string][]client.Point{}, conditions: conditions{}}
 }
 
 // typography has the dashes, the quotes and the commonest of the invisible characters.
@@ -80,6 +81,9 @@ func vectorOf(lat, lon float64) vector {
 func (f *fleet) put(r client.Resource) {
 	i, known := f.byID[f.fold(r.ID)]
 	if known {
+		if was := rounded(f.resources[i].Lat, f.resources[i].Lon); was != rounded(r.Lat, r.Lon) && !slices.Contains(f.left[r.ID], was) {
+			f.left[r.ID] = append(f.left[r.ID], was)
+		}
 		old := band{f.fold(f.resources[i].Kind), stripOf(f.resources[i].Lat)}
 		f.bands[old] = slices.DeleteFunc(f.bands[old], func(p place) bool { return p.resource == i })
 	} else {
@@ -157,4 +161,22 @@ func (f *fleet) matches(r candidate, search client.Fallback) bool {
 		}
 	}
 	return search.Where == "" || f.conditions.holds(search.Where, r)
+}
+
+// rounded returns a position to the nearest 0.0004 degrees.
+func rounded(lat, lon float64) client.Point {
+	round := func(c float64) float64 { return math.Round(math.Round(c*1e7)/4000) / 2500 }
+	return client.Point{Lat: round(lat), Lon: round(lon)}
+}
+
+// askedAt returns where a unit was when a write with some places was accepted, or nil if nobody knows. Those are
+// rounded, so a unit that still rounds to its place counts as where it is.
+func (m *Model) askedAt(places []client.Place, resource string) (at *client.Point) {
+	if r, known := m.fleet.get(resource); known {
+		at = &client.Point{Lat: r.Lat, Lon: r.Lon}
+	}
+	if i := slices.IndexFunc(places, func(p client.Place) bool { return p.Resource == resource }); i >= 0 && (at == nil || rounded(at.Lat, at.Lon) != rounded(places[i].Lat, places[i].Lon)) {
+		return &places[i].Point
+	}
+	return at
 }

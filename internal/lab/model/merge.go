@@ -16,6 +16,7 @@ type asker struct {
 	shown   []slot
 	pending bool // it was shown nothing
 	divert  []string
+	places  []client.Place
 	aside   []slot // of the bookings that it may divert
 	held    []slot // by the booking that it amends
 	moment  minute
@@ -26,7 +27,7 @@ type asker struct {
 }
 
 func (m *Model) ask(e *client.Entry) {
-	if m.asker = (asker{site: e.Site, shown: m.shownTo(e), moment: minuteOf(e.CommittedAt)}); e.Write.Book != nil {
+	if m.asker = (asker{site: e.Site, shown: m.shownTo(e), places: e.Places, moment: minuteOf(e.CommittedAt)}); e.Write.Book != nil {
 		m.asker.divert = e.Write.Book.Divert
 	}
 	m.asker.pending = m.inOwnHold || e.Shown != nil && e.Shown.Outcome == client.Pending
@@ -204,13 +205,19 @@ func (m *Model) free(s slot, taken []slot) bool {
 // search lists the resources that may count as the nearest to pass. It is
 // certain if one of them is within the limit however the distance is rounded.
 func (m *Model) search(need client.Need, f client.Fallback, s slot, taken []slot) (found []slot, certain bool) {
-	from := f.Near
-	if from == nil {
-		wanted, ok := m.fleet.get(need.Resource)
-		if !ok {
-			return nil, false
+	found, certain = m.searchFrom(cmp.Or(f.Near, m.askedAt(m.asker.places, need.Resource)), f, s, taken)
+	if m.FromResults && f.Near == nil { // it may have been accepted before the unit moved
+		for _, from := range m.fleet.left[m.fleet.spelling(need.Resource)] {
+			more, sure := m.searchFrom(&from, f, s, taken)
+			found, certain = append(found, slices.DeleteFunc(more, func(s slot) bool { return slices.Contains(found, s) })...), certain && sure
 		}
-		from = &client.Point{Lat: wanted.Lat, Lon: wanted.Lon}
+	}
+	return found, certain
+}
+
+func (m *Model) searchFrom(from *client.Point, f client.Fallback, s slot, taken []slot) (found []slot, certain bool) {
+	if from == nil {
+		return nil, false
 	}
 	limit := f.WithinKM * 1000
 	var passed []candidate

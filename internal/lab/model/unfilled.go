@@ -199,7 +199,11 @@ func (m *Model) askFor(e *client.Entry, b *record, key ownedRequest, as client.U
 	}
 	as.Needs, as.Urgent = needsBefore(needs, limit), e.Urgent
 	for i, n := range as.Needs { // each keeps only its first choice
-		if as.Needs[i].Resource, as.Needs[i].Else = m.fleet.spelling(n.Resource), nil; n.Resource == "" {
+		near := m.askedAt(e.Places, n.Resource)
+		if j := slices.IndexFunc(n.Else, func(f client.Fallback) bool { return f.Near != nil }); j >= 0 {
+			near = n.Else[j].Near
+		}
+		if as.Needs[i].Resource, as.Needs[i].Else = m.fleet.spelling(n.Resource), placed(near); n.Resource == "" {
 			as.Needs[i].Else = n.Else[:1]
 		}
 	}
@@ -209,6 +213,24 @@ func (m *Model) askFor(e *client.Entry, b *record, key ownedRequest, as client.U
 		}
 	}
 	m.replaceNeeds(key, w, as)
+}
+
+// placed returns the fallbacks in which a want's need for a named unit keeps its place.
+func placed(near *client.Point) []client.Fallback { return []client.Fallback{{Near: near}} }
+
+// asListed takes those places out of the needs.
+func (w *want) asListed() client.Unfilled {
+	u, seen := w.Unfilled, map[string]bool{"": true}
+	u.Needs = slices.Clone(u.Needs)
+	for i, n := range w.Needs {
+		if near := n.Else[0].Near; !seen[n.Resource] && near != nil && *near != (client.Point{}) {
+			u.Places = append(u.Places, client.Place{Resource: n.Resource, Point: *near})
+		}
+		if seen[n.Resource] = true; n.Resource != "" {
+			u.Needs[i].Else = nil
+		}
+	}
+	return u
 }
 
 const needsMax = 32
@@ -283,7 +305,7 @@ func (m *Model) moveWant(b *booking, from, to labels) {
 func (m *Model) wantDiverted(b *record, lost []slot) {
 	key, as := m.keyOf(&b.booking, b.labels), listedAs(b, client.BreachDiverted)
 	for _, s := range lost {
-		as.Needs = append(as.Needs, client.Need{Resource: s.resource, Start: s.start.time(), End: s.end.time()})
+		as.Needs = append(as.Needs, client.Need{Resource: s.resource, Start: s.start.time(), End: s.end.time(), Else: placed(m.askedAt(nil, s.resource))})
 	}
 	m.replaceNeeds(key, m.wants[key], as)
 }
@@ -314,7 +336,7 @@ func (m *Model) Unfilled(now time.Time) (list []client.Unfilled) {
 		}
 	}
 	for _, w := range slices.SortedFunc(maps.Values(firsts), (*want).compare) {
-		list = append(list, w.Unfilled)
+		list = append(list, w.asListed())
 	}
 	return list
 }

@@ -186,6 +186,11 @@ func submissionOf(w *bayou.Write) sent {
 	for i := range request.Steps {
 		request.Steps[i].Copy = booking.Copy{}
 	}
+	places := request.Places()
+	for i := range places {
+		places[i].At = state.Point{}
+	}
+	request.SetPlaces(places)
 	return sent{ID: w.ID, Body: request.Encode()}
 }
 

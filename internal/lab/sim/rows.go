@@ -19,7 +19,7 @@ func (e *entry) forModel(sent authored, result *state.Result) client.Entry {
 		Commit: uint64(e.commit), Position: positionOf(e.Name), Write: sent.Write, By: &sent.by, Site: request.Site, Urgent: request.Pressing || request.Urgent,
 		AcceptedAt: time.Unix(int64(request.Accepted), 0), CommittedAt: time.Unix(int64(result.At), 0),
 		Shown: api.ShownAsSent(request, &request.Shown), Answered: api.ShownAsSent(request, request.Answer()),
-		Result: e.asSent(), AnswerOf: answerOf(request),
+		Result: e.asSent(), AnswerOf: answerOf(request), Places: api.PlacesAsSent(request),
 	}
 	for _, s := range result.Steps() {
 		if step := e.of(s.ID); step.outcome == state.Booked || step.outcome == state.Applied {

@@ -1,0 +1,139 @@
+package booking
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"emberline/internal/state"
+)
+
+// A crew asks for a unit because of where it is. By the time that the write commits, the unit may have been sent to another fire.
+// So the accepting replica records where each wanted unit was, as a hint, and substitutes are sought from there.
+// journal/where-the-crew-asked.md has the reasons and the cost.
+
+const (
+	// placeGrid is what a place is rounded to, which moves it by up to 32 m. A coordinate then has placeBits.
+	placeGrid  = state.Degree / 2500
+	placeBits  = 20
+	placeBytes = 2 * placeBits / 8
+	// placesMax is for the units of a large plan. Any more have no place.
+	placesMax = 256
+)
+
+func onGrid(p state.Point) state.Point {
+	round := func(c int32) int32 { return (c + c%placeGrid) / placeGrid * placeGrid }
+	return state.Point{Lat: round(p.Lat), Lon: round(p.Lon)}
+}
+
+// A Place says where a wanted unit was when a request was accepted. The zero point stands for an unknown unit.
+type Place struct {
+	Resource string
+	At       state.Point
+}
+
+// Places returns one for each name that the needs of a request or of its steps want, in the order in which they first do.
+func (r *Request) Places() []Place { return r.appendPlacesOf(nil) }
+
+func (r *Request) appendPlacesOf(places []Place) []Place {
+	for i := range r.Needs {
+		if n := &r.Needs[i]; n.Resource != "" && len(places) < placesMax && indexOfPlace(places, n.Resource) < 0 {
+			places = append(places, Place{n.Resource, n.Place})
+		}
+	}
+	for i := range r.Steps {
+		places = r.Steps[i].appendPlacesOf(places)
+	}
+	return places
+}
+
+func indexOfPlace(places []Place, resource string) int {
+	return slices.IndexFunc(places, func(p Place) bool { return p.Resource == resource })
+}
+
+// SetPlaces gives the needs their places. It leaves alone the needs that r shares with other copies of the request.
+func (r *Request) SetPlaces(places []Place) {
+	r.Needs = slices.Clone(r.Needs)
+	r.editSteps(func(s *Step) { s.Needs = slices.Clone(s.Needs) })
+	r.assign(places)
+}
+
+func (r *Request) assign(places []Place) {
+	for i := range r.Needs {
+		if j := indexOfPlace(places, r.Needs[i].Resource); j >= 0 {
+			r.Needs[i].Place = places[j].At
+		}
+	}
+	for i := range r.Steps {
+		r.Steps[i].assign(places)
+	}
+}
+
+// locate records where a view has the wanted units, unless an earlier copy of the request has said.
+func (r *Request) locate(view state.Reader) {
+	places := r.appendPlacesOf(make([]Place, 0, 4))
+	for i := range places {
+		if p := &places[i]; p.At == (state.Point{}) {
+			id, _ := view.Spelling(p.Resource)
+			unit, _, _ := view.Resource(id)
+			p.At = onGrid(unit.At)
+		}
+	}
+	r.SetPlaces(places)
+}
+
+// appendPlaces appends nothing unless some place is known.
+func (r *Request) appendPlaces(b []byte) []byte {
+	row, known := b, false
+	for _, p := range r.appendPlacesOf(make([]Place, 0, 4)) {
+		field := func(c int32) uint64 { return uint64(c/placeGrid) % (1 << placeBits) }
+		row = binary.LittleEndian.AppendUint64(row, field(p.At.Lat)<<placeBits|field(p.At.Lon))[:len(row)+placeBytes]
+		known = known || p.At != state.Point{}
+	}
+	if !known {
+		return row[:len(b)]
+	}
+	return row
+}
+
+func (r *Request) readPlaces(value string) (sound bool) {
+	places := r.appendPlacesOf(make([]Place, 0, 4))
+	if len(value) != placeBytes*len(places) {
+		return false
+	}
+	for i := range places {
+		var word [8]byte
+		copy(word[:placeBytes], value[placeBytes*i:])
+		fields := int64(binary.LittleEndian.Uint64(word[:]))
+		lat, lon := fields<<(64-2*placeBits)>>(64-placeBits)*placeGrid, fields<<(64-placeBits)>>(64-placeBits)*placeGrid
+		if max(lat, -lat) > 90*state.Degree || max(lon, -lon) > 180*state.Degree {
+			return false
+		}
+		places[i].At = state.Point{Lat: int32(lat), Lon: int32(lon)}
+		sound = sound || places[i].At != state.Point{}
+	}
+	r.assign(places)
+	return sound
+}
+
+// askedAt returns where a need's unit was when the crew asked, as exactly as that is known. It reports whether the unit has left since.
+func (n *Need) askedAt(view state.Reader) (at state.Point, left bool) {
+	unit, _, _ := view.Resource(n.Resource)
+	if n.Place == (state.Point{}) || n.Place == onGrid(unit.At) {
+		return unit.At, false
+	}
+	return n.Place, true
+}
+
+// located returns needs with the places at which their request is to be filled. A place that the crew has named comes first.
+func located(view state.Reader, needs []Need) []Need {
+	needs = slices.Clone(needs)
+	for i := range needs {
+		n := &needs[i]
+		if j := slices.IndexFunc(n.Else, func(f Fallback) bool { return f.Near != nil }); j >= 0 {
+			n.Place = *n.Else[j].Near
+		} else {
+			n.Place, _ = n.askedAt(view)
+		}
+	}
+	return needs
+}

@@ -1,0 +1,50 @@
+# A write records where its units were
+
+**Decision.** The accepting replica adds to each book, amend and plan the position of every unit that it names, in 5 bytes. A search without `near` measures from there,
+and an unfilled request keeps the place. On the uplink a waiting write of the season's traffic grows from 10.15 to 13.73 bytes, so a backlog of 200,000 from 2.0 to 2.7 MB, which is 3 s more at 2 Mbit/s.
+A link version with a column for it would save most of that. An incident with a registered place would make it the lesser case.
+
+## The problem
+
+A trial of a deployment found it. A dark camp books T-1, or else a tender within 20 km. The office books T-1 for another fire, and a tracker reports it there.
+When the camp returns, the search starts from T-1's new position, and the crew gets a tender 509 km away, as final. `unfilled` offered one as 8 km off that was 521 km off.
+The specification said so, but once units report their positions this is the ordinary clash.
+
+## Where to keep the place
+
+| | |
+|-|-|
+| The client sends `near`. | Every caller must know to, and the page did not. It also changes the write's identity, so a retry that looked the unit up again would be a conflict. |
+| The write names the last commit that its replica had, and the primary looks the position up. | Nearly free on the link. But the state would need the history of every unit, at millions of reports a day. |
+| A hint with the position. | Chosen. It needs no rules level, and 0.3.1 passes it on and ignores it. |
+
+Every named unit gets a place, and not only those with a search. A plain book that loses is listed, and the dispatcher's offers start from the same place.
+
+A position has 8 bytes. Rounded to 0.0004 degrees it has 5, and is off by 32 m at most. Rounding would change ties and the edge of the radius for every search, so a unit that still
+rounds to its place counts with its exact position. So results differ from 0.3.1's only where the unit has moved, and only those get [the rules' revision](rules-revision.md).
+
+## The bytes
+
+These are bytes for each write or commit on a far link, from `TestBytesOfAReturnDoNotRise`. "Before" is that test's former limit. On the bad day most books lose, and name a place of their own.
+
+| | before | the want has its places | only if they differ from the fleet's | and then as an attribute |
+|-|-|-|-|-|
+| season, waiting write | 10.15 | 13.73 | 13.73 | **13.73** |
+| season, commit at its own camp | 0.50 | 0.70 | 0.59 | **0.53** |
+| agency, waiting write | 26.25 | 28.29 | 28.29 | **28.29** |
+| agency, commit at its own camp | 2.08 | 16.45 | 2.09 | **2.08** |
+| bad day, waiting write | 29.05 | 35.20 | 35.20 | **35.20** |
+| bad day, commit at its own camp | 1.17 | 50.04 | 42.51 | **9.53** |
+| bad day, commit at another camp | 21.05 | 55.94 | 50.92 | **29.72** |
+
+I had expected the hint to double a write, and the want to be cheap. It was the other way round. The columns of link version 3 are fixed, and they code a want only if it is exactly what its needs give.
+With anything added, the whole result goes as text. So a `PutWant` has no places. Each replica takes them from its own fleet as it applies the commit, and the result has an attribute only if they are elsewhere.
+
+A replica that applied a commit under 0.3.1 has no place for that need, and offers from the unit's position as before. Its base then differs from another voter's, which bases allow.
+
+## What is left
+
+A ticket doesn't carry the place. Release 0.3.1 refuses a ticket with an attribute that it doesn't know, and a retry that gets 400 is worse. So a retry at a replica that lacks the first copy measures from where that replica has the unit.
+The next rules level should add it to the ticket.
+
+The checks that read only `/v1/results` don't see the hint. Their model now allows a search from any place where the wanted unit has been. The simulation and the independent check read it, and stay exact.
