@@ -6,6 +6,6 @@
 
 **Fix.** The advice names such a camp in `--give-up`. The command and the guide ask for a new backup.
 
-**Still open.** The later commits are lost all the same (archive-1). Camps could keep the last commits below their floor, which changes the folder's format and the serving of history. Or voters could withhold the base until they are backed up, but then a cluster that is saved by snapshots would never close a season. Neither was tried.
+**Mended later,** by [having a base wait for a backup](../bases-wait-for-a-backup.md). Until then the later commits were lost all the same (archive-1). Camps could keep the last commits below their floor, which changes the folder's format and the serving of history. Or voters could withhold the base until they are backed up, but then a cluster that is saved by snapshots would never close a season. Neither was tried.
 
 **Test.** `replica.TestStatusNamesACampThatHasArchivedWhatTheVotersLack`, which also shows the loss that is left.

@@ -1,0 +1,40 @@
+package booking
+
+import (
+	"fmt"
+	"testing"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+)
+
+func TestOnlyWritesThatNameNothingMissingAreResendable(t *testing.T) {
+	book := Request{Op: Book, Needs: []Need{{Resource: "T-14", Window: state.Window{Start: 60, End: 120}}}}
+	cancel := func(booking, version string) Request {
+		return Request{Op: Cancel, Booking: booking, IfVersion: version}
+	}
+	var writes []*bayou.Write
+	add := func(id string, r Request) {
+		if r.By.Rights == 0 {
+			r.By = state.Author{Name: "e41", Rights: state.Crew}
+		}
+		writes = append(writes, &bayou.Write{ID: id, Body: r.Encode()})
+	}
+	add("book", book)
+	add("book", book)
+	add("of-a-lost-book", cancel("lost", ""))
+	add("of-a-lost-version", cancel("book", "lost"))
+	add("of-the-book", cancel("book", "book"))
+	add("plan", Request{Op: Plan, Conditions: []string{""}, Steps: []Step{{Request: book}}})
+	add("of-its-step", cancel("plan.0", ""))
+	add("plan-of-a-lost-book", Request{Op: Plan, Conditions: []string{""}, Steps: []Step{{Request: cancel("lost", "")}}})
+	add("tokenless", Request{Op: Archive, Before: 1, By: state.Author{Name: "server", Rights: state.Admin}})
+
+	var ids []string
+	for _, w := range Resendable(state.New(), writes) {
+		ids = append(ids, w.ID)
+	}
+	if got, want := fmt.Sprint(ids), "[book of-the-book plan of-its-step]"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
