@@ -178,7 +178,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [open-answers](open-answers.md): a list of changes that no order of commits can fool, and how much more it lists.
 - [changes](changes.md): keeping what each owner knows in the replicated state, so that any device can be told.
 - [lists](lists.md): a page among two million bookings, and 2,000 open pages on one server.
-- [long-reads](long-reads.md): a list that grows with the data holds up no write, and doubles need no index.
+- [long-reads](long-reads.md): a list that grows with the data holds up no write; how doubles are found.
 - [partial-imports](partial-imports.md): what a fleet's file leaves out stays as it is.
 - [plans](plans.md): a write with its own check and merge is one commit of ordinary steps; how the simulation judges it.
 - [unfilled-requests](unfilled-requests.md): what a rejected result must repeat so that any replica can list it, and what that costs a link.

@@ -2,7 +2,16 @@
 
 **Decision.** Every read is first tried on the live view, under the lock. The lists count their work as they go. One that passes about 3 ms is abandoned, and read again from a snapshot of its view, letting go of the lock after each millisecond. Two such reads run at a time, and the rest wait for them.
 
-**Figure.** Not timed yet.
+**Figure.** Among 2 million bookings, beside 16 readers of everybody's changes, the slowest write took 45 to 60 ms. It had taken 1,431 to 1,783 ms.
+
+| three runs each, in turns, on 32 quiet cores | 18cd0913 | be4f118a |
+|-|-|-|
+| A write's mean wait for its commit, with no reader | 6 to 10 ms | 5 to 7 ms |
+| Beside one reader: mean; slowest | 43 to 52; 129 to 191 | 15 to 18; 37 to 48 |
+| Beside 16 | 1,246 to 1,713; 1,431 to 1,783 | 25 to 31; 45 to 60 |
+| Lists a second, for those 16 together | 18 to 22 | **8 to 10** |
+
+The command is `go test ./internal/api -run xxx -bench DispatchLists`. So the readers pay: they get half as many lists. They now share the lock with 40 times as many writes, and we did not find out how much of the loss is due to that, and how much to the dropped sort below.
 
 **We would undo it** if the state became cheap to share between threads. A long read would then need no lock at all.
 
@@ -37,6 +46,8 @@ It copies the tables' page directory, which has 12 bytes for 32 ids, and all of 
 
 The list of changes used to sort the stranded claims by key before it read their records. [That had gained nothing](lists.md#changes), and a sort can't pause, so it is gone.
 
-## Doubles need no index
+## The doubles
 
-The [list of doubles](../spec/requests.md#doubles) groups the bookings that have time to come by owner and number. Its first sketch read every booking under the lock, and we had planned an index for it. But every replica would keep that up at each commit, and only dispatchers ask. With long reads a scan holds nobody up, so it scans, and skips even that if no booking has ever had a number.
+The [list of doubles](../spec/requests.md#doubles) groups the bookings that have time to come by owner and number. **We guessed that it would need no index,** since a scan now holds nobody up. But the scan took a page of unfilled requests from 13 to 16 ms to 263 to 338 ms, among 2 million bookings that were all still to come.
+
+So the index has one more part, the keys that have ever had a number. It is begun when somebody first asks for everybody's requests, and costs a commit nothing unless that has a number. An index of the doubles themselves would be quicker where all bookings have numbers. But a book's id can be another booking's number, and can come second, so every book would have to look itself up there.

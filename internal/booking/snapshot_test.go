@@ -77,3 +77,28 @@ func TestAnIndexThatASnapshotHasBuiltServesItsSource(t *testing.T) {
 	equal(t, "the source needs no more indexing", cutShort(), false)
 	equal(t, "the source", count(f.Tables), 102)
 }
+
+// The list of one owner's doubles uses another part of the index.
+func TestEverybodysDoublesAreThoseOfAllOwners(t *testing.T) {
+	f := newFire(t)
+	book := func(id, slot, incident string) Request {
+		return wants(slot).numbered("E-" + id).with(func(r *Request) { r.Incident = incident })
+	}
+	check := func(view state.Reader, want int) {
+		t.Helper()
+		all, _ := view.Doubles("", 1).Soonest(state.UnfilledFilter{}, 9)
+		own, _ := view.Doubles("ana", 1).Soonest(state.UnfilledFilter{}, 9)
+		equal(t, "the doubles", all, own)
+		equal(t, "their number", len(all), want)
+	}
+	f.do("a:1", book("1", "A60-120", "Cedar"), "booked A60-120")
+	camp := f.leave("camp")
+	camp.send("b:1", book("1", "B60-120", "Pine"), "booked B60-120")
+	check(camp.view, 1) // the index is begun here
+	camp.send("b:2", book("2", "B200-300", "Pine"), "booked B200-300")
+	camp.send("b:3", book("2", "A200-300", "Cedar"), "booked A200-300")
+	check(camp.view, 2)
+	check(f.Tables, 0)
+	f.write(t, "a:2", book("1", "B60-90", "Birch"))
+	check(f.Tables, 1)
+}

@@ -24,7 +24,6 @@ type Double struct {
 const DoubleMax = 32
 
 // Doubles files the bookings that have time to come and were given a number. It is good as long as the view that made it.
-// No index is kept for it, since every commit would pay for that, and only a dispatcher asks for everybody's.
 type Doubles struct {
 	v      *view
 	future Window
@@ -43,16 +42,19 @@ func (v *view) Doubles(owner string, now Minute) *Doubles {
 	if !v.names.numbered {
 		return d
 	}
-	lengths, holders := v.slotLengths(), v.holders(anyOrder)
+	lengths, owners := v.slotLengths(), v.selection(Labels{Owner: owner})
+	var keys *sparseKeys
 	if owner != "" {
-		holders = v.holdersIn(v.selection(Labels{Owner: owner}))
+		keys = &owners[0].bookings
+	} else {
+		keys = v.numberedKeys()
 	}
-	for k, r := range holders {
-		if r.status != StatusActive || !r.is(several) && !lengths.mayReach(r.firstSlot(), d.future.Start) {
-			continue
-		}
-		if v.spend(1); v.rows.extra(requests, k) != "" {
-			v.spend(workPerRow)
+	for k := range keys.clone().all {
+		v.spend(1)
+		r := v.rows.holder(k)
+		mayBeToCome := r.is(active) && (r.is(several) || lengths.mayReach(r.firstSlot(), d.future.Start))
+		if mayBeToCome && r.status == StatusActive && owners.has(r.owner) && v.rows.extra(requests, k) != "" {
+			v.spend(2 * workPerRow)
 			d.add(k, v.names.owners.labels(r.owner))
 		}
 	}

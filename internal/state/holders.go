@@ -18,6 +18,7 @@ type listRows interface {
 	ownHolders(orders func() (from, to uint32)) iter.Seq2[key, record]
 	ownPostings() iter.Seq[posting]
 	ownSlots() iter.Seq2[resourceNumber, Window]
+	ownNumbered(yield func(key) bool)
 }
 
 func anyOrder() (from, to uint32) { return 0, math.MaxUint32 }
@@ -106,6 +107,25 @@ func (t *Tables) ownSlots() iter.Seq2[resourceNumber, Window] {
 					return
 				}
 			}
+		}
+	}
+}
+
+func (t *Tables) ownNumbered(yield func(key) bool) {
+	for n := range t.ledger.pages {
+		t.spend(workPerPage * workPerRow)
+		for keys := t.ledger.keysWith(n, hasAnnex, hasAnnex); keys != 0; keys &= keys - 1 {
+			if k := key(n*pageSize + bits.TrailingZeros32(keys)); t.extra(requests, k) != "" && !yield(k) {
+				return
+			}
+		}
+	}
+}
+
+func (o *Overlay) ownNumbered(yield func(key) bool) {
+	for k := range o.extras {
+		if k.kind == requests && !yield(k.key) {
+			return
 		}
 	}
 }
