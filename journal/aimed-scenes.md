@@ -66,4 +66,4 @@ Of these, (b) and (g) are as old as their rules, and could fail any run.
 
 ## Still open
 
-The failover of 10.3 s and the break of promise 44 that were seen on a crowded machine did not come again, and are untraced. No run broke line 83. Five records also pass line 44 with 1.9 s of grace in place of 5.
+The failover of 10.3 s and the break of promise 44 that were seen on a crowded machine did not come again. The first is untraced, and [the second has a likely cause](three-alarms.md#promise-44-of-the-independent-check). No run broke line 83. Five records also pass line 44 with 1.9 s of grace in place of 5.

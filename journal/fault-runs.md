@@ -489,4 +489,4 @@ No final result changed, nothing committed twice, and all nine replicas ended wi
 
 - **P6, eight times.** A camp's replica didn't answer a write within the client's limit. Load may explain that, but we have not shown it.
 - **P7.** Nothing committed in the second half of the run. By then the voters had over a million waiting writes, and by their statuses a start took longer than the time between two faults, so we infer that they never all ran at once. Commits resumed unaided when the faults ended. The camps, with 2.3 million waiting writes, served one old commit for over seven minutes.
-- **P9, once, and untraced.** An amend was answered `pending`, and rejected as `not_arrived`. We didn't find its book in the final log. A laptop listed no change for that booking, which may be the judge's mistake.
+- **P9, once.** An amend was answered `pending`, and rejected as `not_arrived`. We didn't find its book in the final log. A laptop listed no change for that booking, which [we have since put down to the judge](three-alarms.md#tortures-missed-change).
