@@ -119,7 +119,7 @@ func (r *record) shown(who holder, t int) (views [][]string) {
 
 // hasHeard reports whether a crew has had all news of a booking by an hour. The office has no change that it has not read.
 // And if the crew has acknowledged a change in a camp that is still dark, that camp had all that others have written about the booking.
-// Otherwise the office has all that.
+// Otherwise the office has all that, and has the book if any of it took effect.
 func (r *record) hasHeard(who holder, t int) bool {
 	var read *event
 	var others []*event
@@ -136,8 +136,13 @@ func (r *record) hasHeard(who holder, t int) bool {
 		if read != nil && slices.Index(r.events, e) < slices.Index(r.events, read) {
 			return !r.weather.reaches(e.at, e.hour, read.at, read.hour)
 		}
-		return r.waits(e, t)
+		return r.waits(e, t) || e.succeeded() && r.bookWaits(who.booking, t)
 	})
+}
+
+// bookWaits reports whether the office has yet to get a booking's book in an hour. Until then it can list no news of it.
+func (r *record) bookWaits(booking string, t int) bool {
+	return !slices.ContainsFunc(r.events, func(e *event) bool { return e.write.ID == booking && r.weather.arrival(e.at, e.hour) <= t })
 }
 
 // waits reports whether the event is a write that lies in a dark camp in an hour.

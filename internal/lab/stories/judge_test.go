@@ -22,6 +22,7 @@ func lost(l line) row { return row{line: l} }
 func workedHour(sheet ...row) *record {
 	r := &record{calendar: calendar{time.Date(2027, 8, 3, 6, 0, 0, 0, time.UTC)}, weather: &weather{}}
 	r.weather[1].dark[ridge], r.weather[2].dark[ridge] = true, true
+	r.events = []*event{{by: crew.owner, at: office, write: client.Write{ID: crew.booking, Book: &client.Book{}}, answer: client.Result{Outcome: client.Booked}}}
 	r.hours[1] = hourRecord{worked: []line{onA}, sheet: sheet}
 	return r
 }
@@ -71,7 +72,12 @@ func TestTheJudge(t *testing.T) {
 		{name: "but not the line", also: func(r *record) { r.hours[1].unheard = []holder{crew} }, kinds: []Kind{Missing}},
 		{name: "a dispatcher in the dark may have radioed", sheet: []row{lost(onA), paid(onB)}, also: func(r *record) { r.amend(dispatcher, ridge, "hq:1", client.Booked) }},
 		{name: "the crew has acknowledged that", sheet: []row{lost(onA)}, also: func(r *record) { r.amend(dispatcher, ridge, "hq:1", client.Booked); r.read(true) }, kinds: []Kind{Unpaid}},
-		{name: "in a camp that lacks another edit", sheet: []row{lost(onA)}, also: func(r *record) { r.amend(dispatcher, office, "hq:1", client.Booked); r.read(true) }},
+		{name: "the office lists all edits that it has", sheet: []row{lost(onA)}, also: func(r *record) { r.amend(dispatcher, office, "hq:1", client.Booked) }, kinds: []Kind{Unpaid}},
+		{name: "unless it lacks the book", sheet: []row{lost(onA)}, also: func(r *record) {
+			r.events[0].at, r.events[0].hour = ridge, 1
+			r.amend(dispatcher, office, "hq:1", client.Booked)
+		}},
+		{name: "acknowledged in a camp that lacks an edit", sheet: []row{lost(onA)}, also: func(r *record) { r.amend(dispatcher, office, "hq:1", client.Booked); r.read(true) }},
 
 		{name: "pending", sheet: []row{lost(onA)}, also: func(r *record) { r.amend("e41", ridge, "e41:2", client.Pending) }, kinds: []Kind{Unpaid}, limit: PendingRead},
 		{name: "pending, and committed since", sheet: []row{lost(onA)}, also: func(r *record) { r.amend("e41", office, "e41:2", client.Pending) }, kinds: []Kind{Unpaid}},

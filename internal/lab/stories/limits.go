@@ -50,7 +50,7 @@ func (r *record) limit(kind Kind, who holder, t int) Limit {
 			return read.by == who.owner && read.change != nil && read.change.State == client.Tentative
 		})
 		// If the crew has read nothing, both of its histories can be listed, and only what to pay is in doubt.
-		inDoubt := kind != Missing && kind != OtherCrew && (r.waits(e, t) || r.waits(e.original(), t))
+		inDoubt := kind != Missing && kind != OtherCrew && (r.waits(e, t) || r.waits(e.original(), t) || r.bookWaits(who.booking, t))
 		if e.by == who.owner && e.answer.Outcome == client.Pending && (readInTheDark || inDoubt) {
 			return PendingRead
 		}
