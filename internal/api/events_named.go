@@ -32,6 +32,7 @@ type namedFeed struct {
 	lookAt, statusAt time.Time       // when each is next due
 	moved            <-chan struct{} // nil unless any move of the node calls for a look
 	cost             time.Duration   // of the last look
+	meter            costMeter
 
 	sentResults  map[string]client.Result
 	sentBookings map[string]client.Booking
@@ -46,6 +47,15 @@ const (
 	// pollShare is the time that must pass for each unit of time that such looks hold the node's lock.
 	pollShare = 20
 )
+
+// A costMeter tells what a look costs from how long it took. A machine that stalls in the middle of one would
+// otherwise hold the next back many times as long, so it goes by the shorter of the last two.
+type costMeter struct{ last time.Duration }
+
+func (m *costMeter) charge(took time.Duration) (cost time.Duration) {
+	cost, m.last = min(took, m.last), took
+	return cost
+}
 
 // A pollBudget keeps the looks that any move of the node calls for to a small share of its lock. More
 // streams, or longer lists, make their events later and never slow the commits.
@@ -164,7 +174,7 @@ func (f *namedFeed) read() (changed []client.Booking, err error) {
 			}
 		}
 		f.watch.look(view, now)
-		f.cost += time.Since(began)
+		f.cost += f.meter.charge(time.Since(began))
 	})
 	return changed, err
 }

@@ -92,7 +92,7 @@ func (w *watcher) subscriptions() []*subscription {
 }
 
 func (w *watcher) run(joined <-chan struct{}) {
-	var tentative, committed state.Activity
+	var tentative, committed watchedView
 	for all := w.subscriptions(); len(all) > 0; all = w.subscriptions() {
 		moved := w.node.Moved()
 		cost := w.round(all, replica.Tentative, &tentative) + w.round(all, replica.Committed, &committed)
@@ -104,8 +104,14 @@ func (w *watcher) run(joined <-chan struct{}) {
 	}
 }
 
+// A watchedView is what one round leaves for the next.
+type watchedView struct {
+	state.Activity
+	meter costMeter
+}
+
 // round wakes those of one view that have news, and returns what that and their looks will have cost.
-func (w *watcher) round(all []*subscription, view replica.View, activity *state.Activity) (cost time.Duration) {
+func (w *watcher) round(all []*subscription, view replica.View, activity *watchedView) (cost time.Duration) {
 	all = slices.DeleteFunc(slices.Clone(all), func(s *subscription) bool { return s.view != view })
 	if len(all) == 0 {
 		return 0
@@ -116,7 +122,8 @@ func (w *watcher) round(all []*subscription, view replica.View, activity *state.
 	}
 	err := w.node.Read(noWait, new(session.Session), view, func(r state.Reader) {
 		began := time.Now()
-		*activity, cost = r.Activity(owners, *activity), time.Since(began)
+		activity.Activity = r.Activity(owners, activity.Activity)
+		cost = activity.meter.charge(time.Since(began))
 	})
 	shared := sharedNews{activity.Shared, w.node.Barred(), w.node.Disputed(), err != nil}
 	for i, s := range all {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"testing"
+	"time"
 
 	"emberline/client"
 	"emberline/internal/node"
@@ -34,4 +35,16 @@ func TestAStreamIsWokenOnlyByItsOwnersBookings(t *testing.T) {
 	awaits(0)
 	awaits(must(ana.Submit(ctx, book("a:1", "T-1", 1, 2), final)).Commit, client.EventOwned)
 	awaits(must(dee.Submit(ctx, client.Write{Cancel: &client.Cancel{Booking: "a:1"}}, final)).Commit, client.EventOwned, client.EventChanges)
+}
+
+func TestAStallDuringALookHoldsNoStreamBack(t *testing.T) {
+	var meter costMeter
+	for i, took := range []time.Duration{time.Millisecond, time.Minute, time.Millisecond} {
+		if cost := meter.charge(took); cost > time.Millisecond {
+			t.Errorf("look %d is charged %v", i, cost)
+		}
+	}
+	if meter.charge(time.Second); meter.charge(time.Second) != time.Second {
+		t.Error("looks that stay costly are not charged")
+	}
 }
