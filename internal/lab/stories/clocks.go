@@ -44,11 +44,18 @@ func (f *fire) setClock(ctx context.Context, p place, ahead time.Duration) error
 }
 
 // awaitTime waits until a place goes by the present hour, which after a leap takes a few seconds.
+// A dark camp with a fast laptop may never do so. Then the stories go on, and the hour is noted.
 func (f *fire) awaitTime(ctx context.Context, p place) error {
+	const lastHope = 15 * time.Second
+	now, began := &f.weather[f.hour], time.Now()
 	return eventually(ctx, func() (lacking string, err error) {
-		now, err := f.timeAt(ctx, p)
-		if err == nil && now != f.hour {
-			lacking = fmt.Sprintf("%v dates its writes in hour %d", p, now)
+		hour, err := f.timeAt(ctx, p)
+		switch {
+		case err != nil || hour == f.hour:
+		case p.site() == ridge && hour > f.hour && now.mayMisdate() && (now.misdated || time.Since(began) > lastHope):
+			now.misdated = true
+		default:
+			lacking = fmt.Sprintf("%v dates its writes in hour %d", p, hour)
 		}
 		return lacking, err
 	})

@@ -146,6 +146,10 @@ func (f *fire) playHour(ctx context.Context) error {
 	for _, s := range f.stories {
 		s.work()
 	}
+	// A camp can take up the laptop's time at any moment of the hour.
+	if err := errors.Join(f.awaitTime(ctx, ridge), f.settle(ctx)); err != nil {
+		return err
+	}
 	return f.readOffice(ctx)
 }
 
@@ -153,12 +157,11 @@ func (f *fire) playHour(ctx context.Context) error {
 func (f *fire) beginHour(ctx context.Context) error {
 	now := f.weather[f.hour]
 	truth := time.Until(f.calendar.at(f.hour))
-	for _, p := range []place{ridge, creek, office} {
-		if err := f.setClock(ctx, p, truth); err != nil {
-			return err
-		}
+	var leap errgroup.Group
+	for p, ahead := range [places]int{laptop: now.woke} {
+		leap.Go(func() error { return f.setClock(ctx, place(p), truth+time.Duration(ahead)*time.Hour) })
 	}
-	if err := f.setClock(ctx, laptop, truth+time.Duration(now.woke)*time.Hour); err != nil {
+	if err := leap.Wait(); err != nil {
 		return err
 	}
 	if err := f.awaitTime(ctx, office); err != nil {
@@ -187,9 +190,7 @@ func (f *fire) beginHour(ctx context.Context) error {
 			return err
 		}
 		for p := range places {
-			if now.unchecked && p.site() == ridge {
-				continue
-			} else if err := f.awaitTime(ctx, p); err != nil {
+			if err := f.awaitTime(ctx, p); err != nil {
 				return err
 			}
 		}

@@ -196,6 +196,7 @@ func (r *record) tally(counts map[string]int) {
 		add("writes", e.change == nil)
 		add("writes in a dark camp", r.waits(e, e.hour))
 		add("writes at a laptop whose clock is wrong", e.change == nil && e.at == laptop && r.weather[e.hour].ahead != 0)
+		add("writes that a fast laptop has misdated", e.change == nil && e.at.site() == ridge && r.weather[e.hour].misdated)
 		add("retries", e.first != nil)
 		add("answers that are pending", e.answer.Outcome == client.Pending)
 		add("answers that are stale", e.stale)

@@ -84,8 +84,8 @@ func TestTheJudge(t *testing.T) {
 		{name: "pending excuses no missing line", also: func(r *record) { r.amend("e41", ridge, "e41:2", client.Pending) }, kinds: []Kind{Missing}},
 		{name: "unless the crew has read of it", also: func(r *record) { r.amend("e41", ridge, "e41:2", client.Pending); r.read(false) }, kinds: []Kind{Missing}, limit: PendingRead},
 		{name: "and not said so", also: func(r *record) { r.amend("e41", ridge, "e41:2", client.Pending); r.read(true) }, kinds: []Kind{Missing}},
-		{name: "a fast laptop", also: func(r *record) { r.weather[1].unchecked = true; r.amend("e41", ridge, "e41:2", client.Booked) }, kinds: []Kind{Missing}, limit: FastLaptop},
-		{name: "in another camp", also: func(r *record) { r.weather[1].unchecked = true; r.amend("e41", creek, "e41:2", client.Booked) }, kinds: []Kind{Missing}},
+		{name: "a fast laptop", also: func(r *record) { r.weather[1].misdated = true; r.amend("e41", ridge, "e41:2", client.Booked) }, kinds: []Kind{Missing}, limit: FastLaptop},
+		{name: "in another camp", also: func(r *record) { r.weather[1].misdated = true; r.amend("e41", creek, "e41:2", client.Booked) }, kinds: []Kind{Missing}},
 		{name: "a bare resend after another CLIENT's edit", also: func(r *record) { r.resendAfter("phone:1") }, kinds: []Kind{Missing}, limit: BareResend},
 		{name: "after its own", also: func(r *record) { r.resendAfter("e41:3") }, kinds: []Kind{Missing}},
 

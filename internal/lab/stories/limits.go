@@ -24,7 +24,7 @@ func (r *record) limit(kind Kind, who holder, t int) Limit {
 	switch {
 	case kind == PaidTwice || kind == UnlistedDouble:
 		return ""
-	case slices.ContainsFunc(events, func(e *event) bool { return r.weather[e.hour].unchecked && e.at.site() == ridge && e.hour <= t }):
+	case slices.ContainsFunc(events, func(e *event) bool { return r.weather[e.hour].misdated && e.at.site() == ridge && e.hour <= t }):
 		return FastLaptop
 	}
 	events = slices.DeleteFunc(events, func(e *event) bool { return e.hour > t })

@@ -16,7 +16,7 @@ func (r *record) trace(w io.Writer, found []Difference) {
 	for t, h := range r.hours {
 		now := r.weather[t]
 		fmt.Fprintf(&out, "hour %d%s%s%s%s\n", t, when(now.dark[ridge], ", ridge dark"), when(now.dark[creek], ", creek dark"),
-			when(now.ahead != 0, fmt.Sprintf(", laptop %+d h", now.ahead)), when(now.unchecked, fmt.Sprintf(", laptop woke %+d h unchecked", now.woke)))
+			when(now.ahead != 0, fmt.Sprintf(", laptop %+d h", now.ahead)), when(now.misdated, ", ridge goes by the laptop"))
 		for _, e := range r.events {
 			if e.hour == t {
 				fmt.Fprintf(&out, "    %s at %v %s\n", e.by, e.at, r.describe(e))

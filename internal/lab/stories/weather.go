@@ -37,20 +37,22 @@ type conditions struct {
 
 	// The laptop's clock is wrong by woke hours as the hour begins, and is then set wrong by ahead hours.
 	woke, ahead int
-	// unchecked says that the laptop woke fast in the dark, by an error that its server had not met in touch.
-	// To a replica, the leap between two hours looks like a power cut.
-	unchecked bool
+	// misdated is set during the hour, if ridge is seen to go by the laptop's clock.
+	misdated bool
 }
+
+// mayMisdate reports whether the laptop is fast in the dark. To a replica, the leap between two hours looks like a power cut.
+func (c conditions) mayMisdate() bool { return c.dark[ridge] && max(c.woke, c.ahead) > 0 }
 
 type weather [hours + 1]conditions
 
-// uncheckedOneIn is the share of fires in which the laptop may once wake unchecked.
+// uncheckedOneIn is the share of fires in which the laptop may once wake fast in the dark, by an error that its server has not met in touch.
 const uncheckedOneIn = 20
 
 func drawWeather(fire uint64) (w weather) {
 	dice := rand.New(rand.NewPCG(fire, 1))
-	// None is -1, since a clock that is an hour slow and leaps by an hour looks as if it had been set right.
-	drawError := func() int { return []int{0, 1, 3, -2, -3}[dice.IntN(5)] }
+	// None is one hour, since at a leap such a clock looks as if it had been set right.
+	drawError := func() int { return []int{0, 2, 3, -2, -3}[dice.IntN(5)] }
 	mayBeUnchecked := dice.IntN(uncheckedOneIn) == 0
 	last, met := conditions{ahead: drawError()}, 0
 	for t := range w {
@@ -59,15 +61,16 @@ func drawWeather(fire uint64) (w weather) {
 			now.dark[camp] = t < hours && dice.Float64() < map[bool]float64{false: .5, true: .8}[last.dark[camp]]
 		}
 		if now.woke = last.ahead; now.woke > 0 && now.woke != met && now.dark[ridge] {
-			if now.unchecked, mayBeUnchecked = mayBeUnchecked, false; !now.unchecked {
+			if !mayBeUnchecked {
 				now.woke = met
 			}
+			mayBeUnchecked = false
 		}
 		if now.ahead = now.woke; dice.Float64() < .2 {
 			now.ahead = drawError()
 		}
 		if now.ahead > 0 && now.dark[ridge] && now.woke != 0 && now.woke != met {
-			now.ahead = now.woke // no two clocks have agreed since the leap, so a fast one would be as unchecked
+			now.ahead = now.woke // no two clocks have agreed since the leap, so a fast one could not be checked
 		}
 		if !now.dark[ridge] {
 			if met = 0; now.ahead == now.woke {
