@@ -90,9 +90,11 @@ func (s *seat) save(change store.GroupChange) store.Mark {
 	return s.written
 }
 
-func (s *seat) saved(m store.Mark, waited time.Duration) {
+func (s *seat) saved(m store.Mark, waited time.Duration, over bool) {
 	s.durable = max(s.durable, m)
-	s.syncs.note(waited, s.clock.now)
+	if s.syncs.note(waited, s.clock.now); over {
+		s.syncs.noteWait(waited)
+	}
 }
 
 func (s *seat) assume(r Roster) { s.roster = r }

@@ -46,6 +46,9 @@ func (u *unsaved) full() bool { return len(*u) >= unsavedMax }
 // stalled reports whether the disk has stopped completing writes.
 func (u *unsaved) stalled(now time.Duration) bool { return u.waited(now) > diskPatience }
 
+// endsAt reports whether the oldest response need wait for no change beyond a mark.
+func (u *unsaved) endsAt(m store.Mark) bool { return len(*u) > 0 && (*u)[0].mark <= m }
+
 // waited returns how long the oldest response has.
 func (u *unsaved) waited(now time.Duration) time.Duration {
 	if len(*u) == 0 {
@@ -70,9 +73,11 @@ const (
 
 func (p *syncPace) note(took, now time.Duration) {
 	p.earned, p.earnedAt = max(p.slack(now), min(syncSlackPerExcess*(took-syncUsual), syncSlackMax)), now
-	if took >= slowSync {
-		p.last, p.run = took, p.run+1
-	} else if took > 0 { // else nothing waited for it
+}
+
+// noteWait takes the whole time that a response has waited.
+func (p *syncPace) noteWait(took time.Duration) {
+	if p.last, p.run = took, p.run+1; took < slowSync {
 		p.run = 0
 	}
 }
