@@ -38,8 +38,8 @@ func TestPrimaryKeepsItsPostUnlessAnotherDiskIsClearlyFaster(t *testing.T) {
 	for name, hamper := range map[string]func(c *cluster, primary *voter){
 		"all slow":    func(c *cluster, _ *voter) { each(c.voters, func(v *voter) { v.diskDelay = 2 * time.Second }) },
 		"all erratic": func(c *cluster, _ *voter) { c.syncTime = 2 * time.Second },
-		"twice as slow": func(c *cluster, primary *voter) {
-			each(c.voters, func(v *voter) { v.diskDelay = 500 * time.Millisecond })
+		"somewhat slower": func(c *cluster, primary *voter) {
+			each(c.voters, func(v *voter) { v.diskDelay = 400 * time.Millisecond })
 			primary.diskDelay = time.Second
 		},
 		"most slow": func(c *cluster, _ *voter) { each(c.voters[:2], func(v *voter) { v.diskDelay = 2 * time.Second }) },
