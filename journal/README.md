@@ -109,7 +109,8 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [limits-of-two-offices](limits-of-two-offices.md): why commits still wait in some cases, and why a camp server trusts no disk.
 - [parts-of-the-group](parts-of-the-group.md): how `commit.Group` was split.
 - [majorities-and-absent-voters](majorities-and-absent-voters.md): why a majority at three sites can't always elect as plain Raft would.
-- [clean-stops](clean-stops.md): restarting the voters while every camp is dark, and why replacing one stopped commits under torture.
+- [clean-stops](clean-stops.md): restarting the voters while every camp is dark.
+- [vacant-sites](vacant-sites.md): why replacing a voter stopped commits for minutes under torture.
 - [slow-primaries](slow-primaries.md): when a primary with a slow disk hands over.
 - [replaced-machines](replaced-machines.md): a restored voter shuts out the machine that had its key.
 - [two-logs](two-logs.md): how a replica proves that there is another log, and what it then stops doing.

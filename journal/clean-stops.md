@@ -28,14 +28,3 @@ That voter then started without a primary, and so waited for both camps: it migh
 - **No minority is left alone.** Somebody who shuts all voters down in turn would otherwise leave the last commits on the last disk alone. The exception is two offices with one voter each, where no restart would be possible otherwise.
 
 A primary of release 0.3.1 refuses the request, and the stop then takes 1.5 s longer. A voter of that release doesn't ask, so the upgrade from it still needs the camps once.
-
-## Replacing a voter
-
-Two short runs of `torture` had committed nothing for two of their three minutes, soon after a voter was replaced. We ran both seeds again and read every voter's `status` from the record.
-
-With three sites, removing a voter leaves two offices. In the four seconds before the successor started, a cut deposed the primary, and then a voter was killed. From there on the voters waited for both of the two camps, as two offices must.
-The faults kept one camp or both out of reach nearly all the time, and killed a voter about every ten seconds, which rightly begins the wait anew. The run with two offices stood still in the same way with no replacement at all. From five seconds after each start, `status` named `voters force` with the sites to give up.
-
-One part of that wait was needless. A camp's reply was forgotten after 5 s, so both camps had to be in reach at one moment. A reply now counts until the voter restarts: what it rules out happened before the start. An [earlier entry](fault-runs.md#the-ninth-run-of-30-minutes-stood-still) says that camps in turns were enough, which held only for turns within those 5 s.
-
-We did not make a cluster that has shrunk from three sites do without the rule for two offices. It would suit this test, with its two camps under constant attack. With 35 camps it is better to outlive the loss of either remaining voter. The manual now says to start the successor first.

@@ -45,6 +45,8 @@ func (g *Group) Explain() string {
 		return fmt.Sprintf("There is no primary; electing one takes %s.", g.log.InForce(g.roster).Needs()) + g.explainHeard() + g.advise()
 	case !g.recovery.held:
 		return "There is no primary, and this voter may vote only for one whose log is newer than its own." + g.advise()
+	case g.expectsCamps():
+		return fmt.Sprintf("There is no primary. After its start, this voter gives the camps up to %v to say how far they have come.", reconnectTime) + g.advise()
 	case g.arbitrated():
 		return fmt.Sprintf("There is no primary; electing one takes %s.", g.log.InForce(g.roster).Needs()) + g.advise()
 	default:
