@@ -167,6 +167,9 @@ func (f *fire) beginHour(ctx context.Context) error {
 	if err := f.awaitTime(ctx, office); err != nil {
 		return err
 	}
+	if now.woke != 0 || now.ahead != 0 {
+		time.Sleep(3 * time.Second) // for ridge to compare the clocks, which no answer shows; if that is too short, more hours are misdated
+	}
 	for _, camp := range []place{ridge, creek} {
 		var err error
 		if f.dark[camp] && !now.dark[camp] {
