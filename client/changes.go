@@ -43,7 +43,7 @@ type Change struct {
 	Owner        string     `json:"owner"`
 	Crew         string     `json:"crew,omitzero"`
 	Incident     string     `json:"incident,omitzero"`
-	Request      string     `json:"request,omitzero" doc:"The request that the booking no longer fills. Rebook with this and the incident, so that two devices can't get two units."`
+	Request      string     `json:"request,omitzero" doc:"The request that the booking no longer fills, or that of the time which an amend of it has lost. Rebook with this and the incident, so that two devices can't get two units."`
 	OutOfService bool       `json:"out_of_service,omitzero" doc:"A resource that it now holds is out of service, whatever the kind, and even if its time is over."`
 	SlotsOut     []int      `json:"slots_out_of_service,omitempty" doc:"Which slots of now are out of service for time that is still to come, counted from 0."`
 	Past         bool       `json:"past,omitzero" doc:"All its slots, old and new, have ended by this replica's clock."`

@@ -51,6 +51,9 @@ func (w *world) openWants(key ownedKey) []*want {
 // bookAt gives the key and the status that a book has at a head. The status is empty if the id is no book's.
 func (d *ruling) bookAt(id string, head int) (ownedKey, string) {
 	made := d.owners[id]
+	if made != nil && made.part != nil && made.Commit <= head {
+		return ownedKey{keyOf(made.part.incident, id), made.part.owner}, "refused"
+	}
 	if made == nil || made.Commit > head || made.request == nil || made.request.Book == nil {
 		return ownedKey{}, ""
 	}
@@ -105,6 +108,8 @@ func (j *judge) inheritNotes(e *entry) {
 		case x == nil:
 		case x.unsure:
 			part.inherited = unknownNote
+		case j.owners[x.booking].part != nil:
+			part.inherited = j.owners[x.booking].part.note
 		case d.bookings[x.booking] != nil:
 			part.inherited = d.bookings[x.booking].now().note
 		case d.lost[x.booking] != nil:
@@ -120,8 +125,13 @@ func (j *judge) hear(e *entry, cause string, unsure bool) {
 	s := speech{ruling: &ruling{world: j.world, entry: e, owners: j.owners}, unsure: unsure}
 	if e.request.Book != nil {
 		s.book(cause)
-	} else if s.editBooking(cause) {
+		return
+	}
+	if s.editBooking(cause) {
 		j.met["wants withdrawn"]++
+	}
+	if s.unsure = unsure; s.editPart(cause) {
+		j.met["lost parts of bookings"]++
 	}
 }
 

@@ -24,7 +24,9 @@ func keyOf(incident, number string) requestKey {
 func (r *request) number() string { return cmp.Or(r.storedNumber(), r.ID) }
 
 // storedNumber gives that which its booking shows, if any.
-func (r *request) storedNumber() string { return cmp.Or(r.doubled, r.Book.Request) }
+func (r *request) storedNumber() string {
+	return cmp.Or(r.doubled, cmp.Or(r.Book, &record.Book{}).Request)
+}
 
 // want is what a refusal or a divert has left to be filled. Its span ends when it is withdrawn, replaced or revived.
 type want struct {

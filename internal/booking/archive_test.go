@@ -269,7 +269,7 @@ func TestACampTellsOfALostSlotUnderAForgottenID(t *testing.T) {
 		s.write(s, "d:1", other)
 		s.write(s, "a:2", during(nextWeek, asking("a:1", "C", "rejected")))
 		s.write(s, "a:3", ofEngine41(during(nextWeek, asking("", "C", "rejected"))))
-		s.write(s, "d:2", ending("a:3", dispatcher)) // or a base would keep it, as an unfilled request
+		s.write(s, "b:2", ending("a:3", ana)) // or a base would keep it, as an unfilled request
 		view := s.forgetful(1000).Overlay()
 		s.tentatively(view, "a:0", cancelling(state.Applied)) // which takes the id for one that is yet to come
 		s.tentatively(view, c.id, c.Request)

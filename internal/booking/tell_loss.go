@@ -42,3 +42,25 @@ func lastAboutSlots(n *state.Notice) *state.Answer {
 	}
 	return nil
 }
+
+// withdrawsAnothers reports whether the write is a dispatcher's cancel of the book under which a crew's request is listed.
+func (t *teller) withdrawsAnothers() bool {
+	row := &t.before
+	if t.req.Op != Cancel || t.res.Outcome != state.Applied || !t.req.storesRequests() || t.req.instead != nil ||
+		t.req.By.Rights < state.Dispatcher || row.Status < state.StatusDiverted || row.Owner == t.res.By {
+		return false
+	}
+	q := requestOf(t.r, row)
+	_, filled := t.r.Rival(&state.Row{Labels: q.Labels, Request: q.Number}, true)
+	return q.Booking == row.ID && q.IsOpen(t.r.Season().Before) && !filled
+}
+
+// tellOfWithdrawal gives the owner a change, even if it has acknowledged the loss. It may be waiting for dispatch to send a unit.
+func (t *teller) tellOfWithdrawal() {
+	n, word, asked := t.r.Notice(t.id, t.before.Owner), t.unknown(), requestOf(t.r, &t.before).Asked
+	word.Until = state.EndOf(asked)
+	nameLoss(t.r, t.w, t.req, &n, &t.before, &t.after)
+	changes.Record(&n, word, positionOf(t.w.Name), t.r)
+	n.Cause, n.By, n.Asked = state.CauseCancelled, t.res.By, asked
+	addNotice(t.res, t.w, n, &t.after, false)
+}

@@ -1,6 +1,10 @@
 package booking
 
-import "emberline/internal/state"
+import (
+	"cmp"
+
+	"emberline/internal/state"
+)
 
 // An edit's if_version guards against changes that its author has not seen. It doesn't guard against what
 // becomes of the author's own edits: one that has found no slots, has been overtaken, or is still on its way.
@@ -17,7 +21,8 @@ func (rs *Rules) changed(r state.Reader, row *state.Row, req *Request) bool {
 	}
 	named, _ := r.Lookup(req.IfVersion)
 	version, _ := r.Lookup(row.Version)
-	failed := s.Unfilled && s.Owner == req.By.Name && version.Place() <= named.Place()
+	part, _ := r.Row(req.IfVersion) // the row of a lost part has its booking's owner
+	failed := s.Unfilled && cmp.Or(part.By, s.Owner) == req.By.Name && version.Place() <= named.Place()
 	if rs.recalls(req) && (failed || state.CountedBefore(row.Version, req.IfVersion)) {
 		return !rs.isUndisturbed(r, req, false)
 	}

@@ -14,7 +14,7 @@ import (
 type Change struct {
 	Booking string
 	Labels
-	Request      string // that the booking no longer fills, if it is the owner's
+	Request      string // that the booking no longer fills, or that of a part which it has lost, if it is the owner's
 	Kind         ChangeKind
 	Was, Now     []Slot
 	Asked        []Slot // as in a Notice
@@ -221,6 +221,8 @@ func (v *view) spell(found finding) Change {
 		slots := v.slotsOf(k, r)
 		if status != StatusActive || len(slots) == 0 {
 			c.Request = strings.Clone(v.numberOf(k))
+		} else {
+			c.Request = v.openPart(c.Booking)
 		}
 		if len(now) > 0 && slices.ContainsFunc(n.Answers, func(a Answer) bool { return a.Says == SaysRelabelled && a.Commit == 0 }) {
 			c.Labelled = new(v.rowOf(c.Booking, k, r)).LabelSum()

@@ -114,6 +114,11 @@ func (t *Telling) tellOthers(e *client.Entry) {
 	if lostID(e.Result) {
 		t.file(Party{e.Write.ID, ownerNamedIn(e)}).turnedAway = true
 	}
+	for _, p := range t.turnedDown {
+		if p.Booking == targetOf(e.Write) {
+			tell(p.Booking, p.Name, !p.mustHear, false)
+		}
+	}
 	for _, b := range t.touched {
 		if b.version != e.Write.ID && b.status != lost { // another step has changed it
 			continue

@@ -64,6 +64,7 @@ type Model struct {
 	inOwnHold      bool // a failure is being sought as if the plan could enter its site's holds
 	trial          *trial
 	tried          *client.Write // the write or the step that was tried last
+	turnedDown     []turnedDown  // whose listed requests the write at hand has withdrawn
 	found          booking       // as that has found its booking
 }
 
@@ -82,6 +83,7 @@ type record struct {
 
 	meant       booking       // the number and the labels of the request that its book is for
 	listedUnder ownedRequest  // the want that its book has last stood for
+	part        *record       // the last amend that has lost time while its booking stood
 	made        *client.Entry // that book
 
 	booking
@@ -197,7 +199,7 @@ func checkShown(e *client.Entry) error {
 
 // decline takes an express copy that was left to its ordinary one. It must have been about to lose.
 func (m *Model) decline(e *client.Entry) error {
-	m.commit, m.touched = m.commit+1, m.touched[:0]
+	m.commit, m.touched, m.turnedDown = m.commit+1, m.touched[:0], nil
 	switch {
 	case e.Result.ID != "" || len(e.Result.Slots) > 0:
 		return fmt.Errorf("commit %d is declined, but has the result %+v", e.Commit, e.Result)
@@ -222,7 +224,7 @@ type chooser func(ways [][]slot) []slot
 func authorOf(e *client.Entry) client.Author { return *cmp.Or(e.By, &administrator) }
 
 func (m *Model) execute(e *client.Entry, choose chooser) verdict {
-	m.commit, m.touched = m.commit+1, m.touched[:0]
+	m.commit, m.touched, m.turnedDown = m.commit+1, m.touched[:0], nil
 	v, free := m.takeID(e)
 	if free {
 		m.late, m.spared = m.lateUntil(e), map[string][]slot{e.Write.ID: m.spares(e)}

@@ -52,7 +52,7 @@ func keepsPlan(w *client.Write) bool {
 func (m *Model) commitPlan(e *client.Entry) (err error) {
 	steps, alternatives := stepsOf(e)
 	var chosen []client.Entry
-	m.commit, m.touched, m.steps = m.commit+1, m.touched[:0], steps
+	m.commit, m.touched, m.turnedDown, m.steps = m.commit+1, m.touched[:0], nil, steps
 	m.outdatedSteps = map[string]bool{}
 	for i := range steps {
 		if own := m.record(steps[i].Write.ID); own.write == nil {

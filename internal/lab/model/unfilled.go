@@ -80,7 +80,9 @@ func (m *Model) noteWant(e *client.Entry, was booking, outcome client.Outcome, c
 	} else if e.Write.Book != nil {
 		m.noteBook(e, b, cause)
 	} else if by := authorOf(e); by.Rights != crewRights || by.Name == was.owner {
+		m.noteWithdrawal(e, &was, outcome)
 		m.noteEditOfRequest(e, &was, b, outcome, cause)
+		m.noteEditOfPart(e, b, outcome, cause)
 	}
 }
 
@@ -197,22 +199,28 @@ func (m *Model) askFor(e *client.Entry, b *record, key ownedRequest, as client.U
 	if m.isFill(e, b, w) {
 		as.Booking, as.Request = w.Booking, w.Request
 	}
-	as.Needs, as.Urgent = needsBefore(needs, limit), e.Urgent
-	for i, n := range as.Needs { // each keeps only its first choice
-		near := m.askedAt(e.Places, n.Resource)
-		if j := slices.IndexFunc(n.Else, func(f client.Fallback) bool { return f.Near != nil }); j >= 0 {
-			near = n.Else[j].Near
-		}
-		if as.Needs[i].Resource, as.Needs[i].Else = m.fleet.spelling(n.Resource), placed(near); n.Resource == "" {
-			as.Needs[i].Else = n.Else[:1]
-		}
-	}
+	as.Needs, as.Urgent = m.firstChoices(e, needsBefore(needs, limit)), e.Urgent
 	if e.Write.Book != nil && w.Cause == client.BreachDiverted && w.reaches(m.open) {
 		if all := withRestOf(w.Needs, as.Needs); len(all) > len(as.Needs) && len(all) <= needsMax {
 			as.Needs, as.Cause = all, w.Cause
 		}
 	}
 	m.replaceNeeds(key, w, as)
+}
+
+// firstChoices returns what a want keeps of a write's needs.
+func (m *Model) firstChoices(e *client.Entry, needs []client.Need) []client.Need {
+	firsts := slices.Clone(needs)
+	for i, n := range needs {
+		near := m.askedAt(e.Places, n.Resource)
+		if j := slices.IndexFunc(n.Else, func(f client.Fallback) bool { return f.Near != nil }); j >= 0 {
+			near = n.Else[j].Near
+		}
+		if firsts[i].Resource, firsts[i].Else = m.fleet.spelling(n.Resource), placed(near); n.Resource == "" {
+			firsts[i].Else = n.Else[:1]
+		}
+	}
+	return firsts
 }
 
 // placed returns the fallbacks in which a want's need for a named unit keeps its place.

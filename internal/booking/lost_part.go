@@ -1,0 +1,81 @@
+package booking
+
+import (
+	"slices"
+
+	"emberline/internal/state"
+)
+
+// A crew may be told that an amend has got more time, and lose that at the commit while its booking stands. The booking still fills
+// its request, so the lost time becomes a request of its own, as if the amend were a refused book. journal/lost-parts.md has the reasons.
+
+// editPart lets an edit of a booking change the part that this has lost, or leave a new one.
+func (e requestEdit) editPart(cause state.Cause) (changed bool) {
+	req, booking := e.req, &e.after
+	lost := req.Op == Amend && cause.AboutSlots() && e.res.Outcome == state.Rejected && booking.Status == state.StatusActive &&
+		len(req.Shown.Slots) > 0 && !booking.IsDisplaced()
+	if !lost && (e.res.Outcome == state.Rejected || req.Op == Amend && len(req.Needs) == 0) {
+		return false
+	}
+	earlier, had := e.r.Row(e.r.Request(state.PartOf(booking.ID), state.Labels{}).Booking)
+	outdated := had && state.CountedBefore(req.orderID, earlier.ID)
+	if lost && outdated {
+		return false
+	}
+	if had {
+		q := requestOf(e.r, &earlier)
+		if changed = q.Booking == earlier.ID && q.IsOpen(e.r.Season().Before); changed {
+			needs := NeedsOf(&q.Want)
+			switch own := req.By.Name == earlier.Owner || req.By.Name == earlier.By; {
+			case req.Op == Release:
+				needs = needsBefore(needs, req.changesFrom(e.r.Season().Before))
+			case req.Op == Cancel, lost, own && !outdated:
+				needs = nil
+			default: // its author may not know of the part
+				needs = unmet(needs, booking.Slots, nil)
+			}
+			setLocated(&q.Want, needs)
+			e.putRequest(q)
+		}
+	}
+	return lost && e.leavePart(cause) || changed
+}
+
+// leavePart lists the time to come that an amend asks for, and for which its booking has no unit.
+func (e requestEdit) leavePart(cause state.Cause) bool {
+	req, res, held := e.req, e.res, e.after.Slots
+	over := []state.Slot{{Window: state.Window{End: max(req.moment, e.r.Season().Before)}}}
+	needs := unmet(located(e.r, req.Needs), held, append(over, without(held, req.firstChoices(nil, 0))...))
+	if len(needs) == 0 {
+		return false
+	}
+	row := state.Row{ID: e.w.ID, Labels: e.after.Labels, By: req.By.Name, Noted: e.after.Noted, Status: state.StatusRefused, Version: e.after.ID}
+	putRow(res, e.w, &row)
+	last := len(res.Effects) - 1
+	res.Effects = slices.Insert(res.Effects[:last], 0, res.Effects[last]) // a result's last row is the one that it is about
+
+	q := state.RequestRow{Number: row.ID, Labels: row.Labels, Want: state.Want{Booking: row.ID, Cause: cause, Urgent: req.Pressing || req.Urgent}}
+	setLocated(&q.Want, needs)
+	e.putRequest(q)
+	e.putRequest(state.RequestRow{Number: state.PartOf(e.after.ID), Want: state.Want{Booking: row.ID}})
+	return true
+}
+
+// unmet returns the parts of some needs in which their own unit is not held, and for which no other slot stands in.
+func unmet(needs []Need, held, standIns []state.Slot) (rest []Need) {
+	for _, n := range needs {
+		met := slices.Clone(held)
+		for _, s := range standIns {
+			met = append(met, state.Slot{Resource: n.Resource, Window: s.Window})
+		}
+		for _, s := range without([]state.Slot{{Resource: n.Resource, Window: n.Window}}, met) {
+			n.Window = s.Window
+			rest = append(rest, n)
+		}
+	}
+	return rest[:min(len(rest), NeedsMax)]
+}
+
+func (e requestEdit) putRequest(q state.RequestRow) {
+	e.res.Add(state.PutRequest).RequestRow, e.r.requests = &q, append(e.r.requests, q)
+}
