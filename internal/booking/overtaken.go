@@ -132,7 +132,11 @@ func (rs *Rules) nextAmend(r state.Reader, req *Request) state.Minute {
 	next := state.MinuteMax
 	if req.Op == Release && rs.recalls(req) {
 		for p := range rs.history(r, req.Booking) {
-			if p != nil && p.overtakes(req) && len(p.req.Needs) > 0 {
+			if p == nil || !p.overtakes(req) || len(p.req.Needs) == 0 {
+				continue
+			} else if p.req.Op == Book { // which release 0.3.1 took for an amend
+				rs.merge.revised = true
+			} else {
 				next = min(next, p.req.changesFrom(0))
 			}
 		}

@@ -340,3 +340,10 @@ func TestAResentBookCountsFromItsFirstCopy(t *testing.T) {
 	office.resend("a:1", wants("A60-400"), ticket, "rejected cancelled")
 	office.returns("booked A60-200")
 }
+
+func TestABookingsOwnBookSupersedesNoRelease(t *testing.T) {
+	f := newFire(t)
+	f.do("a:1", wants("A60-200").numbered("E-7").inEpoch(10), "booked A60-200")
+	f.do("a:2", releaseOf("a:1", 180).inEpoch(12), "applied A60-180")
+	f.do("b:1", releaseOf("a:1", 150).inEpoch(6), "applied A60-150")
+}
