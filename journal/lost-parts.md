@@ -22,8 +22,9 @@ Three details follow from that row.
 
 - A result is about its last row. So the new one goes first, and a replica still finds the amended booking.
 - The row's version is the amended booking. That tells it from a refused book, so an `if_version` that names the failed amend still passes. It also keeps 0.3.1 from taking a retry of the amend for a different write.
-- Crews extend twice, or change their minds, before the link returns. Two needs for one afternoon would send two units. So a request row without labels names each booking's last lost part, and later edits of the booking replace, cut or end it.
-  A base has no such rows, which the simulation found within twenty seeds. So a replica that loads one makes the row again from the open need.
+- Crews extend twice, or change their minds, before the link returns. Two needs for one afternoon would send two units. So each booking has the id of its last lost part among its extras, and later edits of the booking replace, cut or end that.
+  I first kept the id in a request row with a name of its own. But every edit then read the one key that stands for all such names, and a camp's replay decided over a third of its writes again, where the test allows a quarter.
+  A base lacks the id, which the simulation found within twenty seeds. So a replica that loads one takes it from the open need. A commit that was applied under 0.3.1 leaves none, and its part stays until it is filled or withdrawn.
 
 Which time is lost took a second thought. "The time in which the booking holds nothing" misses a second unit that was asked for beside the first. "The time in which it lacks that unit" lists
 a replacement that has lost, though the crew still has the old unit. So a need is met by its own unit, or by one that the amend would have given up.

@@ -17,7 +17,7 @@ func (e requestEdit) editPart(cause state.Cause) (changed bool) {
 	if !lost && (e.res.Outcome == state.Rejected || req.Op == Amend && len(req.Needs) == 0) {
 		return false
 	}
-	earlier, had := e.r.Row(e.r.Request(state.PartOf(booking.ID), state.Labels{}).Booking)
+	earlier, had := e.r.Row(e.r.LostPart(booking.ID))
 	outdated := had && state.CountedBefore(req.orderID, earlier.ID)
 	if lost && outdated {
 		return false
@@ -57,7 +57,6 @@ func (e requestEdit) leavePart(cause state.Cause) bool {
 	q := state.RequestRow{Number: row.ID, Labels: row.Labels, Want: state.Want{Booking: row.ID, Cause: cause, Urgent: req.Pressing || req.Urgent}}
 	setLocated(&q.Want, needs)
 	e.putRequest(q)
-	e.putRequest(state.RequestRow{Number: state.PartOf(e.after.ID), Want: state.Want{Booking: row.ID}})
 	return true
 }
 

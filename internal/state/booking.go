@@ -224,7 +224,9 @@ func (v *view) setRow(c *change, e *Effect, r record) {
 		v.dropNotice(c.booking, owner)
 	}
 	v.rebook(c, cmp.Or(e.Booking, c.id), r)
-	v.setRequest(c, e)
+	if v.setRequest(c, e); r.isLostPart() {
+		v.noteLostPart(c.booking)
+	}
 }
 
 // setRow gives the record of k the labels, the status and the version of a row, and no open answer.

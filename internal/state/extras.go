@@ -12,7 +12,7 @@ const (
 	requests                      // see requests.go
 	sightings                     // see sighting.go
 	needs                         // see request_row.go
-	_                             // unused; a checkpoint of release 0.3.1 may have some
+	lostParts                     // see lost_part.go
 	extraKinds
 
 	// extrasInBase is how many kinds a base has among its records. Earlier releases read those.

@@ -34,9 +34,6 @@ func (r record) is(flags uint32) bool { return r.bits&flags == flags }
 // hasRow reports whether the id is a booking's, or that of a book which was rejected.
 func (r record) hasRow() bool { return r.status != 0 && r.status != statusUnfilled }
 
-// isLostPart reports whether the id is that of an amend whose lost time is a request. Its version is the amended booking.
-func (r record) isLostPart() bool { return r.status == StatusRefused && r.version != 0 }
-
 // isBooking reports whether the id is a booking's, which may have ended.
 func (r record) isBooking() bool { return r.status != 0 && r.status <= StatusDiverted }
 

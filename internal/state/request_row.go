@@ -28,20 +28,6 @@ type RequestRow struct {
 	setter string     // in an overlay, the write that has set the row
 }
 
-// PartOf returns the number of the row without labels whose Booking is the last amend that has left a booking a lost part.
-func PartOf(booking string) string { return "part of:" + booking }
-
-// openPart returns the number under which a booking's lost part needs a unit, or "".
-func (v *view) openPart(booking string) string {
-	part, ok := v.Row(v.Request(PartOf(booking), Labels{}).Booking)
-	if ok {
-		if q := v.Request(part.ID, part.Labels); q.Booking == part.ID && q.IsOpen(v.season.Before) {
-			return part.ID
-		}
-	}
-	return ""
-}
-
 // A Word is a write that says what a request needs.
 type Word struct {
 	By, ID string

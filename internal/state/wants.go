@@ -125,8 +125,6 @@ func (t *Tables) restoreWant(in RowReader) bool {
 	q := was
 	q.Hear(w, &about, Word{})
 	t.putRequest(nil, &was, &q)
-	if _, r := t.find(about.ID); r.isLostPart() { // only a booking's last can be open
-		t.putRequest(nil, new(RequestRow), &RequestRow{Number: PartOf(t.names.ids.id(key(r.version - 1))), Want: Want{Booking: about.ID}})
-	}
+	t.noteLostPart(t.keyOf(about.ID)) // only a booking's last can be open
 	return in.Done() && fields.Done()
 }

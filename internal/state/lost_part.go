@@ -1,0 +1,36 @@
+package state
+
+import "strings"
+
+// The time that an amend loses while its booking stands is a request of its own. The amend then has the row of a refused book,
+// whose version is the amended booking, and that booking has the id of its last such amend among its extras.
+
+// lostPartPrefix starts that extra. Release 0.3.1 keeps a byte of flags there, which is never zero, and reads this one as none.
+const lostPartPrefix = "\x00"
+
+func (r record) isLostPart() bool { return r.status == StatusRefused && r.version != 0 }
+
+// noteLostPart makes an id the last lost part of its booking, if it is one.
+func (v *view) noteLostPart(k key) {
+	if r := v.rows.record(k); r.isLostPart() {
+		v.rows.setExtra(lostParts, key(r.version-1), []byte(lostPartPrefix+v.names.ids.id(k)))
+	}
+}
+
+// LostPart implements Reader.
+func (v *view) LostPart(booking string) string {
+	if id, ok := strings.CutPrefix(v.rows.extra(lostParts, v.keyOf(booking)), lostPartPrefix); ok {
+		return strings.Clone(id)
+	}
+	return ""
+}
+
+// openPart returns the number under which a booking's lost part needs a unit, or "".
+func (v *view) openPart(booking string) string {
+	if part, ok := v.Row(v.LostPart(booking)); ok {
+		if q := v.Request(part.ID, part.Labels); q.Booking == part.ID && q.IsOpen(v.season.Before) {
+			return part.ID
+		}
+	}
+	return ""
+}
