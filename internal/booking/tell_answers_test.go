@@ -314,3 +314,26 @@ func TestAnOldMarkIsOutdatedAtAnyReplicaThatHasTheLaterEdit(t *testing.T) {
 	f.do("a:3", acknowledging(old), "applied")
 	f.tells(ana)
 }
+
+func TestAnOwnersLaterEditHidesNoRelabelThatCameOutOtherwise(t *testing.T) {
+	relabel := correcting("a:1", "Pine").from(ana)
+	fireStories(t, map[string]func(f *fire){
+		"it was answered booked": func(f *fire) {
+			f.do("a:1", wants("A60-120").numbered("E-7"), "booked A60-120")
+			camp := f.leave("camp")
+			camp.send("a:2", relabel, "booked A60-120")
+			camp.send("a:3", releaseOf("a:1", 100), "applied A60-100")
+			f.do("b:1", wants("B60-120").numbered("E-7").in("Pine"), "booked B60-120")
+			camp.returns("rejected filled", "applied A60-100")
+			f.tells(ana, "a:1 moved A60-120>A60-100 filled")
+		},
+		"it was answered rejected": func(f *fire) {
+			camp := f.leave("camp")
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			camp.send("a:2", relabel, "rejected not_arrived")
+			camp.returns("booked A60-120")
+			f.do("a:3", wants("A60-100").of("a:1"), "booked A60-100")
+			f.tells(ana, "a:1 amended A60-100>A60-100 undone")
+		},
+	})
+}

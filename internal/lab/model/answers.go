@@ -37,7 +37,7 @@ type answer struct {
 	slots    []slot
 	doubtful bool // it may not have been recorded
 	idle     bool // it is of an edit that was rejected as it was answered, and is never open
-	ofLabels bool // another has changed only those, which no answer to an edit shows
+	ofLabels bool // it is news of those, which no answer to an edit shows
 	disarmed bool // it replaces nothing, though it did while it was tentative
 	// byResult is set if the answer comes from what its entry did. A view that had the write uncommitted may lack it.
 	byResult bool
@@ -201,7 +201,21 @@ func (t *Telling) fileCopy(e *client.Entry, b *record, mislabelled bool) {
 			a.saying, a.idle, a.doubtful, a.byResult = saysUnknown, false, true, true
 		}
 	}
+	a.ofLabels = t.leavesWrongLabels(e, b, said)
 	t.add(p, a)
+}
+
+// leavesWrongLabels reports whether an owner's change of its crew or incident was answered booked and is rejected, or the reverse.
+func (t *Telling) leavesWrongLabels(e *client.Entry, b *record, said *client.Shown) bool {
+	op, was, by := e.Write.Amend, b.labels, authorOf(e).Name
+	if i := slices.IndexFunc(t.touched, func(o touch) bool { return o.record == b }); i >= 0 {
+		was = t.touched[i].before
+	}
+	if op == nil || said == nil || t.steps != nil || b.status != active || was.owner != by || b.owner != by || t.record(e.Write.ID).commit != e.Commit {
+		return false
+	}
+	relabels := op.Crew != nil && *op.Crew != was.crew || op.Incident != nil && *op.Incident != was.incident
+	return relabels && said.Outcome != client.Pending && said.Outcome != e.Result.Outcome
 }
 
 // sharesWithdrawnAnswer reports whether a copy shares the answer of one under whose name a different write has committed.
