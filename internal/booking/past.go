@@ -10,9 +10,9 @@ import (
 	"emberline/internal/state"
 )
 
-// Crews are paid by the hours that their bookings hold. So an edit changes only time from its moment on, whoever
+// A booking's slots stay on the record once they have passed. So an edit changes only time from its moment on, whoever
 // sends it and whatever it asks for. This file says when that moment is, and what an edit must leave alone.
-// journal/worked-time.md has the reasons.
+// journal/worked-time.md has the reasons. These rules are frozen, since pay comes from the timesheet; see journal/both-bookings-stand.md.
 
 // PastLevel is the rules level from which the rules keep worked time. Below it an amend or a cancel replaces all of a booking's slots.
 const PastLevel release.Level = 4

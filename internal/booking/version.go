@@ -22,6 +22,7 @@ func (rs *Rules) changed(r state.Reader, row *state.Row, req *Request) bool {
 	named, _ := r.Lookup(req.IfVersion)
 	version, _ := r.Lookup(row.Version)
 	part, _ := r.Row(req.IfVersion) // the row of a lost part has its booking's owner
+	rs.merge.revised = rs.merge.revised || s.Unfilled && part.ID != ""
 	failed := s.Unfilled && cmp.Or(part.By, s.Owner) == req.By.Name && version.Place() <= named.Place()
 	if rs.recalls(req) && (failed || state.CountedBefore(row.Version, req.IfVersion)) {
 		return !rs.isUndisturbed(r, req, false)
