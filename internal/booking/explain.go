@@ -82,7 +82,7 @@ func Explain(r state.Reader, id string, req *Request, res *state.Result) string 
 		}
 		return "you changed the same thing later, and that change stands"
 	case state.CauseTooMany:
-		return fmt.Sprintf("there can be only %d holds, and %d service windows of one resource; end some", HoldsMax, ServiceWindowsMax)
+		return fmt.Sprintf("there can be only %d holds that are not over, %d in all, and %d service windows of one resource; end some", HoldsMax, HoldsKeptMax, ServiceWindowsMax)
 	case state.CauseChanged:
 		if req != nil && req.Op == SwitchHold {
 			return "the hold had changed since its replica looked at it"

@@ -14,8 +14,8 @@ import (
 //
 // This file has that rule and the operations on holds. cover.go has what a hold lets a replica promise.
 
-// HoldsMax is the most holds that there can be at one time.
-const HoldsMax = 1024
+// HoldsMax is the most holds that there can be whose time is not over, and HoldsKeptMax the most in all.
+const HoldsMax, HoldsKeptMax = 1024, 4096
 
 // A putHoldOp makes, replaces or ends a hold.
 type putHoldOp struct{}
@@ -41,11 +41,11 @@ func (putHoldOp) target(r *Request) state.Target {
 	return state.Target{Table: state.HoldTable, ID: r.Hold.ID}
 }
 
-func (putHoldOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
+func (putHoldOp) decide(rs *Rules, r state.Reader, w *bayou.Write, req *Request, res *state.Result) (work int) {
 	h, old := req.Hold, r.Hold(req.Hold.ID)
 	if superseded(r, w, req) != 0 {
 		res.Cause = state.CauseSuperseded
-	} else if old == nil && len(h.Resources) > 0 && r.HoldCount() >= HoldsMax {
+	} else if len(h.Resources) > 0 && !rs.merge.hasRoomFor(r, h, req.moment) {
 		res.Cause = state.CauseTooMany
 	} else if _, res.Cause = obstacleToHold(r, h); res.Cause == state.CauseNone {
 		e := res.Add(state.PutHold)
@@ -61,6 +61,25 @@ func (putHoldOp) decide(_ *Rules, r state.Reader, w *bayou.Write, req *Request, 
 		}
 	}
 	return 4 * workPerCheck * len(h.Resources)
+}
+
+// hasRoomFor reports whether a hold that is put at some moment stays within the limits.
+func (m *merge) hasRoomFor(r state.Reader, h *state.HoldTerms, moment state.Minute) bool {
+	others := r.HoldCount()
+	if r.Hold(h.ID) != nil {
+		others--
+	}
+	if others < HoldsMax {
+		return true
+	}
+	m.revised = true
+	toCome := 0
+	for _, o := range r.Holds() {
+		if o.ID != h.ID && o.End > moment {
+			toCome++
+		}
+	}
+	return toCome < HoldsMax && others < HoldsKeptMax
 }
 
 // obstacleToHold returns the first resource that a hold can't have, and why.

@@ -348,3 +348,30 @@ func TestABreachGoesByTheWriteThatTookTheSlot(t *testing.T) {
 		a.returns("rejected, gap")
 	}
 }
+
+func TestHoldsThatAreOverLeaveRoomForOthers(t *testing.T) {
+	t.Parallel()
+	p := newPrimary()
+	p.write(t, "A", putAt("A", 44, -121))
+	put := func(n int, end, now state.Minute) *state.Result {
+		r := holdFor("camp", true, "A")
+		r.Hold.ID, r.Hold.End = fmt.Sprint("hold-", n), end
+		p.rules.Tick(now.Time())
+		return p.write(t, fmt.Sprint("put:", p.commits), r)
+	}
+	for n := range HoldsMax {
+		equal(t, "outcome", put(n, 1000, 1).Outcome, state.Applied)
+	}
+	equal(t, "one too many", put(HoldsMax, 2000, 999).Cause, state.CauseTooMany)
+	equal(t, "a replacement", put(0, 1000, 999).Outcome, state.Applied)
+	for n := range HoldsMax {
+		res := put(HoldsMax+n, 2000, 1000)
+		equal(t, "once those are over", res.Outcome, state.Applied)
+		equal(t, "revision", res.Revision(), Revision)
+	}
+	equal(t, "an old one with new time", put(0, 2000, 1000).Cause, state.CauseTooMany)
+	for n := 2 * HoldsMax; n < HoldsKeptMax; n++ {
+		equal(t, "outcome", put(n, 1000, 2000).Outcome, state.Applied)
+	}
+	equal(t, "one too many in all", put(HoldsKeptMax, 3000, 2000).Cause, state.CauseTooMany)
+}

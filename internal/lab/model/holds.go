@@ -8,7 +8,7 @@ import (
 )
 
 // The limits that spec/writes.md gives.
-const holdsMax, windowsMax = 1024, 1024
+const holdsMax, holdsKeptMax, windowsMax = 1024, 4096, 1024
 
 type hold struct {
 	site      string
@@ -53,6 +53,15 @@ func (m *Model) insideOwnHold(s slot) bool {
 	return m.anyHold(func(_ string, h *hold) bool { return h.site == m.asker.site && h.inForce && h.contains(s) })
 }
 
+func (m *Model) othersToCome(id string, now minute) (count int) {
+	for other, h := range m.holds {
+		if other != id && h.end > now {
+			count++
+		}
+	}
+	return count
+}
+
 func (m *Model) putHold(e *client.Entry) verdict {
 	op := e.Write.PutHold
 	about := subject{authorOf(e).Name, ofHold, op.ID}
@@ -76,7 +85,7 @@ func (m *Model) putHold(e *client.Entry) verdict {
 	switch {
 	case len(op.Resources) == 0:
 		delete(m.holds, op.ID)
-	case old == nil && len(m.holds) == holdsMax:
+	case old == nil && len(m.holds) == holdsKeptMax, m.othersToCome(op.ID, minuteOf(e.CommittedAt)) >= holdsMax:
 		return rejected()
 	default:
 		m.holds[op.ID] = h
