@@ -71,6 +71,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [lost-parts](lost-parts.md): the time that an amend loses while its booking stands becomes a request of its own.
 - [stored-requests](stored-requests.md): one row for each need.
 - [standing-a-hold-down](standing-a-hold-down.md): the camp's own writes are the proof.
+- [who-may-cover](who-may-cover.md): a server lends only what an office will wait for, and what it does when it may have forgotten.
 - [views-that-lack-what-decides](views-that-lack-what-decides.md): `pending` in place of a guess.
 - [disk-errors](disk-errors.md): no room, damage or unknown.
 - [salvage](salvage.md): keeping every sound waiting write.

@@ -2,7 +2,7 @@
 
 **Decision.** While a replica has the voters' time, it notes how far off each neighbour's clock is, and saves that. A clock that is later off by the same amount bears the replica's own out. The time itself outlasts a restart if the machine stayed on, which Linux tells by its boot id and uptime. Elsewhere it outlasts only a restart inside the process.
 
-**Cost.** One small note, written when an error changes. No message changed. If a lone voter and its laptops were all wrong alike, and only the laptops are set right while linked, the voter goes on by its wrong clock.
+**Cost.** One small note, written when an error changes. If a lone voter and its laptops were all wrong alike, and only the laptops are set right while linked, the voter goes on by its wrong clock.
 
 **Undo it if** wrong clocks turn out to wander by more than a minute between meetings. They then count as unknown, as they did before.
 
@@ -42,4 +42,8 @@ A reading counts only if a link that bears the replica out has spoken since. Aft
 
 A laptop that was never met with its error can still date a server's writes after a true power cut. Two such laptops that agree, and are not behind the last agreed time, still make a lone voter wait. Nothing tells those from the last column above. `status` says which clocks to set.
 
-The rule also has a fault of its own, which its review found. A noted error can be stale. Two laptops that were three hours slow were set right while their server was off, and the server came back three hours fast. They then seemed to bear it out, and writes at all three were dated three hours ahead, where 0.3.0 dated the laptops' rightly. It takes two errors that are equal to within a minute. The review proposed to heed no error once the replica's own clock disagrees with a time that it has carried. That is untried, and would not help after a power cut.
+## A clock that has been set
+
+The rule had a fault of its own, which its review found. A noted error could be stale. Two laptops that were three hours slow were set right while their server was off, and the server came back three hours fast. They then seemed to bear it out, and writes at all three were dated three hours ahead, where 0.3.0 dated the laptops' rightly. It takes two errors that are equal to within a minute. The review proposed to heed no error once the replica's own clock disagrees with a time that it has carried. That would not help after a power cut.
+
+Now a replica that doesn't vote tells, with its clock, how often that has been set, and a neighbour drops the noted error when the count has changed. To count every jump would have undone the whole rule: a suspend looks like a clock that is set ahead, and laptops sleep every night. So it counts only a jump back, or one ahead by just as much as it knew itself to be slow. A clock that is set while the program is off can't be seen. The count travels as one more name in the list of clocks, which release 0.3.1 ignores from anybody but a voter.

@@ -50,6 +50,6 @@ A server that was off all through an outage looks exactly like one that lent its
 
 The price is paid in plain use: after a night without the generator, a hold stays in force until every laptop of the camp has been on. A server goes on covering meanwhile, and `status` names the laptops.
 
-Two cases remain. Nobody calls on a laptop that only the lost server had met. And a server that is put back while there is no primary forgets that it has relied on a dormant hold. It could presume that from the wall clock, but its last contact is noted only once a minute, so a plain restart would put holds in force. Lending only to laptops that an office knows would end the first case, and leave any laptop that is enrolled in the dark without covers. Neither was built. `replica/keeper_known_test.go` shows both cases.
+Two cases remained. Nobody calls on a laptop that only the lost server had met. And a server that is put back while there is no primary forgets that it has relied on a dormant hold. It could presume that from the wall clock, but its last contact is noted only once a minute, so a plain restart would put holds in force. Lending only to laptops that an office knows would end the first case, and leave any laptop that is enrolled in the dark without covers. [Both were built later](who-may-cover.md).
 
 Below level 4 a voter answers for a server that has seen the switch. That mends the hold made in the outage, but not the spare, the relay or the low disk.

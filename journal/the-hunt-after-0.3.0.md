@@ -80,7 +80,7 @@ Three second readings have gone through the changed judges and tests, and [most 
 - An urgent cancel passes its author's waiting plan with `stands()` of that booking, which is then `unmet`.
 - By reading, a plan near the largest size may get 413 when it is retried with its ticket, and holds that are over count toward the 1,024 for good.
 - On a crowded machine, one short run of the independent check had a failover of 10.3 s, and another broke promise 44. Neither is traced.
-- Two covers that broke as `gap` in one run are untraced.
+- Two covers broke as `gap` in one run. [A later search](who-may-cover.md#the-two-covers-that-broke-as-gap) found one way in which that was a fault.
 - A booking is paid for two units at once if a dark crew's amend commits after a dispatcher's later change of unit. By reading, a dispatcher's earlier amend from a dark camp undoes the crew's final release.
 - A crew that books in a dark camp, changes the incident, and radios the request in under the new one gets two units. A lost book's handover or new incident never reaches the export of hours.
 - *Put it back in service* sends the position that its replica has, so from a dark camp it may undo a later move.

@@ -12,9 +12,14 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/commit"
 	"emberline/internal/replica"
+	"emberline/internal/trust"
 )
 
-const retireCheckEvery = 200 * time.Millisecond
+const (
+	retireCheckEvery = 200 * time.Millisecond
+	// retirementHeardAfter is how long it takes a server to report a laptop, and a voter to save that and tell the servers.
+	retirementHeardAfter = 6 * time.Second
+)
 
 var errRetiringOnLowDisk = errors.New("this replica is low on disk, so it takes no commits and can't see what has become of its writes; " +
 	"keep the folder, and try again with more free space or a smaller --reserve")
@@ -71,10 +76,25 @@ func Retire(ctx context.Context, cfg Config) (left int, err error) {
 	if err := n.shell.Load().expectPrimaryAt(ctx, last); err != nil {
 		return 0, err
 	}
-	if !cfg.isVoter() {
-		return 0, n.shell.Load().leaveHolds(ctx)
+	if cfg.isVoter() {
+		return 0, n.shell.Load().leaveGroup(ctx)
 	}
-	return 0, n.shell.Load().leaveGroup(ctx)
+	if err := n.shell.Load().leaveHolds(ctx); err != nil || cfg.Identity.Role != trust.Laptop {
+		return 0, err
+	}
+	return 0, n.shell.Load().announceRetirement(ctx)
+}
+
+// announceRetirement keeps later holds from waiting for a laptop. It stays on while that goes round, and answers any call that crosses it.
+func (sh *shell) announceRetirement(ctx context.Context) error {
+	if err := sh.call(func(sv *replica.Service) error { sv.Retire(); return nil }); err != nil {
+		return err
+	}
+	select {
+	case <-time.After(retirementHeardAfter):
+	case <-ctx.Done():
+	}
+	return sh.leaveHolds(ctx)
 }
 
 // leaveHolds fails unless the log is seen to take this replica off the keepers of every hold.

@@ -32,6 +32,7 @@ type census struct {
 	news    uint64                 // counts the changes in who runs what, and who is linked here
 	moves   uint64                 // counts the changes in commits and tentative writes
 	takenAt time.Duration
+	hurried bool // a server has a laptop that no voter has named to it
 
 	saved     map[string]release.Level // by name, as the note has them
 	misleads  bool                     // the note lacks a replica, or has it at too high a level
@@ -58,6 +59,8 @@ const (
 	// An idle uplink carries a report only every censusEveryFar.
 	censusEveryNear = 10 * time.Second
 	censusEveryFar  = 5 * time.Minute
+	// A hurried server looks for news every censusEveryHurried.
+	censusEveryHurried = 200 * time.Millisecond
 
 	// At censusMax the longest silent gives way. A thief can invent names, so any replica but a
 	// voter adds at most censusShareMax.
@@ -98,6 +101,8 @@ func (c *census) noteSaved() {
 	}
 }
 
+func (c *census) isSaved() bool { return c.savedNews == c.news }
+
 // saveIfUrgent saves a voter's list, and reports true, if after a restart it would overlook a replica that an upgrade stops.
 func (c *census) saveIfUrgent() bool {
 	urgent := c.misleads && c.isVoter()
@@ -122,7 +127,7 @@ func (c *census) overlooks(name string, level release.Level) bool {
 // tick notes what the links show, and tells the voters in reach, or a camp that is its way to them, if that is due.
 func (c *census) tick(parent *topology.Peer) {
 	now := c.Now()
-	if now-c.takenAt < reportEvery {
+	if since := now - c.takenAt; since < reportEvery && (!c.hurried || since < censusEveryHurried) {
 		return
 	}
 	c.takenAt = now
@@ -133,7 +138,7 @@ func (c *census) tick(parent *topology.Peer) {
 			c.tell(l, now)
 		}
 	}
-	if c.isVoter() && !c.misleads && (c.savedNews != c.news || now-c.savedAt >= censusEveryFar) {
+	if c.isVoter() && !c.misleads && (!c.isSaved() || now-c.savedAt >= censusEveryFar) {
 		c.save()
 	}
 }
@@ -181,9 +186,13 @@ func (c *census) look() {
 		}
 		s, ago := p.Status(), c.Now()-p.HeardAt()
 		linked[p.Name] = true
+		var retired state.KeyID
+		if s.Retired {
+			retired = l.key.ID
+		}
 		c.note(p.Name, wire.Report{
 			Name: p.Name, Site: p.Site, Role: p.Role, Release: l.build.Name, Level: l.build.Level,
-			Commit: s.Commit, Tentative: s.Waiting, Oldest: s.Oldest, Ago: ago, Linked: true, Key: l.key.ID, Issuer: l.key.Issuer,
+			Commit: s.Commit, Tentative: s.Waiting, Oldest: s.Oldest, Ago: ago, Linked: true, Key: l.key.ID, Issuer: l.key.Issuer, Retired: retired,
 		})
 		for _, r := range l.census.linked {
 			r.Ago, linked[r.Name] = ago, true
@@ -216,6 +225,9 @@ func (c *census) hear(from *Link, reports wire.Census) {
 			r.Site, r.Release = cmp.Or(r.Site, from.peer.Site), cmp.Or(r.Release, from.build.Name)
 			if from.key.Role != wire.Camp { // or a thief could have a hold wait for laptops that he has made up
 				r.Key, r.Issuer = state.KeyID{}, state.KeyID{}
+			}
+			if from.key.Role != wire.Camp || r.Site != from.peer.Site { // or he could keep it from waiting for one
+				r.Retired = state.KeyID{}
 			}
 			if old := c.entries[r.Name]; r.Site != from.peer.Site && old.Level < r.Level {
 				r.Release, r.Level = old.Release, old.Level
@@ -268,6 +280,12 @@ func (c *census) note(by string, r wire.Report) {
 		c.entries[r.Name] = old
 		c.news++
 	}
+	if known && r.Retired == old.Key && r.Retired != old.Retired { // and that
+		old.Retired = r.Retired
+		c.entries[r.Name] = old
+		c.news++
+	}
+	r.Retired = cmp.Or(old.Retired, r.Retired)
 	latest := censusEntry{r, c.Wall().Add(-max(r.Ago, 0)), by, by}
 	switch {
 	case r.Name == c.Self.Name, len(r.Name)+len(r.Site)+len(r.Release) > censusTextMax:

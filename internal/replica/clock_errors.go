@@ -3,6 +3,8 @@ package replica
 import (
 	"maps"
 	"time"
+
+	"emberline/internal/wire"
 )
 
 // clockErrors has, by name, how many seconds ahead each wrong neighbour's clock was when this replica last knew the time.
@@ -24,6 +26,18 @@ func (c *medianClock) neighbourClock(l *Link) time.Time {
 func (c *medianClock) shows(l *Link, zero time.Time) bool {
 	clock := c.neighbourClock(l)
 	return !clock.IsZero() && (agree(clock, zero) || agree(clock.Add(-time.Duration(c.errors[l.key.Name])*time.Second), zero))
+}
+
+// hearSets forgets the error of a clock that has been set since that was noted.
+func (c *medianClock) hearSets(l *Link, clocks wire.Clocks) {
+	l.clock.sets = 0
+	if n := len(clocks); n > 0 && clocks[n-1].Name == setsName {
+		l.clock.sets = clocks[n-1].Milli
+	}
+	if _, noted := c.errors[l.key.Name]; noted && l.clock.sets != c.setsThen[l.key.Name] {
+		delete(c.errors, l.key.Name)
+		c.errorsChanged = true
+	}
 }
 
 // mayMeasure reports whether this replica's clock has the voters' time. Laptops must not lose their say against any other.
@@ -65,7 +79,7 @@ func (c *medianClock) measure(l *Link) {
 			})
 		}
 		if off := clock.Unix() - c.ownThen.Unix(); off != c.errors[name] {
-			c.errors[name], c.errorsChanged = off, true
+			c.errors[name], c.setsThen[name], c.errorsChanged = off, l.clock.sets, true
 		}
 	}
 }

@@ -122,3 +122,45 @@ func TestTheTimeOutlastsARestartOnlyWithinOneBoot(t *testing.T) {
 		s.expectOff(name, 0)
 	}
 }
+
+func TestAnErrorIsForgottenOnceItsClockHasBeenSet(t *testing.T) {
+	const slow = -3 * time.Hour
+	for sets, want := range map[int64]time.Duration{1: -slow, 2: 0} {
+		g := skew(install(t, server), 0)
+		meet := func(off time.Duration, sets int64) {
+			for _, name := range []string{"one", "two"} {
+				g.say(g.greeted(wire.Member{Name: name, Site: server.Site, Role: wire.Laptop}), wire.Clocks{g.clock("", off), {Name: setsName, Milli: sets}})
+			}
+		}
+		meet(slow, 1)
+		g.meetsVoter()
+		g.pass(5*time.Second, nil)
+		g.wrongBy = -slow
+		g.restart()
+		meet(0, sets)
+		g.expectOff("beside two right laptops", want) // without a new count, they seem as slow as ever
+	}
+}
+
+func TestALaptopTellsHowOftenItsClockWasSet(t *testing.T) {
+	for name, c := range map[string]struct {
+		wrongBy, then, slept time.Duration
+		sets                 int64
+	}{
+		"set ahead to the right time": {wrongBy: -3 * time.Hour, sets: 1},
+		"set back":                    {wrongBy: 3 * time.Hour, sets: 1},
+		"suspended":                   {wrongBy: -3 * time.Hour, then: -3 * time.Hour, slept: 8 * time.Hour},
+		"nudged":                      {then: -10 * time.Second},
+	} {
+		g := skew(install(t, self), c.wrongBy)
+		up := g.say(g.greeted(server), wire.Clocks{g.clock("", 0), g.clock(agreedName, 0)})
+		g.pass(time.Second, nil)
+		g.drop(up)
+		g.wrongBy, g.slept = c.then, c.slept
+		g.pass(5*time.Second, nil)
+		g.restart()
+		if g.median.sets != c.sets {
+			t.Errorf("%s, it counts %d", name, g.median.sets)
+		}
+	}
+}

@@ -19,6 +19,7 @@ type clockLink struct {
 	heardAt time.Duration
 	vouched time.Time // at a voter, the time on which a server says that its camp agrees
 	laptop  time.Time // at a voter, the clock of a laptop of its site
+	sets    int64     // as in medianClock
 }
 
 const (
@@ -28,6 +29,9 @@ const (
 	clockToldEvery = 10 * time.Minute
 	// agreedName stands for the agreed time among the clocks that are told. No replica can have it.
 	agreedName = "="
+	// setsName likewise stands for the count of how often the sender's clock has been set. It comes last, and never from a voter,
+	// whose every name release 0.3.1 takes for a clock.
+	setsName = "#"
 )
 
 // tellAll tells the time to each link that is due. The agreed time is zero if there is none.
@@ -73,6 +77,9 @@ func (c *medianClock) tell(l *Link, agreed time.Time) {
 			}
 		}
 	}
+	if !c.isVoter() && c.sets > 0 {
+		clocks = append(clocks, wire.Clock{Name: setsName, Milli: c.sets})
+	}
 	l.session.Send(clocks)
 }
 
@@ -83,6 +90,7 @@ func (c *medianClock) hear(l *Link, clocks wire.Clocks) {
 	if c.shows(l, c.ownThen) { // the link has lasted, so any change is at its other end
 		defer c.measure(l)
 	}
+	c.hearSets(l, clocks)
 	if c.isVoter() && l.key.Role == wire.Laptop {
 		l.clock.told = time.Time{}
 		if len(clocks) > 0 && !l.peer.Far() {

@@ -19,6 +19,7 @@ import (
 // invariant: such a hold is not stood down before every write that was covered under it has committed.
 //
 //   - A replica covers only while the log lists it as a keeper that has not answered, or while such a server lends it the hold.
+//   - A server lends only to laptops that the offices know; see keeper_laptops.go.
 //   - A server saves a laptop's name before it lends, and calls on it by a write before it answers itself.
 //   - A server that can't be sure of those names calls on every laptop that it knows.
 //   - A replica answers by a write, once it has stopped covering and all that it then held has committed.
@@ -33,7 +34,6 @@ type keeper struct {
 	savedAt store.Mark     // of the tail, once that has the book
 	saved   []state.Keeper // the borrowers that are on disk
 	loan    string         // as in wire.Status
-	laptops wire.Census    // of its site, as a voter has named them
 
 	// watchedFrom is the commit from which this run has seen all borrowers for itself, or zero. What a book says of
 	// the time before proves nothing, since the whole machine may have been put back to a copy.
@@ -55,6 +55,15 @@ type keeperBook struct {
 	Answered  uint64         // the latest ask that it may have answered
 	Relied    uint64         // its last commit when it last took a dormant hold to be in force
 	Borrowers []state.Keeper // whom it has lent holds, and has yet to call on
+
+	// At a server:
+	Unsure  bool        // see settleUnsure
+	Named   bool        // a voter has given it Laptops
+	Laptops wire.Census // those of its site, and the retired keys
+
+	// At a laptop:
+	Site           string // in its last run
+	Moved, Retired bool   // either keeps it from borrowing
 }
 
 func (k *keeper) load() error {
@@ -66,6 +75,10 @@ func (k *keeper) load() error {
 	}
 	if err := loadNote(k.Tail, noteKeeper, &k.book); err != nil {
 		return err
+	}
+	if k.isServer() && k.Wall().Sub(time.Unix(k.touch.at, 0)).Abs() >= cutOffAfter && !k.book.Unsure {
+		k.book.Unsure = true
+		saveNote(k.Tail, noteKeeper, k.book)
 	}
 	return k.reliance.load()
 }
@@ -119,7 +132,7 @@ func (k *keeper) entitled(shown *state.Hold) bool {
 // borrows reports whether the peer lends a hold. What it said before this replica's last answer no longer counts.
 func (k *keeper) borrows(l *Link, h *state.Hold) bool {
 	status := l.peer.Status()
-	if !k.isOwnServer(l) || uint64(status.Commit) < k.book.Answered || !h.InForce && status.Commit > k.db.head() {
+	if k.book.Moved || k.book.Retired || !k.isOwnServer(l) || uint64(status.Commit) < k.book.Answered || !h.InForce && status.Commit > k.db.head() {
 		return false
 	}
 	return slices.Contains(strings.Fields(status.Loan), strconv.FormatUint(h.Opened, 10)) || !l.knowsKeepers()
@@ -152,9 +165,31 @@ func (k *keeper) tick(horizon bayou.CSN, oldFolder bool) {
 	if k.watchedFrom == 0 && k.knowsHorizon() && !k.reliesUnheard() {
 		k.watchedFrom = max(k.latest(horizon), 1)
 	}
+	if k.book.Unsure {
+		k.settleUnsure(horizon)
+	}
 	if k.isServer() && k.current() {
 		k.lend()
+	} else if k.Self.Role == wire.Laptop {
+		k.noteSite()
 	}
+}
+
+// settleUnsure is for a server that has started a minute or more after the last contact that its folder knows of. A run that the
+// folder has forgotten may have relied on a hold meanwhile. Once it has caught up, it takes that to be so if one is still dormant.
+// That is seldom, since a primary would have put the hold in force. Until then no voter counts its word.
+func (k *keeper) settleUnsure(horizon bayou.CSN) {
+	follows := k.db.space == Plenty && k.db.knowsRules()
+	if k.watchedFrom == 0 || follows && uint64(k.db.head()) < min(k.watchedFrom, k.latest(horizon)) {
+		return
+	}
+	for _, h := range k.db.log.Tables().Holds() {
+		if e := h.Keeper(k.Self.Name, k.Credential); e != nil && !h.InForce {
+			k.book.Relied, k.watchedFrom = uint64(k.db.head()), 0
+		}
+	}
+	k.book.Unsure = false
+	k.save()
 }
 
 // knowsHorizon reports whether it has fresh word of how far the log has come. Through a laptop that takes a new beacon.
@@ -190,8 +225,7 @@ func (k *keeper) lend() {
 		}
 	}
 	for _, l := range k.links.open {
-		l.fellow = l.fellow || k.isFellowServer(l)
-		if loan != nil && l.mayBorrow() && !l.isAmong(k.book.Borrowers) && !l.fellow {
+		if loan != nil && k.lendsTo(l) && !l.isAmong(k.book.Borrowers) {
 			k.book.Borrowers, news = append(k.book.Borrowers, state.Keeper{Name: l.key.Name, Key: l.key.Credential}), true
 		}
 	}
@@ -215,27 +249,26 @@ func (k *keeper) describe(s *wire.Status, l *Link) {
 		s.Asked = k.askFor(l)
 	}
 	if !k.isServer() {
+		s.Retired = k.book.Retired && k.isSaved()
 		return
 	}
-	if k.loan != "" && l.mayBorrow() && l.isAmong(k.saved) && !k.isFellowServer(l) {
+	if k.loan != "" && k.lendsTo(l) && l.isAmong(k.saved) {
 		s.Loan = k.loan
+	}
+	if k.book.Unsure && l.toVoter() {
+		s.Absence = wire.Unsure
+	}
+	if l.toVoter() && k.db.log.Tables().HoldCount() > 0 {
+		s.Backdate = uint8(max(min(k.outOfTouch(), cutOffAfter)-wordCountsFor, 0).Truncate(backdateStep) / time.Second)
 	}
 	unanswered := func(a wire.Asked) bool { return a.Since > k.book.Answered || !k.isSaved() }
 	switch {
 	case k.db.log.Tables().HoldCount() == 0:
 	case l.toVoter() && k.reliesUnheard(), k.dark() && k.current() && (k.loan != "" || l.knowsKeepers()):
 		s.Absence = wire.CutOff
-	case l.toVoter() && !k.hasKeepers() && (k.router.Lost() || len(k.backlog) > 0 || slices.ContainsFunc(k.asks(), unanswered)):
+	case l.toVoter() && !k.hasKeepers() && !k.book.Unsure && (k.router.Lost() || len(k.backlog) > 0 || slices.ContainsFunc(k.asks(), unanswered)):
 		s.Absence = wire.Behind
 	}
-}
-
-// isFellowServer reports whether the peer is a keeper as a server itself. No call would reach it, so it can borrow nothing.
-func (k *keeper) isFellowServer(l *Link) bool {
-	return l.key.Role == wire.Camp && slices.ContainsFunc(k.db.log.Tables().Holds(), func(h *state.Hold) bool {
-		e := h.Keeper(l.key.Name, l.key.Credential)
-		return e != nil && e.Server
-	})
 }
 
 // askFor tells a peer that has no room for commits what it must answer, once the writes that it has sent are in.

@@ -196,6 +196,12 @@ func TestARetiredServerIsNotWaitedFor(t *testing.T) {
 }
 
 func TestALaptopIsNotRetiredBeforeItHasSeenWhetherItIsCalled(t *testing.T) {
+	for _, site := range []string{"ridge", "office"} {
+		t.Run("at "+site, func(t *testing.T) { retireALaggingLaptop(t, site) })
+	}
+}
+
+func retireALaggingLaptop(t *testing.T, site string) {
 	c := newHeldCamp(t, ridge)
 	post, laptop := c.machine("post"), c.machine("e41")
 	c.crash(laptop)
@@ -205,7 +211,7 @@ func TestALaptopIsNotRetiredBeforeItHasSeenWhetherItIsCalled(t *testing.T) {
 	c.run(longLight)
 	c.expectAwaited("post", "e41")
 
-	laptop.cfg.Retiring = true
+	laptop.cfg.Retiring, laptop.cfg.Self.Site = true, site
 	c.start(laptop)
 	if c.run(beat); laptop.report().HoldToLeave() == "" {
 		t.Errorf("at commit %d of %d it has no hold to leave", laptop.db.head(), post.db.head())
@@ -292,5 +298,50 @@ func TestACampThatIsCutOffAsItGetsItsHoldCovers(t *testing.T) {
 				t.Errorf("the keepers are %+v", k)
 			}
 		})
+	}
+}
+
+func TestAHoldThatWasReliedOnComesIntoForceThoughItsServerHasForgotten(t *testing.T) {
+	for _, fate := range []string{"put back", "put back to before the hold was put again", "wiped"} {
+		t.Run(fate, func(t *testing.T) {
+			c := newHeldCamp(t, ridge)
+			hq, post := c.machine("hq"), c.machine("post")
+			tail, history, mark := post.tailDisk.Clone(), post.historyDisk.Clone(), post.cfg.Mark
+			if fate != "put back" {
+				c.putHold()
+			}
+			c.crash(hq)
+			c.run(longDark + 10*time.Second)
+			c.loseLaptopWithACover()
+			if c.wipe("post"); fate != "wiped" {
+				post.tailDisk, post.historyDisk, post.cfg.Mark = *tail.Clone(), *history.Clone(), mark
+			}
+			c.start(hq)
+			c.start(post)
+			c.run(beat)
+			c.atOffice("office:1", cancelOfOld)
+			c.run(longLight)
+			c.expectAwaited("post", "e41")
+			tables := hq.db.log.Tables()
+			if office, _ := tables.Lookup("office:1"); office.Place() < tables.Hold("ridge").Engaged {
+				t.Errorf("the office's write is commit %d, ahead of the switch", office.Commit)
+			}
+		})
+	}
+}
+
+func TestAShortPowerCutAtBothEndsLeavesAHoldDormant(t *testing.T) {
+	c := newHeldCamp(t, ridge)
+	opened := c.machine("hq").db.log.Tables().Hold("ridge").Version
+	for ran := 25 * time.Second; ran <= 70*time.Second; ran += 15 * time.Second {
+		c.run(ran)
+		c.crash(c.machine("hq"))
+		c.crash(c.machine("post"))
+		c.run(30 * time.Second)
+		c.start(c.machine("hq"))
+		c.start(c.machine("post"))
+	}
+	if c.run(longLight); c.machine("hq").db.log.Tables().Hold("ridge").Version != opened {
+		t.Error("the hold has been switched")
 	}
 }

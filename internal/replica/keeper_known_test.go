@@ -19,8 +19,6 @@ func (c *heldCamp) holdUnless(right func(*state.Hold) bool, symptom string) erro
 	return nil
 }
 
-func isInForce(h *state.Hold) bool { return h.InForce }
-
 func TestACampWithTwoServersHasKeepersAsSoonAsItHasItsHold(t *testing.T) {
 	t.Parallel()
 	c := &heldCamp{network: &network{t: t, cuts: map[[2]string]bool{}, streams: map[bayou.Stream]string{}}}
@@ -35,31 +33,4 @@ func TestACampWithTwoServersHasKeepersAsSoonAsItHasItsHold(t *testing.T) {
 	}
 	c.link(false, longDark)
 	knownbug.Stands(t, "cover-2", c.holdUnless(func(h *state.Hold) bool { return len(booking.Servers(c.machine("hq").db.log.Tables(), h)) > 0 }, "nobody may cover"))
-}
-
-func TestAHoldWaitsForALaptopThatOnlyTheLostServerHadMet(t *testing.T) {
-	c := newHeldCamp(t, "hq voter office\npost camp ridge\ne41 laptop ridge off\n")
-	c.link(false, longDark)
-	c.start(c.machine("e41"))
-	c.run(20 * time.Second)
-	c.loseLaptopWithACover()
-	c.wipe("post")
-	c.start(c.machine("post"))
-	c.link(true, longLight)
-	knownbug.Stands(t, "cover-3", c.holdUnless(isInForce, "the hold is stood down without the laptop"))
-}
-
-func TestAHoldThatWasReliedOnComesIntoForceThoughItsServerIsPutBack(t *testing.T) {
-	c := newHeldCamp(t, ridge)
-	post := c.machine("post")
-	tail, history, mark := post.tailDisk.Clone(), post.historyDisk.Clone(), post.cfg.Mark
-	c.crash(c.machine("hq"))
-	c.run(longDark + 10*time.Second)
-	c.loseLaptopWithACover()
-	c.crash(post)
-	post.tailDisk, post.historyDisk, post.cfg.Mark = *tail.Clone(), *history.Clone(), mark
-	c.start(c.machine("hq"))
-	c.start(post)
-	c.run(longLight)
-	knownbug.Stands(t, "cover-4", c.holdUnless(isInForce, "the hold is dormant, with a covered booking on a laptop"))
 }

@@ -259,3 +259,23 @@ func TestAHoldThatIsMadeInTheOutageWaitsForTheBacklog(t *testing.T) {
 	c.link(true, 2*longLight)
 	c.expectAwaited("post")
 }
+
+// The camp counts its minute from the loss of the primary, though a voter has heard it for long after that.
+func TestAHoldIsInForceBeforeACampThatLostThePrimaryAndThenItsLinkReliesOnIt(t *testing.T) {
+	for _, linked := range []bool{false, true} {
+		t.Run(fmt.Sprint("linked ", linked), func(t *testing.T) {
+			c := newHeldCamp(t, ridge+"hq2 voter office\nhq3 voter office\n")
+			c.crash(c.machine("hq2"))
+			c.crash(c.machine("hq3"))
+			c.link(true, 40*time.Second)
+			c.start(c.machine("hq2"))
+			c.start(c.machine("hq3"))
+			c.link(linked, longDark-40*time.Second)
+			if c.book("post", !linked); linked {
+				c.expectAwaited()
+			} else {
+				c.expectAwaited("post", "e41")
+			}
+		})
+	}
+}

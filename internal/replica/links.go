@@ -73,7 +73,8 @@ type Link struct {
 	deferred       deferredUpload // at a voter
 	askedForHashes string         // the name of the primary under which the peer was last asked
 
-	fellow bool // the peer has been seen to keep a hold as a server; it borrows none, even as it leaves the keepers
+	named   wire.Census // at a voter: the laptops that a server was last told of
+	namedAt uint64      // the news of the census then
 }
 
 // Peer returns the name of the other end.

@@ -38,6 +38,9 @@ type medianClock struct {
 
 	errors        clockErrors
 	errorsChanged bool // since they were saved
+	// sets counts how often this replica's clock has been seen to be set. setsThen has each neighbour's count when its error was noted.
+	sets     int64
+	setsThen map[string]int64
 }
 
 const (
@@ -58,11 +61,16 @@ func (c *medianClock) look() {
 		}
 		c.wokeAt = now
 	}
+	set := c.ownThen.Sub(own) > agreementMax // a leap ahead may be only a suspend
 	if !c.ownThen.IsZero() && own.Sub(c.ownThen) >= clockJumpMin {
 		c.leaptAt = now
 		if agree(own, c.ownThen.Add(c.slowBy)) {
 			c.slowBy = 0 // somebody has set it right
+			set = set || own.Sub(c.ownThen) > agreementMax
 		}
+	}
+	if set {
+		c.sets++
 	}
 	c.lookedAt, c.ownThen = now, own
 }

@@ -28,7 +28,7 @@ type momentClock struct {
 		Known, Told, SlowBy int64  // in seconds
 		Name                string // whose clock was slow, since a folder may be copied to another machine
 		Boot                string `json:",omitempty"` // in which it was sure of the time
-		BootedAt            int64  `json:",omitempty"`
+		BootedAt, Sets      int64  `json:",omitempty"`
 	}
 }
 
@@ -49,7 +49,7 @@ const ClockAlarm = "this machine's clock is"
 
 func (c *momentClock) load() error {
 	err := loadNote(c.Tail, noteMoment, &c.noted)
-	if c.noted.Name != c.Self.Name {
+	if c.sets = c.noted.Sets; c.noted.Name != c.Self.Name {
 		c.noted.SlowBy = 0
 	}
 	if c.noted.Known != 0 {
@@ -62,7 +62,7 @@ func (c *momentClock) load() error {
 		c.told = c.told.Add(carried.Sub(c.known))
 		c.learn(carried)
 	}
-	return errors.Join(err, loadNote(c.Tail, noteErrors, &c.errors))
+	return errors.Join(err, loadNote(c.Tail, noteErrors, &c.errors), loadNote(c.Tail, noteSets, &c.setsThen))
 }
 
 // now returns the time. A wall clock that is nearly right is the most exact, since what links tell comes late.
@@ -156,19 +156,21 @@ func (c *momentClock) tick(space Space) {
 	keeps := c.knownAt != 0 || !c.known.IsZero() && !c.isVoter()
 	known, told := c.known.Add(c.Now()), c.told.Add(c.Now())
 	moved := max(known.Sub(time.Unix(c.noted.Known, 0)).Abs(), told.Sub(time.Unix(c.noted.Told, 0))) >= clockNotedEvery
-	reset := (c.slowBy - time.Duration(c.noted.SlowBy)*time.Second).Abs() > agreementMax
+	reset := (c.slowBy-time.Duration(c.noted.SlowBy)*time.Second).Abs() > agreementMax || c.sets != c.noted.Sets
 	boot := ""
 	if sure {
 		boot = c.Boot.ID
 	}
 	if keeps && (moved || reset || boot != c.noted.Boot) && space != Full {
 		c.noted.Name, c.noted.Boot, c.noted.BootedAt = c.Self.Name, boot, c.known.Add(-c.Boot.Ran).Unix()
-		c.noted.Known, c.noted.Told, c.noted.SlowBy = known.Unix(), told.Unix(), int64(c.slowBy.Seconds())
+		c.noted.Known, c.noted.Told, c.noted.SlowBy, c.noted.Sets = known.Unix(), told.Unix(), int64(c.slowBy.Seconds()), c.sets
 		saveNote(c.Tail, noteMoment, c.noted)
 	}
 	if c.measureAll(); c.errorsChanged && space != Full {
 		c.errorsChanged = false
+		maps.DeleteFunc(c.setsThen, func(name string, _ int64) bool { return c.errors[name] == 0 })
 		saveNote(c.Tail, noteErrors, c.errors)
+		saveNote(c.Tail, noteSets, c.setsThen)
 	}
 	if !sure {
 		agreed = time.Time{}

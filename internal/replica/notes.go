@@ -23,6 +23,7 @@ const (
 	noteClock    = "clock"     // see clusterClock
 	noteMoment   = "moment"    // see momentClock
 	noteErrors   = "errors"    // see clockErrors
+	noteSets     = "sets"      // and medianClock.setsThen
 	noteReliance = "reliance"  // see keptReliance
 	noteKeeper   = "keeper"    // see keeperBook
 	noteReceipts = "receipts/" // and a number; see receiptFile

@@ -21,7 +21,7 @@ type presenceCount struct {
 
 func (r *Replica) sendPresenceIfDue() {
 	b, s := r.router.Beacon(), r.steward
-	if b == nil || b == s.signedBeacon || r.Self.Role == wire.Laptop || !s.hasKeepers() || !s.hasHold() && r.db.space == Plenty {
+	if b == nil || b == s.signedBeacon || r.Self.Role == wire.Laptop || s.book.Unsure || !s.hasKeepers() || !s.hasHold() && r.db.space == Plenty {
 		return
 	}
 	up := r.parentLink()

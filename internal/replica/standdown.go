@@ -89,6 +89,10 @@ func (k *keeper) close(asks []wire.Asked) bool {
 		if k.Self.Role != wire.Laptop && (!k.isIn() || k.Now()-k.backAt < steadyAfter && !k.Retiring) {
 			return false
 		}
+		// A new folder knows the laptops only from a voter, and gets no names by way of another camp.
+		if k.isServer() && k.hasKeepers() && !k.book.Named && slices.ContainsFunc(asks, func(ask wire.Asked) bool { return k.began(ask) <= k.book.From }) {
+			return false
+		}
 		k.closing, k.closedAt, k.loan = true, uint64(k.db.head()), ""
 	}
 	for _, ask := range asks {
@@ -100,19 +104,26 @@ func (k *keeper) close(asks []wire.Asked) bool {
 	return true
 }
 
+// began returns the commit from which a hold that is asked about may have been lent.
+func (k *keeper) began(ask wire.Asked) uint64 {
+	if h := k.db.log.Tables().Hold(ask.Hold); h != nil && h.InForce && h.Version == ask.Version {
+		return h.Engaged
+	}
+	return ask.Since
+}
+
 // doubts counts the reasons why the book may lack some who have borrowed a hold: this run began after that came into
 // force, or another server that may have lent it was revoked before it had answered.
 func (k *keeper) doubts(ask wire.Asked) (count int) {
-	tables, began := k.db.log.Tables(), ask.Since
+	tables := k.db.log.Tables()
 	if h := tables.Hold(ask.Hold); h != nil && h.InForce && h.Version == ask.Version {
-		began = h.Engaged
 		for _, o := range h.Keepers {
 			if o.Server && o.Duty != state.HasAnswered && o.IsRevoked(tables.Bars) {
 				count++
 			}
 		}
 	}
-	if k.watchedFrom == 0 || began <= max(k.watchedFrom, k.book.From) {
+	if k.watchedFrom == 0 || k.began(ask) <= max(k.watchedFrom, k.book.From) {
 		count++
 	}
 	return count
@@ -129,9 +140,9 @@ func (k *keeper) presumeBorrowers(ask wire.Asked) {
 		k.presumed = map[uint64]int{}
 	}
 	k.presumed[ask.Since], k.closedAt = doubts, uint64(k.db.head())
-	laptops := slices.Clone(k.laptops)
+	laptops := slices.Clone(k.book.Laptops)
 	for _, m := range k.members.dir.All() {
-		if m.Site == k.Self.Site && m.Role == wire.Laptop && !slices.ContainsFunc(k.laptops, func(r wire.Report) bool { return r.Name == m.Name }) {
+		if m.Site == k.Self.Site && m.Role == wire.Laptop && !slices.ContainsFunc(k.book.Laptops, func(r wire.Report) bool { return r.Name == m.Name }) {
 			laptops = append(laptops, wire.Report{Name: m.Name})
 		}
 	}
@@ -148,8 +159,8 @@ func (k *keeper) presumeBorrowers(ask wire.Asked) {
 // uncalled returns the borrowers that have not been asked since this server stopped lending. The hold may be nil.
 func (k *keeper) uncalled(h *state.Hold) []state.Keeper {
 	return slices.DeleteFunc(slices.Clone(k.book.Borrowers), func(b state.Keeper) bool {
-		if h == nil {
-			return false
+		if retired := k.isRetired(b); retired || h == nil {
+			return retired
 		}
 		e := h.Keeper(b.Name, b.Key)
 		return e != nil && (e.Server || e.Duty != state.Keeps && e.Since > k.closedAt)
@@ -248,12 +259,12 @@ func (k *keeper) shouldRejoin(h *state.Hold, e *state.Keeper) bool {
 }
 
 // HoldToLeave returns a hold that a replica which is being retired has yet to leave, or "". Until it has caught up, any
-// hold of its site may have called on it. One that can't follow the log leaves none.
+// hold may have called on it, even of another site. One that can't follow the log leaves none.
 func (r Reporter) HoldToLeave() string {
 	k := r.steward.keeper
 	behind := k.watchedFrom == 0 || uint64(k.db.head()) < k.watchedFrom
 	for _, h := range k.db.log.Tables().Holds() {
-		if k.hasKeepers() && k.db.space == Plenty && k.db.knowsRules() && (k.entry(h) != nil || behind && h.Site == k.Self.Site && !h.Always) {
+		if k.hasKeepers() && k.db.space == Plenty && k.db.knowsRules() && (k.entry(h) != nil || behind && !h.Always) {
 			return h.ID
 		}
 	}

@@ -8,7 +8,7 @@ import (
 
 // People are told how old a replica's answers are. The monotonic clock can't say: it starts
 // again with the process, and stands still while a laptop is suspended. So the last contact with
-// the primary is also kept by the wall clock, on which no decision rests.
+// the primary is also kept by the wall clock. Only keeper.settleUnsure decides anything by it.
 type lastTouch struct {
 	at, noted int64          // seconds since 1970; zero if there has been none
 	via       *topology.Peer // the parent then, until its loss has been seen
@@ -18,10 +18,11 @@ type lastTouch struct {
 	wokeAt   time.Duration // from the last suspend, which links from before take a while to notice
 }
 
-// touchNotedEvery is how much too high the age can be after a power cut, unless the disk was full.
-const touchNotedEvery = time.Minute
+// touchNotedEvery is how much too high the age can be after a power cut, unless the disk was full. While there
+// are holds a server notes it more closely, so that a short restart doesn't pass for a minute out of touch.
+const touchNotedEvery, touchNotedClosely = time.Minute, 15 * time.Second
 
-func (t *lastTouch) watch(e *env, router *topology.Router, space Space) {
+func (t *lastTouch) watch(e *env, router *topology.Router, space Space, closely bool) {
 	now, wall, silence := e.Now(), e.Wall().Unix(), SilenceAtFirst()
 	if wall-t.lookedAt > int64(silence/time.Second) {
 		t.wokeAt = now
@@ -36,7 +37,8 @@ func (t *lastTouch) watch(e *env, router *topology.Router, space Space) {
 	} else if lost && t.via != nil {
 		t.at, t.via = t.at-int64(t.via.Status().Unheard), nil
 	}
-	due := t.at != t.noted && (lost || (time.Duration(t.at-t.noted)*time.Second).Abs() >= touchNotedEvery)
+	age := (time.Duration(t.at-t.noted) * time.Second).Abs()
+	due := age > 0 && (lost || age >= touchNotedEvery || closely && age >= touchNotedClosely)
 	if due && space != Full { // a failed sync would stop the replica
 		t.noted = t.at
 		saveNote(e.Tail, noteTouch, t.at)

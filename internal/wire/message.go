@@ -106,6 +106,10 @@ type Status struct {
 	// About holds.
 	Loan  string `cbor:"50,keyasint,omitempty"` // a server's: for each hold that the receiver may cover under, its Opened in decimal and a space
 	Asked Asked  `cbor:"51,keyasint,omitempty"` // of a receiver that is Full
+	// Retired says that the sender, a laptop, has no covered write and will borrow no hold again.
+	Retired bool `cbor:"52,keyasint,omitempty"`
+	// Backdate is from a server that has no primary: by how many seconds a voter is to take its word for older than it is.
+	Backdate uint8 `cbor:"53,keyasint,omitempty"`
 
 	// To a voter that the sender is ahead of.
 	Head  *SealedHead `cbor:"33,keyasint,omitempty"`
@@ -127,6 +131,7 @@ const (
 	Present Absence = iota
 	Behind          // below rules level 4: it is not ready for its holds to be stood down
 	CutOff          // it has been out of touch for so long that those holds must be in force
+	Unsure          // it has started, and has yet to find out whether an earlier run may have relied on a dormant hold
 )
 
 // A Beacon is the primary's signed word that it is alive, on how far the commits have come, and on the time.
@@ -212,6 +217,8 @@ type Report struct {
 	// Key and Issuer are the replica's credential, as a server or a voter has seen it proved. Without them the last stand.
 	Key    [8]byte `cbor:"11,keyasint,omitzero"`
 	Issuer [8]byte `cbor:"12,keyasint,omitzero"`
+	// Retired is a key whose Status has said so. A voter tells a server of it without a Name or Key, which release 0.3.1 passes over.
+	Retired [8]byte `cbor:"13,keyasint,omitzero"`
 }
 
 // Hashes asks another voter for the hashes of some commits' requests, or gives them.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A laptop is retired (--off: only shut). Later its server is off for 30 s. The link never fails. --control keeps the laptop on."""
+"""A laptop is shut. Later its server is off for 30 s. The link never fails. --control keeps the laptop on."""
 import atexit, json, os, random, shutil, signal, subprocess, sys, tempfile, time, urllib.request
 from collections.abc import Callable
 from typing import Any
@@ -94,8 +94,6 @@ set_up()
 time.sleep(8)
 if not CONTROL:
     kill("laptop")
-    if "--off" not in sys.argv:
-        cli("laptop", "retire")
 time.sleep(45)
 kill("server")
 need(until(in_force, 70), "not in force")

@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"slices"
+
+	"emberline/internal/booking"
+	"emberline/internal/state"
+	"emberline/internal/wire"
+)
+
+// A server lends a hold only to the laptops that a voter has named to it. If the server then loses its disk, the
+// voters name the same laptops again, and the hold waits for them. They also name the keys that have been retired.
+
+// laptopsOf leaves out any whose key is not known, since no revocation would end the wait for it.
+func (s *steward) laptopsOf(site string) wire.Census {
+	return slices.DeleteFunc(s.census.reports(), func(m wire.Report) bool { return m.Site != site || !s.isLiveLaptop(m) || m.Retired == m.Key })
+}
+
+func (s *steward) isLiveLaptop(m wire.Report) bool {
+	return m.Role == wire.Laptop && m.Level >= booking.KeepersLevel && m.Key != state.KeyID{} && !s.db.log.Tables().ShutsOut(credentialIn(m))
+}
+
+// shareLaptops gets a new laptop named soon, since its camp may be cut off at any moment.
+func (s *steward) shareLaptops() {
+	s.census.hurried = false
+	for _, l := range s.links.open {
+		if s.isServer() && l.mayBorrow() && l.key.Role == wire.Laptop && !s.lendsTo(l) {
+			s.census.hurried = true
+		} else if l.peer.Greeted() && s.census.isSaved() { // or a restart could forget a laptop that has borrowed on this word
+			s.nameLaptops(l)
+		}
+	}
+}
+
+// nameLaptops has a voter tell a server of its camp's laptops, unless it has done so already.
+func (s *steward) nameLaptops(l *Link) {
+	if !s.isVoter() || l.key.Role != wire.Camp || l.aside || !l.knowsKeepers() || l.named != nil && l.namedAt == s.census.news {
+		return
+	}
+	names := wire.Census{}
+	for _, m := range s.laptopsOf(l.peer.Site) {
+		names = append(names, wire.Report{Name: m.Name, Key: m.Key, Issuer: m.Issuer})
+	}
+	for _, m := range s.census.reports() { // of any site, since a laptop may be retired away from its camp
+		if s.isLiveLaptop(m) && m.Retired == m.Key {
+			names = append(names, wire.Report{Retired: m.Key})
+		}
+	}
+	if l.named == nil || !slices.Equal(l.named, names) {
+		l.session.Send(names)
+	}
+	l.named, l.namedAt = names, s.census.news
+}
+
+// hearLaptops takes what a voter has named.
+func (k *keeper) hearLaptops(names wire.Census) {
+	if k.book.Named && slices.Equal(k.book.Laptops, names) {
+		return
+	}
+	if k.book.Named, k.book.Laptops = true, names; k.db.space != Full {
+		k.save()
+	}
+}
+
+func (k *keeper) lendsTo(l *Link) bool {
+	return l.mayBorrow() && slices.ContainsFunc(k.book.Laptops, func(m wire.Report) bool { return credentialIn(m) == l.key.Credential })
+}
+
+func (k *keeper) isRetired(b state.Keeper) bool {
+	return slices.ContainsFunc(k.book.Laptops, func(m wire.Report) bool { return m.Retired == b.Key.ID })
+}
+
+// noteSite keeps a laptop that has changed its site from borrowing until the offices can have heard of that. They name
+// it only to the server of the site at which they last heard of it.
+func (k *keeper) noteSite() {
+	switch {
+	case k.book.Site != k.Self.Site:
+		k.book.Site, k.book.Moved = k.Self.Site, k.book.Site != ""
+	case k.book.Moved && k.inTouch() && k.Now()-k.backAt >= steadyAfter:
+		k.book.Moved = false
+	default:
+		return
+	}
+	k.save()
+}
+
+// Retire is for a laptop whose writes have all committed. It borrows no hold again, and tells its peers so.
+func (sv *Service) Retire() {
+	if k := sv.steward.keeper; !k.book.Retired && k.db.space != Full {
+		k.book.Retired = true
+		k.save()
+	}
+}
