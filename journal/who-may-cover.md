@@ -19,7 +19,7 @@ A study of all open bugs gave one rule for both: an answer says "covered" only i
 
 Voters already named a camp's laptops to its server, for the case that it had lost its disk. Now that list is also the only one that it lends to, so whatever it can forget, it can be told again. The server saves the list, and a voter sends it again whenever its saved census changes. This replaced the code that kept a second server from borrowing.
 
-At first the way round took up to five seconds, as each step waited for its own timer. An older test that cuts a camp off just after its start then got no cover. A server now reports a laptop that it has not been told of within 200 ms, and the voter answers at its next tick.
+At first the way round took up to five seconds, as each step waited for its own timer. Two older tests that cut a camp off just after its start then got no cover, and shorter timers mended only one. A server now reports a new laptop as soon as either link opens, and the voter answers at once.
 
 Three holes showed only when we tried to prove the rule.
 

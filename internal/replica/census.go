@@ -32,7 +32,6 @@ type census struct {
 	news    uint64                 // counts the changes in who runs what, and who is linked here
 	moves   uint64                 // counts the changes in commits and tentative writes
 	takenAt time.Duration
-	hurried bool // a server has a laptop that no voter has named to it
 
 	saved     map[string]release.Level // by name, as the note has them
 	misleads  bool                     // the note lacks a replica, or has it at too high a level
@@ -59,8 +58,6 @@ const (
 	// An idle uplink carries a report only every censusEveryFar.
 	censusEveryNear = 10 * time.Second
 	censusEveryFar  = 5 * time.Minute
-	// A hurried server looks for news every censusEveryHurried.
-	censusEveryHurried = 200 * time.Millisecond
 
 	// At censusMax the longest silent gives way. A thief can invent names, so any replica but a
 	// voter adds at most censusShareMax.
@@ -124,12 +121,15 @@ func (c *census) overlooks(name string, level release.Level) bool {
 	return !known || level < saved
 }
 
-// tick notes what the links show, and tells the voters in reach, or a camp that is its way to them, if that is due.
 func (c *census) tick(parent *topology.Peer) {
-	now := c.Now()
-	if since := now - c.takenAt; since < reportEvery && (!c.hurried || since < censusEveryHurried) {
-		return
+	if c.Now()-c.takenAt >= reportEvery {
+		c.take(parent)
 	}
+}
+
+// take notes what the links show, and tells the voters in reach, or a camp that is its way to them, if that is due.
+func (c *census) take(parent *topology.Peer) {
+	now := c.Now()
 	c.takenAt = now
 	c.prune()
 	c.look()

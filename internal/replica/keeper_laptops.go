@@ -20,13 +20,17 @@ func (s *steward) isLiveLaptop(m wire.Report) bool {
 	return m.Role == wire.Laptop && m.Level >= booking.KeepersLevel && m.Key != state.KeyID{} && !s.db.log.Tables().ShutsOut(credentialIn(m))
 }
 
-// shareLaptops gets a new laptop named soon, since its camp may be cut off at any moment.
+// reportLaptops has a server tell the voters at once of a laptop that they have yet to name, since its camp may be cut off at any moment.
+func (s *steward) reportLaptops() {
+	if s.isServer() && s.links.find(func(l *Link) bool { return l.mayBorrow() && l.key.Role == wire.Laptop && !s.lendsTo(l) }) != nil {
+		s.census.take(s.router.Parent())
+	}
+}
+
+// shareLaptops waits for the census to be saved, or a restart could forget a laptop that has borrowed on this word.
 func (s *steward) shareLaptops() {
-	s.census.hurried = false
 	for _, l := range s.links.open {
-		if s.isServer() && l.mayBorrow() && l.key.Role == wire.Laptop && !s.lendsTo(l) {
-			s.census.hurried = true
-		} else if l.peer.Greeted() && s.census.isSaved() { // or a restart could forget a laptop that has borrowed on this word
+		if l.peer.Greeted() && s.census.isSaved() {
 			s.nameLaptops(l)
 		}
 	}
