@@ -53,7 +53,7 @@ Our first plan had the laptop say it whenever it was being retired, and take it 
 
 ## The two covers that broke as `gap`
 
-The record of that run is gone. `gap` is documented for a slot that another site takes in the first 30 s of an outage, which no design can prevent, and a random load does that now and then. The fault would be a slot that was taken *after* the cover was given. The simulation accepted any `gap`, and now refuses that kind. SWEEP
+The record of that run is gone. `gap` is documented for a slot that another site takes in the first 30 s of an outage, which no design can prevent, and a random load does that now and then. The fault would be a slot that was taken *after* the cover was given. The simulation accepted any `gap`, and now refuses that kind. In 350 seeds with holds, 1,354 covers were kept and two broke as `gap`, both of the documented kind. No seed met the fault below, before or after its fix.
 
 Reading the two clocks against each other did find such a fault. A camp counts its 60 s from its last word of a *primary*, but the office counted its 30 s from its last word of the *server*. With no primary for 40 s and the link up, and then a cut, the camp gave covers from 60 s on while the hold stayed dormant until 70 s. That takes voters and a link that fail together, as they did in that run, but we can't say that it happened there.
 
