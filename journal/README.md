@@ -69,6 +69,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [both-bookings-stand](both-bookings-stand.md): a request never takes a unit from a final or a covered booking, and the rules for past time are frozen.
 - [where-the-crew-asked](where-the-crew-asked.md): a write records where its units were, so that a substitute is near the fire; what that costs in bytes.
 - [lost-parts](lost-parts.md): the time that an amend loses while its booking stands becomes a request of its own.
+- [timesheet](timesheet.md): pay is a function of the log, and no rule reads it.
 - [stored-requests](stored-requests.md): one row for each need.
 - [standing-a-hold-down](standing-a-hold-down.md): the camp's own writes are the proof.
 - [who-may-cover](who-may-cover.md): a server lends only what an office will wait for, and what it does when it may have forgotten.
@@ -187,6 +188,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [unfilled-requests](unfilled-requests.md): what a rejected result must repeat so that any replica can list it, and what that costs a link.
 - [planning-shifts](planning-shifts.md): a series is a batch of plain books; importing twice; why the page took 3 s.
 - [the-record](the-record.md): a booking's history, the feed of changed bookings, and hours.
+- [slips-in-files](slips-in-files.md): stray quotes, guarded ids, and positions that can hardly be meant.
 - [page](page.md): the web page keeps only an outbox, and reads the rest from the replica; signing in by a short code.
 - [what-the-page-may-claim](what-the-page-may-claim.md): the page asks or says so where it can't know; prints, outages, zones and proxies.
 - [manual-and-specification](manual-and-specification.md): where a rule goes, and where its exceptions go.

@@ -28,26 +28,30 @@ func (b *record) story() story {
 	return s
 }
 
-// withRetriesJoined makes one write of all its copies. That has waited only until the first of them committed, and
-// the answer that was given first counts until the next was given.
+// withRetriesJoined makes one write of all its copies.
 func withRetriesJoined(said []word) []word {
-	committed, answered := map[string]minute{}, map[string]time.Time{} // first, by write
-	for _, w := range said {
-		if w.write == "" || w.countFrom == never {
-			continue
-		}
-		committed[w.write] = cmp.Or(committed[w.write], w.committed)
-		if first, ok := answered[w.write]; w.gives != 0 && (!ok || w.made.Before(first)) {
-			answered[w.write] = w.made
+	words, copies := slices.Clone(said), map[string][]*word{}
+	for i, w := range said {
+		if w.write != "" && w.countFrom != never {
+			copies[w.write] = append(copies[w.write], &said[i])
 		}
 	}
-	words := slices.Clone(said)
-	for i, w := range words {
-		w.committed = min(w.committed, cmp.Or(committed[w.write], never))
-		if first, ok := answered[w.write]; ok && first.Before(w.made) {
-			w = w.retriedAt(minuteOf(w.made))
+	for i := range words {
+		w := &words[i]
+		for _, other := range copies[w.write] {
+			switch later := !other.answered.Before(w.answered); {
+			// If the clocks don't say which came first, a crew that has stopped work is taken to stay so.
+			case later && other.refused != dawn && (other.answered.After(w.answered) || !w.stops):
+				w.committed, w.withdrawn = min(w.committed, other.refused), true
+			case later: // the crew could hear the outcome where it had gone to
+				w.committed = min(w.committed, other.committed)
+			case other.gives != 0:
+				*w = w.retriedAt(w.answered)
+			default: // the crew had nothing in between
+				w.slots = without(w.slots, minuteOf(other.answered), minuteOf(w.answered))
+			}
+			w.certain = w.certain && other.certain // nobody knows which answer has reached the crew
 		}
-		words[i] = w
 	}
 	return words
 }
@@ -92,15 +96,24 @@ func (s *story) hear(w word) {
 	now := minuteOf(w.made)
 	if w.dispatcher {
 		// Rule 4. A dispatcher can tell the crew at once only where that is. From elsewhere, her edit counts from its commit.
-		if w.to = s.owner(now); w.to != w.by && !w.corrects && s.lastSiteOf(w.to) != w.site {
-			w.countFrom = never
+		if w.to = s.owner(now); w.to != w.by && !w.corrects && s.siteOf(w.to, minuteOf(w.answered)) != w.site {
+			w.elsewhere = true
 		}
 	} else if !s.mayOwn(w.to) {
 		return
 	}
 	w.certain = w.certain && (w.to == w.by || w.by == "")
-	if w.acknowledges && slices.ContainsFunc(s.rows, func(r row) bool { return minuteOf(r.committed) <= now && slices.Equal(r.slots, w.slots) }) {
-		w.from, w.committed = now, now // it shows a committed row, and so says nothing that the rows don't
+	if w.acknowledges {
+		for i := range s.words {
+			if d := &s.words[i]; d.elsewhere && d.to == w.to && d.site == w.site && now < d.committed { // the crew has come to where it waits
+				d.elsewhere, d.countFrom = false, max(d.countFrom, now)
+			}
+		}
+		if slices.ContainsFunc(s.rows, func(r row) bool {
+			return minuteOf(r.committed) <= now && r.labels[owner] == w.to && slices.Equal(r.slots, w.slots)
+		}) {
+			w.from, w.committed = now, now // it shows a committed row, and so says nothing that the rows don't
+		}
 	}
 	if heir := w.labels[owner]; w.gives.has(owner) && heir != w.to {
 		// A handover leaves one crew with nothing, and tells the other what the first had.
@@ -117,10 +130,10 @@ func (s *story) hear(w word) {
 	s.words = append(s.words, w)
 }
 
-// lastSiteOf returns where a crew had its latest word.
-func (s *story) lastSiteOf(name string) string {
+// siteOf returns where a crew had last been given a word by a minute.
+func (s *story) siteOf(name string, m minute) string {
 	for _, w := range slices.Backward(s.words) {
-		if w.to == name && w.countFrom != never {
+		if w.to == name && minuteOf(w.answered) <= m && !w.elsewhere && w.countFrom != never {
 			return w.site
 		}
 	}

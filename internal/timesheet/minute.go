@@ -1,7 +1,7 @@
 package timesheet
 
 import (
-	"cmp"
+	"iter"
 	"slices"
 )
 
@@ -14,9 +14,9 @@ const (
 
 // units returns what a crew has in a minute. Rule 5: that is its latest word while that holds, and otherwise the committed row.
 func (s *story) units(name string, m minute) []string {
-	if w := s.latestWord(theSlots, name, m); w != nil && s.holds(w, theSlots, m) {
+	if w := s.holdingWord(theSlots, name, m); w != nil {
 		return s.unitsBy(w, name, m)
-	} else if r := s.rowAt(m, anybody); r != nil && s.owner(m) == name {
+	} else if r := s.rowAt(m, anybody); r != nil && r.labels[owner] == name {
 		return unitsAt(r.slots, m)
 	}
 	return nil
@@ -24,10 +24,17 @@ func (s *story) units(name string, m minute) []string {
 
 // label returns the owner, crew or incident under which a crew works in a minute. Rule 6: each goes by itself, as the units do.
 func (s *story) label(label aspect, name string, m minute) string {
-	w, r := s.latestWord(label, name, m), s.rowAt(m, name)
-	if w != nil && (r == nil || s.holds(w, label, m)) {
+	if w := s.holdingWord(label, name, m); w != nil {
 		return w.labels[label]
-	} else if r = cmp.Or(r, s.rowAt(m, anybody)); r != nil {
+	} else if r := s.rowAt(m, name); r != nil {
+		return r.labels[label]
+	}
+	for w := range s.wordsBack(label, name, m) { // the crew has no row, as when its book was lost
+		if !w.withdrawn {
+			return w.labels[label]
+		}
+	}
+	if r := s.rowAt(m, anybody); r != nil {
 		return r.labels[label]
 	}
 	return s.booked[label]
@@ -42,15 +49,32 @@ func (s *story) labels(name string, m minute) labels {
 // anybody stands for a name where it doesn't matter whose a word or a row is.
 const anybody = ""
 
-// latestWord returns the last word about an aspect that counts for a crew in a minute, or nil.
-func (s *story) latestWord(a aspect, name string, m minute) *word {
-	for i := len(s.words) - 1; i >= 0; i-- {
-		if w := &s.words[i]; w.speaks(a, name, m) && w.countFrom <= m {
+// holdingWord returns a crew's latest word about an aspect of a minute if that holds, or else nil.
+// A word that is withdrawn by then makes way for the one before it.
+func (s *story) holdingWord(a aspect, name string, m minute) *word {
+	for w := range s.wordsBack(a, name, m) {
+		if s.holds(w, a, m) {
 			return w
+		} else if !w.withdrawn || m < w.committed {
+			break
 		}
 	}
 	return nil
 }
+
+// wordsBack yields the words about an aspect that count for a crew in a minute, the latest first.
+func (s *story) wordsBack(a aspect, name string, m minute) iter.Seq[*word] {
+	return func(yield func(*word) bool) {
+		for i := len(s.words) - 1; i >= 0; i-- {
+			if w := &s.words[i]; w.speaks(a, name, m) && w.counts(m) && !yield(w) {
+				return
+			}
+		}
+	}
+}
+
+// counts reports whether a word may decide pay in a minute. If not, it is only listed.
+func (w *word) counts(m minute) bool { return w.countFrom <= m && !w.elsewhere }
 
 // speaks reports whether a word tells a crew about an aspect of a minute.
 func (w *word) speaks(a aspect, name string, m minute) bool {
@@ -95,7 +119,7 @@ func (s *story) doubtful(name string, m minute) (units []string) {
 	first, since, settled := 0, dawn, minute(-1)
 	for i := range s.words {
 		w := &s.words[i]
-		if !w.speaks(theSlots, name, m) || m < w.countFrom {
+		if !w.speaks(theSlots, name, m) || !w.counts(m) {
 			continue
 		}
 		if w.certain && w.to == name {

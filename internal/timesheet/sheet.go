@@ -58,7 +58,8 @@ type word struct {
 	dispatcher bool // it is an edit of somebody who may edit any booking
 	to         string
 	made       time.Time
-	rowsBefore int // how many rows had committed before it
+	answered   time.Time // which is later for a retry
+	rowsBefore int       // how many rows had committed before it
 
 	gives  aspects // what it speaks of
 	slots  []slot
@@ -67,7 +68,10 @@ type word struct {
 	from      minute // the first that it speaks of
 	countFrom minute // before this it is only listed, and decides no pay
 	committed minute // it was waiting until then
+	refused   minute // when this copy of its write was rejected, or dawn
 
+	withdrawn    bool // a later copy of its write was refused
+	elsewhere    bool // it is a dispatcher's, and the crew was not there to hear it
 	certain      bool // the crew has had it for sure, and so goes by nothing earlier
 	stops        bool // it is a release, a cancel or a divert
 	corrects     bool // it has corrected the record of the time before it was made
@@ -110,7 +114,7 @@ func (t *Sheet) record(id string) *record {
 
 // wordOf begins a word with when, where and by whom a write was made.
 func (t *Sheet) wordOf(e *client.Entry) word {
-	w := word{site: e.Site, made: madeAt(e), committed: minuteOf(e.CommittedAt), countFrom: t.closed}
+	w := word{site: e.Site, made: madeAt(e), answered: e.AcceptedAt, committed: minuteOf(e.CommittedAt), countFrom: t.closed}
 	if w.from = minuteOf(w.made); e.By != nil {
 		w.write, w.by, w.to = e.Write.ID, e.By.Name, e.By.Name
 	}
@@ -133,50 +137,92 @@ func (b *record) add(w word) {
 func (t *Sheet) takeAnswers(e *client.Entry) {
 	b, w, needs := t.meaningOf(e)
 	result, shown := e.Result, cmp.Or(e.Shown, &client.Shown{Outcome: client.Pending})
-	took := result.Outcome == client.Booked || result.Outcome == client.Applied
-	w.corrects = w.corrects && took
+	w.corrects = w.corrects && isSuccess(result.Outcome)
 	if result.Outcome == client.Conflict || result.Denied == client.DeniedToken || result.Denied == client.DeniedReplica {
 		w.countFrom = never // it may be a thief's
 	}
-	tell := func(w word, slots []client.Slot, certain bool) {
-		if w.certain = certain; !w.stops {
-			w.slots = slotsOf(slots)
-		}
-		b.add(w)
-	}
 
-	if shown.Outcome == client.Pending && len(needs) > 0 { // the crew may have gone ahead with what it asked for
-		asked := w
-		asked.countFrom, asked.corrects = never, false
-		tell(asked, t.fleet.firstChoices(needs), false)
+	again := w.retriedAt(w.answered)
+	if e.Answered != nil { // this is a retry with an answer of its own, and shown is that of an earlier copy
+		w.answered = w.answered.Add(-time.Second)
 	}
 	switch {
-	case isGranted(shown), shown.Outcome == client.Pending && w.stops && result.Cause != client.NotChosen: // a crew needs no answer to stop work
-		tell(w, shown.Slots, true)
-	case shown.Outcome == client.Pending && !w.gives.has(theSlots) && result.Cause != client.NotChosen: // nor to go to another incident
-		tell(w, nil, true)
-	case took && (shown.Outcome == client.Pending || w.corrects): // the result is the only answer that the log has
-		tell(w, result.Slots, false)
-	default: // it changes nothing, but shows where its author was, and when the write stopped waiting
-		silent := w
-		silent.gives = 0
-		tell(silent, nil, false)
+	case isSuccess(shown.Outcome):
+		b.add(w.giving(shown.Slots, true))
+		t.takeDiverts(e, w, slotsOf(shown.Slots))
+		if b.booked[owner] == "" && len(shown.Slots) > 0 && !w.dispatcher {
+			b.booked[owner] = w.by // the log lacks the book, but the replica showed it as this crew's
+		}
+	case w.corrects:
+		b.add(w.giving(result.Slots, false))
+	case shown.Outcome == client.Pending && result.Cause != client.NotChosen:
+		b.takePending(w, t.fleet.firstChoices(needs), result)
+	default:
+		b.add(w.givingNothing(shown.Outcome))
 	}
-	if e.Answered != nil && isGranted(e.Answered) { // a retry had an answer of its own
-		tell(w.retriedAt(minuteOf(e.AcceptedAt)), e.Answered.Slots, false)
+
+	if e.Answered != nil && isSuccess(e.Answered.Outcome) {
+		b.add(again.giving(e.Answered.Slots, false))
+	} else if e.Answered != nil {
+		b.add(again.givingNothing(e.Answered.Outcome))
 	}
-	if isGranted(shown) && e.Write.Book != nil {
-		for _, id := range e.Write.Book.Divert {
-			if other := t.records[id]; other != nil && other.wasGivenAnyOf(slotsOf(shown.Slots), minuteOf(w.made)) {
-				stop := t.wordOf(e)
-				stop.gives, stop.dispatcher, stop.stops, stop.countFrom = only(theSlots), true, true, w.countFrom
-				other.add(stop)
-			}
+}
+
+// takePending records a write that its replica could not decide. Unless the crew acknowledges a change, nobody knows what it did then.
+func (b *record) takePending(w word, asked []client.Slot, result client.Result) {
+	if result.Outcome == client.Rejected {
+		w.refused = w.committed
+	}
+	listed := w
+	listed.countFrom = never
+	if len(asked) > 0 {
+		b.add(listed.giving(asked, false))
+	}
+	switch took := isSuccess(result.Outcome); {
+	case w.stops: // a crew needs no answer to stop work
+		b.add(w.giving(nil, true))
+	case took && (w.books || w.gives.has(owner)): // the crew had nothing else to go by
+		b.add(w.giving(result.Slots, false))
+	case w.gives.has(owner):
+		b.add(w.givingNothing(client.Pending))
+	default: // it keeps the units that it had, but needs no answer to go to another incident
+		if took {
+			b.add(listed.giving(result.Slots, false))
+		}
+		certain := !w.gives.has(theSlots)
+		w.gives &^= only(theSlots)
+		b.add(w.giving(nil, certain))
+	}
+}
+
+// takeDiverts records the end of each booking that a book was shown to displace.
+func (t *Sheet) takeDiverts(e *client.Entry, book word, shown []slot) {
+	if e.Write.Book == nil {
+		return
+	}
+	for _, id := range e.Write.Book.Divert {
+		if other := t.records[id]; other != nil && other.wasGivenAnyOf(shown, minuteOf(book.made)) {
+			w := t.wordOf(e)
+			w.gives, w.dispatcher, w.stops, w.countFrom = only(theSlots), true, true, book.countFrom
+			other.add(w)
 		}
 	}
-	if b.booked[owner] == "" && isGranted(shown) && len(shown.Slots) > 0 && !w.dispatcher {
-		b.booked[owner] = w.by // the log lacks the book, but the replica showed it as this crew's
+}
+
+// giving returns the word with the slots of an answer. A word that stops work speaks only of time that it takes.
+func (w word) giving(slots []client.Slot, certain bool) word {
+	if w.certain = certain; !w.stops {
+		w.slots = slotsOf(slots)
 	}
+	return w
+}
+
+// givingNothing returns a word that only shows where its author was, and what has become of a copy of its write.
+func (w word) givingNothing(answer client.Outcome) word {
+	if w.gives = 0; answer == client.Rejected {
+		w.refused = min(minuteOf(w.answered), w.committed)
+	}
+	return w
 }
 
 // wasGivenAnyOf reports whether the booking's last row or a word that was still waiting is in the way of some slots.
@@ -185,13 +231,11 @@ func (b *record) wasGivenAnyOf(slots []slot, at minute) bool {
 		slices.ContainsFunc(b.said, func(w word) bool { return at < w.committed && overlap(w.slots, slots) })
 }
 
-func isGranted(s *client.Shown) bool {
-	return s.Outcome == client.Booked || s.Outcome == client.Applied
-}
+func isSuccess(o client.Outcome) bool { return o == client.Booked || o == client.Applied }
 
 // retriedAt returns the word as a later copy of its write gives it: that says nothing of the time in between.
-func (w word) retriedAt(m minute) word {
-	w.from, w.certain, w.corrects = max(w.from, min(m, w.committed)), false, false
+func (w word) retriedAt(at time.Time) word {
+	w.from, w.certain, w.corrects = max(w.from, min(minuteOf(at), w.committed)), false, false
 	return w
 }
 

@@ -35,7 +35,7 @@ type logged struct {
 	made, committed   int
 	shown, holds      string
 	answer            client.Outcome // unless it was granted
-	answered          string         // to a retry with a ticket
+	answered          string         // to a retry with a ticket, or "-" if that was refused
 	outcome           client.Outcome // unless it has taken effect
 	denied            client.Denial
 	incident          string // if not Cedar
@@ -54,7 +54,9 @@ func (l logged) entry(n int) *client.Entry {
 	if l.by == "hq" {
 		by.Rights, e.Site = "dispatcher", cmp.Or(l.site, "office")
 	}
-	if l.answered != "" {
+	if l.answered == "-" {
+		e.Answered = &client.Shown{Outcome: client.Rejected}
+	} else if l.answered != "" {
 		e.Answered = &client.Shown{Outcome: client.Booked, Slots: hours(l.answered)}
 	}
 	l.ID = cmp.Or(l.ID, fmt.Sprint("w", n))
@@ -231,19 +233,31 @@ func TestACrewIsPaidForWhatItWasTold(t *testing.T) {
 		"a refusal is not paid for having turned out well": {[]logged{{Write: book, made: 1, committed: 12, answer: client.Rejected, holds: "A6-18"}}, "Cedar A6-12 held_unseen, Cedar A12-18"},
 		"a pending book is paid as it came out":            {[]logged{{Write: book, made: 20, answer: client.Pending, holds: "A6-18"}}, "Cedar A6-18"},
 		"and only listed if it was rejected":               {[]logged{{Write: book, made: 1, committed: 20, answer: client.Pending, outcome: client.Rejected}}, "Cedar A6-18 shown_then_lost"},
-		"a pending release needs no answer":                {[]logged{booked, {Write: release, made: 9, committed: 20, answer: client.Pending, holds: "A6-9"}}, "Cedar A6-9"},
-		"a dispatcher in the camp is heard at once":        {[]logged{booked, {Write: amend, by: "hq", site: "camp", made: 8, committed: 15, shown: "B8-18 A6-8", holds: "B8-18 A6-8"}}, "Cedar A6-8, Cedar A8-18 taken_unseen, Cedar B8-18"},
+		"a pending amend counts from its commit": {[]logged{booked, {Write: amend, made: 8, committed: 15, answer: client.Pending, holds: "B8-18 A6-8"}, {Write: seen, shown: "B8-18 A6-8", made: 15}},
+			"Cedar A6-15, Cedar B8-15 shown_then_lost, Cedar B15-18"},
+		"or from its acknowledgement": {[]logged{booked, {Write: amend, made: 8, committed: 15, answer: client.Pending, holds: "B8-18 A6-8"}, {Write: seen, shown: "B8-18 A6-8", made: 8, committed: 15}},
+			"Cedar A6-8, Cedar B8-18"},
+		"a pending release needs no answer":         {[]logged{booked, {Write: release, made: 9, committed: 20, answer: client.Pending, holds: "A6-9"}}, "Cedar A6-9"},
+		"a dispatcher in the camp is heard at once": {[]logged{booked, {Write: amend, by: "hq", site: "camp", made: 8, committed: 15, shown: "B8-18 A6-8", holds: "B8-18 A6-8"}}, "Cedar A6-8, Cedar A8-18 taken_unseen, Cedar B8-18"},
 		"one elsewhere counts from her commit": {[]logged{
 			booked, {Write: amend, by: "hq", site: "ridge", made: 8, committed: 15, shown: "B8-18 A6-8", holds: "B15-18 A6-15"}, {Write: seen, shown: "B15-18 A6-15", made: 15},
 		}, "Cedar A6-15, Cedar B8-15 shown_then_lost, Cedar B15-18"},
+		"or from when the crew acknowledges it there": {[]logged{
+			booked, {Write: moveTo("Pine"), by: "hq", site: "ridge", made: 8, committed: 15, shown: "A6-18", holds: "A6-18", incident: "Pine", labelsFrom: oClock(15)},
+			{Write: seen, site: "ridge", shown: "A6-18", made: 9, committed: 15},
+		}, "Cedar A6-9, Pine A9-18"},
+		"which holds for a handover too": {[]logged{
+			booked, {Write: handTo("h7"), by: "hq", site: "ridge", made: 8, committed: 15, shown: "A6-18", holds: "A6-18", owner: "h7", labelsFrom: oClock(15)},
+			{Write: seen, site: "ridge", made: 8, committed: 15}, {Write: seen, by: "h7", owner: "h7", site: "ridge", shown: "A6-18", made: 8, committed: 15},
+		}, "Cedar A6-8, Cedar A6-8 h7 shown_then_lost, Cedar A8-18 h7"},
 		"a later commit of a dispatcher ends a waiting word": {[]logged{
 			booked, {Write: amend, by: "hq", made: 10, shown: "C10-18 A6-10", holds: "C10-18 A6-10"}, {Write: amend, made: 8, committed: 20, shown: "B8-18 A6-8", holds: "B8-18 C10-18 A6-8"},
 		}, "Cedar A6-8, Cedar B8-10, Cedar B10-18 shown_then_lost, Cedar C10-18"},
-		"an overtaken handover counts while it waits": {[]logged{
+		"an overtaken handover counts until the next": {[]logged{
 			booked, {Write: handTo("e9"), by: "hq", made: 12, shown: "A6-18", holds: "A6-18", owner: "e9", labelsFrom: oClock(12)},
 			{Write: handTo("h7"), by: "hq", site: "camp", made: 9, committed: 13, shown: "A6-18", outcome: client.Rejected},
 			{Write: seen, made: 9, committed: 13}, {Write: seen, by: "h7", owner: "h7", made: 13},
-		}, "Cedar A6-9, Cedar A9-13 h7, Cedar A12-13 e9 shown_then_lost, Cedar A13-18 e9"},
+		}, "Cedar A6-9, Cedar A9-12 h7, Cedar A12-18 e9, Cedar A12-13 h7 shown_then_lost"},
 		"each of several units is settled by itself": {[]logged{
 			rivals, {Write: book, made: 1, committed: 20, shown: "A6-14 B6-18", outcome: client.Rejected},
 		}, "Cedar A6-12, Cedar B6-18, Cedar A12-13 shown_then_lost, Cedar A12-13 e9, Cedar A13-14"},
@@ -295,6 +309,30 @@ func TestTheCopiesOfAWriteAreOneWord(t *testing.T) {
 			booked, {Write: withID("e41:2", amend), made: 8, shown: "B8-18 A6-8", holds: "B8-18 A6-8"}, {Write: withID("e41:3", release), made: 10, shown: "B8-10 A6-8", holds: "B8-10 A6-8"},
 			{Write: withID("e41:2", amend), site: "ridge", made: 12, committed: 20, shown: "B12-18 A6-12", outcome: client.Duplicate},
 		}, "Cedar A6-8, Cedar B8-10"},
+		"a refused retry leaves the word before it": {[]logged{
+			{Write: withID("e41:2", amend), site: "office", made: 9, answer: client.Rejected, outcome: client.Rejected},
+			lost, {Write: withID("e41:2", amend), made: 8, committed: 20, shown: "B8-18 A6-8", outcome: client.Duplicate},
+		}, "Cedar A6-8, Cedar A8-9 shown_then_lost, Cedar B8-9, Cedar A9-18, Cedar B9-18 shown_then_lost"},
+		"also if it was pending at first": {[]logged{
+			{Write: withID("e41:2", amend), site: "office", made: 9, answer: client.Pending, outcome: client.Rejected},
+			lost, {Write: withID("e41:2", amend), made: 8, committed: 20, shown: "B8-18 A6-8", outcome: client.Duplicate},
+		}, "Cedar A6-8, Cedar A8-9 shown_then_lost, Cedar B8-9, Cedar A9-18, Cedar B9-18 shown_then_lost"},
+		"and leaves that listed, if the first copy has taken effect": {[]logged{
+			booked, {Write: withID("e41:2", release), made: 9, shown: "A6-9", holds: "A6-9"}, {Write: withID("e41:2", release), site: "ridge", made: 9, committed: 20, answer: client.Rejected, outcome: client.Duplicate},
+		}, "Cedar A6-9, Cedar A9-18 shown_then_lost"},
+		"a dark camp's answer outlasts an earlier refusal": {[]logged{
+			{Write: book, site: "office", made: 1, answer: client.Rejected, outcome: client.Rejected}, {Write: book, made: 2, committed: 12, shown: "A6-18", outcome: client.Duplicate},
+		}, "Cedar A6-12, Cedar A12-18 shown_then_lost"},
+		"nothing is paid between a refusal and its retry": {[]logged{
+			{Write: book, site: "office", made: 10, shown: "A6-18", holds: "A6-18"}, {Write: book, made: 8, committed: 20, answer: client.Rejected, outcome: client.Duplicate},
+		}, "Cedar A6-8, Cedar A8-10 held_unseen, Cedar A10-18"},
+		"a ticket's answer is withdrawn by its own retry": {[]logged{
+			{Write: release, site: "office", made: 9, committed: 10, answered: "-", outcome: client.Rejected}, lost,
+		}, "Cedar A6-18"},
+		"a later retry doesn't say where the crew was before": {[]logged{
+			lost, {Write: release, by: "hq", site: "camp", made: 8, committed: 20, shown: "A6-8", outcome: client.Rejected},
+			{Write: book, site: "ridge", made: 12, committed: 20, shown: "A6-18", outcome: client.Duplicate},
+		}, "Cedar A6-8, Cedar A8-18 shown_then_lost"},
 		"a copy from a revoked replica doesn't stand in the way": {[]logged{revoked, {Write: book, made: 20, shown: "A6-18", holds: "A6-18"}}, "Cedar A6-18"},
 		"a thief's release hides nothing":                        {[]logged{booked, {Write: erase, made: 9, committed: 20, outcome: client.Rejected, denied: client.DeniedToken}}, "Cedar A6-18"},
 		"a book that has lost its id is only listed":             {[]logged{booked, {Write: book, by: "e9", made: 2, committed: 20, shown: "B6-9", outcome: client.Conflict}}, "Cedar A6-18, Cedar B6-9 e9 shown_then_lost"},

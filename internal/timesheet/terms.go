@@ -54,6 +54,18 @@ func (s slot) divide(by []slot) (inside, outside []slot) {
 	return slices.DeleteFunc(inside, slot.isEmpty), outside
 }
 
+// without returns some slots less a stretch of time.
+func without(slots []slot, start, end minute) (rest []slot) {
+	if start >= end {
+		return slots
+	}
+	for _, s := range slots {
+		_, outside := s.divide([]slot{{start: start, end: end}})
+		rest = append(rest, outside...)
+	}
+	return rest
+}
+
 // overlap reports whether two lists of slots have a unit at the same time.
 func overlap(a, b []slot) bool {
 	return slices.ContainsFunc(a, func(s slot) bool {

@@ -269,7 +269,7 @@ func (s *longDay) disturb(n int) {
 
 // payroll goes through what the users did. Just after all clocks have jumped, a replica may still hear of the time before. So
 // a deed may also have taken effect when the log says that it was accepted or, if that is earlier, committed. Such bookings are returned, and so are
-// those with an edit that was answered as pending, since their crews may have gone on with the former unit.
+// those with an edit that was answered as pending, since nobody knows which unit their crews went on with.
 func (s *longDay) payroll() (paid payroll, strayed map[string]bool) {
 	entries := map[string][]client.Entry{}
 	for _, e := range must(client.Collect(s.client(dispatcher, office).Log(s.t.Context(), 0, client.Timeout(*patience)))) {
@@ -278,14 +278,18 @@ func (s *longDay) payroll() (paid payroll, strayed map[string]bool) {
 		}
 	}
 	paid, strayed = payroll{}, map[string]bool{}
+	told := map[string]running{}    // what each crew was last answered
+	unanswered := map[string]deed{} // its later amend, if that was answered as pending and so counts from its commit
+	settle := func(d deed) {
+		paid.note(d.running, d.from, d.to)
+		told[d.id] = d.running
+		delete(unanswered, d.id)
+	}
 	for _, d := range s.deeds {
 		if len(entries[d.id]) == 0 {
 			s.t.Fatalf("the edit of %s at %v has not taken effect", d.id, d.from)
 		}
 		e := entries[d.id][0]
-		if e.Write.Amend != nil && e.Shown.Outcome == client.Pending {
-			strayed[d.id] = true
-		}
 		if entries[d.id] = entries[d.id][1:]; e.Write.Book == nil {
 			from := slices.MinFunc([]time.Time{d.from, e.CommittedAt}, time.Time.Compare)
 			if !d.late && e.AcceptedAt.Before(from) {
@@ -297,7 +301,20 @@ func (s *longDay) payroll() (paid payroll, strayed map[string]bool) {
 				d.from, d.to, strayed[d.id] = from, to, true
 			}
 		}
-		paid.note(d.running, d.from, d.to)
+		if earlier, ok := unanswered[d.id]; ok && earlier.from.Before(d.to) {
+			settle(earlier)
+		}
+		if e.Write.Amend == nil || e.Shown.Outcome != client.Pending {
+			settle(d)
+			continue
+		}
+		asBefore := told[d.id]
+		asBefore.incident = d.incident
+		paid.note(asBefore, d.from, d.to)
+		unanswered[d.id], strayed[d.id] = deed{d.running, e.CommittedAt, e.CommittedAt, true}, true
+	}
+	for _, d := range unanswered {
+		settle(d)
 	}
 	return paid, strayed
 }
