@@ -38,7 +38,7 @@ Nearly every special case is only a matter of which words an entry gives.
 
 - **A commit without its request, and an edit at level 3,** become a correction from the first minute that they changed. The prototype let such a row count from the beginning of
   time, and turned all earlier words into doubts. By reading, that would have listed the former unit of every level-3 amend for good. The five clusters that earlier
-  releases have left us export the same rows as with 0.3.1, but for the marks of outages. All their bookings are in the future, so the past at level 3 is tried only on made-up logs.
+  releases have left us export the same rows as with 0.3.1, but for the marks of outages. All their bookings are in the future. So we also had 0.3.0 amend, cancel, release and hand over bookings that had begun, and raised the level: the two exports were the same.
 - **A revoked write is only listed.** It may be a thief's, so it must neither earn pay nor end a crew's hours.
 - **A word that commits after an archive** is only listed for the closed time. That season may have been billed.
 - **Time out of service stays under `hours`,** with a mark. Whether a broken unit is paid is a matter of its contract. To move it would also have broken the one promise that the stories check, that an undisputed hour is paid.
