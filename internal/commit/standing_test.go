@@ -1,7 +1,6 @@
 package commit
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"emberline/internal/bayou"
-	"emberline/internal/knownbug"
 	"emberline/internal/long"
 )
 
@@ -236,20 +234,18 @@ func TestStatusAdvisesNoRemovalThatWouldWaitForDarkCamps(t *testing.T) {
 }
 
 // A camp server that has restarted can't know that it has not let the other office go on.
-func TestOfficeGoesOnThoughMostCampsRestartAsTheOtherIsLost(t *testing.T) {
+func TestOfficeWaitsForAForceIfHalfTheCampsRestartAsTheOtherIsLost(t *testing.T) {
 	t.Parallel()
 	c := newOffices(t, []int{2, 1}, 4, 1)
 	c.voters[2].crash()
 	for _, s := range c.servers[:2] {
 		c.restartServer(s)
 	}
-	var symptom error
-	if c.run(30 * time.Second); !c.voters[0].group.Current() {
-		symptom = errors.New(c.voters[0].group.Explain())
-		c.voters[0].forceAsAdvised()
+	if c.run(30 * time.Second); c.voters[0].group.Current() {
+		t.Fatal("it goes on without the consent of most camps")
 	}
+	c.voters[0].forceAsAdvised()
 	c.mustGoOn(c.voters[0])
-	knownbug.Stands(t, "vote-1", symptom)
 }
 
 func TestLearnerWithTheLongerLogLeadsOnceItsPromotionIsProposed(t *testing.T) {

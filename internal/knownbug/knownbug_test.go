@@ -33,15 +33,18 @@ func matchesIn(t *testing.T, folder, ending, pattern string) []string {
 
 func TestTheKnownIssuesListTheBugsThatTestsShowToBeOpen(t *testing.T) {
 	tested := matchesIn(t, ".", "_test.go", `knownbug\.Stands\([\w.]+, "([A-Za-z]+-\d+)"`)
-	if listed := matchesIn(t, "README.md", ".md", ` \(([A-Za-z]+-\d+)\)`); !slices.Equal(listed, tested) {
+	if listed := matchesIn(t, "docs/known-issues.md", ".md", ` \(([A-Za-z]+-\d+)\)`); !slices.Equal(listed, tested) {
 		t.Errorf("the known issues list %v, and the tests show %v", listed, tested)
 	}
 }
 
-func TestTheKnownIssuesLinkEveryScriptThatShowsABug(t *testing.T) {
+func TestTheKnownIssuesAndTheLimitsLinkEveryScript(t *testing.T) {
 	scripts, err := fs.Glob(project, "known-bugs/*/*.py")
 	scripts = slices.DeleteFunc(scripts, func(path string) bool { return strings.HasPrefix(path, "known-bugs/lib/") })
-	if linked := matchesIn(t, "README.md", ".md", `\]\((known-bugs/[^)]*\.py)\)`); err != nil || !slices.Equal(linked, scripts) {
-		t.Errorf("the known issues link %v, and there are %v (%v)", linked, scripts, err)
+	for page, limits := range map[string]bool{"docs/known-issues.md": false, "spec/limits.md": true} {
+		own := slices.DeleteFunc(slices.Clone(scripts), func(path string) bool { return strings.HasPrefix(path, "known-bugs/limits/") != limits })
+		if linked := matchesIn(t, page, ".md", `\]\(\.\./(known-bugs/[^)]*\.py)\)`); err != nil || !slices.Equal(linked, own) {
+			t.Errorf("%s links %v, and there are %v (%v)", page, linked, own, err)
+		}
 	}
 }
