@@ -358,7 +358,7 @@ func (r *recording) inTheDark() {
 		s = r.story("urgent")
 		s.at("laptop", s.book("T-14"), client.Urgent())
 		for _, name := range []string{"covered", "covered-retried", "covered-retried-after"} {
-			s = r.story(name)
+			s = r.story(name + ".by=e41") // no other id is covered
 			if w = s.book("T-31", "T-22"); s.at("laptop", w).CoveredBy == "" {
 				r.t.Fatalf("%s is not covered", name)
 			} else if name == "covered-retried" {

@@ -29,7 +29,7 @@ type keptCluster struct {
 }
 
 // keptClusters names the files in testdata.
-var keptClusters = []string{"172bb3d7-level-1", "172bb3d7-level-2", "172bb3d7-returning", "28fc2a94-level-3", "28fc2a94-returning"}
+var keptClusters = []string{"172bb3d7-level-1", "172bb3d7-level-2", "172bb3d7-returning", "28fc2a94-level-3", "28fc2a94-returning", "027dbb4e-level-4", "027dbb4e-returning"}
 
 type keptAnswers struct {
 	Voters   []string
@@ -199,9 +199,7 @@ func (k *keptCluster) startVoters() {
 	for _, v := range k.pick(k.Voters...) {
 		v.switchOnBeside(k.pick(k.Voters...)...)
 	}
-	if a := k.homes["a"]; *keepCommit == "" { // earlier releases did not wait
-		a.forces() // since all have new addresses
-	}
+	k.homes["a"].forces() // since all have new addresses
 	expectAgreement(k.pick(k.Voters...), nil)
 }
 

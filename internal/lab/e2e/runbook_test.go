@@ -37,7 +37,7 @@ func TestUpgradeRunbook(t *testing.T) {
 	upgrade{emberline, nextRelease(t), release.Name, release.Name + "+next", nextLevel, []client.Write{probe("use:1")}}.follow(t)
 }
 
-func TestUpgradeRunbookFromTheLastRelease(t *testing.T) {
+func TestUpgradeRunbookFromLevel3(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
 	now := time.Now().Truncate(time.Minute)

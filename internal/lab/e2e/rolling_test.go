@@ -1,0 +1,120 @@
+//go:build unix
+
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/lab/cluster"
+	"emberline/internal/long"
+)
+
+const lastRelease = "027dbb4e"
+
+// Each machine goes to this release and back, while crews write everywhere. The last release must apply, pass on and
+// store all that this one's mended rules decide, and take over as the primary after them.
+func TestThisReleaseRunsBesideTheLastAndRollsBack(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	old := buildCommit(t, lastRelease)
+	l := startLab(t, cluster.Spec{Binary: old, Voters: 3, Camps: 2, Laptops: 1})
+	install := func(binary string, names ...string) {
+		for _, name := range names {
+			l.must(l.SetBinary(name, binary))
+			l.shutDown(name)
+			l.start(name)
+			l.awaitStatus(name, "ready", func(s client.Status) bool { return s.Ready })
+		}
+	}
+	lead := func(voter string) {
+		eventually(t, func() error { return l.user(voter).command("handover " + voter).Run() })
+	}
+	hold := &client.PutHold{ID: "ridge", Site: "camp-1", Resources: []string{"T-22"}, Start: mendedDay, End: mendedDay.AddDate(0, 1, 0), When: client.Always}
+	l.submit(l.at("voter-1"), client.Write{PutHold: hold})
+	l.settle()
+	stop := l.writeEverywhere()
+
+	// The camp's server, two voters and the other camp stay old.
+	install(emberline, "voter-3", "camp-1-laptop-1")
+	lead("voter-3")
+	writes := l.useTheMendedRules("camp-1-laptop-1", "voter-3", 0)
+
+	// The old primary decides what a new laptop has accepted, with hints that it doesn't know.
+	lead("voter-1")
+	writes = append(writes, bookTender("hinted:1"))
+	l.submit(l.at("camp-1-laptop-1"), bookTender("hinted:1"))
+	l.expect(l.final(l.at("voter-1"), "hinted:1"), "committed booked T-14/0")
+
+	// A camp that is old and dark sees nothing of the upgrade until it is over.
+	l.must(l.Cut("camp-2"))
+	install(emberline, "voter-1", "voter-2", campServer)
+	writes = append(writes, l.useTheMendedRules("camp-1-laptop-1", "voter-1", 1)...)
+	l.must(l.Heal("camp-2"))
+	writes = append(writes, stop()...)
+	l.expectOneLog(writes)
+	l.user("voter-1").expect("audit", 0)
+
+	l.must(l.Cut("camp-1"))
+	waiting := bookFlights("rolled-back", 20)
+	l.submitAll(l.at("camp-1-laptop-1"), waiting)
+	install(old, "voter-3", "voter-2", "voter-1", campServer, "camp-1-laptop-1")
+	l.must(l.Heal("camp-1"))
+	l.expectOneLog(append(writes, waiting...))
+}
+
+var mendedDay = time.Date(2040, time.August, 1, 0, 0, 0, 0, time.UTC)
+
+// useTheMendedRules has a laptop of camp-1 and the primary make the results that the last release would not have made.
+func (l *lab) useTheMendedRules(laptop, primary string, round int) (writes []client.Write) {
+	start := mendedDay.AddDate(0, 0, round)
+	send := func(at string, w client.Write) client.Result {
+		w.ID = fmt.Sprintf("mended-%d-%d.by=lab:1", round, len(writes))
+		writes = append(writes, w)
+		if r := l.submit(l.at(at), w); at == laptop {
+			return r
+		}
+		return l.final(l.at(at), w.ID)
+	}
+	book := func(resource, number string, otherwise ...client.Fallback) client.Write {
+		return client.Write{Book: &client.Book{Request: fmt.Sprint(number, round), Needs: []client.Need{{Resource: resource, Start: start, End: start.Add(time.Hour), Else: otherwise}}}}
+	}
+	for _, unit := range []client.Resource{{ID: "near", Lat: 40}, {ID: "far", Lat: 48}, {ID: "wanted", Lat: 40}, {ID: "spare", Lat: 30}} {
+		unit.Kind, unit.InService = "dozer", true
+		send(primary, client.Write{PutResource: &unit})
+	}
+	l.awaitResult(laptop, writes[len(writes)-1].ID, "committed applied")
+
+	l.must(l.Cut("camp-1"))
+	covered := send(laptop, book("T-22", "E-"))
+	asked := send(laptop, book("wanted", "F-", client.Fallback{Kind: "dozer", WithinKM: 20}))
+	send(primary, book("spare", "E-"))
+	send(primary, book("wanted", "G-"))
+	send(primary, client.Write{Move: &client.Move{Resource: "wanted", Lat: 48, At: time.Now().Truncate(time.Second)}})
+	l.expect(send(primary, client.Write{PutResource: &client.Resource{ID: "wanted", Kind: "dozer", InService: true}, Leave: []string{"position"}}), "committed applied")
+	l.must(l.Heal("camp-1"))
+
+	l.expect(l.final(l.at(primary), covered.ID), "committed booked T-22/0")
+	l.expect(l.final(l.at(primary), asked.ID), "committed booked near/1")
+	return writes
+}
+
+// expectOneLog is expectCommittedOnce that also compares the bookings which the mended rules have made.
+func (l *lab) expectOneLog(writes []client.Write) {
+	l.t.Helper()
+	l.expectCommittedOnce(writes...)
+	var bookings [][]client.Booking
+	for _, name := range l.running() {
+		if s := l.status(name); s.Alarm != "" || s.UpgradeNeeded {
+			l.t.Errorf("%s ends as %+v", name, s)
+		}
+		list, err := client.Collect(l.at(name).Bookings(l.t.Context(), client.Filter{From: mendedDay}))
+		l.must(err)
+		bookings = append(bookings, list)
+		if len(list) != 8 || fmt.Sprint(list) != fmt.Sprint(bookings[0]) {
+			l.t.Errorf("%s has the bookings %v, and the first replica %v", name, list, bookings[0])
+		}
+	}
+}
