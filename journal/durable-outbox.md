@@ -25,7 +25,7 @@ The removals matter as much as the entries. Without them a booking that the user
 
 A tab also logs the other tabs' changes when it hears of them. So the last record is right even if two tabs' transactions cross.
 
-If the disk fails or hangs for 5 s, the write is sent all the same, since the replica's disk is the one that counts. While it is on neither, its card says so.
+If the disk fails or hangs for 5 s, the write is sent all the same, since the replica's disk is the one that counts. While it is on neither, its card says so. At first a page that could not open IndexedDB refused to start. That would have kept a crew with a full phone from booking, so it now goes on, and recovers when it can.
 
 ## The time of an edit that has waited
 

@@ -122,6 +122,25 @@ func TestABookingIsNotCalledKeptBeforeItIsOnTheDisk(t *testing.T) {
 	crew.sees("#waiting", "T-14[^]*keeps sending it")
 }
 
+func TestThePageGoesOnWithoutItsDiskAndRecoversLater(t *testing.T) {
+	r := newRig(t, oneOffice)
+	f := r.newFront(engine, office)
+	f.meddle(meddling{"/v1/writes": broken})
+	crew := openTab(t, r.browser, f.link)
+	crew.sees("#banner", "Connected")
+	kill := r.writtenOut(crew)
+	crew.book("T-14", "Engine 41")
+	crew.sees("#waiting", "T-14[^]*keeps sending it")
+	kill()
+
+	f.meddle(nil)
+	crew = r.openPrepared(f.link, `window.opens = IDBFactory.prototype.open; IDBFactory.prototype.open = () => { throw new Error('The disk is full.'); }`)
+	crew.book("T-31", "Engine 41")
+	crew.sees("#mine .card.final", "T-31")
+	crew.page.MustEval(`() => { IDBFactory.prototype.open = opens; }`)
+	crew.sees("#mine .card.final", "T-14")
+}
+
 func TestAGatewaysAnswerIsNoAnswer(t *testing.T) {
 	r := newRig(t, oneOffice)
 	f := r.newFront(engine, office)
@@ -183,7 +202,6 @@ func TestThePageSaysWhatItNeedsOfABrowser(t *testing.T) {
 		`delete Array.prototype.toSorted`: "too old.*Safari 16",
 		`delete window.indexedDB`:         "features switched off",
 		`Object.defineProperty(window, 'localStorage', { get() { throw new DOMException('', 'SecurityError'); } })`: "allow cookies and site data",
-		`IDBFactory.prototype.open = () => { throw new Error('The disk has failed.'); }`:                            "could not start.*The disk has failed",
 	} {
 		b := r.openPrepared(link, script)
 		if b.sees("#starting.alarm", words); strings.HasPrefix(words, "allow") {

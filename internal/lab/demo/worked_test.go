@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -261,6 +262,7 @@ func (s *longDay) disturb(n int) {
 		if !s.dark {
 			s.settle(s.now())
 			s.write("admin", office, client.Write{Archive: &client.Archive{Before: s.now().Truncate(time.Minute).Add(-10 * time.Minute)}})
+			s.ok(s.client("admin", office).Backup(s.t.Context(), io.Discard)) // which lets the camp start from a base
 		}
 	}
 	s.ahead += passed

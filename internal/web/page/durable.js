@@ -69,22 +69,42 @@ function append(store, ids) {
   return records;
 }
 
+let recovered = false;
+
+// recover must come before this page's first stamp. It also marks what only localStorage has, such as what an earlier release's page left.
+async function recover() {
+  /** @type {LogRecord[]} */
+  const records = (await transact((store) => store.getAll())).result;
+  const checkpoint = lastStamp();
+  for (const { id, entry } of records.filter((record) => record.stamp > checkpoint)) {
+    if (entry) shelf.set(id, entry);
+    else shelf.remove(id);
+  }
+  noteStamp(records.reduce((last, { stamp }) => Math.max(last, stamp), checkpoint));
+  recovered = true;
+  for (const id of [...shelf.keys(), ...records.filter(({ entry }) => entry).map((record) => record.id)]) changed.add(id);
+  const spent = records.filter(({ id, stamp }) => !changed.has(id) && stamp < checkpoint - DAY_MS);
+  if (spent.length) await transact((store) => spent.forEach(({ id }) => store.delete(id)));
+}
+
 /** @type {Promise<void> | undefined} */
 let saving;
 
 async function saveChanged() {
-  await Promise.resolve(); // so that all the changes of one task share a transaction
-  while (changed.size) {
-    const [ids, before] = [[...changed], onDisk.size];
-    changed.clear();
-    try {
-      for (const { id, entry } of await transact((store) => append(store, ids))) onDisk[entry ? 'add' : 'delete'](id);
-    } catch (error) {
-      console.warn(error); // the user is told by way of isOnDisk, and the next save tries again
-      for (const id of ids) changed.add(id);
-      break;
+  /** @type {string[]} */
+  let ids = [];
+  try {
+    await (recovered || recover()); // any wait also lets all the changes of one task share a transaction
+    while (changed.size) {
+      ids = [...changed];
+      changed.clear();
+      const records = await transact((store) => append(store, ids));
+      if (records.some(({ id, entry }) => entry && !onDisk.has(id))) queueMicrotask(() => dispatchEvent(new Event('outbox')));
+      for (const { id, entry } of records) onDisk[entry ? 'add' : 'delete'](id);
     }
-    if (onDisk.size !== before) dispatchEvent(new Event('outbox'));
+  } catch (error) {
+    console.warn(error); // the user is told by way of isOnDisk, and the next save tries again
+    for (const id of ids) changed.add(id);
   }
   saving = undefined;
 }
@@ -97,7 +117,7 @@ function note(id) {
   save();
 }
 
-// saved waits until all changes so far are on the disk, unless that fails or hangs.
+// saved waits until the outbox has been recovered and all its changes are on the disk, unless that fails or hangs.
 export const saved = () => Promise.race([save(), sleep(PATIENCE_MS)]);
 
 /** @type {(id: string) => boolean} */
@@ -116,23 +136,6 @@ export const durableShelf = {
     note(id);
   },
 };
-
-// recover must finish before the outbox is used. It also logs what only localStorage has, such as what an earlier release's page left.
-export async function recover() {
-  /** @type {LogRecord[]} */
-  const records = (await transact((store) => store.getAll())).result;
-  const checkpoint = lastStamp();
-  for (const { id, stamp, entry } of records) {
-    if (stamp <= checkpoint) continue;
-    if (entry) shelf.set(id, entry);
-    else shelf.remove(id);
-  }
-  noteStamp(records.reduce((last, { stamp }) => Math.max(last, stamp), checkpoint));
-  for (const id of [...shelf.keys(), ...records.filter(({ entry }) => entry).map((record) => record.id)]) note(id);
-  const spent = records.filter(({ id, stamp }) => !changed.has(id) && stamp < checkpoint - DAY_MS);
-  if (spent.length) await transact((store) => spent.forEach(({ id }) => store.delete(id)));
-  await saved();
-}
 
 // The other tab may be closed before it has logged its change, or may be an earlier release's page.
 addEventListener('storage', ({ key }) => key?.startsWith(shelf.prefix) && note(key.slice(shelf.prefix.length)));
