@@ -119,14 +119,81 @@ func TestWhatAChangeLosesCanBeRebooked(t *testing.T) {
 			crew.sees("#summary.alarm", "1 lost")
 			crew.sees("#change-list li", fmt.Sprintf("^LOST.*\\s.*%02d:00–%02d:00[^]*Rebook with H-3", c.lostFrom%24, c.lostUntil%24))
 			crew.inspect("lost-" + strings.Fields(name)[1])
+			dispatch := r.open(dispatcher, office)
+			dispatch.press("Unfilled")
+			dispatch.sees("#unfilled-list", fmt.Sprintf("1 request has no unit[^]*Engine 41\\s+H-4 .*%02d:00–%02d:00", c.lostFrom%24, c.lostUntil%24))
 			crew.pressLike("^Rebook with H-3")
 			crew.sees("#mine .card.final", "H-3")
 			crew.seesNo("#summary", "")
 			r.expectHours(theDay, fmt.Sprintf("H-3 %d-%d", c.lostFrom, c.lostUntil), "H-4 8-12")
-			crew.press("Unfilled")
-			crew.sees("#unfilled-list", "No request is waiting")
+			dispatch.sees("#unfilled-list", "No request is waiting")
 		})
 	}
+}
+
+func TestDispatchFillsWhatAChangeHasLost(t *testing.T) {
+	r := newRig(t, oneCamp)
+	crew := r.loseChange(8, 16, 13)
+	dispatch := r.open(dispatcher, office)
+	dispatch.press("Unfilled")
+	dispatch.press("Fill with H-3")
+	crew.sees("#change-list li", "You had H-4[^]*In its place you have H-3")
+	crew.seesNo("#change-list li", "LOST|Rebook")
+	r.expectHours(theDay, "H-3 12-16", "H-4 8-12")
+}
+
+func TestACrewIsToldThatDispatchHasWithdrawnItsRequest(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		lose func(rig) tab
+		left []string
+	}{
+		"refused": {lose: func(r rig) tab {
+			r.write(hotshots, office, booking("Hotshots 7", "", "H-4", hour(14), hour(18)))
+			r.write(engine, office, booking("Engine 41", "", "H-4", hour(14), hour(18)))
+			return r.open(engine, engineLaptop)
+		}},
+		"diverted": {lose: func(r rig) tab {
+			r.loseBooking("H-4")
+			crew := r.open(engine, engineLaptop)
+			crew.press("Got it")
+			return crew
+		}},
+		"an extension": {func(r rig) tab {
+			crew := r.loseChange(8, 16, 13)
+			crew.press("Got it")
+			return crew
+		}, []string{"H-4 8-12"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, oneCamp)
+			crew := c.lose(r)
+			crew.seesNo("#summary", "")
+			dispatch := r.open(dispatcher, office)
+			dispatch.press("Unfilled")
+			dispatch.press("Withdraw")
+			dispatch.press("Yes, withdraw it")
+			crew.sees("#change-list li", "Your request was withdrawn by dispatch")
+			crew.sees("#change-list li", "H-4")
+			crew.inspect("withdrawn-" + name)
+			crew.seesNo("#change-list button", "Rebook")
+			r.expectHours(theDay, c.left...)
+		})
+	}
+}
+
+func TestOffersAreNearWhereTheCrewAsked(t *testing.T) {
+	r := newRig(t, oneCamp)
+	r.loseNoted()
+	r.open(engine, engineLaptop).sees("#summary", "1 lost")
+	r.write(dispatcher, office, client.Write{Move: &client.Move{Resource: "T-14", Lat: 48, Lon: -117}},
+		client.Write{PutResource: &client.Resource{ID: "T-99", Kind: "tender", Lat: 48, Lon: -117, Tags: []string{"type1"}, InService: true}})
+	crew := r.open(engine, office)
+	crew.sees("#change-list button", "^Rebook with T-22, 10 km")
+	crew.press("Choose…")
+	crew.expectValue("#needs [name=resource]", "T-22")
+	crew.press("Unfilled")
+	crew.sees("#unfilled-list button", "^Fill with T-22")
 }
 
 func TestARefusedRebookingIsInView(t *testing.T) {
@@ -265,4 +332,27 @@ func TestDispatchEndsTheSpareOfADouble(t *testing.T) {
 	dispatch.press("Yes, cancel it")
 	dispatch.seesNo("#doubles", "")
 	r.expectUnits(engine, "T-31")
+}
+
+// The booking is made and replaced in the dark, and then loses the old unit's hours.
+func TestTheHoursBeforeAReliefCanBeRebooked(t *testing.T) {
+	r := newRig(t, oneCamp)
+	crew := r.open(engine, engineLaptop)
+	must(r.client(engine, engineLaptop).Resource(t.Context(), "H-4"))
+	r.ok(r.lab.Cut(cutCamp))
+	r.write(engine, engineLaptop, booking("Engine 41", "", "H-4", hour(6), hour(18)))
+	r.write(hotshots, office, booking("Hotshots 7", "", "H-4", hour(7), hour(8)))
+	crew.startReplacing("H-5")
+	crew.pickWindow("#needs", hour(12), hour(18))
+	crew.send()
+	crew.sees("#mine .card.tentative", "H-5")
+	r.ok(r.lab.Heal(cutCamp))
+	crew.sees("#mine .card.final", "H-5")
+	crew.sees("#change-list li", "^LOST.*\\s.*06:00–12:00[^]*Rebook with H-3")
+	dispatch := r.open(dispatcher, office)
+	dispatch.press("Unfilled")
+	dispatch.sees("#unfilled-list", "1 request has no unit[^]*H-4 .*06:00–12:00")
+	crew.pressLike("^Rebook with H-3")
+	dispatch.sees("#unfilled-list", "No request is waiting")
+	r.expectHours(theDay, "H-3 6-12", "H-5 12-18")
 }

@@ -85,6 +85,7 @@ func TestReopenedPageTakesUpASwapAHoldADivertAndARebooking(t *testing.T) {
 	closeAfter(b, "^Go on$")
 	b.sees("dialog", "Engine 2 will have T-14")
 	b.press("Swap them")
+	b.sees("#done", "^Saved: swapping")
 	b.awaitEmptyOutbox()
 	r.expectUnits(hotshots, "T-14")
 	choose(`^T-14\s`, "Hold for a camp")
@@ -93,6 +94,7 @@ func TestReopenedPageTakesUpASwapAHoldADivertAndARebooking(t *testing.T) {
 	closeAfter(b, "^Set the hold$")
 	b.sees("dialog", "has not heard of “camp-9”")
 	b.press("Set it all the same")
+	b.sees("#done", "^Saved: holding")
 	b.awaitEmptyOutbox()
 	if holds := must(client.Collect(r.at[office].Holds(t.Context(), "camp-9"))); len(holds) != 1 || holds[0].ID != "ridge" {
 		t.Errorf("the holds are %+v", holds)

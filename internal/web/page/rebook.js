@@ -2,7 +2,7 @@
 import { find } from './api.js';
 import { demanding, freeUnits } from './capable.js';
 import { lostTime } from './difference.js';
-import { fleet } from './fleet.js';
+import { asAsked } from './fleet.js';
 import { restating } from './level3.js';
 import { perform } from './notices.js';
 import { readFor, replacedMarks } from './outbox.js';
@@ -27,14 +27,14 @@ export function slotsToReplace(change) {
 // still fills its own request, so that part gets another. The change names it, unless a primary of 0.3.1 has decided the loss.
 export const requestOf = (change) => change.request ?? `part:${hashOf(`${change.booking} ${Date.parse(slotsToReplace(change)[0]?.end)}`)}`;
 
-function searchLike(id) {
-  const { kind, lat, lon, tags } = fleet.get(id);
+function searchLike(id, places) {
+  const { kind, lat, lon, tags } = asAsked(id, places);
   return { kind, near: { lat, lon }, within_km: REBOOK_KM, ...demanding(tags ?? []) };
 }
 
 // offerFor returns the nearest free unit that is at least as capable as a slot's, or null.
-export async function offerFor({ resource, start, end }) {
-  const { kind, lat, lon, tags = [] } = fleet.get(resource);
+export async function offerFor({ resource, start, end }, places) {
+  const { kind, lat, lon, tags = [] } = asAsked(resource, places);
   return (await freeUnits({ kind, lat, lon, within_km: REBOOK_KM, start, end }, tags, 1))[0] ?? null;
 }
 
@@ -43,7 +43,7 @@ export async function offerFor({ resource, start, end }) {
 export async function rebook(change, offer) {
   const slots = slotsToReplace(change);
   if (!slots.length) throw new Error('That time is over.');
-  const needs = slots.map((slot) => ({ ...slot, resource: offer?.id ?? (stillStands(change) ? undefined : slot.resource), else: [searchLike(slot.resource)] }));
+  const needs = slots.map((slot) => ({ ...slot, resource: offer?.id ?? (stillStands(change) ? undefined : slot.resource), else: [searchLike(slot.resource, change.places)] }));
   const details = { about: `booking ${needWords(needs)}`, replaces: change.mark };
   const booking = change.kind === 'lost' || (change.kind === 'archived' && !change.now.length) ? null : await readFor(details.about, ['rebook', change, offer], () => find('bookings', change.booking));
   if (replacedMarks().has(change.mark)) return null; // by another press meanwhile

@@ -125,6 +125,9 @@ const WORKED_OUTAGE = 'A unit was taken out of service, but that concerns none o
 // A change that has no slots says what was asked for.
 const askedWords = (asked) => list(asked.map((need) => `${need.resource || `any ${need.kind}`} for ${span(need)}`));
 
+// wasWithdrawn reports whether a dispatcher has taken a change's request off the list of unfilled ones.
+export const wasWithdrawn = ({ kind, cause, by }) => hasEnded(kind) && cause === 'cancelled' && Boolean(by);
+
 export function storyOf(change) {
   const { kind, was, now, by, asked, broken = [] } = change;
   if (kind === 'pending') return told(was.length ? `You had ${slotsWords(was)}.` : now.length && `You may have ${slotsWords(now)}.`, UNDECIDED);
@@ -132,11 +135,11 @@ export function storyOf(change) {
   const onlyWorked = !change.past && now.length > 0 && now.every(isOver);
   const gained = hasEnded(kind) || onlyWorked ? '' : replacements(now, was);
   const [doer, lost] = [by || 'a dispatcher', lostTime(change)];
-  const causes = { cancelled: was.length ? `It was cancelled by ${doer}.` : `Your request was withdrawn by ${doer}, so no unit will be sent for it.`, diverted: `It was diverted by ${doer}.`, out_of_service: broken.length ? '' : WORKED_OUTAGE, archived: FORGOTTEN };
+  const causes = { cancelled: `It was cancelled by ${doer}.`, diverted: `It was diverted by ${doer}.`, out_of_service: broken.length ? '' : WORKED_OUTAGE, archived: FORGOTTEN };
   return told(
     asked && `You asked for ${askedWords(asked)}.`,
     gone.length && `You had ${named(gone, was)}.`,
-    causes[kind] ?? why(change),
+    wasWithdrawn(change) ? `${kind === 'diverted' ? 'It was diverted. ' : ''}Your request was withdrawn by ${by}, so no unit will be sent for it.` : causes[kind] ?? why(change),
     gained && `You now have ${gained}.`,
     beyond(now, was).length && lost.length && !change.filledWith && `You have nothing for ${list([...new Set(lost.map(span))])}. If you rebook that, give back what you no longer need.`,
     change.filledWith && `In its place you have ${slotsWords(change.filledWith)}.`,

@@ -8,7 +8,7 @@ import { conditionOf, demanding, freeUnits, tagWords, wishesOf } from './capable
 import { ask } from './dialog.js';
 import { $, busy, button, excuse, fill, h, laterFocus, latest } from './dom.js';
 import { doublesList, heldWords } from './doubles.js';
-import { lookUp } from './fleet.js';
+import { asAsked } from './fleet.js';
 import { book } from './form.js';
 import { historyButton } from './history.js';
 import { hasPart, meet } from './names.js';
@@ -31,11 +31,11 @@ let limit = PAGE;
  * @typedef {{ need: Need, search?: object, free: Nearby[], unit?: Nearby }} Offer
  */
 
-/** @type {(need: Need, most: number) => Promise<Offer>} */
-async function offerFor(asked, most) {
+/** @type {(need: Need, places: Unfilled['places'], most: number) => Promise<Offer>} */
+async function offerFor(asked, places, most) {
   const need = { ...asked, start: Date.parse(asked.start) < Date.now() ? thisMinute() : asked.start };
   const first = need.else?.[0];
-  const like = need.resource ? lookUp(need.resource) : first && { ...first, ...first.near };
+  const like = need.resource ? asAsked(need.resource, places) : first && { ...first, ...first.near };
   if (!like) return { need, free: [] };
   const { kind, lat, lon, where, tags = [] } = like;
   const within_km = Math.max(like.within_km ?? 0, REACH_KM);
@@ -44,8 +44,8 @@ async function offerFor(asked, most) {
 }
 
 /** @type {(request: Unfilled) => Promise<Offer[]>} */
-async function offersFor({ needs }) {
-  const offers = await Promise.all(needs.filter((need) => !isOver(need)).map((need) => offerFor(need, FREE_SHOWN + needs.length)));
+async function offersFor({ needs, places }) {
+  const offers = await Promise.all(needs.filter((need) => !isOver(need)).map((need) => offerFor(need, places, FREE_SHOWN + needs.length)));
   for (const offer of offers) offer.unit = offer.free.find(({ id }) => !offers.some((other) => other.unit?.id === id && overlap(other.need, offer.need)));
   return offers;
 }
