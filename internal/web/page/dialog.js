@@ -16,11 +16,15 @@ export function show(title, content) {
 // ask resolves to whether the user agreed. The focus starts at the answer that does nothing.
 export const ask = (title, content, yes, no = 'Go back') => new Promise((resolve) => {
   dispatchEvent(new Event('asking'));
+  const agree = () => {
+    dialog.close();
+    resolve(true); // the event `close` may wait while the tab is hidden, and the write must not
+  };
   const dialog = show(title, (close) => [
     h('div', {}, content),
-    h('div', { class: 'row' }, button(yes, () => dialog.close('yes'), { class: 'primary' }), button(no, close, { autofocus: true })),
+    h('div', { class: 'row' }, button(yes, agree, { class: 'primary' }), button(no, close, { autofocus: true })),
   ]);
-  dialog.addEventListener('close', () => resolve(dialog.returnValue === 'yes'));
+  dialog.addEventListener('close', () => resolve(false));
 });
 
 // showForm stays open if send throws, and then says why; also if send returns false.
