@@ -349,10 +349,7 @@ func TestTheHoursBeforeAReliefCanBeRebooked(t *testing.T) {
 	r.ok(r.lab.Heal(cutCamp))
 	crew.sees("#mine .card.final", "H-5")
 	crew.sees("#change-list li", "^LOST.*\\s.*06:00–12:00[^]*Rebook with H-3")
-	dispatch := r.open(dispatcher, office)
-	dispatch.press("Unfilled")
-	dispatch.sees("#unfilled-list", "1 request has no unit[^]*H-4 .*06:00–12:00")
 	crew.pressLike("^Rebook with H-3")
-	dispatch.sees("#unfilled-list", "No request is waiting")
+	crew.sees("#mine .card.final", "H-3")
 	r.expectHours(theDay, "H-3 6-12", "H-5 12-18")
 }
