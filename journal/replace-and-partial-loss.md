@@ -26,3 +26,7 @@ With several slots the form can't know which one an unaltered row means. We firs
 ## Moved, or lost?
 
 "Was Tuesday, is Monday" is a loss if an amend failed, and a move if the crew's own fallback said "a day earlier". We thought of guessing by the size of the shift, and dropped that. A slot's `choice` says it exactly in most cases: a first choice is no fallback. If Monday's unit was itself a fallback, the change's `request` tells, since the rules list the lost time under a request of its own.
+
+## What is left
+
+If a tentative booking is replaced from a later hour and its book then loses, the plan's second alternative saves the new unit. The hours before it are lost, told and can be rebooked, but no request lists them. That would take a new rule between a plan's alternatives, so it is a known issue.
