@@ -246,6 +246,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [planted-bugs](planted-bugs.md): whether the checks can fail, in the first core and in the rebuilt one.
 - [aimed-checks](aimed-checks.md): why random faults missed fifteen defects, and how torture now catches them.
 - [checking-the-checks](checking-the-checks.md): which changed tests had lost strictness, a hunt for flakes, and a log that passed too quickly to be read.
+- [short-ci](short-ci.md): where CI's 55 minutes went, its lanes, and where each earlier check now runs.
 - [independent-check](independent-check.md): the check that is kept in the repository, and all its runs.
 - [power-cuts](power-cuts.md): real replicas, restarted on the disks that a cut before any sync could leave.
 - [suspicions](suspicions.md): what was suspected at 74392d7 and not reproduced, and what came of each.

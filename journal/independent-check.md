@@ -513,3 +513,10 @@ A short run takes 3 minutes at a load of 25, and about 5 processor-minutes.
 Seeds 18 and 101 to 105 passed at 4d70c74a, and 201 and 202 at 51041fb6. Each took four minutes at a load of 40 to 110.
 
 Seed 203 at 51041fb6 broke promise 10. A hold was switched off by the store's own write, 27 s after its camp had returned and after the run had been called settled. The voters had committed that write, and the camp's laptop showed it as tentative to the audit. It was final there four seconds later. The check does not wait for such writes, so this looks like a false alarm, and the judge was left as it is. With one alarm in nine runs, the check stays out of CI.
+
+### Two false alarms, mended
+
+That guess was right. In 13 of 18 runs of another checker, keepers still wrote 10 to 15 s after the replicas seemed to have settled, and in none after 60 s. The audit now begins a minute after they agree, and still allows nothing tentative. The time to settle, lost writes and the streams are judged by the first agreement, as before.
+We thought of waiting only until no hold is in force. But a server may join a hold after it has been stood down, so that marks no end. The cost is that a wrong read which mends itself within that minute is now left to the readers that never stop.
+
+Seed 9202, on thin links, raised two alarms about a crew's own writes. The crew's own plan had cancelled the booking. The judge forgot what it knew of a booking when its crew edited that, but not when a step of a plan did. It now does, for the steps of every alternative, since any may be the one that a tentative view takes.
