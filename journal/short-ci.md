@@ -29,9 +29,9 @@ SPLIT
 | `model/check.sh` | `models` | |
 | `.ci/conformance`, seeded by the commit | `conformance`, with seed 1 | `conformance`, seeded by the commit |
 | `go test ./...` | `quick`. What that has lost runs in the stages with the tag. | |
-| The race detector on packages with goroutines | `race` | |
+| The race detector on packages with goroutines, and on real servers | `race`, `racing-servers` | |
 | The race detector on the seven computing packages | | `race` |
-| `-tags long` on the wall clock | `e2e`, `browser` and `long`. A package that the tag doesn't change has run in `quick`. | |
+| `-tags long` on the wall clock | `e2e`, `browser`, `torture` and `long`. A package that the tag doesn't change has run in `quick`. | |
 | The three tests that run alone | `alone` | |
 | `known-bugs/run` | `known-bugs` | |
 | `-tags long` on six computing packages | `core` | |
@@ -47,7 +47,7 @@ The seed of the conformance check is fixed in CI, since a run that passed would 
 | | |
 |-|-|
 | Pinning each lane to cores with `taskset`, as the review proposed | Not built. A lane that ends early leaves its cores idle, and the shares would need tuning whenever tests are added. With priorities the computing lanes fill every gap. |
-| No limit on the lanes of the wall clock | Not kept. Each has a limit on its packages and tests at a time, so that their bursts stay below the number of cores. At a load of 250, one test of torture saw a replica stall for 1.5 s. |
+| No limit on the lanes of the wall clock | Not kept. Each has a limit on its packages and tests at a time, so that their bursts stay below the number of cores. Two tests failed at a load of 250 all the same: torture saw a replica stall for 1.5 s, and servers with the race detector fell behind their load. Those two now wait until the other lanes of the wall clock have ended. |
 | The simulation in one process | It reached its limit of 16 GiB, and had not ended after 54 processor-minutes. SIMSPLIT |
 | Compiling for the race detector within its lane | The lane's limit on packages also limits the compiler, so its tests had hardly begun after ten minutes. `race-build` now compiles first. |
 | Running no test three times | Missed for the quick tests of the ten or so packages that have both goroutines and slow tests, such as `api` and `node`. They run in `quick`, `long` and `race`, at about two processor-minutes for the extra run. Leaving them out would take a list of tests that somebody must keep. |
