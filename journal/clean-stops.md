@@ -20,6 +20,8 @@ That voter then started without a primary, and so waited for both camps: it migh
 | Absence at every clean stop | Where the rest suffices it gains nothing, and it would make [the next failure depend on the camps](majorities-and-absent-voters.md). |
 | Absence only where commits need the voter (chosen) | It adds no rule of safety. The model already lets a leader propose any roster, and the voter comes back by a primary's marker, as after any start. |
 
+With about 1,000 writes a second, sent in batches to all voters in turn, the longest pause was 0.42 s with 1 + 1 voters or three sites, 0.61 s with 2 + 1, and 0.65 s with 3 + 2. Each layout had one run of two rounds. Those clients also waited at the voter that was restarting, so the figures are upper bounds.
+
 ## What had to be right
 
 - **The primary must remember who is leaving.** The voter still runs and answers for a moment after the roster, and the primary would count it again within 50 ms. The note lasts until that voter's link ends.
