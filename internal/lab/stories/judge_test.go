@@ -84,6 +84,15 @@ func TestTheJudge(t *testing.T) {
 		{name: "pending excuses no missing line", also: func(r *record) { r.amend("e41", ridge, "e41:2", client.Pending) }, kinds: []Kind{Missing}},
 		{name: "unless the crew has read of it", also: func(r *record) { r.amend("e41", ridge, "e41:2", client.Pending); r.read(false) }, kinds: []Kind{Missing}, limit: PendingRead},
 		{name: "and not said so", also: func(r *record) { r.amend("e41", ridge, "e41:2", client.Pending); r.read(true) }, kinds: []Kind{Missing}},
+		{name: "refused, and granted as a retry", sheet: []row{lost(onA)}, also: func(r *record) { r.retried(client.Rejected) }, kinds: []Kind{Unpaid}, limit: TwoAnswers},
+		{name: "which excuses no missing line", also: func(r *record) { r.retried(client.Rejected) }, kinds: []Kind{Missing}},
+		{name: "granted twice", sheet: []row{lost(onA)}, also: func(r *record) { r.retried(client.Booked) }, kinds: []Kind{Unpaid}},
+		{name: "a dispatcher's edit that the crew has read in the dark", sheet: []row{paid(onA), paid(line{crew, "c", "F"})}, also: func(r *record) {
+			r.hours[1].worked = append(r.hours[1].worked, onB)
+			r.hours[1].sheet = append(r.hours[1].sheet, lost(onB))
+			r.amend(dispatcher, ridge, "hq:1", client.Booked)
+			r.read(false)
+		}, kinds: []Kind{Overpaid}, limit: DarkDispatch},
 		{name: "a fast laptop", also: func(r *record) { r.weather[1].misdated = true; r.amend("e41", ridge, "e41:2", client.Booked) }, kinds: []Kind{Missing}, limit: FastLaptop},
 		{name: "in another camp", also: func(r *record) { r.weather[1].misdated = true; r.amend("e41", creek, "e41:2", client.Booked) }, kinds: []Kind{Missing}},
 		{name: "a bare resend after another CLIENT's edit", also: func(r *record) { r.resendAfter("phone:1") }, kinds: []Kind{Missing}, limit: BareResend},
@@ -114,4 +123,9 @@ func (r *record) resendAfter(id string) {
 	r.amend("e41", office, id, client.Booked)
 	again := r.amend("e41", office, "e41:2", client.Booked)
 	again.first, again.bare = first, true
+}
+
+func (r *record) retried(firstAnswer client.Outcome) {
+	first := r.amend("e41", office, "e41:2", firstAnswer)
+	r.amend("e41", ridge, "e41:2", client.Booked).first = first
 }

@@ -9,13 +9,14 @@ import (
 
 // A Limit is a case of spec/limits.md in which two histories leave the same log, so that no program can be right about both.
 // A difference has one only because of what has happened in its story, and never because of what the product made of that.
-// That dispatch changes a dark crew's booking makes no difference, since the properties allow for news that a crew has not heard.
 type Limit string
 
 const (
-	FastLaptop  Limit = "a fast laptop after a power cut"
-	BareResend  Limit = "a bare resend under another CLIENT"
-	PendingRead Limit = "a pending answer that is never acknowledged"
+	FastLaptop   Limit = "a fast laptop after a power cut"
+	BareResend   Limit = "a bare resend under another CLIENT"
+	DarkDispatch Limit = "dispatch changes a dark crew's booking"
+	TwoAnswers   Limit = "two replicas answer one write differently"
+	PendingRead  Limit = "a pending answer that is never acknowledged"
 )
 
 // limit returns the limit that explains a difference, if there is one. None explains an hour that is paid twice, or a double.
@@ -45,14 +46,20 @@ func (r *record) limit(kind Kind, who holder, t int) Limit {
 			break
 		}
 	}
+	// Unless the crew has read what no answer shows, both histories can be listed, and only what to pay is in doubt.
+	listed := kind != Missing && kind != OtherCrew
 	for i, e := range events {
-		readInTheDark := slices.ContainsFunc(events[i:], func(read *event) bool {
+		readTentative := slices.ContainsFunc(events[i:], func(read *event) bool {
 			return read.by == who.owner && read.change != nil && read.change.State == client.Tentative
 		})
-		// If the crew has read nothing, both of its histories can be listed, and only what to pay is in doubt.
-		inDoubt := kind != Missing && kind != OtherCrew && (r.waits(e, t) || r.waits(e.original(), t) || r.bookWaits(who.booking, t))
-		if e.by == who.owner && e.answer.Outcome == client.Pending && (readInTheDark || inDoubt) {
+		own, waits := e.by == who.owner, r.waits(e, t) || r.waits(e.original(), t)
+		switch {
+		case own && e.answer.Outcome == client.Pending && (readTentative || listed && (waits || r.bookWaits(who.booking, t))):
 			return PendingRead
+		case own && e.first != nil && e.succeeded() != e.first.succeeded() && listed && waits:
+			return TwoAnswers
+		case e.byDispatcher() && readTentative && listed && waits:
+			return DarkDispatch
 		}
 	}
 	return ""

@@ -62,7 +62,7 @@ func drawWeather(fire uint64) (w weather) {
 		}
 		if now.woke = last.ahead; now.woke > 0 && now.woke != met && now.dark[ridge] {
 			if !mayBeUnchecked {
-				now.woke = met
+				now.woke, met = 0, 0
 			}
 			mayBeUnchecked = false
 		}
@@ -72,10 +72,10 @@ func drawWeather(fire uint64) (w weather) {
 		if now.ahead > 0 && now.dark[ridge] && now.woke != 0 && now.woke != met {
 			now.ahead = now.woke // no two clocks have agreed since the leap, so a fast one could not be checked
 		}
-		if !now.dark[ridge] {
-			if met = 0; now.ahead == now.woke {
-				met = now.ahead
-			}
+		if now.ahead != now.woke {
+			met = 0
+		} else if !now.dark[ridge] {
+			met = now.ahead
 		}
 		last = *now
 	}
