@@ -238,6 +238,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [writes-of-revoked-replicas](writes-of-revoked-replicas.md): logging them without taking their ids.
 - [what-a-member-can-still-do](what-a-member-can-still-do.md): the open threats, and the fixes that were weighed.
 - [judges](judges.md): the model and the simulation under the new rules; what they found; how much more is listed.
+- [stories](stories.md): the property test of the timesheet and of requests, whose judge knows only what the crews were told.
 - [three-alarms](three-alarms.md): a missed change, a silent stream and an unlisted request, provoked again without their records.
 - [fault-runs](fault-runs.md): long fault runs, and real power loss.
 - [a-machine-for-each-camp](a-machine-for-each-camp.md): mass returns of 600 and 991 replicas in 0.3.0, a camp that falls behind, and a loss of power everywhere.

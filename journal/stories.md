@@ -1,0 +1,96 @@
+# Judging the timesheet by what the crews were told
+
+**Decision.** The timesheet and the list of requests are held to four properties on random stories, played on real replicas. The judge knows only what each crew was answered or had read, and what the office showed. It was written without reading the timesheet's code.
+
+**Figure.** Of 50,000 fresh stories, 287 have a difference (0.57%), and in 24 no limit explains it. **So the goal, of no such story and under 0.5%, is missed.** On 0.3.1 it is 7.95% and 7.59%.
+
+**We would undo** it if the real replicas made the test too slow or unsteady to run on every change. It would then move into the simulation, and lose HTTP and the export command.
+
+## The problem
+
+Each search of worked hours had found about thirty bugs, and each round of fixes had made a dozen. The model and the independent check did not stop that, because they follow the rules case by case. When a rule paid the wrong crew, so did they.
+
+A study then played 10,000 stories of one booking in a script, and kept the truth from HTTP answers alone. The export of 0.3.1 had a wrong hour in 475, and a prototype that reads only the log in 33. But the script and the prototype had one author, and the stories had no wrong clocks, retries, sessions, request numbers or bookings of several units.
+The study asked for a test by somebody else, with a rule for stopping: in 50,000 fresh stories every difference is one that no log could avoid, and under 0.5% have one.
+
+## How a story is played
+
+[The lab's manual](../internal/lab/README.md#stories) has the properties. These were the choices.
+
+| | chosen | other | why |
+|-|-|-|-|
+| What runs | Four processes for each 500 stories | The simulation | It has no HTTP and no command line, and can't run an earlier release. Processes cost 25 to 40 ms of processor time a story. |
+| Time | All clocks leap an hour | Clocks that run fast | A step may then take as long as the load makes it. Hours are compared at their middle. |
+| After a leap | Each place is asked the time by a book whose fallback gets only time to come | A pause of 2.5 s, as in the script | No pause is long enough at a load of 300. |
+| Sessions | Each person has one, and mostly takes stale answers | None, with the script deciding which reads are current | Real clients have them, and `pending` then comes by itself. |
+| What a crew wants | What all edits, by anybody, leave of its book's window | The last word | Which word is last is a rule of the product. The intersection is the same in any order. |
+
+The stories' shares were set before the first run, and have not changed: half the stories have a dispatcher, half a rival, 30% lost answers and resends, 40% further books under the request, 15% crews that take `pending`, and 10% two units.
+The laptop's clock is drawn again in one hour of five. In one cluster of twenty it may once wake fast in the dark.
+
+## Limits
+
+The study lists six cases in which two histories leave the same log. We added a seventh after seeing its stories, and still count them as differences. A difference is put down to one only by what happened in its story.
+
+| Case | A difference belongs to it if |
+|-|-|
+| A `pending` answer that is never acknowledged | The crew had one, and had not acknowledged since. Either the write or its book was still in a dark camp, or the crew had read a tentative change. Only the latter excuses an hour that is in neither column. |
+| A fast laptop after a power cut | Somebody wrote or read about the booking in that camp, in an hour in which the camp was dark, its laptop was fast, and its answers had the laptop's time. |
+| A bare resend under another `CLIENT` | An edit was sent again without ticket or session, after a later one with another `CLIENT`. |
+| Dispatch changes a dark crew's booking | The crew had read a dispatcher's waiting edit, and not acknowledged it. Mostly this case makes no difference, since the crew has not heard all news and its hours need only be listed. |
+| Two replicas answer one write differently (the seventh) | One copy of the crew's write was granted and another was not, one was still in a dark camp, and the hour is listed. |
+| A refused rebooking can't shorten a need | It makes none, since the judge doesn't object to a request that is listed needlessly. |
+| The primary lacks an edit's body | It is not played. |
+
+No limit excuses an hour that is paid twice.
+
+## What it found
+
+Both columns use seeds from 100,000, which nobody had run on the new timesheet. A story can be in several rows.
+
+| Stories in which | 0.3.1, of 10,000 | 273e841d, of 50,000 |
+|-|-|-|
+| an hour is in neither column | 257 | 0 |
+| an hour is only under another crew | 167 | 3 |
+| an hour is only under another incident | 81 | 15 |
+| an hour is only in `lost_hours` | 316 | 4 |
+| an hour is paid that nobody was given | 30 | 0 |
+| an hour is paid twice | 2 | 0 |
+| a request has no unit and is not listed | 0 | 2 |
+| two bookings of a request are not listed together | 21 | 0 |
+| **any fault** | **759** | **24** |
+| limit: a `pending` answer | 42 | 151 |
+| limit: two answers | not yet a class | 103 |
+| limit: a fast laptop | 15 | 11 |
+| **any difference** | **795 (7.95%)** | **287 (0.57%)** |
+
+The 50,000 took 4 minutes 48 and 1,260 processor-seconds, with 20 clusters at a time on a busy machine. They had 199,210 writes, 10,156 retries and 303,612 worked hours. Of the 33,905 hours under `lost_hours`, the crews had worked 10,794.
+The judge for 0.3.1 lacked the two classes that were added last, which can't touch its first two rows. The property for requests can fail too: with diverted requests left out of the list, 32 of 1,500 stories broke it.
+
+**The first version of the new timesheet** passed the study's own script as well as the prototype did, and had a fault in 0.7% of these stories. Five in six came from a retry that was answered otherwise than its first copy. Most others were handovers and labels that a crew had acknowledged in a dark camp.
+It also paid a `pending` amend's result at once, though a replica that answers so is behind the session, and the crew can't read there either. Those were mended together. The stories also showed that a crew was never told when its own new incident came out otherwise, if a later edit had replaced that answer.
+
+**The 24 that remain:**
+
+| | stories | such as |
+|-|-|-|
+| A crew is still not told that its own new incident came out otherwise. The later answer was stale, or the amend was `pending` or a step. Most have no `keep`, which the clients would set. | 10 | 127972, 138343, 138963 |
+| Dispatch hands a booking over and also edits it, with a camp dark. The hours are listed under the other crew or incident, or are not paid. In two the judge may be wrong, as the relief had not heard of the office's edits. | 7 | 110337, 119912, 140319 |
+| A retry, hours later, undoes or backdates what the crew had gone by. | 5 | 141223, 144193 |
+| A request is not listed. It was diverted in two places, or was asked for again in a book that committed before the crew's cancel. | 2 | 121730, 146005 |
+
+Earlier seeds had a third way not to be listed: a crew books again under the id of a dispatcher's booking, in a camp that lacks it, and is refused as `no_rights` (44797).
+
+A retry follows its lost answer within the second, and the log has whole seconds. So the timesheet can't always order the two copies, and such a story may differ in one run and not in the next. A real retry follows a timeout, and a pause would remove some of the 103. We did not add one after seeing the figure.
+
+## Where the judge was wrong
+
+- **A leap looks like a power cut,** so every hour tests a replica's worst case. Two kinds of weather then misdated a whole camp, and the run waited for the right time in vain. A laptop that is an hour slow and leaps by an hour looks as if it had been set right. And a laptop that is set fast in the dark wins if no two clocks have agreed since the leap. The first is an accident of whole hours, and the second is the known limit, so both left the ordinary weather.
+- **Under load, 2 clusters of 20 still waited in vain.** We infer that a server had noted the laptop's error between its own leap and the laptop's, or not yet at all. The clocks now leap together, and a dark camp that keeps a fast laptop's time for 15 s has that hour noted as the limit. So this test can't show that the clocks are right in such a camp, and only counts the writes that were misdated.
+- **"The crew has heard all news" was the hard part.** We began with the office's list of changes. That misses a change which has left the list, news for a relief that only a dark camp knows of, and a cancel that has come ahead of its book. Each showed as a false fault in one of some thousand stories.
+- **A crew ignored the slots of a stale answer for ever,** while the product took it to be told. It now reads the booking when it next can.
+- A crew heeded a retry only if that was its last write of all, and took no new incident from a `pending` amend that also had needs. Two units that nobody had been shown also counted as paid twice.
+
+## Not played
+
+Revocations, archives, lost disks, outages, searches, `if_version`, plans of several steps, holds that come into force, level 3, and a server or voter whose clock is wrong. Nothing happens within an hour, so the rules for single minutes are left to the table of the timesheet's own tests.
