@@ -76,6 +76,7 @@ func (m *machine) bounce(meddle func()) {
 // stop does as package node does with a voter that is asked to stop, and then calls stopped. A crash meanwhile ends that.
 func (m *machine) stop(patience time.Duration, stopped func()) {
 	p, until := m.process, m.world.now+patience
+	p.stopping = true
 	var request *commit.AdminRequest
 	group, err := p.reporter().Group()
 	if err == nil {
@@ -87,7 +88,7 @@ func (m *machine) stop(patience time.Duration, stopped func()) {
 		if !over {
 			over, err = group.Admin().Outcome(request)
 		}
-		if !over && m.world.now < until && !m.world.calm {
+		if !over && m.world.now < until {
 			p.after(10*ms, look)
 			return
 		}

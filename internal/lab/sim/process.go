@@ -30,8 +30,8 @@ type process struct {
 	markSyncedUntil time.Duration // the mark is not synced again before then
 	space           replica.Space // as the replica was last told
 
-	loaded, paused, leaving, dead bool
-	overdue                       []func() // what came due during a pause
+	loaded, paused, leaving, stopping, dead bool
+	overdue                                 []func() // what came due during a pause
 
 	ends     []*end
 	shaking  map[string]time.Duration // until when a handshake with an address keeps others off

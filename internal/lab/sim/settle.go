@@ -38,6 +38,9 @@ func (w *world) mend() {
 			m.crash()
 			m.name = m.label
 		}
+		if m.process != nil && m.process.stopping { // now, or it would count as surviving with writes that it never synced or answered
+			m.crash()
+		}
 		m.start()
 		m.process.resume()
 	}
