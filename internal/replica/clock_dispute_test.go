@@ -92,3 +92,13 @@ func TestOneWrongLaptopStopsNoVoter(t *testing.T) {
 		g.expectCommit("e41:2")
 	}
 }
+
+func TestTwoClocksThatAgreeOutvoteTwoThatDoNot(t *testing.T) {
+	g := loneVoter(t, 48*time.Hour)
+	for i, off := range []time.Duration{36 * time.Hour, 0, 0} {
+		name := string(rune('a' + i))
+		g.say(g.greeted(wire.Member{Name: name, Site: name, Role: wire.Camp}), wire.Clocks{g.clock("", off)})
+	}
+	g.submit(new(Session), Submission{ID: "e41:2", Body: cancelBody})
+	g.expectCommit("e41:2")
+}

@@ -93,12 +93,18 @@ func (c *medianClock) read() time.Time {
 			}
 		}
 	}
-	agreed := cmp.Or(c.agreed, byName[agreedName], own)
+	agreed := cmp.Or(c.agreed, byName[agreedName])
 	delete(byName, agreedName)
 	if len(byName) == 1 && own.Sub(c.ownAgreed).Abs() < clockJumpMin {
-		return agreed.Add(c.Now()) // until somebody sets the clock
+		return cmp.Or(agreed, own).Add(c.Now()) // until somebody sets the clock
 	}
-	median, borneOut := medianOf(slices.SortedFunc(maps.Values(byName), time.Time.Compare), agreed)
+	zeros := slices.SortedFunc(maps.Values(byName), time.Time.Compare)
+	median, borneOut := medianOf(zeros, cmp.Or(agreed, own))
+	for _, middle := range [...]time.Time{zeros[(len(zeros)-1)/2], zeros[len(zeros)/2]} {
+		if other, borne := medianOf(zeros, middle); borne && !borneOut && agreed.IsZero() { // or commits would wait beside two clocks that agree
+			median, borneOut = other, true
+		}
+	}
 	if borneOut && !slices.ContainsFunc(c.links.open, c.doubts) {
 		c.agreed, c.ownAgreed = median, own
 	}
