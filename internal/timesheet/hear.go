@@ -40,6 +40,7 @@ func withRetriesJoined(said []word) []word {
 		w := &words[i]
 		for _, other := range copies[w.write] {
 			switch later := !other.answered.Before(w.answered); {
+			case later && w.dispatcher: // the crew is shown this copy wherever the dispatcher has gone
 			// If the clocks don't say which came first, a crew that has stopped work is taken to stay so.
 			case later && other.refused != dawn && (other.answered.After(w.answered) || !w.stops):
 				w.committed, w.withdrawn = min(w.committed, other.refused), true
@@ -50,7 +51,7 @@ func withRetriesJoined(said []word) []word {
 			default: // the crew had nothing in between
 				w.slots = without(w.slots, minuteOf(other.answered), minuteOf(w.answered))
 			}
-			w.certain = w.certain && other.certain // nobody knows which answer has reached the crew
+			w.certain = w.certain && other.certain && other.refused == dawn // nobody knows which answer has reached the crew
 		}
 	}
 	return words
@@ -103,17 +104,18 @@ func (s *story) hear(w word) {
 		return
 	}
 	w.certain = w.certain && (w.to == w.by || w.by == "")
-	if w.acknowledges {
+	if w.to == w.by && w.gives != 0 && w.countFrom != never {
 		for i := range s.words {
 			if d := &s.words[i]; d.elsewhere && d.to == w.to && d.site == w.site && now < d.committed { // the crew has come to where it waits
 				d.elsewhere, d.countFrom = false, max(d.countFrom, now)
 			}
 		}
-		if slices.ContainsFunc(s.rows, func(r row) bool {
-			return minuteOf(r.committed) <= now && r.labels[owner] == w.to && slices.Equal(r.slots, w.slots)
-		}) {
-			w.from, w.committed = now, now // it shows a committed row, and so says nothing that the rows don't
-		}
+	}
+	shows := func(r row) bool {
+		return minuteOf(r.committed) <= now && r.labels[owner] == w.to && slices.Equal(r.slots, w.slots)
+	}
+	if w.acknowledges && slices.ContainsFunc(s.rows, shows) {
+		w.from, w.committed = now, now // it says nothing that the rows don't
 	}
 	if heir := w.labels[owner]; w.gives.has(owner) && heir != w.to {
 		// A handover leaves one crew with nothing, and tells the other what the first had.

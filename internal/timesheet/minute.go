@@ -139,7 +139,8 @@ func (s *story) doubtful(name string, m minute) (units []string) {
 		if at < since || at > m || at <= settled {
 			continue
 		}
-		if stood := i+1 == len(s.rows) || minuteOf(s.rows[i+1].committed) > at; stood && r.labels[owner] == name {
+		// The rows of a crew's own backlog pass by in a moment, and the words say what it went by.
+		if passed := r.by == name && i+1 < len(s.rows) && minuteOf(s.rows[i+1].committed) <= at; !passed && r.labels[owner] == name {
 			units = append(units, unitsAt(r.slots, m)...)
 		}
 	}

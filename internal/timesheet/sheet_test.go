@@ -250,6 +250,15 @@ func TestACrewIsPaidForWhatItWasTold(t *testing.T) {
 			booked, {Write: handTo("h7"), by: "hq", site: "ridge", made: 8, committed: 15, shown: "A6-18", holds: "A6-18", owner: "h7", labelsFrom: oClock(15)},
 			{Write: seen, site: "ridge", made: 8, committed: 15}, {Write: seen, by: "h7", owner: "h7", site: "ridge", shown: "A6-18", made: 8, committed: 15},
 		}, "Cedar A6-8, Cedar A6-8 h7 shown_then_lost, Cedar A8-18 h7"},
+		"or once the heir writes there": {[]logged{
+			booked, {Write: handTo("h7"), by: "hq", site: "ridge", made: 7, committed: 20, shown: "A6-18", outcome: client.Rejected},
+			{Write: amend, by: "h7", site: "ridge", made: 8, committed: 20, shown: "B8-12 A6-8", outcome: client.Rejected},
+			{Write: amend, by: "hq", site: "ridge", made: 9, committed: 20, shown: "B8-14 A6-8", outcome: client.Rejected},
+		}, "Cedar A6-18, Cedar A7-8 h7 shown_then_lost, Cedar B8-14 h7"},
+		"a row that stood for a moment may have been read": {[]logged{
+			booked, {Write: handTo("h7"), by: "hq", site: "ridge", made: 2, committed: 10, answer: client.Rejected, holds: "A6-18", owner: "h7", labelsFrom: oClock(10)},
+			{Write: seen, made: 10}, {Write: cancel, by: "hq", made: 10, holds: "A6-10", owner: "h7"},
+		}, "Cedar A6-10, Cedar A10-18 h7 taken_unseen"},
 		"a later commit of a dispatcher ends a waiting word": {[]logged{
 			booked, {Write: amend, by: "hq", made: 10, shown: "C10-18 A6-10", holds: "C10-18 A6-10"}, {Write: amend, made: 8, committed: 20, shown: "B8-18 A6-8", holds: "B8-18 C10-18 A6-8"},
 		}, "Cedar A6-8, Cedar B8-10, Cedar B10-18 shown_then_lost, Cedar C10-18"},
@@ -333,6 +342,14 @@ func TestTheCopiesOfAWriteAreOneWord(t *testing.T) {
 			lost, {Write: release, by: "hq", site: "camp", made: 8, committed: 20, shown: "A6-8", outcome: client.Rejected},
 			{Write: book, site: "ridge", made: 12, committed: 20, shown: "A6-18", outcome: client.Duplicate},
 		}, "Cedar A6-8, Cedar A8-18 shown_then_lost"},
+		"a release that was refused at its commit ends no doubt": {[]logged{
+			{Write: withID("e41:2", release), site: "office", made: 9, answer: client.Pending, outcome: client.Rejected},
+			lost, {Write: withID("e41:2", release), made: 9, committed: 20, shown: "A6-9", outcome: client.Duplicate},
+		}, "Cedar A6-9, Cedar A9-18 shown_then_lost"},
+		"the crew doesn't hear of a dispatcher's retry": {[]logged{
+			{Write: withID("hq:2", release), by: "hq", made: 10, answer: client.Rejected, outcome: client.Rejected},
+			lost, {Write: withID("hq:2", release), by: "hq", site: "camp", made: 9, committed: 20, shown: "A6-9", outcome: client.Duplicate},
+		}, "Cedar A6-9, Cedar A9-18 shown_then_lost"},
 		"a copy from a revoked replica doesn't stand in the way": {[]logged{revoked, {Write: book, made: 20, shown: "A6-18", holds: "A6-18"}}, "Cedar A6-18"},
 		"a thief's release hides nothing":                        {[]logged{booked, {Write: erase, made: 9, committed: 20, outcome: client.Rejected, denied: client.DeniedToken}}, "Cedar A6-18"},
 		"a book that has lost its id is only listed":             {[]logged{booked, {Write: book, by: "e9", made: 2, committed: 20, shown: "B6-9", outcome: client.Conflict}}, "Cedar A6-18, Cedar B6-9 e9 shown_then_lost"},
