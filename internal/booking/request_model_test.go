@@ -21,6 +21,7 @@ type saying struct {
 	booking         string // for a book, its own id
 	owner, incident string
 	number, diverts string
+	unit            string
 	hours
 	shown bool // it was answered with slots
 }
@@ -39,6 +40,7 @@ type modelBooking struct {
 	askedFor
 	hours
 	status string // active, cancelled, diverted, lost or refused
+	part   saying // the last amend that has lost time while it stood
 }
 
 type requestModel struct {
@@ -114,7 +116,7 @@ func (m *requestModel) fills(k askedFor, s saying) bool {
 
 func (m *requestModel) book(s saying, booked bool, ahead []saying) {
 	byDispatch := slices.ContainsFunc(ahead, func(c saying) bool { return c.by == dispatcher.Name })
-	b := &modelBooking{askedFor{s.owner, s.incident, s.number}, s.hours, "refused"}
+	b := &modelBooking{askedFor: askedFor{s.owner, s.incident, s.number}, hours: s.hours, status: "refused"}
 	switch {
 	case booked:
 		b.status = "active"
@@ -168,6 +170,32 @@ func (m *requestModel) edit(s saying, tookEffect bool) {
 	case m.isOpen(n) && (tookEffect || s.shown && (b.status == "diverted" || b.status == "refused")):
 		s.booking = n.booking
 		m.hear(k, s)
+	}
+}
+
+// editPart follows the time that an amend was shown and has lost, while its booking stands. All shifts start at full hundreds.
+func (m *requestModel) editPart(s saying, tookEffect, foundNoSlot bool) {
+	b := m.bookings[s.booking]
+	lost, outdated := s.verb == "amend" && s.shown && foundNoSlot && b.status == "active", isEarlierOfClient(s.id, b.part.id)
+	if s.verb == "amend" && s.incident != "" || !tookEffect && (!lost || outdated) {
+		return
+	}
+	keyOf := func(part saying) askedFor { return askedFor{part.owner, part.incident, part.id} }
+	switch n := m.need(keyOf(b.part)); {
+	case s.verb == "release":
+		n.end = min(n.end, s.end)
+	case s.verb == "cancel", lost, !outdated && (s.by == b.owner || s.by == b.part.by):
+		n.end = 0
+	case s.unit == b.part.unit && s.start <= n.start:
+		n.start = max(n.start, s.end)
+	}
+	if b.start <= s.start {
+		s.start = max(s.start, b.end)
+	}
+	if lost && s.start < s.end {
+		s.owner, s.incident = b.owner, b.incident
+		b.part, m.bookings[s.id] = s, &modelBooking{askedFor: keyOf(s), status: "refused"}
+		*m.need(keyOf(s)) = modelNeed{hours: s.hours, booking: s.id}
 	}
 }
 

@@ -86,7 +86,8 @@ func (r *requestRun) draw(v *requestDevice, verb string) (saying, Request) {
 	v.counter++
 	start := 100 * (1 + r.rng.IntN(4))
 	s := saying{verb: verb, id: fmt.Sprintf("s%d-%d:%d", v.session, v.start, v.counter), by: v.by.Name, session: v.session, place: v.counter, hours: hours{start, start + 40 + 20*r.rng.IntN(3)}}
-	req := wants(fmt.Sprintf("%s%d-%d", oneOf(r.rng, "A", "B"), s.start, s.end))
+	s.unit = oneOf(r.rng, "A", "B")
+	req := wants(fmt.Sprintf("%s%d-%d", s.unit, s.start, s.end))
 	known := slices.DeleteFunc(slices.Clone(r.books), func(b saying) bool { return b.owner != s.by && v.by.Rights == state.Crew })
 	if verb == "book" || len(known) == 0 {
 		s.verb, s.booking, s.owner, s.incident = "book", s.id, s.by, "Cedar"
@@ -196,6 +197,7 @@ func (r *requestRun) follow(id string, sent *Request, res *state.Result, cause s
 	case cause != state.CauseArchived && cause != state.CauseSuperseded:
 		row, _ := r.Row(s.booking)
 		m.edit(s, done || row.Incident != b.incident)
+		m.editPart(s, done, res.Cause.AboutSlots())
 	}
 	// Which hours a write leaves its booking is for the other tests.
 	row, _ := r.Row(s.booking)

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -106,6 +107,9 @@ func newAudit(l *ledger) *audit {
 	a.rules.FromResults = true
 	a.standing.broken = map[string]client.Cause{}
 	for r := range l.all {
+		if w := new(client.Write); bytes.Contains(r.write, []byte(`"put_resource"`)) && json.Unmarshal(r.write, w) == nil {
+			a.rules.NoteSent(w)
+		}
 		if r.fate = a.fates[r.id]; r.fate == nil {
 			r.fate = &fate{first: r}
 			a.fates[r.id] = r.fate

@@ -16,6 +16,11 @@ import (
 func (c *checker) replayLog() {
 	rules := model.New()
 	rules.FromResults = true
+	for _, r := range c.requests {
+		for _, b := range r.bodies {
+			rules.NoteSent(b.write)
+		}
+	}
 	follow := func(sent *Event, logged client.Entry) {
 		if rules == nil {
 			return

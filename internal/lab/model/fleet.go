@@ -23,13 +23,13 @@ type fleet struct {
 	bands      map[band][]place
 	byID       map[string]int            // folded
 	folded     map[string]string         // by name as it was typed
-	left       map[string][]client.Point // by resource: where it has been, as a write would record that
+	sent       map[string][]client.Point // by folded id: where any write would put it, as a place records that
 	conditions conditions
 	scratch    []candidate
 }
 
 func newFleet() fleet {
-	return fleet{byID: map[string]int{}, folded: map[string]string{}, bands: map[band][]place{}, left: map[string][]client.Point{}, conditions: conditions{}}
+	return fleet{byID: map[string]int{}, folded: map[string]string{}, bands: map[band][]place{}, sent: map[string][]client.Point{}, conditions: conditions{}}
 }
 
 // typography has the dashes, the quotes and the commonest of the invisible characters.
@@ -81,9 +81,6 @@ func vectorOf(lat, lon float64) vector {
 func (f *fleet) put(r client.Resource) {
 	i, known := f.byID[f.fold(r.ID)]
 	if known {
-		if was := rounded(f.resources[i].Lat, f.resources[i].Lon); was != rounded(r.Lat, r.Lon) && !slices.Contains(f.left[r.ID], was) {
-			f.left[r.ID] = append(f.left[r.ID], was)
-		}
 		old := band{f.fold(f.resources[i].Kind), stripOf(f.resources[i].Lat)}
 		f.bands[old] = slices.DeleteFunc(f.bands[old], func(p place) bool { return p.resource == i })
 	} else {
@@ -161,6 +158,21 @@ func (f *fleet) matches(r candidate, search client.Fallback) bool {
 		}
 	}
 	return search.Where == "" || f.conditions.holds(search.Where, r)
+}
+
+// NoteSent takes a write that some replica may have shown, before the first commit of a model that goes by results.
+// The place that another write has recorded may be a position that commits after it, or never.
+func (m *Model) NoteSent(w *client.Write) {
+	note := func(id string, at client.Point) {
+		if id = m.fleet.fold(id); !slices.Contains(m.fleet.sent[id], at) {
+			m.fleet.sent[id] = append(m.fleet.sent[id], at)
+		}
+	}
+	if r := w.PutResource; r != nil {
+		note(r.ID, rounded(r.Lat, r.Lon))
+	} else if w.Move != nil {
+		note(w.Move.Resource, rounded(w.Move.Lat, w.Move.Lon))
+	}
 }
 
 // rounded returns a position to the nearest 0.0004 degrees.

@@ -206,8 +206,12 @@ func (m *Model) free(s slot, taken []slot) bool {
 // certain if one of them is within the limit however the distance is rounded.
 func (m *Model) search(need client.Need, f client.Fallback, s slot, taken []slot) (found []slot, certain bool) {
 	found, certain = m.searchFrom(cmp.Or(f.Near, m.askedAt(m.asker.places, need.Resource)), f, s, taken)
-	if m.FromResults && f.Near == nil { // it may have been accepted before the unit moved
-		for _, from := range m.fleet.left[m.fleet.spelling(need.Resource)] {
+	if m.FromResults && f.Near == nil { // its replica may have had the unit elsewhere
+		now, known := m.fleet.get(need.Resource)
+		for _, from := range m.fleet.sent[m.fleet.fold(need.Resource)] {
+			if known && from == rounded(now.Lat, now.Lon) {
+				continue
+			}
 			more, sure := m.searchFrom(&from, f, s, taken)
 			found, certain = append(found, slices.DeleteFunc(more, func(s slot) bool { return slices.Contains(found, s) })...), certain && sure
 		}

@@ -22,7 +22,7 @@ import (
 // A Model is the state after some prefix of the committed order.
 type Model struct {
 	// FromResults is for entries from /v1/results. One that is superseded doesn't give its lines, so they may be any.
-	// None gives its places, so a search may measure from wherever the wanted unit has been.
+	// None gives its places, so a search may measure from wherever the wanted unit was sent; see NoteSent.
 	FromResults bool
 	// Lacked, unless it is nil, reports whether the primary lacked the request of an earlier commit, and so its site.
 	Lacked func(commit uint64) bool
