@@ -130,17 +130,12 @@ func (p *process) partNeedsOverlay(r *booking.Step, result string) bool {
 	ahead := func(s changes.Scope) bool { return s.Through > uint64(p.viewed) }
 	var res state.Result
 	breached := r.Shown.Cover.Hold != "" && (res.Decode(result) != nil || !state.SameSlots(res.Slots(), r.Shown.Slots))
-	yields := func(e state.Effect) bool {
-		return e.Kind == state.PutBooking && e.Changed && e.Status == state.StatusDiverted && !slices.Contains(r.Divert, e.Booking)
-	}
 	if r.Op == booking.Book && state.OutcomeOf(result).Repeats() && r.Answer().Known {
 		return true // only a commit compares its answer with the first copy's result
 	} else if r.Op == booking.Seen && state.OutcomeOf(result).Repeats() {
 		return true // only a commit knows that it is no different write, and so leaves its marks out
 	} else if r.Made > state.Minute(r.Accepted/60) {
 		return true // only a commit finds that the clock in its ticket was fast
-	} else if r.Op == booking.Book && slices.ContainsFunc(res.Effects, yields) {
-		return true // an edit of a book that is still tentative leaves the need of the booking that has yielded to it
 	}
 	return breached || r.Op == booking.Revoke || (r.For != "" || p.world.requests.reused[r.ID]) && state.OutcomeOf(result).Repeats() ||
 		ahead(r.Replaces) || slices.ContainsFunc(r.Marks, func(m changes.Mark) bool { return ahead(m.Replaces) })
