@@ -1,8 +1,11 @@
-# Three sites don't become two offices while a voter is replaced
+# Three sites become two offices as soon as the third voter is removed
 
-**Decision.** When the only voter of a third site is removed, and an even number remains, the rest go on as plain Raft. They become two offices when a successor joins one of their sites, or after five minutes.
+**Decision.** We built a vacancy, in which the two remaining voters went on as plain Raft for five minutes, and took it out again. Commit 174069bd has it. The manual says to start the successor before removing a voter, and `status` names `voters force` if the voters must wait for dark camps.
 
-**Figure.** `torture --fenced --duration 3m --rate 200 --seed 9303`, with three sites and two camps, one run each on a busy machine:
+**Why it went.** A test on real processes removed the third voter, and lost one of the other two offices 20 s later with all three camps in reach. Release 0.3.1 went on after 3 s. With the vacancy nothing committed, and only a primary could have ended the vacancy, so the way out was a restore.
+So it traded a promise that holds in the usual case, with most camps in reach, for a gain in a test whose two camps are nearly always cut. The wait that it removed ends by itself when the camps return. The one that it added doesn't.
+
+**Figure.** This is what it gained, in `torture --fenced --duration 3m --rate 200 --seed 9303`, with three sites and two camps, one run each on a busy machine:
 
 | | time without commits | of which with a sound majority linked | longest such spell |
 |-|-|-|-|
@@ -11,7 +14,7 @@
 
 The second run got through three replacements, where the first stuck at one. Its long pauses follow kills of two or three voters, mostly as the [five seconds that the camps are given](voter-recovery.md#waiting-for-every-camp).
 
-**We would undo** it if a second voter were often lost for good within those five minutes. Two offices would outlive that, and plain Raft needs a restore.
+**We would bring it back** if a vacancy could keep the camps' failover, so that it cost nothing.
 
 ## The problem
 
@@ -30,7 +33,7 @@ That change alone left the first row above. The rest of the wait is needed once 
 |-|-|
 | Only tell operators to start the successor first | We first settled for this, since with 35 camps the rule for two offices seldom waits. The 91% changed our mind: an agency with three sites has never read the page on two offices, and should not meet its waits. |
 | Never become two offices after a removal | An agency that has lost its third site for good would stay unable to outlive another loss. |
-| A vacancy that lapses (chosen) | For five minutes commits need both remaining voters. If the removed one was dead, they needed both already. |
+| A vacancy that lapses (built, and taken out) | For five minutes commits need both remaining voters. If the removed one was dead, they needed both already. |
 
 The roster marks a vacancy by naming only the removed voter's place. It then gives no site for the voters, so release 0.3.1 counts by it just as this one does, though a primary of that release ends it at once.
 The time only decides when the primary proposes the next roster, and no vote depends on it.

@@ -659,29 +659,3 @@ func TestLearnerThatIsWipedDuringItsPromotionVotes(t *testing.T) {
 	c.heal()
 	c.settle()
 }
-
-func TestThreeSitesDoNotBecomeTwoOfficesWhileAVoterIsReplaced(t *testing.T) {
-	for _, site := range []string{"office-3", "office-1", "nowhere"} {
-		t.Run("successor in "+site, func(t *testing.T) {
-			t.Parallel()
-			c := newOffices(t, []int{1, 1, 1}, 2, 1)
-			c.darken(c.servers...)
-			c.voters[0].mustAsk(Remove, c.voters[2].Name)
-			c.voters[2].crash()
-			c.voters[2].gone = true
-			c.run(time.Second)
-			c.voters[1].restart()
-			c.mustGoOn(c.voters[0])
-			if site == "nowhere" {
-				c.proposing = false
-				c.run(vacancyLasts)
-			} else {
-				c.join("successor").site = site
-				c.awaitRoster(3, 0)
-			}
-			if c.run(time.Second); c.roster.TwoOffices() != (site != "office-3") {
-				t.Errorf("the roster is %+v", c.roster)
-			}
-		})
-	}
-}

@@ -86,10 +86,7 @@ func (g *Group) ratify() {
 
 func (g *Group) callRoll() roll {
 	held := g.raft.matches()
-	return roll{
-		Roster: g.roster, age: g.clock.now - g.decidedAt, primary: g.self, held: held,
-		fit: g.leadership.fit(held, g.applier.applied.Index), staying: g.leadership.stays, siteOf: g.host.SiteOf,
-	}
+	return roll{Roster: g.roster, primary: g.self, held: held, fit: g.leadership.fit(held, g.applier.applied.Index), staying: g.leadership.stays, siteOf: g.host.SiteOf}
 }
 
 // tendRoster makes the changes that need no administrator.

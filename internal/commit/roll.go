@@ -15,14 +15,11 @@ const (
 	// absentAfter outlasts a restart.
 	absentAfter = 5 * time.Second
 	tendEvery   = 50 * time.Millisecond
-	// vacancyLasts is the time to replace a voter; see placed.
-	vacancyLasts = 5 * time.Minute
 )
 
 // A roll is the roster with what the primary knows of its members at one moment. It decides what the next roster is.
 type roll struct {
 	Roster
-	age     time.Duration // since this voter learnt of it
 	primary Voter
 	held    matches
 	fit     quorum.Set // the members that the primary can count on
@@ -38,8 +35,7 @@ type decision struct {
 	granted bool // of a Leave
 }
 
-// placed fills in the sites of a roster's voters. If the only voter of a third site has just been removed, its successor is
-// likely to come, so the roster names just that vacant place. The rest are then not two offices, which need the camps after a crash.
+// placed fills in the sites of a roster's voters.
 func placed(r Roster, siteOf func(Voter) string) Roster {
 	var sites []quorum.Place
 	for _, v := range r.Voters {
@@ -47,12 +43,7 @@ func placed(r Roster, siteOf func(Voter) string) Roster {
 			sites = append(sites, quorum.Place{Key: v.Key, Site: site})
 		}
 	}
-	vacant := slices.DeleteFunc(slices.Clone(r.Sites), func(old quorum.Place) bool {
-		return !r.HasRemoved(old.Key) || slices.ContainsFunc(sites, func(p quorum.Place) bool { return p.Site == old.Site })
-	})
-	if r.Sites = sites; r.TwoOffices() && len(r.Voters)%2 == 0 && len(vacant) > 0 {
-		r.Sites = vacant
-	}
+	r.Sites = sites
 	return r
 }
 
@@ -70,9 +61,7 @@ func (r roll) keepsQuorum(next Roster) bool {
 // for another. While too few of those are ready it therefore counts, unless commits would stop.
 func (r roll) attendance(arbiters []quorum.Place, ready quorum.Set, silence func(trust.KeyID) time.Duration) (next Roster, changed bool) {
 	seated := r.Roster
-	if seated.Arbiters = arbiters; r.age >= vacancyLasts {
-		seated.Sites = slices.DeleteFunc(slices.Clone(r.Sites), func(p quorum.Place) bool { return r.HasRemoved(p.Key) })
-	}
+	seated.Arbiters = arbiters
 	seated = placed(seated, r.siteOf)
 	if next = seated.Keeping(quorum.SetOf().Not()); seated.Consents(quorum.SetOf(), ready) || !next.Suffices(r.fit) {
 		next = seated.Keeping(func(key trust.KeyID) bool {

@@ -31,8 +31,7 @@ type seat struct {
 	durable store.Mark
 	syncs   syncPace
 
-	decided    Roster // the newest that it has heard of
-	decidedAt  time.Duration
+	decided    Roster     // the newest that it has heard of
 	roster     Roster     // that it goes by: the same, or a provisional one (force.go)
 	rosterMark store.Mark // once this is durable, the host has kept the roster
 	linked     []Voter    // members or not, in the order that their links came up
@@ -113,7 +112,7 @@ func (s *seat) siteOf(v Voter) string {
 }
 
 func (s *seat) adopt(r Roster) {
-	if s.decided, s.decidedAt = r, s.clock.now; r.Epoch >= s.roster.Epoch {
+	if s.decided = r; r.Epoch >= s.roster.Epoch {
 		s.roster = r
 	}
 	s.rosterMark = s.save(s.log.SaveHard())

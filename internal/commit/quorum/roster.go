@@ -45,7 +45,7 @@ type Roster struct {
 
 	Absent   []trust.KeyID // voters that have fallen silent, and count again once they have caught up
 	Arbiters []Place       // camp servers that can break a tie; none, or at least ArbitersMin
-	Sites    []Place       // of the voters, while there are arbiters; or only of one that is being replaced
+	Sites    []Place       // of the voters, while there are arbiters
 }
 
 // UnmarshalCBOR also takes a roster from before folder format 7, which ends after Removed.
