@@ -22,13 +22,30 @@ func givenPath(dir, name string) string {
 }
 
 // Given returns the latest key that was enrolled under a name by the identity in dir, or zero.
-// It also reports whether that machine took the name over from an earlier one.
+// It also reports whether that machine may have taken the name over from an earlier one.
 func Given(dir, name string) (key trust.KeyID, again bool) {
 	if data, _ := os.ReadFile(givenPath(dir, name)); len(data) == len(key) { // most names have no file
 		key = trust.KeyID(data)
 	}
 	_, err := os.Stat(givenPath(dir, name) + againSuffix)
-	return key, err == nil
+	_, first := os.Stat(filepath.Join(dir, givenDir, againSuffix))
+	return key, err == nil || first == nil
+}
+
+// NoteSuccessor records that the identity in dir follows another, which may have given out any name.
+func NoteSuccessor(dir string) error {
+	return trust.WriteSecret(filepath.Join(dir, givenDir, againSuffix), nil)
+}
+
+// follows reports whether a newcomer may have a predecessor: an earlier machine of its name, or an earlier server of its camp.
+func (in *Inviter) follows(h trust.Holder, site string) (bool, error) {
+	earlier, _ := Given(in.Dir, h.Name)
+	if h.Role != trust.Camp {
+		return earlier != trust.KeyID{}, nil
+	}
+	server, _ := Given(in.Dir, "@"+site)
+	key := h.KeyID()
+	return earlier != trust.KeyID{} || server != trust.KeyID{}, trust.WriteSecret(givenPath(in.Dir, "@"+site), key[:])
 }
 
 func (in *Inviter) noteGiven(h trust.Holder, replaces bool) error {

@@ -193,6 +193,10 @@ func (in *Inviter) redeem(req *request) (welcome, error) {
 	if err != nil {
 		return welcome{}, err
 	}
+	if w.Successor, err = in.follows(newcomer, subject.Site); err != nil {
+		return welcome{}, err
+	}
+	w.Successor = w.Successor || inv.Replaces
 	if err := in.noteGiven(newcomer, inv.Replaces); err != nil {
 		return welcome{}, err
 	}

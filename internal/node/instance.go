@@ -1,10 +1,12 @@
 package node
 
 import (
+	"context"
 	"io"
 	"os"
 	"path/filepath"
 	"strconv"
+	"time"
 
 	"emberline/internal/disk"
 	"emberline/internal/replica"
@@ -12,9 +14,12 @@ import (
 )
 
 // InstanceFile lies beside a voter's key, and holds its own disk.FileID and a checksum. A copy of the whole home has
-// a mark that fits its data folder, however old both are, but this file gives it away. It is made anew at each start,
-// so that it also does if an earlier copy is written over it in place.
+// a mark that fits its data folder, however old both are, but this file gives it away. It is made anew at each start and
+// stop, and now and then in between. So it also does if an earlier copy is written over it in place, or put back by a tool
+// that skips the files which have not changed.
 const InstanceFile = "instance"
+
+const instanceLasts = time.Minute
 
 // noteIfCopied has a voter whose home is a copy count as restored, since the original may have voted after the copy was made.
 func (c *Config) noteIfCopied(tail *store.Tail) error {
@@ -29,14 +34,32 @@ func (c *Config) noteIfCopied(tail *store.Tail) error {
 			return err
 		}
 	}
-	err := disk.Replace(path, func(w io.Writer) error {
+	c.renewInstance()
+	return nil
+}
+
+func (c *Config) keepInstanceNew(ctx context.Context) {
+	for c.isVoter() {
+		select {
+		case <-time.After(instanceLasts):
+			c.renewInstance()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *Config) renewInstance() {
+	if !c.isVoter() {
+		return
+	}
+	err := disk.Replace(filepath.Join(c.KeyDir, InstanceFile), func(w io.Writer) error {
 		_, err := w.Write(withChecksum(strconv.AppendUint(nil, disk.FileID(w.(*os.File)), 10)))
 		return err
 	})
 	if err != nil {
 		c.Log.Warn("can't record that this home is the original, so a copy of it may go unnoticed", "err", err)
 	}
-	return nil
 }
 
 // isCopy is false if the file is missing or damaged, or if the file system can't tell.

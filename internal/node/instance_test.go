@@ -68,3 +68,19 @@ func TestAVoterWhoseHomeIsACopyCountsAsRestored(t *testing.T) {
 		})
 	}
 }
+
+// A tool that puts back only the files which have changed would otherwise leave this one in place.
+func TestTheInstanceFileIsNewAfterAStop(t *testing.T) {
+	t.Parallel()
+	cfg := newHome(t, trust.Voter)
+	mustDo(t, Found(cfg.Dir, cfg.KeyDir, cfg.Identity, quorum.FirstRoster(VoterOf(cfg.Identity))))
+	n, err := Start(cfg)
+	mustDo(t, err)
+	path := filepath.Join(cfg.KeyDir, InstanceFile)
+	copied, err := os.ReadFile(path)
+	time.Sleep(20 * time.Millisecond) // times of birth are no finer than the kernel's tick
+	mustDo(t, errors.Join(err, n.Close(), os.WriteFile(path, copied, 0o600)))
+	if !isCopy(path) {
+		t.Error("a copy from the last run passes for the original")
+	}
+}

@@ -398,6 +398,23 @@ func TestRevokingByNameNeverHitsTheReplacement(t *testing.T) {
 	replacement.commits(bookTender("e41:3"))
 }
 
+func TestAServerThatHasReplacedAnotherRevokesNoLaptopByName(t *testing.T) {
+	office := foundCluster(t)
+	office.commits(fleet()...)
+	camp := office.enrols("server", "--role", "camp", "--site", "ridge")
+	stolen := camp.enrols("e41")
+	stolen.commits(bookTender("e41:1"))
+	stolen.switchOff()
+	camp.switchOff()
+	for n, how := range [][]string{{"server", "--replace"}, {"spare"}} {
+		successor := office.enrols(append(how, "--role", "camp", "--site", "ridge")...)
+		name := fmt.Sprint("e4", n+1)
+		replacement := successor.enrols(name)
+		replacement.commits(bookTender(name + ":2"))
+		successor.refuses("can't rule out", "revoke", "replica", name, "--token", office.token())
+	}
+}
+
 func TestStolenCampServerTakesWhatItSigned(t *testing.T) {
 	office := foundCluster(t)
 	office.commits(fleet()...)
