@@ -38,3 +38,21 @@ func TestOnlyWritesThatNameNothingMissingAreResendable(t *testing.T) {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
+
+func TestABookIsNotResentWithoutTheCancelThatFreedItsUnit(t *testing.T) {
+	f := newFire(t)
+	f.do("a:1", wants("A60-120"), "booked A60-120")
+	camp := f.leave("camp")
+	camp.send("a:2", ending("a:1", ana), "applied")
+	camp.send("a:3", wants("A90-150"), "booked A90-150")
+	camp.send("a:4", wants("B90-150"), "booked B90-150")
+	f.do("b:1", wants("B60-120").from(ben), "booked B60-120") // a clash like any other
+	resent := func(writes []*bayou.Write) (ids []string) {
+		for _, w := range Resendable(f.Tables, writes) {
+			ids = append(ids, w.ID)
+		}
+		return ids
+	}
+	equal(t, "without the cancel", resent(camp.waiting[1:]), []string{"a:4"})
+	equal(t, "with it", resent(camp.waiting), []string{"a:2", "a:3", "a:4"})
+}
