@@ -42,13 +42,13 @@ func withRetriesJoined(said []word) []word {
 			switch later := !other.answered.Before(w.answered); {
 			case later && w.dispatcher: // the crew is shown this copy wherever the dispatcher has gone
 			// If the clocks don't say which came first, a crew that has stopped work is taken to stay so.
-			case later && other.refused != dawn && (other.answered.After(w.answered) || !w.stops):
+			case later && other.refused != dawn && !(w.pending && other.pending) && (other.answered.After(w.answered) || !w.stops):
 				w.committed, w.withdrawn = min(w.committed, other.refused), true
 			case later: // the crew could hear the outcome where it had gone to
 				w.committed = min(w.committed, other.committed)
-			case other.gives != 0:
+			case other.gives != 0 || w.from >= minuteOf(other.made):
 				*w = w.retriedAt(w.answered)
-			default: // the crew had nothing in between
+			default: // it has spoken of the past from the first, and the crew had nothing in between
 				w.slots = without(w.slots, minuteOf(other.answered), minuteOf(w.answered))
 			}
 			w.certain = w.certain && other.certain && other.refused == dawn // nobody knows which answer has reached the crew
@@ -97,8 +97,14 @@ func (s *story) hear(w word) {
 	now := minuteOf(w.made)
 	if w.dispatcher {
 		// Rule 4. A dispatcher can tell the crew at once only where that is. From elsewhere, her edit counts from its commit.
-		if w.to = s.owner(now); w.to != w.by && !w.corrects && s.siteOf(w.to, minuteOf(w.answered)) != w.site {
-			w.elsewhere = true
+		there := s.viewOf(w)
+		w.to = there.labels[owner]
+		w.elsewhere = w.to != w.by && !w.corrects && s.siteOf(w.to, minuteOf(w.answered)) != w.site
+		for _, name := range there.formerOwners {
+			if listed := w; name != w.to && w.gives.has(theSlots) && !w.gives.has(owner) && !w.corrects {
+				listed.to, listed.countFrom, listed.certain = name, never, false
+				s.words = append(s.words, listed)
+			}
 		}
 	} else if !s.mayOwn(w.to) {
 		return
@@ -121,7 +127,7 @@ func (s *story) hear(w word) {
 		// A handover leaves one crew with nothing, and tells the other what the first had.
 		for _, label := range []aspect{crew, incident} {
 			if !w.gives.has(label) && !w.corrects {
-				w.set(label, s.label(label, w.to, now))
+				w.set(label, s.viewOf(w).labels[label])
 			}
 		}
 		left := w
@@ -130,6 +136,51 @@ func (s *story) hear(w word) {
 		w.to, w.certain = heir, heir == w.by
 	}
 	s.words = append(s.words, w)
+}
+
+// A view is a booking as one site shows it.
+type view struct {
+	labels       labels
+	formerOwners []string // whom it may show as the owner instead, since the log doesn't say when a site went dark
+}
+
+// viewOf returns what the site of a word showed when that was given. A site shows the words that wait there,
+// on top of the last row that had committed when the first of them began to wait.
+func (s *story) viewOf(w word) view {
+	now := minuteOf(w.answered)
+	inTouch, dark, waiting := dawn, now, []word(nil)
+	if w.committed <= now {
+		inTouch = never
+	}
+	for _, d := range s.words {
+		switch {
+		case d.site != w.site || d.countFrom == never:
+		case d.committed <= now:
+			inTouch = max(inTouch, d.committed)
+		case minuteOf(d.answered) <= now:
+			dark, waiting = min(dark, minuteOf(d.answered)), append(waiting, d)
+		}
+	}
+	v := view{labels: s.booked}
+	for _, r := range s.rows {
+		if at := minuteOf(r.committed); at <= dark {
+			knows := func(d word) bool {
+				return d.to == v.labels[owner] && d.acknowledges && len(d.slots) == 0 && minuteOf(d.made) >= at
+			}
+			if r.changes.has(owner) && at > inTouch && !slices.ContainsFunc(s.words, knows) {
+				v.formerOwners = append(v.formerOwners, v.labels[owner])
+			}
+			v.labels = r.labels
+		}
+	}
+	for _, d := range waiting {
+		for label := range theSlots {
+			if d.gives.has(label) {
+				v.labels[label] = d.labels[label]
+			}
+		}
+	}
+	return v
 }
 
 // siteOf returns where a crew had last been given a word by a minute.

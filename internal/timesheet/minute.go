@@ -96,10 +96,11 @@ func (s *story) unitsBy(w *word, name string, m minute) []string {
 }
 
 // holds reports whether a word was still waiting in a minute, and no other author's commit had changed that aspect since it was made.
-// No such commit brings back a crew that has stopped work.
+// No such commit brings back a crew that has stopped work, and one that leaves the booking with another crew is no news for this one.
 func (s *story) holds(w *word, a aspect, m minute) bool {
 	return m < w.committed && (w.stops || !slices.ContainsFunc(s.rows, func(r row) bool {
-		return r.changes.has(a) && r.by != w.by && r.by != w.to && r.committed.After(w.made) && minuteOf(r.committed) <= m
+		news := r.labels[owner] == w.to || r.changes.has(owner)
+		return news && r.changes.has(a) && r.by != w.by && r.by != w.to && r.committed.After(w.made) && minuteOf(r.committed) <= m
 	}))
 }
 

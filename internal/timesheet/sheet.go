@@ -71,6 +71,7 @@ type word struct {
 	refused   minute // when this copy of its write was rejected, or dawn
 
 	withdrawn    bool // a later copy of its write was refused
+	pending      bool // it got no answer, and gives only labels, which need none
 	elsewhere    bool // it is a dispatcher's, and the crew was not there to hear it
 	certain      bool // the crew has had it for sure, and so goes by nothing earlier
 	stops        bool // it is a release, a cancel or a divert
@@ -183,14 +184,14 @@ func (b *record) takePending(w word, asked []client.Slot, result client.Result) 
 		b.add(w.giving(nil, true))
 	case took && (w.books || w.gives.has(owner)): // the crew had nothing else to go by
 		b.add(w.giving(result.Slots, false))
-	case w.gives.has(owner):
+	case w.gives.has(owner) || w.dispatcher && !took: // only a crew acts on its own wish
 		b.add(w.givingNothing(client.Pending))
 	default: // it keeps the units that it had, but needs no answer to go to another incident
 		if took {
 			b.add(listed.giving(result.Slots, false))
 		}
 		certain := !w.gives.has(theSlots)
-		w.gives &^= only(theSlots)
+		w.gives, w.pending = w.gives&^only(theSlots), true
 		b.add(w.giving(nil, certain))
 	}
 }

@@ -237,6 +237,12 @@ func TestACrewIsPaidForWhatItWasTold(t *testing.T) {
 			"Cedar A6-15, Cedar B8-15 shown_then_lost, Cedar B15-18"},
 		"or from its acknowledgement": {[]logged{booked, {Write: amend, made: 8, committed: 15, answer: client.Pending, holds: "B8-18 A6-8"}, {Write: seen, shown: "B8-18 A6-8", made: 8, committed: 15}},
 			"Cedar A6-8, Cedar B8-18"},
+		"a pending incident counts though it is rejected for want of its book": {[]logged{
+			{Write: moveTo("Pine"), site: "office", made: 9, answer: client.Pending, outcome: client.Rejected}, {Write: book, made: 1, committed: 12, shown: "A6-18", holds: "A6-18"},
+		}, "Cedar A6-9, Cedar A12-18, Pine A9-12"},
+		"unless it is a dispatcher's": {[]logged{
+			{Write: moveTo("Pine"), by: "hq", site: "camp", made: 9, answer: client.Pending, outcome: client.Rejected}, {Write: book, made: 1, committed: 12, shown: "A6-18", holds: "A6-18"},
+		}, "Cedar A6-18"},
 		"a pending release needs no answer":         {[]logged{booked, {Write: release, made: 9, committed: 20, answer: client.Pending, holds: "A6-9"}}, "Cedar A6-9"},
 		"a dispatcher in the camp is heard at once": {[]logged{booked, {Write: amend, by: "hq", site: "camp", made: 8, committed: 15, shown: "B8-18 A6-8", holds: "B8-18 A6-8"}}, "Cedar A6-8, Cedar A8-18 taken_unseen, Cedar B8-18"},
 		"one elsewhere counts from her commit": {[]logged{
@@ -280,6 +286,33 @@ func TestACrewIsPaidForWhatItWasTold(t *testing.T) {
 			booked, {Write: withID("e41:3", release), made: 9, shown: "A6-9", holds: "A6-9"}, {Write: withID("e41:2", amend), made: 12, committed: 20, shown: "B12-18 A6-12", outcome: client.Rejected},
 		}, "Cedar A6-9"},
 		"nor a book after its cancel": {[]logged{{Write: book, made: 12, committed: 20, shown: "A6-18", holds: "A6-18"}, {Write: cancel, made: 9, committed: 20, holds: "A6-9"}}, "Cedar A6-9"},
+	})
+}
+
+func TestADispatcherSpeaksOfWhatHerSiteShows(t *testing.T) {
+	atRidge := logged{Write: handTo("h7"), by: "hq", site: "ridge", made: 8, committed: 15, shown: "A6-18", holds: "A6-18", owner: "h7", labelsFrom: oClock(15)}
+	heirHears := logged{Write: seen, by: "h7", owner: "h7", site: "ridge", shown: "A6-18", made: 8, committed: 15}
+	relabelled := atRidge
+	relabelled.incident = "Pine"
+	inTheDark := logged{Write: amend, by: "hq", site: "camp", made: 12, committed: 20, shown: "B12-18 A6-12", outcome: client.Rejected}
+	check(t, 0, map[string]sample{
+		"an edit is for the heir where the handover waits": {[]logged{
+			booked, atRidge, {Write: amend, by: "hq", site: "ridge", made: 10, committed: 15, shown: "B10-18 A6-10", holds: "B15-18 A6-15", owner: "h7"},
+		}, "Cedar A6-15, Cedar A8-15 h7 shown_then_lost, Cedar B10-15 h7 shown_then_lost, Cedar A15-18 taken_unseen, Cedar A15-18 h7 taken_unseen, Cedar B15-18 h7"},
+		"and for the former owner at the office": {[]logged{
+			booked, {Write: amend, by: "hq", made: 10, shown: "B10-12 A6-10", holds: "B10-12 A6-10"},
+			{Write: handTo("h7"), by: "hq", site: "ridge", made: 8, committed: 15, shown: "A6-18", outcome: client.Rejected}, heirHears,
+		}, "Cedar A6-10, Cedar A6-10 h7 shown_then_lost, Cedar A10-18 taken_unseen, Cedar A10-15 h7, Cedar B10-12, Cedar A15-18 h7 shown_then_lost"},
+		"whose release there is no news for the heir": {[]logged{
+			booked, {Write: release, site: "office", made: 10, shown: "A6-10", holds: "A6-10"},
+			{Write: handTo("h7"), by: "hq", site: "ridge", made: 8, committed: 20, shown: "A6-18", outcome: client.Rejected},
+			{Write: seen, by: "h7", owner: "h7", site: "ridge", shown: "A6-18", made: 8, committed: 20},
+		}, "Cedar A6-10, Cedar A6-10 h7 shown_then_lost, Cedar A10-18 h7"},
+		"an heir has the incident that waits with its handover": {[]logged{
+			booked, {Write: moveTo("Pine"), by: "hq", site: "ridge", made: 7, committed: 15, shown: "A6-18", holds: "A6-18", incident: "Pine", labelsFrom: oClock(15)}, relabelled, heirHears,
+		}, "Cedar A6-15, Cedar A6-8 h7 shown_then_lost, Pine A8-15 h7 shown_then_lost, Pine A15-18 taken_unseen, Pine A15-18 h7"},
+		"a dark camp may not know of a handover":          {[]logged{booked, handover, inTheDark}, "Cedar A6-10, Cedar A10-18 taken_unseen, Cedar A10-18 h7, Cedar B12-18 shown_then_lost, Cedar B12-18 h7 shown_then_lost"},
+		"which can't mislead a crew that has heard of it": {[]logged{booked, handover, {Write: seen, site: "office", made: 10}, inTheDark}, "Cedar A6-10, Cedar A10-18 h7, Cedar B12-18 h7 shown_then_lost"},
 	})
 }
 
@@ -335,6 +368,10 @@ func TestTheCopiesOfAWriteAreOneWord(t *testing.T) {
 		"nothing is paid between a refusal and its retry": {[]logged{
 			{Write: book, site: "office", made: 10, shown: "A6-18", holds: "A6-18"}, {Write: book, made: 8, committed: 20, answer: client.Rejected, outcome: client.Duplicate},
 		}, "Cedar A6-8, Cedar A8-10 held_unseen, Cedar A10-18"},
+		"a release that is granted only at a late retry corrects nothing": {[]logged{
+			booked, {Write: withID("e41:2", releaseAt(9)), site: "office", made: 12, shown: "A6-9", holds: "A6-9"},
+			{Write: withID("e41:2", releaseAt(9)), made: 8, committed: 20, answer: client.Rejected, outcome: client.Duplicate},
+		}, "Cedar A6-12, Cedar A12-18 shown_then_lost"},
 		"a ticket's answer is withdrawn by its own retry": {[]logged{
 			{Write: release, site: "office", made: 9, committed: 10, answered: "-", outcome: client.Rejected}, lost,
 		}, "Cedar A6-18"},
