@@ -357,7 +357,7 @@ func TestWatchDoesNotKeepAcknowledgingAnArchivedChange(t *testing.T) {
 	e41, flight := l.issue("e41", trust.Crew), flightAt("e41:1", seasonEnd.Add(time.Hour))
 	l.submit(l.at("voter-1"), flightAt("desk:1", seasonEnd.Add(time.Hour)))
 	l.submit(e41.at("voter-1"), flight) // which is rejected, and forgotten once its request is withdrawn
-	l.submit(l.at("voter-1"), cancelOf("desk:2", flight.ID))
+	l.submit(e41.at("voter-1"), cancelOf("e41:2", flight.ID))
 	l.awaitForgotten(l.archive("voter-1", seasonEnd), campServer)
 	l.must(l.Cut("camp-1"))
 	l.submit(e41.at(campServer), flight)

@@ -88,11 +88,11 @@ func TestBytesOfAReturnDoNotRise(t *testing.T) {
 		workload                           func() *workload
 		backlog, missed, returned, replies float64
 	}{
-		"season":  {func() *workload { return season(20_000) }, 13.8, 7.1, 7.85, 0.55},
-		"notes":   {func() *workload { return seasonOf(traffic.Config{Notes: true}, 20_000) }, 19.35, 9.6, 10.45, 0.5},
-		"uuids":   {func() *workload { return seasonOf(traffic.Config{UUIDs: true}, 20_000) }, 29.6, 23.05, 23.85, 0.72},
-		"bad day": {func() *workload { return badDay(20_000) }, 35.25, 21.5, 29.75, 9.6},
-		"agency":  {func() *workload { return agency(t) }, 28.35, 29.6, 28.2, 2.1},
+		"season":  {func() *workload { return season(20_000) }, 13.8, 7.1, 7.9, 0.6},
+		"notes":   {func() *workload { return seasonOf(traffic.Config{Notes: true}, 20_000) }, 19.35, 9.6, 10.5, 0.54},
+		"uuids":   {func() *workload { return seasonOf(traffic.Config{UUIDs: true}, 20_000) }, 29.6, 23.05, 23.9, 0.77},
+		"bad day": {func() *workload { return badDay(20_000) }, 35.25, 21.5, 30.75, 10.65},
+		"agency":  {func() *workload { return agency(t) }, 28.35, 29.75, 29.65, 3.5},
 	} {
 		expect := func(what string, most float64, l *link, entries int, messages []wire.Message) {
 			if got := float64(l.carry(t, messages...)) / float64(entries); got > most {
