@@ -168,6 +168,10 @@ func (t *thief) beCopied() {
 }
 
 func (t *thief) hear(m wire.Message) {
+	if c, ok := m.(wire.Commits); ok { // its memory is only lent, perhaps to another run next
+		c.Block = c.Kept()
+		m = c
+	}
 	for _, w := range writesIn(m) {
 		t.holds = append(t.holds, w.Name)
 	}
