@@ -15,6 +15,9 @@ computing='/internal/(bayou|booking|commit|replica|state|wire/column|lab/sim)$'
 # share N prints the Nth part of the cores, but at least two.
 share() { echo $((cores / $1 > 2 ? cores / $1 : 2)); }
 
+# A seed with a bulk of writes keeps up to 2 GiB, and many cores run many of those at once. So they get two fifths of the memory, or at least 16 GiB.
+memory_for_seeds() { awk '/^MemTotal/ { gib = $2 * 0.4 / 2^20 } END { printf "%dGiB", (gib > 16 ? gib : 16) }' /proc/meminfo; }
+
 # -count=1, since Go's test cache doesn't see the source of a binary that a test builds.
 long_tests() { .ci/gotest -tags long -count=1 -timeout "$((limit_minutes - 2))m" "$@"; }
 

@@ -1,7 +1,7 @@
 # Short CI
 
 **Decision.** `.ci/run` runs its stages side by side. Those that only compute run at the lowest priority, and the slowest searches have moved to `.ci/sweep`.
-A run costs about 220 processor-minutes with a cold cache, which is about ten minutes of 32 cores. It had taken 55 minutes.
+A run costs about 230 processor-minutes, which we reckon at 12 to 14 minutes on 32 cores. It had taken 55 minutes.
 We would pin the lanes to cores if a test on the wall clock starved on a quiet machine, and move seeds back if sweeps found bugs that their first eighth had let through.
 
 ## The problem
@@ -20,10 +20,11 @@ These are processor-minutes, user and system, on a machine of 32 cores with a lo
 | `tools`, `build`, `race-build`, `style`, `lint` | 10 |
 | `quick` | 13, and 33 before it was cut down |
 | `core` | 24 |
-| `mixed-seeds` | 13 |
+| `sim`, `mixed-seeds` | 22, 13 |
+| `plain-seeds` | About 50. The dearest seeds take over two minutes each. |
 | `e2e`, `browser` | 18, 12 |
 | `long` and `torture` | 16 |
-| `race` and `racing-servers` | 35 |
+| `race`, `racing-servers` | 19, 10 |
 | `models` | 13 |
 | `release` | 44 for all nine builds with a cold cache, and 4 for three with a warm one |
 | `conformance`, `known-bugs`, `install` | 2 |
@@ -59,7 +60,7 @@ The seed of the conformance check is fixed in CI, since a run that passed would 
 |-|-|
 | Pinning each lane to cores with `taskset`, as the review proposed | Not built. A lane that ends early leaves its cores idle, and the shares would need tuning whenever tests are added. With priorities the computing lanes fill every gap. |
 | No limit on the lanes of the wall clock | Not kept. Each has a limit on its packages and tests at a time, so that their bursts stay below the number of cores. Two tests failed at a load of 250 all the same: torture saw a replica stall for 1.5 s, and servers with the race detector fell behind their load. Those two now wait until the other lanes of the wall clock have ended. |
-| The simulation in one process | It reached its limit of 16 GiB, and had not ended after 54 processor-minutes. It now runs in three. |
+| The simulation in one process | It reached its limit of 16 GiB, and had not ended after 54 processor-minutes. It now runs in three. The plain seeds alone also reached that limit, since one with a bulk of writes keeps up to 2 GiB, so their limit now grows with the machine's memory. |
 | Compiling for the race detector within its lane | The lane's limit on packages also limits the compiler, so its tests had hardly begun after ten minutes. `race-build` now compiles first. |
 | Running no test three times | Missed for the quick tests of the ten or so packages that have both goroutines and slow tests, such as `api` and `node`. They run in `quick`, `long` and `race`, at about two processor-minutes for the extra run. Leaving them out would take a list of tests that somebody must keep. |
 
@@ -84,3 +85,7 @@ A fault draws more or fewer numbers as the cluster stands, which moves all later
 The times and kinds of the random faults then depend on the seed alone. Whom they strike can still differ, as can the clients' writes, so a change still makes another run of each seed.
 
 The first 28 mixed seeds after that reshuffle found a bug. Seed 7 at 98ef9884 had a release rejected as `superseded`, because the search for a later amend took the booking's own book for one.
+
+Another reshuffle showed that a seed with a thief did not always repeat its run: 4 runs of 16 in one process differed, and none of 4 in processes of their own.
+**We suspected map order, and then the shared zstd coder.** The first frame that differed was a block of commits whose text was zeros and scraps of other blocks.
+The thief kept blocks to send again, in memory that the decoder had only lent, and that another run then used. So he had been replaying rubbish. He now keeps a copy.

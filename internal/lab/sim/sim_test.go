@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"os"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -47,7 +48,9 @@ func TestSeeds(t *testing.T) {
 		}
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(400)) // a run keeps little and allocates much
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(16 << 30))
+	if os.Getenv("GOMEMLIMIT") == "" {
+		defer debug.SetMemoryLimit(debug.SetMemoryLimit(16 << 30))
+	}
 	s := Sweep(1, count, Options{})
 	if count >= seedsInFull {
 		s.reachFrom(t, 1, Options{}, []string{"views with receipts on top", "amends that kept past time"})
