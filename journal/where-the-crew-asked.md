@@ -47,4 +47,6 @@ A replica that applied a commit under 0.3.1 has no place for that need, and offe
 A ticket doesn't carry the place. Release 0.3.1 refuses a ticket with an attribute that it doesn't know, and a retry that gets 400 is worse. So a retry at a replica that lacks the first copy measures from where that replica has the unit.
 The next rules level should add it to the ticket.
 
-The checks that read only `/v1/results` don't see the hint. Their model now allows a search from any place to which some write has sent the wanted unit. At first it allowed only former committed positions, and a benchmark of three million commits then failed on one search. It was a new write of a returning camp, which committed in the middle of that camp's backlog. By reading, it had seen a move in the backlog and then passed it, as an urgent write may. The simulation and the independent check read it, and stay exact.
+The checks that read only `/v1/results` don't see the hint. Their model now allows a search from any place to which some write has sent the wanted unit. At first it allowed only former committed positions, and a benchmark of three million commits then failed on one search. It was a new write of a returning camp, which committed in the middle of that camp's backlog. By reading, it had seen a move in the backlog and then passed it, as an urgent write may.
+That left the searches for a busy unit all but unjudged. So the benchmarks take the places from `/v1/log` while the voters have it. Torture leaves out those that were sent after the write's answer, or replaced before a commit that its replica had reported.
+The simulation and the independent check read the hint, and take it on trust.

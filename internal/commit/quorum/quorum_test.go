@@ -45,7 +45,8 @@ func TestAnyTwoQuorumsShareAVoterOrTwoArbiters(t *testing.T) {
 				}
 				for _, a := range quorums {
 					for _, b := range quorums {
-						if a[0]&b[0] == 0 && bits.OnesCount(a[1]&b[1]) < 2 {
+						// An absent voter stands in for only one of the two arbiters.
+						if shared := a[0] & b[0]; shared&present == 0 && bits.OnesCount(a[1]&b[1])+min(bits.OnesCount(shared), 1) < 2 {
 							t.Fatalf("in %s, with %b present and %d arbiters, both %b and %b prevail", sites, present, arbiters, a, b)
 						}
 					}

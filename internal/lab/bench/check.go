@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -162,7 +163,27 @@ func (a *audit) fetchPage(ctx context.Context, from *replica, after uint64) logP
 			break
 		}
 	}
+	page.err = page.addPlaces(ctx, from, after)
 	return page
+}
+
+// addPlaces says where the searches measure from, unless the voter has dropped the writes.
+func (p *logPage) addPlaces(ctx context.Context, from *replica, after uint64) error {
+	for entry, err := range from.api.Log(ctx, after, client.PageSize(resultsPage)) {
+		if errors.Is(err, client.ErrTruncated) {
+			break
+		} else if err != nil {
+			return fmt.Errorf("the log after %d at %s: %w", after, from.Name, err)
+		}
+		i := int(entry.Commit - after - 1)
+		if i < len(p.entries) {
+			p.entries[i].Places = entry.Places
+		}
+		if i+1 >= len(p.entries) {
+			break
+		}
+	}
+	return nil
 }
 
 func (a *audit) replay(page logPage) error {

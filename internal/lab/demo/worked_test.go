@@ -270,16 +270,16 @@ func (s *longDay) disturb(n int) {
 }
 
 // payroll goes through what the users did. Just after all clocks have jumped, a replica may still hear of the time before. So
-// a deed may also have taken effect when the log says that it was accepted or, if that is earlier, committed. Such bookings are returned, and so are
-// those with an edit that was answered as pending, since nobody knows which unit their crews went on with.
-func (s *longDay) payroll() (paid payroll, strayed map[string]bool) {
+// a deed may also have taken effect when the log says that it was accepted or, if that is earlier, committed. Such bookings are returned, and so is
+// the minute of each booking's first amend that was answered as pending, since nobody knows which unit its crew went on with.
+func (s *longDay) payroll() (paid payroll, strayed map[string]bool, pending map[string]time.Time) {
 	entries := map[string][]client.Entry{}
 	for _, e := range must(client.Collect(s.client(dispatcher, office).Log(s.t.Context(), 0, client.Timeout(*patience)))) {
 		for _, b := range e.Bookings {
 			entries[b.ID] = append(entries[b.ID], e)
 		}
 	}
-	paid, strayed = payroll{}, map[string]bool{}
+	paid, strayed, pending = payroll{}, map[string]bool{}, map[string]time.Time{}
 	told := map[string]running{}    // what each crew was last answered
 	unanswered := map[string]deed{} // its later amend, if that was answered as pending and so counts from its commit
 	settle := func(d deed) {
@@ -313,19 +313,24 @@ func (s *longDay) payroll() (paid payroll, strayed map[string]bool) {
 		asBefore := told[d.id]
 		asBefore.incident = d.incident
 		paid.note(asBefore, d.from, d.to)
-		unanswered[d.id], strayed[d.id] = deed{d.running, e.CommittedAt, e.CommittedAt, true}, true
+		unanswered[d.id] = deed{d.running, e.CommittedAt, e.CommittedAt, true}
+		if pending[d.id].IsZero() {
+			pending[d.id] = d.from.Truncate(time.Minute)
+		}
 	}
 	for _, d := range unanswered {
 		settle(d)
 	}
-	return paid, strayed
+	return paid, strayed, pending
 }
 
 func (s *longDay) checkExport() {
-	paid, strayed := s.payroll()
+	paid, strayed, pending := s.payroll()
 	exported := map[paidMinute]bool{}
 	for _, row := range must(csv.NewReader(strings.NewReader(s.run(dispatcher, office, "export", "--format", "hours"))).ReadAll())[1:] {
 		if mark := row[10]; mark == "total" || mark == "taken_unseen" || row[0] == "probe" || mark != "" && strayed[row[2]] {
+			continue
+		} else if since, ok := pending[row[2]]; ok && (mark == "shown_then_lost" || mark == "held_unseen") && !must(time.Parse(time.RFC3339, row[6])).Before(since) {
 			continue
 		} else if mark != "" {
 			s.t.Fatalf("nothing has clashed, but the export has %v", row)

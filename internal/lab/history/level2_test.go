@@ -242,6 +242,9 @@ func TestPromisesOfLevel2(t *testing.T) {
 			s.commit("a", Booked, slot(1))
 			s.changes(4)
 		}},
+		{"a search measures from where its camp still had the unit", "", func(s *script) { searchesAfterAMove(s, 1, 10) }},
+		{"but not from where the camp knew that it had left", Rules, func(s *script) { searchesAfterAMove(s, 0, 10) }},
+		{"nor from where it was sent only afterwards", Rules, func(s *script) { searchesAfterAMove(s, 1, 30) }},
 		{"a booking out of service is not listed", Informed, func(s *script) {
 			s.book(1, "camp", "a", 1)
 			s.commit("a", Booked, slot(1))
@@ -288,4 +291,25 @@ func amendsARefusedBook(s *script) {
 	s.submit(1, "camp", client.Write{ID: "m", Amend: &client.Amend{Booking: "a", Needs: needs(3)}}, tentative("m", Pending))
 	s.commit("m", Rejected)
 	s.log[2].Result.Cause = client.NotArrived
+}
+
+// searchesAfterAMove has T-1 go from latitude 10 to 20. A camp that lags by some commits then asks for it or
+// a tender nearby, and gets one at another latitude. In the end T-1 goes on to 30.
+func searchesAfterAMove(s *script, lag int, lat float64) {
+	put := func(w client.Write) {
+		s.submit(2, "office", w, tentative(w.ID, Applied))
+		s.commit(w.ID, Applied)
+	}
+	other, search, found := move("other", lat), booking("a", 1), slot(1)
+	other.PutResource.ID, found.Resource, found.Choice = "T-2", "T-2", 1
+	search.Book.Needs[0].Else = []client.Fallback{{Kind: "tender", WithinKM: 20}}
+	s.book(2, "office", "first", 1)
+	s.commit("first", Booked, slot(1))
+	put(other)
+	put(move("to 10", 10))
+	put(move("to 20", 20))
+	s.statusOf("camp", "camp", "ridge", uint64(len(s.log)-lag))
+	s.submit(1, "camp", search, tentative("a", Pending))
+	s.commit("a", Booked, found)
+	put(move("to 30", 30))
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"reflect"
 	"slices"
+	"time"
 
 	gocmp "github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
@@ -25,6 +26,7 @@ func (c *checker) replayLog() {
 		if rules == nil {
 			return
 		}
+		rules.Unseen = c.unseenBy(c.requests[logged.Result.ID])
 		if err := rules.Commit(logged); err != nil {
 			c.fail(Rules, sent, ids(logged.Result.ID, target(cmp.Or(logged.Write, &client.Write{}))), "%v", err)
 			rules = nil // it no longer follows the log
@@ -80,6 +82,22 @@ func (c *checker) replayLog() {
 			}
 		}
 		follow(sent, logged)
+	}
+}
+
+// unseenBy rules out the positions that were sent after a request had been answered, or that had been replaced at
+// its replicas before it was sent. It returns nil unless every copy was answered.
+func (c *checker) unseenBy(r *request) func(write, resource string) bool {
+	if r == nil || len(r.acks) == 0 || len(r.acks) < r.copies() {
+		return nil
+	}
+	had, answered := uint64(never), time.Duration(0)
+	for _, a := range r.acks {
+		had, answered = min(had, c.logOf(a.replica, a.call, a.answered)), max(answered, a.answered)
+	}
+	return func(write, resource string) bool {
+		moved := c.request(write)
+		return moved.firstCall > answered || slices.ContainsFunc(c.timeline.puts[resource], func(p put) bool { return moved.commit < p.from && p.from <= had })
 	}
 }
 

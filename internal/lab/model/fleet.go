@@ -21,15 +21,21 @@ const (
 type fleet struct {
 	resources  []client.Resource
 	bands      map[band][]place
-	byID       map[string]int            // folded
-	folded     map[string]string         // by name as it was typed
-	sent       map[string][]client.Point // by folded id: where any write would put it, as a place records that
+	byID       map[string]int         // folded
+	folded     map[string]string      // by name as it was typed
+	sent       map[string][]sentPlace // by folded id
 	conditions conditions
 	scratch    []candidate
 }
 
+// A sentPlace is where a write would put a unit, as a place records that.
+type sentPlace struct {
+	at client.Point
+	by string
+}
+
 func newFleet() fleet {
-	return fleet{byID: map[string]int{}, folded: map[string]string{}, bands: map[band][]place{}, sent: map[string][]client.Point{}, conditions: conditions{}}
+	return fleet{byID: map[string]int{}, folded: map[string]string{}, bands: map[band][]place{}, sent: map[string][]sentPlace{}, conditions: conditions{}}
 }
 
 // typography has the dashes, the quotes and the commonest of the invisible characters.
@@ -164,8 +170,8 @@ func (f *fleet) matches(r candidate, search client.Fallback) bool {
 // The place that another write has recorded may be a position that commits after it, or never.
 func (m *Model) NoteSent(w *client.Write) {
 	note := func(id string, at client.Point) {
-		if id = m.fleet.fold(id); !slices.Contains(m.fleet.sent[id], at) {
-			m.fleet.sent[id] = append(m.fleet.sent[id], at)
+		if id = m.fleet.fold(id); !slices.Contains(m.fleet.sent[id], sentPlace{at, w.ID}) {
+			m.fleet.sent[id] = append(m.fleet.sent[id], sentPlace{at, w.ID})
 		}
 	}
 	if r := w.PutResource; r != nil {

@@ -206,13 +206,13 @@ func (m *Model) free(s slot, taken []slot) bool {
 // certain if one of them is within the limit however the distance is rounded.
 func (m *Model) search(need client.Need, f client.Fallback, s slot, taken []slot) (found []slot, certain bool) {
 	found, certain = m.searchFrom(cmp.Or(f.Near, m.askedAt(m.asker.places, need.Resource)), f, s, taken)
-	if m.FromResults && f.Near == nil { // its replica may have had the unit elsewhere
+	if m.FromResults && f.Near == nil && m.asker.places == nil { // its replica may have had the unit elsewhere
 		now, known := m.fleet.get(need.Resource)
 		for _, from := range m.fleet.sent[m.fleet.fold(need.Resource)] {
-			if known && from == rounded(now.Lat, now.Lon) {
+			if known && from.at == rounded(now.Lat, now.Lon) || m.Unseen != nil && m.Unseen(from.by, now.ID) {
 				continue
 			}
-			more, sure := m.searchFrom(&from, f, s, taken)
+			more, sure := m.searchFrom(&from.at, f, s, taken)
 			found, certain = append(found, slices.DeleteFunc(more, func(s slot) bool { return slices.Contains(found, s) })...), certain && sure
 		}
 	}

@@ -22,8 +22,10 @@ import (
 // A Model is the state after some prefix of the committed order.
 type Model struct {
 	// FromResults is for entries from /v1/results. One that is superseded doesn't give its lines, so they may be any.
-	// None gives its places, so a search may measure from wherever the wanted unit was sent; see NoteSent.
+	// For one without its places, a search may measure from wherever the wanted unit was sent; see NoteSent.
 	FromResults bool
+	// Unseen, unless it is nil, reports whether the replica that accepted the next entry can't have had a unit where a write put it.
+	Unseen func(write, resource string) bool
 	// Lacked, unless it is nil, reports whether the primary lacked the request of an earlier commit, and so its site.
 	Lacked func(commit uint64) bool
 
