@@ -2,6 +2,7 @@ package booking
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"emberline/internal/bayou"
@@ -379,4 +380,10 @@ func TestARequestTakesNoUnitFromAFinalOrACoveredBooking(t *testing.T) {
 		}
 	}
 	fireStories(t, stories)
+}
+
+func TestTheDoubleOfTheLongestNumberCanBeRebooked(t *testing.T) {
+	longest := strings.Repeat("E", LabelMax)
+	newFire(t).do("a:1", wants("A60-120").numbered(state.Doubled(longest, 12)), "booked A60-120")
+	equal(t, "a longer number is valid", new(wants("A60-120").numbered(longest+"E")).Validate() == nil, false)
 }

@@ -31,6 +31,9 @@ const (
 	ShiftMax     = 366 * 24 * 60 // minutes, either way
 )
 
+// NumberMax is the most bytes in a request's number with the mark of a double.
+const NumberMax = LabelMax + 24
+
 // AcceptedBodyMax is the most bytes in the body of a write. The largest Copy fits beside the largest request.
 const AcceptedBodyMax = BodyMax + 12<<10
 
