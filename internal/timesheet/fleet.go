@@ -6,6 +6,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/fold"
+	"emberline/internal/state"
 )
 
 // outOfService is the mark of paid time in which the unit was out of service.
@@ -20,7 +21,44 @@ type fleet struct {
 type unit struct {
 	id      string
 	out     []slot // by put_resource
+	puts    []put  // that gave in_service
 	windows []*slot
+}
+
+// A put is the place of a put_resource in the order of its author's edits.
+type put struct {
+	id, by string
+	lines  []client.Line
+	made   minute
+}
+
+// precedes follows "The order of edits" in spec/sessions.md.
+func (p put) precedes(q put) bool {
+	if p.by != q.by {
+		return false
+	} else if state.IsCounted(p.id) && state.IsCounted(q.id) && state.ClientOf(p.id) == state.ClientOf(q.id) {
+		return state.CountedBefore(p.id, q.id)
+	}
+	return slices.ContainsFunc(p.lines, func(a client.Line) bool {
+		return slices.ContainsFunc(q.lines, func(b client.Line) bool { return a.Line == b.Line && a.Epoch < b.Epoch })
+	})
+}
+
+// take has a put say whether the unit is in service, from its making until that of any later put of its author which has overtaken it.
+func (u *unit) take(p put, inService, superseded bool) {
+	until := never
+	for _, q := range u.puts {
+		if p.precedes(q) {
+			until = min(until, q.made)
+		}
+	}
+	if superseded && until == never {
+		return // the log lacks the request that has overtaken it
+	}
+	u.out, u.puts = without(u.out, p.made, until), append(u.puts, p)
+	if !inService && p.made != dawn {
+		u.out = append(u.out, slot{u.id, p.made, until})
+	}
 }
 
 // named returns the unit that a write means by a name, or nil.
@@ -28,7 +66,8 @@ func (f *fleet) named(name string) *unit { return cmp.Or(f.byID[name], f.byKey[f
 
 // follow takes a write. An outage lasts until the write that ends it was made.
 func (f *fleet) follow(e *client.Entry) {
-	if e.Write == nil || e.Result.Outcome != client.Applied {
+	superseded := e.Write != nil && e.Write.PutResource != nil && e.Result.Cause == client.Superseded
+	if e.Write == nil || e.Result.Outcome != client.Applied && !superseded {
 		return
 	}
 	if f.byID == nil {
@@ -43,12 +82,7 @@ func (f *fleet) follow(e *client.Entry) {
 		} else if slices.Contains(w.Leave, "in_service") {
 			return
 		}
-		for i := range u.out {
-			u.out[i].end = min(u.out[i].end, made)
-		}
-		if !w.PutResource.InService && made != dawn {
-			u.out = append(u.out, slot{u.id, made, never})
-		}
+		u.take(put{w.ID, cmp.Or(e.By, new(client.Author)).Name, e.Lines, made}, w.PutResource.InService, superseded)
 	case w.OutOfService != nil:
 		u := f.named(w.OutOfService.Resource)
 		if u == nil { // the log lacks the request that added it

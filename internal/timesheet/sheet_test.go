@@ -38,6 +38,8 @@ type logged struct {
 	answered          string         // to a retry with a ticket, or "-" if that was refused
 	outcome           client.Outcome // unless it has taken effect
 	denied            client.Denial
+	cause             client.Cause
+	lines             []client.Line
 	incident          string // if not Cedar
 	crew, owner       string
 	labelsFrom        time.Time
@@ -47,9 +49,9 @@ type logged struct {
 func (l logged) entry(n int) *client.Entry {
 	id, by := cmp.Or(l.booking, "b"), client.Author{Name: cmp.Or(l.by, "e41"), Rights: "crew"}
 	e := &client.Entry{
-		Write: &l.Write, By: &by, Site: cmp.Or(l.site, "camp"), AcceptedAt: oClock(l.made), CommittedAt: oClock(max(l.made, l.committed)),
+		Write: &l.Write, Lines: l.lines, By: &by, Site: cmp.Or(l.site, "camp"), AcceptedAt: oClock(l.made), CommittedAt: oClock(max(l.made, l.committed)),
 		Shown:  &client.Shown{Outcome: cmp.Or(l.answer, client.Applied), Slots: hours(l.shown)},
-		Result: client.Result{Outcome: cmp.Or(l.outcome, client.Applied), Denied: l.denied, Slots: hours(l.holds)},
+		Result: client.Result{Outcome: cmp.Or(l.outcome, client.Applied), Denied: l.denied, Cause: l.cause, Slots: hours(l.holds)},
 	}
 	if l.by == "hq" {
 		by.Rights, e.Site = "dispatcher", cmp.Or(l.site, "office")
@@ -433,12 +435,23 @@ func TestTimeOutOfServiceIsPaidWithAMark(t *testing.T) {
 	}
 	known, twin := put("A", true, 0), put("a", true, 0)
 	known.undated, twin.undated = true, true
+	numbered := func(id string, inService bool, made, committed int, epoch uint64) logged {
+		l := put("A", inService, made)
+		l.ID, l.committed, l.lines = id, committed, []client.Line{{Line: "1", Epoch: epoch}}
+		return l
+	}
+	superseded, anothers := numbered("hq:1", false, 8, 12, 1), numbered("hq:1", false, 8, 12, 1)
+	superseded.outcome, superseded.cause, anothers.by = client.Rejected, client.Superseded, "hq2"
 	check(t, 0, map[string]sample{
-		"a window":                {[]logged{known, booked, window}, "Cedar A6-8, Cedar A8-12 out_of_service, Cedar A12-18"},
-		"that is ended early":     {[]logged{known, booked, window, end(cancel)}, "Cedar A6-8, Cedar A8-10 out_of_service, Cedar A10-18"},
-		"or was a mistake":        {[]logged{known, booked, window, end(erase)}, "Cedar A6-18"},
-		"until further notice":    {[]logged{known, booked, put("a", false, 9), put("A", true, 10, "in_service"), put("A", true, 14)}, "Cedar A6-9, Cedar A9-14 out_of_service, Cedar A14-18"},
-		"lost time keeps its own": {[]logged{known, booked, taken, window}, "Cedar A6-8, Cedar A8-18 taken_unseen"},
-		"a twin is another unit":  {[]logged{known, twin, booked, put("a", false, 9)}, "Cedar A6-18"},
+		"a window":                                {[]logged{known, booked, window}, "Cedar A6-8, Cedar A8-12 out_of_service, Cedar A12-18"},
+		"that is ended early":                     {[]logged{known, booked, window, end(cancel)}, "Cedar A6-8, Cedar A8-10 out_of_service, Cedar A10-18"},
+		"or was a mistake":                        {[]logged{known, booked, window, end(erase)}, "Cedar A6-18"},
+		"until further notice":                    {[]logged{known, booked, put("a", false, 9), put("A", true, 10, "in_service"), put("A", true, 14)}, "Cedar A6-9, Cedar A9-14 out_of_service, Cedar A14-18"},
+		"an overtaken put counts until the next":  {[]logged{known, booked, numbered("hq:2", true, 10, 10, 1), numbered("hq:1", false, 8, 12, 1)}, "Cedar A6-8, Cedar A8-10 out_of_service, Cedar A10-18"},
+		"also if it is rejected for that":         {[]logged{known, booked, numbered("hq:2", true, 10, 10, 1), superseded}, "Cedar A6-8, Cedar A8-10 out_of_service, Cedar A10-18"},
+		"and ends no later outage of its session": {[]logged{known, booked, numbered("tab:1", false, 10, 10, 2), numbered("hq:7", true, 8, 12, 1)}, "Cedar A6-10, Cedar A10-18 out_of_service"},
+		"another author's is not overtaken":       {[]logged{known, booked, numbered("hq:2", true, 10, 10, 2), anothers}, "Cedar A6-8, Cedar A8-18 out_of_service"},
+		"lost time keeps its own":                 {[]logged{known, booked, taken, window}, "Cedar A6-8, Cedar A8-18 taken_unseen"},
+		"a twin is another unit":                  {[]logged{known, twin, booked, put("a", false, 9)}, "Cedar A6-18"},
 	})
 }
