@@ -167,9 +167,13 @@ func (a *audit) fetchPage(ctx context.Context, from *replica, after uint64) logP
 	return page
 }
 
-// addPlaces says where the searches measure from, unless the voter has dropped the writes.
+// addPlaces says where the searches measure from, as far back as the voter has kept the writes.
 func (p *logPage) addPlaces(ctx context.Context, from *replica, after uint64) error {
-	for entry, err := range from.api.Log(ctx, after, client.PageSize(resultsPage)) {
+	status, err := from.api.Status(ctx)
+	if err != nil || status.Truncated >= after+uint64(len(p.entries)) {
+		return err
+	}
+	for entry, err := range from.api.Log(ctx, max(after, status.Truncated), client.PageSize(resultsPage)) {
 		if errors.Is(err, client.ErrTruncated) {
 			break
 		} else if err != nil {
