@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"emberline/internal/bayou"
 	"emberline/internal/long"
 	"emberline/internal/state"
 )
@@ -333,6 +334,15 @@ func TestAnOwnersLaterEditHidesNoRelabelThatCameOutOtherwise(t *testing.T) {
 			camp.send("a:2", relabel, "rejected not_arrived")
 			camp.returns("booked A60-120")
 			f.do("a:3", wants("A60-100").of("a:1"), "booked A60-100")
+			f.tells(ana, "a:1 amended A60-100>A60-100 undone")
+		},
+		"the later edit of its session commits first": func(f *fire) {
+			camp := f.leave("camp")
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			camp.send("a:2", relabel, "rejected not_arrived")
+			f.office.setting.Heard = func(_, _ string) []bayou.Name { return []bayou.Name{camp.waiting[0].Name} }
+			f.do("a:3", wants("A60-100").of("a:1"), "booked A60-100")
+			camp.returns("booked A60-100")
 			f.tells(ana, "a:1 amended A60-100>A60-100 undone")
 		},
 	})

@@ -128,7 +128,8 @@ func Record(n *state.Notice, w Word, at state.Position, log Log) {
 	}
 
 	// Answers that replace each other can only be a thief's guess, and must not leave none open.
-	if !slices.Contains(n.Awaited, w.Position) || len(n.Answers) == 0 {
+	// A later edit that has come ahead knew the answer to its author's relabel, but not that it would come out otherwise.
+	if !slices.Contains(n.Awaited, w.Position) || len(n.Answers) == 0 || IsOfLabels(w.Answer) && w.Request != 0 {
 		w.Own = w.Position == at
 		n.Answers = append(n.Answers, w.Answer)
 	} else if last, end := &n.Answers[len(n.Answers)-1], state.EndOf(w.Slots); end > state.EndOf(last.Slots) {
