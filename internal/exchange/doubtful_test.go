@@ -24,10 +24,10 @@ func TestAnIgnoredColumnThatCallsAUnitBrokenRefusesItsRow(t *testing.T) {
 		{"Notes", "OOS", "new pump"},
 	} {
 		table := "id,kind,lat,lon," + c.heading + "\nT-1,tender,44,-121,"
-		if _, err := Read(strings.NewReader(table+c.broken), nil); err == nil || !strings.Contains(err.Error(), "line 2: \""+c.heading) {
+		if _, err := readAlone(strings.NewReader(table+c.broken), nil); err == nil || !strings.Contains(err.Error(), "line 2: \""+c.heading) {
 			t.Errorf("%s: %s gives %v, want a refusal that names the column", c.heading, c.broken, err)
 		}
-		if fleet, err := Read(strings.NewReader(table+c.sound), nil, strings.ToUpper(c.heading)); err != nil || fleet.Rows[0].HasService {
+		if fleet, err := readAlone(strings.NewReader(table+c.sound), nil, strings.ToUpper(c.heading)); err != nil || fleet.Rows[0].HasService {
 			t.Errorf("%s: %s gives %+v and %v, want a row that says nothing of service", c.heading, c.sound, fleet.Rows, err)
 		}
 	}
@@ -40,7 +40,7 @@ func TestAPositionIsNotReadWithoutItsSign(t *testing.T) {
 		"id,kind,lat,lon\nT-1,tender,4°5,-121":                    "not a number",
 		"id,kind,lat (WGS84),lon (deg West)\nT-1,tender,44°,-121": "",
 	} {
-		if _, err := Read(strings.NewReader(table), nil); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+		if _, err := readAlone(strings.NewReader(table), nil); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gives %v, want %q", table, err, want)
 		}
 	}

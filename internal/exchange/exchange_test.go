@@ -26,7 +26,7 @@ func TestReadFleet(t *testing.T) {
 		{ID: "7", Kind: "dozer"},
 	}
 	for _, file := range []string{goodCSV, goodGeoJSON} {
-		rows, err := Read(strings.NewReader(file), nil, "Owner")
+		rows, err := readAlone(strings.NewReader(file), nil, "Owner")
 		var got []client.Resource
 		for _, row := range rows.Rows {
 			got = append(got, row.Resource)
@@ -53,7 +53,7 @@ func TestRowKeepsWhatTheFileLeavesOut(t *testing.T) {
 		point(`, "tags": null, "in_service": null`): moved,
 		point(`, "tags": "", "in_service": true`):   bare,
 	} {
-		rows, err := Read(strings.NewReader(file), nil)
+		rows, err := readAlone(strings.NewReader(file), nil)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -74,7 +74,7 @@ func TestBadRowsGetTheirLines(t *testing.T) {
 		strings.Replace(goodGeoJSON, `"kind": "tender"`, `"kind": true`, 1):    {"line 2: /features/0: kind has the wrong type"},
 		strings.Replace(goodGeoJSON, `"kind": "tender"`, `"kind" "tender"`, 1): {"line 3: malformed JSON"},
 	} {
-		got, err := Read(strings.NewReader(file), nil)
+		got, err := readAlone(strings.NewReader(file), nil)
 		for _, fault := range faults {
 			if got.Rows != nil || err == nil || !strings.Contains(err.Error(), fault) {
 				t.Errorf("got %v and %v, want %s", got, err, fault)
@@ -87,7 +87,7 @@ func FuzzReadFleet(f *testing.F) {
 	f.Add(goodCSV)
 	f.Add(goodGeoJSON)
 	f.Fuzz(func(t *testing.T, file string) {
-		if got, err := Read(strings.NewReader(file), nil); (err == nil) == (got.Rows == nil && got.Shifts == nil) {
+		if got, err := readAlone(strings.NewReader(file), nil); (err == nil) == (got.Rows == nil && got.Shifts == nil) {
 			t.Errorf("got %v and %v", got, err)
 		}
 	})

@@ -105,10 +105,13 @@ func (l layout) ignores(column int) bool {
 	return true
 }
 
+// names are the fields whose text is the user's own. A request 1001.0 may have been booked as just that.
+var names = []field{fieldID, fieldKind, fieldTags, fieldResource, fieldCrew, fieldIncident, fieldRequest, fieldNote, fieldOwner}
+
 // cell returns a field's text, which is empty if the layout lacks the field.
 func (l layout) cell(cells []string, f field) string {
 	if i, ok := l.at[f]; ok && i < len(cells) {
-		if f == fieldNote {
+		if slices.Contains(names, f) {
 			return strings.TrimSpace(cells[i])
 		}
 		return unguarded(strings.TrimSpace(cells[i]))
@@ -122,6 +125,14 @@ var guard = regexp.MustCompile(`^(?:="([^"]*)"|['’‘]([-+]?\d[^'’]*)['’]?
 
 func unguarded(cell string) string {
 	return strings.TrimSpace(guard.ReplaceAllString(cell, "$1$2$3$4"))
+}
+
+// unitID takes the guard off a resource's id, unless the fleet has one that is written just so.
+func (f *findings) unitID(cell string) string {
+	if bare := unguarded(cell); bare != cell && !f.isUnit(cell) {
+		return bare
+	}
+	return cell
 }
 
 // The words for service, as keys. Yes and no answer the heading, and the others speak for themselves.
@@ -216,13 +227,13 @@ func checkName(f field, cell string) error {
 }
 
 // row reads all of a resource but its position.
-func (l layout) row(cells []string) (r Row, err error) {
+func (l layout) row(cells []string, unitID func(string) string) (r Row, err error) {
 	for _, f := range []field{fieldID, fieldKind, fieldTags} {
 		if err := checkName(f, l.cell(cells, f)); err != nil {
 			return r, err
 		}
 	}
-	r.ID, r.Kind = l.cell(cells, fieldID), l.cell(cells, fieldKind)
+	r.ID, r.Kind = unitID(l.cell(cells, fieldID)), l.cell(cells, fieldKind)
 	for i, cell := range cells[:min(len(cells), len(l.keys))] {
 		if slices.Contains(synonyms[fieldID], l.keys[i]) && rowNumber.MatchString(r.ID) && cell != "" && !rowNumber.MatchString(unguarded(strings.TrimSpace(cell))) {
 			return r, fmt.Errorf("id: %s seems to be a row number, beside %q under %q; rename or remove one of the two", r.ID, cell, l.headings[i])

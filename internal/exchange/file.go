@@ -34,7 +34,8 @@ var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
 // Read reads a whole fleet, or a table of bookings whose local times are in a zone. With a nil zone it refuses those.
 // If any row is bad it returns no rows, and an error with a line for each such row. The user has said that the harmless columns call no row off.
-func Read(r io.Reader, zone *time.Location, harmless ...string) (File, error) {
+// isUnit says whether the fleet has an id. It is asked only about one that a spreadsheet may have marked.
+func Read(r io.Reader, zone *time.Location, isUnit func(id string) bool, harmless ...string) (File, error) {
 	data, err := io.ReadAll(io.LimitReader(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), fileBytesMax+1))
 	if err != nil {
 		return File{}, err
@@ -44,7 +45,7 @@ func Read(r io.Reader, zone *time.Location, harmless ...string) (File, error) {
 	}
 	data = []byte(lineEnds.Replace(string(data)))
 
-	f := &findings{ignored: map[string]bool{}, settled: map[string]bool{}}
+	f := &findings{isUnit: isUnit, ignored: map[string]bool{}, settled: map[string]bool{}}
 	for _, heading := range harmless {
 		f.settled[fold.Key(heading)] = true
 	}
@@ -71,6 +72,7 @@ func Read(r io.Reader, zone *time.Location, harmless ...string) (File, error) {
 // findings are the rows of a file, and what is wrong with them.
 type findings struct {
 	File
+	isUnit     func(id string) bool
 	ignored    map[string]bool
 	settled    map[string]bool // the unread columns that are harmless or have been refused, by fold.Key
 	faults     []error

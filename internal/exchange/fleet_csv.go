@@ -34,7 +34,7 @@ func (*reading) onlyLacksItsEnd(h header, cells []string) bool {
 }
 
 func (f *reading) readRow(h header, r record) error {
-	row, err := h.row(r.cells)
+	row, err := h.row(r.cells, f.unitID)
 	if err == nil && (row.ID == "" || row.Kind == "") {
 		err = fmt.Errorf("%s: is missing in the row %.80q; delete the row if it is no resource, as a total or a note is not",
 			map[bool]field{true: fieldID, false: fieldKind}[row.ID == ""], strings.Join(r.cells, string(h.separator)))

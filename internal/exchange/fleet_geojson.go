@@ -113,7 +113,7 @@ func (f *reading) resourceOf(line int, value jsontext.Value) (Row, error) {
 			l.headings, l.keys, cells = append(l.headings, name), append(l.keys, keyOf(name)), append(cells, textOf(members[name]))
 		}
 	}
-	r, err := l.row(cells)
+	r, err := l.row(cells, f.unitID)
 	if err == nil && r.ID == "" {
 		r.ID, err = given.ownID(l)
 	}

@@ -1,8 +1,10 @@
 package exchange
 
 import (
+	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"emberline/client"
 )
@@ -10,7 +12,7 @@ import (
 // matched reads rows of id,lat,lon as a fleet and as a file, and compares them.
 func matched(t *testing.T, fleet, file string, far bool) ([]*client.Listing, error) {
 	read := func(rows string) []Row {
-		f, err := Read(strings.NewReader("kind,id,lat,lon\ntender,"+strings.ReplaceAll(rows, " ", "\ntender,")), nil)
+		f, err := readAlone(strings.NewReader("kind,id,lat,lon\ntender,"+strings.ReplaceAll(rows, " ", "\ntender,")), nil)
 		if err != nil && rows != "" {
 			t.Fatal(err)
 		}
@@ -68,5 +70,26 @@ func TestAnIDMakesNoTwinOfAUnit(t *testing.T) {
 		if _, err := matched(t, fleet+",44,-121", file+",44,-121 "+fleet+",44,-121", false); err != nil {
 			t.Errorf("%s and %s can't be two units: %v", file, fleet, err)
 		}
+	}
+}
+
+// readAlone reads a file beside an empty fleet.
+func readAlone(r io.Reader, zone *time.Location, harmless ...string) (File, error) {
+	return Read(r, zone, func(string) bool { return false }, harmless...)
+}
+
+func TestANameThatMayBeKnownAsItIsWrittenStaysSo(t *testing.T) {
+	isUnit := func(id string) bool { return id == "7" || id == "7.0" }
+	fleet, err := Read(strings.NewReader("id,kind,lat,lon\n7.0,engine,44,-121\n7,engine,44,-121\n8.0,engine,44,-121\n"), nil, isUnit)
+	if err != nil || fleet.Rows[0].ID != "7.0" || fleet.Rows[1].ID != "7" || fleet.Rows[2].ID != "8" {
+		t.Errorf("the fleet is %+v, %v", fleet.Rows, err)
+	}
+	const hours = ",2027-08-03 06:00,2027-08-03 18:00,"
+	plan, err := Read(strings.NewReader("resource,start,end,request,crew,incident\n7.0"+hours+"1001.0,41.0,'12\n8.0"+hours+",,\n"), time.UTC, isUnit)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if s := plan.Shifts[0]; s.Resource != "7.0" || s.Request != "1001.0" || s.Crew != "41.0" || s.Incident != "'12" || plan.Shifts[1].Resource != "8" {
+		t.Errorf("the shifts are %+v", plan.Shifts)
 	}
 }

@@ -32,7 +32,7 @@ func TestATableWithTwoReadingsIsRefused(t *testing.T) {
 		"resource,Shift Start,Shift End" + row:                              "no column is named start",
 		long:                                                                "line 34: request",
 	} {
-		if _, err := Read(strings.NewReader(file), pacific); err == nil || !strings.Contains(err.Error(), cause) {
+		if _, err := readAlone(strings.NewReader(file), pacific); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%.60q gave %v, and not %q", file, err, cause)
 		}
 	}

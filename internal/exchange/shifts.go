@@ -109,6 +109,7 @@ func (s *shiftReader) readRow(h header, r record) (err error) {
 		}
 		*text.into = typed(cell)
 	}
+	shift.Resource = s.unitID(shift.Resource)
 	if err := shift.validate(); err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ func TestAnExportIsReadBackAsItWas(t *testing.T) {
 	var file strings.Builder
 	WriteCSV(&file, []client.Booking{{ID: "a:1", Status: client.Active, Crew: "=1+1", Incident: "'Cedar', \"east\"", Note: "two\nlines", Owner: "e41", By: "hq",
 		Slots: []client.Slot{{Resource: need.Resource, Start: need.Start, End: need.End}}}}, Whole)
-	got, err := Read(strings.NewReader(file.String()), nil)
+	got, err := readAlone(strings.NewReader(file.String()), nil)
 	want := File{Shifts: []Shift{{Line: 2, Need: need, Crew: "=1+1", Incident: "'Cedar', \"east\"", Note: "two\nlines", Owner: "e41"}}}
 	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v", got, err)
@@ -36,7 +36,7 @@ func TestEverySpellingOfAShiftMeansTheSame(t *testing.T) {
 		"Resource,Start (UTC),End (UTC)\nT-14,2027-08-03 21:00,2027-08-04T00:00:00.000-0700\n",
 		"resource,start,end,status\nT-14,2027-08-03T21:00Z,4-Aug-2027 07:00 UTC,Active\nT-14,2027-08-03T21:00Z,2027-08-04T07:00Z,cancelled\n",
 	} {
-		got, err := Read(strings.NewReader(file), pacific)
+		got, err := readAlone(strings.NewReader(file), pacific)
 		if err != nil || len(got.Shifts) != 1 || got.Shifts[0].Resource != "T-14" || !got.Shifts[0].Start.Equal(twoPM) || !got.Shifts[0].End.Equal(twoPM.Add(10*time.Hour)) {
 			t.Errorf("%q gave %+v, %v", file, got, err)
 		}
@@ -66,7 +66,7 @@ func TestADoubtfulShiftIsRefusedWithItsLine(t *testing.T) {
 		"resource,start (EST),end (EST)\nT-14,2027-08-03 14:00,2027-08-03 18:00\n": "it is in EST",
 		"T-22,2027-08-03 14:00,2027-08-03 18:00,\n" + good:                         "a booking stands above the header",
 	} {
-		if got, err := Read(strings.NewReader(file), pacific); err == nil || got.Shifts != nil || !strings.Contains(err.Error(), cause) {
+		if got, err := readAlone(strings.NewReader(file), pacific); err == nil || got.Shifts != nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%q gave %v, and not %q", file, err, cause)
 		}
 	}
@@ -75,7 +75,7 @@ func TestADoubtfulShiftIsRefusedWithItsLine(t *testing.T) {
 func FuzzReadShifts(f *testing.F) {
 	f.Add("resource,start (UTC),end,crew\nT-14,2027-08-03 14:00,3 Aug 2027 6:00 PM -07:00,'=a\n")
 	f.Fuzz(func(t *testing.T, file string) {
-		got, _ := Read(strings.NewReader(file), pacific)
+		got, _ := readAlone(strings.NewReader(file), pacific)
 		for _, s := range got.Shifts {
 			if s.Resource == "" || !s.End.After(s.Start) || s.Start.Unix()%60 != 0 {
 				t.Fatalf("%q gave %+v", file, s)

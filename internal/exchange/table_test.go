@@ -22,7 +22,7 @@ func TestStrayQuotesSwallowNoRow(t *testing.T) {
 		"resource,start,end,note\nA,TIMES,\"north gate,\nthen left, right, and up\"\n":         "",
 		"resource,note,start,end\nA,\"north gate\nthen left, and up\",TIMES\nB,\"\"\"\",TIMES": "",
 	} {
-		if _, err := Read(strings.NewReader(table(file)), pacific); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+		if _, err := readAlone(strings.NewReader(table(file)), pacific); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gives %v, want %q", file, err, want)
 		}
 	}

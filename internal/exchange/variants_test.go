@@ -65,7 +65,7 @@ func TestFilesAsTheyAreSavedReadLikeTheCleanOne(t *testing.T) {
 			[]string{`the property "OBJECTID"`},
 		},
 	} {
-		got, err := Read(strings.NewReader(c.file), nil)
+		got, err := readAlone(strings.NewReader(c.file), nil)
 		if diff := cmp.Diff(cleanFleet, got.Rows, cmpopts.IgnoreFields(Row{}, "Line")); err != nil || diff != "" || !slices.Equal(got.Ignored, c.ignored) {
 			t.Errorf("%s: %v, and %q is ignored\n%s", name, err, got.Ignored, diff)
 		}
@@ -102,7 +102,7 @@ func TestAFileThatIsNotUnderstoodIsRefusedForItsTrueCause(t *testing.T) {
 		features(named + `, "Serviceable": false`):                                                             `"Serviceable" is not read`,
 		`{"crs": {"properties": {"name": "EPSG:3857"}},` + features(named)[1:]:                                 "crs: the coordinates are in EPSG:3857",
 	} {
-		if got, err := Read(strings.NewReader(file), nil); got.Rows != nil || err == nil || !strings.Contains(err.Error(), cause) {
+		if got, err := readAlone(strings.NewReader(file), nil); got.Rows != nil || err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%s\ngives %v and %v, want %s", file, got.Rows, err, cause)
 		}
 	}
