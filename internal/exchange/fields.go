@@ -127,9 +127,12 @@ func unguarded(cell string) string {
 	return strings.TrimSpace(guard.ReplaceAllString(cell, "$1$2$3$4"))
 }
 
+// yearAndName matches an id such as '98 Ford, whose apostrophe is its own.
+var yearAndName = regexp.MustCompile(`^['’‘]\d+ +\pL`)
+
 // unitID takes the guard off a resource's id, unless the fleet has one that is written just so.
 func (f *findings) unitID(cell string) string {
-	if bare := unguarded(cell); bare != cell && !f.isUnit(cell) {
+	if bare := unguarded(cell); bare != cell && !yearAndName.MatchString(cell) && !f.isUnit(cell) {
 		return bare
 	}
 	return cell

@@ -80,16 +80,16 @@ func readAlone(r io.Reader, zone *time.Location, harmless ...string) (File, erro
 
 func TestANameThatMayBeKnownAsItIsWrittenStaysSo(t *testing.T) {
 	isUnit := func(id string) bool { return id == "7" || id == "7.0" }
-	fleet, err := Read(strings.NewReader("id,kind,lat,lon\n7.0,engine,44,-121\n7,engine,44,-121\n8.0,engine,44,-121\n"), nil, isUnit)
-	if err != nil || fleet.Rows[0].ID != "7.0" || fleet.Rows[1].ID != "7" || fleet.Rows[2].ID != "8" {
+	fleet, err := Read(strings.NewReader("id,kind,lat,lon\n7.0,engine,44,-121\n7,engine,44,-121\n8.0,engine,44,-121\n'98 Ford,engine,44,-121\n"), nil, isUnit)
+	if err != nil || fleet.Rows[0].ID != "7.0" || fleet.Rows[1].ID != "7" || fleet.Rows[2].ID != "8" || fleet.Rows[3].ID != "'98 Ford" {
 		t.Errorf("the fleet is %+v, %v", fleet.Rows, err)
 	}
 	const hours = ",2027-08-03 06:00,2027-08-03 18:00,"
-	plan, err := Read(strings.NewReader("resource,start,end,request,crew,incident\n7.0"+hours+"1001.0,41.0,'12\n8.0"+hours+",,\n"), time.UTC, isUnit)
+	plan, err := Read(strings.NewReader("resource,start,end,request,crew,incident\n7.0"+hours+"1001.0,41.0,'24 Complex\n8.0"+hours+",,\n"), time.UTC, isUnit)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if s := plan.Shifts[0]; s.Resource != "7.0" || s.Request != "1001.0" || s.Crew != "41.0" || s.Incident != "'12" || plan.Shifts[1].Resource != "8" {
+	if s := plan.Shifts[0]; s.Resource != "7.0" || s.Request != "1001.0" || s.Crew != "41.0" || s.Incident != "'24 Complex" || plan.Shifts[1].Resource != "8" {
 		t.Errorf("the shifts are %+v", plan.Shifts)
 	}
 }
