@@ -27,6 +27,23 @@ With several slots the form can't know which one an unaltered row means. We firs
 
 "Was Tuesday, is Monday" is a loss if an amend failed, and a move if the crew's own fallback said "a day earlier". We thought of guessing by the size of the shift, and dropped that. A slot's `choice` says it exactly in most cases: a first choice is no fallback. If Monday's unit was itself a fallback, the change's `request` tells, since the rules list the lost time under a request of its own.
 
+## An amend restates what the page can't see
+
+An amend gives all of a booking's needs, so whatever the page leaves out is given up. A second tester found two ways in which the page left out what it couldn't see. Both came from our own rebuilding.
+
+**The second edit out of reach.** The form started from an unsent edit only if all its needs named a unit, and a relief by search names none. It then started from the old slots, but still named the unsent edit as its version, so the guard passed and the broken tender came back. The same happened if the first edit had its answer and the list could not be read. The slots and the version now come from the same edits. A search shows in the form as a search, and keeps the units that it shuns.
+
+**The plan's second alternative.** It had only the relief, for a book that is lost. But the first alternative also fails if the book *stands* on a fallback, and the second then gave away the fallback and a helicopter that nobody else wanted.
+
+| | |
+|-|-|
+| Give the kept hours their fallbacks in the first alternative | Another device doesn't know them, and a guess would send a unit to a crew that had asked for no substitute. Not built. |
+| A last search without a radius, so that hours are dropped only if nothing at all is free | It is safe, and brings tenders from 500 km away. Not built. |
+| Drop hours only if `!stands(booking)` | It loses the relief when only an extension fails, or when the relief is changed again. |
+| **That, or a sign that no other unit stands in; and before it, fallbacks if the booking stands on other units** | `hedge.js`. The sign is that the booking holds the old unit's final part, or already has its relief. |
+
+`stands` needs no read, so a phone that is out of reach now also keeps the relief of an edited book. A condition sees units and not hours, so the sign can mislead: if a book's unknown fallback is over 20 km away and is the very unit of the relief, a further change drops its earlier hours. The crew is told.
+
 ## What is left
 
-If a tentative booking is replaced from a later hour and its book then loses, the plan's second alternative saves the new unit. The hours before it are lost, told and can be rebooked, but no request lists them. That would take a new rule between a plan's alternatives, so it is a known issue.
+If a tentative booking is replaced from a later hour and its book then loses, the plan saves the new unit. The hours before it are lost, told and can be rebooked, but no request lists them, so that is a known issue. A plain amend with all the needs, sent after the plan, should list them without a new rule, as [a lost part](lost-parts.md). We have not tried it: the outbox would have to hide that write's answers, and keep it in step with the plan's.

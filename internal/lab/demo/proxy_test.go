@@ -140,3 +140,28 @@ func TestANameWithASlashPassesNginx(t *testing.T) {
 		t.Errorf("got %+v with %+v, %v", got, claims, err)
 	}
 }
+
+func TestAProxysOwnPageIsNotKeptAsThePage(t *testing.T) {
+	r := newRig(t, oneOffice)
+	f := r.newFront(engine, office)
+	portal := meddling{"/": func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { fmt.Fprint(w, "<h1>Please sign in</h1>") }}
+	installing := make(chan struct{})
+	f.meddle(meddling{"/page/worker.js": func(w http.ResponseWriter, request *http.Request, replica http.Handler) {
+		select {
+		case <-installing:
+			f.meddle(portal)
+			replica.ServeHTTP(w, request)
+		case <-request.Context().Done():
+		}
+	}})
+	crew := openTab(t, r.browser, f.link)
+	crew.sees("#me", engine)
+	close(installing)
+	crew.patient().MustEval(`async () => {
+		while (!(await caches.keys()).length || (await navigator.serviceWorker.getRegistration())?.installing) await new Promise((go) => setTimeout(go, 50));
+	}`)
+	f.meddle(nil)
+	crew.page.MustReload()
+	crew.sees("#me", engine)
+	crew.patient().MustWait(`() => Boolean(navigator.serviceWorker.controller)`)
+}

@@ -1,7 +1,7 @@
 // @ts-check
 // What this browser last asked for, booking by booking. A replica keeps only the slots that a booking got, and not its
 // fallbacks, and it knows nothing of a write that has yet to be sent.
-/** @import { Booking, Claim, Need, TimelineRow } from 'api' */
+/** @import { Booking, Claim, Need, Result, TimelineRow } from 'api' */
 import { timeline } from './api.js';
 import { isAnswering } from './banner.js';
 import { entries, isUnsent } from './outbox.js';
@@ -61,21 +61,44 @@ export const unshownEdits = (booking, outbox = entries()) => outbox.filter((entr
   .flatMap((entry) => stepsOf(entry.write)).filter((write) => !write.book && bookingOf(write) === booking);
 
 /**
- * versionAfterOwn follows this browser's edits on from a version that was read. An edit that names the result is
- * rejected if somebody else's has come between, and not if one of these has failed for want of a unit.
- * @type {(booking: string, version: string) => string}
+ * ownEditsFrom returns this browser's edits that follow on from a version that was read, each with its result if it has one.
+ * @type {(booking: string, version: string) => { write: Write, result?: Result }[]}
  */
-export const versionAfterOwn = (booking, version) => entries()
+const ownEditsFrom = (booking, version) => entries()
   .flatMap((entry) => stepsOf(entry.write).map((write) => ({ ...entry, write })))
   .filter(({ write, refused, result }) => (write.amend ?? write.release)?.booking === booking && !refused && result?.outcome !== 'rejected')
-  .reduce((last, { write }) => (((write.amend ?? write.release).if_version ?? last) === last ? write.id : last), version);
+  .reduce((chain, edit) => ([undefined, chain.at(-1)?.write.id ?? version].includes((edit.write.amend ?? edit.write.release).if_version) ? [...chain, edit] : chain), []);
+
+/**
+ * versionAfterOwn returns the last of those. An edit that names it is rejected if somebody else's has come between,
+ * and not if one of these has failed for want of a unit.
+ * @type {(booking: string, version: string) => string}
+ */
+export const versionAfterOwn = (booking, version) => ownEditsFrom(booking, version).at(-1)?.write.id ?? version;
+
+/**
+ * slotsAfterOwn returns what an edit that names that version must start from, lest it undo one of them. That is undefined if they change no slot.
+ * For an edit without an answer it returns the needs, some of which may be searches.
+ * @type {(booking: string, version: string) => Need[] | undefined}
+ */
+export function slotsAfterOwn(booking, version) {
+  const { write, result } = ownEditsFrom(booking, version).findLast((edit) => needsOf(edit.write)) ?? {};
+  const answer = result?.steps?.[0] ?? result;
+  return unsentNeeds(booking) ?? (answer?.outcome === 'booked' ? answer.slots : write && needsOf(write));
+}
+
+/**
+ * lastAsked returns a booking's needs, if this browser knows them. `spare` has the fallbacks of one that was asked for again without them.
+ * @type {(booking: string) => (Need & { spare?: Need['else'] })[] | undefined}
+ */
+export const lastAsked = (booking) => unsentNeeds(booking) ?? kept().find(([id]) => id === booking)?.[1];
 
 /**
  * fallbacksOf returns each slot's fallbacks, or undefined if this browser doesn't know them.
  * @type {(booking: string, slots: Slot[]) => Need['else'][] | undefined}
  */
 export function fallbacksOf(booking, slots) {
-  const needs = unsentNeeds(booking) ?? kept().find(([id]) => id === booking)?.[1];
+  const needs = lastAsked(booking);
   return needs && slots.map((slot, i) => (needs.length === slots.length ? needs[i] : needs.find((need) => overlap(need, slot)))?.else ?? []);
 }
 

@@ -39,6 +39,20 @@ export function wishesOf({ tags = [], where = '' }) {
 /** @type {(search: { tags?: string[] | null, where?: string | null }) => string | null | undefined} */
 export const conditionOf = (search) => (search.where === demanding(wishesOf(search)).where ? undefined : search.where);
 
+const SHUN = /(?:^| && )!\(id in (\[(?:"(?:[^"\\]|\\["\\])*"(?:,(?="))?)*\])\)$/;
+
+// shunnedBy returns the units that shunning has ruled out of a search, and the rest of its condition.
+/** @type {(search?: { where?: string | null }) => { units: string[], where?: string }} */
+export const shunnedBy = (search) => ({ units: JSON.parse(search?.where?.match(SHUN)?.[1] ?? '[]'), where: search?.where?.replace(SHUN, '') || undefined });
+
+// shunning returns fallbacks that can give none of some units.
+/** @type {<T extends { resource?: string | null, kind?: string | null, where?: string | null }>(fallbacks: T[], units: string[]) => T[]} */
+export const shunning = (fallbacks, units) => fallbacks.filter(({ resource }) => !units.includes(resource)).map((fallback) => {
+  const { units: before, where } = shunnedBy(fallback);
+  const isOther = `!(id in ${JSON.stringify([...new Set([...before, ...units])])})`;
+  return fallback.kind && units.length ? { ...fallback, where: where ? `${where} && ${isOther}` : isOther } : fallback;
+});
+
 // freeUnits returns up to so many of the nearest free units that lack nothing. A query can't leave out lesser types.
 export async function freeUnits(params, wanted, most) {
   const [free, tags] = [[], listOf(demanding(wanted).tags)];

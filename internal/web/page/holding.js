@@ -4,11 +4,10 @@ import { find, getAll, timeline } from './api.js';
 import { noteWished, stepsOf } from './asked.js';
 import { isAnswering, status } from './banner.js';
 import { ask } from './dialog.js';
-import { same } from './difference.js';
-import { isOver, overlap, slotsWords, unitsOf } from './words.js';
+import { finishPlan, heldFor, withSpares } from './hedge.js';
+import { isOver, slotsWords, unitsOf } from './words.js';
 
 const hasBegun = (slot) => Date.parse(slot.start) < Date.now();
-const heldFor = (need, slots) => slots.find((slot) => slot.resource === need.resource && overlap(slot, need) && !isOver(slot));
 const addsTime = (need, slot) => Date.parse(need.end) > Date.parse(slot.end) || Date.parse(need.start) < Date.parse(slot.start);
 
 // prospectOf says whether a need's unit is 'broken' now, 'taken' for some of its time, or 'free'.
@@ -45,28 +44,15 @@ async function sparingAmend(amend, { slots, broken }, finals) {
   return { ...amend, needs: amend.needs.map((need) => (bare.includes(need) ? { ...need, else: [] } : need)), ...(guarded.length && { hold_first: false }) };
 }
 
-// withFinalParts returns some of an amend's needs, with as much of its others as the booking holds for good.
-function withFinalParts(all, some, finals) {
-  const isAmong = (need, others) => others.find((other) => same(other, need));
-  const parts = all.filter((need) => !isAmong(need, some) && heldFor(need, finals)).map((need) => {
-    const slot = heldFor(need, finals);
-    const start = some.find((other) => other.resource === need.resource && overlap(other, need))?.end ?? need.start; // at level 3, a need of its own restates the time that is over
-    return { resource: need.resource, start, end: Date.parse(slot.end) < Date.parse(need.end) ? slot.end : need.end, else: [] };
-  });
-  return [...some.map((need) => (need.resource && isAmong(need, all)) || need), ...parts];
-}
-
-// sparingHeld returns a write as it is to be sent, or null if the user thinks again. That is an amend, or a plan of two of which the
-// second has fewer needs. `held` has the booking's slots, whether they are final and unedited, and the units of those that are out of service.
+// sparingHeld returns a write as it is to be sent, or null if the user thinks again. That is an amend, or a plan that hedge.js has begun.
+// `held` has the booking's slots, whether they are final and unedited, the units of those that are out of service, and a plan's hedge.
 export async function sparingHeld(write, held) {
   const [first] = stepsOf(write);
   if (!first.amend.needs) return write;
   const finals = await finalSlots(first.amend.booking, held);
   const amend = await sparingAmend(first.amend, held, finals ?? []);
   if (!amend) return null;
-  noteWished(first.id, first.amend.needs);
+  noteWished(first.id, withSpares(first.amend.needs, held.hedge));
   if (!write.plan) return { ...write, amend };
-  const [second] = write.plan[1].do;
-  const fewer = finals ? [{ id: second.id, amend: { ...amend, needs: withFinalParts(amend.needs, second.amend.needs, finals) } }] : []; // or it might drop final hours
-  return { ...write, plan: [{ id: first.id, amend }, ...fewer].map((step) => ({ do: [step] })) };
+  return { ...write, plan: [{ do: [{ id: first.id, amend }] }, ...held.hedge ? finishPlan(amend, held, finals) : []] };
 }

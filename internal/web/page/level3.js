@@ -17,7 +17,7 @@ const keepsPast = () => status?.level >= PAST_LEVEL;
 export function restating(needs, held) {
   const now = thisMinute();
   const isPast = (/** @type {string} */ time) => Date.parse(time) < Date.parse(now);
-  const over = held.filter(({ start }) => isPast(start)).map(({ resource, start, end }) => ({ resource, start, end: isPast(end) ? end : now }));
+  const over = held.filter(({ resource, start }) => resource && isPast(start)).map(({ resource, start, end }) => ({ resource, start, end: isPast(end) ? end : now }));
   if (keepsPast() || !over.length) return needs;
   const toCome = needs.filter(({ end }) => Date.parse(end) > Date.parse(now)).map((need) => ({ ...need, start: isPast(need.start) ? now : need.start }));
   if (!toCome.length) throw new Error('That time is over. To change it, tick “Correct the record”.');

@@ -1,12 +1,12 @@
 // One unit of the booking form, with its fallbacks: from a need to fields, and back.
-import { conditionOf, demanding, tagWords, wishesOf } from './capable.js';
+import { conditionOf, demanding, shunnedBy, shunning, tagWords, wishesOf } from './capable.js';
 import { $, button, fill, h } from './dom.js';
 import { lookUp, matching, offerKinds, placeNamed, unitNamed } from './fleet.js';
 import { settings } from './user.js';
 import { readWindow, windowFields } from './window.js';
 import { fold } from './words.js';
 
-const NEARBY_KM = 20;
+export const NEARBY_KM = 20;
 const TAGS_OFFERED_MAX = 12;
 
 // The fallbacks on offer. read is given the field's text, a search for what is like the need, and the
@@ -55,7 +55,7 @@ function commonTags(kind) {
   return [...counts.keys()].sort((a, b) => counts.get(b) - counts.get(a)).slice(0, TAGS_OFFERED_MAX).sort();
 }
 
-const wished = new WeakMap(); // by fieldset: the unit that it was opened with, if any, and the tags and the condition that were asked for then
+const wished = new WeakMap(); // by fieldset: the unit that it was opened with, if any, and the tags, the condition and the shunned units that were asked for then
 
 // offerTags ticks all that the unit has, so that a substitute is as capable unless the crew says otherwise.
 function offerTags(fieldset, kind, unit) {
@@ -99,8 +99,9 @@ export function needFields(slot, fallbacks) {
     [fields.km.value, fields.place.value] = [search.within_km, `${search.near.lat}, ${search.near.lon}`];
   }
   const demands = search ?? fallbacks?.find(({ kind }) => kind);
-  const condition = search && conditionOf(search);
-  if (demands) wished.set(fieldset, { resource: slot.resource, tags: wishesOf(demands), condition });
+  const { units: shunned, where } = shunnedBy(demands);
+  const condition = search && conditionOf({ ...search, where });
+  if (demands) wished.set(fieldset, { resource: slot.resource, tags: wishesOf(demands), condition, shunned });
   if (condition) $('.tags', fieldset).after(h('p', { class: 'quiet' }, `A search keeps the request’s condition: ${condition}`));
   $('.window', fieldset).append(windowFields(slot));
   $('.fallbacks', fieldset).append(...fallbacks?.map(rowFor) ?? (search ? [] : [fallbackRow('nearby')]));
@@ -125,9 +126,9 @@ export function readNeed(fieldset) {
   const unit = kind.value ? null : unitNamed(resource.value);
   showFields(fieldset); // the fleet may have come since the unit was typed
   const demands = demanding([...fieldset.querySelectorAll('.tags :checked')].map((box) => box.value));
-  const { condition } = wished.get(fieldset) ?? {};
+  const { condition, shunned = [] } = wished.get(fieldset) ?? {};
   if (condition) demands.where = demands.where ? `(${condition}) && ${demands.where}` : condition;
-  const like = unit ? { kind: unit.kind, ...demands } : { kind: kind.value, near: placeNamed(place.value), ...demands };
+  const [like] = shunning([unit ? { kind: unit.kind, ...demands } : { kind: kind.value, near: placeNamed(place.value), ...demands }], shunned);
   const search = unit ? null : { ...like, within_km: Number(km.value) };
   const fallbacks = [...$('.fallbacks', fieldset).children].map((row) =>
     FALLBACKS[$('select', row).value].read($('input', row).value, like, search));

@@ -1,16 +1,17 @@
 // @ts-check
 // Replace means "for these hours, another unit". The booking keeps every other hour that it has, and no fallback leads back to the old unit.
 /** @import { Need } from 'api' */
+import { shunning } from './capable.js';
 import { minus } from './difference.js';
 import { fleet } from './fleet.js';
 import { isOver, overlap, thisMinute } from './words.js';
 
-/** @typedef {{ resource: string, start: string, end: string }} Slot */
+/** @typedef {{ resource: string, start: string, end: string, else?: Need['else'] }} Slot that of an unanswered edit has fallbacks, and may lack a resource */
 /** @typedef {{ need: Need, slot?: Slot }} Row a need of the form, and the slot that it was opened with unless the user has added it */
 
-/** @type {(row: Row) => boolean} */
-function isAltered({ need, slot }) {
-  const from = (/** @type {{ start: string }} */ { start }) => Math.max(Date.parse(start), Date.now());
+/** @type {(row: Row, now: number) => boolean} */
+function isAltered({ need, slot }, now) {
+  const from = (/** @type {{ start: string }} */ { start }) => Math.max(Date.parse(start), now);
   return !slot || need.resource !== slot.resource || from(need) !== from(slot) || Date.parse(need.end) !== Date.parse(slot.end);
 }
 
@@ -20,7 +21,9 @@ function isAltered({ need, slot }) {
  */
 function chosen(rows, broken) {
   const oneUnit = new Set(rows.map(({ slot }) => slot?.resource)).size === 1;
-  const some = rows.some(isAltered) ? rows.filter(isAltered) : rows.filter(({ slot }) => oneUnit || broken.includes(slot?.resource ?? ''));
+  const now = Date.now();
+  const altered = rows.filter((row) => isAltered(row, now));
+  const some = altered.length ? altered : rows.filter(({ slot }) => oneUnit || broken.includes(slot?.resource ?? ''));
   if (!some.length) throw new Error('Say which unit is to be replaced: give it another name or other hours, or keep the others as they are.');
   return some;
 }
@@ -32,10 +35,8 @@ function chosen(rows, broken) {
 function relief({ need, slot }, shunned) {
   if (isOver(need)) throw new Error('That time is over. To correct the record, choose “Change”.');
   const start = Date.parse(need.start) < Date.parse(thisMinute()) ? thisMinute() : need.start;
-  const isOther = `!(id in ${JSON.stringify(shunned)})`;
-  const fallbacks = (need.else ?? []).filter(({ resource }) => !shunned.includes(resource ?? ''))
-    .map((fallback) => (fallback.kind ? { ...fallback, where: [fallback.where, isOther].filter(Boolean).join(' && ') } : fallback));
-  if (!slot || need.resource !== slot.resource) return { ...need, start, else: fallbacks };
+  const fallbacks = shunning(need.else ?? [], shunned);
+  if (!slot?.resource || need.resource !== slot.resource) return { ...need, start, else: fallbacks };
   const { lat, lon } = fleet.get(slot.resource);
   const others = fallbacks.filter(({ kind, resource }) => kind || resource).map((fallback) => (fallback.kind ? { ...fallback, near: { lat, lon } } : fallback));
   const resource = others[0]?.resource;
@@ -44,14 +45,24 @@ function relief({ need, slot }, shunned) {
 }
 
 /**
- * replacement returns the needs of the amend: those that the form asks for, and what else the booking is to keep.
- * @type {(rows: Row[], held: Slot[], broken: string[]) => { asked: Need[], kept: Need[] }}
+ * replacement returns the needs of the amend: the reliefs, the other hours of the units that they relieve, and the rest of the booking.
+ * The form was opened with `slots`. Those that are `held` differ if an edit has no answer yet.
+ * @type {(rows: Row[], slots: Slot[], holding: { slots: Slot[], broken: string[] }) => { reliefs: Need[], relieved: Need[], others: Need[] }}
  */
-export function replacement(rows, held, broken) {
+export function replacement(rows, slots, { slots: held, broken }) {
   const replaced = chosen(rows, broken);
   // An amend may take its own slots again, so a search could also find another unit of the booking.
-  const shunned = (/** @type {Row} */ { need, slot }) => [...new Set(held.filter((each) => each === slot || overlap(each, need)).map(({ resource }) => resource))];
-  const asked = rows.map((row) => (replaced.includes(row) ? relief(row, shunned(row)) : { ...row.need, start: row.slot?.start ?? row.need.start }));
-  const kept = held.flatMap((slot) => minus(slot, asked.filter((_, i) => rows[i].slot === slot))).filter((part) => !isOver(part));
-  return { asked, kept: kept.map((part) => ({ ...part, else: [] })) };
+  /** @type {(need: Need, slot?: Slot) => string[]} */
+  const ownUnits = (need, slot) => [...slots, ...held].filter((each) => each.resource && (each === slot || overlap(each, need))).map(({ resource }) => resource);
+  /** @type {(need: Need) => Need} */
+  const keeping = (need) => ({ ...need, else: shunning(need.else ?? [], ownUnits(need).filter((unit) => unit !== need.resource)) });
+  const reliefs = replaced.map((row) => relief(row, ownUnits(row.need, row.slot)));
+  const [relieved, others] = /** @type {Need[][]} */ ([[], []]);
+  for (const slot of slots) {
+    const row = rows.find((each) => each.slot === slot);
+    const its = reliefs.filter((_, i) => replaced[i] === row);
+    const parts = row && !its.length ? [{ ...row.need, start: slot.start }] : minus(slot, its).map((part) => ({ ...part, else: slot.else }));
+    (its.length ? relieved : others).push(...parts.filter((part) => !isOver(part)).map(keeping));
+  }
+  return { reliefs, relieved, others };
 }

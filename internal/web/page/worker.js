@@ -6,8 +6,16 @@ const OURS = `${registration.scope} `;
 const CACHE = OURS + VERSION;
 const PATHS = FILES.map((file) => new URL(file, location).pathname);
 
+// A proxy or a network may answer with a page of its own. The worker then fails to install, and the next visit tries again.
+async function fetchOwn(path) {
+  const response = await fetch(path, { cache: 'no-cache' });
+  if (!response.ok || !['Emberline-Release', 'Emberline-Session'].some((name) => response.headers.has(name))) throw new Error(`${path} has not come from Emberline`);
+  return response;
+}
+
 async function keep() {
-  await (await caches.open(CACHE)).addAll(PATHS);
+  const cache = await caches.open(CACHE);
+  await Promise.all(PATHS.map(async (path) => cache.put(path, await fetchOwn(path))));
   await skipWaiting();
 }
 
