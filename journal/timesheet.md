@@ -50,6 +50,9 @@ Nearly every special case is only a matter of which words an entry gives.
 - **We took a write's first answer as heard.** A retry usually means that it was not. If the retry was then refused, the crew went on with its former unit, and that was in neither column: 6 of 6,000 of the independent stories. The prototype's stories had no retries.
 - **A dispatcher's word counted only where the crew had last spoken.** A crew that drove to her camp and acknowledged a handover there was paid by nobody.
 - **A release's answer as a word for the slots that it leaves** made things worse, 37 stories of 5,000 against 29. A replica that is behind shows slots which the crew has since changed.
+- **A dispatcher's word went to whoever the timesheet took for the owner.** That mixes what several sites know. She edits what her own site shows, so that now decides whom she speaks to, and which incident a handover passes on.
+  And an edit at the office no longer ends the hours of an heir whose handover still waits in a camp, since the office lists no news for that heir.
+- **An outage followed the request of a put,** though a later put of the session had overtaken it. The unit was then marked for good, or not at all. The log states no unit's row, so the timesheet has to know the order of edits.
 
 What is left of retries can't be told from the log. If one copy is granted and another refused within a second or so, the clocks don't say which came last. And if the granted one has taken effect,
 the office shows it, whichever the crew heard. Both units are then listed.
@@ -65,6 +68,12 @@ The log can't say what a crew did after `pending`, unless it acknowledged someth
 
 The prototype's crews read their changes without a session, and half of them never acknowledge. A real client sends its session, and a replica that answers `pending` is
 mostly too far behind to serve it a read. So the crew is shown nothing new, and we took the second way. The price is that pay then differs from the booking's slots. Either way, the other unit is listed.
+
+The largest part of these differences was no limit at all. A crew changed its incident at a site that lacked its book, and was answered `pending`. The change was rejected at once, and we took that for a refusal which the crew had heard.
+It can read nothing until its book has arrived, so the new incident now counts until then. On the same 50,000 logs, the stories with a `pending` difference fell from about 150 to 83.
+
+Over half of the rest are a granted amend whose answer was lost, and whose retry was `pending` in a dark camp. To pay the former unit there, we would have to know which copy came last. A retry says that it is one, but the log doesn't keep that.
+We could guess from where the crew last spoke, but that would fit the stories' retries within a second, and little else.
 
 A pending *book* that takes effect is paid from its start, or a large import of past shifts would be unpaid. To pay one that is rejected for its first choice mended 6 of
 29 stories, but it would pay for units that don't exist or were never free, so we didn't.

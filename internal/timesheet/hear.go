@@ -120,7 +120,7 @@ func (s *story) hear(w word) {
 	shows := func(r row) bool {
 		return minuteOf(r.committed) <= now && r.labels[owner] == w.to && slices.Equal(r.slots, w.slots)
 	}
-	if w.acknowledges && slices.ContainsFunc(s.rows, shows) {
+	if w.acknowledges && slices.ContainsFunc(s.rows, shows) && !s.viewOf(w).awaits(w.to, w.slots) {
 		w.from, w.committed = now, now // it says nothing that the rows don't
 	}
 	if heir := w.labels[owner]; w.gives.has(owner) && heir != w.to {
@@ -142,6 +142,12 @@ func (s *story) hear(w word) {
 type view struct {
 	labels       labels
 	formerOwners []string // whom it may show as the owner instead, since the log doesn't say when a site went dark
+	waiting      []word
+}
+
+// awaits reports whether a word that waits at the site gives a crew some slots.
+func (v view) awaits(name string, slots []slot) bool {
+	return slices.ContainsFunc(v.waiting, func(w word) bool { return w.to == name && w.gives.has(theSlots) && slices.Equal(w.slots, slots) })
 }
 
 // viewOf returns what the site of a word showed when that was given. A site shows the words that wait there,
@@ -161,7 +167,7 @@ func (s *story) viewOf(w word) view {
 			dark, waiting = min(dark, minuteOf(d.answered)), append(waiting, d)
 		}
 	}
-	v := view{labels: s.booked}
+	v := view{labels: s.booked, waiting: waiting}
 	for _, r := range s.rows {
 		if at := minuteOf(r.committed); at <= dark {
 			knows := func(d word) bool {

@@ -313,6 +313,10 @@ func TestADispatcherSpeaksOfWhatHerSiteShows(t *testing.T) {
 		"an heir has the incident that waits with its handover": {[]logged{
 			booked, {Write: moveTo("Pine"), by: "hq", site: "ridge", made: 7, committed: 15, shown: "A6-18", holds: "A6-18", incident: "Pine", labelsFrom: oClock(15)}, relabelled, heirHears,
 		}, "Cedar A6-15, Cedar A6-8 h7 shown_then_lost, Pine A8-15 h7 shown_then_lost, Pine A15-18 taken_unseen, Pine A15-18 h7"},
+		"a booking that is handed back is not the old row": {[]logged{
+			booked, handover, {Write: seen, made: 10}, {Write: release, by: "hq", made: 14, shown: "A6-14", holds: "A6-14", owner: "h7"},
+			{Write: handTo("e41"), by: "hq", site: "camp", made: 12, committed: 20, shown: "A6-18", outcome: client.Rejected}, {Write: seen, shown: "A6-18", made: 12, committed: 20},
+		}, "Cedar A6-10, Cedar A10-12 taken_unseen, Cedar A10-14 h7, Cedar A12-14 shown_then_lost, Cedar A14-18, Cedar A14-18 h7 taken_unseen"},
 		"a dark camp may not know of a handover":          {[]logged{booked, handover, inTheDark}, "Cedar A6-10, Cedar A10-18 taken_unseen, Cedar A10-18 h7, Cedar B12-18 shown_then_lost, Cedar B12-18 h7 shown_then_lost"},
 		"which can't mislead a crew that has heard of it": {[]logged{booked, handover, {Write: seen, site: "office", made: 10}, inTheDark}, "Cedar A6-10, Cedar A10-18 h7, Cedar B12-18 h7 shown_then_lost"},
 	})

@@ -36,4 +36,5 @@ func TestPinnedStoriesShowTheKnownIssues(t *testing.T) {
 	t.Run("a booking is diverted twice", func(t *testing.T) { knownbug.Stands(t, "unfilled-1", symptom(t, 121730, 7, Unlisted)) })
 	t.Run("a book passes its cancel", func(t *testing.T) { knownbug.Stands(t, "unfilled-2", symptom(t, 146005, 10, Unlisted)) })
 	t.Run("a camp lacks the request", func(t *testing.T) { knownbug.Stands(t, "unfilled-3", symptom(t, 44797, 10, Unlisted)) })
+	t.Run("a cancelled book comes late", func(t *testing.T) { knownbug.Stands(t, "unfilled-4", symptom(t, 3006262, 7, Unlisted)) })
 }
