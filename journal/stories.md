@@ -2,7 +2,7 @@
 
 **Decision.** The timesheet and the list of requests are held to four properties on random stories, played on real replicas. The judge knows only what each crew was answered or had read, and what the office showed. It was written without reading the timesheet's code.
 
-**Figure.** Of 50,000 fresh stories, 287 have a difference (0.57%), and in 24 no limit explains it. **So the goal, of no such story and under 0.5%, is missed.** On 0.3.1 it is 7.95% and 7.59%.
+**Figure.** Of 50,000 fresh stories, 235 have a difference (0.47%), and in 9 no limit explains it. **So the goal of under 0.5% is narrowly met, and that of no such story is missed.** On 0.3.1 it is 7.95% and 7.59%.
 
 **We would undo** it if the real replicas made the test too slow or unsteady to run on every change. It would then move into the simulation, and lose HTTP and the export command.
 
@@ -46,42 +46,54 @@ No limit excuses an hour that is paid twice.
 
 ## What it found
 
-Both columns use seeds from 100,000, which nobody had run on the new timesheet. A story can be in several rows.
+The first two columns use seeds from 100,000, and the last from 5,000,000. Each was the first run of those seeds on that program, and nobody had mended it by them. A story can be in several rows.
 
-| Stories in which | 0.3.1, of 10,000 | 273e841d, of 50,000 |
-|-|-|-|
-| an hour is in neither column | 257 | 0 |
-| an hour is only under another crew | 167 | 3 |
-| an hour is only under another incident | 81 | 15 |
-| an hour is only in `lost_hours` | 316 | 4 |
-| an hour is paid that nobody was given | 30 | 0 |
-| an hour is paid twice | 2 | 0 |
-| a request has no unit and is not listed | 0 | 2 |
-| two bookings of a request are not listed together | 21 | 0 |
-| **any fault** | **759** | **24** |
-| limit: a `pending` answer | 42 | 151 |
-| limit: two answers | not yet a class | 103 |
-| limit: a fast laptop | 15 | 11 |
-| **any difference** | **795 (7.95%)** | **287 (0.57%)** |
+| Stories in which | 0.3.1, of 10,000 | 273e841d, of 50,000 | 325ebca4, of 50,000 |
+|-|-|-|-|
+| an hour is in neither column | 257 | 0 | 0 |
+| an hour is only under another crew | 167 | 3 | 0 |
+| an hour is only under another incident | 81 | 15 | 4 |
+| an hour is only in `lost_hours` | 316 | 4 | 4 |
+| an hour is paid that nobody was given | 30 | 0 | 1 |
+| an hour is paid twice | 2 | 0 | 0 |
+| a request has no unit and is not listed | 0 | 2 | 1 |
+| two bookings of a request are not listed together | 21 | 0 | 0 |
+| **any fault** | **759** | **24** | **9** |
+| limit: a `pending` answer | 42 | 151 | 114 |
+| limit: two answers | not yet a class | 103 | 104 |
+| limit: a fast laptop | 15 | 11 | 9 |
+| **any difference** | **795 (7.95%)** | **287 (0.57%)** | **235 (0.47%)** |
 
-The 50,000 took 4 minutes 48 and 1,260 processor-seconds, with 20 clusters at a time on a busy machine. They had 199,210 writes, 10,156 retries and 303,612 worked hours. Of the 33,905 hours under `lost_hours`, the crews had worked 10,794.
+The last 50,000 took 4 minutes 23 and 1,490 processor-seconds, with 20 clusters at a time. They had 198,719 writes, 10,256 retries and 304,258 worked hours. Of the 37,241 hours under `lost_hours`, the crews had worked 10,994. At 273e841d it was 10,794 of 33,905.
+Another draw may well exceed 0.5%. Chance alone moves the count by about 15, and one cluster that goes by its fast laptop has added 35. The 94,000 stories that we mended by ended at 0.48%.
 The judge for 0.3.1 lacked the two classes that were added last, which can't touch its first two rows. The property for requests can fail too: with diverted requests left out of the list, 32 of 1,500 stories broke it.
 
 **The first version of the new timesheet** passed the study's own script as well as the prototype did, and had a fault in 0.7% of these stories. Five in six came from a retry that was answered otherwise than its first copy. Most others were handovers and labels that a crew had acknowledged in a dark camp.
 It also paid a `pending` amend's result at once, though a replica that answers so is behind the session, and the crew can't read there either. Those were mended together. The stories also showed that a crew was never told when its own new incident came out otherwise, if a later edit had replaced that answer.
 
-**The 24 that remain:**
+**The 24 of 273e841d** were mended by saving each cluster's log beside its stories' records. A changed timesheet could then be judged on all 50,000 in seven seconds. That also caught two of our own mistakes before they landed.
 
-| | stories | such as |
+| | stories | what became of them |
 |-|-|-|
-| A crew is still not told that its own new incident came out otherwise. The later answer was stale, or the amend was `pending` or a step. Most have no `keep`, which the clients would set. | 10 | 127972, 138343, 138963 |
-| Dispatch hands a booking over and also edits it, with a camp dark. The hours are listed under the other crew or incident, or are not paid. In two the judge may be wrong, as the relief had not heard of the office's edits. | 7 | 110337, 119912, 140319 |
-| A retry, hours later, undoes or backdates what the crew had gone by. | 5 | 141223, 144193 |
-| A request is not listed. It was diverted in two places, or was asked for again in a book that committed before the crew's cancel. | 2 | 121730, 146005 |
+| A crew is not told that its own new incident came out otherwise. | 10 | Seven are mended. A later edit of the session had committed first, and had named that answer as replaced. The other three are `pending` or a step. |
+| Dispatch hands a booking over and also edits it, with a camp dark. | 7 | All are mended [in the timesheet](timesheet.md#what-we-got-wrong). |
+| A retry, hours later, undoes or backdates what the crew had gone by. | 5 | Three are mended. 147800 and 149854 are like the last two rows below. |
+| A request is not listed. | 2 | Both are open. |
 
-Earlier seeds had a third way not to be listed: a crew books again under the id of a dispatcher's booking, in a camp that lacks it, and is refused as `no_rights` (44797).
+**The 9 of 325ebca4:**
 
-A retry follows its lost answer within the second, and the log has whole seconds. So the timesheet can't always order the two copies, and such a story may differ in one run and not in the next. A real retry follows a timeout, and a pause would remove some of the 103. We did not add one after seeing the figure.
+| | stories |
+|-|-|
+| A crew is not told that its `pending` change of the incident was rejected. | 5009390, 5015981 |
+| A crew or its relief is not told which incident stood, after a retry was refused. | 5023094, 5045147 |
+| A request is not listed. The crew gave the id of a dispatcher's booking, in a camp that lacked it. | 5048943 |
+| A write is sent again without its ticket after a later edit, and gets another unit. The timesheet pays that one and lists the first, which the story's crew kept. | 5021401, 5035787 |
+| Dispatch changes the booking of a crew that is in a dark camp, and the crew's hours are only listed. | 5002605, 5005467 |
+
+We take the last four for limits that the judge doesn't recognise. It sees two answers only if one was a refusal. And it takes a crew to have heard all news whenever the office lists none that is new, as after an answer that was lost. We left the judge as it is, and count them as faults.
+[The known issues](../docs/known-issues.md) have the others, and three more ways not to be listed that other seeds showed. Six stories without retries are pinned as expected failures.
+
+A retry follows its lost answer within the second, and the log has whole seconds. So the timesheet can't always order the two copies, and such a story may differ in one run and not in the next. A real retry follows a timeout, and a pause would remove some of the 104. We did not add one after seeing the figure.
 
 ## Where the judge was wrong
 

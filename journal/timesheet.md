@@ -4,8 +4,8 @@
 replica was showing, and not what the booking holds in the end. [The specification](../spec/requests.md#hours) has its eight rules.
 
 **Figure.** In 15,000 random stories of one booking, the export of 0.3.1 had a wrong hour in 801, and this one in 108. It lost no hour from both columns, paid none
-twice and gave none to another crew, where 0.3.1 did that in 148, 15 and 286 stories. [The independent stories](../internal/lab/stories), with retries, wrong clocks and real sessions, differed in 79 of 12,000.
-Of those, 26 had a fast laptop that dated a whole camp, 29 a `pending` answer, and 20 a write whose copies got different answers.
+twice and gave none to another crew, where 0.3.1 did that in 148, 15 and 286 stories. [The independent stories](../internal/lab/stories), with retries, wrong clocks and real sessions, differ in 235 of 50,000.
+Of those, 114 have a `pending` answer, 104 a write whose copies got different answers, and 9 a fast laptop that dated a whole camp. [In 9](stories.md#what-it-found) the judge knows of no limit.
 
 **We would undo it** if crews reported their hours themselves, as on signed shift tickets. Those would then be the record, and this only a check on them.
 
@@ -90,4 +90,4 @@ For 300,000 plain bookings of 4,900 units, the file is the same to the byte. Thr
 
 Two thirds of the package's own CPU time is garbage collection (`BenchmarkASeason`). A booking with 5,000 edits takes 1.7 s, which grows with the square of that number.
 
-The code grew from about 450 lines to 1,070, of which 100 follow outages. `lost_hours` grew by a third, nearly all for crews that never acknowledge.
+The code grew from about 450 lines to 1,180, of which 130 follow outages. `lost_hours` grew by a third, nearly all for crews that never acknowledge.
