@@ -69,8 +69,8 @@ The log can't say what a crew did after `pending`, unless it acknowledged someth
 The prototype's crews read their changes without a session, and half of them never acknowledge. A real client sends its session, and a replica that answers `pending` is
 mostly too far behind to serve it a read. So the crew is shown nothing new, and we took the second way. The price is that pay then differs from the booking's slots. Either way, the other unit is listed.
 
-The largest part of these differences was no limit at all. A crew changed its incident at a site that lacked its book, and was answered `pending`. The change was rejected at once, and we took that for a refusal which the crew had heard.
-It can read nothing until its book has arrived, so the new incident now counts until then. On the same 50,000 logs, the stories with a `pending` difference fell from about 150 to 83.
+Nearly half of these differences were no limit at all. A crew changed its incident at a site that lacked its book, and was answered `pending`. The change was rejected at once, and we took that for a refusal which the crew had heard.
+It can read nothing until its book has arrived, so the new incident now counts until then. With the same 50,000 seeds, the stories with a `pending` difference fell from 151 to 83. Fresh seeds then had 114.
 
 Over half of the rest are a granted amend whose answer was lost, and whose retry was `pending` in a dark camp. To pay the former unit there, we would have to know which copy came last. A retry says that it is one, but the log doesn't keep that.
 We could guess from where the crew last spoke, but that would fit the stories' retries within a second, and little else.
