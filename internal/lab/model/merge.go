@@ -37,7 +37,12 @@ func (m *Model) shownTo(e *client.Entry) []slot {
 	if e.Shown == nil {
 		return nil
 	}
-	slots := slotsOf(e.Shown.Slots)
+	return m.asStored(e.Shown.Slots)
+}
+
+// asStored spells the resources of shown slots as the log does. A camp may have known one under another spelling.
+func (m *Model) asStored(shown []client.Slot) []slot {
+	slots := slotsOf(shown)
 	for i := range slots {
 		slots[i].resource = m.fleet.spelling(slots[i].resource)
 	}

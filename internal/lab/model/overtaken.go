@@ -167,7 +167,7 @@ func (m *Model) forgone(e *client.Entry, b *record) (forgone []slot) {
 			forgone = append(forgone, shown...)
 		}
 	}
-	unsettled := slotsOf(e.Shown.Unsettled)
+	unsettled := m.asStored(e.Shown.Unsettled)
 	return without(unsettled, without(unsettled, forgone))
 }
 

@@ -112,7 +112,7 @@ func (m *Model) withRegained(e *client.Entry, b *record, held []slot) []slot {
 	if e.Shown == nil || rewrites(e.Write) {
 		return held
 	}
-	shown := slotsOf(e.Shown.Unsettled)
+	shown := m.asStored(e.Shown.Unsettled)
 	if b.version == "" && e.Write.Amend != nil && len(e.Shown.Slots) > 0 {
 		shown = m.shownTo(e)
 	}
