@@ -62,8 +62,9 @@ type keeperBook struct {
 	Laptops wire.Census // those of its site, and the retired keys
 
 	// At a laptop:
-	Site           string // in its last run
-	Moved, Retired bool   // either keeps it from borrowing
+	Site       string       // in its last run
+	Moved      bool         // which keeps it from borrowing
+	RetiredKey *state.KeyID // so does this, until the folder is enrolled with another
 }
 
 func (k *keeper) load() error {
@@ -132,7 +133,7 @@ func (k *keeper) entitled(shown *state.Hold) bool {
 // borrows reports whether the peer lends a hold. What it said before this replica's last answer no longer counts.
 func (k *keeper) borrows(l *Link, h *state.Hold) bool {
 	status := l.peer.Status()
-	if k.book.Moved || k.book.Retired || !k.isOwnServer(l) || uint64(status.Commit) < k.book.Answered || !h.InForce && status.Commit > k.db.head() {
+	if k.book.Moved || k.hasRetired() || !k.isOwnServer(l) || uint64(status.Commit) < k.book.Answered || !h.InForce && status.Commit > k.db.head() {
 		return false
 	}
 	return slices.Contains(strings.Fields(status.Loan), strconv.FormatUint(h.Opened, 10)) || !l.knowsKeepers()
@@ -249,7 +250,7 @@ func (k *keeper) describe(s *wire.Status, l *Link) {
 		s.Asked = k.askFor(l)
 	}
 	if !k.isServer() {
-		s.Retired = k.book.Retired && k.isSaved()
+		s.Retired = k.hasRetired() && k.isSaved()
 		return
 	}
 	if k.loan != "" && k.lendsTo(l) && l.isAmong(k.saved) {

@@ -88,10 +88,14 @@ func (k *keeper) noteSite() {
 	k.save()
 }
 
-// Retire is for a laptop whose writes have all committed. It borrows no hold again, and tells its peers so.
+func (k *keeper) hasRetired() bool {
+	return k.book.RetiredKey != nil && *k.book.RetiredKey == k.Credential.ID
+}
+
+// Retire is for a laptop whose writes have all committed. It borrows no hold again with this key, and tells its peers so.
 func (sv *Service) Retire() {
-	if k := sv.steward.keeper; !k.book.Retired && k.db.space != Full {
-		k.book.Retired = true
+	if k := sv.steward.keeper; !k.hasRetired() && k.db.space != Full {
+		k.book.RetiredKey = new(k.Credential.ID)
 		k.save()
 	}
 }

@@ -132,3 +132,17 @@ func TestOnlyItsOwnSitesServerCanSayThatALaptopIsRetired(t *testing.T) {
 		})
 	}
 }
+
+func TestARetiredLaptopsFolderGivesCoversUnderANewKey(t *testing.T) {
+	c := newHeldCamp(t, ridge+"e42 laptop ridge off\n")
+	c.retireLaptop("e41", "ridge")
+	old, again := c.machine("e41"), c.machine("e42")
+	again.tailDisk, again.historyDisk = *old.tailDisk.Clone(), *old.historyDisk.Clone()
+	c.start(again)
+	c.run(longLight)
+	c.link(false, longDark)
+	c.book("e42", true)
+	c.crash(again)
+	c.link(true, longLight)
+	c.expectAwaited("post", "e42")
+}
