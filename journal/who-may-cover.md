@@ -63,6 +63,7 @@ A server without a primary now tells voters how far to backdate its word. We fir
 
 - A server whose wall clock went back with its snapshot, or a machine that is put back with its memory and keeps its clock, can't tell.
 - A server that is put back to a copy from before a laptop was enrolled, and returns only by way of another camp, doesn't call on that laptop.
+- A server that is in touch only by way of another camp is told of no new laptop, and after an upgrade of none at all, so those give no covers (cover-5). Release 0.3.1 gave them. A relay adds nobody to the census either. A mend needs names that a relay can't alter, both ways, which is a new message.
 - If the only voter is restored to before it heard of a laptop, and the server is wiped too, nobody knows of it.
 
 ## Two smaller changes
