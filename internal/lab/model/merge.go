@@ -17,8 +17,9 @@ type asker struct {
 	pending bool // it was shown nothing
 	divert  []string
 	places  []client.Place
-	aside   []slot // of the bookings that it may divert
-	held    []slot // by the booking that it amends
+	got     []client.Slot // by the log
+	aside   []slot        // of the bookings that it may divert
+	held    []slot        // by the booking that it amends
 	moment  minute
 	cut     minute // an amend's needs are filled from here on
 
@@ -27,7 +28,7 @@ type asker struct {
 }
 
 func (m *Model) ask(e *client.Entry) {
-	if m.asker = (asker{site: e.Site, shown: m.shownTo(e), places: e.Places, moment: minuteOf(e.CommittedAt)}); e.Write.Book != nil {
+	if m.asker = (asker{site: e.Site, shown: m.shownTo(e), places: e.Places, got: e.Result.Slots, moment: minuteOf(e.CommittedAt)}); e.Write.Book != nil {
 		m.asker.divert = e.Write.Book.Divert
 	}
 	m.asker.pending = m.inOwnHold || e.Shown != nil && e.Shown.Outcome == client.Pending
@@ -211,7 +212,7 @@ func (m *Model) free(s slot, taken []slot) bool {
 // certain if one of them is within the limit however the distance is rounded.
 func (m *Model) search(need client.Need, f client.Fallback, s slot, taken []slot) (found []slot, certain bool) {
 	found, certain = m.searchFrom(cmp.Or(f.Near, m.askedAt(m.asker.places, need.Resource)), f, s, taken)
-	if m.FromResults && f.Near == nil && m.asker.places == nil { // its replica may have had the unit elsewhere
+	if m.FromResults && f.Near == nil && m.asker.places == nil && !m.asker.isExplainedBy(s, found, certain) { // its replica may have had the unit elsewhere
 		now, known := m.fleet.get(need.Resource)
 		for _, from := range m.fleet.sent[m.fleet.fold(need.Resource)] {
 			if known && from.at == rounded(now.Lat, now.Lon) || m.Unseen != nil && m.Unseen(from.by, now.ID) {
@@ -222,6 +223,16 @@ func (m *Model) search(need client.Need, f client.Fallback, s slot, taken []slot
 		}
 	}
 	return found, certain
+}
+
+// isExplainedBy reports whether a search for a slot already allows what the write got. A search from each
+// other place of the unit could only allow more, and would make the check of a long log ten times slower.
+func (a *asker) isExplainedBy(s slot, found []slot, certain bool) bool {
+	got := slices.DeleteFunc(slotsOf(a.got), func(g slot) bool { return g.choice != s.choice || g.end != s.end })
+	if len(got) == 0 {
+		return !certain
+	}
+	return !slices.ContainsFunc(got, func(g slot) bool { return !slices.Contains(found, g) })
 }
 
 func (m *Model) searchFrom(from *client.Point, f client.Fallback, s slot, taken []slot) (found []slot, certain bool) {
