@@ -50,6 +50,6 @@ The list of changes used to sort the stranded claims by key before it read their
 
 The [list of doubles](../spec/requests.md#doubles) groups the bookings that have time to come by owner and number. **We guessed that it would need no index,** since a scan now holds nobody up. But the scan took a page of unfilled requests from 13 to 16 ms to 263 to 338 ms, among 2 million bookings that were all still to come.
 
-A tester then timed the remaining case: with 200,000 bookings that all have numbers and are all to come, a page takes 175 to 200 ms, against 0.3 ms in 0.3.1. That is a known issue.
+We then timed the remaining case: with 200,000 bookings that all have numbers and are all to come, a page takes 175 to 200 ms, against 0.3 ms in 0.3.1. That is a known issue.
 
 For the rest, the index has one more part, the keys that have ever had a number. It is begun when somebody first asks for everybody's requests, and costs a commit nothing unless that has a number. An index of the doubles themselves would be quicker where all bookings have numbers. But a book's id can be another booking's number, and can come second, so every book would have to look itself up there.

@@ -1,7 +1,7 @@
 # Short CI
 
 **Decision.** `.ci/run` runs its stages side by side. Those that only compute run at the lowest priority, and the slowest searches have moved to `.ci/sweep`.
-A run costs about 230 processor-minutes, which we reckon at 12 to 14 minutes on 32 cores. It had taken 55 minutes.
+A run costs about 230 processor-minutes, and 16 minutes on 32 quiet cores, where we had reckoned 12 to 14. The race detector's lane and the three stages after it set that time. It had taken 55 minutes.
 We would pin the lanes to cores if a test on the wall clock starved on a quiet machine, and move seeds back if sweeps found bugs that their first eighth had let through.
 
 ## The problem

@@ -42,6 +42,24 @@ With anything added, the whole result goes as text. So a `PutWant` has no places
 
 A replica that applied a commit under 0.3.1 has no place for that need, and offers from the unit's position as before. Its base then differs from another voter's, which bases allow.
 
+## What it costs a return
+
+`emberlab bench settle --size small --history 200000 --seed 71`, in turns on 32 quiet cores. Every answer was right in all six runs.
+
+| | 027dbb4e | 104cdc64 |
+|-|-|-|
+| Time to settle, in seconds | 13.44, 10.97, 11.03 | **13.33, 13.33, 13.33** |
+| Bytes up | 2.10 to 2.13 MB | 2.79 to 2.81 MB |
+| Bytes down | 9.65 to 9.69 MB | 9.93 to 10.00 MB |
+| The link's floor | 8.4 to 8.5 s | 11.2 s |
+| The check of the log afterwards | 24 to 40 s | 91 to 94 s |
+
+The first run of 027dbb4e waited for its host's processors. Three earlier runs of it took 10.93, 11.15 and 11.15 s.
+
+The uplink sets the floor, so the 0.7 MB of places cost the whole 2.3 s. A camp's writes name the same few units again and again, and those seldom move. So a column that says "as last time for this unit" should win nearly all of it back. That takes a new link version, and is the first thing to build for speed.
+
+The check had first taken over 200 s, since the model searched from every former place of a unit. It now does so only if the usual place doesn't explain the result. We have not profiled the rest of its slowness.
+
 ## What is left
 
 A ticket doesn't carry the place. Release 0.3.1 refuses a ticket with an attribute that it doesn't know, and a retry that gets 400 is worse. So a retry at a replica that lacks the first copy measures from where that replica has the unit.

@@ -150,12 +150,18 @@ func TestAListFlagsOnlyTheUnitThatIsOutOfService(t *testing.T) {
 func TestACommandThatALaterOneOvertakesIsDone(t *testing.T) {
 	l := up(t, cluster.Spec{Voters: 1})
 	dispatch := l.as("hq", trust.Dispatcher, "voter-1")
-	first, err := dispatch.command("move T-14 44.1,-121 --wait").Output()
+	at := " --at " + hoursFromNow(-1) // the order decides only between sightings of the same second
+	first, err := dispatch.command("move T-14 44.1,-121 --wait" + at).Output()
 	l.must(err)
 	client, _, _ := strings.Cut(string(first), ":")
-	dispatch.expect("move T-14 44.3,-121 --wait --id "+client+":10000000", 0)
-	dispatch.expect("move T-14 44.2,-121", 0, "changed the same thing later")
-	dispatch.expect("move T-14 44.2,-121 --id "+client+":9999999", 3, "changed the same thing later")
+	dispatch.expect("move T-14 44.3,-121 --wait --id "+client+":10000000"+at, 0)
+	dispatch.expect("move T-14 44.2,-121"+at, 0, "changed the same thing later")
+	dispatch.expect("move T-14 44.2,-121 --id "+client+":9999999"+at, 3, "changed the same thing later")
+
+	dispatch.expect("book T-14"+thatDay+"--id hq:1 --wait", 0)
+	dispatch.expect("amend hq:1 T-22"+thatDay+"--wait --id "+client+":20000000", 0)
+	dispatch.expect("amend hq:1 T-31"+thatDay, 0, "changed the same thing later")
+	dispatch.expect("amend hq:1 T-31"+thatDay+"--id "+client+":19999999", 3, "changed the same thing later")
 }
 
 func TestHoursThatABrokenUnitWorkedStayAndRaiseNoAlarm(t *testing.T) {
