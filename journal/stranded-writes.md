@@ -34,7 +34,7 @@ At first only the origin sent writes again. If a laptop was destroyed and its se
 A voter may sign for any write, so it now copies them at that point. Three things differ from the origin's case.
 
 - **The origin may only be asleep,** and then has the missing write. An amend of a missing book would be rejected for good, so the voter leaves out whatever names a booking or a version that has not come. Those commit if the laptop returns. A write whose id has committed is left out too, or each restart of the server would add a duplicate.
-  Names were not enough. A crew cancelled a booking and booked the freed unit again, and the cancel was the damaged write. The voter's copy of the book was rejected, though the laptop came back with both. So it also leaves out a write that was shown a slot which its author's own booking still has.
+  Names were not enough. A crew cancelled a booking and booked the freed unit again, and the cancel was the damaged write. The voter's copy of the book was rejected, though the laptop came back with both. So it also leaves out a write that was shown a slot which the same owner's booking still has. We first went by the author too, but a dispatcher's two books for two crews are a true clash, and the second would have vanished with her laptop.
 - **Every voter that has the writes copies them,** and not only the primary. Sweeps don't fall at the same time, so a follower could otherwise drop them just before the primary failed. That costs a duplicate now and then.
 - **A copy keeps the note of the voters on whose word the original came.** The first trial dropped it, so that a stolen voter's forgery could have outlasted his revocation. It also dropped the writes without a copy when the voter was low on disk. They now wait.
   Our first mending of that gave a copy such a note even if its original had the origin's own signature. The note then named nobody, and the other voters refused the stream. Two of 60 mixed seeds found it.

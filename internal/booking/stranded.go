@@ -1,6 +1,7 @@
 package booking
 
 import (
+	"cmp"
 	"slices"
 
 	"emberline/internal/bayou"
@@ -9,7 +10,7 @@ import (
 
 // Resendable returns those of a stream's writes that can go on without the earlier ones, which are missing. It leaves out
 // a write whose id is taken, and one that names a booking or a version which has yet to come: that would be rejected for good,
-// though its origin may only be asleep. The same goes for one that was shown a slot which its author's own booking still has,
+// though its origin may only be asleep. The same goes for one that was shown a slot which its own owner's booking still has,
 // since a missing write must have freed that. It also leaves out express copies, and what a replica has written without a token.
 func Resendable(committed state.Reader, writes []*bayou.Write) (kept []*bayou.Write) {
 	made, edited := map[string]bool{}, map[string]bool{}
@@ -25,7 +26,7 @@ func Resendable(committed state.Reader, writes []*bayou.Write) (kept []*bayou.Wr
 		}
 		unfreed := func(c state.Claim) bool {
 			row, _ := committed.Row(c.Booking)
-			return (row.Owner == r.By.Name || row.By == r.By.Name) && !edited[c.Booking] && !slices.Contains(named, c.Booking)
+			return row.Owner == cmp.Or(r.For, r.By.Name) && !edited[c.Booking] && !slices.Contains(named, c.Booking)
 		}
 		if slices.ContainsFunc(named, func(id string) bool { return missing(id) && !slices.Contains(ids, id) }) || slices.ContainsFunc(r.claimsOnShown(committed), unfreed) {
 			continue

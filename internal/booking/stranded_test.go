@@ -56,3 +56,11 @@ func TestABookIsNotResentWithoutTheCancelThatFreedItsUnit(t *testing.T) {
 	equal(t, "without the cancel", resent(camp.waiting[1:]), []string{"a:4"})
 	equal(t, "with it", resent(camp.waiting), []string{"a:2", "a:3", "a:4"})
 }
+
+func TestADispatchersBookIsResentThoughSheHasGivenItsUnitToAnotherCrew(t *testing.T) {
+	f := newFire(t)
+	camp := f.leave("camp")
+	camp.send("hq:1", wants("A60-120").byDispatchFor(ana), "booked A60-120")
+	f.do("desk:1", wants("A60-120").byDispatchFor(ben), "booked A60-120")
+	equal(t, "the writes that go on", len(Resendable(f.Tables, camp.waiting)), 1)
+}
