@@ -15,6 +15,10 @@ import (
 	"strings"
 )
 
+// Link031 is the link version of release 0.3.1. Whatever that release can't read goes only
+// on links of a higher version.
+const Link031 = 3
+
 // A Level is a rules level. They count from 1.
 type Level uint8
 
@@ -23,7 +27,7 @@ const (
 	Name = "0.4.0" + nextSuffix
 
 	// LinkMin and LinkMax are the range of link versions.
-	LinkMin, LinkMax = 3, 3 + nextStep
+	LinkMin, LinkMax = Link031, 4 + nextStep
 
 	// Folder is the format of a data folder that this build makes, and of its backups.
 	Folder = 7
