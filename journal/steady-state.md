@@ -1,6 +1,6 @@
 # A cheaper steady state
 
-**Decision.** While segments fill within 270 ms, voters send camps only whole ones (`antientropy/flow.go`). A replica verifies one signature for each stream in a message (`origin/unchecked.go`), with a table for each busy key (`trust/verifier.go`).
+**Decision.** While segments fill within 270 ms, voters send camps only whole ones (`antientropy/flow.go`). A replica verifies one signature for each stream in a message (`origin/unchecked.go`). It used to have a table for each busy key, but that was cryptography of our own, and signatures are only 1 to 6% of a laptop's time. So it is gone, and a check takes 83 µs in place of 30.
 On Linux its timers have a millisecond of slack. In a camp, a flood makes way for waiting clients (`node/lock.go`).
 
 **Figure.** In a camp of 17 that follows 3,000 commits a second, a laptop takes 0.026 cores where it took 0.040, and its server 0.11 where it took 0.15. **The aims were 0.015 and 0.07, and are missed.**

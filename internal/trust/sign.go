@@ -41,7 +41,7 @@ func (i *Identity) Sign(purpose string, message []byte) [SignatureSize]byte {
 
 // Signed reports whether the holder signed this message for this purpose.
 func (h Holder) Signed(purpose string, message []byte, signature [SignatureSize]byte) bool {
-	return verifierOf(h.key).verify(signing(h.cluster, purpose).Context, message, signature)
+	return ed25519.VerifyWithOptions(h.key, message, signature[:], signing(h.cluster, purpose)) == nil
 }
 
 // fileSigning is Ed25519ph, which needs only a file's sum. Its context keeps the signature
