@@ -87,6 +87,21 @@ func (d *Draft) inRounds() iter.Seq[*held] {
 // Len returns the number of writes that were taken.
 func (b *Batch) Len() int { return len(b.writes) }
 
+// putOffLeading puts off the first of some writes, up to one that may be decided now. It returns the rest.
+func (d *Draft) putOffLeading(writes []*Write) []*Write {
+	for ; len(writes) > 0; writes = writes[1:] {
+		w := writes[0]
+		site := d.turns.siteOf(w)
+		if !d.turns.mustWait(site) && !d.dependsOnOthers(site, w, d.turns.tickets) {
+			break
+		}
+		// A session that moves on may pass its writes in a site's backlog, but not those that wait for another's sake.
+		d.turns.putOff(site, w, d.rules.Alters(d.tables, w, !d.turns.hadShare(site)))
+		d.putOff.Add(1)
+	}
+	return writes
+}
+
 // dependsOnOthers reports whether a site's next write depends on one that another site has had put off before some ticket.
 func (d *Draft) dependsOnOthers(s *site, w *Write, ticket uint64) bool {
 	earlier := func(o *site) bool { return o != s && o.waiting[0].ticket < ticket }
@@ -106,7 +121,7 @@ func (d *Draft) giveTurn(out *blockMaker) {
 			site = d.turns.next(canGoOn) // the oldest write waits for nothing
 		}
 		d.putOff.Add(-1)
-		if !out.add(d.turns.resume(site), site) {
+		if _, ok := out.addAll([]*Write{d.turns.resume(site)}); !ok {
 			return
 		}
 	}
