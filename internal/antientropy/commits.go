@@ -1,8 +1,7 @@
 package antientropy
 
 import (
-	"time"
-
+	"emberline/internal/antientropy/chain"
 	"emberline/internal/bayou"
 	"emberline/internal/store"
 	"emberline/internal/wire"
@@ -16,9 +15,8 @@ type Commits struct {
 	Kind        Kind
 
 	// These are set on a far link.
-	cursor   *cursor
-	own      []bayou.Stream // those whose receipts the peer has asked for
-	nextBeat time.Duration
+	reader *chain.Reader
+	due    chain.Due // but for After and UpTo
 }
 
 // Costly reports whether the message will take milliseconds to make and encode, and many
@@ -28,7 +26,7 @@ func (d *Commits) Costly() bool { return d.Kind == Far && d.UpTo-d.After > 2*bay
 // Rest returns what may follow o, which has ended with the commit last, though the session is not asked again.
 // That is nothing unless the peer is still far from the head. Another voter's heartbeats must not wait at all.
 func (o Outgoing) Rest(last bayou.CSN) Outgoing {
-	if o.Commits == nil || o.Commits.Kind == Group || last <= o.Commits.After || last+gatheredCommitsMax >= o.Commits.UpTo {
+	if o.Commits == nil || o.Commits.Kind == Group || last <= o.Commits.After || last+chain.ShortMax >= o.Commits.UpTo {
 		return Outgoing{}
 	}
 	rest := *o.Commits
@@ -45,30 +43,12 @@ func (d *Commits) Message() (wire.Commits, bayou.CSN, error) {
 	case Group:
 		b, err = d.withRequests()
 	case Far:
-		b, err = joined(d.History, d.After, d.UpTo)
+		b, err = chain.Joined(d.History, d.After, d.UpTo)
 	default: // a neighbour gets the stored bytes, so that they are encoded once for the whole site
 		packed, last, err := d.History.ReadPacked(d.After + 1)
 		return wire.Commits{Block: packed}, last, err
 	}
 	return wire.Commits{Block: b}, b.Last(), err
-}
-
-// joined returns as much of a segment as there is, since a longer message compresses better.
-func joined(history *store.History, after, upTo bayou.CSN) (bayou.Block, error) {
-	var blocks []bayou.Block
-	var size bayou.Size
-	for next, ended := after+1, false; next <= upTo && !ended; {
-		b, err := history.Read(next)
-		if err != nil {
-			return bayou.Block{}, err
-		}
-		b = b.From(next)
-		if size = size.Plus(b.Entries...); !size.FitsBlock() {
-			break
-		}
-		blocks, next, ended = append(blocks, b), b.Last()+1, b.Seal.EndsSegment
-	}
-	return bayou.Join(blocks), nil
 }
 
 func (d *Commits) withRequests() (bayou.Block, error) {

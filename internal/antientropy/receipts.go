@@ -33,10 +33,9 @@ type receipting struct {
 	askedAsStandby bool
 
 	// At the voter.
-	wanted     bayou.Vector   // the last write of each stream whose result the peer has, or has been sent
-	streams    []bayou.Stream // those of wanted, in a list that only grows
-	searched   bayou.CSN      // no commit up to here is still to be sent as a receipt
-	excerpt    *Excerpt       // the last one, until the next call of Next
+	wanted     bayou.Vector // the last write of each stream whose result the peer has, or has been sent
+	searched   bayou.CSN    // no commit up to here is still to be sent as a receipt
+	excerpt    *Excerpt     // the last one, until the next call of Next
 	receiptsAt time.Duration
 	asStandby  bool // they were asked for by a peer that gets its commits elsewhere
 	pursuit    pursuit
@@ -93,7 +92,6 @@ func (s *Session) HearAsk(ask wire.Ask) error {
 		if _, again := s.wanted[n.Stream]; again || len(s.wanted) == wire.ListMax {
 			return fmt.Errorf("the peer asks for the receipts of stream %016x twice, or for too many", n.Stream)
 		}
-		s.streams = append(s.streams, n.Stream)
 		if s.wanted[n.Stream] = n.Seq; s.log.IsCommitted(bayou.Name{Stream: n.Stream, Seq: n.Seq + 1}) {
 			s.searched, s.excerpt = 0, s.excerpt.abandon()
 		}
@@ -125,7 +123,7 @@ func (s *Session) nextExcerpt(now time.Duration, t Terms) *Excerpt {
 		return nil
 	}
 	e := &Excerpt{
-		feed: s.feed, streams: s.streams, sign: t.Sign, after: max(s.searched, s.peer.Commit()), upTo: s.log.Head().Commit,
+		index: s.feed.index, sign: t.Sign, after: max(s.searched, s.peer.Commit()), upTo: s.log.Head().Commit,
 		sent: bayou.Vector{}, last: bayou.Vector{},
 	}
 	for stream, seq := range s.wanted {
@@ -144,8 +142,7 @@ func (s *Session) nextExcerpt(now time.Duration, t Terms) *Excerpt {
 // An Excerpt is the receipts that a peer is to be sent next. They may have to be sought on the disk,
 // so the shell does that outside the replica, before it next asks what to send.
 type Excerpt struct {
-	feed        *Feed
-	streams     []bayou.Stream
+	index       *index
 	sign        Signer
 	after, upTo bayou.CSN
 	sent, last  bayou.Vector // of the streams that have receipts to come
@@ -162,26 +159,22 @@ func (e *Excerpt) abandon() *Excerpt {
 // message returns as many of the receipts as fit. It may find none.
 func (e *Excerpt) message() (m wire.Receipts, err error) {
 	var size bayou.Size
-	for end := min(e.after+searchedMax, e.upTo); e.after < end && len(e.last) > 0 && size.FitsBlock(); {
-		if e.skipPage() {
-			continue
-		}
-		b, err := e.feed.history.Read(e.after + 1)
+search:
+	for stop := e.after + searchedMax; e.after < min(stop, e.upTo) && len(e.last) > 0; {
+		found, end, err := e.index.find(e.after, e.upTo, e.sent)
 		if err != nil {
 			return m, err
 		}
-		for _, entry := range b.Entries[e.after+1-b.First : min(b.Last(), end)+1-b.First] {
-			if last, ok := e.last[entry.Stream]; ok && entry.Seq > e.sent[entry.Stream] {
-				if size = size.Plus(entry); !size.FitsBlock() {
-					break
-				}
-				m.List, e.sent[entry.Stream] = append(m.List, bayou.Receipt{Commit: e.after + 1, Entry: entry}), entry.Seq
-				if entry.Seq == last {
-					delete(e.last, entry.Stream)
-				}
+		for _, r := range found {
+			if size = size.Plus(r.Entry); !size.FitsBlock() {
+				e.after = r.Commit - 1
+				break search
 			}
-			e.after++
+			if m.List, e.sent[r.Stream] = append(m.List, r), r.Seq; r.Seq == e.last[r.Stream] {
+				delete(e.last, r.Stream)
+			}
 		}
+		e.after = end
 	}
 	if len(e.last) == 0 {
 		e.after = e.upTo
@@ -190,21 +183,6 @@ func (e *Excerpt) message() (m wire.Receipts, err error) {
 		e.sign(&m)
 	}
 	return m, nil
-}
-
-// skipPage passes over the rest of a page that has none of the peer's commits, and reports whether it did.
-func (e *Excerpt) skipPage() bool {
-	size := e.feed.pageSize()
-	end := nextMultiple(e.after, size)
-	if end > e.upTo {
-		return false
-	}
-	n, err := e.feed.count(end-size, e.streams)
-	if n > 0 || err != nil { // the commits that matter may still be readable
-		return false
-	}
-	e.after = end
-	return true
 }
 
 // Read returns all that is to be sent, and the last commit among it or zero. It is safe to call
@@ -218,8 +196,10 @@ func (o Outgoing) Read() (messages []wire.Message, last bayou.CSN, err error) {
 		}
 		return messages, 0, err
 	}
-	if o.Commits != nil && o.Commits.cursor != nil {
-		commits, last, err := o.Commits.cursor.read(o.Commits)
+	if o.Commits != nil && o.Commits.reader != nil {
+		due := o.Commits.due
+		due.After, due.UpTo = o.Commits.After, o.Commits.UpTo
+		commits, last, err := o.Commits.reader.Read(due)
 		return append(messages, commits...), last, err
 	}
 	if o.Commits != nil {

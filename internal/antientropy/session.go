@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"slices"
 
+	"emberline/internal/antientropy/chain"
 	"emberline/internal/bayou"
 	"emberline/internal/wire"
 )
@@ -20,13 +21,14 @@ import (
 type Session struct {
 	log    *bayou.Log
 	feed   *Feed
-	cursor *cursor
+	reader *chain.Reader
 	peer   *bayou.Peer
 
 	tips      []bayou.Name // in the peer's Hello
 	confirmed []bayou.Name // in its latest Have. Unlike peer, they leave out what is only on its way
 	answered  bool         // a Have has come
 	following bool         // it has asked for commits
+	waiting   uint32       // tentative writes, by its latest Status
 	lastWrite bayou.Name   // that it has sent
 
 	upload upload
@@ -38,7 +40,7 @@ type Session struct {
 
 // NewSession returns the session of a link that has just opened.
 func NewSession(log *bayou.Log, feed *Feed) *Session {
-	return &Session{log: log, feed: feed, cursor: feed.newCursor(), peer: bayou.NewPeer(), receipting: receipting{asked: map[bayou.Stream]bool{}, wanted: bayou.Vector{}}}
+	return &Session{log: log, feed: feed, reader: feed.chain.NewReader(), peer: bayou.NewPeer(), receipting: receipting{asked: map[bayou.Stream]bool{}, wanted: bayou.Vector{}}}
 }
 
 // Tips names the newest write of as many streams as a message can hold, since a thief can start
@@ -57,7 +59,7 @@ func (s *Session) Greet(hello wire.Hello) {
 
 // HearStatus takes the peer's Status.
 func (s *Session) HearStatus(status wire.Status) {
-	s.following = status.Follow
+	s.following, s.waiting = status.Follow, status.Waiting
 	s.hearOfBases(status)
 	s.peer.Reached(status.Commit)
 	s.log.Prune(s.peer)

@@ -277,7 +277,7 @@ func withhold(m wire.Message, what []string) wire.Message {
 			m.Commit, m.Horizon = 0, 0 // he doesn't own up to them either
 		}
 		return m
-	case wire.Commits:
+	case wire.Commits, wire.Shared:
 		if slices.Contains(what, "commits") || slices.Contains(what, "blocks") {
 			return nil
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"emberline/client"
+	"emberline/internal/antientropy/chain"
 	"emberline/internal/bayou"
 	"emberline/internal/store"
 	"emberline/internal/topology"
@@ -93,6 +94,8 @@ func (t *thief) tamper(e *end, messages []wire.Message) (sent []wire.Message) {
 	for _, m := range messages {
 		if s, ok := m.(wire.Status); ok {
 			e.said = &s
+		} else if s, ok := m.(wire.Shared); ok { // he needs the commits themselves to alter
+			m = wire.Commits{Block: must(chain.Joined(e.process.history, s.First-1, s.Last))}
 		}
 		out := []wire.Message{m}
 		for _, trick := range t.tricks {
