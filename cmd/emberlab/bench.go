@@ -15,6 +15,7 @@ type benchCmd struct {
 	Settle  settleCmd  `cmd:"" help:"Time the return of a camp that was cut off for 36 hours."`
 	Surge   surgeCmd   `cmd:"" help:"Have all sites write at once, and kill the primary halfway."`
 	Ceiling ceilingCmd `cmd:"" help:"Find the highest rate that three voters commit within 250 ms."`
+	Voters  votersCmd  `cmd:"" help:"Time a mass return at the voters, with stand-ins for the camps."`
 	Restart restartCmd `cmd:"" help:"Time the start of a laptop that crashed with a long backlog."`
 	Memory  memoryCmd  `cmd:"" help:"Measure a laptop's memory after a long history, and its start."`
 	Seasons seasonsCmd `cmd:"" help:"Book and archive five seasons, and measure a laptop in each."`
@@ -48,6 +49,13 @@ type ceilingCmd struct{ bench.CeilingOptions }
 func (c *ceilingCmd) Run(ctx context.Context) error {
 	c.Progress = os.Stderr
 	return printFigures(bench.Ceiling(ctx, c.CeilingOptions))
+}
+
+type votersCmd struct{ bench.VotersOptions }
+
+func (c *votersCmd) Run(ctx context.Context) error {
+	c.Progress = os.Stderr
+	return printFigures(bench.Voters(ctx, c.VotersOptions))
 }
 
 type restartCmd struct{ bench.Options }

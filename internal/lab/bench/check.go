@@ -34,7 +34,7 @@ type Checked struct {
 	Calendars  int    `json:"checked_calendars"`
 	Live       int    `json:"live_bookings"`
 	Changed    int    `json:"changed_results"`
-	// WithoutModel says that a --build has other rules than the model, which therefore judged nothing.
+	// WithoutModel says that the model judged nothing: a --build has other rules, or --no-model was given.
 	WithoutModel bool `json:"without_model,omitzero"`
 	Lists
 	Mix traffic.Mix `json:"mix"`
@@ -74,6 +74,7 @@ func (h *harness) check(ctx context.Context) (*audit, error) {
 	if a.WithoutModel, err = h.hasOtherRules(ctx); err != nil {
 		return nil, err
 	}
+	a.WithoutModel = a.WithoutModel || h.noModel
 	for page := range a.fetchLog(ctx, h.voters(), commits) {
 		if err := a.replay(<-page); err != nil {
 			return nil, err
@@ -96,7 +97,7 @@ func (h *harness) check(ctx context.Context) (*audit, error) {
 		return nil, err
 	}
 	if a.WithoutModel {
-		h.say("all other checks have passed, but the model doesn't know the rules of this build")
+		h.say("all other checks have passed, but the model has judged nothing")
 	} else {
 		h.say("every answer is right")
 	}

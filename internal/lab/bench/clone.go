@@ -40,6 +40,7 @@ func (h *harness) clone(ctx context.Context, clones []*replica) error {
 	group.SetLimit(runtime.NumCPU())
 	for _, r := range slices.Concat(source, clones) {
 		r.killed = false
+		h.dialer.revived(r.addr())
 		group.Go(func() error {
 			if err := h.lab.Start(groupCtx, r.Name); err != nil {
 				return err

@@ -37,6 +37,7 @@ type harness struct {
 	stopLab func(failed bool) error
 	token   string
 	http    *http.Client
+	dialer  dialer
 
 	replicas  []*replica
 	camps     []string
@@ -45,6 +46,7 @@ type harness struct {
 	ledger    ledger
 	phones    phones
 	unpowered []string // sites
+	noModel   bool
 }
 
 type replica struct {
@@ -57,12 +59,15 @@ type replica struct {
 	ended     cost // of its processes that have been killed
 }
 
+func (r *replica) addr() string { return strings.TrimPrefix(r.URL, "http://") }
+
 func (r *replica) office() bool { return r.Role == "voter" }
 
 // run gives a scenario a cluster with its history loaded, and cleans up after it.
 func run[Report any](ctx context.Context, opts Options, size size, scenario func(context.Context, *harness) (Report, error)) (report Report, err error) {
 	h := &harness{opts: opts, size: size, started: time.Now(), stopLab: func(bool) error { return nil }}
-	transport := &http.Transport{MaxIdleConns: idleConnectionsMax, MaxIdleConnsPerHost: idleConnectionsMax, IdleConnTimeout: time.Minute}
+	h.dialer.lives = map[string]life{}
+	transport := &http.Transport{DialContext: h.dialer.dial, MaxIdleConns: idleConnectionsMax, MaxIdleConnsPerHost: idleConnectionsMax, IdleConnTimeout: time.Minute}
 	if h.http = (&http.Client{Transport: transport}); opts.Build != "" {
 		h.http.Transport = unjoined{transport}
 	}
@@ -253,6 +258,7 @@ func (h *harness) stop(replicas []*replica) error {
 			r.ended = r.cost()
 		}
 		r.killed = true
+		h.dialer.killed(r.addr())
 	}
 	return each(replicas, func(r *replica) error { return h.lab.Kill(r.Name) })
 }
@@ -271,6 +277,7 @@ func (h *harness) revive(ctx context.Context) error {
 	for _, r := range dead {
 		h.say("starting %s again", r.Name)
 		r.killed, r.restarted = false, true
+		h.dialer.revived(r.addr())
 	}
 	defer h.notePIDs()
 	healed := each(h.unpowered, h.lab.Heal)

@@ -3,6 +3,7 @@ package bench
 import (
 	"fmt"
 	"hash/maphash"
+	"slices"
 	"sync"
 	"time"
 
@@ -99,6 +100,11 @@ func (l *ledger) enter(r *replica, phase phase, at time.Duration, waits bool, wr
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.pages = append(l.pages, receipts)
+}
+
+// enterHeld records the backlog of a stand-in. It must all commit, though no client has had an answer to compare.
+func (l *ledger) enterHeld(r *replica, writes []client.Write) {
+	l.enter(r, backlogPhase, 0, false, writes, slices.Repeat([]client.Result{{Outcome: client.Pending}}, len(writes)))
 }
 
 func (l *ledger) len() (n int) {

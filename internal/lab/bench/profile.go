@@ -9,6 +9,7 @@ import (
 	"runtime/pprof"
 	"slices"
 	"sync"
+	"time"
 )
 
 // profileSliceS is the length of one CPU profile. A replica must be told it
@@ -22,12 +23,15 @@ type profiler struct {
 	subjects map[string]*replica // by the name that their files start with
 	halt     context.CancelFunc
 	fetchers sync.WaitGroup
+
+	mu     sync.Mutex
+	slices map[string][]slice
 }
 
-// startProfiler begins CPU profiles of the primary and another voter, and of a server
+// startProfiler begins CPU profiles of the voters, and of a server
 // and a laptop both in the given camp and in the first other one.
 func (h *harness) startProfiler(ctx context.Context, camp string) (*profiler, error) {
-	p := &profiler{h: h, halt: func() {}}
+	p := &profiler{h: h, halt: func() {}, slices: map[string][]slice{}}
 	if h.opts.Profile == "" {
 		return p, nil
 	}
@@ -41,7 +45,9 @@ func (h *harness) startProfiler(ctx context.Context, camp string) (*profiler, er
 			p.subjects[name] = among[i]
 		}
 	}
-	choose("voter", "voter", filter(h.voters(), func(r *replica) bool { return r != primary }))
+	for i, r := range filter(h.voters(), func(r *replica) bool { return r != primary }) {
+		p.subjects[fmt.Sprint("follower-", i+1)] = r // any may become the primary
+	}
 	choose("other-server", "camp", h.notAt(camp))
 	choose("camp-server", "camp", h.at(camp))
 	choose("camp-laptop", "laptop", h.at(camp))
@@ -53,10 +59,15 @@ func (h *harness) startProfiler(ctx context.Context, camp string) (*profiler, er
 		p.fetchers.Go(func() {
 			for i := 0; wanted.Err() == nil; i++ {
 				file := fmt.Sprintf("%s.cpu.%03d.pprof", name, i)
-				if err := p.fetch(ctx, r, fmt.Sprintf("profile?seconds=%d", profileSliceS), file); err != nil {
+				from := h.now()
+				profile, err := p.fetch(ctx, r, fmt.Sprintf("profile?seconds=%d", profileSliceS), file)
+				if err != nil {
 					h.say("no more CPU profiles of %s: %v", r.Name, err)
 					return
 				}
+				p.mu.Lock()
+				p.slices[name] = append(p.slices[name], slice{profile, from, from + profileSliceS*time.Second})
+				p.mu.Unlock()
 			}
 		})
 	}
@@ -83,16 +94,16 @@ func (p *profiler) finish(ctx context.Context) {
 	p.halt()
 	p.fetchers.Wait()
 	for name, r := range p.subjects {
-		if err := p.fetch(ctx, r, "heap?gc=1", name+".heap.pprof"); err != nil {
+		if _, err := p.fetch(ctx, r, "heap?gc=1", name+".heap.pprof"); err != nil {
 			p.h.say("no heap profile of %s: %v", r.Name, err)
 		}
 	}
 }
 
-func (p *profiler) fetch(ctx context.Context, r *replica, path, file string) error {
+func (p *profiler) fetch(ctx context.Context, r *replica, path, file string) ([]byte, error) {
 	profile, err := p.h.ask(ctx, r, http.MethodGet, "/debug/pprof/"+path, "")
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return os.WriteFile(filepath.Join(p.h.opts.Profile, file), profile, 0o644)
+	return profile, os.WriteFile(filepath.Join(p.h.opts.Profile, file), profile, 0o644)
 }

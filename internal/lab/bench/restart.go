@@ -101,6 +101,7 @@ func (h *harness) timeRestart(ctx context.Context, r *replica) (times Restarted,
 		return times, err
 	}
 	began := h.now()
+	h.dialer.revived(r.addr())
 	if err := h.lab.Start(ctx, r.Name); err != nil {
 		return times, err
 	}

@@ -94,6 +94,7 @@ func (s *absenceRun) reportSettling(running []*replica) (settled time.Duration, 
 		c.CaughtUpS, c.SettledS = seconds(serving(camp, max(own[c], own[nil]))-s.healed), seconds(serving(camp, all)-s.healed)
 	}
 	settled = serving(running, all)
+	s.reportPhases(own, all, settled)
 	return settled, err
 }
 

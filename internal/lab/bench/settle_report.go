@@ -18,6 +18,9 @@ type SettleReport struct {
 	Rate         int           `json:"rate"`
 	Camps        []*CampReport `json:"camps"`
 
+	Phases Phases            `json:"phases"`
+	Stages map[string]Stages `json:"us_per_commit,omitzero"`
+
 	Checked
 	Standing
 	Rig

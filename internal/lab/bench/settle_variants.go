@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os/exec"
-	"strconv"
 	"time"
 
 	"emberline/client"
@@ -46,15 +44,15 @@ func (s *absenceRun) starve(ctx context.Context) error {
 		if !r.local() {
 			return fmt.Errorf("%s is not on this machine, and can't be starved", r.Name)
 		}
-		if out, err := exec.CommandContext(ctx, "taskset", "-a", "-c", "-p", s.variant.Starve, strconv.Itoa(r.PID)).CombinedOutput(); err != nil {
-			return fmt.Errorf("taskset: %w: %s", err, out)
+		if err := confine(ctx, r.PID, s.variant.Starve); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// disturb does to the return what the options ask for.
-func (s *absenceRun) disturb(ctx context.Context) error {
+// disturb does to the return what the options ask for. It takes the primary of its start.
+func (s *absenceRun) disturb(ctx context.Context, primary *replica) (err error) {
 	if s.variant.Thrash {
 		if err := s.thrash(ctx); err != nil {
 			return err
@@ -83,9 +81,11 @@ func (s *absenceRun) disturb(ctx context.Context) error {
 	if !s.variant.KillPrimary && !s.variant.LoseOffice {
 		return nil
 	}
-	primary, err := s.primary(ctx)
-	if err != nil {
-		return err
+	// A kill at a set time may be somebody else's doing, and a voter that has fallen silent can't be asked.
+	if s.variant.KillAfter == 0 || primary == nil {
+		if primary, err = s.primary(ctx); err != nil {
+			return err
+		}
 	}
 	if s.struck = s.now(); s.variant.LoseOffice {
 		err = s.cutPower(cmp.Or(s.variant.Office, primary.Site))

@@ -82,6 +82,11 @@ func (c *Cluster) Replica(name string) (Replica, error) {
 	return Replica{}, unknownReplica(name)
 }
 
+// AddCamp gives a site without replicas a link, and returns the address of its proxy. Only the process that started the lab can.
+func (c *Cluster) AddCamp(site string, p link.Profile) (proxy string, err error) {
+	return c.lab.network.AddSite(site, link.Camp, p)
+}
+
 // Cut silently drops everything between a site and the rest.
 func (c *Cluster) Cut(site string) error { return c.order(command{Verb: verbCut, Site: site}) }
 

@@ -17,7 +17,7 @@ const (
 	lockFile      = "lab.lock"
 	dataDir       = "data"       // one folder per replica
 	identitiesDir = "identities" // likewise; apart from the data, so that they survive a wipe
-	authorityDir  = "authority"
+	AuthorityDir  = "authority"
 	logsDir       = "logs"
 )
 
@@ -100,7 +100,7 @@ func clearFolder(dir string) error {
 			return err
 		}
 	}
-	for _, name := range []string{dataDir, identitiesDir, authorityDir} {
+	for _, name := range []string{dataDir, identitiesDir, AuthorityDir} {
 		path := filepath.Join(dir, name)
 		if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
 			continue

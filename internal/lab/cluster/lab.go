@@ -99,7 +99,7 @@ func (l *lab) bringUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := l.authority.Save(filepath.Join(l.spec.Dir, authorityDir)); err != nil {
+	if err := l.authority.Save(filepath.Join(l.spec.Dir, AuthorityDir)); err != nil {
 		return err
 	}
 	if err := inParallel(ctx, members, func(_ context.Context, m *member) error { return l.enrol(m) }); err != nil {

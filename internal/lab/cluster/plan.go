@@ -53,7 +53,7 @@ func (p Plan) Write(dir string) ([]Placement, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := authority.Save(filepath.Join(dir, authorityDir)); err != nil {
+	if err := authority.Save(filepath.Join(dir, AuthorityDir)); err != nil {
 		return nil, err
 	}
 	m := p.layOut()
