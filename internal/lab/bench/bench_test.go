@@ -127,6 +127,16 @@ func TestSmoke(t *testing.T) {
 			t.Errorf("the recording has %v and %d bytes of writes (%v)", folders, len(writes), err)
 		}
 	})
+	t.Run("voters", func(t *testing.T) {
+		t.Parallel()
+		report, err := Voters(t.Context(), VotersOptions{Options: smoke(t), Sites: 4, Backlog: []int{3000, 500}, OfficeMbit: 100, LoseOffice: time.Millisecond})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if requireFigures(t, report, "commits_per_s", "failover_s"); report.Commits < 20_000+10_000+4500 || len(report.Killed) != 1 {
+			t.Error("the options were not followed")
+		}
+	})
 	t.Run("phones", func(t *testing.T) {
 		t.Parallel()
 		opts := SurgeOptions{Options: smoke(t), Phones: 10, Fault: "power"}

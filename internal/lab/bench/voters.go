@@ -268,19 +268,20 @@ func confine(ctx context.Context, pid int, cores string) error {
 }
 
 // awaitBacklogs returns the commit of each site's last write.
-func (v *votersRun) awaitBacklogs(ctx context.Context) (lasts []uint64, err error) {
-	err = v.await(ctx, "the backlogs to commit", 100*time.Millisecond, func() error {
-		for voter := v.voters()[0]; len(lasts) < len(v.sites); {
-			result, err := voter.api.Result(ctx, v.sites[len(lasts)].last, client.View(client.Committed))
-			if err != nil {
-				status, _ := voter.api.Status(ctx)
-				return fmt.Errorf("%s is at commit %d with %d waiting %s", voter.Name, status.Commit, status.Tentative, status.Stalled)
-			}
-			lasts = append(lasts, result.Commit)
+func (v *votersRun) awaitBacklogs(ctx context.Context) ([]uint64, error) {
+	lasts, voter := make([]uint64, len(v.sites)), v.voters()[0]
+	return lasts, v.await(ctx, "the backlogs to commit", 250*time.Millisecond, func() error {
+		waiting := filter(v.sites, func(s *standIn) bool { return lasts[slices.Index(v.sites, s)] == 0 })
+		if each(waiting, func(s *standIn) error {
+			result, err := v.newSession(voter.URL).Result(ctx, s.last, client.View(client.Committed))
+			lasts[slices.Index(v.sites, s)] = result.Commit
+			return err
+		}) == nil {
+			return nil
 		}
-		return nil
+		status, _ := voter.api.Status(ctx)
+		return fmt.Errorf("%s is at commit %d with %d waiting %s", voter.Name, status.Commit, status.Tentative, status.Stalled)
 	})
-	return lasts, err
 }
 
 // awaitFed returns when each site was seen to be within a frame of a commit.
