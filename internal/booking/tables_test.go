@@ -135,8 +135,8 @@ func applyAll(s *state.Tables, first uint64, entries []entry) (int, error) {
 	})
 }
 
-// unusual makes a result take no short cut, and changes nothing else about it.
-var unusual = string(state.AppendAttribute(nil, 255, ""))
+// unusual makes a result too long to be numbered, so that it is read from its text. It changes nothing else about it.
+var unusual = string(state.AppendAttribute(nil, 255, string(make([]byte, 4<<10))))
 
 // sameRows compares all that a base would keep, which includes the notices and the order of edits.
 func sameRows(t *testing.T, got, want *state.Tables) {
@@ -160,7 +160,7 @@ func sameRows(t *testing.T, got, want *state.Tables) {
 }
 
 // Batches book resources that they put, and change bookings that they make.
-func TestBatchesAndShortCutsChangeNoAnswer(t *testing.T) {
+func TestBatchesAndNumbersChangeNoAnswer(t *testing.T) {
 	c := newCrowd(1)
 	history, p := crowdHistory(t, c, 4000)
 	batched, plain := state.New(), state.New()
@@ -174,6 +174,8 @@ func TestBatchesAndShortCutsChangeNoAnswer(t *testing.T) {
 		e.result += unusual
 		e.applyTo(t, plain, i+1)
 	}
+	equal(t, "results read from their texts", plain.SpelledOut(), uint64(len(history)))
+	equal(t, "most were read from numbers", batched.SpelledOut() < uint64(len(history)/2), true)
 	for _, got := range []*state.Tables{batched, p.Tables} {
 		sameState(t, c, got, plain)
 		sameRows(t, got, plain)
@@ -226,7 +228,7 @@ func FuzzDecide(f *testing.F) {
 	})
 }
 
-// Any result is decoded canonically or refused, alone or in a batch, with or without a short cut. It can't cause a
+// Any result is decoded canonically or refused, alone or in a batch, from numbers or from its text. It can't cause a
 // double booking, and changes nothing if it is refused.
 func FuzzApply(f *testing.F) {
 	c, base := fuzzState(f)

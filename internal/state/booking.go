@@ -85,6 +85,10 @@ func (e *Effect) rowFlags() byte {
 		flagIf(e.Owner != "" || e.Maker != "" || e.Noted != "" || e.Version != "" || e.Made != 0, rowRare) | flagIf(e.Request != "", rowNumbered)
 }
 
+func (e *Effect) setRowFlags(flags byte) {
+	e.Status, e.Changed, e.Known = Status(flags%rowChanged), flags&rowChanged != 0, flags&rowKnown != 0
+}
+
 func flagIf(set bool, flag byte) byte {
 	if set {
 		return flag
@@ -106,9 +110,14 @@ func (e *Effect) appendRow(b []byte) []byte {
 
 func (in *RowReader) booking(e *Effect) {
 	flags := in.Byte()
-	e.Status, e.Changed, e.Known = Status(flags%rowChanged), flags&rowChanged != 0, flags&rowKnown != 0
-	e.Booking, e.Slots, e.Crew, e.Incident, e.Note = in.Text(), in.anySlots(e.Slots), in.Text(), in.Text(), in.Text()
-	if flags&rowRare != 0 {
+	e.setRowFlags(flags)
+	e.Booking, e.Slots, e.Crew, e.Incident = in.Text(), in.anySlots(e.Slots), in.Text(), in.Text()
+	in.bookingTail(e, flags)
+}
+
+// bookingTail reads a row from its note on. The fields that the flags leave out must be empty.
+func (in *RowReader) bookingTail(e *Effect, flags byte) {
+	if e.Note = in.Text(); flags&rowRare != 0 {
 		e.Owner, e.Maker, e.Noted, e.Version, e.Made = in.Text(), in.Text(), in.Text(), in.Text(), in.Uint32()
 	}
 	if flags&rowNumbered != 0 {
@@ -162,26 +171,19 @@ func (v *view) putBooking(c *change, e *Effect) {
 		r.order, r.bits = e.Made, r.bits&contested|known
 	}
 	if e.Changed {
-		if taker := v.takerIfNoNewTime(c.booking, r, e.Status, c.grants); taker != 0 && !c.Old {
+		had := v.slotsOf(c.booking, r)
+		// If an edit leaves a booking only time that it had, the version in the edit's own record names the write which took that time.
+		if r.status == StatusActive && e.Status == StatusActive && !c.Old && isWithin(c.grants, had) {
 			edit := v.rows.record(c.key)
-			edit.version = taker
+			edit.setVersion(v.taker(c.booking, r))
 			v.rows.setRecord(c.key, edit)
 		}
-		v.setRow(c, e, r)
+		v.replaceRow(c, e, r, had)
 	} else if lacked && len(c.Effects) > 1 && v.checkFree(c, e) == nil {
 		sum := v.sum // it has always counted the slots
 		v.setRow(c, e, r)
 		v.sum = sum
 	}
-}
-
-// takerIfNoNewTime returns the version for an edit's own record. If the edit leaves a booking only time that it had,
-// that names the write which took the time. Otherwise it is zero.
-func (v *view) takerIfNoNewTime(k key, r record, status Status, grants []grant) uint32 {
-	if r.status != StatusActive || status != StatusActive || !isWithin(grants, v.slotsOf(k, r)) {
-		return 0
-	}
-	return uint32(v.taker(k, r)) + 1
 }
 
 // isWithin reports whether each of some slots lies inside one that a booking had.
@@ -213,17 +215,21 @@ func (v *view) TakenBy(booking string) string {
 }
 
 // setRow gives a record the row of an effect.
-func (v *view) setRow(c *change, e *Effect, r record) {
-	owner := cmp.Or(e.Owner, c.By)
-	labels := v.names.owners.label(labelRow{Labels{owner, e.Crew, e.Incident}, e.Maker, e.Noted})
-	if r.setRow(labels, e.Status, c.booking, v.keyIn(c, e.Version)); r.is(cancelled) {
+func (v *view) setRow(c *change, e *Effect, r record) { v.replaceRow(c, e, r, v.slotsOf(c.booking, r)) }
+
+// replaceRow is setRow, given the slots that the booking has.
+func (v *view) replaceRow(c *change, e *Effect, r record, had []grant) {
+	labels := Labels{cmp.Or(e.Owner, c.By), e.Crew, e.Incident}
+	if r.setRow(v.label(&labels, e.Maker, e.Noted), e.Status, c.booking, v.keyIn(c, e.Version)); r.is(cancelled) {
 		v.dropOrder(c.booking)
 	}
 	if e.Known {
-		r.source, r.seq = v.names.sources.intern(source{c.Stream, c.Given}), uint32(c.Seq)
-		v.dropNotice(c.booking, owner)
+		if r.source, r.seq = v.spare.met.source, uint32(c.Seq); r.source == 0 {
+			r.source = v.names.sources.intern(source{c.Stream, c.Given})
+		}
+		v.dropNotice(c.booking, labels.Owner)
 	}
-	v.rebook(c, cmp.Or(e.Booking, c.id), r)
+	v.rebook(c.booking, cmp.Or(e.Booking, c.id), r, had, c.grants)
 	if v.setRequest(c, e); r.isLostPart() {
 		v.noteLostPart(c.booking)
 	}

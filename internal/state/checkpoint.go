@@ -14,7 +14,7 @@ import (
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
-const checkpointVersion = 131
+const checkpointVersion = 140
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 

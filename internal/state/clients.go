@@ -45,7 +45,8 @@ func ownable(id, client string) (key uint64, ok bool) {
 
 // note takes a write that has got its id. It reports false for one that can't be read, which doesn't count,
 // since the log shows no author for it.
-func (cs clientOwners) note(id, client, by string, cause Cause) bool {
+func (cs clientOwners) note(id, by string, cause Cause) bool {
+	client, _, _ := splitID(id)
 	counts := cause != CauseMalformed && cause != CauseAboveLevel
 	if k, ok := ownable(id, client); ok && counts {
 		if _, owned := cs[k]; !owned {

@@ -21,15 +21,16 @@ func (v *view) noteEdits(c *change) {
 	}
 	note := func(id string) {
 		if id != "" {
-			t.noteEdit(t.names.ids.intern(id), c.commit)
+			t.noteEdit(t.intern(id), c.commit)
 		}
 	}
+	last := c.Booking()
 	for i := range c.Effects {
-		if e := &c.Effects[i]; e.Kind == PutBooking && e.Booking != c.Booking() {
+		if e := &c.Effects[i]; e.Kind == PutBooking && e.Booking != last {
 			note(e.Booking)
 		}
 	}
-	note(c.Booking())
+	note(last)
 }
 
 // An editIndex has a Bloom filter of the bookings in each batch. Like a wantIndex, it grows only when it is asked.

@@ -10,12 +10,27 @@ import (
 // Most entries fit in a row (ledger_rows.go). One that has a part or a version also has an annex in the arena.
 type entry struct {
 	record
-	parts [partKinds]string // good until the key next changes
+	parts [partKinds]string // good until the key next changes; only setPart assigns them
+	has   uint32            // a bit for each that is not empty
 
 	// These say where it was loaded from.
 	annex      address
 	annexBytes int
-	apart      uint16 // a bit for each part that was too long for the annex
+	apart      uint32 // a bit for each part that was too long for the annex
+}
+
+func (e *entry) setPart(kind partKind, part string) {
+	if e.parts[kind], e.has = part, e.has|1<<kind; part == "" {
+		e.has &^= 1 << kind
+	}
+}
+
+// reset makes an entry zero, at a cost that follows what it has.
+func (e *entry) reset() {
+	for ; e.has != 0; e.has &= e.has - 1 {
+		e.parts[bits.TrailingZeros32(e.has)] = ""
+	}
+	e.record, e.annex, e.annexBytes, e.apart = record{}, 0, 0, 0
 }
 
 type partKind uint8
@@ -66,44 +81,55 @@ func (l *ledger) newAnnex(r *record, spill bool, parts uint32, size int) (at add
 	return at, room
 }
 
+// partAt returns the part that begins at some place in an annex, and where it ends.
+func partAt(annex []byte, at int) (part string, end int) {
+	size := int(annex[at])
+	if at++; size >= 0x80 {
+		size, at = size&0x7f|int(annex[at])<<7, at+1
+	}
+	return frozen(annex[at : at+size]), at + size
+}
+
 // load needs an entry that is zero.
 func (l *ledger) load(k key, e *entry) {
-	var parts uint32
-	if e.annex, parts, e.annexBytes = l.read(k, &e.record); parts == 0 {
+	if l.isShelved(k) {
+		s := l.fromShelf(k)
+		e.record = s.record
+		e.setPart(orders.part(), s.orders)
+		e.setPart(needs.part(), s.needs)
 		return
 	}
-	annex, at := l.arena.read(e.annex), e.annexBytes
-	for ; parts != 0; parts &= parts - 1 {
-		kind, size := partKind(bits.TrailingZeros32(parts)), int(annex[at])
-		if at++; size >= 0x80 {
-			size, at = size&0x7f|int(annex[at])<<7, at+1
-		}
-		if e.parts[kind], at = frozen(annex[at:at+size]), at+size; size == 0 {
+	if e.annex, e.has, e.annexBytes = l.read(k, &e.record); e.has == 0 {
+		return
+	}
+	annex := l.arena.read(e.annex)
+	for left := e.has; left != 0; left &= left - 1 {
+		kind := partKind(bits.TrailingZeros32(left))
+		if e.parts[kind], e.annexBytes = partAt(annex, e.annexBytes); e.parts[kind] == "" {
 			e.parts[kind], e.apart = l.apart[partKey{k, kind}], e.apart|1<<kind
 		}
 	}
-	e.annexBytes = at
 }
 
 // store takes an entry that was loaded for this key, or a new one for a key that has nothing. It uses the entry up.
 func (l *ledger) store(k key, e *entry) {
-	parts, size := uint32(0), annexHeadBytes
-	for kind, part := range &e.parts {
-		if len(part) > 0 {
-			parts, size = parts|1<<kind, size+1
-		}
-		if len(part) > partBytesMax || e.apart>>kind&1 != 0 {
-			l.keepApart(partKey{k, partKind(kind)}, &e.parts[kind])
+	size := annexHeadBytes + bits.OnesCount32(e.has)
+	for left := e.has | e.apart; left != 0; left &= left - 1 {
+		kind := partKind(bits.TrailingZeros32(left))
+		if len(e.parts[kind]) > partBytesMax || e.apart>>kind&1 != 0 {
+			l.keepApart(partKey{k, kind}, &e.parts[kind])
 		}
 		if size += len(e.parts[kind]); len(e.parts[kind]) >= 0x80 {
 			size++
 		}
 	}
-	annex := l.storeRecord(k, &e.record, parts, size)
-	for ; parts != 0; parts &= parts - 1 {
-		annex = AppendText(annex, e.parts[bits.TrailingZeros32(parts)])
+	annex := l.storeRecord(k, &e.record, e.has, size)
+	for left := e.has; left != 0; left &= left - 1 {
+		annex = AppendText(annex, e.parts[bits.TrailingZeros32(left)])
 	}
-	l.arena.giveBack(e.annex, e.annexBytes) // only now, since the parts may lie there
+	if e.annex != 0 {
+		l.arena.giveBack(e.annex, e.annexBytes) // only now, since the parts may lie there
+	}
 }
 
 type partKey struct {
@@ -128,35 +154,26 @@ func (l *ledger) keepApart(at partKey, part *string) {
 // A further slot is its start, and its resource above its choice.
 const furtherSlotBytes = 8
 
-// slotCount returns how many slots the booking holds.
-func (e *entry) slotCount() int {
-	if !e.is(active) {
-		return 0
-	}
-	return 1 + len(e.parts[furtherSlots])/furtherSlotBytes
-}
-
-func (e *entry) slot(i int) slotRef {
-	if i == 0 {
-		return e.firstSlot()
-	}
-	word := little.Uint64([]byte(e.parts[furtherSlots][(i-1)*furtherSlotBytes:][:furtherSlotBytes]))
+// furtherSlot reads the first of those.
+func furtherSlot(slots string) slotRef {
+	word := little.Uint64([]byte(slots[:furtherSlotBytes]))
 	return slotRef{Minute(word), resourceNumber(word >> 40), uint8(word >> 32)}
 }
 
 // exchangeSlots gives an entry some slots in the place of those that it had. The booking is active if there are any.
 func (l *ledger) exchangeSlots(e *entry, released, slots []grant) {
 	l.keepReach(e, endOfGrants(released), endOfGrants(slots))
-	e.bits, e.parts[furtherSlots] = e.bits&allFlags&^(active|several), ""
-	if len(slots) == 0 {
+	e.bits &= allFlags &^ (active | several)
+	if e.setPart(furtherSlots, ""); len(slots) == 0 {
 		return
 	}
 	e.setFirstSlot(slotRef{slots[0].Start, slots[0].resource, slots[0].choice})
 	if e.bits |= active; len(slots) > 1 {
-		further := l.further[:0]
+		texts := l.texts
 		for _, g := range slots[1:] {
-			further = little.AppendUint64(further, uint64(g.resource)<<40|uint64(g.choice)<<32|uint64(g.Start))
+			texts = little.AppendUint64(texts, uint64(g.resource)<<40|uint64(g.choice)<<32|uint64(g.Start))
 		}
-		e.bits, e.parts[furtherSlots] = e.bits|several, frozen(further)
+		e.bits |= several
+		e.setPart(furtherSlots, l.keep(texts))
 	}
 }

@@ -31,7 +31,7 @@ func (t *Tables) extra(kind extraKind, k key) string { return t.ledger.part(k, k
 func (t *Tables) setExtra(kind extraKind, k key, row []byte) {
 	t.writes.key(k)
 	t.names.owners.index.noteExtra(kind, k)
-	t.ledger.setPart(k, kind.part(), frozen(row))
+	t.ledger.setPart(k, kind.part(), row)
 }
 
 func (o *Overlay) extra(kind extraKind, k key) string {

@@ -1,12 +1,13 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 )
 
-// The short cut has a decoder of its own. It must take a result just as applyAny does, or refuse it, whichever byte is altered.
-func TestTheShortCutAgreesOnAlteredResults(t *testing.T) {
+// A follower has a decoder of its own. It must take a result just as applyText does, or refuse it, whichever byte is altered.
+func TestAFollowerAgreesOnAlteredResults(t *testing.T) {
 	base, slot, free := New(), Slot{"A", Window{0, 60}, 0}, Slot{"A", Window{60, 120}, 1}
 	commit(t, base, put("A"))
 	made := commit(t, base, book(slot))
@@ -17,23 +18,32 @@ func TestTheShortCutAgreesOnAlteredResults(t *testing.T) {
 	}
 	told := Result{By: "ana", Given: Credentials{Issued: 5}, Effects: []Effect{edit(made, free), order, notice(made)}}
 	repeat := Result{Outcome: Duplicate, By: "ana", Effects: []Effect{{Kind: PutBooking, Status: StatusActive, Slots: []Slot{slot}}, notice("")}}
+	want := Effect{Kind: PutWant, Want: Want{Cause: CauseHeld, Asked: []Slot{slot}}}
+	refused := Result{Outcome: Rejected, By: "ana", Effects: []Effect{{Kind: PutBooking, Status: StatusRefused, Changed: true, Request: "E-1"}, want}}
+	refused.SetPlaces("\x02\x04")
+	handedOver := edit(made, free)
+	handedOver.Owner, handedOver.Maker = "bo", "ana"
 	portray := func(s *Tables, err error) (all []any) {
 		s.settleOrder(Target{ResourceTable, "A"})
 		for _, id := range []string{made, "w:3", "resource/A"} {
 			row, _ := s.Row(id)
 			known, _ := s.Lookup(id)
 			k, r := s.find(id)
-			all = append(all, row, known, s.Standing(id), s.Notice(id, "ana"), s.TakenBy(id), s.extra(orders, k), s.reach(k, r))
+			all = append(all, row, known, s.Standing(id), s.Notice(id, "ana"), s.TakenBy(id), s.extra(orders, k), s.reach(k, r),
+				s.Request(cmp.Or(row.Request, id), row.Labels), s.History(id))
 		}
 		return append(all, fmt.Sprint(err), s.Sum(), s.Resources("", 9))
 	}
-	for _, result := range []string{resultOf(book(free), notice("")), told.Encode(), resultOf(edit(made)), resultOf(put("A"), order), repeat.Encode()} {
+	for _, result := range []string{
+		resultOf(book(free), notice("")), told.Encode(), resultOf(edit(made)), resultOf(put("A"), order), repeat.Encode(),
+		resultOf(edit(made), order, Effect{Kind: PutWant}), refused.Encode(), resultOf(handedOver),
+	} {
 		for _, id := range []string{"w:3", made} {
 			for at := range len(result) {
 				for _, delta := range []byte{0, 1, 2, 3, 4, 8, 16, 32, 64, 128, 240, 248, 254, 255} {
 					altered := result[:at] + string([]byte{result[at] + delta}) + result[at+1:]
 					short, long := base.Fork(), base.Fork()
-					equal(t, fmt.Sprintf("%s, %q", id, altered), portray(short, short.Apply(3, 1, 3, id, altered)), portray(long, long.applyAny(3, Position{1, 3}, id, altered)))
+					equal(t, fmt.Sprintf("%s, %q", id, altered), portray(short, short.Apply(3, 1, 3, id, altered)), portray(long, long.applyText(3, Position{1, 3}, id, altered)))
 				}
 			}
 		}

@@ -30,10 +30,8 @@ type ledger struct {
 		shelved
 	}
 
-	// Scratch space for a batch, and for the parts of the entry that is about to be stored.
-	scratch []byte
-	further [SlotsMax * furtherSlotBytes]byte
-	reach   [binary.MaxVarintLen32]byte
+	openEntries
+	scratch []byte // for a batch
 }
 
 // A chunk is what chunkSize consecutive keys have in common.
@@ -65,52 +63,60 @@ func (l *ledger) isShelved(k key) bool {
 
 // get returns the zero record for a key that has none, as for noKey.
 func (l *ledger) get(k key) (r record) {
+	if e := l.opened(k); e != nil {
+		return e.record
+	} else if l.isShelved(k) {
+		return l.fromShelf(k).record
+	}
 	l.read(k, &r)
 	return r
 }
 
-func (l *ledger) fromShelf(k key) record {
+// fromShelf returns what is good until the next call.
+func (l *ledger) fromShelf(k key) *shelved {
 	if f, c, i := &l.fetched, &l.chunks[k/chunkSize], k%chunkSize; f.batch != c.lastBatch || f.index != i {
-		f.shelved, f.batch = shelved{i, findShelved(l.Shelf, c.lastBatch, i)}, c.lastBatch
+		f.shelved, f.batch = findShelved(l.Shelf, c.lastBatch, i), c.lastBatch
 	}
-	return l.fetched.record
+	return &l.fetched.shelved
 }
 
 // part is good until the key next changes.
 func (l *ledger) part(k key, kind partKind) string {
-	if row, _ := l.row(k); row == nil || row[0]&hasAnnex == 0 {
-		return ""
+	if e := l.opened(k); e != nil {
+		return e.parts[kind]
 	}
-	var e entry
-	l.load(k, &e)
-	return e.parts[kind]
+	return l.storedPart(k, kind)
 }
 
-func (l *ledger) setPart(k key, kind partKind, part string) {
-	if part != "" || l.part(k, kind) != "" {
+func (l *ledger) storedPart(k key, kind partKind) string {
+	if row, _ := l.row(k); row != nil && row[0]&hasAnnex != 0 || shelvedParts>>kind&1 != 0 && l.isShelved(k) {
 		var e entry
 		l.load(k, &e)
-		e.parts[kind] = part
-		l.store(k, &e)
+		return e.parts[kind]
+	}
+	return ""
+}
+
+// setPart copies the part.
+func (l *ledger) setPart(k key, kind partKind, part []byte) {
+	if len(part) > 0 || l.part(k, kind) != "" {
+		l.edit(k).setPart(kind, l.keep(append(l.texts, part...)))
+		l.done()
 	}
 }
 
 // set is for a key that has no slots.
 func (l *ledger) set(k key, r record) {
-	var e entry
-	if !l.isShelved(k) {
-		l.load(k, &e)
-	}
-	e.record = r
-	l.store(k, &e)
+	l.edit(k).record = r
+	l.done()
 }
 
 func (l *ledger) addConflict(k key, commit uint64) {
 	if len(l.conflicts(k)) < ConflictsMax {
-		var e entry
-		l.load(k, &e)
-		e.bits, e.parts[conflictList] = e.bits|contested, string(binary.AppendUvarint([]byte(e.parts[conflictList]), commit))
-		l.store(k, &e)
+		e := l.edit(k)
+		e.bits |= contested
+		e.setPart(conflictList, string(binary.AppendUvarint([]byte(e.parts[conflictList]), commit)))
+		l.done()
 	}
 }
 
@@ -195,17 +201,18 @@ func (l *ledger) shelve(number int, ids *idTable) {
 	c, first, batch := &l.chunks[number], number*pagesPerChunk, l.scratch[:0]
 	l.fetchDead(new(fetcher), number)
 	var last shelved
+	var e entry
 	for n := first; n < first+pagesPerChunk; n++ {
 		moved := l.pages[n]
 		for dead := l.keysWith(n, known|active, known) &^ moved.noticed; dead != 0; dead &= dead - 1 {
 			k := key(n*pageSize + bits.TrailingZeros32(dead))
-			next := shelved{index: k % chunkSize}
-			annex, parts, size := l.read(k, &next.record)
-			if parts != 0 {
+			e.reset()
+			if l.load(k, &e); !e.isShelvable() {
 				continue
 			}
-			l.arena.giveBack(annex, size)
+			next := shelved{k % chunkSize, e.record, e.parts[orders.part()], e.parts[needs.part()]}
 			batch, last = next.appendAfter(batch, &last), next
+			l.arena.giveBack(e.annex, e.annexBytes)
 			moved.shelved, c.shelved = moved.shelved|1<<(k%pageSize), c.shelved+1
 		}
 		if moved != l.pages[n] {

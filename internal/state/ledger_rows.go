@@ -66,14 +66,6 @@ func (l *ledger) row(k key) (row, head []byte) {
 	return row, head
 }
 
-// isBlank reports whether a key has neither a record nor a part.
-func (l *ledger) isBlank(k key) bool {
-	if row, _ := l.row(k); row != nil {
-		return [rowBytes]byte(row) == [rowBytes]byte{}
-	}
-	return !l.isShelved(k)
-}
-
 // keysWith returns those of a page that have rows, and just the wanted ones of some flags.
 func (l *ledger) keysWith(n int, flags, wanted byte) (found uint32) {
 	p, size := &l.pages[n], rowsEnd(1, l.chunks[n/pagesPerChunk].isWide(n))-pageHeadBytes
@@ -101,13 +93,10 @@ func (c *chunk) readFirstWord(row []byte, r *record) {
 	r.start = Minute(fromBase(field(first, startShift, startBits), c.start))
 }
 
-// read fills a zero record. It returns the address of any annex, a bit for each part in that, and where those begin.
+// read fills a zero record, unless that is shelved. It returns the address of any annex, a bit for each part in that, and where those begin.
 func (l *ledger) read(k key, r *record) (annex address, parts uint32, at int) {
 	row, head := l.row(k)
 	if row == nil {
-		if l.isShelved(k) {
-			*r = l.fromShelf(k)
-		}
 		return 0, 0, 0
 	}
 	c, third := &l.chunks[k/chunkSize], little.Uint32(row[8:])

@@ -40,8 +40,19 @@ func TestLedgerAgreesWithAMap(t *testing.T) {
 		}
 		kind := rng.IntN(int(partKinds))
 		want.parts[kind] = strings.Repeat(fmt.Sprint(step, " "), oneOf(rng, 0, 0, 0, 0, 0, 0, 0, 1, rng.IntN(40), rng.IntN(400)))
-		e.record, e.parts[kind], now.want[k] = want.record, want.parts[kind], want
-		now.store(k, &e)
+		if rng.IntN(8) == 0 { // as a cancel leaves it, which can go to the shelf with its parts
+			want.status, want.bits, want.parts = StatusCancelled, known|cancelled, [partKinds]string{}
+			want.parts[orders.part()], want.parts[needs.part()] = fmt.Sprint(step), strings.Repeat("n", rng.IntN(60))
+		}
+		now.open(oneOf(rng, k, k+1, noKey), oneOf(rng, k, k+2, noKey))
+		now.set(k, want.record)
+		for kind, part := range want.parts {
+			now.setPart(k, partKind(kind), []byte(part))
+			equal(t, "part", now.part(k, partKind(kind)), part)
+		}
+		equal(t, "record", now.get(k), want.record)
+		now.close()
+		now.want[k] = want
 		if now.shelveDue(ids); step%15_000 == 0 {
 			forks = append(forks, copied{now.fork(), maps.Clone(now.want)})
 		} else if step == steps/2+1 {
@@ -49,6 +60,13 @@ func TestLedgerAgreesWithAMap(t *testing.T) {
 		}
 	}
 	equal(t, "something is shelved", now.chunks[0].shelved > 0, true)
+	withParts := 0
+	for k, want := range now.want {
+		if now.isShelved(k) && want.parts[needs.part()] != "" {
+			withParts++
+		}
+	}
+	equal(t, "parts are shelved", withParts > 100, true)
 	for _, c := range append(forks, now) {
 		all, noticed := maps.Collect(c.all()), map[key]bool{}
 		for k := range c.noticed {

@@ -19,10 +19,7 @@ type clientMeaning struct {
 	number uint32 // plus one
 	hash   textHash
 
-	// These hold for the last author to use the CLIENT.
-	author  term
-	noted   bool   // among the owners of CLIENTs
-	ordered uint32 // see hashClient
+	noted bool // among the owners of CLIENTs
 }
 
 // fit makes room for the terms of a glossary. It forgets what doesn't hold for that, or for these tables.
@@ -123,15 +120,6 @@ func (f *follower) source(s *followStep) sourceNumber {
 		f.meanings.combined.add(terms, uint32(n))
 	}
 	return n
-}
-
-// client needs an id that is counted.
-func (f *follower) client(s *followStep) *clientMeaning {
-	m := &f.meanings.clients[s.client]
-	if m.author != s.author {
-		m.author, m.noted, m.ordered = s.author, false, 0
-	}
-	return m
 }
 
 // countedKey is idTable.intern for a CLIENT:COUNTER. Only the first of a page needs its text.

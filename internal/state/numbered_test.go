@@ -105,7 +105,8 @@ func FuzzNumbersMeanWhatTheySpell(f *testing.F) {
 	portray := func(s *Tables) (all []string) {
 		s.settleOrder(Target{ResourceTable, "A"})
 		for k := range key(s.names.ids.count()) {
-			if !s.ledger.isBlank(k) {
+			var e entry
+			if s.ledger.load(k, &e); e != (entry{}) {
 				all = append(all, fmt.Sprint(s.appendRecord(nil, k), s.History(s.names.ids.id(k))))
 			}
 		}
@@ -124,7 +125,7 @@ func FuzzNumbersMeanWhatTheySpell(f *testing.F) {
 		}
 		applied, failure := short.ApplyNumbered(2, &n)
 		for i, c := range spellAll(&n) {
-			if err := long.applyAny(uint64(2+i), c.Position, c.id, c.result); i == applied || err != nil {
+			if err := long.applyText(uint64(2+i), c.Position, c.id, c.result); i == applied || err != nil {
 				equal(t, "failure", fmt.Sprint(applied, failure), fmt.Sprint(i, err))
 				break
 			}

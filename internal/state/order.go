@@ -142,12 +142,18 @@ func hashLine(by string, line uint64) uint32 {
 
 // recordOrder notes an edit that has taken effect.
 func (v *view) recordOrder(t Target, by, id string, parts Parts, lines []Line) {
-	v.settleOrder(t)
 	if dot := strings.LastIndexByte(id, '.'); parts&ByPlan != 0 && dot >= 0 && !IsCounted(id) {
 		id = id[:dot]
 	}
 	edit := latest{parts: parts &^ ByPlan}
 	edit.client, edit.counter = hashClient(by, id)
+	if tables, ok := v.rows.(*Tables); ok && t.Table == ResourceTable {
+		if n, ok := v.fleet.numbers.find(t.ID); ok {
+			tables.deferOrder(n, v.inLines(edit, by, lines))
+			return
+		}
+	}
+	v.settleOrder(t)
 	v.addToOrder(t, v.inLines(edit, by, lines))
 }
 
@@ -166,31 +172,22 @@ func (v *view) inLines(edit latest, by string, lines []Line) []latest {
 	return v.latest
 }
 
+// addToOrder adds the entries of one edit to a row. The oldest go to its trees if it then has no room for them.
 func (v *view) addToOrder(t Target, edits []latest) {
-	k := v.names.ids.intern(t.spelling())
-	v.row = v.raiseOrder(append(v.row[:0], v.rows.extra(orders, k)...), edits)
-	v.rows.setExtra(orders, k, v.row)
-	v.spillOutranked(t)
-}
-
-// raiseOrder adds the entries of one edit to a row. Those for which it then has no room are left for spillOutranked.
-func (v *view) raiseOrder(row []byte, edits []latest) []byte {
-	count := 0
+	k := v.intern(t.spelling())
+	row, count := append(v.row[:0], v.rows.extra(orders, k)...), 0
 	for _, edit := range edits {
 		row, count = raise(row, edit)
 	}
-	for ; count > nodeMax; count-- {
+	for v.outranked = v.outranked[:0]; count > nodeMax; count-- {
 		v.outranked = append(v.outranked, entryIn(row))
 		row = slices.Delete(row, 0, entryEnd(row, 0))
 	}
-	return row
-}
-
-func (v *view) spillOutranked(t Target) {
+	v.row = row
+	v.rows.setExtra(orders, k, row)
 	for _, l := range v.outranked {
 		v.spill(t, l)
 	}
-	v.outranked = v.outranked[:0]
 }
 
 // deferredBytesMax bounds what one resource may have waiting, and so the pause for settling it, at about a millisecond.

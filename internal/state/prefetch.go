@@ -86,21 +86,18 @@ func (f *follower) hashNames(s *followStep) {
 	}
 }
 
-// findResources reports whether a commit has a usual shape, and names only resources of the fleet.
+// findResources reports whether a commit has been taken apart, and names only resources of the fleet.
 func (f *follower) findResources(s *followStep) (ok bool) {
 	if s.has(formPut) {
 		_, ok = f.resource(s.target)
-		return ok && s.outcome != Duplicate
+		return ok
 	}
 	for _, slot := range f.from.slotsOf(s.numberedCommit) {
 		if _, ok := f.resource(slot.resource); !ok {
 			return false
 		}
 	}
-	if s.changes() {
-		return s.outcome != Duplicate && (s.has(formTarget) || !s.has(formOrder))
-	}
-	return !s.has(formOrder | formWhole)
+	return !s.has(formWhole)
 }
 
 // fetchName takes the first link towards a key. It returns the hash of an id that is not counted.

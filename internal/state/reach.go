@@ -11,45 +11,32 @@ import (
 
 // reach returns the end of a booking's former slots and its answers, if those have outlasted the slots that it had.
 // A dead record has that in itself, and so takes it to the shelf.
-func (e *entry) reach() Minute {
-	end := Minute(new(ReadRow(e.parts[reaches.part()])).Uint64())
-	if e.isDead() {
-		return max(end, e.start)
+func (r record) reach(extra string) Minute {
+	end := Minute(new(ReadRow(extra)).Uint64())
+	if r.isDead() {
+		return max(end, r.start)
 	}
 	return end
 }
 
-func (t *Tables) reach(k key, r record) Minute {
-	e := entry{record: r}
-	e.parts[reaches.part()] = t.extra(reaches, k)
-	return e.reach()
-}
+func (t *Tables) reach(k key, r record) Minute { return r.reach(t.extra(reaches, k)) }
 
 // noteReach is for a booking whose slots end at now. An overlay neither makes a base nor lists what a revocation finds.
 func (v *view) noteReach(k key, end, now Minute) {
-	if t, ok := v.rows.(*Tables); ok && end > now {
-		var e entry
-		if t.ledger.load(k, &e); t.ledger.extendReach(&e, end, now) {
-			t.ledger.store(k, &e)
-		}
+	t, ok := v.rows.(*Tables)
+	if !ok || end <= now || end <= t.reach(k, t.record(k)) {
+		return
 	}
-}
-
-// extendReach reports whether it has changed the entry.
-func (l *ledger) extendReach(e *entry, end, now Minute) bool {
-	switch {
-	case end <= now || end <= e.reach():
-		return false
-	case e.isDead():
+	if e := t.ledger.edit(k); e.isDead() {
 		e.start = end
-	default:
-		l.setReach(e, end)
+	} else {
+		t.ledger.setReach(e, end)
 	}
-	return true
+	t.ledger.done()
 }
 
 func (l *ledger) setReach(e *entry, end Minute) {
-	e.parts[reaches.part()] = frozen(binary.AppendUvarint(l.reach[:0], uint64(end)))
+	e.setPart(reaches.part(), l.keep(binary.AppendUvarint(l.texts, uint64(end))))
 }
 
 // keepReach is for an entry that is about to exchange its slots for others, given when each end.
@@ -59,10 +46,11 @@ func (l *ledger) keepReach(e *entry, had, now Minute) {
 	}
 	if had <= now {
 		return
-	} else if end := max(had, e.reach()); now != 0 {
+	} else if end := max(had, e.reach(e.parts[reaches.part()])); now != 0 {
 		l.setReach(e, end)
 	} else {
-		e.start, e.parts[reaches.part()] = end, ""
+		e.start = end
+		e.setPart(reaches.part(), "")
 	}
 }
 

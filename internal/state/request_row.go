@@ -110,7 +110,10 @@ func (q *RequestRow) remember(next lastWord) {
 	if slices.ContainsFunc(q.words, func(w lastWord) bool { return implies(w, next) }) {
 		return
 	}
-	q.words = append(slices.DeleteFunc(slices.Clone(q.words), func(w lastWord) bool { return implies(next, w) }), next)
+	if len(q.words) > 0 { // copies of the row share those
+		q.words = slices.DeleteFunc(slices.Clone(q.words), func(w lastWord) bool { return implies(next, w) })
+	}
+	q.words = append(q.words, next)
 	q.words = q.words[max(len(q.words)-wordsMax, 0):]
 }
 
@@ -172,15 +175,15 @@ func (in *RowReader) requestValue(q *RequestRow) {
 // rowPrefix starts the name of the key that a request's row may have to itself. No id has a slash.
 const rowPrefix = "need/"
 
-func rowName(number string, l Labels) string {
-	return string(appendRequestName(AppendText([]byte(rowPrefix), l.Owner), l.Incident, number))
+func appendRowName(b []byte, number string, l Labels) []byte {
+	return appendRequestName(AppendText(append(b, rowPrefix...), l.Owner), l.Incident, number)
 }
 
 // homeOf returns the key among whose extras a request's row is, or could be put, or else noKey. Most requests have the id of
 // their only book for a number, and their row lies with that book's record, so that it goes to the shelf with it.
 func (v *view) homeOf(number string, l Labels) key {
 	if v.names.numbered {
-		if k := v.findNamed(rowName(number, l)); v.rows.extra(needs, k) != "" {
+		if k := v.findNamed(frozen(appendRowName(make([]byte, 0, 128), number, l))); v.rows.extra(needs, k) != "" {
 			return k
 		}
 	}
@@ -200,19 +203,29 @@ func (v *view) homeOf(number string, l Labels) key {
 // Request implements Reader.
 func (v *view) Request(number string, l Labels) RequestRow {
 	q := RequestRow{Number: number, Labels: l}
-	if stored := v.rows.extra(needs, v.homeOf(number, l)); stored != "" {
-		in := ReadRow(strings.Clone(stored))
-		q.Labels, q.setter = v.names.owners.labels(owner(in.Uint32())), in.Text()
-		booking := in.Uint32()
-		if in.requestValue(&q); booking != 0 {
-			q.Booking = v.names.ids.id(key(booking - 1))
-		}
-	}
+	v.readRequest(v.homeOf(number, l), &q)
 	return q
 }
 
-// putRequest stores the row that a write has left in the place of another. The write is nil unless the view is an overlay.
+// readRequest fills in a blank row from its home.
+func (v *view) readRequest(home key, q *RequestRow) {
+	if stored := v.rows.extra(needs, home); stored != "" {
+		in := ReadRow(strings.Clone(stored))
+		q.Labels, q.setter = v.names.owners.labels(owner(in.Uint32())), in.Text()
+		booking := in.Uint32()
+		if in.requestValue(q); booking != 0 {
+			q.Booking = v.names.ids.id(key(booking - 1))
+		}
+	}
+}
+
+// putRequest stores the row that a write has left in the place of another. The write may be nil unless the view is an overlay.
 func (v *view) putRequest(c *change, was, q *RequestRow) {
+	v.putRequestAt(v.homeOf(q.Number, q.Labels), c, was, q)
+}
+
+// putRequestAt is given what homeOf returns for the row.
+func (v *view) putRequestAt(k key, c *change, was, q *RequestRow) {
 	value := *q
 	value.setter, value.Booking = "", ""
 	if o, overlaid := v.rows.(*Overlay); overlaid {
@@ -221,23 +234,23 @@ func (v *view) putRequest(c *change, was, q *RequestRow) {
 		}
 		value.setter = c.id
 	}
-	k := v.homeOf(q.Number, q.Labels)
 	if k == noKey {
-		k = v.addNamed(rowName(q.Number, q.Labels))
+		k = v.addNamed(string(appendRowName(nil, q.Number, q.Labels)))
 	}
-	labels, booking := v.names.owners.label(labelRow{Labels: q.Labels}), uint64(0)
+	labels, booking := v.label(&q.Labels, "", ""), uint64(0)
 	if q.Booking != "" {
-		booking = uint64(v.names.ids.intern(q.Booking)) + 1
+		booking = uint64(v.intern(q.Booking)) + 1
 	}
-	b := AppendText(binary.AppendUvarint(make([]byte, 0, 128), uint64(labels)), value.setter)
-	v.rows.setExtra(needs, k, value.appendValue(binary.AppendUvarint(b, booking)))
+	b := AppendText(binary.AppendUvarint(v.row[:0], uint64(labels)), value.setter)
+	v.row = value.appendValue(binary.AppendUvarint(b, booking))
+	v.rows.setExtra(needs, k, v.row)
 	if q.IsOpen(0) {
 		v.spoolWant(q.Booking, labels, &value.Want)
 		for _, other := range q.Others {
 			v.spoolWant(other.Booking, labels, &other)
 		}
-		if r := v.rows.record(key(booking - 1)); r.hasRow() && !v.names.owners.labels(r.owner).SameRequester(q.Labels) {
-			v.putRequest(c, new(v.Request(q.Booking, Labels{})), &RequestRow{Number: q.Booking, MovedTo: &q.Labels})
+		if r := v.rows.record(key(booking - 1)); r.hasRow() && r.owner != labels && !v.names.owners.labels(r.owner).SameRequester(q.Labels) {
+			v.putRequest(c, new(v.Request(q.Booking, Labels{})), &RequestRow{Number: q.Booking, MovedTo: new(q.Labels)})
 		}
 	} else if was.IsOpen(0) {
 		v.spoolWant(was.Booking, labels, &Want{})
@@ -248,13 +261,16 @@ func (v *view) putRequest(c *change, was, q *RequestRow) {
 // request has a want of its own. The one that lasts longest is the row's need.
 func (q *RequestRow) Hear(w Want, about *Row, word Word) {
 	w.Booking = about.ID
-	wants := slices.DeleteFunc(append(slices.Clone(q.Others), q.Want), func(o Want) bool {
-		return len(w.Asked) == 0 || len(o.Asked) == 0 || o.Booking == w.Booking
-	})
-	wants = append(wants, w)
-	slices.SortStableFunc(wants, func(a, b Want) int { return cmp.Compare(EndOf(a.Asked), EndOf(b.Asked)) })
-	last := len(wants) - 1
-	if q.Want, q.Others, q.MovedTo = wants[last], wants[max(last-othersMax, 0):last], nil; q.Booking == about.ID {
+	ends := func(o Want) bool { return len(w.Asked) == 0 || len(o.Asked) == 0 || o.Booking == w.Booking }
+	if len(q.Others) == 0 && ends(q.Want) {
+		q.Want = w
+	} else {
+		wants := append(slices.DeleteFunc(append(slices.Clone(q.Others), q.Want), ends), w)
+		slices.SortStableFunc(wants, func(a, b Want) int { return cmp.Compare(EndOf(a.Asked), EndOf(b.Asked)) })
+		last := len(wants) - 1
+		q.Want, q.Others = wants[last], wants[max(last-othersMax, 0):last]
+	}
+	if q.MovedTo = nil; q.Booking == about.ID {
 		q.Labels = about.Labels
 	}
 	if w.Cause != CauseDiverted {
@@ -263,19 +279,27 @@ func (q *RequestRow) Hear(w Want, about *Row, word Word) {
 }
 
 // hearWant carries out a PutWant about a booking, which has its row by now.
-func (v *view) hearWant(c *change, k key, w *Want, word Word) {
+func (v *view) hearWant(c *change, booking string, w *Want, word Word) {
+	k := v.intern(booking)
 	r := v.rows.record(k)
 	if !r.hasRow() {
 		return // it is forgotten, and so was its need
 	}
-	about := Row{ID: v.names.ids.id(k), Labels: v.names.owners.labels(r.owner), Request: strings.Clone(v.rows.extra(requests, k))}
-	was := v.Request(cmp.Or(about.Request, about.ID), about.Labels)
+	about := Row{ID: booking, Labels: v.names.owners.labels(r.owner), Request: strings.Clone(v.rows.extra(requests, k))}
+	was := RequestRow{Number: cmp.Or(about.Request, booking), Labels: about.Labels}
+	home := v.homeOf(was.Number, was.Labels)
+	v.readRequest(home, &was)
 	q, located := was, *w
-	if c != nil && len(w.Asked) > 0 && c.attribute(tagPlaces) != "" {
-		located.Searches += c.attribute(tagPlaces)
-	} else {
-		located.Searches += PresentPlaces(v, w.Asked)
+	if len(w.Asked) > 0 {
+		searches := append(append(v.spare.searches[:0], w.Searches...), c.attribute(tagPlaces)...)
+		if len(searches) == len(w.Searches) {
+			searches = appendPlaces(searches, w.Asked, v.placeOf)
+		}
+		v.spare.searches, located.Searches = searches, frozen(searches)
+	}
+	if len(q.words) == 0 {
+		q.words = v.spare.words[:0]
 	}
 	q.Hear(located, &about, word)
-	v.putRequest(c, &was, &q)
+	v.putRequestAt(home, c, &was, &q)
 }

@@ -69,6 +69,18 @@ func getBatch(s Shelf, place uint64) (previous uint64, records string) {
 type shelved struct {
 	index key // in the chunk
 	record
+	orders, needs string // only of a cancelled booking
+}
+
+// A cancel leaves its booking these parts, which only a later write about that booking or its request will read.
+const (
+	shelvedParts    uint32 = 1<<(firstExtra+partKind(orders)) | 1<<(firstExtra+partKind(needs))
+	shelvedBytesMax        = 1 << 10 // so that a batch is at most about 512 KiB
+)
+
+// isShelvable reports whether the shelf can take all of an entry that is dead.
+func (e *entry) isShelvable() bool {
+	return e.has == 0 || e.status == StatusCancelled && e.has&^shelvedParts|e.apart == 0 && e.annexBytes <= shelvedBytesMax
 }
 
 func (s *shelved) appendAfter(b []byte, before *shelved) []byte {
@@ -78,6 +90,9 @@ func (s *shelved) appendAfter(b []byte, before *shelved) []byte {
 	b = binary.AppendUvarint(b, uint64(s.owner))
 	if b = append(binary.AppendUvarint(b, uint64(s.version)), byte(s.status)); s.hasRow() {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.source)), uint64(s.seq))
+	}
+	if s.status == StatusCancelled {
+		b = AppendText(AppendText(b, s.orders), s.needs)
 	}
 	return b
 }
@@ -90,6 +105,9 @@ func (s *shelved) readAfter(in *RowReader) {
 	s.bits, s.owner, s.version, s.status = in.Uint32(), owner(in.Uint32()), in.Uint32(), Status(in.Byte())
 	if s.source, s.seq = 0, 0; s.hasRow() {
 		s.source, s.seq = sourceNumber(in.Uint32()), in.Uint32()
+	}
+	if s.orders, s.needs = "", ""; s.status == StatusCancelled {
+		s.orders, s.needs = in.Text(), in.Text()
 	}
 }
 
@@ -110,14 +128,14 @@ func shelvedIn(s Shelf, lastBatch uint64) iter.Seq[shelved] {
 }
 
 // findShelved returns the record that was last shelved at an index of a chunk.
-func findShelved(s Shelf, lastBatch uint64, index key) record {
+func findShelved(s Shelf, lastBatch uint64, index key) shelved {
 	for place := lastBatch; place != 0; {
 		var records string
 		place, records = getBatch(s, place)
 		var at shelved
 		for in := ReadRow(records); in.Rest() != "" && at.index <= index; {
 			if at.readAfter(&in); at.index == index {
-				return at.record
+				return at
 			}
 		}
 	}

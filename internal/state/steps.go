@@ -86,7 +86,7 @@ func (v *view) makeWay(steps []StepResult) {
 			}
 			if k, r := v.find(e.Booking); r.is(active) {
 				if kept := common(v.slotsOf(k, r), c.grants); !slices.Equal(kept, v.slotsOf(k, r)) {
-					v.rebook(&change{booking: k, grants: kept}, e.Booking, r)
+					v.rebook(k, e.Booking, r, v.slotsOf(k, r), kept)
 				}
 			}
 		}

@@ -29,6 +29,8 @@ type Tables struct {
 	source snapshotSource // zero unless these are a snapshot
 	change change
 	trial  *Overlay // nil until it is first needed
+
+	spelledOut uint64
 }
 
 // New returns the state before the first write.
@@ -79,8 +81,8 @@ func (t *Tables) Detach() *Tables {
 	return fork
 }
 
-// applyAny is the part of Apply that depends on the result.
-func (t *Tables) applyAny(commit uint64, at Position, id, result string) error {
+// applyText reads a result from its text, and carries it out. Unlike a follower it can read any result, and says what is wrong with one.
+func (t *Tables) applyText(commit uint64, at Position, id, result string) error {
 	c, both := &t.change, id+" "+result // a copy, since the caller's texts may not last
 	id, result = both[:len(id)], both[len(id)+1:]
 	if err := t.read(c, id, result); err != nil {
@@ -116,21 +118,21 @@ func (t *Tables) applyAny(commit uint64, at Position, id, result string) error {
 
 // applyOne carries out the result of one id.
 func (t *Tables) applyOne(c *change) error {
-	id, commit := c.id, c.commit
 	t.writes.key(c.key)
+	t.ledger.open(c.key, c.booking)
 	t.standInForForgotten(c)
 	// Keys run out at about the time that commit numbers outgrow 32 bits; see addPage.
-	if err := t.apply(c, record{order: uint32(commit), bits: known}); err != nil {
-		return err
+	err := t.apply(c, record{order: uint32(c.commit), bits: known})
+	switch t.ledger.close(); {
+	case err != nil:
+	case c.Outcome < Duplicate:
+		c.clientNoted = c.clientNoted || t.clients.note(c.id, c.By, c.Cause)
+	case c.isForeign():
+		t.turnedAway.note(c.id, c.turnedAwayAs(), c.commit)
+	case c.Outcome == Conflict:
+		t.ledger.addConflict(c.key, c.commit)
 	}
-	if client, _, _ := splitID(id); c.Outcome < Duplicate {
-		t.clients.note(id, client, c.By, c.Cause)
-	} else if c.isForeign() {
-		t.turnedAway.note(id, c.turnedAwayAs(), commit)
-	} else if c.Outcome == Conflict {
-		t.ledger.addConflict(c.key, commit)
-	}
-	return nil
+	return err
 }
 
 func (c *change) laterMayFail() bool {
@@ -153,16 +155,21 @@ func (t *Tables) record(k key) record { return t.ledger.get(k) }
 func (t *Tables) conflicts(k key) []uint64 { return t.ledger.conflicts(k) }
 
 func (t *Tables) appendSlots(slots []grant, k key, r record) []grant {
-	e := entry{record: r}
-	if r.is(several) {
-		e.parts[furtherSlots] = t.ledger.part(k, furtherSlots)
+	if !r.is(active) {
+		return slots
 	}
-	for i := range e.slotCount() {
-		ref := e.slot(i)
-		h, _, _ := t.calendars[ref.resource].find(ref.start)
-		slots = append(slots, grant{h.Window, ref.resource, ref.choice})
+	slots = append(slots, t.grantAt(r.firstSlot()))
+	if r.is(several) {
+		for further := t.ledger.part(k, furtherSlots); further != ""; further = further[furtherSlotBytes:] {
+			slots = append(slots, t.grantAt(furtherSlot(further)))
+		}
 	}
 	return slots
+}
+
+func (t *Tables) grantAt(s slotRef) grant {
+	h, _, _ := t.calendars[s.resource].find(s.start)
+	return grant{h.Window, s.resource, s.choice}
 }
 
 func (t *Tables) claimant(n resourceNumber, w Window, self key) key {
@@ -181,21 +188,16 @@ func (t *Tables) setRecord(k key, r record) {
 func (t *Tables) setBooking(k key, r record, released, granted []grant) {
 	t.writes.booking(k, released, granted)
 	t.noteBooking(k, r.owner, released, granted)
-	t.moveClaims(k, released, granted)
-	var e entry
-	t.ledger.load(k, &e)
-	e.record = r
-	t.ledger.exchangeSlots(&e, released, granted)
-	t.ledger.store(k, &e)
-}
-
-func (t *Tables) moveClaims(k key, released, granted []grant) {
 	for _, g := range released {
 		t.calendars[g.resource].remove(g.Start)
 	}
 	for _, g := range granted {
 		t.calendars[g.resource].add(claim{g.Window, k})
 	}
+	e := t.ledger.edit(k)
+	e.record = r
+	t.ledger.exchangeSlots(e, released, granted)
+	t.ledger.done()
 }
 
 func (t *Tables) putMember(m *member) {
@@ -208,6 +210,7 @@ func (t *Tables) onUndo(func()) {}
 
 func (t *Tables) addRevocation(r Revoked) {
 	t.revoked.Add(r)
+	t.ledger.close()
 	t.doubtRevoked(&r.Revocation)
 }
 

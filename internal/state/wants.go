@@ -33,14 +33,28 @@ func (r *Result) SetPlaces(places string) {
 func PresentPlaces(fleet interface {
 	Resource(id string) (r Resource, tentative, ok bool)
 }, asked []Slot) string {
-	var places []byte
+	return string(appendPlaces(nil, asked, func(id string) Point {
+		unit, _, _ := fleet.Resource(id)
+		return unit.At
+	}))
+}
+
+func appendPlaces(b []byte, asked []Slot, placeOf func(resource string) Point) []byte {
 	for _, s := range asked {
 		if s.Choice == 0 {
-			unit, _, _ := fleet.Resource(s.Resource)
-			places = AppendPoint(places, unit.At)
+			b = AppendPoint(b, placeOf(s.Resource))
 		}
 	}
-	return string(places)
+	return b
+}
+
+// placeOf returns the zero Point for a resource that is not in the fleet.
+func (v *view) placeOf(resource string) (at Point) {
+	if n, ok := v.fleet.numbers.find(resource); ok {
+		v.reads.place(n)
+		at = v.fleet.members[n].At
+	}
+	return at
 }
 
 func (w *Want) append(b []byte) []byte {
@@ -76,13 +90,13 @@ type wantRow struct {
 
 // spoolWant adds one. Unless the want names its booking, it replaces the owner's last; see RequestRow.Others.
 func (v *view) spoolWant(booking string, labels owner, want *Want) {
-	w := wantRow{v.names.ids.intern(booking), labels, string(want.append(make([]byte, 0, 128)))}
 	switch rows := v.rows.(type) {
 	case *Tables:
-		b := binary.AppendUvarint(binary.AppendUvarint(rows.wants.open, uint64(w.booking)), uint64(w.owner))
-		rows.wants.open = AppendText(b, w.fields)
+		b, start := BeginText(binary.AppendUvarint(binary.AppendUvarint(rows.wants.open, uint64(v.intern(booking))), uint64(labels)))
+		rows.wants.open = EndText(want.append(b), start)
 		rows.wants.endRow(rows.ledger.Shelving)
 	case *Overlay:
+		w := wantRow{v.intern(booking), labels, string(want.append(make([]byte, 0, 128)))}
 		before := len(rows.wants)
 		// Its request is named now, since a receipt may give the booking the row of a different book.
 		rows.wants = append(rows.wants, looseWant{w, wantSummary{request: v.requestOf(&w)}})

@@ -1,0 +1,170 @@
+package state_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/api"
+	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/lab/traffic"
+	"emberline/internal/long"
+	"emberline/internal/state"
+)
+
+// A history is a log of the lab's traffic, as the rules decide it.
+type history struct {
+	tb      testing.TB
+	rules   booking.Rules
+	tables  *state.Tables
+	seqs    bayou.Vector
+	entries []bayou.Entry
+}
+
+// newHistory has about so many commits after the fleet's. Each round of writes is answered on a view that lacks the round
+// before it, so that some come out otherwise than they were shown.
+func newHistory(tb testing.TB, mix string, commits int) *history {
+	const camps, clients, round = 3, 60, 1000
+	habits, err := traffic.HabitsNamed(mix)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	h, world := &history{tb: tb, tables: state.New(), seqs: bayou.Vector{}}, traffic.NewWorld(traffic.Config{Seed: 1, Camps: camps, Habits: habits})
+	for _, w := range world.Fleet() {
+		h.decide(h.accept(h.tables.Overlay(), 1, w))
+	}
+	var crews []*traffic.Client
+	for i := range clients {
+		crews = append(crews, world.NewClient(traffic.Office+i%(camps+1)))
+	}
+	rng := rand.New(rand.NewPCG(1, 2))
+	for range commits / round / 2 {
+		var writes []*bayou.Write
+		for side := range 2 {
+			view := h.tables.Overlay()
+			for range round {
+				n := 2*rng.IntN(clients/2) + side
+				writes = append(writes, h.accept(view, bayou.Stream(2+n), crews[n].Next()))
+			}
+		}
+		for _, w := range writes {
+			h.decide(w)
+		}
+	}
+	return h
+}
+
+func (h *history) accept(view *state.Overlay, stream bayou.Stream, w client.Write) *bayou.Write {
+	r, err := api.RequestOf(client.Entry{Write: &w, By: &client.Author{Name: "lab", Rights: "admin"}})
+	if err != nil {
+		h.tb.Fatal(err)
+	}
+	h.seqs[stream]++
+	name := bayou.Name{Stream: stream, Seq: h.seqs[stream]}
+	if r.Site = fmt.Sprint("site-", stream%4); r.Op.IsEdit() {
+		r.Lines = []state.Line{{ID: state.LineID(uint64(stream), 1), Epoch: name.Seq}}
+	}
+	h.rules.Tick(time.Unix(1.8e9, 0))
+	if _, taken := view.Lookup(w.ID); !taken {
+		result, _ := h.rules.Offer(view, name, w.ID, &r, booking.Setting{Reach: booking.CutOff})
+		view.Apply(uint64(stream), name.Seq, w.ID, result)
+	}
+	return &bayou.Write{Name: name, ID: w.ID, Body: r.Encode()}
+}
+
+func (h *history) decide(w *bayou.Write) {
+	result := (&state.Result{Outcome: state.Duplicate, By: "lab"}).Encode()
+	if _, taken := h.tables.Lookup(w.ID); !taken {
+		result, _ = h.rules.Decide(h.tables, w)
+	}
+	h.entries = append(h.entries, bayou.Entry{Name: w.Name, ID: w.ID, Result: result})
+	if err := h.tables.Apply(uint64(len(h.entries)), uint64(w.Stream), w.Seq, w.ID, result); err != nil {
+		h.tb.Fatal(err)
+	}
+}
+
+// numbered returns the log in blocks, as a camp's server passes it on.
+func (h *history) numbered() (blocks []*state.Numbered) {
+	var numberer state.Numberer
+	for entries := range slices.Chunk(h.entries, bayou.BlockEntriesMax) {
+		n := new(state.Numbered)
+		if !numberer.Number(n, len(entries), (&bayou.Block{Entries: entries}).Entry) {
+			h.tb.Fatal("a block can't be numbered")
+		}
+		blocks = append(blocks, n)
+	}
+	return blocks
+}
+
+// A roomyShelf allocates nothing once it is made, as a file would not.
+type roomyShelf struct{ items []byte }
+
+func (s *roomyShelf) Put(data []byte) uint64 {
+	place := uint64(len(s.items)+1)<<20 | uint64(len(data))
+	s.items = append(s.items, data...)
+	return place
+}
+
+func (s *roomyShelf) Get(place uint64) string { return string(s.items[place>>20-1:][:place%(1<<20)]) }
+
+func follow(tb testing.TB, t *state.Tables, blocks []*state.Numbered) {
+	for _, n := range blocks {
+		if _, err := t.ApplyNumbered(t.Head()+1, n); err != nil {
+			tb.Fatal(err)
+		}
+	}
+}
+
+func memoryNow() (m runtime.MemStats) {
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	return m
+}
+
+// Every replica pays for every commit. Raise a figure here only for a row that is worth that.
+func TestTheCostOfACommitDoesNotRise(t *testing.T) {
+	long.Only(t)
+	const commits, warmUp = 200_000, 10
+	for mix, most := range map[string]struct{ spelledOut, allocations, allocated, kept float64 }{
+		"usual":   {0.001, 0.15, 68, 15.5},
+		"bad-day": {0.001, 0.23, 170, 78},
+	} {
+		blocks, tables := newHistory(t, mix, commits).numbered(), state.New()
+		tables.SetShelving(state.Shelving{Shelf: &roomyShelf{make([]byte, 0, 100*commits)}})
+		follow(t, tables, blocks[:warmUp])
+		head, spelledOut, before := tables.Head(), tables.SpelledOut(), memoryNow()
+		follow(t, tables, blocks[warmUp:])
+		after := memoryNow()
+		expect := func(what string, total uint64, most float64) {
+			if each := float64(total) / float64(tables.Head()-head); each > most {
+				t.Errorf("%s: %s: %.4f for each commit, where the most was %.4f", mix, what, each, most)
+			}
+		}
+		expect("results that were read from their text", tables.SpelledOut()-spelledOut, most.spelledOut)
+		expect("allocations", after.Mallocs-before.Mallocs, most.allocations)
+		expect("bytes allocated", after.TotalAlloc-before.TotalAlloc, most.allocated)
+		expect("bytes kept", after.HeapAlloc-before.HeapAlloc, most.kept)
+		runtime.KeepAlive(blocks)
+	}
+}
+
+// BenchmarkFollowNumbers times applying alone. The store's BenchmarkFollow has all else that a replica does for a commit.
+func BenchmarkFollowNumbers(b *testing.B) {
+	for _, mix := range []string{"usual", "bad-day"} {
+		b.Run(mix, func(b *testing.B) {
+			blocks, commits := newHistory(b, mix, 1_000_000).numbered(), uint64(0)
+			for b.Loop() {
+				tables := state.New()
+				follow(b, tables, blocks)
+				commits += tables.Head()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(commits), "ns/commit")
+		})
+	}
+}

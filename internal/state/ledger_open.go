@@ -1,0 +1,92 @@
+package state
+
+// The effects of one commit come back to the same two entries a dozen times: that of its own id, and that of its booking.
+// So the ledger keeps those open while the commit is applied. Each is unpacked once, and stored once if it has changed.
+// Whatever walks over pages or chunks needs a ledger that is closed.
+
+// An openEntry is zero while it is not in use.
+type openEntry struct {
+	entry
+	keyPlusOne key
+	changed    bool
+}
+
+// openEntries are the part of a ledger that no fork has.
+type openEntries struct {
+	own, booking openEntry
+	passing      openEntry // any other, from edit to done
+	texts        []byte    // of the parts that have been set in those
+}
+
+// open takes the keys that the next effects are about. Either may be noKey.
+func (l *ledger) open(own, booking key) {
+	l.openOne(&l.booking, booking)
+	if own != booking {
+		l.openOne(&l.own, own)
+	}
+}
+
+func (l *ledger) openOne(e *openEntry, k key) {
+	if k != noKey && !l.isShelved(k) { // most commits that name a shelved id don't read its record
+		l.load(k, &e.entry)
+		e.keyPlusOne = k + 1
+	}
+}
+
+// close stores what has changed since open.
+func (l *ledger) close() {
+	l.closeOne(&l.own)
+	l.closeOne(&l.booking)
+	l.texts = l.texts[:0]
+}
+
+func (l *ledger) closeOne(e *openEntry) {
+	if e.keyPlusOne == 0 {
+		return
+	} else if e.changed {
+		l.store(e.keyPlusOne-1, &e.entry)
+	}
+	e.reset()
+	e.keyPlusOne, e.changed = 0, false
+}
+
+// opened returns nil for a key that is not open. For noKey it may return an entry that is zero.
+func (l *ledger) opened(k key) *openEntry {
+	if l.booking.keyPlusOne == k+1 {
+		return &l.booking
+	} else if l.own.keyPlusOne == k+1 {
+		return &l.own
+	}
+	return nil
+}
+
+// edit returns the entry of a key, for the caller to change. It must call done before it reads or edits any other.
+func (l *ledger) edit(k key) *entry {
+	e := l.opened(k)
+	if e == nil {
+		e = &l.passing
+		l.load(k, &e.entry)
+		e.keyPlusOne = k + 1
+	}
+	e.changed = true
+	return &e.entry
+}
+
+func (l *ledger) done() {
+	if l.passing.changed {
+		l.closePassing()
+	}
+}
+
+func (l *ledger) closePassing() {
+	if l.closeOne(&l.passing); l.own.keyPlusOne|l.booking.keyPlusOne == 0 {
+		l.texts = l.texts[:0]
+	}
+}
+
+// keep returns the text that has been appended to l.texts. It lasts for as long as any entry is open.
+func (l *ledger) keep(texts []byte) string {
+	from := len(l.texts)
+	l.texts = texts
+	return frozen(texts[from:])
+}
