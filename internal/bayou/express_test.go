@@ -25,8 +25,8 @@ func newHurried(t *testing.T, inWay string) hurried {
 	h.camp.OpenUrgent(3)
 	h.cancel = h.camp.accept("cancel", booking.Request{Op: booking.Cancel, By: dispatcher, Booking: "old"}, noon)
 	h.camp.finishReplay()
-	backlog := booking.Backlog{Committed: h.camp.Tables(), Tentative: h.camp.view.Tentative(), Writes: h.camp.Log, Index: new(booking.BacklogIndex)}
-	passed, queues := new(booking.Rules).AsUrgent(&backlog, "new", &book, "")
+	backlog := booking.Backlog{Committed: h.camp.Tables(), Tentative: h.camp.view.Tentative(), Whole: true, Writes: h.camp.Log, Index: new(booking.BacklogIndex)}
+	passed, queues := new(booking.Rules).AsUrgent(&backlog, "new", &book)
 	if queues != "" {
 		t.Fatal("setup: it queues, since " + queues)
 	}
@@ -70,7 +70,7 @@ func TestADeclinedCopyLeavesItsIDToTheOrdinaryOne(t *testing.T) {
 }
 
 func TestTheReceiptOfAnExpressCopyIsItsWritesResult(t *testing.T) {
-	h := newHurried(t, "rival") // which no waiting write can free
+	h := newHurried(t, "rival:1") // which no waiting write can free
 	first := h.deliver(t, h.express)
 	h.camp.TakeReceipts([]bayou.Receipt{first, h.deliver(t, h.cancel), h.deliver(t, h.ordinary)})
 	if r, _ := h.camp.ReceiptOf("new"); r == nil || *r != first || state.OutcomeOf(r.Result) != state.Rejected {

@@ -1,7 +1,6 @@
 package booking
 
 import (
-	"encoding/binary"
 	"fmt"
 	"iter"
 	"maps"
@@ -52,37 +51,15 @@ func (p *plainBacklog) waiting() (writes []*bayou.Write) {
 	return writes
 }
 
-func (p *plainBacklog) passedHint(id string) string {
-	last, marks := bayou.Vector{}, map[uint16]bool{}
+func (p *plainBacklog) passed(id string) (last bayou.Vector, marked []string) {
+	last = bayou.Vector{}
 	var req Request
 	for _, w := range p.waiting() {
-		if w.ID == id || !mayFree(w.Body) || req.Decode(w.Body) != nil {
-			continue
-		}
-		last[w.Stream] = max(last[w.Stream], w.Seq)
-		for _, name := range req.actsOn() {
-			marks[markOf(name)] = true
+		if mayFree(w.Body) && req.Decode(w.Body) == nil && w.ID != id {
+			last[w.Stream], marked = max(last[w.Stream], w.Seq), append(marked, req.freesOf()...)
 		}
 	}
-	if len(last) == 0 {
-		return ""
-	}
-	hint := binary.AppendUvarint(nil, uint64(len(last)))
-	for _, s := range slices.Sorted(maps.Keys(last)) {
-		hint = binary.AppendUvarint(binary.AppendUvarint(hint, uint64(s)), last[s])
-	}
-	if len(marks) <= marksMax {
-		for _, m := range slices.Sorted(maps.Keys(marks)) {
-			hint = binary.BigEndian.AppendUint16(hint, m)
-		}
-	}
-	return string(hint)
-}
-
-func (p *plainBacklog) sessionMayFree(author, id string, inSession func(bayou.Name) bool) bool {
-	return slices.ContainsFunc(p.waiting(), func(w *bayou.Write) bool {
-		return split(w.Body).name == author && w.ID != id && inSession(w.Name) && mayFree(w.Body)
-	})
+	return last, marked
 }
 
 func (p *plainBacklog) othersName(booking, id string) bool {
@@ -119,7 +96,7 @@ func randomWaitingBody(rng *rand.Rand, names int) string {
 }
 
 func TestTheIndexOfABacklogChangesNoDecisionAboutAnUrgentWrite(t *testing.T) {
-	met := map[string]int{}
+	met := map[bool]int{}
 	for seed := range uint64(150) {
 		rng, p := rand.New(rand.NewPCG(seed, 0)), newPlainBacklog()
 		b, names, most := Backlog{Writes: p, Index: new(BacklogIndex)}, 2+rng.IntN(1<<rng.IntN(11)), 2<<rng.IntN(8)
@@ -135,23 +112,18 @@ func TestTheIndexOfABacklogChangesNoDecisionAboutAnUrgentWrite(t *testing.T) {
 				continue
 			}
 			b.Index.Update(p, math.MaxInt)
-			upTo := uint64(rng.IntN(len(p.streams[s]) + 1))
-			b.InSession = func(n bayou.Name) bool { return n.Stream == s && n.Seq <= upTo }
 			id, name := backlogName(rng, names), backlogName(rng, names)
-			if got, want := b.passedHint(id), p.passedHint(id); got != want {
-				t.Fatalf("seed %d, step %d: the hint is %x, not %x", seed, step, got, want)
+			hint := readPassed(b.passedHint(id, nil))
+			if last, marked := p.passed(id); !maps.Equal(hint.last, last) || slices.ContainsFunc(marked, func(name string) bool { return !hint.has(name) }) {
+				t.Fatalf("seed %d, step %d: the hint is %+v, for writes up to %v that act on %v", seed, step, hint, last, marked)
 			}
-			for what, is := range map[string][2]bool{
-				"sessionMayFree": {b.sessionMayFree(name, id), p.sessionMayFree(name, id, b.InSession)},
-				"othersName":     {b.othersName(name, id), p.othersName(name, id)},
-			} {
-				if met[fmt.Sprint(what, is[1])]++; is[0] != is[1] {
-					t.Fatalf("seed %d, step %d: %s is %t", seed, step, what, is[0])
-				}
+			got, want := b.othersName(name, id), p.othersName(name, id)
+			if met[want]++; got != want {
+				t.Fatalf("seed %d, step %d: othersName is %t", seed, step, got)
 			}
 		}
 	}
-	if len(met) != 4 {
+	if len(met) != 2 {
 		t.Errorf("some answer was never given: %v", met)
 	}
 }
@@ -164,16 +136,15 @@ func TestAnUrgentWriteReadsFewOfTheWaitingWrites(t *testing.T) {
 			r.By = state.Author{Name: fmt.Sprint("crew", i%crews), Rights: state.Crew}
 			p.add(bayou.Stream(1+i%3), fmt.Sprint("w:", i), r.Encode())
 		}
-		b := Backlog{Writes: p, Index: new(BacklogIndex), InSession: func(bayou.Name) bool { return false }}
+		b := Backlog{Writes: p, Index: new(BacklogIndex)}
 		if b.Index.Update(p, 1000); p.reads != 1000 {
 			t.Errorf("a step of 1,000 has read %d", p.reads)
 		}
 		b.Index.Update(p, math.MaxInt)
 		b.Index.Update(p, math.MaxInt)
-		b.passedHint("new")
-		b.sessionMayFree("crew1", "new")
+		b.passedHint("new", nil)
 		b.othersName("old:7", "w:7")
-		if again := p.reads - 30_000; again > 2*marksMax {
+		if again := p.reads - 30_000; again > 10 {
 			t.Errorf("with %d crews, %d writes were read again", crews, again)
 		}
 	}

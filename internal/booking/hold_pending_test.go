@@ -53,8 +53,8 @@ func TestAnUrgentWriteDoesNotPassACoverOfTheSlotThatItsTicketShows(t *testing.T)
 		r := wanting("A", start)
 		r.Site, r.Accepted, r.Ticketed = "camp", 1, true
 		r.Shown = Shown{Known: true, Slots: []state.Slot{{Resource: "A", Window: r.Needs[0].Window}}}
-		b := Backlog{Committed: a.Tables, Tentative: a.view, Writes: newPlainBacklog(), Index: new(BacklogIndex)}
-		if _, why := a.rules.AsUrgent(&b, "h7:1", &r, ""); (why != "") != queues {
+		b := Backlog{Committed: a.Tables, Tentative: a.view, Whole: true, Writes: newPlainBacklog(), Index: new(BacklogIndex)}
+		if _, why := a.rules.AsUrgent(&b, "h7:1", &r); (why != "") != queues {
 			t.Errorf("for minute %d it queues because %q", start, why)
 		}
 	}
@@ -71,8 +71,8 @@ func TestAnUrgentEditDoesNotPassItsAuthorsPlanThatTestsTheBooking(t *testing.T) 
 		cancel Request
 		queues bool
 	}{{ending("a:1", ana), true}, {ending("a:2", ana), false}, {ending("a:1", dispatcher), false}} {
-		b := Backlog{Committed: f.Tables, Tentative: camp.view, Writes: waiting, Index: new(BacklogIndex), Waiting: func(string) bool { return false }}
-		if _, why := f.rules.AsUrgent(&b, "u:1", &c.cancel, ""); (why != "") != c.queues {
+		b := Backlog{Committed: f.Tables, Tentative: camp.view, Whole: true, Writes: waiting, Index: new(BacklogIndex), Waiting: func(string) bool { return false }}
+		if _, why := f.rules.AsUrgent(&b, "u:1", &c.cancel); (why != "") != c.queues {
 			t.Errorf("the cancel of %s by %s queues because %q", c.cancel.Booking, c.cancel.By.Name, why)
 		}
 	}

@@ -1,6 +1,7 @@
 package booking
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -11,51 +12,32 @@ import (
 	"emberline/internal/state"
 )
 
-// A camp that is behind can't know where a booking is by now, and so which slot a waiting cancel will free. The primary
-// knows, but has yet to get the cancel. So an express copy has a hint that says what it passes, of all that may free
-// a slot: the last such write in each stream, and marks for what they act on. If one of those could help, the primary
-// declines the copy. It can't wait instead, since it can't tell a camp that is cut off from one that is gone.
+// An express copy carries a hint about the waiting writes that it passes. The primary declines the copy in two cases:
+// it would be rejected though those writes may free a slot for it, or it would get a unit that they take out of service.
+// The ordinary copy then decides in its turn. The primary can't wait instead, since it can't tell a camp that is cut off
+// from one that is gone. See journal/where-an-urgent-write-waits.md.
 
-// marksMax bounds the hint. One without marks stands for writes that may free anything, unless it has a summary.
-const marksMax = 128
+// A passed is that hint. It errs only toward declining.
+type passed struct {
+	// last has the last write of each stream that may free a slot or take a unit out of service.
+	last bayou.Vector
+	// marks has two bytes for each crew and each client whose bookings those writes may free, and for each such unit.
+	marks string
+	// unmarked is set if those would be more than marksMax. The writes may then act on anything.
+	unmarked bool
+}
 
-// A mark stands for a name or an id. Two may have the same one, which only has a copy declined for nothing.
+const marksMax = 1024
+
+// A mark stands for a name. Two may have the same one, which only has a copy declined for nothing.
 func markOf(s string) uint16 { return uint16(sumOf(s)) }
 
-// passedHint returns the hint for an urgent write with some id, or nothing if its backlog can free no slot.
-func (b *Backlog) passedHint(id string) string {
-	var marks []uint16
-	var marked [1 << 16]bool
-	last := bayou.Vector{}
-	for stream, s := range b.Index.streams {
-		found := false
-		for _, k := range slices.Backward(s.keys[markKeys]) {
-			if found && len(marks) > marksMax {
-				break
-			}
-			if found && marked[k.sum] || b.Writes.Find(bayou.Name{Stream: stream, Seq: s.seqOf(k)}).ID == id {
-				continue
-			}
-			found, last[stream] = true, max(last[stream], s.seqOf(k))
-			if !marked[k.sum] {
-				marked[k.sum], marks = true, append(marks, uint16(k.sum))
-			}
-		}
+// clientOf returns the name that is marked for a booking. All ids without a client share one.
+func clientOf(id string) string {
+	if !state.IsCounted(id) {
+		return ":"
 	}
-	if len(last) == 0 {
-		return ""
-	}
-	hint := binary.AppendUvarint(nil, uint64(len(last)))
-	for _, s := range slices.Sorted(maps.Keys(last)) {
-		hint = binary.AppendUvarint(binary.AppendUvarint(hint, uint64(s)), last[s])
-	}
-	if len(marks) <= marksMax {
-		slices.Sort(marks)
-		for _, m := range marks {
-			hint = binary.BigEndian.AppendUint16(hint, m)
-		}
-	}
-	return string(hint)
+	return id[:strings.LastIndexByte(id, ':')+1]
 }
 
 // mayFree reports whether a write could make a slot available.
@@ -64,15 +46,79 @@ func mayFree(body string) bool {
 	return op != Book && op != Seen || diverts(split(body).attributes())
 }
 
-// actsOn names what a request may free. A crew frees only its own bookings, so its name stands for them all.
-func (r *Request) actsOn() []string {
-	switch {
-	case r.By.Rights < state.Dispatcher:
-		return []string{r.By.Name}
-	case r.Hold != nil:
-		return []string{r.Hold.ID}
+func diverts(attributes string) bool {
+	for in := state.ReadRow(attributes); in.Rest() != ""; in.Text() {
+		if in.Byte() == tagDivert {
+			return true
+		}
 	}
-	return append(r.named(), fold.Key(r.Resource.ID))
+	return false
+}
+
+// freesOf names those whose bookings a request may free. A crew frees only its own.
+func (r *Request) freesOf() []string {
+	if r.By.Rights < state.Dispatcher {
+		return []string{r.By.Name}
+	}
+	names := r.named()
+	for i, name := range names {
+		names[i] = clientOf(name)
+	}
+	return names
+}
+
+// passedHint returns the hint for an urgent write with some id, or nothing if its backlog can free no slot.
+func (b *Backlog) passedHint(id string, broken []string) string {
+	last, marked := bayou.Vector{}, map[uint16]bool{}
+	for stream, s := range b.Index.streams {
+		for _, k := range slices.Backward(s.frees) {
+			if last[stream] == 0 {
+				if b.Writes.Find(bayou.Name{Stream: stream, Seq: s.seqOf(k)}).ID == id {
+					continue
+				}
+				last[stream] = s.seqOf(k)
+			}
+			if k.sum != noMark {
+				marked[uint16(k.sum)] = true
+			}
+		}
+	}
+	if len(last) == 0 {
+		return ""
+	}
+	for _, unit := range broken {
+		marked[markOf(fold.Key(unit))] = true
+	}
+	var hint, marks []byte
+	if len(marked) <= marksMax {
+		for _, m := range slices.Sorted(maps.Keys(marked)) {
+			marks = binary.BigEndian.AppendUint16(marks, m)
+		}
+		hint = state.AppendText([]byte{0}, string(state.AppendText(nil, string(marks))))
+	}
+	hint = binary.AppendUvarint(hint, uint64(len(last)))
+	for _, s := range slices.Sorted(maps.Keys(last)) {
+		hint = binary.AppendUvarint(binary.AppendUvarint(hint, uint64(s)), last[s])
+	}
+	return string(hint)
+}
+
+// readPassed decodes a hint. Behind a short backlog, release 0.3.1 puts the marks last, and marks bookings by their own ids.
+func readPassed(hint string) passed {
+	p, in, marksFirst := passed{last: bayou.Vector{}}, state.ReadRow(hint), strings.HasPrefix(hint, "\x00")
+	if marksFirst {
+		in.Byte()
+		inner := state.ReadRow(in.Text())
+		p.marks = inner.Text()
+	}
+	for range in.Count(len(hint)) {
+		stream := bayou.Stream(in.Uint64())
+		p.last[stream] = in.Uint64()
+	}
+	if !marksFirst {
+		p.marks, p.unmarked = in.Rest(), in.Rest() == ""
+	}
+	return p
 }
 
 // Declines implements bayou.Rules. An express copy of an earlier release has no ordinary one, and is never declined.
@@ -80,48 +126,82 @@ func (rs *Rules) Declines(r state.Reader, w *bayou.Write, result string) string 
 	if !IsUrgent(w) {
 		return ""
 	}
-	req := rs.loadIfAllowed(r, w)
-	if req == nil || req.AnswerOf.Seq <= r.Passed(req.AnswerOf.Stream) || req.Shown.Stands {
-		return ""
-	}
 	var res state.Result
-	if res.Decode(result) != nil || res.Outcome == state.Booked && state.SameSlots(req.Shown.Slots, res.Slots()) {
+	req := rs.loadIfAllowed(r, w)
+	if req == nil || req.AnswerOf.Seq <= r.Passed(req.AnswerOf.Stream) || req.Shown.Stands || res.Decode(result) != nil {
 		return ""
 	}
-	// Otherwise it has its first choices, for an amend from its moment on, or fails for something else than a slot.
-	loses := (needCauses[res.Cause] || res.Cause == state.CauseFilled) && !(req.Op == Amend && res.Outcome == state.Booked && res.Cause == state.CausePast)
 	hint, _ := req.Field(tagPassed, rs.Level(r))
-	long, hint := cutSummary(hint)
-	waiting, marks := readPassed(r, hint)
-	if !waiting {
-		return ""
-	}
-	var declines bool
-	if loses && (long == nil || long.mayHelp(r, req, &res)) {
-		inWay := inWayOf(r, w.ID, req, &res)
-		declines = len(inWay) == 0 || marksFit(marks, inWay)
-	}
-	if units := unitsNotShown(req, &res); len(units) > 0 && (loses || req.Keep && len(req.Shown.Slots) > 0) && rs.Level(r) >= PastLevel {
-		// A write that it has passed may have taken one of those out of service.
-		declines = declines || long == nil && marksFit(marks, units) || long != nil && long.groups != "" && marksFit(long.groups, units)
-	}
-	if !declines {
+	p := readPassed(hint)
+	if !p.waits(r) || !p.mayHelp(r, w.ID, req, &res) && !p.mayBreak(req, &res) {
 		return ""
 	}
 	return (&state.Result{Outcome: state.Declined, By: res.By, At: res.At}).Encode()
 }
 
-// unitsNotShown returns the resources that a request's needs have been granted, and that its answer did not have.
-func unitsNotShown(req *Request, res *state.Result) (rows rowList) {
-	if res.Outcome != state.Booked || res.Cause == state.CauseSuperseded || len(req.Needs) == 0 {
-		return nil
-	}
-	for _, s := range since(res.Slots(), state.Minute(res.At/60)+1) {
-		if !slices.ContainsFunc(req.Shown.Slots, func(shown state.Slot) bool { return shown.Resource == s.Resource }) {
-			rows.add(resourceRow, s.Resource)
+// waits reports whether some of the writes have yet to commit.
+func (p *passed) waits(r state.Reader) bool {
+	for stream, seq := range p.last {
+		if seq > r.Passed(uint64(stream)) {
+			return true
 		}
 	}
-	return rows
+	return false
+}
+
+// mayHelp reports whether a request is rejected now, and might not be after the writes. If its camp has
+// rejected it too, with those writes in its view, the crew gets what it was shown.
+func (p *passed) mayHelp(r state.Reader, id string, req *Request, res *state.Result) bool {
+	switch {
+	case res.Outcome != state.Rejected || req.Shown.Known && len(req.Shown.Slots) == 0:
+		return false
+	case res.Cause == state.CauseFilled:
+		rival, _ := req.rival(r, id)
+		return p.mayEnd(r, rival)
+	case !needCauses[res.Cause]:
+		return false
+	}
+	for i := range req.Needs {
+		n := &req.Needs[i]
+		for choice := range len(n.Else) + 1 {
+			f := n.Fallback(choice)
+			if f.Searches() && i == int(res.Need) || !f.Searches() && p.mayFree(r, cmp.Or(f.Resource, n.Resource), n.span(f)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// mayFree is false if a slot has nothing in it but bookings that the writes leave alone.
+func (p *passed) mayFree(r state.Reader, resource string, w state.Window) bool {
+	cause, claims := r.Obstacle(resource, w, ""), r.Claims(resource, w, claimsJudgedMax)
+	return cause != state.CauseNone && cause != state.CauseHeld || len(r.HoldsOn(resource, w)) > 0 || len(claims) == claimsJudgedMax ||
+		slices.ContainsFunc(claims, func(c state.Claim) bool { return p.mayEnd(r, c.Booking) })
+}
+
+func (p *passed) mayEnd(r state.Reader, booking string) bool {
+	return p.has(clientOf(booking)) || p.has(r.Standing(booking).Owner) || p.has(booking)
+}
+
+// mayBreak reports whether a request has lost its first choice, or what it asks to keep, and gets time that it was
+// not shown on a unit which the writes may take out of service. Its camp has seen to the first choice itself.
+func (p *passed) mayBreak(req *Request, res *state.Result) bool {
+	lost := needCauses[res.Cause] && !(req.Op == Amend && res.Cause == state.CausePast) || req.keepsSlots()
+	if res.Outcome != state.Booked || res.Cause == state.CauseSuperseded || len(req.Needs) == 0 || !lost {
+		return false
+	}
+	fresh := since(without(res.Slots(), req.Shown.Slots), state.Minute(res.At/60)+1)
+	return slices.ContainsFunc(fresh, func(s state.Slot) bool { return p.has(fold.Key(s.Resource)) })
+}
+
+func (p *passed) has(name string) bool {
+	for rest, m := p.marks, markOf(name); len(rest) >= 2; rest = rest[2:] {
+		if uint16(rest[0])<<8|uint16(rest[1]) == m {
+			return true
+		}
+	}
+	return p.unmarked
 }
 
 // awaitsOrdinaryCopy reports whether a view has only the express copy of a write. That has no effect there: the primary may
@@ -132,45 +212,4 @@ func awaitsOrdinaryCopy(r state.Reader, w *bayou.Write) bool {
 	}
 	var req Request
 	return req.Decode(w.Body) == nil && req.AnswerOf.Seq > r.Passed(req.AnswerOf.Stream)
-}
-
-// readPassed reports whether some write of the hint has yet to commit, and returns the marks.
-func readPassed(r state.Reader, hint string) (waiting bool, marks string) {
-	in := state.ReadRow(hint)
-	for range in.Count(len(hint)) {
-		stream, seq := in.Uint64(), in.Uint64()
-		waiting = waiting || seq > r.Passed(stream)
-	}
-	return waiting, in.Rest()
-}
-
-// inWayOf returns what stands between a request and a slot that it names or was shown, or nothing if any slot might have done.
-func inWayOf(r state.Reader, id string, req *Request, res *state.Result) (rows rowList) {
-	if res.Cause == state.CauseFilled {
-		rows.addRival(r, id, req)
-		return rows
-	}
-	for i := range req.Needs {
-		n := &req.Needs[i]
-		if res.Outcome == state.Rejected && slices.ContainsFunc(n.Else, func(f Fallback) bool { return f.Searches() || f.steps() > 1 }) {
-			return nil
-		}
-		rows.addNeed(r, req, i)
-		rows.addChoices(r, n)
-	}
-	return rows
-}
-
-func marksFit(marks string, rows []bayou.Row) bool {
-	return marks == "" || slices.ContainsFunc(rows, func(row bayou.Row) bool {
-		if row.Kind == ownedRow {
-			_, row.ID, _ = strings.Cut(row.ID, " ")
-		}
-		for rest, m := marks, markOf(row.ID); len(rest) >= 2; rest = rest[2:] {
-			if uint16(rest[0])<<8|uint16(rest[1]) == m {
-				return true
-			}
-		}
-		return false
-	})
 }

@@ -300,7 +300,7 @@ func (o *offers) turnedAway(w *accepted, prior *priorCopy) bool {
 
 // express returns the copy that is to pass the backlog, or says why the write must wait its turn. It returns neither if there is nothing to gain.
 func (o *offers) express(id string, prior *priorCopy, d *decision) (express *booking.Request, queued string) {
-	sv, s := o.sv, o.call.Session
+	sv := o.sv
 	if sv.isVoter() || prior.commit != 0 || sv.finalOf(id) != 0 || sv.db.log.SentAhead(id) {
 		return nil, ""
 	}
@@ -309,26 +309,20 @@ func (o *offers) express(id string, prior *priorCopy, d *decision) (express *boo
 			return nil, booking.CantTellYet // it would decide the id, and lose the slots or the cover that the first copy records
 		}
 	}
-	backlog := booking.Backlog{
-		Committed: sv.db.log.Tables(), Behind: !o.open || o.call.StaleOK && !sv.canOffer(s, false), Writes: sv.db.log, Index: &sv.db.waiting,
-		InSession: func(n bayou.Name) bool {
-			return slices.ContainsFunc(s.Writes, func(last bayou.Name) bool { return last.Stream == n.Stream && last.Seq >= n.Seq })
-		},
-		Waiting: func(id string) bool { return sv.db.log.FindTentative(id) != nil && sv.finalOf(id) == 0 },
+	if !o.open && !sv.start.ready {
+		return nil, booking.CantTellYet
 	}
-	// A book that can't be answered is judged on the view that is here. An edit may name what that lacks.
-	result := d.result
-	if view := sv.db.view; o.open || d.request.Op == booking.Book && sv.start.ready && view.Look() && view.Complete() {
-		backlog.Tentative = view.Tentative()
-		if first, taken := backlog.Tentative.Lookup(id); taken && first.Commit == 0 {
-			_, result = view.Execution(first.Depth)
-		}
+	view := sv.db.view
+	whole := o.open || d.request.Op == booking.Book && view.Look() && view.Complete()
+	backlog := booking.Backlog{
+		Committed: sv.db.log.Tables(), Tentative: view.Tentative(), InView: view.Has, Whole: whole, Writes: sv.db.log, Index: &sv.db.waiting,
+		Waiting: func(id string) bool { return sv.db.log.FindTentative(id) != nil && sv.finalOf(id) == 0 },
 	}
 	request, ordinary := d.request, o.out.next
 	if request.By = o.call.Writes[0].Request.By; !d.isNew {
 		ordinary = prior.waiting.Name
 	}
-	passed, queued := sv.db.rules.AsUrgent(&backlog, id, &request, result)
+	passed, queued := sv.db.rules.AsUrgent(&backlog, id, &request)
 	if queued != "" {
 		return nil, queued
 	}

@@ -91,8 +91,13 @@ func TestAnUrgentRetryThatIsPendingIsJudgedByWhatItWillGet(t *testing.T) {
 		sub.Urgent = true
 		ticket := g.submit(pendingElsewhere(t, sub), sub)
 		result := must(g.service.record(g.db.view.Tentative(), "new"))
-		if len(result.Slots) != 1 || result.Slots[0].Resource != c.gets || (ticket.queued != "") != (c.gets == "T-15") {
-			t.Errorf("at level %d, with a hold for %s, it gets %+v and the reason to queue is %q", c.level, c.hold.Hold.Site, result.Result, ticket.queued)
+		if len(result.Slots) != 1 || result.Slots[0].Resource != c.gets || ticket.queued != "" {
+			t.Fatalf("at level %d, with a hold for %s, it gets %+v and the reason to queue is %q", c.level, c.hold.Hold.Site, result.Result, ticket.queued)
+		}
+		express, committed := g.db.log.Find(ticket.express), g.db.log.Tables()
+		ahead, _ := g.db.rules.Decide(committed, express)
+		if declined := g.db.rules.Declines(committed, express, ahead) != ""; declined != (c.gets == "T-15") {
+			t.Errorf("at level %d, with a hold for %s, its express copy is declined: %t", c.level, c.hold.Hold.Site, declined)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"runtime"
 	"strings"
@@ -54,32 +55,22 @@ func laptopAfter(t *testing.T, committed ...booking.Request) *rig {
 	return g
 }
 
-func TestAnUrgentWriteQueuesForTheWriteThatFreedItsSlot(t *testing.T) {
-	for name, c := range map[string]struct {
-		committed, waiting []booking.Request
-		queues             bool
-	}{
-		"a committed booking":        {[]booking.Request{bookingT14}, []booking.Request{cancelOfOld}, true},
-		"the same, inside a hold":    {[]booking.Request{bookingT14, holdOfT14}, []booking.Request{cancelOfOld}, true},
-		"a booking that also waits":  {nil, []booking.Request{bookingT14, cancelOfOld}, true},
-		"a cancel that is committed": {[]booking.Request{bookingT14, cancelOfOld, holdOfT14}, []booking.Request{cancelOfOld}, false},
-	} {
-		g := laptopAfter(t, c.committed...).early()
-		for _, r := range c.waiting {
-			id := "waiting"
-			if r.Op == booking.Book {
-				id = "old"
-			}
-			g.submit(new(Session), Submission{ID: id, Body: byAdmin(r)})
-		}
-		ticket := g.submit(new(Session), Submission{ID: "new", Body: byAdmin(bookingT14), Urgent: true})
-		if answer := ticket.writes[0].answer; answer.Outcome != state.Booked || strings.Contains(ticket.queued, "T-14") != c.queues {
-			t.Errorf("%s: the answer is %+v, and the reason to queue %q", name, answer, ticket.queued)
-		}
+// hurry sends an urgent write, and gives the primary its express copy and then all that waits. It returns the result, and whether that came ahead.
+func (g *returning) hurry(s *Session, sub Submission) (got state.Result, ahead bool) {
+	a := g.submit(s, sub)
+	if a.queued != "" {
+		g.t.Fatalf("it queues, since %s", a.queued)
 	}
+	if got, ahead = g.deliver(a.express)[sub.ID]; ahead {
+		return got, true
+	}
+	for _, w := range g.db.log.AcceptedAfter(0) {
+		got = g.deliver(w.Name)[sub.ID]
+	}
+	return got, false
 }
 
-func TestAnUrgentWriteQueuesIfItWouldFareWorseAhead(t *testing.T) {
+func TestAnUrgentBookWaitsForItsBacklogOnlyIfItWouldBeRejected(t *testing.T) {
 	type writes = []booking.Request
 	wanting := func(n booking.Need, divert ...string) booking.Request {
 		n.Window = state.Window{Start: 60, End: 120}
@@ -99,29 +90,67 @@ func TestAnUrgentWriteQueuesIfItWouldFareWorseAhead(t *testing.T) {
 	for name, c := range map[string]struct {
 		committed, waiting writes
 		urgent             booking.Request
-		queues             bool
+		waits              bool
 	}{
+		"a cancel":                      {writes{bookingT14}, writes{cancelOfOld}, bookingT14, true},
+		"a cancel inside a hold":        {writes{bookingT14, holdOfT14}, writes{cancelOfOld}, bookingT14, true},
+		"a cancel, and a fallback":      {writes{bookingT14, putOfT15}, writes{cancelOfOld}, wanting(either), false},
+		"a booking that came and went":  {nil, writes{bookingT14, cancelOfOld}, bookingT14, false},
 		"an ended hold":                 {writes{held}, writes{released}, bookingT14, true},
-		"a hold that came and went":     {nil, writes{held, released}, bookingT14, true},
+		"a hold that came and went":     {nil, writes{held, released}, bookingT14, false},
 		"an ended window, and a divert": {writes{down}, writes{up}, wanting(booking.Need{Resource: "T-14"}, "x"), true},
-		"a window that came and went":   {nil, writes{down, up}, bookingT14, true},
+		"a window that came and went":   {nil, writes{down, up}, bookingT14, false},
 		"a new resource, and a divert":  {nil, writes{putOfT15}, wanting(booking.Need{Resource: "T-15"}, "x"), true},
 		"a move into reach":             {writes{farT15}, writes{moved}, wanting(nearIt), true},
 		"a move that changes nothing":   {nil, writes{moved}, bookingT14, false},
 		"a clash that it wins":          {writes{putOfT15}, writes{bookingT14}, wanting(either), false},
 		"a divert of what is committed": {writes{bookingT14}, writes{putOfT15}, wanting(booking.Need{Resource: "T-14"}, "old"), false},
 	} {
-		g := laptopAfter(t, c.committed...).early()
-		for i, r := range c.waiting {
-			id := r.Op.String()
-			if r.Op != booking.OutOfService {
-				id = fmt.Sprint("waiting:", i)
+		t.Run(name, func(t *testing.T) {
+			ids, count := map[booking.Op]string{booking.Book: "old", booking.OutOfService: down.Op.String()}, 0
+			named := func(r booking.Request) Submission {
+				count++
+				return sending(cmp.Or(ids[r.Op], fmt.Sprint("w:", count)), r)
 			}
-			g.submit(new(Session), Submission{ID: id, Body: byAdmin(r)})
+			var committed []Submission
+			for _, r := range c.committed {
+				committed = append(committed, named(r))
+			}
+			g := newReturning(t, committed...)
+			for _, r := range c.waiting {
+				g.submit(new(Session), named(r))
+			}
+			if got, ahead := g.hurry(new(Session), urgently("new", c.urgent)); got.Outcome != state.Booked || ahead == c.waits {
+				t.Errorf("its result is %+v, and has come ahead: %t", got, ahead)
+			}
+		})
+	}
+}
+
+// Its crew has been told so, with the whole backlog in the view.
+func TestAnUrgentBookThatItsCampHasRejectedTooIsFinalAtOnce(t *testing.T) {
+	g := newReturning(t, sending("old:1", bookingT14), sending("old:2", bookingAt(600)))
+	g.submit(new(Session), sending("cancel", booking.Request{Op: booking.Cancel, Booking: "old:2"}))
+	if got, ahead := g.hurry(new(Session), urgently("new", bookingT14)); got.Outcome != state.Rejected || !ahead {
+		t.Errorf("its result is %+v, and has come ahead: %t", got, ahead)
+	}
+}
+
+// On a crowded machine the view may lag for as long as the return lasts.
+func TestAnUrgentBookNeedsNoView(t *testing.T) {
+	for _, broken := range []bool{false, true} {
+		g := newReturning(t)
+		g.held[Replaying] = true
+		for i := range 8000 {
+			g.db.log.Accept(fmt.Sprint("own:", i), byAdmin(bookingAt(state.Minute(600+60*i))), g.Wall())
 		}
-		ticket := g.submit(new(Session), Submission{ID: "new", Body: byAdmin(c.urgent), Urgent: true})
-		if answer := ticket.writes[0].answer; answer.Outcome != state.Booked || (ticket.queued != "") != c.queues {
-			t.Errorf("%s: the answer is %+v, and the reason to queue %q", name, answer, ticket.queued)
+		g.db.log.Accept("put", byAdmin(booking.Request{Op: booking.Put, Resource: state.Resource{ID: "t-14", Kind: "tender", InService: !broken}}), g.Wall())
+		g.pass(time.Second, nil)
+		a := g.submit(new(Session), urgently("new", bookingT14))
+		if a.writes[0].offered() {
+			t.Fatal("setup: the view is ready")
+		} else if broken != strings.Contains(a.queued, "out of service") || !broken && g.deliver(a.express)["new"].Outcome != state.Booked {
+			t.Errorf("if its unit is broken (%t), the reason to queue is %q", broken, a.queued)
 		}
 	}
 }
@@ -196,17 +225,21 @@ func TestAnUrgentBookThatIsPendingPassesNoWriteThatFreesItsSlot(t *testing.T) {
 	old, cancel := sending("old", bookingT14), sending("cancel", cancelOfOld)
 	for name, c := range map[string]struct {
 		committed, own, others []Submission
-		queues                 bool
+		missed                 []Submission
+		waits                  bool
 	}{
-		"its own cancel":                       {[]Submission{old}, []Submission{cancel}, nil, true},
-		"another's cancel":                     {[]Submission{old}, nil, []Submission{cancel}, true},
-		"a booking that also waits":            {nil, nil, []Submission{old, cancel}, true},
-		"its cancel of what the replica lacks": {nil, []Submission{cancel}, nil, true},
-		"a book of another slot":               {nil, []Submission{sending("other", bookingAt(600))}, nil, false},
-		"a cancel of another slot":             {[]Submission{sending("old", bookingAt(600))}, nil, []Submission{cancel}, false},
+		"its own cancel":                       {[]Submission{old}, []Submission{cancel}, nil, nil, true},
+		"another's cancel":                     {[]Submission{old}, nil, []Submission{cancel}, nil, true},
+		"a booking that also waits":            {nil, nil, []Submission{old, cancel}, nil, false},
+		"its cancel of what the replica lacks": {nil, []Submission{cancel}, nil, []Submission{old}, true},
+		"a book of another slot":               {nil, []Submission{sending("other", bookingAt(600))}, nil, nil, false},
+		"a cancel of another slot":             {[]Submission{sending("old", bookingAt(600))}, nil, []Submission{cancel}, nil, false},
 	} {
 		for _, staleOK := range []bool{false, true} {
 			g, s := newReturning(t, c.committed...), new(Session)
+			for _, sub := range c.missed {
+				g.atOffice(sub.ID, bookingT14)
+			}
 			for _, sub := range c.own {
 				g.submit(s, sub)
 			}
@@ -216,8 +249,8 @@ func TestAnUrgentBookThatIsPendingPassesNoWriteThatFreesItsSlot(t *testing.T) {
 			s.Saw(900)
 			sub := urgently("new", bookingT14)
 			sub.StaleOK = staleOK
-			if why := g.submit(s, sub).queued; (why != "") != c.queues || (g.db.log.Urgent().Seq == 0) != c.queues {
-				t.Errorf("behind %s, with stale=ok %t, the reason to queue is %q", name, staleOK, why)
+			if got, ahead := g.hurry(s, sub); got.Outcome != state.Booked || ahead == c.waits {
+				t.Errorf("behind %s, with stale=ok %t, its result is %+v, and has come ahead: %t", name, staleOK, got, ahead)
 			}
 		}
 	}
@@ -278,11 +311,11 @@ func TestAnUrgentBookPassesNoCancelOfABookingThatItsCampHasElsewhere(t *testing.
 		"a hold":          {missed: subs{sending("hold", held)}, waiting: sending("release", released), urgent: bookingT14},
 		"a resource":      {missed: subs{sending("retire", retired)}, waiting: sending("put", putOfT14), urgent: bookingT14},
 		"an urgent amend": {committed: subs{sending("mine", bookingAt(600))}, missed: made, waiting: cancel, urgent: amendOf("mine", 60)},
-		"a fallback left": {committed: subs{putOfT15}, missed: made, waiting: cancel, urgent: wanting("T-14", booking.Fallback{Resource: "T-15"})},
 		"its fallback":    {committed: subs{putOfT15}, missed: subs{made[0], sending("rival", inT15)}, waiting: cancel, urgent: wanting("T-15", booking.Fallback{Resource: "T-14"})},
 		"its search":      {committed: subs{putOfT15}, missed: subs{made[0], sending("rival", inT15)}, waiting: cancel, urgent: wanting("T-15", search)},
 
-		"a clash":             {committed: elsewhere, missed: subs{sending("rival", bookingT14)}, waiting: cancel, urgent: bookingT14, clashes: true},
+		"a fallback left":     {committed: subs{putOfT15}, missed: made, waiting: cancel, urgent: wanting("T-14", booking.Fallback{Resource: "T-15"}), clashes: true},
+		"a clash":             {committed: elsewhere, missed: subs{sending("rival:1", bookingT14)}, waiting: cancel, urgent: bookingT14, clashes: true},
 		"a clash with a crew": {missed: subs{byCrew("h7", "old", bookingT14)}, waiting: byCrew("e41", "cancel", cancelOfOld), urgent: bookingT14, clashes: true},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -227,7 +227,7 @@ func (sv *Service) admitAt(c *WriteCall) time.Duration {
 		owed = new(session.Session)
 	}
 	switch replaying := sv.replaying(owed); {
-	case replaying && c.Urgent:
+	case replaying && c.Urgent && (c.Writes[0].Request.Op != booking.Book || !sv.start.ready):
 		return limit + longer
 	case replaying, c.Wait > 0 && !sv.holds(c.Session):
 		return limit

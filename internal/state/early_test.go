@@ -145,18 +145,6 @@ func TestARejectionIsNotShownBesideTheEffectThatItsWriteHasHadTentatively(t *tes
 	equal(t, "shown", o.ApplyEarly(90, 2, 1, "d:1", (&Result{Outcome: Rejected, Cause: CauseTokenRevoked, By: "ana"}).Encode()), false)
 }
 
-func TestASlotIsNotVacatedOnceTheCancelIsFinal(t *testing.T) {
-	o, results := withOneBooking(t), []string{resultOf(book(slotOf("T", 600))), resultOf(edit("e:0"))}
-	for i, result := range results {
-		o.Apply(2, uint64(i+1), fmt.Sprint("e:", i), result)
-	}
-	for i, result := range results {
-		equal(t, "vacated by a waiting write", o.Vacated(slotOf("T", 600), nil), true)
-		o.ApplyEarly(uint64(90+i), 2, uint64(i+1), fmt.Sprint("e:", i), result)
-	}
-	equal(t, "vacated, after both results", o.Vacated(slotOf("T", 600), nil), false)
-}
-
 func TestAnEarlyHoldMayNameAResourceThatIsNotKnownYet(t *testing.T) {
 	o := withOneBooking(t)
 	hold := func(resources ...string) string {

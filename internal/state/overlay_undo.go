@@ -18,7 +18,7 @@ type step struct {
 	sum                 uint64
 	before              Position // of the write's stream; Seq is 0 if the overlay had no write of it
 	replaced, reversals int32    // lengths in the undoLog
-	granted, vacated    int32    // and in the overlay
+	granted             int32    // and in the overlay
 }
 
 // A replacement is what a key had before a step changed it.
@@ -53,7 +53,7 @@ func (o *Overlay) Freeze(steps int) {
 func (o *Overlay) beginStep(stream uint64) {
 	u := &o.undo
 	u.steps = append(u.steps, step{
-		o.sum, Position{stream, o.passed[stream]}, int32(len(u.replaced)), int32(len(u.reversals)), int32(len(o.granted)), int32(len(o.vacated)),
+		o.sum, Position{stream, o.passed[stream]}, int32(len(u.replaced)), int32(len(u.reversals)), int32(len(o.granted)),
 	})
 }
 
@@ -97,7 +97,7 @@ func (o *Overlay) Undo(keep int) {
 			reverse()
 		}
 		clear(u.reversals[s.reversals:])
-		o.sum, o.passed[s.before.Stream], o.granted, o.vacated = s.sum, s.before.Seq, o.granted[:s.granted], o.vacated[:s.vacated]
+		o.sum, o.passed[s.before.Stream], o.granted = s.sum, s.before.Seq, o.granted[:s.granted]
 		u.steps, u.replaced, u.reversals = u.steps[:len(u.steps)-1], u.replaced[:s.replaced], u.reversals[:s.reversals]
 	}
 	o.reindex()

@@ -57,7 +57,7 @@ func (o *Overlay) Snapshot() Reader {
 		o.calendars[n].owned = false
 		s.calendars[n] = new(*o.calendars[n])
 	}
-	s.granted, s.vacated, s.replaced, s.wants = slices.Clone(o.granted), slices.Clone(o.vacated), slices.Clone(o.replaced), slices.Clone(o.wants)
+	s.granted, s.wants = slices.Clone(o.granted), slices.Clone(o.wants)
 	s.board, s.extras, s.passed = maps.Clone(o.board), maps.Clone(o.extras), maps.Clone(o.passed)
 	s.unshown, s.turnedAway, s.undecided = maps.Clone(o.unshown), maps.Clone(o.turnedAway), maps.Clone(o.undecided)
 	s.holds, s.windows, s.forecast = o.holds.cloneOver(&t.holds), o.windows.cloneOver(&t.windows), o.forecast.clone()

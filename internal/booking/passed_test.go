@@ -1,15 +1,17 @@
 package booking
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"emberline/internal/bayou"
 	"emberline/internal/state"
 )
 
-// A longAbsence is a camp with a backlog too long to mark, and a primary that others have kept busy.
+// A longAbsence is a camp with a long backlog, and a primary that others have kept busy.
 type longAbsence struct {
 	*rand.Rand
 	rules             Rules
@@ -113,101 +115,117 @@ func drawAbsence(t *testing.T, seed uint64) *longAbsence {
 func (a *longAbsence) express(needs []Need, keep bool) (*bayou.Write, *Request) {
 	r, ordinary := &Request{Op: Book, Needs: needs, Keep: keep, By: state.Author{Name: "hurried"}}, bayou.Name{Stream: 2, Seq: 10_000}
 	r.Accepted = 1
-	result, _ := a.rules.Offer(a.view, ordinary, "urgent", r, Setting{Reach: CutOff})
-	passed, queues := a.rules.AsUrgent(&Backlog{Committed: a.camp, Tentative: a.view, Writes: a.backlog, Index: &a.index}, "urgent", r, result)
+	a.rules.Offer(a.view, ordinary, "urgent", r, Setting{Reach: CutOff})
+	b := Backlog{Committed: a.camp, Tentative: a.view, InView: func(bayou.Name) bool { return true }, Whole: true, Writes: a.backlog, Index: &a.index}
+	passed, queues := a.rules.AsUrgent(&b, "urgent", r)
 	if queues != "" {
 		return nil, nil
 	}
 	return &bayou.Write{Name: bayou.Name{Stream: 3, Seq: 1}, ID: "urgent", Body: r.Express(ordinary, passed).Encode()}, r
 }
 
-// rank is lower for a better result, and zero for some slots that would do as well as the first choice.
-func (a *longAbsence) rank(w *bayou.Write, asGood []state.Slot) (rank int, got state.Slot, declined bool) {
+// decide returns the slot that a write would get at the primary now, if any, and whether that would decline it.
+func (a *longAbsence) decide(w *bayou.Write) (got state.Slot, declined bool) {
 	var res state.Result
 	result, _ := a.rules.Decide(a.primary, w)
-	if declined = a.rules.Declines(a.primary, w, result) != ""; res.Decode(result) != nil || res.Outcome != state.Booked {
-		return FallbacksMax + 1, got, declined
-	} else if got = res.Slots()[0]; state.SameSlots(asGood, res.Slots()) {
-		return 0, got, declined
+	if res.Decode(result) == nil && res.Outcome == state.Booked {
+		got = res.Slots()[0]
 	}
-	return got.Choice, got, declined
+	return got, a.rules.Declines(a.primary, w, result) != ""
 }
 
-func TestBehindALongBacklogAnUrgentBookIsFinalOnlyIfWaitingWouldNotHelp(t *testing.T) {
-	var final, declined, helped int
+func TestAnUrgentBookWaitsOnlyIfItWouldBeRejectedOrGetABrokenUnit(t *testing.T) {
+	met := map[string]int{}
 	for seed := range uint64(12) {
 		a := drawAbsence(t, seed)
+		isBroken := func(s state.Slot) bool { return a.view.Obstacle(s.Resource, s.Window, "") == state.CauseOutOfService }
 		var later []func()
 		for _, waiting := range a.backlog.streams[2] {
-			if w, r := a.express(a.needs(), a.IntN(2) == 0); w != nil {
-				rank, got, waits := a.rank(w, r.Shown.Slots)
-				setIf(&r.Shown.Slots, nil, !r.Keep)
-				if n := &r.Needs[0]; rank > 0 && !waits && n.Fallback(got.Choice).Searches() {
-					wanted, moved, _ := a.view.Resource(n.Resource)
-					if found, _, _ := a.primary.Resource(got.Resource); moved && !found.At.IsWithin(20_000, wanted.At) {
-						t.Fatalf("seed %d: %+v gets %+v, though its camp has moved the unit to %v", seed, n, found, wanted.At)
-					}
+			needs := a.needs()
+			w, r := a.express(needs, a.IntN(2) == 0)
+			if w == nil {
+				if met["queued"]++; !isBroken(state.Slot{Resource: needs[0].Resource, Window: needs[0].Window}) {
+					t.Fatalf("seed %d: %+v queues, though its unit is in service", seed, needs)
 				}
+			} else if got, declined := a.decide(w); got.Resource != "" {
+				_, tentative, _ := a.view.Resource(got.Resource)
+				if met[fmt.Sprint("booked, declined: ", declined)]++; declined != isBroken(got) && (declined || tentative && a.stillBreaks(got.Resource)) {
+					t.Fatalf("seed %d: %+v would get %v, and is declined: %t", seed, needs, got, declined)
+				}
+			} else if met[fmt.Sprint("rejected, declined: ", declined)]++; !declined && len(r.Shown.Slots) > 0 {
 				later = append(later, func() {
-					switch after, slot, _ := a.rank(w, r.Shown.Slots); {
-					case waits && after < rank:
-						helped++
-					case waits:
-						declined++
-					case after < rank:
-						t.Fatalf("seed %d: %+v is final with %v, and would get %v after the backlog", seed, r.Needs, got, slot)
-					case rank > 0:
-						final++
+					if got, _ := a.decide(w); got.Resource != "" {
+						t.Fatalf("seed %d: %+v is rejected for good, and would get %v after the backlog", seed, needs, got)
 					}
 				})
 			}
 			a.commit(t, waiting)
+			a.backlog.final[2]++
 		}
 		for _, check := range later {
 			check()
 		}
 	}
-	if t.Log(final, declined, helped); final < declined/2 || helped == 0 {
-		t.Errorf("of the books that lost a slot, %d were final at once, %d waited in vain, and %d gained by it", final, declined, helped)
+	if t.Log(met); len(met) != 5 || met["rejected, declined: false"] < met["rejected, declined: true"] {
+		t.Errorf("the books came to %v", met)
 	}
 }
 
-// Drawn traffic hardly ever has these.
-func TestBehindALongBacklogAnUrgentBookWaitsForWhatItsCampCannotForesee(t *testing.T) {
-	on := func(unit string) []Need { return []Need{{Resource: unit, Window: state.Window{Start: 600, End: 660}}} }
-	for name, c := range map[string]struct {
-		camp, office Request
-		declined     bool
+// stillBreaks reports whether a write that has yet to commit takes a unit out of service.
+func (a *longAbsence) stillBreaks(unit string) bool {
+	return slices.ContainsFunc(a.backlog.waiting(), func(w *bayou.Write) bool {
+		var r Request
+		return r.Decode(w.Body) == nil && r.Op == Put && r.Resource.ID == unit && !r.Resource.InService && r.By.Rights >= state.Dispatcher
+	})
+}
+
+// The hint once had room for 128 marks, and said nothing at all behind a backlog that took more units out of service.
+func TestManyBrokenUnitsDoNotMakeAClashWait(t *testing.T) {
+	a, window := newLongAbsence(0), state.Window{Start: 600, End: 660}
+	for i := range 300 {
+		unit := state.Resource{ID: fmt.Sprint("T-", i), Kind: "tender", InService: true}
+		a.atOffice(t, unit.ID, byDispatch(Request{Op: Put, Resource: unit}), a.camp)
+	}
+	a.atOffice(t, "office:1", byDispatch(Request{Op: Book, Needs: []Need{{Resource: "T-0", Window: window}}}))
+	for i := 2; i < 300; i++ {
+		a.atCamp(fmt.Sprint("camp:", i), byDispatch(Request{Op: Put, Resource: state.Resource{ID: fmt.Sprint("T-", i), Kind: "tender"}}))
+	}
+	for fallback, waits := range map[string]bool{"T-0": false, "T-1": false, "T-2": true} {
+		w, _ := a.express([]Need{{Resource: "T-0", Window: window, Else: []Fallback{{Resource: fallback}}}}, false)
+		if got, declined := a.decide(w); declined != waits {
+			t.Errorf("with the fallback %s it would get %v, and is declined: %t", fallback, got, declined)
+		}
+	}
+}
+
+// The hints are as that release wrote them, for a dispatcher's cancel of old:1 as write 1 of stream 2.
+func TestTheHintsOfRelease031AreUnderstood(t *testing.T) {
+	mark := func(name string) string { return string(binary.BigEndian.AppendUint16(nil, markOf(name))) }
+	const last = "\x01\x02\x01"
+	for _, c := range []struct {
+		hint        string
+		old, others bool // whether it waits for old:1, and for a booking of another client
 	}{
-		"an amend that fails only at the camp": {Request{Op: Amend, Booking: "old:1", Needs: on("T-4")}, Request{Op: Cancel, Booking: "old:4"}, true},
-		"a cancel that frees what was shown":   {Request{Op: Cancel, Booking: "old:4"}, Request{Op: Amend, Booking: "old:4", Needs: on("T-2")}, true},
-		"a cancel that frees nothing for it":   {Request{Op: Cancel, Booking: "old:4"}, Request{Op: Book, Needs: on("T-2")}, false},
+		{last + mark("old:1"), true, false},
+		{"\x00\x06\x02" + mark("old:") + "\x00\x00\x00" + last, true, false},
+		{last, true, true},
+		{"", false, false},
 	} {
-		a := newLongAbsence(0)
-		for i := range int32(4) {
-			unit := state.Resource{ID: fmt.Sprint("T-", i+1), Kind: "tender", InService: true, At: state.Point{Lat: 1e4 * i}}
-			a.atOffice(t, unit.ID, byDispatch(Request{Op: Put, Resource: unit}), a.camp)
-		}
-		a.atOffice(t, "old:1", byDispatch(Request{Op: Book, Needs: on("T-1")}), a.camp)
-		a.atOffice(t, "old:4", byDispatch(Request{Op: Book, Needs: on("T-4")}), a.camp)
-		a.atOffice(t, "office:1", byDispatch(c.office))
-		a.atOffice(t, "office:2", byDispatch(Request{Op: Book, Needs: on("T-2")}))
-		a.atCamp("camp:0", byDispatch(c.camp))
-		for i := range 2 * marksMax {
-			a.atCamp(fmt.Sprint("camp:", 1+i), byDispatch(Request{Op: Cancel, Booking: fmt.Sprint("old:", 100+i)}))
-		}
-		needs := on("T-1")
-		needs[0].Else = []Fallback{{Kind: "tender", WithinM: 20_000}}
-		w, _ := a.express(needs, true)
-		if _, got, declined := a.rank(w, nil); got.Resource != "T-3" || declined != c.declined {
-			t.Errorf("behind %s it would get %v, and is declined: %t", name, got, declined)
+		for inWay, waits := range map[string]bool{"old:1": c.old, "office:1": c.others} {
+			a, r := newLongAbsence(0), byDispatch(Request{Op: Book, Needs: []Need{{Resource: "T-1", Window: state.Window{Start: 600, End: 660}}}})
+			a.atOffice(t, "T-1", byDispatch(Request{Op: Put, Resource: state.Resource{ID: "T-1", Kind: "tender", InService: true}}))
+			a.atOffice(t, inWay, r)
+			w := &bayou.Write{Name: bayou.Name{Stream: 3, Seq: 1}, ID: "urgent", Body: r.Express(bayou.Name{Stream: 2, Seq: 2}, c.hint).Encode()}
+			if _, declined := a.decide(w); declined != waits {
+				t.Errorf("with the hint %x and %s in its way, it is declined: %t", c.hint, inWay, declined)
+			}
 		}
 	}
 }
 
 func TestAnUrgentBookThatLosesItsSlotGetsNoUnitThatItsCampHasTakenOut(t *testing.T) {
 	on := func(unit string) []Need { return []Need{{Resource: unit, Window: state.Window{Start: 600, End: 660}}} }
-	for _, others := range []int{0, 2 * marksMax} {
+	for _, others := range []int{0, 256, 2 * marksMax} {
 		for _, c := range []struct {
 			broken, gets string
 			taken        []string // at the office
@@ -228,25 +246,24 @@ func TestAnUrgentBookThatLosesItsSlotGetsNoUnitThatItsCampHasTakenOut(t *testing
 			}
 			a.atCamp("camp:0", byDispatch(Request{Op: OutOfService, Resource: state.Resource{ID: c.broken}, Window: state.Window{End: 900}}))
 			for i := range others {
-				a.atCamp(fmt.Sprint("camp:", 1+i), byDispatch(Request{Op: Cancel, Booking: fmt.Sprint("old:", 100+i)}))
+				a.atCamp(fmt.Sprint("camp:", 1+i), byDispatch(Request{Op: Cancel, Booking: fmt.Sprint("old", i, ":1")}))
 			}
 			needs := on("T-1")
 			needs[0].Else = []Fallback{{Kind: "tender", WithinM: 20_000}}
 			w, _ := a.express(needs, true)
-			if _, got, declined := a.rank(w, nil); got.Resource != c.gets || declined != c.declined {
+			unmarked := others > marksMax && c.taken != nil // so any unit that it was not shown may be broken
+			if got, declined := a.decide(w); got.Resource != c.gets || declined != (c.declined || unmarked) {
 				t.Errorf("%+v, behind %d others: it would get %v, and is declined: %t", c, others, got, declined)
 			}
 		}
 	}
 }
 
-func FuzzSummary(f *testing.F) {
+func FuzzPassed(f *testing.F) {
 	f.Add("\x00\x07\x02ab\x01\x07\x02\x02\x01\x02\x05")
 	f.Fuzz(func(t *testing.T, hint string) {
-		if s, rest := cutSummary(hint); len(rest) > len(hint) || s != nil && (len(s.places) != NeedsMax || len(s.stay) > stayMax) {
-			t.Errorf("it is read as %+v and %q", s, rest)
-		} else if s != nil && !s.places[0].IsWithin(0, s.places[0]) {
-			t.Errorf("%v is far from itself", s.places[0])
+		if p := readPassed(hint); len(p.marks)+len(p.last) > len(hint) || p.unmarked && p.marks != "" {
+			t.Errorf("it is read as %+v", p)
 		}
 	})
 }
