@@ -59,7 +59,7 @@ func (l *Log) ResumeAt(c Checkpoint) {
 	if l.head.Commit != 0 {
 		panic(fmt.Sprintf("bayou: resuming a log that is at commit %d", l.head.Commit))
 	}
-	l.applied = &c
+	l.applied, l.view.unwatched = &c, true
 	l.advance(c.Point, c.Vector.tips())
 	l.view.showHead()
 }

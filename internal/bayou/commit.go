@@ -43,6 +43,7 @@ func (l *Log) Commit(b Block) (fresh Block, err error) {
 		if l.view.staysBehind(len(b.Entries)) {
 			l.applied = l.applied.fork()
 		}
+		l.view.watch()
 		l.stopped = l.applied.apply(b)
 		l.view.follow()
 	}

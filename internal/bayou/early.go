@@ -89,7 +89,7 @@ func (v *View) applyDue(r *replay, budget *int) bool {
 // But if tentative writes or later receipts may be what keeps it from being shown, it is put off until the next rebase, with the rest of its stream.
 func (v *View) applyReceipt(r *replay, next *Receipt) (work int) {
 	began, h, o := v.now(), v.log.writeOf(next), r.prepare()
-	if h == nil {
+	if v.precedents.clear(); h == nil {
 		h = &held{Name: next.Name, young: &Write{Name: next.Name, ID: next.ID}, told: sumOf(toldFinal)}
 	}
 	result, work, at := toldFinal, v.count(workPerRepeat), r.earlyAt(next.Commit)

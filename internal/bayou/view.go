@@ -10,7 +10,7 @@ import (
 // A View is what readers are shown: a committed state, and the tail replayed in an overlay
 // on it. A write that comes late undoes the end of the replay, which is then redone.
 //
-// A commit makes the overlay stale, and it is built again when somebody looks. Commits and
+// A commit makes the overlay stale, and it is built again when somebody looks, mostly from its precedents. Commits and
 // new writes pay for that, so it takes no more work if they take longer to come. When the tail costs more than
 // they pay, the view stays on an older commit while the log moves on, until the tail has shrunk or Rebase is called.
 type View struct {
@@ -25,6 +25,10 @@ type View struct {
 	inTurn  bool
 	lagging bool
 
+	precedents precedents
+	touched    state.Touches // by the commits since the base of shown
+	unwatched  bool          // some of those are missing there
+
 	newReceipts bool // some have come since the view last had all
 
 	credit    int // work that may be spent on replaying writes again
@@ -37,7 +41,7 @@ type View struct {
 
 // Counters only ever rise.
 type Counters struct {
-	Executions uint64
+	Executions uint64 // the steps that have followed no precedent
 	Rollbacks  uint64
 	ReplayTime time.Duration
 }
@@ -85,6 +89,9 @@ func (v *View) Counters() Counters { return v.counters }
 // if the view is not fit to be shown yet. Work then carries on with it.
 func (v *View) Look() bool {
 	r := v.shown
+	if r.overlay != nil {
+		r.overlay.EndTrace() // Next may have had no Extend
+	}
 	if !v.awaited && !v.overdue() {
 		v.awaited = !v.advance(r, lookWorkMax, len(r.due) <= lookReceiptsMax) && !v.hasWrites(r)
 	}
@@ -108,7 +115,11 @@ func (v *View) Admits(wall time.Time) bool {
 }
 
 // Next returns the state on which that write is to be decided.
-func (v *View) Next() state.Reader { return v.shown.forWrite() }
+func (v *View) Next() state.Reader {
+	o := v.shown.forWrite()
+	v.trace()
+	return o
+}
 
 // Extend adds the write that has just been accepted to a view that Admits it, with the result that the
 // rules give it there. That spares running them again, unless the write doesn't come last. It returns
@@ -123,7 +134,8 @@ func (v *View) Extend(w *Write, result string, work int) (redone int) {
 		return redone
 	}
 	r.seen++
-	v.addWrite(r, h, r.overlay.ApplyOrReject(uint64(w.Stream), w.Seq, w.ID, result), v.count(work))
+	s := precedent{h, r.overlay.ApplyOrReject(uint64(w.Stream), w.Seq, w.ID, result), v.count(work), r.overlay.EndTrace()}
+	v.addWrite(r, &s, s.work)
 	return 0
 }
 
@@ -236,15 +248,20 @@ func (v *View) executeLacking(r *replay, budget *int) bool {
 		had := r.work + r.earlyWork
 		if r.presume(v.rules, h, w) {
 			v.counters.Rollbacks++
+			v.precedents.clear()
 			*budget = min(*budget+had, 2*lookWorkMax)
 			return v.executeLacking(r, budget)
 		}
-		result, work := v.execute(r.overlay, w)
-		v.addWrite(r, h, result, work)
-		ended := v.now()
-		*budget, began = *budget-timed(work, ended-began), ended
+		s, spent := v.step(r, h, w)
+		if v.addWrite(r, &s, spent); spent > workPerStep { // or else the clock would cost a fifth as much again
+			ended := v.now()
+			spent, began = timed(spent, ended-began), ended
+		}
+		*budget -= spent
 	}
-	r.seen, r.filled = v.log.tail.added, true
+	if r.seen, r.filled = v.log.tail.added, true; r == v.shown {
+		v.precedents.clear()
+	}
 	return true
 }
 
@@ -259,6 +276,9 @@ func (v *View) makeRoom(r *replay) int {
 	}
 	if keep < len(r.done) {
 		v.counters.Rollbacks++
+		if r == v.shown {
+			v.precedents.keep(r, len(r.done)-keep)
+		}
 		r.rollBack(keep)
 	}
 	return work - r.work
@@ -301,8 +321,21 @@ func (v *View) staysBehind(commits int) bool {
 	return inUse && !v.affordable()
 }
 
-// follow is called after each block is applied.
+// watch is called before each block is applied, and follow after that.
+func (v *View) watch() {
+	if v.unwatched = v.unwatched || !v.hasPrecedents(); !v.unwatched {
+		v.log.applied.Tables.NoteChanges(&v.touched)
+	}
+}
+
+// hasPrecedents reports whether a replay on a later commit could follow the steps of the shown one.
+func (v *View) hasPrecedents() bool {
+	r := v.shown
+	return r.fixed == 0 && len(r.presumed) == 0 && (len(r.done) > 0 || v.precedents.remain() && !v.precedents.drift.IsEverywhere())
+}
+
 func (v *View) follow() {
+	v.log.applied.Tables.NoteChanges(nil)
 	onHead := v.shown.base == v.log.applied || v.next != nil && v.next.base == v.log.applied
 	if onHead || v.affordable() {
 		v.showHead()
@@ -318,11 +351,20 @@ func (v *View) CatchUp() bool {
 	return true
 }
 
-func (v *View) showHead() { v.show(v.log.newReplay().reuse(v.shown)) }
+func (v *View) showHead() {
+	if v.unwatched || !v.hasPrecedents() {
+		v.precedents.clear()
+	} else {
+		v.precedents.keep(v.shown, len(v.shown.done))
+		v.precedents.drift.Add(&v.touched)
+	}
+	v.show(v.log.newReplay().reuse(v.shown))
+}
 
 // show gives readers another replay, and lets go of the writes that they now see as committed.
 func (v *View) show(r *replay) {
-	v.shown, v.next, v.awaited = r, nil, false
+	v.shown, v.next, v.awaited, v.unwatched = r, nil, false, r.base != v.log.applied
+	v.touched.Clear()
 	v.log.tail.drop(v.shown.base.Vector)
 	v.changes.prune(v.log.tail.len, v.IsCommitted)
 }
@@ -408,6 +450,7 @@ func (v *View) Work() (moved bool) {
 		return moved
 	}
 	r.filled = true
+	v.precedents.clear()
 	v.show(r)
 	v.awaited = !v.hasWrites(r)
 	for _, s := range r.early {

@@ -45,6 +45,9 @@ func (o *Overlay) noteDeed(c *change) {
 	default:
 		v.deed = deed{sumOf(c.Position), c.subject()}
 	}
+	if v.deed != (deed{}) {
+		o.logChange(rowChange{kind: setsDeed, key: c.key, deed: v.deed}, nil, nil)
+	}
 }
 
 // diverted returns a sum of the other bookings that a book has changed, or zero.

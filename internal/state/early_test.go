@@ -375,6 +375,14 @@ func TestATentativeEditOfALaterRowGivesWayToAnEarlyResult(t *testing.T) {
 	expectBooking(t, o, "e:1", false, slotOf("T", 600))
 }
 
+func TestATraceThatWasLeftOpenEndsAfterAFrozenReceipt(t *testing.T) {
+	o := withOneBooking(t)
+	o.BeginTrace()
+	equal(t, "shown", o.ApplyEarly(90, 2, 1, "e:1", resultOf(book(slotOf("U", 100)))), true)
+	o.Freeze(1)
+	equal(t, "it can be redone", o.EndTrace().redo.whole, false)
+}
+
 func TestAResultIsShownOverAnEditThatLiesOnTheStepOfADuplicatePlan(t *testing.T) {
 	planOf := func(outcome Outcome, step string) string {
 		plan := Result{Outcome: outcome, By: "ana"}

@@ -45,6 +45,7 @@ func (o *Overlay) extra(kind extraKind, k key) string {
 func (o *Overlay) setExtra(kind extraKind, k key, row []byte) {
 	text := string(row)
 	o.names.owners.index.noteExtra(kind, k)
+	o.logChange(rowChange{kind: setsExtra, extra: kind, key: k, text: text}, nil, nil)
 	setUndoably(o, &o.extras, extraKey{kind, k}, text)
 }
 

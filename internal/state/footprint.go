@@ -12,6 +12,7 @@ type Footprint struct {
 	reads   int
 	areas   []area
 	passed  []Position // how far it has found some streams to be
+	redo    redoLog
 
 	knowsReads, knowsWrites bool
 	numbered                bool // names.numbered, without which it has looked for no request
@@ -149,7 +150,9 @@ type tracing struct {
 	reads, writes Touches
 	areas         []area
 	passed        []Position
+	redo          redoLog
 	numbered      bool
+	step          int      // the overlay had so many before it
 	unknown       []string // ids that had no key when they were read
 }
 
@@ -159,6 +162,7 @@ func (o *Overlay) BeginTrace() {
 	t.reads.Clear()
 	t.writes.Clear()
 	t.numbered = o.names.numbered
+	t.step, t.redo.rows, t.redo.grants = o.undo.len(), t.redo.rows[:0], t.redo.grants[:0]
 	t.areas, t.passed, t.unknown, o.reads, o.writes = nil, nil, t.unknown[:0], &t.reads, &t.writes
 }
 
@@ -178,7 +182,7 @@ func (o *Overlay) EndTrace() *Footprint {
 	if o.reads, o.writes = nil, nil; t.reads.everything || t.size() >= footprintMax {
 		return &Footprint{touches: slices.Clone(t.writes.list), knowsWrites: !t.writes.everything}
 	}
-	return &Footprint{slices.Concat(t.reads.list, t.writes.list), len(t.reads.list), t.areas, t.passed, true, !t.writes.everything, t.numbered}
+	return &Footprint{slices.Concat(t.reads.list, t.writes.list), len(t.reads.list), t.areas, t.passed, o.redoLogOfStep(), true, !t.writes.everything, t.numbered}
 }
 
 func (t *tracing) size() int {

@@ -42,7 +42,7 @@ func checkAgainstWholeReplay(t *testing.T, view *bayou.View) {
 }
 
 // A few units are fought over, moved and broken. Two neighbours' writes come late and out of order, and commit a few at a time.
-func TestTheViewIsThatOfAWholeReplayAmidClashes(t *testing.T) {
+func TestOnlyClashesAreDecidedAgainAndTheViewIsThatOfAWholeReplay(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -56,6 +56,7 @@ func TestTheViewIsThatOfAWholeReplayAmidClashes(t *testing.T) {
 				lacking := from.AcceptedAfter(to.Held(from.Own().Stream))
 				mustReceive(to, bayou.NewPeer(), lacking[:min(len(lacking), most)])
 			}
+			var shown uint64
 			for turn := range time.Duration(500) {
 				from := neighbours[rng.IntN(2)]
 				own(from, turn*time.Second)
@@ -74,12 +75,16 @@ func TestTheViewIsThatOfAWholeReplayAmidClashes(t *testing.T) {
 					t.Fatalf("the view is at commit %d of %d", view.Point().Commit, primary.Head().Commit)
 				}
 				checkAgainstWholeReplay(t, view)
+				shown += uint64(view.Len())
+			}
+			if decided := view.Counters().Executions; decided > shown/4 {
+				t.Errorf("the rules ran for %d of %d steps", decided, shown)
 			}
 		})
 	}
 }
 
-// Every kind of write takes part. Few commit at a time.
+// Every kind of write takes part. Few commit at a time, so that most results could wrongly be kept.
 func TestTheViewIsThatOfAWholeReplayWhateverTheWritesDo(t *testing.T) {
 	for seed := range uint64(60) {
 		h := newHomecoming(t, seed, 1, 10)
