@@ -117,6 +117,10 @@ func (r *Replica) greet(l *Link, hello wire.Hello) error {
 	}
 	l.kind, l.build = r.kindOf(l, hello), hello.Build
 	l.peer.Greet(hello, l.kind == antientropy.Far, r.Now())
+	if r.isVoter() && l.peer.Far() {
+		r.links.fileAsSite(l)
+		l.session.Queued = func() { r.links.touch(l) }
+	}
 	if l.distant() {
 		l.peer.SetDistant()
 		r.Log.Info("a peer names this site but is far away, so one of the two may need another --site", "peer", l.key.Name, "round_trip", l.RoundTrip)

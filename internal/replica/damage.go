@@ -102,7 +102,7 @@ func (v *voter) deniedByDamage() bool {
 	}
 	leader, _ := v.members.roster.Named(v.group.Leader())
 	l, head := v.links.toVoter(leader), v.db.head()
-	return l != nil && l.peer.Status().Horizon > head && v.links.find(func(o *Link) bool { return o.toVoter() && o.peer.Status().Commit > head }) == nil
+	return l != nil && l.peer.Status().Horizon > head && v.links.findVoter(func(o *Link) bool { return o.peer.Status().Commit > head }) == nil
 }
 
 // damageAlarm is empty unless there is damage.

@@ -97,7 +97,7 @@ func (r *Replica) borneOut() bool {
 // PrimaryHas reports whether a primary in reach has this replica's log up to some commit, by its signature or on its own link.
 func (r Reporter) PrimaryHas(c bayou.CSN) bool {
 	b := r.router.Beacon()
-	direct := r.links.find(func(l *Link) bool { return l.toVoter() && l.hasPrimary() && l.peer.Hops() == 0 })
+	direct := r.links.findVoter(func(l *Link) bool { return l.hasPrimary() && l.peer.Hops() == 0 })
 	return (b != nil && b.Commit >= c || direct != nil && direct.peer.Status().Commit >= c) && r.borneOut() && r.Disputed() == ""
 }
 

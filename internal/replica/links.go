@@ -43,6 +43,8 @@ type Link struct {
 	session *antientropy.Session
 	kind    antientropy.Kind
 	awake   bool // the shell will step Writable without another Wake
+	inSites bool // it is among wakeLists.sites
+	waits   bool // and among wakeLists.waiting
 	closed  bool
 	cloned  bool // the peer's key is in use on another machine too
 
@@ -110,7 +112,9 @@ func (l *Link) supersededIn(roster commit.Roster) bool {
 // links are a replica's connections.
 type links struct {
 	*env
+	wakeLists
 	open     []*Link // in the order they opened
+	voters   []*Link // those of them that lead to voters
 	arriving []*Link // dialed by their peers, which have yet to say Hello
 	aside    []*Link
 	refused  map[trust.KeyID]time.Duration
@@ -134,17 +138,26 @@ func (ls *links) expect(l *Link) (surplus *Link) {
 
 func (ls *links) add(l *Link) {
 	ls.remove(l)
-	ls.open = append(ls.open, l)
+	if ls.open, ls.nearby = append(ls.open, l), append(ls.nearby, l); l.toVoter() {
+		ls.voters = append(ls.voters, l)
+	}
 }
 
 func (ls *links) remove(l *Link) {
 	is := func(o *Link) bool { return o == l }
 	ls.open, ls.arriving, ls.aside = slices.DeleteFunc(ls.open, is), slices.DeleteFunc(ls.arriving, is), slices.DeleteFunc(ls.aside, is)
+	ls.voters = slices.DeleteFunc(ls.voters, is)
+	ls.drop(l)
 }
 
-func (ls *links) find(match func(*Link) bool) *Link {
-	if i := slices.IndexFunc(ls.open, match); i >= 0 {
-		return ls.open[i]
+// find looks at every link, so it is not for a voter's usual steps.
+func (ls *links) find(match func(*Link) bool) *Link { return firstLink(ls.open, match) }
+
+func (ls *links) findVoter(match func(*Link) bool) *Link { return firstLink(ls.voters, match) }
+
+func firstLink(among []*Link, match func(*Link) bool) *Link {
+	if i := slices.IndexFunc(among, match); i >= 0 {
+		return among[i]
 	}
 	return nil
 }
@@ -154,7 +167,7 @@ func (ls *links) named(name string, roster commit.Roster) *Link {
 }
 
 func (ls *links) toVoter(v commit.Voter) *Link {
-	return ls.find(func(l *Link) bool { return l.voter() == v })
+	return ls.findVoter(func(l *Link) bool { return l.voter() == v })
 }
 
 // twinOf returns the link that l would double. A voter's key counts too: the old

@@ -115,10 +115,7 @@ func (r *Replica) shortOfBodies() (short []*topology.Peer) {
 		return nil
 	}
 	head, heard, better := r.db.head(), 0, false
-	for _, l := range r.links.open {
-		if !l.toVoter() {
-			continue
-		}
+	for _, l := range r.links.voters {
 		if l.session.Answered() {
 			heard++
 		}

@@ -26,7 +26,7 @@ func (v *voter) seekHashes(fresh bayou.Block) {
 		}
 	}
 	v.unhashed = v.unhashed[max(len(v.unhashed)-unhashedMax, 0):]
-	for _, l := range v.links.open {
+	for _, l := range v.links.voters {
 		l.askedForHashes = ""
 	}
 	saveNote(v.Tail, noteUnhashed, v.unhashed)
@@ -50,7 +50,7 @@ func (v *voter) askForHashes() {
 		return
 	}
 	leader, last := v.group.Leader(), min(v.unhashed[len(v.unhashed)-1], v.db.head())
-	for _, l := range v.links.open {
+	for _, l := range v.links.voters {
 		// One that has yet to get these commits could not answer.
 		if s := l.peer.Status(); !l.inGroup() || l.askedForHashes == leader || !l.session.Answered() || s.Primary != leader || s.Commit < last {
 			continue

@@ -16,6 +16,7 @@ type Peer struct {
 	Dialed *Target // nil if the peer dialed
 	Opened time.Duration
 
+	linked    bool // the router has it
 	greeted   bool
 	answered  bool          // its first Status has come, which follows its Hello
 	far       bool          // bytes are dear and slow on the link

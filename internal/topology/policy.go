@@ -207,8 +207,9 @@ func (p *Policy) Plan(now, outOfTouch time.Duration, links []Link) Plan {
 }
 
 func (s *planning) dropTheRest(outOfTouch time.Duration) Plan {
+	visits := outOfTouch > 0 || isVoter(s.dir.self) || s.stuck()
 	for _, l := range s.links {
-		visiting := (outOfTouch > 0 || s.stuck() || isVoter(s.dir.self)) && s.now-l.Opened < visitLasts && !s.isUpper(l.Peer) && !s.dir.isSeated(l.Peer)
+		visiting := l.Dialed && visits && s.now-l.Opened < visitLasts && !s.isUpper(l.Peer) && !s.dir.isSeated(l.Peer)
 		if l.Dialed && l.Known && !visiting && !l.Relayed && !slices.Contains(s.keep, l.Peer.Name) {
 			s.Drop = append(s.Drop, l.Peer.Name)
 		} else if l.Distant && s.canSpare(l) {

@@ -23,6 +23,8 @@ type Router struct {
 	diary *slog.Logger
 
 	peers          []*Peer // in the order that their links opened
+	voters         []*Peer // those of them that are voters
+	lookAround     bool    // the next choice is to consider all peers; see Choose
 	parent, source *Peer
 	slack          time.Duration // as of the last Needs
 	fedAt          time.Duration // when a commit last came, or no peer claimed to have one
@@ -101,7 +103,9 @@ func NewRouter(dir *Directory, log Log, diary *slog.Logger, now time.Duration) *
 // Add takes a peer whose link has opened.
 func (r *Router) Add(p *Peer, now time.Duration) {
 	p.backedOff = r.backedOff(p.Key, now)
-	r.peers = append(r.peers, p)
+	if r.peers, p.linked = append(r.peers, p), true; isVoter(p.Member) {
+		r.voters = append(r.voters, p)
+	}
 }
 
 // Surplus reports whether a connection out of the site has come too late to be of use. Dials overlap,
@@ -110,7 +114,7 @@ func (r *Router) Surplus(p *Peer, now time.Duration) bool {
 	newUplink := func(o *Peer) bool {
 		return o.Dialed != nil && o.far && o.Role == wire.Voter && now-o.Opened < answerPatience
 	}
-	ahead := len(slices.DeleteFunc(slices.Clone(r.peers), func(o *Peer) bool { return !newUplink(o) }))
+	ahead := len(slices.DeleteFunc(slices.Clone(r.voters), func(o *Peer) bool { return !newUplink(o) }))
 	if p.Dialed != nil && p.far && p.Role == wire.Camp && r.dir.SiteOf(p.Name) != r.dir.self.Site && r.dir.KnowsAddr(p.Dialed.Addr) { // a visit
 		return r.source != nil && isVoter(r.source.Member) && (r.source.hasWay() || r.Awaiting(now))
 	}
@@ -119,7 +123,8 @@ func (r *Router) Surplus(p *Peer, now time.Duration) bool {
 
 // Remove forgets a peer whose link has ended.
 func (r *Router) Remove(p *Peer) {
-	r.peers = slices.DeleteFunc(r.peers, func(o *Peer) bool { return o == p })
+	is := func(o *Peer) bool { return o == p }
+	r.peers, r.voters, p.linked = slices.DeleteFunc(r.peers, is), slices.DeleteFunc(r.voters, is), false
 	if r.parent == p {
 		r.parent = nil
 	}
@@ -185,22 +190,30 @@ func (r *Router) Horizon(commitsFlow bool) bayou.CSN {
 }
 
 // Choose picks the parent and the source. It reports whether the primary came in reach, or went.
+//
+// It is called at every step, and a voter may have thousands of sites. Those are its way only as a last resort,
+// so between calls of Judge it considers only the voters, and the parent that it has.
 func (r *Router) Choose(now time.Duration, needs Needs) (changed bool) {
-	usable := make([]*Peer, 0, 8)
-	r.slack = needs.Slack
-	for _, p := range r.peers {
-		p.starved = p.status.Starved && !needs.Starved && r.slack < patience
-		p.outdated = p.used && needs.Seat == nil && slices.ContainsFunc(r.peers, p.outdatedBy)
-		p.outrun = p.behind() && slices.ContainsFunc(r.peers, func(o *Peer) bool { return p.outrunBy(o, r.log.Head().Commit) })
+	peers, usable := r.peers, make([]*Peer, 0, 8)
+	if needs.VotersOnly && !r.lookAround {
+		if peers = r.voters; r.parent != nil && !isVoter(r.parent.Member) {
+			peers = append(slices.Clip(peers), r.parent)
+		}
 	}
-	for _, p := range r.peers {
+	r.slack, r.lookAround = needs.Slack, false
+	for _, p := range peers {
+		p.starved = p.status.Starved && !needs.Starved && r.slack < patience
+		p.outdated = p.used && needs.Seat == nil && slices.ContainsFunc(r.voters, p.outdatedBy)
+		p.outrun = p.behind() && slices.ContainsFunc(r.voters, func(o *Peer) bool { return p.outrunBy(o, r.log.Head().Commit) })
+	}
+	for _, p := range peers {
 		if (!needs.VotersOnly || p.Role == wire.Voter) && !r.HeldDown(p, now) && !slices.Contains(needs.Shunned, p) {
 			usable = append(usable, p)
 		}
 	}
 	var primary string
 	if needs.Seat != nil {
-		primary = r.routeInGroup(now, needs.Seat)
+		primary = r.routeInGroup(now, needs.Seat, peers)
 	} else {
 		primary = r.routeByHops(now, usable)
 	}
@@ -228,7 +241,7 @@ func (r *Router) Choose(now time.Duration, needs Needs) (changed bool) {
 		if p == nil {
 			continue
 		}
-		if p.used = true; !slices.Contains(r.peers, p) {
+		if p.used = true; !p.linked {
 			panic(fmt.Sprintf("topology: %s is upstream, and its link is not open", p.Name))
 		}
 	}
@@ -277,14 +290,14 @@ func (r *Router) noteKeptIn(now time.Duration) {
 
 // routeInGroup is for a seated voter, whose parent is the primary itself. Once an election would
 // be over, it takes any way that another voter or a camp has to a primary.
-func (r *Router) routeInGroup(now time.Duration, seat *Seat) (primary string) {
+func (r *Router) routeInGroup(now time.Duration, seat *Seat, peers []*Peer) (primary string) {
 	switch {
 	case seat.leads(r.dir.self):
 		r.hops = 0
 	case seat.linked():
 		r.hops = 1
 	case seat.Voting && now-r.ledAt > 2*ElectionGrace:
-		return r.routeByHops(now, slices.DeleteFunc(slices.Clone(r.peers), func(p *Peer) bool {
+		return r.routeByHops(now, slices.DeleteFunc(slices.Clone(peers), func(p *Peer) bool {
 			return p.status.Primary == "" || p.status.Primary == r.dir.self.Name || p.status.Hops == 0 || p.IsLaptop() ||
 				!p.far && r.quiet(p, now) >= doubtAfter
 		}))
