@@ -26,9 +26,12 @@ type Session struct {
 
 	tips      []bayou.Name // in the peer's Hello
 	confirmed []bayou.Name // in its latest Have. Unlike peer, they leave out what is only on its way
+	lacking   uint64       // of the writes up to tips, those that this replica lacked when it last told the peer
 	answered  bool         // a Have has come
 	following bool         // it has asked for commits
+	stoodBy   bool         // it had not when the link was last asked what to send
 	waiting   uint32       // tentative writes, by its latest Status
+	unmoved   int          // Statuses in a row that have shown no more commits
 	lastWrite bayou.Name   // that it has sent
 
 	upload upload
@@ -55,11 +58,36 @@ func (s *Session) Greet(hello wire.Hello) {
 	s.tips = hello.Tips
 	s.peer.Reached(hello.Commit)
 	s.Send(wire.Have{Names: s.log.Answer(s.peer, s.tips)})
+	s.lacking, s.stoodBy = s.lacks(), true
+}
+
+func (s *Session) lacks() (writes uint64) {
+	for _, tip := range s.tips {
+		writes += tip.Seq - min(s.log.Held(tip.Stream), tip.Seq)
+	}
+	return writes
+}
+
+// followedStreamsMax bounds the work of addProgress, since a thief can start any number of streams.
+const followedStreamsMax = 256
+
+// addProgress tells a site how much of its backlog has reached its standby by way of another voter. A site that is far
+// behind can't see that in the log, and would send it all again if it turned to the standby.
+func (s *Session) addProgress(messages []wire.Message) []wire.Message {
+	due := s.stoodBy && s.lacking >= repeatsMax && len(s.tips) <= followedStreamsMax
+	if s.stoodBy = !s.following; !due || s.lacks()+repeatsMax > s.lacking {
+		return messages
+	}
+	s.lacking = s.lacks()
+	return append(messages, wire.Have{Names: s.log.Answer(s.peer, s.tips)})
 }
 
 // HearStatus takes the peer's Status.
 func (s *Session) HearStatus(status wire.Status) {
 	s.following, s.waiting = status.Follow, status.Waiting
+	if s.unmoved++; status.Commit > s.peer.Commit() {
+		s.unmoved = 0
+	}
 	s.hearOfBases(status)
 	s.peer.Reached(status.Commit)
 	s.log.Prune(s.peer)

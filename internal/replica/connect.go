@@ -22,6 +22,7 @@ func (r *Replica) open(l *Link) error {
 		return ErrUnwanted
 	}
 	l.peer = topology.NewPeer(wire.Member{Name: l.key.Name, Role: l.key.Role}, l.key.ID, l.dialed, r.Now())
+	l.peer.Silence = l.Silence
 	l.session, l.kind = antientropy.NewSession(r.db.log, r.feed), antientropy.Far
 	if l.dialed != nil && !r.isOwnKey(l) {
 		r.succession.forget(l.dialed.Addr)

@@ -29,6 +29,8 @@ type Link struct {
 	Version uint16
 	// RoundTrip is that of the connection as it opened, if the shell knows it.
 	RoundTrip time.Duration
+	// Silence is as in topology.Peer, if the shell can tell. Step calls it.
+	Silence func() time.Duration
 	// WaitingSince is when the message at hand began to wait for the replica, if the shell knows. Its reader keeps it.
 	WaitingSince time.Duration
 	// CertifiedSite is the one in the peer's certificate, if that has any. The shell sets it.

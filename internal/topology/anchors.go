@@ -1,6 +1,8 @@
 package topology
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"slices"
 
 	"emberline/internal/wire"
@@ -49,8 +51,14 @@ func (d *Directory) seatedVoters() []wire.Member {
 	return voters
 }
 
-// nextVoter takes voters in turn.
+// nextVoter takes voters in turn. Each replica has an order of its own. With one order for all, the sites
+// of a voter would have the same standby, and would all turn to that when it is lost.
 func (p *Policy) nextVoter(voters []wire.Member) wire.Member {
+	place := func(m wire.Member) []byte {
+		sum := sha256.Sum256([]byte(p.dir.self.Name + " " + m.Name))
+		return sum[:]
+	}
+	slices.SortStableFunc(voters, func(a, b wire.Member) int { return bytes.Compare(place(a), place(b)) })
 	p.voterTurn++
 	others := slices.DeleteFunc(slices.Clone(voters), p.dir.isAnchor)
 	if len(others) == 0 || len(others) == len(voters) {

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"slices"
 	"time"
 
 	"emberline/internal/bayou"
@@ -15,24 +16,33 @@ type Peer struct {
 	Key    trust.KeyID
 	Dialed *Target // nil if the peer dialed
 	Opened time.Duration
+	// Silence, if set, returns for how long the peer has certainly sent nothing, not even a part of a message.
+	Silence func() time.Duration
 
-	linked    bool // the router has it
-	greeted   bool
-	answered  bool          // its first Status has come, which follows its Hello
-	far       bool          // bytes are dear and slow on the link
-	roundTrip time.Duration // how long its Hello took to come
-	heardAt   time.Duration
-	routedAt  time.Duration // when it last claimed a way
-	upFor     time.Duration // for which its messages have come without a break
-	status    wire.Status
-	backedOff bool
-	doubted   bool
-	overdue   bool
-	starved   bool // it says so, and this replica is not
-	outdated  bool // it has fallen silent, and another voter has named a new primary since
-	outrun    bool // see outrunBy
-	distant   bool // it names this replica's site, but a satellite lies between them
-	used      bool
+	linked          bool // the router has it
+	greeted         bool
+	answered        bool          // its first Status has come, which follows its Hello
+	far             bool          // bytes are dear and slow on the link
+	roundTrip       time.Duration // how long its Hello took to come
+	heardAt         time.Duration
+	routedAt        time.Duration // when it last claimed a way
+	upFor           time.Duration // for which its messages have come without a break
+	status          wire.Status
+	recent, earlier sighting // of messages that were at least sightingGap apart
+	backedOff       bool
+	doubted         bool
+	overdue         bool
+	starved         bool // it says so, and this replica is not
+	outdated        bool // it has fallen silent, though another voter still gets through
+	outrun          bool // see outrunBy
+	distant         bool // it names this replica's site, but a satellite lies between them
+	used            bool
+}
+
+// A sighting is a moment at which a peer was heard, with the commits that it claimed then.
+type sighting struct {
+	at     time.Duration
+	commit bayou.CSN
 }
 
 // NewPeer returns the peer of a link that has just opened.
@@ -77,6 +87,9 @@ func (p *Peer) Hear(m wire.Message, now time.Duration) {
 	case wire.Commits:
 		p.status.Commit = max(p.status.Commit, m.Last())
 	}
+	if now-p.recent.at >= sightingGap {
+		p.earlier, p.recent = p.recent, sighting{now, p.status.Commit}
+	}
 }
 
 // Greeted reports whether its Hello has come.
@@ -113,10 +126,28 @@ func (p *Peer) lastChoice() bool {
 	return p.backedOff || p.starved || p.outdated || p.outrun || p.distant
 }
 
-// outdatedBy tells a camp that its voter's office is lost, some seconds before the link's silence would.
-func (p *Peer) outdatedBy(o *Peer) bool {
-	return p.far && isVoter(p.Member) && isVoter(o.Member) && o.status.Primary != "" && p.answered &&
-		o.status.Primary != p.status.Primary && o.heardAt-p.heardAt >= doubtAfter+p.roundTrip
+const (
+	// sightingGap is a little less than a standby's heartbeat while the camp lacks commits. After a short cut it
+	// also gives the link in use the time to recover.
+	sightingGap = 350 * time.Millisecond
+	// owingSilenceMax is longer than a voter lets commits gather.
+	owingSilenceMax = 600 * time.Millisecond
+)
+
+// outdated tells a camp that its voter's office is lost, many seconds before the link's silence would. Both voters
+// are behind the same satellite link, so the other's messages show that the silence is this one's own.
+func (r *Router) outdated(p *Peer, now time.Duration) bool {
+	if !p.used || !p.far || !isVoter(p.Member) || !p.answered {
+		return false
+	}
+	return slices.ContainsFunc(r.voters, func(o *Peer) bool {
+		if o.status.Primary != "" && o.status.Primary != p.status.Primary && o.heardAt-p.heardAt >= doubtAfter+p.roundTrip {
+			return true
+		}
+		owes := (p == r.source || p.outdated) && max(p.status.Commit, o.earlier.commit) > r.log.Head().Commit
+		long := max(now-o.earlier.at, owingSilenceMax+r.slack)
+		return owes && o.far && now-p.heardAt > long && p.Silence != nil && p.Silence() > long
+	})
 }
 
 // behind reports whether it is a voter in another site which says that it is catching up.

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -168,6 +169,29 @@ func TestWaysThatAreGoneAtOnceDoNotKeepALaptopFromTryingAVoter(t *testing.T) {
 		}
 		if tried != want {
 			t.Errorf("with %v in touch between outages of 2 s, tried is %v", inTouch, tried)
+		}
+	}
+}
+
+func TestTheCampsOfALostOfficeHaveTheirStandbysAllOver(t *testing.T) {
+	var voters []wire.Member
+	for i := range 5 {
+		name := fmt.Sprint("voter-", i+1)
+		voters = append(voters, wire.Member{Name: name, Site: fmt.Sprint("office-", i%3+1), Addr: name, Role: wire.Voter})
+	}
+	standbys, camps := map[string]int{}, 0
+	for i := range 600 {
+		self := wire.Member{Name: fmt.Sprint("camp-", i), Site: fmt.Sprint("camp-", i), Role: wire.Camp}
+		p := NewPolicy(NewDirectory(self, voters), nil, rand.New(rand.NewPCG(uint64(i), 1)), 0)
+		source, standby := p.nextVoter(slices.Clone(voters)), p.nextVoter(slices.Clone(voters))
+		if source.Site == "office-1" && standby.Site != source.Site {
+			standbys[standby.Name]++
+			camps++
+		}
+	}
+	for _, name := range []string{"voter-2", "voter-3", "voter-5"} {
+		if n := standbys[name]; n < camps/4 {
+			t.Errorf("%s stands by for %d of %d camps", name, n, camps)
 		}
 	}
 }

@@ -203,7 +203,7 @@ func (r *Router) Choose(now time.Duration, needs Needs) (changed bool) {
 	r.slack, r.lookAround = needs.Slack, false
 	for _, p := range peers {
 		p.starved = p.status.Starved && !needs.Starved && r.slack < patience
-		p.outdated = p.used && needs.Seat == nil && slices.ContainsFunc(r.voters, p.outdatedBy)
+		p.outdated = needs.Seat == nil && r.outdated(p, now)
 		p.outrun = p.behind() && slices.ContainsFunc(r.voters, func(o *Peer) bool { return p.outrunBy(o, r.log.Head().Commit) })
 	}
 	for _, p := range peers {

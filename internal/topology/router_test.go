@@ -195,6 +195,52 @@ func TestASilentSourceIsLeftInAReturnOnceTheStandbyNamesANewPrimary(t *testing.T
 	}
 }
 
+func TestASourceThatOwesCommitsIsLeftOnceOnlyTheStandbyGetsThrough(t *testing.T) {
+	const heartbeat = 400 * time.Millisecond
+	for _, c := range []struct {
+		what             string
+		claims, standbys bayou.CSN
+		packets, cut     bool
+		want             string
+	}{
+		{"its office is lost", 1_000_000, 1_000_000, false, false, "v3"},
+		{"its office is lost while the camp has caught up", 0, 100, false, false, "v3"},
+		{"a long message is on its way", 1_000_000, 1_000_000, true, false, "v1"},
+		{"the camp's link is cut", 1_000_000, 1_000_000, false, true, "v1"},
+		{"it has nothing to send", 0, 0, false, false, "v1"},
+	} {
+		d := newDesk(t, "a-server")
+		d.now = time.Minute
+		source, standby, since := d.link("v1", 1, c.claims), d.link("v3", 1, 0), d.now
+		source.roundTrip = greetingPatience
+		source.Silence = func() time.Duration {
+			if c.packets {
+				return 0
+			}
+			return d.now - since
+		}
+		for range 2 {
+			if d.now += heartbeat; !c.cut {
+				standby.Hear(wire.Status{Hops: 1, Commit: c.standbys, Primary: "v1"}, d.now)
+			}
+			d.Choose(d.now, d.needs)
+		}
+		d.expect("when "+c.what, c.want, c.want)
+	}
+}
+
+func TestASourceHasAMomentToRecoverFromACut(t *testing.T) {
+	d := newDesk(t, "a-server")
+	source, standby := d.link("v1", 1, 1_000_000), d.link("v3", 1, 1_000_000)
+	source.Silence = func() time.Duration { return d.now - 100*time.Millisecond }
+	d.now += 3 * time.Second
+	for range 3 { // its heartbeats have queued
+		d.now += 100 * time.Millisecond
+		d.hear(standby, 1, 1_000_000)
+	}
+	d.expect("when the standby has recovered first", "v1", "v1")
+}
+
 func TestAStarvedHubIsLeftOnlyByAReplicaThatIsNot(t *testing.T) {
 	for starved, want := range map[bool]string{false: "v1", true: "a-server"} {
 		d := newDesk(t, "a1")

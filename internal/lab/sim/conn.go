@@ -51,6 +51,7 @@ type end struct {
 	held        wire.Message // for which the replica has had no room
 	unread      [][]byte
 	unreadBytes int
+	arrivedAt   time.Duration // of the last burst
 	peerClosed  bool
 	silence     time.Duration
 	deadline    timer
@@ -74,6 +75,7 @@ func (e *end) open(dialed *topology.Target) {
 	p := e.process
 	peer := e.peer.process.machine
 	link := replica.NewLink(auth.Key{Name: e.peer.name, Role: peer.role, Credential: state.Credential{ID: peer.key}}, dialed)
+	link.Silence = func() time.Duration { return p.world.now - e.arrivedAt }
 	if p.step(replica.Opened{Link: link}).Err != nil {
 		e.close()
 		return
@@ -243,7 +245,7 @@ func (e *end) arrive(frames [][]byte, last bool) {
 	for _, frame := range frames {
 		e.unread, e.unreadBytes = append(e.unread, frame), e.unreadBytes+len(frame)
 	}
-	e.peerClosed = last
+	e.peerClosed, e.arrivedAt = last, e.process.world.now
 	if e.link == nil {
 		return
 	}

@@ -44,6 +44,7 @@ func configWith(window uint64, streams int64) *quic.Config {
 type Conn struct {
 	quic    *quic.Conn
 	stream  *quic.Stream
+	socket  *siteSocket // nil at a voter
 	control *control
 	meter   *meter
 	knocker *time.Timer
@@ -87,6 +88,14 @@ func (c *Conn) ConnectionState() tls.ConnectionState { return c.quic.ConnectionS
 
 // Unanswered returns how long ago the peer last acknowledged anything.
 func (c *Conn) Unanswered() time.Duration { return c.control.unanswered() }
+
+// Silence returns how long ago a site last got any packet. It is zero at a voter.
+func (c *Conn) Silence() time.Duration {
+	if c.socket == nil {
+		return 0
+	}
+	return c.socket.age() - time.Duration(c.socket.arrivedAt.Load())
+}
 
 func (c *Conn) Read(p []byte) (int, error) {
 	n, err := c.stream.Read(p)

@@ -65,7 +65,9 @@ func (d Dialer) run(ctx context.Context, a *Attempt, roundTrip time.Duration) (*
 		release()
 		return nil, err
 	}
-	return newConn(q, stream, socket.arrived.Load, d.Rates, "", upGuess, socket.roundTrip), nil
+	conn := newConn(q, stream, socket.arrived.Load, d.Rates, "", upGuess, socket.roundTrip)
+	conn.socket = socket
+	return conn, nil
 }
 
 // awaits reports whether an event has come before the attempt has ended, or the time is up.

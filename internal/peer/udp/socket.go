@@ -29,6 +29,7 @@ type siteSocket struct {
 	sentAt    time.Time
 	roundTrip time.Duration // set by the first answer
 	arrived   atomic.Uint64 // bytes, counted before they are held
+	arrivedAt atomic.Int64  // the age when the last did
 
 	buffer   [gatheredMax][packetMax]byte
 	sizes    [gatheredMax]int
@@ -101,6 +102,7 @@ func (s *siteSocket) gather() error {
 		}
 		s.noteAnswer()
 		s.arrived.Add(uint64(n) + headerBytes)
+		s.arrivedAt.Store(int64(s.age()))
 		if s.sizes[s.of], s.of = n, s.of+1; n < fullPacket || packet[0]&longHeader != 0 {
 			return nil
 		}

@@ -129,6 +129,20 @@ func (s *Stream) SelfPaced() bool {
 	return s.conns[SelfPacedConn] != nil
 }
 
+// Silence returns for how long the peer has certainly sent nothing. A lost packet hides those behind it until
+// it has been sent again, perhaps twice, unless the connection can tell when any packet last came.
+func (s *Stream) Silence() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	silence := s.now() - s.state.at
+	if c := s.conns[SelfPacedConn]; c != nil {
+		if packets, ok := c.ReadWriteCloser.(interface{ Silence() time.Duration }); ok {
+			return min(silence, packets.Silence())
+		}
+	}
+	return max(silence-2*s.pacer.roundTrip, 0)
+}
+
 // AwaitBacklog returns once much that was written is under way. It reports false if the stream closes first.
 func (s *Stream) AwaitBacklog() bool {
 	select {
