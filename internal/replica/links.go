@@ -25,6 +25,8 @@ import (
 type Link struct {
 	// Sent and Received count bytes. The shell keeps them.
 	Sent, Received atomic.Uint64
+	// Blocked is how long the sender has waited for the connection to take those, in nanoseconds.
+	Blocked atomic.Int64
 	// Version is the link version that the shell has agreed on. Send nothing that is later.
 	Version uint16
 	// RoundTrip is that of the connection as it opened, if the shell knows it.
@@ -68,6 +70,8 @@ type Link struct {
 	receiptsFrom uint64    // the number of the first filed receipts that have not been passed on
 	delivered    bool      // it has brought new commits
 	horizon      bayou.CSN // the commits that a replica which has just started waits for; see startup
+
+	blockedSeen time.Duration // see proposalForm
 
 	fetchAt time.Duration // no Fetch is sent or answered on it before then
 

@@ -17,14 +17,14 @@ import (
 // proposes and applies them.
 type primary struct {
 	*env
-	db       *database
-	group    *commit.Group
-	term     uint64
-	sealer   trust.KeyID
-	draft    *bayou.Draft
-	median   *medianClock
-	over     atomic.Bool
-	backedUp atomic.Bool // more than backedUpBytes are in flight
+	db     *database
+	group  *commit.Group
+	term   uint64
+	sealer trust.KeyID
+	draft  *bayou.Draft
+	median *medianClock
+	over   atomic.Bool
+	form   proposalForm
 
 	heldBack bool // by the steward
 	takenAt  time.Duration
@@ -56,10 +56,6 @@ const (
 	draftedMax = 16384
 	// inFlightBytesMax bounds what a heartbeat may have to wait behind.
 	inFlightBytesMax = 2 << 20
-	// An office's uplink of 100 Mbit/s carries rows for only 50,000 commits a second to three voters, and
-	// returning camps take much of it. So long blocks go as columns while proposals back up.
-	backedUpBytes = 128 << 10
-	columnsMin    = 128 // entries
 )
 
 func newPrimary(e *env, db *database, group *commit.Group, inFlight *proposals, median *medianClock, sealer trust.KeyID) *primary {
@@ -80,7 +76,6 @@ func (p *primary) conclude() {
 		p.inFlight.add(next)
 		p.group.Propose(b.First, b.Last(), next.packed)
 	}
-	p.backedUp.Store(p.inFlight.bytes() > backedUpBytes && len(p.group.Roster().Voters) > 1)
 	for p.batchDue() {
 		p.takenAt, p.ownTaken = p.Now(), p.db.log.Own()
 		batch := p.draft.Take(p.median.read())
@@ -132,7 +127,7 @@ func (p *primary) execute(batch *bayou.Batch, emit func(Input) bool) error {
 func (p *primary) pack(b bayou.Block) Input {
 	b = p.draft.Hash(b)
 	b.Seal.Sealer, b.Seal.Signature = p.sealer, p.Seals.Sign(b.Statement())
-	if len(b.Entries) < columnsMin || !p.backedUp.Load() {
+	if !p.form.wantsColumns(b) {
 		return p.offer(b, nil)
 	}
 	return Job{Lane: p.inFlight.nextLane(), Run: func(emit func(Input) bool) error {

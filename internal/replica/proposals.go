@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
@@ -15,6 +16,43 @@ import (
 type proposal struct {
 	packed []byte                      // with its requests
 	block  func() (bayou.Block, error) // may be called alongside Step
+}
+
+// A proposalForm chooses how the primary's blocks travel to the other voters. Columns take under a third of the bytes of
+// rows, but cost the primary 10 to 23 µs a commit. So they are used only while a link to a voter is the limit.
+// See journal/rows-between-voters.md.
+type proposalForm struct {
+	columns   atomic.Bool
+	watchedAt time.Duration
+	until     time.Duration // of columns
+}
+
+const (
+	// A link is the limit if its sender was blocked for half of formWatchEvery. Columns relieve it, which
+	// hides whether it still would be, so rows are tried again after columnsFor.
+	formWatchEvery, columnsFor = 100 * time.Millisecond, 2 * time.Second
+	columnsMin                 = 128 // entries; fewer don't pay for a new model
+)
+
+func (f *proposalForm) watch(voters []*Link, now time.Duration) {
+	passed := now - f.watchedAt
+	if passed < formWatchEvery {
+		return
+	}
+	for _, l := range voters {
+		blocked := time.Duration(l.Blocked.Load())
+		if f.watchedAt != 0 && blocked-l.blockedSeen >= passed/2 {
+			f.until = now + columnsFor
+		}
+		l.blockedSeen = blocked
+	}
+	f.watchedAt = now
+	f.columns.Store(now < f.until)
+}
+
+// wantsColumns may be called alongside Step.
+func (f *proposalForm) wantsColumns(b bayou.Block) bool {
+	return len(b.Entries) >= columnsMin && f.columns.Load()
 }
 
 // proposals are those in a voter's part of the group's log that have yet to commit. That takes a round trip,

@@ -31,12 +31,13 @@ type end struct {
 	link    *replica.Link // nil until the handshake is done
 	closed  bool
 
-	sender  *origin.Sender
-	encoder *wire.Encoder
-	writer  timer        // due while the writer is idle
-	sent    bayou.CSN    // the last commit written
-	said    *wire.Status // the last that a thief's replica gave him to send
-	blocked bool         // the writer waits for room in the send buffer
+	sender    *origin.Sender
+	encoder   *wire.Encoder
+	writer    timer        // due while the writer is idle
+	sent      bayou.CSN    // the last commit written
+	said      *wire.Status // the last that a thief's replica gave him to send
+	blocked   bool         // the writer waits for room in the send buffer
+	blockedAt time.Duration
 
 	unsent       [][]byte
 	unsentBytes  int
@@ -174,7 +175,7 @@ func (e *end) send(messages []wire.Message) {
 		e.link.Sent.Add(uint64(len(frame)))
 		e.unsent, e.unsentBytes = append(e.unsent, frame), e.unsentBytes+len(frame)
 	}
-	e.blocked = true
+	e.blocked, e.blockedAt = true, e.process.world.now
 	e.startTransmitting()
 	e.unblock()
 }
@@ -182,6 +183,7 @@ func (e *end) send(messages []wire.Message) {
 func (e *end) unblock() {
 	if e.blocked && e.unsentBytes <= e.process.world.SendBuffer {
 		e.blocked = false
+		e.link.Blocked.Add(int64(e.process.world.now - e.blockedAt))
 		e.writer.reset(0)
 	}
 }
