@@ -273,6 +273,44 @@ func TestTheReceiptOfARejectedCorrectionListsNoRequestTwice(t *testing.T) {
 	equal(t, "it is shown without a new replay", camp.takes(camp.commitNext()), false)
 }
 
+func TestADuplicateThatWasExecutedHoldsUpNoReceiptOfALostBook(t *testing.T) {
+	f := newFire(t)
+	far, relabel := f.leave("camp"), Request{Op: Amend, By: ana, Booking: "a:1", Sets: CrewPart, Crew: "Engine 9"}
+	far.send("a:1", wants("A60-120"), "booked A60-120")
+	far.send("a:2", relabel, "booked A60-120")
+	far.send("a:3", wants("B60-120").of("a:1").with(func(r *Request) { r.Keep = false }), "booked B60-120")
+	f.do("b:1", wants("A60-120").from(ben), "booked A60-120")
+	camp := f.leave("camp")
+	f.do("a:2", relabel, "rejected not_arrived")
+	equal(t, "the book is shown", camp.takes(far.commitNext()), true)
+	copied := far.waiting[0]
+	second := far.commitNext()
+	equal(t, "the copy is shown", camp.takes(second), false)
+	camp.hears(copied)
+	camp.view.MarkUnshown(second.ID, uint64(second.Commit))
+	row, _ := camp.view.Row("a:1")
+	equal(t, "the crew that the copy leaves", row.Crew, "Engine 9")
+	equal(t, "the next receipt is shown", camp.takes(far.commitNext()), true)
+	row, _ = camp.view.Row("a:1")
+	equal(t, "the crew", row.Crew, "")
+}
+
+func TestAReceiptFromAfterAMissingMoveListsNoRequestTwice(t *testing.T) {
+	f := newFire(t)
+	far := f.leave("camp")
+	far.send("a:1", wants("A60-120").in("Cedar"), "booked A60-120")
+	far.send("a:2", wants("B60-120").of("a:1"), "booked B60-120")
+	f.do("b:1", wants("A60-120").from(ben), "booked A60-120")
+	camp := f.leave("camp")
+	camp.takes(far.commitNext())
+	f.do("d:1", wants("B60-120").from(dispatcher).numbered("a:1").in("Pine").with(func(r *Request) { r.For = ana.Name }), "booked B60-120")
+	equal(t, "the amend is shown", camp.takes(far.commitNext()), true)
+	list, _ := camp.view.Unfilled(state.UnfilledFilter{}, 0, state.Cursor{}, 9)
+	if len(list) != 1 || list[0].Incident != "Pine" {
+		t.Errorf("the view lists %+v", list)
+	}
+}
+
 func TestAnOwnersEditLeavesTheNewsOfLabelsThatARevivalHasSet(t *testing.T) {
 	f := newFire(t)
 	camp := f.leave("camp")

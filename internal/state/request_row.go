@@ -232,7 +232,9 @@ func (v *view) putRequestAt(k key, c *change, was, q *RequestRow) {
 		if c.commit != 0 && was.setter != "" && o.follows(was.setter, c) {
 			return // this result has come ahead of the log, and a later write has set the row
 		}
-		value.setter = c.id
+		if value.setter = c.id; c.commit != 0 && q.IsOpen(0) {
+			v.catchUpMove(c, q)
+		}
 	}
 	if k == noKey {
 		k = v.addNamed(string(appendRowName(nil, q.Number, q.Labels)))
@@ -254,6 +256,21 @@ func (v *view) putRequestAt(k key, c *change, was, q *RequestRow) {
 		}
 	} else if was.IsOpen(0) {
 		v.spoolWant(was.Booking, labels, &Want{})
+	}
+}
+
+// catchUpMove is for a need that has come ahead of the log. A missing commit may have moved it from the incident in which the view has it.
+func (v *view) catchUpMove(c *change, q *RequestRow) {
+	_, r := v.find(q.Booking)
+	if !r.hasRow() {
+		return
+	}
+	for _, at := range []*Labels{v.Request(q.Booking, Labels{}).MovedTo, new(v.names.owners.labels(r.owner))} {
+		if at == nil || at.Owner != q.Owner || at.SameRequester(q.Labels) {
+			continue
+		} else if was := v.Request(q.Number, *at); was.Booking == q.Booking && was.IsOpen(0) {
+			v.putRequest(c, &was, &RequestRow{Number: was.Number, Labels: was.Labels, MovedTo: &q.Labels, words: was.words})
+		}
 	}
 }
 
