@@ -23,6 +23,13 @@ type lastWords struct {
 type word struct {
 	ID string // of the write, or of a step
 	*accepted
+	at uint32 // of its commit
+}
+
+// sightsLaterThan reports whether both are moves that say when, and the first says the later time. It then stands, whatever their order.
+func (x word) sightsLaterThan(y word) bool {
+	seen := func(w word) uint32 { return min(requestOf(w.Write).Sighted, w.at) }
+	return seen(y) != 0 && seen(x) > seen(y)
 }
 
 // madeBy places an edit among those of its client.
@@ -117,7 +124,7 @@ func (lw lastWords) take(w authored, x word, before, after snapshot) error {
 		undone := slices.IndexFunc(later, func(y word) bool {
 			was, now := before.booking.Slots, after.booking.Slots
 			onlyEarlier := p.yields != "" && !state.SameSlots(was, now) && holdsFrom(was, now, y.moment()) && holdsFrom(now, was, y.moment())
-			return lw.precedes(x, y) && !onlyEarlier
+			return lw.precedes(x, y) && !onlyEarlier && !x.sightsLaterThan(y)
 		})
 		if undone >= 0 && (p.changed || len(parts) == 1) {
 			return fmt.Errorf("commits %s, which undoes the %s of %s, though its client made that later", w.ID, p.name, later[undone].ID)

@@ -458,7 +458,7 @@ func (l *ledger) enter(e entry) error {
 		}
 		after := l.snapshot(authored{part, sent.by})
 		if !l.stolen[e.Stream] && e.of(part.ID).outcome != state.Rejected {
-			errs = append(errs, l.requests.lastWords.take(authored{part, sent.by}, word{part.ID, e.accepted}, before[i], after))
+			errs = append(errs, l.requests.lastWords.take(authored{part, sent.by}, word{part.ID, e.accepted, result.At}, before[i], after))
 		}
 		if asked.Op == booking.Put || asked.Op == booking.Move {
 			errs = append(errs, l.requests.lastWords.takePlacing(e.ID, asked, &result, before[i].resource, after.resource))
