@@ -236,7 +236,8 @@ func (c *census) hear(from *Link, reports wire.Census) {
 		reports = slices.DeleteFunc(reports[:min(len(reports), censusShareMax)], func(r wire.Report) bool {
 			old, known := c.entries[r.Name]
 			relayed := from.key.Role == wire.Camp && known && old.Site == r.Site
-			return r.Site != from.peer.Site && !relayed || r.Role == wire.Voter || known && old.Role == wire.Voter
+			moved := old.Role == wire.Camp && old.Key != (state.KeyID{}) && old.Site != r.Site && from.key.Role != wire.Camp // a laptop can claim any site
+			return r.Site != from.peer.Site && !relayed || moved || r.Role == wire.Voter || known && old.Role == wire.Voter
 		})
 	}
 	was := from.census.linked

@@ -82,3 +82,15 @@ func TestAForceMustNameASiteThatHasOnlySentFiles(t *testing.T) {
 	n.forceIfAdvised(m)
 	n.mustCommit(m, "hq:1")
 }
+
+func TestALaptopThatClaimsAnOfficesSitePutsNoServerThere(t *testing.T) {
+	g := newVoterAmong(t)
+	g.drop(g.greeted(server))
+	g.pass(time.Minute, func() {})
+	thief := g.greeted(wire.Member{Name: "thief", Site: g.Self.Site, Role: wire.Laptop})
+	g.say(thief, wire.Census{{Name: server.Name, Role: wire.Camp}, {Name: "invented", Role: wire.Camp}})
+	servers := host{g.voter}.campServers()
+	if len(servers) != 1 || len(servers[server.Site]) != 1 {
+		t.Errorf("the servers are %v", servers)
+	}
+}

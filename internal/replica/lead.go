@@ -188,11 +188,17 @@ func (h host) Sites() []commit.Site {
 // siteServersMax bounds what a thief's made-up servers add to the voters' reports.
 const siteServersMax = 8
 
-// campServers returns, by site, the camps' servers that the voter has heard of and that are not revoked.
+// campServers returns, by site, the camps' servers that the voter has heard of and that are not revoked. An entry without a key
+// rests on a laptop's word, and counts for no office: a thief could otherwise have a force give up one that is in reach.
 func (h host) campServers() map[string][]string {
-	sites := map[string][]string{}
+	sites, offices := map[string][]string{}, map[string]bool{}
+	for _, m := range h.members.dir.All() {
+		if _, seated := h.members.roster.Named(m.Name); seated {
+			offices[m.Site] = true
+		}
+	}
 	for name, e := range h.census.entries {
-		if e.Role == wire.Camp && !h.db.revocations.Barred().Revoked(auth.Key{Credential: credentialIn(e.Report)}) {
+		if e.Role == wire.Camp && (e.Key != state.KeyID{} || !offices[e.Site]) && !h.db.revocations.Barred().Revoked(auth.Key{Credential: credentialIn(e.Report)}) {
 			sites[e.Site] = append(sites[e.Site], name)
 		}
 	}
