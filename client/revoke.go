@@ -48,6 +48,7 @@ type Key struct {
 	Issuer  string `json:"issuer,omitzero" doc:"The key of the server that enrolled it; absent for the cluster's authority."`
 	Linked  bool   `json:"linked"`
 	Revoked bool   `json:"revoked"`
+	Removed bool   `json:"removed,omitzero" doc:"It is a voter's that has been removed from the commit group."`
 }
 
 // Keys lists replicas by name.

@@ -44,10 +44,7 @@ func (n *newHome) furnish(h home, id *trust.Identity, terms enrol.Terms) error {
 	if err := n.saveSettings(h, terms); err != nil {
 		return err
 	}
-	if err := id.Save(n.Identity); err != nil || !terms.Successor {
-		return err
-	}
-	return enrol.NoteSuccessor(n.Identity)
+	return id.Save(n.Identity)
 }
 
 // saveSettings keeps the other keys of a file that was put there beforehand.

@@ -97,7 +97,7 @@ func tokensSoFar(name string) client.Revoke {
 }
 
 type revokeReplicaCmd struct {
-	Replica string `arg:"" help:"Its key, or its name if this machine enrolled it or it was a voter."`
+	Replica string `arg:"" help:"Its key, or the name of a voter that you have removed. Any other name is answered with the key."`
 	Issued  bool   `env:"-" help:"Also every laptop and token that it has signed. Give this for a stolen server."`
 	revokeFlags
 }

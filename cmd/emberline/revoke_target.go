@@ -25,7 +25,7 @@ type targets struct {
 	voters  []client.Voter
 	authors map[client.Author]bool
 	owners  []string
-	given   func(name string) (key trust.KeyID, again bool) // see enrol.Given
+	given   func(name string) (trust.KeyID, time.Time) // see enrol.Given
 }
 
 // authorCommitsMax is how far back a voter's log is read, so that a revocation never waits long. `revoke find` reads all of it.
@@ -48,7 +48,7 @@ func knownAt(ctx context.Context, d *desk, keyDir string) (*targets, error) {
 		return nil, err
 	}
 	t := &targets{site: status.Site, sites: []string{status.Site}, authors: map[client.Author]bool{}}
-	t.given = func(name string) (trust.KeyID, bool) { return enrol.Given(keyDir, name) }
+	t.given = func(name string) (trust.KeyID, time.Time) { return enrol.Given(keyDir, name) }
 	issued, _ := os.ReadFile(filepath.Join(keyDir, issuedFile)) // most machines have none
 	for line := range strings.Lines(string(issued)) {
 		id, name, _ := strings.Cut(strings.TrimSpace(line), " ")
@@ -111,8 +111,8 @@ func (t *targets) addOwners(ctx context.Context, d *desk, wanted string) error {
 	return nil
 }
 
-// key takes a key as it is, and a name only if that can mean just one key. A revoked one counts, or repeating a command
-// would shut out the replacement. A name needs its site unless that is the replica's own, since a dark camp may have a namesake.
+// key takes a key as it is, and a name only if it is that of a present or removed voter, with one key. Enrolments are in no log, so
+// no machine can rule out that the one it knows by a name has replaced another. A voter's replacement is spared by checkNotVoting.
 func (t *targets) key(wanted string, force bool) (client.Key, error) {
 	var named []client.Key
 	var candidates []string
@@ -123,7 +123,7 @@ func (t *targets) key(wanted string, force bool) (client.Key, error) {
 			if isCalled(k.Name, wanted) {
 				named = append(named, k)
 			}
-			candidates = append(candidates, strings.TrimSuffix(k.Name+" with key "+k.Key, " with key "))
+			candidates = append(candidates, t.describe(k))
 		}
 	}
 	if _, isKey := state.ParseKeyID(wanted); isKey && wanted != "" && len(named) == 0 {
@@ -131,27 +131,26 @@ func (t *targets) key(wanted string, force bool) (client.Key, error) {
 	}
 	switch {
 	case len(named) > 1:
-		return client.Key{}, refuseTarget(exitInvalid, candidates, "%s has %d keys; give the name in full, or a key that `emberline revoke find %[1]s` lists", wanted, len(named))
+		return client.Key{}, refuseTarget(exitInvalid, candidates, "%s has %d keys; give that of the lost machine", wanted, len(named))
 	case len(named) == 0 || named[0].Key == "":
 		return client.Key{}, refuseTarget(exitNotFound, candidates, "this replica has never met %s; ask at its camp server, or give a key that `emberline revoke find %[1]s` lists", wanted)
-	case named[0].Name != wanted && named[0].Name != trust.NameAt(wanted, t.site):
-		return client.Key{}, refuseTarget(exitInvalid, candidates, "%s is no machine of this site; give its name in full", wanted)
-	case t.mayBeReplacement(named[0]):
-		return client.Key{}, refuseTarget(exitInvalid, candidates, "this machine can't rule out that %s has replaced another of that name; "+
-			"run the command on the server that enrolled the lost one, or give its key, which `emberline revoke find %[1]s` lists", wanted)
+	case !named[0].Removed && !slices.ContainsFunc(t.voters, func(v client.Voter) bool { return v.Key == named[0].Key && v.Standing != client.StandingWaiting }):
+		return client.Key{}, refuseTarget(exitInvalid, nil, "a name can't rule out a replacement. This replica knows %s. "+
+			"If that is the lost machine, run `emberline revoke replica %s`", t.describe(named[0]), named[0].Key)
 	}
 	return named[0], nil
 }
 
-// mayBeReplacement is for the only key that the replica has met under a name. It need not have met the lost machine, so only
-// the one that gave the name out can tell. But a voter's replacement joins the commit group, and checkNotVoting spares it there.
-func (t *targets) mayBeReplacement(k client.Key) bool {
-	given, again := t.given(k.Name)
-	if given.String() == k.Key {
-		return again
+// describe adds to a machine's name and key what tells it from its replacement.
+func (t *targets) describe(k client.Key) string {
+	text := strings.TrimSuffix(k.Name+" with key "+k.Key, " with key ")
+	if given, at := t.given(k.Name); k.Key != "" && given.String() == k.Key {
+		text += " (enrolled here on " + at.Format("2 Jan 2006 at 15:04") + ")"
 	}
-	waits := func(v client.Voter) bool { return v.Key == k.Key && v.Standing == client.StandingWaiting }
-	return k.Role != trust.Voter || slices.ContainsFunc(t.voters, waits)
+	if k.Linked {
+		text += " (linked now)"
+	}
+	return text
 }
 
 func (t *targets) checkUnmetKey(key string, force bool) error {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"emberline/client"
 	"emberline/internal/state"
@@ -21,11 +22,12 @@ func TestARevocationNeedsOneKnownTarget(t *testing.T) {
 	}
 	known.keys = append(known.keys, client.Key{Name: "h9@office", Key: elsewhere}, client.Key{Name: "plain", Key: "00000000000000a9"},
 		client.Key{Name: "h10@office", Key: replacement}, client.Key{Name: "server", Role: trust.Camp, Key: "00000000000000aa"},
-		client.Key{Name: "north", Role: trust.Voter, Key: removed}, client.Key{Name: "west", Role: trust.Voter, Key: waiting})
+		client.Key{Name: "north", Role: trust.Voter, Key: removed, Removed: true}, client.Key{Name: "south", Role: trust.Voter, Key: "00000000000000ab"},
+		client.Key{Name: "west", Role: trust.Voter, Key: waiting})
 	known.voters = []client.Voter{{Name: "west", Key: waiting, Standing: client.StandingWaiting}}
-	known.given = func(name string) (trust.KeyID, bool) {
+	known.given = func(name string) (trust.KeyID, time.Time) {
 		key, _ := state.ParseKeyID(map[string]string{"e41@valley": valley, "h7@office": own, "h10@office": replacement}[name])
-		return key, name == "h10@office"
+		return key, time.Date(2027, 8, 1, 14, 5, 0, 0, time.UTC)
 	}
 	replica := func(name string) (string, error) { k, err := known.key(name, false); return k.Key, err }
 	holder := func(id string) (string, error) { return known.holderOf(id, false) }
@@ -34,11 +36,11 @@ func TestARevocationNeedsOneKnownTarget(t *testing.T) {
 		choose                 func(string) (string, error)
 		typed, chosen, refusal string
 	}{
-		{replica, "e41@valley", valley, ""}, {replica, "h7", own, ""}, {replica, unmet, unmet, ""},
+		{replica, "e41@valley", "", "revoke replica " + valley}, {replica, "h7", "", own + " (enrolled here on 1 Aug 2027 at 14:05)"}, {replica, unmet, unmet, ""},
 		{replica, "e41", "", "e41@ridge, e41@valley with key"}, {replica, "h8", "", "h8@valley"},
 		{replica, "e41@ridge", "", "never met"}, {replica, "", "", "never met"}, {replica, token, "", "a token of dana"},
 		{replica, "h9", "", "can't rule out"}, {replica, "plain", "", "can't rule out"}, {replica, "server", "", "can't rule out"},
-		{replica, "h10", "", "can't rule out"}, {replica, "west", "", "can't rule out"}, {replica, "north", removed, ""}, {replica, elsewhere, elsewhere, ""},
+		{replica, "h10", "", "can't rule out"}, {replica, "west", "", "can't rule out"}, {replica, "south", "", "can't rule out"}, {replica, "north", removed, ""}, {replica, elsewhere, elsewhere, ""},
 		{holder, token, "dana", ""}, {holder, valley, "", "a machine's key"}, {holder, unmet, "", "a machine's key"},
 		{holder, "00000000000000ff", "", "--force"}, {replica, "00000000000000ff", "", "--force"},
 		{name, "dana", "dana", ""}, {name, "e41@ridge", "e41@ridge", ""}, {name, "admin", "admin", ""},

@@ -167,7 +167,7 @@ func TestBadCodes(t *testing.T) {
 	}
 }
 
-// The inviter remembers the key under the newcomer's name, for `revoke replica NAME`.
+// The inviter remembers the key under the newcomer's name, for `revoke find NAME`.
 func TestNewcomerCannotEnrolAnothersKey(t *testing.T) {
 	o := newOffice(t)
 	o.Enrolled = func(h trust.Holder) { t.Errorf("%s is remembered with the key %v", h.Name, h.KeyID()) }

@@ -193,11 +193,7 @@ func (in *Inviter) redeem(req *request) (welcome, error) {
 	if err != nil {
 		return welcome{}, err
 	}
-	if w.Successor, err = in.follows(newcomer, subject.Site); err != nil {
-		return welcome{}, err
-	}
-	w.Successor = w.Successor || inv.Replaces
-	if err := in.noteGiven(newcomer, inv.Replaces); err != nil {
+	if err := in.noteGiven(newcomer); err != nil {
 		return welcome{}, err
 	}
 	in.Enrolled(newcomer)

@@ -64,8 +64,6 @@ type Terms struct {
 	Site  string
 	Peers []string // addresses to start from, the nearest first
 	Token string   // for the machine's user
-
-	Successor bool // see NoteSuccessor
 }
 
 // Join redeems a code. The new identity's key never leaves this machine.

@@ -138,7 +138,7 @@ func standingOf(v commit.Voter, roster commit.Roster, primary string) Standing {
 // KeyStatus is a key and what this replica makes of it.
 type KeyStatus struct {
 	auth.Key
-	Linked, Revoked bool
+	Linked, Revoked, Removed bool
 }
 
 // Keys lists by name the keys that this replica has met, and with no key the members that
@@ -150,7 +150,7 @@ func (r Reporter) Keys() (keys []KeyStatus) {
 	}
 	for _, k := range r.members.keys {
 		met[k.Name] = true
-		keys = append(keys, KeyStatus{k, linked[k.ID], r.db.revocations.Barred().Revoked(k)})
+		keys = append(keys, KeyStatus{k, linked[k.ID], r.db.revocations.Barred().Revoked(k), r.members.roster.HasRemoved(k.ID)})
 	}
 	for _, m := range r.members.dir.All() {
 		if !met[m.Name] {

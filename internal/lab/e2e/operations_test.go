@@ -147,6 +147,7 @@ type agency struct {
 	machines map[string]*machine
 	ports    cluster.PortPool
 	secret   string   // what the last invite or token printed
+	key      string   // the first that `revoke find` has listed
 	booked   []string // the ids of all bookings that were acknowledged
 }
 
@@ -192,7 +193,7 @@ func (a *agency) shell(m *machine, line, want string) error {
 	defer cancel()
 	var complaints bytes.Buffer
 	line = peerAddress.ReplaceAllStringFunc(line, func(addr string) string { return a.machine(strings.TrimSuffix(addr, ":7401")).peer })
-	cmd := exec.CommandContext(ctx, "sh", "-c", strings.NewReplacer("CODE", a.secret, "TOKEN", a.secret).Replace(line))
+	cmd := exec.CommandContext(ctx, "sh", "-c", strings.NewReplacer("CODE", a.secret, "TOKEN", a.secret, "KEY", a.key).Replace(line))
 	cmd.Dir, cmd.Env, cmd.Stderr = a.dir, m.env, &complaints
 	output, err := cmd.Output()
 	if err != nil {
@@ -201,6 +202,9 @@ func (a *agency) shell(m *machine, line, want string) error {
 	told := strings.Join(strings.Fields(string(output)), " ")
 	if strings.HasPrefix(line, "emberline invite") || strings.HasPrefix(line, "emberline token") {
 		a.secret = told
+	}
+	if _, rest, _ := strings.Cut(told, " key "); a.key == "" && strings.HasPrefix(line, "emberline revoke find") {
+		a.key, _, _ = strings.Cut(rest, " ")
 	}
 	if id, _, _ := strings.Cut(told, " "); strings.HasPrefix(line, "emberline book") {
 		a.booked = append(a.booked, id)

@@ -290,7 +290,7 @@ func TestARevokedLaptopHandsInItsWrites(t *testing.T) {
 	office.commits(fleet()...)
 	laptop, token := office.enrols("h7"), office.run("token", "e41")
 	laptop.commits(bookTender("h7:1"))
-	office.run("revoke", "replica", "h7", "--wait")
+	office.run("revoke", "replica", laptop.key(), "--wait")
 	laptop.await("turned away", func(s client.Status) bool { return s.Revoked })
 
 	write := bookTender("e41:1")
@@ -320,7 +320,7 @@ func TestLostLaptopTurnsUpAgain(t *testing.T) {
 	office.enrols("h8")
 	newComputer(t).refuses("enrolled already", "join", early)
 
-	office.run("revoke", "replica", "h7", "--wait")
+	office.run("revoke", "replica", laptop.key(), "--wait")
 	laptop.await("turned away", func(s client.Status) bool { return s.Revoked })
 	laptop.submit(laptop.user(), bookTender("h7:2"))
 	laptop.switchOff()
@@ -415,6 +415,17 @@ func TestAServerThatHasReplacedAnotherRevokesNoLaptopByName(t *testing.T) {
 	}
 }
 
+func TestANameIsRefusedWhereNobodyHasHeardOfThePredecessor(t *testing.T) {
+	office := foundCluster(t)
+	camp := office.enrols("server", "--role", "camp", "--site", "ridge")
+	office.switchOff()
+	camp.enrols("e41").switchOff()
+	camp.switchOff()
+	office.switchOn()
+	replacement := office.enrols("e41", "--site", "ridge")
+	office.refuses("revoke replica "+replacement.key(), "revoke", "replica", "e41@ridge")
+}
+
 func TestStolenCampServerTakesWhatItSigned(t *testing.T) {
 	office := foundCluster(t)
 	office.commits(fleet()...)
@@ -422,10 +433,10 @@ func TestStolenCampServerTakesWhatItSigned(t *testing.T) {
 	laptop := camp.enrols("h7")
 	laptop.commits(bookTender("h7:1"))
 
-	office.run("revoke", "replica", "server", "--wait")
+	office.run("revoke", "replica", camp.key(), "--wait")
 	camp.switchOff()
 	laptop.commits(bookTender("h7:2"))
-	office.run("revoke", "replica", "server", "--issued", "--wait")
+	office.run("revoke", "replica", camp.key(), "--issued", "--wait")
 	eventually(t, func() error {
 		if s, err := laptop.as(office.token()).Status(t.Context()); err != nil || !s.Revoked {
 			return fmt.Errorf("not turned away: %+v, %v", s, err)

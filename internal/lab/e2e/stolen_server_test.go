@@ -14,12 +14,12 @@ import (
 	"emberline/internal/wire"
 )
 
-// stealServer returns an office, and a laptop whose camp's server has a changed program. That
+// stealServer returns an office, a camp's server and its laptop. The server has a changed program. That
 // tells whoever dials it that all is well, and passes nothing on.
-func stealServer(t *testing.T) (office, laptop *computer) {
+func stealServer(t *testing.T) (office, camp, laptop *computer) {
 	office = foundCluster(t)
 	office.commits(fleet()...)
-	camp := office.enrols("server", "--role", "camp", "--site", "camp-1")
+	camp = office.enrols("server", "--role", "camp", "--site", "camp-1")
 	laptop = camp.enrols("h7")
 	laptop.commits(bookTender("h7:1"))
 	camp.switchOff()
@@ -43,20 +43,20 @@ func stealServer(t *testing.T) (office, laptop *computer) {
 		}
 	}()
 	laptop.await("taken in", func(s client.Status) bool { return len(s.Links) == 1 && s.Primary == allIsWell.Primary })
-	return office, laptop
+	return office, camp, laptop
 }
 
 func TestLaptopGetsPastAStolenServerOnceThatIsRevoked(t *testing.T) {
 	long.Only(t)
-	office, laptop := stealServer(t)
-	office.run("revoke", "replica", "server", "--wait")
+	office, camp, laptop := stealServer(t)
+	office.run("revoke", "replica", camp.key(), "--wait")
 	laptop.commits(bookTender("h7:2"))
 }
 
 func TestLaptopLearnsThatItWasRevokedWithAStolenServer(t *testing.T) {
 	long.Only(t)
-	office, laptop := stealServer(t)
-	office.run("revoke", "replica", "server", "--issued", "--wait")
+	office, camp, laptop := stealServer(t)
+	office.run("revoke", "replica", camp.key(), "--issued", "--wait")
 	laptop.submit(laptop.user(), bookTender("h7:2"))
 	laptop.await("turned away", func(s client.Status) bool { return s.Revoked })
 }
