@@ -80,6 +80,9 @@ P1 to P9 are [the promises](../../internal/lab/torture/README.md#the-promises). 
 - [A plan clashed with its own copy from a revoked replica](a-plan-clashed-with-its-own-void-copy.md)
 - [A primary could die with two acknowledged writes that it had not proposed](a-primary-died-with-two-writes-of-its-own.md)
 - [A receipt dropped the slots that a change named](a-receipt-dropped-the-slots-that-a-change-named.md)
+- [A duplicate's relabel held up a receipt](a-duplicates-relabel-held-up-a-receipt.md)
+- [A receipt listed a moved request twice](a-receipt-listed-a-moved-request-twice.md)
+- [A thief put a camp's server into an office](a-thief-put-a-server-into-an-office.md)
 - [A lost book's receipt undid a waiting amend's labels](a-receipt-undid-a-lost-books-labels.md)
 - [A refusal blamed the camp's own hold](a-refusal-blamed-the-camps-own-hold.md)
 - [An edit that nobody had heard of erased worked hours](a-refused-edit-erased-worked-hours.md)
