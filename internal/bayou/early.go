@@ -2,7 +2,11 @@ package bayou
 
 import (
 	"cmp"
+	"fmt"
+	"iter"
+	"maps"
 	"slices"
+	"time"
 
 	"emberline/internal/state"
 )
@@ -26,17 +30,40 @@ func (v *View) replays(yield func(*replay) bool) {
 // onTopMax bounds the final results that go on top of one replay unasked, and so their memory at about 50 MB.
 const onTopMax = 1 << 18
 
-// take makes a new receipt due.
-func (v *View) take(receipt *Receipt) {
+// UnaskedRate is how many receipts a second go on top of the view though no client has asked for them. That takes a twentieth of a
+// core. A link that brings more also brings the log within seconds, and that shows them all at no further cost.
+const UnaskedRate = 4096
+
+// SetUnaskedRate puts another in its place. A simulation can then treat a few receipts as a flood.
+func (v *View) SetUnaskedRate(perSecond int) { v.unasked = allowance{rate: perSecond, left: perSecond} }
+
+// An allowance grows at some rate a second, up to a second's worth.
+type allowance struct {
+	rate, left int
+	at         time.Duration
+}
+
+func (a *allowance) grow(now time.Duration) {
+	if earned := int(min(now-a.at, time.Second) * time.Duration(a.rate) / time.Second); earned > 0 {
+		a.left, a.at = min(a.left+earned, a.rate), now
+	}
+}
+
+// take makes the new receipts of a stream due, up to the named one, unless they come in a flood. Then only Hasten does.
+func (v *View) take(last Name) {
 	if v.log.stopped != nil {
 		return
 	}
-	v.newReceipts = true
+	v.unasked.grow(v.now())
 	for r := range v.replays {
-		room := uint64(max(onTopMax-len(r.early)-len(r.due), 0))
-		if receipt.Seq <= r.queuedThrough(receipt.Stream)+room && v.reach(r, receipt.Name) {
-			r.due, r.queued[receipt.Stream] = append(r.due, receipt), receipt.Seq
-		} else {
+		switch count := int(last.Seq - min(r.queuedThrough(last.Stream), last.Seq)); {
+		case r.filled && count > v.unasked.left: // or else each spares the replay a write
+			r.deferred = true
+		case count <= onTopMax-r.receipts-len(r.due) && v.reach(r, last):
+			if v.newReceipts = true; r.filled {
+				v.unasked.left -= count
+			}
+		default:
 			r.lacking = true
 		}
 	}
@@ -44,29 +71,28 @@ func (v *View) take(receipt *Receipt) {
 
 func (r *replay) queuedThrough(s Stream) uint64 { return max(r.queued[s], r.base.Vector[s]) }
 
-// reach reports whether r will show all the earlier writes of a stream as final. Those that have committed
-// since its base are made due as if they were receipts, as far as the tail has them.
-// But each costs the time and the memory of two writes, so for a long stretch a Rebase may be the cheaper way.
+// reach reports whether r will show a stream as final up to the named write. Its receipts are made due, and so are the commits since
+// its base, as far as the tail has them. But each costs the time and the memory of two writes, so for a long stretch a Rebase may be the cheaper way.
 func (v *View) reach(r *replay, n Name) bool {
 	from := r.queuedThrough(n.Stream) + 1
-	if n.Seq > from+pagedTailMin && n.Seq > from+uint64(v.Replayed())/2 {
+	if n.Seq >= from+pagedTailMin && n.Seq >= from+uint64(v.Replayed())/2 && v.log.IsCommitted(Name{n.Stream, from}) {
 		return false
 	}
-	for seq := from; seq < n.Seq; seq++ {
-		h := v.log.tail.find(Name{n.Stream, seq})
-		if h == nil || h.asReceipt() == nil {
+	for seq := from; seq <= n.Seq; seq++ {
+		receipt := v.log.finalOf(Name{n.Stream, seq})
+		if receipt == nil {
 			return false
 		}
-		r.due, r.queued[n.Stream] = append(r.due, h.asReceipt()), seq
+		r.due, r.queued[n.Stream] = append(r.due, receipt), seq
 	}
 	return true
 }
 
-// Hasten has the view show a write as final, like one with a receipt, if that has committed since the view's Point.
+// Hasten has the view show a write as final, if that has a receipt or has committed since the view's Point.
 func (v *View) Hasten(n Name) {
-	if v.log.stopped == nil && v.log.IsCommitted(n) {
+	if v.log.stopped == nil && v.log.Final(n.Stream) >= n.Seq {
 		for r := range v.replays {
-			v.reach(r, Name{n.Stream, n.Seq + 1})
+			v.reach(r, n)
 		}
 	}
 }
@@ -92,10 +118,10 @@ func (v *View) applyReceipt(r *replay, next *Receipt) (work int) {
 	if v.precedents.clear(); h == nil {
 		h = &held{Name: next.Name, young: &Write{Name: next.Name, ID: next.ID}, told: sumOf(toldFinal)}
 	}
-	result, work, at := toldFinal, v.count(workPerRepeat), r.earlyAt(next.Commit)
+	result, work, overtaken := toldFinal, v.count(workPerRepeat), r.lastEarly > next.Commit
 	if !o.ApplyEarly(uint64(next.Commit), uint64(next.Stream), next.Seq, next.ID, next.Result) {
 		switch {
-		case (r.writes > 0 || r.earlyAt(next.Commit+1) < len(r.early)) && state.OutcomeOf(next.Result) != state.Duplicate:
+		case (r.writes > 0 || overtaken) && state.OutcomeOf(next.Result) != state.Duplicate:
 			o.Undo(len(r.done))
 			r.lacking = true
 			return 0
@@ -111,8 +137,9 @@ func (v *View) applyReceipt(r *replay, next *Receipt) (work int) {
 		o.MarkStepsUnshown(next.Result, uint64(next.Commit))
 	}
 	v.displace(r, o.DisplacedSteps())
-	r.mixed = r.mixed || r.writes > 0 || at < len(r.early)
-	r.early, r.earlyWork, r.final[next.Stream] = slices.Insert(r.early, at, earlyStep{next, len(r.done)}), r.earlyWork+work, next.Seq
+	r.mixed = r.mixed || r.writes > 0 || overtaken
+	r.early[next.Stream], r.final[next.Stream] = append(r.early[next.Stream], earlyStep{next, len(r.done)}), next.Seq
+	r.receipts, r.lastEarly, r.earlyWork = r.receipts+1, max(r.lastEarly, next.Commit), r.earlyWork+work
 	v.addStep(r, h, result, work)
 	r.fix(&v.log.tail, len(r.done))
 	return timed(work, v.now()-began)
@@ -151,13 +178,11 @@ func (r *replay) decidingStep(s earlyStep) int {
 	return s.step
 }
 
-// earlyAt returns how many of the receipts in done are of earlier commits than c.
-func (r *replay) earlyAt(c CSN) int {
-	if n := len(r.early); n == 0 || r.early[n-1].Commit < c { // as for nearly every new one
-		return n
-	}
-	at, _ := slices.BinarySearchFunc(r.early, c, func(s earlyStep, c CSN) int { return cmp.Compare(s.Commit, c) })
-	return at
+// earlySteps returns the receipts in done, in the order of their commits.
+func (r *replay) earlySteps() []earlyStep {
+	steps := slices.Concat(slices.Collect(maps.Values(r.early))...)
+	slices.SortFunc(steps, func(a, b earlyStep) int { return inCommitOrder(a.Receipt, b.Receipt) })
+	return steps
 }
 
 // Conceals reports whether the view has no result of the named write or an earlier one of its stream, though
@@ -173,6 +198,9 @@ func (v *View) couldReveal() bool {
 
 // LacksReceipts reports whether some can be shown only after a Rebase.
 func (v *View) LacksReceipts() bool { return v.shown.lacking }
+
+// DefersReceipts reports whether some have come in a flood, and are shown only after a Hasten or a Rebase.
+func (v *View) DefersReceipts() bool { return v.shown.deferred }
 
 // Unshown returns up to limit receipts that the view has yet to show, of writes whose ID has the prefix. It goes
 // on after so many of all that have come, and returns how far it has got. One for a later copy or a declined one says nothing, and is left out.
@@ -196,11 +224,16 @@ func (v *View) Receipts() int {
 	if !v.shown.filled {
 		return 0
 	}
-	return len(v.shown.early)
+	return v.shown.receipts
 }
 
-// ReceiptStep returns the number, for Execution, of the nth of them in the order of their commits.
-func (v *View) ReceiptStep(n int) int { return v.shown.early[n].step }
+// ReceiptSteps returns their numbers for Execution, in the order of their commits.
+func (v *View) ReceiptSteps() (steps []int) {
+	for _, s := range v.shown.earlySteps()[:v.Receipts()] {
+		steps = append(steps, s.step)
+	}
+	return steps
+}
 
 // Mixed reports whether receipts have gone on top of tentative writes, or are about to. Such a write may
 // then be displaced.
@@ -208,8 +241,8 @@ func (v *View) Mixed() bool { return v.shown.mixed || len(v.shown.due) > 0 && v.
 
 // Early returns the last commit among the receipts in the view, or zero.
 func (v *View) Early() CSN {
-	if n := v.Receipts(); n > 0 {
-		return v.shown.early[n-1].Commit
+	if v.shown.filled {
+		return v.shown.lastEarly
 	}
 	return 0
 }
@@ -221,6 +254,17 @@ func (v *View) EarlyWrites() (names []Name) {
 	}
 	slices.SortFunc(names, func(a, b Name) int { return cmp.Compare(a.Stream, b.Stream) })
 	return names
+}
+
+// EarlyTips yields the same in no order, each with its commit.
+func (v *View) EarlyTips() iter.Seq2[Name, CSN] {
+	return func(yield func(Name, CSN) bool) {
+		for _, steps := range v.shown.early {
+			if last := steps[len(steps)-1]; !yield(last.Name, last.Commit) {
+				return
+			}
+		}
+	}
 }
 
 // IsFinal reports whether the tentative view has the named write's commit or its receipt.
@@ -237,6 +281,10 @@ func (v *View) Due() int { return len(v.shown.due) }
 // Receipt returns the entry of a commit that the tentative view has ahead of the log, and the write's
 // body if that is here.
 func (v *View) Receipt(c CSN) (Entry, Request) {
-	s := v.shown.early[v.shown.earlyAt(c)]
-	return s.Entry, Request{Body: v.shown.done[s.step].write().Body}
+	for _, steps := range v.shown.early {
+		if i, found := slices.BinarySearchFunc(steps, c, func(s earlyStep, c CSN) int { return cmp.Compare(s.Commit, c) }); found {
+			return steps[i].Entry, Request{Body: v.shown.done[steps[i].step].write().Body}
+		}
+	}
+	panic(fmt.Sprintf("bayou: the view has no receipt for commit %d", c))
 }

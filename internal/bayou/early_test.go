@@ -326,6 +326,7 @@ func TestAFloodOfReceiptsLeavesOutNoWriteAndIsNotRedone(t *testing.T) {
 			view.Work()
 		}
 	}
+	view.SetUnaskedRate(100 * backlog)
 	work()
 	before, at := view.Counters().Executions, noon
 	for message := range slices.Chunk(receipts, perMessage) {
@@ -350,6 +351,57 @@ func TestAFloodOfReceiptsLeavesOutNoWriteAndIsNotRedone(t *testing.T) {
 	}
 	if steps := view.Counters().Executions - before; steps > backlog*11/10 {
 		t.Errorf("%d receipts have taken %d steps", backlog, steps)
+	}
+}
+
+// Two replicas' backlogs get their results side by side, and an urgent write gets its own amid them.
+func TestOnlyReceiptsThatComeInAFloodWaitUntilSomebodyAsks(t *testing.T) {
+	const perMessage = 2000
+	cancel, applied := booking.Request{Op: booking.Cancel, By: dispatcher, Booking: "nothing"}, (&state.Result{Outcome: state.Applied}).Encode()
+	for gap, floods := range map[time.Duration]bool{time.Second / 2: false, time.Second / 10: true} {
+		var now time.Duration
+		camp, neighbour := bayou.NewLog(new(booking.Rules), 2, nil, func() time.Duration { return now }), newSite(3, 1)
+		view, writes := camp.View(), make([]*bayou.Write, 0, 30_000)
+		for i := range cap(writes) / 2 {
+			writes = append(writes, camp.Accept(fmt.Sprint("own:", i), cancel.Encode(), noon), neighbour.accept(fmt.Sprint("next:", i), cancel, noon))
+		}
+		mustReceive(camp, bayou.NewPeer(), neighbour.AcceptedAfter(0))
+		camp.OpenUrgent(4)
+		urgent := camp.AcceptUrgent("urgent", cancel.Encode(), noon)
+		work := func() {
+			for view.Look(); view.Busy(); {
+				view.Work()
+			}
+		}
+		work()
+		commit := bayou.CSN(100)
+		for message := range slices.Chunk(append(writes, urgent), perMessage) {
+			var receipts []bayou.Receipt
+			for _, w := range message {
+				commit++
+				receipts = append(receipts, bayou.Receipt{Commit: commit, Entry: bayou.Entry{Name: w.Name, ID: w.ID, Result: applied}})
+			}
+			now += gap
+			camp.TakeReceipts(receipts)
+			work()
+		}
+		own, others := writes[len(writes)-2], writes[len(writes)-1]
+		if view.DefersReceipts() != floods || view.IsFinal(own.Name) == floods || floods && view.Receipts() > 2*bayou.UnaskedRate || !view.IsFinal(urgent.Name) {
+			t.Fatalf("with a message every %v, the view has %d receipts, and that of the urgent write: %t", gap, view.Receipts(), view.IsFinal(urgent.Name))
+		}
+		if receipt, _ := camp.ReceiptOf(others.ID); receipt == nil {
+			t.Errorf("with a message every %v, a waiting client gets no result", gap)
+		}
+		for i, w := range []*bayou.Write{others, own} {
+			view.Hasten(w.Name)
+			work()
+			known, _ := view.Tentative().Lookup(w.ID)
+			if known.Commit != uint64(commit)-uint64(1+i) || view.IsFinal(own.Name) != (!floods || w == own) || view.LacksReceipts() {
+				t.Fatalf("with a message every %v, a client that asks for %s finds %+v, among %d receipts", gap, w.ID, known, view.Receipts())
+			} else if e, _ := view.Receipt(bayou.CSN(known.Commit)); e.ID != w.ID {
+				t.Errorf("commit %d is given as %s", known.Commit, e.ID)
+			}
+		}
 	}
 }
 

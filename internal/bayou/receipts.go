@@ -20,17 +20,31 @@ type Receipt struct {
 
 // receipts are those that lie beyond the head.
 type receipts struct {
-	list   []*Receipt // by Commit
-	upTo   Vector     // each stream's receipts follow its commits without a gap
-	first  Vector     // the lowest Seq in list, for each stream that has any there
-	latest []*Receipt // the last of those that were added, in the order in which they came
-	added  uint64     // ever
+	list    []*Receipt            // by Commit
+	streams map[Stream][]*Receipt // the same by Seq; they follow a stream's commits without a gap, and none is empty
+	latest  []*Receipt            // the last of those that were added, in the order in which they came
+	added   uint64                // ever
 }
 
 func inCommitOrder(a, b *Receipt) int { return cmp.Compare(a.Commit, b.Commit) }
 
 // Final returns the highest Seq of a stream whose result is here, as a commit or as a receipt.
-func (l *Log) Final(s Stream) uint64 { return max(l.committed[s], l.receipts.upTo[s]) }
+func (l *Log) Final(s Stream) uint64 {
+	if run := l.receipts.streams[s]; len(run) > 0 {
+		return run[len(run)-1].Seq
+	}
+	return l.committed[s]
+}
+
+// finalOf returns the named write's receipt, or else its commit if the tail has that.
+func (l *Log) finalOf(n Name) *Receipt {
+	if run := l.receipts.streams[n.Stream]; len(run) > 0 && n.Seq >= run[0].Seq {
+		return run[n.Seq-run[0].Seq]
+	} else if h := l.tail.find(n); h != nil {
+		return h.asReceipt()
+	}
+	return nil
+}
 
 // LastReceipt returns the highest commit that a receipt here names, or zero.
 func (l *Log) LastReceipt() CSN {
@@ -74,17 +88,14 @@ func (l *Log) TakeReceipts(list []Receipt) (fresh Size) {
 			continue
 		}
 		if len(rs.list) == 0 {
-			rs.upTo, rs.first = Vector{}, Vector{}
+			rs.streams = map[Stream][]*Receipt{}
 		}
-		if rs.first[r.Stream] == 0 {
-			rs.first[r.Stream] = r.Seq
-		}
-		rs.list, rs.upTo[r.Stream], fresh = append(rs.list, r), r.Seq, fresh.Plus(r.Entry)
+		rs.list, rs.streams[r.Stream], fresh = append(rs.list, r), append(rs.streams[r.Stream], r), fresh.Plus(r.Entry)
 		if h := l.writeOf(r); h != nil {
 			l.tail.noteReceipt(h, r)
 		}
 		rs.latest, rs.added = append(rs.latest, r), rs.added+1
-		l.view.take(r)
+		l.view.take(r.Name)
 	}
 	if fresh.Entries > 0 {
 		rs.sortIn(had)
@@ -181,7 +192,7 @@ func (l *Log) redeem(b Block) {
 		}
 	}
 	if len(rs.list) == 0 {
-		rs.list, rs.upTo, rs.first, rs.latest = nil, nil, nil, nil
+		rs.list, rs.streams, rs.latest = nil, nil, nil
 	}
 }
 
@@ -192,13 +203,12 @@ func (rs *receipts) redeem(b Block) error {
 		if r.Entry != b.Entries[r.Commit-b.First] {
 			return fmt.Errorf("commit %d is not what a voter's receipt for write %q said", r.Commit, r.ID)
 		}
-		rs.first[r.Stream] = r.Seq + 1
-		if r.Seq == rs.upTo[r.Stream] {
-			delete(rs.first, r.Stream)
+		if rs.streams[r.Stream] = rs.streams[r.Stream][1:]; len(rs.streams[r.Stream]) == 0 {
+			delete(rs.streams, r.Stream)
 		}
 	}
 	for _, tip := range b.tips {
-		if seq, waits := rs.first[tip.Stream]; waits && seq <= tip.Seq {
+		if run := rs.streams[tip.Stream]; len(run) > 0 && run[0].Seq <= tip.Seq {
 			return fmt.Errorf("commits %d to %d have a write for which a voter's receipt gave a later number", b.First, b.Last())
 		}
 	}

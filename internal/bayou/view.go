@@ -29,7 +29,8 @@ type View struct {
 	touched    state.Touches // by the commits since the base of shown
 	unwatched  bool          // some of those are missing there
 
-	newReceipts bool // some have come since the view last had all
+	newReceipts bool      // some have come since the view last had all
+	unasked     allowance // of receipts; see UnaskedRate
 
 	credit    int // work that may be spent on replaying writes again
 	meanWork  int // of a write, lately
@@ -63,7 +64,7 @@ const (
 func newView(l *Log, rules Rules, now func() time.Duration) *View {
 	return &View{
 		log: l, rules: rules, now: now, shown: l.newReplay(),
-		credit: lookWorkMax, meanWork: workGuess, changes: newChangeLog(l.own.Stream),
+		credit: lookWorkMax, meanWork: workGuess, changes: newChangeLog(l.own.Stream), unasked: allowance{rate: UnaskedRate, left: UnaskedRate},
 	}
 }
 
@@ -374,7 +375,7 @@ func (v *View) Long() bool { return v.cost() > lookWorkMax }
 
 // Stale reports whether the view must be built anew to show all that the log holds.
 func (v *View) Stale() bool {
-	return v.shown.filled && v.next == nil && (v.shown.skipped || v.Mixed() || v.shown.base != v.log.applied || v.LacksReceipts() || v.couldReveal())
+	return v.shown.filled && v.next == nil && (v.shown.skipped || v.Mixed() || v.shown.base != v.log.applied || v.LacksReceipts() || v.DefersReceipts() || v.couldReveal())
 }
 
 // Rebase has the whole tail of a Stale view replayed on the head, whatever that costs. If the
@@ -443,7 +444,7 @@ func (v *View) Work() (moved bool) {
 		return moved
 	}
 	// A slice also pays for what has come since the last, or a busy replica would never get to the end.
-	steps := v.log.tail.added + uint64(len(r.due)+len(r.early))
+	steps := v.log.tail.added + uint64(len(r.due)+r.receipts)
 	budget := sliceWork + min(int(steps-min(r.offered, steps))*v.meanWork, lookWorkMax)
 	r.offered = steps
 	if !v.advance(r, budget, true) && !(overdue && len(r.due) == 0 && v.shown.within(r.cursor)) {
@@ -453,7 +454,7 @@ func (v *View) Work() (moved bool) {
 	v.precedents.clear()
 	v.show(r)
 	v.awaited = !v.hasWrites(r)
-	for _, s := range r.early {
+	for _, s := range r.earlySteps() {
 		v.changes.tell(r.done[s.step], r.told(r.decidingStep(s)))
 	}
 	for step, h := range r.done {

@@ -114,8 +114,10 @@ type Shown struct {
 // Shown covers the calls so far, and asks for the syncs that they need.
 func (sv *Service) Shown() Shown {
 	db := sv.db
-	highest := max(db.view.Point().Commit, db.view.Early(), sv.toldUpTo)
-	s := Shown{min(highest, db.head()), db.receipts.saved}
+	s := Shown{max(db.view.Point().Commit, sv.toldUpTo), db.receipts.saved}
+	for name, commit := range db.view.EarlyTips() {
+		s.commit = max(s.commit, db.receipts.needs(name, commit))
+	}
 	if s.commit > sv.History.Synced() {
 		db.flush.history.want(sv.History.Mark())
 	}

@@ -25,6 +25,10 @@ type receiptFile struct {
 	next   uint64          // the number of the next
 	saved  store.Mark      // of the tail, once that has them all
 	pruned bayou.CSN       // the rest may build on any commit up to here
+
+	// A restart finds the final results of each stream up to here, once the tail is saved and the history has the commit restsOn.
+	upTo    bayou.Vector
+	restsOn bayou.CSN
 }
 
 type filedReceipts struct {
@@ -68,7 +72,25 @@ func (rf *receiptFile) take(m wire.Receipts, from *Link) bayou.Size {
 func (rf *receiptFile) file(m wire.Receipts, from *Link) filedReceipts {
 	f := filedReceipts{number: rf.next, packed: m.Packed, last: m.Last(), head: rf.log.Head().Commit, from: from}
 	rf.filed, rf.next = append(rf.filed, f), rf.next+1
+	if rf.upTo == nil {
+		rf.upTo = bayou.Vector{}
+	}
+	for _, r := range m.List {
+		if r.Seq > rf.upTo[r.Stream]+1 { // only the log has brought the write before it
+			rf.restsOn = f.head
+		}
+		rf.upTo[r.Stream] = max(rf.upTo[r.Stream], r.Seq)
+	}
 	return f
+}
+
+// needs returns the commit that the history must have saved, if a restart is to find a final result again. To wait
+// for the commit of a receipt would make every read in a return wait for a sync of the flood.
+func (rf *receiptFile) needs(n bayou.Name, commit bayou.CSN) bayou.CSN {
+	if n.Seq != 0 && n.Seq <= rf.upTo[n.Stream] && rf.log.Contradicted() == nil {
+		return min(commit, rf.restsOn)
+	}
+	return min(commit, rf.log.Head().Commit)
 }
 
 // prune forgets the messages whose commits are on disk.

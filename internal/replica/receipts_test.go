@@ -170,6 +170,37 @@ func TestReceiptsOutliveACrashThatTheHistoryHasNoTimeFor(t *testing.T) {
 	}
 }
 
+// In a return the history has megabytes to save at any moment. An answer need not wait for those, unless a restart would lose its receipt without them.
+func TestAnEarlyResultWaitsForTheHistoryOnlyIfItRestsOnThat(t *testing.T) {
+	applied := (&state.Result{Outcome: state.Applied}).Encode()
+	for _, follows := range []bool{false, true} {
+		g, l := pinnedLaptop(t)
+		g.held[SavingHistory] = true
+		g.pass(time.Second, nil)
+		synced := g.History.Synced()
+		block := someLog.span(0, 0)
+		g.say(l, wire.Commits{Block: block})
+		r := bayou.Receipt{Commit: 9000, Entry: bayou.Entry{Name: bayou.Name{Stream: 77, Seq: 1}, ID: "early:1", Result: applied}}
+		if last := block.Entries[len(block.Entries)-1]; follows {
+			r.Name = bayou.Name{Stream: last.Stream, Seq: last.Seq + 1}
+		}
+		g.say(l, signedReceipts(somePrimary, r))
+		var shown Shown
+		g.call(func() {
+			g.service.told(new(Session), &Result{Commit: r.Commit, name: r.Name})
+			shown = g.service.Shown()
+		})
+		if g.work(); g.History.Synced() != synced || g.db.view.Point().Commit > synced || g.db.head() == synced {
+			t.Fatalf("setup: commit %d is saved and %d shown, of %d", g.History.Synced(), g.db.view.Point().Commit, g.db.head())
+		}
+		kept := g.service.Keeps(shown)
+		g.must(g.boot())
+		if g.work(); kept == follows || kept != (g.db.log.Final(r.Stream) == r.Seq) {
+			t.Errorf("if its receipt follows an unsaved commit (%t), the answer may go: %t, and a restart finds %d receipts", follows, kept, g.db.log.Ahead())
+		}
+	}
+}
+
 // The server's own view has them, so a laptop that refused them would differ from it until the log came.
 func TestARevokedVotersReceiptsAreBelievedOnlyFromTheServer(t *testing.T) {
 	for from, want := range map[wire.Member]int{server: 1, thief: 0} {

@@ -48,6 +48,14 @@ func (w *world) startReturns() {
 // glancedWritesMax leaves the views of a longer run to the crews' reads. Beside a thief's flood, glances would take many minutes.
 const glancedWritesMax = 2000
 
+// unaskedRate has the camps of half those runs take a few receipts for a flood. It is zero for the usual rate, which no run reaches.
+func (m *machine) unaskedRate() int {
+	if cost := m.stepCost(); cost == ms/2 || cost == 3*ms {
+		return 8
+	}
+	return 0
+}
+
 // mayGlance now and then reads a view that has just moved, as a client without a session could. The crews' own
 // reads are too far apart to fall between two slices.
 func (p *process) mayGlance() {
@@ -77,7 +85,8 @@ func (p *process) mayGlance() {
 // checkNoReceiptIsLeft holds a view that has nothing to do to all the receipts that have come.
 func (p *process) checkNoReceiptIsLeft() {
 	log, view := p.log(), p.log().View()
-	if view.Due() > 0 || view.LacksReceipts() || log.Stopped() != nil {
+	deferred := view.DefersReceipts() && p.machine.unaskedRate() != 0
+	if p.world.tally["views that defer receipts"] += count(deferred); deferred || view.Due() > 0 || view.LacksReceipts() || log.Stopped() != nil {
 		return
 	}
 	for _, tip := range log.Tips() {
@@ -97,8 +106,8 @@ type statedRow struct {
 // Unlike a plain replay, it shares no code with the overlay.
 func (p *process) checkRowsThatStand(view *bayou.View) {
 	l, shown, latest := p.world.ledger, view.Tentative(), map[string]statedRow{}
-	for i := range view.Receipts() {
-		w, _ := view.Execution(view.ReceiptStep(i))
+	for _, step := range view.ReceiptSteps() {
+		w, _ := view.Execution(step)
 		e := l.at(l.writes[w.Name].commit)
 		for _, part := range partsOfResult(e.id, e.result) {
 			if known, _ := shown.Lookup(part.ID); l.first[e.ID] != e.commit || l.first[part.ID] != e.commit {

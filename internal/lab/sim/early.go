@@ -25,8 +25,8 @@ func (p *process) checkFinalRows(view *bayou.View) {
 	p.checkDescribed(changes)
 	var named []string // the bookings of the receipts; any other is as the log has it, or tentative
 	ahead := map[bayou.CSN]bool{}
-	for i := range view.Receipts() {
-		w, _ := view.Execution(view.ReceiptStep(i))
+	for _, step := range view.ReceiptSteps() {
+		w, _ := view.Execution(step)
 		e := l.at(l.writes[w.Name].commit)
 		ahead[e.commit] = true
 		for _, row := range e.rows() {

@@ -290,7 +290,7 @@ func (c *crew) sawEarly(commit bayou.CSN) {
 // sawReceipts runs when the crew has read the tentative state, which may show it any of them.
 func (c *crew) sawReceipts(p *process) {
 	if view := p.log().View(); view.Receipts() > 0 {
-		w, _ := view.Execution(view.ReceiptStep(c.world.IntN(view.Receipts())))
+		w, _ := view.Execution(view.ReceiptSteps()[c.world.IntN(view.Receipts())])
 		c.sawEarly(c.world.ledger.writes[w.Name].commit)
 	}
 }

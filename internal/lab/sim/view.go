@@ -95,8 +95,8 @@ type plainReplay struct {
 func (p *process) newPlainReplay() *plainReplay {
 	view := p.log().View()
 	r := &plainReplay{p: p, receipts: map[int]bool{}, have: bayou.Vector{}, final: bayou.Vector{}, lastReceipt: p.viewed}
-	for i := range view.Receipts() {
-		r.receipts[view.ReceiptStep(i)] = true
+	for _, step := range view.ReceiptSteps() {
+		r.receipts[step] = true
 	}
 	plain := len(r.receipts) == 0 && p.floor() == 0
 	for i := 0; plain && i < view.Len(); i++ {
