@@ -39,7 +39,7 @@ type cli struct {
 	Free         freeCmd                      `cmd:"" group:"Booking:" help:"Find what is free nearby."`
 	Changes      changesCmd                   `cmd:"" group:"Booking:" help:"List what has changed in your bookings, or which crews have yet to see theirs."`
 	Unfilled     unfilledCmd                  `cmd:"" group:"Booking:" help:"List the requests that got no unit, urgent first, with what is free."`
-	Fill         fillCmd                      `cmd:"" group:"Booking:" help:"Book a unit for an unfilled request."`
+	Fill         fillCmd                      `cmd:"" group:"Booking:" help:"Book a unit for an unfilled request, or for all that can have one."`
 	History      historyCmd                   `cmd:"" group:"Booking:" help:"Show who made and changed a booking, when and why."`
 	Watch        watchCmd                     `cmd:"" group:"Booking:" help:"Tell of your results and bookings as they change or become final."`
 	Status       statusCmd                    `cmd:"" group:"Booking:" help:"Say whether commits are flowing, and why not."`

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"emberline/client"
-	"emberline/internal/fold"
 	"emberline/internal/phrase"
 )
 
@@ -52,7 +51,7 @@ type unfilledCmd struct {
 func (*unfilledCmd) Help() string {
 	return `A request is listed if it was refused, lost or diverted, no active booking fills it, and its time is not over. FREE has the nearest units of the same kind and tags.
 
-"emberline fill REQUEST" books one, and "emberline cancel BOOKING" withdraws it.
+"emberline fill REQUEST" books one, "emberline fill --all" as many as it can, and "emberline cancel BOOKING" withdraws it.
 
 Below those come the doubles: bookings with one owner and number, at the same time. Cancel the one that is spare.`
 }
@@ -154,75 +153,6 @@ func (c *unfilledCmd) freeFor(ctx context.Context, d *desk, u *client.Unfilled, 
 		}
 	}
 	return cmp.Or(strings.Join(free, ", "), "none"), nil
-}
-
-type fillCmd struct {
-	Request   string   `arg:"" help:"The request's number or its booking, as \"emberline unfilled\" lists them."`
-	Resources []string `arg:"" optional:"" predictor:"resource" help:"A unit for each of its needs. Default: the one that it wanted, or else the nearest like it."`
-	Incident  string   `env:"-" unshared:"" help:"The request's incident, if several have that number."`
-	Note      string   `env:"-" help:"A note for the booking."`
-	Divert    []string `env:"-" placeholder:"ID" help:"For dispatchers: a booking or a hold that this one may displace."`
-	reachFlag
-	writeFlags
-}
-
-func (*fillCmd) Help() string {
-	return `This books what is left of the request's time, for its owner and under its labels. A crew uses it to rebook what it has lost. If somebody fills the same request elsewhere, the later booking is rejected as filled.`
-}
-
-func (c *fillCmd) Run(ctx context.Context, h home) error {
-	return c.at(h, func(d *desk) (err error) {
-		if d.reading.Of(append([]string{c.Request, c.Incident}, c.Resources...)...); d.reading.Fills == nil { // a repeat would find that its first attempt has filled the request
-			if d.reading.Fills, err = c.book(ctx, d); err != nil {
-				return err
-			}
-		}
-		return c.submit(ctx, d, client.Write{Book: d.reading.Fills})
-	})
-}
-
-func (c *fillCmd) book(ctx context.Context, d *desk) (*client.Book, error) {
-	u, err := c.find(ctx, d)
-	if err != nil {
-		return nil, err
-	} else if len(c.Resources) > 0 && len(c.Resources) != len(u.Needs) {
-		return nil, invalidIf(fmt.Errorf("give a unit for each of the %d needs of %s, or none", len(u.Needs), u.Request))
-	}
-	if len(u.MayBeFilledBy) > 0 {
-		fmt.Fprintf(os.Stderr, "%s %s. Cancel one of the two if the crew needs only one unit.\n", phrase.Plain(u.Request), phrase.Plain(mayBeFilled(u)))
-	}
-	book := &client.Book{Request: u.Request, Incident: u.Incident, Crew: u.Crew, Note: c.Note, Divert: c.Divert}
-	if c.Urgent = c.Urgent || u.Urgent; u.Owner != client.NameIn(d.file.Bearer) {
-		book.For = u.Owner
-	}
-	for i, n := range u.Needs {
-		if len(c.Resources) > 0 {
-			n.Resource, n.Else = c.Resources[i], nil
-		} else if like, err := c.searchFor(ctx, d, &u, n); err != nil {
-			return nil, err
-		} else if like.Kind != "" {
-			n.Else = append(n.Else, like)
-		}
-		if n, ahead := stillToCome(n, d.reading.Now); ahead {
-			book.Needs = append(book.Needs, n)
-		}
-	}
-	return book, nil
-}
-
-func (c *fillCmd) find(ctx context.Context, d *desk) (client.Unfilled, error) {
-	all, err := client.Collect(d.Unfilled(ctx, client.UnfilledFilter{Incident: c.Incident}))
-	found := slices.DeleteFunc(all, func(u client.Unfilled) bool { return !fold.Same(u.Request, c.Request) && u.Booking != c.Request })
-	switch {
-	case err != nil:
-	case len(found) == 1:
-		return found[0], nil
-	case len(found) == 0:
-		err = exitError{exitNotFound, fmt.Errorf("this replica has no unfilled request %q; it may have been filled or withdrawn, or be over", c.Request)}
-	default:
-		err = invalidIf(fmt.Errorf("the incidents %q and %q both have a request %s; choose one with --incident", found[0].Incident, found[1].Incident, c.Request))
-	}
-	return client.Unfilled{}, err
 }
 
 // isUnfilled reports whether a cancel of an id would withdraw a request.

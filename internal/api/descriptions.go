@@ -23,6 +23,9 @@ var descriptions = map[string]string{
 	"GET /v1/unfilled": "The requests that were refused, lost or diverted, that no active booking fills, and whose time is not over by this replica's clock. " +
 		"Each is listed once, however many books it has had. `kind` goes by the first choice of each need. " +
 		"The first page also has the `doubles`: active bookings with one owner and number, and overlapping time to come.",
+	"GET /v1/offers": "The unfilled requests that the filter selects, in their order, each with the nearest free units that are as capable as those it wanted. " +
+		"No unit is offered twice for one time. This stores nothing: to take an offer, send its `book` as a write. " +
+		"A request gets one booking however often that is done. A crew is given only its own requests.",
 	"GET /v1/log": "The committed log. Only voters serve it.",
 	"GET /v1/results": "The log without the writes and what their replicas added to them. Every replica serves it. " +
 		"Only an archive truncates it, and never at a voter.",

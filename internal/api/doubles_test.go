@@ -2,6 +2,8 @@ package api
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"emberline/client"
@@ -68,4 +70,40 @@ func TestARequestNamesTheBookingsThatMayHaveFilledIt(t *testing.T) {
 		lines = append(lines, fmt.Sprint(u.Request, " ", idsOf(u.MayBeFilledBy)))
 	}
 	same(t, lines, []string{"E-7 [a:1]", "E-8 []", "E-9 []"})
+}
+
+// Everybody's doubles come from an index, and one owner's from a look at all its bookings. They must agree however the bookings came about.
+func TestTheIndexOfDoublesFollowsEveryChange(t *testing.T) {
+	s, ctx, rng := newVoter(t), t.Context(), rand.New(rand.NewPCG(66, 1))
+	owners, found := []string{"ana", "ben"}, 0
+	for n := range 600 {
+		from, near := 2*(n/6), fmt.Sprint("w:", n+rng.IntN(9)-5)
+		number := []string{"", "", near, fmt.Sprint("E-", n/4)}[rng.IntN(4)]
+		writes := []client.Write{numbered(fmt.Sprint("w:", n), fmt.Sprint("T-", 1+n%3), from+n%6/3, from+n%6/3+1, owners[rng.IntN(2)], fmt.Sprint("Fire ", n), number)}
+		if rng.IntN(3) == 0 {
+			writes = append(writes, client.Write{Amend: &client.Amend{Booking: near, For: owners[rng.IntN(2)]}})
+		}
+		if must(s.SubmitBatch(ctx, writes)); rng.IntN(5) > 0 {
+			continue
+		}
+		if rng.IntN(2) == 0 {
+			s.commit(put("T-1", 44.01))
+		}
+		all, _, _ := s.Doubles(ctx, client.UnfilledFilter{})
+		var indexed, scanned []string
+		for _, owner := range owners {
+			own, _, _ := s.Doubles(ctx, client.UnfilledFilter{Owner: owner})
+			for _, d := range own {
+				scanned = append(scanned, fmt.Sprint(idsOf(d.Bookings)))
+			}
+		}
+		for _, d := range all {
+			indexed = append(indexed, fmt.Sprint(idsOf(d.Bookings)))
+		}
+		same(t, slices.Sorted(slices.Values(indexed)), slices.Sorted(slices.Values(scanned)))
+		found = len(all)
+	}
+	if found < 5 {
+		t.Errorf("only %d doubles came about", found)
+	}
 }

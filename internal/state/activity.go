@@ -110,7 +110,9 @@ func (t *Tables) noteChange(x *labelIndex, o owner) {
 // noteBooking is called before a booking gets a record and slots.
 func (t *Tables) noteBooking(k key, o owner, released, granted []grant) {
 	index := &t.names.owners.index
-	index.noteBooking(k, o, granted)
+	if index.noteBooking(k, o, granted); index.numbers != nil && len(granted) > 0 {
+		index.numbers.note(k, o)
+	}
 	if x := index.labels[byOwner]; x != nil {
 		if t.noteChange(x, o); len(released) > 0 {
 			t.noteChange(x, t.holder(k).owner)

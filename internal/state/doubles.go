@@ -25,11 +25,13 @@ const DoubleMax = 32
 
 // Doubles files the bookings that have time to come and were given a number. It is good as long as the view that made it.
 type Doubles struct {
-	v      *view
-	future Window
-	first  map[uint64]key   // by a hash of the owner and the number
-	others map[uint64][]key // few numbers have any
-	marked map[string][]key // by the name of the request, with the booking that fills it
+	v       *view
+	future  Window
+	lengths *slotLengths
+	index   *numberIndex     // if it is set, the maps have only its suspects
+	first   map[uint64]key   // by a hash of the owner and the number
+	others  map[uint64][]key // few numbers have any
+	marked  map[string][]key // by the name of the request, with the booking that fills it
 }
 
 func ownedNumber(owner, number string) uint64 {
@@ -38,27 +40,33 @@ func ownedNumber(owner, number string) uint64 {
 
 // Doubles implements Reader.
 func (v *view) Doubles(owner string, now Minute) *Doubles {
-	d := &Doubles{v, Window{max(now, v.season.Before), MinuteMax}, map[uint64]key{}, map[uint64][]key{}, map[string][]key{}}
+	d := &Doubles{v: v, future: Window{max(now, v.season.Before), MinuteMax}, first: map[uint64]key{}, others: map[uint64][]key{}, marked: map[string][]key{}}
 	if !v.names.numbered {
 		return d
 	}
-	lengths, owners := v.slotLengths(), v.selection(Labels{Owner: owner})
+	d.lengths = v.slotLengths()
+	owners := v.selection(Labels{Owner: owner})
 	var keys *sparseKeys
-	if owner != "" {
+	if owner != "" { // a crew's laptop then needs no index of everybody's numbers
 		keys = &owners[0].bookings
 	} else {
-		keys = v.numberedKeys()
+		d.index = v.numberIndex()
+		keys = &d.index.suspects
 	}
 	for k := range keys.clone().all {
-		v.spend(1)
-		r := v.rows.holder(k)
-		mayBeToCome := r.is(active) && (r.is(several) || lengths.mayReach(r.firstSlot(), d.future.Start))
-		if mayBeToCome && r.status == StatusActive && owners.has(r.owner) && v.rows.extra(requests, k) != "" {
+		if v.spend(1); d.isNumbered(k) && owners.has(v.rows.holder(k).owner) {
 			v.spend(2 * workPerRow)
-			d.add(k, v.names.owners.labels(r.owner))
+			d.add(k, v.names.owners.labels(v.rows.holder(k).owner))
 		}
 	}
 	return d
+}
+
+// isNumbered reports whether a booking is active, was given a number, and may have time to come.
+func (d *Doubles) isNumbered(k key) bool {
+	r := d.v.rows.holder(k)
+	mayBeToCome := r.is(active) && (r.is(several) || d.lengths.mayReach(r.firstSlot(), d.future.Start))
+	return mayBeToCome && r.status == StatusActive && d.v.rows.extra(requests, k) != ""
 }
 
 func (d *Doubles) numberOf(k key) string { return Undoubled(d.v.numberOf(k)) }
@@ -87,11 +95,7 @@ func (d *Doubles) add(k key, l Labels) {
 
 // named returns an owner's active booking that was given no number, and whose id is spelt like one, or else noKey.
 func (d *Doubles) named(owner, number string) key {
-	spellings := []string{number}
-	if !strings.Contains(number, ":") {
-		spellings = slices.Compact([]string{NumberKey(number), number, strings.ToUpper(number)})
-	}
-	for _, id := range spellings {
+	for _, id := range idsSpeltLike(number) {
 		k := d.v.keyOf(id)
 		if r := d.v.rows.holder(k); r.is(active) && r.status == StatusActive && d.ownerOf(k) == owner && d.v.rows.extra(requests, k) == "" {
 			return k
@@ -104,10 +108,16 @@ func (d *Doubles) named(owner, number string) key {
 func (d *Doubles) owned(owner, number string) (keys []key) {
 	n := ownedNumber(owner, number)
 	first, known := d.first[n]
+	all := append([]key{first}, d.others[n]...)
 	if !known {
-		first = d.named(owner, number)
+		all[0] = d.named(owner, number)
 	}
-	for _, k := range append([]key{first}, d.others[n]...) {
+	if !known && d.index != nil {
+		if only, filed := d.index.first[uint32(n)]; filed && d.isNumbered(only) {
+			all = append(all, only)
+		}
+	}
+	for _, k := range all {
 		if d.v.spend(workPerRow); k != noKey && d.ownerOf(k) == owner && NumberKey(d.numberOf(k)) == NumberKey(number) {
 			keys = append(keys, k)
 		}

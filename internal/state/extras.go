@@ -30,7 +30,6 @@ func (t *Tables) extra(kind extraKind, k key) string { return t.ledger.part(k, k
 
 func (t *Tables) setExtra(kind extraKind, k key, row []byte) {
 	t.writes.key(k)
-	t.names.owners.index.noteExtra(kind, k)
 	t.ledger.setPart(k, kind.part(), row)
 }
 
@@ -44,7 +43,6 @@ func (o *Overlay) extra(kind extraKind, k key) string {
 
 func (o *Overlay) setExtra(kind extraKind, k key, row []byte) {
 	text := string(row)
-	o.names.owners.index.noteExtra(kind, k)
 	o.logChange(rowChange{kind: setsExtra, extra: kind, key: k, text: text}, nil, nil)
 	setUndoably(o, &o.extras, extraKey{kind, k}, text)
 }

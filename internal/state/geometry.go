@@ -145,3 +145,15 @@ func (d Distance) Metres() uint32 {
 	}
 	return uint32(m)
 }
+
+// A Vector is a Point in the form that is quick to measure from.
+type Vector struct{ v vector }
+
+// Vector returns that form.
+func (p Point) Vector() Vector { return Vector{p.vector()} }
+
+// DistanceTo measures as a search does.
+func (v Vector) DistanceTo(o Vector) Distance { return v.v.distanceTo(o.v) }
+
+// Reach returns the greatest distance at which a search within so many metres finds a resource.
+func Reach(metres uint32) Distance { return reach(metres) }

@@ -18,7 +18,6 @@ type listRows interface {
 	ownHolders(orders func() (from, to uint32)) iter.Seq2[key, record]
 	ownPostings() iter.Seq[posting]
 	ownSlots() iter.Seq2[resourceNumber, Window]
-	ownNumbered(yield func(key) bool)
 }
 
 func anyOrder() (from, to uint32) { return 0, math.MaxUint32 }
@@ -118,14 +117,6 @@ func (t *Tables) ownNumbered(yield func(key) bool) {
 			if k := key(n*pageSize + bits.TrailingZeros32(keys)); t.extra(requests, k) != "" && !yield(k) {
 				return
 			}
-		}
-	}
-}
-
-func (o *Overlay) ownNumbered(yield func(key) bool) {
-	for k := range o.extras {
-		if k.kind == requests && !yield(k.key) {
-			return
 		}
 	}
 }

@@ -17,8 +17,7 @@ import (
 type listIndex struct {
 	labels  [labelKinds]*labelIndex
 	lengths *slotLengths
-	// numbered has the bookings that were given a request's number, and the keys of those numbers.
-	numbered *sparseKeys
+	numbers *numberIndex
 }
 
 // A labelKind is one of the fields of Labels.
@@ -148,12 +147,6 @@ func (x *listIndex) noteBooking(k key, o owner, slots []grant) {
 	}
 }
 
-func (x *listIndex) noteExtra(kind extraKind, k key) {
-	if x.numbered != nil && kind == requests {
-		x.numbered.add(k)
-	}
-}
-
 func (x *listIndex) noteNotices(k key, notices string) {
 	for _, labels := range &x.labels {
 		if labels != nil {
@@ -190,16 +183,6 @@ func (v *view) slotLengths() *slotLengths {
 	return index.lengths
 }
 
-// numberedKeys likewise returns that part.
-func (v *view) numberedKeys() *sparseKeys {
-	index := &v.names.owners.index
-	if index.numbered == nil {
-		index.numbered = new(sparseKeys)
-	}
-	v.completeIndex()
-	return index.numbered
-}
-
 // completeIndex adds the rows that the view had before some part of the index was begun.
 func (v *view) completeIndex() {
 	whole := v.names.owners.index
@@ -215,8 +198,8 @@ func (v *view) completeIndex() {
 	if v.indexed.lengths == whole.lengths {
 		lacking.lengths = nil
 	}
-	if v.indexed.numbered == whole.numbered {
-		lacking.numbered = nil
+	if v.indexed.numbers == whole.numbers {
+		lacking.numbers = nil
 	}
 	switch rows := v.rows.(type) {
 	case *Overlay:
@@ -239,7 +222,7 @@ func (t *Tables) noteIndexed(parts listIndex) {
 	for kind, x := range parts.labels {
 		t.indexed.labels[kind] = cmp.Or(x, t.indexed.labels[kind])
 	}
-	t.indexed.lengths, t.indexed.numbered = cmp.Or(parts.lengths, t.indexed.lengths), cmp.Or(parts.numbered, t.indexed.numbered)
+	t.indexed.lengths, t.indexed.numbers = cmp.Or(parts.lengths, t.indexed.lengths), cmp.Or(parts.numbers, t.indexed.numbers)
 }
 
 func (x *listIndex) addRows(rows listRows) {
@@ -259,10 +242,8 @@ func (x *listIndex) addRows(rows listRows) {
 			x.lengths.note(n, w)
 		}
 	}
-	if x.numbered != nil {
-		for k := range rows.ownNumbered {
-			x.numbered.add(k)
-		}
+	if t, committed := rows.(*Tables); committed && x.numbers != nil {
+		x.numbers.addRows(t)
 	}
 }
 

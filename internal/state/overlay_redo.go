@@ -83,7 +83,6 @@ func (o *Overlay) Redo(stream, seq uint64, id, result string, f *Footprint) bool
 		case setsNotices:
 			o.putNotices(c.key, c.text, c.ownerBit)
 		case setsExtra:
-			o.names.owners.index.noteExtra(c.extra, c.key)
 			setUndoably(o, &o.extras, extraKey{c.extra, c.key}, c.text)
 		case setsMember:
 			o.putMember(c.member)

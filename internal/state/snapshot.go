@@ -23,6 +23,9 @@ const (
 // SetMeter implements Reader.
 func (v *view) SetMeter(m Meter) { v.names.meter = m }
 
+// Spend implements Reader.
+func (v *view) Spend(work int) { v.spend(work) }
+
 // spend must not be called while the caller holds a text that is only good until the next change.
 func (v *view) spend(work int) {
 	if m := v.names.meter; m != nil {

@@ -40,3 +40,10 @@ for incident, unit in ("Cedar", "T-14"), ("Pine", "T-15"):
     client.submit({"book": {"request": "E-9", "incident": incident, "needs": [{"resource": unit, "start": "2099-01-01T06:00:00Z", "end": "2099-01-01T18:00:00Z"}]}}, wait="committed", timeout=60)
 for double in client.doubles(incident="pine"):
     print(double["request"], len(double["bookings"]))
+
+for number, urgent in ("E-10", False), ("E-11", True):
+    late: Write = {"book": {"for": "e41", "request": number, "needs": [{"resource": "T-14", "start": "2099-01-01T17:00:00Z", "end": "2099-01-01T19:00:00Z"}]}}
+    client.submit(late, urgent=urgent, wait="committed", timeout=60)
+offers = client.offers(owner="e41", within_km=2000)["offers"]
+for _ in range(2):
+    print(*(result.get("cause") or result["slots"][0]["resource"] for result in client.fill(offers, wait="committed", timeout=60)))

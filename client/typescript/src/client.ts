@@ -1,5 +1,5 @@
 import { Answers } from "./answers.js";
-import type { Booking, Change, ChangesPage, Claim, Double, Entry, Hold, Listing, Nearby, paths, Result, Results, ServiceWindow, Status, Unfilled, UnfilledPage, Write } from "./schema.js";
+import type { Booking, Change, ChangesPage, Claim, Double, Entry, Hold, Listing, Nearby, Offer, Offers, paths, Result, Results, ServiceWindow, Status, Unfilled, UnfilledPage, Write } from "./schema.js";
 import { type Config, Failure, type Options, type Request, Transport } from "./transport.js";
 
 export type { Config, Options };
@@ -15,6 +15,8 @@ type Listed<Q, Name extends keyof Q> = Omit<Q, Name> & { [N in Name]?: string | 
 const SEEN_BYTES_MAX = 8000;
 /** Keeps a batch of them within the 1 MiB that proxies commonly allow. */
 const SEEN_BATCH_MAX = 100;
+/** The same for the books of offers. */
+const FILL_BATCH_MAX = 100;
 
 /** Leaves an id room for a colon and any counter. */
 const ID_CLIENT_MAX = 116;
@@ -157,6 +159,25 @@ export class Client {
   /** Yields the requests that still need a unit: the urgent ones first, and then the soonest. */
   unfilled(filter: Query<"/v1/unfilled"> = {}): AsyncGenerator<Unfilled, void> {
     return this.#pages("/v1/unfilled", "requests", filter);
+  }
+
+  /** Proposes units for the unfilled requests, and none twice for one time. It stores nothing. */
+  offers(terms: Query<"/v1/offers"> = {}): Promise<Offers> {
+    return this.#transport.call(request("/v1/offers", terms));
+  }
+
+  /** Takes the offers that have a book, and returns their results in order. It is safe to repeat, since a request that has its booking refuses another as `filled`. */
+  async fill(offers: Offer[], options: Query<"/v1/writes/batch", "post"> = {}): Promise<Result[]> {
+    const results: Result[] = [];
+    const batch: Write[] = [];
+    const send = async () => batch.length > 0 && results.push(...(await this.submitBatch(batch.splice(0), options)));
+    for (const { book, urgent } of offers) {
+      if (urgent || batch.length === FILL_BATCH_MAX) await send();
+      if (book && urgent) results.push(await this.submit({ book }, { ...options, urgent })); // a batch can't be
+      else if (book) batch.push({ book });
+    }
+    await send();
+    return results;
   }
 
   /** Returns the soonest of the requests that may have more than one unit, up to the size of a page. */

@@ -34,3 +34,10 @@ for (const [incident, resource] of [["Cedar", "T-14"], ["Pine", "T-15"]] as cons
   await client.submit({ book: { request: "E-9", incident, needs: [{ ...need, resource }] } }, { wait: "committed", timeoutMs: 60_000 });
 }
 for (const double of await client.doubles({ incident: "pine" })) console.log(double.request, double.bookings.length);
+
+for (const [request, urgent] of [["E-10", false], ["E-11", true]] as const) {
+  const needs = [{ resource: "T-14", start: "2099-01-01T17:00:00Z", end: "2099-01-01T19:00:00Z" }];
+  await client.submit({ book: { for: "e41", request, needs } }, { urgent, wait: "committed", timeoutMs: 60_000 });
+}
+const { offers } = await client.offers({ owner: "e41", within_km: 2000 });
+for (let i = 0; i < 2; i++) console.log((await client.fill(offers, { wait: "committed", timeoutMs: 60_000 })).map(({ cause, slots }) => cause ?? slots[0].resource).join(" "));

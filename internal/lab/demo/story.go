@@ -69,6 +69,7 @@ func newStory(cfg Config, lab *cluster.Cluster, dir string) (*story, error) {
 func (s *story) tell(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{
 		s.enterFleet, s.hold, s.cut, s.engineBooks, s.engineBooksAircraft, s.plan, s.hotshotsBook, s.heal, s.summarize,
+		s.longOutage, s.fillLosses,
 	} {
 		stepCtx, cancel := context.WithTimeout(ctx, stepTimeout)
 		err := step(stepCtx)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"emberline/client"
+	"emberline/internal/lab/cluster"
 )
 
 func TestDispatchFillsARequestAndACrewWithdrawsAnother(t *testing.T) {
@@ -73,4 +74,28 @@ func TestEqualNeedsOfARequestShareALine(t *testing.T) {
 	dispatch.press("Unfilled")
 	dispatch.sees("#unfilled-list", `10 × Any airtanker \(large\)`)
 	dispatch.seesNo("#unfilled-list", "airtanker[^]*airtanker")
+}
+
+func TestDispatchGetsThroughAReturnInTwoActions(t *testing.T) {
+	r := newRig(t, cluster.Spec{Voters: 1, Camps: 1, Link: "leo"})
+	r.ok(r.longOutage(t.Context()))
+	dispatch := r.open(dispatcher, office)
+	dispatch.press("Unfilled")
+	dispatch.sees("#unfilled-list", "350 requests have no unit, and 341 can be filled now")
+	dispatch.sees("#unfilled-list tr", `E-100 [^]*Keep E-100, with E-101 \(.*km\) for .*06:00–06:30[^]*Keep the rest, and fill the gap`)
+	dispatch.inspect("return")
+	dispatch.press("Apply: fill 341 requests")
+	dispatch.sees("#done", "^Filled 341 requests. Any")
+	dispatch.sees("#unfilled-list", "9 requests have no unit, and none can be filled now")
+
+	filled := must(client.Collect(r.at[office].Bookings(t.Context(), client.Filter{Incident: lossIncident})))
+	if len(filled) != 341 {
+		t.Errorf("the incident has %d bookings", len(filled))
+	}
+	for _, u := range must(client.Collect(r.at[office].Unfilled(t.Context(), client.UnfilledFilter{}))) {
+		search := client.Search{Kind: "engine", Near: u.Places[0].Point, WithinKM: 100, Start: u.Needs[0].Start, End: u.Needs[0].End}
+		if free := must(client.Collect(r.at[office].Available(t.Context(), search))); len(free) > 0 {
+			t.Errorf("%s could have had %s", u.Request, free[0].ID)
+		}
+	}
 }

@@ -30,7 +30,7 @@ func TestDispatchFillsWhatACampCouldNotGet(t *testing.T) {
 	engine.expect("show hq:2", 0, `Request +E-7\n.*\nOwner +e41`)
 
 	dispatch.expect("amend hq:2 T-14"+thatDay+"--note closer --wait", 3)
-	dispatch.expect("history hq:2", 0, `hq:2 +book T-14 .* for e41 +booked T-22 .*radioed\n.*amend T-14 .*rejected.*closer\n$`)
+	dispatch.expect("history hq:2", 0, `hq:2 +book T-22 .* for e41 +booked T-22 .*radioed\n.*amend T-14 .*rejected.*closer\n$`)
 	engine.expect("history hq:2", 5, "only a voter keeps", "office server")
 	dispatch.expect("move T-14 T-22 --wait", 0)
 	l.user(campServer).expect("move T-14 44,-121 --id late:1 --wait --at "+time.Now().UTC().Add(-time.Hour).Format("15:04"), 3, "a later report")
@@ -87,4 +87,26 @@ func TestHoursPayALostBookThatWasReleasedForLater(t *testing.T) {
 	l.settle()
 	engine.expect("show e41:1", 3, "rejected")
 	dispatch.expect("export --format hours --during"+at(-9)+"+9h", 0, `total_lost_hours\nCedar,,e41:1,T-14,,e41,.*,3.00,,,,\n.*,0.50,,out_of_service,,\n.*,0.50,,,,\nCedar,+total,4.00,0.00\n$`)
+}
+
+func TestFillAllInADarkCampAndAtTheOfficeGivesEachRequestOneUnit(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	office, camp := l.as("hq", trust.Dispatcher, "voter-1"), l.as("ridge", trust.Dispatcher, campServer)
+	office.expect("book T-14"+thatDay+"--wait", 0)
+	office.expect("book T-14"+thatDay+"--for e41 --incident Cedar --request E-1 --wait", 3)
+	office.expect("book T-14"+thatDay+"--for h7 --incident Pine --request E-2 --urgent --wait", 3)
+	l.settle()
+	office.expect("fill", 2, "either a request, or --all")
+	office.expect("fill --all --id hq:9", 2, "for one request")
+	office.expect("fill --all --dry-run", 0, `E-2 URGENT +Pine +h7 +T-14 .* T-22 \(\d+ km\)\nE-1 +Cedar`, "Nothing was booked")
+	office.expect("fill --all --within 0.001", 0, "none as capable is free", "Filled 0 of 2")
+
+	l.must(l.Cut("camp-1"))
+	camp.expect("fill --all --incident Cedar", 0, `E-1 .* T-22 \(`, "Filled 1 of 1 requests. 1 books are TENTATIVE")
+	camp.expect("fill --all --incident Cedar", 0, "Filled 0 of 0")
+	office.expect("fill --all --within 500 --wait", 0, `Filled 2 of 2 requests.\n`)
+	l.must(l.Heal("camp-1"))
+	l.settle()
+	office.expect("unfilled", 0, "No unfilled")
+	camp.expect("list --owner e41", 0, `^[^\n]*\n[^\n]*final[^\n]*\n$`)
 }

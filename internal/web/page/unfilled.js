@@ -1,87 +1,62 @@
 // @ts-check
-// The requests that got no unit. A dispatcher sees everybody's and a crew its own, each with what is free for it.
-/** @import { Nearby, Need, Unfilled, UnfilledPage } from 'api' */
-import { find, get, getAll } from './api.js';
+// The requests that got no unit, each with the replica's offer. A dispatcher sees everybody's, and a crew its own.
+/** @import { Need, Offer, Offers, UnfilledPage } from 'api' */
+import { get } from './api.js';
 import { badge } from './badge.js';
 import { status } from './banner.js';
-import { conditionOf, demanding, freeUnits, tagWords, wishesOf } from './capable.js';
+import { tagWords, wishesOf } from './capable.js';
 import { ask } from './dialog.js';
-import { $, busy, button, excuse, fill, h, laterFocus, latest } from './dom.js';
+import { $, busy, button, excuse, fill, h, laterFocus, latest, say, table } from './dom.js';
 import { doublesList, heldWords } from './doubles.js';
-import { asAsked } from './fleet.js';
 import { book } from './form.js';
 import { historyButton } from './history.js';
 import { hasPart, meet } from './names.js';
 import { perform } from './notices.js';
+import { offerWords, takeAll, takeLabel, takenWords } from './offers.js';
 import { radioWords } from './reach.js';
 import { needWords, why } from './story.js';
+import { restOf } from './swap.js';
 import { user } from './user.js';
-import { count, crewOf, distance, dotted, isOver, list, overlap, span, thisMinute } from './words.js';
+import { count, crewOf, dotted, isOver, span } from './words.js';
 
-const PAGE = 20;
-const FILTERED_MAX = 1000;
-const REACH_KM = 100;
-const FREE_SHOWN = 3;
+const READ_MAX = 2000; // requests with an offer, and as many without
+const PAGE = 50;
 
 const form = $('#unfilled-form');
-let limit = PAGE;
+const fields = form.elements;
+const leftOut = new Set(); // by booking: the requests that the user has unticked
+let shown = PAGE;
+let applying = false;
 
-/**
- * An Offer is what is left of a need, with a search for units like its first choice, the nearest free ones, and the one to book.
- * @typedef {{ need: Need, search?: object, free: Nearby[], unit?: Nearby }} Offer
- */
-
-/** @type {(need: Need, places: Unfilled['places'], most: number) => Promise<Offer>} */
-async function offerFor(asked, places, most) {
-  const need = { ...asked, start: Date.parse(asked.start) < Date.now() ? thisMinute() : asked.start };
-  const first = need.else?.[0];
-  const like = need.resource ? asAsked(need.resource, places) : first && { ...first, ...first.near };
-  if (!like) return { need, free: [] };
-  const { kind, lat, lon, where, tags = [] } = like;
-  const within_km = Math.max(like.within_km ?? 0, REACH_KM);
-  const search = { kind, near: { lat, lon }, within_km, ...(where ? { tags, where } : demanding(tags)) };
-  return { need, search, free: await freeUnits({ kind, lat, lon, within_km, start: need.start, end: need.end }, wishesOf({ tags, where }), most) };
-}
-
-/** @type {(request: Unfilled) => Promise<Offer[]>} */
-async function offersFor({ needs, places }) {
-  const offers = await Promise.all(needs.filter((need) => !isOver(need)).map((need) => offerFor(need, places, FREE_SHOWN + needs.length)));
-  for (const offer of offers) offer.unit = offer.free.find(({ id }) => !offers.some((other) => other.unit?.id === id && overlap(other.need, offer.need)));
-  return offers;
-}
-
-/**
- * withNote adds that of a diverted booking. A replica gives none for a book that it has refused.
- * @type {(request: Unfilled) => Promise<Unfilled & { note?: string }>}
- */
-const withNote = async (request) => (request.cause === 'diverted' ? { ...request, note: (await find('bookings', request.booking).catch(() => null))?.note } : request);
+const reachKM = () => Number(fields.km.value) || 100;
 
 async function load() {
-  const [incident, params] = [form.elements.incident.value.trim(), { mine: !user.dispatches, kind: form.elements.kind.value }];
-  /** @type {UnfilledPage} */
-  const first = await get('/v1/unfilled', { ...params, limit: incident ? FILTERED_MAX : limit }); // only this page has the doubles
-  /** @type {{ requests: Unfilled[], next?: string }} */
-  const { requests: all, next } = incident && first.next ? { requests: await getAll('/v1/unfilled', 'requests', params) } : first;
-  const doubles = (first.doubles ?? []).filter(({ bookings }) => bookings.some((booking) => hasPart(booking.incident, incident)));
-  const selected = all.filter((request) => hasPart(request.incident, incident));
-  const requests = await Promise.all(selected.slice(0, limit).map(withNote));
-  return { requests, incident, doubles, moreDoubles: first.more_doubles ?? 0, more: Boolean(next) || selected.length > limit, offers: await Promise.all(requests.map(offersFor)) };
+  const [incident, km, params] = [fields.incident.value.trim(), reachKM(), { mine: !user.dispatches, kind: fields.kind.value }];
+  /** @type {[Offers, UnfilledPage]} */
+  const [offers, page] = await Promise.all([
+    get('/v1/offers', { ...params, incident_has: incident, within_km: km, gaps: fields.gaps.checked, most: READ_MAX }),
+    get('/v1/unfilled', { ...params, limit: incident ? READ_MAX : shown }), // for the doubles
+  ]);
+  const doubles = (page.doubles ?? []).filter(({ bookings }) => bookings.some((booking) => hasPart(booking.incident, incident)));
+  return { ...offers, incident, km, doubles, moreDoubles: page.more_doubles ?? 0 };
 }
 
-/** @type {(request: Unfilled & { note?: string }) => { request: string, crew: string, incident: string, note?: string, for?: string }} */
-const labelsOf = ({ request, crew, incident, note, owner }) => ({ request, crew, incident, note, for: owner === user.name ? undefined : owner });
+/** @param {Offer} offer */
+const take = (offer) => perform({ book: offer.book }, { urgent: offer.urgent, about: `booking ${needWords(offer.units)}, for ${crewOf(offer)}` });
 
-// Only the replica can judge a condition, so it chooses the unit for a need that has one.
-/** @type {(offer: Offer) => boolean} */
-const hasCondition = ({ need }) => !need.resource && Boolean(need.else?.[0].where);
-
-/** @type {(request: Unfilled, offers: Offer[]) => Promise<unknown>} */
-function fillRequest(request, offers) {
-  const needs = offers.map((offer) => ({ ...offer.need, resource: hasCondition(offer) ? undefined : offer.unit?.id, else: [offer.search] }));
-  return perform({ book: { needs, keep: true, ...labelsOf(request) } }, { urgent: request.urgent, about: `booking ${needWords(needs)}, for ${crewOf(request)}` });
+/**
+ * choose opens the form with the offer, or else with what was asked for.
+ * @param {Offer} offer
+ */
+function choose({ needs, book: offered, request, crew, incident, owner }) {
+  const slots = (offered?.needs ?? needs).filter((need) => !isOver(need)).map((need) => {
+    const [{ start, end }, first] = [restOf({ ...need, resource: '' }), need.else?.[0]];
+    return need.resource ? { resource: need.resource, start, end } : { search: { ...first, within_km: Math.max(first?.within_km ?? 0, reachKM()) }, start, end };
+  });
+  book(slots, { request, crew, incident, for: owner === user.name ? undefined : owner });
 }
 
-/** @param {Unfilled} request */
+/** @param {Offer} request */
 async function withdraw(request) {
   const what = needWords(request.needs);
   const effect = request.owner === user.name ? 'It will no longer be listed for dispatch.' : `No unit will be sent for it, and ${request.owner} is told.`;
@@ -89,64 +64,89 @@ async function withdraw(request) {
   await perform({ cancel: { booking: request.booking } }, { about: `withdrawing the request for ${what}` });
 }
 
-/** @type {(need: Need) => boolean} */
-const isUnjudged = (need) => !need.resource && Boolean(conditionOf(need.else?.[0] ?? {}));
-
-/**
- * needLines has one for all the needs that are equal.
- * @type {(offer: Offer, i: number, offers: Offer[]) => unknown}
- */
-function needLines({ need, search, free }, i, offers) {
-  const equal = offers.filter((other) => JSON.stringify(other.need) === JSON.stringify(need));
-  if (equal[0] !== offers[i]) return [];
-  const tags = need.resource ? [] : wishesOf(need.else?.[0] ?? {}).map(tagWords);
-  const units = free.slice(0, FREE_SHOWN).map((unit) => `${unit.id} (${distance(unit.distance_km)})`);
-  return [
-    h('p', {}, h('strong', { class: 'unit' }, equal.length > 1 && `${equal.length} × `, need.resource ?? `Any ${need.else?.[0].kind}`), tags.length > 0 && ` (${tags.join(', ')})`, ' ', span(need)),
-    units.length ? h('p', {}, `Free${isUnjudged(need) ? ', but perhaps not meeting its condition' : ''}: ${list(units)}.`) : search && h('p', { class: 'problem' }, `Nothing as capable is free within ${REACH_KM} km.`),
-  ];
+/** @param {Offer[]} offers */
+async function apply(offers) {
+  const focus = laterFocus();
+  applying = true;
+  try {
+    say($('#done'), takenWords(await takeAll(offers, (done) => say($('#apply'), `Booking… ${done} of ${offers.length}`))));
+  } finally {
+    applying = false;
+    await refreshUnfilled();
+    focus('#unfilled-title');
+  }
 }
 
-/** @type {(request: Unfilled, offers: Offer[]) => HTMLElement} */
-function card(request, offers) {
-  /** @type {(action: string, task: () => Promise<unknown>, look?: string) => (label: string) => HTMLElement} */
-  const action = (name, task, look) => (label) => button(label, busy(async () => {
+/**
+ * needLine has one for all the needs that are equal.
+ * @type {(need: Need, i: number, needs: Need[]) => unknown}
+ */
+function needLine(need, i, needs) {
+  const equal = needs.filter((other) => JSON.stringify(other) === JSON.stringify(need));
+  const tags = need.resource ? [] : wishesOf(need.else?.[0] ?? {}).map(tagWords);
+  return equal[0] === needs[i] &&
+    h('p', {}, h('strong', {}, equal.length > 1 && `${equal.length} × `, need.resource ?? `Any ${need.else?.[0].kind}`), tags.length > 0 && ` (${tags.join(', ')})`, ' ', span(need));
+}
+
+/** @type {(offer: Offer, km: number) => unknown} */
+function offerLines(offer, km) {
+  if (offer.book) return h('p', { class: offer.gaps && 'problem' }, `${offerWords(offer)}.`);
+  return offer.may_be_filled_by?.map((booking) => h('p', { class: 'problem' }, `It may be filled already: ${dotted(heldWords(booking), booking.incident)}. If so, withdraw it.`)) ??
+    h('p', { class: 'problem' }, `Nothing as capable is free within ${km} km.`);
+}
+
+/** @type {(offer: Offer, km: number, onTick?: () => void) => HTMLElement} */
+function requestRow(offer, km, onTick) {
+  const key = (/** @type {string} */ action) => ({ 'data-key': `${offer.booking} ${action}` });
+  /** @type {(label: string, name: string, task: (offer: Offer) => Promise<unknown>) => HTMLElement} */
+  const action = (label, name, task) => button(label, busy(async () => {
     const focus = laterFocus();
-    await task();
+    await task(offer);
     focus('#unfilled-title');
-  }), { class: look, 'data-key': `${request.booking} ${name}` });
-  const units = list([...new Set(offers.map((offer) => (hasCondition(offer) ? 'the nearest that suits' : offer.unit?.id)))].filter(Boolean));
-  const slots = offers.map(({ need: { resource, start, end }, search, unit }) => (resource ? { resource: unit?.id ?? resource, start, end } : { search, start, end }));
-  return h('li', { class: `card ${request.urgent ? 'alarm' : ''}` },
-    h('p', { class: 'row' }, request.urgent && h('strong', { class: 'problem' }, 'Urgent'),
-      h('strong', {}, dotted(crewOf(request), request.incident, !request.request.includes(':') && request.request)), request.state !== 'committed' && badge(request)),
-    offers.map(needLines),
-    h('p', { class: 'quiet' }, request.cause === 'diverted' ? 'It was diverted.' : why(request)),
-    request.may_be_filled_by?.map((booking) => h('p', { class: 'problem' }, `It may be filled already: ${dotted(heldWords(booking), booking.incident)}. If so, withdraw it.`)),
-    h('div', { class: 'row' },
-      offers.length > 0 && offers.every(({ unit }) => unit) && action('fill', () => fillRequest(request, offers), 'primary')(`Fill with ${units}`),
-      button('Choose…', () => book(slots, labelsOf(request)), { 'data-key': `${request.booking} choose` }),
-      action('withdraw', () => withdraw(request))('Withdraw'),
-      user.dispatches && historyButton(request.booking)));
+  }), key(name));
+  const onchange = (/** @type {{ target: HTMLInputElement }} */ { target }) => {
+    leftOut[target.checked ? 'delete' : 'add'](offer.booking);
+    onTick?.();
+  };
+  const who = [offer.urgent && h('strong', { class: 'problem' }, 'Urgent '), dotted(crewOf(offer), offer.incident, !offer.request.includes(':') && offer.request)];
+  return h('tr', { class: `card ${offer.urgent ? 'alarm' : ''}` },
+    h('th', { scope: 'row' }, onTick && offer.book ? h('label', { class: 'tick' }, h('input', { type: 'checkbox', checked: !leftOut.has(offer.booking), onchange, ...key('tick') }), h('span', {}, who)) : who),
+    h('td', {}, offer.needs.filter((need) => !isOver(need)).map(needLine)),
+    h('td', {}, offerLines(offer, km), h('p', { class: 'quiet' }, offer.cause === 'diverted' ? 'It was diverted.' : why(offer), ' ', offer.state !== 'committed' && badge(offer))),
+    h('td', {}, h('div', { class: 'row' }, offer.book && action(takeLabel(offer), 'fill', take), button('Choose…', () => choose(offer), key('choose')),
+      action('Withdraw', 'withdraw', withdraw), user.dispatches && historyButton(offer.booking))));
+}
+
+/** @param {Offer[]} offers */
+function drawApply(offers) {
+  const chosen = offers.filter((offer) => offer.book && !leftOut.has(offer.booking));
+  say($('#apply'), `Apply: fill ${count(chosen.length, 'request')}`);
+  Object.assign($('#apply'), { disabled: !chosen.length, onclick: busy(() => apply(chosen)) });
 }
 
 /** @param {Awaited<ReturnType<typeof load>>} answer */
-function draw({ requests, incident, doubles, moreDoubles, more, offers }) {
-  const total = `${more ? 'More than ' : ''}${count(requests.length, 'request')} ${requests.length === 1 ? 'has' : 'have'} no unit.`;
-  const radio = requests.length > 0 && radioWords(status);
-  meet(requests);
-  fill($('#unfilled-list'), JSON.stringify([requests, incident, doubles, moreDoubles, offers, more, radio]),
+function draw(answer) {
+  if (applying) return;
+  const { offers, fillable, unfillable, more, incident, km, doubles, moreDoubles } = answer;
+  const [total, some] = [fillable + unfillable, offers.slice(0, shown)];
+  const radio = total > 0 && radioWords(status);
+  const onTick = fillable > 1 ? () => drawApply(offers) : undefined;
+  const headline = `${more ? 'More than ' : ''}${count(total, 'request')} ${total === 1 ? 'has' : 'have'} no unit${total > 1 ? `, and ${fillable ? fillable.toLocaleString() : 'none'} can be filled now` : ''}.`;
+  meet(some);
+  fill($('#unfilled-list'), JSON.stringify([some, fillable, total, more, incident, km, doubles, moreDoubles, radio]),
     radio && h('p', { class: 'problem' }, radio),
     doublesList(doubles, moreDoubles),
-    h('p', { class: 'story' }, requests.length ? total : `No request is waiting for a unit${incident && ` in incidents with “${incident}” in their name`}, as far as this machine knows.`),
-    h('ul', { class: 'cards' }, requests.map((request, i) => card(request, offers[i]))),
-    (more || moreDoubles > 0) && h('p', {}, button('Show later ones', showMore, { 'data-key': 'more' })));
+    h('p', { class: 'row story' }, total ? headline : `No request is waiting for a unit${incident && ` in incidents with “${incident}” in their name`}, as far as this machine knows.`,
+      onTick && button('', null, { id: 'apply', class: 'primary', 'data-key': 'apply' })),
+    total > 0 && table(['Request', 'Wanted', 'Offer', 'By itself'], some.map((offer) => requestRow(offer, km, onTick))),
+    (offers.length > shown || moreDoubles > 0) && h('p', {}, button('Show later ones', showMore, { 'data-key': 'more' })));
+  onTick?.();
 }
 
-export const refreshUnfilled = latest(load, draw, excuse($('#unfilled-list')));
+export const refreshUnfilled = latest(load, draw, (/** @type {Error} */ error) => applying || excuse($('#unfilled-list'))(error));
 
 function showMore() {
-  limit += PAGE;
+  shown *= 4;
   refreshUnfilled();
 }
 

@@ -13,11 +13,12 @@ import httpx
 
 from ._answers import Answers
 from ._transport import Failure, Session, Transport, join_list
-from .models import Booking, Change, Claim, Double, Entry, Hold, Listing, Nearby, Result, SeenWrite, ServiceWindow, Status, Unfilled, Write
+from .models import Booking, Change, Claim, Double, Entry, Hold, Listing, Nearby, Offer, Offers, Result, SeenWrite, ServiceWindow, Status, Unfilled, Write
 
 ATTEMPTS_PER_REPLICA = 3
 SEEN_BYTES_MAX = 8000  # how much of marks always fits in one write
 SEEN_BATCH_MAX = 100  # keeps a batch of them within the 1 MiB that proxies commonly allow
+FILL_BATCH_MAX = 100  # the same for the books of offers
 ID_CLIENT_MAX = 116  # leaves an id room for a colon and any counter
 
 
@@ -64,6 +65,19 @@ class Filter(TypedDict, total=False):
 
 class Selecting(Filter, Paging):
     pass
+
+
+class OfferTerms(Reading, total=False):
+    """Selects unfilled requests, and says what may be offered to them."""
+
+    owner: str
+    mine: bool
+    crew: str
+    incident: str
+    kind: str
+    request: str
+    within_km: float
+    gaps: bool
 
 
 class Tally(TypedDict):
@@ -267,6 +281,22 @@ class Client:
     ) -> Iterator[Unfilled]:
         """Yields the requests that still need a unit: the urgent ones first, and then the soonest."""
         return self._pages("/v1/unfilled", "requests", {"incident": incident, "kind": kind, "owner": owner, "crew": crew, "mine": mine, **options})
+
+    def offers(self, **terms: Unpack[OfferTerms]) -> Offers:
+        """Proposes units for the unfilled requests, and none twice for one time. It stores nothing."""
+        return cast(Offers, self._run.transport.call("/v1/offers", terms))
+
+    def fill(self, offers: Iterable[Offer], **options: Unpack[Waiting]) -> list[Result]:
+        """Takes the offers that have a book, and returns their results in order. A repeat is harmless: it is rejected as filled."""
+        results: list[Result] = []
+        for urgent, some in itertools.groupby(offers, lambda offer: offer["urgent"]):
+            writes: list[Write] = [{"book": offer["book"]} for offer in some if "book" in offer]
+            if urgent:  # a batch can't be
+                results += [self.submit(write, urgent=True, **options) for write in writes]
+                continue
+            for start in range(0, len(writes), FILL_BATCH_MAX):
+                results += self.submit_batch(writes[start : start + FILL_BATCH_MAX], **options)
+        return results
 
     def doubles(
         self, *, incident: str = "", kind: str = "", owner: str = "", crew: str = "", mine: bool = False, **options: Unpack[Paging]

@@ -1,0 +1,151 @@
+package fill
+
+import (
+	"math"
+	"slices"
+
+	"emberline/internal/booking"
+	"emberline/internal/fold"
+	"emberline/internal/state"
+)
+
+// A Stock is some requests, and the calendars of the units that might fill them. It shares nothing with a view.
+type Stock struct {
+	terms    Terms
+	requests [][]need
+	pools    map[string]*pool // by the key of a kind
+	units    map[string]*unit
+	demands  map[string]*demand // by the wanted tags
+	tags     []string           // every spelling that the pools have
+}
+
+// A need is what is still to come of one of a request's needs.
+type need struct {
+	state.Window
+	wanted string           // the unit that it names, if any
+	search booking.Fallback // for units like its first choice
+	pool   *pool            // nil if it names a unit that the fleet lacks
+}
+
+// A unit is a resource that is in service.
+type unit struct {
+	state.Resource
+	position state.Vector
+	busy     calendar
+	covered  []state.Window // by the site's own holds
+	pool     *pool
+	index    int // in the pool
+}
+
+// What Take costs, in the units of a state.Meter.
+const (
+	workPerNeed  = 5
+	workPerUnit  = 5
+	workPerClaim = 2
+	unitsAtOnce  = 256
+)
+
+// Take copies from a view what it takes to make offers to some requests, which are in the order of their claims to a unit.
+func Take(view state.Reader, requests []*state.Unfilled, terms Terms) *Stock {
+	terms.Now = max(terms.Now, view.Season().Before)
+	s := &Stock{terms: terms, requests: make([][]need, len(requests)), pools: map[string]*pool{}, units: map[string]*unit{}, demands: map[string]*demand{}}
+	for i, u := range requests {
+		for _, n := range booking.NeedsOf(&u.Want) {
+			if n.Start = max(n.Start, terms.Now); n.Start < n.End {
+				view.Spend(workPerNeed)
+				s.requests[i] = append(s.requests[i], s.takeNeed(view, n))
+			}
+		}
+	}
+	for after := ""; len(s.pools) > 0; {
+		resources := view.Resources(after, unitsAtOnce)
+		if len(resources) == 0 {
+			break
+		}
+		for _, r := range resources {
+			if view.Spend(1); r.InService {
+				s.takeUnit(view, r)
+			}
+		}
+		after = resources[len(resources)-1].ID
+	}
+	return s
+}
+
+func (s *Stock) takeNeed(view state.Reader, asked booking.Need) need {
+	n := need{Window: asked.Window}
+	if asked.Resource == "" {
+		n.search = asked.Else[0]
+		n.search.Shift, n.search.Until = 0, 0
+	} else {
+		n.wanted, _ = view.Spelling(asked.Resource)
+		r, _, known := view.Resource(n.wanted)
+		if !known {
+			return n
+		} else if asked.Place != (state.Point{}) {
+			r.At = asked.Place
+		}
+		n.search = booking.Fallback{Kind: r.Kind, Tags: r.Tags, Near: &r.At}
+	}
+	if n.search.Near == nil {
+		return n
+	}
+	n.search.WithinM = max(n.search.WithinM, s.terms.WithinM)
+	kind := fold.Key(n.search.Kind)
+	if s.pools[kind] == nil {
+		s.pools[kind] = &pool{span: n.Window, south: math.MaxInt64, north: math.MinInt64}
+	}
+	n.pool = s.pools[kind]
+	south, north := latitudesOf(&n.search)
+	n.pool.span, n.pool.south, n.pool.north = n.pool.span.Spanning(n.Window), min(n.pool.south, south), max(n.pool.north, north)
+	return n
+}
+
+func (s *Stock) takeUnit(view state.Reader, r state.Resource) {
+	p := s.pools[fold.Key(r.Kind)]
+	if p == nil || int64(r.At.Lat) < p.south || int64(r.At.Lat) > p.north {
+		return
+	}
+	u := &unit{Resource: r, pool: p}
+	for _, c := range view.Claims(r.ID, p.span, math.MaxInt) {
+		u.busy = append(u.busy, c.Window)
+	}
+	for _, w := range view.ServiceWindows(r.ID) {
+		u.busy.add(w.Window)
+	}
+	for _, h := range view.HoldsOn(r.ID, p.span) {
+		if h.Site == s.terms.Site {
+			u.covered = append(u.covered, h.Window)
+		} else if h.Binds() {
+			u.busy.add(h.Window)
+		}
+	}
+	p.units, s.units[r.ID] = append(p.units, u), u
+	view.Spend(workPerUnit + workPerClaim*len(u.busy))
+}
+
+// arrange does the part of taking stock that needs no view.
+func (s *Stock) arrange() {
+	spellings := map[string]bool{}
+	for _, p := range s.pools {
+		p.arrange()
+		for _, tags := range p.tagLists {
+			for _, tag := range tags {
+				spellings[tag] = true
+			}
+		}
+	}
+	for tag := range spellings {
+		s.tags = append(s.tags, tag)
+	}
+	slices.Sort(s.tags)
+}
+
+func (u *unit) isFree(w state.Window) bool {
+	_, clashes := u.busy.clash(w)
+	return !clashes
+}
+
+func (u *unit) isCovered(w state.Window) bool {
+	return slices.ContainsFunc(u.covered, func(hold state.Window) bool { return hold.Contains(w) })
+}

@@ -1,0 +1,102 @@
+package state
+
+import "strings"
+
+// A numberIndex finds the few bookings that may be doubles, so that a list need not look at all that have a number. Like the rest
+// of a listIndex it only grows, and a list checks each key against its own view. A commit just notes its booking; readers file it.
+type numberIndex struct {
+	unfiled []ownedKey
+	dropped bool // too many were unfiled, so the next list begins another index
+
+	first    map[uint32]key // by a hash of an owner and a number, the first booking that had both
+	suspects sparseKeys     // have shared those with another booking, or are marked as doubles
+}
+
+// An ownedKey is a booking with an owner that it has had.
+type ownedKey struct {
+	key
+	owner
+}
+
+// unfiledMax bounds what the commits between two lists leave behind, at 8 MB.
+const unfiledMax = 1 << 20
+
+func (x *numberIndex) note(k key, o owner) {
+	if x.dropped = x.dropped || len(x.unfiled) >= unfiledMax+len(x.first); !x.dropped {
+		x.unfiled = append(x.unfiled, ownedKey{k, o})
+	}
+}
+
+// addRows notes the bookings that some tables had before the index was begun.
+func (x *numberIndex) addRows(t *Tables) {
+	for k := range t.ownNumbered {
+		if r := t.holder(k); r.is(active) {
+			x.file(&t.view, k, r.owner)
+			t.spend(2 * workPerRow)
+		}
+	}
+}
+
+// numberIndex returns that part of the index, with all of the view's bookings filed.
+func (v *view) numberIndex() *numberIndex {
+	index := &v.names.owners.index
+	if index.numbers == nil || index.numbers.dropped {
+		index.numbers = &numberIndex{first: map[uint32]key{}}
+	}
+	x := index.numbers
+	v.completeIndex()
+	committed := v
+	if o, overlaid := v.rows.(*Overlay); overlaid {
+		committed = &o.base.view
+	}
+	// Other readers may take some meanwhile. They move only the last, which this one has passed.
+	for i := len(x.unfiled) - 1; i >= 0; i = min(i, len(x.unfiled)) - 1 {
+		if noted := x.unfiled[i]; committed.rows.record(noted.key).isBooking() { // or else these tables are older than its commit
+			x.file(committed, noted.key, noted.owner)
+			x.unfiled[i] = x.unfiled[len(x.unfiled)-1]
+			x.unfiled = x.unfiled[:len(x.unfiled)-1]
+		}
+		v.spend(workPerRow)
+	}
+	if o, overlaid := v.rows.(*Overlay); overlaid {
+		for k, r := range o.ownHolders(anyOrder) {
+			x.file(v, k, r.owner)
+			v.spend(workPerRow)
+		}
+	}
+	return x
+}
+
+func (x *numberIndex) file(v *view, k key, o owner) {
+	given := v.numberOf(k)
+	number := Undoubled(given)
+	hash := uint32(ownedNumber(v.names.owners.name(o), number))
+	first, known := x.first[hash]
+	if v.rows.extra(requests, k) == "" { // its id matters only as another's number
+		if known {
+			x.suspects.add(first)
+		}
+		return
+	}
+	suspect := number != given
+	if !known {
+		x.first[hash] = k
+	} else if first != k {
+		x.suspects.add(first)
+		suspect = true
+	}
+	for _, id := range idsSpeltLike(number) {
+		suspect = suspect || v.rows.record(v.keyOf(id)).isBooking()
+	}
+	if suspect {
+		x.suspects.add(k)
+	}
+}
+
+// idsSpeltLike returns the ids that may serve as a number.
+func idsSpeltLike(number string) []string {
+	if strings.Contains(number, ":") {
+		return []string{number}
+	}
+	return []string{NumberKey(number), number, strings.ToUpper(number)}
+}

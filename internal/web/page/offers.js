@@ -1,0 +1,59 @@
+// @ts-check
+// The replica's offers for unfilled requests: putting one in words, and taking many at once.
+/** @import { Offer, Result } from 'api' */
+import { post } from './api.js';
+import { newID } from './outbox.js';
+import { count, distance, fold, list, span } from './words.js';
+
+const BATCH_MAX = 100; // books, since nginx takes no more than 1 MiB
+
+/** @type {(offer: Offer, unit: { resource: string }) => boolean} */
+const isOwn = ({ needs }, unit) => needs.some(({ resource }) => fold(resource ?? '') === fold(unit.resource));
+
+/** @type {(units: { resource: string }[]) => string} */
+const names = (units) => list([...new Set(units.map((unit) => unit.resource))]);
+
+/** @type {(offer: Offer) => string} */
+export function offerWords(offer) {
+  const { units, keeps_rest: keeps, gaps = [] } = offer;
+  const others = units.filter((unit) => !keeps || !isOwn(offer, unit)).map((unit) => `${unit.resource} (${distance(unit.distance_km)})${keeps ? ` for ${span(unit)}` : ''}`);
+  const all = list([...new Set(others), ...gaps.map((gap) => `nothing for ${span(gap)}`)]);
+  return keeps ? `Keep ${names(units.filter((unit) => isOwn(offer, unit)))}, with ${all}` : `Free: ${all}`;
+}
+
+/** @type {(offer: Offer) => string} */
+export const takeLabel = ({ units, keeps_rest: keeps, gaps }) => (gaps ? 'Keep the rest, and leave the gap' : keeps ? 'Keep the rest, and fill the gap' : `Fill with ${names(units)}`);
+
+/**
+ * takeAll books some offers, urgent ones first. It passes the outbox by, since nothing need be remembered: a request that is not
+ * filled stays listed, and one that is refuses a second unit.
+ * @type {(offers: Offer[], progress: (done: number) => void) => Promise<Result[]>}
+ */
+export async function takeAll(offers, progress) {
+  /** @type {(offer: Offer) => object} */
+  const writeOf = ({ book }) => ({ id: newID(), book });
+  /** @type {Result[]} */
+  const results = [];
+  const routine = offers.filter(({ urgent }) => !urgent);
+  try {
+    for (const offer of offers.filter(({ urgent }) => urgent)) progress(results.push(await post('/v1/writes', writeOf(offer), { urgent: true })));
+    while (routine.length) progress(results.push(...(await post('/v1/writes/batch', { writes: routine.splice(0, BATCH_MAX).map(writeOf) })).results));
+  } catch (cause) {
+    throw new Error(`${results.length} of ${count(offers.length, 'booking')} are known to be saved. ${/** @type {Error} */ (cause).message}. Apply again: no request gets two units.`, { cause });
+  }
+  return results;
+}
+
+/** @type {(results: Result[]) => string} */
+export function takenWords(results) {
+  /** @type {(test: (result: Result) => boolean) => number} */
+  const those = (test) => results.filter(test).length;
+  const booked = those(({ outcome }) => outcome === 'booked');
+  const others = [
+    [those(({ outcome, cause }) => outcome === 'booked' && Boolean(cause)), 'got the next nearest unit, since the one on offer had gone'],
+    [those(({ cause }) => cause === 'filled'), 'had been filled meanwhile'],
+    [those(({ outcome, cause }) => outcome === 'rejected' && cause !== 'filled'), 'could not be filled after all'],
+    [those(({ outcome }) => outcome === 'pending'), 'have no answer yet'],
+  ].filter(([n]) => n).map(([n, what]) => ` ${n.toLocaleString()} ${what}.`);
+  return `Filled ${count(booked, 'request')}.${others.join('')} Any that is lost before it is final comes back to this list.`;
+}
