@@ -20,6 +20,8 @@ const (
 	ChangeCancelled    ChangeKind = "cancelled"
 	ChangeDiverted     ChangeKind = "diverted"
 	ChangeOutOfService ChangeKind = "out_of_service"
+	// ChangeRefilled says that the booking was lost, wholly or in part, and that FilledBy now has its request. Now has the slots of both.
+	ChangeRefilled ChangeKind = "refilled"
 	// ChangeArchived says that the replica can't tell what has changed, since it has forgotten the booking or a write
 	// about it. Now has all that the booking holds in open time. A voter has the rest.
 	ChangeArchived ChangeKind = "archived"
@@ -32,7 +34,7 @@ const (
 // acknowledged, and what the booking is now.
 type Change struct {
 	Booking      string     `json:"booking"`
-	Kind         ChangeKind `json:"kind" enum:"moved,lost,gained,amended,cancelled,diverted,out_of_service,archived,pending" doc:"With pending, this replica is catching up and can't say yet, so look again. With archived, this replica has forgotten too much to say. Then now has only open time, and was, crew and incident may be missing. Ask a voter."`
+	Kind         ChangeKind `json:"kind" enum:"moved,lost,gained,amended,cancelled,diverted,out_of_service,refilled,archived,pending" doc:"With refilled, it was lost and filled_by now has its request: now has the slots of both, and the mark acknowledges both. With pending, this replica is catching up and can't say yet, so look again. With archived, this replica has forgotten too much to say. Then now has only open time, and was, crew and incident may be missing. Ask a voter."`
 	Was          []Slot     `json:"was" doc:"What the owner was last shown or has acknowledged."`
 	Now          []Slot     `json:"now"`
 	Asked        []Asked    `json:"asked,omitempty" doc:"What the owner had asked for. It is given only if was and now are both empty."`
@@ -44,6 +46,7 @@ type Change struct {
 	Crew         string     `json:"crew,omitzero"`
 	Incident     string     `json:"incident,omitzero"`
 	Request      string     `json:"request,omitzero" doc:"The request that the booking no longer fills, or that of the time which an amend of it has lost. Rebook with this and the incident, so that two devices can't get two units."`
+	FilledBy     string     `json:"filled_by,omitzero" doc:"Only with refilled: the booking that the owner has in its place."`
 	OutOfService bool       `json:"out_of_service,omitzero" doc:"A resource that it now holds is out of service, whatever the kind, and even if its time is over."`
 	SlotsOut     []int      `json:"slots_out_of_service,omitempty" doc:"Which slots of now are out of service for time that is still to come, counted from 0."`
 	Past         bool       `json:"past,omitzero" doc:"All its slots, old and new, have ended by this replica's clock."`
@@ -87,6 +90,7 @@ type Filter struct {
 	Owner, Crew, Incident string
 	Mine                  bool // the owner is the caller
 	From, To              time.Time
+	Apart                 bool // only for changes: each booking has its own, and none is ChangeRefilled
 }
 
 func (r *request) setFilter(f Filter) *request {
@@ -97,6 +101,9 @@ func (r *request) setFilter(f Filter) *request {
 	}
 	if f.Mine {
 		r.query.Set("mine", "true")
+	}
+	if f.Apart {
+		r.query.Set("apart", "true")
 	}
 	r.setTime("from", f.From)
 	r.setTime("to", f.To)

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -12,25 +13,35 @@ import (
 )
 
 type historyCmd struct {
-	Booking string `arg:"" predictor:"booking" help:"The id of the booking."`
+	Subject string `arg:"" optional:"" name:"booking-or-unit" predictor:"booking" help:"The id of a booking. With --since: a unit, or nothing for all."`
+	Since   string `env:"-" placeholder:"TIME" help:"List what has become of bookings since then, as in 18:00, \"2027-08-03 18:00\" or 12h."`
+	labelFlags
 	jsonFlag
 	clientFlags
 }
 
 func (*historyCmd) Help() string {
-	return `Only an office server keeps every request, so point --url at one. SENT is by the clock of the machine that took the write. FIRST TOLD is what its author was answered there, if the result was another.`
+	return `With --since, this is the handover between shifts: every book, change, cancel and divert, in the order in which they became final, and then those that are tentative. It works at any replica, but a camp has the reasons only of what is tentative.
+
+Without it, this lists every write about one booking. Only an office server keeps those, so point --url at one. SENT is by the clock of the machine that took the write. FIRST TOLD is what its author was answered there, if the result was another.`
 }
 
 func (c *historyCmd) Run(ctx context.Context, h home) error {
+	if c.Since == "" && (c.Subject == "" || c.labelFlags != labelFlags{}) {
+		return invalidIf(errors.New("give the id of a booking, or --since, which may go with a unit, --incident, --crew, --owner and --mine"))
+	}
 	return c.at(h, func(d *desk) error {
-		entries, err := client.Collect(d.History(ctx, c.Booking))
+		if c.Since != "" {
+			return c.handOver(ctx, d)
+		}
+		entries, err := client.Collect(d.History(ctx, c.Subject))
 		if err != nil {
 			return err
 		}
 		rows := [][]string{{"SENT", "FINAL", "BY", "SITE", "WRITE", "ASKED", "RESULT", "FIRST TOLD", "NOTE"}}
 		for _, whole := range entries {
 			for _, e := range whole.Parts() {
-				if e.Result.ID == whole.Result.ID || e.Names(c.Booking) {
+				if e.Result.ID == whole.Result.ID || e.Names(c.Subject) {
 					rows = append(rows, historyRow(&e))
 				}
 			}

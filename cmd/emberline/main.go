@@ -40,7 +40,7 @@ type cli struct {
 	Changes      changesCmd                   `cmd:"" group:"Booking:" help:"List what has changed in your bookings, or which crews have yet to see theirs."`
 	Unfilled     unfilledCmd                  `cmd:"" group:"Booking:" help:"List the requests that got no unit, urgent first, with what is free."`
 	Fill         fillCmd                      `cmd:"" group:"Booking:" help:"Book a unit for an unfilled request, or for all that can have one."`
-	History      historyCmd                   `cmd:"" group:"Booking:" help:"Show who made and changed a booking, when and why."`
+	History      historyCmd                   `cmd:"" group:"Booking:" help:"Show who made and changed a booking, or what has happened since some time."`
 	Watch        watchCmd                     `cmd:"" group:"Booking:" help:"Tell of your results and bookings as they change or become final."`
 	Status       statusCmd                    `cmd:"" group:"Booking:" help:"Say whether commits are flowing, and why not."`
 	Import       importCmd                    `cmd:"" group:"Booking:" help:"Import a fleet from CSV or GeoJSON, or bookings from CSV."`

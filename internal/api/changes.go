@@ -26,6 +26,7 @@ var (
 	incidentParam = param{name: "incident", schema: text, doc: "give an incident, in any case or spacing"}
 	onParam       = param{name: "resources", schema: text, doc: "leave it out for all, or give the ids of up to 1000 resources" + listRemedy}
 	steadyParam   = param{name: "steady", schema: yes, doc: "give true for an order that no amend changes, or leave it out for the order by start"}
+	apartParam    = param{name: "apart", schema: yes, doc: "give true for each booking's own change, even if it was lost and its request has been filled again; or leave it out"}
 	cursorParam   = param{name: "after", schema: huma.Schema{Type: huma.TypeString, Pattern: `^([0-9]{1,18}\..*)?$`}, doc: afterParam.doc}
 )
 
@@ -38,7 +39,7 @@ func (rd *reader) listRoutes() []route {
 	}, {
 		method: http.MethodGet, path: "/v1/changes", rights: trust.Crew, serve: rd.listChanges,
 		name: "list-changes", summary: "What the owners of bookings have yet to acknowledge, soonest first",
-		params: params, answer: client.ChangesPage{}, problems: []int{http.StatusGone},
+		params: slices.Concat(params, []param{apartParam}), answer: client.ChangesPage{}, problems: []int{http.StatusGone},
 	}}
 }
 
@@ -57,7 +58,7 @@ func (c *call) filter() state.Filter {
 // changesFilter gives a crew its own changes, unless it asks for others.
 func (c *call) changesFilter() state.Filter {
 	f := c.filter()
-	if f.Labels == (state.Labels{}) && c.caller.Rights < trust.Dispatcher {
+	if f.Joined = !c.query.flag(apartParam); f.Labels == (state.Labels{}) && c.caller.Rights < trust.Dispatcher {
 		f.Owner = c.caller.Name
 	}
 	return f
@@ -108,28 +109,24 @@ func (rd *reader) listBookings(c *call) (any, error) {
 
 func (rd *reader) listChanges(c *call) (any, error) {
 	filter, after, limit := c.changesFilter(), c.query.cursor(), c.query.limit()
-	var list state.ChangeList
-	var out [][]int
+	var page *client.ChangesPage
 	now := rd.now()
 	err := rd.readDuring(c, filter.Window, func(view state.Reader) {
-		list = view.Changes(filter, now, after, limit)
-		out = make([][]int, len(list.Changes))
+		list := view.Changes(filter, now, after, limit)
+		page = &client.ChangesPage{Changes: make([]client.Change, len(list.Changes)), Tally: tallyOf(&list), Next: nextOf(list.Next)}
 		for i := range list.Changes {
-			if change := &list.Changes[i]; change.OutOfService {
-				out[i] = slotsOut(view, change.Now, now)
+			change, sent := &list.Changes[i], &page.Changes[i]
+			if *sent = ChangeOf(change, c.readAt); sent.OutOfService {
+				sent.SlotsOut = slotsOut(view, slotsAsStored(sent.Now), now)
 			}
+			view.Spend(workPerChange)
 		}
 	})
-	if err != nil {
-		return nil, err
-	}
-	page := &client.ChangesPage{Changes: make([]client.Change, len(list.Changes)), Tally: tallyOf(&list), Next: nextOf(list.Next)}
-	for i := range list.Changes {
-		page.Changes[i] = ChangeOf(&list.Changes[i], c.readAt)
-		page.Changes[i].SlotsOut = out[i]
-	}
-	return page, nil
+	return page, err
 }
+
+// workPerChange is what it takes to spell one out, in the units of a state.Meter.
+const workPerChange = 10
 
 func (rd *reader) now() state.Minute {
 	if rd.lab != nil {
@@ -150,12 +147,32 @@ func tallyOf(list *state.ChangeList) client.Tally {
 
 // ChangeOf spells out a change, with a mark that names the stream where it was read.
 func ChangeOf(c *state.Change, readAt bayou.Stream) client.Change {
-	return client.Change{
+	sent := client.Change{
 		Booking: c.Booking, Kind: client.ChangeKind(c.Kind.String()), Was: slotsOf(c.Was), Now: slotsOf(c.Now), Asked: askedOf(c.Asked),
 		State: stateOf(c.Tentative), Cause: client.Cause(c.Cause.String()), By: c.By, Mark: markAsSent(new(changes.MarkOf(c, uint64(readAt)))),
 		Owner: c.Owner, Crew: c.Crew, Incident: c.Incident, Request: c.Request, OutOfService: c.OutOfService, Past: c.Past,
 	}
+	if b := c.FilledBy; b != nil {
+		sent.Kind, sent.FilledBy, sent.Request, sent.Asked = client.ChangeRefilled, b.ID, "", nil
+		sent.Now, sent.OutOfService = append(sent.Now, slotsOf(b.Slots)...), c.OutOfService || b.OutOfService
+		was, tentative := slices.Clone(c.Was), c.Tentative || b.Tentative
+		for i := range c.Joined {
+			other := &c.Joined[i]
+			was = append(was, slices.DeleteFunc(slices.Clone(other.Was), func(s state.Slot) bool {
+				return slices.ContainsFunc(was, func(known state.Slot) bool { return known.Resource == s.Resource && known.Window == s.Window })
+			})...)
+			if mark := markAsSent(new(changes.MarkOf(other, uint64(readAt)))); len(sent.Mark)+len(mark) < joinedMarkMax {
+				sent.Mark += markSeparator + mark
+			}
+			tentative = tentative || other.Tentative
+		}
+		sent.Was, sent.State = slotsOf(was), stateOf(tentative)
+	}
+	return sent
 }
+
+// The mark of a refilled change is those of all that it stands for. Any that don't fit one write stay listed.
+const markSeparator, joinedMarkMax = ".", 8000
 
 func askedOf(slots []state.Slot) (asked []client.Asked) {
 	for _, s := range slots {
@@ -182,12 +199,15 @@ func seenAsSent(marks []changes.Mark) *client.Seen {
 }
 
 func marksOf(seen *client.Seen) ([]changes.Mark, *client.Problem) {
-	marks := make([]changes.Mark, len(seen.Marks))
-	for i, given := range seen.Marks {
-		row, err := opaque.DecodeString(given)
-		var sound bool
-		if marks[i], sound = changes.ReadMark(string(row)); err != nil || !sound {
-			return nil, within("seen", fieldProblem(booking.NotAMark(i)))
+	marks := make([]changes.Mark, 0, len(seen.Marks))
+	for i, joined := range seen.Marks {
+		for given := range strings.SplitSeq(joined, markSeparator) {
+			row, err := opaque.DecodeString(given)
+			mark, sound := changes.ReadMark(string(row))
+			if err != nil || !sound {
+				return nil, within("seen", fieldProblem(booking.NotAMark(i)))
+			}
+			marks = append(marks, mark)
 		}
 	}
 	return marks, nil

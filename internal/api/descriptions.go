@@ -26,6 +26,8 @@ var descriptions = map[string]string{
 	"GET /v1/offers": "The unfilled requests that the filter selects, in their order, each with the nearest free units that are as capable as those it wanted. " +
 		"No unit is offered twice for one time. This stores nothing: to take an offer, send its `book` as a write. " +
 		"A request gets one booking however often that is done. A crew is given only its own requests.",
+	"GET /v1/history": "Each book, amend, release, cancel and divert that has become final since that time, in order, and then those that are tentative here. " +
+		"A filter selects one by what the booking had before or after it. Every replica serves it.",
 	"GET /v1/log": "The committed log. Only voters serve it.",
 	"GET /v1/results": "The log without the writes and what their replicas added to them. Every replica serves it. " +
 		"Only an archive truncates it, and never at a voter.",

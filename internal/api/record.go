@@ -26,6 +26,10 @@ func (rd *reader) recordRoutes() []route {
 		name: "get-history", summary: "At a voter: every committed write that made, changed or tried to change a booking, in order",
 		params: []param{idParam, afterCommitParam, limitParam, staleParam, timeoutParam}, answer: client.LogPage{},
 		problems: []int{http.StatusNotFound, http.StatusGone},
+	}, {
+		method: http.MethodGet, path: "/v1/history", rights: trust.Crew, serve: rd.listHappenings,
+		name: "list-happenings", summary: "What has become of bookings since some time, for a handover",
+		params: reading(sinceTimeParam, unitParam, ownerParam, mineParam, crewParam, incidentParam, afterCommitParam, limitParam), answer: client.HappeningsPage{},
 	}}
 }
 

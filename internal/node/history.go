@@ -33,3 +33,21 @@ func (n *Node) History(ctx context.Context, s *session.Session, id string, after
 	}
 	return records, err
 }
+
+// Waiting returns the writes that the tentative view has beyond a commit, and that commit. It takes the lock for a few at a time,
+// and starts again if the view moves to a later commit meanwhile.
+func (n *Node) Waiting(ctx context.Context, s *session.Session) (records []replica.Record, beyond bayou.CSN, err error) {
+	for from, more := 0, true; more && err == nil; {
+		err = n.whenCaughtUp(ctx, func(sv *replica.Service) (err error) {
+			var some []replica.Record
+			var on bayou.CSN
+			if some, on, more, err = sv.Waiting(s, from, recordsPerCall); from == 0 || on == beyond {
+				records, beyond, from = append(records, some...), on, from+recordsPerCall
+			} else if records, from, more = nil, 0, true; ctx.Err() != nil {
+				return &replica.BehindError{Missing: "the results of its waiting writes, which are arriving now"}
+			}
+			return err
+		})
+	}
+	return records, beyond, err
+}

@@ -65,6 +65,8 @@ func Kind(c client.Change) string {
 		return "out of service, only for time that is over"
 	case c.Kind == client.ChangeOutOfService:
 		return "OUT OF SERVICE"
+	case c.Kind == client.ChangeRefilled && len(c.SlotsOut) == 0:
+		return "refilled as " + c.FilledBy
 	case len(c.SlotsOut) > 0:
 		return string(c.Kind) + ", and OUT OF SERVICE"
 	}

@@ -24,6 +24,10 @@ type Change struct {
 	Tentative    bool
 	Past         bool // all its slots have ended: the new, the old, and any others that its owner may count on
 
+	// If FilledBy is set the change is listed as Refilled, and also stands for the Joined ones. The other fields are its own.
+	FilledBy *Booking
+	Joined   []Change
+
 	// These are for its mark.
 	Answers  []Answer
 	Head     uint64   // of the view's tables
@@ -48,6 +52,7 @@ type finding struct {
 	owner     owner
 	tentative bool
 	past      bool
+	refill    *refill
 }
 
 // Changes implements Reader.
@@ -70,6 +75,10 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 	}
 
 	owners := v.selection(f.Labels)
+	var join *joiner
+	if f.Joined && v.names.numbered {
+		join = &joiner{v, map[key][]listed{}, map[key]listed{}}
+	}
 	for p := range v.postingsIn(owners) {
 		for h := range heads(p.notices) {
 			if !h.kind.IsChange() || !h.span.Overlaps(f.Window) {
@@ -79,7 +88,16 @@ func (v *view) Changes(f Filter, now Minute, after Cursor, limit int) (list Chan
 			if c := (finding{key: p.key, owner: h.owner, tentative: touched}); owners.has(h.owner) || v.mayMatch(f.Labels, c) {
 				kind := v.listedKind(c, h.kind, h.cause())
 				note(c, xxhash.Sum64String(p.notices)+uint64(kind)<<1)
-				add(c, kind, h.span)
+				if join == nil || !join.holdsBack(listed{c, kind, h.span}) {
+					add(c, kind, h.span)
+				}
+			}
+		}
+	}
+	if join != nil {
+		for c := range join.release {
+			if add(c.finding, c.kind, c.span); c.refill != nil {
+				note(c.finding, c.refill.sum(v))
 			}
 		}
 	}
@@ -244,7 +262,9 @@ func (v *view) spell(found finding) Change {
 	case kind == Pending:
 		c.Kind, c.Cause, c.By = kind, CauseCatchingUp, ""
 	}
-	c.By = cmp.Or(c.By, v.blame(k, &c))
+	if c.By = cmp.Or(c.By, v.blame(k, &c)); found.refill != nil {
+		v.spellRefill(&c, found.refill)
+	}
 	return c
 }
 

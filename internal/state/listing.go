@@ -12,6 +12,9 @@ type Filter struct {
 	Labels
 	Window
 
+	// Joined is only for a list of changes, which then has one for each request that was lost and has been filled again.
+	Joined bool
+
 	// These are only for a list of bookings.
 	Resources []string // if there are any, only their slots count
 	Steady    bool     // the list is in an order that no amend changes, and not by start

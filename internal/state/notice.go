@@ -102,10 +102,11 @@ const (
 	OutOfService // never in a notice: outages are found when somebody asks
 	Archived     // never in a notice: it stands for any kind, where the replica has forgotten the booking
 	Pending      // likewise, where the replica has yet to get the commits that decide
+	Refilled     // never in a notice: a loss whose request has another booking; see refilled.go
 	ChangeKinds  = iota
 )
 
-var changeNames = [ChangeKinds]string{"", "", "moved", "lost", "gained", "amended", "cancelled", "diverted", "out_of_service", "archived", "pending"}
+var changeNames = [ChangeKinds]string{"", "", "moved", "lost", "gained", "amended", "cancelled", "diverted", "out_of_service", "archived", "pending", "refilled"}
 
 // KindOf returns the kind of a change. The status is zero if the booking is not that owner's.
 func KindOf(status Status, was, now []Slot, byOther bool) ChangeKind {

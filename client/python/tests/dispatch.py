@@ -47,3 +47,5 @@ for number, urgent in ("E-10", False), ("E-11", True):
 offers = client.offers(owner="e41", within_km=2000)["offers"]
 for _ in range(2):
     print(*(result.get("cause") or result["slots"][0]["resource"] for result in client.fill(offers, wait="committed", timeout=60)))
+print(*(change["kind"] for change in client.changes(owner="e41", start="2099-01-01T00:00:00Z")))
+print(*(happening["what"] for happening in client.history_since("2020-01-01T00:00:00Z", resource="t-2", owner="e41", limit=1)))

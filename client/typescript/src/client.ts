@@ -1,5 +1,5 @@
 import { Answers } from "./answers.js";
-import type { Booking, Change, ChangesPage, Claim, Double, Entry, Hold, Listing, Nearby, Offer, Offers, paths, Result, Results, ServiceWindow, Status, Unfilled, UnfilledPage, Write } from "./schema.js";
+import type { Booking, Change, ChangesPage, Claim, Double, Entry, Happening, Hold, Listing, Nearby, Offer, Offers, paths, Result, Results, ServiceWindow, Status, Unfilled, UnfilledPage, Write } from "./schema.js";
 import { type Config, Failure, type Options, type Request, Transport } from "./transport.js";
 
 export type { Config, Options };
@@ -188,6 +188,11 @@ export class Client {
   /** Yields every committed write that made, changed or tried to change a booking. Only a voter has that. */
   history(id: string, options: Query<"/v1/bookings/{id}/history"> = {}): AsyncGenerator<Entry, void> {
     return this.#pages(`/v1/bookings/${encodeURIComponent(id)}/history`, "entries", options);
+  }
+
+  /** Yields what has become of bookings from a time on: what is final in its order, and then what is tentative. Any replica has that. */
+  historySince(since: string, filter: Omit<Query<"/v1/history">, "since"> = {}): AsyncGenerator<Happening, void> {
+    return this.#pages("/v1/history", "happenings", { ...filter, since } as Options);
   }
 
   /** Returns a page of the bookings that have changed after a commit, whole and whatever their status. Go on from its `commit`, at once if it has a `next`. */

@@ -41,3 +41,9 @@ for (const [request, urgent] of [["E-10", false], ["E-11", true]] as const) {
 }
 const { offers } = await client.offers({ owner: "e41", within_km: 2000 });
 for (let i = 0; i < 2; i++) console.log((await client.fill(offers, { wait: "committed", timeoutMs: 60_000 })).map(({ cause, slots }) => cause ?? slots[0].resource).join(" "));
+const kinds = [];
+for await (const { kind } of client.changes({ owner: "e41", from: "2099-01-01T00:00:00Z" })) kinds.push(kind);
+console.log(kinds.join(" "));
+const whats = [];
+for await (const { what } of client.historySince("2020-01-01T00:00:00Z", { resource: "t-2", owner: "e41", limit: 1 })) whats.push(what);
+console.log(whats.join(" "));

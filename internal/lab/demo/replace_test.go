@@ -129,7 +129,7 @@ func TestARebookThatHasWaitedUndoesNoLaterChange(t *testing.T) {
 	crew.sees("#mine .card.final", "T-")
 	r.write(engine, office, client.Write{Amend: &client.Amend{Booking: r.onlyBooking().ID, Needs: []client.Need{{Resource: "T-41", Start: hour(14), End: hour(20)}}}})
 	f.meddle(nil)
-	late.sees("#answers", "filled already")
+	late.sees("#answers", "already gives you a unit")
 	r.expectUnits(engine, "T-41")
 }
 

@@ -57,7 +57,7 @@ func TestRebookingOnTwoDevicesGetsOneUnit(t *testing.T) {
 	inTown.pressLike("^Rebook with")
 	inTown.sees("#mine", "Final")
 	r.ok(r.lab.Heal("camp-1"))
-	inTown.sees("#changes", "has been filled already")
+	inTown.sees("#changes", "already gives you a unit")
 	inTown.seesNo("#changes button", "Rebook|Choose")
 	if got := r.bookingsOf(engine); len(got) != 1 {
 		t.Errorf("the crew has %+v", got)

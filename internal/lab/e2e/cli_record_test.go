@@ -110,3 +110,20 @@ func TestFillAllInADarkCampAndAtTheOfficeGivesEachRequestOneUnit(t *testing.T) {
 	office.expect("unfilled", 0, "No unfilled")
 	camp.expect("list --owner e41", 0, `^[^\n]*\n[^\n]*final[^\n]*\n$`)
 }
+
+func TestAHandoverIsReadAtTheOfficeAndInADarkCamp(t *testing.T) {
+	l := up(t, cluster.Spec{Voters: 1, Camps: 1})
+	office, camp := l.as("hq", trust.Dispatcher, "voter-1"), l.as("ridge", trust.Dispatcher, campServer)
+	office.expect("book T-14"+thatDay+"--id hq:1 --incident Cedar --wait", 0)
+	office.expect("book T-22"+thatDay+"--id hq:2 --incident Pine --wait", 0)
+	office.expect("cancel hq:1 --reason rain --wait", 0)
+	l.settle()
+	office.expect("history --incident Cedar", 2, "or --since")
+	office.expect("history T-99 --since 1h", 5)
+	office.expect("history T-14 --since 1h", 0, `booked +T-14 .*\n.* final +hq +cancelled +nothing +T-14 .* Cedar +hq:1 +rain\n$`)
+
+	l.must(l.Cut("camp-1"))
+	camp.expect("cancel hq:2 --reason wind", 0)
+	camp.expect("history --since 1h", 0, `cancelled +nothing +T-14 .*\n.* TENTATIVE +ridge +cancelled +nothing +T-22 .* hq:2 +wind\n$`)
+	camp.expect("history --since 1h --incident Oak", 0, "Nothing since")
+}

@@ -48,7 +48,7 @@ func (f *fire) readOffice(ctx context.Context) error {
 		}
 	}
 	changes := map[string][]client.Change{} // by owner
-	for change, err := range c.Changes(ctx, client.Filter{}, opts...) {
+	for change, err := range c.Changes(ctx, client.Filter{Apart: true}, opts...) {
 		if err != nil {
 			return err
 		}

@@ -179,7 +179,7 @@ func (s *story) readChanges(ctx context.Context) error {
 func (s *story) readChangesOf(ctx context.Context, p *person, acknowledge bool) error {
 	stale := false
 	c := s.client(p.at, p.token, p.session).AllowStale(func() { stale = true })
-	changes, err := client.Collect(c.Changes(ctx, client.Filter{Mine: true}, client.Timeout(time.Minute)))
+	changes, err := client.Collect(c.Changes(ctx, client.Filter{Mine: true, Apart: true}, client.Timeout(time.Minute)))
 	if err != nil || stale {
 		return err
 	}

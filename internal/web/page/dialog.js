@@ -1,5 +1,5 @@
 // Dialogs. The browser keeps the focus inside one, closes it on Escape, and gives the focus back.
-import { button, h, say } from './dom.js';
+import { button, field, h, say } from './dom.js';
 
 let opened = 0;
 
@@ -26,6 +26,12 @@ export const ask = (title, content, yes, no = 'Go back') => new Promise((resolve
   ]);
   dialog.addEventListener('close', () => resolve(false));
 });
+
+// askWhy is ask with room for a reason. It resolves to the note of a write, or to false.
+export async function askWhy(title, content, yes, no) {
+  const why = field('Why (optional, for the record)', { name: 'reason', maxlength: 300, autocomplete: 'off' });
+  return await ask(title, [content, why], yes, no) && { note: why.lastChild.value.trim() || undefined };
+}
 
 // showForm stays open if send throws, and then says why; also if send returns false.
 export const showForm = (title, fields, verb, send) => show(title, (close) => {

@@ -1,11 +1,11 @@
 // @ts-check
 // Which slots of a booking a change concerns. A booking may have a slot for each of many shifts, and most of them stay.
-/** @import { Booking, Outage, Unfilled } from 'api' */
+/** @import { Outage } from 'api' */
 import { getAll } from './api.js';
-import { fold, isOver, overlap, thisMinute } from './words.js';
+import { isOver, overlap, thisMinute } from './words.js';
 
 /** @typedef {{ resource: string, start: string, end: string, choice?: number }} Slot */
-/** @typedef {{ booking: string, was: Slot[], now: Slot[], cause?: string, out_of_service?: boolean, slots_out_of_service?: number[], broken?: Slot[], request?: string, incident?: string, filledWith?: Slot[], places?: Unfilled['places'] }} Change */
+/** @typedef {{ booking: string, was: Slot[], now: Slot[], cause?: string, out_of_service?: boolean, slots_out_of_service?: number[], broken?: Slot[], request?: string, incident?: string }} Change */
 
 /** @type {(a: Slot, b: Slot) => boolean} */
 export const sameTime = (a, b) => Date.parse(a.start) === Date.parse(b.start) && Date.parse(a.end) === Date.parse(b.end);
@@ -93,18 +93,3 @@ export const withBroken = (changes) => changes.map((change) => {
   return { ...change, broken, out_of_service: broken.length > 0 };
 });
 
-/**
- * withFills adds to each of the user's changes the slots of another booking of theirs that now fills its request,
- * or else the places where the request's units were asked for.
- * @type {(changes: Change[]) => Promise<Change[]>}
- */
-export async function withFills(changes) {
-  if (!changes.some((change) => change.request)) return changes;
-  /** @type {(request?: string, incident?: string) => string} */
-  const key = (request = '', incident = '') => JSON.stringify([fold(request), fold(incident)]);
-  const lists = [getAll('/v1/bookings', 'bookings', { mine: true, from: thisMinute() }), getAll('/v1/unfilled', 'requests', { mine: true })];
-  const [own, open] = /** @type {[Booking[], Unfilled[]]} */ (await Promise.all(lists.map((list) => list.catch(() => [])))); // a loss must be told even so
-  const places = new Map(open.map((row) => [key(row.request, row.incident), row.places]));
-  const fills = new Map(own.filter(({ status }) => status === 'active').map((booking) => [key(booking.request ?? booking.id, booking.incident), booking.slots]));
-  return changes.map((change) => ({ ...change, filledWith: fills.get(key(change.request, change.incident)), places: places.get(key(change.request, change.incident)) }));
-}

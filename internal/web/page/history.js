@@ -6,12 +6,12 @@ import { show } from './dialog.js';
 import { beyond } from './difference.js';
 import { busy, button, h } from './dom.js';
 import { needWords, why } from './story.js';
-import { dotted, moment, slotsWords } from './words.js';
+import { crewOf, dotted, list, moment, slotsWords } from './words.js';
 
 /** @type {Record<number, string>} */
 const EXCUSES = {
   404: 'This booking is not final yet, so it has no history.',
-  410: 'Only the offices keep a booking’s history. Open the page of an office server, or ask dispatch.',
+  410: 'Only the offices keep a booking’s whole history. Open the page of an office server, or ask dispatch.',
 };
 
 /** @param {LoggedWrite} [write] */
@@ -29,14 +29,16 @@ function asked(write) {
 /** @type {(part: Part, id: string) => boolean} */
 const isAbout = ({ write }, id) => !write || [write.id, (write.amend ?? write.cancel ?? write.release)?.booking, ...write.book?.divert ?? []].includes(id);
 
-/** @type {(part: Part, id: string, lost: string) => unknown} */
-function partLines({ write, result, shown }, id, lost) {
+/** @type {(part: Part, id: string, lost: string, losers: string) => unknown} */
+function partLines({ write, result, shown }, id, lost, losers) {
   if (!isAbout({ write, result }, id)) return h('p', { class: 'quiet' }, `Together with another booking’s: ${asked(write)}`);
   const [got, told] = [slotsWords(result.slots, Infinity), slotsWords(shown?.slots ?? [], Infinity)];
   const gain = write?.book?.divert?.includes(id) ? `This booking lost ${lost || 'no time'} to ${write.book.crew || write.book.for || 'another booking'}, which got ${got}.` : `It got ${got}.`;
   return [
     h('p', {}, asked(write)),
     h('p', { class: result.outcome === 'rejected' && 'problem' }, result.outcome === 'rejected' ? `It did not work. ${why(result) ?? ''}` : got ? gain : 'It went through.'),
+    result.id === id && losers && h('p', {}, `It was taken from ${losers}.`),
+    result.outcome === 'booked' && result.cause && h('p', {}, `That was not its first choice. ${why({ reason: result.reason ?? result.cause })}`),
     told && told !== got && h('p', {}, `The first answer was ${told}.`),
   ];
 }
@@ -65,7 +67,7 @@ function lostBy(entries, id) {
 const card = (entry, id, lost) => h('li', { class: 'card' },
   h('p', {}, h('strong', {}, dotted(entry.by?.name, entry.site)), ' ',
     h('span', { class: 'quiet' }, dotted(entry.accepted_at && `sent ${moment(entry.accepted_at)}`, entry.committed_at && `final ${moment(entry.committed_at)}`))),
-  partsOf(entry, id).map((part) => partLines(part, id, lost)),
+  partsOf(entry, id).map((part) => partLines(part, id, lost, list((entry.bookings ?? []).filter(({ status }) => status === 'diverted').map(crewOf)))),
   entry.write?.note && h('p', {}, `“${entry.write.note}”`));
 
 /** @param {{ id: string }} booking */

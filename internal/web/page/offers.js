@@ -1,7 +1,7 @@
 // @ts-check
 // The replica's offers for unfilled requests: putting one in words, and taking many at once.
-/** @import { Offer, Result } from 'api' */
-import { post } from './api.js';
+/** @import { Offer, Offers, Result } from 'api' */
+import { get, post } from './api.js';
 import { newID } from './outbox.js';
 import { count, distance, fold, list, span } from './words.js';
 
@@ -23,6 +23,23 @@ export function offerWords(offer) {
 
 /** @type {(offer: Offer) => string} */
 export const takeLabel = ({ units, keeps_rest: keeps, gaps }) => (gaps ? 'Keep the rest, and leave the gap' : keeps ? 'Keep the rest, and fill the gap' : `Fill with ${names(units)}`);
+
+/**
+ * withOffers adds to each of the user's losses where its units were asked for, and the offer if that keeps most of them.
+ * @type {(changes: { request?: string, incident?: string }[]) => Promise<object[]>}
+ */
+export async function withOffers(changes) {
+  if (!changes.some((change) => change.request)) return changes;
+  /** @type {(thing: { request?: string, incident?: string }) => string} */
+  const key = ({ request, incident }) => JSON.stringify([fold(request), fold(incident)]);
+  /** @type {Pick<Offers, 'offers'>} */
+  const { offers } = await get('/v1/offers', { mine: true }).catch(() => ({ offers: [] })); // a loss must be told even so
+  const byRequest = new Map(offers.map((offer) => [key(offer), offer]));
+  return changes.map((change) => {
+    const offer = byRequest.get(key(change));
+    return { ...change, places: offer?.places, keeping: offer?.keeps_rest ? offer : undefined };
+  });
+}
 
 /**
  * takeAll books some offers, urgent ones first. It passes the outbox by, since nothing need be remembered: a request that is not

@@ -38,6 +38,8 @@ export async function offerFor({ resource, start, end }, places) {
   return (await freeUnits({ kind, lat, lon, within_km: REBOOK_KM, start, end }, tags, 1))[0] ?? null;
 }
 
+export const keepTheRest = ({ keeping, mark }) => perform({ book: keeping.book }, { about: `booking ${needWords(keeping.units)}`, replaces: mark });
+
 // rebook asks for the offer, or else for each lost slot's own unit. Either falls back on the nearest that is as capable.
 // A broken unit is not asked for, since an amend always gets what it holds. The time that it has worked stays.
 export async function rebook(change, offer) {

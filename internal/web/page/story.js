@@ -1,7 +1,7 @@
 // Changes and answers, as sentences.
 import { status } from './banner.js';
 import { compared } from './capable.js';
-import { atOneTime, beyond, concerned, joined, lostTime, sameTime, without } from './difference.js';
+import { atOneTime, beyond, concerned, joined, lostTime, sameTime, toCome, without } from './difference.js';
 import { radioWords } from './reach.js';
 import { user } from './user.js';
 import { HOUR_MS, count, isOver, list, overlap, slotsWords, span, unitsOf } from './words.js';
@@ -44,7 +44,7 @@ const CAUSES = {
   ambiguous: () => 'several units have that name, so it must be spelt exactly',
   not_chosen: () => 'it was one of several changes that were to be made together, and those could not all be made',
   id_taken: () => 'somebody else had taken the id of your request',
-  filled: () => 'its request has been filled already, by another booking',
+  filled: () => 'another booking already gives you a unit for this',
   above_level: () => 'this cluster must be upgraded first',
 };
 
@@ -70,11 +70,11 @@ const named = (some, all) => (atOneTime(all) ? unitsOf(some) : slotsWords(some))
 export const shiftsOf = (change) => new Set(concerned(change).map(span)).size;
 
 // The sorts of change, most pressing first. After the first three, a crew has nothing that it can use.
-export const SORTS = ['lost', 'out of service', 'cancelled', 'in doubt', 'moved', 'gained', 'to check'];
+export const SORTS = ['lost', 'out of service', 'cancelled', 'in doubt', 'replaced', 'moved', 'gained', 'to check'];
 
 export function sortOf(change) {
   const { kind, now, was, out_of_service: broken } = change;
-  if (change.filledWith) return 'to check';
+  if (kind === 'refilled') return broken ? 'out of service' : 'replaced';
   if (kind === 'cancelled') return 'cancelled';
   if (kind === 'pending' || (kind === 'archived' && !broken)) return 'in doubt';
   if (!now.length || hasEnded(kind) || lostTime(change).length) return 'lost';
@@ -83,7 +83,7 @@ export function sortOf(change) {
   return without(was, now).length || without(now, was).length ? 'moved' : 'to check';
 }
 
-export const isDire = (change) => !change.past && !change.filledWith && (!change.now.length || SORTS.indexOf(sortOf(change)) < 3);
+export const isDire = (change) => !change.past && (!change.now.length || SORTS.indexOf(sortOf(change)) < 3);
 
 // A change that moves a booking to another time concerns both.
 export function startOf(change) {
@@ -123,15 +123,23 @@ const hasEnded = (kind) => kind === 'cancelled' || kind === 'diverted';
 const WORKED_OUTAGE = 'A unit was taken out of service, but that concerns none of the time that you have left.';
 
 // A change that has no slots says what was asked for.
-const askedWords = (asked) => list(asked.map((need) => `${need.resource || `any ${need.kind}`} for ${span(need)}`));
+export const askedWords = (asked) => list(asked.map((need) => `${need.resource || `any ${need.kind}`} for ${span(need)}`));
 
 // wasWithdrawn reports whether a dispatcher has taken a change's request off the list of unfilled ones.
 export const wasWithdrawn = ({ kind, cause, by }) => hasEnded(kind) && cause === 'cancelled' && Boolean(by);
+
+// refillOf returns what a crew has in place of a loss. That may be the very unit again.
+const refillOf = ({ was, now }) => [toCome(beyond(now, was)), toCome(now), now].find((slots) => slots.length);
 
 export function storyOf(change) {
   const { kind, was, now, by, asked, broken = [] } = change;
   if (kind === 'pending') return told(was.length ? `You had ${slotsWords(was)}.` : now.length && `You may have ${slotsWords(now)}.`, UNDECIDED);
   const gone = without(was, now);
+  if (kind === 'refilled') {
+    const lost = toCome(beyond(was, now));
+    return told(lost.length && `You had ${named(lost, [...was, ...now])}.`, lost.length && (change.cause === 'diverted' && by ? `It was diverted by ${by}.` : why(change)),
+      `In its place you have ${slotsWords(refillOf(change))}.`, change.out_of_service && `${unitsOf(broken)} is out of service.`);
+  }
   const onlyWorked = !change.past && now.length > 0 && now.every(isOver);
   const gained = hasEnded(kind) || onlyWorked ? '' : replacements(now, was);
   const [doer, lost] = [by || 'a dispatcher', lostTime(change)];
@@ -141,12 +149,11 @@ export function storyOf(change) {
     gone.length && `You had ${named(gone, was)}.`,
     wasWithdrawn(change) ? `${kind === 'diverted' ? 'It was diverted. ' : ''}Your request was withdrawn by ${by}, so no unit will be sent for it.` : causes[kind] ?? why(change),
     gained && `You now have ${gained}.`,
-    beyond(now, was).length && lost.length && !change.filledWith && `You have nothing for ${list([...new Set(lost.map(span))])}. If you rebook that, give back what you no longer need.`,
-    change.filledWith && `In its place you have ${slotsWords(change.filledWith)}.`,
-    onlyWorked && !change.filledWith && 'You have nothing from now on. The hours that you have worked stay on the record.',
+    beyond(now, was).length && lost.length && `You have nothing for ${list([...new Set(lost.map(span))])}. If you rebook that, give back what you no longer need.`,
+    onlyWorked && 'You have nothing from now on. The hours that you have worked stay on the record.',
     !gained && !onlyWorked && now.length && !change.out_of_service && `You still have ${was.length && !gone.length ? named(now, was) : slotsWords(now)}.`,
     gained && gone.length < was.length && 'The rest stays as it was.',
-    !now.length && change.cause !== 'filled' && !change.filledWith && (kind === 'archived' ? 'It holds nothing since the archived time.' : 'You have nothing in its place.'),
+    !now.length && change.cause !== 'filled' && (kind === 'archived' ? 'It holds nothing since the archived time.' : 'You have nothing in its place.'),
     change.out_of_service && `${broken.length ? named(broken, now) : 'A unit of this booking'} ${broken.length > 1 ? 'are' : 'is'} out of service.`,
     kind === 'archived' && 'Once acknowledged, this stays listed until the office has heard of that.');
 }
@@ -158,6 +165,7 @@ export function inBrief({ was, now, asked, kind, out_of_service: isBroken, broke
   if (kind === 'pending') return `in doubt: ${slots(was) || slots(now) || what}; this machine is catching up`;
   if (!now.length) return kind === 'archived' ? `not held: ${what}; the booking is archived, so ask the office whose it is and what it had` : `${kind}: ${what}`;
   const broke = !isBroken ? '' : now.length > 1 && broken.length ? `; ${slots(broken)}, out of service` : ', out of service';
+  if (kind === 'refilled') return `lost ${slots(toCome(beyond(was, now))) || what}, now has ${slots(refillOf({ was, now }))}${broke}`;
   if (kind === 'archived') return `${slots(now)}${broke}; part of its history is archived, so ask the office what has changed`;
   if (!was.length) return `gained ${slots(now)}${broke}`;
   const [gone, come] = [without(was, now), replacements(now, was)];

@@ -3,7 +3,7 @@
 /** @import { Booking, Claim, Need, Step, TimelineRow } from 'api' */
 import { find, timeline } from './api.js';
 import { versionAfterOwn } from './asked.js';
-import { ask, showForm } from './dialog.js';
+import { askWhy, showForm } from './dialog.js';
 import { field, h } from './dom.js';
 import { restating } from './level3.js';
 import { perform } from './notices.js';
@@ -50,8 +50,8 @@ export async function swapWith(booking, unit, slot) {
   const sides = [[booking, withUnit(booking, unit, otherUnit)], [other, withUnit(other, otherUnit, unit)]];
   const content = [sides.map(([each, slots]) => h('p', {}, h('strong', {}, crewOf(each)), ` will have ${slotsWords(slots.filter((one) => !isOver(one)))}.`)),
     h('p', { class: 'quiet' }, 'If either can’t, both stay as they are.')];
-  if (!await ask('Swap these units?', content, 'Swap them')) return false;
-  return perform({ plan: [{ do: sides.map(([each, slots]) => amending(each, slots)) }], keep: true }, { about: `swapping ${unit} and ${otherUnit}` });
+  const reason = await askWhy('Swap these units?', content, 'Swap them', undefined);
+  return reason && perform({ ...reason, plan: [{ do: sides.map(([each, slots]) => amending(each, slots)) }], keep: true }, { about: `swapping ${unit} and ${otherUnit}` });
 }
 
 /**

@@ -13,7 +13,25 @@ import httpx
 
 from ._answers import Answers
 from ._transport import Failure, Session, Transport, join_list
-from .models import Booking, Change, Claim, Double, Entry, Hold, Listing, Nearby, Offer, Offers, Result, SeenWrite, ServiceWindow, Status, Unfilled, Write
+from .models import (
+    Booking,
+    Change,
+    Claim,
+    Double,
+    Entry,
+    Happening,
+    Hold,
+    Listing,
+    Nearby,
+    Offer,
+    Offers,
+    Result,
+    SeenWrite,
+    ServiceWindow,
+    Status,
+    Unfilled,
+    Write,
+)
 
 ATTEMPTS_PER_REPLICA = 3
 SEEN_BYTES_MAX = 8000  # how much of marks always fits in one write
@@ -61,6 +79,8 @@ class Filter(TypedDict, total=False):
     incident: str
     start: str
     end: str
+    apart: bool
+    """Only for changes: each booking has its own, and none is refilled."""
 
 
 class Selecting(Filter, Paging):
@@ -308,6 +328,13 @@ class Client:
     def history(self, id: str, **options: Unpack[Paging]) -> Iterator[Entry]:
         """Yields every committed write that made, changed or tried to change a booking. Only a voter has that."""
         return self._pages(f"/v1/bookings/{quote(id, safe='')}/history", "entries", options)
+
+    def history_since(
+        self, since: str, *, resource: str = "", incident: str = "", owner: str = "", crew: str = "", mine: bool = False, **options: Unpack[Paging]
+    ) -> Iterator[Happening]:
+        """Yields what has become of bookings from a time on: what is final in its order, and then what is tentative. Any replica has that."""
+        selected = {"resource": resource, "incident": incident, "owner": owner, "crew": crew, "mine": mine}
+        return self._pages("/v1/history", "happenings", {"since": since, **selected, **options})
 
     def bookings_since(self, commit: int, **options: Unpack[Paging]) -> Feed:
         """Returns a page of the bookings that have changed after a commit, whole and whatever their status."""

@@ -1,0 +1,50 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"emberline/client"
+	"emberline/internal/phrase"
+)
+
+// handOver lists what has become of bookings since a time.
+func (c *historyCmd) handOver(ctx context.Context, d *desk) error {
+	since, err := d.pastTime(c.Since)
+	if err != nil {
+		return fmt.Errorf("--since: %w", err)
+	} else if c.Subject != "" {
+		if _, err := d.Resource(ctx, c.Subject); err != nil {
+			return err
+		}
+	}
+	filter := client.HistoryFilter{Owner: c.Owner, Crew: c.Crew, Incident: c.Incident, Mine: c.Mine, Resource: c.Subject}
+	all, err := client.Collect(d.HistorySince(ctx, since, filter))
+	if err != nil {
+		return err
+	}
+	const layout = "Mon 2006-01-02 15:04"
+	rows := [][]string{{"WHEN", "STATE", "BY", "WHAT", "NOW", "WAS", "OWNER", "CREW", "INCIDENT", "BOOKING", "WHY"}}
+	for _, h := range all {
+		was := phrase.Was(client.Change{Was: h.Was, Asked: h.Asked}, time.Local)
+		why := strings.Join(strings.Fields(strings.ReplaceAll(string(h.Cause), "_", " ")+" "+h.Reason+" "+h.Note), " ")
+		rows = append(rows, []string{h.At.Local().Format(layout), phrase.State(h.State), h.By, h.What, phrase.Slots(h.Now, time.Local), was, h.Owner, h.Crew, h.Incident, h.Booking, why})
+	}
+	if len(all) == 0 {
+		all, rows = []client.Happening{}, [][]string{{fmt.Sprintf("Nothing since %s.", since.Local().Format(layout+" MST"))}}
+	}
+	return c.print(d, all, rows...)
+}
+
+// pastTime reads a length of time before now, or a time. One without a day is within the last 24 hours.
+func (d *desk) pastTime(text string) (time.Time, error) {
+	now := d.reading.Now
+	if ago, err := time.ParseDuration(text); err == nil && ago > 0 {
+		return now.Add(-ago), nil
+	}
+	return d.timeWithin(text, func() (phrase.Window, error) {
+		return phrase.Window{Start: now.Add(time.Minute - 24*time.Hour), End: now}, nil
+	})
+}

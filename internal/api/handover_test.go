@@ -1,0 +1,135 @@
+package api
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"emberline/client"
+	"emberline/internal/node"
+	"emberline/internal/trust"
+)
+
+func unitsIn(slots []client.Slot) (units []string) {
+	for _, s := range slots {
+		units = append(units, s.Resource)
+	}
+	return units
+}
+
+func (s *site) happened(since time.Time, f client.HistoryFilter, opts ...client.Option) (lines []string) {
+	s.t.Helper()
+	for _, h := range must(client.Collect(s.HistorySince(s.t.Context(), since, f, opts...))) {
+		lines = append(lines, fmt.Sprintf("%.1s %s %s %v>%v%s", h.State, h.Booking, h.What, unitsIn(h.Was), unitsIn(h.Now), h.Reason))
+	}
+	return lines
+}
+
+func TestAHandoverHasWhatBecameOfBookingsSinceATime(t *testing.T) {
+	c := newCluster(t)
+	s := c.voter(node.Config{})
+	s.commit(numbered("a:1", "T-1", 1, 2, "ana", "Cedar", ""), numbered("a:2", "T-2", 1, 2, "ana", "Cedar", ""), numbered("a:3", "T-3", 1, 2, "ben", "Pine", ""))
+	since := must(client.Collect(s.Log(t.Context(), 5)))[0].CommittedAt.Add(time.Second)
+	time.Sleep(time.Until(since))
+
+	amend := func(id, unit string) client.Step {
+		return client.Step{Amend: &client.Amend{Booking: id, Needs: book("", unit, 1, 2).Book.Needs}}
+	}
+	swap, divert := client.AllOrNone(amend("a:2", "T-3"), amend("a:3", "T-2")), numbered("a:5", "T-3", 1, 2, "ben", "Pine", "")
+	swap.Note, divert.Book.Divert = " nearer", []string{"a:2"}
+	s.commit(client.Write{Cancel: &client.Cancel{Booking: "a:1"}, Note: " rain"}, swap, numbered("a:4", "T-2", 1, 2, "ana", "Cedar", ""), divert,
+		client.Write{Amend: &client.Amend{Booking: "a:3", Incident: new("Oak")}})
+	all := []string{
+		"c a:1 cancelled [T-1]>[] rain", "c a:2 amended [T-2]>[T-3] nearer", "c a:3 amended [T-3]>[T-2] nearer", "c a:4 refused []>[]",
+		"c a:2 diverted [T-3]>[]", "c a:5 booked []>[T-3]", "c a:3 amended [T-2]>[T-2]",
+	}
+	pick := func(indexes ...int) (some []string) {
+		for _, i := range indexes {
+			some = append(some, all[i])
+		}
+		return some
+	}
+	for _, size := range []int{1, 100} {
+		same(t, s.happened(since, client.HistoryFilter{}, client.PageSize(size)), all)
+		same(t, s.happened(since, client.HistoryFilter{Resource: "t-1"}, client.PageSize(size)), pick(0))
+		same(t, s.happened(since, client.HistoryFilter{Resource: "T-2"}, client.PageSize(size)), pick(1, 2, 3, 6))
+		same(t, s.happened(since, client.HistoryFilter{Incident: "pine"}, client.PageSize(size)), pick(2, 5, 6))
+	}
+	same(t, len(s.happened(since.Add(-time.Hour), client.HistoryFilter{})), 3+len(all))
+	same(t, len(s.happened(since.Add(time.Hour), client.HistoryFilter{})), 0)
+	s.raw("GET /v1/history", "").want(t, 400, "since")
+	s.raw("GET /v1/history?since=yesterday", "").want(t, 400, "since")
+}
+
+func (s *site) told(f client.Filter, opts ...client.Option) (lines []string) {
+	s.t.Helper()
+	for _, c := range must(client.Collect(s.Changes(s.t.Context(), f, opts...))) {
+		lines = append(lines, fmt.Sprintf("%s %s %v>%v%s", c.Booking, c.Kind, unitsIn(c.Was), unitsIn(c.Now), c.FilledBy))
+	}
+	return lines
+}
+
+func TestARefilledLossIsOneChangeAndOneMarkEndsIt(t *testing.T) {
+	c := newCluster(t)
+	s, ctx := c.voter(node.Config{}), t.Context()
+	crew := client.New(client.Config{URLs: []string{s.url}, Token: must(c.authority.Token("ana", trust.Crew, time.Time{}))})
+	must(crew.SubmitBatch(ctx, []client.Write{numbered("a:1", "T-1", 1, 2, "", "Cedar", "E-1"), book("a:2", "T-1", 3, 4), book("a:3", "T-1", 5, 6)}, final))
+	divert := book("x:1", "T-1", 1, 6)
+	divert.Book.Divert = []string{"a:1", "a:2", "a:3"}
+	s.commit(divert, numbered("f:1", "T-2", 1, 2, "ana", "Cedar", "e-1"), numbered("f:2", "T-3", 1, 2, "ana", "Cedar", "E-1"), // the second comes too late
+		numbered("f:3", "T-2", 3, 4, "ana", "", "a:2"), numbered("f:4", "T-2", 5, 6, "ben", "", "a:3"))
+	own := client.Filter{Owner: "ana"}
+	joined := []string{"a:1 refilled [T-1]>[T-2]f:1", "a:2 refilled [T-1]>[T-2]f:3", "a:3 diverted [T-1]>[]"} // another's booking is of no use to the crew
+	same(t, s.told(own), joined)
+	same(t, s.told(own, client.PageSize(1)), joined)
+	same(t, must(s.CountChanges(ctx, own)).Counts, map[client.ChangeKind]int{client.ChangeRefilled: 2, client.ChangeDiverted: 1})
+	same(t, must(s.CountChanges(ctx, client.Filter{Owner: "ana", Apart: true})).Counts, map[client.ChangeKind]int{client.ChangeGained: 2, client.ChangeDiverted: 3})
+
+	s.commit(client.Write{Cancel: &client.Cancel{Booking: "f:3"}}, client.Write{OutOfService: &client.Downtime{Resource: "T-2", Start: hour(1), End: hour(2)}})
+	changes := must(client.Collect(s.Changes(ctx, own)))
+	same(t, changes[0].SlotsOut, []int{0})
+	same(t, crew.Acknowledge(ctx, changes[:1], final), nil)
+	same(t, s.told(own), []string{"a:2 diverted [T-1]>[]", "f:3 cancelled [T-2]>[]", "a:3 diverted [T-1]>[]"})
+}
+
+// BenchmarkAfterAReturn times the lists at a voter with 200,000 bookings of one shift, of which a fifth were diverted and have been filled again.
+func BenchmarkAfterAReturn(b *testing.B) {
+	const fleet, bookings = 4900, 200_000
+	s, rng := newVoter(b), rand.New(rand.NewPCG(66, 2))
+	var writes []client.Write
+	for n := range fleet {
+		writes = append(writes, put(fmt.Sprint("U-", n), 44))
+	}
+	of := func(id string, n, hour int) client.Write {
+		return numbered(id, fmt.Sprint("U-", n%fleet), 2*(n/fleet)+hour, 2*(n/fleet)+hour+1, fmt.Sprint("crew", n%500), fmt.Sprint("Fire ", n%20), fmt.Sprint("E-", n))
+	}
+	for n := range bookings {
+		writes = append(writes, of(fmt.Sprint("a:", n), n, 0))
+	}
+	s.commit(writes...)
+	time.Sleep(time.Second)
+	since := "history?since=" + time.Now().UTC().Format(time.RFC3339)
+	writes = nil
+	for _, n := range rng.Perm(bookings)[:bookings/5] {
+		divert := book("", fmt.Sprint("U-", n%fleet), 2*(n/fleet), 2*(n/fleet)+1)
+		divert.Book.Divert = []string{fmt.Sprint("a:", n)}
+		writes = append(writes, divert, of("", n, 1))
+	}
+	s.commit(writes...)
+	for _, path := range []string{"changes", "changes?apart=true", "changes?owner=crew7", since, since + "&incident=fire+7", since + "&resource=U-7"} {
+		b.Run(path, func(b *testing.B) {
+			for b.Loop() {
+				for after := ""; ; {
+					var page client.HappeningsPage // a history is read to its end, and of the changes one page
+					if _ = json.Unmarshal([]byte(s.raw("GET /v1/"+path+after, "").text), &page); page.Next == 0 {
+						break
+					}
+					after = fmt.Sprint("&after=", page.Next)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,116 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
+// A crew that has lost a booking, and has another for the same request, has one piece of news. So a list may join the
+// changes of those bookings. Nothing is stored for that, and each keeps its own mark.
+
+// A listed is a change with what places it in a list.
+type listed struct {
+	finding
+	kind ChangeKind
+	span Window
+}
+
+// A joiner holds back the changes that may be joined, until the list has seen all.
+type joiner struct {
+	v      *view
+	losses map[key][]listed // by the booking that now fills their request
+	gains  map[key]listed
+}
+
+// holdsBack reports whether it has taken the change.
+func (j *joiner) holdsBack(c listed) bool {
+	v := j.v
+	if c.kind != Lost && c.kind != Diverted && c.kind != Moved && c.kind != Amended && c.kind != Gained {
+		return false
+	}
+	owner, r := v.names.owners.name(c.owner), v.rows.record(c.key)
+	if v.spend(workPerRow); !r.hasRow() || v.names.owners.name(r.owner) != owner {
+		return false
+	}
+	request := Row{Labels: v.names.owners.labels(r.owner)}
+	switch {
+	case c.kind == Gained && v.rows.extra(requests, c.key) != "":
+		j.gains[c.key] = c
+		return true
+	case r.status != StatusActive:
+		request.Request = v.numberOf(c.key)
+	case v.rows.extra(lostParts, c.key) != "":
+		request.Request = v.openPart(v.names.ids.id(c.key))
+	}
+	if request.Request == "" {
+		return false
+	}
+	filler, fills := v.rival(&request, true)
+	if fills = fills && v.names.owners.name(v.rows.record(filler).owner) == owner; fills {
+		j.losses[filler] = append(j.losses[filler], c)
+	}
+	v.spend(2 * workPerRow)
+	return fills
+}
+
+// release yields what it has held back. A refilled request is listed under its first loss, in an order that every replica has.
+func (j *joiner) release(yield func(listed) bool) {
+	v := j.v
+	for filler, losses := range j.losses {
+		slices.SortFunc(losses, func(a, b listed) int {
+			return cmp.Or(cmp.Compare(v.lossOrder(a), v.lossOrder(b)), strings.Compare(v.names.ids.id(a.key), v.names.ids.id(b.key)))
+		})
+		if gain, isListed := j.gains[filler]; isListed {
+			losses = append(losses, gain)
+			delete(j.gains, filler)
+		}
+		first := losses[0]
+		first.kind, first.refill = Refilled, &refill{by: filler}
+		first.span = first.span.Spanning(spanOf(v.slotsOf(filler, v.rows.record(filler))))
+		for _, other := range losses[1:] {
+			first.refill.joined = append(first.refill.joined, other.finding)
+		}
+		if v.spend(workPerRow); !yield(first) {
+			return
+		}
+	}
+	for _, gain := range j.gains {
+		if v.spend(1); !yield(gain) {
+			return
+		}
+	}
+}
+
+// lossOrder puts last a book that came too late for its request, since that says least about what was lost.
+func (v *view) lossOrder(c listed) int {
+	if v.notice(c.key, v.names.owners.name(c.owner)).Cause == CauseFilled {
+		return 1
+	}
+	return 0
+}
+
+// A refill is what a finding of the kind Refilled stands for, besides its own change.
+type refill struct {
+	by     key
+	joined []finding
+}
+
+// sum differs whenever the booking that fills the request does.
+func (r *refill) sum(v *view) uint64 {
+	filler := v.rows.record(r.by)
+	sum := uint64(r.by)<<32 | uint64(filler.version)<<1
+	if filler.is(touched) {
+		sum++
+	}
+	return sum
+}
+
+// spellRefill adds it to a change.
+func (v *view) spellRefill(c *Change, r *refill) {
+	filler := v.booking(v.names.ids.id(r.by), r.by, v.rows.record(r.by))
+	c.FilledBy = &filler
+	for _, other := range r.joined {
+		c.Joined = append(c.Joined, v.spell(other))
+	}
+}

@@ -1,0 +1,82 @@
+// @ts-check
+// What has become of bookings since some time, for the dispatcher who takes over. Cancelled bookings are found here.
+/** @import { Happening, HappeningsPage } from 'api' */
+import { get } from './api.js';
+import { badge } from './badge.js';
+import { $, button, excuse, fill, h, latest, table } from './dom.js';
+import { unitNamed } from './fleet.js';
+import { historyButton } from './history.js';
+import { meet } from './names.js';
+import { askedWords, why } from './story.js';
+import { HOUR_MS, count, crewOf, dotted, fromInput, moment, slotsWords, toInput } from './words.js';
+
+const PAGE = 200;
+const SHIFT_HOURS = 12;
+
+const form = $('#handover-form');
+const fields = form.elements;
+let wanted = PAGE;
+
+/**
+ * What is final stays as it is, so a refresh reads on from the last commit.
+ * @type {{ key?: string, final: Happening[], after?: number }}
+ */
+let read = { final: [] };
+
+async function load() {
+  if (!fields.since.value) throw new Error('Say since when.');
+  const params = { since: fromInput(fields.since.value), incident: fields.incident.value.trim(), resource: fields.unit.value.trim() && unitNamed(fields.unit.value).id };
+  const key = JSON.stringify(params);
+  let { final, after } = read.key === key ? read : { final: [], after: undefined };
+  /** @type {Happening[]} */
+  let waiting = [];
+  let more = true;
+  while (more && final.length < wanted) {
+    /** @type {HappeningsPage} */
+    const { happenings, commit: through, next } = await get('/v1/history', { ...params, after, limit: PAGE });
+    const isRead = (/** @type {Happening} */ { commit = Infinity }) => commit <= through;
+    [final, waiting, after, more] = [[...final, ...happenings.filter(isRead)], happenings.filter((each) => !isRead(each)), through, Boolean(next)];
+  }
+  read = { key, final, after };
+  const all = [...final, ...waiting];
+  return { happenings: all.slice(0, Math.max(wanted, final.length)), more: more || all.length > Math.max(wanted, final.length), since: params.since };
+}
+
+/** @param {Happening} happening */
+function deed({ what, was, now, asked = [] }) {
+  const [had, has] = [slotsWords(was), slotsWords(now)];
+  if (what === 'booked') return `Booked ${has}`;
+  if (what === 'refused') return `Did not get ${askedWords(asked)}`;
+  if (what === 'amended') return had === has ? `Changed the details of ${has}` : `Changed ${had || 'a booking'} to ${has}`;
+  return `${what === 'diverted' ? 'Diverted' : 'Cancelled'} ${had || 'a booking'}${has && `, which keeps ${has}`}`;
+}
+
+/** @param {Happening} happening */
+const line = (happening) => h('tr', { class: 'card' },
+  h('th', { scope: 'row' }, dotted(moment(happening.at), happening.by), ' ', happening.state !== 'committed' && badge(happening)),
+  h('td', {}, dotted(crewOf(happening), happening.incident, !happening.request?.includes(':') && happening.request)),
+  h('td', {}, h('p', {}, deed(happening)), h('p', { class: 'quiet' }, dotted(why({ cause: happening.cause }), ...[happening.reason, happening.note].map((text) => text && `“${text}”`)))),
+  h('td', {}, historyButton(happening.booking)));
+
+/** @param {Awaited<ReturnType<typeof load>>} answer */
+function draw({ happenings, more, since }) {
+  meet(happenings);
+  fill($('#handover-list'), JSON.stringify([happenings, more, since]),
+    h('p', { class: 'story' }, happenings.length ? `${more ? 'The first ' : ''}${count(happenings.length, 'change')} since ${moment(since)}.` : `Nothing since ${moment(since)}, as far as this machine knows.`),
+    happenings.length > 0 && table(['When, and by whom', 'For', 'What', 'In full'], happenings.map(line)),
+    more && h('p', {}, button('Show later ones', showMore, { 'data-key': 'more' })));
+}
+
+export const refreshHandover = latest(load, draw, excuse($('#handover-list')));
+
+function showMore() {
+  wanted *= 3;
+  refreshHandover();
+}
+
+fields.since.value = toInput(new Date(Date.now() - SHIFT_HOURS * HOUR_MS).setMinutes(0));
+form.onchange = form.onsubmit = (/** @type {Event} */ event) => {
+  event.preventDefault();
+  wanted = PAGE;
+  refreshHandover();
+};
