@@ -137,7 +137,7 @@ export function storyOf(change) {
   const gone = without(was, now);
   if (kind === 'refilled') {
     const lost = toCome(beyond(was, now));
-    return told(lost.length && `You had ${named(lost, [...was, ...now])}.`, lost.length && (change.cause === 'diverted' && by ? `It was diverted by ${by}.` : why(change)),
+    return told(lost.length && `You had ${named(lost, [...was, ...now])}.`, (lost.length || change.cause === 'filled') && (change.cause === 'diverted' && by ? `It was diverted by ${by}.` : why(change)),
       `In its place you have ${slotsWords(refillOf(change))}.`, change.out_of_service && `${unitsOf(broken)} is out of service.`);
   }
   const onlyWorked = !change.past && now.length > 0 && now.every(isOver);
