@@ -124,9 +124,8 @@ func covered(span wire.Span, by []wire.Span) uint64 {
 func (in *Intake) holds(n bayou.Name) bool { return in.log.Held(n.Stream) >= n.Seq }
 
 // Early takes note of a message of writes, and returns it as a Range if it has come out of turn.
-func (in *Intake) Early(sender [8]byte, from *Session, writes wire.Writes, now time.Duration) *Range {
-	after := from.after
-	if from.after = (wire.After{}); len(after.Path) > 0 {
+func (in *Intake) Early(sender [8]byte, from *Session, after wire.After, writes wire.Writes, now time.Duration) *Range {
+	if len(after.Path) > 0 {
 		sender = after.Path[0]
 	}
 	if p := in.promises[sender]; p != nil && isBacklog(writes) {
@@ -188,7 +187,6 @@ func (in *Intake) Tick(now time.Duration) {
 
 // receiving is a session's part in its peer's upload.
 type receiving struct {
-	after   wire.After                  // what the next Writes must wait for
 	awaited map[bayou.Stream]awaitedSeq // the streams with writes that were offered, and that the peer doesn't know to be here
 }
 
@@ -209,9 +207,6 @@ func (s *Session) HearOffer(offer wire.Offer) error {
 	}
 	return nil
 }
-
-// HearAfter takes the condition of the next Writes.
-func (s *Session) HearAfter(m wire.After) { s.after = m }
 
 // SendWant answers an Offer, and adds what has arrived here since the last answer.
 func (s *Session) SendWant(want wire.Want) {

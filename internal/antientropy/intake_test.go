@@ -36,8 +36,7 @@ func TestRangesThatWaitForEachOtherAreTakenInTheTentativeOrder(t *testing.T) {
 				stamp := bayou.Stamp(10*seq) + bayou.Stamp(stream)
 				writes = append(writes, &bayou.Write{Name: bayou.Name{Stream: stream, Seq: seq}, Stamp: stamp, ID: fmt.Sprint(uint64(stamp)), Body: someBody})
 			}
-			s.HearAfter(wire.After{Names: wire.Names{after}})
-			in.Keep(in.Early(camp, s.Session, writes, s.now))
+			in.Keep(in.Early(camp, s.Session, wire.After{Names: wire.Names{after}}, writes, s.now))
 		}
 		send(ridge, 7, bayou.Name{Stream: 8, Seq: 2})
 		send(valley, 8, bayou.Name{Stream: 7, Seq: 3 + lacking})

@@ -41,27 +41,29 @@ func (wr *writer) postWrite(c *call) (any, error) {
 	return &results[0], nil
 }
 
-// smallBatchBytes is a few writes.
-const smallBatchBytes = 2 << 10
+// smallBatchBytes is a few writes, and a usual one has about writeBytes. A batch of unknown length counts as unknownBatchBytes.
+const smallBatchBytes, writeBytes, unknownBatchBytes = 2 << 10, 256, 128 << 10
 
 func (wr *writer) postBatch(c *call) (any, error) {
-	if c.r.ContentLength < 0 || c.r.ContentLength > smallBatchBytes {
-		ctx, pass, err := wr.node.AwaitPass(c.r.Context())
-		if err != nil {
+	length := c.r.ContentLength
+	if length < 0 {
+		length = unknownBatchBytes
+	}
+	call := wr.callOf(c, nil)
+	if length > smallBatchBytes {
+		pass, end, err := wr.node.AwaitPass(c.r.Context(), c.caller.Name, int(min(length/writeBytes, client.BatchMax)))
+		defer end()
+		if call.Pass = pass; err != nil {
 			return nil, err
 		}
-		defer pass.End()
-		c.r = c.r.WithContext(ctx)
 		_ = http.NewResponseController(c.w).SetReadDeadline(time.Now().Add(requestTimeout)) // the wait was not the client's fault
 	}
-	var writes []replica.Write
 	err := newBody(c.r.Body).batch(func(sent *client.Write) *client.Problem {
 		w, p := wr.convert(c, sent)
-		writes = append(writes, w)
+		call.Writes = append(call.Writes, w)
 		return p
 	})
-	call := wr.callOf(c, writes)
-	if err != nil || len(writes) == 0 {
+	if err != nil || len(call.Writes) == 0 {
 		return &client.Results{}, cmp.Or(err, c.query.err)
 	}
 	results, err := wr.submit(c, call, func(i int, p *client.Problem) *client.Problem { return within(element("writes", i), p) })

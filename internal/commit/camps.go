@@ -39,7 +39,6 @@ type inquiry struct {
 	last           arbiter.Question
 	since, askedAt time.Duration
 	askers         map[uint64]uint64 // by voter: the incarnation that asked last
-	busyUntil      time.Duration
 
 	// A leader's briefing: an empty entry that it made after it had heard from these incarnations of arbiters.
 	entry     raftlog.Position
@@ -56,9 +55,6 @@ type relayedReply struct {
 
 // Camps returns the panel, which the host must tell of its links to camp servers.
 func (g *Group) Camps() *arbiter.Panel { return g.panel }
-
-// Inquiring reports whether some voter is waiting for the camps' replies, so that the host must read what they send.
-func (g *Group) Inquiring() bool { return g.clock.now < g.inquiry.busyUntil }
 
 // campsInTouch names the camps that say that they have a primary.
 func (in *inquiry) campsInTouch() []string {
@@ -109,17 +105,15 @@ func (in *inquiry) stepReply(r relayedReply) {
 	}
 }
 
-// stepQuestion passes a question on to this voter's own camps. led says that this voter follows a primary.
-func (in *inquiry) stepQuestion(from uint64, q arbiter.Question, led bool) {
-	if in.askers[from] = q.Asker; q.Kind != arbiter.Brief && !led || q.Kind == arbiter.Record {
-		in.busyUntil = in.clock.now + askArbitersSeldom
-	}
+// stepQuestion passes a question on to this voter's own camps.
+func (in *inquiry) stepQuestion(from uint64, q arbiter.Question) {
+	in.askers[from] = q.Asker
 	in.panel.Ask(q)
 }
 
 func (in *inquiry) ask(q arbiter.Question) {
 	in.broadcast(encodeMessage(kindQuestion, q))
-	in.stepQuestion(in.self.ID(), q, false)
+	in.stepQuestion(in.self.ID(), q)
 }
 
 // repeat asks a new question at once, and a standing one from time to time.

@@ -157,7 +157,7 @@ func (g *Group) dispatch(from uint64, msg []byte) error {
 	case kindCamps:
 		return decoded(body, func(camps []arbiter.Contact) { g.panel.Report(from, camps, g.clock.now) })
 	case kindQuestion:
-		return decoded(body, func(q arbiter.Question) { g.inquiry.stepQuestion(from, q, g.Current()) })
+		return decoded(body, func(q arbiter.Question) { g.inquiry.stepQuestion(from, q) })
 	case kindReply:
 		return decoded(body, g.inquiry.stepReply)
 	case kindStartOver:

@@ -7,6 +7,7 @@ import (
 
 	"emberline/internal/bayou"
 	"emberline/internal/replica"
+	"emberline/internal/wire"
 )
 
 // errFilledUp is no refusal: the write is in the log, and is saved once there is room.
@@ -14,13 +15,13 @@ var errFilledUp = errors.New("its disk has filled up under this write, which may
 
 // Submit carries a call out, and returns its results once its writes are on disk.
 func (n *Node) Submit(ctx context.Context, c *replica.WriteCall) ([]replica.Result, error) {
-	came, pass := time.Now(), takePass(ctx)
+	came := time.Now()
 	return c.End(n.acrossShells(ctx, func(sh *shell) error {
 		if len(c.Writes) > 1 {
 			defer sh.recallRetried(c.Writes)()
 		}
 		for {
-			if answered, err := sh.advance(ctx, c, came, pass); answered || err != nil {
+			if answered, err := sh.advance(ctx, c, came); answered || err != nil {
 				return err
 			}
 			if ctx.Err() != nil {
@@ -31,8 +32,22 @@ func (n *Node) Submit(ctx context.Context, c *replica.WriteCall) ([]replica.Resu
 	}))
 }
 
+// AwaitPass waits until a voter has room for a batch of about so many writes. Until then the batch can stay in its connection, where
+// it takes no memory. The pass is for its WriteCall, and is nil at any other replica. The caller ends it, whatever the error.
+func (n *Node) AwaitPass(ctx context.Context, author string, writes int) (pass *replica.Pass, end func(), err error) {
+	sh, called := n.shell.Load(), make(chan struct{})
+	if sh.self.Role != wire.Voter {
+		return nil, func() {}, nil
+	}
+	_ = sh.call(func(sv *replica.Service) error { pass = sv.Queue(author, writes, func() { close(called) }); return nil })
+	if err = await(ctx, sh, called); err == ErrStopped {
+		err = nil // it will queue at the next shell
+	}
+	return pass, func() { _ = sh.call(func(sv *replica.Service) error { sv.Cancel(pass); return nil }) }, err
+}
+
 // advance takes one step of a call, and then waits for what the replica names, or for the end of ctx or of the shell.
-func (sh *shell) advance(ctx context.Context, c *replica.WriteCall, came time.Time, pass *Pass) (answered bool, err error) {
+func (sh *shell) advance(ctx context.Context, c *replica.WriteCall, came time.Time) (answered bool, err error) {
 	var wait replica.Wait
 	var event <-chan struct{}
 	var answer unsent
@@ -51,9 +66,6 @@ func (sh *shell) advance(ctx context.Context, c *replica.WriteCall, came time.Ti
 		}
 		return err
 	})
-	if c.Accepted() {
-		pass.End()
-	}
 	_ = sh.awaitKept(answer) // the writes are saved and their results are true, so the client gets them in any case
 	if err != nil || wait.For == replica.Answered || wait.For == replica.Turn {
 		return wait.For == replica.Answered, err

@@ -95,9 +95,8 @@ func (sv *Service) accept(c *WriteCall, ids []string) (*acceptance, error) {
 		}
 	}
 	if last, added := out.finish(); added {
-		if s.WroteAfter(last, sv.lacks); sv.isVoter() && len(ids) > smallBatchMax {
-			sv.admission.took(c.Writes[0].Request.By.Name, last, len(out.added))
-		}
+		s.WroteAfter(last, sv.lacks)
+		c.Pass.use(last, len(out.added))
 	}
 	if express != nil {
 		a.express = sv.sendAhead(c, ids[0], express)

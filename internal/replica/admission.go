@@ -7,84 +7,56 @@ import (
 
 	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
+	"emberline/internal/replica/admit"
 	"emberline/internal/wire"
 )
 
-// An admission keeps the primary's queue short, so that a fresh write never waits long behind others.
-//
-// A voter takes in only as much of its camps' backlogs and its clients' batches as it expects to see
-// committed within queueTarget, going by what has just been. The rest stays with its senders, who are
-// served in the order in which they came. None is refused. A camp does the same with the backlogs that it relays.
-// journal/admission.md has the reasons.
+// An admission says what waits in the scheduler, and with what weight. At a voter that is all which comes in bulk: camps' uploads,
+// clients' batches and carried files. At a camp it is the backlogs that it relays.
 type admission struct {
 	*env
+	*admit.Scheduler[sender]
 	db *database
 
-	sources map[any]*source // by a link's session, or by the name of a client
-	queued  int             // writes that are neither committed nor overdue
-	passed  []lot           // those that have committed within queueTarget, and when
-	line    []waiter
-	unsent  int // writes that a camp has taken since it last had none left to send to its parent
-
+	head   bayou.CSN // at the last review
+	unsent int       // writes that a camp has taken since it last had none left to send to its parent
 	// pressed has the sites whose backlogs hold up an urgent write, each with the name of that.
 	pressed map[string]bayou.Name
-
-	newest time.Duration // when the newest lot that has committed was taken
-
-	head bayou.CSN // when the lots were last reviewed
 }
 
-// A source has the lots of one sender that have yet to commit, the oldest first.
-type source struct {
-	lots   []lot
-	writes int
+// A sender names a queue. A peer's express copies have their own, so that they pass its backlog.
+type sender struct {
+	sends string
+	name  string
 }
 
-// A lot is the writes of one batch, or a part of a message.
-type lot struct {
-	last   bayou.Name
-	writes int
-	at     time.Duration
-}
-
-// A waiter is a link or a call that has been told to wait.
-type waiter struct {
-	who     any
-	writes  int
-	pressed bool
-
-	cameAt, askedAt time.Duration
-}
+var (
+	voterLimits = admit.Limits{Floor: 1024, Burst: 7168, Delay: 150 * time.Millisecond, Bytes: 256 << 20}
+	relayLimits = admit.Limits{Floor: 4096, Delay: 2 * time.Second, Bytes: 16 << 20} // a commit takes a satellite's round trip
+)
 
 const (
-	// queueTarget must exceed the time that a commit takes when nothing is queued, or the rate could not rise far.
-	queueTarget = 150 * time.Millisecond
-	// queueMin writes may be queued, however few have just committed.
-	queueMin = 1024
-	// queueBurst takes its place while no camp waits, so that clients who all start at once aren't slowed.
-	queueBurst = 8192
-	// These take the places of queueMin and queueTarget at a camp, where a commit takes a satellite's round trip.
-	queueRelayed, relayedTarget = 4096, 2 * time.Second
-	// A camp sends writes in the order of their stamps, so its own go only once it has sent all that it has taken of an older backlog.
-	unsentRelayedMax = 1536
-	// A source passes the line while it has no more than trickleMax writes here. That is some 5,000 a second.
-	trickleMax = 1000
-	// A site that keeps up sends short messages, and would get only one of them in for each round of backlogs.
-	// So it passes the line with up to liveMax writes here, which is enough for a busy one while commits are slow.
-	shortMax, liveMax = 256, 8192
-	// Pressed writes pass those who have waited for less than pressedLead. See isPressed.
-	pressedLead, freshFor = 6 * time.Second, 30 * time.Second
+	// partWrites of a message enter a voter's log at a time. The log codes worse where sites alternate often.
+	partWrites = 1024
 	// smallBatchMax writes in one call never wait.
 	smallBatchMax = 8
+	// A camp sends writes in the order of their stamps, so its own go only once it has sent all that it has taken of an older backlog.
+	unsentRelayedMax = 1536
 
-	// A lot is overdue if the primary has put it off, or it is parked. It then holds up only its
-	// own source, and that only while queueBurst writes are uncommitted. See overdueBefore.
-	lotOverdue  = time.Second
-	lotPatience = 5 * time.Second
-	lotMemory   = time.Minute // it may have been dropped
-	// A waiter asks again at every plan, and has gone if it doesn't.
-	waiterMemory = 4 * planEvery
+	// Writes that somebody may be waiting for have pressedWeight: those made within freshFor, and those that hold up an urgent one.
+	pressedWeight, freshFor = 16, 30 * time.Second
+	// A backlog has one more share for each writesPerShare. So the longest is not left to end alone, at the pace of its own link.
+	writesPerShare, sharesMax = 24 << 10, 8
 )
+
+func newAdmission(e *env, db *database) *admission {
+	limits := relayLimits
+	if e.isVoter() {
+		limits = voterLimits
+	}
+	return &admission{env: e, Scheduler: admit.New[sender](limits, db.log, e.Now), db: db, pressed: map[string]bayou.Name{}}
+}
 
 // sizeOf counts long writes as several, so that every full message is about as large.
 func sizeOf(writes []*bayou.Write) int {
@@ -95,24 +67,113 @@ func sizeOf(writes []*bayou.Write) int {
 	return max(len(writes), weight*full.Writes/full.Bytes)
 }
 
-// admitsMessage reports whether a camp's writes are to be taken now.
-func (a *admission) admitsMessage(from *antientropy.Session, writes []*bayou.Write) bool {
-	source, size := a.sources[from], sizeOf(writes)
-	least := queueMin
-	if a.unsent >= unsentRelayedMax {
-		return false
-	} else if !a.isVoter() {
-		least = queueRelayed
-	} else if size <= shortMax && source != nil && source.writes < liveMax && !a.isOverdue(source) {
-		a.leave(from)
-		return true
+// lotOf returns what the scheduler is to know of some new writes.
+func lotOf(fresh []*bayou.Write) (last bayou.Name, writes int) {
+	if len(fresh) == 0 {
+		return last, 0
 	}
-	return a.admits(waiter{who: from, writes: size, pressed: a.isPressed(writes)}, source, least, !from.Drained())
+	return fresh[len(fresh)-1].Name, sizeOf(fresh)
 }
 
-// isPressed reports whether somebody may be waiting for some writes: they have just been made, or hold up an urgent one.
-func (a *admission) isPressed(writes []*bayou.Write) bool {
-	return len(writes) > 0 && (a.Wall().Sub(writes[0].Stamp.Time()).Abs() < freshFor || a.pressed[a.db.rules.Site(writes[0].Body)] != bayou.Name{})
+// paces reports whether a link's writes wait in the scheduler. Another voter's have done so there.
+func (r *Replica) paces(l *Link) bool {
+	if r.isVoter() {
+		return !l.inGroup() && !l.aside
+	}
+	return l.peer.Far() && l.peer != r.router.Parent() && l.peer != r.router.Source()
+}
+
+func senderOf(l *Link, writes wire.Writes) sender {
+	ordinary := func(w *bayou.Write) bool { return !booking.IsUrgent(w) }
+	if len(writes) <= antientropy.FewWritesMax && len(l.after.Names) == 0 && !slices.ContainsFunc(writes, ordinary) {
+		return sender{"express copies", l.key.Name}
+	}
+	return sender{"writes", l.key.Name}
+}
+
+// queueWrites takes a message whose turn may not have come. Until then the writes are in no log, so their sender
+// still answers for them. The link's other messages pass them, and they outlast the link.
+func (r *Replica) queueWrites(l *Link, writes wire.Writes) error {
+	a, from, after, part := r.admission, senderOf(l, writes), l.after, max(len(writes), 1)
+	if l.after = (wire.After{}); l.queued == 0 && !r.paces(l) {
+		_, err := r.takeWrites(l.key, l.session, after, writes, l.peer.Far())
+		return err
+	}
+	if r.isVoter() && len(after.Names) == 0 { // a relay needs each run's signature, and a range waits as a whole
+		part = partWrites
+	}
+	var items []admit.Item
+	for writes := range slices.Chunk(writes, part) {
+		take := func() (bayou.Name, int) {
+			if l.queued--; l.fault != nil || l.aside || r.db.revocations.Barred().Replica(l.key) {
+				return lotOf(nil)
+			}
+			fresh, err := r.takeWrites(l.key, l.session, after, writes, l.peer.Far())
+			if l.fault = r.blame(l, err); err != nil && !l.closed {
+				r.Log.Warn("dropping a link for its writes", "peer", l.key.Name, "err", err)
+				r.hangUp(l)
+			} else if !r.isVoter() && !r.stranded() {
+				a.unsent += sizeOf(fresh)
+			}
+			return lotOf(fresh)
+		}
+		weight := func() int {
+			if !r.paces(l) {
+				return admit.AtOnce
+			}
+			return r.weightOf(writes[0], int(l.peer.Status().Waiting))
+		}
+		items = append(items, admit.Item{Writes: sizeOf(writes), Bytes: antientropy.MemoryOf(writes), Weight: weight, Take: take})
+	}
+	l.queued += len(items)
+	a.Add(from, items...)
+	return l.fault
+}
+
+// weightOf returns the share of a sender that has this write next, and says that it has such a backlog.
+func (r *Replica) weightOf(next *bayou.Write, backlog int) int {
+	switch a := r.admission; {
+	case r.stranded():
+		return admit.AtOnce
+	case a.unsent >= unsentRelayedMax:
+		return admit.NotNow
+	case r.Wall().Sub(next.Stamp.Time()).Abs() < freshFor, len(a.pressed) > 0 && a.pressed[r.db.rules.Site(next.Body)] != bayou.Name{}:
+		return pressedWeight
+	}
+	return min(1+backlog/writesPerShare, sharesMax)
+}
+
+// admitWrites adds to the log the writes whose turn has come. A range that came out of turn first waits for all that it has passed.
+func (r *Replica) admitWrites() {
+	a, from := r.admission, sender{sends: "ranges"}
+	if a.head != r.db.head() {
+		a.review()
+	}
+	for a.out.Moved = a.Run() || a.out.Moved; !a.Full(from); a.Run() {
+		next := r.intake.Next()
+		if next == nil {
+			return
+		}
+		take := func() (bayou.Name, int) {
+			fresh, err := next.From.HearWrites(r.db.provable(next.Writes), false)
+			if r.db.keep(fresh); err != nil {
+				r.hangUp(r.links.find(func(l *Link) bool { return l.session == next.From }))
+			}
+			return lotOf(fresh)
+		}
+		if !r.isVoter() || len(next.Writes) == 0 {
+			take()
+			continue
+		}
+		weight := func() int { return r.weightOf(next.Writes[0], 0) }
+		a.Add(from, admit.Item{Writes: sizeOf(next.Writes), Bytes: antientropy.MemoryOf(next.Writes), Weight: weight, Take: take})
+	}
+}
+
+func (a *admission) review() {
+	a.head = a.db.head()
+	a.Review(a.slowness.slack())
+	maps.DeleteFunc(a.pressed, func(_ string, urgent bayou.Name) bool { return a.db.log.IsCommitted(urgent) })
 }
 
 // notice looks among new commits for declined express copies, whose ordinary ones wait behind their sites' backlogs.
@@ -127,154 +188,65 @@ func (a *admission) notice(fresh bayou.Block) {
 	}
 }
 
-// admitsCall is the same for a client's. Once commits have stopped it waits no more, since a replica always takes writes.
-func (a *admission) admitsCall(c *WriteCall, age time.Duration) bool {
-	if !a.isVoter() || len(c.Writes) <= smallBatchMax {
-		return true
-	}
-	from, least := a.sources[c.Writes[0].Request.By.Name], queueBurst
-	if a.Now()-a.db.committedAt >= lotOverdue && (age >= lotOverdue || a.isOverdue(from)) {
-		a.leave(c)
-		return true
-	}
-	if view := a.db.view; view.OwnOnly() && view.Rebasing() {
-		a.leave(c)
-		return false // or that might never end, and the voter would keep every write that has committed since
-	}
-	if slices.ContainsFunc(a.line, func(w waiter) bool { _, camp := w.who.(*antientropy.Session); return camp }) {
-		least = queueMin
-	}
-	return a.admits(waiter{who: c, writes: len(c.Writes)}, from, least, true)
-}
-
-func (a *admission) admits(w waiter, from *source, least int, heedOverdue bool) bool {
-	switch {
-	case from == nil && w.writes <= trickleMax, from != nil && from.writes+w.writes <= trickleMax:
-	case heedOverdue && a.isOverdue(from) && a.db.log.Uncommitted() >= queueBurst:
-		a.leave(w.who)
-		return false
-	case !a.hasRoom(a.queueUp(w), least):
-		return false
-	}
-	a.leave(w.who)
-	return true
-}
-
-func (a *admission) hasRoom(ahead, least int) bool {
-	return a.queued+ahead < least || a.queued+ahead < least+a.justPassed()
-}
-
-func (a *admission) isOverdue(s *source) bool { return s != nil && s.lots[0].at < a.overdueBefore() }
-
-// overdueBefore returns the time before which a lot that has not committed is taken to be stuck. Age alone doesn't show that,
-// or a slow primary would be sent ever more. A newer lot must have passed it, or all commits have stopped.
-func (a *admission) overdueBefore() time.Duration {
-	now := a.Now() - a.slowness.slack()
-	old := now - lotOverdue + 1
-	if a.db.committedAt < old {
-		return old
-	}
-	return max(min(old, a.newest), now-lotPatience)
-}
-
-// queueUp keeps a waiter's place in the line, and returns the writes that are ahead of it.
-func (a *admission) queueUp(w waiter) (ahead int) {
-	now := a.Now()
-	at := slices.IndexFunc(a.line, func(o waiter) bool { return o.who == w.who })
-	if at < 0 {
-		for at = len(a.line); w.pressed && at > 0 && !a.line[at-1].pressed && now-a.line[at-1].cameAt < pressedLead; {
-			at--
-		}
-		w.cameAt = now
-		a.line = slices.Insert(a.line, at, w)
-	}
-	a.line[at].writes, a.line[at].askedAt = w.writes, now
-	for _, o := range a.line[:at] {
-		ahead += o.writes
-	}
-	return ahead
-}
-
-func (a *admission) leave(who any) {
-	a.line = slices.DeleteFunc(a.line, func(w waiter) bool { return w.who == who })
-}
-
-func (a *admission) justPassed() (writes int) {
-	since := a.Now() - queueTarget - a.slowness.slack()
-	if !a.isVoter() {
-		since = a.Now() - relayedTarget
-	}
-	a.passed = slices.DeleteFunc(a.passed, func(l lot) bool { return l.at < since })
-	for _, l := range a.passed {
-		writes += l.writes
-	}
-	return writes
-}
-
-func (a *admission) tookMessage(from *antientropy.Session, fresh []*bayou.Write) {
-	if !a.isVoter() {
-		a.unsent += sizeOf(fresh)
-	}
-	for part := range slices.Chunk(fresh, shortMax) { // counted whole, each message that commits would let two in
-		a.took(from, part[len(part)-1].Name, sizeOf(part))
-	}
-}
-
 // sentAll says that the parent has been sent all the writes here.
 func (a *admission) sentAll() {
-	a.out.Moved = a.out.Moved || a.unsent >= unsentRelayedMax
-	a.unsent = 0
-}
-
-// took records writes that have been added to the log.
-func (a *admission) took(from any, last bayou.Name, writes int) {
-	s := a.sources[from]
-	if s == nil {
-		s = new(source)
-		a.sources[from] = s
-	}
-	s.lots, s.writes = append(s.lots, lot{last, writes, a.Now()}), s.writes+writes
-	a.queued += writes
-}
-
-// conclude makes room for what has committed.
-func (a *admission) conclude() {
-	if a.head != a.db.head() {
+	if a.unsent > 0 {
+		a.unsent = 0
 		a.review()
 	}
 }
 
-// tick lets lots and waiters grow old.
-func (a *admission) tick() {
-	held := len(a.sources) > 0 // the review may forget the last
-	a.review()
-	a.justPassed()
-	maps.DeleteFunc(a.pressed, func(_ string, urgent bayou.Name) bool { return a.db.log.IsCommitted(urgent) })
-	a.line = slices.DeleteFunc(a.line, func(w waiter) bool { return a.Now()-w.askedAt > waiterMemory })
-	a.out.Moved = a.out.Moved || len(a.line) > 0 || a.unsent >= unsentRelayedMax || (a.isVoter() || held) && a.db.log.Uncommitted() >= queueBurst
+// A Pass is the place in a voter's queue of writes that their owner will bring: a client's batch, or a part of a carried file.
+type Pass struct {
+	of          *admission
+	from        sender
+	called, end bool
 }
 
-func (a *admission) review() {
-	now := a.Now()
-	a.head, a.queued = a.db.head(), 0
-	for from, s := range a.sources {
-		for ; len(s.lots) > 0; s.lots = s.lots[1:] {
-			l := s.lots[0]
-			if a.db.log.IsCommitted(l.last) {
-				a.passed, a.newest = append(a.passed, lot{writes: l.writes, at: now}), max(a.newest, l.at)
-			} else if now-l.at < lotMemory {
-				break
-			}
-			s.writes -= l.writes
+// Queue returns a pass for about so many writes of an author. It calls back, unless that is nil, in the step in which they have their turn.
+func (sv *Service) Queue(author string, writes int, call func()) *Pass {
+	return sv.admission.queue(sender{"batches", author}, writes, call)
+}
+
+func (a *admission) queue(from sender, writes int, call func()) *Pass {
+	t, came := &Pass{of: a, from: from}, a.Now()
+	weight := func() int {
+		switch now, view := a.Now(), a.db.view; {
+		case t.end, now-a.db.committedAt >= admit.Patience && (now-came >= admit.Patience || a.Stalled()):
+			return admit.AtOnce // a replica always takes writes
+		case view.OwnOnly() && view.Rebasing():
+			return admit.NotNow // or that might never end, and the voter would keep every write that has committed since
 		}
-		if len(s.lots) == 0 {
-			delete(a.sources, from)
-		}
+		return 1
 	}
-	overdue := a.overdueBefore()
-	for _, s := range a.sources {
-		for i := len(s.lots) - 1; i >= 0 && s.lots[i].at >= overdue; i-- {
-			a.queued += s.lots[i].writes
+	a.Add(from, admit.Item{Writes: writes, Client: true, Weight: weight, Take: func() (bayou.Name, int) {
+		if t.called = true; t.end {
+			return lotOf(nil)
+		} else if call != nil {
+			call()
+		}
+		return bayou.Name{}, writes
+	}})
+	a.out.Moved = a.Run() || a.out.Moved
+	return t
+}
+
+// admits reports whether some writes have their turn. It takes a pass for them if they have none of this replica's.
+func (a *admission) admits(t **Pass, from sender, writes int) bool {
+	if *t == nil || (*t).of != a {
+		*t = a.queue(from, writes, nil)
+	}
+	return (*t).called
+}
+
+// use ends a pass with the writes that it has brought. It may be called again, and on nil.
+func (t *Pass) use(last bayou.Name, writes int) {
+	if t != nil && !t.end {
+		if t.end = true; t.called {
+			t.of.Took(t.from, last, writes)
 		}
 	}
 }
+
+// Cancel gives up a pass's place or its room, unless it has been used.
+func (sv *Service) Cancel(t *Pass) { t.use(lotOf(nil)) }

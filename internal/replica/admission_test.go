@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
+	"emberline/internal/replica/admit"
 	"emberline/internal/wire"
 )
 
@@ -29,19 +30,33 @@ func campsAt(g *rig, n int) (camps []*sendingCamp) {
 	return camps
 }
 
-// offer reports whether the voter has taken the next n writes.
+// offer sends the next n writes, and reports whether they have entered the log at once.
 func (c *sendingCamp) offer(n int) bool {
 	var m wire.Writes
-	for name := c.last; len(m) < n; {
-		name.Seq++
-		m = append(m, &bayou.Write{Name: name, Stamp: c.since + bayou.Stamp(name.Seq), ID: fmt.Sprintf("c%d:%d", name.Stream, name.Seq), Body: c.body})
+	for len(m) < n {
+		c.last.Seq++
+		m = append(m, &bayou.Write{Name: c.last, Stamp: c.since + bayou.Stamp(c.last.Seq), ID: fmt.Sprintf("c%d:%d", c.last.Stream, c.last.Seq), Body: c.body})
 	}
-	err := c.g.step(Received{c.link, m}).Err
-	if err != ErrLater {
-		c.g.must(err)
-		c.last = m[n-1].Name
+	c.g.say(c.link, m)
+	return c.taken() == int(c.last.Seq)
+}
+
+func (c *sendingCamp) taken() int { return int(c.g.db.log.Held(c.last.Stream)) }
+
+// serve lets the primary commit what it has, too slowly for the window to grow. It returns the camps that get writes in meanwhile.
+func serve(g *rig, camps []*sendingCamp) (served string) {
+	var before []int
+	for _, c := range camps {
+		before = append(before, c.taken())
 	}
-	return err == nil
+	g.held[Drafting] = true
+	g.pass(3*planEvery, nil)
+	g.doOne(Drafting)
+	g.pass(3*planEvery, nil)
+	for i, c := range camps {
+		served += strings.Repeat(fmt.Sprint(i), (c.taken()-before[i])/partWrites)
+	}
+	return served
 }
 
 func batchOf(client string, n int) *WriteCall {
@@ -57,67 +72,110 @@ func (g *rig) accepts(c *WriteCall, age time.Duration) bool {
 	return c.Accepted()
 }
 
-func TestReturningCampsAreServedInTurnAndKeepTheQueueShort(t *testing.T) {
-	g, full := newVoterAmong(t), antientropy.OfferQuota.Writes
+// stalledPrimary returns a primary whose draft stands still.
+func stalledPrimary(t *testing.T) *rig {
+	g := newVoterAmong(t)
 	g.run()
+	g.held[Drafting] = true
+	return g
+}
+
+func TestReturningCampsAreServedInTurnAndKeepTheQueueShort(t *testing.T) {
+	g, full := stalledPrimary(t), antientropy.OfferQuota.Writes
 	camps := campsAt(g, 9)
 	returning, staying := camps[:8], camps[8]
-	var served []int
-	for range 2 * len(returning) { // each round the primary is slower than queueTarget
-		g.held[Drafting] = true
-		for i, c := range returning {
-			for c.offer(full) {
-				served = append(served, i)
+	for _, c := range returning {
+		c.offer(full)
+		c.offer(full)
+	}
+	for !slices.ContainsFunc(returning, func(c *sendingCamp) bool { return c.taken() == 2*full }) {
+		if serve(g, returning); !staying.offer(30) || g.db.log.Uncommitted() > 2*full+staying.taken() {
+			t.Fatalf("the camp that stays has got %d writes in, and %d are queued", staying.taken(), g.db.log.Uncommitted())
+		}
+		for _, c := range returning {
+			if lead := returning[0].taken() - c.taken(); lead < 0 || lead > partWrites {
+				t.Fatalf("one camp has got %d writes in, and another %d", returning[0].taken(), c.taken())
 			}
 		}
-		if first, second := staying.offer(30), staying.offer(30); !first || !second || g.db.log.Uncommitted() > full+60 {
-			t.Fatalf("the camp that stays has sent %d writes, and %d are queued", staying.last.Seq, g.db.log.Uncommitted())
-		}
-		g.held[Drafting] = false
-		g.pass(3*planEvery, nil)
-	}
-	if want := []int{0, 0, 1, 2, 3, 4, 5, 6, 7, 0, 1, 2, 3, 4, 5, 6}; !slices.Equal(served, want) {
-		t.Errorf("the camps were served in the order %v", served)
 	}
 }
 
-func TestAVoterTakesInMoreWhileCommitsAreQuick(t *testing.T) {
-	g := newVoterAmong(t)
-	g.run()
-	camp := campsAt(g, 1)[0]
-	var taken []int
-	for range 4 {
-		n := 0
-		for camp.offer(antientropy.OfferQuota.Writes) {
-			n++
-		}
-		taken = append(taken, n)
-		g.work()
+func TestALongBacklogGetsMoreTurns(t *testing.T) {
+	g := stalledPrimary(t)
+	camps := campsAt(g, 2)
+	g.say(camps[1].link, wire.Status{Follow: true, Hops: 3, Waiting: 200_000})
+	for range 10 {
+		camps[0].offer(2 * partWrites)
+		camps[1].offer(2 * partWrites)
 	}
-	if !slices.Equal(taken, []int{1, 2, 4, 8}) {
-		t.Errorf("it took %v messages", taken)
+	for camps[1].taken() < 16*partWrites {
+		serve(g, camps)
+	}
+	if short := camps[0].taken(); short < 2*partWrites || short > 4*partWrites {
+		t.Errorf("the short backlog has got %d writes in", short)
 	}
 }
 
 func TestWritesThatDoNotCommitHoldUpOnlyTheirOwnCamp(t *testing.T) {
-	g, full := newVoterAmong(t), antientropy.OfferQuota.Writes
+	g := newVoterAmong(t)
 	g.run()
 	camps := campsAt(g, 2)
 	camps[0].last.Seq = 5 // so all are parked
-	if !camps[0].offer(full) || camps[1].offer(full) {
+	if camps[0].offer(8 * partWrites); camps[1].offer(partWrites) {
 		t.Fatal("the first message should fill the queue")
 	}
-	if g.pass(lotOverdue+planEvery, nil); !camps[1].offer(full) {
+	if g.pass(admit.Patience+planEvery, nil); camps[1].taken() != partWrites {
 		t.Error("the other camp still waits")
 	}
 }
 
+func TestQueuedWritesOutlastTheirLinkButNotAFaultOfIt(t *testing.T) {
+	g := stalledPrimary(t)
+	camps := campsAt(g, 3)
+	for _, c := range camps {
+		c.offer(2 * partWrites)
+	}
+	g.drop(camps[1].link)
+	forged := &bayou.Write{Name: bayou.Name{Stream: g.db.log.Own().Stream, Seq: 1}, ID: "forged", Body: cancelBody}
+	g.say(camps[2].link, wire.Writes{forged})
+	camps[2].offer(1)
+	g.held[Drafting] = false
+	if g.pass(time.Second, nil); camps[1].taken() != 2*partWrites || camps[2].taken() != 2*partWrites || !camps[2].link.closed {
+		t.Errorf("the camps have got %d and %d writes in", camps[1].taken(), camps[2].taken())
+	}
+}
+
+func TestAnExpressCopyPassesItsCampsQueue(t *testing.T) {
+	g := stalledPrimary(t)
+	camp := campsAt(g, 1)[0]
+	camp.offer(4 * partWrites)
+	express := &bayou.Write{Name: bayou.Name{Stream: 7, Seq: 1}, ID: "urgent:1", Body: readable(cancelBody).Express(camp.last, "").Encode()}
+	if g.say(camp.link, wire.Writes{express}); g.db.log.Held(7) != 1 || camp.taken() != partWrites {
+		t.Errorf("%d express copies and %d other writes have entered", g.db.log.Held(7), camp.taken())
+	}
+}
+
+func TestAVoterStopsReadingACampWhoseQueueIsFull(t *testing.T) {
+	g := stalledPrimary(t)
+	g.admission.Bytes = 4 << 20
+	camps := campsAt(g, 2)
+	for !g.admission.Full(sender{"writes", camps[0].link.Peer()}) {
+		camps[0].offer(partWrites)
+	}
+	next := wire.Writes{{Name: bayou.Name{Stream: 7, Seq: 1}, ID: "next:1", Body: cancelBody}}
+	if err := g.deliver(camps[0].link, next); err != ErrLater || !camps[1].offer(1) {
+		t.Fatalf("its next message gets %v, and the other camp has got %d writes in", err, camps[1].taken())
+	}
+	g.held[Drafting], g.moved = false, false
+	if g.pass(time.Second, nil); !g.moved || g.deliver(camps[0].link, next) != nil {
+		t.Error("it is still not read")
+	}
+}
+
 func TestABusyVoterSlowsLargeBatchesDownAndRefusesNone(t *testing.T) {
-	g := newVoterAmong(t)
-	g.run()
-	g.held[Drafting] = true
+	g := stalledPrimary(t)
 	late := batchOf("late", 100)
-	if !g.accepts(batchOf("first", queueBurst), 0) || g.accepts(late, 0) || !g.accepts(batchOf("small", smallBatchMax), 0) {
+	if !g.accepts(batchOf("first", 8192), 0) || g.accepts(late, 0) || !g.accepts(batchOf("small", smallBatchMax), 0) {
 		t.Fatal("only the second batch should wait")
 	}
 	g.held[Drafting] = false
@@ -126,46 +184,49 @@ func TestABusyVoterSlowsLargeBatchesDownAndRefusesNone(t *testing.T) {
 	}
 }
 
+func TestABatchThatIsGivenUpLeavesItsRoomToTheNext(t *testing.T) {
+	g, called := stalledPrimary(t), ""
+	var passes []*Pass
+	for _, name := range []string{"a", "b", "c"} {
+		g.call(func() { passes = append(passes, g.service.Queue("ops", 9000, func() { called += name })) })
+	}
+	g.call(func() { g.service.Cancel(passes[1]) })
+	if called != "a" {
+		t.Fatalf("%q have been called", called)
+	}
+	if g.call(func() { g.service.Cancel(passes[0]) }); called != "ac" {
+		t.Fatalf("%q have been called in the end", called)
+	}
+	batch := batchOf("c", 2000)
+	if batch.Pass = passes[2]; !g.accepts(batch, 0) {
+		t.Error("a batch waits again after it has been called")
+	}
+}
+
 func TestAVoterThatCannotCommitTakesBatchesAllTheSame(t *testing.T) {
 	g := newVoterAmong(t, "second", "third")
 	g.run()
-	g.accepts(batchOf("first", queueBurst), 0)
-	g.pass(lotOverdue, nil)
+	g.accepts(batchOf("first", 8192), 0)
+	g.pass(admit.Patience, nil)
 	for i := range 3 {
-		if !g.accepts(batchOf(fmt.Sprint("next-", i), queueBurst), 0) {
+		if !g.accepts(batchOf(fmt.Sprint("next-", i), 8192), 0) {
 			t.Fatalf("batch %d has to wait", i)
 		}
 	}
 }
 
-func TestABusyCampThatKeepsUpWaitsBehindNoBacklog(t *testing.T) {
-	g, full := newVoterAmong(t), antientropy.OfferQuota.Writes
-	g.run()
-	g.held[Drafting] = true
-	camps := campsAt(g, 3)
-	if !camps[0].offer(full) || camps[1].offer(full) {
-		t.Fatal("the first message should fill the queue")
-	}
-	for camps[2].offer(32) {
-	}
-	if sent := camps[2].last.Seq; sent != liveMax {
-		t.Errorf("it had to wait after %d writes", sent)
-	}
-}
-
 func TestASlowPrimaryIsSentNoMore(t *testing.T) {
-	g, full := newVoterAmong(t), antientropy.OfferQuota.Writes
-	g.run()
+	g := stalledPrimary(t)
 	camps := campsAt(g, 2)
-	g.held[Drafting] = true
 	for i := range 4 { // these commit one by one, ahead of the backlog
 		g.submit(new(Session), Submission{ID: fmt.Sprint("early:", i+1), Body: cancelBody})
 		g.pass(planEvery, nil)
 	}
-	camps[0].offer(full)
+	camps[0].offer(2 * partWrites)
+	camps[1].offer(2 * partWrites)
 	for range 4 {
 		g.doOne(Drafting)
-		if g.pass(lotOverdue/2, nil); camps[1].offer(full) {
+		if g.pass(admit.Patience/2, nil); camps[0].taken()+camps[1].taken() > partWrites {
 			t.Fatalf("%d writes are queued at commit %d", g.db.log.Uncommitted(), g.db.head())
 		}
 	}
@@ -190,45 +251,51 @@ func TestARetryAtAVoterWaitsForTheCommitThatItsClientHasSeen(t *testing.T) {
 }
 
 func TestABacklogThatHoldsUpAnUrgentWritePassesTheOthers(t *testing.T) {
-	g, full := newVoterAmong(t), antientropy.OfferQuota.Writes
-	g.run()
+	g := stalledPrimary(t)
 	camps := campsAt(g, 4)
 	urgent := *readable(cancelBody)
 	urgent.Site = "ridge"
 	camps[3].body = urgent.Encode()
-	rounds := 2 * int(pressedLead/(3*planEvery))
-	ordinary := bayou.Name{Stream: camps[3].last.Stream, Seq: uint64(rounds * 3 / 4 * full)}
-	g.admission.notice(bayou.Block{Entries: make([]bayou.Entry, 1), Requests: []bayou.Request{{Body: urgent.Express(ordinary, "").Encode()}}})
-	var served string
-	for range rounds + 6 {
-		g.held[Drafting] = true
-		for i, c := range camps {
-			for c.offer(full) {
-				served += fmt.Sprint(i)
-			}
+	for _, c := range camps {
+		for range 20 {
+			c.offer(2 * partWrites)
 		}
-		g.held[Drafting] = false
-		g.pass(3*planEvery, nil)
 	}
-	// The others have a turn once they have waited for pressedLead, and all take turns once the write has committed.
-	if want := "0" + strings.Repeat("3", 20) + "012" + strings.Repeat("3", 11) + "01230123012"; served != want {
-		t.Errorf("the camps were served in the order %s", served)
+	ordinary := bayou.Name{Stream: camps[3].last.Stream, Seq: 24 * partWrites}
+	g.admission.notice(bayou.Block{Entries: make([]bayou.Entry, 1), Requests: []bayou.Request{{Body: urgent.Express(ordinary, "").Encode()}}})
+	var until, after string
+	for !g.db.log.IsCommitted(ordinary) {
+		until += serve(g, camps)
+	}
+	for len(after) < 12 {
+		after += serve(g, camps)
+	}
+	// The others aren't shut out, and all take turns once the write has committed.
+	if others := strings.ReplaceAll(until, "3", ""); len(others) > 6 || !strings.Contains(others, "1") || strings.Count(after, "3") > 4 {
+		t.Errorf("the camps were served in the order %s, and then %s", until, after)
 	}
 }
 
-// As when a camp has moved on from a dead voter, and sends seconds of writes at once.
-func TestLongMessagesOfFreshWritesPassOldBacklogs(t *testing.T) {
-	g, full := newVoterAmong(t), antientropy.OfferQuota.Writes
-	g.run()
-	camps := campsAt(g, 3)
-	g.held[Drafting] = true
-	camps[2].since = g.db.log.Find(g.submit(new(Session), Submission{ID: "now", Body: cancelBody}).writes[0].copy).Stamp
-	if !camps[0].offer(full) || camps[1].offer(full) || camps[2].offer(full) {
-		t.Fatal("the first message should fill the queue")
-	}
-	g.held[Drafting] = false
-	if g.pass(3*planEvery, nil); camps[1].offer(full) || !camps[2].offer(full) {
-		t.Error("the old writes came first")
+// As when a busy camp has moved on from a dead voter, and sends seconds of writes at once.
+func TestFreshWritesPassOldBacklogs(t *testing.T) {
+	for _, each := range []int{32, 2 * partWrites} {
+		g := stalledPrimary(t)
+		camps := campsAt(g, 3)
+		camps[2].since = g.db.log.Find(g.submit(new(Session), Submission{ID: "now", Body: cancelBody}).writes[0].copy).Stamp
+		camps[0].offer(2 * partWrites)
+		camps[1].offer(2 * partWrites)
+		for camps[2].last.Seq < 8192 {
+			camps[2].offer(each)
+		}
+		g.observe = func(Output) {
+			if camps[2].taken() < 8192 && camps[0].taken()+camps[1].taken() > partWrites {
+				t.Fatalf("old writes came before the last %d fresh ones, in messages of %d", 8192-camps[2].taken(), each)
+			}
+		}
+		g.held[Drafting] = false
+		if g.pass(time.Second, nil); camps[1].taken() != 2*partWrites {
+			t.Error("the old writes still wait")
+		}
 	}
 }
 

@@ -29,9 +29,6 @@ func (v *voter) unlinkArbiter(l *Link) {
 	}
 }
 
-// inquiring reports whether some voter waits for the camps' replies, which may lie behind their backlogs.
-func (v *voter) inquiring() bool { return v.voting() && v.group.Inquiring() }
-
 func (r *Replica) hearArbitration(l *Link, m wire.Arbitration) error {
 	switch {
 	case l.arbitrates && r.voter.voting():

@@ -89,7 +89,7 @@ func (r *Replica) dispatchAside(l *Link, m wire.Message) error {
 		return r.members.learnSealers(m.Sealers, l)
 	case wire.Writes:
 		if !r.succession.replaced() && r.handsOver(l) {
-			return r.receiveWrites(l.key, l.session, m, false)
+			return r.receiveWrites(l.key, l.session, m)
 		}
 	case wire.Commits:
 		if !r.isShutOut(l) && !r.isVoter() { // a seal that continues the log is good whatever its bearer has said

@@ -126,6 +126,7 @@ type Delivery struct {
 	oldest  int64 // the first of its writes, as wire.Report has that
 	signer  auth.Key
 	session *antientropy.Session      // nothing is ever sent on it
+	pass    *Pass                     // of the next message
 	seqs    map[bayou.Stream][]uint64 // of the file's writes, in order
 }
 
@@ -161,10 +162,18 @@ func (c Courier) BeginDelivery(signer auth.Key, first wire.Message) (*Delivery, 
 // Deliver takes a file's next message, with the checks that a link has. If it is not taken,
 // the shell waits until something has moved and calls again.
 func (c Courier) Deliver(d *Delivery, m wire.Message) (taken bool, err error) {
-	if !c.hasRoomFor(m, d.session, c.isVoter()) {
+	head, seen := c.db.head(), c.db.log.Seen()
+	if writes, ok := m.(wire.Writes); ok && len(writes) > 0 && c.isVoter() {
+		if !c.admission.admits(&d.pass, sender{sends: "files"}, sizeOf(writes)) {
+			return false, nil
+		}
+		defer func() {
+			d.pass.use(writes[len(writes)-1].Name, int(c.db.log.Seen()-seen))
+			d.pass = nil
+		}()
+	} else if _, ok := m.(wire.Commits); ok && !c.db.hasRoomForCommits() {
 		return false, nil
 	}
-	head, seen := c.db.head(), c.db.log.Seen()
 	if err := c.deliver(d, m); err != nil {
 		if errors.Is(err, bayou.ErrFork) {
 			c.meetOtherLog(d.signer.Name, d.signer.Credential, head)
@@ -197,7 +206,7 @@ func (c Courier) deliver(d *Delivery, m wire.Message) error {
 		if c.db.head() < d.Stated {
 			return c.lacking(d.Stated) // the writes may follow any of them
 		}
-		err := c.receiveWrites(d.signer, d.session, m, false)
+		err := c.receiveWrites(d.signer, d.session, m)
 		for _, w := range m {
 			d.oldest = cmp.Or(d.oldest, w.Stamp.Time().Unix())
 			d.seqs[w.Stream] = append(d.seqs[w.Stream], w.Seq)

@@ -123,7 +123,7 @@ func (r *Replica) takeHandedIn(l *Link, writes wire.Writes) error {
 	}
 	r.handIns[payer], l.asideAt = max(r.handIns[payer], r.Now())+time.Duration(cost)*handInEvery, r.Now()
 	// What it has only relayed could still take effect, so that must come by an honest way.
-	return r.receiveWrites(l.key, l.session, slices.DeleteFunc(slices.Clone(writes), func(w *bayou.Write) bool { return !r.db.isVoid(w) }), false)
+	return r.receiveWrites(l.key, l.session, slices.DeleteFunc(slices.Clone(writes), func(w *bayou.Write) bool { return !r.db.isVoid(w) }))
 }
 
 func (r *Replica) sendHandIn(l *Link, out *Sending) {

@@ -275,7 +275,7 @@ func (k *keeper) describe(s *wire.Status, l *Link) {
 // askFor tells a peer that has no room for commits what it must answer, once the writes that it has sent are in.
 func (k *keeper) askFor(l *Link) wire.Asked {
 	for _, h := range k.db.log.Tables().Holds() {
-		if e := h.Keeper(l.key.Name, l.key.Credential); e != nil && e.Duty == state.MustAnswer && l.session.Drained() {
+		if e := h.Keeper(l.key.Name, l.key.Credential); e != nil && e.Duty == state.MustAnswer && l.queued == 0 && l.session.Drained() {
 			return wire.Asked{Hold: h.ID, Version: h.Version, Since: e.Since}
 		}
 	}

@@ -52,6 +52,10 @@ type Link struct {
 	closed  bool
 	cloned  bool // the peer's key is in use on another machine too
 
+	after  wire.After // what the next writes must wait for
+	queued int        // parts of messages that wait in the admission
+	fault  error      // of one of those; the rest are dropped
+
 	generation wire.Generation // of a voter's machine, as its Hello said
 	lead       lead
 	comparison comparison
@@ -75,11 +79,10 @@ type Link struct {
 
 	fetchAt time.Duration // no Fetch is sent or answered on it before then
 
-	disownedBase   wire.BaseID    // the peer's, if a revoked voter has signed it
-	proof          proof          // at a voter
-	late           []lateBlock    // at a voter; see putsAside
-	deferred       deferredUpload // at a voter
-	askedForHashes string         // the name of the primary under which the peer was last asked
+	disownedBase   wire.BaseID // the peer's, if a revoked voter has signed it
+	proof          proof       // at a voter
+	late           []lateBlock // at a voter; see putsAside
+	askedForHashes string      // the name of the primary under which the peer was last asked
 
 	named   wire.Census // at a voter: the laptops that a server was last told of
 	namedAt uint64      // the news of the census then

@@ -3,7 +3,6 @@ package replica
 import (
 	"crypto/rand"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
@@ -11,7 +10,6 @@ import (
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
 	"emberline/internal/state"
-	"emberline/internal/wire"
 )
 
 // On a slow office link, the heartbeats behind a larger block would come too late.
@@ -42,26 +40,20 @@ func TestLongNotesAreProposedInSmallBlocks(t *testing.T) {
 }
 
 func TestABusyVoterHoldsOffBacklogsOfManyWritesOrOfLongOnes(t *testing.T) {
-	g := newVoterAmong(t)
-	g.run()
-	subs := make([]Submission, queueBurst)
-	for i := range subs {
-		subs[i] = Submission{ID: fmt.Sprint("e41:", i), Body: cancelBody}
-	}
-	g.submit(new(Session), subs...)
-	l := g.greeted(server)
-	g.say(l, wire.Writes{{Name: bayou.Name{Stream: 7, Seq: 1}, ID: "camp:1", Body: cancelBody}})
-	for _, c := range []struct {
+	g := stalledPrimary(t)
+	g.accepts(batchOf("e41", 8192), 0)
+	camps := campsAt(g, 4)
+	for i, c := range []struct {
 		writes, size int
 		admitted     bool
 	}{
 		{10, 50, true},
-		{2, 8000, true},
+		{2, booking.NoteMax, true},
 		{antientropy.OfferQuota.Writes, 50, false},
-		{wire.BatchBytesMax / 8000, 8000, false},
+		{antientropy.OfferQuota.Bytes / booking.NoteMax, booking.NoteMax, false},
 	} {
-		m := slices.Repeat(wire.Writes{&bayou.Write{Body: strings.Repeat("x", c.size)}}, c.writes)
-		if g.hasRoomFor(m, l.session, true) != c.admitted {
+		camps[i].body = (&booking.Request{Op: booking.Book, Needs: []booking.Need{{Resource: "T-14", Window: state.Window{End: 60}}}, Note: strings.Repeat("x", c.size)}).Encode()
+		if camps[i].offer(1); camps[i].offer(c.writes) != c.admitted {
 			t.Errorf("%d writes of %d bytes: admitted should be %v", c.writes, c.size, c.admitted)
 		}
 	}

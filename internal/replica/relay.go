@@ -85,23 +85,6 @@ func (r *Replica) receiveRange(from auth.Key, early *antientropy.Range) {
 	}
 }
 
-// takeRanges adds to the log the writes that came out of turn, once all that they passed is there.
-func (r *Replica) takeRanges() {
-	for !r.isVoter() || r.admission.hasRoom(0, queueMin) || r.stranded() {
-		next := r.intake.Next()
-		if next == nil {
-			return
-		}
-		fresh, err := next.From.HearWrites(r.db.provable(next.Writes), false)
-		if r.isVoter() {
-			r.admission.tookMessage(next.From, fresh)
-		}
-		if r.db.keep(fresh); err != nil {
-			r.hangUp(r.links.find(func(l *Link) bool { return l.session == next.From }))
-		}
-	}
-}
-
 // A voter needs each commit with its request, which a camp doesn't have. So one whose way to the primary
 // leads through a camp fetches them from the voter beyond. It asks for one message at a time, which leaves
 // most of the camp's link to the camp.

@@ -43,6 +43,8 @@ type WriteCall struct {
 	Wait    time.Duration // for final results
 	Waited  time.Duration // since the user made the writes, before the client could send them
 
+	Pass *Pass // if the call has waited for its turn before it was read
+
 	queuedFor time.Duration // until the voter had room for it
 
 	stale    bool
@@ -101,7 +103,7 @@ func (sv *Service) Advance(c *WriteCall, age time.Duration) (Wait, error) {
 		}
 	}
 	if c.accepted == nil {
-		if !sv.admission.admitsCall(c, age) {
+		if sv.isVoter() && len(c.Writes) > smallBatchMax && !sv.admission.admits(&c.Pass, sender{"batches", c.Writes[0].Request.By.Name}, len(c.Writes)) {
 			c.queuedFor = age
 			return Wait{For: Moved, Until: age + planEvery}, nil
 		}
@@ -110,7 +112,8 @@ func (sv *Service) Advance(c *WriteCall, age time.Duration) (Wait, error) {
 				return Wait{For: Moved, Until: until}, nil
 			}
 		}
-		if err := sv.admit(c); err != nil {
+		err := sv.admit(c)
+		if sv.Cancel(c.Pass); err != nil {
 			return Wait{}, err
 		}
 		c.patience = max(c.queuedFor+replayPatience-age, 0)
@@ -147,6 +150,7 @@ func (sv *Service) Hurry(c *WriteCall) (err error) {
 		c.patience = 0
 		_, err = sv.Advance(c, math.MaxInt64)
 	}
+	sv.Cancel(c.Pass)
 	return err
 }
 
