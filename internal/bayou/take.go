@@ -25,6 +25,9 @@ func (d *Draft) Untaken() int {
 	return n
 }
 
+// Undecided counts those, and the writes of batches that have yet to begin.
+func (d *Draft) Undecided() int { return d.Untaken() + int(d.queued.Load()) }
+
 // TurnWanted reports whether writes that were put off need a batch to go on.
 func (d *Draft) TurnWanted() bool { return d.putOff.Load() > 0 && !d.turnDue.Load() }
 
@@ -46,7 +49,7 @@ type Batch struct {
 // would fall back behind the part of a backlog that they have just passed on their link.
 func (d *Draft) Take(now time.Time) *Batch {
 	b := &Batch{draft: d, now: now, head: d.log.head.Commit, last: true, turn: d.TurnWanted()}
-	if d.queued.Add(1); b.turn {
+	if b.turn {
 		d.turnDue.Store(true)
 	}
 	for h := range d.inRounds() {
@@ -58,6 +61,7 @@ func (d *Draft) Take(now time.Time) *Batch {
 		d.taken[h.Stream] = h.Seq
 	}
 	d.count += CSN(len(b.writes))
+	d.queued.Add(int64(len(b.writes)))
 	return b
 }
 

@@ -17,7 +17,8 @@ import (
 type admission struct {
 	*env
 	*admit.Scheduler[sender]
-	db *database
+	db    *database
+	sated func() bool
 
 	head   bayou.CSN // at the last review
 	unsent int       // writes that a camp has taken since it last had none left to send to its parent
@@ -32,13 +33,15 @@ type sender struct {
 }
 
 var (
-	voterLimits = admit.Limits{Floor: 1024, Burst: 7168, Delay: 150 * time.Millisecond, Bytes: 256 << 20}
+	voterLimits = admit.Limits{Floor: 1024, Burst: 7168, Delay: 400 * time.Millisecond, Bytes: 256 << 20}
 	relayLimits = admit.Limits{Floor: 4096, Delay: 2 * time.Second, Bytes: 16 << 20} // a commit takes a satellite's round trip
 )
 
 const (
 	// partWrites of a message enter a voter's log at a time. The log codes worse where sites alternate often.
 	partWrites = 1024
+	// satedWrites keep the draft busy until the other voters have heard that it could take more, and have sent that.
+	satedWrites = 2048
 	// smallBatchMax writes in one call never wait.
 	smallBatchMax = 8
 	// A camp sends writes in the order of their stamps, so its own go only once it has sent all that it has taken of an older backlog.
@@ -50,12 +53,12 @@ const (
 	writesPerShare, sharesMax = 24 << 10, 8
 )
 
-func newAdmission(e *env, db *database) *admission {
+func newAdmission(e *env, db *database, sated func() bool) *admission {
 	limits := relayLimits
 	if e.isVoter() {
 		limits = voterLimits
 	}
-	return &admission{env: e, Scheduler: admit.New[sender](limits, db.log, e.Now), db: db, pressed: map[string]bayou.Name{}}
+	return &admission{env: e, Scheduler: admit.New[sender](limits, db.log, e.Now), db: db, sated: sated, pressed: map[string]bayou.Name{}}
 }
 
 // sizeOf counts long writes as several, so that every full message is about as large.
@@ -73,6 +76,15 @@ func lotOf(fresh []*bayou.Write) (last bayou.Name, writes int) {
 		return last, 0
 	}
 	return fresh[len(fresh)-1].Name, sizeOf(fresh)
+}
+
+// sated reports whether the primary has enough writes to decide, as far as a voter has heard. One of release 0.3.1 never says so.
+func (r *Replica) sated() bool {
+	if r.voter != nil && r.voter.primary != nil {
+		return r.voter.primary.draft.Undecided() >= satedWrites
+	}
+	parent := r.router.Parent()
+	return parent != nil && parent.Status().Sated
 }
 
 // paces reports whether a link's writes wait in the scheduler. Another voter's have done so there.
@@ -172,7 +184,7 @@ func (r *Replica) admitWrites() {
 
 func (a *admission) review() {
 	a.head = a.db.head()
-	a.Review(a.slowness.slack())
+	a.Review(a.slowness.slack(), a.sated())
 	maps.DeleteFunc(a.pressed, func(_ string, urgent bayou.Name) bool { return a.db.log.IsCommitted(urgent) })
 }
 

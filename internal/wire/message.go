@@ -102,6 +102,7 @@ type Status struct {
 	Laden     bool      `cbor:"27,keyasint,omitempty"` // its tail is too long to trade writes with another site
 	Relayed   bool      `cbor:"29,keyasint,omitempty"` // the receiver is a camp that is its way to the primary
 	Starved   bool      `cbor:"30,keyasint,omitempty"` // its machine hardly runs it, so any other way is better
+	Sated     bool      `cbor:"37,keyasint,omitempty"` // from the primary to voters: it has enough writes to decide
 
 	// About holds.
 	Loan  string `cbor:"50,keyasint,omitempty"` // a server's: for each hold that the receiver may cover under, its Opened in decimal and a space

@@ -4,8 +4,8 @@
 // queue for each sender, and the log gets just enough of them to keep the primary busy. journal/admission.md has the reasons.
 //
 //  1. A sender's items are taken in their order, and none is dropped.
-//  2. The writes under way are at most those that have committed within the last Delay, and Floor more.
-//     That window grows while commits take less than Delay, and shrinks while they take longer.
+//  2. The writes under way fit into a window, which only commits change. It grows while it keeps writes waiting
+//     and the primary could take more. It shrinks otherwise, and when a commit takes longer than Delay.
 //  3. Senders share the window in proportion to their weights. One that has little under way needs no room in it.
 //  4. Writes that are stuck hold up only their own sender.
 package admit
@@ -20,7 +20,7 @@ import (
 
 // Limits are those of one kind of replica.
 type Limits struct {
-	Floor int           // writes that may be under way, however few have just committed
+	Floor int           // the least window
 	Burst int           // so many more while only clients wait, so that those who all start at once aren't slowed
 	Delay time.Duration // must exceed the time that a commit takes when nothing is queued
 	Bytes int           // of all queues together, roughly
@@ -76,8 +76,8 @@ type Scheduler[K comparable] struct {
 	stirred bool      // some item may have its turn
 
 	lots    []lot // under way, the oldest first
-	passed  []lot // committed within Delay, each with the time of that
-	room    int
+	window  int
+	room    int           // left in it
 	newest  time.Duration // when the newest lot that has committed was taken
 	movedAt time.Duration // when a lot last committed, or the first was taken
 }
@@ -99,7 +99,7 @@ type lot struct {
 
 // New returns a scheduler that has taken nothing.
 func New[K comparable](limits Limits, log Log, now func() time.Duration) *Scheduler[K] {
-	return &Scheduler[K]{Limits: limits, log: log, now: now, senders: map[K]*sender{}, room: limits.Floor}
+	return &Scheduler[K]{Limits: limits, log: log, now: now, senders: map[K]*sender{}, window: limits.Floor, room: limits.Floor}
 }
 
 // Full reports whether a sender is to keep its next items for now.
@@ -198,15 +198,16 @@ func (s *Scheduler[K]) Took(from K, last bayou.Name, writes int) {
 func (s *Scheduler[K]) Stalled() bool { return len(s.lots) > 0 && s.now()-s.movedAt >= Patience }
 
 // Review works the window out again. It is to be called after commits, when weights may have changed, and as time passes.
-// The slack is how much longer everything takes on a crowded machine.
-func (s *Scheduler[K]) Review(slack time.Duration) {
-	now := s.now()
+// The slack is how much longer everything takes on a crowded machine. The primary is sated if it has enough to decide.
+func (s *Scheduler[K]) Review(slack time.Duration, sated bool) {
+	now, wanted := s.now(), s.room <= 0 && len(s.waiting) > 0 && !sated
 	s.lots = slices.DeleteFunc(s.lots, func(l lot) (over bool) {
 		switch age := now - l.at - slack; {
 		case l.last == bayou.Name{}:
 			over = age >= s.Delay
 		case s.log.IsCommitted(l.last):
-			s.passed, s.newest, s.movedAt, over = append(s.passed, lot{writes: l.writes, at: now}), max(s.newest, l.at), now, true
+			s.resize(l.writes, wanted && age <= s.Delay)
+			s.newest, s.movedAt, over = max(s.newest, l.at), now, true
 		default: // a write that is parked may never commit
 			over = age >= lotMemory || age >= Patience && s.log.Held(l.last.Stream) < l.last.Seq
 		}
@@ -215,11 +216,7 @@ func (s *Scheduler[K]) Review(slack time.Duration) {
 		}
 		return over
 	})
-	s.passed = slices.DeleteFunc(s.passed, func(l lot) bool { return now-l.at > s.Delay+slack })
-	s.room, s.stirred = s.Floor, true
-	for _, l := range s.passed {
-		s.room += l.writes
-	}
+	s.room, s.stirred = s.window, true
 	for _, l := range s.lots {
 		if age := now - l.at - slack; l.from.stuck || age >= longPatience || age >= Patience && l.at < s.newest {
 			l.from.stuck = true
@@ -231,5 +228,14 @@ func (s *Scheduler[K]) Review(slack time.Duration) {
 		if len(q.items) == 0 && q.underWay == 0 {
 			delete(s.senders, from)
 		}
+	}
+}
+
+// resize changes the window by a quarter for each windowful of commits. It grows by Floor more, so that small windows catch up with other voters'.
+func (s *Scheduler[K]) resize(committed int, grow bool) {
+	if grow {
+		s.window += committed/4 + committed*s.Floor/s.window
+	} else {
+		s.window = max(s.window-(committed+3)/4, s.Floor)
 	}
 }

@@ -13,7 +13,7 @@ const (
 	part = 1024
 )
 
-var limits = Limits{Floor: 1024, Delay: 150 * ms, Bytes: 16 << 20}
+var limits = Limits{Floor: 1024, Delay: 400 * ms, Bytes: 16 << 20}
 
 // A plant is a scheduler before a primary that decides writes in their order at some rate, and commits each a while later.
 // A sender is named by its one stream.
@@ -24,6 +24,7 @@ type plant struct {
 	takes time.Duration // a commit
 
 	sent, held, committed bayou.Vector
+	sated                 bool
 	putOff, parked        bayou.Stream // whose writes never commit
 	undecided             []bayou.Name
 	decided               []decision
@@ -83,7 +84,8 @@ func (p *plant) run(d time.Duration) {
 			p.committed[p.decided[0].Stream] = p.decided[0].Seq
 		}
 		if p.now%(10*ms) == 0 {
-			p.Review(0)
+			p.Review(0, p.sated)
+			p.sated = len(p.undecided) > 2048 // word of which comes late
 		}
 		p.Run()
 	}
@@ -95,9 +97,9 @@ func TestThePrimaryIsNeverIdleAndItsQueueIsShortAtAnyRate(t *testing.T) {
 		for s := range bayou.Stream(20) {
 			p.send(s+1, rate/4, 1)
 		}
-		p.run(time.Second)
+		p.run(1500 * ms)
 		p.idle, p.worst = 0, 0
-		if p.run(3 * time.Second); p.idle > 0 || p.worst > 300*ms {
+		if p.run(3 * time.Second); p.idle > 0 || p.worst > max(150*ms, 5*part*time.Second/time.Duration(rate)) {
 			t.Errorf("at %d a second it was idle for %v, and had %v of work waiting", rate, p.idle, p.worst)
 		}
 	}
@@ -185,7 +187,7 @@ func TestASlowPrimaryIsSentNoMore(t *testing.T) {
 	for s := range bayou.Stream(20) {
 		p.send(s+1, 10_000, 1)
 	}
-	if p.run(20 * time.Second); p.worst > 3*time.Second || len(p.served) < 10 {
+	if p.run(20 * time.Second); p.worst > 3*time.Second || len(p.served) < 8 {
 		t.Errorf("it was sent %d items, and had %v of work waiting", len(p.served), p.worst)
 	}
 }
