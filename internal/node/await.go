@@ -11,7 +11,9 @@ import (
 // AwaitCommit waits until a write with this ID is served as committed to a name; see ResultFor.
 func (n *Node) AwaitCommit(ctx context.Context, id, by string) error {
 	return n.acrossShells(ctx, func(sh *shell) error {
-		return sh.awaitCommit(ctx, id, func() bool { return replica.Reporter{Replica: sh.replica}.TurnedAway(id, by) })
+		var committed chan struct{}
+		sh.look(func(r replica.Reporter) { committed = sh.expectCommit(id, func() bool { return r.TurnedAway(id, by) }) })
+		return sh.awaitCommit(ctx, id, committed)
 	})
 }
 
@@ -21,17 +23,20 @@ type waiter struct {
 	lost      func() bool // called under the lock
 }
 
-// awaitCommit has a channel of its own, since thousands may wait, and a broadcast would have
-// each of them take the lock at every commit.
-func (sh *shell) awaitCommit(ctx context.Context, id string, lost func() bool) error {
+// expectCommit is called under the lock. Each waiter has a channel of its own, since thousands may wait,
+// and a broadcast would have each of them take the lock at every commit.
+func (sh *shell) expectCommit(id string, lost func() bool) chan struct{} {
 	committed := make(chan struct{})
-	sh.look(func(r replica.Reporter) {
-		if r.CommitOf(id) != 0 || lost() {
-			close(committed)
-		} else {
-			sh.awaited[id] = append(sh.awaited[id], waiter{committed, lost})
-		}
-	})
+	if (replica.Reporter{Replica: sh.replica}).CommitOf(id) != 0 || lost() {
+		close(committed)
+	} else {
+		sh.awaited[id] = append(sh.awaited[id], waiter{committed, lost})
+	}
+	return committed
+}
+
+// awaitCommit waits for such a channel, and forgets it if ctx ends first.
+func (sh *shell) awaitCommit(ctx context.Context, id string, committed chan struct{}) error {
 	select {
 	case <-committed:
 		return nil

@@ -50,6 +50,7 @@ func (n *Node) AwaitPass(ctx context.Context, author string, writes int) (pass *
 func (sh *shell) advance(ctx context.Context, c *replica.WriteCall, came time.Time) (answered bool, err error) {
 	var wait replica.Wait
 	var event <-chan struct{}
+	var committed chan struct{}
 	var answer unsent
 	err = sh.call(func(sv *replica.Service) (err error) {
 		switch wait, err = sv.Advance(c, time.Since(came)); wait.For {
@@ -59,6 +60,8 @@ func (sh *shell) advance(ctx context.Context, c *replica.WriteCall, came time.Ti
 			}
 		case replica.Moved:
 			event = sh.moved.next()
+		case replica.Commit:
+			committed = sh.expectCommit(wait.ID, wait.Lost)
 		case replica.Answered:
 			if c.HasFinal() {
 				answer = sh.holdAnswer(sv)
@@ -76,7 +79,7 @@ func (sh *shell) advance(ctx context.Context, c *replica.WriteCall, came time.Ti
 		defer cancel()
 	}
 	if wait.For == replica.Commit {
-		_ = sh.awaitCommit(ctx, wait.ID, wait.Lost) // the next step finds out why it has ended
+		_ = sh.awaitCommit(ctx, wait.ID, committed) // the next step finds out why it has ended
 		return false, nil
 	}
 	if wait.For == replica.Moved {

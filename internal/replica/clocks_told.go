@@ -87,6 +87,7 @@ func (c *medianClock) tell(l *Link, agreed time.Time) {
 // time from its site's server. A voter takes no time from a laptop, since there are many and any may be stolen; see laptopsAt.
 func (c *medianClock) hear(l *Link, clocks wire.Clocks) {
 	c.look()
+	c.heardNews = true
 	if c.shows(l, c.ownThen) { // the link has lasted, so any change is at its other end
 		defer c.measure(l)
 	}

@@ -36,6 +36,8 @@ type medianClock struct {
 	slowBy time.Duration
 	rival  *rivalClock // counts only while no time is agreed
 
+	heardNews bool // a link has told a time since the momentClock last reckoned
+
 	errors        clockErrors
 	errorsChanged bool // since they were saved
 	// sets counts how often this replica's clock has been seen to be set. setsThen has each neighbour's count when its error was noted.

@@ -23,7 +23,8 @@ import (
 type momentClock struct {
 	*medianClock
 
-	knownAt time.Duration // when it last had the time from 1 or 2; zero if it can't carry that forward from an earlier run
+	last    struct{ zero, own time.Time } // the time as it was last reckoned, and this replica's clock then
+	knownAt time.Duration                 // when it last had the time from 1 or 2; zero if it can't carry that forward from an earlier run
 	noted   struct {
 		Known, Told, SlowBy int64  // in seconds
 		Name                string // whose clock was slow, since a folder may be copied to another machine
@@ -67,12 +68,21 @@ func (c *momentClock) load() error {
 
 // now returns the time. A wall clock that is nearly right is the most exact, since what links tell comes late.
 func (c *momentClock) now() time.Time {
+	// A voter has too many clocks in reach to weigh them for each write. It does so at each tick, and when one has changed.
+	if c.look(); !c.isVoter() || c.heardNews || c.ownThen.Sub(c.last.own).Abs() > time.Second {
+		c.reckonAnew()
+	}
 	wall := c.Wall()
-	zero, _ := c.reckon()
-	if best := zero.Add(c.Now()); best.Sub(wall).Abs() > agreementMax {
+	if best := c.last.zero.Add(c.Now()); best.Sub(wall).Abs() > agreementMax {
 		return best
 	}
 	return wall
+}
+
+func (c *momentClock) reckonAnew() (zero time.Time, sure bool) {
+	zero, sure = c.reckon()
+	c.last.zero, c.last.own, c.heardNews = zero, c.ownThen, false
+	return zero, sure
 }
 
 // reckon returns the time, and whether it has it from 1, 2 or 3.
@@ -151,7 +161,7 @@ func (c *momentClock) tick(space Space) {
 			c.learn(zero)
 		}
 	}
-	agreed, sure := c.reckon()
+	agreed, sure := c.reckonAnew()
 	// A voter doesn't renew a time from an earlier run, so that one on which two wrong clocks agreed is overtaken in the end.
 	keeps := c.knownAt != 0 || !c.known.IsZero() && !c.isVoter()
 	known, told := c.known.Add(c.Now()), c.told.Add(c.Now())
