@@ -18,7 +18,7 @@ With 19 replicas to a core, a step of 100 ms takes 2 s. A laptop doubts its hub 
 | Waits for peers get a slack of 16 times the timer's lateness beyond 10 ms, up to 4 s. | `replica/slack.go` | A collection, or the reader's own delays, can't be announced. One late tick counts for little, so a pause hardly slows the next failover. |
 | Each term without a leader, after the first, lengthens the timeout. | `commit/election.go` | With syncs of up to 3 s, five simulated voters reached term 32 in a minute and elected nobody. |
 | A sync that took over 0.25 s earns the disk eight times the excess. | `commit/unsaved.go` | Voters on shared storage stall together, and no successor does better. |
-| The admission's 150 ms get the slack too. | `replica/admission.go` | If a commit takes longer than that, the window never opens. |
+| The admission's limit on a commit's time gets the slack too. | `replica/admission.go` | If a commit takes longer than that, the window never opens. |
 | A backlog's rebases rest by the time that they really take. | `replica/rebase.go` | "An eighth of a core" is more than such a replica gets. |
 
 ## The runs
