@@ -7,8 +7,12 @@ import (
 	"emberline/internal/wire"
 )
 
-// A site with so many waiting writes has a backlog, until it has under a quarter as many.
-const backlogMin = 1024
+const (
+	// A site with so many waiting writes has a backlog, until it has under a quarter as many.
+	backlogMin = 1024
+	// A read ends with the frame that brings its new bytes to readBytesMax, since no receipt can pass those.
+	readBytesMax = 8 << 10
+)
 
 // Due is what a peer lacks.
 type Due struct {
@@ -54,7 +58,7 @@ func (r *Reader) Read(due Due) (messages []wire.Message, last bayou.CSN, err err
 }
 
 func (r *Reader) readShared(due Due) (messages []wire.Message, last bayou.CSN, err error) {
-	for r.after < min(due.UpTo, due.After+ShortMax) {
+	for bytes := 0; r.after < min(due.UpTo, due.After+ShortMax) && bytes < readBytesMax; {
 		if r.span == nil {
 			r.span, r.next = r.chain.join(r.after, due.Link, due.NextBeat), 0
 		}
@@ -64,6 +68,9 @@ func (r *Reader) readShared(due Due) (messages []wire.Message, last bayou.CSN, e
 		}
 		if !ok || f.Last > due.UpTo && f.Sealer != r.sealer { // a new sealer's certificate may have yet to be sent
 			break
+		}
+		if f.Last > r.after {
+			bytes += f.Size()
 		}
 		messages, r.after, r.sealer, r.next = append(messages, f.Shared), max(r.after, f.Last), f.Sealer, r.next+1
 		if f.ends {
