@@ -25,9 +25,25 @@ Three holes showed only when we tried to prove the rule.
 
 | hole | what closes it |
 |-|-|
-| A wiped server returns by way of another camp, and no voter names anything to it. | It answers only once it has been told. We did not pass the names through the relay, which could leave some out. |
+| A wiped server returns by way of another camp, and no voter names anything to it. | It answers only once it has been told, and [the names come signed](#through-a-relay). |
 | A laptop visits the office, and drives back to its dark camp. The server still lists it, but the office now has it at another site. | After a change of site a laptop borrows nothing until it has been in touch for 10 s. |
 | A spare server borrows. No voter names spares, or every hold would wait for the one on the shelf. | Spares no longer borrow. |
+
+## Through a relay
+
+At first only a voter's own link carried the names. That left a loss and a regression. A server that was put back to a copy from before a laptop was enrolled trusted its saved list, and if it returned by way of another camp, it stood the hold down without that laptop. And a relayed camp's new laptops gave no covers, as they had in 0.3.1 (cover-5).
+
+Now a server that has started since the switch trusts only a list that it has been given in this run. It asks for one beside its signed presence, and a voter answers along the same path.
+
+| option | |
+|-|-|
+| Only wait for a link of its own | It ends the loss in three lines. But each restart of a relayed server would keep its hold in force for days, and cover-5 would stay. |
+| Add the laptops to the presence | A relay of 0.3.1 drops fields that it doesn't know, and would so break the signature of the presence too. |
+| Name them in the log | `call` makes its laptops answer, so it can't be used while the hold is dormant. Another act needs a rules level. |
+| **One signed message, both ways** | About 90 lines. The answer repeats the server's stream and beacon, so a relay can neither alter it nor replay one from an earlier run. |
+
+The voter keeps nothing about a question. If that has brought a new laptop, it stays silent until its census is saved, and the server asks again after the next beacon. So a new laptop covers after two beacons, or about 16 s.
+Behind a relay or a voter of 0.3.1 no answer comes, and a restarted server's hold stays in force until it has a link of its own.
 
 ## Whether the server may have relied
 
@@ -62,8 +78,6 @@ A server without a primary now tells voters how far to backdate its word. We fir
 ## What is left
 
 - A server whose wall clock went back with its snapshot, or a machine that is put back with its memory and keeps its clock, can't tell.
-- A server that is put back to a copy from before a laptop was enrolled, and returns only by way of another camp, doesn't call on that laptop.
-- A server that is in touch only by way of another camp is told of no new laptop, and after an upgrade of none at all, so those give no covers (cover-5). Release 0.3.1 gave them. A relay adds nobody to the census either. A mend needs names that a relay can't alter, both ways, which is a new message.
 - If the only voter is restored to before it heard of a laptop, and the server is wiped too, nobody knows of it.
 
 ## Two smaller changes

@@ -21,7 +21,7 @@ import (
 //   - A replica covers only while the log lists it as a keeper that has not answered, or while such a server lends it the hold.
 //   - A server lends only to laptops that the offices know; see keeper_laptops.go.
 //   - A server saves a laptop's name before it lends, and calls on it by a write before it answers itself.
-//   - A server that can't be sure of those names calls on every laptop that it knows.
+//   - A server that can't be sure of those names calls on every laptop that it knows, once a voter has named them anew.
 //   - A replica answers by a write, once it has stopped covering and all that it then held has committed.
 //
 // standdown.go makes those writes. Package booking has their rules.
@@ -34,6 +34,7 @@ type keeper struct {
 	savedAt store.Mark     // of the tail, once that has the book
 	saved   []state.Keeper // the borrowers that are on disk
 	loan    string         // as in wire.Status
+	named   bool           // a voter has given it book.Laptops in this run
 
 	// watchedFrom is the commit from which this run has seen all borrowers for itself, or zero. What a book says of
 	// the time before proves nothing, since the whole machine may have been put back to a copy.
@@ -58,7 +59,6 @@ type keeperBook struct {
 
 	// At a server:
 	Unsure  bool        // see settleUnsure
-	Named   bool        // a voter has given it Laptops
 	Laptops wire.Census // those of its site, and the retired keys
 
 	// At a laptop:

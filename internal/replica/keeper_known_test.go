@@ -34,22 +34,3 @@ func TestACampWithTwoServersHasKeepersAsSoonAsItHasItsHold(t *testing.T) {
 	c.link(false, longDark)
 	knownbug.Stands(t, "cover-2", c.holdUnless(func(h *state.Hold) bool { return len(booking.Servers(c.machine("hq").db.log.Tables(), h)) > 0 }, "nobody may cover"))
 }
-
-func TestALaptopThatJoinsARelayedCampGivesCovers(t *testing.T) {
-	c := newHeldCamp(t, ridge+"mill camp valley\nnew laptop ridge off\n")
-	c.link(false, 3*longLight)
-	c.start(c.machine("new"))
-	c.run(longLight)
-	post := c.machine("post")
-	if !post.steward.inTouch() {
-		t.Fatal("the camp is not relayed")
-	}
-	c.cuts[sitesOf("ridge", "valley")] = true
-	c.run(longDark + longLight)
-	c.book("e41", true)
-	var symptom error
-	if laptop := c.machine("new"); !laptop.steward.entitled(laptop.db.log.Tables().Hold("ridge")) {
-		symptom = fmt.Errorf("it may not cover, as its server has been told only of %d laptops", len(post.steward.book.Laptops))
-	}
-	knownbug.Stands(t, "cover-5", symptom)
-}

@@ -41,8 +41,16 @@ func (s *steward) nameLaptops(l *Link) {
 	if !s.isVoter() || l.key.Role != wire.Camp || l.aside || !l.knowsKeepers() || l.named != nil && l.namedAt == s.census.news {
 		return
 	}
+	names := s.namesFor(l.peer.Site)
+	if l.named == nil || !slices.Equal(l.named, names) {
+		l.session.Send(names)
+	}
+	l.named, l.namedAt = names, s.census.news
+}
+
+func (s *steward) namesFor(site string) wire.Census {
 	names := wire.Census{}
-	for _, m := range s.laptopsOf(l.peer.Site) {
+	for _, m := range s.laptopsOf(site) {
 		names = append(names, wire.Report{Name: m.Name, Key: m.Key, Issuer: m.Issuer})
 	}
 	for _, m := range s.census.reports() { // of any site, since a laptop may be retired away from its camp
@@ -50,18 +58,15 @@ func (s *steward) nameLaptops(l *Link) {
 			names = append(names, wire.Report{Retired: m.Key})
 		}
 	}
-	if l.named == nil || !slices.Equal(l.named, names) {
-		l.session.Send(names)
-	}
-	l.named, l.namedAt = names, s.census.news
+	return names
 }
 
 // hearLaptops takes what a voter has named.
 func (k *keeper) hearLaptops(names wire.Census) {
-	if k.book.Named && slices.Equal(k.book.Laptops, names) {
+	if k.named = true; slices.Equal(k.book.Laptops, names) {
 		return
 	}
-	if k.book.Named, k.book.Laptops = true, names; k.db.space != Full {
+	if k.book.Laptops = names; k.db.space != Full {
 		k.save()
 	}
 }

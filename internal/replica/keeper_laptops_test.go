@@ -66,23 +66,6 @@ func TestALaptopThatComesBackToItsDarkCampGivesNoCovers(t *testing.T) {
 	c.book("e41", true)
 }
 
-func TestAWipedServerThatIsRelayedWaitsToBeToldOfItsLaptops(t *testing.T) {
-	c := newHeldCamp(t, ridge+"mill camp valley\n")
-	c.cuts[sitesOf("ridge", "valley")] = true
-	c.link(false, longDark)
-	c.loseLaptopWithACover()
-	c.wipe("post")
-	c.machine("post").cfg.Seeds = []string{"hq", "mill"}
-	c.start(c.machine("post"))
-	c.cuts[sitesOf("ridge", "valley")] = false
-	if c.run(3 * longLight); !c.machine("post").steward.inTouch() {
-		t.Fatal("the server is not relayed")
-	}
-	c.expectAwaited("post")
-	c.link(true, 2*longLight)
-	c.expectAwaited("post", "e41")
-}
-
 func TestAHoldWaitsForNoLaptopThatHasBeenRetired(t *testing.T) {
 	for _, site := range []string{"ridge", "office"} {
 		t.Run("at "+site+", before its server restarts", func(t *testing.T) {

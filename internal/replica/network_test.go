@@ -285,6 +285,10 @@ func withhold(m wire.Message, what []string) wire.Message {
 		if slices.Contains(what, "group") {
 			return nil
 		}
+	case wire.Laptops:
+		if slices.Contains(what, "laptops") {
+			return nil
+		}
 	case wire.Hashes:
 		if slices.Contains(what, "hashes") {
 			return nil

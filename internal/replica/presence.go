@@ -11,7 +11,7 @@ import (
 // forge that word, and can't keep it for longer than two beacons.
 
 // presencesMax bounds the signatures that one link can have checked or passed on for each beacon.
-const presencesMax = 64
+const presencesMax = 128
 
 // A presenceCount is how many a link has brought since a beacon came.
 type presenceCount struct {
@@ -36,15 +36,22 @@ func (r *Replica) sendPresenceIfDue() {
 		}
 		m.Signature = r.Proofs.Sign(m.Statement())
 		up.session.Send(m)
+		r.askForLaptops(up, m)
 	}
 }
 
-func (r *Replica) receivePresence(l *Link, m wire.Presence) {
+// admitsWord reports whether a server's word about some beacon is fresh, and within the link's allowance.
+func (r *Replica) admitsWord(l *Link, term, count uint64) bool {
 	b := r.router.Beacon()
 	if l.presences.beacon != b {
 		l.presences = presenceCount{beacon: b}
 	}
-	if l.presences.count++; l.presences.count > presencesMax || b == nil || m.Term != b.Term || m.Count+1 < b.Count {
+	l.presences.count++
+	return l.presences.count <= presencesMax && b != nil && term == b.Term && count+1 >= b.Count
+}
+
+func (r *Replica) receivePresence(l *Link, m wire.Presence) {
+	if !r.admitsWord(l, m.Term, m.Count) {
 		return
 	}
 	if !r.isVoter() {

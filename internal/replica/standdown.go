@@ -89,8 +89,8 @@ func (k *keeper) close(asks []wire.Asked) bool {
 		if k.Self.Role != wire.Laptop && (!k.isIn() || k.Now()-k.backAt < steadyAfter && !k.Retiring) {
 			return false
 		}
-		// A new folder knows the laptops only from a voter, and gets no names by way of another camp.
-		if k.isServer() && k.hasKeepers() && !k.book.Named && slices.ContainsFunc(asks, func(ask wire.Asked) bool { return k.began(ask) <= k.book.From }) {
+		// The folder may be new or an old copy, and so lack laptops that have borrowed.
+		if k.isServer() && k.hasKeepers() && !k.named && slices.ContainsFunc(asks, k.missedStart) {
 			return false
 		}
 		k.closing, k.closedAt, k.loan = true, uint64(k.db.head()), ""
@@ -123,10 +123,14 @@ func (k *keeper) doubts(ask wire.Asked) (count int) {
 			}
 		}
 	}
-	if k.watchedFrom == 0 || k.began(ask) <= max(k.watchedFrom, k.book.From) {
+	if k.missedStart(ask) {
 		count++
 	}
 	return count
+}
+
+func (k *keeper) missedStart(ask wire.Asked) bool {
+	return k.watchedFrom == 0 || k.began(ask) <= max(k.watchedFrom, k.book.From)
 }
 
 // presumeBorrowers has a server take every laptop of its site for one, once for each doubt. It names only proven keys,

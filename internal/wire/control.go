@@ -163,10 +163,14 @@ func decodeCensus(body []byte) (Census, error) {
 	if err := decodeControl(body, &census); err != nil {
 		return nil, err
 	}
-	for _, r := range census {
+	return census, census.check()
+}
+
+func (c Census) check() error {
+	for _, r := range c {
 		if err := checkText(r.Name, r.Site, r.Release); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return census, nil
+	return nil
 }

@@ -63,7 +63,7 @@ func (e *Encoder) Encode(m Message) []byte {
 		return appendControl(head, helloBody{m, pairsOf(m.Tips)})
 	case Status, Config, Sites, Census, Clocks, Hashes, Evidence:
 		return appendControl(head, m)
-	case Offer, Want, After, Fetch, Fetched, Presence:
+	case Offer, Want, After, Fetch, Fetched, Presence, Laptops:
 		return appendControl(head, m)
 	case Have:
 		return appendControl(head, pairsOf(m.Names))
@@ -167,6 +167,8 @@ func (d *Decoder) decode(k kind, body []byte) (Message, error) {
 		return decodeCensus(body)
 	case kindHashes:
 		return decodeHashes(body)
+	case kindLaptops:
+		return decodeLaptops(body)
 	case kindPresence:
 		var m Presence
 		err := decodeControl(body, &m)

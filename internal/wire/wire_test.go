@@ -70,6 +70,7 @@ func someMessages() []Message {
 		Ask{Names: append(names, bayou.Name{Stream: 3})},
 		someReceipts(1),
 		someReceipts(2, 3, 4, 300),
+		Laptops{Answer: true, Stream: 7, Term: 2, Count: 3, List: Census{{Name: "e41", Key: [8]byte{1}}}, Papers: []byte("p"), Path: Path{{1}}},
 		Sites{{Name: "camp-1", Commit: 7, Waiting: 3, Ago: 1500}},
 		Hashes{Commits: []bayou.CSN{7, 9}},
 		Hashes{Commits: []bayou.CSN{7, 9}, Hashes: []bayou.BodyHash{{1}, {}}},

@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"slices"
+
+	"emberline/internal/bayou"
+	"emberline/internal/state"
+	"emberline/internal/wire"
+)
+
+// A server that is in touch only through others learns its laptops by a question that goes up with its presence. It asks
+// after each beacon until it has an answer, and again whenever its camp changes. The voter keeps nothing about questions.
+
+// A laptopQuestion is the last that a server has asked.
+type laptopQuestion struct {
+	term, count uint64 // of the beacon
+	news        uint64 // of the server's census then
+	answered    bool
+}
+
+func (r *Replica) askForLaptops(up *Link, p wire.Presence) {
+	s := r.steward
+	if !s.isServer() || s.question.answered && s.question.news == r.census.news {
+		return
+	}
+	s.question = laptopQuestion{term: p.Term, count: p.Count, news: r.census.news}
+	linked := slices.DeleteFunc(r.census.reports(), func(e wire.Report) bool { return !e.Linked || e.Site != r.Self.Site })
+	m := wire.Laptops{Stream: p.Stream, Term: p.Term, Count: p.Count, List: linked[:min(len(linked), censusShareMax)], Papers: p.Papers}
+	m.Signature = r.Proofs.Sign(m.Statement())
+	up.session.Send(m)
+}
+
+func (r *Replica) receiveLaptops(l *Link, m wire.Laptops) {
+	var next *Link
+	switch {
+	case !r.admitsWord(l, m.Term, m.Count):
+	case m.Answer && len(m.Path) > 0:
+		next, m.Path = r.pathDown(m.Path)
+	case m.Answer:
+		r.hearNamedLaptops(m)
+	case r.isVoter():
+		next = r.answerLaptops(l, &m)
+	default:
+		next, m.Path = r.pathUp(l, m.Path)
+	}
+	if next != nil {
+		next.session.Send(m)
+	}
+}
+
+// signerOf returns who has signed a message, unless that is nobody or a revoked replica.
+func (r *Replica) signerOf(m wire.Laptops) (key state.KeyID, voter bool) {
+	signer, err := r.Proofs.Examine(bayou.NewPapers(m.Stream, string(m.Papers)))
+	if err != nil || !signer.Signed(m.Statement(), m.Signature) || r.db.log.Tables().ShutsOut(state.Credential{ID: signer.Key, Issuer: signer.Author.Via.Issuer}) {
+		return key, false
+	}
+	return signer.Key, signer.Voter
+}
+
+// answerLaptops believes only a server that keeps a hold, and only about that hold's site. It turns the question into
+// its answer, and returns the link for that. If the question has brought news, the answer is left to the next one.
+func (r *Replica) answerLaptops(l *Link, m *wire.Laptops) *Link {
+	key, _ := r.signerOf(*m)
+	for _, h := range r.db.log.Tables().Holds() {
+		i := slices.IndexFunc(h.Keepers, func(k state.Keeper) bool { return k.Server && k.Key.ID == key })
+		if i < 0 || key == (state.KeyID{}) {
+			continue
+		}
+		for _, e := range m.List[:min(len(m.List), censusShareMax)] {
+			if old, known := r.census.entries[e.Name]; e.Role == wire.Laptop && e.Site == h.Site && (!known || old.Role == wire.Laptop) {
+				r.census.note(h.Keepers[i].Name, e)
+			}
+		}
+		if !r.census.isSaved() {
+			return nil
+		}
+		m.Answer, m.List, m.Papers = true, r.steward.namesFor(h.Site), []byte(r.Proofs.Vouch(m.Stream).Text)
+		m.Signature = r.Proofs.Sign(m.Statement())
+		return l
+	}
+	return nil
+}
+
+func (r *Replica) hearNamedLaptops(m wire.Laptops) {
+	s := r.steward
+	if q := &s.question; s.isServer() && !q.answered && m.Stream == s.signer.Stream() && m.Term == q.term && m.Count == q.count {
+		if _, q.answered = r.signerOf(m); q.answered {
+			s.hearLaptops(m.List)
+		}
+	}
+}

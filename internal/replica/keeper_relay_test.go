@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"emberline/internal/wire"
+)
+
+const ridgeAndValley = ridge + "mill camp valley\n"
+
+// relay lets the ridge reach the office by way of the valley, or not at all.
+func (c *heldCamp) relay(up bool, d time.Duration) {
+	c.t.Helper()
+	c.cuts[sitesOf("ridge", "valley")] = !up
+	if c.link(false, d); c.machine("post").steward.inTouch() != up {
+		c.t.Fatalf("it is not %t that the server is relayed", up)
+	}
+}
+
+func TestALaptopThatJoinsARelayedCampGivesCovers(t *testing.T) {
+	c := newHeldCamp(t, ridgeAndValley+"new laptop ridge off\n")
+	c.relay(true, 3*longLight)
+	c.start(c.machine("new"))
+	c.run(longLight)
+	c.relay(false, longDark+longLight)
+	c.book("new", true)
+}
+
+func TestARelayedServerThatHasForgottenALaptopCallsOnIt(t *testing.T) {
+	for _, how := range []string{"wiped", "put back"} {
+		for _, withheld := range [][]string{nil, {"laptops"}} {
+			t.Run(fmt.Sprint(how, withheld), func(t *testing.T) {
+				c := newHeldCamp(t, ridgeAndValley+"new laptop ridge off\n")
+				post := c.machine("post")
+				must(post.Tail.Flush())
+				tail, history := post.tailDisk.Clone(), post.historyDisk.Clone()
+				c.start(c.machine("new"))
+				c.run(10 * time.Second)
+				c.relay(false, longDark)
+				c.machine("new").withheld = []string{"writes"}
+				c.book("new", true)
+				c.crash(c.machine("new"))
+				if c.wipe("post"); how == "put back" {
+					post.tailDisk, post.historyDisk = *tail.Clone(), *history.Clone()
+				}
+				post.cfg.Seeds, c.machine("mill").withheld = []string{"hq", "mill"}, withheld
+				c.start(post)
+				if c.relay(true, 3*longLight); withheld != nil {
+					c.expectAwaited("post")
+					c.link(true, 2*longLight)
+				}
+				c.expectAwaited("post", "new")
+			})
+		}
+	}
+}
+
+func TestNoRelayCanAlterWhatIsSaidOfLaptops(t *testing.T) {
+	c := newHeldCamp(t, ridgeAndValley)
+	hq, mill, post := c.machine("hq"), c.machine("mill"), c.machine("post")
+	mill.withheld = []string{"laptops"}
+	c.relay(true, 3*longLight)
+	q, invented := post.steward.question, wire.Census{{Name: "invented", Site: "ridge", Role: wire.Laptop, Key: keyOf("invented")}}
+	signed := func(by *machine, answer bool) wire.Laptops {
+		m := wire.Laptops{Answer: answer, Stream: post.steward.signer.Stream(), Term: q.term, Count: q.count, List: invented}
+		if m.Papers = []byte(by.Proofs.Vouch(m.Stream).Text); by != hq {
+			m.Stream, m.Papers = by.steward.signer.Stream(), []byte(must(by.steward.signer.OwnPapers(by.steward.author())).Text)
+		}
+		m.Signature = by.Proofs.Sign(m.Statement())
+		return m
+	}
+	emptied := func(m wire.Laptops) wire.Laptops { m.List = nil; return m }
+	renamed := func(m wire.Laptops) wire.Laptops { m.List = append(wire.Census{invented[0]}, invented...); return m }
+	earlierRun := signed(hq, true)
+	earlierRun.Stream++
+	earlierRun.Signature = hq.Proofs.Sign(earlierRun.Statement())
+
+	for _, m := range []wire.Laptops{emptied(signed(hq, true)), signed(post, true), earlierRun, signed(hq, true)} {
+		if post.steward.question.answered {
+			t.Fatal("the server has taken a false answer")
+		}
+		post.call(func() { post.receiveLaptops(post.parentLink(), m) })
+	}
+	for _, m := range []wire.Laptops{renamed(signed(post, false)), signed(mill, false), signed(post, false)} {
+		if _, known := hq.census.entries["invented"]; known {
+			t.Fatal("the voter has taken a false question")
+		}
+		hq.call(func() { hq.receiveLaptops(hq.links.open[0], m) })
+	}
+	if _, known := hq.census.entries["invented"]; !known || !post.steward.question.answered {
+		t.Error("the true ones were not taken")
+	}
+}
