@@ -179,12 +179,9 @@ func (v *View) SetOwnOnly(ownOnly bool) {
 // KeepInTurn has the view show a commit only together with all before it, as a voter must. Hasten then does nothing.
 func (v *View) KeepInTurn() { v.inTurn = true }
 
-// SetLagging says whether the log is far behind. The tail then grows with the lag, and to replay it would add to
-// that, so the view follows the log by itself only while that takes no more than a slice.
+// SetLagging says whether many commits are about to come. To replay the tail for each would
+// hold those up, so the view follows the log by itself only while that takes no more than a slice.
 func (v *View) SetLagging(lagging bool) { v.lagging = lagging }
-
-// Lagging reports what SetLagging has said.
-func (v *View) Lagging() bool { return v.lagging }
 
 // SetStepCost makes each step count as at least so long. A simulation can then slice a short tail like a long one.
 func (v *View) SetStepCost(least time.Duration) { v.leastWork = int(least / workUnit) }

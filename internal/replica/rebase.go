@@ -27,6 +27,7 @@ type rebaser struct {
 	freshAt time.Duration // when the view was last built, or last up to date
 	seen    uint64        // the writes that the log had seen by then
 	wanted  bool          // a reader is waiting for what a rebase would show
+	lagging bool          // the log is far behind
 	read    bool          // somebody has asked for the tentative view since the last rebase began
 
 	shrankAt time.Duration // when the tail last lost an eighth of its writes
@@ -42,6 +43,8 @@ const (
 	returnRest, returnMax = 256, time.Minute
 	// A backlog counts as committing while it loses each eighth within so many times its cost, but at most this time.
 	shrinkRest, shrinkMax = 32, 3 * time.Second
+	// A backlog is ending while it loses each eighth within endingGap, once so many of its writes have committed.
+	endingGap, endingSettledMin = 200 * time.Millisecond, 4096
 	// slowedCostMax bounds how stale a view gets for the machine's load alone.
 	slowedCostMax = 3 * time.Second
 )
@@ -68,7 +71,11 @@ func (p *rebaser) noteReader() { p.read = true }
 // conclude starts a rebase if one is due, and the next slice of replay if there is any to do.
 func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats bool) {
 	view, head, now := p.db.view, p.db.head(), p.Now()
-	view.SetLagging(catchingUp && !view.OwnOnly())
+	p.lagging = catchingUp && !view.OwnOnly()
+	ending := p.backlogIsEnding(now)
+	if view.SetLagging(p.lagging || ending); ending && !view.Long() {
+		p.db.flush.history.want(p.History.Mark()) // or the first readers of the new view would wait for all that
+	}
 	if p.out.Moved = view.CatchUp() || p.out.Moved; view.Stale() {
 		var hubAt bayou.CSN
 		if source != nil && !source.Far() {
@@ -107,10 +114,17 @@ func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats 
 	}
 }
 
+// backlogIsEnding reports whether most of a long tail has committed, and the rest is following fast. To replay that rest
+// after each block would hold readers up for longer than it takes to commit.
+func (p *rebaser) backlogIsEnding(now time.Duration) bool {
+	view := p.db.view
+	return p.shrankAt != 0 && now-p.shrankAt < endingGap && !view.OwnOnly() && view.Settled() > max(view.Replayed(), endingSettledMin)
+}
+
 // lullAt returns when a view with a short tail is to show the head, unless another commit comes first.
 func (p *rebaser) lullAt() (at time.Duration, awaited bool) {
 	view := p.db.view
-	return p.db.committedAt + commitLull, !view.Lagging() && max(p.at, view.Point().Commit) < p.db.log.Applied().Commit && !view.Long() && view.Stale()
+	return p.db.committedAt + commitLull, !p.lagging && max(p.at, view.Point().Commit) < p.db.log.Applied().Commit && !view.Long() && view.Stale()
 }
 
 func (p *rebaser) watch(now time.Duration, tentative int) {

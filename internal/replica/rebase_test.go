@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -265,6 +266,34 @@ func TestAReturnOfManyCampsSetsOffNoRebase(t *testing.T) {
 			t.Fatalf("one is due after %v, with %+v", now, s)
 		} else if !p.due(now+time.Minute, s) {
 			t.Fatalf("none would ever come if the return stalled after %v", now)
+		}
+	}
+}
+
+// The last blocks of a backlog come 50 ms apart. With a tail that stays, as in a busy camp, the view must not wait for its end.
+func TestReadersKeepTheirViewUntilABacklogHasEnded(t *testing.T) {
+	for _, stay := range []int{0, 1500} {
+		g, _ := pinnedLaptop(t)
+		view, primary, rebases := g.db.view, newTestPrimary(), 0
+		writes := g.db.log.AcceptedAfter(0)
+		for part := range slices.Chunk(writes[:len(writes)-stay], 700) {
+			must(primary.Receive(bayou.NewPeer(), part))
+			shown := view.Point().Commit
+			for _, b := range primary.commitAll() {
+				g.commit(b)
+			}
+			if g.must(g.read(Session{}, Tentative)); view.Point().Commit != shown {
+				rebases++
+			}
+			g.now += 50 * time.Millisecond
+			g.work()
+		}
+		if rebases > 2 || stay == 0 && view.Point().Commit != g.db.head() {
+			t.Errorf("with %d writes left, the view has moved %d times, to commit %d of %d", stay, rebases, view.Point().Commit, g.db.head())
+		}
+		g.now += commitLull
+		if g.step(Tick{}); view.Point().Commit != g.db.head() {
+			t.Errorf("with %d writes left, the view stays at commit %d of %d", stay, view.Point().Commit, g.db.head())
 		}
 	}
 }
