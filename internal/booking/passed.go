@@ -69,7 +69,8 @@ func (r *Request) freesOf() []string {
 
 // passedHint returns the hint for an urgent write with some id, or nothing if its backlog can free no slot.
 func (b *Backlog) passedHint(id string, broken []string) string {
-	last, marked := bayou.Vector{}, map[uint16]bool{}
+	var marked [noMark + 1]bool
+	last := bayou.Vector{}
 	for stream, s := range b.Index.streams {
 		for _, k := range slices.Backward(s.frees) {
 			if last[stream] == 0 {
@@ -78,9 +79,7 @@ func (b *Backlog) passedHint(id string, broken []string) string {
 				}
 				last[stream] = s.seqOf(k)
 			}
-			if k.sum != noMark {
-				marked[uint16(k.sum)] = true
-			}
+			marked[k.sum] = true
 		}
 	}
 	if len(last) == 0 {
@@ -90,10 +89,12 @@ func (b *Backlog) passedHint(id string, broken []string) string {
 		marked[markOf(fold.Key(unit))] = true
 	}
 	var hint, marks []byte
-	if len(marked) <= marksMax {
-		for _, m := range slices.Sorted(maps.Keys(marked)) {
-			marks = binary.BigEndian.AppendUint16(marks, m)
+	for m := range noMark {
+		if marked[m] {
+			marks = binary.BigEndian.AppendUint16(marks, uint16(m))
 		}
+	}
+	if len(marks) <= 2*marksMax {
 		hint = state.AppendText([]byte{0}, string(state.AppendText(nil, string(marks))))
 	}
 	hint = binary.AppendUvarint(hint, uint64(len(last)))
