@@ -211,12 +211,12 @@ func flagIf(set bool, flag byte) byte {
 }
 
 // readAttributes moves the fields that this release knows out of r.Attributes, if they are of this
-// level or a lower one. A hint that makes no sense stays there, and is ignored.
-func (r *Request) readAttributes(level release.Level) error {
+// level or a lower one, or have the one further tag. A hint that makes no sense stays there, and is ignored.
+func (r *Request) readAttributes(level release.Level, also uint8) error {
 	var others []byte
 	for in := state.ReadRow(r.Attributes); in.Rest() != ""; {
 		tag, value := in.Byte(), in.Text()
-		known := fieldLevels[tag] <= level && slices.Contains(addedTags[:], tag)
+		known := (fieldLevels[tag] <= level || tag == also) && slices.Contains(addedTags[:], tag)
 		if known && r.readField(tag, value) {
 			continue
 		} else if known && tag < ReplicaTagsFrom {

@@ -12,16 +12,17 @@ import (
 // journal/where-the-crew-asked.md has the reasons and the cost.
 
 const (
-	// placeGrid is what a place is rounded to, which moves it by up to 32 m. A coordinate then has placeBits.
-	placeGrid  = state.Degree / 2500
+	// PlaceGrid is what a place is rounded to, which moves it by up to 32 m. A coordinate then has placeBits.
+	PlaceGrid  = state.Degree / 2500
 	placeBits  = 20
 	placeBytes = 2 * placeBits / 8
 	// placesMax is for the units of a large plan. Any more have no place.
 	placesMax = 256
 )
 
-func onGrid(p state.Point) state.Point {
-	round := func(c int32) int32 { return (c + c%placeGrid) / placeGrid * placeGrid }
+// OnGrid rounds a position to a place.
+func OnGrid(p state.Point) state.Point {
+	round := func(c int32) int32 { return (c + c%PlaceGrid) / PlaceGrid * PlaceGrid }
 	return state.Point{Lat: round(p.Lat), Lon: round(p.Lon)}
 }
 
@@ -75,7 +76,7 @@ func (r *Request) locate(view state.Reader) {
 		if p := &places[i]; p.At == (state.Point{}) {
 			id, _ := view.Spelling(p.Resource)
 			unit, _, _ := view.Resource(id)
-			p.At = onGrid(unit.At)
+			p.At = OnGrid(unit.At)
 		}
 	}
 	r.SetPlaces(places)
@@ -85,7 +86,7 @@ func (r *Request) locate(view state.Reader) {
 func (r *Request) appendPlaces(b []byte) []byte {
 	row, known := b, false
 	for _, p := range r.appendPlacesOf(make([]Place, 0, 4)) {
-		field := func(c int32) uint64 { return uint64(c/placeGrid) % (1 << placeBits) }
+		field := func(c int32) uint64 { return uint64(c/PlaceGrid) % (1 << placeBits) }
 		row = binary.LittleEndian.AppendUint64(row, field(p.At.Lat)<<placeBits|field(p.At.Lon))[:len(row)+placeBytes]
 		known = known || p.At != state.Point{}
 	}
@@ -104,7 +105,7 @@ func (r *Request) readPlaces(value string) (sound bool) {
 		var word [8]byte
 		copy(word[:placeBytes], value[placeBytes*i:])
 		fields := int64(binary.LittleEndian.Uint64(word[:]))
-		lat, lon := fields<<(64-2*placeBits)>>(64-placeBits)*placeGrid, fields<<(64-placeBits)>>(64-placeBits)*placeGrid
+		lat, lon := fields<<(64-2*placeBits)>>(64-placeBits)*PlaceGrid, fields<<(64-placeBits)>>(64-placeBits)*PlaceGrid
 		if max(lat, -lat) > 90*state.Degree || max(lon, -lon) > 180*state.Degree {
 			return false
 		}
@@ -118,7 +119,7 @@ func (r *Request) readPlaces(value string) (sound bool) {
 // askedAt returns where a need's unit was when the crew asked, as exactly as that is known. It reports whether the unit has left since.
 func (n *Need) askedAt(view state.Reader) (at state.Point, left bool) {
 	unit, _, _ := view.Resource(n.Resource)
-	if n.Place == (state.Point{}) || n.Place == onGrid(unit.At) {
+	if n.Place == (state.Point{}) || n.Place == OnGrid(unit.At) {
 		return unit.At, false
 	}
 	return n.Place, true

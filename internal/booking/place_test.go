@@ -80,7 +80,7 @@ func TestAnUnfilledRequestKeepsWhereItWasAsked(t *testing.T) {
 			f.takesAway()
 			camp.returns("rejected held")
 			f.do("a:2", releaseOf("a:1", 100), "rejected unknown_booking") // which restates the need
-			return onGrid(atCamp)
+			return OnGrid(atCamp)
 		},
 		"it leaves afterwards": func(f *fire) state.Point {
 			f.do("b:1", wants("A60-120").from(ben), "booked A60-120")
@@ -111,10 +111,10 @@ func TestAnUnfilledRequestKeepsWhereItWasAsked(t *testing.T) {
 func TestPlacesSurviveARowAnywhereOnEarth(t *testing.T) {
 	for _, at := range []state.Point{state.PointAt(90, 180), state.PointAt(-90, -180), state.PointAt(-33.86785, 151.20732), atCamp} {
 		sent, got := wants("A60-120", "B60-120", "A200-300"), Request{}
-		sent.SetPlaces([]Place{{"A", onGrid(at)}})
+		sent.SetPlaces([]Place{{"A", OnGrid(at)}})
 		must(t, got.Decode(sent.Encode()))
-		equal(t, "the places", got.Places(), []Place{{"A", onGrid(at)}, {Resource: "B"}})
-		equal(t, "it is near", onGrid(at).IsWithin(32, at), true)
+		equal(t, "the places", got.Places(), []Place{{"A", OnGrid(at)}, {Resource: "B"}})
+		equal(t, "it is near", OnGrid(at).IsWithin(32, at), true)
 	}
 	junk := wants("A60-120")
 	junk.Attributes = string(state.AppendAttribute(nil, tagPlaces, "\xff\xff\xff\xff\x7f"))

@@ -139,11 +139,18 @@ func appendFallback(b []byte, f *Fallback) []byte {
 func (r *Request) Decode(body string) error { return r.DecodeAt(body, release.LevelMax) }
 
 // DecodeAt is Decode that leaves the fields of higher levels in Attributes.
-func (r *Request) DecodeAt(body string, level release.Level) error {
+func (r *Request) DecodeAt(body string, level release.Level) error { return r.decodeAt(body, level, 0) }
+
+// DecodePlacedAt is DecodeAt that reads the places of needs at any level.
+func (r *Request) DecodePlacedAt(body string, level release.Level) error {
+	return r.decodeAt(body, level, tagPlaces)
+}
+
+func (r *Request) decodeAt(body string, level release.Level, also uint8) error {
 	if err := r.decode(body, nil); err != nil {
 		return err
 	}
-	err := r.readAttributes(level)
+	err := r.readAttributes(level, also)
 	for i := range r.Steps {
 		r.share(&r.Steps[i])
 	}
@@ -262,7 +269,7 @@ func (s *scratchRequest) load(body string, level release.Level) error {
 	if err := s.decode(body, s.points[:]); err != nil {
 		return err
 	}
-	if err := s.readAttributes(level); err != nil {
+	if err := s.readAttributes(level, 0); err != nil {
 		return err
 	}
 	if e := s.checkForm(); e != nil {

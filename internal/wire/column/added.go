@@ -20,8 +20,8 @@ type addedHead struct {
 	copy                                      copyHead
 }
 
-func addedHeadOf(r *booking.Request) addedHead {
-	return addedHead{r.Keep, r.SkipHold, r.Urgent, r.WriteNote != "", r.For != "", r.Pressing, r.Number != "", r.Sighted != 0, uint8(len(r.Divert)), r.Sets, copyHeadOf(r)}
+func (m *model) addedHeadOf(r *booking.Request) addedHead {
+	return addedHead{r.Keep, r.SkipHold, r.Urgent, r.WriteNote != "", r.For != "", r.Pressing, r.Number != "", r.Sighted != 0, uint8(len(r.Divert)), r.Sets, m.copyHeadOf(r)}
 }
 
 func spellAddedHead(m *model, h addedHead) addedHead {

@@ -31,7 +31,7 @@ func (m *model) author(fitting *author, by authorKey) *author {
 	if fitting != nil {
 		by = fitting.key
 	}
-	return m.authors.code(m, colRare, by, m.lastAuthor, (*model).spellAuthor)
+	return m.authors.code(m, m.rare(), by, m.lastAuthor, (*model).spellAuthor)
 }
 
 func (m *model) spellAuthor(a authorKey) authorKey {
@@ -40,7 +40,7 @@ func (m *model) spellAuthor(a authorKey) authorKey {
 			Name:   m.label(a.Name),
 			Rights: small(m, a.Rights, state.Admin),
 			Token:  m.credential(a.Token),
-			Issued: uint32(m.number(colRare, uint64(a.Issued))),
+			Issued: uint32(m.number(m.rare(), uint64(a.Issued))),
 			Via:    m.credential(a.Via),
 		},
 		site: m.label(a.site),
@@ -59,7 +59,7 @@ func (m *model) credential(c state.Credential) state.Credential {
 }
 
 func (m *model) keyID(k state.KeyID) state.KeyID {
-	return m.keys.code(m, colRare, k, nil, func(m *model, k state.KeyID) state.KeyID {
+	return m.keys.code(m, m.rare(), k, nil, func(m *model, k state.KeyID) state.KeyID {
 		binary.LittleEndian.PutUint64(k[:], m.bits(binary.LittleEndian.Uint64(k[:]), 64))
 		return k
 	}).key

@@ -88,11 +88,11 @@ func TestBytesOfAReturnDoNotRise(t *testing.T) {
 		workload                           func() *workload
 		backlog, missed, returned, replies float64
 	}{
-		"season":  {func() *workload { return season(20_000) }, 13.8, 7.1, 7.9, 0.6},
-		"notes":   {func() *workload { return seasonOf(traffic.Config{Notes: true}, 20_000) }, 19.35, 9.6, 10.5, 0.54},
-		"uuids":   {func() *workload { return seasonOf(traffic.Config{UUIDs: true}, 20_000) }, 29.6, 23.05, 23.9, 0.77},
-		"bad day": {func() *workload { return badDay(20_000) }, 35.25, 21.5, 30.75, 10.65},
-		"agency":  {func() *workload { return agency(t) }, 28.35, 29.75, 29.65, 3.5},
+		"season":  {func() *workload { return season(20_000) }, 10.15, 6.85, 7.55, 0.46},
+		"notes":   {func() *workload { return seasonOf(traffic.Config{Notes: true}, 20_000) }, 15.8, 9.35, 10.15, 0.43},
+		"uuids":   {func() *workload { return seasonOf(traffic.Config{UUIDs: true}, 20_000) }, 25.8, 22.65, 23.35, 0.6},
+		"bad day": {func() *workload { return badDay(20_000) }, 29.05, 19.55, 24.45, 1.22},
+		"agency":  {func() *workload { return agency(t) }, 25.95, 28.8, 26.25, 1.75},
 	} {
 		expect := func(what string, most float64, l *link, entries int, messages []wire.Message) {
 			if got := float64(l.carry(t, messages...)) / float64(entries); got > most {

@@ -26,10 +26,6 @@ func (m *model) booked(form idForm, id string, from *sender) {
 	}
 }
 
-func (m *model) incident(incident string) *name {
-	return m.lastStream.memo.incidents.code(m, colIncident, incident, nil, (*model).label)
-}
-
 // note codes a note word by word.
 func (m *model) note(noted bool, note string) string {
 	if !noted {
@@ -92,8 +88,7 @@ func (m *model) firstClaim(booking uint64, amends bool, resource string, w state
 		c = m.claim(m.resource(colResource, resource, nil), w, usual, freshColumns)
 		m.usualStart += (int64(c.start) - m.usualStart) / min(int64(m.bookings.count)+1, inertia)
 	}
-	s := m.bookings.remember(booking, amends)
-	s.resource, s.length, s.start = m.bookings.resources.number(c.resource), narrow(m.bookings.lengths.number(c.length)), c.start
+	m.bookings.setClaim(m.bookings.remember(booking, amends), c)
 	return c
 }
 
@@ -111,8 +106,17 @@ func (m *model) claim(r *resource, w state.Window, like claim, cols claimColumns
 	}
 }
 
+// knownClaim returns the terms of one that both ends can name.
+func (m *model) knownClaim(resource string, w state.Window) claim {
+	c := claim{m.knownResource(resource), m.lengths.find(w.End - w.Start), w.Start}
+	if c.length == nil {
+		c.length = m.lengths.add(m, w.End-w.Start)
+	}
+	return c
+}
+
 func (m *model) spellLength(v state.Minute) state.Minute {
-	return state.Minute(m.number(colRare, uint64(v)))
+	return state.Minute(m.number(m.rare(), uint64(v)))
 }
 
 const bookingsMax, oldBookingsMax = 1 << 16, 1 << 14
@@ -125,7 +129,7 @@ type bookings struct {
 	count uint64
 
 	resources roll[string, resourceMemo]
-	labels    roll[string, struct{}]
+	labels    roll[string, labelMemo]
 	lengths   roll[state.Minute, struct{}]
 	streams   roll[bayou.Stream, streamMemo]
 }
@@ -152,6 +156,10 @@ func (b *bookings) claim(s *bookingSlot) claim {
 		return claim{}
 	}
 	return claim{b.resources.term(s.resource), b.lengths.term(uint32(s.length)), s.start}
+}
+
+func (b *bookings) setClaim(s *bookingSlot, c claim) {
+	s.resource, s.length, s.start = b.resources.number(c.resource), narrow(b.lengths.number(c.length)), c.start
 }
 
 // end returns that of a slot's claim, or zero if there is none.

@@ -90,7 +90,7 @@ func oddRequests(id string) []booking.Request {
 	far := state.Point{Lat: math.MinInt32, Lon: math.MaxInt32}
 	needs := []booking.Need{
 		{Window: state.Window{Start: math.MaxUint32, End: 3}},
-		{Resource: "?", Else: []booking.Fallback{
+		{Resource: "?", Place: state.Point{Lat: -90e7, Lon: 180e7}, Else: []booking.Fallback{
 			{},
 			{Resource: "?", Kind: "k", WithinM: math.MaxUint32, Near: &far, Tags: []string{"", "t"}, Where: "w", Shift: math.MinInt32},
 		}},
@@ -151,8 +151,30 @@ func oddResults(id string) []state.Result {
 		{Kind: state.Order, Parts: 255, Lines: []state.Line{{}, {ID: math.MaxUint64, Epoch: math.MaxUint64}, {Epoch: 2}}},
 		{Kind: state.PutNotice, Notice: state.Notice{Booking: "x1y2"}},
 	}
+	many := make([]state.Line, state.LinesMax)
+	for i := range many {
+		many[i] = state.Line{ID: state.LineID(1, uint64(i*i%41)), Epoch: uint64(len(id) + i/7)}
+	}
+	wanted := state.Want{Booking: id, Asked: []state.Slot{{Resource: "T-1", Window: slots[1].Window}, {Resource: "?", Window: slots[0].Window}}}
+	places := state.AppendPoint(state.AppendPoint(nil, state.Point{Lat: math.MinInt32, Lon: math.MaxInt32}), state.Point{Lat: 44e7, Lon: -121e7})
+	placed, request := wanted, state.RequestRow{Number: id, Labels: state.Labels{Owner: "hq", Crew: id}}
+	request.Record(state.Word{By: "hq", ID: "a:7", Lines: many})
+	request.Record(state.Word{By: "hq", ID: "x1y2", Lines: many[40:43], Until: 9})
+	placed.Searches = string(places)
+	requests := []state.Effect{
+		{Kind: state.Order, Lines: many}, {Kind: state.Order, Lines: slices.Concat(many[30:], many[2:9])},
+		{Kind: state.PutRequest, RequestRow: &request},
+		{Kind: state.PutRequest, RequestRow: &state.RequestRow{Number: "a:9", Want: placed}},
+		{Kind: state.PutWant, Want: wanted},
+	}
+	attributes := func(places []byte) string {
+		return state.WithAttribute(state.WithAttribute(oddAttributes, state.TagBooking, id), state.TagPlaces, string(places))
+	}
 	results := []state.Result{
 		{},
+		{Effects: slices.Concat(rows[:1], requests), Attributes: attributes(places)},
+		{Effects: requests[1:], Attributes: attributes(places[:7])},
+		{Attributes: attributes(nil)},
 		{Outcome: state.Duplicate, Effects: rows[1:2]},
 		{Outcome: state.Declined},
 		{Outcome: state.Conflict, By: id},

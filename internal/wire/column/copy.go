@@ -23,12 +23,12 @@ type copyHead struct {
 	replaces                              scopeHead
 }
 
-func copyHeadOf(r *booking.Request) copyHead {
+func (m *model) copyHeadOf(r *booking.Request) copyHead {
 	return copyHead{
 		accepted: r.Accepted != 0, follows: r.Streams != "", ticketed: r.Ticketed, answerOf: r.AnswerOf.Seq != 0,
 		ofAnother: r.OfAnother, revives: r.Revives, outdated: len(r.Outdated) > 0,
 		shown: r.Shown.Known, pending: r.Shown.Pending, unusual: !isPicked(&r.Shown, r.Needs),
-		lines: uint8(len(r.Lines)), replaces: scopeHeadOf(&r.Replaces),
+		lines: m.outlineOfLines(len(r.Lines)), replaces: scopeHeadOf(&r.Replaces),
 	}
 }
 
@@ -58,7 +58,7 @@ func (m *writeModel) copy(head *requestHead, w *bayou.Write, from *sender) {
 	if head.id != idRecent {
 		t = trailOf(from, head.id)
 	}
-	r.Lines = m.lines(resize(given.Lines, int(h.lines)), t, head.id == idCounted)
+	r.Lines = m.lines(given.Lines, h.lines, t, head.id == idCounted)
 	r.Shown = m.shown(h, given.Shown, w.ID)
 	if h.ticketed {
 		r.Again = m.again(given.Again, w.ID)

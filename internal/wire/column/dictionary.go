@@ -25,6 +25,7 @@ const (
 type dictionary[K comparable, M any] struct {
 	ranked  []tallied[K, M]
 	uses    int32                // since the counts were last halved
+	exact   bool                 // each of the first ranks has a symbol of its own, since its likelihood depends on the column
 	ahead   *[tiedCountMax]int32 // how many terms have more than each count, if there are manyTerms
 	byHash  []hashed[K, M]       // an open table, at most half full; a search makes it when it is too small
 	spare   []term[K, M]
@@ -76,7 +77,9 @@ func (d *dictionary[K, M]) code(m *model, col column, key K, guess *term[K, M], 
 			}
 		}
 	}
-	if bucket := m.symbol(col, bucketOf(code)); bucket < bucketsOfOne { // as in number, which is too long to be inlined
+	if d.exact {
+		code = m.exactly(col, code)
+	} else if bucket := m.symbol(col, bucketOf(code)); bucket < bucketsOfOne { // as in number, which is too long to be inlined
 		code = uint64(bucket)
 	} else {
 		code = m.inBucket(bucket, code)
@@ -88,7 +91,12 @@ func (d *dictionary[K, M]) code(m *model, col column, key K, guess *term[K, M], 
 	case code == codeGuess && guess != nil:
 		return guess
 	case code == codeNew:
-		return d.add(m, spell(m, key))
+		outer := m.spelling
+		if m.v4 {
+			m.spelling = (col % (1 << columnBits)).by(variantMax)
+		}
+		key, m.spelling = spell(m, key), outer
+		return d.add(m, key)
 	case code >= codeRank && code-codeRank < uint64(len(d.ranked)):
 		return d.use(int(code - codeRank))
 	}

@@ -2,6 +2,7 @@ package column
 
 import (
 	"encoding/binary"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -18,6 +19,8 @@ const (
 	idText
 	idRecent // of a target, one of the last IDs without a counter; of a write, a retry's
 	idAsked  // of a reply's target, the request's
+	idOwn    // of anything that an entry names, its own; from link version 4 on
+	idAgain  // likewise, the last that it or its request has named
 )
 
 // A parsedID is an ID as the encoder sees it.
@@ -65,6 +68,9 @@ func isDigit(c byte) bool  { return '0' <= c && c <= '9' }
 func isLetter(c byte) bool { return 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' }
 
 func (m *model) parseTarget(text string) parsedID {
+	if i := slices.Index(m.named[:], text); i >= 0 && m.v4 {
+		return parsedID{form: idOwn + idForm(i)}
+	}
 	id := parseID(text)
 	if id.form == idCounted {
 		return id
@@ -81,12 +87,31 @@ func (m *model) id(form idForm, id *parsedID, from *sender) string {
 		return m.uncounted(form, id)
 	}
 	c := from.key.client
-	c.memo.counter = m.near(colIDStep, c.memo.counter+1, id.number)
+	next := c.memo.counter + 1
+	if c.memo.counter = m.near(colIDStep.by(c.memo.skipped), next, id.number); m.v4 {
+		c.memo.skipped = c.memo.skipped&3<<1 | oneIf(c.memo.counter != next)
+	}
 	return m.counted(id, c, c.memo.counter)
 }
 
 // target codes the ID that an amend or a cancel refers to.
 func (m *model) target(form idForm, id *parsedID, from *sender, cancels bool) string {
+	if form >= idOwn {
+		return m.named[form-idOwn]
+	}
+	m.named[1] = m.newTarget(form, id, from, cancels)
+	return m.named[1]
+}
+
+// lastTarget returns the highest form of a target.
+func (m *model) lastTarget(before4 idForm) idForm {
+	if m.v4 {
+		return idAgain
+	}
+	return before4
+}
+
+func (m *model) newTarget(form idForm, id *parsedID, from *sender, cancels bool) string {
 	switch form {
 	case idCounted:
 		c := m.clients.code(m, colTargetClient.by(m.edit), id.client, from.key.client, (*model).spell)
@@ -101,7 +126,11 @@ func (m *model) target(form idForm, id *parsedID, from *sender, cancels bool) st
 		m.require(ok, "no such recent ID")
 		return text
 	}
-	return m.uncounted(form, id)
+	text := m.uncounted(form, id)
+	if m.v4 && form != idText { // a booking that is edited once may well be again
+		m.recentIDs.add(text, !m.decoding)
+	}
+	return text
 }
 
 // reference codes any other ID that a row names.
@@ -110,7 +139,7 @@ func (m *model) reference(text string, from *sender) string {
 	if !m.decoding {
 		id = m.parseTarget(text)
 	}
-	return m.repeat(m.target(idForm(m.count(colReference, int(id.form), int(idRecent))), &id, from, false))
+	return m.repeat(m.target(idForm(m.count(colReference, int(id.form), int(m.lastTarget(idRecent)))), &id, from, false))
 }
 
 func (m *model) counted(id *parsedID, c *client, counter uint64) string {

@@ -4,6 +4,7 @@ import (
 	"unsafe"
 
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/release"
 	"emberline/internal/state"
 )
@@ -25,11 +26,15 @@ type model struct {
 	keys      dictionary[state.KeyID, struct{}]
 	resources dictionary[string, resourceMemo]
 	kinds     dictionary[string, kindMemo]
+	shifts    dictionary[[2]int32, struct{}] // of fallbacks, with their limits
 	lengths   dictionary[state.Minute, struct{}]
 	labels    names // names, sites, crews, incidents, kinds and tags
-	stems     names // resources' names, less the numbers that end them
+	stems     dictionary[string, stemMemo]
 	words     names
 	people    names
+
+	areas dictionary[int32, areaMemo]
+	crews map[string]*labels // by incident
 
 	papersParts names
 
@@ -38,6 +43,7 @@ type model struct {
 
 	lastStream   *stream
 	lastAuthor   *author
+	newStem      *term[string, stemMemo] // of the resource that has just been spelled
 	lastPlace    state.Point
 	lastUUIDTime uint64
 	usualStart   int64    // a slow average, in minutes
@@ -45,7 +51,12 @@ type model struct {
 	recentIDs    recentIDs
 	bookings     bookings
 
-	edit int // what the head at hand says that bears on whose booking it names
+	spelling   column    // that of the last field of the new term at hand, or zero
+	named      [2]string // the id of the entry at hand, and the last that it has named
+	lastPerson *name     // that it has named
+	run        int       // entries or writes of lastStream in a row
+	likened    []claim   // the last that slotsLike has coded
+	edit       int       // what the head at hand says that bears on whose booking it names
 
 	// Room to build the row of the write or entry at hand.
 	repeated int // bytes of its tags and words, which a few symbols can multiply
@@ -53,17 +64,22 @@ type model struct {
 }
 
 func newModel(link uint16) *model {
-	m := &model{link: link}
+	m := &model{sheet: sheet{v4: link > release.Link031}, link: link, crews: map[string]*labels{}}
 	m.writes.model, m.entries.model = m, m
+	m.entries.heads.exact, m.entries.reply.heads.exact, m.entries.noticeHeads.exact, m.writes.heads.exact, m.lengths.exact, m.shifts.exact = m.v4, m.v4, m.v4, m.v4, m.v4, m.v4
 	if m.bookings.limit = bookingsMax; m.isOldFile() {
 		m.old, m.bookings.limit = new(oldColumns), oldBookingsMax
 	}
 	return m
 }
 
-// level returns the highest rules level that has columns at this link version. The fields of
-// higher levels go as text.
-func (m *model) level() release.Level { return release.Level(min(m.link, 3)) }
+// readRequest takes a body apart as far as this link version has columns. Its other fields go as text.
+func (m *model) readRequest(r *booking.Request, body string) error {
+	if m.v4 {
+		return r.DecodePlacedAt(body, 3)
+	}
+	return r.DecodeAt(body, release.Level(m.link))
+}
 
 // isOldFile reports whether the messages are those of an earlier release's carried file. Those are only ever read.
 func (m *model) isOldFile() bool { return m.link == oldFileLink }
@@ -72,18 +88,49 @@ func (m *model) full() bool { return m.learned >= learnedBytesMax }
 
 // spell codes a text that a dictionary is about to keep.
 func (m *model) spell(v string) string {
-	v = m.text(v, parsedBytesMax)
+	if m.v4 {
+		v = m.word(v)
+	} else {
+		v = m.text(v, parsedBytesMax)
+	}
 	m.learned += len(v)
 	return v
 }
 
 // label codes a string that is new to some small dictionary, but perhaps not to the model.
 func (m *model) label(v string) string {
-	return m.labels.code(m, colRare, v, nil, (*model).spell).key
+	return m.labels.code(m, m.rare(), v, nil, (*model).spell).key
 }
 
 // small codes a field of a head.
-func small[T ~uint8](m *model, v, limit T) T { return T(m.count(colRare, int(v), int(limit))) }
+func small[T ~uint8](m *model, v, limit T) T { return T(m.count(m.rare(), int(v), int(limit))) }
+
+// rare returns the column for a field that seldom occurs. From link version 4 on, each field of a dictionary's new terms has one of its own.
+func (m *model) rare() column {
+	const fieldsMax = 192
+	if m.spelling == 0 {
+		return colRare
+	} else if m.spelling>>columnBits < variantMax+fieldsMax {
+		m.spelling += 1 << columnBits
+	}
+	return m.spelling
+}
+
+// since4 returns the first column from link version 4 on, and before that the second.
+func (m *model) since4(col, before column) column {
+	if m.v4 {
+		return col
+	}
+	return before
+}
+
+// bit codes a flag that seldom occurs.
+func (m *model) bit(v bool) bool {
+	if m.spelling != 0 {
+		return m.flag(m.rare(), v)
+	}
+	return m.bits(uint64(oneIf(v)), 1) != 0
+}
 
 // attributes codes the fields of later releases, which the model doesn't look into.
 func (m *model) attributes(present bool, v string) string {
@@ -113,12 +160,16 @@ func (m *model) person(present bool, name string) string {
 	if !present {
 		return ""
 	}
-	return m.repeat(m.people.code(m, colPerson, name, nil, (*model).label).key)
+	t := m.people.code(m, colPerson.when(m.lastPerson != nil), name, m.lastPerson, (*model).label)
+	if m.v4 {
+		m.lastPerson = t
+	}
+	return m.repeat(t.key)
 }
 
 // finish ends the write or entry at hand.
 func (m *model) finish(id, row string) {
-	m.carried, m.repeated = m.carried+len(id)+len(row), 0
+	m.carried, m.repeated, m.named, m.lastPerson = m.carried+len(id)+len(row), 0, [2]string{}, nil
 	m.require(m.carried <= messageBytesMax && len(row) <= rowBytesMax, "too large")
 }
 
@@ -129,10 +180,12 @@ func (m *model) name(name bayou.Name) bayou.Name {
 	return bayou.Name{Stream: s.key, Seq: s.memo.seq}
 }
 
+func frozen(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+
 // keepRow returns m.row as a string, and moves it on to the room that follows.
 func (m *model) keepRow() string {
 	const chunkBytes, roomMin = 8 << 10, 256
-	row := unsafe.String(unsafe.SliceData(m.row), len(m.row))
+	row := frozen(m.row)
 	if m.row, m.kept = m.row[len(row):], m.kept+len(row); cap(m.row) < roomMin {
 		m.row = make([]byte, 0, chunkBytes)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"emberline/internal/bayou"
+	"emberline/internal/booking"
 	"emberline/internal/state"
 )
 
@@ -83,7 +84,13 @@ func (m *entryModel) notice(e *state.Effect, id string, from *sender) {
 		h = m.noticeHeadOf(e, id)
 	}
 	circumstance := 1 + (int(m.result.Outcome)<<2 | oneIf(m.result.Cause != state.CauseNone)<<1 | oneIf(m.rowID != ""))
+	if m.v4 {
+		circumstance += 32 * oneIf(m.lastStream.memo.pending)
+	}
 	h = m.noticeHeads.code(m.model, colNotice.by(circumstance), h, nil, spellNoticeHead).key
+	if m.rowID == "" {
+		m.lastStream.memo.pending = h.first.says == state.SaysUnknown
+	}
 	n := &e.Notice
 	if n.Kind, n.Cause, n.GivesUp = h.kind, h.cause, h.givesUp; h.ofRow {
 		n.Booking = m.repeat(m.rowID)
@@ -91,10 +98,8 @@ func (m *entryModel) notice(e *state.Effect, id string, from *sender) {
 		n.Booking = m.reference(n.Booking, from)
 	}
 	n.Owner, n.By = m.person(h.owned, n.Owner), m.person(h.by, n.By)
-	if h.labelled && m.flag(colLikeness, n.Crew == m.rowCrew && n.Incident == m.rowIncident) {
-		n.Crew, n.Incident = m.repeat(m.rowCrew), m.repeat(m.rowIncident)
-	} else if h.labelled {
-		n.Crew, n.Incident = m.repeat(m.crew(from, n.Crew).key), m.repeat(m.incident(n.Incident).key)
+	if h.labelled {
+		n.Crew, n.Incident = m.labelsBesideRow(colLikeness, from, n.Crew, n.Incident)
 	}
 	n.Answers = resize(n.Answers, int(h.answers))
 	for i := range n.Answers {
@@ -142,6 +147,9 @@ func (m *entryModel) answer(a *state.Answer, h answerHead, id, booking string) {
 // until codes when an answer lapses. That is mostly an end that the booking has or had, or else a little after the latest of those.
 func (m *entryModel) until(at state.Minute, says state.Saying) state.Minute {
 	ends := [...]state.Minute{m.rowEnd, m.bookings.end(&m.former), m.lastEnd}
+	if q := m.reply.asked; q != nil && m.v4 && len(q.Needs) > 0 && m.flag(colMoment.by(3), at == reachOf(q.Needs)) {
+		return reachOf(q.Needs)
+	}
 	slices.Sort(ends[:])
 	slices.Reverse(ends[:])
 	circumstance := 4 + (int(says)<<2 | oneIf(m.rowEnd != 0)<<1 | oneIf(m.former.resource != 0))
@@ -150,6 +158,17 @@ func (m *entryModel) until(at state.Minute, says state.Saying) state.Minute {
 	}
 	from := cmp.Or(int64(ends[0]), m.usualStart/60*60)
 	return state.Minute(from + m.split(colMoment.by(16+circumstance), colMoment.by(2), 60, int64(at)-from))
+}
+
+// reachOf returns the latest end that some needs could get.
+func reachOf(needs []booking.Need) (end state.Minute) {
+	for _, n := range needs {
+		end = max(end, n.End)
+		for _, f := range n.Else {
+			end = max(end, n.End+state.Minute(max(f.Shift, f.Until, 0)))
+		}
+	}
+	return end
 }
 
 // An answerPlace is where in the log an answer was given.
@@ -248,7 +267,7 @@ func (m *model) slotsLike(like []claim, slots []state.Slot, booking string, know
 		default:
 			c = m.furtherClaim(c, s.Resource, s.Window)
 		}
-		*s = m.slot(c, int(likeness>>choiceShift))
+		*s, m.likened = m.slot(c, int(likeness>>choiceShift)), append(m.likened[:i], c)
 	}
 	return slots
 }

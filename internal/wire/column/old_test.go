@@ -1,12 +1,14 @@
 package column_test
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/pem"
 	"fmt"
 	"os"
 	"testing"
 
+	"emberline/internal/release"
 	"emberline/internal/wire"
 )
 
@@ -38,6 +40,22 @@ func oldMessages(t testing.TB) (messages []wire.Message) {
 		messages = append(messages, m)
 	}
 	return messages
+}
+
+// A link with release 0.3.1 is out of step as soon as one prediction differs. These frames are its coder's, up and down one connection.
+func TestLinkVersion3IsCodedAsItWasReleased(t *testing.T) {
+	text, err := os.ReadFile("testdata/link-3.pem")
+	if err != nil || len(text) == 0 {
+		t.Fatal(err)
+	}
+	up, down := connection()
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		l := map[string]*link{"UP": up, "DOWN": down}[block.Type]
+		m, err := l.decoder.Decode(block.Bytes)
+		if l.encoder.Far, l.encoder.Link = true, release.Link031; err != nil || !bytes.Equal(l.encoder.Encode(m), block.Bytes) {
+			t.Fatalf("the frame before the last %d bytes of the file is coded otherwise: %v", len(rest), err)
+		}
+	}
 }
 
 // The rows are signed, so one byte of difference would lose them.

@@ -15,6 +15,10 @@ type trail struct {
 	positions []bayou.Name
 	lines     []state.Line // the latest last
 	peak      int          // the most of those that there have been
+
+	// Its last list of many lines.
+	listedIn     *stream
+	list, listed int // where in the stream's lists it begins, and its length
 }
 
 // trailOf goes by the client, which is mostly one session, or for an id without one by the author.

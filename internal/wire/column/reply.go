@@ -21,7 +21,7 @@ type replyModel struct {
 	heads    dictionary[resultHead, struct{}]
 	streams  map[bayou.Stream]*replied
 	next     bayou.Stream
-	labelled map[string]*name // the crews and incidents of requests
+	labelled map[string]*label // the crews and incidents of requests
 }
 
 // A replied is a stream that has had a reply.
@@ -49,23 +49,23 @@ func (m *model) spellSource(s slotSource) slotSource {
 // findRequest sets m.reply.asked in an encoder, and returns the write.
 func (m *entryModel) findRequest(e *bayou.Entry) crossedWrite {
 	w := m.crossed.take(e.Name)
-	if w.Write == nil || w.ID != e.ID || !m.readRequest(w) || m.reply.asked.By.Name != m.result.By {
+	if w.Write == nil || w.ID != e.ID || !m.readCrossed(w) || m.reply.asked.By.Name != m.result.By {
 		m.reply.asked = nil
 	}
 	return w
 }
 
-func (m *entryModel) readRequest(w crossedWrite) bool {
+func (m *entryModel) readCrossed(w crossedWrite) bool {
 	r := &m.reply
 	r.asked = &r.request
-	return w.Write != nil && len(w.Body) <= parsedBytesMax && r.request.DecodeAt(w.Body, m.level()) == nil
+	return w.Write != nil && len(w.Body) <= parsedBytesMax && m.readRequest(&r.request, w.Body) == nil
 }
 
 // beginReply codes a reply's name and head.
 func (m *entryModel) beginReply(e *bayou.Entry, p *parsedEntry) *sender {
 	r := &m.reply
 	if r.streams == nil {
-		r.streams, r.labelled = map[bayou.Stream]*replied{}, map[string]*name{}
+		r.streams, r.labelled = map[bayou.Stream]*replied{}, map[string]*label{}
 	}
 	var guess *stream
 	if next := r.streams[r.next]; next != nil {
@@ -79,19 +79,23 @@ func (m *entryModel) beginReply(e *bayou.Entry, p *parsedEntry) *sender {
 		r.streams[m.lastStream.key] = to
 	}
 	if e.Name = m.name(e.Name); m.decoding {
-		if p.write = m.crossed.take(e.Name); !m.readRequest(p.write) {
+		if p.write = m.crossed.take(e.Name); !m.readCrossed(p.write) {
 			m.require(false, "a reply to no write")
 			r.asked = nil
 			return &to.anybody
 		}
 	}
 	q := r.asked
-	e.ID, r.next = p.write.ID, p.write.next
+	e.ID, r.next, m.named[1] = p.write.ID, p.write.next, q.Booking
+	m.learnPlaces(q.Needs)
 	first := 3 * oneIf(q.Shown.Pending)
 	if len(q.Shown.Slots) > 0 {
 		first = 1 + oneIf(q.Shown.Slots[0].Choice > 0)
 	}
 	sort := min(int(q.Op), 3)<<4 | first<<2 | oneIf(q.Note != "")<<1 | oneIf(q.Replaces.IsZero())
+	if m.v4 && q.Op == booking.Book { // which replaces nothing
+		sort = sort&^1 | oneIf(namedPlace(q.Needs...) != nil)
+	}
 	p.head = r.heads.code(m.model, colReplyHead.by(sort), p.head, nil, spellResultHead).key
 	return &to.anybody
 }
@@ -154,11 +158,17 @@ func (m *model) knownResource(id string) *resource {
 		return r
 	}
 	m.learned += len(id)
-	return m.resources.add(m, strings.Clone(id))
+	r := m.resources.add(m, strings.Clone(id))
+	if stem := parseID(r.key).client; m.v4 {
+		if r.memo.stem = m.stems.find(stem); r.memo.stem == nil {
+			r.memo.stem = m.stems.add(m, stem)
+		}
+	}
+	return r
 }
 
 // askedLabels codes whether a row has the request's crew and incident, and if so returns them.
-func (m *entryModel) askedLabels(e *state.Effect) (crew, incident *name) {
+func (m *entryModel) askedLabels(e *state.Effect) (crew, incident *label) {
 	q := m.reply.asked
 	if q == nil || q.Op != booking.Book || !m.flag(colAskedLabels, e.Crew == q.Crew && e.Incident == q.Incident) {
 		return nil, nil
@@ -166,20 +176,31 @@ func (m *entryModel) askedLabels(e *state.Effect) (crew, incident *name) {
 	return m.askedLabel(q.Crew), m.askedLabel(q.Incident)
 }
 
-func (m *entryModel) askedLabel(text string) *name {
+func (m *entryModel) askedLabel(text string) *label {
 	t := m.reply.labelled[text]
 	if t == nil {
-		t = &name{key: strings.Clone(text)}
+		t = &label{key: strings.Clone(text)}
 		m.reply.labelled[t.key], m.learned = t, m.learned+termBytes+len(text)
 	}
 	return t
 }
 
-func (m *entryModel) askedLines(lines []state.Line) bool {
+// needOf returns the request's first need for a unit, or nil.
+func (r *replyModel) needOf(resource string) *booking.Need {
+	for i := 0; r.asked != nil && i < len(r.asked.Needs); i++ {
+		if n := &r.asked.Needs[i]; n.Resource == resource {
+			return n
+		}
+	}
+	return nil
+}
+
+func (m *entryModel) askedLines(e *state.Effect, outline uint8) bool {
 	q := m.reply.asked
-	same := q != nil && len(lines) == len(q.Lines) && m.flag(colAskedLines, slices.Equal(lines, q.Lines))
+	same := q != nil && outline == m.outlineOfLines(len(q.Lines)) && m.flag(colAskedLines, slices.Equal(e.Lines, q.Lines))
 	if same {
-		m.expand(2 * copy(lines, q.Lines))
+		e.Lines = append(e.Lines[:0], q.Lines...)
+		m.expand(2 * len(q.Lines))
 	}
 	return same
 }

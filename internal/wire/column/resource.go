@@ -13,10 +13,19 @@ type (
 	resourceMemo struct {
 		tags   []string    // as last put
 		at     state.Point // likewise; zero if it never was
-		kind   *kind       // as last put, or else as last searched for in its stead
+		was    state.Point // before that
+		asked  state.Point // the last other place at which a crew has wanted it
+		stem   *term[string, stemMemo]
+		area   *area
+		kind   *kind // as last put, or else as last searched for in its stead
 		circle *circle
 		seat   int32 // in the circle
 		ties   int32 // how firmly it sits there
+	}
+
+	// A stem is the name of a resource, less the number that ends it.
+	stemMemo struct {
+		kind *term[string, kindMemo] // that one with this stem was last searched for
 	}
 
 	kind     = term[string, kindMemo]
@@ -38,6 +47,7 @@ const (
 type circle struct {
 	members []*term[string, resourceMemo]
 	at      state.Point // about the middle of the places given for them
+	area    *area       // of the last that was located
 	places  int32       // on how many that rests
 
 	few [3]*term[string, resourceMemo] // room for the first members
@@ -108,7 +118,11 @@ func (c *circle) notePlace(p state.Point) {
 }
 
 func (m *model) resource(col column, id string, guess *resource) *resource {
-	return m.resources.code(m, col, id, guess, (*model).spellResource)
+	r := m.resources.code(m, col, id, guess, (*model).spellResource)
+	if m.newStem != nil {
+		r.memo.stem, m.newStem = m.newStem, nil
+	}
+	return r
 }
 
 // spellResource sets apart the number that ends most names in a fleet.
@@ -117,8 +131,11 @@ func (m *model) spellResource(name string) string {
 	if id := parseID(name); id.form == idCounted && id.number+1 != 0 {
 		stem, number = id.client, id.number+1
 	}
-	name = m.stems.code(m, colStem, stem, nil, (*model).spell).key
-	if number = m.number(colResourceNumber, number); number > 0 {
+	t, col := m.stems.code(m, colStem, stem, nil, (*model).spell), colResourceNumber
+	if name = t.key; m.v4 {
+		m.newStem, col = t, col.by(min(int(t.rank), 3))
+	}
+	if number = m.number(col, number); number > 0 {
 		name += strconv.FormatUint(number-1, 10)
 	}
 	m.learned += len(name)
@@ -183,19 +200,18 @@ func (m *model) put(p *state.Resource) {
 	if flags = m.symbol(colPut, flags); flags&putAltered != 0 || r.memo.kind == nil {
 		const stringBytes = 16
 		r.memo.kind = m.kind(p.Kind)
-		p.Tags = resize(p.Tags, m.count(colRare, len(p.Tags), state.TagsMax))
+		p.Tags = resize(p.Tags, m.count(m.since4(colPut.by(1), colRare), len(p.Tags), state.TagsMax))
 		m.tags(r, p.Tags)
 		r.memo.tags = slices.Clone(p.Tags)
 		m.learned += stringBytes * len(p.Tags)
 	}
-	r.memo.at = m.place(r, r.memo.at, p.At)
 	*p = state.Resource{
-		ID: r.key, Kind: r.memo.kind.key, At: r.memo.at,
+		ID: r.key, Kind: r.memo.kind.key, At: m.move(r, p.At),
 		Tags: append(p.Tags[:0], r.memo.tags...), InService: flags&putInService != 0,
 	}
 }
 
-// place codes p by its distance from a like one, or if that is zero from r's circle. Devices seldom give
+// place is for link versions up to 3. It codes p by its distance from a like one, or if that is zero from r's circle. Devices seldom give
 // the seventh decimal, so that has its own column.
 func (m *model) place(r *resource, like, p state.Point) state.Point {
 	c := circleOf(r)

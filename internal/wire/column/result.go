@@ -11,26 +11,32 @@ import (
 // An entryModel codes the entries of blocks, and remembers what only they have.
 type entryModel struct {
 	*model
-	heads        dictionary[resultHead, struct{}]
-	effectHeads  dictionary[effectHead, struct{}] // of all but a result's first effect
-	noticeHeads  dictionary[noticeHead, struct{}]
-	answerHeads  dictionary[answerHead, struct{}] // of all but a notice's first answer
-	given        dictionary[state.Credentials, struct{}]
-	answered     answerPlaces
-	reply        replyModel
-	lastAt       uint64
-	tally        uint64 // of the entries so far
-	skipped      uint64 // by how much that fell short of a commit's number, when an answer last showed it
-	lastAnswered uint64 // the commit that an answer named
+	heads          dictionary[resultHead, struct{}]
+	effectHeads    dictionary[effectHead, struct{}] // of all but a result's first effect
+	noticeHeads    dictionary[noticeHead, struct{}]
+	answerHeads    dictionary[answerHead, struct{}] // of all but a notice's first answer
+	attributeHeads dictionary[attributesHead, struct{}]
+	speakers       dictionary[speaker, struct{}]
+	wordLines      dictionary[uint32, wordLineMemo]
+	given          dictionary[state.Credentials, struct{}]
+	answered       answerPlaces
+	reply          replyModel
+	lastAt         uint64
+	tally          uint64 // of the entries so far
+	skipped        uint64 // by how much that fell short of a commit's number, when an answer last showed it
+	lastAnswered   uint64 // the commit that an answer named
 
 	// The entry at hand, and the last row in it.
-	result                      state.Result
-	fenced                      []bayou.Name
-	room                        []state.Slot // for those that result has none for
-	granted                     []claim
-	rowID, rowCrew, rowIncident string
-	rowEnd, lastEnd             state.Minute // the latter is that of the last answer
-	former                      bookingSlot  // as it was before that row
+	result               state.Result
+	fenced               []bayou.Name
+	room                 []state.Slot // for those that result has none for
+	granted              []claim
+	rowID                string
+	rowCrew, rowIncident *label
+	spoken               []state.KeptWord
+	scratch              []byte
+	rowEnd, lastEnd      state.Minute // the latter is that of the last answer
+	former               bookingSlot  // as it was before that row
 }
 
 // A resultHead is the outline of an entry, and is coded as one term like a requestHead.
@@ -72,12 +78,12 @@ type rowHead struct {
 func spellResultHead(m *model, h resultHead) resultHead {
 	return resultHead{
 		id:         small(m, h.id, idText),
-		opaque:     m.flag(colRare, h.opaque),
+		opaque:     m.flag(m.rare(), h.opaque),
 		outcome:    small(m, h.outcome, state.Declined),
 		cause:      small(m, h.cause, math.MaxUint8),
 		need:       small(m, h.need, state.NeedsMax),
 		effects:    small(m, h.effects, math.MaxUint8),
-		attributes: m.flag(colRare, h.attributes),
+		attributes: m.flag(m.rare(), h.attributes),
 		first:      spellEffectHead(m, h.first),
 		old:        m.isOldFile() || m.bit(h.old),
 		given:      !m.isOldFile() && m.bit(h.given),
@@ -88,7 +94,7 @@ func spellEffectHead(m *model, h effectHead) effectHead {
 	switch h.kind = small(m, h.kind, math.MaxUint8); {
 	case h.kind == state.Order:
 		return effectHead{kind: h.kind, parts: small(m, h.parts, math.MaxUint8), lines: small(m, h.lines, state.LinesMax)}
-	case h.kind == state.PutWant:
+	case h.kind == state.PutWant, h.kind == state.PutRequest && m.v4:
 		return effectHead{kind: h.kind, want: spellWantHead(m, h.want)}
 	case h.kind == state.PutNotice, h.kind.IsInNote():
 		return effectHead{kind: h.kind}
@@ -107,15 +113,23 @@ func spellEffectHead(m *model, h effectHead) effectHead {
 		slots:  small(m, h.slots, state.SlotsMax),
 		choice: small(m, h.choice, state.ChoiceMax),
 		source: m.spellSource(h.source),
-		target: small(m, h.target, idAsked),
-		noted:  m.flag(colRare, h.noted),
-		ifOwn:  m.flag(colRare, h.ifOwn),
+		target: small(m, h.target, m.lastTarget(idAsked)),
+		noted:  m.flag(m.rare(), h.noted),
+		ifOwn:  m.flag(m.rare(), h.ifOwn),
 	}
 }
 
 // kindHasColumns is false of the rare effects, and of those of later releases. A result with one goes as text.
 func kindHasColumns(k state.EffectKind) bool {
 	return k <= state.AddFence || k == state.PutBooking || k == state.PutNotice || k == state.PutWant || k == state.Order || k.IsInNote()
+}
+
+func (m *model) effectHasColumns(e *state.Effect) (ok bool) {
+	if e.Kind == state.PutRequest && m.v4 {
+		_, _, ok = cutPlaces(e.RequestRow)
+		return ok
+	}
+	return kindHasColumns(e.Kind) && (e.Kind != state.PutWant || wantHasColumns(&e.Want))
 }
 
 // A parsedEntry is what an encoder has found out about an entry, besides m.result.
@@ -131,13 +145,15 @@ func (m *entryModel) parseEntry(e *bayou.Entry, p *parsedEntry) {
 	p.id = parseID(e.ID)
 	h.id, h.opaque = p.id.form, len(e.Result) > parsedBytesMax || r.Decode(e.Result) != nil || len(r.Effects) > math.MaxUint8
 	for i := range r.Effects {
-		e := &r.Effects[i]
-		h.opaque = h.opaque || !kindHasColumns(e.Kind) || e.Kind == state.PutWant && !wantHasColumns(&e.Want)
+		h.opaque = h.opaque || !m.effectHasColumns(&r.Effects[i])
 	}
 	if h.opaque {
 		return
 	}
 	p.by.Name, p.by.named, p.write = r.By, true, m.findRequest(e)
+	if m.named[0] = e.ID; m.reply.asked != nil {
+		m.named[1] = m.reply.asked.Booking
+	}
 	h.outcome, h.cause, h.need, h.effects, h.attributes = r.Outcome, r.Cause, r.Need, uint8(len(r.Effects)), r.Attributes != ""
 	if h.old, h.given = r.Old, r.Given != (state.Credentials{}); len(r.Effects) > 0 {
 		m.parseEffect(&r.Effects[0], &h.first, &p.target)
@@ -153,8 +169,12 @@ func (m *entryModel) parseEffect(e *state.Effect, h *effectHead, target *parsedI
 	if e.Kind == state.PutWant {
 		*h = effectHead{kind: e.Kind, want: m.wantHeadOf(&e.Want)}
 		return
+	} else if e.Kind == state.PutRequest {
+		w, _, _ := cutPlaces(e.RequestRow)
+		*h = effectHead{kind: e.Kind, want: m.wantHeadOf(&w)}
+		return
 	}
-	*h = effectHead{kind: e.Kind, slots: uint8(len(e.Slots)), noted: e.Note != "" && !e.Kind.IsInNote(), ifOwn: e.IfOwn, parts: e.Parts, lines: uint8(len(e.Lines))}
+	*h = effectHead{kind: e.Kind, slots: uint8(len(e.Slots)), noted: e.Note != "" && !e.Kind.IsInNote(), ifOwn: e.IfOwn, parts: e.Parts, lines: m.outlineOfLines(len(e.Lines))}
 	if h.source = m.sourceOf(e.Slots); h.source != slotsSpelled {
 		h.slots = 0
 	} else if len(e.Slots) > 0 {
@@ -183,13 +203,13 @@ func (m *entryModel) entry(e bayou.Entry) bayou.Entry {
 	if m.crossed != nil && m.flag(colReply.when(replied), m.reply.asked != nil) {
 		from = m.beginReply(&e, &p)
 	} else {
-		p.head = m.heads.code(m.model, colHead, p.head, nil, spellResultHead).key
-		if from = m.sender(e.Stream, p.head.id == idCounted, &p.id, &p.by); !m.isOldFile() {
+		m.outline(e.Stream, &p.head)
+		if from = m.sender(p.head.id == idCounted, &p.id, &p.by); !m.isOldFile() {
 			e.Name = m.name(e.Name)
 		}
 		e.ID = m.id(p.head.id, &p.id, from)
 	}
-	if p.head.opaque {
+	if m.named[0] = e.ID; p.head.opaque {
 		e.Result = m.text(e.Result, rowBytesMax)
 	} else if m.rest(&p, e.ID, from); m.decoding && m.err == nil {
 		m.row = m.result.Append(m.row[:0])
@@ -199,6 +219,22 @@ func (m *entryModel) entry(e bayou.Entry) bayou.Entry {
 		e.Name = m.name(e.Name)
 	}
 	return e
+}
+
+// outline codes the stream and the head of an entry. A backlog's results have notices, and so have those of a replica that is behind.
+func (m *entryModel) outline(name bayou.Stream, h *resultHead) {
+	if !m.v4 {
+		*h = m.heads.code(m.model, colHead, *h, nil, spellResultHead).key
+		m.enter(name)
+		return
+	}
+	const moodBits, moodMax = 5, 255
+	m.enter(name)
+	s := &m.lastStream.memo
+	*h = m.heads.code(m.model, colHead.by(1+s.mood>>moodBits), *h, nil, spellResultHead).key
+	if row := &h.first.row; row.changed {
+		s.mood += (moodMax*oneIf(!row.known) - s.mood) / 8
+	}
 }
 
 // rest codes what the head leaves out of m.result.
@@ -223,7 +259,11 @@ func (m *entryModel) rest(p *parsedEntry, id string, from *sender) {
 		r.Given = from.memo.given.key
 	}
 	m.effects(p, id, from)
-	r.Attributes = m.attributes(h.attributes, r.Attributes)
+	if h.attributes && m.link == 4 {
+		m.resultAttributes(from)
+	} else {
+		r.Attributes = m.attributes(h.attributes, r.Attributes)
+	}
 }
 
 func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
@@ -234,8 +274,8 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 	if m.isOldFile() {
 		further = colRare
 	}
-	m.granted, m.rowID, m.rowCrew, m.rowIncident, m.rowEnd = m.granted[:0], "", "", "", 0
-	m.lastEnd, m.former, m.room = 0, bookingSlot{}, m.room[:0]
+	m.granted, m.rowID, m.rowCrew, m.rowIncident, m.rowEnd = m.granted[:0], "", &noLabel, &noLabel, 0
+	m.lastEnd, m.former, m.room, m.likened = 0, bookingSlot{}, m.room[:0], m.likened[:0]
 	for i := range int(p.head.effects) {
 		if i > 0 {
 			var given effectHead
@@ -247,9 +287,8 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 		if m.decoding {
 			r.Add(h.kind)
 		}
-		circumstance = int(h.row.status)<<3 | oneIf(h.row.known)<<2 | oneIf(h.row.booking)<<1 | oneIf(h.kind == state.PutNotice)
-		if h.kind == state.PutNotice && r.Outcome == state.Rejected {
-			circumstance = variantMax - oneIf(m.reply.asked != nil) // a want follows
+		if i+1 < int(p.head.effects) {
+			circumstance = m.afterEffect(&p.head, h, i)
 		}
 		switch e := &r.Effects[i]; h.kind {
 		case state.PutBooking:
@@ -258,7 +297,7 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 			} else if h.row.booking {
 				m.edit = 5 + oneIf(p.head.id == idCounted) + 2*oneIf(h.row.known) + 4*oneIf(p.head.given)
 				e.Booking, m.edit = m.repeat(m.target(h.target, target, from, h.row.changed && h.row.status == state.StatusCancelled)), 0
-			} else if h.row.status != state.StatusRefused && q == nil {
+			} else if (h.row.status != state.StatusRefused || m.v4) && q == nil {
 				m.booked(p.head.id, id, from)
 			}
 			m.wholeRow(e, h, id, from)
@@ -266,9 +305,11 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 			m.notice(e, id, from)
 		case state.PutWant:
 			m.want(&e.Want, h.want, id, from)
+		case state.PutRequest:
+			m.requestRow(e, h.want, id, from)
 		case state.Order:
-			if e.Parts, e.Lines = h.parts, resize(e.Lines, int(h.lines)); !m.askedLines(e.Lines) {
-				m.lines(e.Lines, trailOf(from, p.head.id), p.head.id == idCounted)
+			if e.Parts = h.parts; !m.askedLines(e, h.lines) {
+				e.Lines = m.lines(e.Lines, h.lines, trailOf(from, p.head.id), p.head.id == idCounted)
 			}
 		case state.CancelBooking:
 			e.Booking, e.IfOwn = m.repeat(m.target(h.target, target, from, true)), h.ifOwn
@@ -284,7 +325,8 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 		case state.MakeBooking:
 			m.slots(e, h, m.hashOf(id), false)
 			m.booked(p.head.id, id, from)
-			e.Crew, e.Incident, e.Note = m.repeat(m.crew(from, e.Crew).key), m.repeat(m.incident(e.Incident).key), m.note(h.noted, e.Note)
+			crew, incident := m.crewAndIncident(from, e.Crew, e.Incident)
+			e.Crew, e.Incident, e.Note = m.repeat(crew.key), m.repeat(incident.key), m.note(h.noted, e.Note)
 		case state.SetSlots:
 			e.Booking = m.repeat(m.target(h.target, target, from, false))
 			m.slots(e, h, m.hashOf(e.Booking), true)
@@ -295,6 +337,18 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 			e.Note = m.repeat(m.text(e.Note, parsedBytesMax))
 		}
 	}
+}
+
+// afterEffect returns the circumstance in which the head of an effect follows that of the ith.
+func (m *entryModel) afterEffect(result *resultHead, h *effectHead, i int) int {
+	if row := &result.first.row; m.v4 {
+		sort := 2*oneIf(row.status != state.StatusActive) + oneIf(row.booking)
+		kind := oneIf(h.kind == state.PutNotice) + 2*oneIf(h.kind == state.Order) + 3*oneIf(h.kind == state.PutBooking && row.known)
+		return sort<<4 | kind<<2 | oneIf(result.outcome == state.Rejected)<<1 | oneIf(i+2 == int(result.effects))
+	} else if h.kind == state.PutNotice && result.outcome == state.Rejected {
+		return variantMax - oneIf(m.reply.asked != nil) // a want follows
+	}
+	return int(h.row.status)<<3 | oneIf(h.row.known)<<2 | oneIf(h.row.booking)<<1 | oneIf(h.kind == state.PutNotice)
 }
 
 // wholeRow codes all of a row but its booking.
@@ -334,29 +388,15 @@ func (m *entryModel) wholeRow(e *state.Effect, h *effectHead, id string, from *s
 	if h.row.numbered {
 		e.Request = m.reference(e.Request, from)
 	}
-	m.rowID, m.rowCrew, m.rowIncident, m.rowEnd = e.Booking, e.Crew, e.Incident, state.EndOf(e.Slots)
-}
-
-// rowLabels codes a row's crew and incident, which the row of an edit mostly repeats.
-func (m *entryModel) rowLabels(e *state.Effect, last *bookingSlot, from *sender) {
-	labels := &m.bookings.labels
-	var crew, incident *name
-	if last.crew != 0 {
-		crew, incident = labels.term(last.crew), labels.term(last.incident)
-	}
-	if crew == nil || !m.flag(colSameLabels, !m.decoding && crew.key == e.Crew && incident.key == e.Incident) {
-		if crew, incident = m.askedLabels(e); crew == nil {
-			crew, incident = m.crew(from, e.Crew), m.incident(e.Incident)
-		}
-		last.crew, last.incident = labels.number(crew), labels.number(incident)
-	}
-	e.Crew, e.Incident = m.repeat(crew.key), m.repeat(incident.key)
+	m.rowID, m.rowEnd = e.Booking, state.EndOf(e.Slots)
 }
 
 func (m *entryModel) slots(e *state.Effect, h *effectHead, booking uint64, amends bool) {
 	if h.source != slotsSpelled {
 		e.Slots, m.granted = m.askedSlots(h.source, e.Slots), m.granted[:0]
-		m.bookings.remember(booking, amends) // for its labels
+		if last := m.bookings.remember(booking, amends); m.v4 && len(e.Slots) > 0 { // before that it is only for the labels
+			m.bookings.setClaim(last, m.knownClaim(e.Slots[0].Resource, e.Slots[0].Window))
+		}
 		return
 	}
 	e.Slots, m.granted = resize(e.Slots, int(h.slots)), m.granted[:0]

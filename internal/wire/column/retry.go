@@ -26,7 +26,7 @@ func (m *writeModel) findOriginal(id, body string) int {
 	}
 	var o booking.Request
 	r := &m.request
-	if o.DecodeAt(m.earlier[at].Body, m.level()) != nil {
+	if m.readRequest(&o, m.earlier[at].Body) != nil {
 		return 0
 	}
 	if o.By = r.By; o.Hash() != r.Hash() { // or else the answer might not fit its needs
@@ -48,7 +48,7 @@ func (m *writeModel) retry(back int) string {
 	original := m.earlier[len(m.earlier)-back]
 	if r := &m.request; m.decoding {
 		by, site, after := r.By, r.Site, r.After
-		m.require(r.DecodeAt(original.Body, m.level()) == nil, "the earlier write is opaque")
+		m.require(m.readRequest(r, original.Body) == nil, "the earlier write is opaque")
 		r.By, r.Site, r.After, m.retried.lines = by, site, after, slices.Clone(r.Lines)
 	}
 	return original.ID

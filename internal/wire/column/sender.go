@@ -1,6 +1,8 @@
 package column
 
 import (
+	"math/bits"
+
 	"emberline/internal/bayou"
 	"emberline/internal/state"
 )
@@ -12,10 +14,14 @@ type (
 		senders    dictionary[senderKey, senderMemo]
 		lastSender *term[senderKey, senderMemo]
 		// A replica stands in one camp, and so hears of few crews and incidents.
-		crews, incidents names
+		crews, incidents labels
 		answered         uint64
 		second           uint32 // of its last stamp
 		trail            trail
+		lists            lists
+		run              int                                // entries or writes of lastSender in a row
+		pending          bool                               // its last book with a notice had been answered so
+		mood             int                                // what its latest results have been like
 		given            *term[state.Credentials, struct{}] // of its last answer
 		behind           int32                              // its clock, in seconds after the last stamp
 		line             uint64                             // the number of the last that it began
@@ -26,6 +32,7 @@ type (
 	client     = term[string, clientMemo]
 	clientMemo struct {
 		counter  uint64
+		skipped  int // whether each of its last three ids was out of turn
 		author   *author
 		standing standing
 		trail    trail
@@ -39,11 +46,15 @@ type (
 		author *author
 	}
 	senderMemo struct {
-		crew    *name // the one it books for most, by a running vote
+		crew    *label // the one it books for most, by a running vote
 		votes   int
 		after   []bayou.Name // of its last write that had any
 		follows *name
 		given   *term[state.Credentials, struct{}]
+
+		// Of the last row of a request that it has caused.
+		speaker   *term[speaker, struct{}]
+		firstLine *wordLine
 	}
 )
 
@@ -54,23 +65,33 @@ func (m *model) stream(s uint64) uint64 {
 	return uint64(m.streams.code(m, colRare, bayou.Stream(s), nil, (*model).spellStream).key)
 }
 
-// sender codes who made the entry at hand, and sets m.lastStream.
-func (m *model) sender(name bayou.Stream, counted bool, id *parsedID, by *byline) *sender {
-	m.lastStream = m.streams.code(m, colStream, name, m.lastStream, (*model).spellStream)
+// enter codes the stream of the write or entry at hand, which becomes m.lastStream.
+func (m *model) enter(name bayou.Stream) {
+	s := m.streams.code(m, m.since4(colStream.by(2+min(m.run, 24)), colStream), name, m.lastStream, (*model).spellStream)
+	m.lastStream, m.run = s, (m.run+1)*oneIf(s == m.lastStream)
+}
+
+// sender codes who made it.
+func (m *model) sender(counted bool, id *parsedID, by *byline) *sender {
 	s := &m.lastStream.memo
+	circumstance := 2*len(s.senders.ranked) + oneIf(counted)
+	if m.v4 {
+		circumstance = min(sizeOf(2*len(s.senders.ranked)), 7)<<3 | min(bits.Len(uint(s.run)), 3)<<1 | oneIf(counted)
+	}
 	var key senderKey
 	if !m.decoding {
 		key = m.senderOf(s.lastSender, id, by)
 	}
-	from := s.senders.code(m, colSender.by(2*len(s.senders.ranked)+oneIf(counted)), key, s.lastSender, func(m *model, key senderKey) senderKey {
+	from := s.senders.code(m, colSender.by(circumstance), key, s.lastSender, func(m *model, key senderKey) senderKey {
 		return senderKey{
-			client: m.clients.code(m, colRare, id.client, nil, (*model).spell),
+			client: m.clients.code(m, m.rare(), id.client, nil, (*model).spell),
 			author: m.author(key.author, by.authorKey),
 		}
 	})
 	if from.key.client == nil { // only after a failure
 		from.key = senderKey{client: new(client), author: new(author)}
 	}
+	s.run = (s.run + 1) * oneIf(from == s.lastSender)
 	s.lastSender, from.key.client.memo.author, m.lastAuthor = from, from.key.author, from.key.author
 	return from
 }
@@ -97,19 +118,4 @@ func (m *model) senderOf(last *sender, id *parsedID, by *byline) (key senderKey)
 func (m *model) position(name bayou.Name) bayou.Name {
 	s := m.streams.code(m, colRare, name.Stream, nil, (*model).spellStream)
 	return bayou.Name{Stream: s.key, Seq: m.near(colRare, s.memo.seq, name.Seq)}
-}
-
-func (m *model) crew(from *sender, crew string) *name {
-	const votesMax = 8
-	memo := &from.memo
-	t := m.lastStream.memo.crews.code(m, colCrew, crew, memo.crew, (*model).label)
-	switch {
-	case t == memo.crew:
-		memo.votes = min(memo.votes+2, votesMax)
-	case memo.votes == 0:
-		memo.crew = t
-	default:
-		memo.votes--
-	}
-	return t
 }

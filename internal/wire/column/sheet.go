@@ -102,6 +102,17 @@ const (
 	colAskedGiven
 	colAskedLines
 	colAskedResource
+	colPlace // link version 3 has none from here on
+	colArea
+	colAttributes
+	colRequestRow
+	colKeptWord
+	colLineCount
+	colLineRun
+	colUsualCrew
+	colBeyond
+	colLetter
+	colShift
 	columnCount
 
 	oldColumnCount = colPick
@@ -110,7 +121,7 @@ const (
 // A column may be divided into variants, each with a table of its own.
 const (
 	columnBits = 7
-	variantMax = 63
+	variantMax = 63 // those above are for the fields of new terms; see model.rare
 )
 
 // by returns the variant of a column for a circumstance that both ends know.
@@ -132,6 +143,7 @@ func oneIf(set bool) int {
 // tables outlast the message. After its first failure it yields zeros, so that callers check only once.
 type sheet struct {
 	message
+	v4     bool                      // the link version is 4 or later
 	old    *oldColumns               // in place of the tables, for an old carried file
 	tables [1 << columnBits][]*table // by column and variant, once that is used
 }
@@ -182,7 +194,7 @@ func (s *sheet) table(col column) *table {
 		*variants = append(*variants, make([]*table, 1+variant-len(*variants))...)
 	}
 	if (*variants)[variant] == nil {
-		(*variants)[variant] = newTable(s.decoding)
+		(*variants)[variant] = newTable(s.decoding, s.v4)
 	}
 	return (*variants)[variant]
 }
@@ -283,6 +295,15 @@ func (s *sheet) number(col column, v uint64) uint64 {
 	return s.inBucket(bucket, v)
 }
 
+// exactly is number with a symbol for each of the first hundred or so.
+func (s *sheet) exactly(col column, v uint64) uint64 {
+	const symbols = 96
+	if symbol := s.symbol(col, byte(min(v, symbols))); symbol < symbols {
+		return uint64(symbol)
+	}
+	return symbols + s.number(colBeyond, v-symbols)
+}
+
 // signed keeps the sign with the bucket, where it is free if it never varies.
 func (s *sheet) signed(col column, v int64) int64 {
 	var symbol byte
@@ -328,14 +349,33 @@ func (s *sheet) flag(col column, v bool) bool {
 	return s.symbol(col, byte(oneIf(v))) != 0
 }
 
-// bit codes a flag that is too rare for a table to learn.
-func (s *sheet) bit(v bool) bool {
-	return s.bits(uint64(oneIf(v)), 1) != 0
-}
-
 // text returns a copy, so that remembering it keeps no larger string alive.
 func (s *sheet) text(v string, limit int) string {
-	n := s.count(colTextLength, len(v), limit)
+	return s.textOf(v, s.count(colTextLength, len(v), limit))
+}
+
+// word is text for one that is likely to be short and in some language. It codes each letter by the one before.
+func (s *sheet) word(v string) string {
+	var word [24]byte
+	n := s.count(colTextLength.by(1), len(v), parsedBytesMax)
+	if n > len(word) {
+		return s.textOf(v, n)
+	}
+	copy(word[:], v)
+	const first, digit, other = 26, 27, 28
+	before := first
+	for i := range n {
+		c := s.symbol(colLetter.by(before), word[i])
+		if word[i], before = c, other; isLetter(c) {
+			before = int(c%32 - 1)
+		} else if isDigit(c) {
+			before = digit
+		}
+	}
+	return string(word[:n])
+}
+
+func (s *sheet) textOf(v string, n int) string {
 	switch {
 	case !s.decoding:
 		s.letters = append(s.letters, v[:n]...)

@@ -25,6 +25,7 @@ type table struct {
 	sureCount            uint16 // yet to be added to its cell's
 	due                  uint16 // symbols until the next review
 	sure                 byte
+	eager                bool // it learns sooner, as from link version 4 on
 	partBits             byte
 
 	cells []cell // up to the highest symbol so far, and one more for the end of that
@@ -37,8 +38,8 @@ type table struct {
 
 type cell struct{ start, count uint32 }
 
-func newTable(indexed bool) *table {
-	t := new(table)
+func newTable(indexed, eager bool) *table {
+	t := &table{eager: eager}
 	t.cells = t.fewCells[:]
 	t.review(indexed)
 	return t
@@ -68,21 +69,29 @@ func (t *table) closeShares() {
 }
 
 // review shares out by the counts. Every symbol keeps a little, and the few small ones somewhat more.
+// In an eager table so do those between the lowest and the highest so far.
 func (t *table) review(indexed bool) {
-	const countWeight, smallWeight = 256, 64
+	const countWeight, smallWeight, betweenWeight = 256, 64, 56
 	const leastWeights = 256 + 2*(2*smallWeight-1) // of all symbols together
 	cells := t.cells[:len(t.cells)-1]
 	cells[t.sure].count += uint32(t.sureCount)
 	var counted, start uint32
-	for _, c := range cells {
-		counted += c.count
+	lowest, highest := len(cells), 0
+	for symbol, c := range cells {
+		if counted += c.count; c.count > 0 {
+			lowest, highest = min(lowest, symbol), symbol
+		}
 	}
-	scale := (1<<shareBits - 256) << 32 / uint64(counted*countWeight+leastWeights)
+	between := uint32(max(highest-lowest+1, 0) * oneIf(t.eager))
+	scale := (1<<shareBits - 256) << 32 / uint64(counted*countWeight+between*betweenWeight+leastWeights)
 	t.sureCount, t.sureShare, t.rest = 0, 0, 1+uint32(scale>>32)
 	for symbol := range cells {
 		weight := cells[symbol].count*countWeight + 1
 		if symbol < fewSymbols {
 			weight += smallWeight >> (symbol / 2)
+		}
+		if uint32(symbol-lowest) < between {
+			weight += betweenWeight
 		}
 		share := 1 + uint32(uint64(weight)*scale>>32)
 		if share > 7<<shareBits/8 && symbol < 255 {
@@ -94,7 +103,7 @@ func (t *table) review(indexed bool) {
 	if t.closeShares(); indexed {
 		t.makeIndex()
 	}
-	if t.due = uint16(min(2+counted/2, reviewSymbolsMax)); counted > countedMax {
+	if t.due = uint16(min(2+counted/2>>(2*oneIf(t.eager)), reviewSymbolsMax)); counted > countedMax {
 		for symbol := range cells {
 			cells[symbol].count = (cells[symbol].count + 1) / 2
 		}

@@ -71,8 +71,14 @@ func (m *entryModel) want(w *state.Want, h wantHead, id string, from *sender) {
 
 // wantedNeeds returns nil for a plain want, which is then complete.
 func (m *entryModel) wantedNeeds(w *state.Want, count int, id string) (needs []booking.Need) {
-	like := make([]claim, 0, 1)
-	if last := m.bookings.claim(m.bookings.find(m.hashOf(id))); last.resource != nil {
+	like := make([]claim, 0, 4)
+	if q := m.reply.asked; m.v4 && q != nil && len(q.Needs) > 0 {
+		for _, n := range q.Needs {
+			like = append(like, m.knownClaim(n.Resource, n.Window))
+		}
+	} else if m.v4 && len(m.likened) > 0 {
+		like = append(like, m.likened...)
+	} else if last := m.bookings.claim(m.bookings.find(m.hashOf(id))); last.resource != nil {
 		like = append(like, last)
 	}
 	if !isPlain(w) {

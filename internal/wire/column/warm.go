@@ -18,7 +18,7 @@ func (m *model) warm(entries int) {
 		sum += d.warm()
 	}
 	for _, variants := range m.tables[:columnCount] {
-		for _, t := range variants {
+		for _, t := range variants[:min(len(variants), variantMax+1)] {
 			if t != nil {
 				sum += touch(t.cells) + touch(t.index)
 			}

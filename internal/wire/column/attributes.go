@@ -1,0 +1,71 @@
+package column
+
+import (
+	"slices"
+
+	"emberline/internal/state"
+)
+
+// This file codes the attributes of results, from link version 4 on. Few combinations occur, apart from some values that are coded by themselves.
+
+// An attributesHead is the attributes of a result. If it is cut, those values are empty.
+type attributesHead struct {
+	text string
+	cut  bool
+}
+
+func spellAttributesHead(m *model, h attributesHead) attributesHead {
+	return attributesHead{m.spell(h.text), m.bit(h.cut)}
+}
+
+// attributesHeadOf returns a head that is good until the next use of m.scratch.
+func (m *entryModel) attributesHeadOf(attributes string, w *state.Want) attributesHead {
+	b, cut := m.scratch[:0], false
+	for in := state.ReadRow(attributes); in.Rest() != ""; {
+		tag, value := in.Byte(), in.Text()
+		if tag == state.TagPlaces && !arePlaces(value, w) {
+			return attributesHead{text: attributes}
+		} else if tag == state.TagPlaces || tag == state.TagBooking {
+			value, cut = "", true
+		}
+		b = state.AppendAttribute(b, tag, value)
+	}
+	m.scratch = b
+	return attributesHead{frozen(b), cut}
+}
+
+var noWant state.Want
+
+func (m *entryModel) resultAttributes(from *sender) {
+	r, w := &m.result, &noWant
+	if i := slices.IndexFunc(r.Effects, func(e state.Effect) bool { return e.Kind == state.PutWant }); i >= 0 {
+		w = &r.Effects[i].Want
+	}
+	var h attributesHead
+	var given state.RowReader
+	if !m.decoding {
+		h, given = m.attributesHeadOf(r.Attributes, w), state.ReadRow(r.Attributes)
+	}
+	col := colAttributes.by(int(r.Outcome)<<2 | oneIf(len(r.Effects) > 0)<<1 | oneIf(w != &noWant))
+	if h = m.attributeHeads.code(m.model, col, h, nil, spellAttributesHead).key; !h.cut {
+		r.Attributes = m.repeat(h.text)
+		return
+	}
+	b := m.scratch[:0]
+	for in := state.ReadRow(m.repeat(h.text)); in.Rest() != "" && m.err == nil; {
+		var start int
+		tag, kept := in.Byte(), in.Text()
+		_, value := given.Byte(), given.Text()
+		switch b, start = state.BeginText(append(b, tag)); tag {
+		case state.TagPlaces:
+			m.expand(len(w.Asked))
+			b = m.wantedPlaces(b, value, w)
+		case state.TagBooking:
+			b = append(b, m.reference(value, from)...)
+		default:
+			b = append(b, kept...)
+		}
+		b = state.EndText(b, start)
+	}
+	m.scratch, r.Attributes = b, frozen(b)
+}
