@@ -42,22 +42,25 @@ func configWith(window uint64, streams int64) *quic.Config {
 
 // A Conn is one end. One goroutine may Write while another Reads.
 type Conn struct {
-	quic    *quic.Conn
-	stream  *quic.Stream
-	socket  *siteSocket // nil at a voter
-	control *control
-	meter   *meter
-	knocker *time.Timer
-	ended   context.Context
-	guessed bool // its opening rate
+	quic     *quic.Conn
+	stream   *quic.Stream
+	socket   *siteSocket // nil at a voter
+	control  *control
+	meter    *meter
+	knocker  *time.Timer
+	ended    context.Context
+	guessed  bool // its opening rate
+	rates    *Rates
+	hintedAt time.Time
 
 	mu      sync.Mutex
 	changed sync.Cond
 	unsent  []byte
 }
 
-func newConn(q *quic.Conn, stream *quic.Stream, arrived func() uint64, rates *Rates, key string, guess float64, roundTrip time.Duration) *Conn {
-	c := &Conn{quic: q, stream: stream, ended: q.Context(), guessed: true, meter: startMeter(q, arrived, roundTrip)}
+func newConn(q *quic.Conn, stream *quic.Stream, socket *siteSocket, rates *Rates, key string, guess float64, roundTrip time.Duration) *Conn {
+	c := &Conn{quic: q, stream: stream, socket: socket, ended: q.Context(), guessed: true, rates: rates}
+	c.meter = startMeter(c, roundTrip)
 	guess = guessFor(roundTrip, guess)
 	if known, ok := rates.recall(key, roundTrip, time.Now()); ok {
 		guess, c.guessed = known, false
@@ -71,6 +74,15 @@ func newConn(q *quic.Conn, stream *quic.Stream, arrived func() uint64, rates *Ra
 	go c.keepSending()
 	go hearMeter(q, c.control)
 	return c
+}
+
+// arrived returns the bytes so far, with their headers.
+func (c *Conn) arrived() uint64 {
+	if c.socket != nil {
+		return c.socket.arrived.Load()
+	}
+	stats := c.quic.ConnectionStats()
+	return stats.BytesReceived + headerBytes*stats.PacketsReceived
 }
 
 func (c *Conn) change(do func()) {
@@ -123,6 +135,7 @@ func (c *Conn) keepSending() {
 	for c.ended.Err() == nil {
 		c.change(func() { c.unsent = c.unsent[len(piece):] })
 		piece = c.awaitPiece()
+		c.hint(time.Now())
 		c.knocker.Reset(knockEvery)
 		if _, err := c.stream.Write(piece); err != nil {
 			return

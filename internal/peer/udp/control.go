@@ -45,6 +45,14 @@ func (c *control) expect(rate float64) {
 	c.rate.Expect(rate)
 }
 
+// hinted is expect, unless the connection has ever measured its own rate.
+func (c *control) hinted(rate float64) {
+	defer c.lock().Unlock()
+	if c.told == 0 {
+		c.rate.Expect(rate)
+	}
+}
+
 func (c *control) reported(rate float64, clock time.Duration) {
 	defer c.lock().Unlock()
 	c.rate.Reported(rate, clock, time.Duration(monotime.Now()))

@@ -65,9 +65,7 @@ func (d Dialer) run(ctx context.Context, a *Attempt, roundTrip time.Duration) (*
 		release()
 		return nil, err
 	}
-	conn := newConn(q, stream, socket.arrived.Load, d.Rates, "", upGuess, socket.roundTrip)
-	conn.socket = socket
-	return conn, nil
+	return newConn(q, stream, socket, d.Rates, "", upGuess, socket.roundTrip), nil
 }
 
 // awaits reports whether an event has come before the attempt has ended, or the time is up.

@@ -85,11 +85,7 @@ func (l *Listener) answer(q *quic.Conn, admit func(*Conn)) {
 		return
 	}
 	site := q.ConnectionState().TLS.PeerCertificates[0].RawSubjectPublicKeyInfo
-	arrived := func() uint64 {
-		stats := q.ConnectionStats()
-		return stats.BytesReceived + headerBytes*stats.PacketsReceived
-	}
-	conn := newConn(q, stream, arrived, l.rates, string(site), cautiousGuess, roundTrip)
+	conn := newConn(q, stream, nil, l.rates, string(site), cautiousGuess, roundTrip)
 	if conn.guessed {
 		go conn.guessFromUpload(l.rates)
 	}

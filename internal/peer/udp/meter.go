@@ -16,22 +16,22 @@ const (
 
 // A meter tells the peer how fast its packets arrive, by this end's clock. It counts those behind a lost one too.
 // Each report is a QUIC datagram with two varints: bytes a second, with their headers, and that clock in milliseconds.
+// One without the clock is a hint: packets have lately arrived that fast on another connection.
 type meter struct {
-	arrived func() uint64 // the bytes so far
-	began   time.Time
-	wake    chan struct{}
-	unseen  int
+	began  time.Time
+	wake   chan struct{}
+	unseen int
 }
 
-func startMeter(q *quic.Conn, arrived func() uint64, roundTrip time.Duration) *meter {
-	m := &meter{arrived: arrived, began: time.Now(), wake: make(chan struct{}, 1)}
+func startMeter(c *Conn, roundTrip time.Duration) *meter {
+	m := &meter{began: time.Now(), wake: make(chan struct{}, 1)}
 	m.wake <- struct{}{} // a new link is likely to be busy
 	go func() {
 		for {
 			select {
 			case <-m.wake:
-				m.reportWhileBusy(q, min(max(roundTrip/5, meterStepMin), meterStepMax))
-			case <-q.Context().Done():
+				m.reportWhileBusy(c, min(max(roundTrip/5, meterStepMin), meterStepMax))
+			case <-c.ended.Done():
 				return
 			}
 		}
@@ -46,14 +46,14 @@ func (m *meter) read(n int) {
 	}
 }
 
-func (m *meter) reportWhileBusy(q *quic.Conn, step time.Duration) {
+func (m *meter) reportWhileBusy(c *Conn, step time.Duration) {
 	type reading struct {
 		total uint64
 		at    time.Time
 	}
 	var past []reading
 	for ; ; time.Sleep(step) {
-		now := reading{m.arrived(), time.Now()}
+		now := reading{c.arrived(), time.Now()}
 		for past = append(past, now); len(past) > 3 && now.total-past[1].total >= meterBytes; {
 			past = past[1:]
 		}
@@ -64,8 +64,12 @@ func (m *meter) reportWhileBusy(q *quic.Conn, step time.Duration) {
 		if got < meterBytes || len(past) < 3 {
 			continue
 		}
-		report := binary.AppendUvarint(nil, uint64(float64(got)/span.Seconds()))
-		if q.SendDatagram(binary.AppendUvarint(report, uint64(now.at.Sub(m.began).Milliseconds()))) != nil {
+		rate := float64(got) / span.Seconds()
+		if c.socket != nil {
+			c.rates.noteArrival(c, rate, now.at)
+		}
+		report := binary.AppendUvarint(nil, uint64(rate))
+		if c.quic.SendDatagram(binary.AppendUvarint(report, uint64(now.at.Sub(m.began).Milliseconds()))) != nil {
 			return
 		}
 	}
@@ -76,6 +80,8 @@ func hearMeter(q *quic.Conn, c *control) {
 		rate, size := binary.Uvarint(report)
 		if clock, rest := binary.Uvarint(report[max(size, 0):]); size > 0 && rest > 0 {
 			c.reported(float64(rate), time.Duration(clock)*time.Millisecond)
+		} else if size > 0 {
+			c.hinted(min(float64(rate), hintMax))
 		}
 	}
 }

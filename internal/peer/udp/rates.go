@@ -1,6 +1,7 @@
 package udp
 
 import (
+	"encoding/binary"
 	"maps"
 	"sync"
 	"time"
@@ -16,7 +17,11 @@ const (
 	vsatRoundTripMax, thinGuess = 850 * time.Millisecond, 60_000
 
 	// When more than crowdMin sites return within crowdFor, the office's own link may be the limit, and later ones get a smaller guess.
-	crowdMin, crowdFor = 4, 3 * time.Second
+	crowdMin, crowdFor = 16, 3 * time.Second
+
+	// A site tells its other voters how fast its downlink has been within peakFor, so that one which takes over from
+	// a lost voter needn't find that out again. They believe up to hintMax.
+	peakFor, hintEvery, hintMax = 30 * time.Second, time.Second, 10 * downGuess
 
 	rememberFor = 7 * 24 * time.Hour
 )
@@ -35,6 +40,8 @@ type Rates struct {
 	known   map[string]measurement
 	crowd   int
 	crowdAt time.Time
+	peak    measurement // of a site's downlink
+	peakOn  *Conn
 }
 
 type measurement struct {
@@ -59,6 +66,30 @@ func (r *Rates) recall(key string, roundTrip time.Duration, now time.Time) (rate
 	maps.DeleteFunc(r.known, func(_ string, m measurement) bool { return now.Sub(m.at) > rememberFor })
 	m, ok := r.known[key]
 	return m.rate, ok && 3*roundTrip > 2*m.roundTrip && 2*roundTrip < 3*m.roundTrip
+}
+
+// noteArrival takes the rate at which packets have just arrived on a site's connection.
+func (r *Rates) noteArrival(on *Conn, rate float64, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if rate >= r.peak.rate || now.Sub(r.peak.at) > peakFor {
+		r.peak, r.peakOn = measurement{rate: rate, at: now}, on
+	}
+}
+
+// hintFor returns the recent peak, if that would be news to the voter of a connection.
+func (r *Rates) hintFor(c *Conn, now time.Time) (rate float64, ok bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.peak.rate, r.peakOn != c && r.peak.rate > thinGuess && now.Sub(r.peak.at) <= peakFor
+}
+
+// hint goes with a site's writes, since a voter has to be asked before it sends much.
+func (c *Conn) hint(now time.Time) {
+	if rate, ok := c.rates.hintFor(c, now); ok && now.Sub(c.hintedAt) >= hintEvery {
+		c.hintedAt = now
+		_ = c.quic.SendDatagram(binary.AppendUvarint(nil, uint64(rate))) // the link works without it
+	}
 }
 
 func (r *Rates) nextDownGuess(now time.Time) float64 {

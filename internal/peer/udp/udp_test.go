@@ -158,6 +158,25 @@ func TestAConnectionOpensAtTheRememberedRate(t *testing.T) {
 	}
 }
 
+func TestAStandbyOpensAtTheRateThatItsSiteHasLatelyHad(t *testing.T) {
+	t.Parallel()
+	var rates Rates
+	r := newRig(t, dropsNothing)
+	site := must(r.dial(t, &rates).Await())
+	voter := r.echo(t, site, nil, 10)
+	for voter.control.carriedIn(time.Second) < 900_000 && !t.Failed() {
+		rates.noteArrival(new(Conn), 900_000, time.Now())
+		r.echo(t, site, voter, 10)
+		time.Sleep(50 * time.Millisecond)
+		if voter.meter.began.Add(time.Minute).Before(time.Now()) {
+			t.Errorf("the voter expects %d bytes a second", voter.control.carriedIn(time.Second))
+		}
+	}
+	if _, ok := rates.hintFor(site, time.Now().Add(2*peakFor)); ok {
+		t.Error("an idle link goes on hinting")
+	}
+}
+
 func TestARateIsRememberedOnlyForItsPath(t *testing.T) {
 	var rates Rates
 	const ms = time.Millisecond
