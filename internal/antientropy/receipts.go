@@ -39,6 +39,9 @@ type receipting struct {
 	receiptsAt time.Duration
 	asStandby  bool // they were asked for by a peer that gets its commits elsewhere
 	pursuit    pursuit
+	// How far the log and the peer's streams had come when the link opened.
+	headAtHello  bayou.CSN
+	finalAtHello bayou.Vector
 }
 
 // A pursuit is the sending of commits to a peer since it last had about all. It shows how long the rest will take.
@@ -83,6 +86,13 @@ func (s *Session) nextAsk(t Terms) (ask wire.Ask) {
 	return ask
 }
 
+func (s *Session) noteHello() {
+	s.headAtHello, s.finalAtHello = s.log.Head().Commit, bayou.Vector{}
+	for _, tip := range s.tips[:min(len(s.tips), followedStreamsMax)] {
+		s.finalAtHello[tip.Stream] = s.log.Final(tip.Stream)
+	}
+}
+
 // HearAsk takes the peer's wish for receipts.
 func (s *Session) HearAsk(ask wire.Ask) error {
 	if s.asStandby = !s.following; len(s.wanted) == 0 {
@@ -93,7 +103,11 @@ func (s *Session) HearAsk(ask wire.Ask) error {
 			return fmt.Errorf("the peer asks for the receipts of stream %016x twice, or for too many", n.Stream)
 		}
 		if s.wanted[n.Stream] = n.Seq; s.log.IsCommitted(bayou.Name{Stream: n.Stream, Seq: n.Seq + 1}) {
-			s.searched, s.excerpt = 0, s.excerpt.abandon()
+			var from bayou.CSN
+			if final, known := s.finalAtHello[n.Stream]; known && n.Seq >= final {
+				from = s.headAtHello // which spares a standby that takes over all the commits that the site has missed
+			}
+			s.searched, s.excerpt = min(s.searched, from), s.excerpt.abandon()
 		}
 	}
 	return nil

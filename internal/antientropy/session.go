@@ -59,6 +59,7 @@ func (s *Session) Greet(hello wire.Hello) {
 	s.peer.Reached(hello.Commit)
 	s.Send(wire.Have{Names: s.log.Answer(s.peer, s.tips)})
 	s.lacking, s.stoodBy = s.lacks(), true
+	s.noteHello()
 }
 
 func (s *Session) lacks() (writes uint64) {
@@ -68,7 +69,7 @@ func (s *Session) lacks() (writes uint64) {
 	return writes
 }
 
-// followedStreamsMax bounds the work of addProgress, since a thief can start any number of streams.
+// followedStreamsMax bounds the streams of a Hello that a session follows, since a thief can start any number.
 const followedStreamsMax = 256
 
 // addProgress tells a site how much of its backlog has reached its standby by way of another voter. A site that is far

@@ -223,3 +223,22 @@ func TestAnUrgentWriteThatWaitsDoesNotHoldItsBacklogOff(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandbySeeksReceiptsOnlyAmongTheCommitsSinceItsLinkOpened(t *testing.T) {
+	for seen, want := range map[uint64]bayou.CSN{900: 0, 1000: 1000, 1200: 1000} {
+		s := newSide(t, Far)
+		s.terms.Sign, s.terms.ReceiptLag = func(*wire.Receipts) {}, 1
+		s.commit(1000)
+		s.Greet(wire.Hello{Tips: []bayou.Name{{Stream: own, Seq: 2000}}})
+		s.commit(500)
+		s.HearStatus(wire.Status{Follow: true})
+		s.must(s.HearAsk(wire.Ask{Names: []bayou.Name{{Stream: own, Seq: seen}}}))
+		e := s.Next(s.now, s.terms).Excerpt
+		if e.after != want {
+			t.Errorf("the receipts after %d are sought from commit %d on", seen, e.after)
+		}
+		if m, err := e.message(); err != nil || m.List[0].Seq != seen+1 {
+			t.Errorf("the receipts after %d begin wrong: %v", seen, err)
+		}
+	}
+}
