@@ -89,6 +89,14 @@ func (e *Effect) setRowFlags(flags byte) {
 	e.Status, e.Changed, e.Known = Status(flags%rowChanged), flags&rowChanged != 0, flags&rowKnown != 0
 }
 
+// or is cmp.Or for two texts, in a quarter of the time.
+func or(text, usual string) string {
+	if text == "" {
+		return usual
+	}
+	return text
+}
+
 func flagIf(set bool, flag byte) byte {
 	if set {
 		return flag
@@ -219,17 +227,20 @@ func (v *view) setRow(c *change, e *Effect, r record) { v.replaceRow(c, e, r, v.
 
 // replaceRow is setRow, given the slots that the booking has.
 func (v *view) replaceRow(c *change, e *Effect, r record, had []grant) {
-	labels := Labels{cmp.Or(e.Owner, c.By), e.Crew, e.Incident}
-	if r.setRow(v.label(&labels, e.Maker, e.Noted), e.Status, c.booking, v.keyIn(c, e.Version)); r.is(cancelled) {
+	labels := v.spare.met.owner
+	if labels == anybody {
+		labels = v.names.owners.label(labelRow{Labels{or(e.Owner, c.By), e.Crew, e.Incident}, e.Maker, e.Noted})
+	}
+	if r.setRow(labels, e.Status, c.booking, v.keyIn(c, e.Version)); r.is(cancelled) {
 		v.dropOrder(c.booking)
 	}
 	if e.Known {
 		if r.source, r.seq = v.spare.met.source, uint32(c.Seq); r.source == 0 {
 			r.source = v.names.sources.intern(source{c.Stream, c.Given})
 		}
-		v.dropNotice(c.booking, labels.Owner)
+		v.dropNotice(c.booking, or(e.Owner, c.By))
 	}
-	v.rebook(c.booking, cmp.Or(e.Booking, c.id), r, had, c.grants)
+	v.rebook(c.booking, or(e.Booking, c.id), r, had, c.grants)
 	if v.setRequest(c, e); r.isLostPart() {
 		v.noteLostPart(c.booking)
 	}

@@ -18,12 +18,17 @@ type claim struct {
 // A calendar lists the claims of one resource in order of time. They never overlap.
 //
 // Calendars are far larger than any cache, so a write costs what it touches of them. The claims therefore lie
-// in small leaves with some room to spare, and a lookup or a change needs the list of bounds and one leaf.
+// in small leaves with some room to spare, and a lookup or a change needs the list of branches and one leaf.
 type calendar struct {
-	leaves []*leaf  // all of one size, so that the allocator leaves no gaps as calendars grow
-	bounds []Minute // a claim is in the first leaf whose bound is not before its end
+	leaves []branch
 	claimFormat
-	owned bool // otherwise a fork may see leaves and bounds
+	owned bool // otherwise a fork may see the leaves
+}
+
+// A branch leads to a leaf. A claim is in the first leaf whose bound is not before its end.
+type branch struct {
+	*leaf // all of one size, so that the allocator leaves no gaps as calendars grow
+	bound Minute
 }
 
 // A leaf has the words of some claims, and then vacant ones. Only the sole leaf of a calendar can be empty.
@@ -94,17 +99,21 @@ func ifBelow(a, b uint64, n int) int {
 
 // rank returns the number of words before the first claim whose word is at least w.
 func (l *leaf) rank(w uint64, wordsEach int) (at int) {
-	// Three comparisons at a time take little longer than one, since each step waits for the last.
-	at = ifBelow(l[8-wordsEach], w, 8) + ifBelow(l[16-wordsEach], w, 8) + ifBelow(l[24-wordsEach], w, 8)
-	rest := (*[5]uint64)(l[at+2-wordsEach:])
-	at += ifBelow(rest[0], w, 2) + ifBelow(rest[2], w, 2) + ifBelow(rest[4], w, 2)
-	return at + ifBelow(l[at%leafWords], w, wordsEach) + ifBelow(l[(at+1)%leafWords], w, 2-wordsEach)
+	if wordsEach == 1 { // Three comparisons at a time take little longer than one, since each step waits for the last.
+		at = ifBelow(l[7], w, 8) + ifBelow(l[15], w, 8) + ifBelow(l[23], w, 8)
+		at += ifBelow(l[at&24+1], w, 2) + ifBelow(l[at&24+3], w, 2) + ifBelow(l[at&24+5], w, 2)
+		return at + ifBelow(l[at&30], w, 1) + ifBelow(l[at&30+1], w, 1)
+	}
+	for at < leafWords && l[at] < w {
+		at += wordsEach
+	}
+	return at
 }
 
 // leafAfter returns the leaf for a claim that ends just after m. There must be a leaf.
 func (c *calendar) leafAfter(m Minute) (n int) {
-	for size := len(c.bounds); size > 1; size -= size >> 1 {
-		n += ifBelow(uint64(c.bounds[n+size>>1-1]), uint64(m)+1, size>>1)
+	for size := len(c.leaves); size > 1; size -= size >> 1 {
+		n += ifBelow(uint64(c.leaves[n+size>>1-1].bound), uint64(m)+1, size>>1)
 	}
 	return n
 }
@@ -123,7 +132,7 @@ func (c *calendar) during(w Window) iter.Seq[claim] {
 			return
 		}
 		for n, at := c.seek(w.Start); n < len(c.leaves); n, at = n+1, 0 {
-			for l := c.leaves[n]; at < leafWords && l[at] != vacant; at += c.words() {
+			for l := c.leaves[n].leaf; at < leafWords && l[at] != vacant; at += c.words() {
 				if h := c.read(l[at:]); h.Start >= w.End || !yield(h) {
 					return
 				}
@@ -155,11 +164,11 @@ func (c *calendar) claimant(w Window, self key) key {
 
 // find returns a claim that must exist, and its place.
 func (c *calendar) find(start Minute) (h claim, n, at int) {
-	if n, at = c.seek(start); at == leafWords || c.leaves[n][at] == vacant {
+	if n, at = c.seek(start); at == leafWords || c.leaves[n].leaf[at] == vacant {
 		n, at = n+1, 0
 	}
 	if n < len(c.leaves) {
-		if h = c.read(c.leaves[n][at:]); h.Start == start {
+		if h = c.read(c.leaves[n].leaf[at:]); h.Start == start {
 			return h, n, at
 		}
 	}
@@ -178,7 +187,7 @@ func (c *calendar) addIfFree(h claim) bool {
 		c.layOutFor(h)
 	}
 	n, at := c.seek(h.End - 1)
-	l, size := c.leaves[n], c.words()
+	l, size := c.leaves[n].leaf, c.words()
 	if at%leafWords == 0 || l[at] == vacant { // a neighbour may be in another leaf
 		if c.claimant(h.Window, noKey) != noKey {
 			return false
@@ -189,7 +198,7 @@ func (c *calendar) addIfFree(h claim) bool {
 	if l[leafWords-1] != vacant {
 		c.makeRoom(n, at)
 		n, at = c.seek(h.End - 1)
-		l = c.leaves[n]
+		l = c.leaves[n].leaf
 	}
 	copy(l[at+size:], l[at:])
 	c.write(l[at:], h)
@@ -200,11 +209,11 @@ func (c *calendar) addIfFree(h claim) bool {
 func (c *calendar) remove(start Minute) Window {
 	c.own()
 	h, n, at := c.find(start)
-	l, size := c.leaves[n], c.words()
+	l, size := c.leaves[n].leaf, c.words()
 	copy(l[at:], l[at+size:])
 	if l[leafWords-size], l[leafWords-1] = vacant, vacant; l[0] == vacant && len(c.leaves) > 1 {
-		c.leaves, c.bounds = slices.Delete(c.leaves, n, n+1), slices.Delete(c.bounds, n, n+1)
-		c.bounds[len(c.bounds)-1] = math.MaxUint32
+		c.leaves = slices.Delete(c.leaves, n, n+1)
+		c.leaves[len(c.leaves)-1].bound = math.MaxUint32
 	}
 	return h.Window
 }
@@ -212,7 +221,7 @@ func (c *calendar) remove(start Minute) Window {
 // clear removes all claims, and keeps the memory.
 func (c *calendar) clear() {
 	if c.own(); len(c.leaves) > 0 {
-		c.leaves, c.bounds = c.leaves[:1], append(c.bounds[:0], math.MaxUint32)
+		c.leaves, c.leaves[0].bound = c.leaves[:1], math.MaxUint32
 		c.leaves[0].fill(nil)
 	}
 }
@@ -224,9 +233,9 @@ func (c *calendar) own() {
 }
 
 func (c *calendar) copyLeaves() {
-	c.leaves, c.bounds, c.owned = slices.Clone(c.leaves), slices.Clone(c.bounds), true
+	c.leaves, c.owned = slices.Clone(c.leaves), true
 	for n, l := range c.leaves {
-		c.leaves[n] = new(*l)
+		c.leaves[n].leaf = new(*l.leaf)
 	}
 }
 
@@ -242,7 +251,7 @@ func (l *leaf) fill(words []uint64) {
 func (c *calendar) makeRoom(n, at int) {
 	if n == len(c.leaves)-1 && at == leafWords { // claims that come in order of time leave full leaves behind
 		c.addLeaf(n)
-		c.bounds[n] = c.read(c.leaves[n][leafWords-c.words():]).End
+		c.leaves[n].bound = c.read(c.leaves[n].leaf[leafWords-c.words():]).End
 		return
 	}
 	const neighbours = 2
@@ -250,13 +259,13 @@ func (c *calendar) makeRoom(n, at int) {
 	var lines [2*neighbours + 1][unsafe.Sizeof(leaf{}) / lineBytes]uintptr
 	for i, l := range c.leaves[from:to] {
 		for j := range lines[i] {
-			lines[i][j] = uintptr(unsafe.Pointer(l)) + uintptr(j*lineBytes)
+			lines[i][j] = uintptr(unsafe.Pointer(l.leaf)) + uintptr(j*lineBytes)
 		}
 	}
 	prefetch(&lines[0][0], (to-from)*len(lines[0]))
 	words := make([]uint64, 0, (2*neighbours+1)*leafWords)
 	for i := from; i < to; i++ {
-		words = append(words, c.leaves[i][:c.leaves[i].rank(vacant, size)]...)
+		words = append(words, c.leaves[i].leaf[:c.leaves[i].rank(vacant, size)]...)
 	}
 	if len(words) > (to-from)*(leafWords-size) {
 		c.addLeaf(to - 1)
@@ -267,7 +276,7 @@ func (c *calendar) makeRoom(n, at int) {
 
 // addLeaf puts an empty leaf after leaf n, with the same bound.
 func (c *calendar) addLeaf(n int) {
-	c.leaves, c.bounds = slices.Insert(c.leaves, n+1, new(emptyLeaf)), slices.Insert(c.bounds, n, c.bounds[n])
+	c.leaves = slices.Insert(withRoom(c.leaves), n+1, branch{new(emptyLeaf), c.leaves[n].bound})
 }
 
 // spread shares words evenly among some leaves. The bound of the last stays.
@@ -275,7 +284,7 @@ func (c *calendar) spread(words []uint64, from, to int) {
 	for n, size := from, c.words(); n < to; n++ {
 		share := len(words) / size / (to - n) * size
 		if c.leaves[n].fill(words[:share]); n < to-1 {
-			c.bounds[n] = c.read(words[share-size:]).End
+			c.leaves[n].bound = c.read(words[share-size:]).End
 		}
 		words = words[share:]
 	}
@@ -291,9 +300,8 @@ func (c *calendar) layOutFor(h claim) {
 	}
 	count := len(words)/(leafWords-2) + 1
 	for len(c.leaves) < count {
-		c.leaves = append(c.leaves, new(leaf))
+		c.leaves = append(c.leaves, branch{leaf: new(leaf)})
 	}
-	c.leaves, c.bounds = c.leaves[:count], resize(c.bounds, count)
-	c.bounds[count-1] = math.MaxUint32
+	c.leaves, c.leaves[count-1].bound = c.leaves[:count], math.MaxUint32
 	c.spread(words, 0, count)
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // checkpointVersion must rise with any change to what is written here, a record's bits included.
-const checkpointVersion = 140
+const checkpointVersion = 141
 
 var errCheckpoint = errors.New("state: malformed checkpoint, or one of another version")
 
@@ -146,7 +146,7 @@ func (t *tape) loose(l *looseIDs) {
 		if word(t, &dropped); t.loading {
 			g.spellings = whole
 			for _, spelling := range spellingsIn(whole, 0) {
-				l.enter(spelling)
+				l.enter(spelling, hashText(spelling))
 			}
 			l.drop(group, dropped)
 		}
@@ -248,12 +248,11 @@ func (t *tape) calendar(c *calendar) {
 	if word(t, &c.extraWords); t.loading {
 		c.owned = true
 	}
-	list(t, &c.bounds, func(m *Minute) { word(t, m) })
-	list(t, &c.leaves, func(at **leaf) {
-		if t.loading {
-			*at = new(emptyLeaf)
+	list(t, &c.leaves, func(b *branch) {
+		if word(t, &b.bound); t.loading {
+			b.leaf = new(emptyLeaf)
 		}
-		l := *at
+		l := b.leaf
 		for i := range min(t.count(l.rank(vacant, c.words()), 8), leafWords) {
 			t.long(&l[i])
 		}

@@ -5,20 +5,26 @@ package state
 func (f *follower) readChange(s *followStep, commit uint64) bool {
 	c := &f.current
 	c.Outcome, c.Cause, c.Need, c.By, c.At = s.outcome, s.cause, s.flags%resultGiven, f.by(s), s.at
-	from := f.source(s)
-	source := &f.names.sources.list[from]
-	c.Position, c.Given, c.commit, c.key = Position{source.stream, s.seq}, source.Credentials, commit, s.own
+	c.Position, c.Given, c.commit, c.key = Position{f.from.glossary.stream(s.stream), s.seq}, Credentials{}, commit, s.own
+	if s.flags&resultGiven != 0 {
+		c.Given = f.names.sources.list[s.source].Credentials
+	}
 	c.clientNoted = s.has(formCounted) && f.meanings.clients[s.client].noted
 	f.ids = f.from.appendID(f.ids[:0], s.numberedCommit)
-	c.id, c.Effects, c.grants = frozen(f.ids), resize(c.Effects, int(s.effects)), c.grants[:0]
+	if c.id, c.grants = frozen(f.ids), c.grants[:0]; cap(c.Effects) < int(s.effects) {
+		c.Effects = make([]Effect, s.effects)
+	}
+	c.Effects = c.Effects[:s.effects]
 	if !f.readFirstEffect(s, &c.Effects[0]) || !f.readLaterEffects(s) {
 		return false
 	}
 	if met, row := &f.spare.met, &c.Effects[0]; row.Kind == PutBooking {
-		if met.booking, met.key, met.source = row.Booking, s.key, from; !s.has(formTarget) {
+		if met.booking, met.key, met.source = row.Booking, s.key, s.source; !s.has(formTarget) {
 			met.booking = c.id
 		}
-		met.labels.Owner, met.labels.Crew, met.labels.Incident, met.owner = c.By, row.Crew, row.Incident, s.owner
+		if s.row&rowRare == 0 {
+			met.labels.Owner, met.labels.Crew, met.labels.Incident, met.owner = c.By, row.Crew, row.Incident, s.owner
+		}
 	}
 	return true
 }
@@ -44,13 +50,21 @@ func (f *follower) readFirstEffect(s *followStep, e *Effect) bool {
 		e.Slots = append(e.Slots, Slot{g.text(resourceTerm, slot.resource), slot.Window, int(slot.choice)})
 		c.grants = append(c.grants, grant{slot.Window, f.meanings.resources[slot.resource] - 1, slot.choice})
 	}
-	e.Owner, e.Maker, e.Noted, e.Version, e.Made, e.Request = "", "", "", "", 0, ""
-	in.bookingTail(e, s.row)
-	return in.Done() && c.mayHave(e)
+	if f.hadTail {
+		e.Note, e.Owner, e.Maker, e.Noted, e.Version, e.Made, e.Request = "", "", "", "", "", 0, ""
+	}
+	if f.hadTail = s.has(formTail) || s.row >= rowRare; f.hadTail {
+		in.bookingTail(e, s.row)
+	}
+	return (in.Done() || !f.hadTail) && c.mayHave(e)
 }
 
 func (f *follower) readLaterEffects(s *followStep) bool {
-	c, in := &f.current, ReadRow(f.from.text(s.rest, s.end))
+	c := &f.current
+	if c.Attributes = ""; s.effects == 1 && !s.has(formRest) {
+		return true
+	}
+	in := ReadRow(f.from.text(s.rest, s.end))
 	for i := 1; i < len(c.Effects); i++ {
 		e := &c.Effects[i]
 		if i == 1 && s.has(formOrder) {

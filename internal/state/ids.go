@@ -235,7 +235,7 @@ func (t *idTable) internSpelled(spelling []byte, hash textHash) key {
 		t.loosePage = t.addPage(page{number: number / pageSize, client: looseClient})
 	}
 	k := key(t.loosePage)*pageSize + key(number%pageSize)
-	t.loose.add(spelling, k)
+	t.loose.add(spelling, hash, k)
 	return k
 }
 

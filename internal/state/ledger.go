@@ -62,10 +62,15 @@ func (l *ledger) isShelved(k key) bool {
 }
 
 // get returns the zero record for a key that has none, as for noKey.
-func (l *ledger) get(k key) (r record) {
+func (l *ledger) get(k key) record {
 	if e := l.opened(k); e != nil {
 		return e.record
-	} else if l.isShelved(k) {
+	}
+	return l.stored(k)
+}
+
+func (l *ledger) stored(k key) (r record) {
+	if l.isShelved(k) {
 		return l.fromShelf(k).record
 	}
 	l.read(k, &r)

@@ -99,6 +99,9 @@ func (l *ledger) read(k key, r *record) (annex address, parts uint32, at int) {
 	if row == nil {
 		return 0, 0, 0
 	}
+	if [rowBytes]byte(row) == [rowBytes]byte{} { // as that of a new id is
+		return 0, 0, 0
+	}
 	c, third := &l.chunks[k/chunkSize], little.Uint32(row[8:])
 	if c.readFirstWord(row, r); row[0]&hasAnnex != 0 {
 		if annex = address(third &^ shortAnnex); third&shortAnnex == 0 {
@@ -134,11 +137,12 @@ func (l *ledger) storeRecord(k key, r *record, parts uint32, size int) (room []b
 		first |= uint64(r.status)<<rowFlagBits | start<<startShift | uint64(r.owner)<<ownerShift | uint64(slot.choice)<<choiceShift | uint64(slot.resource)<<resourceShift
 	}
 	n, fits := int(k/pageSize), !spill && parts == 0
+	rows, wide := l.arena.write(p.rows), c.isWide(n)
 	var third, fourth uint32
 	if fits {
-		third, fourth, fits = laterWords(r, c, l.arena.write(p.rows))
+		third, fourth, fits = laterWords(r, c, rows)
 	}
-	if !fits || r.version != 0 && fourth != 0 && !c.isWide(n) {
+	if !fits || r.version != 0 && fourth != 0 && !wide {
 		var at address
 		at, room = l.newAnnex(r, spill, parts, size)
 		first, third = first|hasAnnex, uint32(at)
@@ -146,12 +150,13 @@ func (l *ledger) storeRecord(k key, r *record, parts uint32, size int) (room []b
 		at := l.arena.take(shortAnnexBytes)
 		little.PutUint64(l.arena.write(at), uint64(r.version)<<32|uint64(third))
 		first, third = first|hasAnnex, uint32(at)|shortAnnex
-	} else if fourth != 0 && !c.isWide(n) {
+	} else if fourth != 0 && !wide {
 		l.moveRows(n, p.shelved, true)
+		rows, wide = l.arena.write(p.rows), true
 	}
-	row := l.arena.write(p.rows)[p.offset(k, c.isWide(n)):]
+	row := rows[p.offset(k, wide):]
 	little.PutUint64(row, first)
-	if little.PutUint32(row[8:], third); c.isWide(n) {
+	if little.PutUint32(row[8:], third); wide {
 		little.PutUint32(row[rowBytes:], fourth)
 	}
 	return room

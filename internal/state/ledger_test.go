@@ -34,7 +34,7 @@ func TestLedgerAgreesWithAMap(t *testing.T) {
 		equal(t, "entry", stored{e.record, e.parts}, now.want[k])
 		want, near := now.want[k], [...]uint32{0, 1 << 20, 1 << 31, 1<<32 - 9}[k/chunkSize%4]
 		flags := oneOf(rng, known, known, known|active, known|active|several, rng.Uint32()&allFlags)
-		want.record = record{near + value(), value(), Minute(near + value()), value()<<flagBits | flags, owner(value()), Status(value()), sourceNumber(value()), value()}
+		want.record = record{near + value(), value()<<flagBits | flags, owner(value()), standing{value(), Minute(near + value()), Status(value()), answered{sourceNumber(value()), value()}}}
 		if !want.hasRow() { // only a booking has an answer
 			want.source, want.seq = 0, 0
 		}
@@ -95,7 +95,7 @@ func throughTape(t *testing.T, l *ledger) ledger {
 func TestAPlainBookingLateInASeasonNeedsNoAnnex(t *testing.T) {
 	var l ledger
 	for k := range uint32(chunkSize) {
-		e := entry{record: record{order: 20_000_000 + 4000*k, bits: known, owner: 200_000, status: StatusActive, source: 200_000, seq: 9_000_000 + 60*k}}
+		e := entry{record: record{order: 20_000_000 + 4000*k, bits: known, owner: 200_000, standing: standing{status: StatusActive, answered: answered{200_000, 9_000_000 + 60*k}}}}
 		start := Minute(30_000_000 + 999*k)
 		l.exchangeSlots(&e, nil, []grant{{Window{start, start + 60}, 30_000, 7}})
 		l.store(key(k), &e)

@@ -168,7 +168,7 @@ func (l *looseIDs) findSpelled(spelling []byte, hash textHash) key {
 }
 
 // add takes keys that are consecutive within each group.
-func (l *looseIDs) add(spelling []byte, k key) {
+func (l *looseIDs) add(spelling []byte, hash textHash, k key) {
 	if l.total%pageSize == 0 {
 		l.groups, l.text = append(withRoom(l.groups), looseGroup{first: k}), nil
 	}
@@ -178,13 +178,13 @@ func (l *looseIDs) add(spelling []byte, k key) {
 	}
 	l.text = append(binary.AppendUvarint(l.text, uint64(len(spelling))), spelling...)
 	g.spellings = frozen(l.text)
-	if l.enter(g.spellings[len(l.text)-len(spelling):]); l.total%pageSize == 0 && len(l.text) < cap(l.text) {
+	if l.enter(g.spellings[len(l.text)-len(spelling):], hash); l.total%pageSize == 0 && len(l.text) < cap(l.text) {
 		g.spellings = string(l.text)
 	}
 }
 
 // enter gives the next number to an id that is already in its group.
-func (l *looseIDs) enter(spelling string) {
+func (l *looseIDs) enter(spelling string, hash textHash) {
 	if other, ok := strings.CutPrefix(spelling, otherMark); ok {
 		if client, counter, ok := splitID(other); ok {
 			hash := hashText(client)
@@ -202,7 +202,7 @@ func (l *looseIDs) enter(spelling string) {
 			}
 		}
 	}
-	l.insert(looseEntry{hashText(spelling), l.total})
+	l.insert(looseEntry{hash, l.total})
 	l.total++
 }
 

@@ -142,8 +142,8 @@ func hashLine(by string, line uint64) uint32 {
 
 // recordOrder notes an edit that has taken effect.
 func (v *view) recordOrder(t Target, by, id string, parts Parts, lines []Line) {
-	if dot := strings.LastIndexByte(id, '.'); parts&ByPlan != 0 && dot >= 0 && !IsCounted(id) {
-		id = id[:dot]
+	if parts&ByPlan != 0 && !IsCounted(id) && strings.Contains(id, ".") {
+		id = id[:strings.LastIndexByte(id, '.')]
 	}
 	edit := latest{parts: parts &^ ByPlan}
 	edit.client, edit.counter = hashClient(by, id)

@@ -1,68 +1,54 @@
 package state
 
 import (
-	"iter"
 	"math/bits"
 	"unsafe"
 )
 
 // Applying a write follows a few chains of pointers, and most of their links are in no cache. One write at a
-// time, the processor would wait for each link in turn. So groups of commits pass through a pipeline. Each stage
-// takes one link and asks for the next, which arrives while an earlier group is applied.
+// time, the processor would wait for each link in turn. So commits pass through a pipeline. Each stage
+// takes one link and asks for the next, which arrives while an earlier commit is applied.
 
-const stages, groupSize = 8, 8
+// stages is also how many commits the first stage is ahead of the one that is applied.
+const stages = 8
 
-// group returns the steps of the nth group of the commits at hand, if there is one.
-func (f *follower) group(n int) []followStep {
-	if n < 0 {
-		return nil
-	}
-	return f.steps[n%len(f.steps)][:min(max(f.from.Len()-n*groupSize, 0), groupSize)]
-}
+// step returns that of the nth commit at hand. Those before the first and after the last are not usual.
+func (f *follower) step(n int) *followStep { return &f.steps[n&(len(f.steps)-1)] }
 
-func (f *follower) usualIn(n int) iter.Seq[*followStep] {
-	return func(yield func(*followStep) bool) {
-		for steps, i := f.group(n), 0; i < len(steps) && (!steps[i].usual || yield(&steps[i])); i++ {
-		}
-	}
-}
-
-// prepare moves the groups after the nth one stage on. It finds what their names stand for, and changes no answer.
+// prepare moves the commits after the nth one stage on. It finds what their names stand for, and changes no answer.
 func (f *follower) prepare(n int) {
-	for steps, i := f.group(n+stages), 0; i < len(steps); i++ {
-		f.fetchMeanings(&steps[i], &f.from.commits[(n+stages)*groupSize+i])
+	if n == -stages {
+		clear(f.steps[:])
 	}
-	for steps, i := f.group(n+7), 0; i < len(steps); i++ {
-		if steps[i].usual = f.findResources(&steps[i]); steps[i].usual {
-			f.fetchRoots(&steps[i])
-		}
+	if s := f.step(n + stages); n+stages < f.from.Len() {
+		f.fetchMeanings(s, &f.from.commits[n+stages])
+	} else {
+		*s = followStep{}
 	}
-	for s := range f.usualIn(n + 6) {
+	if s := f.step(n + 7); s.numberedCommit != nil && f.findResources(s) {
+		s.usual = true
+		f.fetchRoots(s)
+	}
+	if s := f.step(n + 6); s.usual {
 		f.fetchBranches(s)
 	}
-	for s := range f.usualIn(n + 5) {
+	if s := f.step(n + 5); s.usual {
 		f.fetchLeaves(s)
 	}
-	for s := range f.usualIn(n + 4) {
+	if s := f.step(n + 4); s.usual {
 		f.findKeys(s)
 	}
 	// An edit goes on from its booking's row to the slot that it will release.
-	for s := range f.usualIn(n + 3) {
-		if s.key == s.own {
-			continue
-		} else if s.held, s.holds = f.ledger.fetchAnnex(&f.ahead, s.key); s.holds {
+	if s := f.step(n + 3); s.key != s.own {
+		if s.held, s.holds = f.ledger.fetchAnnex(&f.ahead, s.key); s.holds {
 			f.fetchResource(&f.ahead, s.held.resource)
 		}
 	}
-	for s := range f.usualIn(n + 2) {
-		if s.holds {
-			f.calendars[s.held.resource].fetchBounds(&f.ahead)
-		}
+	if s := f.step(n + 2); s.holds {
+		f.calendars[s.held.resource].fetchBounds(&f.ahead)
 	}
-	for s := range f.usualIn(n + 1) {
-		if s.holds {
-			f.calendars[s.held.resource].fetchLeaf(&f.ahead, s.held.start)
-		}
+	if s := f.step(n + 1); s.holds {
+		f.calendars[s.held.resource].fetchLeaf(&f.ahead, s.held.start)
 	}
 	f.ahead.send()
 }
@@ -195,6 +181,10 @@ func (f *follower) findKeys(s *followStep) {
 	}
 	if s.changes() {
 		s.owner = f.ownerOf(s)
+	}
+	s.source = f.source(s)
+	if s.flags&resultGiven != 0 {
+		fetch(&f.ahead, &f.names.sources.list[s.source])
 	}
 }
 
@@ -329,12 +319,15 @@ func (l *ledger) fetchAnnexes(q *fetcher, n int, keys uint32) {
 }
 
 func (c *calendar) fetchBounds(q *fetcher) {
-	fetchText(q, unsafe.String((*byte)(unsafe.Pointer(unsafe.SliceData(c.bounds))), 4*len(c.bounds)))
-	fetchText(q, unsafe.String((*byte)(unsafe.Pointer(unsafe.SliceData(c.leaves))), int(unsafe.Sizeof(&emptyLeaf))*len(c.leaves)))
+	fetchText(q, unsafe.String((*byte)(unsafe.Pointer(unsafe.SliceData(c.leaves))), int(unsafe.Sizeof(branch{}))*len(c.leaves)))
 }
 
 func (c *calendar) fetchLeaf(q *fetcher, m Minute) {
 	if len(c.leaves) > 0 {
-		fetchAll(q, c.leaves[c.leafAfter(m)])
+		l := unsafe.Pointer(c.leaves[c.leafAfter(m)].leaf)
+		q.line(l)
+		q.line(unsafe.Add(l, lineBytes))
+		q.line(unsafe.Add(l, 2*lineBytes))
+		q.line(unsafe.Add(l, 3*lineBytes))
 	}
 }

@@ -1,15 +1,23 @@
 package state
 
 // A record is all that the state knows of one id.
+// Its fields are in groups of at most four, since the compiler keeps only such structs in registers.
 type record struct {
-	order   uint32 // the write's commit number, or its depth while tentative
-	version uint32 // 1 + the key of the last write that changed the booking, or 0 if none has
-	start   Minute // of an active booking's first slot, whose end is in the calendar; a dead record has its reach here
-	bits    uint32 // that slot's resource and choice, then the flags
-	owner   owner
-	status  Status
+	order uint32 // the write's commit number, or its depth while tentative
+	bits  uint32 // the resource and the choice of an active booking's first slot, then the flags
+	owner owner
+	standing
+}
 
-	// These name the owner's one open answer, which says what the booking holds. They count only if the owner has no notice.
+type standing struct {
+	version uint32 // 1 + the key of the last write that changed the booking, or 0 if none has
+	start   Minute // of that slot, whose end is in the calendar; a dead record has its reach here
+	status  Status
+	answered
+}
+
+// answered names the owner's one open answer, which says what the booking holds. It counts only if the owner has no notice.
+type answered struct {
 	source sourceNumber
 	seq    uint32
 }

@@ -194,7 +194,7 @@ func (v *view) homeOf(number string, l Labels) key {
 	if stored := v.rows.extra(needs, k); stored != "" {
 		r.owner = owner(new(ReadRow(stored)).Uint32())
 	}
-	if !v.names.owners.labels(r.owner).SameRequester(l) {
+	if !v.labels(r.owner).SameRequester(l) {
 		return noKey
 	}
 	return k
@@ -239,7 +239,7 @@ func (v *view) putRequestAt(k key, c *change, was, q *RequestRow) {
 	if k == noKey {
 		k = v.addNamed(string(appendRowName(nil, q.Number, q.Labels)))
 	}
-	labels, booking := v.label(&q.Labels, "", ""), uint64(0)
+	labels, booking := v.label(&q.Labels), uint64(0)
 	if q.Booking != "" {
 		booking = uint64(v.intern(q.Booking)) + 1
 	}
@@ -269,7 +269,7 @@ func (v *view) catchUpMove(c *change, q *RequestRow) {
 		if at == nil || at.Owner != q.Owner || at.SameRequester(q.Labels) {
 			continue
 		} else if was := v.Request(q.Number, *at); was.Booking == q.Booking && was.IsOpen(0) {
-			v.putRequest(c, &was, &RequestRow{Number: was.Number, Labels: was.Labels, MovedTo: &q.Labels, words: was.words})
+			v.putRequest(c, &was, &RequestRow{Number: was.Number, Labels: was.Labels, MovedTo: new(q.Labels), words: was.words})
 		}
 	}
 }
@@ -302,7 +302,7 @@ func (v *view) hearWant(c *change, booking string, w *Want, word Word) {
 	if !r.hasRow() {
 		return // it is forgotten, and so was its need
 	}
-	about := Row{ID: booking, Labels: v.names.owners.labels(r.owner), Request: strings.Clone(v.rows.extra(requests, k))}
+	about := Row{ID: booking, Labels: v.labels(r.owner), Request: strings.Clone(v.rows.extra(requests, k))}
 	was := RequestRow{Number: cmp.Or(about.Request, booking), Labels: about.Labels}
 	home := v.homeOf(was.Number, was.Labels)
 	v.readRequest(home, &was)

@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // Package booking tests whole histories against a model. These tests are of what its rules never ask for.
@@ -155,4 +157,14 @@ func TestABatchStopsAtADoubleBooking(t *testing.T) {
 	})
 	equal(t, "applied, failed, head", []any{n, err != nil, s.Head()}, []any{3, true, uint64(4)})
 	equal(t, "claims", s.Claims("A", slot.Window, 9), []Claim{{"b:2", slot.Window, false}})
+}
+
+// Replicas of different releases compare their sums.
+func TestASlotAddsItsXXH64ToTheSum(t *testing.T) {
+	rng := rand.New(rand.NewPCG(8, 0))
+	for range 1000 {
+		f, id, w := fleet{idHashes: []uint64{rng.Uint64()}}, rng.Uint64(), Window{Minute(rng.Uint32()), Minute(rng.Uint32())}
+		words := little.AppendUint64(little.AppendUint64(little.AppendUint64(nil, id), f.idHashes[0]), uint64(w.Start)<<32|uint64(w.End))
+		equal(t, "sum", f.hashSlots(id, []grant{{Window: w}, {Window: w}}), 2*xxhash.Sum64(words))
+	}
 }

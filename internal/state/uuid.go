@@ -1,18 +1,12 @@
 package state
 
-import (
-	"encoding/hex"
-	"strings"
-)
+import "strings"
 
 // A UUID is the 16 bytes of an id that is spelled as one.
 type UUID [16]byte
 
 // UUIDLength is the length of a UUID's text.
 const UUIDLength = 36
-
-// uuidGroups gives the bytes in each group of the text.
-var uuidGroups = [...]int{4, 2, 2, 2, 6}
 
 // ParseUUID accepts only what Append writes.
 func ParseUUID(text string) (u UUID, ok bool) {
@@ -40,12 +34,11 @@ var hexValues = func() (values [256]byte) {
 
 // Append appends the text of u, in lower case.
 func (u UUID) Append(text []byte) []byte {
-	rest := u[:]
-	for i, n := range uuidGroups {
-		if i > 0 {
-			text = append(text, '-')
-		}
-		text, rest = hex.AppendEncode(text, rest[:n]), rest[n:]
+	const digits = "0123456789abcdef"
+	text = append(text, "00000000-0000-0000-0000-000000000000"...)
+	to := (*[UUIDLength]byte)(text[len(text)-UUIDLength:])
+	for i, at := range &uuidDigits {
+		to[at], to[at+1] = digits[u[i]>>4], digits[u[i]&15]
 	}
 	return text
 }
