@@ -75,10 +75,12 @@ func (h *harness) check(ctx context.Context) (*audit, error) {
 		return nil, err
 	}
 	a.WithoutModel = a.WithoutModel || h.noModel
+	progress := h.progress("checked", int(commits))
 	for page := range a.fetchLog(ctx, h.voters(), commits) {
 		if err := a.replay(<-page); err != nil {
 			return nil, err
 		}
+		progress(resultsPage)
 	}
 	if a.Commits != commits {
 		return nil, fmt.Errorf("the results end at commit %d of %d", a.Commits, commits)

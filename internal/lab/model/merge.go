@@ -220,6 +220,9 @@ func (m *Model) search(need client.Need, f client.Fallback, s slot, taken []slot
 			}
 			more, sure := m.searchFrom(&from.at, f, s, taken)
 			found, certain = append(found, slices.DeleteFunc(more, func(s slot) bool { return slices.Contains(found, s) })...), certain && sure
+			if m.asker.isExplainedBy(s, found, certain) {
+				break
+			}
 		}
 	}
 	return found, certain
