@@ -17,7 +17,7 @@ import (
 
 	"emberline/client"
 	"emberline/internal/commit/quorum"
-	lab "emberline/internal/lab/cluster"
+	"emberline/internal/lab/ports"
 	"emberline/internal/node"
 	"emberline/internal/trust"
 )
@@ -54,9 +54,9 @@ func (c *cluster) token(rights trust.Rights) string {
 }
 
 func freeAddress(t testing.TB) string {
-	var ports lab.PortPool
-	t.Cleanup(ports.Release)
-	return must(ports.Take())
+	var pool ports.Pool
+	t.Cleanup(pool.Release)
+	return must(pool.Take())
 }
 
 func (c *cluster) start(name, role string, cfg node.Config) *site {

@@ -136,7 +136,7 @@ func TestALinkWhoseUDPIsBlockedMidwayEndsAndTheNextIsOnTCP(t *testing.T) {
 func TestAnEagerDialNeedsNoSecondRoundTrip(t *testing.T) {
 	t.Parallel()
 	camp, voter := farApart(Options{})
-	mute, conns := must(net.Listen("tcp", "127.0.0.1:0")), make(chan *Conn, 1)
+	mute, conns := must(net.Listen("tcp", freeAddr(t))), make(chan *Conn, 1)
 	defer mute.Close()
 	answerQUIC(t, voter, mute.Addr().String(), conns)
 	exchange(t, must(camp.DialEagerly(t.Context(), mute.Addr().String())), <-conns)

@@ -10,14 +10,22 @@ import (
 	"testing"
 	"time"
 
+	"emberline/internal/lab/ports"
 	"emberline/internal/peer/uplink"
 	"emberline/internal/trust"
 	"emberline/internal/wire"
 )
 
+// freeAddr has a port that is free for UDP too, as one that the system picks for TCP may not be.
+func freeAddr(t *testing.T) string {
+	var pool ports.Pool
+	t.Cleanup(pool.Release)
+	return must(pool.Take())
+}
+
 // answering serves a port, and passes on what comes of each connection.
 func answering(t *testing.T, transport *Transport) (addr string, conns chan *Conn, errs chan error) {
-	listener := must(Listen("127.0.0.1:0", ""))
+	listener := must(Listen(freeAddr(t), ""))
 	t.Cleanup(func() { listener.Close() })
 	conns, errs = make(chan *Conn, 1), make(chan error, uplink.ConnsMax)
 	go func() {

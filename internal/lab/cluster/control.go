@@ -114,7 +114,7 @@ func (l *lab) doToReplica(ctx context.Context, cmd command) error {
 // serveControl opens the control socket. It is on loopback rather than in the
 // lab's folder, whose path may be too long for a socket.
 func (l *lab) serveControl() error {
-	listener, err := net.Listen("tcp", loopback(0))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"emberline/internal/lab/link"
+	"emberline/internal/lab/ports"
 	"emberline/internal/peer"
 	"emberline/internal/release"
 	"emberline/internal/trust"
@@ -36,7 +37,7 @@ type lab struct {
 	done      chan struct{} // closed once nothing runs
 
 	mu    sync.Mutex
-	ports PortPool
+	ports ports.Pool
 	sites map[string]site
 	layout
 	closing bool // no process may start
@@ -50,8 +51,8 @@ type site struct {
 }
 
 // take returns a free address in the site.
-func (s site) take(ports *PortPool) (string, error) {
-	addr, err := ports.Take()
+func (s site) take(pool *ports.Pool) (string, error) {
+	addr, err := pool.Take()
 	if err != nil || s.proxy != "" {
 		return addr, err
 	}

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"emberline/client"
-	"emberline/internal/lab/cluster"
+	"emberline/internal/lab/ports"
 )
 
 // behindNginx serves each replica under a path, with nothing but nginx's defaults. It returns the address, and a function that stops it.
@@ -24,9 +24,9 @@ func (r rig) behindNginx(replicas map[string]string) (address string, stop func(
 	if err != nil {
 		r.t.Skip("there is no nginx")
 	}
-	var ports cluster.PortPool
-	r.t.Cleanup(ports.Release)
-	address, dir := must(ports.Take()), r.t.TempDir()
+	var pool ports.Pool
+	r.t.Cleanup(pool.Release)
+	address, dir := must(pool.Take()), r.t.TempDir()
 	var server strings.Builder
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		fmt.Fprintf(&server, "%s_temp_path %[1]s;\n", kind)

@@ -15,7 +15,7 @@ import (
 	"testing"
 
 	"emberline/client"
-	"emberline/internal/lab/cluster"
+	"emberline/internal/lab/ports"
 	"emberline/internal/trust"
 )
 
@@ -30,11 +30,11 @@ type computer struct {
 
 func newComputer(t *testing.T) *computer {
 	c := &computer{lab: &lab{t: t}, home: t.TempDir(), binary: emberline}
-	var ports cluster.PortPool
-	t.Cleanup(ports.Release)
+	var pool ports.Pool
+	t.Cleanup(pool.Release)
 	for _, addr := range []*string{&c.api, &c.peer} {
 		var err error
-		*addr, err = ports.Take()
+		*addr, err = pool.Take()
 		c.must(err)
 	}
 	if *keepCommit != "" { // kept homes go on dialling their old addresses, where no other test may listen

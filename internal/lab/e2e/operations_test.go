@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"testing"
 
-	"emberline/internal/lab/cluster"
+	"emberline/internal/lab/ports"
 	"emberline/internal/long"
 )
 
@@ -145,7 +145,7 @@ func (a *agency) damage(name, store string) {
 type agency struct {
 	*lab
 	machines map[string]*machine
-	ports    cluster.PortPool
+	ports    ports.Pool
 	secret   string   // what the last invite or token printed
 	key      string   // the first that `revoke find` has listed
 	booked   []string // the ids of all bookings that were acknowledged

@@ -1,4 +1,5 @@
-package cluster
+// Package ports gives out loopback ports that nothing else on the machine takes, for TCP or for UDP.
+package ports
 
 import (
 	"errors"
@@ -19,14 +20,14 @@ const (
 	portBlocks    = (portEnd - portFirst) / portsPerBlock
 )
 
-// A PortPool gives out loopback addresses for replicas. The zero value is ready to use.
-type PortPool struct {
+// A Pool gives out loopback addresses for replicas. The zero value is ready to use.
+type Pool struct {
 	guards    []net.Listener
 	next, end int // what is left of the newest block
 }
 
 // Take returns a free loopback address that no other lab will use until Release.
-func (p *PortPool) Take() (string, error) {
+func (p *Pool) Take() (string, error) {
 	for {
 		if p.next == p.end {
 			if err := p.claimBlock(); err != nil {
@@ -41,7 +42,7 @@ func (p *PortPool) Take() (string, error) {
 	}
 }
 
-func (p *PortPool) claimBlock() error {
+func (p *Pool) claimBlock() error {
 	for _, first := range blocksToTry(ephemeralPorts()) {
 		if guard, err := net.Listen("tcp", loopback(first)); err == nil {
 			p.guards = append(p.guards, guard)
@@ -78,11 +79,11 @@ func ephemeralPorts() (low, high int) {
 }
 
 // Release gives all the addresses back.
-func (p *PortPool) Release() {
+func (p *Pool) Release() {
 	for _, guard := range p.guards {
 		guard.Close()
 	}
-	*p = PortPool{}
+	*p = Pool{}
 }
 
 func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
