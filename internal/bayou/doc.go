@@ -8,7 +8,7 @@
 //
 // The package does no I/O, is handed its time, and never looks inside a write: only the
 // Rules know what a body means. Signatures are for other packages to make and check. Only
-// Batch.Decide and Draft.Hash may run alongside other calls.
+// Batch.Decide and Draft.Hash may run alongside other calls, and only a draft's Lanes start goroutines.
 package bayou
 
 import (

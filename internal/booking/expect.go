@@ -40,6 +40,15 @@ func (rs *Rules) expecting() *expected {
 	return rs.expected
 }
 
+// Subject implements bayou.LaneRules. The row of an edit starts with its booking.
+func (*Rules) Subject(w *bayou.Write) string {
+	in := state.ReadRow(split(w.Body).operation)
+	if op := Op(in.Byte()); op == Amend || op == Cancel || op == Release {
+		return new(state.ReadRow(in.Text())).Text()
+	}
+	return w.ID
+}
+
 // ExpectOffers is Expect for the first of n requests that are about to be offered on a view of these tables.
 func (rs *Rules) ExpectOffers(t *state.Tables, n int, request func(i int) (id string, req *Request)) {
 	coming := rs.expecting().coming[:min(n, state.ComingMax)]

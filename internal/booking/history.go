@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"sync/atomic"
 
 	"emberline/internal/bayou"
 	"emberline/internal/state"
@@ -65,23 +66,37 @@ func (rs *Rules) history(r state.Reader, booking string) iter.Seq[*pastWrite] {
 	}
 }
 
-// amendedHashes bounds pastLog.amended at some 20 MB.
-const amendedHashes = 1 << 20
+// amendTimes has the minute in which the latest amend was made, by a hash of its booking, of those from some commit on.
+// A draft's lanes share it. An amend that is only guessed at can make a time too late, which changes no result.
+type amendTimes struct {
+	since   uint64
+	minutes [1 << 20]atomic.Uint32
+}
+
+func (l *pastLog) amendTimes(r state.Reader) *amendTimes {
+	if l.amended == nil {
+		l.amended = &amendTimes{since: r.Head() + 1}
+	}
+	return l.amended
+}
+
+func (t *amendTimes) of(booking string) *atomic.Uint32 {
+	return &t.minutes[state.NameHash(booking)%uint32(len(t.minutes))]
+}
 
 // noteAmend is told of every amend with needs that is about to be committed.
 func (l *pastLog) noteAmend(r state.Reader, req *Request) {
-	if l.amended == nil {
-		l.amended, l.amendedSince = map[uint32]state.Minute{}, r.Head()+1
+	latest, made := l.amendTimes(r).of(req.Booking), uint32(req.firstMade())
+	for was := latest.Load(); was < made && !latest.CompareAndSwap(was, made); {
+		was = latest.Load()
 	}
-	hash := state.NameHash(req.Booking) % amendedHashes
-	l.amended[hash] = max(l.amended[hash], req.firstMade())
 }
 
 // mayBeAmendedAfter reports false only if no amend of a booking was made after some minute. That spares a backlog nearly all reading.
 func (l *pastLog) mayBeAmendedAfter(r state.Reader, booking string, made state.Minute) bool {
 	book, _ := r.Lookup(booking)
-	unnoted := func(commit uint64) bool { return book.Commit < commit && commit < l.amendedSince }
-	return l.amended == nil || l.amended[state.NameHash(booking)%amendedHashes] > made || slices.ContainsFunc(r.History(booking), unnoted)
+	unnoted := func(commit uint64) bool { return book.Commit < commit && commit < l.amended.since }
+	return l.amended == nil || state.Minute(l.amended.of(booking).Load()) > made || slices.ContainsFunc(r.History(booking), unnoted)
 }
 
 // readCommit decodes the write of a commit, or else its steps, and keeps them for the rest of the write at hand.

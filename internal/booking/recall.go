@@ -18,11 +18,8 @@ const workPerRecall = 200
 
 // A pastLog fetches earlier commits. The zero value knows none.
 type pastLog struct {
-	commit func(bayou.CSN) (id, body, result string)
-
-	// The minute in which the latest amend was made, by a hash of its booking, of those from some commit on; see mayBeAmendedAfter.
-	amended      map[uint32]state.Minute
-	amendedSince uint64
+	commit  func(bayou.CSN) (id, body, result string)
+	amended *amendTimes // nil until it is first needed
 
 	// These are for the write at hand.
 	notesLeft int
@@ -34,6 +31,11 @@ func (l *pastLog) startWrite() { l.notesLeft, l.read = recallsMax, nil }
 // Recall implements bayou.Rules.
 func (rs *Rules) Recall(commit func(bayou.CSN) (id, body, result string)) {
 	rs.log = pastLog{commit: commit}
+}
+
+// Fork implements bayou.LaneRules.
+func (rs *Rules) Fork(r state.Reader, commit func(bayou.CSN) (id, body, result string)) bayou.Rules {
+	return &Rules{FirstLevel: rs.FirstLevel, log: pastLog{commit: commit, amended: rs.log.amendTimes(r)}}
 }
 
 // fetch returns what is known of the commit that has an id.

@@ -59,7 +59,9 @@ const (
 )
 
 func newPrimary(e *env, db *database, group *commit.Group, inFlight *proposals, median *medianClock, sealer trust.KeyID) *primary {
-	draft := bayou.NewDraft(db.log, &booking.Rules{FirstLevel: e.FirstLevel}, past{e.History})
+	rules := &booking.Rules{FirstLevel: e.FirstLevel}
+	draft := bayou.NewDraft(db.log, rules, past{e.History})
+	draft.UseLanes(e.DraftLanes, rules)
 	inFlight.list = nil // what earlier primaries have left can never commit
 	return &primary{
 		env: e, db: db, group: group, term: group.LeadTerm(), sealer: sealer, draft: draft, median: median,

@@ -56,6 +56,17 @@ func (cs clientOwners) note(id, by string, cause Cause) bool {
 	return counts
 }
 
+// isFree reports whether the CLIENT of an id will be that of the next name to commit under it.
+func (cs clientOwners) isFree(id string) bool {
+	client, _, _ := splitID(id)
+	k, ok := ownable(id, client)
+	if ok {
+		_, owned := cs[k]
+		return !owned
+	}
+	return false
+}
+
 // IsForeign implements Reader.
 func (t *Tables) IsForeign(id, by string) bool {
 	client, _, _ := splitID(id)

@@ -9,9 +9,10 @@ import (
 // A dictionary numbers texts from zero, in the order of adding. Unlike a map it has no pointer for each text,
 // and a lookup can be begun ahead of time; see prefetch.go. The zero value is empty.
 type dictionary[N ~uint32] struct {
-	index []dictionaryEntry // open addressing; a power of two, and at most two thirds full
-	texts []byte            // one after another; they never change
-	ends  []uint32          // in texts, by number
+	index  []dictionaryEntry // open addressing; a power of two, and at most two thirds full
+	texts  []byte            // one after another; they never change
+	ends   []uint32          // in texts, by number
+	shared bool              // see names
 }
 
 type dictionaryEntry struct {
@@ -31,7 +32,7 @@ func hashText(text string) textHash { return max(textHash(maphash.String(textSee
 func frozen(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
 func (d *dictionary[N]) clone() dictionary[N] {
-	return dictionary[N]{slices.Clone(d.index), slices.Clip(d.texts), slices.Clone(d.ends)}
+	return dictionary[N]{slices.Clone(d.index), slices.Clip(d.texts), slices.Clone(d.ends), false}
 }
 
 func (d *dictionary[N]) len() int { return len(d.ends) }
@@ -71,6 +72,8 @@ func (d *dictionary[N]) internHashed(text string, hash textHash) N {
 	n, ok := d.findHashed(text, hash)
 	if ok {
 		return n
+	} else if d.shared {
+		panic(errShared)
 	}
 	n, d.texts = N(d.len()), append(d.texts, text...)
 	from := n

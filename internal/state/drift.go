@@ -12,6 +12,7 @@ type Drift struct {
 
 type driftIndex struct {
 	marks   [(driftMarks + 2*resourceMarks) / 64]uint64 // of keys, places and service; several share a bit
+	onlyBy  map[uint32]Chain                            // the marks that one chain alone has set
 	periods [driftPeriods]driftPeriod                   // several share one too
 	long    []touch                                     // the slots that overlap too many
 	moved   []vector                                    // where resources have come to be
@@ -80,30 +81,37 @@ func (d *Drift) Clear() {
 		}
 		d.index.long, d.index.moved = d.index.long[:0], d.index.moved[:0]
 	}
+	if d.indexed > 0 {
+		clear(d.index.onlyBy)
+	}
 	d.indexed = 0
 	d.Touches.Clear()
 }
 
 // Spares reports whether a step with this footprint would read the same if it were made next in o.
 func (d *Drift) Spares(o *Overlay, f *Footprint) bool {
-	if d.everything || !f.knowsReads || !f.knowsWrites || f.numbered != o.names.numbered {
+	return d.spares(&o.view, f)
+}
+
+func (d *Drift) spares(v *view, f *Footprint) bool {
+	if d.everything || !f.knowsReads || !f.knowsWrites || f.numbered != v.names.numbered {
 		return false
 	}
 	if d.index == nil {
-		d.index = new(driftIndex)
+		d.index = &driftIndex{onlyBy: map[uint32]Chain{}}
 	}
 	x := d.index
 	for ; d.indexed < len(d.list); d.indexed++ {
-		x.add(o.fleet, d.list[d.indexed])
+		x.add(v.fleet, d.list[d.indexed])
 	}
 	return !slices.ContainsFunc(f.touches[:f.reads], x.has) &&
-		!slices.ContainsFunc(f.areas, func(a area) bool { return x.opens(o.fleet, &a) }) &&
-		!slices.ContainsFunc(f.passed, func(p Position) bool { return o.Passed(p.Stream) != p.Seq })
+		!slices.ContainsFunc(f.areas, func(a area) bool { return x.opens(v.fleet, &a) }) &&
+		!slices.ContainsFunc(f.passed, func(p Position) bool { return v.rows.Passed(p.Stream) != p.Seq })
 }
 
 func (t touch) mark() uint32 {
 	switch t.kind {
-	case ofKey:
+	case ofKey, ofName:
 		return t.number % driftMarks
 	case ofPlace:
 		return driftMarks + t.number%resourceMarks
@@ -122,7 +130,13 @@ func periodsOf(w Window) func(yield func(int) bool) {
 func (x *driftIndex) add(f *fleet, t touch) {
 	switch {
 	case t.kind != ofSlot && t.kind != ofFreed:
-		if x.marks[t.mark()/64] |= 1 << (t.mark() % 64); t.kind == ofPlace {
+		mark := t.mark()
+		if marked := x.isMarked(mark); !marked && t.chain != 0 {
+			x.onlyBy[mark] = t.chain
+		} else if marked && len(x.onlyBy) > 0 && x.onlyBy[mark] != t.chain {
+			delete(x.onlyBy, mark)
+		}
+		if x.marks[mark/64] |= 1 << (mark % 64); t.kind == ofPlace {
 			x.moved = append(x.moved, f.members[t.number].vector)
 		}
 	case t.End-t.Start > periodsEachMax*periodMinutes:
@@ -136,12 +150,17 @@ func (x *driftIndex) add(f *fleet, t touch) {
 	}
 }
 
+func (x *driftIndex) isMarked(mark uint32) bool { return x.marks[mark/64]&(1<<(mark%64)) != 0 }
+
+// misses reports whether a step of this chain has not seen what one of another has changed.
+func (c Chain) misses(other Chain) bool { return c == 0 || c != other }
+
 // has reports whether something that a step has read may have changed.
 func (x *driftIndex) has(t touch) bool {
-	if marked := x.marks[t.mark()/64]&(1<<(t.mark()%64)) != 0; marked || t.kind != ofSlot {
+	if marked := x.isMarked(t.mark()) && t.chain.misses(x.onlyBy[t.mark()]); marked || t.kind != ofSlot {
 		return marked
 	}
-	same := func(s touch) bool { return s.number == t.number }
+	same := func(s touch) bool { return s.number == t.number && t.chain.misses(s.chain) }
 	for period := range periodsOf(t.Window) {
 		if p := &x.periods[period]; p.resources[t.number/64%periodWords]&(1<<(t.number%64)) != 0 && mayMatch(p.slots, t.Window, same) {
 			return true
@@ -167,7 +186,9 @@ func (x *driftIndex) opens(f *fleet, a *area) bool {
 			return true
 		}
 	}
-	freed := func(s touch) bool { return s.kind == ofFreed && a.has(f.members[s.number].vector) }
+	freed := func(s touch) bool {
+		return s.kind == ofFreed && a.chain.misses(s.chain) && a.has(f.members[s.number].vector)
+	}
 	for period := range periodsOf(a.Window) {
 		if mayMatch(x.periods[period].slots, a.Window, freed) {
 			return true

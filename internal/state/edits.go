@@ -9,6 +9,7 @@ import (
 // of every other write that is about it.
 
 func (t *Tables) noteEdit(booking key, commit uint64) {
+	t.writes.key(booking)
 	t.edits.open = binary.LittleEndian.AppendUint64(t.edits.open, commit<<32|uint64(booking))
 	t.edits.endRow(t.ledger.Shelving)
 }

@@ -44,6 +44,26 @@ func fetchText(q *fetcher, text string) {
 	}
 }
 
+func fetchList[T any](q *fetcher, list []T) {
+	if len(list) > 0 {
+		q.lines(unsafe.Pointer(&list[0]), len(list)*int(unsafe.Sizeof(list[0])))
+	}
+}
+
+// Fetch asks for two texts that will soon be read, and doesn't wait for them.
+func Fetch(a, b string) {
+	var addresses [8]uintptr
+	n := 0
+	for _, text := range [...]string{a, b} {
+		for at := 0; at < len(text) && n < len(addresses); at, n = at+lineBytes, n+1 {
+			addresses[n] = uintptr(unsafe.Pointer(unsafe.StringData(text))) + uintptr(at)
+		}
+	}
+	if n > 0 {
+		prefetch(&addresses[0], n)
+	}
+}
+
 // sendAll asks for a list of any length.
 func sendAll[T any](q *fetcher, list []T) {
 	size := int(unsafe.Sizeof(list[0]))

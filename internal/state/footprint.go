@@ -23,7 +23,8 @@ var untraced Footprint
 // A touch names a part of the state.
 type touch struct {
 	kind   touchKind
-	number uint32 // a key or a resourceNumber
+	chain  Chain  // that has read or changed it; see Round
+	number uint32 // a key, a resourceNumber or a hash
 	Window
 }
 
@@ -31,6 +32,7 @@ type touchKind uint8
 
 const (
 	ofKey     touchKind = iota // the record, slots, notices and extras of an id
+	ofName                     // the same, of a request's name that may have no key, by its hash
 	ofSlot                     // the claims on a resource during the window
 	ofFreed                    // the same, where a claim has gone
 	ofPlace                    // a resource as it was last put, with its position
@@ -43,12 +45,14 @@ type area struct {
 	reach  Distance
 	Window
 	search uint64 // its number
+	chain  Chain
 }
 
 // Touches collect the parts of a state that are read or changed. A nil one takes no note.
 type Touches struct {
 	list       []touch
 	everything bool
+	chain      Chain // of those that are added next
 }
 
 const (
@@ -62,7 +66,7 @@ const (
 func (ts *Touches) Clear() { *ts = Touches{list: ts.list[:0]} }
 
 func (ts *Touches) add(t touch) {
-	if len(ts.list) < touchesMax {
+	if t.chain = ts.chain; len(ts.list) < touchesMax {
 		ts.list = append(ts.list, t)
 	} else {
 		ts.everything = true
@@ -84,14 +88,25 @@ func (ts *Touches) key(k key) {
 // addKey leaves out most repeats. A step comes back to its two or three ids a dozen times.
 func (ts *Touches) addKey(k key) {
 	const recent = 6
-	if t := (touch{kind: ofKey, number: uint32(k)}); k != noKey && !slices.Contains(ts.list[max(len(ts.list)-recent, 0):], t) {
-		ts.add(t)
+	for i := len(ts.list) - 1; i >= max(len(ts.list)-recent, 0); i-- {
+		if t := &ts.list[i]; t.number == uint32(k) && t.kind == ofKey && t.chain == ts.chain {
+			return
+		}
+	}
+	if k != noKey {
+		ts.add(touch{kind: ofKey, number: uint32(k)})
+	}
+}
+
+func (ts *Touches) name(name string) {
+	if ts != nil {
+		ts.add(touch{kind: ofName, number: uint32(hashText(name))})
 	}
 }
 
 func (ts *Touches) slot(n resourceNumber, w Window) {
 	if ts != nil {
-		ts.add(touch{ofSlot, uint32(n), w})
+		ts.add(touch{kind: ofSlot, number: uint32(n), Window: w})
 	}
 }
 
@@ -123,7 +138,7 @@ func (ts *Touches) booking(k key, released, granted []grant) {
 	}
 	ts.addKey(k)
 	for _, g := range released {
-		ts.add(touch{ofFreed, uint32(g.resource), g.Window})
+		ts.add(touch{kind: ofFreed, number: uint32(g.resource), Window: g.Window})
 	}
 	for _, g := range granted {
 		ts.slot(g.resource, g.Window)
@@ -220,7 +235,7 @@ func (s *Search) Next() (Candidate, bool) {
 	if n := len(t.areas); n > 0 && t.areas[n-1].search == s.number {
 		t.areas = t.areas[:n-1]
 	}
-	t.areas = append(t.areas, area{s.centre, s.reached, s.window, s.number})
+	t.areas = append(t.areas, area{s.centre, s.reached, s.window, s.number, t.reads.chain})
 	return c, ok
 }
 

@@ -27,6 +27,7 @@ type idTable struct {
 
 	loose     looseIDs
 	loosePage uint32 // the one being filled
+	shared    bool   // see names
 }
 
 const (
@@ -159,6 +160,12 @@ func (t *idTable) find(id string) key {
 
 // intern returns the key of id, which it makes if there is none.
 func (t *idTable) intern(id string) key {
+	if t.shared {
+		if k := t.find(id); k != noKey {
+			return k
+		}
+		panic(errShared)
+	}
 	var l idLookup
 	l.begin(id)
 	return t.finish(&l)

@@ -216,7 +216,8 @@ func (v *view) settleOrder(target Target) {
 		t = v.rows.(*Overlay).base
 	}
 	if n, ok := t.fleet.numbers.find(target.ID); ok {
-		if v.reads.place(n); int(n) < len(t.deferred) { // a put that is deferred touches no key
+		if v.reads.place(n); int(n) < len(t.deferred) && len(t.deferred[n]) > 0 { // a put that is deferred touches no key
+			t.names.mayChange()
 			t.settle(n)
 		}
 	}

@@ -35,7 +35,7 @@ func (o *Overlay) Expect(writes []Coming) { o.base.expect(writes, o.calendars) }
 
 // expect also takes the calendars of an overlay. Each pass takes one link for all the writes.
 func (t *Tables) expect(writes []Coming, above []*ownCalendar) {
-	q, ids, resources := &t.follower().ahead, t.names.ids, &t.fleet.numbers
+	q, ids, resources := new(fetcher), t.names.ids, &t.fleet.numbers
 	own, edits, slots := make([]idLookup, 0, ComingMax), make([]comingID, 0, ComingMax), make([]comingSlot, 0, 4*ComingMax)
 	for i := range writes {
 		w := &writes[i]

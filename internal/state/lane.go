@@ -1,0 +1,153 @@
+package state
+
+import (
+	"errors"
+	"slices"
+)
+
+// A Lane is an overlay on which a write is decided as if on the tables below, alongside other lanes; see Round.
+// Like any overlay it notes what it reads. Unlike others it is not tentative, and it changes nothing that it shares.
+type Lane struct {
+	Overlay
+	tables Tables // a shallow copy, for the sake of its scratch space
+	round  *Round
+	opened uint32 // the number of the last round that it has taken part in
+	at     int    // the write at hand, in the round
+
+	kept    Footprint // the memory of those that it has returned in this round
+	unknown []string
+}
+
+// A Guess is what deciding one write in a Lane has read. The zero Guess never holds.
+type Guess struct {
+	Footprint
+	unknown []string // ids that had no key
+	chain   Chain
+}
+
+// errShared is the panic of a lane that would have to change what it shares, such as to give a name a number.
+var errShared = errors.New("state: a lane may not change the tables")
+
+// mayChange comes before a read changes the tables or their names.
+func (n *names) mayChange() {
+	if n.shared {
+		panic(errShared)
+	}
+}
+
+// Open comes before a lane's first guess in each round. Its earlier guesses are then of no use.
+func (l *Lane) Open(r *Round) {
+	if l.opened == r.number {
+		return
+	}
+	l.tables, l.base = *r.tables, &l.tables
+	l.tables.rows, l.tables.writes, l.tables.spare = &l.tables, nil, spare{}
+	if l.taken.forget(r.freed); r.freedUnknown || l.opened != r.number-1 {
+		l.taken = takenIndex{}
+	}
+	l.round, l.opened, l.unknown = r, r.number, l.unknown[:0]
+	l.kept.touches, l.kept.areas = l.kept.touches[:0], l.kept.areas[:0]
+	l.reset()
+}
+
+// reset keeps what searches have learned of the tables.
+func (l *Lane) reset() {
+	l.taken.forget(l.granted)
+	taken := l.taken
+	l.Reset()
+	l.taken, l.tentative = taken, false
+}
+
+// Begin comes before the ith write of the round is decided. If that is the first of its chain, the lane forgets what it has supposed.
+func (l *Lane) Begin(i int, chain Chain, first bool) {
+	if first && l.undo.len() > 0 {
+		l.reset()
+	}
+	t := &l.tracing
+	t.reads.Clear()
+	t.areas, t.passed, t.unknown, t.reads.chain = t.areas[:0], t.passed[:0], t.unknown[:0], chain
+	l.at, l.reads = i, &t.reads
+}
+
+// Suppose comes after Begin, and applies the guessed result of the chain's previous write, which is the ith of the round.
+// It reports false for any but the usual results about bookings.
+func (l *Lane) Suppose(i int, id, result string) bool {
+	c, at, commit := &l.change, l.round.writes[i], l.round.first+uint64(i)
+	if l.beginStep(at.Stream); l.read(c, id, result) != nil || c.Old || c.Outcome >= Duplicate {
+		return false
+	}
+	for i := range c.Effects {
+		if !slices.Contains([]EffectKind{PutBooking, PutNotice, PutWant, PutRequest, Order}, c.Effects[i].Kind) {
+			return false
+		}
+	}
+	c.Position, c.commit = at, commit
+	l.findKeys(c)
+	return l.apply(c, record{order: uint32(commit), bits: known}) == nil
+}
+
+// End comes after the write has been decided. The guess is good until the lane's next round.
+func (l *Lane) End() Guess {
+	t := &l.tracing
+	if t.reads.everything || t.size() >= footprintMax || len(t.passed) > 0 {
+		return Guess{}
+	}
+	f := Footprint{touches: keep(&l.kept.touches, t.reads.list), reads: len(t.reads.list), areas: keep(&l.kept.areas, t.areas), knowsReads: true, knowsWrites: true, numbered: l.names.numbered}
+	return Guess{f, keep(&l.unknown, t.unknown), t.reads.chain}
+}
+
+func keep[T any](all *[]T, more []T) []T {
+	*all = append(*all, more...)
+	return (*all)[len(*all)-len(more):]
+}
+
+// The rest are the answers in which an Overlay differs from the tables, or that no footprint covers.
+
+// Passed implements Reader. The round's earlier writes will all have passed, whatever their results are.
+func (l *Lane) Passed(stream uint64) uint64 {
+	for _, at := range slices.Backward(l.round.writes[:l.at]) {
+		if at.Stream == stream {
+			return at.Seq
+		}
+	}
+	return l.tables.passed[stream]
+}
+
+// Head implements Reader.
+func (l *Lane) Head() uint64 { return l.round.first + uint64(l.at) - 1 }
+
+// Sum implements Reader.
+func (l *Lane) Sum() uint64 {
+	l.reads.all()
+	return l.sum
+}
+
+// IsForeign implements Reader.
+func (l *Lane) IsForeign(id, by string) bool {
+	if l.tables.clients.isFree(id) { // any write may be the first under it
+		l.reads.all()
+	}
+	return l.tables.IsForeign(id, by)
+}
+
+// ShutsOut implements Reader.
+func (l *Lane) ShutsOut(via Credential) bool { return l.tables.ShutsOut(via) }
+
+// History implements Reader.
+func (l *Lane) History(id string) []uint64 {
+	if l.reads.key(l.findKey(id)); l.undo.len() > 0 {
+		l.reads.all() // an overlay spools no edits
+	}
+	return l.tables.History(id)
+}
+
+// Lists build indexes that lanes share, and no rule needs them.
+
+func (*Lane) Bookings(Filter, Cursor, int) ([]Booking, *Cursor)                  { panic(errShared) }
+func (*Lane) Changes(Filter, Minute, Cursor, int) ChangeList                     { panic(errShared) }
+func (*Lane) Unfilled(UnfilledFilter, Minute, Cursor, int) ([]Unfilled, *Cursor) { panic(errShared) }
+func (*Lane) Doubles(string, Minute) *Doubles                                    { panic(errShared) }
+func (*Lane) IndexWants(Minute) bool                                             { panic(errShared) }
+func (*Lane) Activity([]string, Activity) Activity                               { panic(errShared) }
+func (*Lane) SetMeter(Meter)                                                     { panic(errShared) }
+func (*Lane) Snapshot() Reader                                                   { panic(errShared) }

@@ -1,0 +1,103 @@
+package state
+
+import "slices"
+
+// A Round is some consecutive writes whose results the primary guesses at on several cores, all against the same tables.
+// It has two phases. From Begin to Close nothing changes the tables, and lanes read them (lane.go). Then the writes are
+// taken in order, and Apply applies each guess unless a write before it has changed what it read. So the results are those
+// of deciding one by one.
+//
+// The writes about one booking make a chain. One lane guesses at them all, and supposes that the earlier ones will hold.
+//
+// Tables have at most one Round, which is used again and again.
+type Round struct {
+	tables *Tables
+	number uint32
+	first  uint64     // the commit of the first write
+	writes []Position // in order
+	drift  Drift      // what the tables have changed since Begin
+
+	// What lanes must forget of the slots that their searches have found taken.
+	freed        []grant
+	freedUnknown bool
+
+	results  Numbered
+	follower follower // its own, since the tables apply other results in between
+}
+
+// A Chain tells those of one round apart. Zero is for a write that is alone, or whose guess has not held.
+type Chain uint16
+
+// Begin starts a round of n writes, which are to be the next commits of t. It does the work that reading t would otherwise do.
+func (r *Round) Begin(t *Tables, n int, write func(i int) (at Position, id string)) {
+	r.freed, r.freedUnknown, t.writes = r.freed[:0], r.tables == nil || r.drift.everything, nil
+	for _, c := range r.drift.list {
+		if n := resourceNumber(c.number); c.kind == ofFreed {
+			r.freed = append(r.freed, grant{Window: c.Window, resource: n})
+		} else if c.kind == ofPlace && int(n) < len(t.deferred) {
+			t.settle(n)
+		}
+	}
+	t.indexed, t.names.owners.index = listIndex{}, listIndex{} // or else overlays would add to it
+	t.fleet.followMoves()
+	t.editIndex(len(t.edits.batches))
+	r.writes = r.writes[:0]
+	for i := range n {
+		at, id := write(i)
+		r.writes = append(r.writes, at)
+		t.names.ids.intern(id)
+	}
+	r.drift.Clear()
+	r.tables, r.number, r.first, t.writes = t, r.number+1, t.head+1, &r.drift.Touches
+	t.names.share(true)
+}
+
+// share says whether lanes are at work. Meanwhile nobody may add a name.
+func (n *names) share(shared bool) {
+	n.shared, n.ids.shared, n.owners.names.shared, n.sources.numbers.shared = shared, shared, shared, shared
+}
+
+// Close takes the guessed results in order, while lanes may still be at work on the later ones. They must have
+// stopped when the last has been returned. A write without a guess has an empty result.
+func (r *Round) Close(result func(i int) (id, result string)) {
+	f := &r.follower
+	if f.meanings == nil {
+		f.meanings, f.last = new(meanings), new(meanings)
+	}
+	entry := func(i int) (Position, string, string) {
+		id, result := result(i)
+		return r.writes[i], id, result
+	}
+	if !f.numberer.Number(&r.results, len(r.writes), entry) {
+		panic("state: a round has more terms than a glossary")
+	}
+	r.tables.names.share(false)
+	f.begin(r.tables, &r.results)
+}
+
+// Holds reports whether the write of a guess would read the same if it were decided next. That takes for
+// granted that the guesses before it in its chain have been applied.
+func (r *Round) Holds(g *Guess) bool {
+	t := r.tables
+	changed := func(id string) bool {
+		k := t.names.ids.find(id)
+		return k != noKey && r.drift.index.has(touch{kind: ofKey, chain: g.chain, number: uint32(k)})
+	}
+	return r.drift.spares(&t.view, &g.Footprint) && !slices.ContainsFunc(g.unknown, changed)
+}
+
+// Expect fetches a guess from the cache of the core that has made it.
+func (r *Round) Expect(g *Guess) {
+	fetchList(&r.follower.ahead, g.touches)
+	fetchList(&r.follower.ahead, g.areas)
+}
+
+// Apply is Tables.Apply for the ith result, if its guess holds. All the writes before it must have been applied, in either way.
+func (r *Round) Apply(i int, g *Guess) error {
+	f := &r.follower
+	r.drift.chain = g.chain
+	err := f.apply(i, r.first+uint64(i))
+	r.drift.chain = 0
+	f.notePassed()
+	return err
+}
