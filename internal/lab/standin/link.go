@@ -55,7 +55,7 @@ func (s *Site) link(ctx context.Context, transport *peer.Transport, addr string,
 
 	sender := origin.NewSender(origin.NotaryOf(s.id), wire.Camp, wire.Voter)
 	send := func(messages ...wire.Message) bool {
-		status := wire.Status{Commit: bayou.CSN(s.commit.Load()), Hops: 2, Follow: parent, Ready: true}
+		status := wire.Status{Commit: bayou.CSN(s.commit.Load()), Hops: 2, Follow: parent, Ready: true, Waiting: uint32(len(s.backlog))}
 		return conn.Send(conn.Encode(sender.ProveAll(append(messages, status)...))) == nil
 	}
 	if !send(s.greeting(parent)...) {
