@@ -39,7 +39,8 @@ var (
 
 const (
 	// partWrites of a message enter a voter's log at a time. The log codes worse where sites alternate often.
-	partWrites = 1024
+	// A queue's first part is short, so that a camp which has just returned need not wait a round of the others for its first results.
+	partWrites, firstPartWrites = 1024, 128
 	// satedWrites keep the draft busy until the other voters have heard that it could take more, and have sent that.
 	satedWrites = 2048
 	// smallBatchMax writes in one call never wait.
@@ -106,16 +107,21 @@ func senderOf(l *Link, writes wire.Writes) sender {
 // queueWrites takes a message whose turn may not have come. Until then the writes are in no log, so their sender
 // still answers for them. The link's other messages pass them, and they outlast the link.
 func (r *Replica) queueWrites(l *Link, writes wire.Writes) error {
-	a, from, after, part := r.admission, senderOf(l, writes), l.after, max(len(writes), 1)
+	a, from, after := r.admission, senderOf(l, writes), l.after
 	if l.after = (wire.After{}); l.queued == 0 && !r.paces(l) {
 		_, err := r.takeWrites(l.key, l.session, after, writes, l.peer.Far())
 		return err
 	}
-	if r.isVoter() && len(after.Names) == 0 { // a relay needs each run's signature, and a range waits as a whole
-		part = partWrites
-	}
 	var items []admit.Item
-	for writes := range slices.Chunk(writes, part) {
+	for rest := writes; len(rest) > 0; {
+		n := partWrites
+		if !r.isVoter() || len(after.Names) > 0 { // a relay needs each run's signature, and a range waits as a whole
+			n = len(rest)
+		} else if l.queued+len(items) == 0 {
+			n = firstPartWrites
+		}
+		writes := rest[:min(n, len(rest))]
+		rest = rest[len(writes):]
 		take := func() (bayou.Name, int) {
 			if l.queued--; l.fault != nil || l.aside || r.db.revocations.Barred().Replica(l.key) {
 				return lotOf(nil)
