@@ -114,7 +114,7 @@ func (r *Replica) queueWrites(l *Link, writes wire.Writes) error {
 	}
 	var items []admit.Item
 	for rest := writes; len(rest) > 0; {
-		n := partWrites
+		n := partWrites - (len(writes)-len(rest))%partWrites
 		if !r.isVoter() || len(after.Names) > 0 { // a relay needs each run's signature, and a range waits as a whole
 			n = len(rest)
 		} else if l.queued+len(items) == 0 {

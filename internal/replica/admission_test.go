@@ -54,7 +54,7 @@ func serve(g *rig, camps []*sendingCamp) (served string) {
 	g.doOne(Drafting)
 	g.pass(3*planEvery, nil)
 	for i, c := range camps {
-		served += strings.Repeat(fmt.Sprint(i), (c.taken()-before[i])/partWrites)
+		served += strings.Repeat(fmt.Sprint(i), c.taken()/partWrites-before[i]/partWrites)
 	}
 	return served
 }
@@ -97,6 +97,20 @@ func TestReturningCampsAreServedInTurnAndKeepTheQueueShort(t *testing.T) {
 				t.Fatalf("one camp has got %d writes in, and another %d", returning[0].taken(), c.taken())
 			}
 		}
+	}
+}
+
+func TestEveryReturningCampGetsItsFirstWritesInSoon(t *testing.T) {
+	g := stalledPrimary(t)
+	camps := campsAt(g, 8)
+	for _, c := range camps {
+		c.offer(2 * partWrites)
+	}
+	for range 2 {
+		serve(g, camps)
+	}
+	if i := slices.IndexFunc(camps, func(c *sendingCamp) bool { return c.taken() == 0 }); i >= 0 {
+		t.Errorf("camp %d still waits at commit %d", i, g.db.head())
 	}
 }
 
@@ -250,6 +264,24 @@ func TestARetryAtAVoterWaitsForTheCommitThatItsClientHasSeen(t *testing.T) {
 	}
 }
 
+// As when the client's last voter has lost power.
+func TestAVoterWaitsOnlyOnceForAWriteThatDoesNotCome(t *testing.T) {
+	g := newVoterAmong(t)
+	g.run()
+	after := func(id string, lost uint64) *WriteCall {
+		c := callOf(&Session{Writes: []bayou.Name{{Stream: 7, Seq: lost}}}, Submission{ID: id, Body: cancelBody})
+		c.Wait = 30 * time.Second
+		return c
+	}
+	first := after("e41:2", 1)
+	if g.accepts(first, 0) || !g.accepts(first, replayPatience) {
+		t.Fatal("the first call should wait, and then be accepted")
+	}
+	if again, other := g.accepts(after("e41:3", 1), 0), g.accepts(after("e41:4", 2), 0); !again || other {
+		t.Errorf("accepted at once: the next call %t, and one that lacks a later write %t", again, other)
+	}
+}
+
 func TestABacklogThatHoldsUpAnUrgentWritePassesTheOthers(t *testing.T) {
 	g := stalledPrimary(t)
 	camps := campsAt(g, 4)
@@ -267,11 +299,12 @@ func TestABacklogThatHoldsUpAnUrgentWritePassesTheOthers(t *testing.T) {
 	for !g.db.log.IsCommitted(ordinary) {
 		until += serve(g, camps)
 	}
+	shutOut := camps[1].taken() <= firstPartWrites
 	for len(after) < 12 {
 		after += serve(g, camps)
 	}
 	// The others aren't shut out, and all take turns once the write has committed.
-	if others := strings.ReplaceAll(until, "3", ""); len(others) > 6 || !strings.Contains(others, "1") || strings.Count(after, "3") > 4 {
+	if others := strings.ReplaceAll(until, "3", ""); len(others) > 6 || shutOut || strings.Count(after, "3") > 4 {
 		t.Errorf("the camps were served in the order %s, and then %s", until, after)
 	}
 }
@@ -288,7 +321,7 @@ func TestFreshWritesPassOldBacklogs(t *testing.T) {
 			camps[2].offer(each)
 		}
 		g.observe = func(Output) {
-			if camps[2].taken() < 8192 && camps[0].taken()+camps[1].taken() > partWrites {
+			if camps[2].taken() < 8192 && camps[0].taken()+camps[1].taken() > partWrites+firstPartWrites {
 				t.Fatalf("old writes came before the last %d fresh ones, in messages of %d", 8192-camps[2].taken(), each)
 			}
 		}

@@ -90,6 +90,8 @@ const (
 	// commitPatience is how long a write waits at a voter for commits that its client has seen at another, which are
 	// milliseconds away. A retry would otherwise add a copy, and the session's later requests wait for that to commit.
 	commitPatience = 100 * time.Millisecond
+	// missedMax bounds what noteMissed keeps.
+	missedMax = 4096
 	// finalsPerStep keeps a large batch from holding up other inputs.
 	finalsPerStep = 1024
 )
@@ -111,6 +113,9 @@ func (sv *Service) Advance(c *WriteCall, age time.Duration) (Wait, error) {
 			if until := c.queuedFor + sv.admitAt(c); age < until {
 				return Wait{For: Moved, Until: until}, nil
 			}
+		}
+		if sv.isVoter() && c.Wait > 0 && age-c.queuedFor >= replayPatience {
+			sv.noteMissed(c.Session)
 		}
 		err := sv.admit(c)
 		if sv.Cancel(c.Pass); err != nil {
@@ -233,12 +238,32 @@ func (sv *Service) admitAt(c *WriteCall) time.Duration {
 	switch replaying := sv.replaying(owed); {
 	case replaying && c.Urgent && (c.Writes[0].Request.Op != booking.Book || !sv.start.ready):
 		return limit + longer
-	case replaying, c.Wait > 0 && !sv.holds(c.Session):
+	case replaying, c.Wait > 0 && !sv.holds(sv.butForMissed(c.Session)):
 		return limit
 	case sv.db.view.OwnOnly() && sv.db.head() < max(owed.Commit, owed.Early.Commit):
 		return commitPatience
 	}
 	return 0
+}
+
+// noteMissed records the writes for which a call has waited in vain. They have died with another voter, or lie
+// in a dark camp, and each of the session's later calls would otherwise wait for them again.
+func (sv *Service) noteMissed(s *session.Session) {
+	if sv.missed == nil || len(sv.missed) >= missedMax {
+		sv.missed = map[bayou.Name]bool{}
+	}
+	for _, w := range s.Writes {
+		if sv.lacks(w) {
+			sv.missed[w] = true
+		}
+	}
+}
+
+// butForMissed returns a session without those.
+func (sv *Service) butForMissed(s *session.Session) *session.Session {
+	rest := *s
+	rest.Writes = slices.DeleteFunc(slices.Clone(s.Writes), func(w bayou.Name) bool { return sv.missed[w] })
+	return &rest
 }
 
 // admit accepts a call's writes, or refuses them all.
