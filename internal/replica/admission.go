@@ -41,6 +41,8 @@ const (
 	// partWrites of a message enter a voter's log at a time. The log codes worse where sites alternate often.
 	// A queue's first part is short, so that a camp which has just returned need not wait a round of the others for its first results.
 	partWrites, firstPartWrites = 1024, 128
+	// itemBytes is the memory that even the shortest message takes while it waits.
+	itemBytes = 512
 	// satedWrites keep the draft busy until the other voters have heard that it could take more, and have sent that.
 	satedWrites = 2048
 	// smallBatchMax writes in one call never wait.
@@ -141,7 +143,7 @@ func (r *Replica) queueWrites(l *Link, writes wire.Writes) error {
 			}
 			return r.weightOf(writes[0], int(l.peer.Status().Waiting))
 		}
-		items = append(items, admit.Item{Writes: sizeOf(writes), Bytes: antientropy.MemoryOf(writes), Weight: weight, Take: take})
+		items = append(items, admit.Item{Writes: sizeOf(writes), Bytes: itemBytes + antientropy.MemoryOf(writes), Weight: weight, Take: take})
 	}
 	l.queued += len(items)
 	a.Add(from, items...)
@@ -184,7 +186,7 @@ func (r *Replica) admitWrites() {
 			continue
 		}
 		weight := func() int { return r.weightOf(next.Writes[0], 0) }
-		a.Add(from, admit.Item{Writes: sizeOf(next.Writes), Bytes: antientropy.MemoryOf(next.Writes), Weight: weight, Take: take})
+		a.Add(from, admit.Item{Writes: sizeOf(next.Writes), Bytes: itemBytes + antientropy.MemoryOf(next.Writes), Weight: weight, Take: take})
 	}
 }
 
