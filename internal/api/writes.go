@@ -52,7 +52,11 @@ func (wr *writer) postBatch(c *call) (any, error) {
 	call := wr.callOf(c, nil)
 	if length > smallBatchBytes {
 		pass, end, err := wr.node.AwaitPass(c.r.Context(), c.caller.Name, int(min(length/writeBytes, client.BatchMax)))
-		defer end()
+		defer func() {
+			if !call.Accepted() {
+				end()
+			}
+		}()
 		if call.Pass = pass; err != nil {
 			return nil, err
 		}

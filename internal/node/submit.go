@@ -33,7 +33,7 @@ func (n *Node) Submit(ctx context.Context, c *replica.WriteCall) ([]replica.Resu
 }
 
 // AwaitPass waits until a voter has room for a batch of about so many writes. Until then the batch can stay in its connection, where
-// it takes no memory. The pass is for its WriteCall, and is nil at any other replica. The caller ends it, whatever the error.
+// it takes no memory. The pass is for its WriteCall, and is nil at any other replica. The caller ends it unless the batch is accepted.
 func (n *Node) AwaitPass(ctx context.Context, author string, writes int) (pass *replica.Pass, end func(), err error) {
 	sh, called := n.shell.Load(), make(chan struct{})
 	if sh.self.Role != wire.Voter {
