@@ -74,7 +74,7 @@ func (h *harness) check(ctx context.Context) (*audit, error) {
 	if a.WithoutModel, err = h.hasOtherRules(ctx); err != nil {
 		return nil, err
 	}
-	a.WithoutModel = a.WithoutModel || h.noModel
+	a.WithoutModel = a.WithoutModel || h.opts.NoModel
 	progress := h.progress("checked", int(commits))
 	for page := range a.fetchLog(ctx, h.voters(), commits) {
 		if err := a.replay(<-page); err != nil {

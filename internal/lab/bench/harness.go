@@ -46,7 +46,6 @@ type harness struct {
 	ledger    ledger
 	phones    phones
 	unpowered []string // sites
-	noModel   bool
 }
 
 type replica struct {

@@ -33,7 +33,6 @@ type VotersOptions struct {
 	OfficeMbit int64         `placeholder:"N" help:"Cap each office's link at so many Mbit/s."`
 	LoseOffice time.Duration `placeholder:"T" help:"The primary's office loses power this long into the return."`
 	Cores      []string      `sep:"none" placeholder:"CPUS" help:"Confine the primary to these processors, such as 0-3. Repeat it for each other voter, and last for emberlab. Needs taskset."`
-	NoModel    bool          `help:"Check the log, the answers and the calendars, but spare the minutes that the model takes."`
 }
 
 // VotersReport holds the figures of Voters.
@@ -86,7 +85,7 @@ func Voters(ctx context.Context, opts VotersOptions) (*VotersReport, error) {
 	}
 	return run(ctx, opts.Options, size, func(ctx context.Context, h *harness) (*VotersReport, error) {
 		v := &votersRun{harness: h, variant: opts, report: VotersReport{About: h.about("voters"), Sites: opts.Sites}}
-		v.report.Link, h.noModel = cmp.Or(opts.Link, "none"), opts.NoModel
+		v.report.Link = cmp.Or(opts.Link, "none")
 		for _, step := range []func(context.Context) error{v.writeApart, v.shapeLinks, v.timeReturn, v.conclude} {
 			if err := step(ctx); err != nil {
 				return nil, err

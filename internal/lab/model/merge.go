@@ -18,8 +18,9 @@ type asker struct {
 	divert  []string
 	places  []client.Place
 	got     []client.Slot // by the log
-	aside   []slot        // of the bookings that it may divert
-	held    []slot        // by the booking that it amends
+	doubt   doubt
+	aside   []slot // of the bookings that it may divert
+	held    []slot // by the booking that it amends
 	moment  minute
 	cut     minute // an amend's needs are filled from here on
 
@@ -72,7 +73,7 @@ func (m *Model) ways(e *client.Entry, needs []client.Need, held []slot) (ways []
 	} else if has(wanted) && without(since(held, m.asker.cut), wanted) != nil {
 		ways = [][]slot{wanted}
 	} else {
-		ways = m.fill(needs, nil)
+		ways = m.fillInDoubt(needs)
 	}
 	for i, way := range ways {
 		if way == nil && has(wanted) { // it has asked again for just what it holds, and no fallback is better
@@ -212,30 +213,44 @@ func (m *Model) free(s slot, taken []slot) bool {
 // certain if one of them is within the limit however the distance is rounded.
 func (m *Model) search(need client.Need, f client.Fallback, s slot, taken []slot) (found []slot, certain bool) {
 	found, certain = m.searchFrom(cmp.Or(f.Near, m.askedAt(m.asker.places, need.Resource)), f, s, taken)
-	if m.FromResults && f.Near == nil && m.asker.places == nil && !m.asker.isExplainedBy(s, found, certain) { // its replica may have had the unit elsewhere
-		now, known := m.fleet.get(need.Resource)
-		for _, from := range m.fleet.sent[m.fleet.fold(need.Resource)] {
-			if known && from.at == rounded(now.Lat, now.Lon) || m.Unseen != nil && m.Unseen(from.by, now.ID) {
-				continue
-			}
-			more, sure := m.searchFrom(&from.at, f, s, taken)
-			found, certain = append(found, slices.DeleteFunc(more, func(s slot) bool { return slices.Contains(found, s) })...), certain && sure
-			if m.asker.isExplainedBy(s, found, certain) {
-				break
-			}
+	if f.Near != nil || m.asker.doubt == noDoubt {
+		return found, certain
+	}
+	now, known := m.fleet.get(need.Resource)
+	got := slices.DeleteFunc(slotsOf(m.asker.got), func(g slot) bool { return g.choice != s.choice || g.end != s.end })
+	isGot := func(s slot) bool { return slices.Contains(got, s) }
+	for _, from := range m.fleet.sent[m.fleet.fold(need.Resource)] {
+		if m.asker.doubt == someDoubt && (slices.ContainsFunc(found, isGot) || len(got) == 0 && !certain) {
+			break
+		} else if known && from.at == rounded(now.Lat, now.Lon) || m.Unseen != nil && m.Unseen(from.by, now.ID) {
+			continue
 		}
+		more, sure := m.searchFrom(&from.at, f, s, taken)
+		more = slices.DeleteFunc(more, func(s slot) bool { return slices.Contains(found, s) || m.asker.doubt == someDoubt && !isGot(s) })
+		found, certain = append(found, more...), certain && sure
 	}
 	return found, certain
 }
 
-// isExplainedBy reports whether a search for a slot already allows what the write got. A search from each
-// other place of the unit could only allow more, and would make the check of a long log ten times slower.
-func (a *asker) isExplainedBy(s slot, found []slot, certain bool) bool {
-	got := slices.DeleteFunc(slotsOf(a.got), func(g slot) bool { return g.choice != s.choice || g.end != s.end })
-	if len(got) == 0 {
-		return !certain
+// A doubt says from which places a search may measure, if the log doesn't tell where the write's replica had the wanted
+// unit. Each allows all that the one before does, and costs far more: a busy unit is sent to thousands of places.
+type doubt int
+
+const (
+	noDoubt   doubt = iota // where it is now
+	someDoubt              // or the first other place that could explain the result
+	allDoubt               // or wherever it was ever sent
+)
+
+// fillInDoubt is fill with no more doubt than the result takes.
+func (m *Model) fillInDoubt(needs []client.Need) [][]slot {
+	defer func() { m.asker.doubt = noDoubt }()
+	for got := slotsOf(m.asker.got); ; m.asker.doubt++ {
+		ways := m.fill(needs, nil)
+		if !m.FromResults || m.asker.places != nil || m.asker.doubt == allDoubt || slices.ContainsFunc(ways, func(way []slot) bool { return slices.Equal(way, got) }) {
+			return ways
+		}
 	}
-	return !slices.ContainsFunc(got, func(g slot) bool { return !slices.Contains(found, g) })
 }
 
 func (m *Model) searchFrom(from *client.Point, f client.Fallback, s slot, taken []slot) (found []slot, certain bool) {
