@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"strings"
@@ -225,6 +226,38 @@ func TestOddWritesAndResultsGoAsColumns(t *testing.T) {
 		t.Error("the entries were refused")
 	}
 	new(link).carry(t, slices.Concat(asWrites(ws, len(ws)), asCommits(entries, len(entries)), asWrites(ws, 1), asCommits(entries, 1))...)
+}
+
+// An id may be new, recent, or named just before, and coding one changes what the next one is.
+func TestIDsArriveUnchangedInAnyCombination(t *testing.T) {
+	rng := rand.New(rand.NewPCG(3, 4))
+	var ws []*bayou.Write
+	var entries []bayou.Entry
+	for i := range 20_000 {
+		id := func() string {
+			n := i/2 + rng.IntN(6)
+			return [...]string{fmt.Sprintf("%08x-0000-4000-8000-000000000000", n), fmt.Sprint("a:", n), fmt.Sprint("x", n, "y"), ""}[rng.IntN(7)/2]
+		}
+		r := booking.Request{Op: booking.Amend, Booking: id(), IfVersion: id()}
+		if rng.IntN(2) == 0 {
+			r = booking.Request{Number: id(), Divert: []string{id(), id()}}
+		}
+		row := func() state.Effect {
+			return state.Effect{Kind: state.PutBooking, Status: state.StatusCancelled, Changed: true, Booking: id(), Version: id(), Noted: id(), Request: id()}
+		}
+		effects := []state.Effect{
+			row(), row(), {Kind: state.CancelBooking, Booking: id()}, {Kind: state.PutNotice, Notice: state.Notice{Booking: id()}},
+			{Kind: state.PutWant, Want: state.Want{Booking: id()}}, {Kind: state.PutRequest, RequestRow: &state.RequestRow{Number: id(), Want: state.Want{Booking: id()}}},
+		}
+		rng.Shuffle(len(effects), reflect.Swapper(effects))
+		result := state.Result{Effects: effects[:rng.IntN(4)], Attributes: state.WithAttribute("", state.TagBooking, id())}
+		ws = append(ws, &bayou.Write{Name: bayou.Name{Seq: uint64(1 + i)}, ID: id(), Body: r.Encode()})
+		entries = append(entries, bayou.Entry{Name: ws[i].Name, ID: ws[i].ID, Result: result.Encode()})
+	}
+	up, down := connection()
+	up.carry(t, asWrites(ws[:len(ws)/2], 500)...)
+	new(link).carry(t, asWrites(ws, 500)...)
+	down.carry(t, asCommits(entries, 300)...)
 }
 
 func TestWhatAReplicaAddsIsCheap(t *testing.T) {

@@ -28,7 +28,7 @@ type parsedID struct {
 	form   idForm
 	text   string
 	client string
-	number uint64 // the counter, or for idRecent how far back it is
+	number uint64 // the counter, or for idRecent its place among those, or for a retry how far back its original is
 	uuid   state.UUID
 }
 
@@ -75,8 +75,9 @@ func (m *model) parseTarget(text string) parsedID {
 	if id.form == idCounted {
 		return id
 	}
-	if at, ok := m.recentIDs.positions[text]; ok {
-		return parsedID{form: idRecent, number: m.recentIDs.count - 1 - at}
+	// A write's target may be added before its version is coded, and so push out the oldest.
+	if at, ok := m.recentIDs.positions[text]; ok && (!m.v4 || m.recentIDs.count-at < recentIDsMax) {
+		return parsedID{form: idRecent, number: at}
 	}
 	return id
 }
@@ -122,7 +123,7 @@ func (m *model) newTarget(form idForm, id *parsedID, from *sender, cancels bool)
 		}
 		return m.counted(id, c, m.near(colOtherTarget, c.memo.counter, id.number))
 	case idRecent:
-		text, ok := m.recentIDs.back(m.number(colRecentTarget, id.number))
+		text, ok := m.recentIDs.back(m.number(colRecentTarget, m.recentIDs.count-1-id.number))
 		m.require(ok, "no such recent ID")
 		return text
 	}
