@@ -41,7 +41,7 @@ type Difference struct {
 func (r *record) judge() (found []Difference) {
 	for t := range r.hours {
 		report := func(kind Kind, l line) {
-			found = append(found, Difference{r.seed, t, kind, r.short(l.String()), r.limit(kind, l.holder, t)})
+			found = append(found, Difference{r.seed, t, kind, r.short(l.String()), r.limit(kind, l, t)})
 		}
 		if t < hours {
 			r.judgeWorked(t, report)

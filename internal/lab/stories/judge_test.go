@@ -87,6 +87,13 @@ func TestTheJudge(t *testing.T) {
 		{name: "refused, and granted as a retry", sheet: []row{lost(onA)}, also: func(r *record) { r.retried(client.Rejected) }, kinds: []Kind{Unpaid}, limit: TwoAnswers},
 		{name: "which excuses no missing line", also: func(r *record) { r.retried(client.Rejected) }, kinds: []Kind{Missing}},
 		{name: "granted twice", sheet: []row{lost(onA)}, also: func(r *record) { r.retried(client.Booked) }, kinds: []Kind{Unpaid}},
+		{name: "granted twice, with another unit", sheet: []row{lost(onA)}, also: func(r *record) { r.grantedAFirst() }, kinds: []Kind{Unpaid}, limit: TwoAnswers},
+		{name: "whose later one is paid", sheet: []row{paid(onB), lost(onA)}, also: func(r *record) { r.grantedAFirst() }, kinds: []Kind{Unpaid, Overpaid}, limit: TwoAnswers},
+		{name: "but not a third", sheet: []row{paid(line{crew, "c", "F"})}, also: func(r *record) { r.grantedAFirst(); r.hours[1].worked = nil }, kinds: []Kind{Overpaid}},
+		{name: "a dark crew works on", sheet: []row{lost(onA)}, also: func(r *record) { r.changedUnheard() }, kinds: []Kind{Unpaid}, limit: DarkDispatch},
+		{name: "which excuses no missing line either", also: func(r *record) { r.changedUnheard() }, kinds: []Kind{Missing}},
+		{name: "nor a unit that dispatch has left it", sheet: []row{lost(onA)}, also: func(r *record) { r.changedUnheard(); r.hours[1].office = []line{onA} }, kinds: []Kind{Unpaid}},
+		{name: "nor an edit that its camp has", sheet: []row{lost(onA)}, also: func(r *record) { r.changedUnheard(); r.events[1].hour = 0 }, kinds: []Kind{Unpaid}},
 		{name: "a dispatcher's edit that the crew has read in the dark", sheet: []row{paid(onA), paid(line{crew, "c", "F"})}, also: func(r *record) {
 			r.hours[1].worked = append(r.hours[1].worked, onB)
 			r.hours[1].sheet = append(r.hours[1].sheet, lost(onB))
@@ -128,4 +135,15 @@ func (r *record) resendAfter(id string) {
 func (r *record) retried(firstAnswer client.Outcome) {
 	first := r.amend("e41", office, "e41:2", firstAnswer)
 	r.amend("e41", ridge, "e41:2", client.Booked).first = first
+}
+
+func (r *record) grantedAFirst() {
+	r.retried(client.Booked)
+	r.events[1].answer.Slots = r.slot("a", 1, 2)
+}
+
+// changedUnheard has dispatch amend the booking, and the crew write in its dark camp.
+func (r *record) changedUnheard() {
+	r.amend(dispatcherPrefix+"0", office, "hq:1", client.Booked)
+	r.amend("e41", ridge, "e41:2", client.Booked)
 }

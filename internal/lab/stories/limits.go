@@ -20,7 +20,8 @@ const (
 )
 
 // limit returns the limit that explains a difference, if there is one. None explains an hour that is paid twice, or a double.
-func (r *record) limit(kind Kind, who holder, t int) Limit {
+func (r *record) limit(kind Kind, l line, t int) Limit {
+	who := l.holder
 	events := slices.DeleteFunc(slices.Clone(r.events), func(e *event) bool { return kind != Unlisted && !e.names(who.booking) })
 	switch {
 	case kind == PaidTwice || kind == UnlistedDouble:
@@ -58,11 +59,33 @@ func (r *record) limit(kind Kind, who holder, t int) Limit {
 			return PendingRead
 		case own && e.first != nil && e.succeeded() != e.first.succeeded() && listed && waits:
 			return TwoAnswers
-		case e.byDispatcher() && readTentative && listed && waits:
+		case own && e.first != nil && waits && r.answersDiffer(e, kind, l, t):
+			return TwoAnswers
+		case e.byDispatcher() && (readTentative && listed && waits || kind == Unpaid && e.succeeded() && r.worksOnUnheard(e, l, t)):
 			return DarkDispatch
 		}
 	}
 	return ""
+}
+
+// answersDiffer reports whether a retry was granted other units for an hour than its first copy, and a difference is about
+// just that: the later copy's unit is paid, or the unit that only one copy was given is listed.
+func (r *record) answersDiffer(retry *event, kind Kind, l line, t int) bool {
+	first, later := r.unitsIn(retry.first.answer.Slots, t), r.unitsIn(retry.answer.Slots, t)
+	inFirst, inLater := slices.Contains(first, l.unit), slices.Contains(later, l.unit)
+	return retry.succeeded() && retry.first.succeeded() && inFirst != inLater && (kind == Unpaid || kind == Overpaid && inLater)
+}
+
+// worksOnUnheard reports whether a crew has last written in a camp that is still dark and lacks a dispatcher's edit, and works a unit that the office doesn't show.
+func (r *record) worksOnUnheard(edit *event, l line, t int) bool {
+	var last *event
+	for _, e := range r.events {
+		if e.by == l.owner && e.hour <= t && e.names(l.booking) {
+			last = e
+		}
+	}
+	shown := slices.ContainsFunc(r.hours[t].office, func(o line) bool { return o.holder == l.holder && o.unit == l.unit })
+	return last != nil && r.waits(last, t) && !shown && !r.weather.reaches(edit.at, edit.hour, last.at, t)
 }
 
 func clientOf(id string) string {
