@@ -68,6 +68,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [rules-revision](rules-revision.md): how `audit` tells which release has decided a commit, at no cost to the usual one.
 - [both-bookings-stand](both-bookings-stand.md): a request never takes a unit from a final or a covered booking, and the rules for past time are frozen.
 - [where-the-crew-asked](where-the-crew-asked.md): a write records where its units were, so that a substitute is near the fire; what that costs in bytes.
+- [needs-that-arrive-out-of-order](needs-that-arrive-out-of-order.md): the last ways in which a need was unlisted or a wrong incident untold, and the exceptions behind them.
 - [lost-parts](lost-parts.md): the time that an amend loses while its booking stands becomes a request of its own.
 - [timesheet](timesheet.md): pay is a function of the log, and no rule reads it.
 - [stored-requests](stored-requests.md): one row for each need.

@@ -44,6 +44,6 @@ An amend gives all of a booking's needs, so whatever the page leaves out is give
 
 `stands` needs no read, so a phone that is out of reach now also keeps the relief of an edited book. A condition sees units and not hours, so the sign can mislead: if a book's unknown fallback is over 20 km away and is the very unit of the relief, a further change drops its earlier hours. The crew is told.
 
-## What is left
+## The hours before a relief
 
-If a tentative booking is replaced from a later hour and its book then loses, the plan saves the new unit. The hours before it are lost, told and can be rebooked, but no request lists them, so that is a known issue. A plain amend with all the needs, sent after the plan, should list them without a new rule, as [a lost part](lost-parts.md). We have not tried it: the outbox would have to hide that write's answers, and keep it in step with the plan's.
+If a tentative booking is replaced from a later hour and its book then loses, the plan saves the new unit. At first no request listed the hours before it. We meant to have the page send a plain amend after the plan, and [mended it in the rules](needs-that-arrive-out-of-order.md) instead.

@@ -2,7 +2,7 @@
 
 **Decision.** The timesheet and the list of requests are held to four properties on random stories, played on real replicas. The judge knows only what each crew was answered or had read, and what the office showed. It was written without reading the timesheet's code.
 
-**Figure.** Of 50,000 fresh stories, 235 have a difference (0.47%), and in 9 no limit explains it. **So the goal of under 0.5% is narrowly met, and that of no such story is missed.** On 0.3.1 it is 7.95% and 7.59%.
+**Figure.** At 325ebca4, of 50,000 fresh stories, 235 have a difference (0.47%), and in 9 no limit explains it. **So the goal of under 0.5% is narrowly met, and that of no such story is missed.** On 0.3.1 it is 7.95% and 7.59%.
 
 **We would undo** it if the real replicas made the test too slow or unsteady to run on every change. It would then move into the simulation, and lose HTTP and the export command.
 
@@ -90,8 +90,12 @@ It also paid a `pending` amend's result at once, though a replica that answers s
 | A write is sent again without its ticket after a later edit, and gets another unit. The timesheet pays that one and lists the first, which the story's crew kept. | 5021401, 5035787 |
 | Dispatch changes the booking of a crew that is in a dark camp, and the crew's hours are only listed. | 5002605, 5005467 |
 
-We take the last four for limits that the judge doesn't recognise. It sees two answers only if one was a refusal. And it takes a crew to have heard all news whenever the office lists none that is new, as after an answer that was lost. We left the judge as it is, and count them as faults.
-[The known issues](../docs/known-issues.md) have the others, and three more ways not to be listed that other seeds showed. Six stories without retries are pinned as expected failures.
+We take the last four for limits that the judge doesn't recognise. It sees two answers only if one was a refusal. And it takes a crew to have heard all news whenever the office lists none that is new, as after an answer that was lost. We counted them as faults.
+
+**Since then** the five have been [mended](needs-that-arrive-out-of-order.md), with three more ways not to be listed that other seeds showed. Six of those stories are pinned as tests. The judge has learnt the two limits, as narrowly as they are worded:
+
+- Two granted copies excuse an hour only while one is in a dark camp, and only for a unit that one of them had and the other lacked. That unit must be listed, or be the later copy's and be paid.
+- Dispatch's edit excuses an hour that is only listed, if the crew has last written in a camp that is still dark and lacks the edit, and the office doesn't show that unit.
 
 A retry follows its lost answer within the second, and the log has whole seconds. So the timesheet can't always order the two copies, and such a story may differ in one run and not in the next. A real retry follows a timeout, and a pause would remove some of the 104. We did not add one after seeing the figure.
 

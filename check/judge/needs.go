@@ -143,7 +143,9 @@ func (s *speech) book(cause string) {
 			for _, kept := range b.now().slots {
 				lost = from(lost, kept.End)
 			}
-			if s.key, _ = s.bookAt(id, s.Commit); len(lost) > 0 {
+			if s.key, _ = s.bookAt(id, s.Commit); len(lost) > 0 && b.at(s.Commit-1).status == "diverted" && len(s.openWants(s.key)) > 0 {
+				s.addEarlier(lost)
+			} else if len(lost) > 0 {
 				s.replace(&want{booking: id, needs: lost, cause: "diverted"})
 			}
 		}
@@ -153,10 +155,11 @@ func (s *speech) book(cause string) {
 	elsewhere := meant.incident != s.key.incident
 	named, status := s.bookAt(r.Book.Request, s.Commit)
 	radioedIn := (status == "active" || status == "cancelled") && r.rights != "crew" && r.author != named.owner && (r.owner() == r.author || r.owner() == named.owner)
+	needs := leavesNeed(cause) || cause == "no_rights" && s.stands() && status != "" && r.Book.For == "" && r.Book.Divert == nil
 	switch {
 	case s.isFill() && slices.ContainsFunc(s.ahead[r.ID], func(cancel *request) bool { return cancel.rights != "crew" }):
 	case s.cancelledAhead():
-		if leavesNeed(cause) || cause == "cancelled" || s.tookEffect() {
+		if needs || cause == "cancelled" || s.tookEffect() {
 			s.cutAt(0)
 			for _, o := range s.history() {
 				if o.request.Cancel != nil && o.tookEffect() && o.request.author == r.owner() && s.onlyEarlierThan(o) {
@@ -170,13 +173,27 @@ func (s *speech) book(cause string) {
 		s.move(meant, ownedKey{s.key.requestKey, meant.owner})
 	case s.tookEffect() && s.rows[s.key] != nil && r.Book.Request != "":
 		s.rows[s.key].movedTo = nil
-	case s.tookEffect(), !leavesNeed(cause), cause == "filled" && (elsewhere || radioedIn):
+	case s.tookEffect(), !needs, cause == "filled" && (elsewhere && meant.owner != s.key.owner || radioedIn):
+	case cause == "filled" && elsewhere:
+		s.key = meant
+		s.ask(r.ID, cause)
 	default:
 		if meant.owner == s.key.owner {
 			s.move(meant, s.key)
 		}
 		s.ask(r.ID, cause)
 	}
+}
+
+// addEarlier is for the time that a second divert takes. The need keeps what it had.
+func (s *speech) addEarlier(lost []record.Slot) {
+	var longer []*want
+	for _, old := range s.openWants(s.key) {
+		x, first := *old, slices.MinFunc(old.needs, func(a, b record.Slot) int { return cmp.Compare(a.Start, b.Start) })
+		x.needs = slices.Concat(before(lost, first.Start), old.needs)
+		longer = append(longer, &x)
+	}
+	s.setWants(s.key, longer...)
 }
 
 // editBooking says whether it has ended a need.
@@ -245,6 +262,11 @@ func (s *speech) speak(until record.Minute) record.Minute {
 	row, limit := s.row(s.key), record.Minute(forever)
 	if b := s.bookings[s.key.number]; b != nil && s.request.Booking() != s.key.number && b.now().status == "cancelled" && b.now().owner == s.request.author && s.key.owner == s.request.author {
 		if end := b.now().by.request; sameClient(s.request, end) && s.request.counter() < end.counter() {
+			return 0
+		}
+	}
+	if x := last(s.openWants(s.key)); x != nil && x.cause == "diverted" && x.booking != s.request.Booking() {
+		if b := s.bookings[x.booking]; b != nil && b.now().status == "diverted" && countedBefore(s.request, b.made.request) {
 			return 0
 		}
 	}

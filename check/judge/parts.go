@@ -9,6 +9,23 @@ import (
 
 // This file has the part of spec/requests.md that lists the time which an amend was shown and has lost, while its booking stands.
 
+// noteCutShort is for a plan that has taken effect. If it has only amended a booking to part of the time that another step was shown, that step has lost the rest.
+func (j *judge) noteCutShort(e *entry) {
+	done := slices.DeleteFunc(slices.Clone(e.steps), func(step *entry) bool { return !step.tookEffect() })
+	if len(done) != 1 || done[0].request.Amend == nil || done[0].request.Needs() == nil {
+		return
+	}
+	for _, step := range e.steps {
+		beyond := func(n record.Slot) bool {
+			return !slices.ContainsFunc(firstChoices(step.request.Needs()), func(o record.Slot) bool { return o.Start <= n.Start && n.End <= o.End })
+		}
+		if step.Result.Outcome == "rejected" && step.request.Booking() == done[0].request.Booking() && !slices.ContainsFunc(firstChoices(done[0].request.Needs()), beyond) {
+			s := speech{ruling: &ruling{world: j.world, entry: step, owners: j.owners}}
+			s.editPart("not_chosen")
+		}
+	}
+}
+
 // editPart follows an edit of a booking, and says whether it has left such a part.
 func (s *speech) editPart(cause string) bool {
 	r, b := s.request, s.bookings[s.request.Booking()]
@@ -16,7 +33,7 @@ func (s *speech) editPart(cause string) bool {
 		return false
 	}
 	shown := s.Write == nil || s.Shown != nil && len(s.Shown.Slots) > 0
-	lost := r.Amend != nil && !s.tookEffect() && slices.Contains(wantOfSlots, cause) && shown && b.now().status == "active"
+	lost := r.Amend != nil && !s.tookEffect() && (slices.Contains(wantOfSlots, cause) || cause == "not_chosen") && shown && b.now().status == "active"
 	if !s.tookEffect() && !lost {
 		return false
 	}

@@ -133,6 +133,7 @@ func (j *judge) noteRequests(e *entry) {
 			j.hear(part, part.Result.Cause, false)
 		}
 	}
+	j.noteCutShort(e)
 }
 
 func leavesNeed(cause string) bool { return slices.Contains(wantOfSlots, cause) || cause == "filled" }
@@ -146,7 +147,7 @@ func (j *judge) noteRefusedPlan(e *entry) {
 		return
 	}
 	for _, step := range e.steps {
-		if step.request.Book != nil && (steps == nil || slices.Contains(steps, step)) {
+		if step.request.Wish() != nil && (steps == nil || slices.Contains(steps, step)) {
 			j.hear(step, e.Result.Cause, steps == nil || e.Write == nil)
 		}
 	}

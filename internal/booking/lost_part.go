@@ -1,18 +1,20 @@
 package booking
 
 import (
+	"cmp"
 	"slices"
 
+	"emberline/internal/bayou"
 	"emberline/internal/state"
 )
 
 // A crew may be told that an amend has got more time, and lose that at the commit while its booking stands. The booking still fills
 // its request, so the lost time becomes a request of its own, as if the amend were a refused book. journal/lost-parts.md has the reasons.
 
-// editPart lets an edit of a booking change the part that this has lost, or leave a new one.
+// editPart lets an edit of a booking change the part that this has lost, or leave a new one. The cause is none for a step that is cutShort.
 func (e requestEdit) editPart(cause state.Cause) (changed bool) {
 	req, booking := e.req, &e.after
-	lost := req.Op == Amend && cause.AboutSlots() && e.res.Outcome == state.Rejected && booking.Status == state.StatusActive &&
+	lost := req.Op == Amend && (cause.AboutSlots() || cause == state.CauseNone) && e.res.Outcome == state.Rejected && booking.Status == state.StatusActive &&
 		len(req.Shown.Slots) > 0 && !booking.IsDisplaced()
 	if !lost && (e.res.Outcome == state.Rejected || req.Op == Amend && len(req.Needs) == 0) {
 		return false
@@ -38,7 +40,23 @@ func (e requestEdit) editPart(cause state.Cause) (changed bool) {
 			e.putRequest(q)
 		}
 	}
-	return lost && e.leavePart(cause) || changed
+	return lost && e.leavePart(cmp.Or(cause, state.CauseNotChosen)) || changed
+}
+
+// cutShort is for a step that was not chosen. It counts as an amend that has lost, if the plan has only amended its booking to part of its time.
+func (rs *Rules) cutShort(w *bayou.Write, step *Request, res *state.Result, chosen []Step) {
+	exceeds := func(n Need) bool {
+		return !slices.ContainsFunc(step.Needs, func(o Need) bool { return o.Start <= n.Start && n.End <= o.End })
+	}
+	if c := &chosen[0]; len(chosen) == 1 && c.Booking == step.Booking && len(c.Needs) > 0 && !slices.ContainsFunc(c.Needs, exceeds) {
+		e := requestEdit{r: &rs.edited, w: w, req: step, res: res}
+		for i := range rs.chosen[0].Effects {
+			if effect := &rs.chosen[0].Effects[i]; effect.Kind == state.PutBooking && effect.Changed {
+				e.after = effect.Row(c.ID, res.By)
+			}
+		}
+		rs.merge.revised = e.editPart(state.CauseNone) || rs.merge.revised
+	}
 }
 
 // leavePart lists the time to come that an amend asks for, and for which its booking has no unit.

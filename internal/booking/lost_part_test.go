@@ -135,3 +135,55 @@ func TestACrewIsToldThatDispatchHasWithdrawnItsRequest(t *testing.T) {
 		},
 	})
 }
+
+func TestTimeThatAStepLosesIsARequestOfItsOwn(t *testing.T) {
+	longer := wants("A60-200").of("a:1")
+	loses := func(f *fire, result string, otherwise ...Request) {
+		f.do("a:1", wants("A60-120"), "booked A60-120")
+		camp, plan := f.leave("camp"), planning("t:", anyway(longer))
+		if otherwise != nil {
+			plan = planning("t:", anyway(longer), anyway(otherwise...))
+		}
+		camp.send("p", plan, "0: [A60-200]")
+		f.do("b:1", wants("A150-900").from(ben), "booked A150-900")
+		camp.returns(result)
+	}
+	fireStories(t, map[string]func(f *fire){
+		"its plan is rejected": func(f *fire) {
+			loses(f, "rejected held")
+			f.unfilled("t:1 ana A120-200 held")
+			equal(f.T, "the request of the change", changesOf(f.Tables, ana)[0].Request, "t:1")
+			f.do("a:3", wants("B120-200").numbered("t:1"), "booked B120-200")
+			f.unfilled()
+		},
+		"its plan settles for less": func(f *fire) {
+			loses(f, "1: [A60-150]", wants("A60-150").of("a:1"))
+			f.unfilled("t:1 ana A150-200 not_chosen")
+		},
+		"and a later edit may name the step all the same": func(f *fire) {
+			loses(f, "1: [A60-150]", wants("A60-150").of("a:1"))
+			f.do("a:3", wants("A60-140").of("a:1").with(func(r *Request) { r.IfVersion = "t:1" }), "booked A60-140")
+			f.unfilled()
+		},
+		"but not for another unit": func(f *fire) {
+			loses(f, "1: [B60-200]", wants("B60-200").of("a:1"))
+			f.unfilled()
+		},
+		"nor for another time": func(f *fire) {
+			loses(f, "1: [A30-140]", wants("A30-140").of("a:1"))
+			f.unfilled()
+		},
+		"nor for a second booking": func(f *fire) {
+			loses(f, "1: [A60-150] [B150-200]", wants("A60-150").of("a:1"), wants("B150-200"))
+			f.unfilled()
+		},
+		"the hours before a relief, once the book is lost": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:1", wants("A60-200"), "booked A60-200")
+			camp.send("p", planning("t:", anyway(wants("A60-120", "B120-200").of("a:1")), anyway(wants("B120-200").of("a:1"))), "0: [A60-120+B120-200]")
+			f.do("b:1", wants("A70-80").from(ben), "booked A70-80")
+			camp.returns("rejected held", "1: [B120-200]")
+			f.unfilled("t:1 ana A60-120 not_chosen")
+		},
+	})
+}

@@ -27,8 +27,13 @@ func (rs *Rules) settle(r state.Reader, w *bayou.Write, req *Request, res *state
 		s, step := &req.Steps[i], &results[i]
 		if !step.Outcome.Repeats() {
 			work += rs.conclude(r, stepWrite(w, s), &s.Request, speakers[i], step)
-			if s.Alternative == wanted && s.Op == Book {
+			loses := s.Op == Amend && step.Outcome == state.Rejected && len(s.Shown.Slots) > 0 && s.storesRequests()
+			if s.Alternative == wanted && (s.Op == Book || loses) {
 				rs.editRequests(r, stepWrite(w, s), &s.Request, step, res.Cause)
+				rs.merge.revised = rs.merge.revised || loses
+			} else if loses && res.Outcome == state.Applied {
+				chosen, _ := req.alternative(int(res.Need))
+				rs.cutShort(stepWrite(w, s), &s.Request, step, chosen)
 			}
 			if slots := contested[s.ID]; len(slots) > 0 && !state.SameSlots(slots, step.Slots()) {
 				step.Add(state.Contest).Slots = slots

@@ -84,14 +84,15 @@ type Request struct {
 
 	// Rules.Decide sets these.
 	timing
-	inPlan  inPlan
-	stated  string            // a book's own id, if a receipt has stated its row before the book has come
-	meant   *state.RequestRow // Book: its meantRequest, if it gives a number
-	noted   string            // Book: the write whose note it takes over; see inheritedNote
-	twins   []string          // of which it names one ambiguously; see resolve
-	looked  int               // earlier edits of its row
-	failed  uint8             // Plan: the step that its cause is about
-	instead *Request          // the step that has taken effect on the booking in its place; see speakers
+	inPlan    inPlan
+	stated    string            // a book's own id, if a receipt has stated its row before the book has come
+	misjudged bool              // Book: its refusal as no_rights stands, though it has the rights by now
+	meant     *state.RequestRow // Book: its meantRequest, if it gives a number
+	noted     string            // Book: the write whose note it takes over; see inheritedNote
+	twins     []string          // of which it names one ambiguously; see resolve
+	looked    int               // earlier edits of its row
+	failed    uint8             // Plan: the step that its cause is about
+	instead   *Request          // the step that has taken effect on the booking in its place; see speakers
 
 	siblings       []uint32 // for a step of a pending retry, the NameHash of each step's id
 	placedInStream bool     // its stream and number act as one more line, as for an old write

@@ -154,7 +154,7 @@ func TestAFillFindsItsRow(t *testing.T) {
 			f.do("a:2", wants("B60-120").numbered("a:1"), "rejected filled")
 			f.do("a:3", wants("B60-120").numbered("E-9").in("Pine"), "booked B60-120")
 			f.do("hq:2", ending("hq:1", dispatcher), "applied")
-			f.unfilled("E-9 ana X60-120 unknown_resource")
+			f.unfilled("E-9 ana B60-120 filled")
 			f.do("a:4", ending("a:1", ana), "applied")
 			f.unfilled()
 		},

@@ -52,6 +52,17 @@ func (r *Request) resolve(view state.Reader) {
 	}
 }
 
+// resolveUnsettled does the same for Shown.Unsettled, which only the rules read. It reports whether any name has changed.
+func (r *Request) resolveUnsettled(view state.Reader) (changed bool) {
+	for i, s := range r.Shown.Unsettled {
+		if id, _ := view.Spelling(s.Resource); id != s.Resource {
+			r.Shown.Unsettled, changed = slices.Clone(r.Shown.Unsettled), true
+			r.Shown.Unsettled[i].Resource = id
+		}
+	}
+	return changed
+}
+
 // foldingWork is what it costs to fold the request's names. It counts toward its site's share of the primary's time.
 func (r *Request) foldingWork() int {
 	work := fold.Work(r.Crew, r.Incident, r.Number)

@@ -145,3 +145,16 @@ func TestAnAnswerRecordsTheStoredIDAndIsKeptUnderAnother(t *testing.T) {
 		equal(t, "its unit, and the changes", []any{b.Slots[0].Resource, len(changes)}, []any{"T-15", 0})
 	}
 }
+
+func TestWorkedTimeIsRegainedUnderTheStoredSpelling(t *testing.T) {
+	f := newFire(t)
+	f.do("a:1", wants("A60-120"), "booked A60-120")
+	camp := f.leave("camp")
+	camp.answer("d:1", putAt("z", 44, -121))
+	camp.send("a:2", wants("A60-120", "z120-300").of("a:1"), "booked A60-120+z120-300")
+	f.do("hq:1", putAt("Z", 44, -121), "applied")
+	f.do("b:1", wants("Z250-300").from(ben), "booked Z250-300")
+	f.now = 200
+	camp.send("a:3", wants("B200-300").of("a:1"), "booked B200-300+A60-120+z120-200")
+	camp.returns("applied", "rejected held", "booked B200-300+A60-120+Z120-200")
+}

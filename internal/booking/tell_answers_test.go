@@ -316,6 +316,18 @@ func TestAnOldMarkIsOutdatedAtAnyReplicaThatHasTheLaterEdit(t *testing.T) {
 	f.tells(ana)
 }
 
+func TestAReliefHearsThatTheLabelsOfItsHandoverHaveNotStood(t *testing.T) {
+	f := newFire(t)
+	f.do("a:1", wants("A60-120").numbered("E-7"), "booked A60-120")
+	camp := f.leave("camp")
+	camp.send("a:2", correcting("a:1", "Pine").from(ana), "booked A60-120")
+	camp.send("d:1", Request{Op: Amend, By: dispatcher, Booking: "a:1", For: ben.Name}, "booked A60-120")
+	camp.send("b:1", acknowledging(changesOf(camp.view, ben)[0]).from(ben), "applied")
+	f.do("hq:1", wants("B60-120").numbered("E-7").in("Pine").from(dispatcher), "booked B60-120")
+	camp.returns("rejected filled", "booked A60-120", "applied")
+	f.tells(ben, "a:1 gained A60-120>A60-120 assigned")
+}
+
 func TestAnOwnersLaterEditHidesNoRelabelThatCameOutOtherwise(t *testing.T) {
 	relabel := correcting("a:1", "Pine").from(ana)
 	fireStories(t, map[string]func(f *fire){
@@ -327,6 +339,52 @@ func TestAnOwnersLaterEditHidesNoRelabelThatCameOutOtherwise(t *testing.T) {
 			f.do("b:1", wants("B60-120").numbered("E-7").in("Pine"), "booked B60-120")
 			camp.returns("rejected filled", "applied A60-100")
 			f.tells(ana, "a:1 moved A60-120>A60-100 filled")
+		},
+		"its retry was refused elsewhere": func(f *fire) {
+			camp := f.leave("camp")
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			f.do("a:2", relabel, "booked A60-120")
+			camp.send("a:2", relabel, "rejected not_arrived")
+			camp.returns("duplicate")
+			f.do("a:3", wants("A60-100").of("a:1"), "booked A60-100")
+			f.tells(ana, "a:1 amended A60-100>A60-100 retried")
+		},
+		"its retry was granted elsewhere": func(f *fire) {
+			f.do("a:1", wants("A60-120").numbered("E-7"), "booked A60-120")
+			camp := f.leave("camp")
+			f.do("b:1", wants("B60-120").numbered("E-7").in("Pine"), "booked B60-120")
+			f.do("a:2", relabel, "rejected filled")
+			camp.send("a:2", relabel, "booked A60-120")
+			camp.send("a:3", releaseOf("a:1", 100), "applied A60-100")
+			camp.returns("duplicate", "applied A60-100")
+			f.tells(ana, "a:1 moved A60-120>A60-100 retried")
+		},
+		"it was answered pending, ahead of its book": func(f *fire) {
+			camp := f.leave("camp")
+			camp.pends("a:2", relabel)
+			camp.returns("rejected not_arrived")
+			f.do("a:1", wants("A60-120"), "booked A60-120")
+			f.do("a:3", wants("A60-100").of("a:1"), "booked A60-100")
+			f.tells(ana, "a:1 amended A60-100>A60-100 concurrent")
+		},
+		"it was a step, and its book is lost and revived": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:1", wants("A60-120"), "booked A60-120")
+			camp.send("p", planning("t:", anyway(relabel)), "0: [A60-120]")
+			camp.send("a:3", wants("A90-120").of("a:1"), "booked A90-120")
+			f.do("b:1", wants("A60-70").from(ben), "booked A60-70")
+			camp.returns("rejected held", "rejected unknown_booking", "booked A90-120")
+			f.do("a:4", wants("A90-100").of("a:1"), "booked A90-100")
+			f.tells(ana, "a:1 gained A60-120>A90-100 revived")
+		},
+		"another step has taken its place": func(f *fire) {
+			f.do("a:1", wants("A60-120").numbered("E-7"), "booked A60-120")
+			camp := f.leave("camp")
+			camp.send("p", planning("t:", anyway(relabel), anyway(wants("A60-120").of("a:1"))), "0: [A60-120]")
+			camp.send("a:3", releaseOf("a:1", 100), "applied A60-100")
+			f.do("b:1", wants("B60-120").numbered("E-7").in("Pine"), "booked B60-120")
+			camp.returns("1: [A60-120]", "applied A60-100")
+			f.tells(ana, "a:1 moved A60-120>A60-100 not_chosen")
 		},
 		"it was answered rejected": func(f *fire) {
 			camp := f.leave("camp")

@@ -314,3 +314,49 @@ func TestAWithdrawalBringsAForgottenRowBackWithItsChange(t *testing.T) {
 	s.follow(camp, "d:1", ending("a:1", dispatcher))
 	equal(t, "changes", anasChanges(camp), anasChanges(s.Tables))
 }
+
+func TestANeedIsListedInWhateverOrderItsWritesArrive(t *testing.T) {
+	fireStories(t, map[string]func(f *fire){
+		"a second divert adds to the first": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:1", wants("A60-300"), "booked A60-300")
+			camp.returns("booked A60-300")
+			camp, f.now = f.leave("camp"), 100
+			camp.send("d:1", takingFrom("a:1", "A100-120"), "booked A100-120")
+			f.now = 200
+			f.do("hq:1", takingFrom("a:1", "A200-220"), "booked A200-220")
+			camp.returns("booked A100-120")
+			f.unfilled("a:1 ana A100-200+A200-300 diverted")
+		},
+		"a book passes the cancel, and names the incident that is still on its way": func(f *fire) {
+			f.do("a:1", wants("A60-120").in("Cedar"), "booked A60-120")
+			camp := f.leave("camp")
+			camp.send("a:2", correcting("a:1", "Pine").from(ana), "booked A60-120")
+			camp.send("a:3", cancelOf("a:1"), "applied")
+			f.do("a:4", wants("B200-260").numbered("a:1").in("Pine"), "rejected filled")
+			f.unfilled()
+			camp.returns("booked A60-120", "applied")
+			f.unfilled("a:1 ana B200-260 filled")
+		},
+		"a camp lacks the booking that a book names": func(f *fire) {
+			camp, id := f.leave("camp"), "hq.by="+dispatcher.Name+":1"
+			f.do(id, wants("A60-120").byDispatchFor(ana), "booked A60-120")
+			f.do("a:1", cancelOf(id), "applied")
+			camp.send("a:2", wants("B200-260").numbered(id), "rejected no_rights")
+			camp.send("a:3", wants("C200-260").numbered("hq.by="+dispatcher.Name+":2"), "rejected no_rights")
+			camp.returns("rejected no_rights", "rejected no_rights")
+			f.unfilled(id + " ana B200-260 no_rights")
+		},
+		"a cancelled book comes after its successor's divert": func(f *fire) {
+			camp := f.leave("camp")
+			camp.send("a:1", wants("A60-120").numbered("E-7"), "booked A60-120")
+			f.do("a:2", cancelOf("a:1"), "applied")
+			f.do("a:3", wants("B60-120").numbered("E-7"), "booked B60-120")
+			f.do("hq:1", takingFrom("a:3", "B60-120"), "booked B60-120")
+			camp.returns("rejected cancelled")
+			f.unfilled("E-7 ana B60-120 diverted")
+			f.do("a:4", cancelOf("a:3"), "applied")
+			f.unfilled()
+		},
+	})
+}

@@ -242,7 +242,7 @@ func (v *view) spell(found finding) Change {
 		} else {
 			c.Request = v.openPart(c.Booking)
 		}
-		if len(now) > 0 && slices.ContainsFunc(n.Answers, func(a Answer) bool { return a.Says == SaysRelabelled && a.Commit == 0 }) {
+		if len(now) > 0 && slices.ContainsFunc(n.Answers, Answer.mayUndoLabels) {
 			c.Labelled = new(v.rowOf(c.Booking, k, r)).LabelSum()
 		}
 		news, seen := v.outagesOf(k, labels.Owner, slots)
@@ -291,4 +291,9 @@ func (v *view) blame(k key, c *Change) string {
 		}
 	}
 	return ""
+}
+
+// mayUndoLabels reports whether an answer is the news of a waiting write that has shown its name labels, as another's relabel or a handover does.
+func (a Answer) mayUndoLabels() bool {
+	return a.Commit == 0 && (a.Says == SaysRelabelled || a.Says == SaysUnknown && a.Request == 0 && !a.OfBook)
 }

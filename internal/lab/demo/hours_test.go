@@ -3,7 +3,6 @@ package demo
 // These tests hold the page to the hours that a crew has, has lost and is told of.
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"github.com/go-rod/rod/lib/input"
 
 	"emberline/client"
-	"emberline/internal/knownbug"
 )
 
 // expectHours compares all of the crew's slots with some such as "T-14 8-12", in hours from a time.
@@ -351,11 +349,9 @@ func TestTheHoursBeforeAReliefCanBeRebooked(t *testing.T) {
 	r.ok(r.lab.Heal(cutCamp))
 	crew.sees("#mine .card.final", "H-5")
 	crew.sees("#change-list li", "^LOST.*\\s.*06:00–12:00[^]*Rebook with H-3")
-	var symptom error
-	if len(must(client.Collect(r.at[office].Unfilled(t.Context(), client.UnfilledFilter{})))) == 0 {
-		symptom = errors.New("the lost hours are not listed as unfilled")
+	if list := must(client.Collect(r.at[office].Unfilled(t.Context(), client.UnfilledFilter{}))); len(list) != 1 || !list[0].Needs[0].End.Equal(hour(12)) {
+		t.Errorf("the unfilled requests are %+v", list)
 	}
-	knownbug.Stands(t, "page-1", symptom)
 	crew.pressLike("^Rebook with H-3")
 	crew.sees("#mine .card.final", "H-3")
 	r.expectHours(theDay, "H-3 6-12", "H-5 12-18")

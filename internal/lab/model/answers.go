@@ -201,21 +201,31 @@ func (t *Telling) fileCopy(e *client.Entry, b *record, mislabelled bool) {
 			a.saying, a.idle, a.doubtful, a.byResult = saysUnknown, false, true, true
 		}
 	}
-	a.ofLabels = t.leavesWrongLabels(e, b, said)
+	a.ofLabels = t.leavesWrongLabels(e, b, said, mislabelled)
 	t.add(p, a)
 }
 
-// leavesWrongLabels reports whether an owner's change of its crew or incident was answered booked and is rejected, or the reverse.
-func (t *Telling) leavesWrongLabels(e *client.Entry, b *record, said *client.Shown) bool {
-	op, was, by := e.Write.Amend, b.labels, authorOf(e).Name
+// leavesWrongLabels reports whether an owner goes by another crew or incident than its booking has, or will have. It goes by
+// those of an amend that was answered booked or pending, and else by the former ones. A later edit of its own may have set others.
+func (t *Telling) leavesWrongLabels(e *client.Entry, b *record, said *client.Shown, mislabelled bool) bool {
+	op, was, by := cmp.Or(e.Write.Amend, new(client.Amend)), b.labels, authorOf(e).Name
 	if i := slices.IndexFunc(t.touched, func(o touch) bool { return o.record == b }); i >= 0 {
 		was = t.touched[i].before
 	}
-	if op == nil || said == nil || t.steps != nil || b.status != active || was.owner != by || b.owner != by || t.record(e.Write.ID).commit != e.Commit {
+	owns := b.status == noBooking || (b.status == active || b.status == lost) && was.owner == by && b.owner == by
+	if said == nil || e.Write.Book != nil || !owns || e.Result.Outcome == client.Conflict {
 		return false
 	}
-	relabels := op.Crew != nil && *op.Crew != was.crew || op.Incident != nil && *op.Incident != was.incident
-	return relabels && said.Outcome != client.Pending && said.Outcome != e.Result.Outcome
+	seemsDone := said.Outcome != client.Rejected
+	if t.record(e.Write.ID).commit != e.Commit {
+		stand := *cmp.Or(op.Crew, &b.crew) == b.crew && *cmp.Or(op.Incident, &b.incident) == b.incident
+		rejected := t.results[e.Write.ID].outcome == client.Rejected && t.record(e.Write.ID).commit > t.archived
+		return (op.Crew != nil || op.Incident != nil) && seemsDone != stand && seemsDone == rejected
+	}
+	if seemsDone {
+		was.crew, was.incident = *cmp.Or(op.Crew, &was.crew), *cmp.Or(op.Incident, &was.incident)
+	}
+	return (was.crew != b.crew || was.incident != b.incident) && (mislabelled || seemsDone != (e.Result.Outcome == client.Booked))
 }
 
 // sharesWithdrawnAnswer reports whether a copy shares the answer of one under whose name a different write has committed.

@@ -148,11 +148,12 @@ func (m *Model) displace(e *client.Entry, aside map[string][]slot, granted []slo
 				cut = minuteOf(e.CommittedAt)
 			}
 			slots = without(before(slots, max(cut, m.open)), granted)
+			again := b.status == diverted
 			if b.status != cancelled {
 				b.status = diverted
 			}
 			if lost := since(aside[id], endOf(slots)); b.status == diverted && lost != nil {
-				m.wantDiverted(b, lost)
+				m.wantDiverted(b, lost, again)
 			}
 			m.touch(b, e.Write.ID, b.status)
 		}

@@ -159,7 +159,8 @@ func (m *Model) catchUp(e *client.Entry, b *record, owner, ifVersion string, rel
 // forgone returns the unsettled time of an edit for which the last amend that was shown it has been overtaken.
 func (m *Model) forgone(e *client.Entry, b *record) (forgone []slot) {
 	for _, d := range b.history {
-		if !amendsSlots(d.Write) || m.lacked(d) || d.commit == m.commit {
+		passedOver := !d.changed && slices.ContainsFunc(b.history, func(o *deed) bool { return o.commit == d.commit && o.changed }) // by its plan
+		if !amendsSlots(d.Write) || m.lacked(d) || d.commit == m.commit || passedOver {
 			continue
 		}
 		shown := since(m.goesOnWith(d.Entry), m.ownMoment(d.Entry))

@@ -21,10 +21,30 @@ type turnedDown struct {
 	mustHear bool
 }
 
+// cutShort stands for the cause of a step whose plan has amended the same booking to part of its time instead.
+const cutShort client.Cause = "cut short"
+
+// noteCutShort takes the one step that a plan has carried out.
+func (m *Model) noteCutShort(done *client.Amend) {
+	for _, s := range m.steps {
+		op := s.Write.Amend
+		if op == nil || op.Booking != done.Booking || s.Result.Outcome != client.Rejected {
+			continue
+		}
+		within := done.Needs != nil
+		for _, n := range done.Needs {
+			within = within && slices.ContainsFunc(op.Needs, func(o client.Need) bool { return !o.Start.After(n.Start) && !n.End.After(o.End) })
+		}
+		if s.Urgent = false; within {
+			m.noteEditOfPart(&s, m.record(op.Booking), client.Rejected, cutShort)
+		}
+	}
+}
+
 // noteEditOfPart follows the time that a booking's amends were shown and have lost.
 func (m *Model) noteEditOfPart(e *client.Entry, b *record, outcome client.Outcome, cause client.Cause) {
 	w, by := e.Write, authorOf(e).Name
-	lost := outcome == client.Rejected && slices.Contains(slotCauses, cause) && w.Amend != nil && b.status == active && len(m.shownTo(e)) > 0
+	lost := outcome == client.Rejected && (slices.Contains(slotCauses, cause) || cause == cutShort) && w.Amend != nil && b.status == active && len(m.shownTo(e)) > 0
 	outdated := b.part != nil && CountedBefore(m.orderID(e), b.part.id)
 	if outcome == client.Rejected && (!lost || outdated) || w.Amend != nil && w.Amend.Needs == nil {
 		return
@@ -51,6 +71,9 @@ func (m *Model) noteEditOfPart(e *client.Entry, b *record, outcome client.Outcom
 		b.part = m.record(w.ID)
 		b.part.labels, b.part.status = b.labels, refused
 		as := listedAs(b.part, cause)
+		if cause == cutShort {
+			as.Cause = client.NotChosen
+		}
 		as.Needs, as.Urgent = needs, e.Urgent
 		m.setWant(m.keyOf(&b.part.booking, b.labels), want{Unfilled: as})
 	}

@@ -84,7 +84,9 @@ func (m *Model) commitPlan(e *client.Entry) (err error) {
 		}
 	}
 	if v.outcome == client.Rejected && leavesWant(e.Result.Cause) {
-		m.wantBooks(e, alternatives)
+		m.wantSteps(e, alternatives)
+	} else if len(chosen) == 1 && chosen[0].Write.Amend != nil {
+		m.noteCutShort(chosen[0].Write.Amend)
 	}
 	return nil
 }
@@ -188,8 +190,8 @@ func (m *Model) finishStep(s *client.Entry, v verdict) {
 	m.record(s.Write.ID).isStep = true
 }
 
-// wantBooks takes a plan that has been rejected for want of a slot.
-func (m *Model) wantBooks(e *client.Entry, alternatives [][]client.Entry) {
+// wantSteps takes a plan that has been rejected for want of a slot.
+func (m *Model) wantSteps(e *client.Entry, alternatives [][]client.Entry) {
 	n := slices.IndexFunc(alternatives, func(steps []client.Entry) bool {
 		return slices.ContainsFunc(steps, func(s client.Entry) bool { return s.Write == m.steps[m.failed].Write })
 	})
@@ -200,9 +202,8 @@ func (m *Model) wantBooks(e *client.Entry, alternatives [][]client.Entry) {
 		return
 	}
 	for _, s := range alternatives[n] {
-		if s.Write.Book != nil && s.Result.Outcome == client.Rejected {
-			s.Urgent = false
-			m.noteBook(&s, m.record(s.Write.ID), e.Result.Cause)
+		if s.Urgent = false; s.Result.Outcome == client.Rejected && (s.Write.Book != nil || len(m.shownTo(&s)) > 0) {
+			m.noteWant(&s, m.record(targetOf(s.Write)).booking, client.Rejected, e.Result.Cause)
 		}
 	}
 }

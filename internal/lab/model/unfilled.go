@@ -91,10 +91,11 @@ func (m *Model) noteBook(e *client.Entry, b *record, cause client.Cause) {
 	elsewhere := m.fleet.fold(meant.incident) != key.incident
 	named := cmp.Or(m.records[b.request], new(record))
 	repeats := (named.status == active || named.status == cancelled) && by.Rights != crewRights && by.Name != named.owner && (b.owner == by.Name || b.owner == named.owner)
+	wants := leavesWant(cause) || cause == "no_rights" && e.Shown != nil && e.Shown.Stands && m.hasRights(by, e.Write)
 	switch w := m.wants[key]; {
 	case b.cancelled && m.isFill(e, b, w):
 	case b.cancelled || slices.Contains(b.cancelledBy, b.owner) || slices.Contains(b.cancelledBy, by.Name):
-		if leavesWant(cause) || cause == cancelledCause || b.status == cancelled {
+		if wants || cause == cancelledCause || b.status == cancelled {
 			m.cutWant(e, b, key, 0)
 			for _, d := range b.history {
 				listed := m.record(m.wants[key].Booking)
@@ -109,7 +110,15 @@ func (m *Model) noteBook(e *client.Entry, b *record, cause client.Cause) {
 	case b.status == active && w.movedTo != nil && b.request != "":
 		w.movedTo = nil
 		m.setWant(key, w)
-	case b.status == active, !leavesWant(cause), cause == client.Filled && (elsewhere || repeats):
+	case b.status == active, !wants, cause == client.Filled && (elsewhere && meant.owner != b.owner || repeats):
+	case cause == client.Filled && elsewhere:
+		key = m.keyOf(&b.booking, meant)
+		as := listedAs(b, cause)
+		as.Incident = meant.incident
+		if w := m.wants[key]; w.Owner != "" {
+			as.Incident = w.Incident
+		}
+		m.askFor(e, b, key, as, e.Write.Book.Needs)
 	default:
 		if elsewhere && meant.owner == b.owner {
 			m.moveWant(&b.booking, meant, b.labels)
@@ -177,6 +186,10 @@ func (m *Model) speak(e *client.Entry, b *record, w *want, until minute) (limit 
 		if n, counted := counterOf(named.version, clientOf(named.version)); counted && word.precedes(&edit{client: clientOf(named.version), counter: n}) {
 			return 0
 		}
+	}
+	if listed := m.record(w.Booking); w.Cause == client.BreachDiverted && w.reaches(m.open) && listed != b && listed.status == diverted &&
+		listed.author == word.author && CountedBefore(m.orderID(e), listed.id) {
+		return 0
 	}
 	limit = always
 	for _, later := range w.words {
@@ -309,11 +322,16 @@ func (m *Model) moveWant(b *booking, from, to labels) {
 	m.setWant(source, want{movedTo: &to, words: old.words})
 }
 
-// wantDiverted takes the slots that a booking has lost to a divert.
-func (m *Model) wantDiverted(b *record, lost []slot) {
+// wantDiverted takes the slots that a booking has lost to a divert, and whether it had been diverted already.
+func (m *Model) wantDiverted(b *record, lost []slot, again bool) {
 	key, as := m.keyOf(&b.booking, b.labels), listedAs(b, client.BreachDiverted)
 	for _, s := range lost {
 		as.Needs = append(as.Needs, client.Need{Resource: s.resource, Start: s.start.time(), End: s.end.time(), Else: placed(m.askedAt(nil, s.resource))})
+	}
+	if w := m.wants[key]; again && w.reaches(m.open) {
+		first := slices.MinFunc(w.Needs, func(a, b client.Need) int { return a.Start.Compare(b.Start) })
+		all := slices.Concat(needsBefore(as.Needs, minuteOf(first.Start)), w.Needs)
+		as.Booking, as.Request, as.Cause, as.Needs = w.Booking, w.Request, w.Cause, all[max(len(all)-needsMax, 0):]
 	}
 	m.replaceNeeds(key, m.wants[key], as)
 }

@@ -32,6 +32,7 @@ type workday struct {
 	bookings []string
 	lastEdit map[string]string // by booking
 	story    []string
+	requests bool // see unfilled_test.go
 }
 
 type outpost struct {
@@ -43,6 +44,9 @@ type outpost struct {
 
 func (d *workday) id(by state.Author) string {
 	d.ids++
+	if d.requests {
+		return fmt.Sprint("app.by=", by.Name, ":", d.ids)
+	}
 	return fmt.Sprint(by.Name, ":", d.ids)
 }
 
@@ -124,7 +128,7 @@ func (d *workday) commit(w *bayou.Write) error {
 	sent := api.EntryOf(&replica.Record{Result: replica.Result{ID: w.ID}, Request: requestOf(w)}, true)
 	d.log = append(d.log, e)
 	for _, p := range partsAsAccepted(w) {
-		d.story = append(d.story, fmt.Sprintln(w.ID, sent.Site, "made", requestOf(w).Made, requestOf(w).Accepted/60, p.Op, p.Booking, p.Needs, p.At, p.For, p.Crew, p.Divert, p.Rewrite,
+		d.story = append(d.story, fmt.Sprintln(w.ID, sent.Site, "made", requestOf(w).Made, requestOf(w).Accepted/60, p.Op, p.Booking, p.Needs, p.At, p.For, p.Crew, p.Incident, p.Number, p.Divert, p.Rewrite,
 			"if", p.IfVersion, "shown", p.Shown.Slots, p.Shown.Unsettled, "at", d.now, e.outcome, e.cause, e.slots))
 	}
 	d.model.NoteFailedStep(int(res.FailedStep()))
@@ -140,6 +144,9 @@ func (d *workday) commit(w *bayou.Write) error {
 			made && got.Cancelled != (want.Status != client.Active) || !slices.Equal(slotsAsSent(got.Slots), want.Slots) {
 			return fmt.Errorf("the booking is %+v, but the model has %+v", got, want)
 		}
+	}
+	if d.requests {
+		return d.checkUnfilled()
 	}
 	return nil
 }
@@ -157,7 +164,10 @@ func (d *workday) run() error {
 		by, site := authors[d.IntN(len(authors))], d.IntN(len(d.sites))
 		id := d.id(by)
 		r := d.draw(id, by)
-		if d.IntN(5) == 0 {
+		if d.requests {
+			id, r = d.vary(id, r)
+		}
+		if d.IntN(5) == 0 && r.Op != booking.Plan {
 			id, r = d.id(by), booking.Request{Op: booking.Plan, By: by, Keep: r.Keep, Conditions: []string{""}, Steps: []booking.Step{{ID: id, Request: r}}}
 			if d.IntN(2) == 0 {
 				other := d.id(by)

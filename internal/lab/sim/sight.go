@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -58,7 +59,7 @@ func positionOf(n bayou.Name) client.Position {
 	return client.Position{Stream: fmt.Sprintf("%016x", n.Stream), Seq: n.Seq}
 }
 
-// A relabel is a write that gives a booking labels, or acknowledges some that were tentative.
+// A relabel is a write that gives a booking labels or an owner, or acknowledges some that were tentative.
 type relabel struct {
 	bayou.Name
 	note bool
@@ -68,6 +69,9 @@ func (l *ledger) noteRelabels(w *bayou.Write) {
 	for _, part := range partsAsAccepted(w) {
 		if part.Sets != 0 {
 			l.relabels[part.Booking] = append(l.relabels[part.Booking], relabel{w.Name, part.Sets&booking.NotePart != 0})
+		}
+		if id := cmp.Or(part.Booking, part.ID); part.For != "" { // a book may inherit another note at its commit
+			l.relabels[id] = append(l.relabels[id], relabel{w.Name, part.Op == booking.Book && part.Number != ""})
 		}
 		for _, m := range part.Marks {
 			if m.Labelled != 0 {
