@@ -106,7 +106,12 @@ func flagIf(set bool, flag byte) byte {
 
 func (e *Effect) appendRow(b []byte) []byte {
 	b = appendSlots(AppendText(append(b, e.rowFlags()), e.Booking), e.Slots)
-	if b = AppendText(AppendText(AppendText(b, e.Crew), e.Incident), e.Note); e.rowFlags()&rowRare != 0 {
+	return e.appendRowTail(AppendText(AppendText(b, e.Crew), e.Incident))
+}
+
+// appendRowTail appends a row from its note on.
+func (e *Effect) appendRowTail(b []byte) []byte {
+	if b = AppendText(b, e.Note); e.rowFlags()&rowRare != 0 {
 		b = AppendText(AppendText(AppendText(AppendText(b, e.Owner), e.Maker), e.Noted), e.Version)
 		b = binary.AppendUvarint(b, uint64(e.Made))
 	}

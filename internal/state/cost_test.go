@@ -93,9 +93,7 @@ func (h *history) numbered() (blocks []*state.Numbered) {
 	var numberer state.Numberer
 	for entries := range slices.Chunk(h.entries, bayou.BlockEntriesMax) {
 		n := new(state.Numbered)
-		if !numberer.Number(n, len(entries), (&bayou.Block{Entries: entries}).Entry) {
-			h.tb.Fatal("a block can't be numbered")
-		}
+		numberer.Number(n, len(entries), (&bayou.Block{Entries: entries}).Entry)
 		blocks = append(blocks, n)
 	}
 	return blocks

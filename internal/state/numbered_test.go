@@ -14,9 +14,7 @@ type textCommit struct {
 
 func numberAll(t testing.TB, nr *Numberer, commits []textCommit) *Numbered {
 	n := new(Numbered)
-	if !nr.Number(n, len(commits), func(i int) (Position, string, string) { return commits[i].Position, commits[i].id, commits[i].result }) {
-		t.Fatal("they can't be numbered")
-	}
+	nr.Number(n, len(commits), func(i int) (Position, string, string) { return commits[i].Position, commits[i].id, commits[i].result })
 	return n
 }
 

@@ -68,9 +68,7 @@ func (r *Round) Close(result func(i int) (id, result string)) {
 		id, result := result(i)
 		return r.writes[i], id, result
 	}
-	if !f.numberer.Number(&r.results, len(r.writes), entry) {
-		panic("state: a round has more terms than a glossary")
-	}
+	f.numberer.Number(&r.results, len(r.writes), entry)
 	r.tables.names.share(false)
 	f.begin(r.tables, &r.results)
 }

@@ -16,7 +16,10 @@ const TagsMax = 32
 
 // AppendResource appends all the fields of r.
 func AppendResource(b []byte, r *Resource) []byte {
-	b = AppendText(b, r.ID)
+	return appendResourceFields(AppendText(b, r.ID), r)
+}
+
+func appendResourceFields(b []byte, r *Resource) []byte {
 	b = AppendText(b, r.Kind)
 	b = AppendPoint(b, r.At)
 	return appendFlag(AppendTags(b, r.Tags), r.InService)

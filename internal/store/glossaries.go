@@ -62,9 +62,10 @@ func (gs *glossaries) number(b bayou.Block) bayou.Block {
 	if b.Glossary != nil {
 		b.Glossary, b.Packed = nil, nil
 	}
-	if state.IsOld(b.Entries[len(b.Entries)/2].Result) || !gs.numberer.Number(&gs.numbered, len(b.Entries), b.Entry) {
+	if state.IsOld(b.Entries[len(b.Entries)/2].Result) {
 		return b
 	}
+	gs.numberer.Number(&gs.numbered, len(b.Entries), b.Entry)
 	var ok bool
 	numbered.Numbered, numbered.Glossary, gs.own = &gs.numbered, gs.numbered.Glossary(), gs.numbered.Glossary().Edition()
 	if numbered.Packed, ok = wire.PackNumbered(numbered); !ok {

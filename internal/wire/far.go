@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"emberline/internal/bayou"
+	"emberline/internal/state"
 	"emberline/internal/wire/column"
 )
 
@@ -112,11 +113,15 @@ func (d *Decoder) columnCommits(columns *column.Decoder, body []byte, less bool)
 	}
 	n += copy(b.Digest[:], body[n:])
 	b.Seal, b.Lent = bayou.DecodeSeal(body[n:]), loans.Get().(*bayou.Loan)
-	if b.Entries, err = columns.Entries(body[n+bayou.SealSize:], b.Lent); err != nil {
-		return Commits{}, err
+	if body = body[n+bayou.SealSize:]; b.First == d.segmentAt && b.Seal.EndsSegment && leftOut == 0 {
+		err = d.wholeSegment(columns, body, &b)
+	} else if b.Entries, err = columns.Entries(body, b.Lent); err == nil {
+		b.Entries, err = d.ahead.putBack(b.First, b.Entries, int(leftOut))
 	}
-	if b.Entries, err = d.ahead.putBack(b.First, b.Entries, int(leftOut)); err != nil {
+	if err != nil {
 		return Commits{}, err
+	} else if b.Seal.EndsSegment {
+		d.segmentAt = b.Last() + 1
 	}
 	d.ahead.dropUpTo(b.Last())
 	d.columns.Sent.Forget(namesIn(b))
@@ -124,4 +129,20 @@ func (d *Decoder) columnCommits(columns *column.Decoder, body []byte, less bool)
 		return Commits{}, err
 	}
 	return Commits{b}, nil
+}
+
+// wholeSegment decodes one into the form in which it is stored and passed on. Its texts are spelled from those numbers, so the digest vouches for them.
+func (d *Decoder) wholeSegment(columns *column.Decoder, body []byte, b *bayou.Block) (err error) {
+	if err = columns.Numbers(body, &d.numberer, b.Lent); err == nil {
+		b.Entries, err = spell(b.Lent)
+	}
+	if err != nil || len(b.Entries) == 0 || state.IsOld(b.Entries[len(b.Entries)/2].Result) { // old results take less room as texts
+		return err
+	}
+	numbered, ok := *b, false
+	numbered.Numbered, numbered.Glossary = &b.Lent.Numbered, b.Lent.Numbered.Glossary()
+	if numbered.Packed, ok = PackNumbered(numbered); ok {
+		*b = numbered
+	}
+	return nil
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"emberline/internal/bayou"
+	"emberline/internal/state"
 	"emberline/internal/wire/column"
 )
 
@@ -119,6 +121,8 @@ func (e *Encoder) AppendFrame(b []byte, m Message) []byte {
 type Decoder struct {
 	columns    column.Decoder
 	glossaries glossaries
+	numberer   state.Numberer
+	segmentAt  bayou.CSN      // where a segment begins, if the last frame of columns has ended one
 	shared     column.Decoder // for the frames of a SharedEncoder
 	ahead      sentAhead
 }

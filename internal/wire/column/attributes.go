@@ -1,10 +1,6 @@
 package column
 
-import (
-	"slices"
-
-	"emberline/internal/state"
-)
+import "emberline/internal/state"
 
 // This file codes the attributes of results, from link version 4 on. Few combinations occur, apart from some values that are coded by themselves.
 
@@ -38,8 +34,10 @@ var noWant state.Want
 
 func (m *entryModel) resultAttributes(from *sender) {
 	r, w := &m.result, &noWant
-	if i := slices.IndexFunc(r.Effects, func(e state.Effect) bool { return e.Kind == state.PutWant }); i >= 0 {
-		w = &r.Effects[i].Want
+	for i := range r.Effects {
+		if e := &r.Effects[i]; e.Kind == state.PutWant {
+			w = &e.Want
+		}
 	}
 	var h attributesHead
 	var given state.RowReader

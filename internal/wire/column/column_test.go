@@ -1,6 +1,7 @@
 package column_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -36,7 +37,7 @@ func (l *link) carry(t *testing.T, messages ...wire.Message) (size int) {
 		clear(frame)
 		lent := got
 		if c, ok := got.(wire.Commits); ok {
-			c.Packed, c.Lent = nil, nil
+			c.Packed, c.Lent, c.Numbered, c.Glossary = nil, nil, nil, nil
 			got = c
 			for j, e := range c.Entries {
 				if sent := want.(wire.Commits).Entries; j < len(sent) && e != sent[j] {
@@ -66,6 +67,69 @@ func TestTrafficArrivesUnchangedInMessagesOfAnySize(t *testing.T) {
 			l.carry(t, w.mixed(max(size, 500), size)...)
 		}
 	}
+}
+
+// asSegments makes whole segments of some entries.
+func asSegments(entries []bayou.Entry, most int) []wire.Message {
+	messages := asCommits(entries, most)
+	for i, m := range messages {
+		c := m.(wire.Commits)
+		c.Seal.EndsSegment = true
+		messages[i] = c
+	}
+	return messages
+}
+
+// carryNumbered is carry for whole segments. All but the first must arrive as the very bytes that numbering their texts would give.
+func (l *link) carryNumbered(t *testing.T, segments []wire.Message) {
+	t.Helper()
+	l.carry(t, segments[0])
+	var numberer state.Numberer
+	for _, m := range segments[1:] {
+		want := m.(wire.Commits).Block
+		want.Numbered = new(state.Numbered)
+		numberer.Number(want.Numbered, len(want.Entries), want.Entry)
+		packed, _ := wire.PackNumbered(want)
+		m, err := l.decoder.Decode(l.encoder.Encode(m))
+		if err != nil {
+			t.Fatal(err)
+		}
+		got := m.(wire.Commits)
+		if !slices.Equal(got.Entries, want.Entries) || !bytes.Equal(got.Packed, packed) || !bytes.Equal(got.Glossary.Definitions(), want.Numbered.Glossary().Definitions()) {
+			t.Fatalf("the segment from commit %d arrives with other texts or numbers", want.First)
+		}
+		wire.Release(m)
+	}
+}
+
+func TestWholeSegmentsArriveAsNumbers(t *testing.T) {
+	for _, version := range []uint16{release.Link031, release.LinkMax} {
+		for _, w := range []*workload{season(2000), badDay(2000), agency(t)} {
+			up, down := connection()
+			up.encoder.Link, down.encoder.Link = version, version
+			backlog := w.offered(w.writes(w.away, 1000, 1))
+			up.carry(t, wire.Writes(backlog))
+			entries := slices.Concat(w.inTouch(w.writes(w.others, 2000, w.run)), w.entries(backlog))
+			for _, id := range oddIDs {
+				for _, r := range oddResults(id) {
+					if !r.Old {
+						entries = append(entries, bayou.Entry{Name: bayou.Name{Seq: uint64(len(entries))}, ID: id, Result: r.Encode()})
+					}
+				}
+			}
+			down.carryNumbered(t, asSegments(entries, 200))
+		}
+	}
+}
+
+// The names of one edition of a glossary mean nothing in the next.
+func TestNumbersOutliveAFullGlossary(t *testing.T) {
+	entries := make([]bayou.Entry, 12_000)
+	for i := range entries {
+		row := state.Effect{Kind: state.PutBooking, Status: state.StatusCancelled, Crew: fmt.Sprintf("%0200d", i*(i%2)), Incident: fmt.Sprint(i / 7 % 5)}
+		entries[i] = bayou.Entry{Name: bayou.Name{Seq: uint64(1 + i)}, ID: fmt.Sprint("a:", i), Result: (&state.Result{Effects: []state.Effect{row}}).Encode()}
+	}
+	new(link).carryNumbered(t, asSegments(entries, 200))
 }
 
 func TestColumnsAreMuchSmallerThanRows(t *testing.T) {
@@ -419,10 +483,23 @@ func TestDamagedMessagesDoNotPanic(t *testing.T) {
 	w := season(0)
 	for _, n := range []int{16, 128} {
 		frame := (&wire.Encoder{Far: true}).Encode(w.mixed(n, n)[1])
+		e, segments := wire.Encoder{Far: true}, asSegments(w.inTouch(w.writes(w.others, 2*n, 1)), n)
+		first, second := e.Encode(segments[0]), e.Encode(segments[1])
+		damaged := func(frame []byte) []byte {
+			frame = slices.Clone(frame)
+			frame[w.rng.IntN(len(frame))] ^= 1 << w.rng.IntN(8)
+			return frame
+		}
 		for range 1000 {
-			damaged := slices.Clone(frame)
-			damaged[w.rng.IntN(len(damaged))] ^= 1 << w.rng.IntN(8)
-			_, _ = wire.NewDecoder().Decode(damaged) // a flip in a name is no error
+			_, _ = wire.NewDecoder().Decode(damaged(frame)) // a flip in a name is no error
+			d := wire.NewDecoder()
+			_, _ = d.Decode(first)
+			m, _ := d.Decode(damaged(second))
+			if c, _ := m.(wire.Commits); c.Glossary != nil {
+				if stored, err := wire.UnpackNumbered(c.Packed, c.Glossary); err == nil && !slices.Equal(stored.Entries, c.Entries) {
+					t.Fatal("what would be stored is not what the digest is taken of")
+				}
+			}
 		}
 	}
 }
@@ -448,7 +525,7 @@ func FuzzDecode(f *testing.F) {
 					onward.carry(t, m)
 				}
 			case wire.Commits:
-				if m.Packed, m.Lent = nil, nil; err == nil {
+				if m.Packed, m.Lent, m.Numbered, m.Glossary = nil, nil, nil, nil; err == nil {
 					onward.carry(t, m)
 				}
 			}

@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"sort"
 	"unsafe"
+
+	"emberline/internal/state"
 )
 
 const (
@@ -23,13 +25,14 @@ const (
 // A dictionary ranks the keys that have been seen, most used first, and keeps a memo
 // about each. Its zero value is empty.
 type dictionary[K comparable, M any] struct {
-	ranked  []tallied[K, M]
-	uses    int32                // since the counts were last halved
-	exact   bool                 // each of the first ranks has a symbol of its own, since its likelihood depends on the column
-	ahead   *[tiedCountMax]int32 // how many terms have more than each count, if there are manyTerms
-	byHash  []hashed[K, M]       // an open table, at most half full; a search makes it when it is too small
-	spare   []term[K, M]
-	batches [][]term[K, M]
+	ranked   []tallied[K, M]
+	uses     int32                // since the counts were last halved
+	warmedAt int32                // what that was at the last call of warm
+	exact    bool                 // each of the first ranks has a symbol of its own, since its likelihood depends on the column
+	ahead    *[tiedCountMax]int32 // how many terms have more than each count, if there are manyTerms
+	byHash   []hashed[K, M]       // an open table, at most half full; a search makes it when it is too small
+	spare    []term[K, M]
+	batches  [][]term[K, M]
 }
 
 type tallied[K comparable, M any] struct {
@@ -46,8 +49,9 @@ type term[K comparable, M any] struct {
 	memo   M
 	key    K
 	rank   int32
-	number uint32   // in a roll, or zero
-	text   [24]byte // the bytes of a key that is a short string, which then come into the cache with the rest
+	number uint32     // in a roll, or zero
+	known  state.Memo // its number in a glossary
+	text   [28]byte   // the bytes of a key that is a short string, which then come into the cache with the rest
 }
 
 // hashSeed only places terms in memory, so the two ends needn't agree on it.

@@ -159,6 +159,7 @@ func (m *model) knownResource(id string) *resource {
 	}
 	m.learned += len(id)
 	r := m.resources.add(m, strings.Clone(id))
+	r.memo.unit = new(unit)
 	if stem := parseID(r.key).client; m.v4 {
 		if r.memo.stem = m.stems.find(stem); r.memo.stem == nil {
 			r.memo.stem = m.stems.add(m, stem)

@@ -10,7 +10,10 @@ import (
 
 type (
 	resource     = term[string, resourceMemo]
-	resourceMemo struct {
+	resourceMemo struct{ *unit } // so that a term takes one line of the cache; most entries need no more
+
+	// A unit is what is known of a resource.
+	unit struct {
 		tags   []string    // as last put
 		at     state.Point // likewise; zero if it never was
 		was    state.Point // before that
@@ -119,8 +122,8 @@ func (c *circle) notePlace(p state.Point) {
 
 func (m *model) resource(col column, id string, guess *resource) *resource {
 	r := m.resources.code(m, col, id, guess, (*model).spellResource)
-	if m.newStem != nil {
-		r.memo.stem, m.newStem = m.newStem, nil
+	if r.memo.unit == nil {
+		r.memo.unit = &unit{stem: m.newStem}
 	}
 	return r
 }
@@ -131,11 +134,9 @@ func (m *model) spellResource(name string) string {
 	if id := parseID(name); id.form == idCounted && id.number+1 != 0 {
 		stem, number = id.client, id.number+1
 	}
-	t, col := m.stems.code(m, colStem, stem, nil, (*model).spell), colResourceNumber
-	if name = t.key; m.v4 {
-		m.newStem, col = t, col.by(min(int(t.rank), 3))
-	}
-	if number = m.number(col, number); number > 0 {
+	t := m.stems.code(m, colStem, stem, nil, (*model).spell)
+	name, m.newStem = t.key, t
+	if number = m.number(m.since4(colResourceNumber.by(min(int(t.rank), 3)), colResourceNumber), number); number > 0 {
 		name += strconv.FormatUint(number-1, 10)
 	}
 	m.learned += len(name)

@@ -20,6 +20,7 @@ type entryModel struct {
 	wordLines      dictionary[uint32, wordLineMemo]
 	given          dictionary[state.Credentials, struct{}]
 	answered       answerPlaces
+	numbering      numbering
 	reply          replyModel
 	lastAt         uint64
 	tally          uint64 // of the entries so far
@@ -31,6 +32,7 @@ type entryModel struct {
 	fenced               []bayou.Name
 	room                 []state.Slot // for those that result has none for
 	granted              []claim
+	rowClient            *client // of its booking, if that has just been coded by one
 	rowID                string
 	rowCrew, rowIncident *label
 	spoken               []state.KeptWord
@@ -193,15 +195,15 @@ func (m *entryModel) parseEffect(e *state.Effect, h *effectHead, target *parsedI
 
 // entry codes an entry. An encoder has no use for what it returns, and isn't given a faithful copy.
 func (m *entryModel) entry(e bayou.Entry) bayou.Entry {
-	var p parsedEntry
+	p := new(parsedEntry)
 	replied := m.reply.asked != nil
 	m.tally++
 	if m.reply.asked = nil; !m.decoding {
-		m.parseEntry(&e, &p)
+		m.parseEntry(&e, p)
 	}
 	var from *sender
 	if m.crossed != nil && m.flag(colReply.when(replied), m.reply.asked != nil) {
-		from = m.beginReply(&e, &p)
+		from = m.beginReply(&e, p)
 	} else {
 		m.outline(e.Stream, &p.head)
 		if from = m.sender(p.head.id == idCounted, &p.id, &p.by); !m.isOldFile() {
@@ -211,7 +213,12 @@ func (m *entryModel) entry(e bayou.Entry) bayou.Entry {
 	}
 	if m.named[0] = e.ID; p.head.opaque {
 		e.Result = m.text(e.Result, rowBytesMax)
-	} else if m.rest(&p, e.ID, from); m.decoding && m.err == nil {
+	} else {
+		m.rest(p, e.ID, from)
+	}
+	if m.numbering.by != nil && m.err == nil {
+		m.addNumbers(&e, &p.head, from)
+	} else if m.decoding && m.err == nil && !p.head.opaque {
 		m.row = m.result.Append(m.row[:0])
 		e.Result = m.keepRow()
 	}
@@ -285,7 +292,7 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 			h = &m.effectHeads.code(m.model, further.by(circumstance), given, nil, spellEffectHead).key
 		}
 		if m.decoding {
-			r.Add(h.kind)
+			m.addEffect(h.kind)
 		}
 		if i+1 < int(p.head.effects) {
 			circumstance = m.afterEffect(&p.head, h, i)
@@ -300,7 +307,10 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 			} else if (h.row.status != state.StatusRefused || m.v4) && q == nil {
 				m.booked(p.head.id, id, from)
 			}
-			m.wholeRow(e, h, id, from)
+			m.rowClient = m.namedClient
+			if m.wholeRow(e, h, id, from); i == 0 && m.numbering.by != nil {
+				m.noteRow()
+			}
 		case state.PutNotice:
 			m.notice(e, id, from)
 		case state.PutWant:
@@ -336,6 +346,23 @@ func (m *entryModel) effects(p *parsedEntry, id string, from *sender) {
 		default:
 			e.Note = m.repeat(m.text(e.Note, parsedBytesMax))
 		}
+	}
+}
+
+// addEffect gives a decoder's result one more. An effect is large, so of the usual kinds it clears only the fields that may not be coded.
+func (m *entryModel) addEffect(kind state.EffectKind) {
+	r := &m.result
+	n := len(r.Effects)
+	if n == cap(r.Effects) || kind != state.PutBooking && kind != state.Order && kind != state.PutWant {
+		r.Add(kind)
+		return
+	}
+	r.Effects = r.Effects[:n+1]
+	e := &r.Effects[n]
+	if e.Kind = kind; kind == state.PutBooking {
+		e.Booking, e.Version, e.Noted, e.Request, e.Note, e.Made = "", "", "", "", "", 0
+	} else if kind == state.PutWant {
+		e.Want = state.Want{}
 	}
 }
 

@@ -15,7 +15,7 @@ func (m *model) warm(entries int) {
 	}
 	var sum byte
 	for _, d := range m.dictionaries {
-		sum += d.warm()
+		sum += d.warm(!m.decoding)
 	}
 	for _, variants := range m.tables[:columnCount] {
 		for _, t := range variants[:min(len(variants), variantMax+1)] {
@@ -27,8 +27,17 @@ func (m *model) warm(entries int) {
 	m.touched = sum + touch(m.bookings.resources) + touch(m.bookings.labels)
 }
 
-func (d *dictionary[K, M]) warm() byte {
-	sum := touch(d.ranked) + touch(d.byHash)
+// warm passes over a dictionary of which little has been used lately, such as that of another camp's crews.
+func (d *dictionary[K, M]) warm(searched bool) byte {
+	const termsPerUseMax = 24
+	lately := d.uses - d.warmedAt
+	if d.warmedAt = d.uses; lately >= 0 && int(lately)*termsPerUseMax < len(d.ranked) {
+		return 0
+	}
+	sum := touch(d.ranked)
+	if searched {
+		sum += touch(d.byHash)
+	}
 	for _, batch := range d.batches {
 		sum += touch(batch)
 	}
