@@ -36,7 +36,7 @@ const giveUpAfter = 10 * time.Second
 type Site struct {
 	Name   string
 	Heard  bool      // a replica that can speak for it has told how far it has come, on a link that is still up
-	Old    bool      // the release of that replica leaves out Ahead
+	Old    bool      // that replica runs release 0.3.0, which leaves out Ahead; only a voter of 0.3.1 can have heard it
 	Commit bayou.CSN // the last that it claims to have
 	Ahead  bayou.CSN // the last that it has shown without having the log up to there
 	Based  bool      `cbor:",omitempty"` // it starts from a base beyond the voter's log, and so can't deliver the next commit

@@ -38,8 +38,6 @@ const (
 	disputeLasts = 3 * asideFor
 	// evidenceGap bounds how often a link makes a replica read its history.
 	evidenceGap = time.Second
-	// A release below relayLevel would take a relayed proof for its sender's own log.
-	relayLevel = 4
 )
 
 // A comparison is what a link has done about the two ends' logs.
@@ -124,7 +122,7 @@ func (r *Replica) wouldMislead(l *Link, at bayou.CSN) bool {
 // or the proof could go round the fleet long after that log is gone.
 func (r *Replica) relayProof(l *Link) {
 	d, c := &r.dispute, &l.comparison
-	if d.Proof == nil || c.relayed > d.meetings || r.isVoter() || l.toVoter() || l.build.Level < relayLevel {
+	if d.Proof == nil || c.relayed > d.meetings || r.isVoter() || l.toVoter() {
 		return
 	}
 	if r.doubtsOwnLog() && (c.relayed == 0 || !l.peer.Far()) || d.meetings > 0 && !l.peer.Far() {

@@ -28,9 +28,6 @@ type lead struct {
 	heard   bayou.CSN     // the last commit whose seal has been found good
 	camps   []string      // that the peer has named; the voter's own list may be from a backup
 	owedFor time.Duration // for which it has claimed more than the voter, which was fetching and got nothing
-
-	// Release 0.3.0 shows no seal, so the voter asks it for commits until the first block has come.
-	asked, answered bool
 }
 
 const (
@@ -77,9 +74,6 @@ func (db *database) shownAhead() bayou.CSN {
 	return 0
 }
 
-// runs030 reports whether the peer runs release 0.3.0. That shows no seal, and does not say what it has called final beyond its log.
-func (l *Link) runs030() bool { return l.build.Level == 3 }
-
 func (l *Link) site() string { return cmp.Or(l.CertifiedSite, l.peer.Site) }
 
 func (v *voter) watchLead(l *Link, passed time.Duration) {
@@ -90,22 +84,11 @@ func (v *voter) watchLead(l *Link, passed time.Duration) {
 	if h := status.Head; h != nil && h.Commit > max(head, l.lead.heard) && v.members.sealers.CheckHead(*h) == nil {
 		v.hearSealed(l, h.Commit, h.Seal.Sealer)
 	}
-	follows := v.group.Leader() != "" && v.group.LeadTerm() == 0
-	if l.runs030() && status.Commit > head && !follows && v.group.Record().Heard.Commit <= head {
-		l.lead.asked = true
-	}
 	switch {
 	case l.session.Answered() && l.key.Role == wire.Camp && max(status.Commit, status.Ahead) <= head:
 		v.group.Rejoined(l.site())
 	case status.Commit > head && v.salvaging() && v.Now()-v.db.committedAt >= time.Second:
 		l.lead.owedFor += passed
-	}
-}
-
-// hearAskedBlock takes the seal of a block that the voter has asked for in place of a sealed head.
-func (v *voter) hearAskedBlock(from *Link, b bayou.Block) {
-	if from.lead.answered = true; v.members.sealers.CheckBlock(b) == nil {
-		v.hearSealed(from, b.Last(), b.Seal.Sealer)
 	}
 }
 
@@ -166,8 +149,7 @@ func (h host) Sites() []commit.Site {
 	for _, l := range h.links.greeted() {
 		s, status := sites[l.peer.Site], l.peer.Status()
 		speaks := l.session.Answered() && !l.posing() && !(l.peer.IsLaptop() && served[l.peer.Site])
-		old := l.runs030() && !l.toVoter()
-		if s.Heard, s.Old = s.Heard || speaks, s.Old || speaks && old; l.mayDeliver() {
+		if s.Heard = s.Heard || speaks; l.mayDeliver() {
 			s.Commit, s.Ahead = max(s.Commit, status.Commit), max(s.Ahead, status.Ahead)
 			s.Based = s.Based || !l.toVoter() && l.session.Offered().Commit > h.db.head()
 		}

@@ -200,46 +200,6 @@ func TestAForceListsACampThatOnlyTheLostDataFolderNamed(t *testing.T) {
 	}
 }
 
-// A camp's server of release 0.3.0 shows no seal.
-func TestSnapshotOfTheOnlyVoterHeedsAnOldCampThatIsAhead(t *testing.T) {
-	t.Parallel()
-	n := founded(t, "a voter a\nserver camp ridge\n")
-	m, camp := n.hosts[0], n.machine("server")
-	camp.withheld = []string{"seals", "level 4"}
-	must(m.Tail.Flush())
-	snapshot := m.copied()
-	n.mustCommit(camp, "e41:1")
-	n.crash(m)
-	copyOnto(&m.historyDisk, snapshot.history)
-	copyOnto(&m.tailDisk, snapshot.tail)
-	n.start(m)
-	n.run(time.Minute)
-	if n.commits(m, "hq:1", time.Second) {
-		t.Fatalf("commit %d is given out again", m.report().CommitOf("hq:1"))
-	}
-	m.must(n.force(m, "ridge"))
-	if n.mustCommit(m, "hq:2"); m.report().CommitOf("e41:1") != 2 {
-		t.Errorf("e41:1 is now commit %d", m.report().CommitOf("e41:1"))
-	}
-}
-
-func TestAForceMustNameACampThatCannotSayWhatItHasShown(t *testing.T) {
-	t.Parallel()
-	n := founded(t, "a voter a\nserver camp ridge\n")
-	m := n.hosts[0]
-	n.machine("server").withheld = []string{"level 4"}
-	must(m.Tail.Flush())
-	n.crash(m)
-	m.reclaim()
-	n.start(m)
-	n.run(20 * time.Second)
-	if err := n.force(m, ""); err == nil || !strings.Contains(err.Error(), "ridge: runs release 0.3.0") {
-		t.Fatalf("the force gives %v", err)
-	}
-	n.forceIfAdvised(m)
-	n.mustCommit(m, "hq:1")
-}
-
 func TestAVoterThatWasGivenUpAndReturnsAheadRaisesTheAlarm(t *testing.T) {
 	t.Parallel()
 	n := founded(t, threeVoters)

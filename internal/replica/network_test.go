@@ -261,17 +261,9 @@ func (n *network) write(e *end) {
 // withhold returns what a thief leaves of a message, or nil.
 func withhold(m wire.Message, what []string) wire.Message {
 	switch m := m.(type) {
-	case wire.Hello:
-		if slices.Contains(what, "level 4") { // so it passes for release 0.3.0
-			m.Build.Level = 3
-		}
-		return m
 	case wire.Status:
 		if slices.Contains(what, "beacons") {
 			m.Beacon = nil
-		}
-		if slices.Contains(what, "seals") {
-			m.Head = nil
 		}
 		if slices.Contains(what, "commits") {
 			m.Commit, m.Horizon = 0, 0 // he doesn't own up to them either

@@ -85,11 +85,8 @@ type lateBlock struct {
 // putsAside keeps a block that a voter had asked a camp for, and that comes after it has stopped fetching.
 // The camp won't send it again on this link, and the voter may have to fetch again before the others bring it.
 func (r *Replica) putsAside(from *Link, b bayou.Block) bool {
-	if !r.isVoter() || from.toVoter() || !from.peer.Used() && !from.lead.asked || r.voter.salvaging() || len(from.late) >= lateBlocksMax {
+	if !r.isVoter() || from.toVoter() || !from.peer.Used() || r.voter.salvaging() || len(from.late) >= lateBlocksMax {
 		return false
-	}
-	if from.lead.asked {
-		r.voter.hearAskedBlock(from, b)
 	}
 	from.late = append(from.late, lateBlock{b.Last(), wire.PackBlock(b)})
 	return true

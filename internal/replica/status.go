@@ -146,8 +146,6 @@ func (r Reporter) stalled() string {
 		return diskHangs
 	case r.db.space != Plenty:
 		return "this replica's disk is nearly full, so it stores only its own writes"
-	case r.waitsForUpgrade():
-		return "this replica's salvaged writes can't pass release 0.3.0, and all its others wait behind them; upgrade the replicas on its way to the primary"
 	case r.voter.seated(), r.voter != nil && r.router.Lost():
 		return cmp.Or(r.voter.explain(), r.median.explain(), r.steward.explain(r.voter))
 	case len(r.links.open) == 0:

@@ -118,3 +118,38 @@ func TestAnEarlierReleaseTakesBookingsAndAsksForTheUpgrade(t *testing.T) {
 	laptop.binary = earlier
 	laptop.refuses("from a later release", "serve")
 }
+
+// Release 0.3.0 has a link version in common with this one, and gets no link all the same. Its cluster is at rules level 3.
+func TestRelease030IsCutOffUntilItIsUpgraded(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	office, server, laptop := foundWith(t, buildCommit(t, "28fc2a94"))
+	all := []*computer{office, server, laptop}
+	expectAgreement(all, nil)
+	upgrade := func(c *computer) { c.switchOff(); c.binary = emberline; c.switchOn() }
+	upgrade(office)
+	office.commits(bookTender("desk:1"))
+	office.await("naming the old server", func(s client.Status) bool {
+		return slices.ContainsFunc(s.Mismatches, func(m string) bool {
+			return strings.Contains(m, "release 0.3.0") && strings.HasSuffix(m, "upgrade server")
+		})
+	})
+	now := time.Now().Truncate(time.Minute)
+	running := client.Write{ID: "use:1", Book: &client.Book{Needs: []client.Need{{Resource: "T-22", Start: now.Add(-time.Hour), End: now.Add(4 * time.Hour)}}}}
+	writes := append(everyOperation("e41"), running)
+	laptop.submitAll(laptop.user(), writes)
+	laptop.expect(laptop.result(laptop.user(), "e41:31"), "tentative booked T-14/0")
+
+	upgrade(server)
+	upgrade(laptop)
+	expectAgreement(all, writes)
+	laptop.expect(laptop.result(laptop.user(), "e41:31"), "committed booked T-22/2")
+	office.await("forgetting the mismatch", func(s client.Status) bool {
+		return !slices.ContainsFunc(s.Mismatches, func(m string) bool { return strings.HasSuffix(m, "upgrade server") })
+	})
+
+	office.run("upgrade", "--yes")
+	laptop.await("at level 4", func(s client.Status) bool { return s.Level == 4 })
+	laptop.commits(cancelOf("use:2", "use:1")) // which has an effect that only that level knows
+	expectAgreement(all, writes)
+}

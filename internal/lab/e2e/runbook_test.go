@@ -37,14 +37,6 @@ func TestUpgradeRunbook(t *testing.T) {
 	upgrade{emberline, nextRelease(t), release.Name, release.Name + "+next", nextLevel, []client.Write{probe("use:1")}}.follow(t)
 }
 
-func TestUpgradeRunbookFromLevel3(t *testing.T) {
-	long.Only(t)
-	t.Parallel()
-	now := time.Now().Truncate(time.Minute)
-	running := client.Write{ID: "use:1", Book: &client.Book{Needs: []client.Need{{Resource: "T-31", Start: now.Add(-time.Hour), End: now.Add(4 * time.Hour)}}}}
-	upgrade{buildCommit(t, "28fc2a94"), emberline, "0.3.0", release.Name, release.LevelMax, []client.Write{running, cancelOf("use:2", "use:1")}}.follow(t)
-}
-
 // follow types the commands of docs/upgrades.md, while crews write at every replica.
 // The page's comments say when a camp is dark, and when somebody uses the new level.
 func (u upgrade) follow(t *testing.T) {
