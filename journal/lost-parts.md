@@ -1,7 +1,7 @@
 # The time that an amend loses is a request of its own
 
 **Decision.** If an amend was answered `booked` and loses its clash while the booking stands, its result leaves the row of a refused book under the amend's own id, with a need for the time that has no unit.
-It adds no effect, so 0.3.1 applies it and even lists it. It costs about 80 lines, and bytes only on such results, which go as text on a far link.
+It adds no effect, so 0.3.1 applies it and even lists it. It costs about 80 lines, and bytes only on such results, which went as text on a far link until [link version 4](link-version-4.md).
 In `TestBytesOfAReturnDoNotRise` a returning camp's commit grew from 0.53 to 0.59 bytes in the season's traffic, from 2.08 to 3.46 in the agency's, and from 9.53 to 10.60 on the bad day.
 We would undo it if a request could be filled in part, which would be the better model.
 

@@ -2,7 +2,7 @@
 
 **Decision.** The accepting replica adds to each book, amend and plan the position of every unit that it names, in 5 bytes. A search without `near` measures from there,
 and an unfilled request keeps the place. On the uplink a waiting write of the season's traffic grows from 10.15 to 13.73 bytes, so a backlog of 200,000 from 2.0 to 2.7 MB, which is 3 s more at 2 Mbit/s.
-A link version with a column for it would save most of that. An incident with a registered place would make it the lesser case.
+[Link version 4](link-version-4.md) has since won that back. An incident with a registered place would make it the lesser case.
 
 ## The problem
 

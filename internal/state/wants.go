@@ -21,7 +21,7 @@ type Want struct {
 	Searches string // the rest of those choices that are searches, and then the place of each other one; package booking reads them
 }
 
-// A PutWant has no places, since a far link has no columns for them. Mostly they are where its units are at that commit, and
+// A PutWant has no places, which would cost every camp's link their bytes. Mostly they are where its units are at that commit, and
 // otherwise its result has them as an attribute.
 
 // SetPlaces records those of the result's PutWant.

@@ -12,4 +12,4 @@
 
 **Later.** [A second server](a-force-passed-over-camps-that-it-had-not-heard.md) must be heard too.
 
-**Tests.** `replica.TestAForceMustNameACampThatCannotSayWhatItHasShown` and `commit.TestForceMustNameTheOfficeOfALearnerThatIsOutOfReach`.
+**Tests.** `commit.TestForceMustNameTheOfficeOfALearnerThatIsOutOfReach`.

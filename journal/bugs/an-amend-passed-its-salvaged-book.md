@@ -10,4 +10,4 @@
 
 **Still open.** A server that only relays copies holds nothing back, or one stolen laptop could stop its camp. Nor can a carried file know who will read it.
 
-**Tests.** `replica.TestNoWritePassesCopiesThatAnOldReleaseWouldRefuse` and `replica.TestNoWritePassesAStrandedOneWhileTheHistoryIsFetchedAgain`.
+**Tests.** `replica.TestNoWritePassesAStrandedOneWhileTheHistoryIsFetchedAgain`.

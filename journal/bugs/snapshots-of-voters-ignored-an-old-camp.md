@@ -8,4 +8,4 @@
 
 **Not chosen.** Believing the claim of an old release would let a stolen server stop all commits by posing as one.
 
-**Test.** `replica.TestSnapshotOfTheOnlyVoterHeedsAnOldCampThatIsAhead`.
+**Test.** It went with the fix, when links with 0.3.0 were ended. `e2e.TestRelease030IsCutOffUntilItIsUpgraded` tests that.

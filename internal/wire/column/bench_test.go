@@ -81,7 +81,8 @@ func measure(b *testing.B, name string, entries int, messages []wire.Message) {
 	}
 }
 
-// A return takes as long as its bytes. Raise a figure here only for a field that is worth the time.
+// A return takes as long as its bytes. A bad day's commits take more than in release 0.3.1, since a rejected book keeps the crew's place.
+// Raise a figure here only for a field that is worth the time.
 func TestBytesOfAReturnDoNotRise(t *testing.T) {
 	long.Only(t)
 	for name, c := range map[string]struct {

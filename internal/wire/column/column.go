@@ -20,10 +20,10 @@
 // A model costs a few megabytes. It is made for a connection's first such message.
 //
 // Any change to a prediction, a column or a limit is a new link version. Make it depend on
-// model.link, as next.go does, and add new columns at the end of the list. The first message of a
+// model.link, as model.v4 and next.go do, and add new columns at the end of the list. The first message of a
 // model names its version, so a decoder needs no telling. Version 1 is still read, since the
 // carried files of earlier releases have it.
-// journal/bytes-on-the-link.md and journal/paying-for-wants.md say what each prediction saves.
+// journal/bytes-on-the-link.md, paying-for-wants.md and link-version-4.md say what each prediction saves.
 package column
 
 import (
