@@ -266,11 +266,15 @@ func BenchmarkCatchUp(b *testing.B) {
 }
 
 // BenchmarkReceipts gives a camp the results of its long tail, which has met as many writes from elsewhere. They come
-// 1,000 at a time, and "lacking" is the share of those messages after which the view lacks some receipt.
+// 1,000 at a time, and a client asks for all of them or for none. "lacking" is the share of those messages after which the view lacks one that it was to show.
 func BenchmarkReceipts(b *testing.B) {
 	const perMessage, gap = 1000, 25 * time.Millisecond
-	for _, home := range []int{0, 9} {
-		b.Run(fmt.Sprint("camp=", home), func(b *testing.B) {
+	for _, c := range []struct {
+		home  int
+		asked bool
+	}{{0, true}, {9, true}, {0, false}} {
+		home, asked := c.home, c.asked
+		b.Run(fmt.Sprintf("camp=%d/asked=%t", home, asked), func(b *testing.B) {
 			s := theSeason()
 			primary, c, own := s.replica(2, stopped), newCamp(s, 250*time.Millisecond), s.crews(home, 64)
 			elsewhere(s, primary, home)(longTail)
@@ -294,7 +298,11 @@ func BenchmarkReceipts(b *testing.B) {
 			b.ResetTimer()
 			for message := range slices.Chunk(receipts, perMessage) {
 				now := c.now.Truncate(gap) + gap
-				c.call(now, func() { c.TakeReceipts(message) })
+				c.call(now, func() {
+					if c.TakeReceipts(message); asked {
+						c.Hasten(message[len(message)-1].Name)
+					}
+				})
 				c.look(now)
 				if c.LacksReceipts() {
 					lacking++
