@@ -25,6 +25,7 @@ These rival designs were built and measured, and can be checked out:
 | [Replay](replay.md) | everything, always | bcd8347 | what was touched while the tail is short, else everything |
 | | only what was touched, always | e115647 | the same |
 | [A connected camp's view](precedents.md) | keeping every result that still fits | d9676778 | keeping those whose reads are unchanged |
+| | deciding every write again | fbb2e682 | the same |
 | [What an owner knows](open-answers.md) | one value, with doubt and trails | 172bb3d7 | a set of open answers |
 | [A session's last word](order-belongs-to-requests.md) | fences against streams | 172bb3d7 | counters and lines |
 | [Effects](whole-rows.md) | differences, with recalls | 172bb3d7 | whole rows |
@@ -140,6 +141,9 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [paging-the-tail](paging-the-tail.md): keeping a long backlog's bodies and results outside the heap.
 - [restart-with-a-backlog](restart-with-a-backlog.md): each stage of a start with 2 million waiting writes, and why it still replays them.
 - [receipts-and-rebases](receipts-and-rebases.md): why receipts on top made a return slower, and what applying a whole row costs.
+- [a-flood-of-receipts](a-flood-of-receipts.md): applying a receipt to the view only if it comes slowly or somebody asks, and why receipts stay in the overlay.
+- [slow-reads-in-a-return](slow-reads-in-a-return.md): they waited for a sync that they didn't need, and for one replay after another at the end.
+- [urgent-books-take-what-is-free](urgent-books-take-what-is-free.md): an urgent book waits only if it would be rejected, or get a broken unit.
 - [declining-an-express-copy](declining-an-express-copy.md): an urgent write is two copies, so the primary waits for nothing.
 - [uneven-traffic](uneven-traffic.md): long notes on thin links, scattered retries, and the shapes that broke nothing.
 - [a-trickle](a-trickle.md): catching up on commits that were made one to a block, and backlogs of long writes.

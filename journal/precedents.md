@@ -52,6 +52,22 @@ It takes about 3 µs on a crowded machine, where a decision takes 30. In a busy 
 **Short cuts in the tables are reads and writes too.** The order of a resource's edits is deferred, a request's number is looked for only once any has been given, and most commits pass by the general code. All three had to be taught to leave a footprint.
 Two tests and the simulation compare views with a whole replay.
 
+## Trying to delete them
+
+Precedents, footprints and the redo log are about 580 lines, so we took them out again (fbb2e682), and then only the redo log. These are single runs of `BenchmarkConnected`, each beside a run of the code as it stands, on a busy machine.
+
+| | percent of a core for the view | p99 of a read, ms | commits are shown late by, ms |
+|-|-|-|-|
+| quiet: with precedents; without | 0.4; 0.8 | 3; 6 | 3; 4 |
+| busy | 3.5; 6.5 | 5; 10 | 4; 11 |
+| flood | 26; 47 | 18; 73 | 23; 106 |
+| busy, bad day | 11; 14 | 23; 28 | 9; 156 |
+| flood, bad day | 50; 46 | 1,367; 341 | 1,443; 405 |
+| flood: with the redo log; without | 31; 45 | 20; 32 | 20; 32 |
+
+A flood is what a camp that has stayed sees while the others return. There the reads would miss their target of 50 ms, and a small server would lose a fifth of a core, so both stay.
+On a bad day's flood the benchmark's one core is full either way. Its waits then vary from run to run: a second run with precedents gave 278 ms.
+
 ## Where the clock remains
 
 A short tail is rebased by counts alone: commits and new writes earn the work. A tail of more than about 3,000 writes keeps no footprints, and its rebase still [rests for seven times its cost](a-return-without-a-rebase.md#what-is-left-of-the-clock).

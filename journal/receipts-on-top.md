@@ -1,6 +1,6 @@
 # A receipt goes on top of the view
 
-**Decision.** A receipt is one more step on top of the tentative writes, as soon as it comes. The usual rebase later puts it before them. The hasty replay, which kept old results without asking the rules, is gone.
+**Decision.** A receipt is one more step on top of the tentative writes, as soon as it comes, unless it comes [in a flood](a-flood-of-receipts.md). The usual rebase later puts it before them. The hasty replay, which kept old results without asking the rules, is gone.
 
 **Figure.** A camp returns on `thin` with 200,000 waiting writes. These are the seconds from a waiting client's final result to the same in a list, for its first write and its 20,002nd. Each row is one run, the old and the new side by side on a busy machine.
 

@@ -1,5 +1,7 @@
 # Where an urgent write waits
 
+[A later rule](urgent-books-take-what-is-free.md) has replaced this one, and waits far less.
+
 **Decision.** Behind a long backlog, an express copy has [a summary](#a-summary-of-a-long-backlog) of what that may free, and is [declined](declining-an-express-copy.md) only if waiting might help it.
 The target of 3 s for every urgent write is still missed. On `geo` the link is not the cause. A write whose express copy is declined waits for its backlog, and so does one that is `queued`.
 `settle` now reports the declined ones apart, as well as in `urgent_final_s`.

@@ -15,7 +15,7 @@ import (
 // An express copy carries a hint about the waiting writes that it passes. The primary declines the copy in two cases:
 // it would be rejected though those writes may free a slot for it, or it would get a unit that they take out of service.
 // The ordinary copy then decides in its turn. The primary can't wait instead, since it can't tell a camp that is cut off
-// from one that is gone. See journal/where-an-urgent-write-waits.md.
+// from one that is gone. See journal/urgent-books-take-what-is-free.md.
 
 // A passed is that hint. It errs only toward declining.
 type passed struct {

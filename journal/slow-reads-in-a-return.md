@@ -1,0 +1,41 @@
+# Why reads were slow in a return
+
+**Decision.** An answer waits only for the commits that a restart would need to find its results again. And readers keep their old view until the backlog has ended, or has stopped shrinking.
+
+**Figure.** FIGURE
+
+**We would undo** the second rule if it delayed the end of a return. It can do so by 200 ms and a tick, in a camp whose tail never gets short.
+
+## Finding the cause
+
+We had blamed the lock, the collector and the receipts. So we logged every step over 12 ms, and every wait of a slow read with its reason, in a return of 200,000 writes on `geo`. Hardly a step was long. The slow reads were of two kinds.
+
+**Most waited for the disk.** No answer leaves before the final results in it are saved, or a crash could take them back. The test for that was the highest commit that the replica had shown anybody, but at most its head.
+One urgent booking is enough to put that beyond the head. From then on every read waited for a sync of the whole history, which in a flood has megabytes to write. That took 20 to 80 ms, and each read asked for another.
+
+But a receipt is saved with the tail. A restart finds it again if the writes before it in its stream are there too. So it needs the history only if one of those came by the log alone, and then only as far as the head stood when the receipt came (`receiptFile.needs`).
+
+**The rest came in the last quarter of a second.** Once the tail was down to about 3,000 writes, it counted as short, and the view followed the log. Each block then threw the replay away, and a reader waited for the next, for up to 232 ms.
+Those writes took over twice as long as their counted work, and they committed within three blocks anyway. That quarter of a second has 2% of a return's reads, so it alone set the p99.
+
+Now the view stays while the tail loses an eighth every 200 ms, until what is left takes one slice. The history is synced meanwhile, so the first readers of the new view don't wait for that either.
+
+## Each by itself
+
+These are single runs of `settle --size small --history 200000 --missed 600000 --camps 2 --laptops 2 --rate 1000`, on twelve cores of a busy machine. Each has about 220 reads and 1,100 acknowledgements, so a p99 is the third or the eleventh worst.
+
+| | p99 of reads, ms | of acknowledgements | reads over 25 ms before the end | time to settle, s |
+|-|-|-|-|-|
+| Before | 135 | 69 | over 50 | 13.1 |
+| Waiting for less of the history, and [fewer receipts](a-flood-of-receipts.md) | 109 | 81 | 1 | 12.9 |
+| Keeping the old view too | 44 | 30 | 2 | 13.0 |
+
+The first change removed nearly all the slow reads, and hardly moved the p99.
+
+RUNS
+
+## What is left
+
+With a server and a laptop on two cores and a `leo` link, both cores are full, and the p99s were 119 and 109 ms. The waits were then spread over the whole return: steps of a few milliseconds took 30 to 70, and an acknowledgement needs two turns and a sync. Only cheaper commits help there.
+
+The longest steps on free cores are the first block after the cut, at 20 to 60 ms, and a server's offer of a part of the backlog, at about 20 ms. We have not traced the first. The second reads its pages back under the lock.
