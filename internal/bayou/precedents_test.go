@@ -164,3 +164,16 @@ func TestALongReplayAfterAStartIsThatOfOneWriteAtATime(t *testing.T) {
 	}
 	checkAgainstWholeReplay(t, view)
 }
+
+// On a crowded machine each write takes three times its counted work, and a block may come before the next slice.
+func TestAReaderFinishesTheReplayOfAShortTail(t *testing.T) {
+	var now time.Duration
+	camp := bayou.NewLog(new(booking.Rules), 2, nil, func() time.Duration { now += 12 * time.Microsecond; return now })
+	cancel := booking.Request{Op: booking.Cancel, By: dispatcher, Booking: "nothing"}
+	for i := range 3000 {
+		camp.Accept(fmt.Sprint("own:", i), cancel.Encode(), noon)
+	}
+	if view := camp.View(); view.Long() || !view.Look() {
+		t.Errorf("the reader has no view after %v", now)
+	}
+}

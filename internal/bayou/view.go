@@ -94,10 +94,17 @@ func (v *View) Look() bool {
 		r.overlay.EndTrace() // Next may have had no Extend
 	}
 	if !v.awaited && !v.overdue() {
-		v.awaited = !v.advance(r, lookWorkMax, len(r.due) <= lookReceiptsMax) && !v.hasWrites(r)
+		budget := lookWorkMax
+		if !r.filled && !v.Long() { // the next block would throw half a replay away, and the reader would wait again
+			budget *= lookOverrunMax
+		}
+		v.awaited = !v.advance(r, budget, len(r.due) <= lookReceiptsMax) && !v.hasWrites(r)
 	}
 	return r.filled
 }
+
+// lookOverrunMax is how many times longer than its counted work a reader lets the replay of a short tail take.
+const lookOverrunMax = 4
 
 // lookReceiptsMax is the most receipts that a reader puts on top itself. They may come by the thousand,
 // and a reader whose session needs one of those waits for Work.

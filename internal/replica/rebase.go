@@ -30,8 +30,9 @@ type rebaser struct {
 	lagging bool          // the log is far behind
 	read    bool          // somebody has asked for the tentative view since the last rebase began
 
-	shrankAt time.Duration // when the tail last lost an eighth of its writes
-	backlog  int           // how many it had then
+	shrankAt   time.Duration // when an eighth of the tail last committed, by the log or by receipts
+	backlog    int           // how many it had then
+	unanswered int           // the same for those without a receipt
 }
 
 const (
@@ -87,7 +88,7 @@ func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats 
 			tentative: view.Replayed(), settled: view.Settled(), arrived: int(p.db.log.Seen() - p.seen),
 			onlyLate: shown == head, catchingUp: catchingUp, ready: ready, ownOnly: view.OwnOnly(), led: hubAt != 0,
 		}
-		p.watch(now, s.tentative)
+		p.watch(now, s.tentative, min(s.tentative, p.db.log.Unanswered()))
 		lullAt, awaitsLull := p.lullAt()
 		if inStep := shown < hubAt && hubAt <= head && p.db.log.Stopped() == nil; inStep || awaitsLull && now >= lullAt || p.due(now, s) {
 			p.at, p.builtAt, p.took, p.wanted = head, now, 0, false
@@ -101,7 +102,7 @@ func (p *rebaser) conclude(source *topology.Peer, catchingUp, ready, heartbeats 
 	} else {
 		p.freshAt, p.seen, p.wanted = now, p.db.log.Seen(), false // a reader whom the next view fails will ask again
 		if !view.Rebasing() {
-			p.backlog = 0
+			p.backlog, p.unanswered = 0, 0
 		}
 	}
 	if view.Busy() && !p.replaying {
@@ -127,12 +128,17 @@ func (p *rebaser) lullAt() (at time.Duration, awaited bool) {
 	return p.db.committedAt + commitLull, !p.lagging && max(p.at, view.Point().Commit) < p.db.log.Applied().Commit && !view.Long() && view.Stale()
 }
 
-func (p *rebaser) watch(now time.Duration, tentative int) {
-	if p.backlog == 0 {
-		p.backlog = tentative
-	} else if tentative < p.backlog*7/8 {
-		p.shrankAt, p.backlog = now, tentative
+// watch counts receipts too. The log may catch up just before it brings the backlog's first commit.
+func (p *rebaser) watch(now time.Duration, tentative, unanswered int) {
+	note := func(had *int, has int) {
+		if *had == 0 {
+			*had = has
+		} else if has < *had*7/8 {
+			p.shrankAt, *had = now, has
+		}
 	}
+	note(&p.backlog, tentative)
+	note(&p.unanswered, unanswered)
 }
 
 func (p *rebaser) due(now time.Duration, s staleness) bool {

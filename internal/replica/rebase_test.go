@@ -9,6 +9,7 @@ import (
 
 	"emberline/internal/antientropy"
 	"emberline/internal/bayou"
+	"emberline/internal/state"
 	"emberline/internal/wire"
 )
 
@@ -94,7 +95,7 @@ func (h homecoming) play() (hidden time.Duration, replayed int) {
 		if s.tentative <= bayou.BlockEntriesMax { // the head is shown
 			return max(now-end, 0), replayed
 		}
-		if p.watch(now, s.tentative); !p.due(now, s) {
+		if p.watch(now, s.tentative, s.tentative); !p.due(now, s) {
 			continue
 		}
 		replayed, shown = replayed+s.tentative, committed
@@ -262,11 +263,34 @@ func TestAReturnOfManyCampsSetsOffNoRebase(t *testing.T) {
 	for now, settled := tick, 0; backlog-settled > 3000; now += tick {
 		settled = int(max(now-6*time.Second, 0).Seconds() * perSecond)
 		s := staleness{each: 5 * time.Microsecond, tentative: backlog - settled, settled: settled, catchingUp: now < 8*time.Second, ready: true}
-		if p.watch(now, s.tentative); p.due(now, s) {
+		if p.watch(now, s.tentative, s.tentative); p.due(now, s) {
 			t.Fatalf("one is due after %v, with %+v", now, s)
 		} else if !p.due(now+time.Minute, s) {
 			t.Fatalf("none would ever come if the return stalled after %v", now)
 		}
+	}
+}
+
+// The missed commits are few, so the log has about caught up while the backlog's results are still coming ahead of it.
+func TestReceiptsShowThatABacklogIsCommitting(t *testing.T) {
+	g, l := pinnedLaptop(t)
+	writes, applied := g.db.log.AcceptedAfter(0), (&state.Result{Outcome: state.Applied}).Encode()
+	g.say(l, wire.Status{Hops: 2, Ready: true, Horizon: 2 * antientropy.CatchingUpLag}, wire.Commits{Block: someLog.span(0, 0)})
+	for part := range slices.Chunk(writes[:8000], 1000) {
+		var list []bayou.Receipt
+		for _, w := range part {
+			list = append(list, bayou.Receipt{Commit: bayou.CSN(900 + w.Seq), Entry: bayou.Entry{Name: w.Name, ID: w.ID, Result: applied}})
+		}
+		g.now += 300 * time.Millisecond
+		g.say(l, signedReceipts(somePrimary, list...), wire.Status{Hops: 2, Ready: true, Horizon: 2 * antientropy.CatchingUpLag})
+		g.work()
+	}
+	g.say(l, wire.Status{Hops: 2, Ready: true})
+	if g.work(); g.db.view.Point().Commit != 0 {
+		t.Error("the whole backlog has been replayed")
+	}
+	if g.pass(5*time.Second, func() { g.say(l, wire.Status{Hops: 2, Ready: true}) }); g.db.view.Point().Commit == 0 {
+		t.Error("the view stays behind, though the backlog has stalled")
 	}
 }
 
