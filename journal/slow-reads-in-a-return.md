@@ -2,7 +2,7 @@
 
 **Decision.** An answer waits only for the commits that a restart would need to find its results again. And readers keep their old view until the backlog has ended, or has stopped shrinking.
 
-**Figure.** FIGURE
+**Figure.** In a returning camp the p99 of reads is 41 to 52 ms, where release 0.3.1 takes 120 to 155. That of acknowledgements is 30 to 86 ms, against 82 to 124. The target is 50 ms for each, so the second is missed on a busy machine.
 
 **We would undo** the second rule if it delayed the end of a return. It can do so by 200 ms and a tick, in a camp whose tail never gets short.
 
@@ -26,13 +26,29 @@ These are single runs of `settle --size small --history 200000 --missed 600000 -
 
 | | p99 of reads, ms | of acknowledgements | reads over 25 ms before the end | time to settle, s |
 |-|-|-|-|-|
-| Before | 135 | 69 | over 50 | 13.1 |
+| Before | 135 | 69 | 76 | 13.1 |
 | Waiting for less of the history, and [fewer receipts](a-flood-of-receipts.md) | 109 | 81 | 1 | 12.9 |
 | Keeping the old view too | 44 | 30 | 2 | 13.0 |
 
 The first change removed nearly all the slow reads, and hardly moved the p99.
 
-RUNS
+These took turns with release 0.3.1, after a million missed commits. The bad day had a backlog of 60,000, and eight open pages.
+
+| | p99 of reads, ms | of acknowledgements | a laptop's processor time, s |
+|-|-|-|-|
+| seed 21: 0.3.1; now | 120; 41 | 82; 86 | 8.8; 8.3 |
+| seed 22 | 155; 52 | 124; 71 | 13.9; 8.2 |
+| bad day | 1,810; 44 | 256; 78 | 5.7; 5.3 |
+
+The new runs lasted longer in two of the three, since a backlog had grown by a third on the uplink since that release. They also had the first steps of cheaper applying.
+
+## Two more, from a bad day
+
+A second run of that bad day gave 173 ms for reads, and its log showed two further causes.
+
+**The whole backlog was replayed for nothing.** The missed commits were few, so the log had caught up just before it brought the backlog's first commit. Nothing then said that the backlog was committing, though 13,000 of its receipts had come. Receipts now count for that. Release 0.3.1 made the same replay, which is 1.25 executions for each write.
+
+**Blocks came too far apart for the backlog to count as ending,** and readers again waited up to 201 ms. A reader gave up a replay after 15 ms by the clock, and the next block threw it away. If the tail is short by its counted work, a reader now finishes it, for up to four times as long.
 
 ## What is left
 

@@ -2,7 +2,7 @@
 
 **Decision.** An urgent book no longer waits for a better choice. It waits for its camp's backlog only if the primary would reject it and the backlog may free a slot, or if it would get a unit that the backlog takes out of service. The camp needs no complete view to send it.
 
-**Figure.** Behind a backlog of 200,000, 1.3% of urgent books wait if they have `keep`, as those of our clients do, and 4.1% if they don't. Before, 30% waited. The others are final within 2.3 s on `geo`.
+**Figure.** Behind a backlog of 200,000, 1.3% of urgent books wait if they have `keep`, as those of our clients do, and 4.1% if they don't. Before, 30% waited. The others are final within 2.5 s on `geo`.
 So the target of 3 s is met by nearly every booking, but not by the slowest of every return. Among 25 bookings without `keep`, one waits in two returns of three.
 
 **We would undo it** if crews minded the price. With `keep`, 2.3% get a later choice than they would have had after the backlog, and without it 7.7% do.
@@ -69,7 +69,18 @@ The page, the command line and the libraries all set `keep`. Their books try the
 
 None got a unit that its camp had out of service. On a bad day nearly all the declines are searches that found nothing, and one of 443 gained by its wait. We kept that case, because a waiting move or cancel can bring any unit within reach, and the hint can't say where.
 
-RUNS
+These are whole returns on `geo`, with one urgent book a second and no `keep`, on twelve cores of a busy machine. The usual mix had a backlog of 200,000, and the bad day one of 60,000.
+
+| | release | books | queued | declined | the slowest, s | the slowest that did not wait |
+|-|-|-|-|-|-|-|
+| usual, seed 21 | 0.3.1 | 12 | 2 | 2 | 10.1 | 2.0 |
+| | now | 14 | 0 | 1 | **4.0** | 2.1 |
+| usual, seed 22 | 0.3.1 | 18 | 1 | 3 | 10.8 | 1.8 |
+| | now | 14 | 0 | 0 | 2.4 | 2.4 |
+| bad day | 0.3.1 | 12 | 4 | 3 | 10.9 | 1.9 |
+| | now | 12 | 0 | 2 | **7.2** | 2.2 |
+
+The slowest that doesn't wait is the one made as the link returns, which takes about 2 s to open.
 
 ## What went, and what stayed
 
