@@ -331,11 +331,14 @@ func credentialIn(r wire.Report) state.Credential {
 // reports returns the entries by name.
 func (c *census) reports() (reports wire.Census) {
 	for _, name := range slices.Sorted(maps.Keys(c.entries)) {
-		e := c.entries[name]
-		e.Ago = max(c.Wall().Sub(e.Heard), 0)
-		reports = append(reports, e.Report)
+		reports = append(reports, c.reportOf(c.entries[name]))
 	}
 	return reports
+}
+
+func (c *census) reportOf(e censusEntry) wire.Report {
+	e.Ago = max(c.Wall().Sub(e.Heard), 0)
+	return e.Report
 }
 
 // A FleetEntry is a replica as last heard of.

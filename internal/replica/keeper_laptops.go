@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
+	"sync"
 
 	"emberline/internal/booking"
 	"emberline/internal/state"
@@ -11,9 +13,19 @@ import (
 // A server lends a hold only to the laptops that a voter has named to it. If the server then loses its disk, the
 // voters name the same laptops again, and the hold waits for them. They also name the keys that have been retired.
 
-// laptopsOf leaves out any whose key is not known, since no revocation would end the wait for it.
+// liveLaptops returns them by name. It leaves out any whose key is not known, since no revocation would end the wait for it.
+func (s *steward) liveLaptops() (laptops wire.Census) {
+	for _, e := range s.census.entries {
+		if s.isLiveLaptop(e.Report) {
+			laptops = append(laptops, s.census.reportOf(e))
+		}
+	}
+	slices.SortFunc(laptops, func(a, b wire.Report) int { return cmp.Compare(a.Name, b.Name) })
+	return laptops
+}
+
 func (s *steward) laptopsOf(site string) wire.Census {
-	return slices.DeleteFunc(s.census.reports(), func(m wire.Report) bool { return m.Site != site || !s.isLiveLaptop(m) || m.Retired == m.Key })
+	return slices.DeleteFunc(s.liveLaptops(), func(m wire.Report) bool { return m.Site != site || m.Retired == m.Key })
 }
 
 func (s *steward) isLiveLaptop(m wire.Report) bool {
@@ -29,32 +41,35 @@ func (s *steward) reportLaptops() {
 
 // shareLaptops waits for the census to be saved, or a restart could forget a laptop that has borrowed on this word.
 func (s *steward) shareLaptops() {
+	laptops := sync.OnceValue(s.liveLaptops)
 	for _, l := range s.links.open {
 		if l.peer.Greeted() && s.census.isSaved() {
-			s.nameLaptops(l)
+			s.nameLaptops(l, laptops)
 		}
 	}
 }
 
 // nameLaptops has a voter tell a server of its camp's laptops, unless it has done so already.
-func (s *steward) nameLaptops(l *Link) {
+func (s *steward) nameLaptops(l *Link, laptops func() wire.Census) {
 	if !s.isVoter() || l.key.Role != wire.Camp || l.aside || !l.knowsKeepers() || l.named != nil && l.namedAt == s.census.news {
 		return
 	}
-	names := s.namesFor(l.peer.Site)
+	names := namesFor(l.peer.Site, laptops())
 	if l.named == nil || !slices.Equal(l.named, names) {
 		l.session.Send(names)
 	}
 	l.named, l.namedAt = names, s.census.news
 }
 
-func (s *steward) namesFor(site string) wire.Census {
+func namesFor(site string, laptops wire.Census) wire.Census {
 	names := wire.Census{}
-	for _, m := range s.laptopsOf(site) {
-		names = append(names, wire.Report{Name: m.Name, Key: m.Key, Issuer: m.Issuer})
+	for _, m := range laptops {
+		if m.Site == site && m.Retired != m.Key {
+			names = append(names, wire.Report{Name: m.Name, Key: m.Key, Issuer: m.Issuer})
+		}
 	}
-	for _, m := range s.census.reports() { // of any site, since a laptop may be retired away from its camp
-		if s.isLiveLaptop(m) && m.Retired == m.Key {
+	for _, m := range laptops { // of any site, since a laptop may be retired away from its camp
+		if m.Retired == m.Key {
 			names = append(names, wire.Report{Retired: m.Key})
 		}
 	}

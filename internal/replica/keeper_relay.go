@@ -74,7 +74,7 @@ func (r *Replica) answerLaptops(l *Link, m *wire.Laptops) *Link {
 		if !r.census.isSaved() {
 			return nil
 		}
-		m.Answer, m.List, m.Papers = true, r.steward.namesFor(h.Site), []byte(r.Proofs.Vouch(m.Stream).Text)
+		m.Answer, m.List, m.Papers = true, namesFor(h.Site, r.steward.liveLaptops()), []byte(r.Proofs.Vouch(m.Stream).Text)
 		m.Signature = r.Proofs.Sign(m.Statement())
 		return l
 	}
