@@ -40,7 +40,7 @@ func (r *Replica) hearArbitration(l *Link, m wire.Arbitration) error {
 	case r.members.roster.HasRemoved(l.key.ID):
 		return nil
 	}
-	led := r.links.find(func(o *Link) bool { return o.toVoter() && o.hasPrimary() })
+	led := r.links.findVoter((*Link).hasPrimary)
 	reply, err := commit.Arbitrate(r.arbiter, m, arbiter.View{Epoch: r.members.roster.Epoch, Commit: max(r.db.head(), r.db.shownAhead()), InTouch: led != nil})
 	if err == nil {
 		l.session.Send(wire.Arbitration(reply))

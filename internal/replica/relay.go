@@ -15,7 +15,11 @@ import (
 // This file has the questions that travel toward the primary, and whose answers come back by the same path.
 
 func (r *Replica) parentLink() *Link {
-	return r.links.find(func(l *Link) bool { return l.peer == r.router.Parent() })
+	isParent := func(l *Link) bool { return l.peer == r.router.Parent() }
+	if l := r.links.findVoter(isParent); l != nil || r.router.Parent() == nil {
+		return l
+	}
+	return r.links.find(isParent)
 }
 
 // pathUp returns the link on which to pass a question on, or nil, and the path that it then has.

@@ -120,7 +120,7 @@ func (r *reliance) isOwnServer(l *Link) bool {
 
 // reach says how the replica stands to the primary, in answering a write.
 func (r *reliance) reach() booking.Reach {
-	server := r.links.find(func(l *Link) bool { return r.isOwnServer(l) && l.peer.Status().Absence == wire.CutOff })
+	server := firstLink(r.links.nearby, func(l *Link) bool { return r.isOwnServer(l) && l.peer.Status().Absence == wire.CutOff })
 	cutOff := r.Self.Role == wire.Camp && r.dark() || server != nil && (r.router.Lost() || r.router.Unproven(r.Now()) > 0)
 	switch {
 	case !cutOff && !r.dark(), !r.hasHold(): // which spares each write a search for one

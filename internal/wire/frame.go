@@ -77,9 +77,7 @@ func (e *Encoder) Encode(m Message) []byte {
 		}
 		return slices.Concat(head, m.Packed)
 	case Shared:
-		e.ahead.dropUpTo(m.Last)
-		e.columns.Received.Forget(slices.Values(m.tips))
-		return slices.Clone(m.frame)
+		return slices.Clone(e.pass(m))
 	case Part:
 		return slices.Concat(head, PackPart(m))
 	case Revoked, Optional:
@@ -106,11 +104,13 @@ func (e *Encoder) Encode(m Message) []byte {
 	panic(fmt.Sprintf("wire: cannot encode a %T; messages go by value", m))
 }
 
-// AppendFrame appends the length of m's frame, and the frame. A hub sends each segment to all its laptops, so that is copied only once.
+// AppendFrame appends the length of m's frame, and the frame. Commits that many links are sent are copied only once.
 func (e *Encoder) AppendFrame(b []byte, m Message) []byte {
 	var head, rest []byte
 	if c, ok := m.(Commits); ok && c.Requests == nil && c.Packed != nil && c.Glossary != nil {
 		head, rest = e.glossaries.head(c.Block), c.Packed
+	} else if s, ok := m.(Shared); ok {
+		rest = e.pass(s)
 	} else {
 		head = e.Encode(m)
 	}

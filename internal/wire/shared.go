@@ -1,6 +1,10 @@
 package wire
 
-import "emberline/internal/bayou"
+import (
+	"slices"
+
+	"emberline/internal/bayou"
+)
 
 // Shared is a block that has been coded once for any number of far links. It arrives as Commits.
 // A link must carry those of one SharedEncoder from the first on, in order, with no other commits between them.
@@ -30,4 +34,11 @@ func (s *SharedEncoder) Encode(b bayou.Block) Shared {
 		frame[0] = byte(kindSharedCommits)
 	}
 	return Shared{First: b.First, Last: b.Last(), Sealer: b.Seal.Sealer, frame: frame, tips: b.Tips()}
+}
+
+// pass returns a shared frame, which must not be changed. The connection forgets what it has kept for those commits.
+func (e *Encoder) pass(m Shared) []byte {
+	e.ahead.dropUpTo(m.Last)
+	e.columns.Received.Forget(slices.Values(m.tips))
+	return m.frame
 }
