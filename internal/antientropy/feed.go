@@ -17,5 +17,5 @@ type Feed struct {
 // NewFeed returns the feed of a history. A peer is far behind if it lacks more than lag commits.
 // Spans and pages grow with that number, so that a short simulation has many of each.
 func NewFeed(history *store.History, lag bayou.CSN) *Feed {
-	return &Feed{history, chain.New(history, 16*lag), newIndex(history, max(lag/2, 2))}
+	return &Feed{history, chain.New(history, 32*lag), newIndex(history, max(lag/2, 2))}
 }

@@ -26,7 +26,7 @@ const (
 	wasteMin, wasteStep, busyFor = 8 << 10, 32 << 10, time.Second
 	// A span takes up to a few megabytes. The one that was joined longest ago is forgotten when there are
 	// more than spansMax, or after spanKeptFor. Links that still read it keep it for themselves.
-	spansMax, spanKeptFor = 64, 5 * time.Minute
+	spansMax, spanKeptFor = 32, 5 * time.Minute
 	// At most ownCodersMax sites may have had a backlog within backlogFor, or else none has a coder of its own.
 	ownCodersMax, backlogFor = 2, 3 * time.Second
 )
