@@ -19,3 +19,6 @@ type Feed struct {
 func NewFeed(history *store.History, lag bayou.CSN) *Feed {
 	return &Feed{history, chain.New(history, 32*lag), newIndex(history, max(lag/2, 2))}
 }
+
+// Chain returns its coded log.
+func (f *Feed) Chain() *chain.Chain { return f.chain }

@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// A link may waste wasteMin bytes to join any span. To join one that has grown within busyFor it may waste
-	// wasteStep for each such span, which is about what a new model takes to learn.
+	// To join a span, a link may waste wasteStep bytes, which is about what a new model takes to learn. But only wasteMin of
+	// them may repeat commits, unless the span has grown within busyFor. Then it may waste wasteStep for each such span.
 	wasteMin, wasteStep, busyFor = 8 << 10, 32 << 10, time.Second
 	// A span takes up to a few megabytes. The one that was joined longest ago is forgotten when there are
 	// more than spansMax, or after spanKeptFor. Links that still read it keep it for themselves.
@@ -38,6 +38,7 @@ type Chain struct {
 
 	mu       sync.Mutex
 	spans    []*span                   // by when they were last joined
+	kept     []*span                   // by a Coder, for as long as they are among the latest
 	backlogs [ownCodersMax + 1]backlog // of the latest readers whose peers had one, the latest first
 }
 
@@ -58,9 +59,10 @@ func (c *Chain) join(after bayou.CSN, link uint16, now time.Duration) *span {
 	busy := slices.DeleteFunc(slices.Clone(c.spans), func(s *span) bool { return !s.grewSince(now - busyFor) })
 	var best *span
 	least := math.MaxInt
-	for _, s := range c.spans {
-		waste, ok := s.waste(after)
-		cheap := waste <= wasteMin || waste <= wasteStep*len(busy) && slices.Contains(busy, s)
+	for _, s := range slices.Concat(c.kept, c.spans) {
+		stale, cuts, ok := s.waste(after)
+		waste := stale + cuts
+		cheap := stale <= wasteMin && waste <= wasteStep || waste <= wasteStep*len(busy) && slices.Contains(busy, s)
 		if ok && cheap && s.link == link && waste <= least {
 			best, least = s, waste
 		}

@@ -117,6 +117,7 @@ func (l *fedLog) catchUp(camps ...*camp) {
 }
 
 func TestTheLogIsCodedAboutOnceForManyCamps(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ segment, apart, most int }{{1000, 777, 180_000}, {200, 1777, 200_000}, {1000, 20, 141_000}} {
 		l := newFedLog(t)
 		l.segment = c.segment
@@ -142,6 +143,7 @@ func TestASiteThatReturnsAloneKeepsItsOwnModel(t *testing.T) {
 }
 
 func TestSitesThatReturnTogetherShareTheChain(t *testing.T) {
+	t.Parallel()
 	l := newFedLog(t)
 	l.grow(70_000)
 	var camps []*camp
@@ -186,6 +188,7 @@ func TestLiveLinksShareOneFrameInABeat(t *testing.T) {
 }
 
 func TestLinksThatKeepOpeningCostLittleWorkAndFewBytes(t *testing.T) {
+	t.Parallel()
 	l := newFedLog(t)
 	l.segment = 1000
 	var camps []*camp
@@ -253,6 +256,38 @@ func TestSpansAreForgottenAfterAReturn(t *testing.T) {
 	l.grow(20)
 	if l.catchUp(c); kept == 0 || len(l.spans) > 0 {
 		t.Errorf("%d of %d spans are still kept", len(l.spans), kept)
+	}
+}
+
+func TestCampsFindWhatTheyHaveMissedCodedAlready(t *testing.T) {
+	l := newFedLog(t)
+	l.segment = 1000
+	coder, live := l.NewCoder(0), l.campAt(0)
+	codeAhead := func() (steps int) {
+		for more := true; more; steps++ {
+			more, _ = coder.Step(l.head(), l.beat)
+		}
+		return steps - 1
+	}
+	for range 700 {
+		l.grow(100)
+		l.catchUp(live)
+		codeAhead()
+	}
+	l.beat += 36 * time.Hour
+	c := l.campAt(30_000)
+	for c.head < 66_000 && c.fetch() {
+		if s := c.reader.span; s != nil && c.head > 33_000 && !slices.Contains(l.kept, s) {
+			t.Fatalf("commit %d is coded again", c.head)
+		}
+	}
+	if c.frames != 36 {
+		t.Errorf("36 segments came in %d frames", c.frames)
+	}
+	l.grow(40_000)
+	c.waiting = 20_000
+	if c.fetch(); codeAhead() > 0 {
+		t.Error("the log is coded ahead amid a return")
 	}
 }
 

@@ -54,16 +54,17 @@ func (s *span) upTo(n int) frame {
 	return s.frames[n-1]
 }
 
-// waste returns the bytes that a peer would be sent in vain, if it took the commits after some commit from this span.
-func (s *span) waste(after bayou.CSN) (bytes int, ok bool) {
+// waste returns the bytes that a peer would be sent in vain, if it took the commits after some commit from this span:
+// those of commits that it has, and those of the cuts after them.
+func (s *span) waste(after bayou.CSN) (stale, cuts int, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last := s.upTo(len(s.frames))
 	if after < s.after || after >= s.until || last.ends && after >= last.Last {
-		return 0, false
+		return 0, 0, false
 	}
-	stale := s.upTo(sort.Search(len(s.frames), func(i int) bool { return s.frames[i].Last > after }))
-	return stale.bytes + int(after-stale.Last)*commitBytes + (last.cuts-stale.cuts)*frameBytes, true
+	had := s.upTo(sort.Search(len(s.frames), func(i int) bool { return s.frames[i].Last > after }))
+	return had.bytes + int(after-had.Last)*commitBytes, (last.cuts - had.cuts) * frameBytes, true
 }
 
 func (s *span) grewSince(t time.Duration) bool {
