@@ -154,7 +154,10 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 - [restart-during-a-return](restart-during-a-return.md): why a camp server that crashed mid-return refuses reads, and why it must.
 - [one-break-with-old-releases](one-break-with-old-releases.md): 0.3.0 opens old data by changing one label, and recorded clusters prove it.
 - [strangers-and-status](strangers-and-status.md): one budget for all requests without a token; Pebble's cache; how a hung disk and cloned laptops are noticed.
-- [coding-the-log-once](coding-the-log-once.md): spans that all camps share, and what a new model costs.
+- [coding-the-log-once](coding-the-log-once.md): one chain of frames for all sites, how a link joins it, and why the first design coded the log seven times.
+- [turning-to-the-standby](turning-to-the-standby.md): five reasons why a camp stood still when its office was lost.
+- [no-step-walks-all-links](no-step-walks-all-links.md): which links a voter looks at after a step, and what still grows with the sites.
+- [rows-between-voters](rows-between-voters.md): proposals go as columns only while a link is the limit.
 - [tables-that-never-travel](tables-that-never-travel.md): a range coder for the columns, closer predictions, longer messages, and why decoding is no faster.
 - [replies](replies.md): a camp's own results, coded against its requests.
 - [closer-predictions](closer-predictions.md): 3% fewer bytes from earlier answers and circles, and where the rest go.

@@ -1,7 +1,7 @@
 # Voters keep the primary's queue short, and only costly writes take turns
 
 **Decision.** Each voter takes in only as much of its camps' backlogs and its clients' batches as it has seen commit in the last 150 ms, and 1,024 writes more. The rest waits at the senders,
-who are served in order, but for [those that somebody waits for](who-waits-in-a-mass-return.md#whose-turn-it-is). The primary commits ordinary writes as they come. While proposals back up, they travel as columns.
+who are served in order, but for [those that somebody waits for](who-waits-in-a-mass-return.md#whose-turn-it-is). The primary commits ordinary writes as they come. Proposals travel as columns [while a link is the limit](rows-between-voters.md).
 
 **Figure.** Offered 150,000 writes a second, three voters on a crowded machine committed 78,200, answered every batch within 40 s and peaked at 791 MB. A run with less processor time committed 47,900; [see below](#overload). At 172bb3d7 that was 648, and 3.9 GB.
 In simulated time, twenty backlogs of 20,000 commit 5.6 s after the links return, and an office's write takes at most 0.45 s meanwhile. It was 9.8 and 1.95 s.
