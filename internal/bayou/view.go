@@ -24,6 +24,7 @@ type View struct {
 	ownOnly bool
 	inTurn  bool
 	lagging bool
+	resting bool
 
 	precedents precedents
 	touched    state.Touches // by the commits since the base of shown
@@ -190,6 +191,9 @@ func (v *View) KeepInTurn() { v.inTurn = true }
 // hold those up, so the view follows the log by itself only while that takes no more than a slice.
 func (v *View) SetLagging(lagging bool) { v.lagging = lagging }
 
+// SetResting says whether replay has had its share of the time for now. The view then stays on its commit, unless it has nothing to replay.
+func (v *View) SetResting(resting bool) { v.resting = resting }
+
 // SetStepCost makes each step count as at least so long. A simulation can then slice a short tail like a long one.
 func (v *View) SetStepCost(least time.Duration) { v.leastWork = int(least / workUnit) }
 
@@ -313,7 +317,7 @@ func (v *View) Replayed() int {
 func (v *View) cost() int { return v.Replayed() * v.meanWork }
 
 func (v *View) affordable() bool {
-	return v.cost() <= v.credit && (!v.lagging || v.cost() <= sliceWork)
+	return !v.resting && v.cost() <= v.credit && (!v.lagging || v.cost() <= sliceWork)
 }
 
 func (v *View) earn(credit int) { v.credit = min(v.credit+credit, lookWorkMax) }

@@ -33,7 +33,7 @@ type sender struct {
 }
 
 var (
-	voterLimits = admit.Limits{Floor: 1024, Burst: 7168, Delay: 400 * time.Millisecond, Bytes: 256 << 20}
+	voterLimits = admit.Limits{Floor: 1024, Burst: 7168, Delay: time.Second, Bytes: 256 << 20}
 	relayLimits = admit.Limits{Floor: 4096, Delay: 2 * time.Second, Bytes: 16 << 20} // a commit takes a satellite's round trip
 )
 

@@ -332,6 +332,35 @@ func TestFreshWritesPassOldBacklogs(t *testing.T) {
 	}
 }
 
+func TestReplayTakesOnlyAShareOfASlowVotersTime(t *testing.T) {
+	g := install(t, wire.Member{Name: self.Name, Site: self.Site, Role: wire.Voter}, self.Name)
+	var each, spent time.Duration // that a write takes to decide again
+	var executed uint64
+	g.cfg.Now = func() time.Duration {
+		if g.Replica != nil {
+			n := g.db.view.Counters().Executions
+			took := time.Duration(n-executed) * each
+			g.now, spent, executed = g.now+took, spent+took, n
+		}
+		return g.now
+	}
+	g.switchOn().run()
+	g.held[Drafting], each = true, 500*time.Microsecond
+	began, worst := g.now, bayou.CSN(0)
+	for i := range 400 { // each commits a hundred writes later
+		g.submit(new(Session), Submission{ID: fmt.Sprint("e41:", i+1), Body: cancelBody})
+		g.now += 50 * time.Millisecond
+		if g.step(Tick{Awaited: true}); g.db.log.Uncommitted() > 100 {
+			g.doOne(Drafting)
+		}
+		g.work()
+		worst = max(worst, g.db.head()-g.db.view.Point().Commit)
+	}
+	if all := g.now - began; spent > all/6 || spent == 0 || worst > 50 || g.db.head() < 250 {
+		t.Errorf("replay took %v of %v, and the view was up to %d commits behind, of %d", spent, all, worst, g.db.head())
+	}
+}
+
 func TestBatchesThatKeepComingLetAVotersViewCatchUp(t *testing.T) {
 	g := newVoterAmong(t)
 	g.run()

@@ -53,7 +53,7 @@ const (
 	// commits are slow, small blocks would take all the room in the commit group and make them slower still.
 	proposeGapEach = 4 * time.Millisecond
 	// draftedMax bounds the writes that have their place and are not yet committed.
-	draftedMax = 16384
+	draftedMax = 32768
 	// inFlightBytesMax bounds what a heartbeat may have to wait behind.
 	inFlightBytesMax = 2 << 20
 )

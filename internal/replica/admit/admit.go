@@ -39,7 +39,7 @@ type Item struct {
 	// Weight returns the sender's share while this is its next item, or NotNow or AtOnce.
 	Weight func() int
 	// Take adds the writes to the log, and returns those that were new. If it leaves that to somebody else, it returns
-	// no name, and their room is kept for Delay or until Took is called. It must not call the Scheduler.
+	// no name, and their room is kept for keptFor or until Took is called. It must not call the Scheduler.
 	Take func() (last bayou.Name, writes int)
 }
 
@@ -59,6 +59,8 @@ const (
 	// A lot is stuck after Patience if a later one has passed it, and after longPatience in any case. Age
 	// alone doesn't show that sooner, or a slow primary would be sent ever more.
 	Patience, longPatience = time.Second, 5 * time.Second
+	// keptFor is ample to read a batch that has arrived. A slow upload must not keep others out.
+	keptFor = 200 * time.Millisecond
 	// lotMemory bounds the lots of a replica that can't reach the primary.
 	lotMemory = time.Minute
 )
@@ -204,7 +206,7 @@ func (s *Scheduler[K]) Review(slack time.Duration, sated bool) {
 	s.lots = slices.DeleteFunc(s.lots, func(l lot) (over bool) {
 		switch age := now - l.at - slack; {
 		case l.last == bayou.Name{}:
-			over = age >= s.Delay
+			over = age >= keptFor
 		case s.log.IsCommitted(l.last):
 			s.resize(l.writes, wanted && age <= s.Delay)
 			s.newest, s.movedAt, over = max(s.newest, l.at), now, true

@@ -13,7 +13,7 @@ const (
 	part = 1024
 )
 
-var limits = Limits{Floor: 1024, Delay: 400 * ms, Bytes: 16 << 20}
+var limits = Limits{Floor: 1024, Delay: time.Second, Bytes: 16 << 20}
 
 // A plant is a scheduler before a primary that decides writes in their order at some rate, and commits each a while later.
 // A sender is named by its one stream.
@@ -102,6 +102,19 @@ func TestThePrimaryIsNeverIdleAndItsQueueIsShortAtAnyRate(t *testing.T) {
 		if p.run(3 * time.Second); p.idle > 0 || p.worst > max(150*ms, 5*part*time.Second/time.Duration(rate)) {
 			t.Errorf("at %d a second it was idle for %v, and had %v of work waiting", rate, p.idle, p.worst)
 		}
+	}
+}
+
+// As when every commit waits for one slow voter.
+func TestTheRateDoesNotFollowTheTimeThatACommitTakes(t *testing.T) {
+	p := newPlant(30_000, 600*ms)
+	for s := range bayou.Stream(20) {
+		p.send(s+1, 20_000, 1)
+	}
+	p.run(7 * time.Second)
+	before := len(p.served)
+	if p.run(4 * time.Second); (len(p.served)-before)*part < 4*27_000 {
+		t.Errorf("%d writes have entered in four seconds", (len(p.served)-before)*part)
 	}
 }
 
@@ -208,7 +221,7 @@ func TestRoomIsKeptForABatchButNotForLong(t *testing.T) {
 	p, called := newPlant(0, 0), 0
 	batch := Item{Writes: 2000, Weight: func() int { return 1 }, Take: func() (bayou.Name, int) { called++; return bayou.Name{}, 2000 }}
 	p.Add(1, batch, batch, batch, batch)
-	if p.run(limits.Delay - 10*ms); called != 1 {
+	if p.run(keptFor - 10*ms); called != 1 {
 		t.Fatalf("%d batches have been called", called)
 	}
 	if p.run(20 * ms); called != 2 {
