@@ -1,5 +1,7 @@
 # Voters keep the primary's queue short, and only costly writes take turns
 
+The admission and the turnstile have since given way to [one scheduler](one-scheduler.md). The turns of costly writes stay.
+
 **Decision.** Each voter takes in only as much of its camps' backlogs and its clients' batches as it has seen commit in the last 150 ms, and 1,024 writes more. The rest waits at the senders,
 who are served in order, but for [those that somebody waits for](who-waits-in-a-mass-return.md#whose-turn-it-is). The primary commits ordinary writes as they come. Proposals travel as columns [while a link is the limit](rows-between-voters.md).
 

@@ -4,6 +4,8 @@
 
 **Figure.** At a satellite's pace, runs of 16 segments cost 23% less processor time than single ones. A message in a flood comes up to 40 ms later at each hop.
 
+In real returns a laptop took [about a tenth more](one-scheduler.md#what-we-left) without it.
+
 **We would undo** it if those 40 ms mattered, as they might for a camp on a fibre that follows tens of thousands of commits a second.
 
 ## The problem

@@ -64,6 +64,8 @@ Two older tests caught our first two tries. One stopped the writer until the fir
 
 ## Whose turn it is
 
+[Weights](one-scheduler.md#the-weights) have since replaced this line of waiters.
+
 - **Fresh writes.** A camp that stays passes the line with short messages. But after the kill it sent seconds of writes at once, and waited 7 s among the backlogs. A message whose first write is under 30 s old now goes to the front of the line.
   It still waits for room, so camps that all import at once can't lengthen the queue.
 - **A declined urgent write** waits for its camp's backlog, and with camps in turns every backlog ends last. With six declined, the worst took 13.6 s. That camp now goes to the front too, and the worst took 5.2, 5.8 and 13.1 s in three runs, whose backlogs ended after 22, 16 and 27.

@@ -36,7 +36,6 @@ type rebaser struct {
 
 	replayTime time.Duration // the view's, at the last step
 	paidAt     time.Duration // when all that replay will have had its rest
-
 }
 
 const (
