@@ -175,19 +175,16 @@ func (v *view) inLines(edit latest, by string, lines []Line) []latest {
 // addToOrder adds the entries of one edit to a row. The oldest go to its trees if it then has no room for them.
 func (v *view) addToOrder(t Target, edits []latest) {
 	k := v.intern(t.spelling())
-	row, count := append(v.row[:0], v.rows.extra(orders, k)...), 0
+	row := append(v.row[:0], v.rows.extra(orders, k)...)
 	for _, edit := range edits {
-		row, count = raise(row, edit)
+		row = raise(row, edit)
 	}
-	for v.outranked = v.outranked[:0]; count > nodeMax; count-- {
-		v.outranked = append(v.outranked, entryIn(row))
-		row = slices.Delete(row, 0, entryEnd(row, 0))
+	v.row, v.outranked = row, v.outranked[:0]
+	for surplus := countEntries(frozen(row)) - nodeMax; surplus > 0; surplus-- {
+		v.outranked, row = append(v.outranked, entryIn(row)), row[entryEnd(frozen(row), 0):]
 	}
-	v.row = row
 	v.rows.setExtra(orders, k, row)
-	for _, l := range v.outranked {
-		v.spill(t, l)
-	}
+	v.spill(t, v.outranked)
 }
 
 // deferredBytesMax bounds what one resource may have waiting, and so the pause for settling it, at about a millisecond.
@@ -234,23 +231,35 @@ func (t *Tables) settle(n resourceNumber) {
 	t.deferred[n] = nil
 }
 
-// raise adds an edit to a row's entries, which are kept oldest first, and counts them.
-func raise(row []byte, edit latest) (_ []byte, count int) {
-	for at := 0; at < len(row); {
-		end := entryEnd(row, at)
+// raise adds an edit to a row's entries, which are kept oldest first.
+func raise(row []byte, edit latest) []byte {
+	for at, some := 0, edit.line == 0 || mayHaveHash(frozen(row), edit.line); some && at < len(row); {
+		end := entryEnd(frozen(row), at)
 		if end-at > 5 && binary.LittleEndian.Uint32(row[at+1:]) == edit.client && (edit.line == 0 || binary.LittleEndian.Uint32(row[end-4:]) == edit.line) {
 			if l := entryIn(row[at:end]); l.parts == edit.parts && l.line == edit.line {
 				edit.counter, edit.epoch, row = max(edit.counter, l.counter), max(edit.epoch, l.epoch), append(row[:at], row[end:]...)
 				continue
 			}
 		}
-		at, count = end, count+1
+		at = end
 	}
-	return edit.append(row), count + 1
+	return edit.append(row)
+}
+
+// mayHaveHash reports false only if no entry of a row has the hash of a line or a CLIENT. It is much quicker than a walk over them.
+func mayHaveHash(row string, hash uint32) bool {
+	return strings.Contains(row, frozen(binary.LittleEndian.AppendUint32(make([]byte, 0, 4), hash)))
+}
+
+func countEntries(row string) (count int) {
+	for at := 0; at < len(row); at = entryEnd(row, at) {
+		count++
+	}
+	return count
 }
 
 // entryEnd passes over an entry. A busy resource has rows of 32, and an edit needs few of them.
-func entryEnd(row []byte, at int) int {
+func entryEnd(row string, at int) int {
 	for at += 5; at < len(row) && row[at] >= 0x80; at++ {
 	}
 	if at++; at < len(row) && row[at] != 0 {
@@ -300,7 +309,7 @@ func (v *view) Superseded(t Target, by, id string, lines []Line) (parts Parts, l
 		return parts, looked
 	}
 	search := func(tree string, hash uint32, own []latest) {
-		for node := range nodes(tree, t, hash) {
+		for node := range nodes(make([]byte, 0, nodeIDRoom), tree, t, hash) {
 			if !look(v.keyOf(node), own) {
 				return
 			}

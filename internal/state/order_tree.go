@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -16,17 +15,21 @@ const (
 	// nodeMax is how many entries a row or a node holds. Only one that is full has anything below it.
 	nodeMax = 32
 
+	// nodeIDRoom is enough for the ids of most nodes.
+	nodeIDRoom = 128
+
 	// firstEdits is the tree for the first edits of lines, which matter only to a retry that says it is older than
 	// its line. A base leaves it out, since only a voter's result is final.
 	firstEdits = "first/"
 	otherEdits = "order/"
 )
 
-// nodes yields the ids on the way from a row towards a hash.
-func nodes(tree string, t Target, hash uint32) iter.Seq[string] {
+// nodes yields the ids on the way from a row towards a hash. It spells them in room, where they last until that is used again.
+func nodes(room []byte, tree string, t Target, hash uint32) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		for id := tree + t.spelling() + "/"; ; hash >>= 3 {
-			if id += string(rune('0' + hash&7)); !yield(id) {
+		id := append(append(append(room, tree...), orderPrefixes[t.Table]...), t.ID...)
+		for id = append(id, '/'); ; hash >>= 3 {
+			if id = append(id, byte('0'+hash&7)); !yield(frozen(id)) {
 				return
 			}
 		}
@@ -43,49 +46,50 @@ func rowOfNode(id string) string {
 	return id
 }
 
-// spill files an entry that has left its row under its CLIENT, and under its line.
-func (v *view) spill(t Target, l latest) {
-	if l.client != 0 {
-		v.file(nodes(otherEdits, t, l.client), latest{parts: l.parts, client: l.client, counter: l.counter})
+// spill files the entries that have left a row under their CLIENTs, and under their lines.
+func (v *view) spill(t Target, left []latest) {
+	byClient := func(i int) latest {
+		return latest{parts: left[i].parts, client: left[i].client, counter: left[i].counter}
 	}
-	if l.counter = 0; l.epoch == 1 {
-		v.file(nodes(firstEdits, t, l.line), l)
-	} else if l.epoch > 1 {
-		v.file(nodes(otherEdits, t, l.line), l)
+	for i, l := range left {
+		// An edit has an entry for each of its lines. To file its CLIENT again only moves that to the end of its node.
+		if l.client != 0 && (i == 0 || i == len(left)-1 || byClient(i-1) != byClient(i) || byClient(i+1) != byClient(i)) {
+			v.file(otherEdits, t, byClient(i))
+		}
+		if l.counter = 0; l.epoch == 1 {
+			v.file(firstEdits, t, l)
+		} else if l.epoch > 1 {
+			v.file(otherEdits, t, l)
+		}
 	}
 }
 
-func (v *view) file(path iter.Seq[string], l latest) {
-	hash := frozen(binary.LittleEndian.AppendUint32(make([]byte, 0, 4), cmp.Or(l.line, l.client)))
-	for id := range path {
+func (v *view) file(tree string, t Target, l latest) {
+	hash := l.line
+	if l.epoch == 0 {
+		hash = l.client
+	}
+	for id := range nodes(v.spare.nodeID[:0], tree, t, hash) {
 		k := v.names.ids.intern(id)
-		if node := v.rows.extra(orders, k); (l.line != 0 || l.epoch == 0) && !strings.Contains(node, hash) && isFull([]byte(node)) {
-			continue // as most on the way are, with nothing that l could take the place of
+		node := v.rows.extra(orders, k)
+		if hash != 0 && !mayHaveHash(node, hash) { // so there is nothing that l could take the place of
+			if countEntries(node) >= nodeMax {
+				continue
+			}
+			v.row = l.append(append(v.row[:0], node...))
+		} else if v.row = lessOutranked(raise(append(v.row[:0], node...), l), l); countEntries(frozen(v.row)) > nodeMax {
+			continue
 		}
-		row, count := raise(append(v.row[:0], v.rows.extra(orders, k)...), l)
-		if v.row = lessOutranked(row, l); len(v.row) < len(row) {
-			count--
-		}
-		if count <= nodeMax {
-			v.rows.setExtra(orders, k, v.row)
-			return
-		}
+		v.rows.setExtra(orders, k, v.row)
+		return
 	}
-}
-
-func isFull(node []byte) bool {
-	at := 0
-	for range nodeMax - 1 {
-		at = entryEnd(node, at)
-	}
-	return at < len(node)
 }
 
 // lessOutranked keeps two CLIENTs' entries for the line and the parts of l. Whatever precedes a third, lower one precedes one of those.
 func lessOutranked(row []byte, l latest) []byte {
 	lowest, epoch, alike := 0, uint64(0), 0
 	for at, end := 0, 0; at < len(row) && l.epoch != 0; at = end {
-		if end = entryEnd(row, at); end-at < 4 || binary.LittleEndian.Uint32(row[end-4:]) != l.line {
+		if end = entryEnd(frozen(row), at); end-at < 4 || binary.LittleEndian.Uint32(row[end-4:]) != l.line {
 			continue
 		}
 		if o := entryIn(row[at:end]); o.epoch != 0 && o.parts == l.parts {
@@ -95,7 +99,7 @@ func lessOutranked(row []byte, l latest) []byte {
 		}
 	}
 	if alike > 2 {
-		return slices.Delete(row, lowest, entryEnd(row, lowest))
+		return slices.Delete(row, lowest, entryEnd(frozen(row), lowest))
 	}
 	return row
 }

@@ -80,6 +80,7 @@ func (q *RequestRow) Record(w Word) {
 	if w.ID == q.Number {
 		return
 	}
+	q.ownWords()
 	next := lastWord{until: w.Until}
 	next.client, next.counter = hashClient(w.By, w.ID)
 	for _, l := range w.Lines {
@@ -95,6 +96,7 @@ func (q *RequestRow) Record(w Word) {
 
 // TakeWords adds the words of a request that has moved here.
 func (q *RequestRow) TakeWords(from *RequestRow) {
+	q.ownWords()
 	for _, w := range from.words {
 		q.remember(w)
 	}
@@ -103,18 +105,31 @@ func (q *RequestRow) TakeWords(from *RequestRow) {
 // FollowsAnother reports whether the line has had an earlier write under another CLIENT.
 func (l Line) FollowsAnother() bool { return l.Epoch > 1 }
 
+// ownWords comes before remember, since copies of a row share its words.
+func (q *RequestRow) ownWords() {
+	if len(q.words) > 0 {
+		q.words = slices.Clone(q.words)
+	}
+}
+
 func (q *RequestRow) remember(next lastWord) {
-	implies := func(a, b lastWord) bool {
-		return a.client == b.client && a.line == b.line && a.counter >= b.counter && a.epoch >= b.epoch && a.until <= b.until
+	implies := func(a, b *lastWord) bool {
+		return a.line == b.line && a.client == b.client && a.counter >= b.counter && a.epoch >= b.epoch && a.until <= b.until
 	}
-	if slices.ContainsFunc(q.words, func(w lastWord) bool { return implies(w, next) }) {
-		return
+	replaces := false
+	for i := range q.words {
+		if implies(&q.words[i], &next) {
+			return
+		}
+		replaces = replaces || implies(&next, &q.words[i])
 	}
-	if len(q.words) > 0 { // copies of the row share those
-		q.words = slices.DeleteFunc(slices.Clone(q.words), func(w lastWord) bool { return implies(next, w) })
+	if replaces {
+		q.words = slices.DeleteFunc(q.words, func(w lastWord) bool { return implies(&next, &w) })
+	}
+	if len(q.words) == wordsMax {
+		q.words = slices.Delete(q.words, 0, 1)
 	}
 	q.words = append(q.words, next)
-	q.words = q.words[max(len(q.words)-wordsMax, 0):]
 }
 
 // PutRequest states a RequestRow whole. It uses RequestRow, and belongs to rules level 4.
@@ -159,8 +174,9 @@ func (in *RowReader) requestValue(q *RequestRow) {
 	if in.Count(1) == 1 {
 		q.MovedTo = new(in.labels())
 	}
-	for range in.Count(wordsMax) {
-		q.words = append(q.words, lastWord{in.latest(), Minute(in.Uint32())})
+	q.words = resize(q.words, in.Count(wordsMax))
+	for i := range q.words {
+		q.words[i] = lastWord{in.latest(), Minute(in.Uint32())}
 	}
 	for range in.Count(othersMax) {
 		var other Want
