@@ -2,7 +2,7 @@
 
 **Decision.** An answer waits only for the commits that a restart would need to find its results again. And readers keep their old view until the backlog has ended, or has stopped shrinking.
 
-**Figure.** In a returning camp the p99 of reads is 41 to 52 ms, where release 0.3.1 takes 120 to 155. That of acknowledgements is 30 to 86 ms, against 82 to 124. The target is 50 ms for each, so the second is missed on a busy machine.
+**Figure.** In a returning camp the p99 of reads is 41 to 52 ms, where release 0.3.1 takes 120 to 155. That of acknowledgements is 30 to 86 ms, against 82 to 124. The target is 50 ms for each, so the second is missed on a busy machine. On a bad day reads took 44 to 74 ms.
 
 **We would undo** the second rule if it delayed the end of a return. It can do so by 200 ms and a tick, in a camp whose tail never gets short.
 
@@ -49,6 +49,9 @@ A second run of that bad day gave 173 ms for reads, and its log showed two furth
 **The whole backlog was replayed for nothing.** The missed commits were few, so the log had caught up just before it brought the backlog's first commit. Nothing then said that the backlog was committing, though 13,000 of its receipts had come. Receipts now count for that. Release 0.3.1 made the same replay, which is 1.25 executions for each write.
 
 **Blocks came too far apart for the backlog to count as ending,** and readers again waited up to 201 ms. A reader gave up a replay after 15 ms by the clock, and the next block threw it away. If the tail is short by its counted work, a reader now finishes it, for up to four times as long.
+
+With both, one run of that day gave 74 ms for reads and 57 for acknowledgements, in place of 173 and 128. The camp made 0.26 executions for each write. A laptop took 3.0 s in place of 5.1, though some of that is from cheaper applying, which came in between.
+The slowest reads now wait for a single replay of the last 2,700 writes, which takes 60 to 70 ms on that mix. To wait longer for the backlog's end would spare that, and delay the end of every return; we have not tried it.
 
 ## What is left
 
