@@ -83,9 +83,8 @@ type guess struct {
 
 type lane struct {
 	state.Lane
-	rules    Rules
-	recalled bool // the write at hand has asked for the log
-	running  atomic.Bool
+	decider
+	running atomic.Bool
 }
 
 // UseLanes comes before the first batch.
@@ -96,7 +95,7 @@ func (d *Draft) UseLanes(lanes Lanes, rules LaneRules) {
 	d.guesser = &guesser{Lanes: lanes, draft: d, rules: rules}
 	for range lanes.Count {
 		l := new(lane)
-		l.rules = rules.Fork(d.tables, func(CSN) (id, body, result string) { l.recalled = true; return })
+		l.decider = decider{d, rules.Fork(d.tables, l.recall), nil}
 		d.guesser.lanes = append(d.guesser.lanes, l)
 	}
 }
@@ -199,7 +198,7 @@ func (l *lane) guessLot(g *guesser) bool {
 		coming = append(coming, g.writes[i])
 		state.Fetch(g.writes[i].ID, g.writes[i].Body)
 	}
-	l.rules.Expect(l, coming)
+	l.rules.Expect(&l.Lane, coming)
 	work := int(g.work.Load())
 	before := work
 	for _, i := range lot {
@@ -212,7 +211,7 @@ func (l *lane) guessLot(g *guesser) bool {
 	return true
 }
 
-// guess leaves retries and express copies to the draft, and whatever needs the log or goes wrong. It returns its work.
+// guess leaves express copies to the draft, and whatever goes wrong. It returns its work.
 func (l *lane) guess(g *guesser, i int) int {
 	defer func() { _ = recover() }() // the draft will meet it too, unless it is that a lane may change nothing
 	w, link, chain := g.writes[i], &g.links[i], state.Chain(0)
@@ -223,13 +222,12 @@ func (l *lane) guess(g *guesser, i int) int {
 	if l.Begin(i, chain, first); !first && !l.Suppose(before, g.writes[before].ID, g.guesses[before].result) {
 		return 0
 	}
-	if _, taken := l.Lookup(w.ID); taken || l.rules.IsUrgent(w) {
+	if l.rules.IsUrgent(w) {
 		return 0
 	}
-	l.recalled = false
-	result, work := l.rules.Decide(l, w)
-	if !l.recalled && work <= blockWorkMax { // a slip in the rules counts as more
-		g.guesses[i] = guess{l.End(), result, work}
+	e, work, err := l.decide(&l.Lane, w)
+	if err == nil && work <= blockWorkMax { // a slip in the rules counts as more
+		g.guesses[i] = guess{l.End(), e.Result, work}
 	}
 	return work
 }
@@ -260,11 +258,8 @@ func (g *guesser) apply() *guess {
 }
 
 func (g *guesser) check(w *Write, guess *guess) {
-	d, result := g.draft, "a repeat"
-	if _, taken := d.tables.Lookup(w.ID); !taken {
-		result, guess.work = d.rules.Decide(d.tables, w)
-	}
-	if result != guess.result {
-		panic(fmt.Sprintf("bayou: the guess at write %q is %q, but its result is %q", w.ID, guess.result, result))
+	e, work, err := g.draft.own.decide(g.draft.tables, w)
+	if guess.work = work; err == nil && e.Result != guess.result {
+		panic(fmt.Sprintf("bayou: the guess at write %q is %q, but its result is %q", w.ID, guess.result, e.Result))
 	}
 }

@@ -90,11 +90,13 @@ func (d *Drift) Clear() {
 
 // Spares reports whether a step with this footprint would read the same if it were made next in o.
 func (d *Drift) Spares(o *Overlay, f *Footprint) bool {
-	return d.spares(&o.view, f)
+	return f.knowsReads && f.knowsWrites && f.numbered == o.names.numbered && d.misses(o.fleet, f.touches[:f.reads], f.areas) &&
+		!slices.ContainsFunc(f.passed, func(p Position) bool { return o.Passed(p.Stream) != p.Seq })
 }
 
-func (d *Drift) spares(v *view, f *Footprint) bool {
-	if d.everything || !f.knowsReads || !f.knowsWrites || f.numbered != v.names.numbered {
+// misses reports whether the drift is clear of some reads and searches.
+func (d *Drift) misses(f *fleet, reads []touch, areas []area) bool {
+	if d.everything {
 		return false
 	}
 	if d.index == nil {
@@ -102,11 +104,9 @@ func (d *Drift) spares(v *view, f *Footprint) bool {
 	}
 	x := d.index
 	for ; d.indexed < len(d.list); d.indexed++ {
-		x.add(v.fleet, d.list[d.indexed])
+		x.add(f, d.list[d.indexed])
 	}
-	return !slices.ContainsFunc(f.touches[:f.reads], x.has) &&
-		!slices.ContainsFunc(f.areas, func(a area) bool { return x.opens(v.fleet, &a) }) &&
-		!slices.ContainsFunc(f.passed, func(p Position) bool { return v.rows.Passed(p.Stream) != p.Seq })
+	return !slices.ContainsFunc(reads, x.has) && !slices.ContainsFunc(areas, func(a area) bool { return x.opens(f, &a) })
 }
 
 func (t touch) mark() uint32 {
@@ -152,15 +152,15 @@ func (x *driftIndex) add(f *fleet, t touch) {
 
 func (x *driftIndex) isMarked(mark uint32) bool { return x.marks[mark/64]&(1<<(mark%64)) != 0 }
 
-// misses reports whether a step of this chain has not seen what one of another has changed.
-func (c Chain) misses(other Chain) bool { return c == 0 || c != other }
+// isBlindTo reports whether a step of this chain has not seen what one of another has changed.
+func (c Chain) isBlindTo(other Chain) bool { return c == 0 || c != other }
 
 // has reports whether something that a step has read may have changed.
 func (x *driftIndex) has(t touch) bool {
-	if marked := x.isMarked(t.mark()) && t.chain.misses(x.onlyBy[t.mark()]); marked || t.kind != ofSlot {
+	if marked := x.isMarked(t.mark()) && t.chain.isBlindTo(x.onlyBy[t.mark()]); marked || t.kind != ofSlot {
 		return marked
 	}
-	same := func(s touch) bool { return s.number == t.number && t.chain.misses(s.chain) }
+	same := func(s touch) bool { return s.number == t.number && t.chain.isBlindTo(s.chain) }
 	for period := range periodsOf(t.Window) {
 		if p := &x.periods[period]; p.resources[t.number/64%periodWords]&(1<<(t.number%64)) != 0 && mayMatch(p.slots, t.Window, same) {
 			return true
@@ -187,7 +187,7 @@ func (x *driftIndex) opens(f *fleet, a *area) bool {
 		}
 	}
 	freed := func(s touch) bool {
-		return s.kind == ofFreed && a.chain.misses(s.chain) && a.has(f.members[s.number].vector)
+		return s.kind == ofFreed && a.chain.isBlindTo(s.chain) && a.has(f.members[s.number].vector)
 	}
 	for period := range periodsOf(a.Window) {
 		if mayMatch(x.periods[period].slots, a.Window, freed) {

@@ -14,15 +14,16 @@ type Lane struct {
 	opened uint32 // the number of the last round that it has taken part in
 	at     int    // the write at hand, in the round
 
-	kept    Footprint // the memory of those that it has returned in this round
-	unknown []string
+	kept Guess // the memory of those that it has returned in this round
 }
 
 // A Guess is what deciding one write in a Lane has read. The zero Guess never holds.
 type Guess struct {
-	Footprint
-	unknown []string // ids that had no key
-	chain   Chain
+	touches         []touch
+	areas           []area
+	unknown         []string // ids that had no key
+	chain           Chain
+	known, numbered bool // the latter as in a Footprint
 }
 
 // errShared is the panic of a lane that would have to change what it shares, such as to give a name a number.
@@ -45,8 +46,8 @@ func (l *Lane) Open(r *Round) {
 	if l.taken.forget(r.freed); r.freedUnknown || l.opened != r.number-1 {
 		l.taken = takenIndex{}
 	}
-	l.round, l.opened, l.unknown = r, r.number, l.unknown[:0]
-	l.kept.touches, l.kept.areas = l.kept.touches[:0], l.kept.areas[:0]
+	l.round, l.opened = r, r.number
+	l.kept = Guess{touches: l.kept.touches[:0], areas: l.kept.areas[:0], unknown: l.kept.unknown[:0]}
 	l.reset()
 }
 
@@ -73,7 +74,7 @@ func (l *Lane) Begin(i int, chain Chain, first bool) {
 // It reports false for any but the usual results about bookings.
 func (l *Lane) Suppose(i int, id, result string) bool {
 	c, at, commit := &l.change, l.round.writes[i], l.round.first+uint64(i)
-	if l.beginStep(at.Stream); l.read(c, id, result) != nil || c.Old || c.Outcome >= Duplicate {
+	if l.beginStep(at.Stream); l.read(c, id, result) != nil || c.Old || c.Outcome > Duplicate {
 		return false
 	}
 	for i := range c.Effects {
@@ -92,8 +93,7 @@ func (l *Lane) End() Guess {
 	if t.reads.everything || t.size() >= footprintMax || len(t.passed) > 0 {
 		return Guess{}
 	}
-	f := Footprint{touches: keep(&l.kept.touches, t.reads.list), reads: len(t.reads.list), areas: keep(&l.kept.areas, t.areas), knowsReads: true, knowsWrites: true, numbered: l.names.numbered}
-	return Guess{f, keep(&l.unknown, t.unknown), t.reads.chain}
+	return Guess{keep(&l.kept.touches, t.reads.list), keep(&l.kept.areas, t.areas), keep(&l.kept.unknown, t.unknown), t.reads.chain, true, l.names.numbered}
 }
 
 func keep[T any](all *[]T, more []T) []T {
@@ -102,6 +102,9 @@ func keep[T any](all *[]T, more []T) []T {
 }
 
 // The rest are the answers in which an Overlay differs from the tables, or that no footprint covers.
+
+// Expect implements Expecter. What a lane has supposed is in its cache.
+func (l *Lane) Expect(writes []Coming) { l.tables.Expect(writes) }
 
 // Passed implements Reader. The round's earlier writes will all have passed, whatever their results are.
 func (l *Lane) Passed(stream uint64) uint64 {

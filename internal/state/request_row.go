@@ -136,7 +136,9 @@ func (q *RequestRow) remember(next lastWord) {
 const PutRequest EffectKind = 30
 
 // Equal reports whether two rows of one request say the same.
-func (q *RequestRow) Equal(o *RequestRow) bool { return string(q.append(nil)) == string(o.append(nil)) }
+func (q *RequestRow) Equal(o *RequestRow) bool {
+	return string(q.append(make([]byte, 0, 256))) == string(o.append(make([]byte, 0, 256)))
+}
 
 func (q *RequestRow) append(b []byte) []byte {
 	return q.appendValue(appendLabels(AppendText(b, q.Number), q.Labels))

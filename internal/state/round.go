@@ -81,7 +81,7 @@ func (r *Round) Holds(g *Guess) bool {
 		k := t.names.ids.find(id)
 		return k != noKey && r.drift.index.has(touch{kind: ofKey, chain: g.chain, number: uint32(k)})
 	}
-	return r.drift.spares(&t.view, &g.Footprint) && !slices.ContainsFunc(g.unknown, changed)
+	return g.known && g.numbered == t.names.numbered && r.drift.misses(t.fleet, g.touches, g.areas) && !slices.ContainsFunc(g.unknown, changed)
 }
 
 // Expect fetches a guess from the cache of the core that has made it.
