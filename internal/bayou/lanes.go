@@ -113,9 +113,9 @@ func (g *guesser) guess(writes []*Write, now time.Time) int {
 	g.now, g.writes = now, writes[:min(len(writes), roundMax)]
 	g.more = len(writes)-len(g.writes)+int(g.draft.queued.Load()) >= roundMin
 	g.plan()
-	g.round.Begin(g.draft.tables, len(g.writes), func(i int) (state.Position, string) {
+	g.round.Begin(g.draft.tables, len(g.writes), func(i int) (state.Position, string, bool) {
 		w := g.writes[i]
-		return state.Position{Stream: uint64(w.Stream), Seq: w.Seq}, w.ID
+		return state.Position{Stream: uint64(w.Stream), Seq: w.Seq}, w.ID, g.links[i].next != 0
 	})
 	clear(g.done[:len(g.lots)])
 	g.work.Store(0)

@@ -61,15 +61,18 @@ func sameLog(t *testing.T, got, want []bayou.Entry) {
 	}
 }
 
-// Three camps have booked one small fleet blind.
-func TestLanesGiveTheSerialResultsAndDecideMostOfAReturn(t *testing.T) {
-	for _, mix := range []string{"usual", "bad-day"} {
-		t.Run(mix, func(t *testing.T) {
+// Three camps have booked one small fleet blind. If it is crowded, searches use what earlier ones have found taken.
+func TestLanesGiveTheSerialResults(t *testing.T) {
+	for _, c := range []struct {
+		name, mix     string
+		days, history int
+	}{{"usual", "usual", 20, 1000}, {"bad day", "bad-day", 20, 1000}, {"crowded", "usual", 1, 4000}} {
+		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			r, rules := makeReturn(mix, traffic.Config{Seed: 1, Camps: 3, Aircraft: 200, Tenders: 800, Days: 20}, 1000, 2000), new(counted)
+			r, rules := makeReturn(c.mix, traffic.Config{Seed: 1, Camps: 3, Aircraft: 200, Tenders: 800, Days: c.days}, c.history, 2000), new(counted)
 			batches := slices.Collect(slices.Chunk(r.writes, 600))
 			sameLog(t, decideAll(t, r.memoryPast, rules, onGoroutines(4), batches), decideAll(t, r.memoryPast, new(counted), bayou.Lanes{}, batches))
-			if rules.decided > len(r.writes)/2 {
+			if rules.decided > len(r.writes)*2/5 {
 				t.Errorf("the draft has decided %d of %d writes by itself", rules.decided, len(r.writes))
 			}
 		})

@@ -28,8 +28,9 @@ type Round struct {
 // A Chain tells those of one round apart. Zero is for a write that is alone, or whose guess has not held.
 type Chain uint16
 
-// Begin starts a round of n writes, which are to be the next commits of t. It does the work that reading t would otherwise do.
-func (r *Round) Begin(t *Tables, n int, write func(i int) (at Position, id string)) {
+// Begin starts a round of n writes, which are to be the next commits of t. A write is supposed if its chain goes on.
+// Begin does the work that reading t, or supposing those, would otherwise do.
+func (r *Round) Begin(t *Tables, n int, write func(i int) (at Position, id string, supposed bool)) {
 	r.freed, r.freedUnknown, t.writes = r.freed[:0], r.tables == nil || r.drift.everything, nil
 	for _, c := range r.drift.list {
 		if n := resourceNumber(c.number); c.kind == ofFreed {
@@ -43,9 +44,11 @@ func (r *Round) Begin(t *Tables, n int, write func(i int) (at Position, id strin
 	t.editIndex(len(t.edits.batches))
 	r.writes = r.writes[:0]
 	for i := range n {
-		at, id := write(i)
+		at, id, supposed := write(i)
 		r.writes = append(r.writes, at)
-		t.names.ids.intern(id)
+		if supposed || IsCounted(id) { // a counter that got its key out of turn would get no page
+			t.names.ids.intern(id)
+		}
 	}
 	r.drift.Clear()
 	r.tables, r.number, r.first, t.writes = t, r.number+1, t.head+1, &r.drift.Touches

@@ -124,3 +124,17 @@ func TestTheIndexIsBounded(t *testing.T) {
 	commit(t, s, edit("w:2"))
 	equal(t, "free after a cancel", len(s.Free(Query{Kind: "tender", Near: new(PointAt(44, -121)), WithinM: 300_000, Window: Window{1499 * 1440, 1499*1440 + 60}}, nil, Rank{}, 9)), 1)
 }
+
+func TestATileThatNoSearchUsesIsDropped(t *testing.T) {
+	var x takenIndex
+	var used, unused probe
+	early, late := Window{End: 60}, Window{Start: 60_000, End: 60_060}
+	x.probe(&unused, late, 10, true)
+	for range dropIdleEvery {
+		x.probe(&used, early, 10, true)
+		used[0].learned++
+		x.forget([]grant{{Window: early}, {Window: late}})
+	}
+	equal(t, "tiles", x.order, []tileID{used[0].id})
+	equal(t, "the tile in use", x.tiles[used[0].id] == used[0].tile && len(x.tiles) == 1, true)
+}

@@ -1,5 +1,7 @@
 package state
 
+import "slices"
+
 // When the fleet is nearly full, a search passes thousands of resources that are taken, and a
 // look at each calendar would cost it most of a millisecond. So searches remember what they have
 // found taken, as one bit for each resource and each cell of time, and later ones skip those.
@@ -15,6 +17,8 @@ const (
 	tileCells = 64
 	// takenWordsMax bounds an index at 8 MiB. The oldest tile makes room for a new one.
 	takenWordsMax = 1 << 20
+	// dropIdleEvery is in slots that have been freed.
+	dropIdleEvery = 1024
 	// These bound the work of learning about one resource, the first time and later.
 	learnedClaimsMax   = 2 * tileCells
 	relearnedClaimsMax = 4
@@ -47,6 +51,7 @@ func (id tileID) touched(w Window) uint64 {
 type tile struct {
 	words   []uint64
 	learned int // how many times a search has added to it
+	idle    int // how many slots it has had to forget since a search last used it
 }
 
 // A takenIndex holds the tiles that searches have needed. Its zero value is empty.
@@ -54,6 +59,7 @@ type takenIndex struct {
 	tiles  map[tileID]*tile
 	order  []tileID // oldest first
 	claims []claim  // scratch
+	forgot int      // slots, since idle tiles were last dropped
 }
 
 // A probe is the part of the index that can tell whether a resource is taken in one window.
@@ -90,7 +96,7 @@ func (x *takenIndex) probe(p *probe, w Window, resources int, needed bool) bool 
 		if more := resources - len(t.words); more > 0 {
 			t.words = append(t.words, make([]uint64, more)...)
 		}
-		p[i].tile, p[i].id, p[i].mask = t, id, id.cells(from, to)
+		p[i].tile, p[i].id, p[i].mask, t.idle = t, id, id.cells(from, to), 0
 	}
 	return true
 }
@@ -145,6 +151,9 @@ func (x *takenIndex) forget(slots []grant) {
 	if len(x.order) == 0 {
 		return
 	}
+	if x.forgot += len(slots); x.forgot >= dropIdleEvery {
+		x.dropIdle()
+	}
 	for _, g := range slots {
 		if uint64(g.End-g.Start)/tileCells > uint64(len(x.order)) {
 			for _, id := range x.order {
@@ -160,8 +169,20 @@ func (x *takenIndex) forget(slots []grant) {
 	}
 }
 
+// dropIdle drops the tiles that have cost more to keep true than they would to learn again.
+func (x *takenIndex) dropIdle() {
+	x.forgot, x.order = 0, slices.DeleteFunc(x.order, func(id tileID) bool {
+		t := x.tiles[id]
+		if t.idle > t.learned {
+			delete(x.tiles, id)
+		}
+		return t.idle > t.learned
+	})
+}
+
 func (x *takenIndex) clear(id tileID, g grant) {
 	if t := x.tiles[id]; t != nil && int(g.resource) < len(t.words) {
 		t.words[g.resource] &^= id.touched(g.Window)
+		t.idle++
 	}
 }
