@@ -104,6 +104,7 @@ Older entries use these words of the first core, which [the glossary](../docs/ar
 
 - [primary](primary.md): a Raft leader that proposes results, in a pipeline.
 - [one-scheduler](one-scheduler.md): a queue for each sender outside the log, a window that follows the primary, and what clients cost a voter's lock.
+- [deciding-on-several-cores](deciding-on-several-cores.md): lanes guess at results, and the draft applies those whose reads are unchanged.
 - [admission](admission.md): why others waited behind a backlog, a queue that is short in time, and proposals as columns.
 - [the-commit-path](the-commit-path.md): who gets a replica's lock, and how one message a turn held a busy camp up for seconds.
 - [who-waits-in-a-mass-return](who-waits-in-a-mass-return.md): each stage against its floor; whose backlog goes first, and a flood that gives way.

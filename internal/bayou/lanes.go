@@ -9,6 +9,11 @@ import (
 	"emberline/internal/state"
 )
 
+// One core can't decide a mass return fast enough, and the order of its writes is given. So lanes guess at the results of
+// the next few hundred, all against the same tables, and the draft then applies each guess unless an earlier write has changed
+// what it read. It decides the rest itself. This file hands out that work; state/round.go tells whether a guess holds.
+// journal/deciding-on-several-cores.md has the figures.
+
 // Lanes say how a draft shares its work among cores. With the zero value it decides every write by itself.
 // They change neither the order nor any result.
 type Lanes struct {
@@ -33,8 +38,6 @@ const (
 	roundMax = 256
 	// roundMin is more than a calm primary takes at a time. Lanes cost more in all than they save, so they are for floods.
 	roundMin = 128
-	// lotMin is about how many writes a lane takes at a time.
-	lotMin = 8
 	// Lanes are woken so many writes before a round ends, since that can take as long as they then work.
 	wakeAhead = 64
 	// waitsMax gives way to other goroutines for about a millisecond.
@@ -51,11 +54,9 @@ type guesser struct {
 	lanes []*lane // the first is the draft's own goroutine
 	round state.Round
 
-	now     time.Time
-	writes  []*Write // of the round
-	links   [roundMax]link
-	lots    [][]uint16 // what a lane takes at a time: whole chains, one after another
-	order   []uint16   // the memory of those
+	now    time.Time
+	writes []*Write // of the round
+	chains
 	guesses [roundMax]guess
 
 	next, failed int // of the round's guesses, to be applied and so far
@@ -69,16 +70,11 @@ type guesser struct {
 	done [roundMax]atomic.Bool // by lot
 }
 
-// A link is a write's place in its chain. All are places in the round.
-type link struct {
-	first, before, next, last, lot uint16
-	applied                        bool // its guess
-}
-
 type guess struct {
 	state.Guess
-	result string
-	work   int
+	result  string
+	work    int
+	applied bool
 }
 
 type lane struct {
@@ -112,7 +108,7 @@ func (g *guesser) guess(writes []*Write, now time.Time) int {
 	}
 	g.now, g.writes = now, writes[:min(len(writes), roundMax)]
 	g.more = len(writes)-len(g.writes)+int(g.draft.queued.Load()) >= roundMin
-	g.plan()
+	g.divide(g.writes, g.rules.Subject)
 	g.round.Begin(g.draft.tables, len(g.writes), func(i int) (state.Position, string, bool) {
 		w := g.writes[i]
 		return state.Position{Stream: uint64(w.Stream), Seq: w.Seq}, w.ID, g.links[i].next != 0
@@ -149,38 +145,6 @@ func (g *guesser) wake() {
 	}
 }
 
-// plan makes the chains and the lots. Two subjects with one hash only share a chain for nothing.
-func (g *guesser) plan() {
-	var firsts [2 * roundMax]struct{ hash, first uint32 }
-	for _, w := range g.writes {
-		state.Fetch(w.ID, w.Body)
-	}
-	for i, w := range g.writes {
-		hash := state.NameHash(g.rules.Subject(w)) | 1
-		at := hash >> 1
-		for firsts[at%(2*roundMax)].hash != 0 && firsts[at%(2*roundMax)].hash != hash {
-			at++
-		}
-		if f, n := &firsts[at%(2*roundMax)], uint16(i); f.hash == 0 {
-			f.hash, f.first, g.links[i] = hash, uint32(i), link{first: n, last: n}
-		} else {
-			head := &g.links[f.first]
-			g.links[i] = link{first: head.first, before: head.last}
-			g.links[head.last].next, head.last = n, n
-		}
-	}
-	g.lots, g.order = g.lots[:0], g.order[:0]
-	from := 0
-	for i := range uint16(len(g.writes)) {
-		for n, more := i, g.links[i].first == i; more; n, more = g.links[n].next, g.links[n].next != 0 {
-			g.links[n].lot, g.order = uint16(len(g.lots)), append(g.order, n)
-		}
-		if size := len(g.order) - from; size >= lotMin || size > 0 && len(g.order) == len(g.writes) {
-			g.lots, from = append(g.lots, g.order[from:]), len(g.order)
-		}
-	}
-}
-
 // guessLot reports false if none is left.
 func (l *lane) guessLot(g *guesser) bool {
 	if g.left.Load() <= 0 {
@@ -198,36 +162,34 @@ func (l *lane) guessLot(g *guesser) bool {
 		coming = append(coming, g.writes[i])
 		state.Fetch(g.writes[i].ID, g.writes[i].Body)
 	}
-	l.rules.Expect(&l.Lane, coming)
-	work := int(g.work.Load())
-	before := work
+	attempt(func() { l.rules.Expect(&l.Lane, coming) })
+	work, spent := 0, int(g.work.Load())
 	for _, i := range lot {
-		if g.guesses[i] = (guess{}); work <= blockWorkMax {
-			work += l.guess(g, int(i))
+		if g.guesses[i] = (guess{}); spent+work <= blockWorkMax { // or else cheap writes would wait for many costly ones after them
+			attempt(func() { work += l.guess(g, int(i)) })
 		}
 	}
-	g.work.Add(int64(work - before))
+	g.work.Add(int64(work))
 	g.done[number].Store(true)
 	return true
 }
 
+// attempt drops a panic. The write is left to the draft, which meets the same unless it is only that a lane may change nothing.
+func attempt(f func()) {
+	defer func() { _ = recover() }()
+	f()
+}
+
 // guess leaves express copies to the draft, and whatever goes wrong. It returns its work.
 func (l *lane) guess(g *guesser, i int) int {
-	defer func() { _ = recover() }() // the draft will meet it too, unless it is that a lane may change nothing
-	w, link, chain := g.writes[i], &g.links[i], state.Chain(0)
-	if g.links[link.first].last != link.first {
-		chain = state.Chain(link.first + 1)
-	}
-	first, before := int(link.first) == i, int(link.before)
-	if l.Begin(i, chain, first); !first && !l.Suppose(before, g.writes[before].ID, g.guesses[before].result) {
-		return 0
-	}
-	if l.rules.IsUrgent(w) {
+	w := g.writes[i]
+	before, follows := g.before(i)
+	if l.Begin(i, g.of(i), !follows); follows && !l.Suppose(before, g.writes[before].ID, g.guesses[before].result) || l.rules.IsUrgent(w) {
 		return 0
 	}
 	e, work, err := l.decide(&l.Lane, w)
 	if err == nil && work <= blockWorkMax { // a slip in the rules counts as more
-		g.guesses[i] = guess{l.End(), e.Result, work}
+		g.guesses[i] = guess{Guess: l.End(), result: e.Result, work: work}
 	}
 	return work
 }
@@ -245,18 +207,20 @@ func (g *guesser) apply() *guess {
 	if len(g.writes)-i == wakeAhead && g.more {
 		g.wake()
 	}
-	guess, link := &g.guesses[i], &g.links[i]
-	holds := (int(link.first) == i || g.links[link.before].applied) && g.round.Holds(&guess.Guess)
+	guess := &g.guesses[i]
+	before, follows := g.before(i)
+	holds := (!follows || g.guesses[before].applied) && g.round.Holds(&guess.Guess)
 	if holds && g.Check {
 		g.check(g.writes[i], guess)
 	}
-	if link.applied = holds && g.round.Apply(i, &guess.Guess) == nil; !link.applied {
+	if guess.applied = holds && g.round.Apply(i, &guess.Guess) == nil; !guess.applied {
 		g.failed++
 		return nil
 	}
 	return guess
 }
 
+// check also gives the guess the work of the serial draft, so that lanes alter nothing in a simulation.
 func (g *guesser) check(w *Write, guess *guess) {
 	e, work, err := g.draft.own.decide(g.draft.tables, w)
 	if guess.work = work; err == nil && e.Result != guess.result {

@@ -7,6 +7,9 @@ import "slices"
 //
 // Only the rows that change all the time are told apart: those of an id, the slots of a resource, and what its puts set.
 // A change to any other row counts as a change to everything, so reading one need not be noted.
+//
+// A primary's results rest on this too; see Lane. So whoever adds an index or a row that a usual result changes must note its reads
+// and writes, or have its reader call reads.all. TestWhateverALaneReadsIsAsTheSerialDraftReadsIt tries every method of Reader.
 type Footprint struct {
 	touches []touch // those that it has read, and then those that it has changed
 	reads   int
