@@ -38,10 +38,6 @@ const (
 	roundMax = 256
 	// roundMin is more than a calm primary takes at a time. Lanes cost more in all than they save, so they are for floods.
 	roundMin = 128
-	// Lanes are woken so many writes before a round ends, since that can take as long as they then work.
-	wakeAhead = 64
-	// waitsMax gives way to other goroutines for about a millisecond.
-	waitsMax = 4000
 	// After a round in which most guesses have failed, as when a fleet is loaded, so many writes are decided without.
 	pauseWrites = 4 * roundMax
 )
@@ -61,7 +57,6 @@ type guesser struct {
 
 	next, failed int // of the round's guesses, to be applied and so far
 	pauseUntil   CSN
-	more         bool // another round is likely to follow
 
 	_    [64]byte
 	left atomic.Int32 // lots that no lane has taken
@@ -107,7 +102,6 @@ func (g *guesser) guess(writes []*Write, now time.Time) int {
 		return 0
 	}
 	g.now, g.writes = now, writes[:min(len(writes), roundMax)]
-	g.more = len(writes)-len(g.writes)+int(g.draft.queued.Load()) >= roundMin
 	g.divide(g.writes, g.rules.Subject)
 	g.round.Begin(g.draft.tables, len(g.writes), func(i int) (state.Position, string, bool) {
 		w := g.writes[i]
@@ -128,16 +122,13 @@ func (g *guesser) guess(writes []*Write, now time.Time) int {
 	return len(g.writes)
 }
 
-// wake starts the lanes that have stopped. Each waits a while for a round, and stops when that has no lot left.
+// wake starts the lanes that have stopped. None waits for the next round, since that takes a voter more processor time than the rules do.
 func (g *guesser) wake() {
 	for _, l := range g.lanes[1:] {
 		if l.running.Swap(true) {
 			continue
 		}
 		g.Start(func() {
-			for waits := 0; waits < waitsMax && g.left.Load() <= 0; waits++ {
-				runtime.Gosched()
-			}
 			for l.guessLot(g) {
 			}
 			l.running.Store(false)
@@ -203,9 +194,6 @@ func (g *guesser) apply() *guess {
 	i := g.next
 	if g.next++; i+ahead < len(g.writes) {
 		g.round.Expect(&g.guesses[i+ahead].Guess)
-	}
-	if len(g.writes)-i == wakeAhead && g.more {
-		g.wake()
 	}
 	guess := &g.guesses[i]
 	before, follows := g.before(i)
