@@ -21,6 +21,8 @@ type Lanes struct {
 	Count int
 	// Start runs a function alongside its caller. With one lane it is never called.
 	Start func(func())
+	// Now is a clock for any goroutine. With one lane it is never called.
+	Now func() time.Duration
 	// Check is for tests. The draft then guesses even at a single write, decides each again, and panics if the two differ.
 	Check bool
 }
@@ -38,6 +40,10 @@ const (
 	roundMax = 256
 	// roundMin is more than a calm primary takes at a time. Lanes cost more in all than they save, so they are for floods.
 	roundMin = 128
+	// To wake the lanes can take as long as they then work, so that begins when so many writes of a round are left.
+	wakeAhead = 96
+	// waitMax is how long a lane then spins for the next round. To yield instead costs more than the rules do.
+	waitMax = 500 * time.Microsecond
 	// After a round in which most guesses have failed, as when a fleet is loaded, so many writes are decided without.
 	pauseWrites = 4 * roundMax
 )
@@ -57,6 +63,7 @@ type guesser struct {
 
 	next, failed int // of the round's guesses, to be applied and so far
 	pauseUntil   CSN
+	more         bool // another round is likely to follow
 
 	_    [64]byte
 	left atomic.Int32 // lots that no lane has taken
@@ -102,6 +109,7 @@ func (g *guesser) guess(writes []*Write, now time.Time) int {
 		return 0
 	}
 	g.now, g.writes = now, writes[:min(len(writes), roundMax)]
+	g.more = len(writes)-len(g.writes)+int(g.draft.queued.Load()) >= roundMin
 	g.divide(g.writes, g.rules.Subject)
 	g.round.Begin(g.draft.tables, len(g.writes), func(i int) (state.Position, string, bool) {
 		w := g.writes[i]
@@ -110,7 +118,7 @@ func (g *guesser) guess(writes []*Write, now time.Time) int {
 	clear(g.done[:len(g.lots)])
 	g.work.Store(0)
 	g.left.Store(int32(len(g.lots)))
-	g.wake()
+	g.wake(0)
 	g.round.Close(func(i int) (id, result string) {
 		for waits := 1; !g.done[g.links[i].lot].Load(); waits++ {
 			if !g.lanes[0].guessLot(g) && waits%4096 == 0 {
@@ -122,13 +130,15 @@ func (g *guesser) guess(writes []*Write, now time.Time) int {
 	return len(g.writes)
 }
 
-// wake starts the lanes that have stopped. None waits for the next round, since that takes a voter more processor time than the rules do.
-func (g *guesser) wake() {
+// wake starts the lanes that have stopped. Each waits so long for a round, and stops when that has no lot left.
+func (g *guesser) wake(wait time.Duration) {
 	for _, l := range g.lanes[1:] {
 		if l.running.Swap(true) {
 			continue
 		}
 		g.Start(func() {
+			for until := g.Now() + wait; g.left.Load() <= 0 && g.Now() < until; {
+			}
 			for l.guessLot(g) {
 			}
 			l.running.Store(false)
@@ -194,6 +204,9 @@ func (g *guesser) apply() *guess {
 	i := g.next
 	if g.next++; i+ahead < len(g.writes) {
 		g.round.Expect(&g.guesses[i+ahead].Guess)
+	}
+	if len(g.writes)-i == wakeAhead && g.more {
+		g.wake(waitMax)
 	}
 	guess := &g.guesses[i]
 	before, follows := g.before(i)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"emberline/internal/bayou"
 	"emberline/internal/booking"
@@ -39,7 +40,8 @@ type laneRules interface {
 }
 
 func onGoroutines(count int) bayou.Lanes {
-	return bayou.Lanes{Count: count, Start: func(lane func()) { go lane() }}
+	began := time.Now()
+	return bayou.Lanes{Count: count, Start: func(lane func()) { go lane() }, Now: func() time.Duration { return time.Since(began) }}
 }
 
 // decideAll returns the log that a draft makes of some batches.

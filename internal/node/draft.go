@@ -2,16 +2,18 @@ package node
 
 import (
 	"runtime"
+	"time"
 
 	"emberline/internal/bayou"
 )
 
 // draftLanes returns how a primary shares deciding among cores. With fewer than six, the rest of a flood needs them all.
 func draftLanes() bayou.Lanes {
-	const coresMin, lanesMax = 6, 8
+	const coresMin, lanesMax = 6, 6
 	cores := runtime.GOMAXPROCS(0)
 	if cores < coresMin {
 		return bayou.Lanes{}
 	}
-	return bayou.Lanes{Count: min(cores-2, lanesMax), Start: func(lane func()) { go lane() }}
+	began := time.Now()
+	return bayou.Lanes{Count: min(cores-2, lanesMax), Start: func(lane func()) { go lane() }, Now: func() time.Duration { return time.Since(began) }}
 }
