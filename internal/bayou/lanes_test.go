@@ -63,21 +63,50 @@ func sameLog(t *testing.T, got, want []bayou.Entry) {
 	}
 }
 
-// Three camps have booked one small fleet blind. If it is crowded, searches use what earlier ones have found taken.
-func TestLanesGiveTheSerialResults(t *testing.T) {
-	for _, c := range []struct {
-		name, mix     string
-		days, history int
-	}{{"usual", "usual", 20, 1000}, {"bad day", "bad-day", 20, 1000}, {"crowded", "usual", 1, 4000}} {
-		t.Run(c.name, func(t *testing.T) {
-			t.Parallel()
-			r, rules := makeReturn(c.mix, traffic.Config{Seed: 1, Camps: 3, Aircraft: 200, Tenders: 800, Days: c.days}, c.history, 2000), new(counted)
-			batches := slices.Collect(slices.Chunk(r.writes, 600))
-			sameLog(t, decideAll(t, r.memoryPast, rules, onGoroutines(4), batches), decideAll(t, r.memoryPast, new(counted), bayou.Lanes{}, batches))
-			if rules.decided > len(r.writes)*2/5 {
-				t.Errorf("the draft has decided %d of %d writes by itself", rules.decided, len(r.writes))
-			}
-		})
+// Three camps have booked one small fleet blind.
+func TestLanesGiveTheSerialResultsAndDecideMostWrites(t *testing.T) {
+	for _, mix := range []string{"usual", "bad-day"} {
+		r, rules := makeReturn(mix, traffic.Config{Seed: 1, Camps: 3, Aircraft: 200, Tenders: 800, Days: 20}, 1000, 2000), new(counted)
+		batches := slices.Collect(slices.Chunk(r.writes, 600))
+		sameLog(t, decideAll(t, r.memoryPast, rules, onGoroutines(4), batches), decideAll(t, r.memoryPast, new(counted), bayou.Lanes{}, batches))
+		if rules.decided > len(r.writes)*2/5 {
+			t.Errorf("%s: the draft has decided %d of %d writes by itself", mix, rules.decided, len(r.writes))
+		}
+	}
+}
+
+// The fleet is full, so searches go by what earlier ones have found taken. A lane must forget that of a slot which has been freed.
+func TestALaneFindsAUnitThatItOnceFoundTaken(t *testing.T) {
+	const units = 100
+	var batches [][]*bayou.Write
+	seq := uint64(0)
+	add := func(id string, r booking.Request) {
+		r.By, seq = dispatcher, seq+1
+		batches[len(batches)-1] = append(batches[len(batches)-1], &bayou.Write{Name: bayou.Name{Stream: 1, Seq: seq}, ID: id, Body: r.Encode()})
+	}
+	need := func(unit int, orAny bool) []booking.Need {
+		n := booking.Need{Resource: fmt.Sprint("T-", unit), Window: state.Window{Start: firstHour, End: firstHour + 480}}
+		if orAny {
+			n.Else = []booking.Fallback{{Kind: "tender", WithinM: 100_000}}
+		}
+		return []booking.Need{n}
+	}
+	batches = append(batches, nil)
+	for i := range units {
+		add(fmt.Sprint("put", i), booking.Request{Op: booking.Put, Resource: state.Resource{ID: fmt.Sprint("T-", i), Kind: "tender", At: state.PointAt(44+float64(i)/1000, -121), InService: true}})
+	}
+	batches = append(batches, nil)
+	for i := range units {
+		add(fmt.Sprint("b", i), booking.Request{Op: booking.Book, Needs: need(i, false)})
+	}
+	batches = append(batches, nil)
+	add("learns", booking.Request{Op: booking.Book, Needs: need(0, true)})
+	add("frees", booking.Request{Op: booking.Cancel, Booking: "b99"})
+	batches = append(batches, nil)
+	add("finds", booking.Request{Op: booking.Book, Needs: need(0, true)})
+	log := decideAll(t, memoryPast{}, new(counted), bayou.Lanes{Count: 1, Check: true}, batches)
+	if learns, finds := state.OutcomeOf(log[2*units].Result), state.OutcomeOf(log[len(log)-1].Result); learns != state.Rejected || finds != state.Booked {
+		t.Errorf("the search is %v while the fleet is full, and %v after a cancel", learns, finds)
 	}
 }
 
@@ -85,6 +114,7 @@ func TestLanesGiveTheSerialResults(t *testing.T) {
 type prying struct {
 	*booking.Rules
 	names []string       // ids, resources and so on
+	joins bool           // many of those writes join the chains of bookings
 	asked map[string]int // of the draft itself, by method, unless it is nil
 }
 
@@ -93,12 +123,11 @@ const pryingPrefix = "pry-"
 var readerMethods = reflect.TypeFor[state.Reader]()
 
 func (p prying) Fork(r state.Reader, commit func(bayou.CSN) (id, body, result string)) bayou.Rules {
-	return prying{Rules: p.Rules.Fork(r, commit).(*booking.Rules), names: p.names}
+	return prying{Rules: p.Rules.Fork(r, commit).(*booking.Rules), names: p.names, joins: p.joins}
 }
 
-// Subject puts many of those writes into the chains of bookings.
 func (p prying) Subject(w *bayou.Write) string {
-	if strings.HasPrefix(w.ID, pryingPrefix) && w.Stamp%2 == 0 {
+	if strings.HasPrefix(w.ID, pryingPrefix) && p.joins && w.Stamp%2 == 0 {
 		return p.names[w.Stamp]
 	}
 	return p.Rules.Subject(w)
@@ -110,11 +139,25 @@ func (p prying) Decide(r state.Reader, w *bayou.Write) (string, int) {
 	}
 	rng := rand.New(rand.NewPCG(w.Seq, 0))
 	method := readerMethods.Method(int(w.Seq) % readerMethods.NumMethod())
+	var answers []any
+	for range 1 + rng.IntN(6) { // most arguments mean nothing
+		answers = append(answers, p.call(r, method, rng, p.names[w.Stamp])...)
+	}
+	text, _ := json.Marshal(answers)
+	text = bytes.ReplaceAll(text, []byte("[]"), []byte("null"))
+	if p.asked != nil {
+		p.asked[method.Name]++
+	}
+	const tag = 250
+	said := fmt.Sprintf("%s: %x %.400s", method.Name, state.NameHash(string(text)), text)
+	return (&state.Result{Outcome: state.Rejected, Cause: state.CauseMalformed, By: "pry", Attributes: state.WithAttribute("", tag, said)}).Encode(), 1
+}
+
+func (p prying) call(r state.Reader, method reflect.Method, rng *rand.Rand, about string) (answers []any) {
 	var args []reflect.Value
 	for arg := range method.Type.Ins() {
-		args = append(args, p.random(rng, arg, p.names[w.Stamp]))
+		args = append(args, p.random(rng, arg, about))
 	}
-	var answers []any
 	for _, answer := range reflect.ValueOf(r).MethodByName(method.Name).Call(args) {
 		switch answer := answer.Interface().(type) {
 		case *state.Search:
@@ -126,14 +169,7 @@ func (p prying) Decide(r state.Reader, w *bayou.Write) (string, int) {
 			answers = append(answers, answer)
 		}
 	}
-	text, _ := json.Marshal(answers)
-	text = bytes.ReplaceAll(text, []byte("[]"), []byte("null"))
-	if p.asked != nil {
-		p.asked[method.Name]++
-	}
-	const tag = 250
-	said := fmt.Sprintf("%s%v: %x %.400s", method.Name, args[:min(len(args), 1)], state.NameHash(string(text)), text)
-	return (&state.Result{Outcome: state.Rejected, Cause: state.CauseMalformed, By: "pry", Attributes: state.WithAttribute("", tag, said)}).Encode(), 1
+	return answers
 }
 
 // random returns an argument. It is often about some booking.
@@ -144,6 +180,7 @@ func (p prying) random(rng *rand.Rand, typ reflect.Type, about string) reflect.V
 		*x = []string{about, about, "", "crew0", dispatcher.Name, "tender", "Ridge", fmt.Sprint("E-", rng.IntN(3)), fmt.Sprint("T-", rng.IntN(4)), fmt.Sprint("T-", rng.IntN(4))}[rng.IntN(10)]
 	case *state.Window:
 		*x = (&homecoming{Rand: rng}).window()
+		x.End += state.Minute(600 * rng.IntN(2))
 	case *state.Query:
 		*x = state.Query{Kind: "tender", Around: fmt.Sprint("T-", rng.IntN(4)), WithinM: 20_000, Window: (&homecoming{Rand: rng}).window()}
 	case **state.Row:
@@ -181,6 +218,9 @@ func TestWhateverALaneReadsIsAsTheSerialDraftReadsIt(t *testing.T) {
 				writes = append(writes, h.answer(site, "camp"))
 			}
 			w := writes[len(writes)-1]
+			if h.IntN(8) == 0 { // a retry
+				writes = append(writes, &bayou.Write{Name: bayou.Name{Stream: 98, Seq: uint64(n + 1)}, ID: w.ID, Body: w.Body})
+			}
 			names = append(names, w.ID, new(booking.Rules).Subject(w), new(booking.Rules).Subject(w))
 			for range readerMethods.NumMethod() / 2 {
 				seq := uint64(len(writes))
@@ -188,7 +228,7 @@ func TestWhateverALaneReadsIsAsTheSerialDraftReadsIt(t *testing.T) {
 			}
 		}
 		batches := slices.Collect(slices.Chunk(writes, 64+int(seed%3)*64))
-		serial, guessed := prying{new(booking.Rules), names, map[string]int{}}, prying{Rules: new(booking.Rules), names: names}
+		serial, guessed := prying{new(booking.Rules), names, false, map[string]int{}}, prying{new(booking.Rules), names, seed%2 == 0, nil}
 		lanes := onGoroutines(3)
 		lanes.Check = true
 		sameLog(t, decideAll(t, memoryPast{}, guessed, lanes, batches), decideAll(t, memoryPast{}, serial, bayou.Lanes{}, batches))
